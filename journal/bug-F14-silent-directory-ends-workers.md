@@ -9,3 +9,8 @@
 - **Cost:** A read from a directory is copied once more, and a write is synced up to once per MiB on a slow disk and once per 64 MiB on a
   fast one.
 - **Test:** `TestSilentDirectoryFailsAtTheStallTimeout`, `TestSlowSyncIsNoStall`.
+
+## The sweep
+
+A leader still ran 45 s after SIGTERM, because its sweep listed, deleted and wrote its marker without that goroutine. Now all three use it. A listing ends only
+with the term, since a large directory may need more than the stall timeout. The test is `TestSweepOfASilentDirectoryEndsWithItsContext`.

@@ -19,3 +19,6 @@ retention is below the 20 s in which keepalives end a silent connection.
 
 **Tests.** `TestAgeOfASubmissionIncludesItsDelayInTheLink`, `TestAgeOfAFirstAttemptCountsFromItsSendTime`,
 `TestFirstAttemptThatMayBeStaleStartsOnlyIfItsClientWaits`, `TestFirstCallOfANewStreamHasASendTime`.
+
+**Why that stays open.** `clients/proxy_holds_first_attempt` shows it. The held attempt arrives on a new connection, byte for byte like a new use of an expired key, which must
+run. Tombstones would forbid that reuse for as long as they last, which is a longer `retention` by another name. A send time from the client needs a header that plain clients lack.

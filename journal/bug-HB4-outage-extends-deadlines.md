@@ -13,6 +13,11 @@ get `completed_late`. This may explain the tester's two requests that were 0.4 s
 
 **Rejected.** The wall clock, which proves nothing. A sum of outages, which counts one twice if members measure it from different terms.
 
-**Cost.** New fields `clock_lags`, and the file `ledger/CLOCK`, written at each term and about once a minute. An outage does not count if the new leader's machine has rebooted.
+**Cost.** New fields `clock_lags`, and the file `ledger/CLOCK`, written at each term and about once a minute.
 
-**Tests.** `TestDueTimesAreNeitherEarlyNorExtendedAfterOutages`, `TestDeadlineThatPassesDuringARestartFailsTheRequest`, `TestTermIsNotTakenAsOnTimeIfAllEntriesOfTheLastOneArrivedLate`.
+**After a reboot.** The saved clock now counts from the start of the process, which covers a long wait for the other members, less the file's age of up to a minute. The time before that
+stays uncounted (`storage/reboot_extends_deadline`). Only the wall clock spans a reboot, and if it is ahead, requests fail before their deadlines. The machine's uptime is no
+bound either, because a volume can move to a machine that has run for months.
+
+**Tests.** `TestDueTimesAreNeitherEarlyNorExtendedAfterOutages`, `TestDeadlineThatPassesDuringARestartFailsTheRequest`, `TestTermIsNotTakenAsOnTimeIfAllEntriesOfTheLastOneArrivedLate`,
+`TestSavedAnchorLastsUntilAReboot`.

@@ -15,3 +15,9 @@ old disk. It now lets those arrive first, and then detects the loss for all 60.
 **Cost and limits.** An old majority still serves while it cannot reach any recovered node.
 
 **Test.** `TestOldMajorityWithItsOwnLeaderStopsAfterAForcedRecovery`.
+
+**Why that stays open.** To the two old members, the recovered node is one member that is down, and a majority must serve then. Only a third party can tell them apart:
+
+- A gateway could remember the generation. It has no disk, and the script restarts it.
+- The object store has a marker of the generation, at which the old leader could stop. Many clusters have no store, a partition can hide it too, and a
+  rehearsal of `recover` on a copy that shares the store would stop production.

@@ -8,6 +8,9 @@
 
 **Failed attempt.** The priority alone changed little on a busy machine, since the results waited in the window.
 
+A window of 128 KiB was not enough either. On three cores of an overloaded machine, 29, 3.0 and 2.9% took over 10 ms, against 31, 18 and 3.7% with 1 MiB and 8.3, 1.5 and 0.6%
+with a second client. It would cut a connection's throughput per round trip to an eighth.
+
 **Cost.** One connection receives at most 1 MiB of small results, or of one page of a feed, per round trip.
 
 **Remains.** A refusal still waits for that 1 MiB: about 2% took over 10 ms on an overloaded machine, against 0.5% with a second client. Only a stream

@@ -40,7 +40,9 @@ with Deployment([{"name": "charge", "effect": "idempotent"}], [{"name": "s", "de
     time.sleep(6)  # a recovered cell waits 5 s for unlisted cells
     wait_until(lambda: cluster.submit() == "succeeded")
     run_counts.clear()
-    print("marked resends:", dict(collections.Counter(get_code(cluster.post_request(query="elapsed_ms=5000", key=key)) for key in moved_keys)))
+    for _ in range(5):
+        print("marked resends:", dict(collections.Counter(get_code(cluster.post_request(query="elapsed_ms=5000", key=key)) for key in moved_keys)))
+        time.sleep(1)
 repeated_count = sum(key in run_counts for key in moved_keys)
 print(f"succeeded keys of cell 1 that ran again: expected 0, got {repeated_count} of {len(moved_keys)}")
 sys.exit(repeated_count > 0)

@@ -18,6 +18,8 @@ with Deployment([{"name": "model", "effect": "none"}], [{"name": "s", "deadline"
     cluster.wait_for_leaders()
     time.sleep(6)  # a recovered cell waits 5 s for unlisted cells
     answers = [cluster.call_gateway("GET", f"/v1/streams/s/requests/key-{index}") for index in range(30)]
+if not any(get_code(answer) == "not_found" for answer in answers):
+    fail_setup("cell 0 answered no read")
 blocked_count = sum("may have lost the addition" in answer["error"]["message"] for answer in answers)
 print(f"keys that cell 0 does not serve: expected 0, got {blocked_count} of {len(answers)}")
 sys.exit(blocked_count > 0)

@@ -10,7 +10,10 @@ with Deployment([{"name": "model", "effect": "none"}], [{"name": "s", "deadline"
     wait_until(lambda: cluster.run_command("status", "--safe-to-stop", "log-0-1")[0] == 0)
     if IS_CONTROL:
         cluster.processes["log-0-1"].terminate()
-    status, output = cluster.run_command("status", "--safe-to-stop", "log-0-2")
+    for _ in range(5):  # a busy machine can fail a check for another reason
+        status, output = cluster.run_command("status", "--safe-to-stop", "log-0-2")
+        if status == 0:
+            break
     print(output)
     cluster.stop_processes("log-0-1", *(["log-0-2"] if status == 0 else []), stop_signal=signal.SIGTERM)
     time.sleep(3)

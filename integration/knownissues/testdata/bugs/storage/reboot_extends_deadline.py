@@ -5,7 +5,7 @@ The deadline is 15 s. All log nodes are down for 16 s, and then see a new boot I
 """
 from clock_cluster import *
 
-DEADLINE_SECONDS = 15
+DEADLINE_SECONDS, OUTAGE_SECONDS = 15, 16
 SETTINGS = f"""stages: [{{name: first, effect: none, timeout: 2m}}, {{name: second, effect: none}}]
 streams: [{{name: s, deadline: {DEADLINE_SECONDS}s, reserved_rate: 5, fail_late: true}}]"""
 
@@ -25,10 +25,11 @@ def check_reboot() -> bool:
         cluster.start_workers(echo_items, stage="second")
         cluster.wait_until_serving()
         cluster.wait_until_healthy()
+        started_at = time.monotonic()
         wait_until(lambda: cluster.call("POST", "key", b"x", "wait=accept")["http_status"] == 202)
         for name in cluster.addresses:
             cluster.stop_node(name)
-        time.sleep(DEADLINE_SECONDS + 1)
+        time.sleep(OUTAGE_SECONDS)
         is_released.set()
         for name in cluster.addresses:
             if not IS_CONTROL:
@@ -36,8 +37,9 @@ def check_reboot() -> bool:
             cluster.start_log_node(name)
         wait_until(lambda: cluster.call("GET", "key")["http_status"] == 200)
         code = describe_answer(cluster.call("GET", "key"))
+        uptime_seconds = time.monotonic() - started_at - OUTAGE_SECONDS
     print(f"expected deadline_exceeded, got {code}")
-    assert code in ("succeeded", "deadline_exceeded")
+    assert code == "succeeded" or code == "deadline_exceeded" and uptime_seconds < DEADLINE_SECONDS
     return code == "succeeded"
 
 

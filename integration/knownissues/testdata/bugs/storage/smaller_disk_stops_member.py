@@ -5,19 +5,21 @@ One member of three has a disk of 256 MiB, and the cell is offered 375 MiB of re
 """
 from clock_cluster import *
 
+MAX_REFUSAL_COUNT = 1000  # about 15 s of storage_full, which a short pause of another member also causes
 SETTINGS = """stages: [{name: model, effect: none, max_batch: 4}]
 streams: [{name: s, deadline: 1m, reserved_rate: 5}]"""
 
 
 def check_smaller_disk() -> bool:
-    payload, is_full = os.urandom(log_cluster.MAX_PAYLOAD_BYTES), threading.Event()
+    payload = os.urandom(log_cluster.MAX_PAYLOAD_BYTES)
+    full_indexes: list[int] = []
 
     def submit_request(index: int) -> None:
         def has_ended() -> bool:
-            if is_full.is_set() or not cluster.is_running("log2"):
+            if len(full_indexes) >= MAX_REFUSAL_COUNT or not cluster.is_running("log2"):
                 return True
             if (code := describe_answer(cluster.call("POST", f"key-{index}", payload))) == "storage_full":
-                is_full.set()
+                full_indexes.append(index)
             return code == "succeeded"
         wait_until(has_ended)
 

@@ -1,0 +1,8 @@
+# LC1: an outcome that waits for a quorum lacks `completed_late`
+
+**Found.** As a tester's lead, which a developer reproduced (`storage/delayed_commit_is_not_completed_late`): 3 of 3 outcomes committed 2 s after the deadline without the flag.
+
+**Cause.** The flag is a part of the outcome's entry, so it is fixed at the proposal. A delivery's `late` is judged later, and is not affected.
+
+**Why it stays open.** A later leader cannot amend the flag: it does not know whether its predecessor committed and delivered the entry, and all deliveries must be equal. Judging
+in a second entry doubles the commits of every outcome, and that entry can wait for a quorum just as well.
