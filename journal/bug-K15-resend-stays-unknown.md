@@ -8,7 +8,6 @@
 
 **Cost.** Such a resend can be late, and can delay requests that were accepted before it.
 
-**Remains.** A resend stays `unknown` while its stream is paused, at its `max_rate` or limited for lateness, or if its deadline is below
-`min_deadline`.
+**Remains.** A resend stays `unknown` while its stream is paused, at its `max_rate` or limited for lateness.
 
 **Tests.** `TestResendJoinsALongerBacklogThanANewRequest`.
