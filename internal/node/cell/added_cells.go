@@ -43,7 +43,7 @@ func (l *leader) getPossibleFence() slot.Fence {
 
 // isAwaitingAddedCells holds while a cell that neither the log nor the topology mentions may not have connected yet.
 func (l *leader) isAwaitingAddedCells() bool {
-	return l.now < addedCellConnectTimeout && l.wasRecoveredByForce()
+	return !l.node.host.AddedCells.IsComplete.Load() && l.wasRecoveredByForce()
 }
 
 // wasRecoveredByForce ignores the gap of a restore, which gives every cell its fence, and anything before it.

@@ -26,7 +26,7 @@ func (n *Node) serveDispatcher(link *transport.Link) error {
 			return err
 		}
 		if message.Leadership != nil {
-			n.host.AddedCells.RecordActiveCells(message.Leadership.AddedCells)
+			n.host.AddedCells.RecordReport(message.Leadership.AddedCells)
 		}
 		l := n.leader.Load()
 		if l == nil || l.term != message.Term {

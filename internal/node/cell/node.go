@@ -142,6 +142,7 @@ func (n *Node) Run(ctx context.Context) error {
 	n.tasks.Go(func() { stop(n.host.Run(running)) })
 	n.tasks.Go(func() { n.announceMembers(running) })
 	n.tasks.Go(func() { n.saveAnchors(running) })
+	defer time.AfterFunc(addedCellConnectTimeout, func() { n.host.AddedCells.IsComplete.Store(true) }).Stop()
 	n.logger.Info("the log node is listening", "address", n.mux.Addr().String(), "cell", n.identity.Cell)
 
 	var err error

@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	pb "example.com/vireo/api/vireov1"
+	"example.com/vireo/internal/node/cell"
 	"example.com/vireo/internal/storage/datadir"
 	"example.com/vireo/internal/storage/ledger"
 	"example.com/vireo/internal/storage/raftlog"
@@ -52,4 +53,28 @@ func TestRecoveredCellWaitsForAddedCellsToConnect(t *testing.T) {
 	gateway := c.connectGateway()
 	testwait.Until(t, "the key is absent", func() bool { return gateway.call(modeGet, "key", "").Error.GetCode() == pb.CodeNotFound })
 	require.Greater(t, time.Since(startedAt), 3*time.Second, "a node of another cell needs over 1 s to dial again")
+}
+
+func TestRestartedMemberOfARecoveredCellLearnsOfAddedCellsFromTheOthers(t *testing.T) {
+	members := startMembers(t, 3, "none")
+	survivor := waitForLeader(members)
+	for _, member := range members {
+		member.stop()
+	}
+	entry, err := ledger.NewDataLossEntry(time.Now()).MarshalVT()
+	require.NoError(t, err)
+	require.NoError(t, raftlog.ForceRecovery(datadir.GetLogDirectory(survivor.layout.GetDataDirectory(survivor.name)), nil, entry))
+	survivor.start()
+	gateway := survivor.connectGateway()
+	testwait.Until(t, "the key is absent", func() bool { return gateway.call(modeGet, "key", "").Error.GetCode() == pb.CodeNotFound })
+
+	restarted := without(members, survivor)[0]
+	require.NoError(t, os.RemoveAll(restarted.layout.GetDataDirectory(restarted.name)))
+	testwait.Until(t, "a start needs less than the timeout", func() bool {
+		restarted.stop()
+		startedAt := time.Now()
+		restarted.start()
+		testwait.Until(t, "the member knows the added cells", restarted.node.KnowsAddedCells)
+		return time.Since(startedAt) < cell.AddedCellConnectTimeout
+	})
 }

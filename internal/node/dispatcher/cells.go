@@ -52,9 +52,13 @@ func (h *Host) serveLogNode(ctx context.Context, cell int, members *transport.Me
 		}
 		if message.Leadership != nil {
 			members.HandleLeadership(address, message.Leadership)
+			isComplete := h.AddedCells.IsComplete.Load() // before the list, which it vouches for
 			// The node may have lost the registration of a cell that its topology lacks too.
 			if active, _ := h.AddedCells.GetActiveCells(); len(active) > 0 {
 				_ = link.Send(&wire.DispatchMessage{Leadership: &wire.Leadership{AddedCells: active}}) // an error closes the link
+			}
+			if isComplete && cell == h.options.OwnCell {
+				_ = link.Send(&wire.DispatchMessage{Leadership: &wire.Leadership{}})
 			}
 		}
 		switch leadership := message.Leadership; {

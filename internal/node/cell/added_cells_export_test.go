@@ -1,0 +1,6 @@
+package cell
+
+const AddedCellConnectTimeout = addedCellConnectTimeout
+
+// KnowsAddedCells reports whether the node would lead without holding keys back for an unknown cell.
+func (n *Node) KnowsAddedCells() bool { return n.host.AddedCells.IsComplete.Load() }
