@@ -6,3 +6,11 @@ Found by the admission tester. One document with `retry_after_ms: 20000` paused 
 - **Fix.** A result states its worker's pause. The worker gets no batch in that time, and from the second pause by one stream they count against that stream's limit like lost workers. Holding only the document would not cover a tenant with many. The first version lifted the restriction with the last pause, and the stream's backlog then took every worker.
 - **Cost.** One optional field. Such a stream pauses three workers, so it can still stop a pool of three.
 - **Tests.** `TestDeferredDocumentsPauseOnlyTheShareOfTheirStream`, `TestSuccessOfADeferredRequestTakesItsPausesBack`.
+
+## A pool of three
+
+- **Cause.** The batch that tests for a coincidence took the last worker.
+- **Fix.** It does not after two pauses by a stream whose limit is one worker.
+- **Cost.** If two of three services ask for a delay for reasons of their own, both in batches of one such stream, that stream waits for the first to end.
+- **Open.** One pause is no evidence against a document, and a replica must obey the delay for all streams. So a pool of two can still stop.
+- **Tests.** `TestDeferredDocumentDoesNotPauseTheLastOfThreeWorkers`.

@@ -7,3 +7,11 @@ Found by the known-issues tester. `at_most_once` requests that never ran ended a
 - **First attempt.** It was reverted for two failed checks. The mutant "a revoked batch stays queued" could no longer repeat an effect, so the simulation now forbids any revoked batch to run. And the workload varied-1001 just held on three replicas, so the isolation test moved to four, whose second stage has no spare capacity. The flood violates isolation there with and without this fix.
 - **Cost.** A worker idles for one round trip per batch. `effect_unknown` after a power loss comes one timeout later.
 - **Tests.** `TestWorkerHasOneAtMostOnceBatchAtATime`, `TestIntentOfASilentHostLastsForTheTimeoutOfItsStage`.
+
+## Why the rest has no safe fix
+
+- **Status 429.** A service that applies half of a batch and then passes on the 429 of its own upstream sends the same bytes as one that did nothing.
+  Any rule that repeats the second call repeats the first. `not_started` is the service's way to say which it was.
+- **A crashed dispatcher.** Its death just before and just after it writes the batch leaves the same log. Only the worker knows, and an intent names
+  none, so no set of answers is known to be complete. A worker that has not seen the batch may also still have it in its socket. A proof needs the
+  worker in the logged intent, and a promise from that process never to start the nonce, which is a new record format and protocol.

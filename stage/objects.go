@@ -1,10 +1,12 @@
 package stage
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 	"time"
 
@@ -152,57 +154,81 @@ func newOversizeError(output []byte) error {
 	return fmt.Errorf("output has %d bytes, limit is %d without object_store in the cluster file", len(output), pb.MaxPayloadBytes)
 }
 
-// encodeOutputs gives the outputs of encoded the form in which they travel.
+// largeOutput is the output of item, until it is stored or has failed.
+type largeOutput struct {
+	item    int
+	content []byte
+}
+
+// encodeOutputs gives the outputs of encoded the form in which they travel. Those that
+// cannot be computed again wait for the object store until the stage's timeout.
 func (e *executor) encodeOutputs(ctx context.Context, batch *wire.Batch, encoded *wire.BatchResult) {
-	var largeItems []int
+	var pending []largeOutput
 	for item, output := range encoded.Outputs {
 		// An error message is short, and valid UTF-8, which the marker is not.
 		if len(output) > pb.MaxPayloadBytes {
-			largeItems = append(largeItems, item)
+			pending, encoded.Outputs[item] = append(pending, largeOutput{item, output}), nil
 		} else if wire.HasOutputMarker(output) {
 			encoded.Outputs[item] = wire.EncodeOutput(output, nil)
 		}
 	}
-	if len(largeItems) > 0 {
-		deadline, _ := ctx.Deadline()
-		worker.RunTransfer(ctx, func(ctx context.Context) { e.storeOutputs(ctx, deadline, batch, encoded, largeItems) })
+	if len(pending) == 0 {
+		return
+	}
+	worker.RunTransfer(ctx, func(ctx context.Context) { pending = e.storeOutputs(ctx, batch, encoded, pending) })
+	if len(pending) == 0 || e.objects.CanRunTwice() {
+		failOutputs(encoded, errPostponed, pending...)
+		return
+	}
+	copyHandlerBuffers(encoded, pending)
+	deadline, _ := ctx.Deadline()
+	worker.FinishInBackground(ctx, func(ctx context.Context) {
+		for len(pending) > 0 && ctx.Err() == nil && time.Now().Before(deadline) {
+			time.Sleep(storeRetryDelay)
+			pending = e.storeOutputs(ctx, batch, encoded, pending)
+		}
+		failOutputs(encoded, errTransferTimeout, pending...)
+	})
+}
+
+// copyHandlerBuffers lets the handler reuse its buffers in the next batch.
+func copyHandlerBuffers(encoded *wire.BatchResult, pending []largeOutput) {
+	for index := range pending {
+		pending[index].content = bytes.Clone(pending[index].content)
+	}
+	for _, column := range [][][]byte{encoded.Outputs, encoded.Effects} {
+		for index := range column {
+			column[index] = bytes.Clone(column[index])
+		}
 	}
 }
 
-// storeOutputs outlasts the stage's timeout while the store makes progress, since the items have finished.
-func (e *executor) storeOutputs(ctx context.Context, retryDeadline time.Time, batch *wire.Batch, encoded *wire.BatchResult, items []int) {
+// storeOutputs returns those of outputs that an outage has kept from the store.
+func (e *executor) storeOutputs(ctx context.Context, batch *wire.Batch, encoded *wire.BatchResult, outputs []largeOutput) []largeOutput {
 	var writes errgroup.Group
 	writes.SetLimit(concurrentTransfers)
-	for _, item := range items {
+	for index, output := range outputs {
 		writes.Go(func() error {
-			object, err := e.storeOutput(ctx, retryDeadline, batch, item, encoded.Outputs[item])
-			if err == nil {
-				encoded.Outputs[item] = wire.EncodeOutput(nil, object)
+			switch object, err := e.writeOutput(ctx, batch, output.item, output.content); {
+			case err == nil:
+				encoded.Outputs[output.item] = wire.EncodeOutput(nil, object)
+			case errors.Is(err, objectstore.ErrNotConfigured):
+				failOutputs(encoded, newOversizeError(output.content), output)
+			default:
 				return nil
 			}
-			getEffects(encoded, item)[encoded.GetEnteredCount(item)-1] = nil
-			encodeError(encoded, item, classifyError(err), err.Error())
+			outputs[index].content = nil
 			return nil
 		})
 	}
 	_ = writes.Wait() // the writes return no error
+	return slices.DeleteFunc(outputs, func(output largeOutput) bool { return output.content == nil })
 }
 
-// storeOutput retries until retryDeadline if the output cannot be computed again.
-func (e *executor) storeOutput(ctx context.Context, retryDeadline time.Time, batch *wire.Batch, item int, output []byte) (*pb.Object, error) {
-	for {
-		object, err := e.writeOutput(ctx, batch, item, output)
-		if errors.Is(err, objectstore.ErrNotConfigured) {
-			return nil, newOversizeError(output)
-		}
-		err = e.classifyStoreError(err)
-		if !errors.Is(err, errPostponed) || e.objects.CanRunTwice() {
-			return object, err
-		}
-		if ctx.Err() != nil || time.Now().After(retryDeadline) {
-			return nil, errTransferTimeout
-		}
-		time.Sleep(storeRetryDelay)
+func failOutputs(encoded *wire.BatchResult, err error, outputs ...largeOutput) {
+	for _, output := range outputs {
+		getEffects(encoded, output.item)[encoded.GetEnteredCount(output.item)-1] = nil
+		encodeError(encoded, output.item, classifyError(err), err.Error())
 	}
 }
 

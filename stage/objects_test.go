@@ -1,10 +1,13 @@
 package stage_test
 
 import (
+	"bytes"
 	"context"
 	"io"
 	"net/http"
 	"net/http/httptest"
+	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 	"time"
@@ -86,4 +89,34 @@ func TestMissingPayloadIsNoDoubtAtAnAtMostOnceStage(t *testing.T) {
 	})
 	f.send(0, message)
 	require.Equal(t, []wire.ItemStatus{failed}, f.expectResult(0, 2).Statuses)
+}
+
+func TestReplicaRunsFurtherBatchesWhileAnOutputWaitsForTheStore(t *testing.T) {
+	buffer := bytes.Repeat([]byte("output"), pb.MaxPayloadBytes)
+	checksum := xxh3.Hash128(buffer).Bytes()
+	f := startReplica(t, stage.HandlerFunc(func(_ context.Context, items []stage.Item) ([]stage.Result, error) {
+		if len(items) == 1 {
+			clear(buffer)
+			return []stage.Result{{}}, nil
+		}
+		return []stage.Result{{Output: buffer}, {Output: buffer[:3]}}, nil
+	}))
+	directory, message := filepath.Join(t.TempDir(), "unmounted"), newBatch(1, 1, "large", "small")
+	message.Batch.Store = &wire.StoreSettings{Url: "file://" + directory, IsAtMostOnce: true}
+	f.send(0, message)
+	for received := f.receive(0); received.Join.GetEpoch() != 2; received = f.receive(0) {
+		require.Nil(t, received.Result)
+	}
+	f.send(0, newBatch(2, 2, ""))
+	f.expectResult(0, 2)
+
+	f.drain()
+	for received := f.receive(0); !received.Leave.GetIsFinal(); received = f.receive(0) {
+		require.Nil(t, received.Result)
+	}
+	require.NoError(t, os.Mkdir(directory, 0o700))
+	outputs := f.expectResult(0, 1).Outputs
+	_, object := wire.DecodeOutput(outputs[0])
+	require.Equal(t, checksum[:], object.GetChecksum())
+	require.Equal(t, "out", string(outputs[1]))
 }

@@ -81,3 +81,23 @@ func TestQueuedHedgeOfACancelledRequestDoesNotStart(t *testing.T) {
 	d.runWithProbes(20 * time.Second)
 	require.Len(t, d.batches, 1)
 }
+
+func TestBatchOutlastsTheNextJoinOfItsWorker(t *testing.T) {
+	d := startIdleDispatcher(t, newTestChain(pb.EffectMode_EFFECT_MODE_AT_MOST_ONCE), &wire.WorkerHello{Stage: "a"})
+	for sequence := range uint64(2) {
+		d.receive(d.now, 0, []*wire.Item{{Sequence: sequence, Route: []uint32{0}}})
+		d.runFor(10 * time.Millisecond)
+		d.grantIntents()
+		d.runWithProbes(time.Second)
+		d.HandleWorkerMessage(d.now, testWorkerLink, &wire.FromWorker{Leave: &wire.Leave{}})
+		d.HandleWorkerMessage(d.now, testWorkerLink, &wire.FromWorker{Join: &wire.Join{Epoch: sequence + 2}})
+	}
+	require.Len(t, d.batches, 2)
+	for _, index := range []int{1, 0} {
+		d.reports = nil
+		d.sendResult(d.batches[index], wire.ItemStatus_ITEM_STATUS_SUCCEEDED, nil)
+		d.runFor(10 * time.Millisecond)
+		require.EqualValues(t, index, d.findCompletion().Sequence)
+		require.Nil(t, d.findCompletion().Failure)
+	}
+}

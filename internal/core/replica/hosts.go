@@ -158,11 +158,16 @@ func (s *Session[Link]) followDirectories() {
 
 // changeShard accepts a nil target.
 func (s *Session[Link]) changeShard(target *host[Link]) {
-	if target == s.shard || s.isLeaving {
-		return
+	if target != s.shard && !s.isLeaving {
+		s.EndEpoch()
+		s.shard = target
 	}
-	if s.hasJoined {
+}
+
+// EndEpoch makes the next StartBatch join again. The shard then sends further batches, and still awaits the results of the earlier epoch.
+func (s *Session[Link]) EndEpoch() {
+	if s.hasJoined && !s.isLeaving {
 		s.send(s.shard, &wire.FromWorker{Leave: &wire.Leave{}})
+		s.hasJoined = false
 	}
-	s.shard, s.hasJoined = target, false
 }

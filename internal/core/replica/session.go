@@ -8,7 +8,7 @@
 // Invariants:
 //   - A batch is queued only under the worker's current epoch, and starts only while its link is open.
 //   - A batch leaves the queue once: it runs, or is reported as revoked. It is never both.
-//   - The worker joins a shard while it has no batch, so the shard's view of it is complete.
+//   - The worker joins a shard while it has no batch to run, so the shard's view of it is complete.
 package replica
 
 import (

@@ -150,7 +150,8 @@ func (a *failureAccount) canStartBatch(now time.Duration, kind batchKind) bool {
 	runningCount, lostCount := a.countRunningBatches(), pool.countLosses(a)
 	isPoolExhausted := restrictedWorkers >= pool.computeRestrictedLimit()
 	switch {
-	case runningCount == 0 && !a.isConfirmed && lostCount-pool.countRunningHedges(a) <= toleratedLosses+pool.countWorkerFaults() && !isPoolExhausted:
+	case runningCount == 0 && !a.isConfirmed && lostCount-pool.countRunningHedges(a) <= toleratedLosses+pool.countWorkerFaults() && !isPoolExhausted &&
+		!a.couldStopPool():
 		return true // only a further batch can show that the losses were a coincidence
 	case runningCount == 0 && a.isTrialDue(now, kind):
 		return true
@@ -158,6 +159,22 @@ func (a *failureAccount) canStartBatch(now time.Duration, kind batchKind) bool {
 		return false
 	}
 	return runningCount+lostCount < a.workerLimit
+}
+
+// couldStopPool reports whether a stream with the least share would take the last available worker, while
+// its documents have paused two others or are overdue at two that answer. The hedges of one slow document do not count.
+func (a *failureAccount) couldStopPool() bool {
+	if availableCount, _ := a.pool.countAvailableWorkers(); availableCount > 1 || a.workerLimit > 1 {
+		return false
+	}
+	heldCount := a.pool.countMatchingLosses(func(loss *workerLoss) bool { return loss.isPause() && loss.account == a })
+	for _, worker := range a.pool.workers {
+		if len(worker.batches) > 0 && !worker.isDraining && worker.batches[0].isWorkerResponsive && worker.batches[0].kind != batchIsolated &&
+			slices.ContainsFunc(worker.batches[0].Items, func(item Item) bool { return item.isCurrent() && item.Request.Stream == a.stream }) {
+			heldCount++
+		}
+	}
+	return heldCount >= toleratedLosses
 }
 
 // computeRestrictedLimit bounds the workers of all restricted streams. One worker each would let many streams take the pool.

@@ -82,7 +82,11 @@ func (p *Pool) needsSilentWorker(request *Request) bool {
 	if overdue.Worker.pool != p {
 		return false
 	}
-	availableCount, overdueCount := 0, 0
+	availableCount, overdueCount := p.countAvailableWorkers()
+	return (availableCount <= 1 && (request.isLarge || overdueCount > 1)) || (len(overdue.Items) == 1 && request.liveAttempts > 1)
+}
+
+func (p *Pool) countAvailableWorkers() (availableCount, overdueCount int) {
 	for _, worker := range p.workers {
 		if len(worker.batches) > 0 && worker.batches[0].escalation != escalationNone {
 			overdueCount++
@@ -90,5 +94,5 @@ func (p *Pool) needsSilentWorker(request *Request) bool {
 			availableCount++
 		}
 	}
-	return (availableCount <= 1 && (request.isLarge || overdueCount > 1)) || (len(overdue.Items) == 1 && request.liveAttempts > 1)
+	return availableCount, overdueCount
 }

@@ -123,3 +123,48 @@ func TestStreamThatCrashesWorkersWhichRestartSlowlyLosesThemEverMoreSlowly(t *te
 	expectOnTime(t, c.offerWithPoison(poisonCrash, 0.1, maxRestartTime/2), 0.99)
 	require.GreaterOrEqual(t, c.scheduler.Load(c.now).Stages[0].Workers, 7)
 }
+
+// scheduleWithPings returns the batches of the next duration, which never end although their workers answer pings.
+func (c *testCell) scheduleWithPings(duration time.Duration) (batches []*Batch) {
+	for end := c.now + duration; c.now < end; c.now += ms {
+		batches = append(batches, c.scheduler.Stage(0).Schedule(c.now).Batches...)
+		for _, worker := range c.workers {
+			worker.handle.MarkResponsive()
+		}
+	}
+	return batches
+}
+
+func TestOnlyASecondHangingDocumentKeepsItsStreamOffTheLastWorker(t *testing.T) {
+	for _, hangingCount := range []int{1, 2} {
+		c := newWarmCell(t, "", newTestStage(hangingCount+2))
+		c.offer(100, time.Second, time.Second)
+		c.drain()
+		var batches []*Batch
+		for _, deadline := range []time.Duration{100 * ms, time.Second}[:hangingCount] {
+			c.enqueueOnStream(1, deadline, 1)
+			batches = append(batches, c.scheduleNextBatch())
+		}
+		batches = append(batches, c.scheduleWithPings(time.Second)...)
+		require.Equal(t, 1, len(batches)-hangingCount, "one document is hedged")
+		c.enqueueOnStream(1, 500*ms, 1)
+		require.Equal(t, hangingCount == 1, len(c.scheduleWithPings(time.Second)) > 0)
+	}
+}
+
+func TestDeferredDocumentDoesNotPauseTheLastOfThreeWorkers(t *testing.T) {
+	const pause = 3 * time.Second
+	c := newWarmCell(t, "", newTestStage(3))
+	c.offer(100, time.Second, time.Second)
+	c.drain()
+	stage, request := c.scheduler.Stage(0), &c.enqueueOnStream(1, time.Second, 1).Request
+	for range 2 {
+		batch := c.scheduleNextBatch()
+		stage.CompleteBatch(c.now, batch, 0, 0)
+		stage.Defer(c.now, request)
+		stage.PauseWorker(c.now, batch.Worker, pause, []*Request{request})
+	}
+	for _, isRetried := range []bool{false, true} {
+		require.Equal(t, isRetried, len(c.scheduleWithPings(pause*2/3)) > 0)
+	}
+}

@@ -25,6 +25,8 @@ type session struct {
 	stop      context.CancelCauseFunc
 	startTime time.Time
 	pauses    pauseDetector
+	// backgroundSlots has an element for each result that waits while the runner continues.
+	backgroundSlots chan struct{}
 
 	mutex sync.Mutex
 	// changed is signalled when the runner may have something to do.
@@ -39,7 +41,7 @@ type session struct {
 func newSession(config Config, knownAddresses []string) *session {
 	s := &session{
 		Config: config, startTime: time.Now(), links: map[*transport.Link]struct{}{}, cancelIdleCheck: func() {},
-		core: replica.NewSession[*transport.Link](config.Hello, config.Addresses, knownAddresses),
+		core: replica.NewSession[*transport.Link](config.Hello, config.Addresses, knownAddresses), backgroundSlots: make(chan struct{}, maxBackgroundBatches),
 	}
 	s.changed.L = &s.mutex
 	s.peers = transport.NewPeerSet(config.Dialer, transport.ChannelWorker, nil, s.serveLink, config.Logger)

@@ -20,6 +20,8 @@ type watchdog struct {
 	pauses              *pauseDetector
 	timer               *time.Timer
 	startedAt, deadline time.Time
+	// finish is that of FinishInBackground, or nil.
+	finish func(context.Context)
 	// hasEnded is set by the executor's return or by the expiry, whichever is first.
 	hasEnded atomic.Bool
 }

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
-"""K13: three hanging documents of an unreserved stream must not stop a pool of four for a reserved stream.
+"""K13: four hanging documents of an unreserved stream must not stop a pool of four for a reserved stream.
 
-"web" reserves 40 requests/s and sends 20. "other" sends three documents, 0.1 s apart, that never return;
+"web" reserves 40 requests/s and sends 20. "other" sends four documents, 30 ms apart, that never return;
 the stage's timeout is 10 s. With --control they take 10 ms like all others.
 """
 from traffic import *
@@ -22,7 +22,7 @@ with LoadedChain(STAGES, STREAMS) as cluster:
     cluster.start_workers("model", 4, get_item_seconds)
     cluster.wait_for_workers(4)
     cluster.run_load("web", 30, 3)
-    cluster.start_requests("other", [1, 1.1, 1.2], lambda index: (b"x", "wait=accept"))
+    cluster.start_requests("other", [1, 1.03, 1.06, 1.09], lambda index: (b"x", "wait=accept"))
     answers = cluster.run_load("web", 20, 20)
 print_timeline("web", answers, 5)
 print("hanging runs started at:", [round(started_at - hang_start_times[0], 2) for started_at in hang_start_times])

@@ -1,0 +1,34 @@
+package worker
+
+import (
+	"context"
+	"time"
+
+	"example.com/vireo/internal/protocol/wire"
+)
+
+// maxBackgroundBatches bounds the outputs that wait in memory, and the results that a long outage of the store can lose.
+const maxBackgroundBatches = 4
+
+// FinishInBackground delays the result of the batch of ctx until finish, which may modify that result, has returned.
+// The worker calls finish after the executor has returned, and runs further batches meanwhile.
+func FinishInBackground(ctx context.Context, finish func(context.Context)) {
+	ctx.Value(watchdogKey{}).(*watchdog).finish = finish
+}
+
+// sendResultInBackground blocks while maxBackgroundBatches others are unfinished. The shard releases the worker only after the result.
+func (s *session) sendResultInBackground(ctx context.Context, w *watchdog, startedAt time.Duration, result *wire.BatchResult) {
+	ctx, cancel := context.WithCancel(ctx)
+	go w.sendReports(ctx)
+	go func() {
+		defer cancel()
+		w.finish(ctx)
+		s.sendResult(time.Since(s.startTime), startedAt, w.batch, result)
+	}()
+	select {
+	case s.backgroundSlots <- struct{}{}:
+		context.AfterFunc(ctx, func() { <-s.backgroundSlots })
+		s.update(s.core.EndEpoch)
+	case <-ctx.Done():
+	}
+}
