@@ -24,7 +24,7 @@ const (
 type DispatcherConfig struct {
 	Name, Address string
 	ParsePolicy   scheduler.PolicyParser
-	// FirstNonce must be random and not 0, so that no two processes use the same nonce.
+	// FirstNonce comes from NewFirstNonce, so that no two processes use the same nonce.
 	FirstNonce uint64
 	// OwnsMessages means that nothing else refers to the items of a received message, as
 	// after decoding. They are then modified in place instead of copied at each stage.

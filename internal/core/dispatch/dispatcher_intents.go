@@ -1,6 +1,7 @@
 package dispatch
 
 import (
+	"hash/crc32"
 	"slices"
 	"time"
 
@@ -14,6 +15,18 @@ import (
 // A stalled cell holds up a batch and its worker for intentTimeout plus intentDelayFactor times its
 // recent commit delay. A cell that commits slowly thus gets the time that it needs.
 const intentTimeout, intentDelayFactor = 500 * time.Millisecond, 2
+
+// The bits of a nonce above nonceCounterBits are a hash of its host's name, by which a later leader finds that host.
+const nonceCounterBits = 48
+
+// NewFirstNonce returns a DispatcherConfig.FirstNonce for the host with name.
+func NewFirstNonce(name string, random uint64) uint64 {
+	return uint64(crc32.ChecksumIEEE([]byte(name)))<<nonceCounterBits + random%(1<<(nonceCounterBits-1)) + 1
+}
+
+func isNonceOfHost(nonce uint64, name string) bool {
+	return nonce>>nonceCounterBits == NewFirstNonce(name, 0)>>nonceCounterBits
+}
 
 type verdict uint8
 

@@ -140,14 +140,15 @@ func (l *Leader) finishInventory(now time.Duration) {
 	}
 }
 
-// computeIntentLossDelay adds the stage's timeout if a host that may have the intent of r fell silent, and had no part in
-// the last inventory. Unlike one whose link was reset, it may still report a result, or that the request never started.
+// computeIntentLossDelay adds the stage's timeout if a host that may have the intent of r fell silent or has no link in this term, and had
+// no part in the last inventory. Unlike one whose link was reset, it may still report a result, or that the request never started.
 func (l *Leader) computeIntentLossDelay(r *Request) time.Duration {
 	mayHoldIntent := func(h *host) bool {
 		return h.answeredRound != l.inventory.round && (r.intentHost == nil || h.Address == r.intentHost.Address)
 	}
 	hasTimedOut := r.intentHost != nil && r.intentHost.isSilent && l.findHost(r.intentHost.Address) == nil
-	if hasTimedOut || slices.ContainsFunc(l.hosts, mayHoldIntent) {
+	hasNotGreeted := r.intentHost == nil && !slices.ContainsFunc(l.hosts, func(h *host) bool { return isNonceOfHost(r.IntentNonce, h.Name) })
+	if hasTimedOut || hasNotGreeted || slices.ContainsFunc(l.hosts, mayHoldIntent) {
 		return intentLossDelay + wire.FromMicroseconds(l.table.GetStage(r.Route[r.Step]).GetTimeoutUs())
 	}
 	return intentLossDelay

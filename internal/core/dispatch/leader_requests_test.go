@@ -1,6 +1,7 @@
 package dispatch
 
 import (
+	"math"
 	"slices"
 	"testing"
 	"time"
@@ -97,7 +98,7 @@ func TestIntentOutlastsAnInventoryThatDidNotAskItsHost(t *testing.T) {
 		l := startLeader("x", "y")
 		l.editChain(func(chain *pb.Chain) { chain.Stages[0].TimeoutUs = time.Minute.Microseconds() })
 		if isOfEarlierTerm {
-			l.Recover(l.now, &Request{Route: []uint32{0}, LoggedState: LoggedState{HasIntent: true}})
+			l.Recover(l.now, &Request{Route: []uint32{0}, LoggedState: LoggedState{HasIntent: true, IntentNonce: NewFirstNonce("x", 0)}})
 		} else {
 			l.Accept(l.now, &Request{Route: []uint32{0}, Deadline: l.now + time.Minute})
 			l.handleReport(l.now, l.findHost("x"), &wire.Item{Kind: wire.ItemKind_ITEM_KIND_INTENT, Nonce: 1})
@@ -110,5 +111,18 @@ func TestIntentOutlastsAnInventoryThatDidNotAskItsHost(t *testing.T) {
 		l.handleInventory(l.now, l.findHost("y"), &wire.Inventory{Round: l.inventory.round})
 		require.Equal(t, stateDispatched, l.findRequest(RequestID{}).state)
 		require.Equal(t, pb.CodeEffectUnknown, l.runWithEmptyInventories(2*intentLossDelay), "the host does not list it")
+	}
+}
+
+func TestIntentOfAnEarlierTermLastsForTheTimeoutUnlessItsHostGreets(t *testing.T) {
+	const timeout = 10 * time.Second
+	for holder, expectedCode := range map[string]string{"restarted": pb.CodeEffectUnknown, "paused": ""} {
+		l := startLeader("x", "restarted")
+		l.editChain(func(chain *pb.Chain) { chain.Stages[0].TimeoutUs = timeout.Microseconds() })
+		l.Recover(l.now, &Request{Route: []uint32{0}, LoggedState: LoggedState{HasIntent: true, IntentNonce: NewFirstNonce(holder, math.MaxUint64) + 1e12}})
+		l.scripted["restarted"].link++
+		l.greet(l.scripted["restarted"].link, "restarted")
+		require.Equal(t, expectedCode, l.runWithEmptyInventories(timeout))
+		require.Equal(t, pb.CodeEffectUnknown, l.runWithEmptyInventories(2*intentLossDelay))
 	}
 }

@@ -42,7 +42,7 @@ func (n *node) start() {
 	h := &host{node: n, startedAt: w.now, links: map[dispatch.LinkID]*endpoint{}}
 	h.process, n.host = n.newProcess(h.takeOutput), h
 	h.core = dispatch.NewDispatcher(dispatch.DispatcherConfig{
-		Name: n.name, Address: n.name, ParsePolicy: baseline.ParsePolicy, FirstNonce: w.random.Uint64()>>1 + 1,
+		Name: n.name, Address: n.name, ParsePolicy: baseline.ParsePolicy, FirstNonce: dispatch.NewFirstNonce(n.name, w.random.Uint64()),
 		OwnsMessages: w.drawChance(0.8),
 	})
 	h.peers = &peerSet{process: h.process, serve: func(target *node, local, remote *endpoint) {
