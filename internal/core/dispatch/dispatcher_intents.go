@@ -103,11 +103,17 @@ func (d *Dispatcher) releaseBatches(now time.Duration, stage *hostedStage) {
 // releaseBatch sends the granted items, and reports whether there were any.
 func (d *Dispatcher) releaseBatch(now time.Duration, b *batch) bool {
 	stage := b.session.stage
+	for index := range b.scheduled.Items {
+		if visit := getItem(b.scheduled.Items[index].Request); b.verdicts[index] == verdictGranted && visit.message != nil && now > d.computeFailLateTime(visit) {
+			b.verdicts[index] = verdictDenied
+		}
+	}
 	d.revokeIntents(now, b, func(v verdict) bool { return v == verdictPending || v == verdictDenied })
 	for index := range b.scheduled.Items {
 		if visit := getItem(b.scheduled.Items[index].Request); b.verdicts[index] != verdictGranted || visit.message == nil {
 			b.verdicts[index] = verdictOmitted
 			b.scheduled.Items[index].Omit()
+			d.abortVisit(now, stage, visit)
 			stage.removeItem(visit)
 		}
 	}

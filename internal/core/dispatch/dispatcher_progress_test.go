@@ -194,3 +194,16 @@ func TestPostponedRequestLeavesTheCanary(t *testing.T) {
 		require.Len(t, d.workerByLink[testWorkerLink+LinkID(index)].joined.batches, 1, "copy %d", index)
 	}
 }
+
+func TestFailLateAppliesAfterASlowIntent(t *testing.T) {
+	chain := newTestChain(pb.EffectMode_EFFECT_MODE_AT_MOST_ONCE)
+	chain.Streams[0].FailLate = true
+	d := startIdleDispatcher(t, chain, &wire.WorkerHello{Stage: "a"})
+	d.receive(d.now, 0, []*wire.Item{{Route: []uint32{0}, DueClockUs: (intentTimeout / 4).Microseconds()}})
+	d.runWithProbes(intentTimeout / 2)
+	d.grantIntents()
+	d.runFor(10 * time.Millisecond)
+	require.Empty(t, d.batches)
+	require.Equal(t, wire.ItemKind_ITEM_KIND_REVOCATION, d.reports[0].Kind)
+	require.Equal(t, pb.CodeDeadlineExceeded, d.reports[1].Failure.GetCode())
+}
