@@ -6,4 +6,5 @@
 
 **Fix.** A submission that has started ends with 202, or with 504 before its accept. Its outcome is still withheld.
 
-**Tests.** `TestRevocationEndsAnHTTPWaitBeforeTheOutcome`, `TestRevocationTakesEffectOnOpenCalls`.
+**Tests.** `TestRevocationEndsAnHTTPWaitBeforeTheOutcome`, `TestRevocationTakesEffectOnOpenCalls`,
+`TestRevocationBeforeTheAcceptEndsASubmissionAsUnknown`. At first they allowed both answers, and so would have passed if the accept were always dropped.

@@ -142,6 +142,23 @@ func (g *testGateway) waitForOpenCalls(count int) {
 	testwait.Until(g.t, "the expected calls are open", func() bool { return g.listRoutes()[0].countOpenCalls() == count })
 }
 
+// waitForAcceptedCalls returns once count open calls have been given their accept.
+func (g *testGateway) waitForAcceptedCalls(count int) {
+	g.t.Helper()
+	route := g.listRoutes()[0]
+	testwait.Until(g.t, "the expected calls are accepted", func() bool {
+		route.mutex.Lock()
+		defer route.mutex.Unlock()
+		acceptedCount := 0
+		for _, c := range route.open {
+			if c.isAccepted {
+				acceptedCount++
+			}
+		}
+		return acceptedCount == count
+	})
+}
+
 // setRefusal returns once the gateway has a grant that refuses with code, or admits for "".
 func (g *testGateway) setRefusal(cell *fakeCell, code string) {
 	cell.update(func() { cell.refusalCode = code })

@@ -19,13 +19,24 @@ func TestRevocationEndsAnHTTPWaitBeforeTheOutcome(t *testing.T) {
 	cell, g := cluster.cell, cluster.startGateway(Options{})
 	cell.update(func() { cell.holdsOutcomes = true })
 	waitForAnswer := g.postAsync("", "k", "x")
-	g.waitForOpenCalls(1)
+	g.waitForAcceptedCalls(1)
 	read := make(chan httpAnswer)
 	go func() { read <- g.get("k?wait=outcome") }()
-	g.waitForOpenCalls(2)
+	g.waitForAcceptedCalls(2)
 	cell.changeChain(func(chain *pb.Chain) { chain.Tokens = chain.Tokens[:2] })
 	(<-read).expect(t, 401, "")
-	require.Contains(t, []string{"accepted", "unknown"}, waitForAnswer().Status, "an error would say that the submission added nothing")
+	require.Nil(t, waitForAnswer().expect(t, 202, "accepted").Outcome)
+	g.waitForOpenCalls(0)
+}
+
+func TestRevocationBeforeTheAcceptEndsASubmissionAsUnknown(t *testing.T) {
+	cluster := startCluster(t, 1)
+	cell, g := cluster.cell, cluster.startGateway(Options{CommitTimeout: time.Hour})
+	cell.update(func() { cell.dropsReplies = true })
+	waitForAnswer := g.postAsync("", "k", "x")
+	g.waitForOpenCalls(1)
+	cell.changeChain(func(chain *pb.Chain) { chain.Tokens = chain.Tokens[:2] })
+	waitForAnswer().expect(t, 504, "unknown")
 	g.waitForOpenCalls(0)
 }
 

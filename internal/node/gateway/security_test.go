@@ -38,16 +38,14 @@ func TestRevocationTakesEffectOnOpenCalls(t *testing.T) {
 	calls := submitRequests(sdk, "k", 1)
 	calls.waitForCounts(t, 1, 0)
 	waitForHTTP := g.postAsync("", "http", "x")
-	g.waitForOpenCalls(2)
+	g.waitForAcceptedCalls(2)
 
 	cell.changeChain(func(chain *pb.Chain) { chain.Tokens = chain.Tokens[:2] })
 	if answer := calls.waitForCounts(t, 1, 1)[0]; answer.Status != client.StatusAccepted || answer.Error.Code != pb.CodeUnauthenticated {
 		t.Errorf("the open call got %+v, expected accepted and unauthenticated", answer)
 	}
 	cell.finishRequests()
-	if answer := waitForHTTP(); answer.Outcome != nil || answer.Status != "accepted" && answer.Status != "unknown" {
-		t.Errorf("the open submission got %s, expected accepted or unknown", answer.body)
-	}
+	require.Nil(t, waitForHTTP().expect(t, 202, "accepted").Outcome)
 	g.get("http").expect(t, 401, "")
 	if answer, _ := sdk.Submit(t.Context(), client.Request{Stream: "team-a"}); answer.Status != client.StatusError {
 		t.Errorf("a new call got %+v, expected an error", answer)
