@@ -112,6 +112,20 @@ func TestPipelinedRequestIsNotDatedByALaterOne(t *testing.T) {
 	require.Less(t, p.readRequest().earliest, sentBefore)
 }
 
+func TestBufferedRequestIsNotDatedByABackgroundRead(t *testing.T) {
+	p := newSocketPair(t, func(*socketPair) {})
+	sentBefore := p.sendText(strings.Repeat(requestText, 3))
+	p.readRequest()
+	time.Sleep(100 * time.Millisecond)
+	p.sendText(requestText)
+	_, err := p.server.Read(make([]byte, 1))
+	require.NoError(t, err)
+	for range 2 {
+		p.writeResponse()
+		require.Less(t, p.readRequest().earliest, sentBefore)
+	}
+}
+
 func TestRequestThatIsReadInTheBackgroundHasItsOwnArrival(t *testing.T) {
 	p := newSocketPair(t, func(*socketPair) {})
 	p.sendText(requestText)

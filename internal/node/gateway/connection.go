@@ -41,10 +41,12 @@ type clientConn struct {
 	// verdict, if set, judges the outcome whose last byte is in the next Write.
 	verdict *verdict
 
-	// mutex guards head, because the HTTP server reads in the background during a handler.
+	// mutex guards the fields below, because the HTTP server reads in the background during a handler.
 	mutex sync.Mutex
 	// head holds the first bytes that were read since the last Write.
 	head []byte
+	// minBufferedArrival precedes the data of the last read into the HTTP server's buffer.
+	minBufferedArrival time.Duration
 }
 
 type handshake struct {
@@ -68,14 +70,20 @@ func (c *clientConn) Read(buffer []byte) (count int, err error) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.head = append(c.head, buffer[:min(count, maxHeadBytes-len(c.head))]...)
+	if len(buffer) > 1 { // the background read takes one byte, even while earlier requests are buffered
+		_, last, _ := c.socket.getArrivals()
+		c.minBufferedArrival = last.earliest
+	}
 	return count, err
 }
 
 // takeArrival returns the arrival of the first byte of request, whose header has just been read.
 func (c *clientConn) takeArrival(request *http.Request) arrival {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
 	first, last, hasFirst := c.socket.getArrivals()
 	pipelined := arrival{c.minPipelinedArrival, last.latest}
-	c.minPipelinedArrival = last.earliest
+	c.minPipelinedArrival = c.minBufferedArrival
 	if h := c.handshake; h != nil {
 		if !hasFirst || first.latest <= h.endedAt+maxHandshakeGap {
 			return h.hello
@@ -83,8 +91,6 @@ func (c *clientConn) takeArrival(request *http.Request) arrival {
 		// The gap may be the round trip of a client that waited for the handshake.
 		return arrival{first.earliest - (h.endedAt - h.hello.earliest), first.latest}
 	}
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
 	if hasFirst && strings.HasPrefix(string(c.head), request.Method+" ") {
 		return first
 	}

@@ -6,6 +6,7 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"net/http/httptest"
 	"strings"
 	"syscall"
 	"testing"
@@ -140,6 +141,21 @@ func TestFirstAttemptThatMayBeStaleIsRefusedWithoutWaitingForItsClient(t *testin
 	c, cause := g.newCall(&pb.Token{Streams: []string{"team-a"}}, &pb.Call{Request: &pb.Request{Stream: "team-a", Key: "k"}}, g.getTime())
 	require.Nil(t, cause)
 	require.Equal(t, pb.CodeOverloaded, g.confirmFirstAttempt(p.server, c).GetError().GetCode())
+}
+
+func TestFirstAttemptThatMayBeStaleKeepsAnEarlierAdmission(t *testing.T) {
+	cluster := startCluster(t, 1)
+	g := cluster.startGateway(Options{})
+	p := newSocketPair(t, func(p *socketPair) { p.sendText(requestText) })
+	p.server.idleSince = -24 * time.Hour
+	request := httptest.NewRequestWithContext(addConnection(t.Context(), p.server), http.MethodPost, "/", nil)
+	request.Header = http.Header{"Authorization": {"Bearer " + teamToken}, "Idempotency-Key": {`"k"`}}
+	request.SetPathValue("stream", "team-a")
+	parsed, _ := parseHTTPCall(request, false)
+	c, cause := g.newHTTPCall(request, &pb.Token{Streams: []string{"team-a"}}, parsed, g.getTime())
+	require.Nil(t, cause)
+	g.setRefusal(cluster.cell, pb.CodeOverloaded)
+	require.Nil(t, g.confirmFirstAttempt(p.server, c), "the call was charged to the gate twice")
 }
 
 func TestDistantClientGetsTimeToAcknowledge(t *testing.T) {

@@ -103,16 +103,25 @@ func (g *Gateway) serveCall(response http.ResponseWriter, request *http.Request,
 // expired, c starts only if its client still waits for it, and so has not resent it.
 func (g *Gateway) confirmFirstAttempt(connection *clientConn, c *call) *pb.Reply {
 	connection.sendResponsePrefix()
-	if g.getTime()-connection.idleSince < ledger.GetRetention(c.stream.Stream)/4 {
+	delay := g.getConfirmationDelay(connection, c)
+	if delay == 0 {
 		return nil
 	}
-	if code := c.route.admitBeforeDelay(c, usualAckDelay+g.options.LateMargin); code != "" {
+	if code := c.owner.admitAhead(c, delay); code != "" {
 		return c.route.declineUpload(c, code, c.describeRefusal(code))
 	}
 	if !connection.isClientWaiting() {
 		return c.route.declineUpload(c, pb.CodeUnavailable, "the client has closed the connection")
 	}
 	return nil
+}
+
+// getConfirmationDelay returns how long confirmFirstAttempt is expected to wait for the client of c, or 0 if it need not.
+func (g *Gateway) getConfirmationDelay(connection *clientConn, c *call) time.Duration {
+	if g.getTime()-connection.idleSince < ledger.GetRetention(c.stream.Stream)/4 {
+		return 0
+	}
+	return usualAckDelay + g.options.LateMargin
 }
 
 func (g *Gateway) checkAccess(authorization, stream string) *pb.Error {
@@ -210,6 +219,9 @@ func (g *Gateway) waitForReply(ctx context.Context, c *call, authorization strin
 			cause := g.checkAccess(authorization, c.stream.Name)
 			if cause == nil {
 				continue
+			}
+			if len(replies) > 0 { // select takes either of two ready cases
+				latest = <-replies
 			}
 			latest = newRevokedReply(c, latest, cause)
 		case <-ctx.Done():

@@ -33,7 +33,7 @@ func (g *Gateway) newHTTPCall(request *http.Request, token *pb.Token, parsed htt
 	if parsed.writtenKey == message.Request.Key || len(parsed.writtenKey) > pb.MaxKeyBytes {
 		return c, unquotedCause
 	}
-	if unquotedCause == nil && c.canBeRefused() && !parsed.isLarge && !c.owner.admitAhead(c) {
+	if unquotedCause == nil && c.canBeRefused() && !parsed.isLarge && c.owner.admitAhead(c, g.getConfirmationDelay(getConnection(request), c)) != "" {
 		return c, nil
 	}
 	lookup, cause := g.newCall(token, &pb.Call{Get: true, Request: &pb.Request{Stream: message.Request.Stream, Key: parsed.writtenKey}}, g.getTime())
@@ -52,12 +52,4 @@ func (g *Gateway) newHTTPCall(request *http.Request, token *pb.Token, parsed htt
 		return nil, reply.Error
 	}
 	return c, unquotedCause
-}
-
-// admitAhead takes the decision on c before it starts.
-func (r *route) admitAhead(c *call) (isAdmitted bool) {
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	c.refusalCode = r.admitLocked(c, r.gateway.getTime())
-	return c.isAdmitted
 }

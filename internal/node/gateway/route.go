@@ -177,13 +177,16 @@ func (r *route) admitLocked(c *call, now time.Duration) (refusalCode string) {
 	return refusalCode
 }
 
-// admitBeforeDelay admits a submission that starts only after delay, so that its refusal does not wait.
-func (r *route) admitBeforeDelay(c *call, delay time.Duration) (refusalCode string) {
+// admitAhead takes the one decision on a submission that starts only after delay, so that its refusal does not wait.
+func (r *route) admitAhead(c *call, delay time.Duration) (refusalCode string) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	c.transit += delay
-	defer func() { c.transit -= delay }()
-	return r.admitLocked(c, r.gateway.getTime())
+	if !c.isAdmitted && c.refusalCode == "" {
+		c.transit += delay
+		c.refusalCode = r.admitLocked(c, r.gateway.getTime())
+		c.transit -= delay
+	}
+	return c.refusalCode
 }
 
 // declineLocked answers a call that this gateway will not send.
