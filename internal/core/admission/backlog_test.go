@@ -67,3 +67,19 @@ func TestRunningBatchIsABacklogWhileNoWorkerIsFree(t *testing.T) {
 		require.Equal(t, expected, c.submit(0, request))
 	}
 }
+
+func TestBacklogKeepsWorkThatWaitsAtAStageOfSeveralRoutes(t *testing.T) {
+	chain := newTestChain(0, 0)
+	chain.Stages = append(chain.Stages, &pb.Stage{Name: "second", MaxBatch: 8})
+	chain.Streams[1].Route = []string{"only"}
+	gate, controller, state := NewGate(), NewController(chain, 1), newTwoStageState(1, scheduler.StageLoad{Workers: 1})
+	gate.Reset(chain)
+	first := &state.Load.Stages[0]
+	first.Workers = 100
+	for now := time.Second; now < 1300*time.Millisecond; now += DemandInterval {
+		gate.Install(now, controller.Grant(now, 0, gate.NextDemand(now), state))
+		first.Queued += countAdmitted(gate, now, Request{SizeBytes: 1000, Remaining: 5 * time.Second})
+		first.QueuedWork = time.Duration(first.Queued) * testItemCost
+	}
+	require.InDelta(t, 4, (time.Duration(first.Queued) * testWork).Seconds(), 1, "seconds of work for the second stage")
+}

@@ -34,7 +34,8 @@ type capacityModel struct {
 type stageCosts struct {
 	maxBatch float64
 	// successors holds the later stages that every route through this one has.
-	successors route.Set
+	// possibleSuccessors holds those that any has.
+	successors, possibleSuccessors route.Set
 	// setup and overhead are those of a batch, and extraWork the padding and retries of a request with meanItemWork.
 	setup, overhead, extraWork, meanItemWork float64
 	// By class, for a mean request: its item cost, its share of setup and extraWork, the length of its batch, and the time that it can wait.
@@ -86,6 +87,7 @@ func newCapacityModel(chain *pb.Chain, addedDeadlinesUs []int64) capacityModel {
 		}
 		for stage := range stages.All() {
 			m.stages[stage].successors &= stages
+			m.stages[stage].possibleSuccessors |= m.order.After(stages, stage)
 		}
 	}
 	return m
@@ -159,7 +161,7 @@ func (m *capacityModel) updateRoute(class int, stages route.Set, fixedTime float
 		batchingTimes[stage] = min(batchingShare*spareTime*math.Sqrt(costs.setup*costs.itemWork[class])/weightSum, (costs.maxBatch-1)*costs.itemWork[class])
 		slack -= min(batchingShare*batchingTimes[stage], maxKeptSetups*costs.setup)
 	}
-	slack = max(slack, minSlackShare*deadline)
+	slack = max(slack, minSlacminLimitShare*deadline)
 	for stage := range stages.All() {
 		if costs := &m.stages[stage]; slack > costs.slacks[class] {
 			extraWork := costs.extraWork * min(costs.itemWork[class]/costs.meanItemWork, 1)

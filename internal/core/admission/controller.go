@@ -290,18 +290,19 @@ func (c *Controller) advanceQueues(now time.Duration, state State) {
 		queue.recentSlowCount *= kept
 		floats.Scale(kept, queue.classVisits)
 		queue.unfinishedClass = findClass(c.capacity.deadlinesUs, queue.unfinishedDeadlineUs)
-		measured, lag := c.measureBacklogs(stage)
+		measured, possible, lag := c.measureBacklogs(stage)
 		queue.measuredWork = measured[scheduler.TierSurplus] / cellCount
 		for tier, classes := range queue.accounts {
 			classes.updateRates(elapsed, queue, costs)
-			classes.advance(elapsed, measured[tier]/cellCount, lag, costs, queue.findLoosestClass(scheduler.Tier(tier)), queue.load.Running >= queue.load.Workers)
+			classes.advance(elapsed, measured[tier]/cellCount, possible[tier]/cellCount, lag, costs, queue.findLoosestClass(scheduler.Tier(tier)), queue.load.Running >= queue.load.Workers)
 		}
 	}
 }
 
 // measureBacklogs returns, by account, the work for stage that the dispatchers report, and the seconds that an admitted
 // request may take to show in it. The requests that wait at an earlier stage count as far as they are likely to arrive.
-func (c *Controller) measureBacklogs(stage int) (measured [scheduler.TierCount]float64, lag float64) {
+// They count in possible instead if some route through that stage omits this one.
+func (c *Controller) measureBacklogs(stage int) (measured, possible [scheduler.TierCount]float64, lag float64) {
 	queue, costs := &c.queues[stage], &c.capacity.stages[stage]
 	load := &queue.load
 	setupWork := queue.setupWork.getValue(costs.setupWork[0]) + costs.setup*float64(load.Isolated)/float64(max(load.Queued, 1))
@@ -311,16 +312,19 @@ func (c *Controller) measureBacklogs(stage int) (measured [scheduler.TierCount]f
 	typicalWork := costs.itemWork[0] + costs.setupWork[0]
 	lag = loadLag.Seconds()
 	for index, upstreamCosts := range c.capacity.stages {
-		if upstream := &c.queues[index]; upstreamCosts.successors.Contains(stage) {
+		if upstream := &c.queues[index]; upstreamCosts.possibleSuccessors.Contains(stage) {
 			// This is the work here per second of item work there.
 			ratio := (queue.recentWork + typicalWork) / (upstream.recentItemWork + upstreamCosts.itemWork[0])
-			for tier, queued := range upstream.load.SumTiers() {
-				measured[tier] += ratio * queued.Work.Seconds()
+			sums := &possible
+			if upstreamCosts.successors.Contains(stage) {
+				sums, lag = &measured, lag+upstreamCosts.runTimes[0]
 			}
-			lag += upstreamCosts.runTimes[0]
+			for tier, queued := range upstream.load.SumTiers() {
+				sums[tier] += ratio * queued.Work.Seconds()
+			}
 		}
 	}
-	return measured, lag
+	return measured, possible, lag
 }
 
 func (c *Controller) updateStreams(now time.Duration) {

@@ -217,6 +217,9 @@ func (g *Gate) Admit(now time.Duration, request Request) (kind wire.AdmissionKin
 		claim.correction /= resendBacklogFactor
 	}
 	if !g.hasByteCredit(&request, claim) || !g.hasPlatformCredit(now, settings.deadline, claim) || !g.backlogs.tryAdd(now, &cost, claim, g.next) {
+		if claim.tier == scheduler.TierReserved { // all of a flood would otherwise compete with the reserved requests of others
+			stream.chargeReservation(settings, claim.tier, amount)
+		}
 		return 0, pb.CodeOverloaded
 	}
 	stream.charge(settings, claim.tier, &cost, amount, request.IsResend)

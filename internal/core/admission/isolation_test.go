@@ -106,3 +106,15 @@ func TestPauseRaisesNoCorrection(t *testing.T) {
 	require.Positive(t, c.lateCounts[0])
 	require.Zero(t, c.controller.streams[0].corrections[scheduler.TierSurplus].level)
 }
+
+func TestRefusedFloodClaimsNoMoreThanItsReservation(t *testing.T) {
+	c := newTestCell(newTestChain(10), testWorkers)
+	c.state.UnfinishedBytes = maxBudgetBytes
+	c.run(DemandInterval, nil)
+	require.Zero(t, c.submitBurst(1000, Request{}))
+	c.state.UnfinishedBytes = 0
+	c.run(DemandInterval, nil)
+	require.Equal(t, 100, c.submitBurst(100, Request{}))
+	// The gateway's share of the bucket of 54 requests has risen from a half.
+	require.NotEqual(t, scheduler.TierReserved, SelectTier(c.transit[30].ticket.kind))
+}

@@ -182,15 +182,16 @@ func (q *stageQueue) findLoosestClass(tier scheduler.Tier) int {
 
 // advance serves the backlogs for elapsed seconds and corrects them by the measured work. An estimate
 // above the measurement is work that the stages have not reported yet, or an error, and decays within lag.
+// possible is further work that may be waiting at earlier stages.
 // While isBusy, one batch of it may be the remainder of the running batch that frees the next worker.
-func (q accountQueue) advance(elapsed, measured, lag float64, costs *stageCosts, loosestClass int, isBusy bool) {
+func (q accountQueue) advance(elapsed, measured, possible, lag float64, costs *stageCosts, loosestClass int, isBusy bool) {
 	kept, addedWork, slacks := computeDecay(elapsed, lag), 0.0, costs.slacks
 	longestSlack := slacks[loosestClass]
 	for index := range q {
 		class := &q[index]
 		addedWork, class.addedWork = addedWork+class.addedWork, 0
 		predicted := max(class.backlog+addedWork-class.workers*elapsed, 0)
-		explained := measured
+		explained := measured + possible
 		if isBusy {
 			explained += costs.runTimes[index]
 		}

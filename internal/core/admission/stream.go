@@ -34,7 +34,7 @@ type streamAccount struct {
 	latenessUsed, resendLatenessUsed, latenessRate float64
 	// The next fields count multiples of usualWork. reservedUsed drains at the guaranteed rate, and burstUsed at what that leaves.
 	reservedUsed, burstUsed float64
-	// admitted is the recent admitted traffic, and surplus, over a longer time, its part beyond scheduler.TierReserved.
+	// admitted is the recent admitted or reserved traffic, and surplus, over a longer time, its part beyond scheduler.TierReserved.
 	admitted, surplus float64
 	drainedAt         time.Duration
 	usualWork         usualWork
@@ -184,6 +184,10 @@ func (a *streamAccount) charge(settings streamSettings, tier scheduler.Tier, cos
 	if settings.latenessRate > 0 {
 		*a.getLatenessBucket(isResend)++
 	}
+	a.chargeReservation(settings, tier, amount)
+}
+
+func (a *streamAccount) chargeReservation(settings streamSettings, tier scheduler.Tier, amount float64) {
 	a.admitted += amount
 	if tier == scheduler.TierReserved {
 		a.reservedUsed = min(a.reservedUsed+amount, settings.getReservedBucketSize())

@@ -5,7 +5,7 @@ import "time"
 const (
 	// A request is deferred by deferralFactor times its stream's backlog. In an overload, surplus is deferred by its square.
 	deferralFactor = 4
-	// Without an overload, surplus is deferred by at most 1/deferralDivisor of its deadline.
+	// It was accepted, so it is deferred by at most 1/deferralDivisor of its deadline, or twice that as surplus in an overload.
 	deferralDivisor = 4
 )
 
@@ -51,13 +51,11 @@ func (q *deadlineQueue) computeDeferral(request *Request) time.Duration {
 	queued := sumLaterTiers(q.pool.stage.surplus.getStream(request.Stream))
 	queued.add(-1, TierLoad{1, request.cost})
 	deferral := deferralFactor * max(q.estimateServiceTime(queued), 0)
-	switch {
-	case !q.isOverloaded:
-		return min(deferral, max(request.History.TotalTime, 0)/deferralDivisor)
-	case request.Tier == TierSurplus:
-		return deferralFactor * deferral
+	limit := max(request.History.TotalTime, 0) / deferralDivisor
+	if q.isOverloaded && request.Tier == TierSurplus {
+		return min(deferralFactor*deferral, 2*limit)
 	}
-	return deferral
+	return min(deferral, limit)
 }
 
 // assignDeferral is computeDeferral, except that a stream's deferral falls by at most half of the time that passes.

@@ -38,3 +38,15 @@ func TestDeferralKeepsTheOrderOfAStreamWhoseBacklogShrinks(t *testing.T) {
 	c.drain()
 	expectOnTime(t, c.requests, 1)
 }
+
+func TestDeferredBurstIsOnTimeWhileReservedRequestsHaveSlack(t *testing.T) {
+	c := newWarmCell(t, "", newTestStage(1))
+	c.scheduler.SetOverloadedStages(1)
+	c.advance(100 * ms)
+	c.tier = TierBurst
+	c.submitAll(800, 2*time.Second)
+	c.tier = TierReserved
+	c.offer(750, 5*time.Second, 2*time.Second)
+	c.drain()
+	expectOnTime(t, c.requests, 1)
+}
