@@ -50,6 +50,7 @@ func TestNoisyHostsDoNotStarveLooseStreams(t *testing.T) {
 	t.Parallel()
 	result, output := simulateShortReference(t, 800, "--seed", "903", "--cells", "4", "--dispatchers", "12",
 		"--round-trip", "3.2ms", "--jitter", "0.75", "--commit-delay", "3.5ms")
+	require.Greater(t, result.OnTimeShare(), 0.95, output)
 	var tightest, loose report.Counts
 	for _, stream := range result.Streams {
 		if stream.DeadlineMs <= 150 {

@@ -143,16 +143,8 @@ func TestPausedWorkerAddsNoSecondEffectOrResult(t *testing.T) {
 	g.release()
 	replacement, err := h.cluster.AddWorker(0, 0, 1, "")
 	require.NoError(t, err)
-	outcome := h.readOutcome(g.name)
-	// The leader sends a request again if its dispatcher stalls. Each such copy passes the first stage too.
-	count, copyCount := g.executionCount.Load(), int64(0)
-	for _, run := range h.getRecord().executions {
-		if run.Key == g.name.key && run.stage == 0 {
-			copyCount++
-		}
-	}
-	if outcome.Status != "succeeded" || count < 2 || count > copyCount+1 {
-		t.Errorf("got %+v after %d executions of %d copies, expected a success after one repeat", outcome.response, count, copyCount)
+	if outcome := h.readOutcome(g.name); outcome.Status != "succeeded" || g.executionCount.Load() != 2 {
+		t.Errorf("got %+v after %d executions, expected a success after 2", outcome.response, g.executionCount.Load())
 	}
 	require.NoError(t, replacement.Terminate(h.newTimeoutContext()))
 	require.NoError(t, paused.Resume())

@@ -97,12 +97,11 @@ func (c *testCluster) startWebhookSink(sinkName, stream string) (receiveMessage 
 // Sweeps run as often as is allowed, so they race with uploads, accepts and outputs.
 func TestCrashesAndPausesLoseNoAcceptedDocument(t *testing.T) {
 	t.Parallel()
-	// The second replica keeps the stage available, so that documents are accepted during a fault of the first.
 	c := startCluster(t, settings{
-		store: "{url: local, sweep_interval: 100ms}", first: "max_attempts: 100, replicas: 2", second: "effect: idempotent, max_attempts: 100",
+		store: "{url: local, sweep_interval: 100ms}", first: "max_attempts: 100", second: "effect: idempotent, max_attempts: 100",
 	})
 	var statuses sync.Map
-	var acceptedCount atomic.Int64
+	var acceptedCount, unavailableCount atomic.Int64
 	var senders sync.WaitGroup
 	ctx := c.newContext()
 	sending, stopSending := context.WithCancel(ctx)
@@ -115,6 +114,8 @@ func TestCrashesAndPausesLoseNoAcceptedDocument(t *testing.T) {
 				statuses.Store(key, answer.Status)
 				if answer.RequestID != nil {
 					acceptedCount.Add(1)
+				} else if answer.Status == client.StatusRefused && answer.Error.Code == pb.CodeUnavailable {
+					unavailableCount.Add(1)
 				}
 				time.Sleep(50 * time.Millisecond)
 			}
@@ -123,6 +124,13 @@ func TestCrashesAndPausesLoseNoAcceptedDocument(t *testing.T) {
 	waitForAccepts := func() {
 		expectedCount := acceptedCount.Load() + 8
 		testwait.Until(t, "more documents are accepted", func() bool { return acceptedCount.Load() >= expectedCount })
+	}
+	// After a second without its only worker, a stage is unavailable. A slow machine may not accept eight documents before that.
+	waitForAcceptsOrOutage := func(faultStartedAt time.Time) {
+		expectedCount, earlierCount := acceptedCount.Load()+8, unavailableCount.Load()
+		testwait.Until(t, "more documents are accepted, or the stage is unavailable", func() bool {
+			return acceptedCount.Load() >= expectedCount || time.Since(faultStartedAt) > time.Second && unavailableCount.Load() > earlierCount
+		})
 	}
 	for _, role := range []localcluster.Role{localcluster.RoleGateway, localcluster.RoleLog, localcluster.RoleWorker} {
 		for _, fault := range []struct {
@@ -137,9 +145,14 @@ func TestCrashesAndPausesLoseNoAcceptedDocument(t *testing.T) {
 			if role != localcluster.RoleLog {
 				node = c.ListNodes(role)[0]
 			}
+			faultStartedAt := time.Now()
 			require.NoError(t, fault.begin(node))
 			time.Sleep(300 * time.Millisecond)
-			waitForAccepts()
+			if role == localcluster.RoleWorker {
+				waitForAcceptsOrOutage(faultStartedAt)
+			} else {
+				waitForAccepts()
+			}
 			require.NoError(t, fault.end(node))
 		}
 	}

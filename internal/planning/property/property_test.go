@@ -63,6 +63,11 @@ func TestCostOfAdmissionIsBoundedForSpikesThatBarelyFit(t *testing.T) {
 	for _, name := range []string{"on-time", "goodput", "isolated"} {
 		require.Empty(t, properties[name](s), name)
 	}
+	for _, name := range []string{"free", "monotonic"} {
+		violation := properties[name](s)
+		require.NotEmpty(t, violation, "%s holds: remove it from the expected failures and from the README's known issues", name)
+		t.Logf("expected failure of %s: %s", name, violation)
+	}
 }
 
 // Without a reserve in the backlog limits, 2% to 5% of the accepted requests of these workloads are late on a small fleet.

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -57,20 +58,16 @@ func TestDesiredReplicasOfASmallFleetStayNearWhatHolds(t *testing.T) {
 func TestWaitsThatCauseMissesRaiseDesiredReplicas(t *testing.T) {
 	skipIfShort(t)
 	t.Parallel()
-	// One episode decides a run's misses, so the streams are summed over several runs.
-	countsByStream := map[string]report.Counts{}
 	for offset := range uint64(4) {
-		w := workload.Generate(308)
-		w.Seed, w.WarmupSeconds, w.DurationSeconds = w.Seed+offset, 16, 100
-		fleet := workload.Fleet{{{5, 4, 5, 8, 3, 20, 12, 34, 6, 24}}}
-		for _, stream := range runAndCheck(t, Config{Workload: w, Fleet: fleet, Platform: NewLocalPlatform(), ScalingInterval: 2 * time.Second}).Streams {
-			stream.Add(countsByStream[stream.Name])
-			countsByStream[stream.Name] = stream.Counts
-		}
-	}
-	for name, counts := range countsByStream {
-		if counts.OnTimeShare() < 0.97 {
-			t.Errorf("stream %s has %+v, expected 97%% on time", name, counts)
-		}
+		t.Run(fmt.Sprint("seed-", 308+offset), func(t *testing.T) {
+			t.Parallel()
+			w := workload.Generate(308)
+			w.Seed, w.WarmupSeconds, w.DurationSeconds = w.Seed+offset, 16, 100
+			fleet := workload.Fleet{{{5, 4, 5, 8, 3, 20, 12, 34, 6, 24}}}
+			result := runAndCheck(t, Config{Workload: w, Fleet: fleet, Platform: NewLocalPlatform(), ScalingInterval: 2 * time.Second})
+			if worst := result.FindWorstStream(); worst.OnTimeShare() < 0.97 {
+				t.Errorf("stream %s has %+v, expected 97%% on time", worst.Name, worst.Counts)
+			}
+		})
 	}
 }

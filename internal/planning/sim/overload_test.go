@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -25,30 +26,25 @@ func TestFloodOfOneStreamLeavesTheOthersOnTimeFromItsStart(t *testing.T) {
 		t.Parallel()
 		w := loadWorkload(t, "overload")
 		w.WarmupSeconds, w.DurationSeconds = 4, 8
-		expectIsolatedFlood(t, 0, 10, Config{Workload: w, Fleet: workload.Fleet{{{35, 46, 62, 47, 44, 36}}}, Platform: NewLocalPlatform()})
+		expectIsolatedFlood(t, Config{Workload: w, Fleet: workload.Fleet{{{35, 46, 62, 47, 44, 36}}}, Platform: NewLocalPlatform()}, 0, 10)
 	})
 	t.Run("demo", func(t *testing.T) {
 		t.Parallel()
-		var configs []Config
 		for seed := range uint64(8) {
-			configs = append(configs, newDemoConfig(t))
-			configs[seed].Workload.Seed = seed + 1
+			config := newDemoConfig(t)
+			config.Workload.Seed += seed
+			t.Run(fmt.Sprint("seed-", config.Workload.Seed), func(t *testing.T) { expectIsolatedFlood(t, config, 1, 20) })
 		}
-		expectIsolatedFlood(t, 1, 20, configs...)
 	})
 }
 
 // expectIsolatedFlood multiplies the rate of team-02 by factor from startSeconds on. The
-// other streams are summed by deadline and over configs, because a few seconds of a small one are too few requests.
-func expectIsolatedFlood(t *testing.T, startSeconds, factor float64, configs ...Config) {
+// other streams are summed by deadline, because a few seconds of a small one are too few requests.
+func expectIsolatedFlood(t *testing.T, config Config, startSeconds, factor float64) {
 	const flooded = "team-02"
-	var streams []report.Stream
-	for _, config := range configs {
-		config.Workload.Events = []workload.Event{{Kind: workload.EventRate, Target: flooded, Window: workload.Window{AtSeconds: startSeconds}, Factor: factor}}
-		streams = append(streams, runAndCheck(t, config).Streams...)
-	}
+	config.Workload.Events = []workload.Event{{Kind: workload.EventRate, Target: flooded, Window: workload.Window{AtSeconds: startSeconds}, Factor: factor}}
 	countsByDeadline := map[float64]report.Counts{}
-	for _, stream := range streams {
+	for _, stream := range runAndCheck(t, config).Streams {
 		if stream.Name != flooded {
 			stream.Add(countsByDeadline[stream.DeadlineMs])
 			countsByDeadline[stream.DeadlineMs] = stream.Counts
