@@ -8,11 +8,13 @@ import (
 	"github.com/stretchr/testify/require"
 
 	pb "example.com/vireo/api/vireov1"
+	"example.com/vireo/internal/sys/testwait"
 )
 
 func TestGRPCReplyIsJudgedAfterItsWaitForFlowControl(t *testing.T) {
 	const shortDeadline, callCount = time.Second, 20
-	stream := startCluster(t, 1).startGateway(Options{}).openExchange(teamToken)
+	g := startCluster(t, 1).startGateway(Options{})
+	stream := g.openExchange(teamToken)
 	require.NoError(t, stream.Send(&pb.CallBatch{Ping: 1}))
 	pong, err := stream.Recv()
 	require.NoError(t, err)
@@ -25,7 +27,7 @@ func TestGRPCReplyIsJudgedAfterItsWaitForFlowControl(t *testing.T) {
 	}
 	calls[0].Request.Payload = make([]byte, pb.MaxPayloadBytes) // its result exceeds the window, which opens only at Recv
 	require.NoError(t, stream.Send(&pb.CallBatch{Calls: calls, SentAt: &pb.ClockInterval{EarliestUs: pong.ClockUs, LatestUs: pong.ClockUs}}))
-	time.Sleep(shortDeadline)
+	testwait.Until(t, "the deadline has passed", func() bool { return (g.getTime() - shortDeadline).Microseconds() > pong.ClockUs+1 })
 	for finishedCount := 0; finishedCount < callCount; {
 		batch, err := stream.Recv()
 		require.NoError(t, err)
