@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"time"
 
+	"github.com/google/renameio/v2"
 	"golang.org/x/sys/unix"
 
 	"example.com/vireo/internal/storage/datadir"
@@ -32,7 +33,7 @@ type clockAnchors struct {
 	path         string
 }
 
-// anchorFile is a clockAnchor on the machine's monotonic clock, which lasts until a reboot. The file therefore needs no sync.
+// anchorFile is a clockAnchor on the machine's monotonic clock, which lasts until a reboot.
 type anchorFile struct {
 	BootID      string        `json:"boot_id"`
 	Term        uint64        `json:"term"`
@@ -114,5 +115,5 @@ func (n *Node) saveAnchor(anchor clockAnchor) error {
 	if err != nil {
 		return err
 	}
-	return os.WriteFile(n.anchors.path, content, 0o600)
+	return renameio.WriteFile(n.anchors.path, content, 0o600)
 }

@@ -4,6 +4,7 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"os"
+	"path/filepath"
 	"runtime"
 	"testing"
 	"time"
@@ -255,4 +256,18 @@ func TestSnapshotVoidsTheAnchorOfTheLogClock(t *testing.T) {
 	n.observeCommit(raftlog.Entry{Index: 900, Term: 4}, 0)
 	l := startTestTerm(4, time.Hour, &n.anchors, ledger.ClockState{LastClock: 130 * time.Second, LostTerm: 3})
 	require.Equal(t, 130*time.Second, l.now+l.clockOffset)
+}
+
+// A kill during a write in place would leave an empty file.
+func TestSavedAnchorIsReplacedAtomically(t *testing.T) {
+	if runtime.GOOS != "linux" {
+		t.Skip("only Linux has a boot ID")
+	}
+	n := &Node{openedAt: time.Now(), anchors: clockAnchors{path: filepath.Join(t.TempDir(), "CLOCK")}}
+	require.NoError(t, n.saveAnchor(clockAnchor{term: 4}))
+	require.NoError(t, os.Link(n.anchors.path, n.anchors.path+".link"))
+	require.NoError(t, n.saveAnchor(clockAnchor{term: 5}))
+	content, err := os.ReadFile(n.anchors.path + ".link")
+	require.NoError(t, err)
+	require.Contains(t, string(content), `"term":4`)
 }
