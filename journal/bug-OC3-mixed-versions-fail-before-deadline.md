@@ -5,7 +5,8 @@
 **Cause.** The fixes of H6 and HB4 also set `clock_lost` after a delay that they had measured. 05b570c reads that field as "every earlier deadline has passed", which is H1.
 
 **Fix.** The field again means only an outage of unknown length. The ledger remembers the term of the last `clock_lags` separately, in a field that 05b570c ignores.
+The fix of LC6, made at the same time, repeats the lags in every term, which would have made requests `completed_late` after two plain leader changes. So only changed lags count.
 
 **Cost.** A leader of 05b570c does not count such a delay in `completed_late` or for `fail_late`.
 
-**Tests.** `TestMeasuredDelayOfACommitIsNotLoggedAsALostClock`, `TestClockLagsAloneMakeEarlierTermsLate`.
+**Tests.** `TestMeasuredDelayOfACommitIsNotLoggedAsALostClock`, `TestClockLagsAloneMakeEarlierTermsLate`, `TestRepeatedClockLagsMakeNoFurtherTermLate`.

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -70,7 +71,8 @@ func (p position) advance(index, term uint64, entry *wire.LogEntry) position {
 		p.clockUS = max(p.clockUS, entry.ClockUs)
 		p.clockDeficitUS = p.clockUS - entry.ClockUs
 	}
-	if len(entry.ClockLags) > 0 {
+	isSameLag := func(a, b *wire.ClockLag) bool { return a.MaxTerm == b.MaxTerm && a.LagUs == b.LagUs }
+	if len(entry.ClockLags) > 0 && !slices.EqualFunc(entry.ClockLags, p.clockLags, isSameLag) { // later terms repeat them
 		p.clockLags, p.clockLagTerm = entry.ClockLags, term
 	}
 	p.minUploadIndex = max(p.minUploadIndex, entry.MinUploadIndex)

@@ -220,6 +220,11 @@ func TestClockLagsAloneMakeEarlierTermsLate(t *testing.T) {
 	require.NotZero(t, f.GetClockState().LostTerm)
 }
 
+func TestRepeatedClockLagsMakeNoFurtherTermLate(t *testing.T) {
+	newEntry := func() *wire.LogEntry { return &wire.LogEntry{ClockLags: []*wire.ClockLag{{MaxTerm: 1, LagUs: 7}}} }
+	require.EqualValues(t, 2, position{}.advance(1, 2, newEntry()).advance(2, 3, newEntry()).clockLagTerm)
+}
+
 func TestFeedIsNeverTrimmedPastASink(t *testing.T) {
 	f := newMemoryFixture(t)
 	expectStart := func(expected uint64) {
