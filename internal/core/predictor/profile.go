@@ -111,6 +111,11 @@ func (p *Profile) PredictItem(document Document) ItemPrediction {
 	}
 }
 
+// CountObservedItems returns about how many recent items the costs of document's stream and type are based on.
+func (p *Profile) CountObservedItems(document Document) int {
+	return int(p.classes.classes[document.class].itemCount)
+}
+
 // Padding returns the share, in [0, 1], of the difference to the SizeCost of
 // the batch's largest document that every other item also pays.
 func (p *Profile) Padding() float64 { return p.curve.Padding }

@@ -7,6 +7,7 @@ import (
 
 // dispatchPool offers a batch to the ready workers of pool, best first.
 func (s *Stage) dispatchPool(now time.Duration, pool *Pool) {
+	s.predictQueuedAgain(now)
 	if now-pool.accountsReviewedAt >= ExchangeInterval {
 		pool.reviewAccounts(now)
 	}
@@ -202,6 +203,9 @@ func (s *Stage) CompleteBatch(now time.Duration, batch *Batch, runTime, waitTime
 			item.Request.visit.stage, item.Request.lastWorker = nil, worker // resumeVisit needs visit.sequence
 			item.Request.liveAttempts--
 			currentItems++
+			if item.Request.unmeasuredLimit > 0 && !slices.Contains(s.remeasuredStreams, item.Request.Stream) {
+				s.remeasuredStreams = append(s.remeasuredStreams, item.Request.Stream)
+			}
 		}
 	}
 	if !worker.detachBatch(batch) {

@@ -62,6 +62,8 @@ type Request struct {
 	// costVariance and modeCost are those of predictor.ItemPrediction.
 	costVariance float64
 	modeCost     time.Duration
+	// unmeasuredLimit is the result of computeUnmeasuredLimit.
+	unmeasuredLimit int32
 	// stageDeadline is the end of the stage budget.
 	stageDeadline time.Duration
 
@@ -112,9 +114,7 @@ func (r *Request) StageDeadline() time.Duration { return r.stageDeadline }
 // Enqueue makes request ready for the stage.
 func (s *Stage) Enqueue(now time.Duration, request *Request) {
 	request.document = s.model.DescribeDocument(request.Stream, request.SizeBytes, request.Type).WithInput(request.Bytes)
-	prediction := s.profile().PredictItem(request.document)
-	request.cost, request.sizeCost = prediction.Mean, prediction.SizeCost
-	request.costVariance, request.modeCost = prediction.Variance, prediction.ModeCost
+	s.predictCost(request)
 	request.class = computeClassIndex(getNominalDeadline(s.chain, request.Stream, request.History.TotalTime))
 	request.attempts = int32(max(request.LostAttempts, request.FailedAttempts))
 	request.enqueuedAt, request.stageDeadline, request.declinedCount = now, request.Deadline, 0
@@ -122,6 +122,13 @@ func (s *Stage) Enqueue(now time.Duration, request *Request) {
 	s.beginVisit(request)
 	s.pushRequest(now, request)
 	s.measureArrival(now, request)
+}
+
+func (s *Stage) predictCost(request *Request) {
+	prediction := s.profile().PredictItem(request.document)
+	request.cost, request.sizeCost = prediction.Mean, prediction.SizeCost
+	request.costVariance, request.modeCost = prediction.Variance, prediction.ModeCost
+	request.unmeasuredLimit = s.computeUnmeasuredLimit(request)
 }
 
 // TakeQueued removes and returns every request that is in no batch.

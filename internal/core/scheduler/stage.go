@@ -48,6 +48,9 @@ type Stage struct {
 	// restrictedWork is the part of queuedWork that the last Summary left out.
 	restrictedWork time.Duration
 	surplus        queuedSurplus
+	// remeasuredStreams have completed a request with an unmeasuredLimit since predictedAgainAt.
+	remeasuredStreams []int
+	predictedAgainAt  time.Duration
 	stageMeters
 	arrivals     workRate
 	platformLoad float64
