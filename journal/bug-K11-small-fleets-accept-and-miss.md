@@ -7,3 +7,9 @@ Found by the property test. Over 1% of the accepted requests were late in 43% of
 - **Failed attempts.** Adding the late work to each backlog, ending the exemption of reserved requests, and dividing unexplained work by rates gained nothing. A share of 55% failed on 2 instead of 6, but `free` failed on 12 instead of 8. Rates over 0.2 s gained one workload, and caused refusals at a cold start.
 - **Cost.** `free` failed on 9 of the 20 instead of 6, and `varied-55` needs 7 replicas instead of 6. The reference holds at 610 in the simulator, with no refusal. An unreserved burst that needs over 70% of its slack is partly refused.
 - **Tests.** `TestSmallFleetsRefuseSpikesInTime`.
+
+## Two further causes
+
+- **Work upstream was forgotten.** A backlog decayed to the reported queues, which omitted an earlier stage unless all of its routes led on. The estimate now keeps that work. A flood on `varied-30` has 41 late requests instead of 3,504. `TestBacklogKeepsWorkThatWaitsAtAStageOfSeveralRoutes` shows it.
+- **Deferrals had no bound.** On `varied-59`, accepted bursts were late behind a queue of a third of their deadline. A deferral is now at most a quarter of the deadline, or half for surplus. The mean late share of 20 tuning workloads fell from 0.40% to 0.31%, with the same failures of `isolated`. `TestDeferredBurstIsOnTimeWhileReservedRequestsHaveSlack` shows it.
+- **Remains.** `varied-24` is late in a spike of 200 ms, in which a stage's queue holds twice the work that its backlogs show. `varied-53` admits for 100 ms after it has lost its only worker.

@@ -6,3 +6,10 @@ Found by the property test, and pinned by the admission tester. 12 to 84 of 375 
 - **Fix.** A rise of the shared curve is not charged (`shared_costs.go`). This is partial: the script still has 0 to 14 misses. In one run they were late by up to 19 s, probably in batches with documents whose cost was not yet known.
 - **Cost.** A stream whose own documents get costlier at the same size, and move the shared curve, shrinks all reservations at a full stage.
 - **Tests.** `TestRiseOfSharedCostsKeepsTheReservation`.
+
+## Two further causes
+
+- **Unknown costs filled batches.** A new stream's queued documents kept their guessed cost, and ran in full batches. Their batches now grow with the evidence, and the queued ones are predicted anew (`unmeasured.go`). The script had 0 to 41 misses in ten runs before, and 0 to 4 in eight after. A new stream's first burst pays a few more setups. `unmeasured_test.go` shows both.
+- **A refused flood stayed reserved.** Only admitted requests used up the bucket, so all of a flood competed in the reserved tier and raised its margin. Refused ones now count. The others' loss on `varied-42` fell from 20% to none. `TestRefusedFloodClaimsNoMoreThanItsReservation` shows it.
+- **Failed attempts.** A longer limit, or no margin, for streams of a low rank gained nothing.
+- **Remains.** On `varied-49`, a stream's own spike meets the start of a flood while both are bursts.

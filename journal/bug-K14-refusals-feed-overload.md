@@ -7,3 +7,13 @@ Found by the admission tester, with closed-loop clients. 85% of their attempts w
 - **Failed attempts.** Sustaining it only by late outcomes lost the proportions between floods, and made a wrong model late in cycles. Old late requests and short stalls restored all of it, until its rise was limited. Requiring 10% of slow outcomes cost `varied-55` its isolation.
 - **Cost.** None measured.
 - **Tests.** `overload_test.go`.
+
+## The closed loop (AB1)
+
+The tester of those fixes showed that the loop stayed refused, with accepted requests up to 9 s late. Its unit test had been lowered to 800 clients, and has 1,000 again.
+
+- **Cause.** A surplus request was deferred by 16 times its stream's backlog. While that shrank, new requests overtook accepted ones, whose slow outcomes sustained the margin.
+- **Fix.** A stream's deferral falls by at most half of the time that passes. An outcome is slow from 60% of its time. Ranks keep the proportions between floods once the margin has ended. The script passes.
+- **Failed attempts.** A deferral that falls as fast as time passes gives all requests one place in the order, and 8% were still late. With outcomes slow from 70%, `varied-55` had 1.3% late.
+- **Cost.** The loop is still refused for about eight deadlines after the burst, and for good if it needs over 60% of its deadline.
+- **Tests.** `TestDeferralKeepsTheOrderOfAStreamWhoseBacklogShrinks`, `TestClosedLoopThatFitsStopsBeingRefusedAfterABurst`.

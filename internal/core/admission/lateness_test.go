@@ -125,13 +125,15 @@ func TestOverdueRequestsCountBeforeTheyFinish(t *testing.T) {
 
 func TestRefusalsEndSoonAfterRepeatedPeriodsOfLateness(t *testing.T) {
 	c, rates := newTightCell()
-	for _, duration := range []time.Duration{4 * time.Second, 2 * time.Second, 2 * time.Second} {
+	for range 2 { // the second period starts early in the recovery from the first
 		c.hiddenDelay = time.Second
-		c.run(duration, rates)
+		c.run(4*time.Second, rates)
 		c.hiddenDelay = 0
-		c.run(2*time.Second, rates)
+		for step := 0; step < 50 && c.controller.streams[0].lateness.rate == minLatenessRate; step++ {
+			c.run(streamInterval, rates)
+		}
 	}
-	c.run(5*time.Second, rates)
+	c.run(7*time.Second, rates)
 	c.resetCounts()
 	c.run(10*time.Second, rates)
 	require.Zero(t, c.refusedCounts[0])

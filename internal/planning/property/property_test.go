@@ -98,11 +98,19 @@ func TestIsolationOnUntunedWorkloads(t *testing.T) {
 	}
 }
 
+// Without -property.count, this runs on two workloads that show the open bugs K11 and K12, and expects each property to fail.
 func TestPropertiesOnManyWorkloads(t *testing.T) {
-	if *seedCount == 0 {
-		t.Skip("set -property.count to run")
+	if testing.Short() {
+		t.Skip("takes at least 30 s of CPU")
 	}
-	names := slices.Sorted(maps.Keys(properties))
+	var seeds []uint64
+	for offset := range *seedCount {
+		seeds = append(seeds, *firstSeed+offset)
+	}
+	names, isFailureExpected := slices.Sorted(maps.Keys(properties)), *seedCount == 0
+	if isFailureExpected {
+		seeds, names = []uint64{7024, 7046}, []string{"free", "goodput", "isolated", "on-time"}
+	}
 	if *selected != "" {
 		names = strings.Split(*selected, ",")
 	}
@@ -112,12 +120,15 @@ func TestPropertiesOnManyWorkloads(t *testing.T) {
 		for _, name := range names {
 			passedCount := feasibleCount - violationCounts[name]
 			t.Logf("%s holds on %d of %d workloads", name, passedCount, feasibleCount)
-			if float64(passedCount) < requiredShare*float64(feasibleCount) {
+			switch holds := float64(passedCount) >= requiredShare*float64(feasibleCount); {
+			case holds && isFailureExpected:
+				t.Errorf("%s holds on seeds %v: measure it with -property.count, and update these seeds or the README's known issues", name, seeds)
+			case !holds && !isFailureExpected:
 				t.Errorf("%s holds on fewer than %g%% of the workloads", name, 100*requiredShare)
 			}
 		}
 	})
-	for seed := *firstSeed; seed < *firstSeed+*seedCount; seed++ {
+	for _, seed := range seeds {
 		t.Run(fmt.Sprint("varied-", seed), func(t *testing.T) {
 			t.Parallel()
 			violations := listViolations(t, seed, names)
