@@ -161,7 +161,7 @@ func (m *capacityModel) updateRoute(class int, stages route.Set, fixedTime float
 		batchingTimes[stage] = min(batchingShare*spareTime*math.Sqrt(costs.setup*costs.itemWork[class])/weightSum, (costs.maxBatch-1)*costs.itemWork[class])
 		slack -= min(batchingShare*batchingTimes[stage], maxKeptSetups*costs.setup)
 	}
-	slack = max(slack, minSlacminLimitShare*deadline)
+	slack = max(slack, minSlackShare*deadline)
 	for stage := range stages.All() {
 		if costs := &m.stages[stage]; slack > costs.slacks[class] {
 			extraWork := costs.extraWork * min(costs.itemWork[class]/costs.meanItemWork, 1)

@@ -7,8 +7,8 @@ const (
 	// waits still needs that share of this time, up to maxKeptSetups times a stage's setup.
 	batchingShare = 0.8
 	maxKeptSetups = 5.0
-	// minSlacminLimitShare of its deadline is the slack of a class that a mean request barely fits.
-	minSlacminLimitShare = 0.1
+	// minSlackShare of its deadline is the slack of a class that a mean request barely fits.
+	minSlackShare = 0.1
 	// The tighter classes' recent rate is expected to continue. In an overload it lags behind, and counts overloadRateShare times.
 	overloadRateShare = 1.3
 	// A backlog may fill maxLimitShare of the time that a class can wait, less one batch, errorLags times loadLag and the utilization
