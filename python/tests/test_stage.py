@@ -52,6 +52,23 @@ def test_each_kind_of_result_is_encoded() -> None:
     ]
 
 
+def test_subclasses_of_bytes_and_str_are_encoded() -> None:
+    class Label(bytes):
+        pass
+
+    class Name(str):
+        pass
+
+    results: list[stage.ItemResult] = [
+        Label(b"a"),
+        stage.Result(Label(b"a"), effect=Label(b"b"), skip_to=Name("index")),
+    ]
+    assert post_batch(lambda _: results, b"", b"") == [
+        {"output": "YQ=="},
+        {"output": "YQ==", "effect": "Yg==", "skip_to": "index"},
+    ]
+
+
 @pytest.mark.parametrize("result", ["text", None, stage.Result("text")])  # type: ignore[arg-type]
 def test_result_that_is_not_bytes_is_an_error(result: Any) -> None:
     assert "expected bytes" in post_batch(lambda _: [result], b"")[0]["error"]["message"]

@@ -37,6 +37,7 @@ type ObjectClient struct {
 	// hasSettings is set once a dispatcher has said whether there is a store.
 	hasSettings             atomic.Bool
 	readOutage, writeOutage outage
+	readChecker             readChecker
 }
 
 // ApplySettings takes the settings of a batch. The log nodes at Addresses may all have been replaced.

@@ -47,7 +47,7 @@ func (c *ObjectClient) ReadObject(ctx context.Context, stream string, object *pb
 		content, err = store.ReadAll(ctx, stream, object)
 		return err
 	}
-	err = c.runTransfer(ctx, &c.readOutage, read, func(ctx context.Context, store *objectstore.Store) error {
+	probe := func(ctx context.Context, store *objectstore.Store) error {
 		reader, err := store.Open(ctx, stream, object)
 		if err != nil {
 			return err
@@ -55,7 +55,12 @@ func (c *ObjectClient) ReadObject(ctx context.Context, stream string, object *pb
 		defer reader.Close()
 		_, err = io.Copy(io.Discard, io.LimitReader(reader, 1))
 		return err
-	})
+	}
+	if err := c.readChecker.checkObject(func() error { return c.runTransfer(c.Lifetime, &c.readOutage, probe, probe) }); err != nil {
+		return nil, err
+	}
+	err = c.runTransfer(ctx, &c.readOutage, read, probe)
+	c.readChecker.observeError(err)
 	return content, err
 }
 

@@ -9,6 +9,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -26,6 +28,8 @@ type mockStore struct {
 	// deniedCalls is the prefix of "METHOD NAME" in the calls that fail, of which there have been deniedCount.
 	deniedCalls atomic.Value
 	deniedCount atomic.Int64
+	// isSilent makes those calls hang.
+	isSilent atomic.Bool
 }
 
 func startMockStore(t *testing.T) *mockStore {
@@ -47,6 +51,9 @@ func (s *mockStore) ServeHTTP(response http.ResponseWriter, request *http.Reques
 		_, _ = io.WriteString(response, "<ListBucketResult></ListBucketResult>")
 	case strings.HasPrefix(request.Method+" "+name, s.deniedCalls.Load().(string)):
 		s.deniedCount.Add(1)
+		if s.isSilent.Load() {
+			<-s.Lifetime.Done()
+		}
 		response.WriteHeader(http.StatusForbidden)
 	case request.Method == http.MethodPut:
 		s.objects.Store(name, body)
@@ -112,4 +119,34 @@ func TestProbesLeaveOneObjectThatNoRequestRetains(t *testing.T) {
 		terms = append(terms, name.Term)
 	}
 	require.Equal(t, []uint64{0}, terms)
+}
+
+func TestHangingObjectDoesNotHoldAWorkerAfterAFailedRead(t *testing.T) {
+	s := startMockStore(t)
+	var objects [2]*pb.Object
+	for index := range objects {
+		var err error
+		objects[index], err = s.writeObject()
+		require.NoError(t, err)
+	}
+	s.deniedCalls.Store(http.MethodGet)
+	require.Error(t, s.readObject(objects[0]))
+	s.deniedCalls.Store("GET " + objects[1].Name)
+	testwait.Until(t, "the outage ends", func() bool { return s.readObject(objects[0]) == nil })
+	s.isSilent.Store(true)
+	require.ErrorIs(t, s.readObject(objects[1]), errStoreUnavailable, "any other error takes MaxStallTimeout")
+	testwait.Until(t, "the other object is read", func() bool { return s.readObject(objects[0]) == nil })
+}
+
+func TestReadCheckAdaptsToTheLatencyOfTheStore(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var checker readChecker
+		probeSlowly := func() error { time.Sleep(5 * time.Second); return nil }
+		checker.observeError(io.ErrUnexpectedEOF)
+		require.ErrorIs(t, checker.checkObject(probeSlowly), errStoreUnavailable)
+		time.Sleep(10 * time.Second)
+		require.NoError(t, checker.checkObject(probeSlowly))
+		time.Sleep(readCheckPeriod)
+		require.NoError(t, checker.checkObject(func() error { return io.ErrUnexpectedEOF }), "the checks have ended")
+	})
 }

@@ -118,7 +118,7 @@ class _Batch(msgspec.Struct):
     timeout_ms: float = 0
 
 
-_CODECS: dict[str, tuple[Callable[[bytes], _Batch], Callable[[object], bytes]]] = {
+_CODECS: dict[str, tuple[Callable[[bytes], _Batch], Callable[..., bytes]]] = {
     "application/msgpack": (msgspec.msgpack.Decoder(_Batch).decode, msgspec.msgpack.encode),
     "application/json": (msgspec.json.Decoder(_Batch).decode, msgspec.json.encode),
 }
@@ -199,10 +199,10 @@ def _convert_exception(error: BaseException, item_count: int = 1) -> StageError:
 
 def _encode_result(result: object) -> object:
     match result:
-        case Result(output=bytes(), effect=bytes(), final=final, skip_to=skip_to):
+        case Result(bytes(output), bytes(effect), final, skip_to):
             is_name = skip_to is None or (isinstance(skip_to, str) and skip_to.isprintable())
             if is_name and isinstance(final, bool | None):
-                return result
+                return Result(output, effect, final, skip_to)  # a subclass may have more fields
             message = "handler returned an invalid Result: final must be a bool and skip_to a name"
             return _encode_result(StageError(message, in_doubt=True))
         case bytes():
@@ -222,6 +222,11 @@ def _encode_result(result: object) -> object:
                 f"handler returned {type(result).__name__}, expected bytes or a Result of bytes"
             )
             return _encode_result(StageError(message, in_doubt=True))
+
+
+def _convert_subclass(value: bytes | str) -> memoryview | str:
+    """Return the content of an instance of a subclass, which msgspec does not encode."""
+    return memoryview(value) if isinstance(value, bytes) else str.__str__(value)
 
 
 def _count_output_bytes(result: object) -> int:
@@ -381,7 +386,8 @@ def create_app(
         worker_id = request.headers.get(_WORKER_ID_HEADER)
         caller = _Caller(worker_id, request.transport, arrived_at + timeout_ms / 1000)
         results = await runner.run_batch(find_handler(request), batch.items, caller)
-        body = encode_response({"results": [_encode_result(result) for result in results]})
+        response = {"results": [_encode_result(result) for result in results]}
+        body = encode_response(response, enc_hook=_convert_subclass)
         return web.Response(body=body, content_type=request.content_type)
 
     async def serve_readiness(request: web.Request) -> web.Response:

@@ -1,0 +1,10 @@
+# CC11: a few hanging objects stalled workers again and again
+
+- **Found by:** the clients tester (`hanging_objects_stall_small_requests`).
+- **Symptom:** Reads of six objects hung. Two workers stalled ten times in 75 s, and 32 of 225 small requests were refused.
+- **Cause:** A readable object ended each outage, and the next retry of a hanging one held the worker for the whole stall timeout.
+- **Fix:** For 5 min after a failed read, a worker probes each object first, and postpones it after 0.25 s. The probe continues, and a slow success
+  lengthens that time, so that latency strands no request as in CC7.
+- **Rejected:** An outage for each object, since every hanging object would still stall every worker once.
+- **Cost:** A second GET for each object in that period. An object that hangs only after its first byte still holds a worker for 10 s each time.
+- **Test:** `TestHangingObjectDoesNotHoldAWorkerAfterAFailedRead`, `TestReadCheckAdaptsToTheLatencyOfTheStore`.
