@@ -15,3 +15,5 @@ Dispatchers of an older build ignore the pause.
 
 **Tests.** `TestDiskIsFullWithoutRoomForTheResultsOfTheBacklog`, `TestDiskIsExhaustedEarlierIfTheBacklogIsKnownNotToFit`, `TestHostStartsNoRequestOfACellWhoseDiskIsExhausted`,
 `TestLeaderSendsRequestsAgainOnceTheDiskHasRoom`.
+
+The pause and its tests were later replaced; see [HC1](bug-HC1-outputs-overrun-disk.md).

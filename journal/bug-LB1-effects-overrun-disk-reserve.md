@@ -9,3 +9,5 @@
 **Cost.** New field `UnfinishedRequest.effect_bytes`. Below that floor, even small requests wait.
 
 **Tests.** `TestEffectsOfEarlierCheckpointsAndOfFailuresAreReserved`, `TestDiskIsExhaustedEarlierIfTheBacklogIsKnownNotToFit`.
+
+The pause and its tests were later replaced; see [HC1](bug-HC1-outputs-overrun-disk.md).

@@ -13,3 +13,5 @@
 **Why that stays open.** `storage/smaller_disk_stops_member` shows it. The member cannot hold the cell's data, so it must drop out, or the cell must refuse.
 Refusing whenever one member is full lets any file on one disk stop the cell, against the promise that a minority's fault does not. Staying up without
 appending gives the cell no vote either, and hides the fault from a supervisor. In one run with a disk of 1 GiB and a retention of 60 s, the member was healthy again after one restart.
+
+The pause and its tests were later replaced; see [HC1](bug-HC1-outputs-overrun-disk.md).

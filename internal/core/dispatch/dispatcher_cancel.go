@@ -9,7 +9,7 @@ import (
 	"example.com/vireo/internal/protocol/wire"
 )
 
-// This file ends the visits of cancelled requests, of late ones in streams with fail_late, and of those whose cell has no disk space.
+// This file ends the visits of cancelled requests, and of late ones in streams with fail_late.
 // They leave the scheduler's queue at the next inventory, or are omitted from the batch that it puts them in before then.
 
 // A host remembers a cancellation for one or two cancellationLifetimes after its leader last
@@ -46,15 +46,14 @@ func (s *cancellationSet) contains(message *wire.Item) bool {
 
 // mayAbortVisits is false in the usual case, which then skips this file.
 func (d *Dispatcher) mayAbortVisits() bool {
-	return len(d.cancellations.current)+len(d.cancellations.previous) > 0 || d.table != nil && d.table.HasFailLate ||
-		slices.ContainsFunc(d.cells, func(cell *cellSession) bool { return cell.isDiskExhausted })
+	return len(d.cancellations.current)+len(d.cancellations.previous) > 0 || d.table != nil && d.table.HasFailLate
 }
 
 // abortVisit ends visit if it should not run. No worker may have it.
 func (d *Dispatcher) abortVisit(now time.Duration, stage *hostedStage, visit *item) {
 	switch {
 	case visit.message == nil:
-	case d.cancellations.contains(visit.message), d.getCell(visit.message.Cell).isDiskExhausted:
+	case d.cancellations.contains(visit.message):
 		stage.removeItem(visit)
 	case now > d.computeFailLateTime(visit):
 		visit.lastError = &pb.Error{Message: failLateCause}

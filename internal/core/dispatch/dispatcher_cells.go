@@ -42,8 +42,6 @@ type cellSession struct {
 	roster        *wire.Roster
 	leaderAddress string
 	roundTrip     time.Duration
-	// isDiskExhausted is that of the last probe.
-	isDiskExhausted bool
 
 	// clockOffset converts the host's clock to the log clock. It is for scheduling only.
 	// windowOffset is the estimate of the window that began at windowStart.
@@ -132,7 +130,6 @@ func (d *Dispatcher) followLeader(now time.Duration, link LinkID, term uint64, p
 	cell.heardAt, cell.hasLease, cell.roundTrip = now, true, wire.FromMicroseconds(probe.MinRoundTripUs)
 	cell.roster, cell.leaderAddress = cmp.Or(probe.Roster, cell.roster), probe.LeaderAddress
 	cell.observeClock(now, offset)
-	cell.isDiskExhausted = probe.IsDiskExhausted
 	if len(probe.Plan) > 0 {
 		d.plan = probe.Plan
 		d.applyPlan(now, d.stages...)

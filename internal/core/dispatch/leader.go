@@ -91,8 +91,8 @@ type Leader struct {
 	// Until joinedAt a host may be missing only because it has not greeted this leader yet.
 	joinedAt time.Duration
 
-	commitDelays    delayRecord
-	isDiskExhausted bool
+	commitDelays delayRecord
+	disk         diskBudget
 
 	planner   *scheduler.Planner
 	admission *admission.Controller
@@ -174,12 +174,6 @@ func (l *Leader) GrantCredit(now time.Duration, gatewayID int, demand *wire.Dema
 	grant := l.admission.Grant(now, gatewayID, demand, state)
 	l.planner.SetOverloadedStages(l.admission.ListOverloadedStages())
 	return grant
-}
-
-// SetDiskExhausted keeps the cell's requests from starting any stage while isExhausted is true. It reports whether that is a change.
-func (l *Leader) SetDiskExhausted(isExhausted bool) (hasChanged bool) {
-	hasChanged, l.isDiskExhausted = isExhausted != l.isDiskExhausted, isExhausted
-	return hasChanged
 }
 
 // CountUnfinishedBytes returns the payloads and checkpoints of the cell's unfinished

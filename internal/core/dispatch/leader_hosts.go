@@ -163,7 +163,6 @@ func (l *Leader) probeHost(now time.Duration, h *host, plan []byte) {
 	}
 	probe := &wire.Probe{
 		Cell: uint32(l.config.Cell), LeaderAddress: l.ownAddress, ClockUs: (now + l.config.ClockOffset).Microseconds(), Assignment: assignment,
-		IsDiskExhausted: l.isDiskExhausted,
 	}
 	probe.IsStoreInUse = l.IsStoreInUse
 	if !h.isSilent {

@@ -108,12 +108,11 @@ func (l *Leader) finishInventory(now time.Duration) {
 	}
 	lacksAnswer := slices.ContainsFunc(l.hosts, func(h *host) bool { return h.answeredRound != l.inventory.round })
 	var lost []*Request
+	freeBytes := l.countFreeDiskBytes()
 	for r := range l.requests.All() {
 		if r.state != stateDispatched || r.seenRound == l.inventory.round {
+			freeBytes -= r.deniedClaim.sizeBytes
 			continue
-		}
-		if l.isDiskExhausted && !r.HasIntent && !r.isCancelled && !l.mustFailLate(now, r) {
-			continue // a host would drop it again
 		}
 		delay := lossDelay
 		switch {
@@ -133,6 +132,12 @@ func (l *Leader) finishInventory(now time.Duration) {
 		return cmp.Or(cmp.Compare(a.Deadline, b.Deadline), cmp.Compare(a.ID.Sequence, b.ID.Sequence), cmp.Compare(a.ID.Term, b.ID.Term))
 	})
 	for _, r := range lost {
+		if !r.isCancelled && !l.mustFailLate(now, r) {
+			if !r.deniedClaim.fitsIn(freeBytes) {
+				continue
+			}
+			freeBytes -= r.deniedClaim.sizeBytes
+		}
 		if !r.isCancelled || r.HasIntent {
 			l.resentCount++
 		}

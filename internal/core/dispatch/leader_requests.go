@@ -56,6 +56,8 @@ type Request struct {
 	// sent. Since missingAt, none has listed it.
 	seenRound uint64
 	missingAt time.Duration
+	// deniedClaim is zero, or that of the report that was dropped for lack of disk space.
+	deniedClaim diskClaim
 }
 
 // LoggedState is what the log holds of a request besides its accept.
@@ -134,7 +136,9 @@ type Record struct {
 
 func (l *Leader) log(record Record) {
 	if record.Request != nil {
+		l.disk.countIntent(record.Request, -1)
 		record.Request.Apply(record)
+		l.disk.countIntent(record.Request, 1)
 	}
 	l.pending.Records = append(l.pending.Records, record)
 }
@@ -159,6 +163,7 @@ func (l *Leader) track(now time.Duration, r *Request) {
 	l.requests.Insert(r.ID.computeHash(), r.ID, r, &r.entry)
 	l.unfinishedBytes += int64(r.PayloadBytes + len(r.Input))
 	l.countRoute(r, 1)
+	l.disk.countIntent(r, 1)
 	l.requestedAt, l.tickAt = now, min(l.tickAt, l.tickedAt+scheduler.ExchangeInterval)
 	r.totalTime, r.ticket = r.Deadline-now, l.admission.Track(now, r.Stream, r.Deadline, r.PayloadBytes, r.AdmissionKind)
 }
@@ -248,9 +253,13 @@ func (l *Leader) handleReport(now time.Duration, h *host, report *wire.Item) {
 	case now <= r.Deadline+r.Transit && report.Failure.GetCode() == pb.CodeDeadlineExceeded:
 		l.resend(now, r) // a host only estimates this clock
 	case report.Kind == wire.ItemKind_ITEM_KIND_COMPLETION:
-		l.complete(r, report)
+		if l.claimDiskSpace(r, report) {
+			l.complete(r, report)
+		}
 	case report.Kind == wire.ItemKind_ITEM_KIND_CHECKPOINT && report.Step > r.Step && int(report.Step) < len(r.Route):
-		l.logCheckpoint(r, report)
+		if l.claimDiskSpace(r, report) {
+			l.logCheckpoint(r, report)
+		}
 	case report.Kind == wire.ItemKind_ITEM_KIND_RETRY && report.Retry != nil:
 		l.log(Record{Kind: RecordRetry, Request: r, Item: &wire.Item{Retry: mergeRetries(r.Retry, report.Retry)}})
 	case report.Kind == wire.ItemKind_ITEM_KIND_POSTPONEMENT:
@@ -272,7 +281,8 @@ func (l *Leader) logCheckpoint(r *Request, report *wire.Item) {
 // handleIntent grants a nonce again that it has granted before, since the first verdict
 // may have been lost with its term.
 func (l *Leader) handleIntent(h *host, r *Request, report *wire.Item, isCurrent bool) {
-	if isCurrent && report.Step == r.Step && (r.HasIntent || !r.isCancelled) && (!r.HasIntent || r.IntentNonce == report.Nonce) {
+	if isCurrent && report.Step == r.Step && (r.HasIntent || !r.isCancelled) && (!r.HasIntent || r.IntentNonce == report.Nonce) &&
+		l.checkDiskSpace(r, l.disk.buildIntentClaim(r)) {
 		r.missingAt, r.intentHost = Never, h
 		l.log(Record{Kind: RecordIntent, Request: r, Item: report, link: h.link})
 		return
@@ -331,6 +341,7 @@ func (l *Leader) finish(now time.Duration, r *Request, outcome *wire.Item) {
 	l.requests.Remove(&r.entry)
 	l.unfinishedBytes -= int64(r.PayloadBytes + len(r.Input))
 	l.countRoute(r, -1)
+	l.disk.countIntent(r, -1)
 	stageTime := wire.FromMicroseconds(wire.SumStageMicroseconds(outcome.Timings))
 	if outcome.Failure != nil || r.Retry != nil || r.postponedCount > 0 {
 		stageTime = admission.UnknownStageTime

@@ -76,6 +76,7 @@ type leader struct {
 	isResigning bool
 
 	proposals proposals
+	disk      diskAccount
 	index     requestIndex
 	timeline  timeline.Recorder
 	moveCount uint64
@@ -115,6 +116,7 @@ func newLeader(node *Node, term uint64) *leader {
 	})
 	l.core.IsStoreInUse = l.minUploadIndex > 0
 	l.isStoreNew = node.identity.Cell == 0 && (node.ledger.Clock() == 0 || l.chain.ObjectStore == nil)
+	l.updateDiskBudget()
 	return l
 }
 
@@ -132,8 +134,8 @@ func (l *leader) start() {
 func (l *leader) getTime() time.Duration { return l.node.getTime() }
 
 func (l *leader) finishPass() (wakeAt time.Duration) {
-	l.checkDiskSpace()
 	wakeAt = l.carryOut(l.core.TakeOutput(l.now))
+	l.updateDiskBudget()
 	wakeAt = min(wakeAt, l.propose())
 	l.sendReplies()
 	if l.now-l.modelLoggedAt >= modelInterval {
@@ -141,14 +143,6 @@ func (l *leader) finishPass() (wakeAt time.Duration) {
 	}
 	l.index.evict(l.now, l.node.ledger.StoredIndex)
 	return min(wakeAt, l.now+evictionDelay)
-}
-
-// checkDiskSpace pauses the stages before a quorum of the members runs out of space.
-func (l *leader) checkDiskSpace() {
-	if isExhausted := l.node.log.IsDiskExhausted(); l.core.SetDiskExhausted(isExhausted) && isExhausted {
-		l.node.logger.Warn("accepted requests wait until the disk has room for their results; enlarge it, or let outcomes expire",
-			"unfinished_requests", l.core.CountUnfinishedRequests())
-	}
 }
 
 func (l *leader) carryOut(output *dispatch.LeaderOutput) (wakeAt time.Duration) {

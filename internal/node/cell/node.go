@@ -116,7 +116,7 @@ func Open(options Options) (*Node, error) {
 		Directory: datadir.GetLogDirectory(options.DataDirectory), ClusterID: id.getGroupID(), Name: n.name, Members: id.listRaftMembers(),
 		Mux: n.mux, Dialer: options.Dialer, StateMachine: n.ledger, Observer: termObserver{n}, Logger: n.logger,
 		WitnessDirectory: options.WitnessDirectory, StateDirectory: datadir.GetLedgerDirectory(options.DataDirectory),
-		FirstCandidate: id.Cell, IsDiskExhausted: n.ledger.IsDiskExhausted, CountClients: func() int { return len(n.peers.listGateways()) },
+		FirstCandidate: id.Cell, GetDiskSpace: n.ledger.GetDiskSpace, CountClients: func() int { return len(n.peers.listGateways()) },
 	})
 	if err != nil {
 		return nil, errors.Join(err, n.ledger.Close(), n.mux.Close())

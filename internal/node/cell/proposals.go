@@ -48,6 +48,8 @@ type proposals struct {
 	encoder      entryEncoder
 	// committedIndex is the log index of the last proposal that committed.
 	committedIndex uint64
+	// totalBytes is the size of all proposals of the term.
+	totalBytes int64
 	// spare holds committed proposals, whose slices are reused.
 	spare []*proposal
 }
@@ -65,6 +67,7 @@ func (p *proposals) open(now time.Duration, payloadBytes int) *proposal {
 	}
 	last := p.uncommitted[len(p.uncommitted)-1]
 	last.bytes += payloadBytes + recordOverheadBytes
+	p.totalBytes += int64(payloadBytes + recordOverheadBytes)
 	return last
 }
 

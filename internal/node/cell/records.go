@@ -29,6 +29,7 @@ func (l *leader) logRecord(record dispatch.Record) {
 func (l *leader) handleCommit(index uint64) {
 	l.checkCommitDelay()
 	committed := l.proposals.takeOldest(index)
+	l.disk.recordCommit(index, committed.bytes)
 	delay := l.now - committed.proposedAt
 	l.minCommitDelay = min(cmp.Or(l.minCommitDelay, delay), delay)
 	l.core.RecordCommitDelay(l.now, delay)

@@ -914,18 +914,6 @@ func (m *Probe) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xf8
 	}
-	if m.IsDiskExhausted {
-		i--
-		if m.IsDiskExhausted {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x1
-		i--
-		dAtA[i] = 0xf0
-	}
 	if m.Assignment != nil {
 		size, err := m.Assignment.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -1765,9 +1753,6 @@ func (m *Probe) SizeVT() (n int) {
 	if m.Assignment != nil {
 		l = m.Assignment.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
-	}
-	if m.IsDiskExhausted {
-		n += 3
 	}
 	if m.IsStoreInUse {
 		n += 3
@@ -4440,26 +4425,6 @@ func (m *Probe) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
-		case 30:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field IsDiskExhausted", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.IsDiskExhausted = bool(v != 0)
 		case 31:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field IsStoreInUse", wireType)

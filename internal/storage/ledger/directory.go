@@ -72,7 +72,8 @@ func (l *Ledger) prepareStore() error {
 	}
 	if !slices.Contains(names, incomingName) {
 		if slices.Contains(names, storeName) {
-			return fs.RemoveAll(fs.PathJoin(l.directory, stagingName))
+			// A partial state file may hold all the space that the node needs to start.
+			return errors.Join(fs.RemoveAll(fs.PathJoin(l.directory, stagingName)), fs.RemoveAll(fs.PathJoin(l.directory, storeName, stateFileName+newFileSuffix)))
 		}
 		if err := l.stageStore(l.createEmptyStore); err != nil {
 			return err

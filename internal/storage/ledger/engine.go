@@ -64,6 +64,10 @@ type engine struct {
 	// Only Flush and Snapshot add further ones.
 	persistCount   atomic.Int32
 	stateFileBytes atomic.Int64
+	// unflushedBytes were written to Pebble since the last capture.
+	unflushedBytes atomic.Int64
+	// maxUnflushedBytes is the size of all memtables.
+	maxUnflushedBytes int64
 	// manifest is the state file's.
 	manifest atomic.Pointer[wire.RecordManifest]
 	// deletedFeedEnds maps each feed to the offset before which the persister has deleted it.
@@ -88,27 +92,32 @@ func openEngine(directory string, options Options, progress *progress) (*engine,
 	if err != nil {
 		return nil, position{}, err
 	}
-	dbFailure, failDB := context.WithCancelCause(context.Background())
-	db, err := openDB(directory, saved.Index, newPebbleOptions(options, func(err error) {
-		progress.fail(err)
-		failDB(err)
-	}))
-	if err != nil {
-		return nil, position{}, err
-	}
 	e := &engine{
-		directory: directory, options: options, progress: progress, db: db, records: records,
-		writer:          writer{state: state, encoder: newEncoder(), batch: db.NewBatch(), capturedClockUS: state.clockUS},
+		directory: directory, options: options, progress: progress, records: records,
+		writer:          writer{state: state, encoder: newEncoder(), capturedClockUS: state.clockUS},
 		tasks:           make(chan task, maxQueuedTasks),
 		queueBytes:      semaphore.NewWeighted(maxQueuedBytes),
 		urgentSignals:   make(chan struct{}, 1),
 		persistRequests: make(chan persistRequest, 1),
 		mergeSignals:    make(chan struct{}, 1),
 	}
+	dbFailure, failDB := context.WithCancelCause(context.Background())
+	dbOptions := newPebbleOptions(options, func(err error) {
+		progress.fail(err)
+		failDB(err)
+	})
+	e.limitCompactions(dbOptions)
+	e.maxUnflushedBytes = maxMemTables * int64(dbOptions.MemTableSize)
+	if e.db, err = openDB(directory, saved.Index, dbOptions); err != nil {
+		return nil, position{}, err
+	}
+	e.writer.batch = e.db.NewBatch()
 	e.manifest.Store(saved.Records)
 	progress.durable.Store(state.getView())
 	progress.publishStored(state.getView())
+	e.stateFileBytes.Store(int64(stateHeaderSize + saved.SizeVT()))
 	e.checkFreeSpace()
+	e.measureDiskSpace()
 	e.drawPersistAdvance()
 	head := state.position
 	var ctx context.Context

@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"errors"
 	"fmt"
 	"log/slog"
 
@@ -14,6 +15,9 @@ const (
 	// maxMemTables lets the writer continue through a slow flush.
 	maxMemTables = 4
 	cacheBytes   = 32 << 20
+	// A compaction rewrites about ten tables, which should fit in the reserve of a small disk.
+	minTablesPerDisk = 256
+	minTableBytes    = 2 << 20
 )
 
 // newPebbleOptions passes corruption and background errors to fail.
@@ -35,7 +39,11 @@ func newPebbleOptions(options Options, fail func(error)) *pebble.Options {
 		DisableAutomaticCompactions: options.Synchronous,
 		DisableTableStats:           options.Synchronous,
 		EventListener: &pebble.EventListener{
-			BackgroundError: func(err error) { fail(fmt.Errorf("flush or compact the store: %w", err)) },
+			BackgroundError: func(err error) {
+				if !errors.Is(err, errCompactionPostponed) {
+					fail(fmt.Errorf("flush or compact the store: %w", err))
+				}
+			},
 			DataCorruption: func(info pebble.DataCorruptionInfo) {
 				fail(fmt.Errorf("the store is corrupt: %s: %w", info.Path, info.Details))
 			},
@@ -55,6 +63,18 @@ func newPebbleOptions(options Options, fail func(error)) *pebble.Options {
 		return pebble.SpanPolicy{}, []byte{startKey[0] + 1}, nil
 	}
 	return result
+}
+
+// limitCompactions keeps the compactions of options within the free space of the engine's disk.
+func (e *engine) limitCompactions(options *pebble.Options) {
+	options.FS = &compactionFS{FS: options.FS, hasRoom: e.hasRoomToCompact}
+	if usage, err := options.FS.GetDiskUsage(e.directory); err == nil {
+		tableBytes := min(options.FlushSplitBytes, max(int64(usage.TotalBytes/minTablesPerDisk), minTableBytes))
+		options.FlushSplitBytes, options.LBaseMaxBytes, options.MemTableSize = tableBytes, tableBytes, min(options.MemTableSize, uint64(tableBytes))
+		for level := range options.TargetFileSizes {
+			options.TargetFileSizes[level] = tableBytes
+		}
+	}
 }
 
 type pebbleLogger struct{ logger *slog.Logger }

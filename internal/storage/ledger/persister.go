@@ -34,9 +34,19 @@ func (e *engine) startPersist(request persistRequest) {
 }
 
 func (e *engine) runPersister() {
-	for request := range e.persistRequests {
-		e.persist(request)
-		sendSignal(e.mergeSignals)
+	ticker := time.NewTicker(spaceCheckInterval)
+	defer ticker.Stop()
+	for {
+		select {
+		case request, isOpen := <-e.persistRequests:
+			if !isOpen {
+				return
+			}
+			e.persist(request)
+			sendSignal(e.mergeSignals)
+		case <-ticker.C:
+			e.measureDiskSpace()
+		}
 	}
 }
 
@@ -55,7 +65,11 @@ func (e *engine) runMerger(ctx, dbFailure context.Context) {
 						// Pebble 2.1.7 panics if a compaction is cancelled after it was picked and before it starts.
 						// So only a failure cancels it: it waits for a flush, which Pebble retries without limit.
 						err = e.db.Compact(dbFailure, makeFeedKey(feed, erasedFeedEnds[feed]), makeFeedKey(feed, end), false)
-						erasedFeedEnds[feed], erasedAt = end, time.Now()
+						if erasedAt = time.Now(); errors.Is(err, errCompactionPostponed) {
+							err = nil
+						} else {
+							erasedFeedEnds[feed] = end
+						}
 					}
 					return err == nil && ctx.Err() == nil
 				})
@@ -71,6 +85,7 @@ func (e *engine) runMerger(ctx, dbFailure context.Context) {
 
 func (e *engine) persist(request persistRequest) {
 	e.report("persist the state", e.writeState(request))
+	e.measureDiskSpace()
 	e.persistCount.Add(-1)
 	if request.afterFlush != nil {
 		request.afterFlush()

@@ -3,6 +3,8 @@ package ledger
 import (
 	"context"
 	"sync/atomic"
+
+	"example.com/vireo/internal/storage/raftlog/logpb"
 )
 
 // view is an immutable summary of the state at one log index. It bounds what a
@@ -16,6 +18,8 @@ type view struct {
 	// backlogBytes is the disk space that finishing the unfinished requests is expected to take.
 	// guessedBytes adds the outputs of streams that have had none yet.
 	backlogBytes, guessedBytes uint64
+	// unfinishedBytes is about the size that a state file would have.
+	unfinishedBytes int64
 	// superseded is closed when a newer view replaces this one as progress.stored.
 	superseded chan struct{}
 }
@@ -25,7 +29,8 @@ type progress struct {
 	stored          atomic.Pointer[view]
 	durable         atomic.Pointer[view]
 	isDiskFull      atomic.Bool
-	isDiskExhausted atomic.Bool
+	diskSpace       atomic.Pointer[logpb.DiskSpace]
+	diskMarginBytes atomic.Int64
 	// indexMemoryRatioBits holds a float64.
 	indexMemoryRatioBits atomic.Uint64
 	// failure is cancelled with the first storage error, or with ErrClosed.

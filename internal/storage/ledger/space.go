@@ -4,14 +4,18 @@ import (
 	"context"
 	"math"
 	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"example.com/vireo/internal/storage/raftlog/logpb"
 )
 
 const (
 	spaceCheckInterval = 50 * time.Millisecond
 	// maxReservedBytes caps the free space that is kept for the Raft log between truncations.
 	maxReservedBytes = 8 << 30
-	// maxLastReserveBytes caps the free space that is kept for the running batches, and for the entries that let outcomes expire.
-	maxLastReserveBytes = 1 << 30
+	// maxMarginBytes caps the result of GetDiskMarginBytes.
+	maxMarginBytes = 256 << 20
 	// reservedBytesPerUnfinishedByte adds room to finish the accepted requests. Content of about their size
 	// is still written to two state files, the log, a record, the effect feed and an outcome feed.
 	reservedBytesPerUnfinishedByte = 6
@@ -28,9 +32,49 @@ func (l *Ledger) IsStorageFull() bool {
 	return l.progress.isDiskFull.Load() || l.GetIndexMemoryRatio() >= 1
 }
 
-// IsDiskExhausted reports whether the unfinished requests would use up the last of the disk. That
-// happens if their outputs are larger than those before them, or if other files have taken the reserve.
-func (l *Ledger) IsDiskExhausted() bool { return l.progress.isDiskExhausted.Load() }
+// GetDiskSpace returns nil or the last measurement, which is immutable.
+func (l *Ledger) GetDiskSpace() *logpb.DiskSpace { return l.progress.diskSpace.Load() }
+
+// GetDiskMarginBytes returns the free space to keep for compactions, and for the entries that let outcomes expire.
+func (l *Ledger) GetDiskMarginBytes() int64 { return l.progress.diskMarginBytes.Load() }
+
+// measureDiskSpace must not run during a persist, whose files would count as both written and still to be written.
+func (e *engine) measureDiskSpace() {
+	stored := e.progress.stored.Load()
+	memoryBytes := e.countMemTableBytes()
+	usage, err := e.options.FS.GetDiskUsage(e.directory)
+	if err != nil {
+		return
+	}
+	// The next state file is written beside the current one, and must leave room for its own successor.
+	stateBytes := stored.unfinishedBytes + max(stored.unfinishedBytes-e.stateFileBytes.Load(), 0)
+	e.progress.diskMarginBytes.Store(computeMarginBytes(usage))
+	e.progress.diskSpace.Store(&logpb.DiskSpace{Index: stored.index, FreeBytes: int64(usage.AvailBytes) - stateBytes - memoryBytes, ReclaimableBytes: memoryBytes})
+}
+
+// countMemTableBytes returns an upper bound of what Pebble has not written to its files.
+func (e *engine) countMemTableBytes() int64 {
+	return min(e.unflushedBytes.Load(), e.maxUnflushedBytes)
+}
+
+func (e *engine) hasRoomToCompact() bool {
+	usage, err := e.options.FS.GetDiskUsage(e.directory)
+	neededBytes := computeMarginBytes(usage)/3 + e.countMemTableBytes()
+	if stored := e.progress.stored.Load(); stored != nil { // pebble.Open can start a compaction
+		neededBytes += stored.unfinishedBytes
+	}
+	return err != nil || int64(usage.AvailBytes) >= neededBytes
+}
+
+func computeMarginBytes(usage vfs.DiskUsage) int64 {
+	return int64(min(usage.TotalBytes/12, maxMarginBytes))
+}
+
+// hasRoomToPersist runs on the writer's goroutine.
+func (e *engine) hasRoomToPersist() bool {
+	usage, err := e.options.FS.GetDiskUsage(e.directory)
+	return err != nil || usage.AvailBytes >= uint64(e.writer.state.unfinishedBytes)
+}
 
 // GetIndexMemoryRatio returns the memory that the index of the retained outcomes
 // needs, divided by what it may take. It is 0 without Options.MemoryLimitBytes.
@@ -56,8 +100,6 @@ func (e *engine) checkFreeSpace() {
 	if usage, err := e.options.FS.GetDiskUsage(e.directory); err == nil {
 		stored := e.progress.stored.Load()
 		e.progress.isDiskFull.Store(usage.AvailBytes < min(usage.TotalBytes/10, maxReservedBytes)+stored.backlogBytes+stored.guessedBytes)
-		floorBytes := min(usage.TotalBytes/12, maxLastReserveBytes/4) // in case backlogBytes is too low
-		e.progress.isDiskExhausted.Store(usage.AvailBytes < max(min(usage.TotalBytes/5, maxLastReserveBytes, stored.backlogBytes), floorBytes))
 	}
 	if e.options.MemoryLimitBytes == 0 {
 		return

@@ -1,10 +1,14 @@
 package ledger
 
 import (
+	"crypto/rand"
+	"os"
 	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 
+	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
@@ -70,20 +74,76 @@ func TestDiskIsFullWithoutRoomForTheResultsOfTheBacklog(t *testing.T) {
 	expectFull(true, "failures do not lower the expected size")
 }
 
-func TestDiskIsExhaustedEarlierIfTheBacklogIsKnownNotToFit(t *testing.T) {
+func TestFreeDiskSpaceExcludesOnlyWhatIsLoggedAndUnwritten(t *testing.T) {
+	const availableBytes, outputBytes = 10_000_000, 100_000
 	disk := diskUsageFS{vfs.NewMem(), &atomic.Uint64{}}
+	disk.availableBytes.Store(availableBytes)
 	f := newFixture(t, testDirectory, Options{FS: disk, Synchronous: true})
-	isExhaustedAt := func(availableBytes uint64) bool {
-		disk.availableBytes.Store(availableBytes)
-		f.engine.checkFreeSpace()
-		return f.IsDiskExhausted()
+	expectUnwritten := func(expectedBytes int, cause string) {
+		t.Helper()
+		f.engine.measureDiskSpace()
+		require.InDelta(t, availableBytes-expectedBytes, f.GetDiskSpace().FreeBytes, outputBytes/10, cause)
+		require.Equal(t, f.StoredIndex(), f.GetDiskSpace().Index)
+		require.NoError(t, f.Flush())
 	}
-	f.acceptBacklog("long", 10_000)
-	require.False(t, isExhaustedAt(maxLastReserveBytes/4), "no request has run yet")
-	require.True(t, isExhaustedAt(10_000_000), "whatever the estimate")
-	f.finish("long", strings.Repeat("x", 100_000), "sample")
-	require.True(t, isExhaustedAt(maxLastReserveBytes-1))
-	require.False(t, isExhaustedAt(maxLastReserveBytes))
+	f.finish("long", strings.Repeat("x", outputBytes), "sample")
+	expectUnwritten(outputBytes, "the effect is in a memtable")
+	id := f.acceptBacklog("long", 100)[0]
+	expectUnwritten(0, "the expected outputs do not count")
+	f.commit(&wire.LogEntry{Checkpoints: []*wire.Checkpoint{{Id: id, Step: 1, Input: make([]byte, outputBytes)}}})
+	expectUnwritten(2*outputBytes, "two state files will hold the checkpoint")
+	expectUnwritten(outputBytes, "one of them exists")
+	f.restart()
+	expectUnwritten(outputBytes, "after a restart")
+	f.commit(&wire.LogEntry{Completions: []*wire.Completion{{Id: id}}})
+	expectUnwritten(0, "the request has finished")
+}
+
+func TestPersistWaitsUntilTheStateFits(t *testing.T) {
+	disk := diskUsageFS{vfs.NewMem(), &atomic.Uint64{}}
+	disk.availableBytes.Store(50_000)
+	f := newFixture(t, testDirectory, Options{FS: disk, Synchronous: true})
+	isDurable := func() bool {
+		index, _ := f.DurablePosition()
+		return index == f.StoredIndex()
+	}
+	id := f.acceptBacklog("long", 1)[0]
+	f.commit(&wire.LogEntry{Checkpoints: []*wire.Checkpoint{{Id: id, Step: 1, Input: make([]byte, 100_000)}}})
+	f.advanceClock(time.Minute)
+	require.False(t, isDurable())
+	f.commit(&wire.LogEntry{Completions: []*wire.Completion{{Id: id}}})
+	require.True(t, isDurable())
+	f.finish("long", strings.Repeat("x", minEarlyPersistBytes/2), "large")
+	require.True(t, isDurable(), "a log that exceeds the free space does not wait for PersistInterval")
+}
+
+func TestCompactionWaitsForDiskSpace(t *testing.T) {
+	disk := diskUsageFS{vfs.NewMem(), &atomic.Uint64{}}
+	disk.availableBytes.Store(10_000_000)
+	f := newFixture(t, testDirectory, Options{FS: disk, Synchronous: true})
+	value := make([]byte, 200_000)
+	_, _ = rand.Read(value)
+	for offset := range uint64(2) { // tables with several outcome feeds overlap
+		for _, stream := range []string{"a", "b"} {
+			require.NoError(t, f.engine.db.Set(makeFeedKey(stream, offset), value, pebble.NoSync))
+		}
+		require.NoError(t, f.Flush())
+	}
+	compactFeeds := func() error { return f.engine.db.Compact(t.Context(), makeFeedPrefix("a"), makeFeedPrefix("c"), false) }
+	require.ErrorIs(t, compactFeeds(), errCompactionPostponed)
+	disk.availableBytes.Store(maxMarginBytes)
+	require.NoError(t, compactFeeds())
+	require.NoError(t, f.Flush(), "the ledger has not failed")
+}
+
+func TestOpenRemovesAPartialStateFile(t *testing.T) {
+	f := newMemoryFixture(t)
+	fs := f.options.FS
+	path := fs.PathJoin(testDirectory, storeName, stateFileName)
+	require.NoError(t, vfs.Copy(fs, path, path+newFileSuffix))
+	f.restart()
+	_, err := fs.Stat(path + newFileSuffix)
+	require.ErrorIs(t, err, os.ErrNotExist)
 }
 
 func TestEffectsOfEarlierCheckpointsAndOfFailuresAreReserved(t *testing.T) {

@@ -103,7 +103,10 @@ func (s *state) getView() *view {
 	}
 	outputBytes, guessedBytes := s.backlogs.estimateOutputBytes()
 	backlogBytes := max(reservedBytesPerUnfinishedByte*int64(s.unfinishedBytes), outputBytes)
-	return &view{index: s.index, term: s.term, clockUS: s.clockUS, feeds: feeds, backlogBytes: uint64(backlogBytes), guessedBytes: uint64(guessedBytes)}
+	return &view{
+		index: s.index, term: s.term, clockUS: s.clockUS, feeds: feeds,
+		backlogBytes: uint64(backlogBytes), guessedBytes: uint64(guessedBytes), unfinishedBytes: int64(s.unfinishedBytes),
+	}
 }
 
 func (s *state) setChain(chain *pb.Chain) {

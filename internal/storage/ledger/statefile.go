@@ -22,6 +22,7 @@ import (
 // of version 1. It only keeps out the builds that do not check the chain's feature level.
 const (
 	stateFileName  = "STATE"
+	newFileSuffix  = ".new"
 	stateFileMagic = "VIREOLDG"
 	formatVersion  = 2
 
@@ -80,7 +81,7 @@ func readStateFile(fs vfs.FS, directory string) (*wire.LedgerState, error) {
 // file, to which a snapshot may hold a hard link.
 func writeStateFile(fs vfs.FS, directory string, content []byte) error {
 	path := fs.PathJoin(directory, stateFileName)
-	file, err := fs.Create(path+".new", vfs.WriteCategoryUnspecified)
+	file, err := fs.Create(path+newFileSuffix, vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return err
 	}
@@ -88,5 +89,5 @@ func writeStateFile(fs vfs.FS, directory string, content []byte) error {
 	if err := errors.Join(err, file.Sync(), file.Close()); err != nil {
 		return err
 	}
-	return renameDurably(fs, path+".new", path)
+	return renameDurably(fs, path+newFileSuffix, path)
 }

@@ -25,6 +25,9 @@ const stateBytesPerInterval = 128 << 20
 
 const maxPersistAdvance = 0.25
 
+// minEarlyPersistBytes is the least log for which a nearly full disk persists before PersistInterval.
+const minEarlyPersistBytes = 16 << 20
+
 // writer is the data of the writer goroutine.
 type writer struct {
 	state   *state
@@ -78,6 +81,7 @@ func (e *engine) runTask(work task, isLast bool) {
 	}
 	if isPersistDue {
 		w.capturedClockUS, w.uncapturedBytes = w.state.clockUS, 0
+		e.unflushedBytes.Store(0)
 		e.drawPersistAdvance()
 		w.state.unfinished.detachOldRequests()
 		generation := e.records.Seal(wire.FromMicroseconds(w.state.clockUS), isFlush)
@@ -107,6 +111,7 @@ func (e *engine) commitBatch() {
 	}
 	err := errors.Join(e.records.Commit(), w.batch.Set(makeProgressKey(), binary.BigEndian.AppendUint64(nil, w.state.index), nil))
 	if err == nil {
+		e.unflushedBytes.Add(int64(w.batch.Len()))
 		err = w.batch.Commit(pebble.NoSync)
 	}
 	if err != nil {
@@ -126,6 +131,15 @@ func (e *engine) isPersistDue() bool {
 	w := &e.writer
 	if w.uncapturedBytes == 0 || e.persistCount.Load() > 0 {
 		return false
+	}
+	if space := e.progress.diskSpace.Load(); space != nil && w.uncapturedBytes > space.FreeBytes {
+		// A persist lets the log shrink. If it does not fit, completions must shrink the state first.
+		if !e.hasRoomToPersist() {
+			return false
+		}
+		if w.uncapturedBytes >= minEarlyPersistBytes {
+			return true
+		}
 	}
 	scale := float64(1+e.stateFileBytes.Load()/stateBytesPerInterval) * (1 - w.persistAdvance)
 	return float64(w.uncapturedBytes) >= scale*float64(e.options.PersistBytes) ||

@@ -54,8 +54,8 @@ type Options struct {
 	// CountClients, if set, returns the number of gateways that are connected to the
 	// node. It must not block.
 	CountClients func() int
-	// IsDiskExhausted, if set, reports whether the disk has no room even for the accepted work. It must not block.
-	IsDiskExhausted func() bool
+	// GetDiskSpace, if set, returns nil or the state machine's last measurement. It must not block.
+	GetDiskSpace func() *logpb.DiskSpace
 	// FS holds Directory and the state machine's snapshots; nil is the disk.
 	FS vfs.FS
 	// Limits bounds the log's memory and disk space; zero selects the defaults.
@@ -69,11 +69,11 @@ type Node struct {
 	witness *witnessFile
 	stalls  stall.Monitor
 	steal   stall.StealMonitor
-	// isStorageFull and isDiskExhausted are the replica's answers at the last tick.
-	isStorageFull   atomic.Bool
-	isDiskExhausted atomic.Bool
-	peers           *peerLinks
-	lanes           [replica.LaneCount]chan replica.Task
+	// isStorageFull and diskSpaces are the replica's answers at the last tick.
+	isStorageFull atomic.Bool
+	diskSpaces    atomic.Pointer[[]*logpb.DiskSpace]
+	peers         *peerLinks
+	lanes         [replica.LaneCount]chan replica.Task
 	// lifetime ends when the node stops or fails.
 	lifetime   context.Context // methods outside Run must see the node stop
 	stop       context.CancelCauseFunc
@@ -110,6 +110,7 @@ func Open(options Options) (*Node, error) {
 		transfers: map[string]*snapshotTransfer{},
 	}
 	n.peers = newPeerLinks(n)
+	n.diskSpaces.Store(new([]*logpb.DiskSpace))
 	n.lifetime, n.stop = context.WithCancelCause(context.Background())
 	for lane := range n.lanes {
 		n.lanes[lane] = make(chan replica.Task, 1)
@@ -261,7 +262,7 @@ func (n *Node) runTicker() {
 			r.SetHealth(health)
 			r.Tick(storedIndex)
 			n.isStorageFull.Store(r.IsStorageFull())
-			n.isDiskExhausted.Store(r.IsDiskExhausted())
+			n.diskSpaces.Store(new(r.ListDiskSpaces()))
 			contacts = r.ListContacts()
 		})
 		n.peers.setContacts(contacts)
@@ -273,7 +274,11 @@ func (n *Node) measureHealth(roundTrips map[string]time.Duration) replica.Health
 		IsStorageFull: n.options.StateMachine.IsStorageFull(),
 		StallRatio:    n.stalls.GetRatio(), StealRatio: n.steal.GetRatio(), RoundTrips: roundTrips,
 	}
-	health.IsDiskExhausted = n.options.IsDiskExhausted != nil && n.options.IsDiskExhausted()
+	if n.options.GetDiskSpace != nil {
+		if space := n.options.GetDiskSpace(); space != nil {
+			health.DiskSpace = &logpb.DiskSpace{Index: space.Index, FreeBytes: space.FreeBytes, ReclaimableBytes: space.ReclaimableBytes + n.storage.Log.CountBytes()}
+		}
+	}
 	if n.options.CountClients != nil {
 		health.ClientCount = n.options.CountClients()
 	}

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"time"
 
+	"example.com/vireo/internal/storage/raftlog/logpb"
 	"example.com/vireo/internal/storage/raftlog/replica"
 )
 
@@ -106,8 +107,8 @@ func (n *Node) ConfirmDisk() { n.withReplica((*replica.Replica).ConfirmDisk) }
 // IsStorageFull reports whether this node leads, and no quorum has room for new work.
 func (n *Node) IsStorageFull() bool { return n.isStorageFull.Load() }
 
-// IsDiskExhausted reports whether this node leads, and no quorum has room for the accepted work.
-func (n *Node) IsDiskExhausted() bool { return n.isDiskExhausted.Load() }
+// ListDiskSpaces returns the result of replica.Replica.ListDiskSpaces at the last tick. The caller must not modify it.
+func (n *Node) ListDiskSpaces() []*logpb.DiskSpace { return *n.diskSpaces.Load() }
 
 // Status returns this node's view of the cell.
 func (n *Node) Status() Status {

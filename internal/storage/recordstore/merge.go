@@ -20,10 +20,14 @@ const (
 	cancelCheckEntries = 1 << 16
 )
 
-// Merge merges runs until none are due, or ctx ends.
+// Merge merges runs until none are due, or ctx ends. A merge is not due while it would take over half of the free disk space.
 func (s *Store) Merge(ctx context.Context) error {
 	for ctx.Err() == nil {
-		c, inputs, firstSegment := s.startMerge()
+		maxEntryCount := uint64(maxMergedEntries)
+		if usage, err := s.directory.fs.GetDiskUsage(s.directory.getPath("")); err == nil {
+			maxEntryCount = min(maxEntryCount, usage.AvailBytes/2/(entryBytes+filterBytesPerKey))
+		}
+		c, inputs, firstSegment := s.startMerge(maxEntryCount)
 		if c == nil {
 			return nil
 		}
@@ -53,11 +57,11 @@ func (s *Store) MeasurePeakMemory() (sizeBytes uint64) {
 }
 
 // startMerge returns a nil class if no merge is due.
-func (s *Store) startMerge() (c *class, inputs []*run, firstSegment uint32) {
+func (s *Store) startMerge(maxEntryCount uint64) (c *class, inputs []*run, firstSegment uint32) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	for _, c := range s.classes {
-		if c.mergingRuns = chooseMergeInputs(c.runs); c.mergingRuns != nil {
+		if c.mergingRuns = chooseMergeInputs(c.runs, maxEntryCount); c.mergingRuns != nil {
 			return c, c.mergingRuns, c.firstSegment
 		}
 	}
@@ -66,11 +70,11 @@ func (s *Store) startMerge() (c *class, inputs []*run, firstSegment uint32) {
 
 // chooseMergeInputs returns the smallest mergeRunCount runs of which the largest
 // has at most a third of the entries, or nil.
-func chooseMergeInputs(runs []*run) []*run {
+func chooseMergeInputs(runs []*run, maxEntryCount uint64) []*run {
 	sorted := slices.SortedStableFunc(slices.Values(runs), func(a, b *run) int { return cmp.Compare(a.entryCount, b.entryCount) })
 	for end := mergeRunCount; end <= len(sorted); end++ {
 		inputs := sorted[end-mergeRunCount : end]
-		if total := countEntries(inputs); total <= maxMergedEntries && 3*sorted[end-1].entryCount <= total {
+		if total := countEntries(inputs); total <= maxEntryCount && 3*sorted[end-1].entryCount <= total {
 			return inputs
 		}
 	}

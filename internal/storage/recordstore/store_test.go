@@ -95,6 +95,23 @@ func TestStoreAgreesWithAMapThroughMergesExpiryAndCrashes(t *testing.T) {
 	}
 }
 
+func TestMergeWaitsForDiskSpace(t *testing.T) {
+	disk := vfs.NewMem()
+	store := openStore(t, disk, nil)
+	defer store.Close()
+	for index := range mergeRunCount {
+		require.NoError(t, store.Add(makeDigest(index), []byte("value"), 0, time.Hour))
+		persistStore(t, store, 0)
+	}
+	countRunsAfterMerge := func(availableBytes uint64) int {
+		disk.TestingSetDiskUsage(vfs.DiskUsage{AvailBytes: availableBytes})
+		require.NoError(t, store.Merge(t.Context()))
+		return len(store.classes[0].runs)
+	}
+	require.Equal(t, mergeRunCount, countRunsAfterMerge(mergeRunCount*entryBytes))
+	require.Equal(t, 1, countRunsAfterMerge(1<<20))
+}
+
 func TestDigestsThatShareAnIndexKeyAreToldApart(t *testing.T) {
 	store, expected := openStore(t, vfs.NewMem(), nil), model{}
 	var probes []slot.Digest
@@ -212,7 +229,7 @@ func TestMergesKeepFewRunsAndRewriteLittle(t *testing.T) {
 	var rewrittenCount uint64
 	for range generationCount {
 		runs = append(runs, &run{entryCount: generationEntries})
-		for inputs := chooseMergeInputs(runs); inputs != nil; inputs = chooseMergeInputs(runs) {
+		for inputs := chooseMergeInputs(runs, maxMergedEntries); inputs != nil; inputs = chooseMergeInputs(runs, maxMergedEntries) {
 			runs = append(slices.DeleteFunc(runs, func(r *run) bool { return slices.Contains(inputs, r) }), &run{entryCount: countEntries(inputs)})
 			rewrittenCount += countEntries(inputs)
 		}

@@ -896,10 +896,10 @@ type Health struct {
 	StealRatio float32 `protobuf:"fixed32,5,opt,name=steal_ratio,json=stealRatio,proto3" json:"steal_ratio,omitempty"`
 	// The round trip to the nearest quorum, or 0 if it is unknown.
 	QuorumRoundTripMs float32 `protobuf:"fixed32,6,opt,name=quorum_round_trip_ms,json=quorumRoundTripMs,proto3" json:"quorum_round_trip_ms,omitempty"`
-	// The disk has no room even for the accepted work.
-	IsDiskExhausted bool `protobuf:"varint,7,opt,name=is_disk_exhausted,json=isDiskExhausted,proto3" json:"is_disk_exhausted,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// Absent if the node has not measured it.
+	DiskSpace     *DiskSpace `protobuf:"bytes,8,opt,name=disk_space,json=diskSpace,proto3" json:"disk_space,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Health) Reset() {
@@ -974,11 +974,75 @@ func (x *Health) GetQuorumRoundTripMs() float32 {
 	return 0
 }
 
-func (x *Health) GetIsDiskExhausted() bool {
+func (x *Health) GetDiskSpace() *DiskSpace {
 	if x != nil {
-		return x.IsDiskExhausted
+		return x.DiskSpace
 	}
-	return false
+	return nil
+}
+
+// DiskSpace is one measurement of a node's disk.
+type DiskSpace struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The last entry that the state machine had stored.
+	Index uint64 `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
+	// The available bytes, minus what the state machine must still write for the entries up to index.
+	FreeBytes int64 `protobuf:"zigzag64,2,opt,name=free_bytes,json=freeBytes,proto3" json:"free_bytes,omitempty"`
+	// What free_bytes can gain at most once those entries are durable in the state machine.
+	ReclaimableBytes int64 `protobuf:"varint,3,opt,name=reclaimable_bytes,json=reclaimableBytes,proto3" json:"reclaimable_bytes,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
+}
+
+func (x *DiskSpace) Reset() {
+	*x = DiskSpace{}
+	mi := &file_internal_storage_raftlog_logpb_log_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DiskSpace) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DiskSpace) ProtoMessage() {}
+
+func (x *DiskSpace) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_storage_raftlog_logpb_log_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DiskSpace.ProtoReflect.Descriptor instead.
+func (*DiskSpace) Descriptor() ([]byte, []int) {
+	return file_internal_storage_raftlog_logpb_log_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *DiskSpace) GetIndex() uint64 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
+func (x *DiskSpace) GetFreeBytes() int64 {
+	if x != nil {
+		return x.FreeBytes
+	}
+	return 0
+}
+
+func (x *DiskSpace) GetReclaimableBytes() int64 {
+	if x != nil {
+		return x.ReclaimableBytes
+	}
+	return 0
 }
 
 // Report is the only message of the recovery protocol. A node without a leader
@@ -1006,7 +1070,7 @@ type Report struct {
 
 func (x *Report) Reset() {
 	*x = Report{}
-	mi := &file_internal_storage_raftlog_logpb_log_proto_msgTypes[11]
+	mi := &file_internal_storage_raftlog_logpb_log_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1018,7 +1082,7 @@ func (x *Report) String() string {
 func (*Report) ProtoMessage() {}
 
 func (x *Report) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_storage_raftlog_logpb_log_proto_msgTypes[11]
+	mi := &file_internal_storage_raftlog_logpb_log_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1031,7 +1095,7 @@ func (x *Report) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Report.ProtoReflect.Descriptor instead.
 func (*Report) Descriptor() ([]byte, []int) {
-	return file_internal_storage_raftlog_logpb_log_proto_rawDescGZIP(), []int{11}
+	return file_internal_storage_raftlog_logpb_log_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Report) GetName() string {
@@ -1133,7 +1197,7 @@ type SnapshotHeader struct {
 
 func (x *SnapshotHeader) Reset() {
 	*x = SnapshotHeader{}
-	mi := &file_internal_storage_raftlog_logpb_log_proto_msgTypes[12]
+	mi := &file_internal_storage_raftlog_logpb_log_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1145,7 +1209,7 @@ func (x *SnapshotHeader) String() string {
 func (*SnapshotHeader) ProtoMessage() {}
 
 func (x *SnapshotHeader) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_storage_raftlog_logpb_log_proto_msgTypes[12]
+	mi := &file_internal_storage_raftlog_logpb_log_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1158,7 +1222,7 @@ func (x *SnapshotHeader) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotHeader.ProtoReflect.Descriptor instead.
 func (*SnapshotHeader) Descriptor() ([]byte, []int) {
-	return file_internal_storage_raftlog_logpb_log_proto_rawDescGZIP(), []int{12}
+	return file_internal_storage_raftlog_logpb_log_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *SnapshotHeader) GetClusterId() string {
@@ -1230,7 +1294,7 @@ type SnapshotFile struct {
 
 func (x *SnapshotFile) Reset() {
 	*x = SnapshotFile{}
-	mi := &file_internal_storage_raftlog_logpb_log_proto_msgTypes[13]
+	mi := &file_internal_storage_raftlog_logpb_log_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1242,7 +1306,7 @@ func (x *SnapshotFile) String() string {
 func (*SnapshotFile) ProtoMessage() {}
 
 func (x *SnapshotFile) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_storage_raftlog_logpb_log_proto_msgTypes[13]
+	mi := &file_internal_storage_raftlog_logpb_log_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1255,7 +1319,7 @@ func (x *SnapshotFile) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotFile.ProtoReflect.Descriptor instead.
 func (*SnapshotFile) Descriptor() ([]byte, []int) {
-	return file_internal_storage_raftlog_logpb_log_proto_rawDescGZIP(), []int{13}
+	return file_internal_storage_raftlog_logpb_log_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *SnapshotFile) GetPath() string {
@@ -1290,7 +1354,7 @@ type SnapshotChunk struct {
 
 func (x *SnapshotChunk) Reset() {
 	*x = SnapshotChunk{}
-	mi := &file_internal_storage_raftlog_logpb_log_proto_msgTypes[14]
+	mi := &file_internal_storage_raftlog_logpb_log_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1302,7 +1366,7 @@ func (x *SnapshotChunk) String() string {
 func (*SnapshotChunk) ProtoMessage() {}
 
 func (x *SnapshotChunk) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_storage_raftlog_logpb_log_proto_msgTypes[14]
+	mi := &file_internal_storage_raftlog_logpb_log_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1315,7 +1379,7 @@ func (x *SnapshotChunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotChunk.ProtoReflect.Descriptor instead.
 func (*SnapshotChunk) Descriptor() ([]byte, []int) {
-	return file_internal_storage_raftlog_logpb_log_proto_rawDescGZIP(), []int{14}
+	return file_internal_storage_raftlog_logpb_log_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *SnapshotChunk) GetData() []byte {
@@ -1342,7 +1406,7 @@ type SnapshotReply struct {
 
 func (x *SnapshotReply) Reset() {
 	*x = SnapshotReply{}
-	mi := &file_internal_storage_raftlog_logpb_log_proto_msgTypes[15]
+	mi := &file_internal_storage_raftlog_logpb_log_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1354,7 +1418,7 @@ func (x *SnapshotReply) String() string {
 func (*SnapshotReply) ProtoMessage() {}
 
 func (x *SnapshotReply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_storage_raftlog_logpb_log_proto_msgTypes[15]
+	mi := &file_internal_storage_raftlog_logpb_log_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1367,7 +1431,7 @@ func (x *SnapshotReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotReply.ProtoReflect.Descriptor instead.
 func (*SnapshotReply) Descriptor() ([]byte, []int) {
-	return file_internal_storage_raftlog_logpb_log_proto_rawDescGZIP(), []int{15}
+	return file_internal_storage_raftlog_logpb_log_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *SnapshotReply) GetError() string {
@@ -1464,7 +1528,7 @@ const file_internal_storage_raftlog_logpb_log_proto_rawDesc = "" +
 	"\fis_successor\x18\x0f \x01(\bR\visSuccessor\x12\x1f\n" +
 	"\vis_prepared\x18\x10 \x01(\bR\n" +
 	"isPrepared\x12#\n" +
-	"\ris_compressed\x18\x11 \x01(\bR\fisCompressed\"\x95\x02\n" +
+	"\ris_compressed\x18\x11 \x01(\bR\fisCompressed\"\xa8\x02\n" +
 	"\x06Health\x12!\n" +
 	"\fuptime_ticks\x18\x01 \x01(\x03R\vuptimeTicks\x12!\n" +
 	"\fclient_count\x18\x02 \x01(\rR\vclientCount\x12&\n" +
@@ -1473,8 +1537,14 @@ const file_internal_storage_raftlog_logpb_log_proto_rawDesc = "" +
 	"stallRatio\x12\x1f\n" +
 	"\vsteal_ratio\x18\x05 \x01(\x02R\n" +
 	"stealRatio\x12/\n" +
-	"\x14quorum_round_trip_ms\x18\x06 \x01(\x02R\x11quorumRoundTripMs\x12*\n" +
-	"\x11is_disk_exhausted\x18\a \x01(\bR\x0fisDiskExhausted\"\x91\x03\n" +
+	"\x14quorum_round_trip_ms\x18\x06 \x01(\x02R\x11quorumRoundTripMs\x127\n" +
+	"\n" +
+	"disk_space\x18\b \x01(\v2\x18.vireo.raftlog.DiskSpaceR\tdiskSpaceJ\x04\b\a\x10\b\"m\n" +
+	"\tDiskSpace\x12\x14\n" +
+	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x1d\n" +
+	"\n" +
+	"free_bytes\x18\x02 \x01(\x12R\tfreeBytes\x12+\n" +
+	"\x11reclaimable_bytes\x18\x03 \x01(\x03R\x10reclaimableBytes\"\x91\x03\n" +
 	"\x06Report\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x04R\x02id\x12\x1f\n" +
@@ -1525,7 +1595,7 @@ func file_internal_storage_raftlog_logpb_log_proto_rawDescGZIP() []byte {
 	return file_internal_storage_raftlog_logpb_log_proto_rawDescData
 }
 
-var file_internal_storage_raftlog_logpb_log_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
+var file_internal_storage_raftlog_logpb_log_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
 var file_internal_storage_raftlog_logpb_log_proto_goTypes = []any{
 	(*Position)(nil),       // 0: vireo.raftlog.Position
 	(*Entry)(nil),          // 1: vireo.raftlog.Entry
@@ -1538,11 +1608,12 @@ var file_internal_storage_raftlog_logpb_log_proto_goTypes = []any{
 	(*Probe)(nil),          // 8: vireo.raftlog.Probe
 	(*RaftMessage)(nil),    // 9: vireo.raftlog.RaftMessage
 	(*Health)(nil),         // 10: vireo.raftlog.Health
-	(*Report)(nil),         // 11: vireo.raftlog.Report
-	(*SnapshotHeader)(nil), // 12: vireo.raftlog.SnapshotHeader
-	(*SnapshotFile)(nil),   // 13: vireo.raftlog.SnapshotFile
-	(*SnapshotChunk)(nil),  // 14: vireo.raftlog.SnapshotChunk
-	(*SnapshotReply)(nil),  // 15: vireo.raftlog.SnapshotReply
+	(*DiskSpace)(nil),      // 11: vireo.raftlog.DiskSpace
+	(*Report)(nil),         // 12: vireo.raftlog.Report
+	(*SnapshotHeader)(nil), // 13: vireo.raftlog.SnapshotHeader
+	(*SnapshotFile)(nil),   // 14: vireo.raftlog.SnapshotFile
+	(*SnapshotChunk)(nil),  // 15: vireo.raftlog.SnapshotChunk
+	(*SnapshotReply)(nil),  // 16: vireo.raftlog.SnapshotReply
 }
 var file_internal_storage_raftlog_logpb_log_proto_depIdxs = []int32{
 	0,  // 0: vireo.raftlog.Membership.floor:type_name -> vireo.raftlog.Position
@@ -1552,22 +1623,23 @@ var file_internal_storage_raftlog_logpb_log_proto_depIdxs = []int32{
 	0,  // 4: vireo.raftlog.Frame.previous:type_name -> vireo.raftlog.Position
 	1,  // 5: vireo.raftlog.Frame.entries:type_name -> vireo.raftlog.Entry
 	9,  // 6: vireo.raftlog.Envelope.raft:type_name -> vireo.raftlog.RaftMessage
-	11, // 7: vireo.raftlog.Envelope.report:type_name -> vireo.raftlog.Report
+	12, // 7: vireo.raftlog.Envelope.report:type_name -> vireo.raftlog.Report
 	8,  // 8: vireo.raftlog.Envelope.probe:type_name -> vireo.raftlog.Probe
 	1,  // 9: vireo.raftlog.RaftMessage.entries:type_name -> vireo.raftlog.Entry
 	10, // 10: vireo.raftlog.RaftMessage.health:type_name -> vireo.raftlog.Health
-	4,  // 11: vireo.raftlog.Report.state:type_name -> vireo.raftlog.State
-	0,  // 12: vireo.raftlog.Report.last:type_name -> vireo.raftlog.Position
-	0,  // 13: vireo.raftlog.Report.commit:type_name -> vireo.raftlog.Position
-	3,  // 14: vireo.raftlog.Report.plan:type_name -> vireo.raftlog.Membership
-	0,  // 15: vireo.raftlog.SnapshotHeader.position:type_name -> vireo.raftlog.Position
-	3,  // 16: vireo.raftlog.SnapshotHeader.membership:type_name -> vireo.raftlog.Membership
-	13, // 17: vireo.raftlog.SnapshotHeader.files:type_name -> vireo.raftlog.SnapshotFile
-	18, // [18:18] is the sub-list for method output_type
-	18, // [18:18] is the sub-list for method input_type
-	18, // [18:18] is the sub-list for extension type_name
-	18, // [18:18] is the sub-list for extension extendee
-	0,  // [0:18] is the sub-list for field type_name
+	11, // 11: vireo.raftlog.Health.disk_space:type_name -> vireo.raftlog.DiskSpace
+	4,  // 12: vireo.raftlog.Report.state:type_name -> vireo.raftlog.State
+	0,  // 13: vireo.raftlog.Report.last:type_name -> vireo.raftlog.Position
+	0,  // 14: vireo.raftlog.Report.commit:type_name -> vireo.raftlog.Position
+	3,  // 15: vireo.raftlog.Report.plan:type_name -> vireo.raftlog.Membership
+	0,  // 16: vireo.raftlog.SnapshotHeader.position:type_name -> vireo.raftlog.Position
+	3,  // 17: vireo.raftlog.SnapshotHeader.membership:type_name -> vireo.raftlog.Membership
+	14, // 18: vireo.raftlog.SnapshotHeader.files:type_name -> vireo.raftlog.SnapshotFile
+	19, // [19:19] is the sub-list for method output_type
+	19, // [19:19] is the sub-list for method input_type
+	19, // [19:19] is the sub-list for extension type_name
+	19, // [19:19] is the sub-list for extension extendee
+	0,  // [0:19] is the sub-list for field type_name
 }
 
 func init() { file_internal_storage_raftlog_logpb_log_proto_init() }
@@ -1582,7 +1654,7 @@ func file_internal_storage_raftlog_logpb_log_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_storage_raftlog_logpb_log_proto_rawDesc), len(file_internal_storage_raftlog_logpb_log_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   16,
+			NumMessages:   17,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

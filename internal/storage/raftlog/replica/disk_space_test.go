@@ -8,13 +8,16 @@ import (
 	"example.com/vireo/internal/storage/raftlog/logpb"
 )
 
-func TestDisksOfTheFollowersCanExhaustTheCell(t *testing.T) {
+func TestLeaderListsTheDiskSpaceOfActiveVoters(t *testing.T) {
 	h := newLeader(t)
-	require.False(t, h.IsDiskExhausted())
+	require.Empty(t, h.ListDiskSpaces())
+	own, other := &logpb.DiskSpace{FreeBytes: 1}, &logpb.DiskSpace{FreeBytes: 2}
+	h.SetHealth(Health{DiskSpace: own})
+	require.Same(t, own, h.buildHealth().DiskSpace)
 	for _, follower := range h.leadership.followers {
-		follower.health = &logpb.Health{IsDiskExhausted: true}
+		follower.health = &logpb.Health{DiskSpace: other}
 	}
-	require.True(t, h.IsDiskExhausted())
-	h.SetHealth(Health{IsDiskExhausted: true})
-	require.True(t, h.buildHealth().IsDiskExhausted)
+	require.Subset(t, h.ListDiskSpaces(), []*logpb.DiskSpace{own, other})
+	h.ticks += activeTicks
+	require.Equal(t, []*logpb.DiskSpace{own}, h.ListDiskSpaces())
 }

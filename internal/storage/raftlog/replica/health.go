@@ -16,8 +16,10 @@ const inferiorTicks = 30
 // Health is what a node measures about itself.
 type Health struct {
 	// ClientCount is the number of gateways that are connected to the node.
-	ClientCount                    int
-	IsStorageFull, IsDiskExhausted bool
+	ClientCount   int
+	IsStorageFull bool
+	// DiskSpace is nil or immutable.
+	DiskSpace *logpb.DiskSpace
 	// StallRatio and StealRatio are described in logpb.Health.
 	StallRatio, StealRatio float64
 	// RoundTrips has the recent round trip to each member that answers, by name.
@@ -42,7 +44,7 @@ func (r *Replica) SetHealth(measured Health) {
 func (r *Replica) encodeMeasurements() *logpb.Health {
 	measured := &r.health.measured
 	return &logpb.Health{
-		UptimeTicks: r.ticks, ClientCount: uint32(measured.ClientCount), IsStorageFull: measured.IsStorageFull, IsDiskExhausted: measured.IsDiskExhausted,
+		UptimeTicks: r.ticks, ClientCount: uint32(measured.ClientCount), IsStorageFull: measured.IsStorageFull, DiskSpace: measured.DiskSpace,
 		StallRatio: float32(measured.StallRatio), StealRatio: float32(measured.StealRatio),
 		QuorumRoundTripMs: float32(r.computeQuorumRoundTrip()) / float32(time.Millisecond),
 	}
@@ -110,18 +112,26 @@ func (r *Replica) listBetterSuccessors() []uint64 {
 	return slices.DeleteFunc(r.listPossibleSuccessors(), func(id uint64) bool { return !r.leadership.followers[id].isBetterSuccessor() })
 }
 
+// ListDiskSpaces returns the last measurement of this node and, if it leads, of each other active voter that has reported one.
+func (r *Replica) ListDiskSpaces() (spaces []*logpb.DiskSpace) {
+	if own := r.health.measured.DiskSpace; own != nil {
+		spaces = append(spaces, own)
+	}
+	if r.leadership == nil {
+		return spaces
+	}
+	for _, member := range r.membership.Members {
+		follower := r.leadership.followers[member.VoterId]
+		if follower != nil && r.isActive(member.VoterId) && follower.health.GetDiskSpace() != nil {
+			spaces = append(spaces, follower.health.DiskSpace)
+		}
+	}
+	return spaces
+}
+
 // IsStorageFull reports whether this node leads, and full storage leaves no quorum of
 // active voters with room. A minority that fills up stops, and the others carry on.
 func (r *Replica) IsStorageFull() bool {
-	return r.lacksQuorumWithRoom(r.health.measured.IsStorageFull, (*logpb.Health).GetIsStorageFull)
-}
-
-// IsDiskExhausted is like IsStorageFull, for room to finish the accepted work.
-func (r *Replica) IsDiskExhausted() bool {
-	return r.lacksQuorumWithRoom(r.health.measured.IsDiskExhausted, (*logpb.Health).GetIsDiskExhausted)
-}
-
-func (r *Replica) lacksQuorumWithRoom(isLeaderFull bool, isFollowerFull func(*logpb.Health) bool) bool {
 	if r.leadership == nil {
 		return false
 	}
@@ -131,10 +141,10 @@ func (r *Replica) lacksQuorumWithRoom(isLeaderFull bool, isFollowerFull func(*lo
 			continue
 		}
 		voterCount++
-		isFull := isLeaderFull
+		isFull := r.health.measured.IsStorageFull
 		if member.VoterId != r.id {
 			follower := r.leadership.followers[member.VoterId]
-			isFull = follower != nil && isFollowerFull(follower.health)
+			isFull = follower != nil && follower.health.GetIsStorageFull()
 		}
 		if isFull {
 			fullCount++

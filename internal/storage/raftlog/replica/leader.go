@@ -206,15 +206,17 @@ func (r *Replica) findMatch(id uint64) (match uint64) {
 	return match
 }
 
-// findSlowestMatch returns the index after which some member may need entries.
-func (r *Replica) findSlowestMatch() uint64 {
-	match := r.commit
+// findSlowestMatch returns the index after which some member may need entries, and the same for the active members.
+func (r *Replica) findSlowestMatch() (match, activeMatch uint64) {
+	match, activeMatch = r.commit, r.commit
 	if r.leadership != nil {
-		r.raft.WithProgress(func(_ uint64, _ raft.ProgressType, progress tracker.Progress) {
-			match = min(match, progress.Match)
+		r.raft.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
+			if match = min(match, progress.Match); r.isActive(id) {
+				activeMatch = min(activeMatch, progress.Match)
+			}
 		})
 	}
-	return match
+	return match, activeMatch
 }
 
 func (r *Replica) tickLeader() {

@@ -103,7 +103,7 @@ func (r *Replica) startCompaction() {
 	if c.isRunning || r.ticks%compactionTicks != 0 {
 		return
 	}
-	neededIndex := r.findSlowestMatch()
+	neededIndex, replicatedIndex := r.findSlowestMatch()
 	if neededIndex+1 >= r.log.getTailIndex() {
 		r.log.cachedReads = nil
 	}
@@ -114,7 +114,7 @@ func (r *Replica) startCompaction() {
 	c.isRunning = true
 	r.environment.StartTask(&compactTask{startsPeriod: startsPeriod, retention: wal.Retention{
 		DurableIndex: r.writer.durable.Commit, NeededIndex: neededIndex, PinnedIndex: r.updateLogPins(), ExpiredIndex: c.expiredIndex,
-		MinBytes: limits.MinLogBytes, MaxBytes: limits.MaxLogBytes,
+		MinBytes: limits.MinLogBytes, MaxBytes: limits.MaxLogBytes, DiskSpace: r.health.measured.DiskSpace, ReplicatedIndex: replicatedIndex,
 	}})
 }
 

@@ -3,12 +3,17 @@ package wal
 import (
 	"math"
 
+	"example.com/vireo/internal/storage/raftlog/logpb"
 	"example.com/vireo/internal/sys/pacedfs"
 )
 
 const (
 	// maxSpareCount covers the segments that one flush of the state machine frees.
 	maxSpareCount = 8
+	// The spare files, and the newest segment, may each take 1/availableBytesDivisor of the available space.
+	availableBytesDivisor = 8
+	// minSealedBytes bounds the number of segments on a full disk.
+	minSealedBytes = 1 << 20
 	// maxCompactedBytes ends a call of Compact, for which a stopping node waits.
 	maxCompactedBytes = 512 << 20
 )
@@ -28,6 +33,16 @@ type Retention struct {
 	MaxBytes    int64
 	// If PinnedIndex is not 0, MaxBytes does not apply to the entries after it.
 	PinnedIndex uint64
+	// DiskSpace, if not nil, limits the space that is available to the entries up to ReplicatedIndex, which every active member has.
+	DiskSpace       *logpb.DiskSpace
+	ReplicatedIndex uint64
+}
+
+func (r Retention) limitAvailableBytes(availableBytes int64) int64 {
+	if r.DiskSpace == nil {
+		return availableBytes
+	}
+	return min(availableBytes, max(r.DiskSpace.FreeBytes, 0))
 }
 
 // Compact removes old segments, possibly leaving some for the next call. It returns
@@ -47,15 +62,41 @@ func (l *Log) Compact(retention Retention) (compactedIndex uint64, err error) {
 		}
 		removedBytes += oldest.validBytes
 	}
-	return compactedIndex, nil
+	availableBytes := retention.limitAvailableBytes(int64(usage.AvailBytes))
+	l.sealAbove(max(availableBytes/availableBytesDivisor, minSealedBytes))
+	return compactedIndex, l.removeSpares(int(availableBytes / availableBytesDivisor / max(l.segmentBytes, 1)))
+}
+
+// CountBytes returns the size of the segments and the spare files.
+func (l *Log) CountBytes() int64 {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	sizeBytes := int64(len(l.spares)) * l.segmentBytes
+	for _, current := range l.segments {
+		sizeBytes += current.validBytes
+	}
+	return sizeBytes
+}
+
+// sealAbove ends the newest segment, which Compact cannot remove, if it exceeds maxBytes.
+func (l *Log) sealAbove(maxBytes int64) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.isSealed = l.isSealed || len(l.segments) > 0 && l.segments[len(l.segments)-1].validBytes > maxBytes
 }
 
 // Seal makes the next Append start a new segment and deletes the spare files, so
 // that what has been written so far can leave the disk however little follows.
 func (l *Log) Seal() error {
+	l.sealAbove(0)
+	return l.removeSpares(0)
+}
+
+func (l *Log) removeSpares(keptCount int) error {
 	l.mutex.Lock()
-	spares := l.spares
-	l.spares, l.isSealed = nil, true
+	keptCount = min(keptCount, len(l.spares))
+	spares := l.spares[keptCount:]
+	l.spares = l.spares[:keptCount:keptCount]
 	l.mutex.Unlock()
 	for _, path := range spares {
 		if err := l.fs.Remove(path); err != nil {
@@ -83,6 +124,9 @@ func (l *Log) detachOldestSegment(retention Retention, availableBytes int64) (ol
 		keepBytes = retention.MaxBytes
 	} else if oldest.maxIndex <= retention.ExpiredIndex {
 		keepBytes = 0
+	}
+	if oldest.maxIndex <= retention.ReplicatedIndex {
+		availableBytes = retention.limitAvailableBytes(availableBytes)
 	}
 	if remainingBytes < min(keepBytes, (availableBytes+remainingBytes)/4) {
 		return oldest, l.compactedIndex, false

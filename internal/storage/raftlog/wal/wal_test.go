@@ -258,6 +258,25 @@ func TestCompactObeysRetention(t *testing.T) {
 	}
 }
 
+func TestLogShrinksWithTheFreeDiskSpace(t *testing.T) {
+	const segmentBytes, lastIndex = 2 * minSealedBytes, 5
+	log, _, err := Open(newDisk(), testDirectory, segmentBytes)
+	require.NoError(t, err)
+	defer log.Close()
+	compactLog := func(space *logpb.DiskSpace) int64 {
+		_, err := log.Compact(Retention{DurableIndex: lastIndex, NeededIndex: lastIndex, MinBytes: minSealedBytes, DiskSpace: space, ReplicatedIndex: lastIndex})
+		require.NoError(t, err)
+		return log.CountBytes()
+	}
+	for index := range uint64(lastIndex) {
+		require.NoError(t, log.Append(buildFrame(index+1, minSealedBytes)))
+	}
+	require.Greater(t, compactLog(nil), int64(2*segmentBytes), "two spare files")
+	require.Less(t, compactLog(&logpb.DiskSpace{}), int64(segmentBytes))
+	require.NoError(t, log.Append(buildFrame(lastIndex+1, 100)))
+	require.EqualValues(t, blockBytes, compactLog(&logpb.DiskSpace{}), "the newest segment was sealed")
+}
+
 func TestDirectoryIsLocked(t *testing.T) {
 	disk := newDisk()
 	log, _, err := Open(disk, testDirectory, testSegmentBytes)

@@ -1,0 +1,83 @@
+package cell
+
+import (
+	"slices"
+	"sort"
+	"time"
+
+	"example.com/vireo/internal/core/dispatch"
+	"example.com/vireo/internal/storage/raftlog/logpb"
+)
+
+const (
+	// diskUpdateInterval is that of the members' measurements. Meanwhile dispatch.Leader deducts the outputs itself.
+	diskUpdateInterval  = 10 * time.Millisecond
+	diskWarningInterval = time.Minute
+	// maxCommitTotalCount covers more than 40 s of entries that are not full.
+	maxCommitTotalCount = 1 << 16
+)
+
+// commitTotal is the size of a term's entries up to index.
+type commitTotal struct {
+	index     uint64
+	sizeBytes int64
+}
+
+// diskAccount deducts from each member's measured disk space the entries that the measurement does not include.
+type diskAccount struct {
+	// totals is ordered by index. A measurement before the first counts as taken at it.
+	totals           []commitTotal
+	updateAt, warnAt time.Duration
+	// warnedCount is the number of denied claims at the last warning.
+	warnedCount uint64
+}
+
+func (a *diskAccount) recordCommit(index uint64, entryBytes int) {
+	if len(a.totals) == 0 {
+		a.totals = []commitTotal{{}}
+	}
+	a.totals = append(a.totals, commitTotal{index, a.totals[len(a.totals)-1].sizeBytes + int64(entryBytes)})
+	a.totals = a.totals[max(len(a.totals)-maxCommitTotalCount, 0):]
+}
+
+// computeMemberFreeBytes returns what remains of space at least, once the term's proposedBytes are stored.
+func (a *diskAccount) computeMemberFreeBytes(space *logpb.DiskSpace, proposedBytes int64) int64 {
+	if len(a.totals) > 0 {
+		count := sort.Search(len(a.totals), func(i int) bool { return a.totals[i].index > space.Index })
+		proposedBytes -= a.totals[max(count-1, 0)].sizeBytes
+	}
+	return space.FreeBytes - dispatch.DiskBytesPerLoggedByte*proposedBytes
+}
+
+// computeFreeBytes returns the space that a majority of spaces has, which must not be empty. Members truncate their logs at different
+// times, so one that has less counts too if that explains the difference. One with a smaller disk does not hold up the cell.
+func (a *diskAccount) computeFreeBytes(spaces []*logpb.DiskSpace, proposedBytes int64) int64 {
+	memberBytes := make([]int64, len(spaces))
+	for index, space := range spaces {
+		memberBytes[index] = a.computeMemberFreeBytes(space, proposedBytes)
+	}
+	majorityBytes := slices.Sorted(slices.Values(memberBytes))[(len(spaces)-1)/2]
+	freeBytes := majorityBytes
+	for index, space := range spaces {
+		if memberBytes[index]+space.ReclaimableBytes >= majorityBytes {
+			freeBytes = min(freeBytes, memberBytes[index])
+		}
+	}
+	return freeBytes
+}
+
+// updateDiskBudget requires that all records of the core are in proposals.
+func (l *leader) updateDiskBudget() {
+	account, spaces := &l.disk, l.node.log.ListDiskSpaces()
+	if l.now < account.updateAt || len(spaces) == 0 {
+		return
+	}
+	account.updateAt = l.now + diskUpdateInterval
+	freeBytes := account.computeFreeBytes(spaces, l.proposals.totalBytes)
+	l.core.SetDiskSpace(freeBytes, l.node.ledger.GetDiskMarginBytes())
+	if deniedCount := l.core.CountDeniedDiskClaims(); deniedCount > account.warnedCount && l.now >= account.warnAt {
+		account.warnedCount, account.warnAt = deniedCount, l.now+diskWarningInterval
+		l.node.logger.Warn("accepted requests wait until the disk has room for their outputs; enlarge it, or let outcomes expire",
+			"free_bytes", freeBytes, "unfinished_requests", l.core.CountUnfinishedRequests())
+	}
+}

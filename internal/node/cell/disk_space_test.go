@@ -1,0 +1,30 @@
+package cell
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"example.com/vireo/internal/storage/raftlog/logpb"
+)
+
+func TestFreeDiskSpaceOfACell(t *testing.T) {
+	var account diskAccount
+	account.recordCommit(11, 100)
+	account.recordCommit(12, 20)
+	const proposedBytes = 125 // a third entry is uncommitted
+	for name, test := range map[string]struct {
+		spaces   []*logpb.DiskSpace
+		expected int64
+	}{
+		"uncommitted entries are deducted": {[]*logpb.DiskSpace{{Index: 12, FreeBytes: 1000}}, 980},
+		"later entries are deducted":       {[]*logpb.DiskSpace{{Index: 11, FreeBytes: 1000}}, 900},
+		"measured in an earlier term":      {[]*logpb.DiskSpace{{Index: 5, FreeBytes: 1000}}, 500},
+		"both of two members count":        {[]*logpb.DiskSpace{{FreeBytes: 9000}, {FreeBytes: 1000}}, 500},
+		"a majority has smaller disks":     {[]*logpb.DiskSpace{{FreeBytes: 9000}, {FreeBytes: 1000}, {FreeBytes: 1000}}, 500},
+		"a minority has a smaller disk":    {[]*logpb.DiskSpace{{FreeBytes: 9000}, {FreeBytes: 9000}, {FreeBytes: 1000, ReclaimableBytes: 100}}, 8500},
+		"a minority has a longer log":      {[]*logpb.DiskSpace{{FreeBytes: 9000}, {FreeBytes: 9000}, {FreeBytes: 1000, ReclaimableBytes: 8100}}, 500},
+	} {
+		require.Equal(t, test.expected, account.computeFreeBytes(test.spaces, proposedBytes), name)
+	}
+}
