@@ -42,6 +42,7 @@ func (h *harness) sendHTTP(a attempt, query string) attempt {
 	a.traceparent, a.response = h.newTraceparent(), response{}
 	request.Header.Set("Traceparent", a.traceparent)
 	request.Header.Set("Idempotency-Key", a.key)
+	request.Header.Set("Vireo-Wait-Ms", a.waitMs)
 	request.Header.Set("Authorization", "Bearer "+h.cluster.Token)
 
 	a.sentAt = h.getTime()

@@ -22,6 +22,8 @@ type attempt struct {
 	// isCancel marks a read that is sent as DELETE.
 	isCancel bool
 	payload  string
+	// waitMs is the header Vireo-Wait-Ms.
+	waitMs string
 	// traceparent differs for each attempt, is not part of a request's content
 	// and reaches the stages, so it tells which attempt an execution came from.
 	traceparent string

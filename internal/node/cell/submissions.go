@@ -140,7 +140,7 @@ func (l *leader) handleSubmissions(batch *submissionBatch) {
 		switch original := l.index.find(digest); {
 		case !isKnown:
 			l.replyError(caller, pb.Status_STATUS_ERROR, pb.CodeUnknownStream, fmt.Sprintf("stream %q does not exist", submission.Request.Stream))
-		case original != nil && original.state == stateAccepted && submission.Mode == wire.SubmissionMode_SUBMISSION_MODE_GET && !caller.waitForOutcome:
+		case original != nil && original.state != stateFinished && submission.Mode == wire.SubmissionMode_SUBMISSION_MODE_GET && submission.RequestId == nil:
 			caller.isDuplicate = true
 			reads = append(reads, unconfirmedRead{caller, original})
 		case original != nil:
@@ -219,7 +219,7 @@ func (l *leader) confirmReads(reads []unconfirmedRead) {
 	l.post(func() {
 		for _, read := range reads {
 			if read.unfinished != nil {
-				l.answerWaiter(read.caller, read.unfinished)
+				l.addWaiter(read.caller, read.unfinished)
 			} else {
 				l.replyError(read.caller, pb.Status_STATUS_ERROR, pb.CodeNotFound, "no request has this key, or its retention period has ended")
 			}

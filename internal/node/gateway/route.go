@@ -238,8 +238,8 @@ func (r *route) sendLocked(c *call, now time.Duration) {
 	submission := &wire.Submission{Tag: c.tag, Request: c.request, WaitForOutcome: c.waitForOutcome}
 	switch {
 	case c.request == nil:
-		if submission.Mode = wire.SubmissionMode_SUBMISSION_MODE_GET; c.isCancel {
-			submission.Mode, submission.RequestId = wire.SubmissionMode_SUBMISSION_MODE_CANCEL, c.acceptedID
+		if submission.Mode, submission.RequestId = wire.SubmissionMode_SUBMISSION_MODE_GET, c.acceptedID; c.isCancel {
+			submission.Mode = wire.SubmissionMode_SUBMISSION_MODE_CANCEL
 		}
 		submission.Request = &pb.Request{Stream: c.stream.Name, Key: c.key}
 	case r != c.owner:

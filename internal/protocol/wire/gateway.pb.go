@@ -337,7 +337,7 @@ type Submission struct {
 	// No other attempt of the call was accepted longer ago than this when the gateway sent it. If the
 	// outcome of one may have expired, an absent key is refused as "resend_expired". 0 omits that test.
 	MaxAgeUs int64 `protobuf:"varint,8,opt,name=max_age_us,json=maxAgeUs,proto3" json:"max_age_us,omitempty"`
-	// vireo.v1.Call.request_id.
+	// vireo.v1.Call.request_id. In a SUBMISSION_MODE_GET it marks a call that has had its accept, and needs no quorum for another.
 	RequestId *vireov1.RequestID `protobuf:"bytes,9,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
 	// Replaces the content of request in a SUBMISSION_MODE_RESEND_LOOKUP to a previous owner of the key.
 	ContentHash   []byte `protobuf:"bytes,15,opt,name=content_hash,json=contentHash,proto3" json:"content_hash,omitempty"`
