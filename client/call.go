@@ -42,6 +42,8 @@ type call struct {
 	attemptCount int
 	// silenceCount is the number of sessions that fell silent with this call open, since its last reply.
 	silenceCount int
+	// interruptionCount counts toward maxInterruptionCount.
+	interruptionCount int
 	// queuedAt is set only for a large call.
 	queuedAt time.Time
 	// failureCount and firstFailureAt cover the attempts since the last progress.

@@ -31,6 +31,8 @@ import (
 
 const (
 	defaultResendTimeout = 30 * time.Second
+	// servingGatewayTimeout is how long Dial waits for the other gateways if the first to answer is not serving.
+	servingGatewayTimeout = time.Second
 	// maxQueuedBytes bounds the calls that wait to be written to one gateway. The
 	// wait counts against their deadlines, so a longer queue turns refusals into late results.
 	maxQueuedBytes = 8 << 20
@@ -110,6 +112,12 @@ func (c *Client) waitForGateway(ctx context.Context) error {
 			return fmt.Errorf("%w (%w)", cause, ctx.Err())
 		case <-time.After(time.Millisecond):
 		}
+	}
+	ctx, cancel := context.WithTimeout(ctx, servingGatewayTimeout)
+	defer cancel()
+	isConnecting := func(g *gateway) bool { return g.session.Load() == nil && g.lastFailure.Load() == nil }
+	for ctx.Err() == nil && c.findFastestSession(nil) == nil && slices.ContainsFunc(c.gateways, isConnecting) {
+		time.Sleep(time.Millisecond)
 	}
 	return nil
 }

@@ -32,6 +32,8 @@ type scriptedGateway struct {
 	callCount atomic.Int64
 	isPaused  atomic.Bool
 	state     atomic.Int32
+	// maxBatchLength is the most calls that one batch has held.
+	maxBatchLength atomic.Int64
 }
 
 func startGateway(t *testing.T, respond func(*pb.Call) *pb.Reply, options ...grpc.ServerOption) *scriptedGateway {
@@ -54,6 +56,7 @@ func (g *scriptedGateway) Exchange(stream pb.Requests_ExchangeServer) error {
 		if g.isPaused.Load() {
 			continue
 		}
+		g.maxBatchLength.Store(max(g.maxBatchLength.Load(), int64(len(batch.Calls))))
 		replies := &pb.ReplyBatch{Pong: batch.Ping, State: pb.GatewayState(g.state.Load())}
 		for _, call := range batch.Calls {
 			g.callCount.Add(1)

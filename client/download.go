@@ -18,15 +18,16 @@ import (
 const maxPageResultBytes = 16 << 20
 
 // downloadObject relies on the gateway to verify the content.
-func (s *session) downloadObject(ctx context.Context, stream string, object *pb.Object) ([]byte, error) {
+func (s *session) downloadObject(ctx context.Context, call *call, stream string, object *pb.Object) ([]byte, error) {
 	var content []byte
-	err := s.runTransfer(ctx, func(ctx context.Context, conn *grpc.ClientConn, recordProgress func()) error {
+	err := s.runTransfer(ctx, call, func(ctx context.Context, conn *grpc.ClientConn, recordProgress func()) error {
 		request := &pb.DownloadRequest{Stream: stream, Object: object}
 		parts, err := pb.NewObjectsClient(conn).Download(ctx, request, grpc.ForceCodecV2(grpccodec.Codec{}))
 		for err == nil {
 			var part *pb.DownloadPart
-			part, err = parts.Recv()
-			if err == nil && content == nil {
+			if part, err = parts.Recv(); err != nil {
+				break
+			} else if content == nil {
 				content = make([]byte, 0, object.SizeBytes)
 			}
 			content = append(content, part.GetData()...)
@@ -51,7 +52,7 @@ func (s *session) startDownload(call *call, reply *pb.Reply) {
 func (s *session) downloadResult(call *call, reply *pb.Reply) {
 	var err error
 	if !call.isAbandoned.Load() {
-		reply.Outcome.Result, err = s.downloadObject(s.transferContext, call.request.Stream, reply.Outcome.ResultObject)
+		reply.Outcome.Result, err = s.downloadObject(s.transferContext, call, call.request.Stream, reply.Outcome.ResultObject)
 	}
 	switch status.Code(err) {
 	case codes.OK:
@@ -70,7 +71,7 @@ func (f Feed) DownloadResult(ctx context.Context, object *pb.Object) ([]byte, er
 		return nil, f.client.newOutageError()
 	}
 	stream, _ := pb.SplitFeedName(f.stream)
-	return session.downloadObject(ctx, stream, object)
+	return session.downloadObject(ctx, nil, stream, object)
 }
 
 // loadResult replaces the record's ResultObject, if it has one, by the content. It retries

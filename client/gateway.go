@@ -25,6 +25,8 @@ const (
 	reconnectDelay = 100 * time.Millisecond
 	// successorDelay allows several tries within a gateway's default drain delay.
 	successorDelay = 25 * time.Millisecond
+	// leaderlessDelay exceeds a usual election, and limits the connections while no gateway has a leader.
+	leaderlessDelay = time.Second
 	// Fixed windows replace gRPC's window estimation, which costs a ping per message. A refusal can wait behind a full callWindowBytes.
 	callWindowBytes, transferWindowBytes = 1 << 20, 4 << 20
 	// maxMessageBytes admits control-plane replies, such as a page of effects.
@@ -90,8 +92,8 @@ func parseAddress(address string) (target string, usesTLS bool, err error) {
 	return net.JoinHostPort(host, port), usesTLS, nil
 }
 
-// run opens a new session when the last one has ended, or its gateway drains. Behind a
-// load balancer the address then leads to another gateway, before the first refuses calls.
+// run opens a new session when the last one has ended, or its gateway drains or has no leader.
+// Behind a load balancer the address then leads to another gateway.
 func (g *gateway) run(ctx context.Context, client *Client) {
 	for {
 		replaceable := make(chan struct{})
@@ -101,16 +103,30 @@ func (g *gateway) run(ctx context.Context, client *Client) {
 			g.lastFailure.Store(g.describeFailure(g.runSession(ctx, client, requestSuccessor)))
 		})
 		<-replaceable
+		if g.waitUntilSessionIsNeeded(ctx) != nil {
+			return
+		}
+	}
+}
+
+func (g *gateway) waitUntilSessionIsNeeded(ctx context.Context) error {
+	for leaderlessSince := time.Now(); time.Since(leaderlessSince) < leaderlessDelay; {
 		delay := reconnectDelay
 		if g.session.Load() != nil {
 			delay = successorDelay
 		}
 		select {
 		case <-ctx.Done():
-			return
+			return ctx.Err()
 		case <-time.After(delay + rand.N(delay)):
 		}
+		if current := g.session.Load(); current == nil || current.isDraining() {
+			break
+		} else if !current.isLeaderless() {
+			leaderlessSince = time.Now()
+		}
 	}
+	return nil
 }
 
 // runSession uses a new connection, because the previous one may lead to a

@@ -17,7 +17,8 @@ import (
 
 const (
 	batchInterval = 500 * time.Microsecond
-	maxBatchBytes = 512 << 10
+	// The gateway answers only whole batches, so on a slow uplink a large one looks like silence.
+	maxBatchBytes = 128 << 10
 	pingInterval  = 40 * time.Millisecond
 	// Failure detection counts ticks, not time, so that a pause of this process
 	// is not blamed on the gateway. A gateway that is silent for avoidTicks gets
@@ -36,7 +37,10 @@ const (
 	maxGraceTicks = 500
 )
 
-var errSilent = errors.New("no reply")
+var (
+	errSilent   = errors.New("no reply")
+	errNoLeader = errors.New("no leader is reachable")
+)
 
 // session is one connection to a gateway, and the calls that wait to be sent on it.
 type session struct {
@@ -83,6 +87,14 @@ func newSession(client *Client, gateway *gateway, conn *countedConn) *session {
 
 func (s *session) isServing() bool {
 	return pb.GatewayState(s.state.Load()) == pb.GatewayState_GATEWAY_STATE_SERVING && s.silentTicks.Load() <= avoidTicks
+}
+
+func (s *session) isDraining() bool {
+	return pb.GatewayState(s.state.Load()) == pb.GatewayState_GATEWAY_STATE_DRAINING
+}
+
+func (s *session) isLeaderless() bool {
+	return pb.GatewayState(s.state.Load()) == pb.GatewayState_GATEWAY_STATE_NO_LEADER
 }
 
 // hasRoom always holds for a call in doubt. It cannot be refused, and new calls would
@@ -147,7 +159,7 @@ func (s *session) end(cause error) {
 		s.isClosed = true
 		s.gateway.lastFailure.Store(s.gateway.describeFailure(context.Cause(s.ctx)))
 		s.gateway.session.CompareAndSwap(s, nil)
-		if pb.GatewayState(s.state.Load()) != pb.GatewayState_GATEWAY_STATE_DRAINING || errors.Is(cause, errSilent) {
+		if !s.isDraining() || errors.Is(cause, errSilent) {
 			s.cancelTransfers()
 		}
 	}
@@ -197,11 +209,11 @@ func (s *session) monitorGateway(ctx context.Context) error {
 			return fmt.Errorf("%w for %v", errSilent, time.Duration(silentTicks-1)*pingInterval)
 		}
 		isolatedTicks++
-		if !canMove || pb.GatewayState(s.state.Load()) != pb.GatewayState_GATEWAY_STATE_NO_LEADER {
+		if !canMove || !s.isLeaderless() {
 			isolatedTicks = 0
 		}
 		if isolatedTicks > failoverTicks {
-			return errors.New("no leader is reachable")
+			return errNoLeader
 		}
 	}
 }
@@ -280,23 +292,26 @@ func (s *session) observeBatch(batch *pb.ReplyBatch) {
 	s.recordRoundTrip(roundTrip)
 	s.balance.recordRoundTrip(roundTrip)
 	if !s.isPublished.Load() {
-		if s.gateway.session.Load() != nil && !s.isServing() {
-			s.end(errors.New("the address still leads to a gateway that is not serving"))
+		if current := s.gateway.session.Load(); current != nil && (current.isServing() || !s.isServing()) {
+			s.end(errors.New("the address leads to no better gateway than the current one"))
 		}
-		s.publish()
+		if previous := s.publish(); previous != nil && !previous.isDraining() {
+			previous.end(errNoLeader)
+		}
 	}
-	if batch.State == pb.GatewayState_GATEWAY_STATE_DRAINING && s.isPublished.Load() {
+	if batch.State != pb.GatewayState_GATEWAY_STATE_SERVING && s.isPublished.Load() {
 		s.requestSuccessor()
 	}
 }
 
-func (s *session) publish() {
+func (s *session) publish() (previous *session) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if !s.isClosed {
-		s.gateway.session.Store(s)
+		previous = s.gateway.session.Swap(s)
 		s.isPublished.Store(true)
 	}
+	return previous
 }
 
 // recordRoundTrip tracks the median by small steps, so that one stall does not

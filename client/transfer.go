@@ -17,6 +17,9 @@ const (
 	defaultTransferTimeout = 12 * time.Second
 	// maxTransferExtensions limits the wait behind other transfers, which a gRPC proxy may have given to other gateways.
 	maxTransferExtensions = 5
+	// The time in which an interrupted transfer progressed does not count toward Config.ResendTimeout, for
+	// maxInterruptionCount attempts of minProgressDuration or more. That limit ends a transfer that a proxy always interrupts.
+	maxInterruptionCount, minProgressDuration = 5, time.Second
 )
 
 var errTransferStalled = errors.New("the transfer made no progress")
@@ -80,8 +83,8 @@ func (p *transferPool) close() {
 }
 
 // runTransfer fails transfer with Unavailable if, for the client's transferTimeout, it has not called
-// recordProgress and its connection has received no bulk data, which it could be queued behind.
-func (s *session) runTransfer(ctx context.Context, transfer func(ctx context.Context, conn *grpc.ClientConn, recordProgress func()) error) error {
+// recordProgress and its connection has received no bulk data, which it could be queued behind. call is nil for a feed.
+func (s *session) runTransfer(ctx context.Context, call *call, transfer func(ctx context.Context, conn *grpc.ClientConn, recordProgress func()) error) error {
 	conn, err := s.transfers.acquireConn()
 	if err != nil {
 		return err
@@ -105,7 +108,17 @@ func (s *session) runTransfer(ctx context.Context, transfer func(ctx context.Con
 			}
 		}
 	}()
-	err = transfer(ctx, conn.ClientConn, func() { extensionCount.Store(0); timer.Reset(timeout) })
+	startedAt := time.Now()
+	var progressDuration atomic.Int64
+	err = transfer(ctx, conn.ClientConn, func() {
+		progressDuration.Store(int64(time.Since(startedAt)))
+		extensionCount.Store(0)
+		timer.Reset(timeout)
+	})
+	if call != nil && err != nil && call.interruptionCount < maxInterruptionCount && progressDuration.Load() >= int64(minProgressDuration) {
+		call.interruptionCount++
+		call.firstFailureAt = call.firstFailureAt.Add(time.Duration(progressDuration.Load()))
+	}
 	isStalled := err != nil && errors.Is(context.Cause(ctx), errTransferStalled)
 	s.transfers.releaseConn(conn, isStalled)
 	if isStalled {

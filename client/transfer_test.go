@@ -4,6 +4,7 @@ import (
 	"context"
 	"io"
 	"net"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -80,6 +81,50 @@ func TestHeartbeatsKeepASlowUploadOpen(t *testing.T) {
 	answer, err := c.Submit(newTimeoutContext(t), newUploadRequest())
 	require.NoError(t, err)
 	require.Equal(t, 1, answer.Attempts)
+}
+
+func TestProgressOfATransferDoesNotCountTowardTheResendTimeout(t *testing.T) {
+	const resendTimeout = 2 * time.Second
+	for name, request := range map[string]Request{"upload": newUploadRequest(), "download": {Stream: "s"}} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			var attemptCount atomic.Int64
+			serveAttempt := func(stream grpc.ServerStream, progress, last any) error {
+				switch attemptCount.Add(1) {
+				case 1:
+				case 2:
+					time.Sleep(resendTimeout)
+					_ = stream.SendMsg(progress)
+				default:
+					return stream.SendMsg(last)
+				}
+				return status.Error(codes.Unavailable, "interrupted")
+			}
+			g := startGateway(t, newObjectReply)
+			g.upload = func(stream pb.Objects_UploadServer) error {
+				return serveAttempt(stream, &pb.Reply{}, newOutcomeReply(nil))
+			}
+			g.download = func(stream pb.Objects_DownloadServer) error {
+				return serveAttempt(stream, &pb.DownloadPart{}, &pb.DownloadPart{Data: []byte("x")})
+			}
+			_, err := dialGateways(t, resendTimeout, g).Submit(newTimeoutContext(t), request)
+			require.NoError(t, err)
+		})
+	}
+}
+
+// The gateway answers only whole batches, so on a slow uplink a large one looks like silence.
+func TestBatchHoldsOneLargeCall(t *testing.T) {
+	g := startGateway(t, newOutcomeReply)
+	c := dialGateways(t, 0, g)
+	var calls sync.WaitGroup
+	payload := make([]byte, 200<<10)
+	for range 12 {
+		calls.Add(1)
+		c.SubmitAsync(Request{Stream: "s", Payload: payload}, HandlerFunc(func(Answer) { calls.Done() }))
+	}
+	calls.Wait()
+	require.EqualValues(t, 1, g.maxBatchLength.Load())
 }
 
 func TestUploadOutlastsTheSessionOfADrainingGateway(t *testing.T) {

@@ -90,7 +90,7 @@ func (s *session) uploadPayload(call *call) {
 // sendUpload turns a failure into the reply that says what is known after it.
 func (s *session) sendUpload(call *call) *pb.Reply {
 	var reply *pb.Reply
-	err := s.runTransfer(s.transferContext, func(ctx context.Context, conn *grpc.ClientConn, recordProgress func()) (err error) {
+	err := s.runTransfer(s.transferContext, call, func(ctx context.Context, conn *grpc.ClientConn, recordProgress func()) (err error) {
 		reply, err = s.exchangeParts(ctx, conn, call, recordProgress)
 		return err
 	})
@@ -121,8 +121,9 @@ func (s *session) exchangeParts(ctx context.Context, conn *grpc.ClientConn, call
 	receiver.Go(func() {
 		defer cancel()
 		for err == nil && reply.Status == pb.Status_STATUS_UNSPECIFIED {
-			err = stream.RecvMsg(reply)
-			recordProgress()
+			if err = stream.RecvMsg(reply); err == nil {
+				recordProgress()
+			}
 		}
 	})
 	if err := s.sendParts(stream, call, recordProgress); err != nil {
@@ -149,8 +150,9 @@ func (s *session) sendParts(stream grpc.ClientStream, call *call, recordProgress
 		if offset+uploadPartBytes >= payload.sizeBytes {
 			part.SentAt = s.convertTime(time.Now())
 		}
-		isOpen = stream.SendMsg(part) == nil
-		recordProgress()
+		if isOpen = stream.SendMsg(part) == nil; isOpen {
+			recordProgress()
+		}
 	}
 	return nil
 }
