@@ -11,7 +11,7 @@ submission with a key. The caller then gets a transport error, and resends with 
 
 **Cost.** One more write for such a submission. A call that the library used to repeat with success now returns an error.
 
-**Remains.** A proxy's own retries, and a host that fails before those bytes have arrived.
+**Remains.** A proxy's own retries, and a host that fails before those bytes have arrived. For libcurl, see [CC2](bug-CC2-libcurl-repeats-post.md).
 
 **Tests.** `TestResponseToAKeyedSubmissionStartsBeforeItsAccept`.
 

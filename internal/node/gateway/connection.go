@@ -10,6 +10,8 @@ import (
 	"sync"
 	"time"
 
+	"google.golang.org/grpc/peer"
+
 	"example.com/vireo/internal/sys/rawio"
 )
 
@@ -123,7 +125,6 @@ func (c *clientConn) Write(data []byte) (int, error) {
 
 // sendResponsePrefix starts the response to the current request, whose body must have been read.
 func (c *clientConn) sendResponsePrefix() {
-	_ = c.SetWriteDeadline(time.Now().Add(clientTimeout))
 	_, _ = io.WriteString(c.Conn, responsePrefix) // an error recurs
 	c.hasSentPrefix = true
 }
@@ -135,6 +136,19 @@ func (c *clientConn) isClientWaiting() bool {
 		return state.AckedBytes >= endOffset || time.Now().After(expiresAt)
 	})
 	return !isKnown || state.IsEstablished && state.AckedBytes >= endOffset
+}
+
+// socketAddress carries the socket to gRPC handlers, which get only the addresses of their connection.
+type socketAddress struct {
+	net.Addr
+	socket *timedSocket
+}
+
+func (c *clientConn) LocalAddr() net.Addr { return socketAddress{c.Conn.LocalAddr(), c.socket} }
+
+func getStreamSocket(ctx context.Context) *timedSocket {
+	client, _ := peer.FromContext(ctx)
+	return client.LocalAddr.(socketAddress).socket
 }
 
 type connectionKey struct{}

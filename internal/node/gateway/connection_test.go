@@ -183,3 +183,26 @@ func TestAmbiguousHeadersAreRefused(t *testing.T) {
 		require.Equal(t, expected, response.StatusCode, headers)
 	}
 }
+
+func TestConnectionOfLibcurlIsNotReused(t *testing.T) {
+	g := startCluster(t, 1).startGateway(Options{})
+	for userAgent, expected := range map[string]bool{"curl/7.88.1": true, "PycURL/7.45.2 libcurl/7.88.1": true, "Go-http-client/1.1": false} {
+		response, _ := postOnConnection(t, dialAddress(t, g.url), "", "User-Agent: "+userAgent+"\r\n")
+		require.Equal(t, expected, response.Close, userAgent)
+	}
+}
+
+func TestGatewayWithoutALeaderClosesTheConnectionsThatItCannotServe(t *testing.T) {
+	cluster := startCluster(t, 1)
+	g := cluster.startGateway(Options{})
+	connection := dialAddress(t, g.url)
+	g.setRefusal(cluster.cell, pb.CodeUnavailable)
+	g.waitForDuration(maxElectionTime)
+	response, _ := postOnConnection(t, connection, "", "")
+	require.False(t, response.Close)
+	cluster.cell.electLeader(-1)
+	g.waitForState(pb.GatewayState_GATEWAY_STATE_NO_LEADER)
+	g.waitForDuration(maxElectionTime)
+	response, _ = postOnConnection(t, connection, "", "")
+	require.True(t, response.Close)
+}

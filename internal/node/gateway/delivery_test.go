@@ -89,16 +89,20 @@ func TestAcknowledgedResponseKeepsItsConnection(t *testing.T) {
 	p.readRequest()
 }
 
-func TestResponseToAKeyedSubmissionStartsBeforeItsAccept(t *testing.T) {
+func TestResponseToAKeyedSubmissionStartsBeforeItsAccept(t *testing.T) { expectResponsePrefix(t, "k") }
+
+func TestResponseToAKeylessSubmissionStartsBeforeItsAccept(t *testing.T) { expectResponsePrefix(t, "") }
+
+func expectResponsePrefix(t *testing.T, key string) {
 	cluster := startCluster(t, 1)
 	g := cluster.startGateway(Options{})
 	connection := dialAddress(t, g.url)
 	cluster.cell.update(func() { cluster.cell.holdsOutcomes = true })
-	sendText(t, connection, formatPost("", "k", 1))
+	sendText(t, connection, formatPost("", key, 1))
 	require.NoError(t, connection.SetDeadline(time.Now().Add(testTimeout)))
 	reader := bufio.NewReader(connection)
 	_, err := reader.Peek(1)
-	require.NoError(t, err, "net/http would repeat the request if the connection failed now")
+	require.NoError(t, err, "an HTTP library would repeat the request if the connection failed now")
 	g.waitForOpenCalls(1)
 	g.drain()
 	response, err := http.ReadResponse(reader, nil)

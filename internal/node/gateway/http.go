@@ -59,6 +59,7 @@ func (g *Gateway) newHTTPHandler() http.Handler {
 			g.hasRecentRequest.Store(true)
 		}
 		g.closeIfDraining(response)
+		closeIfRepeatable(response, request)
 		// The server reads a body even if the handler does not.
 		if request.ContentLength != 0 {
 			_ = http.NewResponseController(response).SetReadDeadline(time.Now().Add(clientTimeout))

@@ -62,7 +62,6 @@ func (g *Gateway) writeLargeResult(response http.ResponseWriter, request *http.R
 	head, tail := string(before)+`,"result":"`, `"`+string(after)
 	g.writeHeader(response, http.StatusOK, len(head)+base64.StdEncoding.EncodedLen(int(object.SizeBytes))+len(tail)+len(verdictTail))
 
-	controller := http.NewResponseController(response)
 	buffered := bufio.NewWriterSize(response, downloadPartBytes)
 	encoder := base64.NewEncoder(base64.StdEncoding, buffered)
 	_, _ = buffered.WriteString(head) // an error recurs
@@ -70,7 +69,6 @@ func (g *Gateway) writeLargeResult(response http.ResponseWriter, request *http.R
 		if cause := g.checkAccess(request.Header.Get("Authorization"), name.Stream); cause != nil {
 			return errors.New(cause.Message)
 		}
-		_ = controller.SetWriteDeadline(time.Now().Add(clientTimeout))
 		_, err := encoder.Write(part)
 		return err
 	})

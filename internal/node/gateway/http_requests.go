@@ -75,6 +75,8 @@ func (g *Gateway) serveCall(response http.ResponseWriter, request *http.Request,
 			g.writeReply(response, name, refusal, delivery{isRetryFutile: c.isRetryFutile})
 			return
 		}
+	} else if c.canBeRefused() { // a library's repeat would get another generated key, and run too
+		connection.sendResponsePrefix()
 	}
 	reply := g.waitForReply(request.Context(), c, authorization, parsed.maxWait)
 	if cause := g.checkAccess(authorization, name.Stream); cause != nil && reply.Outcome != nil {

@@ -11,7 +11,7 @@ import (
 	"example.com/vireo/internal/protocol/answerjson"
 )
 
-// congestedWriteTimeout replaces clientTimeout while the buffers are full.
+// congestedWriteTimeout limits a whole response while the buffers are full.
 const congestedWriteTimeout = 100 * time.Millisecond
 
 type errorDocument struct {
@@ -122,18 +122,19 @@ func (g *Gateway) writeBody(response http.ResponseWriter, statusCode int, body [
 
 // writeBodyStart counts body against the gateway's buffers while a client reads it. The caller writes tailBytes more.
 func (g *Gateway) writeBodyStart(response http.ResponseWriter, statusCode int, body []byte, tailBytes int) {
-	timeout := clientTimeout
 	defer g.bufferedBytes.Add(-int64(len(body)))
 	if g.bufferedBytes.Add(int64(len(body))) > maxBufferedBytes {
-		timeout = congestedWriteTimeout
+		_ = http.NewResponseController(response).SetWriteDeadline(time.Now().Add(congestedWriteTimeout))
 	}
-	_ = http.NewResponseController(response).SetWriteDeadline(time.Now().Add(timeout))
 	g.writeHeader(response, statusCode, len(body)+tailBytes)
 	_, _ = response.Write(body)
 }
 
 func (g *Gateway) writeHeader(response http.ResponseWriter, statusCode, bodyBytes int) {
 	g.closeIfDraining(response)
+	if statusCode >= http.StatusInternalServerError {
+		g.closeIfLeaderless(response)
+	}
 	header := response.Header()
 	header.Set("Content-Type", "application/json")
 	header.Set("Content-Length", strconv.Itoa(bodyBytes))

@@ -56,7 +56,7 @@ func (g *Gateway) writeVerdictTail(response http.ResponseWriter, delivery delive
 		}
 		return state.UnsentBytes == 0 && state.UnackedSegmentCount <= maxUnackedSegments || delivery.verdict.isLate(g.getTime())
 	})
-	_ = controller.SetWriteDeadline(time.Now().Add(clientTimeout))
+	_ = controller.SetWriteDeadline(time.Time{}) // the wait may have outlasted congestedWriteTimeout
 	delivery.connection.verdict = delivery.verdict
 	_, _ = io.WriteString(response, verdictTail)
 }

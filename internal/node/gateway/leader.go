@@ -193,6 +193,7 @@ func (r *route) installGrantLocked(grant *wire.Grant, now time.Duration) {
 		r.gate.Install(now, grant)
 	}
 	r.leader.lastGrantAt = now
+	r.lastGrantAt.Store(int64(now))
 	r.isLive.Store(true)
 }
 

@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"cmp"
+	"context"
 	"io"
 	"os"
 	"sync"
@@ -138,22 +139,46 @@ func (s objectsService) Download(request *pb.DownloadRequest, stream pb.Objects_
 	if cause != nil {
 		return convertDownloadError(cause)
 	}
-	ended, timeout := make(chan *pb.Error, 1), time.NewTimer(clientTimeout)
-	defer timeout.Stop()
+	ended, stalled := make(chan *pb.Error, 1), make(chan error, 1)
+	var partCount atomic.Int64
 	go func() {
 		ended <- result.sendParts(func(part []byte) error {
-			timeout.Reset(clientTimeout)
+			partCount.Add(1)
 			return stream.Send(&pb.DownloadPart{Data: part})
 		})
+	}()
+	go func() {
+		stalled <- waitForStall(stream.Context(), partCount.Load, getStreamSocket(stream.Context()).getAckedBytes)
 	}()
 	select {
 	case cause := <-ended:
 		return convertDownloadError(cause)
 	case err := <-revoked:
 		return err
-	case <-timeout.C:
-		return status.Errorf(codes.Unavailable, "the download made no progress for %v", clientTimeout)
+	case err := <-stalled:
+		return err
 	}
+}
+
+// waitForStall returns once a download has sent no part, and its client has acknowledged no bulk data, for clientTimeout. Flow control
+// releases parts a MiB at a time. The data may be that of other streams, so maxPartWait limits the wait for one part.
+func waitForStall(ctx context.Context, getPartCount, getAckedBytes func() int64) error {
+	const pollInterval, maxPartWait, minBulkBytes = clientTimeout / 20, 6 * clientTimeout, 1 << 10
+	partAt, progressAt := time.Now(), time.Now()
+	for time.Since(progressAt) < clientTimeout && time.Since(partAt) < maxPartWait {
+		partCount, ackedBytes := getPartCount(), getAckedBytes()
+		select {
+		case <-ctx.Done():
+			return ctx.Err()
+		case <-time.After(pollInterval):
+		}
+		if now := time.Now(); getPartCount() != partCount {
+			partAt, progressAt = now, now
+		} else if getAckedBytes()-ackedBytes >= minBulkBytes {
+			progressAt = now
+		}
+	}
+	return status.Errorf(codes.Unavailable, "the download made no progress for %v", clientTimeout)
 }
 
 func convertDownloadError(cause *pb.Error) error {

@@ -38,6 +38,8 @@ type route struct {
 	acceptTimes prometheus.Observer
 	// isLive means that the leader has recently granted credit.
 	isLive atomic.Bool
+	// lastGrantAt is a time.Duration on the gateway's clock. It outlasts the leader.
+	lastGrantAt atomic.Int64
 	// committedIndex is the log index that came with the last grant.
 	committedIndex atomic.Uint64
 	// memberAddresses is nil until a leader has announced them.

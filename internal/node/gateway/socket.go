@@ -1,7 +1,9 @@
 package gateway
 
 import (
+	"errors"
 	"net"
+	"os"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -28,6 +30,9 @@ type timedSocket struct {
 	segmentCount uint32
 	writtenBytes atomic.Int64
 	guard        deliveryGuard
+	// isHTTP is set before a server has the connection.
+	isHTTP           bool
+	hasWriteDeadline atomic.Bool
 
 	mutex sync.Mutex
 	// firstArrival is that of the first read since clearFirstArrival, if hasFirstArrival.
@@ -95,7 +100,39 @@ func (s *timedSocket) clearFirstArrival() {
 	s.hasFirstArrival = false
 }
 
-func (s *timedSocket) Write(data []byte) (int, error) {
+func (s *timedSocket) SetWriteDeadline(deadline time.Time) error {
+	s.hasWriteDeadline.Store(!deadline.IsZero())
+	return s.Conn.SetWriteDeadline(deadline)
+}
+
+// Write fails an HTTP response without a deadline after clientTimeout without progress. It polls,
+// because Linux wakes a writer only once a third of the send buffer, of up to 4 MiB, is free.
+func (s *timedSocket) Write(data []byte) (totalCount int, _ error) {
+	const pollInterval = clientTimeout / 20
+	if !s.isHTTP || s.hasWriteDeadline.Load() {
+		return s.writeOnce(data)
+	}
+	for progressAt := time.Now(); ; {
+		_ = s.Conn.SetWriteDeadline(time.Now().Add(pollInterval))
+		count, err := s.writeOnce(data[totalCount:])
+		if totalCount += count; !errors.Is(err, os.ErrDeadlineExceeded) {
+			return totalCount, err
+		}
+		if count > 0 {
+			progressAt = time.Now()
+		} else if time.Since(progressAt) >= clientTimeout {
+			return totalCount, err
+		}
+	}
+}
+
+// getAckedBytes returns 0 if the state is not known.
+func (s *timedSocket) getAckedBytes() int64 {
+	state, _ := rawio.ReadTCPState(s.Conn)
+	return state.AckedBytes
+}
+
+func (s *timedSocket) writeOnce(data []byte) (int, error) {
 	count, err := s.Conn.Write(data)
 	s.writtenBytes.Add(int64(count))
 	return count, err

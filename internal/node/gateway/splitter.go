@@ -84,6 +84,7 @@ func (s *splitter) routeConnection(ctx context.Context, socket *timedSocket) {
 		destination = s.grpc
 		socket.stopTiming()
 	}
+	socket.isHTTP = destination == s.http
 	if !destination.Offer(ctx, connection) {
 		_ = connection.Close()
 	}

@@ -1,0 +1,31 @@
+# CC2, CC3: curl repeated a POST by itself after a gateway's crash
+
+**Found.** By the clients tester, in 3 of 3 runs each. Without a key the request ran twice (CC3). With one, the call returned `refused` for a request that succeeded (CC2).
+
+**Cause.** libcurl repeats a request if a reused connection fails before a complete header line, so the `HTTP/1.` of K6 does not stop it.
+A submission without a key did not get those bytes at all.
+
+**Experiment.** A mock server sent some early bytes on a reused connection, and then either finished the response or closed. The POST had no key.
+
+| Early bytes | curl 7.88 | Java 17 `HttpURLConnection` | wget | Clients that fail without a crash |
+| --- | --- | --- | --- | --- |
+| none | repeats | repeats | repeats | none |
+| `HTTP/1.` or `HTTP/1.1 ` | repeats | does not | repeats | none |
+| `100 Continue` | does not | repeats | repeats | Node.js 20 `fetch`; curl and Go hang behind nginx 1.22 |
+| `102 Processing` | does not | does not | repeats | urllib3, `HttpURLConnection`; curl and Go hang behind nginx |
+| an empty line | does not | repeats | does not | all but Node.js |
+
+curl does not repeat either if it has sent `Expect: 100-continue`. Go, urllib3, Node.js, Java's `HttpClient` and nginx never repeated.
+
+**Fix.** Every first attempt gets `HTTP/1.`. A response to a `User-Agent` with `curl/` closes its connection, since libcurl repeats nothing on a new one.
+
+**Rejected.** A 1xx response only for curl: nginx passes the `User-Agent` on and adds no header of its own. The final status line, which is not known yet.
+A key derived from the content, which would merge two deliberate submissions. Closing every connection that has no `User-Agent`: Node.js's `http` and Python's `http.client` send none.
+
+**Cost.** One more write for a submission without a key. A connection, and a TLS handshake inside the deadline, for each call of curl or PycURL.
+A client avoids that with its own `User-Agent` and `Expect: 100-continue`.
+
+**Remains.** libcurl with another `User-Agent`, wget, and the crash of an HTTP proxy, whose connections the gateway does not control.
+Their repeat has the same bytes as a new call.
+
+**Tests.** `TestResponseToAKeylessSubmissionStartsBeforeItsAccept`, `TestConnectionOfLibcurlIsNotReused`. `clients/libcurl_repeats_post.py` shows what remains, and the fix with `--control`.
