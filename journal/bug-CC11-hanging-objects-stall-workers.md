@@ -5,6 +5,9 @@
 - **Cause:** A readable object ended each outage, and the next retry of a hanging one held the worker for the whole stall timeout.
 - **Fix:** For 5 min after a failed read, a worker probes each object first, and postpones it after 0.25 s. The probe continues, and a slow success
   lengthens that time, so that latency strands no request as in CC7.
-- **Rejected:** An outage for each object, since every hanging object would still stall every worker once.
-- **Cost:** A second GET for each object in that period. An object that hangs only after its first byte still holds a worker for 10 s each time.
-- **Test:** `TestHangingObjectDoesNotHoldAWorkerAfterAFailedRead`, `TestReadCheckAdaptsToTheLatencyOfTheStore`.
+  With that alone, four objects that hung after 100 KB still made 44 of 50 small requests miss. So an object whose read has failed is also
+  postponed until a probe has read all of it. Two runs then missed 0 and 12.
+- **Cost:** A second GET for each object in that period.
+- **Open:** Each new object that hangs only after its first byte still holds each worker once. A fix needs downloads that run beside other batches.
+- **Test:** `TestHangingObjectDoesNotHoldAWorkerAfterAFailedRead`, `TestReadCheckAdaptsToTheLatencyOfTheStore`,
+  `TestObjectThatFailsAfterItsFirstByteIsRetriedInTheBackground`.

@@ -38,6 +38,8 @@ type ObjectClient struct {
 	hasSettings             atomic.Bool
 	readOutage, writeOutage outage
 	readChecker             readChecker
+	// failedReads holds the names of the objects of suspendReads.
+	failedReads sync.Map
 }
 
 // ApplySettings takes the settings of a batch. The log nodes at Addresses may all have been replaced.

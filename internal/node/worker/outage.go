@@ -44,24 +44,42 @@ func (c *ObjectClient) ReadObject(ctx context.Context, stream string, object *pb
 	stream, object = strings.Clone(stream), proto.CloneOf(object)
 	object.Name = strings.Clone(object.Name)
 	read := func(ctx context.Context, store *objectstore.Store) (err error) {
-		content, err = store.ReadAll(ctx, stream, object)
-		return err
-	}
-	probe := func(ctx context.Context, store *objectstore.Store) error {
-		reader, err := store.Open(ctx, stream, object)
-		if err != nil {
-			return err
+		if content, err = store.ReadAll(ctx, stream, object); isOutage(err) {
+			c.suspendReads(stream, object)
 		}
-		defer reader.Close()
-		_, err = io.Copy(io.Discard, io.LimitReader(reader, 1))
 		return err
 	}
+	if _, hasFailed := c.failedReads.Load(object.Name); hasFailed {
+		return nil, errStoreUnavailable
+	}
+	probe := newReadProbe(stream, object, 1)
 	if err := c.readChecker.checkObject(func() error { return c.runTransfer(c.Lifetime, &c.readOutage, probe, probe) }); err != nil {
 		return nil, err
 	}
 	err = c.runTransfer(ctx, &c.readOutage, read, probe)
 	c.readChecker.observeError(err)
 	return content, err
+}
+
+func newReadProbe(stream string, object *pb.Object, maxBytes int64) storeCall {
+	return func(ctx context.Context, store *objectstore.Store) error {
+		reader, err := store.Open(ctx, stream, object)
+		if err != nil {
+			return err
+		}
+		defer reader.Close()
+		_, err = io.Copy(io.Discard, io.LimitReader(reader, maxBytes))
+		return err
+	}
+}
+
+// suspendReads fails the reads of object until a probe has read all of it, since any part may hang.
+func (c *ObjectClient) suspendReads(stream string, object *pb.Object) {
+	c.failedReads.Store(object.Name, true)
+	go func() {
+		defer c.failedReads.Delete(object.Name)
+		c.probeUntilRecovery(c.chain.Load(), newReadProbe(stream, object, object.SizeBytes))
+	}()
 }
 
 // WriteOutput stores an output of the request with id.
@@ -120,12 +138,16 @@ func (c *ObjectClient) beginOutage(chain *pb.Chain, kind *outage, probe storeCal
 	}
 	go func() {
 		defer kind.Store(nil)
-		for err := errStoreUnavailable; isOutage(err) && c.Lifetime.Err() == nil; {
-			time.Sleep(storeProbeInterval)
-			err = c.callStore(c.Lifetime, chain, *kind.Load())
-		}
+		c.probeUntilRecovery(chain, func(ctx context.Context, store *objectstore.Store) error { return (*kind.Load())(ctx, store) })
 	}()
 	return true
+}
+
+func (c *ObjectClient) probeUntilRecovery(chain *pb.Chain, probe storeCall) {
+	for err := errStoreUnavailable; isOutage(err) && c.Lifetime.Err() == nil; {
+		time.Sleep(storeProbeInterval)
+		err = c.callStore(c.Lifetime, chain, probe)
+	}
 }
 
 func isOutage(err error) bool {

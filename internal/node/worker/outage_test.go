@@ -5,6 +5,7 @@ import (
 	"log/slog"
 	"net/http"
 	"net/http/httptest"
+	"strconv"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -28,8 +29,8 @@ type mockStore struct {
 	// deniedCalls is the prefix of "METHOD NAME" in the calls that fail, of which there have been deniedCount.
 	deniedCalls atomic.Value
 	deniedCount atomic.Int64
-	// isSilent makes those calls hang.
-	isSilent atomic.Bool
+	// isSilent makes those calls hang, and isTruncating makes all reads end after their first byte.
+	isSilent, isTruncating atomic.Bool
 }
 
 func startMockStore(t *testing.T) *mockStore {
@@ -59,6 +60,10 @@ func (s *mockStore) ServeHTTP(response http.ResponseWriter, request *http.Reques
 		s.objects.Store(name, body)
 	default:
 		content, _ := s.objects.Load(name)
+		response.Header().Set("Content-Length", strconv.Itoa(len(content.([]byte))))
+		if s.isTruncating.Load() {
+			content = content.([]byte)[:1]
+		}
 		_, _ = response.Write(content.([]byte))
 	}
 }
@@ -149,4 +154,16 @@ func TestReadCheckAdaptsToTheLatencyOfTheStore(t *testing.T) {
 		time.Sleep(readCheckPeriod)
 		require.NoError(t, checker.checkObject(func() error { return io.ErrUnexpectedEOF }), "the checks have ended")
 	})
+}
+
+func TestObjectThatFailsAfterItsFirstByteIsRetriedInTheBackground(t *testing.T) {
+	s := startMockStore(t)
+	object, err := s.writeObject()
+	require.NoError(t, err)
+	s.isTruncating.Store(true)
+	require.Error(t, s.readObject(object))
+	testwait.Until(t, "the outage ends", func() bool { return s.readOutage.Load() == nil })
+	require.ErrorIs(t, s.readObject(object), errStoreUnavailable)
+	s.isTruncating.Store(false)
+	testwait.Until(t, "the object is read", func() bool { return s.readObject(object) == nil })
 }
