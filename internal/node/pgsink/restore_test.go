@@ -1,8 +1,10 @@
 package pgsink
 
 import (
+	"context"
 	"errors"
 	"fmt"
+	"log/slog"
 	"path/filepath"
 	"testing"
 	"time"
@@ -27,7 +29,9 @@ func (s *system) takeBackup() (directory string) {
 }
 
 // restoreBackup replaces the cluster.
-func (s *system) restoreBackup(directory string) {
+func (s *system) restoreBackup(directory string) { s.restoreBackupAt(directory, time.Now()) }
+
+func (s *system) restoreBackupAt(directory string, restoredAt time.Time) {
 	s.cluster.Stop()
 	options := clustertest.NewSimulationOptions(s.t, []byte(testWorkload), 1)
 	options.DataDirectory = s.t.TempDir()
@@ -38,7 +42,7 @@ func (s *system) restoreBackup(directory string) {
 	source, err := backup.Open(directory)
 	require.NoError(s.t, err)
 	restored := provision.Options{Chain: options.Chain, Cells: cells}
-	_, err = source.Restore(s.t.Context(), provision.Layout(options.DataDirectory), restored, backup.Parameters{Time: time.Now()})
+	_, err = source.Restore(s.t.Context(), provision.Layout(options.DataDirectory), restored, backup.Parameters{Time: restoredAt})
 	ports.ReleaseAll()
 	require.NoError(s.t, err)
 	s.cluster = clustertest.Start(s.t, options)
@@ -94,6 +98,50 @@ func TestSinkCopiesANewerBackupAfterAnOlderOneWasRestored(t *testing.T) {
 		s.submitAndCopy(1)
 	}
 	s.database.expectDistinctEffects(6 * effectsPerRequest)
+}
+
+func TestSinkCopiesAClusterThatWasRestoredBeforeAnIdleOne(t *testing.T) {
+	t.Parallel()
+	for name, restoreInterval := range map[string]time.Duration{"offset after the feed": time.Minute, "offset inside the feed": time.Microsecond} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			s, restoredAt := startSystem(t, time.Hour), time.Now()
+			s.submitAndCopy(1)
+			olderBackup := s.takeBackup()
+			s.submitRequest()
+			newerBackup := s.takeBackup()
+			s.restoreBackupAt(olderBackup, restoredAt)
+			sink := s.startSinkProcess()
+			testwait.Until(t, "the sink has skipped the gap", func() bool {
+				return s.database.countRows(fmt.Sprintf("vireo_effects_offsets WHERE next_offset = %d", restoredAt.UnixMicro())) == 1
+			})
+			s.killSinkProcess(sink)
+			s.restoreBackupAt(newerBackup, restoredAt.Add(-restoreInterval))
+			s.submitAndCopy(2)
+			s.database.expectDistinctEffects(4 * effectsPerRequest)
+		})
+	}
+}
+
+func TestSinkStopsAtAFeedThatReusesTheOffsetsOfItsRows(t *testing.T) {
+	t.Parallel()
+	s, restoredAt := startSystem(t, time.Hour), time.Now()
+	s.submitAndCopy(1)
+	directory := s.takeBackup()
+	s.restoreBackupAt(directory, restoredAt)
+	s.submitAndCopy(1)
+	s.restoreBackupAt(directory, restoredAt.Add(-time.Microsecond))
+	s.submitRequest()
+	s.submitRequest()
+	ctx, cancel := context.WithTimeout(t.Context(), 30*time.Second)
+	defer cancel()
+	err := Run(ctx, s.admin, Options{Name: "postgres", DatabaseURL: s.database.url, Table: "vireo_effects", Logger: slog.New(slog.DiscardHandler)})
+	require.ErrorContains(t, err, fmt.Sprintf("set next_offset to %d", restoredAt.UnixMicro()))
+
+	require.NoError(t, s.database.run(fmt.Sprintf(`UPDATE vireo_effects SET feed_offset = -feed_offset WHERE feed_offset >= %[1]d;
+		UPDATE vireo_effects_offsets SET next_offset = %[1]d`, restoredAt.UnixMicro())))
+	s.runSinkUntil(4)
+	s.database.expectDistinctEffects(4 * effectsPerRequest)
 }
 
 func TestCellsSkipTheirFirstGapsConcurrently(t *testing.T) {

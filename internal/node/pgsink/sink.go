@@ -12,6 +12,8 @@
 //   - Effects that have left the feed stop the sink with an error. It skips only the
 //     offsets that a restore of the cell has left unused, and records them, because a
 //     later restore of another backup can have effects there.
+//   - A restore keeps the cluster ID, so the end of the last skipped gap identifies the
+//     cluster that the stored offset belongs to. The sink reads no other feed at that offset.
 package pgsink
 
 import (
@@ -103,6 +105,9 @@ func (c *cellCopier) run(ctx context.Context) error {
 	if err := c.loadOffset(ctx); err != nil {
 		return err
 	}
+	if err := c.undoForeignSkips(ctx); err != nil {
+		return err
+	}
 	c.logger.Info("copying effects", "offset", c.position.offset, "end_offset", feed.EndOffset)
 	for {
 		if err := c.copyPage(ctx); err != nil {
@@ -128,6 +133,9 @@ func (c *cellCopier) copyPage(ctx context.Context) error {
 		// Another process may have stored and acknowledged these effects.
 		if loadError := c.loadOffset(ctx); loadError != nil || c.position.offset != offset {
 			return loadError
+		}
+		if undoError := c.undoForeignSkips(ctx); undoError != nil || c.position.offset != offset {
+			return undoError
 		}
 		return fmt.Errorf("the table cannot continue without a gap; was the sink removed, or the database restored from a backup? %w", err)
 	case err != nil:

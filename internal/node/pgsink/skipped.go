@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/jackc/pgx/v5"
 
@@ -28,11 +29,7 @@ func (c *cellCopier) skipGap(ctx context.Context, gap *pb.FeedGap) error {
 		return err
 	}
 	for {
-		var skipped []offsetRange
-		err := c.retryOperation(ctx, func() (err error) {
-			skipped, err = c.table.listSkippedRanges(ctx, c.position)
-			return err
-		})
+		skipped, err := c.listSkippedRanges(ctx)
 		if err != nil {
 			return err
 		}
@@ -47,6 +44,46 @@ func (c *cellCopier) skipGap(ctx context.Context, gap *pb.FeedGap) error {
 	c.logger.Warn("continuing after a restore of the cell; the table keeps the effects that the cell has lost",
 		"lost_start_offset", gap.StartOffset, "lost_end_offset", c.position.offset, "next_offset", gap.EndOffset)
 	return c.updateOffset(ctx, func() (uint64, error) { return c.table.skipOffsets(ctx, c.position, gap.EndOffset) })
+}
+
+// undoForeignSkips moves the stored offset back over the gaps of clusters that were restored later than
+// this one, but ran before it. It fails if the table has their effects at offsets that this feed can use.
+func (c *cellCopier) undoForeignSkips(ctx context.Context) error {
+	for {
+		skipped, err := c.listSkippedRanges(ctx)
+		if err != nil || len(skipped) == 0 {
+			return err
+		}
+		last := skipped[len(skipped)-1]
+		copied := offsetRange{last.End, c.position.offset}
+		feed, err := c.feed.GetStatus(ctx)
+		if err != nil || canContinueAfter(feed, copied) {
+			return err
+		}
+		if copied.Start < copied.End {
+			return fmt.Errorf("the offsets from %[1]d to before %[2]d were copied from another restore of this cluster, and this feed can use them too; "+
+				"move those rows out of %[3]s, and set next_offset to %[1]d in %[4]s", copied.Start, copied.End, c.table.effects.Sanitize(), c.table.offsets.Sanitize())
+		}
+		c.logger.Warn("returning from the gap of another restore of the cell", "offset", last.End, "next_offset", last.Start)
+		if err := c.updateOffset(ctx, func() (uint64, error) { return c.table.undoSkip(ctx, c.position) }); err != nil {
+			return err
+		}
+	}
+}
+
+// canContinueAfter reports whether copied, which starts at the end of some cluster's gap, is a part of feed or inside one of its gaps.
+func canContinueAfter(feed *pb.FeedStatus, copied offsetRange) bool {
+	return slices.ContainsFunc(feed.Gaps, func(gap *pb.FeedGap) bool {
+		return gap.EndOffset == copied.Start || gap.StartOffset <= copied.Start && copied.End < gap.EndOffset
+	})
+}
+
+func (c *cellCopier) listSkippedRanges(ctx context.Context) (ranges []offsetRange, err error) {
+	err = c.retryOperation(ctx, func() error {
+		ranges, err = c.table.listSkippedRanges(ctx, c.position)
+		return err
+	})
+	return ranges, err
 }
 
 // findUsedRange returns the rest of one of ranges, from the first offset at which feed has had an effect.
@@ -91,6 +128,23 @@ func (t *table) skipOffsets(ctx context.Context, from position, end uint64) (off
 		}
 		offset = end
 		return t.storeOffset(ctx, tx, from.withOffset(end))
+	})
+	return offset, err
+}
+
+// undoSkip reverses the skipOffsets that ended at from if the stored offset is still there, and returns the stored offset.
+func (t *table) undoSkip(ctx context.Context, from position) (offset uint64, err error) {
+	err = t.runTransaction(ctx, func(ctx context.Context, tx pgx.Tx) error {
+		offset, err = t.lockOffset(ctx, tx, from)
+		if err != nil || offset != from.offset {
+			return err
+		}
+		err := tx.QueryRow(ctx, `DELETE FROM `+t.skipped.Sanitize()+whereCellSQL+` AND end_offset = $3 RETURNING start_offset`,
+			from.clusterID, from.cell, from.offset).Scan(&offset)
+		if err != nil {
+			return err
+		}
+		return t.storeOffset(ctx, tx, from.withOffset(offset))
 	})
 	return offset, err
 }

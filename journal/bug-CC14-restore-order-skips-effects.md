@@ -1,0 +1,20 @@
+# CC14: the sink skipped effects if restored clusters started in another order than their restores
+
+**Found by** the tester of clients: the table had 3,559 of 662,916 effects, at a lag of 0.
+
+**Cause.** A gap ends at the time of the restore command. The sink kept the offset from the cluster that was restored last, and the other cluster's feed
+grew past it. A restore keeps the cluster ID, which was all that identified a feed.
+
+**Fix.** The end of the last range in `TABLE_skipped` identifies the cluster that the offset belongs to. At its start, and after `OUT_OF_RANGE`, the sink
+requires that the feed has a gap that ends there, or one that covers everything copied since. Otherwise it undoes the skip if it has copied nothing since,
+and exits if it has: this feed will use those rows' primary keys.
+
+The webhook sink reads its offset from the cell, so it is not affected. The manual gives other sinks the same rule.
+
+**Rejected.** Undoing the skip also after rows were copied: the sink would stop at the first collision, days later, and forget what it holds.
+A second gap at the restored cell's first start: every build takes that for a forced recovery, and it fails if two clusters run in turns.
+
+**Cost and limits.** One query and one status call per start. Two such clusters still use the same offsets. A gap that 05b570c skipped, or that preceded the
+table's first offset, is not recorded, and so not checked.
+
+**Tests.** `TestSinkCopiesAClusterThatWasRestoredBeforeAnIdleOne`, `TestSinkStopsAtAFeedThatReusesTheOffsetsOfItsRows`.
