@@ -3,6 +3,7 @@ package cell
 import (
 	"cmp"
 	"context"
+	"errors"
 	"iter"
 	"time"
 
@@ -147,10 +148,15 @@ func (s *sweeper) claimGeneration() error {
 	l := s.leader
 	select {
 	case <-l.storeIsCurrent:
-		return s.store.ClaimGeneration(l.ctx, l.node.identity.Cell, l.node.getLastGapEnd())
 	case <-l.ctx.Done():
 		return l.ctx.Err()
 	}
+	err := s.store.ClaimGeneration(l.ctx, l.node.identity.Cell, l.node.getLastGapEnd())
+	if errors.Is(err, objectstore.ErrUnmarked) && l.ctx.Err() == nil {
+		l.node.logger.Warn("members that the recovery gave up would remove this cell's objects if they ran", "error", err)
+		return nil
+	}
+	return err
 }
 
 // listCandidates is step 1. It omits the objects of retained outcomes, which are most.

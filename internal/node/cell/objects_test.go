@@ -139,6 +139,37 @@ func TestSweepContinuesAfterUndeletableObjects(t *testing.T) {
 	testwait.Until(t, "the last listed object is deleted", isLastDeleted.Load)
 }
 
+func (c *testCell) forceRecovery(t *testing.T) {
+	entry, err := ledger.NewDataLossEntry(time.Now()).MarshalVT()
+	require.NoError(t, errors.Join(err, raftlog.ForceRecovery(datadir.GetLogDirectory(c.layout.GetDataDirectory(c.name)), nil, entry)))
+}
+
+func TestRecoveredLogRemovesObjectsWithoutPermissionToWrite(t *testing.T) {
+	c := startCell(t, "none")
+	name := objectname.Name{Owner: objectname.Owner{ClusterID: c.loadRole(pki.RoleLog).ClusterID}}
+	var isListed, isDeleted atomic.Bool
+	server := httptest.NewServer(http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
+		switch {
+		case request.Method == http.MethodPut:
+			response.WriteHeader(http.StatusForbidden)
+		case request.Method == http.MethodDelete:
+			isDeleted.Store(true)
+		case isListed.Load():
+			fmt.Fprintf(response, "<ListBucketResult><Contents><Key>%s</Key><LastModified>2026-01-01T00:00:00Z</LastModified></Contents></ListBucketResult>", name)
+		default:
+			fmt.Fprint(response, "<ListBucketResult></ListBucketResult>")
+		}
+	}))
+	t.Cleanup(server.Close)
+	url := "s3://bucket?region=test&anonymous=true&use_path_style=true&endpoint=" + server.URL
+	c.addObjectStore(&pb.ObjectStore{Url: url, MaxPayloadBytes: 1 << 20, SweepIntervalUs: 100_000})
+	c.stop()
+	c.forceRecovery(t)
+	isListed.Store(true)
+	c.start()
+	testwait.Until(t, "the recovered log sweeps", isDeleted.Load)
+}
+
 func TestLogFromBeforeAForcedRecoveryRemovesNoObject(t *testing.T) {
 	c := startCell(t, "none")
 	chain := c.addObjectStore(&pb.ObjectStore{Url: "file://" + t.TempDir(), MaxPayloadBytes: 1 << 20, SweepIntervalUs: 100_000})
@@ -147,8 +178,7 @@ func TestLogFromBeforeAForcedRecoveryRemovesNoObject(t *testing.T) {
 	c.stop()
 	dataDirectory, oldDirectory := c.layout.GetDataDirectory(c.name), filepath.Join(t.TempDir(), "old")
 	require.NoError(t, os.CopyFS(oldDirectory, os.DirFS(dataDirectory)))
-	entry, err := ledger.NewDataLossEntry(time.Now()).MarshalVT()
-	require.NoError(t, errors.Join(err, raftlog.ForceRecovery(datadir.GetLogDirectory(dataDirectory), nil, entry)))
+	c.forceRecovery(t)
 	c.start()
 	testwait.Until(t, "the recovered log sweeps", writeObject(t, store, 0))
 

@@ -13,6 +13,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"example.com/vireo/internal/protocol/objectname"
 )
 
 func TestConnectionOfAStalledCallIsNotReused(t *testing.T) {
@@ -36,4 +38,20 @@ func TestConnectionOfAStalledCallIsNotReused(t *testing.T) {
 	store := openEndpoint(t, server.URL)
 	require.ErrorIs(t, store.CheckAccess(stalled), context.Canceled)
 	require.NoError(t, store.CheckAccess(t.Context()))
+}
+
+func TestDeleteNeedsNoPermissionToRead(t *testing.T) {
+	var deletedPath atomic.Value
+	server := httptest.NewServer(http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
+		if request.Method != http.MethodDelete {
+			response.WriteHeader(http.StatusForbidden)
+			return
+		}
+		deletedPath.Store(request.URL.Path)
+	}))
+	defer server.Close()
+	store := openEndpoint(t, server.URL+"&prefix=part/")
+	name := objectname.New(store.GetOwner(1), "team", "key").String()
+	require.NoError(t, store.Delete(t.Context(), name))
+	require.Equal(t, "/bucket/part/"+name, deletedPath.Load())
 }

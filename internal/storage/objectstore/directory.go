@@ -11,8 +11,8 @@ import (
 	"os"
 	"path"
 	"path/filepath"
+	"strconv"
 	"strings"
-	"sync/atomic"
 	"time"
 
 	"gocloud.dev/blob/fileblob"
@@ -47,15 +47,13 @@ func hasLocalDirectory(roleDirectory string) bool {
 	return innerError == nil || outerError == nil
 }
 
+// openLocalDirectory keeps a cluster in outer once it has written there, since a rollback looks nowhere else.
 func (s *Store) openLocalDirectory(roleDirectory string) error {
 	inner, outer := listLocalDirectories(roleDirectory)
-	if _, err := os.Stat(inner); errors.Is(err, fs.ErrNotExist) {
+	_, innerError := os.Stat(inner)
+	_, outerError := os.Stat(filepath.Join(outer, s.clusterID, strconv.FormatUint(s.restoreID, 10)))
+	if outerError == nil || errors.Is(innerError, fs.ErrNotExist) {
 		return s.openDirectory(outer, true)
-	}
-	previous := *s
-	previous.isClusterDirectoryRequired = new(atomic.Bool)
-	if previous.openDirectory(outer, false) == nil && previous.IsInUse() {
-		s.previous = &previous
 	}
 	return s.openDirectory(inner, true)
 }

@@ -84,6 +84,7 @@ func (o *Opener) open(ctx context.Context, chain *pb.Chain, isInUse *atomic.Bool
 	case !blob.DefaultURLMux().ValidBucketScheme(parsed.Scheme):
 		err = fmt.Errorf("this program has no driver for %s://; build it with -tags gcs or -tags azure", parsed.Scheme)
 	default:
+		store.bucketURL = parsed
 		// A driver may keep the context for refreshing its credentials.
 		store.bucket, err = openBucket(context.WithoutCancel(ctx), address)
 	}

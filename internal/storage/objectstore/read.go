@@ -50,15 +50,12 @@ func (s *Store) Open(ctx context.Context, stream string, object *pb.Object) (io.
 // openAnyCopy returns ErrLost only if every location of name is known to lack it.
 func (s *Store) openAnyCopy(ctx context.Context, name objectname.Name, sizeBytes int64) (io.ReadCloser, error) {
 	isOwn := name.RestoreID == s.restoreID
-	if s.directory != "" && (isOwn || !s.isLocal) && s.previous == nil {
+	if s.directory != "" && (isOwn || !s.isLocal) {
 		s.isClusterDirectoryRequired.Store(true) // the reference proves a write
 	}
 	reader, err := s.openKey(ctx, s.formatKey(name), sizeBytes)
 	if errors.Is(err, ErrLost) && !isOwn {
 		reader, err = s.openEarlierCopy(ctx, name, sizeBytes) // the backup may have had no objects
-	}
-	if errors.Is(err, ErrLost) && s.previous != nil {
-		return s.previous.openAnyCopy(ctx, name, sizeBytes)
 	}
 	return reader, err
 }

@@ -16,6 +16,7 @@ import (
 	"fmt"
 	"io"
 	"iter"
+	"net/url"
 	"strings"
 	"sync/atomic"
 	"time"
@@ -36,6 +37,8 @@ const (
 // Store is safe for concurrent use.
 type Store struct {
 	bucket *blob.Bucket
+	// bucketURL is nil for a directory.
+	bucketURL *url.URL
 	// directory is "" unless the bucket is one.
 	directory    string
 	clusterID    string
@@ -45,8 +48,6 @@ type Store struct {
 	isLocal bool
 	// isClusterDirectoryRequired matters only in a directory.
 	isClusterDirectoryRequired *atomic.Bool
-	// previous is nil, or the directory beside a restored data directory in which earlier releases kept its objects.
-	previous *Store
 }
 
 // formatKey returns where this cluster keeps name. Its copy of an earlier cluster's object is below its own prefix,
@@ -95,11 +96,7 @@ func (s *Store) List(ctx context.Context, owner objectname.Owner) iter.Seq2[obje
 			isStopped = isObject && !yield(name, nil)
 			return !isStopped
 		}
-		err := s.walkKeys(ctx, prefix, visit)
-		if s.previous != nil && !isStopped {
-			err = errors.Join(err, s.previous.walkKeys(ctx, prefix, visit))
-		}
-		if err != nil && !isStopped {
+		if err := s.walkKeys(ctx, prefix, visit); err != nil && !isStopped {
 			yield(objectname.Name{}, fmt.Errorf("list objects: %w", err))
 		}
 	}
@@ -133,15 +130,12 @@ func (s *Store) Delete(ctx context.Context, name string) error {
 	if err := s.deleteKey(ctx, s.formatKey(parsed)); gcerrors.Code(err) != gcerrors.NotFound {
 		return err
 	}
-	if s.previous != nil {
-		return s.previous.Delete(ctx, name)
-	}
 	return nil
 }
 
 func (s *Store) deleteKey(ctx context.Context, key string) error {
 	if s.directory == "" {
-		return s.bucket.Delete(ctx, key)
+		return s.deleteFromBucket(ctx, key)
 	}
 	return callFileSystem(ctx, func() error { return s.bucket.Delete(ctx, key) })
 }

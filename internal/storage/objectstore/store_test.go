@@ -242,13 +242,17 @@ func TestOnlyItsOwnerCanReadAnObjectFile(t *testing.T) {
 func TestLocalStoreOfARestoredDirectoryIsInsideIt(t *testing.T) {
 	dataDirectory := filepath.Join(t.TempDir(), "restored")
 	roleDirectory := filepath.Join(dataDirectory, "gateway")
-	outside := writeObject(t, openURL(t, pb.LocalObjectStoreURL, roleDirectory))
 	require.NoError(t, os.MkdirAll(filepath.Join(dataDirectory, "objects"), 0o700))
+	require.FileExists(t, filepath.Join(dataDirectory, "objects", writeObject(t, openURL(t, pb.LocalObjectStoreURL, roleDirectory)).Name))
+}
+
+func TestLocalStoreBesideARestoredDirectoryStaysThere(t *testing.T) {
+	parent := t.TempDir()
+	roleDirectory := filepath.Join(parent, "restored", "gateway")
+	earlier := writeObject(t, openURL(t, pb.LocalObjectStoreURL, roleDirectory))
+	require.NoError(t, os.MkdirAll(filepath.Join(parent, "restored", "objects"), 0o700))
 	store := openURL(t, pb.LocalObjectStoreURL, roleDirectory)
-	_, err := store.ReadAll(t.Context(), "team", outside)
+	_, err := store.ReadAll(t.Context(), "team", earlier)
 	require.NoError(t, err)
-	require.FileExists(t, filepath.Join(dataDirectory, "objects", writeObject(t, store).Name))
-	require.Len(t, listNames(t, store, 1), 2)
-	require.NoError(t, store.Delete(t.Context(), outside.Name))
-	require.Len(t, listNames(t, store, 1), 1)
+	require.FileExists(t, filepath.Join(parent, "objects", writeObject(t, store).Name), "a rollback looks nowhere else")
 }
