@@ -38,8 +38,8 @@ func callMembers(ctx context.Context, connection *clientFlags, oldName, newName 
 func newMemberReplaceCommand(connection *clientFlags) *cobra.Command {
 	return &cobra.Command{
 		Use:   "replace OLD_NAME NEW_NAME NEW_ADDRESS",
-		Short: "Replace a log node by one with a new name and address",
-		Long: `Replace a log node, running or lost, by one with a new name and address, and
+		Short: "Replace a log node by one with a new name or address",
+		Long: `Replace a log node, running or lost, by one with a new name or address, and
 show the progress. The old node keeps its vote until the new one has caught up.
 
 Put the new name and address in place of the old ones in every topology.json,
@@ -47,6 +47,7 @@ and start "vireo log" for the new node with an empty data directory, before or
 after this command. Interrupting the command does not cancel the replacement;
 "vireo member cancel" does. To correct the new name or address, run it again.
 
+If the name stays, stop the old node and start the new one before this command.
 A node that keeps its name and address needs no command, even with a new disk.`,
 		Example: "  vireo member replace log-0-2 log-0-4 10.0.0.14:7400 --url https://gateway.example:8443",
 		Args:    cobra.ExactArgs(3),

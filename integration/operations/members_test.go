@@ -149,6 +149,23 @@ func TestLostMemberIsReplaced(t *testing.T) {
 	o.submit("after")
 }
 
+func TestMemberMovesToAnotherAddressUnderItsName(t *testing.T) {
+	t.Parallel()
+	o := startOperator(t)
+	o.submit("before")
+	leader, followers := o.findLogNodes()
+	member := config.Member{Name: followers[0].Name, Address: clustertest.ReserveAddress(t)}
+	o.expectOutput(1, "must be running", "member", "replace", member.Name, member.Name, member.Address)
+	require.NoError(t, followers[0].Kill())
+	o.startReplacement(member.Name, member)
+	o.retryUntilSuccess(func(context.Context) error {
+		return o.buildCommand("member", "replace", member.Name, member.Name, member.Address).Run()
+	})
+	o.retryUntilSuccess(func(context.Context) error { return o.buildCommand("status", "--safe-to-stop", leader.Name).Run() })
+	require.NoError(t, leader.Kill())
+	o.submit("after")
+}
+
 func TestUnfinishedReplacementIsCancelled(t *testing.T) {
 	t.Parallel()
 	o := startOperator(t)

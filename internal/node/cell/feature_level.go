@@ -9,6 +9,7 @@ import (
 
 	"example.com/vireo/internal/protocol/feature"
 	"example.com/vireo/internal/protocol/transport"
+	"example.com/vireo/internal/protocol/wire"
 )
 
 // checkFeatureLevel returns nil if the cell may log level. Unless the cell has that level already, every
@@ -19,7 +20,9 @@ func (n *Node) checkFeatureLevel(ctx context.Context, level uint32) error {
 	}
 	namesByAddress := map[string]string{}
 	for _, member := range n.log.Status().Members {
-		namesByAddress[member.Address] = member.Name
+		if member.Name != n.name { // its own address need not be reachable from here
+			namesByAddress[member.Address] = member.Name
+		}
 	}
 	for _, caller := range n.mux.ListCallers() {
 		if caller.Address != "" {
@@ -33,11 +36,15 @@ func (n *Node) checkFeatureLevel(ctx context.Context, level uint32) error {
 			if err != nil {
 				return fmt.Errorf("node %q must confirm feature level %d, but did not answer: %w", name, level, err)
 			}
-			oldest.Name = cmp.Or(oldest.Name, name)
-			return transport.CheckFeatureLevel(oldest, level)
+			return checkOldestNode(oldest, name, level)
 		})
 	}
-	return probes.Wait()
+	return cmp.Or(probes.Wait(), checkOldestNode(n.mux.BuildGreeting().OldestNode, n.name, level))
+}
+
+// checkOldestNode takes oldest from the greeting of the node called serverName.
+func checkOldestNode(oldest *wire.NodeInfo, serverName string, level uint32) error {
+	return transport.CheckFeatureLevel(&wire.NodeInfo{Name: cmp.Or(oldest.Name, serverName), FeatureLevel: oldest.FeatureLevel}, level)
 }
 
 // enforceFeatureLevel disconnects older nodes before they hear of a chain that they would misread.

@@ -43,7 +43,7 @@ func (s *membersService) ReplaceMember(ctx context.Context, request *pb.ReplaceM
 		return nil, err
 	}
 	err := s.node.log.ReplaceMember(request.OldName, raftlog.Member{Name: request.NewName, Address: request.NewAddress})
-	return describeReplacement(s.node.log.Status().Members, request.NewName), convertChangeError(err)
+	return describeReplacement(s.node.log.Status().Members, request), convertChangeError(err)
 }
 
 // fetchGreeting returns nil if no node answers at address.
@@ -54,12 +54,20 @@ func (n *Node) fetchGreeting(ctx context.Context, address string) *wire.ServerGr
 	return greeting
 }
 
-// checkNewAddress refuses an address at which another log node answers. The new node need not be running, and may take over the old one's address.
+// checkNewAddress refuses an address at which another log node answers. The new node may take over the old one's address.
+// It must be running only if it keeps the name, because the address then changes at once.
 func (n *Node) checkNewAddress(ctx context.Context, request *pb.ReplaceMemberRequest) error {
 	if slices.Contains(n.listMemberAddresses(), request.NewAddress) {
 		return nil // the log decides
 	}
 	found := n.fetchGreeting(ctx, request.NewAddress).GetLogNode()
+	if found == nil && request.OldName == request.NewName {
+		return status.Errorf(codes.FailedPrecondition, "%s keeps its name, so it must be running at %s first", request.NewName, request.NewAddress)
+	}
+	// Only another leader can admit a second process of this name.
+	if request.OldName == n.name && request.NewName == n.name && !slices.Contains(n.identity.listRaftMembers(), raftlog.Member{Name: n.name, Address: request.NewAddress}) {
+		return status.Errorf(codes.FailedPrecondition, "%s still leads at its old address; stop it there first", n.name)
+	}
 	if found == nil || found.Name == request.NewName && int(found.Cell) == n.identity.Cell {
 		return nil
 	}
@@ -73,6 +81,9 @@ func (n *Node) listStoppingMembers(ctx context.Context) []string {
 	names := make([]string, len(members))
 	var probes sync.WaitGroup
 	for index, member := range members {
+		if member.Name == n.name && !n.mux.BuildGreeting().IsStopping {
+			continue // its own address need not be reachable from here
+		}
 		probes.Go(func() {
 			if greeting := n.fetchGreeting(ctx, member.Address); greeting == nil || greeting.IsStopping {
 				names[index] = member.Name
@@ -103,8 +114,10 @@ func convertChangeError(err error) error {
 	}
 }
 
-func describeReplacement(members []raftlog.MemberStatus, newName string) *pb.ReplacementProgress {
-	index := slices.IndexFunc(members, func(member raftlog.MemberStatus) bool { return member.Name == newName })
+func describeReplacement(members []raftlog.MemberStatus, request *pb.ReplaceMemberRequest) *pb.ReplacementProgress {
+	index := slices.IndexFunc(members, func(member raftlog.MemberStatus) bool {
+		return member.Name == request.NewName && member.Address == request.NewAddress
+	})
 	if index < 0 {
 		return &pb.ReplacementProgress{Phase: pb.ReplacementProgress_PHASE_PROPOSED}
 	}
@@ -113,7 +126,7 @@ func describeReplacement(members []raftlog.MemberStatus, newName string) *pb.Rep
 		SnapshotSentBytes: member.SnapshotSentBytes, SnapshotTotalBytes: member.SnapshotTotalBytes, LagEntries: member.LagEntries,
 	}
 	switch {
-	case member.Replaces == "":
+	case member.Replaces == "" && (request.OldName != request.NewName || member.Voter && member.Active):
 		progress.Phase = pb.ReplacementProgress_PHASE_DONE
 	case !member.Active:
 		progress.Phase = pb.ReplacementProgress_PHASE_WAITING_FOR_NODE

@@ -8,6 +8,7 @@ import (
 
 	pb "example.com/vireo/api/vireov1"
 	"example.com/vireo/internal/ops/config"
+	"example.com/vireo/internal/ops/localcluster"
 	"example.com/vireo/internal/protocol/feature"
 	"example.com/vireo/internal/protocol/pki"
 	"example.com/vireo/internal/protocol/transport"
@@ -74,6 +75,26 @@ func TestMemberRestartsAfterTheTopologyHasListedItsReplacement(t *testing.T) {
 	require.NoError(t, c.layout.WriteTopology(topology))
 	c.restart()
 	c.connectGateway().submit("key", "payload")
+}
+
+func TestLeaderDoesNotDialItsOwnAddress(t *testing.T) {
+	c, ports := startCell(t, "none"), new(localcluster.PortSet)
+	t.Cleanup(ports.ReleaseAll)
+	address, err := ports.ReserveAny()
+	require.NoError(t, err)
+	topology := c.loadRole(pki.RoleLog).Topology
+	c.address, topology.Cells[0].Members[0].Address = address, address
+	require.NoError(t, c.layout.WriteTopology(topology))
+	c.restart()
+	var safety *pb.StopSafety
+	testwait.Until(t, "the leader answers", func() bool {
+		safety, _ = pb.NewMembersClient(c.connectControl()).CheckSafeToStop(t.Context(), &pb.CheckSafeToStopRequest{Name: "another"})
+		return safety != nil
+	})
+	require.True(t, safety.Safe, safety.Reason)
+	chain := c.addObjectStore(&pb.ObjectStore{Url: "file://" + t.TempDir(), MaxPayloadBytes: 1 << 20, SweepIntervalUs: 100_000})
+	require.Equal(t, feature.Uploads, chain.FeatureLevel)
+	c.stop()
 }
 
 func TestLeaderWithoutAQuorumIsNotConfirmed(t *testing.T) {

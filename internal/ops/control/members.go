@@ -52,7 +52,9 @@ func ReplaceMember(ctx context.Context, client pb.MembersClient, request *pb.Rep
 		progress, err := client.ReplaceMember(callContext, request)
 		isDone := progress.GetPhase() == pb.ReplacementProgress_PHASE_DONE
 		text := describeProgress(request, progress)
-		if isDone && lastText == "" { // the cell keeps no record of whom a member has replaced
+		if isDone && request.OldName == request.NewName {
+			text = fmt.Sprintf("%s is at %s; stop any other process of that name, and delete its data directory", request.NewName, request.NewAddress)
+		} else if isDone && lastText == "" { // the cell keeps no record of whom a member has replaced
 			text = fmt.Sprintf("nothing to do: %s is already a member of cell %d, and no member is called %s", request.NewName, request.Cell, request.OldName)
 		}
 		if text != lastText && ctx.Err() == nil && !isPermanent(err) {

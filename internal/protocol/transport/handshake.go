@@ -95,7 +95,8 @@ func (t *callerTable) removeCaller(socket net.Conn) {
 	delete(t.callers, socket)
 }
 
-func (mux *Mux) buildGreeting() *wire.ServerGreeting {
+// BuildGreeting returns what a caller would hear now.
+func (mux *Mux) BuildGreeting() *wire.ServerGreeting {
 	return &wire.ServerGreeting{
 		RequiredLevel: mux.callers.requiredLevel.Load(), OldestNode: mux.callers.findOldestNode(), LogNode: mux.logNode, IsStopping: mux.isStopping.Load(),
 	}

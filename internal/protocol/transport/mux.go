@@ -162,7 +162,7 @@ func (mux *Mux) routeConnection(ctx context.Context, connection net.Conn) error 
 	secure := tls.Server(&corkedConnection{Conn: connection, onClose: mux.callers.removeCaller}, mux.tlsConfig)
 	stopClosing := context.AfterFunc(ctx, func() { _ = connection.Close() })
 	// The first write runs the TLS handshake.
-	err := mux.callers.greetCaller(secure, connection, mux.buildGreeting())
+	err := mux.callers.greetCaller(secure, connection, mux.BuildGreeting())
 	stopClosing()
 	if err != nil {
 		// crypto/tls has no type for this error, which lists the caller's protocols.

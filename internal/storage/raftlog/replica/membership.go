@@ -72,9 +72,13 @@ func addLearner(membership *logpb.Membership, name string, id uint64) *logpb.Mem
 }
 
 // addReplacement adds a member without IDs, in place of any earlier replacement
-// for oldName.
+// for oldName. A replacement of the same name only changes the address.
 func addReplacement(membership *logpb.Membership, oldName string, replacement Member) *logpb.Membership {
 	next := removeReplacement(membership, oldName)
+	if replacement.Name == oldName {
+		findMemberByName(next, oldName).Address = replacement.Address
+		return next
+	}
 	next.Members = append(next.Members, &logpb.Member{Name: replacement.Name, Address: replacement.Address, Replaces: oldName})
 	return next
 }

@@ -71,7 +71,7 @@ func (r *Replica) IsReplacement(name string) bool {
 
 // ReplaceMember proposes that replacement take the vote of oldName once it has
 // started and caught up. The proposal can be lost; the call is idempotent, and
-// is to be repeated until Status shows the result.
+// is to be repeated until Status shows the result. If the names are equal, only the address changes.
 func (r *Replica) ReplaceMember(oldName string, replacement Member) error {
 	if r.leadership == nil {
 		return ErrNotLeader
@@ -80,17 +80,18 @@ func (r *Replica) ReplaceMember(oldName string, replacement Member) error {
 	sharing := findMember(r.membership, func(member *logpb.Member) bool {
 		return member.Address == replacement.Address && member.Name != oldName && member.Replaces != oldName
 	})
+	keepsName := oldName == replacement.Name
 	switch {
 	case oldName == "" || replacement.Name == "" || replacement.Address == "":
 		return errors.New("the old name, the new name and the new address are required")
-	case existing.GetAddress() == replacement.Address && (existing.Replaces == oldName || old == nil):
+	case existing.GetAddress() == replacement.Address && (existing.Replaces == oldName || old == nil || keepsName):
 		return nil
 	case old == nil:
 		return fmt.Errorf("the cell has no member %q", oldName)
 	case old.Replaces != "":
 		return fmt.Errorf("%s has not finished replacing %s; replace %s again instead", oldName, old.Replaces, old.Replaces)
-	case existing != nil && existing.Replaces != oldName:
-		return fmt.Errorf("the cell already has a member %q; a node that keeps its name and address rejoins by itself", replacement.Name)
+	case existing != nil && existing.Replaces != oldName && !keepsName:
+		return fmt.Errorf("the cell already has a member %q", replacement.Name)
 	case sharing != nil:
 		return fmt.Errorf("address %s belongs to member %s", replacement.Address, sharing.Name)
 	case !r.canChangeMembership() || isJoint(r.membership):
