@@ -13,6 +13,9 @@ import (
 	"github.com/spf13/cobra"
 )
 
+// The titles of the command groups that write a node's data.
+const deployGroup, operateGroup = "Deploy a cluster:", "Operate a cluster:"
+
 func main() {
 	stopSignals := []os.Signal{os.Interrupt, syscall.SIGTERM}
 	if !signal.Ignored(syscall.SIGHUP) { // as under nohup
@@ -31,6 +34,7 @@ func main() {
 func executeCommand(ctx context.Context, root *cobra.Command) error {
 	hasValidArguments := false
 	root.PersistentPreRunE = func(command *cobra.Command, _ []string) error {
+		restrictFileModes(command)
 		err := errors.Join(command.ValidateRequiredFlags(), command.ValidateFlagGroups())
 		hasValidArguments = err == nil
 		return err
@@ -40,6 +44,16 @@ func executeCommand(ctx context.Context, root *cobra.Command) error {
 		return fmt.Errorf("%s\nUsage: %s\nRun \"%s --help\" for more", strings.TrimSpace(err.Error()), command.UseLine(), command.CommandPath())
 	}
 	return err
+}
+
+// restrictFileModes sets the umask, without which storage libraries create files that anyone may read.
+// The other groups keep the user's mask, for reports and for the user's own programs.
+func restrictFileModes(command *cobra.Command) {
+	for ; command != nil; command = command.Parent() {
+		if command.GroupID == deployGroup || command.GroupID == operateGroup {
+			syscall.Umask(0o077)
+		}
+	}
 }
 
 func newRootCommand() *cobra.Command {
@@ -68,7 +82,7 @@ func newRootCommand() *cobra.Command {
 		newCheckCommand(),
 		newIndexServiceCommand(),
 	)
-	addCommandGroup(root, "Deploy a cluster:",
+	addCommandGroup(root, deployGroup,
 		newInitCommand(),
 		newLogCommand(),
 		newDispatcherCommand(),
@@ -76,7 +90,7 @@ func newRootCommand() *cobra.Command {
 		newWorkerCommand(),
 		newKubernetesCommand(),
 	)
-	addCommandGroup(root, "Operate a cluster:",
+	addCommandGroup(root, operateGroup,
 		newStatusCommand(),
 		newExplainCommand(),
 		newConfigCommand(),

@@ -10,7 +10,6 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
-	"syscall"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -69,8 +68,6 @@ func (node *nodeFlags) runNode(ctx context.Context, role pki.Role, run func(node
 	if loaded.Credentials.Role != role {
 		return fmt.Errorf("--cluster-dir %s holds credentials for role %q, expected %q", node.clusterDirectory, loaded.Credentials.Role, role)
 	}
-	// Storage libraries create files that anyone may read unless the mask says otherwise.
-	syscall.Umask(0o077)
 	logOutput := startLogQueue(os.Stderr)
 	defer logOutput.flushLines()
 	environment := nodeEnvironment{

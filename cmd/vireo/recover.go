@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"fmt"
 	"strings"
 	"time"
@@ -11,6 +12,7 @@ import (
 	"example.com/vireo/internal/storage/ledger"
 	"example.com/vireo/internal/storage/raftlog"
 	"example.com/vireo/internal/storage/raftlog/logpb"
+	"example.com/vireo/internal/sys/fileowner"
 )
 
 const recoverRisk = `Everything that the cell committed and this node's log lacks is lost: accepted
@@ -39,7 +41,8 @@ for good. With a majority, "vireo member resume" is enough, and loses nothing.
   5. Run "vireo config apply", and check "vireo token list".`,
 		Example: "  vireo recover --data-dir /var/lib/vireo\n  vireo recover --data-dir /var/lib/vireo --accept-data-loss",
 		Args:    cobra.NoArgs,
-		RunE: func(command *cobra.Command, _ []string) error {
+		RunE: func(command *cobra.Command, _ []string) (err error) {
+			defer func() { err = cmp.Or(err, fileowner.Inherit(dataDirectory, ".")) }()
 			directory, output := datadir.GetLogDirectory(dataDirectory), command.OutOrStdout()
 			index, term, err := ledger.ReadDurablePosition(datadir.GetLedgerDirectory(dataDirectory))
 			if err != nil {

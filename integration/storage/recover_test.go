@@ -3,16 +3,19 @@
 package storage
 
 import (
+	"cmp"
 	"context"
 	"io"
 	"net/http"
 	"os"
 	"os/exec"
 	"path/filepath"
+	"strconv"
 	"strings"
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	pb "example.com/vireo/api/vireov1"
@@ -164,6 +167,17 @@ func TestRecoverWithoutItsFlagChangesNoLedgerFile(t *testing.T) {
 	expected := listFiles()
 	runCommand(t, c.binary, "recover", "--data-dir", dataDirectory)
 	require.Equal(t, expected, listFiles())
+}
+
+func TestRecoverKeepsTheOwnerAndTheModesOfTheDataDirectory(t *testing.T) {
+	t.Parallel()
+	c, _ := startGrowingCluster(t, "24h")
+	c.kill()
+	dataDirectory, owner := c.layout.GetDataDirectory(survivorName), strconv.Itoa(cmp.Or(os.Geteuid(), 65532)) // root gives it to a service user
+	runCommand(t, "chown", "-R", owner, dataDirectory)
+	runCommand(t, "sh", "-c", `umask 022; exec "$0" "$@"`, c.binary, "recover", "--data-dir", dataDirectory, "--accept-data-loss")
+	assert.Empty(t, runCommand(t, "find", dataDirectory, "!", "-uid", owner), "another owner")
+	assert.Empty(t, runCommand(t, "find", dataDirectory, "-perm", "/077"), "accessible to other users")
 }
 
 func TestRestoredCellServesEveryKeyBesideACellThatWasNeverAdded(t *testing.T) {
