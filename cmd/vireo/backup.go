@@ -112,6 +112,7 @@ Those with a remaining stage that has an effect therefore fail with effect_unkno
 		plans, err := source.Restore(command.Context(), layout, options, *parameters)
 		if err == nil {
 			describeRestore(command.OutOrStdout(), layout, plans, *parameters)
+			fmt.Fprint(command.OutOrStdout(), source.DescribeMissingObjects(options.Chain.ObjectStore))
 		}
 		return err
 	})

@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"os"
-	"syscall"
 
 	"github.com/spf13/cobra"
 
@@ -66,6 +65,7 @@ func newKubernetesInitCommand() *cobra.Command {
 			if err := source.RestoreObjects(command.Context(), options.Chain.ObjectStore, "", *parameters); err != nil {
 				return err
 			}
+			fmt.Fprint(command.OutOrStdout(), source.DescribeMissingObjects(options.Chain.ObjectStore))
 		}
 		fmt.Fprintf(command.OutOrStdout(), "Creating the cluster %s.\n", *release)
 		return api.CreateCluster(command.Context(), *release, options, restore)
@@ -91,7 +91,6 @@ func newPrepareVolumeCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		syscall.Umask(0o077)
 		volume.Report = command.OutOrStdout()
 		isBootstrapped, err := api.PrepareVolume(command.Context(), volume)
 		if isBootstrapped {

@@ -16,15 +16,18 @@ import (
 	"strings"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	pb "example.com/vireo/api/vireov1"
 	"example.com/vireo/client"
 	"example.com/vireo/internal/bench/clustertest"
+	"example.com/vireo/internal/ops/backup"
 	"example.com/vireo/internal/ops/config"
 	"example.com/vireo/internal/ops/localcluster"
 	"example.com/vireo/internal/ops/provision"
+	"example.com/vireo/internal/planning/report"
 	"example.com/vireo/internal/protocol/pki"
 	"example.com/vireo/internal/sys/testwait"
 )
@@ -285,4 +288,50 @@ func expectRefusals(t *testing.T, o original) {
 	content[len(content)/2] ^= 1
 	require.NoError(t, os.WriteFile(paths[0], content, 0o600))
 	expectRefusal("is damaged", o.backupDirectory, o.clusterFile)
+}
+
+func TestDeadlineThatPassesBeforeARestoreFailsTheRequest(t *testing.T) {
+	t.Parallel()
+	const shortDeadline, uncountedTime = 5 * time.Second, 3 * time.Second
+	binary, layout, stages := clustertest.BuildBinary(t), provision.Layout(t.TempDir()), startStageService(t)
+	clusterFile := writeClusterFile(t, reserveAddresses(t, 3), "fail_late: true", "min_deadline: 1s")
+	runCommand(t, binary, "init", "--config", clusterFile, "--output-dir", string(layout))
+	c := startCluster(t, binary, layout, stages)
+	c.submit("first", true)
+	stages.setBlocked(stageNames[0], true)
+	testwait.Until(t, "the request is accepted", func() bool {
+		answer, _ := c.Submit(c.newContext(), client.Request{Stream: streamName, Key: "expired", Deadline: shortDeadline, NoWait: true})
+		return answer.RequestID != nil
+	})
+	c.submit("timely", false)
+	directory := c.takeBackup()
+	c.kill()
+	stages.setBlocked(stageNames[0], false)
+	time.Sleep(shortDeadline + uncountedTime)
+
+	layout = provision.Layout(t.TempDir())
+	runCommand(t, binary, "restore", "--backup", directory, "--config", clusterFile, "--output-dir", string(layout), "--rerun-unfinished")
+	c = startCluster(t, binary, layout, stages)
+	require.Empty(t, c.submit("timely", true).ErrorCode)
+	answer, _ := c.Get(c.newContext(), client.Request{Stream: streamName, Key: "expired"})
+	require.Equal(t, pb.CodeDeadlineExceeded, describeAnswer(answer).ErrorCode)
+}
+
+func TestRestoreReportsTheObjectsThatTheBackupLacks(t *testing.T) {
+	t.Parallel()
+	c, _ := startGrowingCluster(t, "24h")
+	directory := c.takeBackup()
+	c.kill()
+	plainFile := writeClusterFile(t, nil)
+	storeFile := editClusterFile(t, plainFile, "streams:", "object_store: {url: local}\nstreams:")
+	runRestore := func(clusterFile string) string {
+		return runCommand(t, c.binary, "restore", "--backup", directory, "--config", clusterFile, "--output-dir", t.TempDir())
+	}
+	require.NotContains(t, runRestore(plainFile), "large payloads")
+	require.Contains(t, runRestore(storeFile), "has no large payloads")
+	taken, err := backup.Open(directory)
+	require.NoError(t, err)
+	taken.Cells[0].LostObjects = []string{"first", "second"}
+	require.NoError(t, report.WriteJSON(filepath.Join(directory, "manifest.json"), taken.Manifest))
+	require.Contains(t, runRestore(storeFile), "lacks 2 large payloads")
 }

@@ -3,6 +3,7 @@ package uploads
 import (
 	"context"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"strconv"
 	"sync"
@@ -163,4 +164,24 @@ func TestFailedRestoreLeavesNoObjectInTheStore(t *testing.T) {
 	remaining, err := filepath.Glob(filepath.Join(store, "*/*/0/restored/*/0/0/*/*"))
 	require.NoError(t, err)
 	require.Empty(t, remaining)
+}
+
+func TestRestoreByRootGivesTheObjectsToTheOwnerOfTheStore(t *testing.T) {
+	t.Parallel()
+	if os.Geteuid() != 0 {
+		t.Skip("only root can change an owner")
+	}
+	const serviceUserID = 65532
+	c := startCluster(t, settings{store: localStore})
+	c.submitLarge("team", "retained")
+	c.requireResult("team", "retained")
+	conn, directory, store := c.dial(c.AdminToken).Conn(), t.TempDir(), t.TempDir()
+	require.NoError(t, c.takeBackup(conn, pb.NewObjectsClient(conn), directory))
+	taken, err := backup.Open(directory)
+	require.NoError(t, err)
+	require.NoError(t, os.Chown(store, serviceUserID, serviceUserID))
+	require.NoError(t, taken.RestoreObjects(t.Context(), &pb.ObjectStore{Url: "file://" + store}, "", backup.Parameters{Time: time.Now()}))
+	foreignPaths, err := exec.CommandContext(t.Context(), "find", store, "!", "-uid", strconv.Itoa(serviceUserID)).Output()
+	require.NoError(t, err)
+	require.Empty(t, string(foreignPaths))
 }

@@ -33,12 +33,17 @@ type clockAnchors struct {
 	path         string
 }
 
+// MachineClock is a reading of a machine's monotonic clock.
+type MachineClock struct {
+	BootID      string        `json:"boot_id"`
+	MachineTime time.Duration `json:"machine_time_ns"`
+}
+
 // anchorFile is a clockAnchor on the machine's monotonic clock, which lasts until a reboot.
 type anchorFile struct {
-	BootID      string        `json:"boot_id"`
-	Term        uint64        `json:"term"`
-	Clock       time.Duration `json:"clock_ns"`
-	MachineTime time.Duration `json:"machine_time_ns"`
+	MachineClock
+	Term  uint64        `json:"term"`
+	Clock time.Duration `json:"clock_ns"`
 }
 
 // observe is clockAnchor.observe. It runs on the apply goroutine.
@@ -65,26 +70,37 @@ func (a *clockAnchors) observeIndex(index uint64) {
 	a.lastIndex = index
 }
 
-func readMachineClock() (bootID string, machineTime time.Duration, err error) {
+// ReadMachineClock fails on a system without a boot ID.
+func ReadMachineClock() (MachineClock, error) {
 	content, err := os.ReadFile(bootIDPath)
 	var reading unix.Timespec
 	err = errors.Join(err, unix.ClockGettime(unix.CLOCK_MONOTONIC, &reading))
-	return string(content), time.Duration(reading.Nano()), err
+	return MachineClock{BootID: string(content), MachineTime: time.Duration(reading.Nano())}, err
+}
+
+func getAnchorPath(dataDirectory string) string {
+	return filepath.Join(datadir.GetLedgerDirectory(dataDirectory), "CLOCK")
+}
+
+// SaveRestoredAnchor lets a restored member count the time since copiedAt, when a backup already held a ledger with term and highestClock.
+func SaveRestoredAnchor(dataDirectory string, term uint64, highestClock time.Duration, copiedAt MachineClock) error {
+	// startClock may have set the term's clock back by maxElectionDelay.
+	return anchorFile{MachineClock: copiedAt, Term: term, Clock: highestClock - maxElectionDelay}.writeFile(getAnchorPath(dataDirectory))
 }
 
 // loadAnchor must precede the first entry.
 func (n *Node) loadAnchor(dataDirectory string) {
-	n.anchors = clockAnchors{path: filepath.Join(datadir.GetLedgerDirectory(dataDirectory), "CLOCK"), saveRequests: make(chan clockAnchor, 1)}
+	n.anchors = clockAnchors{path: getAnchorPath(dataDirectory), saveRequests: make(chan clockAnchor, 1)}
 	var saved anchorFile
 	content, err := os.ReadFile(n.anchors.path)
 	if errors.Is(err, fs.ErrNotExist) {
 		return
 	}
-	bootID, machineTime, clockError := readMachineClock()
+	machine, clockError := ReadMachineClock()
 	if err := errors.Join(err, clockError, json.Unmarshal(content, &saved)); err != nil {
 		n.logger.Warn("ignoring the saved log clock", "path", n.anchors.path, "error", err)
-	} else if saved.BootID == bootID {
-		n.anchors.previous = clockAnchor{term: saved.Term, clock: saved.Clock, anchoredAt: n.getTime() - (machineTime - saved.MachineTime)}
+	} else if saved.BootID == machine.BootID {
+		n.anchors.previous = clockAnchor{term: saved.Term, clock: saved.Clock, anchoredAt: n.getTime() - (machine.MachineTime - saved.MachineTime)}
 	} else { // the disk may have moved to this machine, so only the time since the start of the process is proven
 		n.anchors.previous = clockAnchor{term: saved.Term, clock: saved.Clock}
 	}
@@ -107,13 +123,17 @@ func (n *Node) saveAnchors(ctx context.Context) {
 
 func (n *Node) saveAnchor(anchor clockAnchor) error {
 	clock, _ := anchor.estimate(n.getTime())
-	bootID, machineTime, err := readMachineClock() // read after clock, which therefore is a lower bound
+	machine, err := ReadMachineClock() // read after clock, which therefore is a lower bound
 	if err != nil {
 		return err
 	}
-	content, err := json.Marshal(anchorFile{BootID: bootID, Term: anchor.term, Clock: clock, MachineTime: machineTime})
+	return anchorFile{MachineClock: machine, Term: anchor.term, Clock: clock}.writeFile(n.anchors.path)
+}
+
+func (f anchorFile) writeFile(path string) error {
+	content, err := json.Marshal(f)
 	if err != nil {
 		return err
 	}
-	return renameio.WriteFile(n.anchors.path, content, 0o600)
+	return renameio.WriteFile(path, content, 0o600)
 }

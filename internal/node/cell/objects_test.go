@@ -187,6 +187,10 @@ func TestLogFromBeforeAForcedRecoveryRemovesNoObject(t *testing.T) {
 	c.start()
 	connectAdmin(t, c)
 	require.Never(t, writeObject(t, store, 0), 2*time.Second, 50*time.Millisecond)
+
+	markers := filepath.Join(strings.TrimPrefix(chain.ObjectStore.Url, "file://"), store.GetOwner(0).ClusterID, "0", "generations-0")
+	require.NoError(t, os.RemoveAll(markers))
+	testwait.Until(t, "the old log sweeps once the marker is deleted", writeObject(t, store, 0))
 }
 
 func TestOnlyTheFirstLeaderCreatesTheClusterDirectory(t *testing.T) {

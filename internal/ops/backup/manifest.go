@@ -15,6 +15,7 @@ import (
 	"path/filepath"
 	"time"
 
+	"example.com/vireo/internal/node/cell"
 	"example.com/vireo/internal/storage/ledger"
 )
 
@@ -44,6 +45,8 @@ type CellCopy struct {
 	ObjectBytes int64 `json:"object_bytes,omitempty"`
 	// LostObjects has the sorted names of those that the object store had lost.
 	LostObjects []string `json:"lost_objects,omitempty"`
+	// CopiedAt was read after the copy, on the machine of the command. Earlier releases omit it.
+	CopiedAt cell.MachineClock `json:"copied_at,omitzero"`
 }
 
 // File is one file of a cell.
@@ -110,6 +113,13 @@ func (b *Backup) readAddedCellCount() error {
 // GetID distinguishes the backup from all others.
 func (b *Backup) GetID() string {
 	return b.ClusterID + "@" + b.Cells[0].StartedAt.Format(time.RFC3339Nano)
+}
+
+func (m Manifest) countLostObjects() (lostCount int) {
+	for _, copied := range m.Cells {
+		lostCount += len(copied.LostObjects)
+	}
+	return lostCount
 }
 
 func (m Manifest) validate() error {

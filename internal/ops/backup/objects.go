@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net/url"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -16,6 +17,7 @@ import (
 	"example.com/vireo/internal/protocol/slot"
 	"example.com/vireo/internal/storage/ledger"
 	"example.com/vireo/internal/storage/objectstore"
+	"example.com/vireo/internal/sys/fileowner"
 )
 
 const concurrentTransfers = 8
@@ -91,6 +93,9 @@ func (b *Backup) RestoreObjects(ctx context.Context, settings *pb.ObjectStore, l
 			err = errors.Join(err, removeRestoredObjects(context.WithoutCancel(ctx), target, cell+1))
 		}
 	}
+	if address, parseError := url.Parse(settings.GetUrl()); err == nil && parseError == nil && address.Scheme == "file" {
+		err = fileowner.Inherit(address.Path, fmt.Sprintf("%s/%d", b.ClusterID, restoreID))
+	}
 	if err != nil {
 		return fmt.Errorf("restore the large payloads and results: %w", err)
 	}
@@ -133,4 +138,16 @@ func (b *Backup) restoreCellObjects(ctx context.Context, cell int, target *objec
 		_, err = target.Write(ctx, name, content, nil)
 		return err
 	})
+}
+
+// DescribeMissingObjects returns a line about the objects that a restore cannot copy to the store of settings, or "".
+func (b *Backup) DescribeMissingObjects(settings *pb.ObjectStore) string {
+	switch lostCount := b.countLostObjects(); {
+	case lostCount > 0:
+		return fmt.Sprintf("The backup lacks %d large payloads and results that the object store had lost; see lost_objects in %s.\n",
+			lostCount, filepath.Join(b.directory, manifestFileName))
+	case settings != nil && !b.hasObjects():
+		return "The backup has no large payloads or results. Any that it refers to are lost unless the object store has the original's objects.\n"
+	}
+	return ""
 }

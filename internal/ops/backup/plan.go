@@ -49,6 +49,8 @@ type CellPlan struct {
 	// inDoubt holds the unfinished requests for which the original may have applied an effect.
 	inDoubt []unfinishedRequest
 	log     raftlog.RestoredLog
+	// clock is the highest log clock in the backup.
+	clock time.Duration
 }
 
 type unfinishedRequest struct {
@@ -137,6 +139,7 @@ func (p *CellPlan) buildLog(state *wire.LedgerState, shared, settings *pb.Chain,
 		p.FailedCount = len(p.inDoubt)
 	}
 	p.RerunCount = len(state.Unfinished) - p.FailedCount
+	p.clock = wire.FromMicroseconds(state.ClockUs)
 	p.log = raftlog.RestoredLog{Index: state.Index, Term: state.Term, Time: parameters.Time}
 	for _, entry := range entries {
 		data, err := entry.MarshalVT()

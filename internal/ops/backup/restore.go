@@ -78,6 +78,9 @@ func (p *CellPlan) RestoreMember(ctx context.Context, dataDirectory string, topo
 	if err := errors.Join(store.Restore(incoming), os.RemoveAll(incoming), store.Close()); err != nil {
 		return err
 	}
+	if err := cell.SaveRestoredAnchor(dataDirectory, p.log.Term, p.clock, p.CopiedAt); err != nil {
+		return err
+	}
 	return cell.BootstrapRestored(dataDirectory, topology, name, p.log)
 }
 

@@ -13,6 +13,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	pb "example.com/vireo/api/vireov1"
+	"example.com/vireo/internal/node/cell"
 	"example.com/vireo/internal/ops/control"
 	"example.com/vireo/internal/ops/provision"
 	"example.com/vireo/internal/storage/ledger"
@@ -54,9 +55,9 @@ func Take(ctx context.Context, client pb.BackupsClient, options TakeOptions) err
 			manifest.ClusterID, manifest.Cells = header.GetClusterId(), append(manifest.Cells, copied)
 			options.CellCount = max(options.CellCount, int(header.GetCellCount()))
 			manifest.AddedCellCount = max(manifest.AddedCellCount, countAddedCells(header, options.CellCount))
-			lostCount += len(copied.LostObjects)
 			options.OnCell(cell, copied)
 		}
+		lostCount = manifest.countLostObjects()
 		content, err := json.MarshalIndent(manifest, "", "  ")
 		if err != nil {
 			return err
@@ -158,6 +159,9 @@ func copyCell(
 	// The stream ends once the log node has removed its snapshot.
 	if _, err := stream.Recv(); !errors.Is(err, io.EOF) {
 		return copied, nil, errors.Join(errors.New("the stream did not end after the last file"), err)
+	}
+	if copiedAt, err := cell.ReadMachineClock(); err == nil {
+		copied.CopiedAt = copiedAt
 	}
 	return copied, header, nil
 }

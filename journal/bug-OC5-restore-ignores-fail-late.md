@@ -1,0 +1,15 @@
+# OC5: a restore ignored `fail_late`
+
+**Found by** the tester of the operator's tools: a stage with an effect ran 5 s after the deadline.
+
+**Cause.** A restored member had no `ledger/CLOCK` (HB4), so the time since the backup did not count.
+
+**Fix.** `vireo backup` records its machine's monotonic clock and boot ID after each cell's copy. The restore makes the file from that and the backup's log clock,
+less the 2 s by which a term can have set that back. A leader on that machine counts the whole time, and any other one the time since its own start.
+
+**Still open** on other machines, after a reboot, and for backups of earlier releases (`operator/restore_extends_deadline`). Only wall clocks span those, and if one is wrong, the
+manifest's `started_at` would fail requests before their deadlines. 05b570c failed every such request, which was H1.
+
+**Cost.** The manifest has the field `copied_at`, which earlier releases ignore.
+
+**Test.** `TestDeadlineThatPassesBeforeARestoreFailsTheRequest`.
