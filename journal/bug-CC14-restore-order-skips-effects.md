@@ -14,7 +14,8 @@ The webhook sink reads its offset from the cell, so it is not affected. The manu
 **Rejected.** Undoing the skip also after rows were copied: the sink would stop at the first collision, days later, and forget what it holds.
 A second gap at the restored cell's first start: every build takes that for a forced recovery, and it fails if two clusters run in turns.
 
-**Cost and limits.** One query and one status call per start. Two such clusters still use the same offsets. A gap that 05b570c skipped, or that preceded the
+**Cost and limits.** One query and one status call per start. Two such clusters can still use the same offsets (`operator/earlier_restore_reuses_feed_offsets`).
+A gap that 05b570c skipped, or that preceded the
 table's first offset, is not recorded, and so not checked.
 
 **Tests.** `TestSinkCopiesAClusterThatWasRestoredBeforeAnIdleOne`, `TestSinkStopsAtAFeedThatReusesTheOffsetsOfItsRows`.
