@@ -46,6 +46,16 @@ func (l *leader) isAwaitingAddedCells() bool {
 	return !l.node.host.AddedCells.IsComplete.Load() && l.wasRecoveredByForce()
 }
 
+// waitForAddedCells does not count the time without a log. A wiped member may start long before the recovered one.
+func (n *Node) waitForAddedCells(ctx context.Context) {
+	n.waitForChain(ctx)
+	select {
+	case <-ctx.Done():
+	case <-time.After(addedCellConnectTimeout):
+		n.host.AddedCells.IsComplete.Store(true)
+	}
+}
+
 // wasRecoveredByForce ignores the gap of a restore, which gives every cell its fence, and anything before it.
 func (l *leader) wasRecoveredByForce() bool { return l.node.getLastGapEnd() > l.chain.RestoreId }
 

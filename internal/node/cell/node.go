@@ -142,7 +142,7 @@ func (n *Node) Run(ctx context.Context) error {
 	n.tasks.Go(func() { stop(n.host.Run(running)) })
 	n.tasks.Go(func() { n.announceMembers(running) })
 	n.tasks.Go(func() { n.saveAnchors(running) })
-	defer time.AfterFunc(addedCellConnectTimeout, func() { n.host.AddedCells.IsComplete.Store(true) }).Stop()
+	n.tasks.Go(func() { n.waitForAddedCells(running) })
 	n.logger.Info("the log node is listening", "address", n.mux.Addr().String(), "cell", n.identity.Cell)
 
 	var err error
@@ -200,9 +200,14 @@ func (n *Node) getTime() time.Duration { return time.Since(n.openedAt) }
 // WaitForReservedRate returns the requests per second that the chain reserves in
 // this cell, once the node has a chain. It returns 0 if ctx ends first.
 func (n *Node) WaitForReservedRate(ctx context.Context) (rate float64) {
+	chain := n.waitForChain(ctx)
+	return chain.SumReservedRates() / float64(n.identity.countSharingCells(chain))
+}
+
+// waitForChain returns nil if ctx ends first.
+func (n *Node) waitForChain(ctx context.Context) *pb.Chain {
 	for n.ledger.Chain() == nil && ctx.Err() == nil {
 		time.Sleep(chainPollInterval)
 	}
-	chain := n.ledger.Chain()
-	return chain.SumReservedRates() / float64(n.identity.countSharingCells(chain))
+	return n.ledger.Chain()
 }

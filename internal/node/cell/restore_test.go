@@ -78,3 +78,15 @@ func TestRestartedMemberOfARecoveredCellLearnsOfAddedCellsFromTheOthers(t *testi
 		return time.Since(startedAt) < cell.AddedCellConnectTimeout
 	})
 }
+
+func TestMemberWithoutALogDoesNotVouchForTheAddedCells(t *testing.T) {
+	members := startMembers(t, 3, "none")
+	for _, member := range members {
+		member.stop()
+	}
+	wiped := members[0]
+	require.NoError(t, os.RemoveAll(wiped.layout.GetDataDirectory(wiped.name)))
+	wiped.start()
+	time.Sleep(cell.AddedCellConnectTimeout + time.Second)
+	require.False(t, wiped.node.KnowsAddedCells())
+}

@@ -1,6 +1,7 @@
 package dispatcher
 
 import (
+	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -18,6 +19,8 @@ type AddedCellStates struct {
 	active []*pb.AddedCell
 	// heardCount is the length of the longest prefix whose last cell has announced anything.
 	heardCount int
+	// subscribers must not block.
+	subscribers []*func(active []*pb.AddedCell)
 }
 
 // recordLeader takes the list that was announced by the leader of the cell with the index addedIndex in Chain.AddedCells.
@@ -44,6 +47,24 @@ func (s *AddedCellStates) RecordActiveCells(active []*pb.AddedCell) {
 	defer s.mutex.Unlock()
 	if len(active) > len(s.active) {
 		s.active = active
+		for _, report := range s.subscribers {
+			(*report)(active)
+		}
+	}
+}
+
+// subscribe passes the active cells to report, if there are any, and again whenever they grow.
+func (s *AddedCellStates) subscribe(report func(active []*pb.AddedCell)) (unsubscribe func()) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.subscribers = append(s.subscribers, &report); len(s.active) > 0 {
+		report(s.active)
+	}
+	return func() {
+		s.mutex.Lock()
+		defer s.mutex.Unlock()
+		index := slices.Index(s.subscribers, &report)
+		s.subscribers = slices.Delete(s.subscribers, index, index+1)
 	}
 }
 

@@ -4,6 +4,7 @@ import (
 	"context"
 	"sync"
 
+	pb "example.com/vireo/api/vireov1"
 	"example.com/vireo/internal/protocol/transport"
 	"example.com/vireo/internal/protocol/wire"
 )
@@ -43,6 +44,11 @@ func (h *Host) connectCell(ctx context.Context, cell int, addresses []string) {
 func (h *Host) serveLogNode(ctx context.Context, cell int, members *transport.MemberSet, address string, link *transport.Link) error {
 	id, closeLink := h.openLink(link, "")
 	defer closeLink()
+	// The node may have lost the registration of a cell that its topology lacks too.
+	unsubscribe := h.AddedCells.subscribe(func(active []*pb.AddedCell) {
+		_ = link.Send(&wire.DispatchMessage{Leadership: &wire.Leadership{AddedCells: active}}) // an error closes the link
+	})
+	defer unsubscribe()
 	hello := &wire.HostHello{Name: h.options.Name, Address: h.options.Address, IsDedicated: h.options.IsDedicated}
 	var greetedTerm uint64
 	for {
@@ -52,12 +58,7 @@ func (h *Host) serveLogNode(ctx context.Context, cell int, members *transport.Me
 		}
 		if message.Leadership != nil {
 			members.HandleLeadership(address, message.Leadership)
-			isComplete := h.AddedCells.IsComplete.Load() // before the list, which it vouches for
-			// The node may have lost the registration of a cell that its topology lacks too.
-			if active, _ := h.AddedCells.GetActiveCells(); len(active) > 0 {
-				_ = link.Send(&wire.DispatchMessage{Leadership: &wire.Leadership{AddedCells: active}}) // an error closes the link
-			}
-			if isComplete && cell == h.options.OwnCell {
+			if h.AddedCells.IsComplete.Load() && cell == h.options.OwnCell {
 				_ = link.Send(&wire.DispatchMessage{Leadership: &wire.Leadership{}})
 			}
 		}
