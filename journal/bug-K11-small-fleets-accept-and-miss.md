@@ -12,4 +12,4 @@ Found by the property test. Over 1% of the accepted requests were late in 43% of
 
 - **Work upstream was forgotten.** A backlog decayed to the reported queues, which omitted an earlier stage unless all of its routes led on. The estimate now keeps that work. A flood on `varied-30` has 41 late requests instead of 3,504. `TestBacklogKeepsWorkThatWaitsAtAStageOfSeveralRoutes` shows it.
 - **Deferrals had no bound.** On `varied-59`, accepted bursts were late behind a queue of a third of their deadline. A deferral is now at most a quarter of the deadline, or half for surplus. The mean late share of 20 tuning workloads fell from 0.40% to 0.31%, with the same failures of `isolated`. `TestDeferredBurstIsOnTimeWhileReservedRequestsHaveSlack` shows it.
-- **Remains.** `varied-24` is late in a spike of 200 ms, in which a stage's queue holds twice the work that its backlogs show. `varied-53` admits for 100 ms after it has lost its only worker.
+- **Remains.** `on-time` holds on 175 of the 200 unseen workloads instead of 170. `varied-24` is late in a spike of 200 ms, in which a stage's queue holds twice the work that its backlogs show. `varied-53` admits for 100 ms after it has lost its only worker.
