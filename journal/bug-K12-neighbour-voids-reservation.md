@@ -12,4 +12,4 @@ Found by the property test, and pinned by the admission tester. 12 to 84 of 375 
 - **Unknown costs filled batches.** A new stream's queued documents kept their guessed cost, and ran in full batches. Their batches now grow with the evidence, and the queued ones are predicted anew (`unmeasured.go`). The script had 0 to 41 misses in ten runs before, and 0 to 4 in eight after. A new stream's first burst pays a few more setups. `unmeasured_test.go` shows both.
 - **A refused flood stayed reserved.** Only admitted requests used up the bucket, so all of a flood competed in the reserved tier and raised its margin. Refused ones now count. The others' loss on `varied-42` fell from 20% to none. `TestRefusedFloodClaimsNoMoreThanItsReservation` shows it.
 - **Failed attempts.** A longer limit, or no margin, for streams of a low rank gained nothing.
-- **Remains.** On `varied-49`, a stream's own spike meets the start of a flood while both are bursts.
+- **Remains.** These fixes gained nothing on the unseen seeds 7001 to 7052: `isolated` fails on the same 6 of 51 with and without them. On `varied-49`, a stream's own spike meets the start of a flood while both are bursts.
