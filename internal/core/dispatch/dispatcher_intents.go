@@ -17,15 +17,16 @@ import (
 const intentTimeout, intentDelayFactor = 500 * time.Millisecond, 2
 
 // The bits of a nonce above nonceCounterBits are a hash of its host's name, by which a later leader finds that host.
-const nonceCounterBits = 48
+// The nonces of earlier releases are random, and lack namedNonceBit.
+const nonceCounterBits, namedNonceBit = 48, 1 << 63
 
 // NewFirstNonce returns a DispatcherConfig.FirstNonce for the host with name.
 func NewFirstNonce(name string, random uint64) uint64 {
-	return uint64(crc32.ChecksumIEEE([]byte(name)))<<nonceCounterBits + random%(1<<(nonceCounterBits-1)) + 1
+	return namedNonceBit | uint64(crc32.ChecksumIEEE([]byte(name)))<<nonceCounterBits | random%(1<<(nonceCounterBits-1))
 }
 
-func isNonceOfHost(nonce uint64, name string) bool {
-	return nonce>>nonceCounterBits == NewFirstNonce(name, 0)>>nonceCounterBits
+func mayBeNonceOfHost(nonce uint64, name string) bool {
+	return nonce&namedNonceBit == 0 || nonce>>nonceCounterBits == NewFirstNonce(name, 0)>>nonceCounterBits
 }
 
 type verdict uint8

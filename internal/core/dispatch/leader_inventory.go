@@ -152,7 +152,7 @@ func (l *Leader) computeIntentLossDelay(r *Request) time.Duration {
 		return h.answeredRound != l.inventory.round && (r.intentHost == nil || h.Address == r.intentHost.Address)
 	}
 	hasTimedOut := r.intentHost != nil && r.intentHost.isSilent && l.findHost(r.intentHost.Address) == nil
-	hasNotGreeted := r.intentHost == nil && !slices.ContainsFunc(l.hosts, func(h *host) bool { return isNonceOfHost(r.IntentNonce, h.Name) })
+	hasNotGreeted := r.intentHost == nil && !slices.ContainsFunc(l.hosts, func(h *host) bool { return mayBeNonceOfHost(r.IntentNonce, h.Name) })
 	if hasTimedOut || hasNotGreeted || slices.ContainsFunc(l.hosts, mayHoldIntent) {
 		return intentLossDelay + wire.FromMicroseconds(l.table.GetStage(r.Route[r.Step]).GetTimeoutUs())
 	}
