@@ -16,7 +16,9 @@ The estimate was a mean, and a paused backlog could never correct it.
 **Rejected.** Keeping the reports in the leader's memory has no bound. Reserving the largest output for every running request would limit the concurrency of every stage.
 The least space of all members would let one small disk stop the cell. The median alone ignores that members truncate their logs at different times.
 
-**Failed attempt.** Limiting all of the log by the free space sent a slow follower four snapshots in four minutes, on 512 MiB. Entries that an active member lacks are now exempt.
+**Failed attempts.** Limiting all of the log by the free space sent a slow follower four snapshots in four minutes, on 512 MiB. Entries that an active member lacks are now exempt.
+With too little CPU, one member's disk reached 0 MiB in one run of VC5; three repeats with more CPU did not show it. The likely cause is that a member silent for 300 ms did not count.
+It now counts for 10 s, and a large `STATE` leaves some room for the log.
 
 **Cost.** On a full disk, stages run for nothing: backlogs of about three times the disk, with a retention of 30 s, took 1.05 to 1.7 runs for each request. A new leader
 tries each waiting request once more. A cell runs at most one `at_most_once` request for each free MiB. `Health.disk_space` replaces two unreleased flags.

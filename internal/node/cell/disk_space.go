@@ -7,6 +7,7 @@ import (
 
 	"example.com/vireo/internal/core/dispatch"
 	"example.com/vireo/internal/storage/raftlog/logpb"
+	"example.com/vireo/internal/storage/raftlog/replica"
 )
 
 const (
@@ -49,18 +50,19 @@ func (a *diskAccount) computeMemberFreeBytes(space *logpb.DiskSpace, proposedByt
 	return space.FreeBytes - dispatch.DiskBytesPerLoggedByte*proposedBytes
 }
 
-// computeFreeBytes returns the space that a majority of spaces has, which must not be empty. Members truncate their logs at different
+// computeFreeBytes returns the space of a majority of spaces.Active, which must not be empty. Members truncate their logs at different
 // times, so one that has less counts too if that explains the difference. One with a smaller disk does not hold up the cell.
-func (a *diskAccount) computeFreeBytes(spaces []*logpb.DiskSpace, proposedBytes int64) int64 {
-	memberBytes := make([]int64, len(spaces))
-	for index, space := range spaces {
-		memberBytes[index] = a.computeMemberFreeBytes(space, proposedBytes)
+func (a *diskAccount) computeFreeBytes(spaces replica.DiskSpaces, proposedBytes int64) int64 {
+	var activeBytes []int64
+	for _, space := range spaces.Active {
+		activeBytes = append(activeBytes, a.computeMemberFreeBytes(space, proposedBytes))
 	}
-	majorityBytes := slices.Sorted(slices.Values(memberBytes))[(len(spaces)-1)/2]
+	slices.Sort(activeBytes)
+	majorityBytes := activeBytes[(len(activeBytes)-1)/2]
 	freeBytes := majorityBytes
-	for index, space := range spaces {
-		if memberBytes[index]+space.ReclaimableBytes >= majorityBytes {
-			freeBytes = min(freeBytes, memberBytes[index])
+	for _, space := range slices.Concat(spaces.Active, spaces.Silent) {
+		if memberBytes := a.computeMemberFreeBytes(space, proposedBytes); memberBytes+space.ReclaimableBytes >= majorityBytes {
+			freeBytes = min(freeBytes, memberBytes)
 		}
 	}
 	return freeBytes
@@ -69,7 +71,7 @@ func (a *diskAccount) computeFreeBytes(spaces []*logpb.DiskSpace, proposedBytes 
 // updateDiskBudget requires that all records of the core are in proposals.
 func (l *leader) updateDiskBudget() {
 	account, spaces := &l.disk, l.node.log.ListDiskSpaces()
-	if l.now < account.updateAt || len(spaces) == 0 {
+	if l.now < account.updateAt || len(spaces.Active) == 0 {
 		return
 	}
 	account.updateAt = l.now + diskUpdateInterval

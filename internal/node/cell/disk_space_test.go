@@ -6,6 +6,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"example.com/vireo/internal/storage/raftlog/logpb"
+	"example.com/vireo/internal/storage/raftlog/replica"
 )
 
 func TestFreeDiskSpaceOfACell(t *testing.T) {
@@ -25,6 +26,9 @@ func TestFreeDiskSpaceOfACell(t *testing.T) {
 		"a minority has a smaller disk":    {[]*logpb.DiskSpace{{FreeBytes: 9000}, {FreeBytes: 9000}, {FreeBytes: 1000, ReclaimableBytes: 100}}, 8500},
 		"a minority has a longer log":      {[]*logpb.DiskSpace{{FreeBytes: 9000}, {FreeBytes: 9000}, {FreeBytes: 1000, ReclaimableBytes: 8100}}, 500},
 	} {
-		require.Equal(t, test.expected, account.computeFreeBytes(test.spaces, proposedBytes), name)
+		require.Equal(t, test.expected, account.computeFreeBytes(replica.DiskSpaces{Active: test.spaces}, proposedBytes), name)
 	}
+	require.EqualValues(t, 500, account.computeFreeBytes(replica.DiskSpaces{
+		Active: []*logpb.DiskSpace{{FreeBytes: 9000}, {FreeBytes: 9000}}, Silent: []*logpb.DiskSpace{{FreeBytes: 1000, ReclaimableBytes: 8100}},
+	}, proposedBytes), "a silent member has a longer log")
 }

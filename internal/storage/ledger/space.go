@@ -70,10 +70,11 @@ func computeMarginBytes(usage vfs.DiskUsage) int64 {
 	return int64(min(usage.TotalBytes/12, maxMarginBytes))
 }
 
-// hasRoomToPersist runs on the writer's goroutine.
+// hasRoomToPersist runs on the writer's goroutine. The log needs room while a large state is written.
 func (e *engine) hasRoomToPersist() bool {
 	usage, err := e.options.FS.GetDiskUsage(e.directory)
-	return err != nil || usage.AvailBytes >= uint64(e.writer.state.unfinishedBytes)
+	stateBytes := int64(e.writer.state.unfinishedBytes)
+	return err != nil || int64(usage.AvailBytes) >= stateBytes+min(stateBytes/8, computeMarginBytes(usage)/3)
 }
 
 // GetIndexMemoryRatio returns the memory that the index of the retained outcomes

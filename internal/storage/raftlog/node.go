@@ -71,7 +71,7 @@ type Node struct {
 	steal   stall.StealMonitor
 	// isStorageFull and diskSpaces are the replica's answers at the last tick.
 	isStorageFull atomic.Bool
-	diskSpaces    atomic.Pointer[[]*logpb.DiskSpace]
+	diskSpaces    atomic.Pointer[replica.DiskSpaces]
 	peers         *peerLinks
 	lanes         [replica.LaneCount]chan replica.Task
 	// lifetime ends when the node stops or fails.
@@ -110,7 +110,7 @@ func Open(options Options) (*Node, error) {
 		transfers: map[string]*snapshotTransfer{},
 	}
 	n.peers = newPeerLinks(n)
-	n.diskSpaces.Store(new([]*logpb.DiskSpace))
+	n.diskSpaces.Store(&replica.DiskSpaces{})
 	n.lifetime, n.stop = context.WithCancelCause(context.Background())
 	for lane := range n.lanes {
 		n.lanes[lane] = make(chan replica.Task, 1)

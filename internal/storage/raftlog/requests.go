@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"time"
 
-	"example.com/vireo/internal/storage/raftlog/logpb"
 	"example.com/vireo/internal/storage/raftlog/replica"
 )
 
@@ -108,7 +107,7 @@ func (n *Node) ConfirmDisk() { n.withReplica((*replica.Replica).ConfirmDisk) }
 func (n *Node) IsStorageFull() bool { return n.isStorageFull.Load() }
 
 // ListDiskSpaces returns the result of replica.Replica.ListDiskSpaces at the last tick. The caller must not modify it.
-func (n *Node) ListDiskSpaces() []*logpb.DiskSpace { return *n.diskSpaces.Load() }
+func (n *Node) ListDiskSpaces() replica.DiskSpaces { return *n.diskSpaces.Load() }
 
 // Status returns this node's view of the cell.
 func (n *Node) Status() Status {

@@ -17,7 +17,10 @@ func TestLeaderListsTheDiskSpaceOfActiveVoters(t *testing.T) {
 	for _, follower := range h.leadership.followers {
 		follower.health = &logpb.Health{DiskSpace: other}
 	}
-	require.Subset(t, h.ListDiskSpaces(), []*logpb.DiskSpace{own, other})
+	require.Subset(t, h.ListDiskSpaces().Active, []*logpb.DiskSpace{own, other})
 	h.ticks += activeTicks
-	require.Equal(t, []*logpb.DiskSpace{own}, h.ListDiskSpaces())
+	require.Equal(t, []*logpb.DiskSpace{own}, h.ListDiskSpaces().Active)
+	require.Contains(t, h.ListDiskSpaces().Silent, other)
+	h.ticks += diskSpaceTicks
+	require.Empty(t, h.ListDiskSpaces().Silent)
 }

@@ -112,18 +112,27 @@ func (r *Replica) listBetterSuccessors() []uint64 {
 	return slices.DeleteFunc(r.listPossibleSuccessors(), func(id uint64) bool { return !r.leadership.followers[id].isBetterSuccessor() })
 }
 
-// ListDiskSpaces returns the last measurement of this node and, if it leads, of each other active voter that has reported one.
-func (r *Replica) ListDiskSpaces() (spaces []*logpb.DiskSpace) {
+// diskSpaceTicks is how long a silent voter's measurement counts. An overloaded one still gets the entries.
+const diskSpaceTicks = 10 * ticksPerSecond
+
+// DiskSpaces holds the last measurement of each voter that has reported one, by whether it is active.
+type DiskSpaces struct{ Active, Silent []*logpb.DiskSpace }
+
+// ListDiskSpaces includes other nodes only if this one leads.
+func (r *Replica) ListDiskSpaces() (spaces DiskSpaces) {
 	if own := r.health.measured.DiskSpace; own != nil {
-		spaces = append(spaces, own)
+		spaces.Active = append(spaces.Active, own)
 	}
 	if r.leadership == nil {
 		return spaces
 	}
 	for _, member := range r.membership.Members {
-		follower := r.leadership.followers[member.VoterId]
-		if follower != nil && r.isActive(member.VoterId) && follower.health.GetDiskSpace() != nil {
-			spaces = append(spaces, follower.health.DiskSpace)
+		switch follower := r.leadership.followers[member.VoterId]; {
+		case follower == nil || follower.health.GetDiskSpace() == nil:
+		case r.isActive(member.VoterId):
+			spaces.Active = append(spaces.Active, follower.health.DiskSpace)
+		case r.ticks-follower.contactTick < diskSpaceTicks:
+			spaces.Silent = append(spaces.Silent, follower.health.DiskSpace)
 		}
 	}
 	return spaces
