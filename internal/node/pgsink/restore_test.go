@@ -62,6 +62,13 @@ func (s *system) runSinkUntil(storedRequestCount int) {
 	s.killSinkProcess(sink)
 }
 
+// runSinkUntilFailure returns nil if the sink still runs after a minute.
+func (s *system) runSinkUntilFailure() error {
+	ctx, cancel := context.WithTimeout(s.t.Context(), time.Minute)
+	defer cancel()
+	return Run(ctx, s.admin, Options{Name: "postgres", DatabaseURL: s.database.url, Table: "vireo_effects", Logger: slog.New(slog.DiscardHandler)})
+}
+
 func (d *database) expectDistinctEffects(expectedCount int) {
 	var offsetCount, effectCount int
 	require.NoError(d.t, d.run(`SELECT count(DISTINCT feed_offset), count(DISTINCT (request_id, stage)) FROM vireo_effects`, &offsetCount, &effectCount))
@@ -133,10 +140,7 @@ func TestSinkStopsAtAFeedThatReusesTheOffsetsOfItsRows(t *testing.T) {
 	s.restoreBackupAt(directory, restoredAt.Add(-time.Microsecond))
 	s.submitRequest()
 	s.submitRequest()
-	ctx, cancel := context.WithTimeout(t.Context(), 30*time.Second)
-	defer cancel()
-	err := Run(ctx, s.admin, Options{Name: "postgres", DatabaseURL: s.database.url, Table: "vireo_effects", Logger: slog.New(slog.DiscardHandler)})
-	require.ErrorContains(t, err, fmt.Sprintf("set next_offset to %d", restoredAt.UnixMicro()))
+	require.ErrorContains(t, s.runSinkUntilFailure(), fmt.Sprintf("set next_offset to %d", restoredAt.UnixMicro()))
 
 	require.NoError(t, s.database.run(fmt.Sprintf(`UPDATE vireo_effects SET feed_offset = -feed_offset WHERE feed_offset >= %[1]d;
 		UPDATE vireo_effects_offsets SET next_offset = %[1]d`, restoredAt.UnixMicro())))

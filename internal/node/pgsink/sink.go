@@ -89,19 +89,14 @@ type cellCopier struct {
 
 // run returns only with an error.
 func (c *cellCopier) run(ctx context.Context) error {
-	previous, err := c.feed.GetStatus(ctx)
-	if err != nil {
+	if err := c.adoptUnboundOffset(ctx); err != nil {
 		return err
 	}
 	feed, err := c.feed.RegisterSink(ctx, c.name)
 	if err != nil {
 		return err
 	}
-	c.position, c.startOffset = position{clusterID: feed.ClusterId, cell: feed.Cell}, feed.StartOffset
-	// The cell keeps no acknowledged effect for a new destination. A bound table without an offset has lost its rows.
-	if sink := previous.FindSink(c.name); sink.GetDestination() == "" {
-		c.startOffset = max(c.startOffset, sink.GetOffset())
-	}
+	c.position, c.startOffset = position{clusterID: feed.ClusterId, cell: feed.Cell}, max(c.startOffset, feed.StartOffset)
 	if err := c.loadOffset(ctx); err != nil {
 		return err
 	}
@@ -117,6 +112,18 @@ func (c *cellCopier) run(ctx context.Context) error {
 			return err
 		}
 	}
+}
+
+// adoptUnboundOffset starts a new table at the offset of an unbound sink, because the cell keeps no acknowledged
+// effect for it. It must precede the binding. Any other table without the cell's offset has lost its rows.
+func (c *cellCopier) adoptUnboundOffset(ctx context.Context) error {
+	feed, err := c.feed.GetStatus(ctx)
+	sink := feed.FindSink(c.name)
+	if err != nil || !c.table.isNew || sink.GetDestination() != "" || sink.GetOffset() <= feed.StartOffset {
+		return err
+	}
+	c.position, c.startOffset = position{clusterID: feed.ClusterId, cell: feed.Cell}, sink.Offset
+	return c.loadOffset(ctx)
 }
 
 func (c *cellCopier) loadOffset(ctx context.Context) error {

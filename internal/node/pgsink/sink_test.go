@@ -237,8 +237,8 @@ func TestRunningSinkCopiesTheFeedOfAnAddedCell(t *testing.T) {
 	require.Positive(t, s.database.countRows("vireo_effects WHERE cell = 1"))
 }
 
-func TestUnboundSinkContinuesFromItsOffsetInAnEmptyDatabase(t *testing.T) {
-	t.Parallel()
+// startWithUnboundSink returns a system with two requests, whose sink has acknowledged the effects of the first.
+func startWithUnboundSink(t *testing.T) *system {
 	s := startSystem(t, time.Hour)
 	feed := s.admin.Feed(0)
 	registered, err := feed.RegisterSink(t.Context(), "postgres")
@@ -247,6 +247,24 @@ func TestUnboundSinkContinuesFromItsOffsetInAnEmptyDatabase(t *testing.T) {
 	_, err = feed.AcknowledgeSink(t.Context(), registered.ClusterId, "postgres", effectsPerRequest)
 	require.NoError(t, err)
 	s.submitRequest()
+	return s
+}
+
+func TestUnboundSinkCopiesTheWholeFeedOfACellThatItsTableLacks(t *testing.T) {
+	t.Parallel()
+	s := startWithUnboundSink(t)
+	require.NoError(t, s.database.run(`INSERT INTO vireo_effects_offsets VALUES ('cluster', 1, 0)`))
+	s.startSinkProcess()
+	testwait.Until(t, "the sink has stored the later effects", func() bool { return s.database.countRows("audit WHERE key = '2'") == effectsPerRequest })
+	require.Equal(t, 2*effectsPerRequest, s.database.countRows("audit"))
+}
+
+func TestUnboundSinkContinuesFromItsOffsetInAnEmptyDatabase(t *testing.T) {
+	t.Parallel()
+	s := startWithUnboundSink(t)
+	require.NoError(t, s.database.run(`ALTER TABLE vireo_effects_offsets ADD CONSTRAINT first_start_fails CHECK (false)`))
+	require.ErrorContains(t, s.runSinkUntilFailure(), "first_start_fails")
+	require.NoError(t, s.database.run(`ALTER TABLE vireo_effects_offsets DROP CONSTRAINT first_start_fails`))
 	s.startSinkProcess()
 	testwait.Until(t, "the sink has stored the later effects", func() bool { return s.database.countRows("audit WHERE key = '2'") == effectsPerRequest })
 	require.Equal(t, effectsPerRequest, s.database.countRows("audit"), "the cell may delete acknowledged effects while the sink copies them")

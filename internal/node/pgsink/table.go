@@ -82,6 +82,8 @@ type table struct {
 	skipped pgx.Identifier
 	// destination identifies the table in the cluster.
 	destination string
+	// isNew means that offsets had no row when the table was opened.
+	isNew bool
 }
 
 func openTable(ctx context.Context, databaseURL, name string, maxConnectionCount int) (*table, error) {
@@ -170,6 +172,9 @@ func (t *table) prepareTables(ctx context.Context, tx pgx.Tx) error {
 		return err
 	}
 	if err := createTable(ctx, tx, t.offsets, createOffsetsSQL); err != nil {
+		return err
+	}
+	if err := tx.QueryRow(ctx, `SELECT NOT EXISTS (SELECT FROM `+t.offsets.Sanitize()+`)`).Scan(&t.isNew); err != nil {
 		return err
 	}
 	return tx.QueryRow(ctx, destinationSQL, t.effects.Sanitize()).Scan(&t.destination)
