@@ -122,9 +122,7 @@ func (c *Controller) UpdateChain(chain *pb.Chain) {
 
 // Ticket identifies a tracked request to Controller.Release.
 type Ticket struct {
-	addedAt, dueAt time.Duration
-	// queuedTime is the value of sumQueuedTime at addedAt.
-	queuedTime           time.Duration
+	addedAt, dueAt       time.Duration
 	stream, payloadBytes int32
 	payload              *windowTicket
 	addedClass           *addedClass
@@ -158,7 +156,7 @@ func (c *Controller) Track(now time.Duration, streamIndex int, dueAt time.Durati
 		addedAt: now, dueAt: dueAt, stream: int32(streamIndex), payloadBytes: int32(payloadBytes), kind: kind, addedClass: added,
 		payload:     c.payloads.add(max(dueAt-now, wire.FromMicroseconds(deadlineUs)), payloadBytes),
 		sample:      stream.corrections[tier].takeSample(fill),
-		isRecovered: isRecovered, isTrialSample: isTrialSample, queuedTime: c.sumQueuedTime(stream.route),
+		isRecovered: isRecovered, isTrialSample: isTrialSample,
 	}
 }
 
@@ -169,7 +167,6 @@ const UnknownStageTime time.Duration = -1
 func (c *Controller) Release(now, stageTime time.Duration, ticket Ticket) {
 	stream := &c.streams[ticket.stream]
 	var platformDelay time.Duration
-	var isTooSlow bool                                        // the request would have been late without any queue or unusual delay
 	if !ticket.isRecovered && stageTime != UnknownStageTime { // a part of a recovered request's stageTime lies before addedAt
 		age := now - ticket.addedAt
 		transitTime := max(age-stageTime, 0)
@@ -177,8 +174,6 @@ func (c *Controller) Release(now, stageTime time.Duration, ticket Ticket) {
 		if age <= maxSampleAge {
 			stream.transit.addSample(now, ticket.addedAt, transitTime)
 		}
-		maxQueueTime := max(c.sumQueuedTime(stream.route)-ticket.queuedTime, 0)
-		isTooSlow = stageTime-maxQueueTime+stream.transit.getValue(now) > wire.FromMicroseconds(c.chain.Streams[ticket.stream].DeadlineUs)
 	}
 	switch {
 	case ticket.kind == wire.AdmissionKind_ADMISSION_KIND_PROBE:
@@ -195,7 +190,7 @@ func (c *Controller) Release(now, stageTime time.Duration, ticket Ticket) {
 		}
 	}
 	if ticket.isTrialSample {
-		stream.lateness.recordOutcome(ticket.addedAt, ticket.dueAt-now, isTooSlow)
+		stream.lateness.recordOutcome(ticket.addedAt, ticket.dueAt-now)
 	}
 	if ticket.addedClass != nil {
 		ticket.addedClass.unfinishedCount--
@@ -270,8 +265,7 @@ func (c *Controller) recordAdmissions(demand *wire.Demand) {
 
 // advanceQueues brings the queues up to now.
 func (c *Controller) advanceQueues(now time.Duration, state State) {
-	interval := now - c.updatedAt
-	elapsed, cellCount := interval.Seconds(), float64(max(state.PoolCellCount, 1))
+	elapsed, cellCount := (now - c.updatedAt).Seconds(), float64(max(state.PoolCellCount, 1))
 	c.updatedAt, c.model, c.fixedTime = now, state.Model, state.Load.FixedTime
 	c.capacity.update(c.model, c.fixedTime, c.queues)
 	kept := computeDecay(elapsed, rateSeconds)
@@ -282,9 +276,6 @@ func (c *Controller) advanceQueues(now time.Duration, state State) {
 		}
 		if stage < len(state.Load.Stages) {
 			queue.observeLoad(now, state.Load.Stages[stage], cellCount)
-		}
-		if queue.load.Queued > 0 {
-			queue.queuedTime += interval
 		}
 		queue.recentWork, queue.recentItemWork = kept*queue.recentWork, kept*queue.recentItemWork
 		queue.recentSlowCount *= kept
@@ -352,13 +343,6 @@ func (c *Controller) updateStreams(now time.Duration) {
 	}
 	c.updateShortfalls()
 	c.updateUnfinishedClasses(now)
-}
-
-func (c *Controller) sumQueuedTime(stages route.Set) (sum time.Duration) {
-	for stage := range stages.All() {
-		sum += c.queues[stage].queuedTime
-	}
-	return sum
 }
 
 func (c *Controller) sumWorkers(stages route.Set) (workers float64) {

@@ -11,9 +11,6 @@ const (
 	chanceDeviations   = 2
 	trialDuration      = 250 * time.Millisecond
 	toleratedLateShare = 0.05
-	// Documents that outlast their deadline without any queue are tolerated in addition, while they are under maxTooSlowShare of
-	// the recent outcomes. Refusals would hit the other documents, and leave the late share as it is.
-	maxTooSlowShare = 0.5
 	// A limit starts once lateness has lasted for minLateDuration, with maxExcessLateCount late requests beyond that share.
 	minLateDuration    = time.Second
 	maxExcessLateCount = 10
@@ -53,8 +50,6 @@ type latenessLimit struct {
 	ceiling                          float64
 	relapsedAt, growthTime, judgedAt time.Duration
 	hasLastTrialFailed               bool
-	// outcomeCount and tooSlowCount cover the time since the last verdict. Each verdict moves tooSlowShare halfway to their ratio.
-	outcomeCount, tooSlowCount, tooSlowShare float64
 	// maxSpareTime is the most time that a sample has left unused.
 	maxSpareTime time.Duration
 	// workers is the last value of observeWorkers.
@@ -92,10 +87,7 @@ func (l *latenessLimit) recordAdmission(now, dueAt, streamDeadline time.Duration
 }
 
 // recordOutcome takes the outcome of a sample that was admitted at addedAt, and has ended spareTime before it was due.
-func (l *latenessLimit) recordOutcome(addedAt, spareTime time.Duration, isTooSlow bool) {
-	if l.outcomeCount++; isTooSlow {
-		l.tooSlowCount++
-	}
+func (l *latenessLimit) recordOutcome(addedAt, spareTime time.Duration) {
 	l.maxSpareTime = max(l.maxSpareTime, spareTime)
 	switch trial := &l.trial; {
 	case trial.admittedCount == 0 || addedAt < trial.startedAt:
@@ -118,7 +110,7 @@ func (l *latenessLimit) update(now time.Duration) {
 		return
 	}
 	lateCount := trial.sampleCount - trial.onTimeCount
-	toleratedCount := l.computeToleratedShare() * trial.sampleCount
+	toleratedCount := toleratedLateShare * trial.sampleCount
 	hasFailed := lateCount > toleratedCount+chanceDeviations*math.Sqrt(toleratedCount)
 	if now-trial.startedAt < trialDuration || hasFailed && now <= trial.dueAt && trial.lateCount < lateCount {
 		return
@@ -139,15 +131,7 @@ func (l *latenessLimit) update(now time.Duration) {
 	case l.rate > 0:
 		l.raiseRate(now, admittedRate, trial.delayedCount+trial.lateCount > toleratedCount)
 	}
-	l.tooSlowShare, l.outcomeCount, l.tooSlowCount = (l.tooSlowShare+l.tooSlowCount/max(l.outcomeCount, 1))/2, 0, 0
 	l.trial, l.judgedAt, l.hasLastTrialFailed = latenessTrial{}, now, hasFailed
-}
-
-func (l *latenessLimit) computeToleratedShare() float64 {
-	if l.tooSlowShare >= maxTooSlowShare || l.trial.onTimeCount == 0 {
-		return toleratedLateShare
-	}
-	return toleratedLateShare + l.tooSlowShare
 }
 
 func (l *latenessLimit) lowerRate(now time.Duration, admittedRate, onTimeShare float64) {

@@ -148,12 +148,13 @@ func TestNewRequestsDoNotUseUpTheLatenessLimitOfResends(t *testing.T) {
 	require.Equal(t, 1, c.submitBurst(10, Request{IsResend: true}))
 }
 
-func TestMinorityOfSlowDocumentsCausesNoLimitWithoutAQueue(t *testing.T) {
+func TestSlowDocumentsLimitTheirStreamWithOrWithoutAQueue(t *testing.T) {
 	for name, test := range map[string]struct {
 		slowOfTen, queuedCount int
 		isLimitExpected        bool
 	}{
-		"minority":       {2, 0, false},
+		"none":           {0, 0, false},
+		"minority":       {2, 0, true},
 		"majority":       {7, 0, true},
 		"behind a queue": {2, 1, true},
 	} {

@@ -29,8 +29,6 @@ type stageQueue struct {
 	progressedAt time.Duration
 	// completedAt is the last time at which it had completed an item.
 	completedAt time.Duration
-	// queuedTime is the total time for which it has had a queue.
-	queuedTime time.Duration
 
 	// These are means over the admitted requests. itemWork is by class, and has no setup.
 	itemWork  []movingMean
