@@ -13,4 +13,5 @@ Found by the admission tester. One document with `retry_after_ms: 20000` paused 
 - **Fix.** It does not after two pauses by a stream whose limit is one worker.
 - **Cost.** If two of three services ask for a delay for reasons of their own, both in batches of one such stream, that stream waits for the first to end.
 - **Open.** One pause is no evidence against a document, and a replica must obey the delay for all streams. So a pool of two can still stop.
+  So could one of three in 4 of a tester's 9 runs (TC7), probably because a hedge starts while the second worker still holds its result.
 - **Tests.** `TestDeferredDocumentDoesNotPauseTheLastOfThreeWorkers`.

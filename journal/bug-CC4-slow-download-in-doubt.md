@@ -5,9 +5,10 @@
   latency of 150 ms left a request without an outcome.
 - **Cause:** Downloads counted toward the stage's timeout. One that exceeded it was in doubt, and a quarter of it without a byte was taken for an
   outage, which uses no attempt.
-- **Fix:** The timeout stands still during a download, which fails only after 10 s without progress. The worker postpones the dispatcher's timeout
-  as it does for uploads. A missing payload was also `effect_unknown` at such a stage, and is now `stage_error`.
-- **Rejected:** Reporting the batch as declined. The request would end with the right code, but fail although it can succeed.
-- **Cost:** With a `timeout` below 40 s, a silent store delays a reading worker once for 10 s. A store that trickles holds a worker until the
-  download ends. A dispatcher of an earlier release still gives the batch up at its timeout.
-- **Test:** `TestDownloadDoesNotCountTowardTheTimeout`, `TestMissingPayloadIsNoDoubtAtAnAtMostOnceStage`.
+- **Fix:** At such a stage, the batch counts as declined. After a failed read, the stall timeout grows by twice the latency that probes measure.
+  A missing payload was also `effect_unknown` there, and is now `stage_error`.
+- **First attempt:** e3492e9 stopped the timeout during a download. A tester then showed that a slow link held every worker (TC5), that a stage
+  started long after a `fail_late` deadline (TC1), and that a pause of 2 s failed the batch (TC2). It was reverted.
+- **Cost:** A download that never fits the timeout takes three timeouts for each attempt, and uses attempts only after the deadline.
+- **Test:** `TestDownloadThatExceedsTheTimeoutIsNoDoubtAtAnAtMostOnceStage`, `TestLatencyAboveTheStallTimeoutStrandsNoRead`,
+  `TestMissingPayloadIsNoDoubtAtAnAtMostOnceStage`.

@@ -13,10 +13,11 @@ The test failed again under load. A pause of the dispatcher for 1.2 s during the
 
 - **Cause.** A leader sent again what no answering host had listed for 40 ms. A host that was silent for 150 ms, or had not greeted a new leader within
   100 ms, was not asked. The copy waited at the standby for the busy worker, and then repeated the last attempt.
-- **Fix.** A request with a failed attempt waits up to 5 s for such a host. A stopping host does not pass it on for a silent worker.
+- **Fix.** A request in its last retry waits up to 1 s for such a host. A stopping host does not pass one with a failed attempt on for a silent worker.
 - **First attempt.** A host that is cut off from its workers never copied such a request either. `TestHostWithoutWorkers` then found no progress
   within 2 s, so it copies it after 0.4 s, by which time a paused worker is silent for every shard.
-- **Cost.** Such a request loses up to 5 s if its dispatcher loses power, or crashes together with the leader.
-- **Limit.** A request that is copied before its first failure still counts the attempts of each copy, as the guarantees state. Ruling that out takes
+- **Second attempt.** Every request with a failed attempt waited 5 s. A tester showed that this broke the promise of a resend within about 1 s (TC4).
+- **Cost.** Such a request loses up to 1 s if its dispatcher loses power, or crashes together with the leader.
+- **Limit.** A request that is copied before its last retry, or in a longer stall, still counts the attempts of each copy, as the guarantees state. Ruling that out takes
   a committed intent before every run, which is `at_most_once`.
 - **Tests.** `TestRequestWithAFailedAttemptOutlastsAStallOfAHost`, `TestShortSilenceOfAWorkerCausesNoCopyOfARequestWithAFailedAttempt`.

@@ -18,3 +18,4 @@
   seconds in which the successor can start, and end at a proxy.
 - **Cost:** One header. A worker that joins a shared server waits for one batch. Both the worker and the package must be upgraded.
 - **Test:** `test_new_worker_waits_only_for_the_batches_that_precede_it`, `TestWorkerIDChangesAfterALostCall`.
+- **Follow-up:** A tester showed the overlap after a proxy's status 502 (TC6). The ID now changes after every status from 502 on.

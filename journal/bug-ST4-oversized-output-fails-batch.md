@@ -19,3 +19,5 @@
 - **Cost:** The worker reads such a response until it ends or the stage's timeout passes, and holds its valid results twice.
 - **Test:** `TestResultThatExceedsTheWholeResponseLimitFailsAlone` and the others in its file. The unbounded response of
   `TestFailedCallIsInDoubtAndIsNotRepeated` was an oversized output, for which it expected this bug. It now has the same size outside any result.
+- **Follow-up:** A tester showed that a connection lost inside such a response used an attempt (TC9), since every error of the filter counted as an
+  invalid response. `TestConnectionThatEndsInAnOversizeResultIsALostService` covers it.

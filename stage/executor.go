@@ -79,11 +79,7 @@ func (e *executor) ExecuteBatch(ctx context.Context, batch *wire.Batch, arrivalT
 		if err != nil {
 			return nil, err
 		}
-		if len(e.missing) > 0 && ctx.Err() == nil {
-			worker.RunTransfer(ctx, func(ctx context.Context) { e.loadObjects(ctx, items, e.missing) })
-			ctx = worker.ExtendTimeout(ctx)
-		}
-		results, err := e.runMemberWithObjects(ctx, e.members[index], items)
+		results, err := e.runMemberWithObjects(ctx, batch, e.members[index], items)
 		replicaError = errors.Join(replicaError, cmp.Or(e.observeErrors(items, results), err))
 		if index < len(e.members)-1 {
 			e.failOversizeOutputs(ctx, results)
@@ -103,7 +99,8 @@ func (e *executor) ExecuteBatch(ctx context.Context, batch *wire.Batch, arrivalT
 		}
 		// A delay excuses the batch only while its items have time left, or one of them could be delayed for ever.
 		isOverBudget := slices.ContainsFunc(batch.BudgetsUs, func(budgetUs int64) bool { return budgetUs <= 0 })
-		encoded.IsDeclined = ctx.Err() == nil && !wasPaused && (isOverBudget || e.backoff.endTime.Before(arrivalTime))
+		encoded.IsDeclined = (ctx.Err() == nil && !wasPaused && (isOverBudget || e.backoff.endTime.Before(arrivalTime))) ||
+			slices.ContainsFunc(e.missing, func(objects itemObjects) bool { return errors.Is(objects.err, errDownloadTimeout) })
 	}
 	e.encodeOutputs(ctx, batch, encoded)
 	if droppedCount := limitResultSize(encoded); droppedCount > 0 {

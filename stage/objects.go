@@ -31,7 +31,10 @@ const (
 // errPostponed takes an item out of its queue, where it would block the small ones behind it.
 var errPostponed = errors.New("the item waits for the object store")
 
-var errTransferTimeout = InDoubt(errors.New("the stage's timeout passed during a transfer to the object store"))
+var errTransferTimeout = InDoubt(errors.New("the stage's timeout passed during a transfer from or to the object store"))
+
+// errDownloadTimeout replaces errTransferTimeout where that would end as effect_unknown. Its batch counts as declined, so the request ends.
+var errDownloadTimeout = fmt.Errorf("%w: the stage's timeout passed during a download from the object store", ErrNotStarted)
 
 var errObjectLost = errors.New("the payload or the input is missing or damaged in the object store")
 
@@ -65,12 +68,13 @@ func (e *executor) noteObjects(item *Item, position, member int, payload *pb.Obj
 	}
 }
 
-// runMemberWithObjects is runMember for items that may still lack content after loadObjects.
-func (e *executor) runMemberWithObjects(ctx context.Context, member member, items []Item) ([]Result, error) {
+// runMemberWithObjects is runMember for items that may lack content.
+func (e *executor) runMemberWithObjects(ctx context.Context, batch *wire.Batch, member member, items []Item) ([]Result, error) {
 	missing := e.missing
 	if len(missing) == 0 {
 		return e.runMember(ctx, member, items)
 	}
+	e.loadObjects(ctx, batch, items, missing)
 	results := make([]Result, len(items))
 	for _, objects := range missing {
 		results[objects.position].Err = objects.err
@@ -95,7 +99,7 @@ func (e *executor) runMemberWithObjects(ctx context.Context, member member, item
 }
 
 // loadObjects completes items, or sets the errors in missing.
-func (e *executor) loadObjects(ctx context.Context, items []Item, missing []itemObjects) {
+func (e *executor) loadObjects(ctx context.Context, batch *wire.Batch, items []Item, missing []itemObjects) {
 	var loads errgroup.Group
 	loads.SetLimit(concurrentTransfers)
 	loadedBytes := int64(0)
@@ -108,25 +112,26 @@ func (e *executor) loadObjects(ctx context.Context, items []Item, missing []item
 		}
 		loadedBytes += sizeBytes
 		loads.Go(func() error {
-			objects.err = e.classifyStoreError(e.loadItem(ctx, &items[objects.position], objects))
+			objects.err = e.classifyStoreError(ctx, e.loadItem(ctx, batch, &items[objects.position], objects))
 			return nil
 		})
 	}
 	_ = loads.Wait() // the loads return no error
 }
 
-func (e *executor) loadItem(ctx context.Context, item *Item, objects *itemObjects) (err error) {
+func (e *executor) loadItem(ctx context.Context, batch *wire.Batch, item *Item, objects *itemObjects) (err error) {
+	stallTimeout := wire.FromMicroseconds(batch.TimeoutUs) / 4 // a stall is reported before the batch times out
 	if objects.payload != nil {
-		item.Payload, err = e.objects.ReadObject(ctx, item.Stream, objects.payload)
+		item.Payload, err = e.objects.ReadObject(ctx, stallTimeout, item.Stream, objects.payload)
 	}
 	if err == nil && objects.input != nil {
-		item.Input, err = e.objects.ReadObject(ctx, item.Stream, objects.input)
+		item.Input, err = e.objects.ReadObject(ctx, stallTimeout, item.Stream, objects.input)
 	}
 	return err
 }
 
 // classifyStoreError returns the item's error after a transfer.
-func (e *executor) classifyStoreError(err error) error {
+func (e *executor) classifyStoreError(ctx context.Context, err error) error {
 	switch {
 	case err == nil:
 		return nil
@@ -136,6 +141,10 @@ func (e *executor) classifyStoreError(err error) error {
 			return errObjectLost // a retryable error would end as effect_unknown
 		}
 		return Retryable(errObjectLost)
+	case ctx.Err() != nil && e.objects.CanRunTwice():
+		return errTransferTimeout
+	case ctx.Err() != nil:
+		return errDownloadTimeout
 	}
 	return errPostponed
 }
@@ -175,13 +184,15 @@ func (e *executor) encodeOutputs(ctx context.Context, batch *wire.Batch, encoded
 	if len(pending) == 0 {
 		return
 	}
+	startTime := time.Now()
+	deadline, _ := ctx.Deadline()
 	worker.RunTransfer(ctx, func(ctx context.Context) { pending = e.storeOutputs(ctx, batch, encoded, pending) })
 	if len(pending) == 0 || e.objects.CanRunTwice() {
 		failOutputs(encoded, errPostponed, pending...)
 		return
 	}
 	copyHandlerBuffers(encoded, pending)
-	deadline, _ := ctx.Deadline()
+	deadline = deadline.Add(time.Since(startTime))
 	worker.FinishInBackground(ctx, func(ctx context.Context) {
 		for len(pending) > 0 && ctx.Err() == nil && time.Now().Before(deadline) {
 			time.Sleep(storeRetryDelay)

@@ -8,6 +8,7 @@ import (
 	"net/http/httptest"
 	"os"
 	"path/filepath"
+	"strconv"
 	"strings"
 	"testing"
 	"time"
@@ -36,7 +37,7 @@ func startWithPayloadObject(t *testing.T, handler stage.Handler, serveObject fun
 	t.Setenv("AWS_ACCESS_KEY_ID", "test")
 	t.Setenv("AWS_SECRET_ACCESS_KEY", "test")
 	t.Setenv("AWS_EC2_METADATA_DISABLED", "true")
-	content := []byte("payload")
+	content := make([]byte, 1000)
 	server := httptest.NewServer(http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
 		if strings.HasPrefix(request.URL.Path, "/bucket/") {
 			serveObject(response, content)
@@ -60,27 +61,22 @@ func startWithPayloadObject(t *testing.T, handler stage.Handler, serveObject fun
 	return f, message
 }
 
-func TestDownloadDoesNotCountTowardTheTimeout(t *testing.T) {
-	const timeout = time.Second
-	f, message := startWithPayloadObject(t, stage.HandlerFunc(func(ctx context.Context, items []stage.Item) ([]stage.Result, error) {
-		<-ctx.Done()
-		return []stage.Result{{Output: items[0].Payload}, {Err: stage.ErrItemTimeout}}, nil
-	}), func(response http.ResponseWriter, content []byte) {
-		time.Sleep(timeout)
-		_, _ = response.Write(content)
+func TestDownloadThatExceedsTheTimeoutIsNoDoubtAtAnAtMostOnceStage(t *testing.T) {
+	const timeout = 4 * time.Second
+	f, message := startWithPayloadObject(t, nil, func(response http.ResponseWriter, content []byte) {
+		response.Header().Set("Content-Length", strconv.Itoa(len(content)))
+		for index := 0; index < len(content) && http.NewResponseController(response).Flush() == nil; index++ {
+			_, _ = response.Write(content[index:][:1])
+			time.Sleep(10 * time.Millisecond)
+		}
 	})
-	message.Batch.AddItem(wire.EncodeAccept(&wire.Accept{Request: &pb.Request{}}), nil, 0, 1)
 	message.Batch.TimeoutUs = timeout.Microseconds()
-	sentAt := time.Now()
 	f.send(0, message)
-	var reportedAt time.Time
-	received := f.receive(0)
-	for ; received.StoringBatch != 0; received = f.receive(0) {
-		reportedAt = time.Now()
+	// A stall of this process looks like one of the store, which is no doubt either.
+	if result := f.expectResult(0, 2); result.Statuses[0] != wire.ItemStatus_ITEM_STATUS_POSTPONED {
+		require.Equal(t, wire.ItemStatus_ITEM_STATUS_UNSTARTED, result.Statuses[0])
+		require.True(t, result.IsDeclined)
 	}
-	require.Equal(t, []wire.ItemStatus{succeeded, wire.ItemStatus_ITEM_STATUS_IN_DOUBT}, received.Result.GetStatuses())
-	require.Equal(t, "payload", string(received.Result.GetOutputs()[0]))
-	require.Greater(t, reportedAt.Sub(sentAt), timeout*5/4, "the dispatcher must wait while the handler runs")
 }
 
 func TestMissingPayloadIsNoDoubtAtAnAtMostOnceStage(t *testing.T) {

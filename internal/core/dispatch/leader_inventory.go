@@ -23,9 +23,9 @@ const (
 	// be sent again, so a paused host gets intentLossDelay to deliver its result.
 	lossDelay       = 40 * time.Millisecond
 	intentLossDelay = 2 * time.Second
-	// Copies count their attempts separately. So a request with a failed attempt waits up to
-	// retriedLossDelay, the timeout of a link, for a host that had no part in the inventories.
-	retriedLossDelay = 5 * time.Second
+	// A copy would repeat a request's last attempt, so that request waits up to
+	// retriedLossDelay for a host that had no part in the inventories.
+	retriedLossDelay = time.Second
 	// Each postponement doubles lossDelay, up to 10 s, so that an outage of the object store does not keep the workers busy.
 	maxPostponedCount = 8
 	// The first inventory after a loss still lists what workers are about to forward to the lost host.
@@ -121,7 +121,7 @@ func (l *Leader) finishInventory(now time.Duration) {
 		case r.isCancelled || l.mustFailLate(now, r):
 		case r.isPostponed:
 			delay <<= r.postponedCount
-		case r.Retry.GetFailedAttempts() > 0 && (lacksAnswer || r.seenRound == 0): // its host may not have greeted this leader yet
+		case l.isInLastRetry(r) && (lacksAnswer || r.seenRound == 0): // its host may not have greeted this leader yet
 			delay = retriedLossDelay
 		}
 		if r.missingAt = min(r.missingAt, now); now >= r.missingAt+delay {
@@ -143,6 +143,15 @@ func (l *Leader) finishInventory(now time.Duration) {
 		}
 		l.resend(now, r)
 	}
+}
+
+// isInLastRetry reports whether failures have left r one attempt at some stage.
+func (l *Leader) isInLastRetry(r *Request) bool {
+	if r.Retry.GetFailedAttempts() == 0 || int(r.Retry.Step) >= len(r.Route) {
+		return false
+	}
+	index, isUnit := l.table.FindUnit(r.Route[r.Retry.Step])
+	return isUnit && r.Retry.FailedAttempts+1 >= l.table.Units[index].Stage.MaxAttempts
 }
 
 // computeIntentLossDelay adds the stage's timeout if a host that may have the intent of r fell silent or has no link in this term, and had

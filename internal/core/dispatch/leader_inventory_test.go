@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	pb "example.com/vireo/api/vireov1"
 	"example.com/vireo/internal/protocol/wire"
 )
 
@@ -42,20 +43,22 @@ func TestRequestWithAFailedAttemptOutlastsAStallOfAHost(t *testing.T) {
 		injectFault    func(*testLeader)
 		isDelayed      bool
 	}{
-		"a silent host":                 {true, 1, silenceHost, true},
-		"a host that may yet greet":     {false, 1, func(*testLeader) {}, true},
-		"a host that has exited":        {true, 1, func(l *testLeader) { l.CloseLink(l.now, l.scripted["x"].link) }, false},
+		"a silent host":                 {true, 2, silenceHost, true},
+		"a host that may yet greet":     {false, 2, func(*testLeader) {}, true},
+		"a host that has exited":        {true, 2, func(l *testLeader) { l.CloseLink(l.now, l.scripted["x"].link) }, false},
+		"a request with attempts left":  {false, 1, silenceHost, false},
 		"a request that has not failed": {false, 0, silenceHost, false},
 	} {
 		l := startLeader("x", "y")
+		l.editChain(func(chain *pb.Chain) { chain.Stages[0].MaxAttempts = 3 })
 		l.Recover(l.now, &Request{Route: []uint32{0}, LoggedState: LoggedState{Retry: &wire.Retry{LostAttempts: 1, FailedAttempts: test.failedAttempts}}})
 		if l.runFor(idleProbeInterval); test.wasListed {
 			l.markHeld(RequestID{}, 0)
 		}
 		test.injectFault(l)
-		l.runWithEmptyInventories(3 * time.Second)
+		l.runWithEmptyInventories(time.Second)
 		require.Equal(t, test.isDelayed, l.CountResentRequests() == 0, name)
-		l.runWithEmptyInventories(3 * time.Second)
+		l.runWithEmptyInventories(inventoryInterval)
 		require.NotZero(t, l.CountResentRequests(), name)
 	}
 }

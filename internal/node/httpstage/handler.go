@@ -207,6 +207,8 @@ func (h *Handler) runCall(ctx context.Context, c call) (mayCall bool, _ error) {
 	case err != nil:
 		h.workerID.Store(rand.Uint64())
 		return true, h.markInDoubt(fmt.Errorf("%w: %w", worker.ErrServiceLost, err))
+	case received.status >= http.StatusBadGateway:
+		h.workerID.Store(rand.Uint64()) // a proxy may have lost the call
 	}
 	if err := h.findServiceError(ctx, received); err != nil {
 		return false, err

@@ -263,10 +263,16 @@ func TestResponseAtTheTimeoutIsAnItemTimeout(t *testing.T) {
 }
 
 func TestWorkerIDChangesAfterALostCall(t *testing.T) {
+	requireNewWorkerID(t, func(http.ResponseWriter) { panic(http.ErrAbortHandler) })
+	requireNewWorkerID(t, func(w http.ResponseWriter) { w.WriteHeader(http.StatusBadGateway) })
+	requireNewWorkerID(t, func(w http.ResponseWriter) { w.WriteHeader(http.StatusGatewayTimeout) })
+}
+
+func requireNewWorkerID(t *testing.T, loseCall func(http.ResponseWriter)) {
 	ids := make(chan string, 3)
-	handler, _ := startService(t, 1, func(_ http.ResponseWriter, r *http.Request) {
+	handler, _ := startService(t, 1, func(w http.ResponseWriter, r *http.Request) {
 		if ids <- r.Header.Get("Vireo-Worker-Id"); r.Method == http.MethodPost {
-			panic(http.ErrAbortHandler)
+			loseCall(w)
 		}
 	})
 	require.NoError(t, handler.CheckReadiness(t.Context()))

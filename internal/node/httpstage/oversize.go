@@ -20,7 +20,8 @@ import (
 const batchResultDepth = 2
 
 var (
-	errOversizeResult = fmt.Errorf("the service's result exceeds the limit of %d bytes, or %d with object_store", pb.MaxPayloadBytes, pb.MaxObjectBytes)
+	errOversizeResponse = errors.New("the response is too large")
+	errOversizeResult   = fmt.Errorf("the service's result exceeds the limit of %d bytes, or %d with object_store", pb.MaxPayloadBytes, pb.MaxObjectBytes)
 	// oversizeResult replaces such a result.
 	oversizeResult = map[string]any{"error": map[string]any{"message": errOversizeResult.Error()}}
 )
@@ -40,7 +41,7 @@ func (b *resultBuffer) Write(data []byte) (int, error) {
 		b.body = append(b.body, data...)
 	}
 	if !b.isInResult && len(b.body) > b.maxBytes {
-		return 0, fmt.Errorf("the response exceeds %d bytes", b.maxBytes)
+		return 0, fmt.Errorf("%w: it exceeds %d bytes", errOversizeResponse, b.maxBytes)
 	}
 	return len(data), nil
 }

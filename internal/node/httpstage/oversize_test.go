@@ -10,6 +10,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"example.com/vireo/internal/node/worker"
 	"example.com/vireo/stage"
 )
 
@@ -73,4 +74,16 @@ func TestOversizeElementFailsOnlyItsRow(t *testing.T) {
 	results, err := filterAndDecode(&inferenceProtocol{}, []byte(body), 2)
 	require.NoError(t, err)
 	require.Equal(t, []stage.Result{{Err: errOversizeResult}, {Output: []byte("small")}}, results)
+}
+
+func TestConnectionThatEndsInAnOversizeResultIsALostService(t *testing.T) {
+	handler, _ := startService(t, 1, func(w http.ResponseWriter, _ *http.Request) {
+		_, _ = io.WriteString(w, "\x81\xa7results\x91\x81\xa6output\xc6\x7f\xff\xff\xff")
+		_, _ = w.Write(make([]byte, maxOversizeOutputBytes+2*maxResponseBytesPerItem))
+		panic(http.ErrAbortHandler)
+	})
+	handler.protocol = &batchProtocol{mediaTypeMessagePack}
+	results, err := handler.HandleBatch(t.Context(), make([]stage.Item, 1))
+	require.NoError(t, err)
+	require.ErrorIs(t, results[0].Err, worker.ErrServiceLost)
 }

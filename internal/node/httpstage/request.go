@@ -128,8 +128,10 @@ func (h *Handler) readBody(ctx context.Context, received *http.Response, itemCou
 	if extraBytes == maxLargeOutputBytes {
 		filtered.maxResultBytes += maxLargeOutputBytes
 	}
-	isTruncated = filter.filterResponse(filtered, io.MultiReader(body, received.Body)) != nil
-	return filtered.body, isTruncated, nil
+	if err = filter.filterResponse(filtered, io.MultiReader(body, received.Body)); errors.Is(err, errOversizeResponse) {
+		return nil, true, nil
+	}
+	return filtered.body, false, err
 }
 
 // getExtraResponseBytes returns the size by which a response may exceed maxResponseBytesPerItem for each item.

@@ -38,13 +38,14 @@ type storeCall func(context.Context, *objectstore.Store) error
 // outage holds the probe of one kind of transfer, or nil while that kind works.
 type outage struct{ atomic.Pointer[storeCall] }
 
-// ReadObject returns the content of object, which must be one of stream's.
-func (c *ObjectClient) ReadObject(ctx context.Context, stream string, object *pb.Object) (content []byte, err error) {
+// ReadObject returns the content of object, which must be one of stream's. A store with a known latency gets more than stallTimeout.
+func (c *ObjectClient) ReadObject(ctx context.Context, stallTimeout time.Duration, stream string, object *pb.Object) (content []byte, err error) {
 	// The probe outlives the memory of the batch, which these alias.
 	stream, object = strings.Clone(stream), proto.CloneOf(object)
 	object.Name = strings.Clone(object.Name)
 	read := func(ctx context.Context, store *objectstore.Store) (err error) {
-		if content, err = store.ReadAll(ctx, stream, object); isOutage(err) {
+		if content, err = store.LimitStallTimeout(c.readChecker.addLatency(stallTimeout)).ReadAll(ctx, stream, object); isOutage(err) && ctx.Err() == nil {
+			c.readChecker.observeError(err)
 			c.suspendReads(stream, object)
 		}
 		return err
@@ -53,11 +54,10 @@ func (c *ObjectClient) ReadObject(ctx context.Context, stream string, object *pb
 		return nil, errStoreUnavailable
 	}
 	probe := newReadProbe(stream, object, 1)
-	if err := c.readChecker.checkObject(func() error { return c.runTransfer(c.Lifetime, &c.readOutage, probe, probe) }); err != nil {
+	if err := c.readChecker.checkObject(ctx, stallTimeout, func() error { return c.runTransfer(c.Lifetime, &c.readOutage, probe, probe) }); err != nil {
 		return nil, err
 	}
 	err = c.runTransfer(ctx, &c.readOutage, read, probe)
-	c.readChecker.observeError(err)
 	return content, err
 }
 

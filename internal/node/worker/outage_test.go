@@ -31,6 +31,7 @@ type mockStore struct {
 	deniedCount atomic.Int64
 	// isSilent makes those calls hang, and isTruncating makes all reads end after their first byte.
 	isSilent, isTruncating atomic.Bool
+	readLatency            atomic.Int64
 }
 
 func startMockStore(t *testing.T) *mockStore {
@@ -59,6 +60,7 @@ func (s *mockStore) ServeHTTP(response http.ResponseWriter, request *http.Reques
 	case request.Method == http.MethodPut:
 		s.objects.Store(name, body)
 	default:
+		time.Sleep(time.Duration(s.readLatency.Load()))
 		content, _ := s.objects.Load(name)
 		response.Header().Set("Content-Length", strconv.Itoa(len(content.([]byte))))
 		if s.isTruncating.Load() {
@@ -73,7 +75,7 @@ func (s *mockStore) writeObject() (*pb.Object, error) {
 }
 
 func (s *mockStore) readObject(object *pb.Object) error {
-	_, err := s.ReadObject(s.Lifetime, "team", object)
+	_, err := s.ReadObject(s.Lifetime, time.Minute, "team", object)
 	return err
 }
 
@@ -148,11 +150,11 @@ func TestReadCheckAdaptsToTheLatencyOfTheStore(t *testing.T) {
 		var checker readChecker
 		probeSlowly := func() error { time.Sleep(5 * time.Second); return nil }
 		checker.observeError(io.ErrUnexpectedEOF)
-		require.ErrorIs(t, checker.checkObject(probeSlowly), errStoreUnavailable)
+		require.ErrorIs(t, checker.checkObject(t.Context(), time.Second, probeSlowly), errStoreUnavailable)
 		time.Sleep(10 * time.Second)
-		require.NoError(t, checker.checkObject(probeSlowly))
+		require.NoError(t, checker.checkObject(t.Context(), time.Second, probeSlowly))
 		time.Sleep(readCheckPeriod)
-		require.NoError(t, checker.checkObject(func() error { return io.ErrUnexpectedEOF }), "the checks have ended")
+		require.NoError(t, checker.checkObject(t.Context(), time.Second, func() error { return io.ErrUnexpectedEOF }), "the checks have ended")
 	})
 }
 
@@ -166,4 +168,15 @@ func TestObjectThatFailsAfterItsFirstByteIsRetriedInTheBackground(t *testing.T) 
 	require.ErrorIs(t, s.readObject(object), errStoreUnavailable)
 	s.isTruncating.Store(false)
 	testwait.Until(t, "the object is read", func() bool { return s.readObject(object) == nil })
+}
+
+func TestLatencyAboveTheStallTimeoutStrandsNoRead(t *testing.T) {
+	s := startMockStore(t)
+	object, err := s.writeObject()
+	require.NoError(t, err)
+	s.readLatency.Store(int64(100 * time.Millisecond))
+	testwait.Until(t, "the object is read", func() bool {
+		_, err := s.ReadObject(s.Lifetime, 10*time.Millisecond, "team", object)
+		return err == nil
+	})
 }

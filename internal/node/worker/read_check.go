@@ -1,6 +1,7 @@
 package worker
 
 import (
+	"context"
 	"errors"
 	"sync"
 	"time"
@@ -8,7 +9,7 @@ import (
 
 // In a store that has partly failed, a readable object ends each outage, and the next one that hangs would hold the
 // worker again. So for readCheckPeriod after a failed read, each object must first pass a probe that the worker does not wait long for.
-const readCheckPeriod, minReadCheckTimeout = 5 * time.Minute, 250 * time.Millisecond
+const readCheckPeriod, readCheckTimeout = 5 * time.Minute, 250 * time.Millisecond
 
 type readChecker struct {
 	mutex    sync.Mutex
@@ -25,10 +26,16 @@ func (c *readChecker) observeError(err error) {
 	}
 }
 
-// checkObject lets a probe that exceeds its timeout continue, so that a store that is only slow gets a longer one.
-func (c *readChecker) checkObject(probe func() error) error {
+func (c *readChecker) addLatency(timeout time.Duration) time.Duration {
 	c.mutex.Lock()
-	isNeeded, timeout := time.Since(c.failedAt) < readCheckPeriod, minReadCheckTimeout+2*c.maxLatency
+	defer c.mutex.Unlock()
+	return timeout + 2*c.maxLatency
+}
+
+// checkObject lets a probe that exceeds its timeout continue, so that a store that is only slow gets a longer one.
+func (c *readChecker) checkObject(ctx context.Context, stallTimeout time.Duration, probe func() error) error {
+	c.mutex.Lock()
+	isNeeded := time.Since(c.failedAt) < readCheckPeriod
 	c.mutex.Unlock()
 	if !isNeeded {
 		return nil
@@ -38,7 +45,9 @@ func (c *readChecker) checkObject(probe func() error) error {
 	select {
 	case err := <-result:
 		return err
-	case <-time.After(timeout):
+	case <-ctx.Done():
+		return ctx.Err()
+	case <-time.After(c.addLatency(min(stallTimeout, readCheckTimeout))):
 		return errStoreUnavailable
 	}
 }

@@ -64,7 +64,7 @@ func (w *watchdog) newContext() (ctx context.Context) {
 }
 
 // RunTransfer calls transfer with a context that outlasts ctx, and keeps the worker and its dispatcher waiting for the batch
-// of ctx meanwhile. It is for the calls of the object store, which have a timeout on progress instead.
+// of ctx meanwhile. It is for the writes to the object store, which have a timeout on progress instead.
 func RunTransfer(ctx context.Context, transfer func(context.Context)) {
 	w, hasWatchdog := ctx.Value(watchdogKey{}).(*watchdog)
 	if !hasWatchdog || !w.timer.Stop() {
@@ -78,16 +78,6 @@ func RunTransfer(ctx context.Context, transfer func(context.Context)) {
 	transfer(ctx)
 	w.deadline = w.deadline.Add(time.Since(startedAt))
 	w.timer.Reset(max(time.Until(w.deadline), 0) + executorGrace)
-}
-
-// ExtendTimeout returns the context that replaces ctx after RunTransfer. It has the time that was left before that call.
-func ExtendTimeout(ctx context.Context) context.Context {
-	if w, hasWatchdog := ctx.Value(watchdogKey{}).(*watchdog); hasWatchdog {
-		w.cancel()
-		ctx = w.newContext()
-		go w.sendReports(ctx)
-	}
-	return ctx
 }
 
 // sendReports postpones the dispatcher's timeout until ctx ends.

@@ -123,8 +123,8 @@ type FromWorker struct {
 	// The ID of a batch whose handler has not returned after its timeout. The worker exits.
 	TimedOutBatch uint64 `protobuf:"varint,21,opt,name=timed_out_batch,json=timedOutBatch,proto3" json:"timed_out_batch,omitempty"`
 	IsPingAnswer  bool   `protobuf:"varint,22,opt,name=is_ping_answer,json=isPingAnswer,proto3" json:"is_ping_answer,omitempty"`
-	// The ID of a batch whose transfers from or to the object store do not count toward
-	// its timeout. It is repeated until the result, and each one postpones the batch's timeout.
+	// The ID of a batch whose handler has returned, and whose outputs are still on their way to the
+	// object store. It is repeated until the result, and each one postpones the batch's timeout.
 	StoringBatch  uint64 `protobuf:"varint,23,opt,name=storing_batch,json=storingBatch,proto3" json:"storing_batch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

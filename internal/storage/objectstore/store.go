@@ -28,7 +28,7 @@ import (
 )
 
 const (
-	// MaxStallTimeout is the time without progress after which a call fails.
+	// MaxStallTimeout is the time without progress after which a call fails, unless LimitStallTimeout has lowered it.
 	MaxStallTimeout = 10 * time.Second
 	// restoredInfix is between an owner's prefix and the name of an object that a restore has copied from a backup.
 	restoredInfix = "restored/"
@@ -62,6 +62,13 @@ func (s *Store) formatKey(name objectname.Name) string {
 // GetOwner returns the owner of the objects that are now written for cell.
 func (s *Store) GetOwner(cell int) objectname.Owner {
 	return objectname.Owner{ClusterID: s.clusterID, RestoreID: s.restoreID, Cell: uint32(cell)}
+}
+
+// LimitStallTimeout returns the same store, which waits at most timeout for progress.
+func (s *Store) LimitStallTimeout(timeout time.Duration) *Store {
+	limited := *s
+	limited.stallTimeout = min(s.stallTimeout, timeout)
+	return &limited
 }
 
 // CheckAccess returns nil if the store answers a listing.

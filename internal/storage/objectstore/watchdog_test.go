@@ -151,10 +151,3 @@ func TestSlowSyncIsNoStall(t *testing.T) {
 		require.Less(t, file.longestSyncTime, MaxStallTimeout/2)
 	})
 }
-
-// LimitStallTimeout returns the same store, which waits at most timeout for progress.
-func (s *Store) LimitStallTimeout(timeout time.Duration) *Store {
-	limited := *s
-	limited.stallTimeout = min(s.stallTimeout, timeout)
-	return &limited
-}

@@ -42,6 +42,8 @@ MAX_MESSAGE_LENGTH = 1024
 RESPONSE_BYTES_PER_S = 50e6
 _STDERR_DESCRIPTOR = 2
 _WORKER_ID_HEADER = "Vireo-Worker-Id"
+# A worker whose ID has been evicted counts as new once more.
+_MAX_WORKER_IDS = 1024
 
 _logger = logging.getLogger(__name__)
 
@@ -260,18 +262,20 @@ class _BatchRunner:
         self._threads = ThreadPoolExecutor(MAX_THREADS, "vireo-stage")
         self._running: dict[_Caller, asyncio.Task[Sequence[ItemResult]]] = {}
         # By worker ID, the batches that were running at its first call or readiness check.
-        self._earlier_batches: dict[str | None, set[_Caller]] = {None: set()}
+        self._earlier_batches: dict[str | None, set[_Caller]] = {}
         self._is_exiting = False
 
     def find_refusal(self, worker_id: str | None) -> str | None:
         """Return the reason for which no batch of worker_id may start, if there is one."""
         earlier_batches = self._earlier_batches.setdefault(worker_id, set(self._running))
+        if len(self._earlier_batches) > _MAX_WORKER_IDS:
+            del self._earlier_batches[next(iter(self._earlier_batches))]
         if self._is_exiting:
             return "exiting after a timeout"
         if not all(caller.is_connected() for caller in self._running):
             # A restarted worker does not know of that batch, and handlers need not be reentrant.
             return "still running the batch of a worker that has disconnected"
-        if not earlier_batches.isdisjoint(self._running):
+        if worker_id and not earlier_batches.isdisjoint(self._running):
             # A worker whose machine has vanished leaves its connection open.
             return "still running the batch of an earlier worker"
         return None
