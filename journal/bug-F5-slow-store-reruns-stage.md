@@ -16,5 +16,5 @@
 - **Symptom:** The proxy took 8 MiB at once and forwarded it in 13 s. There was no outcome after 45 s and 8 runs.
 - **Fix:** An answered listing counts as progress for as long as the unconfirmed bytes would take at 1 Mbit/s. The stage now runs once.
 - **Rejected:** The longer timeout without listings, which would delay workers at a silent store too.
-- **Cost:** A store that answers listings, takes the content and never confirms it delays a worker once for 8 s per MiB instead of 10 s.
+- **Cost:** A store that answers listings, takes the content and never confirms it delayed a worker for 8 s per MiB instead of 10 s; see [WC5](bug-WC5-hanging-write-outlasts-stall-timeout.md).
 - **Test:** `TestUploadThatAProxyBuffersIsNoStall`.

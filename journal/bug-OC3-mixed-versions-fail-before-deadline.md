@@ -7,6 +7,7 @@
 **Fix.** The field again means only an outage of unknown length. The ledger remembers the term of the last `clock_lags` separately, in a field that 05b570c ignores.
 The fix of LC6, made at the same time, repeats the lags in every term, which would have made requests `completed_late` after two plain leader changes. So only changed lags count.
 
-**Cost.** A leader of 05b570c does not count such a delay in `completed_late` or for `fail_late`.
+**Cost.** A leader of 05b570c does not count such a delay in `completed_late` or for `fail_late`. The tester of this fix showed that as WC4 (`operator/mixed_versions_extend_deadline`).
+It stays open: 05b570c knows no value between "no time" and "any time", and failing early is worse.
 
 **Tests.** `TestMeasuredDelayOfACommitIsNotLoggedAsALostClock`, `TestClockLagsAloneMakeEarlierTermsLate`, `TestRepeatedClockLagsMakeNoFurtherTermLate`.

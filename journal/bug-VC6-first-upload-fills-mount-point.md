@@ -4,7 +4,8 @@
 
 **Cause.** Since that fix only a write created the cluster's directory, so a store without writes could not be told from an empty mount point.
 
-**Fix.** The leader of cell 0 creates it too, but only if no object can precede its term: it is the first leader, or began without a store. That avoids RB6. A write still creates it otherwise, which avoids RB4.
+**Fix.** The first leader of cell 0 creates it too, and so does the check of a store that `config apply` adds. No object can precede either.
+My first version left an added store to the leader's next sweep, and its tester showed that a failover in that second reopened the bug. That avoids RB6. A write still creates it otherwise, which avoids RB4.
 
 **Cost and limits.** A store that is mounted only after the first start needs the subdirectory created by hand; the error says so. A store that 05b570c configured and never wrote to stays exposed until its first write.
 

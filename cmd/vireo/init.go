@@ -51,7 +51,7 @@ cluster file that lists its cells. It never overwrites an existing cluster.`,
 // checkFileOfNewCluster takes a file without cells as one for "vireo up".
 func checkFileOfNewCluster(file *config.File) error {
 	if len(file.Cells) > 0 && file.Chain().GetObjectStore().GetUrl() == pb.LocalObjectStoreURL {
-		return errors.New(`object_store.url is local, which only "vireo up" provides; name a bucket or a shared directory`)
+		return errors.New(`object_store.url is local, which only "vireo up" provides; name a bucket or a shared directory, or remove the key cells to restore for "vireo up"`)
 	}
 	_, err := baseline.ParsePolicy(file.Policy)
 	return err

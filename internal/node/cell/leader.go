@@ -53,7 +53,7 @@ type leader struct {
 
 	// knownAddedCellCount counts the added cells that the chain or the topology had when the term began.
 	knownAddedCellCount int
-	// isStoreNew is set in cell 0 if no object can precede the term: it is the first, or began without an object store.
+	// isStoreNew is set in the first term of cell 0, which no object can precede.
 	isStoreNew bool
 
 	// The remaining fields belong to the event loop.
@@ -115,7 +115,7 @@ func newLeader(node *Node, term uint64) *leader {
 		ClockOffset: l.clockOffset + l.clockLags.find(0),
 	})
 	l.core.IsStoreInUse = l.minUploadIndex > 0
-	l.isStoreNew = node.identity.Cell == 0 && (node.ledger.Clock() == 0 || l.chain.ObjectStore == nil)
+	l.isStoreNew = node.identity.Cell == 0 && node.ledger.Clock() == 0
 	l.updateDiskBudget()
 	return l
 }

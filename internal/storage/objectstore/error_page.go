@@ -13,14 +13,14 @@ import (
 // resultElementPattern matches the root of a listing, and of the responses that begin and complete a multipart upload.
 var resultElementPattern = regexp.MustCompile(`<[\w:]*(ListBucket|ListObjects|MultipartUpload)`)
 
-// errorPageClient fails a call that a proxy has answered with status 200 and a page of its own. The
+// errorPageClient fails a call that a proxy has answered with a 2xx status and a page of its own. The
 // driver would take that page for a confirmed write, or for an empty listing.
 type errorPageClient struct{ s3.HTTPClient }
 
 func (c errorPageClient) Do(request *http.Request) (*http.Response, error) {
 	response, err := c.HTTPClient.Do(request)
 	hasResult := request.Method == http.MethodPost || request.URL.Query().Has("list-type")
-	if err != nil || response.StatusCode != http.StatusOK || !hasResult && request.Method != http.MethodPut {
+	if err != nil || response.StatusCode/100 != 2 || !hasResult && request.Method != http.MethodPut {
 		return response, err
 	}
 	defer response.Body.Close()
@@ -29,7 +29,7 @@ func (c errorPageClient) Do(request *http.Request) (*http.Response, error) {
 		return nil, err
 	}
 	if hasResult && !resultElementPattern.Match(body) || !hasResult && len(bytes.TrimSpace(body)) > 0 {
-		return nil, fmt.Errorf("the response has status 200, but is no S3 result: %.100q", body)
+		return nil, fmt.Errorf("the response has status %d, but is no S3 result: %.100q", response.StatusCode, body)
 	}
 	response.Body = io.NopCloser(bytes.NewReader(body))
 	return response, nil

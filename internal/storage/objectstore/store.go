@@ -48,6 +48,8 @@ type Store struct {
 	isLocal bool
 	// isClusterDirectoryRequired matters only in a directory.
 	isClusterDirectoryRequired *atomic.Bool
+	// wasLastUploadSlow means that the last large write to a bucket outlasted stallTimeout.
+	wasLastUploadSlow *atomic.Bool
 }
 
 // formatKey returns where this cluster keeps name. Its copy of an earlier cluster's object is below its own prefix,

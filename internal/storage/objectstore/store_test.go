@@ -201,6 +201,25 @@ func TestErrorPageWithStatusOKIsAnOutage(t *testing.T) {
 	}
 }
 
+func TestErrorPageWithAnySuccessStatusConfirmsNoWrite(t *testing.T) {
+	t.Setenv("AWS_MAX_ATTEMPTS", "1")
+	for _, statusCode := range []int{http.StatusCreated, http.StatusAccepted, http.StatusNonAuthoritativeInfo} {
+		server := httptest.NewServer(http.HandlerFunc(func(response http.ResponseWriter, _ *http.Request) {
+			http.Error(response, "Back soon", statusCode)
+		}))
+		t.Cleanup(server.Close)
+		store := openEndpoint(t, server.URL)
+		_, err := store.Write(t.Context(), objectname.New(store.GetOwner(0), "team", "key"), strings.NewReader("content"), nil)
+		require.ErrorContains(t, err, "no S3 result")
+	}
+}
+
+func TestCheckOfANewStoreCreatesTheClusterDirectory(t *testing.T) {
+	directory := t.TempDir()
+	require.NoError(t, NewOpener("cluster", "").CheckStore(t.Context(), &pb.Chain{ObjectStore: &pb.ObjectStore{Url: "file://" + directory}}))
+	require.DirExists(t, filepath.Join(directory, "cluster"))
+}
+
 func openEndpoint(t *testing.T, endpoint string) *Store {
 	t.Setenv("AWS_ACCESS_KEY_ID", "test")
 	t.Setenv("AWS_SECRET_ACCESS_KEY", "test")

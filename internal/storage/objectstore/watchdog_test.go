@@ -62,10 +62,14 @@ func TestUploadThatAProxyBuffersIsNoStall(t *testing.T) {
 			}))
 			defer server.Close()
 			store := openEndpoint(t, server.URL).LimitStallTimeout(stallTimeout)
-			ctx, cancel := context.WithTimeout(t.Context(), 6*stallTimeout)
-			defer cancel()
-			_, err := store.Write(ctx, objectname.New(store.GetOwner(0), "team", "key"), bytes.NewReader(make([]byte, test.sizeBytes)), nil)
-			if test.isStalled {
+			write := func() error {
+				ctx, cancel := context.WithTimeout(t.Context(), 6*stallTimeout)
+				defer cancel()
+				_, err := store.Write(ctx, objectname.New(store.GetOwner(0), "team", "key"), bytes.NewReader(make([]byte, test.sizeBytes)), nil)
+				return err
+			}
+			require.ErrorContains(t, write(), "no progress", "a store that lists and confirms no write must delay its first writer only briefly")
+			if err := write(); test.isStalled {
 				require.ErrorContains(t, err, "no progress")
 			} else {
 				require.NoError(t, err)

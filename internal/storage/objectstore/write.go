@@ -27,6 +27,7 @@ const (
 // Write stores the content of source under name. It returns an error of source unwrapped.
 // getLogIndex may be nil. It is called after the last read, while the object does not exist yet.
 func (s *Store) Write(ctx context.Context, name objectname.Name, source io.Reader, getLogIndex func() uint64) (*pb.Object, error) {
+	startedAt := time.Now()
 	content := &contentSource{source: source, hasher: xxh3.New(), watchdog: s.startWatchdog(ctx), getLogIndex: getLogIndex}
 	defer content.watchdog.stop()
 	var err error
@@ -34,7 +35,9 @@ func (s *Store) Write(ctx context.Context, name objectname.Name, source io.Reade
 		// A write that is only cancelled is awaited, so that it creates no file after this call.
 		err = callFileSystem(content.watchdog.stall, func() error { return s.writeFile(content.watchdog.ctx, key, content) })
 	} else {
-		go s.probeDuringUpload(content.watchdog)
+		if s.wasLastUploadSlow.Load() { // a first stall is reported at once, since the store may confirm no write at all
+			go s.probeDuringUpload(content.watchdog)
+		}
 		err = s.bucket.Upload(content.watchdog.ctx, key, content, &blob.WriterOptions{
 			ContentType: "application/octet-stream", BufferSize: partBytes, MaxConcurrency: concurrentParts,
 		})
@@ -43,6 +46,10 @@ func (s *Store) Write(ctx context.Context, name objectname.Name, source io.Reade
 	defer content.mutex.Unlock()
 	if content.err != nil && !content.isComplete() {
 		return nil, content.err
+	}
+	isLargeUpload := s.directory == "" && float64(content.sizeBytes) > s.stallTimeout.Seconds()*minProxyBytesPerSecond
+	if isSlow := time.Since(startedAt) >= s.stallTimeout; isLargeUpload && (isSlow || err == nil) {
+		s.wasLastUploadSlow.Store(isSlow)
 	}
 	if err != nil {
 		return nil, fmt.Errorf("write an object: %w", content.watchdog.explainError(err))
