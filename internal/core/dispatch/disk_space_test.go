@@ -52,8 +52,8 @@ func TestLeaderLogsOnlyTheOutputsThatFitOnDisk(t *testing.T) {
 		for index, r := range requests[:4] {
 			require.Equal(t, index < 2, l.submitReport(r, kind, testOutputBytes), index)
 		}
-		l.SetDiskSpace(-1, testMarginBytes)
-		require.True(t, l.submitReport(requests[4], kind, smallOutputBytes), "a small output never waits")
+		l.SetDiskSpace(10*DiskBytesPerLoggedByte*smallOutputBytes, testMarginBytes)
+		require.True(t, l.submitReport(requests[4], kind, smallOutputBytes), "a few small outputs need no margin")
 	}
 }
 
@@ -102,4 +102,44 @@ func TestIntentReservesDiskSpaceForItsOutput(t *testing.T) {
 	l.CommitRecords(l.now, l.TakeOutput(l.now).Records)
 	l.SetDiskSpace(1.5*intentBytes, 0)
 	require.True(t, l.submitReport(requests[2], wire.ItemKind_ITEM_KIND_INTENT, 0))
+}
+
+func TestSmallOutputsOfALargeBacklogWaitForDiskSpace(t *testing.T) {
+	const marginBytes = 1 << 20
+	l := startLeader("x")
+	requests := l.recoverRequests(2000)
+	l.SetDiskSpace(marginBytes, marginBytes)
+	require.True(t, l.submitReport(requests[0], wire.ItemKind_ITEM_KIND_COMPLETION, 2*smallOutputBytes), "the backlog's length does not stop it")
+	loggedCount := slices.IndexFunc(requests[1:], func(r *Request) bool {
+		return !l.submitReport(r, wire.ItemKind_ITEM_KIND_COMPLETION, smallOutputBytes)
+	})
+	require.Greater(t, loggedCount*DiskBytesPerLoggedByte*smallOutputBytes, marginBytes/2)
+	require.Less(t, loggedCount*DiskBytesPerLoggedByte*smallOutputBytes, marginBytes*2/3)
+}
+
+func TestReportsThatShrinkTheStateUseItsDiskSpace(t *testing.T) {
+	const requestCount, marginBytes, outputBytes = 10, 300_000, testOutputBytes / 10
+	for _, kind := range []wire.ItemKind{wire.ItemKind_ITEM_KIND_CHECKPOINT, wire.ItemKind_ITEM_KIND_COMPLETION} {
+		l := startLeader("x")
+		var requests []*Request
+		for sequence := range uint64(requestCount) {
+			r := &Request{ID: RequestID{1, sequence}, Route: []uint32{0, 1}}
+			r.Input = make([]byte, testOutputBytes)
+			l.Recover(l.now, r)
+			requests = append(requests, r)
+		}
+		l.SetDiskSpace(-requestCount*testOutputBytes, marginBytes)
+		for _, r := range requests {
+			require.False(t, l.submitReport(r, kind, outputBytes), "the disk has no space at all")
+		}
+		l.SetDiskSpace(-testOutputBytes, marginBytes)
+		l.runWithEmptyInventories(2 * time.Second)
+		require.Len(t, l.listSentSequences(), requestCount)
+		require.False(t, l.submitReport(requests[0], kind, testOutputBytes), "this takes more than it frees")
+		for index, r := range requests[1:5] {
+			require.Equal(t, index < 3, l.submitReport(r, kind, outputBytes), "a third of the margin fits beside a state file that is being written")
+		}
+		l.SetUnmeasuredDiskBytes(0)
+		require.True(t, l.submitReport(requests[5], kind, outputBytes))
+	}
 }

@@ -13,7 +13,7 @@ import (
 const (
 	// DiskBytesPerLoggedByte covers the worst case, an effect in a checkpoint: the log, the feed and two state files.
 	DiskBytesPerLoggedByte = 4
-	// Outputs up to smallOutputBytes are always logged. That much space is kept for each unfinished request.
+	// Outputs up to smallOutputBytes have the least margin, so they continue while larger ones wait.
 	smallOutputBytes = 1 << 10
 	// intentBytes is kept for each open intent, because its stage cannot run again.
 	intentBytes = DiskBytesPerLoggedByte * pb.MaxPayloadBytes
@@ -23,23 +23,37 @@ const (
 type diskBudget struct {
 	isMeasured             bool
 	freeBytes, marginBytes int64
+	// unmeasuredBytes is the space of the records that some member's measurement does not include.
+	unmeasuredBytes int64
 	// intentCount is the number of unfinished requests with an open intent.
 	intentCount int64
 	deniedCount uint64
 }
 
 // diskClaim asks for sizeBytes, after which marginBytes must remain free. The zero claim always fits.
-type diskClaim struct{ sizeBytes, marginBytes int64 }
-
-func (c diskClaim) fitsIn(freeBytes int64) bool {
-	return c.sizeBytes == 0 || c.sizeBytes+c.marginBytes <= freeBytes
+type diskClaim struct {
+	sizeBytes, marginBytes int64
+	// shrinksState means that the next state file shrinks by at least sizeBytes, so the claim may use that file's space.
+	shrinksState bool
 }
 
-// SetDiskSpace takes the space that remains after all records that TakeOutput has returned.
-// A report is logged if it leaves marginBytes, and may be logged if it leaves a third of that.
+// fitsIn takes a freeBytes from which stateBytes were deducted for the next state file.
+func (c diskClaim) fitsIn(freeBytes, stateBytes int64) bool {
+	neededBytes := c.sizeBytes + c.marginBytes
+	if c.shrinksState {
+		neededBytes -= stateBytes
+	}
+	return c.sizeBytes == 0 || neededBytes <= freeBytes
+}
+
+// SetDiskSpace takes the space that remains after the next state file, and all records that TakeOutput has returned.
+// A report is logged if it leaves marginBytes. One that is small or advances the backlog may leave less.
 func (l *Leader) SetDiskSpace(freeBytes, marginBytes int64) {
 	l.disk.isMeasured, l.disk.freeBytes, l.disk.marginBytes = true, freeBytes, marginBytes
 }
+
+// SetUnmeasuredDiskBytes takes the space of the records since the oldest measurement of a member.
+func (l *Leader) SetUnmeasuredDiskBytes(sizeBytes int64) { l.disk.unmeasuredBytes = sizeBytes }
 
 // CountDeniedDiskClaims returns how many reports and intents this term has dropped for lack of disk space.
 func (l *Leader) CountDeniedDiskClaims() uint64 { return l.disk.deniedCount }
@@ -60,34 +74,53 @@ func (b *diskBudget) buildIntentClaim(r *Request) diskClaim {
 	if r.HasIntent {
 		return diskClaim{}
 	}
-	return diskClaim{intentBytes, b.computeMargin(r, int(r.Step)+1)}
+	return diskClaim{sizeBytes: intentBytes, marginBytes: b.computeMargin(r, int(r.Step)+1)}
 }
 
 // buildReportClaim takes a checkpoint or a completion.
-func (b *diskBudget) buildReportClaim(r *Request, report *wire.Item) diskClaim {
-	outputBytes := CountOutputBytes(report)
-	switch sizeBytes := DiskBytesPerLoggedByte * int64(outputBytes); {
-	case r.HasIntent || outputBytes <= smallOutputBytes:
+func (b *diskBudget) buildReportClaim(r *Request, report *wire.Item, unfinishedCount int) diskClaim {
+	if r.HasIntent {
 		return diskClaim{}
-	case report.Kind == wire.ItemKind_ITEM_KIND_CHECKPOINT:
-		return diskClaim{sizeBytes, b.computeMargin(r, int(report.Step))}
-	case outputBytes > r.PayloadBytes+len(r.Input):
-		return diskClaim{sizeBytes, b.computeMargin(r, len(r.Route))}
-	default: // the next state file frees at least as much as this completion takes
-		return diskClaim{sizeBytes, b.marginBytes / 3}
 	}
+	isCheckpoint := report.Kind == wire.ItemKind_ITEM_KIND_CHECKPOINT
+	outputBytes, freedBytes := CountOutputBytes(report), len(r.Input)
+	if !isCheckpoint {
+		freedBytes += r.PayloadBytes
+	}
+	claim := diskClaim{sizeBytes: DiskBytesPerLoggedByte * int64(outputBytes)}
+	claim.shrinksState = claim.sizeBytes <= int64(freedBytes)
+	switch {
+	case outputBytes <= smallOutputBytes: // no margin is needed if the whole backlog fits at this size
+		claim.marginBytes = min(b.marginBytes/3, int64(unfinishedCount)*claim.sizeBytes)
+	case isCheckpoint && !claim.shrinksState:
+		claim.marginBytes = b.computeMargin(r, int(report.Step))
+	case outputBytes > freedBytes:
+		claim.marginBytes = b.computeMargin(r, len(r.Route))
+	default: // the next state file frees at least as much as this report takes
+		claim.marginBytes = b.marginBytes / 3
+	}
+	return claim
 }
 
 func (l *Leader) countFreeDiskBytes() int64 {
 	if !l.disk.isMeasured {
 		return math.MaxInt64
 	}
-	return l.disk.freeBytes - l.disk.intentCount*intentBytes - int64(l.requests.Len())*smallOutputBytes
+	return l.disk.freeBytes - l.disk.intentCount*intentBytes
+}
+
+// countUsableStateBytes returns the space of the next state file, or 0 if a member may be writing that file. A member
+// takes no measurement meanwhile, and starts with room for an eighth of the file, or a third of the margin, besides.
+func (l *Leader) countUsableStateBytes() int64 {
+	if l.disk.unmeasuredBytes >= min(l.unfinishedBytes/8, l.disk.marginBytes/3) {
+		return 0
+	}
+	return l.unfinishedBytes
 }
 
 // checkDiskSpace reports whether claim fits. If not, r waits until it does.
 func (l *Leader) checkDiskSpace(r *Request, claim diskClaim) bool {
-	if !claim.fitsIn(l.countFreeDiskBytes()) {
+	if !claim.fitsIn(l.countFreeDiskBytes(), l.countUsableStateBytes()) {
 		r.deniedClaim = claim
 		l.disk.deniedCount++
 		return false
@@ -98,9 +131,11 @@ func (l *Leader) checkDiskSpace(r *Request, claim diskClaim) bool {
 
 // claimDiskSpace reports whether a checkpoint or a completion fits, and deducts it if so.
 func (l *Leader) claimDiskSpace(r *Request, report *wire.Item) bool {
-	fits := l.checkDiskSpace(r, l.disk.buildReportClaim(r, report))
+	fits := l.checkDiskSpace(r, l.disk.buildReportClaim(r, report, l.requests.Len()))
 	if fits && l.disk.isMeasured {
-		l.disk.freeBytes -= DiskBytesPerLoggedByte * int64(CountOutputBytes(report))
+		sizeBytes := DiskBytesPerLoggedByte * int64(CountOutputBytes(report))
+		l.disk.freeBytes -= sizeBytes
+		l.disk.unmeasuredBytes += sizeBytes
 	}
 	return fits
 }

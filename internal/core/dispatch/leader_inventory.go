@@ -133,7 +133,7 @@ func (l *Leader) finishInventory(now time.Duration) {
 	})
 	for _, r := range lost {
 		if !r.isCancelled && !l.mustFailLate(now, r) {
-			if !r.deniedClaim.fitsIn(freeBytes) {
+			if !r.deniedClaim.fitsIn(freeBytes, l.countUsableStateBytes()) {
 				continue
 			}
 			freeBytes -= r.deniedClaim.sizeBytes

@@ -68,6 +68,14 @@ func (a *diskAccount) computeFreeBytes(spaces replica.DiskSpaces, proposedBytes 
 	return freeBytes
 }
 
+// countUnmeasuredBytes returns the most that computeMemberFreeBytes deducts for any member.
+func (a *diskAccount) countUnmeasuredBytes(spaces replica.DiskSpaces, proposedBytes int64) (sizeBytes int64) {
+	for _, space := range slices.Concat(spaces.Active, spaces.Silent) {
+		sizeBytes = max(sizeBytes, space.FreeBytes-a.computeMemberFreeBytes(space, proposedBytes))
+	}
+	return sizeBytes
+}
+
 // updateDiskBudget requires that all records of the core are in proposals.
 func (l *leader) updateDiskBudget() {
 	account, spaces := &l.disk, l.node.log.ListDiskSpaces()
@@ -77,6 +85,7 @@ func (l *leader) updateDiskBudget() {
 	account.updateAt = l.now + diskUpdateInterval
 	freeBytes := account.computeFreeBytes(spaces, l.proposals.totalBytes)
 	l.core.SetDiskSpace(freeBytes, l.node.ledger.GetDiskMarginBytes())
+	l.core.SetUnmeasuredDiskBytes(account.countUnmeasuredBytes(spaces, l.proposals.totalBytes))
 	if deniedCount := l.core.CountDeniedDiskClaims(); deniedCount > account.warnedCount && l.now >= account.warnAt {
 		account.warnedCount, account.warnAt = deniedCount, l.now+diskWarningInterval
 		l.node.logger.Warn("accepted requests wait until the disk has room for their outputs; enlarge it, or let outcomes expire",

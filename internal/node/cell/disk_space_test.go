@@ -31,4 +31,5 @@ func TestFreeDiskSpaceOfACell(t *testing.T) {
 	require.EqualValues(t, 500, account.computeFreeBytes(replica.DiskSpaces{
 		Active: []*logpb.DiskSpace{{FreeBytes: 9000}, {FreeBytes: 9000}}, Silent: []*logpb.DiskSpace{{FreeBytes: 1000, ReclaimableBytes: 8100}},
 	}, proposedBytes), "a silent member has a longer log")
+	require.EqualValues(t, 100, account.countUnmeasuredBytes(replica.DiskSpaces{Active: []*logpb.DiskSpace{{Index: 11}, {Index: 12}}}, proposedBytes))
 }
