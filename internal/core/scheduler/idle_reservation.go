@@ -9,7 +9,7 @@ const (
 	// Its short batches may cost negligibleLossShare of the stage's capacity. They may cost more only
 	// while the queues of all stages take under 1/idleBacklogDivisor of the tightest deadline in use.
 	negligibleLossShare = 0.1
-	idleBacklogDivisor  = 8
+	idleBacklogDivisor  = 2
 )
 
 // protectIdleReservation makes the deadline of an idle reserved stream the urgent class of measured, if full

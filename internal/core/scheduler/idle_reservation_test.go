@@ -39,3 +39,20 @@ func TestIdleReservedStreamTakesNoCapacityThatIsInUse(t *testing.T) {
 		expectOnTime(t, bulk, 1)
 	}
 }
+
+func TestIdleReservedStreamIsOnTimeBehindABacklogWithSlack(t *testing.T) {
+	stage := testStage{workers: 2, setup: 200 * ms, itemCost: 50 * ms, effect: effectNone}
+	chain := newTestChain("", []testStage{stage})
+	chain.Streams = []*pb.Stream{{Name: "bulk", DeadlineUs: 180e6}, {Name: "web", DeadlineUs: 900e3, ReservedRate: 2}}
+	chain.Stages[0].TimeoutUs = time.Minute.Microseconds()
+	c := newColdCell(t, chain, nil, stage)
+	c.offer(20, 30*time.Second, 3*time.Minute)
+	c.offer(600, 2*time.Second, 3*time.Minute)
+	var reserved []*testRequest
+	for range 8 {
+		c.offer(30, 15*time.Second, 3*time.Minute)
+		reserved = append(reserved, c.enqueueOnStream(1, 900*ms, 100<<10))
+	}
+	c.drain()
+	expectOnTime(t, reserved, 0.85)
+}

@@ -8,11 +8,17 @@ import (
 // minMeasuredItems is the number of completed items from which the predicted cost of a stream's documents of one type is trusted.
 const minMeasuredItems = 16
 
+// One worker needs limitedBatchCount batches for those. Their setups at all stages may take maxLimitedSetupShare of a request's time.
+const limitedBatchCount, maxLimitedSetupShare = 6, 0.5
+
 // computeUnmeasuredLimit returns the most requests of a batch with request, or 0 for no limit. The cost of a new stream's documents is a
 // guess, and full batches of them could hold every worker for many deadlines. So beside reserved traffic, their batches grow with the evidence.
 func (s *Stage) computeUnmeasuredLimit(request *Request) int32 {
 	if request.Tier != TierSurplus || !s.profile().IsWarm() {
 		return 0
+	}
+	if s.profile().SetupCost()*time.Duration(limitedBatchCount*len(s.chain.GetStages())) > scaleDuration(request.History.TotalTime, maxLimitedSetupShare) {
+		return 0 // admission has counted on full batches
 	}
 	measuredCount := s.profile().CountObservedItems(request.document)
 	hasReservedWork := func(class classActivity) bool { return class.reservedWork > float64(request.cost) }

@@ -38,3 +38,18 @@ func TestOrdinaryDocumentsOfANewStreamSoonShareFullBatches(t *testing.T) {
 	c.advance(160 * ms) // a full batch takes 72 ms, and all of them singly 300 ms
 	require.Equal(t, len(flood), countRequests(flood, (*testRequest).isOnTime))
 }
+
+func TestFirstBurstOfANewStreamIsOnTimeAtAStageWithALongSetup(t *testing.T) {
+	stage := testStage{workers: 1, setup: 400 * ms, itemCost: 2 * ms, effect: effectNone}
+	chain := newTestChain("", []testStage{stage})
+	chain.Streams = []*pb.Stream{{Name: "web", DeadlineUs: 3e6, ReservedRate: 10}, {Name: "other", DeadlineUs: 2e6}}
+	c := newColdCell(t, chain, nil, stage)
+	c.offer(5, 30*time.Second, 3*time.Second)
+	c.tier = TierSurplus
+	var burst []*testRequest
+	for range 30 {
+		burst = append(burst, c.enqueueOnStream(1, 2*time.Second, 100<<10))
+	}
+	c.drain()
+	expectOnTime(t, burst, 1)
+}
