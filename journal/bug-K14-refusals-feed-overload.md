@@ -17,3 +17,9 @@ The tester of those fixes showed that the loop stayed refused, with accepted req
 - **Failed attempts.** A deferral that falls as fast as time passes gives all requests one place in the order, and 8% were still late. With outcomes slow from 70%, `varied-55` had 1.3% late.
 - **Cost.** The loop is still refused for about eight deadlines after the burst, and for good if it needs over 60% of its deadline.
 - **Tests.** `TestDeferralKeepsTheOrderOfAStreamWhoseBacklogShrinks`, `TestClosedLoopThatFitsStopsBeingRefusedAfterABurst`.
+
+## Loops that need over 60% of their deadline
+
+- **Tried, not kept.** An outcome was slow from its class's usable share less 10 points, instead of from 60%. Loops then recovered up to 75% of a 2 s deadline and 80% of 5 s, with no gain at 1 s. About 50 new generated workloads had the same six `on-time` failures. Two real floods with exponential costs had 19 requests late instead of 12, of 4,900, which is within their noise.
+- **Why not.** Admission cannot tell such a loop from a flood, so every flood would queue that much longer. AC6 shows that the model's errors can exceed what the usable share leaves, and accepted requests come first.
+- **Test.** `k14_closed_loop_stays_refused.py`, an expected failure.
