@@ -126,6 +126,19 @@ func TestBufferedRequestIsNotDatedByABackgroundRead(t *testing.T) {
 	}
 }
 
+func TestUnreadRequestIsNotDatedByALaterSegment(t *testing.T) {
+	p := newSocketPair(t, func(*socketPair) {})
+	requestCount := 3 * p.reader.Size() / len(requestText)
+	sentBefore := p.sendText(strings.Repeat(requestText, requestCount))
+	p.readRequest()
+	time.Sleep(100 * time.Millisecond)
+	p.sendText(requestText)
+	for range requestCount - 1 {
+		p.writeResponse()
+		require.Less(t, p.readRequest().earliest, sentBefore)
+	}
+}
+
 func TestRequestThatIsReadInTheBackgroundHasItsOwnArrival(t *testing.T) {
 	p := newSocketPair(t, func(*socketPair) {})
 	p.sendText(requestText)

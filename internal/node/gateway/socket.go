@@ -24,12 +24,14 @@ type timedSocket struct {
 	getTime func() time.Duration
 	// release frees the connection's slot, once.
 	release func()
-	// reader is nil for gRPC. It and segmentCount belong to the goroutine that reads.
+	// reader is nil for gRPC. It and the next three fields belong to the goroutine that reads.
 	reader *rawio.TimedReader
-	// segmentCount is the number of segments received by the time that firstArrival was last set.
-	segmentCount uint32
-	writtenBytes atomic.Int64
-	guard        deliveryGuard
+	// segmentCount and receivedBytes count what had been received by the time that firstArrival was last set.
+	segmentCount  uint32
+	receivedBytes int64
+	readBytes     int64
+	writtenBytes  atomic.Int64
+	guard         deliveryGuard
 	// isHTTP is set before a server has the connection.
 	isHTTP           bool
 	hasWriteDeadline atomic.Bool
@@ -71,13 +73,15 @@ func (s *timedSocket) Read(buffer []byte) (int, error) {
 	defer s.mutex.Unlock()
 	if !s.hasFirstArrival {
 		if state, isKnown := rawio.ReadTCPState(s.Conn); isKnown {
-			if state.ReceivedSegmentCount == s.segmentCount+1 {
+			// The kernel gives unread data of the earlier segments the timestamp of the new one.
+			if state.ReceivedSegmentCount == s.segmentCount+1 && s.readBytes >= s.receivedBytes {
 				earliest = latest
 			}
-			s.segmentCount = state.ReceivedSegmentCount
+			s.segmentCount, s.receivedBytes = state.ReceivedSegmentCount, state.ReceivedBytes
 		}
 		s.firstArrival, s.hasFirstArrival, s.maxReadDelay = arrival{earliest, latest}, true, 0
 	}
+	s.readBytes += int64(count)
 	s.lastArrival, s.maxReadDelay = arrival{earliest, latest}, max(s.maxReadDelay, now-latest)
 	return count, err
 }

@@ -27,7 +27,7 @@ func ReadTCPState(connection net.Conn) (_ TCPState, isKnown bool) {
 	}
 	return TCPState{
 		AckedBytes: int64(info.Bytes_acked), UnsentBytes: int(info.Notsent_bytes), UnackedSegmentCount: int(info.Unacked),
-		RoundTrip:            time.Duration(info.Rtt) * time.Microsecond,
+		RoundTrip: time.Duration(info.Rtt) * time.Microsecond, ReceivedBytes: int64(info.Bytes_received),
 		ReceivedSegmentCount: info.Data_segs_in, IsEstablished: info.State == unix.BPF_TCP_ESTABLISHED, IsClosed: info.State == unix.BPF_TCP_CLOSE,
 	}, true
 }
