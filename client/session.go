@@ -73,6 +73,10 @@ type session struct {
 	balance     balance
 	// isPublished means that the session has been its gateway's current one.
 	isPublished atomic.Bool
+	// leaderlessPong is the last pong with the state NO_LEADER.
+	leaderlessPong atomic.Uint64
+	// predecessorPing is createPing of the gateway's current session at the first pong of this one, or 0.
+	predecessorPing atomic.Uint64
 
 	mutex    sync.Mutex
 	isClosed bool
@@ -291,17 +295,28 @@ func (s *session) observeBatch(batch *pb.ReplyBatch) {
 	roundTrip := time.Since(s.openedAt) - time.Duration(batch.Pong-1)
 	s.recordRoundTrip(roundTrip)
 	s.balance.recordRoundTrip(roundTrip)
+	if batch.State == pb.GatewayState_GATEWAY_STATE_NO_LEADER {
+		s.leaderlessPong.Store(batch.Pong)
+	}
 	if !s.isPublished.Load() {
 		if current := s.gateway.session.Load(); current != nil && (current.isServing() || !s.isServing()) {
 			s.end(errors.New("the address leads to no better gateway than the current one"))
-		}
-		if previous := s.publish(); previous != nil && !previous.isDraining() {
-			previous.end(errNoLeader)
+		} else if current == nil || s.canReplaceSession(current) {
+			if previous := s.publish(); previous != nil && !previous.isDraining() {
+				previous.end(errNoLeader)
+			}
 		}
 	}
 	if batch.State != pb.GatewayState_GATEWAY_STATE_SERVING && s.isPublished.Load() {
 		s.requestSuccessor()
 	}
+}
+
+// canReplaceSession requires that current, unless it drains or is silent, has no leader after s has had one.
+// Both can lead to the same gateway, and s can be the first to learn that an outage has ended.
+func (s *session) canReplaceSession(current *session) bool {
+	s.predecessorPing.CompareAndSwap(0, current.createPing())
+	return current.isDraining() || current.silentTicks.Load() > maxFailoverTicks || current.leaderlessPong.Load() > s.predecessorPing.Load()
 }
 
 func (s *session) publish() (previous *session) {

@@ -10,6 +10,8 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
+
+	pb "example.com/vireo/api/vireov1"
 )
 
 const (
@@ -20,6 +22,8 @@ const (
 	// The time in which an interrupted transfer progressed does not count toward Config.ResendTimeout, for
 	// maxInterruptionCount attempts of minProgressDuration or more. That limit ends a transfer that a proxy always interrupts.
 	maxInterruptionCount, minProgressDuration = 5, time.Second
+	// keepaliveInterval is far below the 20 s of silence after which a gateway closes a connection.
+	keepaliveInterval = 3 * time.Second
 )
 
 var errTransferStalled = errors.New("the transfer made no progress")
@@ -29,7 +33,7 @@ var errTransferStalled = errors.New("the transfer made no progress")
 type transferPool struct {
 	gateway *gateway
 	mutex   sync.Mutex
-	// current is nil before the first transfer, and after a stalled one.
+	// current is nil before the first transfer, and after one that stalled or found its gateway unavailable.
 	current  *transferConn
 	isClosed bool
 }
@@ -37,7 +41,31 @@ type transferPool struct {
 // transferConn closes once it is not its pool's current one and has no transfer.
 type transferConn struct {
 	*countedConn
-	transferCount int
+	transferCount  int
+	openedAt       time.Time
+	stopKeepalives context.CancelFunc
+}
+
+func (c *transferConn) close() {
+	c.stopKeepalives()
+	_ = c.Close()
+}
+
+// sendKeepalives opens and cancels an empty stream while bulk data arrives. On a slow link the gateway's
+// ping waits behind that data, window updates are rare, and gRPC sends no ping while it receives.
+func (c *transferConn) sendKeepalives(ctx context.Context) {
+	for hasBulkData := c.newBulkDataDetector(); ; {
+		select {
+		case <-ctx.Done():
+			return
+		case <-time.After(keepaliveInterval):
+		}
+		if hasBulkData() {
+			streamContext, cancel := context.WithCancel(ctx)
+			_, _ = c.NewStream(streamContext, &grpc.StreamDesc{ServerStreams: true}, pb.Objects_Download_FullMethodName) // the transfers report a failure
+			cancel()
+		}
+	}
 }
 
 func (p *transferPool) acquireConn() (*transferConn, error) {
@@ -51,22 +79,30 @@ func (p *transferPool) acquireConn() (*transferConn, error) {
 		if err != nil {
 			return nil, err
 		}
-		p.current = &transferConn{countedConn: conn}
+		ctx, cancel := context.WithCancel(context.Background())
+		p.current = &transferConn{countedConn: conn, openedAt: time.Now(), stopKeepalives: cancel}
+		go p.current.sendKeepalives(ctx)
 	}
 	p.current.transferCount++
 	return p.current, nil
 }
 
-func (p *transferPool) releaseConn(conn *transferConn, isStalled bool) {
+func (p *transferPool) isCurrentConn(conn *grpc.ClientConn) bool {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return p.current != nil && p.current.ClientConn == conn
+}
+
+func (p *transferPool) releaseConn(conn *transferConn, needsReplacement bool) {
 	p.mutex.Lock()
 	conn.transferCount--
-	if isStalled && p.current == conn {
+	if needsReplacement && p.current == conn {
 		p.current = nil
 	}
 	isUnused := p.current != conn && conn.transferCount == 0
 	p.mutex.Unlock()
 	if isUnused {
-		_ = conn.Close()
+		conn.close()
 	}
 }
 
@@ -78,7 +114,7 @@ func (p *transferPool) close() {
 	isUnused := conn != nil && conn.transferCount == 0
 	p.mutex.Unlock()
 	if isUnused {
-		_ = conn.Close()
+		conn.close()
 	}
 }
 
@@ -120,7 +156,7 @@ func (s *session) runTransfer(ctx context.Context, call *call, transfer func(ctx
 		call.firstFailureAt = call.firstFailureAt.Add(time.Duration(progressDuration.Load()))
 	}
 	isStalled := err != nil && errors.Is(context.Cause(ctx), errTransferStalled)
-	s.transfers.releaseConn(conn, isStalled)
+	s.transfers.releaseConn(conn, isStalled || status.Code(err) == codes.Unavailable && time.Since(conn.openedAt) >= leaderlessDelay)
 	if isStalled {
 		return status.Errorf(codes.Unavailable, "%v for %v", errTransferStalled, timeout)
 	}

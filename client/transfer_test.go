@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/keepalive"
 	"google.golang.org/grpc/peer"
 	"google.golang.org/grpc/status"
 
@@ -183,8 +184,8 @@ func TestFeedAttemptTimeoutGrowsOnASlowLink(t *testing.T) {
 	require.Less(t, attemptCount, 10)
 }
 
-// startSlowProxy passes about 400 KB/s from g to its clients.
-func startSlowProxy(t *testing.T, g *scriptedGateway) *scriptedGateway {
+// startSlowProxy passes about bytesPerSecond from g to its clients.
+func startSlowProxy(t *testing.T, g *scriptedGateway, bytesPerSecond int) *scriptedGateway {
 	listener, err := new(net.ListenConfig).Listen(t.Context(), "tcp", "127.0.0.1:0")
 	require.NoError(t, err)
 	t.Cleanup(func() { _ = listener.Close() })
@@ -201,7 +202,7 @@ func startSlowProxy(t *testing.T, g *scriptedGateway) *scriptedGateway {
 			go func() { _, _ = io.Copy(far, near); _ = far.Close() }()
 			go func() {
 				defer near.Close()
-				for buffer := make([]byte, 4096); ; time.Sleep(10 * time.Millisecond) {
+				for buffer := make([]byte, bytesPerSecond/100); ; time.Sleep(10 * time.Millisecond) {
 					count, err := far.Read(buffer)
 					if _, _ = near.Write(buffer[:count]); err != nil {
 						return
@@ -213,11 +214,32 @@ func startSlowProxy(t *testing.T, g *scriptedGateway) *scriptedGateway {
 	return &scriptedGateway{address: listener.Addr().String()}
 }
 
+func TestSlowDownloadOutlastsTheKeepaliveTimeoutOfItsGateway(t *testing.T) {
+	t.Parallel()
+	const partBytes, partCount = 16 << 10, 40
+	g := startGateway(t, func(call *pb.Call) *pb.Reply {
+		reply := newObjectReply(call)
+		reply.Outcome.ResultObject.SizeBytes = partBytes * (partCount + 1)
+		return reply
+	}, grpc.KeepaliveParams(keepalive.ServerParameters{Time: time.Second, Timeout: 5 * time.Second}))
+	g.download = func(stream pb.Objects_DownloadServer) error {
+		part := &pb.DownloadPart{Data: make([]byte, partBytes)}
+		for range partCount {
+			_ = stream.Send(part)
+		}
+		time.Sleep(7 * time.Second)
+		return stream.Send(part)
+	}
+	answer, err := dialGateways(t, 0, startSlowProxy(t, g, 80_000)).Submit(newTimeoutContext(t), Request{Stream: "s"})
+	require.NoError(t, err)
+	require.Equal(t, 1, answer.Attempts)
+}
+
 func TestLargePageDoesNotSilenceItsGateway(t *testing.T) {
 	g := startGateway(t, newOutcomeReply, grpc.UnknownServiceHandler(func(_ any, stream grpc.ServerStream) error {
 		return stream.SendMsg(&pb.ReadFeedResponse{Effects: []*pb.Effect{{Data: make([]byte, 512<<10)}}})
 	}))
-	_, err := dialGateways(t, 0, startSlowProxy(t, g), startSlowProxy(t, g)).Feed(0).ReadPage(newTimeoutContext(t), 0, 0)
+	_, err := dialGateways(t, 0, startSlowProxy(t, g, 400<<10), startSlowProxy(t, g, 400<<10)).Feed(0).ReadPage(newTimeoutContext(t), 0, 0)
 	require.NoError(t, err)
 }
 

@@ -21,7 +21,14 @@ import (
 // With its header, a part fits gRPC's pooled buffer of 32 KiB. The next size is 1 MiB.
 const uploadPartBytes = 32<<10 - 16
 
-var errAbandoned = errors.New("the caller has returned")
+// maxRedirectDelay keeps an upload that has waited for a silent object store from waiting twice.
+const maxRedirectDelay = 3 * time.Second
+
+var (
+	errAbandoned = errors.New("the caller has returned")
+	// errUnavailableReply tells runTransfer of a reply with CodeUnavailable.
+	errUnavailableReply = status.Error(codes.Unavailable, "the gateway has replied with the code unavailable")
+)
 
 // largePayload is a payload that goes to the object store. Each attempt reads it again.
 type largePayload struct {
@@ -84,16 +91,29 @@ func (c *call) needsUpload() bool { return c.upload != nil && !c.isRead() }
 // uploadPayload makes one attempt of call, which continues as a read once it is accepted.
 func (s *session) uploadPayload(call *call) {
 	call.attemptCount++
-	s.handleReply(call, s.sendUpload(call))
-}
-
-// sendUpload turns a failure into the reply that says what is known after it.
-func (s *session) sendUpload(call *call) *pb.Reply {
+	startedAt := time.Now()
 	var reply *pb.Reply
+	var usedConn *grpc.ClientConn
 	err := s.runTransfer(s.transferContext, call, func(ctx context.Context, conn *grpc.ClientConn, recordProgress func()) (err error) {
-		reply, err = s.exchangeParts(ctx, conn, call, recordProgress)
+		usedConn = conn
+		if reply, err = s.exchangeParts(ctx, conn, call, recordProgress); err == nil && reply.Error.GetCode() == pb.CodeUnavailable {
+			return errUnavailableReply
+		}
 		return err
 	})
+	if errors.Is(err, errUnavailableReply) {
+		// Behind a load balancer, the next connection can lead to a gateway that is serving.
+		if err = nil; reply.Status == pb.Status_STATUS_REFUSED && !call.isRedirected && time.Since(startedAt) < maxRedirectDelay && !s.transfers.isCurrentConn(usedConn) {
+			call.isRedirected = true
+			s.client.dispatch(call)
+			return
+		}
+	}
+	s.handleReply(call, s.convertUploadResult(call, reply, err))
+}
+
+// convertUploadResult turns a failure into the reply that says what is known after it.
+func (s *session) convertUploadResult(call *call, reply *pb.Reply, err error) *pb.Reply {
 	if err == nil && !call.matchesReply(reply) {
 		err = errWrongAnswer
 	}

@@ -23,7 +23,7 @@ curl does not repeat either if it has sent `Expect: 100-continue`. Go, urllib3, 
 A key derived from the content, which would merge two deliberate submissions. Closing every connection that has no `User-Agent`: Node.js's `http` and Python's `http.client` send none.
 
 **Cost.** One more write for a submission without a key. A connection, and a TLS handshake inside the deadline, for each call of curl or PycURL.
-A client avoids that with its own `User-Agent` and `Expect: 100-continue`.
+A client avoids that with its own `User-Agent` and `Expect: 100-continue`, unless a payload is empty (GC4).
 
 **Remains.** libcurl with another `User-Agent`, wget, and the crash of an HTTP proxy, whose connections the gateway does not control.
 Their repeat has the same bytes as a new call.
