@@ -162,7 +162,9 @@ func (n *Node) Run(ctx context.Context) error {
 	n.tasks.Wait()
 	if err == nil {
 		// The next process then replays nothing, and so regains its vote sooner.
-		err = n.ledger.Flush()
+		if err = n.ledger.Flush(); errors.Is(err, ledger.ErrNoDiskSpace) {
+			err = nil // the log has every entry
+		}
 	}
 	return errors.Join(err, n.ledger.Close())
 }

@@ -210,6 +210,10 @@ func (e *engine) inspectState(inspect func(*state)) {
 // flush makes the state after every submitted task durable, and then runs use on the
 // persister, so that none of that state's files is replaced or deleted meanwhile.
 func (e *engine) flush(use func() error) error {
+	// A running persist is about to free the space of one state file.
+	if e.persistCount.Load() == 0 && !e.hasRoomToPersist(e.progress.stored.Load().unfinishedBytes) {
+		return ErrNoDiskSpace
+	}
 	result := make(chan error, 1)
 	e.submit(task{afterFlush: func() {
 		err := e.progress.getError()

@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"context"
+	"errors"
 	"math"
 	"time"
 
@@ -24,6 +25,9 @@ const (
 	// indexMemoryWarningRatio of that share is logged.
 	indexMemoryWarningRatio = 0.8
 )
+
+// ErrNoDiskSpace refuses a Flush or a Snapshot. The ledger remains usable.
+var ErrNoDiskSpace = errors.New("the disk has no room for a state file with the unfinished requests")
 
 // IsStorageFull reports whether the disk or the memory is so nearly full that only
 // requests which are already accepted may use the rest. Every member holds the same
@@ -70,10 +74,9 @@ func computeMarginBytes(usage vfs.DiskUsage) int64 {
 	return int64(min(usage.TotalBytes/12, maxMarginBytes))
 }
 
-// hasRoomToPersist runs on the writer's goroutine. The log needs room while a large state is written.
-func (e *engine) hasRoomToPersist() bool {
+// hasRoomToPersist leaves room for the log, which grows while a large state is written.
+func (e *engine) hasRoomToPersist(stateBytes int64) bool {
 	usage, err := e.options.FS.GetDiskUsage(e.directory)
-	stateBytes := int64(e.writer.state.unfinishedBytes)
 	return err != nil || int64(usage.AvailBytes) >= stateBytes+min(stateBytes/8, computeMarginBytes(usage)/3)
 }
 

@@ -164,3 +164,17 @@ func TestEffectsOfEarlierCheckpointsAndOfFailuresAreReserved(t *testing.T) {
 		require.True(t, f.IsStorageFull(), failure)
 	}
 }
+
+func TestSnapshotWithoutDiskSpaceDoesNotFailTheLedger(t *testing.T) {
+	disk := diskUsageFS{vfs.NewMem(), &atomic.Uint64{}}
+	disk.availableBytes.Store(50_000)
+	f := newFixture(t, testDirectory, Options{FS: disk, Synchronous: true})
+	id := f.acceptBacklog("long", 1)[0]
+	f.commit(&wire.LogEntry{Checkpoints: []*wire.Checkpoint{{Id: id, Step: 1, Input: make([]byte, 100_000)}}})
+	_, err := f.Snapshot("/snapshot")
+	require.ErrorIs(t, err, ErrNoDiskSpace)
+	require.ErrorIs(t, f.Flush(), ErrNoDiskSpace)
+	disk.availableBytes.Store(200_000)
+	_, err = f.Snapshot("/snapshot")
+	require.NoError(t, err)
+}

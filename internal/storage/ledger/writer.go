@@ -134,7 +134,7 @@ func (e *engine) isPersistDue() bool {
 	}
 	if space := e.progress.diskSpace.Load(); space != nil && w.uncapturedBytes > space.FreeBytes {
 		// A persist lets the log shrink. If it does not fit, completions must shrink the state first.
-		if !e.hasRoomToPersist() {
+		if !e.hasRoomToPersist(int64(w.state.unfinishedBytes)) {
 			return false
 		}
 		if w.uncapturedBytes >= minEarlyPersistBytes {
