@@ -10,6 +10,7 @@ import (
 	"example.com/vireo/internal/core/predictor"
 	"example.com/vireo/internal/core/route"
 	"example.com/vireo/internal/core/scheduler"
+	"example.com/vireo/internal/protocol/wire"
 )
 
 // newTwoStageState returns a model in which the first stream reaches the second stage once in visitPeriod requests, or never if that is 0.
@@ -82,4 +83,28 @@ func TestBacklogKeepsWorkThatWaitsAtAStageOfSeveralRoutes(t *testing.T) {
 		first.QueuedWork = time.Duration(first.Queued) * testItemCost
 	}
 	require.InDelta(t, 4, (time.Duration(first.Queued) * testWork).Seconds(), 1, "seconds of work for the second stage")
+}
+
+func TestQueueBeyondTheLooserRequestsIsABacklogOfTheTighterClass(t *testing.T) {
+	const queuedCount = 2000
+	for looserCount, expected := range map[int]string{1: pb.CodeOverloaded, queuedCount - 1: ""} {
+		chain := newTestChain(0, 0)
+		chain.Streams[0].DeadlineUs, chain.Streams[1].DeadlineUs = 1e6, time.Hour.Microseconds()
+		chain.Stages = append(chain.Stages, &pb.Stage{Name: "second", MaxBatch: 8})
+		gate, controller := NewGate(), NewController(chain, 1)
+		state := newTwoStageState(16, scheduler.StageLoad{Workers: 1, Queued: queuedCount, QueuedWork: 20 * time.Second})
+		gate.Reset(chain)
+		for index := range queuedCount {
+			stream, deadline := 0, time.Second
+			if index < looserCount {
+				stream, deadline = 1, time.Hour
+			}
+			controller.Track(time.Second, stream, time.Second+deadline, 0, wire.AdmissionKind_ADMISSION_KIND_RESERVED)
+		}
+		const end = time.Second + 2*streamInterval
+		for now := time.Second; now <= end; now += DemandInterval {
+			gate.Install(now, controller.Grant(now, 0, gate.NextDemand(now), state))
+		}
+		expectVerdict(t, gate, end, Request{SizeBytes: 1000, Remaining: time.Second}, expected)
+	}
 }

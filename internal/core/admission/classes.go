@@ -5,6 +5,8 @@ import (
 	"math"
 	"slices"
 	"time"
+
+	"gonum.org/v1/gonum/floats"
 )
 
 // addedClassTimeout is how long an added class outlasts its last request.
@@ -54,6 +56,36 @@ func (c *Controller) updateUnfinishedClasses(now time.Duration) {
 		if stream := &c.streams[index]; stream.unfinished.requestCount > 0 {
 			for stage := range stream.route.All() {
 				c.queues[stage].unfinishedDeadlineUs = max(c.queues[stage].unfinishedDeadlineUs, settings.DeadlineUs)
+			}
+		}
+	}
+}
+
+// updateMinBacklogs charges each class for the queued requests that outnumber the unfinished ones of looser classes.
+// Otherwise the work that the model misses would count for the loosest class in use, however few its requests.
+func (c *Controller) updateMinBacklogs(cellCount float64) {
+	counts := make([][]float64, len(c.queues))
+	for stage := range counts {
+		counts[stage] = make([]float64, len(c.capacity.deadlinesUs))
+		for deadlineUs, class := range c.addedClasses {
+			counts[stage][findClass(c.capacity.deadlinesUs, deadlineUs)] += float64(class.unfinishedCount)
+		}
+	}
+	for index, settings := range c.chain.Streams {
+		stream, class := &c.streams[index], findClass(c.capacity.deadlinesUs, settings.DeadlineUs)
+		for stage := range stream.route.All() {
+			counts[stage][class] += float64(stream.unfinished.requestCount)
+		}
+	}
+	for stage, classCounts := range counts {
+		queue, costs := &c.queues[stage], &c.capacity.stages[stage]
+		for tier, queued := range queue.load.SumTiers() {
+			meanItemWork := queued.Work.Seconds() / float64(max(queued.Count, 1))
+			for class := range classCounts {
+				// The factor allows for other cells that hold more of the looser requests than this one.
+				looserCount := cellCount * floats.Sum(classCounts[class+1:])
+				count := min(max(float64(queued.Count)/cellCount-looserCount, 0), floats.Sum(classCounts[:class+1]))
+				queue.accounts[tier][class].minBacklog = count * (min(costs.itemWork[class], meanItemWork) + costs.setupWork[class])
 			}
 		}
 	}

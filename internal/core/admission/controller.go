@@ -206,7 +206,7 @@ func (c *Controller) Grant(now time.Duration, gatewayID int, demand *wire.Demand
 	gateway := c.findGateway(now, gatewayID)
 	share := c.recordOffers(now, gateway, demand, grant)
 	c.recordAdmissions(demand)
-	c.updateStreams(now)
+	c.updateStreams(now, max(state.PoolCellCount, 1))
 	c.advanceQueues(now, state)
 	c.platform.observe(now, max(state.CommitDelay, c.transit.updateStandingDelay(now)), wire.FromMicroseconds(c.capacity.deadlinesUs[0]))
 	if now-gateway.modelSentAt >= modelInterval && c.model.StageCount() > 0 {
@@ -318,7 +318,7 @@ func (c *Controller) measureBacklogs(stage int) (measured, possible [scheduler.T
 	return measured, possible, lag
 }
 
-func (c *Controller) updateStreams(now time.Duration) {
+func (c *Controller) updateStreams(now time.Duration, cellCount int) {
 	if now-c.streamsUpdatedAt < streamInterval {
 		return
 	}
@@ -343,6 +343,7 @@ func (c *Controller) updateStreams(now time.Duration) {
 	}
 	c.updateShortfalls()
 	c.updateUnfinishedClasses(now)
+	c.updateMinBacklogs(float64(cellCount))
 }
 
 func (c *Controller) sumWorkers(stages route.Set) (workers float64) {

@@ -61,6 +61,8 @@ type accountQueue []classQueue
 type classQueue struct {
 	// backlog covers this class and all tighter ones, and workers is the number that can serve it soon.
 	backlog, workers float64
+	// minBacklog is the queued work that cannot belong to a looser class.
+	minBacklog float64
 	// workRate is the recent admitted work of this class per second.
 	workRate float64
 	overloadLevel
@@ -227,7 +229,7 @@ func (q accountQueue) fillColumn(grant *wire.AccountGrant, stage int, slacks, us
 			limit += usableShares[last] * (slack - previousSlack) * max(1-lastingShare*tighterRate/workers, 0)
 			previousSlack, tighterRate = slack, tighterRate+q[tighter].workRate
 		}
-		wait := class.backlog/class.workers + stallTime
+		wait := max(class.backlog, min(class.minBacklog, q[len(q)-1].backlog))/class.workers + stallTime
 		grant.Backlogs[index], grant.BacklogLimits[index] = float32(wait), float32(limit)
 		grant.Workers[index], grant.Overloads[index] = float32(share*class.workers), float32(class.overload)
 		fill = max(fill, wait/limit, class.overload)
