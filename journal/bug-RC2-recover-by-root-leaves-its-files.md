@@ -4,7 +4,7 @@
 
 **Cause.** New files belong to the caller.
 
-**Fix.** As for OC9, the command gives them to the owner of their directory, also if it fails.
+**Fix.** Root continues as the log's owner. The first fix changed the owners afterwards, as for OC9, and caused PC1 and PC5.
 
 **Cost.** None.
 

@@ -1,7 +1,6 @@
 package main
 
 import (
-	"cmp"
 	"fmt"
 	"strings"
 	"time"
@@ -41,9 +40,11 @@ for good. With a majority, "vireo member resume" is enough, and loses nothing.
   5. Run "vireo config apply", and check "vireo token list".`,
 		Example: "  vireo recover --data-dir /var/lib/vireo\n  vireo recover --data-dir /var/lib/vireo --accept-data-loss",
 		Args:    cobra.NoArgs,
-		RunE: func(command *cobra.Command, _ []string) (err error) {
-			defer func() { err = cmp.Or(err, fileowner.Inherit(dataDirectory, ".")) }()
+		RunE: func(command *cobra.Command, _ []string) error {
 			directory, output := datadir.GetLogDirectory(dataDirectory), command.OutOrStdout()
+			if err := fileowner.SwitchUser(directory); err != nil {
+				return err
+			}
 			index, term, err := ledger.ReadDurablePosition(datadir.GetLedgerDirectory(dataDirectory))
 			if err != nil {
 				return err

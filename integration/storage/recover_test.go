@@ -174,10 +174,17 @@ func TestRecoverKeepsTheOwnerAndTheModesOfTheDataDirectory(t *testing.T) {
 	c, _ := startGrowingCluster(t, "24h")
 	c.kill()
 	dataDirectory, owner := c.layout.GetDataDirectory(survivorName), strconv.Itoa(cmp.Or(os.Geteuid(), 65532)) // root gives it to a service user
-	runCommand(t, "chown", "-R", owner, dataDirectory)
+	logDirectory, otherDisk := filepath.Join(dataDirectory, "raft"), filepath.Join(string(c.layout), "other-disk")
+	require.NoError(t, os.Rename(logDirectory, otherDisk))
+	require.NoError(t, os.Symlink(otherDisk, logDirectory))
+	runCommand(t, "chown", "-R", owner, filepath.Dir(string(c.layout)))
+	unrelatedPath := filepath.Join(string(c.layout), "unrelated")
+	require.NoError(t, os.WriteFile(unrelatedPath, nil, 0o600))
+	expectFailure(t, "no such file", c.binary, "recover", "--data-dir", string(c.layout))
+	assert.Empty(t, runCommand(t, "find", unrelatedPath, "!", "-uid", strconv.Itoa(os.Geteuid())), "a wrong --data-dir changed an owner")
 	runCommand(t, "sh", "-c", `umask 022; exec "$0" "$@"`, c.binary, "recover", "--data-dir", dataDirectory, "--accept-data-loss")
-	assert.Empty(t, runCommand(t, "find", dataDirectory, "!", "-uid", owner), "another owner")
-	assert.Empty(t, runCommand(t, "find", dataDirectory, "-perm", "/077"), "accessible to other users")
+	assert.Empty(t, runCommand(t, "find", "-L", dataDirectory, "!", "-uid", owner), "another owner")
+	assert.Empty(t, runCommand(t, "find", "-L", dataDirectory, "-perm", "/077"), "accessible to other users")
 }
 
 func TestRestoredCellServesEveryKeyBesideACellThatWasNeverAdded(t *testing.T) {

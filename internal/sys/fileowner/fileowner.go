@@ -2,12 +2,34 @@
 package fileowner
 
 import (
+	"cmp"
+	"fmt"
 	"io/fs"
 	"os"
 	"path"
 	"strings"
 	"syscall"
 )
+
+// SwitchUser continues this process as the owner of directory. It does nothing unless this process is root.
+func SwitchUser(directory string) error {
+	info, err := os.Stat(directory)
+	if err != nil {
+		return err
+	}
+	owner := info.Sys().(*syscall.Stat_t)
+	if os.Geteuid() != 0 || owner.Uid == 0 {
+		return nil
+	}
+	err = cmp.Or(syscall.Setgid(int(owner.Gid)), syscall.Setuid(int(owner.Uid)))
+	if err == nil {
+		_, err = os.Stat(directory)
+	}
+	if err != nil {
+		return fmt.Errorf("run as user %d, the owner of %s: %w", owner.Uid, directory, err)
+	}
+	return nil
+}
 
 // Inherit gives each entry that root owns to the owner of its parent. It covers the entries from directory
 // down to the relative path subtree, and all below that. It does nothing unless this process is root.
@@ -34,7 +56,7 @@ func Inherit(directory, subtree string) error {
 }
 
 func isWithin(name, ancestor string) bool {
-	return ancestor == "." || strings.HasPrefix(name+"/", ancestor+"/")
+	return strings.HasPrefix(name+"/", ancestor+"/")
 }
 
 func inheritFromParent(root *os.Root, name string) error {
