@@ -35,9 +35,9 @@ func (b *Backup) Restore(ctx context.Context, layout provision.Layout, options p
 		if err := restoreCells(ctx, staging, topology, plans); err != nil {
 			return err
 		}
-		// The nodes find the local object store by its presence, also one that is configured later.
+		// The nodes find the local object store by the cluster's subdirectory, also one that is configured later.
 		localDirectory := filepath.Join(string(staging), objectstore.LocalDirectoryName)
-		if err := os.Mkdir(localDirectory, 0o700); err != nil {
+		if err := os.MkdirAll(filepath.Join(localDirectory, b.ClusterID), 0o700); err != nil {
 			return err
 		}
 		return b.RestoreObjects(ctx, settings.ObjectStore, localDirectory, parameters)

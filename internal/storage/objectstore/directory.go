@@ -11,7 +11,6 @@ import (
 	"os"
 	"path"
 	"path/filepath"
-	"strconv"
 	"strings"
 	"time"
 
@@ -47,12 +46,10 @@ func hasLocalDirectory(roleDirectory string) bool {
 	return innerError == nil || outerError == nil
 }
 
-// openLocalDirectory keeps a cluster in outer once it has written there, since a rollback looks nowhere else.
+// openLocalDirectory uses inner only if a restore has put the cluster there. After a restore by an earlier release, a rollback looks only in outer.
 func (s *Store) openLocalDirectory(roleDirectory string) error {
 	inner, outer := listLocalDirectories(roleDirectory)
-	_, innerError := os.Stat(inner)
-	_, outerError := os.Stat(filepath.Join(outer, s.clusterID, strconv.FormatUint(s.restoreID, 10)))
-	if outerError == nil || errors.Is(innerError, fs.ErrNotExist) {
+	if _, err := os.Stat(filepath.Join(inner, s.clusterID)); errors.Is(err, fs.ErrNotExist) {
 		return s.openDirectory(outer, true)
 	}
 	return s.openDirectory(inner, true)

@@ -261,8 +261,15 @@ func TestOnlyItsOwnerCanReadAnObjectFile(t *testing.T) {
 func TestLocalStoreOfARestoredDirectoryIsInsideIt(t *testing.T) {
 	dataDirectory := filepath.Join(t.TempDir(), "restored")
 	roleDirectory := filepath.Join(dataDirectory, "gateway")
-	require.NoError(t, os.MkdirAll(filepath.Join(dataDirectory, "objects"), 0o700))
+	require.NoError(t, os.MkdirAll(filepath.Join(dataDirectory, "objects", "cluster"), 0o700))
 	require.FileExists(t, filepath.Join(dataDirectory, "objects", writeObject(t, openURL(t, pb.LocalObjectStoreURL, roleDirectory)).Name))
+}
+
+func TestEmptyObjectsDirectoryDoesNotMoveALocalStore(t *testing.T) {
+	parent := t.TempDir()
+	require.NoError(t, os.MkdirAll(filepath.Join(parent, "restored", "objects"), 0o700))
+	store := openURL(t, pb.LocalObjectStoreURL, filepath.Join(parent, "restored", "gateway"))
+	require.FileExists(t, filepath.Join(parent, "objects", writeObject(t, store).Name), "a rollback looks nowhere else")
 }
 
 func TestLocalStoreBesideARestoredDirectoryStaysThere(t *testing.T) {
