@@ -170,7 +170,8 @@ func TestUnfinishedReplacementIsCancelled(t *testing.T) {
 	t.Parallel()
 	o := startOperator(t)
 	leader, followers := o.findLogNodes()
-	command := o.buildCommand("member", "replace", followers[0].Name, "log-mistake", clustertest.ReserveAddress(t))
+	address := clustertest.ReserveAddress(t)
+	command := o.buildCommand("member", "replace", followers[0].Name, "log-mistake", address)
 	require.NoError(t, command.Start())
 	testwait.Until(t, "the new node is a member", func() bool {
 		output, _ := o.buildCommand("status").Output()
@@ -179,6 +180,7 @@ func TestUnfinishedReplacementIsCancelled(t *testing.T) {
 	require.NoError(t, command.Process.Signal(os.Interrupt))
 	require.Error(t, command.Wait())
 
+	o.expectOutput(1, "must be running", "member", "replace", followers[0].Name, followers[0].Name, address)
 	o.expectOutput(1, "is a full member", "member", "cancel", followers[0].Name)
 	o.expectOutput(0, "Removed log-mistake", "member", "cancel", "log-mistake")
 	o.expectOutput(1, `has a member "log-mistake"`, "member", "cancel", "log-mistake")

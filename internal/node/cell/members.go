@@ -57,11 +57,14 @@ func (n *Node) fetchGreeting(ctx context.Context, address string) *wire.ServerGr
 // checkNewAddress refuses an address at which another log node answers. The new node may take over the old one's address.
 // It must be running only if it keeps the name, because the address then changes at once.
 func (n *Node) checkNewAddress(ctx context.Context, request *pb.ReplaceMemberRequest) error {
-	if slices.Contains(n.listMemberAddresses(), request.NewAddress) {
+	keepsName := request.OldName == request.NewName
+	if slices.ContainsFunc(n.log.Status().Members, func(member raftlog.MemberStatus) bool {
+		return member.Address == request.NewAddress && (!keepsName || member.Replaces != request.OldName)
+	}) {
 		return nil // the log decides
 	}
 	found := n.fetchGreeting(ctx, request.NewAddress).GetLogNode()
-	if found == nil && request.OldName == request.NewName {
+	if found == nil && keepsName {
 		return status.Errorf(codes.FailedPrecondition, "%s keeps its name, so it must be running at %s first", request.NewName, request.NewAddress)
 	}
 	// Only another leader can admit a second process of this name.
