@@ -17,6 +17,8 @@ import (
 
 const (
 	bootIDPath = "/proc/sys/kernel/random/boot_id"
+	// timeOffsetsPath is absent on a kernel without time namespaces.
+	timeOffsetsPath = "/proc/self/timens_offsets"
 	// maxSavedAnchorError is how far the estimate from the file may fall behind before it is written again.
 	maxSavedAnchorError = 10 * time.Millisecond
 )
@@ -37,6 +39,8 @@ type clockAnchors struct {
 type MachineClock struct {
 	BootID      string        `json:"boot_id"`
 	MachineTime time.Duration `json:"machine_time_ns"`
+	// TimeOffsets are those of the time namespace. Two readings are comparable if this and BootID are equal.
+	TimeOffsets string `json:"time_offsets,omitempty"`
 }
 
 // anchorFile is a clockAnchor on the machine's monotonic clock, which lasts until a reboot.
@@ -73,9 +77,13 @@ func (a *clockAnchors) observeIndex(index uint64) {
 // ReadMachineClock fails on a system without a boot ID.
 func ReadMachineClock() (MachineClock, error) {
 	content, err := os.ReadFile(bootIDPath)
+	offsets, offsetsError := os.ReadFile(timeOffsetsPath)
+	if !errors.Is(offsetsError, fs.ErrNotExist) {
+		err = errors.Join(err, offsetsError)
+	}
 	var reading unix.Timespec
 	err = errors.Join(err, unix.ClockGettime(unix.CLOCK_MONOTONIC, &reading))
-	return MachineClock{BootID: string(content), MachineTime: time.Duration(reading.Nano())}, err
+	return MachineClock{BootID: string(content), MachineTime: time.Duration(reading.Nano()), TimeOffsets: string(offsets)}, err
 }
 
 func getAnchorPath(dataDirectory string) string {
@@ -99,7 +107,7 @@ func (n *Node) loadAnchor(dataDirectory string) {
 	machine, clockError := ReadMachineClock()
 	if err := errors.Join(err, clockError, json.Unmarshal(content, &saved)); err != nil {
 		n.logger.Warn("ignoring the saved log clock", "path", n.anchors.path, "error", err)
-	} else if saved.BootID == machine.BootID {
+	} else if saved.BootID == machine.BootID && saved.TimeOffsets == machine.TimeOffsets {
 		n.anchors.previous = clockAnchor{term: saved.Term, clock: saved.Clock, anchoredAt: n.getTime() - (machine.MachineTime - saved.MachineTime)}
 	} else { // the disk may have moved to this machine, so only the time since the start of the process is proven
 		n.anchors.previous = clockAnchor{term: saved.Term, clock: saved.Clock}

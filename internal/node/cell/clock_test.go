@@ -1,6 +1,7 @@
 package cell
 
 import (
+	"fmt"
 	"log/slog"
 	"math/rand/v2"
 	"os"
@@ -236,7 +237,11 @@ func TestSavedAnchorLastsUntilAReboot(t *testing.T) {
 	require.EqualValues(t, 4, second.anchors.previous.term)
 	require.Greater(t, estimate, time.Hour)
 	require.LessOrEqual(t, estimate, time.Hour+first.getTime())
+	machine, err := ReadMachineClock()
+	require.NoError(t, err)
 	for content, expected := range map[string]clockAnchor{
+		fmt.Sprintf(`{"boot_id": %q, "time_offsets": "monotonic -600 0", "term": 4, "clock_ns": 7}`, machine.BootID): {term: 4, clock: 7},
+
 		`{"boot_id": "another", "term": 4, "clock_ns": 7, "machine_time_ns": 1}`: {term: 4, clock: 7}, // at the start of the process
 		`{"boot_id`: {},
 	} {
