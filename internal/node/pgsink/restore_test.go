@@ -148,6 +148,23 @@ func TestSinkStopsAtAFeedThatReusesTheOffsetsOfItsRows(t *testing.T) {
 	s.database.expectDistinctEffects(4 * effectsPerRequest)
 }
 
+func TestSinkContinuesAfterAnotherProcessHasUndoneASkip(t *testing.T) {
+	t.Parallel()
+	s := startSystem(t, time.Hour)
+	table, err := openTable(t.Context(), s.database.url, "vireo_effects", 1)
+	require.NoError(t, err)
+	defer table.close()
+	start := position{clusterID: "cluster"}
+	_, err = table.loadOffset(t.Context(), start)
+	require.NoError(t, err)
+	_, err = table.skipOffsets(t.Context(), start, 100)
+	require.NoError(t, err)
+	// The other process has undone the skip from 100 to 200.
+	copier := cellCopier{feed: s.admin.Feed(0), table: table, position: start.withOffset(200), logger: slog.New(slog.DiscardHandler)}
+	require.NoError(t, copier.undoForeignSkips(t.Context()))
+	require.Equal(t, start, copier.position)
+}
+
 func TestCellsSkipTheirFirstGapsConcurrently(t *testing.T) {
 	t.Parallel()
 	const cellCount = 4

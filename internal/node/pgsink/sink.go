@@ -137,12 +137,12 @@ func (c *cellCopier) copyPage(ctx context.Context) error {
 	case gap != nil:
 		return c.skipGap(ctx, gap)
 	case status.Code(err) == codes.OutOfRange:
-		// Another process may have stored and acknowledged these effects.
-		if loadError := c.loadOffset(ctx); loadError != nil || c.position.offset != offset {
-			return loadError
-		}
 		if undoError := c.undoForeignSkips(ctx); undoError != nil || c.position.offset != offset {
 			return undoError
+		}
+		// Another process may have stored and acknowledged these effects, or undone a skip.
+		if loadError := c.loadOffset(ctx); loadError != nil || c.position.offset != offset {
+			return loadError
 		}
 		return fmt.Errorf("the table cannot continue without a gap; was the sink removed, or the database restored from a backup? %w", err)
 	case err != nil:

@@ -61,14 +61,28 @@ func (c *cellCopier) undoForeignSkips(ctx context.Context) error {
 			return err
 		}
 		if copied.Start < copied.End {
-			return fmt.Errorf("the offsets from %[1]d to before %[2]d were copied from another restore of this cluster, and this feed can use them too; "+
-				"move those rows out of %[3]s, and set next_offset to %[1]d in %[4]s", copied.Start, copied.End, c.table.effects.Sanitize(), c.table.offsets.Sanitize())
+			if err := c.loadOffset(ctx); err != nil {
+				return err
+			}
+			if c.position.offset != copied.End {
+				continue // another process has moved it
+			}
+			return c.table.newForeignRowsError(feed, copied)
 		}
 		c.logger.Warn("returning from the gap of another restore of the cell", "offset", last.End, "next_offset", last.Start)
 		if err := c.updateOffset(ctx, func() (uint64, error) { return c.table.undoSkip(ctx, c.position) }); err != nil {
 			return err
 		}
 	}
+}
+
+func (t *table) newForeignRowsError(feed *pb.FeedStatus, copied offsetRange) error {
+	err := fmt.Errorf("the offsets from %[1]d to before %[2]d were copied from another restore of this cluster, and this feed can use them too; "+
+		"move those rows out of %[3]s, and set next_offset to %[1]d in %[4]s", copied.Start, copied.End, t.effects.Sanitize(), t.offsets.Sanitize())
+	if feed.FindGap(copied.Start) == nil {
+		return err
+	}
+	return fmt.Errorf("if a sink of an earlier release, which records no gap, has copied this restore's feed, delete the cell's rows in %s; otherwise %w", t.skipped.Sanitize(), err)
 }
 
 // canContinueAfter reports whether copied, which starts at the end of some cluster's gap, is a part of feed or inside one of its gaps.
