@@ -7,4 +7,4 @@ the objects of a recovered cell that was down for that long. So only the operato
 
 **Change.** The leader's warning and the manual now say to delete the marker. Sweeps then resume without a restart.
 
-**Test.** The last step of `TestLogFromBeforeAForcedRecoveryRemovesNoObject`.
+**Test.** The last step of `TestLogFromBeforeAForcedRecoveryRemovesNoObject`. `operator/abandoned_recovery_stops_object_removal` is the expected failure.
