@@ -189,7 +189,7 @@ func TestRestoredClusterReadsButNeverRemovesTheObjectsOfTheOriginal(t *testing.T
 	require.NoError(t, err)
 	_, err = taken.Restore(t.Context(), c.Layout, provision.Options{Chain: c.options.Chain, Cells: node.Cells}, backup.Parameters{Time: time.Now()})
 	require.NoError(t, err)
-	require.NoError(t, os.Remove(filepath.Join(string(c.Layout), "objects")), "both clusters must use one store")
+	require.NoError(t, os.RemoveAll(filepath.Join(string(c.Layout), "objects")), "both clusters must use one store")
 	c.start()
 	c.waitForSweep()
 	c.requireResult("team", "before")
