@@ -2,6 +2,7 @@ package pgsink
 
 import (
 	"context"
+	"io"
 	"log/slog"
 	"math"
 	"os/exec"
@@ -88,9 +89,22 @@ func (s *system) newCommand(arguments ...string) *exec.Cmd {
 	return exec.CommandContext(s.t.Context(), clustertest.BuildBinary(s.t), append([]string{"sink"}, arguments...)...)
 }
 
+// sinkLog forwards a sink's log, and records the end of its startup.
+type sinkLog struct {
+	output     io.Writer
+	hasStarted atomic.Bool
+}
+
+func (l *sinkLog) Write(lines []byte) (int, error) {
+	if strings.Contains(string(lines), "copying effects") {
+		l.hasStarted.Store(true)
+	}
+	return l.output.Write(lines)
+}
+
 func (s *system) startSinkProcess() *exec.Cmd {
 	command := s.newCommand("postgres", "--database-url", s.database.url)
-	command.Stderr = s.t.Output()
+	command.Stderr = &sinkLog{output: s.t.Output()}
 	require.NoError(s.t, command.Start())
 	s.t.Cleanup(func() { _ = command.Wait() }) // the test's context has killed it
 	return command
@@ -125,6 +139,9 @@ func TestEachEffectIsStoredOnceWhileSinksLeaderAndDatabaseCrash(t *testing.T) {
 	sinks := []*exec.Cmd{s.startSinkProcess(), s.startSinkProcess()}
 	for round := range 6 {
 		s.waitForMoreRows()
+		if round == 2 { // a sink exits if the database is down at its start
+			testwait.Until(t, "the other sink has started", sinks[1].Stderr.(*sinkLog).hasStarted.Load)
+		}
 		s.killSinkProcess(sinks[round%2])
 		if round%3 == 1 {
 			leader, err := s.cluster.FindLeader(t.Context(), 0)
