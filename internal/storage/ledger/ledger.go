@@ -65,6 +65,18 @@ type position struct {
 	retentionIncreases []*wire.RetentionIncrease
 }
 
+// findClockLagTerm returns the earliest term that can have measured the lags of entry. An entry
+// with a model only repeats them, for a member that missed them while it ran an older release.
+func findClockLagTerm(entryTerm uint64, entry *wire.LogEntry) (term uint64) {
+	if len(entry.Model) == 0 {
+		return entryTerm
+	}
+	for _, lag := range entry.ClockLags {
+		term = max(term, lag.MaxTerm+1)
+	}
+	return term
+}
+
 func (p position) advance(index, term uint64, entry *wire.LogEntry) position {
 	p.index, p.term = index, term
 	if entry.ClockUs != 0 {
@@ -73,7 +85,7 @@ func (p position) advance(index, term uint64, entry *wire.LogEntry) position {
 	}
 	isSameLag := func(a, b *wire.ClockLag) bool { return a.MaxTerm == b.MaxTerm && a.LagUs == b.LagUs }
 	if len(entry.ClockLags) > 0 && !slices.EqualFunc(entry.ClockLags, p.clockLags, isSameLag) { // later terms repeat them
-		p.clockLags, p.clockLagTerm = entry.ClockLags, term
+		p.clockLags, p.clockLagTerm = entry.ClockLags, max(p.clockLagTerm, findClockLagTerm(term, entry))
 	}
 	p.minUploadIndex = max(p.minUploadIndex, entry.MinUploadIndex)
 	if entry.Chain != nil && entry.Chain.Version == p.chain.GetVersion()+1 {

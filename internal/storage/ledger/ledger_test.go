@@ -225,6 +225,13 @@ func TestRepeatedClockLagsMakeNoFurtherTermLate(t *testing.T) {
 	require.EqualValues(t, 2, position{}.advance(1, 2, newEntry()).advance(2, 3, newEntry()).clockLagTerm)
 }
 
+func TestRepeatOfMissedClockLagsMakesOnlyTheirTermsLate(t *testing.T) {
+	repeat := &wire.LogEntry{Model: []byte("model"), ClockLags: []*wire.ClockLag{{MaxTerm: 2, LagUs: 7}, {MaxTerm: 1, LagUs: 9}}}
+	upgraded := position{}.advance(100, 5, repeat)
+	require.EqualValues(t, 3, upgraded.clockLagTerm)
+	require.Len(t, upgraded.clockLags, 2)
+}
+
 func TestFeedIsNeverTrimmedPastASink(t *testing.T) {
 	f := newMemoryFixture(t)
 	expectStart := func(expected uint64) {
