@@ -6,6 +6,6 @@
 
 **Fix.** Both commands and the chart's installation, which had the same gap, share one check of the cluster file.
 
-**Cost.** A file for `vireo up` that lists cells is refused too, as the tester of the fix noted. Addresses do not show where the nodes will run, so the error says to remove that key.
+**Cost.** A file for `vireo up` that lists cells is refused too, as the tester of the fix noted (WC8). Addresses do not show where the nodes will run, so the error says to remove that key.
 
 **Test.** `TestLocalStoreIsRefusedForSeparateMachines`.

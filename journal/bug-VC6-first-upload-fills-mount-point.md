@@ -4,9 +4,9 @@
 
 **Cause.** Since that fix only a write created the cluster's directory, so a store without writes could not be told from an empty mount point.
 
-**Fix.** The first leader of cell 0 creates it too, and so does the check of a store that `config apply` adds. No object can precede either.
-My first version left an added store to the leader's next sweep, and its tester showed that a failover in that second reopened the bug. That avoids RB6. A write still creates it otherwise, which avoids RB4.
+**Fix.** The first leader of cell 0 creates it too, and so does `config apply` once it has added a store. No object can precede either.
+My first version left an added store to the leader's next sweep, and its tester showed that a failover in that second reopened the bug (WC6). That avoids RB6. A write still creates it otherwise, which avoids RB4.
 
-**Cost and limits.** A store that is mounted only after the first start needs the subdirectory created by hand; the error says so. A store that 05b570c configured and never wrote to stays exposed until its first write.
+**Cost and limits.** A store that is mounted only after the first start needs the subdirectory created by hand; the error says so (WC9). A store that 05b570c configured and never wrote to stays exposed until its first write.
 
 **Test.** `TestOnlyTheFirstLeaderCreatesTheClusterDirectory`, which that fix had deleted. The mount test no longer asserts that only a write creates the directory, which was the bug.

@@ -94,13 +94,17 @@ func (s *adminService) ApplyChain(ctx context.Context, request *pb.ApplyChainReq
 			return nil, status.Errorf(codes.FailedPrecondition, "object_store.url: log node %q cannot use it: %v", s.node.name, err)
 		}
 	}
-	return callLeader(ctx, s.node, func(l *leader, finish func(*pb.Chain, error)) {
+	applied, err := callLeader(ctx, s.node, func(l *leader, finish func(*pb.Chain, error)) {
 		if err := l.checkChainChange(current, next, request.IsCopy); err != nil || request.DryRun {
 			finish(next, err)
 			return
 		}
 		l.proposeChain(next, func() { finish(next, nil) })
 	})
+	if err == nil && !request.DryRun && !request.IsCopy && current.ObjectStore == nil && next.ObjectStore != nil {
+		s.node.prepareAddedStore(ctx, next)
+	}
+	return applied, err
 }
 
 func (l *leader) checkChainChange(current, next *pb.Chain, isCopy bool) error {

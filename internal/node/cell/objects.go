@@ -239,6 +239,17 @@ func (n *Node) checkNewObjectStore(ctx context.Context, next *pb.Chain) error {
 	return n.objects.CheckStore(ctx, next)
 }
 
+// prepareAddedStore leaves the cluster's directory to the first write if it cannot create it.
+func (n *Node) prepareAddedStore(ctx context.Context, chain *pb.Chain) {
+	store, err := n.objects.GetStore(ctx, chain)
+	if err == nil {
+		err = store.PrepareDirectory(ctx)
+	}
+	if err != nil {
+		n.logger.Warn("could not prepare the added object store", "error", err)
+	}
+}
+
 // sendObjectSettings answers a worker, which closes the link.
 func (n *Node) sendObjectSettings(link *transport.Link) error {
 	isLeader := n.leader.Load() != nil

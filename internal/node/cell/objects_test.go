@@ -197,7 +197,7 @@ func TestOnlyTheFirstLeaderCreatesTheClusterDirectory(t *testing.T) {
 	c, store := startCell(t, "none"), t.TempDir()
 	directory := filepath.Join(store, c.loadRole(pki.RoleLog).ClusterID)
 	c.addObjectStore(&pb.ObjectStore{Url: "file://" + store, MaxPayloadBytes: 1 << 20, SweepIntervalUs: 100_000})
-	testwait.Until(t, "the leader has created the directory", func() bool { _, err := os.Stat(directory); return err == nil })
+	require.DirExists(t, directory)
 	opened, err := objectstore.NewOpener(filepath.Base(directory), "").GetStore(t.Context(), &pb.Chain{ObjectStore: &pb.ObjectStore{Url: "file://" + store}})
 	require.NoError(t, err)
 	testwait.Until(t, "the leader has swept", writeObject(t, opened, 0))

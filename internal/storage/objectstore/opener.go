@@ -53,7 +53,7 @@ func OpenDirectory(directory, clusterID string, restoreID uint64) (*Store, error
 	return store, store.openDirectory(directory, true)
 }
 
-// CheckStore verifies that a proposed chain's store can be listed, and prepares it for writes.
+// CheckStore verifies that a proposed chain's store can be listed.
 func (o *Opener) CheckStore(ctx context.Context, chain *pb.Chain) error {
 	if chain.GetObjectStore().GetUrl() == pb.LocalObjectStoreURL && !hasLocalDirectory(o.roleDirectory) {
 		return fmt.Errorf(`the url %q is only for "vireo up", with objects/ in its data directory; name a bucket or a directory that all nodes share`, pb.LocalObjectStoreURL)
@@ -62,7 +62,7 @@ func (o *Opener) CheckStore(ctx context.Context, chain *pb.Chain) error {
 	if err != nil {
 		return err
 	}
-	return errors.Join(store.CheckAccess(ctx), store.PrepareDirectory(ctx), store.bucket.Close())
+	return errors.Join(store.CheckAccess(ctx), store.bucket.Close())
 }
 
 func (o *Opener) open(ctx context.Context, chain *pb.Chain, isInUse *atomic.Bool) (*Store, error) {
@@ -70,7 +70,7 @@ func (o *Opener) open(ctx context.Context, chain *pb.Chain, isInUse *atomic.Bool
 		return nil, ErrNotConfigured
 	}
 	store, address := &Store{clusterID: o.clusterID, restoreID: chain.RestoreId, stallTimeout: MaxStallTimeout}, chain.ObjectStore.Url
-	store.isClusterDirectoryRequired, store.wasLastUploadSlow = isInUse, new(atomic.Bool)
+	store.isClusterDirectoryRequired, store.slowUploadBytes = isInUse, new(atomic.Int64)
 	w := store.startWatchdog(ctx)
 	defer w.stop()
 	parsed, err := url.Parse(address)

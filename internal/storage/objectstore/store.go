@@ -48,8 +48,8 @@ type Store struct {
 	isLocal bool
 	// isClusterDirectoryRequired matters only in a directory.
 	isClusterDirectoryRequired *atomic.Bool
-	// wasLastUploadSlow means that the last large write to a bucket outlasted stallTimeout.
-	wasLastUploadSlow *atomic.Bool
+	// slowUploadBytes is the size of the last large write to a bucket that outlasted stallTimeout, or 0 once one as large has not.
+	slowUploadBytes *atomic.Int64
 }
 
 // formatKey returns where this cluster keeps name. Its copy of an earlier cluster's object is below its own prefix,

@@ -214,10 +214,10 @@ func TestErrorPageWithAnySuccessStatusConfirmsNoWrite(t *testing.T) {
 	}
 }
 
-func TestCheckOfANewStoreCreatesTheClusterDirectory(t *testing.T) {
+func TestCheckOfANewStoreWritesNothing(t *testing.T) {
 	directory := t.TempDir()
 	require.NoError(t, NewOpener("cluster", "").CheckStore(t.Context(), &pb.Chain{ObjectStore: &pb.ObjectStore{Url: "file://" + directory}}))
-	require.DirExists(t, filepath.Join(directory, "cluster"))
+	require.NoDirExists(t, filepath.Join(directory, "cluster"))
 }
 
 func openEndpoint(t *testing.T, endpoint string) *Store {

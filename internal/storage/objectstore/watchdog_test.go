@@ -78,6 +78,26 @@ func TestUploadThatAProxyBuffersIsNoStall(t *testing.T) {
 	}
 }
 
+func TestSmallerUploadDoesNotEndTheAllowanceForABufferingProxy(t *testing.T) {
+	const stallTimeout, largeBytes = 2 * time.Second, 2 << 20
+	server := httptest.NewServer(http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
+		if sizeBytes, _ := io.Copy(io.Discard, request.Body); sizeBytes >= largeBytes {
+			time.Sleep(stallTimeout * 3 / 2)
+		} else if request.Method == http.MethodGet {
+			_, _ = io.WriteString(response, "<ListBucketResult/>")
+		}
+	}))
+	defer server.Close()
+	store := openEndpoint(t, server.URL).LimitStallTimeout(stallTimeout)
+	write := func(sizeBytes int) error {
+		_, err := store.Write(t.Context(), objectname.New(store.GetOwner(0), "team", "key"), bytes.NewReader(make([]byte, sizeBytes)), nil)
+		return err
+	}
+	require.ErrorContains(t, write(largeBytes), "no progress")
+	require.NoError(t, write(largeBytes/4))
+	require.NoError(t, write(largeBytes))
+}
+
 // replaceWithFIFO makes each open of path block until the test ends, as on a hard mount whose server is down.
 func replaceWithFIFO(t *testing.T, path string) {
 	require.NoError(t, os.RemoveAll(path))

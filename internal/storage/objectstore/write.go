@@ -35,7 +35,7 @@ func (s *Store) Write(ctx context.Context, name objectname.Name, source io.Reade
 		// A write that is only cancelled is awaited, so that it creates no file after this call.
 		err = callFileSystem(content.watchdog.stall, func() error { return s.writeFile(content.watchdog.ctx, key, content) })
 	} else {
-		if s.wasLastUploadSlow.Load() { // a first stall is reported at once, since the store may confirm no write at all
+		if s.slowUploadBytes.Load() > 0 { // a first stall is reported at once, since the store may confirm no write at all
 			go s.probeDuringUpload(content.watchdog)
 		}
 		err = s.bucket.Upload(content.watchdog.ctx, key, content, &blob.WriterOptions{
@@ -48,8 +48,10 @@ func (s *Store) Write(ctx context.Context, name objectname.Name, source io.Reade
 		return nil, content.err
 	}
 	isLargeUpload := s.directory == "" && float64(content.sizeBytes) > s.stallTimeout.Seconds()*minProxyBytesPerSecond
-	if isSlow := time.Since(startedAt) >= s.stallTimeout; isLargeUpload && (isSlow || err == nil) {
-		s.wasLastUploadSlow.Store(isSlow)
+	if isLargeUpload && time.Since(startedAt) >= s.stallTimeout {
+		s.slowUploadBytes.Store(content.sizeBytes)
+	} else if isLargeUpload && err == nil && content.sizeBytes >= s.slowUploadBytes.Load() {
+		s.slowUploadBytes.Store(0)
 	}
 	if err != nil {
 		return nil, fmt.Errorf("write an object: %w", content.watchdog.explainError(err))

@@ -1,4 +1,4 @@
-# WC6: a proxy's page with status 202 or 203 confirmed a write
+# WC10: a proxy's page with status 202 or 203 confirmed a write
 
 **Found by** the tester of the fix of LC3: the upload was accepted, and its payload was missing.
 
