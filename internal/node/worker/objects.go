@@ -38,7 +38,7 @@ type ObjectClient struct {
 	hasSettings             atomic.Bool
 	readOutage, writeOutage outage
 	readChecker             readChecker
-	// failedReads holds the names of the objects of suspendReads.
+	// failedReads maps the name of each object of suspendReads to the *time.Timer that ends its probes.
 	failedReads sync.Map
 }
 

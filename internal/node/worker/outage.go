@@ -23,6 +23,8 @@ import (
 
 const (
 	storeProbeInterval = 250 * time.Millisecond
+	// maxObjectProbeInterval ends the backoff of the probes that download a whole object.
+	maxObjectProbeInterval = 8 * time.Second
 	// probeBytes is the size of the smallest output in the store. A server may keep a tiny object with its metadata.
 	probeBytes = pb.MaxPayloadBytes + 1
 )
@@ -44,13 +46,14 @@ func (c *ObjectClient) ReadObject(ctx context.Context, stallTimeout time.Duratio
 	stream, object = strings.Clone(stream), proto.CloneOf(object)
 	object.Name = strings.Clone(object.Name)
 	read := func(ctx context.Context, store *objectstore.Store) (err error) {
-		if content, err = store.LimitStallTimeout(c.readChecker.addLatency(stallTimeout)).ReadAll(ctx, stream, object); isOutage(err) && ctx.Err() == nil {
+		if content, err = store.LimitStallTimeout(c.readChecker.addLatency(ctx, stallTimeout)).ReadAll(ctx, stream, object); isOutage(err) && ctx.Err() == nil {
 			c.readChecker.observeError(err)
 			c.suspendReads(stream, object)
 		}
 		return err
 	}
-	if _, hasFailed := c.failedReads.Load(object.Name); hasFailed {
+	if idleTimer, hasFailed := c.failedReads.Load(object.Name); hasFailed {
+		idleTimer.(*time.Timer).Reset(readCheckPeriod)
 		return nil, errStoreUnavailable
 	}
 	probe := newReadProbe(stream, object, 1)
@@ -74,11 +77,16 @@ func newReadProbe(stream string, object *pb.Object, maxBytes int64) storeCall {
 }
 
 // suspendReads fails the reads of object until a probe has read all of it, since any part may hang.
+// It also ends after readCheckPeriod without such a read, since the request may have an outcome by then.
 func (c *ObjectClient) suspendReads(stream string, object *pb.Object) {
-	c.failedReads.Store(object.Name, true)
+	ctx, cancel := context.WithCancel(c.Lifetime)
+	idleTimer := time.AfterFunc(readCheckPeriod, cancel)
+	c.failedReads.Store(object.Name, idleTimer)
 	go func() {
+		defer cancel()
+		defer idleTimer.Stop()
 		defer c.failedReads.Delete(object.Name)
-		c.probeUntilRecovery(c.chain.Load(), newReadProbe(stream, object, object.SizeBytes))
+		c.probeUntilRecovery(ctx, c.chain.Load(), maxObjectProbeInterval, newReadProbe(stream, object, object.SizeBytes))
 	}()
 }
 
@@ -138,15 +146,15 @@ func (c *ObjectClient) beginOutage(chain *pb.Chain, kind *outage, probe storeCal
 	}
 	go func() {
 		defer kind.Store(nil)
-		c.probeUntilRecovery(chain, func(ctx context.Context, store *objectstore.Store) error { return (*kind.Load())(ctx, store) })
+		c.probeUntilRecovery(c.Lifetime, chain, storeProbeInterval, func(ctx context.Context, store *objectstore.Store) error { return (*kind.Load())(ctx, store) })
 	}()
 	return true
 }
 
-func (c *ObjectClient) probeUntilRecovery(chain *pb.Chain, probe storeCall) {
-	for err := errStoreUnavailable; isOutage(err) && c.Lifetime.Err() == nil; {
-		time.Sleep(storeProbeInterval)
-		err = c.callStore(c.Lifetime, chain, probe)
+func (c *ObjectClient) probeUntilRecovery(ctx context.Context, chain *pb.Chain, maxInterval time.Duration, probe storeCall) {
+	for err, interval := errStoreUnavailable, storeProbeInterval; isOutage(err) && ctx.Err() == nil; interval = min(2*interval, maxInterval) {
+		time.Sleep(interval)
+		err = c.callStore(ctx, chain, probe)
 	}
 }
 

@@ -1,6 +1,7 @@
 package worker
 
 import (
+	"context"
 	"io"
 	"log/slog"
 	"net/http"
@@ -179,4 +180,29 @@ func TestLatencyAboveTheStallTimeoutStrandsNoRead(t *testing.T) {
 		_, err := s.ReadObject(s.Lifetime, 10*time.Millisecond, "team", object)
 		return err == nil
 	})
+}
+
+func TestStallIsReportedBeforeTheDeadlineDespiteASlowProbe(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		ctx, cancel := context.WithTimeout(t.Context(), 2*time.Second)
+		defer cancel()
+		checker := readChecker{failedAt: time.Now(), maxLatency: 3 * time.Second}
+		err := checker.checkObject(ctx, 500*time.Millisecond, func() error { <-t.Context().Done(); return nil })
+		require.ErrorIs(t, err, errStoreUnavailable)
+		require.NoError(t, ctx.Err())
+	})
+}
+
+func TestProbesOfAnObjectBackOffAndEnd(t *testing.T) {
+	s := startMockStore(t)
+	object, err := s.writeObject()
+	require.NoError(t, err)
+	s.deniedCalls.Store(http.MethodGet)
+	startedAt := time.Now()
+	s.suspendReads("team", object)
+	testwait.Until(t, "three probes have failed", func() bool { return s.deniedCount.Load() >= 3 })
+	require.GreaterOrEqual(t, time.Since(startedAt), (1+2+4)*storeProbeInterval)
+	idleTimer, _ := s.failedReads.Load(object.Name)
+	idleTimer.(*time.Timer).Reset(0)
+	testwait.Until(t, "the probes end", func() bool { _, isSuspended := s.failedReads.Load(object.Name); return !isSuspended })
 }

@@ -26,10 +26,15 @@ func (c *readChecker) observeError(err error) {
 	}
 }
 
-func (c *readChecker) addLatency(timeout time.Duration) time.Duration {
+// addLatency extends timeout to at most 3/4 of the time that ctx has left, so that a stall is reported before the batch times out.
+func (c *readChecker) addLatency(ctx context.Context, timeout time.Duration) time.Duration {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	return timeout + 2*c.maxLatency
+	extended := timeout + 2*c.maxLatency
+	if deadline, hasDeadline := ctx.Deadline(); hasDeadline {
+		extended = min(extended, time.Until(deadline)/4*3)
+	}
+	return max(timeout, extended)
 }
 
 // checkObject lets a probe that exceeds its timeout continue, so that a store that is only slow gets a longer one.
@@ -47,7 +52,7 @@ func (c *readChecker) checkObject(ctx context.Context, stallTimeout time.Duratio
 		return err
 	case <-ctx.Done():
 		return ctx.Err()
-	case <-time.After(c.addLatency(min(stallTimeout, readCheckTimeout))):
+	case <-time.After(c.addLatency(ctx, min(stallTimeout, readCheckTimeout))):
 		return errStoreUnavailable
 	}
 }
