@@ -79,12 +79,17 @@ func (e *executor) ExecuteBatch(ctx context.Context, batch *wire.Batch, arrivalT
 		if err != nil {
 			return nil, err
 		}
-		results, err := e.runMemberWithObjects(ctx, batch, e.members[index], items)
+		hasExpired := func(position int) bool { return batch.HasExpired(remaining[position], time.Since(arrivalTime)) }
+		results, err := e.runMemberWithObjects(ctx, batch, e.members[index], items, hasExpired)
 		replicaError = errors.Join(replicaError, cmp.Or(e.observeErrors(items, results), err))
 		if index < len(e.members)-1 {
 			e.failOversizeOutputs(ctx, results)
 		}
 		for position, item := range remaining {
+			if index > 0 && errors.Is(results[position].Err, errPostponed) && hasExpired(position) {
+				e.failExpiredItems(batch, encoded, index, []int{item}, time.Since(arrivalTime)) // keeps the effects of the earlier members
+				continue
+			}
 			e.encodeResult(encoded, item, index, &results[position])
 		}
 		remaining = slices.DeleteFunc(remaining, func(item int) bool { return encoded.Statuses[item] != wire.ItemStatus_ITEM_STATUS_SUCCEEDED })

@@ -69,7 +69,7 @@ func (e *executor) noteObjects(item *Item, position, member int, payload *pb.Obj
 }
 
 // runMemberWithObjects is runMember for items that may lack content.
-func (e *executor) runMemberWithObjects(ctx context.Context, batch *wire.Batch, member member, items []Item) ([]Result, error) {
+func (e *executor) runMemberWithObjects(ctx context.Context, batch *wire.Batch, member member, items []Item, hasExpired func(position int) bool) ([]Result, error) {
 	missing := e.missing
 	if len(missing) == 0 {
 		return e.runMember(ctx, member, items)
@@ -84,6 +84,8 @@ func (e *executor) runMemberWithObjects(ctx context.Context, batch *wire.Batch, 
 	for position := range items {
 		if ctx.Err() != nil {
 			results[position].Err = cmp.Or(results[position].Err, ErrNotStarted)
+		} else if results[position].Err == nil && hasExpired(position) {
+			results[position].Err = errPostponed // returns it to the leader, which applies fail_late
 		} else if results[position].Err == nil {
 			loaded, positions = append(loaded, items[position]), append(positions, position)
 		}

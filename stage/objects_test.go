@@ -72,11 +72,22 @@ func TestDownloadThatExceedsTheTimeoutIsNoDoubtAtAnAtMostOnceStage(t *testing.T)
 	})
 	message.Batch.TimeoutUs = timeout.Microseconds()
 	f.send(0, message)
-	// A stall of this process looks like one of the store, which is no doubt either.
-	if result := f.expectResult(0, 2); result.Statuses[0] != wire.ItemStatus_ITEM_STATUS_POSTPONED {
-		require.Equal(t, wire.ItemStatus_ITEM_STATUS_UNSTARTED, result.Statuses[0])
-		require.True(t, result.IsDeclined)
-	}
+	result := f.expectResult(0, 2)
+	require.Equal(t, wire.ItemStatus_ITEM_STATUS_UNSTARTED, result.Statuses[0])
+	require.True(t, result.IsDeclined)
+}
+
+func TestItemThatExpiresDuringADownloadDoesNotStart(t *testing.T) {
+	handler := stage.PerItem(1, func(context.Context, stage.Item) stage.Result { return stage.Result{} })
+	f, message := startWithPayloadObject(t, handler, func(response http.ResponseWriter, content []byte) {
+		time.Sleep(100 * time.Millisecond)
+		_, _ = response.Write(content)
+	})
+	message.Batch.TimeoutUs = time.Minute.Microseconds()
+	message.Batch.SetFailLate(50 * time.Millisecond)
+	message.Batch.AddItem(message.Batch.Accepts[0], nil, 0, 1)
+	f.send(0, message)
+	require.Equal(t, []wire.ItemStatus{wire.ItemStatus_ITEM_STATUS_POSTPONED, wire.ItemStatus_ITEM_STATUS_SUCCEEDED}, f.expectResult(0, 2).Statuses)
 }
 
 func TestMissingPayloadIsNoDoubtAtAnAtMostOnceStage(t *testing.T) {

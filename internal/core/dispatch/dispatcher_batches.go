@@ -61,7 +61,7 @@ func (d *Dispatcher) startBatch(now time.Duration, stage *hostedStage, scheduled
 
 func (d *Dispatcher) sendBatch(now time.Duration, b *batch) {
 	stage := b.session.stage
-	isGroup := d.getUnit(stage).Count > 1
+	mayStartLate := d.getUnit(stage).Count > 1 || d.table.HasFailLate && d.table.Chain.ObjectStore != nil
 	prefetchMessages(b.scheduled.Items)
 	message := wire.NewBatch(b.session.epoch, b.id, wire.FromMicroseconds(d.getUnit(stage).Stage.TimeoutUs), len(b.scheduled.Items))
 	for index := range b.scheduled.Items {
@@ -71,7 +71,7 @@ func (d *Dispatcher) sendBatch(now time.Duration, b *batch) {
 			if source.Step == 0 {
 				message.MarkFirstStage()
 			}
-			if isGroup {
+			if mayStartLate {
 				if lateAt := d.computeFailLateTime(getItem(scheduled.Request)); lateAt != Never {
 					message.SetFailLate(lateAt - now)
 				}

@@ -19,16 +19,20 @@ func startGroupDispatcher(t *testing.T, step uint32, failLate bool) *testDispatc
 	second := proto.CloneOf(chain.Stages[0])
 	second.Name, second.Effect = "b", pb.EffectMode_EFFECT_MODE_TRANSACTIONAL
 	chain.Stages, chain.ObjectStore, chain.RestoreId = append(chain.Stages, second), &pb.ObjectStore{Url: "file:///objects"}, 7
+	return startWithOneBatch(t, chain, &wire.WorkerHello{Stage: "g", Members: []string{"a", "b"}, Version: "v2"}, step, []uint32{0, 1})
+}
+
+func startWithOneBatch(t *testing.T, chain *pb.Chain, hello *wire.WorkerHello, step uint32, route []uint32) *testDispatcher {
 	encoded, err := proto.Marshal(chain)
 	require.NoError(t, err)
 	d := &testDispatcher{Dispatcher: NewDispatcher(DispatcherConfig{Name: "x", Address: "x", ParsePolicy: scheduler.ParsePolicy, FirstNonce: 1})}
 	d.HandleMessage(0, testLeaderLink, &wire.DispatchMessage{Term: 1, Probe: &wire.Probe{
 		Chain: encoded, Assignment: &wire.Assignment{ActiveStages: []uint32{0}}, Roster: newTestRoster("x"),
 	}})
-	d.HandleWorkerMessage(0, testWorkerLink, &wire.FromWorker{Hello: &wire.WorkerHello{Stage: "g", Members: []string{"a", "b"}, Version: "v2"}})
+	d.HandleWorkerMessage(0, testWorkerLink, &wire.FromWorker{Hello: hello})
 	d.HandleWorkerMessage(0, testWorkerLink, &wire.FromWorker{Join: &wire.Join{Epoch: 1}})
 	d.HandleMessage(0, testLeaderLink, &wire.DispatchMessage{Term: 1, Transfer: &wire.Transfer{Sequence: 1, Items: []*wire.Item{
-		{Term: 1, Sequence: 1, Step: step, Route: []uint32{0, 1}, DueClockUs: time.Second.Microseconds(), TotalTimeUs: time.Second.Microseconds()},
+		{Term: 1, Sequence: 1, Step: step, Route: route, DueClockUs: time.Second.Microseconds(), TotalTimeUs: time.Second.Microseconds()},
 	}}})
 	d.runFor(10 * time.Millisecond)
 	require.Len(t, d.batches, 1)
@@ -93,4 +97,12 @@ func TestMemberThatAnExpiredItemDidNotEnterHasNoBatchSize(t *testing.T) {
 	require.Len(t, timings, 2)
 	require.EqualValues(t, 1, timings[0].BatchSize)
 	require.True(t, proto.Equal(&pb.StageTiming{Attempts: 1}, timings[1]), "as without a group")
+}
+
+func TestBatchOfASingleStageHasFailLateWithAnObjectStore(t *testing.T) {
+	chain := newTestChain(pb.EffectMode_EFFECT_MODE_NONE)
+	chain.Streams[0].FailLate, chain.ObjectStore = true, &pb.ObjectStore{Url: "file:///objects"}
+	batch := startWithOneBatch(t, chain, &wire.WorkerHello{Stage: "a"}, 0, []uint32{0}).batches[0]
+	require.False(t, batch.HasExpired(0, 0))
+	require.True(t, batch.HasExpired(0, 2*time.Second))
 }
