@@ -124,10 +124,10 @@ func (e *executor) loadObjects(ctx context.Context, batch *wire.Batch, items []I
 func (e *executor) loadItem(ctx context.Context, batch *wire.Batch, item *Item, objects *itemObjects) (err error) {
 	stallTimeout := wire.FromMicroseconds(batch.TimeoutUs) / 4 // a stall is reported before the batch times out
 	if objects.payload != nil {
-		item.Payload, err = e.objects.ReadObject(ctx, stallTimeout, item.Stream, objects.payload)
+		item.Payload, err = e.objects.ReadObject(ctx, stallTimeout, item.Stream, objects.payload, objects.input)
 	}
 	if err == nil && objects.input != nil {
-		item.Input, err = e.objects.ReadObject(ctx, stallTimeout, item.Stream, objects.input)
+		item.Input, err = e.objects.ReadObject(ctx, stallTimeout, item.Stream, objects.input, objects.payload)
 	}
 	return err
 }

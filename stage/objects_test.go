@@ -8,6 +8,7 @@ import (
 	"net/http/httptest"
 	"os"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
 	"testing"
@@ -15,10 +16,12 @@ import (
 
 	"github.com/stretchr/testify/require"
 	"github.com/zeebo/xxh3"
+	"google.golang.org/protobuf/proto"
 
 	pb "example.com/vireo/api/vireov1"
 	"example.com/vireo/internal/protocol/objectname"
 	"example.com/vireo/internal/protocol/wire"
+	"example.com/vireo/internal/sys/testwait"
 	"example.com/vireo/stage"
 )
 
@@ -126,4 +129,41 @@ func TestReplicaRunsFurtherBatchesWhileAnOutputWaitsForTheStore(t *testing.T) {
 	_, object := wire.DecodeOutput(outputs[0])
 	require.Equal(t, checksum[:], object.GetChecksum())
 	require.Equal(t, "out", string(outputs[1]))
+}
+
+// runUntilNotPostponed sends the batch of message again and again, and returns the first result whose item is not postponed.
+func (f *fixture) runUntilNotPostponed(t *testing.T, message *wire.ToWorker) (result *wire.BatchResult) {
+	testwait.Until(t, "the item is not postponed", func() bool {
+		f.send(0, proto.CloneOf(message))
+		result = f.expectResult(0, message.Batch.Id)
+		message.Batch.Id++
+		return result.Statuses[0] != wire.ItemStatus_ITEM_STATUS_POSTPONED
+	})
+	return result
+}
+
+func TestStoreThatPausesForLongerThanTheTimeoutStrandsNoItem(t *testing.T) {
+	const timeout = time.Second
+	for name, test := range map[string]struct {
+		promptBytes int
+		lastByte    byte
+		expected    wire.ItemStatus
+	}{
+		"slow first byte":  {0, 0, wire.ItemStatus_ITEM_STATUS_SUCCEEDED},
+		"slow second byte": {1, 0, wire.ItemStatus_ITEM_STATUS_SUCCEEDED},
+		"slow and damaged": {0, 1, failed},
+	} {
+		t.Run(name, func(t *testing.T) {
+			handler := stage.PerItem(1, func(context.Context, stage.Item) stage.Result { return stage.Result{} })
+			f, message := startWithPayloadObject(t, handler, func(response http.ResponseWriter, content []byte) {
+				response.Header().Set("Content-Length", strconv.Itoa(len(content)))
+				_, _ = response.Write(content[:test.promptBytes])
+				_ = http.NewResponseController(response).Flush()
+				time.Sleep(timeout)
+				_, _ = response.Write(slices.Concat(content[test.promptBytes+1:], []byte{test.lastByte}))
+			})
+			message.Batch.TimeoutUs = timeout.Microseconds()
+			require.Equal(t, test.expected, f.runUntilNotPostponed(t, message).Statuses[0])
+		})
+	}
 }

@@ -38,8 +38,9 @@ type ObjectClient struct {
 	hasSettings             atomic.Bool
 	readOutage, writeOutage outage
 	readChecker             readChecker
-	// failedReads maps the name of each object of suspendReads to the *time.Timer that ends its probes.
-	failedReads sync.Map
+	// failedReads maps the name of each object of suspendReads to its *suspension.
+	failedReads     sync.Map
+	prefetchedBytes atomic.Int64
 }
 
 // ApplySettings takes the settings of a batch. The log nodes at Addresses may all have been replaced.

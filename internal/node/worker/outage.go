@@ -41,53 +41,51 @@ type storeCall func(context.Context, *objectstore.Store) error
 type outage struct{ atomic.Pointer[storeCall] }
 
 // ReadObject returns the content of object, which must be one of stream's. A store with a known latency gets more than stallTimeout.
-func (c *ObjectClient) ReadObject(ctx context.Context, stallTimeout time.Duration, stream string, object *pb.Object) (content []byte, err error) {
+// companion is the other object that the same item needs, or nil.
+func (c *ObjectClient) ReadObject(ctx context.Context, stallTimeout time.Duration, stream string, object, companion *pb.Object) (content []byte, err error) {
+	if suspended, hasFailed := c.failedReads.Load(object.Name); hasFailed {
+		return suspended.(*suspension).takeContent(ctx, object.Name)
+	}
 	// The probe outlives the memory of the batch, which these alias.
-	stream, object = strings.Clone(stream), proto.CloneOf(object)
-	object.Name = strings.Clone(object.Name)
+	stream, object = strings.Clone(stream), cloneObject(object)
+	objects := []*pb.Object{object}
+	if companion != nil {
+		objects = append(objects, cloneObject(companion))
+	}
 	read := func(ctx context.Context, store *objectstore.Store) (err error) {
 		if content, err = store.LimitStallTimeout(c.readChecker.addLatency(ctx, stallTimeout)).ReadAll(ctx, stream, object); isOutage(err) && ctx.Err() == nil {
 			c.readChecker.observeError(err)
-			c.suspendReads(stream, object)
+			c.suspendReads(stallTimeout, stream, objects...)
 		}
 		return err
 	}
-	if idleTimer, hasFailed := c.failedReads.Load(object.Name); hasFailed {
-		idleTimer.(*time.Timer).Reset(readCheckPeriod)
-		return nil, errStoreUnavailable
-	}
-	probe := newReadProbe(stream, object, 1)
+	probe := newReadProbe(stream, object, 1, io.Discard)
 	if err := c.readChecker.checkObject(ctx, stallTimeout, func() error { return c.runTransfer(c.Lifetime, &c.readOutage, probe, probe) }); err != nil {
+		if errors.Is(err, errCheckTimeout) {
+			c.suspendReads(stallTimeout, stream, objects...)
+		}
 		return nil, err
 	}
 	err = c.runTransfer(ctx, &c.readOutage, read, probe)
 	return content, err
 }
 
-func newReadProbe(stream string, object *pb.Object, maxBytes int64) storeCall {
+func cloneObject(object *pb.Object) *pb.Object {
+	object = proto.CloneOf(object)
+	object.Name = strings.Clone(object.Name)
+	return object
+}
+
+func newReadProbe(stream string, object *pb.Object, maxBytes int64, destination io.Writer) storeCall {
 	return func(ctx context.Context, store *objectstore.Store) error {
 		reader, err := store.Open(ctx, stream, object)
 		if err != nil {
 			return err
 		}
 		defer reader.Close()
-		_, err = io.Copy(io.Discard, io.LimitReader(reader, maxBytes))
+		_, err = io.Copy(destination, io.LimitReader(reader, maxBytes))
 		return err
 	}
-}
-
-// suspendReads fails the reads of object until a probe has read all of it, since any part may hang.
-// It also ends after readCheckPeriod without such a read, since the request may have an outcome by then.
-func (c *ObjectClient) suspendReads(stream string, object *pb.Object) {
-	ctx, cancel := context.WithCancel(c.Lifetime)
-	idleTimer := time.AfterFunc(readCheckPeriod, cancel)
-	c.failedReads.Store(object.Name, idleTimer)
-	go func() {
-		defer cancel()
-		defer idleTimer.Stop()
-		defer c.failedReads.Delete(object.Name)
-		c.probeUntilRecovery(ctx, c.chain.Load(), maxObjectProbeInterval, newReadProbe(stream, object, object.SizeBytes))
-	}()
 }
 
 // WriteOutput stores an output of the request with id.

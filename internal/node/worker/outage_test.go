@@ -60,6 +60,7 @@ func (s *mockStore) ServeHTTP(response http.ResponseWriter, request *http.Reques
 		response.WriteHeader(http.StatusForbidden)
 	case request.Method == http.MethodPut:
 		s.objects.Store(name, body)
+		response.Header().Set("ETag", `"1"`)
 	default:
 		time.Sleep(time.Duration(s.readLatency.Load()))
 		content, _ := s.objects.Load(name)
@@ -76,7 +77,7 @@ func (s *mockStore) writeObject() (*pb.Object, error) {
 }
 
 func (s *mockStore) readObject(object *pb.Object) error {
-	_, err := s.ReadObject(s.Lifetime, time.Minute, "team", object)
+	_, err := s.ReadObject(s.Lifetime, time.Minute, "team", object, nil)
 	return err
 }
 
@@ -177,7 +178,7 @@ func TestLatencyAboveTheStallTimeoutStrandsNoRead(t *testing.T) {
 	require.NoError(t, err)
 	s.readLatency.Store(int64(100 * time.Millisecond))
 	testwait.Until(t, "the object is read", func() bool {
-		_, err := s.ReadObject(s.Lifetime, 10*time.Millisecond, "team", object)
+		_, err := s.ReadObject(s.Lifetime, 10*time.Millisecond, "team", object, nil)
 		return err == nil
 	})
 }
@@ -199,10 +200,39 @@ func TestProbesOfAnObjectBackOffAndEnd(t *testing.T) {
 	require.NoError(t, err)
 	s.deniedCalls.Store(http.MethodGet)
 	startedAt := time.Now()
-	s.suspendReads("team", object)
+	s.suspendReads(time.Minute, "team", object)
 	testwait.Until(t, "three probes have failed", func() bool { return s.deniedCount.Load() >= 3 })
 	require.GreaterOrEqual(t, time.Since(startedAt), (1+2+4)*storeProbeInterval)
-	idleTimer, _ := s.failedReads.Load(object.Name)
-	idleTimer.(*time.Timer).Reset(0)
+	suspended, _ := s.failedReads.Load(object.Name)
+	suspended.(*suspension).idleTimer.Reset(0)
 	testwait.Until(t, "the probes end", func() bool { _, isSuspended := s.failedReads.Load(object.Name); return !isSuspended })
+}
+
+func TestPrefetchedContentIsBoundedAndLastsForOneBatch(t *testing.T) {
+	s := startMockStore(t)
+	var objects [3]*pb.Object
+	for index := range objects {
+		var err error
+		objects[index], err = s.writeObject()
+		require.NoError(t, err)
+	}
+	isSuspended := func(object *pb.Object) bool { _, exists := s.failedReads.Load(object.Name); return exists }
+	s.prefetchedBytes.Store(maxPrefetchedBytes - 1)
+	s.suspendReads(0, "team", objects[:2]...)
+	testwait.Until(t, "the objects are prefetched", func() bool { return s.readObject(objects[0]) == nil })
+	s.suspendReads(0, "team", objects[2])
+	testwait.Until(t, "an object above the limit is not held", func() bool { return !isSuspended(objects[2]) })
+
+	s.deniedCalls.Store(http.MethodGet)
+	batchContext, endBatch := context.WithCancel(t.Context())
+	for _, object := range []*pb.Object{objects[0], objects[1], objects[0]} {
+		content, err := s.ReadObject(batchContext, time.Minute, "team", object, nil)
+		require.NoError(t, err)
+		require.Equal(t, "content", string(content))
+		clear(content)
+	}
+	endBatch()
+	testwait.Until(t, "the content is released", func() bool {
+		return s.prefetchedBytes.Load() == maxPrefetchedBytes-1 && !isSuspended(objects[0]) && !isSuspended(objects[1])
+	})
 }

@@ -3,6 +3,7 @@ package worker
 import (
 	"context"
 	"errors"
+	"fmt"
 	"sync"
 	"time"
 )
@@ -10,6 +11,8 @@ import (
 // In a store that has partly failed, a readable object ends each outage, and the next one that hangs would hold the
 // worker again. So for readCheckPeriod after a failed read, each object must first pass a probe that the worker does not wait long for.
 const readCheckPeriod, readCheckTimeout = 5 * time.Minute, 250 * time.Millisecond
+
+var errCheckTimeout = fmt.Errorf("%w: the first byte of an object is overdue", errStoreUnavailable)
 
 type readChecker struct {
 	mutex    sync.Mutex
@@ -53,7 +56,7 @@ func (c *readChecker) checkObject(ctx context.Context, stallTimeout time.Duratio
 	case <-ctx.Done():
 		return ctx.Err()
 	case <-time.After(c.addLatency(ctx, min(stallTimeout, readCheckTimeout))):
-		return errStoreUnavailable
+		return errCheckTimeout
 	}
 }
 

@@ -1,0 +1,116 @@
+package worker
+
+import (
+	"bytes"
+	"context"
+	"sync/atomic"
+	"time"
+
+	pb "example.com/vireo/api/vireov1"
+	"example.com/vireo/internal/storage/objectstore"
+)
+
+// A batch cannot tell a slow store from a silent one. A probe waits longer, so it can, and then downloads the content for the next batch.
+
+const (
+	// maxPrefetchedBytes bounds that content. The last item that is admitted may exceed it.
+	maxPrefetchedBytes = 256 << 20
+	// A request may visit every other worker of a large pool first, so half of those bytes are held for longPrefetchTime.
+	longPrefetchTime = time.Hour
+)
+
+// suspension keeps batches from downloading the objects of one item.
+type suspension struct {
+	idleTimer *time.Timer
+	cancel    context.CancelFunc
+	// prefetched maps the names of the objects to their downloads, once all of those have ended.
+	prefetched atomic.Pointer[map[string]download]
+}
+
+type download struct {
+	content []byte
+	err     error
+}
+
+// takeContent ends the suspension with ctx if it has the content, since each member of a group reads the payload.
+func (s *suspension) takeContent(ctx context.Context, name string) ([]byte, error) {
+	s.idleTimer.Reset(readCheckPeriod)
+	prefetched := s.prefetched.Load()
+	if prefetched == nil {
+		return nil, errStoreUnavailable
+	}
+	context.AfterFunc(ctx, s.cancel)
+	return bytes.Clone((*prefetched)[name].content), (*prefetched)[name].err
+}
+
+// suspendReads fails the reads of objects until a probe has read all of them, since any part may hang. If that probe had a gap of stallTimeout,
+// it prefetches them. It also ends after readCheckPeriod without such a read, since the request may have an outcome by then.
+func (c *ObjectClient) suspendReads(stallTimeout time.Duration, stream string, objects ...*pb.Object) {
+	ctx, cancel := context.WithCancel(c.Lifetime)
+	s := &suspension{idleTimer: time.AfterFunc(readCheckPeriod, cancel), cancel: cancel}
+	for _, object := range objects {
+		c.failedReads.Store(object.Name, s)
+		context.AfterFunc(ctx, func() { c.failedReads.CompareAndDelete(object.Name, s) })
+	}
+	go func() {
+		defer cancel()
+		defer s.idleTimer.Stop()
+		var maxGap time.Duration
+		for _, object := range objects {
+			var meter gapMeter
+			c.probeUntilRecovery(ctx, c.chain.Load(), maxObjectProbeInterval, func(ctx context.Context, store *objectstore.Store) error {
+				meter = gapMeter{progressAt: time.Now()}
+				defer meter.recordProgress()
+				return newReadProbe(stream, object, object.SizeBytes, &meter)(ctx, store)
+			})
+			maxGap = max(maxGap, meter.maxGap)
+		}
+		if maxGap >= stallTimeout {
+			c.prefetchObjects(ctx, s, stream, objects)
+		}
+	}()
+}
+
+// prefetchObjects holds the content of objects in s until ctx ends. It returns earlier after an outage, or without room.
+func (c *ObjectClient) prefetchObjects(ctx context.Context, s *suspension, stream string, objects []*pb.Object) {
+	var sizeBytes int64
+	for _, object := range objects {
+		sizeBytes += object.SizeBytes
+	}
+	defer c.prefetchedBytes.Add(-sizeBytes)
+	if c.prefetchedBytes.Add(sizeBytes)-sizeBytes >= maxPrefetchedBytes {
+		return
+	}
+	downloads := map[string]download{}
+	for _, object := range objects {
+		var content []byte
+		err := c.callStore(ctx, c.chain.Load(), func(ctx context.Context, store *objectstore.Store) (err error) {
+			content, err = store.ReadAll(ctx, stream, object)
+			return err
+		})
+		if isOutage(err) {
+			return
+		}
+		downloads[object.Name] = download{content, err}
+	}
+	if c.prefetchedBytes.Load() <= maxPrefetchedBytes/2 {
+		s.idleTimer.Reset(longPrefetchTime)
+	}
+	s.prefetched.Store(&downloads)
+	<-ctx.Done()
+}
+
+// gapMeter is an io.Writer that measures the longest time without progress.
+type gapMeter struct {
+	progressAt time.Time
+	maxGap     time.Duration
+}
+
+func (m *gapMeter) recordProgress() {
+	m.maxGap, m.progressAt = max(m.maxGap, time.Since(m.progressAt)), time.Now()
+}
+
+func (m *gapMeter) Write(data []byte) (int, error) {
+	m.recordProgress()
+	return len(data), nil
+}
