@@ -31,6 +31,9 @@ func (c errorPageClient) Do(request *http.Request) (*http.Response, error) {
 	if hasResult && !resultElementPattern.Match(body) || !hasResult && len(bytes.TrimSpace(body)) > 0 {
 		return nil, fmt.Errorf("the response has status %d, but is no S3 result: %.100q", response.StatusCode, body)
 	}
+	if w, hasWatchdog := request.Context().Value(watchdogKey{}).(*watchdog); hasWatchdog && !hasResult && response.Header.Get("ETag") == "" {
+		w.lacksETag.Store(true)
+	}
 	response.Body = io.NopCloser(bytes.NewReader(body))
 	return response, nil
 }

@@ -214,6 +214,35 @@ func TestErrorPageWithAnySuccessStatusConfirmsNoWrite(t *testing.T) {
 	}
 }
 
+func TestWriteWithoutAnETagIsConfirmedOnlyByARead(t *testing.T) {
+	for readContent, isConfirmed := range map[string]bool{"": false, "content": true} {
+		server := httptest.NewServer(http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
+			if request.Method == http.MethodGet {
+				fmt.Fprint(response, readContent)
+			}
+		}))
+		t.Cleanup(server.Close)
+		store := openEndpoint(t, server.URL)
+		_, err := store.Write(t.Context(), objectname.New(store.GetOwner(0), "team", "key"), strings.NewReader("content"), nil)
+		require.Equal(t, isConfirmed, err == nil, "%v", err)
+	}
+}
+
+func TestWriteThatAProxyDiscardsIsAnOutage(t *testing.T) {
+	server := httptest.NewServer(http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
+		if request.URL.Query().Has("list-type") {
+			fmt.Fprint(response, "<ListBucketResult></ListBucketResult>")
+		} else if request.Method == http.MethodGet {
+			response.WriteHeader(http.StatusNotFound)
+		}
+	}))
+	defer server.Close()
+	store := openEndpoint(t, server.URL)
+	_, err := store.Write(t.Context(), objectname.New(store.GetOwner(0), "team", "key"), strings.NewReader("content"), nil)
+	require.ErrorContains(t, err, "no ETag")
+	require.NotErrorIs(t, err, ErrLost)
+}
+
 func TestCheckOfANewStoreWritesNothing(t *testing.T) {
 	directory := t.TempDir()
 	require.NoError(t, NewOpener("cluster", "").CheckStore(t.Context(), &pb.Chain{ObjectStore: &pb.ObjectStore{Url: "file://" + directory}}))

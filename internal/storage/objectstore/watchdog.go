@@ -19,6 +19,8 @@ type watchdog struct {
 	// unconfirmedBytes were sent in requests that have no response yet. lastSentAt is set before it rises.
 	unconfirmedBytes atomic.Int64
 	lastSentAt       atomic.Pointer[time.Time]
+	// lacksETag means that the response to a PUT had none, so it may be a proxy's own.
+	lacksETag atomic.Bool
 
 	mutex sync.Mutex
 	timer *time.Timer

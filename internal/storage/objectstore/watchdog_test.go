@@ -24,7 +24,8 @@ import (
 
 func TestSlowUploadIsNoStall(t *testing.T) {
 	const stallTimeout, chunkBytes, chunkCount = 2 * time.Second, 64 << 10, 192
-	server := httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, request *http.Request) {
+	server := httptest.NewServer(http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
+		response.Header().Set("ETag", `"1"`)
 		// The end is read at once, since the client cannot see it leave this side's buffer.
 		for range chunkCount / 4 {
 			time.Sleep(8 * stallTimeout / chunkCount)
@@ -50,6 +51,7 @@ func TestUploadThatAProxyBuffersIsNoStall(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			server := httptest.NewServer(http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
+				response.Header().Set("ETag", `"1"`)
 				_, _ = io.Copy(io.Discard, request.Body)
 				switch {
 				case request.Method == http.MethodGet && !test.isStoreSilent:
@@ -81,6 +83,7 @@ func TestUploadThatAProxyBuffersIsNoStall(t *testing.T) {
 func TestSmallerUploadDoesNotEndTheAllowanceForABufferingProxy(t *testing.T) {
 	const stallTimeout, largeBytes = 2 * time.Second, 2 << 20
 	server := httptest.NewServer(http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
+		response.Header().Set("ETag", `"1"`)
 		if sizeBytes, _ := io.Copy(io.Discard, request.Body); sizeBytes >= largeBytes {
 			time.Sleep(stallTimeout * 3 / 2)
 		} else if request.Method == http.MethodGet {

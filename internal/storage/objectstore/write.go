@@ -2,6 +2,7 @@ package objectstore
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"sync"
@@ -53,11 +54,24 @@ func (s *Store) Write(ctx context.Context, name objectname.Name, source io.Reade
 	} else if isLargeUpload && err == nil && content.sizeBytes >= s.slowUploadBytes.Load() {
 		s.slowUploadBytes.Store(0)
 	}
+	if err == nil && content.watchdog.lacksETag.Load() {
+		content.watchdog.recordProgress()
+		err = s.confirmWrite(content.watchdog.ctx, s.formatKey(name), content.sizeBytes)
+	}
 	if err != nil {
 		return nil, fmt.Errorf("write an object: %w", content.watchdog.explainError(err))
 	}
 	checksum := content.hasher.Sum128().Bytes()
 	return &pb.Object{Name: name.String(), SizeBytes: content.sizeBytes, Checksum: checksum[:], LogIndex: content.logIndex}, nil
+}
+
+// confirmWrite never returns ErrLost, since a write that a proxy has discarded is an outage.
+func (s *Store) confirmWrite(ctx context.Context, key string, sizeBytes int64) error {
+	reader, err := s.openKey(ctx, key, sizeBytes)
+	if err != nil {
+		return errors.New("the response has no ETag, and a read does not confirm the write: " + err.Error())
+	}
+	return reader.Close()
 }
 
 // probeDuringUpload runs until the upload that w guards has ended. A proxy that buffers requests hides their progress.
