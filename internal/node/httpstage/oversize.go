@@ -20,8 +20,7 @@ import (
 const batchResultDepth = 2
 
 var (
-	errOversizeResponse = errors.New("the response is too large")
-	errOversizeResult   = fmt.Errorf("the service's result exceeds the limit of %d bytes, or %d with object_store", pb.MaxPayloadBytes, pb.MaxObjectBytes)
+	errOversizeResult = fmt.Errorf("the service's result exceeds the limit of %d bytes, or %d with object_store", pb.MaxPayloadBytes, pb.MaxObjectBytes)
 	// oversizeResult replaces such a result.
 	oversizeResult = map[string]any{"error": map[string]any{"message": errOversizeResult.Error()}}
 )
@@ -41,7 +40,7 @@ func (b *resultBuffer) Write(data []byte) (int, error) {
 		b.body = append(b.body, data...)
 	}
 	if !b.isInResult && len(b.body) > b.maxBytes {
-		return 0, fmt.Errorf("%w: it exceeds %d bytes", errOversizeResponse, b.maxBytes)
+		return 0, fmt.Errorf("the response exceeds %d bytes", b.maxBytes)
 	}
 	return len(data), nil
 }

@@ -87,3 +87,15 @@ func TestConnectionThatEndsInAnOversizeResultIsALostService(t *testing.T) {
 	require.NoError(t, err)
 	require.ErrorIs(t, results[0].Err, worker.ErrServiceLost)
 }
+
+func TestMalformedOversizeResponseIsNoLostService(t *testing.T) {
+	handler, _ := startService(t, 1, func(w http.ResponseWriter, _ *http.Request) {
+		_, _ = io.WriteString(w, "\x81\xa7results\x91\x81\xa6output\xc6\x7f\xff\xff\xff")
+		_, _ = w.Write(make([]byte, maxOversizeOutputBytes+2*maxResponseBytesPerItem))
+	})
+	handler.protocol = &batchProtocol{mediaTypeMessagePack}
+	results, err := handler.HandleBatch(t.Context(), make([]stage.Item, 1))
+	require.NoError(t, err)
+	require.Error(t, results[0].Err)
+	require.NotErrorIs(t, results[0].Err, worker.ErrServiceLost)
+}

@@ -128,10 +128,25 @@ func (h *Handler) readBody(ctx context.Context, received *http.Response, itemCou
 	if extraBytes == maxLargeOutputBytes {
 		filtered.maxResultBytes += maxLargeOutputBytes
 	}
-	if err = filter.filterResponse(filtered, io.MultiReader(body, received.Body)); errors.Is(err, errOversizeResponse) {
-		return nil, true, nil
+	source := &errorRecorder{Reader: received.Body}
+	if filter.filterResponse(filtered, io.MultiReader(body, source)) != nil {
+		return nil, true, source.err
 	}
-	return filtered.body, false, err
+	return filtered.body, false, nil
+}
+
+// errorRecorder tells the error of a connection from that of its content.
+type errorRecorder struct {
+	io.Reader
+	err error
+}
+
+func (r *errorRecorder) Read(buffer []byte) (int, error) {
+	count, err := r.Reader.Read(buffer)
+	if err != nil && !errors.Is(err, io.EOF) {
+		r.err = err
+	}
+	return count, err
 }
 
 // getExtraResponseBytes returns the size by which a response may exceed maxResponseBytesPerItem for each item.
