@@ -97,17 +97,23 @@ func (r *replay) run(ctx context.Context) error {
 	case sink.ParkedCount == 0:
 		return nil
 	}
-	parkedFeed := r.feed.ParkedFeed(name)
-	parked, err := parkedFeed.GetStatus(ctx)
+	parked, err := r.feed.ParkedFeed(name).GetStatus(ctx)
 	if err != nil {
 		return err
 	}
+	return r.replayRange(ctx, parked)
+}
+
+// replayRange covers the offsets that parked lists.
+func (r *replay) replayRange(ctx context.Context, parked *pb.FeedStatus) (err error) {
+	parkedFeed := r.feed.ParkedFeed(r.receiver.options.Name)
 	for offset, endOffset := parked.StartOffset, parked.EndOffset; offset < endOffset; {
 		offset, err = r.replayPage(ctx, parked, offset, endOffset)
 		if status.Code(err) == codes.OutOfRange { // another process has replayed these offsets
 			parked, err = parkedFeed.GetStatus(ctx)
 			offset = parked.GetStartOffset()
 			r.rejections = nil
+			r.hasFailure = true // it has moved those that failed beyond endOffset
 		}
 		if err != nil {
 			return err

@@ -113,3 +113,26 @@ func TestNameIsBoundToOneURLUntilItIsUnbound(t *testing.T) {
 	s.waitForOffset(2)
 	require.Equal(t, "1", second.listAttempts()[0].message.Data.Key)
 }
+
+func TestMessageThatAnotherReplayMovesIsStillRetried(t *testing.T) {
+	s := startSystem(t)
+	var divisor atomic.Int64
+	divisor.Store(1)
+	options := newOptions(startRejectingServer(t, &divisor).url)
+	options.RetryTimeout = time.Nanosecond
+	s.finishRequests(2)
+	s.startSink(options)
+	s.waitForParkedCount(2)
+	receiver, err := newReceiver(options, s.admin.ListStageNames)
+	require.NoError(t, err)
+	pass := &replay{receiver: receiver, feed: receiver.selectFeed(s.admin, 0)}
+	parked, err := pass.feed.ParkedFeed(options.Name).GetStatus(t.Context())
+	require.NoError(t, err)
+
+	divisor.Store(2)
+	_, parkedCount, err := Replay(t.Context(), s.admin, options)
+	require.NoError(t, err)
+	require.EqualValues(t, 1, parkedCount)
+	require.NoError(t, pass.replayRange(t.Context(), parked))
+	require.True(t, pass.hasFailure, "no further pass would follow")
+}
