@@ -7,6 +7,7 @@
 **Fix.** A table is new only if it has no offset of any cell. The adopted offset is also stored before the sink is bound, so a first start that fails, or a
 second process, no longer sends the table to the feed's start.
 
-**Cost and limit.** One query per start. If a sink dies between the offsets of two cells, the second cell's feed is copied from its start, which loses nothing.
+**Cost and limit.** One query per start. A table with the offsets of another cluster is not new either, so it gets the whole feed, each effect once.
+It may be a dump from before this cluster's first copy.
 
 **Tests.** `TestUnboundSinkCopiesTheWholeFeedOfACellThatItsTableLacks`, `TestUnboundSinkContinuesFromItsOffsetInAnEmptyDatabase`.

@@ -148,6 +148,28 @@ func TestSinkStopsAtAFeedThatReusesTheOffsetsOfItsRows(t *testing.T) {
 	s.database.expectDistinctEffects(4 * effectsPerRequest)
 }
 
+func TestSinkContinuesAfterAGapThatAnEarlierReleaseSkipped(t *testing.T) {
+	t.Parallel()
+	s := startSystem(t, time.Hour)
+	s.submitAndCopy(1)
+	directory := s.takeBackup()
+	for range 2 {
+		s.restoreBackup(directory)
+		s.submitAndCopy(1)
+	}
+	require.NoError(t, s.database.run(`DELETE FROM vireo_effects_skipped WHERE end_offset = (SELECT max(end_offset) FROM vireo_effects_skipped)`))
+
+	const reverseIDsSQL = `UPDATE vireo_effects SET request_id = reverse(request_id)`
+	require.NoError(t, s.database.run(reverseIDsSQL))
+	require.ErrorContains(t, s.runSinkUntilFailure(), "another restore", "the last row is not this feed's")
+	require.NoError(t, s.database.run(reverseIDsSQL))
+	s.submitAndCopy(1)
+	s.database.expectDistinctEffects(4 * effectsPerRequest)
+
+	require.NoError(t, s.database.run(`DELETE FROM vireo_effects`))
+	s.submitAndCopy(1)
+}
+
 func TestSinkContinuesAfterAnotherProcessHasUndoneASkip(t *testing.T) {
 	t.Parallel()
 	s := startSystem(t, time.Hour)

@@ -62,7 +62,7 @@ func Run(ctx context.Context, cluster *client.Client, options Options) error {
 	defer table.close()
 	err = cluster.FollowCells(ctx, func(ctx context.Context, cell int) error {
 		feed := cluster.Feed(cell).WithDestination(table.destination)
-		copier := cellCopier{feed: feed, table: table, name: options.Name, logger: options.Logger.With("cell", cell)}
+		copier := cellCopier{cluster: cluster, feed: feed, table: table, name: options.Name, logger: options.Logger.With("cell", cell)}
 		return fmt.Errorf("copy the feed of cell %d: %w", cell, copier.run(ctx))
 	})
 	if ctx.Err() == nil {
@@ -73,10 +73,11 @@ func Run(ctx context.Context, cluster *client.Client, options Options) error {
 
 // cellCopier copies the feed of one cell.
 type cellCopier struct {
-	feed   client.Feed
-	table  *table
-	name   string
-	logger *slog.Logger
+	cluster *client.Client
+	feed    client.Feed
+	table   *table
+	name    string
+	logger  *slog.Logger
 
 	// startOffset is where a table without a stored offset begins.
 	startOffset uint64
@@ -89,7 +90,7 @@ type cellCopier struct {
 
 // run returns only with an error.
 func (c *cellCopier) run(ctx context.Context) error {
-	if err := c.adoptUnboundOffset(ctx); err != nil {
+	if err := c.adoptUnboundOffsets(ctx); err != nil {
 		return err
 	}
 	feed, err := c.feed.RegisterSink(ctx, c.name)
@@ -114,16 +115,39 @@ func (c *cellCopier) run(ctx context.Context) error {
 	}
 }
 
-// adoptUnboundOffset starts a new table at the offset of an unbound sink, because the cell keeps no acknowledged
-// effect for it. It must precede the binding. Any other table without the cell's offset has lost its rows.
-func (c *cellCopier) adoptUnboundOffset(ctx context.Context) error {
-	feed, err := c.feed.GetStatus(ctx)
-	sink := feed.FindSink(c.name)
-	if err != nil || !c.table.isNew || sink.GetDestination() != "" || sink.GetOffset() <= feed.StartOffset {
+// adoptUnboundOffsets starts a new table at the offsets of an unbound sink, because a cell keeps no acknowledged
+// effect for it. It must precede the binding. Any other table without a cell's offset has lost its rows, so the
+// offsets of all cells are stored together.
+func (c *cellCopier) adoptUnboundOffsets(ctx context.Context) error {
+	if !c.table.isNew {
+		return nil
+	}
+	own, isUnbound, err := findUnboundPosition(ctx, c.feed, c.name)
+	if !isUnbound {
 		return err
 	}
-	c.position, c.startOffset = position{clusterID: feed.ClusterId, cell: feed.Cell}, sink.Offset
-	return c.loadOffset(ctx)
+	c.startOffset = own.offset
+	c.logger.Info("reading the offsets of the unbound sink from every cell")
+	var positions []position
+	for cell := range c.cluster.CountCells() {
+		start, isUnbound, err := findUnboundPosition(ctx, c.cluster.Feed(cell), c.name)
+		if err != nil {
+			return err
+		}
+		if isUnbound {
+			positions = append(positions, start)
+		}
+	}
+	return c.retryOperation(ctx, func() error { return c.table.initializeOffsets(ctx, positions) })
+}
+
+func findUnboundPosition(ctx context.Context, source client.Feed, name string) (_ position, isUnbound bool, _ error) {
+	feed, err := source.GetStatus(ctx)
+	sink := feed.FindSink(name)
+	if sink == nil || sink.Destination != "" {
+		return position{}, false, err
+	}
+	return position{clusterID: feed.ClusterId, cell: feed.Cell, offset: max(sink.Offset, feed.StartOffset)}, true, nil
 }
 
 func (c *cellCopier) loadOffset(ctx context.Context) error {

@@ -286,3 +286,39 @@ func TestUnboundSinkContinuesFromItsOffsetInAnEmptyDatabase(t *testing.T) {
 	testwait.Until(t, "the sink has stored the later effects", func() bool { return s.database.countRows("audit WHERE key = '2'") == effectsPerRequest })
 	require.Equal(t, effectsPerRequest, s.database.countRows("audit"), "the cell may delete acknowledged effects while the sink copies them")
 }
+
+// A second process, or a restart, takes a table with the offsets of only some cells for one that has lost rows.
+func TestUnboundSinkStoresTheOffsetsOfAllCellsOrOfNone(t *testing.T) {
+	t.Parallel()
+	const requestCount = 20
+	s := startSystem(t, time.Hour)
+	_, err := s.admin.Feed(0).RegisterSink(t.Context(), "postgres")
+	require.NoError(t, err)
+	require.NoError(t, s.cluster.StartNewCell(t.Context()))
+	require.NoError(t, s.cluster.ActivateNewCell(t.Context()))
+	for range requestCount {
+		s.submitRequest()
+	}
+	for cell := range 2 {
+		feed, err := s.admin.Feed(cell).GetStatus(t.Context())
+		require.NoError(t, err)
+		require.Positive(t, feed.EndOffset)
+		_, err = s.admin.Feed(cell).AcknowledgeSink(t.Context(), feed.ClusterId, "postgres", feed.EndOffset)
+		require.NoError(t, err)
+	}
+	testwait.Until(t, "the client knows both cells", func() bool { return s.admin.CountCells() == 2 })
+	require.NoError(t, s.database.run(`ALTER TABLE vireo_effects_offsets ADD CONSTRAINT second_cell_fails
+		CHECK (CASE cell WHEN 0 THEN true ELSE pg_sleep(1) IS NULL END)`))
+	require.ErrorContains(t, s.runSinkUntilFailure(), "second_cell_fails")
+	require.NoError(t, s.database.run(`ALTER TABLE vireo_effects_offsets DROP CONSTRAINT second_cell_fails`))
+
+	s.startSinkProcess()
+	s.startSinkProcess()
+	for range requestCount {
+		s.submitRequest()
+	}
+	testwait.Until(t, "the sinks have stored the later effects", func() bool {
+		return s.database.countRows("audit WHERE key::integer > "+strconv.Itoa(requestCount)) == effectsPerRequest*requestCount
+	})
+	require.Equal(t, effectsPerRequest*requestCount, s.database.countRows("audit"))
+}

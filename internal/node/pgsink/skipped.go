@@ -67,13 +67,52 @@ func (c *cellCopier) undoForeignSkips(ctx context.Context) error {
 			if c.position.offset != copied.End {
 				continue // another process has moved it
 			}
-			return c.table.newForeignRowsError(feed, copied)
+			return c.recordSkipOfEarlierRelease(ctx, feed, copied)
 		}
 		c.logger.Warn("returning from the gap of another restore of the cell", "offset", last.End, "next_offset", last.Start)
 		if err := c.updateOffset(ctx, func() (uint64, error) { return c.table.undoSkip(ctx, c.position) }); err != nil {
 			return err
 		}
 	}
+}
+
+// recordSkipOfEarlierRelease fails unless a sink that records no gap has continued in feed after a gap that ends in copied.
+// Only the end of that skip is known, so it records the gap's last offset.
+func (c *cellCopier) recordSkipOfEarlierRelease(ctx context.Context, feed *pb.FeedStatus, copied offsetRange) error {
+	var gapEnd uint64
+	for _, gap := range feed.Gaps {
+		if gap.EndOffset <= copied.End {
+			gapEnd = gap.EndOffset
+		}
+	}
+	if gapEnd <= copied.Start {
+		return c.table.newForeignRowsError(feed, copied)
+	}
+	if gapEnd < copied.End {
+		if isStored, err := c.isEffectStored(ctx, copied.End-1); !isStored {
+			return errors.Join(err, c.table.newForeignRowsError(feed, copied))
+		}
+	}
+	return c.retryOperation(ctx, func() error {
+		return c.table.runTransaction(ctx, func(ctx context.Context, tx pgx.Tx) error {
+			return c.table.insertSkippedRange(ctx, tx, c.position.withOffset(gapEnd-1), gapEnd)
+		})
+	})
+}
+
+// isEffectStored reports whether the feed's effect and the table's row at offset are those of one request.
+func (c *cellCopier) isEffectStored(ctx context.Context, offset uint64) (isStored bool, err error) {
+	page, err := c.feed.ReadPage(ctx, offset, 0)
+	if len(page.GetEffects()) == 0 {
+		return false, err
+	}
+	err = c.retryOperation(ctx, func() error {
+		return c.table.runTransaction(ctx, func(ctx context.Context, tx pgx.Tx) error {
+			return tx.QueryRow(ctx, `SELECT EXISTS (SELECT FROM `+c.table.effects.Sanitize()+whereCellSQL+` AND feed_offset = $3 AND request_id = $4)`,
+				c.position.clusterID, c.position.cell, offset, page.Effects[0].RequestId.Format()).Scan(&isStored)
+		})
+	})
+	return isStored, err
 }
 
 func (t *table) newForeignRowsError(feed *pb.FeedStatus, copied offsetRange) error {

@@ -204,14 +204,30 @@ func hasTable(ctx context.Context, tx pgx.Tx, name pgx.Identifier) (exists bool,
 // loadOffset returns the stored offset, after storing initial if there is none. Otherwise it writes nothing.
 func (t *table) loadOffset(ctx context.Context, initial position) (offset uint64, err error) {
 	err = t.runTransaction(ctx, func(ctx context.Context, tx pgx.Tx) error {
-		_, err := tx.Exec(ctx, `INSERT INTO `+t.offsets.Sanitize()+` (cluster_id, cell, next_offset) VALUES ($1, $2, $3)
-			ON CONFLICT (cluster_id, cell) DO NOTHING`, initial.clusterID, initial.cell, initial.offset)
-		if err != nil {
+		if err := t.insertMissingOffset(ctx, tx, initial); err != nil {
 			return err
 		}
 		return tx.QueryRow(ctx, `SELECT next_offset FROM `+t.offsets.Sanitize()+whereCellSQL, initial.clusterID, initial.cell).Scan(&offset)
 	})
 	return offset, err
+}
+
+// initializeOffsets stores, in one transaction, those of positions whose cell has no stored offset.
+func (t *table) initializeOffsets(ctx context.Context, positions []position) error {
+	return t.runTransaction(ctx, func(ctx context.Context, tx pgx.Tx) error {
+		for _, initial := range positions {
+			if err := t.insertMissingOffset(ctx, tx, initial); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+}
+
+func (t *table) insertMissingOffset(ctx context.Context, tx pgx.Tx, initial position) error {
+	_, err := tx.Exec(ctx, `INSERT INTO `+t.offsets.Sanitize()+` (cluster_id, cell, next_offset) VALUES ($1, $2, $3)
+		ON CONFLICT (cluster_id, cell) DO NOTHING`, initial.clusterID, initial.cell, initial.offset)
+	return err
 }
 
 // appendEffects stores those of effects, which start at from, that the table does

@@ -3,7 +3,7 @@
 
 This build restores a backup of 05b570c, and its sink skips the gap. The operator rolls back by restoring that backup with 05b570c,
 runs that release, and later upgrades in place. If the sink then exits, the script does what its error says.
---control starts no sink in the first restored cluster.
+The table's rows are deleted before the upgrade, as after a trigger has applied them. --control keeps them.
 """
 from deployment import *
 from sink_database import start_database, query_database, handle_batch, complete_requests, list_missing_keys, streams
@@ -27,9 +27,11 @@ with Deployment([{"name": "index", "effect": "transactional"}], streams, binary=
         cluster.stop_processes()
         cluster.check_command("restore", "--backup", "backup", "--config", "vireo.yaml", "--output-dir", directory)
         cluster.start_nodes(directory)
-        if not (IS_CONTROL and directory == "first") and not copy_effects(directory):
+        if not copy_effects(directory):
             fail_setup(cluster.read_process_log("sink"))
     cluster.stop_processes()
+    if not IS_CONTROL:
+        query_database(database_url, "DELETE FROM vireo_effects")
     cluster.binary = VIREO
     cluster.start_nodes("second")
     is_copying = copy_effects("upgraded")
