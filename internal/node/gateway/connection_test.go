@@ -186,9 +186,17 @@ func TestAmbiguousHeadersAreRefused(t *testing.T) {
 
 func TestConnectionOfLibcurlIsNotReused(t *testing.T) {
 	g := startCluster(t, 1).startGateway(Options{})
-	for userAgent, expected := range map[string]bool{"curl/7.88.1": true, "PycURL/7.45.2 libcurl/7.88.1": true, "Go-http-client/1.1": false} {
-		response, _ := postOnConnection(t, dialAddress(t, g.url), "", "User-Agent: "+userAgent+"\r\n")
-		require.Equal(t, expected, response.Close, userAgent)
+	for headers, expected := range map[string]bool{
+		"User-Agent: curl/7.88.1":                       true,
+		"User-Agent: PycURL/7.45.2 libcurl/7.88.1":      true,
+		"User-Agent: importer\r\nAccept: */*":           true,
+		"Accept: */*":                                   true, // PHP
+		"User-Agent: Go-http-client/1.1":                false,
+		"Accept: */*\r\nAccept-Encoding: gzip, deflate": false, // aiohttp
+		"Accept: */*\r\nConnection: keep-alive":         false,
+	} {
+		response, _ := postOnConnection(t, dialAddress(t, g.url), "", headers+"\r\n")
+		require.Equal(t, expected, response.Close, headers)
 	}
 }
 

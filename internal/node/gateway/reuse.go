@@ -13,9 +13,17 @@ const maxElectionTime = time.Second
 // closeIfRepeatable makes response the last of its connection if the client is libcurl. That repeats a POST if a reused
 // connection fails before a complete header line. Only a 1xx response could provide one, and nginx and Node.js fail on those.
 func closeIfRepeatable(response http.ResponseWriter, request *http.Request) {
-	if strings.Contains(request.UserAgent(), "curl/") {
+	if isLibcurl(request) {
 		response.Header().Set("Connection", "close")
 	}
+}
+
+// isLibcurl also recognizes libcurl by its default headers, because its callers choose the User-Agent.
+// Most other libraries that send "Accept: */*" add Accept-Encoding or Connection.
+func isLibcurl(request *http.Request) bool {
+	header := request.Header
+	return strings.Contains(request.UserAgent(), "curl/") ||
+		header.Get("Accept") == "*/*" && header.Get("Accept-Encoding") == "" && header.Get("Connection") == ""
 }
 
 // closeIfLeaderless makes response the last of its connection if a cell has granted no credit

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """After a gateway's crash, one libcurl call must not run twice (B4), or with --key be refused although it runs (B2).
 
-libcurl has another User-Agent, so the gateway lets it reuse a connection. --control keeps the default one.
+libcurl has another User-Agent and Accept, so the gateway lets it reuse a connection. --control keeps the default Accept.
 """
 from support import *
 
@@ -21,7 +21,8 @@ with CountingChain([{"name": "s", "deadline": "1m", "reserved_rate": 5}], comput
     wait_until(lambda: send_http(first_port, "POST", "/v1/streams/s/requests", cluster.token, b"x")[0] == 200)
     has_crashed.clear()
     url = f"http://127.0.0.1:{Proxy(lambda _: cluster.port if b'target' in cluster.payloads else first_port).port}/v1/streams/s/requests"
-    options = ["-sS", "--noproxy", "*", "-H", f"Authorization: Bearer {cluster.token}", *["-A", "importer"] * (not IS_CONTROL)]
+    options = ["-sS", "--noproxy", "*", "-H", f"Authorization: Bearer {cluster.token}", "-A", "importer",
+               *["-H", "Accept: application/json"] * (not IS_CONTROL)]
     client = subprocess.Popen(["curl", *options, "-o", os.devnull, f"{url}/absent", "--next", *options, *["-H", "Idempotency-Key: k"] * HAS_KEY,
                                "--data-binary", "target", url], stdout=subprocess.PIPE, text=True)
     wait_until(lambda: b"target" in cluster.payloads)
