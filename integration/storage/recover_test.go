@@ -187,6 +187,23 @@ func TestRecoverKeepsTheOwnerAndTheModesOfTheDataDirectory(t *testing.T) {
 	assert.Empty(t, runCommand(t, "find", "-L", dataDirectory, "-perm", "/077"), "accessible to other users")
 }
 
+func TestRecoverKeepsTheOwnerOfALogOnAVolumeOfRoot(t *testing.T) {
+	t.Parallel()
+	if os.Geteuid() != 0 {
+		t.Skip("only root can change an owner")
+	}
+	c, _ := startGrowingCluster(t, "24h")
+	c.kill()
+	dataDirectory := c.layout.GetDataDirectory(survivorName)
+	logDirectory := filepath.Join(dataDirectory, "raft")
+	runCommand(t, "chown", "-R", "65532:65532", filepath.Dir(string(c.layout)))
+	require.NoError(t, os.Chown(logDirectory, 0, 2000))
+	require.NoError(t, os.Chmod(logDirectory, 0o770))
+	require.NoError(t, os.Mkdir(filepath.Join(logDirectory, "lost+found"), 0o700))
+	runCommand(t, c.binary, "recover", "--data-dir", dataDirectory, "--accept-data-loss")
+	assert.Empty(t, runCommand(t, "find", dataDirectory, "-type", "f", "!", "-uid", "65532"))
+}
+
 func TestRestoredCellServesEveryKeyBesideACellThatWasNeverAdded(t *testing.T) {
 	t.Parallel()
 	c, _ := startGrowingCluster(t, "24h")

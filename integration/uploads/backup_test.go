@@ -184,4 +184,12 @@ func TestRestoreByRootGivesTheObjectsToTheOwnerOfTheStore(t *testing.T) {
 	foreignPaths, err := exec.CommandContext(t.Context(), "find", store, "!", "-uid", strconv.Itoa(serviceUserID)).Output()
 	require.NoError(t, err)
 	require.Empty(t, string(foreignPaths))
+
+	clusterDirectory, otherDisk := filepath.Join(store, taken.ClusterID), filepath.Join(t.TempDir(), "objects")
+	require.NoError(t, os.Rename(clusterDirectory, otherDisk))
+	require.NoError(t, os.Symlink(otherDisk, clusterDirectory))
+	require.NoError(t, taken.RestoreObjects(t.Context(), &pb.ObjectStore{Url: "file://" + store}, "", backup.Parameters{Time: time.Now()}))
+	foreignPaths, err = exec.CommandContext(t.Context(), "find", otherDisk, "!", "-uid", strconv.Itoa(serviceUserID)).Output()
+	require.NoError(t, err)
+	require.Empty(t, string(foreignPaths), "behind a symbolic link")
 }

@@ -8,6 +8,7 @@ import (
 	"net/url"
 	"path/filepath"
 	"slices"
+	"strconv"
 	"strings"
 
 	"golang.org/x/sync/errgroup"
@@ -94,7 +95,8 @@ func (b *Backup) RestoreObjects(ctx context.Context, settings *pb.ObjectStore, l
 		}
 	}
 	if address, parseError := url.Parse(settings.GetUrl()); err == nil && parseError == nil && address.Scheme == "file" {
-		err = fileowner.Inherit(address.Path, fmt.Sprintf("%s/%d", b.ClusterID, restoreID))
+		err = errors.Join(fileowner.Inherit(address.Path, fmt.Sprintf("%s/%d", b.ClusterID, restoreID)),
+			fileowner.Inherit(filepath.Join(address.Path, b.ClusterID), strconv.FormatUint(restoreID, 10))) // CLUSTER_ID may be a symbolic link
 	}
 	if err != nil {
 		return fmt.Errorf("restore the large payloads and results: %w", err)

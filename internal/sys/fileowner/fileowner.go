@@ -11,28 +11,46 @@ import (
 	"syscall"
 )
 
-// SwitchUser continues this process as the owner of directory. It does nothing unless this process is root.
+// SwitchUser continues this process as the user who writes to directory. It does nothing unless this process is root.
 func SwitchUser(directory string) error {
 	info, err := os.Stat(directory)
-	if err != nil {
+	if err != nil || os.Geteuid() != 0 {
 		return err
 	}
-	owner := info.Sys().(*syscall.Stat_t)
-	if os.Geteuid() != 0 || owner.Uid == 0 {
-		return nil
+	owner, err := findWriter(directory, info)
+	if err != nil || owner.Uid == 0 {
+		return err
 	}
-	err = cmp.Or(syscall.Setgid(int(owner.Gid)), syscall.Setuid(int(owner.Uid)))
+	groups, err := os.Getgroups()
+	groups = append(groups, int(info.Sys().(*syscall.Stat_t).Gid))
+	err = cmp.Or(err, syscall.Setgroups(groups), syscall.Setgid(int(owner.Gid)), syscall.Setuid(int(owner.Uid)))
 	if err == nil {
 		_, err = os.Stat(directory)
 	}
 	if err != nil {
-		return fmt.Errorf("run as user %d, the owner of %s: %w", owner.Uid, directory, err)
+		return fmt.Errorf("run as user %d, the owner of the files in %s: %w", owner.Uid, directory, err)
 	}
 	return nil
 }
 
+// findWriter returns the owner of directory. If that is root and others can write there,
+// as on a mounted volume, it prefers the owner of an entry.
+func findWriter(directory string, info fs.FileInfo) (*syscall.Stat_t, error) {
+	owner := info.Sys().(*syscall.Stat_t)
+	if owner.Uid != 0 || info.Mode()&0o022 == 0 {
+		return owner, nil
+	}
+	entries, err := os.ReadDir(directory)
+	for _, entry := range entries {
+		if info, err := entry.Info(); err == nil && owner.Uid == 0 {
+			owner = info.Sys().(*syscall.Stat_t)
+		}
+	}
+	return owner, err
+}
+
 // Inherit gives each entry that root owns to the owner of its parent. It covers the entries from directory
-// down to the relative path subtree, and all below that. It does nothing unless this process is root.
+// down to the relative path subtree, and all below that, without following links. It does nothing unless this process is root.
 func Inherit(directory, subtree string) error {
 	if os.Geteuid() != 0 {
 		return nil
