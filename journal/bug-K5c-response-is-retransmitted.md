@@ -19,3 +19,5 @@ The same holds for a fast retransmission within those 150 ms, and for a gateway 
 `TestDistantClientGetsTimeToAcknowledge`.
 
 **Failed attempt.** Adding only `--late-margin` to the 150 ms would have reset healthy distant clients. The kernel's measured round trip now counts.
+
+**Expected failure.** `lateness/proxy_delays_response.py`. The tester's script with packet loss passes since the fix, so it did not show what remains.
