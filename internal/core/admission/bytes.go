@@ -72,11 +72,16 @@ func (c *Controller) countUnfinished(stream *streamState, requestCount int64, pa
 	c.expectedBytes += requestCount * stream.unfinished.expectedBytes
 }
 
-func (c *Controller) grantBytes(now time.Duration, share float64, state State, grant *wire.Grant) {
-	budget := int64(maxBudgetBytes)
-	if state.MemoryBytes > 0 {
-		budget = int64(min(state.MemoryBytes/memoryDivisor/uint64(max(state.PoolCellCount, 1)), maxBudgetBytes))
+// ComputeBudgetBytes returns the memory that the unfinished requests of the cell may take.
+func (s State) ComputeBudgetBytes() int64 {
+	if s.MemoryBytes == 0 {
+		return maxBudgetBytes
 	}
+	return int64(min(s.MemoryBytes/memoryDivisor/uint64(max(s.PoolCellCount, 1)), maxBudgetBytes))
+}
+
+func (c *Controller) grantBytes(now time.Duration, share float64, state State, grant *wire.Grant) {
+	budget := state.ComputeBudgetBytes()
 	c.updateExpectedBytes()
 	grant.StageBytes = c.stageBytes
 	grant.ExpectedBytes = findLargestBytes(grant.StageBytes, route.NewFullSet(len(c.queues)))

@@ -81,7 +81,9 @@ type Dispatcher struct {
 	unresolvedWorkers []*workerLink
 	// stages holds those of pools, and the retired ones that still have items.
 	stages []*hostedStage
-	events []*wire.HostEvent
+	// outputQueues covers the items of all stages.
+	outputQueues queueSizes
+	events       []*wire.HostEvent
 	// receivedAt is when items last arrived, or the host began to close, which senders learn later.
 	receivedAt time.Duration
 	// inventoryAt is when a leader last asked for an inventory.
@@ -98,6 +100,7 @@ func NewDispatcher(config DispatcherConfig) *Dispatcher {
 	return &Dispatcher{
 		config: config, router: router{shards: steering.NewTable(config.Address)}, workerByLink: map[LinkID]*workerLink{}, leaveAt: Never,
 		inventoryAt: -Never, lastNonce: config.FirstNonce, pending: &DispatcherOutput{}, returned: &DispatcherOutput{},
+		outputQueues: queueSizes{},
 	}
 }
 

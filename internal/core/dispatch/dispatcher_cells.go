@@ -42,6 +42,8 @@ type cellSession struct {
 	roster        *wire.Roster
 	leaderAddress string
 	roundTrip     time.Duration
+	// queueByteLimit is that of the last probe.
+	queueByteLimit int64
 
 	// clockOffset converts the host's clock to the log clock. It is for scheduling only.
 	// windowOffset is the estimate of the window that began at windowStart.
@@ -129,6 +131,7 @@ func (d *Dispatcher) followLeader(now time.Duration, link LinkID, term uint64, p
 	d.isViewStale = d.isViewStale || !cell.hasLease || probe.Roster != nil || probe.LeaderAddress != cell.leaderAddress
 	cell.heardAt, cell.hasLease, cell.roundTrip = now, true, wire.FromMicroseconds(probe.MinRoundTripUs)
 	cell.roster, cell.leaderAddress = cmp.Or(probe.Roster, cell.roster), probe.LeaderAddress
+	cell.queueByteLimit = probe.MaxQueueBytes
 	cell.observeClock(now, offset)
 	if len(probe.Plan) > 0 {
 		d.plan = probe.Plan
@@ -303,7 +306,7 @@ func (d *Dispatcher) reportStages(now time.Duration) []*wire.StageReport {
 
 // takeInventory lists the requests of cell that this host will pass on or report.
 func (d *Dispatcher) takeInventory(cell *cellSession, round uint64) *wire.Inventory {
-	inventory := &wire.Inventory{Round: round}
+	inventory := &wire.Inventory{Round: round, OutputQueues: d.listOutputQueues()}
 	addID := func(id cellRequestID, base uint32) {
 		if id.cell == cell.index {
 			inventory.Terms, inventory.Sequences = append(inventory.Terms, id.Term), append(inventory.Sequences, id.Sequence)

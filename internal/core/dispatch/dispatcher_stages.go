@@ -52,6 +52,8 @@ type hostedStage struct {
 	// items holds the queued and running requests, and outputBytes sums their CountOutputBytes.
 	items       hashindex.Index[itemKey, item]
 	outputBytes int
+	// outputQueues is the Dispatcher's.
+	outputQueues queueSizes
 	// awaitingIntent holds the at_most_once batches that have not been sent, oldest first.
 	awaitingIntent []*batch
 
@@ -109,7 +111,7 @@ func (d *Dispatcher) openStage(now time.Duration, pool *workerPool) *hostedStage
 		return pool.stage
 	}
 	stage := &hostedStage{
-		pool: pool, usedAt: now, claimAt: now, canaryMovableAt: now, handoverAt: Never, cutOffAt: Never,
+		pool: pool, usedAt: now, claimAt: now, canaryMovableAt: now, handoverAt: Never, cutOffAt: Never, outputQueues: d.outputQueues,
 		scheduler: scheduler.NewStage(d.table.Fused, pool.unitIndex, selectPolicy(d.config.ParsePolicy, d.table.Chain)),
 	}
 	for _, member := range d.table.ListMembers(pool.unitIndex) {
@@ -159,12 +161,17 @@ func (d *Dispatcher) enqueue(now time.Duration, stage *hostedStage, message *wir
 		first.mergeAttempts(message)
 		return
 	}
+	outputBytes := CountOutputBytes(message)
+	if d.dropExcessOutput(now, message, outputBytes) {
+		return
+	}
 	if !d.config.OwnsMessages {
 		message = cloneWork(message)
 	}
-	added := &item{id: cellRequestID{key.RequestID, key.cell}, message: message, outputBytes: CountOutputBytes(message)}
+	added := &item{id: cellRequestID{key.RequestID, key.cell}, message: message, outputBytes: outputBytes}
 	stage.items.Insert(key.computeHash(), key, added, &added.entry)
 	stage.outputBytes += added.outputBytes
+	stage.outputQueues.add(getItemQueueKey(message), 1, outputBytes)
 
 	request := &added.scheduled
 	request.Owner, request.SizeBytes, request.Type, request.History = added, message.SizeBytes, message.Type, readHistory(message)
@@ -195,6 +202,7 @@ func (s *hostedStage) removeItem(removed *item) *wire.Item {
 	if message != nil {
 		s.items.Remove(&removed.entry)
 		s.outputBytes -= removed.outputBytes
+		s.outputQueues.add(getItemQueueKey(message), -1, removed.outputBytes)
 		removed.message = nil
 	}
 	return message

@@ -93,6 +93,7 @@ type Leader struct {
 
 	commitDelays delayRecord
 	disk         diskBudget
+	memory       memoryBudget
 
 	planner   *scheduler.Planner
 	admission *admission.Controller
@@ -110,6 +111,7 @@ func NewLeader(now time.Duration, config LeaderConfig) *Leader {
 		coordinator: coordinator{minShardWorkers: cmp.Or(config.MinShardWorkers, placement.MinShardWorkers), hosts: map[*host]*coordinatedHost{}},
 		pending:     &LeaderOutput{}, returned: &LeaderOutput{},
 	}
+	l.memory = memoryBudget{byteLimit: admission.State{}.ComputeBudgetBytes(), checkpoints: queueSizes{}}
 	l.setChain(config.Chain)
 	l.admission = admission.NewController(l.table.Fused, config.CellCount)
 	l.startPlanner(config.Model)
@@ -165,13 +167,14 @@ func (l *Leader) CheckReservations(chain *pb.Chain) error {
 // describe the log and the machine.
 func (l *Leader) GrantCredit(now time.Duration, gatewayID int, demand *wire.Demand, state admission.State) *wire.Grant {
 	state.Model, state.Load, state.PoolCellCount = l.planner.CostModel(), l.planner.Load(now), l.config.CellCount
-	state.UnfinishedBytes = l.CountUnfinishedBytes()
+	state.UnfinishedBytes, l.memory.byteLimit = l.CountUnfinishedBytes(), state.ComputeBudgetBytes()
 	var requestCount int
 	for _, offer := range demand.Streams {
 		requestCount += int(offer.Requests)
 	}
 	l.planner.RecordOffers(requestCount, demand.RefusedWork)
 	grant := l.admission.Grant(now, gatewayID, demand, state)
+	l.memory.limitGrant(grant)
 	l.planner.SetOverloadedStages(l.admission.ListOverloadedStages())
 	return grant
 }

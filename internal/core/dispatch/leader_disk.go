@@ -121,7 +121,7 @@ func (l *Leader) countUsableStateBytes() int64 {
 // checkDiskSpace reports whether claim fits. If not, r waits until it does.
 func (l *Leader) checkDiskSpace(r *Request, claim diskClaim) bool {
 	if !claim.fitsIn(l.countFreeDiskBytes(), l.countUsableStateBytes()) {
-		r.deniedClaim = claim
+		r.deniedClaim, r.hasWaited = claim, true
 		l.disk.deniedCount++
 		return false
 	}

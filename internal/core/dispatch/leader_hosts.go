@@ -66,8 +66,9 @@ type host struct {
 	needsAcknowledgement bool
 	verdicts             []*wire.IntentVerdict
 	inventoryState       inventoryState
-	// answeredRound is the last inventory that the host has answered.
+	// answeredRound is the last inventory that the host has answered, with outputQueues.
 	answeredRound uint64
+	outputQueues  []*wire.OutputQueue
 }
 
 func (h *host) isResponsive() bool { return h.status != nil && !h.isSilent }
@@ -165,6 +166,7 @@ func (l *Leader) probeHost(now time.Duration, h *host, plan []byte) {
 		Cell: uint32(l.config.Cell), LeaderAddress: l.ownAddress, ClockUs: (now + l.config.ClockOffset).Microseconds(), Assignment: assignment,
 	}
 	probe.IsStoreInUse = l.IsStoreInUse
+	probe.MaxQueueBytes = l.memory.computeQueueLimit(l.countFreeMemoryBytes()) * int64(l.config.CellCount)
 	if !h.isSilent {
 		probe.Plan, probe.Cancellations = plan, l.cancellations
 	}

@@ -87,7 +87,7 @@ func (l *Leader) handleInventory(now time.Duration, h *host, held *wire.Inventor
 	if held.Round != l.inventory.round || h.inventoryState != inventoryRequested {
 		return
 	}
-	h.inventoryState, h.answeredRound = inventoryAnswered, held.Round
+	h.inventoryState, h.answeredRound, h.outputQueues = inventoryAnswered, held.Round, held.OutputQueues
 	itemCount := min(len(held.Terms), len(held.Sequences), len(held.Bases))
 	for index := range itemCount {
 		if ahead := index + inventoryPrefetchDistance; ahead < itemCount {
@@ -108,10 +108,11 @@ func (l *Leader) finishInventory(now time.Duration) {
 	}
 	lacksAnswer := slices.ContainsFunc(l.hosts, func(h *host) bool { return h.answeredRound != l.inventory.round })
 	var lost []*Request
-	freeBytes := l.countFreeDiskBytes()
+	freeBytes, memory := l.countFreeDiskBytes(), l.startMemoryForecast()
 	for r := range l.requests.All() {
 		if r.state != stateDispatched || r.seenRound == l.inventory.round {
 			freeBytes -= r.deniedClaim.sizeBytes
+			memory.addClaim(r.droppedOutput)
 			continue
 		}
 		delay := lossDelay
@@ -132,11 +133,12 @@ func (l *Leader) finishInventory(now time.Duration) {
 		return cmp.Or(cmp.Compare(a.Deadline, b.Deadline), cmp.Compare(a.ID.Sequence, b.ID.Sequence), cmp.Compare(a.ID.Term, b.ID.Term))
 	})
 	for _, r := range lost {
-		if !r.isCancelled && !l.mustFailLate(now, r) {
-			if !r.deniedClaim.fitsIn(freeBytes, l.countUsableStateBytes()) {
+		if !r.HasIntent && !r.isCancelled && !l.mustFailLate(now, r) {
+			if !r.deniedClaim.fitsIn(freeBytes, l.countUsableStateBytes()) || !memory.checkClaim(r.droppedOutput) {
 				continue
 			}
 			freeBytes -= r.deniedClaim.sizeBytes
+			memory.addClaim(r.droppedOutput)
 		}
 		if !r.isCancelled || r.HasIntent {
 			l.resentCount++

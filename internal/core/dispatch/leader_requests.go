@@ -58,6 +58,10 @@ type Request struct {
 	missingAt time.Duration
 	// deniedClaim is zero, or that of the report that was dropped for lack of disk space.
 	deniedClaim diskClaim
+	// droppedOutput is zero, or the last output since the checkpoint that was dropped for lack of memory.
+	droppedOutput memoryClaim
+	// hasWaited means that either has happened in this term.
+	hasWaited bool
 }
 
 // LoggedState is what the log holds of a request besides its accept.
@@ -163,6 +167,7 @@ func (l *Leader) track(now time.Duration, r *Request) {
 	l.requests.Insert(r.ID.computeHash(), r.ID, r, &r.entry)
 	l.unfinishedBytes += int64(r.PayloadBytes + len(r.Input))
 	l.countRoute(r, 1)
+	l.memory.countCheckpoint(r, 1)
 	l.disk.countIntent(r, 1)
 	l.requestedAt, l.tickAt = now, min(l.tickAt, l.tickedAt+scheduler.ExchangeInterval)
 	r.totalTime, r.ticket = r.Deadline-now, l.admission.Track(now, r.Stream, r.Deadline, r.PayloadBytes, r.AdmissionKind)
@@ -257,11 +262,13 @@ func (l *Leader) handleReport(now time.Duration, h *host, report *wire.Item) {
 			l.complete(r, report)
 		}
 	case report.Kind == wire.ItemKind_ITEM_KIND_CHECKPOINT && report.Step > r.Step && int(report.Step) < len(r.Route):
-		if l.claimDiskSpace(r, report) {
+		if l.checkMemory(r, report.Step, len(report.Input)) && l.claimDiskSpace(r, report) {
 			l.logCheckpoint(r, report)
 		}
 	case report.Kind == wire.ItemKind_ITEM_KIND_RETRY && report.Retry != nil:
 		l.log(Record{Kind: RecordRetry, Request: r, Item: &wire.Item{Retry: mergeRetries(r.Retry, report.Retry)}})
+	case report.Kind == wire.ItemKind_ITEM_KIND_POSTPONEMENT && report.SizeBytes > 0 && int(report.Step) < len(r.Route):
+		r.dropOutput(report.Step, int(report.SizeBytes))
 	case report.Kind == wire.ItemKind_ITEM_KIND_POSTPONEMENT:
 		r.isPostponed, r.postponedCount = true, min(r.postponedCount+1, maxPostponedCount)
 	case report.Kind == wire.ItemKind_ITEM_KIND_REVOCATION && r.HasIntent && report.Nonce == r.IntentNonce:
@@ -274,15 +281,17 @@ func (l *Leader) handleReport(now time.Duration, h *host, report *wire.Item) {
 
 func (l *Leader) logCheckpoint(r *Request, report *wire.Item) {
 	l.unfinishedBytes += int64(len(report.Input) - len(r.Input))
-	r.state = stateCommitting
+	r.state, r.droppedOutput = stateCommitting, memoryClaim{}
+	l.memory.countCheckpoint(r, -1)
 	l.log(Record{Kind: RecordCheckpoint, Request: r, Item: report})
+	l.memory.countCheckpoint(r, 1)
 }
 
 // handleIntent grants a nonce again that it has granted before, since the first verdict
 // may have been lost with its term.
 func (l *Leader) handleIntent(h *host, r *Request, report *wire.Item, isCurrent bool) {
 	if isCurrent && report.Step == r.Step && (r.HasIntent || !r.isCancelled) && (!r.HasIntent || r.IntentNonce == report.Nonce) &&
-		l.checkDiskSpace(r, l.disk.buildIntentClaim(r)) {
+		l.checkMemory(r, r.Step+1, pb.MaxPayloadBytes) && l.checkDiskSpace(r, l.disk.buildIntentClaim(r)) {
 		r.missingAt, r.intentHost = Never, h
 		l.log(Record{Kind: RecordIntent, Request: r, Item: report, link: h.link})
 		return
@@ -341,9 +350,13 @@ func (l *Leader) finish(now time.Duration, r *Request, outcome *wire.Item) {
 	l.requests.Remove(&r.entry)
 	l.unfinishedBytes -= int64(r.PayloadBytes + len(r.Input))
 	l.countRoute(r, -1)
+	l.memory.countCheckpoint(r, -1)
+	if l.requests.Len() == 0 {
+		l.memory.waitingStreams = nil // no inventory follows
+	}
 	l.disk.countIntent(r, -1)
 	stageTime := wire.FromMicroseconds(wire.SumStageMicroseconds(outcome.Timings))
-	if outcome.Failure != nil || r.Retry != nil || r.postponedCount > 0 {
+	if outcome.Failure != nil || r.Retry != nil || r.postponedCount > 0 || r.hasWaited {
 		stageTime = admission.UnknownStageTime
 	}
 	r.LoggedState = LoggedState{} // its input keeps a whole message in memory

@@ -90,7 +90,7 @@ const (
 	ItemKind_ITEM_KIND_INTENT ItemKind = 4
 	// The run under nonce has not started and never will.
 	ItemKind_ITEM_KIND_REVOCATION ItemKind = 5
-	// The host has dropped the item, which needs the unavailable object store.
+	// The host has dropped the item, which needs the unavailable object store. With size_bytes, outputs of that size did not fit in the queue at step.
 	ItemKind_ITEM_KIND_POSTPONEMENT ItemKind = 6
 )
 
@@ -1052,7 +1052,9 @@ type Probe struct {
 	// From the coordinator, while the host reports other roles.
 	Assignment *Assignment `protobuf:"bytes,14,opt,name=assignment,proto3" json:"assignment,omitempty"`
 	// As ToGateway.is_store_in_use.
-	IsStoreInUse  bool `protobuf:"varint,31,opt,name=is_store_in_use,json=isStoreInUse,proto3" json:"is_store_in_use,omitempty"`
+	IsStoreInUse bool `protobuf:"varint,31,opt,name=is_store_in_use,json=isStoreInUse,proto3" json:"is_store_in_use,omitempty"`
+	// If not 0, the host drops an item with a large output that is not logged, once its OutputQueue has this size.
+	MaxQueueBytes int64 `protobuf:"varint,40,opt,name=max_queue_bytes,json=maxQueueBytes,proto3" json:"max_queue_bytes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1162,6 +1164,13 @@ func (x *Probe) GetIsStoreInUse() bool {
 		return x.IsStoreInUse
 	}
 	return false
+}
+
+func (x *Probe) GetMaxQueueBytes() int64 {
+	if x != nil {
+		return x.MaxQueueBytes
+	}
+	return 0
 }
 
 // Cancellations lists the requests of a cell that a host should put in no further batch.
@@ -1426,13 +1435,14 @@ func (x *StageReport) GetLimitedWorkers() uint32 {
 	return 0
 }
 
-// Inventory has one element per item in each of its repeated fields.
+// Inventory has one element per item in each of terms, sequences and bases.
 type Inventory struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Round         uint64                 `protobuf:"varint,1,opt,name=round,proto3" json:"round,omitempty"`
 	Terms         []uint64               `protobuf:"varint,2,rep,packed,name=terms,proto3" json:"terms,omitempty"`
 	Sequences     []uint64               `protobuf:"fixed64,3,rep,packed,name=sequences,proto3" json:"sequences,omitempty"`
 	Bases         []uint32               `protobuf:"varint,4,rep,packed,name=bases,proto3" json:"bases,omitempty"`
+	OutputQueues  []*OutputQueue         `protobuf:"bytes,10,rep,name=output_queues,json=outputQueues,proto3" json:"output_queues,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1495,6 +1505,74 @@ func (x *Inventory) GetBases() []uint32 {
 	return nil
 }
 
+func (x *Inventory) GetOutputQueues() []*OutputQueue {
+	if x != nil {
+		return x.OutputQueues
+	}
+	return nil
+}
+
+// OutputQueue sums the large outputs that a host holds for one stream at one stage, for all cells.
+type OutputQueue struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Stream        uint32                 `protobuf:"varint,1,opt,name=stream,proto3" json:"stream,omitempty"`
+	Stage         uint32                 `protobuf:"varint,2,opt,name=stage,proto3" json:"stage,omitempty"`
+	SizeBytes     int64                  `protobuf:"varint,3,opt,name=size_bytes,json=sizeBytes,proto3" json:"size_bytes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *OutputQueue) Reset() {
+	*x = OutputQueue{}
+	mi := &file_internal_protocol_wire_dispatch_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *OutputQueue) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*OutputQueue) ProtoMessage() {}
+
+func (x *OutputQueue) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_protocol_wire_dispatch_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use OutputQueue.ProtoReflect.Descriptor instead.
+func (*OutputQueue) Descriptor() ([]byte, []int) {
+	return file_internal_protocol_wire_dispatch_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *OutputQueue) GetStream() uint32 {
+	if x != nil {
+		return x.Stream
+	}
+	return 0
+}
+
+func (x *OutputQueue) GetStage() uint32 {
+	if x != nil {
+		return x.Stage
+	}
+	return 0
+}
+
+func (x *OutputQueue) GetSizeBytes() int64 {
+	if x != nil {
+		return x.SizeBytes
+	}
+	return 0
+}
+
 // HostEvent is for the timeline.
 type HostEvent struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1507,7 +1585,7 @@ type HostEvent struct {
 
 func (x *HostEvent) Reset() {
 	*x = HostEvent{}
-	mi := &file_internal_protocol_wire_dispatch_proto_msgTypes[15]
+	mi := &file_internal_protocol_wire_dispatch_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1519,7 +1597,7 @@ func (x *HostEvent) String() string {
 func (*HostEvent) ProtoMessage() {}
 
 func (x *HostEvent) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_wire_dispatch_proto_msgTypes[15]
+	mi := &file_internal_protocol_wire_dispatch_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1532,7 +1610,7 @@ func (x *HostEvent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HostEvent.ProtoReflect.Descriptor instead.
 func (*HostEvent) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_wire_dispatch_proto_rawDescGZIP(), []int{15}
+	return file_internal_protocol_wire_dispatch_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *HostEvent) GetKind() int32 {
@@ -1636,7 +1714,7 @@ const file_internal_protocol_wire_dispatch_proto_rawDesc = "" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x1a\n" +
 	"\bsequence\x18\x03 \x01(\x06R\bsequence\x12\x1d\n" +
 	"\n" +
-	"is_granted\x18\x04 \x01(\bR\tisGranted\"\xad\x03\n" +
+	"is_granted\x18\x04 \x01(\bR\tisGranted\"\xd5\x03\n" +
 	"\x05Probe\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\rR\x04cell\x12%\n" +
 	"\x0eleader_address\x18\x02 \x01(\tR\rleaderAddress\x12\x19\n" +
@@ -1650,7 +1728,8 @@ const file_internal_protocol_wire_dispatch_proto_rawDesc = "" +
 	"\n" +
 	"assignment\x18\x0e \x01(\v2\x16.vireo.wire.AssignmentR\n" +
 	"assignment\x12%\n" +
-	"\x0fis_store_in_use\x18\x1f \x01(\bR\fisStoreInUseJ\x04\b\x1e\x10\x1f\"C\n" +
+	"\x0fis_store_in_use\x18\x1f \x01(\bR\fisStoreInUse\x12&\n" +
+	"\x0fmax_queue_bytes\x18( \x01(\x03R\rmaxQueueBytesJ\x04\b\x1e\x10\x1f\"C\n" +
 	"\rCancellations\x12\x14\n" +
 	"\x05terms\x18\x01 \x03(\x04R\x05terms\x12\x1c\n" +
 	"\tsequences\x18\x02 \x03(\x06R\tsequences\"\xd7\x02\n" +
@@ -1677,12 +1756,19 @@ const file_internal_protocol_wire_dispatch_proto_rawDesc = "" +
 	"\asummary\x18\x03 \x01(\fR\asummary\x12)\n" +
 	"\x04role\x18\x05 \x01(\x0e2\x15.vireo.wire.ShardRoleR\x04role\x12.\n" +
 	"\x06canary\x18\f \x01(\v2\x16.vireo.v1.CanaryStatusR\x06canary\x12'\n" +
-	"\x0flimited_workers\x18\r \x01(\rR\x0elimitedWorkers\"k\n" +
+	"\x0flimited_workers\x18\r \x01(\rR\x0elimitedWorkers\"\xa9\x01\n" +
 	"\tInventory\x12\x14\n" +
 	"\x05round\x18\x01 \x01(\x04R\x05round\x12\x14\n" +
 	"\x05terms\x18\x02 \x03(\x04R\x05terms\x12\x1c\n" +
 	"\tsequences\x18\x03 \x03(\x06R\tsequences\x12\x14\n" +
-	"\x05bases\x18\x04 \x03(\rR\x05bases\"9\n" +
+	"\x05bases\x18\x04 \x03(\rR\x05bases\x12<\n" +
+	"\routput_queues\x18\n" +
+	" \x03(\v2\x17.vireo.wire.OutputQueueR\foutputQueues\"Z\n" +
+	"\vOutputQueue\x12\x16\n" +
+	"\x06stream\x18\x01 \x01(\rR\x06stream\x12\x14\n" +
+	"\x05stage\x18\x02 \x01(\rR\x05stage\x12\x1d\n" +
+	"\n" +
+	"size_bytes\x18\x03 \x01(\x03R\tsizeBytes\"9\n" +
 	"\tHostEvent\x12\x12\n" +
 	"\x04kind\x18\x01 \x01(\x05R\x04kind\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage*O\n" +
@@ -1712,7 +1798,7 @@ func file_internal_protocol_wire_dispatch_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_protocol_wire_dispatch_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_internal_protocol_wire_dispatch_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
+var file_internal_protocol_wire_dispatch_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
 var file_internal_protocol_wire_dispatch_proto_goTypes = []any{
 	(ShardRole)(0),               // 0: vireo.wire.ShardRole
 	(ItemKind)(0),                // 1: vireo.wire.ItemKind
@@ -1731,15 +1817,16 @@ var file_internal_protocol_wire_dispatch_proto_goTypes = []any{
 	(*HostStatus)(nil),           // 14: vireo.wire.HostStatus
 	(*StageReport)(nil),          // 15: vireo.wire.StageReport
 	(*Inventory)(nil),            // 16: vireo.wire.Inventory
-	(*HostEvent)(nil),            // 17: vireo.wire.HostEvent
-	(*Leadership)(nil),           // 18: vireo.wire.Leadership
-	(*StageEffect)(nil),          // 19: vireo.wire.StageEffect
-	(*Retry)(nil),                // 20: vireo.wire.Retry
-	(*vireov1.Error)(nil),        // 21: vireo.v1.Error
-	(*vireov1.CanaryStatus)(nil), // 22: vireo.v1.CanaryStatus
+	(*OutputQueue)(nil),          // 17: vireo.wire.OutputQueue
+	(*HostEvent)(nil),            // 18: vireo.wire.HostEvent
+	(*Leadership)(nil),           // 19: vireo.wire.Leadership
+	(*StageEffect)(nil),          // 20: vireo.wire.StageEffect
+	(*Retry)(nil),                // 21: vireo.wire.Retry
+	(*vireov1.Error)(nil),        // 22: vireo.v1.Error
+	(*vireov1.CanaryStatus)(nil), // 23: vireo.v1.CanaryStatus
 }
 var file_internal_protocol_wire_dispatch_proto_depIdxs = []int32{
-	18, // 0: vireo.wire.DispatchMessage.leadership:type_name -> vireo.wire.Leadership
+	19, // 0: vireo.wire.DispatchMessage.leadership:type_name -> vireo.wire.Leadership
 	3,  // 1: vireo.wire.DispatchMessage.hello:type_name -> vireo.wire.HostHello
 	9,  // 2: vireo.wire.DispatchMessage.transfer:type_name -> vireo.wire.Transfer
 	7,  // 3: vireo.wire.DispatchMessage.ping:type_name -> vireo.wire.HostLoad
@@ -1751,22 +1838,23 @@ var file_internal_protocol_wire_dispatch_proto_depIdxs = []int32{
 	8,  // 9: vireo.wire.HostLoad.shards:type_name -> vireo.wire.ShardLoad
 	10, // 10: vireo.wire.Transfer.items:type_name -> vireo.wire.Item
 	1,  // 11: vireo.wire.Item.kind:type_name -> vireo.wire.ItemKind
-	19, // 12: vireo.wire.Item.effects:type_name -> vireo.wire.StageEffect
-	20, // 13: vireo.wire.Item.retry:type_name -> vireo.wire.Retry
-	21, // 14: vireo.wire.Item.failure:type_name -> vireo.v1.Error
+	20, // 12: vireo.wire.Item.effects:type_name -> vireo.wire.StageEffect
+	21, // 13: vireo.wire.Item.retry:type_name -> vireo.wire.Retry
+	22, // 14: vireo.wire.Item.failure:type_name -> vireo.v1.Error
 	13, // 15: vireo.wire.Probe.cancellations:type_name -> vireo.wire.Cancellations
 	5,  // 16: vireo.wire.Probe.roster:type_name -> vireo.wire.Roster
 	4,  // 17: vireo.wire.Probe.assignment:type_name -> vireo.wire.Assignment
 	15, // 18: vireo.wire.HostStatus.stages:type_name -> vireo.wire.StageReport
 	16, // 19: vireo.wire.HostStatus.inventory:type_name -> vireo.wire.Inventory
-	17, // 20: vireo.wire.HostStatus.events:type_name -> vireo.wire.HostEvent
+	18, // 20: vireo.wire.HostStatus.events:type_name -> vireo.wire.HostEvent
 	0,  // 21: vireo.wire.StageReport.role:type_name -> vireo.wire.ShardRole
-	22, // 22: vireo.wire.StageReport.canary:type_name -> vireo.v1.CanaryStatus
-	23, // [23:23] is the sub-list for method output_type
-	23, // [23:23] is the sub-list for method input_type
-	23, // [23:23] is the sub-list for extension type_name
-	23, // [23:23] is the sub-list for extension extendee
-	0,  // [0:23] is the sub-list for field type_name
+	23, // 22: vireo.wire.StageReport.canary:type_name -> vireo.v1.CanaryStatus
+	17, // 23: vireo.wire.Inventory.output_queues:type_name -> vireo.wire.OutputQueue
+	24, // [24:24] is the sub-list for method output_type
+	24, // [24:24] is the sub-list for method input_type
+	24, // [24:24] is the sub-list for extension type_name
+	24, // [24:24] is the sub-list for extension extendee
+	0,  // [0:24] is the sub-list for field type_name
 }
 
 func init() { file_internal_protocol_wire_dispatch_proto_init() }
@@ -1782,7 +1870,7 @@ func file_internal_protocol_wire_dispatch_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_protocol_wire_dispatch_proto_rawDesc), len(file_internal_protocol_wire_dispatch_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   16,
+			NumMessages:   17,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

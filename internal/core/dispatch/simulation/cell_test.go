@@ -7,6 +7,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	pb "example.com/vireo/api/vireov1"
+	"example.com/vireo/internal/core/admission"
 	"example.com/vireo/internal/core/dispatch"
 	"example.com/vireo/internal/planning/baseline"
 	"example.com/vireo/internal/protocol/wire"
@@ -100,6 +101,9 @@ func (c *cell) elect(n *node) {
 	})}
 	c.leader, l.leader, l.dispatched = l, l, map[*request]*dispatch.Request{}
 	l.chain = c.chain
+	if w.memoryBytes > 0 {
+		l.core.GrantCredit(h.getTime(), 0, &wire.Demand{}, admission.State{MemoryBytes: w.memoryBytes})
+	}
 	for _, r := range w.requests {
 		if c.unfinished[r.id] == r {
 			recovered := l.newRequest(r)

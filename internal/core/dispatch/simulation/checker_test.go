@@ -166,6 +166,9 @@ func (w *world) observeReports(source *process, transfer *wire.Transfer) {
 		if report.Kind != wire.ItemKind_ITEM_KIND_WORK && report.Base < r.logged.Step {
 			w.counters["reports with an old base"]++
 		}
+		if report.Kind == wire.ItemKind_ITEM_KIND_POSTPONEMENT && report.SizeBytes > 0 {
+			w.counters["dropped outputs"]++
+		}
 	}
 }
 

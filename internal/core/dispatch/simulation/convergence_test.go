@@ -58,7 +58,7 @@ func (w *world) checkConvergence() {
 func isUnfinished(r *request) bool { return r.cell.unfinished[r.id] == r }
 
 func (w *world) finishRequests() bool {
-	isFinished := w.waitUntil(w.now+maxRecoveryTime, func() bool { return !slices.ContainsFunc(w.requests, isUnfinished) })
+	isFinished := w.waitUntil(w.now+maxRecoveryTime+w.backlogTime, func() bool { return !slices.ContainsFunc(w.requests, isUnfinished) })
 	if index := slices.IndexFunc(w.requests, isUnfinished); index >= 0 {
 		w.reportViolation("no_outcome", "%s is at step %d, and the faults ended at %v", w.requests[index].name, w.requests[index].logged.Step, w.healedAt)
 	}

@@ -225,6 +225,7 @@ func (w *world) runHandler(r *request, step int, input string) (status wire.Item
 	if step == r.oddStep { // the checker counts an output's steps
 		output += strings.Repeat("/skipped", len(r.route)-len(r.listEnteredStages(len(r.route))))
 	}
+	output += w.outputPadding
 	r.outputs[output] = true
 	return status, output
 }

@@ -99,6 +99,11 @@ type world struct {
 	faultCount   int
 	// minority holds the nodes that a lasting partition cuts off. None of them is elected.
 	minority []*node
+	// If memoryBytes is not 0, it is the limit of each log node, and each stage adds outputPadding to its output.
+	memoryBytes   uint64
+	outputPadding string
+	// backlogTime extends maxRecoveryTime for requests that wait for memory.
+	backlogTime time.Duration
 	// traceOutput may be nil.
 	traceOutput io.Writer
 	violation   error

@@ -1,0 +1,150 @@
+package dispatch
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"example.com/vireo/internal/protocol/wire"
+)
+
+// This file keeps the outputs of accepted requests within the cell's byte budget. The outputs of one stream at one stage
+// may take a multiple of the free memory, so the largest queue reaches its limit first. A further output is dropped, as if it
+// were lost, and an inventory sends its request again once that queue is shorter. A shorter queue always takes outputs, so every route drains.
+
+const (
+	queueBytesPerFreeByte = 8
+	// However full the budget is, all outputs may take 1/minOutputDivisor of it, and each queue 1/minQueueDivisor.
+	minOutputDivisor, minQueueDivisor = 4, 128
+)
+
+// queueKey names the requests of one stream at one stage.
+type queueKey struct{ stream, stage uint32 }
+
+func (r *Request) getQueueKey(step uint32) queueKey { return queueKey{uint32(r.Stream), r.Route[step]} }
+
+// queueSizes holds the size of the outputs in each queue.
+type queueSizes map[queueKey]int64
+
+// add omits a small output, which admission's overhead for each request covers. It returns the change.
+func (s queueSizes) add(key queueKey, count int64, outputBytes int) (addedBytes int64) {
+	if outputBytes > smallOutputBytes {
+		addedBytes = count * int64(outputBytes)
+		s[key] += addedBytes
+	}
+	return addedBytes
+}
+
+// memoryClaim is for an output of sizeBytes in queue. The zero claim always fits.
+type memoryClaim struct {
+	queue     queueKey
+	sizeBytes int
+}
+
+type memoryBudget struct {
+	byteLimit int64
+	// checkpoints covers the inputs that the log holds, and checkpointBytes is their sum.
+	checkpoints     queueSizes
+	checkpointBytes int64
+	// waitingStreams had a request that the last inventory did not send for lack of memory.
+	waitingStreams []uint32
+}
+
+func (b *memoryBudget) countCheckpoint(r *Request, count int64) {
+	if len(r.Input) > 0 {
+		b.checkpointBytes += b.checkpoints.add(r.getQueueKey(r.Step), count, len(r.Input))
+	}
+}
+
+// computeQueueLimit covers the requests of this cell.
+func (b *memoryBudget) computeQueueLimit(freeBytes int64) int64 {
+	return max(queueBytesPerFreeByte*freeBytes, b.byteLimit/minQueueDivisor)
+}
+
+// limitGrant keeps new requests from taking the memory that accepted ones wait for. Other streams keep their reservations.
+func (b *memoryBudget) limitGrant(grant *wire.Grant) {
+	if len(b.waitingStreams) > 0 {
+		grant.Bytes, grant.StreamsOverByteShare = min(grant.Bytes, 0), slices.Concat(grant.StreamsOverByteShare, b.waitingStreams)
+		slices.Sort(grant.StreamsOverByteShare)
+	}
+}
+
+func (l *Leader) countFreeMemoryBytes() int64 {
+	payloadBytes := l.unfinishedBytes - l.memory.checkpointBytes
+	return max(l.memory.byteLimit, payloadBytes+l.memory.byteLimit/minOutputDivisor) - l.CountUnfinishedBytes()
+}
+
+// checkMemory reports whether r may have a checkpoint with inputBytes at step. If not, r waits until it may.
+func (l *Leader) checkMemory(r *Request, step uint32, inputBytes int) bool {
+	if r.HasIntent || int(step) >= len(r.Route) || inputBytes <= max(len(r.Input), smallOutputBytes) ||
+		l.memory.checkpoints[r.getQueueKey(step)] < l.memory.computeQueueLimit(l.countFreeMemoryBytes()) {
+		return true
+	}
+	r.dropOutput(step, inputBytes)
+	return false
+}
+
+func (r *Request) dropOutput(step uint32, sizeBytes int) {
+	r.droppedOutput, r.hasWaited = memoryClaim{r.getQueueKey(step), sizeBytes}, true
+}
+
+// memoryForecast is the memory once the requests that were sent again have their outputs.
+type memoryForecast struct {
+	budget    *memoryBudget
+	freeBytes int64
+	queues    queueSizes
+}
+
+func (l *Leader) startMemoryForecast() *memoryForecast {
+	f := &memoryForecast{budget: &l.memory, freeBytes: l.countFreeMemoryBytes(), queues: queueSizes{}}
+	for _, h := range l.hosts {
+		if h.answeredRound == l.inventory.round {
+			for _, queue := range h.outputQueues {
+				f.queues[queueKey{queue.Stream, queue.Stage}] += queue.SizeBytes / int64(l.config.CellCount)
+			}
+		}
+	}
+	for key, sizeBytes := range l.memory.checkpoints {
+		f.queues[key] = max(f.queues[key], sizeBytes)
+	}
+	l.memory.waitingStreams = nil
+	return f
+}
+
+func (f *memoryForecast) addClaim(claim memoryClaim) {
+	f.freeBytes -= f.queues.add(claim.queue, 1, claim.sizeBytes)
+}
+
+// checkClaim reports whether the queue of claim is below half of its limit, so that the output is rarely dropped again.
+func (f *memoryForecast) checkClaim(claim memoryClaim) bool {
+	fits := claim.sizeBytes == 0 || 2*f.queues[claim.queue] < f.budget.computeQueueLimit(f.freeBytes)
+	if !fits && !slices.Contains(f.budget.waitingStreams, claim.queue.stream) {
+		f.budget.waitingStreams = append(f.budget.waitingStreams, claim.queue.stream)
+	}
+	return fits
+}
+
+// dropExcessOutput leaves message to its leader, and returns true, if its queue is full and the log does not hold its output.
+func (d *Dispatcher) dropExcessOutput(now time.Duration, message *wire.Item, outputBytes int) bool {
+	limit := d.getCell(message.Cell).queueByteLimit
+	if outputBytes <= smallOutputBytes || message.Step == message.Base || limit == 0 || d.outputQueues[getItemQueueKey(message)] < limit {
+		return false
+	}
+	d.report(now, wire.ItemKind_ITEM_KIND_POSTPONEMENT, message).SizeBytes = int64(outputBytes)
+	return true
+}
+
+func getItemQueueKey(message *wire.Item) queueKey { return queueKey{message.Stream, message.Route[0]} }
+
+func (d *Dispatcher) listOutputQueues() (queues []*wire.OutputQueue) {
+	for key, sizeBytes := range d.outputQueues {
+		if sizeBytes > 0 {
+			queues = append(queues, &wire.OutputQueue{Stream: key.stream, Stage: key.stage, SizeBytes: sizeBytes})
+		}
+	}
+	// A simulation needs a repeatable order.
+	slices.SortFunc(queues, func(a, b *wire.OutputQueue) int {
+		return cmp.Or(cmp.Compare(a.Stream, b.Stream), cmp.Compare(a.Stage, b.Stage))
+	})
+	return queues
+}

@@ -1,0 +1,107 @@
+package dispatch
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	pb "example.com/vireo/api/vireov1"
+	"example.com/vireo/internal/core/admission"
+	"example.com/vireo/internal/protocol/wire"
+)
+
+const testBudgetBytes = 90 * testOutputBytes
+
+// grantWithSmallBudget gives the cell testBudgetBytes.
+func (l *testLeader) grantWithSmallBudget() *wire.Grant {
+	return l.GrantCredit(l.now, 0, &wire.Demand{}, admission.State{MemoryBytes: uint64(6 * l.config.CellCount * testBudgetBytes)})
+}
+
+func TestCheckpointsStayWithinTheByteBudget(t *testing.T) {
+	l := startLeader("x")
+	l.editChain(func(chain *pb.Chain) {
+		chain.Streams = append(chain.Streams, &pb.Stream{Name: "other", DeadlineUs: 1e6})
+	})
+	requests, neighbour := l.recoverRequests(100), &Request{ID: RequestID{1, 100}, Route: []uint32{0, 1}, Stream: 1}
+	l.Recover(l.now, neighbour)
+	l.grantWithSmallBudget()
+	require.True(t, l.submitReport(requests[99], wire.ItemKind_ITEM_KIND_INTENT, 0))
+	for index, r := range requests[:98] {
+		require.Equal(t, index < 80, l.submitReport(r, wire.ItemKind_ITEM_KIND_CHECKPOINT, testOutputBytes), index)
+	}
+	require.False(t, l.submitReport(requests[98], wire.ItemKind_ITEM_KIND_INTENT, 0), "its output could not be dropped")
+	require.True(t, l.submitReport(requests[99], wire.ItemKind_ITEM_KIND_CHECKPOINT, testOutputBytes), "the stage cannot run again")
+	require.True(t, l.submitReport(neighbour, wire.ItemKind_ITEM_KIND_CHECKPOINT, testOutputBytes), "another stream has its own limit")
+
+	l.runWithEmptyInventories(2 * time.Second)
+	require.Empty(t, l.listSentSequences())
+	grant := l.grantWithSmallBudget()
+	require.Zero(t, grant.Bytes)
+	require.Positive(t, grant.ReservedBytes)
+	require.Equal(t, []uint32{0}, grant.StreamsOverByteShare)
+
+	l.CommitRecords(l.now, l.records)
+	for _, r := range requests[:80] {
+		require.True(t, l.submitReport(r, wire.ItemKind_ITEM_KIND_COMPLETION, testOutputBytes))
+	}
+	l.CommitRecords(l.now, l.TakeOutput(l.now).Records)
+	l.runWithEmptyInventories(2 * time.Second)
+	require.False(t, slices.ContainsFunc(requests[80:99], func(r *Request) bool { return !r.isResent }))
+	require.Empty(t, l.grantWithSmallBudget().StreamsOverByteShare)
+}
+
+func TestRequestOfADroppedOutputWaitsForItsQueue(t *testing.T) {
+	l := startLeader("x")
+	requests := l.recoverRequests(100)
+	l.grantWithSmallBudget()
+	for _, r := range requests {
+		l.handleReport(l.now, l.hosts[0], &wire.Item{
+			Kind: wire.ItemKind_ITEM_KIND_POSTPONEMENT, Term: r.ID.Term, Sequence: r.ID.Sequence, Step: 1, SizeBytes: testOutputBytes,
+		})
+	}
+	countSent := func(heldCount int) int {
+		heldBytes := int64(heldCount * testOutputBytes * l.config.CellCount)
+		l.scripted["x"].status.HeldBytes = heldBytes
+		for end := l.now + 2*time.Second; l.now < end; l.runFor(time.Millisecond) {
+			sequences := l.listSentSequences()
+			l.handleInventory(l.now, l.hosts[0], &wire.Inventory{
+				Round: l.inventory.round, Sequences: sequences, Terms: slices.Repeat([]uint64{1}, len(sequences)), Bases: make([]uint32, len(sequences)),
+				OutputQueues: []*wire.OutputQueue{{Stage: 1, SizeBytes: heldBytes}},
+			})
+		}
+		return len(l.listSentSequences())
+	}
+	require.Zero(t, countSent(80))
+	require.Equal(t, 22, countSent(50))
+	require.Equal(t, 72, countSent(0))
+}
+
+func TestHostDropsOnlyLargeUnloggedOutputsOfAFullQueue(t *testing.T) {
+	d := startDispatcher(t, pb.EffectMode_EFFECT_MODE_NONE, nil)
+	sequence := uint64(1)
+	isQueued := func(item *wire.Item, outputBytes int) bool {
+		sequence++
+		item.Term, item.Sequence, item.Step, item.Route, item.Input = 1, sequence, 1, []uint32{0}, make([]byte, outputBytes)
+		itemCount := d.stages[0].items.Len()
+		d.receive(d.now, 0, []*wire.Item{item})
+		return d.stages[0].items.Len() > itemCount
+	}
+	require.True(t, isQueued(&wire.Item{}, testOutputBytes), "a leader of an older build sets no limit")
+	d.HandleMessage(d.now, testLeaderLink, &wire.DispatchMessage{Term: 1, Probe: &wire.Probe{MaxQueueBytes: 2 * testOutputBytes}})
+	require.True(t, isQueued(&wire.Item{}, testOutputBytes))
+	require.False(t, isQueued(&wire.Item{}, testOutputBytes))
+	require.True(t, isQueued(&wire.Item{}, smallOutputBytes))
+	require.True(t, isQueued(&wire.Item{Base: 1}, testOutputBytes))
+	require.True(t, isQueued(&wire.Item{Stream: 1}, testOutputBytes))
+	d.runFor(10 * time.Millisecond)
+	require.Len(t, d.reports, 1)
+	require.EqualValues(t, testOutputBytes, d.reports[0].SizeBytes)
+	require.EqualValues(t, 3*testOutputBytes, d.takeInventory(d.cells[0], 1).OutputQueues[0].SizeBytes)
+
+	for _, visit := range slices.Collect(d.stages[0].items.All()) {
+		d.stages[0].removeItem(visit)
+	}
+	require.Empty(t, d.listOutputQueues())
+}
