@@ -1,9 +1,11 @@
-# ZC1: small checkpoints wait on a nearly full disk (open)
+# ZC1: small checkpoints waited on a nearly full disk
 
 **Found by** the tester of the fix of DC4: with 20 MiB free and a backlog of 25 MiB, none of 100 requests with 2-byte outputs finished.
 
-**Cause.** Since that fix, small outputs claim disk space. A first checkpoint frees nothing, so it may not use the room of `STATE`, and the completion that would free the payload is never reached.
+**Cause.** Since that fix, small outputs claim disk space. A first checkpoint frees nothing, so it could not use the room of `STATE`, and the completion that would free the payload was never reached.
 
-**Why it stays open.** No fix has been tried. The fix of DC4 stays, because that bug stopped a whole cell without any fault.
+**Fix.** A checkpoint counts the payload as freed if the whole backlog takes at most a third of the margin at its size. Without that condition, checkpoints could take the room that their completions need.
 
-**Test.** `storage/small_checkpoints_wait_for_state_space.py`, an expected failure.
+**Cost.** None. An intent still waits, because its output may be large and cannot be dropped; see [DC1](bug-DC1-postponed-state-stops-expiry.md).
+
+**Test.** `TestSmallFirstCheckpointsUseTheDiskSpaceOfTheState`. The tester's backlog now finishes in 3 s.

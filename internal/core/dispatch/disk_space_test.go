@@ -143,3 +143,17 @@ func TestReportsThatShrinkTheStateUseItsDiskSpace(t *testing.T) {
 		require.True(t, l.submitReport(requests[5], kind, outputBytes))
 	}
 }
+
+func TestSmallFirstCheckpointsUseTheDiskSpaceOfTheState(t *testing.T) {
+	l := startLeader("x")
+	var requests []*Request
+	for sequence := range uint64(100) {
+		requests = append(requests, &Request{ID: RequestID{1, sequence}, Route: []uint32{0, 1}, PayloadBytes: testOutputBytes})
+		l.Recover(l.now, requests[sequence])
+	}
+	l.SetDiskSpace(-testOutputBytes, 3<<20)
+	require.False(t, l.submitReport(requests[0], wire.ItemKind_ITEM_KIND_CHECKPOINT, testOutputBytes/10), "all of these would exceed a third of the margin")
+	for _, r := range requests {
+		require.True(t, l.submitReport(r, wire.ItemKind_ITEM_KIND_CHECKPOINT, 2*smallOutputBytes))
+	}
+}

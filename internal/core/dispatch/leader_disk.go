@@ -33,7 +33,7 @@ type diskBudget struct {
 // diskClaim asks for sizeBytes, after which marginBytes must remain free. The zero claim always fits.
 type diskClaim struct {
 	sizeBytes, marginBytes int64
-	// shrinksState means that the next state file shrinks by at least sizeBytes, so the claim may use that file's space.
+	// shrinksState means that the state shrinks by at least sizeBytes, now or with the completion, so the claim may use the next state file's space.
 	shrinksState bool
 }
 
@@ -84,14 +84,16 @@ func (b *diskBudget) buildReportClaim(r *Request, report *wire.Item, unfinishedC
 	}
 	isCheckpoint := report.Kind == wire.ItemKind_ITEM_KIND_CHECKPOINT
 	outputBytes, freedBytes := CountOutputBytes(report), len(r.Input)
-	if !isCheckpoint {
+	claim := diskClaim{sizeBytes: DiskBytesPerLoggedByte * int64(outputBytes)}
+	backlogBytes := int64(unfinishedCount) * claim.sizeBytes
+	// A checkpoint leads to the completion that frees the payload, unless such checkpoints take the space that the completions need.
+	if !isCheckpoint || backlogBytes <= b.marginBytes/3 {
 		freedBytes += r.PayloadBytes
 	}
-	claim := diskClaim{sizeBytes: DiskBytesPerLoggedByte * int64(outputBytes)}
 	claim.shrinksState = claim.sizeBytes <= int64(freedBytes)
 	switch {
 	case outputBytes <= smallOutputBytes: // no margin is needed if the whole backlog fits at this size
-		claim.marginBytes = min(b.marginBytes/3, int64(unfinishedCount)*claim.sizeBytes)
+		claim.marginBytes = min(b.marginBytes/3, backlogBytes)
 	case isCheckpoint && !claim.shrinksState:
 		claim.marginBytes = b.computeMargin(r, int(report.Step))
 	case outputBytes > freedBytes:

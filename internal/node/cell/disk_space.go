@@ -50,22 +50,35 @@ func (a *diskAccount) computeMemberFreeBytes(space *logpb.DiskSpace, proposedByt
 	return space.FreeBytes - dispatch.DiskBytesPerLoggedByte*proposedBytes
 }
 
-// computeFreeBytes returns the space of a majority of spaces.Active, which must not be empty. Members truncate their logs at different
-// times, so one that has less counts too if that explains the difference. One with a smaller disk does not hold up the cell.
-func (a *diskAccount) computeFreeBytes(spaces replica.DiskSpaces, proposedBytes int64) int64 {
-	var activeBytes []int64
-	for _, space := range spaces.Active {
-		activeBytes = append(activeBytes, a.computeMemberFreeBytes(space, proposedBytes))
-	}
-	slices.Sort(activeBytes)
-	majorityBytes := activeBytes[(len(activeBytes)-1)/2]
+// computeFreeBytes returns the space of a majority of spaces.Active, which must not be empty. Members truncate their logs and delete
+// expired files at different times, so one that has less counts too if that explains the difference. One with a smaller disk does not hold up the cell.
+func (a *diskAccount) computeFreeBytes(spaces replica.DiskSpaces, proposedBytes, marginBytes int64) int64 {
+	computeMemberBytes := func(space *logpb.DiskSpace) int64 { return a.computeMemberFreeBytes(space, proposedBytes) }
+	majorityBytes := findLowerMedian(spaces.Active, computeMemberBytes)
 	freeBytes := majorityBytes
 	for _, space := range slices.Concat(spaces.Active, spaces.Silent) {
-		if memberBytes := a.computeMemberFreeBytes(space, proposedBytes); memberBytes+space.ReclaimableBytes >= majorityBytes {
+		if memberBytes := computeMemberBytes(space); memberBytes+space.ReclaimableBytes >= majorityBytes {
 			freeBytes = min(freeBytes, memberBytes)
 		}
 	}
+	minCapacityBytes := findLowerMedian(spaces.Active, (*logpb.DiskSpace).GetCapacityBytes) - marginBytes
+	// A member that is catching up frees space as it goes, so its lag alone must not hold up the cell.
+	maxDeductedBytes := findLowerMedian(spaces.Active, func(space *logpb.DiskSpace) int64 { return space.FreeBytes - computeMemberBytes(space) }) + marginBytes
+	for _, space := range spaces.Active {
+		if space.CapacityBytes > minCapacityBytes {
+			freeBytes = min(freeBytes, max(computeMemberBytes(space), space.FreeBytes-maxDeductedBytes))
+		}
+	}
 	return freeBytes
+}
+
+func findLowerMedian(spaces []*logpb.DiskSpace, getValue func(*logpb.DiskSpace) int64) int64 {
+	var values []int64
+	for _, space := range spaces {
+		values = append(values, getValue(space))
+	}
+	slices.Sort(values)
+	return values[(len(values)-1)/2]
 }
 
 // countUnmeasuredBytes returns the most that computeMemberFreeBytes deducts for any member.
@@ -83,8 +96,9 @@ func (l *leader) updateDiskBudget() {
 		return
 	}
 	account.updateAt = l.now + diskUpdateInterval
-	freeBytes := account.computeFreeBytes(spaces, l.proposals.totalBytes)
-	l.core.SetDiskSpace(freeBytes, l.node.ledger.GetDiskMarginBytes())
+	marginBytes := l.node.ledger.GetDiskMarginBytes()
+	freeBytes := account.computeFreeBytes(spaces, l.proposals.totalBytes, marginBytes)
+	l.core.SetDiskSpace(freeBytes, marginBytes)
 	l.core.SetUnmeasuredDiskBytes(account.countUnmeasuredBytes(spaces, l.proposals.totalBytes))
 	if deniedCount := l.core.CountDeniedDiskClaims(); deniedCount > account.warnedCount && l.now >= account.warnAt {
 		account.warnedCount, account.warnAt = deniedCount, l.now+diskWarningInterval

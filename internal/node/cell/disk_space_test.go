@@ -26,10 +26,27 @@ func TestFreeDiskSpaceOfACell(t *testing.T) {
 		"a minority has a smaller disk":    {[]*logpb.DiskSpace{{FreeBytes: 9000}, {FreeBytes: 9000}, {FreeBytes: 1000, ReclaimableBytes: 100}}, 8500},
 		"a minority has a longer log":      {[]*logpb.DiskSpace{{FreeBytes: 9000}, {FreeBytes: 9000}, {FreeBytes: 1000, ReclaimableBytes: 8100}}, 500},
 	} {
-		require.Equal(t, test.expected, account.computeFreeBytes(replica.DiskSpaces{Active: test.spaces}, proposedBytes), name)
+		require.Equal(t, test.expected, account.computeFreeBytes(replica.DiskSpaces{Active: test.spaces}, proposedBytes, 0), name)
 	}
 	require.EqualValues(t, 500, account.computeFreeBytes(replica.DiskSpaces{
 		Active: []*logpb.DiskSpace{{FreeBytes: 9000}, {FreeBytes: 9000}}, Silent: []*logpb.DiskSpace{{FreeBytes: 1000, ReclaimableBytes: 8100}},
-	}, proposedBytes), "a silent member has a longer log")
+	}, proposedBytes, 0), "a silent member has a longer log")
 	require.EqualValues(t, 100, account.countUnmeasuredBytes(replica.DiskSpaces{Active: []*logpb.DiskSpace{{Index: 11}, {Index: 12}}}, proposedBytes))
+}
+
+func TestMemberThatDeletesExpiredFilesLaterLimitsTheFreeSpace(t *testing.T) {
+	const marginBytes = 1000
+	for capacityBytes, expected := range map[int64]int64{20_000: 100, 19_500: 100, 18_000: 9000} {
+		ahead := &logpb.DiskSpace{FreeBytes: 9000, CapacityBytes: 20_000}
+		spaces := replica.DiskSpaces{Active: []*logpb.DiskSpace{ahead, ahead, {FreeBytes: 100, CapacityBytes: capacityBytes}}}
+		require.Equal(t, expected, new(diskAccount).computeFreeBytes(spaces, 0, marginBytes), capacityBytes)
+	}
+}
+
+func TestLagOfAMemberDoesNotUseUpTheFreeSpace(t *testing.T) {
+	var account diskAccount
+	account.recordCommit(11, 1_000_000)
+	current := &logpb.DiskSpace{Index: 11, FreeBytes: 9000, CapacityBytes: 20_000}
+	spaces := replica.DiskSpaces{Active: []*logpb.DiskSpace{current, current, {Index: 10, FreeBytes: 9000, CapacityBytes: 20_000}}}
+	require.EqualValues(t, 8000, account.computeFreeBytes(spaces, 1_000_000, 1000))
 }

@@ -18,8 +18,8 @@
 //   - After a crash, the record store returns to the state file's manifest.
 //     Pebble may be ahead of it. Replay then writes the same keys and values
 //     again, and until it has, feed reads ignore them.
-//   - Only data that the state file already counts as expired is deleted, so no
-//     restart can need it.
+//   - Only data that the state file or an expiry marker already counts as expired
+//     is deleted, so no restart can need it.
 //   - After a storage error every call that needs a store fails.
 //
 // keys.go describes Pebble's keys, statefile.go the state file and directory.go

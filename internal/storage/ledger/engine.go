@@ -41,7 +41,7 @@ type task struct {
 	// inspect, if not nil, is called with the state after every earlier task, once the store holds those.
 	inspect func(*state)
 	// afterFlush, if not nil, makes that state durable; see persistRequest.
-	afterFlush func()
+	afterFlush func(error)
 }
 
 // engine is an open store and the goroutines that maintain it. Restore replaces
@@ -64,11 +64,16 @@ type engine struct {
 	// Only Flush and Snapshot add further ones.
 	persistCount   atomic.Int32
 	stateFileBytes atomic.Int64
-	// unflushedBytes were written to Pebble since the last capture.
+	// postponedOverheadBytes is 0 unless the last state file did not fit. It is then that file's size without the unfinished requests.
+	postponedOverheadBytes atomic.Int64
+	// expiryMarkers and listing belong to the persister.
+	expiryMarkers *expiryMarkers
+	listing       directoryListing
+	// unflushedBytes were written to Pebble since the last flush began.
 	unflushedBytes atomic.Int64
 	// maxUnflushedBytes is the size of all memtables.
 	maxUnflushedBytes int64
-	// manifest is the state file's.
+	// manifest is that of the last persist.
 	manifest atomic.Pointer[wire.RecordManifest]
 	// deletedFeedEnds maps each feed to the offset before which the persister has deleted it.
 	deletedFeedEnds sync.Map
@@ -88,12 +93,16 @@ func openEngine(directory string, options Options, progress *progress) (*engine,
 	if err != nil {
 		return nil, position{}, err
 	}
+	markers, err := loadExpiryMarkers(options.FS, directory, saved)
+	if err != nil {
+		return nil, position{}, err
+	}
 	records, err := recordstore.Open(options.FS, directory, saved.Records)
 	if err != nil {
 		return nil, position{}, err
 	}
 	e := &engine{
-		directory: directory, options: options, progress: progress, records: records,
+		directory: directory, options: options, progress: progress, records: records, expiryMarkers: markers,
 		writer:          writer{state: state, encoder: newEncoder(), capturedClockUS: state.clockUS},
 		tasks:           make(chan task, maxQueuedTasks),
 		queueBytes:      semaphore.NewWeighted(maxQueuedBytes),
@@ -210,13 +219,8 @@ func (e *engine) inspectState(inspect func(*state)) {
 // flush makes the state after every submitted task durable, and then runs use on the
 // persister, so that none of that state's files is replaced or deleted meanwhile.
 func (e *engine) flush(use func() error) error {
-	// A running persist is about to free the space of one state file.
-	if e.persistCount.Load() == 0 && !e.hasRoomToPersist(e.progress.stored.Load().unfinishedBytes) {
-		return ErrNoDiskSpace
-	}
 	result := make(chan error, 1)
-	e.submit(task{afterFlush: func() {
-		err := e.progress.getError()
+	e.submit(task{afterFlush: func(err error) {
 		if err == nil {
 			err = use()
 		}

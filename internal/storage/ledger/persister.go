@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"time"
@@ -16,10 +17,11 @@ const feedErasureInterval = time.Minute
 
 // persistRequest is a state whose writes the writer has committed.
 type persistRequest struct {
-	state      *wire.LedgerState
-	generation *recordstore.Generation
-	// afterFlush, if not nil, runs once the state is durable or the ledger has failed.
-	afterFlush func()
+	state           *wire.LedgerState
+	unfinishedBytes int
+	generation      *recordstore.Generation
+	// afterFlush, if not nil, takes nil once the state is durable, or else ErrNoDiskSpace or the ledger's failure.
+	afterFlush func(error)
 }
 
 func (e *engine) startPersist(request persistRequest) {
@@ -84,16 +86,20 @@ func (e *engine) runMerger(ctx, dbFailure context.Context) {
 }
 
 func (e *engine) persist(request persistRequest) {
-	e.report("persist the state", e.writeState(request))
+	err := e.writeState(request)
+	if !errors.Is(err, ErrNoDiskSpace) {
+		e.report("persist the state", err)
+	}
+	e.listing.isCurrent = false
 	e.measureDiskSpace()
 	e.persistCount.Add(-1)
 	if request.afterFlush != nil {
-		request.afterFlush()
+		request.afterFlush(cmp.Or(e.progress.getError(), err))
 	}
 }
 
 func (e *engine) writeState(request persistRequest) error {
-	if err := e.flushDB(); err != nil {
+	if err := e.progress.getError(); err != nil {
 		return errors.Join(err, request.generation.Discard())
 	}
 	state := request.state
@@ -102,21 +108,48 @@ func (e *engine) writeState(request persistRequest) error {
 		return err
 	}
 	state.Records = manifest
-	content, err := encodeState(state)
-	if err != nil {
-		return err
-	}
-	if err := writeStateFile(e.options.FS, e.directory, content); err != nil {
-		return err
-	}
 	e.manifest.Store(manifest)
-	e.stateFileBytes.Store(int64(len(content)))
+	stateBytes := int64(stateHeaderSize + state.SizeVT())
+	if err := e.replaceStateFile(state, stateBytes); errors.Is(err, ErrNoDiskSpace) {
+		e.postponedOverheadBytes.Store(stateBytes - int64(request.unfinishedBytes))
+		return cmp.Or(e.removeExpiredRecords(obsoleteNames, state.ClockUs), err)
+	} else if err != nil {
+		return err
+	}
+	e.postponedOverheadBytes.Store(0)
+	e.stateFileBytes.Store(stateBytes)
 	e.progress.durable.Store(&view{index: state.Index, term: state.Term})
-	err = errors.Join(e.records.RemoveObsolete(obsoleteNames), e.deleteFeedBefore(EffectFeed, state.FeedStart))
+	err = errors.Join(e.expiryMarkers.removeAll(), e.records.RemoveObsolete(obsoleteNames), e.deleteFeedBefore(EffectFeed, state.FeedStart))
 	for _, feed := range state.OutcomeFeeds {
 		err = errors.Join(err, e.deleteFeedBefore(feed.Stream, feed.Start))
 	}
 	return err
+}
+
+// replaceStateFile keeps the previous file if it returns ErrNoDiskSpace.
+func (e *engine) replaceStateFile(state *wire.LedgerState, stateBytes int64) error {
+	if !e.hasRoomToPersist(stateBytes) {
+		return ErrNoDiskSpace
+	}
+	if err := e.flushDB(); err != nil {
+		return err
+	}
+	content, err := encodeState(state)
+	if err != nil {
+		return err
+	}
+	return writeStateFile(e.options.FS, e.directory, content)
+}
+
+// removeExpiredRecords frees space without a new state file, which may need that space.
+func (e *engine) removeExpiredRecords(obsoleteNames []string, clockUS int64) error {
+	if len(obsoleteNames) == 0 {
+		return nil
+	}
+	if err := e.expiryMarkers.write(e.progress.durable.Load().index, clockUS); err != nil {
+		return err
+	}
+	return e.records.RemoveExpired(obsoleteNames)
 }
 
 // flushDB ends with the ledger's failure too, because Pebble retries a failed
@@ -125,6 +158,7 @@ func (e *engine) flushDB() error {
 	if err := e.progress.getError(); err != nil {
 		return err
 	}
+	defer e.unflushedBytes.Add(-e.unflushedBytes.Load())
 	flushed, err := e.db.AsyncFlush()
 	if err != nil {
 		return err

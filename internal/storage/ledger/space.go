@@ -9,6 +9,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"example.com/vireo/internal/storage/raftlog/logpb"
+	"example.com/vireo/internal/storage/raftlog/snapshot"
 )
 
 const (
@@ -53,7 +54,32 @@ func (e *engine) measureDiskSpace() {
 	// The next state file is written beside the current one, and must leave room for its own successor.
 	stateBytes := stored.unfinishedBytes + max(stored.unfinishedBytes-e.stateFileBytes.Load(), 0)
 	e.progress.diskMarginBytes.Store(computeMarginBytes(usage))
-	e.progress.diskSpace.Store(&logpb.DiskSpace{Index: stored.index, FreeBytes: int64(usage.AvailBytes) - stateBytes - memoryBytes, ReclaimableBytes: memoryBytes})
+	e.progress.diskSpace.Store(&logpb.DiskSpace{
+		Index: stored.index, FreeBytes: int64(usage.AvailBytes) - stateBytes - memoryBytes, ReclaimableBytes: memoryBytes,
+		CapacityBytes: int64(usage.AvailBytes) + e.measureFileBytes(usage),
+	})
+}
+
+// directoryListing is the size of the ledger's files at a time when the disk had availableBytes.
+type directoryListing struct {
+	fileBytes, availableBytes int64
+	isCurrent                 bool
+}
+
+// measureFileBytes lists the files only after a persist, or if the available space has changed by an eighth. A store can have tens of thousands.
+func (e *engine) measureFileBytes(usage vfs.DiskUsage) int64 {
+	availableBytes := int64(usage.AvailBytes)
+	if change := availableBytes - e.listing.availableBytes; e.listing.isCurrent && max(change, -change) < max(availableBytes, computeMarginBytes(usage))/8 {
+		return e.listing.fileBytes
+	}
+	// The listing fails if a file is deleted meanwhile.
+	if files, err := snapshot.ListFiles(e.options.FS, e.directory); err == nil {
+		e.listing = directoryListing{availableBytes: availableBytes, isCurrent: true}
+		for _, file := range files {
+			e.listing.fileBytes += file.SizeBytes
+		}
+	}
+	return e.listing.fileBytes
 }
 
 // countMemTableBytes returns an upper bound of what Pebble has not written to its files.
@@ -74,10 +100,14 @@ func computeMarginBytes(usage vfs.DiskUsage) int64 {
 	return int64(min(usage.TotalBytes/12, maxMarginBytes))
 }
 
-// hasRoomToPersist leaves room for the log, which grows while a large state is written.
+// computeLogRoomBytes returns the room to leave for the log, which grows while a large state is written.
+func computeLogRoomBytes(usage vfs.DiskUsage, stateBytes int64) int64 {
+	return min(stateBytes/8, computeMarginBytes(usage)/3)
+}
+
 func (e *engine) hasRoomToPersist(stateBytes int64) bool {
 	usage, err := e.options.FS.GetDiskUsage(e.directory)
-	return err != nil || int64(usage.AvailBytes) >= stateBytes+min(stateBytes/8, computeMarginBytes(usage)/3)
+	return err != nil || int64(usage.AvailBytes) >= stateBytes+computeLogRoomBytes(usage, stateBytes)
 }
 
 // GetIndexMemoryRatio returns the memory that the index of the retained outcomes

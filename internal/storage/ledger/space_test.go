@@ -5,11 +5,13 @@ import (
 	"os"
 	"strings"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
 
 	pb "example.com/vireo/api/vireov1"
@@ -177,4 +179,70 @@ func TestSnapshotWithoutDiskSpaceDoesNotFailTheLedger(t *testing.T) {
 	disk.availableBytes.Store(200_000)
 	_, err = f.Snapshot("/snapshot")
 	require.NoError(t, err)
+}
+
+func TestExpiredOutcomesLeaveTheDiskWhileTheStateDoesNotFit(t *testing.T) {
+	memory := vfs.NewCrashableMem()
+	disk := diskUsageFS{memory, &atomic.Uint64{}}
+	disk.availableBytes.Store(50_000)
+	f := newFixture(t, testDirectory, Options{FS: disk, Synchronous: true})
+	f.finish("long", "kept", "a")
+	keptBytes := f.countFileBytes("records-")
+	f.finish("short", "listed in the state file", "b")
+	require.NoError(t, f.Flush())
+	id := f.acceptBacklog("long", 1)[0]
+	f.commit(&wire.LogEntry{Checkpoints: []*wire.Checkpoint{{Id: id, Step: 1, Input: make([]byte, 100_000)}}})
+	for _, key := range makeKeys("later", 5) { // their index files are merged
+		f.finish("short", "not listed", key)
+		f.advanceClock(GetRetention(f.engine.writer.state.streams["short"]))
+		require.Equal(t, keptBytes, f.countFileBytes("records-"))
+		require.NoError(t, f.engine.scrubFiles(t.Context()))
+	}
+
+	disk.FS = memory.CrashClone(vfs.CrashCloneCfg{})
+	f.options.FS = disk
+	for range 2 {
+		f.restart()
+		f.expectResult("long", "a", "kept")
+		f.expectResult("short", "b", "")
+	}
+	disk.availableBytes.Store(200_000)
+	require.NoError(t, f.Flush())
+	names, err := disk.List(f.engine.directory)
+	require.NoError(t, err)
+	require.NotContains(t, strings.Join(names, " "), "EXPIRED")
+}
+
+func TestStateFileYieldsToOtherWrites(t *testing.T) {
+	for name, writeError := range map[string]error{"the space shrinks": nil, "a write fails": syscall.ENOSPC} {
+		disk, isInterrupted := diskUsageFS{availableBytes: &atomic.Uint64{}}, false
+		disk.FS = errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(operation errorfs.Op) error {
+			if operation.Kind != errorfs.OpFileWrite || !strings.HasSuffix(operation.Path, stateFileName+newFileSuffix) || !isInterrupted {
+				return nil
+			}
+			disk.availableBytes.Store(500_000)
+			return writeError
+		}))
+		disk.availableBytes.Store(2_000_000)
+		f := newFixture(t, testDirectory, Options{FS: disk, Synchronous: true})
+		f.commit(&wire.LogEntry{Checkpoints: []*wire.Checkpoint{{Id: f.acceptBacklog("long", 1)[0], Step: 1, Input: make([]byte, 1_000_000)}}})
+		isInterrupted = true
+		require.ErrorIs(t, f.Flush(), ErrNoDiskSpace, name)
+		require.Zero(t, f.countFileBytes(stateFileName+newFileSuffix), name)
+		isInterrupted = false
+		disk.availableBytes.Store(2_000_000)
+		require.NoError(t, f.Flush(), name)
+	}
+}
+
+func TestDiskCapacityIncludesTheFilesOfTheLedger(t *testing.T) {
+	const capacityBytes = 2_000_000
+	disk := diskUsageFS{vfs.NewMem(), &atomic.Uint64{}}
+	disk.availableBytes.Store(capacityBytes)
+	f := newFixture(t, testDirectory, Options{FS: disk, Synchronous: true})
+	f.finish("long", strings.Repeat("x", 200_000), "a")
+	require.NoError(t, f.Flush())
+	disk.availableBytes.Store(uint64(capacityBytes - f.countFileBytes("")))
+	f.engine.measureDiskSpace()
+	require.EqualValues(t, capacityBytes, f.GetDiskSpace().CapacityBytes)
 }

@@ -2,11 +2,14 @@ package ledger
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
 	"hash/crc32"
 	"io"
+	"slices"
+	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -78,16 +81,34 @@ func readStateFile(fs vfs.FS, directory string) (*wire.LedgerState, error) {
 }
 
 // writeStateFile replaces the file atomically. It never modifies the previous
-// file, to which a snapshot may hold a hard link.
+// file, to which a snapshot may hold a hard link. If other writes take the space meanwhile,
+// it returns ErrNoDiskSpace before they run out of it.
 func writeStateFile(fs vfs.FS, directory string, content []byte) error {
 	path := fs.PathJoin(directory, stateFileName)
 	file, err := fs.Create(path+newFileSuffix, vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return err
 	}
-	_, err = pacedfs.NewWriter(file).Write(content)
-	if err := errors.Join(err, file.Sync(), file.Close()); err != nil {
+	err = errors.Join(writeWhileRoomLasts(fs, directory, file, content), file.Close())
+	if errors.Is(err, syscall.ENOSPC) {
+		return cmp.Or(fs.Remove(path+newFileSuffix), ErrNoDiskSpace)
+	} else if err != nil {
 		return err
 	}
 	return renameDurably(fs, path+newFileSuffix, path)
+}
+
+// writeWhileRoomLasts also syncs file.
+func writeWhileRoomLasts(fs vfs.FS, directory string, file vfs.File, content []byte) error {
+	writer, remainingBytes := pacedfs.NewWriter(file), int64(len(content))
+	for step := range slices.Chunk(content, pacedfs.WriteStepBytes) {
+		if usage, err := fs.GetDiskUsage(directory); err == nil && int64(usage.AvailBytes) < remainingBytes+computeLogRoomBytes(usage, int64(len(content)))/2 {
+			return syscall.ENOSPC
+		}
+		if _, err := writer.Write(step); err != nil {
+			return err
+		}
+		remainingBytes -= int64(len(step))
+	}
+	return file.Sync()
 }

@@ -81,11 +81,12 @@ func (e *engine) runTask(work task, isLast bool) {
 	}
 	if isPersistDue {
 		w.capturedClockUS, w.uncapturedBytes = w.state.clockUS, 0
-		e.unflushedBytes.Store(0)
 		e.drawPersistAdvance()
 		w.state.unfinished.detachOldRequests()
 		generation := e.records.Seal(wire.FromMicroseconds(w.state.clockUS), isFlush)
-		e.startPersist(persistRequest{state: w.state.capture(), generation: generation, afterFlush: work.afterFlush})
+		e.startPersist(persistRequest{
+			state: w.state.capture(), unfinishedBytes: w.state.unfinishedBytes, generation: generation, afterFlush: work.afterFlush,
+		})
 	}
 }
 
@@ -132,14 +133,11 @@ func (e *engine) isPersistDue() bool {
 	if w.uncapturedBytes == 0 || e.persistCount.Load() > 0 {
 		return false
 	}
-	if space := e.progress.diskSpace.Load(); space != nil && w.uncapturedBytes > space.FreeBytes {
-		// A persist lets the log shrink. If it does not fit, completions must shrink the state first.
-		if !e.hasRoomToPersist(int64(w.state.unfinishedBytes)) {
-			return false
-		}
-		if w.uncapturedBytes >= minEarlyPersistBytes {
-			return true
-		}
+	if overheadBytes := e.postponedOverheadBytes.Load(); overheadBytes > 0 && e.hasRoomToPersist(int64(w.state.unfinishedBytes)+overheadBytes) {
+		return true
+	}
+	if space := e.progress.diskSpace.Load(); space != nil && w.uncapturedBytes > space.FreeBytes && w.uncapturedBytes >= minEarlyPersistBytes {
+		return true // a persist lets the log shrink
 	}
 	scale := float64(1+e.stateFileBytes.Load()/stateBytesPerInterval) * (1 - w.persistAdvance)
 	return float64(w.uncapturedBytes) >= scale*float64(e.options.PersistBytes) ||

@@ -276,7 +276,10 @@ func (n *Node) measureHealth(roundTrips map[string]time.Duration) replica.Health
 	}
 	if n.options.GetDiskSpace != nil {
 		if space := n.options.GetDiskSpace(); space != nil {
-			health.DiskSpace = &logpb.DiskSpace{Index: space.Index, FreeBytes: space.FreeBytes, ReclaimableBytes: space.ReclaimableBytes + n.storage.Log.CountBytes()}
+			logBytes := n.storage.Log.CountBytes()
+			health.DiskSpace = &logpb.DiskSpace{
+				Index: space.Index, FreeBytes: space.FreeBytes, ReclaimableBytes: space.ReclaimableBytes + logBytes, CapacityBytes: space.CapacityBytes + logBytes,
+			}
 		}
 	}
 	if n.options.CountClients != nil {

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -129,7 +130,7 @@ func (s *Store) persistClass(sealed sealedClass) error {
 
 // dropExpiredLocked never drops an open segment: closeAt precedes its expiry.
 func (s *Store) dropExpiredLocked(c *class, now time.Duration) {
-	for len(c.persistedSegments) > 0 && c.persistedSegments[0].MaxExpiryUs <= now.Microseconds() {
+	for isFirstExpired(c.persistedSegments, now) {
 		number := c.persistedSegments[0].Number
 		s.obsoleteNames = append(s.obsoleteNames, formatFileName(segmentPrefix, number))
 		c.persistedSegments, c.firstSegment = c.persistedSegments[1:], number+1
@@ -165,6 +166,35 @@ func (s *Store) RemoveObsolete(names []string) error {
 		}
 	}
 	return nil
+}
+
+// RemoveExpired is RemoveObsolete for a manifest that has not become durable. The next Persist names the index files again.
+// The caller must pass the durable manifest to OmitExpiredSegments before it opens that.
+func (s *Store) RemoveExpired(names []string) error {
+	var segmentNames []string
+	s.mutex.Lock()
+	for _, name := range names {
+		if strings.HasPrefix(name, segmentPrefix) {
+			segmentNames = append(segmentNames, name)
+		} else {
+			s.obsoleteNames = append(s.obsoleteNames, name)
+		}
+	}
+	s.mutex.Unlock()
+	return s.RemoveObsolete(segmentNames)
+}
+
+// OmitExpiredSegments removes from manifest the segments that a Persist at now can have dropped.
+func OmitExpiredSegments(manifest *wire.RecordManifest, now time.Duration) {
+	for _, saved := range manifest.GetClasses() {
+		for isFirstExpired(saved.Segments, now) {
+			saved.Segments, saved.FirstSegment = saved.Segments[1:], saved.Segments[0].Number+1
+		}
+	}
+}
+
+func isFirstExpired(segments []*wire.RecordSegment, now time.Duration) bool {
+	return len(segments) > 0 && segments[0].MaxExpiryUs <= now.Microseconds()
 }
 
 // Export adds hard links to the files of manifest, which must have no open segment,

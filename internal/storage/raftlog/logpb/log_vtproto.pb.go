@@ -880,6 +880,11 @@ func (m *DiskSpace) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.CapacityBytes != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CapacityBytes))
+		i--
+		dAtA[i] = 0x20
+	}
 	if m.ReclaimableBytes != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ReclaimableBytes))
 		i--
@@ -1623,6 +1628,9 @@ func (m *DiskSpace) SizeVT() (n int) {
 	}
 	if m.ReclaimableBytes != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ReclaimableBytes))
+	}
+	if m.CapacityBytes != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.CapacityBytes))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3961,6 +3969,25 @@ func (m *DiskSpace) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.ReclaimableBytes |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CapacityBytes", wireType)
+			}
+			m.CapacityBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.CapacityBytes |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
