@@ -291,7 +291,12 @@ func TestLocalStoreOfARestoredDirectoryIsInsideIt(t *testing.T) {
 	dataDirectory := filepath.Join(t.TempDir(), "restored")
 	roleDirectory := filepath.Join(dataDirectory, "gateway")
 	require.NoError(t, os.MkdirAll(filepath.Join(dataDirectory, "objects", "cluster"), 0o700))
-	require.FileExists(t, filepath.Join(dataDirectory, "objects", writeObject(t, openURL(t, pb.LocalObjectStoreURL, roleDirectory)).Name))
+	store := openURL(t, pb.LocalObjectStoreURL, roleDirectory)
+	object := writeObject(t, store)
+	require.FileExists(t, filepath.Join(dataDirectory, "objects", object.Name))
+	require.Len(t, listNames(t, store, 1), 1)
+	require.NoError(t, store.Delete(t.Context(), object.Name))
+	require.NoFileExists(t, filepath.Join(dataDirectory, "objects", object.Name))
 }
 
 func TestEmptyObjectsDirectoryDoesNotMoveALocalStore(t *testing.T) {
@@ -310,4 +315,8 @@ func TestLocalStoreBesideARestoredDirectoryStaysThere(t *testing.T) {
 	_, err := store.ReadAll(t.Context(), "team", earlier)
 	require.NoError(t, err)
 	require.FileExists(t, filepath.Join(parent, "objects", writeObject(t, store).Name), "a rollback looks nowhere else")
+	require.Len(t, listNames(t, store, 1), 2)
+	require.NoError(t, store.Delete(t.Context(), earlier.Name))
+	require.Len(t, listNames(t, store, 1), 1)
+	require.NoFileExists(t, filepath.Join(parent, "objects", earlier.Name))
 }
