@@ -24,6 +24,7 @@ func listCellMutants() map[string]cellMutant {
 	breakCluster := func(testName, path, original, replacement string, otherEdits ...edit) cellMutant {
 		return cellMutant{append(otherEdits, edit{"internal/" + path, original, replacement}), "./integration/storage", testName, "accepted twice"}
 	}
+	keepOwnFence := edit{"internal/ops/backup/plan.go", "chain.Version++", "chain.Version++; chain.AddedCells = chain.AddedCells[:len(stored.AddedCells)]"}
 	return map[string]cellMutant{
 		"a call skips the previous owners":     breakModel("path.First = cell", "_ = cell"),
 		"an expiry covers the next added cell": breakModel("next >= o.getState", "next > o.getState"),
@@ -33,10 +34,9 @@ func listCellMutants() map[string]cellMutant {
 			"storage/ledger/movedkeys.go", "expiry = e.records.GetMaxExpiry()", "expiry = 0"),
 		"moved keys expire while one is unfinished": breakCluster("PreviousOwnerIsNotNeeded",
 			"storage/ledger/movedkeys.go", "err != nil || fence.Excludes", "err != nil && fence.Excludes"),
-		"a restore keeps each cell's own fence": breakCluster("KeysKeepTheirRequests",
-			"ops/backup/plan.go", "chain.Version++", "chain.Version++; chain.AddedCells = chain.AddedCells[:len(stored.AddedCells)]",
-			// The leader would notice the missing fence, and hold the keys back.
-			edit{"internal/node/cell/submissions.go", "possibleFence != fence &&", "false &&"}),
+		"a restore keeps each cell's own fence": {[]edit{keepOwnFence}, "./internal/ops/backup", "EveryRestoredCell", "cell 0 lacks a fence"},
+		"neither a restore nor the leader makes up for a missing fence": breakCluster("KeysKeepTheirRequests",
+			"node/cell/submissions.go", "possibleFence != fence &&", "false &&", keepOwnFence),
 	}
 }
 

@@ -2,10 +2,13 @@ package backup
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/proto"
 
 	pb "example.com/vireo/api/vireov1"
+	"example.com/vireo/internal/ops/config"
 	"example.com/vireo/internal/protocol/wire"
 )
 
@@ -41,5 +44,25 @@ func TestOnlyAnEffectOnTheRestOfItsRoutePutsARequestInDoubt(t *testing.T) {
 		inDoubt, err := listRequestsInDoubt(&wire.LedgerState{Chain: chain, Unfinished: []*wire.UnfinishedRequest{request}})
 		require.NoError(t, err)
 		require.Len(t, inDoubt, test.expectedCount, name)
+	}
+}
+
+// Cell 0 was copied before the addition of cell 1.
+func TestEveryRestoredCellHasTheFenceOfAnAddedCell(t *testing.T) {
+	file, err := config.Parse([]byte("stages: [{name: scan, effect: none}]\nstreams: [{name: team, deadline: 1s}]"))
+	require.NoError(t, err)
+	settings, earlier := file.Chain(), file.Chain()
+	_, token := config.GenerateToken("admin", nil, true)
+	settings.Tokens = []*pb.Token{token}
+	later := proto.CloneOf(earlier)
+	later.Version++
+	later.AddedCells = []*pb.AddedCell{{Addresses: []string{"old.example:7400"}, Active: true}}
+	chains := []*pb.Chain{earlier, later}
+	shared := mergeChains(chains, []config.Cell{{Members: []config.Member{{Name: "log-1-1", Address: "new.example:7400"}}}})
+	for cell, stored := range chains {
+		restored, err := applySettings(stored, shared, settings, Parameters{Time: time.Unix(1, 0)})
+		require.NoError(t, err)
+		require.Equal(t, 1, restored.CountActiveAddedCells(), "cell %d lacks a fence", cell)
+		require.Equal(t, []string{"new.example:7400"}, restored.AddedCells[0].Addresses)
 	}
 }
