@@ -44,23 +44,26 @@ func TestReferenceHoldsNearItsMinimum(t *testing.T) {
 	})
 }
 
-// These delays make a tenth of the tightest requests late, whatever their batches, until some of them are refused.
+// These delays make over 4% of the tightest requests late, whatever their batches. A stream that keeps
+// ending late must be refused, so a run without admission decides which streams may be, and how often.
 func TestNoisyHostsDoNotStarveLooseStreams(t *testing.T) {
 	skipIfShort(t)
 	t.Parallel()
-	result, output := simulateShortReference(t, 800, "--seed", "903", "--cells", "4", "--dispatchers", "12",
-		"--round-trip", "3.2ms", "--jitter", "0.75", "--commit-delay", "3.5ms")
+	flags := []string{"--seed", "903", "--cells", "4", "--dispatchers", "12", "--round-trip", "3.2ms", "--jitter", "0.75", "--commit-delay", "3.5ms"}
+	result, output := simulateShortReference(t, 800, flags...)
+	control, _ := simulateShortReference(t, 800, append(flags, "--admit-all")...)
 	require.Greater(t, result.OnTimeShare(), 0.95, output)
+	require.Less(t, result.Refused, control.Late*3/2, output)
 	var tightest, loose report.Counts
-	for _, stream := range result.Streams {
-		if stream.DeadlineMs <= 150 {
+	for index, stream := range result.Streams {
+		if control.Streams[index].OnTimeShare() < 0.96 && stream.DeadlineMs <= 150 {
 			tightest.Add(stream.Counts)
+			require.Greater(t, stream.OnTimeShare(), 0.6, "%s:\n%s", stream.Name, output)
 		} else {
 			loose.Add(stream.Counts)
+			require.LessOrEqual(t, stream.Refused, stream.Offered/1000, "%s:\n%s", stream.Name, output)
 		}
 	}
 	require.Greater(t, loose.OnTimeShare(), report.RequiredOnTime, output)
-	require.Less(t, loose.Refused, loose.Offered/1000, output)
 	require.Less(t, tightest.Late, tightest.Accepted/20, output)
-	require.Greater(t, tightest.OnTimeShare(), 0.6, output)
 }
