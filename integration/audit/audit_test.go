@@ -165,6 +165,9 @@ func checkCoverage(t *testing.T, result *auditor) {
 		if current.isOutcome() {
 			counts["late="+strconv.FormatBool(current.Late)]++
 		}
+		if current.stream == streamBulkFailLate && current.Status == "succeeded" {
+			counts["succeeded in "+streamBulkFailLate]++
+		}
 		if current.isMarked && !current.isGet && !current.followsAnswer && current.RequestID != "" {
 			counts["resolved resend"]++
 		}
@@ -178,7 +181,7 @@ func checkCoverage(t *testing.T, result *auditor) {
 		"error invalid_request", "late=true", "late=false", "resolved resend",
 	}
 	if result.hasAborts {
-		expected = append(expected, "failed cancelled", "failed deadline_exceeded")
+		expected = append(expected, "failed cancelled", "failed deadline_exceeded", "succeeded in "+streamBulkFailLate)
 	}
 	for _, name := range expected {
 		if counts[name] == 0 {

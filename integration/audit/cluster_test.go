@@ -26,6 +26,8 @@ const (
 	streamExpiring = "expiring"
 	// streamCapped has a max_rate far below its traffic, so that refusals are certain.
 	streamCapped = "capped"
+	// streamBulkFailLate has the deadline of streamBulk, which outlasts most faults, so it shows a premature deadline_exceeded.
+	streamBulkFailLate = "bulk-fail-late"
 
 	urgentDeadline = 100 * time.Millisecond
 	bulkDeadline   = 10 * time.Second
@@ -42,7 +44,7 @@ func getDeadline(stream string) time.Duration {
 	return bulkDeadline
 }
 
-func hasFailLate(stream string) bool { return stream == streamUrgent || stream == streamBulk }
+func hasFailLate(stream string) bool { return stream == streamUrgent || stream == streamBulkFailLate }
 
 func getInitialRetention(stream string) time.Duration {
 	if stream == streamExpiring {
@@ -125,7 +127,11 @@ func (h *harness) buildFile(chain chainVersion) *config.File {
 			formatStageName(index), s.modes[index], h.handlerURLs[index], s.cellCount*s.replicasPerCell, s.stageTimeout, maxAttempts, canary)
 	}
 	content.WriteString("streams:\n")
-	for stream, extra := range map[string]string{streamBulk: "", streamUrgent: "", streamExpiring: "", streamCapped: ", max_rate: 1"} {
+	streamSettings := map[string]string{streamBulk: "", streamUrgent: "", streamExpiring: "", streamCapped: ", max_rate: 1"}
+	if s.hasAborts {
+		streamSettings[streamBulkFailLate] = ""
+	}
+	for stream, extra := range streamSettings {
 		if s.hasAborts && hasFailLate(stream) {
 			extra += ", fail_late: true"
 		}

@@ -125,7 +125,7 @@ func TestFailureNeedsACause(t *testing.T) {
 		"just before the deadline":      {evidence{code: exceeded, mode: modeNone, lifetime: bulkDeadline - 2*ms}, false},
 		"after the deadline":            {evidence{code: exceeded, mode: modeNone, lifetime: bulkDeadline}, true},
 	} {
-		r := &request{id: "1", keyName: keyName{stream: streamBulk}, route: []int{0}, firstSentAt: sentAt, outcome: &attempt{receivedAt: sentAt + test.lifetime + ms}}
+		r := &request{id: "1", keyName: keyName{stream: streamBulkFailLate}, route: []int{0}, firstSentAt: sentAt, outcome: &attempt{receivedAt: sentAt + test.lifetime + ms}}
 		r.outcome.Error.Code, r.outcome.Error.Message = test.code, formatStageName(0)
 		for range test.failedRunCount {
 			r.executions = append(r.executions, &execution{item: item{Payload: []byte(document{Behaviour: test.behaviour}.encode())}})
@@ -135,5 +135,7 @@ func TestFailureNeedsACause(t *testing.T) {
 			modes:  []string{test.mode}, poisonedVisits: map[stageVisit]bool{{r.id, 0}: test.isPoisoned},
 		}
 		require.Equal(t, test.isPossible, a.isOutcomePossible(r), name)
+		r.keyName.stream = streamBulk
+		require.Equal(t, test.isPossible && test.code != exceeded, a.isOutcomePossible(r), "%s, without fail_late", name)
 	}
 }

@@ -13,7 +13,11 @@ import (
 	"example.com/vireo/client"
 )
 
-const maxSessions = 1024
+const (
+	maxSessions = 1024
+	// failLateSessionInterval is the number of sessions of the other streams for each one of streamBulkFailLate.
+	failLateSessionInterval = 4
+)
 
 // session is one client's use of one key.
 type session struct {
@@ -25,13 +29,15 @@ type session struct {
 
 // runTraffic starts sessions at rate per second until ctx ends, and waits for them.
 func (h *harness) runTraffic(ctx context.Context, sdk *client.Client, random *rand.Rand, stageCount, rate int) {
-	var sessions errgroup.Group
+	var sessions, failLateSessions errgroup.Group
 	sessions.SetLimit(maxSessions)
+	failLateSessions.SetLimit(maxSessions / failLateSessionInterval)
 	ticker := time.NewTicker(time.Second / time.Duration(rate))
 	defer ticker.Stop()
 	for index := 0; ctx.Err() == nil; index++ {
 		h.waitWhileIdle()
-		s := session{harness: h, random: rand.New(rand.NewPCG(random.Uint64(), 0)), document: drawDocument(random, stageCount)}
+		seed := random.Uint64()
+		s := session{harness: h, random: rand.New(rand.NewPCG(seed, 0)), document: drawDocument(random, stageCount)}
 		if h.getRecord().hasAborts && s.document.Stage+skipDistance < stageCount && index%5 == 0 {
 			s.document.Behaviour = behaviourSkip
 			if h.setup.initialStages != nil {
@@ -44,9 +50,18 @@ func (h *harness) runTraffic(ctx context.Context, sdk *client.Client, random *ra
 			s.run(ctx, sdk)
 			return nil
 		})
+		if h.setup.hasAborts && index%failLateSessionInterval == 0 {
+			// It draws nothing from random, so it does not change the other streams' sessions.
+			added := session{harness: h, random: rand.New(rand.NewPCG(seed, 1)), name: keyName{streamBulkFailLate, fmt.Sprint("fail-late-", index)}}
+			added.document = document{Nonce: seed, Behaviour: behaviourNormal}
+			failLateSessions.TryGo(func() error {
+				added.run(ctx, sdk)
+				return nil
+			})
+		}
 		<-ticker.C
 	}
-	_ = sessions.Wait() // no session returns an error
+	_, _ = sessions.Wait(), failLateSessions.Wait() // no session returns an error
 }
 
 func drawElement[T any](random *rand.Rand, elements ...T) T {
