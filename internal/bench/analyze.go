@@ -5,7 +5,6 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"maps"
 	"os"
 	"slices"
 	"time"
@@ -114,7 +113,7 @@ type analysis struct {
 	policy                        string
 	lastSamples                   map[uint32]*history.StatusSample // by cell
 	lags, acceptDelays, overheads report.Latencies
-	laggedSteps                   map[time.Duration]bool
+	laggedSteps                   map[time.Duration]time.Duration
 }
 
 // analyzeHistories expects readers[0] to be a shard's history.
@@ -136,7 +135,7 @@ func analyzeHistories(readers []*history.Reader) (*Report, error) {
 	extended.DurationSeconds += measured.Overtime.Seconds()
 	a := &analysis{
 		workload: w, units: w.ListUnits(), measured: measured, collector: report.NewCollector(extended), lastSamples: map[uint32]*history.StatusSample{},
-		laggedSteps: map[time.Duration]bool{},
+		laggedSteps: map[time.Duration]time.Duration{},
 		result:      &Report{RunID: readers[0].Header.RunId, FailureCodes: map[string]int{}, RefusalCodes: map[string]int{}},
 	}
 	// Every shard samples the same cells.
@@ -209,7 +208,8 @@ func (a *analysis) recordRequest(request checker.Request) {
 	})
 	lag := time.Duration(request.LagUs) * time.Microsecond
 	if a.lags.Add(lag); lag > MaxLagMs*time.Millisecond {
-		a.laggedSteps[(at - a.workload.Warmup()).Truncate(report.TimelineStep)] = true
+		step := (at - a.workload.Warmup()).Truncate(report.TimelineStep)
+		a.laggedSteps[step] = max(a.laggedSteps[step], lag)
 	}
 	switch request.Verdict {
 	case checker.OnTime, checker.Late:
@@ -254,7 +254,7 @@ func (a *analysis) buildReport(verdict *checker.Result) *Report {
 	r.ServiceTimeRatio = measured.ServiceTimeRatio
 	r.AcceptMs, r.OverheadMs = a.acceptDelays.Summarize(), a.overheads.Summarize()
 	r.Generator = Generator{LagMs: a.lags.Summarize(), Cores: measured.GeneratorCPU.Seconds() / a.workload.DurationSeconds}
-	r.Generator.LaggedSteps = slices.Sorted(maps.Keys(a.laggedSteps))
+	r.Generator.LaggedSteps = a.laggedSteps
 	if measured.Usage != nil {
 		perRequest := func(role string) float64 {
 			return measured.Usage[role].Cores * r.DurationSeconds * 1e6 / float64(max(r.Offered, 1))

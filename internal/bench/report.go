@@ -47,8 +47,8 @@ type Generator struct {
 	// every latency in the report.
 	LagMs report.Quantiles `json:"lag_ms"`
 	Cores float64          `json:"cores"`
-	// LaggedSteps has the start of each timeline step with a lag above MaxLagMs.
-	LaggedSteps []time.Duration `json:"-"`
+	// LaggedSteps has the longest lag of each timeline step with one above MaxLagMs, by the step's start.
+	LaggedSteps map[time.Duration]time.Duration `json:"-"`
 }
 
 // Election is a new term, as status polling saw it.

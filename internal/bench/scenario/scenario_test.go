@@ -16,6 +16,8 @@ import (
 )
 
 const (
+	// maxStall is half of the lifetime of a gateway's credit.
+	maxStall = 100 * time.Millisecond
 	// maxLagDistance is how far from a lag of the load generator the same stall of the machine can cost a request.
 	maxLagDistance = time.Second
 	// maxRefusalTime is half of the tightest deadline in testWorkload.
@@ -83,12 +85,23 @@ func TestPlannedChangesCostNoRequest(t *testing.T) {
 	}
 }
 
+// listOverloadedSteps returns the timeline steps in which the load generator stalled for more than maxStall.
+// A shorter lag counts only if over 1% of the run's requests had one.
+func listOverloadedSteps(generator bench.Generator) (steps []time.Duration) {
+	for step, lag := range generator.LaggedSteps {
+		if lag > maxStall || generator.LagMs.P99 > bench.MaxLagMs {
+			steps = append(steps, step)
+		}
+	}
+	return steps
+}
+
 // countMissesWithoutLag returns the failures of the run and the on-time share of the change, as if
-// every request within maxLagDistance of a lag had been on time.
+// every request within maxLagDistance of an overloaded step had been on time.
 func countMissesWithoutLag(result *Result) report.Counts {
 	counts := report.Counts{Offered: result.DuringChange.Offered, OnTime: result.DuringChange.OnTime, Failed: result.Failed}
 	for _, entry := range result.Timeline {
-		if slices.ContainsFunc(result.Generator.LaggedSteps, func(step time.Duration) bool {
+		if slices.ContainsFunc(listOverloadedSteps(result.Generator), func(step time.Duration) bool {
 			return overlaps(entry, (step - maxLagDistance).Seconds(), (step + report.TimelineStep + maxLagDistance).Seconds())
 		}) {
 			counts.Failed -= entry.Failed
@@ -104,8 +117,14 @@ func TestLagExplainsOnlyTheMissesAroundIt(t *testing.T) {
 	missed := report.Counts{Offered: 10, OnTime: 4, Failed: 1}
 	result := &Result{Steps: []Step{{2, 3, "restart"}}, DuringChange: report.Counts{Offered: 100, OnTime: 88}, Report: &bench.Report{Report: &report.Report{}}}
 	result.Timeline = []report.TimelineEntry{{Seconds: 1, Counts: missed}, {Seconds: 2, Counts: missed}, {Seconds: 4, Counts: missed}}
-	result.Failed, result.Generator.LaggedSteps = 3, []time.Duration{1500 * time.Millisecond}
-	require.Equal(t, report.Counts{Offered: 100, OnTime: 94, Failed: 1}, countMissesWithoutLag(result))
+	const step = 1500 * time.Millisecond
+	result.Failed, result.Generator.LaggedSteps = 3, map[time.Duration]time.Duration{step: maxStall}
+	require.Equal(t, report.Counts{Offered: 100, OnTime: 88, Failed: 3}, countMissesWithoutLag(result), "a rare, short lag")
+	expected := report.Counts{Offered: 100, OnTime: 94, Failed: 1}
+	result.Generator.LagMs.P99 = bench.MaxLagMs + 1
+	require.Equal(t, expected, countMissesWithoutLag(result), "frequent lags")
+	result.Generator.LagMs.P99, result.Generator.LaggedSteps[step] = 0, maxStall+time.Millisecond
+	require.Equal(t, expected, countMissesWithoutLag(result), "one stall")
 }
 
 // requireCompleteTimeline keeps checkRefusalsAreBrief from passing on a timeline that omits requests.
