@@ -89,6 +89,8 @@ func TestDashboardQueriesAndAlertsWorkInPrometheus(t *testing.T) {
 			return hasResult(query)
 		})
 	}
+	waitForQuery(fmt.Sprintf("count(vireo_raft_term) == %d", len(cluster.ListNodes(localcluster.RoleLog))), func() {})
+	startTime := model.Now()
 	for _, query := range listDashboardQueries(t) {
 		waitForQuery("("+query+") >= 0", func() { submitRequests(t, sdk, 8) }) // the comparison leaves out NaN
 	}
@@ -103,29 +105,33 @@ func TestDashboardQueriesAndAlertsWorkInPrometheus(t *testing.T) {
 		waitForQuery(query, func() {})
 	}
 
+	const idleTime = 2 * time.Second
 	waitForIdleScrape := func() model.Time {
-		waitForQuery(fmt.Sprintf("(%s) and min(timestamp(up)) > %d", totalsAreCurrentQuery, time.Now().Unix()+2), func() {})
+		waitForQuery(fmt.Sprintf("(%s) and min(timestamp(up)) > %d", totalsAreCurrentQuery, time.Now().Add(idleTime).Unix()), func() {})
 		return model.Now()
 	}
-	// A cell's counters restart with each term, and no stream is charged for a repeated attempt.
-	var startTime model.Time
-	var ratioQuery string
-	formatIncrease := func(labels, counter string) string {
-		return fmt.Sprintf("(sum by (%[1]s) (%[2]s) - sum by (%[1]s) (%[2]s @ %[3]s))", labels, counter, startTime)
-	}
-	testwait.Until(t, "requests finish without a new term or a repeated attempt", func() bool {
-		startTime = waitForIdleScrape()
+	// Only repeated attempts are busy time that no stream is charged for.
+	const ratioFormat, chargedTime, busyTime = "min(%s / %s) > 0.7 < 1.3", "vireo_replica_seconds_total", "vireo_stage_busy_seconds_total"
+	formatSum := func(counter string) string { return fmt.Sprintf("sum by (stage) (%s)", counter) }
+	testwait.Until(t, "requests finish without a new term or a move of a stage", func() bool {
+		endTime := waitForIdleScrape()
+		ratioQuery := fmt.Sprintf(ratioFormat, formatSum(chargedTime), formatSum(busyTime))
+		// Either event restarts one of the two counters, so that only their later increases can be compared.
+		restartQuery := fmt.Sprintf("changes(vireo_raft_term[%[1]dms] @ %[2]s) > 0 or changes(vireo_stage_moves_total[%[1]dms] @ %[2]s) > 0",
+			(endTime.Sub(startTime) + idleTime).Milliseconds(), endTime)
+		waitForQuery(ratioQuery+" or "+restartQuery, func() {})
+		if hasResult(ratioQuery) {
+			return true
+		}
+		startTime = endTime
+		formatSum = func(counter string) string {
+			return fmt.Sprintf("(sum by (stage) (%[1]s) - sum by (stage) (%[1]s @ %[2]s))", counter, startTime)
+		}
 		for range 10 {
 			submitRequests(t, sdk, 8)
 		}
-		waitForIdleScrape()
-		itemCounts, outcomeCount := formatIncrease("stage", "vireo_stage_items_total"), formatIncrease("", "vireo_outcomes_total")
-		ratioQuery = fmt.Sprintf("min(%s / %s) > 0.7 < 1.3",
-			formatIncrease("stage", "vireo_replica_seconds_total"), formatIncrease("stage", "vireo_stage_busy_seconds_total"))
-		return hasResult(ratioQuery) ||
-			hasResult(fmt.Sprintf("min%[1]s == %[2]s and max%[1]s == %[2]s and %[3]s == 0", itemCounts, outcomeCount, formatIncrease("", "vireo_raft_term")))
+		return false
 	})
-	waitForQuery(ratioQuery, func() {})
 
 	for _, worker := range cluster.ListNodes(localcluster.RoleWorker) {
 		if worker.Stage == "scan" {

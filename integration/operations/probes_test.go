@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"maps"
 	"net/http"
 	"net/url"
@@ -33,8 +34,17 @@ import (
 var (
 	errRefused = errors.New("the credential was refused")
 	// errUnavailable is no verdict: a gateway without a leader cannot tell an unknown token from a new one.
-	errUnavailable = errors.New("the listener is unavailable")
+	errUnavailable = errors.New("the gateway reaches no leader")
 )
+
+// classifyUnavailability returns errUnavailable for the message of a gateway without a leader.
+// Any other 503 means that the call has passed the check of its credential.
+func classifyUnavailability(message string) error {
+	if strings.Contains(message, errUnavailable.Error()) {
+		return errUnavailable
+	}
+	return nil
+}
 
 // probeFunc tries each credential at address, and returns the results by the
 // credential's name: nil if it was accepted, errRefused, or any other failure.
@@ -59,20 +69,29 @@ func classifyError(err error, refusalText string) error {
 	return err
 }
 
-// fetchStatus sends request, such as "GET /", with an empty batch as its body.
+// fetchStatus is fetchResponse without the body.
 func fetchStatus(ctx context.Context, request, address string, header http.Header) (int, error) {
+	code, _, err := fetchResponse(ctx, request, address, header)
+	return code, err
+}
+
+// fetchResponse sends request, such as "GET /", with an empty batch as its body. It reads only the body of a 503.
+func fetchResponse(ctx context.Context, request, address string, header http.Header) (code int, body []byte, _ error) {
 	method, path, _ := strings.Cut(request, " ")
 	call, err := http.NewRequestWithContext(ctx, method, "http://"+address+path, strings.NewReader(`{"items": []}`))
 	if err != nil {
-		return 0, err
+		return 0, nil, err
 	}
 	call.Header.Set("Content-Type", "application/json")
 	maps.Copy(call.Header, header)
 	response, err := http.DefaultClient.Do(call)
 	if err != nil {
-		return 0, err
+		return 0, nil, err
 	}
-	return response.StatusCode, response.Body.Close()
+	if response.StatusCode == http.StatusServiceUnavailable {
+		body, err = io.ReadAll(response.Body)
+	}
+	return response.StatusCode, body, errors.Join(err, response.Body.Close())
 }
 
 func probeHTTP(request, headerName, prefix string) probeFunc {
@@ -82,11 +101,11 @@ func probeHTTP(request, headerName, prefix string) probeFunc {
 			if token != "" {
 				header.Set(headerName, prefix+token)
 			}
-			switch code, err := fetchStatus(ctx, request, address, header); code {
+			switch code, body, err := fetchResponse(ctx, request, address, header); code {
 			case http.StatusUnauthorized, http.StatusForbidden:
 				return errRefused
 			case http.StatusServiceUnavailable:
-				return errUnavailable
+				return errors.Join(err, classifyUnavailability(string(body)))
 			default:
 				return err
 			}
@@ -125,7 +144,7 @@ func probeGRPC(method string) probeFunc {
 			case codes.Unauthenticated, codes.PermissionDenied:
 				return errRefused
 			case codes.Unavailable:
-				return errUnavailable
+				return classifyUnavailability(err.Error())
 			case codes.DeadlineExceeded:
 				return err
 			default:

@@ -169,6 +169,7 @@ type releasedRun struct {
 	outcomeFeeds         [][]effect
 }
 
+// runPreviousRelease runs no node of the current build, so repeating it can hide no fault of that build.
 func runPreviousRelease(t *testing.T, release string, cellCount int) releasedRun {
 	const maxSetupCount = 5
 	for range maxSetupCount {

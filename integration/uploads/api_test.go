@@ -27,6 +27,7 @@ import (
 	"example.com/vireo/client"
 	"example.com/vireo/internal/ops/config"
 	"example.com/vireo/internal/ops/control"
+	"example.com/vireo/internal/ops/localcluster"
 	"example.com/vireo/internal/protocol/answerjson"
 	"example.com/vireo/internal/protocol/wire"
 	"example.com/vireo/internal/sys/testwait"
@@ -54,22 +55,40 @@ func TestLargeContentThroughEveryInterface(t *testing.T) {
 	}
 }
 
+// requireOnTime requires that submit gets an answer that is not late. A gateway resends its open calls to a
+// new leader, and a duplicate is always late, so only in that case submit is called again with another key.
+func (c *testCluster) requireOnTime(key string, submit func(key string) (isDuplicate, isLate bool)) {
+	c.tb.Helper()
+	testwait.Until(c.tb, key+" meets no change of leader", func() bool {
+		changeCount := c.countLeaderChanges()
+		isDuplicate, isLate := submit(key)
+		if isLate {
+			require.True(c.tb, isDuplicate, "%s is late", key)
+			testwait.Until(c.tb, "a change of leader explains why "+key+" is late", func() bool { return c.countLeaderChanges() > changeCount })
+			key += "+"
+		}
+		return !isLate
+	})
+}
+
+// countLeaderChanges returns how often a gateway has logged that it follows another leader.
+func (c *testCluster) countLeaderChanges() (count int) {
+	for _, gateway := range c.ListNodes(localcluster.RoleGateway) {
+		output, err := os.ReadFile(gateway.GetLogPath())
+		require.NoError(c.tb, err)
+		count += bytes.Count(output, []byte("following a leader"))
+	}
+	require.Positive(c.tb, count, "the gateways have logged no leader")
+	return count
+}
+
 func checkSizes(t *testing.T, c *testCluster) {
 	const limit = pb.MaxPayloadBytes
 	for _, sizeBytes := range []int{0, limit - len(suffix), limit - len(suffix) + 1, limit, limit + 1, 1<<20 + 1} {
 		document := newDocument(fmt.Sprint("size-", sizeBytes), sizeBytes)
-		// After a change of leader the gateway resends a call, and a duplicate is always late.
-		repeatUntilNotResent := func(name string, submit func(key string) (isDuplicate, isLate bool)) {
-			testwait.Until(t, "a request is not resent", func() bool {
-				key := fmt.Sprint("size-", sizeBytes, name, "-", rand.Text())
-				isDuplicate, isLate := submit(key)
-				require.True(t, isDuplicate || !isLate, "%s is late", key)
-				return !isDuplicate
-			})
-		}
 		reader := io.NewSectionReader(bytes.NewReader(document), 0, int64(sizeBytes))
 		for name, request := range map[string]client.Request{"bytes": {Payload: document}, "reader": {PayloadReader: reader}} {
-			repeatUntilNotResent(name, func(key string) (isDuplicate, isLate bool) {
+			c.requireOnTime(fmt.Sprint("size-", sizeBytes, name), func(key string) (isDuplicate, isLate bool) {
 				request.Stream, request.Key = "team", key
 				answer := c.submit(request)
 				require.True(t, isResultOf(document, answer.Result), "%s: %v", key, answer.Error)
@@ -83,7 +102,7 @@ func checkSizes(t *testing.T, c *testCluster) {
 			"declared": func() io.Reader { return bytes.NewReader(document) },
 			"chunked":  func() io.Reader { return io.MultiReader(bytes.NewReader(document)) },
 		} {
-			repeatUntilNotResent(name, func(key string) (isDuplicate, isLate bool) {
+			c.requireOnTime(fmt.Sprint("size-", sizeBytes, name), func(key string) (isDuplicate, isLate bool) {
 				statusCode, answer := c.postHTTP("team/requests", key, newBody)
 				require.Equal(t, http.StatusOK, statusCode, "%s: %v", key, answer.Error)
 				require.True(t, isResultOf(document, answer.Result), key)

@@ -97,8 +97,16 @@ func (c *testCluster) startWebhookSink(sinkName, stream string) (receiveMessage 
 // Sweeps run as often as is allowed, so they race with uploads, accepts and outputs.
 func TestCrashesAndPausesLoseNoAcceptedDocument(t *testing.T) {
 	t.Parallel()
+	for _, workerCount := range []int{1, 2} {
+		t.Run(fmt.Sprint("workers=", workerCount), func(t *testing.T) { checkCrashesAndPauses(t, workerCount) })
+	}
+}
+
+// checkCrashesAndPauses gives the first stage workerCount workers, of which one fails.
+func checkCrashesAndPauses(t *testing.T, workerCount int) {
 	c := startCluster(t, settings{
-		store: "{url: local, sweep_interval: 100ms}", first: "max_attempts: 100", second: "effect: idempotent, max_attempts: 100",
+		store: "{url: local, sweep_interval: 100ms}",
+		first: fmt.Sprint("max_attempts: 100, replicas: ", workerCount), second: "effect: idempotent, max_attempts: 100",
 	})
 	var statuses sync.Map
 	var acceptedCount, unavailableCount atomic.Int64
@@ -148,7 +156,7 @@ func TestCrashesAndPausesLoseNoAcceptedDocument(t *testing.T) {
 			faultStartedAt := time.Now()
 			require.NoError(t, fault.begin(node))
 			time.Sleep(300 * time.Millisecond)
-			if role == localcluster.RoleWorker {
+			if role == localcluster.RoleWorker && workerCount == 1 {
 				waitForAcceptsOrOutage(faultStartedAt)
 			} else {
 				waitForAccepts()
@@ -156,6 +164,7 @@ func TestCrashesAndPausesLoseNoAcceptedDocument(t *testing.T) {
 			require.NoError(t, fault.end(node))
 		}
 	}
+	waitForAccepts()
 	stopSending()
 	senders.Wait()
 	c.waitForSweep()
