@@ -94,7 +94,7 @@ func TestFailedBatchIsInDoubtAndTheNextOneIsServed(t *testing.T) {
 
 func TestResultsBeyondTheFrameLimitAreInDoubt(t *testing.T) {
 	output := make([]byte, pb.MaxPayloadBytes)
-	f := startReplica(t, stage.PerItem(1, func(context.Context, stage.Item) stage.Result { return stage.Result{Output: output} }))
+	f := startSerialReplica(t, stage.PerItem(1, func(context.Context, stage.Item) stage.Result { return stage.Result{Output: output} }))
 	statuses := f.runLargeBatch(300).Statuses
 	if first, last := statuses[0], statuses[299]; first != succeeded || last != inDoubt {
 		t.Errorf("the first item is %s and the last is %s", first, last)

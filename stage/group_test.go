@@ -108,7 +108,7 @@ func TestGroupNeedsAHandlerForEachMember(t *testing.T) {
 
 func TestLargestBatchOfLongErrorsIsDelivered(t *testing.T) {
 	failure := stage.Result{Err: errors.New(strings.Repeat("x", 2000))}
-	f := startReplica(t, stage.HandlerFunc(func(_ context.Context, items []stage.Item) ([]stage.Result, error) {
+	f := startSerialReplica(t, stage.HandlerFunc(func(_ context.Context, items []stage.Item) ([]stage.Result, error) {
 		return slices.Repeat([]stage.Result{failure}, len(items)), nil
 	}))
 	statuses := f.runLargeBatch(1 << 16).Statuses
@@ -117,9 +117,11 @@ func TestLargestBatchOfLongErrorsIsDelivered(t *testing.T) {
 
 func TestGroupWithLargeEffectsIsDelivered(t *testing.T) {
 	data := make([]byte, pb.MaxPayloadBytes)
-	f := startGroup(t, func(string) stage.Handler {
-		return stage.PerItem(1, func(context.Context, stage.Item) stage.Result { return stage.Result{Output: data, Effect: data} })
-	})
+	handlers := map[string]stage.Handler{}
+	for _, name := range memberNames {
+		handlers[name] = stage.PerItem(1, func(context.Context, stage.Item) stage.Result { return stage.Result{Output: data, Effect: data} })
+	}
+	f := startFixture(t, memberNames, handlers)
 	result := f.runLargeBatch(100)
 	require.True(t, result.HasShape(100, 3))
 	require.Equal(t, []wire.ItemStatus{succeeded, inDoubt}, slices.Compact(result.Statuses))
@@ -128,7 +130,7 @@ func TestGroupWithLargeEffectsIsDelivered(t *testing.T) {
 func TestAtMostOnceBatchNeverLosesAResult(t *testing.T) {
 	chain := &pb.Chain{Stages: []*pb.Stage{{Effect: pb.EffectMode_EFFECT_MODE_AT_MOST_ONCE, MaxBatch: 1000}}}
 	output := make([]byte, pb.MaxPayloadBytes)
-	f := startReplica(t, stage.PerItem(1, func(context.Context, stage.Item) stage.Result { return stage.Result{Output: output} }))
+	f := startSerialReplica(t, stage.PerItem(1, func(context.Context, stage.Item) stage.Result { return stage.Result{Output: output} }))
 	result := f.runLargeBatch(int(route.FuseChain(chain).Stages[0].MaxBatch))
 	require.Equal(t, []wire.ItemStatus{succeeded}, slices.Compact(result.Statuses))
 }

@@ -38,6 +38,12 @@ func startReplica(t *testing.T, handler stage.Handler) *fixture {
 	return startStages(t, nil, map[string]stage.Handler{"scan": handler})
 }
 
+// startSerialReplica is startReplica for a test that does not run in parallel.
+func startSerialReplica(t *testing.T, handler stage.Handler) *fixture {
+	t.Helper()
+	return startFixture(t, nil, map[string]stage.Handler{"scan": handler})
+}
+
 func startStages(t *testing.T, members []string, handlers map[string]stage.Handler) *fixture {
 	t.Helper()
 	t.Parallel()
@@ -77,12 +83,10 @@ func (f *fixture) acceptLink(member int) {
 	f.links[member] = link
 }
 
-// runLargeBatch returns the result of a batch of itemCount empty payloads.
+// runLargeBatch returns the result of a batch of itemCount empty payloads. Its callers do not run in
+// parallel: the race detector stalls the process on each result of 50 MB, which could fail the links of other tests.
 func (f *fixture) runLargeBatch(itemCount int) *wire.BatchResult {
 	f.Helper()
-	if testing.Short() {
-		f.Skip("the race detector stalls the process for seconds on a result of 50 MB, which fails the links of all tests")
-	}
 	f.send(0, newBatch(1, 1, make([]string, itemCount)...))
 	return f.expectResult(0, 1)
 }
@@ -316,7 +320,7 @@ func TestDrainEndsWhenTheDispatcherIsLost(t *testing.T) {
 func TestBatchTimeoutEndsRunWhileTheHandlerHangs(t *testing.T) {
 	h := newGatedHandler()
 	defer close(h.released)
-	f := startFixture(t, nil, map[string]stage.Handler{"scan": h})
+	f := startSerialReplica(t, h)
 	message := newBatch(1, 1, "hangs")
 	message.Batch.TimeoutUs, message.Batch.NeedsStartReport = 20_000, true
 	f.send(0, &wire.ToWorker{IsPing: true})
