@@ -6,4 +6,4 @@
 
 **Fix.** A host reports on every open link as soon as its list grows.
 
-**Test.** `TestActiveCellIsReportedOnLinksThatAreOpenAlready`. It uses the new method, so the failure without the fix was seen with the tester's script.
+**Test.** `TestActiveCellIsReportedOnLinksThatAreOpenAlready`. It fails if `RecordActiveCells` does not call the subscribers. The tester's script failed without the fix too.
