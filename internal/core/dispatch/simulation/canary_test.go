@@ -13,10 +13,16 @@ import (
 // A canary may run only the requests of canaryStream.
 const canaryVersion, canaryStream = "new", 1
 
-func TestCanariesUnderFaults(t *testing.T) {
+func TestCanariesUnderFaults(t *testing.T) { runWithCanaries(t, false) }
+
+func TestCanariesWithPoolPoliciesUnderFaults(t *testing.T) { runWithCanaries(t, true) }
+
+func runWithCanaries(t *testing.T, hasPoolPolicies bool) {
+	t.Helper()
 	executionCount := 0
 	for seed := *firstSeed; seed < *firstSeed+max(*seedCount/5, 1); seed++ {
 		w := newWorld(seed)
+		w.hasPoolPolicies = hasPoolPolicies
 		w.addCanaries()
 		if *traceEvents {
 			w.traceOutput = t.Output()

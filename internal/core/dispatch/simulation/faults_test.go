@@ -103,7 +103,11 @@ func (w *world) startElection() {
 // changePolicy also changes the routes.
 func (w *world) changePolicy() {
 	chain := proto.CloneOf(w.table.Chain)
-	chain.Policy = drawElement(w, []string{"", "fifo", "slack", "silo", "tiers"})
+	policies := []string{"", "fifo", "slack"}
+	if w.hasPoolPolicies {
+		policies = append(policies, "silo", "tiers")
+	}
+	chain.Policy = drawElement(w, policies)
 	w.drawRoutes(chain)
 	if w.hasCanaries {
 		w.drawCanaries(chain)

@@ -8,7 +8,7 @@ import (
 // Later traffic wakes a queue that has missed an event, so these runs drain workers and change the policy after the last request.
 func TestEveryRequestEndsAfterTrafficStops(t *testing.T) {
 	run := func(w *world) error {
-		w.level, w.hasOnlySlowHandlers = levelAll, true
+		w.level, w.hasOnlySlowHandlers, w.hasPoolPolicies = levelAll, true, true
 		if w.drawChance(0.5) {
 			w.addCanaries()
 		}

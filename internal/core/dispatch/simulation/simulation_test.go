@@ -37,10 +37,18 @@ func TestRandomFaults(t *testing.T) { runSeeds(t, *seedCount, (*world).run, rare
 
 func TestRandomFaultsWithAFullByteBudget(t *testing.T) {
 	runSeeds(t, *seedCount/10, func(w *world) error {
+		w.hasPoolPolicies = true
 		w.memoryBytes, w.outputPadding = 256<<10, strings.Repeat(" ", 2<<10)
 		w.level, w.backlogTime = levelAll, time.Minute // the budget holds about five outputs
 		return w.runScenario(func() { w.scheduleFaults(loadTime) })
 	}, map[string]uint64{"dropped outputs": 30})
+}
+
+func TestPoolPoliciesUnderFaults(t *testing.T) {
+	runSeeds(t, *seedCount, func(w *world) error {
+		w.hasPoolPolicies = true
+		return w.run()
+	}, map[string]uint64{"fault: policy change": 300})
 }
 
 func runSeeds(t *testing.T, runCount uint64, run func(*world) error, requiredPaths map[string]uint64) {

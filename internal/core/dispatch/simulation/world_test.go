@@ -63,6 +63,8 @@ type world struct {
 	level          faultLevel
 	cancelledShare float64
 	hasCanaries    bool
+	// hasPoolPolicies lets changePolicy also draw the policies that divide the workers into pools.
+	hasPoolPolicies bool
 	// hasOnlySlowHandlers means that the run has levelAll only because hedges repeat executions.
 	hasOnlySlowHandlers bool
 	// networkDelay and commitDelay are the least ones.
