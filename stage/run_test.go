@@ -29,6 +29,8 @@ type fixture struct {
 	drain context.CancelFunc
 	exit  chan error
 	state atomic.Value
+	// watchdogs close the links of a test that hangs.
+	watchdogs [2]*time.Timer
 	// report is that of the last batch.
 	report atomic.Pointer[stage.BatchReport]
 }
@@ -80,13 +82,16 @@ func (f *fixture) acceptLink(member int) {
 	}
 	watchdog := time.AfterFunc(testTimeout, func() { _ = link.Close() })
 	f.Cleanup(func() { watchdog.Stop(); _ = link.Close() })
-	f.links[member] = link
+	f.links[member], f.watchdogs[member] = link, watchdog
 }
 
 // runLargeBatch returns the result of a batch of itemCount empty payloads. Its callers do not run in
 // parallel: the race detector stalls the process on each result of 50 MB, which could fail the links of other tests.
 func (f *fixture) runLargeBatch(itemCount int) *wire.BatchResult {
 	f.Helper()
+	if testing.Short() { // as in runs with the race detector, which needs several seconds of CPU time for the result
+		f.watchdogs[0].Reset(6 * testTimeout)
+	}
 	f.send(0, newBatch(1, 1, make([]string, itemCount)...))
 	return f.expectResult(0, 1)
 }
