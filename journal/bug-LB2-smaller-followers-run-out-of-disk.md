@@ -15,3 +15,6 @@ Refusing whenever one member is full lets any file on one disk stop the cell, ag
 appending gives the cell no vote either, and hides the fault from a supervisor. In one run with a disk of 1 GiB and a retention of 60 s, the member was healthy again after one restart.
 
 The pause and its tests were later replaced; see [HC1](bug-HC1-outputs-overrun-disk.md).
+
+Since the fix of [ZC2](bug-ZC2-expiry-on-full-disk-stops-member.md), outputs also wait for a member whose disk is smaller by less than the margin, at most 256 MiB.
+A wider tolerance would exceed the reserve: the cell would go on accepting requests that it cannot finish.
