@@ -55,7 +55,7 @@ func (l *Leader) SetDiskSpace(freeBytes, marginBytes int64) {
 // SetUnmeasuredDiskBytes takes the space of the records since the oldest measurement of a member.
 func (l *Leader) SetUnmeasuredDiskBytes(sizeBytes int64) { l.disk.unmeasuredBytes = sizeBytes }
 
-// CountDeniedDiskClaims returns how many reports and intents this term has dropped for lack of disk space.
+// CountDeniedDiskClaims returns how many claims this term has denied for lack of disk space.
 func (l *Leader) CountDeniedDiskClaims() uint64 { return l.disk.deniedCount }
 
 func (b *diskBudget) countIntent(r *Request, change int64) {
@@ -134,10 +134,26 @@ func (l *Leader) checkDiskSpace(r *Request, claim diskClaim) bool {
 // claimDiskSpace reports whether a checkpoint or a completion fits, and deducts it if so.
 func (l *Leader) claimDiskSpace(r *Request, report *wire.Item) bool {
 	fits := l.checkDiskSpace(r, l.disk.buildReportClaim(r, report, l.requests.Len()))
-	if fits && l.disk.isMeasured {
-		sizeBytes := DiskBytesPerLoggedByte * int64(CountOutputBytes(report))
-		l.disk.freeBytes -= sizeBytes
-		l.disk.unmeasuredBytes += sizeBytes
+	if fits {
+		l.disk.deductBytes(DiskBytesPerLoggedByte * int64(CountOutputBytes(report)))
 	}
 	return fits
+}
+
+// ClaimLogSpace reports whether loggedBytes that are not records leave marginBytes free, and deducts them if so.
+func (l *Leader) ClaimLogSpace(loggedBytes int, marginBytes int64) bool {
+	claim := diskClaim{sizeBytes: DiskBytesPerLoggedByte * int64(loggedBytes), marginBytes: marginBytes}
+	if !claim.fitsIn(l.countFreeDiskBytes(), 0) {
+		l.disk.deniedCount++
+		return false
+	}
+	l.disk.deductBytes(claim.sizeBytes)
+	return true
+}
+
+func (b *diskBudget) deductBytes(sizeBytes int64) {
+	if b.isMeasured {
+		b.freeBytes -= sizeBytes
+		b.unmeasuredBytes += sizeBytes
+	}
 }

@@ -5,7 +5,9 @@ import (
 	"sort"
 	"time"
 
+	pb "example.com/vireo/api/vireov1"
 	"example.com/vireo/internal/core/dispatch"
+	"example.com/vireo/internal/protocol/wire"
 	"example.com/vireo/internal/storage/raftlog/logpb"
 	"example.com/vireo/internal/storage/raftlog/replica"
 )
@@ -89,6 +91,17 @@ func (a *diskAccount) countUnmeasuredBytes(spaces replica.DiskSpaces, proposedBy
 	return sizeBytes
 }
 
+// claimParkingSpace reports whether the records that change parks fit on the disk, beside the outputs of the accepted requests.
+func (l *leader) claimParkingSpace(change *wire.SinkChange) bool {
+	marginBytes := l.node.ledger.GetDiskMarginBytes()
+	if pb.IsParkedFeed(change.Stream) {
+		marginBytes /= 2 // a replay only moves these records, so that it can delete delivered ones
+	} else {
+		marginBytes += l.node.ledger.GetBacklogBytes()
+	}
+	return len(change.Parked) == 0 || l.core.ClaimLogSpace(change.SizeVT(), marginBytes)
+}
+
 // updateDiskBudget requires that all records of the core are in proposals.
 func (l *leader) updateDiskBudget() {
 	account, spaces := &l.disk, l.node.log.ListDiskSpaces()
@@ -102,7 +115,7 @@ func (l *leader) updateDiskBudget() {
 	l.core.SetUnmeasuredDiskBytes(account.countUnmeasuredBytes(spaces, l.proposals.totalBytes))
 	if deniedCount := l.core.CountDeniedDiskClaims(); deniedCount > account.warnedCount && l.now >= account.warnAt {
 		account.warnedCount, account.warnAt = deniedCount, l.now+diskWarningInterval
-		l.node.logger.Warn("accepted requests wait until the disk has room for their outputs; enlarge it, or let outcomes expire",
+		l.node.logger.Warn("outputs of accepted requests, or outcomes that a sink parks, wait until the disk has room; enlarge it, or let outcomes expire",
 			"free_bytes", freeBytes, "unfinished_requests", l.core.CountUnfinishedRequests())
 	}
 }

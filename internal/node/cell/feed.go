@@ -75,6 +75,13 @@ func (s *feedService) GetFeedStatus(ctx context.Context, request *pb.GetFeedStat
 // Without changes it is a linearizable read.
 func (s *feedService) commitChanges(ctx context.Context, stream string, changes ...*wire.SinkChange) (*pb.FeedStatus, error) {
 	index, err := callLeader(ctx, s.node, func(l *leader, finish func(uint64, error)) {
+		for _, change := range changes {
+			if !l.claimParkingSpace(change) {
+				// Sinks repeat a call after this code.
+				finish(0, status.Errorf(codes.Unavailable, "the disk has no room to park %d outcomes", len(change.Parked)))
+				return
+			}
+		}
 		entry := l.awaitCommit(func() { finish(l.proposals.committedIndex, nil) })
 		entry.SinkChanges = append(entry.SinkChanges, changes...)
 		for _, change := range changes {

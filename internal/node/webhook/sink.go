@@ -35,6 +35,8 @@ const (
 	// A result from the object store counts as at most a quarter of the limit.
 	maxPendingBytes     = 64 << 20
 	recordOverheadBytes = 16 << 10
+	// maxRejectionCount stops the reading while the cell has no room to park.
+	maxRejectionCount = 1 << 16
 )
 
 // Options configures a sink.
@@ -157,6 +159,11 @@ func (r *receiver) readMessages(
 
 func (r *cellReader) readPages(ctx context.Context, deliveries *errgroup.Group, registered *pb.FeedStatus) error {
 	for offset := registered.FindSink(r.receiver.options.Name).GetOffset(); ; {
+		for r.countRejections() >= maxRejectionCount {
+			if err := sleep(ctx, acknowledgeInterval); err != nil {
+				return err
+			}
+		}
 		messages, nextOffset, err := r.receiver.readMessages(ctx, r.feed, registered, offset)
 		if err != nil {
 			return err
@@ -203,6 +210,12 @@ func (r *cellReader) update(change func()) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	change()
+}
+
+func (r *cellReader) countRejections() int {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return len(r.rejections)
 }
 
 func (r *cellReader) getLastParkingTime() time.Time {

@@ -43,6 +43,9 @@ func (l *Ledger) GetDiskSpace() *logpb.DiskSpace { return l.progress.diskSpace.L
 // GetDiskMarginBytes returns the free space to keep for compactions, and for the entries that let outcomes expire.
 func (l *Ledger) GetDiskMarginBytes() int64 { return l.progress.diskMarginBytes.Load() }
 
+// GetBacklogBytes returns the disk space that finishing the accepted requests is expected to take.
+func (l *Ledger) GetBacklogBytes() int64 { return int64(l.progress.stored.Load().backlogBytes) }
+
 // measureDiskSpace must not run during a persist, whose files would count as both written and still to be written.
 func (e *engine) measureDiskSpace() {
 	stored := e.progress.stored.Load()
