@@ -19,6 +19,9 @@ import (
 // backupCatchUpTimeout is how long a backup waits for the node to store min_index.
 const backupCatchUpTimeout = 30 * time.Second
 
+// backupSpaceInterval is the time between two checks of the disk space that a backup keeps.
+const backupSpaceInterval = 100 * time.Millisecond
+
 // objectHoldDuration is that of one call of HoldObjects.
 const objectHoldDuration = 15 * time.Second
 
@@ -61,11 +64,27 @@ func (s *backupService) ReadBackup(request *pb.ReadBackupRequest, stream grpc.Se
 		}
 		limiter := rate.NewLimiter(rate.Limit(request.MaxBytesPerSecond), snapshot.ChunkBytes)
 		verify := s.node.ledger.NewSnapshotVerifier(directory, true)
+		spaceTicker := time.NewTicker(backupSpaceInterval)
+		defer spaceTicker.Stop()
 		return snapshot.ReadVerifiedChunks(stream.Context(), vfs.Default, directory, files, verify, func(chunk *logpb.SnapshotChunk) error {
-			if err := limiter.WaitN(stream.Context(), len(chunk.Data)); err != nil {
-				return err
+			sent := make(chan error, 1)
+			go func() { // only the return of ReadBackup interrupts Send
+				err := limiter.WaitN(stream.Context(), len(chunk.Data))
+				if err == nil {
+					err = stream.Send(&pb.BackupPart{Data: chunk.Data, Checksum: chunk.Checksum})
+				}
+				sent <- err
+			}()
+			for {
+				select {
+				case err := <-sent:
+					return err
+				case <-spaceTicker.C:
+					if err := s.node.ledger.CheckSnapshotSpace(directory); err != nil {
+						return status.Errorf(codes.ResourceExhausted, "%s ends the backup: %v; raise --max-mib-per-second or enlarge the disk", s.node.name, err)
+					}
+				}
 			}
-			return stream.Send(&pb.BackupPart{Data: chunk.Data, Checksum: chunk.Checksum})
 		})
 	})
 }

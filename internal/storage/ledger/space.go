@@ -3,7 +3,9 @@ package ledger
 import (
 	"context"
 	"errors"
+	"fmt"
 	"math"
+	"os"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -45,6 +47,25 @@ func (l *Ledger) GetDiskMarginBytes() int64 { return l.progress.diskMarginBytes.
 
 // GetBacklogBytes returns the disk space that finishing the accepted requests is expected to take.
 func (l *Ledger) GetBacklogBytes() int64 { return int64(l.progress.stored.Load().backlogBytes) }
+
+// CheckSnapshotSpace returns an error if the disk needs the space of the deleted files that the snapshot in directory keeps.
+func (l *Ledger) CheckSnapshotSpace(directory string) error {
+	marginBytes := l.GetDiskMarginBytes()
+	if l.GetDiskSpace().GetFreeBytes() >= marginBytes {
+		return nil
+	}
+	fs, deletedBytes := l.options.FS, int64(0)
+	files, err := snapshot.ListFiles(fs, directory)
+	for _, file := range files {
+		if _, err := fs.Stat(fs.PathJoin(l.directory, storeName, file.Path)); errors.Is(err, os.ErrNotExist) {
+			deletedBytes += file.SizeBytes
+		}
+	}
+	if deletedBytes > marginBytes/4 {
+		return fmt.Errorf("the disk is full, and the copy keeps %d MiB of deleted files", deletedBytes>>20)
+	}
+	return err
+}
 
 // measureDiskSpace must not run during a persist, whose files would count as both written and still to be written.
 func (e *engine) measureDiskSpace() {

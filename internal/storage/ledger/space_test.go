@@ -246,3 +246,22 @@ func TestDiskCapacityIncludesTheFilesOfTheLedger(t *testing.T) {
 	f.engine.measureDiskSpace()
 	require.EqualValues(t, capacityBytes, f.GetDiskSpace().CapacityBytes)
 }
+
+func TestSnapshotMayNotKeepDeletedFilesOnAFullDisk(t *testing.T) {
+	disk := diskUsageFS{vfs.NewMem(), &atomic.Uint64{}}
+	disk.availableBytes.Store(50e9)
+	f := newFixture(t, testDirectory, Options{FS: disk, Synchronous: true})
+	f.finish("short", strings.Repeat("x", 200_000), "a")
+	_, err := f.Snapshot("/snapshot")
+	require.NoError(t, err)
+	checkSpace := func(availableBytes uint64) error {
+		disk.availableBytes.Store(availableBytes)
+		f.engine.measureDiskSpace()
+		f.progress.diskMarginBytes.Store(400_000)
+		return f.CheckSnapshotSpace("/snapshot")
+	}
+	require.NoError(t, checkSpace(300_000), "the snapshot takes no space")
+	f.advanceClock(GetRetention(f.engine.writer.state.streams["short"]))
+	require.NoError(t, checkSpace(500_000))
+	require.ErrorContains(t, checkSpace(300_000), "deleted files")
+}
