@@ -13,4 +13,4 @@ Reserving 256 KiB at admission allows only 4,096 requests. Sending again by the 
 **Cost.** The stages since the last checkpoint run again for each dropped output, and once more after a failover. If payloads fill the budget, outputs may add a quarter.
 Two new fields, `Probe.max_queue_bytes` and `Inventory.output_queues`; a shard or a leader of an older build applies no limit.
 
-**Tests.** `TestCheckpointsStayWithinTheByteBudget`, `TestHostDropsOnlyLargeUnloggedOutputsOfAFullQueue`, `TestRequestOfADroppedOutputWaitsForItsQueue`, `TestRandomFaultsWithAFullByteBudget`.
+**Tests.** `TestCheckpointsStayWithinTheByteBudget`, `TestHostDropsOnlyLargeUnloggedOutputsOfAFullQueue`, `TestRequestOfADroppedOutputWaitsForItsQueue`, `TestFullByteBudgetUnderFaults`.

@@ -35,8 +35,8 @@ var rarePaths = map[string]uint64{
 
 func TestRandomFaults(t *testing.T) { runSeeds(t, *seedCount, (*world).run, rarePaths) }
 
-func TestRandomFaultsWithAFullByteBudget(t *testing.T) {
-	runSeeds(t, *seedCount/10, func(w *world) error {
+func TestFullByteBudgetUnderFaults(t *testing.T) {
+	runSeeds(t, max(*seedCount/10, 1), func(w *world) error {
 		w.hasPoolPolicies = true
 		w.memoryBytes, w.outputPadding = 256<<10, strings.Repeat(" ", 2<<10)
 		w.level, w.backlogTime = levelAll, time.Minute // the budget holds about five outputs
