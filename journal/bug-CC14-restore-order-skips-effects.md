@@ -12,7 +12,16 @@ and exits if it has: this feed will use those rows' primary keys.
 The webhook sink reads its offset from the cell, so it is not affected. The manual gives other sinks the same rule.
 
 **Rejected.** Undoing the skip also after rows were copied: the sink would stop at the first collision, days later, and forget what it holds.
-A second gap at the restored cell's first start: every build takes that for a forced recovery, and it fails if two clusters run in turns.
+
+**Failed attempts** at offsets that two restores never share. Both were built and run.
+
+- A second gap, up to the time of the restored cell's first term. The script passed. But with the clusters run as first, second, first, the last feed still ended
+  7.5 million offsets before the other one. The cell also took the gap for a forced recovery, which brought RB7 back
+  (`TestRestoredCellServesEveryKeyBesideACellThatWasNeverAdded`).
+- A gap that ends at the time in nanoseconds, which puts restores 1,000 times further apart. After a rollback by a restore with 05b570c, the feed was
+  behind the sink for good, and the sink exited.
+
+A gap at every start of a restored cell would cover the turns. It was not built: each restart would look like lost data to every sink, and depend on a wall clock.
 
 **Cost and limits.** One query and one status call per start. Two such clusters can still use the same offsets (`operator/earlier_restore_reuses_feed_offsets`).
 A gap that 05b570c skipped, or that preceded the

@@ -19,5 +19,9 @@ get `completed_late`. This may explain the tester's two requests that were 0.4 s
 stays uncounted (`storage/reboot_extends_deadline`). Only the wall clock spans a reboot, and if it is ahead, requests fail before their deadlines. The machine's uptime is no
 bound either, because a volume can move to a machine that has run for months.
 
+If every member has rebooted, no fix is possible. An outage of an hour, and one of 10 s after which the wall clocks are an hour ahead, give the members the same
+disks and clock readings. A request with a minute left must fail in the first and must not in the second. If only the leader has rebooted, another member's saved
+clock could bound the time. That needs a new exchange before each term's first entry, and was not tried.
+
 **Tests.** `TestDueTimesAreNeitherEarlyNorExtendedAfterOutages`, `TestDeadlineThatPassesDuringARestartFailsTheRequest`, `TestTermIsNotTakenAsOnTimeIfAllEntriesOfTheLastOneArrivedLate`,
 `TestSavedAnchorLastsUntilAReboot`.

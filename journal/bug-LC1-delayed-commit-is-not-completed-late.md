@@ -4,5 +4,7 @@
 
 **Cause.** The flag is a part of the outcome's entry, so it is fixed at the proposal. A delivery's `late` is judged later, and is not affected.
 
-**Why it stays open.** A later leader cannot amend the flag: it does not know whether its predecessor committed and delivered the entry, and all deliveries must be equal. Judging
+**Why no fix is possible.** Take two executions in which a follower stores the outcome in time, and the leader then crashes. In one the leader got the
+acknowledgement and delivered `completed_late: false`. In the other it did not, and the entry commits after the deadline. The survivors' disks are the same.
+A later leader cannot amend the flag: it does not know whether its predecessor committed and delivered the entry, and all deliveries must be equal. Judging
 in a second entry doubles the commits of every outcome, and that entry can wait for a quorum just as well.

@@ -16,8 +16,10 @@ old disk. It now lets those arrive first, and then detects the loss for all 60.
 
 **Test.** `TestOldMajorityWithItsOwnLeaderStopsAfterAForcedRecovery`.
 
-**Why that stays open.** To the two old members, the recovered node is one member that is down, and a majority must serve then. Only a third party can tell them apart:
+**Why that stays open.** Take two executions in which all three members stop, and two of them and a gateway start again. In one the third stays down, and the
+two must serve. In the other it was recovered meanwhile, and they must not. Their disks and every message that they receive are the same, so no default is right in both. Only a third party can tell them apart:
 
-- A gateway could remember the generation. It has no disk, and the script restarts it.
+- A gateway that has seen the recovered node does remember its term: without the script's restart of the gateway, the read gets `unavailable`. But it has no disk.
+- `vireo recover` could demand that the others confirm their retirement. It exists for members that cannot answer.
 - The object store has a marker of the generation, at which the old leader could stop. Many clusters have no store, a partition can hide it too, and a
   rehearsal of `recover` on a copy that shares the store would stop production.

@@ -9,6 +9,8 @@ less the 2 s by which a term can have set that back. A leader on that machine co
 
 **Still open** on other machines, after a reboot, and for backups of earlier releases (`operator/restore_extends_deadline`). Only wall clocks span those, and if one is wrong, the
 manifest's `started_at` would fail requests before their deadlines. 05b570c failed every such request, which was H1.
+No fix is possible there: a restore an hour after the backup, and one 10 s after it on a machine whose clock is an hour ahead, read the same files and clocks.
+A request with a minute left must fail in the first and must not in the second.
 
 **Cost.** The manifest has the field `copied_at`, which earlier releases ignore.
 

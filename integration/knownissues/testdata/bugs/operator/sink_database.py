@@ -1,4 +1,6 @@
 """A PostgreSQL server and a workload for the sink. Needs initdb, postgres and psql from PATH or from "pg_config --bindir"."""
+import urllib.parse
+
 from deployment import *
 
 streams = [{"name": "s", "deadline": "10s"}]
@@ -9,16 +11,20 @@ def find_program(name: str) -> str:
     return shutil.which(name, path=directory) or shutil.which(name) or fail_setup(f"{name} is not installed")
 
 
-def start_database(cluster: Deployment) -> str:
-    """Start PostgreSQL with a random password, and return its URL."""
+def start_database(cluster: Deployment, source_url: str | None = None) -> str:
+    """Start PostgreSQL with a random password, or as a physical copy of source_url, and return its URL."""
     directory = pathlib.Path(cluster.enter_context(tempfile.TemporaryDirectory()))
     port, password, user = find_port(), uuid.uuid4().hex, "postgres" if os.geteuid() == 0 else None
     (directory / "password").write_text(password)
     if user:
         shutil.chown(directory, user)
     options = {"user": user, "cwd": directory, "stdout": subprocess.DEVNULL, "stderr": subprocess.DEVNULL}
-    subprocess.run([find_program("initdb"), "-D", "data", "-U", "vireo", "-E", "UTF8", "-A", "scram-sha-256",
-                    "--pwfile", "password", "--no-sync"], check=True, **options)
+    if source_url:
+        password = urllib.parse.urlsplit(source_url).password
+        subprocess.run([find_program("pg_basebackup"), "-D", "data", "-d", source_url, "--checkpoint", "fast", "--no-sync"], check=True, **options)
+    else:
+        subprocess.run([find_program("initdb"), "-D", "data", "-U", "vireo", "-E", "UTF8", "-A", "scram-sha-256",
+                        "--pwfile", "password", "--no-sync"], check=True, **options)
     server = subprocess.Popen([find_program("postgres"), "-D", "data", "-p", str(port), "-h", "127.0.0.1", "-k", ""], **options)
     cluster.callback(lambda: (server.send_signal(signal.SIGINT), server.wait()))
     url = f"postgres://vireo:{password}@127.0.0.1:{port}/postgres"
