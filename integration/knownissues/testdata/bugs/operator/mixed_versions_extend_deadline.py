@@ -23,6 +23,10 @@ def send_load():
         cluster.post_request(query="wait=accept", stream="load")
 
 
+def commit_request() -> None:
+    wait_until(lambda: cluster.post_request(query="wait=accept", stream="load").get("request_id"))
+
+
 with Deployment(stages, streams) as cluster:
     cluster.start_stage_worker("first", cluster.serve_batches(run_first_stage))
     cluster.start_stage_worker("second", cluster.serve_batches(echo))
@@ -42,18 +46,22 @@ with Deployment(stages, streams) as cluster:
     for name in (old_name, other_name):
         cluster.processes[name].send_signal(signal.SIGSTOP)
     time.sleep(8)
-    for name in (other_name, old_name):
-        cluster.processes[name].send_signal(signal.SIGCONT)
-        time.sleep(2)
+    cluster.processes[other_name].send_signal(signal.SIGCONT)
+    commit_request()
+    cluster.processes[old_name].send_signal(signal.SIGCONT)
     is_done.set()
+    cluster.wait_for_voters(0)
     while (leader := cluster.list_members(0, True)[0]["name"]) != old_name:
+        # The other follower misses an entry, so only old_name can win the election.
+        follower = next(member["name"] for member in cluster.cells[0]["members"] if member["name"] not in (leader, old_name))
+        cluster.stop_processes(follower)
+        commit_request()
         cluster.stop_processes(leader)
-        time.sleep(1)
+        cluster.start_log_node(follower)
+        commit_request()
         cluster.start_log_node(leader)
-        cluster.wait_for_voters(0)
-        if time.monotonic() > due_at:
-            fail_setup("the leadership did not move before the deadline")
-    time.sleep(due_at + 3 - time.monotonic())
+        cluster.wait_for_leaders()
+    time.sleep(max(due_at + 3 - time.monotonic(), 0))
     is_released.set()
     answer = cluster.call_gateway("GET", "/v1/streams/s/requests/key?wait=outcome")
 print(f"expected deadline_exceeded, got {get_code(answer)} with completed_late {answer.get('completed_late')}")
