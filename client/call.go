@@ -55,7 +55,7 @@ type call struct {
 	acceptedID atomic.Pointer[pb.RequestID]
 	// isAcceptedUntimed is set before acceptedID if another call may have made the first attempt.
 	isAcceptedUntimed atomic.Bool
-	// isAbandoned is set when a blocking caller has returned; it stops resends.
+	// isAbandoned is set when a blocking caller has returned; it stops further attempts.
 	isAbandoned atomic.Bool
 }
 

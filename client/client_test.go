@@ -3,7 +3,6 @@ package client
 import (
 	"context"
 	"errors"
-	"fmt"
 	"net"
 	"slices"
 	"strings"
@@ -267,23 +266,45 @@ func TestCancelledSubmitIsUnknownAndReturnsItsKey(t *testing.T) {
 	}
 }
 
-func TestPayloadMayBeReusedAfterACancelledSubmit(t *testing.T) {
-	const callCount = 200
-	g := startGateway(t, func(call *pb.Call) *pb.Reply {
-		if string(call.Request.Payload) != call.Request.Key {
-			t.Errorf("key %q was submitted with payload %q", call.Request.Key, call.Request.Payload)
-		}
-		return nil
-	})
-	c := dialGateways(t, 0, g)
+// abandonQueuedCall returns once the caller of pending has left it in the send queue of an open session.
+func abandonQueuedCall(t *testing.T, c *Client, pending *call) {
+	open := c.gateways[0].session.Load()
+	blocked := newSession(c, open.gateway, open.conn)
+	blocked.state.Store(int32(pb.GatewayState_GATEWAY_STATE_SERVING))
+	open.gateway.session.Store(blocked)
+	defer open.gateway.session.Store(open)
 	ctx, cancel := context.WithCancel(t.Context())
 	cancel()
-	var payload []byte
-	for index := range callCount {
-		payload = fmt.Appendf(payload[:0], "%03d", index)
-		_, _ = c.Submit(ctx, Request{Stream: "s", Key: string(payload), Payload: payload})
+	_, err := c.waitForAnswer(ctx, pending)
+	require.ErrorIs(t, err, context.Canceled)
+	require.Len(t, blocked.queue.TakeAll(), 1)
+}
+
+// A session can encode a call just after its caller has returned.
+func TestPayloadMayBeReusedAfterACancelledSubmit(t *testing.T) {
+	payload := []byte("first")
+	pending := newCall(Request{Stream: "s", Payload: payload}, false, nil)
+	abandonQueuedCall(t, dialGateways(t, 0, startGateway(t, newOutcomeReply)), pending)
+	copy(payload, "later")
+	message := &pb.Call{Request: &pb.Request{}}
+	pending.encode(message, time.Now())
+	require.Equal(t, "first", string(message.Request.Payload))
+}
+
+func TestCallIsNotSentAfterItsCallerHasReturned(t *testing.T) {
+	g := startGateway(t, newOutcomeReply)
+	c := dialGateways(t, 0, g)
+	request := Request{Stream: "s", Key: "abandoned"}
+	submission, cancellation := newCall(request, false, nil), newCall(request, true, nil)
+	cancellation.isCancel = true
+	cancellation.acceptedID.Store(&pb.RequestID{Term: 1})
+	for _, pending := range []*call{submission, cancellation} {
+		abandonQueuedCall(t, c, pending)
+		c.dispatch(pending)
 	}
-	testwait.Until(t, "every call is sent", func() bool { return g.callCount.Load() == callCount })
+	_, err := c.Submit(newTimeoutContext(t), Request{Stream: "s"})
+	require.NoError(t, err)
+	require.EqualValues(t, 1, g.callCount.Load())
 }
 
 func TestOversizedPayloadFailsAloneWithoutBeingSent(t *testing.T) {

@@ -92,6 +92,9 @@ func (e *exchange) addCalls(calls []*call, batch *pb.CallBatch, roundTripUs, max
 	}
 	e.sentBytes += sizeBytes
 	batch.SentAt = e.gatewayClock.convertTime(now.Sub(e.openedAt))
+	// A caller that has returned may have resent or reused its key. The others return after SentAt.
+	calls = slices.DeleteFunc(calls, func(call *call) bool { return call.isAbandoned.Load() })
+	batch.Calls = batch.Calls[:len(calls)]
 	messages := batch.Calls
 	for index, call := range calls {
 		e.lastTag++

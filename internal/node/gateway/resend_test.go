@@ -17,10 +17,16 @@ func TestResendIsAcceptedOnlyWithTheTimeOfItsFirstAttempt(t *testing.T) {
 	cell, sdk := cluster.cell, dialClient(t, teamToken, cluster.startGateway(Options{}))
 	cell.update(func() { cell.dropsSubmissions = true })
 	ctx, cancel := context.WithCancel(t.Context())
-	cancel()
+	defer cancel()
 	request := client.Request{Stream: "team-a", Key: "k"}
-	first, _ := sdk.Submit(ctx, request)
+	answers := make(chan client.Answer, 1)
+	go func() {
+		answer, _ := sdk.Submit(ctx, request)
+		answers <- answer
+	}()
 	testwait.Until(t, "the first attempt is dropped", func() bool { return cell.countSubmissions() > 0 })
+	cancel()
+	first := <-answers
 	cell.update(func() { cell.dropsSubmissions = false })
 
 	request.Resend = true
