@@ -59,8 +59,10 @@ type call struct {
 	isTimed bool
 	// isStartUnknown marks a resend whose client does not know the time of the first attempt.
 	isStartUnknown bool
-	// expiryError is set once a leader has said that an earlier attempt may have run and expired. The call then only reads.
+	// expiryError is set if, by a leader's word or the connection's idle time, an earlier attempt may have run and expired. The call then only reads.
 	expiryError *pb.Error
+	// networkDelay is set by addNetworkDelay.
+	networkDelay time.Duration
 	// sentAt is the earliest known time at which the client can have sent the last byte of this attempt.
 	sentAt time.Duration
 	// hasHTTPVerdict means that the response, not the reply, counts a result as on time or late.
@@ -167,7 +169,7 @@ func (c *call) mayHaveExpired(now time.Duration) bool {
 // which is then either incomplete or was sent earlier.
 func (c *call) getMaxAge(now time.Duration) time.Duration {
 	if c.isResend {
-		return max(now-c.startedAt+c.maxStartError, time.Microsecond)
+		return max(now-c.startedAt+c.maxStartError+c.networkDelay, time.Microsecond)
 	}
 	return max(now-c.sentAt, time.Microsecond)
 }
@@ -177,7 +179,8 @@ func (c *call) explainExpiry(reply *pb.Reply, now time.Duration) {
 	switch {
 	case reply.Error.GetCode() == pb.CodeUnavailable: // another cell may hold the key
 	case reply.Status == pb.Status_STATUS_UNKNOWN && c.mayHaveExpired(now):
-		reply.Error, c.isRetryFutile = cmp.Or(c.expiryError, c.describeExpiry()), true
+		reply.Error = cmp.Or(c.expiryError, c.describeExpiry())
+		c.isRetryFutile = reply.Error.Code == pb.CodeResendExpired
 	case reply.Error.GetCode() == pb.CodeResendExpired && reply.Status == pb.Status_STATUS_REFUSED:
 		reply.Error = &pb.Error{Code: pb.CodeUnavailable, Message: "this attempt reached the leader so late that a resend of it may have run and expired"}
 	}

@@ -34,7 +34,7 @@ type clientConn struct {
 	prefix []byte
 	// handshake is nil without TLS, and after the first response.
 	handshake *handshake
-	// idleSince is when the connection was established or last written to. A client that does not pipeline sent its request later.
+	// idleSince is when the connection was requested or last written to. A client that does not pipeline sent its request later.
 	idleSince time.Duration
 	// minPipelinedArrival precedes every byte that follows the header of the previous call.
 	minPipelinedArrival time.Duration

@@ -135,6 +135,28 @@ func TestFirstAttemptThatMayBeStaleStartsOnlyIfItsClientWaits(t *testing.T) {
 	require.Equal(t, 3, cluster.cell.countRequests())
 }
 
+func TestResendThatMayBeStaleOnlyReadsItsKey(t *testing.T) {
+	cluster := startCluster(t, 1)
+	cluster.cell.changeChain(func(chain *pb.Chain) { chain.Streams[0].RetentionUs = 4e6 })
+	g := cluster.startGateway(Options{})
+	first, second := dialAddress(t, g.url), dialAddress(t, g.url)
+	postOnConnection(t, first, "", "Idempotency-Key: stored\r\n")
+	postOnConnection(t, second, "", "Idempotency-Key: stored\r\n")
+	g.waitForDuration(3200 * time.Millisecond)
+
+	_, document := postOnConnection(t, first, "elapsed_ms=1", "Idempotency-Key: stored\r\n")
+	require.Equal(t, "succeeded", document.Status)
+	response, document := postOnConnection(t, second, "elapsed_ms=1", "Idempotency-Key: absent\r\n")
+	require.Equal(t, "unknown", document.Status)
+	require.Equal(t, pb.CodeUnavailable, document.Error.Code)
+	require.NotEmpty(t, response.Header.Get("Retry-After"))
+	require.True(t, response.Close)
+	require.Equal(t, 1, cluster.cell.countRequests())
+
+	_, document = postOnConnection(t, dialAddress(t, g.url), "elapsed_ms=2", "Idempotency-Key: absent\r\n")
+	require.Equal(t, "succeeded", document.Status)
+}
+
 func TestFirstAttemptThatMayBeStaleIsRefusedWithoutWaitingForItsClient(t *testing.T) {
 	cluster := startCluster(t, 1)
 	g := cluster.startGateway(Options{})
