@@ -102,6 +102,15 @@ func TestSplitRequestIsDatedByItsFirstSegment(t *testing.T) {
 	require.Greater(t, arrived.earliest, idleSince, "the connection's idle time counts")
 }
 
+func TestUnreadRequestIsNotDatedByItsClientsFIN(t *testing.T) {
+	p := newSocketPair(t, func(*socketPair) {})
+	sentBefore := p.sendText(requestText)
+	time.Sleep(100 * time.Millisecond)
+	require.NoError(t, p.client.Close())
+	p.server.socket.waitForState(func(state rawio.TCPState) bool { return !state.IsEstablished })
+	require.Less(t, p.readRequest().earliest, sentBefore)
+}
+
 func TestPipelinedRequestIsNotDatedByALaterOne(t *testing.T) {
 	p := newSocketPair(t, func(*socketPair) {})
 	sentBefore := p.sendText(requestText + requestText[:10])

@@ -73,8 +73,8 @@ func (s *timedSocket) Read(buffer []byte) (int, error) {
 	defer s.mutex.Unlock()
 	if !s.hasFirstArrival {
 		if state, isKnown := rawio.ReadTCPState(s.Conn); isKnown {
-			// The kernel gives unread data of the earlier segments the timestamp of the new one.
-			if state.ReceivedSegmentCount == s.segmentCount+1 && s.readBytes >= s.receivedBytes {
+			// The kernel gives unread data the timestamp of the newest segment, even of a FIN, which is not counted.
+			if state.IsEstablished && state.ReceivedSegmentCount == s.segmentCount+1 && s.readBytes >= s.receivedBytes {
 				earliest = latest
 			}
 			s.segmentCount, s.receivedBytes = state.ReceivedSegmentCount, state.ReceivedBytes
