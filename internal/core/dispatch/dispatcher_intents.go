@@ -105,7 +105,8 @@ func (d *Dispatcher) releaseBatches(now time.Duration, stage *hostedStage) {
 func (d *Dispatcher) releaseBatch(now time.Duration, b *batch) bool {
 	stage := b.session.stage
 	for index := range b.scheduled.Items {
-		if visit := getItem(b.scheduled.Items[index].Request); b.verdicts[index] == verdictGranted && visit.message != nil && now > d.computeFailLateTime(visit) {
+		visit := getItem(b.scheduled.Items[index].Request)
+		if b.verdicts[index] == verdictGranted && visit.message != nil && (d.cancellations.contains(visit.message) || now > d.computeFailLateTime(visit)) {
 			b.verdicts[index] = verdictDenied
 		}
 	}

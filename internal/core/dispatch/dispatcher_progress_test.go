@@ -207,3 +207,15 @@ func TestFailLateAppliesAfterASlowIntent(t *testing.T) {
 	require.Equal(t, wire.ItemKind_ITEM_KIND_REVOCATION, d.reports[0].Kind)
 	require.Equal(t, pb.CodeDeadlineExceeded, d.reports[1].Failure.GetCode())
 }
+
+func TestCancellationAppliesAfterASlowIntent(t *testing.T) {
+	d := startIdleDispatcher(t, newTestChain(pb.EffectMode_EFFECT_MODE_AT_MOST_ONCE), &wire.WorkerHello{Stage: "a"})
+	d.receive(d.now, 0, []*wire.Item{{Route: []uint32{0}, DueClockUs: time.Minute.Microseconds()}})
+	d.runWithProbes(intentTimeout / 2)
+	d.cancellations.update(d.now, 0, &wire.Cancellations{Terms: []uint64{0}, Sequences: []uint64{0}})
+	d.grantIntents()
+	d.runFor(10 * time.Millisecond)
+	require.Empty(t, d.batches)
+	require.Equal(t, wire.ItemKind_ITEM_KIND_REVOCATION, d.reports[0].Kind)
+	require.Empty(t, d.takeInventory(d.getCell(0), 1).Sequences[1:], "the host lists more than the unacknowledged revocation")
+}
