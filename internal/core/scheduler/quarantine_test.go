@@ -168,3 +168,19 @@ func TestDeferredDocumentDoesNotPauseTheLastOfThreeWorkers(t *testing.T) {
 		require.Equal(t, isRetried, len(c.scheduleWithPings(pause*2/3)) > 0)
 	}
 }
+
+func TestHedgeOfADeferredDocumentDoesNotPauseTheLastOfThreeWorkers(t *testing.T) {
+	const pause = 3 * time.Second
+	c := newWarmCell(t, "", newTestStage(3))
+	c.offer(100, time.Second, time.Second)
+	c.drain()
+	stage, request := c.scheduler.Stage(0), &c.enqueueOnStream(1, 2*time.Second, 1).Request
+	first := c.scheduleNextBatch()
+	require.Len(t, c.scheduleWithPings(1500*ms), 1, "a worker that holds its result is hedged")
+	stage.CompleteBatch(c.now, first, 0, 0)
+	stage.Defer(c.now, request)
+	stage.PauseWorker(c.now, first.Worker, pause, []*Request{request})
+	for _, isHedged := range []bool{false, true} {
+		require.Equal(t, isHedged, len(c.scheduleWithPings(pause*2/3)) > 0)
+	}
+}
