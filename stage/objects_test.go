@@ -11,6 +11,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -21,6 +22,7 @@ import (
 	pb "example.com/vireo/api/vireov1"
 	"example.com/vireo/internal/protocol/objectname"
 	"example.com/vireo/internal/protocol/wire"
+	"example.com/vireo/internal/storage/objectstore"
 	"example.com/vireo/internal/sys/testwait"
 	"example.com/vireo/stage"
 )
@@ -35,20 +37,27 @@ func TestObjectStoreOfTheBatchNeedsNoLogNode(t *testing.T) {
 	require.EqualValues(t, len(output), object.GetSizeBytes())
 }
 
-// startWithPayloadObject returns a replica, and an at_most_once batch whose payload is in an S3 server. serveObject answers its reads.
-func startWithPayloadObject(t *testing.T, handler stage.Handler, serveObject func(http.ResponseWriter, []byte)) (*fixture, *wire.ToWorker) {
+// startStore returns the settings of an S3 server for an at_most_once batch. serveObject answers every call but a listing.
+func startStore(t *testing.T, serveObject func(http.ResponseWriter)) *wire.StoreSettings {
 	t.Setenv("AWS_ACCESS_KEY_ID", "test")
 	t.Setenv("AWS_SECRET_ACCESS_KEY", "test")
 	t.Setenv("AWS_EC2_METADATA_DISABLED", "true")
-	content := make([]byte, 1000)
 	server := httptest.NewServer(http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
 		if strings.HasPrefix(request.URL.Path, "/bucket/") {
-			serveObject(response, content)
+			_, _ = io.Copy(io.Discard, request.Body)
+			serveObject(response)
 		} else {
 			_, _ = io.WriteString(response, "<ListBucketResult></ListBucketResult>")
 		}
 	}))
 	t.Cleanup(server.Close)
+	return &wire.StoreSettings{Url: "s3://bucket?region=test&use_path_style=true&endpoint=" + server.URL, IsAtMostOnce: true}
+}
+
+// startWithPayloadObject returns a replica, and an at_most_once batch whose payload is in an S3 server. serveObject answers its reads.
+func startWithPayloadObject(t *testing.T, handler stage.Handler, serveObject func(http.ResponseWriter, []byte)) (*fixture, *wire.ToWorker) {
+	content := make([]byte, 1000)
+	store := startStore(t, func(response http.ResponseWriter) { serveObject(response, content) })
 	f := startFixture(t, nil, map[string]stage.Handler{"scan": stage.HandlerFunc(func(ctx context.Context, items []stage.Item) ([]stage.Result, error) {
 		if clusterID, _, _ := strings.Cut(items[0].IdempotencyKey, ":"); string(items[0].Payload) == "cluster ID" {
 			return []stage.Result{{Output: []byte(clusterID)}}, nil
@@ -58,7 +67,7 @@ func startWithPayloadObject(t *testing.T, handler stage.Handler, serveObject fun
 	f.send(0, newBatch(1, 1, "cluster ID"))
 	name, checksum := objectname.New(objectname.Owner{ClusterID: string(f.expectResult(0, 1).Outputs[0])}, "", ""), xxh3.Hash128(content).Bytes()
 	message := newBatch(1, 2)
-	message.Batch.Store = &wire.StoreSettings{Url: "s3://bucket?region=test&use_path_style=true&endpoint=" + server.URL, IsAtMostOnce: true}
+	message.Batch.Store = store
 	object := &pb.Object{Name: name.String(), SizeBytes: int64(len(content)), Checksum: checksum[:]}
 	message.Batch.AddItem(wire.EncodeAccept(&wire.Accept{Request: &pb.Request{PayloadObject: object}}), nil, 0, 1)
 	return f, message
@@ -67,11 +76,7 @@ func startWithPayloadObject(t *testing.T, handler stage.Handler, serveObject fun
 func TestDownloadThatExceedsTheTimeoutIsNoDoubtAtAnAtMostOnceStage(t *testing.T) {
 	const timeout = 4 * time.Second
 	f, message := startWithPayloadObject(t, nil, func(response http.ResponseWriter, content []byte) {
-		response.Header().Set("Content-Length", strconv.Itoa(len(content)))
-		for index := 0; index < len(content) && http.NewResponseController(response).Flush() == nil; index++ {
-			_, _ = response.Write(content[index:][:1])
-			time.Sleep(10 * time.Millisecond)
-		}
+		sendSlowly(response, content, 10*time.Second)
 	})
 	message.Batch.TimeoutUs = timeout.Microseconds()
 	f.send(0, message)
@@ -166,4 +171,94 @@ func TestStoreThatPausesForLongerThanTheTimeoutStrandsNoItem(t *testing.T) {
 			require.Equal(t, test.expected, f.runUntilNotPostponed(t, message).Statuses[0])
 		})
 	}
+}
+
+func sendSlowly(response http.ResponseWriter, content []byte, duration time.Duration) {
+	response.Header().Set("Content-Length", strconv.Itoa(len(content)))
+	for index := 0; index < len(content) && http.NewResponseController(response).Flush() == nil; index++ {
+		_, _ = response.Write(content[index:][:1])
+		time.Sleep(duration / time.Duration(len(content)))
+	}
+}
+
+func TestFailLateItemDoesNotStartAfterADownloadThatOutlastsTheTimeout(t *testing.T) {
+	handler := newGatedHandler()
+	close(handler.released)
+	f, message := startWithPayloadObject(t, handler, func(response http.ResponseWriter, content []byte) { sendSlowly(response, content, 2*time.Second) })
+	message.Batch.TimeoutUs = time.Second.Microseconds()
+	message.Batch.SetFailLate(500 * time.Millisecond)
+	f.send(0, message)
+	f.expectResult(0, 2)
+	require.Empty(t, handler.started)
+}
+
+func TestDownloadHoldsSmallItemsForAtMostTheTimeout(t *testing.T) {
+	for name, isHanging := range map[string]bool{"slow": false, "hanging": true} {
+		t.Run(name, func(t *testing.T) {
+			handler := newGatedHandler()
+			close(handler.released)
+			f, message := startWithPayloadObject(t, handler, func(response http.ResponseWriter, content []byte) {
+				if isHanging {
+					<-t.Context().Done()
+				} else {
+					sendSlowly(response, content, objectstore.MaxStallTimeout)
+				}
+			})
+			message.Batch.TimeoutUs = time.Second.Microseconds()
+			startedAt := time.Now()
+			f.send(0, message)
+			f.send(0, newBatch(1, 3, "small"))
+			handler.expectStart(t, "small")
+			require.Less(t, time.Since(startedAt), objectstore.MaxStallTimeout)
+		})
+	}
+}
+
+func TestFailedUploadDoesNotCountTowardTheRetriesOfItsOutput(t *testing.T) {
+	const timeout = 4 * time.Second
+	var hasFailed atomic.Bool
+	message := newBatch(1, 1, "x")
+	message.Batch.TimeoutUs = timeout.Microseconds()
+	message.Batch.Store = startStore(t, func(response http.ResponseWriter) {
+		if hasFailed.Swap(true) {
+			response.Header().Set("ETag", `"1"`)
+			return
+		}
+		time.Sleep(timeout)
+		response.WriteHeader(http.StatusForbidden)
+	})
+	f := startFixture(t, nil, map[string]stage.Handler{"scan": stage.PerItem(1, func(context.Context, stage.Item) stage.Result {
+		return stage.Result{Output: make([]byte, pb.MaxPayloadBytes+1)}
+	})})
+	f.send(0, message)
+	require.Equal(t, wire.ItemStatus_ITEM_STATUS_SUCCEEDED, f.receiveUntil(func(received *wire.FromWorker) bool { return received.Result != nil }).Result.Statuses[0])
+}
+
+func (f *fixture) receiveUntil(matches func(*wire.FromWorker) bool) *wire.FromWorker {
+	for {
+		if received := f.receive(0); matches(received) {
+			return received
+		}
+	}
+}
+
+func TestReplicaReturnsAfterAFaultOfItsServiceWhileAnOutputWaitsForTheStore(t *testing.T) {
+	f := startReplica(t, stage.HandlerFunc(func(_ context.Context, items []stage.Item) ([]stage.Result, error) {
+		switch string(items[0].Payload) {
+		case "large":
+			return []stage.Result{{Output: make([]byte, pb.MaxPayloadBytes+1)}}, nil
+		case "unavailable":
+			return nil, stage.ErrUnavailable
+		}
+		return []stage.Result{{}}, nil
+	}))
+	message := newBatch(1, 1, "large")
+	message.Batch.TimeoutUs = time.Hour.Microseconds()
+	message.Batch.Store = &wire.StoreSettings{Url: "file://" + filepath.Join(t.TempDir(), "unmounted"), IsAtMostOnce: true}
+	for _, message := range []*wire.ToWorker{message, newBatch(2, 2, "unavailable")} {
+		f.send(0, message)
+		f.receiveUntil(func(received *wire.FromWorker) bool { return received.Join.GetEpoch() == message.Batch.Epoch+1 })
+	}
+	f.send(0, newBatch(3, 3, "small"))
+	f.expectResult(0, 3)
 }

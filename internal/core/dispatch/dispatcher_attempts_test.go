@@ -101,3 +101,17 @@ func TestBatchOutlastsTheNextJoinOfItsWorker(t *testing.T) {
 		require.Nil(t, d.findCompletion().Failure)
 	}
 }
+
+func TestSilentWorkerMayJoinAgainWhileAnEarlierEpochHasABatch(t *testing.T) {
+	d := startIdleDispatcher(t, newTestChain(pb.EffectMode_EFFECT_MODE_AT_MOST_ONCE), &wire.WorkerHello{Stage: "a", ReportsProgress: true})
+	d.receive(d.now, 0, []*wire.Item{{Route: []uint32{0}}})
+	d.runFor(10 * time.Millisecond)
+	d.grantIntents()
+	d.runFor(10 * time.Millisecond)
+	d.HandleWorkerMessage(d.now, testWorkerLink, &wire.FromWorker{Join: &wire.Join{Epoch: 2}})
+	d.runWithProbes(time.Second)
+	require.EqualValues(t, 2, d.redirect.GetEpoch())
+	d.sendResult(d.batches[0], wire.ItemStatus_ITEM_STATUS_SUCCEEDED, nil)
+	d.runFor(10 * time.Millisecond)
+	require.Nil(t, d.findCompletion().Failure)
+}

@@ -31,6 +31,9 @@ func (d *Dispatcher) pingWorkers(now time.Duration, stage *hostedStage) (wakeAt 
 		case worker.isPinged:
 			worker.isSilent, worker.wasJoined = true, worker.joined != nil
 			pool.silentCount++
+			if worker.joined != nil && len(worker.sessions) > 1 {
+				d.redirectWorker(now, worker, "") // an output that waits for the object store would delay its release
+			}
 			d.endSession(now, worker) // it joins again once it is released
 		default:
 			worker.isPinged = true

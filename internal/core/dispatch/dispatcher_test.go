@@ -24,8 +24,9 @@ type testDispatcher struct {
 	// reports and batches hold all that it has sent.
 	reports []*wire.Item
 	batches []*wire.Batch
-	// directory is the last that it has sent.
+	// directory and redirect are the last that it has sent.
 	directory *wire.Directory
+	redirect  *wire.Redirect
 }
 
 // newTestRoster lists equal shards of stage 0.
@@ -65,6 +66,7 @@ func (d *testDispatcher) runFor(duration time.Duration) {
 				d.HandleWorkerMessage(d.now, send.Link, &wire.FromWorker{IsPingAnswer: true})
 			}
 			d.directory = cmp.Or(send.Message.Directory, d.directory)
+			d.redirect = cmp.Or(send.Message.Redirect, d.redirect)
 			if send.Message.Batch != nil {
 				d.batches = append(d.batches, send.Message.Batch)
 			}

@@ -207,7 +207,7 @@ func (d *Dispatcher) recordFirstJoin(worker *workerLink) {
 	d.recordWorkerEvent(worker, pb.EventKind_EVENT_KIND_DEPLOY, action)
 }
 
-// redirectWorker sends a joined worker to the host at address, once it has run its batches.
+// redirectWorker sends a joined worker to the host at address, once it has run its batches. With "" it joins this host again.
 func (d *Dispatcher) redirectWorker(now time.Duration, worker *workerLink, address string) {
 	d.sendToWorker(worker, &wire.ToWorker{Redirect: &wire.Redirect{Epoch: worker.joined.epoch, Address: address}})
 	d.endSession(now, worker)

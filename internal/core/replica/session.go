@@ -69,9 +69,8 @@ type Session[Link comparable] struct {
 	queue     []Batch[Link]
 	// completedBatches counts all results, and failedBatches the last ones that had only lost attempts.
 	completedBatches, failedBatches uint32
-	// isLeaving is set by a drain or by an unavailable handler. In the second case
-	// isUnavailable is set too, and batches are returned instead of run.
-	isLeaving, isUnavailable bool
+	// isLeaving is set with isDraining or isUnavailable. With an unavailable handler, batches are returned instead of run.
+	isLeaving, isDraining, isUnavailable bool
 
 	sends []Send[Link]
 }
@@ -196,6 +195,11 @@ func (s *Session[Link]) ReportTimeout(batch Batch[Link]) {
 
 // Leave asks for no more batches. Those already dispatched still run.
 func (s *Session[Link]) Leave() {
+	s.isDraining = true
+	s.leaveShard()
+}
+
+func (s *Session[Link]) leaveShard() {
 	if s.hasJoined && !s.isLeaving {
 		s.send(s.shard, &wire.FromWorker{Leave: &wire.Leave{IsFinal: true}})
 	}
@@ -212,9 +216,17 @@ func (s *Session[Link]) HasLeft() bool {
 func (s *Session[Link]) MarkUnavailable(unstarted ...Batch[Link]) {
 	s.isUnavailable = true
 	// The leave goes first, or the shard would send the batches straight back.
-	s.Leave()
+	s.leaveShard()
 	for _, batch := range unstarted {
 		s.send(batch.host, &wire.FromWorker{RevokedBatch: batch.Id})
 	}
 	s.revokeBatches(func(Batch[Link]) bool { return true })
+}
+
+// MarkAvailable undoes MarkUnavailable, unless Leave was called too.
+func (s *Session[Link]) MarkAvailable() {
+	if s.isUnavailable && !s.isDraining {
+		s.isUnavailable, s.isLeaving, s.hasJoined = false, false, false
+		s.followDirectories()
+	}
 }

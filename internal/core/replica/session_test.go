@@ -195,3 +195,16 @@ func TestLeaderIsOptionalUnlessSomeHostNeedsIt(t *testing.T) {
 	s.HandleMessage(0, "b", &wire.ToWorker{Directory: &wire.Directory{Role: active, Addresses: listing.Addresses}})
 	require.False(t, s.IsOptional("leader"))
 }
+
+func TestRecoveredHandlerDoesNotEndADrain(t *testing.T) {
+	for isDraining, expectedLink := range map[bool]string{false: "a", true: ""} {
+		s := newTestSession("a")
+		s.receiveDirectory("a", active)
+		require.Equal(t, "a", s.takeJoin())
+		if s.MarkUnavailable(); isDraining {
+			s.Leave()
+		}
+		s.MarkAvailable()
+		require.Equal(t, expectedLink, s.takeJoin())
+	}
+}

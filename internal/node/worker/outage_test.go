@@ -30,7 +30,7 @@ type mockStore struct {
 	// deniedCalls is the prefix of "METHOD NAME" in the calls that fail, of which there have been deniedCount.
 	deniedCalls atomic.Value
 	deniedCount atomic.Int64
-	// isSilent makes those calls hang, and isTruncating makes all reads end after their first byte.
+	// isSilent makes those calls hang, and isTruncating makes all reads end, or with isSilent hang, after their first byte.
 	isSilent, isTruncating atomic.Bool
 	readLatency            atomic.Int64
 }
@@ -69,6 +69,10 @@ func (s *mockStore) ServeHTTP(response http.ResponseWriter, request *http.Reques
 			content = content.([]byte)[:1]
 		}
 		_, _ = response.Write(content.([]byte))
+		if s.isTruncating.Load() && s.isSilent.Load() {
+			_ = http.NewResponseController(response).Flush()
+			<-s.Lifetime.Done()
+		}
 	}
 }
 
@@ -235,4 +239,16 @@ func TestPrefetchedContentIsBoundedAndLastsForOneBatch(t *testing.T) {
 	testwait.Until(t, "the content is released", func() bool {
 		return s.prefetchedBytes.Load() == maxPrefetchedBytes-1 && !isSuspended(objects[0]) && !isSuspended(objects[1])
 	})
+}
+
+func TestObjectThatHangsAfterItsFirstByteDoesNotHoldAWorkerAfterAFailedRead(t *testing.T) {
+	s := startMockStore(t)
+	object, err := s.writeObject()
+	require.NoError(t, err)
+	s.readChecker.observeError(io.ErrUnexpectedEOF)
+	s.isTruncating.Store(true)
+	s.isSilent.Store(true)
+	startedAt := time.Now()
+	require.Error(t, s.readObject(object))
+	require.Less(t, time.Since(startedAt), objectstore.MaxStallTimeout)
 }

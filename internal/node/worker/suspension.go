@@ -60,8 +60,11 @@ func (c *ObjectClient) suspendReads(stallTimeout time.Duration, stream string, o
 			var meter gapMeter
 			c.probeUntilRecovery(ctx, c.chain.Load(), maxObjectProbeInterval, func(ctx context.Context, store *objectstore.Store) error {
 				meter = gapMeter{progressAt: time.Now()}
-				defer meter.recordProgress()
-				return newReadProbe(stream, object, object.SizeBytes, &meter)(ctx, store)
+				err := newReadProbe(stream, object, object.SizeBytes, &meter)(ctx, store)
+				if meter.recordProgress(); meter.maxGap >= objectstore.MaxStallTimeout {
+					c.readChecker.observeError(err)
+				}
+				return err
 			})
 			maxGap = max(maxGap, meter.maxGap)
 		}
