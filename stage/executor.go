@@ -79,14 +79,13 @@ func (e *executor) ExecuteBatch(ctx context.Context, batch *wire.Batch, arrivalT
 		if err != nil {
 			return nil, err
 		}
-		hasExpired := func(position int) bool { return batch.HasExpired(remaining[position], time.Since(arrivalTime)) }
-		results, err := e.runMemberWithObjects(ctx, batch, e.members[index], items, hasExpired)
+		results, err := e.runMemberWithObjects(ctx, batch, e.members[index], items)
 		replicaError = errors.Join(replicaError, cmp.Or(e.observeErrors(items, results), err))
 		if index < len(e.members)-1 {
 			e.failOversizeOutputs(ctx, results)
 		}
 		for position, item := range remaining {
-			if index > 0 && errors.Is(results[position].Err, errPostponed) && hasExpired(position) {
+			if index > 0 && items[position].hasExpired() && (errors.Is(results[position].Err, errPostponed) || !wasStarted(results[position])) {
 				e.failExpiredItems(batch, encoded, index, []int{item}, time.Since(arrivalTime)) // keeps the effects of the earlier members
 				continue
 			}
@@ -224,8 +223,8 @@ func (e *executor) decodeItems(batch *wire.Batch, arrivalTime time.Time, member 
 			// The decoder leaves the following items in these slices' spare capacity.
 			Payload: slices.Clip(request.GetPayload()), Input: slices.Clip(inputs[index]),
 			SizeBytes: request.GetSizeBytes(), Type: request.GetType(), IsFirstStage: member == 0 && batch.StartsRoute(index),
-			Deadline: arrivalTime.Add(time.Duration(batch.BudgetsUs[index]) * time.Microsecond),
-			Attempt:  int(batch.Attempts[index]), Traceparent: request.GetTraceparent(), Tracestate: request.GetTracestate(),
+			Deadline: arrivalTime.Add(time.Duration(batch.BudgetsUs[index]) * time.Microsecond), ExpiresAt: batch.GetExpiryTime(index, arrivalTime),
+			Attempt: int(batch.Attempts[index]), Traceparent: request.GetTraceparent(), Tracestate: request.GetTracestate(),
 		}
 		if request.PayloadObject != nil || wire.HasOutputMarker(inputs[index]) {
 			e.noteObjects(&items[position], position, member, request.PayloadObject)

@@ -68,13 +68,21 @@ func (e *executor) noteObjects(item *Item, position, member int, payload *pb.Obj
 	}
 }
 
-// runMemberWithObjects is runMember for items that may lack content.
-func (e *executor) runMemberWithObjects(ctx context.Context, batch *wire.Batch, member member, items []Item, hasExpired func(position int) bool) ([]Result, error) {
+// runMemberWithObjects is runMember for items that may lack content or have expired.
+func (e *executor) runMemberWithObjects(ctx context.Context, batch *wire.Batch, member member, items []Item) ([]Result, error) {
 	missing := e.missing
-	if len(missing) == 0 {
+	if len(missing) == 0 && len(batch.FailLateUs) == 0 {
 		return e.runMember(ctx, member, items)
 	}
-	e.loadObjects(ctx, batch, items, missing)
+	loadContext := ctx
+	if len(missing) > 0 && len(items) > 1 && batch.Store.GetIsAtMostOnce() {
+		// A timeout would end as effect_unknown, and smaller batches leave the handler more time.
+		var cancel context.CancelFunc
+		loadContext, cancel = context.WithTimeout(ctx, wire.FromMicroseconds(batch.TimeoutUs)/2)
+		defer cancel()
+	}
+	e.loadObjects(loadContext, batch, items, missing)
+	isOutOfTime := loadContext.Err() != nil
 	results := make([]Result, len(items))
 	for _, objects := range missing {
 		results[objects.position].Err = objects.err
@@ -82,10 +90,10 @@ func (e *executor) runMemberWithObjects(ctx context.Context, batch *wire.Batch, 
 	var loaded []Item
 	var positions []int
 	for position := range items {
-		if ctx.Err() != nil {
+		if isOutOfTime {
 			results[position].Err = cmp.Or(results[position].Err, ErrNotStarted)
-		} else if results[position].Err == nil && hasExpired(position) {
-			results[position].Err = errPostponed // returns it to the leader, which applies fail_late
+		} else if results[position].Err == nil && items[position].hasExpired() {
+			results[position].Err = errPostponed // its dispatcher applies fail_late
 		} else if results[position].Err == nil {
 			loaded, positions = append(loaded, items[position]), append(positions, position)
 		}

@@ -262,3 +262,31 @@ func TestReplicaReturnsAfterAFaultOfItsServiceWhileAnOutputWaitsForTheStore(t *t
 	f.send(0, newBatch(3, 3, "small"))
 	f.expectResult(0, 3)
 }
+
+func TestItemThatExpiresBehindOthersDoesNotStart(t *testing.T) {
+	const expiry, postponed = 100 * time.Millisecond, wire.ItemStatus_ITEM_STATUS_POSTPONED
+	perItem := stage.PerItem(1, func(context.Context, stage.Item) stage.Result { time.Sleep(2 * expiry); return stage.Result{} })
+	f := startReplica(t, stage.HandlerFunc(func(ctx context.Context, items []stage.Item) ([]stage.Result, error) {
+		if len(items) == 1 {
+			return make([]stage.Result, 1), nil
+		}
+		return perItem.HandleBatch(ctx, items)
+	}))
+	running, prefetched := newBatch(1, 1, "first", "expiring"), newBatch(1, 2, "expiring")
+	running.Batch.SetFailLate(expiry)
+	running.Batch.AddItem(running.Batch.Accepts[0], nil, 0, 1)
+	prefetched.Batch.SetFailLate(0)
+	f.send(0, running)
+	f.send(0, prefetched)
+	require.Equal(t, []wire.ItemStatus{wire.ItemStatus_ITEM_STATUS_SUCCEEDED, postponed, wire.ItemStatus_ITEM_STATUS_SUCCEEDED}, f.expectResult(0, 1).Statuses)
+	require.Equal(t, []wire.ItemStatus{postponed}, f.expectResult(0, 2).Statuses)
+}
+
+func TestAtMostOnceBatchIsDeclinedIfItsDownloadsTakeHalfOfTheTimeout(t *testing.T) {
+	handler := stage.PerItem(1, func(context.Context, stage.Item) stage.Result { return stage.Result{} })
+	f, message := startWithPayloadObject(t, handler, func(response http.ResponseWriter, content []byte) { sendSlowly(response, content, 4*time.Second) })
+	message.Batch.TimeoutUs = 8 * time.Second.Microseconds()
+	message.Batch.AddItem(newBatch(1, 3, "small").Batch.Accepts[0], nil, 0, 1)
+	f.send(0, message)
+	require.True(t, f.expectResult(0, 2).IsDeclined)
+}

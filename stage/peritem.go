@@ -27,7 +27,7 @@ type indexedResult struct {
 //
 // It starts no item in the second half of the time that ctx has left, so that a slow item
 // cannot make the next one time out, nor after an error that has RetryAfter or
-// ErrUnavailable. Those items get ErrNotStarted.
+// ErrUnavailable. Those items get ErrNotStarted, as do expired ones.
 func PerItem(concurrency int, handleItem func(ctx context.Context, item Item) Result) Handler {
 	return HandlerFunc(func(ctx context.Context, items []Item) ([]Result, error) {
 		deadline, hasDeadline := ctx.Deadline()
@@ -63,6 +63,9 @@ func PerItem(concurrency int, handleItem func(ctx context.Context, item Item) Re
 }
 
 func runItem(ctx context.Context, item Item, handleItem func(context.Context, Item) Result) (result Result) {
+	if item.hasExpired() {
+		return Result{Err: ErrNotStarted}
+	}
 	defer recoverPanic(slog.Default(), &result.Err)
 	result = handleItem(ctx, item)
 	switch {

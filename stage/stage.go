@@ -43,10 +43,17 @@ type Item struct {
 	// Deadline is the end of this stage's or its group's share of the request's deadline. It is
 	// advice: an item that is past it must still be processed.
 	Deadline time.Time
+	// ExpiresAt is zero unless the stream has fail_late. A handler that starts its items
+	// in turn should return ErrNotStarted for one that is past it, as PerItem does.
+	ExpiresAt time.Time
 	// Attempt counts this request's attempts at this stage, from 1.
 	Attempt int
 	// Traceparent and Tracestate are the client's W3C trace context, or "".
 	Traceparent, Tracestate string
+}
+
+func (item *Item) hasExpired() bool {
+	return !item.ExpiresAt.IsZero() && !time.Now().Before(item.ExpiresAt)
 }
 
 // Result is what a stage returns for one item. Output and Effect are limited to

@@ -6,7 +6,8 @@ import faulthandler
 import subprocess
 import sys
 import threading
-from collections.abc import AsyncIterator, Iterator
+import time
+from collections.abc import AsyncIterator, Awaitable, Iterator
 from pathlib import Path
 from typing import Any
 
@@ -380,3 +381,18 @@ def test_invalid_token_file_stops_the_server(
     monkeypatch.setenv("VIREO_HANDLER_TOKEN_FILE", str(tmp_path / "token"))
     with pytest.raises(ValueError, match="must hold one token"):
         stage.create_app(lambda _: [])
+
+
+def test_per_item_skips_an_item_that_has_expired() -> None:
+    @stage.per_item
+    def wait_briefly(_: stage.Item) -> bytes:
+        time.sleep(0.1)
+        return b""
+
+    async def handle_batch() -> list[object]:
+        items = [stage.Item(payload=b"", expires_in_ms=value) for value in (None, 50, 1e6)]
+        results = wait_briefly(items)
+        assert isinstance(results, Awaitable)
+        return list(await results)
+
+    assert asyncio.run(handle_batch()) == [b"", stage._NOT_STARTED, b""]

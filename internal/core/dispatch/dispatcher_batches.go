@@ -61,18 +61,21 @@ func (d *Dispatcher) startBatch(now time.Duration, stage *hostedStage, scheduled
 
 func (d *Dispatcher) sendBatch(now time.Duration, b *batch) {
 	stage := b.session.stage
-	mayStartLate := d.getUnit(stage).Count > 1 || d.table.HasFailLate && d.table.Chain.ObjectStore != nil
 	prefetchMessages(b.scheduled.Items)
 	message := wire.NewBatch(b.session.epoch, b.id, wire.FromMicroseconds(d.getUnit(stage).Stage.TimeoutUs), len(b.scheduled.Items))
 	for index := range b.scheduled.Items {
 		if scheduled := &b.scheduled.Items[index]; !b.isOmitted(index) {
-			source := getItem(scheduled.Request).message
-			message.AddItem(source.Accept, source.Input, scheduled.Budget-scheduled.QueueTime, scheduled.Attempt)
+			visit, budget := getItem(scheduled.Request), scheduled.Budget-scheduled.QueueTime
+			if visit.wasUnstarted { // each requeue renews the budget, within which a worker excuses a delay
+				budget = min(budget, scheduled.Request.Deadline-now)
+			}
+			source := visit.message
+			message.AddItem(source.Accept, source.Input, budget, scheduled.Attempt)
 			if source.Step == 0 {
 				message.MarkFirstStage()
 			}
-			if mayStartLate {
-				if lateAt := d.computeFailLateTime(getItem(scheduled.Request)); lateAt != Never {
+			if d.table.HasFailLate {
+				if lateAt := d.computeFailLateTime(visit); lateAt != Never {
 					message.SetFailLate(lateAt - now)
 				}
 			}

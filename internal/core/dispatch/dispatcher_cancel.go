@@ -56,9 +56,13 @@ func (d *Dispatcher) abortVisit(now time.Duration, stage *hostedStage, visit *it
 	case d.cancellations.contains(visit.message):
 		stage.removeItem(visit)
 	case now > d.computeFailLateTime(visit):
-		visit.lastError = &pb.Error{Message: failLateCause}
-		d.failItem(now, stage, scheduler.Failure{Request: &visit.scheduled, Code: pb.CodeDeadlineExceeded})
+		d.failLateItem(now, stage, visit)
 	}
+}
+
+func (d *Dispatcher) failLateItem(now time.Duration, stage *hostedStage, visit *item) {
+	visit.lastError = &pb.Error{Message: failLateCause}
+	d.failItem(now, stage, scheduler.Failure{Request: &visit.scheduled, Code: pb.CodeDeadlineExceeded})
 }
 
 // computeFailLateTime returns the time after which visit must start no stage, or Never. It allows

@@ -77,6 +77,8 @@ type item struct {
 	lastError *pb.Error
 	// isCopied means that another shard was sent a copy.
 	isCopied bool
+	// wasUnstarted means that a worker has returned it without a result.
+	wasUnstarted bool
 }
 
 // itemKey is the same for all copies that started from one checkpoint of a request.

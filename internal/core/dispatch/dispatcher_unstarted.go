@@ -16,7 +16,10 @@ import (
 func (d *Dispatcher) handleUnstartedItem(now time.Duration, b *batch, visit *item, result *wire.BatchResult, index int) {
 	stage, request := b.session.stage, &visit.scheduled
 	isPostponed := result.Statuses[index] == wire.ItemStatus_ITEM_STATUS_POSTPONED
+	visit.wasUnstarted = true
+	hasExpired := now > d.computeFailLateTime(visit) && request.CountLiveAttempts() == 0
 	switch {
+	case hasExpired:
 	case isPostponed:
 		if request.CountLiveAttempts() > 0 {
 			isPostponed = false
@@ -33,7 +36,9 @@ func (d *Dispatcher) handleUnstartedItem(now time.Duration, b *batch, visit *ite
 	if d.isAtMostOnce(stage) {
 		d.report(now, wire.ItemKind_ITEM_KIND_REVOCATION, visit.message).Nonce = b.nonce
 	}
-	if isPostponed {
+	if hasExpired {
+		d.failLateItem(now, stage, visit) // its leader lacks the effects since the last checkpoint
+	} else if isPostponed {
 		d.report(now, wire.ItemKind_ITEM_KIND_POSTPONEMENT, stage.removeItem(visit))
 	}
 }

@@ -183,3 +183,40 @@ func TestHedgesThatEndWithoutAnAttemptBackOff(t *testing.T) {
 		require.InDelta(t, 8, len(d.batches), 4, status)
 	}
 }
+
+func TestItemThatExpiresAtItsWorkerKeepsItsEarlierEffects(t *testing.T) {
+	chain := newTestChain(pb.EffectMode_EFFECT_MODE_NONE)
+	chain.Streams[0].FailLate = true
+	d := startIdleDispatcher(t, chain, &wire.WorkerHello{Stage: "a"})
+	d.receive(d.now, 0, []*wire.Item{{Route: []uint32{0}, DueClockUs: time.Second.Microseconds(), Effects: []*wire.StageEffect{{}}}})
+	d.runWithProbes(2 * time.Second)
+	d.sendResult(d.batches[0], wire.ItemStatus_ITEM_STATUS_POSTPONED, nil)
+	d.runFor(10 * time.Millisecond)
+	require.Equal(t, pb.CodeDeadlineExceeded, d.findCompletion().GetFailure().GetCode())
+	require.Len(t, d.findCompletion().Effects, 1)
+	require.True(t, d.batches[0].HasExpired(0, 2*time.Second), "a single stage without an object store needs the time too")
+}
+
+func TestLateItemHasNoBudgetOnceItWasNotStarted(t *testing.T) {
+	d := startIdleDispatcher(t, newTestChain(pb.EffectMode_EFFECT_MODE_NONE), &wire.WorkerHello{Stage: "a"})
+	d.receive(d.now, 0, []*wire.Item{{Route: []uint32{0}, DueClockUs: time.Second.Microseconds()}})
+	d.runWithProbes(2 * time.Second)
+	d.sendResult(d.batches[0], wire.ItemStatus_ITEM_STATUS_UNSTARTED, nil)
+	d.runFor(10 * time.Millisecond)
+	require.Less(t, d.batches[1].BudgetsUs[0], -time.Second.Microseconds()/2)
+}
+
+func TestIntentOfAnExpiredItemIsRevokedBeforeItFails(t *testing.T) {
+	chain := newTestChain(pb.EffectMode_EFFECT_MODE_AT_MOST_ONCE)
+	chain.Streams[0].FailLate = true
+	d := startIdleDispatcher(t, chain, &wire.WorkerHello{Stage: "a"})
+	d.receive(d.now, 0, []*wire.Item{{Route: []uint32{0}, DueClockUs: time.Second.Microseconds()}})
+	d.runFor(10 * time.Millisecond)
+	d.grantIntents()
+	d.runWithProbes(2 * time.Second)
+	d.reports = nil
+	d.sendResult(d.batches[0], wire.ItemStatus_ITEM_STATUS_UNSTARTED, nil)
+	d.runFor(10 * time.Millisecond)
+	require.Equal(t, wire.ItemKind_ITEM_KIND_REVOCATION, d.reports[0].Kind, "the outcome would be effect_unknown")
+	require.Equal(t, pb.CodeDeadlineExceeded, d.findCompletion().GetFailure().GetCode())
+}

@@ -21,18 +21,19 @@ type (
 		Items     []requestItem `json:"items"`
 	}
 	requestItem struct {
-		RequestID      string  `json:"request_id"`
-		IdempotencyKey string  `json:"idempotency_key"`
-		Stream         string  `json:"stream"`
-		Key            string  `json:"key"`
-		Payload        []byte  `json:"payload"`
-		Input          []byte  `json:"input"`
-		SizeBytes      int64   `json:"size_bytes"`
-		Type           string  `json:"type"`
-		DeadlineMs     float64 `json:"deadline_ms"`
-		Attempt        int     `json:"attempt"`
-		Traceparent    string  `json:"traceparent"`
-		Tracestate     string  `json:"tracestate"`
+		RequestID      string   `json:"request_id"`
+		IdempotencyKey string   `json:"idempotency_key"`
+		Stream         string   `json:"stream"`
+		Key            string   `json:"key"`
+		Payload        []byte   `json:"payload"`
+		Input          []byte   `json:"input"`
+		SizeBytes      int64    `json:"size_bytes"`
+		Type           string   `json:"type"`
+		DeadlineMs     float64  `json:"deadline_ms"`
+		Attempt        int      `json:"attempt"`
+		Traceparent    string   `json:"traceparent"`
+		Tracestate     string   `json:"tracestate"`
+		ExpiresInMs    *float64 `json:"expires_in_ms,omitempty"`
 	}
 	batchResponse struct {
 		Results resultList `json:"results"`
@@ -92,6 +93,9 @@ func (p *batchProtocol) encodeCalls(ctx context.Context, items []stage.Item, res
 			Payload: replaceNil(item.Payload), Input: replaceNil(item.Input), SizeBytes: item.SizeBytes, Type: repairText(item.Type),
 			DeadlineMs: toMilliseconds(item.Deadline.Sub(now)), Attempt: item.Attempt,
 			Traceparent: repairText(item.Traceparent), Tracestate: repairText(item.Tracestate),
+		}
+		if !item.ExpiresAt.IsZero() {
+			request.Items[index].ExpiresInMs = new(toMilliseconds(item.ExpiresAt.Sub(now)))
 		}
 	}
 	body, err := p.encoding.encodeMessage(request, sizeBytes)

@@ -34,6 +34,14 @@ type resultBuffer struct {
 	resultOffset, resultBytes int
 }
 
+// allowLargeOutputs lets a result have extraBytes more. Outputs that cannot be computed again in smaller batches may all have that size.
+func (b *resultBuffer) allowLargeOutputs(extraBytes, itemCount int, isAtMostOnce bool) {
+	b.maxResultBytes += extraBytes
+	if isAtMostOnce {
+		b.maxBytes = itemCount * b.maxResultBytes
+	}
+}
+
 func (b *resultBuffer) Write(data []byte) (int, error) {
 	b.resultBytes += len(data)
 	if !b.isInResult || b.resultBytes <= b.maxResultBytes {

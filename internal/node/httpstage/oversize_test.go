@@ -99,3 +99,14 @@ func TestMalformedOversizeResponseIsNoLostService(t *testing.T) {
 	require.Error(t, results[0].Err)
 	require.NotErrorIs(t, results[0].Err, worker.ErrServiceLost)
 }
+
+func TestEveryOutputOfAnAtMostOnceBatchMayHaveTheLargestSize(t *testing.T) {
+	const maxBytes = 100
+	result := `{"output":"` + strings.Repeat("A", maxBytes-20) + `"}`
+	for _, isAtMostOnce := range []bool{false, true} {
+		buffer := &resultBuffer{maxBytes: maxBytes}
+		buffer.allowLargeOutputs(maxBytes, 2, isAtMostOnce)
+		err := new(batchProtocol).filterResponse(buffer, strings.NewReader(`{"results":[`+result+","+result+"]}"))
+		require.Equal(t, isAtMostOnce, err == nil && strings.Count(string(buffer.body), result) == 2)
+	}
+}

@@ -126,7 +126,7 @@ func (h *Handler) readBody(ctx context.Context, received *http.Response, itemCou
 	}
 	filtered := &resultBuffer{maxBytes: int(maxBytes), maxResultBytes: maxResponseBytesPerItem}
 	if extraBytes == maxLargeOutputBytes {
-		filtered.maxResultBytes += maxLargeOutputBytes
+		filtered.allowLargeOutputs(maxLargeOutputBytes, itemCount, worker.IsAtMostOnce(ctx))
 	}
 	source := &errorRecorder{Reader: received.Body}
 	if filter.filterResponse(filtered, io.MultiReader(body, source)) != nil {

@@ -52,6 +52,14 @@ func (b *Batch) HasExpired(item int, elapsed time.Duration) bool {
 	return item < len(b.FailLateUs) && b.FailLateUs[item] > 0 && elapsed.Microseconds() >= b.FailLateUs[item]
 }
 
+// GetExpiryTime returns the time from which HasExpired holds, or the zero time.
+func (b *Batch) GetExpiryTime(item int, arrivalTime time.Time) time.Time {
+	if item >= len(b.FailLateUs) || b.FailLateUs[item] == 0 {
+		return time.Time{}
+	}
+	return arrivalTime.Add(FromMicroseconds(b.FailLateUs[item]))
+}
+
 func padColumn[T any](column []T, length int) []T {
 	return append(column, make([]T, length-len(column))...)
 }

@@ -64,6 +64,8 @@ class Item(msgspec.Struct, frozen=True, kw_only=True):
     type: str = ""
     deadline_ms: float = 0
     """What was left of this stage's budget at the call. An overdue item must still be handled."""
+    expires_in_ms: float | None = None
+    """With fail_late, the time from the call after which the item should not start."""
     attempt: int = 1
     traceparent: str = ""
     tracestate: str = ""
@@ -141,7 +143,12 @@ class _ItemHandler:
     ) -> Awaitable[list[ItemResult]]:
         """Keep results current. Each item but the first starts only if may_start returns true."""
         pending: dict[int, Awaitable[ItemResult]] = {}
+        started_at = time.monotonic()
         for index, item in enumerate(items):
+            elapsed_ms = (time.monotonic() - started_at) * 1000
+            if item.expires_in_ms is not None and elapsed_ms >= item.expires_in_ms:
+                results[index] = _NOT_STARTED
+                continue
             # In this order, an item that another thread reads as not started at the timeout
             # never starts.
             results[index] = _TIMED_OUT
