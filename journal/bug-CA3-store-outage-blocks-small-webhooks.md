@@ -10,3 +10,6 @@
 each result's share until the gateway's stall timeout.
 
 **Test.** `TestUnreadableResultIsParkedWithoutBlockingOtherWebhooks/store_outage`.
+
+**Reviewed again, by reading only.** While the store is silent, 64 MiB of large results delay later webhooks by one stall timeout of 10 s, and are then parked. Nothing is lost, and
+the manual states that others pass only until 64 MiB wait. A separate budget would still block the reader, which takes the feed in order.

@@ -8,6 +8,9 @@
   With that alone, four objects that hung after 100 KB still made 44 of 50 small requests miss. So an object whose read has failed is also
   postponed until a probe has read all of it. Two runs then missed 0 and 12.
 - **Cost:** A second GET for each object in that period.
-- **Open:** Each new object that hangs only after its first byte still holds each worker once. A fix needs downloads that run beside other batches.
+- **Second fix:** Each new object that hung after its first byte still held each worker for 10 s. In the same period, later bytes now get 0.5 s. That became safe
+  with the prefetch of [CC7](bug-CC7-slow-store-strands-request.md). Only a probe's stall of 10 s prolongs the period. The script then missed 0 of 50.
+- **Its cost:** In that period, a download with a gap of 0.5 s is repeated, and each hanging object still holds each worker once for that long.
 - **Test:** `TestHangingObjectDoesNotHoldAWorkerAfterAFailedRead`, `TestReadCheckAdaptsToTheLatencyOfTheStore`,
   `TestObjectThatFailsAfterItsFirstByteIsRetriedInTheBackground`.
+  `TestObjectThatHangsAfterItsFirstByteDoesNotHoldAWorkerAfterAFailedRead` covers the second fix.

@@ -12,3 +12,4 @@
 - **Cost:** A download that never fits the timeout takes three timeouts for each attempt, and uses attempts only after the deadline.
 - **Test:** `TestDownloadThatExceedsTheTimeoutIsNoDoubtAtAnAtMostOnceStage`, `TestLatencyAboveTheStallTimeoutStrandsNoRead`,
   `TestMissingPayloadIsNoDoubtAtAnAtMostOnceStage`.
+- **Tests of the revert:** `TestFailLateItemDoesNotStartAfterADownloadThatOutlastsTheTimeout` (TC1), `TestDownloadHoldsSmallItemsForAtMostTheTimeout` (TC5).

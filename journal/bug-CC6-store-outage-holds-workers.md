@@ -10,5 +10,4 @@
   bounds the results that a long outage loses.
 - **Test:** `TestReplicaRunsFurtherBatchesWhileAnOutputWaitsForTheStore`, `TestBatchOutlastsTheNextJoinOfItsWorker`.
 - **Follow-up:** A tester showed that the first write's time counted toward the retries (TC8), which it no longer does.
-- **Open:** A worker that leaves its shard meanwhile, because its service fails or it is paused, joins again only after the waiting batch (TC3).
-  The shard releases it only then. It used to be blocked for that time in any case.
+  `TestFailedUploadDoesNotCountTowardTheRetriesOfItsOutput` covers that. See also [TC3](bug-TC3-waiting-output-keeps-worker-out.md).

@@ -16,3 +16,5 @@ Found by the admission tester. Two hanging documents stopped a pool of four.
 - **Open.** Documents that start before the first is overdue at a second worker look like any others. Keeping a worker from them means never giving
   a stream the whole pool.
 - **Tests.** `TestOnlyASecondHangingDocumentKeepsItsStreamOffTheLastWorker`.
+
+Reviewed again, without a change: with one document for each worker, every batch starts before any evidence exists, and a running handler cannot be stopped before its timeout.

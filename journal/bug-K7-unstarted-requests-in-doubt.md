@@ -15,3 +15,5 @@ Found by the known-issues tester. `at_most_once` requests that never ran ended a
 - **A crashed dispatcher.** Its death just before and just after it writes the batch leaves the same log. Only the worker knows, and an intent names
   none, so no set of answers is known to be complete. A worker that has not seen the batch may also still have it in its socket. A proof needs the
   worker in the logged intent, and a promise from that process never to start the nonce, which is a new record format and protocol.
+
+Reviewed again for a 429 to a call with one item, and for one with `Retry-After`. A service can send both after its effect, so a repeat could still be a second run. Nothing was changed.

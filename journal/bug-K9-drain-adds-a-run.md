@@ -21,3 +21,8 @@ The test failed again under load. A pause of the dispatcher for 1.2 s during the
 - **Limit.** A request that is copied before its last retry, or in a longer stall, still counts the attempts of each copy, as the guarantees state. Ruling that out takes
   a committed intent before every run, which is `at_most_once`.
 - **Tests.** `TestRequestWithAFailedAttemptOutlastsAStallOfAHost`, `TestShortSilenceOfAWorkerCausesNoCopyOfARequestWithAFailedAttempt`.
+
+## A stall of over 1 s
+
+It still gives a fourth run, as `storage/stall_repeats_last_attempt.py` shows. Any finite wait has a longer stall, and a longer wait makes
+[SD2](bug-SD2-last-retry-is-resent-late.md) worse; 5 s was tried above. The script is marked `race`, since on a busy machine the stage may not be on the paused dispatcher.

@@ -6,6 +6,6 @@
 
 **Fix.** A wrong size is a loss only if the listing confirms it. A PUT's response must be empty, and that of a listing or a multipart call must have its result element.
 
-**Cost and limits.** One listing per object of a wrong size. An empty 200 to a PUT still counted as a confirmation, until [SD1](bug-SD1-empty-response-confirms-write.md).
+**Cost and limits.** One listing per object of a wrong size. An empty 200 to a PUT still counted as a confirmation, until [CD1](bug-CD1-empty-response-confirms-write.md).
 
 **Test.** `TestErrorPageWithStatusOKIsAnOutage`.

@@ -148,9 +148,14 @@ func TestOnlyTheFirstMemberCanStartARoute(t *testing.T) {
 }
 
 func TestExpiredItemEntersNoFurtherMember(t *testing.T) {
-	f := startGroup(t, newAppender)
-	message := newBatch(1, 1, "without fail_late", "sleeps at a")
-	message.Batch.SetFailLate(time.Millisecond)
+	f := startGroup(t, func(name string) stage.Handler {
+		return stage.HandlerFunc(func(ctx context.Context, items []stage.Item) ([]stage.Result, error) {
+			defer time.Sleep(time.Until(items[len(items)-1].ExpiresAt))
+			return newAppender(name).HandleBatch(ctx, items)
+		})
+	})
+	message := newBatch(1, 1, "without fail_late", "expires at a")
+	message.Batch.SetFailLate(3 * time.Second)
 	f.send(0, message)
 	result := f.expectResult(0, 1)
 	require.True(t, result.HasShape(2, 3))

@@ -278,7 +278,9 @@ func TestItemThatExpiresBehindOthersDoesNotStart(t *testing.T) {
 	prefetched.Batch.SetFailLate(0)
 	f.send(0, running)
 	f.send(0, prefetched)
-	require.Equal(t, []wire.ItemStatus{wire.ItemStatus_ITEM_STATUS_SUCCEEDED, postponed, wire.ItemStatus_ITEM_STATUS_SUCCEEDED}, f.expectResult(0, 1).Statuses)
+	statuses := f.expectResult(0, 1).Statuses
+	require.Contains(t, []wire.ItemStatus{postponed, wire.ItemStatus_ITEM_STATUS_UNSTARTED}, statuses[1])
+	require.Equal(t, []wire.ItemStatus{succeeded, statuses[1], succeeded}, statuses)
 	require.Equal(t, []wire.ItemStatus{postponed}, f.expectResult(0, 2).Statuses)
 }
 

@@ -20,6 +20,8 @@ const (
 	// frame holds the field headers of the largest batch, and oversizeMessage for each item.
 	maxResultBytes  = transport.MaxFrameBytes / 4 * 3
 	oversizeMessage = "the batch's results are too large; lower max_batch"
+	// resultSlackBytes is for the skip targets and output markers of a full at_most_once batch.
+	resultSlackBytes = 64 << 10
 )
 
 // encodeResult stores what the member with index member returned for item.
@@ -93,7 +95,7 @@ func limitResultSize(encoded *wire.BatchResult) (droppedCount int) {
 		for _, effect := range getEffects(encoded, item) {
 			sizeBytes += len(effect)
 		}
-		if totalBytes+sizeBytes <= maxResultBytes {
+		if totalBytes+sizeBytes <= maxResultBytes+resultSlackBytes {
 			totalBytes += sizeBytes
 			continue
 		}

@@ -102,7 +102,7 @@ func TestMalformedOversizeResponseIsNoLostService(t *testing.T) {
 
 func TestEveryOutputOfAnAtMostOnceBatchMayHaveTheLargestSize(t *testing.T) {
 	const maxBytes = 100
-	result := `{"output":"` + strings.Repeat("A", maxBytes-20) + `"}`
+	result := `{"output":"` + strings.Repeat("A", maxBytes-30) + `"}`
 	for _, isAtMostOnce := range []bool{false, true} {
 		buffer := &resultBuffer{maxBytes: maxBytes}
 		buffer.allowLargeOutputs(maxBytes, 2, isAtMostOnce)

@@ -761,8 +761,8 @@ type Batch struct {
 	NeedsStartReport bool `protobuf:"varint,20,opt,name=needs_start_report,json=needsStartReport,proto3" json:"needs_start_report,omitempty"`
 	// Whether the item's route starts at this stage. This column and the next omit trailing zeros.
 	IsFirstStage []bool `protobuf:"varint,21,rep,packed,name=is_first_stage,json=isFirstStage,proto3" json:"is_first_stage,omitempty"`
-	// The time after the batch's arrival from which the item enters no further member
-	// of a group, and no stage after a download, because its stream has fail_late. 0 means never.
+	// The time after the batch's arrival from which the item starts no stage or member
+	// of a group, because its stream has fail_late. 0 means never.
 	FailLateUs []int64 `protobuf:"varint,22,rep,packed,name=fail_late_us,json=failLateUs,proto3" json:"fail_late_us,omitempty"`
 	// Absent from the dispatchers of earlier builds.
 	Store         *StoreSettings `protobuf:"bytes,23,opt,name=store,proto3" json:"store,omitempty"`

@@ -1,6 +1,6 @@
-# SD1: a proxy's empty 2xx confirmed a write
+# CD1: a proxy's empty 2xx confirmed a write
 
-- **Found by** a developer, who reproduced the limit that the fix of LC3 had left.
+- **Found by** the clients tester, and by a developer from the limit that the fix of LC3 had left.
 - **Symptom:** A proxy answered a PUT with an empty 200 or 204. The upload was accepted, and failed later because its payload was missing.
 - **Cause:** S3's own confirmation is empty too. Only its `ETag` differs, which nothing checked.
 - **Fix:** After a response without one, the write succeeds only if a read finds an object of its size. Anything else is an outage.
