@@ -183,16 +183,18 @@ func (d *Dispatcher) SumReservedRates() (rate float64, isKnown bool) {
 }
 
 // IsDrained reports whether stopping the host now would lose no work that another node
-// is ready to take. It waits for a silent leader as long as a leader waits for a silent host,
-// because the result of an at_most_once batch cannot be recomputed.
+// is ready to take. A host that has had an at_most_once batch waits for a silent leader until
+// the caller's timeout, because such a result cannot be recomputed.
 func (d *Dispatcher) IsDrained(now time.Duration) bool {
 	if d.HasAtMostOnceBatch() {
 		return false
 	}
-	hasLease := now < d.getLeaseEnd()
+	hasLease, hasUsedIntents := now < d.getLeaseEnd(), d.lastNonce != d.config.FirstNonce
 	hasItems := len(d.stages) > 0 || slices.ContainsFunc(d.router.outboxes, func(box *outbox) bool { return !box.isEmpty() })
 	return now-d.receivedAt >= closingTime && (!hasLease || !hasItems) &&
-		!slices.ContainsFunc(d.cells, func(cell *cellSession) bool { return !cell.reports.isEmpty() && now < cell.heardAt+leaseTimeout })
+		!slices.ContainsFunc(d.cells, func(cell *cellSession) bool {
+			return !cell.reports.isEmpty() && (hasUsedIntents || now < cell.heardAt+leaseTimeout)
+		})
 }
 
 // HasAtMostOnceBatch reports whether a stopping host awaits a result that cannot be recomputed. The batch's timeout ends that.

@@ -202,7 +202,19 @@ func TestStoppingHostKeepsAnAtMostOnceResultThroughAStallOfTheLeader(t *testing.
 	d.receiveResult(testWorkerLink, wire.ItemStatus_ITEM_STATUS_SUCCEEDED)
 	require.False(t, d.HasAtMostOnceBatch())
 	require.False(t, d.IsDrained(d.now), "no leader has the result")
-	d.runFor(leaseTimeout)
+	d.runFor(5 * leaseTimeout)
+	require.False(t, d.IsDrained(d.now), "the leader may return")
+	d.receiveProbe(&wire.Probe{})
+	d.runFor(time.Millisecond)
+	d.HandleMessage(d.now, testLeaderLink, &wire.DispatchMessage{Term: 1, CommittedSequence: 2})
+	require.True(t, d.IsDrained(d.now))
+}
+
+func TestStoppingHostWithoutIntentsGivesUpOnASilentLeader(t *testing.T) {
+	d := startDispatcher(t, pb.EffectMode_EFFECT_MODE_NONE, nil)
+	d.Leave(d.now)
+	d.receiveResult(testWorkerLink, wire.ItemStatus_ITEM_STATUS_SUCCEEDED)
+	d.runFor(2 * leaseTimeout)
 	require.True(t, d.IsDrained(d.now))
 }
 
