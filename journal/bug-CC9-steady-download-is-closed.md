@@ -15,3 +15,4 @@ and covers the responses that had none. A gRPC download counts its connection's 
 **Remains.** The limit of 100 ms while the gateway's buffers are full, and the reset of an on-time verdict that stays unacknowledged for 10 s (K5c).
 
 **Tests.** `TestResponseEndsOnlyIfItsReaderMakesNoProgress`, `TestDownloadThatWaitsForFlowControlStallsOnlyWithoutAcknowledgements`.
+`TestDownloadWaitsForFlowControlWhileItsConnectionDeliversData` covers gRPC on a real gateway.

@@ -9,5 +9,5 @@
 
 **Cost.** A connection for each POST.
 
-**Test.** None in the repository, since only the advice changed. The tester's case, with libcurl called directly and no `User-Agent`,
+**Test.** `test_empty_post_is_not_repeated_after_a_crash` follows the manual with libcurl, against a scripted server. The tester's case, with libcurl called directly and no `User-Agent`,
 gave one run with the option and two without. `clients/libcurl_repeats_post.py` shows the repeat without it.
