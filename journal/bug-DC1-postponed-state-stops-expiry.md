@@ -1,7 +1,7 @@
 # DC1, DC8: a `STATE` that did not fit stopped the expiry (partly fixed)
 
 **Found.** By the tester of HC1's fix. Another file left 12 MiB free beside a backlog of 25 MiB. 100 MiB of expired outcomes stayed on each disk, and the backlog never finished.
-A later tester suspected that a member exits if space is taken while it writes `STATE`, which was right.
+A later tester suspected that a member exits if space is taken while it writes `STATE`. A unit test shows that; the tester's probe did not.
 
 **Cause.** Only a new `STATE` released the record files that the old one lists. The room for it was checked only before the write.
 

@@ -1,6 +1,7 @@
-# OD1: parking webhooks overran the disk reserve
+# OD1, OD2: parking webhooks overran the disk reserve
 
 **Found by** the tester of the operator's tools. A receiver rejected a backlog that was larger than the free space. All members exited with ENOSPC, and again at each restart.
+A replay on a full cell did the same (OD2), because it parks the undelivered outcomes again.
 
 **Cause.** Parking logs a copy of each outcome, and only the reports of requests were checked against the disk space.
 

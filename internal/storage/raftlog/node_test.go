@@ -161,15 +161,15 @@ func TestDeadMemberCannotGrowTheLogAndReturnsBySnapshot(t *testing.T) {
 // smallDisk reports a fixed amount of available space.
 type smallDisk struct {
 	vfs.FS
-	availableBytes uint64
+	availableBytes, totalBytes uint64
 }
 
 func (d smallDisk) GetDiskUsage(string) (vfs.DiskUsage, error) {
-	return vfs.DiskUsage{AvailBytes: d.availableBytes}, nil
+	return vfs.DiskUsage{AvailBytes: d.availableBytes, TotalBytes: d.totalBytes}, nil
 }
 
-func TestStaleMemberGivesWayToASnapshotThatOtherwiseDoesNotFit(t *testing.T) {
-	c := newCluster(t, 3)
+// startWithStaleMember returns a stopped member that needs a snapshot.
+func (c *testCluster) startWithStaleMember(t *testing.T) *testNode {
 	c.configure = useSmallLimits
 	c.start(c.nodes...)
 	leader := c.waitUntilHealthy()
@@ -185,9 +185,26 @@ func TestStaleMemberGivesWayToASnapshotThatOtherwiseDoesNotFit(t *testing.T) {
 			return len(segments) <= 6
 		})
 	}
+	return stale
+}
+
+func TestSnapshotOnASmallDiskNeedsNoRoomForAWholeSegment(t *testing.T) {
+	c := newCluster(t, 3)
+	stale := c.startWithStaleMember(t)
 	c.configure = func(options *raftlog.Options) {
 		useSmallLimits(options)
-		options.FS, options.StateDirectory = smallDisk{vfs.Default, uint64(options.Limits.SegmentBytes)}, stale.directory
+		options.FS, options.Limits.SegmentBytes = smallDisk{vfs.Default, 10 << 20, 300 << 20}, 64<<20
+	}
+	c.start(stale)
+	c.waitUntilHealthy()
+}
+
+func TestStaleMemberGivesWayToASnapshotThatOtherwiseDoesNotFit(t *testing.T) {
+	c := newCluster(t, 3)
+	stale := c.startWithStaleMember(t)
+	c.configure = func(options *raftlog.Options) {
+		useSmallLimits(options)
+		options.FS, options.StateDirectory = smallDisk{vfs.Default, uint64(options.Limits.SegmentBytes), 1 << 30}, stale.directory
 	}
 	c.start(stale)
 	require.ErrorIs(t, c.waitForExit(stale), raftlog.ErrDataInTheWay)

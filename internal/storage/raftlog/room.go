@@ -13,14 +13,17 @@ import (
 // caller is to empty the data directory and start the node again.
 var ErrDataInTheWay = errors.New("the disk has no room for a snapshot beside this node's stale data")
 
+// logRoomDivisor gives a part of the disk that is less than the members of a full cell keep free.
+const logRoomDivisor = 64
+
 // checkRoom returns nil if the new files of header fit on the disk.
 func (n *Node) checkRoom(header *logpb.SnapshotHeader, isDispensable bool) error {
 	usage, err := n.options.FS.GetDiskUsage(n.options.Directory)
 	if err != nil {
 		return err
 	}
-	// The log must be able to start a segment meanwhile.
-	neededBytes, availableBytes := n.options.Limits.SegmentBytes, int64(usage.AvailBytes)
+	// The log must be able to grow meanwhile. A segment's file is sparse, and a small disk ends it early.
+	neededBytes, availableBytes := min(n.options.Limits.SegmentBytes, int64(usage.TotalBytes/logRoomDivisor)), int64(usage.AvailBytes)
 	for _, file := range header.Files {
 		if !file.IsKept {
 			neededBytes += file.SizeBytes

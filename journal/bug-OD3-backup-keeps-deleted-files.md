@@ -1,4 +1,4 @@
-# DC9: a slow backup filled its source's disk
+# OD3: a slow backup filled its source's disk
 
 **Found by** the tester of the operator's tools. On disks that were 80% full, a member exited with ENOSPC some seconds into a backup at 1 MiB/s.
 
