@@ -4,6 +4,7 @@
 package autoscale
 
 import (
+	"cmp"
 	"math"
 	"slices"
 	"time"
@@ -65,6 +66,9 @@ type Sample struct {
 	RefusedWork time.Duration
 	// RequestCount is the running total of the requests behind Work.
 	RequestCount uint64
+	// BatchCount, ItemCount and BusyTime are running totals of the completed batches.
+	BatchCount, ItemCount uint64
+	BusyTime              time.Duration
 	// LateWork is the cost of the queued requests that are past their stage budget.
 	LateWork    time.Duration
 	WorkerCount int
@@ -119,13 +123,23 @@ type demandMeter struct {
 	// shortage, in [0, 1], is how far waits at this stage explain missed deadlines.
 	shortage   float64
 	saturation saturation
+	// minItemTime is the least run time per item of any interval while the stage was cold, or 0.
+	minItemTime time.Duration
+	// hasRepeatedBatch means that some worker has completed a second batch.
+	hasRepeatedBatch bool
 	// history holds the smoothed demand of the last intervals, in workers, newest first.
 	history [demandIntervals]float64
 }
 
 func (m *demandMeter) closeInterval(elapsed time.Duration, sample Sample) {
 	previous := m.last
+	m.requestRate = smooth(m.requestRate, float64(sample.RequestCount-previous.RequestCount)/elapsed.Seconds(), elapsed, setupTimeConstant)
 	if m.last = sample; !previous.IsWarm {
+		if itemCount := sample.ItemCount - previous.ItemCount; itemCount > 0 {
+			itemTime := (sample.BusyTime - previous.BusyTime) / time.Duration(itemCount)
+			m.minItemTime = min(cmp.Or(m.minItemTime, itemTime), itemTime)
+			m.hasRepeatedBatch = m.hasRepeatedBatch || sample.BatchCount > uint64(max(sample.WorkerCount, 1))
+		}
 		return // the totals include guessed costs, or the time before the first sample
 	}
 	work := float64(sample.Work - previous.Work)
@@ -135,7 +149,6 @@ func (m *demandMeter) closeInterval(elapsed time.Duration, sample Sample) {
 	if m.history[0] = smooth(m.history[0], demand, elapsed, m.selectSmoothingTime()); m.history[0] < idleDemand {
 		m.history[0] = 0
 	}
-	m.requestRate = smooth(m.requestRate, float64(sample.RequestCount-previous.RequestCount)/elapsed.Seconds(), elapsed, setupTimeConstant)
 	if work > 0 {
 		m.setupShare = smooth(m.setupShare, float64(sample.SetupWork-previous.SetupWork)/work, elapsed, setupTimeConstant)
 	}
@@ -174,6 +187,15 @@ func (m *demandMeter) estimateGrowth() float64 {
 	return rise / bases[0] / (trendIntervals * demandInterval).Seconds()
 }
 
+// estimateColdDemand uses the measured run times until the costs have been learned. A worker's first batch may load
+// a model, so there must be a further one. Early batches are small and share little setup, so the step is bounded.
+func (m *demandMeter) estimateColdDemand() float64 {
+	if m.last.IsWarm || !m.hasRepeatedBatch {
+		return 0
+	}
+	return min(m.requestRate*m.minItemTime.Seconds(), (1+maxRefusedRatio)*float64(m.last.WorkerCount))
+}
+
 // estimateReplicas sizes the stage for the highest recent burst, as it would be at the present load.
 func (m *demandMeter) estimateReplicas() int {
 	peak, growth := 0.0, m.estimateGrowth()
@@ -181,7 +203,7 @@ func (m *demandMeter) estimateReplicas() int {
 		age := min(time.Duration(index)*demandInterval, maxTrendAge)
 		peak = max(peak, demand*(1+growthHeadroom*growth*(age+scalingDelay).Seconds()))
 	}
-	peak = m.removeNoise(peak)
+	peak = max(m.removeNoise(peak), m.estimateColdDemand())
 	unbufferedShare := 1 - float64(m.estimateBufferTime())/float64(minBufferTime)
 	rootCount := poolingHeadroom + tightnessHeadroom*max(m.setupShare, unbufferedShare) + shortageHeadroom*m.shortage
 	return max(int(math.Ceil(demandHeadroom*peak+rootCount*math.Sqrt(peak))), m.saturation.workerCount+1)

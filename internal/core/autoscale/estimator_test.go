@@ -71,3 +71,20 @@ func TestRefusedAndLateWorkRaiseTheEstimateOfTheirStageOnly(t *testing.T) {
 	require.Equal(t, []int{2, 3, 3}, listEstimatesAfter(demandInterval, 400*time.Millisecond))
 	require.Equal(t, []int{2, 2, 2}, listEstimatesAfter(0, 0))
 }
+
+func TestColdStageIsSizedByItsRunTimesWithoutTheFirstBatch(t *testing.T) {
+	estimator, sample := NewEstimator(1), Sample{WorkerCount: 1, MeanDeadline: time.Minute}
+	estimateAfterBatch := func(runTime time.Duration) int {
+		const interval = 500 * time.Millisecond
+		for elapsed := interval; elapsed <= runTime; elapsed += interval {
+			if sample.RequestCount++; elapsed == runTime {
+				sample.BatchCount, sample.ItemCount, sample.BusyTime = sample.BatchCount+1, sample.ItemCount+1, sample.BusyTime+runTime
+			}
+			estimator.Update(interval, []Sample{sample}, time.Minute)
+		}
+		return estimator.EstimateReplicas(0)
+	}
+	require.Equal(t, 1, estimateAfterBatch(30*time.Second), "the first batch loads a model")
+	require.Equal(t, 4, estimateAfterBatch(1500*time.Millisecond), "two requests per second keep three workers busy")
+	require.Equal(t, 4, estimateAfterBatch(10*time.Second), "one slow batch changes nothing")
+}

@@ -205,6 +205,7 @@ func (p *Planner) updateReplicaEstimates(elapsed time.Duration) {
 		samples[index] = autoscale.Sample{
 			IsWarm: stage.costs.IsWarm(), Work: stage.totals.sumWork(), SetupWork: stage.totals.SetupWork, RefusedWork: stage.refusedWork,
 			RequestCount: stage.totals.Requests, MeanDeadline: stage.measured.MeanDeadline, UrgentWait: stage.measured.UrgentWait,
+			BatchCount: stage.totals.Batches, ItemCount: stage.totals.Items, BusyTime: stage.totals.BusyTime,
 		}
 		if stage.workerCount > 0 {
 			samples[index].LateWork, samples[index].WorkerCount = stage.queue.LateWork, stage.workerCount
