@@ -276,6 +276,8 @@ func (c *Controller) advanceQueues(now time.Duration, state State) {
 		}
 		if stage < len(state.Load.Stages) {
 			queue.observeLoad(now, state.Load.Stages[stage], cellCount)
+			runTime := costs.runTimes[queue.findLoosestClass(scheduler.TierSurplus)]
+			queue.efficiency.observeLoad(elapsed, queue.load, int(costs.maxBatch), queue.setupWork.getValue(costs.setupWork[0]), runTime)
 		}
 		queue.recentWork, queue.recentItemWork = kept*queue.recentWork, kept*queue.recentItemWork
 		queue.recentSlowCount *= kept
@@ -382,7 +384,7 @@ func (c *Controller) grantBacklogs(now time.Duration, share float64, grant *wire
 		}
 		stallTime := queue.getStallTime(now, slices.Max(costs.runTimes))
 		for tier, classes := range queue.accounts {
-			classes.fillColumn(grant.Accounts[tier], stage, costs.slacks, usableShares, queue.workers, share, stallTime)
+			classes.fillColumn(grant.Accounts[tier], stage, costs.slacks, usableShares, queue.getEffectiveWorkers(), share, stallTime)
 		}
 	}
 }

@@ -15,6 +15,8 @@ const (
 	// by other classes, and at least minLimitShare. Queues are ordered by deadline, so a class that runs out of time makes all tighter ones late with it.
 	minLimitShare, maxLimitShare = 0.7, 0.95
 	errorLags                    = 3.0
+	// errorDeviations of the backlog's random run time add to that reserve in quadrature, down to minNoisyLimitShare.
+	errorDeviations, minNoisyLimitShare = 3.0, 0.5
 	// rateSeconds is the shortest time over which rates are averaged.
 	rateSeconds = 1.0
 

@@ -1,6 +1,7 @@
 package admission
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -15,6 +16,8 @@ const (
 	minOverloadSeconds = 0.2
 	// A stage is paused once it has completed nothing for pauseBatchGaps times the mean gap between two results.
 	pauseBatchGaps = 10
+	// A stage without workers is expected to stay so for outageFactor times as long as it has been. Lost workers seldom return sooner.
+	outageFactor = 4
 )
 
 // stageQueue estimates this cell's work that has yet to start at one stage, wherever
@@ -23,8 +26,9 @@ type stageQueue struct {
 	// workers is the cell's part of the stage's usable workers. It is 0 only
 	// before the first one, and keeps its value during an outage.
 	workers float64
-	// The stage last had that many workers at workersSeenAt, and any at servedAt.
-	workersSeenAt, servedAt time.Duration
+	// The stage last had peakWorkers at peakSeenAt, and any at servedAt.
+	peakWorkers          float64
+	peakSeenAt, servedAt time.Duration
 	// progressedAt is the last time at which it had a usable worker, and had completed an item or had no queue.
 	progressedAt time.Duration
 	// completedAt is the last time at which it had completed an item.
@@ -36,6 +40,7 @@ type stageQueue struct {
 	// These are means over the growth of the totals in load.
 	extraWork, queuedItemWork, inputBytes movingMean
 	load                                  scheduler.StageLoad
+	efficiency                            efficiencyMeter
 
 	// These sums over the admitted requests decay with rateSeconds.
 	recentWork, recentItemWork float64
@@ -91,7 +96,7 @@ func (q *stageQueue) recordAdmissions(demand *wire.Demand, stage int) {
 	q.recentWork, q.recentItemWork = q.recentWork+work, q.recentItemWork+itemWork
 }
 
-// observeLoad follows a fall in the workers only after grantLifetime. After a stall all of them
+// observeLoad follows a fall of over half of the workers only after grantLifetime. After a stall all of them
 // look overdue for a moment, and those of a stage that has moved take a moment to rejoin.
 func (q *stageQueue) observeLoad(now time.Duration, load scheduler.StageLoad, cellCount float64) {
 	if load.Requests > q.load.Requests && load.InputBytes >= q.load.InputBytes {
@@ -111,11 +116,15 @@ func (q *stageQueue) observeLoad(now time.Duration, load scheduler.StageLoad, ce
 	q.load = load
 	if workers := float64(load.Workers) / cellCount; workers > 0 {
 		q.servedAt = now
-		if workers >= q.workers || now-q.workersSeenAt > grantLifetime {
-			q.workers, q.workersSeenAt = workers, now
+		if workers >= q.peakWorkers || now-q.peakSeenAt > grantLifetime {
+			q.peakWorkers, q.peakSeenAt = workers, now
 		}
+		q.workers = max(workers, q.peakWorkers/2)
 	}
 }
+
+// getEffectiveWorkers returns the predicted work that the stage serves per second.
+func (q *stageQueue) getEffectiveWorkers() float64 { return q.workers * q.efficiency.getValue() }
 
 func (q *stageQueue) isOverloaded() bool {
 	return slices.ContainsFunc(q.accounts[scheduler.TierSurplus], func(class classQueue) bool { return class.currentOverload > overloadThreshold })
@@ -135,12 +144,16 @@ func (q *stageQueue) isPaused(now time.Duration, runTime float64) bool {
 // getStallTime returns the seconds for which the stage has made no progress, beyond what a batch of
 // runTime seconds explains. A stall is expected to last as long again, so it adds to every backlog.
 func (q *stageQueue) getStallTime(now time.Duration, runTime float64) float64 {
-	return max((now-q.progressedAt-grantLifetime).Seconds()-runTime, 0)
+	var outageTime float64
+	if q.load.Running == 0 { // workers that hold batches are only overdue
+		outageTime = outageFactor * (now - q.servedAt).Seconds()
+	}
+	return max((now-q.progressedAt-grantLifetime).Seconds()-runTime, outageTime)
 }
 
 // updateRates finds the workers that each class can count on: all, less those that still run looser batches.
 func (q accountQueue) updateRates(elapsed float64, stage *stageQueue, costs *stageCosts) {
-	workers, reserved := stage.workers, stage.accounts[scheduler.TierReserved]
+	workers, reserved := stage.getEffectiveWorkers(), stage.accounts[scheduler.TierReserved]
 	var idleShare float64
 	if stage.load.Queued <= stage.load.Workers && !stage.hasLimitedStream { // a queue overrules the model
 		idleShare = max(1-stage.recentWork/rateSeconds/max(workers, minimumWork), 0)
@@ -213,7 +226,10 @@ func (q *stageQueue) computeUsableShare(costs *stageCosts, class int) float64 {
 		otherRate += classes[index].workRate
 	}
 	errorTime := errorLags*loadLag.Seconds() + costs.runTimes[class]
-	return max(maxLimitShare-otherRate/q.workers-errorTime/costs.slacks[class], minLimitShare)
+	share := max(maxLimitShare-otherRate/q.workers-errorTime/costs.slacks[class], minLimitShare)
+	// This is the squared coefficient of variation of the time that the pool needs for a backlog of one slack.
+	variance := (costs.itemVariance*costs.itemWork[class] + costs.batchVariance*costs.runTimes[class]) / (costs.slacks[class] * float64(max(q.load.Workers, 1)))
+	return max(1-math.Hypot(1-share, errorDeviations*math.Sqrt(variance)), minNoisyLimitShare)
 }
 
 // fillColumn sets the column of stage in grant, for a gateway that has share of the cell's requests.

@@ -93,9 +93,12 @@ func sumLaterTiers(tiers *[TierCount]TierLoad) TierLoad {
 
 // estimateServiceTime returns the time that all workers need for load in full batches.
 func (q *deadlineQueue) estimateServiceTime(load TierLoad) time.Duration {
-	stage := q.pool.stage
-	setupWork := time.Duration(load.Count) * q.plan.batchCost / time.Duration(stage.maxBatch)
-	return (load.Work + setupWork) / time.Duration(max(stage.usableWorkers, 1))
+	return q.pool.stage.estimateWork(load) / time.Duration(max(q.pool.stage.usableWorkers, 1))
+}
+
+// estimateWork returns the time that one worker needs for load in full batches.
+func (s *Stage) estimateWork(load TierLoad) time.Duration {
+	return load.Work + time.Duration(load.Count)*s.plan.batchCost/time.Duration(s.maxBatch)
 }
 
 // countSpareRoots returns how many square roots of its workers the tightest class gets in addition.
