@@ -130,6 +130,8 @@ type Ticket struct {
 	sample               correctionSample
 	// isRecovered marks a request of an earlier leader.
 	isRecovered bool
+	// isDelayed marks a request of TrackDelayed.
+	isDelayed bool
 	// isTrialSample marks a request whose outcome its stream's latenessLimit awaits.
 	isTrialSample bool
 }
@@ -137,6 +139,26 @@ type Ticket struct {
 // Track counts an accepted request until its Ticket is released. Its outcome
 // must commit by dueAt.
 func (c *Controller) Track(now time.Duration, streamIndex int, dueAt time.Duration, payloadBytes int, kind wire.AdmissionKind) Ticket {
+	ticket := c.createTicket(now, streamIndex, dueAt, payloadBytes, kind)
+	ticket.isTrialSample = !ticket.isRecovered && kind != wire.AdmissionKind_ADMISSION_KIND_PROBE &&
+		c.streams[streamIndex].lateness.recordAdmission(now, dueAt, wire.FromMicroseconds(c.chain.Streams[streamIndex].DeadlineUs))
+	return ticket
+}
+
+// IsDelayed reports whether a submission had used over half of its deadline when its gateway sent it,
+// as a resend or a slow upload has. Its lateness says nothing about the load.
+func IsDelayed(submission *wire.Submission) bool {
+	return submission.RemainingUs < submission.DeadlineUs/2
+}
+
+// TrackDelayed is Track for a request for which IsDelayed holds. Its outcome tightens no limit.
+func (c *Controller) TrackDelayed(now time.Duration, streamIndex int, dueAt time.Duration, payloadBytes int, kind wire.AdmissionKind) Ticket {
+	ticket := c.createTicket(now, streamIndex, dueAt, payloadBytes, kind)
+	ticket.isDelayed = true
+	return ticket
+}
+
+func (c *Controller) createTicket(now time.Duration, streamIndex int, dueAt time.Duration, payloadBytes int, kind wire.AdmissionKind) Ticket {
 	stream, deadlineUs, tier := &c.streams[streamIndex], c.chain.Streams[streamIndex].DeadlineUs, SelectTier(kind)
 	c.countUnfinished(stream, 1, payloadBytes)
 	added, classDeadlineUs := c.trackAddedClass(now, dueAt-now, deadlineUs), deadlineUs
@@ -150,13 +172,11 @@ func (c *Controller) Track(now time.Duration, streamIndex int, dueAt time.Durati
 	}
 	// Gateways admit nothing before the first grant.
 	isRecovered := c.updatedAt < 0
-	isTrialSample := !isRecovered && kind != wire.AdmissionKind_ADMISSION_KIND_PROBE &&
-		stream.lateness.recordAdmission(now, dueAt, wire.FromMicroseconds(deadlineUs))
 	return Ticket{
 		addedAt: now, dueAt: dueAt, stream: int32(streamIndex), payloadBytes: int32(payloadBytes), kind: kind, addedClass: added,
 		payload:     c.payloads.add(max(dueAt-now, wire.FromMicroseconds(deadlineUs)), payloadBytes),
 		sample:      stream.corrections[tier].takeSample(fill),
-		isRecovered: isRecovered, isTrialSample: isTrialSample,
+		isRecovered: isRecovered,
 	}
 }
 
@@ -177,14 +197,16 @@ func (c *Controller) Release(now, stageTime time.Duration, ticket Ticket) {
 	}
 	switch {
 	case ticket.kind == wire.AdmissionKind_ADMISSION_KIND_PROBE:
-		stream.isModelPessimistic = now <= ticket.dueAt
+		// A probe that fails early does not show that the whole route fits.
+		stream.isModelPessimistic = now <= ticket.dueAt && (stageTime != UnknownStageTime || stream.isModelPessimistic)
 	case c.pausedAt > 0 && ticket.addedAt <= c.pausedAt+grantLifetime:
 		// The backlog that a pause leaves does not show that the model is wrong.
-	case !ticket.isRecovered && ticket.dueAt > ticket.addedAt:
+	case !ticket.isRecovered && !ticket.isDelayed && ticket.dueAt > ticket.addedAt:
 		// A shorter backlog at the stages would not have shortened platformDelay.
 		stream.corrections[SelectTier(ticket.kind)].recordOutcome(ticket.sample, now-platformDelay > ticket.dueAt)
 	}
-	if usedShare := float64(now-ticket.addedAt) / float64(max(ticket.dueAt-ticket.addedAt, 1)); usedShare > slowOutcomeShare && usedShare < staleOutcomeShare {
+	usedShare := float64(now-ticket.addedAt) / float64(max(ticket.dueAt-ticket.addedAt, 1))
+	if !ticket.isDelayed && usedShare > slowOutcomeShare && usedShare < staleOutcomeShare {
 		for stage := range stream.route.All() {
 			c.queues[stage].recentSlowCount++
 		}

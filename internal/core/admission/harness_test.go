@@ -148,6 +148,7 @@ func (c *testCell) serve(step time.Duration) {
 		c.transit[0].queuedAt, c.transitCredit = c.now, max(c.transitCredit-1, 0)
 		c.queue = append(c.queue, c.transit[0])
 		c.totals.Requests++
+		c.totals.ItemWork += testItemCost
 		c.totals.InputBytes += uint64(c.outputBytes)
 	}
 	if !c.isStuck {

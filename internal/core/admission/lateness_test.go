@@ -180,3 +180,25 @@ func TestSlowDocumentsLimitTheirStreamWithOrWithoutAQueue(t *testing.T) {
 		})
 	}
 }
+
+func TestLateResendsLimitNoStream(t *testing.T) {
+	require.False(t, IsDelayed(&wire.Submission{DeadlineUs: 500_000, RemainingUs: 400_000}))
+	require.True(t, IsDelayed(&wire.Submission{DeadlineUs: 500_000, RemainingUs: -1e6}))
+	c, rates := newTightCell()
+	for range 500 {
+		c.run(DemandInterval, rates)
+		for range 10 {
+			c.controller.Release(c.now, 0, c.controller.TrackDelayed(c.now, 0, c.now-time.Second, 0, wire.AdmissionKind_ADMISSION_KIND_RESERVED))
+		}
+	}
+	require.Zero(t, c.refusedCounts[0])
+}
+
+func TestProbeThatFailsEarlyDoesNotShowThatTheDeadlineIsFeasible(t *testing.T) {
+	for stageTime, expected := range map[time.Duration]bool{UnknownStageTime: false, time.Millisecond: true} {
+		c, _ := newTightCell()
+		ticket := c.controller.Track(c.now, 0, c.now+DemandInterval, 0, wire.AdmissionKind_ADMISSION_KIND_PROBE)
+		c.controller.Release(c.now+time.Millisecond, stageTime, ticket)
+		require.Equal(t, expected, c.controller.streams[0].isModelPessimistic)
+	}
+}

@@ -32,6 +32,8 @@ type Request struct {
 	PayloadBytes int
 	// AdmissionKind is not logged, so a request of an earlier term counts as reserved.
 	AdmissionKind wire.AdmissionKind
+	// IsDelayed is the result of admission.IsDelayed, and is not logged either.
+	IsDelayed bool
 	// Capability is that of the accept.
 	Capability uint64
 	// Deadline is the time by which the outcome should commit. The client's deadline is Transit later.
@@ -170,7 +172,11 @@ func (l *Leader) track(now time.Duration, r *Request) {
 	l.memory.countCheckpoint(r, 1)
 	l.disk.countIntent(r, 1)
 	l.requestedAt, l.tickAt = now, min(l.tickAt, l.tickedAt+scheduler.ExchangeInterval)
-	r.totalTime, r.ticket = r.Deadline-now, l.admission.Track(now, r.Stream, r.Deadline, r.PayloadBytes, r.AdmissionKind)
+	trackRequest := l.admission.Track
+	if r.IsDelayed {
+		trackRequest = l.admission.TrackDelayed
+	}
+	r.totalTime, r.ticket = r.Deadline-now, trackRequest(now, r.Stream, r.Deadline, r.PayloadBytes, r.AdmissionKind)
 }
 
 // findRequest returns nil unless the request is unfinished.

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	pb "example.com/vireo/api/vireov1"
+	"example.com/vireo/internal/core/admission"
 	"example.com/vireo/internal/core/route"
 	"example.com/vireo/internal/protocol/slot"
 	"example.com/vireo/internal/protocol/wire"
@@ -158,7 +159,7 @@ func (l *leader) handleSubmissions(batch *submissionBatch) {
 			l.replyError(caller, pb.Status_STATUS_REFUSED, pb.CodeUnavailable, objectRefusal)
 		case submission.Mode == wire.SubmissionMode_SUBMISSION_MODE_ACCEPT:
 			candidate.waiters = append(candidate.waiters, caller)
-			candidate.AdmissionKind = submission.AdmissionKind
+			candidate.AdmissionKind, candidate.IsDelayed = submission.AdmissionKind, admission.IsDelayed(submission)
 			candidate.assignStream(stream, batch.getDueTime(submission), batch.getTransit(submission))
 			l.index.insert(candidate)
 			l.core.Accept(l.now, &candidate.Request)

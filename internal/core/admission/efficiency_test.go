@@ -1,0 +1,63 @@
+package admission
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	pb "example.com/vireo/api/vireov1"
+)
+
+func TestFloodIsOnTimeAtAStageThatIsSlowerThanPredicted(t *testing.T) {
+	c := newTestCell(newTestChain(0), testWorkers)
+	c.work, c.totals.Running = 2*testWork, testWorkers
+	c.run(20*time.Second, []float64{1500})
+	c.expectGoodput(t, 0.95*20*testWorkers/c.work.Seconds())
+}
+
+func TestEfficiencyRecoversWithoutAQueue(t *testing.T) {
+	c, rates := newTightCell()
+	c.totals.Running, c.isStuck = testWorkers, true
+	c.run(300*time.Millisecond, rates)
+	require.Less(t, c.controller.queues[0].efficiency.getValue(), 0.6)
+	c.isStuck = false
+	c.run(500*time.Millisecond, rates)
+	c.resetCounts()
+	c.run(5*time.Second, rates)
+	require.Zero(t, c.refusedCounts[0])
+	require.Greater(t, c.controller.queues[0].efficiency.getValue(), 0.97)
+}
+
+func TestStageWithoutWorkersIsRefusedBeforeItIsUnavailable(t *testing.T) {
+	c, rates := newTightCell()
+	c.workers = 0
+	c.run(60*time.Millisecond, rates)
+	require.Zero(t, c.refusedCounts[0], "the workers may be rejoining")
+	c.run(100*time.Millisecond, rates)
+	require.Equal(t, pb.CodeOverloaded, c.submit(0, Request{}))
+	c.workers = testWorkers
+	c.run(200*time.Millisecond, rates)
+	c.resetCounts()
+	c.run(time.Second, rates)
+	require.Zero(t, c.refusedCounts[0])
+}
+
+func TestLossOfSomeWorkersCountsAtOnce(t *testing.T) {
+	c := newTestCell(newTestChain(0), testWorkers)
+	c.workers = testWorkers * 2 / 3
+	c.run(DemandInterval, nil)
+	require.InEpsilon(t, newTestCell(c.chain, c.workers).submitBurst(10_000, Request{}), c.submitBurst(10_000, Request{}), 0.02)
+}
+
+func TestRandomCostsShortenTheBacklogOfASmallPoolOnly(t *testing.T) {
+	computeShare := func(workers int, itemVariance float64) float64 {
+		controller := newTestCell(newTestChain(0), workers).controller
+		costs := &controller.capacity.stages[0]
+		costs.itemVariance, costs.itemWork[0] = itemVariance, 0.1
+		return controller.queues[0].computeUsableShare(costs, 0)
+	}
+	require.Greater(t, computeShare(2, 0), 0.85)
+	require.Less(t, computeShare(2, 1), 0.7, "the sum of 100 exponential costs has a standard deviation of 10%")
+	require.Greater(t, computeShare(200, 1), 0.85)
+}
