@@ -100,6 +100,7 @@ func (c *Controller) updateClasses() {
 		queue := &c.queues[stage]
 		previous := *queue
 		queue.itemWork, queue.classVisits = make([]movingMean, classCount), make([]float64, classCount)
+		queue.lostShares = make([]float64, classCount)
 		for tier := range queue.accounts {
 			queue.accounts[tier] = make(accountQueue, classCount)
 		}
@@ -111,7 +112,7 @@ func (c *Controller) updateClasses() {
 
 // copyClass copies the traffic too if isSameClass.
 func (q *stageQueue) copyClass(class int, source *stageQueue, sourceClass int, isSameClass bool) {
-	q.itemWork[class] = source.itemWork[sourceClass]
+	q.itemWork[class], q.lostShares[class] = source.itemWork[sourceClass], source.lostShares[sourceClass]
 	if isSameClass {
 		q.classVisits[class] = source.classVisits[sourceClass]
 	}

@@ -298,8 +298,7 @@ func (c *Controller) advanceQueues(now time.Duration, state State) {
 		}
 		if stage < len(state.Load.Stages) {
 			queue.observeLoad(now, state.Load.Stages[stage], cellCount)
-			runTime := costs.runTimes[queue.findLoosestClass(scheduler.TierSurplus)]
-			queue.efficiency.observeLoad(elapsed, queue.load, int(costs.maxBatch), queue.setupWork.getValue(costs.setupWork[0]), runTime)
+			queue.updateEfficiency(elapsed, costs)
 		}
 		queue.recentWork, queue.recentItemWork = kept*queue.recentWork, kept*queue.recentItemWork
 		queue.recentSlowCount *= kept
@@ -386,7 +385,7 @@ func (c *Controller) grantBacklogs(now time.Duration, share float64, grant *wire
 		tables := &wire.AccountGrant{Backlogs: newTable(), BacklogLimits: newTable(), Workers: newTable(), Overloads: newTable()}
 		grant.Accounts = append(grant.Accounts, tables)
 	}
-	usableShares := make([]float64, len(c.capacity.deadlinesUs))
+	usableShares, workers := make([]float64, len(c.capacity.deadlinesUs)), make([]float64, len(c.capacity.deadlinesUs))
 	for stage := range (route.NewFullSet(stageCount) &^ route.Set(grant.UnavailableStages)).All() {
 		queue, costs := &c.queues[stage], &c.capacity.stages[stage]
 		for class, work := range costs.setupWork {
@@ -399,14 +398,14 @@ func (c *Controller) grantBacklogs(now time.Duration, share float64, grant *wire
 			grant.SaturatedStages |= 1 << stage
 		}
 		for class := range usableShares {
-			usableShares[class] = 1
+			usableShares[class], workers[class] = 1, queue.getEffectiveWorkers(class)
 			if c.model.IsWarmOn(1 << stage) { // guessed costs justify no further refusals
 				usableShares[class] = queue.computeUsableShare(costs, class)
 			}
 		}
 		stallTime := queue.getStallTime(now, slices.Max(costs.runTimes))
 		for tier, classes := range queue.accounts {
-			classes.fillColumn(grant.Accounts[tier], stage, costs.slacks, usableShares, queue.getEffectiveWorkers(), share, stallTime)
+			classes.fillColumn(grant.Accounts[tier], stage, costs.slacks, usableShares, workers, share, stallTime)
 		}
 	}
 }

@@ -10,6 +10,7 @@
 //   - capacity.go derives each class's work and slack from the cost model, and classes.go adds classes for long deadlines.
 //   - transit.go measures the time that a stream's requests need outside the stages.
 //   - queue.go estimates a stage's backlogs, and backlog.go tests a request against them.
+//   - efficiency.go measures how fast a stage serves those backlogs.
 //   - overload.go sets the margin that shortens a backlog once requests are refused anyway.
 //   - correction.go corrects a stream's predicted waits by its own outcomes.
 //   - lateness.go limits the rate of a stream whose requests keep ending late, whatever the backlogs say.

@@ -3,8 +3,10 @@ package admission
 import "example.com/vireo/internal/core/scheduler"
 
 const (
-	// The efficiency is a mean over efficiencySeconds with a queue, efficiencyRounds batches of each worker, and efficiencyBatches in all.
+	// A class's efficiency is a mean over at least efficiencySeconds with a queue, efficiencyRounds batches of each worker, and
+	// efficiencyBatches in all. It also covers efficiencySlackShare of the class's slack, to which a shorter dip does not matter.
 	efficiencySeconds, efficiencyRounds, efficiencyBatches = 0.3, 2, 8
+	efficiencySlackShare                                   = 0.25
 	// Time without a queue counts as predicted, with unqueuedWeight. So the next burst starts from what the last one has shown.
 	unqueuedWeight = 0.2
 	// minEfficiency bounds the effect of a pause.
@@ -17,41 +19,47 @@ type efficiencyMeter struct {
 	// load was first seen elapsed seconds ago.
 	load    scheduler.StageLoad
 	elapsed float64
-	// These sums are in worker seconds, and decay alike.
-	servedWork, workerTime float64
 }
 
-// observeLoad takes the load of the whole pool, the setupWork of a mean request, and the runTime of a batch.
-func (m *efficiencyMeter) observeLoad(elapsed float64, load scheduler.StageLoad, maxBatch int, setupWork, runTime float64) {
+// efficiencySample is the share of the predicted throughput that a stage has lost, which may be negative, and its weight in seconds.
+type efficiencySample struct{ lostShare, weight float64 }
+
+// takeSample takes the load of the whole pool, and the setupWork of a mean request. The weight is 0 until a queue has changed.
+func (m *efficiencyMeter) takeSample(elapsed float64, load scheduler.StageLoad, maxBatch int, setupWork float64) efficiencySample {
 	previous := m.load
-	if m.elapsed += elapsed; load.Requests == previous.Requests && load.Queued == previous.Queued && load.Workers == previous.Workers && load.Queued > 0 {
-		return
+	m.elapsed += elapsed
+	if m.elapsed == 0 || load.Queued > 0 && load.Queued == previous.Queued && load.Requests == previous.Requests && load.Workers == previous.Workers {
+		return efficiencySample{}
 	}
 	elapsed, m.elapsed, m.load = m.elapsed, 0, load
-	if previous.Workers == 0 {
-		return
-	}
-	workers := float64(previous.Workers)
 	hasQueue := func(load scheduler.StageLoad) bool {
-		return load.Queued >= max(maxBatch, load.Workers) && load.Running >= load.Workers
+		return load.Workers > 0 && load.Queued >= max(maxBatch, load.Workers) && load.Running >= load.Workers
+	}
+	if !hasQueue(previous) {
+		return efficiencySample{weight: unqueuedWeight * elapsed}
 	}
 	servedCount := int(load.Requests-previous.Requests) + previous.Queued - load.Queued
 	servedWork := (load.ItemWork - previous.ItemWork + previous.QueuedWork - load.QueuedWork).Seconds() + float64(servedCount)*setupWork
-	switch {
-	case !hasQueue(previous):
-		elapsed *= unqueuedWeight
-		servedWork = workers * elapsed
-	case !hasQueue(load): // the workers may have run out of work
-		servedWork = max(servedWork, workers*elapsed)
+	lostShare := 1 - max(servedWork, 0)/(float64(previous.Workers)*elapsed)
+	if !hasQueue(load) { // the workers may have run out of work
+		lostShare = min(lostShare, 0)
 	}
-	kept := computeDecay(elapsed, max(efficiencySeconds, runTime*max(efficiencyRounds, efficiencyBatches/workers)))
-	m.servedWork, m.workerTime = kept*m.servedWork+max(servedWork, 0), kept*m.workerTime+workers*elapsed
+	return efficiencySample{lostShare, elapsed}
 }
 
-// getValue returns the share of the predicted throughput that the workers reach.
-func (m *efficiencyMeter) getValue() float64 {
-	if m.workerTime == 0 {
-		return 1
+// updateEfficiency follows observeLoad.
+func (q *stageQueue) updateEfficiency(elapsed float64, costs *stageCosts) {
+	sample := q.efficiency.takeSample(elapsed, q.load, int(costs.maxBatch), q.setupWork.getValue(costs.setupWork[0]))
+	rounds := max(efficiencyRounds, efficiencyBatches/float64(max(q.load.Workers, 1)))
+	minSeconds := max(efficiencySeconds, rounds*costs.runTimes[q.findLoosestClass(scheduler.TierSurplus)])
+	for class, slack := range costs.slacks {
+		gain := 1 - computeDecay(sample.weight, max(minSeconds, efficiencySlackShare*slack))
+		// The bound keeps a queue that was cancelled or moved from hiding later losses.
+		q.lostShares[class] = max(q.lostShares[class]+gain*(sample.lostShare-q.lostShares[class]), -1)
 	}
-	return min(max(m.servedWork/m.workerTime, minEfficiency), 1)
+}
+
+// getEffectiveWorkers returns the predicted work that the stage serves per second, for a request of class.
+func (q *stageQueue) getEffectiveWorkers(class int) float64 {
+	return q.workers * min(max(1-q.lostShares[class], minEfficiency), 1)
 }

@@ -20,13 +20,13 @@ func TestEfficiencyRecoversWithoutAQueue(t *testing.T) {
 	c, rates := newTightCell()
 	c.totals.Running, c.isStuck = testWorkers, true
 	c.run(300*time.Millisecond, rates)
-	require.Less(t, c.controller.queues[0].efficiency.getValue(), 0.6)
+	require.Less(t, c.controller.queues[0].getEffectiveWorkers(0), 0.6*testWorkers)
 	c.isStuck = false
 	c.run(500*time.Millisecond, rates)
 	c.resetCounts()
 	c.run(5*time.Second, rates)
 	require.Zero(t, c.refusedCounts[0])
-	require.Greater(t, c.controller.queues[0].efficiency.getValue(), 0.97)
+	require.Greater(t, c.controller.queues[0].getEffectiveWorkers(0), 0.97*testWorkers)
 }
 
 func TestStageWithoutWorkersIsRefusedBeforeItIsUnavailable(t *testing.T) {
@@ -58,6 +58,6 @@ func TestRandomCostsShortenTheBacklogOfASmallPoolOnly(t *testing.T) {
 		return controller.queues[0].computeUsableShare(costs, 0)
 	}
 	require.Greater(t, computeShare(2, 0), 0.85)
-	require.Less(t, computeShare(2, 1), 0.7, "the sum of 100 exponential costs has a standard deviation of 10%")
+	require.Less(t, computeShare(2, 1), 0.75, "the sum of 100 exponential costs has a standard deviation of 10%")
 	require.Greater(t, computeShare(200, 1), 0.85)
 }

@@ -16,7 +16,7 @@ const (
 	minLimitShare, maxLimitShare = 0.7, 0.95
 	errorLags                    = 3.0
 	// errorDeviations of the backlog's random run time add to that reserve in quadrature, down to minNoisyLimitShare.
-	errorDeviations, minNoisyLimitShare = 3.0, 0.5
+	errorDeviations, minNoisyLimitShare = 2.33, 0.5
 	// rateSeconds is the shortest time over which rates are averaged.
 	rateSeconds = 1.0
 

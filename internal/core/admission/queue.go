@@ -40,7 +40,10 @@ type stageQueue struct {
 	// These are means over the growth of the totals in load.
 	extraWork, queuedItemWork, inputBytes movingMean
 	load                                  scheduler.StageLoad
-	efficiency                            efficiencyMeter
+
+	efficiency efficiencyMeter
+	// lostShares holds the mean of the efficiencySamples for each class.
+	lostShares []float64
 
 	// These sums over the admitted requests decay with rateSeconds.
 	recentWork, recentItemWork float64
@@ -123,9 +126,6 @@ func (q *stageQueue) observeLoad(now time.Duration, load scheduler.StageLoad, ce
 	}
 }
 
-// getEffectiveWorkers returns the predicted work that the stage serves per second.
-func (q *stageQueue) getEffectiveWorkers() float64 { return q.workers * q.efficiency.getValue() }
-
 func (q *stageQueue) isOverloaded() bool {
 	return slices.ContainsFunc(q.accounts[scheduler.TierSurplus], func(class classQueue) bool { return class.currentOverload > overloadThreshold })
 }
@@ -153,7 +153,7 @@ func (q *stageQueue) getStallTime(now time.Duration, runTime float64) float64 {
 
 // updateRates finds the workers that each class can count on: all, less those that still run looser batches.
 func (q accountQueue) updateRates(elapsed float64, stage *stageQueue, costs *stageCosts) {
-	workers, reserved := stage.getEffectiveWorkers(), stage.accounts[scheduler.TierReserved]
+	workers, reserved := stage.workers, stage.accounts[scheduler.TierReserved]
 	var idleShare float64
 	if stage.load.Queued <= stage.load.Workers && !stage.hasLimitedStream { // a queue overrules the model
 		idleShare = max(1-stage.recentWork/rateSeconds/max(workers, minimumWork), 0)
@@ -176,8 +176,9 @@ func (q accountQueue) updateRates(elapsed float64, stage *stageQueue, costs *sta
 			looserRate += q[looser].workRate
 			blockingRate += q[looser].workRate * yieldTime / (yieldTime + slack)
 		}
-		blockedShare := blockingRate / max(looserRate, workers, minimumWork)
-		q[index].workers = min(max(workers*(1-blockedShare), ownRate+workers*minWorkerShare), workers)
+		effective := stage.getEffectiveWorkers(index)
+		blockedShare := blockingRate / max(looserRate, effective, minimumWork)
+		q[index].workers = min(max(effective*(1-blockedShare), ownRate+effective*minWorkerShare), effective)
 	}
 }
 
@@ -234,7 +235,7 @@ func (q *stageQueue) computeUsableShare(costs *stageCosts, class int) float64 {
 
 // fillColumn sets the column of stage in grant, for a gateway that has share of the cell's requests.
 // A backlog may take its usableShares of the time that its class can wait. Once a class's slack exceeds that of a tighter one, the arrivals of that class overtake it.
-func (q accountQueue) fillColumn(grant *wire.AccountGrant, stage int, slacks, usableShares []float64, workers, share, stallTime float64) {
+func (q accountQueue) fillColumn(grant *wire.AccountGrant, stage int, slacks, usableShares, workers []float64, share, stallTime float64) {
 	stageCount, fill := len(grant.Backlogs)/len(q), 0.0
 	for last := len(q) - 1; last >= 0; last-- {
 		class, index := &q[last], last*stageCount+stage
@@ -242,7 +243,7 @@ func (q accountQueue) fillColumn(grant *wire.AccountGrant, stage int, slacks, us
 		var limit, previousSlack, tighterRate float64
 		for tighter, slack := range slacks[:last+1] {
 			slack = max(min(slack, slacks[last]), previousSlack)
-			limit += usableShares[last] * (slack - previousSlack) * max(1-lastingShare*tighterRate/workers, 0)
+			limit += usableShares[last] * (slack - previousSlack) * max(1-lastingShare*tighterRate/workers[last], 0)
 			previousSlack, tighterRate = slack, tighterRate+q[tighter].workRate
 		}
 		wait := max(class.backlog, min(class.minBacklog, q[len(q)-1].backlog))/class.workers + stallTime
