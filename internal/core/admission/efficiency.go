@@ -55,11 +55,11 @@ func (q *stageQueue) updateEfficiency(elapsed float64, costs *stageCosts) {
 	for class, slack := range costs.slacks {
 		gain := 1 - computeDecay(sample.weight, max(minSeconds, efficiencySlackShare*slack))
 		// The bound keeps a queue that was cancelled or moved from hiding later losses.
-		q.lostShares[class] = max(q.lostShares[class]+gain*(sample.lostShare-q.lostShares[class]), -1)
+		q.lostShares[class] = max(q.lostShares[class]+gain*(sample.lostShare-q.lostShares[class]), 0)
 	}
 }
 
 // getEffectiveWorkers returns the predicted work that the stage serves per second, for a request of class.
 func (q *stageQueue) getEffectiveWorkers(class int) float64 {
-	return q.workers * min(max(1-q.lostShares[class], minEfficiency), 1)
+	return q.workers * max(1-q.lostShares[class], minEfficiency)
 }
