@@ -55,6 +55,19 @@ func (v *validator) validateCanaries(chain *pb.Chain, streamNames map[string]boo
 	}
 }
 
+// restrictCanary returns canary if chain has its policy and streams. Otherwise it returns nil or one that selects no request.
+func restrictCanary(canary *pb.Canary, chain *pb.Chain) *pb.Canary {
+	if !scheduler.IsDeadlinePolicy(chain.GetPolicy()) {
+		return nil
+	}
+	for _, name := range canary.GetStreams() {
+		if !slices.ContainsFunc(chain.GetStreams(), func(stream *pb.Stream) bool { return stream.GetName() == name }) {
+			return &pb.Canary{Version: canary.Version}
+		}
+	}
+	return canary
+}
+
 func formatCanary(canary *pb.Canary) string {
 	if canary == nil {
 		return "none"

@@ -9,6 +9,7 @@ import (
 
 	pb "example.com/vireo/api/vireov1"
 	"example.com/vireo/internal/core/route"
+	"example.com/vireo/internal/core/scheduler"
 )
 
 // This file maps the stages of a cluster file, which are in chain order, to the IDs that they have in a cluster.
@@ -20,6 +21,9 @@ func MergeStages(chain, file *pb.Chain) ([]*pb.Stage, error) {
 	for _, stage := range chain.GetStages() {
 		stage = proto.CloneOf(stage)
 		stage.Inactive = true
+		if !scheduler.IsDeadlinePolicy(file.GetPolicy()) {
+			stage.Canary = nil // otherwise it applies while a removed stage drains
+		}
 		merged.Stages = append(merged.Stages, stage)
 	}
 	var unitOrder []int
@@ -86,6 +90,7 @@ func ListNewStages(chain *pb.Chain, merged []*pb.Stage) (stages []*pb.Stage) {
 	for _, stage := range merged[len(chain.Stages):] {
 		stage = proto.CloneOf(stage)
 		stage.Inactive, stage.Position = true, last.Position
+		stage.Canary = restrictCanary(stage.Canary, chain)
 		stages = append(stages, stage)
 	}
 	return stages
