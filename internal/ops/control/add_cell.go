@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 
+	"golang.org/x/sync/errgroup"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
@@ -12,6 +13,9 @@ import (
 	pb "example.com/vireo/api/vireov1"
 	"example.com/vireo/internal/ops/config"
 )
+
+// maxConcurrentFeedCalls lets the calls for many feeds share a commit. A cluster can have 10,000 feeds.
+const maxConcurrentFeedCalls = 256
 
 // PlanCell returns the topology and the chain from which the last of cells is bootstrapped. The others must be the cluster's.
 func PlanCell(ctx context.Context, conn grpc.ClientConnInterface, cells []config.Cell) (topology config.Topology, chain *pb.Chain, err error) {
@@ -230,16 +234,23 @@ func (a *cellAddition) copySinks(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	copies, ctx := errgroup.WithContext(ctx)
+	copies.SetLimit(maxConcurrentFeedCalls)
 	for _, stream := range append([]string{""}, added.OutcomeStreams...) {
-		source, err := a.feeds.GetFeedStatus(ctx, &pb.GetFeedStatusRequest{Stream: stream})
-		if err != nil {
+		copies.Go(func() error { return RetryCall(ctx, func() error { return a.copyFeedSinks(ctx, stream) }) })
+	}
+	return copies.Wait()
+}
+
+func (a *cellAddition) copyFeedSinks(ctx context.Context, stream string) error {
+	source, err := a.feeds.GetFeedStatus(ctx, &pb.GetFeedStatusRequest{Stream: stream})
+	if err != nil {
+		return err
+	}
+	for _, sink := range source.Sinks {
+		request := &pb.RegisterSinkRequest{Cell: a.cell, Stream: stream, Name: sink.Name, Destination: sink.Destination}
+		if _, err := a.feeds.RegisterSink(ctx, request); err != nil {
 			return err
-		}
-		for _, sink := range source.Sinks {
-			request := &pb.RegisterSinkRequest{Cell: a.cell, Stream: stream, Name: sink.Name, Destination: sink.Destination}
-			if _, err := a.feeds.RegisterSink(ctx, request); err != nil {
-				return err
-			}
 		}
 	}
 	return nil

@@ -1,10 +1,16 @@
 package control
 
 import (
+	"context"
+	"fmt"
 	"slices"
+	"sync"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc"
 
 	pb "example.com/vireo/api/vireov1"
 	"example.com/vireo/internal/protocol/feature"
@@ -31,4 +37,37 @@ func TestNewCellHasEveryEarlierChangeAtTheFirstFence(t *testing.T) {
 	addition := cellAddition{admin: cells, cell: newCell}
 	require.NoError(t, addition.activateCell(t.Context()))
 	require.Empty(t, chainsAtFence[newCell].Tokens)
+}
+
+// slowFeeds has one sink for each feed, and takes 20 ms to commit a call.
+type slowFeeds struct {
+	pb.FeedClient
+	streams           []string
+	registeredStreams sync.Map
+}
+
+func (f *slowFeeds) GetFeedStatus(ctx context.Context, _ *pb.GetFeedStatusRequest, _ ...grpc.CallOption) (*pb.FeedStatus, error) {
+	time.Sleep(20 * time.Millisecond)
+	return &pb.FeedStatus{OutcomeStreams: f.streams, Sinks: []*pb.Sink{{Name: "webhook"}}}, ctx.Err()
+}
+
+func (f *slowFeeds) RegisterSink(ctx context.Context, request *pb.RegisterSinkRequest, _ ...grpc.CallOption) (*pb.FeedStatus, error) {
+	f.registeredStreams.Store(request.Stream, true)
+	return f.GetFeedStatus(ctx, nil)
+}
+
+func TestSinksOfThousandsOfFeedsAreCopiedInSeconds(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		feeds := &slowFeeds{}
+		for index := range 10_000 {
+			feeds.streams = append(feeds.streams, fmt.Sprint("customer-", index))
+		}
+		ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second)
+		defer cancel()
+		require.NoError(t, (&cellAddition{feeds: feeds, cell: 1}).copySinks(ctx))
+		for _, stream := range append(feeds.streams, "") {
+			_, isRegistered := feeds.registeredStreams.Load(stream)
+			require.True(t, isRegistered, stream)
+		}
+	})
 }
