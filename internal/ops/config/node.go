@@ -1,10 +1,13 @@
 package config
 
 import (
+	"bytes"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
+	"unicode/utf8"
 
 	"example.com/vireo/internal/protocol/pki"
 )
@@ -68,6 +71,15 @@ func (topology Topology) FindMember(name string) (member Member, cellIndex int, 
 	return Member{}, 0, false
 }
 
+// ParseTopology decodes a topology file. It skips a byte order mark.
+func ParseTopology(content []byte) (topology Topology, err error) {
+	if !utf8.Valid(content) {
+		return topology, errors.New("the file is not valid UTF-8; save it in that encoding")
+	}
+	err = json.Unmarshal(bytes.TrimPrefix(content, []byte("\uFEFF")), &topology)
+	return topology, err
+}
+
 // Node is what every node of one role needs to join its cluster.
 type Node struct {
 	Topology
@@ -84,7 +96,7 @@ func LoadNode(directory string) (*Node, error) {
 		return nil, fmt.Errorf("expected a role's directory from `vireo init`: %w", err)
 	}
 	node := &Node{Directory: directory}
-	if err := json.Unmarshal(content, &node.Topology); err != nil {
+	if node.Topology, err = ParseTopology(content); err != nil {
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}
 	if len(node.Cells) == 0 {

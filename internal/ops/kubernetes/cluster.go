@@ -39,8 +39,8 @@ func (api *API) CheckCluster(ctx context.Context, release string, cells []config
 	} else if err != nil {
 		return err
 	}
-	var topology config.Topology
-	if err := json.Unmarshal(secret.Data[config.TopologyFileName], &topology); err != nil {
+	topology, err := config.ParseTopology(secret.Data[config.TopologyFileName])
+	if err != nil {
 		return fmt.Errorf("%s in the Secret %s: %w", config.TopologyFileName, name, err)
 	}
 	if !reflect.DeepEqual(topology.Cells, cells) {
