@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"log/slog"
 	"os"
+	"slices"
 	"strings"
 	"text/tabwriter"
 
@@ -29,8 +30,9 @@ func newSinkCommand() *cobra.Command {
 // feedVisitor gets an empty stream for the effect feed.
 type feedVisitor func(ctx context.Context, stream string, feed client.Feed, status *pb.FeedStatus) error
 
-// visitFeeds calls visit with each feed of each cell and its status. That includes a cell whose addition is incomplete, which may have sinks already.
-func visitFeeds(ctx context.Context, connection *clientFlags, visit feedVisitor) error {
+// visitFeeds calls visit with each selected feed of each cell and its status.
+// That includes a cell whose addition is incomplete, which may have sinks already.
+func visitFeeds(ctx context.Context, connection *clientFlags, isSelected func(stream string) bool, visit feedVisitor) error {
 	cluster, err := connection.dial(ctx)
 	if err != nil {
 		return err
@@ -43,8 +45,8 @@ func visitFeeds(ctx context.Context, connection *clientFlags, visit feedVisitor)
 			feedContext, cancel := context.WithTimeout(ctx, statusTimeout)
 			feed := cluster.OutcomeFeed(cell, streams[0])
 			status, err := feed.GetStatus(feedContext)
-			if err == nil {
-				streams = append(streams, status.OutcomeStreams...)
+			streams = append(streams, slices.DeleteFunc(status.GetOutcomeStreams(), func(stream string) bool { return !isSelected(stream) })...)
+			if err == nil && isSelected(streams[0]) {
 				err = visit(feedContext, streams[0], feed, status)
 			}
 			cancel()
@@ -64,7 +66,8 @@ func newSinkListCommand(connection *clientFlags) *cobra.Command {
 		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
 			var rows strings.Builder
-			err := visitFeeds(command.Context(), connection, func(_ context.Context, stream string, _ client.Feed, status *pb.FeedStatus) error {
+			isSelected := func(string) bool { return true }
+			err := visitFeeds(command.Context(), connection, isSelected, func(_ context.Context, stream string, _ client.Feed, status *pb.FeedStatus) error {
 				feedColumns := fmt.Sprintf("%d\t%d\t%d", status.Cell, status.StartOffset, status.EndOffset)
 				if len(status.Sinks) == 0 {
 					fmt.Fprintf(&rows, "%s\t(none)\t-\t-\t%s\t-\t-\n", feedColumns, describeFeed(stream))
@@ -95,8 +98,9 @@ func describeFeed(stream string) string {
 // visitSink calls visit for each cell in which the feed of stream has the sink called name.
 func visitSink(ctx context.Context, connection *clientFlags, stream, name string, visit feedVisitor) error {
 	isFound := false
-	err := visitFeeds(ctx, connection, func(ctx context.Context, feedStream string, feed client.Feed, status *pb.FeedStatus) error {
-		if feedStream != stream || status.FindSink(name) == nil {
+	isSelected := func(feedStream string) bool { return feedStream == stream }
+	err := visitFeeds(ctx, connection, isSelected, func(ctx context.Context, _ string, feed client.Feed, status *pb.FeedStatus) error {
+		if status.FindSink(name) == nil {
 			return nil
 		}
 		isFound = true
