@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"path/filepath"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -106,6 +107,7 @@ func Open(options Options) (*Node, error) {
 	}
 	n.ledger, err = ledger.Open(datadir.GetLedgerDirectory(options.DataDirectory), ledger.Options{
 		Logger: n.logger, OnCommit: n.observeCommit, MemoryLimitBytes: options.MemoryLimitBytes,
+		SnapshotRoot: filepath.Join(datadir.GetLogDirectory(options.DataDirectory), raftlog.SnapshotRootName),
 	})
 	if err != nil {
 		return nil, errors.Join(err, n.mux.Close())

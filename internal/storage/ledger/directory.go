@@ -66,6 +66,11 @@ func renameDurably(fs vfs.FS, oldPath, newPath string) error {
 // prepareStore leaves storeName as the only store in the directory.
 func (l *Ledger) prepareStore() error {
 	fs := l.options.FS
+	if l.options.SnapshotRoot != "" {
+		if err := fs.RemoveAll(l.options.SnapshotRoot); err != nil {
+			return err
+		}
+	}
 	names, err := fs.List(l.directory)
 	if err != nil {
 		return err

@@ -13,6 +13,9 @@ import (
 
 // Options configures a Ledger. The zero value is valid.
 type Options struct {
+	// SnapshotRoot, if set, holds the snapshots of an earlier process. Open removes it before it
+	// writes, because their links to deleted files may have filled the disk.
+	SnapshotRoot string
 	// Logger receives storage errors. Nil discards them.
 	Logger *slog.Logger
 	// OnCommit is called by Apply with every entry and its own clock, before the

@@ -20,6 +20,9 @@ import (
 // snapshotBytesPerSecond leaves most of a disk and a 10 Gbit/s link to the log.
 const snapshotBytesPerSecond = 256 << 20
 
+// SnapshotRootName is the directory in Options.Directory that holds the snapshots in use.
+const SnapshotRootName = "snapshots"
+
 type snapshotTransfer struct {
 	member                Member
 	id                    uint64
@@ -28,7 +31,7 @@ type snapshotTransfer struct {
 }
 
 func (n *Node) getSnapshotRoot() string {
-	return n.options.FS.PathJoin(n.options.Directory, "snapshots")
+	return n.options.FS.PathJoin(n.options.Directory, SnapshotRootName)
 }
 
 // UseSnapshot calls use with a snapshot of the state machine, and then removes that.
