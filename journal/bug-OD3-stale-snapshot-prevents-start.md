@@ -1,6 +1,6 @@
 # OD3: a snapshot's hard links filled the disk, and then prevented every start
 
-**Found by** the tester of the operator's tools: a member exited with ENOSPC during a slow backup. That is [DC9](bug-DC9-backup-keeps-deleted-files.md), and the tester's script passes with its fix, with and without an outcome feed. Two leads came with it.
+**Found by** the tester of the operator's tools: a member exited with ENOSPC during a slow backup. That has [its own entry](bug-OD3-backup-keeps-deleted-files.md), and the tester's script passes with its fix, with and without an outcome feed. Two leads came with it.
 
 **A member could not start.** With a disk filled by a file in `raft/snapshots`, three of three starts crashed in Pebble.
 
