@@ -398,7 +398,7 @@ func (c *Controller) grantBacklogs(now time.Duration, share float64, grant *wire
 			grant.SaturatedStages |= 1 << stage
 		}
 		for class := range usableShares {
-			usableShares[class], workers[class] = 1, queue.getEffectiveWorkers(class)
+			usableShares[class], workers[class] = 1, queue.getEffectiveWorkers(class, costs.slacks[class])
 			if c.model.IsWarmOn(1 << stage) { // guessed costs justify no further refusals
 				usableShares[class] = queue.computeUsableShare(costs, class)
 			}

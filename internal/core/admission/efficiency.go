@@ -59,7 +59,9 @@ func (q *stageQueue) updateEfficiency(elapsed float64, costs *stageCosts) {
 	}
 }
 
-// getEffectiveWorkers returns the predicted work that the stage serves per second, for a request of class.
-func (q *stageQueue) getEffectiveWorkers(class int) float64 {
-	return q.workers * max(1-q.lostShares[class], minEfficiency)
+// getEffectiveWorkers returns the predicted work that the stage serves per second, for a request of class with slack.
+// Missing workers are expected to stay so for maxOutage, which matters little to a long slack.
+func (q *stageQueue) getEffectiveWorkers(class int, slack float64) float64 {
+	workers := q.workers - q.missingWorkers*min(maxOutage.Seconds()/slack, 1)
+	return workers * max(1-q.lostShares[class], minEfficiency)
 }

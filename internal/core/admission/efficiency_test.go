@@ -20,13 +20,13 @@ func TestEfficiencyRecoversWithoutAQueue(t *testing.T) {
 	c, rates := newTightCell()
 	c.totals.Running, c.isStuck = testWorkers, true
 	c.run(300*time.Millisecond, rates)
-	require.Less(t, c.controller.queues[0].getEffectiveWorkers(0), 0.6*testWorkers)
+	require.Less(t, c.controller.queues[0].getEffectiveWorkers(0, 1), 0.6*testWorkers)
 	c.isStuck = false
 	c.run(500*time.Millisecond, rates)
 	c.resetCounts()
 	c.run(5*time.Second, rates)
 	require.Zero(t, c.refusedCounts[0])
-	require.Greater(t, c.controller.queues[0].getEffectiveWorkers(0), 0.97*testWorkers)
+	require.Greater(t, c.controller.queues[0].getEffectiveWorkers(0, 1), 0.97*testWorkers)
 }
 
 func TestStageWithoutWorkersIsRefusedBeforeItIsUnavailable(t *testing.T) {
@@ -43,11 +43,16 @@ func TestStageWithoutWorkersIsRefusedBeforeItIsUnavailable(t *testing.T) {
 	require.Zero(t, c.refusedCounts[0])
 }
 
-func TestLossOfSomeWorkersCountsAtOnce(t *testing.T) {
-	c := newTestCell(newTestChain(0), testWorkers)
-	c.workers = testWorkers * 2 / 3
-	c.run(DemandInterval, nil)
-	require.InEpsilon(t, newTestCell(c.chain, c.workers).submitBurst(10_000, Request{}), c.submitBurst(10_000, Request{}), 0.02)
+func TestLossOfSomeWorkersCountsAtOnceForShortDeadlinesOnly(t *testing.T) {
+	const remainingWorkers = testWorkers * 2 / 3
+	for deadlineUs, expectedWorkers := range map[int64]int{300_000: remainingWorkers, 20e6: testWorkers} {
+		chain := newTestChain(0)
+		chain.Streams[0].DeadlineUs = deadlineUs
+		c := newTestCell(chain, testWorkers)
+		c.workers = remainingWorkers
+		c.run(DemandInterval, nil)
+		require.InEpsilon(t, newTestCell(chain, expectedWorkers).submitBurst(30_000, Request{}), c.submitBurst(30_000, Request{}), 0.03)
+	}
 }
 
 func TestRandomCostsShortenTheBacklogOfASmallPoolOnly(t *testing.T) {

@@ -26,9 +26,10 @@ type stageQueue struct {
 	// workers is the cell's part of the stage's usable workers. It is 0 only
 	// before the first one, and keeps its value during an outage.
 	workers float64
-	// The stage last had peakWorkers at peakSeenAt, and any at servedAt.
-	peakWorkers          float64
-	peakSeenAt, servedAt time.Duration
+	// missingWorkers is the part of workers, at most half, that has just become unusable.
+	missingWorkers float64
+	// The stage last had all of its workers at workersSeenAt, and any at servedAt.
+	workersSeenAt, servedAt time.Duration
 	// progressedAt is the last time at which it had a usable worker, and had completed an item or had no queue.
 	progressedAt time.Duration
 	// completedAt is the last time at which it had completed an item.
@@ -99,7 +100,7 @@ func (q *stageQueue) recordAdmissions(demand *wire.Demand, stage int) {
 	q.recentWork, q.recentItemWork = q.recentWork+work, q.recentItemWork+itemWork
 }
 
-// observeLoad follows a fall of over half of the workers only after grantLifetime. After a stall all of them
+// observeLoad follows a fall in the workers only after grantLifetime. After a stall all of them
 // look overdue for a moment, and those of a stage that has moved take a moment to rejoin.
 func (q *stageQueue) observeLoad(now time.Duration, load scheduler.StageLoad, cellCount float64) {
 	if load.Requests > q.load.Requests && load.InputBytes >= q.load.InputBytes {
@@ -119,10 +120,10 @@ func (q *stageQueue) observeLoad(now time.Duration, load scheduler.StageLoad, ce
 	q.load = load
 	if workers := float64(load.Workers) / cellCount; workers > 0 {
 		q.servedAt = now
-		if workers >= q.peakWorkers || now-q.peakSeenAt > grantLifetime {
-			q.peakWorkers, q.peakSeenAt = workers, now
+		if workers >= q.workers || now-q.workersSeenAt > grantLifetime {
+			q.workers, q.workersSeenAt = workers, now
 		}
-		q.workers = max(workers, q.peakWorkers/2)
+		q.missingWorkers = min(q.workers-workers, q.workers/2)
 	}
 }
 
@@ -176,7 +177,7 @@ func (q accountQueue) updateRates(elapsed float64, stage *stageQueue, costs *sta
 			looserRate += q[looser].workRate
 			blockingRate += q[looser].workRate * yieldTime / (yieldTime + slack)
 		}
-		effective := stage.getEffectiveWorkers(index)
+		effective := stage.getEffectiveWorkers(index, slack)
 		blockedShare := blockingRate / max(looserRate, effective, minimumWork)
 		q[index].workers = min(max(effective*(1-blockedShare), ownRate+effective*minWorkerShare), effective)
 	}
