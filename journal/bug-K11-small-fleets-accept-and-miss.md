@@ -13,3 +13,18 @@ Found by the property test. Over 1% of the accepted requests were late in 43% of
 - **Work upstream was forgotten.** A backlog decayed to the reported queues, which omitted an earlier stage unless all of its routes led on. The estimate now keeps that work. A flood on `varied-30` has 41 late requests instead of 3,504. `TestBacklogKeepsWorkThatWaitsAtAStageOfSeveralRoutes` shows it.
 - **Deferrals had no bound.** On `varied-59`, accepted bursts were late behind a queue of a third of their deadline. A deferral is now at most a quarter of the deadline, or half for surplus. The mean late share of 20 tuning workloads fell from 0.40% to 0.31%, with the same failures of `isolated`. `TestDeferredBurstIsOnTimeWhileReservedRequestsHaveSlack` shows it.
 - **Remains.** `on-time` holds on 175 of the 200 unseen workloads instead of 170. `varied-24` is late in a spike of 200 ms, in which a stage's queue holds twice the work that its backlogs show. `varied-53` admits for 100 ms after it has lost its only worker.
+
+## Lost workers and unmeasured throughput
+
+Seeds 9001 to 9190 were traced. On the 80 of them that were quickest or had failed, failures of `on-time` fell from 14 to 5, with 76.6% of all requests on time before and after.
+
+| cause | fix | late share, by that fix alone |
+| --- | --- | --- |
+| A stage that had lost its only worker admitted for 300 ms plus a slack | The outage counts at once, four times | Counted once: 4.7% to 1.0% on 9020, 1.9% to 1.0% on 9074. Four times: 2.8% to 0.9% on 9160 |
+| Stalls, hedges and small batches made a stage slower than its model | `efficiency.go` measures the work that leaves the queue | 7.5% to under 1% on 9081, and 8.1% to under 1% on 9125, with over 10 points more of all requests on time |
+| The reserve ignored the variance of costs | 2.33 standard deviations | None on these; see AC6 |
+
+- **Failed attempts.** One efficiency over 0.3 s for all classes emptied the limit of a 20 s class, and refused 1.2% of a reserved stream beside giant documents. Sampling queues of under a batch cost up to 11 points of goodput. A tolerance of 10% left 8 failures instead of 5. A longer memory gained nothing consistent. Three standard deviations refused 2% of a tight stream in the autoscaler's test.
+- **Cost.** A stage without workers refuses a stream after about a fifth of its deadline. A burst soon after a stall gets a shorter backlog.
+- **Remains.** Requests in flight when the only worker is lost (9142, 9158). Commit delays against a deadline of 35 ms, without a queue (9113). A spike that is the first use of a stage (9044). Spikes within a deadline of 150 ms (7046).
+- **Tests.** `efficiency_test.go`.

@@ -13,3 +13,11 @@ Found by the property test, and pinned by the admission tester. 12 to 84 of 375 
 - **A refused flood stayed reserved.** Only admitted requests used up the bucket, so all of a flood competed in the reserved tier and raised its margin. Refused ones now count. The others' loss on `varied-42` fell from 20% to none. `TestRefusedFloodClaimsNoMoreThanItsReservation` shows it.
 - **Failed attempts.** A longer limit, or no margin, for streams of a low rank gained nothing.
 - **Remains.** These fixes gained nothing on the unseen seeds 7001 to 7052: `isolated` fails on the same 6 of 51 with and without them. On `varied-49`, a stream's own spike meets the start of a flood while both are bursts.
+
+## Hidden queues, lost workers and spikes
+
+Seven failures among the seeds 9001 to 9190 had these causes, as far as they were traced.
+
+- **A restricted stream's queue had no bound.** It is in no backlog, and blocked its stream only once it was late. It then returned to the shared queue. It now blocks from half of its deadline. On 9011 the flood has no late request instead of 2,295. The others' worst interval loses 1% to 19% instead of 34%, so it still fails. `TestRestrictedFloodIsRefusedBeforeItIsLate` shows it.
+- **Lost workers counted after 300 ms.** They now count at once against short deadlines. The loss on 9099 fell from 4.5% to none. Counting them against all deadlines was followed by one refusal of a third of a burst that fitted its 10 s. Weighting them by 300 ms instead of 1 s broke `monotonic` on `varied-16`.
+- **Remains: the victim's own spike** (9041, 9062, 9077, 7024). It sends 10 to 28 times its reservation while a flood fills the fleet, and gets its reserved rate throughout. The property allows it a whole interval's reservation in the interval in which the spike ends, which only admitting most of the spike gives. A memory of 15 deadlines for ranks, instead of 3, moved 9041 from 4.0% to 3.0% and the others not at all.
