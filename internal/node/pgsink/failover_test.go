@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"net"
+	"os"
 	"path/filepath"
 	"testing"
 	"time"
@@ -44,4 +45,25 @@ func TestSecondHostIsUsedWhileTheFirstIsSilent(t *testing.T) {
 	table, err := openTable(ctx, d.url+","+d.directory+"&port=5433,5432", "effects", 1)
 	require.NoError(t, err)
 	table.close()
+}
+
+func TestSecondHostIsUsedOnceTheFirstIsAStandby(t *testing.T) {
+	t.Parallel()
+	first, second := startDatabase(t), startDatabase(t)
+	second.openAuditedTable()
+	table, err := openTable(t.Context(), first.url+","+second.directory, "vireo_effects", 1)
+	require.NoError(t, err)
+	defer table.close()
+
+	var dataDirectory string
+	require.NoError(t, first.run("SHOW data_directory", &dataDirectory))
+	first.crash()
+	require.NoError(t, os.WriteFile(filepath.Join(dataDirectory, "standby.signal"), nil, 0o644))
+	first.start()
+	testwait.Until(t, "a transaction commits", func() bool {
+		_, err := table.loadOffset(t.Context(), position{})
+		require.True(t, err == nil || isTransient(err), "loadOffset returned %v, expected a transient error", err)
+		return err == nil
+	})
+	require.Equal(t, 1, second.countRows("vireo_effects_offsets"))
 }

@@ -136,6 +136,11 @@ func parseDatabaseURL(databaseURL string) (*pgxpool.Config, error) {
 		}
 	}
 	first.Host, first.Port, first.TLSConfig, first.Fallbacks = attempts[0].Host, attempts[0].Port, attempts[0].TLSConfig, attempts[1:]
+	isOtherServer := func(other *pgconn.FallbackConfig) bool { return other.Host != first.Host || other.Port != first.Port }
+	if first.ValidateConnect == nil && slices.ContainsFunc(attempts, isOtherServer) {
+		// Otherwise every connection goes to the first host that answers, even if that is a standby.
+		first.ValidateConnect = pgconn.ValidateConnectTargetSessionAttrsReadWrite
+	}
 	return config, nil
 }
 
