@@ -8,6 +8,7 @@ import (
 	"math"
 	"math/rand/v2"
 	"net/http"
+	"runtime"
 	"slices"
 	"strconv"
 	"strings"
@@ -49,6 +50,12 @@ func TestPromisesHoldWithRoutesAndCancellations(t *testing.T) {
 	})
 }
 
+// coresPerAudit is the CPU share of an audit with traffic. Its sessions run in the same process as every
+// cluster's relay, so too many audits delay the messages between nodes for longer than an election timeout.
+const coresPerAudit = 10
+
+var auditSemaphore = make(chan struct{}, max(1, runtime.GOMAXPROCS(0)/coresPerAudit))
+
 func runForEachSeed(t *testing.T, test func(*testing.T, *rand.Rand)) {
 	t.Parallel()
 	for text := range strings.SplitSeq(*seeds, ",") {
@@ -56,6 +63,8 @@ func runForEachSeed(t *testing.T, test func(*testing.T, *rand.Rand)) {
 		require.NoError(t, err)
 		t.Run("seed="+text, func(t *testing.T) {
 			t.Parallel()
+			auditSemaphore <- struct{}{}
+			t.Cleanup(func() { <-auditSemaphore }) // after the cluster has stopped
 			test(t, rand.New(rand.NewPCG(seed, 0)))
 		})
 	}
