@@ -92,14 +92,18 @@ func (a *diskAccount) countUnmeasuredBytes(spaces replica.DiskSpaces, proposedBy
 }
 
 // claimParkingSpace reports whether the records that change parks fit on the disk, beside the outputs of the accepted requests.
+// A record past its retention, as in a replay, goes before those outputs: parking only moves it, and lets the feed free the later ones.
 func (l *leader) claimParkingSpace(change *wire.SinkChange) bool {
+	if len(change.Parked) == 0 {
+		return true
+	}
 	marginBytes := l.node.ledger.GetDiskMarginBytes()
-	if pb.IsParkedFeed(change.Stream) {
-		marginBytes /= 2 // a replay only moves these records, so that it can delete delivered ones
+	if pb.IsParkedFeed(change.Stream) || change.Parked[0].Offset < l.node.ledger.GetFeedStatus(change.Stream).ExpiredOffset {
+		marginBytes /= 2
 	} else {
 		marginBytes += l.node.ledger.GetBacklogBytes()
 	}
-	return len(change.Parked) == 0 || l.core.ClaimLogSpace(change.SizeVT(), marginBytes)
+	return l.core.ClaimLogSpace(change.SizeVT(), marginBytes)
 }
 
 // updateDiskBudget requires that all records of the core are in proposals.

@@ -25,6 +25,8 @@ type FeedStatus struct {
 	Exists bool
 	// The feed holds the offsets in [StartOffset, EndOffset).
 	StartOffset, EndOffset uint64
+	// ExpiredOffset is the end of the records that only sinks keep.
+	ExpiredOffset uint64
 	// Sinks is ordered by name and must not be modified.
 	Sinks []*pb.Sink
 	// Gaps is ordered and must not be modified.

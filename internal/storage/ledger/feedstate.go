@@ -33,7 +33,7 @@ type feedState struct {
 }
 
 func (f *feedState) getStatus() FeedStatus {
-	return FeedStatus{Exists: true, StartOffset: f.start, EndOffset: f.end, Sinks: f.sinks, Gaps: f.gaps}
+	return FeedStatus{Exists: true, StartOffset: f.start, EndOffset: f.end, ExpiredOffset: f.expired, Sinks: f.sinks, Gaps: f.gaps}
 }
 
 func (f *feedState) extend(effectCount int, clockUS int64, retention time.Duration) {
