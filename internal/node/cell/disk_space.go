@@ -33,6 +33,8 @@ type diskAccount struct {
 	updateAt, warnAt time.Duration
 	// warnedCount is the number of denied claims at the last warning.
 	warnedCount uint64
+	// isFull is the last result of isComparableDiskFull.
+	isFull bool
 }
 
 func (a *diskAccount) recordCommit(index uint64, entryBytes int) {
@@ -63,7 +65,7 @@ func (a *diskAccount) computeFreeBytes(spaces replica.DiskSpaces, proposedBytes,
 			freeBytes = min(freeBytes, memberBytes)
 		}
 	}
-	minCapacityBytes := findLowerMedian(spaces.Active, (*logpb.DiskSpace).GetCapacityBytes) - marginBytes
+	minCapacityBytes := computeMinCapacityBytes(spaces, marginBytes)
 	// A member that is catching up frees space as it goes, so its lag alone must not hold up the cell.
 	maxDeductedBytes := findLowerMedian(spaces.Active, func(space *logpb.DiskSpace) int64 { return space.FreeBytes - computeMemberBytes(space) }) + marginBytes
 	for _, space := range spaces.Active {
@@ -72,6 +74,20 @@ func (a *diskAccount) computeFreeBytes(spaces replica.DiskSpaces, proposedBytes,
 		}
 	}
 	return freeBytes
+}
+
+// computeMinCapacityBytes returns the capacity above which a member's disk limits the outputs.
+func computeMinCapacityBytes(spaces replica.DiskSpaces, marginBytes int64) int64 {
+	return findLowerMedian(spaces.Active, (*logpb.DiskSpace).GetCapacityBytes) - marginBytes
+}
+
+// isComparableDiskFull reports whether a disk that limits the outputs has no room for those of new requests. It is
+// at most marginBytes smaller than the majority's, whose own reserve therefore covers the rest of backlogBytes.
+func isComparableDiskFull(spaces replica.DiskSpaces, marginBytes, backlogBytes int64) bool {
+	minCapacityBytes := computeMinCapacityBytes(spaces, marginBytes)
+	return slices.ContainsFunc(spaces.Active, func(space *logpb.DiskSpace) bool {
+		return space.CapacityBytes > minCapacityBytes && space.FreeBytes < marginBytes+min(backlogBytes, marginBytes)
+	})
 }
 
 func findLowerMedian(spaces []*logpb.DiskSpace, getValue func(*logpb.DiskSpace) int64) int64 {
@@ -115,6 +131,7 @@ func (l *leader) updateDiskBudget() {
 	account.updateAt = l.now + diskUpdateInterval
 	marginBytes := l.node.ledger.GetDiskMarginBytes()
 	freeBytes := account.computeFreeBytes(spaces, l.proposals.totalBytes, marginBytes)
+	account.isFull = isComparableDiskFull(spaces, marginBytes, l.node.ledger.GetBacklogBytes())
 	l.core.SetDiskSpace(freeBytes, marginBytes)
 	l.core.SetUnmeasuredDiskBytes(account.countUnmeasuredBytes(spaces, l.proposals.totalBytes))
 	if deniedCount := l.core.CountDeniedDiskClaims(); deniedCount > account.warnedCount && l.now >= account.warnAt {

@@ -50,3 +50,20 @@ func TestLagOfAMemberDoesNotUseUpTheFreeSpace(t *testing.T) {
 	spaces := replica.DiskSpaces{Active: []*logpb.DiskSpace{current, current, {Index: 10, FreeBytes: 9000, CapacityBytes: 20_000}}}
 	require.EqualValues(t, 8000, account.computeFreeBytes(spaces, 1_000_000, 1000))
 }
+
+func TestDiskThatLimitsTheOutputsAlsoEndsAdmission(t *testing.T) {
+	const marginBytes = 1000
+	for name, test := range map[string]struct {
+		freeBytes, capacityBytes, backlogBytes int64
+		expected                               bool
+	}{
+		"a slightly smaller disk":        {900, 19_100, 0, true},
+		"one with room":                  {1200, 19_400, 0, false},
+		"one without room for a backlog": {1200, 19_400, 300, true},
+		"a much smaller disk":            {100, 18_300, 0, false},
+	} {
+		larger := &logpb.DiskSpace{FreeBytes: 1800, CapacityBytes: 20_000}
+		spaces := replica.DiskSpaces{Active: []*logpb.DiskSpace{larger, larger, {FreeBytes: test.freeBytes, CapacityBytes: test.capacityBytes}}}
+		require.Equal(t, test.expected, isComparableDiskFull(spaces, marginBytes, test.backlogBytes), name)
+	}
+}

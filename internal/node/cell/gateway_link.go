@@ -114,7 +114,8 @@ func (l *leader) lookUpKeysInMemory(batch *submissionBatch) (isComplete bool) {
 }
 
 func (l *leader) grantCredit(gateway *peer, demand *wire.Demand) {
-	state := admission.State{CommitDelay: l.proposals.getCommitDelay(l.now), StorageFull: l.node.log.IsStorageFull(), MemoryBytes: l.node.memoryLimitBytes}
+	isFull := l.disk.isFull || l.node.log.IsStorageFull()
+	state := admission.State{CommitDelay: l.proposals.getCommitDelay(l.now), StorageFull: isFull, MemoryBytes: l.node.memoryLimitBytes}
 	l.send(gateway, &wire.ToGateway{
 		Grant: l.core.GrantCredit(l.now, gateway.id, demand, state), LogClockUs: (l.now + l.clockOffset).Microseconds(),
 		CommittedIndex: l.node.ledger.StoredIndex(), ExpiredCellCount: l.movedKeys.Load().GetExpiredCellCount(), IsStoreInUse: l.core.IsStoreInUse,
