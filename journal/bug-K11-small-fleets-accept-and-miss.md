@@ -28,3 +28,4 @@ Seeds 9001 to 9190 were traced. On the 80 of them that were quickest or had fail
 - **Cost.** A stage without workers refuses a stream after about a fifth of its deadline. A burst soon after a stall gets a shorter backlog.
 - **Remains.** Requests in flight when the only worker is lost (9142, 9158). Commit delays against a deadline of 35 ms, without a queue (9113). A spike that is the first use of a stage (9044). Spikes within a deadline of 150 ms (7046).
 - **Tests.** `efficiency_test.go`.
+- **Unseen seeds.** On 12001 to 12207, `on-time` holds on 188 of 200, `isolated` on 174, `goodput` on 49 of 51 and `free` on 33. The earlier code was not run on these.

@@ -184,3 +184,17 @@ func TestHedgeOfADeferredDocumentDoesNotPauseTheLastOfThreeWorkers(t *testing.T)
 		require.Equal(t, isHedged, len(c.scheduleWithPings(pause*2/3)) > 0)
 	}
 }
+
+func TestRestrictedStreamIsBlockedBeforeItsQueueIsLate(t *testing.T) {
+	for queuedCount, expected := range map[int][]int{200: nil, 30_000: {1}} {
+		c := newWarmCell(t, "", newTestStage(6))
+		c.offerWithPoison(poisonNone, 0, time.Second)
+		c.drain()
+		c.scheduler.Stage(0).pools[0].getAccount(1).confirmRestriction(c.now, c.now)
+		for range queuedCount {
+			c.enqueueOnStream(1, 10*time.Second, c.drawSize())
+		}
+		c.advance(2 * ExchangeInterval)
+		require.Equal(t, expected, c.scheduler.Load(c.now).Stages[0].BlockedStreams)
+	}
+}

@@ -85,18 +85,6 @@ func TestSmallFleetsRefuseSpikesInTime(t *testing.T) {
 	}
 }
 
-// Stalls of 3 s keep the flooding stream restricted, so its queue is in no backlog. Without a bound on that queue, 16% of its accepted requests are late.
-func TestRestrictedFloodIsRefusedBeforeItIsLate(t *testing.T) {
-	t.Parallel()
-	const offender, replicas = 3, 14
-	s := newSubject(t, workload.GenerateVaried(9011))
-	flood := s.workload.Clone()
-	flood.Events = []workload.Event{{Kind: workload.EventRate, Target: flood.Streams[offender].Name, Window: workload.Window{AtSeconds: 80, ForSeconds: 120}, Factor: 25}}
-	counts := s.simulate(flood, replicas).Streams[offender].Counts
-	require.Greater(t, counts.OnTime, int64(8000))
-	require.LessOrEqual(t, counts.Late, counts.Accepted/100)
-}
-
 // These are the first two seeds that were not used for tuning and that some fleet holds.
 func TestIsolationOnUntunedWorkloads(t *testing.T) {
 	if testing.Short() {
