@@ -307,16 +307,16 @@ func (d *Dispatcher) reportStages(now time.Duration) []*wire.StageReport {
 // takeInventory lists the requests of cell that this host will pass on or report.
 func (d *Dispatcher) takeInventory(cell *cellSession, round uint64) *wire.Inventory {
 	inventory := &wire.Inventory{Round: round, OutputQueues: d.listOutputQueues()}
-	addID := func(id cellRequestID, base uint32) {
+	addID := func(id cellRequestID, base, step uint32) {
 		if id.cell == cell.index {
 			inventory.Terms, inventory.Sequences = append(inventory.Terms, id.Term), append(inventory.Sequences, id.Sequence)
-			inventory.Bases = append(inventory.Bases, base)
+			inventory.Bases, inventory.Steps = append(inventory.Bases, base), append(inventory.Steps, step)
 		}
 	}
-	add := func(held *wire.Item) { addID(cellRequestID{getRequestID(held), held.Cell}, held.Base) }
+	add := func(held *wire.Item) { addID(cellRequestID{getRequestID(held), held.Cell}, held.Base, held.Step) }
 	for _, pool := range d.pools {
 		for _, id := range d.listSupersededAttempts(pool) {
-			addID(id, supersededBase)
+			addID(id, supersededBase, 0)
 		}
 	}
 	for _, stage := range d.stages {

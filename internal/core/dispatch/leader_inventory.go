@@ -72,14 +72,17 @@ func (l *Leader) beginInventory(now time.Duration) {
 	for _, box := range l.router.outboxes {
 		l.dropAbortedItems(now, box)
 		for item := range box.listItems() {
-			l.markHeld(getRequestID(item), item.Base)
+			l.markHeld(getRequestID(item), item.Base, item.Step)
 		}
 	}
 }
 
-func (l *Leader) markHeld(id RequestID, base uint32) {
+func (l *Leader) markHeld(id RequestID, base, step uint32) {
 	if r := l.findRequest(id); r != nil && (r.Step == base || base == supersededBase && r.isCancelled && !r.HasIntent) {
 		r.seenRound, r.missingAt = l.inventory.round, Never
+		if step > r.droppedOutput.step {
+			r.droppedOutput = memoryClaim{}
+		}
 	}
 }
 
@@ -93,7 +96,11 @@ func (l *Leader) handleInventory(now time.Duration, h *host, held *wire.Inventor
 		if ahead := index + inventoryPrefetchDistance; ahead < itemCount {
 			l.requests.PrefetchEntry(RequestID{held.Terms[ahead], held.Sequences[ahead]}.computeHash())
 		}
-		l.markHeld(RequestID{held.Terms[index], held.Sequences[index]}, held.Bases[index])
+		var step uint32
+		if index < len(held.Steps) {
+			step = held.Steps[index]
+		}
+		l.markHeld(RequestID{held.Terms[index], held.Sequences[index]}, held.Bases[index], step)
 	}
 	if !slices.ContainsFunc(l.hosts, func(other *host) bool { return other.inventoryState != inventoryAnswered }) {
 		l.finishInventory(now)

@@ -53,7 +53,7 @@ func TestRequestWithAFailedAttemptOutlastsAStallOfAHost(t *testing.T) {
 		l.editChain(func(chain *pb.Chain) { chain.Stages[0].MaxAttempts = 3 })
 		l.Recover(l.now, &Request{Route: []uint32{0}, LoggedState: LoggedState{Retry: &wire.Retry{LostAttempts: 1, FailedAttempts: test.failedAttempts}}})
 		if l.runFor(idleProbeInterval); test.wasListed {
-			l.markHeld(RequestID{}, 0)
+			l.markHeld(RequestID{}, 0, 0)
 		}
 		test.injectFault(l)
 		l.runWithEmptyInventories(time.Second)

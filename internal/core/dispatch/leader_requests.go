@@ -60,7 +60,7 @@ type Request struct {
 	missingAt time.Duration
 	// deniedClaim is zero, or that of the report that was dropped for lack of disk space.
 	deniedClaim diskClaim
-	// droppedOutput is zero, or the last output since the checkpoint that was dropped for lack of memory.
+	// droppedOutput is zero, or the last output that was dropped for lack of memory, until the request has passed that step.
 	droppedOutput memoryClaim
 	// hasWaited means that either has happened in this term.
 	hasWaited bool

@@ -35,9 +35,10 @@ func (s queueSizes) add(key queueKey, count int64, outputBytes int) (addedBytes 
 	return addedBytes
 }
 
-// memoryClaim is for an output of sizeBytes in queue. The zero claim always fits.
+// memoryClaim is for an output of sizeBytes in queue, which is at step of the route. The zero claim always fits.
 type memoryClaim struct {
 	queue     queueKey
+	step      uint32
 	sizeBytes int
 }
 
@@ -85,7 +86,7 @@ func (l *Leader) checkMemory(r *Request, step uint32, inputBytes int) bool {
 }
 
 func (r *Request) dropOutput(step uint32, sizeBytes int) {
-	r.droppedOutput, r.hasWaited = memoryClaim{r.getQueueKey(step), sizeBytes}, true
+	r.droppedOutput, r.hasWaited = memoryClaim{r.getQueueKey(step), step, sizeBytes}, true
 }
 
 // memoryForecast is the memory once the requests that were sent again have their outputs.

@@ -78,6 +78,23 @@ func TestRequestOfADroppedOutputWaitsForItsQueue(t *testing.T) {
 	require.Equal(t, 72, countSent(0))
 }
 
+func TestRequestThatHasPassedItsFullQueueClaimsNoMemory(t *testing.T) {
+	l := startLeader("x")
+	requests := l.recoverRequests(300)
+	l.grantWithSmallBudget()
+	for _, r := range requests {
+		r.dropOutput(1, testOutputBytes)
+	}
+	for end := l.now + 5*time.Second; l.now < end; l.runFor(time.Millisecond) {
+		sequences := l.listSentSequences()
+		l.handleInventory(l.now, l.hosts[0], &wire.Inventory{
+			Round: l.inventory.round, Sequences: sequences, Terms: slices.Repeat([]uint64{1}, len(sequences)), Bases: make([]uint32, len(sequences)),
+			Steps: slices.Repeat([]uint32{2}, len(sequences)),
+		})
+	}
+	require.Len(t, l.listSentSequences(), len(requests))
+}
+
 func TestHostDropsOnlyLargeUnloggedOutputsOfAFullQueue(t *testing.T) {
 	d := startDispatcher(t, pb.EffectMode_EFFECT_MODE_NONE, nil)
 	sequence := uint64(1)
@@ -99,6 +116,7 @@ func TestHostDropsOnlyLargeUnloggedOutputsOfAFullQueue(t *testing.T) {
 	require.Len(t, d.reports, 1)
 	require.EqualValues(t, testOutputBytes, d.reports[0].SizeBytes)
 	require.EqualValues(t, 3*testOutputBytes, d.takeInventory(d.cells[0], 1).OutputQueues[0].SizeBytes)
+	require.Contains(t, d.takeInventory(d.cells[0], 1).Steps, uint32(1))
 
 	for _, visit := range slices.Collect(d.stages[0].items.All()) {
 		d.stages[0].removeItem(visit)

@@ -1437,12 +1437,14 @@ func (x *StageReport) GetLimitedWorkers() uint32 {
 
 // Inventory has one element per item in each of terms, sequences and bases.
 type Inventory struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Round         uint64                 `protobuf:"varint,1,opt,name=round,proto3" json:"round,omitempty"`
-	Terms         []uint64               `protobuf:"varint,2,rep,packed,name=terms,proto3" json:"terms,omitempty"`
-	Sequences     []uint64               `protobuf:"fixed64,3,rep,packed,name=sequences,proto3" json:"sequences,omitempty"`
-	Bases         []uint32               `protobuf:"varint,4,rep,packed,name=bases,proto3" json:"bases,omitempty"`
-	OutputQueues  []*OutputQueue         `protobuf:"bytes,10,rep,name=output_queues,json=outputQueues,proto3" json:"output_queues,omitempty"`
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	Round        uint64                 `protobuf:"varint,1,opt,name=round,proto3" json:"round,omitempty"`
+	Terms        []uint64               `protobuf:"varint,2,rep,packed,name=terms,proto3" json:"terms,omitempty"`
+	Sequences    []uint64               `protobuf:"fixed64,3,rep,packed,name=sequences,proto3" json:"sequences,omitempty"`
+	Bases        []uint32               `protobuf:"varint,4,rep,packed,name=bases,proto3" json:"bases,omitempty"`
+	OutputQueues []*OutputQueue         `protobuf:"bytes,10,rep,name=output_queues,json=outputQueues,proto3" json:"output_queues,omitempty"`
+	// Item.step of each item. Older builds send none.
+	Steps         []uint32 `protobuf:"varint,11,rep,packed,name=steps,proto3" json:"steps,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1508,6 +1510,13 @@ func (x *Inventory) GetBases() []uint32 {
 func (x *Inventory) GetOutputQueues() []*OutputQueue {
 	if x != nil {
 		return x.OutputQueues
+	}
+	return nil
+}
+
+func (x *Inventory) GetSteps() []uint32 {
+	if x != nil {
+		return x.Steps
 	}
 	return nil
 }
@@ -1756,14 +1765,15 @@ const file_internal_protocol_wire_dispatch_proto_rawDesc = "" +
 	"\asummary\x18\x03 \x01(\fR\asummary\x12)\n" +
 	"\x04role\x18\x05 \x01(\x0e2\x15.vireo.wire.ShardRoleR\x04role\x12.\n" +
 	"\x06canary\x18\f \x01(\v2\x16.vireo.v1.CanaryStatusR\x06canary\x12'\n" +
-	"\x0flimited_workers\x18\r \x01(\rR\x0elimitedWorkers\"\xa9\x01\n" +
+	"\x0flimited_workers\x18\r \x01(\rR\x0elimitedWorkers\"\xbf\x01\n" +
 	"\tInventory\x12\x14\n" +
 	"\x05round\x18\x01 \x01(\x04R\x05round\x12\x14\n" +
 	"\x05terms\x18\x02 \x03(\x04R\x05terms\x12\x1c\n" +
 	"\tsequences\x18\x03 \x03(\x06R\tsequences\x12\x14\n" +
 	"\x05bases\x18\x04 \x03(\rR\x05bases\x12<\n" +
 	"\routput_queues\x18\n" +
-	" \x03(\v2\x17.vireo.wire.OutputQueueR\foutputQueues\"Z\n" +
+	" \x03(\v2\x17.vireo.wire.OutputQueueR\foutputQueues\x12\x14\n" +
+	"\x05steps\x18\v \x03(\rR\x05steps\"Z\n" +
 	"\vOutputQueue\x12\x16\n" +
 	"\x06stream\x18\x01 \x01(\rR\x06stream\x12\x14\n" +
 	"\x05stage\x18\x02 \x01(\rR\x05stage\x12\x1d\n" +
