@@ -267,7 +267,8 @@ func TestCancelledSubmitIsUnknownAndReturnsItsKey(t *testing.T) {
 }
 
 // abandonQueuedCall returns once the caller of pending has left it in the send queue of an open session.
-func abandonQueuedCall(t *testing.T, c *Client, pending *call) {
+// It encodes the call as a session does, unordered with its caller, so the race detector reports a write after the queueing.
+func abandonQueuedCall(t *testing.T, c *Client, pending *call) *pb.Call {
 	open := c.gateways[0].session.Load()
 	blocked := newSession(c, open.gateway, open.conn)
 	blocked.state.Store(int32(pb.GatewayState_GATEWAY_STATE_SERVING))
@@ -275,19 +276,24 @@ func abandonQueuedCall(t *testing.T, c *Client, pending *call) {
 	defer open.gateway.session.Store(open)
 	ctx, cancel := context.WithCancel(t.Context())
 	cancel()
-	_, err := c.waitForAnswer(ctx, pending)
-	require.ErrorIs(t, err, context.Canceled)
-	require.Len(t, blocked.queue.TakeAll(), 1)
+	result := make(chan error, 1)
+	go func() {
+		_, err := c.waitForAnswer(ctx, pending)
+		result <- err
+	}()
+	testwait.Until(t, "the call is queued", func() bool { return len(blocked.queue.TakeAll()) == 1 })
+	message := &pb.Call{Request: &pb.Request{}}
+	pending.encode(message, time.Now())
+	require.ErrorIs(t, <-result, context.Canceled)
+	return message
 }
 
 // A session can encode a call just after its caller has returned.
 func TestPayloadMayBeReusedAfterACancelledSubmit(t *testing.T) {
 	payload := []byte("first")
 	pending := newCall(Request{Stream: "s", Payload: payload}, false, nil)
-	abandonQueuedCall(t, dialGateways(t, 0, startGateway(t, newOutcomeReply)), pending)
+	message := abandonQueuedCall(t, dialGateways(t, 0, startGateway(t, newOutcomeReply)), pending)
 	copy(payload, "later")
-	message := &pb.Call{Request: &pb.Request{}}
-	pending.encode(message, time.Now())
 	require.Equal(t, "first", string(message.Request.Payload))
 }
 
