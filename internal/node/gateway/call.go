@@ -1,7 +1,6 @@
 package gateway
 
 import (
-	"cmp"
 	"fmt"
 	"time"
 
@@ -59,9 +58,9 @@ type call struct {
 	isTimed bool
 	// isStartUnknown marks a resend whose client does not know the time of the first attempt.
 	isStartUnknown bool
-	// expiryError is set if, by a leader's word or the connection's idle time, an earlier attempt may have run and expired. The call then only reads.
+	// expiryError is set once a leader has said that an earlier attempt may have run and expired. The call then only reads.
 	expiryError *pb.Error
-	// networkDelay is set by addNetworkDelay.
+	// networkDelay is how long the network may have held an HTTP resend beyond getMaxUncountedDelay. elapsed_ms omits that time.
 	networkDelay time.Duration
 	// sentAt is the earliest known time at which the client can have sent the last byte of this attempt.
 	sentAt time.Duration
@@ -179,15 +178,21 @@ func (c *call) explainExpiry(reply *pb.Reply, now time.Duration) {
 	switch {
 	case reply.Error.GetCode() == pb.CodeUnavailable: // another cell may hold the key
 	case reply.Status == pb.Status_STATUS_UNKNOWN && c.mayHaveExpired(now):
-		reply.Error = cmp.Or(c.expiryError, c.describeExpiry())
+		reply.Error = c.describeExpiry(now)
 		c.isRetryFutile = reply.Error.Code == pb.CodeResendExpired
 	case reply.Error.GetCode() == pb.CodeResendExpired && reply.Status == pb.Status_STATUS_REFUSED:
 		reply.Error = &pb.Error{Code: pb.CodeUnavailable, Message: "this attempt reached the leader so late that a resend of it may have run and expired"}
 	}
 }
 
-func (c *call) describeExpiry() *pb.Error {
-	if c.isStartUnknown {
+func (c *call) describeExpiry(now time.Duration) *pb.Error {
+	switch {
+	case c.networkDelay > 0 && !c.isStartUnknown && c.getMaxAge(now)-c.networkDelay < ledger.GetRetention(c.stream.Stream)/2:
+		// This response ends the connection's idle time, so the next resend on it has no networkDelay.
+		return &pb.Error{Code: pb.CodeUnavailable, Message: "the key is not stored, and elapsed_ms may be outdated on a connection that was idle; resend it"}
+	case c.expiryError != nil:
+		return c.expiryError
+	case c.isStartUnknown:
 		return &pb.Error{Code: pb.CodeResendExpired, Message: "the key is not stored, and the resend does not state the time of the first attempt, which may have run and expired"}
 	}
 	return &pb.Error{Code: pb.CodeResendExpired, Message: fmt.Sprintf(

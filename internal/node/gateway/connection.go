@@ -24,6 +24,8 @@ const (
 	// responsePrefix starts every response.
 	responsePrefix = "HTTP/1."
 	maxHeadBytes   = len(http.MethodDelete + " /")
+	// continueResponse is what net/http writes for "Expect: 100-continue", once the handler reads the body.
+	continueResponse = "HTTP/1.1 100 Continue\r\n\r\n"
 )
 
 // clientConn is a client's connection above TLS. Except in Read, only the HTTP server's goroutine for it uses it.
@@ -34,7 +36,7 @@ type clientConn struct {
 	prefix []byte
 	// handshake is nil without TLS, and after the first response.
 	handshake *handshake
-	// idleSince is when the connection was requested or last written to. A client that does not pipeline sent its request later.
+	// idleSince is when the connection was requested or last got a final response. A client that does not pipeline sent its request later.
 	idleSince time.Duration
 	// minPipelinedArrival precedes every byte that follows the header of the previous call.
 	minPipelinedArrival time.Duration
@@ -111,8 +113,12 @@ func (c *clientConn) Write(data []byte) (int, error) {
 	if c.hasSentPrefix {
 		skippedBytes = len(responsePrefix)
 	}
-	c.handshake, c.hasSentPrefix, c.verdict, c.idleSince = nil, false, nil, c.socket.getTime()
-	isOnTime := verdict != nil && !verdict.judge(c.idleSince)
+	c.handshake, c.hasSentPrefix, c.verdict = nil, false, nil
+	now := c.socket.getTime()
+	if string(data) != continueResponse {
+		c.idleSince = now
+	}
+	isOnTime := verdict != nil && !verdict.judge(now)
 	if verdict != nil && !isOnTime {
 		data = bytes.Replace(data, []byte(onTimeField), []byte(lateField), 1)
 	}

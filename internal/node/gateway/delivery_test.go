@@ -150,11 +150,51 @@ func TestResendThatMayBeStaleOnlyReadsItsKey(t *testing.T) {
 	require.Equal(t, "unknown", document.Status)
 	require.Equal(t, pb.CodeUnavailable, document.Error.Code)
 	require.NotEmpty(t, response.Header.Get("Retry-After"))
-	require.True(t, response.Close)
 	require.Equal(t, 1, cluster.cell.countRequests())
 
-	_, document = postOnConnection(t, dialAddress(t, g.url), "elapsed_ms=2", "Idempotency-Key: absent\r\n")
+	_, document = postOnConnection(t, second, "elapsed_ms=2", "Idempotency-Key: absent\r\n")
 	require.Equal(t, "succeeded", document.Status)
+}
+
+func TestContinueResponseDoesNotEndTheIdleTime(t *testing.T) {
+	cluster := startCluster(t, 1)
+	cluster.cell.changeChain(func(chain *pb.Chain) { chain.Streams[0].RetentionUs = 2e6 })
+	g := cluster.startGateway(Options{})
+	connection := dialAddress(t, g.url)
+	postOnConnection(t, connection, "", "")
+	g.waitForDuration(1600 * time.Millisecond)
+	sendText(t, connection, strings.Replace(formatPost("elapsed_ms=1", "absent", 1), "Host:", "Expect: 100-continue\r\nConnection: close\r\nHost:", 1))
+	responses, err := io.ReadAll(connection)
+	require.NoError(t, err)
+	require.Regexp(t, `^HTTP/1.1 100 Continue\s+HTTP/1.1 504 `, string(responses))
+	require.Equal(t, 1, cluster.cell.countRequests())
+}
+
+func TestExpiryIsFinalOnlyWithoutTheNetworkDelay(t *testing.T) {
+	cluster := startCluster(t, 1)
+	cluster.cell.changeChain(func(chain *pb.Chain) { chain.Streams[0].RetentionUs = 20e6 })
+	g := cluster.startGateway(Options{})
+	leaderError := &pb.Error{Code: pb.CodeResendExpired}
+	for _, test := range []struct {
+		elapsed, networkDelay time.Duration
+		expiryError           *pb.Error
+		expected              string
+	}{
+		{time.Second, time.Minute, leaderError, pb.CodeUnavailable},
+		{time.Second, 9 * time.Second, nil, pb.CodeUnavailable},
+		{time.Second, 0, leaderError, pb.CodeResendExpired},
+		{10 * time.Second, time.Minute, nil, pb.CodeResendExpired},
+		{pb.MaxElapsed, time.Minute, nil, pb.CodeResendExpired},
+	} {
+		message := &pb.Call{Resend: true, ElapsedUs: test.elapsed.Microseconds(), Request: &pb.Request{Stream: "team-a", Key: "k"}}
+		c, cause := g.newCall(&pb.Token{Streams: []string{"team-a"}}, message, 0)
+		require.Nil(t, cause)
+		c.networkDelay, c.expiryError = test.networkDelay, test.expiryError
+		reply := &pb.Reply{Status: pb.Status_STATUS_UNKNOWN}
+		c.explainExpiry(reply, 0)
+		require.Equal(t, test.expected, reply.Error.GetCode(), "%+v", test)
+		require.Equal(t, test.expected == pb.CodeResendExpired, c.isRetryFutile)
+	}
 }
 
 func TestFirstAttemptThatMayBeStaleIsRefusedWithoutWaitingForItsClient(t *testing.T) {

@@ -60,8 +60,8 @@ func (g *Gateway) serveCall(response http.ResponseWriter, request *http.Request,
 		g.writeReply(response, message.Request, newLocalReply(message, cause), delivery{})
 		return
 	}
-	if c.isSubmission && c.isResend {
-		addNetworkDelay(response, c, arrived.latest-connection.idleSince, g.getTime())
+	if c.isSubmission && c.isResend { // a waiting client proves nothing here, because an earlier attempt may have run
+		c.networkDelay = max(arrived.latest-connection.idleSince-c.getMaxUncountedDelay(), 0)
 	}
 	if parsed.isLarge {
 		reply := g.storeHTTPPayload(response, request, parsed, c)
@@ -127,18 +127,6 @@ func (g *Gateway) getConfirmationDelay(connection *clientConn, c *call) time.Dur
 		return 0
 	}
 	return usualAckDelay + g.options.LateMargin
-}
-
-// addNetworkDelay adds to the age of the resend c the time for which the network may have held it, which elapsed_ms omits.
-// A waiting client proves nothing here, because an earlier attempt may have run. If c is too old only
-// with that time, it reads its key, and the next resend gets a new connection.
-func addNetworkDelay(response http.ResponseWriter, c *call, idleTime, now time.Duration) {
-	wasExpired := c.mayHaveExpired(now)
-	c.networkDelay = max(idleTime-c.getMaxUncountedDelay(), 0)
-	if !wasExpired && c.mayHaveExpired(now) {
-		c.expiryError = &pb.Error{Code: pb.CodeUnavailable, Message: "the key is not stored, and elapsed_ms may be outdated on a connection that was idle; resend it"}
-		response.Header().Set("Connection", "close")
-	}
 }
 
 // getMaxUncountedDelay returns the time in the network that the margin of mayHaveExpired covers.
