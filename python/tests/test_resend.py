@@ -112,6 +112,22 @@ def test_attempt_in_doubt_is_resent_under_the_same_key(
     ]
 
 
+@pytest.mark.parametrize("size_bytes", [1, 2 << 20])
+def test_elapsed_time_of_a_resend_includes_its_connect(
+    gateway: ScriptedGateway, submit: Submit, monkeypatch: pytest.MonkeyPatch, size_bytes: int
+) -> None:
+    connect = socket.socket.connect
+
+    def connect_after_delay(sock: socket.socket, address: Any) -> None:
+        time.sleep(0.2)
+        connect(sock, address)
+
+    monkeypatch.setattr(socket.socket, "connect", connect_after_delay)
+    gateway.steps = [DISCONNECT, create_outcome()]
+    answer = submit(gateway.url, payload=bytes(size_bytes))
+    assert 400 <= float(gateway.requests[1][2]["elapsed_ms"][0]) <= answer.elapsed_s * 1000
+
+
 @pytest.mark.parametrize("later_step", [OVERLOADED, REVOKED])
 def test_call_in_doubt_is_never_refused(
     gateway: ScriptedGateway, submit: Submit, later_step: Step

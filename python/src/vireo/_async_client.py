@@ -2,15 +2,16 @@
 
 import asyncio
 import os
+import time
 from collections.abc import AsyncIterator
 from contextlib import closing
-from typing import Self, Unpack
+from typing import Any, Self, Unpack
 
 import aiohttp
 from yarl import URL
 
 from vireo._answer import Answer, RequestError
-from vireo._call import Call, Gateways, GetOptions, SubmitOptions, add_key
+from vireo._call import Call, Gateways, GetOptions, SubmitOptions, add_connect_time, add_key
 from vireo._config import Config
 from vireo._payload import LargePayload, Payload
 
@@ -27,7 +28,7 @@ class AsyncClient:
         self._urls = [url.rstrip("/") for url in config.urls]
         # With a connection limit, calls would use up their deadlines in a hidden queue.
         self._session = aiohttp.ClientSession(
-            connector=aiohttp.TCPConnector(limit=0, ssl=config.create_ssl_context()),
+            connector=_TimedConnector(limit=0, ssl=config.create_ssl_context()),
             cookie_jar=aiohttp.DummyCookieJar(),
             timeout=aiohttp.ClientTimeout(),
         )
@@ -98,6 +99,19 @@ class AsyncClient:
         finally:
             transfer.has_ended = True
         return call.handle_response(response.status, body)
+
+
+class _TimedConnector(aiohttp.TCPConnector):
+    """Adds the duration of a connect to a resend."""
+
+    async def connect(
+        self, req: aiohttp.ClientRequest, *arguments: Any, **options: Any
+    ) -> aiohttp.connector.Connection:
+        started_at = time.monotonic()
+        connection = await super().connect(req, *arguments, **options)
+        url = add_connect_time(req.method, str(req.url), time.monotonic() - started_at)
+        req.url = URL(url, encoded=True)
+        return connection
 
 
 class _Transfer:

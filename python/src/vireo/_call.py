@@ -2,6 +2,7 @@
 
 import math
 import random
+import re
 import secrets
 import time
 from dataclasses import dataclass
@@ -76,7 +77,10 @@ _decoder = msgspec.json.Decoder(_Document)
 
 @dataclass(frozen=True, slots=True)
 class Attempt:
-    """One HTTP request. The transport must neither repeat it nor follow a redirect."""
+    """One HTTP request. The transport must neither repeat it nor follow a redirect.
+
+    If the transport connects first, it must pass target through add_connect_time.
+    """
 
     gateway_index: int
     method: str
@@ -84,6 +88,20 @@ class Attempt:
     headers: dict[str, str]
     body: bytes | LargePayload | None
     timeout_s: float
+
+
+def add_connect_time(method: str, target: str, connect_s: float) -> str:
+    """Return target, with connect_s added to elapsed_ms if it is a resend.
+
+    A gateway cannot see how long a connect has waited, and the key may have expired meanwhile.
+    """
+    if method != "POST":
+        return target
+    return re.sub(
+        r"(?<=[?&]elapsed_ms=)[0-9.]+",
+        lambda match: f"{min(float(match[0]) + connect_s * 1000, MAX_ELAPSED_MS):.3f}",
+        target,
+    )
 
 
 class Gateways:

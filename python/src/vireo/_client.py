@@ -12,6 +12,7 @@ from urllib3.exceptions import ClosedPoolError, ConnectTimeoutError, HTTPError
 from vireo._answer import Answer
 from vireo._call import Call, Gateways, GetOptions, SubmitOptions, add_key
 from vireo._config import Config
+from vireo._connection import TimedConnection, TimedTLSConnection
 from vireo._payload import LargePayload, Payload
 from vireo._upload import send_upload
 
@@ -67,6 +68,8 @@ class Client:
             len(urls), maxsize=MAX_IDLE_CONNECTIONS, ssl_context=self._ssl_context
         )
         pools = [manager.connection_from_url(url) for url in urls]
+        for pool in pools:
+            pool.ConnectionCls = TimedTLSConnection if pool.scheme == "https" else TimedConnection
         # An ancestor's pools stay referenced, since closing one takes a lock that it may have held.
         return self._pools_by_process_id.setdefault(os.getpid(), pools)
 

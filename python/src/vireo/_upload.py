@@ -5,11 +5,12 @@ import http.client
 import selectors
 import socket
 import ssl
+import time
 from collections.abc import Iterable
 from urllib.parse import urlsplit
 
 from vireo._answer import Answer
-from vireo._call import Attempt, Call
+from vireo._call import Attempt, Call, add_connect_time
 from vireo._payload import LargePayload
 
 
@@ -23,11 +24,12 @@ def send_upload(
         if parts.scheme == "https"
         else http.client.HTTPConnection(parts.netloc, timeout=attempt.timeout_s)
     )
-    is_connected = False
+    is_connected, started_at = False, time.monotonic()
     try:
         connection.connect()
         is_connected = True
-        connection.putrequest(attempt.method, attempt.target)
+        target = add_connect_time(attempt.method, attempt.target, time.monotonic() - started_at)
+        connection.putrequest(attempt.method, target)
         for name, text in attempt.headers.items():
             connection.putheader(name, text.encode())
         connection.endheaders()
