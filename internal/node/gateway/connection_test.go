@@ -9,6 +9,8 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"os"
+	"regexp"
 	"runtime"
 	"strings"
 	"sync"
@@ -182,6 +184,16 @@ func TestAmbiguousHeadersAreRefused(t *testing.T) {
 		response, _ := postOnConnection(t, dialAddress(t, g.url), "", headers)
 		require.Equal(t, expected, response.StatusCode, headers)
 	}
+}
+
+func TestConnectionOfTheDocumentedProxyIsReused(t *testing.T) {
+	manual, err := os.ReadFile("../../../docs/api.md")
+	require.NoError(t, err)
+	setting := regexp.MustCompile(`proxy_set_header Connection "(.*?)";`).FindStringSubmatch(string(manual))
+	require.NotNil(t, setting)
+	g := startCluster(t, 1).startGateway(Options{})
+	response, _ := postOnConnection(t, dialAddress(t, g.url), "", "Accept: */*\r\nConnection: "+setting[1]+"\r\n")
+	require.False(t, response.Close)
 }
 
 func TestConnectionOfLibcurlIsNotReused(t *testing.T) {

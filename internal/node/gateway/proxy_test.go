@@ -111,7 +111,7 @@ func TestDrainFailsNoRequestBehindNginx(t *testing.T) {
 	requireLinux(t)
 	t.Run("HTTP", func(t *testing.T) {
 		t.Parallel()
-		drainUnderLoad(t, "", `proxy_pass http://gateways; proxy_http_version 1.1; proxy_set_header Connection "";`, func(proxy *testGateway) func() string {
+		drainUnderLoad(t, "", `proxy_pass http://gateways; proxy_http_version 1.1; proxy_set_header Connection "keep-alive";`, func(proxy *testGateway) func() string {
 			return func() string { return proxy.post("wait=accept", "", "x").Status }
 		})
 	})
