@@ -192,4 +192,11 @@ func TestRestoreByRootGivesTheObjectsToTheOwnerOfTheStore(t *testing.T) {
 	foreignPaths, err = exec.CommandContext(t.Context(), "find", otherDisk, "!", "-uid", strconv.Itoa(serviceUserID)).Output()
 	require.NoError(t, err)
 	require.Empty(t, string(foreignPaths), "behind a symbolic link")
+
+	volume := t.TempDir()
+	require.NoError(t, os.Chmod(volume, 0o770))
+	volumeStore := &pb.ObjectStore{Url: "file://" + volume}
+	require.ErrorContains(t, taken.RestoreObjects(t.Context(), volumeStore, "", backup.Parameters{Time: time.Now()}), "the user of the nodes is unknown")
+	require.NoError(t, os.Mkdir(filepath.Join(volume, taken.ClusterID), 0o700))
+	require.NoError(t, taken.RestoreObjects(t.Context(), volumeStore, "", backup.Parameters{Time: time.Now()}))
 }

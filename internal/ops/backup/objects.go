@@ -79,12 +79,17 @@ func (b *Backup) RestoreObjects(ctx context.Context, settings *pb.ObjectStore, l
 	if parameters.SkipsObjects || !b.hasObjects() && !strings.HasPrefix(settings.GetUrl(), "file:") {
 		return nil
 	}
+	address, parseError := url.Parse(settings.GetUrl())
+	isDirectory := parseError == nil && address.Scheme == "file"
 	var target *objectstore.Store
 	restoreID := uint64(parameters.Time.UnixMicro())
 	if settings.GetUrl() == pb.LocalObjectStoreURL {
 		target, err = objectstore.OpenDirectory(localDirectory, b.ClusterID, restoreID)
 	} else {
 		target, err = objectstore.NewOpener(b.ClusterID, "").GetStore(ctx, &pb.Chain{ObjectStore: settings, RestoreId: restoreID})
+	}
+	if err == nil && isDirectory {
+		err = fileowner.CheckInheritance(filepath.Join(address.Path, b.ClusterID))
 	}
 	if err == nil {
 		err = target.CreateClusterDirectory()
@@ -94,7 +99,7 @@ func (b *Backup) RestoreObjects(ctx context.Context, settings *pb.ObjectStore, l
 			err = errors.Join(err, removeRestoredObjects(context.WithoutCancel(ctx), target, cell+1))
 		}
 	}
-	if address, parseError := url.Parse(settings.GetUrl()); err == nil && parseError == nil && address.Scheme == "file" {
+	if err == nil && isDirectory {
 		err = errors.Join(fileowner.Inherit(address.Path, fmt.Sprintf("%s/%d", b.ClusterID, restoreID)),
 			fileowner.Inherit(filepath.Join(address.Path, b.ClusterID), strconv.FormatUint(restoreID, 10))) // CLUSTER_ID may be a symbolic link
 	}

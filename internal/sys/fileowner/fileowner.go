@@ -37,7 +37,7 @@ func SwitchUser(directory string) error {
 // as on a mounted volume, it prefers the owner of an entry.
 func findWriter(directory string, info fs.FileInfo) (*syscall.Stat_t, error) {
 	owner := info.Sys().(*syscall.Stat_t)
-	if owner.Uid != 0 || info.Mode()&0o022 == 0 {
+	if !isSharedByRoot(info) {
 		return owner, nil
 	}
 	entries, err := os.ReadDir(directory)
@@ -47,6 +47,21 @@ func findWriter(directory string, info fs.FileInfo) (*syscall.Stat_t, error) {
 		}
 	}
 	return owner, err
+}
+
+func isSharedByRoot(info fs.FileInfo) bool {
+	return info.Sys().(*syscall.Stat_t).Uid == 0 && info.Mode()&0o022 != 0
+}
+
+// CheckInheritance fails if this process is root and would create directory where Inherit cannot identify the service user.
+func CheckInheritance(directory string) error {
+	_, ownError := os.Lstat(directory)
+	parent, parentError := os.Stat(path.Dir(directory))
+	if os.Geteuid() == 0 && os.IsNotExist(ownError) && parentError == nil && isSharedByRoot(parent) {
+		return fmt.Errorf("the user of the nodes is unknown, because root owns %s and others can write to it; "+
+			"run `install -d -m 700 -o USER %s` with that user, and repeat this command", path.Dir(directory), directory)
+	}
+	return nil
 }
 
 // Inherit gives each entry that root owns to the owner of its parent. It covers the entries from directory
