@@ -6,5 +6,5 @@
 - **Fix:** The dispatcher, which has them, fails every expired item that a worker returns without a result.
 - **First attempt:** It did not revoke the intent first, so `at_most_once` requests ended as `effect_unknown`.
 - **Cost:** None.
-- **Limit:** A request that is postponed before its deadline, as in an outage of the store, returns to its checkpoint like a lost one. If it expires there, only the logged effects remain.
+- **Follow-up:** [SD5](bug-SD5-postponed-request-drops-earlier-effects.md) covers a request that is postponed before its deadline.
 - **Tests:** `TestItemThatExpiresAtItsWorkerKeepsItsEarlierEffects`, `TestIntentOfAnExpiredItemIsRevokedBeforeItFails`.

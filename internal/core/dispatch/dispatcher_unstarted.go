@@ -39,7 +39,19 @@ func (d *Dispatcher) handleUnstartedItem(now time.Duration, b *batch, visit *ite
 	if hasExpired {
 		d.failLateItem(now, stage, visit) // its leader lacks the effects since the last checkpoint
 	} else if isPostponed {
-		d.report(now, wire.ItemKind_ITEM_KIND_POSTPONEMENT, stage.removeItem(visit))
+		d.postponeItem(now, stage, visit)
+	}
+}
+
+// postponeItem leaves visit to its leader. fail_late can end it there, so its effects are logged first. Any other
+// item returns to its last checkpoint, which replaces an input that stays unreadable.
+func (d *Dispatcher) postponeItem(now time.Duration, stage *hostedStage, visit *item) {
+	canExpire := d.computeFailLateTime(visit) != Never
+	message := stage.removeItem(visit)
+	d.report(now, wire.ItemKind_ITEM_KIND_POSTPONEMENT, message)
+	if canExpire && len(message.Effects) > 0 {
+		message.Kind = wire.ItemKind_ITEM_KIND_CHECKPOINT
+		d.reportProgress(now, message)
 	}
 }
 

@@ -220,3 +220,23 @@ func TestIntentOfAnExpiredItemIsRevokedBeforeItFails(t *testing.T) {
 	require.Equal(t, wire.ItemKind_ITEM_KIND_REVOCATION, d.reports[0].Kind, "the outcome would be effect_unknown")
 	require.Equal(t, pb.CodeDeadlineExceeded, d.findCompletion().GetFailure().GetCode())
 }
+
+func TestPostponedFailLateItemCheckpointsItsEffects(t *testing.T) {
+	for _, failsLate := range []bool{false, true} {
+		chain := newTestChain(pb.EffectMode_EFFECT_MODE_NONE)
+		chain.Streams[0].FailLate = failsLate
+		d := startIdleDispatcher(t, chain, &wire.WorkerHello{Stage: "a"})
+		d.receive(d.now, 0, []*wire.Item{{Route: []uint32{0}, Step: 1, Input: []byte("input"), DueClockUs: time.Hour.Microseconds(), Effects: []*wire.StageEffect{{}}}})
+		d.runWithProbes(10 * time.Millisecond)
+		d.sendResult(d.batches[0], wire.ItemStatus_ITEM_STATUS_POSTPONED, nil)
+		d.runFor(10 * time.Millisecond)
+		require.Equal(t, wire.ItemKind_ITEM_KIND_POSTPONEMENT, d.reports[0].Kind, "the leader ignores it after a checkpoint")
+		checkpoint := d.findReport(wire.ItemKind_ITEM_KIND_CHECKPOINT)
+		if !failsLate {
+			require.Nil(t, checkpoint, "an unreadable input would never be computed again")
+			continue
+		}
+		require.Len(t, checkpoint.GetEffects(), 1)
+		require.Equal(t, "input", string(checkpoint.Input))
+	}
+}
