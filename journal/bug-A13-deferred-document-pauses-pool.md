@@ -23,4 +23,4 @@ Found by the admission tester. One document with `retry_after_ms: 20000` paused 
 - **Result.** None of 6 staggered runs failed, against 2 of 6 before. With several clusters starting together on three cores, 8 of 14 still failed, against 2 of 6 before; most missed far fewer
   requests than a stopped pool does, but two did not. A ping that takes over 50 ms lets the hedge start, so the script stays listed.
 - **Cost.** If the second worker's service is frozen instead, that request waits until the pause ends.
-- **Test.** `TestHedgeOfADeferredDocumentDoesNotPauseTheLastOfThreeWorkers`.
+- **Reverted** because of that cost: [TD6](bug-TD6-deferred-request-loses-hedge.md).

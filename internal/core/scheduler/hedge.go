@@ -76,15 +76,14 @@ func (p *Pool) computeStartTime(entry *isolatedRequest) time.Duration {
 
 // needsSilentWorker reports whether a hedge of request may run only if the overdue worker does not answer. A worker also
 // answers while its service is frozen, so this takes further evidence that a document is the cause: for the pool's
-// last worker, its size, a pause that it has asked for or a second overdue batch, and for a third worker, two attempts in which it runs alone.
+// last worker, its size or a second overdue batch, and for a third worker, two attempts in which it runs alone.
 func (p *Pool) needsSilentWorker(request *Request) bool {
 	overdue := request.hedgedBatch
 	if overdue.Worker.pool != p {
 		return false
 	}
 	availableCount, overdueCount := p.countAvailableWorkers()
-	hasPausedWorker := p.countMatchingLosses(func(loss *workerLoss) bool { return loss.deferred == request }) > 0
-	return (availableCount <= 1 && (request.isLarge || hasPausedWorker || overdueCount > 1)) || (len(overdue.Items) == 1 && request.liveAttempts > 1)
+	return (availableCount <= 1 && (request.isLarge || overdueCount > 1)) || (len(overdue.Items) == 1 && request.liveAttempts > 1)
 }
 
 func (p *Pool) countAvailableWorkers() (availableCount, overdueCount int) {

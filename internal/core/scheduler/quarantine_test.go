@@ -169,7 +169,7 @@ func TestDeferredDocumentDoesNotPauseTheLastOfThreeWorkers(t *testing.T) {
 	}
 }
 
-func TestHedgeOfADeferredDocumentDoesNotPauseTheLastOfThreeWorkers(t *testing.T) {
+func TestDeferredRequestIsHedgedOnTheLastOfThreeWorkers(t *testing.T) {
 	const pause = 3 * time.Second
 	c := newWarmCell(t, "", newTestStage(3))
 	c.offer(100, time.Second, time.Second)
@@ -180,9 +180,7 @@ func TestHedgeOfADeferredDocumentDoesNotPauseTheLastOfThreeWorkers(t *testing.T)
 	stage.CompleteBatch(c.now, first, 0, 0)
 	stage.Defer(c.now, request)
 	stage.PauseWorker(c.now, first.Worker, pause, []*Request{request})
-	for _, isHedged := range []bool{false, true} {
-		require.Equal(t, isHedged, len(c.scheduleWithPings(pause*2/3)) > 0)
-	}
+	require.Len(t, c.scheduleWithPings(pause*2/3), 1, "the second worker's service may be frozen")
 }
 
 func TestRestrictedStreamIsBlockedBeforeItsQueueIsLate(t *testing.T) {
