@@ -4,6 +4,6 @@
 - **Symptom:** Behind a slow item or batch, calls began up to 6 s after the deadline.
 - **Cause:** A worker checked the deadline only between members and after a download, and otherwise did not know it.
 - **Fix:** Every batch carries it. The worker checks it before the handler, and `stage.PerItem` and Python's `per_item` before each item.
-- **Cost:** The field `Item.ExpiresAt`, and the key `expires_in_ms` for such items. A service with a loop of its own must check that key itself. The calls of one `inference` batch are not checked singly.
+- **Cost:** The field `Item.ExpiresAt`, and the key `expires_in_ms` for such items. A service with a loop of its own must check that key itself.
 - **Tests:** `TestItemThatExpiresBehindOthersDoesNotStart`, `test_per_item_skips_an_item_that_has_expired`. The item of `TestExpiredItemEntersNoFurtherMember` had 1 ms, so it could now expire before
   the first member. It has 3 s, for which that member waits.

@@ -182,9 +182,9 @@ func (h *Handler) handleItems(ctx context.Context, items []stage.Item) []stage.R
 		return slices.Repeat([]stage.Result{{Err: h.markInDoubt(err)}}, len(items))
 	}
 	mayCall := true
-	for _, c := range calls {
+	for index, c := range calls {
 		err := stage.ErrNotStarted
-		if mayCall {
+		if mayCall && (index == 0 || !c.hasExpiredItem(items, results)) {
 			mayCall, err = h.runCall(ctx, c)
 		}
 		if err != nil {
@@ -194,6 +194,16 @@ func (h *Handler) handleItems(ctx context.Context, items []stage.Item) []stage.R
 		}
 	}
 	return results
+}
+
+// hasExpiredItem takes the items of the batch, and the slice that c.results points into.
+func (c call) hasExpiredItem(items []stage.Item, results []stage.Result) bool {
+	for index := range items {
+		if expiresAt := items[index].ExpiresAt; !expiresAt.IsZero() && time.Until(expiresAt) <= 0 && slices.Contains(c.results, &results[index]) {
+			return true
+		}
+	}
+	return false
 }
 
 // runCall fills c.results, or returns the error of them all. mayCall is false if a further call would fail too.

@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -257,4 +258,17 @@ func FuzzInferenceMessages(f *testing.F) {
 			t.Error("the result has neither an output nor an error")
 		}
 	})
+}
+
+func TestLaterCallOfABatchStartsNoExpiredItem(t *testing.T) {
+	server := &modelServer{inputs: `{"name": "x", "datatype": "INT64", "shape": [-1, -1]}`}
+	results, err := server.start(t).HandleBatch(t.Context(), []stage.Item{
+		{Payload: []byte("[1]"), IsFirstStage: true},
+		{Payload: []byte("[1,2]"), IsFirstStage: true, ExpiresAt: time.Now()},
+		{Payload: []byte("[1,2,3]"), IsFirstStage: true, ExpiresAt: time.Now().Add(time.Hour)},
+	})
+	require.NoError(t, err)
+	require.ErrorIs(t, results[1].Err, stage.ErrNotStarted)
+	require.NoError(t, results[2].Err)
+	require.Len(t, server.requests, 2)
 }
