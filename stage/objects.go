@@ -74,15 +74,8 @@ func (e *executor) runMemberWithObjects(ctx context.Context, batch *wire.Batch, 
 	if len(missing) == 0 && len(batch.FailLateUs) == 0 {
 		return e.runMember(ctx, member, items)
 	}
-	loadContext := ctx
-	if len(missing) > 0 && len(items) > 1 && batch.Store.GetIsAtMostOnce() {
-		// A timeout would end as effect_unknown, and smaller batches leave the handler more time.
-		var cancel context.CancelFunc
-		loadContext, cancel = context.WithTimeout(ctx, wire.FromMicroseconds(batch.TimeoutUs)/2)
-		defer cancel()
-	}
-	e.loadObjects(loadContext, batch, items, missing)
-	isOutOfTime := loadContext.Err() != nil
+	e.loadObjects(ctx, batch, items, missing)
+	isOutOfTime := ctx.Err() != nil
 	results := make([]Result, len(items))
 	for _, objects := range missing {
 		results[objects.position].Err = objects.err

@@ -292,3 +292,39 @@ func TestAtMostOnceBatchIsDeclinedIfItsDownloadsTakeHalfOfTheTimeout(t *testing.
 	f.send(0, message)
 	require.True(t, f.expectResult(0, 2).IsDeclined)
 }
+
+func TestBatchHandlerRunsAfterDownloadsThatTakeHalfOfTheTimeout(t *testing.T) {
+	const partCount = 10
+	handler := stage.HandlerFunc(func(_ context.Context, items []stage.Item) ([]stage.Result, error) {
+		return make([]stage.Result, len(items)), nil
+	})
+	f, message := startWithPayloadObject(t, handler, func(response http.ResponseWriter, content []byte) {
+		response.Header().Set("Content-Length", strconv.Itoa(len(content)))
+		for part := range slices.Chunk(content, len(content)/partCount) {
+			time.Sleep(5 * time.Second / partCount)
+			_, _ = response.Write(part)
+			_ = http.NewResponseController(response).Flush()
+		}
+	})
+	message.Batch.TimeoutUs = 10 * time.Second.Microseconds()
+	message.Batch.AddItem(newBatch(1, 3, "small").Batch.Accepts[0], nil, 0, 1)
+	f.send(0, message)
+	require.Equal(t, []wire.ItemStatus{succeeded, succeeded}, f.expectResult(0, 2).Statuses)
+}
+
+func TestDownloadsCountTowardTheFirstHalfOfTheTimeout(t *testing.T) {
+	const timeout = 8 * time.Second
+	handler := stage.PerItem(1, func(ctx context.Context, _ stage.Item) stage.Result {
+		deadline, _ := ctx.Deadline()
+		time.Sleep(time.Until(deadline) - timeout/2)
+		return stage.Result{}
+	})
+	f, message := startWithPayloadObject(t, handler, func(response http.ResponseWriter, content []byte) {
+		time.Sleep(200 * time.Millisecond)
+		_, _ = response.Write(content)
+	})
+	message.Batch.TimeoutUs = timeout.Microseconds()
+	message.Batch.AddItem(newBatch(1, 3, "small").Batch.Accepts[0], nil, 0, 1)
+	f.send(0, message)
+	require.Equal(t, []wire.ItemStatus{succeeded, wire.ItemStatus_ITEM_STATUS_UNSTARTED}, f.expectResult(0, 2).Statuses)
+}

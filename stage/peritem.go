@@ -8,6 +8,8 @@ import (
 	"runtime/debug"
 	"slices"
 	"time"
+
+	"example.com/vireo/internal/node/worker"
 )
 
 // itemTimeoutGrace is how long after the stage's timeout PerItem waits for its running items to return.
@@ -39,6 +41,9 @@ func PerItem(concurrency int, handleItem func(ctx context.Context, item Item) Re
 		results := slices.Repeat([]Result{{Err: ErrNotStarted}}, len(items))
 		finished := make(chan indexedResult, len(items))
 		startedCount, mayStart := 0, true
+		if startDeadline, isLimited := worker.GetStartDeadline(ctx); isLimited {
+			lastStartTime, mayStart = startDeadline, time.Now().Before(startDeadline)
+		}
 		for finishedCount := 0; ; {
 			for ; mayStart && startedCount < min(len(items), finishedCount+min(max(concurrency, 1), len(items))); startedCount++ {
 				index := startedCount

@@ -63,6 +63,16 @@ func (w *watchdog) newContext() (ctx context.Context) {
 	return ctx
 }
 
+// GetStartDeadline returns the middle of the timeout, downloads included, if the batch of ctx is at_most_once and has several items.
+// An item that starts later risks effect_unknown, and a smaller batch would leave it more time.
+func GetStartDeadline(ctx context.Context) (_ time.Time, isLimited bool) {
+	w, hasWatchdog := ctx.Value(watchdogKey{}).(*watchdog)
+	if !hasWatchdog || !w.batch.Store.GetIsAtMostOnce() || len(w.batch.Accepts) == 1 {
+		return time.Time{}, false
+	}
+	return w.startedAt.Add(wire.FromMicroseconds(w.batch.TimeoutUs) / 2), true
+}
+
 // RunTransfer calls transfer with a context that outlasts ctx, and keeps the worker and its dispatcher waiting for the batch
 // of ctx meanwhile. It is for the writes to the object store, which have a timeout on progress instead.
 func RunTransfer(ctx context.Context, transfer func(context.Context)) {
