@@ -13,4 +13,4 @@
 - **Its cost:** In that period, a download with a gap of 0.5 s is repeated, and each hanging object still holds each worker once for that long.
 - **Test:** `TestHangingObjectDoesNotHoldAWorkerAfterAFailedRead`, `TestReadCheckAdaptsToTheLatencyOfTheStore`,
   `TestObjectThatFailsAfterItsFirstByteIsRetriedInTheBackground`.
-  `TestObjectThatHangsAfterItsFirstByteDoesNotHoldAWorkerAfterAFailedRead` covers the second fix.
+- **Open:** The second fix caused [TD1](bug-TD1-short-pause-stops-large-inputs.md), and was reverted. `storage/hanging_downloads_delay_small_requests.py` shows what remains.

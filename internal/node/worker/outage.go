@@ -52,15 +52,9 @@ func (c *ObjectClient) ReadObject(ctx context.Context, stallTimeout time.Duratio
 	if companion != nil {
 		objects = append(objects, cloneObject(companion))
 	}
-	isChecked := c.readChecker.isActive()
-	if isChecked {
-		stallTimeout = min(stallTimeout, checkedStallTimeout)
-	}
 	read := func(ctx context.Context, store *objectstore.Store) (err error) {
 		if content, err = store.LimitStallTimeout(c.readChecker.addLatency(ctx, stallTimeout)).ReadAll(ctx, stream, object); isOutage(err) && ctx.Err() == nil {
-			if !isChecked { // short stalls alone must not prolong the checks
-				c.readChecker.observeError(err)
-			}
+			c.readChecker.observeError(err)
 			c.suspendReads(stallTimeout, stream, objects...)
 		}
 		return err

@@ -30,9 +30,9 @@ type mockStore struct {
 	// deniedCalls is the prefix of "METHOD NAME" in the calls that fail, of which there have been deniedCount.
 	deniedCalls atomic.Value
 	deniedCount atomic.Int64
-	// isSilent makes those calls hang, and isTruncating makes all reads end, or with isSilent hang, after their first byte.
+	// isSilent makes those calls hang, and isTruncating makes all reads end after their first byte.
 	isSilent, isTruncating atomic.Bool
-	readLatency            atomic.Int64
+	readLatency, readPause atomic.Int64
 }
 
 func startMockStore(t *testing.T) *mockStore {
@@ -68,11 +68,10 @@ func (s *mockStore) ServeHTTP(response http.ResponseWriter, request *http.Reques
 		if s.isTruncating.Load() {
 			content = content.([]byte)[:1]
 		}
-		_, _ = response.Write(content.([]byte))
-		if s.isTruncating.Load() && s.isSilent.Load() {
-			_ = http.NewResponseController(response).Flush()
-			<-s.Lifetime.Done()
-		}
+		_, _ = response.Write(content.([]byte)[:1])
+		_ = http.NewResponseController(response).Flush()
+		time.Sleep(time.Duration(s.readPause.Load()))
+		_, _ = response.Write(content.([]byte)[1:])
 	}
 }
 
@@ -241,14 +240,24 @@ func TestPrefetchedContentIsBoundedAndLastsForOneBatch(t *testing.T) {
 	})
 }
 
-func TestObjectThatHangsAfterItsFirstByteDoesNotHoldAWorkerAfterAFailedRead(t *testing.T) {
+func TestUnreadableInputDoesNotSuspendItsPayload(t *testing.T) {
 	s := startMockStore(t)
-	object, err := s.writeObject()
+	input, err := s.writeObject()
 	require.NoError(t, err)
+	payload, err := s.writeObject()
+	require.NoError(t, err)
+	s.deniedCalls.Store("GET " + input.Name)
+	_, err = s.ReadObject(s.Lifetime, time.Minute, "team", input, payload)
+	require.Error(t, err)
+	testwait.Until(t, "the payload is read", func() bool { return s.readObject(payload) == nil })
+}
+
+func TestDownloadMayPauseAfterAFailedRead(t *testing.T) {
+	s := startMockStore(t)
 	s.readChecker.observeError(io.ErrUnexpectedEOF)
-	s.isTruncating.Store(true)
-	s.isSilent.Store(true)
-	startedAt := time.Now()
-	require.Error(t, s.readObject(object))
-	require.Less(t, time.Since(startedAt), objectstore.MaxStallTimeout)
+	s.readPause.Store(int64(time.Second))
+	testwait.Until(t, "a new object is read without a prefetch", func() bool {
+		object, err := s.writeObject()
+		return err == nil && s.readObject(object) == nil
+	})
 }

@@ -12,9 +12,6 @@ import (
 // worker again. So for readCheckPeriod after a failed read, each object must first pass a probe that the worker does not wait long for.
 const readCheckPeriod, readCheckTimeout = 5 * time.Minute, 250 * time.Millisecond
 
-// checkedStallTimeout applies to the later bytes in that period. It outlasts one retransmission.
-const checkedStallTimeout = 500 * time.Millisecond
-
 var errCheckTimeout = fmt.Errorf("%w: the first byte of an object is overdue", errStoreUnavailable)
 
 type readChecker struct {
@@ -22,12 +19,6 @@ type readChecker struct {
 	failedAt time.Time
 	// maxLatency is the longest time of a successful probe since failedAt.
 	maxLatency time.Duration
-}
-
-func (c *readChecker) isActive() bool {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	return time.Since(c.failedAt) < readCheckPeriod
 }
 
 func (c *readChecker) observeError(err error) {
@@ -51,7 +42,10 @@ func (c *readChecker) addLatency(ctx context.Context, timeout time.Duration) tim
 
 // checkObject lets a probe that exceeds its timeout continue, so that a store that is only slow gets a longer one.
 func (c *readChecker) checkObject(ctx context.Context, stallTimeout time.Duration, probe func() error) error {
-	if !c.isActive() {
+	c.mutex.Lock()
+	isNeeded := time.Since(c.failedAt) < readCheckPeriod
+	c.mutex.Unlock()
+	if !isNeeded {
 		return nil
 	}
 	result := make(chan error, 1)

@@ -43,35 +43,32 @@ func (s *suspension) takeContent(ctx context.Context, name string) ([]byte, erro
 	return bytes.Clone((*prefetched)[name].content), (*prefetched)[name].err
 }
 
-// suspendReads fails the reads of objects until a probe has read all of them, since any part may hang. If that probe had a gap of stallTimeout,
-// it prefetches them. It also ends after readCheckPeriod without such a read, since the request may have an outcome by then.
+// suspendReads fails the reads of the first of objects until a probe has read all of it, since any part may hang. If that probe had a gap of stallTimeout,
+// it prefetches all objects. It also ends after readCheckPeriod without such a read, since the request may have an outcome by then.
 func (c *ObjectClient) suspendReads(stallTimeout time.Duration, stream string, objects ...*pb.Object) {
 	ctx, cancel := context.WithCancel(c.Lifetime)
 	s := &suspension{idleTimer: time.AfterFunc(readCheckPeriod, cancel), cancel: cancel}
+	c.registerSuspension(ctx, s, objects[:1])
+	go func() {
+		defer cancel()
+		defer s.idleTimer.Stop()
+		var meter gapMeter
+		c.probeUntilRecovery(ctx, c.chain.Load(), maxObjectProbeInterval, func(ctx context.Context, store *objectstore.Store) error {
+			meter = gapMeter{progressAt: time.Now()}
+			defer meter.recordProgress()
+			return newReadProbe(stream, objects[0], objects[0].SizeBytes, &meter)(ctx, store)
+		})
+		if meter.maxGap >= stallTimeout {
+			c.prefetchObjects(ctx, s, stream, objects)
+		}
+	}()
+}
+
+func (c *ObjectClient) registerSuspension(ctx context.Context, s *suspension, objects []*pb.Object) {
 	for _, object := range objects {
 		c.failedReads.Store(object.Name, s)
 		context.AfterFunc(ctx, func() { c.failedReads.CompareAndDelete(object.Name, s) })
 	}
-	go func() {
-		defer cancel()
-		defer s.idleTimer.Stop()
-		var maxGap time.Duration
-		for _, object := range objects {
-			var meter gapMeter
-			c.probeUntilRecovery(ctx, c.chain.Load(), maxObjectProbeInterval, func(ctx context.Context, store *objectstore.Store) error {
-				meter = gapMeter{progressAt: time.Now()}
-				err := newReadProbe(stream, object, object.SizeBytes, &meter)(ctx, store)
-				if meter.recordProgress(); meter.maxGap >= objectstore.MaxStallTimeout {
-					c.readChecker.observeError(err)
-				}
-				return err
-			})
-			maxGap = max(maxGap, meter.maxGap)
-		}
-		if maxGap >= stallTimeout {
-			c.prefetchObjects(ctx, s, stream, objects)
-		}
-	}()
 }
 
 // prefetchObjects holds the content of objects in s until ctx ends. It returns earlier after an outage, or without room.
@@ -99,6 +96,7 @@ func (c *ObjectClient) prefetchObjects(ctx context.Context, s *suspension, strea
 	if c.prefetchedBytes.Load() <= maxPrefetchedBytes/2 {
 		s.idleTimer.Reset(longPrefetchTime)
 	}
+	c.registerSuspension(ctx, s, objects[1:]) // not earlier, since the next attempt may need the payload with another input
 	s.prefetched.Store(&downloads)
 	<-ctx.Done()
 }
