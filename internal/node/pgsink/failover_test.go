@@ -67,3 +67,17 @@ func TestSecondHostIsUsedOnceTheFirstIsAStandby(t *testing.T) {
 	})
 	require.Equal(t, 1, second.countRows("vireo_effects_offsets"))
 }
+
+func TestRejectedLoginIsTransientWhileAStandbyAccepts(t *testing.T) {
+	t.Parallel()
+	standby, fenced := startDatabase(t), startDatabase(t)
+	require.NoError(t, standby.run("ALTER DATABASE postgres SET default_transaction_read_only = on"))
+	require.NoError(t, fenced.run("ALTER ROLE vireo NOLOGIN"))
+
+	_, err := openTable(t.Context(), standby.url+","+fenced.directory, "vireo_effects", 1)
+	require.ErrorContains(t, err, "SQLSTATE 28000")
+	require.True(t, isTransient(err), "openTable returned %v, expected a transient error", err)
+
+	_, err = openTable(t.Context(), fenced.url, "vireo_effects", 1)
+	require.False(t, isTransient(err), "openTable returned %v, expected a permanent error", err)
+}

@@ -26,6 +26,9 @@ const (
 	defaultConnectTimeout = 10 * time.Second
 )
 
+// errNotPrimary marks a server that has accepted the login and may be promoted, whatever the other attempts to connect have returned.
+var errNotPrimary = errors.New("the server is not the primary")
+
 // PostgreSQL truncates names to 63 bytes, and the offsets table adds a suffix.
 // Lower case keeps the name usable in SQL without quotes.
 var tableNamePattern = regexp.MustCompile(`^([a-z_][a-z0-9_]{0,62}\.)?[a-z_][a-z0-9_]{0,54}$`)
@@ -140,6 +143,14 @@ func parseDatabaseURL(databaseURL string) (*pgxpool.Config, error) {
 	if first.ValidateConnect == nil && slices.ContainsFunc(attempts, isOtherServer) {
 		// Otherwise every connection goes to the first host that answers, even if that is a standby.
 		first.ValidateConnect = pgconn.ValidateConnectTargetSessionAttrsReadWrite
+	}
+	if validate := first.ValidateConnect; validate != nil {
+		first.ValidateConnect = func(ctx context.Context, connection *pgconn.PgConn) error {
+			if err := validate(ctx, connection); err != nil {
+				return fmt.Errorf("%w: %w", errNotPrimary, err)
+			}
+			return nil
+		}
 	}
 	return config, nil
 }
@@ -281,7 +292,7 @@ func (t *table) insertEffects(ctx context.Context, tx pgx.Tx, from position, eff
 // without a change to the database.
 func isTransient(err error) bool {
 	serverError, isServerError := errors.AsType[*pgconn.PgError](err)
-	if !isServerError {
+	if !isServerError || errors.Is(err, errNotPrimary) {
 		return !errors.Is(err, pgx.ErrNoRows)
 	}
 	// The SQLSTATE classes for connections, transaction state, rollbacks, resources,
