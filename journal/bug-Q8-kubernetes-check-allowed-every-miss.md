@@ -7,3 +7,5 @@
 **Fix.** It requires 99% again.
 
 **Test.** `scripts/test-kubernetes` has not run since. The same load on plain processes had no refusal in two runs of 680 requests. While K14 is open, the check can fail.
+
+**Run.** On four cores, the chart installed and served, but the scaling check timed out at 3 and 4 of 5 replicas, as it does with 05b570c. So the restored assertion has not been reached.
