@@ -4,7 +4,6 @@
 package autoscale
 
 import (
-	"cmp"
 	"math"
 	"slices"
 	"time"
@@ -123,8 +122,9 @@ type demandMeter struct {
 	// shortage, in [0, 1], is how far waits at this stage explain missed deadlines.
 	shortage   float64
 	saturation saturation
-	// minItemTime is the least run time per item of any interval while the stage was cold, or 0.
-	minItemTime time.Duration
+	// itemTimes holds a cold stage's run time per item in the last intervals that completed any, newest first.
+	// It has one more than there are workers, so that not all are first batches.
+	itemTimes []time.Duration
 	// hasRepeatedBatch means that some worker has completed a second batch.
 	hasRepeatedBatch bool
 	// history holds the smoothed demand of the last intervals, in workers, newest first.
@@ -137,7 +137,7 @@ func (m *demandMeter) closeInterval(elapsed time.Duration, sample Sample) {
 	if m.last = sample; !previous.IsWarm {
 		if itemCount := sample.ItemCount - previous.ItemCount; itemCount > 0 {
 			itemTime := (sample.BusyTime - previous.BusyTime) / time.Duration(itemCount)
-			m.minItemTime = min(cmp.Or(m.minItemTime, itemTime), itemTime)
+			m.itemTimes = slices.Insert(m.itemTimes[:min(len(m.itemTimes), max(sample.WorkerCount, 1))], 0, itemTime)
 			m.hasRepeatedBatch = m.hasRepeatedBatch || sample.BatchCount > uint64(max(sample.WorkerCount, 1))
 		}
 		return // the totals include guessed costs, or the time before the first sample
@@ -193,7 +193,7 @@ func (m *demandMeter) estimateColdDemand() float64 {
 	if m.last.IsWarm || !m.hasRepeatedBatch {
 		return 0
 	}
-	return min(m.requestRate*m.minItemTime.Seconds(), (1+maxRefusedRatio)*float64(m.last.WorkerCount))
+	return min(m.requestRate*slices.Min(m.itemTimes).Seconds(), (1+maxRefusedRatio)*float64(m.last.WorkerCount))
 }
 
 // estimateReplicas sizes the stage for the highest recent burst, as it would be at the present load.

@@ -72,9 +72,10 @@ func TestRefusedAndLateWorkRaiseTheEstimateOfTheirStageOnly(t *testing.T) {
 	require.Equal(t, []int{2, 2, 2}, listEstimatesAfter(0, 0))
 }
 
-func TestColdStageIsSizedByItsRunTimesWithoutTheFirstBatch(t *testing.T) {
+// newColdStageEstimator returns a function that runs one batch on the only worker, at 2 requests/s, and returns the desired replicas.
+func newColdStageEstimator() func(runTime time.Duration) int {
 	estimator, sample := NewEstimator(1), Sample{WorkerCount: 1, MeanDeadline: time.Minute}
-	estimateAfterBatch := func(runTime time.Duration) int {
+	return func(runTime time.Duration) int {
 		const interval = 500 * time.Millisecond
 		for elapsed := interval; elapsed <= runTime; elapsed += interval {
 			if sample.RequestCount++; elapsed == runTime {
@@ -84,7 +85,18 @@ func TestColdStageIsSizedByItsRunTimesWithoutTheFirstBatch(t *testing.T) {
 		}
 		return estimator.EstimateReplicas(0)
 	}
+}
+
+func TestColdStageIsSizedByItsRunTimesWithoutTheFirstBatch(t *testing.T) {
+	estimateAfterBatch := newColdStageEstimator()
 	require.Equal(t, 1, estimateAfterBatch(30*time.Second), "the first batch loads a model")
 	require.Equal(t, 4, estimateAfterBatch(1500*time.Millisecond), "two requests per second keep three workers busy")
 	require.Equal(t, 4, estimateAfterBatch(10*time.Second), "one slow batch changes nothing")
+}
+
+func TestColdStageForgetsAnEarlySmallDocument(t *testing.T) {
+	estimateAfterBatch := newColdStageEstimator()
+	require.Equal(t, 1, estimateAfterBatch(500*time.Millisecond))
+	estimateAfterBatch(3 * time.Second)
+	require.Equal(t, 5, estimateAfterBatch(3*time.Second))
 }
