@@ -110,11 +110,11 @@ func (c *Controller) updateClasses() {
 	}
 }
 
-// copyClass copies the traffic too if isSameClass.
+// copyClass copies the traffic and the efficiency too if isSameClass.
 func (q *stageQueue) copyClass(class int, source *stageQueue, sourceClass int, isSameClass bool) {
-	q.itemWork[class], q.lostShares[class] = source.itemWork[sourceClass], source.lostShares[sourceClass]
+	q.itemWork[class] = source.itemWork[sourceClass]
 	if isSameClass {
-		q.classVisits[class] = source.classVisits[sourceClass]
+		q.classVisits[class], q.lostShares[class] = source.classVisits[sourceClass], source.lostShares[sourceClass]
 	}
 	for tier, classes := range source.accounts {
 		if q.accounts[tier][class].backlog = classes[sourceClass].backlog; isSameClass {

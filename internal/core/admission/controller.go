@@ -145,10 +145,10 @@ func (c *Controller) Track(now time.Duration, streamIndex int, dueAt time.Durati
 	return ticket
 }
 
-// IsDelayed reports whether a submission had used over half of its deadline when its gateway sent it,
-// as a resend or a slow upload has. Its lateness says nothing about the load.
+// IsDelayed reports whether a submission had no time left when its gateway sent it,
+// as a late resend has. Its lateness says nothing about the load.
 func IsDelayed(submission *wire.Submission) bool {
-	return submission.RemainingUs < submission.DeadlineUs/2
+	return submission.RemainingUs <= 0
 }
 
 // TrackDelayed is Track for a request for which IsDelayed holds. Its outcome tightens no limit.
@@ -307,7 +307,7 @@ func (c *Controller) advanceQueues(now time.Duration, state State) {
 		measured, possible, lag := c.measureBacklogs(stage)
 		queue.measuredWork = measured[scheduler.TierSurplus] / cellCount
 		for tier, classes := range queue.accounts {
-			classes.updateRates(elapsed, queue, costs)
+			classes.updateRates(elapsed, scheduler.Tier(tier), queue, costs)
 			classes.advance(elapsed, measured[tier]/cellCount, possible[tier]/cellCount, lag, costs, queue.findLoosestClass(scheduler.Tier(tier)), queue.load.Running >= queue.load.Workers)
 		}
 	}
@@ -398,13 +398,16 @@ func (c *Controller) grantBacklogs(now time.Duration, share float64, grant *wire
 			grant.SaturatedStages |= 1 << stage
 		}
 		for class := range usableShares {
-			usableShares[class], workers[class] = 1, queue.getEffectiveWorkers(class, costs.slacks[class])
+			usableShares[class] = 1
 			if c.model.IsWarmOn(1 << stage) { // guessed costs justify no further refusals
 				usableShares[class] = queue.computeUsableShare(costs, class)
 			}
 		}
 		stallTime := queue.getStallTime(now, slices.Max(costs.runTimes))
 		for tier, classes := range queue.accounts {
+			for class, slack := range costs.slacks {
+				workers[class] = queue.getEffectiveWorkers(scheduler.Tier(tier), class, slack)
+			}
 			classes.fillColumn(grant.Accounts[tier], stage, costs.slacks, usableShares, workers, share, stallTime)
 		}
 	}

@@ -59,9 +59,12 @@ func (q *stageQueue) updateEfficiency(elapsed float64, costs *stageCosts) {
 	}
 }
 
-// getEffectiveWorkers returns the predicted work that the stage serves per second, for a request of class with slack.
+// getEffectiveWorkers returns the predicted work that the stage serves per second, for a request of tier and class with slack.
 // Missing workers are expected to stay so for maxOutage, which matters little to a long slack.
-func (q *stageQueue) getEffectiveWorkers(class int, slack float64) float64 {
+func (q *stageQueue) getEffectiveWorkers(tier scheduler.Tier, class int, slack float64) float64 {
 	workers := q.workers - q.missingWorkers*min(maxOutage.Seconds()/slack, 1)
-	return workers * max(1-q.lostShares[class], minEfficiency)
+	if tier == scheduler.TierReserved { // lostShares depends on the surplus of other streams, which must not shrink a reservation
+		return workers
+	}
+	return workers * min(max(1-q.lostShares[class], minEfficiency), 1)
 }

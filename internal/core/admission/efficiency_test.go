@@ -7,6 +7,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	pb "example.com/vireo/api/vireov1"
+	"example.com/vireo/internal/core/scheduler"
+	"example.com/vireo/internal/protocol/wire"
 )
 
 func TestFloodIsOnTimeAtAStageThatIsSlowerThanPredicted(t *testing.T) {
@@ -20,13 +22,13 @@ func TestEfficiencyRecoversWithoutAQueue(t *testing.T) {
 	c, rates := newTightCell()
 	c.totals.Running, c.isStuck = testWorkers, true
 	c.run(300*time.Millisecond, rates)
-	require.Less(t, c.controller.queues[0].getEffectiveWorkers(0, 1), 0.6*testWorkers)
+	require.Less(t, c.controller.queues[0].getEffectiveWorkers(scheduler.TierSurplus, 0, 1), 0.6*testWorkers)
 	c.isStuck = false
 	c.run(500*time.Millisecond, rates)
 	c.resetCounts()
 	c.run(5*time.Second, rates)
 	require.Zero(t, c.refusedCounts[0])
-	require.Greater(t, c.controller.queues[0].getEffectiveWorkers(0, 1), 0.97*testWorkers)
+	require.Greater(t, c.controller.queues[0].getEffectiveWorkers(scheduler.TierSurplus, 0, 1), 0.97*testWorkers)
 }
 
 func TestStageWithoutWorkersIsRefusedBeforeItIsUnavailable(t *testing.T) {
@@ -65,4 +67,25 @@ func TestRandomCostsShortenTheBacklogOfASmallPoolOnly(t *testing.T) {
 	require.Greater(t, computeShare(2, 0), 0.85)
 	require.Less(t, computeShare(2, 1), 0.75, "the sum of 100 exponential costs has a standard deviation of 10%")
 	require.Greater(t, computeShare(200, 1), 0.85)
+}
+
+func TestEfficiencyDoesNotShrinkTheReservedAccount(t *testing.T) {
+	getWorkers := func(lostShare float64, tier scheduler.Tier) float64 {
+		c := newTestCell(newTestChain(100), testWorkers)
+		c.controller.queues[0].lostShares[0] = lostShare
+		c.run(DemandInterval, nil)
+		return c.controller.queues[0].accounts[tier][0].workers
+	}
+	require.Equal(t, getWorkers(0, scheduler.TierReserved), getWorkers(0.6, scheduler.TierReserved))
+	require.Less(t, getWorkers(0.6, scheduler.TierSurplus), getWorkers(0, scheduler.TierSurplus)/2)
+}
+
+func TestAddedClassDoesNotInheritAPauseFromATightClass(t *testing.T) {
+	c, rates := newTightCell()
+	c.totals.Running, c.isStuck = testWorkers, true
+	c.run(300*time.Millisecond, rates)
+	c.controller.Track(c.now, 0, c.now+time.Minute, 0, wire.AdmissionKind_ADMISSION_KIND_RESERVED)
+	lostShares := c.controller.queues[0].lostShares
+	require.Greater(t, lostShares[0], 0.4)
+	require.Zero(t, lostShares[len(lostShares)-1])
 }

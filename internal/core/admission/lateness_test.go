@@ -194,6 +194,23 @@ func TestLateResendsLimitNoStream(t *testing.T) {
 	require.Zero(t, c.refusedCounts[0])
 }
 
+func TestSlowUploadsThatEndLateLimitTheirStream(t *testing.T) {
+	require.False(t, IsDelayed(&wire.Submission{DeadlineUs: 500_000, RemainingUs: DemandInterval.Microseconds() / 2}))
+	c, rates := newTightCell()
+	for range 500 {
+		var tickets [10]Ticket
+		for index := range tickets {
+			tickets[index] = c.controller.Track(c.now, 0, c.now+DemandInterval/2, 0, wire.AdmissionKind_ADMISSION_KIND_RESERVED)
+		}
+		c.run(DemandInterval, rates)
+		for _, ticket := range tickets {
+			c.controller.Release(c.now, DemandInterval, ticket)
+		}
+	}
+	require.Positive(t, c.controller.streams[0].lateness.rate)
+	require.Positive(t, c.refusedCounts[0])
+}
+
 func TestProbeThatFailsEarlyDoesNotShowThatTheDeadlineIsFeasible(t *testing.T) {
 	for stageTime, expected := range map[time.Duration]bool{UnknownStageTime: false, time.Millisecond: true} {
 		c, _ := newTightCell()

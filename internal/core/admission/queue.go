@@ -153,7 +153,7 @@ func (q *stageQueue) getStallTime(now time.Duration, runTime float64) float64 {
 }
 
 // updateRates finds the workers that each class can count on: all, less those that still run looser batches.
-func (q accountQueue) updateRates(elapsed float64, stage *stageQueue, costs *stageCosts) {
+func (q accountQueue) updateRates(elapsed float64, tier scheduler.Tier, stage *stageQueue, costs *stageCosts) {
 	workers, reserved := stage.workers, stage.accounts[scheduler.TierReserved]
 	var idleShare float64
 	if stage.load.Queued <= stage.load.Workers && !stage.hasLimitedStream { // a queue overrules the model
@@ -177,7 +177,7 @@ func (q accountQueue) updateRates(elapsed float64, stage *stageQueue, costs *sta
 			looserRate += q[looser].workRate
 			blockingRate += q[looser].workRate * yieldTime / (yieldTime + slack)
 		}
-		effective := stage.getEffectiveWorkers(index, slack)
+		effective := stage.getEffectiveWorkers(tier, index, slack)
 		blockedShare := blockingRate / max(looserRate, effective, minimumWork)
 		q[index].workers = min(max(effective*(1-blockedShare), ownRate+effective*minWorkerShare), effective)
 	}

@@ -1,0 +1,9 @@
+# AE5: workers that finish together get a fitting burst refused
+
+Found by the tester of the admission fixes, as a regression of the efficiency of K11. Eight idle workers of exactly 500 ms refused 20 of 380 requests that fitted.
+
+- **Cause.** Work is credited when it leaves the queue, before it runs. The bound of 0 on the mean loss discarded that credit, and kept the loss until the next round.
+- **Failed attempt.** Letting the mean hold the credit of one batch per worker refused 2 of 380. But a stream's failing documents then cost other streams 1.3% of their reserved traffic on `varied-55`, which failed `TestCostOfAdmissionIsBoundedForSpikesThatBarelyFit`. Reservations matter more than bursts, so the bound stays.
+- **Partial fix.** Since [AE1](bug-AE1-flood-refuses-reserved-bursts.md), the reserved stream of that script has no refusal.
+- **Open.** Without its reservation, 21 of 380 are refused, against none before the efficiency. Crediting work while it runs, instead of when it leaves the queue, has not been tried.
+- **Test.** `synchronous_workers_refuse_fitting_burst.py`, an expected failure.
