@@ -19,16 +19,22 @@ import (
 	"example.com/vireo/internal/bench/clustertest"
 	"example.com/vireo/internal/ops/config"
 	"example.com/vireo/internal/ops/localcluster"
+	"example.com/vireo/internal/sys/testwait"
 )
 
 // startDocumentStage returns a cluster with one stage, which has the given settings and posts each document to serve.
 func startDocumentStage(t *testing.T, settings string, serve http.HandlerFunc) *letterChain {
+	return startDocumentStream(t, "deadline: 2m", settings, serve)
+}
+
+// startDocumentStream is startDocumentStage with the settings of the stream.
+func startDocumentStream(t *testing.T, streamSettings, settings string, serve http.HandlerFunc) *letterChain {
 	routes := http.NewServeMux()
 	routes.Handle("POST /", serve)
 	server := httptest.NewServer(routes)
 	t.Cleanup(server.Close)
 	file, err := config.Parse(fmt.Appendf(nil,
-		"streams: [{name: team, deadline: 2m}]\nstages: [{name: a, handler_url: %q, protocol: document, %s}]", server.URL, settings))
+		"streams: [{name: team, %s}]\nstages: [{name: a, handler_url: %q, protocol: document, %s}]", streamSettings, server.URL, settings))
 	require.NoError(t, err)
 	options, err := localcluster.NewFileOptions(file, 1)
 	require.NoError(t, err)
@@ -119,6 +125,26 @@ func TestPauseOfAWorkerBeyondTheTimeoutUsesNoAttempt(t *testing.T) {
 	require.NoError(t, paused.Resume())
 	answer, err := c.sdk.Get(t.Context(), client.Request{Stream: "team", Key: "paused"})
 	require.NoError(t, err, answer.Error)
+}
+
+func TestRequestThatExpiresDuringAPauseOfItsWorkerIsNotStarted(t *testing.T) {
+	t.Parallel()
+	var callCount atomic.Int32
+	c := startDocumentStream(t, "deadline: 2s, fail_late: true, reserved_rate: 10", "effect: at_most_once", func(_ http.ResponseWriter, request *http.Request) {
+		if body, _ := io.ReadAll(request.Body); string(body) == "late" {
+			callCount.Add(1)
+		}
+	})
+	testwait.Until(t, "the worker serves", func() bool { return c.submit(t, client.Request{Stream: "team"}).Status == client.StatusSucceeded })
+	paused := c.ListNodes(localcluster.RoleWorker)[0]
+	require.NoError(t, paused.Pause())
+	c.submit(t, client.Request{Stream: "team", Key: "late", Payload: []byte("late"), NoWait: true})
+	time.Sleep(2500 * time.Millisecond)
+	expectedCallCount := callCount.Load()
+	require.NoError(t, paused.Resume())
+	answer, _ := c.sdk.Get(t.Context(), client.Request{Stream: "team", Key: "late"})
+	require.Contains(t, []client.Status{client.StatusFailed, client.StatusSucceeded}, answer.Status)
+	require.Equal(t, expectedCallCount, callCount.Load(), "the handler was called after the deadline")
 }
 
 func TestStageThatMovesToTheFrontIsSentTheOutputsOfAcceptedRequests(t *testing.T) {

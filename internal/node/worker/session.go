@@ -92,6 +92,10 @@ func (s *session) serveLink(_ context.Context, address string, link *transport.L
 				s.cancelIdleCheck()
 			}
 			s.core.HandleMessage(time.Since(s.startTime), link, &message)
+			if message.Batch != nil && s.pauses.observeBatch(message.Batch) {
+				// Only the dispatcher knows the age of the batch. It fails the expired items, and sends the others again.
+				s.core.HandleMessage(time.Since(s.startTime), link, &wire.ToWorker{RevokeBatch: message.Batch.Id})
+			}
 		})
 	}
 }
