@@ -5,6 +5,18 @@
   and 95 of 100 other requests were refused. An item error with both `ErrUnavailable` and `ErrNotStarted` does the same.
   With either one alone as the item's error, only that document fails.
 - **Cause:** the worker believes the handler. It leaves for 1 s and returns the batch, which uses no attempt, so the next worker gets the document at once.
-- **Fix:** none was implemented. Charging attempts would fail accepted requests during a real outage of a handler without `CheckReadiness`,
-  which `ErrUnavailable` promises not to do. Left to try: isolate a request that is returned repeatedly, and postpone it with a growing delay, without an attempt.
+- **Fix:** none was kept. Charging attempts would fail accepted requests during a real outage of a handler without `CheckReadiness`,
+  which `ErrUnavailable` promises not to do.
+- **Failed attempt:** the dispatcher counted how often a worker that had left returned a request. From the second time it isolated the batch's requests,
+  and left one that ran alone to its leader, whose delay doubles up to 10 s. No attempt was charged. One run each, with two workers:
+
+  | Case | Without it | With it |
+  |---|---|---|
+  | One such document: other requests refused, of 100 | 98 | 2 |
+  | Ten such documents: other requests refused, of 100 | not run | 85 |
+  | The handler recovers after 16 s; a `fail_late` request has a deadline of 19 s | succeeds 0.6 s after the recovery | `deadline_exceeded` |
+
+  It was dropped because it fails requests after an ordinary outage, in order to limit a handler's misuse, and does little against several documents.
+  The document still got no outcome: without other traffic, the dispatcher cannot tell it from an outage.
+- **Left to try:** postpone a request only if other requests have succeeded at the stage between its returns.
 - **Test:** `known/unavailable_document_stops_stage.py`, expected to fail.
