@@ -8,7 +8,7 @@
 
 **Rejected.** A fixed connect timeout, because a client does not know the retention.
 
-**Cost.** The gateway counts a TLS handshake too, so a resend on a new TLS connection appears older by that time.
+**Regression.** A TLS handshake counted twice: [WD1](bug-WD1-tls-resend-fails-before-deadline.md).
 
 **Limit.** Other HTTP clients must do the same or limit their connect timeout, as docs/api.md says.
 

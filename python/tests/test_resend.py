@@ -4,10 +4,13 @@ import asyncio
 import io
 import json
 import socket
+import ssl
+import subprocess
 import threading
 import time
 from collections.abc import Callable, Iterator
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
+from pathlib import Path
 from typing import Any
 from urllib.parse import parse_qs, urlsplit
 
@@ -126,6 +129,34 @@ def test_elapsed_time_of_a_resend_includes_its_connect(
     gateway.steps = [DISCONNECT, create_outcome()]
     answer = submit(gateway.url, payload=bytes(size_bytes))
     assert 400 <= float(gateway.requests[1][2]["elapsed_ms"][0]) <= answer.elapsed_s * 1000
+
+
+@pytest.mark.parametrize("size_bytes", [1, 2 << 20])
+def test_elapsed_time_of_a_resend_excludes_its_tls_handshake(
+    gateway: ScriptedGateway,
+    submit: Submit,
+    monkeypatch: pytest.MonkeyPatch,
+    tmp_path: Path,
+    size_bytes: int,
+) -> None:
+    def accept_after_delay() -> tuple[socket.socket, Any]:
+        sock, address = gateway.socket.accept()
+        sock.recv(1, socket.MSG_PEEK)  # the handshake has started
+        time.sleep(0.2)
+        return context.wrap_socket(sock, server_side=True), address
+
+    command = "openssl req -x509 -newkey rsa:2048 -nodes -keyout key.pem -out ca.pem"
+    command += " -subj /CN=gateway -addext subjectAltName=IP:127.0.0.1"
+    subprocess.run(command.split(), cwd=tmp_path, check=True, capture_output=True)
+    context = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
+    context.load_cert_chain(tmp_path / "ca.pem", tmp_path / "key.pem")
+    monkeypatch.setenv("SSL_CERT_FILE", str(tmp_path / "ca.pem"))
+    monkeypatch.setattr(gateway, "get_request", accept_after_delay)
+    gateway.steps = [create_outcome()]
+    url = gateway.url.replace("http:", "https:")
+    answer = submit(url, payload=bytes(size_bytes), key="k", started_at=time.monotonic())
+    assert answer.status == "succeeded"
+    assert float(gateway.requests[-1][2]["elapsed_ms"][0]) <= answer.elapsed_s * 1000 - 200
 
 
 @pytest.mark.parametrize("later_step", [OVERLOADED, REVOKED])

@@ -13,6 +13,7 @@ from yarl import URL
 from vireo._answer import Answer, RequestError
 from vireo._call import Call, Gateways, GetOptions, SubmitOptions, add_connect_time, add_key
 from vireo._config import Config
+from vireo._handshake import measure_connect_time
 from vireo._payload import LargePayload, Payload
 
 
@@ -109,7 +110,9 @@ class _TimedConnector(aiohttp.TCPConnector):
     ) -> aiohttp.connector.Connection:
         started_at = time.monotonic()
         connection = await super().connect(req, *arguments, **options)
-        url = add_connect_time(req.method, str(req.url), time.monotonic() - started_at)
+        ssl_object = connection.transport and connection.transport.get_extra_info("ssl_object")
+        connect_s = measure_connect_time(started_at, ssl_object)
+        url = add_connect_time(req.method, str(req.url), connect_s)
         req.url = URL(url, encoded=True)
         return connection
 

@@ -11,6 +11,8 @@ from urllib.parse import urlsplit
 
 import msgspec
 
+from vireo._handshake import TimedSSLObject, TimedSSLSocket
+
 
 class _Manifest(msgspec.Struct):
     url: str
@@ -60,7 +62,9 @@ class Config:
 
     def create_ssl_context(self) -> ssl.SSLContext:
         """Return the context that verifies the gateways."""
-        return ssl.create_default_context(cafile=self.ca_file)
+        context = ssl.create_default_context(cafile=self.ca_file)
+        context.sslsocket_class, context.sslobject_class = TimedSSLSocket, TimedSSLObject
+        return context
 
 
 def is_loopback(host: str) -> bool:

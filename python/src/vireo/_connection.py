@@ -6,6 +6,7 @@ from typing import Any
 from urllib3.connection import HTTPConnection, HTTPSConnection
 
 from vireo._call import add_connect_time
+from vireo._handshake import measure_connect_time
 
 
 class TimedConnection(HTTPConnection):
@@ -16,7 +17,7 @@ class TimedConnection(HTTPConnection):
     def connect(self) -> None:
         started_at = time.monotonic()
         super().connect()
-        self._connect_s = time.monotonic() - started_at
+        self._connect_s = measure_connect_time(started_at, self.sock)
 
     def putrequest(self, method: str, url: str, *arguments: Any, **options: Any) -> None:
         if self.is_closed:  # without TLS, urllib3 connects only after it has formatted the request

@@ -11,6 +11,7 @@ from urllib.parse import urlsplit
 
 from vireo._answer import Answer
 from vireo._call import Attempt, Call, add_connect_time
+from vireo._handshake import measure_connect_time
 from vireo._payload import LargePayload
 
 
@@ -28,7 +29,8 @@ def send_upload(
     try:
         connection.connect()
         is_connected = True
-        target = add_connect_time(attempt.method, attempt.target, time.monotonic() - started_at)
+        connect_s = measure_connect_time(started_at, connection.sock)
+        target = add_connect_time(attempt.method, attempt.target, connect_s)
         connection.putrequest(attempt.method, target)
         for name, text in attempt.headers.items():
             connection.putheader(name, text.encode())
