@@ -1,6 +1,7 @@
 package cell
 
 import (
+	"cmp"
 	"slices"
 	"sort"
 	"time"
@@ -76,6 +77,14 @@ func (a *diskAccount) computeFreeBytes(spaces replica.DiskSpaces, proposedBytes,
 	return freeBytes
 }
 
+// limitMarginBytes caps leaderMarginBytes at the margin of a majority, whose smaller disks may never have more free space.
+func limitMarginBytes(spaces replica.DiskSpaces, leaderMarginBytes int64) int64 {
+	if len(spaces.Active) == 0 {
+		return leaderMarginBytes
+	}
+	return min(leaderMarginBytes, findLowerMedian(spaces.Active, func(space *logpb.DiskSpace) int64 { return cmp.Or(space.MarginBytes, leaderMarginBytes) }))
+}
+
 // computeMinCapacityBytes returns the capacity above which a member's disk limits the outputs.
 func computeMinCapacityBytes(spaces replica.DiskSpaces, marginBytes int64) int64 {
 	return findLowerMedian(spaces.Active, (*logpb.DiskSpace).GetCapacityBytes) - marginBytes
@@ -113,7 +122,7 @@ func (l *leader) claimParkingSpace(change *wire.SinkChange) bool {
 	if len(change.Parked) == 0 {
 		return true
 	}
-	marginBytes := l.node.ledger.GetDiskMarginBytes()
+	marginBytes := limitMarginBytes(l.node.log.ListDiskSpaces(), l.node.ledger.GetDiskMarginBytes())
 	if pb.IsParkedFeed(change.Stream) || change.Parked[0].Offset < l.node.ledger.GetFeedStatus(change.Stream).ExpiredOffset {
 		marginBytes /= 2
 	} else {
@@ -122,6 +131,9 @@ func (l *leader) claimParkingSpace(change *wire.SinkChange) bool {
 	return l.core.ClaimLogSpace(change.SizeVT(), marginBytes)
 }
 
+// isStorageFull reports whether the cell refuses new requests as storage_full.
+func (l *leader) isStorageFull() bool { return l.disk.isFull || l.node.log.IsStorageFull() }
+
 // updateDiskBudget requires that all records of the core are in proposals.
 func (l *leader) updateDiskBudget() {
 	account, spaces := &l.disk, l.node.log.ListDiskSpaces()
@@ -129,7 +141,7 @@ func (l *leader) updateDiskBudget() {
 		return
 	}
 	account.updateAt = l.now + diskUpdateInterval
-	marginBytes := l.node.ledger.GetDiskMarginBytes()
+	marginBytes := limitMarginBytes(spaces, l.node.ledger.GetDiskMarginBytes())
 	freeBytes := account.computeFreeBytes(spaces, l.proposals.totalBytes, marginBytes)
 	account.isFull = isComparableDiskFull(spaces, marginBytes, l.node.ledger.GetBacklogBytes())
 	l.core.SetDiskSpace(freeBytes, marginBytes)

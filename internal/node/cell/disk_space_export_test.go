@@ -16,3 +16,9 @@ func (n *Node) CommitSinkChange(change *wire.SinkChange, marginShare float64) er
 	_, err := (&feedService{node: n}).commitChanges(l.ctx, ledger.EffectFeed, change)
 	return err
 }
+
+// SetComparableDiskFull overrides the leader's result of isComparableDiskFull.
+func (n *Node) SetComparableDiskFull() {
+	l := n.leader.Load()
+	l.post(func() { l.disk.updateAt, l.disk.isFull = dispatch.Never, true })
+}

@@ -67,3 +67,11 @@ func TestDiskThatLimitsTheOutputsAlsoEndsAdmission(t *testing.T) {
 		require.Equal(t, test.expected, isComparableDiskFull(spaces, marginBytes, test.backlogBytes), name)
 	}
 }
+
+func TestLeaderWithALargerDiskUsesTheMarginOfTheMajority(t *testing.T) {
+	for _, test := range []struct{ leaderBytes, followerBytes, expected int64 }{{256, 42, 42}, {42, 256, 42}, {256, 0, 256}} {
+		follower := &logpb.DiskSpace{MarginBytes: test.followerBytes}
+		spaces := replica.DiskSpaces{Active: []*logpb.DiskSpace{{MarginBytes: test.leaderBytes}, follower, follower}}
+		require.Equal(t, test.expected, limitMarginBytes(spaces, test.leaderBytes), "%+v", test)
+	}
+}

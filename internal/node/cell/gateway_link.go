@@ -114,8 +114,7 @@ func (l *leader) lookUpKeysInMemory(batch *submissionBatch) (isComplete bool) {
 }
 
 func (l *leader) grantCredit(gateway *peer, demand *wire.Demand) {
-	isFull := l.disk.isFull || l.node.log.IsStorageFull()
-	state := admission.State{CommitDelay: l.proposals.getCommitDelay(l.now), StorageFull: isFull, MemoryBytes: l.node.memoryLimitBytes}
+	state := admission.State{CommitDelay: l.proposals.getCommitDelay(l.now), StorageFull: l.isStorageFull(), MemoryBytes: l.node.memoryLimitBytes}
 	l.send(gateway, &wire.ToGateway{
 		Grant: l.core.GrantCredit(l.now, gateway.id, demand, state), LogClockUs: (l.now + l.clockOffset).Microseconds(),
 		CommittedIndex: l.node.ledger.StoredIndex(), ExpiredCellCount: l.movedKeys.Load().GetExpiredCellCount(), IsStoreInUse: l.core.IsStoreInUse,

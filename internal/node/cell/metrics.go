@@ -49,12 +49,12 @@ func (c collector) Collect(metrics chan<- prometheus.Metric) {
 	cell.writeGauge("vireo_raft_commit_index", "The highest log index known to be committed.", float64(raft.CommitIndex))
 	cell.writeGauge("vireo_raft_applied_index", "The highest log index that the node has applied.", float64(raft.AppliedIndex))
 	cell.withLabel("state", string(raft.State)).writeGauge("vireo_raft_state", "1 for the node's current Raft state.", 1)
-	cell.writeGauge("vireo_storage_full", "1 if the node's disk or memory is too full for new requests.", toGaugeValue(n.ledger.IsStorageFull()))
 	cell.writeGauge("vireo_index_memory_ratio", "The memory of the retained outcomes' index over its limit.", n.ledger.GetIndexMemoryRatio())
 
 	ctx, cancel := context.WithTimeout(context.Background(), scrapeTimeout)
 	defer cancel()
 	sample, err := callLeader(ctx, n, func(l *leader, finish func(leaderSample, error)) { finish(l.takeSample(), nil) })
+	cell.writeGauge("vireo_storage_full", "1 if the node's disk or memory is too full for new requests, or if it leads a cell that refuses them as storage_full.", toGaugeValue(n.ledger.IsStorageFull() || sample.isStorageFull))
 	cell.writeGauge("vireo_leader", "1 if the node leads its cell.", toGaugeValue(err == nil))
 	if err != nil {
 		return
@@ -102,12 +102,13 @@ type leaderSample struct {
 	stages                 []*pb.Stage
 	commitDelay            time.Duration
 	resentCount, moveCount uint64
+	isStorageFull          bool
 }
 
 func (l *leader) takeSample() leaderSample {
 	sample := leaderSample{
 		status: l.buildStatus(), totals: l.timeline.CopyTotals(len(l.chain.Streams), len(l.chain.Stages)), stages: l.chain.Stages,
-		commitDelay: l.proposals.getCommitDelay(l.now), resentCount: l.core.CountResentRequests(), moveCount: l.moveCount,
+		commitDelay: l.proposals.getCommitDelay(l.now), resentCount: l.core.CountResentRequests(), moveCount: l.moveCount, isStorageFull: l.isStorageFull(),
 	}
 	if !l.core.IsCoordinator() {
 		sample.status.Stages = nil

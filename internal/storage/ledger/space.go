@@ -80,7 +80,7 @@ func (e *engine) measureDiskSpace() {
 	e.progress.diskMarginBytes.Store(computeMarginBytes(usage))
 	e.progress.diskSpace.Store(&logpb.DiskSpace{
 		Index: stored.index, FreeBytes: int64(usage.AvailBytes) - stateBytes - memoryBytes, ReclaimableBytes: memoryBytes,
-		CapacityBytes: int64(usage.AvailBytes) + e.measureFileBytes(usage),
+		CapacityBytes: int64(usage.AvailBytes) + e.measureFileBytes(usage), MarginBytes: computeMarginBytes(usage),
 	})
 }
 

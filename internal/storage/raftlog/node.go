@@ -279,6 +279,7 @@ func (n *Node) measureHealth(roundTrips map[string]time.Duration) replica.Health
 			logBytes := n.storage.Log.CountBytes()
 			health.DiskSpace = &logpb.DiskSpace{
 				Index: space.Index, FreeBytes: space.FreeBytes, ReclaimableBytes: space.ReclaimableBytes + logBytes, CapacityBytes: space.CapacityBytes + logBytes,
+				MarginBytes: space.MarginBytes,
 			}
 		}
 	}

@@ -992,6 +992,8 @@ type DiskSpace struct {
 	ReclaimableBytes int64 `protobuf:"varint,3,opt,name=reclaimable_bytes,json=reclaimableBytes,proto3" json:"reclaimable_bytes,omitempty"`
 	// The available bytes, plus the size of the node's log and of the state machine's files.
 	CapacityBytes int64 `protobuf:"varint,4,opt,name=capacity_bytes,json=capacityBytes,proto3" json:"capacity_bytes,omitempty"`
+	// The free space that the node keeps for compactions, or 0 if it does not report that.
+	MarginBytes   int64 `protobuf:"varint,5,opt,name=margin_bytes,json=marginBytes,proto3" json:"margin_bytes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1050,6 +1052,13 @@ func (x *DiskSpace) GetReclaimableBytes() int64 {
 func (x *DiskSpace) GetCapacityBytes() int64 {
 	if x != nil {
 		return x.CapacityBytes
+	}
+	return 0
+}
+
+func (x *DiskSpace) GetMarginBytes() int64 {
+	if x != nil {
+		return x.MarginBytes
 	}
 	return 0
 }
@@ -1548,13 +1557,14 @@ const file_internal_storage_raftlog_logpb_log_proto_rawDesc = "" +
 	"stealRatio\x12/\n" +
 	"\x14quorum_round_trip_ms\x18\x06 \x01(\x02R\x11quorumRoundTripMs\x127\n" +
 	"\n" +
-	"disk_space\x18\b \x01(\v2\x18.vireo.raftlog.DiskSpaceR\tdiskSpaceJ\x04\b\a\x10\b\"\x94\x01\n" +
+	"disk_space\x18\b \x01(\v2\x18.vireo.raftlog.DiskSpaceR\tdiskSpaceJ\x04\b\a\x10\b\"\xb7\x01\n" +
 	"\tDiskSpace\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x1d\n" +
 	"\n" +
 	"free_bytes\x18\x02 \x01(\x12R\tfreeBytes\x12+\n" +
 	"\x11reclaimable_bytes\x18\x03 \x01(\x03R\x10reclaimableBytes\x12%\n" +
-	"\x0ecapacity_bytes\x18\x04 \x01(\x03R\rcapacityBytes\"\x91\x03\n" +
+	"\x0ecapacity_bytes\x18\x04 \x01(\x03R\rcapacityBytes\x12!\n" +
+	"\fmargin_bytes\x18\x05 \x01(\x03R\vmarginBytes\"\x91\x03\n" +
 	"\x06Report\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x04R\x02id\x12\x1f\n" +

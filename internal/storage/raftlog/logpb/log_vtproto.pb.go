@@ -880,6 +880,11 @@ func (m *DiskSpace) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.MarginBytes != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MarginBytes))
+		i--
+		dAtA[i] = 0x28
+	}
 	if m.CapacityBytes != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CapacityBytes))
 		i--
@@ -1631,6 +1636,9 @@ func (m *DiskSpace) SizeVT() (n int) {
 	}
 	if m.CapacityBytes != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.CapacityBytes))
+	}
+	if m.MarginBytes != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.MarginBytes))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3988,6 +3996,25 @@ func (m *DiskSpace) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.CapacityBytes |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MarginBytes", wireType)
+			}
+			m.MarginBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MarginBytes |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
