@@ -328,3 +328,21 @@ func TestDownloadsCountTowardTheFirstHalfOfTheTimeout(t *testing.T) {
 	f.send(0, message)
 	require.Equal(t, []wire.ItemStatus{succeeded, wire.ItemStatus_ITEM_STATUS_UNSTARTED}, f.expectResult(0, 2).Statuses)
 }
+
+func TestShorterContextLimitsTheStartsOfAnAtMostOnceBatch(t *testing.T) {
+	perItem := stage.PerItem(1, func(ctx context.Context, _ stage.Item) stage.Result {
+		deadline, _ := ctx.Deadline()
+		time.Sleep(time.Until(deadline) - 2*time.Second)
+		return stage.Result{}
+	})
+	handler := stage.HandlerFunc(func(ctx context.Context, items []stage.Item) ([]stage.Result, error) {
+		ctx, cancel := context.WithTimeout(ctx, 6*time.Second)
+		defer cancel()
+		return perItem.HandleBatch(ctx, items)
+	})
+	f, message := startWithPayloadObject(t, handler, func(response http.ResponseWriter, content []byte) { _, _ = response.Write(content) })
+	message.Batch.TimeoutUs = time.Minute.Microseconds()
+	message.Batch.AddItem(newBatch(1, 3, "small").Batch.Accepts[0], nil, 0, 1)
+	f.send(0, message)
+	require.Equal(t, []wire.ItemStatus{succeeded, wire.ItemStatus_ITEM_STATUS_UNSTARTED}, f.expectResult(0, 2).Statuses)
+}
