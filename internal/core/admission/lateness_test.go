@@ -184,6 +184,8 @@ func TestSlowDocumentsLimitTheirStreamWithOrWithoutAQueue(t *testing.T) {
 func TestLateResendsLimitNoStream(t *testing.T) {
 	require.False(t, IsDelayed(&wire.Submission{DeadlineUs: 500_000, RemainingUs: 400_000}))
 	require.True(t, IsDelayed(&wire.Submission{DeadlineUs: 500_000, RemainingUs: -1e6}))
+	require.True(t, IsDelayed(&wire.Submission{DeadlineUs: 500_000, RemainingUs: 50_000, IsResend: true}))
+	require.False(t, IsDelayed(&wire.Submission{DeadlineUs: 500_000, RemainingUs: 400_000, IsResend: true}))
 	c, rates := newTightCell()
 	for range 500 {
 		c.run(DemandInterval, rates)

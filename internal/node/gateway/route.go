@@ -237,7 +237,7 @@ func (r *route) releaseLookupSlotLocked(c *call) {
 }
 
 func (r *route) sendLocked(c *call, now time.Duration) {
-	submission := &wire.Submission{Tag: c.tag, Request: c.request, WaitForOutcome: c.waitForOutcome}
+	submission := &wire.Submission{Tag: c.tag, Request: c.request, WaitForOutcome: c.waitForOutcome, IsResend: c.isResend}
 	switch {
 	case c.request == nil:
 		if submission.Mode, submission.RequestId = wire.SubmissionMode_SUBMISSION_MODE_GET, c.acceptedID; c.isCancel {

@@ -81,3 +81,10 @@ func TestRejectedLoginIsTransientWhileAStandbyAccepts(t *testing.T) {
 	_, err = openTable(t.Context(), fenced.url, "vireo_effects", 1)
 	require.False(t, isTransient(err), "openTable returned %v, expected a permanent error", err)
 }
+
+func TestPrimaryIsUsedIfTheURLPrefersAStandby(t *testing.T) {
+	t.Parallel()
+	table, err := openTable(t.Context(), startDatabase(t).url+"&target_session_attrs=prefer-standby", "vireo_effects", 1)
+	require.NoError(t, err)
+	table.close()
+}

@@ -146,10 +146,11 @@ func parseDatabaseURL(databaseURL string) (*pgxpool.Config, error) {
 	}
 	if validate := first.ValidateConnect; validate != nil {
 		first.ValidateConnect = func(ctx context.Context, connection *pgconn.PgConn) error {
-			if err := validate(ctx, connection); err != nil {
-				return fmt.Errorf("%w: %w", errNotPrimary, err)
+			err := validate(ctx, connection)
+			if _, isFallback := errors.AsType[*pgconn.NotPreferredError](err); err == nil || isFallback { // pgx does not unwrap that error
+				return err
 			}
-			return nil
+			return fmt.Errorf("%w: %w", errNotPrimary, err)
 		}
 	}
 	return config, nil

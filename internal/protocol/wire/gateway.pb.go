@@ -340,7 +340,9 @@ type Submission struct {
 	// vireo.v1.Call.request_id. In a SUBMISSION_MODE_GET it marks a call that has had its accept, and needs no quorum for another.
 	RequestId *vireov1.RequestID `protobuf:"bytes,9,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
 	// Replaces the content of request in a SUBMISSION_MODE_RESEND_LOOKUP to a previous owner of the key.
-	ContentHash   []byte `protobuf:"bytes,15,opt,name=content_hash,json=contentHash,proto3" json:"content_hash,omitempty"`
+	ContentHash []byte `protobuf:"bytes,15,opt,name=content_hash,json=contentHash,proto3" json:"content_hash,omitempty"`
+	// The client has marked this attempt as a resend.
+	IsResend      bool `protobuf:"varint,16,opt,name=is_resend,json=isResend,proto3" json:"is_resend,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -457,6 +459,13 @@ func (x *Submission) GetContentHash() []byte {
 		return x.ContentHash
 	}
 	return nil
+}
+
+func (x *Submission) GetIsResend() bool {
+	if x != nil {
+		return x.IsResend
+	}
+	return false
 }
 
 // ToGateway may set several fields.
@@ -720,7 +729,7 @@ const file_internal_protocol_wire_gateway_proto_rawDesc = "" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04cell\x18\x02 \x01(\rR\x04cell\x12\x1d\n" +
 	"\n" +
-	"cell_count\x18\x03 \x01(\rR\tcellCount\"\xe8\x03\n" +
+	"cell_count\x18\x03 \x01(\rR\tcellCount\"\x85\x04\n" +
 	"\n" +
 	"Submission\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x12+\n" +
@@ -738,7 +747,8 @@ const file_internal_protocol_wire_gateway_proto_rawDesc = "" +
 	"max_age_us\x18\b \x01(\x03R\bmaxAgeUs\x122\n" +
 	"\n" +
 	"request_id\x18\t \x01(\v2\x13.vireo.v1.RequestIDR\trequestId\x12!\n" +
-	"\fcontent_hash\x18\x0f \x01(\fR\vcontentHash\"\x9d\x03\n" +
+	"\fcontent_hash\x18\x0f \x01(\fR\vcontentHash\x12\x1b\n" +
+	"\tis_resend\x18\x10 \x01(\bR\bisResend\"\x9d\x03\n" +
 	"\tToGateway\x126\n" +
 	"\n" +
 	"leadership\x18\x01 \x01(\v2\x16.vireo.wire.LeadershipR\n" +
