@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/jackc/pgx/v5"
 	"github.com/stretchr/testify/require"
 
 	"example.com/vireo/internal/sys/testwait"
@@ -47,6 +48,14 @@ func TestSecondHostIsUsedWhileTheFirstIsSilent(t *testing.T) {
 	table.close()
 }
 
+func (d *database) restartAsStandby() {
+	var dataDirectory string
+	require.NoError(d.t, d.run("SHOW data_directory", &dataDirectory))
+	d.crash()
+	require.NoError(d.t, os.WriteFile(filepath.Join(dataDirectory, "standby.signal"), nil, 0o644))
+	d.start()
+}
+
 func TestSecondHostIsUsedOnceTheFirstIsAStandby(t *testing.T) {
 	t.Parallel()
 	first, second := startDatabase(t), startDatabase(t)
@@ -55,11 +64,7 @@ func TestSecondHostIsUsedOnceTheFirstIsAStandby(t *testing.T) {
 	require.NoError(t, err)
 	defer table.close()
 
-	var dataDirectory string
-	require.NoError(t, first.run("SHOW data_directory", &dataDirectory))
-	first.crash()
-	require.NoError(t, os.WriteFile(filepath.Join(dataDirectory, "standby.signal"), nil, 0o644))
-	first.start()
+	first.restartAsStandby()
 	testwait.Until(t, "a transaction commits", func() bool {
 		_, err := table.loadOffset(t.Context(), position{})
 		require.True(t, err == nil || isTransient(err), "loadOffset returned %v, expected a transient error", err)
@@ -87,4 +92,30 @@ func TestPrimaryIsUsedIfTheURLPrefersAStandby(t *testing.T) {
 	table, err := openTable(t.Context(), startDatabase(t).url+"&target_session_attrs=prefer-standby", "vireo_effects", 1)
 	require.NoError(t, err)
 	table.close()
+}
+
+func TestRunningStandbyIsPassedOver(t *testing.T) {
+	t.Parallel()
+	standby, primary := startDatabase(t), startDatabase(t)
+	standby.restartAsStandby()
+
+	t.Run("the URL prefers a standby", func(t *testing.T) {
+		table, err := openTable(t.Context(), standby.url+","+primary.directory+"&target_session_attrs=prefer-standby", "vireo_effects", 1)
+		require.NoError(t, err)
+		table.close()
+	})
+	t.Run("one name has the addresses of both", func(t *testing.T) {
+		config, err := parseDatabaseURL("postgres://vireo@database.invalid:5432/postgres?sslmode=disable")
+		require.NoError(t, err)
+		servers := map[string]*database{"127.0.0.1:5432": standby, "127.0.0.2:5432": primary}
+		config.ConnConfig.LookupFunc = func(context.Context, string) ([]string, error) { return []string{"127.0.0.1", "127.0.0.2"}, nil }
+		config.ConnConfig.DialFunc = func(ctx context.Context, _, address string) (net.Conn, error) {
+			return new(net.Dialer).DialContext(ctx, "unix", filepath.Join(servers[address].directory, ".s.PGSQL.5432"))
+		}
+		connection, err := pgx.ConnectConfig(t.Context(), config.ConnConfig)
+		require.NoError(t, err)
+		defer connection.Close(t.Context())
+		_, err = connection.Exec(t.Context(), "CREATE TABLE written ()")
+		require.NoError(t, err)
+	})
 }

@@ -139,21 +139,21 @@ func parseDatabaseURL(databaseURL string) (*pgxpool.Config, error) {
 		}
 	}
 	first.Host, first.Port, first.TLSConfig, first.Fallbacks = attempts[0].Host, attempts[0].Port, attempts[0].TLSConfig, attempts[1:]
-	isOtherServer := func(other *pgconn.FallbackConfig) bool { return other.Host != first.Host || other.Port != first.Port }
-	if first.ValidateConnect == nil && slices.ContainsFunc(attempts, isOtherServer) {
-		// Otherwise every connection goes to the first host that answers, even if that is a standby.
-		first.ValidateConnect = pgconn.ValidateConnectTargetSessionAttrsReadWrite
-	}
-	if validate := first.ValidateConnect; validate != nil {
-		first.ValidateConnect = func(ctx context.Context, connection *pgconn.PgConn) error {
-			err := validate(ctx, connection)
-			if _, isFallback := errors.AsType[*pgconn.NotPreferredError](err); err == nil || isFallback { // pgx does not unwrap that error
-				return err
-			}
-			return fmt.Errorf("%w: %w", errNotPrimary, err)
-		}
-	}
+	first.ValidateConnect = checkWritable // replaces target_session_attrs, since no other server is of use
 	return config, nil
+}
+
+// checkWritable makes pgx try the next host or address after a standby. It asks inside a transaction,
+// because a pooler may send a single read-only statement to a standby, and transactions to the primary.
+func checkWritable(ctx context.Context, connection *pgconn.PgConn) error {
+	results, err := connection.Exec(ctx, "BEGIN; SHOW transaction_read_only; COMMIT").ReadAll()
+	if err != nil {
+		return fmt.Errorf("%w: %w", errNotPrimary, err)
+	}
+	if string(results[1].Rows[0][0]) == "on" {
+		return fmt.Errorf("%w: %w", errNotPrimary, pgconn.ErrReadOnlyConnection)
+	}
+	return nil
 }
 
 func isRemote(attempt *pgconn.FallbackConfig) bool {
