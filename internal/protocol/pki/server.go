@@ -2,8 +2,10 @@ package pki
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/tls"
+	"crypto/x509"
 	"encoding/pem"
 	"errors"
 	"fmt"
@@ -61,11 +63,17 @@ func (c *ServerCertificate) reload() (hasChanged bool, err error) {
 		return false, err
 	}
 	if now := time.Now(); c.Get() != nil {
-		if leaf := certificate.Leaf; now.Before(leaf.NotBefore) || now.After(leaf.NotAfter) {
-			if now.Before(leaf.NotBefore) {
+		checked := certificate.Leaf
+		// Clients may have their own copy of the issuer, so one that is already invalid must not block the renewal of a leaf.
+		if isValidAt(checked, now) && findInvalidIssuer(c.Get(), now) == nil {
+			checked = cmp.Or(findInvalidIssuer(&certificate, now), checked)
+		}
+		if !isValidAt(checked, now) {
+			if now.Before(checked.NotBefore) {
 				c.content = nil // the next reload may succeed
 			}
-			return false, fmt.Errorf("the new certificate is valid only from %s to %s", leaf.NotBefore.Format(time.RFC3339), leaf.NotAfter.Format(time.RFC3339))
+			return false, fmt.Errorf("the new certificate %q is valid only from %s to %s",
+				checked.Subject, checked.NotBefore.Format(time.RFC3339), checked.NotAfter.Format(time.RFC3339))
 		}
 		if hasDamagedBlock(content) {
 			return false, errors.New("the file has an incomplete or damaged PEM block")
@@ -73,6 +81,24 @@ func (c *ServerCertificate) reload() (hasChanged bool, err error) {
 	}
 	c.current.Store(&certificate)
 	return true, nil
+}
+
+func isValidAt(certificate *x509.Certificate, now time.Time) bool {
+	return !now.Before(certificate.NotBefore) && !now.After(certificate.NotAfter)
+}
+
+// findInvalidIssuer returns nil unless chain has the leaf's issuer, and no copy of it that is valid at now.
+// It ignores the certificates above that, which a client may not need, such as the cross-signature of a root.
+func findInvalidIssuer(chain *tls.Certificate, now time.Time) (invalid *x509.Certificate) {
+	for _, der := range chain.Certificate[1:] {
+		if issuer, err := x509.ParseCertificate(der); err == nil && bytes.Equal(issuer.RawSubject, chain.Leaf.RawIssuer) {
+			if isValidAt(issuer, now) {
+				return nil
+			}
+			invalid = issuer
+		}
+	}
+	return invalid
 }
 
 // hasDamagedBlock finds what tls.X509KeyPair skips, such as the start of an intermediate certificate.
