@@ -8,5 +8,6 @@
 - **Rejected:** That limit for an item that runs alone, which would fail a document with a long download and a fast handler. Extending the timeout by the download
   was [tried and reverted](bug-CC4-slow-download-in-doubt.md).
 - **Cost:** The downloads of the returned items are repeated.
-- **Open:** A lone item gets whatever its own download leaves (`storage/lone_item_starts_after_slow_download.py`). Python's `per_item`, and the other effect modes, halve the time after the downloads. Those modes retry such an item.
+- **Open:** A lone item gets whatever its own download leaves (`storage/lone_item_starts_after_slow_download.py`). The other effect modes halve the time after the downloads, and retry such an item.
+  Declining a lone item and keeping its content was rejected untried: in a pool of three it can be declined three times before it returns, which uses attempts after its deadline.
 - **Tests:** `TestAtMostOnceBatchIsDeclinedIfItsDownloadsTakeHalfOfTheTimeout`, `TestDownloadsCountTowardTheFirstHalfOfTheTimeout`.

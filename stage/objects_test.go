@@ -20,6 +20,8 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	pb "example.com/vireo/api/vireov1"
+	"example.com/vireo/internal/node/httpstage"
+	"example.com/vireo/internal/ops/config"
 	"example.com/vireo/internal/protocol/objectname"
 	"example.com/vireo/internal/protocol/wire"
 	"example.com/vireo/internal/storage/objectstore"
@@ -327,6 +329,31 @@ func TestDownloadsCountTowardTheFirstHalfOfTheTimeout(t *testing.T) {
 	message.Batch.AddItem(newBatch(1, 3, "small").Batch.Accepts[0], nil, 0, 1)
 	f.send(0, message)
 	require.Equal(t, []wire.ItemStatus{succeeded, wire.ItemStatus_ITEM_STATUS_UNSTARTED}, f.expectResult(0, 2).Statuses)
+}
+
+func TestServiceIsToldWhatDownloadsHaveLeftOfTheFirstHalfOfTheTimeout(t *testing.T) {
+	const timeout, downloadTime = time.Hour, 200 * time.Millisecond
+	headers := make(chan string, 1)
+	service := httptest.NewServer(http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
+		headers <- request.Header.Get("Vireo-Start-Timeout-Ms")
+		_, _ = io.WriteString(response, `{"results": [{"output": ""}, {"output": ""}]}`)
+	}))
+	t.Cleanup(service.Close)
+	handler, err := httpstage.NewHandler(httpstage.Options{Service: config.Service{HandlerURL: service.URL}})
+	require.NoError(t, err)
+	t.Cleanup(handler.Close)
+	f, message := startWithPayloadObject(t, handler, func(response http.ResponseWriter, content []byte) {
+		time.Sleep(downloadTime)
+		_, _ = response.Write(content)
+	})
+	message.Batch.TimeoutUs = timeout.Microseconds()
+	message.Batch.AddItem(newBatch(1, 3, "small").Batch.Accepts[0], nil, 0, 1)
+	f.send(0, message)
+	require.Equal(t, []wire.ItemStatus{succeeded, succeeded}, f.expectResult(0, 2).Statuses)
+	startTimeout, err := time.ParseDuration(<-headers + "ms")
+	require.NoError(t, err)
+	require.Positive(t, startTimeout)
+	require.LessOrEqual(t, startTimeout, timeout/2-downloadTime)
 }
 
 func TestShorterContextLimitsTheStartsOfAnAtMostOnceBatch(t *testing.T) {
