@@ -145,7 +145,12 @@ func (r *replay) replayPage(ctx context.Context, parked *pb.FeedStatus, offset, 
 		}
 	}
 	if deliveredOffset > 0 {
-		_, err = r.feed.ParkedFeed(name).AcknowledgeSink(ctx, parked.ClusterId, name, deliveredOffset, r.rejections[:passedCount]...)
+		progress := &acknowledgement{
+			replay: r, feed: r.feed.ParkedFeed(name), status: parked, endOffset: deliveredOffset, rejections: r.rejections[:passedCount], onParked: func() {},
+		}
+		err = progress.run(ctx)
+		r.deliveredCount += progress.deliveredCount
+		r.remainingCount -= progress.deliveredCount
 		r.rejections = r.rejections[passedCount:]
 	}
 	return nextOffset, err

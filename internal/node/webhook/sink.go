@@ -251,13 +251,14 @@ func (r *cellReader) acknowledgeDeliveries(ctx context.Context, registered *pb.F
 		if offset == acknowledgedOffset {
 			continue
 		}
-		_, err = r.feed.AcknowledgeSink(ctx, registered.ClusterId, name, offset, rejections...)
+		progress := &acknowledgement{
+			replay: &replay{receiver: r.receiver, feed: r.feed}, feed: r.feed, status: registered, endOffset: offset, rejections: rejections,
+			onParked: func() { r.update(func() { r.lastParkedAt = time.Now() }) },
+		}
+		err = progress.run(ctx)
 		if err != nil {
 			return err
 		}
 		acknowledgedOffset = offset
-		if len(rejections) > 0 {
-			r.update(func() { r.lastParkedAt = time.Now() })
-		}
 	}
 }
