@@ -6,6 +6,6 @@
 
 **Fix.** The member ends the backup with an error once less than the margin is free and the links keep over a quarter of the margin.
 
-**Cost.** Such a backup fails. A snapshot for a follower keeps files in the same way, and is not ended, because the follower has no other way to rejoin.
+**Cost.** Such a backup fails. A snapshot for a follower keeps files in the same way; see [its entry](bug-OD3-transfer-fills-sender-disk.md).
 
 **Test.** `TestSnapshotMayNotKeepDeletedFilesOnAFullDisk`.

@@ -8,7 +8,7 @@
 
 **Fix.** `ledger.Open` removes it before it writes. Doing so before that call was rejected: without the lock, a second process on the same directory would delete the snapshots of the running one.
 
-**A snapshot for a member** keeps files too, but stopped no node in one run: three members, disks 80% used, a link of 16 Mbit/s, the first 60 s of the transfer. The cell refused most requests with `storage_full`, and a change of leader restarted the transfer once. This is unchanged: ending the transfer would leave the member no way to rejoin. Later rounds and five members were not tried.
+**A snapshot for a member** keeps files too, but stopped no node in one run: three members, disks 80% used, a link of 16 Mbit/s, the first 60 s of the transfer. The cell refused most requests with `storage_full`, and a change of leader restarted the transfer once. With five members it [stopped the leader](bug-OD3-transfer-fills-sender-disk.md).
 
 **Cost.** None.
 

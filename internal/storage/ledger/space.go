@@ -50,18 +50,29 @@ func (l *Ledger) GetBacklogBytes() int64 { return int64(l.progress.stored.Load()
 
 // CheckSnapshotSpace returns an error if the disk needs the space of the deleted files that the snapshot in directory keeps.
 func (l *Ledger) CheckSnapshotSpace(directory string) error {
-	marginBytes := l.GetDiskMarginBytes()
-	if l.GetDiskSpace().GetFreeBytes() >= marginBytes {
+	return l.checkDeletedBytes(directory, l.GetDiskMarginBytes()/4)
+}
+
+// CheckTransferSpace is CheckSnapshotSpace for a snapshot that a member needs. That may
+// keep up to the margin, since the leader still waits for a disk that is so much smaller.
+func (l *Ledger) CheckTransferSpace(directory string) error {
+	return l.checkDeletedBytes(directory, l.GetDiskMarginBytes())
+}
+
+func (l *Ledger) checkDeletedBytes(directory string, maxDeletedBytes int64) error {
+	if l.GetDiskSpace().GetFreeBytes() >= l.GetDiskMarginBytes() {
 		return nil
 	}
 	fs, deletedBytes := l.options.FS, int64(0)
 	files, err := snapshot.ListFiles(fs, directory)
 	for _, file := range files {
-		if _, err := fs.Stat(fs.PathJoin(l.directory, storeName, file.Path)); errors.Is(err, os.ErrNotExist) {
+		original := fs.PathJoin(l.directory, storeName, file.Path)
+		isReplaced := file.Path == stateFileName && !snapshot.IsHardLink(fs, original, fs.PathJoin(directory, file.Path))
+		if _, err := fs.Stat(original); isReplaced || errors.Is(err, os.ErrNotExist) {
 			deletedBytes += file.SizeBytes
 		}
 	}
-	if deletedBytes > marginBytes/4 {
+	if deletedBytes > maxDeletedBytes {
 		return fmt.Errorf("the disk is full, and the copy keeps %d MiB of deleted files", deletedBytes>>20)
 	}
 	return err

@@ -265,3 +265,26 @@ func TestSnapshotMayNotKeepDeletedFilesOnAFullDisk(t *testing.T) {
 	require.NoError(t, checkSpace(500_000))
 	require.ErrorContains(t, checkSpace(300_000), "deleted files")
 }
+
+func TestReplacedStateFileCountsAsKeptByASnapshot(t *testing.T) {
+	disk := diskUsageFS{vfs.Default, &atomic.Uint64{}}
+	disk.availableBytes.Store(50e9)
+	f := newFixture(t, disk.PathJoin(t.TempDir(), "ledger"), Options{FS: disk, Synchronous: true})
+	f.commit(&wire.LogEntry{Accepts: []*wire.Accept{{Id: &pb.RequestID{Term: 2}, Request: &pb.Request{Stream: "long", Payload: make([]byte, 200_000)}}}})
+	directory := disk.PathJoin(t.TempDir(), "snapshot")
+	_, err := f.Snapshot(directory)
+	require.NoError(t, err)
+	fillDisk := func(marginBytes int64) {
+		f.progress.diskSpace.Store(nil)
+		f.progress.diskMarginBytes.Store(marginBytes)
+	}
+	fillDisk(400_000)
+	require.NoError(t, f.CheckSnapshotSpace(directory))
+	f.finish("long", "result", "a")
+	require.NoError(t, f.Flush())
+	fillDisk(400_000)
+	require.ErrorContains(t, f.CheckSnapshotSpace(directory), "deleted files")
+	require.NoError(t, f.CheckTransferSpace(directory))
+	fillDisk(100_000)
+	require.ErrorContains(t, f.CheckTransferSpace(directory), "deleted files")
+}

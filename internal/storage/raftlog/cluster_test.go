@@ -115,6 +115,8 @@ func (m *listMachine) NewSnapshotVerifier(string, bool) snapshot.Verifier {
 	return func(context.Context, string) error { return nil }
 }
 
+func (m *listMachine) CheckTransferSpace(string) error { return nil }
+
 func (m *listMachine) Snapshot(directory string) (uint64, error) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()

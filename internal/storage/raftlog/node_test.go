@@ -170,7 +170,9 @@ func (d smallDisk) GetDiskUsage(string) (vfs.DiskUsage, error) {
 
 // startWithStaleMember returns a stopped member that needs a snapshot.
 func (c *testCluster) startWithStaleMember(t *testing.T) *testNode {
-	c.configure = useSmallLimits
+	if c.configure == nil {
+		c.configure = useSmallLimits
+	}
 	c.start(c.nodes...)
 	leader := c.waitUntilHealthy()
 	stale := c.listOthers(leader)[0]

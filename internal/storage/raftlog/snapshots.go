@@ -1,14 +1,17 @@
 package raftlog
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
 	"fmt"
 	"net"
 	"sync/atomic"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/sync/errgroup"
 	"golang.org/x/time/rate"
 
 	"example.com/vireo/internal/protocol/transport"
@@ -19,6 +22,9 @@ import (
 
 // snapshotBytesPerSecond leaves most of a disk and a 10 Gbit/s link to the log.
 const snapshotBytesPerSecond = 256 << 20
+
+// snapshotSpaceInterval is the time between two checks of the disk space that an outgoing snapshot keeps.
+const snapshotSpaceInterval = 20 * time.Millisecond
 
 // SnapshotRootName is the directory in Options.Directory that holds the snapshots in use.
 const SnapshotRootName = "snapshots"
@@ -100,16 +106,49 @@ func (n *Node) sendSnapshot(ctx context.Context, transfer *snapshotTransfer, roo
 		}
 		transfer.totalBytes.Add(round.SentBytes)
 		n.options.Logger.Info("sending a snapshot", "member", transfer.member.Name, "index", round.Index, "round", round.Number, "bytes", round.SentBytes)
-		if err := sender.sendRound(ctx, filesystem, header, round.Directory, n.options.StateMachine.NewSnapshotVerifier(round.Directory, true)); err != nil {
-			return 0, err
+		stopChecks := n.startSpaceChecks(ctx, transfer, round.Directory)
+		err = sender.sendRound(ctx, filesystem, header, round.Directory, n.options.StateMachine.NewSnapshotVerifier(round.Directory, true))
+		if err == nil && !round.HasSuccessor {
+			err = <-sender.replies
+		}
+		if spaceError := stopChecks(); err != nil {
+			return 0, cmp.Or(spaceError, err)
 		}
 		if !round.HasSuccessor {
-			if err := <-sender.replies; err != nil {
-				return 0, err
-			}
 			return round.Index, nil
 		}
 	}
+}
+
+// startSpaceChecks cancels transfer if the deleted files that directory keeps are about to fill the disk. stop returns that reason, or nil.
+func (n *Node) startSpaceChecks(ctx context.Context, transfer *snapshotTransfer, directory string) (stop func() error) {
+	ctx, cancel := context.WithCancel(ctx)
+	var checks errgroup.Group
+	checks.Go(func() error {
+		for ticks := time.Tick(snapshotSpaceInterval); ; {
+			select {
+			case <-ctx.Done():
+				return nil
+			case <-ticks:
+			}
+			if n.leadsMinimalQuorum() {
+				continue
+			}
+			if err := n.options.StateMachine.CheckTransferSpace(directory); err != nil {
+				transfer.cancel()
+				return err
+			}
+		}
+	})
+	return func() error {
+		cancel()
+		return checks.Wait()
+	}
+}
+
+// leadsMinimalQuorum reports whether this node leads at most one other active voter. The cell then waits for room on its disk.
+func (n *Node) leadsMinimalQuorum() bool {
+	return len(n.ListDiskSpaces().Active) <= 2 && n.Status().State == StateLeader
 }
 
 // snapshotSender reads its link throughout a transfer. The receiver's keepalives would

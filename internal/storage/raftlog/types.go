@@ -11,6 +11,9 @@ type StateMachine interface {
 	// NewSnapshotVerifier covers the snapshot in directory, which this node took if isLocal,
 	// and otherwise received. It may be called on any goroutine.
 	NewSnapshotVerifier(directory string, isLocal bool) snapshot.Verifier
+	// CheckTransferSpace returns an error if the disk needs the space that the snapshot
+	// in directory keeps. It may be called on any goroutine.
+	CheckTransferSpace(directory string) error
 }
 
 // The types that a node shares with its deterministic core.
