@@ -109,8 +109,10 @@ func (n *Node) loadAnchor(dataDirectory string) {
 		n.logger.Warn("ignoring the saved log clock", "path", n.anchors.path, "error", err)
 	} else if saved.BootID == machine.BootID && saved.TimeOffsets == machine.TimeOffsets {
 		n.anchors.previous = clockAnchor{term: saved.Term, clock: saved.Clock, anchoredAt: n.getTime() - (machine.MachineTime - saved.MachineTime)}
+		n.clocks.setAnchor(n.anchors.previous, false)
 	} else { // the disk may have moved to this machine, so only the time since the start of the process is proven
 		n.anchors.previous = clockAnchor{term: saved.Term, clock: saved.Clock}
+		n.clocks.setAnchor(n.anchors.previous, true)
 	}
 }
 
@@ -119,6 +121,7 @@ func (n *Node) saveAnchors(ctx context.Context) {
 	for hasFailed := false; ctx.Err() == nil || len(n.anchors.saveRequests) > 0; {
 		select {
 		case anchor := <-n.anchors.saveRequests:
+			n.clocks.setAnchor(anchor, false)
 			err := n.saveAnchor(anchor)
 			if err != nil && !hasFailed {
 				n.logger.Warn("cannot save the log clock, so fail_late may not count a restart of the whole cell", "error", err)

@@ -106,6 +106,7 @@ func newLeader(node *Node, term uint64) *leader {
 	l.setChain(node.ledger.Chain())
 	l.knownAddedCellCount = max(len(l.chain.AddedCells), node.identity.ListedAddedCellCount)
 	l.ctx, l.cancel = context.WithCancel(node.running)
+	node.clocks.updateAnchor(&node.anchors.previous)
 	l.startClock(&node.anchors, node.ledger.GetClockState())
 	l.proposals.open(l.now, maxEntryBytes) // closes the first entry; see isAwaitingFirstCommit
 	l.core = dispatch.NewLeader(l.now, dispatch.LeaderConfig{

@@ -72,6 +72,7 @@ type Node struct {
 	objects *objectstore.Opener
 	// objectsHeldUntil is the time on the node's clock before which a backup may need any object.
 	objectsHeldUntil atomic.Int64
+	clocks           clockExchange
 	// leader is nil unless this node leads. Only the apply goroutine sets it.
 	leader atomic.Pointer[leader]
 
@@ -113,10 +114,11 @@ func Open(options Options) (*Node, error) {
 		return nil, errors.Join(err, n.mux.Close())
 	}
 	n.enforceFeatureLevel()
+	n.clocks.getTime = n.getTime
 	n.loadAnchor(options.DataDirectory)
 	n.log, err = raftlog.Open(raftlog.Options{
 		Directory: datadir.GetLogDirectory(options.DataDirectory), ClusterID: id.getGroupID(), Name: n.name, Members: id.listRaftMembers(),
-		Mux: n.mux, Dialer: options.Dialer, StateMachine: n.ledger, Observer: termObserver{n}, Logger: n.logger,
+		Mux: n.mux, Dialer: options.Dialer, StateMachine: n.ledger, Observer: termObserver{n}, Clocks: &n.clocks, Logger: n.logger,
 		WitnessDirectory: options.WitnessDirectory, StateDirectory: datadir.GetLedgerDirectory(options.DataDirectory),
 		FirstCandidate: id.Cell, GetDiskSpace: n.ledger.GetDiskSpace, CountClients: func() int { return len(n.peers.listGateways()) },
 	})

@@ -56,6 +56,8 @@ type Options struct {
 	CountClients func() int
 	// GetDiskSpace, if set, returns nil or the state machine's last measurement. It must not block.
 	GetDiskSpace func() *logpb.DiskSpace
+	// Clocks, if set, supplies and receives the clock of each link's Hello.
+	Clocks ClockExchange
 	// FS holds Directory and the state machine's snapshots; nil is the disk.
 	FS vfs.FS
 	// Limits bounds the log's memory and disk space; zero selects the defaults.

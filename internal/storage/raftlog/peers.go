@@ -92,7 +92,11 @@ func (p *peerLinks) queueEnvelope(name string, envelope *logpb.Envelope) *transp
 }
 
 func (p *peerLinks) sendHello(link *transport.Link, isBulk bool) error {
-	return link.Write(&logpb.Hello{ClusterId: p.node.options.ClusterID, Name: p.node.options.Name, IsBulk: isBulk})
+	hello := &logpb.Hello{ClusterId: p.node.options.ClusterID, Name: p.node.options.Name, IsBulk: isBulk}
+	if clocks := p.node.options.Clocks; clocks != nil {
+		hello.Clock = clocks.GetClock()
+	}
+	return link.Write(hello)
 }
 
 func (p *peerLinks) serveDialedLink(link *transport.Link, isBulk bool) error {
@@ -120,6 +124,9 @@ func (p *peerLinks) serveAcceptedLink(link *transport.Link) error {
 func (p *peerLinks) serveLink(link *transport.Link, hello *logpb.Hello, isDialed bool) error {
 	if expected := p.node.options.ClusterID; hello.ClusterId != expected {
 		return fmt.Errorf("node %q belongs to cluster %q, expected %q", hello.Name, hello.ClusterId, expected)
+	}
+	if clocks := p.node.options.Clocks; clocks != nil && hello.Clock != nil {
+		clocks.ReceiveClock(hello.Clock)
 	}
 	key := route{strings.Clone(hello.Name), hello.IsBulk}
 	added := &peerLink{Link: link, isDialed: isDialed, roundTrip: roundTripMeter{origin: time.Now()}}

@@ -1,6 +1,7 @@
 package raftlog
 
 import (
+	"example.com/vireo/internal/storage/raftlog/logpb"
 	"example.com/vireo/internal/storage/raftlog/replica"
 	"example.com/vireo/internal/storage/raftlog/snapshot"
 )
@@ -50,3 +51,10 @@ var (
 	// ErrChangeInProgress means that the call can be repeated in a moment.
 	ErrChangeInProgress = replica.ErrChangeInProgress
 )
+
+// ClockExchange passes estimates of the log clock between members, before any vote. Its methods are called concurrently, and must not block.
+type ClockExchange interface {
+	// GetClock returns nil if there is no estimate.
+	GetClock() *logpb.TermClock
+	ReceiveClock(clock *logpb.TermClock)
+}

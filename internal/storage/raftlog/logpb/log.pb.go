@@ -522,7 +522,9 @@ type Hello struct {
 	ClusterId string                 `protobuf:"bytes,1,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
 	Name      string                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
 	// Chosen by the dialer: the link carries entries instead of heartbeats.
-	IsBulk        bool `protobuf:"varint,3,opt,name=is_bulk,json=isBulk,proto3" json:"is_bulk,omitempty"`
+	IsBulk bool `protobuf:"varint,3,opt,name=is_bulk,json=isBulk,proto3" json:"is_bulk,omitempty"`
+	// Absent if the sender has no estimate, or is an older build.
+	Clock         *TermClock `protobuf:"bytes,4,opt,name=clock,proto3" json:"clock,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -578,6 +580,66 @@ func (x *Hello) GetIsBulk() bool {
 	return false
 }
 
+func (x *Hello) GetClock() *TermClock {
+	if x != nil {
+		return x.Clock
+	}
+	return nil
+}
+
+// TermClock is a lower bound of a term's log clock at the time of sending.
+type TermClock struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Term          uint64                 `protobuf:"varint,1,opt,name=term,proto3" json:"term,omitempty"`
+	ClockUs       int64                  `protobuf:"varint,2,opt,name=clock_us,json=clockUs,proto3" json:"clock_us,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TermClock) Reset() {
+	*x = TermClock{}
+	mi := &file_internal_storage_raftlog_logpb_log_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TermClock) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TermClock) ProtoMessage() {}
+
+func (x *TermClock) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_storage_raftlog_logpb_log_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TermClock.ProtoReflect.Descriptor instead.
+func (*TermClock) Descriptor() ([]byte, []int) {
+	return file_internal_storage_raftlog_logpb_log_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *TermClock) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
+func (x *TermClock) GetClockUs() int64 {
+	if x != nil {
+		return x.ClockUs
+	}
+	return 0
+}
+
 // Envelope has exactly one field set.
 type Envelope struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -590,7 +652,7 @@ type Envelope struct {
 
 func (x *Envelope) Reset() {
 	*x = Envelope{}
-	mi := &file_internal_storage_raftlog_logpb_log_proto_msgTypes[7]
+	mi := &file_internal_storage_raftlog_logpb_log_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -602,7 +664,7 @@ func (x *Envelope) String() string {
 func (*Envelope) ProtoMessage() {}
 
 func (x *Envelope) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_storage_raftlog_logpb_log_proto_msgTypes[7]
+	mi := &file_internal_storage_raftlog_logpb_log_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -615,7 +677,7 @@ func (x *Envelope) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Envelope.ProtoReflect.Descriptor instead.
 func (*Envelope) Descriptor() ([]byte, []int) {
-	return file_internal_storage_raftlog_logpb_log_proto_rawDescGZIP(), []int{7}
+	return file_internal_storage_raftlog_logpb_log_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Envelope) GetRaft() *RaftMessage {
@@ -655,7 +717,7 @@ type Probe struct {
 
 func (x *Probe) Reset() {
 	*x = Probe{}
-	mi := &file_internal_storage_raftlog_logpb_log_proto_msgTypes[8]
+	mi := &file_internal_storage_raftlog_logpb_log_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -667,7 +729,7 @@ func (x *Probe) String() string {
 func (*Probe) ProtoMessage() {}
 
 func (x *Probe) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_storage_raftlog_logpb_log_proto_msgTypes[8]
+	mi := &file_internal_storage_raftlog_logpb_log_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -680,7 +742,7 @@ func (x *Probe) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Probe.ProtoReflect.Descriptor instead.
 func (*Probe) Descriptor() ([]byte, []int) {
-	return file_internal_storage_raftlog_logpb_log_proto_rawDescGZIP(), []int{8}
+	return file_internal_storage_raftlog_logpb_log_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Probe) GetSentUs() int64 {
@@ -736,7 +798,7 @@ type RaftMessage struct {
 
 func (x *RaftMessage) Reset() {
 	*x = RaftMessage{}
-	mi := &file_internal_storage_raftlog_logpb_log_proto_msgTypes[9]
+	mi := &file_internal_storage_raftlog_logpb_log_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -748,7 +810,7 @@ func (x *RaftMessage) String() string {
 func (*RaftMessage) ProtoMessage() {}
 
 func (x *RaftMessage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_storage_raftlog_logpb_log_proto_msgTypes[9]
+	mi := &file_internal_storage_raftlog_logpb_log_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -761,7 +823,7 @@ func (x *RaftMessage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RaftMessage.ProtoReflect.Descriptor instead.
 func (*RaftMessage) Descriptor() ([]byte, []int) {
-	return file_internal_storage_raftlog_logpb_log_proto_rawDescGZIP(), []int{9}
+	return file_internal_storage_raftlog_logpb_log_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *RaftMessage) GetType() int32 {
@@ -904,7 +966,7 @@ type Health struct {
 
 func (x *Health) Reset() {
 	*x = Health{}
-	mi := &file_internal_storage_raftlog_logpb_log_proto_msgTypes[10]
+	mi := &file_internal_storage_raftlog_logpb_log_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -916,7 +978,7 @@ func (x *Health) String() string {
 func (*Health) ProtoMessage() {}
 
 func (x *Health) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_storage_raftlog_logpb_log_proto_msgTypes[10]
+	mi := &file_internal_storage_raftlog_logpb_log_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -929,7 +991,7 @@ func (x *Health) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Health.ProtoReflect.Descriptor instead.
 func (*Health) Descriptor() ([]byte, []int) {
-	return file_internal_storage_raftlog_logpb_log_proto_rawDescGZIP(), []int{10}
+	return file_internal_storage_raftlog_logpb_log_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Health) GetUptimeTicks() int64 {
@@ -1000,7 +1062,7 @@ type DiskSpace struct {
 
 func (x *DiskSpace) Reset() {
 	*x = DiskSpace{}
-	mi := &file_internal_storage_raftlog_logpb_log_proto_msgTypes[11]
+	mi := &file_internal_storage_raftlog_logpb_log_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1012,7 +1074,7 @@ func (x *DiskSpace) String() string {
 func (*DiskSpace) ProtoMessage() {}
 
 func (x *DiskSpace) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_storage_raftlog_logpb_log_proto_msgTypes[11]
+	mi := &file_internal_storage_raftlog_logpb_log_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1025,7 +1087,7 @@ func (x *DiskSpace) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DiskSpace.ProtoReflect.Descriptor instead.
 func (*DiskSpace) Descriptor() ([]byte, []int) {
-	return file_internal_storage_raftlog_logpb_log_proto_rawDescGZIP(), []int{11}
+	return file_internal_storage_raftlog_logpb_log_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *DiskSpace) GetIndex() uint64 {
@@ -1088,7 +1150,7 @@ type Report struct {
 
 func (x *Report) Reset() {
 	*x = Report{}
-	mi := &file_internal_storage_raftlog_logpb_log_proto_msgTypes[12]
+	mi := &file_internal_storage_raftlog_logpb_log_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1100,7 +1162,7 @@ func (x *Report) String() string {
 func (*Report) ProtoMessage() {}
 
 func (x *Report) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_storage_raftlog_logpb_log_proto_msgTypes[12]
+	mi := &file_internal_storage_raftlog_logpb_log_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1113,7 +1175,7 @@ func (x *Report) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Report.ProtoReflect.Descriptor instead.
 func (*Report) Descriptor() ([]byte, []int) {
-	return file_internal_storage_raftlog_logpb_log_proto_rawDescGZIP(), []int{12}
+	return file_internal_storage_raftlog_logpb_log_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Report) GetName() string {
@@ -1215,7 +1277,7 @@ type SnapshotHeader struct {
 
 func (x *SnapshotHeader) Reset() {
 	*x = SnapshotHeader{}
-	mi := &file_internal_storage_raftlog_logpb_log_proto_msgTypes[13]
+	mi := &file_internal_storage_raftlog_logpb_log_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1227,7 +1289,7 @@ func (x *SnapshotHeader) String() string {
 func (*SnapshotHeader) ProtoMessage() {}
 
 func (x *SnapshotHeader) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_storage_raftlog_logpb_log_proto_msgTypes[13]
+	mi := &file_internal_storage_raftlog_logpb_log_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1240,7 +1302,7 @@ func (x *SnapshotHeader) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotHeader.ProtoReflect.Descriptor instead.
 func (*SnapshotHeader) Descriptor() ([]byte, []int) {
-	return file_internal_storage_raftlog_logpb_log_proto_rawDescGZIP(), []int{13}
+	return file_internal_storage_raftlog_logpb_log_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *SnapshotHeader) GetClusterId() string {
@@ -1312,7 +1374,7 @@ type SnapshotFile struct {
 
 func (x *SnapshotFile) Reset() {
 	*x = SnapshotFile{}
-	mi := &file_internal_storage_raftlog_logpb_log_proto_msgTypes[14]
+	mi := &file_internal_storage_raftlog_logpb_log_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1324,7 +1386,7 @@ func (x *SnapshotFile) String() string {
 func (*SnapshotFile) ProtoMessage() {}
 
 func (x *SnapshotFile) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_storage_raftlog_logpb_log_proto_msgTypes[14]
+	mi := &file_internal_storage_raftlog_logpb_log_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1337,7 +1399,7 @@ func (x *SnapshotFile) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotFile.ProtoReflect.Descriptor instead.
 func (*SnapshotFile) Descriptor() ([]byte, []int) {
-	return file_internal_storage_raftlog_logpb_log_proto_rawDescGZIP(), []int{14}
+	return file_internal_storage_raftlog_logpb_log_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *SnapshotFile) GetPath() string {
@@ -1372,7 +1434,7 @@ type SnapshotChunk struct {
 
 func (x *SnapshotChunk) Reset() {
 	*x = SnapshotChunk{}
-	mi := &file_internal_storage_raftlog_logpb_log_proto_msgTypes[15]
+	mi := &file_internal_storage_raftlog_logpb_log_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1384,7 +1446,7 @@ func (x *SnapshotChunk) String() string {
 func (*SnapshotChunk) ProtoMessage() {}
 
 func (x *SnapshotChunk) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_storage_raftlog_logpb_log_proto_msgTypes[15]
+	mi := &file_internal_storage_raftlog_logpb_log_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1397,7 +1459,7 @@ func (x *SnapshotChunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotChunk.ProtoReflect.Descriptor instead.
 func (*SnapshotChunk) Descriptor() ([]byte, []int) {
-	return file_internal_storage_raftlog_logpb_log_proto_rawDescGZIP(), []int{15}
+	return file_internal_storage_raftlog_logpb_log_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *SnapshotChunk) GetData() []byte {
@@ -1424,7 +1486,7 @@ type SnapshotReply struct {
 
 func (x *SnapshotReply) Reset() {
 	*x = SnapshotReply{}
-	mi := &file_internal_storage_raftlog_logpb_log_proto_msgTypes[16]
+	mi := &file_internal_storage_raftlog_logpb_log_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1436,7 +1498,7 @@ func (x *SnapshotReply) String() string {
 func (*SnapshotReply) ProtoMessage() {}
 
 func (x *SnapshotReply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_storage_raftlog_logpb_log_proto_msgTypes[16]
+	mi := &file_internal_storage_raftlog_logpb_log_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1449,7 +1511,7 @@ func (x *SnapshotReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotReply.ProtoReflect.Descriptor instead.
 func (*SnapshotReply) Descriptor() ([]byte, []int) {
-	return file_internal_storage_raftlog_logpb_log_proto_rawDescGZIP(), []int{16}
+	return file_internal_storage_raftlog_logpb_log_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *SnapshotReply) GetError() string {
@@ -1511,12 +1573,16 @@ const file_internal_storage_raftlog_logpb_log_proto_rawDesc = "" +
 	"\x05state\x18\x01 \x01(\v2\x14.vireo.raftlog.StateR\x05state\x123\n" +
 	"\bprevious\x18\x02 \x01(\v2\x17.vireo.raftlog.PositionR\bprevious\x12.\n" +
 	"\aentries\x18\x03 \x03(\v2\x14.vireo.raftlog.EntryR\aentries\x124\n" +
-	"\x16previous_segment_bytes\x18\x04 \x01(\x03R\x14previousSegmentBytes\"S\n" +
+	"\x16previous_segment_bytes\x18\x04 \x01(\x03R\x14previousSegmentBytes\"\x83\x01\n" +
 	"\x05Hello\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x17\n" +
-	"\ais_bulk\x18\x03 \x01(\bR\x06isBulk\"\x95\x01\n" +
+	"\ais_bulk\x18\x03 \x01(\bR\x06isBulk\x12.\n" +
+	"\x05clock\x18\x04 \x01(\v2\x18.vireo.raftlog.TermClockR\x05clock\":\n" +
+	"\tTermClock\x12\x12\n" +
+	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x19\n" +
+	"\bclock_us\x18\x02 \x01(\x03R\aclockUs\"\x95\x01\n" +
 	"\bEnvelope\x12.\n" +
 	"\x04raft\x18\x01 \x01(\v2\x1a.vireo.raftlog.RaftMessageR\x04raft\x12-\n" +
 	"\x06report\x18\x02 \x01(\v2\x15.vireo.raftlog.ReportR\x06report\x12*\n" +
@@ -1615,7 +1681,7 @@ func file_internal_storage_raftlog_logpb_log_proto_rawDescGZIP() []byte {
 	return file_internal_storage_raftlog_logpb_log_proto_rawDescData
 }
 
-var file_internal_storage_raftlog_logpb_log_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
+var file_internal_storage_raftlog_logpb_log_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
 var file_internal_storage_raftlog_logpb_log_proto_goTypes = []any{
 	(*Position)(nil),       // 0: vireo.raftlog.Position
 	(*Entry)(nil),          // 1: vireo.raftlog.Entry
@@ -1624,16 +1690,17 @@ var file_internal_storage_raftlog_logpb_log_proto_goTypes = []any{
 	(*State)(nil),          // 4: vireo.raftlog.State
 	(*Frame)(nil),          // 5: vireo.raftlog.Frame
 	(*Hello)(nil),          // 6: vireo.raftlog.Hello
-	(*Envelope)(nil),       // 7: vireo.raftlog.Envelope
-	(*Probe)(nil),          // 8: vireo.raftlog.Probe
-	(*RaftMessage)(nil),    // 9: vireo.raftlog.RaftMessage
-	(*Health)(nil),         // 10: vireo.raftlog.Health
-	(*DiskSpace)(nil),      // 11: vireo.raftlog.DiskSpace
-	(*Report)(nil),         // 12: vireo.raftlog.Report
-	(*SnapshotHeader)(nil), // 13: vireo.raftlog.SnapshotHeader
-	(*SnapshotFile)(nil),   // 14: vireo.raftlog.SnapshotFile
-	(*SnapshotChunk)(nil),  // 15: vireo.raftlog.SnapshotChunk
-	(*SnapshotReply)(nil),  // 16: vireo.raftlog.SnapshotReply
+	(*TermClock)(nil),      // 7: vireo.raftlog.TermClock
+	(*Envelope)(nil),       // 8: vireo.raftlog.Envelope
+	(*Probe)(nil),          // 9: vireo.raftlog.Probe
+	(*RaftMessage)(nil),    // 10: vireo.raftlog.RaftMessage
+	(*Health)(nil),         // 11: vireo.raftlog.Health
+	(*DiskSpace)(nil),      // 12: vireo.raftlog.DiskSpace
+	(*Report)(nil),         // 13: vireo.raftlog.Report
+	(*SnapshotHeader)(nil), // 14: vireo.raftlog.SnapshotHeader
+	(*SnapshotFile)(nil),   // 15: vireo.raftlog.SnapshotFile
+	(*SnapshotChunk)(nil),  // 16: vireo.raftlog.SnapshotChunk
+	(*SnapshotReply)(nil),  // 17: vireo.raftlog.SnapshotReply
 }
 var file_internal_storage_raftlog_logpb_log_proto_depIdxs = []int32{
 	0,  // 0: vireo.raftlog.Membership.floor:type_name -> vireo.raftlog.Position
@@ -1642,24 +1709,25 @@ var file_internal_storage_raftlog_logpb_log_proto_depIdxs = []int32{
 	4,  // 3: vireo.raftlog.Frame.state:type_name -> vireo.raftlog.State
 	0,  // 4: vireo.raftlog.Frame.previous:type_name -> vireo.raftlog.Position
 	1,  // 5: vireo.raftlog.Frame.entries:type_name -> vireo.raftlog.Entry
-	9,  // 6: vireo.raftlog.Envelope.raft:type_name -> vireo.raftlog.RaftMessage
-	12, // 7: vireo.raftlog.Envelope.report:type_name -> vireo.raftlog.Report
-	8,  // 8: vireo.raftlog.Envelope.probe:type_name -> vireo.raftlog.Probe
-	1,  // 9: vireo.raftlog.RaftMessage.entries:type_name -> vireo.raftlog.Entry
-	10, // 10: vireo.raftlog.RaftMessage.health:type_name -> vireo.raftlog.Health
-	11, // 11: vireo.raftlog.Health.disk_space:type_name -> vireo.raftlog.DiskSpace
-	4,  // 12: vireo.raftlog.Report.state:type_name -> vireo.raftlog.State
-	0,  // 13: vireo.raftlog.Report.last:type_name -> vireo.raftlog.Position
-	0,  // 14: vireo.raftlog.Report.commit:type_name -> vireo.raftlog.Position
-	3,  // 15: vireo.raftlog.Report.plan:type_name -> vireo.raftlog.Membership
-	0,  // 16: vireo.raftlog.SnapshotHeader.position:type_name -> vireo.raftlog.Position
-	3,  // 17: vireo.raftlog.SnapshotHeader.membership:type_name -> vireo.raftlog.Membership
-	14, // 18: vireo.raftlog.SnapshotHeader.files:type_name -> vireo.raftlog.SnapshotFile
-	19, // [19:19] is the sub-list for method output_type
-	19, // [19:19] is the sub-list for method input_type
-	19, // [19:19] is the sub-list for extension type_name
-	19, // [19:19] is the sub-list for extension extendee
-	0,  // [0:19] is the sub-list for field type_name
+	7,  // 6: vireo.raftlog.Hello.clock:type_name -> vireo.raftlog.TermClock
+	10, // 7: vireo.raftlog.Envelope.raft:type_name -> vireo.raftlog.RaftMessage
+	13, // 8: vireo.raftlog.Envelope.report:type_name -> vireo.raftlog.Report
+	9,  // 9: vireo.raftlog.Envelope.probe:type_name -> vireo.raftlog.Probe
+	1,  // 10: vireo.raftlog.RaftMessage.entries:type_name -> vireo.raftlog.Entry
+	11, // 11: vireo.raftlog.RaftMessage.health:type_name -> vireo.raftlog.Health
+	12, // 12: vireo.raftlog.Health.disk_space:type_name -> vireo.raftlog.DiskSpace
+	4,  // 13: vireo.raftlog.Report.state:type_name -> vireo.raftlog.State
+	0,  // 14: vireo.raftlog.Report.last:type_name -> vireo.raftlog.Position
+	0,  // 15: vireo.raftlog.Report.commit:type_name -> vireo.raftlog.Position
+	3,  // 16: vireo.raftlog.Report.plan:type_name -> vireo.raftlog.Membership
+	0,  // 17: vireo.raftlog.SnapshotHeader.position:type_name -> vireo.raftlog.Position
+	3,  // 18: vireo.raftlog.SnapshotHeader.membership:type_name -> vireo.raftlog.Membership
+	15, // 19: vireo.raftlog.SnapshotHeader.files:type_name -> vireo.raftlog.SnapshotFile
+	20, // [20:20] is the sub-list for method output_type
+	20, // [20:20] is the sub-list for method input_type
+	20, // [20:20] is the sub-list for extension type_name
+	20, // [20:20] is the sub-list for extension extendee
+	0,  // [0:20] is the sub-list for field type_name
 }
 
 func init() { file_internal_storage_raftlog_logpb_log_proto_init() }
@@ -1667,14 +1735,14 @@ func file_internal_storage_raftlog_logpb_log_proto_init() {
 	if File_internal_storage_raftlog_logpb_log_proto != nil {
 		return
 	}
-	file_internal_storage_raftlog_logpb_log_proto_msgTypes[8].OneofWrappers = []any{}
+	file_internal_storage_raftlog_logpb_log_proto_msgTypes[9].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_storage_raftlog_logpb_log_proto_rawDesc), len(file_internal_storage_raftlog_logpb_log_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   17,
+			NumMessages:   18,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
