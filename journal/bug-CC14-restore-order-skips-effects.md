@@ -21,7 +21,14 @@ The webhook sink reads its offset from the cell, so it is not affected. The manu
 - A gap that ends at the time in nanoseconds, which puts restores 1,000 times further apart. After a rollback by a restore with 05b570c, the feed was
   behind the sink for good, and the sink exited.
 
-A gap at every start of a restored cell would cover the turns. It was not built: each restart would look like lost data to every sink, and depend on a wall clock.
+**A third failed attempt:** a gap up to the present time in each term of a restored cell that begins without a clock estimate, as after a restart of the whole cell.
+The script passed, and the sink copied four turns of two clusters. But it broke the documented procedure. One restart with the wall clock an hour ahead moved the
+feed an hour ahead. After the next restore, the feed was behind the sink, which exited with 0 of 5 new effects. Today only the clock of `vireo restore` matters.
+Each restart also held requests back for 4.7 s as a forced recovery, and the gap's end is the generation of N2's marker, so a restarted old majority would win it. A new kind
+of gap could avoid those two, but not the wall clock.
+
+**Why no fix is possible without that clock.** Let A and B be restored from one backup. They share no disk and no certificate, and the sink may be down. A has the same inputs whether
+it starts before B or after it, apart from the wall clock, and so has B. Each therefore picks the same first offset in both orders, and in one of them the later feed is the lower one.
 
 **Cost and limits.** One query and one status call per start. Two such clusters can still use the same offsets (`operator/earlier_restore_reuses_feed_offsets`).
 A gap that 05b570c skipped, or that preceded the

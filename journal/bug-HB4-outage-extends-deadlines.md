@@ -20,8 +20,14 @@ stays uncounted (`storage/reboot_extends_deadline`). Only the wall clock spans a
 bound either, because a volume can move to a machine that has run for months.
 
 If every member has rebooted, no fix is possible. An outage of an hour, and one of 10 s after which the wall clocks are an hour ahead, give the members the same
-disks and clock readings. A request with a minute left must fail in the first and must not in the second. If only the leader has rebooted, another member's saved
-clock could bound the time. That needs a new exchange before each term's first entry, and was not tried.
+disks and clock readings. A request with a minute left must fail in the first and must not in the second.
+
+**If another member has not rebooted.** The `Hello` of each link between members carries the sender's estimate, and precedes every vote. A rebooted member adopts a higher one
+for the term of its own saved clock. Both are lower bounds of one clock, and the message's delay only lowers it, so nothing fails early. With real processes and one
+unchanged boot ID, the request succeeded before the change and fails after it.
+
+Other terms are ignored, since they may belong to a superseded log. Asking the members after the election was rejected: it delays the term if one is silent.
+The cost is the field `Hello.clock`, which earlier releases ignore and do not send.
 
 **Tests.** `TestDueTimesAreNeitherEarlyNorExtendedAfterOutages`, `TestDeadlineThatPassesDuringARestartFailsTheRequest`, `TestTermIsNotTakenAsOnTimeIfAllEntriesOfTheLastOneArrivedLate`,
-`TestSavedAnchorLastsUntilAReboot`.
+`TestSavedAnchorLastsUntilAReboot`, `TestRebootedLeaderCountsTheOutageThatAnotherMemberHasMeasured`, `TestOnlyARebootedMemberAdoptsAHigherClockOfItsTerm`.

@@ -8,3 +8,6 @@
 acknowledgement and delivered `completed_late: false`. In the other it did not, and the entry commits after the deadline. The survivors' disks are the same.
 A later leader cannot amend the flag: it does not know whether its predecessor committed and delivered the entry, and all deliveries must be equal. Judging
 in a second entry doubles the commits of every outcome, and that entry can wait for a quorum just as well.
+
+Setting the flag on every outcome that a new leader inherits fails in the first execution, where a client already holds `false`. The script's case is no easier, although
+its leader survives: during its isolation the followers may have elected a leader, committed the entry and delivered `false` in time. It hears the same silence.

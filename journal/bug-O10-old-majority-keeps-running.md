@@ -23,3 +23,6 @@ two must serve. In the other it was recovered meanwhile, and they must not. Thei
 - `vireo recover` could demand that the others confirm their retirement. It exists for members that cannot answer.
 - The object store has a marker of the generation, at which the old leader could stop. Many clusters have no store, a partition can hide it too, and a
   rehearsal of `recover` on a copy that shares the store would stop production.
+
+No timeout helps. The two must serve within some time T in the first execution, and the second can keep the recovered node cut off for longer than T.
+Nor can the recovered node wait for them: to it, that execution equals the one in which their disks are lost, where it must serve.

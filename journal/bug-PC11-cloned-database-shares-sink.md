@@ -9,4 +9,10 @@ Either one's acknowledgements then release effects that the other lacks. One tha
 original is lost, or runs on with its sink stopped, which is when it loses effects. A random ID in the database would be copied too. The timeline and the
 address also change in a failover.
 
+**Failed attempt.** The server's own address and port (`inet_server_addr`, `inet_server_port`) were added to the destination. The script passed. With the original
+killed first, which is a failover to a replicated disk, the sink was refused as well and exited, where it continues today.
+
+**Rejected.** Detecting only two sinks that run at once. The one that can notice is the one whose table is behind the cell's offset, so it is the victim, and stopping it
+saves no effect. A failover that loses transactions shows the same offsets.
+
 **Test.** `operator/cloned_database_shares_sink`, an expected failure.
