@@ -42,6 +42,7 @@ class ScriptedGateway(ThreadingHTTPServer):
         self.url = f"http://127.0.0.1:{self.server_port}"
         self.steps: list[Step] = []
         self.requests: list[tuple[str, str | None, dict[str, list[str]]]] = []
+        self.handshake_ms = 0.0
 
 
 class ScriptedHandler(BaseHTTPRequestHandler):
@@ -53,6 +54,7 @@ class ScriptedHandler(BaseHTTPRequestHandler):
         status_code, body, delay_s = steps[min(len(requests), len(steps) - 1)]
         query = parse_qs(urlsplit(self.path).query)
         requests.append((self.command, self.headers["Idempotency-Key"], query))
+        self.server.handshake_ms = float(self.headers.get("Vireo-Handshake-Ms", 0))
         time.sleep(delay_s)
         if status_code:
             key = self.headers["Idempotency-Key"] or urlsplit(self.path).path.rpartition("/")[2]
@@ -157,6 +159,20 @@ def test_elapsed_time_of_a_resend_excludes_its_tls_handshake(
     answer = submit(url, payload=bytes(size_bytes), key="k", started_at=time.monotonic())
     assert answer.status == "succeeded"
     assert float(gateway.requests[-1][2]["elapsed_ms"][0]) <= answer.elapsed_s * 1000 - 200
+    assert 200 <= gateway.handshake_ms <= answer.elapsed_s * 1000
+
+
+def test_new_calls_return_to_an_unresponsive_gateway_only_after_it_responds() -> None:
+    gateways = Gateways(vireo.Config(["http://127.0.0.1:1", "http://127.0.0.1:2"], "token"))
+    gateways.current_index = 0
+    call = Call(gateways, "team", b"payload", {})
+    call.handle_transport_error(TimeoutError(), was_sent=True)
+    call.handle_response(504, b"")
+    assert Call(gateways, "team", b"payload", {}).create_attempt().gateway_index == 1
+    assert call.create_attempt().gateway_index == 0
+    call.handle_response(504, b"")
+    call.handle_response(504, b"")
+    assert Call(gateways, "team", b"payload", {}).create_attempt().gateway_index == 0
 
 
 @pytest.mark.parametrize("later_step", [OVERLOADED, REVOKED])

@@ -13,7 +13,7 @@ from yarl import URL
 from vireo._answer import Answer, RequestError
 from vireo._call import Call, Gateways, GetOptions, SubmitOptions, add_connect_time, add_key
 from vireo._config import Config
-from vireo._handshake import measure_connect_time
+from vireo._handshake import create_handshake_headers, measure_connect_time
 from vireo._payload import LargePayload, Payload
 
 
@@ -114,6 +114,7 @@ class _TimedConnector(aiohttp.TCPConnector):
         connect_s = measure_connect_time(started_at, ssl_object)
         url = add_connect_time(req.method, str(req.url), connect_s)
         req.url = URL(url, encoded=True)
+        req.headers.update(create_handshake_headers(started_at, ssl_object))
         return connection
 
 

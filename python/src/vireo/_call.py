@@ -110,11 +110,18 @@ class Gateways:
     def __init__(self, config: Config) -> None:
         self.config = config
         self.current_index = random.randrange(len(config.urls))
+        # Whether the last attempt at each gateway got no response.
+        self.is_unresponsive = [False] * len(config.urls)
 
     def skip(self, failed_index: int) -> None:
-        """Move past failed_index, unless another call already has."""
+        """Move past failed_index, unless another call already has, or only that gateway responds.
+
+        A call that fails still tries every gateway, and so finds one that has recovered.
+        """
         if self.current_index == failed_index:
-            self.current_index = (failed_index + 1) % len(self.config.urls)
+            count = len(self.config.urls)
+            indexes = [(failed_index + 1 + step) % count for step in range(count)]
+            self.current_index = min(indexes, key=self.is_unresponsive.__getitem__)
 
 
 class Call:
@@ -212,6 +219,7 @@ class Call:
 
     def handle_transport_error(self, error: Exception, *, was_sent: bool) -> Answer | float:
         """React to an attempt that got no response."""
+        self._gateways.is_unresponsive[self._gateway_index] = True
         self._is_in_doubt |= was_sent
         if was_sent and isinstance(error, TimeoutError):
             self._upload_timeout_s *= UPLOAD_TIMEOUT_FACTOR
@@ -219,6 +227,7 @@ class Call:
 
     def handle_response(self, status_code: int, body: bytes) -> Answer | float:
         """React to a response, or raise RequestError."""
+        self._gateways.is_unresponsive[self._gateway_index] = False
         try:
             document = _decoder.decode(body)
         except msgspec.DecodeError:

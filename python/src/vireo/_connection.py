@@ -6,25 +6,30 @@ from typing import Any
 from urllib3.connection import HTTPConnection, HTTPSConnection
 
 from vireo._call import add_connect_time
-from vireo._handshake import measure_connect_time
+from vireo._handshake import create_handshake_headers, measure_connect_time
 
 
 class TimedConnection(HTTPConnection):
     """A plaintext connection."""
 
-    _connect_s = 0.0
+    # None once a request has counted the connect.
+    _connect_started_at: float | None = None
 
     def connect(self) -> None:
-        started_at = time.monotonic()
+        self._connect_started_at = time.monotonic()
         super().connect()
-        self._connect_s = measure_connect_time(started_at, self.sock)
 
     def putrequest(self, method: str, url: str, *arguments: Any, **options: Any) -> None:
         if self.is_closed:  # without TLS, urllib3 connects only after it has formatted the request
             self.connect()
-        if self._connect_s:
-            url, self._connect_s = add_connect_time(method, url, self._connect_s), 0.0
+        started_at, self._connect_started_at = self._connect_started_at, None
+        headers = {}
+        if started_at is not None:
+            url = add_connect_time(method, url, measure_connect_time(started_at, self.sock))
+            headers = create_handshake_headers(started_at, self.sock)
         super().putrequest(method, url, *arguments, **options)
+        for name, text in headers.items():
+            self.putheader(name, text)
 
 
 class TimedTLSConnection(TimedConnection, HTTPSConnection):

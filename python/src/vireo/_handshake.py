@@ -28,3 +28,16 @@ def measure_connect_time(started_at: float, ssl_object: object) -> float:
     if isinstance(ssl_object, TimedSSLSocket | TimedSSLObject):
         return max(ssl_object.handshake_started_at - started_at, 0)  # 0 for a pooled connection
     return time.monotonic() - started_at
+
+
+def create_handshake_headers(started_at: float, ssl_object: object) -> dict[str, str]:
+    """Return the header that states a handshake which began after started_at and has just ended.
+
+    A gateway sees neither how long a proxy held the ClientHello, nor which call waited for it.
+    """
+    if not isinstance(ssl_object, TimedSSLSocket | TimedSSLObject):
+        return {}
+    if ssl_object.handshake_started_at < started_at:  # a pooled connection
+        return {}
+    handshake_s = time.monotonic() - ssl_object.handshake_started_at
+    return {"Vireo-Handshake-Ms": f"{handshake_s * 1000:.3f}"}

@@ -11,7 +11,7 @@ from urllib.parse import urlsplit
 
 from vireo._answer import Answer
 from vireo._call import Attempt, Call, add_connect_time
-from vireo._handshake import measure_connect_time
+from vireo._handshake import create_handshake_headers, measure_connect_time
 from vireo._payload import LargePayload
 
 
@@ -32,7 +32,8 @@ def send_upload(
         connect_s = measure_connect_time(started_at, connection.sock)
         target = add_connect_time(attempt.method, attempt.target, connect_s)
         connection.putrequest(attempt.method, target)
-        for name, text in attempt.headers.items():
+        headers = attempt.headers | create_handshake_headers(started_at, connection.sock)
+        for name, text in headers.items():
             connection.putheader(name, text.encode())
         connection.endheaders()
         with http.client.HTTPResponse(connection.sock) as response:
