@@ -33,6 +33,10 @@ paths:
           in: header
           description: The part of the deadline that the client has used before this attempt. Unlike elapsed_ms, it does not mark a resend.
           schema: {type: number, minimum: 0}
+        - name: Vireo-Handshake-Ms
+          in: header
+          description: How long this attempt waited for its own TLS handshake. elapsed_ms omits that time.
+          schema: {type: number, minimum: 0}
         - $ref: "#/components/parameters/waitMs"
         - name: size_bytes
           in: query

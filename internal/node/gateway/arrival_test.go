@@ -28,12 +28,15 @@ func startMonitor(t *testing.T) *rawio.SocketMonitor {
 }
 
 func startTLSGateway(t *testing.T) *testGateway {
-	cluster := startCluster(t, 1)
-	bundle, err := cluster.authority.IssueServer([]string{"127.0.0.1"})
+	return startCluster(t, 1).startTLSGateway(t)
+}
+
+func (c *testCluster) startTLSGateway(t *testing.T) *testGateway {
+	bundle, err := c.authority.IssueServer([]string{"127.0.0.1"})
 	require.NoError(t, err)
 	certificate, err := tls.X509KeyPair(bundle, bundle)
 	require.NoError(t, err)
-	return cluster.startGateway(Options{GetCertificate: func() *tls.Certificate { return &certificate }})
+	return c.startGateway(Options{GetCertificate: func() *tls.Certificate { return &certificate }})
 }
 
 // socketPair is a client and the gateway's side of its connection, without an HTTP server.

@@ -36,8 +36,14 @@ type clientConn struct {
 	prefix []byte
 	// handshake is nil without TLS, and after the first response.
 	handshake *handshake
-	// idleSince is when the connection was requested or last got a final response. A client that does not pipeline sent its request later.
+	// idleSince is when the connection was requested, or got the last final response that its client has acknowledged.
 	idleSince time.Duration
+	// minSendTime precedes the sending of the current call. It is before idleSince if that may be pipelined.
+	minSendTime time.Duration
+	// uncountedResponse is kept until minSendTime reaches it, so that a busy connection advances too.
+	uncountedResponse, lastResponse responseEnd
+	// lastKey is that of the previous call.
+	lastKey string
 	// minPipelinedArrival precedes every byte that follows the header of the previous call.
 	minPipelinedArrival time.Duration
 	// hasSentPrefix means that the next Write must omit responsePrefix.
@@ -56,11 +62,13 @@ type clientConn struct {
 type handshake struct {
 	hello   arrival
 	endedAt time.Duration
+	// readDelay is the longest that a message of the client has waited for the gateway.
+	readDelay time.Duration
 }
 
 func (c *clientConn) endHandshake() {
 	hello, _, _ := c.socket.getArrivals()
-	c.handshake = &handshake{hello, c.socket.getTime()}
+	c.handshake = &handshake{hello, c.socket.getTime(), c.socket.getMaxReadDelay()}
 	c.socket.clearFirstArrival()
 }
 
@@ -101,6 +109,26 @@ func (c *clientConn) takeArrival(request *http.Request) arrival {
 	return pipelined // its start was read before the previous response ended
 }
 
+// excludeHandshake returns arrived, the result of takeArrival, without the TLS handshake that it counts, and that handshake's readDelay.
+func (c *clientConn) excludeHandshake(arrived arrival) (_ arrival, readDelay time.Duration) {
+	if c.handshake == nil {
+		return arrived, 0
+	}
+	first, last, hasFirst := c.socket.getArrivals()
+	if !hasFirst {
+		first = last
+	}
+	if first.latest <= arrived.latest {
+		return first, 0
+	}
+	return first, c.handshake.readDelay
+}
+
+func (c *clientConn) hasClientClosed() bool {
+	state, isKnown := rawio.ReadTCPState(c.socket.Conn)
+	return isKnown && !state.IsEstablished
+}
+
 // Write gives the verdict on an outcome, because in a burst a goroutine that is preempted
 // after encoding waits behind thousands. Both forms of the field have the same length.
 func (c *clientConn) Write(data []byte) (int, error) {
@@ -115,14 +143,14 @@ func (c *clientConn) Write(data []byte) (int, error) {
 	}
 	c.handshake, c.hasSentPrefix, c.verdict = nil, false, nil
 	now := c.socket.getTime()
-	if string(data) != continueResponse {
-		c.idleSince = now
-	}
 	isOnTime := verdict != nil && !verdict.judge(now)
 	if verdict != nil && !isOnTime {
 		data = bytes.Replace(data, []byte(onTimeField), []byte(lateField), 1)
 	}
 	count, err := c.Conn.Write(data[skippedBytes:])
+	if string(data) != continueResponse {
+		c.lastResponse = responseEnd{now, c.socket.writtenBytes.Load()}
+	}
 	if isOnTime {
 		c.socket.guard.addResponse(verdict.dueAt, verdict.margin)
 	}

@@ -33,6 +33,8 @@ type httpCall struct {
 	hasSizeBytes bool
 	// maxWait limits the wait from the accept to the outcome, unless it is 0.
 	maxWait time.Duration
+	// handshakeTime is how long the client says that this call waited for its TLS handshake.
+	handshakeTime time.Duration
 	// writtenKey is the key as the client wrote it, which may be quoted.
 	writtenKey string
 	// isLarge means that the body exceeds pb.MaxPayloadBytes. Only head has been read of it.
@@ -96,6 +98,13 @@ func (c *httpCall) parseOptionHeaders(header http.Header) *pb.Error {
 		if c.message.ElapsedUs, isValid = parseMilliseconds(text); !isValid {
 			return newInvalidError("header Vireo-Elapsed-Ms is %.40q; expected a number of milliseconds, at least 0", text)
 		}
+	}
+	if text := header.Get("Vireo-Handshake-Ms"); text != "" {
+		handshakeUs, isValid := parseMilliseconds(text)
+		if !isValid {
+			return newInvalidError("header Vireo-Handshake-Ms is %.40q; expected a number of milliseconds, at least 0", text)
+		}
+		c.handshakeTime = min(time.Duration(handshakeUs)*time.Microsecond, pb.MaxElapsed)
 	}
 	if text := header.Get("Vireo-Wait-Ms"); text != "" {
 		waitUs, isValid := parseMilliseconds(text)

@@ -8,7 +8,6 @@ import (
 
 	pb "example.com/vireo/api/vireov1"
 	"example.com/vireo/internal/protocol/wire"
-	"example.com/vireo/internal/storage/ledger"
 )
 
 const (
@@ -40,6 +39,12 @@ func (g *Gateway) serveCall(response http.ResponseWriter, request *http.Request,
 	message := parsed.message
 	// The outcome is needed this much before the deadline, which counts from arrived.latest.
 	message.TransitUs = (g.options.LateMargin + arrived.latest - arrived.earliest).Microseconds()
+	connection.updateIdleTime(arrived, message.Request.Key)
+	requestArrival, handshakeReadDelay := connection.excludeHandshake(arrived)
+	sharedHandshakeTime := max(requestArrival.latest-arrived.latest, 0)
+	if parsed.handshakeTime > 0 || isLibcurl(request) { // a connection of libcurl serves one call
+		sharedHandshakeTime, handshakeReadDelay = 0, 0
+	}
 
 	authorization := request.Header.Get("Authorization")
 	token, cause := g.catalogs.authenticate(authorization)
@@ -61,18 +66,24 @@ func (g *Gateway) serveCall(response http.ResponseWriter, request *http.Request,
 		return
 	}
 	if c.isSubmission && c.isResend { // a waiting client proves nothing here, because an earlier attempt may have run
-		c.networkDelay = max(arrived.latest-connection.idleSince-c.getMaxUncountedDelay(), 0)
+		minSendTime := connection.minSendTime - parsed.handshakeTime
+		c.networkDelay = max(arrived.latest-minSendTime-c.stream.getMaxUncountedDelay(minSendTime), 0)
 	}
-	if parsed.isLarge {
-		reply := g.storeHTTPPayload(response, request, parsed, c)
-		if reply != nil {
-			g.writeEarlyReply(response, request, message.Request, reply, delivery{isRetryFutile: c.isRetryFutile})
-			return
-		}
+	c.maxStartError, c.sharedHandshakeTime = arrived.latest-arrived.earliest, sharedHandshakeTime
+	earlyReply := c.checkStartTime(connection, requestArrival, handshakeReadDelay, g.getTime())
+	if earlyReply == nil && parsed.isLarge {
+		earlyReply = g.storeHTTPPayload(response, request, parsed, c)
+	}
+	if earlyReply != nil && parsed.isLarge {
+		g.writeEarlyReply(response, request, message.Request, earlyReply, delivery{isRetryFutile: c.isRetryFutile})
+		return
+	} else if earlyReply != nil {
+		g.writeReply(response, message.Request, earlyReply, delivery{isRetryFutile: c.isRetryFutile})
+		return
 	}
 
 	name := &pb.Request{Stream: message.Request.Stream, Key: message.Request.Key}
-	c.isTimed, c.maxStartError, c.hasHTTPVerdict = parsed.isTimed, arrived.latest-arrived.earliest, true
+	c.isTimed, c.hasHTTPVerdict = parsed.isTimed, true
 	if hasOwnKey := c.isSubmission && !parsed.isTimed; hasOwnKey {
 		if refusal := g.confirmFirstAttempt(connection, c); refusal != nil {
 			g.writeReply(response, name, refusal, delivery{isRetryFutile: c.isRetryFutile})
@@ -123,14 +134,11 @@ func (g *Gateway) confirmFirstAttempt(connection *clientConn, c *call) *pb.Reply
 
 // getConfirmationDelay returns how long confirmFirstAttempt is expected to wait for the client of c, or 0 if it need not.
 func (g *Gateway) getConfirmationDelay(connection *clientConn, c *call) time.Duration {
-	if g.getTime()-connection.idleSince < c.getMaxUncountedDelay() {
+	if g.getTime()-connection.idleSince < c.stream.getMaxUncountedDelay(connection.idleSince) {
 		return 0
 	}
 	return usualAckDelay + g.options.LateMargin
 }
-
-// getMaxUncountedDelay returns the time in the network that the margin of mayHaveExpired covers.
-func (c *call) getMaxUncountedDelay() time.Duration { return ledger.GetRetention(c.stream.Stream) / 4 }
 
 func (g *Gateway) checkAccess(authorization, stream string) *pb.Error {
 	token, cause := g.catalogs.authenticate(authorization)

@@ -33,6 +33,8 @@ type leaderSession struct {
 	writeAt time.Duration
 	// minClockOffset is a lower bound of the log clock minus the gateway's clock. It is set with lastGrantAt.
 	minClockOffset time.Duration
+	// openDemands have had no grant yet. The oldest is first.
+	openDemands []sentDemand
 }
 
 // getWriteInterval returns the least time between two writes to a leader or to a client. Several
@@ -101,6 +103,7 @@ func (r *route) sendDemandLocked(now time.Duration) {
 	if r.isLive.Load() {
 		message.Refusals = r.refusals.takeReports(now)
 	}
+	r.leader.openDemands = append(r.leader.openDemands, sentDemand{message.Demand.Sequence, now})
 	_ = r.leader.link.Send(message)
 }
 
@@ -169,8 +172,8 @@ func (r *route) handleMessage(address string, link *transport.Link, message *wir
 		if objects := r.gateway.options.Objects; message.IsStoreInUse && objects != nil {
 			objects.MarkInUse()
 		}
+		r.leader.updateClockOffset(message.Grant.Sequence, wire.FromMicroseconds(message.LogClockUs), now)
 		r.installGrantLocked(message.Grant, now)
-		r.leader.minClockOffset = wire.FromMicroseconds(message.LogClockUs) - now
 	}
 	r.handleRepliesLocked(replies, now)
 	r.forwardCallsLocked(message.MovedTags)

@@ -110,7 +110,7 @@ func (s *splitter) readPrefix(ctx context.Context, socket *timedSocket) (*client
 		connection.idleSince = min(connection.idleSince, s.estimateSYNTime(socket))
 	}
 	_, last, _ := socket.getArrivals()
-	connection.minPipelinedArrival = last.earliest
+	connection.minPipelinedArrival, connection.minSendTime = last.earliest, connection.idleSince
 	return connection, socket.SetDeadline(time.Time{})
 }
 

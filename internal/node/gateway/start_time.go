@@ -7,6 +7,38 @@ import (
 	"example.com/vireo/internal/protocol/wire"
 )
 
+// A deadline may count from too late a start by the larger of minStartTolerance and the deadline over startToleranceDivisor.
+const (
+	minStartTolerance     = 100 * time.Millisecond
+	startToleranceDivisor = 100
+)
+
+// checkStartTime returns nil, or the reply that declines an HTTP submission whose start is too uncertain for fail_late or completed_late.
+func (c *call) checkStartTime(connection *clientConn, requestArrival arrival, handshakeReadDelay, now time.Duration) *pb.Reply {
+	if !c.isSubmission {
+		return nil
+	}
+	tolerance := max(minStartTolerance, c.deadline/startToleranceDivisor)
+	isDatedByClose := requestArrival.latest-requestArrival.earliest > tolerance && connection.hasClientClosed()
+	switch {
+	case isDatedByClose && !c.isResend && now >= c.startedAt-c.maxStartError+c.deadline:
+		return c.route.declineUpload(c, pb.CodeDeadlineInfeasible, "the client has closed the connection, and the deadline may have passed")
+	case isDatedByClose:
+		return c.route.declineUpload(c, pb.CodeUnavailable, "the client has closed the connection, so the start of the deadline is not known")
+	case handshakeReadDelay > tolerance && c.stream.FailLate:
+		return c.route.declineUpload(c, pb.CodeUnavailable, "the gateway delayed the TLS handshake, so the start of the deadline is not known")
+	}
+	return nil
+}
+
+// getExpiryDelay returns how much later than its scheduled deadline fail_late may end c, so that it is never early.
+func (c *call) getExpiryDelay() time.Duration {
+	if !c.stream.FailLate {
+		return 0
+	}
+	return c.sharedHandshakeTime
+}
+
 // applySendTime counts the time that a gRPC call waited before its read. A socket's timestamp cannot
 // measure that, because calls also wait in the client, for flow control. sentAt is the client's and may be nil.
 //
@@ -49,4 +81,24 @@ func (s *leaderSession) getMinLogClock(gatewayTime time.Duration) time.Duration 
 		return 0
 	}
 	return gatewayTime + s.minClockOffset
+}
+
+type sentDemand struct {
+	sequence uint64
+	sentAt   time.Duration
+}
+
+// updateClockOffset takes logClock from the grant for the demand with sequence, before lastGrantAt is set to now.
+// A delayed grant gives a bound that is too low by its delay. The previous bound then stays, less the
+// drift, unless the grant contradicts it, as it does after the leader's clock has stopped.
+func (s *leaderSession) updateClockOffset(sequence uint64, logClock, now time.Duration) {
+	previous := s.minClockOffset - time.Duration(2*pb.MaxClockDrift*float64(now-s.lastGrantAt))
+	s.minClockOffset = logClock - now
+	for ; len(s.openDemands) > 0 && s.openDemands[0].sequence <= sequence; s.openDemands = s.openDemands[1:] {
+		demand := s.openDemands[0]
+		isDelayed := demand.sequence == sequence && now-demand.sentAt > livenessTimeout
+		if isDelayed && s.lastGrantAt != 0 && previous <= logClock-demand.sentAt {
+			s.minClockOffset = max(s.minClockOffset, previous)
+		}
+	}
 }

@@ -1,12 +1,15 @@
 package gateway
 
 import (
+	"crypto/tls"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	pb "example.com/vireo/api/vireov1"
+	"example.com/vireo/internal/sys/rawio"
+	"example.com/vireo/internal/sys/testwait"
 )
 
 func TestSendTimeBoundsTheDeadlineFromBothSides(t *testing.T) {
@@ -27,5 +30,81 @@ func TestSendTimeBoundsTheDeadlineFromBothSides(t *testing.T) {
 		require.Equal(t, test.startedAt, c.startedAt, name)
 		require.Equal(t, test.minDueClock, c.getMinDueClock(&leaderSession{lastGrantAt: receivedAt, minClockOffset: clockOffset}), name)
 		require.Zero(t, c.getMinDueClock(&leaderSession{}), "%s: the leader has not sent its clock", name)
+	}
+}
+
+func TestDelayedGrantKeepsTheClockOffsetUnlessItContradictsIt(t *testing.T) {
+	const offset, sentAt, pause = time.Hour, time.Second, 5 * time.Second
+	for name, test := range map[string]struct{ sentAt, logClock, now, expected time.Duration }{
+		"prompt grant":         {sentAt, offset + sentAt, sentAt + 10*time.Millisecond, offset - 10*time.Millisecond},
+		"paused gateway":       {sentAt, offset + sentAt, sentAt + pause, offset - 2*time.Millisecond},
+		"paused leader":        {sentAt, offset + sentAt + pause, sentAt + pause, offset},
+		"stopped leader clock": {sentAt + time.Second, offset + sentAt, sentAt + pause, offset - pause},
+	} {
+		s := &leaderSession{lastGrantAt: sentAt, minClockOffset: offset, openDemands: []sentDemand{{1, 0}, {2, test.sentAt}, {3, test.now}}}
+		s.updateClockOffset(2, test.logClock, test.now)
+		require.InDelta(t, test.expected, s.minClockOffset, 1, name)
+		require.Len(t, s.openDemands, 1, name)
+	}
+}
+
+func TestSubmissionWithAnUncertainStartIsDeclined(t *testing.T) {
+	g := startCluster(t, 1).startGateway(Options{})
+	sendRequest := func(p *socketPair) { p.sendText(requestText) }
+	open, closed := newSocketPair(t, sendRequest), newSocketPair(t, sendRequest)
+	require.NoError(t, closed.client.Close())
+	closed.server.socket.waitForState(func(state rawio.TCPState) bool { return !state.IsEstablished })
+	for name, test := range map[string]struct {
+		pair                           *socketPair
+		failLate, isResend             bool
+		startError, handshakeReadDelay time.Duration
+		expected                       string
+	}{
+		"open connection":             {pair: open, failLate: true, startError: slowDeadline},
+		"prompt close":                {pair: closed, failLate: true, startError: time.Millisecond},
+		"close after the deadline":    {pair: closed, startError: slowDeadline, expected: pb.CodeDeadlineInfeasible},
+		"close before the deadline":   {pair: closed, failLate: true, startError: time.Second, expected: pb.CodeUnavailable},
+		"close without fail_late":     {pair: closed, startError: time.Second, expected: pb.CodeUnavailable},
+		"resend":                      {pair: closed, failLate: true, isResend: true, startError: slowDeadline, expected: pb.CodeUnavailable},
+		"delayed handshake":           {pair: open, failLate: true, handshakeReadDelay: time.Second, expected: pb.CodeUnavailable},
+		"handshake without fail_late": {pair: open, handshakeReadDelay: time.Second},
+	} {
+		c, cause := g.newCall(&pb.Token{Streams: []string{"team-a"}}, &pb.Call{Resend: test.isResend, Request: &pb.Request{Stream: "team-a", Key: "k"}}, g.getTime())
+		require.Nil(t, cause)
+		c.stream, c.maxStartError = &streamEntry{Stream: &pb.Stream{FailLate: test.failLate}, metrics: c.stream.metrics}, test.startError
+		reply := c.checkStartTime(test.pair.server, arrival{c.receivedAt - test.startError, c.receivedAt}, test.handshakeReadDelay, c.receivedAt)
+		require.Equal(t, test.expected, reply.GetError().GetCode(), name)
+		require.Equal(t, test.expected != "" && !test.isResend, reply.GetStatus() == pb.Status_STATUS_REFUSED, name)
+	}
+}
+
+func TestFailLateCountsOnlyTheHandshakeOfItsOwnCall(t *testing.T) {
+	requireLinux(t)
+	const handshakeTime = 300 * time.Millisecond
+	cluster := startCluster(t, 1)
+	cluster.cell.changeChain(func(chain *pb.Chain) { chain.Streams[0].FailLate = true })
+	g := cluster.startTLSGateway(t)
+	for key, header := range map[string]string{"shared": "", "own": "Vireo-Handshake-Ms: 300\r\n"} {
+		var sentAt time.Duration
+		testwait.Until(t, "the request has succeeded", func() bool {
+			socket := &delayedWriter{Conn: dialAddress(t, g.url), beforeWrite: func(writeNumber int) {
+				if writeNumber == 2 {
+					g.waitForDuration(handshakeTime)
+					sentAt = g.getTime()
+				}
+			}}
+			_, document := postOnConnection(t, tls.Client(socket, &tls.Config{InsecureSkipVerify: true}), "", "Idempotency-Key: "+key+"\r\n"+header)
+			return document.Status == "succeeded"
+		})
+		maxAge := g.getTime() - sentAt
+		cluster.cell.update(func() {
+			sent := cluster.cell.requests[[2]string{"team-a", key}].submission
+			require.Less(t, sent.RemainingUs-sent.TransitUs, (slowDeadline - handshakeTime/2).Microseconds(), "scheduling counts every handshake")
+			if header == "" {
+				require.Greater(t, sent.RemainingUs, (slowDeadline - maxAge - handshakeTime/2).Microseconds())
+			} else if maxAge < maxHandshakeGap {
+				require.Less(t, sent.RemainingUs, (slowDeadline - handshakeTime/2).Microseconds())
+			}
+		})
 	}
 }
