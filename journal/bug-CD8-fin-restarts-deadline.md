@@ -5,5 +5,7 @@
 - **Cause:** The gateway took the kernel's timestamp as exact if one data segment had arrived. Linux merges a FIN into the unread data, with its own timestamp, and does not count it.
 - **Fix:** The timestamp is exact only on an established connection. Otherwise the request counts from the last poll that found the socket empty, like one of several segments.
   No other code relies on these timestamps.
-- **Cost:** A client that half-closes at once loses up to 5 ms of its deadline. `fail_late` and `completed_late` still count from the latest possible arrival, here the FIN.
-- **Test:** `TestUnreadRequestIsNotDatedByItsClientsFIN`.
+- **Second fix:** Admission, `fail_late` and `completed_late` still counted from the FIN. The earlier bound would fail requests early, so the gateway declines
+  a closed connection's submission if the bounds differ by more than 100 ms and 1% of the deadline.
+- **Cost:** A client that half-closes at once loses up to 5 ms of its deadline. One that closes without reading the answer does not learn of that refusal.
+- **Tests:** `TestUnreadRequestIsNotDatedByItsClientsFIN`, `TestSubmissionWithAnUncertainStartIsDeclined`.

@@ -20,5 +20,7 @@ retention is below the 20 s in which keepalives end a silent connection.
 **Tests.** `TestAgeOfASubmissionIncludesItsDelayInTheLink`, `TestAgeOfAFirstAttemptCountsFromItsSendTime`,
 `TestFirstAttemptThatMayBeStaleStartsOnlyIfItsClientWaits`, `TestFirstCallOfANewStreamHasASendTime`.
 
-**Why that stays open.** `clients/proxy_holds_first_attempt` shows it. The held attempt arrives on a new connection, byte for byte like a new use of an expired key, which must
-run. Tombstones would forbid that reuse for as long as they last, which is a longer `retention` by another name. A send time from the client needs a header that plain clients lack.
+**Why no fix exists.** `clients/proxy_holds_first_attempt` shows it. Take two histories in which a marked resend runs and expires. In one, a proxy then delivers the
+first attempt on a new connection. In the other, that attempt was lost, and the client uses the expired key again at the same moment. Every node receives the same
+bytes at the same times, but the first must not run and the second must. Tombstones only move that moment: they are a longer `retention`.
+A held resend likewise equals a timely one with the same `elapsed_ms`. Only a send time on the cluster's clock separates them, which plain HTTP clients lack.

@@ -6,6 +6,6 @@
 
 **Fix.** The SDK adds only the time before the handshake. The SSL context records its start, because aiohttp has no hook between the two steps.
 
-**Limit.** Neither side counts the time for which the network or a proxy holds the ClientHello, as with a request that it holds.
+**Limit.** Neither side counted the time for which a proxy holds the ClientHello: [UD2](bug-UD2-held-handshake-resend-runs-again.md).
 
 **Test.** `test_elapsed_time_of_a_resend_excludes_its_tls_handshake`.
