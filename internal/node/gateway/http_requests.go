@@ -66,8 +66,7 @@ func (g *Gateway) serveCall(response http.ResponseWriter, request *http.Request,
 		return
 	}
 	if c.isSubmission && c.isResend { // a waiting client proves nothing here, because an earlier attempt may have run
-		minSendTime := connection.minSendTime - parsed.handshakeTime
-		c.networkDelay = max(arrived.latest-minSendTime-c.stream.getMaxUncountedDelay(minSendTime), 0)
+		c.setNetworkDelay(connection.minSendTime - parsed.handshakeTime)
 	}
 	c.maxStartError, c.sharedHandshakeTime = arrived.latest-arrived.earliest, sharedHandshakeTime
 	earlyReply := c.checkStartTime(connection, requestArrival, handshakeReadDelay, g.getTime())

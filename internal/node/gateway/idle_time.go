@@ -38,6 +38,10 @@ func (c *clientConn) updateIdleTime(arrived arrival, key string) {
 	c.lastKey = key
 }
 
+func (c *call) setNetworkDelay(minSendTime time.Duration) {
+	c.networkDelay = max(c.receivedAt-minSendTime-c.stream.getMaxUncountedDelay(minSendTime), 0)
+}
+
 // getMaxUncountedDelay returns the time in the network that the margin of mayHaveExpired covers, for an attempt from after minSendTime.
 func (s *streamEntry) getMaxUncountedDelay(minSendTime time.Duration) time.Duration {
 	retention := ledger.GetRetention(s.Stream)
