@@ -1,9 +1,15 @@
-# YD1: in an overload, late resends take the whole capacity (open)
+# YD1: in an overload, late resends took the whole capacity
 
 **Found.** By the tester of UD3's fix, with one of two gateways frozen. Of a capacity of 20/s, 0 to 10/s were on time, where 05b570c had 8 to 17/s.
 
-**Cause.** A resend may join twice the backlog, and since the fixes of HD1 and UD3 its lateness tightens no limit.
+**Cause.** Since [K15](bug-K15-resend-stays-unknown.md), a resend may join twice the backlog, and since the fixes of HD1 and UD3 its lateness tightens no limit. Resends near the capacity therefore kept the backlog above the limit of every first attempt.
 
-**Fix.** None yet. Those fixes stay, since their bugs refused reserved traffic on an idle cluster. Untried: no doubled backlog for a delayed resend.
+**Fix.** That priority has a budget at each gateway (`resend_budget.go`): two deadlines of the pool's work, refilled by a quarter of the work of admitted first attempts.
 
-**Test.** The expected failure `admission/resends_displace_first_attempts.py`.
+**Rejected.** No priority for a delayed resend: a resend that backs off is soon delayed, so K15 would return.
+
+**Cost.** Resends beyond the budget have the odds of a first attempt, as in 05b570c, and stay `unknown` for longer.
+
+**The same mistake elsewhere.** Resends may also overdraw the payload window by 8 MiB. That is unchanged, and was not tested under a lasting flood of large resends.
+
+**Test.** `TestResendsLeaveCapacityForFirstAttempts`.

@@ -1,9 +1,13 @@
-# YD2: resends with over half of their deadline left get a reserved stream refused (open)
+# YD2: resends with over half of their deadline left got a reserved stream refused
 
 **Found.** By the tester of UD3's fix: over half of the first attempts were refused at 68% of the capacity. 05b570c refuses none.
 
-**Cause.** If the route needs over half of the deadline, such a resend ends late and counts toward the lateness limit.
+**Cause.** If the route needs over half of the deadline, such a resend ends late even on an idle fleet, and it counted toward the lateness limit.
 
-**Fix.** None yet. Untried: comparing the time left with the route's predicted time, instead of half of the deadline.
+**Fix.** Admission judges a resend against its whole deadline, from the time at which the gateway sent it. Scheduling and the late flag keep the true deadline.
 
-**Test.** The expected failure `admission/resends_displace_first_attempts.py --reserved`.
+**Rejected.** Comparing the time left with the route's predicted time would miss a resend that is late by an ordinary wait. Exempting every resend would leave a client that marks all of its calls without a limit.
+
+**Cost.** None known.
+
+**Tests.** `TestResendsLimitTheirStreamOnlyIfTheyTakeAWholeDeadline`, `TestOnlyAResendThatIsNotDelayedHasAnAge`.

@@ -45,6 +45,7 @@ type Gate struct {
 	grantBase demandMark  // of the Demand that grant answers
 	backlogs  backlogTable
 	usage     usage
+	resends   resendBudget
 	// platformServedAt is the time, in seconds, at which the platform will have carried the admitted bytes.
 	platformServedAt float64
 	// reservedDeadline is the tightest deadline, in seconds, of a stream with a reservation.
@@ -182,9 +183,6 @@ func (g *Gate) HasUnavailableRoute(grant *wire.Grant) bool {
 // RoundTrip returns the 75th percentile of recent times from Demand to Grant.
 func (g *Gate) RoundTrip() time.Duration { return g.roundTrip }
 
-// resendBacklogFactor is how many times as long a backlog a resend may join as a new request.
-const resendBacklogFactor = 2
-
 // Admit charges the request to the gate's credit and returns its kind, or returns the code of the refusal.
 func (g *Gate) Admit(now time.Duration, request Request) (kind wire.AdmissionKind, refusalCode string) {
 	refusalCode = g.checkAvailability(now, request.Stream)
@@ -213,7 +211,7 @@ func (g *Gate) Admit(now time.Duration, request Request) (kind wire.AdmissionKin
 		kind = wire.AdmissionKind_ADMISSION_KIND_PROBE
 	}
 	claim := stream.describeClaim(settings, SelectTier(kind), amount)
-	if request.IsResend { // it cannot be refused, so new requests must not keep it in doubt
+	if request.IsResend && g.resends.hasCredit(&cost, settings) { // it cannot be refused, so new requests must not keep it in doubt
 		claim.correction /= resendBacklogFactor
 	}
 	if !g.hasByteCredit(&request, claim) || !g.hasPlatformCredit(now, settings.deadline, claim) || !g.backlogs.tryAdd(now, &cost, claim, g.next) {
@@ -223,6 +221,7 @@ func (g *Gate) Admit(now time.Duration, request Request) (kind wire.AdmissionKin
 		return 0, pb.CodeOverloaded
 	}
 	stream.charge(settings, claim.tier, &cost, amount, request.IsResend)
+	g.resends.chargeRequest(&cost, settings, request.IsResend)
 	g.chargeBytes(now, cost.route, int64(request.PayloadBytes))
 	return kind, ""
 }

@@ -160,6 +160,7 @@ func (l *leader) handleSubmissions(batch *submissionBatch) {
 		case submission.Mode == wire.SubmissionMode_SUBMISSION_MODE_ACCEPT:
 			candidate.waiters = append(candidate.waiters, caller)
 			candidate.AdmissionKind, candidate.IsDelayed = submission.AdmissionKind, admission.IsDelayed(submission)
+			candidate.ResendAge = admission.GetResendAge(submission)
 			candidate.assignStream(stream, batch.getDueTime(submission), batch.getTransit(submission))
 			l.index.insert(candidate)
 			l.core.Accept(l.now, &candidate.Request)
