@@ -142,14 +142,14 @@ func (b *backlogTable) tryAdd(now time.Duration, cost *prediction, claim claim, 
 	return true
 }
 
-// recordRefusedWork counts a refused request as demand for replicas, unless the model is cold.
+// recordRefusedWork counts a refused request as demand for replicas. Its work is omitted while the model is cold.
 func (b *backlogTable) recordRefusedWork(cost *prediction, demand *wire.Demand) {
-	if !cost.isWarm {
-		return
-	}
 	b.allocateTables(demand)
 	for stage := range cost.route.All() {
-		demand.RefusedWork[stage] += float32(cost.work[stage])
+		demand.RefusedVisits[stage] += float32(cost.visits[stage])
+		if cost.isWarm {
+			demand.RefusedWork[stage] += float32(cost.work[stage])
+		}
 	}
 }
 
@@ -173,7 +173,7 @@ func (b *backlogTable) allocateTables(demand *wire.Demand) {
 		return
 	}
 	demand.Visits, demand.ItemWork, demand.RefusedWork = make([]float32, size), make([]float32, size), make([]float32, b.stageCount)
-	demand.Accounts = nil
+	demand.RefusedVisits, demand.Accounts = make([]float32, b.stageCount), nil
 	for range scheduler.TierCount {
 		demand.Accounts = append(demand.Accounts, &wire.AccountDemand{AdmittedWork: make([]float32, size), BlockedWork: make([]float32, size)})
 	}

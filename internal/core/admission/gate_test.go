@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	pb "example.com/vireo/api/vireov1"
+	"example.com/vireo/internal/core/predictor"
 	"example.com/vireo/internal/core/scheduler"
 	"example.com/vireo/internal/protocol/wire"
 )
@@ -168,4 +169,15 @@ func TestResendJoinsALongerBacklogThanANewRequest(t *testing.T) {
 	newCount := countAdmitted(gate, 0, request)
 	request.IsResend = true
 	require.InEpsilon(t, newCount, countAdmitted(gate, 0, request), 0.5)
+}
+
+func TestColdModelReportsRefusedRequestsWithoutTheirWork(t *testing.T) {
+	chain, gate := newTestChain(0), NewGate()
+	gate.Reset(chain)
+	state := State{Model: predictor.NewSnapshot(predictor.NewModel().TakeSnapshot()), Load: scheduler.Load{Stages: []scheduler.StageLoad{{Workers: 1}}}}
+	gate.Install(0, NewController(chain, 1).Grant(0, 0, gate.NextDemand(0), state))
+	require.Positive(t, countAdmitted(gate, 0, Request{SizeBytes: 1000, Remaining: time.Second}))
+	demand := gate.NextDemand(DemandInterval)
+	require.Equal(t, []float32{1}, demand.RefusedVisits)
+	require.Equal(t, []float32{0}, demand.RefusedWork)
 }

@@ -63,6 +63,8 @@ type Sample struct {
 	Work, SetupWork time.Duration
 	// RefusedWork is the running total of the refused requests. Without it, a fleet that is too small would ask only for what it has.
 	RefusedWork time.Duration
+	// RefusedCount is the running total of their number. It replaces RefusedWork until IsWarm.
+	RefusedCount float64
 	// RequestCount is the running total of the requests behind Work.
 	RequestCount uint64
 	// BatchCount, ItemCount and BusyTime are running totals of the completed batches.
@@ -117,8 +119,8 @@ type demandMeter struct {
 	// last is the sample at the start of the interval.
 	last       Sample
 	setupShare float64
-	// requestRate, per second, is smoothed like setupShare.
-	requestRate float64
+	// requestRate and refusedRate, per second, are smoothed like setupShare.
+	requestRate, refusedRate float64
 	// shortage, in [0, 1], is how far waits at this stage explain missed deadlines.
 	shortage   float64
 	saturation saturation
@@ -134,6 +136,7 @@ type demandMeter struct {
 func (m *demandMeter) closeInterval(elapsed time.Duration, sample Sample) {
 	previous := m.last
 	m.requestRate = smooth(m.requestRate, float64(sample.RequestCount-previous.RequestCount)/elapsed.Seconds(), elapsed, setupTimeConstant)
+	m.refusedRate = smooth(m.refusedRate, (sample.RefusedCount-previous.RefusedCount)/elapsed.Seconds(), elapsed, setupTimeConstant)
 	if m.last = sample; !previous.IsWarm {
 		if itemCount := sample.ItemCount - previous.ItemCount; itemCount > 0 {
 			itemTime := (sample.BusyTime - previous.BusyTime) / time.Duration(itemCount)
@@ -193,7 +196,7 @@ func (m *demandMeter) estimateColdDemand() float64 {
 	if m.last.IsWarm || !m.hasRepeatedBatch {
 		return 0
 	}
-	return min(m.requestRate*slices.Min(m.itemTimes).Seconds(), (1+maxRefusedRatio)*float64(m.last.WorkerCount))
+	return min((m.requestRate+m.refusedRate)*slices.Min(m.itemTimes).Seconds(), (1+maxRefusedRatio)*float64(m.last.WorkerCount))
 }
 
 // estimateReplicas sizes the stage for the highest recent burst, as it would be at the present load.

@@ -100,3 +100,15 @@ func TestColdStageForgetsAnEarlySmallDocument(t *testing.T) {
 	estimateAfterBatch(3 * time.Second)
 	require.Equal(t, 5, estimateAfterBatch(3*time.Second))
 }
+
+// One worker runs a request of 2 s while three more are refused.
+func TestColdStageCountsRefusedRequests(t *testing.T) {
+	const runTime = 2 * time.Second
+	estimator, sample := NewEstimator(1), Sample{WorkerCount: 1, MeanDeadline: time.Minute}
+	for range 10 {
+		sample.RequestCount, sample.RefusedCount = sample.RequestCount+1, sample.RefusedCount+3
+		sample.BatchCount, sample.ItemCount, sample.BusyTime = sample.BatchCount+1, sample.ItemCount+1, sample.BusyTime+runTime
+		estimator.Update(runTime, []Sample{sample}, time.Minute)
+	}
+	require.Equal(t, 5, estimator.EstimateReplicas(0))
+}

@@ -172,7 +172,7 @@ func (l *Leader) GrantCredit(now time.Duration, gatewayID int, demand *wire.Dema
 	for _, offer := range demand.Streams {
 		requestCount += int(offer.Requests)
 	}
-	l.planner.RecordOffers(requestCount, demand.RefusedWork)
+	l.planner.RecordOffers(requestCount, demand.RefusedWork, demand.RefusedVisits)
 	grant := l.admission.Grant(now, gatewayID, demand, state)
 	l.memory.limitGrant(grant)
 	l.planner.SetOverloadedStages(l.admission.ListOverloadedStages())

@@ -64,8 +64,9 @@ type plannedStage struct {
 	queue           queueState
 	totals          stageTotals
 	workerCount     int
-	// refusedWork is a running total, which takes the other cells to refuse as much as this one.
-	refusedWork time.Duration
+	// refusedWork and refusedCount are running totals, which take the other cells to refuse as much as this one.
+	refusedWork  time.Duration
+	refusedCount float64
 
 	stageLoad
 	budget stageBudget
@@ -120,11 +121,14 @@ func (p *Planner) UpdateChain(chain *pb.Chain) {
 func (p *Planner) SetCellCount(cellCount int) { p.cellCount = max(cellCount, 1) }
 
 // RecordOffers reports requests that were offered to the cell. refusedWork is the work, in seconds by
-// stage, of those that it refused for lack of capacity, and counts toward the desired replicas.
-func (p *Planner) RecordOffers(requestCount int, refusedWork []float32) {
+// stage, of those that it refused for lack of capacity, and refusedVisits their number. Both count toward the desired replicas.
+func (p *Planner) RecordOffers(requestCount int, refusedWork, refusedVisits []float32) {
 	p.limit.offerCount += requestCount
 	for index, seconds := range refusedWork[:min(len(refusedWork), len(p.stages))] {
 		p.stages[index].refusedWork += scaleDuration(time.Second, float64(seconds)*float64(p.cellCount))
+	}
+	for index, count := range refusedVisits[:min(len(refusedVisits), len(p.stages))] {
+		p.stages[index].refusedCount += float64(count) * float64(p.cellCount)
 	}
 }
 
@@ -205,7 +209,7 @@ func (p *Planner) updateReplicaEstimates(elapsed time.Duration) {
 		samples[index] = autoscale.Sample{
 			IsWarm: stage.costs.IsWarm(), Work: stage.totals.sumWork(), SetupWork: stage.totals.SetupWork, RefusedWork: stage.refusedWork,
 			RequestCount: stage.totals.Requests, MeanDeadline: stage.measured.MeanDeadline, UrgentWait: stage.measured.UrgentWait,
-			BatchCount: stage.totals.Batches, ItemCount: stage.totals.Items, BusyTime: stage.totals.BusyTime,
+			BatchCount: stage.totals.Batches, ItemCount: stage.totals.Items, BusyTime: stage.totals.BusyTime, RefusedCount: stage.refusedCount,
 		}
 		if stage.workerCount > 0 {
 			samples[index].LateWork, samples[index].WorkerCount = stage.queue.LateWork, stage.workerCount

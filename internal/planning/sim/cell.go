@@ -167,7 +167,7 @@ func (l *leader) grantCredit(gatewayID int, demand *wire.Demand) *wire.Grant {
 		state.CommitDelay = c.now - l.uncommitted[0].openedAt
 	}
 	if c.config.AdmitAll {
-		demand.RefusedWork = nil
+		demand.RefusedWork, demand.RefusedVisits = nil, nil
 	}
 	if c.now-l.modelLoggedAt >= modelInterval {
 		l.modelLoggedAt, l.cell.model = c.now, l.core.EncodeModel()

@@ -92,6 +92,8 @@ type Demand struct {
 	ItemWork []float32 `protobuf:"fixed32,13,rep,packed,name=item_work,json=itemWork,proto3" json:"item_work,omitempty"`
 	// By stage: the work of the requests that were refused for a backlog at any stage, or for lateness.
 	RefusedWork []float32 `protobuf:"fixed32,11,rep,packed,name=refused_work,json=refusedWork,proto3" json:"refused_work,omitempty"`
+	// By stage: how many of those requests were expected there. Unlike refused_work, it is also set while the cost model is cold.
+	RefusedVisits []float32 `protobuf:"fixed32,14,rep,packed,name=refused_visits,json=refusedVisits,proto3" json:"refused_visits,omitempty"`
 	// By tier.
 	Accounts      []*AccountDemand `protobuf:"bytes,12,rep,name=accounts,proto3" json:"accounts,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -159,6 +161,13 @@ func (x *Demand) GetItemWork() []float32 {
 func (x *Demand) GetRefusedWork() []float32 {
 	if x != nil {
 		return x.RefusedWork
+	}
+	return nil
+}
+
+func (x *Demand) GetRefusedVisits() []float32 {
+	if x != nil {
+		return x.RefusedVisits
 	}
 	return nil
 }
@@ -691,14 +700,15 @@ var File_internal_protocol_wire_admission_proto protoreflect.FileDescriptor
 const file_internal_protocol_wire_admission_proto_rawDesc = "" +
 	"\n" +
 	"&internal/protocol/wire/admission.proto\x12\n" +
-	"vireo.wire\"\xe7\x01\n" +
+	"vireo.wire\"\x8e\x02\n" +
 	"\x06Demand\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x122\n" +
 	"\astreams\x18\x02 \x03(\v2\x18.vireo.wire.StreamDemandR\astreams\x12\x16\n" +
 	"\x06visits\x18\n" +
 	" \x03(\x02R\x06visits\x12\x1b\n" +
 	"\titem_work\x18\r \x03(\x02R\bitemWork\x12!\n" +
-	"\frefused_work\x18\v \x03(\x02R\vrefusedWork\x125\n" +
+	"\frefused_work\x18\v \x03(\x02R\vrefusedWork\x12%\n" +
+	"\x0erefused_visits\x18\x0e \x03(\x02R\rrefusedVisits\x125\n" +
 	"\baccounts\x18\f \x03(\v2\x19.vireo.wire.AccountDemandR\baccounts\"W\n" +
 	"\rAccountDemand\x12#\n" +
 	"\radmitted_work\x18\x01 \x03(\x02R\fadmittedWork\x12!\n" +

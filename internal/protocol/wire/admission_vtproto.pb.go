@@ -51,11 +51,21 @@ func (m *Demand) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if len(m.ItemWork) > 0 {
-		for iNdEx := len(m.ItemWork) - 1; iNdEx >= 0; iNdEx-- {
-			f1 := math.Float32bits(float32(m.ItemWork[iNdEx]))
+	if len(m.RefusedVisits) > 0 {
+		for iNdEx := len(m.RefusedVisits) - 1; iNdEx >= 0; iNdEx-- {
+			f1 := math.Float32bits(float32(m.RefusedVisits[iNdEx]))
 			i -= 4
 			binary.LittleEndian.PutUint32(dAtA[i:], uint32(f1))
+		}
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.RefusedVisits)*4))
+		i--
+		dAtA[i] = 0x72
+	}
+	if len(m.ItemWork) > 0 {
+		for iNdEx := len(m.ItemWork) - 1; iNdEx >= 0; iNdEx-- {
+			f2 := math.Float32bits(float32(m.ItemWork[iNdEx]))
+			i -= 4
+			binary.LittleEndian.PutUint32(dAtA[i:], uint32(f2))
 		}
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.ItemWork)*4))
 		i--
@@ -75,9 +85,9 @@ func (m *Demand) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	}
 	if len(m.RefusedWork) > 0 {
 		for iNdEx := len(m.RefusedWork) - 1; iNdEx >= 0; iNdEx-- {
-			f2 := math.Float32bits(float32(m.RefusedWork[iNdEx]))
+			f3 := math.Float32bits(float32(m.RefusedWork[iNdEx]))
 			i -= 4
-			binary.LittleEndian.PutUint32(dAtA[i:], uint32(f2))
+			binary.LittleEndian.PutUint32(dAtA[i:], uint32(f3))
 		}
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.RefusedWork)*4))
 		i--
@@ -85,9 +95,9 @@ func (m *Demand) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	}
 	if len(m.Visits) > 0 {
 		for iNdEx := len(m.Visits) - 1; iNdEx >= 0; iNdEx-- {
-			f3 := math.Float32bits(float32(m.Visits[iNdEx]))
+			f4 := math.Float32bits(float32(m.Visits[iNdEx]))
 			i -= 4
-			binary.LittleEndian.PutUint32(dAtA[i:], uint32(f3))
+			binary.LittleEndian.PutUint32(dAtA[i:], uint32(f4))
 		}
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Visits)*4))
 		i--
@@ -661,6 +671,9 @@ func (m *Demand) SizeVT() (n int) {
 	if len(m.ItemWork) > 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(len(m.ItemWork)*4)) + len(m.ItemWork)*4
 	}
+	if len(m.RefusedVisits) > 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(len(m.RefusedVisits)*4)) + len(m.RefusedVisits)*4
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1130,6 +1143,60 @@ func (m *Demand) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field ItemWork", wireType)
+			}
+		case 14:
+			if wireType == 5 {
+				var v uint32
+				if (iNdEx + 4) > l {
+					return io.ErrUnexpectedEOF
+				}
+				v = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
+				iNdEx += 4
+				v2 := float32(math.Float32frombits(v))
+				m.RefusedVisits = append(m.RefusedVisits, v2)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				elementCount = packedLen / 4
+				if elementCount != 0 && len(m.RefusedVisits) == 0 {
+					m.RefusedVisits = make([]float32, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint32
+					if (iNdEx + 4) > l {
+						return io.ErrUnexpectedEOF
+					}
+					v = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
+					iNdEx += 4
+					v2 := float32(math.Float32frombits(v))
+					m.RefusedVisits = append(m.RefusedVisits, v2)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field RefusedVisits", wireType)
 			}
 		default:
 			iNdEx = preIndex
