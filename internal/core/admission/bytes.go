@@ -92,12 +92,33 @@ func (c *Controller) grantBytes(now time.Duration, share float64, state State, g
 	gatewayCount, memory := int64(len(c.gateways)), max(state.UnfinishedBytes, c.expectedBytes)+c.unfinishedCount*requestOverheadBytes
 	grant.Bytes, grant.ReservedBytes = (sharedBudget-memory)/gatewayCount, (budget-memory)/gatewayCount
 	grant.LargePayloadBytes = int64(c.payloads.updateAvailableBytes(now)) / gatewayCount
+	grant.RouteLargePayloadBytes = c.computeRoutePayloadCredits(now, grant.LargePayloadBytes)
 	reservedWindow := c.payloads.getReservedLimit(now)
 	grant.ReservedLargePayloadBytes = int64(max(reservedWindow-c.payloads.unfinishedBytes, 0)+c.payloads.limit/reservedMemoryDivisor) / gatewayCount
 	if min(grant.Bytes, grant.LargePayloadBytes) <= 0 {
 		grant.StreamsOverByteShare = c.listStreamsOverByteShare(sharedBudget, reservedWindow)
 	}
 	grant.PlatformRate, grant.PlatformDelay = float32(share*c.platform.byteRate), float32(c.platform.reportedDelay.Seconds())
+}
+
+// computeRoutePayloadCredits returns a gateway's credit for each route whose even share of the payload window leaves it more than
+// sharedCredit. Unless the links are congested, the payloads of the other routes wait at their stages and do not delay it.
+func (c *Controller) computeRoutePayloadCredits(now time.Duration, sharedCredit int64) map[uint32]int64 {
+	gatewayCount, routeWindow := int64(len(c.gateways)), int64(c.payloads.limit)/int64(max(len(c.routes), 1))
+	if len(c.routes) < 2 || c.payloads.isCongested(now) || routeWindow/gatewayCount <= sharedCredit {
+		return nil
+	}
+	unfinishedBytes := map[route.Set]int64{}
+	for index := range c.streams {
+		unfinishedBytes[c.streams[index].route] += c.streams[index].unfinished.largePayloadBytes
+	}
+	credits := map[uint32]int64{}
+	for stages, bytes := range unfinishedBytes {
+		if credit := (routeWindow - bytes) / gatewayCount; credit > max(sharedCredit, 0) {
+			credits[uint32(stages)] = credit
+		}
+	}
+	return credits
 }
 
 // listStreamsOverByteShare divides the memory budget and the payload window among the

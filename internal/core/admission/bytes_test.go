@@ -47,3 +47,27 @@ func TestReservedBurstOfLargePayloadsIsAdmittedWhileTheLinksAreFree(t *testing.T
 		require.Equal(t, isAdmitted, c.submitBurst(150, request) == 150, "with a delay of %v in the links", hopDelay)
 	}
 }
+
+func TestWaitingPayloadsLeaveAnotherRouteItsShareOfTheWindow(t *testing.T) {
+	const payloadBytes = 256 << 10
+	const windowCount = initialWindowBytes / payloadBytes
+	chain := newTestChain(0, 0, 0)
+	chain.Stages = append(chain.Stages, &pb.Stage{Name: "second", MaxBatch: 8})
+	chain.Streams[2].Route = []string{"only"}
+	costs := trainModel().Stage(0)
+	state := State{Model: predictor.NewSnapshot(costs, costs), Load: scheduler.Load{Stages: []scheduler.StageLoad{{Workers: 1000}, {Workers: 1000}}}}
+	for congestedUntil, expectedCounts := range map[time.Duration][]int{0: {windowCount, 0, windowCount / 2}, time.Minute: {windowCount, 0, 0}} {
+		gate, controller, admittedCounts := NewGate(), NewController(chain, 1), make([]int, len(chain.Streams))
+		gate.Reset(chain)
+		controller.payloads.congestedUntil = congestedUntil
+		for now := time.Duration(0); now < 3*time.Second; now += DemandInterval {
+			stream := int(now / time.Second)
+			gate.Install(now, controller.Grant(now, 0, gate.NextDemand(now), state))
+			for range countAdmitted(gate, now, Request{Stream: stream, SizeBytes: 1000, PayloadBytes: payloadBytes, Remaining: 5 * time.Second}) {
+				controller.Track(now, stream, now+5*time.Second, payloadBytes, wire.AdmissionKind_ADMISSION_KIND_SURPLUS)
+				admittedCounts[stream]++
+			}
+		}
+		require.Equal(t, expectedCounts, admittedCounts, "congestedUntil %v", congestedUntil)
+	}
+}

@@ -244,6 +244,9 @@ func (g *Gate) checkAvailability(now time.Duration, stream int) (refusalCode str
 
 func (g *Gate) hasByteCredit(request *Request, claim claim) bool {
 	allowed := usage{g.grant.Bytes, g.grant.LargePayloadBytes}
+	if credit, isListed := g.grant.RouteLargePayloadBytes[uint32(g.routes[request.Stream])]; isListed {
+		allowed.largePayloadBytes = credit
+	}
 	if _, isOverShare := slices.BinarySearch(g.grant.StreamsOverByteShare, uint32(request.Stream)); claim.tier == scheduler.TierReserved && !isOverShare {
 		allowed = usage{max(allowed.bytes, g.grant.ReservedBytes), max(allowed.largePayloadBytes, g.grant.ReservedLargePayloadBytes)}
 	}

@@ -118,10 +118,12 @@ func (w *payloadWindow) detectCongestion(now time.Duration, outcomes windowOutco
 	w.lastQueueShare = queueShare
 }
 
+func (w *payloadWindow) isCongested(now time.Duration) bool { return now < w.congestedUntil }
+
 // getReservedLimit returns the window of reserved requests. Without congestion the unfinished
 // payloads wait in the queues of stages, so only the reservations limit them.
 func (w *payloadWindow) getReservedLimit(now time.Duration) float64 {
-	if now < w.congestedUntil {
+	if w.isCongested(now) {
 		return w.limit
 	}
 	return maximumWindowBytes

@@ -341,6 +341,8 @@ type Grant struct {
 	// The same for large payloads only.
 	LargePayloadBytes         int64 `protobuf:"varint,6,opt,name=large_payload_bytes,json=largePayloadBytes,proto3" json:"large_payload_bytes,omitempty"`
 	ReservedLargePayloadBytes int64 `protobuf:"varint,21,opt,name=reserved_large_payload_bytes,json=reservedLargePayloadBytes,proto3" json:"reserved_large_payload_bytes,omitempty"`
+	// Replaces large_payload_bytes for the routes that may take more. Bit i of a key is set if the route has stage i.
+	RouteLargePayloadBytes map[uint32]int64 `protobuf:"bytes,32,rep,name=route_large_payload_bytes,json=routeLargePayloadBytes,proto3" json:"route_large_payload_bytes,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	// The streams that hold more than their share of either limit, ascending. They get none of the reserved bytes.
 	StreamsOverByteShare []uint32 `protobuf:"varint,22,rep,packed,name=streams_over_byte_share,json=streamsOverByteShare,proto3" json:"streams_over_byte_share,omitempty"`
 	// By stage: the mean bytes of its requests. A request is charged at least the largest on its route against bytes.
@@ -488,6 +490,13 @@ func (x *Grant) GetReservedLargePayloadBytes() int64 {
 		return x.ReservedLargePayloadBytes
 	}
 	return 0
+}
+
+func (x *Grant) GetRouteLargePayloadBytes() map[uint32]int64 {
+	if x != nil {
+		return x.RouteLargePayloadBytes
+	}
+	return nil
 }
 
 func (x *Grant) GetStreamsOverByteShare() []uint32 {
@@ -719,7 +728,7 @@ const file_internal_protocol_wire_admission_proto_rawDesc = "" +
 	"\n" +
 	"stage_work\x18\x05 \x03(\x02R\tstageWork\x12%\n" +
 	"\x0eusual_requests\x18\x06 \x01(\x02R\rusualRequests\x12#\n" +
-	"\rlateness_rate\x18\a \x01(\x02R\flatenessRate\"\xb3\x06\n" +
+	"\rlateness_rate\x18\a \x01(\x02R\flatenessRate\"\xe8\a\n" +
 	"\x05Grant\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12!\n" +
 	"\frefusal_code\x18\x02 \x01(\tR\vrefusalCode\x12-\n" +
@@ -736,13 +745,17 @@ const file_internal_protocol_wire_admission_proto_rawDesc = "" +
 	"\x05bytes\x18\x04 \x01(\x03R\x05bytes\x12%\n" +
 	"\x0ereserved_bytes\x18\x14 \x01(\x03R\rreservedBytes\x12.\n" +
 	"\x13large_payload_bytes\x18\x06 \x01(\x03R\x11largePayloadBytes\x12?\n" +
-	"\x1creserved_large_payload_bytes\x18\x15 \x01(\x03R\x19reservedLargePayloadBytes\x125\n" +
+	"\x1creserved_large_payload_bytes\x18\x15 \x01(\x03R\x19reservedLargePayloadBytes\x12h\n" +
+	"\x19route_large_payload_bytes\x18  \x03(\v2-.vireo.wire.Grant.RouteLargePayloadBytesEntryR\x16routeLargePayloadBytes\x125\n" +
 	"\x17streams_over_byte_share\x18\x16 \x03(\rR\x14streamsOverByteShare\x12\x1f\n" +
 	"\vstage_bytes\x18\x1f \x03(\x03R\n" +
 	"stageBytes\x12%\n" +
 	"\x0eexpected_bytes\x18\x11 \x01(\x03R\rexpectedBytes\x12%\n" +
 	"\x0eplatform_delay\x18\x17 \x01(\x02R\rplatformDelay\x12#\n" +
-	"\rplatform_rate\x18\x18 \x01(\x02R\fplatformRate\"\x89\x01\n" +
+	"\rplatform_rate\x18\x18 \x01(\x02R\fplatformRate\x1aI\n" +
+	"\x1bRouteLargePayloadBytesEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"\x89\x01\n" +
 	"\fAccountGrant\x12\x1a\n" +
 	"\bbacklogs\x18\x01 \x03(\x02R\bbacklogs\x12%\n" +
 	"\x0ebacklog_limits\x18\x02 \x03(\x02R\rbacklogLimits\x12\x18\n" +
@@ -775,7 +788,7 @@ func file_internal_protocol_wire_admission_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_protocol_wire_admission_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_protocol_wire_admission_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
+var file_internal_protocol_wire_admission_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
 var file_internal_protocol_wire_admission_proto_goTypes = []any{
 	(AdmissionKind)(0),    // 0: vireo.wire.AdmissionKind
 	(*Demand)(nil),        // 1: vireo.wire.Demand
@@ -784,17 +797,19 @@ var file_internal_protocol_wire_admission_proto_goTypes = []any{
 	(*Grant)(nil),         // 4: vireo.wire.Grant
 	(*AccountGrant)(nil),  // 5: vireo.wire.AccountGrant
 	(*StreamGrant)(nil),   // 6: vireo.wire.StreamGrant
+	nil,                   // 7: vireo.wire.Grant.RouteLargePayloadBytesEntry
 }
 var file_internal_protocol_wire_admission_proto_depIdxs = []int32{
 	3, // 0: vireo.wire.Demand.streams:type_name -> vireo.wire.StreamDemand
 	2, // 1: vireo.wire.Demand.accounts:type_name -> vireo.wire.AccountDemand
 	5, // 2: vireo.wire.Grant.accounts:type_name -> vireo.wire.AccountGrant
 	6, // 3: vireo.wire.Grant.streams:type_name -> vireo.wire.StreamGrant
-	4, // [4:4] is the sub-list for method output_type
-	4, // [4:4] is the sub-list for method input_type
-	4, // [4:4] is the sub-list for extension type_name
-	4, // [4:4] is the sub-list for extension extendee
-	0, // [0:4] is the sub-list for field type_name
+	7, // 4: vireo.wire.Grant.route_large_payload_bytes:type_name -> vireo.wire.Grant.RouteLargePayloadBytesEntry
+	5, // [5:5] is the sub-list for method output_type
+	5, // [5:5] is the sub-list for method input_type
+	5, // [5:5] is the sub-list for extension type_name
+	5, // [5:5] is the sub-list for extension extendee
+	0, // [0:5] is the sub-list for field type_name
 }
 
 func init() { file_internal_protocol_wire_admission_proto_init() }
@@ -808,7 +823,7 @@ func file_internal_protocol_wire_admission_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_protocol_wire_admission_proto_rawDesc), len(file_internal_protocol_wire_admission_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   6,
+			NumMessages:   7,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
