@@ -4,7 +4,8 @@
 
 **Cause.** Since [K15](bug-K15-resend-stays-unknown.md), a resend may join twice the backlog, and since the fixes of HD1 and UD3 its lateness tightens no limit. Resends near the capacity therefore kept the backlog above the limit of every first attempt.
 
-**Fix.** That priority has a budget at each gateway (`resend_budget.go`): two deadlines of the pool's work, refilled by a quarter of the work of admitted first attempts.
+**Fix.** That priority has a budget at each gateway (`resend_budget.go`): two deadlines of the pool's work, refilled by a quarter of the work of admitted first attempts. The tester's script has 351 of 500 first attempts refused instead of 495, and 336 with 05b570c.
+K15's script still passes. It failed once with a budget of one deadline, on a core that three clusters shared.
 
 **Rejected.** No priority for a delayed resend: a resend that backs off is soon delayed, so K15 would return.
 

@@ -5,6 +5,7 @@
 **Cause.** If the route needs over half of the deadline, such a resend ends late even on an idle fleet, and it counted toward the lateness limit.
 
 **Fix.** Admission judges a resend against its whole deadline, from the time at which the gateway sent it. Scheduling and the late flag keep the true deadline.
+The tester's script has 0 of 280 first attempts refused instead of 224. One run on a core that three clusters shared had 134 of 136 refused.
 
 **Rejected.** Comparing the time left with the route's predicted time would miss a resend that is late by an ordinary wait. Exempting every resend would leave a client that marks all of its calls without a limit.
 
