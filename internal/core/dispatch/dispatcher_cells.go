@@ -337,9 +337,13 @@ func (d *Dispatcher) takeInventory(cell *cellSession, round uint64) *wire.Invent
 
 // report queues a message about the request of source for its cell's leader.
 func (d *Dispatcher) report(now time.Duration, kind wire.ItemKind, source *wire.Item) *wire.Item {
-	report := &wire.Item{
-		Kind: kind, Cell: source.Cell, Term: source.Term, Sequence: source.Sequence, Capability: source.Capability, Base: source.Base, Step: source.Step,
-	}
+	report := newReport(kind, source)
 	d.getCell(source.Cell).reports.add(now, report)
 	return report
+}
+
+func newReport(kind wire.ItemKind, source *wire.Item) *wire.Item {
+	return &wire.Item{
+		Kind: kind, Cell: source.Cell, Term: source.Term, Sequence: source.Sequence, Capability: source.Capability, Base: source.Base, Step: source.Step,
+	}
 }

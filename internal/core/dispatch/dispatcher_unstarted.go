@@ -39,16 +39,19 @@ func (d *Dispatcher) handleUnstartedItem(now time.Duration, b *batch, visit *ite
 	if hasExpired {
 		d.failLateItem(now, stage, visit) // its leader lacks the effects since the last checkpoint
 	} else if isPostponed {
-		d.postponeItem(now, stage, visit)
+		d.postponeItem(now, stage, visit, result.Statuses[index])
 	}
 }
 
-// postponeItem leaves visit to its leader. fail_late can end it there, so its effects are logged first. Any other
-// item returns to its last checkpoint, which replaces an input that stays unreadable.
-func (d *Dispatcher) postponeItem(now time.Duration, stage *hostedStage, visit *item) {
+// postponeItem leaves visit to its leader. fail_late can end it there, so its effects are reported as a checkpoint.
+func (d *Dispatcher) postponeItem(now time.Duration, stage *hostedStage, visit *item, status wire.ItemStatus) {
 	canExpire := d.computeFailLateTime(visit) != Never
 	message := stage.removeItem(visit)
-	d.report(now, wire.ItemKind_ITEM_KIND_POSTPONEMENT, message)
+	report := newReport(wire.ItemKind_ITEM_KIND_POSTPONEMENT, message)
+	if status == wire.ItemStatus_ITEM_STATUS_POSTPONED && message.Step > message.Base {
+		report.Input, report.Effects, report.Timings = message.Input, message.Effects, message.Timings
+	}
+	d.getCell(message.Cell).reports.add(now, report)
 	if canExpire && len(message.Effects) > 0 {
 		message.Kind = wire.ItemKind_ITEM_KIND_CHECKPOINT
 		d.reportProgress(now, message)

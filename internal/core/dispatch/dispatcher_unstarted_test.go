@@ -231,6 +231,8 @@ func TestPostponedFailLateItemCheckpointsItsEffects(t *testing.T) {
 		d.sendResult(d.batches[0], wire.ItemStatus_ITEM_STATUS_POSTPONED, nil)
 		d.runFor(10 * time.Millisecond)
 		require.Equal(t, wire.ItemKind_ITEM_KIND_POSTPONEMENT, d.reports[0].Kind, "the leader ignores it after a checkpoint")
+		require.Equal(t, "input", string(d.reports[0].Input))
+		require.Len(t, d.reports[0].Effects, 1)
 		checkpoint := d.findReport(wire.ItemKind_ITEM_KIND_CHECKPOINT)
 		if !failsLate {
 			require.Nil(t, checkpoint, "an unreadable input would never be computed again")

@@ -128,7 +128,7 @@ func (l *Leader) finishInventory(now time.Duration) {
 			delay = l.computeIntentLossDelay(r)
 		case r.isCancelled || l.mustFailLate(now, r):
 		case r.isPostponed:
-			delay <<= r.postponedCount
+			delay <<= min(r.postponedCount, maxPostponedCount)
 		case l.isInLastRetry(r) && (lacksAnswer || r.seenRound == 0): // its host may not have greeted this leader yet
 			delay = retriedLossDelay
 		}

@@ -54,7 +54,9 @@ type Request struct {
 	isResent bool
 	// isPostponed means that a shard has dropped the last copy that was sent, for the postponedCount-th time in this term.
 	isPostponed    bool
-	postponedCount uint8
+	postponedCount uint32
+	// postponedProgress has the outputs of that copy, and deferredCheckpoint is that of deferCheckpoint. Either may be nil.
+	postponedProgress, deferredCheckpoint *wire.Item
 	// seenRound is the last inventory that listed the request or began before it was
 	// sent. Since missingAt, none has listed it.
 	seenRound uint64
@@ -190,15 +192,16 @@ func (l *Leader) dispatch(now time.Duration, r *Request, history scheduler.Histo
 	if r.isCancelled {
 		return
 	}
+	step, input, effects, timings := l.takeResumePoint(r)
 	// An older dispatcher reports a checkpoint inside a group, which no worker can resume.
-	if unitIndex, isUnit := l.table.FindUnit(r.Route[r.Step]); !isUnit {
+	if unitIndex, isUnit := l.table.FindUnit(r.Route[step]); !isUnit {
 		l.complete(r, &wire.Item{Timings: r.Timings, Failure: &pb.Error{Code: pb.CodeStageError, Message: fmt.Sprintf(
 			"skip_to names the stage's own group %q, expected a later stage or group", l.table.Units[unitIndex].Stage.Name)}})
 		return
 	}
 	work := &wire.Item{
-		Cell: uint32(l.config.Cell), Term: r.ID.Term, Sequence: r.ID.Sequence, Base: r.Step, Step: r.Step, Input: r.Input, Timings: r.Timings,
-		Route: r.Route[r.Step:], Accept: r.Accept, Stream: uint32(r.Stream), SizeBytes: r.SizeBytes, Type: r.Type,
+		Cell: uint32(l.config.Cell), Term: r.ID.Term, Sequence: r.ID.Sequence, Base: r.Step, Step: step, Input: input, Effects: effects, Timings: timings,
+		Route: r.Route[step:], Accept: r.Accept, Stream: uint32(r.Stream), SizeBytes: r.SizeBytes, Type: r.Type,
 		DueClockUs: (r.Deadline + l.config.ClockOffset).Microseconds(), Retry: r.Retry, Capability: r.Capability,
 		Tier: uint32(admission.SelectTier(r.AdmissionKind)), IsResent: r.isResent,
 	}
@@ -219,7 +222,9 @@ func (l *Leader) resend(now time.Duration, r *Request) {
 		case r.isCancelled:
 			l.completeCancelled(r)
 		case l.mustFailLate(now, r):
-			l.failAtCheckpoint(r, pb.CodeDeadlineExceeded, "stage %q: "+failLateCause)
+			if !l.logDeferredCheckpoint(r) {
+				l.failAtCheckpoint(r, pb.CodeDeadlineExceeded, "stage %q: "+failLateCause)
+			}
 		default:
 			r.isResent = true
 			l.dispatch(now, r, scheduler.History{TotalTime: r.totalTime})
@@ -262,6 +267,7 @@ func (l *Leader) handleReport(now time.Duration, h *host, report *wire.Item) {
 	case !isCurrent:
 	case r.HasIntent && report.Failure.GetCode() == pb.CodeDeadlineExceeded:
 		r.isContended = true // another copy may be running
+	case r.isBehindDeferredCheckpoint(report) && l.logDeferredCheckpoint(r):
 	case now <= r.Deadline+r.Transit && report.Failure.GetCode() == pb.CodeDeadlineExceeded:
 		l.resend(now, r) // a host only estimates this clock
 	case report.Kind == wire.ItemKind_ITEM_KIND_COMPLETION:
@@ -269,7 +275,7 @@ func (l *Leader) handleReport(now time.Duration, h *host, report *wire.Item) {
 			l.complete(r, report)
 		}
 	case report.Kind == wire.ItemKind_ITEM_KIND_CHECKPOINT && report.Step > r.Step && int(report.Step) < len(r.Route):
-		if l.checkMemory(r, report.Step, len(report.Input)) && l.claimDiskSpace(r, report) {
+		if !l.deferCheckpoint(now, r, report) {
 			l.logCheckpoint(r, report)
 		}
 	case report.Kind == wire.ItemKind_ITEM_KIND_RETRY && report.Retry != nil:
@@ -277,7 +283,7 @@ func (l *Leader) handleReport(now time.Duration, h *host, report *wire.Item) {
 	case report.Kind == wire.ItemKind_ITEM_KIND_POSTPONEMENT && report.SizeBytes > 0 && int(report.Step) < len(r.Route):
 		r.dropOutput(report.Step, int(report.SizeBytes))
 	case report.Kind == wire.ItemKind_ITEM_KIND_POSTPONEMENT:
-		r.isPostponed, r.postponedCount = true, min(r.postponedCount+1, maxPostponedCount)
+		l.handlePostponement(r, report)
 	case report.Kind == wire.ItemKind_ITEM_KIND_REVOCATION && r.HasIntent && report.Nonce == r.IntentNonce:
 		l.log(Record{Kind: RecordRevocation, Request: r, Item: report})
 		if r.isContended {
@@ -286,12 +292,18 @@ func (l *Leader) handleReport(now time.Duration, h *host, report *wire.Item) {
 	}
 }
 
-func (l *Leader) logCheckpoint(r *Request, report *wire.Item) {
+// logCheckpoint drops report if the memory or the disk has no room for it.
+func (l *Leader) logCheckpoint(r *Request, report *wire.Item) (isLogged bool) {
+	if !l.checkMemory(r, report.Step, len(report.Input)) || !l.claimDiskSpace(r, report) {
+		return false
+	}
+	l.releaseReports(r)
 	l.unfinishedBytes += int64(len(report.Input) - len(r.Input))
 	r.state, r.droppedOutput = stateCommitting, memoryClaim{}
 	l.memory.countCheckpoint(r, -1)
 	l.log(Record{Kind: RecordCheckpoint, Request: r, Item: report})
 	l.memory.countCheckpoint(r, 1)
+	return true
 }
 
 // handleIntent grants a nonce again that it has granted before, since the first verdict
@@ -355,6 +367,7 @@ func (l *Leader) observeVisits(now time.Duration, r *Request, outcome *wire.Item
 
 func (l *Leader) finish(now time.Duration, r *Request, outcome *wire.Item) {
 	l.requests.Remove(&r.entry)
+	l.releaseReports(r)
 	l.unfinishedBytes -= int64(r.PayloadBytes + len(r.Input))
 	l.countRoute(r, -1)
 	l.memory.countCheckpoint(r, -1)

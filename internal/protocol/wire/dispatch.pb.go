@@ -91,6 +91,7 @@ const (
 	// The run under nonce has not started and never will.
 	ItemKind_ITEM_KIND_REVOCATION ItemKind = 5
 	// The host has dropped the item, which needs the unavailable object store. With size_bytes, outputs of that size did not fit in the queue at step.
+	// With timings, it also has the input and the effects, from which the leader may resume it at step.
 	ItemKind_ITEM_KIND_POSTPONEMENT ItemKind = 6
 )
 
