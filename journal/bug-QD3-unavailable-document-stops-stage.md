@@ -18,5 +18,6 @@
 
   It was dropped because it fails requests after an ordinary outage, in order to limit a handler's misuse, and does little against several documents.
   The document still got no outcome: without other traffic, the dispatcher cannot tell it from an outage.
-- **Left to try:** postpone a request only if other requests have succeeded at the stage between its returns.
+- **Rejected, untried:** postponing a request only if others have succeeded at the stage between its returns. That also holds for a healthy request that meets
+  two replicas whose services are down while the others serve, which would then be late. A document without other traffic would still get no outcome.
 - **Test:** `known/unavailable_document_stops_stage.py`, expected to fail.

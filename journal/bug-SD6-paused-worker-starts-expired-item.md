@@ -8,5 +8,6 @@
 - **Not chosen:** The kernel's receive timestamp. It changes every worker's transport, and a step of the system time would fail requests early.
 - **Cost:** After a pause, up to 8 batches make one more round trip. They use no attempt.
 - **Remains:** A shorter pause, a delay in the network, and a pause between the last check and the handler's call still do not count.
+  `known/delayed_batch_starts_expired_item.py` shows the second, as an expected failure. Counting it needs an estimate of each worker's clock in the dispatcher, which was not tried.
 - **Tests:** `TestRequestThatExpiresDuringAPauseOfItsWorkerIsNotStarted` and `TestOnlyBatchesThatMayHaveExpiredDuringAPauseAreReturned`.
   The first passed without the fix until it waited for the worker to serve before pausing it.
