@@ -8,4 +8,5 @@
 - **Rejected, untried:** Discarding the first checkpoint, which loses the effects if the second run cannot store its output. Returning to before a logged one, which would run a stage whose effects are committed.
 - **Cost:** One more run of the earlier stages, as in 05b570c. A change of the leader during that run loses the held effects, like a lost dispatcher; the outcome and the feed still agree.
 - **Limit:** If the second output is unreadable too, or the first comes in the second half of the deadline, the request waits for the store, like any whose checkpoint is unreadable.
+  `storage/fail_late_keeps_unreadable_input.py` now shows the former, as an expected failure.
 - **Tests:** `TestPostponedFailLateRequestRestartsOnceAndKeepsTheEffectsOfOneRun`, `TestPostponedFailLateRequestWithoutTimeForASecondRunIsCheckpointed`.
