@@ -17,3 +17,6 @@ that should be erased (DC8). No rule of the leader can fix that: a result as lar
 can shrink only after that file. It needs a format that stores the unfinished requests in several files.
 
 **Tests.** `TestExpiredOutcomesLeaveTheDiskWhileTheStateDoesNotFit`, `TestStateFileYieldsToOtherWrites`; `storage/postponed_state_stops_backlog.py` is an expected failure.
+
+**Statistics on a full disk.** With 300 KiB free and 40 refused streams, all members exited after 39 s. The first guess was the per-second statistics, but a build that omitted them exited at the same time:
+the log grows by 7 KiB/s, and ends a segment only at 1 MiB. The statistics added 200 bytes/s, which their limit of seven days bounds. That build was dropped, because it also blanked the dashboard and stopped the expiry of older statistics.
