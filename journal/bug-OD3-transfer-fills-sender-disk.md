@@ -12,5 +12,6 @@ A leader of at most one other active voter never cancels. Both this check and th
 **Cost.** A transfer that would have ended within the last margin of space is repeated.
 
 **Open.** The member does not rejoin while the cell writes more during one transfer than the leader has free. Unlinking each file once it is sent would narrow that, but the next round compares those links, and the receiver keeps the same files.
+With three members and a load above the link's rate, each transfer ends, but the log after it is gone by then, so another follows.
 
 **Tests.** `TestTransferThatFillsTheDiskIsCancelledAndRepeated`, `TestReplacedStateFileCountsAsKeptByASnapshot`. `storage/slow_snapshot_is_repeated.py` is an expected failure.
