@@ -82,6 +82,17 @@ func TestRecoveredCellDeniesNoKeyOfACellWhoseAdditionItHasLost(t *testing.T) {
 	rollBackSurvivor()
 
 	c = c.recoverFirstCell()
+	c.waitUntilKeyIsHeldBack(key)
+	c.kill()
+	c.installTopology(c.layout.GetRoleDirectory(pki.RoleLog), pki.RoleGateway)
+	c = startCluster(t, c.binary, c.layout, c.stages)
+	runCommand(t, c.binary, c.addAdminFlags("cell", "add", "--config", grownFile)...)
+	require.Equal(t, expected, c.submit(key, true))
+}
+
+// waitUntilKeyIsHeldBack fails the test if a read of key answers not_found.
+func (c *cluster) waitUntilKeyIsHeldBack(key string) {
+	t := c.t
 	token, err := c.layout.ReadToken(provision.ClientTokenName)
 	require.NoError(t, err)
 	request, err := http.NewRequestWithContext(t.Context(), http.MethodGet, c.url+"/v1/streams/"+streamName+"/requests/"+key, http.NoBody)
@@ -96,11 +107,23 @@ func TestRecoveredCellDeniesNoKeyOfACellWhoseAdditionItHasLost(t *testing.T) {
 		require.NotContains(t, string(body), pb.CodeNotFound)
 		return strings.Contains(string(body), "vireo cell add")
 	})
+}
+
+func TestRecoveredCellLearnsOfAStoppedCellFromAGateway(t *testing.T) {
+	t.Parallel()
+	c, grownFile := startGrowingCluster(t, "24h")
+	output := t.TempDir()
+	runCommand(t, c.binary, c.addAdminFlags("cell", "init", "--config", grownFile, "--output-dir", output)...)
 	c.kill()
-	c.installTopology(c.layout.GetRoleDirectory(pki.RoleLog), pki.RoleGateway)
-	c = startCluster(t, c.binary, c.layout, c.stages)
-	runCommand(t, c.binary, c.addAdminFlags("cell", "add", "--config", grownFile)...)
-	require.Equal(t, expected, c.submit(key, true))
+	c.installTopology(output, pki.RoleGateway)
+	c = startCluster(t, c.binary, c.layout, c.stages) // the gateway's start must not count against the recovered node's wait
+	c.submit("first", true)
+	for _, name := range []string{"log-0-2", "log-0-3", survivorName} {
+		c.stop(name)
+	}
+	runCommand(t, c.binary, "recover", "--data-dir", c.layout.GetDataDirectory(survivorName), "--accept-data-loss")
+	c.startNode(pki.RoleLog, survivorName, "--data-dir", c.layout.GetDataDirectory(survivorName))
+	c.waitUntilKeyIsHeldBack(findMovingKey("new"))
 }
 
 func TestNoKeyMovesUntilEveryMemberHasConfirmedTheRegistration(t *testing.T) {

@@ -30,11 +30,11 @@ func (i identity) getFence(chain *pb.Chain) slot.Fence {
 // An added cell logs its own activation after all others, so its word decides.
 func (l *leader) getPossibleFence() slot.Fence {
 	active, heardCount := l.node.host.AddedCells.GetActiveCells()
-	addedCount := len(active)
+	addedCount, knownCount := len(active), max(l.knownAddedCellCount, int(l.node.gatewayAddedCellCount.Load()))
 	if l.isAwaitingAddedCells() {
 		addedCount = config.MaxAddedCellCount
-	} else if heardCount < l.knownAddedCellCount && l.wasRecoveredByForce() {
-		addedCount = max(addedCount, l.knownAddedCellCount)
+	} else if heardCount < knownCount && l.wasRecoveredByForce() {
+		addedCount = max(addedCount, knownCount)
 	}
 	fence := l.node.identity.getFence(l.chain)
 	fence.CellCount = max(fence.CellCount, fence.OriginalCellCount+addedCount)
@@ -44,6 +44,16 @@ func (l *leader) getPossibleFence() slot.Fence {
 // isAwaitingAddedCells holds while a cell that neither the log nor the topology mentions may not have connected yet.
 func (l *leader) isAwaitingAddedCells() bool {
 	return !l.node.host.AddedCells.IsComplete.Load() && l.wasRecoveredByForce()
+}
+
+// recordGatewayCells covers a recovery from a disk and a topology that both predate an addition. It ignores
+// a gateway that connects after waitForAddedCells, whose topology may list a cell that is only being prepared.
+func (n *Node) recordGatewayCells(addedCount uint32) {
+	for !n.host.AddedCells.IsComplete.Load() {
+		if previous := n.gatewayAddedCellCount.Load(); n.gatewayAddedCellCount.CompareAndSwap(previous, max(previous, addedCount)) {
+			return
+		}
+	}
 }
 
 // waitForAddedCells does not count the time without a log. A wiped member may start long before the recovered one.
@@ -63,7 +73,8 @@ func (l *leader) describeLostFence() string {
 	if l.isAwaitingAddedCells() {
 		return fmt.Sprintf("cell %d was recovered by force, and waits %v after a start for cells that it may have lost", l.node.identity.Cell, addedCellConnectTimeout)
 	}
-	return fmt.Sprintf(`cell %d may have lost the addition of cell %d in a recovery; start that cell's log nodes, and run "vireo cell add" again`,
+	return fmt.Sprintf(`cell %d may have lost the addition of cell %d in a recovery; start that cell's log nodes, `+
+		`restart any log node whose topology.json lacks it with the current file, and run "vireo cell add" again`,
 		l.node.identity.Cell, l.node.identity.countCells(l.chain))
 }
 

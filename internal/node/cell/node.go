@@ -73,6 +73,8 @@ type Node struct {
 	// objectsHeldUntil is the time on the node's clock before which a backup may need any object.
 	objectsHeldUntil atomic.Int64
 	clocks           clockExchange
+	// gatewayAddedCellCount is the highest number of added cells that recordGatewayCells has taken.
+	gatewayAddedCellCount atomic.Uint32
 	// leader is nil unless this node leads. Only the apply goroutine sets it.
 	leader atomic.Pointer[leader]
 

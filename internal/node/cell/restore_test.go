@@ -9,6 +9,7 @@ import (
 
 	pb "example.com/vireo/api/vireov1"
 	"example.com/vireo/internal/node/cell"
+	"example.com/vireo/internal/protocol/slot"
 	"example.com/vireo/internal/storage/datadir"
 	"example.com/vireo/internal/storage/ledger"
 	"example.com/vireo/internal/storage/raftlog"
@@ -53,6 +54,32 @@ func TestRecoveredCellWaitsForAddedCellsToConnect(t *testing.T) {
 	gateway := c.connectGateway()
 	testwait.Until(t, "the key is absent", func() bool { return gateway.call(modeGet, "key", "").Error.GetCode() == pb.CodeNotFound })
 	require.Greater(t, time.Since(startedAt), 3*time.Second, "a node of another cell needs over 1 s to dial again")
+}
+
+func TestRecoveredCellHoldsBackTheKeysOfACellThatOnlyAGatewayKnows(t *testing.T) {
+	c := startCell(t, "none")
+	c.connectGateway()
+	c.stop()
+	entry, err := ledger.NewDataLossEntry(time.Now()).MarshalVT()
+	require.NoError(t, err)
+	require.NoError(t, raftlog.ForceRecovery(datadir.GetLogDirectory(c.layout.GetDataDirectory(c.name)), nil, entry))
+	c.start()
+	testwait.Until(t, "the wait for added cells has ended", c.node.KnowsAddedCells)
+	readCode := func(isMoved bool) string {
+		key, fence := "k", slot.Fence{OriginalCellCount: 1, CellCount: 2}
+		for fence.Excludes(slot.Hash(streamName, key)) != isMoved {
+			key += "k"
+		}
+		return c.connectGateway().call(modeGet, key, "").Error.GetCode()
+	}
+	c.connectGatewayWithAddedCells(1)
+	require.Equal(t, pb.CodeNotFound, readCode(true), "the gateway connected after the wait")
+
+	c.node.SetKnowsAddedCells(false)
+	c.connectGatewayWithAddedCells(1)
+	c.node.SetKnowsAddedCells(true)
+	require.Equal(t, pb.CodeUnavailable, readCode(true))
+	require.Equal(t, pb.CodeNotFound, readCode(false))
 }
 
 func TestRestartedMemberOfARecoveredCellLearnsOfAddedCellsFromTheOthers(t *testing.T) {

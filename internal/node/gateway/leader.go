@@ -116,6 +116,7 @@ func (r *route) serveLink(address string, link *transport.Link, members *transpo
 		}
 	}()
 	hello := &wire.GatewayHello{Name: r.gateway.options.Name, Cell: uint32(r.cell), CellCount: uint32(r.gateway.countOriginalCells())}
+	hello.AddedCellCount = uint32(len(r.gateway.listRoutes())) - hello.CellCount
 	if err := link.Send(&wire.FromGateway{Hello: hello}); err != nil {
 		return err
 	}

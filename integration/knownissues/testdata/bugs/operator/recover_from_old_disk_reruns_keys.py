@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """After "vireo recover" of cell 0, a key that the added cell 1 holds must not run again (B4, KEY1).
 
-The survivor's disk and topology.json are copies from before the addition, and cell 1 is down. --control leaves cell 1 running.
+The survivor's disk and the topology.json of the log nodes and the gateway are copies from before the addition, and cell 1 is down. --control leaves cell 1 running.
 """
 from deployment import *
 
@@ -35,6 +35,7 @@ with Deployment([{"name": "charge", "effect": "idempotent"}], [{"name": "s", "de
     shutil.rmtree(cluster.get_data_directory(survivor))
     shutil.move(old_disk, cluster.get_data_directory(survivor))
     topology_path.write_text(old_topology)
+    (cluster.directory / "c/gateway/topology.json").write_text(old_topology)
     cluster.start_gateway()
     cluster.recover_cell(0, survivor)
     time.sleep(6)  # a recovered cell waits 5 s for unlisted cells
