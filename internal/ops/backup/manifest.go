@@ -16,11 +16,12 @@ import (
 	"time"
 
 	"example.com/vireo/internal/node/cell"
+	"example.com/vireo/internal/ops/provision"
 	"example.com/vireo/internal/storage/ledger"
 )
 
 const (
-	manifestFileName = "manifest.json"
+	manifestFileName = provision.ManifestFileName
 	formatVersion    = 1
 )
 

@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"syscall"
 )
 
@@ -19,6 +20,9 @@ const (
 	lostAndFoundName = "lost+found"
 )
 
+// ManifestFileName marks a backup as complete.
+const ManifestFileName = "manifest.json"
+
 // stagingPattern also matches the hidden staging directories that earlier releases left.
 var stagingPattern = regexp.MustCompile(`^\.?` + stagingPrefix + `[0-9]+$`)
 
@@ -26,7 +30,7 @@ var stagingPattern = regexp.MustCompile(`^\.?` + stagingPrefix + `[0-9]+$`)
 // which must be absent or an empty directory. It removes what killed calls left in or beside path.
 //
 // An existing directory is filled instead of replaced, since it may be a mount point or the
-// target of a link. Its entries then appear in the order of their names.
+// target of a link. Its entries then appear in the order of their names, and ManifestFileName last.
 func CreateDirectory(path string, fill func(directory string) error) error {
 	path = filepath.Clean(path)
 	removeAbandonedStaging(filepath.Dir(path))
@@ -147,6 +151,9 @@ func sealEntry(path string, entry fs.DirEntry, err error) error {
 
 func moveEntries(source, target string) error {
 	entries, err := os.ReadDir(source)
+	if index := slices.IndexFunc(entries, func(entry fs.DirEntry) bool { return entry.Name() == ManifestFileName }); index >= 0 {
+		entries = slices.Concat(entries[:index], entries[index+1:], entries[index:index+1])
+	}
 	for _, entry := range entries {
 		if err == nil {
 			err = RenameDurably(filepath.Join(source, entry.Name()), filepath.Join(target, entry.Name()))

@@ -66,3 +66,12 @@ func TestIncompleteOutputIsNeverPublished(t *testing.T) {
 		require.Empty(t, listTree(t, root))
 	}
 }
+
+func TestManifestAppearsOnlyAfterEveryOtherEntry(t *testing.T) {
+	path := t.TempDir()
+	require.Error(t, CreateDirectory(path, func(directory string) error {
+		require.NoError(t, writeData(filepath.Join(path, "objects"))) // makes the move of objects fail
+		return errors.Join(writeFile(filepath.Join(directory, "manifest.json"), nil), writeData(filepath.Join(directory, "objects")))
+	}))
+	require.NoFileExists(t, filepath.Join(path, "manifest.json"))
+}
