@@ -37,25 +37,33 @@ type TakeOptions struct {
 	OnCell func(cell int, copied CellCopy)
 }
 
-// Take copies one cell after another. Cells share no keys, so their copies need not be of one moment.
-// It includes a cell that is added meanwhile, if the copy of another one can refer to it.
+// errCellAdded means that a copy refers to a cell which had to be copied before it.
+var errCellAdded = errors.New("a cell was added during the backup")
+
+// Take copies one cell after another, from the last to the first. A key moves only to a later cell, and only once
+// its previous owner lacks it for good, so in this order no two copies hold one key.
+// It starts again if a copy can refer to a cell that was added meanwhile.
 // If the cluster has lost objects, it completes the backup without them and returns an error.
 func Take(ctx context.Context, client pb.BackupsClient, options TakeOptions) error {
 	lostCount := 0
 	err := provision.CreateDirectory(options.Directory, func(staging string) error {
-		manifest := Manifest{Version: formatVersion}
-		for cell := 0; cell < options.CellCount; cell++ {
+		manifest := Manifest{Version: formatVersion, Cells: make([]CellCopy, options.CellCount)}
+		lastCell := options.CellCount - 1
+		for cell := lastCell; cell >= 0; cell-- {
 			copied, header, err := copyCellWithObjects(ctx, client, options, staging, cell)
 			if err != nil {
 				return fmt.Errorf("copy cell %d: %s", cell, status.Convert(err).Message())
 			}
-			if cell > 0 && header.GetClusterId() != manifest.ClusterID {
-				return fmt.Errorf("cell %d belongs to cluster %q, and cell 0 to %q", cell, header.GetClusterId(), manifest.ClusterID)
+			if cell < lastCell && header.GetClusterId() != manifest.ClusterID {
+				return fmt.Errorf("cell %d belongs to cluster %q, and cell %d to %q", cell, header.GetClusterId(), lastCell, manifest.ClusterID)
 			}
-			manifest.ClusterID, manifest.Cells = header.GetClusterId(), append(manifest.Cells, copied)
-			options.CellCount = max(options.CellCount, int(header.GetCellCount()))
+			manifest.ClusterID, manifest.Cells[cell] = header.GetClusterId(), copied
 			manifest.AddedCellCount = max(manifest.AddedCellCount, countAddedCells(header, options.CellCount))
 			options.OnCell(cell, copied)
+			if int(header.GetCellCount()) > options.CellCount {
+				options.CellCount = int(header.GetCellCount())
+				return errCellAdded
+			}
 		}
 		lostCount = manifest.countLostObjects()
 		content, err := json.MarshalIndent(manifest, "", "  ")
@@ -64,6 +72,9 @@ func Take(ctx context.Context, client pb.BackupsClient, options TakeOptions) err
 		}
 		return os.WriteFile(filepath.Join(staging, manifestFileName), append(content, '\n'), 0o600)
 	})
+	if errors.Is(err, errCellAdded) {
+		return Take(ctx, client, options)
+	}
 	if err == nil && lostCount > 0 {
 		return fmt.Errorf("the backup can be restored, but lacks %d objects that are missing or damaged in the object store; see lost_objects in %s",
 			lostCount, filepath.Join(options.Directory, manifestFileName))

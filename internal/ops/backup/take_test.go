@@ -58,6 +58,15 @@ func TestBackupIncludesACellThatWasAddedAfterItsStart(t *testing.T) {
 	require.Equal(t, 1, taken.AddedCellCount)
 }
 
+func TestAddedCellIsCopiedBeforeThePreviousOwnersOfItsKeys(t *testing.T) {
+	for knownCellCount, expected := range map[int][]int{3: {2, 1, 0}, 1: {0, 2, 1, 0}} {
+		var copiedCells []int
+		options := TakeOptions{Directory: t.TempDir(), CellCount: knownCellCount, OnCell: func(cell int, _ CellCopy) { copiedCells = append(copiedCells, cell) }}
+		require.NoError(t, Take(t.Context(), &electingCell{cellCount: 3}, options))
+		require.Equal(t, expected, copiedCells)
+	}
+}
+
 // frozenMember never answers the first call. The next one reaches another member.
 type frozenMember struct {
 	electingCell
