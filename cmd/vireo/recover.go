@@ -35,6 +35,7 @@ for good. With a majority, "vireo member resume" is enough, and loses nothing.
   2. Run this command on each without --accept-data-loss, which changes nothing.
      Choose the highest last term, and among those the highest last index.
   3. Run it with --accept-data-loss on that node only, and start that node.
+     If its address has changed, run "vireo member replace NAME NAME ADDRESS".
   4. Start the others with empty data directories, and use "vireo member replace"
      for those that are gone. Until they join, the cell has a single copy.
   5. Run "vireo config apply", and check "vireo token list".`,

@@ -2,6 +2,8 @@ package cell_test
 
 import (
 	"os"
+	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
@@ -9,7 +11,11 @@ import (
 
 	pb "example.com/vireo/api/vireov1"
 	"example.com/vireo/internal/node/cell"
+	"example.com/vireo/internal/ops/localcluster"
+	"example.com/vireo/internal/protocol/pki"
 	"example.com/vireo/internal/protocol/slot"
+	"example.com/vireo/internal/protocol/transport"
+	"example.com/vireo/internal/protocol/wire"
 	"example.com/vireo/internal/storage/datadir"
 	"example.com/vireo/internal/storage/ledger"
 	"example.com/vireo/internal/storage/raftlog"
@@ -80,6 +86,33 @@ func TestRecoveredCellHoldsBackTheKeysOfACellThatOnlyAGatewayKnows(t *testing.T)
 	c.node.SetKnowsAddedCells(true)
 	require.Equal(t, pb.CodeUnavailable, readCode(true))
 	require.Equal(t, pb.CodeNotFound, readCode(false))
+}
+
+func TestRecoveredNodeAnnouncesItsNewAddress(t *testing.T) {
+	members := startMembers(t, 3, "none")
+	survivor := waitForLeader(members)
+	for _, member := range members {
+		member.stop()
+	}
+	require.NoError(t, raftlog.ForceRecovery(datadir.GetLogDirectory(survivor.layout.GetDataDirectory(survivor.name)), nil))
+	ports := new(localcluster.PortSet)
+	t.Cleanup(ports.ReleaseAll)
+	newAddress, err := ports.ReserveAny()
+	require.NoError(t, err)
+	path := filepath.Join(survivor.layout.GetRoleDirectory(pki.RoleLog), "topology.json")
+	topology, err := os.ReadFile(path)
+	require.NoError(t, err)
+	require.NoError(t, os.WriteFile(path, []byte(strings.ReplaceAll(string(topology), survivor.address+`"`, newAddress+`"`)), 0o600))
+	survivor.address = newAddress
+	survivor.start()
+
+	link := survivor.dial(pki.RoleGateway, transport.ChannelGateway, &wire.FromGateway{Hello: &wire.GatewayHello{CellCount: 1}})
+	var message *wire.ToGateway
+	for !message.GetLeadership().GetLeading() {
+		message = new(wire.ToGateway)
+		require.NoError(t, link.Receive(message))
+	}
+	require.Contains(t, message.Leadership.MemberAddresses, newAddress)
 }
 
 func TestRestartedMemberOfARecoveredCellLearnsOfAddedCellsFromTheOthers(t *testing.T) {
