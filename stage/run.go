@@ -134,6 +134,7 @@ func RunStages(ctx context.Context, options Options, handlers map[string]Handler
 		},
 		Dialer:        dialer,
 		Addresses:     node.Cells[options.Cell].ListAddresses(),
+		LoadAddresses: func() []string { return node.ReloadAddresses(options.Cell) },
 		Executor:      &executor{members: members, clusterID: node.ClusterID, objects: objects, logger: logger},
 		AsyncResults:  options.AsyncResults,
 		OnStateChange: options.OnStateChange,

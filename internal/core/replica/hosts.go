@@ -28,6 +28,13 @@ type host[Link comparable] struct {
 // ListKnownAddresses returns the hosts of the last directories.
 func (s *Session[Link]) ListKnownAddresses() []string { return s.knownAddresses }
 
+// SetSeeds replaces the addresses of the log nodes. It closes no link on which the worker serves.
+func (s *Session[Link]) SetSeeds(seeds []string) {
+	if !slices.Equal(seeds, s.seeds) {
+		s.seeds, s.hasNewAddresses = seeds, true
+	}
+}
+
 // TakeAddresses returns the hosts to keep links to, or nil if they have not changed. It
 // leaves out the seeds while a shard that hears every cell serves the worker, since the
 // keepalives of a whole fleet would be a load on the log nodes.

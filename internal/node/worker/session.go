@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 	"time"
 
@@ -62,11 +63,28 @@ func (s *session) run(drainContext context.Context) error {
 		s.runBatches(ctx)
 		stop(errSessionEnded)
 	}()
+	go s.reloadSeeds(ctx)
 	s.peers.Run(ctx)
 	if err := context.Cause(ctx); !errors.Is(err, errSessionEnded) {
 		return err
 	}
 	return nil
+}
+
+// reloadSeeds follows replacements of log nodes, also those that happened while the worker had no link.
+func (s *session) reloadSeeds(ctx context.Context) {
+	for {
+		seeds := slices.Concat(s.Addresses, s.LoadAddresses())
+		s.mutex.Lock()
+		s.core.SetSeeds(seeds)
+		s.peers.SetAddresses(s.core.TakeAddresses())
+		s.mutex.Unlock()
+		select {
+		case <-ctx.Done():
+			return
+		case <-time.After(seedReloadInterval):
+		}
+	}
 }
 
 func (s *session) serveLink(_ context.Context, address string, link *transport.Link) error {

@@ -20,6 +20,7 @@ const (
 	maxReadinessInterval  = time.Second
 	idleReadinessInterval = 5 * time.Second
 	readinessTimeout      = 5 * time.Second
+	seedReloadInterval    = time.Second
 )
 
 // The errors with which Run ends the worker.
@@ -49,7 +50,9 @@ type Config struct {
 	Dialer transport.Dialer
 	// Addresses are those of the log nodes that the worker asks first.
 	Addresses []string
-	Executor  Executor
+	// LoadAddresses returns the log nodes' current addresses, or nil. The worker asks those too.
+	LoadAddresses func() []string
+	Executor      Executor
 	// AsyncResults starts the next batch before the previous result is encoded.
 	AsyncResults bool
 	// OnBatch may be nil. It is called before each result is sent.

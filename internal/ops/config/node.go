@@ -110,3 +110,14 @@ func LoadNode(directory string) (*Node, error) {
 	}
 	return node, nil
 }
+
+// ReloadAddresses returns the addresses that the topology file now lists for a cell. It returns nil if
+// the file is invalid, as it can be during an edit, or belongs to another cluster.
+func (node *Node) ReloadAddresses(cellIndex int) []string {
+	content, readError := os.ReadFile(filepath.Join(node.Directory, TopologyFileName))
+	topology, parseError := ParseTopology(content)
+	if readError != nil || parseError != nil || topology.ClusterID != node.ClusterID || cellIndex >= len(topology.Cells) {
+		return nil
+	}
+	return topology.Cells[cellIndex].ListAddresses()
+}

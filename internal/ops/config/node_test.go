@@ -20,3 +20,17 @@ func TestErrorForATopologyInUTF16NamesTheEncoding(t *testing.T) {
 	_, err := ParseTopology([]byte("\xff\xfe{\x00}\x00"))
 	require.ErrorContains(t, err, "UTF-8")
 }
+
+func TestReloadAddressesIgnoresAnUnusableTopology(t *testing.T) {
+	node := &Node{Topology: Topology{ClusterID: "own"}, Directory: t.TempDir()}
+	require.Nil(t, node.ReloadAddresses(0))
+	for content, expected := range map[string][]string{
+		`{"cluster_id": "own", "cells": [{"members": [{"address": "a:1"}]}]}`:   {"a:1"},
+		`{"cluster_id": "other", "cells": [{"members": [{"address": "a:1"}]}]}`: nil,
+		`{"cluster_id": "own", "cells": []}`:                                    nil,
+		`{"cluster_id": "own", "cel`:                                            nil,
+	} {
+		require.NoError(t, os.WriteFile(filepath.Join(node.Directory, TopologyFileName), []byte(content), 0o600))
+		require.Equal(t, expected, node.ReloadAddresses(0), content)
+	}
+}
