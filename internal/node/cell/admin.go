@@ -83,7 +83,8 @@ func (s *adminService) ApplyChain(ctx context.Context, request *pb.ApplyChainReq
 		return nil, err
 	}
 	next.FeatureLevel = feature.ComputeLevel(current, next)
-	if err := s.node.checkFeatureLevel(ctx, next.FeatureLevel); err != nil {
+	wasConfirmed := request.IsCopy && s.node.identity.Cell < s.node.identity.countCells(next) // a cell that is being added had no dry run
+	if err := s.node.checkFeatureLevel(ctx, next.FeatureLevel, wasConfirmed); err != nil {
 		return nil, status.Errorf(codes.FailedPrecondition, "cell %d cannot apply the new settings: %v", s.node.identity.Cell, err)
 	}
 	if !request.IsCopy {

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
 
@@ -14,12 +15,18 @@ import (
 
 // checkFeatureLevel returns nil if the cell may log level. Unless the cell has that level already, every
 // member and every connected dispatcher must answer that it supports it, as do all of its callers.
-func (n *Node) checkFeatureLevel(ctx context.Context, level uint32) error {
+// With wasConfirmed they have done so before, in a dry run, and only a majority of the voters has to answer again.
+// A member that was downgraded in between stops at the entry.
+func (n *Node) checkFeatureLevel(ctx context.Context, level uint32, wasConfirmed bool) error {
 	if level <= max(feature.Base, n.ledger.Chain().GetFeatureLevel()) {
 		return nil
 	}
 	namesByAddress := map[string]string{}
+	voterAddresses := map[string]bool{}
 	for _, member := range n.log.Status().Members {
+		if member.Voter {
+			voterAddresses[member.Address] = true
+		}
 		if member.Name != n.name { // its own address need not be reachable from here
 			namesByAddress[member.Address] = member.Name
 		}
@@ -30,16 +37,20 @@ func (n *Node) checkFeatureLevel(ctx context.Context, level uint32) error {
 		}
 	}
 	var probes errgroup.Group
+	var silentVoterCount atomic.Int64
 	for address, name := range namesByAddress {
 		probes.Go(func() error {
 			oldest, err := n.dialer.FetchOldestNode(ctx, address)
 			if err != nil {
+				if wasConfirmed && (!voterAddresses[address] || 2*int(silentVoterCount.Add(1)) < len(voterAddresses)) {
+					return nil
+				}
 				return fmt.Errorf("node %q must confirm feature level %d, but did not answer: %w", name, level, err)
 			}
 			return checkOldestNode(oldest, name, level)
 		})
 	}
-	return cmp.Or(probes.Wait(), checkOldestNode(n.mux.BuildGreeting().OldestNode, n.name, level))
+	return cmp.Or(probes.Wait(), ctx.Err(), checkOldestNode(n.mux.BuildGreeting().OldestNode, n.name, level))
 }
 
 // checkOldestNode takes oldest from the greeting of the node called serverName.

@@ -10,12 +10,15 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 
 	pb "example.com/vireo/api/vireov1"
 	"example.com/vireo/internal/ops/control"
 	"example.com/vireo/internal/protocol/feature"
 	"example.com/vireo/internal/protocol/pki"
 	"example.com/vireo/internal/protocol/transport"
+	"example.com/vireo/internal/sys/testwait"
 )
 
 const adminPollInterval = 10 * time.Millisecond
@@ -146,4 +149,27 @@ func TestRaisingTheFeatureLevelClosesOlderConnections(t *testing.T) {
 	_, err = worker.Read(make([]byte, 1))
 	require.ErrorIs(t, err, io.EOF)
 	assert.Empty(t, mux.ListCallers())
+}
+
+func TestCopyRaisesTheFeatureLevelWhileAMinorityIsDown(t *testing.T) {
+	members := startMembers(t, 3, "none")
+	connectAdmin(t, members...)
+	testwait.Until(t, "member 0 can stop", func() bool {
+		leaderIndex, _ := connectAdmin(t, members...)
+		safety, _ := pb.NewMembersClient(members[leaderIndex].connectControl()).CheckSafeToStop(t.Context(), &pb.CheckSafeToStopRequest{Name: members[0].name})
+		return safety.GetSafe()
+	})
+	members[0].stop()
+	var chain *pb.Chain
+	var err error
+	testwait.Until(t, "a leader decides on the copy", func() bool {
+		_, admin := connectAdmin(t, members[1:]...)
+		if chain, err = admin.GetChain(t.Context(), &pb.GetChainRequest{}); err == nil {
+			chain.Version, chain.FeatureLevel = chain.Version+1, feature.Supported
+			chain, err = admin.ApplyChain(t.Context(), &pb.ApplyChainRequest{Chain: chain, IsCopy: true})
+		}
+		return err == nil || status.Code(err) == codes.FailedPrecondition
+	})
+	require.NoError(t, err)
+	require.Equal(t, feature.Supported, chain.FeatureLevel)
 }
