@@ -121,7 +121,7 @@ type fileChange struct {
 }
 
 func (c *fileChange) apply(ctx context.Context, admin pb.AdminClient) error {
-	registration, err := control.UpdateChain(ctx, admin, c.isDryRun, control.RegisterStages(c.chain))
+	registration, err := control.UpdateRegisteredStages(ctx, admin, c.isDryRun, c.chain)
 	if err != nil {
 		return err
 	}

@@ -11,7 +11,28 @@ import (
 
 	pb "example.com/vireo/api/vireov1"
 	"example.com/vireo/internal/core/route"
+	"example.com/vireo/internal/protocol/feature"
 )
+
+// UpdateRegisteredStages is UpdateChain with RegisterStages. It adds no stage unless every cell would
+// accept the feature level that the whole file needs.
+func UpdateRegisteredStages(ctx context.Context, admin pb.AdminClient, isDryRun bool, file *pb.Chain) (ChainUpdate, error) {
+	return UpdateChain(ctx, admin, isDryRun, func(chain *pb.Chain) error {
+		applied, err := PreviewFile(chain, file)
+		if err != nil {
+			return err
+		}
+		level, stageCount := feature.ComputeLevel(chain, applied), len(chain.Stages)
+		if err := RegisterStages(file)(chain); err != nil || len(chain.Stages) == stageCount || level <= feature.ComputeLevel(nil, chain) {
+			return err
+		}
+		_, err = UpdateChain(ctx, admin, true, func(probe *pb.Chain) error {
+			probe.FeatureLevel = max(probe.FeatureLevel, level)
+			return RegisterStages(file)(probe)
+		})
+		return err
+	})
+}
 
 // WaitForWorkers returns once each stage that file would put on a route has a worker. RegisterStages must have added them.
 func WaitForWorkers(ctx context.Context, admin pb.AdminClient, file *pb.Chain, deadline time.Time) error {
