@@ -541,9 +541,11 @@ type MemberState struct {
 	WaitReason  string `protobuf:"bytes,7,opt,name=wait_reason,json=waitReason,proto3" json:"wait_reason,omitempty"`
 	CommitIndex uint64 `protobuf:"varint,8,opt,name=commit_index,json=commitIndex,proto3" json:"commit_index,omitempty"`
 	// The process has been level with a leader.
-	HasCaughtUp   bool `protobuf:"varint,9,opt,name=has_caught_up,json=hasCaughtUp,proto3" json:"has_caught_up,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	HasCaughtUp bool `protobuf:"varint,9,opt,name=has_caught_up,json=hasCaughtUp,proto3" json:"has_caught_up,omitempty"`
+	// The address of each member in the node's log, by name.
+	MemberAddresses map[string]string `protobuf:"bytes,10,rep,name=member_addresses,json=memberAddresses,proto3" json:"member_addresses,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *MemberState) Reset() {
@@ -639,6 +641,13 @@ func (x *MemberState) GetHasCaughtUp() bool {
 	return false
 }
 
+func (x *MemberState) GetMemberAddresses() map[string]string {
+	if x != nil {
+		return x.MemberAddresses
+	}
+	return nil
+}
+
 var File_api_vireov1_members_proto protoreflect.FileDescriptor
 
 const file_api_vireov1_members_proto_rawDesc = "" +
@@ -681,7 +690,7 @@ const file_api_vireov1_members_proto_rawDesc = "" +
 	"\rconfirm_disks\x18\x02 \x01(\bR\fconfirmDisks\x12-\n" +
 	"\x12confirm_leadership\x18\x03 \x01(\bR\x11confirmLeadership\"?\n" +
 	"\fMemberStates\x12/\n" +
-	"\amembers\x18\x01 \x03(\v2\x15.vireo.v1.MemberStateR\amembers\"\xfb\x01\n" +
+	"\amembers\x18\x01 \x03(\v2\x15.vireo.v1.MemberStateR\amembers\"\x96\x03\n" +
 	"\vMemberState\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x14\n" +
@@ -692,7 +701,12 @@ const file_api_vireov1_members_proto_rawDesc = "" +
 	"\vwait_reason\x18\a \x01(\tR\n" +
 	"waitReason\x12!\n" +
 	"\fcommit_index\x18\b \x01(\x04R\vcommitIndex\x12\"\n" +
-	"\rhas_caught_up\x18\t \x01(\bR\vhasCaughtUp2\xca\x02\n" +
+	"\rhas_caught_up\x18\t \x01(\bR\vhasCaughtUp\x12U\n" +
+	"\x10member_addresses\x18\n" +
+	" \x03(\v2*.vireo.v1.MemberState.MemberAddressesEntryR\x0fmemberAddresses\x1aB\n" +
+	"\x14MemberAddressesEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x012\xca\x02\n" +
 	"\aMembers\x12N\n" +
 	"\rReplaceMember\x12\x1e.vireo.v1.ReplaceMemberRequest\x1a\x1d.vireo.v1.ReplacementProgress\x12W\n" +
 	"\x11CancelReplacement\x12\".vireo.v1.CancelReplacementRequest\x1a\x1e.vireo.v1.CancellationProgress\x12I\n" +
@@ -712,7 +726,7 @@ func file_api_vireov1_members_proto_rawDescGZIP() []byte {
 }
 
 var file_api_vireov1_members_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_api_vireov1_members_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
+var file_api_vireov1_members_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_api_vireov1_members_proto_goTypes = []any{
 	(ReplacementProgress_Phase)(0),   // 0: vireo.v1.ReplacementProgress.Phase
 	(*ReplaceMemberRequest)(nil),     // 1: vireo.v1.ReplaceMemberRequest
@@ -724,23 +738,25 @@ var file_api_vireov1_members_proto_goTypes = []any{
 	(*GetMemberStatesRequest)(nil),   // 7: vireo.v1.GetMemberStatesRequest
 	(*MemberStates)(nil),             // 8: vireo.v1.MemberStates
 	(*MemberState)(nil),              // 9: vireo.v1.MemberState
+	nil,                              // 10: vireo.v1.MemberState.MemberAddressesEntry
 }
 var file_api_vireov1_members_proto_depIdxs = []int32{
-	0, // 0: vireo.v1.ReplacementProgress.phase:type_name -> vireo.v1.ReplacementProgress.Phase
-	9, // 1: vireo.v1.MemberStates.members:type_name -> vireo.v1.MemberState
-	1, // 2: vireo.v1.Members.ReplaceMember:input_type -> vireo.v1.ReplaceMemberRequest
-	3, // 3: vireo.v1.Members.CancelReplacement:input_type -> vireo.v1.CancelReplacementRequest
-	5, // 4: vireo.v1.Members.CheckSafeToStop:input_type -> vireo.v1.CheckSafeToStopRequest
-	7, // 5: vireo.v1.Members.GetMemberStates:input_type -> vireo.v1.GetMemberStatesRequest
-	2, // 6: vireo.v1.Members.ReplaceMember:output_type -> vireo.v1.ReplacementProgress
-	4, // 7: vireo.v1.Members.CancelReplacement:output_type -> vireo.v1.CancellationProgress
-	6, // 8: vireo.v1.Members.CheckSafeToStop:output_type -> vireo.v1.StopSafety
-	8, // 9: vireo.v1.Members.GetMemberStates:output_type -> vireo.v1.MemberStates
-	6, // [6:10] is the sub-list for method output_type
-	2, // [2:6] is the sub-list for method input_type
-	2, // [2:2] is the sub-list for extension type_name
-	2, // [2:2] is the sub-list for extension extendee
-	0, // [0:2] is the sub-list for field type_name
+	0,  // 0: vireo.v1.ReplacementProgress.phase:type_name -> vireo.v1.ReplacementProgress.Phase
+	9,  // 1: vireo.v1.MemberStates.members:type_name -> vireo.v1.MemberState
+	10, // 2: vireo.v1.MemberState.member_addresses:type_name -> vireo.v1.MemberState.MemberAddressesEntry
+	1,  // 3: vireo.v1.Members.ReplaceMember:input_type -> vireo.v1.ReplaceMemberRequest
+	3,  // 4: vireo.v1.Members.CancelReplacement:input_type -> vireo.v1.CancelReplacementRequest
+	5,  // 5: vireo.v1.Members.CheckSafeToStop:input_type -> vireo.v1.CheckSafeToStopRequest
+	7,  // 6: vireo.v1.Members.GetMemberStates:input_type -> vireo.v1.GetMemberStatesRequest
+	2,  // 7: vireo.v1.Members.ReplaceMember:output_type -> vireo.v1.ReplacementProgress
+	4,  // 8: vireo.v1.Members.CancelReplacement:output_type -> vireo.v1.CancellationProgress
+	6,  // 9: vireo.v1.Members.CheckSafeToStop:output_type -> vireo.v1.StopSafety
+	8,  // 10: vireo.v1.Members.GetMemberStates:output_type -> vireo.v1.MemberStates
+	7,  // [7:11] is the sub-list for method output_type
+	3,  // [3:7] is the sub-list for method input_type
+	3,  // [3:3] is the sub-list for extension type_name
+	3,  // [3:3] is the sub-list for extension extendee
+	0,  // [0:3] is the sub-list for field type_name
 }
 
 func init() { file_api_vireov1_members_proto_init() }
@@ -754,7 +770,7 @@ func file_api_vireov1_members_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_vireov1_members_proto_rawDesc), len(file_api_vireov1_members_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   9,
+			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

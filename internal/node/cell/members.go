@@ -175,8 +175,12 @@ func (s *membersService) GetMemberStates(ctx context.Context, request *pb.GetMem
 	if request.ConfirmLeadership && !isConfirmed && raft.Leader == s.node.name {
 		return nil, status.Errorf(codes.Unavailable, "no quorum has confirmed that %s leads", s.node.name)
 	}
+	addresses := map[string]string{}
+	for _, member := range raft.Members {
+		addresses[member.Name] = member.Address
+	}
 	return &pb.MemberStates{Members: []*pb.MemberState{{
 		Name: s.node.name, State: string(raft.State), Term: raft.Term, Leader: raft.Leader, WaitReason: raft.WaitReason,
-		CommitIndex: raft.CommitIndex, HasCaughtUp: raft.HasCaughtUp,
+		CommitIndex: raft.CommitIndex, HasCaughtUp: raft.HasCaughtUp, MemberAddresses: addresses,
 	}}}, nil
 }

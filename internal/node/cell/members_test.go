@@ -8,6 +8,7 @@ import (
 
 	pb "example.com/vireo/api/vireov1"
 	"example.com/vireo/internal/ops/config"
+	"example.com/vireo/internal/ops/control"
 	"example.com/vireo/internal/ops/localcluster"
 	"example.com/vireo/internal/protocol/feature"
 	"example.com/vireo/internal/protocol/pki"
@@ -75,6 +76,17 @@ func TestMemberRestartsAfterTheTopologyHasListedItsReplacement(t *testing.T) {
 	require.NoError(t, c.layout.WriteTopology(topology))
 	c.restart()
 	c.connectGateway().submit("key", "payload")
+}
+
+func TestMembersThatTheTopologyOmitsAreAsked(t *testing.T) {
+	members := startMembers(t, 3, "none")
+	dialer := transport.Dialer{Credentials: members[0].loadRole(pki.RoleGateway).Credentials}
+	testwait.Until(t, "a follower leads to both other members", func() bool {
+		leaderIndex, _ := connectAdmin(t, members...)
+		follower := members[(leaderIndex+1)%len(members)]
+		listed := []config.Member{{Name: follower.name, Address: follower.address}}
+		return len(control.AskMembers(t.Context(), dialer, listed, &pb.GetMemberStatesRequest{}).Members) == len(members)
+	})
 }
 
 func TestLeaderDoesNotDialItsOwnAddress(t *testing.T) {

@@ -2,7 +2,9 @@ package control
 
 import (
 	"context"
+	"maps"
 	"net"
+	"slices"
 	"sync"
 	"time"
 
@@ -34,8 +36,32 @@ func NewLogNodeConn(dialer transport.Dialer, address string) (*grpc.ClientConn, 
 		grpc.WithDefaultCallOptions(grpc.ForceCodecV2(grpccodec.Codec{}), grpc.MaxCallRecvMsgSize(maxControlMessageBytes)))
 }
 
-// AskMembers sends request to each of members, and merges their answers and errors.
+// AskMembers sends request to each of members, and merges their answers and errors. Unless one of them leads,
+// it adds the answers of the further members that they name, since a topology omits a member that is being replaced.
 func AskMembers(ctx context.Context, dialer transport.Dialer, members []config.Member, request *pb.GetMemberStatesRequest) *pb.MemberStates {
+	states := askListedMembers(ctx, dialer, members, request)
+	if !slices.ContainsFunc(states, func(state *pb.MemberState) bool { return state.State == "leader" }) {
+		further := askListedMembers(ctx, dialer, listOmittedMembers(states), request)
+		states = append(states, slices.DeleteFunc(further, func(state *pb.MemberState) bool { return state.Error != "" })...)
+	}
+	return &pb.MemberStates{Members: states}
+}
+
+// listOmittedMembers returns the members that states name, and that share neither name nor address with one of states.
+func listOmittedMembers(states []*pb.MemberState) (omitted []config.Member) {
+	addresses := map[string]string{}
+	for _, state := range states {
+		maps.Copy(addresses, state.MemberAddresses)
+	}
+	for _, name := range slices.Sorted(maps.Keys(addresses)) {
+		if !slices.ContainsFunc(states, func(state *pb.MemberState) bool { return state.Name == name || state.Address == addresses[name] }) {
+			omitted = append(omitted, config.Member{Name: name, Address: addresses[name]})
+		}
+	}
+	return omitted
+}
+
+func askListedMembers(ctx context.Context, dialer transport.Dialer, members []config.Member, request *pb.GetMemberStatesRequest) []*pb.MemberState {
 	ctx, cancel := context.WithTimeout(ctx, memberStateTimeout)
 	defer cancel()
 	states := make([]*pb.MemberState, len(members))
@@ -50,7 +76,7 @@ func AskMembers(ctx context.Context, dialer transport.Dialer, members []config.M
 		})
 	}
 	calls.Wait()
-	return &pb.MemberStates{Members: states}
+	return states
 }
 
 func askMember(ctx context.Context, dialer transport.Dialer, address string, request *pb.GetMemberStatesRequest) (*pb.MemberState, error) {
