@@ -199,6 +199,8 @@ type CellStatus struct {
 	Stages             []*StageStatus  `protobuf:"bytes,11,rep,name=stages,proto3" json:"stages,omitempty"`
 	Streams            []*StreamStatus `protobuf:"bytes,12,rep,name=streams,proto3" json:"streams,omitempty"`
 	Gateways           []string        `protobuf:"bytes,13,rep,name=gateways,proto3" json:"gateways,omitempty"`
+	// Those of gateways that have not asked this leader for credit in the last 0.5 s.
+	SilentGateways []string `protobuf:"bytes,70,rep,name=silent_gateways,json=silentGateways,proto3" json:"silent_gateways,omitempty"`
 	// The "vireo dispatcher" processes that answer, and those that are silent, or were lost
 	// within the last hour of this term and not replaced.
 	Dispatchers        uint32 `protobuf:"varint,40,opt,name=dispatchers,proto3" json:"dispatchers,omitempty"`
@@ -331,6 +333,13 @@ func (x *CellStatus) GetStreams() []*StreamStatus {
 func (x *CellStatus) GetGateways() []string {
 	if x != nil {
 		return x.Gateways
+	}
+	return nil
+}
+
+func (x *CellStatus) GetSilentGateways() []string {
+	if x != nil {
+		return x.SilentGateways
 	}
 	return nil
 }
@@ -983,7 +992,7 @@ const file_api_vireov1_admin_proto_rawDesc = "" +
 	"\x04cell\x18\x01 \x01(\rR\x04cell\x12%\n" +
 	"\x05chain\x18\x02 \x01(\v2\x0f.vireo.v1.ChainR\x05chain\x12\x17\n" +
 	"\adry_run\x18\x03 \x01(\bR\x06dryRun\x12\x17\n" +
-	"\ais_copy\x18\x04 \x01(\bR\x06isCopy\"\xea\x05\n" +
+	"\ais_copy\x18\x04 \x01(\bR\x06isCopy\"\x93\x06\n" +
 	"\n" +
 	"CellStatus\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\rR\x04cell\x12\x1d\n" +
@@ -1000,7 +1009,8 @@ const file_api_vireov1_admin_proto_rawDesc = "" +
 	" \x03(\v2\x16.vireo.v1.MemberStatusR\amembers\x12-\n" +
 	"\x06stages\x18\v \x03(\v2\x15.vireo.v1.StageStatusR\x06stages\x120\n" +
 	"\astreams\x18\f \x03(\v2\x16.vireo.v1.StreamStatusR\astreams\x12\x1a\n" +
-	"\bgateways\x18\r \x03(\tR\bgateways\x12 \n" +
+	"\bgateways\x18\r \x03(\tR\bgateways\x12'\n" +
+	"\x0fsilent_gateways\x18F \x03(\tR\x0esilentGateways\x12 \n" +
 	"\vdispatchers\x18( \x01(\rR\vdispatchers\x12/\n" +
 	"\x13missing_dispatchers\x18) \x01(\rR\x12missingDispatchers\x12#\n" +
 	"\rfeature_level\x18\x1e \x01(\rR\ffeatureLevel\x12;\n" +

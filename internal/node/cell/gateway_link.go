@@ -77,6 +77,7 @@ func (n *Node) serveGateway(link *transport.Link) error {
 		}
 		if message.Demand != nil {
 			gateway.isDraining.Store(message.IsDraining)
+			gateway.silentAt.Store(int64(receivedAt + gatewaySilenceTimeout))
 			l.post(func() { l.grantCredit(gateway, message.Demand) })
 		}
 		if len(message.Refusals) > 0 {

@@ -54,6 +54,29 @@ func TestStatusOmitsADrainingGateway(t *testing.T) {
 	require.Empty(t, status.Gateways)
 }
 
+func TestSilentGatewayDoesNotMakeAnotherSafeToStop(t *testing.T) {
+	c := startCell(t, "none")
+	other := c.connectGateway()
+	c.dial(pki.RoleGateway, transport.ChannelGateway, &wire.FromGateway{Hello: &wire.GatewayHello{Name: "stopping", CellCount: 1}})
+	_, admin := connectAdmin(t, c)
+	checkSafety := func() error {
+		status, err := admin.GetStatus(t.Context(), &pb.GetStatusRequest{})
+		require.NoError(t, err)
+		return control.CheckSafeToStop(t.Context(), nil, []*pb.CellStatus{status}, "stopping")
+	}
+	testwait.Until(t, "a gateway that asks for credit counts", func() bool {
+		require.NoError(t, other.link.Write(&wire.FromGateway{Term: other.term, Demand: &wire.Demand{}}))
+		return checkSafety() == nil
+	})
+	var refusal error
+	testwait.Until(t, "a silent gateway does not count", func() bool {
+		refusal = checkSafety()
+		return refusal != nil
+	})
+	require.ErrorContains(t, refusal, "no other gateway")
+	other.submit("key", "payload") // its link is still open
+}
+
 func TestStoppingMemberIsNotCountedForAQuorum(t *testing.T) {
 	members := startMembers(t, 3, "none")
 	checkSafety := func(name string) (safety *pb.StopSafety) {

@@ -15,7 +15,11 @@ import (
 	"example.com/vireo/internal/protocol/wire"
 )
 
-const rejectionTimeout = time.Second
+const (
+	rejectionTimeout = time.Second
+	// gatewaySilenceTimeout is far above admission.DemandInterval, and far below the timeout of a link.
+	gatewaySilenceTimeout = 500 * time.Millisecond
+)
 
 // peer is the link of a gateway or a dispatcher. It outlives terms.
 type peer struct {
@@ -25,6 +29,8 @@ type peer struct {
 	link      *transport.Link
 	// isDraining is known only to a leader, and only of a gateway.
 	isDraining atomic.Bool
+	// silentAt is the time.Duration on the node's clock that follows a gateway's last demand by gatewaySilenceTimeout.
+	silentAt atomic.Int64
 }
 
 // send queues message. It fails only on a closed link, which the link's reader
@@ -125,6 +131,12 @@ func (r *peerRegistry) listGateways() []string {
 
 func (r *peerRegistry) listServingGateways() []string {
 	return r.listNames(func(p *peer) bool { return p.isGateway && !p.isDraining.Load() })
+}
+
+// selectSilentGateways returns those of names that have no link with a recent demand. A restarted gateway can have two links.
+func (r *peerRegistry) selectSilentGateways(names []string, now time.Duration) []string {
+	activeNames := r.listNames(func(p *peer) bool { return int64(now) < p.silentAt.Load() })
+	return slices.DeleteFunc(slices.Clone(names), func(name string) bool { return slices.Contains(activeNames, name) })
 }
 
 func (r *peerRegistry) listNames(isSelected func(*peer) bool) []string {

@@ -134,7 +134,7 @@ func CheckSafeToStop(ctx context.Context, client pb.MembersClient, cells []*pb.C
 		return errors.New("no log node or connected gateway has that name; a worker needs no check, since SIGTERM drains it")
 	}
 	for _, cell := range cells {
-		if !slices.ContainsFunc(cell.Gateways, func(gateway string) bool { return gateway != name }) {
+		if !slices.ContainsFunc(cell.Gateways, func(gateway string) bool { return gateway != name && !slices.Contains(cell.SilentGateways, gateway) }) {
 			return fmt.Errorf("cell %d has no other gateway", cell.Cell)
 		}
 	}
