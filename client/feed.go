@@ -41,6 +41,7 @@ type Feed struct {
 	destination string
 	// skipsDownloads leaves each ResultObject in its record.
 	skipsDownloads bool
+	previousOffset uint64
 }
 
 // Feed returns the effect feed of cell, which is in [0, CountCells()). It needs an admin token.
@@ -58,6 +59,13 @@ func (c *Client) OutcomeFeed(cell int, stream string) Feed {
 // and holds no secret. Its RegisterSink and AcknowledgeSink fail with FailedPrecondition for a sink that is bound to another.
 func (f Feed) WithDestination(destination string) Feed {
 	f.destination = destination
+	return f
+}
+
+// WithPreviousOffset returns a Feed whose AcknowledgeSink fails with OutOfRange if the sink is before offset,
+// because a recovery or a restore has lost an earlier acknowledgement and the records that it parked.
+func (f Feed) WithPreviousOffset(offset uint64) Feed {
+	f.previousOffset = offset
 	return f
 }
 
@@ -96,7 +104,7 @@ func (f Feed) AcknowledgeSink(ctx context.Context, clusterID, name string, offse
 	for {
 		request := &pb.AcknowledgeSinkRequest{
 			Cell: f.cell, Stream: f.stream, ClusterId: clusterID, Name: name, Destination: f.destination,
-			Offset: offset, Rejections: rejections[:min(len(rejections), pb.MaxRejectionsPerCall)],
+			Offset: offset, PreviousOffset: f.previousOffset, Rejections: rejections[:min(len(rejections), pb.MaxRejectionsPerCall)],
 		}
 		rejections = rejections[len(request.Rejections):]
 		if len(rejections) > 0 {

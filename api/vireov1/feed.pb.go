@@ -520,9 +520,11 @@ type AcknowledgeSinkRequest struct {
 	// As in RegisterSinkRequest.
 	Destination string `protobuf:"bytes,14,opt,name=destination,proto3" json:"destination,omitempty"`
 	// At most 16 records before offset to park, in the same commit. Not for the effect feed.
-	Rejections    []*Rejection `protobuf:"bytes,13,rep,name=rejections,proto3" json:"rejections,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Rejections []*Rejection `protobuf:"bytes,13,rep,name=rejections,proto3" json:"rejections,omitempty"`
+	// The sink's offset in the caller's last FeedStatus. A cell that holds a lower one, after a recovery or a restore, answers OUT_OF_RANGE.
+	PreviousOffset uint64 `protobuf:"varint,5,opt,name=previous_offset,json=previousOffset,proto3" json:"previous_offset,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *AcknowledgeSinkRequest) Reset() {
@@ -602,6 +604,13 @@ func (x *AcknowledgeSinkRequest) GetRejections() []*Rejection {
 		return x.Rejections
 	}
 	return nil
+}
+
+func (x *AcknowledgeSinkRequest) GetPreviousOffset() uint64 {
+	if x != nil {
+		return x.PreviousOffset
+	}
+	return 0
 }
 
 type UnbindSinkRequest struct {
@@ -1061,7 +1070,7 @@ const file_api_vireov1_feed_proto_rawDesc = "" +
 	"\x04cell\x18\x01 \x01(\rR\x04cell\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x16\n" +
 	"\x06stream\x18\x03 \x01(\tR\x06stream\x12 \n" +
-	"\vdestination\x18\x0e \x01(\tR\vdestination\"\xe6\x01\n" +
+	"\vdestination\x18\x0e \x01(\tR\vdestination\"\x8f\x02\n" +
 	"\x16AcknowledgeSinkRequest\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\rR\x04cell\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x16\n" +
@@ -1072,7 +1081,8 @@ const file_api_vireov1_feed_proto_rawDesc = "" +
 	"\vdestination\x18\x0e \x01(\tR\vdestination\x123\n" +
 	"\n" +
 	"rejections\x18\r \x03(\v2\x13.vireo.v1.RejectionR\n" +
-	"rejections\"S\n" +
+	"rejections\x12'\n" +
+	"\x0fprevious_offset\x18\x05 \x01(\x04R\x0epreviousOffset\"S\n" +
 	"\x11UnbindSinkRequest\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\rR\x04cell\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x16\n" +

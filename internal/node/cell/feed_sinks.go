@@ -29,6 +29,9 @@ func (s *feedService) AcknowledgeSink(ctx context.Context, request *pb.Acknowled
 	if clusterID := s.node.identity.ClusterID; request.ClusterId != clusterID {
 		return nil, status.Errorf(codes.FailedPrecondition, "cluster_id is %q, but this cluster is %q", request.ClusterId, clusterID)
 	}
+	if err := s.checkPreviousOffset(ctx, request); err != nil {
+		return nil, err
+	}
 	parked, err := s.readRejectedRecords(ctx, request)
 	if err != nil {
 		return nil, err
@@ -48,6 +51,20 @@ func (s *feedService) AcknowledgeSink(ctx context.Context, request *pb.Acknowled
 	default:
 		return feed, nil
 	}
+}
+
+// checkPreviousOffset keeps an acknowledgement from passing records whose parking a recovery or a restore has lost.
+func (s *feedService) checkPreviousOffset(ctx context.Context, request *pb.AcknowledgeSinkRequest) error {
+	local := &pb.FeedStatus{Sinks: s.node.ledger.GetFeedStatus(request.Stream).Sinks}
+	if local.FindSink(request.Name).GetOffset() >= request.PreviousOffset {
+		return nil
+	}
+	// A new leader may not have stored the previous acknowledgement yet.
+	feed, err := s.commitChanges(ctx, request.Stream)
+	if sink := feed.FindSink(request.Name); sink != nil && sink.Offset < request.PreviousOffset {
+		return status.Errorf(codes.OutOfRange, "sink %q is at offset %d, before previous_offset %d", sink.Name, sink.Offset, request.PreviousOffset)
+	}
+	return err
 }
 
 func newUnknownSinkError(name string, feed *pb.FeedStatus) error {

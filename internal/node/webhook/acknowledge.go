@@ -17,7 +17,7 @@ const minParkingTimeout, maxParkingTimeout = 5 * time.Second, 30 * time.Second
 type acknowledgement struct {
 	// replay makes those attempts.
 	replay *replay
-	// feed is the outcome feed or the parked feed, and status an earlier status of it.
+	// feed is the outcome feed or the parked feed, and status its status after the previous acknowledgement.
 	feed      client.Feed
 	status    *pb.FeedStatus
 	endOffset uint64
@@ -69,10 +69,12 @@ func (a *acknowledgement) advanceSink(ctx context.Context, parkedCount int) erro
 	if parkedCount < len(a.rejections) {
 		offset = a.rejections[parkedCount].Offset
 	}
-	feed, err := a.feed.AcknowledgeSink(ctx, a.status.ClusterId, name, offset, a.rejections[:parkedCount]...)
+	previousOffset := a.status.FindSink(name).GetOffset()
+	feed, err := a.feed.WithPreviousOffset(previousOffset).AcknowledgeSink(ctx, a.status.ClusterId, name, offset, a.rejections[:parkedCount]...)
 	if err != nil {
 		return err
 	}
+	a.status = feed
 	// The sink is beyond offset if a call has committed after its timeout.
 	for len(a.rejections) > 0 && a.rejections[0].Offset < feed.FindSink(name).GetOffset() {
 		a.rejections = a.rejections[1:]

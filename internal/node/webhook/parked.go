@@ -82,6 +82,8 @@ type replay struct {
 	hasFailure                     bool
 	// rejections holds the undelivered messages that no acknowledgement has passed.
 	rejections []*pb.Rejection
+	// parked is the last known status of the parked feed.
+	parked *pb.FeedStatus
 }
 
 func (r *replay) run(ctx context.Context) error {
@@ -107,11 +109,12 @@ func (r *replay) run(ctx context.Context) error {
 // replayRange covers the offsets that parked lists.
 func (r *replay) replayRange(ctx context.Context, parked *pb.FeedStatus) (err error) {
 	parkedFeed := r.feed.ParkedFeed(r.receiver.options.Name)
+	r.parked = parked
 	for offset, endOffset := parked.StartOffset, parked.EndOffset; offset < endOffset; {
-		offset, err = r.replayPage(ctx, parked, offset, endOffset)
-		if status.Code(err) == codes.OutOfRange { // another process has replayed these offsets
-			parked, err = parkedFeed.GetStatus(ctx)
-			offset = parked.GetStartOffset()
+		offset, err = r.replayPage(ctx, offset, endOffset)
+		if status.Code(err) == codes.OutOfRange { // another process has replayed these offsets, or the cell has lost an acknowledgement
+			r.parked, err = parkedFeed.GetStatus(ctx)
+			offset = r.parked.GetStartOffset()
 			r.rejections = nil
 			r.hasFailure = true // it has moved those that failed beyond endOffset
 		}
@@ -122,9 +125,9 @@ func (r *replay) replayRange(ctx context.Context, parked *pb.FeedStatus) (err er
 	return nil
 }
 
-func (r *replay) replayPage(ctx context.Context, parked *pb.FeedStatus, offset, endOffset uint64) (nextOffset uint64, _ error) {
+func (r *replay) replayPage(ctx context.Context, offset, endOffset uint64) (nextOffset uint64, _ error) {
 	name := r.receiver.options.Name
-	messages, nextOffset, err := r.receiver.readMessages(ctx, r.feed.ParkedFeed(name), parked, offset)
+	messages, nextOffset, err := r.receiver.readMessages(ctx, r.feed.ParkedFeed(name), r.parked, offset)
 	if err != nil {
 		return 0, err
 	}
@@ -146,9 +149,10 @@ func (r *replay) replayPage(ctx context.Context, parked *pb.FeedStatus, offset, 
 	}
 	if deliveredOffset > 0 {
 		progress := &acknowledgement{
-			replay: r, feed: r.feed.ParkedFeed(name), status: parked, endOffset: deliveredOffset, rejections: r.rejections[:passedCount], onParked: func() {},
+			replay: r, feed: r.feed.ParkedFeed(name), status: r.parked, endOffset: deliveredOffset, rejections: r.rejections[:passedCount], onParked: func() {},
 		}
 		err = progress.run(ctx)
+		r.parked = progress.status
 		r.deliveredCount += progress.deliveredCount
 		r.remainingCount -= progress.deliveredCount
 		r.rejections = r.rejections[passedCount:]

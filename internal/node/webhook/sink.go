@@ -89,7 +89,7 @@ func (r *receiver) followFeed(ctx context.Context, cluster *client.Client, cell 
 			return fmt.Errorf("sink %q has been removed", r.options.Name)
 		}
 		reader := &cellReader{feed: feed, receiver: r, pendingBytes: pendingBytes}
-		// OutOfRange means that another process of this sink has moved on, or that the sink is removed.
+		// OutOfRange means that another process of this sink has moved on, that the sink is removed, or that the cell has lost an acknowledgement.
 		if err = reader.run(ctx, registered); status.Code(err) == codes.OutOfRange {
 			registered, err = feed.GetStatus(ctx)
 		}
@@ -261,6 +261,6 @@ func (r *cellReader) acknowledgeDeliveries(ctx context.Context, registered *pb.F
 		if err != nil {
 			return err
 		}
-		acknowledgedOffset = offset
+		acknowledgedOffset, registered = offset, progress.status
 	}
 }

@@ -400,3 +400,40 @@ func TestNewSinkSkipsOutcomesThatExpiredAfterALoweredRetention(t *testing.T) {
 	}
 	require.Equal(t, map[string]bool{"0": true, "2": true}, keys)
 }
+
+func TestRunningSinkDeliversOutcomesWhoseParkingARecoveryLost(t *testing.T) {
+	const outcomeCount = 3
+	s := startSystem(t)
+	var divisor atomic.Int64
+	divisor.Store(1)
+	server := startRejectingServer(t, &divisor)
+	receiver, err := newReceiver(newOptions(server.url), s.admin.ListStageNames)
+	require.NoError(t, err)
+	_, err = receiver.selectFeed(s.admin, 0).RegisterSink(t.Context(), "webhook")
+	require.NoError(t, err)
+	s.finishRequests(outcomeCount)
+	survivor, err := s.cluster.FindLeader(t.Context(), 0)
+	require.NoError(t, err)
+	require.NoError(t, survivor.Kill())
+	s.startSink(newOptions(server.url))
+	s.waitForParkedCount(outcomeCount)
+
+	for _, node := range s.cluster.ListNodes(localcluster.RoleLog) {
+		if node != survivor {
+			require.NoError(t, node.Kill())
+		}
+	}
+	command := exec.CommandContext(t.Context(), clustertest.BuildBinary(t), "recover", "--data-dir", survivor.DataDirectory, "--accept-data-loss")
+	output, err := command.CombinedOutput()
+	require.NoError(t, err, string(output))
+	divisor.Store(0)
+	rejectedCount := len(server.listAttempts())
+	require.NoError(t, survivor.Start())
+	testwait.Until(t, "every surviving outcome is delivered", func() bool {
+		keys := map[string]bool{}
+		for _, received := range server.listAttempts()[rejectedCount:] {
+			keys[received.message.Data.Key] = true
+		}
+		return len(keys) == outcomeCount
+	})
+}
