@@ -247,7 +247,7 @@ func (d *Dispatcher) advance(now time.Duration, session *workerSession, visit *i
 	}
 	if next.Kind == wire.ItemKind_ITEM_KIND_WORK {
 		d.deliver(now, next)
-	} else {
+	} else if !d.isExcessReport(stage, next) {
 		d.reportProgress(now, next)
 	}
 }

@@ -270,7 +270,9 @@ func (d *Dispatcher) answerProbe(now time.Duration, cell *cellSession, probe *wi
 	}
 	for _, other := range d.cells {
 		status.IsLeader = status.IsLeader || (other.leaderAddress == d.config.Address && other.isHeard(now))
-		status.HeldBytes += int64(other.reports.outputBytes)
+		if other.hasLease { // one cell's outage must not take the budget of the others
+			status.HeldBytes += int64(other.reports.outputBytes)
+		}
 	}
 	for _, box := range d.router.outboxes {
 		status.HeldBytes += int64(box.outputBytes)
@@ -285,6 +287,7 @@ func (d *Dispatcher) answerProbe(now time.Duration, cell *cellSession, probe *wi
 	if probe.InventoryRound != 0 {
 		d.inventoryAt = now
 		d.abortQueuedVisits(now)
+		d.detachWaitingItems()
 		status.Inventory = d.takeInventory(cell, probe.InventoryRound)
 	}
 	d.send(cell.link, &wire.DispatchMessage{Term: cell.term, Status: status})

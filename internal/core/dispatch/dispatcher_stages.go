@@ -79,6 +79,8 @@ type item struct {
 	isCopied bool
 	// wasUnstarted means that a worker has returned it without a result.
 	wasUnstarted bool
+	// wasInventoried and isDetached belong to detachWaitingItems.
+	wasInventoried, isDetached bool
 }
 
 // itemKey is the same for all copies that started from one checkpoint of a request.

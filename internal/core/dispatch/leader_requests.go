@@ -1,6 +1,7 @@
 package dispatch
 
 import (
+	"bytes"
 	"fmt"
 	"slices"
 	"time"
@@ -302,6 +303,7 @@ func (l *Leader) logCheckpoint(r *Request, report *wire.Item) (isLogged bool) {
 	r.state, r.droppedOutput = stateCommitting, memoryClaim{}
 	l.memory.countCheckpoint(r, -1)
 	l.log(Record{Kind: RecordCheckpoint, Request: r, Item: report})
+	r.Input = bytes.Clone(r.Input) // it aliases a message with the outputs of other requests
 	l.memory.countCheckpoint(r, 1)
 	return true
 }

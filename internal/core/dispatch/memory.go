@@ -1,8 +1,10 @@
 package dispatch
 
 import (
+	"bytes"
 	"cmp"
 	"slices"
+	"strings"
 	"time"
 
 	"example.com/vireo/internal/protocol/wire"
@@ -16,6 +18,10 @@ const (
 	queueBytesPerFreeByte = 8
 	// However full the budget is, all outputs may take 1/minOutputDivisor of it, and each queue 1/minQueueDivisor.
 	minOutputDivisor, minQueueDivisor = 4, 128
+	// maxLeaderlessReportBytes limits the outputs that a host keeps for a cell whose lease has ended.
+	maxLeaderlessReportBytes = 64 << 20
+	// maxDetachedBytes limits how long large items make one call of detachWaitingItems block the host.
+	maxDetachedBytes = 4 << 20
 )
 
 // queueKey names the requests of one stream at one stage.
@@ -150,4 +156,44 @@ func (d *Dispatcher) listOutputQueues() (queues []*wire.OutputQueue) {
 		return cmp.Or(cmp.Compare(a.Stream, b.Stream), cmp.Compare(a.Stage, b.Stage))
 	})
 	return queues
+}
+
+// isExcessReport reports whether progress, from stage, is to be dropped because its cell has no leader to take it. An inventory then sends its request again.
+func (d *Dispatcher) isExcessReport(stage *hostedStage, progress *wire.Item) bool {
+	cell := d.getCell(progress.Cell)
+	return !cell.hasLease && cell.reports.outputBytes >= maxLeaderlessReportBytes &&
+		progress.Failure == nil && !d.isAtMostOnce(stage) && CountOutputBytes(progress) > smallOutputBytes
+}
+
+// detachWaitingItems copies the bytes of the items that the previous call has seen too. They
+// alias the frames that they arrived in, which also hold the bytes of requests that have finished.
+func (d *Dispatcher) detachWaitingItems() {
+	var copiedBytes int
+	for _, stage := range d.stages {
+		for visit := range stage.items.All() {
+			isSmall := max(len(visit.message.Accept), visit.outputBytes) <= smallOutputBytes
+			if visit.wasInventoried && !visit.isDetached && (isSmall || copiedBytes < maxDetachedBytes) {
+				copiedBytes += visit.detachMessage(d.getCell(visit.id.cell).leaderAddress == d.config.Address)
+			}
+			visit.wasInventoried = true
+		}
+	}
+}
+
+// detachMessage returns an upper bound of the bytes that it copies. If isLeaderLocal, a large accept or checkpoint stays shared with the leader.
+func (i *item) detachMessage(isLeaderLocal bool) (sizeBytes int) {
+	message := i.message
+	if !isLeaderLocal || len(message.Accept) <= smallOutputBytes {
+		message.Accept = bytes.Clone(message.Accept)
+	}
+	if !isLeaderLocal || len(message.Input) <= smallOutputBytes || message.Step != message.Base {
+		message.Input = bytes.Clone(message.Input)
+	}
+	message.Effects = slices.Clone(message.Effects) // other copies of the item share the slice
+	for index, effect := range message.Effects {
+		message.Effects[index] = &wire.StageEffect{Stage: effect.Stage, Data: bytes.Clone(effect.Data)}
+	}
+	message.Type = strings.Clone(message.Type)
+	i.scheduled.Type, i.isDetached = message.Type, true
+	return len(message.Accept) + i.outputBytes
 }

@@ -4,6 +4,7 @@ import (
 	"math"
 	"math/bits"
 	"slices"
+	"strings"
 )
 
 const (
@@ -110,6 +111,7 @@ func (t *typeTable) recordUse(name string) (slot uint8, reassigned bool) {
 	if len(name) > maxTypeNameBytes || (count == 1 && len(t.candidates) == maxTypeCandidates) {
 		return 0, false
 	}
+	name = strings.Clone(name) // it may alias a whole message
 	t.candidates[name] = count
 	slot = t.findLeastUsedSlot()
 	if count < minTypeUses || count <= 2*t.uses[slot] {
