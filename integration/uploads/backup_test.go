@@ -15,6 +15,7 @@ import (
 	"google.golang.org/grpc"
 
 	pb "example.com/vireo/api/vireov1"
+	"example.com/vireo/client"
 	"example.com/vireo/internal/ops/backup"
 	"example.com/vireo/internal/ops/config"
 	"example.com/vireo/internal/ops/provision"
@@ -199,4 +200,26 @@ func TestRestoreByRootGivesTheObjectsToTheOwnerOfTheStore(t *testing.T) {
 	require.ErrorContains(t, taken.RestoreObjects(t.Context(), volumeStore, "", backup.Parameters{Time: time.Now()}), "the user of the nodes is unknown")
 	require.NoError(t, os.Mkdir(filepath.Join(volume, taken.ClusterID), 0o700))
 	require.NoError(t, taken.RestoreObjects(t.Context(), volumeStore, "", backup.Parameters{Time: time.Now()}))
+}
+
+func TestBackupHasTheObjectsOfACellWhoseChainLacksTheStore(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, settings{cellCount: 2})
+	chain, err := c.Admin.GetChain(c.newContext(), &pb.GetChainRequest{})
+	require.NoError(t, err)
+	chain.Version++
+	chain.ObjectStore = &pb.ObjectStore{Url: "file://" + t.TempDir(), MaxPayloadBytes: 1 << 20, SweepIntervalUs: time.Minute.Microseconds()}
+	_, err = c.Admin.ApplyChain(c.newContext(), &pb.ApplyChainRequest{Chain: chain})
+	require.NoError(t, err)
+	testwait.Until(t, "cell 1 has a large result", func() bool {
+		answer := c.submit(client.Request{Stream: "team", Payload: []byte("expand")})
+		return answer.Status == client.StatusSucceeded && answer.RequestID.Cell == 1
+	})
+
+	conn, objectCounts := c.dial(c.AdminToken).Conn(), map[int]int{}
+	require.NoError(t, backup.Take(t.Context(), pb.NewBackupsClient(conn), backup.TakeOptions{
+		Directory: t.TempDir(), CellCount: 2, MaxBytesPerSecond: 1 << 30, Objects: pb.NewObjectsClient(conn),
+		OnCell: func(cell int, copied backup.CellCopy) { objectCounts[cell] = copied.ObjectCount },
+	}))
+	require.Positive(t, objectCounts[1])
 }

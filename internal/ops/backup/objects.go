@@ -35,9 +35,10 @@ type cellObjects struct {
 func listCellObjects(ctx context.Context, backupDirectory, clusterID string, cell int) (objects cellObjects, _ error) {
 	directory := getCellDirectory(backupDirectory, cell)
 	state, err := ledger.ReadSnapshotState(directory)
-	if err != nil || state.Chain.GetObjectStore() == nil {
+	if err != nil {
 		return objects, err
 	}
+	// A cell whose chain has no object store can refer to objects too, since workers and gateways use the newest chain of any cell.
 	objects.references, err = ledger.ListSnapshotObjects(ctx, directory, state)
 	if err != nil || len(objects.references) == 0 {
 		return objects, err
