@@ -133,6 +133,9 @@ func (r *Recorder) CloseInterval(unixSecond int64, stages []*pb.StageStatus) *pb
 	r.previousStages = grow(r.previousStages, len(stages))
 	for index, stage := range stages {
 		previous := r.previousStages[index]
+		if stage.Batches < previous.GetBatches() || stage.Items < previous.GetItems() || SumPredictionErrors(stage) < SumPredictionErrors(previous) {
+			previous = nil // a change of policy has reset the counters
+		}
 		interval.Stages = append(interval.Stages, &pb.StageInterval{
 			Workers: uint64(stage.Workers), DesiredReplicas: uint64(stage.DesiredReplicas), Queued: uint64(stage.Queued),
 			Running: uint64(stage.Running), Batches: stage.Batches - previous.GetBatches(), Items: stage.Items - previous.GetItems(),

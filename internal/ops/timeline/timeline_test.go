@@ -300,3 +300,12 @@ func TestRequestTimesAreSummedOverEachGroup(t *testing.T) {
 	require.Equal(t, []uint64{3, 4}, sum.streams[0].Late.RunUs)
 	require.Equal(t, []StageSummary{{Name: "parse", Workers: 5}, {Name: "index", Workers: 7}}, sum.summarizeStages(chain))
 }
+
+func TestIntervalCountsFromZeroAfterAResetOfTheStageCounters(t *testing.T) {
+	for _, batchCount := range []uint64{2, 20} {
+		var recorder Recorder
+		recorder.CloseInterval(1, []*pb.StageStatus{{Batches: 10, Items: 100, RunUs: 9000}})
+		stage := recorder.CloseInterval(2, []*pb.StageStatus{{Batches: batchCount, Items: 30, RunUs: 600}}).Stages[0]
+		require.Equal(t, []uint64{batchCount, 30, 600}, []uint64{stage.Batches, stage.Items, stage.RunUs})
+	}
+}
