@@ -198,7 +198,13 @@ func TestSafeToStopFollowsTheQuorum(t *testing.T) {
 	}
 	waitUntilSafe(leader.Name)
 	o.expectOutput(1, "no log node or connected gateway", "status", "--safe-to-stop", "log-typo")
-	o.expectOutput(0, "is safe to stop", "status", "--safe-to-stop", o.ListNodes(localcluster.RoleGateway)[0].Name)
+	// A gateway is unsafe to stop for as long as the other one stalls.
+	var approval []byte
+	o.retryUntilSuccess(func(context.Context) (err error) {
+		approval, err = o.buildCommand("status", "--safe-to-stop", o.ListNodes(localcluster.RoleGateway)[0].Name).CombinedOutput()
+		return err
+	})
+	require.Contains(t, string(approval), "is safe to stop")
 
 	require.NoError(t, followers[0].Kill())
 	o.expectOutput(1, "down or catching up: "+followers[0].Name, "status", "--safe-to-stop", leader.Name)
