@@ -155,7 +155,7 @@ type BatchBuilder struct {
 func (b *BatchBuilder) Begin(now time.Duration, worker *Worker) {
 	stage := worker.pool.stage
 	b.batchShape = batchShape{
-		maxCount: worker.health.limitBatchSize(stage.maxBatch),
+		maxCount: worker.health.limitBatchSize(stage.computeMaxBatchSize()),
 		setup:    stage.profile().SetupCost(), padding: stage.profile().Padding(), slowdown: worker.slowdown(),
 	}
 	b.worker, b.requests = worker, b.requests[:0]

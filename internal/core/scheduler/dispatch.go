@@ -236,6 +236,7 @@ func (s *Stage) learnFromBatch(now time.Duration, batch *Batch, runTime, waitTim
 		} else {
 			worker.profile.ObserveSuperseded(s.documents, &worker.replica, runTime)
 		}
+		s.updateSafeBatchSize(len(batch.Items), runTime)
 		if batch.isPredicted {
 			s.overrun.add(now, runTime-batch.Predicted)
 		}

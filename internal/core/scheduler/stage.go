@@ -51,6 +51,10 @@ type Stage struct {
 	// remeasuredStreams have completed a request with an unmeasuredLimit since predictedAgainAt.
 	remeasuredStreams []int
 	predictedAgainAt  time.Duration
+	// safeBatchSize is the most items that this instance's measurements show to fit the timeout.
+	safeBatchSize int
+	// loneRunTime is that of the last batch of one item.
+	loneRunTime time.Duration
 	stageMeters
 	arrivals     workRate
 	platformLoad float64

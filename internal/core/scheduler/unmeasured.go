@@ -1,6 +1,7 @@
 package scheduler
 
 import (
+	"cmp"
 	"slices"
 	"time"
 )
@@ -10,6 +11,9 @@ const minMeasuredItems = 16
 
 // One worker needs limitedBatchCount batches for those. Their setups at all stages may take maxLimitedSetupShare of a request's time.
 const limitedBatchCount, maxLimitedSetupShare = 6, 0.5
+
+// A safe batch takes at most safeTimeoutShare of the timeout. One within loneRunTimeTolerance times a lone item's run time is mostly setup.
+const safeTimeoutShare, loneRunTimeTolerance = 0.75, 1.25
 
 // computeUnmeasuredLimit returns the most requests of a batch with request, or 0 for no limit. The cost of a new stream's documents is a
 // guess, and full batches of them could hold every worker for many deadlines. So beside reserved traffic, their batches grow with the evidence.
@@ -27,6 +31,27 @@ func (s *Stage) computeUnmeasuredLimit(request *Request) int32 {
 		return 0
 	}
 	return int32(1 + measuredCount/2)
+}
+
+// computeMaxBatchSize limits an at_most_once batch, whose requests all fail if it times out. Lone requests do not
+// tell the setup from the item costs, so until larger batches do, each item is assumed to repeat the setup.
+func (s *Stage) computeMaxBatchSize() int {
+	if !s.isAtMostOnce() {
+		return s.maxBatch
+	}
+	return min(s.maxBatch, cmp.Or(s.safeBatchSize, int(s.timeout/2/s.profile().SetupCost()), 1))
+}
+
+// updateSafeBatchSize allows what fits the timeout at the time per item of a batch, or twice its items if it took about as long as a lone one.
+func (s *Stage) updateSafeBatchSize(itemCount int, runTime time.Duration) {
+	factor := safeTimeoutShare * float64(s.timeout) / float64(runTime)
+	if itemCount == 1 {
+		s.loneRunTime = runTime
+	}
+	if runTime <= scaleDuration(s.loneRunTime, loneRunTimeTolerance) {
+		factor = max(factor, 2)
+	}
+	s.safeBatchSize = max(s.safeBatchSize, int(min(factor*float64(itemCount), float64(s.maxBatch))))
 }
 
 // predictQueuedAgain updates the costs of the queued requests of remeasuredStreams, at most once per ExchangeInterval.

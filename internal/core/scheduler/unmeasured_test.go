@@ -53,3 +53,32 @@ func TestFirstBurstOfANewStreamIsOnTimeAtAStageWithALongSetup(t *testing.T) {
 	c.drain()
 	expectOnTime(t, burst, 1)
 }
+
+// runBurstAfterLoneRequests returns the requests of a burst at an at_most_once stage whose model has seen only batches of one.
+func runBurstAfterLoneRequests(t *testing.T, setup, itemCost time.Duration, loneCount int, deadline time.Duration) []*testRequest {
+	stage := testStage{workers: 8, setup: setup, itemCost: itemCost, effect: effectAtMostOnce}
+	c := newColdCell(t, newTestChain("", []testStage{stage}), nil, stage)
+	for range loneCount {
+		c.enqueue(deadline, 100<<10)
+		c.advance(2 * (setup + itemCost))
+	}
+	for range 500 {
+		c.enqueue(deadline, 100<<10)
+	}
+	c.drain()
+	return c.requests[loneCount:]
+}
+
+func TestAtMostOnceBurstAfterLoneRequestsDoesNotTimeOut(t *testing.T) {
+	for _, itemCost := range []time.Duration{70 * ms, 150 * ms, 400 * ms, 700 * ms, 1200 * ms} {
+		for _, loneCount := range []int{40, 120, 300} {
+			if failedCount := countFailed(runBurstAfterLoneRequests(t, ms, itemCost, loneCount, 10*time.Minute)); failedCount > 0 {
+				t.Errorf("itemCost = %v, loneCount = %d: %d requests failed", itemCost, loneCount, failedCount)
+			}
+		}
+	}
+}
+
+func TestAtMostOnceBatchesWithALongSetupSoonReachTheirFullSize(t *testing.T) {
+	expectOnTime(t, runBurstAfterLoneRequests(t, 400*ms, ms, 120, 3*time.Second), 1)
+}

@@ -1,0 +1,11 @@
+# HF9: a burst after lone requests times out, or is late (partly open)
+
+- **Found by** the core tester.
+- **Symptom:** After light traffic of documents of 0.4 s, 128 of 150 `at_most_once` requests ended as `effect_unknown`. With a deadline of 3 s and no effect, the burst was accepted and 90% late.
+- **Cause:** Batches of one do not tell the setup from the item cost, so the model keeps its prior: nine tenths are setup. It counts as warm, and full batches seem to fit.
+- **Fix:** An `at_most_once` batch has at most the items that fit three quarters of the timeout at a measured time per item, or twice those of a batch that took about as long as a lone item.
+- **Failed attempts:** Twice the largest measured batch left 460 of 500 simulated requests failed, and twice a batch that the model had predicted 356. The model does not learn the split within a few batches.
+- **Cost:** A queue's first burst takes one or two more rounds of batches if the setup is long. With a timeout of 4 s, 500 requests on 8 workers took 1.25 s instead of 0.89 s at a setup of 0.4 s, and 12 s instead of 9 s at 1.5 s.
+  If two items take over half of the timeout, and a quarter longer than one, batches stay at two.
+- **Open:** Admission still believes the model (`storage/burst_after_lone_requests_times_out.py --late`). Another stream's cheap documents raise the limit and mislead the model (`--neighbour`; see [HF8](bug-HF8-neighbour-replaces-learned-costs.md)).
+- **Tests:** `TestAtMostOnceBurstAfterLoneRequestsDoesNotTimeOut`, `TestAtMostOnceBatchesWithALongSetupSoonReachTheirFullSize`.
