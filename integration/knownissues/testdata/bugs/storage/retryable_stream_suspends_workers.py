@@ -1,0 +1,42 @@
+#!/usr/bin/env python3
+"""One stream's backlog, for which the handler returns retryable errors, does not delay a reserved stream.
+
+The stage is at_most_once, or with --repeatable has no effect. --control returns permanent errors.
+"""
+import collections, sys, threading, time
+from backlog import send_paced, submit_backlog
+from log_cluster import IS_CONTROL, LogCluster, run_case
+
+EFFECT = "none" if "--repeatable" in sys.argv else "at_most_once"
+SETTINGS = f"""stages: [{{name: model, effect: {EFFECT}, max_batch: 8}}]
+streams: [{{name: s, deadline: 1s, reserved_rate: 100}}, {{name: bulk, deadline: 10m}}]"""
+
+
+def check_reserved_stream_is_delayed() -> bool:
+    is_failing, failed_keys = threading.Event(), []
+
+    def handle_batch(items: list[dict]) -> list[dict]:
+        time.sleep(0.03 * len(items))
+        failing = [item["key"] for item in items if item["stream"] == "bulk" and is_failing.is_set()]
+        failed_keys.extend(failing)
+        error = {"error": {"message": "the tenant's database is down", "retryable": not IS_CONTROL}}
+        return [error if item["key"] in failing else {"output": ""} for item in items]
+
+    with LogCluster(SETTINGS) as cluster:
+        cluster.initialize()
+        cluster.start_nodes()
+        cluster.start_workers(handle_batch, 6)
+        cluster.wait_until_serving()
+        print("before:", dict(collections.Counter(send_paced(cluster, "s", 80, 3))))
+        submit_backlog(cluster, "bulk", 6000)
+        is_failing.set()
+        time.sleep(12)
+        answers = []
+        for _ in range(3):
+            counts = collections.Counter(send_paced(cluster, "s", 80, 3))
+            print(dict(counts), "after", len(failed_keys), "failed attempts of the backlog")
+            answers += counts.elements()
+        return answers.count("on_time") < 0.9 * len(answers)
+
+
+run_case(check_reserved_stream_is_delayed)
