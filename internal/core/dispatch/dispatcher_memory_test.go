@@ -15,6 +15,7 @@ import (
 
 func TestWaitingItemReleasesTheFrameThatItArrivedIn(t *testing.T) {
 	d := startDispatcher(t, pb.EffectMode_EFFECT_MODE_NONE, nil)
+	d.config.OwnsMessages = true
 	frame := make([]byte, 1<<20)
 	copy(frame, "iaet")
 	reference := weak.Make(&frame[0])

@@ -168,6 +168,9 @@ func (d *Dispatcher) isExcessReport(stage *hostedStage, progress *wire.Item) boo
 // detachWaitingItems copies the bytes of the items that the previous call has seen too. They
 // alias the frames that they arrived in, which also hold the bytes of requests that have finished.
 func (d *Dispatcher) detachWaitingItems() {
+	if !d.config.OwnsMessages {
+		return // they were not decoded from frames, and the simulator identifies a request by the capacity of its accept
+	}
 	var copiedBytes int
 	for _, stage := range d.stages {
 		for visit := range stage.items.All() {
