@@ -19,13 +19,15 @@ type efficiencyMeter struct {
 	// load was first seen elapsed seconds ago.
 	load    scheduler.StageLoad
 	elapsed float64
+	// runningWork is the predicted work that has left the queue, and that the workers cannot have run yet.
+	runningWork float64
 }
 
 // efficiencySample is the share of the predicted throughput that a stage has lost, which may be negative, and its weight in seconds.
 type efficiencySample struct{ lostShare, weight float64 }
 
-// takeSample takes the load of the whole pool, and the setupWork of a mean request. The weight is 0 until a queue has changed.
-func (m *efficiencyMeter) takeSample(elapsed float64, load scheduler.StageLoad, maxBatch int, setupWork float64) efficiencySample {
+// takeSample takes the load of the whole pool, and the itemWork and setupWork of a mean request. The weight is 0 until a queue has changed.
+func (m *efficiencyMeter) takeSample(elapsed float64, load scheduler.StageLoad, maxBatch int, itemWork, setupWork float64) efficiencySample {
 	previous := m.load
 	m.elapsed += elapsed
 	if m.elapsed == 0 || load.Queued > 0 && load.Queued == previous.Queued && load.Requests == previous.Requests && load.Workers == previous.Workers {
@@ -35,12 +37,15 @@ func (m *efficiencyMeter) takeSample(elapsed float64, load scheduler.StageLoad, 
 	hasQueue := func(load scheduler.StageLoad) bool {
 		return load.Workers > 0 && load.Queued >= max(maxBatch, load.Workers) && load.Running >= load.Workers
 	}
+	servedCount := int(load.Requests-previous.Requests) + previous.Queued - load.Queued
+	servedWork := (load.ItemWork - previous.ItemWork + previous.QueuedWork - load.QueuedWork).Seconds() + float64(servedCount)*setupWork
+	// Work is credited while it runs. Workers that start their batches together would otherwise show a loss until the next round.
+	startedWork, workerTime := m.runningWork+max(servedWork, 0), float64(previous.Workers)*elapsed
+	m.runningWork = min(max(startedWork-workerTime, 0), float64(load.Running)*(itemWork+setupWork))
 	if !hasQueue(previous) {
 		return efficiencySample{weight: unqueuedWeight * elapsed}
 	}
-	servedCount := int(load.Requests-previous.Requests) + previous.Queued - load.Queued
-	servedWork := (load.ItemWork - previous.ItemWork + previous.QueuedWork - load.QueuedWork).Seconds() + float64(servedCount)*setupWork
-	lostShare := 1 - max(servedWork, 0)/(float64(previous.Workers)*elapsed)
+	lostShare := 1 - (startedWork-m.runningWork)/workerTime
 	if !hasQueue(load) { // the workers may have run out of work
 		lostShare = min(lostShare, 0)
 	}
@@ -49,7 +54,7 @@ func (m *efficiencyMeter) takeSample(elapsed float64, load scheduler.StageLoad, 
 
 // updateEfficiency follows observeLoad.
 func (q *stageQueue) updateEfficiency(elapsed float64, costs *stageCosts) {
-	sample := q.efficiency.takeSample(elapsed, q.load, int(costs.maxBatch), q.setupWork.getValue(costs.setupWork[0]))
+	sample := q.efficiency.takeSample(elapsed, q.load, int(costs.maxBatch), costs.meanItemWork, q.setupWork.getValue(costs.setupWork[0]))
 	rounds := max(efficiencyRounds, efficiencyBatches/float64(max(q.load.Workers, 1)))
 	minSeconds := max(efficiencySeconds, rounds*costs.runTimes[q.findLoosestClass(scheduler.TierSurplus)])
 	for class, slack := range costs.slacks {

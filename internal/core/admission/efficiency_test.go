@@ -89,3 +89,25 @@ func TestAddedClassDoesNotInheritAPauseFromATightClass(t *testing.T) {
 	require.Greater(t, lostShares[0], 0.4)
 	require.Zero(t, lostShares[len(lostShares)-1])
 }
+
+// All workers take a request at the same moment, and each is predicted to need 500 ms.
+func TestSynchronousWorkersLoseEfficiencyOnlyIfTheyAreSlow(t *testing.T) {
+	const workerCount, itemCost = 8, 500 * time.Millisecond
+	computeMaxLostShare := func(runTime time.Duration) (maxLostShare float64) {
+		queue := stageQueue{lostShares: []float64{0}, accounts: [scheduler.TierCount]accountQueue{scheduler.TierSurplus: {{}}}}
+		costs := stageCosts{maxBatch: 1, meanItemWork: itemCost.Seconds(), setupWork: []float64{0}, runTimes: []float64{itemCost.Seconds()}, slacks: []float64{4.5}}
+		for now := time.Duration(0); now < 4*time.Second; now += DemandInterval {
+			requestCount := workerCount + int(now/DemandInterval)
+			queuedCount := requestCount - workerCount*int(1+now/runTime)
+			queue.load = scheduler.StageLoad{
+				Workers: workerCount, Running: workerCount, Requests: uint64(requestCount), ItemWork: time.Duration(requestCount) * itemCost,
+				Queued: queuedCount, QueuedWork: time.Duration(queuedCount) * itemCost,
+			}
+			queue.updateEfficiency(DemandInterval.Seconds(), &costs)
+			maxLostShare = max(maxLostShare, queue.lostShares[0])
+		}
+		return maxLostShare
+	}
+	require.Less(t, computeMaxLostShare(itemCost), 0.01)
+	require.Greater(t, computeMaxLostShare(2*itemCost), 0.45)
+}
