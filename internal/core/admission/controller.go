@@ -338,6 +338,8 @@ func (c *Controller) measureBacklogs(stage int) (measured, possible [scheduler.T
 		if upstream := &c.queues[index]; upstreamCosts.possibleSuccessors.Contains(stage) {
 			// This is the work here per second of item work there.
 			ratio := (queue.recentWork + typicalWork) / (upstream.recentItemWork + upstreamCosts.itemWork[0])
+			// The visits here beyond those there belong to requests that do not pass that stage.
+			ratio *= min((floats.Sum(upstream.classVisits)+1)/(floats.Sum(queue.classVisits)+1), 1)
 			sums := &possible
 			if upstreamCosts.successors.Contains(stage) {
 				sums, lag = &measured, lag+upstreamCosts.runTimes[0]
