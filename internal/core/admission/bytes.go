@@ -89,16 +89,30 @@ func (c *Controller) grantBytes(now time.Duration, share float64, state State, g
 	if c.hasReservations {
 		sharedBudget -= budget / reservedMemoryDivisor
 	}
-	gatewayCount, memory := int64(len(c.gateways)), max(state.UnfinishedBytes, c.expectedBytes)+c.unfinishedCount*requestOverheadBytes
-	grant.Bytes, grant.ReservedBytes = (sharedBudget-memory)/gatewayCount, (budget-memory)/gatewayCount
+	gatewayCount := int64(len(c.gateways))
+	computeCredit := func(limit, expectedBytes int64) int64 {
+		return (limit - max(state.UnfinishedBytes, expectedBytes) - c.unfinishedCount*requestOverheadBytes) / gatewayCount
+	}
+	grant.Bytes, grant.ReservedBytes = computeCredit(sharedBudget, c.expectedBytes), computeCredit(budget, c.expectedBytes)
 	grant.LargePayloadBytes = int64(c.payloads.updateAvailableBytes(now)) / gatewayCount
 	grant.RouteLargePayloadBytes = c.computeRoutePayloadCredits(now, grant.LargePayloadBytes)
 	reservedWindow := c.payloads.getReservedLimit(now)
 	grant.ReservedLargePayloadBytes = int64(max(reservedWindow-c.payloads.unfinishedBytes, 0)+c.payloads.limit/reservedMemoryDivisor) / gatewayCount
 	if min(grant.Bytes, grant.LargePayloadBytes) <= 0 {
 		grant.StreamsOverByteShare = c.listStreamsOverByteShare(sharedBudget, reservedWindow)
+		// A rise of the mean sizes, which other streams can cause, must not extend the backlogs of those streams into the reserved part of the budget.
+		expectedBytes := c.expectedBytes - max(c.sumExpectedBytes(grant.StreamsOverByteShare)-sharedBudget, 0)
+		grant.ReservedBytes = computeCredit(budget, expectedBytes)
 	}
 	grant.PlatformRate, grant.PlatformDelay = float32(share*c.platform.byteRate), float32(c.platform.reportedDelay.Seconds())
+}
+
+func (c *Controller) sumExpectedBytes(streamIndexes []uint32) (sum int64) {
+	for _, index := range streamIndexes {
+		held := &c.streams[index].unfinished
+		sum += held.requestCount * held.expectedBytes
+	}
+	return sum
 }
 
 // computeRoutePayloadCredits returns a gateway's credit for each route whose even share of the payload window leaves it more than
@@ -132,7 +146,7 @@ func (c *Controller) listStreamsOverByteShare(budget int64, window float64) (ind
 	}
 	for index, settings := range c.chain.Streams {
 		held := &c.streams[index].unfinished
-		if float64(held.estimateMemory())*rateSum > float64(budget)*settings.ReservedRate ||
+		if settings.ReservedRate == 0 && held.requestCount > 0 || float64(held.estimateMemory())*rateSum > float64(budget)*settings.ReservedRate ||
 			float64(held.largePayloadBytes)*largePayloadRateSum > window*settings.ReservedRate {
 			indexes = append(indexes, uint32(index))
 		}

@@ -71,3 +71,17 @@ func TestWaitingPayloadsLeaveAnotherRouteItsShareOfTheWindow(t *testing.T) {
 		require.Equal(t, expectedCounts, admittedCounts, "congestedUntil %v", congestedUntil)
 	}
 }
+
+func TestRiseOfTheMeanSizeLeavesTheReservedMemoryFree(t *testing.T) {
+	c := newTestCell(newTestChain(100, 0), testWorkers)
+	for range 8000 {
+		c.controller.Track(c.now, 1, c.now+time.Hour, 1, wire.AdmissionKind_ADMISSION_KIND_SURPLUS)
+	}
+	c.outputBytes = 200 << 10
+	c.run(3*time.Second, []float64{50})
+	require.Zero(t, c.refusedCounts[0])
+
+	c.state.UnfinishedBytes = maxBudgetBytes
+	c.run(DemandInterval, nil)
+	require.Equal(t, pb.CodeOverloaded, c.submit(0, Request{}), "the measured memory still counts")
+}
