@@ -31,9 +31,9 @@ type Request struct {
 	SizeBytes    int64
 	Type         string
 	PayloadBytes int
-	// AdmissionKind is not logged, so a request of an earlier term counts as reserved.
+	// AdmissionKind is that of the accept.
 	AdmissionKind wire.AdmissionKind
-	// IsDelayed and ResendAge are the results of admission.IsDelayed and admission.GetResendAge, and are not logged either.
+	// IsDelayed and ResendAge are the results of admission.IsDelayed and admission.GetResendAge, and are not logged.
 	IsDelayed bool
 	ResendAge time.Duration
 	// Capability is that of the accept.

@@ -48,7 +48,7 @@ func newRequest(accept *wire.Accept, encoded []byte, route []uint32) *request {
 	r.Type = unique.Make(content.Type).Value() // the original aliases a whole message
 	r.id.Cell, r.id.Term, r.id.Sequence = accept.Id.Cell, accept.Id.Term, accept.Id.Sequence
 	r.digest, r.deadline = slot.Hash(content.Stream, content.Key), wire.FromMicroseconds(accept.DeadlineUs)
-	r.Capability = accept.Capability
+	r.Capability, r.AdmissionKind = accept.Capability, accept.AdmissionKind
 	r.waiters = r.waiterStorage[:0]
 	return r
 }

@@ -59,7 +59,7 @@ func (l *leader) receiveSubmissions(batch *submissionBatch) {
 			accept.Capability = binary.LittleEndian.Uint64(capabilities[8*index:])
 			accept.Route = batch.table.GetRoute(submission.Request.Stream)
 			accept.DueClockUs = (batch.getDueTime(submission) + l.clockOffset).Microseconds()
-			accept.MinDueClockUs = submission.MinDueClockUs
+			accept.MinDueClockUs, accept.AdmissionKind = submission.MinDueClockUs, submission.AdmissionKind
 			batch.candidates[index] = newRequest(accept, wire.EncodeAccept(accept), accept.Route)
 		}
 	}
@@ -159,8 +159,7 @@ func (l *leader) handleSubmissions(batch *submissionBatch) {
 			l.replyError(caller, pb.Status_STATUS_REFUSED, pb.CodeUnavailable, objectRefusal)
 		case submission.Mode == wire.SubmissionMode_SUBMISSION_MODE_ACCEPT:
 			candidate.waiters = append(candidate.waiters, caller)
-			candidate.AdmissionKind, candidate.IsDelayed = submission.AdmissionKind, admission.IsDelayed(submission)
-			candidate.ResendAge = admission.GetResendAge(submission)
+			candidate.IsDelayed, candidate.ResendAge = admission.IsDelayed(submission), admission.GetResendAge(submission)
 			candidate.assignStream(stream, batch.getDueTime(submission), batch.getTransit(submission))
 			l.index.insert(candidate)
 			l.core.Accept(l.now, &candidate.Request)

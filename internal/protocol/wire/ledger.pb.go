@@ -433,7 +433,9 @@ type Accept struct {
 	// format 1 it is empty, which means every stage that the cluster was created with.
 	Route []uint32 `protobuf:"varint,5,rep,packed,name=route,proto3" json:"route,omitempty"`
 	// A random number, which only those learn who are given the request. It is 0 in older logs.
-	Capability    uint64 `protobuf:"fixed64,15,opt,name=capability,proto3" json:"capability,omitempty"`
+	Capability uint64 `protobuf:"fixed64,15,opt,name=capability,proto3" json:"capability,omitempty"`
+	// Only a later leader reads it. An earlier release omits it, so its requests count as reserved.
+	AdmissionKind AdmissionKind `protobuf:"varint,13,opt,name=admission_kind,json=admissionKind,proto3,enum=vireo.wire.AdmissionKind" json:"admission_kind,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -515,6 +517,13 @@ func (x *Accept) GetCapability() uint64 {
 		return x.Capability
 	}
 	return 0
+}
+
+func (x *Accept) GetAdmissionKind() AdmissionKind {
+	if x != nil {
+		return x.AdmissionKind
+	}
+	return AdmissionKind_ADMISSION_KIND_RESERVED
 }
 
 // Checkpoint fixes the input of a stage with an external effect. It is ignored
@@ -1051,7 +1060,7 @@ var File_internal_protocol_wire_ledger_proto protoreflect.FileDescriptor
 const file_internal_protocol_wire_ledger_proto_rawDesc = "" +
 	"\n" +
 	"#internal/protocol/wire/ledger.proto\x12\n" +
-	"vireo.wire\x1a\x17api/vireov1/chain.proto\x1a\x16api/vireov1/feed.proto\x1a\x1aapi/vireov1/requests.proto\"\xb1\x05\n" +
+	"vireo.wire\x1a\x17api/vireov1/chain.proto\x1a\x16api/vireov1/feed.proto\x1a\x1aapi/vireov1/requests.proto\x1a&internal/protocol/wire/admission.proto\"\xb1\x05\n" +
 	"\bLogEntry\x12\x19\n" +
 	"\bclock_us\x18\x01 \x01(\x03R\aclockUs\x12%\n" +
 	"\x05chain\x18\x02 \x01(\v2\x0f.vireo.v1.ChainR\x05chain\x12,\n" +
@@ -1082,7 +1091,7 @@ const file_internal_protocol_wire_ledger_proto_rawDesc = "" +
 	"\rHistoryRecord\x12\x1f\n" +
 	"\vunix_second\x18\x01 \x01(\x03R\n" +
 	"unixSecond\x12\x12\n" +
-	"\x04data\x18\x02 \x01(\fR\x04data\"\xfc\x01\n" +
+	"\x04data\x18\x02 \x01(\fR\x04data\"\xbe\x02\n" +
 	"\x06Accept\x12#\n" +
 	"\x02id\x18\x01 \x01(\v2\x13.vireo.v1.RequestIDR\x02id\x12+\n" +
 	"\arequest\x18\x02 \x01(\v2\x11.vireo.v1.RequestR\arequest\x12\x1f\n" +
@@ -1094,7 +1103,8 @@ const file_internal_protocol_wire_ledger_proto_rawDesc = "" +
 	"\x05route\x18\x05 \x03(\rR\x05route\x12\x1e\n" +
 	"\n" +
 	"capability\x18\x0f \x01(\x06R\n" +
-	"capability\"\xdd\x01\n" +
+	"capability\x12@\n" +
+	"\x0eadmission_kind\x18\r \x01(\x0e2\x19.vireo.wire.AdmissionKindR\radmissionKind\"\xdd\x01\n" +
 	"\n" +
 	"Checkpoint\x12#\n" +
 	"\x02id\x18\x01 \x01(\v2\x13.vireo.v1.RequestIDR\x02id\x12\x12\n" +
@@ -1176,9 +1186,10 @@ var file_internal_protocol_wire_ledger_proto_goTypes = []any{
 	(*vireov1.Chain)(nil),     // 13: vireo.v1.Chain
 	(*vireov1.RequestID)(nil), // 14: vireo.v1.RequestID
 	(*vireov1.Request)(nil),   // 15: vireo.v1.Request
-	(*vireov1.Object)(nil),    // 16: vireo.v1.Object
-	(*vireov1.Error)(nil),     // 17: vireo.v1.Error
-	(*vireov1.Effect)(nil),    // 18: vireo.v1.Effect
+	(AdmissionKind)(0),        // 16: vireo.wire.AdmissionKind
+	(*vireov1.Object)(nil),    // 17: vireo.v1.Object
+	(*vireov1.Error)(nil),     // 18: vireo.v1.Error
+	(*vireov1.Effect)(nil),    // 19: vireo.v1.Effect
 }
 var file_internal_protocol_wire_ledger_proto_depIdxs = []int32{
 	13, // 0: vireo.wire.LogEntry.chain:type_name -> vireo.v1.Chain
@@ -1193,23 +1204,24 @@ var file_internal_protocol_wire_ledger_proto_depIdxs = []int32{
 	2,  // 9: vireo.wire.LogEntry.clock_lags:type_name -> vireo.wire.ClockLag
 	14, // 10: vireo.wire.Accept.id:type_name -> vireo.v1.RequestID
 	15, // 11: vireo.wire.Accept.request:type_name -> vireo.v1.Request
-	14, // 12: vireo.wire.Checkpoint.id:type_name -> vireo.v1.RequestID
-	7,  // 13: vireo.wire.Checkpoint.effects:type_name -> vireo.wire.StageEffect
-	16, // 14: vireo.wire.Checkpoint.input_object:type_name -> vireo.v1.Object
-	14, // 15: vireo.wire.Intent.ids:type_name -> vireo.v1.RequestID
-	14, // 16: vireo.wire.Retry.id:type_name -> vireo.v1.RequestID
-	14, // 17: vireo.wire.Completion.id:type_name -> vireo.v1.RequestID
-	11, // 18: vireo.wire.Completion.outcome:type_name -> vireo.wire.PackedOutcome
-	7,  // 19: vireo.wire.Completion.effects:type_name -> vireo.wire.StageEffect
-	17, // 20: vireo.wire.PackedOutcome.error:type_name -> vireo.v1.Error
-	16, // 21: vireo.wire.PackedOutcome.result_object:type_name -> vireo.v1.Object
-	0,  // 22: vireo.wire.SinkChange.kind:type_name -> vireo.wire.SinkChange.Kind
-	18, // 23: vireo.wire.SinkChange.parked:type_name -> vireo.v1.Effect
-	24, // [24:24] is the sub-list for method output_type
-	24, // [24:24] is the sub-list for method input_type
-	24, // [24:24] is the sub-list for extension type_name
-	24, // [24:24] is the sub-list for extension extendee
-	0,  // [0:24] is the sub-list for field type_name
+	16, // 12: vireo.wire.Accept.admission_kind:type_name -> vireo.wire.AdmissionKind
+	14, // 13: vireo.wire.Checkpoint.id:type_name -> vireo.v1.RequestID
+	7,  // 14: vireo.wire.Checkpoint.effects:type_name -> vireo.wire.StageEffect
+	17, // 15: vireo.wire.Checkpoint.input_object:type_name -> vireo.v1.Object
+	14, // 16: vireo.wire.Intent.ids:type_name -> vireo.v1.RequestID
+	14, // 17: vireo.wire.Retry.id:type_name -> vireo.v1.RequestID
+	14, // 18: vireo.wire.Completion.id:type_name -> vireo.v1.RequestID
+	11, // 19: vireo.wire.Completion.outcome:type_name -> vireo.wire.PackedOutcome
+	7,  // 20: vireo.wire.Completion.effects:type_name -> vireo.wire.StageEffect
+	18, // 21: vireo.wire.PackedOutcome.error:type_name -> vireo.v1.Error
+	17, // 22: vireo.wire.PackedOutcome.result_object:type_name -> vireo.v1.Object
+	0,  // 23: vireo.wire.SinkChange.kind:type_name -> vireo.wire.SinkChange.Kind
+	19, // 24: vireo.wire.SinkChange.parked:type_name -> vireo.v1.Effect
+	25, // [25:25] is the sub-list for method output_type
+	25, // [25:25] is the sub-list for method input_type
+	25, // [25:25] is the sub-list for extension type_name
+	25, // [25:25] is the sub-list for extension extendee
+	0,  // [0:25] is the sub-list for field type_name
 }
 
 func init() { file_internal_protocol_wire_ledger_proto_init() }
@@ -1217,6 +1229,7 @@ func file_internal_protocol_wire_ledger_proto_init() {
 	if File_internal_protocol_wire_ledger_proto != nil {
 		return
 	}
+	file_internal_protocol_wire_admission_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

@@ -400,6 +400,11 @@ func (m *Accept) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x70
 	}
+	if m.AdmissionKind != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AdmissionKind))
+		i--
+		dAtA[i] = 0x68
+	}
 	if len(m.Route) > 0 {
 		var pksize2 int
 		for _, num := range m.Route {
@@ -1278,6 +1283,9 @@ func (m *Accept) SizeVT() (n int) {
 			l += protohelpers.SizeOfVarint(uint64(e))
 		}
 		n += 1 + protohelpers.SizeOfVarint(uint64(l)) + l
+	}
+	if m.AdmissionKind != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.AdmissionKind))
 	}
 	if m.MinDueClockUs != 0 {
 		n += 1 + protohelpers.SizeOfZigzag(uint64(m.MinDueClockUs))
@@ -2581,6 +2589,25 @@ func (m *Accept) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field Route", wireType)
+			}
+		case 13:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AdmissionKind", wireType)
+			}
+			m.AdmissionKind = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.AdmissionKind |= AdmissionKind(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
 			}
 		case 14:
 			if wireType != 0 {
