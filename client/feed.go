@@ -147,7 +147,7 @@ func (f Feed) readRawPage(ctx context.Context, offset uint64, wait time.Duration
 }
 
 // FindGap returns the gap that made a read at offset fail with readError, or nil. A restore
-// of the cell leaves one, as does a lowered retention in an outcome feed. The reader continues at its EndOffset.
+// of the cell leaves one. The reader continues at its EndOffset.
 func (f Feed) FindGap(ctx context.Context, offset uint64, readError error) *pb.FeedGap {
 	if status.Code(readError) != codes.OutOfRange {
 		return nil
@@ -166,8 +166,7 @@ func (f Feed) ReadRange(ctx context.Context, start, end uint64) iter.Seq2[*pb.Ef
 		reader := pageReader{feed: f, end: end}
 		for offset := start; offset < end; {
 			effects, err := reader.readEffects(ctx, offset)
-			// Inside an expired gap, the reader has fallen behind the retention.
-			if gap := f.FindGap(ctx, offset, err); gap != nil && (!gap.IsExpired || offset == gap.StartOffset) {
+			if gap := f.FindGap(ctx, offset, err); gap != nil {
 				offset, reader.pending = gap.EndOffset, nil
 				continue
 			} else if err != nil {

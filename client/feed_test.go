@@ -100,27 +100,3 @@ func TestResultThatExpiresBeforeItsDownloadIsNoDataLoss(t *testing.T) {
 		require.Equal(t, []codes.Code{expected}, received)
 	}
 }
-
-// expiredGapFeed lacks the offsets [1, 3).
-type expiredGapFeed struct{ pb.FeedClient }
-
-func (expiredGapFeed) ReadFeed(_ context.Context, request *pb.ReadFeedRequest, _ ...grpc.CallOption) (*pb.ReadFeedResponse, error) {
-	if request.Offset == 1 || request.Offset == 2 {
-		return nil, status.Error(codes.OutOfRange, "out of range")
-	}
-	return &pb.ReadFeedResponse{EndOffset: 4, Effects: []*pb.Effect{{Offset: request.Offset}}}, nil
-}
-
-func (expiredGapFeed) GetFeedStatus(context.Context, *pb.GetFeedStatusRequest, ...grpc.CallOption) (*pb.FeedStatus, error) {
-	return &pb.FeedStatus{EndOffset: 4, Gaps: []*pb.FeedGap{{StartOffset: 1, EndOffset: 3, IsExpired: true}}}, nil
-}
-
-func TestReadRangeSkipsAnExpiredGapOnlyFromItsStart(t *testing.T) {
-	for start, expected := range map[uint64][]codes.Code{0: {codes.OK, codes.OK}, 2: {codes.OutOfRange}} {
-		var received []codes.Code
-		for _, err := range (Feed{service: expiredGapFeed{}}).ReadRange(t.Context(), start, 4) {
-			received = append(received, status.Code(err))
-		}
-		require.Equal(t, expected, received)
-	}
-}

@@ -1,19 +1,19 @@
-# OD4: an outcome feed ignored a lowered retention (partly fixed)
+# OD4: an outcome feed ignores a lowered retention (open)
 
 **Found by** the tester of the operator's tools. After a change from 24 h to 5 s, a later request was `not_found`, but its result stayed in the ledger's files, and a new sink delivered it. 05b570c does the same.
 
-**Cause.** A feed is one range of offsets, so a record left only after all earlier ones. The delay ends one old retention after the change.
+**Cause.** A feed is one range of offsets, so a record leaves only after all earlier ones. `feedState.extend` gives it the expiry of its predecessor if that is later. The delay ends one old retention after the change.
 
-**Fix.** The feed keeps the expiry of such records in `early_expiries`. Once they have expired and every sink has acknowledged them, they become a gap with `is_expired`, which released readers already skip.
-`ReadRange` skips it only from its start: a reader inside it has fallen behind the retention, and gets `OUT_OF_RANGE` as it does before the start of the feed.
-No feature level is needed. The stored records and the feed's bounds are the same in every build, and an older leader only keeps serving the expired records.
+**Attempt, undone.** Commit 5d90745 turned such records into a gap of the feed once they had expired and every sink had passed them. The script passed, but the bytes stayed on disk.
+A reader without a sink that lagged by more than the new retention then skipped outcomes without an error, because the released SDK skips every gap. A silent omission is worse than a late expiry.
 
-**Rejected.** Shortening the earlier records' expiry deletes outcomes before their promised retention ends. Blank records would be delivered as wrong outcomes. Refusing the change breaks a documented operation.
+**Other options**, judged from the code:
 
-**Cost.** Two new fields. A reader without a sink that lags by more than the new retention misses outcomes that it used to get, and with an older SDK, or at the gap's first offset, without an error.
+- Shorten the earlier records' expiry. That deletes outcomes before their promised retention ends (OUT1), which is worse than a late erasure.
+- Delete from the middle of the feed. Readers know a gap only as the loss from a restore, and a member of 05b570c that gets such a store in a snapshot reports it as corrupt and stops. It needs a feature level, a new state format and a change to every reader.
+- Blank the expired records in place. A sink that registers later would deliver wrong outcomes, and members of different builds would answer differently.
+- Refuse to lower the retention of a stream with a feed. That breaks a documented operation, and keeps the outcomes even longer.
 
-**Open.** The bytes stay on disk until the earlier records expire. An older build that applies the log over a store without them would report it as corrupt,
-so deleting them needs a feature level, with which lowering a retention would rule out a rollback.
+The second is the fix. Its risk exceeded the bug's in the time that was left.
 
-**Tests.** `TestOutcomeLeavesItsFeedAfterALoweredRetention`, `TestOutcomeIsReadableUntilItIsExpiredAndAcknowledged`, `TestNewSinkSkipsOutcomesThatExpiredAfterALoweredRetention`,
-`TestReadRangeSkipsAnExpiredGapOnlyFromItsStart`. `operator/feed_ignores_lowered_retention.py` is an expected failure for the bytes.
+**Test.** `operator/feed_ignores_lowered_retention.py` in `integration/knownissues`, expected to fail.

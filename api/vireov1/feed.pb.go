@@ -797,7 +797,7 @@ type FeedStatus struct {
 	Sinks []*Sink `protobuf:"bytes,6,rep,name=sinks,proto3" json:"sinks,omitempty"`
 	// In the status of the effect feed: the streams that have an outcome feed, in order.
 	OutcomeStreams []string `protobuf:"bytes,15,rep,name=outcome_streams,json=outcomeStreams,proto3" json:"outcome_streams,omitempty"`
-	// In order. There is one for each restore or forced recovery of the cell, besides those with is_expired.
+	// In order. There is one for each restore or forced recovery of the cell.
 	Gaps          []*FeedGap `protobuf:"bytes,16,rep,name=gaps,proto3" json:"gaps,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -892,11 +892,9 @@ func (x *FeedStatus) GetGaps() []*FeedGap {
 // FeedGap holds the offsets [start_offset, end_offset), some of which may have named
 // effects that the cell has lost. A reader whose offset is in it continues at end_offset.
 type FeedGap struct {
-	state       protoimpl.MessageState `protogen:"open.v1"`
-	StartOffset uint64                 `protobuf:"varint,1,opt,name=start_offset,json=startOffset,proto3" json:"start_offset,omitempty"`
-	EndOffset   uint64                 `protobuf:"varint,2,opt,name=end_offset,json=endOffset,proto3" json:"end_offset,omitempty"`
-	// Nothing is lost: the outcomes expired before earlier ones, because their stream's retention was lowered.
-	IsExpired     bool `protobuf:"varint,3,opt,name=is_expired,json=isExpired,proto3" json:"is_expired,omitempty"`
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	StartOffset   uint64                 `protobuf:"varint,1,opt,name=start_offset,json=startOffset,proto3" json:"start_offset,omitempty"`
+	EndOffset     uint64                 `protobuf:"varint,2,opt,name=end_offset,json=endOffset,proto3" json:"end_offset,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -943,13 +941,6 @@ func (x *FeedGap) GetEndOffset() uint64 {
 		return x.EndOffset
 	}
 	return 0
-}
-
-func (x *FeedGap) GetIsExpired() bool {
-	if x != nil {
-		return x.IsExpired
-	}
-	return false
 }
 
 type Sink struct {
@@ -1106,13 +1097,11 @@ const file_api_vireov1_feed_proto_rawDesc = "" +
 	"end_offset\x18\x05 \x01(\x04R\tendOffset\x12$\n" +
 	"\x05sinks\x18\x06 \x03(\v2\x0e.vireo.v1.SinkR\x05sinks\x12'\n" +
 	"\x0foutcome_streams\x18\x0f \x03(\tR\x0eoutcomeStreams\x12%\n" +
-	"\x04gaps\x18\x10 \x03(\v2\x11.vireo.v1.FeedGapR\x04gaps\"j\n" +
+	"\x04gaps\x18\x10 \x03(\v2\x11.vireo.v1.FeedGapR\x04gaps\"K\n" +
 	"\aFeedGap\x12!\n" +
 	"\fstart_offset\x18\x01 \x01(\x04R\vstartOffset\x12\x1d\n" +
 	"\n" +
-	"end_offset\x18\x02 \x01(\x04R\tendOffset\x12\x1d\n" +
-	"\n" +
-	"is_expired\x18\x03 \x01(\bR\tisExpired\"w\n" +
+	"end_offset\x18\x02 \x01(\x04R\tendOffset\"w\n" +
 	"\x04Sink\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06offset\x18\x02 \x01(\x04R\x06offset\x12 \n" +

@@ -143,8 +143,6 @@ func (r *receiver) readMessages(
 	page, err := feed.ReadPage(ctx, offset, acknowledgeInterval)
 	gap := feed.FindGap(ctx, offset, err)
 	switch {
-	case gap.GetIsExpired():
-		return nil, gap.EndOffset, nil
 	case gap != nil:
 		r.options.Logger.Warn("continuing after a restore of the cell", "cell", registered.Cell, "offset", offset, "gap_start_offset", gap.StartOffset)
 		return nil, gap.EndOffset, nil

@@ -376,31 +376,6 @@ func TestCellThatIsInitializedAgainGetsTheDisabledFeeds(t *testing.T) {
 	require.Less(t, chain.Version, registered.After.Version, "the copy that turns the feed off must not overtake cell 0")
 }
 
-func TestNewSinkSkipsOutcomesThatExpiredAfterALoweredRetention(t *testing.T) {
-	s := startSystem(t)
-	for _, retention := range []time.Duration{time.Hour, 2 * time.Second, time.Hour} {
-		_, err := control.UpdateChain(t.Context(), s.admin.Admin(), false, func(chain *pb.Chain) error {
-			chain.Streams[0].RetentionUs = retention.Microseconds()
-			return nil
-		})
-		require.NoError(t, err)
-		s.finishRequests(1)
-	}
-	var feed *pb.FeedStatus
-	testwait.Until(t, "the second outcome has expired", func() bool {
-		feed, _ = s.admin.OutcomeFeed(0, "team").GetStatus(t.Context())
-		return feed.CountFrom(0) == 2
-	})
-	server := startServer(t, func([]attempt) int { return http.StatusOK })
-	s.startSink(newOptions(server.url))
-	s.waitForOffset(feed.EndOffset)
-	keys := map[string]bool{}
-	for _, received := range server.listAttempts() {
-		keys[received.message.Data.Key] = true
-	}
-	require.Equal(t, map[string]bool{"0": true, "2": true}, keys)
-}
-
 func TestRunningSinkDeliversOutcomesWhoseParkingARecoveryLost(t *testing.T) {
 	const outcomeCount = 3
 	s := startSystem(t)

@@ -380,7 +380,6 @@ type OutcomeFeed struct {
 	Expiries      []*FeedExpiry          `protobuf:"bytes,5,rep,name=expiries,proto3" json:"expiries,omitempty"`
 	Sinks         []*vireov1.Sink        `protobuf:"bytes,6,rep,name=sinks,proto3" json:"sinks,omitempty"`
 	Gaps          []*vireov1.FeedGap     `protobuf:"bytes,7,rep,name=gaps,proto3" json:"gaps,omitempty"`
-	EarlyExpiries []*EarlyExpiry         `protobuf:"bytes,8,rep,name=early_expiries,json=earlyExpiries,proto3" json:"early_expiries,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -464,74 +463,6 @@ func (x *OutcomeFeed) GetGaps() []*vireov1.FeedGap {
 	return nil
 }
 
-func (x *OutcomeFeed) GetEarlyExpiries() []*EarlyExpiry {
-	if x != nil {
-		return x.EarlyExpiries
-	}
-	return nil
-}
-
-// EarlyExpiry says that the offsets [start_offset, end_offset) expire at clock_us, which is before an earlier offset does.
-type EarlyExpiry struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	StartOffset   uint64                 `protobuf:"varint,1,opt,name=start_offset,json=startOffset,proto3" json:"start_offset,omitempty"`
-	EndOffset     uint64                 `protobuf:"varint,2,opt,name=end_offset,json=endOffset,proto3" json:"end_offset,omitempty"`
-	ClockUs       int64                  `protobuf:"varint,3,opt,name=clock_us,json=clockUs,proto3" json:"clock_us,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *EarlyExpiry) Reset() {
-	*x = EarlyExpiry{}
-	mi := &file_internal_protocol_wire_store_proto_msgTypes[4]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *EarlyExpiry) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*EarlyExpiry) ProtoMessage() {}
-
-func (x *EarlyExpiry) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_wire_store_proto_msgTypes[4]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use EarlyExpiry.ProtoReflect.Descriptor instead.
-func (*EarlyExpiry) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_wire_store_proto_rawDescGZIP(), []int{4}
-}
-
-func (x *EarlyExpiry) GetStartOffset() uint64 {
-	if x != nil {
-		return x.StartOffset
-	}
-	return 0
-}
-
-func (x *EarlyExpiry) GetEndOffset() uint64 {
-	if x != nil {
-		return x.EndOffset
-	}
-	return 0
-}
-
-func (x *EarlyExpiry) GetClockUs() int64 {
-	if x != nil {
-		return x.ClockUs
-	}
-	return 0
-}
-
 type UnfinishedRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// An encoded Accept and Checkpoint, as they were logged.
@@ -549,7 +480,7 @@ type UnfinishedRequest struct {
 
 func (x *UnfinishedRequest) Reset() {
 	*x = UnfinishedRequest{}
-	mi := &file_internal_protocol_wire_store_proto_msgTypes[5]
+	mi := &file_internal_protocol_wire_store_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -561,7 +492,7 @@ func (x *UnfinishedRequest) String() string {
 func (*UnfinishedRequest) ProtoMessage() {}
 
 func (x *UnfinishedRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_wire_store_proto_msgTypes[5]
+	mi := &file_internal_protocol_wire_store_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -574,7 +505,7 @@ func (x *UnfinishedRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UnfinishedRequest.ProtoReflect.Descriptor instead.
 func (*UnfinishedRequest) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_wire_store_proto_rawDescGZIP(), []int{5}
+	return file_internal_protocol_wire_store_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *UnfinishedRequest) GetAccept() []byte {
@@ -638,7 +569,7 @@ type FeedExpiry struct {
 
 func (x *FeedExpiry) Reset() {
 	*x = FeedExpiry{}
-	mi := &file_internal_protocol_wire_store_proto_msgTypes[6]
+	mi := &file_internal_protocol_wire_store_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -650,7 +581,7 @@ func (x *FeedExpiry) String() string {
 func (*FeedExpiry) ProtoMessage() {}
 
 func (x *FeedExpiry) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_wire_store_proto_msgTypes[6]
+	mi := &file_internal_protocol_wire_store_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -663,7 +594,7 @@ func (x *FeedExpiry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FeedExpiry.ProtoReflect.Descriptor instead.
 func (*FeedExpiry) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_wire_store_proto_rawDescGZIP(), []int{6}
+	return file_internal_protocol_wire_store_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *FeedExpiry) GetEndOffset() uint64 {
@@ -691,7 +622,7 @@ type RecordManifest struct {
 
 func (x *RecordManifest) Reset() {
 	*x = RecordManifest{}
-	mi := &file_internal_protocol_wire_store_proto_msgTypes[7]
+	mi := &file_internal_protocol_wire_store_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -703,7 +634,7 @@ func (x *RecordManifest) String() string {
 func (*RecordManifest) ProtoMessage() {}
 
 func (x *RecordManifest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_wire_store_proto_msgTypes[7]
+	mi := &file_internal_protocol_wire_store_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -716,7 +647,7 @@ func (x *RecordManifest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecordManifest.ProtoReflect.Descriptor instead.
 func (*RecordManifest) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_wire_store_proto_rawDescGZIP(), []int{7}
+	return file_internal_protocol_wire_store_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *RecordManifest) GetNextNumber() uint32 {
@@ -747,7 +678,7 @@ type RecordClass struct {
 
 func (x *RecordClass) Reset() {
 	*x = RecordClass{}
-	mi := &file_internal_protocol_wire_store_proto_msgTypes[8]
+	mi := &file_internal_protocol_wire_store_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -759,7 +690,7 @@ func (x *RecordClass) String() string {
 func (*RecordClass) ProtoMessage() {}
 
 func (x *RecordClass) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_wire_store_proto_msgTypes[8]
+	mi := &file_internal_protocol_wire_store_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -772,7 +703,7 @@ func (x *RecordClass) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecordClass.ProtoReflect.Descriptor instead.
 func (*RecordClass) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_wire_store_proto_rawDescGZIP(), []int{8}
+	return file_internal_protocol_wire_store_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *RecordClass) GetRetentionBits() uint32 {
@@ -817,7 +748,7 @@ type RecordSegment struct {
 
 func (x *RecordSegment) Reset() {
 	*x = RecordSegment{}
-	mi := &file_internal_protocol_wire_store_proto_msgTypes[9]
+	mi := &file_internal_protocol_wire_store_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -829,7 +760,7 @@ func (x *RecordSegment) String() string {
 func (*RecordSegment) ProtoMessage() {}
 
 func (x *RecordSegment) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_wire_store_proto_msgTypes[9]
+	mi := &file_internal_protocol_wire_store_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -842,7 +773,7 @@ func (x *RecordSegment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecordSegment.ProtoReflect.Descriptor instead.
 func (*RecordSegment) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_wire_store_proto_rawDescGZIP(), []int{9}
+	return file_internal_protocol_wire_store_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *RecordSegment) GetNumber() uint32 {
@@ -885,7 +816,7 @@ type IndexRun struct {
 
 func (x *IndexRun) Reset() {
 	*x = IndexRun{}
-	mi := &file_internal_protocol_wire_store_proto_msgTypes[10]
+	mi := &file_internal_protocol_wire_store_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -897,7 +828,7 @@ func (x *IndexRun) String() string {
 func (*IndexRun) ProtoMessage() {}
 
 func (x *IndexRun) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_wire_store_proto_msgTypes[10]
+	mi := &file_internal_protocol_wire_store_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -910,7 +841,7 @@ func (x *IndexRun) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IndexRun.ProtoReflect.Descriptor instead.
 func (*IndexRun) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_wire_store_proto_rawDescGZIP(), []int{10}
+	return file_internal_protocol_wire_store_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *IndexRun) GetNumber() uint32 {
@@ -961,7 +892,7 @@ type StoredRecord struct {
 
 func (x *StoredRecord) Reset() {
 	*x = StoredRecord{}
-	mi := &file_internal_protocol_wire_store_proto_msgTypes[11]
+	mi := &file_internal_protocol_wire_store_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -973,7 +904,7 @@ func (x *StoredRecord) String() string {
 func (*StoredRecord) ProtoMessage() {}
 
 func (x *StoredRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_wire_store_proto_msgTypes[11]
+	mi := &file_internal_protocol_wire_store_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -986,7 +917,7 @@ func (x *StoredRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredRecord.ProtoReflect.Descriptor instead.
 func (*StoredRecord) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_wire_store_proto_rawDescGZIP(), []int{11}
+	return file_internal_protocol_wire_store_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *StoredRecord) GetContentHash() []byte {
@@ -1056,7 +987,7 @@ type FeedBlock struct {
 
 func (x *FeedBlock) Reset() {
 	*x = FeedBlock{}
-	mi := &file_internal_protocol_wire_store_proto_msgTypes[12]
+	mi := &file_internal_protocol_wire_store_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1068,7 +999,7 @@ func (x *FeedBlock) String() string {
 func (*FeedBlock) ProtoMessage() {}
 
 func (x *FeedBlock) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_wire_store_proto_msgTypes[12]
+	mi := &file_internal_protocol_wire_store_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1081,7 +1012,7 @@ func (x *FeedBlock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FeedBlock.ProtoReflect.Descriptor instead.
 func (*FeedBlock) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_wire_store_proto_rawDescGZIP(), []int{12}
+	return file_internal_protocol_wire_store_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *FeedBlock) GetEffects() []*vireov1.Effect {
@@ -1114,7 +1045,7 @@ type RawEntry struct {
 
 func (x *RawEntry) Reset() {
 	*x = RawEntry{}
-	mi := &file_internal_protocol_wire_store_proto_msgTypes[13]
+	mi := &file_internal_protocol_wire_store_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1126,7 +1057,7 @@ func (x *RawEntry) String() string {
 func (*RawEntry) ProtoMessage() {}
 
 func (x *RawEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_wire_store_proto_msgTypes[13]
+	mi := &file_internal_protocol_wire_store_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1139,7 +1070,7 @@ func (x *RawEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RawEntry.ProtoReflect.Descriptor instead.
 func (*RawEntry) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_wire_store_proto_rawDescGZIP(), []int{13}
+	return file_internal_protocol_wire_store_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *RawEntry) GetClockUs() int64 {
@@ -1261,7 +1192,7 @@ type RawCheckpoint struct {
 
 func (x *RawCheckpoint) Reset() {
 	*x = RawCheckpoint{}
-	mi := &file_internal_protocol_wire_store_proto_msgTypes[14]
+	mi := &file_internal_protocol_wire_store_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1273,7 +1204,7 @@ func (x *RawCheckpoint) String() string {
 func (*RawCheckpoint) ProtoMessage() {}
 
 func (x *RawCheckpoint) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_wire_store_proto_msgTypes[14]
+	mi := &file_internal_protocol_wire_store_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1286,7 +1217,7 @@ func (x *RawCheckpoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RawCheckpoint.ProtoReflect.Descriptor instead.
 func (*RawCheckpoint) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_wire_store_proto_rawDescGZIP(), []int{14}
+	return file_internal_protocol_wire_store_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *RawCheckpoint) GetId() *vireov1.RequestID {
@@ -1342,7 +1273,7 @@ type RawCompletion struct {
 
 func (x *RawCompletion) Reset() {
 	*x = RawCompletion{}
-	mi := &file_internal_protocol_wire_store_proto_msgTypes[15]
+	mi := &file_internal_protocol_wire_store_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1354,7 +1285,7 @@ func (x *RawCompletion) String() string {
 func (*RawCompletion) ProtoMessage() {}
 
 func (x *RawCompletion) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_wire_store_proto_msgTypes[15]
+	mi := &file_internal_protocol_wire_store_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1367,7 +1298,7 @@ func (x *RawCompletion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RawCompletion.ProtoReflect.Descriptor instead.
 func (*RawCompletion) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_wire_store_proto_rawDescGZIP(), []int{15}
+	return file_internal_protocol_wire_store_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *RawCompletion) GetId() *vireov1.RequestID {
@@ -1433,7 +1364,7 @@ const file_internal_protocol_wire_store_proto_rawDesc = "" +
 	"\x11RetentionIncrease\x12\x16\n" +
 	"\x06stream\x18\x01 \x01(\tR\x06stream\x122\n" +
 	"\x15previous_retention_us\x18\x02 \x01(\x03R\x13previousRetentionUs\x12\x19\n" +
-	"\bclock_us\x18\x03 \x01(\x03R\aclockUs\"\xa8\x02\n" +
+	"\bclock_us\x18\x03 \x01(\x03R\aclockUs\"\xe8\x01\n" +
 	"\vOutcomeFeed\x12\x16\n" +
 	"\x06stream\x18\x01 \x01(\tR\x06stream\x12\x14\n" +
 	"\x05start\x18\x02 \x01(\x04R\x05start\x12\x10\n" +
@@ -1441,13 +1372,7 @@ const file_internal_protocol_wire_store_proto_rawDesc = "" +
 	"\aexpired\x18\x04 \x01(\x04R\aexpired\x122\n" +
 	"\bexpiries\x18\x05 \x03(\v2\x16.vireo.wire.FeedExpiryR\bexpiries\x12$\n" +
 	"\x05sinks\x18\x06 \x03(\v2\x0e.vireo.v1.SinkR\x05sinks\x12%\n" +
-	"\x04gaps\x18\a \x03(\v2\x11.vireo.v1.FeedGapR\x04gaps\x12>\n" +
-	"\x0eearly_expiries\x18\b \x03(\v2\x17.vireo.wire.EarlyExpiryR\rearlyExpiries\"j\n" +
-	"\vEarlyExpiry\x12!\n" +
-	"\fstart_offset\x18\x01 \x01(\x04R\vstartOffset\x12\x1d\n" +
-	"\n" +
-	"end_offset\x18\x02 \x01(\x04R\tendOffset\x12\x19\n" +
-	"\bclock_us\x18\x03 \x01(\x03R\aclockUs\"\x8e\x02\n" +
+	"\x04gaps\x18\a \x03(\v2\x11.vireo.v1.FeedGapR\x04gaps\"\x8e\x02\n" +
 	"\x11UnfinishedRequest\x12\x16\n" +
 	"\x06accept\x18\x01 \x01(\fR\x06accept\x12#\n" +
 	"\n" +
@@ -1543,68 +1468,66 @@ func file_internal_protocol_wire_store_proto_rawDescGZIP() []byte {
 	return file_internal_protocol_wire_store_proto_rawDescData
 }
 
-var file_internal_protocol_wire_store_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
+var file_internal_protocol_wire_store_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
 var file_internal_protocol_wire_store_proto_goTypes = []any{
 	(*LedgerState)(nil),       // 0: vireo.wire.LedgerState
 	(*OutputSizes)(nil),       // 1: vireo.wire.OutputSizes
 	(*RetentionIncrease)(nil), // 2: vireo.wire.RetentionIncrease
 	(*OutcomeFeed)(nil),       // 3: vireo.wire.OutcomeFeed
-	(*EarlyExpiry)(nil),       // 4: vireo.wire.EarlyExpiry
-	(*UnfinishedRequest)(nil), // 5: vireo.wire.UnfinishedRequest
-	(*FeedExpiry)(nil),        // 6: vireo.wire.FeedExpiry
-	(*RecordManifest)(nil),    // 7: vireo.wire.RecordManifest
-	(*RecordClass)(nil),       // 8: vireo.wire.RecordClass
-	(*RecordSegment)(nil),     // 9: vireo.wire.RecordSegment
-	(*IndexRun)(nil),          // 10: vireo.wire.IndexRun
-	(*StoredRecord)(nil),      // 11: vireo.wire.StoredRecord
-	(*FeedBlock)(nil),         // 12: vireo.wire.FeedBlock
-	(*RawEntry)(nil),          // 13: vireo.wire.RawEntry
-	(*RawCheckpoint)(nil),     // 14: vireo.wire.RawCheckpoint
-	(*RawCompletion)(nil),     // 15: vireo.wire.RawCompletion
-	(*vireov1.Chain)(nil),     // 16: vireo.v1.Chain
-	(*vireov1.Sink)(nil),      // 17: vireo.v1.Sink
-	(*vireov1.FeedGap)(nil),   // 18: vireo.v1.FeedGap
-	(*MovedKeys)(nil),         // 19: vireo.wire.MovedKeys
-	(*ClockLag)(nil),          // 20: vireo.wire.ClockLag
-	(*Retry)(nil),             // 21: vireo.wire.Retry
-	(*vireov1.Effect)(nil),    // 22: vireo.v1.Effect
-	(*Intent)(nil),            // 23: vireo.wire.Intent
-	(*SinkChange)(nil),        // 24: vireo.wire.SinkChange
-	(*HistoryRecord)(nil),     // 25: vireo.wire.HistoryRecord
-	(*vireov1.RequestID)(nil), // 26: vireo.v1.RequestID
+	(*UnfinishedRequest)(nil), // 4: vireo.wire.UnfinishedRequest
+	(*FeedExpiry)(nil),        // 5: vireo.wire.FeedExpiry
+	(*RecordManifest)(nil),    // 6: vireo.wire.RecordManifest
+	(*RecordClass)(nil),       // 7: vireo.wire.RecordClass
+	(*RecordSegment)(nil),     // 8: vireo.wire.RecordSegment
+	(*IndexRun)(nil),          // 9: vireo.wire.IndexRun
+	(*StoredRecord)(nil),      // 10: vireo.wire.StoredRecord
+	(*FeedBlock)(nil),         // 11: vireo.wire.FeedBlock
+	(*RawEntry)(nil),          // 12: vireo.wire.RawEntry
+	(*RawCheckpoint)(nil),     // 13: vireo.wire.RawCheckpoint
+	(*RawCompletion)(nil),     // 14: vireo.wire.RawCompletion
+	(*vireov1.Chain)(nil),     // 15: vireo.v1.Chain
+	(*vireov1.Sink)(nil),      // 16: vireo.v1.Sink
+	(*vireov1.FeedGap)(nil),   // 17: vireo.v1.FeedGap
+	(*MovedKeys)(nil),         // 18: vireo.wire.MovedKeys
+	(*ClockLag)(nil),          // 19: vireo.wire.ClockLag
+	(*Retry)(nil),             // 20: vireo.wire.Retry
+	(*vireov1.Effect)(nil),    // 21: vireo.v1.Effect
+	(*Intent)(nil),            // 22: vireo.wire.Intent
+	(*SinkChange)(nil),        // 23: vireo.wire.SinkChange
+	(*HistoryRecord)(nil),     // 24: vireo.wire.HistoryRecord
+	(*vireov1.RequestID)(nil), // 25: vireo.v1.RequestID
 }
 var file_internal_protocol_wire_store_proto_depIdxs = []int32{
-	16, // 0: vireo.wire.LedgerState.chain:type_name -> vireo.v1.Chain
-	5,  // 1: vireo.wire.LedgerState.unfinished:type_name -> vireo.wire.UnfinishedRequest
-	7,  // 2: vireo.wire.LedgerState.records:type_name -> vireo.wire.RecordManifest
-	6,  // 3: vireo.wire.LedgerState.feed_expiries:type_name -> vireo.wire.FeedExpiry
-	17, // 4: vireo.wire.LedgerState.sinks:type_name -> vireo.v1.Sink
+	15, // 0: vireo.wire.LedgerState.chain:type_name -> vireo.v1.Chain
+	4,  // 1: vireo.wire.LedgerState.unfinished:type_name -> vireo.wire.UnfinishedRequest
+	6,  // 2: vireo.wire.LedgerState.records:type_name -> vireo.wire.RecordManifest
+	5,  // 3: vireo.wire.LedgerState.feed_expiries:type_name -> vireo.wire.FeedExpiry
+	16, // 4: vireo.wire.LedgerState.sinks:type_name -> vireo.v1.Sink
 	3,  // 5: vireo.wire.LedgerState.outcome_feeds:type_name -> vireo.wire.OutcomeFeed
-	18, // 6: vireo.wire.LedgerState.feed_gaps:type_name -> vireo.v1.FeedGap
-	19, // 7: vireo.wire.LedgerState.moved_keys:type_name -> vireo.wire.MovedKeys
+	17, // 6: vireo.wire.LedgerState.feed_gaps:type_name -> vireo.v1.FeedGap
+	18, // 7: vireo.wire.LedgerState.moved_keys:type_name -> vireo.wire.MovedKeys
 	2,  // 8: vireo.wire.LedgerState.retention_increases:type_name -> vireo.wire.RetentionIncrease
-	20, // 9: vireo.wire.LedgerState.clock_lags:type_name -> vireo.wire.ClockLag
+	19, // 9: vireo.wire.LedgerState.clock_lags:type_name -> vireo.wire.ClockLag
 	1,  // 10: vireo.wire.LedgerState.output_sizes:type_name -> vireo.wire.OutputSizes
-	6,  // 11: vireo.wire.OutcomeFeed.expiries:type_name -> vireo.wire.FeedExpiry
-	17, // 12: vireo.wire.OutcomeFeed.sinks:type_name -> vireo.v1.Sink
-	18, // 13: vireo.wire.OutcomeFeed.gaps:type_name -> vireo.v1.FeedGap
-	4,  // 14: vireo.wire.OutcomeFeed.early_expiries:type_name -> vireo.wire.EarlyExpiry
-	21, // 15: vireo.wire.UnfinishedRequest.retry:type_name -> vireo.wire.Retry
-	8,  // 16: vireo.wire.RecordManifest.classes:type_name -> vireo.wire.RecordClass
-	9,  // 17: vireo.wire.RecordClass.segments:type_name -> vireo.wire.RecordSegment
-	10, // 18: vireo.wire.RecordClass.runs:type_name -> vireo.wire.IndexRun
-	22, // 19: vireo.wire.FeedBlock.effects:type_name -> vireo.v1.Effect
-	23, // 20: vireo.wire.RawEntry.intents:type_name -> vireo.wire.Intent
-	21, // 21: vireo.wire.RawEntry.retries:type_name -> vireo.wire.Retry
-	24, // 22: vireo.wire.RawEntry.sink_changes:type_name -> vireo.wire.SinkChange
-	25, // 23: vireo.wire.RawEntry.history:type_name -> vireo.wire.HistoryRecord
-	26, // 24: vireo.wire.RawCheckpoint.id:type_name -> vireo.v1.RequestID
-	26, // 25: vireo.wire.RawCompletion.id:type_name -> vireo.v1.RequestID
-	26, // [26:26] is the sub-list for method output_type
-	26, // [26:26] is the sub-list for method input_type
-	26, // [26:26] is the sub-list for extension type_name
-	26, // [26:26] is the sub-list for extension extendee
-	0,  // [0:26] is the sub-list for field type_name
+	5,  // 11: vireo.wire.OutcomeFeed.expiries:type_name -> vireo.wire.FeedExpiry
+	16, // 12: vireo.wire.OutcomeFeed.sinks:type_name -> vireo.v1.Sink
+	17, // 13: vireo.wire.OutcomeFeed.gaps:type_name -> vireo.v1.FeedGap
+	20, // 14: vireo.wire.UnfinishedRequest.retry:type_name -> vireo.wire.Retry
+	7,  // 15: vireo.wire.RecordManifest.classes:type_name -> vireo.wire.RecordClass
+	8,  // 16: vireo.wire.RecordClass.segments:type_name -> vireo.wire.RecordSegment
+	9,  // 17: vireo.wire.RecordClass.runs:type_name -> vireo.wire.IndexRun
+	21, // 18: vireo.wire.FeedBlock.effects:type_name -> vireo.v1.Effect
+	22, // 19: vireo.wire.RawEntry.intents:type_name -> vireo.wire.Intent
+	20, // 20: vireo.wire.RawEntry.retries:type_name -> vireo.wire.Retry
+	23, // 21: vireo.wire.RawEntry.sink_changes:type_name -> vireo.wire.SinkChange
+	24, // 22: vireo.wire.RawEntry.history:type_name -> vireo.wire.HistoryRecord
+	25, // 23: vireo.wire.RawCheckpoint.id:type_name -> vireo.v1.RequestID
+	25, // 24: vireo.wire.RawCompletion.id:type_name -> vireo.v1.RequestID
+	25, // [25:25] is the sub-list for method output_type
+	25, // [25:25] is the sub-list for method input_type
+	25, // [25:25] is the sub-list for extension type_name
+	25, // [25:25] is the sub-list for extension extendee
+	0,  // [0:25] is the sub-list for field type_name
 }
 
 func init() { file_internal_protocol_wire_store_proto_init() }
@@ -1613,14 +1536,14 @@ func file_internal_protocol_wire_store_proto_init() {
 		return
 	}
 	file_internal_protocol_wire_ledger_proto_init()
-	file_internal_protocol_wire_store_proto_msgTypes[5].OneofWrappers = []any{}
+	file_internal_protocol_wire_store_proto_msgTypes[4].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_protocol_wire_store_proto_rawDesc), len(file_internal_protocol_wire_store_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   16,
+			NumMessages:   15,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -26,8 +26,6 @@ type feedState struct {
 	// expiries covers [expired, end) with increasing offsets and clocks. Its
 	// elements are immutable.
 	expiries []*wire.FeedExpiry
-	// earlyExpiries is ordered by offset, and overlaps no gap. Its elements are immutable.
-	earlyExpiries []*wire.EarlyExpiry
 	// sinks is ordered by name and replaced on every change, because views share it.
 	sinks []*pb.Sink
 	// gaps is ordered, and replaced like sinks.
@@ -53,16 +51,10 @@ func (f *feedState) trim(clockUS int64) {
 		f.expired = f.expiries[0].EndOffset
 		f.expiries = f.expiries[1:]
 	}
-	f.start = f.limitBySinks(f.expired)
-	f.updateExpiredGaps(clockUS)
-}
-
-// limitBySinks returns the lowest of offset and the sinks' offsets.
-func (f *feedState) limitBySinks(offset uint64) uint64 {
+	f.start = f.expired
 	for _, sink := range f.sinks {
-		offset = min(offset, sink.Offset)
+		f.start = min(f.start, sink.Offset)
 	}
-	return offset
 }
 
 func (f *feedState) changeSink(change *wire.SinkChange) {

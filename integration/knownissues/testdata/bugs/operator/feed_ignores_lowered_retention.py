@@ -1,35 +1,36 @@
 #!/usr/bin/env python3
-"""An outcome must leave the files of an outcome feed without sinks after its own retention (SEC11).
+"""An outcome must leave an outcome feed without sinks after its own retention (SEC11).
 
 The retention is lowered from 24h to 1s after one request. --control sends no request before the change.
 """
 from deployment import *
 
-RESULT, ERASURE_TIMEOUT_SECONDS = os.urandom(4096), 100  # a feed's compaction starts within about a minute
 streams = [{"name": "s", "deadline": "1s", "outcome_feed": True}]
+delivered_keys: list[str] = []
 
 
-def is_result_stored() -> bool:
-    for path in cluster.directory.glob("**/ledger/store/*.sst"):
-        try:
-            if RESULT[100:132] in path.read_bytes():
-                return True
-        except FileNotFoundError:  # a compaction has replaced the file
-            return is_result_stored()
-    return False
+def receive_webhook(method: str, path: str, body: bytes) -> tuple[int, bytes, dict[str, str]]:
+    delivered_keys.append(json.loads(body)["data"]["key"])
+    return 200, b"", {}
+
+
+def complete_with_retention(key: str, retention: str) -> None:
+    streams[0]["retention"] = retention
+    wait_until(lambda: cluster.apply_config()[0] == 0)
+    cluster.complete_request(key)
 
 
 with Deployment([{"name": "model", "effect": "none"}], streams) as cluster:
-    cluster.start_stage_worker("model", cluster.serve_batches(
-        lambda items: [{"output": base64.b64encode(RESULT).decode() if item["key"] == "short" else ""} for item in items]))
+    cluster.start_stage_worker("model", cluster.serve_batches(echo))
     if not IS_CONTROL:
         cluster.complete_request("long")
-    streams[0]["retention"] = "1s"
-    wait_until(lambda: cluster.apply_config()[0] == 0)
-    cluster.complete_request("short")
-    if not IS_CONTROL:
-        wait_until(is_result_stored)
-    time.sleep(ERASURE_TIMEOUT_SECONDS)
-    is_stored = is_result_stored()
-print(f"the expired result is on disk: expected False, got {is_stored}")
-sys.exit(is_stored)
+    complete_with_retention("short", "1s")
+    wait_until(lambda: get_code(cluster.call_gateway("GET", "/v1/streams/s/requests/short")) == "not_found")
+    time.sleep(6)  # the promise allows 5 s and 4% of the retention
+    complete_with_retention("last", "24h")
+    (cluster.directory / "webhook.secret").write_text("whsec_" + base64.b64encode(b"s" * 32).decode())
+    cluster.start_process("sink", "sink", "webhook", "--stream", "s", "--webhook-url", serve_http(receive_webhook),
+                          "--secret-file", "webhook.secret")
+    wait_until(lambda: "last" in delivered_keys and re.search(r" webhook +\d+ +0 ", cluster.run_command("sink", "list")[1]))
+print(f"a new sink: expected no outcome of the key short, got {sorted(delivered_keys)}")
+sys.exit("short" in delivered_keys)
