@@ -118,6 +118,9 @@ func (r *replay) replayRange(ctx context.Context, parked *pb.FeedStatus) (err er
 			r.rejections = nil
 			r.hasFailure = true // it has moved those that failed beyond endOffset
 		}
+		if status.Code(err) == codes.FailedPrecondition && isFeedAbsent(ctx, parkedFeed) {
+			return nil // a recovery has lost the first parking, so the outcome feed has these messages again
+		}
 		if err != nil {
 			return err
 		}

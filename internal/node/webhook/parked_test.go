@@ -12,6 +12,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	pb "example.com/vireo/api/vireov1"
 	"example.com/vireo/internal/sys/testwait"
 )
 
@@ -135,4 +136,12 @@ func TestMessageThatAnotherReplayMovesIsStillRetried(t *testing.T) {
 	require.EqualValues(t, 1, parkedCount)
 	require.NoError(t, pass.replayRange(t.Context(), parked))
 	require.True(t, pass.hasFailure, "no further pass would follow")
+}
+
+func TestReplayEndsIfTheCellHasLostItsParkedFeed(t *testing.T) {
+	s := startSystem(t)
+	receiver, err := newReceiver(newOptions(startRejectingServer(t, new(atomic.Int64)).url), s.admin.ListStageNames)
+	require.NoError(t, err)
+	pass := &replay{receiver: receiver, feed: receiver.selectFeed(s.admin, 0)}
+	require.NoError(t, pass.replayRange(t.Context(), &pb.FeedStatus{EndOffset: 1}))
 }

@@ -99,9 +99,10 @@ func (r *receiver) followFeed(ctx context.Context, cluster *client.Client, cell 
 
 // isFeedPending reports whether a cell after the first lacks the feed, as one does that was added while outcome_feed was off.
 func isFeedPending(ctx context.Context, feed client.Feed, cell int) bool {
-	if cell == 0 {
-		return false
-	}
+	return cell > 0 && isFeedAbsent(ctx, feed)
+}
+
+func isFeedAbsent(ctx context.Context, feed client.Feed) bool {
 	_, err := feed.GetStatus(ctx)
 	return status.Code(err) == codes.FailedPrecondition
 }
