@@ -160,7 +160,7 @@ func (e *executor) runMember(ctx context.Context, member member, items []Item) (
 	hasTimedOut := func(result Result) bool {
 		return errors.Is(result.Err, ErrItemTimeout) || (!wasStarted(result) && errors.Is(result.Err, context.DeadlineExceeded))
 	}
-	if ctx.Err() != nil && (err != nil || len(results) != len(items) || !slices.ContainsFunc(results, hasTimedOut)) {
+	if worker.GetContextError(ctx) != nil && (err != nil || len(results) != len(items) || !slices.ContainsFunc(results, hasTimedOut)) {
 		return slices.Repeat([]Result{{Err: InDoubt(ErrBatchTimeout)}}, len(items)), nil
 	}
 	if errors.Is(err, ErrUnavailable) {

@@ -74,7 +74,7 @@ func runItem(ctx context.Context, item Item, handleItem func(context.Context, It
 	defer recoverPanic(slog.Default(), &result.Err)
 	result = handleItem(ctx, item)
 	switch {
-	case !errors.Is(ctx.Err(), context.DeadlineExceeded):
+	case !errors.Is(worker.GetContextError(ctx), context.DeadlineExceeded):
 		return result
 	case wasStarted(result):
 		return Result{Err: ErrItemTimeout} // an interrupted function may return a partial output

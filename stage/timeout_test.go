@@ -164,3 +164,36 @@ func TestBatchWithoutBudgetIsDeclinedDespiteADelay(t *testing.T) {
 		}
 	})
 }
+
+// earlyDeadlineContext is a context whose timer fires after its deadline.
+type earlyDeadlineContext struct {
+	context.Context
+	deadline time.Time
+}
+
+func (c earlyDeadlineContext) Deadline() (time.Time, bool) { return c.deadline, true }
+
+func TestHandlerThatReturnsAtTheDeadlineIsInDoubtBeforeItsContextEnds(t *testing.T) {
+	for _, returned := range []Result{{Err: errors.New("i/o timeout")}, {Output: []byte("partial")}} {
+		handleItem := func(ctx context.Context, _ Item) Result {
+			deadline, _ := ctx.Deadline()
+			time.Sleep(time.Until(deadline))
+			return returned
+		}
+		for expected, handler := range map[error]Handler{
+			ErrItemTimeout: PerItem(1, handleItem),
+			ErrBatchTimeout: HandlerFunc(func(ctx context.Context, items []Item) ([]Result, error) {
+				return []Result{handleItem(ctx, items[0])}, nil
+			}),
+		} {
+			synctest.Test(t, func(t *testing.T) {
+				ctx, cancel := context.WithTimeout(t.Context(), stageTimeout+time.Millisecond)
+				defer cancel()
+				e := newTestExecutor(handler)
+				results, err := e.runMember(earlyDeadlineContext{ctx, time.Now().Add(stageTimeout)}, e.members[0], make([]Item, 1))
+				require.NoError(t, err)
+				require.ErrorIs(t, results[0].Err, expected)
+			})
+		}
+	}
+}

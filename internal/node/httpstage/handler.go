@@ -159,7 +159,7 @@ func (h *Handler) HandleBatch(ctx context.Context, items []stage.Item) ([]stage.
 	hasTimedOut := func(result stage.Result) bool {
 		return errors.Is(result.Err, stage.ErrItemTimeout) || errors.Is(result.Err, context.DeadlineExceeded)
 	}
-	if errors.Is(ctx.Err(), context.DeadlineExceeded) && !slices.ContainsFunc(results, hasTimedOut) {
+	if errors.Is(worker.GetContextError(ctx), context.DeadlineExceeded) && !slices.ContainsFunc(results, hasTimedOut) {
 		return slices.Repeat([]stage.Result{{Err: h.markInDoubt(stage.ErrItemTimeout)}}, len(items)), nil
 	}
 	return results, err
@@ -234,7 +234,7 @@ func (h *Handler) runCall(ctx context.Context, c call) (mayCall bool, _ error) {
 
 // markUnavailable returns the error of an item that cause kept from reaching the service.
 func markUnavailable(ctx context.Context, cause error) error {
-	return fmt.Errorf("%w: %w: %w", stage.ErrNotStarted, stage.ErrUnavailable, cmp.Or(ctx.Err(), cause))
+	return fmt.Errorf("%w: %w: %w", stage.ErrNotStarted, stage.ErrUnavailable, cmp.Or(worker.GetContextError(ctx), cause))
 }
 
 // serviceTextError has a text of the service, which may quote a payload. Error omits it, so that no log holds it.

@@ -63,6 +63,15 @@ func (w *watchdog) newContext() (ctx context.Context) {
 	return ctx
 }
 
+// GetContextError is ctx.Err, but never nil after the deadline of ctx: a socket's timer with the
+// same deadline can fire first. It waits for the timer of ctx then, so later calls of ctx.Err agree.
+func GetContextError(ctx context.Context) error {
+	if deadline, hasDeadline := ctx.Deadline(); hasDeadline && time.Until(deadline) <= 0 {
+		<-ctx.Done()
+	}
+	return ctx.Err()
+}
+
 // GetStartDeadline returns the middle of the timeout, downloads included, if the batch of ctx is at_most_once and has several items.
 // An item that starts later risks effect_unknown, and a smaller batch would leave it more time.
 func GetStartDeadline(ctx context.Context) (_ time.Time, isLimited bool) {
