@@ -3,6 +3,7 @@ package gateway
 import (
 	"fmt"
 	"net"
+	"net/http"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -59,17 +60,43 @@ func runNginx(t *testing.T, address, configuration string) {
 	})
 }
 
-func TestDocumentedNginxServesBothProtocolsAndLongWaits(t *testing.T) {
+func startDocumentedNginx(t *testing.T, firstURL, secondURL string) (httpAddress, grpcAddress string) {
 	page, err := os.ReadFile("../../../docs/api.md")
 	require.NoError(t, err)
 	configuration := string(regexp.MustCompile("(?s)```nginx\n(.*?)```").FindSubmatch(page)[1])
-	cluster := startCluster(t, 1)
-	first, second := cluster.startGateway(Options{}), cluster.startGateway(Options{})
-	httpAddress, grpcAddress := clustertest.ReserveAddress(t), clustertest.ReserveAddress(t)
+	httpAddress, grpcAddress = clustertest.ReserveAddress(t), clustertest.ReserveAddress(t)
 	// These read timeouts replace the default of 60 s, which the configuration must override.
 	runNginx(t, grpcAddress, "proxy_read_timeout 200ms; grpc_read_timeout 200ms;"+strings.NewReplacer(
-		"gateway-1:8080", strings.TrimPrefix(first.url, "http://"), "gateway-2:8080", strings.TrimPrefix(second.url, "http://"),
+		"gateway-1:8080", strings.TrimPrefix(firstURL, "http://"), "gateway-2:8080", strings.TrimPrefix(secondURL, "http://"),
 		"listen 8080", "listen "+httpAddress, "listen 8081", "listen "+grpcAddress).Replace(configuration))
+	return httpAddress, grpcAddress
+}
+
+func TestDocumentedNginxUsesARestartedGatewayWhenAllHaveFailed(t *testing.T) {
+	address := clustertest.ReserveAddress(t)
+	httpAddress, _ := startDocumentedNginx(t, "http://"+address, "http://"+clustertest.ReserveAddress(t))
+	getStatusCode := func() int {
+		request, err := http.NewRequestWithContext(t.Context(), http.MethodGet, "http://"+httpAddress, nil)
+		require.NoError(t, err)
+		request.Close = true
+		response, err := new(http.Transport).RoundTrip(request)
+		require.NoError(t, err)
+		defer response.Body.Close()
+		return response.StatusCode
+	}
+	require.Equal(t, http.StatusBadGateway, getStatusCode())
+	listener, err := new(net.ListenConfig).Listen(t.Context(), "tcp", address)
+	require.NoError(t, err)
+	server := &http.Server{Handler: http.HandlerFunc(func(http.ResponseWriter, *http.Request) {}), ReadHeaderTimeout: testTimeout}
+	defer server.Close()
+	go func() { _ = server.Serve(listener) }()
+	require.Equal(t, http.StatusOK, getStatusCode())
+}
+
+func TestDocumentedNginxServesBothProtocolsAndLongWaits(t *testing.T) {
+	cluster := startCluster(t, 1)
+	first, second := cluster.startGateway(Options{}), cluster.startGateway(Options{})
+	httpAddress, grpcAddress := startDocumentedNginx(t, first.url, second.url)
 	proxy := first.withAddress(httpAddress)
 	for index := range 4 {
 		proxy.post("", strconv.Itoa(index), "x").expect(t, 200, "succeeded")
