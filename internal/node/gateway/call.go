@@ -44,6 +44,8 @@ type call struct {
 	isSubmission   bool
 	// isCancel marks a read that also cancels the request.
 	isCancel bool
+	// tokenHash is the SHA-256 of the caller's token.
+	tokenHash []byte
 	// isResend means that the client has made an earlier attempt.
 	isResend bool
 	deadline time.Duration
@@ -106,7 +108,7 @@ func (g *Gateway) newCall(token *pb.Token, message *pb.Call, receivedAt time.Dur
 		message.Get, message.WaitForOutcome = true, true
 	}
 	c := &call{
-		clientTag: message.Tag, stream: stream, key: request.Key,
+		clientTag: message.Tag, stream: stream, key: request.Key, tokenHash: token.Sha256,
 		waitForOutcome: message.WaitForOutcome, isSubmission: !message.Get, isResend: message.Resend, isCancel: message.Cancel,
 		deadline:  wire.FromMicroseconds(stream.DeadlineUs),
 		startedAt: receivedAt - wire.FromMicroseconds(message.ElapsedUs), receivedAt: receivedAt, sentAt: receivedAt,
@@ -157,6 +159,10 @@ func (c *call) canBeRefused() bool { return c.isSubmission && !c.isResend && !c.
 
 func (c *call) isTighterThanAllowed() bool {
 	return c.deadline < wire.FromMicroseconds(c.stream.MinDeadlineUs)
+}
+
+func (c *call) isTokenRevoked() bool {
+	return c.tokenHash != nil && c.route.gateway.catalogs.current.Load().tokens[string(c.tokenHash)] == nil
 }
 
 // mayHaveExpired reports whether an earlier attempt can have finished and left the store
@@ -221,6 +227,8 @@ func (c *call) describeRefusal(code string) string {
 	switch {
 	case c.route.gateway.isClosing():
 		return "the gateway is stopping"
+	case c.isTokenRevoked():
+		return "the token is revoked"
 	case !c.route.isLive.Load():
 		return "the cell has no live leader"
 	default:

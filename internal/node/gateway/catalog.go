@@ -36,14 +36,25 @@ const staleCatalogMessage = "the gateway reaches no leader, so it may have misse
 
 // confirmDenial returns the error for something that the chain lacks, which is final only while a leader would have announced a change.
 func (c *catalog) confirmDenial(code, message string) *pb.Error {
-	if !c.hasLiveCell() {
+	if !c.hasLiveCell() || c.isReplaced() {
 		return &pb.Error{Code: pb.CodeUnavailable, Message: staleCatalogMessage}
 	}
 	return &pb.Error{Code: code, Message: message}
 }
 
+func (c *catalog) isReplaced() bool {
+	select {
+	case <-c.replaced:
+		return true
+	default:
+		return false
+	}
+}
+
 func (g *Gateway) hasLiveCell() bool {
-	return slices.ContainsFunc(g.listActiveRoutes(), func(r *route) bool { return r.isLive.Load() })
+	return slices.ContainsFunc(g.listActiveRoutes(), func(r *route) bool {
+		return r.isLive.Load() && int64(g.getTime()) < r.chainConfirmedUntil.Load()
+	})
 }
 
 type streamEntry struct {

@@ -52,3 +52,71 @@ func TestGatewayWithoutALeaderDeniesNothingThatItMayHaveMissed(t *testing.T) {
 	_, err = download.Recv()
 	require.Equal(t, codes.Unavailable, status.Code(err))
 }
+
+func TestDenialIsFinalOnlyAfterAGrantForARecentDemand(t *testing.T) {
+	g := startCluster(t, 1).startGateway(Options{})
+	r := g.listRoutes()[0]
+	getDenialCode := func() string { return g.catalogs.current.Load().confirmDenial(pb.CodeUnknownStream, "").Code }
+	func() {
+		// As in a pause, the route handles neither ticks nor messages.
+		r.mutex.Lock()
+		defer r.mutex.Unlock()
+		pausedAt := g.getTime()
+		demand := r.gate.NextDemand(pausedAt)
+		r.leader.openDemands = append(r.leader.openDemands, sentDemand{demand.Sequence, pausedAt})
+		testwait.Until(t, "the demand is old", func() bool { return g.getTime()-pausedAt > 3*livenessTimeout })
+		require.Equal(t, pb.CodeUnavailable, getDenialCode())
+		r.confirmChainLocked(demand.Sequence)
+		r.installGrantLocked(newAmpleGrant(demand.Sequence, ""), g.getTime())
+		require.Equal(t, pb.CodeUnavailable, getDenialCode())
+	}()
+	testwait.Until(t, "the denial is final", func() bool { return getDenialCode() == pb.CodeUnknownStream })
+}
+
+func TestReplacedCatalogConfirmsNoDenial(t *testing.T) {
+	replaced := &catalog{replaced: make(chan struct{}), hasLiveCell: func() bool { return true }}
+	close(replaced.replaced)
+	require.Equal(t, pb.CodeUnavailable, replaced.confirmDenial(pb.CodeUnknownStream, "").Code)
+}
+
+func TestCancelWaitsForAConfirmedChainAndEndsIfItsTokenIsRevoked(t *testing.T) {
+	g := startCluster(t, 1).startGateway(Options{})
+	r := g.listRoutes()[0]
+	token, cause := g.catalogs.authenticate("Bearer " + teamToken)
+	require.Nil(t, cause)
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	resumedAt := g.getTime() + chainConfirmationLifetime
+	c, cause := g.newCall(token, &pb.Call{Cancel: true, Request: &pb.Request{Stream: "team-a", Key: "key"}}, resumedAt)
+	require.Nil(t, cause)
+	replies := make(httpResponder, 2)
+	c.responder = replies
+	r.isLive.Store(true)
+	r.startLocked(c, resumedAt, nil)
+	r.sendLookupsLocked(resumedAt)
+	require.False(t, c.isSent)
+
+	chain := newTestChain()
+	chain.Tokens = chain.Tokens[:1]
+	g.catalogs.install(0, chain, g.hasLiveCell)
+	r.chainConfirmedUntil.Store(int64(resumedAt + chainConfirmationLifetime))
+	r.sendLookupsLocked(resumedAt)
+	require.False(t, c.isSent)
+	require.Len(t, replies, 1)
+	require.Equal(t, pb.CodeUnauthenticated, (<-replies).Error.GetCode())
+}
+
+func TestSubmissionIsRefusedIfItsTokenIsRevokedBeforeItEntersItsRoute(t *testing.T) {
+	cluster := startCluster(t, 1)
+	g := cluster.startGateway(Options{})
+	token, cause := g.catalogs.authenticate("Bearer " + teamToken)
+	require.Nil(t, cause)
+	c, cause := g.newCall(token, &pb.Call{Request: &pb.Request{Stream: "team-a", Key: "key"}}, g.getTime())
+	require.Nil(t, cause)
+	replies := make(httpResponder, 2)
+	c.responder = replies
+	cluster.cell.changeChain(func(chain *pb.Chain) { chain.Tokens = chain.Tokens[:1] })
+	testwait.Until(t, "the token is refused", func() bool { return g.get("key").statusCode == http.StatusUnauthorized })
+	c.route.startCalls(c)
+	require.Equal(t, pb.Status_STATUS_REFUSED, (<-replies).Status)
+}

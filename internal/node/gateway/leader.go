@@ -19,6 +19,8 @@ import (
 const (
 	// A leader that has granted nothing for livenessTimeout is paused or cut off.
 	livenessTimeout = 150 * time.Millisecond
+	// chainConfirmationLifetime equals that of a grant, so every link that can admit requests also confirms the chain.
+	chainConfirmationLifetime = 300 * time.Millisecond
 	// successorJoinTimeout is shorter than the lifetime of the previous leader's last grant.
 	successorJoinTimeout = 100 * time.Millisecond
 )
@@ -173,6 +175,7 @@ func (r *route) handleMessage(address string, link *transport.Link, message *wir
 		if objects := r.gateway.options.Objects; message.IsStoreInUse && objects != nil {
 			objects.MarkInUse()
 		}
+		r.confirmChainLocked(message.Grant.Sequence)
 		r.leader.updateClockOffset(message.Grant.Sequence, wire.FromMicroseconds(message.LogClockUs), now)
 		r.installGrantLocked(message.Grant, now)
 	}
@@ -187,6 +190,17 @@ func (r *route) handleMessage(address string, link *transport.Link, message *wir
 	r.sendLookupsLocked(now)
 	r.flushLocked(now)
 	return nil
+}
+
+// confirmChainLocked takes the sequence of a grant, before updateClockOffset removes its demand. A grant may have waited
+// in the socket ahead of a newer chain, so it proves only that no change from before its demand was missed.
+func (r *route) confirmChainLocked(sequence uint64) {
+	for _, demand := range r.leader.openDemands {
+		if demand.sequence == sequence {
+			r.chainConfirmedUntil.Store(int64(demand.sentAt + chainConfirmationLifetime))
+			return
+		}
+	}
 }
 
 func (r *route) installGrantLocked(grant *wire.Grant, now time.Duration) {

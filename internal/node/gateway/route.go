@@ -40,6 +40,8 @@ type route struct {
 	isLive atomic.Bool
 	// lastGrantAt is a time.Duration on the gateway's clock. It outlasts the leader.
 	lastGrantAt atomic.Int64
+	// chainConfirmedUntil is a time.Duration on the gateway's clock. See confirmChainLocked.
+	chainConfirmedUntil atomic.Int64
 	// committedIndex is the log index that came with the last grant.
 	committedIndex atomic.Uint64
 	// memberAddresses is nil until a leader has announced them.
@@ -111,6 +113,8 @@ func (r *route) enterCalls(calls []*call, isClosing bool) (redirected callsByCel
 	for _, c := range calls {
 		switch {
 		case isClosing && c.request.GetPayloadObject() == nil: // a stored upload began before that
+			r.declineLocked(c, pb.CodeUnavailable, now)
+		case c.isSubmission && c.isTokenRevoked(): // since its authentication
 			r.declineLocked(c, pb.CodeUnavailable, now)
 		case len(r.open) >= maxOpenCalls:
 			r.declineLocked(c, pb.CodeOverloaded, now)
@@ -213,8 +217,15 @@ func (r *route) sendLookupsLocked(now time.Duration) {
 	r.attachCallsLocked(now)
 	for len(r.waitingLookups) > 0 {
 		lookup := r.waitingLookups[0]
-		if c := lookup.call; !c.isFinished {
-			if !r.isLive.Load() || r.lookupsInFlight >= maxLookupsInFlight {
+		c := lookup.call
+		if c.isCancel && !c.isFinished && c.isTokenRevoked() {
+			cause := &pb.Error{Code: pb.CodeUnauthenticated, Message: "the token is revoked"}
+			r.finishLocked(c, &pb.Reply{Status: pb.Status_STATUS_ERROR, Error: cause}, now)
+		}
+		if !c.isFinished {
+			// A read's reply can be withheld after a revocation, but a cancel cannot be undone.
+			mayBeRevoked := c.isCancel && int64(c.receivedAt) >= r.chainConfirmedUntil.Load()
+			if !r.isLive.Load() || mayBeRevoked || r.lookupsInFlight >= maxLookupsInFlight {
 				return
 			}
 			if !lookup.needsAdmission || r.admitLocked(c, now) != "" {
