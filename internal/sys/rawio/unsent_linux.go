@@ -2,6 +2,7 @@ package rawio
 
 import (
 	"syscall"
+	"time"
 
 	"golang.org/x/sys/unix"
 )
@@ -12,4 +13,14 @@ func CountUnsentBytes(socket syscall.Conn) (byteCount int) {
 		_ = raw.Control(func(descriptor uintptr) { byteCount, _ = unix.IoctlGetInt(int(descriptor), unix.SIOCOUTQNSD) })
 	}
 	return byteCount
+}
+
+// ReadAckState reports whether a TCP socket has sent data that is unacknowledged, and its smoothed round trip. Both are zero once socket is closed.
+func ReadAckState(socket syscall.Conn) (hasUnackedData bool, roundTrip time.Duration) {
+	if raw, err := socket.SyscallConn(); err == nil {
+		if info, err := (&rawConnection{raw: raw}).readTCPInfo(); err == nil {
+			return info.Unacked > 0, time.Duration(info.Rtt) * time.Microsecond
+		}
+	}
+	return false, 0
 }
