@@ -71,6 +71,10 @@ func (s countingSocket) Read(buffer []byte) (int, error) {
 // gRPC gives those the codes of a server's final answer, and tells them apart only in the message.
 func convertProxyError(err error) error {
 	cause := status.Convert(err)
+	isServerError := strings.Contains(cause.Message(), "unexpected HTTP status code received from server: 5")
+	if cause.Code() == codes.Unknown && isServerError {
+		return status.Error(codes.Unavailable, cause.Message())
+	}
 	if cause.Code() != codes.Internal && cause.Code() != codes.Unimplemented {
 		return err
 	}

@@ -27,6 +27,8 @@ func (s *session) downloadObject(ctx context.Context, call *call, stream string,
 			var part *pb.DownloadPart
 			if part, err = parts.Recv(); err != nil {
 				break
+			} else if call != nil && call.isAbandoned.Load() {
+				return status.Error(codes.Canceled, "the caller's context has ended")
 			} else if content == nil {
 				content = make([]byte, 0, object.SizeBytes)
 			}

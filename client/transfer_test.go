@@ -271,3 +271,31 @@ func TestFirstAndLastPartOfAnUploadHaveASendTime(t *testing.T) {
 	require.NoError(t, err)
 	require.EqualValues(t, 2, sendTimeCount.Load())
 }
+
+func TestServerErrorOfAProxyIsUnavailable(t *testing.T) {
+	for message, expected := range map[string]codes.Code{
+		"unexpected HTTP status code received from server: 500 (Internal Server Error)":    codes.Unavailable,
+		"unexpected HTTP status code received from server: 413 (Request Entity Too Large)": codes.Unknown,
+		"an error of the server": codes.Unknown,
+	} {
+		require.Equal(t, expected, status.Code(convertProxyError(status.Error(codes.Unknown, message))), message)
+	}
+}
+
+func TestDownloadEndsAfterItsCallerHasReturned(t *testing.T) {
+	ctx, cancel := context.WithCancel(newTimeoutContext(t))
+	defer cancel()
+	var hasEnded atomic.Bool
+	g := startGateway(t, newObjectReply)
+	g.download = func(stream pb.Objects_DownloadServer) error {
+		cancel()
+		for stream.Send(&pb.DownloadPart{Data: []byte("x")}) == nil {
+			time.Sleep(time.Millisecond)
+		}
+		hasEnded.Store(true)
+		return nil
+	}
+	_, err := dialGateways(t, 0, g).Submit(ctx, Request{Stream: "s"})
+	require.ErrorIs(t, err, context.Canceled)
+	require.Eventually(t, hasEnded.Load, 10*time.Second, time.Millisecond)
+}
