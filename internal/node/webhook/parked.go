@@ -101,9 +101,17 @@ func (r *replay) run(ctx context.Context) error {
 	}
 	parked, err := r.feed.ParkedFeed(name).GetStatus(ctx)
 	if err != nil {
-		return err
+		return r.ignoreLostFeed(ctx, err)
 	}
 	return r.replayRange(ctx, parked)
+}
+
+// ignoreLostFeed returns err, or nil if a recovery has lost the parked feed. The outcome feed then has its messages again.
+func (r *replay) ignoreLostFeed(ctx context.Context, err error) error {
+	if status.Code(err) == codes.FailedPrecondition && isFeedAbsent(ctx, r.feed.ParkedFeed(r.receiver.options.Name)) {
+		return nil
+	}
+	return err
 }
 
 // replayRange covers the offsets that parked lists.
@@ -118,11 +126,8 @@ func (r *replay) replayRange(ctx context.Context, parked *pb.FeedStatus) (err er
 			r.rejections = nil
 			r.hasFailure = true // it has moved those that failed beyond endOffset
 		}
-		if status.Code(err) == codes.FailedPrecondition && isFeedAbsent(ctx, parkedFeed) {
-			return nil // a recovery has lost the first parking, so the outcome feed has these messages again
-		}
 		if err != nil {
-			return err
+			return r.ignoreLostFeed(ctx, err)
 		}
 	}
 	return nil
