@@ -42,6 +42,8 @@ type Dialer struct {
 	Proxy string
 	// DialSocket, if set, replaces rawio.Dial.
 	DialSocket SocketDialFunc
+	// LoadAddresses, if set, returns the addresses that the topology now lists for cell, or nil. A MemberSet without a link dials them.
+	LoadAddresses func(cell int) []string
 	// cell is nil unless RestrictToCell has set it.
 	cell *uint32
 }

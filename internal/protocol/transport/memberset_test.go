@@ -5,6 +5,7 @@ import (
 	"log/slog"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -39,4 +40,25 @@ func TestSecondAddressOfALogNodeGetsNoLink(t *testing.T) {
 	}, logger)
 	_, _ = set.peers.serveLink(t.Context(), address)
 	require.ErrorContains(t, aliasError, "already linked at "+address)
+}
+
+func TestMemberSetWithoutALinkDialsTheReloadedAddresses(t *testing.T) {
+	authority, logger := mustSucceed(pki.NewAuthority()), slog.New(slog.DiscardHandler)
+	mux := mustSucceed(ListenAsLogNode(&wire.LogNodeIdentity{Name: "log", Cell: 1}, "127.0.0.1:0", mustSucceed(authority.Issue(pki.RoleLog)), logger))
+	defer mux.Close()
+	addresses := map[int][]string{1: {mux.Addr().String()}}
+	dialer := Dialer{Credentials: mustSucceed(authority.Issue(pki.RoleGateway)), LoadAddresses: func(cell int) []string { return addresses[cell] }}
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	set := NewMemberSet(dialer, ChannelGateway, 1, nil, func(context.Context, string, *Link) error {
+		cancel()
+		return nil
+	}, logger)
+	set.Run(ctx)
+	require.ErrorIs(t, ctx.Err(), context.Canceled)
+
+	set.HandleLeadership("a", &wire.Leadership{Term: 2, Leading: true, MemberAddresses: []string{"a"}})
+	set.linkCount.Add(1)
+	set.reloadSeeds()
+	require.NotContains(t, set.peers.addresses, mux.Addr().String())
 }
