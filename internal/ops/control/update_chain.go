@@ -27,6 +27,16 @@ type ChainUpdate struct {
 	Before, After *pb.Chain
 }
 
+// describeRemedy says how to complete the update. A repeated "vireo token create" has another secret, so it cannot.
+func (update ChainUpdate) describeRemedy() string {
+	for _, token := range update.After.GetTokens() {
+		if findByName(update.Before.GetTokens(), token.Name) < 0 {
+			return fmt.Sprintf("revoke token %q and create it again", token.Name)
+		}
+	}
+	return "repeat the command to complete it"
+}
+
 // UpdateChain applies edit to every cell, once all of them have accepted it in a dry
 // run. It retries through leader changes until ctx ends.
 func UpdateChain(ctx context.Context, admin pb.AdminClient, isDryRun bool, edit Edit) (ChainUpdate, error) {
@@ -42,7 +52,7 @@ func UpdateChain(ctx context.Context, admin pb.AdminClient, isDryRun bool, edit 
 		return chains.synchronize(ctx, admin)
 	})
 	if err != nil {
-		return result, fmt.Errorf("the change has reached only some cells; repeat the command to complete it: %w", err)
+		return result, fmt.Errorf("the change has reached only some cells; %s: %w", result.describeRemedy(), err)
 	}
 	return result, nil
 }

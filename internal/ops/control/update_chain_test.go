@@ -206,3 +206,16 @@ func TestCopyWithTheVersionOfCellZeroIsNewer(t *testing.T) {
 	require.NoError(t, err)
 	cells.requireAll(t, "version 2 without tokens", func(chain *pb.Chain) bool { return chain.Version == 2 && len(chain.Tokens) == 0 })
 }
+
+func TestInterruptedTokenCreationAdvisesARevocation(t *testing.T) {
+	cells := newFakeCells(t)
+	cells.intercept = func(request *pb.ApplyChainRequest, _ bool) error {
+		if request.IsCopy {
+			return status.Error(codes.DeadlineExceeded, "no reply")
+		}
+		return nil
+	}
+	_, token := config.GenerateToken("new", []string{"a"}, false)
+	_, err := UpdateChain(t.Context(), cells, false, AddToken(token))
+	require.ErrorContains(t, err, `revoke token "new" and create it again`)
+}
