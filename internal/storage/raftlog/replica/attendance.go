@@ -129,9 +129,21 @@ func (a attendance) findObstacleIn(voters voterSet) obstacle {
 	}
 }
 
+// describeMovedMember returns a sentence on the first of names whose seed address is not its recorded one, or "".
+func (r *Replica) describeMovedMember(names []string) string {
+	for _, member := range r.membership.GetMembers() {
+		hasMoved := func(seed Member) bool { return seed.Name == member.Name && seed.Address != member.Address }
+		if slices.Contains(names, member.Name) && slices.ContainsFunc(r.config.Seeds, hasMoved) {
+			return fmt.Sprintf(". %s is dialed at its recorded address %s, not at that of topology.json; "+
+				"if it has moved with its data, start it at the recorded one, which loses nothing", member.Name, member.Address)
+		}
+	}
+	return ""
+}
+
 // explainWait returns why the present voters may not restart the cell, or "".
 func (r *Replica) explainWait(a attendance) string {
-	absent := "Absent: " + strings.Join(a.absentNames, ", ")
+	absent := "Absent: " + strings.Join(a.absentNames, ", ") + r.describeMovedMember(a.absentNames)
 	switch found := a.findObstacle(); {
 	case found == obstacleTooFew && len(a.absentNames) == 0:
 		return "a majority of the members lost their data, so committed entries may be missing. Restore a data directory. " + recoverAdvice
