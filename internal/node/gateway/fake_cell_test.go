@@ -223,11 +223,14 @@ func (c *fakeCell) handleMessageLocked(link *transport.Link, message *wire.FromG
 func (c *fakeCell) handleSubmissionLocked(submission *wire.Submission, send func(*pb.Reply)) {
 	name := [2]string{submission.Request.Stream, submission.Request.Key}
 	request, isDuplicate := c.requests[name]
-	isGet := submission.Mode == wire.SubmissionMode_SUBMISSION_MODE_GET
+	isCancel := submission.Mode == wire.SubmissionMode_SUBMISSION_MODE_CANCEL
+	isGet := isCancel || submission.Mode == wire.SubmissionMode_SUBMISSION_MODE_GET
 	switch {
 	case isDuplicate && !isGet && !request.hasContentOf(submission):
 		send(&pb.Reply{Status: pb.Status_STATUS_ERROR, Error: &pb.Error{Code: pb.CodeConflict, Message: "the key has other content"}})
 		return
+	case isDuplicate && isCancel:
+		defer request.finish() // like release 05b570c, whatever submission.RequestId is
 	case isDuplicate:
 	case isGet:
 		send(&pb.Reply{Status: pb.Status_STATUS_ERROR, Error: &pb.Error{Code: pb.CodeNotFound, Message: "no request has this key"}})
