@@ -66,9 +66,8 @@ func (l *Ledger) checkDeletedBytes(directory string, maxDeletedBytes int64) erro
 	fs, deletedBytes := l.options.FS, int64(0)
 	files, err := snapshot.ListFiles(fs, directory)
 	for _, file := range files {
-		original := fs.PathJoin(l.directory, storeName, file.Path)
-		isReplaced := file.Path == stateFileName && !snapshot.IsHardLink(fs, original, fs.PathJoin(directory, file.Path))
-		if _, err := fs.Stat(original); isReplaced || errors.Is(err, os.ErrNotExist) {
+		// A replaced state file does not count: it is kept once, and the next attempt would keep one too.
+		if _, err := fs.Stat(fs.PathJoin(l.directory, storeName, file.Path)); errors.Is(err, os.ErrNotExist) {
 			deletedBytes += file.SizeBytes
 		}
 	}

@@ -266,7 +266,7 @@ func TestSnapshotMayNotKeepDeletedFilesOnAFullDisk(t *testing.T) {
 	require.ErrorContains(t, checkSpace(300_000), "deleted files")
 }
 
-func TestReplacedStateFileCountsAsKeptByASnapshot(t *testing.T) {
+func TestReplacedStateFileDoesNotCancelASnapshot(t *testing.T) {
 	disk := diskUsageFS{vfs.Default, &atomic.Uint64{}}
 	disk.availableBytes.Store(50e9)
 	f := newFixture(t, disk.PathJoin(t.TempDir(), "ledger"), Options{FS: disk, Synchronous: true})
@@ -274,17 +274,10 @@ func TestReplacedStateFileCountsAsKeptByASnapshot(t *testing.T) {
 	directory := disk.PathJoin(t.TempDir(), "snapshot")
 	_, err := f.Snapshot(directory)
 	require.NoError(t, err)
-	fillDisk := func(marginBytes int64) {
-		f.progress.diskSpace.Store(nil)
-		f.progress.diskMarginBytes.Store(marginBytes)
-	}
-	fillDisk(400_000)
-	require.NoError(t, f.CheckSnapshotSpace(directory))
 	f.finish("long", "result", "a")
 	require.NoError(t, f.Flush())
-	fillDisk(400_000)
-	require.ErrorContains(t, f.CheckSnapshotSpace(directory), "deleted files")
+	f.progress.diskSpace.Store(nil)
+	f.progress.diskMarginBytes.Store(100_000)
+	require.NoError(t, f.CheckSnapshotSpace(directory))
 	require.NoError(t, f.CheckTransferSpace(directory))
-	fillDisk(100_000)
-	require.ErrorContains(t, f.CheckTransferSpace(directory), "deleted files")
 }
