@@ -1,11 +1,14 @@
 package pgsink
 
 import (
+	"bytes"
 	"context"
 	"fmt"
+	"io"
 	"net"
 	"os"
 	"path/filepath"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -118,4 +121,43 @@ func TestRunningStandbyIsPassedOver(t *testing.T) {
 		_, err = connection.Exec(t.Context(), "CREATE TABLE written ()")
 		require.NoError(t, err)
 	})
+}
+
+// checkDropper discards the first query of checkWritable, like a pooler without a free server connection.
+type checkDropper struct {
+	io.Writer
+	hasDropped *atomic.Bool
+}
+
+func (w checkDropper) Write(data []byte) (int, error) {
+	if bytes.Contains(data, []byte("transaction_read_only")) && w.hasDropped.CompareAndSwap(false, true) {
+		return len(data), nil
+	}
+	return w.Writer.Write(data)
+}
+
+func TestStartWaitsForABusyPooler(t *testing.T) {
+	t.Parallel()
+	d := startDatabase(t)
+	listener, err := net.Listen("unix", filepath.Join(d.directory, ".s.PGSQL.5433"))
+	require.NoError(t, err)
+	defer listener.Close()
+	var hasDropped atomic.Bool
+	forwardConnection := func(client net.Conn) {
+		defer client.Close()
+		if server, err := net.Dial("unix", filepath.Join(d.directory, ".s.PGSQL.5432")); err == nil {
+			defer server.Close()
+			go func() { _, _ = io.Copy(client, server) }()
+			_, _ = io.Copy(checkDropper{server, &hasDropped}, client)
+		}
+	}
+	go func() {
+		for client, err := listener.Accept(); err == nil; client, err = listener.Accept() {
+			go forwardConnection(client)
+		}
+	}()
+	table, err := openTable(t.Context(), d.url+"&port=5433", "effects", 1)
+	require.NoError(t, err)
+	table.close()
+	require.True(t, hasDropped.Load())
 }

@@ -29,6 +29,9 @@ const (
 // errNotPrimary marks a server that has accepted the login and may be promoted, whatever the other attempts to connect have returned.
 var errNotPrimary = errors.New("the server is not the primary")
 
+// errServerBusy marks a server that has accepted the login, but not answered within connect_timeout.
+var errServerBusy = errors.New("the server or its connection pool is busy")
+
 // PostgreSQL truncates names to 63 bytes, and the offsets table adds a suffix.
 // Lower case keeps the name usable in SQL without quotes.
 var tableNamePattern = regexp.MustCompile(`^([a-z_][a-z0-9_]{0,62}\.)?[a-z_][a-z0-9_]{0,54}$`)
@@ -103,7 +106,12 @@ func openTable(ctx context.Context, databaseURL, name string, maxConnectionCount
 		return nil, err
 	}
 	t := &table{pool: pool, effects: strings.Split(name, "."), offsets: strings.Split(name+"_offsets", "."), skipped: strings.Split(name+"_skipped", ".")}
-	if err := t.runTransaction(ctx, t.prepareTables); err != nil {
+	retryDeadline := time.Now().Add(transactionTimeout)
+	err = t.runTransaction(ctx, t.prepareTables)
+	for errors.Is(err, errServerBusy) && time.Now().Before(retryDeadline) {
+		err = t.runTransaction(ctx, t.prepareTables)
+	}
+	if err != nil {
 		pool.Close()
 		if _, isUnverified := errors.AsType[*tls.CertificateVerificationError](err); isUnverified {
 			return nil, fmt.Errorf("%w; add sslrootcert=FILE to the URL, or sslmode=require to skip the verification", err)
@@ -147,6 +155,9 @@ func parseDatabaseURL(databaseURL string) (*pgxpool.Config, error) {
 // because a pooler may send a single read-only statement to a standby, and transactions to the primary.
 func checkWritable(ctx context.Context, connection *pgconn.PgConn) error {
 	results, err := connection.Exec(ctx, "BEGIN; SHOW transaction_read_only; COMMIT").ReadAll()
+	if pgconn.Timeout(err) {
+		err = errServerBusy // pgx replaces any error that wraps a timeout
+	}
 	if err != nil {
 		return fmt.Errorf("%w: %w", errNotPrimary, err)
 	}
