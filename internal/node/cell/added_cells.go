@@ -49,7 +49,7 @@ func (l *leader) isAwaitingAddedCells() bool {
 // recordGatewayCells covers a recovery from a disk and a topology that both predate an addition. It ignores
 // a gateway that connects after waitForAddedCells, whose topology may list a cell that is only being prepared.
 func (n *Node) recordGatewayCells(addedCount uint32) {
-	for !n.host.AddedCells.IsComplete.Load() {
+	for !n.hasWaitedForGateways.Load() {
 		if previous := n.gatewayAddedCellCount.Load(); n.gatewayAddedCellCount.CompareAndSwap(previous, max(previous, addedCount)) {
 			return
 		}
@@ -62,6 +62,7 @@ func (n *Node) waitForAddedCells(ctx context.Context) {
 	select {
 	case <-ctx.Done():
 	case <-time.After(addedCellConnectTimeout):
+		n.hasWaitedForGateways.Store(true)
 		n.host.AddedCells.IsComplete.Store(true)
 	}
 }

@@ -75,6 +75,8 @@ type Node struct {
 	clocks           clockExchange
 	// gatewayAddedCellCount is the highest number of added cells that recordGatewayCells has taken.
 	gatewayAddedCellCount atomic.Uint32
+	// hasWaitedForGateways is set only by waitForAddedCells, because a member's report omits that number.
+	hasWaitedForGateways atomic.Bool
 	// leader is nil unless this node leads. Only the apply goroutine sets it.
 	leader atomic.Pointer[leader]
 

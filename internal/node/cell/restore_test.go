@@ -82,6 +82,7 @@ func TestRecoveredCellHoldsBackTheKeysOfACellThatOnlyAGatewayKnows(t *testing.T)
 	require.Equal(t, pb.CodeNotFound, readCode(true), "the gateway connected after the wait")
 
 	c.node.SetKnowsAddedCells(false)
+	c.node.RecordEmptyMemberReport()
 	c.connectGatewayWithAddedCells(1)
 	c.node.SetKnowsAddedCells(true)
 	require.Equal(t, pb.CodeUnavailable, readCode(true))
