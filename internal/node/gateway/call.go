@@ -56,8 +56,6 @@ type call struct {
 	// The deadline began at most maxStartError before startedAt, unless isStartUnbounded.
 	maxStartError    time.Duration
 	isStartUnbounded bool
-	// sharedHandshakeTime is the part of the time since startedAt that a TLS handshake took which another call of the client may have begun.
-	sharedHandshakeTime time.Duration
 	// isTimed means that startedAt is that of the key's first attempt even if the request is a duplicate.
 	isTimed bool
 	// isStartUnknown marks a resend whose client does not know the time of the first attempt.

@@ -62,13 +62,11 @@ type clientConn struct {
 type handshake struct {
 	hello   arrival
 	endedAt time.Duration
-	// readDelay is the longest that a message of the client has waited for the gateway.
-	readDelay time.Duration
 }
 
 func (c *clientConn) endHandshake() {
 	hello, _, _ := c.socket.getArrivals()
-	c.handshake = &handshake{hello, c.socket.getTime(), c.socket.getMaxReadDelay()}
+	c.handshake = &handshake{hello, c.socket.getTime()}
 	c.socket.clearFirstArrival()
 }
 
@@ -109,19 +107,16 @@ func (c *clientConn) takeArrival(request *http.Request) arrival {
 	return pipelined // its start was read before the previous response ended
 }
 
-// excludeHandshake returns arrived, the result of takeArrival, without the TLS handshake that it counts, and that handshake's readDelay.
-func (c *clientConn) excludeHandshake(arrived arrival) (_ arrival, readDelay time.Duration) {
+// excludeHandshake returns arrived, the result of takeArrival, without the TLS handshake that it counts.
+func (c *clientConn) excludeHandshake(arrived arrival) arrival {
 	if c.handshake == nil {
-		return arrived, 0
+		return arrived
 	}
 	first, last, hasFirst := c.socket.getArrivals()
 	if !hasFirst {
 		first = last
 	}
-	if first.latest <= arrived.latest {
-		return first, 0
-	}
-	return first, c.handshake.readDelay
+	return first
 }
 
 func (c *clientConn) hasClientClosed() bool {

@@ -40,11 +40,7 @@ func (g *Gateway) serveCall(response http.ResponseWriter, request *http.Request,
 	// The outcome is needed this much before the deadline, which counts from arrived.latest.
 	message.TransitUs = (g.options.LateMargin + arrived.latest - arrived.earliest).Microseconds()
 	connection.updateIdleTime(arrived, message.Request.Key)
-	requestArrival, handshakeReadDelay := connection.excludeHandshake(arrived)
-	sharedHandshakeTime := max(requestArrival.latest-arrived.latest, 0)
-	if parsed.handshakeTime > 0 || isLibcurl(request) { // a connection of libcurl serves one call
-		sharedHandshakeTime, handshakeReadDelay = 0, 0
-	}
+	requestArrival := connection.excludeHandshake(arrived)
 
 	authorization := request.Header.Get("Authorization")
 	token, cause := g.catalogs.authenticate(authorization)
@@ -68,8 +64,8 @@ func (g *Gateway) serveCall(response http.ResponseWriter, request *http.Request,
 	if c.isSubmission && c.isResend { // a waiting client proves nothing here, because an earlier attempt may have run
 		c.setNetworkDelay(connection.minSendTime - parsed.handshakeTime)
 	}
-	c.maxStartError, c.sharedHandshakeTime = arrived.latest-arrived.earliest, sharedHandshakeTime
-	earlyReply := c.checkStartTime(connection, requestArrival, handshakeReadDelay, g.getTime())
+	c.maxStartError = arrived.latest - arrived.earliest
+	earlyReply := c.checkStartTime(connection, requestArrival, g.getTime())
 	if earlyReply == nil && parsed.isLarge {
 		earlyReply = g.storeHTTPPayload(response, request, parsed, c)
 	}

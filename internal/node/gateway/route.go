@@ -270,9 +270,9 @@ func (r *route) sendLocked(c *call, now time.Duration) {
 	case c.isAdmitted && !c.mayHaveExpired(now):
 		submission.AdmissionKind = c.admissionKind
 		submission.DeadlineUs = c.deadline.Microseconds()
-		submission.RemainingUs = (c.startedAt + c.deadline + c.getExpiryDelay() - now).Microseconds()
+		submission.RemainingUs = (c.startedAt + c.deadline - now).Microseconds()
 		submission.MinDueClockUs = c.getMinDueClock(r.leader).Microseconds()
-		submission.TransitUs = (c.transit + c.getExpiryDelay() + r.gate.RoundTrip()).Microseconds()
+		submission.TransitUs = (c.transit + r.gate.RoundTrip()).Microseconds()
 	default:
 		submission.Mode = wire.SubmissionMode_SUBMISSION_MODE_RESEND_LOOKUP
 	}

@@ -14,7 +14,7 @@ const (
 )
 
 // checkStartTime returns nil, or the reply that declines an HTTP submission whose start is too uncertain for fail_late or completed_late.
-func (c *call) checkStartTime(connection *clientConn, requestArrival arrival, handshakeReadDelay, now time.Duration) *pb.Reply {
+func (c *call) checkStartTime(connection *clientConn, requestArrival arrival, now time.Duration) *pb.Reply {
 	if !c.isSubmission {
 		return nil
 	}
@@ -25,18 +25,8 @@ func (c *call) checkStartTime(connection *clientConn, requestArrival arrival, ha
 		return c.route.declineUpload(c, pb.CodeDeadlineInfeasible, "the client has closed the connection, and the deadline may have passed")
 	case isDatedByClose:
 		return c.route.declineUpload(c, pb.CodeUnavailable, "the client has closed the connection, so the start of the deadline is not known")
-	case handshakeReadDelay > tolerance && c.stream.FailLate:
-		return c.route.declineUpload(c, pb.CodeUnavailable, "the gateway delayed the TLS handshake, so the start of the deadline is not known")
 	}
 	return nil
-}
-
-// getExpiryDelay returns how much later than its scheduled deadline fail_late may end c, so that it is never early.
-func (c *call) getExpiryDelay() time.Duration {
-	if !c.stream.FailLate {
-		return 0
-	}
-	return c.sharedHandshakeTime
 }
 
 // applySendTime counts the time that a gRPC call waited before its read. A socket's timestamp cannot

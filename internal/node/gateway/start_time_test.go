@@ -55,30 +55,28 @@ func TestSubmissionWithAnUncertainStartIsDeclined(t *testing.T) {
 	require.NoError(t, closed.client.Close())
 	closed.server.socket.waitForState(func(state rawio.TCPState) bool { return !state.IsEstablished })
 	for name, test := range map[string]struct {
-		pair                           *socketPair
-		failLate, isResend             bool
-		startError, handshakeReadDelay time.Duration
-		expected                       string
+		pair               *socketPair
+		failLate, isResend bool
+		startError         time.Duration
+		expected           string
 	}{
-		"open connection":             {pair: open, failLate: true, startError: slowDeadline},
-		"prompt close":                {pair: closed, failLate: true, startError: time.Millisecond},
-		"close after the deadline":    {pair: closed, startError: slowDeadline, expected: pb.CodeDeadlineInfeasible},
-		"close before the deadline":   {pair: closed, failLate: true, startError: time.Second, expected: pb.CodeUnavailable},
-		"close without fail_late":     {pair: closed, startError: time.Second, expected: pb.CodeUnavailable},
-		"resend":                      {pair: closed, failLate: true, isResend: true, startError: slowDeadline, expected: pb.CodeUnavailable},
-		"delayed handshake":           {pair: open, failLate: true, handshakeReadDelay: time.Second, expected: pb.CodeUnavailable},
-		"handshake without fail_late": {pair: open, handshakeReadDelay: time.Second},
+		"open connection":           {pair: open, failLate: true, startError: slowDeadline},
+		"prompt close":              {pair: closed, failLate: true, startError: time.Millisecond},
+		"close after the deadline":  {pair: closed, startError: slowDeadline, expected: pb.CodeDeadlineInfeasible},
+		"close before the deadline": {pair: closed, failLate: true, startError: time.Second, expected: pb.CodeUnavailable},
+		"close without fail_late":   {pair: closed, startError: time.Second, expected: pb.CodeUnavailable},
+		"resend":                    {pair: closed, failLate: true, isResend: true, startError: slowDeadline, expected: pb.CodeUnavailable},
 	} {
 		c, cause := g.newCall(&pb.Token{Streams: []string{"team-a"}}, &pb.Call{Resend: test.isResend, Request: &pb.Request{Stream: "team-a", Key: "k"}}, g.getTime())
 		require.Nil(t, cause)
 		c.stream, c.maxStartError = &streamEntry{Stream: &pb.Stream{FailLate: test.failLate}, metrics: c.stream.metrics}, test.startError
-		reply := c.checkStartTime(test.pair.server, arrival{c.receivedAt - test.startError, c.receivedAt}, test.handshakeReadDelay, c.receivedAt)
+		reply := c.checkStartTime(test.pair.server, arrival{c.receivedAt - test.startError, c.receivedAt}, c.receivedAt)
 		require.Equal(t, test.expected, reply.GetError().GetCode(), name)
 		require.Equal(t, test.expected != "" && !test.isResend, reply.GetStatus() == pb.Status_STATUS_REFUSED, name)
 	}
 }
 
-func TestFailLateCountsOnlyTheHandshakeOfItsOwnCall(t *testing.T) {
+func TestFailLateCountsTheHandshake(t *testing.T) {
 	requireLinux(t)
 	const handshakeTime = 300 * time.Millisecond
 	cluster := startCluster(t, 1)
@@ -100,9 +98,7 @@ func TestFailLateCountsOnlyTheHandshakeOfItsOwnCall(t *testing.T) {
 		cluster.cell.update(func() {
 			sent := cluster.cell.requests[[2]string{"team-a", key}].submission
 			require.Less(t, sent.RemainingUs-sent.TransitUs, (slowDeadline - handshakeTime/2).Microseconds(), "scheduling counts every handshake")
-			if header == "" {
-				require.Greater(t, sent.RemainingUs, (slowDeadline - maxAge - handshakeTime/2).Microseconds())
-			} else if maxAge < maxHandshakeGap {
+			if maxAge < maxHandshakeGap {
 				require.Less(t, sent.RemainingUs, (slowDeadline - handshakeTime/2).Microseconds())
 			}
 		})
