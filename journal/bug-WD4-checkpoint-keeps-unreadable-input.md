@@ -1,12 +1,10 @@
-# WD4: one unreadable output holds a `fail_late` request until its deadline
+# WD4: one unreadable output holds a `fail_late` request until its deadline (open)
 
 - **Found by** the tester of the fix of [SD5](bug-SD5-postponed-request-drops-earlier-effects.md), which caused it.
 - **Symptom:** The store answers 500 for one output of a transactional stage. The request ends as `deadline_exceeded`, where a second run of that stage used to finish it in seconds.
 - **Cause:** The first postponement checkpoints the effects together with the reference to that object.
-- **Fix:** The leader holds that first checkpoint in memory, and runs the earlier stages again, if the input is an object and half of the request's time is left.
-  It logs the checkpoint if the second run is postponed or expires at an earlier step, or is lost at the deadline. A second run that gets as far replaces it.
-- **Rejected, untried:** Discarding the first checkpoint, which loses the effects if the second run cannot store its output. Returning to before a logged one, which would run a stage whose effects are committed.
-- **Cost:** One more run of the earlier stages, as in 05b570c. A change of the leader during that run loses the held effects, like a lost dispatcher; the outcome and the feed still agree.
-- **Limit:** If the second output is unreadable too, or the first comes in the second half of the deadline, the request waits for the store, like any whose checkpoint is unreadable.
-  `storage/fail_late_keeps_unreadable_input.py` now shows the former, as an expected failure.
-- **Tests:** `TestPostponedFailLateRequestRestartsOnceAndKeepsTheEffectsOfOneRun`, `TestPostponedFailLateRequestWithoutTimeForASecondRunIsCheckpointed`.
+- **Rejected, untried:** Checkpointing only at the second postponement, or near the deadline. The first one then discards the effects, and a request that expires before the stage has run again loses them.
+  Returning to before the checkpoint would run a stage whose effects are committed. Undoing SD5's fix loses effects, which is worse.
+- **Failed attempt (91d049c, undone):** The leader held the first checkpoint in memory, and ran the earlier stages again if half of the request's time was left. The script passed,
+  but a short outage of the store then failed requests that had the time ([SF1](bug-SF1-short-store-outage-fails-request.md)), and a change of the leader could lose the held effects. Two unreadable outputs in a row still held the request.
+- **Test:** `storage/fail_late_keeps_unreadable_input.py`, an expected failure.

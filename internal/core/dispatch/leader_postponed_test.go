@@ -75,35 +75,13 @@ func TestPostponedRequestRestartsAtDoublingIntervalsAndOtherwiseKeepsItsInput(t 
 	require.Zero(t, l.takeResentWork(request).Step, "the outputs exceed maxRetainedBytes")
 }
 
-func TestPostponedFailLateRequestRestartsOnceAndKeepsTheEffectsOfOneRun(t *testing.T) {
-	for name, test := range map[string]struct {
-		endSecondRun   func(*testLeader, *Request)
-		expectedEffect string
-	}{
-		"succeeds":             {func(l *testLeader, _ *Request) { l.sendProgress("second", wire.ItemKind_ITEM_KIND_COMPLETION) }, "second"},
-		"is postponed again":   {func(l *testLeader, _ *Request) { l.sendProgress("second", postponementKind, checkpointKind) }, "second"},
-		"is postponed earlier": {func(l *testLeader, _ *Request) { l.handleReport(l.now, nil, &wire.Item{Kind: postponementKind}) }, "first"},
-		"is lost":              {func(l *testLeader, r *Request) { l.resend(r.Deadline+1, r) }, "first"},
-		"expires earlier": {func(l *testLeader, r *Request) {
-			l.handleReport(r.Deadline+1, nil, &wire.Item{Kind: wire.ItemKind_ITEM_KIND_COMPLETION, Failure: &pb.Error{Code: pb.CodeDeadlineExceeded}})
-		}, "first"},
-	} {
-		t.Run(name, func(t *testing.T) {
-			l, request := startLeaderWithRequest(true)
-			l.sendProgress("first", postponementKind, checkpointKind)
-			require.Empty(t, l.listLoggedEffects())
-			require.Zero(t, l.takeResentWork(request).Step)
-			test.endSecondRun(l, request)
-			require.Equal(t, []string{test.expectedEffect}, l.listLoggedEffects())
-			l.CommitRecords(l.now, l.records)
-			require.Zero(t, l.memory.retainedBytes)
-		})
-	}
-}
-
-func TestPostponedFailLateRequestWithoutTimeForASecondRunIsCheckpointed(t *testing.T) {
+func TestPostponedFailLateRequestLogsItsEffectsAndRepeatsNoStage(t *testing.T) {
 	l, request := startLeaderWithRequest(true)
-	l.now = request.Deadline - 4*time.Second
 	l.sendProgress("first", postponementKind, checkpointKind)
 	require.Equal(t, []string{"first"}, l.listLoggedEffects())
+	require.Zero(t, l.memory.retainedBytes)
+	l.CommitRecords(l.now, l.records)
+	work := l.takeResentWork(request)
+	require.EqualValues(t, 1, work.Step)
+	require.Contains(t, string(work.Input), "first")
 }

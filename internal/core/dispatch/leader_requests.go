@@ -56,8 +56,8 @@ type Request struct {
 	// isPostponed means that a shard has dropped the last copy that was sent, for the postponedCount-th time in this term.
 	isPostponed    bool
 	postponedCount uint32
-	// postponedProgress has the outputs of that copy, and deferredCheckpoint is that of deferCheckpoint. Either may be nil.
-	postponedProgress, deferredCheckpoint *wire.Item
+	// postponedProgress has the outputs of that copy, or is nil.
+	postponedProgress *wire.Item
 	// seenRound is the last inventory that listed the request or began before it was
 	// sent. Since missingAt, none has listed it.
 	seenRound uint64
@@ -223,9 +223,7 @@ func (l *Leader) resend(now time.Duration, r *Request) {
 		case r.isCancelled:
 			l.completeCancelled(r)
 		case l.mustFailLate(now, r):
-			if !l.logDeferredCheckpoint(r) {
-				l.failAtCheckpoint(r, pb.CodeDeadlineExceeded, "stage %q: "+failLateCause)
-			}
+			l.failAtCheckpoint(r, pb.CodeDeadlineExceeded, "stage %q: "+failLateCause)
 		default:
 			r.isResent = true
 			l.dispatch(now, r, scheduler.History{TotalTime: r.totalTime})
@@ -268,7 +266,6 @@ func (l *Leader) handleReport(now time.Duration, h *host, report *wire.Item) {
 	case !isCurrent:
 	case r.HasIntent && report.Failure.GetCode() == pb.CodeDeadlineExceeded:
 		r.isContended = true // another copy may be running
-	case r.isBehindDeferredCheckpoint(report) && l.logDeferredCheckpoint(r):
 	case now <= r.Deadline+r.Transit && report.Failure.GetCode() == pb.CodeDeadlineExceeded:
 		l.resend(now, r) // a host only estimates this clock
 	case report.Kind == wire.ItemKind_ITEM_KIND_COMPLETION:
@@ -276,9 +273,7 @@ func (l *Leader) handleReport(now time.Duration, h *host, report *wire.Item) {
 			l.complete(r, report)
 		}
 	case report.Kind == wire.ItemKind_ITEM_KIND_CHECKPOINT && report.Step > r.Step && int(report.Step) < len(r.Route):
-		if !l.deferCheckpoint(now, r, report) {
-			l.logCheckpoint(r, report)
-		}
+		l.logCheckpoint(r, report)
 	case report.Kind == wire.ItemKind_ITEM_KIND_RETRY && report.Retry != nil:
 		l.log(Record{Kind: RecordRetry, Request: r, Item: &wire.Item{Retry: mergeRetries(r.Retry, report.Retry)}})
 	case report.Kind == wire.ItemKind_ITEM_KIND_POSTPONEMENT && report.SizeBytes > 0 && int(report.Step) < len(r.Route):
@@ -298,7 +293,7 @@ func (l *Leader) logCheckpoint(r *Request, report *wire.Item) (isLogged bool) {
 	if !l.checkMemory(r, report.Step, len(report.Input)) || !l.claimDiskSpace(r, report) {
 		return false
 	}
-	l.releaseReports(r)
+	l.releaseProgress(r)
 	l.unfinishedBytes += int64(len(report.Input) - len(r.Input))
 	r.state, r.droppedOutput = stateCommitting, memoryClaim{}
 	l.memory.countCheckpoint(r, -1)
@@ -369,7 +364,7 @@ func (l *Leader) observeVisits(now time.Duration, r *Request, outcome *wire.Item
 
 func (l *Leader) finish(now time.Duration, r *Request, outcome *wire.Item) {
 	l.requests.Remove(&r.entry)
-	l.releaseReports(r)
+	l.releaseProgress(r)
 	l.unfinishedBytes -= int64(r.PayloadBytes + len(r.Input))
 	l.countRoute(r, -1)
 	l.memory.countCheckpoint(r, -1)

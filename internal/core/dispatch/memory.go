@@ -53,7 +53,7 @@ type memoryBudget struct {
 	// checkpoints covers the inputs that the log holds, and checkpointBytes is their sum.
 	checkpoints     queueSizes
 	checkpointBytes int64
-	// retainedBytes is the size of the reports of retainReport, which have their own limit.
+	// retainedBytes is the size of the reports of retainProgress, which have their own limit.
 	retainedBytes int
 	// waitingStreams had a request that the last inventory did not send for lack of memory.
 	waitingStreams []uint32

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """A postponed request returns to its last checkpoint, which replaces an input that stays unreadable.
 
-In a fail_late stream, "bill" (transactional) returns a large output. The store answers reads of its first two objects with status 500.
+In a fail_late stream, "bill" (transactional) returns a large output. The store answers reads of that one object with status 500.
 --control omits fail_late.
 """
 import base64, http.server, time
@@ -10,22 +10,22 @@ from mock_store import MockStore
 
 
 def check_request_fails() -> bool:
-    keys, failed_paths = list[str](), set[str]()
+    keys, failed_paths = list[str](), list[str]()
     store = MockStore()
     handler = next(subclass for subclass in http.server.BaseHTTPRequestHandler.__subclasses__() if hasattr(subclass, "send_content"))
     send_content = handler.send_content
 
-    def fail_first_objects(self: http.server.BaseHTTPRequestHandler, content: bytes, transfer_seconds: float = 0) -> None:
+    def fail_first_object(self: http.server.BaseHTTPRequestHandler, content: bytes, transfer_seconds: float = 0) -> None:
         path = self.path.split("?")[0]
-        if len(content) == 300_000 and len(failed_paths) < 2:
-            failed_paths.add(path)
+        if len(content) == 300_000 and not failed_paths:
+            failed_paths.append(path)
         self.send_error(500) if path in failed_paths else send_content(self, content, transfer_seconds)
 
     def bill_batch(items: list[dict]) -> list[dict]:
         keys.extend(item["key"] for item in items)
         return [{"output": base64.b64encode(bytes(300_000 * (item["key"] == "document"))).decode(), "effect": "AAAA"} for item in items]
 
-    handler.send_content = fail_first_objects
+    handler.send_content = fail_first_object
     with LogCluster(f"""stages: [{{name: bill, effect: transactional}}, {{name: model, effect: none}}]
 streams: [{{name: s, deadline: 20s, reserved_rate: 5, fail_late: {str(not IS_CONTROL).lower()}}}]
 {store.settings}""") as cluster:
