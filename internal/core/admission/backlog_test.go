@@ -108,24 +108,3 @@ func TestQueueBeyondTheLooserRequestsIsABacklogOfTheTighterClass(t *testing.T) {
 		expectVerdict(t, gate, end, Request{SizeBytes: 1000, Remaining: time.Second}, expected)
 	}
 }
-
-func TestQueueOfOneRouteDoesNotGrowWithTheTrafficOfAnother(t *testing.T) {
-	const queuedCount = 100
-	chain := newTestChain(0, 500)
-	chain.Stages = append(chain.Stages, &pb.Stage{Name: "second", MaxBatch: 8})
-	chain.Streams[1].Route = []string{"second"}
-	gate, controller, state := NewGate(), NewController(chain, 1), newTwoStageState(1, scheduler.StageLoad{Workers: testWorkers})
-	state.Load.Stages[0] = scheduler.StageLoad{Workers: 1, Queued: queuedCount, QueuedWork: queuedCount * testItemCost}
-	gate.Reset(chain)
-	for now := time.Second; now < 4*time.Second; now += DemandInterval {
-		gate.Install(now, controller.Grant(now, 0, gate.NextDemand(now), state))
-		if now == time.Second {
-			expectVerdict(t, gate, now, Request{SizeBytes: 1000, Remaining: 5 * time.Second}, "")
-		}
-		for range 10 {
-			expectVerdict(t, gate, now, Request{Stream: 1, SizeBytes: 1000, Remaining: 5 * time.Second}, "")
-		}
-	}
-	measured, _, _ := controller.measureBacklogs(1)
-	require.InEpsilon(t, queuedCount*testWork.Seconds(), measured[scheduler.TierSurplus], 0.5)
-}

@@ -151,15 +151,6 @@ func IsDelayed(submission *wire.Submission) bool {
 	return submission.RemainingUs <= 0 || submission.IsResend && submission.RemainingUs < submission.DeadlineUs/2
 }
 
-// GetResendAge returns the part of its deadline that a resend had used when its gateway sent it, or 0 for a first attempt or if IsDelayed holds.
-// The caller adds it to the dueAt of Track, since no refusal at this gateway would have saved that time.
-func GetResendAge(submission *wire.Submission) time.Duration {
-	if !submission.IsResend || IsDelayed(submission) {
-		return 0
-	}
-	return wire.FromMicroseconds(max(submission.DeadlineUs-submission.RemainingUs, 0))
-}
-
 // TrackDelayed is Track for a request for which IsDelayed holds. Its outcome tightens no limit.
 func (c *Controller) TrackDelayed(now time.Duration, streamIndex int, dueAt time.Duration, payloadBytes int, kind wire.AdmissionKind) Ticket {
 	ticket := c.createTicket(now, streamIndex, dueAt, payloadBytes, kind)
@@ -338,8 +329,6 @@ func (c *Controller) measureBacklogs(stage int) (measured, possible [scheduler.T
 		if upstream := &c.queues[index]; upstreamCosts.possibleSuccessors.Contains(stage) {
 			// This is the work here per second of item work there.
 			ratio := (queue.recentWork + typicalWork) / (upstream.recentItemWork + upstreamCosts.itemWork[0])
-			// The visits here beyond those there belong to requests that do not pass that stage.
-			ratio *= min((floats.Sum(upstream.classVisits)+1)/(floats.Sum(queue.classVisits)+1), 1)
 			sums := &possible
 			if upstreamCosts.successors.Contains(stage) {
 				sums, lag = &measured, lag+upstreamCosts.runTimes[0]

@@ -196,12 +196,6 @@ func TestLateResendsLimitNoStream(t *testing.T) {
 	require.Zero(t, c.refusedCounts[0])
 }
 
-func TestOnlyAResendThatIsNotDelayedHasAnAge(t *testing.T) {
-	require.Equal(t, 200*time.Millisecond, GetResendAge(&wire.Submission{DeadlineUs: 500_000, RemainingUs: 300_000, IsResend: true}))
-	require.Zero(t, GetResendAge(&wire.Submission{DeadlineUs: 500_000, RemainingUs: 300_000}))
-	require.Zero(t, GetResendAge(&wire.Submission{DeadlineUs: 500_000, RemainingUs: -1e6, IsResend: true}))
-}
-
 func TestSlowUploadsThatEndLateLimitTheirStream(t *testing.T) {
 	require.False(t, IsDelayed(&wire.Submission{DeadlineUs: 500_000, RemainingUs: DemandInterval.Microseconds() / 2}))
 	c, rates := newTightCell()

@@ -30,7 +30,7 @@ type stageQueue struct {
 	missingWorkers float64
 	// The stage last had all of its workers at workersSeenAt, and any at servedAt.
 	workersSeenAt, servedAt time.Duration
-	// progressedAt is the last time at which it had a usable worker, and had completed an item, or had no queue or a spare worker.
+	// progressedAt is the last time at which it had a usable worker, and had completed an item or had no queue.
 	progressedAt time.Duration
 	// completedAt is the last time at which it had completed an item.
 	completedAt time.Duration
@@ -111,9 +111,7 @@ func (q *stageQueue) observeLoad(now time.Duration, load scheduler.StageLoad, ce
 	} else if load.Requests == q.load.Requests {
 		load.ExtraWork = q.load.ExtraWork // the next requests carry it
 	}
-	// A queue beside both busy and idle workers is no stall: the scheduler keeps long documents off the last ones.
-	hasSpareWorker := load.Running > 0 && load.Running < load.Workers
-	if load.Workers > 0 && (load.Queued == 0 || hasSpareWorker || load.CompletedItems != q.load.CompletedItems) || q.workers == 0 {
+	if load.Workers > 0 && (load.Queued == 0 || load.CompletedItems != q.load.CompletedItems) || q.workers == 0 {
 		q.progressedAt = now
 	}
 	if load.CompletedItems != q.load.CompletedItems {

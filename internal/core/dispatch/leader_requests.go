@@ -33,9 +33,8 @@ type Request struct {
 	PayloadBytes int
 	// AdmissionKind is that of the accept.
 	AdmissionKind wire.AdmissionKind
-	// IsDelayed and ResendAge are the results of admission.IsDelayed and admission.GetResendAge, and are not logged.
+	// IsDelayed is the result of admission.IsDelayed, and is not logged.
 	IsDelayed bool
-	ResendAge time.Duration
 	// Capability is that of the accept.
 	Capability uint64
 	// Deadline is the time by which the outcome should commit. The client's deadline is Transit later.
@@ -180,7 +179,7 @@ func (l *Leader) track(now time.Duration, r *Request) {
 	if r.IsDelayed {
 		trackRequest = l.admission.TrackDelayed
 	}
-	r.totalTime, r.ticket = r.Deadline-now, trackRequest(now, r.Stream, r.Deadline+r.ResendAge, r.PayloadBytes, r.AdmissionKind)
+	r.totalTime, r.ticket = r.Deadline-now, trackRequest(now, r.Stream, r.Deadline, r.PayloadBytes, r.AdmissionKind)
 }
 
 // findRequest returns nil unless the request is unfinished.

@@ -159,7 +159,7 @@ func (l *leader) handleSubmissions(batch *submissionBatch) {
 			l.replyError(caller, pb.Status_STATUS_REFUSED, pb.CodeUnavailable, objectRefusal)
 		case submission.Mode == wire.SubmissionMode_SUBMISSION_MODE_ACCEPT:
 			candidate.waiters = append(candidate.waiters, caller)
-			candidate.IsDelayed, candidate.ResendAge = admission.IsDelayed(submission), admission.GetResendAge(submission)
+			candidate.IsDelayed = admission.IsDelayed(submission)
 			candidate.assignStream(stream, batch.getDueTime(submission), batch.getTransit(submission))
 			l.index.insert(candidate)
 			l.core.Accept(l.now, &candidate.Request)
