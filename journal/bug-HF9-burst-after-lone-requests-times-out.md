@@ -7,5 +7,9 @@
 - **Failed attempts:** Twice the largest measured batch left 460 of 500 simulated requests failed, and twice a batch that the model had predicted 356. The model does not learn the split within a few batches.
 - **Cost:** A queue's first burst takes one or two more rounds of batches if the setup is long. With a timeout of 4 s, 500 requests on 8 workers took 1.25 s instead of 0.89 s at a setup of 0.4 s, and 12 s instead of 9 s at 1.5 s.
   If two items take over half of the timeout, and a quarter longer than one, batches stay at two.
-- **Open:** Admission still believes the model (`storage/burst_after_lone_requests_times_out.py --late`). Another stream's cheap documents raise the limit and mislead the model (`--neighbour`; see [HF8](bug-HF8-neighbour-replaces-learned-costs.md)).
-- **Tests:** `TestAtMostOnceBurstAfterLoneRequestsDoesNotTimeOut`, `TestAtMostOnceBatchesWithALongSetupSoonReachTheirFullSize`.
+- **Open:** Admission still believes the model (`storage/burst_after_lone_requests_times_out.py --late`).
+  A prior in which items dominate passed that script, but stages with a long setup stopped batching, and five predictor and scheduler tests failed.
+  The limit never falls, and does not add up several costly streams in one batch.
+- **Neighbours:** Another stream's cheap documents raised the limit (`--neighbour`), so each stream's items now have their own. A cold backlog of 40 streams, at a setup of 1.5 s and a timeout of 4 s, takes 54 s instead of 45 s.
+  Starting every unmeasured stream at one item failed a seed of `TestWaitsThatCauseMissesRaiseDesiredReplicas` (94.6% on time). Starting at the deadlines that fit the timeout gives 98.5 to 99.6% on 12 seeds, against 98.5 to 99.5% without the limit.
+- **Tests:** `TestAtMostOnceBurstAfterLoneRequestsDoesNotTimeOut`, `TestAtMostOnceBatchesWithALongSetupSoonReachTheirFullSize`, `TestAtMostOnceBurstAfterCheapDocumentsOfAnotherStreamDoesNotTimeOut`, `TestAtMostOnceBatchesOfManyStreamsReachTheirFullSize`.

@@ -400,3 +400,35 @@ func TestRunningBatchKeepsItsTimeout(t *testing.T) {
 	c.drain()
 	require.Empty(t, request.code)
 }
+
+// newCellWithFailingBacklog returns an at_most_once stage whose workers have all backed off from retryable errors of stream 1.
+func newCellWithFailingBacklog(t *testing.T) *testCell {
+	c := newWarmCell(t, "", testStage{workers: 6, setup: ms, itemCost: 30 * ms, effect: effectAtMostOnce})
+	for range 6000 {
+		c.enqueueOnStream(1, 10*time.Minute, 100<<10).poison = poisonRetryable
+	}
+	c.advance(30 * time.Second)
+	return c
+}
+
+func TestRetryableErrorsOfABacklogDoNotSuspendWorkersForAnotherStream(t *testing.T) {
+	c := newCellWithFailingBacklog(t)
+	requests := c.offer(80, 10*time.Second, time.Second)
+	c.advance(time.Second)
+	expectOnTime(t, requests, 0.99)
+}
+
+func TestAnotherStreamEndsTheBackoffOfABrokenWorkerOnlyOnce(t *testing.T) {
+	c := newCellWithFailingBacklog(t)
+	for _, worker := range c.workers {
+		worker.isBroken = true
+	}
+	earlierCount := countFailed(c.requests)
+	for index := range 500 {
+		c.enqueueOnStream(index%5, time.Minute-time.Duration(index)*100*ms, 100<<10)
+		c.advance(10 * ms)
+	}
+	if failedCount := countFailed(c.requests) - earlierCount; failedCount > len(c.workers) {
+		t.Errorf("%d broken workers failed %d requests", len(c.workers), failedCount)
+	}
+}

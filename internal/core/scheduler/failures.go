@@ -1,6 +1,9 @@
 package scheduler
 
-import "time"
+import (
+	"slices"
+	"time"
+)
 
 // A batch that fails entirely does not say whether its worker or one of its
 // documents is at fault. Each is therefore tested against the other kind's
@@ -22,6 +25,8 @@ type workerFailures struct {
 	streak         int
 	hasFailed      bool
 	suspendedUntil time.Duration
+	// wasResumedEarly means that resumeWorkerFor has ended a backoff since the last success.
+	wasResumedEarly bool
 
 	// The remaining fields describe the last completed batch. It counts as a
 	// success until the caller has reported all its unreportedItems as failed.
@@ -31,6 +36,10 @@ type workerFailures struct {
 	hadFailed       bool
 	// hasRequeuedItem means that the batch has failed without cost to a request.
 	hasRequeuedItem bool
+	hadResumedEarly bool
+	// stream and deadline are those of the batch's last failed request.
+	stream   int
+	deadline time.Duration
 }
 
 // isHealthy reports whether the worker's last batch had any success.
@@ -42,7 +51,7 @@ func (f *workerFailures) isBroken() bool { return f.streak > toleratedFailures }
 // observeResult takes a batch of which currentItems are not superseded.
 func (f *workerFailures) observeResult(batch *Batch, currentItems int) {
 	if currentItems > 0 {
-		*f = workerFailures{batch: batch, unreportedItems: currentItems, previousStreak: f.streak, hadFailed: f.hasFailed}
+		*f = workerFailures{batch: batch, unreportedItems: currentItems, previousStreak: f.streak, hadFailed: f.hasFailed, hadResumedEarly: f.wasResumedEarly}
 	}
 }
 
@@ -58,7 +67,7 @@ func (s *Stage) recordItemFailure(now time.Duration, worker *Worker) {
 	if failures.unreportedItems != 0 {
 		return
 	}
-	failures.streak, failures.hasFailed = failures.previousStreak, true
+	failures.streak, failures.hasFailed, failures.wasResumedEarly = failures.previousStreak, true, failures.hadResumedEarly
 	if failures.batch.isWorkerTest {
 		failures.streak++
 	}
@@ -71,4 +80,20 @@ func (s *Stage) recordItemFailure(now time.Duration, worker *Worker) {
 	}
 	s.updateWorker(now, worker)
 	worker.pool.requestDispatch()
+}
+
+// resumeWorkerFor ends the backoff of one worker that last failed a less urgent request of another stream, which may have
+// been the cause. request then tests the worker. If that is broken, it fails one additional request until it recovers.
+func (p *Pool) resumeWorkerFor(now time.Duration, request *Request) {
+	if !p.stage.isAtMostOnce() || p.healthyWorkers == len(p.workers) || slices.ContainsFunc(p.idle, func(worker *Worker) bool { return worker.isHealthy }) {
+		return
+	}
+	for _, worker := range p.workers {
+		failures := &worker.failures
+		if now < failures.suspendedUntil && !failures.wasResumedEarly && request.Stream != failures.stream && request.Deadline < failures.deadline {
+			failures.suspendedUntil, failures.wasResumedEarly = now, true
+			p.stage.updateWorker(now, worker)
+			return
+		}
+	}
 }

@@ -53,6 +53,8 @@ type Stage struct {
 	predictedAgainAt  time.Duration
 	// safeBatchSize is the most items that this instance's measurements show to fit the timeout.
 	safeBatchSize int
+	// safeItemCounts is the same for the items of each stream in a batch. Only an at_most_once stage measures it.
+	safeItemCounts map[int]int
 	// loneRunTime is that of the last batch of one item.
 	loneRunTime time.Duration
 	stageMeters
@@ -93,7 +95,7 @@ func newStageLimits(config *pb.Stage) stageLimits {
 func NewStage(chain *pb.Chain, index int, policy Policy) *Stage {
 	s := &Stage{
 		index: index, policy: applyDefaultPolicy(policy), model: predictor.NewModel(), stageMeters: newStageMeters(),
-		pending: &Decisions{WakeAt: Never}, returned: &Decisions{WakeAt: Never},
+		pending: &Decisions{WakeAt: Never}, returned: &Decisions{WakeAt: Never}, safeItemCounts: map[int]int{},
 	}
 	s.poolOfStream = s.policy.AssignPools(chain)
 	s.servingPools = s.computeServingPools()

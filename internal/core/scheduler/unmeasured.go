@@ -21,7 +21,7 @@ func (s *Stage) computeUnmeasuredLimit(request *Request) int32 {
 	if request.Tier != TierSurplus || !s.profile().IsWarm() {
 		return 0
 	}
-	if s.profile().SetupCost()*time.Duration(limitedBatchCount*len(s.chain.GetStages())) > scaleDuration(request.History.TotalTime, maxLimitedSetupShare) {
+	if !s.canAffordLimitedBatches(request) {
 		return 0 // admission has counted on full batches
 	}
 	measuredCount := s.profile().CountObservedItems(request.document)
@@ -33,6 +33,10 @@ func (s *Stage) computeUnmeasuredLimit(request *Request) int32 {
 	return int32(1 + measuredCount/2)
 }
 
+func (s *Stage) canAffordLimitedBatches(request *Request) bool {
+	return s.profile().SetupCost()*time.Duration(limitedBatchCount*len(s.chain.GetStages())) <= scaleDuration(request.History.TotalTime, maxLimitedSetupShare)
+}
+
 // computeMaxBatchSize limits an at_most_once batch, whose requests all fail if it times out. Lone requests do not
 // tell the setup from the item costs, so until larger batches do, each item is assumed to repeat the setup.
 func (s *Stage) computeMaxBatchSize() int {
@@ -42,16 +46,41 @@ func (s *Stage) computeMaxBatchSize() int {
 	return min(s.maxBatch, cmp.Or(s.safeBatchSize, int(s.timeout/2/s.profile().SetupCost()), 1))
 }
 
+// computeStreamLimit returns the most items of the stream of request in an at_most_once batch. It does
+// not use the predicted item cost, which follows the documents of other streams while this one is idle.
+func (s *Stage) computeStreamLimit(request *Request) int {
+	if itemCount, isMeasured := s.safeItemCounts[request.Stream]; isMeasured {
+		return itemCount
+	}
+	if s.canAffordLimitedBatches(request) {
+		// Each unmeasured document is assumed to take its request's whole time.
+		return max(int(safeTimeoutShare*float64(s.timeout)/float64(request.History.TotalTime)), 1)
+	}
+	return s.maxBatch
+}
+
 // updateSafeBatchSize allows what fits the timeout at the time per item of a batch, or twice its items if it took about as long as a lone one.
-func (s *Stage) updateSafeBatchSize(itemCount int, runTime time.Duration) {
+func (s *Stage) updateSafeBatchSize(items []Item, runTime time.Duration) {
 	factor := safeTimeoutShare * float64(s.timeout) / float64(runTime)
-	if itemCount == 1 {
+	if len(items) == 1 {
 		s.loneRunTime = runTime
 	}
 	if runTime <= scaleDuration(s.loneRunTime, loneRunTimeTolerance) {
 		factor = max(factor, 2)
 	}
-	s.safeBatchSize = max(s.safeBatchSize, int(min(factor*float64(itemCount), float64(s.maxBatch))))
+	scaleCount := func(itemCount int) int { return int(min(factor*float64(itemCount), float64(s.maxBatch))) }
+	s.safeBatchSize = max(s.safeBatchSize, scaleCount(len(items)))
+	if !s.isAtMostOnce() {
+		return
+	}
+	// Any one stream may have caused the whole run time.
+	itemCounts := map[int]int{}
+	for index := range items {
+		if item := &items[index]; !item.isOmitted && s.safeItemCounts[item.stream] < s.maxBatch {
+			itemCounts[item.stream]++
+			s.safeItemCounts[item.stream] = max(s.safeItemCounts[item.stream], scaleCount(itemCounts[item.stream]), 1)
+		}
+	}
 }
 
 // predictQueuedAgain updates the costs of the queued requests of remeasuredStreams, at most once per ExchangeInterval.
