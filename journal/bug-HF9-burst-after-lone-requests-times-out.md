@@ -12,4 +12,7 @@
   The limit never falls, and does not add up several costly streams in one batch.
 - **Neighbours:** Another stream's cheap documents raised the limit (`--neighbour`), so each stream's items now have their own. A cold backlog of 40 streams, at a setup of 1.5 s and a timeout of 4 s, takes 54 s instead of 45 s.
   Starting every unmeasured stream at one item failed a seed of `TestWaitsThatCauseMissesRaiseDesiredReplicas` (94.6% on time). Starting at the deadlines that fit the timeout gives 98.5 to 99.6% on 12 seeds, against 98.5 to 99.5% without the limit.
-- **Tests:** `TestAtMostOnceBurstAfterLoneRequestsDoesNotTimeOut`, `TestAtMostOnceBatchesWithALongSetupSoonReachTheirFullSize`, `TestAtMostOnceBurstAfterCheapDocumentsOfAnotherStreamDoesNotTimeOut`, `TestAtMostOnceBatchesOfManyStreamsReachTheirFullSize`.
+- **SF3**, a regression that the stages' tester found: a new dispatcher restarted the limit at one item, which made a steady stream with a long setup late. The stage's limit is gone,
+  and that of a stream applies only to deadlines of at least 12 setups per stage. Shorter ones are not protected.
+- **SF2 and SF6** (same tester; open, no fix tried): one fast document lifts its stream's limit for good, and documents of over half the timeout run in pairs. Both have expected failures.
+- **Tests:** `TestAtMostOnceBurstWithNoTimeForSmallBatchesIsOnTime`, `TestAtMostOnceBurstAfterLoneRequestsDoesNotTimeOut`, `TestAtMostOnceBatchesWithALongSetupSoonReachTheirFullSize`, `TestAtMostOnceBurstAfterCheapDocumentsOfAnotherStreamDoesNotTimeOut`, `TestAtMostOnceBatchesOfManyStreamsReachTheirFullSize`.

@@ -173,7 +173,7 @@ type BatchBuilder struct {
 func (b *BatchBuilder) Begin(now time.Duration, worker *Worker) {
 	stage := worker.pool.stage
 	b.batchShape = batchShape{
-		maxCount: worker.health.limitBatchSize(stage.computeMaxBatchSize()),
+		maxCount: worker.health.limitBatchSize(stage.maxBatch),
 		setup:    stage.profile().SetupCost(), padding: stage.profile().Padding(), slowdown: worker.slowdown(),
 	}
 	if stage.isAtMostOnce() {

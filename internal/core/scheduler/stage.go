@@ -51,9 +51,7 @@ type Stage struct {
 	// remeasuredStreams have completed a request with an unmeasuredLimit since predictedAgainAt.
 	remeasuredStreams []int
 	predictedAgainAt  time.Duration
-	// safeBatchSize is the most items that this instance's measurements show to fit the timeout.
-	safeBatchSize int
-	// safeItemCounts is the same for the items of each stream in a batch. Only an at_most_once stage measures it.
+	// safeItemCounts has, by stream, the most items that this instance's measurements show to fit an at_most_once timeout.
 	safeItemCounts map[int]int
 	// loneRunTime is that of the last batch of one item.
 	loneRunTime time.Duration

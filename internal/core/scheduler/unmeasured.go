@@ -37,30 +37,21 @@ func (s *Stage) canAffordLimitedBatches(request *Request) bool {
 	return s.profile().SetupCost()*time.Duration(limitedBatchCount*len(s.chain.GetStages())) <= scaleDuration(request.History.TotalTime, maxLimitedSetupShare)
 }
 
-// computeMaxBatchSize limits an at_most_once batch, whose requests all fail if it times out. Lone requests do not
-// tell the setup from the item costs, so until larger batches do, each item is assumed to repeat the setup.
-func (s *Stage) computeMaxBatchSize() int {
-	if !s.isAtMostOnce() {
-		return s.maxBatch
-	}
-	return min(s.maxBatch, cmp.Or(s.safeBatchSize, int(s.timeout/2/s.profile().SetupCost()), 1))
-}
-
-// computeStreamLimit returns the most items of the stream of request in an at_most_once batch. It does
-// not use the predicted item cost, which follows the documents of other streams while this one is idle.
+// computeStreamLimit returns the most items of the stream of request in an at_most_once batch, whose requests all fail if it times out.
+// It does not use the predicted item cost, which lone requests do not tell from the setup, and which follows the documents of other streams.
 func (s *Stage) computeStreamLimit(request *Request) int {
-	if itemCount, isMeasured := s.safeItemCounts[request.Stream]; isMeasured {
-		return itemCount
+	if !s.canAffordLimitedBatches(request) {
+		return s.maxBatch // admission has counted on full batches
 	}
-	if s.canAffordLimitedBatches(request) {
-		// Each unmeasured document is assumed to take its request's whole time.
-		return max(int(safeTimeoutShare*float64(s.timeout)/float64(request.History.TotalTime)), 1)
-	}
-	return s.maxBatch
+	// Each unmeasured document is assumed to take its request's whole time.
+	return cmp.Or(s.safeItemCounts[request.Stream], int(safeTimeoutShare*float64(s.timeout)/float64(request.History.TotalTime)), 1)
 }
 
 // updateSafeBatchSize allows what fits the timeout at the time per item of a batch, or twice its items if it took about as long as a lone one.
 func (s *Stage) updateSafeBatchSize(items []Item, runTime time.Duration) {
+	if !s.isAtMostOnce() {
+		return
+	}
 	factor := safeTimeoutShare * float64(s.timeout) / float64(runTime)
 	if len(items) == 1 {
 		s.loneRunTime = runTime
@@ -69,10 +60,6 @@ func (s *Stage) updateSafeBatchSize(items []Item, runTime time.Duration) {
 		factor = max(factor, 2)
 	}
 	scaleCount := func(itemCount int) int { return int(min(factor*float64(itemCount), float64(s.maxBatch))) }
-	s.safeBatchSize = max(s.safeBatchSize, scaleCount(len(items)))
-	if !s.isAtMostOnce() {
-		return
-	}
 	// Any one stream may have caused the whole run time.
 	itemCounts := map[int]int{}
 	for index := range items {

@@ -63,7 +63,7 @@ func runBurstAfterLoneRequests(t *testing.T, setup, itemCost time.Duration, lone
 		c.advance(2 * (setup + itemCost))
 	}
 	for range 500 {
-		c.enqueue(deadline, 100<<10)
+		c.enqueue(deadline, 100<<10).History.TotalTime = deadline
 	}
 	c.drain()
 	return c.requests[loneCount:]
@@ -121,4 +121,8 @@ func TestAtMostOnceBatchesOfManyStreamsReachTheirFullSize(t *testing.T) {
 	if sizes := c.listBatchSizes(); sizes[len(sizes)/2] < 64 {
 		t.Errorf("batch sizes = %v, expected a median of 64", sizes)
 	}
+}
+
+func TestAtMostOnceBurstWithNoTimeForSmallBatchesIsOnTime(t *testing.T) {
+	expectOnTime(t, runBurstAfterLoneRequests(t, 1500*ms, ms, 120, 10*time.Second), 1)
 }
