@@ -108,3 +108,24 @@ func TestQueueBeyondTheLooserRequestsIsABacklogOfTheTighterClass(t *testing.T) {
 		expectVerdict(t, gate, end, Request{SizeBytes: 1000, Remaining: time.Second}, expected)
 	}
 }
+
+func TestCheapRequestsOfAnotherRouteDoNotHideAnUpstreamQueue(t *testing.T) {
+	const queuedCount = 4
+	chain := newTestChain(0, 500)
+	chain.Stages = append(chain.Stages, &pb.Stage{Name: "second", MaxBatch: 8})
+	chain.Streams[1].Route = []string{"second"}
+	gate, controller, state := NewGate(), NewController(chain, 1), newTwoStageState(1, scheduler.StageLoad{Workers: testWorkers})
+	state.Load.Stages[0] = scheduler.StageLoad{Workers: testWorkers, Queued: queuedCount, QueuedWork: queuedCount * 50 * testItemCost}
+	gate.Reset(chain)
+	for now := time.Second; now < 4*time.Second; now += DemandInterval {
+		gate.Install(now, controller.Grant(now, 0, gate.NextDemand(now), state))
+		if now == time.Second {
+			expectVerdict(t, gate, now, Request{SizeBytes: 10e6, Remaining: 5 * time.Second}, "")
+		}
+		for range 2 {
+			expectVerdict(t, gate, now, Request{Stream: 1, SizeBytes: 1000, Remaining: 5 * time.Second}, "")
+		}
+	}
+	measured, _, _ := controller.measureBacklogs(1)
+	require.GreaterOrEqual(t, measured[scheduler.TierSurplus], state.Load.Stages[0].QueuedWork.Seconds()/2)
+}

@@ -211,6 +211,7 @@ func (g *Gate) Admit(now time.Duration, request Request) (kind wire.AdmissionKin
 		kind = wire.AdmissionKind_ADMISSION_KIND_PROBE
 	}
 	claim := stream.describeClaim(settings, SelectTier(kind), amount)
+	needsPriority := request.IsResend && g.backlogs.findFullBacklog(now.Seconds(), &cost, claim) >= 0
 	if request.IsResend && g.resends.hasCredit(&cost, settings) { // it cannot be refused, so new requests must not keep it in doubt
 		claim.correction /= resendBacklogFactor
 	}
@@ -221,7 +222,9 @@ func (g *Gate) Admit(now time.Duration, request Request) (kind wire.AdmissionKin
 		return 0, pb.CodeOverloaded
 	}
 	stream.charge(settings, claim.tier, &cost, amount, request.IsResend)
-	g.resends.chargeRequest(&cost, settings, request.IsResend)
+	if needsPriority || !request.IsResend {
+		g.resends.chargeRequest(&cost, settings, request.IsResend)
+	}
 	g.chargeBytes(now, cost.route, int64(request.PayloadBytes))
 	return kind, ""
 }

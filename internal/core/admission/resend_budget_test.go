@@ -32,3 +32,9 @@ func TestResendsLeaveCapacityForFirstAttempts(t *testing.T) {
 	countAdmissions(10*time.Second, 0)
 	require.Equal(t, 100, c.submitBurst(100, Request{IsResend: true}), "first attempts have refilled the budget")
 }
+
+func TestResendsThatNeedNoPriorityUseNoBudget(t *testing.T) {
+	c := newTestCell(newTestChain(0), testWorkers)
+	require.Equal(t, 10, c.submitBurst(10, Request{IsResend: true}))
+	require.Zero(t, c.gates[0].resends.usedShare)
+}
