@@ -46,6 +46,8 @@ type call struct {
 	isCancel bool
 	// tokenHash is the SHA-256 of the caller's token.
 	tokenHash []byte
+	// expiresAt is that of the call's latest entry in route.timeouts.
+	expiresAt time.Duration
 	// isResend means that the client has made an earlier attempt.
 	isResend bool
 	deadline time.Duration

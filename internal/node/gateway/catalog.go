@@ -32,7 +32,7 @@ type catalog struct {
 	hasLiveCell func() bool
 }
 
-const staleCatalogMessage = "the gateway reaches no leader, so it may have missed a new token, stream or limit"
+const staleCatalogMessage = "the gateway reaches no leader, or only over a slow link, so it may have missed a new token, stream or limit"
 
 // confirmDenial returns the error for something that the chain lacks, which is final only while a leader would have announced a change.
 func (c *catalog) confirmDenial(code, message string) *pb.Error {
@@ -53,7 +53,7 @@ func (c *catalog) isReplaced() bool {
 
 func (g *Gateway) hasLiveCell() bool {
 	return slices.ContainsFunc(g.listActiveRoutes(), func(r *route) bool {
-		return r.isLive.Load() && int64(g.getTime()) < r.chainConfirmedUntil.Load()
+		return r.isLive.Load() && r.isChainConfirmed(g.getTime())
 	})
 }
 

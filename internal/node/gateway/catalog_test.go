@@ -1,13 +1,18 @@
 package gateway
 
 import (
+	"context"
 	"net/http"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
 
 	pb "example.com/vireo/api/vireov1"
 	"example.com/vireo/client"
@@ -119,4 +124,100 @@ func TestSubmissionIsRefusedIfItsTokenIsRevokedBeforeItEntersItsRoute(t *testing
 	testwait.Until(t, "the token is refused", func() bool { return g.get("key").statusCode == http.StatusUnauthorized })
 	c.route.startCalls(c)
 	require.Equal(t, pb.Status_STATUS_REFUSED, (<-replies).Status)
+}
+
+func TestWaitingResendIsNotSentIfItsTokenIsRevoked(t *testing.T) {
+	g := startCluster(t, 1).startGateway(Options{})
+	r := g.listRoutes()[0]
+	token, cause := g.catalogs.authenticate("Bearer " + teamToken)
+	require.Nil(t, cause)
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	c, cause := g.newCall(token, &pb.Call{Resend: true, ElapsedUs: 1000, Request: &pb.Request{Stream: "team-a", Key: "key"}}, g.getTime())
+	require.Nil(t, cause)
+	replies := make(httpResponder, 2)
+	c.responder = replies
+	r.queueLookupLocked(c, true)
+
+	chain := newTestChain()
+	chain.Tokens = chain.Tokens[:1]
+	g.catalogs.install(0, chain, g.hasLiveCell)
+	r.isLive.Store(true)
+	r.sendLookupsLocked(g.getTime())
+	require.False(t, c.isSent)
+	require.Len(t, replies, 1)
+	require.Equal(t, pb.Status_STATUS_UNKNOWN, (<-replies).Status)
+}
+
+func TestUnconfirmedCancelBlocksNoReadAndKeepsItsCommitTimeout(t *testing.T) {
+	g := startCluster(t, 1).startGateway(Options{})
+	r := g.listRoutes()[0]
+	token, cause := g.catalogs.authenticate("Bearer " + teamToken)
+	require.Nil(t, cause)
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	receivedAt := g.getTime() + chainConfirmationLifetime
+	startCall := func(message *pb.Call) *call {
+		message.Request = &pb.Request{Stream: "team-a", Key: "key"}
+		c, cause := g.newCall(token, message, receivedAt)
+		require.Nil(t, cause)
+		c.responder = make(httpResponder, 2)
+		r.startLocked(c, receivedAt, nil)
+		return c
+	}
+	r.isLive.Store(true)
+	cancel, read := startCall(&pb.Call{Cancel: true}), startCall(&pb.Call{Get: true})
+	r.sendLookupsLocked(receivedAt)
+	require.False(t, cancel.isSent)
+	require.True(t, read.isSent)
+
+	confirmedAt := receivedAt + g.options.CommitTimeout/2
+	r.chainConfirmedUntil.Store(int64(receivedAt + 1))
+	r.sendLookupsLocked(confirmedAt)
+	require.True(t, cancel.isSent)
+	require.Zero(t, r.waitingLookupBytes)
+	r.expireCallsLocked(receivedAt + g.options.CommitTimeout)
+	require.True(t, read.isFinished)
+	require.False(t, cancel.isFinished)
+	r.expireCallsLocked(confirmedAt + g.options.CommitTimeout)
+	require.True(t, cancel.isFinished)
+}
+
+// controlCallStream is a Feed.RemoveSink call that runs onReceive when its request is read.
+type controlCallStream struct {
+	grpc.ServerStream
+	onReceive func()
+}
+
+type removeSinkTransport struct{ grpc.ServerTransportStream }
+
+func (removeSinkTransport) Method() string { return pb.Feed_RemoveSink_FullMethodName }
+
+func (controlCallStream) Context() context.Context {
+	ctx := metadata.NewIncomingContext(context.Background(), metadata.Pairs("authorization", "Bearer "+adminToken))
+	return grpc.NewContextWithServerTransportStream(ctx, removeSinkTransport{})
+}
+
+// RecvMsg names a cell that does not exist, so a call that reaches the forwarding step gets another code than Unauthenticated.
+func (s controlCallStream) RecvMsg(message any) (err error) {
+	s.onReceive()
+	*message.(*encodedMessage), err = proto.Marshal(&pb.RemoveSinkRequest{Cell: 1})
+	return err
+}
+
+func TestControlCallWaitsForAConfirmedChainAndTestsItsTokenAgain(t *testing.T) {
+	g := startCluster(t, 1).startGateway(Options{})
+	r := g.listRoutes()[0]
+	err := g.forwardControlCall(nil, controlCallStream{onReceive: func() {
+		// As after a pause, the chain is unconfirmed and the route has yet to read the revocation.
+		r.mutex.Lock()
+		r.chainConfirmedUntil.Store(0)
+		time.AfterFunc(20*time.Millisecond, func() {
+			defer r.mutex.Unlock()
+			chain := newTestChain()
+			chain.Tokens = nil
+			g.catalogs.install(0, chain, func() bool { return true })
+		})
+	}})
+	require.Equal(t, codes.Unauthenticated, status.Code(err), err)
 }

@@ -7,6 +7,7 @@ import (
 	"io"
 	"slices"
 	"strings"
+	"time"
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
@@ -18,6 +19,9 @@ import (
 
 	pb "example.com/vireo/api/vireov1"
 )
+
+// chainConfirmationTimeout bounds the delay of a control call, which must also work on a slow link and without grants.
+const chainConfirmationTimeout = 500 * time.Millisecond
 
 // encodedMessage passes through the codec without being decoded.
 type encodedMessage []byte
@@ -46,6 +50,13 @@ func (g *Gateway) forwardControlCall(_ any, downstream grpc.ServerStream) error 
 		return err
 	}
 	method, _ := grpc.MethodFromServerStream(downstream)
+	// A Get method changes nothing, and commands such as `vireo status` call several within one short timeout.
+	if !strings.Contains(method, "/Get") {
+		g.waitForChainConfirmation()
+		if token, err = g.catalogs.authenticateStream(downstream.Context()); err != nil {
+			return err
+		}
+	}
 	if err := g.authorizeControlCall(token, method, request); err != nil {
 		return err
 	}
@@ -87,6 +98,19 @@ func (g *Gateway) forwardControlCall(_ any, downstream grpc.ServerStream) error 
 		return context.Cause(ctx)
 	default:
 		return status.Errorf(codes.Unavailable, "the leader of cell %d changed during the call", cell)
+	}
+}
+
+// waitForChainConfirmation lets the routes read a revocation that arrived during a pause.
+// It returns at once without a leader, and after chainConfirmationTimeout at the latest.
+func (g *Gateway) waitForChainConfirmation() {
+	const pollInterval = 5 * time.Millisecond
+	receivedAt := g.getTime()
+	isConfirmed := func(r *route) bool { return r.isChainConfirmed(receivedAt) }
+	hasLeader := func(r *route) bool { return r.getControlConn() != nil }
+	routes := g.listActiveRoutes()
+	for !slices.ContainsFunc(routes, isConfirmed) && slices.ContainsFunc(routes, hasLeader) && g.getTime()-receivedAt < chainConfirmationTimeout {
+		time.Sleep(pollInterval)
 	}
 }
 

@@ -65,6 +65,8 @@ type route struct {
 	waitingLookups     []waitingLookup
 	waitingLookupBytes int
 	lookupsInFlight    int
+	// unconfirmedCancels have left waitingLookups until the chain is confirmed. They count in waitingLookupBytes.
+	unconfirmedCancels []waitingLookup
 	// detachedCalls are accepted calls that the present leader has not been told of.
 	detachedCalls []detachedCall
 	refusals      refusalLog
@@ -152,12 +154,18 @@ func (r *route) startLocked(c *call, now time.Duration, redirected *callsByCell)
 	r.lastTag++
 	c.tag = r.lastTag
 	r.open[c.tag] = c
-	r.timeouts = append(r.timeouts, callTimeout{c, now + r.gateway.options.CommitTimeout})
+	r.startTimeoutLocked(c, now)
 	if c.isAdmitted {
 		r.sendLocked(c, now)
 	} else {
 		r.queueLookupLocked(c, r == c.owner && refusalCode == pb.CodeUnavailable)
 	}
+}
+
+// startTimeoutLocked supersedes any earlier entry of c in timeouts.
+func (r *route) startTimeoutLocked(c *call, now time.Duration) {
+	c.expiresAt = now + r.gateway.options.CommitTimeout
+	r.timeouts = append(r.timeouts, callTimeout{c, c.expiresAt})
 }
 
 func (r *route) admitLocked(c *call, now time.Duration) (refusalCode string) {
@@ -215,6 +223,7 @@ func (r *route) queueLookupLocked(c *call, needsAdmission bool) {
 // sendLookupsLocked fills the lookup window and drops the calls that have ended.
 func (r *route) sendLookupsLocked(now time.Duration) {
 	r.attachCallsLocked(now)
+	r.requeueConfirmedCancelsLocked(now)
 	for len(r.waitingLookups) > 0 {
 		lookup := r.waitingLookups[0]
 		c := lookup.call
@@ -222,12 +231,17 @@ func (r *route) sendLookupsLocked(now time.Duration) {
 			cause := &pb.Error{Code: pb.CodeUnauthenticated, Message: "the token is revoked"}
 			r.finishLocked(c, &pb.Reply{Status: pb.Status_STATUS_ERROR, Error: cause}, now)
 		}
-		if !c.isFinished {
+		switch {
+		case c.isFinished:
+		case c.isSubmission && c.isTokenRevoked():
+			r.declineLocked(c, pb.CodeUnavailable, now)
+		case !r.isLive.Load() || r.lookupsInFlight >= maxLookupsInFlight:
+			return
+		case c.isCancel && !r.isChainConfirmed(c.receivedAt):
 			// A read's reply can be withheld after a revocation, but a cancel cannot be undone.
-			mayBeRevoked := c.isCancel && int64(c.receivedAt) >= r.chainConfirmedUntil.Load()
-			if !r.isLive.Load() || mayBeRevoked || r.lookupsInFlight >= maxLookupsInFlight {
-				return
-			}
+			r.unconfirmedCancels = append(r.unconfirmedCancels, lookup)
+			r.waitingLookupBytes += lookup.sizeBytes
+		default:
 			if !lookup.needsAdmission || r.admitLocked(c, now) != "" {
 				c.holdsLookupSlot = true
 				r.lookupsInFlight++
@@ -238,6 +252,26 @@ func (r *route) sendLookupsLocked(now time.Duration) {
 		r.waitingLookups = r.waitingLookups[1:]
 		r.waitingLookupBytes -= lookup.sizeBytes
 	}
+}
+
+// requeueConfirmedCancelsLocked restarts each cancel's timeout, because the confirmation took up to a round trip of its own.
+func (r *route) requeueConfirmedCancelsLocked(now time.Duration) {
+	for len(r.unconfirmedCancels) > 0 {
+		lookup := r.unconfirmedCancels[0]
+		if c := lookup.call; !c.isFinished {
+			if !r.isChainConfirmed(c.receivedAt) {
+				return
+			}
+			r.startTimeoutLocked(c, now)
+			r.queueLookupLocked(c, lookup.needsAdmission)
+		}
+		r.unconfirmedCancels[0], r.unconfirmedCancels = waitingLookup{}, r.unconfirmedCancels[1:]
+		r.waitingLookupBytes -= lookup.sizeBytes
+	}
+}
+
+func (r *route) isChainConfirmed(at time.Duration) bool {
+	return int64(at) < r.chainConfirmedUntil.Load()
 }
 
 func (r *route) releaseLookupSlotLocked(c *call) {
@@ -412,7 +446,7 @@ func (r *route) removeLocked(c *call) {
 func (r *route) expireCallsLocked(now time.Duration) {
 	for len(r.timeouts) > 0 {
 		timeout := r.timeouts[0]
-		if c := timeout.call; !c.isFinished && !c.isAccepted {
+		if c := timeout.call; !c.isFinished && !c.isAccepted && timeout.expiresAt == c.expiresAt {
 			if now < timeout.expiresAt {
 				return
 			}
