@@ -1,18 +1,20 @@
-# HF9: a burst after lone requests times out, or is late (partly open)
+# HF9: a burst after lone requests times out, or is late (open)
 
 - **Found by** the core tester.
 - **Symptom:** After light traffic of documents of 0.4 s, 128 of 150 `at_most_once` requests ended as `effect_unknown`. With a deadline of 3 s and no effect, the burst was accepted and 90% late.
 - **Cause:** Batches of one do not tell the setup from the item cost, so the model keeps its prior: nine tenths are setup. It counts as warm, and full batches seem to fit.
-- **Fix:** An `at_most_once` batch has at most the items that fit three quarters of the timeout at a measured time per item, or twice those of a batch that took about as long as a lone item.
+- **Attempt, undone** (a1c202d, 449dc1b, dc577b8): An `at_most_once` batch has at most the items that fit three quarters of the timeout at a measured time per item, or twice those of a batch that took about as long as a lone item.
 - **Failed attempts:** Twice the largest measured batch left 460 of 500 simulated requests failed, and twice a batch that the model had predicted 356. The model does not learn the split within a few batches.
-- **Cost:** A queue's first burst takes one or two more rounds of batches if the setup is long. With a timeout of 4 s, 500 requests on 8 workers took 1.25 s instead of 0.89 s at a setup of 0.4 s, and 12 s instead of 9 s at 1.5 s.
+- **Its cost:** A queue's first burst takes one or two more rounds of batches if the setup is long. With a timeout of 4 s, 500 requests on 8 workers took 1.25 s instead of 0.89 s at a setup of 0.4 s, and 12 s instead of 9 s at 1.5 s.
   If two items take over half of the timeout, and a quarter longer than one, batches stay at two.
-- **Open:** Admission still believes the model (`storage/burst_after_lone_requests_times_out.py --late`).
+- **Its limits:** Admission still believes the model (`storage/burst_after_lone_requests_times_out.py --late`).
   A prior in which items dominate passed that script, but stages with a long setup stopped batching, and five predictor and scheduler tests failed.
   The limit never falls, and does not add up several costly streams in one batch.
 - **Neighbours:** Another stream's cheap documents raised the limit (`--neighbour`), so each stream's items now have their own. A cold backlog of 40 streams, at a setup of 1.5 s and a timeout of 4 s, takes 54 s instead of 45 s.
   Starting every unmeasured stream at one item failed a seed of `TestWaitsThatCauseMissesRaiseDesiredReplicas` (94.6% on time). Starting at the deadlines that fit the timeout gives 98.5 to 99.6% on 12 seeds, against 98.5 to 99.5% without the limit.
 - **SF3**, a regression that the stages' tester found: a new dispatcher restarted the limit at one item, which made a steady stream with a long setup late. The stage's limit is gone,
   and that of a stream applies only to deadlines of at least 12 setups per stage. Shorter ones are not protected.
-- **SF2 and SF6** (same tester; open, no fix tried): one fast document lifts its stream's limit for good, and documents of over half the timeout run in pairs. Both have expected failures.
-- **Tests:** `TestAtMostOnceBurstWithNoTimeForSmallBatchesIsOnTime`, `TestAtMostOnceBurstAfterLoneRequestsDoesNotTimeOut`, `TestAtMostOnceBatchesWithALongSetupSoonReachTheirFullSize`, `TestAtMostOnceBurstAfterCheapDocumentsOfAnotherStreamDoesNotTimeOut`, `TestAtMostOnceBatchesOfManyStreamsReachTheirFullSize`.
+- **SF2 and SF6** (same tester; open, no fix tried): one fast document lifts its stream's limit for good, and documents of over half the timeout run in pairs.
+- **Why it was undone:** It protected only a single stream with uniform documents (SF2, SF6, YF1), and got three quarters of a steady reserved stream refused for good where it stayed at two items (ZF1).
+  A fix needs admission and the scheduler to share one limit, and a model that knows how uncertain its setup is.
+- **Tests:** `storage/burst_after_lone_requests_times_out.py`, also with `--late` and `--neighbour`, is an expected failure.

@@ -80,7 +80,6 @@ type Item struct {
 	// A superseded request may be reused by the caller, so the item keeps what
 	// it needs of it.
 	visit    visitID
-	stream   int
 	document predictor.Document
 }
 
@@ -102,9 +101,6 @@ type batchShape struct {
 	maxCount          int
 	setup             time.Duration
 	padding, slowdown float64
-	// atMostOnceStage is nil for other effect modes. limitedStreams has the stream of each member that it limits.
-	atMostOnceStage *Stage
-	limitedStreams  []int
 
 	count, bytes                          int
 	itemSum, sizeCostSum, largestSizeCost time.Duration
@@ -113,18 +109,7 @@ type batchShape struct {
 // HasRoomFor reports whether request fits the count and byte limits. An empty
 // batch has room for any request.
 func (s *batchShape) HasRoomFor(request *Request) bool {
-	return s.count == 0 || (s.count < s.computeMaxCountWith(request) && s.bytes+request.Bytes <= maxBatchBytes &&
-		(len(s.limitedStreams) == 0 || s.hasRoomForStream(request)))
-}
-
-func (s *batchShape) hasRoomForStream(request *Request) bool {
-	remainingCount := s.atMostOnceStage.computeStreamLimit(request)
-	for _, stream := range s.limitedStreams {
-		if stream == request.Stream {
-			remainingCount--
-		}
-	}
-	return remainingCount > 0
+	return s.count == 0 || (s.count < s.computeMaxCountWith(request) && s.bytes+request.Bytes <= maxBatchBytes)
 }
 
 func (s *batchShape) computeMaxCountWith(request *Request) int {
@@ -147,9 +132,6 @@ func (s *batchShape) predictPadding() time.Duration {
 
 func (s *batchShape) include(request *Request) {
 	s.count, s.maxCount = s.count+1, s.computeMaxCountWith(request)
-	if s.atMostOnceStage != nil && s.atMostOnceStage.computeStreamLimit(request) < s.maxCount {
-		s.limitedStreams = append(s.limitedStreams, request.Stream)
-	}
 	s.bytes += request.Bytes
 	s.itemSum += request.cost
 	s.sizeCostSum += request.sizeCost
@@ -175,9 +157,6 @@ func (b *BatchBuilder) Begin(now time.Duration, worker *Worker) {
 	b.batchShape = batchShape{
 		maxCount: worker.health.limitBatchSize(stage.maxBatch),
 		setup:    stage.profile().SetupCost(), padding: stage.profile().Padding(), slowdown: worker.slowdown(),
-	}
-	if stage.isAtMostOnce() {
-		b.atMostOnceStage = stage
 	}
 	b.worker, b.requests = worker, b.requests[:0]
 	b.isStraggler = worker.set == &worker.pool.stragglers

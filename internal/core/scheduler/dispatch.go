@@ -161,7 +161,7 @@ func (s *Stage) createBatch(now time.Duration, builder *BatchBuilder) *Batch {
 		request.liveAttempts++
 		request.History.ResultSlack = request.Deadline - batch.expectedAt
 		batch.Items = append(batch.Items, Item{
-			Request: request, Attempt: int(request.attempts), visit: request.visit, stream: request.Stream, document: s.documents[i],
+			Request: request, Attempt: int(request.attempts), visit: request.visit, document: s.documents[i],
 			Budget: request.stageDeadline - request.enqueuedAt, QueueTime: now - request.enqueuedAt,
 		})
 	}
@@ -236,7 +236,6 @@ func (s *Stage) learnFromBatch(now time.Duration, batch *Batch, runTime, waitTim
 		} else {
 			worker.profile.ObserveSuperseded(s.documents, &worker.replica, runTime)
 		}
-		s.updateSafeBatchSize(batch.Items, runTime)
 		if batch.isPredicted {
 			s.overrun.add(now, runTime-batch.Predicted)
 		}

@@ -51,10 +51,6 @@ type Stage struct {
 	// remeasuredStreams have completed a request with an unmeasuredLimit since predictedAgainAt.
 	remeasuredStreams []int
 	predictedAgainAt  time.Duration
-	// safeItemCounts has, by stream, the most items that this instance's measurements show to fit an at_most_once timeout.
-	safeItemCounts map[int]int
-	// loneRunTime is that of the last batch of one item.
-	loneRunTime time.Duration
 	stageMeters
 	arrivals     workRate
 	platformLoad float64
@@ -93,7 +89,7 @@ func newStageLimits(config *pb.Stage) stageLimits {
 func NewStage(chain *pb.Chain, index int, policy Policy) *Stage {
 	s := &Stage{
 		index: index, policy: applyDefaultPolicy(policy), model: predictor.NewModel(), stageMeters: newStageMeters(),
-		pending: &Decisions{WakeAt: Never}, returned: &Decisions{WakeAt: Never}, safeItemCounts: map[int]int{},
+		pending: &Decisions{WakeAt: Never}, returned: &Decisions{WakeAt: Never},
 	}
 	s.poolOfStream = s.policy.AssignPools(chain)
 	s.servingPools = s.computeServingPools()

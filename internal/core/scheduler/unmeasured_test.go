@@ -69,46 +69,8 @@ func runBurstAfterLoneRequests(t *testing.T, setup, itemCost time.Duration, lone
 	return c.requests[loneCount:]
 }
 
-func TestAtMostOnceBurstAfterLoneRequestsDoesNotTimeOut(t *testing.T) {
-	for _, itemCost := range []time.Duration{70 * ms, 150 * ms, 400 * ms, 700 * ms, 1200 * ms} {
-		for _, loneCount := range []int{40, 120, 300} {
-			if failedCount := countFailed(runBurstAfterLoneRequests(t, ms, itemCost, loneCount, 10*time.Minute)); failedCount > 0 {
-				t.Errorf("itemCost = %v, loneCount = %d: %d requests failed", itemCost, loneCount, failedCount)
-			}
-		}
-	}
-}
-
 func TestAtMostOnceBatchesWithALongSetupSoonReachTheirFullSize(t *testing.T) {
 	expectOnTime(t, runBurstAfterLoneRequests(t, 400*ms, ms, 120, 3*time.Second), 1)
-}
-
-func TestAtMostOnceBurstAfterCheapDocumentsOfAnotherStreamDoesNotTimeOut(t *testing.T) {
-	for name, test := range map[string]struct{ earlierCount, sharedCount int }{
-		"new stream": {}, "idle stream": {earlierCount: 24}, "shared batches": {sharedCount: 1},
-	} {
-		t.Run(name, func(t *testing.T) {
-			stage := testStage{workers: 8, setup: ms, itemCost: ms, effect: effectAtMostOnce}
-			c := newColdCell(t, newTestChain("", []testStage{stage}), nil, stage)
-			runRequests := func(costlyCount, cheapCount int) {
-				for range costlyCount {
-					c.enqueueOnStream(1, 10*time.Minute, 100<<10).hiddenCost = 400 * ms
-					c.requests[len(c.requests)-1].History.TotalTime = 10 * time.Minute
-				}
-				c.submitAll(cheapCount, 10*time.Minute)
-				c.drain()
-			}
-			for range 8 {
-				runRequests(test.earlierCount, 0)
-			}
-			c.offer(100, 10*time.Second, time.Second)
-			runRequests(test.sharedCount, 60)
-			runRequests(300, 0)
-			if failedCount := countFailed(c.requests); failedCount > 0 {
-				t.Errorf("%d requests failed", failedCount)
-			}
-		})
-	}
 }
 
 func TestAtMostOnceBatchesOfManyStreamsReachTheirFullSize(t *testing.T) {
