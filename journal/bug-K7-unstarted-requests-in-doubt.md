@@ -17,3 +17,6 @@ Found by the known-issues tester. `at_most_once` requests that never ran ended a
   worker in the logged intent, and a promise from that process never to start the nonce, which is a new record format and protocol.
 
 Reviewed again for a 429 to a call with one item, and for one with `Retry-After`. A service can send both after its effect, so a repeat could still be a second run. Nothing was changed.
+
+**Measured cost.** The independent dispatch audit expects every earlier request to end within 20 s of a lasting fault. With an `at_most_once` stage's dispatcher cut off, the last ones took 31.7 s,
+since the leader waits for the stage's `timeout` of 30 s before it gives `effect_unknown`. So its `persistent` scenarios report an outage, which they do not for 05b570c.
