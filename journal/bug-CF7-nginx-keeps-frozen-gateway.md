@@ -7,3 +7,5 @@
 **Why it is open.** No fix was attempted. A short read timeout brings back [C14](bug-C14-long-wait-blocks-nginx.md), and open-source nginx has no active health checks.
 
 **Test.** `clients/nginx_keeps_frozen_gateway.py`, an expected failure.
+
+The script passed once on a busy machine, probably because its calls ended before SIGSTOP took effect. It now waits for the stop, and is marked `race` because that cause is unconfirmed.

@@ -4,4 +4,4 @@
 - **Symptom:** After one document of 10 ms, 131 of a later burst of 150 ended as `effect_unknown`, as before that fix.
 - **Cause:** `updateSafeBatchSize` keeps its maximum.
 - **Fix:** None was tried. A limit that falls risks what SF3 showed: admission counts on batches that the scheduler does not send.
-- **Test:** The limit is undone, so this is HF9 itself, and has its expected failure.
+- **Test:** The limit is undone, so this is HF9 itself. `admission/small_document_lifts_batch_limit.py` is an expected failure.
