@@ -122,9 +122,13 @@ func TestLostMemberIsReplaced(t *testing.T) {
 	leader, followers := o.findLogNodes()
 	lost := followers[0]
 	require.NoError(t, fault.Wipe(lost))
-	reservation, err := net.Listen("tcp", clustertest.ReserveAddress(t))
-	require.NoError(t, err)
-	member := config.Member{Name: "log-new", Address: reservation.Addr().String()}
+	member := config.Member{Name: "log-new", Address: clustertest.ReserveAddress(t)}
+	// A process that a parallel test forks holds the probe socket of ReserveAddress until its exec.
+	var reservation net.Listener
+	o.retryUntilSuccess(func(context.Context) (err error) {
+		reservation, err = net.Listen("tcp", member.Address)
+		return err
+	})
 	o.expectOutput(1, `has a member "log-typo"`, "member", "replace", "log-typo", member.Name, member.Address)
 	o.expectOutput(1, "HOST:PORT", "member", "replace", lost.Name, member.Name, "no-port")
 	o.expectOutput(1, "already has a member", "member", "replace", lost.Name, leader.Name, member.Address)
