@@ -6,13 +6,13 @@ At 05b570c the documents disagreed in 24 places. This is what the code does, and
 | --- | --- | --- |
 | X1 | A crashing document fails alone, as `effect_unknown` at `idempotent`. At `at_most_once` nothing may run again, so the culprit cannot be isolated | text |
 | X2 | `max_attempts` counts failed attempts. A first loss does not count, or one crash would use an attempt | text |
-| X3 | A quoted key was read before a refusal | [fixed](bug-X3-quoted-key-is-read-before-a-refusal.md) |
+| X3 | A quoted key was read before a refusal | [fixed](bugs/X3-quoted-key-is-read-before-a-refusal.md) |
 | X4 | `unknown` also comes at once, wherever a resend or a read cannot be served | text |
 | X5 | A transfer refuses only if the successor grants no credit within 300 ms | text |
 | X6 | A marked resend of an upload gets `unknown`, never a refusal | text of the uploads page |
 | X7 | The byte budget refuses all streams at its limit, which no reservation can lift | text. The 18% of workloads are bug K12, and no limit |
 | X8 | `completed_late` is the leader's estimate, since it cannot see the network | text |
-| X9 | A replaced leader answered a read with `accepted` | [fixed](bug-X9-replaced-leader-reads-finished-request-as-accepted.md) |
+| X9 | A replaced leader answered a read with `accepted` | [fixed](bugs/X9-replaced-leader-reads-finished-request-as-accepted.md) |
 | X10 | An HTTP worker continues after a timeout | comment in `chain.proto` |
 | X11 | Refusals follow the quorum, and the alert each node | text of the runbook |
 | X12 | An effect stays for its stream's retention, and until all earlier effects have left | both held; the feed's page now says why |

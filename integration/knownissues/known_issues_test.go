@@ -36,7 +36,7 @@ func TestOpenBugsFailAsExpected(t *testing.T) {
 			t.Parallel()
 			options := slices.DeleteFunc(slices.Clone(fields[2:]), func(field string) bool { return field == "race" })
 			if !runScript(t, fields[1], options) && !slices.Contains(fields, "race") {
-				t.Errorf("%s passes: remove it from expected_failures.txt and from the README's known issues", fields[1])
+				t.Errorf("%s passes: remove it from expected_failures.txt and from docs/known-issues.md", fields[1])
 			}
 		})
 	}

@@ -1,13 +1,0 @@
-# CD6, TD4: after slow downloads, an item started at the end of the timeout
-
-- **Found by** the clients tester.
-- **Symptom:** Six downloads took 9 of 10 s, and the small `at_most_once` request that started then ended as `effect_unknown`.
-- **Cause:** The handler was called with whatever time the downloads had left.
-- **Fix:** In a batch of several items at such a stage, `stage.PerItem` starts none after half of the timeout, downloads included. A batch without a start is declined, and runs in smaller ones.
-- **First attempt:** The downloads got half of the timeout. That caused [TD3](bug-TD3-half-timeout-discards-downloads.md), and a tester showed that an item still started at 6.9 of 10 s (TD4).
-- **Rejected:** That limit for an item that runs alone, which would fail a document with a long download and a fast handler. Extending the timeout by the download
-  was [tried and reverted](bug-CC4-slow-download-in-doubt.md).
-- **Cost:** The downloads of the returned items are repeated.
-- **Open:** A lone item gets whatever its own download leaves (`storage/lone_item_starts_after_slow_download.py`). The other effect modes halve the time after the downloads, and retry such an item.
-  Declining a lone item and keeping its content was rejected untried: in a pool of three it can be declined three times before it returns, which uses attempts after its deadline.
-- **Tests:** `TestAtMostOnceBatchIsDeclinedIfItsDownloadsTakeHalfOfTheTimeout`, `TestDownloadsCountTowardTheFirstHalfOfTheTimeout`.

@@ -1,7 +1,0 @@
-# DF4: a feed reader stopped at a growing gap
-
-- **Found by** the tester of the fix of [OD4](bug-OD4-feed-ignores-lowered-retention.md).
-- **Symptom:** The documented `ReadRange` loop ended with `OUT_OF_RANGE`.
-- **Cause:** The reader skipped a gap of expired outcomes only from its start, and the gap kept growing.
-- **Fix:** That change is undone.
-- **Test:** None, since such gaps no longer exist. The tester's script passes.
