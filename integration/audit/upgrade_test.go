@@ -17,7 +17,7 @@ import (
 	"example.com/vireo/internal/protocol/transport"
 )
 
-var previousBinary = flag.String("previous-binary", "", "absolute path of the vireo to upgrade from (default: the last release of each disk format)")
+var previousBinary = flag.String("previous-binary", "", "absolute path of the vireo to upgrade from (default: each of the last three releases)")
 
 func TestPromisesHoldDuringAnUpgrade(t *testing.T) {
 	if *previousBinary != "" {

@@ -243,20 +243,15 @@ func TestKilledClusterOfThePreviousReleaseOpensWhole(t *testing.T) {
 	})
 }
 
-func TestStoppedClusterOfTheCurrentDiskFormatOpensWhole(t *testing.T) {
-	t.Parallel()
-	r := runPreviousRelease(t, clustertest.ReleaseOfDiskFormat2, 2)
-	r.stop("log-0-1") // it persists its ledger, while the others replay their logs
-	r.checkUpgrade(t, r.layout)
-}
-
 func TestStoppedClusterOfThePreviousReleaseOpensWholeAndCannotBeDowngraded(t *testing.T) {
-	t.Parallel()
-	r := runPreviousRelease(t, clustertest.ReleaseOfDiskFormat1, 1)
-	r.stop("log-0-1") // it persists its ledger, while the others replay their logs
-	r.checkUpgrade(t, r.layout).stop("log-0-1")
-	expectFailure(t, "format version 2", r.binary, "log", "--name", "log-0-1",
-		"--cluster-dir", r.layout.GetRoleDirectory(pki.RoleLog), "--data-dir", r.layout.GetDataDirectory("log-0-1"))
+	clustertest.RunForEachRelease(t, func(t *testing.T, release string) {
+		t.Parallel()
+		r := runPreviousRelease(t, release, 2)
+		r.stop("log-0-1") // it persists its ledger, while the others replay their logs
+		r.checkUpgrade(t, r.layout).stop("log-0-1")
+		expectFailure(t, "version 3", r.binary, "log", "--name", "log-0-1",
+			"--cluster-dir", r.layout.GetRoleDirectory(pki.RoleLog), "--data-dir", r.layout.GetDataDirectory("log-0-1"))
+	})
 }
 
 func TestBackupOfThePreviousReleaseIsRestoredWhole(t *testing.T) {

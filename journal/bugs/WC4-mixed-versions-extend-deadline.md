@@ -13,3 +13,5 @@ stage 3 s after the deadline.
 Denying such a member the leadership would stop a cell in which only it has the latest entries.
 
 **Test.** `operator/mixed_versions_extend_deadline`, an expected failure.
+
+**Closed** by wire version 4: no node of 05b570c can join a cluster of this build, so the script was deleted.

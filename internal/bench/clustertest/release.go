@@ -10,16 +10,19 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-// The last release of each disk format.
+// The releases that the upgrade tests start from.
 const (
-	ReleaseOfDiskFormat1 = "4fdd9d6"
-	ReleaseOfDiskFormat2 = "05b570c"
+	// ReleaseWithoutObjects has disk format 1, and no objects, added cells or stage changes.
+	ReleaseWithoutObjects = "4fdd9d6"
+	// FirstReleaseWithObjects and LastRelease have disk format 2.
+	FirstReleaseWithObjects = "05b570c"
+	LastRelease             = "6f4d295"
 )
 
-// RunForEachRelease runs test for the last release of each disk format.
+// RunForEachRelease runs test for each of those releases.
 func RunForEachRelease(t *testing.T, test func(t *testing.T, release string)) {
 	t.Parallel()
-	for _, release := range []string{ReleaseOfDiskFormat1, ReleaseOfDiskFormat2} {
+	for _, release := range []string{ReleaseWithoutObjects, FirstReleaseWithObjects, LastRelease} {
 		t.Run(release, func(t *testing.T) { test(t, release) })
 	}
 }

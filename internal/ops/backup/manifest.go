@@ -17,13 +17,11 @@ import (
 
 	"example.com/vireo/internal/node/cell"
 	"example.com/vireo/internal/ops/provision"
+	"example.com/vireo/internal/storage/diskformat"
 	"example.com/vireo/internal/storage/ledger"
 )
 
-const (
-	manifestFileName = provision.ManifestFileName
-	formatVersion    = 1
-)
+const manifestFileName = provision.ManifestFileName
 
 // Manifest describes a backup.
 type Manifest struct {
@@ -124,8 +122,8 @@ func (m Manifest) countLostObjects() (lostCount int) {
 }
 
 func (m Manifest) validate() error {
-	if m.Version != formatVersion {
-		return fmt.Errorf("version is %d, and this build supports %d", m.Version, formatVersion)
+	if err := diskformat.Check("the backup", m.Version); err != nil {
+		return err
 	}
 	if m.ClusterID == "" || len(m.Cells) == 0 {
 		return errors.New("cluster_id and cells are required")

@@ -10,6 +10,7 @@ import (
 
 	pb "example.com/vireo/api/vireov1"
 	"example.com/vireo/internal/protocol/wire"
+	"example.com/vireo/internal/storage/diskformat"
 	"example.com/vireo/internal/storage/ledger"
 	"example.com/vireo/internal/storage/raftlog"
 )
@@ -25,7 +26,7 @@ func TestAddedCellsAreCountedIfTheManifestOmitsThem(t *testing.T) {
 	addCellAndOpen := func(cell int) (*Backup, error) {
 		_, err := store.Snapshot(getCellDirectory(directory, cell))
 		require.NoError(t, err)
-		content, err := json.Marshal(Manifest{Version: formatVersion, ClusterID: "cluster", Cells: make([]CellCopy, cell+1)})
+		content, err := json.Marshal(Manifest{Version: diskformat.Version, ClusterID: "cluster", Cells: make([]CellCopy, cell+1)})
 		require.NoError(t, err)
 		require.NoError(t, os.WriteFile(filepath.Join(directory, manifestFileName), content, 0o600))
 		return Open(directory)

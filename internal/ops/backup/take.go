@@ -16,6 +16,7 @@ import (
 	"example.com/vireo/internal/node/cell"
 	"example.com/vireo/internal/ops/control"
 	"example.com/vireo/internal/ops/provision"
+	"example.com/vireo/internal/storage/diskformat"
 	"example.com/vireo/internal/storage/ledger"
 	"example.com/vireo/internal/storage/raftlog/logpb"
 	"example.com/vireo/internal/storage/raftlog/snapshot"
@@ -47,7 +48,7 @@ var errCellAdded = errors.New("a cell was added during the backup")
 func Take(ctx context.Context, client pb.BackupsClient, options TakeOptions) error {
 	lostCount := 0
 	err := provision.CreateDirectory(options.Directory, func(staging string) error {
-		manifest := Manifest{Version: formatVersion, Cells: make([]CellCopy, options.CellCount)}
+		manifest := Manifest{Version: diskformat.Version, Cells: make([]CellCopy, options.CellCount)}
 		lastCell := options.CellCount - 1
 		for cell := lastCell; cell >= 0; cell-- {
 			copied, header, err := copyCellWithObjects(ctx, client, options, staging, cell)

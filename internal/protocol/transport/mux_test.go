@@ -83,7 +83,7 @@ func TestMuxRefusesWrongOrMissingCredentials(t *testing.T) {
 		"another cluster":              {[]tls.Certificate{foreign.Certificate}, protocols, false},
 		"gateway's server certificate": {[]tls.Certificate{mustSucceed(tls.X509KeyPair(serverPEM, serverPEM))}, protocols, false},
 		"no channel":                   {[]tls.Certificate{worker.Certificate}, nil, false},
-		"another wire version":         {[]tls.Certificate{worker.Certificate}, []string{"vireo/2/worker"}, false},
+		"another wire version":         {[]tls.Certificate{worker.Certificate}, []string{"vireo/3/worker"}, false},
 	}
 	for name, test := range cases {
 		t.Run(name, func(t *testing.T) {
@@ -126,9 +126,9 @@ func TestDialNamesWhatIsWrongWithThePeer(t *testing.T) {
 		credentials        *pki.Credentials
 		protocol, expected string
 	}{
-		"other wire version": {mustSucceed(authority.Issue(pki.RoleLog)), "vireo/2/worker", "does not support wire version 3"},
-		"not a log node":     {dialer.Credentials, "vireo/3/worker", "may not serve"},
-		"another cluster":    {mustSucceed(mustSucceed(pki.NewAuthority()).Issue(pki.RoleLog)), "vireo/3/worker", "unknown authority"},
+		"other wire version": {mustSucceed(authority.Issue(pki.RoleLog)), "vireo/3/worker", "does not support wire version 4"},
+		"not a log node":     {dialer.Credentials, "vireo/4/worker", "may not serve"},
+		"another cluster":    {mustSucceed(mustSucceed(pki.NewAuthority()).Issue(pki.RoleLog)), "vireo/4/worker", "unknown authority"},
 	}
 	for name, test := range cases {
 		address := serveHandshake(t, &tls.Config{Certificates: []tls.Certificate{test.credentials.Certificate}, NextProtos: []string{test.protocol}})

@@ -14,6 +14,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"example.com/vireo/internal/protocol/wire"
+	"example.com/vireo/internal/storage/diskformat"
 	"example.com/vireo/internal/sys/pacedfs"
 )
 
@@ -21,13 +22,11 @@ import (
 //
 //	"VIREOLDG" | format version (4) | CRC-32C of the rest (4) | wire.LedgerState
 //
-// The format version also covers the keys and values of the store. Version 2 has the layout
-// of version 1. It only keeps out the builds that do not check the chain's feature level.
+// The format version also covers the keys and values of the store. All versions have this layout.
 const (
 	stateFileName  = "STATE"
 	newFileSuffix  = ".new"
 	stateFileMagic = "VIREOLDG"
-	formatVersion  = 2
 
 	versionOffset   = len(stateFileMagic)
 	checksumOffset  = versionOffset + 4
@@ -44,7 +43,7 @@ func encodeState(state *wire.LedgerState) ([]byte, error) {
 		return nil, err
 	}
 	copy(content, stateFileMagic)
-	binary.BigEndian.PutUint32(content[versionOffset:], formatVersion)
+	binary.BigEndian.PutUint32(content[versionOffset:], diskformat.Version)
 	binary.BigEndian.PutUint32(content[checksumOffset:], computeChecksum(content[stateHeaderSize:]))
 	return content, nil
 }
@@ -53,8 +52,8 @@ func decodeState(content []byte) (*wire.LedgerState, error) {
 	if len(content) < stateHeaderSize || !bytes.HasPrefix(content, []byte(stateFileMagic)) {
 		return nil, errors.New("the state file is corrupt: its header is invalid")
 	}
-	if version := binary.BigEndian.Uint32(content[versionOffset:]); version < 1 || version > formatVersion {
-		return nil, fmt.Errorf("the store has format version %d and this build supports versions 1 to %d", version, formatVersion)
+	if err := diskformat.Check("the store", int(binary.BigEndian.Uint32(content[versionOffset:]))); err != nil {
+		return nil, err
 	}
 	body := content[stateHeaderSize:]
 	if binary.BigEndian.Uint32(content[checksumOffset:]) != computeChecksum(body) {

@@ -6,11 +6,9 @@ import (
 	"fmt"
 	"hash/crc32"
 
+	"example.com/vireo/internal/storage/diskformat"
 	"example.com/vireo/internal/storage/raftlog/logpb"
 )
-
-// FormatVersion changes whenever an older release could misread the files.
-const FormatVersion = 1
 
 const (
 	frameMagic  = "VLOG"
@@ -38,7 +36,7 @@ func encodeFrame(buffer []byte, frame *logpb.Frame, salt uint64) ([]byte, error)
 	}
 	clear(buffer[headerBytes+payloadBytes:])
 	copy(buffer, frameMagic)
-	binary.LittleEndian.PutUint32(buffer[4:], FormatVersion)
+	binary.LittleEndian.PutUint32(buffer[4:], diskformat.Version)
 	binary.LittleEndian.PutUint64(buffer[8:], salt)
 	binary.LittleEndian.PutUint32(buffer[16:], uint32(payloadBytes))
 	binary.LittleEndian.PutUint32(buffer[20:], crc32.Checksum(payload, castagnoliTable))
@@ -58,8 +56,8 @@ func (r *segmentReader) readSalt() error {
 	if err != nil {
 		return err
 	}
-	if version := binary.LittleEndian.Uint32(buffer[4:]); version != FormatVersion {
-		return fmt.Errorf("%w: the log has version %d, and this release reads version %d", ErrUnknownFormat, version, FormatVersion)
+	if err := diskformat.Check("the log", int(binary.LittleEndian.Uint32(buffer[4:]))); err != nil {
+		return err
 	}
 	r.salt = binary.LittleEndian.Uint64(buffer[8:])
 	return nil

@@ -5,6 +5,7 @@
 //
 //	"VLOG" | version u32 | salt u64 | payload bytes u32 | payload CRC u32 | header CRC u32
 //
+// A process never appends to a segment of another one, so all frames of a segment have one version.
 // The salt is random for each segment, so neither the old content of a recycled
 // file nor a user's payload can pass for a frame.
 //
@@ -38,9 +39,8 @@ import (
 
 // The errors that callers distinguish.
 var (
-	ErrCorrupt       = errors.New("the log is corrupt")
-	ErrUnknownFormat = errors.New("unknown disk format")
-	ErrCompacted     = errors.New("the entry has been compacted")
+	ErrCorrupt   = errors.New("the log is corrupt")
+	ErrCompacted = errors.New("the entry has been compacted")
 )
 
 const (

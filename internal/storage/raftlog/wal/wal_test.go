@@ -14,6 +14,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
 
+	"example.com/vireo/internal/storage/diskformat"
 	"example.com/vireo/internal/storage/raftlog/logpb"
 )
 
@@ -201,10 +202,10 @@ func TestReadDetectsDamageAfterOpen(t *testing.T) {
 func TestUnknownFormatVersionIsRefused(t *testing.T) {
 	disk := writeLog(t, 1)
 	header := getFileData(t, disk, 1)
-	binary.LittleEndian.PutUint32(header[4:], FormatVersion+1)
+	binary.LittleEndian.PutUint32(header[4:], diskformat.Version+1)
 	binary.LittleEndian.PutUint32(header[24:], crc32.Checksum(header[:24], castagnoliTable))
-	if _, err := readLastIndex(disk); !errors.Is(err, ErrUnknownFormat) {
-		t.Fatalf("Open returned %v, expected ErrUnknownFormat", err)
+	if _, err := readLastIndex(disk); !errors.Is(err, diskformat.ErrUnknown) {
+		t.Fatalf("Open returned %v, expected diskformat.ErrUnknown", err)
 	}
 }
 

@@ -8,7 +8,7 @@ The table's rows are deleted before the upgrade, as after a trigger has applied 
 from deployment import *
 from sink_database import start_database, query_database, handle_batch, complete_requests, list_missing_keys, streams
 
-OLD_VIREO = subprocess.check_output(["scripts/build-previous-release"], text=True).strip()
+OLD_VIREO = subprocess.check_output(["scripts/build-previous-release", "05b570c"], text=True).strip()
 with Deployment([{"name": "index", "effect": "transactional"}], streams, binary=OLD_VIREO) as cluster:
     database_url, handler_url = start_database(cluster), cluster.serve_batches(handle_batch)
 
