@@ -84,7 +84,7 @@ const (
 	Status_STATUS_ACCEPTED Status = 1
 	// Reply.outcome holds the final outcome.
 	Status_STATUS_FINISHED Status = 2
-	// This attempt added nothing and will never run.
+	// This attempt added nothing and will never run. The key was not looked up, so an earlier attempt may be accepted.
 	Status_STATUS_REFUSED Status = 3
 	// The request may or may not be accepted; resend the same key.
 	Status_STATUS_UNKNOWN Status = 4
@@ -474,7 +474,13 @@ type Call struct {
 	// Only the outcome proves that the cancellation is durable.
 	Cancel bool `protobuf:"varint,9,opt,name=cancel,proto3" json:"cancel,omitempty"`
 	// With cancel: if the key names a request with another ID, that one is only read.
-	RequestId     *RequestID `protobuf:"bytes,10,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	RequestId *RequestID `protobuf:"bytes,10,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	// The Unix time of the key's first attempt, equal in every attempt. An absent key is accepted only from a quarter of the
+	// stream's retention before it until half of the retention after it. Below a retention of 24 h, a submission needs this
+	// field or CallBatch.sent_at. It does not affect the deadline.
+	FirstSentUnixUs int64 `protobuf:"fixed64,11,opt,name=first_sent_unix_us,json=firstSentUnixUs,proto3" json:"first_sent_unix_us,omitempty"`
+	// Reply.late is set unless the reply is sent this long before the deadline. The gateway's --late-margin is the minimum.
+	MarginUs      int64 `protobuf:"varint,12,opt,name=margin_us,json=marginUs,proto3" json:"margin_us,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -577,6 +583,20 @@ func (x *Call) GetRequestId() *RequestID {
 		return x.RequestId
 	}
 	return nil
+}
+
+func (x *Call) GetFirstSentUnixUs() int64 {
+	if x != nil {
+		return x.FirstSentUnixUs
+	}
+	return 0
+}
+
+func (x *Call) GetMarginUs() int64 {
+	if x != nil {
+		return x.MarginUs
+	}
+	return 0
 }
 
 type ReplyBatch struct {
@@ -747,8 +767,8 @@ type Reply struct {
 	// The name of the request, set with request_id. A caller checks it against its call.
 	Stream string `protobuf:"bytes,9,opt,name=stream,proto3" json:"stream,omitempty"`
 	Key    string `protobuf:"bytes,10,opt,name=key,proto3" json:"key,omitempty"`
-	// With STATUS_FINISHED: the gateway has no proof that it sent this reply inside the deadline. It
-	// cannot see the network or the caller, so also compare deadline_us with your own clock.
+	// With STATUS_FINISHED, judged at sending: the gateway has no proof that it sent this reply Call.margin_us before
+	// the deadline. It cannot see the network or the caller, so also compare deadline_us with your own clock.
 	// It is always set with a result_object, whose download comes later.
 	Late bool `protobuf:"varint,11,opt,name=late,proto3" json:"late,omitempty"`
 	// With STATUS_FINISHED: the deadline had passed by the leader's clock, whatever the call's elapsed_us.
@@ -986,10 +1006,11 @@ func (x *Error) GetMessage() string {
 
 // Outcome is immutable. The request succeeded if error is absent.
 type Outcome struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Result        []byte                 `protobuf:"bytes,1,opt,name=result,proto3" json:"result,omitempty"`
-	Error         *Error                 `protobuf:"bytes,2,opt,name=error,proto3" json:"error,omitempty"`
-	CompletedLate bool                   `protobuf:"varint,3,opt,name=completed_late,json=completedLate,proto3" json:"completed_late,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Result []byte                 `protobuf:"bytes,1,opt,name=result,proto3" json:"result,omitempty"`
+	Error  *Error                 `protobuf:"bytes,2,opt,name=error,proto3" json:"error,omitempty"`
+	// The leader received the result after the deadline, or cannot exclude that.
+	CompletedLate bool `protobuf:"varint,3,opt,name=completed_late,json=completedLate,proto3" json:"completed_late,omitempty"`
 	// Entry i is that of the stage with ID i, up to the highest one reached. Every field is 0 for a
 	// stage that the request did not enter.
 	Stages []*StageTiming `protobuf:"bytes,4,rep,name=stages,proto3" json:"stages,omitempty"`
@@ -1181,7 +1202,7 @@ const file_api_vireov1_requests_proto_rawDesc = "" +
 	"\vearliest_us\x18\x01 \x01(\x03R\n" +
 	"earliestUs\x12\x1b\n" +
 	"\tlatest_us\x18\x02 \x01(\x03R\blatestUs\x12\x19\n" +
-	"\bclock_id\x18\x03 \x01(\x06R\aclockId\"\xc4\x02\n" +
+	"\bclock_id\x18\x03 \x01(\x06R\aclockId\"\x8e\x03\n" +
 	"\x04Call\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x12+\n" +
 	"\arequest\x18\x02 \x01(\v2\x11.vireo.v1.RequestR\arequest\x12\x10\n" +
@@ -1197,7 +1218,9 @@ const file_api_vireov1_requests_proto_rawDesc = "" +
 	"\x06cancel\x18\t \x01(\bR\x06cancel\x122\n" +
 	"\n" +
 	"request_id\x18\n" +
-	" \x01(\v2\x13.vireo.v1.RequestIDR\trequestId\"\x8b\x02\n" +
+	" \x01(\v2\x13.vireo.v1.RequestIDR\trequestId\x12+\n" +
+	"\x12first_sent_unix_us\x18\v \x01(\x10R\x0ffirstSentUnixUs\x12\x1b\n" +
+	"\tmargin_us\x18\f \x01(\x03R\bmarginUs\"\x8b\x02\n" +
 	"\n" +
 	"ReplyBatch\x12)\n" +
 	"\areplies\x18\x01 \x03(\v2\x0f.vireo.v1.ReplyR\areplies\x12\x12\n" +

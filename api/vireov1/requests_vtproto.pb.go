@@ -326,6 +326,17 @@ func (m *Call) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.MarginUs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MarginUs))
+		i--
+		dAtA[i] = 0x60
+	}
+	if m.FirstSentUnixUs != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.FirstSentUnixUs))
+		i--
+		dAtA[i] = 0x59
+	}
 	if m.RequestId != nil {
 		size, err := m.RequestId.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -1090,6 +1101,12 @@ func (m *Call) SizeVT() (n int) {
 	if m.RequestId != nil {
 		l = m.RequestId.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.FirstSentUnixUs != 0 {
+		n += 9
+	}
+	if m.MarginUs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.MarginUs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2349,6 +2366,35 @@ func (m *Call) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 11:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FirstSentUnixUs", wireType)
+			}
+			m.FirstSentUnixUs = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.FirstSentUnixUs = int64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 12:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MarginUs", wireType)
+			}
+			m.MarginUs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MarginUs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -334,8 +334,10 @@ type Submission struct {
 	WaitForOutcome bool                   `protobuf:"varint,4,opt,name=wait_for_outcome,json=waitForOutcome,proto3" json:"wait_for_outcome,omitempty"`
 	// The whole deadline.
 	DeadlineUs int64 `protobuf:"varint,5,opt,name=deadline_us,json=deadlineUs,proto3" json:"deadline_us,omitempty"`
-	// The part of the deadline left when the gateway sent this; may be negative.
+	// The part of the deadline left when the gateway sent this, counted from the latest possible start; may be negative.
 	RemainingUs int64 `protobuf:"zigzag64,6,opt,name=remaining_us,json=remainingUs,proto3" json:"remaining_us,omitempty"`
+	// How much earlier the deadline can have started. Late flags count from there, and fail_late does not.
+	StartErrorUs int64 `protobuf:"varint,10,opt,name=start_error_us,json=startErrorUs,proto3" json:"start_error_us,omitempty"`
 	// The estimated time on the network from here to the leader and back to the
 	// client. The scheduler aims to finish that much earlier.
 	TransitUs int64 `protobuf:"varint,7,opt,name=transit_us,json=transitUs,proto3" json:"transit_us,omitempty"`
@@ -424,6 +426,13 @@ func (x *Submission) GetDeadlineUs() int64 {
 func (x *Submission) GetRemainingUs() int64 {
 	if x != nil {
 		return x.RemainingUs
+	}
+	return 0
+}
+
+func (x *Submission) GetStartErrorUs() int64 {
+	if x != nil {
+		return x.StartErrorUs
 	}
 	return 0
 }
@@ -739,7 +748,7 @@ const file_internal_protocol_wire_gateway_proto_rawDesc = "" +
 	"\x04cell\x18\x02 \x01(\rR\x04cell\x12\x1d\n" +
 	"\n" +
 	"cell_count\x18\x03 \x01(\rR\tcellCount\x12(\n" +
-	"\x10added_cell_count\x18\x04 \x01(\rR\x0eaddedCellCount\"\x85\x04\n" +
+	"\x10added_cell_count\x18\x04 \x01(\rR\x0eaddedCellCount\"\xab\x04\n" +
 	"\n" +
 	"Submission\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x12+\n" +
@@ -748,7 +757,9 @@ const file_internal_protocol_wire_gateway_proto_rawDesc = "" +
 	"\x10wait_for_outcome\x18\x04 \x01(\bR\x0ewaitForOutcome\x12\x1f\n" +
 	"\vdeadline_us\x18\x05 \x01(\x03R\n" +
 	"deadlineUs\x12!\n" +
-	"\fremaining_us\x18\x06 \x01(\x12R\vremainingUs\x12\x1d\n" +
+	"\fremaining_us\x18\x06 \x01(\x12R\vremainingUs\x12$\n" +
+	"\x0estart_error_us\x18\n" +
+	" \x01(\x03R\fstartErrorUs\x12\x1d\n" +
 	"\n" +
 	"transit_us\x18\a \x01(\x03R\ttransitUs\x12'\n" +
 	"\x10min_due_clock_us\x18\x0e \x01(\x12R\rminDueClockUs\x12@\n" +

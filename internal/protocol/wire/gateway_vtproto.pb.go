@@ -321,6 +321,11 @@ func (m *Submission) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x60
 	}
+	if m.StartErrorUs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.StartErrorUs))
+		i--
+		dAtA[i] = 0x50
+	}
 	if m.RequestId != nil {
 		if vtmsg, ok := interface{}(m.RequestId).(interface {
 			MarshalToSizedBufferVT([]byte) (int, error)
@@ -803,6 +808,9 @@ func (m *Submission) SizeVT() (n int) {
 			l = proto.Size(m.RequestId)
 		}
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.StartErrorUs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.StartErrorUs))
 	}
 	if m.AdmissionKind != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.AdmissionKind))
@@ -1776,6 +1784,25 @@ func (m *Submission) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			iNdEx = postIndex
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StartErrorUs", wireType)
+			}
+			m.StartErrorUs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.StartErrorUs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 12:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field AdmissionKind", wireType)

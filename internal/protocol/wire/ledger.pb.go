@@ -425,8 +425,10 @@ type Accept struct {
 	Id         *vireov1.RequestID     `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
 	Request    *vireov1.Request       `protobuf:"bytes,2,opt,name=request,proto3" json:"request,omitempty"`
 	DeadlineUs int64                  `protobuf:"varint,3,opt,name=deadline_us,json=deadlineUs,proto3" json:"deadline_us,omitempty"`
-	// The log clock at which the deadline passes.
+	// The latest log clock at which the deadline can pass. fail_late uses it.
 	DueClockUs int64 `protobuf:"zigzag64,4,opt,name=due_clock_us,json=dueClockUs,proto3" json:"due_clock_us,omitempty"`
+	// How much earlier it can pass. completed_late uses that time.
+	StartErrorUs int64 `protobuf:"varint,12,opt,name=start_error_us,json=startErrorUs,proto3" json:"start_error_us,omitempty"`
 	// Submission.min_due_clock_us.
 	MinDueClockUs int64 `protobuf:"zigzag64,14,opt,name=min_due_clock_us,json=minDueClockUs,proto3" json:"min_due_clock_us,omitempty"`
 	// The IDs of the stages that the request passes. A step is an index into it. In disk
@@ -494,6 +496,13 @@ func (x *Accept) GetDeadlineUs() int64 {
 func (x *Accept) GetDueClockUs() int64 {
 	if x != nil {
 		return x.DueClockUs
+	}
+	return 0
+}
+
+func (x *Accept) GetStartErrorUs() int64 {
+	if x != nil {
+		return x.StartErrorUs
 	}
 	return 0
 }
@@ -1091,14 +1100,15 @@ const file_internal_protocol_wire_ledger_proto_rawDesc = "" +
 	"\rHistoryRecord\x12\x1f\n" +
 	"\vunix_second\x18\x01 \x01(\x03R\n" +
 	"unixSecond\x12\x12\n" +
-	"\x04data\x18\x02 \x01(\fR\x04data\"\xbe\x02\n" +
+	"\x04data\x18\x02 \x01(\fR\x04data\"\xe4\x02\n" +
 	"\x06Accept\x12#\n" +
 	"\x02id\x18\x01 \x01(\v2\x13.vireo.v1.RequestIDR\x02id\x12+\n" +
 	"\arequest\x18\x02 \x01(\v2\x11.vireo.v1.RequestR\arequest\x12\x1f\n" +
 	"\vdeadline_us\x18\x03 \x01(\x03R\n" +
 	"deadlineUs\x12 \n" +
 	"\fdue_clock_us\x18\x04 \x01(\x12R\n" +
-	"dueClockUs\x12'\n" +
+	"dueClockUs\x12$\n" +
+	"\x0estart_error_us\x18\f \x01(\x03R\fstartErrorUs\x12'\n" +
 	"\x10min_due_clock_us\x18\x0e \x01(\x12R\rminDueClockUs\x12\x14\n" +
 	"\x05route\x18\x05 \x03(\rR\x05route\x12\x1e\n" +
 	"\n" +

@@ -405,6 +405,11 @@ func (m *Accept) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x68
 	}
+	if m.StartErrorUs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.StartErrorUs))
+		i--
+		dAtA[i] = 0x60
+	}
 	if len(m.Route) > 0 {
 		var pksize2 int
 		for _, num := range m.Route {
@@ -1283,6 +1288,9 @@ func (m *Accept) SizeVT() (n int) {
 			l += protohelpers.SizeOfVarint(uint64(e))
 		}
 		n += 1 + protohelpers.SizeOfVarint(uint64(l)) + l
+	}
+	if m.StartErrorUs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.StartErrorUs))
 	}
 	if m.AdmissionKind != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.AdmissionKind))
@@ -2589,6 +2597,25 @@ func (m *Accept) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field Route", wireType)
+			}
+		case 12:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StartErrorUs", wireType)
+			}
+			m.StartErrorUs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.StartErrorUs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
 			}
 		case 13:
 			if wireType != 0 {
