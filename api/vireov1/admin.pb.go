@@ -24,6 +24,147 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+type NodeStatus_State int32
+
+const (
+	NodeStatus_STATE_UNSPECIFIED NodeStatus_State = 0
+	NodeStatus_STATE_PRESENT     NodeStatus_State = 1
+	// It has stopped answering without a drain.
+	NodeStatus_STATE_MISSING NodeStatus_State = 2
+	NodeStatus_STATE_DRAINED NodeStatus_State = 3
+)
+
+// Enum value maps for NodeStatus_State.
+var (
+	NodeStatus_State_name = map[int32]string{
+		0: "STATE_UNSPECIFIED",
+		1: "STATE_PRESENT",
+		2: "STATE_MISSING",
+		3: "STATE_DRAINED",
+	}
+	NodeStatus_State_value = map[string]int32{
+		"STATE_UNSPECIFIED": 0,
+		"STATE_PRESENT":     1,
+		"STATE_MISSING":     2,
+		"STATE_DRAINED":     3,
+	}
+)
+
+func (x NodeStatus_State) Enum() *NodeStatus_State {
+	p := new(NodeStatus_State)
+	*p = x
+	return p
+}
+
+func (x NodeStatus_State) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (NodeStatus_State) Descriptor() protoreflect.EnumDescriptor {
+	return file_api_vireov1_admin_proto_enumTypes[0].Descriptor()
+}
+
+func (NodeStatus_State) Type() protoreflect.EnumType {
+	return &file_api_vireov1_admin_proto_enumTypes[0]
+}
+
+func (x NodeStatus_State) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use NodeStatus_State.Descriptor instead.
+func (NodeStatus_State) EnumDescriptor() ([]byte, []int) {
+	return file_api_vireov1_admin_proto_rawDescGZIP(), []int{7, 0}
+}
+
+type ForgetNodeRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Cell          uint32                 `protobuf:"varint,1,opt,name=cell,proto3" json:"cell,omitempty"`
+	Name          string                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ForgetNodeRequest) Reset() {
+	*x = ForgetNodeRequest{}
+	mi := &file_api_vireov1_admin_proto_msgTypes[0]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ForgetNodeRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ForgetNodeRequest) ProtoMessage() {}
+
+func (x *ForgetNodeRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_api_vireov1_admin_proto_msgTypes[0]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ForgetNodeRequest.ProtoReflect.Descriptor instead.
+func (*ForgetNodeRequest) Descriptor() ([]byte, []int) {
+	return file_api_vireov1_admin_proto_rawDescGZIP(), []int{0}
+}
+
+func (x *ForgetNodeRequest) GetCell() uint32 {
+	if x != nil {
+		return x.Cell
+	}
+	return 0
+}
+
+func (x *ForgetNodeRequest) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+type ForgetNodeResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ForgetNodeResponse) Reset() {
+	*x = ForgetNodeResponse{}
+	mi := &file_api_vireov1_admin_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ForgetNodeResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ForgetNodeResponse) ProtoMessage() {}
+
+func (x *ForgetNodeResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_api_vireov1_admin_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ForgetNodeResponse.ProtoReflect.Descriptor instead.
+func (*ForgetNodeResponse) Descriptor() ([]byte, []int) {
+	return file_api_vireov1_admin_proto_rawDescGZIP(), []int{1}
+}
+
 type GetStatusRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Cell          uint32                 `protobuf:"varint,1,opt,name=cell,proto3" json:"cell,omitempty"`
@@ -33,7 +174,7 @@ type GetStatusRequest struct {
 
 func (x *GetStatusRequest) Reset() {
 	*x = GetStatusRequest{}
-	mi := &file_api_vireov1_admin_proto_msgTypes[0]
+	mi := &file_api_vireov1_admin_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -45,7 +186,7 @@ func (x *GetStatusRequest) String() string {
 func (*GetStatusRequest) ProtoMessage() {}
 
 func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_vireov1_admin_proto_msgTypes[0]
+	mi := &file_api_vireov1_admin_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -58,7 +199,7 @@ func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetStatusRequest) Descriptor() ([]byte, []int) {
-	return file_api_vireov1_admin_proto_rawDescGZIP(), []int{0}
+	return file_api_vireov1_admin_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *GetStatusRequest) GetCell() uint32 {
@@ -77,7 +218,7 @@ type GetChainRequest struct {
 
 func (x *GetChainRequest) Reset() {
 	*x = GetChainRequest{}
-	mi := &file_api_vireov1_admin_proto_msgTypes[1]
+	mi := &file_api_vireov1_admin_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -89,7 +230,7 @@ func (x *GetChainRequest) String() string {
 func (*GetChainRequest) ProtoMessage() {}
 
 func (x *GetChainRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_vireov1_admin_proto_msgTypes[1]
+	mi := &file_api_vireov1_admin_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -102,7 +243,7 @@ func (x *GetChainRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetChainRequest.ProtoReflect.Descriptor instead.
 func (*GetChainRequest) Descriptor() ([]byte, []int) {
-	return file_api_vireov1_admin_proto_rawDescGZIP(), []int{1}
+	return file_api_vireov1_admin_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *GetChainRequest) GetCell() uint32 {
@@ -126,7 +267,7 @@ type ApplyChainRequest struct {
 
 func (x *ApplyChainRequest) Reset() {
 	*x = ApplyChainRequest{}
-	mi := &file_api_vireov1_admin_proto_msgTypes[2]
+	mi := &file_api_vireov1_admin_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -138,7 +279,7 @@ func (x *ApplyChainRequest) String() string {
 func (*ApplyChainRequest) ProtoMessage() {}
 
 func (x *ApplyChainRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_vireov1_admin_proto_msgTypes[2]
+	mi := &file_api_vireov1_admin_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -151,7 +292,7 @@ func (x *ApplyChainRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ApplyChainRequest.ProtoReflect.Descriptor instead.
 func (*ApplyChainRequest) Descriptor() ([]byte, []int) {
-	return file_api_vireov1_admin_proto_rawDescGZIP(), []int{2}
+	return file_api_vireov1_admin_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *ApplyChainRequest) GetCell() uint32 {
@@ -212,13 +353,15 @@ type CellStatus struct {
 	RoundTrips []*DelayQuantiles `protobuf:"bytes,51,rep,name=round_trips,json=roundTrips,proto3" json:"round_trips,omitempty"`
 	// The cell may hold requests in slots that an added cell has taken, so calls for those slots visit it first.
 	HoldsMovedKeys bool `protobuf:"varint,60,opt,name=holds_moved_keys,json=holdsMovedKeys,proto3" json:"holds_moved_keys,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The cell's NodeList, without the nodes that have drained.
+	Nodes         []*NodeStatus `protobuf:"bytes,80,rep,name=nodes,proto3" json:"nodes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *CellStatus) Reset() {
 	*x = CellStatus{}
-	mi := &file_api_vireov1_admin_proto_msgTypes[3]
+	mi := &file_api_vireov1_admin_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -230,7 +373,7 @@ func (x *CellStatus) String() string {
 func (*CellStatus) ProtoMessage() {}
 
 func (x *CellStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_vireov1_admin_proto_msgTypes[3]
+	mi := &file_api_vireov1_admin_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -243,7 +386,7 @@ func (x *CellStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CellStatus.ProtoReflect.Descriptor instead.
 func (*CellStatus) Descriptor() ([]byte, []int) {
-	return file_api_vireov1_admin_proto_rawDescGZIP(), []int{3}
+	return file_api_vireov1_admin_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *CellStatus) GetCell() uint32 {
@@ -386,6 +529,139 @@ func (x *CellStatus) GetHoldsMovedKeys() bool {
 	return false
 }
 
+func (x *CellStatus) GetNodes() []*NodeStatus {
+	if x != nil {
+		return x.Nodes
+	}
+	return nil
+}
+
+// NodeList holds the nodes that a cell expects: its own log nodes, and every dispatcher and gateway that has
+// connected to it. Its leader logs each change, so the list survives failovers and restarts.
+type NodeList struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Ordered by role and name.
+	Nodes         []*NodeStatus `protobuf:"bytes,1,rep,name=nodes,proto3" json:"nodes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *NodeList) Reset() {
+	*x = NodeList{}
+	mi := &file_api_vireov1_admin_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *NodeList) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*NodeList) ProtoMessage() {}
+
+func (x *NodeList) ProtoReflect() protoreflect.Message {
+	mi := &file_api_vireov1_admin_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use NodeList.ProtoReflect.Descriptor instead.
+func (*NodeList) Descriptor() ([]byte, []int) {
+	return file_api_vireov1_admin_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *NodeList) GetNodes() []*NodeStatus {
+	if x != nil {
+		return x.Nodes
+	}
+	return nil
+}
+
+type NodeStatus struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	// "log", "dispatcher" or "gateway".
+	Role  string           `protobuf:"bytes,2,opt,name=role,proto3" json:"role,omitempty"`
+	State NodeStatus_State `protobuf:"varint,3,opt,name=state,proto3,enum=vireo.v1.NodeStatus_State" json:"state,omitempty"`
+	// When the state began, by a leader's wall clock.
+	SinceUnixS int64 `protobuf:"varint,4,opt,name=since_unix_s,json=sinceUnixS,proto3" json:"since_unix_s,omitempty"`
+	// The stages that it dispatched when it last answered.
+	Stages        []string `protobuf:"bytes,5,rep,name=stages,proto3" json:"stages,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *NodeStatus) Reset() {
+	*x = NodeStatus{}
+	mi := &file_api_vireov1_admin_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *NodeStatus) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*NodeStatus) ProtoMessage() {}
+
+func (x *NodeStatus) ProtoReflect() protoreflect.Message {
+	mi := &file_api_vireov1_admin_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use NodeStatus.ProtoReflect.Descriptor instead.
+func (*NodeStatus) Descriptor() ([]byte, []int) {
+	return file_api_vireov1_admin_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *NodeStatus) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *NodeStatus) GetRole() string {
+	if x != nil {
+		return x.Role
+	}
+	return ""
+}
+
+func (x *NodeStatus) GetState() NodeStatus_State {
+	if x != nil {
+		return x.State
+	}
+	return NodeStatus_STATE_UNSPECIFIED
+}
+
+func (x *NodeStatus) GetSinceUnixS() int64 {
+	if x != nil {
+		return x.SinceUnixS
+	}
+	return 0
+}
+
+func (x *NodeStatus) GetStages() []string {
+	if x != nil {
+		return x.Stages
+	}
+	return nil
+}
+
 // DelayQuantiles describes a delay in about the last minute in which the cell had requests.
 type DelayQuantiles struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -402,7 +678,7 @@ type DelayQuantiles struct {
 
 func (x *DelayQuantiles) Reset() {
 	*x = DelayQuantiles{}
-	mi := &file_api_vireov1_admin_proto_msgTypes[4]
+	mi := &file_api_vireov1_admin_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -414,7 +690,7 @@ func (x *DelayQuantiles) String() string {
 func (*DelayQuantiles) ProtoMessage() {}
 
 func (x *DelayQuantiles) ProtoReflect() protoreflect.Message {
-	mi := &file_api_vireov1_admin_proto_msgTypes[4]
+	mi := &file_api_vireov1_admin_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -427,7 +703,7 @@ func (x *DelayQuantiles) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DelayQuantiles.ProtoReflect.Descriptor instead.
 func (*DelayQuantiles) Descriptor() ([]byte, []int) {
-	return file_api_vireov1_admin_proto_rawDescGZIP(), []int{4}
+	return file_api_vireov1_admin_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *DelayQuantiles) GetPeer() string {
@@ -485,7 +761,7 @@ type MemberStatus struct {
 
 func (x *MemberStatus) Reset() {
 	*x = MemberStatus{}
-	mi := &file_api_vireov1_admin_proto_msgTypes[5]
+	mi := &file_api_vireov1_admin_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -497,7 +773,7 @@ func (x *MemberStatus) String() string {
 func (*MemberStatus) ProtoMessage() {}
 
 func (x *MemberStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_vireov1_admin_proto_msgTypes[5]
+	mi := &file_api_vireov1_admin_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -510,7 +786,7 @@ func (x *MemberStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MemberStatus.ProtoReflect.Descriptor instead.
 func (*MemberStatus) Descriptor() ([]byte, []int) {
-	return file_api_vireov1_admin_proto_rawDescGZIP(), []int{5}
+	return file_api_vireov1_admin_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *MemberStatus) GetName() string {
@@ -582,7 +858,7 @@ type StageStatus struct {
 
 func (x *StageStatus) Reset() {
 	*x = StageStatus{}
-	mi := &file_api_vireov1_admin_proto_msgTypes[6]
+	mi := &file_api_vireov1_admin_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -594,7 +870,7 @@ func (x *StageStatus) String() string {
 func (*StageStatus) ProtoMessage() {}
 
 func (x *StageStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_vireov1_admin_proto_msgTypes[6]
+	mi := &file_api_vireov1_admin_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -607,7 +883,7 @@ func (x *StageStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StageStatus.ProtoReflect.Descriptor instead.
 func (*StageStatus) Descriptor() ([]byte, []int) {
-	return file_api_vireov1_admin_proto_rawDescGZIP(), []int{6}
+	return file_api_vireov1_admin_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *StageStatus) GetName() string {
@@ -752,7 +1028,7 @@ type ShardStatus struct {
 
 func (x *ShardStatus) Reset() {
 	*x = ShardStatus{}
-	mi := &file_api_vireov1_admin_proto_msgTypes[7]
+	mi := &file_api_vireov1_admin_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -764,7 +1040,7 @@ func (x *ShardStatus) String() string {
 func (*ShardStatus) ProtoMessage() {}
 
 func (x *ShardStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_vireov1_admin_proto_msgTypes[7]
+	mi := &file_api_vireov1_admin_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -777,7 +1053,7 @@ func (x *ShardStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardStatus.ProtoReflect.Descriptor instead.
 func (*ShardStatus) Descriptor() ([]byte, []int) {
-	return file_api_vireov1_admin_proto_rawDescGZIP(), []int{7}
+	return file_api_vireov1_admin_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ShardStatus) GetName() string {
@@ -833,7 +1109,7 @@ type CanaryStatus struct {
 
 func (x *CanaryStatus) Reset() {
 	*x = CanaryStatus{}
-	mi := &file_api_vireov1_admin_proto_msgTypes[8]
+	mi := &file_api_vireov1_admin_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -845,7 +1121,7 @@ func (x *CanaryStatus) String() string {
 func (*CanaryStatus) ProtoMessage() {}
 
 func (x *CanaryStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_vireov1_admin_proto_msgTypes[8]
+	mi := &file_api_vireov1_admin_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -858,7 +1134,7 @@ func (x *CanaryStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CanaryStatus.ProtoReflect.Descriptor instead.
 func (*CanaryStatus) Descriptor() ([]byte, []int) {
-	return file_api_vireov1_admin_proto_rawDescGZIP(), []int{8}
+	return file_api_vireov1_admin_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *CanaryStatus) GetVersion() string {
@@ -910,13 +1186,14 @@ type StreamStatus struct {
 	OnTime        uint64                 `protobuf:"varint,3,opt,name=on_time,json=onTime,proto3" json:"on_time,omitempty"`
 	Late          uint64                 `protobuf:"varint,4,opt,name=late,proto3" json:"late,omitempty"`
 	Failed        uint64                 `protobuf:"varint,5,opt,name=failed,proto3" json:"failed,omitempty"`
+	Refused       uint64                 `protobuf:"varint,10,opt,name=refused,proto3" json:"refused,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *StreamStatus) Reset() {
 	*x = StreamStatus{}
-	mi := &file_api_vireov1_admin_proto_msgTypes[9]
+	mi := &file_api_vireov1_admin_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -928,7 +1205,7 @@ func (x *StreamStatus) String() string {
 func (*StreamStatus) ProtoMessage() {}
 
 func (x *StreamStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_vireov1_admin_proto_msgTypes[9]
+	mi := &file_api_vireov1_admin_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -941,7 +1218,7 @@ func (x *StreamStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamStatus.ProtoReflect.Descriptor instead.
 func (*StreamStatus) Descriptor() ([]byte, []int) {
-	return file_api_vireov1_admin_proto_rawDescGZIP(), []int{9}
+	return file_api_vireov1_admin_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *StreamStatus) GetName() string {
@@ -979,11 +1256,22 @@ func (x *StreamStatus) GetFailed() uint64 {
 	return 0
 }
 
+func (x *StreamStatus) GetRefused() uint64 {
+	if x != nil {
+		return x.Refused
+	}
+	return 0
+}
+
 var File_api_vireov1_admin_proto protoreflect.FileDescriptor
 
 const file_api_vireov1_admin_proto_rawDesc = "" +
 	"\n" +
-	"\x17api/vireov1/admin.proto\x12\bvireo.v1\x1a\x17api/vireov1/chain.proto\"&\n" +
+	"\x17api/vireov1/admin.proto\x12\bvireo.v1\x1a\x17api/vireov1/chain.proto\";\n" +
+	"\x11ForgetNodeRequest\x12\x12\n" +
+	"\x04cell\x18\x01 \x01(\rR\x04cell\x12\x12\n" +
+	"\x04name\x18\x02 \x01(\tR\x04name\"\x14\n" +
+	"\x12ForgetNodeResponse\"&\n" +
 	"\x10GetStatusRequest\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\rR\x04cell\"%\n" +
 	"\x0fGetChainRequest\x12\x12\n" +
@@ -992,7 +1280,7 @@ const file_api_vireov1_admin_proto_rawDesc = "" +
 	"\x04cell\x18\x01 \x01(\rR\x04cell\x12%\n" +
 	"\x05chain\x18\x02 \x01(\v2\x0f.vireo.v1.ChainR\x05chain\x12\x17\n" +
 	"\adry_run\x18\x03 \x01(\bR\x06dryRun\x12\x17\n" +
-	"\ais_copy\x18\x04 \x01(\bR\x06isCopy\"\x93\x06\n" +
+	"\ais_copy\x18\x04 \x01(\bR\x06isCopy\"\xbf\x06\n" +
 	"\n" +
 	"CellStatus\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\rR\x04cell\x12\x1d\n" +
@@ -1017,7 +1305,23 @@ const file_api_vireov1_admin_proto_rawDesc = "" +
 	"\fcommit_delay\x182 \x01(\v2\x18.vireo.v1.DelayQuantilesR\vcommitDelay\x129\n" +
 	"\vround_trips\x183 \x03(\v2\x18.vireo.v1.DelayQuantilesR\n" +
 	"roundTrips\x12(\n" +
-	"\x10holds_moved_keys\x18< \x01(\bR\x0eholdsMovedKeys\"\x9a\x01\n" +
+	"\x10holds_moved_keys\x18< \x01(\bR\x0eholdsMovedKeys\x12*\n" +
+	"\x05nodes\x18P \x03(\v2\x14.vireo.v1.NodeStatusR\x05nodes\"6\n" +
+	"\bNodeList\x12*\n" +
+	"\x05nodes\x18\x01 \x03(\v2\x14.vireo.v1.NodeStatusR\x05nodes\"\xf9\x01\n" +
+	"\n" +
+	"NodeStatus\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
+	"\x04role\x18\x02 \x01(\tR\x04role\x120\n" +
+	"\x05state\x18\x03 \x01(\x0e2\x1a.vireo.v1.NodeStatus.StateR\x05state\x12 \n" +
+	"\fsince_unix_s\x18\x04 \x01(\x03R\n" +
+	"sinceUnixS\x12\x16\n" +
+	"\x06stages\x18\x05 \x03(\tR\x06stages\"W\n" +
+	"\x05State\x12\x15\n" +
+	"\x11STATE_UNSPECIFIED\x10\x00\x12\x11\n" +
+	"\rSTATE_PRESENT\x10\x01\x12\x11\n" +
+	"\rSTATE_MISSING\x10\x02\x12\x11\n" +
+	"\rSTATE_DRAINED\x10\x03\"\x9a\x01\n" +
 	"\x0eDelayQuantiles\x12\x12\n" +
 	"\x04peer\x18\x01 \x01(\tR\x04peer\x12\x18\n" +
 	"\asamples\x18\x02 \x01(\rR\asamples\x12\x15\n" +
@@ -1067,18 +1371,22 @@ const file_api_vireov1_admin_proto_rawDesc = "" +
 	"\battempts\x18\x03 \x01(\x04R\battempts\x12'\n" +
 	"\x0ffailed_attempts\x18\x04 \x01(\x04R\x0efailedAttempts\x12#\n" +
 	"\rlost_attempts\x18\x05 \x01(\x04R\flostAttempts\x12+\n" +
-	"\x11diverted_requests\x18\x06 \x01(\x04R\x10divertedRequests\"\x83\x01\n" +
+	"\x11diverted_requests\x18\x06 \x01(\x04R\x10divertedRequests\"\x9d\x01\n" +
 	"\fStreamStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1a\n" +
 	"\baccepted\x18\x02 \x01(\x04R\baccepted\x12\x17\n" +
 	"\aon_time\x18\x03 \x01(\x04R\x06onTime\x12\x12\n" +
 	"\x04late\x18\x04 \x01(\x04R\x04late\x12\x16\n" +
-	"\x06failed\x18\x05 \x01(\x04R\x06failed2\xba\x01\n" +
+	"\x06failed\x18\x05 \x01(\x04R\x06failed\x12\x18\n" +
+	"\arefused\x18\n" +
+	" \x01(\x04R\arefused2\x83\x02\n" +
 	"\x05Admin\x12=\n" +
 	"\tGetStatus\x12\x1a.vireo.v1.GetStatusRequest\x1a\x14.vireo.v1.CellStatus\x126\n" +
 	"\bGetChain\x12\x19.vireo.v1.GetChainRequest\x1a\x0f.vireo.v1.Chain\x12:\n" +
 	"\n" +
-	"ApplyChain\x12\x1b.vireo.v1.ApplyChainRequest\x1a\x0f.vireo.v1.ChainB\x1fZ\x1dexample.com/vireo/api/vireov1b\x06proto3"
+	"ApplyChain\x12\x1b.vireo.v1.ApplyChainRequest\x1a\x0f.vireo.v1.Chain\x12G\n" +
+	"\n" +
+	"ForgetNode\x12\x1b.vireo.v1.ForgetNodeRequest\x1a\x1c.vireo.v1.ForgetNodeResponseB\x1fZ\x1dexample.com/vireo/api/vireov1b\x06proto3"
 
 var (
 	file_api_vireov1_admin_proto_rawDescOnce sync.Once
@@ -1092,40 +1400,51 @@ func file_api_vireov1_admin_proto_rawDescGZIP() []byte {
 	return file_api_vireov1_admin_proto_rawDescData
 }
 
-var file_api_vireov1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
+var file_api_vireov1_admin_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
+var file_api_vireov1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
 var file_api_vireov1_admin_proto_goTypes = []any{
-	(*GetStatusRequest)(nil),  // 0: vireo.v1.GetStatusRequest
-	(*GetChainRequest)(nil),   // 1: vireo.v1.GetChainRequest
-	(*ApplyChainRequest)(nil), // 2: vireo.v1.ApplyChainRequest
-	(*CellStatus)(nil),        // 3: vireo.v1.CellStatus
-	(*DelayQuantiles)(nil),    // 4: vireo.v1.DelayQuantiles
-	(*MemberStatus)(nil),      // 5: vireo.v1.MemberStatus
-	(*StageStatus)(nil),       // 6: vireo.v1.StageStatus
-	(*ShardStatus)(nil),       // 7: vireo.v1.ShardStatus
-	(*CanaryStatus)(nil),      // 8: vireo.v1.CanaryStatus
-	(*StreamStatus)(nil),      // 9: vireo.v1.StreamStatus
-	(*Chain)(nil),             // 10: vireo.v1.Chain
+	(NodeStatus_State)(0),      // 0: vireo.v1.NodeStatus.State
+	(*ForgetNodeRequest)(nil),  // 1: vireo.v1.ForgetNodeRequest
+	(*ForgetNodeResponse)(nil), // 2: vireo.v1.ForgetNodeResponse
+	(*GetStatusRequest)(nil),   // 3: vireo.v1.GetStatusRequest
+	(*GetChainRequest)(nil),    // 4: vireo.v1.GetChainRequest
+	(*ApplyChainRequest)(nil),  // 5: vireo.v1.ApplyChainRequest
+	(*CellStatus)(nil),         // 6: vireo.v1.CellStatus
+	(*NodeList)(nil),           // 7: vireo.v1.NodeList
+	(*NodeStatus)(nil),         // 8: vireo.v1.NodeStatus
+	(*DelayQuantiles)(nil),     // 9: vireo.v1.DelayQuantiles
+	(*MemberStatus)(nil),       // 10: vireo.v1.MemberStatus
+	(*StageStatus)(nil),        // 11: vireo.v1.StageStatus
+	(*ShardStatus)(nil),        // 12: vireo.v1.ShardStatus
+	(*CanaryStatus)(nil),       // 13: vireo.v1.CanaryStatus
+	(*StreamStatus)(nil),       // 14: vireo.v1.StreamStatus
+	(*Chain)(nil),              // 15: vireo.v1.Chain
 }
 var file_api_vireov1_admin_proto_depIdxs = []int32{
-	10, // 0: vireo.v1.ApplyChainRequest.chain:type_name -> vireo.v1.Chain
-	5,  // 1: vireo.v1.CellStatus.members:type_name -> vireo.v1.MemberStatus
-	6,  // 2: vireo.v1.CellStatus.stages:type_name -> vireo.v1.StageStatus
-	9,  // 3: vireo.v1.CellStatus.streams:type_name -> vireo.v1.StreamStatus
-	4,  // 4: vireo.v1.CellStatus.commit_delay:type_name -> vireo.v1.DelayQuantiles
-	4,  // 5: vireo.v1.CellStatus.round_trips:type_name -> vireo.v1.DelayQuantiles
-	7,  // 6: vireo.v1.StageStatus.shards:type_name -> vireo.v1.ShardStatus
-	8,  // 7: vireo.v1.ShardStatus.canary:type_name -> vireo.v1.CanaryStatus
-	0,  // 8: vireo.v1.Admin.GetStatus:input_type -> vireo.v1.GetStatusRequest
-	1,  // 9: vireo.v1.Admin.GetChain:input_type -> vireo.v1.GetChainRequest
-	2,  // 10: vireo.v1.Admin.ApplyChain:input_type -> vireo.v1.ApplyChainRequest
-	3,  // 11: vireo.v1.Admin.GetStatus:output_type -> vireo.v1.CellStatus
-	10, // 12: vireo.v1.Admin.GetChain:output_type -> vireo.v1.Chain
-	10, // 13: vireo.v1.Admin.ApplyChain:output_type -> vireo.v1.Chain
-	11, // [11:14] is the sub-list for method output_type
-	8,  // [8:11] is the sub-list for method input_type
-	8,  // [8:8] is the sub-list for extension type_name
-	8,  // [8:8] is the sub-list for extension extendee
-	0,  // [0:8] is the sub-list for field type_name
+	15, // 0: vireo.v1.ApplyChainRequest.chain:type_name -> vireo.v1.Chain
+	10, // 1: vireo.v1.CellStatus.members:type_name -> vireo.v1.MemberStatus
+	11, // 2: vireo.v1.CellStatus.stages:type_name -> vireo.v1.StageStatus
+	14, // 3: vireo.v1.CellStatus.streams:type_name -> vireo.v1.StreamStatus
+	9,  // 4: vireo.v1.CellStatus.commit_delay:type_name -> vireo.v1.DelayQuantiles
+	9,  // 5: vireo.v1.CellStatus.round_trips:type_name -> vireo.v1.DelayQuantiles
+	8,  // 6: vireo.v1.CellStatus.nodes:type_name -> vireo.v1.NodeStatus
+	8,  // 7: vireo.v1.NodeList.nodes:type_name -> vireo.v1.NodeStatus
+	0,  // 8: vireo.v1.NodeStatus.state:type_name -> vireo.v1.NodeStatus.State
+	12, // 9: vireo.v1.StageStatus.shards:type_name -> vireo.v1.ShardStatus
+	13, // 10: vireo.v1.ShardStatus.canary:type_name -> vireo.v1.CanaryStatus
+	3,  // 11: vireo.v1.Admin.GetStatus:input_type -> vireo.v1.GetStatusRequest
+	4,  // 12: vireo.v1.Admin.GetChain:input_type -> vireo.v1.GetChainRequest
+	5,  // 13: vireo.v1.Admin.ApplyChain:input_type -> vireo.v1.ApplyChainRequest
+	1,  // 14: vireo.v1.Admin.ForgetNode:input_type -> vireo.v1.ForgetNodeRequest
+	6,  // 15: vireo.v1.Admin.GetStatus:output_type -> vireo.v1.CellStatus
+	15, // 16: vireo.v1.Admin.GetChain:output_type -> vireo.v1.Chain
+	15, // 17: vireo.v1.Admin.ApplyChain:output_type -> vireo.v1.Chain
+	2,  // 18: vireo.v1.Admin.ForgetNode:output_type -> vireo.v1.ForgetNodeResponse
+	15, // [15:19] is the sub-list for method output_type
+	11, // [11:15] is the sub-list for method input_type
+	11, // [11:11] is the sub-list for extension type_name
+	11, // [11:11] is the sub-list for extension extendee
+	0,  // [0:11] is the sub-list for field type_name
 }
 
 func init() { file_api_vireov1_admin_proto_init() }
@@ -1139,13 +1458,14 @@ func file_api_vireov1_admin_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_vireov1_admin_proto_rawDesc), len(file_api_vireov1_admin_proto_rawDesc)),
-			NumEnums:      0,
-			NumMessages:   10,
+			NumEnums:      1,
+			NumMessages:   14,
 			NumExtensions: 0,
 			NumServices:   1,
 		},
 		GoTypes:           file_api_vireov1_admin_proto_goTypes,
 		DependencyIndexes: file_api_vireov1_admin_proto_depIdxs,
+		EnumInfos:         file_api_vireov1_admin_proto_enumTypes,
 		MessageInfos:      file_api_vireov1_admin_proto_msgTypes,
 	}.Build()
 	File_api_vireov1_admin_proto = out.File

@@ -25,6 +25,7 @@ const (
 	Admin_GetStatus_FullMethodName  = "/vireo.v1.Admin/GetStatus"
 	Admin_GetChain_FullMethodName   = "/vireo.v1.Admin/GetChain"
 	Admin_ApplyChain_FullMethodName = "/vireo.v1.Admin/ApplyChain"
+	Admin_ForgetNode_FullMethodName = "/vireo.v1.Admin/ForgetNode"
 )
 
 // AdminClient is the client API for Admin service.
@@ -36,6 +37,9 @@ type AdminClient interface {
 	// ApplyChain replaces the chain if chain.version is the current version + 1. It fails with
 	// FAILED_PRECONDITION if the chain needs a feature level that some node does not confirm.
 	ApplyChain(ctx context.Context, in *ApplyChainRequest, opts ...grpc.CallOption) (*Chain, error)
+	// ForgetNode removes a node that does not answer from the cell's NodeList. It fails with NOT_FOUND if
+	// the list lacks the name, and with FAILED_PRECONDITION for a log node or a node that answers.
+	ForgetNode(ctx context.Context, in *ForgetNodeRequest, opts ...grpc.CallOption) (*ForgetNodeResponse, error)
 }
 
 type adminClient struct {
@@ -76,6 +80,16 @@ func (c *adminClient) ApplyChain(ctx context.Context, in *ApplyChainRequest, opt
 	return out, nil
 }
 
+func (c *adminClient) ForgetNode(ctx context.Context, in *ForgetNodeRequest, opts ...grpc.CallOption) (*ForgetNodeResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(ForgetNodeResponse)
+	err := c.cc.Invoke(ctx, Admin_ForgetNode_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // AdminServer is the server API for Admin service.
 // All implementations must embed UnimplementedAdminServer
 // for forward compatibility.
@@ -85,6 +99,9 @@ type AdminServer interface {
 	// ApplyChain replaces the chain if chain.version is the current version + 1. It fails with
 	// FAILED_PRECONDITION if the chain needs a feature level that some node does not confirm.
 	ApplyChain(context.Context, *ApplyChainRequest) (*Chain, error)
+	// ForgetNode removes a node that does not answer from the cell's NodeList. It fails with NOT_FOUND if
+	// the list lacks the name, and with FAILED_PRECONDITION for a log node or a node that answers.
+	ForgetNode(context.Context, *ForgetNodeRequest) (*ForgetNodeResponse, error)
 	mustEmbedUnimplementedAdminServer()
 }
 
@@ -103,6 +120,9 @@ func (UnimplementedAdminServer) GetChain(context.Context, *GetChainRequest) (*Ch
 }
 func (UnimplementedAdminServer) ApplyChain(context.Context, *ApplyChainRequest) (*Chain, error) {
 	return nil, status.Error(codes.Unimplemented, "method ApplyChain not implemented")
+}
+func (UnimplementedAdminServer) ForgetNode(context.Context, *ForgetNodeRequest) (*ForgetNodeResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method ForgetNode not implemented")
 }
 func (UnimplementedAdminServer) mustEmbedUnimplementedAdminServer() {}
 func (UnimplementedAdminServer) testEmbeddedByValue()               {}
@@ -179,6 +199,24 @@ func _Admin_ApplyChain_Handler(srv interface{}, ctx context.Context, dec func(in
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Admin_ForgetNode_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(ForgetNodeRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(AdminServer).ForgetNode(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Admin_ForgetNode_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(AdminServer).ForgetNode(ctx, req.(*ForgetNodeRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // Admin_ServiceDesc is the grpc.ServiceDesc for Admin service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -197,6 +235,10 @@ var Admin_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "ApplyChain",
 			Handler:    _Admin_ApplyChain_Handler,
+		},
+		{
+			MethodName: "ForgetNode",
+			Handler:    _Admin_ForgetNode_Handler,
 		},
 	},
 	Streams:  []grpc.StreamDesc{},

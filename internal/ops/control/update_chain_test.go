@@ -22,6 +22,7 @@ import (
 
 // fakeCells is the control plane of three cells.
 type fakeCells struct {
+	pb.AdminClient
 	mutex  sync.Mutex
 	chains []*pb.Chain
 	// intercept, if set, can fail a request before or after it takes effect.

@@ -110,7 +110,9 @@ type LogEntry struct {
 	// Replaces the previous one.
 	MovedKeys *MovedKeys `protobuf:"bytes,41,opt,name=moved_keys,json=movedKeys,proto3" json:"moved_keys,omitempty"`
 	// If not empty, these replace the previous ones. Every request of an earlier term then completes late too.
-	ClockLags     []*ClockLag `protobuf:"bytes,42,rep,name=clock_lags,json=clockLags,proto3" json:"clock_lags,omitempty"`
+	ClockLags []*ClockLag `protobuf:"bytes,42,rep,name=clock_lags,json=clockLags,proto3" json:"clock_lags,omitempty"`
+	// If not empty, an encoded vireo.v1.NodeList that replaces the previous one.
+	NodeList      []byte `protobuf:"bytes,60,opt,name=node_list,json=nodeList,proto3" json:"node_list,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -246,6 +248,13 @@ func (x *LogEntry) GetMovedKeys() *MovedKeys {
 func (x *LogEntry) GetClockLags() []*ClockLag {
 	if x != nil {
 		return x.ClockLags
+	}
+	return nil
+}
+
+func (x *LogEntry) GetNodeList() []byte {
+	if x != nil {
+		return x.NodeList
 	}
 	return nil
 }
@@ -1069,7 +1078,7 @@ var File_internal_protocol_wire_ledger_proto protoreflect.FileDescriptor
 const file_internal_protocol_wire_ledger_proto_rawDesc = "" +
 	"\n" +
 	"#internal/protocol/wire/ledger.proto\x12\n" +
-	"vireo.wire\x1a\x17api/vireov1/chain.proto\x1a\x16api/vireov1/feed.proto\x1a\x1aapi/vireov1/requests.proto\x1a&internal/protocol/wire/admission.proto\"\xb1\x05\n" +
+	"vireo.wire\x1a\x17api/vireov1/chain.proto\x1a\x16api/vireov1/feed.proto\x1a\x1aapi/vireov1/requests.proto\x1a&internal/protocol/wire/admission.proto\"\xce\x05\n" +
 	"\bLogEntry\x12\x19\n" +
 	"\bclock_us\x18\x01 \x01(\x03R\aclockUs\x12%\n" +
 	"\x05chain\x18\x02 \x01(\v2\x0f.vireo.v1.ChainR\x05chain\x12,\n" +
@@ -1089,7 +1098,8 @@ const file_internal_protocol_wire_ledger_proto_rawDesc = "" +
 	"\n" +
 	"moved_keys\x18) \x01(\v2\x15.vireo.wire.MovedKeysR\tmovedKeys\x123\n" +
 	"\n" +
-	"clock_lags\x18* \x03(\v2\x14.vireo.wire.ClockLagR\tclockLagsJ\x04\b\f\x10\r\"<\n" +
+	"clock_lags\x18* \x03(\v2\x14.vireo.wire.ClockLagR\tclockLags\x12\x1b\n" +
+	"\tnode_list\x18< \x01(\fR\bnodeListJ\x04\b\f\x10\r\"<\n" +
 	"\bClockLag\x12\x19\n" +
 	"\bmax_term\x18\x01 \x01(\x04R\amaxTerm\x12\x15\n" +
 	"\x06lag_us\x18\x02 \x01(\x03R\x05lagUs\"\x91\x01\n" +

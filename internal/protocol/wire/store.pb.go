@@ -60,6 +60,7 @@ type LedgerState struct {
 	OutputSizes []*OutputSizes `protobuf:"bytes,45,rep,name=output_sizes,json=outputSizes,proto3" json:"output_sizes,omitempty"`
 	// The term of the entry with clock_lags.
 	ClockLagTerm  uint64 `protobuf:"varint,46,opt,name=clock_lag_term,json=clockLagTerm,proto3" json:"clock_lag_term,omitempty"`
+	NodeList      []byte `protobuf:"bytes,60,opt,name=node_list,json=nodeList,proto3" json:"node_list,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -246,6 +247,13 @@ func (x *LedgerState) GetClockLagTerm() uint64 {
 		return x.ClockLagTerm
 	}
 	return 0
+}
+
+func (x *LedgerState) GetNodeList() []byte {
+	if x != nil {
+		return x.NodeList
+	}
+	return nil
 }
 
 // OutputSizes sums the outputs and effects of a stream's recent requests.
@@ -1039,6 +1047,7 @@ type RawEntry struct {
 	MinUploadIndex uint64                 `protobuf:"varint,40,opt,name=min_upload_index,json=minUploadIndex,proto3" json:"min_upload_index,omitempty"`
 	MovedKeys      []byte                 `protobuf:"bytes,41,opt,name=moved_keys,json=movedKeys,proto3" json:"moved_keys,omitempty"`
 	ClockLags      [][]byte               `protobuf:"bytes,42,rep,name=clock_lags,json=clockLags,proto3" json:"clock_lags,omitempty"`
+	NodeList       []byte                 `protobuf:"bytes,60,opt,name=node_list,json=nodeList,proto3" json:"node_list,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -1174,6 +1183,13 @@ func (x *RawEntry) GetMovedKeys() []byte {
 func (x *RawEntry) GetClockLags() [][]byte {
 	if x != nil {
 		return x.ClockLags
+	}
+	return nil
+}
+
+func (x *RawEntry) GetNodeList() []byte {
+	if x != nil {
+		return x.NodeList
 	}
 	return nil
 }
@@ -1327,7 +1343,7 @@ var File_internal_protocol_wire_store_proto protoreflect.FileDescriptor
 const file_internal_protocol_wire_store_proto_rawDesc = "" +
 	"\n" +
 	"\"internal/protocol/wire/store.proto\x12\n" +
-	"vireo.wire\x1a\x17api/vireov1/chain.proto\x1a\x16api/vireov1/feed.proto\x1a\x1aapi/vireov1/requests.proto\x1a#internal/protocol/wire/ledger.proto\"\xcb\a\n" +
+	"vireo.wire\x1a\x17api/vireov1/chain.proto\x1a\x16api/vireov1/feed.proto\x1a\x1aapi/vireov1/requests.proto\x1a#internal/protocol/wire/ledger.proto\"\xe8\a\n" +
 	"\vLedgerState\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x19\n" +
 	"\bclock_us\x18\x02 \x01(\x03R\aclockUs\x12%\n" +
@@ -1356,7 +1372,8 @@ const file_internal_protocol_wire_store_proto_rawDesc = "" +
 	"clock_lags\x18+ \x03(\v2\x14.vireo.wire.ClockLagR\tclockLags\x12(\n" +
 	"\x10clock_deficit_us\x18, \x01(\x03R\x0eclockDeficitUs\x12:\n" +
 	"\foutput_sizes\x18- \x03(\v2\x17.vireo.wire.OutputSizesR\voutputSizes\x12$\n" +
-	"\x0eclock_lag_term\x18. \x01(\x04R\fclockLagTerm\"k\n" +
+	"\x0eclock_lag_term\x18. \x01(\x04R\fclockLagTerm\x12\x1b\n" +
+	"\tnode_list\x18< \x01(\fR\bnodeList\"k\n" +
 	"\vOutputSizes\x12\x16\n" +
 	"\x06stream\x18\x01 \x01(\tR\x06stream\x12!\n" +
 	"\fsample_bytes\x18\x02 \x01(\x03R\vsampleBytes\x12!\n" +
@@ -1423,7 +1440,7 @@ const file_internal_protocol_wire_store_proto_rawDesc = "" +
 	"\fdue_clock_us\x18\a \x01(\x12R\n" +
 	"dueClockUs\"7\n" +
 	"\tFeedBlock\x12*\n" +
-	"\aeffects\x18\x01 \x03(\v2\x10.vireo.v1.EffectR\aeffects\"\xaf\x04\n" +
+	"\aeffects\x18\x01 \x03(\v2\x10.vireo.v1.EffectR\aeffects\"\xcc\x04\n" +
 	"\bRawEntry\x12\x19\n" +
 	"\bclock_us\x18\x01 \x01(\x03R\aclockUs\x12\x14\n" +
 	"\x05chain\x18\x02 \x01(\fR\x05chain\x12\x18\n" +
@@ -1443,7 +1460,8 @@ const file_internal_protocol_wire_store_proto_rawDesc = "" +
 	"\n" +
 	"moved_keys\x18) \x01(\fR\tmovedKeys\x12\x1d\n" +
 	"\n" +
-	"clock_lags\x18* \x03(\fR\tclockLagsJ\x04\b\f\x10\r\"\xb5\x01\n" +
+	"clock_lags\x18* \x03(\fR\tclockLags\x12\x1b\n" +
+	"\tnode_list\x18< \x01(\fR\bnodeListJ\x04\b\f\x10\r\"\xb5\x01\n" +
 	"\rRawCheckpoint\x12#\n" +
 	"\x02id\x18\x01 \x01(\v2\x13.vireo.v1.RequestIDR\x02id\x12\x12\n" +
 	"\x04step\x18\x02 \x01(\rR\x04step\x12\x14\n" +

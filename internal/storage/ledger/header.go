@@ -18,6 +18,7 @@ const (
 	minUploadIndexField = 40
 	movedKeysField      = 41
 	clockLagsField      = 42
+	nodeListField       = 60
 )
 
 // decodeHeader decodes the fields of an entry that a position depends on. Skipping
@@ -31,7 +32,7 @@ func decodeHeader(data []byte) (*wire.LogEntry, error) {
 			return nil, protowire.ParseError(length)
 		}
 		switch number {
-		case clockField, chainField, modelField, minUploadIndexField, movedKeysField, clockLostField, clockLagsField:
+		case clockField, chainField, modelField, minUploadIndexField, movedKeysField, clockLostField, clockLagsField, nodeListField:
 			// A copy, because a chain would keep its whole entry in memory.
 			if err := header.UnmarshalVTUnsafe(bytes.Clone(data[:length])); err != nil {
 				return nil, err

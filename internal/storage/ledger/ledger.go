@@ -21,7 +21,7 @@ var ErrClosed = errors.New("the ledger is closed")
 
 // Ledger implements raftlog.StateMachine.
 //
-// Apply, SetLeading, Restore, Clock, GetClockState, MinUploadIndex, GetMovedKeys, Model,
+// Apply, SetLeading, Restore, Clock, GetClockState, MinUploadIndex, GetMovedKeys, GetNodeList, Model,
 // HashState and Close must be called by one goroutine at a time. The other methods
 // are safe for concurrent use.
 type Ledger struct {
@@ -61,6 +61,8 @@ type position struct {
 	minUploadIndex uint64
 	// movedKeys is nil or that of the last entry that had one.
 	movedKeys *wire.MovedKeys
+	// nodeList is nil or that of the last entry that had one.
+	nodeList []byte
 	// retentionIncreases is immutable.
 	retentionIncreases []*wire.RetentionIncrease
 }
@@ -94,6 +96,9 @@ func (p position) advance(index, term uint64, entry *wire.LogEntry) position {
 	}
 	if entry.MovedKeys != nil {
 		p.movedKeys = entry.MovedKeys
+	}
+	if len(entry.NodeList) > 0 {
+		p.nodeList = entry.NodeList
 	}
 	if entry.ClockLost {
 		p.clockLostTerm = term
@@ -234,6 +239,9 @@ func (l *Ledger) GetClockState() ClockState {
 		LastClock: wire.FromMicroseconds(l.head.clockUS - l.head.clockDeficitUS), LostTerm: max(l.head.clockLostTerm, l.head.clockLagTerm), Lags: l.head.clockLags,
 	}
 }
+
+// GetNodeList returns the last logged pb.NodeList in its encoding, or nil.
+func (l *Ledger) GetNodeList() []byte { return l.head.nodeList }
 
 // Model returns the last logged cost model, or nil.
 func (l *Ledger) Model() []byte {

@@ -62,6 +62,7 @@ func newState(saved *wire.LedgerState) (*state, error) {
 		},
 	}
 	s.minUploadIndex, s.movedKeys = saved.MinUploadIndex, saved.MovedKeys
+	s.nodeList = slices.Clone(saved.NodeList) // it aliases the whole state file
 	s.clockLags, s.clockLagTerm, s.clockDeficitUS = saved.ClockLags, saved.ClockLagTerm, saved.ClockDeficitUs
 	for _, increase := range saved.RetentionIncreases {
 		increase.Stream = strings.Clone(increase.Stream) // it aliases the whole state file
@@ -93,6 +94,7 @@ func (s *state) capture() *wire.LedgerState {
 		FeedExpiries: slices.Clone(s.feed.expiries), Sinks: s.feed.sinks, ClockLostTerm: s.clockLostTerm,
 		OutcomeFeeds: s.saveOutcomeFeeds(), FeedGaps: s.feed.gaps, MovedKeys: s.movedKeys, RetentionIncreases: s.retentionIncreases,
 		ClockLags: s.clockLags, ClockLagTerm: s.clockLagTerm, ClockDeficitUs: s.clockDeficitUS, OutputSizes: s.backlogs.saveSizes(),
+		NodeList: s.nodeList,
 	}
 }
 
