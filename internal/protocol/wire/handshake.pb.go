@@ -98,9 +98,11 @@ func (x *ServerGreeting) GetIsStopping() bool {
 }
 
 type LogNodeIdentity struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
-	Cell          uint32                 `protobuf:"varint,2,opt,name=cell,proto3" json:"cell,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Cell  uint32                 `protobuf:"varint,2,opt,name=cell,proto3" json:"cell,omitempty"`
+	// The cell's history in the node's topology. A node exits if its log has another.
+	HistoryId     uint64 `protobuf:"varint,3,opt,name=history_id,json=historyId,proto3" json:"history_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -145,6 +147,13 @@ func (x *LogNodeIdentity) GetName() string {
 func (x *LogNodeIdentity) GetCell() uint32 {
 	if x != nil {
 		return x.Cell
+	}
+	return 0
+}
+
+func (x *LogNodeIdentity) GetHistoryId() uint64 {
+	if x != nil {
+		return x.HistoryId
 	}
 	return 0
 }
@@ -223,10 +232,12 @@ const file_internal_protocol_wire_handshake_proto_rawDesc = "" +
 	"oldestNode\x126\n" +
 	"\blog_node\x18\x03 \x01(\v2\x1b.vireo.wire.LogNodeIdentityR\alogNode\x12\x1f\n" +
 	"\vis_stopping\x18\x04 \x01(\bR\n" +
-	"isStopping\"9\n" +
+	"isStopping\"X\n" +
 	"\x0fLogNodeIdentity\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
-	"\x04cell\x18\x02 \x01(\rR\x04cell\"]\n" +
+	"\x04cell\x18\x02 \x01(\rR\x04cell\x12\x1d\n" +
+	"\n" +
+	"history_id\x18\x03 \x01(\x04R\thistoryId\"]\n" +
 	"\bNodeInfo\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12#\n" +
 	"\rfeature_level\x18\x02 \x01(\rR\ffeatureLevel\x12\x18\n" +

@@ -94,6 +94,20 @@ func (m *LogEntry) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xc0
 	}
+	if m.RecoveredCellCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RecoveredCellCount))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xb0
+	}
+	if m.HistoryId != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.HistoryId))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa8
+	}
 	if m.MinFeedOffset != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MinFeedOffset))
 		i--
@@ -1190,6 +1204,12 @@ func (m *LogEntry) SizeVT() (n int) {
 	if m.MinFeedOffset != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.MinFeedOffset))
 	}
+	if m.HistoryId != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.HistoryId))
+	}
+	if m.RecoveredCellCount != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.RecoveredCellCount))
+	}
 	if m.MinUploadIndex != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.MinUploadIndex))
 	}
@@ -1965,6 +1985,44 @@ func (m *LogEntry) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.MinFeedOffset |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 21:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HistoryId", wireType)
+			}
+			m.HistoryId = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.HistoryId |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 22:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RecoveredCellCount", wireType)
+			}
+			m.RecoveredCellCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RecoveredCellCount |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -176,6 +176,13 @@ func (m *LedgerState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			dAtA[i] = 0xf2
 		}
 	}
+	if m.RecoveredCellCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RecoveredCellCount))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xb0
+	}
 	if m.ClockLostTerm != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ClockLostTerm))
 		i--
@@ -1073,6 +1080,20 @@ func (m *RawEntry) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xc0
 	}
+	if m.RecoveredCellCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RecoveredCellCount))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xb0
+	}
+	if m.HistoryId != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.HistoryId))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa8
+	}
 	if m.MinFeedOffset != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MinFeedOffset))
 		i--
@@ -1416,6 +1437,9 @@ func (m *LedgerState) SizeVT() (n int) {
 	}
 	if m.ClockLostTerm != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.ClockLostTerm))
+	}
+	if m.RecoveredCellCount != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.RecoveredCellCount))
 	}
 	if len(m.OutcomeFeeds) > 0 {
 		for _, e := range m.OutcomeFeeds {
@@ -1830,6 +1854,12 @@ func (m *RawEntry) SizeVT() (n int) {
 	}
 	if m.MinFeedOffset != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.MinFeedOffset))
+	}
+	if m.HistoryId != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.HistoryId))
+	}
+	if m.RecoveredCellCount != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.RecoveredCellCount))
 	}
 	if m.MinUploadIndex != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.MinUploadIndex))
@@ -2302,6 +2332,25 @@ func (m *LedgerState) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.ClockLostTerm |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 22:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RecoveredCellCount", wireType)
+			}
+			m.RecoveredCellCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RecoveredCellCount |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -4651,6 +4700,44 @@ func (m *RawEntry) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.MinFeedOffset |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 21:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HistoryId", wireType)
+			}
+			m.HistoryId = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.HistoryId |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 22:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RecoveredCellCount", wireType)
+			}
+			m.RecoveredCellCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RecoveredCellCount |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -243,8 +243,10 @@ type Membership struct {
 	Index uint64 `protobuf:"varint,3,opt,name=index,proto3" json:"index,omitempty"`
 	// The end of the log that the restart adopted. A candidate whose log is
 	// behind it gets no vote.
-	Floor         *Position `protobuf:"bytes,4,opt,name=floor,proto3" json:"floor,omitempty"`
-	Members       []*Member `protobuf:"bytes,5,rep,name=members,proto3" json:"members,omitempty"`
+	Floor   *Position `protobuf:"bytes,4,opt,name=floor,proto3" json:"floor,omitempty"`
+	Members []*Member `protobuf:"bytes,5,rep,name=members,proto3" json:"members,omitempty"`
+	// Drawn at random for the generation. It is 0 in the first one, and in those of releases up to 6f4d295.
+	HistoryId     uint64 `protobuf:"varint,6,opt,name=history_id,json=historyId,proto3" json:"history_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -312,6 +314,13 @@ func (x *Membership) GetMembers() []*Member {
 		return x.Members
 	}
 	return nil
+}
+
+func (x *Membership) GetHistoryId() uint64 {
+	if x != nil {
+		return x.HistoryId
+	}
+	return 0
 }
 
 // State is what a node stores besides its entries.
@@ -1542,7 +1551,7 @@ const file_internal_storage_raftlog_logpb_log_proto_rawDesc = "" +
 	"outgoingId\x12\x1d\n" +
 	"\n" +
 	"learner_id\x18\x05 \x01(\x04R\tlearnerId\x12\x1a\n" +
-	"\breplaces\x18\x06 \x01(\tR\breplaces\"\xb8\x01\n" +
+	"\breplaces\x18\x06 \x01(\tR\breplaces\"\xd7\x01\n" +
 	"\n" +
 	"Membership\x12\x1e\n" +
 	"\n" +
@@ -1551,7 +1560,9 @@ const file_internal_storage_raftlog_logpb_log_proto_rawDesc = "" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x14\n" +
 	"\x05index\x18\x03 \x01(\x04R\x05index\x12-\n" +
 	"\x05floor\x18\x04 \x01(\v2\x17.vireo.raftlog.PositionR\x05floor\x12/\n" +
-	"\amembers\x18\x05 \x03(\v2\x15.vireo.raftlog.MemberR\amembers\"\xdf\x02\n" +
+	"\amembers\x18\x05 \x03(\v2\x15.vireo.raftlog.MemberR\amembers\x12\x1d\n" +
+	"\n" +
+	"history_id\x18\x06 \x01(\x04R\thistoryId\"\xdf\x02\n" +
 	"\x05State\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12\x12\n" +
