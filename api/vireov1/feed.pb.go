@@ -285,6 +285,8 @@ type ReadFeedRequest struct {
 	// How long to wait if the feed ends at offset; at most 30 s.
 	WaitUs int64  `protobuf:"varint,3,opt,name=wait_us,json=waitUs,proto3" json:"wait_us,omitempty"`
 	Stream string `protobuf:"bytes,4,opt,name=stream,proto3" json:"stream,omitempty"`
+	// If offset has expired, read from the next record that has not, and set ReadFeedResponse.expired_range.
+	SkipExpired bool `protobuf:"varint,12,opt,name=skip_expired,json=skipExpired,proto3" json:"skip_expired,omitempty"`
 	// The feature level that the reader supports. The call fails with FAILED_PRECONDITION
 	// if the cell has a setting that changes the feed's records at a higher one.
 	FeatureLevel  uint32 `protobuf:"varint,15,opt,name=feature_level,json=featureLevel,proto3" json:"feature_level,omitempty"`
@@ -350,6 +352,13 @@ func (x *ReadFeedRequest) GetStream() string {
 	return ""
 }
 
+func (x *ReadFeedRequest) GetSkipExpired() bool {
+	if x != nil {
+		return x.SkipExpired
+	}
+	return false
+}
+
 func (x *ReadFeedRequest) GetFeatureLevel() uint32 {
 	if x != nil {
 		return x.FeatureLevel
@@ -365,6 +374,8 @@ type ReadFeedResponse struct {
 	EndOffset uint64 `protobuf:"varint,2,opt,name=end_offset,json=endOffset,proto3" json:"end_offset,omitempty"`
 	// Offsets of different clusters are unrelated.
 	ClusterId string `protobuf:"bytes,3,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
+	// With skip_expired: the offsets before the effects that the call has skipped, if any.
+	ExpiredRange *FeedGap `protobuf:"bytes,12,opt,name=expired_range,json=expiredRange,proto3" json:"expired_range,omitempty"`
 	// The log clock when the leader received the call, and the leader's term. The clock
 	// keeps pace with real time within one term, and can fall behind between two.
 	ClockUs       int64  `protobuf:"varint,14,opt,name=clock_us,json=clockUs,proto3" json:"clock_us,omitempty"`
@@ -422,6 +433,13 @@ func (x *ReadFeedResponse) GetClusterId() string {
 		return x.ClusterId
 	}
 	return ""
+}
+
+func (x *ReadFeedResponse) GetExpiredRange() *FeedGap {
+	if x != nil {
+		return x.ExpiredRange
+	}
+	return nil
 }
 
 func (x *ReadFeedResponse) GetClockUs() int64 {
@@ -523,8 +541,10 @@ type AcknowledgeSinkRequest struct {
 	Rejections []*Rejection `protobuf:"bytes,13,rep,name=rejections,proto3" json:"rejections,omitempty"`
 	// The sink's offset in the caller's last FeedStatus. A cell that holds a lower one, after a recovery or a restore, answers OUT_OF_RANGE.
 	PreviousOffset uint64 `protobuf:"varint,5,opt,name=previous_offset,json=previousOffset,proto3" json:"previous_offset,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The server that has stored the effects, if the destination can have copies. Its offset is ignored.
+	Instance      *SinkInstance `protobuf:"bytes,12,opt,name=instance,proto3" json:"instance,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *AcknowledgeSinkRequest) Reset() {
@@ -613,18 +633,79 @@ func (x *AcknowledgeSinkRequest) GetPreviousOffset() uint64 {
 	return 0
 }
 
-type UnbindSinkRequest struct {
+func (x *AcknowledgeSinkRequest) GetInstance() *SinkInstance {
+	if x != nil {
+		return x.Instance
+	}
+	return nil
+}
+
+type CreateFeedRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Cell          uint32                 `protobuf:"varint,1,opt,name=cell,proto3" json:"cell,omitempty"`
-	Name          string                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
-	Stream        string                 `protobuf:"bytes,3,opt,name=stream,proto3" json:"stream,omitempty"`
+	Stream        string                 `protobuf:"bytes,2,opt,name=stream,proto3" json:"stream,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CreateFeedRequest) Reset() {
+	*x = CreateFeedRequest{}
+	mi := &file_api_vireov1_feed_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CreateFeedRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CreateFeedRequest) ProtoMessage() {}
+
+func (x *CreateFeedRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_api_vireov1_feed_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CreateFeedRequest.ProtoReflect.Descriptor instead.
+func (*CreateFeedRequest) Descriptor() ([]byte, []int) {
+	return file_api_vireov1_feed_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *CreateFeedRequest) GetCell() uint32 {
+	if x != nil {
+		return x.Cell
+	}
+	return 0
+}
+
+func (x *CreateFeedRequest) GetStream() string {
+	if x != nil {
+		return x.Stream
+	}
+	return ""
+}
+
+type UnbindSinkRequest struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Cell   uint32                 `protobuf:"varint,1,opt,name=cell,proto3" json:"cell,omitempty"`
+	Name   string                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
+	Stream string                 `protobuf:"bytes,3,opt,name=stream,proto3" json:"stream,omitempty"`
+	// If not empty, only the SinkInstance with this id is removed, and the sink may keep running.
+	InstanceId    string `protobuf:"bytes,4,opt,name=instance_id,json=instanceId,proto3" json:"instance_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *UnbindSinkRequest) Reset() {
 	*x = UnbindSinkRequest{}
-	mi := &file_api_vireov1_feed_proto_msgTypes[7]
+	mi := &file_api_vireov1_feed_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -636,7 +717,7 @@ func (x *UnbindSinkRequest) String() string {
 func (*UnbindSinkRequest) ProtoMessage() {}
 
 func (x *UnbindSinkRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_vireov1_feed_proto_msgTypes[7]
+	mi := &file_api_vireov1_feed_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -649,7 +730,7 @@ func (x *UnbindSinkRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UnbindSinkRequest.ProtoReflect.Descriptor instead.
 func (*UnbindSinkRequest) Descriptor() ([]byte, []int) {
-	return file_api_vireov1_feed_proto_rawDescGZIP(), []int{7}
+	return file_api_vireov1_feed_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *UnbindSinkRequest) GetCell() uint32 {
@@ -673,6 +754,13 @@ func (x *UnbindSinkRequest) GetStream() string {
 	return ""
 }
 
+func (x *UnbindSinkRequest) GetInstanceId() string {
+	if x != nil {
+		return x.InstanceId
+	}
+	return ""
+}
+
 type RemoveSinkRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Cell          uint32                 `protobuf:"varint,1,opt,name=cell,proto3" json:"cell,omitempty"`
@@ -684,7 +772,7 @@ type RemoveSinkRequest struct {
 
 func (x *RemoveSinkRequest) Reset() {
 	*x = RemoveSinkRequest{}
-	mi := &file_api_vireov1_feed_proto_msgTypes[8]
+	mi := &file_api_vireov1_feed_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -696,7 +784,7 @@ func (x *RemoveSinkRequest) String() string {
 func (*RemoveSinkRequest) ProtoMessage() {}
 
 func (x *RemoveSinkRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_vireov1_feed_proto_msgTypes[8]
+	mi := &file_api_vireov1_feed_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -709,7 +797,7 @@ func (x *RemoveSinkRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveSinkRequest.ProtoReflect.Descriptor instead.
 func (*RemoveSinkRequest) Descriptor() ([]byte, []int) {
-	return file_api_vireov1_feed_proto_rawDescGZIP(), []int{8}
+	return file_api_vireov1_feed_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *RemoveSinkRequest) GetCell() uint32 {
@@ -743,7 +831,7 @@ type GetFeedStatusRequest struct {
 
 func (x *GetFeedStatusRequest) Reset() {
 	*x = GetFeedStatusRequest{}
-	mi := &file_api_vireov1_feed_proto_msgTypes[9]
+	mi := &file_api_vireov1_feed_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -755,7 +843,7 @@ func (x *GetFeedStatusRequest) String() string {
 func (*GetFeedStatusRequest) ProtoMessage() {}
 
 func (x *GetFeedStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_vireov1_feed_proto_msgTypes[9]
+	mi := &file_api_vireov1_feed_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -768,7 +856,7 @@ func (x *GetFeedStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetFeedStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetFeedStatusRequest) Descriptor() ([]byte, []int) {
-	return file_api_vireov1_feed_proto_rawDescGZIP(), []int{9}
+	return file_api_vireov1_feed_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *GetFeedStatusRequest) GetCell() uint32 {
@@ -798,14 +886,17 @@ type FeedStatus struct {
 	// In the status of the effect feed: the streams that have an outcome feed, in order.
 	OutcomeStreams []string `protobuf:"bytes,15,rep,name=outcome_streams,json=outcomeStreams,proto3" json:"outcome_streams,omitempty"`
 	// In order. There is one for each restore or forced recovery of the cell.
-	Gaps          []*FeedGap `protobuf:"bytes,16,rep,name=gaps,proto3" json:"gaps,omitempty"`
+	Gaps []*FeedGap `protobuf:"bytes,16,rep,name=gaps,proto3" json:"gaps,omitempty"`
+	// In order. The outcomes that have expired before earlier ones, because the stream's retention was lowered.
+	// A reader loses these records, so they are not among the gaps. Every sink that was registered then had acknowledged them.
+	ExpiredRanges []*FeedGap `protobuf:"bytes,25,rep,name=expired_ranges,json=expiredRanges,proto3" json:"expired_ranges,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *FeedStatus) Reset() {
 	*x = FeedStatus{}
-	mi := &file_api_vireov1_feed_proto_msgTypes[10]
+	mi := &file_api_vireov1_feed_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -817,7 +908,7 @@ func (x *FeedStatus) String() string {
 func (*FeedStatus) ProtoMessage() {}
 
 func (x *FeedStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_vireov1_feed_proto_msgTypes[10]
+	mi := &file_api_vireov1_feed_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -830,7 +921,7 @@ func (x *FeedStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FeedStatus.ProtoReflect.Descriptor instead.
 func (*FeedStatus) Descriptor() ([]byte, []int) {
-	return file_api_vireov1_feed_proto_rawDescGZIP(), []int{10}
+	return file_api_vireov1_feed_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *FeedStatus) GetClusterId() string {
@@ -889,6 +980,13 @@ func (x *FeedStatus) GetGaps() []*FeedGap {
 	return nil
 }
 
+func (x *FeedStatus) GetExpiredRanges() []*FeedGap {
+	if x != nil {
+		return x.ExpiredRanges
+	}
+	return nil
+}
+
 // FeedGap holds the offsets [start_offset, end_offset), some of which may have named
 // effects that the cell has lost. A reader whose offset is in it continues at end_offset.
 type FeedGap struct {
@@ -901,7 +999,7 @@ type FeedGap struct {
 
 func (x *FeedGap) Reset() {
 	*x = FeedGap{}
-	mi := &file_api_vireov1_feed_proto_msgTypes[11]
+	mi := &file_api_vireov1_feed_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -913,7 +1011,7 @@ func (x *FeedGap) String() string {
 func (*FeedGap) ProtoMessage() {}
 
 func (x *FeedGap) ProtoReflect() protoreflect.Message {
-	mi := &file_api_vireov1_feed_proto_msgTypes[11]
+	mi := &file_api_vireov1_feed_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -926,7 +1024,7 @@ func (x *FeedGap) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FeedGap.ProtoReflect.Descriptor instead.
 func (*FeedGap) Descriptor() ([]byte, []int) {
-	return file_api_vireov1_feed_proto_rawDescGZIP(), []int{11}
+	return file_api_vireov1_feed_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *FeedGap) GetStartOffset() uint64 {
@@ -950,14 +1048,16 @@ type Sink struct {
 	Offset      uint64 `protobuf:"varint,2,opt,name=offset,proto3" json:"offset,omitempty"`
 	Destination string `protobuf:"bytes,3,opt,name=destination,proto3" json:"destination,omitempty"`
 	// The number of records in its parked feed.
-	ParkedCount   uint64 `protobuf:"varint,4,opt,name=parked_count,json=parkedCount,proto3" json:"parked_count,omitempty"`
+	ParkedCount uint64 `protobuf:"varint,4,opt,name=parked_count,json=parkedCount,proto3" json:"parked_count,omitempty"`
+	// The servers that have acknowledged records. If there are any, offset follows the lowest of theirs.
+	Instances     []*SinkInstance `protobuf:"bytes,10,rep,name=instances,proto3" json:"instances,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Sink) Reset() {
 	*x = Sink{}
-	mi := &file_api_vireov1_feed_proto_msgTypes[12]
+	mi := &file_api_vireov1_feed_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -969,7 +1069,7 @@ func (x *Sink) String() string {
 func (*Sink) ProtoMessage() {}
 
 func (x *Sink) ProtoReflect() protoreflect.Message {
-	mi := &file_api_vireov1_feed_proto_msgTypes[12]
+	mi := &file_api_vireov1_feed_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -982,7 +1082,7 @@ func (x *Sink) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Sink.ProtoReflect.Descriptor instead.
 func (*Sink) Descriptor() ([]byte, []int) {
-	return file_api_vireov1_feed_proto_rawDescGZIP(), []int{12}
+	return file_api_vireov1_feed_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Sink) GetName() string {
@@ -1009,6 +1109,88 @@ func (x *Sink) GetDestination() string {
 func (x *Sink) GetParkedCount() uint64 {
 	if x != nil {
 		return x.ParkedCount
+	}
+	return 0
+}
+
+func (x *Sink) GetInstances() []*SinkInstance {
+	if x != nil {
+		return x.Instances
+	}
+	return nil
+}
+
+// SinkInstance is one physical copy of a sink's destination, such as a primary, a promoted standby or a clone.
+// An acknowledgement belongs to the instance with its id, unless that one has a later started_unix_us; or else
+// to the instance with its address; or else to a new one.
+type SinkInstance struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Survives an orderly restart. At most 512 bytes, like address.
+	Id string `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	// Survives a crash. No two servers that run at once have the same.
+	Address string `protobuf:"bytes,2,opt,name=address,proto3" json:"address,omitempty"`
+	// When the server's process started.
+	StartedUnixUs int64 `protobuf:"varint,3,opt,name=started_unix_us,json=startedUnixUs,proto3" json:"started_unix_us,omitempty"`
+	// The offset of the first effect that the instance has not acknowledged.
+	Offset        uint64 `protobuf:"varint,4,opt,name=offset,proto3" json:"offset,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SinkInstance) Reset() {
+	*x = SinkInstance{}
+	mi := &file_api_vireov1_feed_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SinkInstance) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SinkInstance) ProtoMessage() {}
+
+func (x *SinkInstance) ProtoReflect() protoreflect.Message {
+	mi := &file_api_vireov1_feed_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SinkInstance.ProtoReflect.Descriptor instead.
+func (*SinkInstance) Descriptor() ([]byte, []int) {
+	return file_api_vireov1_feed_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *SinkInstance) GetId() string {
+	if x != nil {
+		return x.Id
+	}
+	return ""
+}
+
+func (x *SinkInstance) GetAddress() string {
+	if x != nil {
+		return x.Address
+	}
+	return ""
+}
+
+func (x *SinkInstance) GetStartedUnixUs() int64 {
+	if x != nil {
+		return x.StartedUnixUs
+	}
+	return 0
+}
+
+func (x *SinkInstance) GetOffset() uint64 {
+	if x != nil {
+		return x.Offset
 	}
 	return 0
 }
@@ -1042,26 +1224,28 @@ const file_api_vireov1_feed_proto_rawDesc = "" +
 	"\fdue_clock_us\x18\x03 \x01(\x12R\n" +
 	"dueClockUs\x12,\n" +
 	"\x12completed_clock_us\x18\x04 \x01(\x03R\x10completedClockUs\x12'\n" +
-	"\x10min_due_clock_us\x18\x0e \x01(\x12R\rminDueClockUs\"\x93\x01\n" +
+	"\x10min_due_clock_us\x18\x0e \x01(\x12R\rminDueClockUs\"\xb6\x01\n" +
 	"\x0fReadFeedRequest\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\rR\x04cell\x12\x16\n" +
 	"\x06offset\x18\x02 \x01(\x04R\x06offset\x12\x17\n" +
 	"\await_us\x18\x03 \x01(\x03R\x06waitUs\x12\x16\n" +
-	"\x06stream\x18\x04 \x01(\tR\x06stream\x12#\n" +
-	"\rfeature_level\x18\x0f \x01(\rR\ffeatureLevel\"\xab\x01\n" +
+	"\x06stream\x18\x04 \x01(\tR\x06stream\x12!\n" +
+	"\fskip_expired\x18\f \x01(\bR\vskipExpired\x12#\n" +
+	"\rfeature_level\x18\x0f \x01(\rR\ffeatureLevel\"\xe3\x01\n" +
 	"\x10ReadFeedResponse\x12*\n" +
 	"\aeffects\x18\x01 \x03(\v2\x10.vireo.v1.EffectR\aeffects\x12\x1d\n" +
 	"\n" +
 	"end_offset\x18\x02 \x01(\x04R\tendOffset\x12\x1d\n" +
 	"\n" +
-	"cluster_id\x18\x03 \x01(\tR\tclusterId\x12\x19\n" +
+	"cluster_id\x18\x03 \x01(\tR\tclusterId\x126\n" +
+	"\rexpired_range\x18\f \x01(\v2\x11.vireo.v1.FeedGapR\fexpiredRange\x12\x19\n" +
 	"\bclock_us\x18\x0e \x01(\x03R\aclockUs\x12\x12\n" +
 	"\x04term\x18\x0f \x01(\x04R\x04term\"w\n" +
 	"\x13RegisterSinkRequest\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\rR\x04cell\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x16\n" +
 	"\x06stream\x18\x03 \x01(\tR\x06stream\x12 \n" +
-	"\vdestination\x18\x0e \x01(\tR\vdestination\"\x8f\x02\n" +
+	"\vdestination\x18\x0e \x01(\tR\vdestination\"\xc3\x02\n" +
 	"\x16AcknowledgeSinkRequest\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\rR\x04cell\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x16\n" +
@@ -1073,18 +1257,24 @@ const file_api_vireov1_feed_proto_rawDesc = "" +
 	"\n" +
 	"rejections\x18\r \x03(\v2\x13.vireo.v1.RejectionR\n" +
 	"rejections\x12'\n" +
-	"\x0fprevious_offset\x18\x05 \x01(\x04R\x0epreviousOffset\"S\n" +
+	"\x0fprevious_offset\x18\x05 \x01(\x04R\x0epreviousOffset\x122\n" +
+	"\binstance\x18\f \x01(\v2\x16.vireo.v1.SinkInstanceR\binstance\"?\n" +
+	"\x11CreateFeedRequest\x12\x12\n" +
+	"\x04cell\x18\x01 \x01(\rR\x04cell\x12\x16\n" +
+	"\x06stream\x18\x02 \x01(\tR\x06stream\"t\n" +
 	"\x11UnbindSinkRequest\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\rR\x04cell\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x16\n" +
-	"\x06stream\x18\x03 \x01(\tR\x06stream\"S\n" +
+	"\x06stream\x18\x03 \x01(\tR\x06stream\x12\x1f\n" +
+	"\vinstance_id\x18\x04 \x01(\tR\n" +
+	"instanceId\"S\n" +
 	"\x11RemoveSinkRequest\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\rR\x04cell\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x16\n" +
 	"\x06stream\x18\x03 \x01(\tR\x06stream\"B\n" +
 	"\x14GetFeedStatusRequest\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\rR\x04cell\x12\x16\n" +
-	"\x06stream\x18\x02 \x01(\tR\x06stream\"\x96\x02\n" +
+	"\x06stream\x18\x02 \x01(\tR\x06stream\"\xd0\x02\n" +
 	"\n" +
 	"FeedStatus\x12\x1d\n" +
 	"\n" +
@@ -1097,16 +1287,24 @@ const file_api_vireov1_feed_proto_rawDesc = "" +
 	"end_offset\x18\x05 \x01(\x04R\tendOffset\x12$\n" +
 	"\x05sinks\x18\x06 \x03(\v2\x0e.vireo.v1.SinkR\x05sinks\x12'\n" +
 	"\x0foutcome_streams\x18\x0f \x03(\tR\x0eoutcomeStreams\x12%\n" +
-	"\x04gaps\x18\x10 \x03(\v2\x11.vireo.v1.FeedGapR\x04gaps\"K\n" +
+	"\x04gaps\x18\x10 \x03(\v2\x11.vireo.v1.FeedGapR\x04gaps\x128\n" +
+	"\x0eexpired_ranges\x18\x19 \x03(\v2\x11.vireo.v1.FeedGapR\rexpiredRanges\"K\n" +
 	"\aFeedGap\x12!\n" +
 	"\fstart_offset\x18\x01 \x01(\x04R\vstartOffset\x12\x1d\n" +
 	"\n" +
-	"end_offset\x18\x02 \x01(\x04R\tendOffset\"w\n" +
+	"end_offset\x18\x02 \x01(\x04R\tendOffset\"\xad\x01\n" +
 	"\x04Sink\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06offset\x18\x02 \x01(\x04R\x06offset\x12 \n" +
 	"\vdestination\x18\x03 \x01(\tR\vdestination\x12!\n" +
-	"\fparked_count\x18\x04 \x01(\x04R\vparkedCount2\xa2\x03\n" +
+	"\fparked_count\x18\x04 \x01(\x04R\vparkedCount\x124\n" +
+	"\tinstances\x18\n" +
+	" \x03(\v2\x16.vireo.v1.SinkInstanceR\tinstances\"x\n" +
+	"\fSinkInstance\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\tR\x02id\x12\x18\n" +
+	"\aaddress\x18\x02 \x01(\tR\aaddress\x12&\n" +
+	"\x0fstarted_unix_us\x18\x03 \x01(\x03R\rstartedUnixUs\x12\x16\n" +
+	"\x06offset\x18\x04 \x01(\x04R\x06offset2\xe3\x03\n" +
 	"\x04Feed\x12A\n" +
 	"\bReadFeed\x12\x19.vireo.v1.ReadFeedRequest\x1a\x1a.vireo.v1.ReadFeedResponse\x12C\n" +
 	"\fRegisterSink\x12\x1d.vireo.v1.RegisterSinkRequest\x1a\x14.vireo.v1.FeedStatus\x12I\n" +
@@ -1115,7 +1313,9 @@ const file_api_vireov1_feed_proto_rawDesc = "" +
 	"RemoveSink\x12\x1b.vireo.v1.RemoveSinkRequest\x1a\x14.vireo.v1.FeedStatus\x12?\n" +
 	"\n" +
 	"UnbindSink\x12\x1b.vireo.v1.UnbindSinkRequest\x1a\x14.vireo.v1.FeedStatus\x12E\n" +
-	"\rGetFeedStatus\x12\x1e.vireo.v1.GetFeedStatusRequest\x1a\x14.vireo.v1.FeedStatusB\x1fZ\x1dexample.com/vireo/api/vireov1b\x06proto3"
+	"\rGetFeedStatus\x12\x1e.vireo.v1.GetFeedStatusRequest\x1a\x14.vireo.v1.FeedStatus\x12?\n" +
+	"\n" +
+	"CreateFeed\x12\x1b.vireo.v1.CreateFeedRequest\x1a\x14.vireo.v1.FeedStatusB\x1fZ\x1dexample.com/vireo/api/vireov1b\x06proto3"
 
 var (
 	file_api_vireov1_feed_proto_rawDescOnce sync.Once
@@ -1129,7 +1329,7 @@ func file_api_vireov1_feed_proto_rawDescGZIP() []byte {
 	return file_api_vireov1_feed_proto_rawDescData
 }
 
-var file_api_vireov1_feed_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
+var file_api_vireov1_feed_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
 var file_api_vireov1_feed_proto_goTypes = []any{
 	(*Effect)(nil),                 // 0: vireo.v1.Effect
 	(*Rejection)(nil),              // 1: vireo.v1.Rejection
@@ -1138,41 +1338,49 @@ var file_api_vireov1_feed_proto_goTypes = []any{
 	(*ReadFeedResponse)(nil),       // 4: vireo.v1.ReadFeedResponse
 	(*RegisterSinkRequest)(nil),    // 5: vireo.v1.RegisterSinkRequest
 	(*AcknowledgeSinkRequest)(nil), // 6: vireo.v1.AcknowledgeSinkRequest
-	(*UnbindSinkRequest)(nil),      // 7: vireo.v1.UnbindSinkRequest
-	(*RemoveSinkRequest)(nil),      // 8: vireo.v1.RemoveSinkRequest
-	(*GetFeedStatusRequest)(nil),   // 9: vireo.v1.GetFeedStatusRequest
-	(*FeedStatus)(nil),             // 10: vireo.v1.FeedStatus
-	(*FeedGap)(nil),                // 11: vireo.v1.FeedGap
-	(*Sink)(nil),                   // 12: vireo.v1.Sink
-	(*RequestID)(nil),              // 13: vireo.v1.RequestID
-	(*Outcome)(nil),                // 14: vireo.v1.Outcome
+	(*CreateFeedRequest)(nil),      // 7: vireo.v1.CreateFeedRequest
+	(*UnbindSinkRequest)(nil),      // 8: vireo.v1.UnbindSinkRequest
+	(*RemoveSinkRequest)(nil),      // 9: vireo.v1.RemoveSinkRequest
+	(*GetFeedStatusRequest)(nil),   // 10: vireo.v1.GetFeedStatusRequest
+	(*FeedStatus)(nil),             // 11: vireo.v1.FeedStatus
+	(*FeedGap)(nil),                // 12: vireo.v1.FeedGap
+	(*Sink)(nil),                   // 13: vireo.v1.Sink
+	(*SinkInstance)(nil),           // 14: vireo.v1.SinkInstance
+	(*RequestID)(nil),              // 15: vireo.v1.RequestID
+	(*Outcome)(nil),                // 16: vireo.v1.Outcome
 }
 var file_api_vireov1_feed_proto_depIdxs = []int32{
-	13, // 0: vireo.v1.Effect.request_id:type_name -> vireo.v1.RequestID
+	15, // 0: vireo.v1.Effect.request_id:type_name -> vireo.v1.RequestID
 	2,  // 1: vireo.v1.Effect.completion:type_name -> vireo.v1.Completion
 	1,  // 2: vireo.v1.Effect.rejection:type_name -> vireo.v1.Rejection
-	14, // 3: vireo.v1.Completion.outcome:type_name -> vireo.v1.Outcome
+	16, // 3: vireo.v1.Completion.outcome:type_name -> vireo.v1.Outcome
 	0,  // 4: vireo.v1.ReadFeedResponse.effects:type_name -> vireo.v1.Effect
-	1,  // 5: vireo.v1.AcknowledgeSinkRequest.rejections:type_name -> vireo.v1.Rejection
-	12, // 6: vireo.v1.FeedStatus.sinks:type_name -> vireo.v1.Sink
-	11, // 7: vireo.v1.FeedStatus.gaps:type_name -> vireo.v1.FeedGap
-	3,  // 8: vireo.v1.Feed.ReadFeed:input_type -> vireo.v1.ReadFeedRequest
-	5,  // 9: vireo.v1.Feed.RegisterSink:input_type -> vireo.v1.RegisterSinkRequest
-	6,  // 10: vireo.v1.Feed.AcknowledgeSink:input_type -> vireo.v1.AcknowledgeSinkRequest
-	8,  // 11: vireo.v1.Feed.RemoveSink:input_type -> vireo.v1.RemoveSinkRequest
-	7,  // 12: vireo.v1.Feed.UnbindSink:input_type -> vireo.v1.UnbindSinkRequest
-	9,  // 13: vireo.v1.Feed.GetFeedStatus:input_type -> vireo.v1.GetFeedStatusRequest
-	4,  // 14: vireo.v1.Feed.ReadFeed:output_type -> vireo.v1.ReadFeedResponse
-	10, // 15: vireo.v1.Feed.RegisterSink:output_type -> vireo.v1.FeedStatus
-	10, // 16: vireo.v1.Feed.AcknowledgeSink:output_type -> vireo.v1.FeedStatus
-	10, // 17: vireo.v1.Feed.RemoveSink:output_type -> vireo.v1.FeedStatus
-	10, // 18: vireo.v1.Feed.UnbindSink:output_type -> vireo.v1.FeedStatus
-	10, // 19: vireo.v1.Feed.GetFeedStatus:output_type -> vireo.v1.FeedStatus
-	14, // [14:20] is the sub-list for method output_type
-	8,  // [8:14] is the sub-list for method input_type
-	8,  // [8:8] is the sub-list for extension type_name
-	8,  // [8:8] is the sub-list for extension extendee
-	0,  // [0:8] is the sub-list for field type_name
+	12, // 5: vireo.v1.ReadFeedResponse.expired_range:type_name -> vireo.v1.FeedGap
+	1,  // 6: vireo.v1.AcknowledgeSinkRequest.rejections:type_name -> vireo.v1.Rejection
+	14, // 7: vireo.v1.AcknowledgeSinkRequest.instance:type_name -> vireo.v1.SinkInstance
+	13, // 8: vireo.v1.FeedStatus.sinks:type_name -> vireo.v1.Sink
+	12, // 9: vireo.v1.FeedStatus.gaps:type_name -> vireo.v1.FeedGap
+	12, // 10: vireo.v1.FeedStatus.expired_ranges:type_name -> vireo.v1.FeedGap
+	14, // 11: vireo.v1.Sink.instances:type_name -> vireo.v1.SinkInstance
+	3,  // 12: vireo.v1.Feed.ReadFeed:input_type -> vireo.v1.ReadFeedRequest
+	5,  // 13: vireo.v1.Feed.RegisterSink:input_type -> vireo.v1.RegisterSinkRequest
+	6,  // 14: vireo.v1.Feed.AcknowledgeSink:input_type -> vireo.v1.AcknowledgeSinkRequest
+	9,  // 15: vireo.v1.Feed.RemoveSink:input_type -> vireo.v1.RemoveSinkRequest
+	8,  // 16: vireo.v1.Feed.UnbindSink:input_type -> vireo.v1.UnbindSinkRequest
+	10, // 17: vireo.v1.Feed.GetFeedStatus:input_type -> vireo.v1.GetFeedStatusRequest
+	7,  // 18: vireo.v1.Feed.CreateFeed:input_type -> vireo.v1.CreateFeedRequest
+	4,  // 19: vireo.v1.Feed.ReadFeed:output_type -> vireo.v1.ReadFeedResponse
+	11, // 20: vireo.v1.Feed.RegisterSink:output_type -> vireo.v1.FeedStatus
+	11, // 21: vireo.v1.Feed.AcknowledgeSink:output_type -> vireo.v1.FeedStatus
+	11, // 22: vireo.v1.Feed.RemoveSink:output_type -> vireo.v1.FeedStatus
+	11, // 23: vireo.v1.Feed.UnbindSink:output_type -> vireo.v1.FeedStatus
+	11, // 24: vireo.v1.Feed.GetFeedStatus:output_type -> vireo.v1.FeedStatus
+	11, // 25: vireo.v1.Feed.CreateFeed:output_type -> vireo.v1.FeedStatus
+	19, // [19:26] is the sub-list for method output_type
+	12, // [12:19] is the sub-list for method input_type
+	12, // [12:12] is the sub-list for extension type_name
+	12, // [12:12] is the sub-list for extension extendee
+	0,  // [0:12] is the sub-list for field type_name
 }
 
 func init() { file_api_vireov1_feed_proto_init() }
@@ -1187,7 +1395,7 @@ func file_api_vireov1_feed_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_vireov1_feed_proto_rawDesc), len(file_api_vireov1_feed_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   13,
+			NumMessages:   15,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

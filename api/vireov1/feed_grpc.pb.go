@@ -31,6 +31,7 @@ const (
 	Feed_RemoveSink_FullMethodName      = "/vireo.v1.Feed/RemoveSink"
 	Feed_UnbindSink_FullMethodName      = "/vireo.v1.Feed/UnbindSink"
 	Feed_GetFeedStatus_FullMethodName   = "/vireo.v1.Feed/GetFeedStatus"
+	Feed_CreateFeed_FullMethodName      = "/vireo.v1.Feed/CreateFeed"
 )
 
 // FeedClient is the client API for Feed service.
@@ -41,7 +42,7 @@ const (
 // Each fails with FAILED_PRECONDITION for a stream that never had outcome_feed.
 type FeedClient interface {
 	// ReadFeed returns consecutive effects. It needs no registered sink. It fails
-	// with OUT_OF_RANGE if offset is before the start, in a gap or after the end of the feed.
+	// with OUT_OF_RANGE if offset has expired, is in a gap or is after the end of the feed.
 	ReadFeed(ctx context.Context, in *ReadFeedRequest, opts ...grpc.CallOption) (*ReadFeedResponse, error)
 	// RegisterSink keeps every effect from the start of the feed until the sink
 	// acknowledges it. If the sink exists, it only binds it to a destination if it has none.
@@ -51,11 +52,13 @@ type FeedClient interface {
 	AcknowledgeSink(ctx context.Context, in *AcknowledgeSinkRequest, opts ...grpc.CallOption) (*FeedStatus, error)
 	// RemoveSink changes nothing if the sink is not registered.
 	RemoveSink(ctx context.Context, in *RemoveSinkRequest, opts ...grpc.CallOption) (*FeedStatus, error)
-	// UnbindSink clears a sink's destination, and keeps its offset and its parked records.
+	// UnbindSink clears a sink's destination and instances, and keeps its offset and its parked records.
 	UnbindSink(ctx context.Context, in *UnbindSinkRequest, opts ...grpc.CallOption) (*FeedStatus, error)
 	// GetFeedStatus lists the sinks. It is linearizable: end_offset covers the
 	// effects of every outcome that was reported before the call.
 	GetFeedStatus(ctx context.Context, in *GetFeedStatusRequest, opts ...grpc.CallOption) (*FeedStatus, error)
+	// CreateFeed gives a stream an outcome feed if it has none. It gets records only while outcome_feed is on.
+	CreateFeed(ctx context.Context, in *CreateFeedRequest, opts ...grpc.CallOption) (*FeedStatus, error)
 }
 
 type feedClient struct {
@@ -126,6 +129,16 @@ func (c *feedClient) GetFeedStatus(ctx context.Context, in *GetFeedStatusRequest
 	return out, nil
 }
 
+func (c *feedClient) CreateFeed(ctx context.Context, in *CreateFeedRequest, opts ...grpc.CallOption) (*FeedStatus, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(FeedStatus)
+	err := c.cc.Invoke(ctx, Feed_CreateFeed_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // FeedServer is the server API for Feed service.
 // All implementations must embed UnimplementedFeedServer
 // for forward compatibility.
@@ -134,7 +147,7 @@ func (c *feedClient) GetFeedStatus(ctx context.Context, in *GetFeedStatusRequest
 // Each fails with FAILED_PRECONDITION for a stream that never had outcome_feed.
 type FeedServer interface {
 	// ReadFeed returns consecutive effects. It needs no registered sink. It fails
-	// with OUT_OF_RANGE if offset is before the start, in a gap or after the end of the feed.
+	// with OUT_OF_RANGE if offset has expired, is in a gap or is after the end of the feed.
 	ReadFeed(context.Context, *ReadFeedRequest) (*ReadFeedResponse, error)
 	// RegisterSink keeps every effect from the start of the feed until the sink
 	// acknowledges it. If the sink exists, it only binds it to a destination if it has none.
@@ -144,11 +157,13 @@ type FeedServer interface {
 	AcknowledgeSink(context.Context, *AcknowledgeSinkRequest) (*FeedStatus, error)
 	// RemoveSink changes nothing if the sink is not registered.
 	RemoveSink(context.Context, *RemoveSinkRequest) (*FeedStatus, error)
-	// UnbindSink clears a sink's destination, and keeps its offset and its parked records.
+	// UnbindSink clears a sink's destination and instances, and keeps its offset and its parked records.
 	UnbindSink(context.Context, *UnbindSinkRequest) (*FeedStatus, error)
 	// GetFeedStatus lists the sinks. It is linearizable: end_offset covers the
 	// effects of every outcome that was reported before the call.
 	GetFeedStatus(context.Context, *GetFeedStatusRequest) (*FeedStatus, error)
+	// CreateFeed gives a stream an outcome feed if it has none. It gets records only while outcome_feed is on.
+	CreateFeed(context.Context, *CreateFeedRequest) (*FeedStatus, error)
 	mustEmbedUnimplementedFeedServer()
 }
 
@@ -176,6 +191,9 @@ func (UnimplementedFeedServer) UnbindSink(context.Context, *UnbindSinkRequest) (
 }
 func (UnimplementedFeedServer) GetFeedStatus(context.Context, *GetFeedStatusRequest) (*FeedStatus, error) {
 	return nil, status.Error(codes.Unimplemented, "method GetFeedStatus not implemented")
+}
+func (UnimplementedFeedServer) CreateFeed(context.Context, *CreateFeedRequest) (*FeedStatus, error) {
+	return nil, status.Error(codes.Unimplemented, "method CreateFeed not implemented")
 }
 func (UnimplementedFeedServer) mustEmbedUnimplementedFeedServer() {}
 func (UnimplementedFeedServer) testEmbeddedByValue()              {}
@@ -306,6 +324,24 @@ func _Feed_GetFeedStatus_Handler(srv interface{}, ctx context.Context, dec func(
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Feed_CreateFeed_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(CreateFeedRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(FeedServer).CreateFeed(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Feed_CreateFeed_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(FeedServer).CreateFeed(ctx, req.(*CreateFeedRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // Feed_ServiceDesc is the grpc.ServiceDesc for Feed service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -336,6 +372,10 @@ var Feed_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "GetFeedStatus",
 			Handler:    _Feed_GetFeedStatus_Handler,
+		},
+		{
+			MethodName: "CreateFeed",
+			Handler:    _Feed_CreateFeed_Handler,
 		},
 	},
 	Streams:  []grpc.StreamDesc{},

@@ -34,8 +34,10 @@ const (
 	// end of the feed, and destination is empty or the sink's.
 	SinkChange_KIND_ACKNOWLEDGE SinkChange_Kind = 2
 	SinkChange_KIND_REMOVE      SinkChange_Kind = 3
-	// Clears the destination.
+	// Clears the destination and the instances. With an instance, it removes only those with its id.
 	SinkChange_KIND_UNBIND SinkChange_Kind = 4
+	// Creates the outcome feed of stream, if the chain has that stream. It concerns no sink.
+	SinkChange_KIND_CREATE_FEED SinkChange_Kind = 5
 )
 
 // Enum value maps for SinkChange_Kind.
@@ -46,6 +48,7 @@ var (
 		2: "KIND_ACKNOWLEDGE",
 		3: "KIND_REMOVE",
 		4: "KIND_UNBIND",
+		5: "KIND_CREATE_FEED",
 	}
 	SinkChange_Kind_value = map[string]int32{
 		"KIND_UNSPECIFIED": 0,
@@ -53,6 +56,7 @@ var (
 		"KIND_ACKNOWLEDGE": 2,
 		"KIND_REMOVE":      3,
 		"KIND_UNBIND":      4,
+		"KIND_CREATE_FEED": 5,
 	}
 )
 
@@ -115,6 +119,9 @@ type LogEntry struct {
 	MovedKeys *MovedKeys `protobuf:"bytes,41,opt,name=moved_keys,json=movedKeys,proto3" json:"moved_keys,omitempty"`
 	// If not empty, these replace the previous ones. Every request of an earlier term then completes late too.
 	ClockLags []*ClockLag `protobuf:"bytes,42,rep,name=clock_lags,json=clockLags,proto3" json:"clock_lags,omitempty"`
+	// The leader's disk format, in the first entry of its term; 0 before format 3. A rule that came
+	// with a format applies from the first such entry on, so that members agree wherever their replay starts.
+	DiskFormat uint32 `protobuf:"varint,55,opt,name=disk_format,json=diskFormat,proto3" json:"disk_format,omitempty"`
 	// If not empty, an encoded vireo.v1.NodeList that replaces the previous one.
 	NodeList      []byte `protobuf:"bytes,60,opt,name=node_list,json=nodeList,proto3" json:"node_list,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -268,6 +275,13 @@ func (x *LogEntry) GetClockLags() []*ClockLag {
 		return x.ClockLags
 	}
 	return nil
+}
+
+func (x *LogEntry) GetDiskFormat() uint32 {
+	if x != nil {
+		return x.DiskFormat
+	}
+	return 0
 }
 
 func (x *LogEntry) GetNodeList() []byte {
@@ -1014,7 +1028,8 @@ type SinkChange struct {
 	Stream      string `protobuf:"bytes,4,opt,name=stream,proto3" json:"stream,omitempty"`
 	Destination string `protobuf:"bytes,5,opt,name=destination,proto3" json:"destination,omitempty"`
 	// Those of these records that the sink's offset passes are appended to its parked feed.
-	Parked        []*vireov1.Effect `protobuf:"bytes,6,rep,name=parked,proto3" json:"parked,omitempty"`
+	Parked        []*vireov1.Effect     `protobuf:"bytes,6,rep,name=parked,proto3" json:"parked,omitempty"`
+	Instance      *vireov1.SinkInstance `protobuf:"bytes,12,opt,name=instance,proto3" json:"instance,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1091,12 +1106,19 @@ func (x *SinkChange) GetParked() []*vireov1.Effect {
 	return nil
 }
 
+func (x *SinkChange) GetInstance() *vireov1.SinkInstance {
+	if x != nil {
+		return x.Instance
+	}
+	return nil
+}
+
 var File_internal_protocol_wire_ledger_proto protoreflect.FileDescriptor
 
 const file_internal_protocol_wire_ledger_proto_rawDesc = "" +
 	"\n" +
 	"#internal/protocol/wire/ledger.proto\x12\n" +
-	"vireo.wire\x1a\x17api/vireov1/chain.proto\x1a\x16api/vireov1/feed.proto\x1a\x1aapi/vireov1/requests.proto\x1a&internal/protocol/wire/admission.proto\"\x9f\x06\n" +
+	"vireo.wire\x1a\x17api/vireov1/chain.proto\x1a\x16api/vireov1/feed.proto\x1a\x1aapi/vireov1/requests.proto\x1a&internal/protocol/wire/admission.proto\"\xc0\x06\n" +
 	"\bLogEntry\x12\x19\n" +
 	"\bclock_us\x18\x01 \x01(\x03R\aclockUs\x12%\n" +
 	"\x05chain\x18\x02 \x01(\v2\x0f.vireo.v1.ChainR\x05chain\x12,\n" +
@@ -1119,7 +1141,9 @@ const file_internal_protocol_wire_ledger_proto_rawDesc = "" +
 	"\n" +
 	"moved_keys\x18) \x01(\v2\x15.vireo.wire.MovedKeysR\tmovedKeys\x123\n" +
 	"\n" +
-	"clock_lags\x18* \x03(\v2\x14.vireo.wire.ClockLagR\tclockLags\x12\x1b\n" +
+	"clock_lags\x18* \x03(\v2\x14.vireo.wire.ClockLagR\tclockLags\x12\x1f\n" +
+	"\vdisk_format\x187 \x01(\rR\n" +
+	"diskFormat\x12\x1b\n" +
 	"\tnode_list\x18< \x01(\fR\bnodeListJ\x04\b\f\x10\r\"<\n" +
 	"\bClockLag\x12\x19\n" +
 	"\bmax_term\x18\x01 \x01(\x04R\amaxTerm\x12\x15\n" +
@@ -1180,7 +1204,7 @@ const file_internal_protocol_wire_ledger_proto_rawDesc = "" +
 	"\atimings\x18\x04 \x03(\rR\atimings\x12\x1f\n" +
 	"\vstage_order\x18\x0e \x03(\rR\n" +
 	"stageOrder\x125\n" +
-	"\rresult_object\x18\x0f \x01(\v2\x10.vireo.v1.ObjectR\fresultObject\"\xb6\x02\n" +
+	"\rresult_object\x18\x0f \x01(\v2\x10.vireo.v1.ObjectR\fresultObject\"\x80\x03\n" +
 	"\n" +
 	"SinkChange\x12/\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x1b.vireo.wire.SinkChange.KindR\x04kind\x12\x12\n" +
@@ -1188,13 +1212,15 @@ const file_internal_protocol_wire_ledger_proto_rawDesc = "" +
 	"\x06offset\x18\x03 \x01(\x04R\x06offset\x12\x16\n" +
 	"\x06stream\x18\x04 \x01(\tR\x06stream\x12 \n" +
 	"\vdestination\x18\x05 \x01(\tR\vdestination\x12(\n" +
-	"\x06parked\x18\x06 \x03(\v2\x10.vireo.v1.EffectR\x06parked\"g\n" +
+	"\x06parked\x18\x06 \x03(\v2\x10.vireo.v1.EffectR\x06parked\x122\n" +
+	"\binstance\x18\f \x01(\v2\x16.vireo.v1.SinkInstanceR\binstance\"}\n" +
 	"\x04Kind\x12\x14\n" +
 	"\x10KIND_UNSPECIFIED\x10\x00\x12\x11\n" +
 	"\rKIND_REGISTER\x10\x01\x12\x14\n" +
 	"\x10KIND_ACKNOWLEDGE\x10\x02\x12\x0f\n" +
 	"\vKIND_REMOVE\x10\x03\x12\x0f\n" +
-	"\vKIND_UNBIND\x10\x04B*Z(example.com/vireo/internal/protocol/wireb\x06proto3"
+	"\vKIND_UNBIND\x10\x04\x12\x14\n" +
+	"\x10KIND_CREATE_FEED\x10\x05B*Z(example.com/vireo/internal/protocol/wireb\x06proto3"
 
 var (
 	file_internal_protocol_wire_ledger_proto_rawDescOnce sync.Once
@@ -1211,26 +1237,27 @@ func file_internal_protocol_wire_ledger_proto_rawDescGZIP() []byte {
 var file_internal_protocol_wire_ledger_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
 var file_internal_protocol_wire_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_internal_protocol_wire_ledger_proto_goTypes = []any{
-	(SinkChange_Kind)(0),      // 0: vireo.wire.SinkChange.Kind
-	(*LogEntry)(nil),          // 1: vireo.wire.LogEntry
-	(*ClockLag)(nil),          // 2: vireo.wire.ClockLag
-	(*MovedKeys)(nil),         // 3: vireo.wire.MovedKeys
-	(*HistoryRecord)(nil),     // 4: vireo.wire.HistoryRecord
-	(*Accept)(nil),            // 5: vireo.wire.Accept
-	(*Checkpoint)(nil),        // 6: vireo.wire.Checkpoint
-	(*StageEffect)(nil),       // 7: vireo.wire.StageEffect
-	(*Intent)(nil),            // 8: vireo.wire.Intent
-	(*Retry)(nil),             // 9: vireo.wire.Retry
-	(*Completion)(nil),        // 10: vireo.wire.Completion
-	(*PackedOutcome)(nil),     // 11: vireo.wire.PackedOutcome
-	(*SinkChange)(nil),        // 12: vireo.wire.SinkChange
-	(*vireov1.Chain)(nil),     // 13: vireo.v1.Chain
-	(*vireov1.RequestID)(nil), // 14: vireo.v1.RequestID
-	(*vireov1.Request)(nil),   // 15: vireo.v1.Request
-	(AdmissionKind)(0),        // 16: vireo.wire.AdmissionKind
-	(*vireov1.Object)(nil),    // 17: vireo.v1.Object
-	(*vireov1.Error)(nil),     // 18: vireo.v1.Error
-	(*vireov1.Effect)(nil),    // 19: vireo.v1.Effect
+	(SinkChange_Kind)(0),         // 0: vireo.wire.SinkChange.Kind
+	(*LogEntry)(nil),             // 1: vireo.wire.LogEntry
+	(*ClockLag)(nil),             // 2: vireo.wire.ClockLag
+	(*MovedKeys)(nil),            // 3: vireo.wire.MovedKeys
+	(*HistoryRecord)(nil),        // 4: vireo.wire.HistoryRecord
+	(*Accept)(nil),               // 5: vireo.wire.Accept
+	(*Checkpoint)(nil),           // 6: vireo.wire.Checkpoint
+	(*StageEffect)(nil),          // 7: vireo.wire.StageEffect
+	(*Intent)(nil),               // 8: vireo.wire.Intent
+	(*Retry)(nil),                // 9: vireo.wire.Retry
+	(*Completion)(nil),           // 10: vireo.wire.Completion
+	(*PackedOutcome)(nil),        // 11: vireo.wire.PackedOutcome
+	(*SinkChange)(nil),           // 12: vireo.wire.SinkChange
+	(*vireov1.Chain)(nil),        // 13: vireo.v1.Chain
+	(*vireov1.RequestID)(nil),    // 14: vireo.v1.RequestID
+	(*vireov1.Request)(nil),      // 15: vireo.v1.Request
+	(AdmissionKind)(0),           // 16: vireo.wire.AdmissionKind
+	(*vireov1.Object)(nil),       // 17: vireo.v1.Object
+	(*vireov1.Error)(nil),        // 18: vireo.v1.Error
+	(*vireov1.Effect)(nil),       // 19: vireo.v1.Effect
+	(*vireov1.SinkInstance)(nil), // 20: vireo.v1.SinkInstance
 }
 var file_internal_protocol_wire_ledger_proto_depIdxs = []int32{
 	13, // 0: vireo.wire.LogEntry.chain:type_name -> vireo.v1.Chain
@@ -1258,11 +1285,12 @@ var file_internal_protocol_wire_ledger_proto_depIdxs = []int32{
 	17, // 22: vireo.wire.PackedOutcome.result_object:type_name -> vireo.v1.Object
 	0,  // 23: vireo.wire.SinkChange.kind:type_name -> vireo.wire.SinkChange.Kind
 	19, // 24: vireo.wire.SinkChange.parked:type_name -> vireo.v1.Effect
-	25, // [25:25] is the sub-list for method output_type
-	25, // [25:25] is the sub-list for method input_type
-	25, // [25:25] is the sub-list for extension type_name
-	25, // [25:25] is the sub-list for extension extendee
-	0,  // [0:25] is the sub-list for field type_name
+	20, // 25: vireo.wire.SinkChange.instance:type_name -> vireo.v1.SinkInstance
+	26, // [26:26] is the sub-list for method output_type
+	26, // [26:26] is the sub-list for method input_type
+	26, // [26:26] is the sub-list for extension type_name
+	26, // [26:26] is the sub-list for extension extendee
+	0,  // [0:26] is the sub-list for field type_name
 }
 
 func init() { file_internal_protocol_wire_ledger_proto_init() }

@@ -60,7 +60,9 @@ type LedgerState struct {
 	// Ordered by stream.
 	OutputSizes []*OutputSizes `protobuf:"bytes,45,rep,name=output_sizes,json=outputSizes,proto3" json:"output_sizes,omitempty"`
 	// The term of the entry with clock_lags.
-	ClockLagTerm  uint64 `protobuf:"varint,46,opt,name=clock_lag_term,json=clockLagTerm,proto3" json:"clock_lag_term,omitempty"`
+	ClockLagTerm uint64 `protobuf:"varint,46,opt,name=clock_lag_term,json=clockLagTerm,proto3" json:"clock_lag_term,omitempty"`
+	// The highest LogEntry.disk_format.
+	DiskFormat    uint32 `protobuf:"varint,55,opt,name=disk_format,json=diskFormat,proto3" json:"disk_format,omitempty"`
 	NodeList      []byte `protobuf:"bytes,60,opt,name=node_list,json=nodeList,proto3" json:"node_list,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -257,6 +259,13 @@ func (x *LedgerState) GetClockLagTerm() uint64 {
 	return 0
 }
 
+func (x *LedgerState) GetDiskFormat() uint32 {
+	if x != nil {
+		return x.DiskFormat
+	}
+	return 0
+}
+
 func (x *LedgerState) GetNodeList() []byte {
 	if x != nil {
 		return x.NodeList
@@ -388,14 +397,19 @@ func (x *RetentionIncrease) GetClockUs() int64 {
 
 // OutcomeFeed has the fields that LedgerState has for the effect feed.
 type OutcomeFeed struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Stream        string                 `protobuf:"bytes,1,opt,name=stream,proto3" json:"stream,omitempty"`
-	Start         uint64                 `protobuf:"varint,2,opt,name=start,proto3" json:"start,omitempty"`
-	End           uint64                 `protobuf:"varint,3,opt,name=end,proto3" json:"end,omitempty"`
-	Expired       uint64                 `protobuf:"varint,4,opt,name=expired,proto3" json:"expired,omitempty"`
-	Expiries      []*FeedExpiry          `protobuf:"bytes,5,rep,name=expiries,proto3" json:"expiries,omitempty"`
-	Sinks         []*vireov1.Sink        `protobuf:"bytes,6,rep,name=sinks,proto3" json:"sinks,omitempty"`
-	Gaps          []*vireov1.FeedGap     `protobuf:"bytes,7,rep,name=gaps,proto3" json:"gaps,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Stream   string                 `protobuf:"bytes,1,opt,name=stream,proto3" json:"stream,omitempty"`
+	Start    uint64                 `protobuf:"varint,2,opt,name=start,proto3" json:"start,omitempty"`
+	End      uint64                 `protobuf:"varint,3,opt,name=end,proto3" json:"end,omitempty"`
+	Expired  uint64                 `protobuf:"varint,4,opt,name=expired,proto3" json:"expired,omitempty"`
+	Expiries []*FeedExpiry          `protobuf:"bytes,5,rep,name=expiries,proto3" json:"expiries,omitempty"`
+	Sinks    []*vireov1.Sink        `protobuf:"bytes,6,rep,name=sinks,proto3" json:"sinks,omitempty"`
+	Gaps     []*vireov1.FeedGap     `protobuf:"bytes,7,rep,name=gaps,proto3" json:"gaps,omitempty"`
+	// Ordered by clock_us.
+	EarlyExpiries []*EarlyExpiry `protobuf:"bytes,12,rep,name=early_expiries,json=earlyExpiries,proto3" json:"early_expiries,omitempty"`
+	// The early expiries that have passed: those that wait for a sink, and those that have left the feed.
+	HeldRanges    []*vireov1.FeedGap `protobuf:"bytes,13,rep,name=held_ranges,json=heldRanges,proto3" json:"held_ranges,omitempty"`
+	ExpiredRanges []*vireov1.FeedGap `protobuf:"bytes,14,rep,name=expired_ranges,json=expiredRanges,proto3" json:"expired_ranges,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -479,6 +493,88 @@ func (x *OutcomeFeed) GetGaps() []*vireov1.FeedGap {
 	return nil
 }
 
+func (x *OutcomeFeed) GetEarlyExpiries() []*EarlyExpiry {
+	if x != nil {
+		return x.EarlyExpiries
+	}
+	return nil
+}
+
+func (x *OutcomeFeed) GetHeldRanges() []*vireov1.FeedGap {
+	if x != nil {
+		return x.HeldRanges
+	}
+	return nil
+}
+
+func (x *OutcomeFeed) GetExpiredRanges() []*vireov1.FeedGap {
+	if x != nil {
+		return x.ExpiredRanges
+	}
+	return nil
+}
+
+// EarlyExpiry ends the retention of the outcomes in [start_offset, end_offset) before that of earlier ones.
+type EarlyExpiry struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	StartOffset   uint64                 `protobuf:"varint,1,opt,name=start_offset,json=startOffset,proto3" json:"start_offset,omitempty"`
+	EndOffset     uint64                 `protobuf:"varint,2,opt,name=end_offset,json=endOffset,proto3" json:"end_offset,omitempty"`
+	ClockUs       int64                  `protobuf:"varint,3,opt,name=clock_us,json=clockUs,proto3" json:"clock_us,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *EarlyExpiry) Reset() {
+	*x = EarlyExpiry{}
+	mi := &file_internal_protocol_wire_store_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *EarlyExpiry) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*EarlyExpiry) ProtoMessage() {}
+
+func (x *EarlyExpiry) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_protocol_wire_store_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use EarlyExpiry.ProtoReflect.Descriptor instead.
+func (*EarlyExpiry) Descriptor() ([]byte, []int) {
+	return file_internal_protocol_wire_store_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *EarlyExpiry) GetStartOffset() uint64 {
+	if x != nil {
+		return x.StartOffset
+	}
+	return 0
+}
+
+func (x *EarlyExpiry) GetEndOffset() uint64 {
+	if x != nil {
+		return x.EndOffset
+	}
+	return 0
+}
+
+func (x *EarlyExpiry) GetClockUs() int64 {
+	if x != nil {
+		return x.ClockUs
+	}
+	return 0
+}
+
 type UnfinishedRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// An encoded Accept and Checkpoint, as they were logged.
@@ -496,7 +592,7 @@ type UnfinishedRequest struct {
 
 func (x *UnfinishedRequest) Reset() {
 	*x = UnfinishedRequest{}
-	mi := &file_internal_protocol_wire_store_proto_msgTypes[4]
+	mi := &file_internal_protocol_wire_store_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -508,7 +604,7 @@ func (x *UnfinishedRequest) String() string {
 func (*UnfinishedRequest) ProtoMessage() {}
 
 func (x *UnfinishedRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_wire_store_proto_msgTypes[4]
+	mi := &file_internal_protocol_wire_store_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -521,7 +617,7 @@ func (x *UnfinishedRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UnfinishedRequest.ProtoReflect.Descriptor instead.
 func (*UnfinishedRequest) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_wire_store_proto_rawDescGZIP(), []int{4}
+	return file_internal_protocol_wire_store_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *UnfinishedRequest) GetAccept() []byte {
@@ -585,7 +681,7 @@ type FeedExpiry struct {
 
 func (x *FeedExpiry) Reset() {
 	*x = FeedExpiry{}
-	mi := &file_internal_protocol_wire_store_proto_msgTypes[5]
+	mi := &file_internal_protocol_wire_store_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -597,7 +693,7 @@ func (x *FeedExpiry) String() string {
 func (*FeedExpiry) ProtoMessage() {}
 
 func (x *FeedExpiry) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_wire_store_proto_msgTypes[5]
+	mi := &file_internal_protocol_wire_store_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -610,7 +706,7 @@ func (x *FeedExpiry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FeedExpiry.ProtoReflect.Descriptor instead.
 func (*FeedExpiry) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_wire_store_proto_rawDescGZIP(), []int{5}
+	return file_internal_protocol_wire_store_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *FeedExpiry) GetEndOffset() uint64 {
@@ -638,7 +734,7 @@ type RecordManifest struct {
 
 func (x *RecordManifest) Reset() {
 	*x = RecordManifest{}
-	mi := &file_internal_protocol_wire_store_proto_msgTypes[6]
+	mi := &file_internal_protocol_wire_store_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -650,7 +746,7 @@ func (x *RecordManifest) String() string {
 func (*RecordManifest) ProtoMessage() {}
 
 func (x *RecordManifest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_wire_store_proto_msgTypes[6]
+	mi := &file_internal_protocol_wire_store_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -663,7 +759,7 @@ func (x *RecordManifest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecordManifest.ProtoReflect.Descriptor instead.
 func (*RecordManifest) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_wire_store_proto_rawDescGZIP(), []int{6}
+	return file_internal_protocol_wire_store_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *RecordManifest) GetNextNumber() uint32 {
@@ -694,7 +790,7 @@ type RecordClass struct {
 
 func (x *RecordClass) Reset() {
 	*x = RecordClass{}
-	mi := &file_internal_protocol_wire_store_proto_msgTypes[7]
+	mi := &file_internal_protocol_wire_store_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -706,7 +802,7 @@ func (x *RecordClass) String() string {
 func (*RecordClass) ProtoMessage() {}
 
 func (x *RecordClass) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_wire_store_proto_msgTypes[7]
+	mi := &file_internal_protocol_wire_store_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -719,7 +815,7 @@ func (x *RecordClass) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecordClass.ProtoReflect.Descriptor instead.
 func (*RecordClass) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_wire_store_proto_rawDescGZIP(), []int{7}
+	return file_internal_protocol_wire_store_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *RecordClass) GetRetentionBits() uint32 {
@@ -764,7 +860,7 @@ type RecordSegment struct {
 
 func (x *RecordSegment) Reset() {
 	*x = RecordSegment{}
-	mi := &file_internal_protocol_wire_store_proto_msgTypes[8]
+	mi := &file_internal_protocol_wire_store_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -776,7 +872,7 @@ func (x *RecordSegment) String() string {
 func (*RecordSegment) ProtoMessage() {}
 
 func (x *RecordSegment) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_wire_store_proto_msgTypes[8]
+	mi := &file_internal_protocol_wire_store_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -789,7 +885,7 @@ func (x *RecordSegment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecordSegment.ProtoReflect.Descriptor instead.
 func (*RecordSegment) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_wire_store_proto_rawDescGZIP(), []int{8}
+	return file_internal_protocol_wire_store_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *RecordSegment) GetNumber() uint32 {
@@ -832,7 +928,7 @@ type IndexRun struct {
 
 func (x *IndexRun) Reset() {
 	*x = IndexRun{}
-	mi := &file_internal_protocol_wire_store_proto_msgTypes[9]
+	mi := &file_internal_protocol_wire_store_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -844,7 +940,7 @@ func (x *IndexRun) String() string {
 func (*IndexRun) ProtoMessage() {}
 
 func (x *IndexRun) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_wire_store_proto_msgTypes[9]
+	mi := &file_internal_protocol_wire_store_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -857,7 +953,7 @@ func (x *IndexRun) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IndexRun.ProtoReflect.Descriptor instead.
 func (*IndexRun) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_wire_store_proto_rawDescGZIP(), []int{9}
+	return file_internal_protocol_wire_store_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *IndexRun) GetNumber() uint32 {
@@ -908,7 +1004,7 @@ type StoredRecord struct {
 
 func (x *StoredRecord) Reset() {
 	*x = StoredRecord{}
-	mi := &file_internal_protocol_wire_store_proto_msgTypes[10]
+	mi := &file_internal_protocol_wire_store_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -920,7 +1016,7 @@ func (x *StoredRecord) String() string {
 func (*StoredRecord) ProtoMessage() {}
 
 func (x *StoredRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_wire_store_proto_msgTypes[10]
+	mi := &file_internal_protocol_wire_store_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -933,7 +1029,7 @@ func (x *StoredRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredRecord.ProtoReflect.Descriptor instead.
 func (*StoredRecord) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_wire_store_proto_rawDescGZIP(), []int{10}
+	return file_internal_protocol_wire_store_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *StoredRecord) GetContentHash() []byte {
@@ -1003,7 +1099,7 @@ type FeedBlock struct {
 
 func (x *FeedBlock) Reset() {
 	*x = FeedBlock{}
-	mi := &file_internal_protocol_wire_store_proto_msgTypes[11]
+	mi := &file_internal_protocol_wire_store_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1015,7 +1111,7 @@ func (x *FeedBlock) String() string {
 func (*FeedBlock) ProtoMessage() {}
 
 func (x *FeedBlock) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_wire_store_proto_msgTypes[11]
+	mi := &file_internal_protocol_wire_store_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1028,7 +1124,7 @@ func (x *FeedBlock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FeedBlock.ProtoReflect.Descriptor instead.
 func (*FeedBlock) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_wire_store_proto_rawDescGZIP(), []int{11}
+	return file_internal_protocol_wire_store_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *FeedBlock) GetEffects() []*vireov1.Effect {
@@ -1057,6 +1153,7 @@ type RawEntry struct {
 	MinUploadIndex     uint64                 `protobuf:"varint,40,opt,name=min_upload_index,json=minUploadIndex,proto3" json:"min_upload_index,omitempty"`
 	MovedKeys          []byte                 `protobuf:"bytes,41,opt,name=moved_keys,json=movedKeys,proto3" json:"moved_keys,omitempty"`
 	ClockLags          [][]byte               `protobuf:"bytes,42,rep,name=clock_lags,json=clockLags,proto3" json:"clock_lags,omitempty"`
+	DiskFormat         uint32                 `protobuf:"varint,55,opt,name=disk_format,json=diskFormat,proto3" json:"disk_format,omitempty"`
 	NodeList           []byte                 `protobuf:"bytes,60,opt,name=node_list,json=nodeList,proto3" json:"node_list,omitempty"`
 	unknownFields      protoimpl.UnknownFields
 	sizeCache          protoimpl.SizeCache
@@ -1064,7 +1161,7 @@ type RawEntry struct {
 
 func (x *RawEntry) Reset() {
 	*x = RawEntry{}
-	mi := &file_internal_protocol_wire_store_proto_msgTypes[12]
+	mi := &file_internal_protocol_wire_store_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1076,7 +1173,7 @@ func (x *RawEntry) String() string {
 func (*RawEntry) ProtoMessage() {}
 
 func (x *RawEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_wire_store_proto_msgTypes[12]
+	mi := &file_internal_protocol_wire_store_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1089,7 +1186,7 @@ func (x *RawEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RawEntry.ProtoReflect.Descriptor instead.
 func (*RawEntry) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_wire_store_proto_rawDescGZIP(), []int{12}
+	return file_internal_protocol_wire_store_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *RawEntry) GetClockUs() int64 {
@@ -1211,6 +1308,13 @@ func (x *RawEntry) GetClockLags() [][]byte {
 	return nil
 }
 
+func (x *RawEntry) GetDiskFormat() uint32 {
+	if x != nil {
+		return x.DiskFormat
+	}
+	return 0
+}
+
 func (x *RawEntry) GetNodeList() []byte {
 	if x != nil {
 		return x.NodeList
@@ -1232,7 +1336,7 @@ type RawCheckpoint struct {
 
 func (x *RawCheckpoint) Reset() {
 	*x = RawCheckpoint{}
-	mi := &file_internal_protocol_wire_store_proto_msgTypes[13]
+	mi := &file_internal_protocol_wire_store_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1244,7 +1348,7 @@ func (x *RawCheckpoint) String() string {
 func (*RawCheckpoint) ProtoMessage() {}
 
 func (x *RawCheckpoint) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_wire_store_proto_msgTypes[13]
+	mi := &file_internal_protocol_wire_store_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1257,7 +1361,7 @@ func (x *RawCheckpoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RawCheckpoint.ProtoReflect.Descriptor instead.
 func (*RawCheckpoint) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_wire_store_proto_rawDescGZIP(), []int{13}
+	return file_internal_protocol_wire_store_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *RawCheckpoint) GetId() *vireov1.RequestID {
@@ -1313,7 +1417,7 @@ type RawCompletion struct {
 
 func (x *RawCompletion) Reset() {
 	*x = RawCompletion{}
-	mi := &file_internal_protocol_wire_store_proto_msgTypes[14]
+	mi := &file_internal_protocol_wire_store_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1325,7 +1429,7 @@ func (x *RawCompletion) String() string {
 func (*RawCompletion) ProtoMessage() {}
 
 func (x *RawCompletion) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_wire_store_proto_msgTypes[14]
+	mi := &file_internal_protocol_wire_store_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1338,7 +1442,7 @@ func (x *RawCompletion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RawCompletion.ProtoReflect.Descriptor instead.
 func (*RawCompletion) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_wire_store_proto_rawDescGZIP(), []int{14}
+	return file_internal_protocol_wire_store_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *RawCompletion) GetId() *vireov1.RequestID {
@@ -1367,7 +1471,7 @@ var File_internal_protocol_wire_store_proto protoreflect.FileDescriptor
 const file_internal_protocol_wire_store_proto_rawDesc = "" +
 	"\n" +
 	"\"internal/protocol/wire/store.proto\x12\n" +
-	"vireo.wire\x1a\x17api/vireov1/chain.proto\x1a\x16api/vireov1/feed.proto\x1a\x1aapi/vireov1/requests.proto\x1a#internal/protocol/wire/ledger.proto\"\x9a\b\n" +
+	"vireo.wire\x1a\x17api/vireov1/chain.proto\x1a\x16api/vireov1/feed.proto\x1a\x1aapi/vireov1/requests.proto\x1a#internal/protocol/wire/ledger.proto\"\xbb\b\n" +
 	"\vLedgerState\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x19\n" +
 	"\bclock_us\x18\x02 \x01(\x03R\aclockUs\x12%\n" +
@@ -1397,7 +1501,9 @@ const file_internal_protocol_wire_store_proto_rawDesc = "" +
 	"clock_lags\x18+ \x03(\v2\x14.vireo.wire.ClockLagR\tclockLags\x12(\n" +
 	"\x10clock_deficit_us\x18, \x01(\x03R\x0eclockDeficitUs\x12:\n" +
 	"\foutput_sizes\x18- \x03(\v2\x17.vireo.wire.OutputSizesR\voutputSizes\x12$\n" +
-	"\x0eclock_lag_term\x18. \x01(\x04R\fclockLagTerm\x12\x1b\n" +
+	"\x0eclock_lag_term\x18. \x01(\x04R\fclockLagTerm\x12\x1f\n" +
+	"\vdisk_format\x187 \x01(\rR\n" +
+	"diskFormat\x12\x1b\n" +
 	"\tnode_list\x18< \x01(\fR\bnodeList\"k\n" +
 	"\vOutputSizes\x12\x16\n" +
 	"\x06stream\x18\x01 \x01(\tR\x06stream\x12!\n" +
@@ -1406,7 +1512,7 @@ const file_internal_protocol_wire_store_proto_rawDesc = "" +
 	"\x11RetentionIncrease\x12\x16\n" +
 	"\x06stream\x18\x01 \x01(\tR\x06stream\x122\n" +
 	"\x15previous_retention_us\x18\x02 \x01(\x03R\x13previousRetentionUs\x12\x19\n" +
-	"\bclock_us\x18\x03 \x01(\x03R\aclockUs\"\xe8\x01\n" +
+	"\bclock_us\x18\x03 \x01(\x03R\aclockUs\"\x96\x03\n" +
 	"\vOutcomeFeed\x12\x16\n" +
 	"\x06stream\x18\x01 \x01(\tR\x06stream\x12\x14\n" +
 	"\x05start\x18\x02 \x01(\x04R\x05start\x12\x10\n" +
@@ -1414,7 +1520,16 @@ const file_internal_protocol_wire_store_proto_rawDesc = "" +
 	"\aexpired\x18\x04 \x01(\x04R\aexpired\x122\n" +
 	"\bexpiries\x18\x05 \x03(\v2\x16.vireo.wire.FeedExpiryR\bexpiries\x12$\n" +
 	"\x05sinks\x18\x06 \x03(\v2\x0e.vireo.v1.SinkR\x05sinks\x12%\n" +
-	"\x04gaps\x18\a \x03(\v2\x11.vireo.v1.FeedGapR\x04gaps\"\x8e\x02\n" +
+	"\x04gaps\x18\a \x03(\v2\x11.vireo.v1.FeedGapR\x04gaps\x12>\n" +
+	"\x0eearly_expiries\x18\f \x03(\v2\x17.vireo.wire.EarlyExpiryR\rearlyExpiries\x122\n" +
+	"\vheld_ranges\x18\r \x03(\v2\x11.vireo.v1.FeedGapR\n" +
+	"heldRanges\x128\n" +
+	"\x0eexpired_ranges\x18\x0e \x03(\v2\x11.vireo.v1.FeedGapR\rexpiredRanges\"j\n" +
+	"\vEarlyExpiry\x12!\n" +
+	"\fstart_offset\x18\x01 \x01(\x04R\vstartOffset\x12\x1d\n" +
+	"\n" +
+	"end_offset\x18\x02 \x01(\x04R\tendOffset\x12\x19\n" +
+	"\bclock_us\x18\x03 \x01(\x03R\aclockUs\"\x8e\x02\n" +
 	"\x11UnfinishedRequest\x12\x16\n" +
 	"\x06accept\x18\x01 \x01(\fR\x06accept\x12#\n" +
 	"\n" +
@@ -1465,7 +1580,7 @@ const file_internal_protocol_wire_store_proto_rawDesc = "" +
 	"\fdue_clock_us\x18\a \x01(\x12R\n" +
 	"dueClockUs\"7\n" +
 	"\tFeedBlock\x12*\n" +
-	"\aeffects\x18\x01 \x03(\v2\x10.vireo.v1.EffectR\aeffects\"\x9d\x05\n" +
+	"\aeffects\x18\x01 \x03(\v2\x10.vireo.v1.EffectR\aeffects\"\xbe\x05\n" +
 	"\bRawEntry\x12\x19\n" +
 	"\bclock_us\x18\x01 \x01(\x03R\aclockUs\x12\x14\n" +
 	"\x05chain\x18\x02 \x01(\fR\x05chain\x12\x18\n" +
@@ -1488,7 +1603,9 @@ const file_internal_protocol_wire_store_proto_rawDesc = "" +
 	"\n" +
 	"moved_keys\x18) \x01(\fR\tmovedKeys\x12\x1d\n" +
 	"\n" +
-	"clock_lags\x18* \x03(\fR\tclockLags\x12\x1b\n" +
+	"clock_lags\x18* \x03(\fR\tclockLags\x12\x1f\n" +
+	"\vdisk_format\x187 \x01(\rR\n" +
+	"diskFormat\x12\x1b\n" +
 	"\tnode_list\x18< \x01(\fR\bnodeListJ\x04\b\f\x10\r\"\xb5\x01\n" +
 	"\rRawCheckpoint\x12#\n" +
 	"\x02id\x18\x01 \x01(\v2\x13.vireo.v1.RequestIDR\x02id\x12\x12\n" +
@@ -1514,66 +1631,70 @@ func file_internal_protocol_wire_store_proto_rawDescGZIP() []byte {
 	return file_internal_protocol_wire_store_proto_rawDescData
 }
 
-var file_internal_protocol_wire_store_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
+var file_internal_protocol_wire_store_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
 var file_internal_protocol_wire_store_proto_goTypes = []any{
 	(*LedgerState)(nil),       // 0: vireo.wire.LedgerState
 	(*OutputSizes)(nil),       // 1: vireo.wire.OutputSizes
 	(*RetentionIncrease)(nil), // 2: vireo.wire.RetentionIncrease
 	(*OutcomeFeed)(nil),       // 3: vireo.wire.OutcomeFeed
-	(*UnfinishedRequest)(nil), // 4: vireo.wire.UnfinishedRequest
-	(*FeedExpiry)(nil),        // 5: vireo.wire.FeedExpiry
-	(*RecordManifest)(nil),    // 6: vireo.wire.RecordManifest
-	(*RecordClass)(nil),       // 7: vireo.wire.RecordClass
-	(*RecordSegment)(nil),     // 8: vireo.wire.RecordSegment
-	(*IndexRun)(nil),          // 9: vireo.wire.IndexRun
-	(*StoredRecord)(nil),      // 10: vireo.wire.StoredRecord
-	(*FeedBlock)(nil),         // 11: vireo.wire.FeedBlock
-	(*RawEntry)(nil),          // 12: vireo.wire.RawEntry
-	(*RawCheckpoint)(nil),     // 13: vireo.wire.RawCheckpoint
-	(*RawCompletion)(nil),     // 14: vireo.wire.RawCompletion
-	(*vireov1.Chain)(nil),     // 15: vireo.v1.Chain
-	(*vireov1.Sink)(nil),      // 16: vireo.v1.Sink
-	(*vireov1.FeedGap)(nil),   // 17: vireo.v1.FeedGap
-	(*MovedKeys)(nil),         // 18: vireo.wire.MovedKeys
-	(*ClockLag)(nil),          // 19: vireo.wire.ClockLag
-	(*Retry)(nil),             // 20: vireo.wire.Retry
-	(*vireov1.Effect)(nil),    // 21: vireo.v1.Effect
-	(*Intent)(nil),            // 22: vireo.wire.Intent
-	(*SinkChange)(nil),        // 23: vireo.wire.SinkChange
-	(*HistoryRecord)(nil),     // 24: vireo.wire.HistoryRecord
-	(*vireov1.RequestID)(nil), // 25: vireo.v1.RequestID
+	(*EarlyExpiry)(nil),       // 4: vireo.wire.EarlyExpiry
+	(*UnfinishedRequest)(nil), // 5: vireo.wire.UnfinishedRequest
+	(*FeedExpiry)(nil),        // 6: vireo.wire.FeedExpiry
+	(*RecordManifest)(nil),    // 7: vireo.wire.RecordManifest
+	(*RecordClass)(nil),       // 8: vireo.wire.RecordClass
+	(*RecordSegment)(nil),     // 9: vireo.wire.RecordSegment
+	(*IndexRun)(nil),          // 10: vireo.wire.IndexRun
+	(*StoredRecord)(nil),      // 11: vireo.wire.StoredRecord
+	(*FeedBlock)(nil),         // 12: vireo.wire.FeedBlock
+	(*RawEntry)(nil),          // 13: vireo.wire.RawEntry
+	(*RawCheckpoint)(nil),     // 14: vireo.wire.RawCheckpoint
+	(*RawCompletion)(nil),     // 15: vireo.wire.RawCompletion
+	(*vireov1.Chain)(nil),     // 16: vireo.v1.Chain
+	(*vireov1.Sink)(nil),      // 17: vireo.v1.Sink
+	(*vireov1.FeedGap)(nil),   // 18: vireo.v1.FeedGap
+	(*MovedKeys)(nil),         // 19: vireo.wire.MovedKeys
+	(*ClockLag)(nil),          // 20: vireo.wire.ClockLag
+	(*Retry)(nil),             // 21: vireo.wire.Retry
+	(*vireov1.Effect)(nil),    // 22: vireo.v1.Effect
+	(*Intent)(nil),            // 23: vireo.wire.Intent
+	(*SinkChange)(nil),        // 24: vireo.wire.SinkChange
+	(*HistoryRecord)(nil),     // 25: vireo.wire.HistoryRecord
+	(*vireov1.RequestID)(nil), // 26: vireo.v1.RequestID
 }
 var file_internal_protocol_wire_store_proto_depIdxs = []int32{
-	15, // 0: vireo.wire.LedgerState.chain:type_name -> vireo.v1.Chain
-	4,  // 1: vireo.wire.LedgerState.unfinished:type_name -> vireo.wire.UnfinishedRequest
-	6,  // 2: vireo.wire.LedgerState.records:type_name -> vireo.wire.RecordManifest
-	5,  // 3: vireo.wire.LedgerState.feed_expiries:type_name -> vireo.wire.FeedExpiry
-	16, // 4: vireo.wire.LedgerState.sinks:type_name -> vireo.v1.Sink
+	16, // 0: vireo.wire.LedgerState.chain:type_name -> vireo.v1.Chain
+	5,  // 1: vireo.wire.LedgerState.unfinished:type_name -> vireo.wire.UnfinishedRequest
+	7,  // 2: vireo.wire.LedgerState.records:type_name -> vireo.wire.RecordManifest
+	6,  // 3: vireo.wire.LedgerState.feed_expiries:type_name -> vireo.wire.FeedExpiry
+	17, // 4: vireo.wire.LedgerState.sinks:type_name -> vireo.v1.Sink
 	3,  // 5: vireo.wire.LedgerState.outcome_feeds:type_name -> vireo.wire.OutcomeFeed
-	17, // 6: vireo.wire.LedgerState.feed_gaps:type_name -> vireo.v1.FeedGap
-	18, // 7: vireo.wire.LedgerState.moved_keys:type_name -> vireo.wire.MovedKeys
+	18, // 6: vireo.wire.LedgerState.feed_gaps:type_name -> vireo.v1.FeedGap
+	19, // 7: vireo.wire.LedgerState.moved_keys:type_name -> vireo.wire.MovedKeys
 	2,  // 8: vireo.wire.LedgerState.retention_increases:type_name -> vireo.wire.RetentionIncrease
-	19, // 9: vireo.wire.LedgerState.clock_lags:type_name -> vireo.wire.ClockLag
+	20, // 9: vireo.wire.LedgerState.clock_lags:type_name -> vireo.wire.ClockLag
 	1,  // 10: vireo.wire.LedgerState.output_sizes:type_name -> vireo.wire.OutputSizes
-	5,  // 11: vireo.wire.OutcomeFeed.expiries:type_name -> vireo.wire.FeedExpiry
-	16, // 12: vireo.wire.OutcomeFeed.sinks:type_name -> vireo.v1.Sink
-	17, // 13: vireo.wire.OutcomeFeed.gaps:type_name -> vireo.v1.FeedGap
-	20, // 14: vireo.wire.UnfinishedRequest.retry:type_name -> vireo.wire.Retry
-	7,  // 15: vireo.wire.RecordManifest.classes:type_name -> vireo.wire.RecordClass
-	8,  // 16: vireo.wire.RecordClass.segments:type_name -> vireo.wire.RecordSegment
-	9,  // 17: vireo.wire.RecordClass.runs:type_name -> vireo.wire.IndexRun
-	21, // 18: vireo.wire.FeedBlock.effects:type_name -> vireo.v1.Effect
-	22, // 19: vireo.wire.RawEntry.intents:type_name -> vireo.wire.Intent
-	20, // 20: vireo.wire.RawEntry.retries:type_name -> vireo.wire.Retry
-	23, // 21: vireo.wire.RawEntry.sink_changes:type_name -> vireo.wire.SinkChange
-	24, // 22: vireo.wire.RawEntry.history:type_name -> vireo.wire.HistoryRecord
-	25, // 23: vireo.wire.RawCheckpoint.id:type_name -> vireo.v1.RequestID
-	25, // 24: vireo.wire.RawCompletion.id:type_name -> vireo.v1.RequestID
-	25, // [25:25] is the sub-list for method output_type
-	25, // [25:25] is the sub-list for method input_type
-	25, // [25:25] is the sub-list for extension type_name
-	25, // [25:25] is the sub-list for extension extendee
-	0,  // [0:25] is the sub-list for field type_name
+	6,  // 11: vireo.wire.OutcomeFeed.expiries:type_name -> vireo.wire.FeedExpiry
+	17, // 12: vireo.wire.OutcomeFeed.sinks:type_name -> vireo.v1.Sink
+	18, // 13: vireo.wire.OutcomeFeed.gaps:type_name -> vireo.v1.FeedGap
+	4,  // 14: vireo.wire.OutcomeFeed.early_expiries:type_name -> vireo.wire.EarlyExpiry
+	18, // 15: vireo.wire.OutcomeFeed.held_ranges:type_name -> vireo.v1.FeedGap
+	18, // 16: vireo.wire.OutcomeFeed.expired_ranges:type_name -> vireo.v1.FeedGap
+	21, // 17: vireo.wire.UnfinishedRequest.retry:type_name -> vireo.wire.Retry
+	8,  // 18: vireo.wire.RecordManifest.classes:type_name -> vireo.wire.RecordClass
+	9,  // 19: vireo.wire.RecordClass.segments:type_name -> vireo.wire.RecordSegment
+	10, // 20: vireo.wire.RecordClass.runs:type_name -> vireo.wire.IndexRun
+	22, // 21: vireo.wire.FeedBlock.effects:type_name -> vireo.v1.Effect
+	23, // 22: vireo.wire.RawEntry.intents:type_name -> vireo.wire.Intent
+	21, // 23: vireo.wire.RawEntry.retries:type_name -> vireo.wire.Retry
+	24, // 24: vireo.wire.RawEntry.sink_changes:type_name -> vireo.wire.SinkChange
+	25, // 25: vireo.wire.RawEntry.history:type_name -> vireo.wire.HistoryRecord
+	26, // 26: vireo.wire.RawCheckpoint.id:type_name -> vireo.v1.RequestID
+	26, // 27: vireo.wire.RawCompletion.id:type_name -> vireo.v1.RequestID
+	28, // [28:28] is the sub-list for method output_type
+	28, // [28:28] is the sub-list for method input_type
+	28, // [28:28] is the sub-list for extension type_name
+	28, // [28:28] is the sub-list for extension extendee
+	0,  // [0:28] is the sub-list for field type_name
 }
 
 func init() { file_internal_protocol_wire_store_proto_init() }
@@ -1582,14 +1703,14 @@ func file_internal_protocol_wire_store_proto_init() {
 		return
 	}
 	file_internal_protocol_wire_ledger_proto_init()
-	file_internal_protocol_wire_store_proto_msgTypes[4].OneofWrappers = []any{}
+	file_internal_protocol_wire_store_proto_msgTypes[5].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_protocol_wire_store_proto_rawDesc), len(file_internal_protocol_wire_store_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   15,
+			NumMessages:   16,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
