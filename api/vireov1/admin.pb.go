@@ -852,8 +852,10 @@ type StageStatus struct {
 	Inactive bool   `protobuf:"varint,31,opt,name=inactive,proto3" json:"inactive,omitempty"`
 	// The cell's unfinished requests whose route has the stage.
 	UnfinishedRequests uint64 `protobuf:"varint,32,opt,name=unfinished_requests,json=unfinishedRequests,proto3" json:"unfinished_requests,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// As in Stage.
+	Held          bool `protobuf:"varint,35,opt,name=held,proto3" json:"held,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *StageStatus) Reset() {
@@ -1010,6 +1012,13 @@ func (x *StageStatus) GetUnfinishedRequests() uint64 {
 		return x.UnfinishedRequests
 	}
 	return 0
+}
+
+func (x *StageStatus) GetHeld() bool {
+	if x != nil {
+		return x.Held
+	}
+	return false
 }
 
 // ShardStatus describes one node that can dispatch a stage.
@@ -1335,7 +1344,7 @@ const file_api_vireov1_admin_proto_rawDesc = "" +
 	"\x05voter\x18\x03 \x01(\bR\x05voter\x12\x16\n" +
 	"\x06active\x18\x04 \x01(\bR\x06active\x12\x1f\n" +
 	"\vlag_entries\x18\x05 \x01(\x04R\n" +
-	"lagEntries\"\xd5\x04\n" +
+	"lagEntries\"\xe9\x04\n" +
 	"\vStageStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aworkers\x18\x02 \x01(\rR\aworkers\x12\x16\n" +
@@ -1357,7 +1366,8 @@ const file_api_vireov1_admin_proto_rawDesc = "" +
 	"\x06shards\x18\x15 \x03(\v2\x15.vireo.v1.ShardStatusR\x06shards\x12\x1a\n" +
 	"\bposition\x18\x1e \x01(\rR\bposition\x12\x1a\n" +
 	"\binactive\x18\x1f \x01(\bR\binactive\x12/\n" +
-	"\x13unfinished_requests\x18  \x01(\x04R\x12unfinishedRequests\"\xad\x01\n" +
+	"\x13unfinished_requests\x18  \x01(\x04R\x12unfinishedRequests\x12\x12\n" +
+	"\x04held\x18# \x01(\bR\x04held\"\xad\x01\n" +
 	"\vShardStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1b\n" +
 	"\tis_active\x18\x02 \x01(\bR\bisActive\x12#\n" +

@@ -333,7 +333,9 @@ type Stage struct {
 	// Requests that were accepted with it still pass it.
 	Inactive bool `protobuf:"varint,21,opt,name=inactive,proto3" json:"inactive,omitempty"`
 	// The cluster was created without the stage.
-	Added         bool `protobuf:"varint,22,opt,name=added,proto3" json:"added,omitempty"`
+	Added bool `protobuf:"varint,22,opt,name=added,proto3" json:"added,omitempty"`
+	// Requests wait in the stage's queue, and no batch starts. In a group, that of the first stage counts.
+	Held          bool `protobuf:"varint,25,opt,name=held,proto3" json:"held,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -438,6 +440,13 @@ func (x *Stage) GetAdded() bool {
 	return false
 }
 
+func (x *Stage) GetHeld() bool {
+	if x != nil {
+		return x.Held
+	}
+	return false
+}
+
 // Canary limits the workers of one version to a selection of a stage's requests.
 type Canary struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -519,7 +528,9 @@ type Stream struct {
 	// The names of the stages that new requests pass, in chain order. Empty means all that are not inactive.
 	Route []string `protobuf:"bytes,9,rep,name=route,proto3" json:"route,omitempty"`
 	// A request whose deadline has passed fails with "deadline_exceeded" before its next stage.
-	FailLate      bool `protobuf:"varint,10,opt,name=fail_late,json=failLate,proto3" json:"fail_late,omitempty"`
+	FailLate bool `protobuf:"varint,10,opt,name=fail_late,json=failLate,proto3" json:"fail_late,omitempty"`
+	// How long a failed request can be listed and retried, counted from its outcome. 0 keeps none.
+	KeepFailedUs  int64 `protobuf:"varint,20,opt,name=keep_failed_us,json=keepFailedUs,proto3" json:"keep_failed_us,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -624,6 +635,13 @@ func (x *Stream) GetFailLate() bool {
 	return false
 }
 
+func (x *Stream) GetKeepFailedUs() int64 {
+	if x != nil {
+		return x.KeepFailedUs
+	}
+	return 0
+}
+
 type Token struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Name   string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -716,7 +734,7 @@ const file_api_vireov1_chain_proto_rawDesc = "" +
 	"\vObjectStore\x12\x10\n" +
 	"\x03url\x18\x01 \x01(\tR\x03url\x12*\n" +
 	"\x11max_payload_bytes\x18\x02 \x01(\x03R\x0fmaxPayloadBytes\x12*\n" +
-	"\x11sweep_interval_us\x18\x03 \x01(\x03R\x0fsweepIntervalUs\"\xb6\x02\n" +
+	"\x11sweep_interval_us\x18\x03 \x01(\x03R\x0fsweepIntervalUs\"\xca\x02\n" +
 	"\x05Stage\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12,\n" +
 	"\x06effect\x18\x02 \x01(\x0e2\x14.vireo.v1.EffectModeR\x06effect\x12\x1b\n" +
@@ -728,11 +746,12 @@ const file_api_vireov1_chain_proto_rawDesc = "" +
 	"\x06canary\x18\f \x01(\v2\x10.vireo.v1.CanaryR\x06canary\x12\x1a\n" +
 	"\bposition\x18\x14 \x01(\rR\bposition\x12\x1a\n" +
 	"\binactive\x18\x15 \x01(\bR\binactive\x12\x14\n" +
-	"\x05added\x18\x16 \x01(\bR\x05added\"R\n" +
+	"\x05added\x18\x16 \x01(\bR\x05added\x12\x12\n" +
+	"\x04held\x18\x19 \x01(\bR\x04held\"R\n" +
 	"\x06Canary\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\tR\aversion\x12\x14\n" +
 	"\x05share\x18\x02 \x01(\x01R\x05share\x12\x18\n" +
-	"\astreams\x18\x03 \x03(\tR\astreams\"\xb6\x02\n" +
+	"\astreams\x18\x03 \x03(\tR\astreams\"\xdc\x02\n" +
 	"\x06Stream\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1f\n" +
 	"\vdeadline_us\x18\x02 \x01(\x03R\n" +
@@ -745,7 +764,8 @@ const file_api_vireov1_chain_proto_rawDesc = "" +
 	"\foutcome_feed\x18\b \x01(\bR\voutcomeFeed\x12\x14\n" +
 	"\x05route\x18\t \x03(\tR\x05route\x12\x1b\n" +
 	"\tfail_late\x18\n" +
-	" \x01(\bR\bfailLate\"c\n" +
+	" \x01(\bR\bfailLate\x12$\n" +
+	"\x0ekeep_failed_us\x18\x14 \x01(\x03R\fkeepFailedUs\"c\n" +
 	"\x05Token\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06sha256\x18\x02 \x01(\fR\x06sha256\x12\x18\n" +

@@ -208,6 +208,8 @@ type Completion struct {
 	CompletedClockUs int64 `protobuf:"varint,4,opt,name=completed_clock_us,json=completedClockUs,proto3" json:"completed_clock_us,omitempty"`
 	// The deadline is proven not to pass before this clock of the request's term; 0 if there is no proof.
 	MinDueClockUs int64 `protobuf:"zigzag64,14,opt,name=min_due_clock_us,json=minDueClockUs,proto3" json:"min_due_clock_us,omitempty"`
+	// 0 for a submitted request, and from 2 on for its retries.
+	Generation    uint32 `protobuf:"varint,20,opt,name=generation,proto3" json:"generation,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -273,6 +275,13 @@ func (x *Completion) GetCompletedClockUs() int64 {
 func (x *Completion) GetMinDueClockUs() int64 {
 	if x != nil {
 		return x.MinDueClockUs
+	}
+	return 0
+}
+
+func (x *Completion) GetGeneration() uint32 {
+	if x != nil {
+		return x.Generation
 	}
 	return 0
 }
@@ -1215,7 +1224,7 @@ const file_api_vireov1_feed_proto_rawDesc = "" +
 	"\tRejection\x12\x16\n" +
 	"\x06offset\x18\x01 \x01(\x04R\x06offset\x12\x16\n" +
 	"\x06reason\x18\x02 \x01(\tR\x06reason\x12$\n" +
-	"\x0eparked_unix_ms\x18\x03 \x01(\x03R\fparkedUnixMs\"\xd3\x01\n" +
+	"\x0eparked_unix_ms\x18\x03 \x01(\x03R\fparkedUnixMs\"\xf3\x01\n" +
 	"\n" +
 	"Completion\x12+\n" +
 	"\aoutcome\x18\x01 \x01(\v2\x11.vireo.v1.OutcomeR\aoutcome\x12\x1f\n" +
@@ -1224,7 +1233,10 @@ const file_api_vireov1_feed_proto_rawDesc = "" +
 	"\fdue_clock_us\x18\x03 \x01(\x12R\n" +
 	"dueClockUs\x12,\n" +
 	"\x12completed_clock_us\x18\x04 \x01(\x03R\x10completedClockUs\x12'\n" +
-	"\x10min_due_clock_us\x18\x0e \x01(\x12R\rminDueClockUs\"\xb6\x01\n" +
+	"\x10min_due_clock_us\x18\x0e \x01(\x12R\rminDueClockUs\x12\x1e\n" +
+	"\n" +
+	"generation\x18\x14 \x01(\rR\n" +
+	"generation\"\xb6\x01\n" +
 	"\x0fReadFeedRequest\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\rR\x04cell\x12\x16\n" +
 	"\x06offset\x18\x02 \x01(\x04R\x06offset\x12\x17\n" +

@@ -480,7 +480,9 @@ type Call struct {
 	// field or CallBatch.sent_at. It does not affect the deadline.
 	FirstSentUnixUs int64 `protobuf:"fixed64,11,opt,name=first_sent_unix_us,json=firstSentUnixUs,proto3" json:"first_sent_unix_us,omitempty"`
 	// Reply.late is set unless the reply is sent this long before the deadline. The gateway's --late-margin is the minimum.
-	MarginUs      int64 `protobuf:"varint,12,opt,name=margin_us,json=marginUs,proto3" json:"margin_us,omitempty"`
+	MarginUs int64 `protobuf:"varint,12,opt,name=margin_us,json=marginUs,proto3" json:"margin_us,omitempty"`
+	// With get or cancel: the generation of the key. 0 means 1, the submitted request; 2 is its first retry.
+	Generation    uint32 `protobuf:"varint,20,opt,name=generation,proto3" json:"generation,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -595,6 +597,13 @@ func (x *Call) GetFirstSentUnixUs() int64 {
 func (x *Call) GetMarginUs() int64 {
 	if x != nil {
 		return x.MarginUs
+	}
+	return 0
+}
+
+func (x *Call) GetGeneration() uint32 {
+	if x != nil {
+		return x.Generation
 	}
 	return 0
 }
@@ -772,7 +781,11 @@ type Reply struct {
 	// It is always set with a result_object, whose download comes later.
 	Late bool `protobuf:"varint,11,opt,name=late,proto3" json:"late,omitempty"`
 	// With STATUS_FINISHED: the deadline had passed by the leader's clock, whatever the call's elapsed_us.
-	Overdue       bool `protobuf:"varint,12,opt,name=overdue,proto3" json:"overdue,omitempty"`
+	Overdue bool `protobuf:"varint,12,opt,name=overdue,proto3" json:"overdue,omitempty"`
+	// The key's newest generation. It is 0 unless the request has been retried.
+	LatestGeneration uint32 `protobuf:"varint,20,opt,name=latest_generation,json=latestGeneration,proto3" json:"latest_generation,omitempty"`
+	// Set with latest_generation: the generation that request_id names.
+	Generation    uint32 `protobuf:"varint,21,opt,name=generation,proto3" json:"generation,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -889,6 +902,20 @@ func (x *Reply) GetOverdue() bool {
 		return x.Overdue
 	}
 	return false
+}
+
+func (x *Reply) GetLatestGeneration() uint32 {
+	if x != nil {
+		return x.LatestGeneration
+	}
+	return 0
+}
+
+func (x *Reply) GetGeneration() uint32 {
+	if x != nil {
+		return x.Generation
+	}
+	return 0
 }
 
 // RequestID never recurs. Each leader counts its sequences from a random 63-bit number.
@@ -1202,7 +1229,7 @@ const file_api_vireov1_requests_proto_rawDesc = "" +
 	"\vearliest_us\x18\x01 \x01(\x03R\n" +
 	"earliestUs\x12\x1b\n" +
 	"\tlatest_us\x18\x02 \x01(\x03R\blatestUs\x12\x19\n" +
-	"\bclock_id\x18\x03 \x01(\x06R\aclockId\"\x8e\x03\n" +
+	"\bclock_id\x18\x03 \x01(\x06R\aclockId\"\xae\x03\n" +
 	"\x04Call\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x12+\n" +
 	"\arequest\x18\x02 \x01(\v2\x11.vireo.v1.RequestR\arequest\x12\x10\n" +
@@ -1220,7 +1247,10 @@ const file_api_vireov1_requests_proto_rawDesc = "" +
 	"request_id\x18\n" +
 	" \x01(\v2\x13.vireo.v1.RequestIDR\trequestId\x12+\n" +
 	"\x12first_sent_unix_us\x18\v \x01(\x10R\x0ffirstSentUnixUs\x12\x1b\n" +
-	"\tmargin_us\x18\f \x01(\x03R\bmarginUs\"\x8b\x02\n" +
+	"\tmargin_us\x18\f \x01(\x03R\bmarginUs\x12\x1e\n" +
+	"\n" +
+	"generation\x18\x14 \x01(\rR\n" +
+	"generation\"\x8b\x02\n" +
 	"\n" +
 	"ReplyBatch\x12)\n" +
 	"\areplies\x18\x01 \x03(\v2\x0f.vireo.v1.ReplyR\areplies\x12\x12\n" +
@@ -1234,7 +1264,7 @@ const file_api_vireov1_requests_proto_rawDesc = "" +
 	"\vstage_names\x18\x01 \x03(\tR\n" +
 	"stageNames\x12\x1d\n" +
 	"\n" +
-	"cell_count\x18\x02 \x01(\rR\tcellCount\"\xfa\x02\n" +
+	"cell_count\x18\x02 \x01(\rR\tcellCount\"\xc7\x03\n" +
 	"\x05Reply\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x12(\n" +
 	"\x06status\x18\x02 \x01(\x0e2\x10.vireo.v1.StatusR\x06status\x122\n" +
@@ -1250,7 +1280,11 @@ const file_api_vireov1_requests_proto_rawDesc = "" +
 	"\x03key\x18\n" +
 	" \x01(\tR\x03key\x12\x12\n" +
 	"\x04late\x18\v \x01(\bR\x04late\x12\x18\n" +
-	"\aoverdue\x18\f \x01(\bR\aoverdue\"O\n" +
+	"\aoverdue\x18\f \x01(\bR\aoverdue\x12+\n" +
+	"\x11latest_generation\x18\x14 \x01(\rR\x10latestGeneration\x12\x1e\n" +
+	"\n" +
+	"generation\x18\x15 \x01(\rR\n" +
+	"generation\"O\n" +
 	"\tRequestID\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\rR\x04cell\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x1a\n" +

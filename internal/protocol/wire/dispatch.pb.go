@@ -746,7 +746,9 @@ type Item struct {
 	// Only in a stream with fail_late: how long after due_clock_us the deadline passes.
 	TransitUs int64 `protobuf:"varint,24,opt,name=transit_us,json=transitUs,proto3" json:"transit_us,omitempty"`
 	// An earlier copy was lost, perhaps on a link that drops packets. So workers do not forward this one, which nothing would acknowledge.
-	IsResent      bool `protobuf:"varint,41,opt,name=is_resent,json=isResent,proto3" json:"is_resent,omitempty"`
+	IsResent bool `protobuf:"varint,41,opt,name=is_resent,json=isResent,proto3" json:"is_resent,omitempty"`
+	// Only with failure, in a stream with keep_failed: the step and the input of the first stage whose effect is not in effects.
+	ResumePoint   *Checkpoint `protobuf:"bytes,50,opt,name=resume_point,json=resumePoint,proto3" json:"resume_point,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -961,6 +963,13 @@ func (x *Item) GetIsResent() bool {
 		return x.IsResent
 	}
 	return false
+}
+
+func (x *Item) GetResumePoint() *Checkpoint {
+	if x != nil {
+		return x.ResumePoint
+	}
+	return nil
 }
 
 // IntentVerdict answers one ITEM_KIND_INTENT. It grants only once the intent has committed.
@@ -1685,7 +1694,7 @@ const file_internal_protocol_wire_dispatch_proto_rawDesc = "" +
 	"\x05stage\x18\x01 \x01(\rR\x05stage\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12&\n" +
 	"\x05items\x18\x03 \x03(\v2\x10.vireo.wire.ItemR\x05items\x123\n" +
-	"\x15needs_acknowledgement\x18\x04 \x01(\bR\x14needsAcknowledgement\"\x92\x06\n" +
+	"\x15needs_acknowledgement\x18\x04 \x01(\bR\x14needsAcknowledgement\"\xcd\x06\n" +
 	"\x04Item\x12(\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x14.vireo.wire.ItemKindR\x04kind\x12\x12\n" +
 	"\x04cell\x18\x02 \x01(\rR\x04cell\x12\x12\n" +
@@ -1718,7 +1727,8 @@ const file_internal_protocol_wire_dispatch_proto_rawDesc = "" +
 	"capability\x12\x1d\n" +
 	"\n" +
 	"transit_us\x18\x18 \x01(\x03R\ttransitUs\x12\x1b\n" +
-	"\tis_resent\x18) \x01(\bR\bisResent\"t\n" +
+	"\tis_resent\x18) \x01(\bR\bisResent\x129\n" +
+	"\fresume_point\x182 \x01(\v2\x16.vireo.wire.CheckpointR\vresumePoint\"t\n" +
 	"\rIntentVerdict\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x1a\n" +
@@ -1834,7 +1844,8 @@ var file_internal_protocol_wire_dispatch_proto_goTypes = []any{
 	(*StageEffect)(nil),          // 20: vireo.wire.StageEffect
 	(*Retry)(nil),                // 21: vireo.wire.Retry
 	(*vireov1.Error)(nil),        // 22: vireo.v1.Error
-	(*vireov1.CanaryStatus)(nil), // 23: vireo.v1.CanaryStatus
+	(*Checkpoint)(nil),           // 23: vireo.wire.Checkpoint
+	(*vireov1.CanaryStatus)(nil), // 24: vireo.v1.CanaryStatus
 }
 var file_internal_protocol_wire_dispatch_proto_depIdxs = []int32{
 	19, // 0: vireo.wire.DispatchMessage.leadership:type_name -> vireo.wire.Leadership
@@ -1852,20 +1863,21 @@ var file_internal_protocol_wire_dispatch_proto_depIdxs = []int32{
 	20, // 12: vireo.wire.Item.effects:type_name -> vireo.wire.StageEffect
 	21, // 13: vireo.wire.Item.retry:type_name -> vireo.wire.Retry
 	22, // 14: vireo.wire.Item.failure:type_name -> vireo.v1.Error
-	13, // 15: vireo.wire.Probe.cancellations:type_name -> vireo.wire.Cancellations
-	5,  // 16: vireo.wire.Probe.roster:type_name -> vireo.wire.Roster
-	4,  // 17: vireo.wire.Probe.assignment:type_name -> vireo.wire.Assignment
-	15, // 18: vireo.wire.HostStatus.stages:type_name -> vireo.wire.StageReport
-	16, // 19: vireo.wire.HostStatus.inventory:type_name -> vireo.wire.Inventory
-	18, // 20: vireo.wire.HostStatus.events:type_name -> vireo.wire.HostEvent
-	0,  // 21: vireo.wire.StageReport.role:type_name -> vireo.wire.ShardRole
-	23, // 22: vireo.wire.StageReport.canary:type_name -> vireo.v1.CanaryStatus
-	17, // 23: vireo.wire.Inventory.output_queues:type_name -> vireo.wire.OutputQueue
-	24, // [24:24] is the sub-list for method output_type
-	24, // [24:24] is the sub-list for method input_type
-	24, // [24:24] is the sub-list for extension type_name
-	24, // [24:24] is the sub-list for extension extendee
-	0,  // [0:24] is the sub-list for field type_name
+	23, // 15: vireo.wire.Item.resume_point:type_name -> vireo.wire.Checkpoint
+	13, // 16: vireo.wire.Probe.cancellations:type_name -> vireo.wire.Cancellations
+	5,  // 17: vireo.wire.Probe.roster:type_name -> vireo.wire.Roster
+	4,  // 18: vireo.wire.Probe.assignment:type_name -> vireo.wire.Assignment
+	15, // 19: vireo.wire.HostStatus.stages:type_name -> vireo.wire.StageReport
+	16, // 20: vireo.wire.HostStatus.inventory:type_name -> vireo.wire.Inventory
+	18, // 21: vireo.wire.HostStatus.events:type_name -> vireo.wire.HostEvent
+	0,  // 22: vireo.wire.StageReport.role:type_name -> vireo.wire.ShardRole
+	24, // 23: vireo.wire.StageReport.canary:type_name -> vireo.v1.CanaryStatus
+	17, // 24: vireo.wire.Inventory.output_queues:type_name -> vireo.wire.OutputQueue
+	25, // [25:25] is the sub-list for method output_type
+	25, // [25:25] is the sub-list for method input_type
+	25, // [25:25] is the sub-list for extension type_name
+	25, // [25:25] is the sub-list for extension extendee
+	0,  // [0:25] is the sub-list for field type_name
 }
 
 func init() { file_internal_protocol_wire_dispatch_proto_init() }

@@ -353,7 +353,9 @@ type Submission struct {
 	// Replaces the content of request in a SUBMISSION_MODE_RESEND_LOOKUP to a previous owner of the key.
 	ContentHash []byte `protobuf:"bytes,15,opt,name=content_hash,json=contentHash,proto3" json:"content_hash,omitempty"`
 	// The client has marked this attempt as a resend.
-	IsResend      bool `protobuf:"varint,16,opt,name=is_resend,json=isResend,proto3" json:"is_resend,omitempty"`
+	IsResend bool `protobuf:"varint,16,opt,name=is_resend,json=isResend,proto3" json:"is_resend,omitempty"`
+	// As in vireo.v1.Call.
+	Generation    uint32 `protobuf:"varint,20,opt,name=generation,proto3" json:"generation,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -484,6 +486,13 @@ func (x *Submission) GetIsResend() bool {
 		return x.IsResend
 	}
 	return false
+}
+
+func (x *Submission) GetGeneration() uint32 {
+	if x != nil {
+		return x.Generation
+	}
+	return 0
 }
 
 // ToGateway may set several fields.
@@ -625,9 +634,12 @@ type Reply struct {
 	DeadlineUs int64          `protobuf:"varint,7,opt,name=deadline_us,json=deadlineUs,proto3" json:"deadline_us,omitempty"`
 	Duplicate  bool           `protobuf:"varint,8,opt,name=duplicate,proto3" json:"duplicate,omitempty"`
 	// With STATUS_FINISHED: the log clock has passed the request's deadline.
-	Late          bool `protobuf:"varint,9,opt,name=late,proto3" json:"late,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Late bool `protobuf:"varint,9,opt,name=late,proto3" json:"late,omitempty"`
+	// As in vireo.v1.Reply.
+	LatestGeneration uint32 `protobuf:"varint,20,opt,name=latest_generation,json=latestGeneration,proto3" json:"latest_generation,omitempty"`
+	Generation       uint32 `protobuf:"varint,21,opt,name=generation,proto3" json:"generation,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Reply) Reset() {
@@ -723,6 +735,20 @@ func (x *Reply) GetLate() bool {
 	return false
 }
 
+func (x *Reply) GetLatestGeneration() uint32 {
+	if x != nil {
+		return x.LatestGeneration
+	}
+	return 0
+}
+
+func (x *Reply) GetGeneration() uint32 {
+	if x != nil {
+		return x.Generation
+	}
+	return 0
+}
+
 var File_internal_protocol_wire_gateway_proto protoreflect.FileDescriptor
 
 const file_internal_protocol_wire_gateway_proto_rawDesc = "" +
@@ -748,7 +774,7 @@ const file_internal_protocol_wire_gateway_proto_rawDesc = "" +
 	"\x04cell\x18\x02 \x01(\rR\x04cell\x12\x1d\n" +
 	"\n" +
 	"cell_count\x18\x03 \x01(\rR\tcellCount\x12(\n" +
-	"\x10added_cell_count\x18\x04 \x01(\rR\x0eaddedCellCount\"\xab\x04\n" +
+	"\x10added_cell_count\x18\x04 \x01(\rR\x0eaddedCellCount\"\xcb\x04\n" +
 	"\n" +
 	"Submission\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x12+\n" +
@@ -769,7 +795,10 @@ const file_internal_protocol_wire_gateway_proto_rawDesc = "" +
 	"\n" +
 	"request_id\x18\t \x01(\v2\x13.vireo.v1.RequestIDR\trequestId\x12!\n" +
 	"\fcontent_hash\x18\x0f \x01(\fR\vcontentHash\x12\x1b\n" +
-	"\tis_resend\x18\x10 \x01(\bR\bisResend\"\x9d\x03\n" +
+	"\tis_resend\x18\x10 \x01(\bR\bisResend\x12\x1e\n" +
+	"\n" +
+	"generation\x18\x14 \x01(\rR\n" +
+	"generation\"\x9d\x03\n" +
 	"\tToGateway\x126\n" +
 	"\n" +
 	"leadership\x18\x01 \x01(\v2\x16.vireo.wire.LeadershipR\n" +
@@ -784,7 +813,7 @@ const file_internal_protocol_wire_gateway_proto_rawDesc = "" +
 	"\n" +
 	"moved_tags\x18\x10 \x03(\x04R\tmovedTags\x12,\n" +
 	"\x12expired_cell_count\x18\x11 \x01(\rR\x10expiredCellCount\x12%\n" +
-	"\x0fis_store_in_use\x18\x12 \x01(\bR\fisStoreInUse\"\x87\x02\n" +
+	"\x0fis_store_in_use\x18\x12 \x01(\bR\fisStoreInUse\"\xd4\x02\n" +
 	"\x05Reply\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x12(\n" +
 	"\x06status\x18\x02 \x01(\x0e2\x10.vireo.v1.StatusR\x06status\x12\x12\n" +
@@ -795,7 +824,11 @@ const file_internal_protocol_wire_gateway_proto_rawDesc = "" +
 	"\vdeadline_us\x18\a \x01(\x03R\n" +
 	"deadlineUs\x12\x1c\n" +
 	"\tduplicate\x18\b \x01(\bR\tduplicate\x12\x12\n" +
-	"\x04late\x18\t \x01(\bR\x04late*\x84\x01\n" +
+	"\x04late\x18\t \x01(\bR\x04late\x12+\n" +
+	"\x11latest_generation\x18\x14 \x01(\rR\x10latestGeneration\x12\x1e\n" +
+	"\n" +
+	"generation\x18\x15 \x01(\rR\n" +
+	"generation*\x84\x01\n" +
 	"\x0eSubmissionMode\x12\x1a\n" +
 	"\x16SUBMISSION_MODE_ACCEPT\x10\x00\x12!\n" +
 	"\x1dSUBMISSION_MODE_RESEND_LOOKUP\x10\x01\x12\x17\n" +

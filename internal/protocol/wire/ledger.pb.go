@@ -84,7 +84,7 @@ func (x SinkChange_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use SinkChange_Kind.Descriptor instead.
 func (SinkChange_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_internal_protocol_wire_ledger_proto_rawDescGZIP(), []int{11, 0}
+	return file_internal_protocol_wire_ledger_proto_rawDescGZIP(), []int{14, 0}
 }
 
 // LogEntry is applied field by field, in the order of the field numbers.
@@ -479,6 +479,8 @@ type Accept struct {
 	Capability uint64 `protobuf:"fixed64,15,opt,name=capability,proto3" json:"capability,omitempty"`
 	// Only a later leader reads it. An earlier release omits it, so its requests count as reserved.
 	AdmissionKind AdmissionKind `protobuf:"varint,13,opt,name=admission_kind,json=admissionKind,proto3,enum=vireo.wire.AdmissionKind" json:"admission_kind,omitempty"`
+	// Set if the request is the retry of a failed one. Unless it resumes at step 0, its entry also has its Checkpoint.
+	Origin        *RetryOrigin `protobuf:"bytes,20,opt,name=origin,proto3" json:"origin,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -576,6 +578,210 @@ func (x *Accept) GetAdmissionKind() AdmissionKind {
 	return AdmissionKind_ADMISSION_KIND_RESERVED
 }
 
+func (x *Accept) GetOrigin() *RetryOrigin {
+	if x != nil {
+		return x.Origin
+	}
+	return nil
+}
+
+// RetryOrigin links a request to the failed ones of its key.
+type RetryOrigin struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Oldest first. The first one's ID is that of the idempotency keys.
+	Generations []*Generation `protobuf:"bytes,1,rep,name=generations,proto3" json:"generations,omitempty"`
+	// The log clock until which the last of them is retained. The retry's outcome is retained longer.
+	ExpiryClockUs int64 `protobuf:"varint,2,opt,name=expiry_clock_us,json=expiryClockUs,proto3" json:"expiry_clock_us,omitempty"`
+	// The step of the first stage that runs. Inside a group, the checkpoint is at the group's first
+	// stage, and the members in skipped_stages pass its input on unchanged.
+	ResumeStep    uint32   `protobuf:"varint,3,opt,name=resume_step,json=resumeStep,proto3" json:"resume_step,omitempty"`
+	SkippedStages []string `protobuf:"bytes,4,rep,name=skipped_stages,json=skippedStages,proto3" json:"skipped_stages,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RetryOrigin) Reset() {
+	*x = RetryOrigin{}
+	mi := &file_internal_protocol_wire_ledger_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RetryOrigin) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RetryOrigin) ProtoMessage() {}
+
+func (x *RetryOrigin) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_protocol_wire_ledger_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RetryOrigin.ProtoReflect.Descriptor instead.
+func (*RetryOrigin) Descriptor() ([]byte, []int) {
+	return file_internal_protocol_wire_ledger_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *RetryOrigin) GetGenerations() []*Generation {
+	if x != nil {
+		return x.Generations
+	}
+	return nil
+}
+
+func (x *RetryOrigin) GetExpiryClockUs() int64 {
+	if x != nil {
+		return x.ExpiryClockUs
+	}
+	return 0
+}
+
+func (x *RetryOrigin) GetResumeStep() uint32 {
+	if x != nil {
+		return x.ResumeStep
+	}
+	return 0
+}
+
+func (x *RetryOrigin) GetSkippedStages() []string {
+	if x != nil {
+		return x.SkippedStages
+	}
+	return nil
+}
+
+// Generation is a finished request whose key has been retried since.
+type Generation struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Id            *vireov1.RequestID     `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	Outcome       *PackedOutcome         `protobuf:"bytes,2,opt,name=outcome,proto3" json:"outcome,omitempty"`
+	DeadlineUs    int64                  `protobuf:"varint,3,opt,name=deadline_us,json=deadlineUs,proto3" json:"deadline_us,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Generation) Reset() {
+	*x = Generation{}
+	mi := &file_internal_protocol_wire_ledger_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Generation) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Generation) ProtoMessage() {}
+
+func (x *Generation) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_protocol_wire_ledger_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Generation.ProtoReflect.Descriptor instead.
+func (*Generation) Descriptor() ([]byte, []int) {
+	return file_internal_protocol_wire_ledger_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *Generation) GetId() *vireov1.RequestID {
+	if x != nil {
+		return x.Id
+	}
+	return nil
+}
+
+func (x *Generation) GetOutcome() *PackedOutcome {
+	if x != nil {
+		return x.Outcome
+	}
+	return nil
+}
+
+func (x *Generation) GetDeadlineUs() int64 {
+	if x != nil {
+		return x.DeadlineUs
+	}
+	return 0
+}
+
+// FailureRetention has the ledger keep what a retry needs.
+type FailureRetention struct {
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	DurationUs int64                  `protobuf:"varint,1,opt,name=duration_us,json=durationUs,proto3" json:"duration_us,omitempty"`
+	// By the leader's wall clock.
+	FailedUnixMs int64 `protobuf:"varint,2,opt,name=failed_unix_ms,json=failedUnixMs,proto3" json:"failed_unix_ms,omitempty"`
+	// If set, its step and input replace those of the last checkpoint.
+	ResumePoint   *Checkpoint `protobuf:"bytes,3,opt,name=resume_point,json=resumePoint,proto3" json:"resume_point,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FailureRetention) Reset() {
+	*x = FailureRetention{}
+	mi := &file_internal_protocol_wire_ledger_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FailureRetention) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FailureRetention) ProtoMessage() {}
+
+func (x *FailureRetention) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_protocol_wire_ledger_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FailureRetention.ProtoReflect.Descriptor instead.
+func (*FailureRetention) Descriptor() ([]byte, []int) {
+	return file_internal_protocol_wire_ledger_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *FailureRetention) GetDurationUs() int64 {
+	if x != nil {
+		return x.DurationUs
+	}
+	return 0
+}
+
+func (x *FailureRetention) GetFailedUnixMs() int64 {
+	if x != nil {
+		return x.FailedUnixMs
+	}
+	return 0
+}
+
+func (x *FailureRetention) GetResumePoint() *Checkpoint {
+	if x != nil {
+		return x.ResumePoint
+	}
+	return nil
+}
+
 // Checkpoint fixes the input of a stage with an external effect. It is ignored
 // unless step is beyond the request's last checkpoint. It clears the request's
 // intent, and its retry counts at earlier steps.
@@ -596,7 +802,7 @@ type Checkpoint struct {
 
 func (x *Checkpoint) Reset() {
 	*x = Checkpoint{}
-	mi := &file_internal_protocol_wire_ledger_proto_msgTypes[5]
+	mi := &file_internal_protocol_wire_ledger_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -608,7 +814,7 @@ func (x *Checkpoint) String() string {
 func (*Checkpoint) ProtoMessage() {}
 
 func (x *Checkpoint) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_wire_ledger_proto_msgTypes[5]
+	mi := &file_internal_protocol_wire_ledger_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -621,7 +827,7 @@ func (x *Checkpoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Checkpoint.ProtoReflect.Descriptor instead.
 func (*Checkpoint) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_wire_ledger_proto_rawDescGZIP(), []int{5}
+	return file_internal_protocol_wire_ledger_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Checkpoint) GetId() *vireov1.RequestID {
@@ -677,7 +883,7 @@ type StageEffect struct {
 
 func (x *StageEffect) Reset() {
 	*x = StageEffect{}
-	mi := &file_internal_protocol_wire_ledger_proto_msgTypes[6]
+	mi := &file_internal_protocol_wire_ledger_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -689,7 +895,7 @@ func (x *StageEffect) String() string {
 func (*StageEffect) ProtoMessage() {}
 
 func (x *StageEffect) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_wire_ledger_proto_msgTypes[6]
+	mi := &file_internal_protocol_wire_ledger_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -702,7 +908,7 @@ func (x *StageEffect) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StageEffect.ProtoReflect.Descriptor instead.
 func (*StageEffect) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_wire_ledger_proto_rawDescGZIP(), []int{6}
+	return file_internal_protocol_wire_ledger_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *StageEffect) GetStage() uint32 {
@@ -734,7 +940,7 @@ type Intent struct {
 
 func (x *Intent) Reset() {
 	*x = Intent{}
-	mi := &file_internal_protocol_wire_ledger_proto_msgTypes[7]
+	mi := &file_internal_protocol_wire_ledger_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -746,7 +952,7 @@ func (x *Intent) String() string {
 func (*Intent) ProtoMessage() {}
 
 func (x *Intent) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_wire_ledger_proto_msgTypes[7]
+	mi := &file_internal_protocol_wire_ledger_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -759,7 +965,7 @@ func (x *Intent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Intent.ProtoReflect.Descriptor instead.
 func (*Intent) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_wire_ledger_proto_rawDescGZIP(), []int{7}
+	return file_internal_protocol_wire_ledger_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Intent) GetStep() uint32 {
@@ -809,7 +1015,7 @@ type Retry struct {
 
 func (x *Retry) Reset() {
 	*x = Retry{}
-	mi := &file_internal_protocol_wire_ledger_proto_msgTypes[8]
+	mi := &file_internal_protocol_wire_ledger_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -821,7 +1027,7 @@ func (x *Retry) String() string {
 func (*Retry) ProtoMessage() {}
 
 func (x *Retry) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_wire_ledger_proto_msgTypes[8]
+	mi := &file_internal_protocol_wire_ledger_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -834,7 +1040,7 @@ func (x *Retry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Retry.ProtoReflect.Descriptor instead.
 func (*Retry) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_wire_ledger_proto_rawDescGZIP(), []int{8}
+	return file_internal_protocol_wire_ledger_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Retry) GetId() *vireov1.RequestID {
@@ -878,14 +1084,16 @@ type Completion struct {
 	Id      *vireov1.RequestID     `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
 	Outcome *PackedOutcome         `protobuf:"bytes,2,opt,name=outcome,proto3" json:"outcome,omitempty"`
 	// The effects since the last checkpoint.
-	Effects       []*StageEffect `protobuf:"bytes,3,rep,name=effects,proto3" json:"effects,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Effects []*StageEffect `protobuf:"bytes,3,rep,name=effects,proto3" json:"effects,omitempty"`
+	// Set if the outcome is a failure that can be listed and retried.
+	FailureRetention *FailureRetention `protobuf:"bytes,20,opt,name=failure_retention,json=failureRetention,proto3" json:"failure_retention,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Completion) Reset() {
 	*x = Completion{}
-	mi := &file_internal_protocol_wire_ledger_proto_msgTypes[9]
+	mi := &file_internal_protocol_wire_ledger_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -897,7 +1105,7 @@ func (x *Completion) String() string {
 func (*Completion) ProtoMessage() {}
 
 func (x *Completion) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_wire_ledger_proto_msgTypes[9]
+	mi := &file_internal_protocol_wire_ledger_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -910,7 +1118,7 @@ func (x *Completion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Completion.ProtoReflect.Descriptor instead.
 func (*Completion) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_wire_ledger_proto_rawDescGZIP(), []int{9}
+	return file_internal_protocol_wire_ledger_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Completion) GetId() *vireov1.RequestID {
@@ -934,6 +1142,13 @@ func (x *Completion) GetEffects() []*StageEffect {
 	return nil
 }
 
+func (x *Completion) GetFailureRetention() *FailureRetention {
+	if x != nil {
+		return x.FailureRetention
+	}
+	return nil
+}
+
 // PackedOutcome is a vireo.v1.Outcome whose stages are packed by PackTimings.
 type PackedOutcome struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -949,7 +1164,7 @@ type PackedOutcome struct {
 
 func (x *PackedOutcome) Reset() {
 	*x = PackedOutcome{}
-	mi := &file_internal_protocol_wire_ledger_proto_msgTypes[10]
+	mi := &file_internal_protocol_wire_ledger_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -961,7 +1176,7 @@ func (x *PackedOutcome) String() string {
 func (*PackedOutcome) ProtoMessage() {}
 
 func (x *PackedOutcome) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_wire_ledger_proto_msgTypes[10]
+	mi := &file_internal_protocol_wire_ledger_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -974,7 +1189,7 @@ func (x *PackedOutcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PackedOutcome.ProtoReflect.Descriptor instead.
 func (*PackedOutcome) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_wire_ledger_proto_rawDescGZIP(), []int{10}
+	return file_internal_protocol_wire_ledger_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *PackedOutcome) GetResult() []byte {
@@ -1036,7 +1251,7 @@ type SinkChange struct {
 
 func (x *SinkChange) Reset() {
 	*x = SinkChange{}
-	mi := &file_internal_protocol_wire_ledger_proto_msgTypes[11]
+	mi := &file_internal_protocol_wire_ledger_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1048,7 +1263,7 @@ func (x *SinkChange) String() string {
 func (*SinkChange) ProtoMessage() {}
 
 func (x *SinkChange) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_wire_ledger_proto_msgTypes[11]
+	mi := &file_internal_protocol_wire_ledger_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1061,7 +1276,7 @@ func (x *SinkChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SinkChange.ProtoReflect.Descriptor instead.
 func (*SinkChange) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_wire_ledger_proto_rawDescGZIP(), []int{11}
+	return file_internal_protocol_wire_ledger_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *SinkChange) GetKind() SinkChange_Kind {
@@ -1155,7 +1370,7 @@ const file_internal_protocol_wire_ledger_proto_rawDesc = "" +
 	"\rHistoryRecord\x12\x1f\n" +
 	"\vunix_second\x18\x01 \x01(\x03R\n" +
 	"unixSecond\x12\x12\n" +
-	"\x04data\x18\x02 \x01(\fR\x04data\"\xe4\x02\n" +
+	"\x04data\x18\x02 \x01(\fR\x04data\"\x95\x03\n" +
 	"\x06Accept\x12#\n" +
 	"\x02id\x18\x01 \x01(\v2\x13.vireo.v1.RequestIDR\x02id\x12+\n" +
 	"\arequest\x18\x02 \x01(\v2\x11.vireo.v1.RequestR\arequest\x12\x1f\n" +
@@ -1169,7 +1384,25 @@ const file_internal_protocol_wire_ledger_proto_rawDesc = "" +
 	"\n" +
 	"capability\x18\x0f \x01(\x06R\n" +
 	"capability\x12@\n" +
-	"\x0eadmission_kind\x18\r \x01(\x0e2\x19.vireo.wire.AdmissionKindR\radmissionKind\"\xdd\x01\n" +
+	"\x0eadmission_kind\x18\r \x01(\x0e2\x19.vireo.wire.AdmissionKindR\radmissionKind\x12/\n" +
+	"\x06origin\x18\x14 \x01(\v2\x17.vireo.wire.RetryOriginR\x06origin\"\xb7\x01\n" +
+	"\vRetryOrigin\x128\n" +
+	"\vgenerations\x18\x01 \x03(\v2\x16.vireo.wire.GenerationR\vgenerations\x12&\n" +
+	"\x0fexpiry_clock_us\x18\x02 \x01(\x03R\rexpiryClockUs\x12\x1f\n" +
+	"\vresume_step\x18\x03 \x01(\rR\n" +
+	"resumeStep\x12%\n" +
+	"\x0eskipped_stages\x18\x04 \x03(\tR\rskippedStages\"\x87\x01\n" +
+	"\n" +
+	"Generation\x12#\n" +
+	"\x02id\x18\x01 \x01(\v2\x13.vireo.v1.RequestIDR\x02id\x123\n" +
+	"\aoutcome\x18\x02 \x01(\v2\x19.vireo.wire.PackedOutcomeR\aoutcome\x12\x1f\n" +
+	"\vdeadline_us\x18\x03 \x01(\x03R\n" +
+	"deadlineUs\"\x94\x01\n" +
+	"\x10FailureRetention\x12\x1f\n" +
+	"\vduration_us\x18\x01 \x01(\x03R\n" +
+	"durationUs\x12$\n" +
+	"\x0efailed_unix_ms\x18\x02 \x01(\x03R\ffailedUnixMs\x129\n" +
+	"\fresume_point\x18\x03 \x01(\v2\x16.vireo.wire.CheckpointR\vresumePoint\"\xdd\x01\n" +
 	"\n" +
 	"Checkpoint\x12#\n" +
 	"\x02id\x18\x01 \x01(\v2\x13.vireo.v1.RequestIDR\x02id\x12\x12\n" +
@@ -1191,12 +1424,13 @@ const file_internal_protocol_wire_ledger_proto_rawDesc = "" +
 	"\x04step\x18\x02 \x01(\rR\x04step\x12#\n" +
 	"\rlost_attempts\x18\x03 \x01(\rR\flostAttempts\x12'\n" +
 	"\x0ffailed_attempts\x18\x04 \x01(\rR\x0efailedAttempts\x12#\n" +
-	"\rwas_postponed\x18\x0f \x01(\bR\fwasPostponed\"\x99\x01\n" +
+	"\rwas_postponed\x18\x0f \x01(\bR\fwasPostponed\"\xe4\x01\n" +
 	"\n" +
 	"Completion\x12#\n" +
 	"\x02id\x18\x01 \x01(\v2\x13.vireo.v1.RequestIDR\x02id\x123\n" +
 	"\aoutcome\x18\x02 \x01(\v2\x19.vireo.wire.PackedOutcomeR\aoutcome\x121\n" +
-	"\aeffects\x18\x03 \x03(\v2\x17.vireo.wire.StageEffectR\aeffects\"\xe7\x01\n" +
+	"\aeffects\x18\x03 \x03(\v2\x17.vireo.wire.StageEffectR\aeffects\x12I\n" +
+	"\x11failure_retention\x18\x14 \x01(\v2\x1c.vireo.wire.FailureRetentionR\x10failureRetention\"\xe7\x01\n" +
 	"\rPackedOutcome\x12\x16\n" +
 	"\x06result\x18\x01 \x01(\fR\x06result\x12%\n" +
 	"\x05error\x18\x02 \x01(\v2\x0f.vireo.v1.ErrorR\x05error\x12%\n" +
@@ -1235,7 +1469,7 @@ func file_internal_protocol_wire_ledger_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_protocol_wire_ledger_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_protocol_wire_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
+var file_internal_protocol_wire_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
 var file_internal_protocol_wire_ledger_proto_goTypes = []any{
 	(SinkChange_Kind)(0),         // 0: vireo.wire.SinkChange.Kind
 	(*LogEntry)(nil),             // 1: vireo.wire.LogEntry
@@ -1243,54 +1477,63 @@ var file_internal_protocol_wire_ledger_proto_goTypes = []any{
 	(*MovedKeys)(nil),            // 3: vireo.wire.MovedKeys
 	(*HistoryRecord)(nil),        // 4: vireo.wire.HistoryRecord
 	(*Accept)(nil),               // 5: vireo.wire.Accept
-	(*Checkpoint)(nil),           // 6: vireo.wire.Checkpoint
-	(*StageEffect)(nil),          // 7: vireo.wire.StageEffect
-	(*Intent)(nil),               // 8: vireo.wire.Intent
-	(*Retry)(nil),                // 9: vireo.wire.Retry
-	(*Completion)(nil),           // 10: vireo.wire.Completion
-	(*PackedOutcome)(nil),        // 11: vireo.wire.PackedOutcome
-	(*SinkChange)(nil),           // 12: vireo.wire.SinkChange
-	(*vireov1.Chain)(nil),        // 13: vireo.v1.Chain
-	(*vireov1.RequestID)(nil),    // 14: vireo.v1.RequestID
-	(*vireov1.Request)(nil),      // 15: vireo.v1.Request
-	(AdmissionKind)(0),           // 16: vireo.wire.AdmissionKind
-	(*vireov1.Object)(nil),       // 17: vireo.v1.Object
-	(*vireov1.Error)(nil),        // 18: vireo.v1.Error
-	(*vireov1.Effect)(nil),       // 19: vireo.v1.Effect
-	(*vireov1.SinkInstance)(nil), // 20: vireo.v1.SinkInstance
+	(*RetryOrigin)(nil),          // 6: vireo.wire.RetryOrigin
+	(*Generation)(nil),           // 7: vireo.wire.Generation
+	(*FailureRetention)(nil),     // 8: vireo.wire.FailureRetention
+	(*Checkpoint)(nil),           // 9: vireo.wire.Checkpoint
+	(*StageEffect)(nil),          // 10: vireo.wire.StageEffect
+	(*Intent)(nil),               // 11: vireo.wire.Intent
+	(*Retry)(nil),                // 12: vireo.wire.Retry
+	(*Completion)(nil),           // 13: vireo.wire.Completion
+	(*PackedOutcome)(nil),        // 14: vireo.wire.PackedOutcome
+	(*SinkChange)(nil),           // 15: vireo.wire.SinkChange
+	(*vireov1.Chain)(nil),        // 16: vireo.v1.Chain
+	(*vireov1.RequestID)(nil),    // 17: vireo.v1.RequestID
+	(*vireov1.Request)(nil),      // 18: vireo.v1.Request
+	(AdmissionKind)(0),           // 19: vireo.wire.AdmissionKind
+	(*vireov1.Object)(nil),       // 20: vireo.v1.Object
+	(*vireov1.Error)(nil),        // 21: vireo.v1.Error
+	(*vireov1.Effect)(nil),       // 22: vireo.v1.Effect
+	(*vireov1.SinkInstance)(nil), // 23: vireo.v1.SinkInstance
 }
 var file_internal_protocol_wire_ledger_proto_depIdxs = []int32{
-	13, // 0: vireo.wire.LogEntry.chain:type_name -> vireo.v1.Chain
+	16, // 0: vireo.wire.LogEntry.chain:type_name -> vireo.v1.Chain
 	5,  // 1: vireo.wire.LogEntry.accepts:type_name -> vireo.wire.Accept
-	6,  // 2: vireo.wire.LogEntry.checkpoints:type_name -> vireo.wire.Checkpoint
-	8,  // 3: vireo.wire.LogEntry.intents:type_name -> vireo.wire.Intent
-	9,  // 4: vireo.wire.LogEntry.retries:type_name -> vireo.wire.Retry
-	10, // 5: vireo.wire.LogEntry.completions:type_name -> vireo.wire.Completion
-	12, // 6: vireo.wire.LogEntry.sink_changes:type_name -> vireo.wire.SinkChange
+	9,  // 2: vireo.wire.LogEntry.checkpoints:type_name -> vireo.wire.Checkpoint
+	11, // 3: vireo.wire.LogEntry.intents:type_name -> vireo.wire.Intent
+	12, // 4: vireo.wire.LogEntry.retries:type_name -> vireo.wire.Retry
+	13, // 5: vireo.wire.LogEntry.completions:type_name -> vireo.wire.Completion
+	15, // 6: vireo.wire.LogEntry.sink_changes:type_name -> vireo.wire.SinkChange
 	4,  // 7: vireo.wire.LogEntry.history:type_name -> vireo.wire.HistoryRecord
 	3,  // 8: vireo.wire.LogEntry.moved_keys:type_name -> vireo.wire.MovedKeys
 	2,  // 9: vireo.wire.LogEntry.clock_lags:type_name -> vireo.wire.ClockLag
-	14, // 10: vireo.wire.Accept.id:type_name -> vireo.v1.RequestID
-	15, // 11: vireo.wire.Accept.request:type_name -> vireo.v1.Request
-	16, // 12: vireo.wire.Accept.admission_kind:type_name -> vireo.wire.AdmissionKind
-	14, // 13: vireo.wire.Checkpoint.id:type_name -> vireo.v1.RequestID
-	7,  // 14: vireo.wire.Checkpoint.effects:type_name -> vireo.wire.StageEffect
-	17, // 15: vireo.wire.Checkpoint.input_object:type_name -> vireo.v1.Object
-	14, // 16: vireo.wire.Intent.ids:type_name -> vireo.v1.RequestID
-	14, // 17: vireo.wire.Retry.id:type_name -> vireo.v1.RequestID
-	14, // 18: vireo.wire.Completion.id:type_name -> vireo.v1.RequestID
-	11, // 19: vireo.wire.Completion.outcome:type_name -> vireo.wire.PackedOutcome
-	7,  // 20: vireo.wire.Completion.effects:type_name -> vireo.wire.StageEffect
-	18, // 21: vireo.wire.PackedOutcome.error:type_name -> vireo.v1.Error
-	17, // 22: vireo.wire.PackedOutcome.result_object:type_name -> vireo.v1.Object
-	0,  // 23: vireo.wire.SinkChange.kind:type_name -> vireo.wire.SinkChange.Kind
-	19, // 24: vireo.wire.SinkChange.parked:type_name -> vireo.v1.Effect
-	20, // 25: vireo.wire.SinkChange.instance:type_name -> vireo.v1.SinkInstance
-	26, // [26:26] is the sub-list for method output_type
-	26, // [26:26] is the sub-list for method input_type
-	26, // [26:26] is the sub-list for extension type_name
-	26, // [26:26] is the sub-list for extension extendee
-	0,  // [0:26] is the sub-list for field type_name
+	17, // 10: vireo.wire.Accept.id:type_name -> vireo.v1.RequestID
+	18, // 11: vireo.wire.Accept.request:type_name -> vireo.v1.Request
+	19, // 12: vireo.wire.Accept.admission_kind:type_name -> vireo.wire.AdmissionKind
+	6,  // 13: vireo.wire.Accept.origin:type_name -> vireo.wire.RetryOrigin
+	7,  // 14: vireo.wire.RetryOrigin.generations:type_name -> vireo.wire.Generation
+	17, // 15: vireo.wire.Generation.id:type_name -> vireo.v1.RequestID
+	14, // 16: vireo.wire.Generation.outcome:type_name -> vireo.wire.PackedOutcome
+	9,  // 17: vireo.wire.FailureRetention.resume_point:type_name -> vireo.wire.Checkpoint
+	17, // 18: vireo.wire.Checkpoint.id:type_name -> vireo.v1.RequestID
+	10, // 19: vireo.wire.Checkpoint.effects:type_name -> vireo.wire.StageEffect
+	20, // 20: vireo.wire.Checkpoint.input_object:type_name -> vireo.v1.Object
+	17, // 21: vireo.wire.Intent.ids:type_name -> vireo.v1.RequestID
+	17, // 22: vireo.wire.Retry.id:type_name -> vireo.v1.RequestID
+	17, // 23: vireo.wire.Completion.id:type_name -> vireo.v1.RequestID
+	14, // 24: vireo.wire.Completion.outcome:type_name -> vireo.wire.PackedOutcome
+	10, // 25: vireo.wire.Completion.effects:type_name -> vireo.wire.StageEffect
+	8,  // 26: vireo.wire.Completion.failure_retention:type_name -> vireo.wire.FailureRetention
+	21, // 27: vireo.wire.PackedOutcome.error:type_name -> vireo.v1.Error
+	20, // 28: vireo.wire.PackedOutcome.result_object:type_name -> vireo.v1.Object
+	0,  // 29: vireo.wire.SinkChange.kind:type_name -> vireo.wire.SinkChange.Kind
+	22, // 30: vireo.wire.SinkChange.parked:type_name -> vireo.v1.Effect
+	23, // 31: vireo.wire.SinkChange.instance:type_name -> vireo.v1.SinkInstance
+	32, // [32:32] is the sub-list for method output_type
+	32, // [32:32] is the sub-list for method input_type
+	32, // [32:32] is the sub-list for extension type_name
+	32, // [32:32] is the sub-list for extension extendee
+	0,  // [0:32] is the sub-list for field type_name
 }
 
 func init() { file_internal_protocol_wire_ledger_proto_init() }
@@ -1305,7 +1548,7 @@ func file_internal_protocol_wire_ledger_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_protocol_wire_ledger_proto_rawDesc), len(file_internal_protocol_wire_ledger_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   12,
+			NumMessages:   15,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

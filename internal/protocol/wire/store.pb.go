@@ -997,7 +997,11 @@ type StoredRecord struct {
 	// The XXH3 of the name of the request's payload_object, or 0.
 	PayloadNameHash uint64 `protobuf:"fixed64,15,opt,name=payload_name_hash,json=payloadNameHash,proto3" json:"payload_name_hash,omitempty"`
 	// Accept.due_clock_us. It is 0 in older records.
-	DueClockUs    int64 `protobuf:"zigzag64,7,opt,name=due_clock_us,json=dueClockUs,proto3" json:"due_clock_us,omitempty"`
+	DueClockUs int64 `protobuf:"zigzag64,7,opt,name=due_clock_us,json=dueClockUs,proto3" json:"due_clock_us,omitempty"`
+	// Only for a retry: RetryOrigin.generations.
+	EarlierGenerations []*Generation `protobuf:"bytes,20,rep,name=earlier_generations,json=earlierGenerations,proto3" json:"earlier_generations,omitempty"`
+	// Only for a retry or a kept failure: the log clock at which the record expires.
+	ExpiryClockUs int64 `protobuf:"varint,21,opt,name=expiry_clock_us,json=expiryClockUs,proto3" json:"expiry_clock_us,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1084,6 +1088,20 @@ func (x *StoredRecord) GetPayloadNameHash() uint64 {
 func (x *StoredRecord) GetDueClockUs() int64 {
 	if x != nil {
 		return x.DueClockUs
+	}
+	return 0
+}
+
+func (x *StoredRecord) GetEarlierGenerations() []*Generation {
+	if x != nil {
+		return x.EarlierGenerations
+	}
+	return nil
+}
+
+func (x *StoredRecord) GetExpiryClockUs() int64 {
+	if x != nil {
+		return x.ExpiryClockUs
 	}
 	return 0
 }
@@ -1407,12 +1425,13 @@ func (x *RawCheckpoint) GetInputObject() []byte {
 }
 
 type RawCompletion struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Id            *vireov1.RequestID     `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
-	Outcome       []byte                 `protobuf:"bytes,2,opt,name=outcome,proto3" json:"outcome,omitempty"`
-	Effects       [][]byte               `protobuf:"bytes,3,rep,name=effects,proto3" json:"effects,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state            protoimpl.MessageState `protogen:"open.v1"`
+	Id               *vireov1.RequestID     `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	Outcome          []byte                 `protobuf:"bytes,2,opt,name=outcome,proto3" json:"outcome,omitempty"`
+	Effects          [][]byte               `protobuf:"bytes,3,rep,name=effects,proto3" json:"effects,omitempty"`
+	FailureRetention *FailureRetention      `protobuf:"bytes,20,opt,name=failure_retention,json=failureRetention,proto3" json:"failure_retention,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *RawCompletion) Reset() {
@@ -1462,6 +1481,13 @@ func (x *RawCompletion) GetOutcome() []byte {
 func (x *RawCompletion) GetEffects() [][]byte {
 	if x != nil {
 		return x.Effects
+	}
+	return nil
+}
+
+func (x *RawCompletion) GetFailureRetention() *FailureRetention {
+	if x != nil {
+		return x.FailureRetention
 	}
 	return nil
 }
@@ -1567,7 +1593,7 @@ const file_internal_protocol_wire_store_proto_rawDesc = "" +
 	"\ventry_count\x18\x02 \x01(\x04R\n" +
 	"entryCount\x12!\n" +
 	"\ffilter_bytes\x18\x03 \x01(\x04R\vfilterBytes\x12\"\n" +
-	"\rmax_expiry_us\x18\x04 \x01(\x03R\vmaxExpiryUs\"\xfe\x01\n" +
+	"\rmax_expiry_us\x18\x04 \x01(\x03R\vmaxExpiryUs\"\xef\x02\n" +
 	"\fStoredRecord\x12!\n" +
 	"\fcontent_hash\x18\x01 \x01(\fR\vcontentHash\x12\x12\n" +
 	"\x04cell\x18\x02 \x01(\rR\x04cell\x12\x12\n" +
@@ -1578,7 +1604,9 @@ const file_internal_protocol_wire_store_proto_rawDesc = "" +
 	"\aoutcome\x18\x06 \x01(\fR\aoutcome\x12*\n" +
 	"\x11payload_name_hash\x18\x0f \x01(\x06R\x0fpayloadNameHash\x12 \n" +
 	"\fdue_clock_us\x18\a \x01(\x12R\n" +
-	"dueClockUs\"7\n" +
+	"dueClockUs\x12G\n" +
+	"\x13earlier_generations\x18\x14 \x03(\v2\x16.vireo.wire.GenerationR\x12earlierGenerations\x12&\n" +
+	"\x0fexpiry_clock_us\x18\x15 \x01(\x03R\rexpiryClockUs\"7\n" +
 	"\tFeedBlock\x12*\n" +
 	"\aeffects\x18\x01 \x03(\v2\x10.vireo.v1.EffectR\aeffects\"\xbe\x05\n" +
 	"\bRawEntry\x12\x19\n" +
@@ -1613,11 +1641,12 @@ const file_internal_protocol_wire_store_proto_rawDesc = "" +
 	"\x05input\x18\x03 \x01(\fR\x05input\x12\x18\n" +
 	"\aeffects\x18\x04 \x03(\fR\aeffects\x12\x18\n" +
 	"\atimings\x18\x05 \x01(\fR\atimings\x12!\n" +
-	"\finput_object\x18\x0f \x01(\fR\vinputObject\"h\n" +
+	"\finput_object\x18\x0f \x01(\fR\vinputObject\"\xb3\x01\n" +
 	"\rRawCompletion\x12#\n" +
 	"\x02id\x18\x01 \x01(\v2\x13.vireo.v1.RequestIDR\x02id\x12\x18\n" +
 	"\aoutcome\x18\x02 \x01(\fR\aoutcome\x12\x18\n" +
-	"\aeffects\x18\x03 \x03(\fR\aeffectsB*Z(example.com/vireo/internal/protocol/wireb\x06proto3"
+	"\aeffects\x18\x03 \x03(\fR\aeffects\x12I\n" +
+	"\x11failure_retention\x18\x14 \x01(\v2\x1c.vireo.wire.FailureRetentionR\x10failureRetentionB*Z(example.com/vireo/internal/protocol/wireb\x06proto3"
 
 var (
 	file_internal_protocol_wire_store_proto_rawDescOnce sync.Once
@@ -1655,11 +1684,13 @@ var file_internal_protocol_wire_store_proto_goTypes = []any{
 	(*MovedKeys)(nil),         // 19: vireo.wire.MovedKeys
 	(*ClockLag)(nil),          // 20: vireo.wire.ClockLag
 	(*Retry)(nil),             // 21: vireo.wire.Retry
-	(*vireov1.Effect)(nil),    // 22: vireo.v1.Effect
-	(*Intent)(nil),            // 23: vireo.wire.Intent
-	(*SinkChange)(nil),        // 24: vireo.wire.SinkChange
-	(*HistoryRecord)(nil),     // 25: vireo.wire.HistoryRecord
-	(*vireov1.RequestID)(nil), // 26: vireo.v1.RequestID
+	(*Generation)(nil),        // 22: vireo.wire.Generation
+	(*vireov1.Effect)(nil),    // 23: vireo.v1.Effect
+	(*Intent)(nil),            // 24: vireo.wire.Intent
+	(*SinkChange)(nil),        // 25: vireo.wire.SinkChange
+	(*HistoryRecord)(nil),     // 26: vireo.wire.HistoryRecord
+	(*vireov1.RequestID)(nil), // 27: vireo.v1.RequestID
+	(*FailureRetention)(nil),  // 28: vireo.wire.FailureRetention
 }
 var file_internal_protocol_wire_store_proto_depIdxs = []int32{
 	16, // 0: vireo.wire.LedgerState.chain:type_name -> vireo.v1.Chain
@@ -1683,18 +1714,20 @@ var file_internal_protocol_wire_store_proto_depIdxs = []int32{
 	8,  // 18: vireo.wire.RecordManifest.classes:type_name -> vireo.wire.RecordClass
 	9,  // 19: vireo.wire.RecordClass.segments:type_name -> vireo.wire.RecordSegment
 	10, // 20: vireo.wire.RecordClass.runs:type_name -> vireo.wire.IndexRun
-	22, // 21: vireo.wire.FeedBlock.effects:type_name -> vireo.v1.Effect
-	23, // 22: vireo.wire.RawEntry.intents:type_name -> vireo.wire.Intent
-	21, // 23: vireo.wire.RawEntry.retries:type_name -> vireo.wire.Retry
-	24, // 24: vireo.wire.RawEntry.sink_changes:type_name -> vireo.wire.SinkChange
-	25, // 25: vireo.wire.RawEntry.history:type_name -> vireo.wire.HistoryRecord
-	26, // 26: vireo.wire.RawCheckpoint.id:type_name -> vireo.v1.RequestID
-	26, // 27: vireo.wire.RawCompletion.id:type_name -> vireo.v1.RequestID
-	28, // [28:28] is the sub-list for method output_type
-	28, // [28:28] is the sub-list for method input_type
-	28, // [28:28] is the sub-list for extension type_name
-	28, // [28:28] is the sub-list for extension extendee
-	0,  // [0:28] is the sub-list for field type_name
+	22, // 21: vireo.wire.StoredRecord.earlier_generations:type_name -> vireo.wire.Generation
+	23, // 22: vireo.wire.FeedBlock.effects:type_name -> vireo.v1.Effect
+	24, // 23: vireo.wire.RawEntry.intents:type_name -> vireo.wire.Intent
+	21, // 24: vireo.wire.RawEntry.retries:type_name -> vireo.wire.Retry
+	25, // 25: vireo.wire.RawEntry.sink_changes:type_name -> vireo.wire.SinkChange
+	26, // 26: vireo.wire.RawEntry.history:type_name -> vireo.wire.HistoryRecord
+	27, // 27: vireo.wire.RawCheckpoint.id:type_name -> vireo.v1.RequestID
+	27, // 28: vireo.wire.RawCompletion.id:type_name -> vireo.v1.RequestID
+	28, // 29: vireo.wire.RawCompletion.failure_retention:type_name -> vireo.wire.FailureRetention
+	30, // [30:30] is the sub-list for method output_type
+	30, // [30:30] is the sub-list for method input_type
+	30, // [30:30] is the sub-list for extension type_name
+	30, // [30:30] is the sub-list for extension extendee
+	0,  // [0:30] is the sub-list for field type_name
 }
 
 func init() { file_internal_protocol_wire_store_proto_init() }
