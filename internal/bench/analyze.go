@@ -138,6 +138,7 @@ func analyzeHistories(readers []*history.Reader) (*Report, error) {
 		laggedSteps: map[time.Duration]time.Duration{},
 		result:      &Report{RunID: readers[0].Header.RunId, FailureCodes: map[string]int{}, RefusalCodes: map[string]int{}},
 	}
+	a.collector.SetFaults(measured.Faults)
 	// Every shard samples the same cells.
 	if err := readers[0].VisitStatuses(a.recordStatus); err != nil {
 		return nil, err
@@ -265,7 +266,6 @@ func (a *analysis) buildReport(verdict *checker.Result) *Report {
 		r.LowerBound = *measured.TraceLowerBound
 	}
 	r.WorstSecond = report.FindWorstSecond(r.Timeline)
-	r.SetFaults(measured.Faults)
 	r.Holds = r.Holds && r.IsValid() && len(r.Violations) == 0
 	r.addValidityWarnings()
 	return r

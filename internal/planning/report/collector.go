@@ -29,7 +29,7 @@ type Result struct {
 	Stream    int
 	SizeBytes int64
 	Verdict   Verdict
-	// Latency runs from At to the arrival of the outcome or the refusal.
+	// Latency runs from At to the arrival of the outcome or the refusal. It is 0 if neither arrived.
 	Latency time.Duration
 }
 
@@ -42,6 +42,7 @@ type Collector struct {
 	timeline         []Counts
 	refusals         Latencies
 	samples          statusSamples
+	misses           missLog
 }
 
 type streamTotals struct {
@@ -54,7 +55,7 @@ type streamTotals struct {
 // NewCollector returns an empty collector for one run of w.
 func NewCollector(w *workload.Workload) *Collector {
 	stepCount := (w.Duration() + TimelineStep - 1) / TimelineStep
-	return &Collector{
+	c := &Collector{
 		workload: w,
 		warmup:   w.Warmup(),
 		duration: w.Duration(),
@@ -63,6 +64,8 @@ func NewCollector(w *workload.Workload) *Collector {
 		timeline: make([]Counts, stepCount),
 		samples:  statusSamples{queues: make([][]queueSample, stepCount)},
 	}
+	c.SetFaults(listPlannedFaults(w))
+	return c
 }
 
 // IsMeasured reports whether an instant lies between the end of warm-up and the end of traffic.
@@ -78,6 +81,9 @@ func (c *Collector) Record(result Result) {
 	stream := &c.streams[result.Stream]
 	stream.counts.Record(result.Verdict)
 	c.timeline[(result.At-c.warmup)/TimelineStep].Record(result.Verdict)
+	if result.Verdict != OnTime {
+		c.recordMiss(result)
+	}
 	sizeBucket := histogram.FindBucket(result.SizeBytes)
 	stream.sizes.offered.Add(sizeBucket, 1)
 	second := int((result.At - c.warmup) / time.Second)
@@ -152,6 +158,7 @@ func (c *Collector) BuildReport(policy string, fleet workload.Fleet) *Report {
 	}
 	report.OnTimeLargestPercent = c.computeOnTimeShareBetween(0.99, 1)
 	report.Timeline = c.buildTimeline()
+	c.misses.attributeMisses(report)
 	report.Holds = report.Offered > 0 && report.FindWorstStream().OnTimeShare() >= RequiredOnTime &&
 		report.OnTimeLargestPercent >= RequiredOnTimeLargest
 	return report

@@ -1,21 +1,17 @@
 package report
 
 import (
-	"cmp"
 	"fmt"
 	"maps"
 	"slices"
 	"strconv"
+	"strings"
 	"time"
 
 	"example.com/vireo/internal/planning/workload"
 )
 
-const (
-	stepsPerSecond = int(time.Second / TimelineStep)
-	// settledSteps on time after a fault and its undo separate later misses from that fault.
-	settledSteps = 5 * stepsPerSecond
-)
+const stepsPerSecond = int(time.Second / TimelineStep)
 
 // Fault is an injected fault and the recovery from it.
 type Fault struct {
@@ -25,11 +21,13 @@ type Fault struct {
 	ForSeconds float64            `json:"for_s,omitempty"`
 	Kind       workload.FaultKind `json:"kind"`
 	Target     string             `json:"target"`
-	// OnTimeAgainMs is the time until the end of the last second with under 99% on time; see
+	// OnTimeAgainMs is the time from which on 99% of the newly sent requests were on time; see
 	// findRecoveryMs. It is null if no whole second with 99% followed.
 	OnTimeAgainMs *float64 `json:"on_time_again_ms"`
-	// WorstSecond is the worst until the next fault.
-	WorstSecond Window `json:"worst_second"`
+	Impact
+	// SharedMisses of the Misses also count for other faults, whose numbers, from 1, are in SharedWith.
+	SharedMisses int64 `json:"shared_misses"`
+	SharedWith   []int `json:"shared_with,omitempty"`
 
 	// The remaining fields exist only for a real cluster.
 	Nodes []string `json:"nodes,omitempty"`
@@ -41,6 +39,13 @@ type Fault struct {
 	// RejoinMs is the time from the undo of a log node's fault until its cell
 	// confirmed that it could lose another member.
 	RejoinMs float64 `json:"rejoin_ms,omitempty"`
+}
+
+// Impact describes some of a run's requests that were not on time.
+type Impact struct {
+	Misses int64 `json:"misses"`
+	// WorstSecond counts every other request as on time.
+	WorstSecond Window `json:"worst_second"`
 }
 
 // Window is the on-time share of the requests offered in one second.
@@ -60,32 +65,6 @@ func (f *Fault) RecordAccept(cell uint32, sentSeconds, acceptedSeconds float64) 
 	delayMs := 1000 * (acceptedSeconds - f.Seconds)
 	if earliest, exists := f.AcceptsResumeMs[cell]; !exists || delayMs < earliest {
 		f.AcceptsResumeMs[cell] = delayMs
-	}
-}
-
-// SetFaults lists the run's faults in order of time, each with its recovery time.
-func (r *Report) SetFaults(faults []Fault) {
-	r.Faults = slices.SortedStableFunc(slices.Values(faults), func(a, b Fault) int { return cmp.Compare(a.Seconds, b.Seconds) })
-	for index := range r.Faults {
-		fault := &r.Faults[index]
-		first := r.findStep(fault.Seconds)
-		var ends []int
-		for _, later := range r.Faults[index+1:] {
-			if step := r.findStep(later.Seconds); step > first {
-				ends = append(ends, step)
-			}
-		}
-		ends = append(ends, len(r.Timeline))
-		fault.WorstSecond = FindWorstSecond(r.Timeline[first:ends[0]])
-		// A fault without a recovery before the next one shares the recovery from that one.
-		settledEnd := r.findSettledStep(r.findStep(fault.Seconds + fault.ForSeconds))
-		for _, end := range ends {
-			end = min(end, settledEnd)
-			fault.OnTimeAgainMs = findRecoveryMs(r.Timeline[first:end], fault.Seconds)
-			if fault.OnTimeAgainMs != nil {
-				break
-			}
-		}
 	}
 }
 
@@ -128,11 +107,9 @@ func FindWorstSecond(timeline []TimelineEntry) Window {
 }
 
 // findRecoveryMs returns the time from a fault to the end of the last step that is under 99% on time, both by itself
-// and as part of a second. timeline starts at the fault. The result is nil unless its last second with requests has 99%.
+// and as part of a second. Requests that were in flight at the fault count as its first step. The result is nil
+// unless the last second with requests has 99%.
 func findRecoveryMs(timeline []TimelineEntry, faultSeconds float64) *float64 {
-	if len(timeline) < stepsPerSecond {
-		return nil
-	}
 	hasRecovered := false
 	for start := len(timeline) - stepsPerSecond; start >= 0; start-- {
 		second := timeline[start : start+stepsPerSecond]
@@ -146,7 +123,7 @@ func findRecoveryMs(timeline []TimelineEntry, faultSeconds float64) *float64 {
 		}
 		for _, step := range slices.Backward(second) {
 			if step.OnTimeShare() < RequiredOnTime {
-				return new(1000 * (step.Seconds + TimelineStep.Seconds() - faultSeconds))
+				return new(1000 * max(step.Seconds+TimelineStep.Seconds()-faultSeconds, TimelineStep.Seconds()))
 			}
 		}
 	}
@@ -158,7 +135,7 @@ func findRecoveryMs(timeline []TimelineEntry, faultSeconds float64) *float64 {
 
 // listFaultRows numbers the faults as listFaultMarkers does, and omits the columns that no fault has.
 func (r *Report) listFaultRows() [][]string {
-	rows := [][]string{{"fault", "at", "undone after", "99% on time again", "worst second", "accepts resume", "rejoined", "nodes"}}
+	rows := [][]string{{"fault", "at", "undone after", "99% on time again", "worst second", "misses", "shared", "accepts resume", "rejoined", "nodes"}}
 	for index, fault := range r.Faults {
 		undo, recovery, resume, rejoin, nodes := "never", "never", "", "", ""
 		if fault.ForSeconds > 0 {
@@ -180,10 +157,42 @@ func (r *Report) listFaultRows() [][]string {
 		}
 		rows = append(rows, []string{
 			r.describeFault(index), fmt.Sprintf("%.1f s", fault.Seconds), undo, recovery,
-			FormatShare(fault.WorstSecond.OnTime), resume, rejoin, nodes,
+			FormatShare(fault.WorstSecond.OnTime), fmt.Sprint(fault.Misses), fault.describeSharedMisses(), resume, rejoin, nodes,
 		})
 	}
+	if other := r.WithoutFault; other != nil && other.Misses > 0 {
+		rows = append(rows, []string{"no fault", "", "", "", FormatShare(other.WorstSecond.OnTime), fmt.Sprint(other.Misses), "", "", "", ""})
+	}
 	return removeEmptyColumns(rows)
+}
+
+func (f *Fault) describeSharedMisses() string {
+	if f.SharedMisses == 0 {
+		return ""
+	}
+	var numbers []string
+	for _, number := range f.SharedWith {
+		numbers = append(numbers, "#"+strconv.Itoa(number))
+	}
+	return fmt.Sprintf("%d with %s", f.SharedMisses, strings.Join(numbers, " "))
+}
+
+// explainFaultColumns returns a sentence for each of headings that needs one.
+func explainFaultColumns(headings []string) (sentences []string) {
+	meanings := map[string]string{
+		"99% on time again": "the time from the fault until 99% of newly sent requests were on time",
+		"worst second":      "the lowest on-time share of the requests sent in one second, counting only the row's misses",
+		"misses":            "the number of requests that were not on time, and were in flight at the fault or sent before its recovery",
+		"shared":            "the part of the misses that other faults can have caused too, and that counts in their rows as well",
+		"accepts resume":    "the time from the fault until each cell that lost its leader had accepted a new request",
+		"rejoined":          "the time from the undo until the log node had caught up, so that its cell could lose another",
+	}
+	for _, heading := range headings {
+		if meaning, exists := meanings[heading]; exists {
+			sentences = append(sentences, fmt.Sprintf("%q is %s.", heading, meaning))
+		}
+	}
+	return sentences
 }
 
 func (r *Report) describeFault(index int) string {

@@ -5,8 +5,11 @@ import (
 	"math"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"example.com/vireo/internal/planning/workload"
 )
 
 // newTimeline returns one step of 100 requests for each number of misses.
@@ -28,11 +31,33 @@ func TestWorstSecondIsASlidingWindow(t *testing.T) {
 	}
 }
 
+// newFaultCollector returns a collector for one stream, without warm-up.
+func newFaultCollector(duration, deadline time.Duration, faults ...Fault) *Collector {
+	collector := NewCollector(&workload.Workload{
+		DurationSeconds: duration.Seconds(), Streams: []workload.Stream{{DeadlineMs: float64(deadline.Milliseconds())}},
+	})
+	collector.SetFaults(faults)
+	return collector
+}
+
+// reportRefusals returns the report of a run whose misses are refusals, each sent and answered within one step.
+func reportRefusals(timeline []TimelineEntry, faults ...Fault) *Report {
+	collector := newFaultCollector(time.Duration(len(timeline))*TimelineStep, time.Second, faults...)
+	for step, entry := range timeline {
+		for index := range entry.Offered {
+			result := Result{At: time.Duration(step) * TimelineStep, Latency: TimelineStep - 1, Verdict: Refused}
+			if index < entry.OnTime {
+				result.Verdict = OnTime
+			}
+			collector.Record(result)
+		}
+	}
+	return collector.BuildReport("", nil)
+}
+
 // measureRecoveryMs returns the recovery times of faults, with +Inf for none.
 func measureRecoveryMs(timeline []TimelineEntry, faults ...Fault) (recoveryMs []float64) {
-	result := &Report{Timeline: timeline}
-	result.SetFaults(faults)
-	for _, fault := range result.Faults {
+	for _, fault := range reportRefusals(timeline, faults...).Faults {
 		recoveryMs = append(recoveryMs, math.Round(*cmp.Or(fault.OnTimeAgainMs, new(math.Inf(1)))))
 	}
 	return recoveryMs
@@ -80,8 +105,7 @@ func TestStepWithoutRequestsIsNoRecovery(t *testing.T) {
 func TestDelayedHarmCountsAtItsOwnFault(t *testing.T) {
 	missCounts := make([]int64, 60)
 	missCounts[25] = 50
-	result := &Report{Timeline: newTimeline(missCounts...)}
-	result.SetFaults([]Fault{{Seconds: 4}, {Seconds: 0.5}})
+	result := reportRefusals(newTimeline(missCounts...), Fault{Seconds: 4}, Fault{Seconds: 0.5})
 	require.Equal(t, []float64{0.95, 1}, []float64{result.Faults[0].WorstSecond.OnTime, result.Faults[1].WorstSecond.OnTime})
 	require.Equal(t, []float64{2100, 0}, measureRecoveryMs(result.Timeline, result.Faults...))
 }

@@ -30,7 +30,9 @@ type Section struct {
 	Heading    string
 	Paragraphs []string
 	Tables     []Table
-	Charts     []Chart
+	// Notes explain the tables.
+	Notes  []string
+	Charts []Chart
 }
 
 // Table holds rows of cells, of which the first is the header.
@@ -54,8 +56,9 @@ func (r *Report) BuildPage() Page {
 	timeline := Section{Heading: "Over time", Charts: []Chart{r.plotTraffic(), r.plotMisses(), r.plotQueues()}}
 	if len(r.Faults) > 0 {
 		timeline.Heading = "Faults and recovery"
-		timeline.Tables = []Table{{"Injected faults, each with the on-time share of the worst second before the next. " +
-			"The charts shade a fault until the end of its last second with under 99% on time.", r.listFaultRows()}}
+		rows := r.listFaultRows()
+		timeline.Tables = []Table{{"Injected faults. The charts shade each one until 99% are on time again.", rows}}
+		timeline.Notes = explainFaultColumns(rows[0])
 		for index := range timeline.Charts {
 			timeline.Charts[index].Markers = r.listFaultMarkers()
 		}

@@ -10,6 +10,7 @@ import (
 	"fmt"
 	"os"
 
+	"example.com/vireo/internal/ops/timeline"
 	"example.com/vireo/internal/planning/workload"
 )
 
@@ -39,14 +40,16 @@ type Report struct {
 	OnTimeLargestPercent float64     `json:"on_time_largest_percent"`
 	RefusalMs            Quantiles   `json:"refusal_ms"`
 	// CPUMicrosPerRequest and ServiceTimeRatio exist only for a real cluster.
-	CPUMicrosPerRequest *CPUUsage       `json:"cpu_us_per_request,omitempty"`
-	ServiceTimeRatio    *float64        `json:"service_time_ratio,omitempty"`
-	Violations          []Violation     `json:"violations"`
-	Warnings            []string        `json:"warnings,omitempty"`
-	Faults              []Fault         `json:"faults,omitempty"`
-	Stages              []Stage         `json:"stages"`
-	Streams             []Stream        `json:"streams"`
-	Timeline            []TimelineEntry `json:"timeline"`
+	CPUMicrosPerRequest *CPUUsage   `json:"cpu_us_per_request,omitempty"`
+	ServiceTimeRatio    *float64    `json:"service_time_ratio,omitempty"`
+	Violations          []Violation `json:"violations"`
+	Warnings            []string    `json:"warnings,omitempty"`
+	Faults              []Fault     `json:"faults,omitempty"`
+	// WithoutFault covers the misses that count for none of Faults. It is nil if there is no fault.
+	WithoutFault *Impact         `json:"without_fault,omitempty"`
+	Stages       []Stage         `json:"stages"`
+	Streams      []Stream        `json:"streams"`
+	Timeline     []TimelineEntry `json:"timeline"`
 }
 
 // Counts classifies requests. Offered is Accepted + Refused + Unknown, and
@@ -154,6 +157,15 @@ type Violation struct {
 // OnTimeShare returns the share of offered requests that were on time, or 1 if there were none.
 func (c Counts) OnTimeShare() float64 { return computeShare(float64(c.OnTime), float64(c.Offered)) }
 
+func (c Counts) countMisses() int64 { return c.Offered - c.OnTime }
+
+func compareStreams(a, b Stream) int {
+	convert := func(c Counts) timeline.Counts {
+		return timeline.Counts{OnTime: uint64(c.OnTime), Failed: uint64(c.countMisses())}
+	}
+	return timeline.CompareWorstFirst(convert(a.Counts), convert(b.Counts))
+}
+
 // Add accumulates other into c.
 func (c *Counts) Add(other Counts) {
 	c.Offered += other.Offered
@@ -172,7 +184,7 @@ func (r *Report) IsValid() bool { return r.ServiceTimeRatio == nil || *r.Service
 func (r *Report) FindWorstStream() *Stream {
 	worst := &r.Streams[0]
 	for i := range r.Streams {
-		if r.Streams[i].OnTimeShare() < worst.OnTimeShare() {
+		if compareStreams(r.Streams[i], *worst) < 0 {
 			worst = &r.Streams[i]
 		}
 	}

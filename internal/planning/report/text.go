@@ -1,7 +1,6 @@
 package report
 
 import (
-	"cmp"
 	"fmt"
 	"io"
 	"math"
@@ -25,7 +24,8 @@ func (r *Report) WriteText(output io.Writer) error {
 	text.WriteString(FormatTable(r.listStageRows()) + "\n")
 	text.WriteString(FormatTable(r.listStreamRows(maxListedStreams)) + "\n")
 	if len(r.Faults) > 0 {
-		text.WriteString(FormatTable(r.listFaultRows()) + "\n")
+		rows := r.listFaultRows()
+		text.WriteString(FormatTable(rows) + "\n" + strings.Join(explainFaultColumns(rows[0]), "\n") + "\n\n")
 	}
 	lines := r.listMeasurements()
 	for _, violation := range r.Violations {
@@ -115,7 +115,7 @@ func (r *Report) listStreamRows(limit int) [][]string {
 		return formatRow(name, "%d|%s|%d|%d|%d|%d", counts.Offered, FormatShare(counts.OnTimeShare()), counts.Late, counts.Failed, counts.Refused, counts.Unknown)
 	}
 	rows := [][]string{{"worst streams", "offered", "on time", "late", "failed", "refused", "unknown", "deadline ms", "p50 ms", "p99 ms"}}
-	streams := slices.SortedStableFunc(slices.Values(r.Streams), func(a, b Stream) int { return cmp.Compare(a.OnTimeShare(), b.OnTimeShare()) })
+	streams := slices.SortedStableFunc(slices.Values(r.Streams), compareStreams)
 	for _, stream := range streams[:min(len(streams), limit)] {
 		rows = append(rows, append(formatCounts(stream.Name, stream.Counts),
 			formatRow(fmt.Sprint(stream.DeadlineMs), "%.0f|%.0f", stream.LatencyMs.P50, stream.LatencyMs.P99)...))
