@@ -176,10 +176,11 @@ func TestOutputLimitAppliesBetweenMembers(t *testing.T) {
 					return stage.Result{}
 				})
 			})
+			batch := newBatch(1, 1, "large", "small")
 			if expected == succeeded {
-				f.cell.ObjectStore.Store(&pb.ObjectStore{Url: "file://" + t.TempDir()})
+				batch.Batch.Store = &wire.StoreSettings{Url: "file://" + t.TempDir()}
 			}
-			f.send(0, newBatch(1, 1, "large", "small"))
+			f.send(0, batch)
 			require.Equal(t, []wire.ItemStatus{expected, succeeded}, f.expectResult(0, 1).Statuses)
 		})
 	}

@@ -7,7 +7,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -153,10 +152,9 @@ func (e *executor) classifyStoreError(ctx context.Context, err error) error {
 }
 
 // failOversizeOutputs applies the limit of a cluster without an object store to outputs that may stay in a group.
-func (e *executor) failOversizeOutputs(ctx context.Context, results []Result) {
-	mayStoreOutputs := sync.OnceValue(func() bool { return e.objects.MayStoreOutputs(ctx) })
+func (e *executor) failOversizeOutputs(_ context.Context, results []Result) {
 	for index := range results {
-		if result := &results[index]; result.Err == nil && len(result.Output) > pb.MaxPayloadBytes && !mayStoreOutputs() {
+		if result := &results[index]; result.Err == nil && len(result.Output) > pb.MaxPayloadBytes && !e.objects.HasStore() {
 			result.Err = newOversizeError(result.Output)
 		}
 	}

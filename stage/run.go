@@ -124,10 +124,9 @@ func RunStages(ctx context.Context, options Options, handlers map[string]Handler
 	lifetime, endLifetime := context.WithCancel(context.WithoutCancel(ctx))
 	defer endLifetime()
 	objects := &worker.ObjectClient{
-		Lifetime: lifetime, Dialer: dialer, Addresses: node.Cells[options.Cell].ListAddresses(),
-		Opener: objectstore.NewOpener(node.ClusterID, node.Directory), Stage: options.Stage, Logger: logger,
+		Lifetime: lifetime, Opener: objectstore.NewOpener(node.ClusterID, node.Directory), Stage: options.Stage, Logger: logger,
 	}
-	return worker.Run(worker.WithLargeOutputCheck(ctx, objects.MayStoreOutputs), worker.Config{
+	return worker.Run(worker.WithLargeOutputCheck(ctx, objects.HasStore), worker.Config{
 		Hello: &wire.WorkerHello{
 			Name: options.Name, Incarnation: rand.Uint64(), Stage: options.Stage, Members: options.Members, Version: options.Version,
 			Cell: uint32(options.Cell), Pool: uint32(options.Pool),

@@ -7,3 +7,5 @@
 **Fix.** An active older voter counts with the largest measurement, until it reports that its storage is full. Counting it as unlimited would remove the limit while two members are older.
 
 **Cost.** None. **Test.** `TestVoterOfAnOlderBuildHasDiskSpaceUnlessItIsFull`.
+
+**Deleted** with wire version 4, which keeps nodes of 05b570c out of the cluster.

@@ -9,3 +9,5 @@
 **Cost and limits.** One more round trip per cancel, only under an older leader. The two steps are not atomic: a delay of more than the `retention` between them can still cancel a later request, which only the leader could prevent.
 
 **Test.** `TestOlderLeaderGetsOnlyACancelWhoseIDMatches`.
+
+**Deleted** with wire version 4, which keeps nodes of 05b570c out of the cluster.

@@ -10,3 +10,5 @@ outcomes would expire early by its length. And an older release drops `clock_lag
 **Cost.** At most 32 lags, about 400 bytes, per second. A member that leads before it has applied such an entry still lacks them.
 
 **Tests.** `TestSnapshotVoidsTheAnchorOfTheLogClock`, `TestLeaderRepeatsTheClockLagsForUpgradedMembers`.
+
+The repeated lags and their test were **deleted** with wire version 4. The ledger still applies such entries.

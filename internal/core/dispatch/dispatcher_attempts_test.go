@@ -103,12 +103,13 @@ func TestBatchOutlastsTheNextJoinOfItsWorker(t *testing.T) {
 }
 
 func TestSilentWorkerMayJoinAgainWhileAnEarlierEpochHasABatch(t *testing.T) {
-	d := startIdleDispatcher(t, newTestChain(pb.EffectMode_EFFECT_MODE_AT_MOST_ONCE), &wire.WorkerHello{Stage: "a", ReportsProgress: true})
+	d := startIdleDispatcher(t, newTestChain(pb.EffectMode_EFFECT_MODE_AT_MOST_ONCE), &wire.WorkerHello{Stage: "a"})
 	d.receive(d.now, 0, []*wire.Item{{Route: []uint32{0}}})
 	d.runFor(10 * time.Millisecond)
 	d.grantIntents()
 	d.runFor(10 * time.Millisecond)
 	d.HandleWorkerMessage(d.now, testWorkerLink, &wire.FromWorker{Join: &wire.Join{Epoch: 2}})
+	d.areWorkersSilent = true
 	d.runWithProbes(time.Second)
 	require.EqualValues(t, 2, d.redirect.GetEpoch())
 	d.sendResult(d.batches[0], wire.ItemStatus_ITEM_STATUS_SUCCEEDED, nil)

@@ -86,9 +86,6 @@ func (d *Dispatcher) sendBatch(now time.Duration, b *batch) {
 	}
 	message.Forwardings, message.IsTransactional = d.prepareForwardings(b), stage.isTransactional
 	message.NeedsStartReport = b.scheduled.NeedsStartReport()
-	if !b.session.worker.hello.ReportsProgress {
-		b.scheduled.MarkStarted()
-	}
 	b.isSent, b.sentAt, b.sentCount = true, now, len(message.Accepts)
 	d.pending.WorkerSends = append(d.pending.WorkerSends, WorkerSend{b.session.worker.link, &wire.ToWorker{Batch: message}, b.scheduled.Predicted})
 }

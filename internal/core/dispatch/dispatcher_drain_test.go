@@ -12,11 +12,10 @@ import (
 
 func TestStoppingHostRepeatsABatchOnlyIfItsWorkerIsSilent(t *testing.T) {
 	for _, answersPings := range []bool{true, false} {
-		d := startIdleDispatcher(t, newTestChain(pb.EffectMode_EFFECT_MODE_NONE), &wire.WorkerHello{Stage: "a", ReportsProgress: true})
-		d.answersPings = true
+		d := startIdleDispatcher(t, newTestChain(pb.EffectMode_EFFECT_MODE_NONE), &wire.WorkerHello{Stage: "a"})
 		d.receive(d.now, 0, []*wire.Item{{Route: []uint32{0}}})
 		d.runFor(10 * time.Millisecond)
-		d.answersPings = answersPings
+		d.areWorkersSilent = !answersPings
 		d.Leave(d.now)
 		d.runWithProbes(2 * time.Second)
 		require.Equal(t, answersPings, len(d.stages) > 0, "the host has the batch")
@@ -46,8 +45,9 @@ func TestShortSilenceOfAWorkerCausesNoCopyOfARequestWithAFailedAttempt(t *testin
 	} {
 		for failedAttempts := range uint32(2) {
 			const peerLink LinkID = 9
-			d := startIdleDispatcher(t, newTestChain(pb.EffectMode_EFFECT_MODE_NONE), &wire.WorkerHello{Stage: "a", ReportsProgress: true})
+			d := startIdleDispatcher(t, newTestChain(pb.EffectMode_EFFECT_MODE_NONE), &wire.WorkerHello{Stage: "a"})
 			d.receive(d.now, 0, []*wire.Item{{Route: []uint32{0}, Retry: &wire.Retry{FailedAttempts: failedAttempts}}})
+			d.areWorkersSilent = true
 			d.AddPeerLink(peerLink, "y")
 			d.receiveProbe(&wire.Probe{Roster: newTestRoster("x", "y")})
 			d.runFor(10 * time.Millisecond)

@@ -76,8 +76,6 @@ func TestHostsLearnWhetherThereIsAnObjectStore(t *testing.T) {
 		require.Equal(t, store.GetUrl(), sent.ObjectStore.Url)
 		require.EqualValues(t, 7, sent.RestoreId)
 	}
-	// This chain lacks the field, like that of an earlier build's leader.
-	require.Nil(t, startDispatcher(t, pb.EffectMode_EFFECT_MODE_NONE, nil).batches[0].Store)
 }
 
 func TestGroupLearnsWhenAnItemFailsLate(t *testing.T) {

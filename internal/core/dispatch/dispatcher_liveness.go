@@ -27,7 +27,7 @@ func (d *Dispatcher) pingWorkers(now time.Duration, stage *hostedStage) (wakeAt 
 	pool.pingAt = now + workerPingInterval
 	for _, worker := range pool.workers {
 		switch {
-		case worker.isSilent || !worker.hello.ReportsProgress:
+		case worker.isSilent:
 		case worker.isPinged:
 			worker.isSilent, worker.wasJoined = true, worker.joined != nil
 			pool.silentCount++

@@ -157,13 +157,11 @@ func TestCancellationWaitsForTheSupersededAttemptOfAGroup(t *testing.T) {
 func TestSlowDocumentGetsNeitherTheLastWorkerNorAThird(t *testing.T) {
 	for _, test := range []struct {
 		workerCount      int
-		answersPings     bool
 		sizeBytes        int64
 		expectedRunCount int
-	}{{2, true, 1e6, 1}, {2, true, 1000, 2}, {2, false, 1e6, 2}, {12, true, 1e6, 2}} {
-		hellos := slices.Repeat([]*wire.WorkerHello{{Stage: "a", ReportsProgress: test.answersPings}}, test.workerCount)
+	}{{2, 1e6, 1}, {2, 1000, 2}, {12, 1e6, 2}} {
+		hellos := slices.Repeat([]*wire.WorkerHello{{Stage: "a"}}, test.workerCount)
 		d := startIdleDispatcher(t, newTestChain(pb.EffectMode_EFFECT_MODE_NONE), hellos...)
-		d.answersPings = test.answersPings
 		const warmUpCount = 100
 		for sequence := range uint64(warmUpCount) {
 			d.receive(d.now, 0, []*wire.Item{{Sequence: sequence, Route: []uint32{0}, SizeBytes: 1000}})

@@ -224,9 +224,7 @@ func (d *Dispatcher) runStage(now time.Duration, stage *hostedStage) (wakeAt tim
 		}
 	}
 	for _, overdue := range decisions.Overdue {
-		if worker := getSession(overdue).worker; worker.hello.ReportsProgress {
-			d.sendToWorker(worker, &wire.ToWorker{IsPing: true})
-		}
+		d.sendToWorker(getSession(overdue).worker, &wire.ToWorker{IsPing: true})
 	}
 	for _, retried := range decisions.Retried {
 		if message := getItem(retried).message; message != nil {

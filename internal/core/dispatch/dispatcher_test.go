@@ -19,8 +19,9 @@ const testLeaderLink, testWorkerLink LinkID = 1, 2
 // testDispatcher hosts a chain's only stage, with one worker and one request.
 type testDispatcher struct {
 	*Dispatcher
-	now          time.Duration
-	answersPings bool
+	now time.Duration
+	// areWorkersSilent suppresses the answers to pings, and start reports.
+	areWorkersSilent bool
 	// reports and batches hold all that it has sent.
 	reports []*wire.Item
 	batches []*wire.Batch
@@ -62,8 +63,11 @@ func (d *testDispatcher) runFor(duration time.Duration) {
 			d.reports = append(d.reports, send.Message.Transfer.GetItems()...)
 		}
 		for _, send := range output.WorkerSends {
-			if send.Message.IsPing && d.answersPings {
+			if send.Message.IsPing && !d.areWorkersSilent {
 				d.HandleWorkerMessage(d.now, send.Link, &wire.FromWorker{IsPingAnswer: true})
+			}
+			if batch := send.Message.Batch; batch.GetNeedsStartReport() && !d.areWorkersSilent {
+				d.HandleWorkerMessage(d.now, send.Link, &wire.FromWorker{StartedBatch: batch.Id})
 			}
 			d.directory = cmp.Or(send.Message.Directory, d.directory)
 			d.redirect = cmp.Or(send.Message.Redirect, d.redirect)

@@ -86,10 +86,12 @@ func TestWorkerThatAnswersNoPingGetsNoBatch(t *testing.T) {
 	const idleLink = testWorkerLink + 1
 	for isAnswering, expectedCount := range map[bool]int{true: 2, false: 1} {
 		d := startDispatcher(t, pb.EffectMode_EFFECT_MODE_NONE, nil)
-		d.HandleWorkerMessage(d.now, idleLink, &wire.FromWorker{Hello: &wire.WorkerHello{Stage: "a", Incarnation: 1, ReportsProgress: true}})
+		d.areWorkersSilent = true
+		d.HandleWorkerMessage(d.now, idleLink, &wire.FromWorker{Hello: &wire.WorkerHello{Stage: "a", Incarnation: 1}})
 		d.HandleWorkerMessage(d.now, idleLink, &wire.FromWorker{Join: &wire.Join{Epoch: 1}})
 		for range 3 {
 			d.runFor(workerPingInterval)
+			d.HandleWorkerMessage(d.now, testWorkerLink, &wire.FromWorker{IsPingAnswer: true})
 			d.HandleWorkerMessage(d.now, idleLink, &wire.FromWorker{IsPingAnswer: isAnswering})
 		}
 		d.HandleMessage(d.now, testLeaderLink, &wire.DispatchMessage{Term: 1, Transfer: &wire.Transfer{

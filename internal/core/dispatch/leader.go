@@ -133,7 +133,7 @@ func (l *Leader) setChain(chain *pb.Chain) {
 	l.addUnits()
 	l.encodedChain, _ = proto.Marshal(&pb.Chain{ // a chain that was logged can be encoded
 		Version: chain.Version, Stages: chain.Stages, Streams: chain.Streams, Policy: chain.Policy, FeatureLevel: chain.FeatureLevel,
-		// An empty URL says that there is no store. The leaders of earlier builds omit both fields.
+		// An empty URL says that there is no store.
 		ObjectStore: &pb.ObjectStore{Url: chain.ObjectStore.GetUrl()}, RestoreId: chain.RestoreId,
 	})
 }

@@ -15,8 +15,6 @@ import (
 	"slices"
 	"time"
 
-	"google.golang.org/protobuf/proto"
-
 	"example.com/vireo/internal/protocol/wire"
 )
 
@@ -78,8 +76,6 @@ type Session[Link comparable] struct {
 // NewSession returns a session without links. knownAddresses come from an earlier
 // session's ListKnownAddresses, in case the seeds have been replaced.
 func NewSession[Link comparable](hello *wire.WorkerHello, seeds, knownAddresses []string) *Session[Link] {
-	hello = proto.CloneOf(hello)
-	hello.ReportsProgress = true
 	return &Session[Link]{hello: hello, seeds: seeds, knownAddresses: knownAddresses, hasNewAddresses: true}
 }
 

@@ -206,7 +206,6 @@ func indexStreams(chain *pb.Chain) map[string]int {
 
 func (l *leader) logModel() {
 	model := l.core.EncodeModel()
-	entry := l.proposals.open(l.now, len(model)).entry
-	// A member lacks the lags that were logged while it ran a release without them.
-	entry.Model, entry.ClockLags, l.modelLoggedAt = model, l.clockLags, l.now
+	l.proposals.open(l.now, len(model)).entry.Model = model
+	l.modelLoggedAt = l.now
 }

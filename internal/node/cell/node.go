@@ -146,7 +146,6 @@ func (n *Node) Run(ctx context.Context) error {
 	n.tasks.Go(func() { stop(control.Serve(n.mux.Listener(transport.ChannelControl))) })
 	n.tasks.Go(func() { stop(n.mux.ServeLinks(running, transport.ChannelGateway, n.serveGateway)) })
 	n.tasks.Go(func() { stop(n.mux.ServeLinks(running, transport.ChannelDispatch, n.serveDispatcher)) })
-	n.tasks.Go(func() { stop(n.mux.ServeLinks(running, transport.ChannelObjects, n.sendObjectSettings)) })
 	n.tasks.Go(func() { stop(n.host.Run(running)) })
 	n.tasks.Go(func() { n.announceMembers(running) })
 	n.tasks.Go(func() { n.saveAnchors(running) })

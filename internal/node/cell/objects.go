@@ -11,7 +11,6 @@ import (
 
 	pb "example.com/vireo/api/vireov1"
 	"example.com/vireo/internal/protocol/objectname"
-	"example.com/vireo/internal/protocol/transport"
 	"example.com/vireo/internal/protocol/wire"
 	"example.com/vireo/internal/storage/objectstore"
 )
@@ -248,17 +247,4 @@ func (n *Node) prepareAddedStore(ctx context.Context, chain *pb.Chain) {
 	if err != nil {
 		n.logger.Warn("could not prepare the added object store", "error", err)
 	}
-}
-
-// sendObjectSettings answers a worker, which closes the link.
-func (n *Node) sendObjectSettings(link *transport.Link) error {
-	isLeader := n.leader.Load() != nil
-	chain := n.ledger.Chain()
-	err := link.Send(&wire.ObjectSettings{
-		Chain: &pb.Chain{Stages: chain.GetStages(), ObjectStore: chain.GetObjectStore(), RestoreId: chain.GetRestoreId()}, IsLeader: isLeader,
-	})
-	if err != nil {
-		return err
-	}
-	return link.Receive(&wire.ObjectSettings{})
 }

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"example.com/vireo/internal/core/dispatch"
-	"example.com/vireo/internal/protocol/wire"
 )
 
 // ResignsAfter lets the leader see a proposal that has waited for delay, in a term whose shortest commit took minCommitDelay.
@@ -20,17 +19,6 @@ func (n *Node) ResignsAfter(minCommitDelay, delay time.Duration) bool {
 		isResigning <- l.isResigning
 	})
 	return <-isResigning
-}
-
-// ListPeriodicClockLags returns the lags in the entry that the leader logs at each modelInterval.
-func (n *Node) ListPeriodicClockLags() ([]*wire.ClockLag, error) {
-	l := n.leader.Load()
-	return call(l.ctx, l, func(finish func([]*wire.ClockLag, error)) {
-		l.awaitCommit(func() { // after the first entry of the term
-			l.logModel()
-			finish(l.proposals.open(l.now, 0).entry.ClockLags, nil)
-		})
-	})
 }
 
 // CountRecordsBeforeFirstCommit gives a new leader, which does not run, a record, and returns how many it proposes without a commit.

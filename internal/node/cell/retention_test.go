@@ -98,21 +98,6 @@ func TestNoRecordWaitsForTheUncheckedFirstCommitOfATerm(t *testing.T) {
 	require.Zero(t, c.node.CountRecordsBeforeFirstCommit())
 }
 
-func TestLeaderRepeatsTheClockLagsForUpgradedMembers(t *testing.T) {
-	if runtime.GOOS != "linux" {
-		t.Skip("only Linux has a boot ID")
-	}
-	c := startCell(t, "none")
-	c.connectGateway().submit("k", "")
-	c.stop()
-	time.Sleep(time.Second)
-	c.restart()
-	c.connectGateway()
-	lags, err := c.node.ListPeriodicClockLags()
-	require.NoError(t, err)
-	require.NotEmpty(t, lags)
-}
-
 func TestResendFromBeforeARetentionIncreaseGetsThePreviousRetention(t *testing.T) {
 	c := startCell(t, "none")
 	c.setRetention(30 * 24 * time.Hour)

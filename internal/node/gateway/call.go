@@ -89,8 +89,6 @@ type call struct {
 	isRetryFutile bool
 	// acceptedID is set with isAccepted, or by the client of a cancel.
 	acceptedID *pb.RequestID
-	// idCheckedBy is the leader that has returned acceptedID for the key. See needsIDCheckLocked.
-	idCheckedBy *leaderSession
 }
 
 // newCall validates message, which arrived at receivedAt.

@@ -9,7 +9,7 @@ import (
 	pb "example.com/vireo/api/vireov1"
 )
 
-func TestOlderLeaderGetsOnlyACancelWhoseIDMatches(t *testing.T) {
+func TestCancelNamesItsRequestToTheLeader(t *testing.T) {
 	cluster := startCluster(t, 1)
 	gateway, cell := cluster.startGateway(Options{}), cluster.cells[0]
 	cell.update(func() { cell.holdsOutcomes = true })

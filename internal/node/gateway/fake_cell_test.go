@@ -229,8 +229,8 @@ func (c *fakeCell) handleSubmissionLocked(submission *wire.Submission, send func
 	case isDuplicate && !isGet && !request.hasContentOf(submission):
 		send(&pb.Reply{Status: pb.Status_STATUS_ERROR, Error: &pb.Error{Code: pb.CodeConflict, Message: "the key has other content"}})
 		return
-	case isDuplicate && isCancel:
-		defer request.finish() // like release 05b570c, whatever submission.RequestId is
+	case isDuplicate && isCancel && (submission.RequestId == nil || submission.RequestId.IsSame(request.id)):
+		defer request.finish()
 	case isDuplicate:
 	case isGet:
 		send(&pb.Reply{Status: pb.Status_STATUS_ERROR, Error: &pb.Error{Code: pb.CodeNotFound, Message: "no request has this key"}})

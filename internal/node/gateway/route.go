@@ -281,17 +281,9 @@ func (r *route) releaseLookupSlotLocked(c *call) {
 	}
 }
 
-// needsIDCheckLocked reports whether the cancel c must read its key first, because a leader of release 05b570c ignores Submission.RequestId.
-func (r *route) needsIDCheckLocked(c *call) bool {
-	return c.isCancel && c.acceptedID != nil && c.idCheckedBy != r.leader && !r.leader.link.HasLogNodeIdentity
-}
-
 func (r *route) sendLocked(c *call, now time.Duration) {
 	submission := &wire.Submission{Tag: c.tag, Request: c.request, WaitForOutcome: c.waitForOutcome, IsResend: c.isResend}
 	switch {
-	case r.needsIDCheckLocked(c):
-		submission.Mode, submission.WaitForOutcome = wire.SubmissionMode_SUBMISSION_MODE_GET, false
-		submission.Request = &pb.Request{Stream: c.stream.Name, Key: c.key}
 	case c.request == nil:
 		if submission.Mode, submission.RequestId = wire.SubmissionMode_SUBMISSION_MODE_GET, c.acceptedID; c.isCancel {
 			submission.Mode = wire.SubmissionMode_SUBMISSION_MODE_CANCEL
@@ -376,11 +368,6 @@ func (r *route) handleRepliesLocked(replies []*pb.Reply, now time.Duration) {
 			if reply.Status == pb.Status_STATUS_ACCEPTED { // the call ended before the leader had made it a waiter
 				r.abandonedTags = append(r.abandonedTags, reply.Tag)
 			}
-			continue
-		}
-		if reply.Status == pb.Status_STATUS_ACCEPTED && r.needsIDCheckLocked(c) && c.acceptedID.IsSame(reply.RequestId) {
-			c.idCheckedBy, c.isSent = r.leader, c.isResent // the read does not make the cancel a resend
-			r.sendLocked(c, now)
 			continue
 		}
 		r.releaseLookupSlotLocked(c)

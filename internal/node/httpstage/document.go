@@ -12,7 +12,6 @@ import (
 	"strings"
 
 	pb "example.com/vireo/api/vireov1"
-	"example.com/vireo/internal/node/worker"
 	"example.com/vireo/internal/ops/config"
 	"example.com/vireo/stage"
 )
@@ -26,13 +25,13 @@ type documentProtocol struct {
 
 // UsesPayload implements stage.PayloadUser.
 func (h *Handler) UsesPayload() bool {
-	return h.options.IsBatchProtocol() || h.options.Send != config.SendInput
+	return h.options.IsBatchProtocol() || h.options.Send == config.SendPayload
 }
 
 // selectContent returns the part of item that config.Service.Send names. A request that was
 // accepted before a stage was added in front of this one has no input.
-func selectContent(ctx context.Context, item *stage.Item, send string) []byte {
-	if send == config.SendPayload || item.IsFirstStage || (send == config.SendAuto && len(item.Input) == 0 && !worker.HasFirstStageMarks(ctx)) {
+func selectContent(item *stage.Item, send string) []byte {
+	if send == config.SendPayload || item.IsFirstStage {
 		return item.Payload
 	}
 	return item.Input
@@ -46,7 +45,7 @@ func (p documentProtocol) encodeCalls(ctx context.Context, items []stage.Item, r
 		// net/http replays a request by itself if it finds this header in its canonical spelling.
 		header := http.Header{"Content-Type": {"application/octet-stream"}, "idempotency-key": {item.IdempotencyKey}}
 		setTraceContext(header, item)
-		calls = append(calls, call{header: header, body: selectContent(ctx, item, p.send), results: []*stage.Result{&results[index]}})
+		calls = append(calls, call{header: header, body: selectContent(item, p.send), results: []*stage.Result{&results[index]}})
 	}
 	return calls, nil
 }

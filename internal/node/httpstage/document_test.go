@@ -194,8 +194,3 @@ func TestFirstStageOfARouteIsSentThePayload(t *testing.T) {
 	require.Equal(t, "payload", string(results[0].Output))
 	require.Empty(t, results[1].Output, "the previous stage's output was empty")
 }
-
-func TestAutoSendsThePayloadForAnEmptyInputOfAnEarlierDispatcher(t *testing.T) {
-	require.Equal(t, "payload", string(selectContent(t.Context(), &stage.Item{Payload: []byte("payload")}, config.SendAuto)))
-	require.Equal(t, "input", string(selectContent(t.Context(), &stage.Item{Payload: []byte("payload"), Input: []byte("input")}, config.SendAuto)))
-}

@@ -73,7 +73,7 @@ func (p *inferenceProtocol) configure(ctx context.Context, h *Handler, readiness
 func (p *inferenceProtocol) encodeCalls(ctx context.Context, items []stage.Item, results []stage.Result) (calls []call, err error) {
 	var batches [][]tensor
 	for index := range items {
-		row, err := p.parseRow(selectContent(ctx, &items[index], p.send))
+		row, err := p.parseRow(selectContent(&items[index], p.send))
 		if err != nil {
 			results[index].Err = misfitError{err}
 			continue

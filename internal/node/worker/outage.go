@@ -112,11 +112,12 @@ func (c *ObjectClient) runTransfer(ctx context.Context, kind *outage, transfer, 
 		kind.CompareAndSwap(current, &probe)
 		return errStoreUnavailable
 	}
-	chain, err := c.loadChain(ctx)
-	if err != nil {
-		return err
+	chain := c.chain.Load()
+	if chain == nil {
+		return objectstore.ErrNotConfigured
 	}
-	if err = c.callStore(ctx, chain, transfer); isOutage(err) && ctx.Err() == nil {
+	err := c.callStore(ctx, chain, transfer)
+	if isOutage(err) && ctx.Err() == nil {
 		if c.beginOutage(chain, kind, probe) {
 			c.Logger.Warn("the object store failed; large items wait until it answers", "error", err)
 		}

@@ -25,8 +25,7 @@ const (
 	downloadRetryTimeout = 2 * time.Minute
 )
 
-// holdObjects keeps cell from removing objects until ctx ends. An earlier release cannot, and then an object
-// that expires during the backup is reported as lost.
+// holdObjects keeps cell from removing objects until ctx ends.
 func holdObjects(ctx context.Context, client pb.BackupsClient, cell int) error {
 	renewHold := func() error {
 		ctx, cancel := context.WithTimeout(ctx, leaderTimeout)
@@ -36,7 +35,7 @@ func holdObjects(ctx context.Context, client pb.BackupsClient, cell int) error {
 			return err
 		})
 	}
-	if err := renewHold(); err != nil && status.Code(err) != codes.Unimplemented {
+	if err := renewHold(); err != nil {
 		return err
 	}
 	go func() {

@@ -22,8 +22,7 @@ const (
 const (
 	SendPayload = "payload"
 	SendInput   = "input"
-	// SendAuto is SendInput for a stage that is usually the first. They differ only behind the dispatcher
-	// of an earlier build, which does not mark a route's first stage: an empty input then stands for that mark.
+	// SendAuto is SendInput for a stage at which routes may start.
 	SendAuto = "auto"
 )
 

@@ -29,17 +29,20 @@ func checkSampleSizes(options Options) error {
 // temporaryStore carries large content to and from a program of the Go stage SDK.
 type temporaryStore struct {
 	store *objectstore.Store
+	// settings is nil if the cluster file has no object store.
+	settings *wire.StoreSettings
 	// names lists the objects of the current batch.
 	names []string
 }
 
 func openTemporaryStore(ctx context.Context, options Options, cell *stubcell.Cell, directory string) (*temporaryStore, error) {
 	settings := &pb.ObjectStore{Url: (&url.URL{Scheme: "file", Path: directory}).String()}
-	if options.ObjectStore != nil {
-		cell.ObjectStore.Store(settings)
-	}
 	store, err := objectstore.NewOpener(cell.ClusterID, "").GetStore(ctx, &pb.Chain{ObjectStore: settings})
-	return &temporaryStore{store: store}, err
+	opened := &temporaryStore{store: store}
+	if options.ObjectStore != nil {
+		opened.settings = &wire.StoreSettings{Url: settings.Url}
+	}
+	return opened, err
 }
 
 // storeIfLarge returns either content or its object.

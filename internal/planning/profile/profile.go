@@ -70,7 +70,7 @@ func Measure(ctx context.Context, options Options) (*Profile, error) {
 	if err := checkSampleSizes(options); err != nil {
 		return nil, err
 	}
-	ctx = worker.WithLargeOutputCheck(ctx, func(context.Context) bool { return options.ObjectStore != nil })
+	ctx = worker.WithLargeOutputCheck(ctx, func() bool { return options.ObjectStore != nil })
 	router := newRouter(options.Chain(), options.Samples)
 	observations := make([][]observation, len(options.Stages))
 	for index, stage := range options.Stages {

@@ -73,6 +73,7 @@ func (target *sdkTarget) HandleBatch(ctx context.Context, items []stage.Item) ([
 	deadline, _ := ctx.Deadline()
 	timeout := time.Until(deadline)
 	batch := wire.NewBatch(1, target.lastSequence+1, timeout, len(items))
+	batch.Store = target.objects.settings
 	defer target.objects.deleteObjects(ctx)
 	for _, item := range items {
 		payload, payloadObject, payloadError := target.objects.storeIfLarge(ctx, &item, item.Payload)

@@ -33,12 +33,10 @@ const (
 	// ChannelDispatch leads from a dispatcher to a log node, and ChannelTransfer to another dispatcher.
 	ChannelDispatch Channel = "dispatch"
 	ChannelTransfer Channel = "transfer"
-	// ChannelObjects tells a worker where the object store is.
-	ChannelObjects Channel = "objects"
 )
 
 func listChannels() []Channel {
-	return []Channel{ChannelRaft, ChannelSnapshot, ChannelGateway, ChannelControl, ChannelWorker, ChannelDispatch, ChannelTransfer, ChannelObjects}
+	return []Channel{ChannelRaft, ChannelSnapshot, ChannelGateway, ChannelControl, ChannelWorker, ChannelDispatch, ChannelTransfer}
 }
 
 // formatProtocol returns the channel's ALPN identifier.
@@ -51,7 +49,7 @@ func (channel Channel) allowsCaller(role pki.Role) bool {
 	switch channel {
 	case ChannelGateway, ChannelControl:
 		return role == pki.RoleGateway
-	case ChannelWorker, ChannelObjects:
+	case ChannelWorker:
 		return role == pki.RoleWorker
 	case ChannelDispatch, ChannelTransfer:
 		return role == pki.RoleLog || role == pki.RoleDispatcher

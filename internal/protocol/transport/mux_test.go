@@ -44,7 +44,7 @@ func TestOnlyTheChannelsRoleMayOpenIt(t *testing.T) {
 	allowedChannels := map[pki.Role][]Channel{
 		pki.RoleLog:        {ChannelRaft, ChannelSnapshot, ChannelDispatch, ChannelTransfer},
 		pki.RoleGateway:    {ChannelGateway, ChannelControl},
-		pki.RoleWorker:     {ChannelWorker, ChannelObjects},
+		pki.RoleWorker:     {ChannelWorker},
 		pki.RoleDispatcher: {ChannelDispatch, ChannelTransfer},
 	}
 	for _, role := range pki.ListRoles() {

@@ -167,7 +167,6 @@ func (set *PeerSet) serveLink(ctx context.Context, address string) (isConnected 
 		defer set.linkedNames.Delete(name)
 	}
 	link := NewLink(connection)
-	link.HasLogNodeIdentity = greeting.LogNode != nil
 	defer link.Close()
 	defer context.AfterFunc(ctx, func() { _ = link.Close() })()
 	return true, set.serve(ctx, address, link)

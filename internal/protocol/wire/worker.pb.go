@@ -360,11 +360,9 @@ type WorkerHello struct {
 	// The scheduling partition, for the baselines that split the fleet.
 	Pool uint32 `protobuf:"varint,6,opt,name=pool,proto3" json:"pool,omitempty"`
 	// The stages of the group that the worker runs, in order; empty for a single stage.
-	Members []string `protobuf:"bytes,7,rep,name=members,proto3" json:"members,omitempty"`
-	// The worker sends started_batch, timed_out_batch and is_ping_answer. The first builds of wire version 3 do not.
-	ReportsProgress bool `protobuf:"varint,20,opt,name=reports_progress,json=reportsProgress,proto3" json:"reports_progress,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	Members       []string `protobuf:"bytes,7,rep,name=members,proto3" json:"members,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *WorkerHello) Reset() {
@@ -444,13 +442,6 @@ func (x *WorkerHello) GetMembers() []string {
 		return x.Members
 	}
 	return nil
-}
-
-func (x *WorkerHello) GetReportsProgress() bool {
-	if x != nil {
-		return x.ReportsProgress
-	}
-	return false
 }
 
 // ToWorker has exactly one field set.
@@ -763,8 +754,7 @@ type Batch struct {
 	IsFirstStage []bool `protobuf:"varint,21,rep,packed,name=is_first_stage,json=isFirstStage,proto3" json:"is_first_stage,omitempty"`
 	// The time after the batch's arrival from which the item starts no stage or member
 	// of a group, because its stream has fail_late. 0 means never.
-	FailLateUs []int64 `protobuf:"varint,22,rep,packed,name=fail_late_us,json=failLateUs,proto3" json:"fail_late_us,omitempty"`
-	// Absent from the dispatchers of earlier builds.
+	FailLateUs    []int64        `protobuf:"varint,22,rep,packed,name=fail_late_us,json=failLateUs,proto3" json:"fail_late_us,omitempty"`
 	Store         *StoreSettings `protobuf:"bytes,23,opt,name=store,proto3" json:"store,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1238,7 +1228,7 @@ const file_internal_protocol_wire_worker_proto_rawDesc = "" +
 	"\x11completed_batches\x18\x02 \x01(\rR\x10completedBatches\x12%\n" +
 	"\x0efailed_batches\x18\x03 \x01(\rR\rfailedBatches\"\"\n" +
 	"\x05Leave\x12\x19\n" +
-	"\bis_final\x18\x01 \x01(\bR\aisFinal\"\xe0\x01\n" +
+	"\bis_final\x18\x01 \x01(\bR\aisFinal\"\xbb\x01\n" +
 	"\vWorkerHello\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\x12\x14\n" +
@@ -1246,8 +1236,7 @@ const file_internal_protocol_wire_worker_proto_rawDesc = "" +
 	"\aversion\x18\x04 \x01(\tR\aversion\x12\x12\n" +
 	"\x04cell\x18\x05 \x01(\rR\x04cell\x12\x12\n" +
 	"\x04pool\x18\x06 \x01(\rR\x04pool\x12\x18\n" +
-	"\amembers\x18\a \x03(\tR\amembers\x12)\n" +
-	"\x10reports_progress\x18\x14 \x01(\bR\x0freportsProgress\"\xc4\x02\n" +
+	"\amembers\x18\a \x03(\tR\amembersJ\x04\b\x14\x10\x15\"\xc4\x02\n" +
 	"\bToWorker\x12'\n" +
 	"\x05batch\x18\x02 \x01(\v2\x11.vireo.wire.BatchR\x05batch\x12!\n" +
 	"\frevoke_batch\x18\x03 \x01(\x04R\vrevokeBatch\x12\x1c\n" +

@@ -12,9 +12,7 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
-	"sync/atomic"
 
-	pb "example.com/vireo/api/vireov1"
 	"example.com/vireo/internal/ops/config"
 	"example.com/vireo/internal/protocol/pki"
 	"example.com/vireo/internal/protocol/transport"
@@ -25,9 +23,7 @@ import (
 type Cell struct {
 	// ClusterID is random, so that idempotency keys never recur.
 	ClusterID string
-	// ObjectStore is what a worker is told when it needs one. It starts as nil.
-	ObjectStore atomic.Pointer[pb.ObjectStore]
-	members     []*transport.Mux
+	members   []*transport.Mux
 }
 
 // Start fills workerDirectory with the credentials and addresses that a worker
@@ -51,7 +47,6 @@ func Start(workerDirectory string, memberCount int, logger *slog.Logger) (*Cell,
 			return nil, err
 		}
 		cell.members = append(cell.members, mux)
-		go func() { _ = mux.ServeLinks(context.Background(), transport.ChannelObjects, cell.sendObjectSettings) }() // until Close
 		members[index] = config.Member{Name: fmt.Sprint("stub-", index), Address: mux.Addr().String()}
 	}
 	topology, err := json.Marshal(config.Topology{ClusterID: cell.ClusterID, Cells: []config.Cell{{Members: members}}})
@@ -63,10 +58,6 @@ func Start(workerDirectory string, memberCount int, logger *slog.Logger) (*Cell,
 		return nil, err
 	}
 	return cell, nil
-}
-
-func (cell *Cell) sendObjectSettings(link *transport.Link) error {
-	return link.Write(&wire.ObjectSettings{Chain: &pb.Chain{ObjectStore: cell.ObjectStore.Load()}, IsLeader: true})
 }
 
 // GetAddress returns the address of one member.

@@ -24,17 +24,3 @@ func TestLeaderListsTheDiskSpaceOfActiveVoters(t *testing.T) {
 	h.ticks += diskSpaceTicks
 	require.Empty(t, h.ListDiskSpaces().Silent)
 }
-
-func TestVoterOfAnOlderBuildHasDiskSpaceUnlessItIsFull(t *testing.T) {
-	h := newLeader(t)
-	own := &logpb.DiskSpace{FreeBytes: 1000}
-	h.SetHealth(Health{DiskSpace: own})
-	for _, isFull := range []bool{false, true} {
-		for _, follower := range h.leadership.followers {
-			follower.health = &logpb.Health{IsStorageFull: isFull}
-		}
-		spaces := h.ListDiskSpaces().Active
-		require.Equal(t, isFull, len(spaces) == 1)
-		require.Same(t, own, spaces[len(spaces)-1])
-	}
-}

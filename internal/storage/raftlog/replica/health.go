@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
@@ -119,8 +118,7 @@ const diskSpaceTicks = 10 * ticksPerSecond
 // DiskSpaces holds the last measurement of each voter that has reported one, by whether it is active.
 type DiskSpaces struct{ Active, Silent []*logpb.DiskSpace }
 
-// ListDiskSpaces includes other nodes only if this one leads. An active voter of an older build reports
-// no measurement. Unless it is full, it counts with the largest one of the others.
+// ListDiskSpaces includes other nodes only if this one leads.
 func (r *Replica) ListDiskSpaces() (spaces DiskSpaces) {
 	if own := r.health.measured.DiskSpace; own != nil {
 		spaces.Active = append(spaces.Active, own)
@@ -128,23 +126,14 @@ func (r *Replica) ListDiskSpaces() (spaces DiskSpaces) {
 	if r.leadership == nil {
 		return spaces
 	}
-	var unmeasuredCount int
 	for _, member := range r.membership.Members {
 		switch follower := r.leadership.followers[member.VoterId]; {
-		case follower == nil || follower.health == nil:
-		case follower.health.DiskSpace == nil:
-			if r.isActive(member.VoterId) && !follower.health.IsStorageFull {
-				unmeasuredCount++
-			}
+		case follower == nil || follower.health.GetDiskSpace() == nil:
 		case r.isActive(member.VoterId):
 			spaces.Active = append(spaces.Active, follower.health.DiskSpace)
 		case r.ticks-follower.contactTick < diskSpaceTicks:
 			spaces.Silent = append(spaces.Silent, follower.health.DiskSpace)
 		}
-	}
-	if len(spaces.Active) > 0 {
-		largest := slices.MaxFunc(spaces.Active, func(a, b *logpb.DiskSpace) int { return cmp.Compare(a.FreeBytes, b.FreeBytes) })
-		spaces.Active = append(spaces.Active, slices.Repeat([]*logpb.DiskSpace{largest}, unmeasuredCount)...)
 	}
 	return spaces
 }
