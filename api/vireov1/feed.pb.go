@@ -30,7 +30,7 @@ const (
 // Effect is one record of a feed.
 type Effect struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Offsets start at 0, and have gaps only as FeedStatus lists them. An offset always names the same effect.
+	// Offsets start at 0, and have gaps only as FeedStatus lists them. With history_id, an offset always names the same effect.
 	Offset    uint64     `protobuf:"varint,1,opt,name=offset,proto3" json:"offset,omitempty"`
 	RequestId *RequestID `protobuf:"bytes,2,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
 	Stream    string     `protobuf:"bytes,3,opt,name=stream,proto3" json:"stream,omitempty"`
@@ -41,7 +41,10 @@ type Effect struct {
 	// Set instead of stage and data in an outcome feed.
 	Completion *Completion `protobuf:"bytes,7,opt,name=completion,proto3" json:"completion,omitempty"`
 	// Set in a parked feed.
-	Rejection     *Rejection `protobuf:"bytes,14,opt,name=rejection,proto3" json:"rejection,omitempty"`
+	Rejection *Rejection `protobuf:"bytes,14,opt,name=rejection,proto3" json:"rejection,omitempty"`
+	// Each restore or forced recovery of the cell begins a history with a new ID, below 2^53. The first one has 0.
+	// A reader's cursor is the history_id of its last effect and the offset after that effect.
+	HistoryId     uint64 `protobuf:"varint,16,opt,name=history_id,json=historyId,proto3" json:"history_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -130,6 +133,13 @@ func (x *Effect) GetRejection() *Rejection {
 		return x.Rejection
 	}
 	return nil
+}
+
+func (x *Effect) GetHistoryId() uint64 {
+	if x != nil {
+		return x.HistoryId
+	}
+	return 0
 }
 
 // Rejection says why a sink could not deliver a record. The cell keeps a copy of that record in the
@@ -298,7 +308,9 @@ type ReadFeedRequest struct {
 	SkipExpired bool `protobuf:"varint,12,opt,name=skip_expired,json=skipExpired,proto3" json:"skip_expired,omitempty"`
 	// The feature level that the reader supports. The call fails with FAILED_PRECONDITION
 	// if the cell has a setting that changes the feed's records at a higher one.
-	FeatureLevel  uint32 `protobuf:"varint,15,opt,name=feature_level,json=featureLevel,proto3" json:"feature_level,omitempty"`
+	FeatureLevel uint32 `protobuf:"varint,15,opt,name=feature_level,json=featureLevel,proto3" json:"feature_level,omitempty"`
+	// The cursor's history. 0 fits the feed's start_offset, and the histories that a release up to 6f4d295 began.
+	HistoryId     uint64 `protobuf:"varint,16,opt,name=history_id,json=historyId,proto3" json:"history_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -371,6 +383,13 @@ func (x *ReadFeedRequest) GetSkipExpired() bool {
 func (x *ReadFeedRequest) GetFeatureLevel() uint32 {
 	if x != nil {
 		return x.FeatureLevel
+	}
+	return 0
+}
+
+func (x *ReadFeedRequest) GetHistoryId() uint64 {
+	if x != nil {
+		return x.HistoryId
 	}
 	return 0
 }
@@ -551,7 +570,9 @@ type AcknowledgeSinkRequest struct {
 	// The sink's offset in the caller's last FeedStatus. A cell that holds a lower one, after a recovery or a restore, answers OUT_OF_RANGE.
 	PreviousOffset uint64 `protobuf:"varint,5,opt,name=previous_offset,json=previousOffset,proto3" json:"previous_offset,omitempty"`
 	// The server that has stored the effects, if the destination can have copies. Its offset is ignored.
-	Instance      *SinkInstance `protobuf:"bytes,12,opt,name=instance,proto3" json:"instance,omitempty"`
+	Instance *SinkInstance `protobuf:"bytes,12,opt,name=instance,proto3" json:"instance,omitempty"`
+	// As in ReadFeedRequest.
+	HistoryId     uint64 `protobuf:"varint,16,opt,name=history_id,json=historyId,proto3" json:"history_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -647,6 +668,13 @@ func (x *AcknowledgeSinkRequest) GetInstance() *SinkInstance {
 		return x.Instance
 	}
 	return nil
+}
+
+func (x *AcknowledgeSinkRequest) GetHistoryId() uint64 {
+	if x != nil {
+		return x.HistoryId
+	}
+	return 0
 }
 
 type CreateFeedRequest struct {
@@ -997,11 +1025,13 @@ func (x *FeedStatus) GetExpiredRanges() []*FeedGap {
 }
 
 // FeedGap holds the offsets [start_offset, end_offset), some of which may have named
-// effects that the cell has lost. A reader whose offset is in it continues at end_offset.
+// effects that the cell has lost. A reader of the preceding history continues at end_offset, in history_id.
 type FeedGap struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	StartOffset   uint64                 `protobuf:"varint,1,opt,name=start_offset,json=startOffset,proto3" json:"start_offset,omitempty"`
-	EndOffset     uint64                 `protobuf:"varint,2,opt,name=end_offset,json=endOffset,proto3" json:"end_offset,omitempty"`
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	StartOffset uint64                 `protobuf:"varint,1,opt,name=start_offset,json=startOffset,proto3" json:"start_offset,omitempty"`
+	EndOffset   uint64                 `protobuf:"varint,2,opt,name=end_offset,json=endOffset,proto3" json:"end_offset,omitempty"`
+	// 0 if a release up to 6f4d295 left the gap. The history's effects then have end_offset as their history_id.
+	HistoryId     uint64 `protobuf:"varint,3,opt,name=history_id,json=historyId,proto3" json:"history_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1050,6 +1080,69 @@ func (x *FeedGap) GetEndOffset() uint64 {
 	return 0
 }
 
+func (x *FeedGap) GetHistoryId() uint64 {
+	if x != nil {
+		return x.HistoryId
+	}
+	return 0
+}
+
+// FeedDivergence is the detail of an error for a cursor at which the feed does not continue.
+type FeedDivergence struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// From this offset on, the feed may differ from what the reader has read.
+	Offset uint64 `protobuf:"varint,1,opt,name=offset,proto3" json:"offset,omitempty"`
+	// If set, the feed has left the cursor's history at offset, and the reader continues after this gap. Otherwise that history
+	// is foreign: the feed never had it, and cannot tell where it began, so offset is the feed's start_offset.
+	Gap           *FeedGap `protobuf:"bytes,2,opt,name=gap,proto3" json:"gap,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FeedDivergence) Reset() {
+	*x = FeedDivergence{}
+	mi := &file_api_vireov1_feed_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FeedDivergence) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FeedDivergence) ProtoMessage() {}
+
+func (x *FeedDivergence) ProtoReflect() protoreflect.Message {
+	mi := &file_api_vireov1_feed_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FeedDivergence.ProtoReflect.Descriptor instead.
+func (*FeedDivergence) Descriptor() ([]byte, []int) {
+	return file_api_vireov1_feed_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *FeedDivergence) GetOffset() uint64 {
+	if x != nil {
+		return x.Offset
+	}
+	return 0
+}
+
+func (x *FeedDivergence) GetGap() *FeedGap {
+	if x != nil {
+		return x.Gap
+	}
+	return nil
+}
+
 type Sink struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -1066,7 +1159,7 @@ type Sink struct {
 
 func (x *Sink) Reset() {
 	*x = Sink{}
-	mi := &file_api_vireov1_feed_proto_msgTypes[13]
+	mi := &file_api_vireov1_feed_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1078,7 +1171,7 @@ func (x *Sink) String() string {
 func (*Sink) ProtoMessage() {}
 
 func (x *Sink) ProtoReflect() protoreflect.Message {
-	mi := &file_api_vireov1_feed_proto_msgTypes[13]
+	mi := &file_api_vireov1_feed_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1091,7 +1184,7 @@ func (x *Sink) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Sink.ProtoReflect.Descriptor instead.
 func (*Sink) Descriptor() ([]byte, []int) {
-	return file_api_vireov1_feed_proto_rawDescGZIP(), []int{13}
+	return file_api_vireov1_feed_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Sink) GetName() string {
@@ -1148,7 +1241,7 @@ type SinkInstance struct {
 
 func (x *SinkInstance) Reset() {
 	*x = SinkInstance{}
-	mi := &file_api_vireov1_feed_proto_msgTypes[14]
+	mi := &file_api_vireov1_feed_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1160,7 +1253,7 @@ func (x *SinkInstance) String() string {
 func (*SinkInstance) ProtoMessage() {}
 
 func (x *SinkInstance) ProtoReflect() protoreflect.Message {
-	mi := &file_api_vireov1_feed_proto_msgTypes[14]
+	mi := &file_api_vireov1_feed_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1173,7 +1266,7 @@ func (x *SinkInstance) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SinkInstance.ProtoReflect.Descriptor instead.
 func (*SinkInstance) Descriptor() ([]byte, []int) {
-	return file_api_vireov1_feed_proto_rawDescGZIP(), []int{14}
+	return file_api_vireov1_feed_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *SinkInstance) GetId() string {
@@ -1208,7 +1301,7 @@ var File_api_vireov1_feed_proto protoreflect.FileDescriptor
 
 const file_api_vireov1_feed_proto_rawDesc = "" +
 	"\n" +
-	"\x16api/vireov1/feed.proto\x12\bvireo.v1\x1a\x1aapi/vireov1/requests.proto\"\x91\x02\n" +
+	"\x16api/vireov1/feed.proto\x12\bvireo.v1\x1a\x1aapi/vireov1/requests.proto\"\xb0\x02\n" +
 	"\x06Effect\x12\x16\n" +
 	"\x06offset\x18\x01 \x01(\x04R\x06offset\x122\n" +
 	"\n" +
@@ -1220,7 +1313,9 @@ const file_api_vireov1_feed_proto_rawDesc = "" +
 	"\n" +
 	"completion\x18\a \x01(\v2\x14.vireo.v1.CompletionR\n" +
 	"completion\x121\n" +
-	"\trejection\x18\x0e \x01(\v2\x13.vireo.v1.RejectionR\trejection\"a\n" +
+	"\trejection\x18\x0e \x01(\v2\x13.vireo.v1.RejectionR\trejection\x12\x1d\n" +
+	"\n" +
+	"history_id\x18\x10 \x01(\x04R\thistoryId\"a\n" +
 	"\tRejection\x12\x16\n" +
 	"\x06offset\x18\x01 \x01(\x04R\x06offset\x12\x16\n" +
 	"\x06reason\x18\x02 \x01(\tR\x06reason\x12$\n" +
@@ -1236,14 +1331,16 @@ const file_api_vireov1_feed_proto_rawDesc = "" +
 	"\x10min_due_clock_us\x18\x0e \x01(\x12R\rminDueClockUs\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x14 \x01(\rR\n" +
-	"generation\"\xb6\x01\n" +
+	"generation\"\xd5\x01\n" +
 	"\x0fReadFeedRequest\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\rR\x04cell\x12\x16\n" +
 	"\x06offset\x18\x02 \x01(\x04R\x06offset\x12\x17\n" +
 	"\await_us\x18\x03 \x01(\x03R\x06waitUs\x12\x16\n" +
 	"\x06stream\x18\x04 \x01(\tR\x06stream\x12!\n" +
 	"\fskip_expired\x18\f \x01(\bR\vskipExpired\x12#\n" +
-	"\rfeature_level\x18\x0f \x01(\rR\ffeatureLevel\"\xe3\x01\n" +
+	"\rfeature_level\x18\x0f \x01(\rR\ffeatureLevel\x12\x1d\n" +
+	"\n" +
+	"history_id\x18\x10 \x01(\x04R\thistoryId\"\xe3\x01\n" +
 	"\x10ReadFeedResponse\x12*\n" +
 	"\aeffects\x18\x01 \x03(\v2\x10.vireo.v1.EffectR\aeffects\x12\x1d\n" +
 	"\n" +
@@ -1257,7 +1354,7 @@ const file_api_vireov1_feed_proto_rawDesc = "" +
 	"\x04cell\x18\x01 \x01(\rR\x04cell\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x16\n" +
 	"\x06stream\x18\x03 \x01(\tR\x06stream\x12 \n" +
-	"\vdestination\x18\x0e \x01(\tR\vdestination\"\xc3\x02\n" +
+	"\vdestination\x18\x0e \x01(\tR\vdestination\"\xe2\x02\n" +
 	"\x16AcknowledgeSinkRequest\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\rR\x04cell\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x16\n" +
@@ -1270,7 +1367,9 @@ const file_api_vireov1_feed_proto_rawDesc = "" +
 	"rejections\x18\r \x03(\v2\x13.vireo.v1.RejectionR\n" +
 	"rejections\x12'\n" +
 	"\x0fprevious_offset\x18\x05 \x01(\x04R\x0epreviousOffset\x122\n" +
-	"\binstance\x18\f \x01(\v2\x16.vireo.v1.SinkInstanceR\binstance\"?\n" +
+	"\binstance\x18\f \x01(\v2\x16.vireo.v1.SinkInstanceR\binstance\x12\x1d\n" +
+	"\n" +
+	"history_id\x18\x10 \x01(\x04R\thistoryId\"?\n" +
 	"\x11CreateFeedRequest\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\rR\x04cell\x12\x16\n" +
 	"\x06stream\x18\x02 \x01(\tR\x06stream\"t\n" +
@@ -1300,11 +1399,16 @@ const file_api_vireov1_feed_proto_rawDesc = "" +
 	"\x05sinks\x18\x06 \x03(\v2\x0e.vireo.v1.SinkR\x05sinks\x12'\n" +
 	"\x0foutcome_streams\x18\x0f \x03(\tR\x0eoutcomeStreams\x12%\n" +
 	"\x04gaps\x18\x10 \x03(\v2\x11.vireo.v1.FeedGapR\x04gaps\x128\n" +
-	"\x0eexpired_ranges\x18\x19 \x03(\v2\x11.vireo.v1.FeedGapR\rexpiredRanges\"K\n" +
+	"\x0eexpired_ranges\x18\x19 \x03(\v2\x11.vireo.v1.FeedGapR\rexpiredRanges\"j\n" +
 	"\aFeedGap\x12!\n" +
 	"\fstart_offset\x18\x01 \x01(\x04R\vstartOffset\x12\x1d\n" +
 	"\n" +
-	"end_offset\x18\x02 \x01(\x04R\tendOffset\"\xad\x01\n" +
+	"end_offset\x18\x02 \x01(\x04R\tendOffset\x12\x1d\n" +
+	"\n" +
+	"history_id\x18\x03 \x01(\x04R\thistoryId\"M\n" +
+	"\x0eFeedDivergence\x12\x16\n" +
+	"\x06offset\x18\x01 \x01(\x04R\x06offset\x12#\n" +
+	"\x03gap\x18\x02 \x01(\v2\x11.vireo.v1.FeedGapR\x03gap\"\xad\x01\n" +
 	"\x04Sink\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06offset\x18\x02 \x01(\x04R\x06offset\x12 \n" +
@@ -1341,7 +1445,7 @@ func file_api_vireov1_feed_proto_rawDescGZIP() []byte {
 	return file_api_vireov1_feed_proto_rawDescData
 }
 
-var file_api_vireov1_feed_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
+var file_api_vireov1_feed_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
 var file_api_vireov1_feed_proto_goTypes = []any{
 	(*Effect)(nil),                 // 0: vireo.v1.Effect
 	(*Rejection)(nil),              // 1: vireo.v1.Rejection
@@ -1356,43 +1460,45 @@ var file_api_vireov1_feed_proto_goTypes = []any{
 	(*GetFeedStatusRequest)(nil),   // 10: vireo.v1.GetFeedStatusRequest
 	(*FeedStatus)(nil),             // 11: vireo.v1.FeedStatus
 	(*FeedGap)(nil),                // 12: vireo.v1.FeedGap
-	(*Sink)(nil),                   // 13: vireo.v1.Sink
-	(*SinkInstance)(nil),           // 14: vireo.v1.SinkInstance
-	(*RequestID)(nil),              // 15: vireo.v1.RequestID
-	(*Outcome)(nil),                // 16: vireo.v1.Outcome
+	(*FeedDivergence)(nil),         // 13: vireo.v1.FeedDivergence
+	(*Sink)(nil),                   // 14: vireo.v1.Sink
+	(*SinkInstance)(nil),           // 15: vireo.v1.SinkInstance
+	(*RequestID)(nil),              // 16: vireo.v1.RequestID
+	(*Outcome)(nil),                // 17: vireo.v1.Outcome
 }
 var file_api_vireov1_feed_proto_depIdxs = []int32{
-	15, // 0: vireo.v1.Effect.request_id:type_name -> vireo.v1.RequestID
+	16, // 0: vireo.v1.Effect.request_id:type_name -> vireo.v1.RequestID
 	2,  // 1: vireo.v1.Effect.completion:type_name -> vireo.v1.Completion
 	1,  // 2: vireo.v1.Effect.rejection:type_name -> vireo.v1.Rejection
-	16, // 3: vireo.v1.Completion.outcome:type_name -> vireo.v1.Outcome
+	17, // 3: vireo.v1.Completion.outcome:type_name -> vireo.v1.Outcome
 	0,  // 4: vireo.v1.ReadFeedResponse.effects:type_name -> vireo.v1.Effect
 	12, // 5: vireo.v1.ReadFeedResponse.expired_range:type_name -> vireo.v1.FeedGap
 	1,  // 6: vireo.v1.AcknowledgeSinkRequest.rejections:type_name -> vireo.v1.Rejection
-	14, // 7: vireo.v1.AcknowledgeSinkRequest.instance:type_name -> vireo.v1.SinkInstance
-	13, // 8: vireo.v1.FeedStatus.sinks:type_name -> vireo.v1.Sink
+	15, // 7: vireo.v1.AcknowledgeSinkRequest.instance:type_name -> vireo.v1.SinkInstance
+	14, // 8: vireo.v1.FeedStatus.sinks:type_name -> vireo.v1.Sink
 	12, // 9: vireo.v1.FeedStatus.gaps:type_name -> vireo.v1.FeedGap
 	12, // 10: vireo.v1.FeedStatus.expired_ranges:type_name -> vireo.v1.FeedGap
-	14, // 11: vireo.v1.Sink.instances:type_name -> vireo.v1.SinkInstance
-	3,  // 12: vireo.v1.Feed.ReadFeed:input_type -> vireo.v1.ReadFeedRequest
-	5,  // 13: vireo.v1.Feed.RegisterSink:input_type -> vireo.v1.RegisterSinkRequest
-	6,  // 14: vireo.v1.Feed.AcknowledgeSink:input_type -> vireo.v1.AcknowledgeSinkRequest
-	9,  // 15: vireo.v1.Feed.RemoveSink:input_type -> vireo.v1.RemoveSinkRequest
-	8,  // 16: vireo.v1.Feed.UnbindSink:input_type -> vireo.v1.UnbindSinkRequest
-	10, // 17: vireo.v1.Feed.GetFeedStatus:input_type -> vireo.v1.GetFeedStatusRequest
-	7,  // 18: vireo.v1.Feed.CreateFeed:input_type -> vireo.v1.CreateFeedRequest
-	4,  // 19: vireo.v1.Feed.ReadFeed:output_type -> vireo.v1.ReadFeedResponse
-	11, // 20: vireo.v1.Feed.RegisterSink:output_type -> vireo.v1.FeedStatus
-	11, // 21: vireo.v1.Feed.AcknowledgeSink:output_type -> vireo.v1.FeedStatus
-	11, // 22: vireo.v1.Feed.RemoveSink:output_type -> vireo.v1.FeedStatus
-	11, // 23: vireo.v1.Feed.UnbindSink:output_type -> vireo.v1.FeedStatus
-	11, // 24: vireo.v1.Feed.GetFeedStatus:output_type -> vireo.v1.FeedStatus
-	11, // 25: vireo.v1.Feed.CreateFeed:output_type -> vireo.v1.FeedStatus
-	19, // [19:26] is the sub-list for method output_type
-	12, // [12:19] is the sub-list for method input_type
-	12, // [12:12] is the sub-list for extension type_name
-	12, // [12:12] is the sub-list for extension extendee
-	0,  // [0:12] is the sub-list for field type_name
+	12, // 11: vireo.v1.FeedDivergence.gap:type_name -> vireo.v1.FeedGap
+	15, // 12: vireo.v1.Sink.instances:type_name -> vireo.v1.SinkInstance
+	3,  // 13: vireo.v1.Feed.ReadFeed:input_type -> vireo.v1.ReadFeedRequest
+	5,  // 14: vireo.v1.Feed.RegisterSink:input_type -> vireo.v1.RegisterSinkRequest
+	6,  // 15: vireo.v1.Feed.AcknowledgeSink:input_type -> vireo.v1.AcknowledgeSinkRequest
+	9,  // 16: vireo.v1.Feed.RemoveSink:input_type -> vireo.v1.RemoveSinkRequest
+	8,  // 17: vireo.v1.Feed.UnbindSink:input_type -> vireo.v1.UnbindSinkRequest
+	10, // 18: vireo.v1.Feed.GetFeedStatus:input_type -> vireo.v1.GetFeedStatusRequest
+	7,  // 19: vireo.v1.Feed.CreateFeed:input_type -> vireo.v1.CreateFeedRequest
+	4,  // 20: vireo.v1.Feed.ReadFeed:output_type -> vireo.v1.ReadFeedResponse
+	11, // 21: vireo.v1.Feed.RegisterSink:output_type -> vireo.v1.FeedStatus
+	11, // 22: vireo.v1.Feed.AcknowledgeSink:output_type -> vireo.v1.FeedStatus
+	11, // 23: vireo.v1.Feed.RemoveSink:output_type -> vireo.v1.FeedStatus
+	11, // 24: vireo.v1.Feed.UnbindSink:output_type -> vireo.v1.FeedStatus
+	11, // 25: vireo.v1.Feed.GetFeedStatus:output_type -> vireo.v1.FeedStatus
+	11, // 26: vireo.v1.Feed.CreateFeed:output_type -> vireo.v1.FeedStatus
+	20, // [20:27] is the sub-list for method output_type
+	13, // [13:20] is the sub-list for method input_type
+	13, // [13:13] is the sub-list for extension type_name
+	13, // [13:13] is the sub-list for extension extendee
+	0,  // [0:13] is the sub-list for field type_name
 }
 
 func init() { file_api_vireov1_feed_proto_init() }
@@ -1407,7 +1513,7 @@ func file_api_vireov1_feed_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_vireov1_feed_proto_rawDesc), len(file_api_vireov1_feed_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   15,
+			NumMessages:   16,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

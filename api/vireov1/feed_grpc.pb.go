@@ -43,6 +43,7 @@ const (
 type FeedClient interface {
 	// ReadFeed returns consecutive effects. It needs no registered sink. It fails
 	// with OUT_OF_RANGE if offset has expired, is in a gap or is after the end of the feed.
+	// It and AcknowledgeSink answer a cursor of another history with OUT_OF_RANGE and a FeedDivergence.
 	ReadFeed(ctx context.Context, in *ReadFeedRequest, opts ...grpc.CallOption) (*ReadFeedResponse, error)
 	// RegisterSink keeps every effect from the start of the feed until the sink
 	// acknowledges it. If the sink exists, it only binds it to a destination if it has none.
@@ -148,6 +149,7 @@ func (c *feedClient) CreateFeed(ctx context.Context, in *CreateFeedRequest, opts
 type FeedServer interface {
 	// ReadFeed returns consecutive effects. It needs no registered sink. It fails
 	// with OUT_OF_RANGE if offset has expired, is in a gap or is after the end of the feed.
+	// It and AcknowledgeSink answer a cursor of another history with OUT_OF_RANGE and a FeedDivergence.
 	ReadFeed(context.Context, *ReadFeedRequest) (*ReadFeedResponse, error)
 	// RegisterSink keeps every effect from the start of the feed until the sink
 	// acknowledges it. If the sink exists, it only binds it to a destination if it has none.
