@@ -715,7 +715,7 @@ var File_api_vireov1_chain_proto protoreflect.FileDescriptor
 
 const file_api_vireov1_chain_proto_rawDesc = "" +
 	"\n" +
-	"\x17api/vireov1/chain.proto\x12\bvireo.v1\"\xeb\x02\n" +
+	"\x17api/vireov1/chain.proto\x12\bvireo.v1\"\xf7\x02\n" +
 	"\x05Chain\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12'\n" +
 	"\x06stages\x18\x02 \x03(\v2\x0f.vireo.v1.StageR\x06stages\x12*\n" +
@@ -727,14 +727,14 @@ const file_api_vireov1_chain_proto_rawDesc = "" +
 	"\n" +
 	"restore_id\x18\x0f \x01(\x04R\trestoreId\x124\n" +
 	"\vadded_cells\x18( \x03(\v2\x13.vireo.v1.AddedCellR\n" +
-	"addedCells\"A\n" +
+	"addedCellsJ\x04\bF\x10GJ\x04\bG\x10H\"G\n" +
 	"\tAddedCell\x12\x1c\n" +
 	"\taddresses\x18\x01 \x03(\tR\taddresses\x12\x16\n" +
-	"\x06active\x18\x02 \x01(\bR\x06active\"w\n" +
+	"\x06active\x18\x02 \x01(\bR\x06activeJ\x04\bF\x10G\"w\n" +
 	"\vObjectStore\x12\x10\n" +
 	"\x03url\x18\x01 \x01(\tR\x03url\x12*\n" +
 	"\x11max_payload_bytes\x18\x02 \x01(\x03R\x0fmaxPayloadBytes\x12*\n" +
-	"\x11sweep_interval_us\x18\x03 \x01(\x03R\x0fsweepIntervalUs\"\xca\x02\n" +
+	"\x11sweep_interval_us\x18\x03 \x01(\x03R\x0fsweepIntervalUs\"\xd0\x02\n" +
 	"\x05Stage\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12,\n" +
 	"\x06effect\x18\x02 \x01(\x0e2\x14.vireo.v1.EffectModeR\x06effect\x12\x1b\n" +
@@ -747,11 +747,11 @@ const file_api_vireov1_chain_proto_rawDesc = "" +
 	"\bposition\x18\x14 \x01(\rR\bposition\x12\x1a\n" +
 	"\binactive\x18\x15 \x01(\bR\binactive\x12\x14\n" +
 	"\x05added\x18\x16 \x01(\bR\x05added\x12\x12\n" +
-	"\x04held\x18\x19 \x01(\bR\x04held\"R\n" +
+	"\x04held\x18\x19 \x01(\bR\x04heldJ\x04\bF\x10G\"R\n" +
 	"\x06Canary\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\tR\aversion\x12\x14\n" +
 	"\x05share\x18\x02 \x01(\x01R\x05share\x12\x18\n" +
-	"\astreams\x18\x03 \x03(\tR\astreams\"\xdc\x02\n" +
+	"\astreams\x18\x03 \x03(\tR\astreams\"\xe8\x02\n" +
 	"\x06Stream\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1f\n" +
 	"\vdeadline_us\x18\x02 \x01(\x03R\n" +
@@ -765,7 +765,7 @@ const file_api_vireov1_chain_proto_rawDesc = "" +
 	"\x05route\x18\t \x03(\tR\x05route\x12\x1b\n" +
 	"\tfail_late\x18\n" +
 	" \x01(\bR\bfailLate\x12$\n" +
-	"\x0ekeep_failed_us\x18\x14 \x01(\x03R\fkeepFailedUs\"c\n" +
+	"\x0ekeep_failed_us\x18\x14 \x01(\x03R\fkeepFailedUsJ\x04\bF\x10GJ\x04\bG\x10H\"c\n" +
 	"\x05Token\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06sha256\x18\x02 \x01(\fR\x06sha256\x12\x18\n" +

@@ -690,7 +690,7 @@ const file_api_vireov1_members_proto_rawDesc = "" +
 	"\rconfirm_disks\x18\x02 \x01(\bR\fconfirmDisks\x12-\n" +
 	"\x12confirm_leadership\x18\x03 \x01(\bR\x11confirmLeadership\"?\n" +
 	"\fMemberStates\x12/\n" +
-	"\amembers\x18\x01 \x03(\v2\x15.vireo.v1.MemberStateR\amembers\"\x96\x03\n" +
+	"\amembers\x18\x01 \x03(\v2\x15.vireo.v1.MemberStateR\amembers\"\xa2\x03\n" +
 	"\vMemberState\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x14\n" +
@@ -706,7 +706,7 @@ const file_api_vireov1_members_proto_rawDesc = "" +
 	" \x03(\v2*.vireo.v1.MemberState.MemberAddressesEntryR\x0fmemberAddresses\x1aB\n" +
 	"\x14MemberAddressesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x012\xca\x02\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01J\x04\bF\x10GJ\x04\bG\x10H2\xca\x02\n" +
 	"\aMembers\x12N\n" +
 	"\rReplaceMember\x12\x1e.vireo.v1.ReplaceMemberRequest\x1a\x1d.vireo.v1.ReplacementProgress\x12W\n" +
 	"\x11CancelReplacement\x12\".vireo.v1.CancelReplacementRequest\x1a\x1e.vireo.v1.CancellationProgress\x12I\n" +

@@ -1453,7 +1453,7 @@ type Inventory struct {
 	Sequences    []uint64               `protobuf:"fixed64,3,rep,packed,name=sequences,proto3" json:"sequences,omitempty"`
 	Bases        []uint32               `protobuf:"varint,4,rep,packed,name=bases,proto3" json:"bases,omitempty"`
 	OutputQueues []*OutputQueue         `protobuf:"bytes,10,rep,name=output_queues,json=outputQueues,proto3" json:"output_queues,omitempty"`
-	// Item.step of each item. Older builds send none.
+	// Item.step of each item.
 	Steps         []uint32 `protobuf:"varint,11,rep,packed,name=steps,proto3" json:"steps,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1673,9 +1673,9 @@ const file_internal_protocol_wire_dispatch_proto_rawDesc = "" +
 	"\n" +
 	"Assignment\x12#\n" +
 	"\ractive_stages\x18\x01 \x03(\rR\factiveStages\x12%\n" +
-	"\x0estandby_stages\x18\x02 \x03(\rR\rstandbyStages\"3\n" +
+	"\x0estandby_stages\x18\x02 \x03(\rR\rstandbyStages\"9\n" +
 	"\x06Roster\x12)\n" +
-	"\x06shards\x18\x01 \x03(\v2\x11.vireo.wire.ShardR\x06shards\"K\n" +
+	"\x06shards\x18\x01 \x03(\v2\x11.vireo.wire.ShardR\x06shardsJ\x04\bF\x10G\"K\n" +
 	"\x05Shard\x12\x14\n" +
 	"\x05stage\x18\x01 \x01(\rR\x05stage\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x12\n" +
@@ -1694,7 +1694,7 @@ const file_internal_protocol_wire_dispatch_proto_rawDesc = "" +
 	"\x05stage\x18\x01 \x01(\rR\x05stage\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12&\n" +
 	"\x05items\x18\x03 \x03(\v2\x10.vireo.wire.ItemR\x05items\x123\n" +
-	"\x15needs_acknowledgement\x18\x04 \x01(\bR\x14needsAcknowledgement\"\xcd\x06\n" +
+	"\x15needs_acknowledgement\x18\x04 \x01(\bR\x14needsAcknowledgement\"\xd3\x06\n" +
 	"\x04Item\x12(\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x14.vireo.wire.ItemKindR\x04kind\x12\x12\n" +
 	"\x04cell\x18\x02 \x01(\rR\x04cell\x12\x12\n" +
@@ -1728,7 +1728,7 @@ const file_internal_protocol_wire_dispatch_proto_rawDesc = "" +
 	"\n" +
 	"transit_us\x18\x18 \x01(\x03R\ttransitUs\x12\x1b\n" +
 	"\tis_resent\x18) \x01(\bR\bisResent\x129\n" +
-	"\fresume_point\x182 \x01(\v2\x16.vireo.wire.CheckpointR\vresumePoint\"t\n" +
+	"\fresume_point\x182 \x01(\v2\x16.vireo.wire.CheckpointR\vresumePointJ\x04\bF\x10G\"t\n" +
 	"\rIntentVerdict\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x1a\n" +

@@ -31,7 +31,7 @@ type ServerGreeting struct {
 	RequiredLevel uint32 `protobuf:"varint,1,opt,name=required_level,json=requiredLevel,proto3" json:"required_level,omitempty"`
 	// The node with the lowest feature level among the server, which has no name here, and its callers.
 	OldestNode *NodeInfo `protobuf:"bytes,2,opt,name=oldest_node,json=oldestNode,proto3" json:"oldest_node,omitempty"`
-	// Absent for a dedicated dispatcher and for an older build.
+	// Absent for a dedicated dispatcher.
 	LogNode *LogNodeIdentity `protobuf:"bytes,3,opt,name=log_node,json=logNode,proto3" json:"log_node,omitempty"`
 	// The server has begun to drain, and exits afterwards.
 	IsStopping    bool `protobuf:"varint,4,opt,name=is_stopping,json=isStopping,proto3" json:"is_stopping,omitempty"`
@@ -225,23 +225,23 @@ var File_internal_protocol_wire_handshake_proto protoreflect.FileDescriptor
 const file_internal_protocol_wire_handshake_proto_rawDesc = "" +
 	"\n" +
 	"&internal/protocol/wire/handshake.proto\x12\n" +
-	"vireo.wire\"\xc7\x01\n" +
+	"vireo.wire\"\xd3\x01\n" +
 	"\x0eServerGreeting\x12%\n" +
 	"\x0erequired_level\x18\x01 \x01(\rR\rrequiredLevel\x125\n" +
 	"\voldest_node\x18\x02 \x01(\v2\x14.vireo.wire.NodeInfoR\n" +
 	"oldestNode\x126\n" +
 	"\blog_node\x18\x03 \x01(\v2\x1b.vireo.wire.LogNodeIdentityR\alogNode\x12\x1f\n" +
 	"\vis_stopping\x18\x04 \x01(\bR\n" +
-	"isStopping\"X\n" +
+	"isStoppingJ\x04\bF\x10GJ\x04\bG\x10H\"X\n" +
 	"\x0fLogNodeIdentity\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04cell\x18\x02 \x01(\rR\x04cell\x12\x1d\n" +
 	"\n" +
-	"history_id\x18\x03 \x01(\x04R\thistoryId\"]\n" +
+	"history_id\x18\x03 \x01(\x04R\thistoryId\"i\n" +
 	"\bNodeInfo\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12#\n" +
 	"\rfeature_level\x18\x02 \x01(\rR\ffeatureLevel\x12\x18\n" +
-	"\aaddress\x18\x03 \x01(\tR\aaddressB*Z(example.com/vireo/internal/protocol/wireb\x06proto3"
+	"\aaddress\x18\x03 \x01(\tR\aaddressJ\x04\bF\x10GJ\x04\bG\x10HB*Z(example.com/vireo/internal/protocol/wireb\x06proto3"
 
 var (
 	file_internal_protocol_wire_handshake_proto_rawDescOnce sync.Once

@@ -1333,7 +1333,7 @@ var File_internal_protocol_wire_ledger_proto protoreflect.FileDescriptor
 const file_internal_protocol_wire_ledger_proto_rawDesc = "" +
 	"\n" +
 	"#internal/protocol/wire/ledger.proto\x12\n" +
-	"vireo.wire\x1a\x17api/vireov1/chain.proto\x1a\x16api/vireov1/feed.proto\x1a\x1aapi/vireov1/requests.proto\x1a&internal/protocol/wire/admission.proto\"\xc0\x06\n" +
+	"vireo.wire\x1a\x17api/vireov1/chain.proto\x1a\x16api/vireov1/feed.proto\x1a\x1aapi/vireov1/requests.proto\x1a&internal/protocol/wire/admission.proto\"\xcc\x06\n" +
 	"\bLogEntry\x12\x19\n" +
 	"\bclock_us\x18\x01 \x01(\x03R\aclockUs\x12%\n" +
 	"\x05chain\x18\x02 \x01(\v2\x0f.vireo.v1.ChainR\x05chain\x12,\n" +
@@ -1359,7 +1359,7 @@ const file_internal_protocol_wire_ledger_proto_rawDesc = "" +
 	"clock_lags\x18* \x03(\v2\x14.vireo.wire.ClockLagR\tclockLags\x12\x1f\n" +
 	"\vdisk_format\x187 \x01(\rR\n" +
 	"diskFormat\x12\x1b\n" +
-	"\tnode_list\x18< \x01(\fR\bnodeListJ\x04\b\f\x10\r\"<\n" +
+	"\tnode_list\x18< \x01(\fR\bnodeListJ\x04\b\f\x10\rJ\x04\bF\x10GJ\x04\bG\x10H\"<\n" +
 	"\bClockLag\x12\x19\n" +
 	"\bmax_term\x18\x01 \x01(\x04R\amaxTerm\x12\x15\n" +
 	"\x06lag_us\x18\x02 \x01(\x03R\x05lagUs\"\x91\x01\n" +
@@ -1370,7 +1370,7 @@ const file_internal_protocol_wire_ledger_proto_rawDesc = "" +
 	"\rHistoryRecord\x12\x1f\n" +
 	"\vunix_second\x18\x01 \x01(\x03R\n" +
 	"unixSecond\x12\x12\n" +
-	"\x04data\x18\x02 \x01(\fR\x04data\"\x95\x03\n" +
+	"\x04data\x18\x02 \x01(\fR\x04data\"\x9b\x03\n" +
 	"\x06Accept\x12#\n" +
 	"\x02id\x18\x01 \x01(\v2\x13.vireo.v1.RequestIDR\x02id\x12+\n" +
 	"\arequest\x18\x02 \x01(\v2\x11.vireo.v1.RequestR\arequest\x12\x1f\n" +
@@ -1385,7 +1385,7 @@ const file_internal_protocol_wire_ledger_proto_rawDesc = "" +
 	"capability\x18\x0f \x01(\x06R\n" +
 	"capability\x12@\n" +
 	"\x0eadmission_kind\x18\r \x01(\x0e2\x19.vireo.wire.AdmissionKindR\radmissionKind\x12/\n" +
-	"\x06origin\x18\x14 \x01(\v2\x17.vireo.wire.RetryOriginR\x06origin\"\xb7\x01\n" +
+	"\x06origin\x18\x14 \x01(\v2\x17.vireo.wire.RetryOriginR\x06originJ\x04\bF\x10G\"\xb7\x01\n" +
 	"\vRetryOrigin\x128\n" +
 	"\vgenerations\x18\x01 \x03(\v2\x16.vireo.wire.GenerationR\vgenerations\x12&\n" +
 	"\x0fexpiry_clock_us\x18\x02 \x01(\x03R\rexpiryClockUs\x12\x1f\n" +
@@ -1402,7 +1402,7 @@ const file_internal_protocol_wire_ledger_proto_rawDesc = "" +
 	"\vduration_us\x18\x01 \x01(\x03R\n" +
 	"durationUs\x12$\n" +
 	"\x0efailed_unix_ms\x18\x02 \x01(\x03R\ffailedUnixMs\x129\n" +
-	"\fresume_point\x18\x03 \x01(\v2\x16.vireo.wire.CheckpointR\vresumePoint\"\xdd\x01\n" +
+	"\fresume_point\x18\x03 \x01(\v2\x16.vireo.wire.CheckpointR\vresumePoint\"\xe9\x01\n" +
 	"\n" +
 	"Checkpoint\x12#\n" +
 	"\x02id\x18\x01 \x01(\v2\x13.vireo.v1.RequestIDR\x02id\x12\x12\n" +
@@ -1410,21 +1410,21 @@ const file_internal_protocol_wire_ledger_proto_rawDesc = "" +
 	"\x05input\x18\x03 \x01(\fR\x05input\x121\n" +
 	"\aeffects\x18\x04 \x03(\v2\x17.vireo.wire.StageEffectR\aeffects\x12\x18\n" +
 	"\atimings\x18\x05 \x03(\rR\atimings\x123\n" +
-	"\finput_object\x18\x0f \x01(\v2\x10.vireo.v1.ObjectR\vinputObject\"7\n" +
+	"\finput_object\x18\x0f \x01(\v2\x10.vireo.v1.ObjectR\vinputObjectJ\x04\bF\x10GJ\x04\bG\x10H\"7\n" +
 	"\vStageEffect\x12\x14\n" +
 	"\x05stage\x18\x01 \x01(\rR\x05stage\x12\x12\n" +
-	"\x04data\x18\x02 \x01(\fR\x04data\"y\n" +
+	"\x04data\x18\x02 \x01(\fR\x04data\"\x7f\n" +
 	"\x06Intent\x12\x12\n" +
 	"\x04step\x18\x01 \x01(\rR\x04step\x12%\n" +
 	"\x03ids\x18\x03 \x03(\v2\x13.vireo.v1.RequestIDR\x03ids\x12\x18\n" +
 	"\arevoked\x18\x04 \x01(\bR\arevoked\x12\x14\n" +
-	"\x05nonce\x18\x05 \x01(\x06R\x05nonceJ\x04\b\x02\x10\x03\"\xb3\x01\n" +
+	"\x05nonce\x18\x05 \x01(\x06R\x05nonceJ\x04\b\x02\x10\x03J\x04\bF\x10G\"\xb9\x01\n" +
 	"\x05Retry\x12#\n" +
 	"\x02id\x18\x01 \x01(\v2\x13.vireo.v1.RequestIDR\x02id\x12\x12\n" +
 	"\x04step\x18\x02 \x01(\rR\x04step\x12#\n" +
 	"\rlost_attempts\x18\x03 \x01(\rR\flostAttempts\x12'\n" +
 	"\x0ffailed_attempts\x18\x04 \x01(\rR\x0efailedAttempts\x12#\n" +
-	"\rwas_postponed\x18\x0f \x01(\bR\fwasPostponed\"\xe4\x01\n" +
+	"\rwas_postponed\x18\x0f \x01(\bR\fwasPostponedJ\x04\bF\x10G\"\xe4\x01\n" +
 	"\n" +
 	"Completion\x12#\n" +
 	"\x02id\x18\x01 \x01(\v2\x13.vireo.v1.RequestIDR\x02id\x123\n" +

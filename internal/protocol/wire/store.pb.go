@@ -1497,7 +1497,7 @@ var File_internal_protocol_wire_store_proto protoreflect.FileDescriptor
 const file_internal_protocol_wire_store_proto_rawDesc = "" +
 	"\n" +
 	"\"internal/protocol/wire/store.proto\x12\n" +
-	"vireo.wire\x1a\x17api/vireov1/chain.proto\x1a\x16api/vireov1/feed.proto\x1a\x1aapi/vireov1/requests.proto\x1a#internal/protocol/wire/ledger.proto\"\xbb\b\n" +
+	"vireo.wire\x1a\x17api/vireov1/chain.proto\x1a\x16api/vireov1/feed.proto\x1a\x1aapi/vireov1/requests.proto\x1a#internal/protocol/wire/ledger.proto\"\xc1\b\n" +
 	"\vLedgerState\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x19\n" +
 	"\bclock_us\x18\x02 \x01(\x03R\aclockUs\x12%\n" +
@@ -1530,7 +1530,7 @@ const file_internal_protocol_wire_store_proto_rawDesc = "" +
 	"\x0eclock_lag_term\x18. \x01(\x04R\fclockLagTerm\x12\x1f\n" +
 	"\vdisk_format\x187 \x01(\rR\n" +
 	"diskFormat\x12\x1b\n" +
-	"\tnode_list\x18< \x01(\fR\bnodeList\"k\n" +
+	"\tnode_list\x18< \x01(\fR\bnodeListJ\x04\bF\x10G\"k\n" +
 	"\vOutputSizes\x12\x16\n" +
 	"\x06stream\x18\x01 \x01(\tR\x06stream\x12!\n" +
 	"\fsample_bytes\x18\x02 \x01(\x03R\vsampleBytes\x12!\n" +

@@ -1228,7 +1228,7 @@ const file_internal_protocol_wire_worker_proto_rawDesc = "" +
 	"\x11completed_batches\x18\x02 \x01(\rR\x10completedBatches\x12%\n" +
 	"\x0efailed_batches\x18\x03 \x01(\rR\rfailedBatches\"\"\n" +
 	"\x05Leave\x12\x19\n" +
-	"\bis_final\x18\x01 \x01(\bR\aisFinal\"\xbb\x01\n" +
+	"\bis_final\x18\x01 \x01(\bR\aisFinal\"\xc7\x01\n" +
 	"\vWorkerHello\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\x12\x14\n" +
@@ -1236,7 +1236,7 @@ const file_internal_protocol_wire_worker_proto_rawDesc = "" +
 	"\aversion\x18\x04 \x01(\tR\aversion\x12\x12\n" +
 	"\x04cell\x18\x05 \x01(\rR\x04cell\x12\x12\n" +
 	"\x04pool\x18\x06 \x01(\rR\x04pool\x12\x18\n" +
-	"\amembers\x18\a \x03(\tR\amembersJ\x04\b\x14\x10\x15\"\xc4\x02\n" +
+	"\amembers\x18\a \x03(\tR\amembersJ\x04\b\x14\x10\x15J\x04\bF\x10GJ\x04\bG\x10H\"\xc4\x02\n" +
 	"\bToWorker\x12'\n" +
 	"\x05batch\x18\x02 \x01(\v2\x11.vireo.wire.BatchR\x05batch\x12!\n" +
 	"\frevoke_batch\x18\x03 \x01(\x04R\vrevokeBatch\x12\x1c\n" +
@@ -1258,7 +1258,7 @@ const file_internal_protocol_wire_worker_proto_rawDesc = "" +
 	"\x0fis_cell_missing\x18\x04 \x01(\bR\risCellMissing\x12)\n" +
 	"\x04role\x18\x05 \x01(\x0e2\x15.vireo.wire.ShardRoleR\x04role\x12\x1d\n" +
 	"\n" +
-	"is_closing\x18\x06 \x01(\bR\tisClosing\"\xc5\x03\n" +
+	"is_closing\x18\x06 \x01(\bR\tisClosing\"\xd1\x03\n" +
 	"\x05Batch\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x04R\x02id\x12\x1d\n" +
@@ -1276,7 +1276,7 @@ const file_internal_protocol_wire_worker_proto_rawDesc = "" +
 	"\x0eis_first_stage\x18\x15 \x03(\bR\fisFirstStage\x12 \n" +
 	"\ffail_late_us\x18\x16 \x03(\x03R\n" +
 	"failLateUs\x12/\n" +
-	"\x05store\x18\x17 \x01(\v2\x19.vireo.wire.StoreSettingsR\x05store\"\x83\x01\n" +
+	"\x05store\x18\x17 \x01(\v2\x19.vireo.wire.StoreSettingsR\x05storeJ\x04\b\x0e\x10\x0fJ\x04\b\x0f\x10\x10\"\x83\x01\n" +
 	"\rStoreSettings\x12\x10\n" +
 	"\x03url\x18\x01 \x01(\tR\x03url\x12\x1d\n" +
 	"\n" +

@@ -532,7 +532,7 @@ type Hello struct {
 	Name      string                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
 	// Chosen by the dialer: the link carries entries instead of heartbeats.
 	IsBulk bool `protobuf:"varint,3,opt,name=is_bulk,json=isBulk,proto3" json:"is_bulk,omitempty"`
-	// Absent if the sender has no estimate, or is an older build.
+	// Absent if the sender has no estimate.
 	Clock         *TermClock `protobuf:"bytes,4,opt,name=clock,proto3" json:"clock,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1542,7 +1542,7 @@ const file_internal_storage_raftlog_logpb_log_proto_rawDesc = "" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12#\n" +
 	"\ris_membership\x18\x03 \x01(\bR\fisMembership\x12\x12\n" +
-	"\x04data\x18\x04 \x01(\fR\x04data\"\xad\x01\n" +
+	"\x04data\x18\x04 \x01(\fR\x04data\"\xb3\x01\n" +
 	"\x06Member\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x19\n" +
@@ -1551,7 +1551,7 @@ const file_internal_storage_raftlog_logpb_log_proto_rawDesc = "" +
 	"outgoingId\x12\x1d\n" +
 	"\n" +
 	"learner_id\x18\x05 \x01(\x04R\tlearnerId\x12\x1a\n" +
-	"\breplaces\x18\x06 \x01(\tR\breplaces\"\xd7\x01\n" +
+	"\breplaces\x18\x06 \x01(\tR\breplacesJ\x04\bF\x10G\"\xd7\x01\n" +
 	"\n" +
 	"Membership\x12\x1e\n" +
 	"\n" +

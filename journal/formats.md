@@ -1,0 +1,58 @@
+# Wire version 4 and disk format 3
+
+**Problem.** The last bugs that lose data need new meanings in messages and log entries, and so do slots, partitions, zones, background requests and parts.
+Under wire version 3 each such change needed a feature level and code for mixed versions. That code caused bugs of its own (OC3, WC4, RB4, DC2, HF10).
+
+## Policy until the next release
+
+- One full stop covers every change. All nodes and Go stages of a cluster come from one build, so fields are added with no feature level and no code for mixed versions.
+- A stored field never changes its number or meaning, and its absence means what earlier releases did. Entries of 4fdd9d6, 05b570c and 6f4d295 apply as they did.
+- Numbers 1 to 15 of a per-request message are for fields that most requests set.
+- Feature levels remain for rolling upgrades after that release. Every build of wire version 4 supports the present ones.
+
+## Keeping earlier releases out
+
+| option | result |
+| --- | --- |
+| raise only the state file's version, as disk format 2 did | The state file is written every few seconds at best. After a kill, only the Raft log has the new entries, and an earlier release would apply them without their unknown fields |
+| log an entry with a higher feature level | Refused only when it is applied, after the node has opened its log. 4fdd9d6 knows no levels |
+| rewrite the state file at the first start | Needs the disk space for a second copy before the node can start |
+| **write the version in the log's segments too** | Chosen. Every release checks it, and a process never appends to another's segment, so the first frame of the new build locks the old one out |
+
+The backup manifest has the version too, so an earlier `vireo restore` stops before it writes anything. All three use `diskformat.Version`.
+A snapshot is a state file and its store, and moves only between nodes of one wire version or in a backup.
+
+## Deleted with wire version 3
+
+The ID check before a cancel, `WorkerHello.reports_progress`, the guess of `--send auto`, disk space for unmeasured voters, repeated clock lags,
+a backup without `HoldObjects`, and the channel on which a worker asked the log nodes for the object store. Every batch names the store.
+
+Stored data still needs `namedNonceBit`, `findClockLagTerm`, `narrowShareCount`, the test for a checkpoint inside a group in `Leader.dispatch`,
+`readAddedCellCount`, the earlier path of the local store, and the optional metrics token.
+
+## Reserved fields
+
+Each is `reserved` in its .proto file. Whoever builds the feature replaces that line, and may choose other meanings: nothing has stored them.
+
+| message | numbers | meaning |
+| --- | --- | --- |
+| `WorkerHello` in worker.proto | 70, 71 | slot count (0 means 1); the stages that the machine hosts, each with its version. Empty means `stage` and `members` |
+| `Batch` in worker.proto | 14, 15 | the first stage ID; the IDs of the stages through which the batch continues |
+| `NodeInfo` in handshake.proto | 70, 71 | zone (empty means unknown); partition |
+| `ServerGreeting` in handshake.proto | 70, 71 | the same, of the server |
+| `Roster` in dispatch.proto | 70 | roster version, so that it is sent only on change |
+| `Item` in dispatch.proto | 70 | part index plus 1; 0 means the whole request |
+| `Accept` in ledger.proto | 70 | the request's class when it was accepted; 0 means interactive |
+| `Checkpoint` in ledger.proto | 70, 71 | part index plus 1; the list of parts, logged once |
+| `Intent` in ledger.proto | 70 | part index plus 1 of each ID |
+| `Retry` in ledger.proto | 70 | part index plus 1 |
+| `LogEntry` in ledger.proto | 70, 71 | results of parts; background requests that start |
+| `LedgerState` in store.proto | 70 | start and end of each background queue |
+| `Chain` in chain.proto | 70, 71 | the partitions and their cells (empty means one); the time after which a spare replaces a member (0 means never) |
+| `AddedCell` in chain.proto | 70 | partition; 0 is the first |
+| `Stage` in chain.proto | 70 | splits or joins |
+| `Stream` in chain.proto | 70, 71 | `class`; `autoscale` |
+| `MemberState` in members.proto | 70, 71 | zone; is a spare |
+| `Member` in log.proto | 70 | zone |
+
+`topology.json` keeps the keys `zone` in a member, `partition` in a cell, and `spares` at the top for the same features. Without them a cluster is one partition in one zone.
