@@ -1,6 +1,9 @@
 package vireov1
 
-import "strings"
+import (
+	"slices"
+	"strings"
+)
 
 // MaxRejectionsPerCall limits AcknowledgeSinkRequest.Rejections, and with it the size of a log entry.
 const MaxRejectionsPerCall = 16
@@ -48,7 +51,7 @@ func (status *FeedStatus) FindGap(offset uint64) *FeedGap {
 // CountFrom returns the number of effects from offset to the end of the feed.
 func (status *FeedStatus) CountFrom(offset uint64) uint64 {
 	count := status.GetEndOffset() - min(offset, status.GetEndOffset())
-	for _, gap := range status.GetGaps() {
+	for _, gap := range slices.Concat(status.GetGaps(), status.GetExpiredRanges()) {
 		count -= gap.EndOffset - min(max(offset, gap.StartOffset), gap.EndOffset)
 	}
 	return count

@@ -75,9 +75,9 @@ type engine struct {
 	maxUnflushedBytes int64
 	// manifest is that of the last persist.
 	manifest atomic.Pointer[wire.RecordManifest]
-	// deletedFeedEnds maps each feed to the offset before which the persister has deleted it.
-	deletedFeedEnds sync.Map
-	mergeSignals    chan struct{}
+	// deletedRanges maps each feed to the offsetRanges that the persister has deleted.
+	deletedRanges sync.Map
+	mergeSignals  chan struct{}
 
 	stop       context.CancelFunc
 	goroutines sync.WaitGroup

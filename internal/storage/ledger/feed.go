@@ -13,7 +13,7 @@ import (
 	"example.com/vireo/internal/protocol/wire"
 )
 
-// ErrOffsetOutOfRange reports a read before the start, in a gap or after the end of the feed.
+// ErrOffsetOutOfRange reports a read of an offset that has expired, is in a gap or is after the end of the feed.
 var ErrOffsetOutOfRange = errors.New("offset out of range")
 
 // EffectFeed names the feed of transactional effects. An outcome feed has its stream's name.
@@ -31,6 +31,16 @@ type FeedStatus struct {
 	Sinks []*pb.Sink
 	// Gaps is ordered and must not be modified.
 	Gaps []*pb.FeedGap
+	// ExpiredRanges have left the middle of an outcome feed. They are ordered and must not be modified.
+	ExpiredRanges []*pb.FeedGap
+}
+
+// SkipExpired returns the first offset from offset on that has not expired. It does not leave a gap in which offset is.
+func (status FeedStatus) SkipExpired(offset uint64) uint64 {
+	if offsetRanges(status.Gaps).skip(offset) != offset {
+		return offset
+	}
+	return listRemovedRanges(status.StartOffset, status.ExpiredRanges).skip(offset)
 }
 
 // GetFeedStatus returns the bounds of feed and its sinks.
@@ -44,7 +54,7 @@ func (l *Ledger) WaitForEffect(ctx context.Context, feed string, offset uint64) 
 	return l.progress.waitUntil(ctx, func(v *view) bool { return v.feeds[feed].EndOffset > offset })
 }
 
-// ReadFeed returns consecutive effects from offset. It stops at a gap, at the end of the
+// ReadFeed returns consecutive effects from offset. It stops at a gap, at an expired range, at the end of the
 // feed, or with the block in which their encoded size reaches targetBytes.
 func (l *Ledger) ReadFeed(feed string, offset uint64, targetBytes int) (effects []*pb.Effect, err error) {
 	err = l.read(func(e *engine) error {
@@ -56,16 +66,23 @@ func (l *Ledger) ReadFeed(feed string, offset uint64, targetBytes int) (effects 
 
 func (e *engine) readEffects(feed string, offset uint64, targetBytes int) (effects []*pb.Effect, err error) {
 	status := e.progress.stored.Load().feeds[feed]
-	end := status.findRangeEnd(offset)
+	end := offsetRanges(status.Gaps).findRangeEnd(offset, status.EndOffset)
 	iterator, err := e.db.NewIter(nil)
 	if err != nil {
 		return nil, err
 	}
 	defer func() { err = errors.Join(err, iterator.Close()) }()
-	// A start that is read after the iterator opened covers every deletion it sees.
-	if start := e.progress.stored.Load().feeds[feed].StartOffset; offset < start || offset > end {
-		return nil, fmt.Errorf("%w: the feed holds offsets [%d, %d) and the read starts at %d", ErrOffsetOutOfRange, start, status.EndOffset, offset)
+	// A status that is read after the iterator opened covers every deletion it sees.
+	latest := e.progress.stored.Load().feeds[feed]
+	if offset < latest.StartOffset || offset > end {
+		return nil, fmt.Errorf("%w: the feed holds offsets [%d, %d) and the read starts at %d", ErrOffsetOutOfRange, latest.StartOffset, status.EndOffset, offset)
 	}
+	expired := offsetRanges(latest.ExpiredRanges)
+	if next := expired.skip(offset); next != offset {
+		return nil, fmt.Errorf("%w: the outcomes at offsets [%d, %d) have expired before earlier ones, because the stream's retention was lowered",
+			ErrOffsetOutOfRange, offset, next)
+	}
+	end = expired.findRangeEnd(offset, end)
 	if offset == end && end < status.EndOffset {
 		return nil, fmt.Errorf("%w: offset %d is in a gap that a restore of the cell left; the feed's status has the end of the gap", ErrOffsetOutOfRange, offset)
 	}

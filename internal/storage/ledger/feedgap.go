@@ -54,18 +54,7 @@ func (f *feedState) skipTo(offset uint64) {
 	f.end = offset
 }
 
-// findRangeEnd returns the end of the consecutive offsets from offset on, which is
-// offset itself in a gap.
-func (status FeedStatus) findRangeEnd(offset uint64) uint64 {
-	for _, gap := range status.Gaps {
-		if offset < gap.EndOffset {
-			return max(offset, gap.StartOffset)
-		}
-	}
-	return status.EndOffset
-}
-
 // CountFrom returns the number of effects from offset to the end of the feed.
 func (status FeedStatus) CountFrom(offset uint64) uint64 {
-	return (&pb.FeedStatus{EndOffset: status.EndOffset, Gaps: status.Gaps}).CountFrom(offset)
+	return (&pb.FeedStatus{EndOffset: status.EndOffset, Gaps: status.Gaps, ExpiredRanges: status.ExpiredRanges}).CountFrom(offset)
 }

@@ -19,7 +19,7 @@ const expiriesPerRetention = 256
 
 // feedState decides which offsets the feed holds. An effect leaves the feed when
 // every sink has acknowledged it, its stream's retention has ended, and all
-// earlier effects have left.
+// earlier effects have left. An outcome does not wait for earlier ones.
 type feedState struct {
 	// start <= expired <= end, and start <= the offset of every sink.
 	start, expired, end uint64
@@ -29,21 +29,30 @@ type feedState struct {
 	// sinks is ordered by name and replaced on every change, because views share it.
 	sinks []*pb.Sink
 	// gaps is ordered, and replaced like sinks.
-	gaps []*pb.FeedGap
+	gaps  []*pb.FeedGap
+	early earlyExpiries
 }
 
 func (f *feedState) getStatus() FeedStatus {
-	return FeedStatus{Exists: true, StartOffset: f.start, EndOffset: f.end, ExpiredOffset: f.expired, Sinks: f.sinks, Gaps: f.gaps}
+	return FeedStatus{
+		Exists: true, StartOffset: f.start, EndOffset: f.end, ExpiredOffset: f.expired, Sinks: f.sinks, Gaps: f.gaps, ExpiredRanges: f.early.removed,
+	}
+}
+
+// computeExpiryBounds returns the log clocks between which the retention of a record from clockUS may end.
+func computeExpiryBounds(clockUS int64, retention time.Duration) (minUS, maxUS int64) {
+	minUS = clockUS + retention.Microseconds()
+	return minUS, minUS + retention.Microseconds()/expiriesPerRetention
 }
 
 func (f *feedState) extend(effectCount int, clockUS int64, retention time.Duration) {
 	f.end += uint64(effectCount)
-	expiryUS := clockUS + retention.Microseconds()
-	if last := len(f.expiries) - 1; last >= 0 && f.expiries[last].ClockUs >= expiryUS {
+	minUS, maxUS := computeExpiryBounds(clockUS, retention)
+	if last := len(f.expiries) - 1; last >= 0 && f.expiries[last].ClockUs >= minUS {
 		f.expiries[last] = &wire.FeedExpiry{EndOffset: f.end, ClockUs: f.expiries[last].ClockUs}
 		return
 	}
-	f.expiries = append(f.expiries, &wire.FeedExpiry{EndOffset: f.end, ClockUs: expiryUS + retention.Microseconds()/expiriesPerRetention})
+	f.expiries = append(f.expiries, &wire.FeedExpiry{EndOffset: f.end, ClockUs: maxUS})
 }
 
 func (f *feedState) trim(clockUS int64) {
@@ -51,10 +60,12 @@ func (f *feedState) trim(clockUS int64) {
 		f.expired = f.expiries[0].EndOffset
 		f.expiries = f.expiries[1:]
 	}
-	f.start = f.expired
+	acknowledgedOffset := f.end
 	for _, sink := range f.sinks {
-		f.start = min(f.start, sink.Offset)
+		acknowledgedOffset = min(acknowledgedOffset, sink.Offset)
 	}
+	f.start = min(f.expired, acknowledgedOffset)
+	f.trimEarlyExpiries(clockUS, acknowledgedOffset)
 }
 
 func (f *feedState) changeSink(change *wire.SinkChange) {
@@ -73,13 +84,13 @@ func (f *feedState) changeSink(change *wire.SinkChange) {
 	f.sinks = slices.Clone(f.sinks)
 	switch change.Kind {
 	case wire.SinkChange_KIND_REGISTER:
-		f.sinks[index] = &pb.Sink{Name: name, Offset: sink.Offset, Destination: cmp.Or(sink.Destination, destination)}
+		f.sinks[index] = &pb.Sink{Name: name, Offset: sink.Offset, Destination: cmp.Or(sink.Destination, destination), Instances: sink.Instances}
 	case wire.SinkChange_KIND_ACKNOWLEDGE:
-		if sink.AllowsDestination(destination) && sink.Offset < change.Offset && change.Offset <= f.end {
-			f.sinks[index] = &pb.Sink{Name: name, Offset: change.Offset, Destination: sink.Destination}
+		if sink.AllowsDestination(destination) && change.Offset <= f.end {
+			f.sinks[index] = acknowledgeOffset(sink, change.Instance, change.Offset)
 		}
 	case wire.SinkChange_KIND_UNBIND:
-		f.sinks[index] = &pb.Sink{Name: name, Offset: sink.Offset}
+		f.sinks[index] = unbindSink(sink, change.Instance)
 	case wire.SinkChange_KIND_REMOVE:
 		f.sinks = slices.Delete(f.sinks, index, index+1)
 	}

@@ -44,7 +44,7 @@ func (e *engine) hashEffects(hasher hash.Hash) error {
 	var all wire.FeedBlock
 	for _, feed := range slices.Sorted(maps.Keys(feeds)) {
 		starts := []uint64{feeds[feed].StartOffset}
-		for _, gap := range feeds[feed].Gaps {
+		for _, gap := range slices.Concat(feeds[feed].Gaps, feeds[feed].ExpiredRanges) {
 			starts = append(starts, gap.EndOffset)
 		}
 		for _, start := range starts {

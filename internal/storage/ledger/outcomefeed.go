@@ -27,7 +27,10 @@ func (s *state) loadOutcomeFeeds(saved []*wire.OutcomeFeed) {
 	s.outcomeFeeds = make(map[string]*feedState, len(saved))
 	for _, feed := range saved {
 		// The name aliases the whole state file.
-		s.outcomeFeeds[strings.Clone(feed.Stream)] = &feedState{start: feed.Start, end: feed.End, expired: feed.Expired, expiries: feed.Expiries, sinks: feed.Sinks, gaps: feed.Gaps}
+		s.outcomeFeeds[strings.Clone(feed.Stream)] = &feedState{
+			start: feed.Start, end: feed.End, expired: feed.Expired, expiries: feed.Expiries, sinks: feed.Sinks, gaps: feed.Gaps,
+			early: earlyExpiries{pending: feed.EarlyExpiries, held: feed.HeldRanges, removed: feed.ExpiredRanges},
+		}
 	}
 }
 
@@ -36,6 +39,7 @@ func (s *state) saveOutcomeFeeds() (saved []*wire.OutcomeFeed) {
 		feed := s.outcomeFeeds[stream]
 		saved = append(saved, &wire.OutcomeFeed{
 			Stream: stream, Start: feed.start, End: feed.end, Expired: feed.expired, Expiries: slices.Clone(feed.expiries), Sinks: feed.sinks, Gaps: feed.gaps,
+			EarlyExpiries: slices.Clone(feed.early.pending), HeldRanges: feed.early.held, ExpiredRanges: feed.early.removed,
 		})
 	}
 	return saved
@@ -45,7 +49,11 @@ func (s *state) saveOutcomeFeeds() (saved []*wire.OutcomeFeed) {
 func (s *state) emitOutcome(completion *wire.RawCompletion, r *request, out *output) {
 	if feed := s.outcomeFeeds[r.stream]; feed != nil && s.streams[r.stream].GetOutcomeFeed() {
 		out.outcomes = append(out.outcomes, emittedOutcome{stream: r.stream, offset: feed.end, accept: r.accept, completion: completion})
-		feed.extend(1, s.clockUS, s.getRetention(r))
+		retention := s.getRetention(r)
+		feed.extend(1, s.clockUS, retention)
+		if s.diskFormat >= earlyExpiryFormat {
+			feed.scheduleEarlyExpiry(s.clockUS, retention)
+		}
 	}
 }
 

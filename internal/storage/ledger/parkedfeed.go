@@ -13,6 +13,9 @@ func (s *state) applySinkChange(change *wire.SinkChange, out *output) {
 		return
 	}
 	feed := s.outcomeFeeds[change.Stream]
+	if stream := s.streams[change.Stream]; feed == nil && stream != nil && change.Kind == wire.SinkChange_KIND_CREATE_FEED {
+		s.outcomeFeeds[stream.Name] = s.createOutcomeFeed()
+	}
 	if feed == nil {
 		return
 	}

@@ -6,14 +6,9 @@ import (
 	"errors"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2"
-
 	"example.com/vireo/internal/protocol/wire"
 	"example.com/vireo/internal/storage/recordstore"
 )
-
-// feedErasureInterval limits how often the table at the start of the feed is rewritten.
-const feedErasureInterval = time.Minute
 
 // persistRequest is a state whose writes the writer has committed.
 type persistRequest struct {
@@ -54,27 +49,13 @@ func (e *engine) runPersister() {
 
 // runMerger is a goroutine of its own because a large merge takes minutes. dbFailure ends when Pebble reports an error.
 func (e *engine) runMerger(ctx, dbFailure context.Context) {
-	erasedFeedEnds := map[string]uint64{}
-	var erasedAt time.Time
+	eraser := feedEraser{engine: e, dbFailure: dbFailure, erased: map[string]offsetRanges{}}
 	for {
 		select {
 		case <-e.mergeSignals:
 			err := e.records.Merge(ctx)
-			if err == nil && time.Since(erasedAt) >= feedErasureInterval {
-				// Pebble would leave deleted effects in a table of mostly live ones.
-				e.deletedFeedEnds.Range(func(key, value any) bool {
-					if feed, end := key.(string), value.(uint64); end > erasedFeedEnds[feed] {
-						// Pebble 2.1.7 panics if a compaction is cancelled after it was picked and before it starts.
-						// So only a failure cancels it: it waits for a flush, which Pebble retries without limit.
-						err = e.db.Compact(dbFailure, makeFeedKey(feed, erasedFeedEnds[feed]), makeFeedKey(feed, end), false)
-						if erasedAt = time.Now(); errors.Is(err, errCompactionPostponed) {
-							err = nil
-						} else {
-							erasedFeedEnds[feed] = end
-						}
-					}
-					return err == nil && ctx.Err() == nil
-				})
+			if err == nil {
+				err = eraser.eraseDeletedRecords(ctx)
 			}
 			if ctx.Err() == nil {
 				e.report("merge the index and compact the feed", err)
@@ -119,11 +100,7 @@ func (e *engine) writeState(request persistRequest) error {
 	e.postponedOverheadBytes.Store(0)
 	e.stateFileBytes.Store(stateBytes)
 	e.progress.durable.Store(&view{index: state.Index, term: state.Term})
-	err = errors.Join(e.expiryMarkers.removeAll(), e.records.RemoveObsolete(obsoleteNames), e.deleteFeedBefore(EffectFeed, state.FeedStart))
-	for _, feed := range state.OutcomeFeeds {
-		err = errors.Join(err, e.deleteFeedBefore(feed.Stream, feed.Start))
-	}
-	return err
+	return errors.Join(e.expiryMarkers.removeAll(), e.records.RemoveObsolete(obsoleteNames), e.deleteRemovedRecords(state))
 }
 
 // replaceStateFile keeps the previous file if it returns ErrNoDiskSpace.
@@ -168,14 +145,4 @@ func (e *engine) flushDB() error {
 	case <-e.progress.failure.Done():
 	}
 	return e.progress.getError()
-}
-
-func (e *engine) deleteFeedBefore(feed string, offset uint64) error {
-	previous, _ := e.deletedFeedEnds.Load(feed)
-	start, _ := previous.(uint64)
-	if start == offset {
-		return nil
-	}
-	defer e.deletedFeedEnds.Store(feed, offset)
-	return errors.Join(e.db.DeleteRange(makeFeedKey(feed, start), makeFeedKey(feed, offset), pebble.NoSync), e.deleteResultNames(feed, start, offset))
 }

@@ -74,13 +74,14 @@ func (s objectSet) addFeed(db *pebble.DB, feed *wire.OutcomeFeed) error {
 	if err != nil {
 		return err
 	}
+	removed := listRemovedRanges(feed.Start, feed.ExpiredRanges)
 	for iterator.First(); iterator.Valid() && err == nil; iterator.Next() {
 		var block wire.FeedBlock
 		value, readError := iterator.ValueAndErr()
 		err = cmp.Or(readError, block.UnmarshalVTUnsafe(value))
 		lastOffset := binary.BigEndian.Uint64(iterator.Key()[len(makeFeedPrefix(feed.Stream)):])
 		for index, record := range block.Effects {
-			if lastOffset-uint64(len(block.Effects)-1-index) >= feed.Start {
+			if offset := lastOffset - uint64(len(block.Effects)-1-index); removed.skip(offset) == offset {
 				s.add(record.GetCompletion().GetOutcome().GetResultObject())
 			}
 		}

@@ -50,12 +50,14 @@ type state struct {
 	outcomeFeeds map[string]*feedState
 	// streams holds the chain's streams by name.
 	streams map[string]*pb.Stream
+	// diskFormat is the highest DiskFormat of any entry.
+	diskFormat uint32
 }
 
 func newState(saved *wire.LedgerState) (*state, error) {
 	s := &state{
 		position:   position{index: saved.Index, term: saved.Term, clockUS: saved.ClockUs, model: saved.Model, clockLostTerm: saved.ClockLostTerm},
-		unfinished: requestTable{}, backlogs: loadBacklogs(saved.OutputSizes),
+		unfinished: requestTable{}, backlogs: loadBacklogs(saved.OutputSizes), diskFormat: saved.DiskFormat,
 		feed: feedState{
 			start: saved.FeedStart, end: saved.FeedEnd, expired: saved.FeedExpired,
 			expiries: saved.FeedExpiries, sinks: saved.Sinks, gaps: saved.FeedGaps,
@@ -94,7 +96,7 @@ func (s *state) capture() *wire.LedgerState {
 		FeedExpiries: slices.Clone(s.feed.expiries), Sinks: s.feed.sinks, ClockLostTerm: s.clockLostTerm,
 		OutcomeFeeds: s.saveOutcomeFeeds(), FeedGaps: s.feed.gaps, MovedKeys: s.movedKeys, RetentionIncreases: s.retentionIncreases,
 		ClockLags: s.clockLags, ClockLagTerm: s.clockLagTerm, ClockDeficitUs: s.clockDeficitUS, OutputSizes: s.backlogs.saveSizes(),
-		NodeList: s.nodeList,
+		NodeList: s.nodeList, DiskFormat: s.diskFormat,
 	}
 }
 
@@ -132,6 +134,7 @@ func (s *state) apply(after position, entry *decodedEntry, out *output) {
 		s.setChain(after.chain)
 	}
 	s.position = after
+	s.diskFormat = max(s.diskFormat, entry.raw.DiskFormat)
 	if entry.raw.MinFeedOffset > 0 {
 		s.skipFeeds(entry.raw.MinFeedOffset)
 	}

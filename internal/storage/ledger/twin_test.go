@@ -27,6 +27,8 @@ type twin struct {
 	effectExpiriesUS []int64
 	// outcomes is the feed of the stream "short", the only one that has one.
 	outcomes []*pb.Effect
+	// outcomeRetentions is parallel to outcomes.
+	outcomeRetentions []time.Duration
 }
 
 type twinRecord struct {
@@ -98,6 +100,7 @@ func (w *twin) apply(entry *wire.LogEntry) {
 					Offset: uint64(len(w.outcomes)), RequestId: accept.Id, Stream: "short", Key: accept.Request.Key,
 					Completion: &pb.Completion{Outcome: completion.Outcome.Unpack(), DeadlineUs: accept.DeadlineUs, DueClockUs: accept.DueClockUs, CompletedClockUs: w.clockUS},
 				})
+				w.outcomeRetentions = append(w.outcomeRetentions, GetRetention(w.chain.Streams[0]))
 			}
 			w.records[[2]string{accept.Request.Stream, accept.Request.Key}] = twinRecord{
 				Record{accept.Id, HashContent(accept.Request), time.Duration(accept.DeadlineUs) * time.Microsecond, completion.Outcome.Unpack(), wire.FromMicroseconds(accept.DueClockUs), 0},
@@ -158,10 +161,7 @@ func (w *twin) compare(t failer, ledger *Ledger) {
 			t.Fatalf("Lookup(%v) = %v, expected %v", request, actual, expected)
 		}
 	}
-	outcomeStart := ledger.GetFeedStatus("short").StartOffset
-	outcomes, err := ledger.ReadFeed("short", outcomeStart, math.MaxInt)
-	require.NoError(t, err)
-	expectEqualMessages(t, "outcomes", outcomes, w.outcomes[outcomeStart:])
+	w.compareOutcomes(t, ledger)
 	status := ledger.GetFeedStatus(EffectFeed)
 	for offset, expiryUS := range w.effectExpiriesUS[:status.StartOffset] {
 		if w.clockUS < expiryUS {
@@ -177,6 +177,29 @@ func (w *twin) compare(t failer, ledger *Ledger) {
 		effects, err := ledger.ReadFeed(EffectFeed, offset, math.MaxInt)
 		require.NoError(t, err)
 		expectEqualMessages(t, "effects", effects, w.effects[offset:])
+	}
+}
+
+// compareOutcomes expects exactly those outcomes to be readable that are retained, or that a sink has had no chance to acknowledge.
+func (w *twin) compareOutcomes(t failer, ledger *Ledger) {
+	t.Helper()
+	status, readable := ledger.GetFeedStatus("short"), map[uint64]bool{}
+	for offset := status.SkipExpired(0); offset < status.EndOffset; offset = status.SkipExpired(offset) {
+		outcomes, err := ledger.ReadFeed("short", offset, math.MaxInt)
+		require.NoError(t, err)
+		require.NotEmpty(t, outcomes)
+		expectEqualMessages(t, "outcomes", outcomes, w.outcomes[offset:][:len(outcomes)])
+		for _, outcome := range outcomes {
+			readable[outcome.Offset], offset = true, outcome.Offset+1
+		}
+	}
+	require.EqualValues(t, len(readable), status.CountFrom(status.StartOffset))
+	for index, outcome := range w.outcomes {
+		minUS, maxUS := computeExpiryBounds(outcome.Completion.CompletedClockUs, w.outcomeRetentions[index])
+		isHeld := slices.ContainsFunc(status.Sinks, func(sink *pb.Sink) bool { return sink.Offset <= outcome.Offset })
+		if isReadable := readable[outcome.Offset]; !isReadable && w.clockUS < minUS || isReadable && w.clockUS >= maxUS && !isHeld {
+			t.Fatalf("outcome %d is readable = %t at clock %d; its retention ends at %d", index, isReadable, w.clockUS, minUS)
+		}
 	}
 }
 
@@ -241,7 +264,7 @@ func (l *leader) drawEntry(t *rapid.T) *wire.LogEntry {
 	step := rapid.SampledFrom([]time.Duration{0, time.Millisecond, time.Second, 7 * time.Second, -time.Second, 40 * time.Minute}).Draw(t, "step")
 	entry := &wire.LogEntry{ClockUs: l.twin.clockUS + step.Microseconds()}
 	if l.twin.chain == nil {
-		entry.Chain = makeChain(1, 10*time.Second)
+		entry.Chain, entry.DiskFormat = makeChain(1, 10*time.Second), earlyExpiryFormat
 	} else if rapid.IntRange(0, 9).Draw(t, "chain") == 9 {
 		entry.Chain = makeChain(l.twin.chain.Version+rapid.Uint64Range(0, 2).Draw(t, "version"), time.Duration(rapid.IntRange(1, 20).Draw(t, "retention"))*time.Second)
 	}

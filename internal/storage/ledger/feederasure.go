@@ -1,0 +1,112 @@
+package ledger
+
+import (
+	"bytes"
+	"context"
+	"encoding/binary"
+	"errors"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"example.com/vireo/internal/protocol/wire"
+)
+
+// feedErasureInterval limits how often the tables that hold deleted records are rewritten.
+const feedErasureInterval = time.Minute
+
+// deleteRemovedRecords deletes what has left the feeds as of state, which must be durable.
+func (e *engine) deleteRemovedRecords(state *wire.LedgerState) error {
+	err := e.deleteFeedRanges(EffectFeed, newOffsetRanges(0, state.FeedStart))
+	for _, feed := range state.OutcomeFeeds {
+		err = errors.Join(err, e.deleteFeedRanges(feed.Stream, listRemovedRanges(feed.Start, feed.ExpiredRanges)))
+	}
+	return err
+}
+
+func (e *engine) deleteFeedRanges(feed string, removed offsetRanges) (err error) {
+	previous, _ := e.deletedRanges.Load(feed)
+	deleted, _ := previous.(offsetRanges)
+	for _, added := range removed.subtract(deleted) {
+		start, end := added.StartOffset, added.EndOffset
+		err = errors.Join(err, e.db.DeleteRange(makeFeedKey(feed, start), makeFeedKey(feed, end), pebble.NoSync),
+			e.trimFeedBlock(feed, end), e.deleteResultNames(feed, start, end))
+	}
+	e.deletedRanges.Store(feed, removed)
+	return err
+}
+
+// trimFeedBlock drops the records before offset from the block that holds it. A sink can stop inside a block.
+// No replay rewrites that block, because the state file covers its entry.
+func (e *engine) trimFeedBlock(feed string, offset uint64) error {
+	lastOffset, value, err := e.findFeedBlock(feed, offset)
+	var block wire.FeedBlock
+	if err := errors.Join(err, block.UnmarshalVTUnsafe(value)); err != nil {
+		return err
+	}
+	keptCount := lastOffset - offset + 1
+	if keptCount >= uint64(len(block.Effects)) {
+		return nil
+	}
+	block.Effects = block.Effects[len(block.Effects)-int(keptCount):]
+	trimmed, err := block.MarshalVT()
+	if err != nil {
+		return err
+	}
+	return e.db.Set(makeFeedKey(feed, lastOffset), trimmed, pebble.NoSync)
+}
+
+// findFeedBlock returns the first block of feed that ends at or after offset. If there is none, it returns offset and nil.
+func (e *engine) findFeedBlock(feed string, offset uint64) (lastOffset uint64, value []byte, err error) {
+	iterator, err := e.db.NewIter(&pebble.IterOptions{LowerBound: makeFeedKey(feed, offset), UpperBound: makeFeedKey(feed, ^uint64(0))})
+	if err != nil {
+		return 0, nil, err
+	}
+	defer func() { err = errors.Join(err, iterator.Close()) }()
+	if !iterator.First() {
+		return offset, nil, nil
+	}
+	value, err = iterator.ValueAndErr()
+	return binary.BigEndian.Uint64(iterator.Key()[len(makeFeedPrefix(feed)):]), bytes.Clone(value), err
+}
+
+// feedEraser is the data with which the merger compacts deleted records away. Pebble would leave them in a table of mostly live ones.
+type feedEraser struct {
+	engine *engine
+	// dbFailure ends when Pebble reports an error. Pebble 2.1.7 panics if a compaction is cancelled after it was picked
+	// and before it starts. So only a failure cancels it: it waits for a flush, which Pebble retries without limit.
+	dbFailure context.Context
+	erased    map[string]offsetRanges
+	erasedAt  time.Time
+}
+
+// eraseDeletedRecords stops between two feeds if ctx ends.
+func (f *feedEraser) eraseDeletedRecords(ctx context.Context) (err error) {
+	if time.Since(f.erasedAt) < feedErasureInterval {
+		return nil
+	}
+	f.engine.deletedRanges.Range(func(key, value any) bool {
+		err = f.eraseRanges(key.(string), value.(offsetRanges))
+		return err == nil && ctx.Err() == nil
+	})
+	return err
+}
+
+func (f *feedEraser) eraseRanges(feed string, deleted offsetRanges) error {
+	for _, added := range deleted.subtract(f.erased[feed]) {
+		// The next block may have been trimmed.
+		lastOffset, _, err := f.engine.findFeedBlock(feed, added.EndOffset)
+		if err != nil {
+			return err
+		}
+		err = f.engine.db.Compact(f.dbFailure, makeFeedKey(feed, added.StartOffset), makeFeedKey(feed, lastOffset+1), false)
+		f.erasedAt = time.Now()
+		if errors.Is(err, errCompactionPostponed) {
+			return nil
+		} else if err != nil {
+			return err
+		}
+	}
+	f.erased[feed] = deleted
+	return nil
+}
