@@ -53,6 +53,13 @@ var dispatchMutants = map[string]struct {
 	"a skip follows the new order": {edit{"route/table.go", "if count >= 0 {", "if false {"}, "mixed_executions"},
 	"every lost copy uses up an attempt": {
 		edit{"scheduler/failure_evidence.go", "if b.evidence.hasTimedOut {", "if true {"}, "attempts_without_runs"},
+	"an expiry ignores the retained progress":  {edit{"dispatch/leader_postponed.go", "if r.progress != nil {", "if false {"}, "lost_effects"},
+	"a dropped output takes its effects along": {edit{"dispatch/memory.go", "report.Effects, report.Timings = message.Effects, message.Timings", ""}, "lost_effects"},
+	"a later report replaces further progress": {edit{"dispatch/leader_postponed.go", " || item.Step < r.getProgressStep()", ""}, "lost_effects"},
+	"progress outlasts a checkpoint":           {edit{"dispatch/leader_requests.go", "l.setProgress(r, nil)\n\tl.unfinishedBytes +=", "l.unfinishedBytes +="}, "mixed_executions"},
+	"progress keeps the effects of an earlier copy": {
+		edit{"dispatch/leader_postponed.go", "\tl.setProgress(r, &", "if r.getProgressStep() == item.Step {\nitem.Effects = r.progress.item.Effects\n}\nl.setProgress(r, &"},
+		"mixed_executions"},
 }
 
 // directedTests names the test for each mutant that random faults rarely reach.
@@ -61,6 +68,11 @@ var directedTests = map[string]string{
 	"a host runs a route with a stage that it does not know": "TestHostsWithAnOldChain",
 	"a resend follows the stream's new route":                "TestStageChanges",
 	"a skip follows the new order":                           "TestStageChanges",
+	"an expiry ignores the retained progress":                "TestFailLateKeepsUncommittedEffects",
+	"a dropped output takes its effects along":               "TestFailLateKeepsUncommittedEffects",
+	"a later report replaces further progress":               "TestFailLateKeepsUncommittedEffects",
+	"progress outlasts a checkpoint":                         "TestFailLateKeepsUncommittedEffects",
+	"progress keeps the effects of an earlier copy":          "TestFailLateKeepsUncommittedEffects",
 }
 
 func TestDispatchMutantsAreCaught(t *testing.T) {

@@ -244,7 +244,7 @@ func (d *Dispatcher) advance(now time.Duration, session *workerSession, visit *i
 	}
 	if next.Kind == wire.ItemKind_ITEM_KIND_WORK {
 		d.deliver(now, next)
-	} else if !d.isExcessReport(stage, next) {
+	} else if !d.dropExcessReport(now, stage, next) {
 		d.reportProgress(now, next)
 	}
 }

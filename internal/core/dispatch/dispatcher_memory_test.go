@@ -76,3 +76,17 @@ func TestReportsForACellWithoutALeaderDoNotCountForOtherCells(t *testing.T) {
 		require.Equal(t, expected, d.TakeOutput(d.now).Sends[0].Message.Status.HeldBytes)
 	}
 }
+
+func TestDroppedResultForACellWithoutALeaderKeepsTheEffectsOfFailLate(t *testing.T) {
+	d := startGroupDispatcher(t, 0, true)
+	d.cells[0].hasLease, d.cells[0].reports.outputBytes = false, maxLeaderlessReportBytes
+	result := wire.NewGroupResult(1, 2)
+	result.Epoch, result.Id, result.EnteredStages[0] = 1, d.batches[0].Id, 2
+	result.Outputs[0], result.Effects[1] = make([]byte, testOutputBytes), []byte("effect")
+	d.HandleWorkerMessage(d.now, testWorkerLink, &wire.FromWorker{Result: result})
+	report := d.cells[0].reports.queue[0]
+	require.Equal(t, wire.ItemKind_ITEM_KIND_POSTPONEMENT, report.Kind)
+	require.EqualValues(t, 2, report.Step)
+	require.Equal(t, len("effect"), CountOutputBytes(report))
+	require.True(t, wire.HasTiming(report.Timings, 1))
+}

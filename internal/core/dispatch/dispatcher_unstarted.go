@@ -39,23 +39,18 @@ func (d *Dispatcher) handleUnstartedItem(now time.Duration, b *batch, visit *ite
 	if hasExpired {
 		d.failLateItem(now, stage, visit) // its leader lacks the effects since the last checkpoint
 	} else if isPostponed {
-		d.postponeItem(now, stage, visit, result.Statuses[index])
+		d.postponeItem(now, stage, visit)
 	}
 }
 
-// postponeItem leaves visit to its leader. fail_late can end it there, so its effects are reported as a checkpoint.
-func (d *Dispatcher) postponeItem(now time.Duration, stage *hostedStage, visit *item, status wire.ItemStatus) {
-	canExpire := d.computeFailLateTime(visit) != Never
+// postponeItem leaves visit to its leader, with what the earlier stages have produced since its checkpoint.
+func (d *Dispatcher) postponeItem(now time.Duration, stage *hostedStage, visit *item) {
 	message := stage.removeItem(visit)
 	report := newReport(wire.ItemKind_ITEM_KIND_POSTPONEMENT, message)
-	if status == wire.ItemStatus_ITEM_STATUS_POSTPONED && message.Step > message.Base {
+	if message.Step > message.Base {
 		report.Input, report.Effects, report.Timings = message.Input, message.Effects, message.Timings
 	}
 	d.getCell(message.Cell).reports.add(now, report)
-	if canExpire && len(message.Effects) > 0 {
-		message.Kind = wire.ItemKind_ITEM_KIND_CHECKPOINT
-		d.reportProgress(now, message)
-	}
 }
 
 // chargeDeclinedAttempt fails the request of visit and returns false if it has no attempt left.

@@ -221,24 +221,19 @@ func TestIntentOfAnExpiredItemIsRevokedBeforeItFails(t *testing.T) {
 	require.Equal(t, pb.CodeDeadlineExceeded, d.findCompletion().GetFailure().GetCode())
 }
 
-func TestPostponedFailLateItemCheckpointsItsEffects(t *testing.T) {
-	for _, failsLate := range []bool{false, true} {
+func TestPostponedItemReportsItsProgressWithoutACheckpoint(t *testing.T) {
+	for _, status := range []wire.ItemStatus{wire.ItemStatus_ITEM_STATUS_POSTPONED, wire.ItemStatus_ITEM_STATUS_UNSTARTED} {
 		chain := newTestChain(pb.EffectMode_EFFECT_MODE_NONE)
-		chain.Streams[0].FailLate = failsLate
+		chain.Streams[0].FailLate = true
 		d := startIdleDispatcher(t, chain, &wire.WorkerHello{Stage: "a"})
 		d.receive(d.now, 0, []*wire.Item{{Route: []uint32{0}, Step: 1, Input: []byte("input"), DueClockUs: time.Hour.Microseconds(), Effects: []*wire.StageEffect{{}}}})
-		d.runWithProbes(10 * time.Millisecond)
-		d.sendResult(d.batches[0], wire.ItemStatus_ITEM_STATUS_POSTPONED, nil)
-		d.runFor(10 * time.Millisecond)
-		require.Equal(t, wire.ItemKind_ITEM_KIND_POSTPONEMENT, d.reports[0].Kind, "the leader ignores it after a checkpoint")
+		for d.runWithProbes(10 * time.Millisecond); len(d.reports) == 0; d.runWithProbes(10 * time.Millisecond) {
+			require.Less(t, d.now, time.Minute)
+			d.sendResult(d.batches[len(d.batches)-1], status, func(result *wire.BatchResult) { result.IsDeclined = true })
+		}
+		require.Equal(t, wire.ItemKind_ITEM_KIND_POSTPONEMENT, d.reports[0].Kind)
 		require.Equal(t, "input", string(d.reports[0].Input))
 		require.Len(t, d.reports[0].Effects, 1)
-		checkpoint := d.findReport(wire.ItemKind_ITEM_KIND_CHECKPOINT)
-		if !failsLate {
-			require.Nil(t, checkpoint, "an unreadable input would never be computed again")
-			continue
-		}
-		require.Len(t, checkpoint.GetEffects(), 1)
-		require.Equal(t, "input", string(checkpoint.Input))
+		require.Nil(t, d.findReport(wire.ItemKind_ITEM_KIND_CHECKPOINT), "an unreadable input would never be computed again")
 	}
 }

@@ -26,8 +26,6 @@ const (
 	// A copy would repeat a request's last attempt, so that request waits up to
 	// retriedLossDelay for a host that had no part in the inventories.
 	retriedLossDelay = time.Second
-	// Each postponement doubles lossDelay, up to 10 s, so that an outage of the object store does not keep the workers busy.
-	maxPostponedCount = 8
 	// The first inventory after a loss still lists what workers are about to forward to the lost host.
 	quickRoundsAfterLoss = 2
 
@@ -128,7 +126,7 @@ func (l *Leader) finishInventory(now time.Duration) {
 			delay = l.computeIntentLossDelay(r)
 		case r.isCancelled || l.mustFailLate(now, r):
 		case r.isPostponed:
-			delay <<= min(r.postponedCount, maxPostponedCount)
+			delay = r.computePostponementDelay(now)
 		case l.isInLastRetry(r) && (lacksAnswer || r.seenRound == 0): // its host may not have greeted this leader yet
 			delay = retriedLossDelay
 		}

@@ -21,12 +21,15 @@ func startLeaderWithRequest(failsLate bool) (*testLeader, *Request) {
 }
 
 // sendProgress reports a copy whose first stage has returned an effect and the object with objectName.
-func (l *testLeader) sendProgress(objectName string, kinds ...wire.ItemKind) {
-	for _, kind := range kinds {
-		l.handleReport(l.now, nil, &wire.Item{
-			Kind: kind, Step: 1, Input: wire.EncodeOutput(nil, &pb.Object{Name: objectName}),
-			Effects: []*wire.StageEffect{{Data: []byte(objectName)}}, Timings: wire.SetTiming(nil, 0, &pb.StageTiming{Attempts: 1}),
-		})
+func (l *testLeader) sendProgress(objectName string, kind wire.ItemKind) {
+	l.handleReport(l.now, nil, newProgress(objectName, kind))
+}
+
+// newProgress returns the report of sendProgress. Its first stage took a second.
+func newProgress(objectName string, kind wire.ItemKind) *wire.Item {
+	return &wire.Item{
+		Kind: kind, Step: 1, Input: wire.EncodeOutput(nil, &pb.Object{Name: objectName}),
+		Effects: []*wire.StageEffect{{Data: []byte(objectName)}}, Timings: wire.SetTiming(nil, 0, &pb.StageTiming{Attempts: 1, RunUs: 1e6}),
 	}
 }
 
@@ -66,22 +69,82 @@ func TestPostponedRequestRestartsAtDoublingIntervalsAndOtherwiseKeepsItsInput(t 
 		}
 	}
 	require.Equal(t, []int{1, 2, 4, 8, 16, 32}, restartCounts)
+	l.setProgress(request, nil)
 	require.Zero(t, l.memory.retainedBytes)
 
 	l.handleReport(l.now, nil, &wire.Item{Kind: postponementKind, Step: 1})
 	require.Zero(t, l.takeResentWork(request).Step, "the report has no outputs")
-	l.memory.retainedBytes = maxRetainedBytes
+	l.memory.retainedBytes = maxResumableBytes
 	l.sendProgress("first", postponementKind)
-	require.Zero(t, l.takeResentWork(request).Step, "the outputs exceed maxRetainedBytes")
+	require.Zero(t, l.takeResentWork(request).Step, "the outputs exceed maxResumableBytes")
 }
 
-func TestPostponedFailLateRequestLogsItsEffectsAndRepeatsNoStage(t *testing.T) {
-	l, request := startLeaderWithRequest(true)
-	l.sendProgress("first", postponementKind, checkpointKind)
-	require.Equal(t, []string{"first"}, l.listLoggedEffects())
-	require.Zero(t, l.memory.retainedBytes)
-	l.CommitRecords(l.now, l.records)
-	work := l.takeResentWork(request)
-	require.EqualValues(t, 1, work.Step)
-	require.Contains(t, string(work.Input), "first")
+func TestFailLateRequestReplacesAnInputOnlyIfThatTakesLittleOfItsTime(t *testing.T) {
+	for timeLeft, expectedStep := range map[time.Duration]uint32{10 * time.Second: 0, 3 * time.Second: 1} {
+		l, request := startLeaderWithRequest(true)
+		request.Deadline = l.now + timeLeft
+		l.sendProgress("first", postponementKind)
+		require.Equal(t, expectedStep, l.takeResentWork(request).Step, "%v left", timeLeft)
+		require.Empty(t, l.listLoggedEffects())
+	}
+}
+
+func TestPostponedRequestWithAnInlineInputRepeatsNoStage(t *testing.T) {
+	l, request := startLeaderWithRequest(false)
+	report := newProgress("first", postponementKind)
+	report.Input = []byte("inline")
+	l.handleReport(l.now, nil, report)
+	require.Equal(t, "inline", string(l.takeResentWork(request).Input))
+}
+
+func TestPostponementDelayIsLimitedByTheTimeLeft(t *testing.T) {
+	request := &Request{Deadline: time.Minute, postponedCount: 20}
+	require.Equal(t, 10240*time.Millisecond, request.computePostponementDelay(0))
+	require.Equal(t, 500*time.Millisecond, request.computePostponementDelay(58*time.Second))
+	require.Equal(t, 10240*time.Millisecond, request.computePostponementDelay(2*time.Minute), "nothing is urgent after the deadline")
+}
+
+func TestExpiryCommitsTheEffectsOfOneExecution(t *testing.T) {
+	expiry := &wire.Item{Kind: wire.ItemKind_ITEM_KIND_COMPLETION, Failure: &pb.Error{Code: pb.CodeDeadlineExceeded}}
+	for name, test := range map[string]struct {
+		rerun          func(*testLeader)
+		expectedEffect string
+	}{
+		"no report":       {func(*testLeader) {}, "first"},
+		"postponed again": {func(l *testLeader) { l.sendProgress("second", postponementKind) }, "second"},
+		"checkpoint": {func(l *testLeader) {
+			l.sendProgress("second", checkpointKind)
+			l.runFor(time.Millisecond)
+		}, "second"},
+		"expiry at an earlier stage": {func(l *testLeader) { l.handleReport(l.now+time.Minute, nil, expiry) }, "first"},
+	} {
+		l, request := startLeaderWithRequest(true)
+		l.sendProgress("first", postponementKind)
+		require.Zero(t, l.takeResentWork(request).Step, name)
+		test.rerun(l)
+		if request.state != stateEnded {
+			l.resend(l.now+time.Minute, request)
+		}
+		require.Equal(t, []string{test.expectedEffect}, l.listLoggedEffects(), name)
+		require.EqualValues(t, 1, l.records[len(l.records)-1].Item.Step, name)
+	}
+}
+
+func TestResultThatDoesNotFitTheDiskKeepsTheEffectsOfEarlierStages(t *testing.T) {
+	for freeBytes, expectedEffects := range map[int64][]string{64 << 10: {"first"}, 0: nil} {
+		l, request := startLeaderWithRequest(true)
+		l.SetDiskSpace(freeBytes, 0)
+		result := newProgress("first", wire.ItemKind_ITEM_KIND_COMPLETION)
+		result.Step, result.Input = 2, make([]byte, pb.MaxPayloadBytes)
+		result.Effects = append(result.Effects, &wire.StageEffect{Stage: 1, Data: []byte("last")})
+		result.Timings = wire.SetTiming(result.Timings, 1, &pb.StageTiming{Attempts: 1, BatchSize: 1})
+		l.handleReport(l.now, nil, result)
+		l.resend(l.now+time.Minute, request)
+		require.Equal(t, expectedEffects, l.listLoggedEffects())
+		outcome := l.records[len(l.records)-1].Item
+		timings := (&wire.PackedOutcome{Timings: outcome.Timings}).Unpack().Stages
+		require.Equal(t, pb.CodeDeadlineExceeded, outcome.Failure.GetCode())
+		require.Len(t, timings, len(expectedEffects)+1)
+		require.Zero(t, timings[len(expectedEffects)].BatchSize, "the stage whose result is discarded is not completed")
+	}
 }

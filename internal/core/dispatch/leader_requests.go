@@ -55,8 +55,8 @@ type Request struct {
 	// isPostponed means that a shard has dropped the last copy that was sent, for the postponedCount-th time in this term.
 	isPostponed    bool
 	postponedCount uint32
-	// postponedProgress has the outputs of that copy, or is nil.
-	postponedProgress *wire.Item
+	// progress is nil, or that of the furthest copy since the last checkpoint that was postponed or dropped.
+	progress *retainedProgress
 	// seenRound is the last inventory that listed the request or began before it was
 	// sent. Since missingAt, none has listed it.
 	seenRound uint64
@@ -192,7 +192,7 @@ func (l *Leader) dispatch(now time.Duration, r *Request, history scheduler.Histo
 	if r.isCancelled {
 		return
 	}
-	step, input, effects, timings := l.takeResumePoint(r)
+	step, input, effects, timings := l.findResumePoint(now, r)
 	// An older dispatcher reports a checkpoint inside a group, which no worker can resume.
 	if unitIndex, isUnit := l.table.FindUnit(r.Route[step]); !isUnit {
 		l.complete(r, &wire.Item{Timings: r.Timings, Failure: &pb.Error{Code: pb.CodeStageError, Message: fmt.Sprintf(
@@ -222,7 +222,7 @@ func (l *Leader) resend(now time.Duration, r *Request) {
 		case r.isCancelled:
 			l.completeCancelled(r)
 		case l.mustFailLate(now, r):
-			l.failAtCheckpoint(r, pb.CodeDeadlineExceeded, "stage %q: "+failLateCause)
+			l.failLate(r)
 		default:
 			r.isResent = true
 			l.dispatch(now, r, scheduler.History{TotalTime: r.totalTime})
@@ -234,9 +234,17 @@ func (l *Leader) resend(now time.Duration, r *Request) {
 
 // failAtCheckpoint fails r at the stage of its last checkpoint. format takes the name of that stage.
 func (l *Leader) failAtCheckpoint(r *Request, code, format string) {
-	id := r.Route[r.Step]
-	timings := wire.SetTiming(slices.Clip(r.Timings), id, &pb.StageTiming{Attempts: 1})
-	l.complete(r, &wire.Item{Timings: timings, Failure: &pb.Error{Code: code, Message: fmt.Sprintf(format, l.table.GetStage(id).GetName())}})
+	l.complete(r, l.buildFailure(r, &wire.Item{Step: r.Step, Timings: r.Timings}, code, format))
+}
+
+// buildFailure returns the outcome of r if it fails at the step of progress, with the effects and timings of that.
+func (l *Leader) buildFailure(r *Request, progress *wire.Item, code, format string) *wire.Item {
+	id := r.Route[progress.Step]
+	return &wire.Item{
+		Kind: wire.ItemKind_ITEM_KIND_COMPLETION, Step: progress.Step, Effects: progress.Effects,
+		Timings: wire.SetTiming(slices.Clip(progress.Timings), id, &pb.StageTiming{Attempts: 1}),
+		Failure: &pb.Error{Code: code, Message: fmt.Sprintf(format, l.table.GetStage(id).GetName())},
+	}
 }
 
 func (l *Leader) complete(r *Request, outcome *wire.Item) {
@@ -266,17 +274,20 @@ func (l *Leader) handleReport(now time.Duration, h *host, report *wire.Item) {
 	case r.HasIntent && report.Failure.GetCode() == pb.CodeDeadlineExceeded:
 		r.isContended = true // another copy may be running
 	case now <= r.Deadline+r.Transit && report.Failure.GetCode() == pb.CodeDeadlineExceeded:
+		l.retainProgress(r, report)
 		l.resend(now, r) // a host only estimates this clock
+	case report.Failure.GetCode() == pb.CodeDeadlineExceeded && report.Step < r.getProgressStep():
+		l.failLate(r)
 	case report.Kind == wire.ItemKind_ITEM_KIND_COMPLETION:
 		if l.claimDiskSpace(r, report) {
 			l.complete(r, report)
+		} else {
+			l.retainProgress(r, report)
 		}
 	case report.Kind == wire.ItemKind_ITEM_KIND_CHECKPOINT && report.Step > r.Step && int(report.Step) < len(r.Route):
 		l.logCheckpoint(r, report)
 	case report.Kind == wire.ItemKind_ITEM_KIND_RETRY && report.Retry != nil:
 		l.log(Record{Kind: RecordRetry, Request: r, Item: &wire.Item{Retry: mergeRetries(r.Retry, report.Retry)}})
-	case report.Kind == wire.ItemKind_ITEM_KIND_POSTPONEMENT && report.SizeBytes > 0 && int(report.Step) < len(r.Route):
-		r.dropOutput(report.Step, int(report.SizeBytes))
 	case report.Kind == wire.ItemKind_ITEM_KIND_POSTPONEMENT:
 		l.handlePostponement(r, report)
 	case report.Kind == wire.ItemKind_ITEM_KIND_REVOCATION && r.HasIntent && report.Nonce == r.IntentNonce:
@@ -290,9 +301,10 @@ func (l *Leader) handleReport(now time.Duration, h *host, report *wire.Item) {
 // logCheckpoint drops report if the memory or the disk has no room for it.
 func (l *Leader) logCheckpoint(r *Request, report *wire.Item) (isLogged bool) {
 	if !l.checkMemory(r, report.Step, len(report.Input)) || !l.claimDiskSpace(r, report) {
+		l.retainProgress(r, report)
 		return false
 	}
-	l.releaseProgress(r)
+	l.setProgress(r, nil)
 	l.unfinishedBytes += int64(len(report.Input) - len(r.Input))
 	r.state, r.droppedOutput = stateCommitting, memoryClaim{}
 	l.memory.countCheckpoint(r, -1)
@@ -363,7 +375,7 @@ func (l *Leader) observeVisits(now time.Duration, r *Request, outcome *wire.Item
 
 func (l *Leader) finish(now time.Duration, r *Request, outcome *wire.Item) {
 	l.requests.Remove(&r.entry)
-	l.releaseProgress(r)
+	l.setProgress(r, nil)
 	l.unfinishedBytes -= int64(r.PayloadBytes + len(r.Input))
 	l.countRoute(r, -1)
 	l.memory.countCheckpoint(r, -1)

@@ -53,7 +53,7 @@ type memoryBudget struct {
 	// checkpoints covers the inputs that the log holds, and checkpointBytes is their sum.
 	checkpoints     queueSizes
 	checkpointBytes int64
-	// retainedBytes is the size of the reports of retainProgress, which have their own limit.
+	// retainedBytes is the size of each Request.progress, which has its own limit.
 	retainedBytes int
 	// waitingStreams had a request that the last inventory did not send for lack of memory.
 	waitingStreams []uint32
@@ -139,8 +139,27 @@ func (d *Dispatcher) dropExcessOutput(now time.Duration, message *wire.Item, out
 	if outputBytes <= smallOutputBytes || message.Step == message.Base || limit == 0 || d.outputQueues[getItemQueueKey(message)] < limit {
 		return false
 	}
-	d.report(now, wire.ItemKind_ITEM_KIND_POSTPONEMENT, message).SizeBytes = int64(outputBytes)
+	d.reportDroppedOutput(now, message, outputBytes)
 	return true
+}
+
+// reportDroppedOutput reports the effects and timings of message too if fail_late can end its request.
+func (d *Dispatcher) reportDroppedOutput(now time.Duration, message *wire.Item, outputBytes int) {
+	report := newReport(wire.ItemKind_ITEM_KIND_POSTPONEMENT, message)
+	report.SizeBytes = int64(outputBytes)
+	if message.Kind == wire.ItemKind_ITEM_KIND_COMPLETION {
+		report.Step += uint32(len(message.Route))
+	}
+	if d.hasFailLate(message) {
+		report.Effects, report.Timings = message.Effects, message.Timings
+	}
+	d.getCell(message.Cell).reports.add(now, report)
+}
+
+// hasFailLate is false for a stream that this host has not heard of.
+func (d *Dispatcher) hasFailLate(message *wire.Item) bool {
+	streams := d.table.Chain.Streams
+	return int(message.Stream) < len(streams) && streams[message.Stream].FailLate
 }
 
 func getItemQueueKey(message *wire.Item) queueKey { return queueKey{message.Stream, message.Route[0]} }
@@ -158,11 +177,20 @@ func (d *Dispatcher) listOutputQueues() (queues []*wire.OutputQueue) {
 	return queues
 }
 
-// isExcessReport reports whether progress, from stage, is to be dropped because its cell has no leader to take it. An inventory then sends its request again.
-func (d *Dispatcher) isExcessReport(stage *hostedStage, progress *wire.Item) bool {
+// dropExcessReport returns true if progress, from stage, is dropped because its cell has no leader to take it. An inventory then sends its request again.
+func (d *Dispatcher) dropExcessReport(now time.Duration, stage *hostedStage, progress *wire.Item) bool {
 	cell := d.getCell(progress.Cell)
-	return !cell.hasLease && cell.reports.outputBytes >= maxLeaderlessReportBytes &&
-		progress.Failure == nil && !d.isAtMostOnce(stage) && CountOutputBytes(progress) > smallOutputBytes
+	if cell.hasLease || cell.reports.outputBytes < maxLeaderlessReportBytes || progress.Failure != nil || d.isAtMostOnce(stage) {
+		return false
+	}
+	outputBytes := CountOutputBytes(progress)
+	if outputBytes <= smallOutputBytes {
+		return false
+	}
+	if d.hasFailLate(progress) && outputBytes-len(progress.Input) <= smallOutputBytes {
+		d.reportDroppedOutput(now, progress, outputBytes)
+	}
+	return true
 }
 
 // detachWaitingItems copies the bytes of the items that the previous call has seen too. They

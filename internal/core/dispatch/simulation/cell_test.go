@@ -56,6 +56,7 @@ type leader struct {
 	committedCount, appliedCount int
 	// recoveredRetries is indexed by sequence.
 	recoveredRetries map[uint64]*wire.Retry
+	progress         map[*request]reportedProgress
 }
 
 // proposedRecord has a copy of the item, as an entry does once it is encoded.
@@ -68,6 +69,7 @@ func (m *member) serveLink(end *endpoint) {
 	m.endpoints = append(m.endpoints, end)
 	listen(end, func(received *wire.DispatchMessage) {
 		if l := m.leader; l != nil && l.term == received.Term {
+			l.observeProgress(received.Transfer.GetItems())
 			l.core.HandleMessage(m.host.getTime(), end.id, received)
 		}
 	}, func() {
@@ -100,7 +102,7 @@ func (c *cell) elect(n *node) {
 		ClockOffset: time.Duration(c.index)*time.Hour - h.clockOffset, MinShardWorkers: 1,
 	})}
 	c.leader, l.leader, l.dispatched = l, l, map[*request]*dispatch.Request{}
-	l.chain = c.chain
+	l.chain, l.progress = c.chain, map[*request]reportedProgress{}
 	if w.memoryBytes > 0 {
 		l.core.GrantCredit(h.getTime(), 0, &wire.Demand{}, admission.State{MemoryBytes: w.memoryBytes})
 	}
@@ -158,6 +160,7 @@ func (l *leader) takeOutput() (wakeAt time.Duration) {
 		l.checkSend(send.Message)
 	}
 	for _, record := range output.Records {
+		l.checkExpiry(record)
 		l.records = append(l.records, proposedRecord{record, proto.CloneOf(record.Item)})
 	}
 	if len(output.Records) > 0 {

@@ -52,6 +52,8 @@ type request struct {
 	// skipTarget is empty, or the name that leads to resumeStep.
 	skipTarget string
 	resumeStep int
+	// The unit of oddStep postpones the request until unreadableUntil.
+	unreadableUntil time.Duration
 
 	// runCounts is indexed by step, and failedCounts, which counts retryable and in-doubt attempts, by unit.
 	runCounts, failedCounts []int
@@ -161,6 +163,7 @@ func (w *world) submit(b behavior) {
 	if b == behaviorSkip {
 		w.drawSkip(r)
 	}
+	w.drawUnreadableTime(r)
 	r.deadline, r.lineage = w.now+time.Duration(c.chain.Streams[r.stream].DeadlineUs)*time.Microsecond, r.name
 	r.accept = wire.EncodeAccept(&wire.Accept{Request: &pb.Request{SizeBytes: int64(len(w.requests))}})
 	w.requests, c.submitted = append(w.requests, r), append(c.submitted, r)

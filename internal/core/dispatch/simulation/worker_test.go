@@ -144,7 +144,7 @@ func (s *session) runBatch(batch replica.Batch[*endpoint]) {
 		r, data := w.findRequest(accept), string(batch.Inputs[index])
 		w.trace("%s runs attempt %d of %s on %q", s.name, batch.Attempts[index], r.name, data)
 		w.checkCanaryExecution(s.worker, r)
-		if w.declineItem(r, s.worker.unitIndex, result, index) {
+		if w.declineItem(r, s.worker.unitIndex, result, index) || w.postponeItem(r, s.worker.unitIndex, result, index) {
 			continue
 		}
 		for member := range unit.Count {
@@ -197,14 +197,19 @@ func (w *world) declineItem(r *request, unitIndex int, result *wire.BatchResult,
 	}
 	w.counters["declined items"]++
 	r.failedCounts[unitIndex]++
-	result.Statuses[index] = wire.ItemStatus_ITEM_STATUS_UNSTARTED
-	if len(result.EnteredStages) > 0 {
-		result.EnteredStages[index] = 1
-	}
+	returnItem(result, index, wire.ItemStatus_ITEM_STATUS_UNSTARTED)
 	if isDelayed {
 		result.BackoffUs = w.drawDuration(time.Millisecond, 100*time.Millisecond).Microseconds()
 	}
 	return true
+}
+
+// returnItem gives status to the item of result at index, which no member has started.
+func returnItem(result *wire.BatchResult, index int, status wire.ItemStatus) {
+	result.Statuses[index] = status
+	if len(result.EnteredStages) > 0 {
+		result.EnteredStages[index] = 1
+	}
 }
 
 // runHandler runs the stage at step. Its output extends input by a number that no other

@@ -62,6 +62,8 @@ type world struct {
 	random         *rand.Rand
 	level          faultLevel
 	cancelledShare float64
+	// postponedShare of the requests cannot read an object at oddStep for up to 2 s.
+	postponedShare float64
 	hasCanaries    bool
 	// hasPoolPolicies lets changePolicy also draw the policies that divide the workers into pools.
 	hasPoolPolicies bool
