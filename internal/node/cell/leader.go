@@ -12,6 +12,7 @@ import (
 	"example.com/vireo/internal/core/route"
 	"example.com/vireo/internal/ops/timeline"
 	"example.com/vireo/internal/protocol/wire"
+	"example.com/vireo/internal/storage/diskformat"
 	"example.com/vireo/internal/storage/ledger"
 )
 
@@ -108,7 +109,7 @@ func newLeader(node *Node, term uint64) *leader {
 	l.ctx, l.cancel = context.WithCancel(node.running)
 	node.clocks.updateAnchor(&node.anchors.previous)
 	l.startClock(&node.anchors, node.ledger.GetClockState())
-	l.proposals.open(l.now, maxEntryBytes) // closes the first entry; see isAwaitingFirstCommit
+	l.proposals.open(l.now, maxEntryBytes).entry.DiskFormat = diskformat.Version // closes the first entry; see isAwaitingFirstCommit
 	l.core = dispatch.NewLeader(l.now, dispatch.LeaderConfig{
 		Name: node.name, Cell: node.identity.Cell, CellCount: node.identity.countSharingCells(l.chain), Term: term, Chain: l.chain,
 		Model: node.ledger.Model(), ParsePolicy: node.parsePolicy,
