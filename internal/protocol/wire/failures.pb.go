@@ -101,7 +101,7 @@ type FailureContent struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// An encoded Accept, as it was logged.
 	Accept []byte `protobuf:"bytes,1,opt,name=accept,proto3" json:"accept,omitempty"`
-	// Empty, or an encoded Checkpoint with the step and the input of the first stage to run.
+	// An encoded Checkpoint with the step and the input of the first stage to run.
 	ResumePoint   []byte `protobuf:"bytes,2,opt,name=resume_point,json=resumePoint,proto3" json:"resume_point,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -216,9 +216,7 @@ type ListCellFailuresResponse struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Failures []*StoredFailure       `protobuf:"bytes,1,rep,name=failures,proto3" json:"failures,omitempty"`
 	// Empty at the end.
-	NextPosition []byte `protobuf:"bytes,2,opt,name=next_position,json=nextPosition,proto3" json:"next_position,omitempty"`
-	// The number of active cells in this cell's chain.
-	CellCount     uint32 `protobuf:"varint,3,opt,name=cell_count,json=cellCount,proto3" json:"cell_count,omitempty"`
+	NextPosition  []byte `protobuf:"bytes,2,opt,name=next_position,json=nextPosition,proto3" json:"next_position,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -265,13 +263,6 @@ func (x *ListCellFailuresResponse) GetNextPosition() []byte {
 		return x.NextPosition
 	}
 	return nil
-}
-
-func (x *ListCellFailuresResponse) GetCellCount() uint32 {
-	if x != nil {
-		return x.CellCount
-	}
-	return 0
 }
 
 type StartRetriesRequest struct {
@@ -440,12 +431,10 @@ const file_internal_protocol_wire_failures_proto_rawDesc = "" +
 	"\x17ListCellFailuresRequest\x12/\n" +
 	"\x06filter\x18\x01 \x01(\v2\x17.vireo.v1.FailureFilterR\x06filter\x12\x1a\n" +
 	"\bposition\x18\x02 \x01(\fR\bposition\x12\x1b\n" +
-	"\tmax_count\x18\x03 \x01(\rR\bmaxCount\"\x95\x01\n" +
+	"\tmax_count\x18\x03 \x01(\rR\bmaxCount\"v\n" +
 	"\x18ListCellFailuresResponse\x125\n" +
 	"\bfailures\x18\x01 \x03(\v2\x19.vireo.wire.StoredFailureR\bfailures\x12#\n" +
-	"\rnext_position\x18\x02 \x01(\fR\fnextPosition\x12\x1d\n" +
-	"\n" +
-	"cell_count\x18\x03 \x01(\rR\tcellCount\"J\n" +
+	"\rnext_position\x18\x02 \x01(\fR\fnextPosition\"J\n" +
 	"\x13StartRetriesRequest\x123\n" +
 	"\aretries\x18\x01 \x03(\v2\x19.vireo.wire.AdmittedRetryR\aretries\"\xa5\x01\n" +
 	"\rAdmittedRetry\x121\n" +

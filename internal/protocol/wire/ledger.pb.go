@@ -664,6 +664,7 @@ type Generation struct {
 	Id            *vireov1.RequestID     `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
 	Outcome       *PackedOutcome         `protobuf:"bytes,2,opt,name=outcome,proto3" json:"outcome,omitempty"`
 	DeadlineUs    int64                  `protobuf:"varint,3,opt,name=deadline_us,json=deadlineUs,proto3" json:"deadline_us,omitempty"`
+	DueClockUs    int64                  `protobuf:"zigzag64,4,opt,name=due_clock_us,json=dueClockUs,proto3" json:"due_clock_us,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -715,6 +716,13 @@ func (x *Generation) GetOutcome() *PackedOutcome {
 func (x *Generation) GetDeadlineUs() int64 {
 	if x != nil {
 		return x.DeadlineUs
+	}
+	return 0
+}
+
+func (x *Generation) GetDueClockUs() int64 {
+	if x != nil {
+		return x.DueClockUs
 	}
 	return 0
 }
@@ -1391,13 +1399,15 @@ const file_internal_protocol_wire_ledger_proto_rawDesc = "" +
 	"\x0fexpiry_clock_us\x18\x02 \x01(\x03R\rexpiryClockUs\x12\x1f\n" +
 	"\vresume_step\x18\x03 \x01(\rR\n" +
 	"resumeStep\x12%\n" +
-	"\x0eskipped_stages\x18\x04 \x03(\tR\rskippedStages\"\x87\x01\n" +
+	"\x0eskipped_stages\x18\x04 \x03(\tR\rskippedStages\"\xa9\x01\n" +
 	"\n" +
 	"Generation\x12#\n" +
 	"\x02id\x18\x01 \x01(\v2\x13.vireo.v1.RequestIDR\x02id\x123\n" +
 	"\aoutcome\x18\x02 \x01(\v2\x19.vireo.wire.PackedOutcomeR\aoutcome\x12\x1f\n" +
 	"\vdeadline_us\x18\x03 \x01(\x03R\n" +
-	"deadlineUs\"\x94\x01\n" +
+	"deadlineUs\x12 \n" +
+	"\fdue_clock_us\x18\x04 \x01(\x12R\n" +
+	"dueClockUs\"\x94\x01\n" +
 	"\x10FailureRetention\x12\x1f\n" +
 	"\vduration_us\x18\x01 \x01(\x03R\n" +
 	"durationUs\x12$\n" +

@@ -623,6 +623,11 @@ func (m *Generation) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.DueClockUs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64((uint64(m.DueClockUs)<<1)^uint64((m.DueClockUs>>63))))
+		i--
+		dAtA[i] = 0x20
+	}
 	if m.DeadlineUs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DeadlineUs))
 		i--
@@ -1635,6 +1640,9 @@ func (m *Generation) SizeVT() (n int) {
 	}
 	if m.DeadlineUs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.DeadlineUs))
+	}
+	if m.DueClockUs != 0 {
+		n += 1 + protohelpers.SizeOfZigzag(uint64(m.DueClockUs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3469,6 +3477,27 @@ func (m *Generation) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DueClockUs", wireType)
+			}
+			var v uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			v = (v >> 1) ^ uint64((int64(v&1)<<63)>>63)
+			m.DueClockUs = int64(v)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -1070,7 +1070,9 @@ type BatchResult struct {
 	// The handler was called and started no item, although it is ready. It asked for no delay, or some item's budget had passed.
 	IsDeclined bool `protobuf:"varint,18,opt,name=is_declined,json=isDeclined,proto3" json:"is_declined,omitempty"`
 	// The time for which the worker will start no item, because its service has asked for a delay.
-	BackoffUs     int64 `protobuf:"varint,19,opt,name=backoff_us,json=backoffUs,proto3" json:"backoff_us,omitempty"`
+	BackoffUs int64 `protobuf:"varint,19,opt,name=backoff_us,json=backoffUs,proto3" json:"backoff_us,omitempty"`
+	// For the items that have failed in a group after an earlier member's effect, so that a retry can resume there.
+	MemberInputs  []*MemberInput `protobuf:"bytes,30,rep,name=member_inputs,json=memberInputs,proto3" json:"member_inputs,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1203,6 +1205,74 @@ func (x *BatchResult) GetBackoffUs() int64 {
 	return 0
 }
 
+func (x *BatchResult) GetMemberInputs() []*MemberInput {
+	if x != nil {
+		return x.MemberInputs
+	}
+	return nil
+}
+
+// MemberInput is the content that a member of a group was given for an item.
+type MemberInput struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Item          uint32                 `protobuf:"varint,1,opt,name=item,proto3" json:"item,omitempty"`
+	Member        uint32                 `protobuf:"varint,2,opt,name=member,proto3" json:"member,omitempty"`
+	Input         []byte                 `protobuf:"bytes,3,opt,name=input,proto3" json:"input,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *MemberInput) Reset() {
+	*x = MemberInput{}
+	mi := &file_internal_protocol_wire_worker_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *MemberInput) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*MemberInput) ProtoMessage() {}
+
+func (x *MemberInput) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_protocol_wire_worker_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use MemberInput.ProtoReflect.Descriptor instead.
+func (*MemberInput) Descriptor() ([]byte, []int) {
+	return file_internal_protocol_wire_worker_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *MemberInput) GetItem() uint32 {
+	if x != nil {
+		return x.Item
+	}
+	return 0
+}
+
+func (x *MemberInput) GetMember() uint32 {
+	if x != nil {
+		return x.Member
+	}
+	return 0
+}
+
+func (x *MemberInput) GetInput() []byte {
+	if x != nil {
+		return x.Input
+	}
+	return nil
+}
+
 var File_internal_protocol_wire_worker_proto protoreflect.FileDescriptor
 
 const file_internal_protocol_wire_worker_proto_rawDesc = "" +
@@ -1291,7 +1361,7 @@ const file_internal_protocol_wire_worker_proto_rawDesc = "" +
 	"isToLeader\x12\x18\n" +
 	"\aindexes\x18\x04 \x03(\rR\aindexes\x12&\n" +
 	"\x05items\x18\x05 \x03(\v2\x10.vireo.wire.ItemR\x05items\x12\x19\n" +
-	"\bqueue_us\x18\x06 \x03(\rR\aqueueUs\"\xc4\x03\n" +
+	"\bqueue_us\x18\x06 \x03(\rR\aqueueUs\"\x82\x04\n" +
 	"\vBatchResult\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x04R\x02id\x12\x15\n" +
@@ -1309,7 +1379,12 @@ const file_internal_protocol_wire_worker_proto_rawDesc = "" +
 	"\vis_declined\x18\x12 \x01(\bR\n" +
 	"isDeclined\x12\x1d\n" +
 	"\n" +
-	"backoff_us\x18\x13 \x01(\x03R\tbackoffUs*\x90\x02\n" +
+	"backoff_us\x18\x13 \x01(\x03R\tbackoffUs\x12<\n" +
+	"\rmember_inputs\x18\x1e \x03(\v2\x17.vireo.wire.MemberInputR\fmemberInputs\"O\n" +
+	"\vMemberInput\x12\x12\n" +
+	"\x04item\x18\x01 \x01(\rR\x04item\x12\x16\n" +
+	"\x06member\x18\x02 \x01(\rR\x06member\x12\x14\n" +
+	"\x05input\x18\x03 \x01(\fR\x05input*\x90\x02\n" +
 	"\n" +
 	"ItemStatus\x12\x19\n" +
 	"\x15ITEM_STATUS_SUCCEEDED\x10\x00\x12\x15\n" +
@@ -1336,7 +1411,7 @@ func file_internal_protocol_wire_worker_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_protocol_wire_worker_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_protocol_wire_worker_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
+var file_internal_protocol_wire_worker_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_internal_protocol_wire_worker_proto_goTypes = []any{
 	(ItemStatus)(0),       // 0: vireo.wire.ItemStatus
 	(*FromWorker)(nil),    // 1: vireo.wire.FromWorker
@@ -1351,31 +1426,33 @@ var file_internal_protocol_wire_worker_proto_goTypes = []any{
 	(*StoreSettings)(nil), // 10: vireo.wire.StoreSettings
 	(*Forwarding)(nil),    // 11: vireo.wire.Forwarding
 	(*BatchResult)(nil),   // 12: vireo.wire.BatchResult
-	(*Transfer)(nil),      // 13: vireo.wire.Transfer
-	(ShardRole)(0),        // 14: vireo.wire.ShardRole
-	(*Item)(nil),          // 15: vireo.wire.Item
+	(*MemberInput)(nil),   // 13: vireo.wire.MemberInput
+	(*Transfer)(nil),      // 14: vireo.wire.Transfer
+	(ShardRole)(0),        // 15: vireo.wire.ShardRole
+	(*Item)(nil),          // 16: vireo.wire.Item
 }
 var file_internal_protocol_wire_worker_proto_depIdxs = []int32{
 	4,  // 0: vireo.wire.FromWorker.hello:type_name -> vireo.wire.WorkerHello
 	2,  // 1: vireo.wire.FromWorker.join:type_name -> vireo.wire.Join
 	3,  // 2: vireo.wire.FromWorker.leave:type_name -> vireo.wire.Leave
 	12, // 3: vireo.wire.FromWorker.result:type_name -> vireo.wire.BatchResult
-	13, // 4: vireo.wire.FromWorker.transfer:type_name -> vireo.wire.Transfer
-	13, // 5: vireo.wire.FromWorker.reports:type_name -> vireo.wire.Transfer
+	14, // 4: vireo.wire.FromWorker.transfer:type_name -> vireo.wire.Transfer
+	14, // 5: vireo.wire.FromWorker.reports:type_name -> vireo.wire.Transfer
 	9,  // 6: vireo.wire.ToWorker.batch:type_name -> vireo.wire.Batch
 	8,  // 7: vireo.wire.ToWorker.directory:type_name -> vireo.wire.Directory
 	6,  // 8: vireo.wire.ToWorker.redirect:type_name -> vireo.wire.Redirect
 	7,  // 9: vireo.wire.ToWorker.claim:type_name -> vireo.wire.Claim
-	14, // 10: vireo.wire.Directory.role:type_name -> vireo.wire.ShardRole
+	15, // 10: vireo.wire.Directory.role:type_name -> vireo.wire.ShardRole
 	11, // 11: vireo.wire.Batch.forwardings:type_name -> vireo.wire.Forwarding
 	10, // 12: vireo.wire.Batch.store:type_name -> vireo.wire.StoreSettings
-	15, // 13: vireo.wire.Forwarding.items:type_name -> vireo.wire.Item
+	16, // 13: vireo.wire.Forwarding.items:type_name -> vireo.wire.Item
 	0,  // 14: vireo.wire.BatchResult.statuses:type_name -> vireo.wire.ItemStatus
-	15, // [15:15] is the sub-list for method output_type
-	15, // [15:15] is the sub-list for method input_type
-	15, // [15:15] is the sub-list for extension type_name
-	15, // [15:15] is the sub-list for extension extendee
-	0,  // [0:15] is the sub-list for field type_name
+	13, // 15: vireo.wire.BatchResult.member_inputs:type_name -> vireo.wire.MemberInput
+	16, // [16:16] is the sub-list for method output_type
+	16, // [16:16] is the sub-list for method input_type
+	16, // [16:16] is the sub-list for extension type_name
+	16, // [16:16] is the sub-list for extension extendee
+	0,  // [0:16] is the sub-list for field type_name
 }
 
 func init() { file_internal_protocol_wire_worker_proto_init() }
@@ -1390,7 +1467,7 @@ func file_internal_protocol_wire_worker_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_protocol_wire_worker_proto_rawDesc), len(file_internal_protocol_wire_worker_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   12,
+			NumMessages:   13,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
