@@ -1,7 +1,6 @@
 package property
 
 import (
-	"fmt"
 	"math"
 	"slices"
 
@@ -9,6 +8,34 @@ import (
 	"example.com/vireo/internal/planning/report"
 	"example.com/vireo/internal/planning/workload"
 )
+
+// A property holds while its loss, a share of requests, is at most limit.
+type property struct {
+	name    string
+	limit   float64
+	measure func(*subject) float64
+}
+
+const (
+	maxMissShare = 1 - report.RequiredOnTime
+	// maxShortageLoss is what a reserved stream may lose if the fleet or the platform has shortageShare of the capacity that it needs.
+	maxShortageLoss, shortageShare = 0.3, 0.8
+)
+
+// recordedProperties are measured on every recorded workload.
+var recordedProperties = []property{
+	{"free", maxMissShare, measureAdmissionCost},
+	{"on-time", maxMissShare, measureLateShare},
+	{"isolated", maxMissShare, measureIsolationLoss},
+	{"proportional", maxShortageLoss, measureShortageLoss},
+}
+
+// allProperties adds those that take too long for that.
+var allProperties = slices.Concat(recordedProperties, []property{
+	{"goodput", 0.1, measureGoodputLoss},
+	{"monotonic", 0.005, measureMonotonicityLoss},
+	{"unbeaten", 0, measureBaselineGain},
+})
 
 var smallerFleets = []float64{0.45, 0.7, 0.9}
 
@@ -22,52 +49,68 @@ func (s *subject) findAdmittedMinimum(limit int) int {
 	return 0
 }
 
-func checkAdmissionIsFree(s *subject) string {
+// measureAdmissionCost returns the miss share of the best fleet within the tolerance. It stops at the first that holds.
+func measureAdmissionCost(s *subject) float64 {
 	limit := s.minimum + computeTolerance(s.minimum)
-	if s.findAdmittedMinimum(limit) > 0 || s.isHeld(s.getReport(limit)) {
-		return ""
+	loss := s.computeMissShare(s.getReport(limit))
+	for replicas := s.minimum; replicas < limit && loss > maxMissShare; replicas += max(s.minimum/100, 1) {
+		loss = min(loss, s.computeMissShare(s.getReport(replicas)))
 	}
-	result := s.getReport(limit)
-	return fmt.Sprintf("%d replicas refuse %d of %d, and the worst group has %.2f%% on time",
-		limit, result.Refused, result.Offered, 100*slices.Min(s.listGroupShares(result)))
+	return loss
 }
 
-func checkAcceptedAreOnTime(s *subject) string {
+func measureLateShare(s *subject) (share float64) {
 	for _, replicas := range s.listFleets(smallerFleets...) {
-		result := s.getReport(replicas)
-		if lateShare := float64(result.Late) / float64(max(result.Accepted, 1)); lateShare > 1-report.RequiredOnTime {
-			return fmt.Sprintf("%d replicas make %.2f%% of the accepted requests late, and refuse %d of %d", replicas, 100*lateShare, result.Refused, result.Offered)
-		}
+		share = max(share, computeLateShare(s.getReport(replicas).Counts))
 	}
-	return ""
+	return share
 }
 
-// checkGoodput takes a fleet's capacity to be the offered requests, scaled by the
+func computeLateShare(counts report.Counts) float64 {
+	return float64(counts.Late) / float64(max(counts.Accepted, 1))
+}
+
+// measureShortageLoss raises all rates and reservations, since a small fleet cannot shrink by a given share.
+// It returns the largest share of its reserved traffic that a group does not get on time.
+func measureShortageLoss(s *subject) (loss float64) {
+	variant := s.workload.Clone()
+	for index := range variant.Streams {
+		variant.Streams[index].Rate /= shortageShare
+	}
+	result := s.simulate(variant, s.minimum)
+	for _, group := range s.groups {
+		var reservedSum, lostSum float64
+		for _, index := range group {
+			reserved := min(float64(result.Streams[index].Offered), variant.Streams[index].Rate*variant.DurationSeconds)
+			reservedSum += reserved
+			lostSum += max(reserved-float64(result.Streams[index].OnTime), 0)
+		}
+		loss = max(loss, lostSum/max(reservedSum, 1))
+	}
+	return loss
+}
+
+// measureGoodputLoss takes a fleet's capacity to be the offered requests, scaled by the
 // least ratio of a stage's replicas to those that it has in the minimum fleet.
-func checkGoodput(s *subject) string {
+func measureGoodputLoss(s *subject) (loss float64) {
 	full := s.getReport(s.minimum).ReplicasPerStage
 	for _, replicas := range s.listFleets(smallerFleets...) {
 		result, capacityShare := s.getReport(replicas), 1.0
 		for stage, count := range result.ReplicasPerStage {
 			capacityShare = min(capacityShare, float64(count)/float64(full[stage]))
 		}
-		if ratio := result.OnTimeShare() / capacityShare; ratio < 0.9 {
-			return fmt.Sprintf("%d replicas reach %.0f%% of their capacity", replicas, 100*ratio)
-		}
+		loss = max(loss, 1-result.OnTimeShare()/capacityShare)
 	}
-	return ""
+	return loss
 }
 
-const maxMonotonicLoss = 0.005
-
-func checkMonotonicity(s *subject) string {
+// measureMonotonicityLoss returns the most that a group loses by more replicas, or by twice its reservation.
+func measureMonotonicityLoss(s *subject) (loss float64) {
 	sizes := slices.Concat(s.listFleets(smallerFleets...), []int{s.minimum}, s.listFleets(1.25))
 	for index, replicas := range sizes[1:] {
 		before, after := s.listGroupShares(s.getReport(sizes[index])), s.listGroupShares(s.getReport(replicas))
 		for group := range before {
-			if loss := before[group] - after[group]; loss > maxMonotonicLoss {
-				return fmt.Sprintf("%d replicas instead of %d cost group %d %.1f points", replicas, sizes[index], group, 100*loss)
-			}
+			loss = max(loss, before[group]-after[group])
 		}
 	}
 	replicas, group := sizes[min(1, len(sizes)-1)], int(s.workload.Seed)%len(s.groups)
@@ -75,11 +118,7 @@ func checkMonotonicity(s *subject) string {
 	for _, index := range s.groups[group] {
 		doubleReservation(&variant.Streams[index], variant)
 	}
-	loss := s.listGroupShares(s.getReport(replicas))[group] - s.listGroupShares(s.simulate(variant, replicas))[group]
-	if loss > maxMonotonicLoss {
-		return fmt.Sprintf("twice the reservation costs group %d %.1f points on %d replicas", group, 100*loss, replicas)
-	}
-	return ""
+	return max(loss, s.listGroupShares(s.getReport(replicas))[group]-s.listGroupShares(s.simulate(variant, replicas))[group])
 }
 
 // doubleReservation leaves the stream's arrivals as they are.
@@ -94,8 +133,9 @@ func doubleReservation(stream *workload.Stream, w *workload.Workload) {
 	stream.Rate, stream.RateSeries = 2*stream.Rate, &series
 }
 
-// checkBaselines gives each baseline, without admission, the largest fleet that would beat the default policy.
-func checkBaselines(s *subject) string {
+// measureBaselineGain gives each baseline, without admission, the largest fleet that would beat the default policy.
+// If one holds there, it returns the share of the replicas that it saves.
+func measureBaselineGain(s *subject) float64 {
 	needed := s.findAdmittedMinimum(s.minimum + computeTolerance(s.minimum))
 	if needed == 0 {
 		needed = s.minimum + computeTolerance(s.minimum) + 1
@@ -104,15 +144,15 @@ func checkBaselines(s *subject) string {
 	for _, baseline := range []string{"slack", "tiers", "priority", "fifo"} {
 		for _, policy := range plan.ListParameterSets(baseline) {
 			if s.isHeldWithoutAdmission(policy, replicas) {
-				return fmt.Sprintf("%s holds with %d replicas instead of %d", policy, replicas, needed)
+				return 1 - float64(replicas)/float64(needed)
 			}
 		}
 	}
-	return ""
+	return 0
 }
 
-// checkIsolation lets one stream misbehave on a fleet with a quarter to spare.
-func checkIsolation(s *subject) string {
+// measureIsolationLoss lets one stream misbehave on a fleet with a quarter to spare, and returns the others' largest loss in an interval.
+func measureIsolationLoss(s *subject) (worstLoss float64) {
 	w := s.workload
 	var candidates []int
 	for index := range min(len(w.Streams), 8) {
@@ -121,7 +161,7 @@ func checkIsolation(s *subject) string {
 		}
 	}
 	if len(candidates) < 2 {
-		return ""
+		return 0
 	}
 	replicas, offender := s.scaleFleet(1.25), candidates[int(w.Seed)%len(candidates)]
 	stream := &w.Streams[offender]
@@ -131,15 +171,12 @@ func checkIsolation(s *subject) string {
 	giant.Events = []workload.Event{{Kind: workload.EventSize, Target: stream.Name, Window: window, Factor: 30}}
 	failing.Streams[offender].Poison = &workload.Poison{Probability: 0.5, Stage: w.Stages[0].Name, Mode: workload.PoisonError}
 	normalLosses := listReservedLosses(w, s.getReport(replicas), offender)
-	for index, variant := range []*workload.Workload{flood, giant, failing} {
+	for _, variant := range []*workload.Workload{flood, giant, failing} {
 		for interval, loss := range listReservedLosses(w, s.simulate(variant, replicas), offender) {
-			if excess := loss - normalLosses[interval]; excess >= 0.01 {
-				return fmt.Sprintf("the %s of %s cost the others %.1f%% in interval %d of %d on %d replicas",
-					[]string{"flood", "giant documents", "failing documents"}[index], stream.Name, 100*excess, interval, len(normalLosses), replicas)
-			}
+			worstLoss = max(worstLoss, loss-normalLosses[interval])
 		}
 	}
-	return ""
+	return worstLoss
 }
 
 // listReservedLosses returns the share of the other streams' reserved traffic that was not on time,

@@ -1,3 +1,3 @@
-// Package property holds the seeded test of what admission and scheduling promise on
-// generated workloads. docs/admission.md lists the properties and their results.
+// Package property holds the seeded tests of what admission and scheduling promise, on generated
+// workloads and in scenarios. testdata has the recorded results, and docs/admission.md explains them.
 package property

@@ -1,36 +1,83 @@
 package property
 
 import (
+	"cmp"
 	"flag"
 	"fmt"
-	"maps"
 	"slices"
+	"strconv"
 	"strings"
 	"sync"
 	"testing"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"example.com/vireo/internal/planning/workload"
 )
 
 var (
-	firstSeed = flag.Uint64("property.first", 1001, "seed of the first workload of TestPropertiesOnManyWorkloads")
-	seedCount = flag.Uint64("property.count", 0, "number of workloads in TestPropertiesOnManyWorkloads; each takes about 45 s of CPU")
-	selected  = flag.String("property.names", "", "comma-separated properties to check; empty selects all")
+	recordPath = flag.String("property.record", "testdata/tuning.csv", "workloads and expected losses of TestRecordedWorkloads")
+	isUpdate   = flag.Bool("property.update", false, "replace the recorded losses by the measured ones")
+	firstSeed  = flag.Uint64("property.first", 1001, "seed of the first workload of TestPropertiesOnManyWorkloads")
+	seedCount  = flag.Uint64("property.count", 0, "number of workloads in TestPropertiesOnManyWorkloads; each takes about 45 s of CPU")
+	selected   = flag.String("property.names", "", "comma-separated properties for TestPropertiesOnManyWorkloads; empty selects all")
 )
 
 // requiredShare of the workloads must have each property.
 const requiredShare = 0.98
 
-// properties maps a name to a check, which describes the violation or returns "".
-var properties = map[string]func(*subject) string{
-	"free":      checkAdmissionIsFree,
-	"on-time":   checkAcceptedAreOnTime,
-	"goodput":   checkGoodput,
-	"monotonic": checkMonotonicity,
-	"unbeaten":  checkBaselines,
-	"isolated":  checkIsolation,
+// The columns of a record of workloads. Those of recordedProperties follow.
+const (
+	seedColumn = iota
+	minimumColumn
+	firstLossColumn
+)
+
+// The fleets are the recorded ones, so a scheduler that needs more replicas is a decline too.
+func TestRecordedWorkloads(t *testing.T) {
+	if testing.Short() {
+		t.Skip("takes about 10 minutes of CPU")
+	}
+	expected, measured := readRecord(t, *recordPath), readRecord(t, *recordPath)
+	t.Cleanup(func() {
+		compareHeldCounts(t, expected[1:], measured[1:])
+		if *isUpdate {
+			measured.write(t, *recordPath)
+		}
+	})
+	for _, row := range measured[1:] {
+		t.Run("varied-"+row[seedColumn], func(t *testing.T) {
+			t.Parallel()
+			s := newSubject(t, workload.GenerateVaried(uint64(parseNumber(t, row[seedColumn]))))
+			s.minimum = int(parseNumber(t, row[minimumColumn]))
+			for index, p := range recordedProperties {
+				recorded, loss := parseNumber(t, row[firstLossColumn+index]), p.measure(s)
+				row[firstLossColumn+index] = formatLoss(loss)
+				if !*isUpdate && hasDeclined(recorded, loss, p.limit) {
+					t.Errorf("the loss of %s is %.4f, expected about %.4f or at most %g", p.name, loss, recorded, p.limit)
+				}
+			}
+		})
+	}
+}
+
+func compareHeldCounts(t *testing.T, expected, measured record) {
+	for index, p := range recordedProperties {
+		countHeld := func(rows record) (count int) {
+			for _, row := range rows {
+				if parseNumber(t, row[firstLossColumn+index]) <= p.limit {
+					count++
+				}
+			}
+			return count
+		}
+		expectedCount, heldCount := countHeld(expected), countHeld(measured)
+		t.Logf("%s holds on %d of %d workloads, and held on %d", p.name, heldCount, len(measured), expectedCount)
+		if !*isUpdate && float64(expectedCount-heldCount) > toleratedFlipShare*float64(len(measured)) {
+			t.Errorf("%s has declined", p.name)
+		}
+	}
 }
 
 // The seeds are among those used for tuning, and among the quickest to simulate.
@@ -38,20 +85,15 @@ func TestPropertiesOnThreeWorkloads(t *testing.T) {
 	if testing.Short() {
 		t.Skip("takes about 30 s of CPU")
 	}
-	for seed, names := range map[uint64][]string{
-		11: {"free", "on-time", "goodput", "isolated", "monotonic"},
-		16: {"free", "on-time", "goodput", "isolated", "monotonic"},
-		39: {"free", "on-time", "goodput", "isolated", "monotonic"},
-	} {
+	for _, seed := range []uint64{11, 16, 39} {
 		t.Run(fmt.Sprint("varied-", seed), func(t *testing.T) {
 			t.Parallel()
-			require.Empty(t, listViolations(t, seed, names))
+			require.Empty(t, listViolations(t, seed, []string{"free", "on-time", "goodput", "isolated", "monotonic"}))
 		})
 	}
 }
 
 // The spikes of this workload need over 70% of their slack, so admission costs it two replicas, and "free" allows one.
-// It also violates "monotonic": its fourth replica adds no capacity, and only changes which streams are refused.
 func TestCostOfAdmissionIsBoundedForSpikesThatBarelyFit(t *testing.T) {
 	if testing.Short() {
 		t.Skip("takes about 20 s of CPU")
@@ -61,12 +103,8 @@ func TestCostOfAdmissionIsBoundedForSpikesThatBarelyFit(t *testing.T) {
 	s.findMinimum()
 	require.Positive(t, s.findAdmittedMinimum(s.minimum+2))
 	for _, name := range []string{"on-time", "goodput", "isolated"} {
-		require.Empty(t, properties[name](s), name)
-	}
-	for _, name := range []string{"free", "monotonic"} {
-		violation := properties[name](s)
-		require.NotEmpty(t, violation, "%s holds: remove it from the expected failures and from the README's known issues", name)
-		t.Logf("expected failure of %s: %s", name, violation)
+		p := findProperty(t, name)
+		assert.LessOrEqual(t, p.measure(s), p.limit, name)
 	}
 }
 
@@ -98,65 +136,59 @@ func TestIsolationOnUntunedWorkloads(t *testing.T) {
 	}
 }
 
-// Without -property.count, this runs on two workloads that show the open bugs K11 and K12, and expects each property to fail.
+// This searches each workload's minimum fleet, and logs it for new rows of a record.
 func TestPropertiesOnManyWorkloads(t *testing.T) {
-	if testing.Short() {
-		t.Skip("takes at least 30 s of CPU")
+	if *seedCount == 0 {
+		t.Skip("needs -property.count")
 	}
-	var seeds []uint64
-	for offset := range *seedCount {
-		seeds = append(seeds, *firstSeed+offset)
+	var allNames []string
+	for _, p := range allProperties {
+		allNames = append(allNames, p.name)
 	}
-	names, isFailureExpected := slices.Sorted(maps.Keys(properties)), *seedCount == 0
-	if isFailureExpected {
-		seeds, names = []uint64{7024, 7046}, []string{"free", "goodput", "isolated", "on-time"}
-	}
-	if *selected != "" {
-		names = strings.Split(*selected, ",")
-	}
+	names := strings.Split(cmp.Or(*selected, strings.Join(allNames, ",")), ",")
 	var mutex sync.Mutex
 	feasibleCount, violationCounts := 0, map[string]int{}
 	t.Cleanup(func() {
 		for _, name := range names {
-			passedCount := feasibleCount - violationCounts[name]
-			t.Logf("%s holds on %d of %d workloads", name, passedCount, feasibleCount)
-			switch holds := float64(passedCount) >= requiredShare*float64(feasibleCount); {
-			case holds && isFailureExpected:
-				t.Errorf("%s holds on seeds %v: measure it with -property.count, and update these seeds or the README's known issues", name, seeds)
-			case !holds && !isFailureExpected:
-				t.Errorf("%s holds on fewer than %g%% of the workloads", name, 100*requiredShare)
-			}
+			heldCount := feasibleCount - violationCounts[name]
+			t.Logf("%s holds on %d of %d workloads", name, heldCount, feasibleCount)
+			assert.GreaterOrEqual(t, float64(heldCount), requiredShare*float64(feasibleCount), "workloads on which %s holds", name)
 		}
 	})
-	for _, seed := range seeds {
-		t.Run(fmt.Sprint("varied-", seed), func(t *testing.T) {
+	for seed := *firstSeed; seed < *firstSeed+*seedCount; seed++ {
+		t.Run("varied-"+strconv.FormatUint(seed, 10), func(t *testing.T) {
 			t.Parallel()
 			violations := listViolations(t, seed, names)
 			mutex.Lock()
 			defer mutex.Unlock()
 			feasibleCount++
-			for name, violation := range violations {
+			for name, loss := range violations {
 				violationCounts[name]++
-				t.Logf("varied-%d violates %s: %s", seed, name, violation)
+				t.Logf("varied-%d violates %s with a loss of %.4f", seed, name, loss)
 			}
 		})
 	}
 }
 
-// listViolations skips the test if no fleet holds the workload even without admission.
-func listViolations(t *testing.T, seed uint64, names []string) map[string]string {
+func findProperty(t *testing.T, name string) property {
+	index := slices.IndexFunc(allProperties, func(p property) bool { return p.name == name })
+	require.GreaterOrEqual(t, index, 0, "unknown property %q", name)
+	return allProperties[index]
+}
+
+// listViolations returns the loss of each property that does not hold. It skips the test if no fleet holds the workload even without admission.
+func listViolations(t *testing.T, seed uint64, names []string) map[string]float64 {
 	s := newSubject(t, workload.GenerateVaried(seed))
-	if s.findMinimum(); s.minimum == 0 {
+	s.findMinimum()
+	if s.minimum == 0 {
 		t.Skip("no fleet holds the workload without admission")
 	}
-	violations := map[string]string{}
+	t.Logf("the minimum fleet is %d", s.minimum)
+	violations := map[string]float64{}
 	for _, name := range names {
-		check, isKnown := properties[name]
-		if !isKnown {
-			t.Fatalf("unknown property %q", name)
-		}
-		if violation := check(s); violation != "" {
-			violations[name] = fmt.Sprintf("%s (minimum %d)", violation, s.minimum)
+		p := findProperty(t, name)
+		if loss := p.measure(s); loss > p.limit {
+			violations[name] = loss
 		}
 	}
 	return violations

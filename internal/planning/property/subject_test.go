@@ -119,7 +119,12 @@ func (s *subject) listGroupShares(result *report.Report) []float64 {
 
 // isHeld is Report.Holds with groups in place of streams.
 func (s *subject) isHeld(result *report.Report) bool {
-	return result != nil && slices.Min(s.listGroupShares(result)) >= report.RequiredOnTime && result.OnTimeLargestPercent >= report.RequiredOnTimeLargest
+	return result != nil && s.computeMissShare(result) <= maxMissShare
+}
+
+// computeMissShare returns that of the worst group, or that of the largest documents, scaled to the same limit.
+func (s *subject) computeMissShare(result *report.Report) float64 {
+	return max(1-slices.Min(s.listGroupShares(result)), (1-result.OnTimeLargestPercent)*maxMissShare/(1-report.RequiredOnTimeLargest))
 }
 
 func (s *subject) findMinimum() {

@@ -40,6 +40,8 @@ type cluster struct {
 	gatewaysDownUntil        []time.Duration
 	requests                 requestPool
 	lastLinkID               dispatch.LinkID
+	// pendingResendCount counts the requests whose clients have yet to resend them.
+	pendingResendCount int
 
 	// groups is nil unless Config.StopsAtFailure or Config.MinGroupRequests is set.
 	groups    *streamGroups
@@ -49,9 +51,13 @@ type cluster struct {
 
 func newCluster(config *Config) *cluster {
 	w, platform := config.Workload, config.Platform
+	chain := w.Chain(config.Policy)
+	for _, name := range config.UnreservedStreams {
+		chain.Streams[w.FindStream(name)].ReservedRate = 0
+	}
 	c := &cluster{
 		clock:  clock{now: -startupTime, congestion: congestion{until: -startupTime}},
-		config: config, workload: w, table: route.NewTable(route.FuseChain(w.Chain(config.Policy))), collector: report.NewCollector(w),
+		config: config, workload: w, table: route.NewTable(route.FuseChain(chain)), collector: report.NewCollector(w),
 		gatewaysDownUntil: make([]time.Duration, platform.GatewayCount),
 	}
 	for _, unit := range w.ListUnits() {
@@ -126,6 +132,7 @@ func (c *cluster) run(ctx context.Context) error {
 		cell.electLeader()
 	}
 	c.scheduleFaults()
+	c.scheduleDisturbances()
 	if interval := c.config.ScalingInterval; interval > 0 {
 		c.repeat(interval, c.followDesiredReplicas)
 	}
@@ -143,7 +150,7 @@ func (c *cluster) run(ctx context.Context) error {
 			c.runNext()
 		}
 		c.now = at
-		c.selectGateway(arrival.ID).receive(arrival)
+		c.submit(arrival)
 	}
 	c.drain()
 	return c.err
@@ -158,7 +165,7 @@ func (c *cluster) drain() {
 	for i := range c.workload.Streams {
 		timeoutAt = max(timeoutAt, c.now+c.workload.Streams[i].Deadline()+drainTimeout)
 	}
-	for c.isRunning() && c.requests.countLive() > 0 && c.now < timeoutAt {
+	for c.isRunning() && c.requests.countLive()+c.pendingResendCount > 0 && c.now < timeoutAt {
 		c.runNext()
 	}
 	if c.isRunning() {

@@ -52,28 +52,36 @@ func (g *gateway) requestCredit() {
 }
 
 func (g *gateway) receive(arrival workload.Arrival) {
-	c := g.cell.cluster
-	kind, isAdmitted := g.admit(arrival)
-	if !isAdmitted {
+	if c := g.cell.cluster; !g.trySubmit(arrival, false) {
 		c.recordResult(arrival, report.Refused, c.now+c.oneWayDelay.draw())
-		return
+	}
+}
+
+// trySubmit reports whether the attempt is admitted.
+func (g *gateway) trySubmit(arrival workload.Arrival, isResend bool) bool {
+	c := g.cell.cluster
+	kind, isAdmitted := g.admit(arrival, isResend)
+	if !isAdmitted {
+		return false
 	}
 	r := c.requests.allocate(c.workload.NewDocument(arrival.ID, arrival.SizeBytes, arrival.Type))
 	// The client's round trip is taken to equal the gateway's.
 	r.gateway, r.arrival, r.transit, r.admissionKind = g, arrival, 2*g.gate.RoundTrip(), kind
+	r.isResend = isResend
 	if g.submissions = append(g.submissions, r); len(g.submissions) == 1 {
 		c.schedule(c.now+submissionInterval, g.sendSubmissions)
 	}
+	return true
 }
 
-func (g *gateway) admit(arrival workload.Arrival) (kind wire.AdmissionKind, isAdmitted bool) {
+func (g *gateway) admit(arrival workload.Arrival, isResend bool) (kind wire.AdmissionKind, isAdmitted bool) {
 	c := g.cell.cluster
 	if c.gatewaysDownUntil[g.id] > c.now {
 		return 0, false
 	}
 	kind, refusalCode := g.gate.Admit(c.getNodeTime(), admission.Request{
 		Stream: arrival.Stream, SizeBytes: arrival.SizeBytes, Type: arrival.Type,
-		PayloadBytes: c.workload.PayloadBytes, Remaining: c.workload.Streams[arrival.Stream].Deadline(),
+		PayloadBytes: c.workload.PayloadBytes, Remaining: c.workload.Streams[arrival.Stream].Deadline(), IsResend: isResend,
 	})
 	if c.config.AdmitAll {
 		return wire.AdmissionKind_ADMISSION_KIND_RESERVED, true

@@ -3,6 +3,7 @@ package sim
 import (
 	"time"
 
+	"example.com/vireo/internal/core/admission"
 	"example.com/vireo/internal/core/dispatch"
 	"example.com/vireo/internal/planning/workload"
 	"example.com/vireo/internal/protocol/wire"
@@ -23,8 +24,8 @@ type request struct {
 	transit       time.Duration
 	admissionKind wire.AdmissionKind
 	// logged is the committed state, from which a new leader resumes.
-	logged dispatch.LoggedState
-	isLive bool
+	logged           dispatch.LoggedState
+	isLive, isResend bool
 }
 
 func getRequest(dispatched *dispatch.Request) *request {
@@ -41,6 +42,11 @@ func (c *cluster) describeRequest(r *request) {
 		Stream: r.arrival.Stream, SizeBytes: r.arrival.SizeBytes, Type: r.arrival.Type, PayloadBytes: payloadBytes, AdmissionKind: r.admissionKind,
 		// Nothing is encoded. The spare capacity identifies the request, for requestPool.findDocument.
 		Accept: zeros[: payloadBytes : payloadBytes+r.index],
+	}
+	if r.isResend {
+		r.IsDelayed = admission.IsDelayed(&wire.Submission{
+			IsResend: true, RemainingUs: (r.Deadline - c.getNodeTime()).Microseconds(), DeadlineUs: c.table.Chain.Streams[r.Stream].DeadlineUs,
+		})
 	}
 }
 

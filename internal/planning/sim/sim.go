@@ -101,6 +101,7 @@ type Config struct {
 	Policy   string
 	Fleet    workload.Fleet
 	Platform Platform
+	Disturbances
 	// ScalingInterval, if positive, is how often Fleet is replaced after warm-up by
 	// the scheduler's desired replicas.
 	ScalingInterval time.Duration

@@ -28,6 +28,9 @@ type worker struct {
 	// outageCount counts the faults that keep the process down.
 	outageCount int
 	documents   []workload.Document
+	// The next slowBatchCount batches take initialSlowdown times as long.
+	slowBatchCount  int
+	initialSlowdown float64
 }
 
 // workerLink is the connection between one worker and one host.
@@ -171,6 +174,10 @@ func (w *worker) startNextBatch() {
 	w.running = batch.Batch
 
 	startedAt, runTime := c.now, cost.Total()+c.config.Platform.BatchOverhead
+	if w.slowBatchCount > 0 {
+		w.slowBatchCount--
+		runTime = time.Duration(float64(runTime) * w.initialSlowdown)
+	}
 	isFatal := true
 	switch {
 	case worstPoison == workload.PoisonCrash:
