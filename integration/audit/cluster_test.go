@@ -110,12 +110,21 @@ func startHarness(t *testing.T, s setup) *harness {
 		options.Stages = canaryStages{options.Stages, s.replicasPerCell}
 	}
 	options.Binary, h.relay = s.binary, clustertest.AddRelay(t, &options)
+	if s.binary != "" {
+		options.DataDirectory = createDataDirectory(t, s.binary, h.formatFile(initial), s.cellCount)
+	}
 	h.cluster = clustertest.Start(t, options)
 	return h
 }
 
 // buildFile returns the cluster file of chain.
 func (h *harness) buildFile(chain chainVersion) *config.File {
+	file, err := config.Parse([]byte(h.formatFile(chain)))
+	require.NoError(h.t, err)
+	return file
+}
+
+func (h *harness) formatFile(chain chainVersion) string {
 	s, canary := h.setup, ""
 	if s.hasCanaries {
 		canary = fmt.Sprintf(", canary: {version: %s, streams: [%s]}", canaryVersion, canaryStream)
@@ -140,9 +149,7 @@ func (h *harness) buildFile(chain chainVersion) *config.File {
 		}
 		fmt.Fprintf(&content, "  - {name: %s, deadline: %v, retention: %v%s}\n", stream, getDeadline(stream), getInitialRetention(stream), extra)
 	}
-	file, err := config.Parse([]byte(content.String()))
-	require.NoError(h.t, err)
-	return file
+	return content.String()
 }
 
 func (h *harness) newTimeoutContext() context.Context {

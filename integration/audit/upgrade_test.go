@@ -1,6 +1,7 @@
 package audit
 
 import (
+	"encoding/json"
 	"flag"
 	"fmt"
 	"math/rand/v2"
@@ -43,6 +44,24 @@ func auditUpgrade(t *testing.T, installedBinary string) {
 			require.NoError(t, h.cluster.WaitUntilServing(h.newTimeoutContext()))
 		})
 	})
+}
+
+// createDataDirectory lets binary provision the cluster, since an earlier release refuses the logs that this build creates.
+func createDataDirectory(t *testing.T, binary, clusterFile string, cellCount int) string {
+	var ports localcluster.PortSet
+	defer ports.ReleaseAll()
+	cells, err := ports.ReserveCells(cellCount)
+	require.NoError(t, err)
+	for _, cell := range cells {
+		clustertest.PinAddresses(t, cell.ListAddresses()...)
+	}
+	cellsJSON, err := json.Marshal(cells)
+	require.NoError(t, err)
+	path, directory := filepath.Join(t.TempDir(), "vireo.yaml"), t.TempDir()
+	require.NoError(t, os.WriteFile(path, fmt.Appendf(nil, "%scells: %s\n", clusterFile, cellsJSON), 0o600))
+	output, err := exec.CommandContext(t.Context(), binary, "init", "--config", path, "--output-dir", filepath.Join(directory, "cluster")).CombinedOutput()
+	require.NoError(t, err, "%s", output)
+	return directory
 }
 
 func hasCurrentWireVersion(t *testing.T, binary string) bool {
