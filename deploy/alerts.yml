@@ -81,16 +81,14 @@ groups:
           summary: "No shard of stage {{ $labels.stage }} answers"
           runbook: docs/monitoring.md#vireostagewithoutdispatcher
 
-      # The inner minimum omits the extra process of a rolling update.
-      - alert: VireoDispatchersMissing
-        expr: |
-          max by (job, cluster, namespace, release) (max_over_time(min_over_time(vireo_dispatchers[5m])[1h:1m]))
-            - max by (job, cluster, namespace, release) (vireo_dispatchers) > 0
+      # The range bridges a change of leader. VireoMemberUnhealthy covers the log nodes.
+      - alert: VireoNodeMissing
+        expr: max by (job, cluster, namespace, release, role, name, stages) (max_over_time(vireo_node_missing{role!="log"}[2m])) > 0
         for: 5m
         labels: {severity: ticket}
         annotations:
-          summary: "{{ $value }} fewer dispatcher processes answer than within the last hour"
-          runbook: docs/monitoring.md#vireodispatchersmissing
+          summary: "The {{ $labels.role }} {{ $labels.name }} is missing{{ with $labels.stages }}; it dispatched {{ . }}{{ end }}"
+          runbook: docs/monitoring.md#vireonodemissing
 
       - alert: VireoFrequentMoves
         expr: sum by (job, cluster, namespace, release) (increase(vireo_stage_moves_total[15m])) > 30

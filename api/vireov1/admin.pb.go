@@ -342,11 +342,9 @@ type CellStatus struct {
 	Gateways           []string        `protobuf:"bytes,13,rep,name=gateways,proto3" json:"gateways,omitempty"`
 	// Those of gateways that have not asked this leader for credit in the last 0.5 s.
 	SilentGateways []string `protobuf:"bytes,70,rep,name=silent_gateways,json=silentGateways,proto3" json:"silent_gateways,omitempty"`
-	// The "vireo dispatcher" processes that answer, and those that are silent, or were lost
-	// within the last hour of this term and not replaced.
-	Dispatchers        uint32 `protobuf:"varint,40,opt,name=dispatchers,proto3" json:"dispatchers,omitempty"`
-	MissingDispatchers uint32 `protobuf:"varint,41,opt,name=missing_dispatchers,json=missingDispatchers,proto3" json:"missing_dispatchers,omitempty"`
-	FeatureLevel       uint32 `protobuf:"varint,30,opt,name=feature_level,json=featureLevel,proto3" json:"feature_level,omitempty"`
+	// The "vireo dispatcher" processes among nodes that are present.
+	Dispatchers  uint32 `protobuf:"varint,40,opt,name=dispatchers,proto3" json:"dispatchers,omitempty"`
+	FeatureLevel uint32 `protobuf:"varint,30,opt,name=feature_level,json=featureLevel,proto3" json:"feature_level,omitempty"`
 	// From a proposal to its commit.
 	CommitDelay *DelayQuantiles `protobuf:"bytes,50,opt,name=commit_delay,json=commitDelay,proto3" json:"commit_delay,omitempty"`
 	// From the leader to each other process that holds a stage's queue, and back.
@@ -490,13 +488,6 @@ func (x *CellStatus) GetSilentGateways() []string {
 func (x *CellStatus) GetDispatchers() uint32 {
 	if x != nil {
 		return x.Dispatchers
-	}
-	return 0
-}
-
-func (x *CellStatus) GetMissingDispatchers() uint32 {
-	if x != nil {
-		return x.MissingDispatchers
 	}
 	return 0
 }
@@ -1289,7 +1280,7 @@ const file_api_vireov1_admin_proto_rawDesc = "" +
 	"\x04cell\x18\x01 \x01(\rR\x04cell\x12%\n" +
 	"\x05chain\x18\x02 \x01(\v2\x0f.vireo.v1.ChainR\x05chain\x12\x17\n" +
 	"\adry_run\x18\x03 \x01(\bR\x06dryRun\x12\x17\n" +
-	"\ais_copy\x18\x04 \x01(\bR\x06isCopy\"\xbf\x06\n" +
+	"\ais_copy\x18\x04 \x01(\bR\x06isCopy\"\x94\x06\n" +
 	"\n" +
 	"CellStatus\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\rR\x04cell\x12\x1d\n" +
@@ -1308,14 +1299,13 @@ const file_api_vireov1_admin_proto_rawDesc = "" +
 	"\astreams\x18\f \x03(\v2\x16.vireo.v1.StreamStatusR\astreams\x12\x1a\n" +
 	"\bgateways\x18\r \x03(\tR\bgateways\x12'\n" +
 	"\x0fsilent_gateways\x18F \x03(\tR\x0esilentGateways\x12 \n" +
-	"\vdispatchers\x18( \x01(\rR\vdispatchers\x12/\n" +
-	"\x13missing_dispatchers\x18) \x01(\rR\x12missingDispatchers\x12#\n" +
+	"\vdispatchers\x18( \x01(\rR\vdispatchers\x12#\n" +
 	"\rfeature_level\x18\x1e \x01(\rR\ffeatureLevel\x12;\n" +
 	"\fcommit_delay\x182 \x01(\v2\x18.vireo.v1.DelayQuantilesR\vcommitDelay\x129\n" +
 	"\vround_trips\x183 \x03(\v2\x18.vireo.v1.DelayQuantilesR\n" +
 	"roundTrips\x12(\n" +
 	"\x10holds_moved_keys\x18< \x01(\bR\x0eholdsMovedKeys\x12*\n" +
-	"\x05nodes\x18P \x03(\v2\x14.vireo.v1.NodeStatusR\x05nodes\"6\n" +
+	"\x05nodes\x18P \x03(\v2\x14.vireo.v1.NodeStatusR\x05nodesJ\x04\b)\x10*\"6\n" +
 	"\bNodeList\x12*\n" +
 	"\x05nodes\x18\x01 \x03(\v2\x14.vireo.v1.NodeStatusR\x05nodes\"\xf9\x01\n" +
 	"\n" +

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/spf13/cobra"
+	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
 	pb "example.com/vireo/api/vireov1"
@@ -71,19 +72,32 @@ func newExplainCommand() *cobra.Command {
 func explainStream(ctx context.Context, cluster *client.Client, name string, fromSecond, toSecond int64) (*timeline.Explanation, error) {
 	ctx, cancel := context.WithTimeout(ctx, explainTimeout)
 	defer cancel()
-	chain, err := control.FetchAvailableChain(ctx, cluster.Admin(), cluster.CountCells())
+	chainContext, cancelChain := context.WithTimeout(ctx, statusTimeout)
+	defer cancelChain()
+	chain, err := control.FetchAvailableChain(chainContext, cluster.Admin(), cluster.CountCells())
 	if err != nil {
-		return nil, errors.New(status.Convert(err).Message())
+		return nil, explainUnreadableChain(ctx, cluster, err)
 	}
 	stream := slices.IndexFunc(chain.Streams, func(stream *pb.Stream) bool { return stream.Name == name })
 	if stream < 0 {
 		return nil, fmt.Errorf("stream %q does not exist; \"vireo status\" lists the streams", name)
 	}
-	intervals, err := timeline.Read(ctx, pb.NewTimelineClient(cluster.Conn()), cluster.CountCells(), fromSecond-timeline.BaselineSeconds, toSecond)
-	if err != nil && len(intervals) == 0 {
-		return nil, err
-	}
-	history := timeline.History{Chain: chain, Token: &pb.Token{Admin: true}, CellCount: cluster.CountCells(), Intervals: intervals}
+	intervals, unreadCells, err := timeline.Read(ctx, pb.NewTimelineClient(cluster.Conn()), cluster.CountCells(), fromSecond-timeline.BaselineSeconds, toSecond)
+	history := timeline.History{Chain: chain, Token: &pb.Token{Admin: true}, CellCount: cluster.CountCells(), Intervals: intervals, UnreadCells: unreadCells}
 	explanation := history.Explain(stream, fromSecond, toSecond)
 	return &explanation, err
+}
+
+// explainUnreadableChain says that the cluster is down if the gateway answers, but no leader does.
+func explainUnreadableChain(ctx context.Context, cluster *client.Client, cause error) error {
+	message := errors.New(status.Convert(cause).Message())
+	if code := status.Code(cause); code != codes.Unavailable && code != codes.DeadlineExceeded {
+		return message
+	}
+	readStates := control.ReadThroughGateway(pb.NewMembersClient(cluster.Conn()))
+	members := control.ExplainOutages(ctx, readStates, nil, cluster.CountCells())
+	if members == nil {
+		return message
+	}
+	return errors.Join(fmt.Errorf("every cell is down, so requests are refused and no record can be read: %w", message), members)
 }

@@ -98,6 +98,7 @@ func newRootCommand() *cobra.Command {
 		newCertificatesCommand(),
 		newSinkCommand(),
 		newMemberCommand(),
+		newNodeCommand(),
 		newCellCommand(),
 		newBackupCommand(),
 		newRestoreCommand(),

@@ -10,8 +10,10 @@ tests:
       - {series: 'vireo_stage_workers{job="vireo", cluster="b", stage="scan"}', values: 4+0x10}
       - {series: 'vireo_stage_shards{job="vireo", cluster="a", stage="scan"}', values: 0+0x10}
       - {series: 'vireo_stage_shards{job="vireo", cluster="b", stage="scan"}', values: 2+0x10}
-      - {series: 'vireo_dispatchers{job="vireo", cluster="a"}', values: 2 2 2 0+0x7}
-      - {series: 'vireo_dispatchers{job="vireo", cluster="b"}', values: 7+0x10}
+      # The leader changes, and one scrape has none.
+      - {series: 'vireo_node_missing{job="vireo", cluster="a", instance="1", role="dispatcher", name="d"}', values: 1+0x5 stale}
+      - {series: 'vireo_node_missing{job="vireo", cluster="a", instance="2", role="dispatcher", name="d"}', values: _x7 1+0x3}
+      - {series: 'vireo_node_missing{job="vireo", cluster="b", role="log", name="l"}', values: 1+0x10}
       - {series: 'vireo_outcomes_total{job="vireo", cluster="a", stream="s", outcome="late"}', values: 0+10x10}
       - {series: 'vireo_outcomes_total{job="vireo", cluster="b", stream="s", outcome="on_time"}', values: 0+100000x10}
       - {series: 'vireo_stage_reservation_shortfall_ratio{job="vireo", cluster="a", stage="scan"}', values: 0.5+0x10}
@@ -22,6 +24,6 @@ tests:
           - {labels: '{alertname="VireoStreamLate", cluster="a"}', value: 1}
           - {labels: '{alertname="VireoStageWithoutWorkers", cluster="a"}', value: 1}
           - {labels: '{alertname="VireoStageWithoutDispatcher", cluster="a"}', value: 1}
-          - {labels: '{alertname="VireoDispatchersMissing", cluster="a"}', value: 1}
+          - {labels: '{alertname="VireoNodeMissing", cluster="a"}', value: 1}
           - {labels: '{alertname="VireoNoGateway", cluster="a"}', value: 1}
           - {labels: '{alertname="VireoReservationsExceedCapacity", cluster="a"}', value: 1}

@@ -161,6 +161,11 @@ func (d *Dispatcher) CloseLink(now time.Duration, link LinkID) {
 // Leave makes the host pass on its workers and its items.
 func (d *Dispatcher) Leave(now time.Duration) {
 	d.leaveAt, d.receivedAt = min(d.leaveAt, now+maxLeavingTime), now
+	for _, cell := range d.cells {
+		if cell.link != 0 {
+			d.send(cell.link, &wire.DispatchMessage{Term: cell.term, IsDraining: true})
+		}
+	}
 	d.updateView(now)
 }
 

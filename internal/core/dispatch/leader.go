@@ -45,6 +45,8 @@ type LeaderOutput struct {
 	// Records are to be logged in order, and passed to CommitRecords in order.
 	Records []Record
 	Events  []Event
+	// DrainingHosts have just announced that they are stopping on purpose.
+	DrainingHosts []*wire.HostHello
 	// WakeAt is the latest time for the next call of TakeOutput.
 	WakeAt time.Duration
 }
@@ -99,8 +101,6 @@ type Leader struct {
 	admission *admission.Controller
 
 	pending, returned *LeaderOutput
-	// hostLossTimes is ordered, and has an element for each lost dedicated host that none has replaced.
-	hostLossTimes []time.Duration
 }
 
 // NewLeader returns a leader without hosts or requests.
@@ -218,6 +218,10 @@ func (l *Leader) HandleMessage(now time.Duration, link LinkID, message *wire.Dis
 			l.handleReport(now, h, report)
 		}
 		l.log(Record{Kind: RecordBarrier, link: link, sequence: transfer.Sequence, needsAcknowledgement: transfer.NeedsAcknowledgement})
+	}
+	if !h.isDraining && (message.IsDraining || message.Status.GetIsLeaving()) {
+		h.isDraining = true
+		l.pending.DrainingHosts = append(l.pending.DrainingHosts, h.HostHello)
 	}
 	if message.Status != nil {
 		l.handleStatus(now, h, message.Status)

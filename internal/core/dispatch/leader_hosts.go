@@ -48,6 +48,7 @@ type host struct {
 	reported      placement.Host
 	joinedWorkers []int
 	hasQueue      bool
+	isDraining    bool
 	minRoundTrip  time.Duration
 	roundTrips    delayRecord
 
@@ -114,7 +115,6 @@ func (l *Leader) addHost(now time.Duration, link LinkID, hello *wire.HostHello) 
 		l.ownAddress = hello.Address
 	}
 	l.hosts = append(l.hosts, added)
-	l.recordHostReplacement(added)
 	slices.SortStableFunc(l.hosts, func(a, b *host) int { return cmp.Compare(a.Name, b.Name) })
 	l.router.addLink(link, hello.Address)
 	l.probeHost(now, added, nil)
@@ -122,15 +122,23 @@ func (l *Leader) addHost(now time.Duration, link LinkID, hello *wire.HostHello) 
 
 // CloseLink reports the end of a host's link.
 func (l *Leader) CloseLink(now time.Duration, link LinkID) {
-	lost := l.findHostByLink(link)
-	if lost == nil {
+	if l.findHostByLink(link) == nil {
 		return
 	}
-	l.recordHostLoss(now, lost)
 	l.hosts = slices.DeleteFunc(l.hosts, func(h *host) bool { return h.link == link })
 	l.router.closeLink(link)
 	l.restartInventory(now)
 	l.tickAt = now
+}
+
+// ListServingHosts returns the hosts that answer and are not draining.
+func (l *Leader) ListServingHosts() (hosts []*wire.HostHello) {
+	for _, h := range l.hosts {
+		if h.isResponsive() && !h.isDraining {
+			hosts = append(hosts, h.HostHello)
+		}
+	}
+	return hosts
 }
 
 // IsCoordinator reports whether no host hears the leader of a lower cell.

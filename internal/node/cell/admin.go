@@ -54,10 +54,11 @@ func (l *leader) buildStatus() *pb.CellStatus {
 		Stages: l.core.ListStageStatus(), FeatureLevel: l.chain.FeatureLevel, HoldsMovedKeys: l.holdsMovedKeys(),
 	}
 	cellStatus.CommitDelay, cellStatus.RoundTrips = l.core.DescribeDelays()
-	cellStatus.Dispatchers, cellStatus.MissingDispatchers = l.core.CountDedicatedHosts(l.now)
+	cellStatus.Nodes = l.nodes.ListExpected()
+	cellStatus.Dispatchers = countPresentDispatchers(cellStatus.Nodes)
 	for _, stream := range l.streamStatus {
 		cellStatus.Streams = append(cellStatus.Streams, &pb.StreamStatus{
-			Name: stream.Name, Accepted: stream.Accepted, OnTime: stream.OnTime, Late: stream.Late, Failed: stream.Failed,
+			Name: stream.Name, Accepted: stream.Accepted, OnTime: stream.OnTime, Late: stream.Late, Failed: stream.Failed, Refused: stream.Refused,
 		})
 	}
 	return cellStatus

@@ -4,6 +4,7 @@ import (
 	"fmt"
 
 	"example.com/vireo/internal/core/admission"
+	"example.com/vireo/internal/core/nodelist"
 	"example.com/vireo/internal/protocol/slot"
 	"example.com/vireo/internal/protocol/transport"
 	"example.com/vireo/internal/protocol/wire"
@@ -22,6 +23,8 @@ const (
 type gatewaySession struct {
 	leader *leader
 	peer   *peer
+	// isDraining belongs to the link's reader.
+	isDraining bool
 	// replies, and an estimate of their size, belong to the event loop.
 	replies    []*wire.Reply
 	replyBytes int
@@ -77,6 +80,10 @@ func (n *Node) serveGateway(link *transport.Link) error {
 		}
 		if message.Demand != nil {
 			gateway.isDraining.Store(message.IsDraining)
+			if message.IsDraining && !session.isDraining {
+				session.isDraining = true
+				l.post(func() { l.recordDrain(nodelist.RoleGateway, gateway.name) })
+			}
 			gateway.silentAt.Store(int64(receivedAt + gatewaySilenceTimeout))
 			l.post(func() { l.grantCredit(gateway, message.Demand) })
 		}

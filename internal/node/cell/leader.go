@@ -9,6 +9,7 @@ import (
 
 	pb "example.com/vireo/api/vireov1"
 	"example.com/vireo/internal/core/dispatch"
+	"example.com/vireo/internal/core/nodelist"
 	"example.com/vireo/internal/core/route"
 	"example.com/vireo/internal/ops/timeline"
 	"example.com/vireo/internal/protocol/wire"
@@ -80,6 +81,7 @@ type leader struct {
 	disk      diskAccount
 	index     requestIndex
 	timeline  timeline.Recorder
+	nodes     *nodelist.Tracker
 	moveCount uint64
 	// timings is the buffer of recordCompletion.
 	timings [pb.MaxStageIDCount]pb.StageTiming
@@ -103,6 +105,7 @@ func newLeader(node *Node, term uint64) *leader {
 	l.lastSequence.Store(ledger.DrawFirstSequence())
 	l.minUploadIndex = node.ledger.MinUploadIndex()
 	l.movedKeys.Store(node.ledger.GetMovedKeys())
+	l.nodes = nodelist.NewTracker(node.ledger.GetNodeList())
 	l.init(l.startedAt)
 	l.setChain(node.ledger.Chain())
 	l.knownAddedCellCount = max(len(l.chain.AddedCells), node.identity.ListedAddedCellCount)
@@ -131,6 +134,7 @@ func (l *leader) start() {
 	tasks.Go(l.trackMovedKeys)
 	tasks.Go(l.watchMembers)
 	tasks.Go(l.recordTimeline)
+	tasks.Go(l.trackNodes)
 }
 
 func (l *leader) getTime() time.Duration { return l.node.getTime() }
@@ -155,6 +159,9 @@ func (l *leader) carryOut(output *dispatch.LeaderOutput) (wakeAt time.Duration) 
 	}
 	for _, record := range output.Records {
 		l.logRecord(record)
+	}
+	for _, host := range output.DrainingHosts {
+		l.recordDrain(getHostRole(host), host.Name)
 	}
 	for _, event := range output.Events {
 		if l.timeline.RecordEvent(event.Kind, event.Message); event.Kind == pb.EventKind_EVENT_KIND_MOVE {

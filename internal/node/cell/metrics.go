@@ -5,11 +5,13 @@ import (
 	"maps"
 	"slices"
 	"strconv"
+	"strings"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 
 	pb "example.com/vireo/api/vireov1"
+	"example.com/vireo/internal/core/nodelist"
 	"example.com/vireo/internal/ops/timeline"
 	"example.com/vireo/internal/protocol/wire"
 	"example.com/vireo/internal/storage/raftlog"
@@ -72,6 +74,9 @@ func (c collector) Collect(metrics chan<- prometheus.Metric) {
 		writer.writeGauge("vireo_raft_member_healthy", "1 if the member is a voter that the leader hears from.", toGaugeValue(member.Voter && member.Active))
 		writer.writeGauge("vireo_raft_member_lag_entries", "Committed entries that the member has not applied.", float64(member.LagEntries))
 	}
+	for _, node := range status.Nodes {
+		cell.withLabel("role", node.Role).withLabel("name", node.Name).writeNode(node)
+	}
 	for index, stream := range status.Streams {
 		cell.withLabel("stream", stream.Name).writeStream(stream, &sample.totals[index], sample.stages)
 	}
@@ -112,6 +117,7 @@ func (l *leader) takeSample() leaderSample {
 	}
 	if !l.core.IsCoordinator() {
 		sample.status.Stages = nil
+		sample.status.Nodes = slices.DeleteFunc(sample.status.Nodes, func(node *pb.NodeStatus) bool { return node.Role != nodelist.RoleLog })
 	}
 	return sample
 }
@@ -138,6 +144,15 @@ func (w metricWriter) writeCounter(name, help string, value float64) {
 
 func (w metricWriter) writeHistogram(name, help string, count uint64, sum float64, buckets map[float64]uint64) {
 	w.metrics <- prometheus.MustNewConstHistogram(prometheus.NewDesc(name, help, nil, w.labels), count, sum, buckets)
+}
+
+// writeNode omits the stages of a node that is present, since each move would start a new series.
+func (w metricWriter) writeNode(node *pb.NodeStatus) {
+	isMissing, stages := node.State == pb.NodeStatus_STATE_MISSING, ""
+	if isMissing {
+		stages = strings.Join(node.Stages, ",")
+	}
+	w.withLabel("stages", stages).writeGauge("vireo_node_missing", "1 if an expected node has stopped answering without a drain.", toGaugeValue(isMissing))
 }
 
 func (w metricWriter) writeStream(stream *pb.StreamStatus, totals *timeline.StreamTotals, stages []*pb.Stage) {

@@ -102,6 +102,7 @@ func (l *leader) recordCompletion(r *request, outcome *wire.Item) {
 // recordRefusals files a report that an outage delayed under its own second.
 func (l *leader) recordRefusals(reports []*wire.RefusalReport) {
 	for _, report := range reports {
+		l.countRefusals(report)
 		if age := wire.FromMicroseconds(report.AgeUs); age >= time.Second {
 			l.logInterval(&pb.Interval{UnixS: time.Now().Add(-age).Unix(), Streams: report.Streams})
 			continue
@@ -110,6 +111,17 @@ func (l *leader) recordRefusals(reports []*wire.RefusalReport) {
 			if int(refusals.Stream) < len(l.chain.Streams) {
 				l.timeline.RecordRefusals(refusals)
 			}
+		}
+	}
+}
+
+func (l *leader) countRefusals(report *wire.RefusalReport) {
+	for _, refusals := range report.Streams {
+		if int(refusals.Stream) >= len(l.streamStatus) {
+			continue
+		}
+		for _, count := range refusals.Refused {
+			l.streamStatus[refusals.Stream].Refused += count
 		}
 	}
 }

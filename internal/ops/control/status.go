@@ -17,6 +17,7 @@ import (
 	"google.golang.org/protobuf/encoding/protojson"
 
 	pb "example.com/vireo/api/vireov1"
+	"example.com/vireo/internal/core/nodelist"
 	"example.com/vireo/internal/ops/timeline"
 )
 
@@ -69,7 +70,7 @@ func ParseStatusJSON(encoded []byte) ([]*pb.CellStatus, error) {
 	return cells, nil
 }
 
-// WriteStatusText writes the members and streams of each cell, and then the stages, which all cells share.
+// WriteStatusText writes the members and streams of each cell, and then the stages and the nodes, which all cells share.
 func WriteStatusText(output io.Writer, cells []*pb.CellStatus) error {
 	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
 	for _, cell := range cells {
@@ -86,6 +87,7 @@ func WriteStatusText(output io.Writer, cells []*pb.CellStatus) error {
 	}
 	if len(cells) > 0 {
 		writeStages(table, cells)
+		writeNodes(table, timeline.ListExpectedNodes(cells))
 	}
 	return table.Flush()
 }
@@ -136,8 +138,27 @@ func writeCanaries(table io.Writer, stages []*pb.StageStatus) {
 }
 
 func writeStreams(table io.Writer, streams []*pb.StreamStatus) {
-	fmt.Fprintln(table, "\nSTREAM\tACCEPTED\tON TIME\tLATE\tFAILED")
-	for _, stream := range streams {
-		fmt.Fprintf(table, "%s\t%d\t%d\t%d\t%d\n", stream.Name, stream.Accepted, stream.OnTime, stream.Late, stream.Failed)
+	getCounts := func(stream *pb.StreamStatus) timeline.Counts {
+		return timeline.Counts{OnTime: stream.OnTime, Late: stream.Late, Failed: stream.Failed, Refused: stream.Refused}
+	}
+	compareStreams := func(a, b *pb.StreamStatus) int { return timeline.CompareWorstFirst(getCounts(a), getCounts(b)) }
+	fmt.Fprintln(table, "\nSTREAM\tACCEPTED\tON TIME\tLATE\tFAILED\tREFUSED")
+	for _, stream := range slices.SortedStableFunc(slices.Values(streams), compareStreams) {
+		fmt.Fprintf(table, "%s\t%d\t%d\t%d\t%d\t%d\n", stream.Name, stream.Accepted, stream.OnTime, stream.Late, stream.Failed, stream.Refused)
+	}
+}
+
+// writeNodes omits the log nodes that answer, which their cell's table has.
+func writeNodes(table io.Writer, nodes []*pb.NodeStatus) {
+	header := "\nNODE\tROLE\tSTATE\tSTAGES\n"
+	for _, node := range nodes {
+		state := "present"
+		if node.State == pb.NodeStatus_STATE_MISSING {
+			state = "MISSING since " + time.Unix(node.SinceUnixS, 0).Format(time.DateTime)
+		} else if node.Role == nodelist.RoleLog {
+			continue
+		}
+		fmt.Fprintf(table, "%s%s\t%s\t%s\t%s\n", header, node.Name, node.Role, state, cmp.Or(strings.Join(node.Stages, ", "), "-"))
+		header = ""
 	}
 }

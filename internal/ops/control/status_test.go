@@ -16,3 +16,13 @@ func TestStatusShowsEachStageOnceWithItsDispatcher(t *testing.T) {
 	require.Equal(t, 1, strings.Count(text.String(), "decode"))
 	require.Regexp(t, `STAGE +DISPATCHER +WORKERS.*\ndecode +log-1-2 +7 `, text.String())
 }
+
+func TestStatusListsTheWorstStreamFirstAndNamesMissingNodes(t *testing.T) {
+	var text strings.Builder
+	require.NoError(t, WriteStatusText(&text, []*pb.CellStatus{{
+		Streams: []*pb.StreamStatus{{Name: "good", OnTime: 9}, {Name: "late", OnTime: 900, Late: 100}, {Name: "refused", Refused: 4}},
+		Nodes:   []*pb.NodeStatus{{Name: "d-1", Role: "dispatcher", State: pb.NodeStatus_STATE_MISSING, Stages: []string{"decode", "ocr"}}},
+	}}))
+	require.Regexp(t, `\nrefused .* 4\nlate .*\ngood `, text.String())
+	require.Regexp(t, `\nd-1 +dispatcher +MISSING since .* decode, ocr\n`, text.String())
+}

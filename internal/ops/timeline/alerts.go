@@ -98,7 +98,8 @@ func findLostRedundancy(status *pb.CellStatus) *Alert {
 	return &Alert{"warning", title, strings.Join(states, "; ") + ". Stop no other member. If a machine is gone for good, use `vireo member replace`."}
 }
 
-// listAlerts returns the standing conditions, outages first. If isCurrent is false, some cell's recent counts are unknown.
+// listAlerts returns the missing nodes, the outages and then the other conditions.
+// If isCurrent is false, some cell's recent counts are unknown.
 func listAlerts(chain *pb.Chain, cells []CellReading, stageAlerts []Alert, toSecond int64) (alerts []Alert, isCurrent bool) {
 	alerts = []Alert{}
 	for index, cell := range cells {
@@ -113,11 +114,10 @@ func listAlerts(chain *pb.Chain, cells []CellReading, stageAlerts []Alert, toSec
 		}
 	}
 	alerts = append(alerts, stageAlerts...)
-	if status := selectCoordinator(cells); status.GetMissingDispatchers() > 0 {
-		title := fmt.Sprintf("%d of %d dispatcher processes are missing", status.MissingDispatchers, status.MissingDispatchers+status.Dispatchers)
-		alerts = append(alerts, Alert{"warning", title, "They crashed or are unreachable, and the remaining nodes carry their load. Restart them."})
-	}
 	slices.SortStableFunc(alerts, func(a, b Alert) int { return cmp.Compare(a.Severity, b.Severity) })
+	if alert := findMissingNodes(cells, toSecond); alert != nil {
+		alerts = slices.Insert(alerts, 0, *alert)
+	}
 	return alerts, isCurrent
 }
 

@@ -82,6 +82,8 @@ type diagnosis struct {
 	window, baseline             total
 	windowStages, baselineStages []StageSummary
 	stalls                       []stall
+	cellOutages                  []cellOutage
+	windowIntervals              []*pb.Interval
 }
 
 func (h History) newDiagnosis(fromSecond, toSecond int64) diagnosis {
@@ -91,6 +93,7 @@ func (h History) newDiagnosis(fromSecond, toSecond int64) diagnosis {
 	}
 	d.windowStages, d.baselineStages = d.window.summarizeStages(h.Chain), d.baseline.summarizeStages(h.Chain)
 	d.stalls = d.findStalls(selectRange(h.Intervals, fromSecond-BaselineSeconds, toSecond), fromSecond)
+	d.cellOutages, d.windowIntervals = h.findCellOutages(fromSecond, toSecond), selectRange(h.Intervals, fromSecond, toSecond)
 	return d
 }
 
@@ -135,6 +138,9 @@ func (d diagnosis) findLatenessCause(stream int) Cause {
 	if onTime.GetCount() > 0 {
 		cause.Reason += fmt.Sprintf(", against %.1f ms when on time", largest.Normal)
 	}
+	if cause.Stage == "" && len(d.cellOutages) > 0 {
+		cause.Reason += "; cell " + d.findLongestOutage().describe()
+	}
 	return cause
 }
 
@@ -176,6 +182,13 @@ func (d diagnosis) listRouteUnits(stream int) (units []int) {
 // findRefusalCause infers the stage from the stages' records, since a gateway refuses from a
 // credit that names none.
 func (d diagnosis) findRefusalCause(stream int, code string) (stage, reason string) {
+	// A restarted cell's first record can lack workers, which does not explain the refusals before it.
+	if code == pb.CodeUnavailable && 2*countUnrecordedRefusals(d.windowIntervals, stream) > d.window.streams[stream].Refused[code] {
+		if len(d.cellOutages) == 0 {
+			return "", "a cell was down or had no leader"
+		}
+		return "", "cell " + d.findLongestOutage().describe()
+	}
 	dependsOnStages := code == pb.CodeOverloaded || code == pb.CodeUnavailable || code == pb.CodeDeadlineInfeasible
 	for _, index := range d.listRouteUnits(stream) {
 		if name, seconds := d.windowStages[index].Name, d.stalls[index].longestSeconds; dependsOnStages && seconds > 0 {

@@ -27,7 +27,9 @@ type Explanation struct {
 	FromUnixSecond int64         `json:"from_unix_s"`
 	ToUnixSecond   int64         `json:"to_unix_s"`
 	// RecordedSeconds is less than the window if some cell was down or had no leader.
-	RecordedSeconds int               `json:"recorded_s"`
+	RecordedSeconds int `json:"recorded_s"`
+	// Outages has a sentence for each. The requests that they held may be missing from Stream.
+	Outages         []string          `json:"outages"`
 	AffectedSeconds []int64           `json:"affected_unix_s"`
 	Causes          []Cause           `json:"causes"`
 	Findings        []string          `json:"findings"`
@@ -82,6 +84,7 @@ func (h History) Explain(stream int, fromSecond, toSecond int64) Explanation {
 			e.RecordedSeconds++
 		}
 	}
+	e.Outages = h.listOutages(d, stream, e.Stream.countMisses() > 0)
 	if e.Stream.countMisses() == 0 {
 		return e
 	}

@@ -18,11 +18,18 @@ func (e *Explanation) WriteText(output io.Writer, location *time.Location) error
 	stream := e.Stream
 	fmt.Fprintf(table, "Stream %s (deadline %g ms), %s to %s\n", stream.Name, stream.DeadlineMs,
 		formatTime(e.FromUnixSecond, time.DateTime), formatTime(e.ToUnixSecond, time.TimeOnly+" MST"))
+	for _, outage := range e.Outages {
+		fmt.Fprintln(table, outage)
+	}
 	fmt.Fprintf(table, "%d on time, %d late, %d failed, %d refused\n", stream.OnTime, stream.Late, stream.Failed, stream.Refused)
-	if windowSeconds := e.ToUnixSecond - e.FromUnixSecond; int64(e.RecordedSeconds) < windowSeconds {
-		fmt.Fprintf(table, "%d of these %d seconds have no record from some cell, so the counts are incomplete: "+
-			"it was down or had no leader, or they are in the future or older than 7 days.\n",
-			windowSeconds-int64(e.RecordedSeconds), windowSeconds)
+	windowSeconds := int(e.ToUnixSecond - e.FromUnixSecond)
+	if e.RecordedSeconds < windowSeconds {
+		reason := ": it was down, had no leader or did not exist yet, or they are older than 7 days"
+		if len(e.Outages) > 0 {
+			reason = ""
+		}
+		fmt.Fprintf(table, "%d of these %d seconds have no record from some cell, so the counts are incomplete%s.\n",
+			windowSeconds-e.RecordedSeconds, windowSeconds, reason)
 	}
 	if count := len(e.AffectedSeconds); count > 0 {
 		fmt.Fprintf(table, "The misses are concentrated in %d s, from %s to %s.\n\n", count,
@@ -32,8 +39,10 @@ func (e *Explanation) WriteText(output io.Writer, location *time.Location) error
 		}
 		e.writeStages(table)
 	} else if stream.OnTime > 0 {
-		fmt.Fprintf(table, "The recorded seconds have no miss: 99%% of the requests used at most %.0f%% of their deadline.\n"+
-			"If a client saw late results, the time was lost between the cluster and that client.\n", 100*stream.DeadlineUseP99)
+		fmt.Fprintf(table, "The recorded answers have no miss: 99%% of them used at most %.0f%% of their deadline.\n", 100*stream.DeadlineUseP99)
+		if e.RecordedSeconds == windowSeconds && len(e.Outages) == 0 {
+			fmt.Fprintln(table, "If a client saw late results, the time was lost between the cell's leader and that client.")
+		}
 	}
 	if len(e.Events) > 0 {
 		fmt.Fprintf(table, "\nEvents since %s:\n", formatTime(e.FromUnixSecond-BaselineSeconds, time.TimeOnly))

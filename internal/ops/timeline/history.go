@@ -18,6 +18,8 @@ type History struct {
 	CellCount int
 	// Intervals is in order of time.
 	Intervals []*pb.Interval
+	// UnreadCells says in a sentence why a cell's records are absent or out of date.
+	UnreadCells map[int]string
 }
 
 func (h History) isEveryStreamVisible() bool {

@@ -8,27 +8,35 @@ import (
 	"slices"
 	"sync"
 
+	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 
 	pb "example.com/vireo/api/vireov1"
 )
 
-// Read returns every cell's intervals in [fromSecond, toSecond), in order of
-// time. If some cells fail, it returns the others' intervals with the error.
-func Read(ctx context.Context, service pb.TimelineClient, cellCount int, fromSecond, toSecond int64) ([]*pb.Interval, error) {
+// Read returns every cell's intervals in [fromSecond, toSecond), in order of time.
+// If some cells fail, it returns the others' intervals, History.UnreadCells and the error.
+func Read(ctx context.Context, service pb.TimelineClient, cellCount int, fromSecond, toSecond int64) ([]*pb.Interval, map[int]string, error) {
 	cells, failures := make([][]*pb.Interval, cellCount), make([]error, cellCount)
 	var reads sync.WaitGroup
 	for cell := range cellCount {
-		reads.Go(func() {
-			var err error
-			if cells[cell], err = ReadCell(ctx, service, cell, fromSecond, toSecond); err != nil {
-				failures[cell] = fmt.Errorf("cell %d: %s", cell, status.Convert(err).Message())
-			}
-		})
+		reads.Go(func() { cells[cell], failures[cell] = ReadCell(ctx, service, cell, fromSecond, toSecond) })
 	}
 	reads.Wait()
-	return mergeCells(cells), errors.Join(failures...)
+	unreadCells := map[int]string{}
+	for cell, err := range failures {
+		switch status.Code(err) {
+		case codes.OK:
+			continue
+		case codes.Unavailable:
+			unreadCells[cell] = DescribeDownCell(cell)
+		default:
+			unreadCells[cell] = fmt.Sprintf("Cell %d did not send its records.", cell)
+		}
+		failures[cell] = fmt.Errorf("cell %d: %s", cell, status.Convert(err).Message())
+	}
+	return mergeCells(cells), unreadCells, errors.Join(failures...)
 }
 
 func mergeCells(cells [][]*pb.Interval) []*pb.Interval {

@@ -1,7 +1,6 @@
 package timeline
 
 import (
-	"cmp"
 	"fmt"
 	"slices"
 
@@ -32,7 +31,7 @@ type View struct {
 	Series         []ViewSecond `json:"series"`
 	SummarySeconds int          `json:"summary_s"`
 	Alerts         []Alert      `json:"alerts"`
-	// Streams has those below their target first, from the worst.
+	// Streams is ordered by CompareWorstFirst, and then as in the chain.
 	Streams []StreamView `json:"streams"`
 	// Overruns is empty unless a stream is below its target.
 	Overruns []Overrun   `json:"overruns"`
@@ -112,10 +111,16 @@ type StageState struct {
 // NewHistory merges the readings of all cells.
 func NewHistory(chain *pb.Chain, token *pb.Token, cells []CellReading) History {
 	intervals := make([][]*pb.Interval, len(cells))
+	unreadCells := map[int]string{}
 	for index, cell := range cells {
 		intervals[index] = cell.Intervals
+		if cell.Status == nil && cell.IsServing {
+			unreadCells[index] = fmt.Sprintf("Cell %d admits requests, but did not send its records in time.", index)
+		} else if cell.Status == nil {
+			unreadCells[index] = DescribeDownCell(index)
+		}
 	}
-	return History{Chain: chain, Token: token, CellCount: len(cells), Intervals: mergeCells(intervals)}
+	return History{Chain: chain, Token: token, CellCount: len(cells), Intervals: mergeCells(intervals), UnreadCells: unreadCells}
 }
 
 // NewView summarizes the ViewSeconds before toSecond for the holder of token.
@@ -237,14 +242,9 @@ func (h History) listStreams(d diagnosis, isKnown bool) []StreamView {
 		}
 		streams = append(streams, stream)
 	}
-	// The streams that meet their target keep the order of the chain.
-	getRank := func(stream StreamView) float64 {
-		if !stream.IsBelowTarget {
-			return 0
-		}
-		return stream.Recent.getMissShare()
+	if isKnown {
+		slices.SortStableFunc(streams, func(a, b StreamView) int { return CompareWorstFirst(a.Recent.Counts, b.Recent.Counts) })
 	}
-	slices.SortStableFunc(streams, func(a, b StreamView) int { return cmp.Compare(getRank(b), getRank(a)) })
 	return streams
 }
 

@@ -158,11 +158,13 @@ type DispatchMessage struct {
 	// From a leader: the records of the host's transfers up to this one have committed.
 	CommittedSequence uint64 `protobuf:"varint,10,opt,name=committed_sequence,json=committedSequence,proto3" json:"committed_sequence,omitempty"`
 	// A host answers a ping at once. The answer acknowledges the transfers that preceded the ping on its link.
-	Ping          *HostLoad        `protobuf:"bytes,11,opt,name=ping,proto3" json:"ping,omitempty"`
-	Answer        *HostLoad        `protobuf:"bytes,12,opt,name=answer,proto3" json:"answer,omitempty"`
-	Probe         *Probe           `protobuf:"bytes,7,opt,name=probe,proto3" json:"probe,omitempty"`
-	Status        *HostStatus      `protobuf:"bytes,8,opt,name=status,proto3" json:"status,omitempty"`
-	Verdicts      []*IntentVerdict `protobuf:"bytes,9,rep,name=verdicts,proto3" json:"verdicts,omitempty"`
+	Ping     *HostLoad        `protobuf:"bytes,11,opt,name=ping,proto3" json:"ping,omitempty"`
+	Answer   *HostLoad        `protobuf:"bytes,12,opt,name=answer,proto3" json:"answer,omitempty"`
+	Probe    *Probe           `protobuf:"bytes,7,opt,name=probe,proto3" json:"probe,omitempty"`
+	Status   *HostStatus      `protobuf:"bytes,8,opt,name=status,proto3" json:"status,omitempty"`
+	Verdicts []*IntentVerdict `protobuf:"bytes,9,rep,name=verdicts,proto3" json:"verdicts,omitempty"`
+	// From a host that has begun to drain, to each leader. An idle one can exit before the next probe.
+	IsDraining    bool `protobuf:"varint,30,opt,name=is_draining,json=isDraining,proto3" json:"is_draining,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -265,6 +267,13 @@ func (x *DispatchMessage) GetVerdicts() []*IntentVerdict {
 		return x.Verdicts
 	}
 	return nil
+}
+
+func (x *DispatchMessage) GetIsDraining() bool {
+	if x != nil {
+		return x.IsDraining
+	}
+	return false
 }
 
 type HostHello struct {
@@ -1651,7 +1660,7 @@ var File_internal_protocol_wire_dispatch_proto protoreflect.FileDescriptor
 const file_internal_protocol_wire_dispatch_proto_rawDesc = "" +
 	"\n" +
 	"%internal/protocol/wire/dispatch.proto\x12\n" +
-	"vireo.wire\x1a\x17api/vireov1/admin.proto\x1a\x1aapi/vireov1/requests.proto\x1a'internal/protocol/wire/leadership.proto\x1a#internal/protocol/wire/ledger.proto\"\xd3\x03\n" +
+	"vireo.wire\x1a\x17api/vireov1/admin.proto\x1a\x1aapi/vireov1/requests.proto\x1a'internal/protocol/wire/leadership.proto\x1a#internal/protocol/wire/ledger.proto\"\xf4\x03\n" +
 	"\x0fDispatchMessage\x126\n" +
 	"\n" +
 	"leadership\x18\x01 \x01(\v2\x16.vireo.wire.LeadershipR\n" +
@@ -1665,7 +1674,9 @@ const file_internal_protocol_wire_dispatch_proto_rawDesc = "" +
 	"\x06answer\x18\f \x01(\v2\x14.vireo.wire.HostLoadR\x06answer\x12'\n" +
 	"\x05probe\x18\a \x01(\v2\x11.vireo.wire.ProbeR\x05probe\x12.\n" +
 	"\x06status\x18\b \x01(\v2\x16.vireo.wire.HostStatusR\x06status\x125\n" +
-	"\bverdicts\x18\t \x03(\v2\x19.vireo.wire.IntentVerdictR\bverdicts\"\\\n" +
+	"\bverdicts\x18\t \x03(\v2\x19.vireo.wire.IntentVerdictR\bverdicts\x12\x1f\n" +
+	"\vis_draining\x18\x1e \x01(\bR\n" +
+	"isDraining\"\\\n" +
 	"\tHostHello\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12!\n" +

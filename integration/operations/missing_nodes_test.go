@@ -1,0 +1,109 @@
+package operations
+
+import (
+	"encoding/json"
+	"net/http"
+	"regexp"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	pb "example.com/vireo/api/vireov1"
+	"example.com/vireo/internal/bench/clustertest"
+	"example.com/vireo/internal/ops/localcluster"
+	"example.com/vireo/internal/ops/timeline"
+	"example.com/vireo/internal/sys/testwait"
+)
+
+// waitForNodes returns the leader's list once isExpected holds for it.
+func (o *operator) waitForNodes(description string, isExpected func([]*pb.NodeStatus) bool) (nodes []*pb.NodeStatus) {
+	o.t.Helper()
+	testwait.Until(o.t, description, func() bool {
+		status, err := o.Admin.GetStatus(o.t.Context(), &pb.GetStatusRequest{})
+		nodes = status.GetNodes()
+		return err == nil && isExpected(nodes)
+	})
+	return nodes
+}
+
+func (o *operator) waitForMissingNodes(expected ...string) {
+	o.t.Helper()
+	o.waitForNodes("the missing nodes are "+strings.Join(expected, ", "), func(nodes []*pb.NodeStatus) bool {
+		var names []string
+		for _, node := range nodes {
+			if node.State == pb.NodeStatus_STATE_MISSING {
+				names = append(names, node.Name)
+			}
+		}
+		return slices.Equal(names, expected)
+	})
+}
+
+// requireReportedAsMissing checks the command line, the dashboard's data and the metrics.
+func (o *operator) requireReportedAsMissing(name, stage string) {
+	o.t.Helper()
+	o.waitForMissingNodes(name)
+	statusLine := regexp.MustCompile(`\n` + name + ` +dispatcher +MISSING since .* ` + stage)
+	testwait.Until(o.t, "vireo status names "+name, func() bool {
+		output, _ := o.buildCommand("status").CombinedOutput()
+		return statusLine.Match(output)
+	})
+	testwait.Until(o.t, "the dashboard names "+name, func() bool {
+		var view timeline.View
+		require.NoError(o.t, json.Unmarshal([]byte(sendRequest(o.t, http.DefaultClient, http.MethodGet, o.URL+"/v1/overview", o.AdminToken, "", "").body), &view))
+		return len(view.Alerts) > 0 && view.Alerts[0].Title == "Missing: "+name && strings.Contains(view.Alerts[0].Detail, stage)
+	})
+	testwait.Until(o.t, "the metrics name "+name, func() bool {
+		leader, _ := o.findLogNodes()
+		metrics := sendRequest(o.t, http.DefaultClient, http.MethodGet, "http://"+leader.MetricsAddress+"/metrics", string(o.ServiceToken), "", "")
+		return strings.Contains(metrics.body, `vireo_node_missing{cell="0",name="`+name+`",role="dispatcher",stages="`+stage)
+	})
+}
+
+func TestDeadDispatcherStaysMissingAcrossLeaderChangesAndRestarts(t *testing.T) {
+	t.Parallel()
+	options := clustertest.NewSimulationOptions(t, []byte(testWorkload), 1)
+	options.DispatcherCount, options.NoRestart = 3, true
+	o := &operator{Cluster: clustertest.Start(t, options), t: t}
+	isActiveDispatcher := func(node *pb.NodeStatus) bool { return node.Role == "dispatcher" && len(node.Stages) > 0 }
+	nodes := o.waitForNodes("a dispatcher has a stage", func(nodes []*pb.NodeStatus) bool {
+		return len(nodes) == len(o.ListNodes(localcluster.RoleLog, localcluster.RoleDispatcher, localcluster.RoleGateway)) && slices.ContainsFunc(nodes, isActiveDispatcher)
+	})
+	active, dispatchers := nodes[slices.IndexFunc(nodes, isActiveDispatcher)], o.ListNodes(localcluster.RoleDispatcher)
+	index := slices.IndexFunc(dispatchers, func(node *localcluster.Node) bool { return node.Name == active.Name })
+	dead, drained, running := dispatchers[index], dispatchers[(index+1)%3], dispatchers[(index+2)%3]
+	require.NoError(t, dead.Kill())
+	o.requireReportedAsMissing(dead.Name, active.Stages[0])
+
+	require.NoError(t, drained.Terminate(t.Context()))
+	require.NoError(t, o.ListNodes(localcluster.RoleGateway)[1].Terminate(t.Context()))
+	leader, _ := o.findLogNodes()
+	require.NoError(t, leader.Kill())
+	// A drained node that was taken for lost would be missing no later than the old leader.
+	o.waitForMissingNodes(dead.Name, leader.Name)
+	require.NoError(t, leader.Start())
+	o.requireReportedAsMissing(dead.Name, active.Stages[0])
+
+	for _, node := range o.ListNodes(localcluster.RoleLog) {
+		require.NoError(t, node.Kill())
+	}
+	o.expectOutput(1, "every cell is down", "explain", "--stream", "team")
+	for _, node := range o.ListNodes(localcluster.RoleLog) {
+		require.NoError(t, node.Start())
+	}
+	o.requireReportedAsMissing(dead.Name, active.Stages[0])
+	testwait.Until(t, "the explanation names the outage", func() bool {
+		output, _ := o.buildCommand("explain", "--stream", "team").CombinedOutput()
+		return strings.Contains(string(output), "Cell 0 was down or had no leader for")
+	})
+
+	o.expectOutput(1, "still answers", "node", "forget", running.Name)
+	o.expectOutput(1, "vireo member replace", "node", "forget", leader.Name)
+	o.expectOutput(1, `expects no node "absent"`, "node", "forget", "absent")
+	o.expectOutput(0, "no longer expects", "node", "forget", dead.Name)
+	leader, _ = o.findLogNodes()
+	require.NoError(t, leader.Kill())
+	o.waitForMissingNodes(leader.Name)
+}

@@ -1,0 +1,104 @@
+package cell
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	pb "example.com/vireo/api/vireov1"
+	"example.com/vireo/internal/core/nodelist"
+	"example.com/vireo/internal/protocol/wire"
+	"example.com/vireo/internal/storage/raftlog"
+)
+
+// nodeUpdateInterval makes a node missing after 3 s without an answer.
+const nodeUpdateInterval = 500 * time.Millisecond
+
+// trackNodes keeps the logged pb.NodeList current until the term ends.
+func (l *leader) trackNodes() {
+	for l.sleep(nodeUpdateInterval) == nil {
+		members := l.node.log.Status().Members
+		// Waiting keeps a stalled loop from running several updates at once.
+		_, _ = call(l.ctx, l, func(finish func(struct{}, error)) { // it fails only when the term ends
+			l.updateNodes(members)
+			finish(struct{}{}, nil)
+		})
+	}
+}
+
+func (l *leader) updateNodes(members []raftlog.MemberStatus) {
+	var memberNames []string
+	for _, member := range members {
+		memberNames = append(memberNames, member.Name)
+	}
+	var observations []nodelist.Observation
+	stages := l.core.ListStageStatus()
+	for _, host := range l.core.ListServingHosts() {
+		observations = append(observations, nodelist.Observation{Role: getHostRole(host), Name: host.Name, Stages: listHostedStages(stages, host.Name)})
+	}
+	isServing := func(p *peer) bool { return p.isGateway && !p.isDraining.Load() && int64(l.now) < p.silentAt.Load() }
+	for _, name := range l.node.peers.listNames(isServing) {
+		observations = append(observations, nodelist.Observation{Role: nodelist.RoleGateway, Name: name})
+	}
+	l.nodes.Update(time.Now().Unix(), memberNames, observations)
+	l.logNodes()
+}
+
+func getHostRole(host *wire.HostHello) string {
+	if host.IsDedicated {
+		return nodelist.RoleDispatcher
+	}
+	return nodelist.RoleLog
+}
+
+// listHostedStages omits the stages of which the host is only an idle standby.
+func listHostedStages(stages []*pb.StageStatus, hostName string) (names []string) {
+	isServing := func(shard *pb.ShardStatus) bool {
+		return shard.Name == hostName && (shard.IsActive || shard.Workers > 0)
+	}
+	for _, stage := range stages {
+		if !stage.IsUnused() && slices.ContainsFunc(stage.Shards, isServing) {
+			names = append(names, stage.Name)
+		}
+	}
+	return names
+}
+
+func countPresentDispatchers(nodes []*pb.NodeStatus) (count uint32) {
+	for _, node := range nodes {
+		if node.Role == nodelist.RoleDispatcher && node.State == pb.NodeStatus_STATE_PRESENT {
+			count++
+		}
+	}
+	return count
+}
+
+func (l *leader) recordDrain(role, name string) {
+	l.nodes.RecordDrain(time.Now().Unix(), role, name)
+	l.logNodes()
+}
+
+func (l *leader) logNodes() {
+	if encoded := l.nodes.TakeChange(); encoded != nil {
+		l.proposals.open(l.now, len(encoded)).entry.NodeList = encoded
+	}
+}
+
+// ForgetNode returns once the change has committed.
+func (s *adminService) ForgetNode(ctx context.Context, request *pb.ForgetNodeRequest) (*pb.ForgetNodeResponse, error) {
+	return callLeader(ctx, s.node, func(l *leader, finish func(*pb.ForgetNodeResponse, error)) {
+		switch err := l.nodes.Forget(request.Name); {
+		case errors.Is(err, nodelist.ErrUnknownNode):
+			finish(nil, status.Errorf(codes.NotFound, "the cell expects no node %q", request.Name))
+		case err != nil:
+			finish(nil, status.Error(codes.FailedPrecondition, err.Error()))
+		default:
+			l.logNodes()
+			l.awaitCommit(func() { finish(&pb.ForgetNodeResponse{}, nil) })
+		}
+	})
+}
