@@ -8,6 +8,7 @@ from vireo._answer import Answer, Error, RequestError, StageTiming, Status
 from vireo._async_client import AsyncClient
 from vireo._client import Client
 from vireo._config import Config
+from vireo._outcomes import FeedError, Outcome
 
 __all__ = [
     "Answer",
@@ -15,6 +16,8 @@ __all__ = [
     "Client",
     "Config",
     "Error",
+    "FeedError",
+    "Outcome",
     "RequestError",
     "StageTiming",
     "Status",

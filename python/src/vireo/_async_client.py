@@ -11,9 +11,19 @@ import aiohttp
 from yarl import URL
 
 from vireo._answer import Answer, RequestError
-from vireo._call import Call, Gateways, GetOptions, SubmitOptions, add_connect_time, add_key
+from vireo._call import (
+    Call,
+    Gateways,
+    GetOptions,
+    Operation,
+    SubmitOptions,
+    Value_co,
+    add_connect_time,
+    add_key,
+)
 from vireo._config import Config
 from vireo._handshake import create_handshake_headers, measure_connect_time
+from vireo._outcomes import FeedOptions, FeedReader, Outcome
 from vireo._payload import LargePayload, Payload
 
 
@@ -53,6 +63,18 @@ class AsyncClient:
         call = Call(self._gateways, stream, None, {"key": key}, is_cancel=True)
         return await self._run_call(call)
 
+    async def outcomes(self, stream: str, **options: Unpack[FeedOptions]) -> AsyncIterator[Outcome]:
+        """Yield each outcome of a stream that has outcome_feed, or raise FeedError."""
+        reader = FeedReader(self._gateways, stream, options)
+        while not reader.has_ended:
+            page_read = reader.create_page_read()
+            records, cursor = await self._run_call(page_read)
+            for record in records:
+                result_read = reader.create_result_read(record)
+                result = await self._run_call(result_read) if result_read else None
+                yield reader.take_record(record, page_read, result)
+            reader.finish_page(records, cursor)
+
     async def close(self) -> None:
         """Close the connections."""
         self._check_process()
@@ -69,14 +91,14 @@ class AsyncClient:
         if os.getpid() != self._process_id:
             raise RuntimeError("this AsyncClient was created before a fork; create a new one")
 
-    async def _run_call(self, call: Call) -> Answer:
+    async def _run_call(self, call: Operation[Value_co]) -> Value_co:
         with closing(call):
             self._check_process()
-            while not isinstance(step := await self._send_attempt(call), Answer):  # noqa: ASYNC110
+            while isinstance(step := await self._send_attempt(call), float | int):  # noqa: ASYNC110
                 await asyncio.sleep(step)
         return step
 
-    async def _send_attempt(self, call: Call) -> Answer | float:
+    async def _send_attempt(self, call: Operation[Value_co]) -> Value_co | float:
         attempt = call.create_attempt()
         transfer, payload = _Transfer(attempt.timeout_s), attempt.body
         data = transfer.read_parts(payload) if isinstance(payload, LargePayload) else payload

@@ -7,7 +7,7 @@ import secrets
 import time
 from dataclasses import dataclass
 from http import HTTPStatus
-from typing import Literal, TypedDict, cast
+from typing import Literal, Protocol, TypedDict, TypeVar, cast
 from urllib.parse import quote, urlencode
 
 import msgspec
@@ -90,6 +90,18 @@ class Attempt:
     timeout_s: float
 
 
+Value_co = TypeVar("Value_co", covariant=True)
+
+
+class Operation(Protocol[Value_co]):
+    """What a client repeats until a handle method returns a value, and not a delay in seconds."""
+
+    def create_attempt(self) -> Attempt: ...
+    def handle_transport_error(self, error: Exception, *, was_sent: bool) -> Value_co | float: ...
+    def handle_response(self, status_code: int, body: bytes) -> Value_co | float: ...
+    def close(self) -> None: ...
+
+
 def add_connect_time(method: str, target: str, connect_s: float) -> str:
     """Return target, with connect_s added to elapsed_ms if it is a resend.
 
@@ -143,7 +155,7 @@ class Call:
         now = time.monotonic()
         self._gateways = gateways
         self._stream = stream
-        self._path = f"/v1/streams/{_quote_segment(stream)}/requests"
+        self._path = f"/v1/streams/{quote_segment(stream)}/requests"
         self._is_cancel = is_cancel
         self._options = options
         self._key = options["key"] if "key" in options else secrets.token_hex(16)
@@ -185,7 +197,7 @@ class Call:
             query["elapsed_ms"] = MAX_ELAPSED_MS if self._is_start_unknown else elapsed_ms
         written_key = _escape_key(self._key)
         if self._is_read():
-            method, path, body = "GET", f"{self._path}/{_quote_segment(written_key)}", None
+            method, path, body = "GET", f"{self._path}/{quote_segment(written_key)}", None
             if self._is_cancel and self._request_id:
                 method, query = "DELETE", {}
                 headers["Vireo-Request-Id"] = self._request_id
@@ -280,8 +292,7 @@ class Call:
         if not self._is_in_doubt:
             has_untried_gateway = self._failure_count < gateway_count
             return 0.0 if has_untried_gateway else self._create_answer("refused", error)
-        backoff_s = min(MIN_BACKOFF_S * (1 << min(self._failure_count - 1, 10)), MAX_BACKOFF_S)
-        backoff_s *= random.uniform(0.5, 1)
+        backoff_s = compute_backoff_s(self._failure_count)
         if time.monotonic() + backoff_s >= self._ends_at:
             return self._create_answer("accepted" if self._request_id else "unknown", error)
         return backoff_s
@@ -316,7 +327,14 @@ def _escape_key(key: str) -> str:
     return '"' + key.replace("\\", "\\\\").replace('"', '\\"') + '"'
 
 
-def _quote_segment(text: str) -> str:
+def compute_backoff_s(failure_count: int) -> float:
+    """Return the delay after failure_count consecutive failures."""
+    backoff_s = min(MIN_BACKOFF_S * (1 << min(failure_count - 1, 10)), MAX_BACKOFF_S)
+    return backoff_s * random.uniform(0.5, 1)
+
+
+def quote_segment(text: str) -> str:
+    """Return text as one segment of a path."""
     # An unescaped "." or ".." would be resolved as a relative path.
     return quote(text, safe="").replace(".", "%2E")
 

@@ -3,6 +3,7 @@
 import os
 import ssl
 import time
+from collections.abc import Iterator
 from contextlib import closing
 from typing import Self, Unpack
 
@@ -10,9 +11,10 @@ import urllib3
 from urllib3.exceptions import ClosedPoolError, ConnectTimeoutError, HTTPError
 
 from vireo._answer import Answer
-from vireo._call import Call, Gateways, GetOptions, SubmitOptions, add_key
+from vireo._call import Call, Gateways, GetOptions, Operation, SubmitOptions, Value_co, add_key
 from vireo._config import Config
 from vireo._connection import TimedConnection, TimedTLSConnection
+from vireo._outcomes import FeedOptions, FeedReader, Outcome
 from vireo._payload import LargePayload, Payload
 from vireo._upload import send_upload
 
@@ -45,6 +47,18 @@ class Client:
         call = Call(self._gateways, stream, None, {"key": key}, is_cancel=True)
         return self._run_call(call)
 
+    def outcomes(self, stream: str, **options: Unpack[FeedOptions]) -> Iterator[Outcome]:
+        """Yield each outcome of a stream that has outcome_feed, or raise FeedError."""
+        reader = FeedReader(self._gateways, stream, options)
+        while not reader.has_ended:
+            page_read = reader.create_page_read()
+            records, cursor = self._run_call(page_read)
+            for record in records:
+                result_read = reader.create_result_read(record)
+                result = self._run_call(result_read) if result_read else None
+                yield reader.take_record(record, page_read, result)
+            reader.finish_page(records, cursor)
+
     def close(self) -> None:
         """Close the connections."""
         self._is_closed = True
@@ -73,13 +87,13 @@ class Client:
         # An ancestor's pools stay referenced, since closing one takes a lock that it may have held.
         return self._pools_by_process_id.setdefault(os.getpid(), pools)
 
-    def _run_call(self, call: Call) -> Answer:
+    def _run_call(self, call: Operation[Value_co]) -> Value_co:
         with closing(call):
-            while not isinstance(step := self._send_attempt(call), Answer):
+            while isinstance(step := self._send_attempt(call), float | int):
                 time.sleep(step)
         return step
 
-    def _send_attempt(self, call: Call) -> Answer | float:
+    def _send_attempt(self, call: Operation[Value_co]) -> Value_co | float:
         attempt, pools = call.create_attempt(), self._get_pools()
         if isinstance(attempt.body, LargePayload):
             url = self._gateways.config.urls[attempt.gateway_index]

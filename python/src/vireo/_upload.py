@@ -9,15 +9,18 @@ import time
 from collections.abc import Iterable
 from urllib.parse import urlsplit
 
-from vireo._answer import Answer
-from vireo._call import Attempt, Call, add_connect_time
+from vireo._call import Attempt, Operation, Value_co, add_connect_time
 from vireo._handshake import create_handshake_headers, measure_connect_time
 from vireo._payload import LargePayload
 
 
 def send_upload(
-    call: Call, attempt: Attempt, payload: LargePayload, url: str, ssl_context: ssl.SSLContext
-) -> Answer | float:
+    call: Operation[Value_co],
+    attempt: Attempt,
+    payload: LargePayload,
+    url: str,
+    ssl_context: ssl.SSLContext,
+) -> Value_co | float:
     """Make attempt on a connection of its own, which an incomplete body leaves unusable."""
     parts = urlsplit(url)
     connection = (
