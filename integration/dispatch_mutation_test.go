@@ -60,6 +60,10 @@ var dispatchMutants = map[string]struct {
 	"progress keeps the effects of an earlier copy": {
 		edit{"dispatch/leader_postponed.go", "\tl.setProgress(r, &", "if r.getProgressStep() == item.Step {\nitem.Effects = r.progress.item.Effects\n}\nl.setProgress(r, &"},
 		"mixed_executions"},
+	"an expiry is on the clock of the shard": {
+		edit{"dispatch/dispatcher_batches.go", "b.session.worker.clock.convertTime(lateAt)", "lateAt"}, "late_start"},
+	"the clock bound allows 50 ms of delay": {
+		edit{"dispatch/dispatcher_clocks.go", "return b.sample + elapsed", "return b.sample + 50*time.Millisecond + elapsed"}, "late_start"},
 }
 
 // directedTests names the test for each mutant that random faults rarely reach.

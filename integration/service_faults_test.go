@@ -29,6 +29,11 @@ func startDocumentStage(t *testing.T, settings string, serve http.HandlerFunc) *
 
 // startDocumentStream is startDocumentStage with the settings of the stream.
 func startDocumentStream(t *testing.T, streamSettings, settings string, serve http.HandlerFunc) *letterChain {
+	cluster := clustertest.Start(t, newDocumentOptions(t, streamSettings, settings, serve))
+	return &letterChain{Cluster: cluster, sdk: dialCluster(t, cluster)}
+}
+
+func newDocumentOptions(t *testing.T, streamSettings, settings string, serve http.HandlerFunc) localcluster.Options {
 	routes := http.NewServeMux()
 	routes.Handle("POST /", serve)
 	server := httptest.NewServer(routes)
@@ -38,8 +43,7 @@ func startDocumentStream(t *testing.T, streamSettings, settings string, serve ht
 	require.NoError(t, err)
 	options, err := localcluster.NewFileOptions(file, 1)
 	require.NoError(t, err)
-	cluster := clustertest.Start(t, options)
-	return &letterChain{Cluster: cluster, sdk: dialCluster(t, cluster)}
+	return options
 }
 
 func TestDocumentsBehindASlowOneAreSentExactlyOnce(t *testing.T) {
@@ -144,6 +148,28 @@ func TestRequestThatExpiresDuringAPauseOfItsWorkerIsNotStarted(t *testing.T) {
 	require.NoError(t, paused.Resume())
 	answer, _ := c.sdk.Get(t.Context(), client.Request{Stream: "team", Key: "late"})
 	require.Contains(t, []client.Status{client.StatusFailed, client.StatusSucceeded}, answer.Status)
+	require.Equal(t, expectedCallCount, callCount.Load(), "the handler was called after the deadline")
+}
+
+func TestRequestThatExpiresWhileTheNetworkHoldsItsBatchIsNotStarted(t *testing.T) {
+	t.Parallel()
+	var callCount atomic.Int32
+	options := newDocumentOptions(t, "deadline: 1s, fail_late: true, reserved_rate: 10", "effect: at_most_once", func(http.ResponseWriter, *http.Request) {
+		callCount.Add(1)
+	})
+	relay := clustertest.AddRelay(t, &options)
+	cluster := clustertest.Start(t, options)
+	c := &letterChain{Cluster: cluster, sdk: dialCluster(t, cluster)}
+	testwait.Until(t, "the worker serves", func() bool { return c.submit(t, client.Request{Stream: "team"}).Status == client.StatusSucceeded })
+	delayed, expectedCallCount := c.ListNodes(localcluster.RoleWorker)[0], callCount.Load()
+	relay.Partition(delayed)
+	answer, _ := c.sdk.Submit(t.Context(), client.Request{Stream: "team", Key: "late", NoWait: true})
+	time.Sleep(1500 * time.Millisecond)
+	relay.Heal(delayed)
+	if answer.Status != client.StatusRefused { // on a busy machine, the worker's silence may be noticed first
+		answer, _ = c.sdk.Get(t.Context(), client.Request{Stream: "team", Key: "late"})
+		require.Equal(t, client.StatusFailed, answer.Status)
+	}
 	require.Equal(t, expectedCallCount, callCount.Load(), "the handler was called after the deadline")
 }
 

@@ -52,7 +52,7 @@ func (e *executor) CheckReadiness(ctx context.Context) error {
 //
 // If a later member is unavailable, its items are returned as if they had not started.
 // That is safe because every stage of a group may run twice.
-func (e *executor) ExecuteBatch(ctx context.Context, batch *wire.Batch, arrivalTime time.Time) (*wire.BatchResult, error) {
+func (e *executor) ExecuteBatch(ctx context.Context, batch *wire.Batch, times worker.BatchTimes) (*wire.BatchResult, error) {
 	if !batch.HasEqualColumns() {
 		return nil, fmt.Errorf("the columns of batch %d differ in length", batch.Id)
 	}
@@ -71,22 +71,22 @@ func (e *executor) ExecuteBatch(ctx context.Context, batch *wire.Batch, arrivalT
 	for index := 0; index < len(e.members) && len(remaining) > 0; index++ {
 		startTime := time.Now()
 		if index > 0 {
-			if remaining = e.failExpiredItems(batch, encoded, index, remaining, startTime.Sub(arrivalTime)); len(remaining) == 0 {
+			if remaining = e.failExpiredItems(batch, encoded, index, remaining, startTime.Sub(times.ClockOrigin)); len(remaining) == 0 {
 				break
 			}
 		}
-		items, err := e.decodeItems(batch, arrivalTime, index, remaining, encoded.Outputs)
+		items, err := e.decodeItems(batch, times, index, remaining, encoded.Outputs)
 		if err != nil {
 			return nil, err
 		}
 		results, err := e.runMemberWithObjects(ctx, batch, e.members[index], items)
 		replicaError = errors.Join(replicaError, cmp.Or(e.observeErrors(items, results), err))
 		if index < len(e.members)-1 {
-			e.failOversizeOutputs(ctx, results)
+			e.failOversizeOutputs(results)
 		}
 		for position, item := range remaining {
 			if index > 0 && items[position].hasExpired() && (errors.Is(results[position].Err, errPostponed) || !wasStarted(results[position])) {
-				e.failExpiredItems(batch, encoded, index, []int{item}, time.Since(arrivalTime)) // keeps the effects of the earlier members
+				e.failExpiredItems(batch, encoded, index, []int{item}, time.Since(times.ClockOrigin)) // keeps the effects of the earlier members
 				continue
 			}
 			e.encodeResult(encoded, item, index, &results[position])
@@ -98,20 +98,14 @@ func (e *executor) ExecuteBatch(ctx context.Context, batch *wire.Batch, arrivalT
 	}
 	hasStarted := func(status wire.ItemStatus) bool { return status != wire.ItemStatus_ITEM_STATUS_UNSTARTED }
 	if !slices.ContainsFunc(encoded.Statuses, hasStarted) {
-		if replicaError != nil {
-			return nil, replicaError
-		}
-		// A delay excuses the batch only while its items have time left, or one of them could be delayed for ever.
-		isOverBudget := slices.ContainsFunc(batch.BudgetsUs, func(budgetUs int64) bool { return budgetUs <= 0 })
-		encoded.IsDeclined = (ctx.Err() == nil && !wasPaused && (isOverBudget || e.backoff.endTime.Before(arrivalTime))) ||
-			slices.ContainsFunc(e.missing, func(objects itemObjects) bool { return errors.Is(objects.err, errDownloadTimeout) })
+		encoded.IsDeclined = replicaError != nil || e.isDeclined(ctx, batch, times, wasPaused)
 	}
 	e.encodeOutputs(ctx, batch, encoded)
 	if droppedCount := limitResultSize(encoded); droppedCount > 0 {
 		e.logger.Warn("results did not fit into one message and will be computed again; lower max_batch", "items", droppedCount, "limit_bytes", maxResultBytes)
 	}
 	if replicaError == nil {
-		e.backoff.holdResult(ctx, encoded, batch.BudgetsUs, arrivalTime)
+		e.backoff.holdResult(ctx, encoded, batch.BudgetsUs, times.ArrivalTime)
 	}
 	if e.backoff.isActive() {
 		encoded.BackoffUs = time.Until(e.backoff.endTime).Microseconds()
@@ -119,10 +113,23 @@ func (e *executor) ExecuteBatch(ctx context.Context, batch *wire.Batch, arrivalT
 	return encoded, replicaError
 }
 
+// isDeclined reports whether the handler is the reason why no item of batch has started. wasPaused means that a backoff was active.
+func (e *executor) isDeclined(ctx context.Context, batch *wire.Batch, times worker.BatchTimes, wasPaused bool) bool {
+	if slices.ContainsFunc(e.missing, func(objects itemObjects) bool { return errors.Is(objects.err, errDownloadTimeout) }) {
+		return true
+	}
+	if ctx.Err() != nil || wasPaused || batch.HasExpiredItem(time.Since(times.ClockOrigin)) {
+		return false
+	}
+	// A delay excuses the batch only while its items have time left, or one of them could be delayed for ever.
+	isOverBudget := slices.ContainsFunc(batch.BudgetsUs, func(budgetUs int64) bool { return budgetUs <= 0 })
+	return isOverBudget || e.backoff.endTime.Before(times.ArrivalTime)
+}
+
 // failExpiredItems fails those of items that fail_late keeps from entering member, and returns the others.
-func (e *executor) failExpiredItems(batch *wire.Batch, encoded *wire.BatchResult, member int, items []int, elapsed time.Duration) []int {
+func (e *executor) failExpiredItems(batch *wire.Batch, encoded *wire.BatchResult, member int, items []int, workerTime time.Duration) []int {
 	return slices.DeleteFunc(items, func(item int) bool {
-		if !batch.HasExpired(item, elapsed) {
+		if !batch.HasExpired(item, workerTime) {
 			return false
 		}
 		encodeError(encoded, item, wire.ItemStatus_ITEM_STATUS_FAILED, fmt.Sprintf("stage %q: %v", e.members[member].name, errDeadlinePassed))
@@ -132,7 +139,7 @@ func (e *executor) failExpiredItems(batch *wire.Batch, encoded *wire.BatchResult
 }
 
 // observeErrors starts the backoff that results ask for. It returns an error of theirs after
-// which the replica must exit or leave, or nil.
+// which the replica must exit or check its readiness, or nil.
 func (e *executor) observeErrors(items []Item, results []Result) (replicaError error) {
 	for index := range results {
 		err := results[index].Err
@@ -164,7 +171,11 @@ func (e *executor) runMember(ctx context.Context, member member, items []Item) (
 		return slices.Repeat([]Result{{Err: InDoubt(ErrBatchTimeout)}}, len(items)), nil
 	}
 	if errors.Is(err, ErrUnavailable) {
-		return slices.Repeat([]Result{{Err: ErrNotStarted}}, len(items)), err
+		cause := ErrUnavailable.Error()
+		if len(items) == 1 { // the cause may quote one request, and a batch mixes streams
+			cause = err.Error()
+		}
+		return slices.Repeat([]Result{{Err: fmt.Errorf("%w: %s", ErrNotStarted, cause)}}, len(items)), err
 	}
 	if err == nil && len(results) != len(items) {
 		err = fmt.Errorf("handler returned %d results for %d items", len(results), len(items))
@@ -193,7 +204,7 @@ func (e *executor) callHandler(ctx context.Context, handler Handler, items []Ite
 }
 
 // decodeItems returns the items of batch at indexes, as the member with index member sees them.
-func (e *executor) decodeItems(batch *wire.Batch, arrivalTime time.Time, member int, indexes []int, inputs [][]byte) ([]Item, error) {
+func (e *executor) decodeItems(batch *wire.Batch, times worker.BatchTimes, member int, indexes []int, inputs [][]byte) ([]Item, error) {
 	stageName := e.members[member].name
 	e.missing = nil
 	items := make([]Item, len(indexes))
@@ -223,7 +234,7 @@ func (e *executor) decodeItems(batch *wire.Batch, arrivalTime time.Time, member 
 			// The decoder leaves the following items in these slices' spare capacity.
 			Payload: slices.Clip(request.GetPayload()), Input: slices.Clip(inputs[index]),
 			SizeBytes: request.GetSizeBytes(), Type: request.GetType(), IsFirstStage: member == 0 && batch.StartsRoute(index),
-			Deadline: arrivalTime.Add(time.Duration(batch.BudgetsUs[index]) * time.Microsecond), ExpiresAt: batch.GetExpiryTime(index, arrivalTime),
+			Deadline: times.ArrivalTime.Add(wire.FromMicroseconds(batch.BudgetsUs[index])), ExpiresAt: batch.GetExpiryTime(index, times.ClockOrigin),
 			Attempt: int(batch.Attempts[index]), Traceparent: request.GetTraceparent(), Tracestate: request.GetTracestate(),
 		}
 		if request.PayloadObject != nil || wire.HasOutputMarker(inputs[index]) {

@@ -88,7 +88,7 @@ func TestUnavailableMemberReturnsTheWholeBatch(t *testing.T) {
 		if name != "c" {
 			return newAppender(name)
 		}
-		return stage.HandlerFunc(func(context.Context, []stage.Item) ([]stage.Result, error) { return nil, stage.ErrUnavailable })
+		return &recoveringHandler{Handler: stage.HandlerFunc(refuseBatch)}
 	})
 	f.send(0, newBatch(1, 1, "x"))
 	f.expectDrain(0)
@@ -155,7 +155,7 @@ func TestExpiredItemEntersNoFurtherMember(t *testing.T) {
 		})
 	})
 	message := newBatch(1, 1, "without fail_late", "expires at a")
-	message.Batch.SetFailLate(3 * time.Second)
+	message.Batch.SetExpiry(f.readClock() + 3*time.Second)
 	f.send(0, message)
 	result := f.expectResult(0, 1)
 	require.True(t, result.HasShape(2, 3))

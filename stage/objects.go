@@ -70,7 +70,7 @@ func (e *executor) noteObjects(item *Item, position, member int, payload *pb.Obj
 // runMemberWithObjects is runMember for items that may lack content or have expired.
 func (e *executor) runMemberWithObjects(ctx context.Context, batch *wire.Batch, member member, items []Item) ([]Result, error) {
 	missing := e.missing
-	if len(missing) == 0 && len(batch.FailLateUs) == 0 {
+	if len(missing) == 0 && len(batch.ExpiresAtUs) == 0 {
 		return e.runMember(ctx, member, items)
 	}
 	e.loadObjects(ctx, batch, items, missing)
@@ -85,7 +85,7 @@ func (e *executor) runMemberWithObjects(ctx context.Context, batch *wire.Batch, 
 		if isOutOfTime {
 			results[position].Err = cmp.Or(results[position].Err, ErrNotStarted)
 		} else if results[position].Err == nil && items[position].hasExpired() {
-			results[position].Err = errPostponed // its dispatcher applies fail_late
+			results[position].Err = ErrNotStarted // its dispatcher applies fail_late
 		} else if results[position].Err == nil {
 			loaded, positions = append(loaded, items[position]), append(positions, position)
 		}
@@ -152,7 +152,7 @@ func (e *executor) classifyStoreError(ctx context.Context, err error) error {
 }
 
 // failOversizeOutputs applies the limit of a cluster without an object store to outputs that may stay in a group.
-func (e *executor) failOversizeOutputs(_ context.Context, results []Result) {
+func (e *executor) failOversizeOutputs(results []Result) {
 	for index := range results {
 		if result := &results[index]; result.Err == nil && len(result.Output) > pb.MaxPayloadBytes && !e.objects.HasStore() {
 			result.Err = newOversizeError(result.Output)

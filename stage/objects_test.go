@@ -94,10 +94,10 @@ func TestItemThatExpiresDuringADownloadDoesNotStart(t *testing.T) {
 		_, _ = response.Write(content)
 	})
 	message.Batch.TimeoutUs = time.Minute.Microseconds()
-	message.Batch.SetFailLate(50 * time.Millisecond)
+	message.Batch.SetExpiry(f.readClock() + 50*time.Millisecond)
 	message.Batch.AddItem(message.Batch.Accepts[0], nil, 0, 1)
 	f.send(0, message)
-	require.Equal(t, []wire.ItemStatus{wire.ItemStatus_ITEM_STATUS_POSTPONED, wire.ItemStatus_ITEM_STATUS_SUCCEEDED}, f.expectResult(0, 2).Statuses)
+	require.Equal(t, []wire.ItemStatus{wire.ItemStatus_ITEM_STATUS_UNSTARTED, wire.ItemStatus_ITEM_STATUS_SUCCEEDED}, f.expectResult(0, 2).Statuses)
 }
 
 func TestMissingPayloadIsNoDoubtAtAnAtMostOnceStage(t *testing.T) {
@@ -188,7 +188,7 @@ func TestFailLateItemDoesNotStartAfterADownloadThatOutlastsTheTimeout(t *testing
 	close(handler.released)
 	f, message := startWithPayloadObject(t, handler, func(response http.ResponseWriter, content []byte) { sendSlowly(response, content, 2*time.Second) })
 	message.Batch.TimeoutUs = time.Second.Microseconds()
-	message.Batch.SetFailLate(500 * time.Millisecond)
+	message.Batch.SetExpiry(f.readClock() + 500*time.Millisecond)
 	f.send(0, message)
 	f.expectResult(0, 2)
 	require.Empty(t, handler.started)
@@ -245,7 +245,7 @@ func (f *fixture) receiveUntil(matches func(*wire.FromWorker) bool) *wire.FromWo
 }
 
 func TestReplicaReturnsAfterAFaultOfItsServiceWhileAnOutputWaitsForTheStore(t *testing.T) {
-	f := startReplica(t, stage.HandlerFunc(func(_ context.Context, items []stage.Item) ([]stage.Result, error) {
+	f := startReplica(t, &recoveringHandler{Handler: stage.HandlerFunc(func(_ context.Context, items []stage.Item) ([]stage.Result, error) {
 		switch string(items[0].Payload) {
 		case "large":
 			return []stage.Result{{Output: make([]byte, pb.MaxPayloadBytes+1)}}, nil
@@ -253,7 +253,7 @@ func TestReplicaReturnsAfterAFaultOfItsServiceWhileAnOutputWaitsForTheStore(t *t
 			return nil, stage.ErrUnavailable
 		}
 		return []stage.Result{{}}, nil
-	}))
+	})})
 	message := newBatch(1, 1, "large")
 	message.Batch.TimeoutUs = time.Hour.Microseconds()
 	message.Batch.Store = &wire.StoreSettings{Url: "file://" + filepath.Join(t.TempDir(), "unmounted"), IsAtMostOnce: true}
@@ -266,7 +266,7 @@ func TestReplicaReturnsAfterAFaultOfItsServiceWhileAnOutputWaitsForTheStore(t *t
 }
 
 func TestItemThatExpiresBehindOthersDoesNotStart(t *testing.T) {
-	const expiry, postponed = 100 * time.Millisecond, wire.ItemStatus_ITEM_STATUS_POSTPONED
+	const expiry, unstarted = 100 * time.Millisecond, wire.ItemStatus_ITEM_STATUS_UNSTARTED
 	perItem := stage.PerItem(1, func(context.Context, stage.Item) stage.Result { time.Sleep(2 * expiry); return stage.Result{} })
 	f := startReplica(t, stage.HandlerFunc(func(ctx context.Context, items []stage.Item) ([]stage.Result, error) {
 		if len(items) == 1 {
@@ -275,15 +275,15 @@ func TestItemThatExpiresBehindOthersDoesNotStart(t *testing.T) {
 		return perItem.HandleBatch(ctx, items)
 	}))
 	running, prefetched := newBatch(1, 1, "first", "expiring"), newBatch(1, 2, "expiring")
-	running.Batch.SetFailLate(expiry)
+	running.Batch.SetExpiry(f.readClock() + expiry)
 	running.Batch.AddItem(running.Batch.Accepts[0], nil, 0, 1)
-	prefetched.Batch.SetFailLate(0)
+	prefetched.Batch.SetExpiry(f.readClock())
 	f.send(0, running)
 	f.send(0, prefetched)
-	statuses := f.expectResult(0, 1).Statuses
-	require.Contains(t, []wire.ItemStatus{postponed, wire.ItemStatus_ITEM_STATUS_UNSTARTED}, statuses[1])
-	require.Equal(t, []wire.ItemStatus{succeeded, statuses[1], succeeded}, statuses)
-	require.Equal(t, []wire.ItemStatus{postponed}, f.expectResult(0, 2).Statuses)
+	require.Equal(t, []wire.ItemStatus{succeeded, unstarted, succeeded}, f.expectResult(0, 1).Statuses)
+	result := f.expectResult(0, 2)
+	require.Equal(t, []wire.ItemStatus{unstarted}, result.Statuses)
+	require.False(t, result.IsDeclined, "the handler is not the cause")
 }
 
 func TestAtMostOnceBatchIsDeclinedIfItsDownloadsTakeHalfOfTheTimeout(t *testing.T) {

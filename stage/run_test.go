@@ -122,6 +122,13 @@ func (f *fixture) receive(member int) *wire.FromWorker {
 	return message
 }
 
+// readClock returns the replica's clock. No other message may be due.
+func (f *fixture) readClock() time.Duration {
+	f.Helper()
+	f.send(0, &wire.ToWorker{IsPing: true})
+	return wire.FromMicroseconds(f.receive(0).ClockUs)
+}
+
 func (f *fixture) expectResult(member int, id uint64) *wire.BatchResult {
 	f.Helper()
 	message := f.receive(member)

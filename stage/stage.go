@@ -43,8 +43,8 @@ type Item struct {
 	// Deadline is the end of this stage's or its group's share of the request's deadline. It is
 	// advice: an item that is past it must still be processed.
 	Deadline time.Time
-	// ExpiresAt is zero unless the stream has fail_late. A handler that starts its items
-	// in turn should return ErrNotStarted for one that is past it, as PerItem does.
+	// ExpiresAt is zero unless the stream has fail_late. A handler that starts its items in turn should
+	// return ErrNotStarted for one that is past it, as PerItem does. That fails no request before its deadline.
 	ExpiresAt time.Time
 	// Attempt counts this request's attempts at this stage, from 1.
 	Attempt int
@@ -94,15 +94,16 @@ func (f HandlerFunc) HandleBatch(ctx context.Context, items []Item) ([]Result, e
 }
 
 // ReadinessChecker is implemented by a Handler that depends on something that
-// can be down. It is asked at start, after an attempt in doubt and every 5 s
-// without a batch, and the replica takes no batches until it returns nil.
+// can be down. It is asked at start, after ErrUnavailable or an attempt in doubt, and every 5 s
+// without a batch. The replica takes no batches until it returns nil.
 type ReadinessChecker interface {
 	CheckReadiness(ctx context.Context) error
 }
 
-// ErrUnavailable in the error of HandleBatch promises that no item was started.
-// The batch goes to another replica without using up an attempt.
-// In an item's error it only makes the replica leave until its handler is ready.
+// ErrUnavailable in the error of HandleBatch promises that no item was started. If CheckReadiness then
+// fails, the replica leaves until it is ready, and the batch goes to another one. Otherwise, and for a
+// handler that is no ReadinessChecker, it counts as ErrNotStarted for each item.
+// In an item's error it only causes that check.
 var ErrUnavailable = errors.New("handler is unavailable")
 
 // ErrNotStarted in an item's error promises that the item was not started. It is

@@ -13,6 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	pb "example.com/vireo/api/vireov1"
+	"example.com/vireo/internal/node/worker"
 	"example.com/vireo/internal/protocol/wire"
 )
 
@@ -65,7 +66,7 @@ func executePayloads(t *testing.T, e *executor, budget time.Duration, payloads s
 	}
 	ctx, cancel := context.WithTimeout(t.Context(), stageTimeout)
 	defer cancel()
-	result, err := e.ExecuteBatch(ctx, batch, startTime)
+	result, err := e.ExecuteBatch(ctx, batch, worker.BatchTimes{ArrivalTime: startTime})
 	var statuses []string
 	for _, status := range result.GetStatuses() {
 		statuses = append(statuses, strings.ToLower(strings.TrimPrefix(status.String(), "ITEM_STATUS_")))
@@ -102,7 +103,7 @@ func TestTimeoutOrServiceErrorAffectsOnlyItsOwnItem(t *testing.T) {
 		"delay without a start":    {perItem, "postpone:2s", batchOutcome{"unstarted", 2 * time.Second, nil}},
 		"interrupted batch":        {interrupted, "ok ok", batchOutcome{"in_doubt in_doubt", stageTimeout, ErrBatchTimeout}},
 		"service goes down":        {perItem, "ok refuse ok", batchOutcome{"succeeded unstarted unstarted", 0, ErrUnavailable}},
-		"service is down":          {perItem, "refuse ok", batchOutcome{"", 0, ErrUnavailable}},
+		"service is down":          {perItem, "refuse ok", batchOutcome{"unstarted unstarted", 0, ErrUnavailable}},
 		"rate limit":               {perItem, "limit:2s ok", batchOutcome{"deferred unstarted", 2 * time.Second, nil}},
 		"long rate limit":          {perItem, "limit:1h", batchOutcome{"deferred", stageTimeout / 2, nil}},
 		"result is not held":       {[]Handler{perItem[0], perItem[0]}, "ok limit:2s", batchOutcome{"succeeded deferred", 0, nil}},
@@ -141,7 +142,7 @@ func TestResultTellsADeclinedBatchFromABackoff(t *testing.T) {
 		}{{"decline", true, 0}, {"postpone:3s", false, 2 * time.Second}, {"decline", false, time.Second}, {"decline", false, 0}, {"ok", false, 0}} {
 			batch := wire.NewBatch(1, 1, stageTimeout, 0)
 			batch.AddItem(wire.EncodeAccept(&wire.Accept{Request: &pb.Request{Payload: []byte(test.payload)}}), nil, 2*time.Second, 1)
-			result, err := e.ExecuteBatch(t.Context(), batch, time.Now())
+			result, err := e.ExecuteBatch(t.Context(), batch, worker.BatchTimes{ArrivalTime: time.Now()})
 			require.NoError(t, err, "the replica stays")
 			require.Equal(t, test.isDeclined, result.IsDeclined, "%+v", test)
 			require.Equal(t, test.backoff.Microseconds(), result.BackoffUs, "%+v", test)
@@ -156,7 +157,7 @@ func TestBatchWithoutBudgetIsDeclinedDespiteADelay(t *testing.T) {
 			batch := wire.NewBatch(1, 1, stageTimeout, 0)
 			batch.AddItem(wire.EncodeAccept(&wire.Accept{Request: &pb.Request{Payload: []byte("postpone:1m")}}), nil, -time.Second, 1)
 			ctx, cancel := context.WithTimeout(t.Context(), stageTimeout)
-			result, err := e.ExecuteBatch(ctx, batch, time.Now())
+			result, err := e.ExecuteBatch(ctx, batch, worker.BatchTimes{ArrivalTime: time.Now()})
 			cancel()
 			require.NoError(t, err)
 			require.Equal(t, isHandlerCalled, result.IsDeclined)

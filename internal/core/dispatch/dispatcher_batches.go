@@ -76,7 +76,7 @@ func (d *Dispatcher) sendBatch(now time.Duration, b *batch) {
 			}
 			if d.table.HasFailLate {
 				if lateAt := d.computeFailLateTime(visit); lateAt != Never {
-					message.SetFailLate(lateAt - now)
+					message.SetExpiry(b.session.worker.clock.convertTime(lateAt))
 				}
 			}
 		}
@@ -185,6 +185,8 @@ func (d *Dispatcher) handleResult(now time.Duration, worker *workerLink, result 
 			stage.scheduler.Defer(now, scheduled.Request)
 		case status == wire.ItemStatus_ITEM_STATUS_UNSTARTED || status == wire.ItemStatus_ITEM_STATUS_POSTPONED:
 			d.handleUnstartedItem(now, b, visit, result, resultIndex)
+		case slices.Contains(result.ExpiredItems, uint32(resultIndex)) && now <= d.computeFailLateTime(visit):
+			stage.scheduler.Requeue(now, scheduled.Request) // every stage of a group may run twice
 		default:
 			timing.BudgetUs, timing.QueueUs, timing.Attempts = toMicroseconds(scheduled.Budget), toMicroseconds(scheduled.QueueTime), uint32(scheduled.Attempt)
 			d.advance(now, b.session, visit, result, resultIndex, &timing)

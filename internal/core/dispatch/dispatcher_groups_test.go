@@ -87,7 +87,9 @@ func TestGroupLearnsWhenAnItemFailsLate(t *testing.T) {
 }
 
 func TestMemberThatAnExpiredItemDidNotEnterHasNoBatchSize(t *testing.T) {
-	completion := startGroupDispatcher(t, 0, true).completeGroup(func(result *wire.BatchResult) {
+	d := startGroupDispatcher(t, 0, true)
+	d.runWithProbes(time.Second)
+	completion := d.completeGroup(func(result *wire.BatchResult) {
 		result.Statuses[0], result.EnteredStages[0], result.ExpiredItems = wire.ItemStatus_ITEM_STATUS_FAILED, 1, []uint32{0}
 	})
 	require.Equal(t, pb.CodeDeadlineExceeded, completion.Failure.GetCode())

@@ -16,6 +16,7 @@ const workerPingInterval = 200 * time.Millisecond
 // pingWorkers returns the time of the next call.
 func (d *Dispatcher) pingWorkers(now time.Duration, stage *hostedStage) (wakeAt time.Duration) {
 	pool := stage.pool
+	d.refreshClockBounds(now, pool)
 	// The items of a host that is cut off may never reach it. An inventory shows that some cell has requests.
 	if stage.items.Len() == 0 && now-d.inventoryAt > 2*inventoryInterval {
 		pool.pingAt = now + workerPingInterval

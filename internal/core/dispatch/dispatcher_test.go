@@ -22,6 +22,8 @@ type testDispatcher struct {
 	now time.Duration
 	// areWorkersSilent suppresses the answers to pings, and start reports.
 	areWorkersSilent bool
+	// workerClockOffset is how far the clock in the answers to pings is ahead of now.
+	workerClockOffset time.Duration
 	// reports and batches hold all that it has sent.
 	reports []*wire.Item
 	batches []*wire.Batch
@@ -64,7 +66,7 @@ func (d *testDispatcher) runFor(duration time.Duration) {
 		}
 		for _, send := range output.WorkerSends {
 			if send.Message.IsPing && !d.areWorkersSilent {
-				d.HandleWorkerMessage(d.now, send.Link, &wire.FromWorker{IsPingAnswer: true})
+				d.HandleWorkerMessage(d.now, send.Link, &wire.FromWorker{IsPingAnswer: true, ClockUs: (d.now + d.workerClockOffset).Microseconds()})
 			}
 			if batch := send.Message.Batch; batch.GetNeedsStartReport() && !d.areWorkersSilent {
 				d.HandleWorkerMessage(d.now, send.Link, &wire.FromWorker{StartedBatch: batch.Id})

@@ -29,12 +29,15 @@ type workerPool struct {
 	// pingAt is when the workers are next pinged, unless one sends a result. silentCount counts those with isSilent.
 	pingAt      time.Duration
 	silentCount int
+	// clockPingAt is the earliest time for the next pings of refreshClockBounds.
+	clockPingAt time.Duration
 }
 
 // workerLink is a worker's connection.
 type workerLink struct {
 	link  LinkID
 	hello *wire.WorkerHello
+	clock clockBound
 	// pool is nil until the hello has matched the chain.
 	pool       *workerPool
 	isRejected bool
@@ -68,11 +71,15 @@ func getSession(scheduled *scheduler.Worker) *workerSession {
 
 // HandleWorkerMessage takes a message from a worker. The first on a link is its hello.
 func (d *Dispatcher) HandleWorkerMessage(now time.Duration, link LinkID, message *wire.FromWorker) {
-	switch worker := d.workerByLink[link]; {
-	case worker == nil:
-		worker = &workerLink{link: link, hello: message.Hello}
+	worker, workerTime := d.workerByLink[link], wire.FromMicroseconds(message.ClockUs)
+	if worker == nil {
+		worker = &workerLink{link: link, hello: message.Hello, clock: clockBound{workerTime, now}}
 		d.workerByLink[link], d.unresolvedWorkers = worker, append(d.unresolvedWorkers, worker)
 		d.resolveWorkers()
+		return
+	}
+	worker.clock.observeSample(now, workerTime)
+	switch {
 	case worker.pool == nil:
 	case message.Result != nil:
 		worker.pool.pingAt = now + workerPingInterval

@@ -22,10 +22,13 @@ type queuedBatch = replica.Batch[*transport.Link]
 // link, which its reader reports.
 type session struct {
 	Config
-	peers     *transport.PeerSet
-	stop      context.CancelCauseFunc
+	peers *transport.PeerSet
+	stop  context.CancelCauseFunc
+	// startTime is the origin of the worker's clock.
 	startTime time.Time
-	pauses    pauseDetector
+	// hasRejoined means that the worker has left an earlier session because its handler was unavailable.
+	hasRejoined bool
+	pauses      pauseDetector
 	// backgroundSlots has an element for each result that waits while the runner continues.
 	backgroundSlots chan struct{}
 
@@ -110,10 +113,6 @@ func (s *session) serveLink(_ context.Context, address string, link *transport.L
 				s.cancelIdleCheck()
 			}
 			s.core.HandleMessage(time.Since(s.startTime), link, &message)
-			if message.Batch != nil && s.pauses.observeBatch(message.Batch) {
-				// Only the dispatcher knows the age of the batch. It fails the expired items, and sends the others again.
-				s.core.HandleMessage(time.Since(s.startTime), link, &wire.ToWorker{RevokeBatch: message.Batch.Id})
-			}
 		})
 	}
 }
@@ -146,8 +145,17 @@ func (s *session) carryOutLocked() {
 		s.reportedState = state
 		s.OnStateChange(state)
 	}
-	for _, send := range s.core.TakeSends() {
+	for _, send := range s.takeSendsLocked() {
 		_ = send.Link.Send(send.Message)
 	}
 	s.peers.SetAddresses(s.core.TakeAddresses())
+}
+
+// takeSendsLocked gives each message the worker's clock, from which its receiver bounds the expiries of later batches.
+func (s *session) takeSendsLocked() []replica.Send[*transport.Link] {
+	sends := s.core.TakeSends()
+	for _, send := range sends {
+		send.Message.ClockUs = time.Since(s.startTime).Microseconds()
+	}
+	return sends
 }

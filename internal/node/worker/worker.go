@@ -33,12 +33,17 @@ var (
 // counts against the item's attempts like the loss of a worker.
 var ErrServiceLost = errors.New("the connection to the service was lost")
 
+// BatchTimes holds the times that the fields of a batch count from.
+type BatchTimes struct {
+	// The expiries count from ClockOrigin, and the budgets from ArrivalTime.
+	ClockOrigin, ArrivalTime time.Time
+}
+
 // Executor runs batches.
 type Executor interface {
-	// ExecuteBatch returns the columns of the result, or an error if it provably
-	// started no item. The items' budgets count from arrivalTime. With both, the worker
-	// sends the result and leaves until the executor is ready, or for good after ErrBatchTimeout.
-	ExecuteBatch(ctx context.Context, batch *wire.Batch, arrivalTime time.Time) (*wire.BatchResult, error)
+	// ExecuteBatch returns the columns of the result, or an error if it cannot read the batch. With
+	// both, the worker leaves for good after ErrBatchTimeout, and otherwise if CheckReadiness fails.
+	ExecuteBatch(ctx context.Context, batch *wire.Batch, times BatchTimes) (*wire.BatchResult, error)
 	// CheckReadiness returns nil if the executor can take a batch. It is never
 	// called during ExecuteBatch.
 	CheckReadiness(ctx context.Context) error
@@ -71,13 +76,14 @@ func Run(ctx context.Context, config Config) error {
 		config.OnStateChange = func(replica.State) {}
 	}
 	config.OnStateChange(replica.StateHandlerUnavailable)
-	for waitUntilReady(ctx, config) {
+	for hasRejoined := false; waitUntilReady(ctx, config); hasRejoined = true {
 		s := newSession(config, knownAddresses)
+		s.hasRejoined = hasRejoined
 		if err := s.run(ctx); err != nil {
 			return err
 		}
 		s.update(func() { knownAddresses = s.core.ListKnownAddresses() })
-		// An executor that passes its check and refuses every batch must not
+		// An executor whose check passes only between its batches must not
 		// cause a tight loop of handshakes.
 		select {
 		case <-ctx.Done():

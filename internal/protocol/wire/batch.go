@@ -42,22 +42,32 @@ func (b *Batch) MarkFirstStage() {
 // StartsRoute reports whether the batch's stage is the first on the route of item.
 func (b *Batch) StartsRoute(item int) bool { return item < len(b.IsFirstStage) && b.IsFirstStage[item] }
 
-// SetFailLate makes the last item expire at delay after the batch's arrival.
-func (b *Batch) SetFailLate(delay time.Duration) {
-	b.FailLateUs = append(padColumn(b.FailLateUs, len(b.Accepts)-1), max(delay.Microseconds(), 0)+1)
+// SetExpiry makes the last item expire at workerTime, on the clock of FromWorker.ClockUs.
+func (b *Batch) SetExpiry(workerTime time.Duration) {
+	b.ExpiresAtUs = append(padColumn(b.ExpiresAtUs, len(b.Accepts)-1), max(workerTime.Microseconds(), 1))
 }
 
-// HasExpired reports whether item may enter no further member, at elapsed after the batch's arrival.
-func (b *Batch) HasExpired(item int, elapsed time.Duration) bool {
-	return item < len(b.FailLateUs) && b.FailLateUs[item] > 0 && elapsed.Microseconds() >= b.FailLateUs[item]
+// HasExpired reports whether item may enter no further member at workerTime.
+func (b *Batch) HasExpired(item int, workerTime time.Duration) bool {
+	return item < len(b.ExpiresAtUs) && b.ExpiresAtUs[item] > 0 && workerTime.Microseconds() >= b.ExpiresAtUs[item]
 }
 
-// GetExpiryTime returns the time from which HasExpired holds, or the zero time.
-func (b *Batch) GetExpiryTime(item int, arrivalTime time.Time) time.Time {
-	if item >= len(b.FailLateUs) || b.FailLateUs[item] == 0 {
+// HasExpiredItem reports whether HasExpired holds for any item.
+func (b *Batch) HasExpiredItem(workerTime time.Duration) bool {
+	for item := range b.ExpiresAtUs {
+		if b.HasExpired(item, workerTime) {
+			return true
+		}
+	}
+	return false
+}
+
+// GetExpiryTime returns the time from which HasExpired holds, or the zero time. The worker's clock was 0 at clockOrigin.
+func (b *Batch) GetExpiryTime(item int, clockOrigin time.Time) time.Time {
+	if item >= len(b.ExpiresAtUs) || b.ExpiresAtUs[item] == 0 {
 		return time.Time{}
 	}
-	return arrivalTime.Add(FromMicroseconds(b.FailLateUs[item]))
+	return clockOrigin.Add(FromMicroseconds(b.ExpiresAtUs[item]))
 }
 
 func padColumn[T any](column []T, length int) []T {

@@ -104,13 +104,15 @@ func (ItemStatus) EnumDescriptor() ([]byte, []int) {
 	return file_internal_protocol_wire_worker_proto_rawDescGZIP(), []int{0}
 }
 
-// FromWorker has exactly one field set. The first message is hello.
+// FromWorker has clock_us, and exactly one other field set. The first message is hello.
 type FromWorker struct {
-	state  protoimpl.MessageState `protogen:"open.v1"`
-	Hello  *WorkerHello           `protobuf:"bytes,1,opt,name=hello,proto3" json:"hello,omitempty"`
-	Join   *Join                  `protobuf:"bytes,8,opt,name=join,proto3" json:"join,omitempty"`
-	Leave  *Leave                 `protobuf:"bytes,9,opt,name=leave,proto3" json:"leave,omitempty"`
-	Result *BatchResult           `protobuf:"bytes,3,opt,name=result,proto3" json:"result,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Hello *WorkerHello           `protobuf:"bytes,1,opt,name=hello,proto3" json:"hello,omitempty"`
+	// The worker's monotonic clock before it sent the message. Its origin is fixed for each link.
+	ClockUs int64        `protobuf:"varint,11,opt,name=clock_us,json=clockUs,proto3" json:"clock_us,omitempty"`
+	Join    *Join        `protobuf:"bytes,8,opt,name=join,proto3" json:"join,omitempty"`
+	Leave   *Leave       `protobuf:"bytes,9,opt,name=leave,proto3" json:"leave,omitempty"`
+	Result  *BatchResult `protobuf:"bytes,3,opt,name=result,proto3" json:"result,omitempty"`
 	// The ID of a batch that never started and will never run: it was revoked, the
 	// worker had left, or the worker's handler is unavailable.
 	RevokedBatch uint64 `protobuf:"varint,4,opt,name=revoked_batch,json=revokedBatch,proto3" json:"revoked_batch,omitempty"`
@@ -165,6 +167,13 @@ func (x *FromWorker) GetHello() *WorkerHello {
 		return x.Hello
 	}
 	return nil
+}
+
+func (x *FromWorker) GetClockUs() int64 {
+	if x != nil {
+		return x.ClockUs
+	}
+	return 0
 }
 
 func (x *FromWorker) GetJoin() *Join {
@@ -752,9 +761,9 @@ type Batch struct {
 	NeedsStartReport bool `protobuf:"varint,20,opt,name=needs_start_report,json=needsStartReport,proto3" json:"needs_start_report,omitempty"`
 	// Whether the item's route starts at this stage. This column and the next omit trailing zeros.
 	IsFirstStage []bool `protobuf:"varint,21,rep,packed,name=is_first_stage,json=isFirstStage,proto3" json:"is_first_stage,omitempty"`
-	// The time after the batch's arrival from which the item starts no stage or member
-	// of a group, because its stream has fail_late. 0 means never.
-	FailLateUs    []int64        `protobuf:"varint,22,rep,packed,name=fail_late_us,json=failLateUs,proto3" json:"fail_late_us,omitempty"`
+	// The value of FromWorker.clock_us from which the item starts no stage or member of a group, because
+	// its stream has fail_late. 0 means never. It can precede the deadline, so only the shard fails the item.
+	ExpiresAtUs   []int64        `protobuf:"varint,24,rep,packed,name=expires_at_us,json=expiresAtUs,proto3" json:"expires_at_us,omitempty"`
 	Store         *StoreSettings `protobuf:"bytes,23,opt,name=store,proto3" json:"store,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -867,9 +876,9 @@ func (x *Batch) GetIsFirstStage() []bool {
 	return nil
 }
 
-func (x *Batch) GetFailLateUs() []int64 {
+func (x *Batch) GetExpiresAtUs() []int64 {
 	if x != nil {
-		return x.FailLateUs
+		return x.ExpiresAtUs
 	}
 	return nil
 }
@@ -1063,7 +1072,7 @@ type BatchResult struct {
 	EnteredStages []uint32 `protobuf:"varint,9,rep,packed,name=entered_stages,json=enteredStages,proto3" json:"entered_stages,omitempty"`
 	// Empty, or by item the name of a stage, for ITEM_STATUS_SKIPPING.
 	SkipTargets []string `protobuf:"bytes,15,rep,name=skip_targets,json=skipTargets,proto3" json:"skip_targets,omitempty"`
-	// The indexes of the items that failed because of Batch.fail_late_us.
+	// The indexes of the items that Batch.expires_at_us kept from a later member. Their status is ITEM_STATUS_FAILED.
 	ExpiredItems []uint32 `protobuf:"varint,16,rep,packed,name=expired_items,json=expiredItems,proto3" json:"expired_items,omitempty"`
 	// An item is in doubt because the connection to the handler's service broke, as in a crash, or the worker was paused.
 	IsServiceLost bool `protobuf:"varint,17,opt,name=is_service_lost,json=isServiceLost,proto3" json:"is_service_lost,omitempty"`
@@ -1278,10 +1287,11 @@ var File_internal_protocol_wire_worker_proto protoreflect.FileDescriptor
 const file_internal_protocol_wire_worker_proto_rawDesc = "" +
 	"\n" +
 	"#internal/protocol/wire/worker.proto\x12\n" +
-	"vireo.wire\x1a%internal/protocol/wire/dispatch.proto\"\xda\x03\n" +
+	"vireo.wire\x1a%internal/protocol/wire/dispatch.proto\"\xf5\x03\n" +
 	"\n" +
 	"FromWorker\x12-\n" +
-	"\x05hello\x18\x01 \x01(\v2\x17.vireo.wire.WorkerHelloR\x05hello\x12$\n" +
+	"\x05hello\x18\x01 \x01(\v2\x17.vireo.wire.WorkerHelloR\x05hello\x12\x19\n" +
+	"\bclock_us\x18\v \x01(\x03R\aclockUs\x12$\n" +
 	"\x04join\x18\b \x01(\v2\x10.vireo.wire.JoinR\x04join\x12'\n" +
 	"\x05leave\x18\t \x01(\v2\x11.vireo.wire.LeaveR\x05leave\x12/\n" +
 	"\x06result\x18\x03 \x01(\v2\x17.vireo.wire.BatchResultR\x06result\x12#\n" +
@@ -1328,7 +1338,7 @@ const file_internal_protocol_wire_worker_proto_rawDesc = "" +
 	"\x0fis_cell_missing\x18\x04 \x01(\bR\risCellMissing\x12)\n" +
 	"\x04role\x18\x05 \x01(\x0e2\x15.vireo.wire.ShardRoleR\x04role\x12\x1d\n" +
 	"\n" +
-	"is_closing\x18\x06 \x01(\bR\tisClosing\"\xd1\x03\n" +
+	"is_closing\x18\x06 \x01(\bR\tisClosing\"\xd9\x03\n" +
 	"\x05Batch\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x04R\x02id\x12\x1d\n" +
@@ -1343,10 +1353,9 @@ const file_internal_protocol_wire_worker_proto_rawDesc = "" +
 	"\x10is_transactional\x18\n" +
 	" \x03(\bR\x0fisTransactional\x12,\n" +
 	"\x12needs_start_report\x18\x14 \x01(\bR\x10needsStartReport\x12$\n" +
-	"\x0eis_first_stage\x18\x15 \x03(\bR\fisFirstStage\x12 \n" +
-	"\ffail_late_us\x18\x16 \x03(\x03R\n" +
-	"failLateUs\x12/\n" +
-	"\x05store\x18\x17 \x01(\v2\x19.vireo.wire.StoreSettingsR\x05storeJ\x04\b\x0e\x10\x0fJ\x04\b\x0f\x10\x10\"\x83\x01\n" +
+	"\x0eis_first_stage\x18\x15 \x03(\bR\fisFirstStage\x12\"\n" +
+	"\rexpires_at_us\x18\x18 \x03(\x03R\vexpiresAtUs\x12/\n" +
+	"\x05store\x18\x17 \x01(\v2\x19.vireo.wire.StoreSettingsR\x05storeJ\x04\b\x16\x10\x17J\x04\b\x0e\x10\x0fJ\x04\b\x0f\x10\x10\"\x83\x01\n" +
 	"\rStoreSettings\x12\x10\n" +
 	"\x03url\x18\x01 \x01(\tR\x03url\x12\x1d\n" +
 	"\n" +

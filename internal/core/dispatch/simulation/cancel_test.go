@@ -36,3 +36,10 @@ func (w *world) checkRunAfterAbort(r *request, stage *pb.Stage) {
 		w.reportViolation("run_after_abort", "%s runs %s after the outcome %q", stage.Name, r.name, r.abortCode)
 	}
 }
+
+// checkLateStart allows for the least delay from a leader to a shard, by which the shard's estimate of the cell's clock is behind.
+func (w *world) checkLateStart(r *request) {
+	if excess := w.now - r.deadline; r.cell.chain.Streams[r.stream].FailLate && excess > 4*w.networkDelay {
+		w.reportViolation("late_start", "%s starts %v after its deadline", r.name, excess)
+	}
+}

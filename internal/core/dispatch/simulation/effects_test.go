@@ -23,7 +23,7 @@ func TestFailLateKeepsUncommittedEffects(t *testing.T) {
 			w.memoryBytes, w.outputPadding = 256<<10, strings.Repeat(" ", 2<<10)
 		}
 		return w.runScenario(func() { w.scheduleFaults(loadTime) })
-	}, map[string]uint64{"dropped outputs": 30, "postponed items": 30, "expiries with reported progress": 30})
+	}, map[string]uint64{"dropped outputs": 30, "postponed items": 30, "items returned for their expiry": 30, "expiries with reported progress": 30})
 }
 
 // postponeItem reports whether the unit lacks an object of r, and then sets the item of result at index.

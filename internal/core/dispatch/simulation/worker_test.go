@@ -112,6 +112,7 @@ func (s *session) sendMessages() {
 		w := s.world
 		w.counters["forwarded items"] += len(send.Message.Transfer.GetItems())
 		w.counters["reports from workers"] += len(send.Message.Reports.GetItems())
+		send.Message.ClockUs = s.getTime().Microseconds()
 		send.Link.send(send.Message)
 		if id := send.Message.RevokedBatch; id != 0 {
 			s.revokedBatches[send.Link] = append(s.revokedBatches[send.Link], id)
@@ -125,7 +126,7 @@ func (s *session) sendMessages() {
 // forgeReport sends an outcome of the request after that of given, which the worker may never have seen.
 func (s *session) forgeReport(link *endpoint, given *wire.Item) {
 	s.world.counters["forged reports"]++
-	link.send(&wire.FromWorker{Reports: &wire.Transfer{Items: []*wire.Item{{
+	link.send(&wire.FromWorker{ClockUs: s.getTime().Microseconds(), Reports: &wire.Transfer{Items: []*wire.Item{{
 		Kind: wire.ItemKind_ITEM_KIND_COMPLETION, Cell: given.Cell, Term: given.Term, Sequence: given.Sequence + 1,
 		Capability: given.Capability, Input: []byte(forgedOutput),
 	}}}})
@@ -142,6 +143,12 @@ func (s *session) runBatch(batch replica.Batch[*endpoint]) {
 	}
 	for index, accept := range batch.Accepts {
 		r, data := w.findRequest(accept), string(batch.Inputs[index])
+		if batch.HasExpired(index, startedAt) {
+			w.counters["items returned for their expiry"]++
+			returnItem(result, index, wire.ItemStatus_ITEM_STATUS_UNSTARTED)
+			continue
+		}
+		w.checkLateStart(r)
 		w.trace("%s runs attempt %d of %s on %q", s.name, batch.Attempts[index], r.name, data)
 		w.checkCanaryExecution(s.worker, r)
 		if w.declineItem(r, s.worker.unitIndex, result, index) || w.postponeItem(r, s.worker.unitIndex, result, index) {
@@ -175,7 +182,7 @@ func (s *session) runBatch(batch replica.Batch[*endpoint]) {
 		result.Outputs[index] = []byte(data)
 	}
 	hasStarted := func(status wire.ItemStatus) bool { return status != wire.ItemStatus_ITEM_STATUS_UNSTARTED }
-	result.IsDeclined = result.BackoffUs == 0 && !slices.ContainsFunc(result.Statuses, hasStarted)
+	result.IsDeclined = result.BackoffUs == 0 && !batch.HasExpiredItem(startedAt) && !slices.ContainsFunc(result.Statuses, hasStarted)
 	s.isRunning = true
 	s.post(runTime, func() {
 		if s.isRunning = false; crashes {

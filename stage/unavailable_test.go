@@ -1,0 +1,64 @@
+package stage_test
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync/atomic"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"example.com/vireo/internal/planning/profile/stubcell"
+	"example.com/vireo/internal/protocol/wire"
+	"example.com/vireo/stage"
+)
+
+func refuseBatch(_ context.Context, items []stage.Item) ([]stage.Result, error) {
+	return nil, fmt.Errorf("%w: cannot open %s", stage.ErrUnavailable, items[0].Payload)
+}
+
+// recoveringHandler fails one readiness check after each error of HandleBatch.
+type recoveringHandler struct {
+	stage.Handler
+	isDown atomic.Bool
+}
+
+func (h *recoveringHandler) HandleBatch(ctx context.Context, items []stage.Item) ([]stage.Result, error) {
+	results, err := h.Handler.HandleBatch(ctx, items)
+	h.isDown.Store(err != nil)
+	return results, err
+}
+
+func (h *recoveringHandler) CheckReadiness(context.Context) error {
+	if h.isDown.Swap(false) {
+		return errors.New("down")
+	}
+	return nil
+}
+
+func TestReadyHandlerThatIsUnavailableDeclinesItsBatchAndStays(t *testing.T) {
+	f := startReplica(t, stage.HandlerFunc(refuseBatch))
+	f.send(0, newBatch(1, 1, "secret", "other"))
+	result := f.expectResult(0, 1)
+	require.True(t, result.IsDeclined)
+	require.NotContains(t, result.GetItemError(1).Message, "secret")
+
+	f.send(0, newBatch(1, 2, "alone"))
+	require.Contains(t, f.expectResult(0, 2).GetItemError(0).Message, "cannot open alone")
+	require.Equal(t, stage.StateServing, f.state.Load())
+}
+
+func TestHandlerThatIsUnavailableAgainAfterItsRecoveryDeclinesItsBatch(t *testing.T) {
+	f := startReplica(t, &recoveringHandler{Handler: stage.HandlerFunc(refuseBatch)})
+	f.send(0, newBatch(1, 1, "x"))
+	f.expectDrain(0)
+	f.expectRevoked(0, 1)
+	f.send(0, &wire.ToWorker{ReleasedEpoch: 1})
+
+	f.acceptLink(0)
+	require.NoError(t, stubcell.ClaimWorker(f.links[0], 1))
+	f.send(0, newBatch(1, 2, "x"))
+	f.expectDrain(0)
+	require.True(t, f.expectResult(0, 2).IsDeclined, "a revocation never uses an attempt, so the request would not end")
+}
