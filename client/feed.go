@@ -31,8 +31,8 @@ const (
 // retry while the cell has no reachable leader, until their context ends, and
 // return other failures as gRPC status errors. It is safe for concurrent use.
 //
-// To apply each effect once, store the next offset in the same transaction as
-// the effects, resume from the stored offset, and acknowledge it afterwards.
+// To apply each effect once, store the cursor in the same transaction as the effects: the last one's
+// HistoryId, and the offset after it. Resume from there with WithHistory, and acknowledge it afterwards.
 type Feed struct {
 	client      *Client
 	service     pb.FeedClient
@@ -42,6 +42,7 @@ type Feed struct {
 	// skipsDownloads leaves each ResultObject in its record.
 	skipsDownloads bool
 	previousOffset uint64
+	historyID      uint64
 }
 
 // Feed returns the effect feed of cell, which is in [0, CountCells()). It needs an admin token.
@@ -62,6 +63,25 @@ func (f Feed) WithDestination(destination string) Feed {
 	return f
 }
 
+// WithHistory returns a Feed whose offsets belong to a history: the HistoryId of the last effect that the caller has read, or the
+// GetLastHistoryID of the status that its offsets come from. If the feed never had that history, as after another restore
+// of the cell, reads and acknowledgements fail with an error for FindDivergence. Without a history, that also holds for
+// every offset after a restore or a recovery, except the start of the feed.
+func (f Feed) WithHistory(historyID uint64) Feed {
+	f.historyID = historyID
+	return f
+}
+
+// FindDivergence returns the detail of an error for a cursor at which the feed does not continue, or nil.
+func FindDivergence(err error) *pb.FeedDivergence {
+	for _, detail := range status.Convert(err).Details() {
+		if divergence, isDivergence := detail.(*pb.FeedDivergence); isDivergence {
+			return divergence
+		}
+	}
+	return nil
+}
+
 // WithPreviousOffset returns a Feed whose AcknowledgeSink fails with OutOfRange if the sink is before offset,
 // because a recovery or a restore has lost an earlier acknowledgement and the records that it parked.
 func (f Feed) WithPreviousOffset(offset uint64) Feed {
@@ -79,7 +99,7 @@ func (f Feed) WithoutDownloads() Feed {
 // ParkedFeed returns the records that the sink called name has parked in this outcome feed. It exists once there has
 // been one. Acknowledging them under the same name deletes them.
 func (f Feed) ParkedFeed(name string) Feed {
-	f.stream, f.destination = pb.FormatParkedFeedName(f.stream, name), ""
+	f.stream, f.destination, f.historyID = pb.FormatParkedFeedName(f.stream, name), "", 0
 	return f
 }
 
@@ -103,7 +123,7 @@ func (f Feed) RegisterSink(ctx context.Context, name string) (*pb.FeedStatus, er
 func (f Feed) AcknowledgeSink(ctx context.Context, clusterID, name string, offset uint64, rejections ...*pb.Rejection) (*pb.FeedStatus, error) {
 	for {
 		request := &pb.AcknowledgeSinkRequest{
-			Cell: f.cell, Stream: f.stream, ClusterId: clusterID, Name: name, Destination: f.destination,
+			Cell: f.cell, Stream: f.stream, ClusterId: clusterID, Name: name, Destination: f.destination, HistoryId: f.historyID,
 			Offset: offset, PreviousOffset: f.previousOffset, Rejections: rejections[:min(len(rejections), pb.MaxRejectionsPerCall)],
 		}
 		rejections = rejections[len(request.Rejections):]
@@ -142,15 +162,20 @@ func (f Feed) ReadPage(ctx context.Context, offset uint64, wait time.Duration) (
 
 // readRawPage leaves large results in the object store.
 func (f Feed) readRawPage(ctx context.Context, offset uint64, wait time.Duration) (*pb.ReadFeedResponse, error) {
-	request := &pb.ReadFeedRequest{Cell: f.cell, Stream: f.stream, Offset: offset, WaitUs: wait.Microseconds(), FeatureLevel: feature.Supported}
+	request := &pb.ReadFeedRequest{
+		Cell: f.cell, Stream: f.stream, HistoryId: f.historyID, Offset: offset, WaitUs: wait.Microseconds(), FeatureLevel: feature.Supported,
+	}
 	return callLeader(ctx, f, wait, f.service.ReadFeed, request)
 }
 
 // FindGap returns the gap that made a read at offset fail with readError, or nil. A restore
-// of the cell leaves one. The reader continues at its EndOffset.
+// of the cell leaves one. The reader continues at its EndOffset, in the history of its GetNextHistoryID.
 func (f Feed) FindGap(ctx context.Context, offset uint64, readError error) *pb.FeedGap {
 	if status.Code(readError) != codes.OutOfRange {
 		return nil
+	}
+	if divergence := FindDivergence(readError); divergence != nil {
+		return divergence.Gap
 	}
 	feed, _ := f.GetStatus(ctx) // on a failure the caller reports readError
 	return feed.FindGap(offset)
@@ -167,7 +192,7 @@ func (f Feed) ReadRange(ctx context.Context, start, end uint64) iter.Seq2[*pb.Ef
 		for offset := start; offset < end; {
 			effects, err := reader.readEffects(ctx, offset)
 			if gap := f.FindGap(ctx, offset, err); gap != nil {
-				offset, reader.pending = gap.EndOffset, nil
+				offset, reader.feed.historyID, reader.pending = gap.EndOffset, gap.GetNextHistoryID(), nil
 				continue
 			} else if err != nil {
 				yield(nil, err)
@@ -204,8 +229,9 @@ type pendingPage struct {
 }
 
 func (r *pageReader) startRead(ctx context.Context, offset uint64) pendingPage {
+	feed := r.feed
 	// The second caller of a OnceValues function waits for the first.
-	wait := sync.OnceValues(func() (*pb.ReadFeedResponse, error) { return r.feed.readRawPage(ctx, offset, feedPollWait) })
+	wait := sync.OnceValues(func() (*pb.ReadFeedResponse, error) { return feed.readRawPage(ctx, offset, feedPollWait) })
 	go wait() //nolint:errcheck // readEffects receives the error
 	return pendingPage{offset, wait}
 }
@@ -222,6 +248,9 @@ func (r *pageReader) readEffects(ctx context.Context, offset uint64) ([]*pb.Effe
 	}
 	// A failed read that started earlier counts as empty, and is repeated at offset.
 	pageLength := uint64(len(page.GetEffects()))
+	if pageLength > 0 {
+		r.feed.historyID = page.Effects[pageLength-1].HistoryId
+	}
 	stride := pageLength - pageLength/16
 	for stride > 0 && len(r.pending) < feedReadAheadPages {
 		start := next.offset + pageLength

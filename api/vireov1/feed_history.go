@@ -26,8 +26,7 @@ func (status *FeedStatus) ListHistories() []FeedHistory {
 	return histories
 }
 
-// FindHistoryID returns the history of an offset that comes from this status, such as its end or a sink's offset.
-// For an offset that a reader has stored, use the history that it stored too.
+// FindHistoryID returns the history of the feed's effect at offset.
 func (status *FeedStatus) FindHistoryID(offset uint64) (historyID uint64) {
 	for _, gap := range status.GetGaps() {
 		if gap.EndOffset <= offset {
@@ -37,14 +36,19 @@ func (status *FeedStatus) FindHistoryID(offset uint64) (historyID uint64) {
 	return historyID
 }
 
-// FindDivergence returns nil if the cursor is in one of the feed's histories, or at or after the end of the last one.
+// GetLastHistoryID returns the history that the feed is in. It fits every offset of this status.
+func (status *FeedStatus) GetLastHistoryID() uint64 {
+	return status.FindHistoryID(status.GetEndOffset())
+}
+
+// FindDivergence returns nil if the cursor's history is the feed's last one, or an earlier one that continues at offset.
 func (status *FeedStatus) FindDivergence(historyID, offset uint64) *FeedDivergence {
 	if historyID == 0 {
 		historyID = status.resolveUnstatedHistory(offset)
 	}
 	histories := status.ListHistories()
 	index := slices.IndexFunc(histories, func(history FeedHistory) bool { return history.ID == historyID })
-	if index >= 0 && offset >= histories[index].StartOffset {
+	if index >= 0 {
 		if index == len(histories)-1 || offset < histories[index].EndOffset {
 			return nil
 		}

@@ -28,7 +28,7 @@ func TestFindDivergenceAcceptsOnlyCursorsOfTheFeed(t *testing.T) {
 		"offset stored without a history":  {0, 201, foreign},
 		"another restore at equal offsets": {8, 201, foreign},
 		"another restore inside the gap":   {8, 150, foreign},
-		"offset before its history":        {7, 5, foreign},
+		"offset before its history":        {7, 5, nil},
 	} {
 		require.Equal(t, test.expected, feed.FindDivergence(test.historyID, test.offset), name)
 	}

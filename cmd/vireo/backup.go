@@ -14,6 +14,7 @@ import (
 	"example.com/vireo/internal/ops/config"
 	"example.com/vireo/internal/ops/localcluster"
 	"example.com/vireo/internal/ops/provision"
+	"example.com/vireo/internal/storage/ledger"
 )
 
 const maxBackupMiBPerSecond = 1 << 20
@@ -68,7 +69,7 @@ Clients need the new ca.pem.
 `
 
 func addRestoreFlags(command *cobra.Command) (backupDirectory *string, parameters *backup.Parameters) {
-	parameters = &backup.Parameters{Time: time.Now()}
+	parameters = &backup.Parameters{Time: time.Now(), HistoryID: ledger.DrawHistoryID()}
 	keepsTokens := command.Flags().Bool("keep-tokens", false, "keep the backup's tokens valid, including any that were revoked after the backup")
 	command.PreRun = func(*cobra.Command, []string) { parameters.DropsTokens = !*keepsTokens }
 	command.Flags().BoolVar(&parameters.RerunsUnfinished, "rerun-unfinished", false,
@@ -83,7 +84,8 @@ func newRestoreCommand() *cobra.Command {
 		Short: "Create a cluster from a backup",
 		Long: `Create the certificates and log directories of a cluster that continues from a
 backup. The cluster file is applied as by "vireo config apply". If it lists no
-cells, the result is for "vireo up". No request ID or feed offset is used again.
+cells, the result is for "vireo up". No request ID is used again, and every
+cell begins a new history, which feed readers tell from that of another restore.
 
 The original may have continued the requests that are unfinished in the backup.
 Those with a remaining stage that has an effect therefore fail with effect_unknown.`,

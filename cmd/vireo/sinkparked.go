@@ -106,7 +106,7 @@ func newParkedDiscardCommand(connection *clientFlags) *cobra.Command {
 	flags := addParkedFlags(command, connection)
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		return flags.visitFeeds(command.Context(), func(ctx context.Context, _ string, feed client.Feed, status *pb.FeedStatus) error {
-			_, err := feed.AcknowledgeSink(ctx, status.ClusterId, flags.name, status.EndOffset)
+			_, err := feed.WithHistory(status.GetLastHistoryID()).AcknowledgeSink(ctx, status.ClusterId, flags.name, status.EndOffset)
 			if err != nil {
 				return err
 			}

@@ -71,7 +71,7 @@ func (g *generator) importFeed(ctx context.Context, feed client.Feed, offset uin
 	if err != nil {
 		return err
 	}
-	for effect, err := range feed.ReadRange(ctx, offset, bounds.EndOffset) {
+	for effect, err := range feed.WithHistory(bounds.GetLastHistoryID()).ReadRange(ctx, offset, bounds.EndOffset) {
 		if err != nil {
 			return fmt.Errorf("offset %d: %w", offset, err)
 		}

@@ -36,11 +36,12 @@ func (s *feedService) ReadFeed(ctx context.Context, request *pb.ReadFeedRequest)
 		return nil, status.Error(codes.Unavailable, errNotLeader.Error())
 	}
 	clock := s.node.getTime() + l.clockOffset
-	if feed := store.GetFeedStatus(request.Stream); !feed.Exists || request.Offset > feed.EndOffset {
-		// A newer leader may have served the offset. Only a commit rules that out.
-		if _, err := s.commitChanges(ctx, request.Stream); err != nil {
-			return nil, err
-		}
+	bounds, err := s.readBounds(ctx, request.Stream, request.HistoryId, request.Offset)
+	if err != nil {
+		return nil, err
+	}
+	if divergence := bounds.FindDivergence(request.HistoryId, request.Offset); divergence != nil {
+		return nil, newDivergenceError(request.HistoryId, request.Offset, divergence)
 	}
 	if request.Offset == store.GetFeedStatus(request.Stream).EndOffset {
 		waitContext, cancel := context.WithTimeout(ctx, wire.FromMicroseconds(min(request.WaitUs, maxFeedWait.Microseconds())))
@@ -55,6 +56,9 @@ func (s *feedService) ReadFeed(ctx context.Context, request *pb.ReadFeedRequest)
 	} else if err != nil {
 		s.node.stop(err)
 		return nil, status.Error(codes.Unavailable, err.Error())
+	}
+	for _, effect := range effects {
+		effect.HistoryId = bounds.FindHistoryID(effect.Offset)
 	}
 	// The level is read after the records, since it may have risen during the wait.
 	readerLevel := feature.ComputeReaderLevel(store.Chain().FeatureLevel)

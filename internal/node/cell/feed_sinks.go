@@ -29,6 +29,14 @@ func (s *feedService) AcknowledgeSink(ctx context.Context, request *pb.Acknowled
 	if clusterID := s.node.identity.ClusterID; request.ClusterId != clusterID {
 		return nil, status.Errorf(codes.FailedPrecondition, "cluster_id is %q, but this cluster is %q", request.ClusterId, clusterID)
 	}
+	bounds, err := s.readBounds(ctx, request.Stream, request.HistoryId, request.Offset)
+	if err != nil {
+		return nil, err
+	}
+	// A sink that is ahead of its history's end has every effect before the gap.
+	if divergence := bounds.FindDivergence(request.HistoryId, request.Offset); divergence != nil && divergence.Gap == nil {
+		return nil, newDivergenceError(request.HistoryId, request.Offset, divergence)
+	}
 	if err := s.checkPreviousOffset(ctx, request); err != nil {
 		return nil, err
 	}

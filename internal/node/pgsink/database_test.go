@@ -300,3 +300,9 @@ default_pool_size = 1
 	}
 	d.expectOffsets(30)
 }
+
+// loadOffset returns the stored offset in a feed that was never restored.
+func (t *table) loadOffset(ctx context.Context, initial position) (uint64, error) {
+	next, _, err := t.findUnreadPosition(ctx, initial, &pb.FeedStatus{}, "")
+	return next.offset, err
+}

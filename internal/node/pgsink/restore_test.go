@@ -2,7 +2,6 @@ package pgsink
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"log/slog"
 	"path/filepath"
@@ -13,10 +12,12 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	pb "example.com/vireo/api/vireov1"
+	"example.com/vireo/client"
 	"example.com/vireo/internal/bench/clustertest"
 	"example.com/vireo/internal/ops/backup"
 	"example.com/vireo/internal/ops/localcluster"
 	"example.com/vireo/internal/ops/provision"
+	"example.com/vireo/internal/storage/ledger"
 	"example.com/vireo/internal/sys/testwait"
 )
 
@@ -32,6 +33,10 @@ func (s *system) takeBackup() (directory string) {
 func (s *system) restoreBackup(directory string) { s.restoreBackupAt(directory, time.Now()) }
 
 func (s *system) restoreBackupAt(directory string, restoredAt time.Time) {
+	s.restoreWithParameters(directory, backup.Parameters{Time: restoredAt, HistoryID: ledger.DrawHistoryID()})
+}
+
+func (s *system) restoreWithParameters(directory string, parameters backup.Parameters) {
 	s.cluster.Stop()
 	options := clustertest.NewSimulationOptions(s.t, []byte(testWorkload), 1)
 	options.DataDirectory = s.t.TempDir()
@@ -42,7 +47,7 @@ func (s *system) restoreBackupAt(directory string, restoredAt time.Time) {
 	source, err := backup.Open(directory)
 	require.NoError(s.t, err)
 	restored := provision.Options{Chain: options.Chain, Cells: cells}
-	_, err = source.Restore(s.t.Context(), provision.Layout(options.DataDirectory), restored, backup.Parameters{Time: restoredAt})
+	_, err = source.Restore(s.t.Context(), provision.Layout(options.DataDirectory), restored, parameters)
 	ports.ReleaseAll()
 	require.NoError(s.t, err)
 	s.cluster = clustertest.Start(s.t, options)
@@ -120,7 +125,7 @@ func TestSinkCopiesAClusterThatWasRestoredBeforeAnIdleOne(t *testing.T) {
 			s.restoreBackupAt(olderBackup, restoredAt)
 			sink := s.startSinkProcess()
 			testwait.Until(t, "the sink has skipped the gap", func() bool {
-				return s.database.countRows(fmt.Sprintf("vireo_effects_offsets WHERE next_offset = %d", restoredAt.UnixMicro())) == 1
+				return s.database.run(fmt.Sprintf("SELECT 1 FROM vireo_effects_history WHERE next_offset = %d", restoredAt.UnixMicro()), new(int)) == nil
 			})
 			s.killSinkProcess(sink)
 			s.restoreBackupAt(newerBackup, restoredAt.Add(-restoreInterval))
@@ -143,48 +148,105 @@ func TestSinkStopsAtAFeedThatReusesTheOffsetsOfItsRows(t *testing.T) {
 	require.ErrorContains(t, s.runSinkUntilFailure(), fmt.Sprintf("set next_offset to %d", restoredAt.UnixMicro()))
 
 	require.NoError(t, s.database.run(fmt.Sprintf(`UPDATE vireo_effects SET feed_offset = -feed_offset WHERE feed_offset >= %[1]d;
-		UPDATE vireo_effects_offsets SET next_offset = %[1]d`, restoredAt.UnixMicro())))
+		UPDATE vireo_effects_history SET next_offset = %[1]d`, restoredAt.UnixMicro())))
 	s.runSinkUntil(4)
 	s.database.expectDistinctEffects(4 * effectsPerRequest)
 }
 
-func TestSinkContinuesAfterAGapThatAnEarlierReleaseSkipped(t *testing.T) {
+func TestReaderCannotUseTheCursorOfAnotherRestore(t *testing.T) {
 	t.Parallel()
-	s := startSystem(t, time.Hour)
-	s.submitAndCopy(1)
+	s, restoredAt := startSystem(t, time.Hour), time.Now()
+	registered, err := s.admin.Feed(0).RegisterSink(t.Context(), "own")
+	require.NoError(t, err)
+	s.submitRequest()
 	directory := s.takeBackup()
-	for range 2 {
-		s.restoreBackup(directory)
-		s.submitAndCopy(1)
+	s.restoreBackupAt(directory, restoredAt)
+	s.submitRequest()
+	var last *pb.Effect
+	for last, err = range s.admin.Feed(0).ReadRange(t.Context(), 0, uint64(restoredAt.UnixMicro())+effectsPerRequest) {
+		require.NoError(t, err)
 	}
-	require.NoError(t, s.database.run(`DELETE FROM vireo_effects_skipped WHERE end_offset = (SELECT max(end_offset) FROM vireo_effects_skipped)`))
+	_, err = s.admin.Feed(0).WithHistory(last.HistoryId).AcknowledgeSink(t.Context(), registered.ClusterId, "own", last.Offset+1)
+	require.NoError(t, err)
 
-	const reverseIDsSQL = `UPDATE vireo_effects SET request_id = reverse(request_id)`
-	require.NoError(t, s.database.run(reverseIDsSQL))
-	require.ErrorContains(t, s.runSinkUntilFailure(), "another restore", "the last row is not this feed's")
-	require.NoError(t, s.database.run(reverseIDsSQL))
-	s.submitAndCopy(1)
-	s.database.expectDistinctEffects(4 * effectsPerRequest)
+	// The cluster that was restored first runs last, and grows past the reader's offset.
+	s.restoreBackupAt(directory, restoredAt.Add(-time.Microsecond))
+	s.submitRequest()
+	s.submitRequest()
+	for _, historyID := range []uint64{last.HistoryId, 0} {
+		feed := s.admin.Feed(0).WithHistory(historyID)
+		_, readError := feed.ReadPage(t.Context(), last.Offset+1, 0)
+		_, acknowledgeError := feed.AcknowledgeSink(t.Context(), registered.ClusterId, "own", last.Offset+1)
+		for _, err := range []error{readError, acknowledgeError} {
+			require.NotNil(t, client.FindDivergence(err), "history %d: %v", historyID, err)
+			require.Nil(t, feed.FindGap(t.Context(), last.Offset+1, err))
+		}
+	}
+	current, err := s.admin.Feed(0).GetStatus(t.Context())
+	require.NoError(t, err)
+	require.Zero(t, current.FindSink("own").Offset)
 
-	require.NoError(t, s.database.run(`DELETE FROM vireo_effects`))
-	s.submitAndCopy(1)
+	// A reader that is ahead of the backup, in the original's history, learns where that ends.
+	_, err = s.admin.Feed(0).ReadPage(t.Context(), effectsPerRequest+1, 0)
+	require.EqualValues(t, effectsPerRequest, client.FindDivergence(err).GetOffset())
+	require.Equal(t, current.GetLastHistoryID(), client.FindDivergence(err).GetGap().GetNextHistoryID())
 }
 
-func TestSinkContinuesAfterAnotherProcessHasUndoneASkip(t *testing.T) {
+// storeOffsetsAsEarlierRelease leaves the single offset and the skipped ranges that release 6f4d295 would have stored.
+func (d *database) storeOffsetsAsEarlierRelease() {
+	require.NoError(d.t, d.run(`CREATE TABLE vireo_effects_skipped AS SELECT cluster_id, cell, start_offset AS end_offset,
+			coalesce(lag(next_offset) OVER (ORDER BY start_offset), (SELECT next_offset FROM vireo_effects_offsets)) AS start_offset FROM vireo_effects_history;
+		UPDATE vireo_effects_offsets SET next_offset = (SELECT max(next_offset) FROM vireo_effects_history);
+		DROP TABLE vireo_effects_history`))
+}
+
+func TestSinkContinuesAtTheOffsetOfAnEarlierRelease(t *testing.T) {
 	t.Parallel()
-	s := startSystem(t, time.Hour)
-	table, err := openTable(t.Context(), s.database.url, "vireo_effects", 1)
-	require.NoError(t, err)
-	defer table.close()
-	start := position{clusterID: "cluster"}
-	_, err = table.loadOffset(t.Context(), start)
-	require.NoError(t, err)
-	_, err = table.skipOffsets(t.Context(), start, 100)
-	require.NoError(t, err)
-	// The other process has undone the skip from 100 to 200.
-	copier := cellCopier{feed: s.admin.Feed(0), table: table, position: start.withOffset(200), logger: slog.New(slog.DiscardHandler)}
-	require.NoError(t, copier.undoForeignSkips(t.Context()))
-	require.Equal(t, start, copier.position)
+	for name, changeSQL := range map[string]string{
+		"every skip recorded": `SELECT`,
+		"last skip unrecorded": `DELETE FROM vireo_effects_skipped WHERE end_offset = (SELECT max(end_offset) FROM vireo_effects_skipped);
+			DELETE FROM vireo_effects`,
+		"no skip recorded": `DROP TABLE vireo_effects_skipped`,
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			s := startSystem(t, time.Hour)
+			s.submitAndCopy(1)
+			directory := s.takeBackup()
+			for range 2 {
+				s.restoreWithParameters(directory, backup.Parameters{Time: time.Now()})
+				s.submitAndCopy(1)
+			}
+			feed, err := s.admin.Feed(0).GetStatus(t.Context())
+			require.NoError(t, err)
+			_, err = s.admin.Feed(0).AcknowledgeSink(t.Context(), feed.ClusterId, "postgres", feed.EndOffset)
+			require.NoError(t, err)
+			s.database.storeOffsetsAsEarlierRelease()
+			require.NoError(t, s.database.run(changeSQL))
+			s.submitAndCopy(1)
+			s.restoreBackup(directory)
+			s.submitAndCopy(1)
+			var distinctCount int
+			require.NoError(t, s.database.run(`SELECT count(DISTINCT feed_offset) FROM audit`, &distinctCount))
+			require.Equal(t, 5*effectsPerRequest, distinctCount)
+		})
+	}
+}
+
+func TestUpgradedSinkStopsAtAnotherRestoreOfAnEarlierRelease(t *testing.T) {
+	t.Parallel()
+	s, restoredAt := startSystem(t, time.Hour), time.Now()
+	s.submitAndCopy(1)
+	directory := s.takeBackup()
+	s.restoreWithParameters(directory, backup.Parameters{Time: restoredAt})
+	s.submitAndCopy(1)
+	s.database.storeOffsetsAsEarlierRelease()
+	for _, distance := range []time.Duration{time.Microsecond, -time.Microsecond} {
+		s.restoreWithParameters(directory, backup.Parameters{Time: restoredAt.Add(distance)})
+		s.submitRequest()
+		s.submitRequest()
+		require.ErrorIs(t, s.runSinkUntilFailure(), errForeignRows)
+	}
 }
 
 func TestCellsSkipTheirFirstGapsConcurrently(t *testing.T) {
@@ -196,13 +258,10 @@ func TestCellsSkipTheirFirstGapsConcurrently(t *testing.T) {
 		require.NoError(t, err)
 		var cells errgroup.Group
 		for cell := range uint32(cellCount) {
-			from := position{clusterID: "cluster", cell: cell}
-			_, err := table.loadOffset(t.Context(), from)
-			require.NoError(t, err)
 			cells.Go(func() error {
-				_, listError := table.listSkippedRanges(t.Context(), from)
-				_, skipError := table.skipOffsets(t.Context(), from, 100)
-				return errors.Join(listError, skipError)
+				feed := &pb.FeedStatus{EndOffset: 100, Gaps: []*pb.FeedGap{{EndOffset: 100, HistoryId: 7}}}
+				_, _, err := table.findUnreadPosition(t.Context(), position{clusterID: "cluster", cell: cell}, feed, "")
+				return err
 			})
 		}
 		require.NoError(t, cells.Wait())

@@ -9,11 +9,9 @@
 //   - The database's offset is the only authority. The cluster learns it
 //     afterwards, and uses it only to decide what it may delete.
 //   - A sink's name is bound to one table, so the cluster keeps the effects that this table lacks.
-//   - Effects that have left the feed stop the sink with an error. It skips only the
-//     offsets that a restore of the cell has left unused, and records them, because a
-//     later restore of another backup can have effects there.
-//   - A restore keeps the cluster ID, so the end of the last skipped gap identifies the
-//     cluster that the stored offset belongs to. The sink reads no other feed at that offset.
+//   - Effects that have left the feed stop the sink with an error.
+//   - A restore keeps the cluster ID, so the database has one offset for each history of a cell. The
+//     sink copies the first history of the feed that has effects after its offset.
 package pgsink
 
 import (
@@ -81,6 +79,8 @@ type cellCopier struct {
 
 	// startOffset is where a table without a stored offset begins.
 	startOffset uint64
+	// status has the feed's histories. It is read again when the cell rejects the position.
+	status *pb.FeedStatus
 	// position is at or behind the stored one, which another process may advance.
 	position           position
 	acknowledgedOffset uint64
@@ -98,13 +98,11 @@ func (c *cellCopier) run(ctx context.Context) error {
 		return err
 	}
 	c.position, c.startOffset = position{clusterID: feed.ClusterId, cell: feed.Cell}, max(c.startOffset, feed.StartOffset)
+	c.status = feed
 	if err := c.loadOffset(ctx); err != nil {
 		return err
 	}
-	if err := c.undoForeignSkips(ctx); err != nil {
-		return err
-	}
-	c.logger.Info("copying effects", "offset", c.position.offset, "end_offset", feed.EndOffset)
+	c.logger.Info("copying effects", "history_id", c.position.historyID, "offset", c.position.offset, "end_offset", feed.EndOffset)
 	for {
 		if err := c.copyPage(ctx); err != nil {
 			return err
@@ -150,25 +148,41 @@ func findUnboundPosition(ctx context.Context, source client.Feed, name string) (
 	return position{clusterID: feed.ClusterId, cell: feed.Cell, offset: max(sink.Offset, feed.StartOffset)}, true, nil
 }
 
+// loadOffset moves the position to the feed's first effect that the table lacks.
 func (c *cellCopier) loadOffset(ctx context.Context) error {
-	return c.updateOffset(ctx, func() (uint64, error) { return c.table.loadOffset(ctx, c.position.withOffset(c.startOffset)) })
+	initial := position{clusterID: c.position.clusterID, cell: c.position.cell, offset: c.startOffset}
+	return c.retryOperation(ctx, func() error {
+		next, lostRange, err := c.table.findUnreadPosition(ctx, initial, c.status, c.name)
+		if err != nil {
+			return err
+		}
+		if lostRange != nil {
+			c.logger.Warn("continuing after a restore of the cell; the table keeps the effects that the cell has lost",
+				"lost_start_offset", lostRange.Start, "lost_end_offset", lostRange.End, "history_id", next.historyID, "next_offset", next.offset)
+		}
+		c.position = next
+		return nil
+	})
+}
+
+// handleRejectedPosition continues after a gap, in another history, or after the effects that another process has stored and acknowledged.
+func (c *cellCopier) handleRejectedPosition(ctx context.Context, readError error) (err error) {
+	rejected := c.position
+	c.status, err = c.feed.GetStatus(ctx)
+	if err != nil {
+		return err
+	}
+	if err := c.loadOffset(ctx); err != nil || c.position != rejected {
+		return err
+	}
+	return fmt.Errorf("the table cannot continue without a gap; was the sink removed, or the database restored from a backup? %w", readError)
 }
 
 func (c *cellCopier) copyPage(ctx context.Context) error {
-	offset := c.position.offset
-	page, err := c.feed.ReadPage(ctx, offset, acknowledgeInterval)
-	switch gap := c.feed.FindGap(ctx, offset, err); {
-	case gap != nil:
-		return c.skipGap(ctx, gap)
+	page, err := c.feed.WithHistory(c.position.historyID).ReadPage(ctx, c.position.offset, acknowledgeInterval)
+	switch {
 	case status.Code(err) == codes.OutOfRange:
-		if undoError := c.undoForeignSkips(ctx); undoError != nil || c.position.offset != offset {
-			return undoError
-		}
-		// Another process may have stored and acknowledged these effects, or undone a skip.
-		if loadError := c.loadOffset(ctx); loadError != nil || c.position.offset != offset {
-			return loadError
-		}
-		return fmt.Errorf("the table cannot continue without a gap; was the sink removed, or the database restored from a backup? %w", err)
+		return c.handleRejectedPosition(ctx, err)
 	case err != nil:
 		return err
 	case page.ClusterId != c.position.clusterID:
@@ -247,7 +261,10 @@ func (c *cellCopier) acknowledge(ctx context.Context) error {
 	if c.position.offset == c.acknowledgedOffset || time.Since(c.acknowledgedAt) < acknowledgeInterval {
 		return nil
 	}
-	_, err := c.feed.AcknowledgeSink(ctx, c.position.clusterID, c.name, c.position.offset)
+	_, err := c.feed.WithHistory(c.position.historyID).AcknowledgeSink(ctx, c.position.clusterID, c.name, c.position.offset)
+	if status.Code(err) == codes.OutOfRange {
+		return c.handleRejectedPosition(ctx, err)
+	}
 	c.acknowledgedOffset, c.acknowledgedAt = c.position.offset, time.Now()
 	return err
 }

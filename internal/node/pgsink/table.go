@@ -71,6 +71,7 @@ const beginSQL = `BEGIN ISOLATION LEVEL READ COMMITTED;
 type position struct {
 	clusterID string
 	cell      uint32
+	historyID uint64
 	offset    uint64
 }
 
@@ -84,8 +85,8 @@ func (p position) withOffset(offset uint64) position {
 type table struct {
 	pool             *pgxpool.Pool
 	effects, offsets pgx.Identifier
-	// skipped lists the ranges before a stored offset of which the table has no effects.
-	skipped pgx.Identifier
+	// offsets has each cell's offset in its first history, and history those in the later ones. Only earlier releases write skipped.
+	history, skipped pgx.Identifier
 	// destination identifies the table in the cluster.
 	destination string
 	// isNew means that offsets had no row when the table was opened.
@@ -105,7 +106,8 @@ func openTable(ctx context.Context, databaseURL, name string, maxConnectionCount
 	if err != nil {
 		return nil, err
 	}
-	t := &table{pool: pool, effects: strings.Split(name, "."), offsets: strings.Split(name+"_offsets", "."), skipped: strings.Split(name+"_skipped", ".")}
+	t := &table{pool: pool, effects: strings.Split(name, "."), offsets: strings.Split(name+"_offsets", ".")}
+	t.history, t.skipped = strings.Split(name+"_history", "."), strings.Split(name+"_skipped", ".")
 	retryDeadline := time.Now().Add(transactionTimeout)
 	err = t.runTransaction(ctx, t.prepareTables)
 	for errors.Is(err, errServerBusy) && time.Now().Before(retryDeadline) {
@@ -229,17 +231,6 @@ func hasTable(ctx context.Context, tx pgx.Tx, name pgx.Identifier) (exists bool,
 	return exists, err
 }
 
-// loadOffset returns the stored offset, after storing initial if there is none. Otherwise it writes nothing.
-func (t *table) loadOffset(ctx context.Context, initial position) (offset uint64, err error) {
-	err = t.runTransaction(ctx, func(ctx context.Context, tx pgx.Tx) error {
-		if err := t.insertMissingOffset(ctx, tx, initial); err != nil {
-			return err
-		}
-		return tx.QueryRow(ctx, `SELECT next_offset FROM `+t.offsets.Sanitize()+whereCellSQL, initial.clusterID, initial.cell).Scan(&offset)
-	})
-	return offset, err
-}
-
 // initializeOffsets stores, in one transaction, those of positions whose cell has no stored offset.
 func (t *table) initializeOffsets(ctx context.Context, positions []position) error {
 	return t.runTransaction(ctx, func(ctx context.Context, tx pgx.Tx) error {
@@ -277,17 +268,27 @@ func (t *table) appendEffects(ctx context.Context, from position, effects []*pb.
 	return offset, err
 }
 
-// lockOffset returns the stored offset of from's cell, which no other transaction changes before tx ends.
+// formatOffsetRow returns the table that has the offset of at's history, and the WHERE clause that selects its row by cluster and cell.
+func (t *table) formatOffsetRow(at position) (name, whereSQL string) {
+	if at.historyID == 0 {
+		return t.offsets.Sanitize(), whereCellSQL
+	}
+	return t.history.Sanitize(), fmt.Sprintf("%s AND history_id = %d", whereCellSQL, at.historyID)
+}
+
+// lockOffset returns the stored offset of from's history, which no other transaction changes before tx ends.
 func (t *table) lockOffset(ctx context.Context, tx pgx.Tx, from position) (offset uint64, err error) {
-	err = tx.QueryRow(ctx, `SELECT next_offset FROM `+t.offsets.Sanitize()+whereCellSQL+` FOR UPDATE`, from.clusterID, from.cell).Scan(&offset)
+	name, whereSQL := t.formatOffsetRow(from)
+	err = tx.QueryRow(ctx, `SELECT next_offset FROM `+name+whereSQL+` FOR UPDATE`, from.clusterID, from.cell).Scan(&offset)
 	if errors.Is(err, pgx.ErrNoRows) {
-		err = fmt.Errorf("the row of cell %d was deleted from %s: %w", from.cell, t.offsets.Sanitize(), err)
+		err = fmt.Errorf("the row of cell %d was deleted from %s: %w", from.cell, name, err)
 	}
 	return offset, err
 }
 
 func (t *table) storeOffset(ctx context.Context, tx pgx.Tx, next position) error {
-	_, err := tx.Exec(ctx, `UPDATE `+t.offsets.Sanitize()+` SET next_offset = $3`+whereCellSQL, next.clusterID, next.cell, next.offset)
+	name, whereSQL := t.formatOffsetRow(next)
+	_, err := tx.Exec(ctx, `UPDATE `+name+` SET next_offset = $3`+whereSQL, next.clusterID, next.cell, next.offset)
 	return err
 }
 
@@ -305,7 +306,7 @@ func (t *table) insertEffects(ctx context.Context, tx pgx.Tx, from position, eff
 func isTransient(err error) bool {
 	serverError, isServerError := errors.AsType[*pgconn.PgError](err)
 	if !isServerError || errors.Is(err, errNotPrimary) {
-		return !errors.Is(err, pgx.ErrNoRows)
+		return !errors.Is(err, pgx.ErrNoRows) && !errors.Is(err, errForeignRows)
 	}
 	// The SQLSTATE classes for connections, transaction state, rollbacks, resources,
 	// locks, shutdowns and I/O.

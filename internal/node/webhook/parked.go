@@ -134,8 +134,8 @@ func (r *replay) replayRange(ctx context.Context, parked *pb.FeedStatus) (err er
 }
 
 func (r *replay) replayPage(ctx context.Context, offset, endOffset uint64) (nextOffset uint64, _ error) {
-	name := r.receiver.options.Name
-	messages, nextOffset, err := r.receiver.readMessages(ctx, r.feed.ParkedFeed(name), r.parked, offset)
+	parkedFeed := r.feed.ParkedFeed(r.receiver.options.Name).WithHistory(r.parked.GetLastHistoryID())
+	messages, nextOffset, err := r.receiver.readMessages(ctx, parkedFeed, r.parked, offset)
 	if err != nil {
 		return 0, err
 	}
@@ -157,7 +157,7 @@ func (r *replay) replayPage(ctx context.Context, offset, endOffset uint64) (next
 	}
 	if deliveredOffset > 0 {
 		progress := &acknowledgement{
-			replay: r, feed: r.feed.ParkedFeed(name), status: r.parked, endOffset: deliveredOffset, rejections: r.rejections[:passedCount], onParked: func() {},
+			replay: r, feed: parkedFeed, status: r.parked, endOffset: deliveredOffset, rejections: r.rejections[:passedCount], onParked: func() {},
 		}
 		err = progress.run(ctx)
 		r.parked = progress.status

@@ -88,8 +88,8 @@ func (r *receiver) followFeed(ctx context.Context, cluster *client.Client, cell 
 		if registered.FindSink(r.options.Name) == nil {
 			return fmt.Errorf("sink %q has been removed", r.options.Name)
 		}
-		reader := &cellReader{feed: feed, receiver: r, pendingBytes: pendingBytes}
-		// OutOfRange means that another process of this sink has moved on, that the sink is removed, or that the cell has lost an acknowledgement.
+		reader := &cellReader{feed: feed.WithHistory(registered.GetLastHistoryID()), receiver: r, pendingBytes: pendingBytes}
+		// OutOfRange means that another process of this sink has moved on, that the sink is removed, or that the cell has begun another history.
 		if err = reader.run(ctx, registered); status.Code(err) == codes.OutOfRange {
 			registered, err = feed.GetStatus(ctx)
 		}

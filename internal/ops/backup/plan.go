@@ -27,6 +27,8 @@ const completionsPerEntry = 10_000
 type Parameters struct {
 	// Time is that of the restore.
 	Time time.Time `json:"time"`
+	// HistoryID comes from ledger.DrawHistoryID, and is that of every cell.
+	HistoryID uint64 `json:"history_id"`
 	// RerunsUnfinished is the operator's word that the original did not continue those requests.
 	RerunsUnfinished bool `json:"reruns_unfinished"`
 	// SkipsObjects leaves the object store as it is. Only the creator of the cluster uses it.
@@ -134,6 +136,7 @@ func (p *CellPlan) buildLog(state *wire.LedgerState, shared, settings *pb.Chain,
 	}
 	entries := buildChainEntries(state.Chain.GetVersion(), chain)
 	entries[0].MinFeedOffset = ledger.NewDataLossEntry(parameters.Time).MinFeedOffset
+	entries[0].HistoryId = parameters.HistoryID
 	if !parameters.RerunsUnfinished {
 		entries = append(entries, buildFailureEntries(p.inDoubt)...)
 		p.FailedCount = len(p.inDoubt)

@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -12,19 +13,26 @@ import (
 // fallbackGapLength covers a wrong clock: a feed takes months to use that many offsets.
 const fallbackGapLength = 1 << 40
 
-// NewDataLossEntry returns the entry that must follow a log whose end has been lost. A
+// DrawHistoryID returns the ID for a restore or a forced recovery. It is not 0, and exact in any JSON parser.
+func DrawHistoryID() uint64 { return 1 + rand.Uint64N(1<<53-1) }
+
+// NewDataLossEntry returns the entry that must follow a log whose end has been lost, and that begins a history. A
 // sink may hold effects at the offsets that came next, so every feed skips them.
 //
 // The feeds continue at the time in microseconds. A feed grows more slowly than that,
 // so a second restore of one backup also skips what the first one used.
 func NewDataLossEntry(now time.Time) *wire.LogEntry {
-	return &wire.LogEntry{MinFeedOffset: uint64(max(now.UnixMicro(), 1))}
+	return &wire.LogEntry{MinFeedOffset: uint64(max(now.UnixMicro(), 1)), HistoryId: DrawHistoryID()}
 }
 
-func (s *state) skipFeeds(lostAtUS uint64) {
-	s.feed.skipTo(s.computeGapEnd(s.feed.end, lostAtUS))
+// GetRecoveredCellCount returns the number of cells that the operator stated for the last forced recovery, or 0 if there was none since a restore.
+func (l *Ledger) GetRecoveredCellCount() int { return int(l.progress.stored.Load().recoveredCellCount) }
+
+func (s *state) beginHistory(entry *wire.RawEntry) {
+	s.recoveredCellCount = entry.RecoveredCellCount
+	s.feed.skipTo(s.computeGapEnd(s.feed.end, entry.MinFeedOffset), entry.HistoryId)
 	for _, feed := range s.outcomeFeeds {
-		feed.skipTo(s.computeGapEnd(feed.end, lostAtUS))
+		feed.skipTo(s.computeGapEnd(feed.end, entry.MinFeedOffset), entry.HistoryId)
 	}
 }
 
@@ -44,13 +52,14 @@ func (s *state) computeGapEnd(feedEnd, lostAtUS uint64) uint64 {
 func (s *state) createOutcomeFeed() *feedState {
 	feed := &feedState{}
 	if gaps := s.feed.gaps; len(gaps) > 0 && s.chain.GetFeatureLevel() >= feature.UniqueFeedOffsets {
-		feed.skipTo(gaps[len(gaps)-1].EndOffset)
+		last := gaps[len(gaps)-1]
+		feed.skipTo(last.EndOffset, last.HistoryId)
 	}
 	return feed
 }
 
-func (f *feedState) skipTo(offset uint64) {
-	f.gaps = append(slices.Clone(f.gaps), &pb.FeedGap{StartOffset: f.end, EndOffset: offset})
+func (f *feedState) skipTo(offset, historyID uint64) {
+	f.gaps = append(slices.Clone(f.gaps), &pb.FeedGap{StartOffset: f.end, EndOffset: offset, HistoryId: historyID})
 	f.end = offset
 }
 

@@ -48,6 +48,8 @@ type state struct {
 	feed            feedState
 	// outcomeFeeds holds a feed for each stream that has ever had OutcomeFeed, and for each sink that has ever parked a record.
 	outcomeFeeds map[string]*feedState
+	// recoveredCellCount is that of the entry that began the last history.
+	recoveredCellCount uint32
 	// streams holds the chain's streams by name.
 	streams map[string]*pb.Stream
 	// diskFormat is the highest DiskFormat of any entry.
@@ -70,6 +72,7 @@ func newState(saved *wire.LedgerState) (*state, error) {
 		increase.Stream = strings.Clone(increase.Stream) // it aliases the whole state file
 	}
 	s.retentionIncreases = saved.RetentionIncreases
+	s.recoveredCellCount = saved.RecoveredCellCount
 	s.loadOutcomeFeeds(saved.OutcomeFeeds)
 	s.setChain(saved.Chain)
 	var accept decodedAccept
@@ -94,7 +97,8 @@ func (s *state) capture() *wire.LedgerState {
 		Index: s.index, Term: s.term, ClockUs: s.clockUS, Chain: s.chain, Model: s.model, Unfinished: s.unfinished.saveRequests(),
 		FeedStart: s.feed.start, FeedEnd: s.feed.end, FeedExpired: s.feed.expired, MinUploadIndex: s.minUploadIndex,
 		FeedExpiries: slices.Clone(s.feed.expiries), Sinks: s.feed.sinks, ClockLostTerm: s.clockLostTerm,
-		OutcomeFeeds: s.saveOutcomeFeeds(), FeedGaps: s.feed.gaps, MovedKeys: s.movedKeys, RetentionIncreases: s.retentionIncreases,
+		RecoveredCellCount: s.recoveredCellCount,
+		OutcomeFeeds:       s.saveOutcomeFeeds(), FeedGaps: s.feed.gaps, MovedKeys: s.movedKeys, RetentionIncreases: s.retentionIncreases,
 		ClockLags: s.clockLags, ClockLagTerm: s.clockLagTerm, ClockDeficitUs: s.clockDeficitUS, OutputSizes: s.backlogs.saveSizes(),
 		NodeList: s.nodeList, DiskFormat: s.diskFormat,
 	}
@@ -108,7 +112,7 @@ func (s *state) getView() *view {
 	outputBytes, guessedBytes := s.backlogs.estimateOutputBytes()
 	backlogBytes := max(reservedBytesPerUnfinishedByte*int64(s.unfinishedBytes), outputBytes)
 	return &view{
-		index: s.index, term: s.term, clockUS: s.clockUS, feeds: feeds,
+		index: s.index, term: s.term, clockUS: s.clockUS, feeds: feeds, recoveredCellCount: s.recoveredCellCount,
 		backlogBytes: uint64(backlogBytes), guessedBytes: uint64(guessedBytes), unfinishedBytes: int64(s.unfinishedBytes),
 	}
 }
@@ -136,7 +140,7 @@ func (s *state) apply(after position, entry *decodedEntry, out *output) {
 	s.position = after
 	s.diskFormat = max(s.diskFormat, entry.raw.DiskFormat)
 	if entry.raw.MinFeedOffset > 0 {
-		s.skipFeeds(entry.raw.MinFeedOffset)
+		s.beginHistory(&entry.raw)
 	}
 	*out = output{finished: out.finished[:0], firstOffset: s.feed.end, effects: out.effects[:0], outcomes: out.outcomes[:0]}
 	for index := range entry.accepts {
