@@ -111,8 +111,8 @@ type LogEntry struct {
 	MinFeedOffset uint64 `protobuf:"varint,20,opt,name=min_feed_offset,json=minFeedOffset,proto3" json:"min_feed_offset,omitempty"`
 	// Only with min_feed_offset: the ID of the history that begins here. Releases up to 6f4d295 logged none.
 	HistoryId uint64 `protobuf:"varint,21,opt,name=history_id,json=historyId,proto3" json:"history_id,omitempty"`
-	// Only with min_feed_offset: the number of cells that the operator stated for a forced recovery. It replaces the previous one.
-	RecoveredCellCount uint32 `protobuf:"varint,22,opt,name=recovered_cell_count,json=recoveredCellCount,proto3" json:"recovered_cell_count,omitempty"`
+	// Only with history_id: the number of added cells that the operator stated for a forced recovery.
+	MinAddedCellCount uint32 `protobuf:"varint,22,opt,name=min_added_cell_count,json=minAddedCellCount,proto3" json:"min_added_cell_count,omitempty"`
 	// No later entry accepts a request whose payload_object has a lower log_index.
 	MinUploadIndex uint64 `protobuf:"varint,40,opt,name=min_upload_index,json=minUploadIndex,proto3" json:"min_upload_index,omitempty"`
 	// Replaces the previous one.
@@ -249,9 +249,9 @@ func (x *LogEntry) GetHistoryId() uint64 {
 	return 0
 }
 
-func (x *LogEntry) GetRecoveredCellCount() uint32 {
+func (x *LogEntry) GetMinAddedCellCount() uint32 {
 	if x != nil {
-		return x.RecoveredCellCount
+		return x.MinAddedCellCount
 	}
 	return 0
 }
@@ -1341,7 +1341,7 @@ var File_internal_protocol_wire_ledger_proto protoreflect.FileDescriptor
 const file_internal_protocol_wire_ledger_proto_rawDesc = "" +
 	"\n" +
 	"#internal/protocol/wire/ledger.proto\x12\n" +
-	"vireo.wire\x1a\x17api/vireov1/chain.proto\x1a\x16api/vireov1/feed.proto\x1a\x1aapi/vireov1/requests.proto\x1a&internal/protocol/wire/admission.proto\"\xcc\x06\n" +
+	"vireo.wire\x1a\x17api/vireov1/chain.proto\x1a\x16api/vireov1/feed.proto\x1a\x1aapi/vireov1/requests.proto\x1a&internal/protocol/wire/admission.proto\"\xcb\x06\n" +
 	"\bLogEntry\x12\x19\n" +
 	"\bclock_us\x18\x01 \x01(\x03R\aclockUs\x12%\n" +
 	"\x05chain\x18\x02 \x01(\v2\x0f.vireo.v1.ChainR\x05chain\x12,\n" +
@@ -1358,8 +1358,8 @@ const file_internal_protocol_wire_ledger_proto_rawDesc = "" +
 	"clock_lost\x18\v \x01(\bR\tclockLost\x12&\n" +
 	"\x0fmin_feed_offset\x18\x14 \x01(\x04R\rminFeedOffset\x12\x1d\n" +
 	"\n" +
-	"history_id\x18\x15 \x01(\x04R\thistoryId\x120\n" +
-	"\x14recovered_cell_count\x18\x16 \x01(\rR\x12recoveredCellCount\x12(\n" +
+	"history_id\x18\x15 \x01(\x04R\thistoryId\x12/\n" +
+	"\x14min_added_cell_count\x18\x16 \x01(\rR\x11minAddedCellCount\x12(\n" +
 	"\x10min_upload_index\x18( \x01(\x04R\x0eminUploadIndex\x124\n" +
 	"\n" +
 	"moved_keys\x18) \x01(\v2\x15.vireo.wire.MovedKeysR\tmovedKeys\x123\n" +

@@ -101,8 +101,8 @@ func (m *LogEntry) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xc0
 	}
-	if m.RecoveredCellCount != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RecoveredCellCount))
+	if m.MinAddedCellCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MinAddedCellCount))
 		i--
 		dAtA[i] = 0x1
 		i--
@@ -1452,8 +1452,8 @@ func (m *LogEntry) SizeVT() (n int) {
 	if m.HistoryId != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.HistoryId))
 	}
-	if m.RecoveredCellCount != 0 {
-		n += 2 + protohelpers.SizeOfVarint(uint64(m.RecoveredCellCount))
+	if m.MinAddedCellCount != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.MinAddedCellCount))
 	}
 	if m.MinUploadIndex != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.MinUploadIndex))
@@ -2354,9 +2354,9 @@ func (m *LogEntry) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 		case 22:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field RecoveredCellCount", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field MinAddedCellCount", wireType)
 			}
-			m.RecoveredCellCount = 0
+			m.MinAddedCellCount = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -2366,7 +2366,7 @@ func (m *LogEntry) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.RecoveredCellCount |= uint32(b&0x7F) << shift
+				m.MinAddedCellCount |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

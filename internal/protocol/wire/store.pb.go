@@ -46,11 +46,11 @@ type LedgerState struct {
 	// The term of the last entry with clock_lost, or 0.
 	ClockLostTerm uint64 `protobuf:"varint,20,opt,name=clock_lost_term,json=clockLostTerm,proto3" json:"clock_lost_term,omitempty"`
 	// Ordered by stream.
-	OutcomeFeeds       []*OutcomeFeed     `protobuf:"bytes,30,rep,name=outcome_feeds,json=outcomeFeeds,proto3" json:"outcome_feeds,omitempty"`
-	FeedGaps           []*vireov1.FeedGap `protobuf:"bytes,31,rep,name=feed_gaps,json=feedGaps,proto3" json:"feed_gaps,omitempty"`
-	RecoveredCellCount uint32             `protobuf:"varint,22,opt,name=recovered_cell_count,json=recoveredCellCount,proto3" json:"recovered_cell_count,omitempty"`
-	MinUploadIndex     uint64             `protobuf:"varint,40,opt,name=min_upload_index,json=minUploadIndex,proto3" json:"min_upload_index,omitempty"`
-	MovedKeys          *MovedKeys         `protobuf:"bytes,41,opt,name=moved_keys,json=movedKeys,proto3" json:"moved_keys,omitempty"`
+	OutcomeFeeds      []*OutcomeFeed     `protobuf:"bytes,30,rep,name=outcome_feeds,json=outcomeFeeds,proto3" json:"outcome_feeds,omitempty"`
+	FeedGaps          []*vireov1.FeedGap `protobuf:"bytes,31,rep,name=feed_gaps,json=feedGaps,proto3" json:"feed_gaps,omitempty"`
+	MinAddedCellCount uint32             `protobuf:"varint,22,opt,name=min_added_cell_count,json=minAddedCellCount,proto3" json:"min_added_cell_count,omitempty"`
+	MinUploadIndex    uint64             `protobuf:"varint,40,opt,name=min_upload_index,json=minUploadIndex,proto3" json:"min_upload_index,omitempty"`
+	MovedKeys         *MovedKeys         `protobuf:"bytes,41,opt,name=moved_keys,json=movedKeys,proto3" json:"moved_keys,omitempty"`
 	// Oldest first. Applying an entry does not depend on them.
 	RetentionIncreases []*RetentionIncrease `protobuf:"bytes,42,rep,name=retention_increases,json=retentionIncreases,proto3" json:"retention_increases,omitempty"`
 	// Applying an entry does not depend on the following fields either.
@@ -203,9 +203,9 @@ func (x *LedgerState) GetFeedGaps() []*vireov1.FeedGap {
 	return nil
 }
 
-func (x *LedgerState) GetRecoveredCellCount() uint32 {
+func (x *LedgerState) GetMinAddedCellCount() uint32 {
 	if x != nil {
-		return x.RecoveredCellCount
+		return x.MinAddedCellCount
 	}
 	return 0
 }
@@ -1153,28 +1153,28 @@ func (x *FeedBlock) GetEffects() []*vireov1.Effect {
 }
 
 type RawEntry struct {
-	state              protoimpl.MessageState `protogen:"open.v1"`
-	ClockUs            int64                  `protobuf:"varint,1,opt,name=clock_us,json=clockUs,proto3" json:"clock_us,omitempty"`
-	Chain              []byte                 `protobuf:"bytes,2,opt,name=chain,proto3" json:"chain,omitempty"`
-	Accepts            [][]byte               `protobuf:"bytes,3,rep,name=accepts,proto3" json:"accepts,omitempty"`
-	Checkpoints        [][]byte               `protobuf:"bytes,4,rep,name=checkpoints,proto3" json:"checkpoints,omitempty"`
-	Intents            []*Intent              `protobuf:"bytes,5,rep,name=intents,proto3" json:"intents,omitempty"`
-	Retries            []*Retry               `protobuf:"bytes,6,rep,name=retries,proto3" json:"retries,omitempty"`
-	Completions        [][]byte               `protobuf:"bytes,7,rep,name=completions,proto3" json:"completions,omitempty"`
-	Model              []byte                 `protobuf:"bytes,8,opt,name=model,proto3" json:"model,omitempty"`
-	SinkChanges        []*SinkChange          `protobuf:"bytes,9,rep,name=sink_changes,json=sinkChanges,proto3" json:"sink_changes,omitempty"`
-	History            []*HistoryRecord       `protobuf:"bytes,10,rep,name=history,proto3" json:"history,omitempty"`
-	ClockLost          bool                   `protobuf:"varint,11,opt,name=clock_lost,json=clockLost,proto3" json:"clock_lost,omitempty"`
-	MinFeedOffset      uint64                 `protobuf:"varint,20,opt,name=min_feed_offset,json=minFeedOffset,proto3" json:"min_feed_offset,omitempty"`
-	HistoryId          uint64                 `protobuf:"varint,21,opt,name=history_id,json=historyId,proto3" json:"history_id,omitempty"`
-	RecoveredCellCount uint32                 `protobuf:"varint,22,opt,name=recovered_cell_count,json=recoveredCellCount,proto3" json:"recovered_cell_count,omitempty"`
-	MinUploadIndex     uint64                 `protobuf:"varint,40,opt,name=min_upload_index,json=minUploadIndex,proto3" json:"min_upload_index,omitempty"`
-	MovedKeys          []byte                 `protobuf:"bytes,41,opt,name=moved_keys,json=movedKeys,proto3" json:"moved_keys,omitempty"`
-	ClockLags          [][]byte               `protobuf:"bytes,42,rep,name=clock_lags,json=clockLags,proto3" json:"clock_lags,omitempty"`
-	DiskFormat         uint32                 `protobuf:"varint,55,opt,name=disk_format,json=diskFormat,proto3" json:"disk_format,omitempty"`
-	NodeList           []byte                 `protobuf:"bytes,60,opt,name=node_list,json=nodeList,proto3" json:"node_list,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	state             protoimpl.MessageState `protogen:"open.v1"`
+	ClockUs           int64                  `protobuf:"varint,1,opt,name=clock_us,json=clockUs,proto3" json:"clock_us,omitempty"`
+	Chain             []byte                 `protobuf:"bytes,2,opt,name=chain,proto3" json:"chain,omitempty"`
+	Accepts           [][]byte               `protobuf:"bytes,3,rep,name=accepts,proto3" json:"accepts,omitempty"`
+	Checkpoints       [][]byte               `protobuf:"bytes,4,rep,name=checkpoints,proto3" json:"checkpoints,omitempty"`
+	Intents           []*Intent              `protobuf:"bytes,5,rep,name=intents,proto3" json:"intents,omitempty"`
+	Retries           []*Retry               `protobuf:"bytes,6,rep,name=retries,proto3" json:"retries,omitempty"`
+	Completions       [][]byte               `protobuf:"bytes,7,rep,name=completions,proto3" json:"completions,omitempty"`
+	Model             []byte                 `protobuf:"bytes,8,opt,name=model,proto3" json:"model,omitempty"`
+	SinkChanges       []*SinkChange          `protobuf:"bytes,9,rep,name=sink_changes,json=sinkChanges,proto3" json:"sink_changes,omitempty"`
+	History           []*HistoryRecord       `protobuf:"bytes,10,rep,name=history,proto3" json:"history,omitempty"`
+	ClockLost         bool                   `protobuf:"varint,11,opt,name=clock_lost,json=clockLost,proto3" json:"clock_lost,omitempty"`
+	MinFeedOffset     uint64                 `protobuf:"varint,20,opt,name=min_feed_offset,json=minFeedOffset,proto3" json:"min_feed_offset,omitempty"`
+	HistoryId         uint64                 `protobuf:"varint,21,opt,name=history_id,json=historyId,proto3" json:"history_id,omitempty"`
+	MinAddedCellCount uint32                 `protobuf:"varint,22,opt,name=min_added_cell_count,json=minAddedCellCount,proto3" json:"min_added_cell_count,omitempty"`
+	MinUploadIndex    uint64                 `protobuf:"varint,40,opt,name=min_upload_index,json=minUploadIndex,proto3" json:"min_upload_index,omitempty"`
+	MovedKeys         []byte                 `protobuf:"bytes,41,opt,name=moved_keys,json=movedKeys,proto3" json:"moved_keys,omitempty"`
+	ClockLags         [][]byte               `protobuf:"bytes,42,rep,name=clock_lags,json=clockLags,proto3" json:"clock_lags,omitempty"`
+	DiskFormat        uint32                 `protobuf:"varint,55,opt,name=disk_format,json=diskFormat,proto3" json:"disk_format,omitempty"`
+	NodeList          []byte                 `protobuf:"bytes,60,opt,name=node_list,json=nodeList,proto3" json:"node_list,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *RawEntry) Reset() {
@@ -1298,9 +1298,9 @@ func (x *RawEntry) GetHistoryId() uint64 {
 	return 0
 }
 
-func (x *RawEntry) GetRecoveredCellCount() uint32 {
+func (x *RawEntry) GetMinAddedCellCount() uint32 {
 	if x != nil {
-		return x.RecoveredCellCount
+		return x.MinAddedCellCount
 	}
 	return 0
 }
@@ -1497,7 +1497,7 @@ var File_internal_protocol_wire_store_proto protoreflect.FileDescriptor
 const file_internal_protocol_wire_store_proto_rawDesc = "" +
 	"\n" +
 	"\"internal/protocol/wire/store.proto\x12\n" +
-	"vireo.wire\x1a\x17api/vireov1/chain.proto\x1a\x16api/vireov1/feed.proto\x1a\x1aapi/vireov1/requests.proto\x1a#internal/protocol/wire/ledger.proto\"\xc1\b\n" +
+	"vireo.wire\x1a\x17api/vireov1/chain.proto\x1a\x16api/vireov1/feed.proto\x1a\x1aapi/vireov1/requests.proto\x1a#internal/protocol/wire/ledger.proto\"\xc0\b\n" +
 	"\vLedgerState\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x19\n" +
 	"\bclock_us\x18\x02 \x01(\x03R\aclockUs\x12%\n" +
@@ -1517,8 +1517,8 @@ const file_internal_protocol_wire_store_proto_rawDesc = "" +
 	"\x04term\x18\f \x01(\x04R\x04term\x12&\n" +
 	"\x0fclock_lost_term\x18\x14 \x01(\x04R\rclockLostTerm\x12<\n" +
 	"\routcome_feeds\x18\x1e \x03(\v2\x17.vireo.wire.OutcomeFeedR\foutcomeFeeds\x12.\n" +
-	"\tfeed_gaps\x18\x1f \x03(\v2\x11.vireo.v1.FeedGapR\bfeedGaps\x120\n" +
-	"\x14recovered_cell_count\x18\x16 \x01(\rR\x12recoveredCellCount\x12(\n" +
+	"\tfeed_gaps\x18\x1f \x03(\v2\x11.vireo.v1.FeedGapR\bfeedGaps\x12/\n" +
+	"\x14min_added_cell_count\x18\x16 \x01(\rR\x11minAddedCellCount\x12(\n" +
 	"\x10min_upload_index\x18( \x01(\x04R\x0eminUploadIndex\x124\n" +
 	"\n" +
 	"moved_keys\x18) \x01(\v2\x15.vireo.wire.MovedKeysR\tmovedKeys\x12N\n" +
@@ -1608,7 +1608,7 @@ const file_internal_protocol_wire_store_proto_rawDesc = "" +
 	"\x13earlier_generations\x18\x14 \x03(\v2\x16.vireo.wire.GenerationR\x12earlierGenerations\x12&\n" +
 	"\x0fexpiry_clock_us\x18\x15 \x01(\x03R\rexpiryClockUs\"7\n" +
 	"\tFeedBlock\x12*\n" +
-	"\aeffects\x18\x01 \x03(\v2\x10.vireo.v1.EffectR\aeffects\"\xbe\x05\n" +
+	"\aeffects\x18\x01 \x03(\v2\x10.vireo.v1.EffectR\aeffects\"\xbd\x05\n" +
 	"\bRawEntry\x12\x19\n" +
 	"\bclock_us\x18\x01 \x01(\x03R\aclockUs\x12\x14\n" +
 	"\x05chain\x18\x02 \x01(\fR\x05chain\x12\x18\n" +
@@ -1625,8 +1625,8 @@ const file_internal_protocol_wire_store_proto_rawDesc = "" +
 	"clock_lost\x18\v \x01(\bR\tclockLost\x12&\n" +
 	"\x0fmin_feed_offset\x18\x14 \x01(\x04R\rminFeedOffset\x12\x1d\n" +
 	"\n" +
-	"history_id\x18\x15 \x01(\x04R\thistoryId\x120\n" +
-	"\x14recovered_cell_count\x18\x16 \x01(\rR\x12recoveredCellCount\x12(\n" +
+	"history_id\x18\x15 \x01(\x04R\thistoryId\x12/\n" +
+	"\x14min_added_cell_count\x18\x16 \x01(\rR\x11minAddedCellCount\x12(\n" +
 	"\x10min_upload_index\x18( \x01(\x04R\x0eminUploadIndex\x12\x1d\n" +
 	"\n" +
 	"moved_keys\x18) \x01(\fR\tmovedKeys\x12\x1d\n" +

@@ -183,8 +183,8 @@ func (m *LedgerState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			dAtA[i] = 0xf2
 		}
 	}
-	if m.RecoveredCellCount != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RecoveredCellCount))
+	if m.MinAddedCellCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MinAddedCellCount))
 		i--
 		dAtA[i] = 0x1
 		i--
@@ -1223,8 +1223,8 @@ func (m *RawEntry) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xc0
 	}
-	if m.RecoveredCellCount != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RecoveredCellCount))
+	if m.MinAddedCellCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MinAddedCellCount))
 		i--
 		dAtA[i] = 0x1
 		i--
@@ -1593,8 +1593,8 @@ func (m *LedgerState) SizeVT() (n int) {
 	if m.ClockLostTerm != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.ClockLostTerm))
 	}
-	if m.RecoveredCellCount != 0 {
-		n += 2 + protohelpers.SizeOfVarint(uint64(m.RecoveredCellCount))
+	if m.MinAddedCellCount != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.MinAddedCellCount))
 	}
 	if len(m.OutcomeFeeds) > 0 {
 		for _, e := range m.OutcomeFeeds {
@@ -2074,8 +2074,8 @@ func (m *RawEntry) SizeVT() (n int) {
 	if m.HistoryId != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.HistoryId))
 	}
-	if m.RecoveredCellCount != 0 {
-		n += 2 + protohelpers.SizeOfVarint(uint64(m.RecoveredCellCount))
+	if m.MinAddedCellCount != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.MinAddedCellCount))
 	}
 	if m.MinUploadIndex != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.MinUploadIndex))
@@ -2561,9 +2561,9 @@ func (m *LedgerState) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 		case 22:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field RecoveredCellCount", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field MinAddedCellCount", wireType)
 			}
-			m.RecoveredCellCount = 0
+			m.MinAddedCellCount = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -2573,7 +2573,7 @@ func (m *LedgerState) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.RecoveredCellCount |= uint32(b&0x7F) << shift
+				m.MinAddedCellCount |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -5246,9 +5246,9 @@ func (m *RawEntry) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 		case 22:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field RecoveredCellCount", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field MinAddedCellCount", wireType)
 			}
-			m.RecoveredCellCount = 0
+			m.MinAddedCellCount = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -5258,7 +5258,7 @@ func (m *RawEntry) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.RecoveredCellCount |= uint32(b&0x7F) << shift
+				m.MinAddedCellCount |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -25,11 +25,14 @@ func NewDataLossEntry(now time.Time) *wire.LogEntry {
 	return &wire.LogEntry{MinFeedOffset: uint64(max(now.UnixMicro(), 1)), HistoryId: DrawHistoryID()}
 }
 
-// GetRecoveredCellCount returns the number of cells that the operator stated for the last forced recovery, or 0 if there was none since a restore.
-func (l *Ledger) GetRecoveredCellCount() int { return int(l.progress.stored.Load().recoveredCellCount) }
+// GetMinAddedCellCount returns the number of added cells whose fences the cell may have had before its last history began.
+func (l *Ledger) GetMinAddedCellCount() int { return int(l.progress.stored.Load().minAddedCellCount) }
 
 func (s *state) beginHistory(entry *wire.RawEntry) {
-	s.recoveredCellCount = entry.RecoveredCellCount
+	if entry.HistoryId != 0 {
+		// The lost entries may have activated a cell that the log has only registered.
+		s.minAddedCellCount = max(entry.MinAddedCellCount, uint32(len(s.chain.GetAddedCells())))
+	}
 	s.feed.skipTo(s.computeGapEnd(s.feed.end, entry.MinFeedOffset), entry.HistoryId)
 	for _, feed := range s.outcomeFeeds {
 		feed.skipTo(s.computeGapEnd(feed.end, entry.MinFeedOffset), entry.HistoryId)

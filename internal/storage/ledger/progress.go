@@ -15,8 +15,8 @@ type view struct {
 	clockUS int64
 	// feeds has the effect feed, and each outcome feed under its stream's name.
 	feeds map[string]FeedStatus
-	// recoveredCellCount is that of the state.
-	recoveredCellCount uint32
+	// minAddedCellCount is that of the state.
+	minAddedCellCount uint32
 	// backlogBytes is the disk space that finishing the unfinished requests is expected to take.
 	// guessedBytes adds the outputs of streams that have had none yet.
 	backlogBytes, guessedBytes uint64

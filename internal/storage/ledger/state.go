@@ -48,8 +48,8 @@ type state struct {
 	feed            feedState
 	// outcomeFeeds holds a feed for each stream that has ever had OutcomeFeed, and for each sink that has ever parked a record.
 	outcomeFeeds map[string]*feedState
-	// recoveredCellCount is that of the entry that began the last history.
-	recoveredCellCount uint32
+	// minAddedCellCount is described at GetMinAddedCellCount.
+	minAddedCellCount uint32
 	// streams holds the chain's streams by name.
 	streams map[string]*pb.Stream
 	// diskFormat is the highest DiskFormat of any entry.
@@ -72,7 +72,7 @@ func newState(saved *wire.LedgerState) (*state, error) {
 		increase.Stream = strings.Clone(increase.Stream) // it aliases the whole state file
 	}
 	s.retentionIncreases = saved.RetentionIncreases
-	s.recoveredCellCount = saved.RecoveredCellCount
+	s.minAddedCellCount = saved.MinAddedCellCount
 	s.loadOutcomeFeeds(saved.OutcomeFeeds)
 	s.setChain(saved.Chain)
 	var accept decodedAccept
@@ -97,8 +97,8 @@ func (s *state) capture() *wire.LedgerState {
 		Index: s.index, Term: s.term, ClockUs: s.clockUS, Chain: s.chain, Model: s.model, Unfinished: s.unfinished.saveRequests(),
 		FeedStart: s.feed.start, FeedEnd: s.feed.end, FeedExpired: s.feed.expired, MinUploadIndex: s.minUploadIndex,
 		FeedExpiries: slices.Clone(s.feed.expiries), Sinks: s.feed.sinks, ClockLostTerm: s.clockLostTerm,
-		RecoveredCellCount: s.recoveredCellCount,
-		OutcomeFeeds:       s.saveOutcomeFeeds(), FeedGaps: s.feed.gaps, MovedKeys: s.movedKeys, RetentionIncreases: s.retentionIncreases,
+		MinAddedCellCount: s.minAddedCellCount,
+		OutcomeFeeds:      s.saveOutcomeFeeds(), FeedGaps: s.feed.gaps, MovedKeys: s.movedKeys, RetentionIncreases: s.retentionIncreases,
 		ClockLags: s.clockLags, ClockLagTerm: s.clockLagTerm, ClockDeficitUs: s.clockDeficitUS, OutputSizes: s.backlogs.saveSizes(),
 		NodeList: s.nodeList, DiskFormat: s.diskFormat,
 	}
@@ -112,7 +112,7 @@ func (s *state) getView() *view {
 	outputBytes, guessedBytes := s.backlogs.estimateOutputBytes()
 	backlogBytes := max(reservedBytesPerUnfinishedByte*int64(s.unfinishedBytes), outputBytes)
 	return &view{
-		index: s.index, term: s.term, clockUS: s.clockUS, feeds: feeds, recoveredCellCount: s.recoveredCellCount,
+		index: s.index, term: s.term, clockUS: s.clockUS, feeds: feeds, minAddedCellCount: s.minAddedCellCount,
 		backlogBytes: uint64(backlogBytes), guessedBytes: uint64(guessedBytes), unfinishedBytes: int64(s.unfinishedBytes),
 	}
 }
