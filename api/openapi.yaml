@@ -19,8 +19,16 @@ paths:
         - $ref: "#/components/parameters/stream"
         - name: Idempotency-Key
           in: header
-          description: Unique within the stream; at most 256 bytes of UTF-8, bare or as a quoted string. Generated if absent, but then a lost response cannot be resent safely.
+          required: true
+          description: Unique within the stream, and equal in every attempt; at most 256 bytes of UTF-8, bare or as a quoted string.
           schema: {type: string}
+        - name: Vireo-First-Sent
+          in: header
+          description: >-
+            The Unix time of the first attempt in seconds, equal in every attempt. Required if the stream's retention is below 24 h.
+            An absent key is accepted only from a quarter of the retention before this time until half of the retention after it.
+            It does not affect the deadline.
+          schema: {type: number, minimum: 1, example: 1799535600.25}
         - name: traceparent
           in: header
           description: W3C trace context, which the stages receive.
@@ -32,10 +40,6 @@ paths:
         - name: Vireo-Elapsed-Ms
           in: header
           description: The part of the deadline that the client has used before this attempt. Unlike elapsed_ms, it does not mark a resend.
-          schema: {type: number, minimum: 0}
-        - name: Vireo-Handshake-Ms
-          in: header
-          description: How long this attempt waited for its own TLS handshake. elapsed_ms omits that time.
           schema: {type: number, minimum: 0}
         - $ref: "#/components/parameters/waitMs"
         - name: size_bytes
@@ -57,6 +61,7 @@ paths:
           in: query
           description: The time since the first attempt. It marks a resend, which is never refused.
           schema: {type: number, minimum: 0}
+        - $ref: "#/components/parameters/marginMs"
       requestBody:
         description: The payload, at most 262,144 bytes, or up to 1 GiB if the cluster has an object store. Its content type is ignored, and a Content-Encoding is refused.
         content:
@@ -95,6 +100,7 @@ paths:
           in: query
           description: The time since the request's first attempt. Without it, the outcome is late.
           schema: {type: number, minimum: 0}
+        - $ref: "#/components/parameters/marginMs"
         - $ref: "#/components/parameters/waitMs"
       responses:
         "200": {$ref: "#/components/responses/Outcome"}
@@ -115,6 +121,7 @@ paths:
         - $ref: "#/components/parameters/stream"
         - {name: key, in: path, required: true, description: "The idempotency key, percent-encoded.", schema: {type: string}}
         - {name: elapsed_ms, in: query, description: As for getRequest., schema: {type: number, minimum: 0}}
+        - $ref: "#/components/parameters/marginMs"
         - $ref: "#/components/parameters/waitMs"
         - name: Vireo-Request-Id
           in: header
@@ -215,6 +222,11 @@ components:
       in: path
       required: true
       schema: {type: string}
+    marginMs:
+      name: margin_ms
+      in: query
+      description: An outcome is late unless it is sent this long before the deadline. The gateway's --late-margin is the default and the minimum.
+      schema: {type: number, minimum: 0, maximum: 86400000}
     waitMs:
       name: Vireo-Wait-Ms
       in: header
@@ -226,7 +238,7 @@ components:
       schema: {type: integer}
   responses:
     Outcome:
-      description: The final outcome. Everything but `late` and `duplicate` is the same in every delivery.
+      description: The final outcome. Everything but `late`, `overdue` and `duplicate` is the same in every delivery.
       content:
         application/json:
           schema: {$ref: "#/components/schemas/Outcome"}
@@ -269,8 +281,9 @@ components:
         key: {type: string}
         request_id: {type: string, example: 0-2-1187}
         status: {type: string, enum: [succeeded, failed]}
-        completed_late: {type: boolean, description: "By the leader's estimate, the cluster finished the request after its deadline."}
-        late: {type: boolean, description: True unless this delivery is proven to be inside the deadline.}
+        completed_late: {type: boolean, description: "The leader received the result after the deadline, or cannot exclude that."}
+        late: {type: boolean, description: "Judged at sending: true unless the gateway is proven to have sent this response margin_ms before the deadline."}
+        overdue: {type: boolean, description: "Present, and true, if the deadline had certainly passed when the leader answered."}
         deadline_ms: {type: number, description: "The request's whole deadline, for a client that judges lateness on its own clock."}
         duplicate: {type: boolean, description: The key was accepted before this call.}
         result: {type: string, format: byte, nullable: true, description: The last stage's output in base64; null for a failure.}
@@ -312,11 +325,12 @@ components:
     Refused:
       type: object
       additionalProperties: false
-      required: [stream, key, status, reason, error]
+      required: [stream, key, status, reason, key_checked, error]
       properties:
         stream: {type: string}
         key: {type: string}
         status: {type: string, enum: [refused]}
+        key_checked: {type: boolean, enum: [false], description: "A refusal takes no lookup, so an earlier attempt with the key may be accepted. Retry with the same key."}
         reason: {$ref: "#/components/schemas/Reason"}
         error: {$ref: "#/components/schemas/Error"}
     Unknown:
@@ -340,5 +354,5 @@ components:
       properties:
         code:
           type: string
-          description: A Reason, or one of invalid_request, unauthenticated, forbidden, unknown_stream, not_found, conflict, payload_too_large, result_lost and unsupported_encoding.
+          description: A Reason, or one of invalid_request, unauthenticated, forbidden, unknown_stream, not_found, conflict, clock_skew, payload_too_large, result_lost and unsupported_encoding.
         message: {type: string, description: Names the cause.}

@@ -32,7 +32,7 @@ type Request struct {
 
 	// StartedAt is the time of the key's first attempt, from time.Now in this
 	// process. If it is zero, the deadline counts from this call, and the
-	// outcome of a key that already exists is late.
+	// outcome of a key that already exists is late. Its wall time is the first-sent time of every attempt.
 	StartedAt time.Time
 	// Resend must be set if an earlier call with this key ended as StatusUnknown. Without
 	// StartedAt it only looks the key up, because the first attempt may have run and expired.
@@ -73,10 +73,13 @@ type Answer struct {
 	// Deadline is set on an outcome: the deadline that the request was accepted with.
 	Deadline time.Duration
 	// Late is set on an outcome unless this process received it inside the
-	// deadline, by its own monotonic clock.
+	// deadline, by both its monotonic clock and its wall clock.
 	Late bool
-	// CompletedLate is part of the outcome: the cluster finished after the deadline.
+	// CompletedLate is part of the outcome: the leader received the result after the deadline, or cannot exclude that.
+	// It implies Late, unless Created is set.
 	CompletedLate bool
+	// Created is set on an outcome if this call is known to have made the request's first attempt.
+	Created bool
 	// Duplicate is set if the key was accepted before the attempt that was answered.
 	Duplicate bool
 	// Stages has one entry per name of Client.ListStageNames, up to the last one reached. IsSkipped

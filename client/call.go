@@ -11,7 +11,7 @@ import (
 
 // Upper bounds of the encoded size of a call without its strings and payload, and of a batch without its calls.
 const (
-	callOverheadBytes  = 80
+	callOverheadBytes  = 90
 	batchOverheadBytes = 16
 )
 
@@ -34,6 +34,8 @@ type call struct {
 	canBeAbandoned bool
 	// isTimed means that request.StartedAt is known to be the key's first attempt.
 	isTimed bool
+	// hasCreated means that no other call can have made an attempt of the request, so this process has timed all of it.
+	hasCreated bool
 	// firstAttemptAt is zero if the call continues another at an unknown time. It does not change.
 	firstAttemptAt time.Time
 	// isInDoubt means that an attempt may have been accepted, which rules out a refusal.
@@ -66,7 +68,8 @@ func newCall(request Request, isGet bool, handler Handler) *call {
 		c.request.StartedAt = time.Now()
 	}
 	if request.Key == "" && !isGet {
-		c.request.Key, c.isTimed = rand.Text(), true
+		c.request.Key = rand.Text()
+		c.isTimed, c.hasCreated = true, true
 	}
 	if c.isTimed || !isGet && !request.Resend {
 		c.firstAttemptAt = c.request.StartedAt
@@ -123,6 +126,8 @@ func (c *call) encode(message *pb.Call, now time.Time) {
 	message.Resend = c.isInDoubt
 	if c.request.Resend && !c.isTimed {
 		message.ElapsedUs = pb.MaxElapsed.Microseconds()
+	} else {
+		message.FirstSentUnixUs = c.request.StartedAt.UnixMicro()
 	}
 	message.DeadlineUs = c.request.Deadline.Microseconds()
 	message.Request.Payload = c.request.Payload
@@ -156,7 +161,7 @@ func (c *call) recordAccepted(reply *pb.Reply) {
 	switch {
 	case c.isGet || c.request.Resend: // only the caller knows when the first attempt was
 	case !reply.Duplicate:
-		c.isTimed = true
+		c.isTimed, c.hasCreated = true, true
 	case !c.isInDoubt && !reply.Resent:
 		c.isTimed = false // another call made the first attempt, at an unknown time
 	}
@@ -177,8 +182,16 @@ func (c *call) finishWithOutcome(reply *pb.Reply) {
 	answer := c.completeAnswer(convertOutcome(reply.Outcome))
 	answer.Duplicate = reply.Duplicate && (c.upload == nil || c.isDuplicate)
 	answer.Deadline = time.Duration(reply.DeadlineUs) * time.Microsecond
-	answer.Late = answer.CompletedLate || reply.Overdue || !c.isTimed || answer.Elapsed > answer.Deadline
+	answer.Created = c.hasCreated
+	// CompletedLate also means that the leader could not tell, which matters only if another call may have started the deadline.
+	answer.Late = reply.Overdue || !c.isTimed || answer.CompletedLate && !c.hasCreated || hasPassed(answer.Deadline, c.request.StartedAt, time.Now())
 	c.handler.HandleAnswer(answer)
+}
+
+// hasPassed reports whether either clock shows more than deadline from startedAt to now. The monotonic clock
+// stops while its machine is suspended, and the wall clock can be set back.
+func hasPassed(deadline time.Duration, startedAt, now time.Time) bool {
+	return now.Sub(startedAt) > deadline || now.Round(0).Sub(startedAt) > deadline
 }
 
 func (c *call) finish(answer Answer) { c.handler.HandleAnswer(c.completeAnswer(answer)) }

@@ -9,7 +9,7 @@
 //   - A refusal for overload is never retried, and resends after an unknown
 //     draw on one budget, so the client does not amplify an overload.
 //   - An answer that names another stream or key than its call is never returned.
-//   - An outcome is late unless this process's monotonic clock proves otherwise.
+//   - An outcome is late unless this process's clocks prove otherwise.
 package client
 
 import (
@@ -175,7 +175,7 @@ func (c *Client) waitForAnswer(ctx context.Context, call *call) (Answer, error) 
 		// This goroutine may have woken long after the session received the answer.
 		answer.Elapsed = time.Since(startedAt)
 		isOutcome := answer.Status == StatusSucceeded || answer.Status == StatusFailed
-		answer.Late = answer.Late || isOutcome && answer.Elapsed > answer.Deadline
+		answer.Late = answer.Late || isOutcome && hasPassed(answer.Deadline, startedAt, time.Now())
 		if answer.Error != nil {
 			return answer, answer.Error
 		}

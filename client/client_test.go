@@ -113,7 +113,7 @@ func TestLateUnlessThisProcessTimedTheDelivery(t *testing.T) {
 	c := dialGateways(t, 0, startGateway(t, func(call *pb.Call) *pb.Reply {
 		reply := newOutcomeReply(call)
 		reply.Duplicate, reply.Resent = strings.Contains(call.Request.Key, "duplicate"), strings.Contains(call.Request.Key, "resent")
-		reply.Outcome.CompletedLate = call.Request.Key == "completed late"
+		reply.Outcome.CompletedLate = strings.Contains(call.Request.Key, "completed late")
 		return reply
 	}))
 	now := time.Now()
@@ -123,7 +123,11 @@ func TestLateUnlessThisProcessTimedTheDelivery(t *testing.T) {
 	}{
 		{request: Request{Key: "new"}},
 		{request: Request{Key: "received after the deadline", StartedAt: now.Add(-time.Minute)}, isLate: true},
-		{request: Request{Key: "completed late"}, isLate: true},
+		{request: Request{Key: "completed late"}},
+		{request: Request{Key: "completed late and received after the deadline", StartedAt: now.Add(-time.Minute)}, isLate: true},
+		{request: Request{Key: "completed late resend", Resend: true, StartedAt: now}, isLate: true},
+		{request: Request{Key: "completed late duplicate resent by the gateway", StartedAt: now}, isLate: true},
+		{request: Request{Key: "completed late read", StartedAt: now}, isGet: true, isLate: true},
 		{request: Request{Key: "duplicate"}, isLate: true},
 		{request: Request{Key: "duplicate of another call", StartedAt: now}, isLate: true},
 		{request: Request{Key: "duplicate of an untimed attempt", Resend: true}, isLate: true},

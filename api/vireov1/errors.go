@@ -26,6 +26,8 @@ const (
 	CodeResultTooLarge = "result_too_large"
 	// CodeResultLost replaces an outcome whose result is missing or damaged in the object store.
 	CodeResultLost = "result_lost"
+	// CodeClockSkew answers a first attempt whose key is absent, and whose first-sent time is too far from the gateway's clock.
+	CodeClockSkew = "clock_skew"
 	// CodeUnsupportedEncoding occurs only over HTTP.
 	CodeUnsupportedEncoding = "unsupported_encoding"
 )

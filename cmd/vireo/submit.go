@@ -74,7 +74,7 @@ func submitRequest(cluster *client.Client, ctx context.Context, request client.R
 	switch answer.Status {
 	case client.StatusSucceeded, client.StatusFailed:
 		// This process has not timed the first attempt of a resend, or of a key that another process can have submitted.
-		answer.Late = answer.Late || request.Resend || answer.Duplicate && request.Key != ""
+		answer.Late = answer.Late || !answer.Created
 	case client.StatusUnknown:
 		if !request.Resend {
 			err = fmt.Errorf("%w; repeat the command with this --key and --resend --started-at %s", err, answer.StartedAt.UTC().Format(time.RFC3339Nano))

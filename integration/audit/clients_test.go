@@ -42,6 +42,8 @@ func (h *harness) sendHTTP(a attempt, query string) attempt {
 	a.traceparent, a.response = h.newTraceparent(), response{}
 	request.Header.Set("Traceparent", a.traceparent)
 	request.Header.Set("Idempotency-Key", a.key)
+	firstSentAt := h.startedAt.Add(cmp.Or(a.firstSentAt, h.getTime()))
+	request.Header.Set("Vireo-First-Sent", fmt.Sprintf("%.3f", float64(firstSentAt.UnixMilli())/1e3))
 	request.Header.Set("Vireo-Wait-Ms", a.waitMs)
 	request.Header.Set("Authorization", "Bearer "+h.cluster.Token)
 
@@ -58,12 +60,10 @@ func (h *harness) receiveResponse(request *http.Request, a *attempt) error {
 	trace := &httptrace.ClientTrace{GotConn: func(info httptrace.GotConnInfo) { connection = info.Conn.(*timedConnection) }}
 	received, err := h.httpClient.Do(request.WithContext(httptrace.WithClientTrace(request.Context(), trace)))
 	if err != nil {
-		a.writtenAt = h.getTime()
 		return err
 	}
 	defer received.Body.Close()
-	writtenAt, roundTrip := connection.getExchange()
-	a.writtenAt, a.roundTrip = writtenAt.Sub(h.startedAt), roundTrip
+	a.roundTrip = connection.getRoundTrip()
 	body, err := io.ReadAll(received.Body)
 	a.httpCode, a.hasRetryAfter = received.StatusCode, received.Header.Get("Retry-After") != ""
 	if json.Unmarshal(body, &a.response) == nil && a.Status == "" {
@@ -81,7 +81,7 @@ func (h *harness) recordAttempt(a attempt) attempt {
 // submitHTTP follows docs/api.md: it resends, marked, while the answer is in doubt.
 func (h *harness) submitHTTP(ctx context.Context, name keyName, payload, query string) attempt {
 	startedAt := h.getTime()
-	last := h.sendHTTP(attempt{keyName: name, payload: payload}, query)
+	last := h.sendHTTP(attempt{keyName: name, payload: payload, firstSentAt: startedAt}, query)
 	for backoff := 25 * time.Millisecond; last.isInDoubt() && ctx.Err() == nil; backoff = min(2*backoff, time.Second) {
 		time.Sleep(backoff)
 		last = h.resendHTTP(attempt{keyName: name, payload: payload, firstSentAt: startedAt}, query)

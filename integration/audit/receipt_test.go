@@ -51,15 +51,15 @@ func (c *timedConnection) Read(buffer []byte) (int, error) {
 	return count, err
 }
 
-// getExchange returns a time after the request had reached the gateway's machine, and the least time from
-// then until the response arrived. Call it before the body is read, which frees the connection.
-func (c *timedConnection) getExchange() (writtenAt time.Time, roundTrip time.Duration) {
+// getRoundTrip returns the time from the request's last write until the response arrived.
+// Call it before the body is read, which frees the connection.
+func (c *timedConnection) getRoundTrip() time.Duration {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if c.writtenAt.IsZero() {
-		return time.Now(), 0
+		return 0
 	}
-	return c.writtenAt, max(c.arrivedAt.Sub(c.writtenAt), 0)
+	return max(c.arrivedAt.Sub(c.writtenAt), 0)
 }
 
 // checkReceipts compares the flag of each delivery with the time at which its client had it.

@@ -38,8 +38,8 @@ type attempt struct {
 	expectedCode string
 
 	sentAt, receivedAt time.Duration
-	// writtenAt and roundTrip are those of timedConnection.getExchange, for HTTP.
-	writtenAt, roundTrip time.Duration
+	// roundTrip is that of timedConnection.getRoundTrip, for HTTP.
+	roundTrip time.Duration
 	httpCode             int
 	hasRetryAfter        bool
 	response

@@ -111,8 +111,7 @@ func (a *auditor) findOrigin(r *request) *attempt {
 func (a *auditor) checkResends(requests []*request) {
 	for _, second := range requests {
 		resend := a.findOrigin(second)
-		// No node can see a delay before the attempt reaches its machine.
-		if resend == nil || !resend.isMarked || resend.writtenAt-resend.firstSentAt-resend.elapsed > shortRetention/4 || a.hasOlderBuild {
+		if resend == nil || !resend.isMarked || a.hasOlderBuild {
 			continue
 		}
 		for _, first := range requests {

@@ -374,7 +374,8 @@ func (a *auditor) checkLateFlags(r *request) {
 		} else if !isDuplicate {
 			minElapsed += max(endedAt-startedAt, 0)
 		}
-		if current.CompletedLate || minElapsed > getDeadline(current.stream) || isDuplicate && !current.isMarked && !current.isSDK {
+		hasTimedRequest := current.isSDK && !isDuplicate
+		if current.CompletedLate && !hasTimedRequest || minElapsed > getDeadline(current.stream) || isDuplicate && !current.isMarked && !current.isSDK {
 			a.report(ruleLateFlag, "a delivery that took at least %v is on time: %+v", minElapsed, current)
 		}
 	}

@@ -101,7 +101,7 @@ check_upgrade_replaces_every_pod_under_load() {
   wait_until 120 has_no_pod_of "$old_pods"
   wait_until_log_is_ready
   stop_load
-  call_gateway "/../../added/requests" --data-binary "$payload" | jq -e '.stream == "added"' >/dev/null || fail "the new stream was not applied"
+  call_gateway "/../../added/requests" --header "Idempotency-Key: added" --data-binary "$payload" | jq -e '.stream == "added"' >/dev/null || fail "the new stream was not applied"
   helm get values vireo -o yaml >"$state/values.yaml"
 }
 

@@ -2,6 +2,8 @@ package operations
 
 import (
 	"bytes"
+	"cmp"
+	"crypto/rand"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -216,9 +218,10 @@ func (d *deployment) call(method, path, token, key, payload string) (result repl
 	return result
 }
 
+// submit generates a key if key is empty.
 func (d *deployment) submit(token, stream, key, payload string) reply {
 	d.t.Helper()
-	return d.call(http.MethodPost, "/v1/streams/"+stream+"/requests", token, key, payload)
+	return d.call(http.MethodPost, "/v1/streams/"+stream+"/requests", token, cmp.Or(key, rand.Text()), payload)
 }
 
 func (d *deployment) get(token, stream, key string) reply {

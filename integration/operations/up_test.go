@@ -189,6 +189,7 @@ func TestUpAcceptsNoRequestUnderTheChainOfItsLastRun(t *testing.T) {
 	request, err := http.NewRequestWithContext(t.Context(), http.MethodPost, d.URL+"/v1/streams/alpha/requests", http.NoBody)
 	require.NoError(t, err)
 	request.Header.Set("Authorization", "Bearer "+d.Token)
+	request.Header.Set("Idempotency-Key", "first")
 	firstResult := make(chan string, 1)
 	go func() {
 		for ; t.Context().Err() == nil; time.Sleep(10 * time.Millisecond) {

@@ -133,7 +133,7 @@ func (c *testCluster) beginPost(target, key string, sizeBytes int) *net.TCPConn 
 	c.tb.Cleanup(func() { _ = connection.Close() })
 	require.NoError(c.tb, connection.SetDeadline(time.Now().Add(callTimeout)))
 	fmt.Fprintf(connection, "POST /v1/streams/%s HTTP/1.1\r\nHost: vireo\r\nAuthorization: Bearer %s\r\n", target, c.Token)
-	fmt.Fprintf(connection, "Idempotency-Key: %s\r\nContent-Length: %d\r\n\r\n", key, sizeBytes)
+	fmt.Fprintf(connection, "Idempotency-Key: %s\r\nVireo-First-Sent: %s\r\nContent-Length: %d\r\n\r\n", key, formatFirstSent(), sizeBytes)
 	return connection.(*net.TCPConn)
 }
 

@@ -185,13 +185,15 @@ func (c *testCluster) sendHTTP(method, target, key string, body io.Reader) (stat
 	c.tb.Helper()
 	request, err := http.NewRequestWithContext(c.newContext(), method, c.URL+"/v1/streams/"+target, body)
 	require.NoError(c.tb, err)
-	request.Header = http.Header{"Authorization": {"Bearer " + c.Token}, "Idempotency-Key": {key}}
+	request.Header = http.Header{"Authorization": {"Bearer " + c.Token}, "Idempotency-Key": {key}, "Vireo-First-Sent": {formatFirstSent()}}
 	response, err := http.DefaultClient.Do(request)
 	require.NoError(c.tb, err)
 	defer response.Body.Close()
 	require.NoError(c.tb, json.NewDecoder(response.Body).Decode(&document))
 	return response.StatusCode, document
 }
+
+func formatFirstSent() string { return fmt.Sprintf("%.3f", float64(time.Now().UnixMilli())/1e3) }
 
 // postHTTP is submit over HTTP.
 func (c *testCluster) postHTTP(target, key string, newBody func() io.Reader) (statusCode int, document answerjson.Document) {

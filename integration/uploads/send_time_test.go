@@ -28,7 +28,7 @@ func (c *testCluster) beginUpload(key string, first *pb.UploadPart) grpc.ClientS
 	description := &grpc.StreamDesc{ClientStreams: true, ServerStreams: true}
 	stream, err := c.client.Conn().NewStream(c.newContext(), description, pb.Objects_Upload_FullMethodName)
 	require.NoError(c.tb, err)
-	first.Call, first.PayloadBytes = &pb.Call{Request: &pb.Request{Stream: "brief", Key: key}}, largeBytes
+	first.Call, first.PayloadBytes = &pb.Call{Request: &pb.Request{Stream: "brief", Key: key}, FirstSentUnixUs: time.Now().UnixMicro()}, largeBytes
 	require.NoError(c.tb, stream.SendMsg(first))
 	return stream
 }

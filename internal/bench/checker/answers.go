@@ -121,8 +121,8 @@ func (c *requestCheck) checkDelivery(reply *history.Reply) {
 	}
 	if elapsed := c.getVerdictTime(reply) - c.submission.ScheduledUs; elapsed > c.submission.DeadlineUs {
 		c.report(ruleLateNotFlagged, "%v delivered after %v with deadline %v", reply.Kind, toDuration(elapsed), toDuration(c.submission.DeadlineUs))
-	} else if reply.CompletedLate {
-		c.report(ruleLateNotFlagged, "completed_late is true and late is false")
+	} else if reply.CompletedLate && reply.Kind != history.CallKind_CALL_KIND_SUBMIT { // only the first call has timed all of the request
+		c.report(ruleLateNotFlagged, "completed_late is true and late is false in a %v", reply.Kind)
 	}
 }
 

@@ -264,10 +264,13 @@ var corruptions = map[string]struct {
 		s.restart(pb.Status_STATUS_UNKNOWN)
 		s.addReply(submit, pb.Status_STATUS_REFUSED, 0, 90)
 	}},
-	"marked resend is refused":        {ruleRefusedInDoubt, func(s *script) { s.addReply(resend, pb.Status_STATUS_REFUSED, 600, 700) }},
-	"late result has no flag":         {ruleLateNotFlagged, func(s *script) { s.replies[1].ReceivedUs = deadlineUs + 1 }},
-	"late duplicate has no flag":      {ruleLateNotFlagged, func(s *script) { s.addReply(duplicate, pb.Status_STATUS_FINISHED, 2000, 2100).Late = false }},
-	"completed_late without late":     {ruleLateNotFlagged, func(s *script) { s.replies[1].CompletedLate = true }},
+	"marked resend is refused":   {ruleRefusedInDoubt, func(s *script) { s.addReply(resend, pb.Status_STATUS_REFUSED, 600, 700) }},
+	"late result has no flag":    {ruleLateNotFlagged, func(s *script) { s.replies[1].ReceivedUs = deadlineUs + 1 }},
+	"late duplicate has no flag": {ruleLateNotFlagged, func(s *script) { s.addReply(duplicate, pb.Status_STATUS_FINISHED, 2000, 2100).Late = false }},
+	"completed_late without late": {ruleLateNotFlagged, func(s *script) {
+		s.replies[1].CompletedLate = true
+		s.addReply(get, pb.Status_STATUS_FINISHED, 700, 800).CompletedLate = true
+	}},
 	"feed has an effect twice":        {ruleEffectTwice, func(s *script) { s.addEffect(stageTransactional) }},
 	"at_most_once runs again":         {ruleEffectTwice, func(s *script) { s.recompute(stageAtMostOnce); s.addEffect(stageAtMostOnce) }},
 	"index applies a second write":    {ruleEffectTwice, func(s *script) { s.addEffect(stageIdempotent) }},

@@ -148,7 +148,8 @@ func (c *Controller) Track(now time.Duration, streamIndex int, dueAt time.Durati
 // IsDelayed reports whether a submission had no time left when its gateway sent it,
 // or is a resend with less than half of its deadline. Its lateness says nothing about the load.
 func IsDelayed(submission *wire.Submission) bool {
-	return submission.RemainingUs <= 0 || submission.IsResend && submission.RemainingUs < submission.DeadlineUs/2
+	remainingUs := submission.RemainingUs - submission.StartErrorUs
+	return remainingUs <= 0 || submission.IsResend && remainingUs < submission.DeadlineUs/2
 }
 
 // TrackDelayed is Track for a request for which IsDelayed holds. Its outcome tightens no limit.

@@ -17,7 +17,7 @@ func (l *leader) logRecord(record dispatch.Record) {
 		sizeBytes = len(record.Request.Accept)
 	case dispatch.RecordCompletion:
 		r := getRequest(record.Request)
-		r.isLate, sizeBytes = r.isLate || l.now > r.dueAt, dispatch.CountOutputBytes(record.Item)
+		r.isLate, sizeBytes = r.mayBeLate(l.now), dispatch.CountOutputBytes(record.Item)
 	case dispatch.RecordCheckpoint:
 		sizeBytes = dispatch.CountOutputBytes(record.Item)
 	}
@@ -65,7 +65,7 @@ func (l *leader) finish(r *request, outcome *wire.Item, commitIndex uint64) {
 	switch status := l.streamStatus[r.Stream]; {
 	case outcome.Failure != nil:
 		status.Failed++
-	case r.isLate || l.now > r.dueAt:
+	case r.mayBeLate(l.now):
 		status.Late++
 	default:
 		status.OnTime++

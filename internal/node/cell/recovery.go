@@ -148,7 +148,7 @@ func (l *leader) recoverRequests(recovered *recovery) error {
 		}
 		// The outage before clockLostTerm may have been of any length, so the request is not provably on time.
 		r.isLate = r.ID.Term < l.clockLostTerm
-		r.assignStream(r.Stream, r.dueAt-l.clockOffset-l.clockLags.find(r.ID.Term), 0)
+		r.assignStream(r.Stream, r.dueAt-l.clockOffset-l.clockLags.find(r.ID.Term), r.startError)
 		l.core.Recover(now, &r.Request)
 	}
 	l.node.logger.Info("leading the cell", "term", l.term,

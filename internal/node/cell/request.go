@@ -27,9 +27,9 @@ type request struct {
 	id         pb.RequestID
 	digest     slot.Digest
 	indexEntry hashindex.Entry[slot.Digest, request]
-	// dueAt is the latest time, on the node's clock, at which deadline can end.
-	deadline, dueAt time.Duration
-	state           requestState
+	// dueAt is the latest time, on the node's clock, at which deadline can end. It can end up to startError earlier.
+	deadline, dueAt, startError time.Duration
+	state                       requestState
 
 	// isLate is set before the completion is proposed. The encoder then sets outcome, an
 	// encoded wire.PackedOutcome, which the event loop reads from stateFinished on.
@@ -49,6 +49,7 @@ func newRequest(accept *wire.Accept, encoded []byte, route []uint32) *request {
 	r.id.Cell, r.id.Term, r.id.Sequence = accept.Id.Cell, accept.Id.Term, accept.Id.Sequence
 	r.digest, r.deadline = slot.Hash(content.Stream, content.Key), wire.FromMicroseconds(accept.DeadlineUs)
 	r.Capability, r.AdmissionKind = accept.Capability, accept.AdmissionKind
+	r.startError = wire.FromMicroseconds(accept.StartErrorUs)
 	r.waiters = r.waiterStorage[:0]
 	return r
 }
@@ -58,6 +59,9 @@ func newRequest(accept *wire.Accept, encoded []byte, route []uint32) *request {
 func (r *request) assignStream(stream int, dueAt, transit time.Duration) {
 	r.Stream, r.dueAt, r.Transit, r.Deadline = stream, dueAt, transit, dueAt-transit
 }
+
+// mayBeLate reports whether r's deadline can have passed at now.
+func (r *request) mayBeLate(now time.Duration) bool { return r.isLate || now > r.dueAt-r.startError }
 
 func getRequest(dispatched *dispatch.Request) *request {
 	return dispatched.Owner.(*request) // newRequest is the only constructor

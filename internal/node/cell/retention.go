@@ -70,11 +70,11 @@ func (l *leader) mayHaveExpired(batch *submissionBatch, submission *wire.Submiss
 	startClock := batch.minSentClock - wire.FromMicroseconds(submission.MaxAgeUs)
 	age := l.now + l.clockOffset - startClock
 	for _, increase := range l.retentionIncreases {
-		// As at the gateway, half of the retention is the margin for the delays that no node can measure.
+		// As at the gateway, half of the retention is the margin for the clocks of clients and gateways.
 		margin := wire.FromMicroseconds(increase.PreviousRetentionUs) / 2
 		if age >= margin && startClock-margin <= wire.FromMicroseconds(increase.ClockUs) && increase.Stream == stream.Name {
 			return true
 		}
 	}
-	return age >= ledger.GetRetention(stream)
+	return age >= ledger.GetRetention(stream)/2
 }

@@ -59,6 +59,7 @@ func (l *leader) receiveSubmissions(batch *submissionBatch) {
 			accept.Capability = binary.LittleEndian.Uint64(capabilities[8*index:])
 			accept.Route = batch.table.GetRoute(submission.Request.Stream)
 			accept.DueClockUs = (batch.getDueTime(submission) + l.clockOffset).Microseconds()
+			accept.StartErrorUs = submission.StartErrorUs
 			accept.MinDueClockUs, accept.AdmissionKind = submission.MinDueClockUs, submission.AdmissionKind
 			batch.candidates[index] = newRequest(accept, wire.EncodeAccept(accept), accept.Route)
 		}

@@ -197,7 +197,7 @@ func TestSlowHandshakeCountsForADistantClient(t *testing.T) {
 // formatPost returns a submission with its own key. The fake cell's result is the payload.
 func formatPost(query, key string, payloadBytes int) string {
 	request, _ := http.NewRequestWithContext(context.Background(), http.MethodPost, "http://vireo/v1/streams/team-a/requests?"+query, strings.NewReader(strings.Repeat("x", payloadBytes)))
-	request.Header = http.Header{"Authorization": {"Bearer " + teamToken}, "Idempotency-Key": {key}}
+	request.Header = http.Header{"Authorization": {"Bearer " + teamToken}, "Idempotency-Key": {key}, "Vireo-First-Sent": {formatUnixTime(time.Now())}}
 	var text strings.Builder
 	_ = request.Write(&text)
 	return text.String()

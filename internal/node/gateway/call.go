@@ -7,7 +7,6 @@ import (
 	pb "example.com/vireo/api/vireov1"
 	"example.com/vireo/internal/ops/tracing"
 	"example.com/vireo/internal/protocol/wire"
-	"example.com/vireo/internal/storage/ledger"
 )
 
 // These limits keep the arithmetic on times and costs far from overflow.
@@ -51,11 +50,11 @@ type call struct {
 	// isResend means that the client has made an earlier attempt.
 	isResend bool
 	deadline time.Duration
-	// startedAt is when the deadline began, on the gateway's clock.
+	// startedAt is the latest time at which the deadline can have begun, on the gateway's clock. fail_late counts from it.
 	startedAt  time.Duration
 	transit    time.Duration
 	receivedAt time.Duration
-	// The deadline began at most maxStartError before startedAt, unless isStartUnbounded.
+	// The deadline began at most maxStartError before startedAt, unless isStartUnbounded. Late flags count from there.
 	maxStartError    time.Duration
 	isStartUnbounded bool
 	// isTimed means that startedAt is that of the key's first attempt even if the request is a duplicate.
@@ -64,10 +63,14 @@ type call struct {
 	isStartUnknown bool
 	// expiryError is set once a leader has said that an earlier attempt may have run and expired. The call then only reads.
 	expiryError *pb.Error
-	// networkDelay is how long the network may have held an HTTP resend beyond getMaxUncountedDelay. elapsed_ms omits that time.
-	networkDelay time.Duration
-	// sentAt is the earliest known time at which the client can have sent the last byte of this attempt.
+	// firstSentProblem says why the first-sent time permits no accept, or is "". The call then only reads.
+	firstSentProblem string
+	// sentAt is the earliest known time at which another attempt of the call can have been accepted.
 	sentAt time.Duration
+	// hasSendTime means that a gRPC caller has stated this attempt's send time on the gateway's clock.
+	hasSendTime bool
+	// extraMargin is the part of the caller's margin that exceeds Options.LateMargin.
+	extraMargin time.Duration
 	// hasHTTPVerdict means that the response, not the reply, counts a result as on time or late.
 	hasHTTPVerdict bool
 	// trace is nil unless the call is a sampled submission.
@@ -124,8 +127,11 @@ func (g *Gateway) newCall(token *pb.Token, message *pb.Call, receivedAt time.Dur
 	if message.DeadlineUs != 0 {
 		c.deadline = wire.FromMicroseconds(message.DeadlineUs)
 	}
+	c.extraMargin = max(wire.FromMicroseconds(message.MarginUs)-g.options.LateMargin, 0)
 	// The cap keeps a claimed network delay from becoming a priority.
-	c.transit = wire.FromMicroseconds(min(max(message.TransitUs, 0), c.deadline.Microseconds()/4))
+	maxTransit := c.deadline / 4
+	c.transit = wire.FromMicroseconds(min(max(message.TransitUs, 0), maxTransit.Microseconds()))
+	c.transit = min(c.transit+c.extraMargin, maxTransit)
 	if c.isSubmission {
 		c.request = request
 		// The decoder keeps unknown fields, which no limit counts and the log would store.
@@ -146,6 +152,10 @@ func checkRanges(message *pb.Call) *pb.Error {
 		return newInvalidError("the deadline is %d ms; expected at most %d ms", message.DeadlineUs/1000, maxDeadline.Milliseconds())
 	case message.ElapsedUs < 0 || message.ElapsedUs > pb.MaxElapsed.Microseconds():
 		return newInvalidError("the elapsed time is %d ms; expected 0 to %d ms", message.ElapsedUs/1000, pb.MaxElapsed.Milliseconds())
+	case message.MarginUs < 0 || message.MarginUs > maxDeadline.Microseconds():
+		return newInvalidError("the margin is %d ms; expected 0 to %d ms", message.MarginUs/1000, maxDeadline.Milliseconds())
+	case message.FirstSentUnixUs < 0:
+		return newInvalidError("first_sent_unix_us is %d; expected a Unix time in microseconds", message.FirstSentUnixUs)
 	}
 	return nil
 }
@@ -163,48 +173,6 @@ func (c *call) isTighterThanAllowed() bool {
 
 func (c *call) isTokenRevoked() bool {
 	return c.tokenHash != nil && c.route.gateway.catalogs.current.Load().tokens[string(c.tokenHash)] == nil
-}
-
-// mayHaveExpired reports whether an earlier attempt can have finished and left the store
-// by the time that this one reaches the leader. Accepting it then would run the request
-// twice. Half of the retention is the margin for the way to the leader.
-func (c *call) mayHaveExpired(now time.Duration) bool {
-	return c.isStartUnknown || c.expiryError != nil || !c.canBeRefused() && c.getMaxAge(now) >= ledger.GetRetention(c.stream.Stream)/2
-}
-
-// getMaxAge returns the value of wire.Submission.MaxAgeUs. A client resends only after it has given up on its first attempt,
-// which is then either incomplete or was sent earlier.
-func (c *call) getMaxAge(now time.Duration) time.Duration {
-	if c.isResend {
-		return max(now-c.startedAt+c.maxStartError+c.networkDelay, time.Microsecond)
-	}
-	return max(now-c.sentAt, time.Microsecond)
-}
-
-// explainExpiry names the cause in a reply that has not found the key of the submission c.
-func (c *call) explainExpiry(reply *pb.Reply, now time.Duration) {
-	switch {
-	case reply.Error.GetCode() == pb.CodeUnavailable: // another cell may hold the key
-	case reply.Status == pb.Status_STATUS_UNKNOWN && c.mayHaveExpired(now):
-		reply.Error = c.describeExpiry(now)
-		c.isRetryFutile = reply.Error.Code == pb.CodeResendExpired
-	case reply.Error.GetCode() == pb.CodeResendExpired && reply.Status == pb.Status_STATUS_REFUSED:
-		reply.Error = &pb.Error{Code: pb.CodeUnavailable, Message: "this attempt reached the leader so late that a resend of it may have run and expired"}
-	}
-}
-
-func (c *call) describeExpiry(now time.Duration) *pb.Error {
-	switch {
-	case c.networkDelay > 0 && !c.isStartUnknown && c.getMaxAge(now)-c.networkDelay < ledger.GetRetention(c.stream.Stream)/2:
-		// This response ends the connection's idle time, so the next resend on it has no networkDelay.
-		return &pb.Error{Code: pb.CodeUnavailable, Message: "the key is not stored, and elapsed_ms may be outdated on a connection that was idle; resend it"}
-	case c.expiryError != nil:
-		return c.expiryError
-	case c.isStartUnknown:
-		return &pb.Error{Code: pb.CodeResendExpired, Message: "the key is not stored, and the resend does not state the time of the first attempt, which may have run and expired"}
-	}
-	return &pb.Error{Code: pb.CodeResendExpired, Message: fmt.Sprintf(
-		"the key is not stored, but more than half of the stream's retention of %v has passed since the first attempt, which may have run and expired", ledger.GetRetention(c.stream.Stream))}
 }
 
 // describeRefusal returns the message for a refusal code.

@@ -61,14 +61,11 @@ type streamEntry struct {
 	*pb.Stream
 	index   int
 	metrics *streamMetrics
-	// previousRetention is the shortest that this gateway has seen before retentionIncreasedAt, or 0.
-	previousRetention, retentionIncreasedAt time.Duration
 }
 
 // catalogStore holds the newest of the cells' current chains. A forced recovery can make that an older one.
 type catalogStore struct {
 	metrics      *gatewayMetrics
-	getTime      func() time.Duration
 	installMutex sync.Mutex
 	// cellChains has what each cell's leader has last announced, or nil.
 	cellChains []*pb.Chain
@@ -93,9 +90,6 @@ func (s *catalogStore) install(cell int, announced *pb.Chain, hasLiveCell func()
 	}
 	for index, stream := range chain.Streams {
 		next.streams[stream.Name] = &streamEntry{Stream: stream, index: index, metrics: s.metrics.newStreamMetrics(stream.Name)}
-		if previous != nil && previous.streams[stream.Name] != nil {
-			next.streams[stream.Name].recordRetentionIncrease(previous.streams[stream.Name], s.getTime())
-		}
 	}
 	for _, token := range chain.Tokens {
 		next.tokens[string(token.Sha256)] = token

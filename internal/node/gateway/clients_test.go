@@ -40,10 +40,11 @@ func TestAbandonedCallsReleaseEverything(t *testing.T) {
 	abandoned := submitRequests(vanishing, "abandoned-", 60)
 	ctx, abandonHTTP := context.WithCancel(t.Context())
 	var httpCalls sync.WaitGroup
-	for range 20 {
+	for index := range 20 {
 		httpCalls.Go(func() {
 			request, _ := http.NewRequestWithContext(ctx, http.MethodPost, g.url+"/v1/streams/team-a/requests", strings.NewReader("x"))
 			request.Header.Set("Authorization", "Bearer "+teamToken)
+			request.Header.Set("Idempotency-Key", "http-"+strconv.Itoa(index))
 			if response, err := g.http.Do(request); err == nil {
 				t.Errorf("got %s, expected the call to be cancelled", response.Status)
 				_ = response.Body.Close()

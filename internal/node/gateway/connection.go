@@ -19,13 +19,9 @@ const (
 	// maxHandshakeGap is how soon after a TLS handshake a request must arrive for the
 	// gap to count as part of it. A later one uses a connection that was opened in advance.
 	maxHandshakeGap = 50 * time.Millisecond
-	// usualAckDelay is how long isClientWaiting takes beyond a round trip.
-	usualAckDelay = 40 * time.Millisecond
 	// responsePrefix starts every response.
 	responsePrefix = "HTTP/1."
 	maxHeadBytes   = len(http.MethodDelete + " /")
-	// continueResponse is what net/http writes for "Expect: 100-continue", once the handler reads the body.
-	continueResponse = "HTTP/1.1 100 Continue\r\n\r\n"
 )
 
 // clientConn is a client's connection above TLS. Except in Read, only the HTTP server's goroutine for it uses it.
@@ -36,14 +32,6 @@ type clientConn struct {
 	prefix []byte
 	// handshake is nil without TLS, and after the first response.
 	handshake *handshake
-	// idleSince is when the connection was requested, or got the last final response that its client has acknowledged.
-	idleSince time.Duration
-	// minSendTime precedes the sending of the current call. It is before idleSince if that may be pipelined.
-	minSendTime time.Duration
-	// uncountedResponse is kept until minSendTime reaches it, so that a busy connection advances too.
-	uncountedResponse, lastResponse responseEnd
-	// lastKey is that of the previous call.
-	lastKey string
 	// minPipelinedArrival precedes every byte that follows the header of the previous call.
 	minPipelinedArrival time.Duration
 	// hasSentPrefix means that the next Write must omit responsePrefix.
@@ -143,28 +131,17 @@ func (c *clientConn) Write(data []byte) (int, error) {
 		data = bytes.Replace(data, []byte(onTimeField), []byte(lateField), 1)
 	}
 	count, err := c.Conn.Write(data[skippedBytes:])
-	if string(data) != continueResponse {
-		c.lastResponse = responseEnd{now, c.socket.writtenBytes.Load()}
-	}
 	if isOnTime {
 		c.socket.guard.addResponse(verdict.dueAt, verdict.margin)
 	}
 	return skippedBytes + count, err
 }
 
-// sendResponsePrefix starts the response to the current request, whose body must have been read.
+// sendResponsePrefix starts the response to the current request, whose body must have been read. HTTP libraries repeat a request by
+// themselves if a pooled connection fails before the first byte of the response. Such a repeat is unmarked, so it could be refused although the request runs.
 func (c *clientConn) sendResponsePrefix() {
 	_, _ = io.WriteString(c.Conn, responsePrefix) // an error recurs
 	c.hasSentPrefix = true
-}
-
-// isClientWaiting follows sendResponsePrefix. The kernel of a client that has closed the connection answers that with a reset.
-func (c *clientConn) isClientWaiting() bool {
-	endOffset, expiresAt := c.socket.writtenBytes.Load(), time.Now().Add(clientTimeout)
-	state, isKnown := c.socket.waitForState(func(state rawio.TCPState) bool {
-		return state.AckedBytes >= endOffset || time.Now().After(expiresAt)
-	})
-	return !isKnown || state.IsEstablished && state.AckedBytes >= endOffset
 }
 
 // socketAddress carries the socket to gRPC handlers, which get only the addresses of their connection.

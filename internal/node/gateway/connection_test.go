@@ -3,6 +3,7 @@ package gateway
 import (
 	"bufio"
 	"context"
+	"crypto/rand"
 	"crypto/tls"
 	"encoding/json"
 	"fmt"
@@ -38,8 +39,11 @@ func dialAddress(t *testing.T, address string) net.Conn {
 	return connection
 }
 
-// postOnConnection submits an empty payload without the retries of http.Client.
+// postOnConnection submits an empty payload without the retries of http.Client. It generates a key unless headers has one.
 func postOnConnection(t *testing.T, connection net.Conn, query, headers string) (http.Response, answerjson.Document) {
+	if !strings.Contains(headers, "Idempotency-Key:") {
+		headers += "Idempotency-Key: " + rand.Text() + "\r\n"
+	}
 	_, err := fmt.Fprintf(connection, "POST /v1/streams/team-a/requests?%s HTTP/1.1\r\nHost: vireo\r\nAuthorization: Bearer %s\r\nContent-Length: 0\r\n%s\r\n", query, teamToken, headers)
 	require.NoError(t, err)
 	response, err := http.ReadResponse(bufio.NewReader(connection), nil)

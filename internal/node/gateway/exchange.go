@@ -130,10 +130,14 @@ func (e *exchange) receiveCalls() error {
 		if err != nil {
 			return err
 		}
-		receivedAt := e.gateway.getTime()
+		receivedAt, wallTime := e.gateway.getTime(), time.Now()
 		e.openCount.Add(int64(len(batch.Calls)))
 		for _, message := range batch.Calls {
 			c, cause := e.gateway.newCall(e.token, message, receivedAt)
+			if cause == nil {
+				c.applySendTime(batch.SentAt)
+				cause = c.applyFirstSent(message.FirstSentUnixUs, receivedAt, wallTime)
+			}
 			if cause != nil {
 				reply := newLocalReply(message, cause)
 				reply.Tag = message.Tag
@@ -141,7 +145,6 @@ func (e *exchange) receiveCalls() error {
 				continue
 			}
 			c.responder = e
-			c.applySendTime(batch.SentAt)
 			pending.addCall(c)
 		}
 		pending.startCalls()

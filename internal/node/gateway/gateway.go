@@ -133,7 +133,7 @@ func New(options Options) *Gateway {
 	g.getTime = func() time.Duration { return time.Since(startedAt) }
 	g.metrics = newMetrics()
 	g.objects = newObjectAccess(cmp.Or(options.UploadBufferBytes, DefaultUploadBufferBytes))
-	g.catalogs = &catalogStore{metrics: g.metrics, getTime: g.getTime}
+	g.catalogs = &catalogStore{metrics: g.metrics}
 	g.initCells()
 	g.metrics.register(options.Registerer, g)
 	return g

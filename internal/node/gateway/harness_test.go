@@ -3,6 +3,7 @@ package gateway
 import (
 	"cmp"
 	"context"
+	"crypto/rand"
 	"encoding/json"
 	"io"
 	"log/slog"
@@ -191,7 +192,7 @@ type httpAnswer struct {
 }
 
 // send makes a call, and checks the response of a documented operation against
-// the OpenAPI file.
+// the OpenAPI file. A POST with an empty key gets a random one.
 func (g *testGateway) send(method, path, token, key string, body io.Reader) httpAnswer {
 	g.t.Helper()
 	request, err := http.NewRequestWithContext(g.t.Context(), method, g.url+path, body)
@@ -199,8 +200,9 @@ func (g *testGateway) send(method, path, token, key string, body io.Reader) http
 	if token != "" {
 		request.Header.Set("Authorization", "Bearer "+token)
 	}
-	if key != "" {
-		request.Header.Set("Idempotency-Key", key)
+	if method == http.MethodPost {
+		request.Header.Set("Idempotency-Key", cmp.Or(key, rand.Text()))
+		request.Header.Set("Vireo-First-Sent", formatUnixTime(time.Now()))
 	}
 	response, err := g.http.Do(request)
 	require.NoError(g.t, err)

@@ -19,9 +19,6 @@ func (g *Gateway) storeHTTPPayload(response http.ResponseWriter, request *http.R
 		source: io.MultiReader(bytes.NewReader(parsed.head), request.Body), declaredBytes: request.ContentLength,
 		setDeadline: http.NewResponseController(response).SetReadDeadline, authorization: request.Header.Get("Authorization"),
 	})
-	if reply == nil { // during a wait in the socket, the client may have sent its last byte and given up
-		c.sentAt -= getConnection(request).socket.getMaxReadDelay()
-	}
 	if reply == nil && !parsed.hasSizeBytes {
 		c.request.SizeBytes = c.request.PayloadObject.SizeBytes
 	}

@@ -2,7 +2,6 @@ package gateway
 
 import (
 	"bytes"
-	"crypto/rand"
 	"fmt"
 	"io"
 	"math"
@@ -16,25 +15,23 @@ import (
 	pb "example.com/vireo/api/vireov1"
 )
 
+// maxUnixSeconds is below the present Unix time in milliseconds, so that a wrong unit is named as such.
+const maxUnixSeconds = 1e11
+
 func listSubmitParameters() []string {
-	return []string{"size_bytes", "type", "deadline_ms", "wait", "elapsed_ms"}
+	return []string{"size_bytes", "type", "deadline_ms", "wait", "elapsed_ms", "margin_ms"}
 }
 
-func listGetParameters() []string { return []string{"wait", "elapsed_ms"} }
+func listGetParameters() []string { return []string{"wait", "elapsed_ms", "margin_ms"} }
 
-func listCancelParameters() []string { return []string{"elapsed_ms"} }
+func listCancelParameters() []string { return []string{"elapsed_ms", "margin_ms"} }
 
 // httpCall is an HTTP request as a call of the gRPC API.
 type httpCall struct {
-	message *pb.Call
-	// isTimed means that the time of the key's first attempt is known even if
-	// the request turns out to be a duplicate.
-	isTimed      bool
+	message      *pb.Call
 	hasSizeBytes bool
 	// maxWait limits the wait from the accept to the outcome, unless it is 0.
 	maxWait time.Duration
-	// handshakeTime is how long the client says that this call waited for its TLS handshake.
-	handshakeTime time.Duration
 	// writtenKey is the key as the client wrote it, which may be quoted.
 	writtenKey string
 	// isLarge means that the body exceeds pb.MaxPayloadBytes. Only head has been read of it.
@@ -47,7 +44,7 @@ type httpCall struct {
 func parseHTTPCall(request *http.Request, isGet bool) (httpCall, *pb.Error) {
 	query, err := url.ParseQuery(request.URL.RawQuery)
 	message := &pb.Call{Get: isGet, WaitForOutcome: !isGet, Resend: query.Has("elapsed_ms"), Request: &pb.Request{Stream: request.PathValue("stream")}}
-	parsed := httpCall{message: message, isTimed: message.Resend, hasSizeBytes: query.Has("size_bytes")}
+	parsed := httpCall{message: message, hasSizeBytes: query.Has("size_bytes")}
 	allowed := listGetParameters()
 	if message.Cancel = request.Method == http.MethodDelete; message.Cancel {
 		allowed = listCancelParameters()
@@ -62,11 +59,8 @@ func parseHTTPCall(request *http.Request, isGet bool) (httpCall, *pb.Error) {
 	}
 	message.Request.Key = unquoteKey(parsed.writtenKey)
 	if parsed.writtenKey == "" && !isGet {
-		if message.Resend {
-			return parsed, newInvalidError("elapsed_ms marks a resend, which needs the Idempotency-Key of the first attempt")
-		}
-		parsed.writtenKey, parsed.isTimed = rand.Text(), true
-		message.Request.Key = parsed.writtenKey
+		return parsed, newInvalidError("header Idempotency-Key is missing; send a key that is unique in the stream and equal in every attempt, " +
+			`such as -H "Idempotency-Key: invoice-7" with curl`)
 	}
 	if cause := checkHeaders(request.Header); cause != nil && !isGet {
 		return parsed, cause
@@ -91,7 +85,7 @@ func parseHTTPCall(request *http.Request, isGet bool) (httpCall, *pb.Error) {
 	return parsed, nil
 }
 
-// parseOptionHeaders reads the options that older gateways must ignore. They refuse an unknown query parameter.
+// parseOptionHeaders reads the headers that start with "Vireo-".
 func (c *httpCall) parseOptionHeaders(header http.Header) *pb.Error {
 	if text := header.Get("Vireo-Elapsed-Ms"); text != "" {
 		var isValid bool
@@ -99,12 +93,13 @@ func (c *httpCall) parseOptionHeaders(header http.Header) *pb.Error {
 			return newInvalidError("header Vireo-Elapsed-Ms is %.40q; expected a number of milliseconds, at least 0", text)
 		}
 	}
-	if text := header.Get("Vireo-Handshake-Ms"); text != "" {
-		handshakeUs, isValid := parseMilliseconds(text)
-		if !isValid {
-			return newInvalidError("header Vireo-Handshake-Ms is %.40q; expected a number of milliseconds, at least 0", text)
+	if text := header.Get("Vireo-First-Sent"); text != "" {
+		seconds, err := strconv.ParseFloat(text, 64)
+		// NaN fails both comparisons.
+		if isValid := err == nil && seconds >= 1 && seconds < maxUnixSeconds; !isValid {
+			return newInvalidError("header Vireo-First-Sent is %.40q; expected the Unix time of the first attempt in seconds, such as %d.25", text, time.Now().Unix())
 		}
-		c.handshakeTime = min(time.Duration(handshakeUs)*time.Microsecond, pb.MaxElapsed)
+		c.message.FirstSentUnixUs = int64(seconds * 1e6)
 	}
 	if text := header.Get("Vireo-Wait-Ms"); text != "" {
 		waitUs, isValid := parseMilliseconds(text)
@@ -124,8 +119,10 @@ func (c *httpCall) parseOptionHeaders(header http.Header) *pb.Error {
 }
 
 func checkHeaders(header http.Header) *pb.Error {
-	if count := len(header["Idempotency-Key"]); count > 1 {
-		return newInvalidError("header Idempotency-Key is given %d times", count)
+	for _, name := range []string{"Idempotency-Key", "Vireo-First-Sent"} {
+		if count := len(header[name]); count > 1 {
+			return newInvalidError("header %s is given %d times", name, count)
+		}
 	}
 	for _, encoding := range header["Content-Encoding"] {
 		if encoding != "" && !strings.EqualFold(encoding, "identity") {
@@ -155,6 +152,9 @@ func setParameter(message *pb.Call, name, value string) (expected string) {
 		isValid, expected = isValid && message.DeadlineUs > 0, "a positive number of milliseconds"
 	case "elapsed_ms":
 		message.ElapsedUs, isValid = parseMilliseconds(value)
+		expected = "a number of milliseconds, at least 0"
+	case "margin_ms":
+		message.MarginUs, isValid = parseMilliseconds(value)
 		expected = "a number of milliseconds, at least 0"
 	}
 	if isValid {

@@ -39,7 +39,6 @@ func (g *Gateway) serveCall(response http.ResponseWriter, request *http.Request,
 	message := parsed.message
 	// The outcome is needed this much before the deadline, which counts from arrived.latest.
 	message.TransitUs = (g.options.LateMargin + arrived.latest - arrived.earliest).Microseconds()
-	connection.updateIdleTime(arrived, message.Request.Key)
 	requestArrival := connection.excludeHandshake(arrived)
 
 	authorization := request.Header.Get("Authorization")
@@ -52,7 +51,11 @@ func (g *Gateway) serveCall(response http.ResponseWriter, request *http.Request,
 	}
 	var c *call
 	if cause == nil {
-		c, cause = g.newHTTPCall(request, token, parsed, arrived.latest)
+		c, cause = g.newHTTPCall(request, token, parsed, requestArrival.latest)
+	}
+	if cause == nil {
+		c.applyArrival(arrived, requestArrival)
+		cause = c.applyFirstSent(message.FirstSentUnixUs, g.getTime(), time.Now())
 	}
 	if cause != nil && parsed.isLarge {
 		g.writeEarlyReply(response, request, message.Request, newLocalReply(message, cause), delivery{})
@@ -61,10 +64,6 @@ func (g *Gateway) serveCall(response http.ResponseWriter, request *http.Request,
 		g.writeReply(response, message.Request, newLocalReply(message, cause), delivery{})
 		return
 	}
-	if c.isSubmission && c.isResend { // a waiting client proves nothing here, because an earlier attempt may have run
-		c.setNetworkDelay(connection.minSendTime - parsed.handshakeTime)
-	}
-	c.maxStartError = arrived.latest - arrived.earliest
 	earlyReply := c.checkStartTime(connection, requestArrival, g.getTime())
 	if earlyReply == nil && parsed.isLarge {
 		earlyReply = g.storeHTTPPayload(response, request, parsed, c)
@@ -78,13 +77,8 @@ func (g *Gateway) serveCall(response http.ResponseWriter, request *http.Request,
 	}
 
 	name := &pb.Request{Stream: message.Request.Stream, Key: message.Request.Key}
-	c.isTimed, c.hasHTTPVerdict = parsed.isTimed, true
-	if hasOwnKey := c.isSubmission && !parsed.isTimed; hasOwnKey {
-		if refusal := g.confirmFirstAttempt(connection, c); refusal != nil {
-			g.writeReply(response, name, refusal, delivery{isRetryFutile: c.isRetryFutile})
-			return
-		}
-	} else if c.canBeRefused() { // a library's repeat would get another generated key, and run too
+	c.isTimed, c.hasHTTPVerdict = message.Resend, true
+	if c.canBeRefused() {
 		connection.sendResponsePrefix()
 	}
 	reply := g.waitForReply(request.Context(), c, authorization, parsed.maxWait)
@@ -103,36 +97,6 @@ func (g *Gateway) serveCall(response http.ResponseWriter, request *http.Request,
 	} else {
 		g.writeReply(response, name, reply, timedDelivery)
 	}
-}
-
-// confirmFirstAttempt precedes the start of c, an unmarked submission with its client's key. It returns nil, or the refusal of c.
-//
-// HTTP libraries repeat a request by themselves if a pooled connection fails before the first byte of the response.
-// Such a repeat is unmarked too, so it could be refused although c runs. An early first byte rules it out.
-//
-// c is also at most as old as its connection has been idle. If that is long enough for a resend to have run and
-// expired, c starts only if its client still waits for it, and so has not resent it.
-func (g *Gateway) confirmFirstAttempt(connection *clientConn, c *call) *pb.Reply {
-	connection.sendResponsePrefix()
-	delay := g.getConfirmationDelay(connection, c)
-	if delay == 0 {
-		return nil
-	}
-	if code := c.owner.admitAhead(c, delay); code != "" {
-		return c.route.declineUpload(c, code, c.describeRefusal(code))
-	}
-	if !connection.isClientWaiting() {
-		return c.route.declineUpload(c, pb.CodeUnavailable, "the client has closed the connection")
-	}
-	return nil
-}
-
-// getConfirmationDelay returns how long confirmFirstAttempt is expected to wait for the client of c, or 0 if it need not.
-func (g *Gateway) getConfirmationDelay(connection *clientConn, c *call) time.Duration {
-	if g.getTime()-connection.idleSince < c.stream.getMaxUncountedDelay(connection.idleSince) {
-		return 0
-	}
-	return usualAckDelay + g.options.LateMargin
 }
 
 func (g *Gateway) checkAccess(authorization, stream string) *pb.Error {

@@ -90,7 +90,6 @@ func TestBadInputGetsAnErrorThatNamesTheCause(t *testing.T) {
 		{"POST", requests + "?wait=maybe", teamToken, "", nil, 400, pb.CodeInvalidRequest, "accept or outcome"},
 		{"POST", requests + "?type=a&type=b", teamToken, "", nil, 400, pb.CodeInvalidRequest, "2 times"},
 		{"POST", requests + "?type=%zz", teamToken, "", nil, 400, pb.CodeInvalidRequest, "malformed"},
-		{"POST", requests + "?elapsed_ms=5", teamToken, "", nil, 400, pb.CodeInvalidRequest, "Idempotency-Key"},
 		{"GET", requests + "/s3://used", teamToken, "", nil, 400, pb.CodeInvalidRequest, "percent-encode"},
 		{"GET", requests + "/other/../used", teamToken, "", nil, 400, pb.CodeInvalidRequest, "percent-encode"},
 		{"PUT", requests, teamToken, "", nil, 405, pb.CodeInvalidRequest, "POST"},

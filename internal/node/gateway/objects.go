@@ -73,7 +73,6 @@ func (g *Gateway) storePayload(ctx context.Context, c *call, body *uploadBody) *
 		return c.route.declineUpload(c, pb.CodeUnavailable, g.reportStoreError(err).Message)
 	}
 	c.receivedAt = g.getTime() // the deadline still counts from startedAt
-	c.sentAt = c.receivedAt - time.Since(body.lastReadAt) - body.lag
 	return nil
 }
 

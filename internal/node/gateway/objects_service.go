@@ -43,14 +43,16 @@ func (s objectsService) Upload(stream pb.Objects_UploadServer) error {
 	if cause == nil && (!c.isSubmission || len(message.Request.Payload) > 0 || first.PayloadBytes <= 0) {
 		cause = newInvalidError("expected a submission without a payload, and payload_bytes above 0")
 	}
-	if cause != nil {
-		return stream.SendAndClose(newLocalReply(message, cause))
-	}
-
 	if first.SentAt.GetClockId() != g.clockID { // a load balancer has given the client's Exchange to another gateway
 		first.SentAt = nil
 	}
-	c.applySendTime(first.SentAt)
+	if cause == nil {
+		c.applySendTime(first.SentAt)
+		cause = c.applyFirstSent(message.FirstSentUnixUs, g.getTime(), time.Now())
+	}
+	if cause != nil {
+		return stream.SendAndClose(newLocalReply(message, cause))
+	}
 
 	stopHeartbeats := func() {}
 	if first.WantsHeartbeats {
@@ -72,8 +74,8 @@ func (s objectsService) Upload(stream pb.Objects_UploadServer) error {
 	reply := g.storePayload(ctx, c, &uploadBody{
 		source: reader, authorization: getAuthorization(ctx), setDeadline: setDeadline, declaredBytes: first.PayloadBytes,
 	})
-	if sentAt := lastSentAt.Load(); sentAt.GetClockId() == g.clockID {
-		c.sentAt = min(c.sentAt, wire.FromMicroseconds(max(sentAt.GetEarliestUs(), 0)))
+	if sentAt := lastSentAt.Load(); sentAt.GetClockId() == g.clockID && !c.isResend { // no resend precedes the last part
+		c.sentAt = wire.FromMicroseconds(min(max(sentAt.GetEarliestUs(), 0), c.receivedAt.Microseconds()))
 	}
 	if reply == nil && ctx.Err() == nil { // a client that has left may have resent the request long ago
 		reply = g.waitForReply(ctx, c, getAuthorization(ctx), 0)

@@ -33,7 +33,7 @@ func (g *Gateway) newHTTPCall(request *http.Request, token *pb.Token, parsed htt
 	if parsed.writtenKey == message.Request.Key || len(parsed.writtenKey) > pb.MaxKeyBytes {
 		return c, unquotedCause
 	}
-	if unquotedCause == nil && c.canBeRefused() && !parsed.isLarge && c.owner.admitAhead(c, g.getConfirmationDelay(getConnection(request), c)) != "" {
+	if unquotedCause == nil && c.canBeRefused() && !parsed.isLarge && c.owner.admitAhead(c) != "" {
 		return c, nil
 	}
 	lookup, cause := g.newCall(token, &pb.Call{Get: true, Request: &pb.Request{Stream: message.Request.Stream, Key: parsed.writtenKey}}, g.getTime())

@@ -191,15 +191,11 @@ func (r *route) admitLocked(c *call, now time.Duration) (refusalCode string) {
 	return refusalCode
 }
 
-// admitAhead takes the one decision on a submission that starts only after delay, so that its refusal does not wait.
-func (r *route) admitAhead(c *call, delay time.Duration) (refusalCode string) {
+// admitAhead takes the one decision on a submission that starts only after a lookup, so that its refusal does not wait.
+func (r *route) admitAhead(c *call) (refusalCode string) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	if !c.isAdmitted && c.refusalCode == "" {
-		c.transit += delay
-		c.refusalCode = r.admitLocked(c, r.gateway.getTime())
-		c.transit -= delay
-	}
+	c.refusalCode = r.admitLocked(c, r.gateway.getTime())
 	return c.refusalCode
 }
 
@@ -297,6 +293,7 @@ func (r *route) sendLocked(c *call, now time.Duration) {
 		submission.AdmissionKind = c.admissionKind
 		submission.DeadlineUs = c.deadline.Microseconds()
 		submission.RemainingUs = (c.startedAt + c.deadline - now).Microseconds()
+		submission.StartErrorUs = c.maxStartError.Microseconds()
 		submission.MinDueClockUs = c.getMinDueClock(r.leader).Microseconds()
 		submission.TransitUs = (c.transit + r.gate.RoundTrip()).Microseconds()
 	default:

@@ -40,8 +40,6 @@ type timedSocket struct {
 	// firstArrival is that of the first read since clearFirstArrival, if hasFirstArrival.
 	firstArrival, lastArrival arrival
 	hasFirstArrival           bool
-	// maxReadDelay is the longest that data has waited for its read, from the first one on.
-	maxReadDelay time.Duration
 }
 
 func newTimedSocket(connection net.Conn, monitor *rawio.SocketMonitor, getTime func() time.Duration, release func()) *timedSocket {
@@ -79,10 +77,10 @@ func (s *timedSocket) Read(buffer []byte) (int, error) {
 			}
 			s.segmentCount, s.receivedBytes = state.ReceivedSegmentCount, state.ReceivedBytes
 		}
-		s.firstArrival, s.hasFirstArrival, s.maxReadDelay = arrival{earliest, latest}, true, 0
+		s.firstArrival, s.hasFirstArrival = arrival{earliest, latest}, true
 	}
 	s.readBytes += int64(count)
-	s.lastArrival, s.maxReadDelay = arrival{earliest, latest}, max(s.maxReadDelay, now-latest)
+	s.lastArrival = arrival{earliest, latest}
 	return count, err
 }
 
@@ -90,12 +88,6 @@ func (s *timedSocket) getArrivals() (first, last arrival, hasFirst bool) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	return s.firstArrival, s.lastArrival, s.hasFirstArrival
-}
-
-func (s *timedSocket) getMaxReadDelay() time.Duration {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	return s.maxReadDelay
 }
 
 func (s *timedSocket) clearFirstArrival() {

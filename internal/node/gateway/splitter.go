@@ -16,8 +16,6 @@ import (
 const (
 	maxConnections   = 32 << 10
 	acceptRetryDelay = 10 * time.Millisecond
-	// maxTCPHandshakeTime is how long Linux repeats a SYN-ACK by default.
-	maxTCPHandshakeTime = 63 * time.Second
 	// http2Prefix starts the HTTP/2 connection preface, and no HTTP/1.1 request.
 	http2Prefix = "PRI "
 )
@@ -93,7 +91,7 @@ func (s *splitter) routeConnection(ctx context.Context, socket *timedSocket) {
 }
 
 func (s *splitter) readPrefix(ctx context.Context, socket *timedSocket) (*clientConn, error) {
-	connection := &clientConn{Conn: socket, socket: socket, prefix: make([]byte, len(http2Prefix)), idleSince: s.getTime()}
+	connection := &clientConn{Conn: socket, socket: socket, prefix: make([]byte, len(http2Prefix))}
 	_ = socket.SetDeadline(time.Now().Add(clientTimeout))
 	if s.tlsConfig != nil {
 		secured := tls.Server(socket, s.tlsConfig)
@@ -106,23 +104,9 @@ func (s *splitter) readPrefix(ctx context.Context, socket *timedSocket) (*client
 	if _, err := io.ReadFull(connection.Conn, connection.prefix); err != nil {
 		return nil, err
 	}
-	if s.tlsConfig == nil {
-		connection.idleSince = min(connection.idleSince, s.estimateSYNTime(socket))
-	}
 	_, last, _ := socket.getArrivals()
-	connection.minPipelinedArrival, connection.minSendTime = last.earliest, connection.idleSince
+	connection.minPipelinedArrival = last.earliest
 	return connection, socket.SetDeadline(time.Time{})
-}
-
-// estimateSYNTime returns the earliest time at which the client can have sent data. The network may have
-// delayed that together with the end of the TCP handshake. Nothing must have been written to socket.
-func (s *splitter) estimateSYNTime(socket *timedSocket) time.Duration {
-	now := s.getTime()
-	state, _ := rawio.ReadTCPState(socket.Conn)
-	if state.HasRetransmitted {
-		return now - state.IdleTime - maxTCPHandshakeTime
-	}
-	return now - state.IdleTime - state.RoundTrip
 }
 
 // rejectPlaintext names the cause to a client that spoke plaintext to a TLS port.

@@ -29,6 +29,13 @@ func (c *call) checkStartTime(connection *clientConn, requestArrival arrival, no
 	return nil
 }
 
+// applyArrival sets both bounds of the start of an HTTP call, which was created at requestArrival.latest. arrived also counts the
+// connection's TLS handshake. That may have been another call's, so it shortens the time for the stages, but not that until fail_late.
+func (c *call) applyArrival(arrived, requestArrival arrival) {
+	c.maxStartError, c.sentAt = requestArrival.latest-arrived.earliest, arrived.earliest
+	c.transit += requestArrival.latest - arrived.latest
+}
+
 // applySendTime counts the time that a gRPC call waited before its read. A socket's timestamp cannot
 // measure that, because calls also wait in the client, for flow control. sentAt is the client's and may be nil.
 //
@@ -43,7 +50,7 @@ func (c *call) applySendTime(sentAt *pb.ClockInterval) {
 	delay := wire.FromMicroseconds(receivedUs - latestUs)
 	c.startedAt -= delay
 	c.maxStartError = wire.FromMicroseconds(latestUs - sentAt.EarliestUs)
-	c.sentAt = wire.FromMicroseconds(sentAt.EarliestUs)
+	c.sentAt, c.hasSendTime = wire.FromMicroseconds(sentAt.EarliestUs), true
 	// transit is a round trip, whose first half includes the usual delay.
 	c.transit -= min(delay, c.transit/2)
 }
@@ -54,7 +61,7 @@ func (c *call) getMinDueTime(reply *pb.Reply) time.Duration {
 	if !isTimed || c.isStartUnbounded || c.isStartUnknown || reply.Overdue || reply.Outcome.GetCompletedLate() {
 		return 0
 	}
-	return c.startedAt - c.maxStartError + wire.FromMicroseconds(reply.DeadlineUs)
+	return c.startedAt - c.maxStartError + wire.FromMicroseconds(reply.DeadlineUs) - c.extraMargin
 }
 
 // getMinDueClock returns the value of wire.Submission.MinDueClockUs, from which a webhook proves that it is on time.

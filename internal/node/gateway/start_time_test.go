@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"crypto/tls"
+	"fmt"
 	"testing"
 	"time"
 
@@ -76,31 +77,53 @@ func TestSubmissionWithAnUncertainStartIsDeclined(t *testing.T) {
 	}
 }
 
-func TestFailLateCountsTheHandshake(t *testing.T) {
+// The handshake may be the call's own or an earlier call's, so it lies between the two bounds of the start.
+func TestHandshakeCountsForLateFlagsAndSchedulingButNotForFailLate(t *testing.T) {
 	requireLinux(t)
 	const handshakeTime = 300 * time.Millisecond
 	cluster := startCluster(t, 1)
 	cluster.cell.changeChain(func(chain *pb.Chain) { chain.Streams[0].FailLate = true })
 	g := cluster.startTLSGateway(t)
-	for key, header := range map[string]string{"shared": "", "own": "Vireo-Handshake-Ms: 300\r\n"} {
-		var sentAt time.Duration
-		testwait.Until(t, "the request has succeeded", func() bool {
-			socket := &delayedWriter{Conn: dialAddress(t, g.url), beforeWrite: func(writeNumber int) {
-				if writeNumber == 2 {
-					g.waitForDuration(handshakeTime)
-					sentAt = g.getTime()
-				}
-			}}
-			_, document := postOnConnection(t, tls.Client(socket, &tls.Config{InsecureSkipVerify: true}), "", "Idempotency-Key: "+key+"\r\n"+header)
-			return document.Status == "succeeded"
-		})
-		maxAge := g.getTime() - sentAt
-		cluster.cell.update(func() {
-			sent := cluster.cell.requests[[2]string{"team-a", key}].submission
-			require.Less(t, sent.RemainingUs-sent.TransitUs, (slowDeadline - handshakeTime/2).Microseconds(), "scheduling counts every handshake")
-			if maxAge < maxHandshakeGap {
-				require.Less(t, sent.RemainingUs, (slowDeadline - handshakeTime/2).Microseconds())
+	var sentAt time.Duration
+	testwait.Until(t, "the request has succeeded", func() bool {
+		socket := &delayedWriter{Conn: dialAddress(t, g.url), beforeWrite: func(writeNumber int) {
+			if writeNumber == 2 {
+				g.waitForDuration(handshakeTime)
+				sentAt = g.getTime()
 			}
-		})
+		}}
+		_, document := postOnConnection(t, tls.Client(socket, &tls.Config{InsecureSkipVerify: true}), "", "Idempotency-Key: k\r\n")
+		return document.Status == "succeeded"
+	})
+	maxAge := g.getTime() - sentAt
+	cluster.cell.update(func() {
+		sent := cluster.cell.requests[[2]string{"team-a", "k"}].submission
+		require.Less(t, sent.RemainingUs-sent.TransitUs, (slowDeadline - handshakeTime/2).Microseconds(), "scheduling counts the handshake")
+		require.Less(t, sent.RemainingUs-sent.StartErrorUs, (slowDeadline - handshakeTime/2).Microseconds(), "completed_late counts the handshake")
+		if maxAge < maxHandshakeGap { // the gateway's clock has not omitted a stall since the request's arrival
+			require.GreaterOrEqual(t, sent.RemainingUs, (slowDeadline - handshakeTime/2).Microseconds(), "fail_late counts from the request's arrival")
+		}
+	})
+}
+
+func TestMarginMovesTheVerdictBeforeTheDeadline(t *testing.T) {
+	g := startCluster(t, 1).startGateway(Options{})
+	exchange, err := pb.NewRequestsClient(dialClient(t, teamToken, g).Conn()).Exchange(t.Context())
+	require.NoError(t, err)
+	for margin, isLate := range map[time.Duration]bool{0: false, slowDeadline / 10: false, slowDeadline: true} {
+		key, query := margin.String(), fmt.Sprintf("margin_ms=%d", margin.Milliseconds())
+		answer := g.post(query, key, "x").expect(t, 200, "succeeded")
+		require.Equal(t, [2]bool{isLate, false}, [2]bool{answer.Late, answer.CompletedLate}, "POST with %s", query)
+		require.Equal(t, isLate, g.get(key+"?elapsed_ms=1&"+query).expect(t, 200, "succeeded").Late, "GET with %s", query)
+
+		nowUs := g.getTime().Microseconds()
+		message := &pb.Call{Get: true, ElapsedUs: 1, MarginUs: margin.Microseconds(), Request: &pb.Request{Stream: "team-a", Key: key}}
+		require.NoError(t, exchange.Send(&pb.CallBatch{Calls: []*pb.Call{message}, SentAt: &pb.ClockInterval{EarliestUs: nowUs, LatestUs: nowUs}}))
+		batch, err := exchange.Recv()
+		require.NoError(t, err)
+		require.Equal(t, isLate, batch.Replies[0].Late, "gRPC with %s", query)
+	}
+	for _, text := range []string{"-1", "soon", "86400001"} {
+		require.Contains(t, g.post("margin_ms="+text, "k", "x").expect(t, 400, "").Error.Message, "margin")
 	}
 }

@@ -58,8 +58,7 @@ type uploadBody struct {
 	// declaredBytes is -1 if the length is unknown.
 	declaredBytes, maxBytes int64
 
-	readBytes  int64
-	lastReadAt time.Time
+	readBytes int64
 	// lag is how far the client is behind minUploadBytesPerSecond.
 	lag time.Duration
 	// failure is set if the client caused the last error.
@@ -72,10 +71,7 @@ func (b *uploadBody) Read(buffer []byte) (int, error) {
 	count, err := b.source.Read(buffer)
 	_ = b.setDeadline(time.Time{})
 	b.lag = max(b.lag+time.Since(startedAt)-time.Duration(count)*time.Second/minUploadBytesPerSecond, 0)
-	if count > 0 {
-		b.readBytes += int64(count)
-		b.lastReadAt = time.Now()
-	}
+	b.readBytes += int64(count)
 	switch {
 	case b.readBytes > b.maxBytes:
 		b.failure = newTooLargeError(b.maxBytes)

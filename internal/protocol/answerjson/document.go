@@ -12,6 +12,8 @@ type Document struct {
 	Status    string `json:"status"`
 	// Reason is the error code of a refusal or an unknown.
 	Reason string `json:"reason,omitempty"`
+	// KeyChecked is set, to false, in a refusal. That takes no lookup, so it says nothing about an earlier attempt with the key.
+	KeyChecked *bool `json:"key_checked,omitempty"`
 	*Outcome
 	// Duplicate is set with an outcome, and with the accept of a large payload.
 	Duplicate *bool  `json:"duplicate,omitempty"`
@@ -26,6 +28,8 @@ type Outcome struct {
 	Stages        []Stage `json:"stages"`
 	// DeadlineMs and Document.Duplicate let a client judge lateness on its own clock.
 	DeadlineMs float64 `json:"deadline_ms,omitempty"`
+	// Overdue is pb.Reply.Overdue. Unlike Late it is a proof, so it overrides the client's clock.
+	Overdue bool `json:"overdue,omitempty"`
 }
 
 // Error names a cause.
@@ -58,11 +62,13 @@ func NewDocument(stream, key string, reply *pb.Reply, stageNames []string) *Docu
 	case pb.Status_STATUS_FINISHED:
 		document.Status, document.Outcome = "succeeded", newOutcome(reply.Outcome, stageNames)
 		document.DeadlineMs, document.Duplicate = float64(reply.DeadlineUs)/1000, new(reply.Duplicate)
+		document.Overdue = reply.Overdue
 		if cause = reply.Outcome.GetError(); cause != nil {
 			document.Status = "failed"
 		}
 	case pb.Status_STATUS_REFUSED:
 		document.Status, document.Reason = "refused", cause.GetCode()
+		document.KeyChecked = new(false)
 	default:
 		document.Status, document.Reason = "unknown", cause.GetCode()
 	}

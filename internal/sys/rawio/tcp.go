@@ -20,10 +20,6 @@ type TCPState struct {
 	ReceivedBytes int64
 	// RoundTrip is the smoothed estimate.
 	RoundTrip time.Duration
-	// IdleTime has passed since data was last sent, or else since the end of the handshake.
-	IdleTime time.Duration
-	// HasRetransmitted includes a repeated SYN-ACK.
-	HasRetransmitted bool
 	// IsEstablished is false once either side has closed its half, and IsClosed means that nothing more is sent.
 	IsEstablished, IsClosed bool
 }
