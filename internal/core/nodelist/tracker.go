@@ -28,7 +28,7 @@ const (
 const (
 	// A node is missing once minAbsentUpdates in a row have lacked it. Updates are counted, not time,
 	// so that a leader that has stalled does not take every node for missing.
-	minAbsentUpdates = 6
+	minAbsentUpdates = 7
 	// Further nodes are not tracked while the list has maxNodeCount.
 	maxNodeCount = 1024
 	// maxDrainedCount of the drained nodes are kept, from the newest.

@@ -20,7 +20,7 @@ const nodeUpdateInterval = 500 * time.Millisecond
 
 // trackNodes keeps the logged pb.NodeList current until the term ends.
 func (l *leader) trackNodes() {
-	for l.sleep(nodeUpdateInterval) == nil {
+	for err := error(nil); err == nil; err = l.sleep(nodeUpdateInterval) {
 		members := l.node.log.Status().Members
 		// Waiting keeps a stalled loop from running several updates at once.
 		_, _ = call(l.ctx, l, func(finish func(struct{}, error)) { // it fails only when the term ends

@@ -35,16 +35,21 @@ func TestDashboardInABrowser(t *testing.T) {
 		"flood": checkFlood, "failures": checkFailures, "outage": checkOutage, "lost log node": checkLostLogNode,
 		"stage without workers": checkStageWithoutWorkers, "40 streams": checkManyStreams, "lost gateway": checkLostGateway,
 		"invalid token": checkInvalidToken, "markup in names": checkMarkup, "routes": checkRoutes,
-		"click and selection": checkClickAndSelection, "slow stage": checkSlowStage,
+		"click and selection": checkClickAndSelection, "slow stage": checkSlowStage, "400 streams and missing nodes": checkFirstScreen,
+		"sort and filter": checkSortAndFilter, "flapping stage": checkSteadyStatusLine, "low rate": checkLowRate,
 	} {
 		t.Run(name, func(t *testing.T) {
 			page := &dashboardPage{t: t, browser: browser}
 			runScenario(page)
-			screenshot, err := chromedp.Run(browser, chromedp.FullScreenshot(100))
-			require.NoError(t, err)
-			require.NoError(t, os.WriteFile(filepath.Join(t.ArtifactDir(), "dashboard.png"), screenshot, 0o600))
+			page.saveScreenshot("dashboard.png", chromedp.FullScreenshot(100))
 		})
 	}
+}
+
+func (p *dashboardPage) saveScreenshot(name string, capture chromedp.Action[[]byte]) {
+	screenshot, err := chromedp.Run(p.browser, capture)
+	require.NoError(p.t, err)
+	require.NoError(p.t, os.WriteFile(filepath.Join(p.t.ArtifactDir(), name), screenshot, 0o600))
 }
 
 func (p *dashboardPage) runActions(actions ...chromedp.Action[chromedp.Void]) {
@@ -75,7 +80,6 @@ func (p *dashboardPage) readText(selector string) string {
 	return strings.Join(strings.Fields(strings.Join(mapElements[string](p, selector, "e.innerText"), " ")), " ")
 }
 
-// clickElement finds and clicks in one step, because each poll replaces the rows.
 func (p *dashboardPage) clickElement(selector string) {
 	require.Len(p.t, mapElements[any](p, selector, "e.click()"), 1)
 }
@@ -124,23 +128,28 @@ func checkClickAndSelection(p *dashboardPage) {
 	cluster := startReservedCluster(p.t, 1)
 	p.openDashboard(cluster, adminToken)
 	p.waitForText("#status", "Every stream")
-	const cell = "#streams tr:first-child .route"
-	mapElements[any](p, cell, `(window.pressed = e).dispatchEvent(new PointerEvent("pointerdown", {bubbles: true, buttons: 1}))`)
-	cluster.cell.setIncident(incident{changeStatus: func(status *pb.CellStatus) { status.Members[2].Active = false }})
-	p.waitForText("#status", "One more failure")
-	require.Equal(p.t, []bool{true}, mapElements[bool](p, cell, "e === pressed"))
-
-	mapElements[any](p, cell, `(getSelection().selectAllChildren(e), e.dispatchEvent(new PointerEvent("pointerup", {bubbles: true})))`)
-	cluster.cell.setIncident(incident{changeInterval: func(interval *pb.Interval) { interval.Streams[0].Late = newRequestSums(2, 80) }})
-	p.waitForText("#status.warning", "1 of 2 streams below 99% on time")
+	const cell = `[data-stream="team-b"] .route`
+	mapElements[any](p, cell, `(window.selected = e, getSelection().selectAllChildren(e))`)
+	// The selected row moves up, and then down again.
+	for index, name := range []string{"team-b", "team-a"} {
+		cluster.cell.setIncident(incident{changeInterval: func(interval *pb.Interval) { interval.Streams[1-index].Late = newRequestSums(2, 80) }})
+		p.waitForText("#streams tr:first-child", name+" 98.03% 20")
+		p.waitForText("#alerts", "Worst stream "+name)
+	}
+	cluster.cell.electLeader(-1)
+	p.waitForText("#alerts", "Cell 0 has no leader")
+	require.NotContains(p.t, p.readText("#streams"), "%")
+	require.Equal(p.t, []bool{true}, mapElements[bool](p, cell, "e === selected"), "replacing an element cancels a click on it")
 	require.Equal(p.t, []string{"decode › index"}, mapElements[string](p, "body", "getSelection().toString()"))
-	mapElements[any](p, "body", "getSelection().empty()")
-	p.waitForText("#streams", "20 late")
+
+	p.clickElement(`[data-stream="team-a"] button`)
+	p.waitForText("#explanation", "Cell 0 is down")
+	require.NotContains(p.t, p.readText("#explanation"), "client")
 }
 
 func checkSlowStage(p *dashboardPage) {
 	cluster := startReservedCluster(p.t, 1)
-	addStreams(cluster, "team-")
+	addStreams(cluster, "team-", 40)
 	cluster.cell.setIncident(incident{changeInterval: func(interval *pb.Interval) {
 		interval.Stages[1].BusyUs *= 2
 		for _, stream := range interval.Streams {
@@ -152,10 +161,10 @@ func checkSlowStage(p *dashboardPage) {
 	p.requireInViewport("#alerts")
 }
 
-// addStreams extends the chain to 40 streams.
-func addStreams(cluster *testCluster, prefix string) {
+// addStreams extends the chain to streamCount streams.
+func addStreams(cluster *testCluster, prefix string, streamCount int) {
 	cluster.cell.changeChain(func(chain *pb.Chain) {
-		for index := 2; index < 40; index++ {
+		for index := 2; index < streamCount; index++ {
 			chain.Streams = append(chain.Streams, &pb.Stream{Name: fmt.Sprint(prefix, index), DeadlineUs: 150_000, ReservedRate: 100})
 		}
 	})
@@ -225,7 +234,7 @@ func checkStageWithoutWorkers(p *dashboardPage) {
 
 func checkManyStreams(p *dashboardPage) {
 	cluster, prefix := startReservedCluster(p.t, 1), strings.Repeat("ingestion-", 10)
-	addStreams(cluster, prefix)
+	addStreams(cluster, prefix, 40)
 	cluster.cell.setIncident(incident{changeInterval: func(interval *pb.Interval) {
 		interval.Streams[7].Late, interval.Streams[32].Late = newRequestSums(5, 80), newRequestSums(50, 80)
 	}})

@@ -1,4 +1,4 @@
-import { ANSWER_KINDS, countAnswers, createElement, createShape, formatNumber, formatPercent, formatTime, getElement } from "./elements.js";
+import { ANSWER_KINDS, countAnswers, createElement, createShape, formatNumber, formatPercent, formatTime, getElement, renderChildren } from "./elements.js";
 
 // A bar spans 0 to 125% of the deadline, so that an overrun is visible.
 const BAR_SCALE = 1.25;
@@ -45,7 +45,7 @@ export function renderAnswerChart(view) {
   const chart = getElement("answer-chart");
   chart.setAttribute("viewBox", `0 0 ${view.to_unix_s - view.from_unix_s} ${top}`);
   chart.replaceChildren(...listSeconds(view).map((second, x) => createAnswerColumn(second, x, top)));
-  const renderAxis = (id, labels) => getElement(id).replaceChildren(...labels.map((label) => createElement("span", "", label)));
+  const renderAxis = (id, labels) => renderChildren(id, ...labels.map((label) => createElement("span", "", label)));
   renderAxis("y-axis", [top, top / 2, 0].map((value) => formatNumber(value)));
   renderAxis("x-axis", [view.from_unix_s, (view.from_unix_s + view.to_unix_s) / 2, view.to_unix_s].map(formatTime));
 }

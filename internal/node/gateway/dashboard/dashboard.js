@@ -1,31 +1,35 @@
 // Signs in, polls /v1/overview, and opens explanations.
 
 import { createElement, getElement } from "./elements.js";
-import { renderView, summarizeStatus } from "./view.js";
+import { renderStatus, renderView, summarizeStatus } from "./view.js";
 
 const POLL_INTERVAL_MS = 1000;
 // A gateway takes up to 2 s to find that a cell does not answer.
 const FETCH_TIMEOUT_MS = 4000;
 
-let lastView;
-let showsAllStreams = false;
-let isPointerDown = false;
+// The status line keeps a text this long, unless the severity rises. The rest of the page never waits.
+const STATUS_HOLD_MS = 5000;
+const SEVERITIES = ["unknown", "healthy", "warning", "outage"];
 
-// Rendering replaces elements, which would cancel a click in progress and clear a selection.
-function renderUnlessInUse() {
-  const selection = getSelection(), overview = getElement("overview");
-  if (!overview.hidden && !selection.isCollapsed && selection.containsNode(overview, true)) {
-    getElement("updated").textContent = "paused while text is selected";
-  } else if (overview.hidden || !isPointerDown) {
-    renderView(lastView, showsAllStreams);
-  }
-}
+let lastView;
+let statusHeldUntil = 0;
 
 function showStatus(className, text) {
-  const status = getElement("status");
-  status.className = className;
-  if (status.textContent !== text) status.textContent = text; // a screen reader announces each assignment
+  getElement("status").className = className;
+  renderStatus(text);
   document.title = text ? `Vireo: ${text}` : "Vireo";
+  statusHeldUntil = 0;
+}
+
+// Counts and conditions change every second during an incident, faster than anyone reads them.
+function showViewStatus(className, text) {
+  const status = getElement("status");
+  const isMoreSevere = SEVERITIES.indexOf(className) > SEVERITIES.indexOf(status.className);
+  const isChanged = className !== status.className || text !== status.textContent;
+  if (isMoreSevere || isChanged && performance.now() >= statusHeldUntil) {
+    showStatus(className, text);
+    if (className === "warning" || className === "outage") statusHeldUntil = performance.now() + STATUS_HOLD_MS;
+  }
 }
 
 function storeToken(token) {
@@ -72,8 +76,8 @@ async function refreshView() {
     const view = await fetchDocument("overview", token);
     if (token !== sessionStorage.getItem("token")) return;
     lastView = view;
-    renderUnlessInUse();
-    showStatus(...summarizeStatus(view));
+    renderView(view);
+    showViewStatus(...summarizeStatus(view));
     overview.hidden = false;
     overview.classList.remove("stale");
   } catch (error) {
@@ -116,18 +120,22 @@ getElement("sign-in").addEventListener("submit", (event) => {
   refreshView();
 });
 getElement("sign-out").addEventListener("click", () => storeToken(""));
-getElement("toggle-streams").addEventListener("click", () => {
-  showsAllStreams = !showsAllStreams;
-  renderView(lastView, showsAllStreams);
+getElement("toggle-streams").addEventListener("click", ({ currentTarget: toggle }) => {
+  toggle.ariaExpanded = String(toggle.ariaExpanded !== "true");
+  renderView(lastView);
 });
+getElement("stream-controls").addEventListener("input", () => renderView(lastView));
+for (const heading of document.querySelectorAll("th[data-order]")) {
+  heading.addEventListener("click", () => {
+    getElement("stream-order").value = heading.dataset.order;
+    renderView(lastView);
+  });
+}
 getElement("streams").addEventListener("click", (event) => {
   const stream = event.target.closest("tr")?.dataset.stream;
   // A drag that selects text ends with a click too.
   if (stream !== undefined && (getSelection().isCollapsed || event.target.closest("button"))) openExplanation(stream);
 });
-for (const type of ["pointerdown", "pointermove", "pointerup", "pointercancel"]) {
-  document.addEventListener(type, (event) => { isPointerDown = event.buttons === 1; });
-}
 document.addEventListener("visibilitychange", () => document.hidden || refreshView());
 signIn(sessionStorage.getItem("token"));
 pollView();

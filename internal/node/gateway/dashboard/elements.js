@@ -6,6 +6,8 @@ export const getElement = (id) => document.getElementById(id);
 export const sumValues = (values) => values.reduce((sum, value) => sum + value, 0);
 export const countAnswers = (counts) => sumValues(ANSWER_KINDS.map((kind) => counts[kind]));
 export const formatNumber = (value, digits = 0) => value.toLocaleString("en-US", { minimumFractionDigits: digits, maximumFractionDigits: digits });
+// Two significant digits keep a low rate from reading 0.
+export const formatRate = (rate) => rate < 10 ? rate.toLocaleString("en-US", { maximumSignificantDigits: 2 }) : formatNumber(rate);
 export const formatPercent = (ratio, digits = 0) => `${formatNumber(100 * ratio, digits)}%`;
 export const formatTime = (unixSecond) => new Date(unixSecond * 1000).toLocaleTimeString("en-GB");
 
@@ -22,3 +24,46 @@ export function createShape(tag, attributes, ...children) {
   shape.append(...children);
   return shape;
 }
+
+// Makes parent's children equal to children, and keeps each node that need not change. So an update
+// neither clears a selection, nor moves the focus, nor cancels a click. data-key identifies a node that can move.
+export function updateChildren(parent, children) {
+  const getKey = (node) => node.dataset?.key ?? node.nodeName;
+  const candidates = Map.groupBy(parent.childNodes, getKey);
+  const nodes = children.map((child) => {
+    const node = child instanceof Node ? child : new Text(child);
+    const existing = candidates.get(getKey(node))?.shift();
+    return existing ? updateNode(existing, node) : node;
+  });
+  for (const unused of candidates.values()) unused.forEach((node) => node.remove());
+  // Moving a node would clear its selection and its focus, so the others move around the one that has either.
+  const isInUse = (node) => node.contains(getSelection().anchorNode) || node.contains(document.activeElement);
+  let next = parent.firstChild;
+  for (const node of nodes) {
+    if (node.parentNode === parent && isInUse(node)) {
+      while (next !== node) next = removeNode(next);
+    }
+    if (node === next) next = node.nextSibling;
+    else parent.insertBefore(node, next);
+  }
+}
+
+// Returns the node that followed.
+function removeNode(node) {
+  const next = node.nextSibling;
+  node.remove();
+  return next;
+}
+
+function updateNode(node, model) {
+  if (node.nodeType === Node.TEXT_NODE) {
+    if (node.data !== model.data) node.data = model.data;
+  } else if (!node.isEqualNode(model)) {
+    for (const name of node.getAttributeNames()) if (!model.hasAttribute(name)) node.removeAttribute(name);
+    for (const { name, value } of model.attributes) node.setAttribute(name, value);
+    updateChildren(node, [...model.childNodes]);
+  }
+  return node;
+}
+
+export const renderChildren = (id, ...children) => updateChildren(getElement(id), children);
