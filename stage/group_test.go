@@ -178,7 +178,7 @@ func TestOutputLimitAppliesBetweenMembers(t *testing.T) {
 			})
 			batch := newBatch(1, 1, "large", "small")
 			if expected == succeeded {
-				batch.Batch.Store = &wire.StoreSettings{Url: "file://" + t.TempDir()}
+				batch.Batch.Store = &wire.StoreSettings{Url: f.createStore(t)}
 			}
 			f.send(0, batch)
 			require.Equal(t, []wire.ItemStatus{expected, succeeded}, f.expectResult(0, 1).Statuses)

@@ -33,7 +33,7 @@ func TestObjectStoreOfTheBatchNeedsNoLogNode(t *testing.T) {
 	output := make([]byte, pb.MaxPayloadBytes+1)
 	f := startReplica(t, stage.PerItem(1, func(context.Context, stage.Item) stage.Result { return stage.Result{Output: output} }))
 	message := newBatch(1, 1, "x")
-	message.Batch.Store = &wire.StoreSettings{Url: "file://" + t.TempDir()}
+	message.Batch.Store = &wire.StoreSettings{Url: f.createStore(t)}
 	f.send(0, message)
 	_, object := wire.DecodeOutput(f.expectResult(0, 1).Outputs[0])
 	require.EqualValues(t, len(output), object.GetSizeBytes())
@@ -131,7 +131,7 @@ func TestReplicaRunsFurtherBatchesWhileAnOutputWaitsForTheStore(t *testing.T) {
 	for received := f.receive(0); !received.Leave.GetIsFinal(); received = f.receive(0) {
 		require.Nil(t, received.Result)
 	}
-	require.NoError(t, os.Mkdir(directory, 0o700))
+	require.NoError(t, os.MkdirAll(filepath.Join(directory, f.cell.ClusterID), 0o700))
 	outputs := f.expectResult(0, 1).Outputs
 	_, object := wire.DecodeOutput(outputs[0])
 	require.Equal(t, checksum[:], object.GetChecksum())
@@ -372,4 +372,11 @@ func TestShorterContextLimitsTheStartsOfAnAtMostOnceBatch(t *testing.T) {
 	message.Batch.AddItem(newBatch(1, 3, "small").Batch.Accepts[0], nil, 0, 1)
 	f.send(0, message)
 	require.Equal(t, []wire.ItemStatus{succeeded, wire.ItemStatus_ITEM_STATUS_UNSTARTED}, f.expectResult(0, 2).Statuses)
+}
+
+// createStore returns the URL of a directory that a leader has prepared.
+func (f *fixture) createStore(t *testing.T) string {
+	directory := t.TempDir()
+	require.NoError(t, os.Mkdir(filepath.Join(directory, f.cell.ClusterID), 0o700))
+	return "file://" + directory
 }

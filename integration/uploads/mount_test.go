@@ -12,6 +12,8 @@ import (
 	"gocloud.dev/blob/fileblob"
 
 	"example.com/vireo/client"
+	"example.com/vireo/internal/ops/config"
+	"example.com/vireo/internal/protocol/pki"
 	"example.com/vireo/internal/sys/testwait"
 )
 
@@ -46,6 +48,28 @@ func TestClusterThatRestartsWithoutItsMountWritesNothingToTheMountPoint(t *testi
 	require.NoError(t, os.Remove(mountPoint))
 	require.NoError(t, os.Rename(mountPoint+"-mounted", mountPoint))
 	c.requireResult("team", "before")
+}
+
+// A store that an earlier release configured, and that no leader has seen since, leaves the same log.
+func TestStoreThatNoLeaderHasSeenTakesNoUploadWithoutItsMount(t *testing.T) {
+	t.Parallel()
+	mountPoint := filepath.Join(t.TempDir(), "store")
+	c := startCluster(t, settings{store: "{url: 'file://" + mountPoint + "'}", second: "effect: none"})
+	c.submit(client.Request{Stream: "team", Key: "small"})
+	c.Stop()
+	require.NoError(t, os.Mkdir(mountPoint, 0o700))
+	c.start()
+
+	c.submit(client.Request{Stream: "team", Key: "large-output", Payload: []byte("expand"), NoWait: true})
+	statusCode, _ := c.sendHTTP(http.MethodPost, "team/requests", "during", bytes.NewReader(newDocument("during", largeBytes)))
+	require.Equal(t, http.StatusServiceUnavailable, statusCode)
+	requireStaysEmpty(t, mountPoint, time.Second)
+
+	node, err := config.LoadNode(c.Layout.GetRoleDirectory(pki.RoleLog))
+	require.NoError(t, err)
+	require.NoError(t, os.Mkdir(filepath.Join(mountPoint, node.ClusterID), 0o700))
+	c.submitLarge("team", "after")
+	c.requireResult("team", "after")
 }
 
 // requireStaysEmpty does not use require.Never, whose last check can outlast the call.

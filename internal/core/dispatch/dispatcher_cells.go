@@ -118,7 +118,6 @@ func (d *Dispatcher) followLeader(now time.Duration, link LinkID, term uint64, p
 	if term < cell.term && cell.isHeard(now) {
 		return false
 	}
-	d.isStoreInUse = d.isStoreInUse || probe.IsStoreInUse
 	if !d.updateChain(now, cell, probe.Chain) {
 		d.pending.FaultyLinks = append(d.pending.FaultyLinks, link)
 		return false

@@ -173,7 +173,6 @@ func (l *Leader) probeHost(now time.Duration, h *host, plan []byte) {
 	probe := &wire.Probe{
 		Cell: uint32(l.config.Cell), LeaderAddress: l.ownAddress, ClockUs: (now + l.config.ClockOffset).Microseconds(), Assignment: assignment,
 	}
-	probe.IsStoreInUse = l.IsStoreInUse
 	probe.MaxQueueBytes = l.memory.computeQueueLimit(l.countFreeMemoryBytes()) * int64(l.config.CellCount)
 	if !h.isSilent {
 		probe.Plan, probe.Cancellations = plan, l.cancellations

@@ -93,21 +93,17 @@ func (s *adminService) ApplyChain(ctx context.Context, request *pb.ApplyChainReq
 		if err := s.node.checkNewCell(ctx, current, next); err != nil {
 			return nil, status.Error(codes.FailedPrecondition, err.Error())
 		}
-		if err := s.node.checkNewObjectStore(ctx, next); err != nil {
+		if err := s.node.prepareAddedStore(ctx, next, request.DryRun); err != nil {
 			return nil, status.Errorf(codes.FailedPrecondition, "object_store.url: log node %q cannot use it: %v", s.node.name, err)
 		}
 	}
-	applied, err := callLeader(ctx, s.node, func(l *leader, finish func(*pb.Chain, error)) {
+	return callLeader(ctx, s.node, func(l *leader, finish func(*pb.Chain, error)) {
 		if err := l.checkChainChange(current, next, request.IsCopy); err != nil || request.DryRun {
 			finish(next, err)
 			return
 		}
 		l.proposeChain(next, func() { finish(next, nil) })
 	})
-	if err == nil && !request.DryRun && !request.IsCopy && current.ObjectStore == nil && next.ObjectStore != nil {
-		s.node.prepareAddedStore(ctx, next)
-	}
-	return applied, err
 }
 
 func (l *leader) checkChainChange(current, next *pb.Chain, isCopy bool) error {

@@ -126,6 +126,6 @@ func (l *leader) grantCredit(gateway *peer, demand *wire.Demand) {
 	state := admission.State{CommitDelay: l.proposals.getCommitDelay(l.now), StorageFull: l.isStorageFull(), MemoryBytes: l.node.memoryLimitBytes}
 	l.send(gateway, &wire.ToGateway{
 		Grant: l.core.GrantCredit(l.now, gateway.id, demand, state), LogClockUs: (l.now + l.clockOffset).Microseconds(),
-		CommittedIndex: l.node.ledger.StoredIndex(), ExpiredCellCount: l.movedKeys.Load().GetExpiredCellCount(), IsStoreInUse: l.core.IsStoreInUse,
+		CommittedIndex: l.node.ledger.StoredIndex(), ExpiredCellCount: l.movedKeys.Load().GetExpiredCellCount(),
 	})
 }

@@ -55,8 +55,6 @@ type leader struct {
 
 	// knownAddedCellCount counts the added cells that the chain or the topology had when the term began.
 	knownAddedCellCount int
-	// isStoreNew is set in the first term of cell 0, which no object can precede.
-	isStoreNew bool
 
 	// The remaining fields belong to the event loop.
 	eventLoop
@@ -119,8 +117,6 @@ func newLeader(node *Node, term uint64) *leader {
 		// Dispatchers keep due times across terms, so theirs is the clock of the first term, which omits no known outage.
 		ClockOffset: l.clockOffset + l.clockLags.find(0),
 	})
-	l.core.IsStoreInUse = l.minUploadIndex > 0
-	l.isStoreNew = node.identity.Cell == 0 && node.ledger.Clock() == 0
 	l.updateDiskBudget()
 	return l
 }

@@ -70,9 +70,6 @@ func (l *leader) sweepObjects() {
 			l.node.logger.Warn("could not remove expired objects; retrying after sweep_interval", "error", err)
 		}
 		pause = max(s.interval, pausePerListingTime*s.listingTime) - s.waitedTime
-		if err == nil && !s.isStoreInUse {
-			pause = min(pause, time.Second)
-		}
 	}
 }
 
@@ -91,16 +88,12 @@ type sweeper struct {
 	store                   *objectstore.Store
 	interval                time.Duration
 	listingTime, waitedTime time.Duration
-	isStoreInUse            bool
 }
 
 func (s *sweeper) sweepStore(chain *pb.Chain) (err error) {
 	ctx, node := s.leader.ctx, s.leader.node
 	s.store, err = node.objects.GetStore(ctx, chain)
 	if err != nil {
-		return err
-	}
-	if s.isStoreInUse, err = s.recordStoreUse(); err != nil {
 		return err
 	}
 	if err := s.claimGeneration(); err != nil {
@@ -124,23 +117,6 @@ func (s *sweeper) sweepStore(chain *pb.Chain) (err error) {
 	}
 }
 
-// recordStoreUse creates the cluster's directory in a new store, and logs that it exists, as a MinUploadIndex
-// above 0. From then on no node creates it, since none could tell a new store from an empty mount point.
-func (s *sweeper) recordStoreUse() (isInUse bool, err error) {
-	l := s.leader
-	isInUse, err = call(l.ctx, l, func(finish func(bool, error)) { finish(l.core.IsStoreInUse, nil) })
-	if err == nil && !isInUse && l.isStoreNew {
-		err = s.store.PrepareDirectory(l.ctx)
-	}
-	if err == nil && !isInUse && s.store.CheckAccess(l.ctx) == nil && s.store.IsInUse() {
-		_, err = l.commitMinUploadIndex(1)
-		isInUse = true
-	}
-	if isInUse {
-		l.node.objects.MarkInUse()
-	}
-	return isInUse, err
-}
 
 // claimGeneration fails if a forced recovery has superseded this log.
 func (s *sweeper) claimGeneration() error {
@@ -198,7 +174,6 @@ func (s *sweeper) fenceUploads() error {
 func (l *leader) commitMinUploadIndex(minUploadIndex uint64) (uint64, error) {
 	return call(l.ctx, l, func(finish func(uint64, error)) {
 		l.minUploadIndex = max(l.minUploadIndex, minUploadIndex)
-		l.core.IsStoreInUse = l.minUploadIndex > 0
 		l.awaitCommit(func() { finish(l.proposals.committedIndex, nil) }).MinUploadIndex = l.minUploadIndex
 	})
 }
@@ -230,21 +205,25 @@ func (s *sweeper) deleteUnreferenced(candidates []objectname.Name) error {
 	return cmp.Or(deletions.Wait(), cmp.Or(deleteErrors...))
 }
 
-// checkNewObjectStore tests the store that next adds, because its URL cannot be corrected later.
-func (n *Node) checkNewObjectStore(ctx context.Context, next *pb.Chain) error {
+// prepareAddedStore tests the store that next adds, because its URL cannot be corrected later. Unless isDryRun, it
+// also prepares the store, before any node can write to it.
+func (n *Node) prepareAddedStore(ctx context.Context, next *pb.Chain, isDryRun bool) error {
 	if next.ObjectStore == nil || n.ledger.Chain().GetObjectStore() != nil {
 		return nil
 	}
-	return n.objects.CheckStore(ctx, next)
+	if err := n.objects.CheckStore(ctx, next); err != nil || isDryRun {
+		return err
+	}
+	return n.objects.PrepareStore(ctx, next)
 }
 
-// prepareAddedStore leaves the cluster's directory to the first write if it cannot create it.
-func (n *Node) prepareAddedStore(ctx context.Context, chain *pb.Chain) {
-	store, err := n.objects.GetStore(ctx, chain)
-	if err == nil {
-		err = store.PrepareDirectory(ctx)
+// prepareInitialStore runs before a leader's first entry, so that a successor repeats it unless that entry has committed.
+// No later leader may prepare the store, since it could not tell an unused one from an empty mount point.
+func (n *Node) prepareInitialStore() {
+	if n.identity.Cell != 0 || n.ledger.Clock() != 0 {
+		return
 	}
-	if err != nil {
-		n.logger.Warn("could not prepare the added object store", "error", err)
+	if err := n.objects.PrepareStore(n.running, n.ledger.Chain()); err != nil {
+		n.logger.Error("could not create the cluster's subdirectory in the object store; uploads are refused until you create it", "error", err)
 	}
 }

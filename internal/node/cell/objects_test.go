@@ -35,7 +35,9 @@ func TestRemovedPayloadIsNeverAccepted(t *testing.T) {
 	c := startCell(t, "none")
 	settings := &pb.ObjectStore{Url: "file://" + t.TempDir(), MaxPayloadBytes: 1 << 20, SweepIntervalUs: 100_000}
 	role := c.loadRole(pki.RoleGateway)
-	store, err := objectstore.NewOpener(role.ClusterID, "").GetStore(t.Context(), &pb.Chain{ObjectStore: settings})
+	opener := objectstore.NewOpener(role.ClusterID, "")
+	require.NoError(t, opener.PrepareStore(t.Context(), &pb.Chain{ObjectStore: settings}))
+	store, err := opener.GetStore(t.Context(), &pb.Chain{ObjectStore: settings})
 	require.NoError(t, err)
 	payload, err := store.Write(t.Context(), objectname.New(store.GetOwner(0), streamName, "key"), strings.NewReader("content"), nil)
 	require.NoError(t, err)
@@ -153,7 +155,7 @@ func TestRecoveredLogRemovesObjectsWithoutPermissionToWrite(t *testing.T) {
 		case request.Method == http.MethodPut:
 			response.WriteHeader(http.StatusForbidden)
 		case request.Method == http.MethodDelete:
-			isDeleted.Store(true)
+			isDeleted.CompareAndSwap(false, strings.HasSuffix(request.URL.Path, name.String()))
 		case isListed.Load():
 			fmt.Fprintf(response, "<ListBucketResult><Contents><Key>%s</Key><LastModified>2026-01-01T00:00:00Z</LastModified></Contents></ListBucketResult>", name)
 		default:

@@ -31,6 +31,7 @@ func (o termObserver) BeginLeading(term uint64) {
 	n := o.node
 	recovered := cmp.Or(n.recovery, &recovery{})
 	n.recovery = nil
+	n.prepareInitialStore()
 	l := newLeader(n, term)
 	n.ledger.SetLeading(true)
 	// Dispatchers and gateways answer while the requests are being rebuilt.

@@ -172,9 +172,6 @@ func (r *route) handleMessage(address string, link *transport.Link, message *wir
 	}
 	if message.Grant != nil {
 		r.committedIndex.Store(message.CommittedIndex)
-		if objects := r.gateway.options.Objects; message.IsStoreInUse && objects != nil {
-			objects.MarkInUse()
-		}
 		r.confirmChainLocked(message.Grant.Sequence)
 		r.leader.updateClockOffset(message.Grant.Sequence, wire.FromMicroseconds(message.LogClockUs), now)
 		r.installGrantLocked(message.Grant, now)

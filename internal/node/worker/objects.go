@@ -33,9 +33,6 @@ type ObjectClient struct {
 
 // ApplySettings takes the settings of a batch.
 func (c *ObjectClient) ApplySettings(settings *wire.StoreSettings) {
-	if settings.IsInUse {
-		c.Opener.MarkInUse()
-	}
 	if settings.Url == "" || c.chain.Load() != nil {
 		return
 	}

@@ -82,18 +82,13 @@ func (b *Backup) RestoreObjects(ctx context.Context, settings *pb.ObjectStore, l
 	}
 	address, parseError := url.Parse(settings.GetUrl())
 	isDirectory := parseError == nil && address.Scheme == "file"
-	var target *objectstore.Store
 	restoreID := uint64(parameters.Time.UnixMicro())
-	if settings.GetUrl() == pb.LocalObjectStoreURL {
-		target, err = objectstore.OpenDirectory(localDirectory, b.ClusterID, restoreID)
-	} else {
-		target, err = objectstore.NewOpener(b.ClusterID, "").GetStore(ctx, &pb.Chain{ObjectStore: settings, RestoreId: restoreID})
-	}
-	if err == nil && isDirectory {
+	if isDirectory {
 		err = fileowner.CheckInheritance(filepath.Join(address.Path, b.ClusterID))
 	}
+	var target *objectstore.Store
 	if err == nil {
-		err = target.CreateClusterDirectory()
+		target, err = b.openTargetStore(ctx, &pb.Chain{ObjectStore: settings, RestoreId: restoreID}, localDirectory)
 	}
 	for cell := 0; err == nil && cell < len(b.Cells); cell++ {
 		if err = b.restoreCellObjects(ctx, cell, target); err != nil {
@@ -108,6 +103,17 @@ func (b *Backup) RestoreObjects(ctx context.Context, settings *pb.ObjectStore, l
 		return fmt.Errorf("restore the large payloads and results: %w", err)
 	}
 	return nil
+}
+
+func (b *Backup) openTargetStore(ctx context.Context, chain *pb.Chain, localDirectory string) (*objectstore.Store, error) {
+	if chain.ObjectStore.GetUrl() == pb.LocalObjectStoreURL {
+		return objectstore.OpenDirectory(localDirectory, b.ClusterID, chain.RestoreId)
+	}
+	opener := objectstore.NewOpener(b.ClusterID, "")
+	if err := opener.PrepareStore(ctx, chain); err != nil {
+		return nil, err
+	}
+	return opener.GetStore(ctx, chain)
 }
 
 // removeRestoredObjects deletes the copies of a failed restore, which no cluster would sweep.

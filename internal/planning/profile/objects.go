@@ -37,7 +37,11 @@ type temporaryStore struct {
 
 func openTemporaryStore(ctx context.Context, options Options, cell *stubcell.Cell, directory string) (*temporaryStore, error) {
 	settings := &pb.ObjectStore{Url: (&url.URL{Scheme: "file", Path: directory}).String()}
-	store, err := objectstore.NewOpener(cell.ClusterID, "").GetStore(ctx, &pb.Chain{ObjectStore: settings})
+	opener, chain := objectstore.NewOpener(cell.ClusterID, ""), &pb.Chain{ObjectStore: settings}
+	if err := opener.PrepareStore(ctx, chain); err != nil {
+		return nil, err
+	}
+	store, err := opener.GetStore(ctx, chain)
 	opened := &temporaryStore{store: store}
 	if options.ObjectStore != nil {
 		opened.settings = &wire.StoreSettings{Url: settings.Url}

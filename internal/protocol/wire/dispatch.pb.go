@@ -1070,8 +1070,6 @@ type Probe struct {
 	Roster *Roster `protobuf:"bytes,13,opt,name=roster,proto3" json:"roster,omitempty"`
 	// From the coordinator, while the host reports other roles.
 	Assignment *Assignment `protobuf:"bytes,14,opt,name=assignment,proto3" json:"assignment,omitempty"`
-	// As ToGateway.is_store_in_use.
-	IsStoreInUse bool `protobuf:"varint,31,opt,name=is_store_in_use,json=isStoreInUse,proto3" json:"is_store_in_use,omitempty"`
 	// If not 0, the host drops an item with a large output that is not logged, once its OutputQueue has this size.
 	MaxQueueBytes int64 `protobuf:"varint,40,opt,name=max_queue_bytes,json=maxQueueBytes,proto3" json:"max_queue_bytes,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1176,13 +1174,6 @@ func (x *Probe) GetAssignment() *Assignment {
 		return x.Assignment
 	}
 	return nil
-}
-
-func (x *Probe) GetIsStoreInUse() bool {
-	if x != nil {
-		return x.IsStoreInUse
-	}
-	return false
 }
 
 func (x *Probe) GetMaxQueueBytes() int64 {
@@ -1745,7 +1736,7 @@ const file_internal_protocol_wire_dispatch_proto_rawDesc = "" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x1a\n" +
 	"\bsequence\x18\x03 \x01(\x06R\bsequence\x12\x1d\n" +
 	"\n" +
-	"is_granted\x18\x04 \x01(\bR\tisGranted\"\xd5\x03\n" +
+	"is_granted\x18\x04 \x01(\bR\tisGranted\"\xb4\x03\n" +
 	"\x05Probe\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\rR\x04cell\x12%\n" +
 	"\x0eleader_address\x18\x02 \x01(\tR\rleaderAddress\x12\x19\n" +
@@ -1758,9 +1749,8 @@ const file_internal_protocol_wire_dispatch_proto_rawDesc = "" +
 	"\x06roster\x18\r \x01(\v2\x12.vireo.wire.RosterR\x06roster\x126\n" +
 	"\n" +
 	"assignment\x18\x0e \x01(\v2\x16.vireo.wire.AssignmentR\n" +
-	"assignment\x12%\n" +
-	"\x0fis_store_in_use\x18\x1f \x01(\bR\fisStoreInUse\x12&\n" +
-	"\x0fmax_queue_bytes\x18( \x01(\x03R\rmaxQueueBytesJ\x04\b\x1e\x10\x1f\"C\n" +
+	"assignment\x12&\n" +
+	"\x0fmax_queue_bytes\x18( \x01(\x03R\rmaxQueueBytesJ\x04\b\x1e\x10\x1fJ\x04\b\x1f\x10 \"C\n" +
 	"\rCancellations\x12\x14\n" +
 	"\x05terms\x18\x01 \x03(\x04R\x05terms\x12\x1c\n" +
 	"\tsequences\x18\x02 \x03(\x06R\tsequences\"\xd7\x02\n" +

@@ -933,18 +933,6 @@ func (m *Probe) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xc0
 	}
-	if m.IsStoreInUse {
-		i--
-		if m.IsStoreInUse {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x1
-		i--
-		dAtA[i] = 0xf8
-	}
 	if m.Assignment != nil {
 		size, err := m.Assignment.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -1871,9 +1859,6 @@ func (m *Probe) SizeVT() (n int) {
 	if m.Assignment != nil {
 		l = m.Assignment.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
-	}
-	if m.IsStoreInUse {
-		n += 3
 	}
 	if m.MaxQueueBytes != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.MaxQueueBytes))
@@ -4634,26 +4619,6 @@ func (m *Probe) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
-		case 31:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field IsStoreInUse", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.IsStoreInUse = bool(v != 0)
 		case 40:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field MaxQueueBytes", wireType)

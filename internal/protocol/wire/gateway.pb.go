@@ -514,10 +514,8 @@ type ToGateway struct {
 	MovedTags []uint64 `protobuf:"varint,16,rep,packed,name=moved_tags,json=movedTags,proto3" json:"moved_tags,omitempty"`
 	// With each grant: the committed MovedKeys.expired_cell_count.
 	ExpiredCellCount uint32 `protobuf:"varint,17,opt,name=expired_cell_count,json=expiredCellCount,proto3" json:"expired_cell_count,omitempty"`
-	// With each grant: a leader has seen the cluster's directory in the object store, so no node may create it.
-	IsStoreInUse  bool `protobuf:"varint,18,opt,name=is_store_in_use,json=isStoreInUse,proto3" json:"is_store_in_use,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *ToGateway) Reset() {
@@ -611,13 +609,6 @@ func (x *ToGateway) GetExpiredCellCount() uint32 {
 		return x.ExpiredCellCount
 	}
 	return 0
-}
-
-func (x *ToGateway) GetIsStoreInUse() bool {
-	if x != nil {
-		return x.IsStoreInUse
-	}
-	return false
 }
 
 // Reply is the part of a vireo.v1.Reply that the leader determines.
@@ -798,7 +789,7 @@ const file_internal_protocol_wire_gateway_proto_rawDesc = "" +
 	"\tis_resend\x18\x10 \x01(\bR\bisResend\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x14 \x01(\rR\n" +
-	"generation\"\x9d\x03\n" +
+	"generation\"\xfc\x02\n" +
 	"\tToGateway\x126\n" +
 	"\n" +
 	"leadership\x18\x01 \x01(\v2\x16.vireo.wire.LeadershipR\n" +
@@ -812,8 +803,7 @@ const file_internal_protocol_wire_gateway_proto_rawDesc = "" +
 	"\x0fcommitted_index\x18\x0f \x01(\x04R\x0ecommittedIndex\x12\x1d\n" +
 	"\n" +
 	"moved_tags\x18\x10 \x03(\x04R\tmovedTags\x12,\n" +
-	"\x12expired_cell_count\x18\x11 \x01(\rR\x10expiredCellCount\x12%\n" +
-	"\x0fis_store_in_use\x18\x12 \x01(\bR\fisStoreInUse\"\xd4\x02\n" +
+	"\x12expired_cell_count\x18\x11 \x01(\rR\x10expiredCellCountJ\x04\b\x12\x10\x13\"\xd4\x02\n" +
 	"\x05Reply\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x12(\n" +
 	"\x06status\x18\x02 \x01(\x0e2\x10.vireo.v1.StatusR\x06status\x12\x12\n" +

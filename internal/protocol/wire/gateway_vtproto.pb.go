@@ -450,18 +450,6 @@ func (m *ToGateway) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.IsStoreInUse {
-		i--
-		if m.IsStoreInUse {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x1
-		i--
-		dAtA[i] = 0x90
-	}
 	if m.ExpiredCellCount != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ExpiredCellCount))
 		i--
@@ -902,9 +890,6 @@ func (m *ToGateway) SizeVT() (n int) {
 	}
 	if m.ExpiredCellCount != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.ExpiredCellCount))
-	}
-	if m.IsStoreInUse {
-		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2313,26 +2298,6 @@ func (m *ToGateway) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
-		case 18:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field IsStoreInUse", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.IsStoreInUse = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -36,15 +36,6 @@ func openBucket(ctx context.Context, address string) (*blob.Bucket, error) {
 	return bucket, err
 }
 
-// deleteFromBucket bypasses the S3 driver, which first calls HeadObject and so needs the permission to read.
-func (s *Store) deleteFromBucket(ctx context.Context, key string) error {
-	var client *s3.Client
-	if !s.bucket.As(&client) {
-		return s.bucket.Delete(ctx, key)
-	}
-	_, err := client.DeleteObject(ctx, &s3.DeleteObjectInput{Bucket: &s.bucketURL.Host, Key: new(s.bucketURL.Query().Get("prefix") + key)})
-	return err
-}
 
 func limitUnsentBytes(_, _ string, socket syscall.RawConn) error {
 	return socket.Control(func(descriptor uintptr) {

@@ -17,8 +17,8 @@ import (
 	"gocloud.dev/blob/fileblob"
 )
 
-// The subdirectory CLUSTER_ID distinguishes a store from an empty mount point. The first write creates it, and nothing removes it.
-// Its absence is an outage once a process has seen it, has read a reference, or has been told so by a leader.
+// The subdirectory CLUSTER_ID distinguishes a store from an empty mount point, and nothing removes it. In a shared directory only
+// Opener.PrepareStore creates it, and its absence is an outage. A local directory is no mount point, so the first write creates it there.
 
 // LocalDirectoryName is the store of `vireo up`, in its data directory.
 const LocalDirectoryName = "objects"
@@ -56,7 +56,7 @@ func (s *Store) openLocalDirectory(roleDirectory string) error {
 }
 
 func (s *Store) openDirectory(directory string, mayCreate bool) (err error) {
-	s.directory, s.isLocal = directory, mayCreate
+	s.directory = directory
 	s.bucket, err = fileblob.OpenBucket(directory, &fileblob.Options{CreateDir: mayCreate, DirFileMode: 0o700})
 	if err == nil && mayCreate {
 		err = syncDirectory(os.Open(filepath.Dir(directory)))
@@ -64,14 +64,7 @@ func (s *Store) openDirectory(directory string, mayCreate bool) (err error) {
 	return cmp.Or(err, s.checkDirectory())
 }
 
-// IsInUse is false for a directory in which this process has found no sign of a write.
-func (s *Store) IsInUse() bool { return s.directory == "" || s.isClusterDirectoryRequired.Load() }
-
-// CreateClusterDirectory prepares a new store for writes, and does nothing in a bucket. A later call could fill an empty mount point.
-func (s *Store) CreateClusterDirectory() error {
-	if s.directory == "" {
-		return nil
-	}
+func (s *Store) createClusterDirectory() error {
 	if err := os.Mkdir(filepath.Join(s.directory, s.clusterID), 0o700); err != nil && !errors.Is(err, fs.ErrExist) {
 		return err
 	}
@@ -87,7 +80,7 @@ func (s *Store) useClusterDirectory(use func(*os.Root) error) error {
 	if errors.Is(err, fs.ErrNotExist) && !isRequired {
 		return nil
 	} else if err != nil {
-		return fmt.Errorf("the cluster's directory is unavailable; mount the store, or create that directory if the store is lost: %w", err)
+		return fmt.Errorf("the cluster's directory is unavailable; mount the store, or create that directory if the store is unused or lost: %w", err)
 	}
 	defer root.Close()
 	s.isClusterDirectoryRequired.Store(true)
@@ -110,7 +103,7 @@ func (s *Store) hasFile(key string) (exists bool, err error) {
 // writeFile does not use fileblob, which would fill an empty mount point, sync nothing, and let every user read the file.
 func (s *Store) writeFile(ctx context.Context, key string, content io.Reader) error {
 	if !s.isClusterDirectoryRequired.Load() {
-		if err := s.CreateClusterDirectory(); err != nil {
+		if err := s.createClusterDirectory(); err != nil {
 			return err
 		}
 	}

@@ -11,7 +11,7 @@ import (
 )
 
 // resultElementPattern matches the root of a listing, and of the responses that begin and complete a multipart upload.
-var resultElementPattern = regexp.MustCompile(`<[\w:]*(ListBucket|ListObjects|MultipartUpload)`)
+var resultElementPattern = regexp.MustCompile(`<[\w:]*(ListBucket|ListObjects|ListVersions|MultipartUpload)`)
 
 // errorPageClient fails a call that a proxy has answered with a 2xx status and a page of its own. The
 // driver would take that page for a confirmed write, or for an empty listing.
@@ -19,7 +19,8 @@ type errorPageClient struct{ s3.HTTPClient }
 
 func (c errorPageClient) Do(request *http.Request) (*http.Response, error) {
 	response, err := c.HTTPClient.Do(request)
-	hasResult := request.Method == http.MethodPost || request.URL.Query().Has("list-type")
+	query := request.URL.Query()
+	hasResult := request.Method == http.MethodPost || query.Has("list-type") || query.Has("versions")
 	if err != nil || response.StatusCode/100 != 2 || !hasResult && request.Method != http.MethodPut {
 		return response, err
 	}

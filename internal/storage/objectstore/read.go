@@ -50,7 +50,7 @@ func (s *Store) Open(ctx context.Context, stream string, object *pb.Object) (io.
 // openAnyCopy returns ErrLost only if every location of name is known to lack it.
 func (s *Store) openAnyCopy(ctx context.Context, name objectname.Name, sizeBytes int64) (io.ReadCloser, error) {
 	isOwn := name.RestoreID == s.restoreID
-	if s.directory != "" && (isOwn || !s.isLocal) {
+	if s.directory != "" && isOwn {
 		s.isClusterDirectoryRequired.Store(true) // the reference proves a write
 	}
 	reader, err := s.openKey(ctx, s.formatKey(name), sizeBytes)

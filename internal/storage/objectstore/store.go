@@ -16,7 +16,6 @@ import (
 	"fmt"
 	"io"
 	"iter"
-	"net/url"
 	"strings"
 	"sync/atomic"
 	"time"
@@ -37,15 +36,13 @@ const (
 // Store is safe for concurrent use.
 type Store struct {
 	bucket *blob.Bucket
-	// bucketURL is nil for a directory.
-	bucketURL *url.URL
+	// versions is nil unless the bucket is S3.
+	versions *s3Versions
 	// directory is "" unless the bucket is one.
 	directory    string
 	clusterID    string
 	restoreID    uint64
 	stallTimeout time.Duration
-	// isLocal means that the directory is part of a data directory or a backup, and so no mount point.
-	isLocal bool
 	// isClusterDirectoryRequired matters only in a directory.
 	isClusterDirectoryRequired *atomic.Bool
 	// slowUploadBytes is the size of the last large write to a bucket that outlasted stallTimeout, or 0 once one as large has not.
@@ -105,7 +102,7 @@ func (s *Store) List(ctx context.Context, owner objectname.Owner) iter.Seq2[obje
 			isStopped = isObject && !yield(name, nil)
 			return !isStopped
 		}
-		if err := s.walkKeys(ctx, prefix, visit); err != nil && !isStopped {
+		if err := s.walkErasableKeys(ctx, prefix, visit); err != nil && !isStopped {
 			yield(objectname.Name{}, fmt.Errorf("list objects: %w", err))
 		}
 	}
@@ -143,8 +140,11 @@ func (s *Store) Delete(ctx context.Context, name string) error {
 }
 
 func (s *Store) deleteKey(ctx context.Context, key string) error {
+	if s.versions != nil {
+		return s.versions.deleteKey(ctx, key)
+	}
 	if s.directory == "" {
-		return s.deleteFromBucket(ctx, key)
+		return s.bucket.Delete(ctx, key)
 	}
 	return callFileSystem(ctx, func() error { return s.bucket.Delete(ctx, key) })
 }

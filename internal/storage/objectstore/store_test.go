@@ -22,8 +22,9 @@ import (
 )
 
 func openStore(t *testing.T) (*Store, objectname.Name) {
-	store, err := NewOpener("cluster", "").GetStore(t.Context(), &pb.Chain{ObjectStore: &pb.ObjectStore{Url: "file://" + t.TempDir()}})
-	require.NoError(t, err)
+	url := "file://" + t.TempDir()
+	require.NoError(t, NewOpener("cluster", "").PrepareStore(t.Context(), &pb.Chain{ObjectStore: &pb.ObjectStore{Url: url}}))
+	store := openURL(t, url, "")
 	return store, objectname.New(store.GetOwner(1), "team", "key")
 }
 
@@ -122,26 +123,23 @@ func TestEmptyMountPointIsAnOutage(t *testing.T) {
 	object, unmounted := writeObject(t, store), filepath.Join(t.TempDir(), "unmounted")
 	require.NoError(t, errors.Join(os.Rename(store.directory, unmounted), os.Mkdir(store.directory, 0o700)))
 	requireOutage(t, store, object)
-	requireOutage(t, openURL(t, "file://"+store.directory, ""), object)
 	require.NoError(t, errors.Join(os.Remove(store.directory), os.Rename(unmounted, store.directory)))
 	_, err := store.ReadAll(t.Context(), "team", object)
 	require.NoError(t, err)
 }
 
 func TestProcessThatStartsDuringAnOutageWritesNothingToTheMountPoint(t *testing.T) {
-	store, _ := openStore(t)
-	restored := writeObject(t, store)
 	mountPoint := t.TempDir()
-	opener := NewOpener("cluster", "")
-	started, err := opener.GetStore(t.Context(), &pb.Chain{ObjectStore: &pb.ObjectStore{Url: "file://" + mountPoint}})
-	require.NoError(t, err)
-	opener.MarkInUse()
-	_, err = started.Write(t.Context(), objectname.New(store.GetOwner(1), "team", "key"), strings.NewReader("content"), nil)
-	require.Error(t, err)
-	started = openURL(t, "file://"+mountPoint, "")
-	started.restoreID = 7
-	requireOutage(t, started, restored)
+	opener, chain := NewOpener("cluster", ""), &pb.Chain{ObjectStore: &pb.ObjectStore{Url: "file://" + mountPoint}}
+	_, err := opener.GetStore(t.Context(), chain)
+	require.ErrorContains(t, err, "mount the store")
+	require.NotErrorIs(t, err, ErrLost)
 	require.NoDirExists(t, filepath.Join(mountPoint, "cluster"))
+
+	require.NoError(t, os.Mkdir(filepath.Join(mountPoint, "cluster"), 0o700))
+	store, err := opener.GetStore(t.Context(), chain)
+	require.NoError(t, err)
+	writeObject(t, store)
 }
 
 func TestSecondRestoreFindsTheCopiesOfTheFirst(t *testing.T) {
