@@ -1,6 +1,7 @@
 """Both clients against a gateway that follows a script."""
 
 import asyncio
+import copy
 import io
 import json
 import socket
@@ -42,7 +43,7 @@ class ScriptedGateway(ThreadingHTTPServer):
         self.url = f"http://127.0.0.1:{self.server_port}"
         self.steps: list[Step] = []
         self.requests: list[tuple[str, str | None, dict[str, list[str]]]] = []
-        self.handshake_ms = 0.0
+        self.first_sent_times: list[str | None] = []
 
 
 class ScriptedHandler(BaseHTTPRequestHandler):
@@ -54,7 +55,7 @@ class ScriptedHandler(BaseHTTPRequestHandler):
         status_code, body, delay_s = steps[min(len(requests), len(steps) - 1)]
         query = parse_qs(urlsplit(self.path).query)
         requests.append((self.command, self.headers["Idempotency-Key"], query))
-        self.server.handshake_ms = float(self.headers.get("Vireo-Handshake-Ms", 0))
+        self.server.first_sent_times.append(self.headers["Vireo-First-Sent"])
         time.sleep(delay_s)
         if status_code:
             key = self.headers["Idempotency-Key"] or urlsplit(self.path).path.rpartition("/")[2]
@@ -134,7 +135,7 @@ def test_elapsed_time_of_a_resend_includes_its_connect(
 
 
 @pytest.mark.parametrize("size_bytes", [1, 2 << 20])
-def test_elapsed_time_of_a_resend_excludes_its_tls_handshake(
+def test_elapsed_time_of_a_resend_includes_its_tls_handshake_once(
     gateway: ScriptedGateway,
     submit: Submit,
     monkeypatch: pytest.MonkeyPatch,
@@ -158,8 +159,64 @@ def test_elapsed_time_of_a_resend_excludes_its_tls_handshake(
     url = gateway.url.replace("http:", "https:")
     answer = submit(url, payload=bytes(size_bytes), key="k", started_at=time.monotonic())
     assert answer.status == "succeeded"
-    assert float(gateway.requests[-1][2]["elapsed_ms"][0]) <= answer.elapsed_s * 1000 - 200
-    assert 200 <= gateway.handshake_ms <= answer.elapsed_s * 1000
+    assert 200 <= float(gateway.requests[-1][2]["elapsed_ms"][0]) <= answer.elapsed_s * 1000
+
+
+def set_wall_clock(monkeypatch: pytest.MonkeyPatch, offset_s: float) -> None:
+    monkeypatch.setattr(time, "time", lambda: time.time_ns() / 1e9 + offset_s)
+
+
+@pytest.mark.parametrize("size_bytes", [1, 2 << 20])
+def test_first_sent_time_is_equal_in_every_attempt_and_in_a_continued_call(
+    gateway: ScriptedGateway, submit: Submit, monkeypatch: pytest.MonkeyPatch, size_bytes: int
+) -> None:
+    gateway.steps, started_s = [DISCONNECT, REVOKED, create_outcome()], time.time()
+    first = submit(gateway.url, payload=bytes(size_bytes))
+    assert first.status == "unknown"
+    set_wall_clock(monkeypatch, 86_400)  # as after a suspension
+    started_at = copy.deepcopy(first).started_at
+    assert submit(gateway.url, payload=bytes(size_bytes), key=first.key, started_at=started_at).late
+    assert gateway.first_sent_times == gateway.first_sent_times[:1] * 3
+    assert 0 <= float(gateway.first_sent_times[0] or 0) - started_s + 1e-3 < 30
+
+
+UNPROVEN: dict[str, Any] = {"late": True, "completed_late": True, "duplicate": True}
+CREATED: Step = (202, ACCEPTED[1] | {"duplicate": False}, 0)
+
+
+@pytest.mark.parametrize(
+    ("steps", "options", "is_late"),
+    [
+        ([CREATED, DISCONNECT, create_outcome(**UNPROVEN)], {"key": "k"}, False),
+        ([create_outcome(late=True, completed_late=True)], {"key": "k"}, False),
+        ([DISCONNECT, create_outcome(**UNPROVEN)], {}, False),
+        ([DISCONNECT, create_outcome(**UNPROVEN, overdue=True)], {}, True),
+        ([DISCONNECT, create_outcome(**UNPROVEN)], {"key": "k"}, True),
+        ([CREATED, create_outcome(**UNPROVEN)], {"key": "k", "started_at": None}, True),
+    ],
+    ids=["accepted", "one attempt", "generated key", "overdue", "duplicate", "resend"],
+)
+def test_only_the_call_that_created_a_request_overrides_an_unproven_late_flag(
+    gateway: ScriptedGateway,
+    submit: Submit,
+    steps: list[Step],
+    options: dict[str, Any],
+    is_late: bool,
+) -> None:
+    gateway.steps = steps
+    if "started_at" in options:
+        options = options | {"started_at": time.monotonic()}
+    answer = submit(gateway.url, **options)
+    assert (answer.completed_late, answer.late) == (True, is_late)
+
+
+def test_suspension_of_the_machine_counts_for_lateness(monkeypatch: pytest.MonkeyPatch) -> None:
+    call = Call(Gateways(vireo.Config(["http://127.0.0.1:1"], "t")), "team", b"", {"key": "k"})
+    set_wall_clock(monkeypatch, 61)
+    body = json.dumps({"stream": "team", "key": "k"} | create_outcome()[1]).encode()
+    answer = call.handle_response(200, body)
+    assert isinstance(answer, vireo.Answer)
+    assert answer.late
 
 
 def test_new_calls_return_to_an_unresponsive_gateway_only_after_it_responds() -> None:

@@ -35,7 +35,8 @@ class Answer:
     started_at: float
     """The `time.monotonic()` of the key's first attempt, for a call that continues this one.
 
-    It is NaN if another call may have made that attempt, at an unknown time.
+    It is NaN if another call may have made that attempt, at an unknown time. Pass it on
+    unchanged: it also carries the first-sent time, which must be equal in every attempt.
     """
     elapsed_s: float
     request_id: str | None = None
@@ -44,7 +45,7 @@ class Answer:
     late: bool = False
     """True for an outcome unless this process received it inside the deadline."""
     completed_late: bool = False
-    """True if the cluster itself finished after the deadline."""
+    """True if the leader received the result after the deadline, or cannot exclude that."""
     stages: tuple[StageTiming, ...] = ()
 
 

@@ -22,7 +22,6 @@ from vireo._call import (
     add_key,
 )
 from vireo._config import Config
-from vireo._handshake import create_handshake_headers, measure_connect_time
 from vireo._outcomes import FeedOptions, FeedReader, Outcome
 from vireo._payload import LargePayload, Payload
 
@@ -132,11 +131,8 @@ class _TimedConnector(aiohttp.TCPConnector):
     ) -> aiohttp.connector.Connection:
         started_at = time.monotonic()
         connection = await super().connect(req, *arguments, **options)
-        ssl_object = connection.transport and connection.transport.get_extra_info("ssl_object")
-        connect_s = measure_connect_time(started_at, ssl_object)
-        url = add_connect_time(req.method, str(req.url), connect_s)
+        url = add_connect_time(req.method, str(req.url), time.monotonic() - started_at)
         req.url = URL(url, encoded=True)
-        req.headers.update(create_handshake_headers(started_at, ssl_object))
         return connection
 
 

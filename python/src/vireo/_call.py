@@ -67,6 +67,7 @@ class _Document(msgspec.Struct):
     result: bytes | None = None
     late: bool = True
     completed_late: bool = False
+    overdue: bool = False
     duplicate: bool = True
     deadline_ms: float = 0
     stages: tuple[StageTiming, ...] = ()
@@ -105,7 +106,7 @@ class Operation(Protocol[Value_co]):
 def add_connect_time(method: str, target: str, connect_s: float) -> str:
     """Return target, with connect_s added to elapsed_ms if it is a resend.
 
-    A gateway cannot see how long a connect has waited, and the key may have expired meanwhile.
+    A gateway cannot see how long a connect has waited, and that is a part of the deadline.
     """
     if method != "POST":
         return target
@@ -114,6 +115,20 @@ def add_connect_time(method: str, target: str, connect_s: float) -> str:
         lambda match: f"{min(float(match[0]) + connect_s * 1000, MAX_ELAPSED_MS):.3f}",
         target,
     )
+
+
+class _StartTime(float):
+    """A `time.monotonic()`, which stops while the machine is suspended, and its Unix time."""
+
+    unix_s: float
+
+
+def _convert_start_time(started_at: float) -> _StartTime:
+    if isinstance(started_at, _StartTime):
+        return started_at
+    converted = _StartTime(started_at)
+    converted.unix_s = time.time() - (time.monotonic() - started_at)
+    return converted
 
 
 class Gateways:
@@ -160,12 +175,16 @@ class Call:
         self._options = options
         self._key = options["key"] if "key" in options else secrets.token_hex(16)
         self._is_start_unknown = math.isnan(options.get("started_at", now))
-        self._started_at = now if self._is_start_unknown else options.get("started_at", now)
+        self._started_at = _convert_start_time(
+            now if self._is_start_unknown else options.get("started_at", now)
+        )
         self._ends_at = now + gateways.config.call_timeout_s
         # Whether _started_at is known to be the time of the key's first attempt.
         self._is_timed = (
             not self._is_start_unknown if "started_at" in options else "key" not in options
         )
+        # Whether no other call can have made an attempt, so that this one has timed the request.
+        self._has_created = "key" not in options
         # Whether an attempt may have been accepted, which rules out a refusal.
         self._is_in_doubt = "started_at" in options or payload is None
         self._request_id: str | None = None
@@ -208,6 +227,8 @@ class Call:
             method, path, body = "POST", self._path, self._payload
             headers["Idempotency-Key"] = written_key
             headers["Vireo-Elapsed-Ms"] = elapsed_ms
+            if not self._is_start_unknown:
+                headers["Vireo-First-Sent"] = f"{self._started_at.unix_s:.6f}"
             self._add_submit_options(headers, query)
         self._attempt_count += 1
         is_upload = isinstance(body, LargePayload)
@@ -269,9 +290,14 @@ class Call:
                 self._is_in_doubt = True
                 return self._retry(error)
 
+    def _record_origin(self, document: _Document) -> None:
+        if not self._is_read() and not document.duplicate:
+            self._is_timed = True
+            self._has_created |= "started_at" not in self._options
+
     def _handle_accepted(self, document: _Document) -> Answer | float:
         is_submission = not self._is_read()
-        self._is_timed |= is_submission and not document.duplicate
+        self._record_origin(document)
         self._request_id, self._is_in_doubt, self._failure_count = document.request_id, True, 0
         if self._options.get("wait") == "accept" or time.monotonic() >= self._ends_at:
             return self._create_answer("accepted", None)
@@ -304,17 +330,21 @@ class Call:
         return Answer(status, self._key, started_at, elapsed_s, self._request_id, error=error)
 
     def _convert_outcome(self, status: Status, document: _Document) -> Answer:
+        self._record_origin(document)
         elapsed_s = time.monotonic() - self._started_at
-        is_timed = self._is_timed or not (self._is_read() or document.duplicate)
+        # The monotonic clock omits a suspension, and the wall clock can be set back.
+        max_elapsed_s = max(elapsed_s, time.time() - self._started_at.unix_s)
+        # late also means that the cluster could not tell. overdue is a proof.
+        is_flagged = document.overdue if self._has_created else document.late
         return Answer(
             status,
             self._key,
-            self._started_at if is_timed else math.nan,
+            self._started_at if self._is_timed else math.nan,
             elapsed_s,
             request_id=document.request_id,
             result=document.result or b"",
             error=document.error,
-            late=document.late or not is_timed or elapsed_s * 1000 > document.deadline_ms,
+            late=is_flagged or not self._is_timed or max_elapsed_s * 1000 > document.deadline_ms,
             completed_late=document.completed_late,
             stages=document.stages,
         )

@@ -11,8 +11,6 @@ from urllib.parse import urlsplit
 
 import msgspec
 
-from vireo._handshake import TimedSSLObject, TimedSSLSocket
-
 
 class _Manifest(msgspec.Struct):
     url: str
@@ -62,9 +60,7 @@ class Config:
 
     def create_ssl_context(self) -> ssl.SSLContext:
         """Return the context that verifies the gateways."""
-        context = ssl.create_default_context(cafile=self.ca_file)
-        context.sslsocket_class, context.sslobject_class = TimedSSLSocket, TimedSSLObject
-        return context
+        return ssl.create_default_context(cafile=self.ca_file)
 
 
 def is_loopback(host: str) -> bool:

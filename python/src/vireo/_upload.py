@@ -10,7 +10,6 @@ from collections.abc import Iterable
 from urllib.parse import urlsplit
 
 from vireo._call import Attempt, Operation, Value_co, add_connect_time
-from vireo._handshake import create_handshake_headers, measure_connect_time
 from vireo._payload import LargePayload
 
 
@@ -32,11 +31,9 @@ def send_upload(
     try:
         connection.connect()
         is_connected = True
-        connect_s = measure_connect_time(started_at, connection.sock)
-        target = add_connect_time(attempt.method, attempt.target, connect_s)
+        target = add_connect_time(attempt.method, attempt.target, time.monotonic() - started_at)
         connection.putrequest(attempt.method, target)
-        headers = attempt.headers | create_handshake_headers(started_at, connection.sock)
-        for name, text in headers.items():
+        for name, text in attempt.headers.items():
             connection.putheader(name, text.encode())
         connection.endheaders()
         with http.client.HTTPResponse(connection.sock) as response:
