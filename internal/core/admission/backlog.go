@@ -113,7 +113,7 @@ func (b *backlogTable) classify(cost *prediction, deadlineUs int64) {
 }
 
 // tryAdd reports whether the request fits, and records it in demand as admitted or refused.
-func (b *backlogTable) tryAdd(now time.Duration, cost *prediction, claim claim, demand *wire.Demand) bool {
+func (b *backlogTable) tryAdd(now time.Duration, cost *prediction, claim claim, demand *wire.Demand) (fullStage int, isAdded bool) {
 	b.allocateTables(demand)
 	b.recordRank(cost, claim)
 	seconds := now.Seconds()
@@ -124,7 +124,7 @@ func (b *backlogTable) tryAdd(now time.Duration, cost *prediction, claim claim, 
 			}
 		}
 		b.recordRefusedWork(cost, demand)
-		return false
+		return index % b.stageCount, false
 	}
 	for stage := range cost.route.All() {
 		first, work := cost.class*b.stageCount+stage, cost.work[stage]
@@ -139,7 +139,7 @@ func (b *backlogTable) tryAdd(now time.Duration, cost *prediction, claim claim, 
 			}
 		}
 	}
-	return true
+	return 0, true
 }
 
 // recordRefusedWork counts a refused request as demand for replicas. Its work is omitted while the model is cold.

@@ -29,6 +29,8 @@ type Request struct {
 	Deadline, Remaining time.Duration
 	// IsResend means that an earlier attempt is in doubt.
 	IsResend bool
+	// IsSurplus keeps the request from using its stream's reservation.
+	IsSurplus bool
 }
 
 // Gate admits or refuses requests for one gateway and cell. It is not safe for
@@ -183,30 +185,35 @@ func (g *Gate) HasUnavailableRoute(grant *wire.Grant) bool {
 // RoundTrip returns the 75th percentile of recent times from Demand to Grant.
 func (g *Gate) RoundTrip() time.Duration { return g.roundTrip }
 
-// Admit charges the request to the gate's credit and returns its kind, or returns the code of the refusal.
-func (g *Gate) Admit(now time.Duration, request Request) (kind wire.AdmissionKind, refusalCode string) {
-	refusalCode = g.checkAvailability(now, request.Stream)
-	if refusalCode != "" {
-		return 0, refusalCode
+// Admit charges the request to the gate's credit and returns its kind, or refuses it.
+func (g *Gate) Admit(now time.Duration, request Request) (kind wire.AdmissionKind, refusal Refusal) {
+	if code := g.checkAvailability(now, request.Stream); code != "" {
+		return 0, Refusal{Code: code}
+	}
+	if slices.Contains(g.grant.BlockedStreams, uint32(request.Stream)) {
+		return 0, newOverloadRefusal(CauseFailures)
 	}
 	var cost prediction
 	stream := &g.streams[request.Stream]
 	isProbe := g.predictCost(&cost, &request) > max(request.Remaining, 0)
 	if isProbe && !stream.grant.GetIsModelPessimistic() && !stream.isProbeDue(now) {
-		return 0, pb.CodeDeadlineInfeasible
+		return 0, Refusal{Code: pb.CodeDeadlineInfeasible}
 	}
 	stream.forgetIdleLimit(now)
 	settings := stream.getSettings(g.chain.Streams[request.Stream], float64(g.grant.DefaultShare))
 	stream.drain(now, settings)
 	amount := stream.recordOffer(request.Stream, &cost, g.next)
 	if stream.isRateLimited(settings) {
-		return 0, pb.CodeRateLimited
+		return 0, Refusal{Code: pb.CodeRateLimited}
 	}
 	if stream.isLimitedByLateness(settings, request.IsResend) {
 		g.backlogs.recordRefusedWork(&cost, g.next)
-		return 0, pb.CodeOverloaded
+		return 0, newOverloadRefusal(CauseLateness)
 	}
-	kind = stream.selectKind(settings, amount)
+	kind = wire.AdmissionKind_ADMISSION_KIND_SURPLUS
+	if !request.IsSurplus {
+		kind = stream.selectKind(settings, amount)
+	}
 	if isProbe {
 		kind = wire.AdmissionKind_ADMISSION_KIND_PROBE
 	}
@@ -215,18 +222,34 @@ func (g *Gate) Admit(now time.Duration, request Request) (kind wire.AdmissionKin
 	if request.IsResend && g.resends.hasCredit(&cost, settings) { // it cannot be refused, so new requests must not keep it in doubt
 		claim.correction /= resendBacklogFactor
 	}
-	if !g.hasByteCredit(&request, claim) || !g.hasPlatformCredit(now, settings.deadline, claim) || !g.backlogs.tryAdd(now, &cost, claim, g.next) {
+	refusal = g.claimResources(now, &request, &cost, claim, settings)
+	if refusal.Code != "" {
 		if claim.tier == scheduler.TierReserved { // all of a flood would otherwise compete with the reserved requests of others
 			stream.chargeReservation(settings, claim.tier, amount)
 		}
-		return 0, pb.CodeOverloaded
+		return 0, refusal
 	}
 	stream.charge(settings, claim.tier, &cost, amount, request.IsResend)
 	if needsPriority || !request.IsResend {
 		g.resends.chargeRequest(&cost, settings, request.IsResend)
 	}
 	g.chargeBytes(now, cost.route, int64(request.PayloadBytes))
-	return kind, ""
+	return kind, Refusal{}
+}
+
+// claimResources adds the request to the backlogs, unless a resource that the streams share has no room for it.
+func (g *Gate) claimResources(now time.Duration, request *Request, cost *prediction, claim claim, settings streamSettings) Refusal {
+	if cause := g.checkByteCredit(request, claim); cause != "" {
+		return newOverloadRefusal(cause)
+	}
+	if !g.hasPlatformCredit(now, settings.deadline, claim) {
+		return newOverloadRefusal(CausePlatform)
+	}
+	fullStage, isAdded := g.backlogs.tryAdd(now, cost, claim, g.next)
+	if !isAdded {
+		return Refusal{pb.CodeOverloaded, CauseBacklog, g.chain.Stages[fullStage].Name}
+	}
+	return Refusal{}
 }
 
 func (g *Gate) checkAvailability(now time.Duration, stream int) (refusalCode string) {
@@ -239,13 +262,12 @@ func (g *Gate) checkAvailability(now time.Duration, stream int) (refusalCode str
 		return pb.CodeUnavailable
 	case g.chain.Streams[stream].Paused:
 		return pb.CodeStreamPaused
-	case slices.Contains(g.grant.BlockedStreams, uint32(stream)):
-		return pb.CodeOverloaded
 	}
 	return ""
 }
 
-func (g *Gate) hasByteCredit(request *Request, claim claim) bool {
+// checkByteCredit returns the limit that request exceeds, or "".
+func (g *Gate) checkByteCredit(request *Request, claim claim) Cause {
 	allowed := usage{g.grant.Bytes, g.grant.LargePayloadBytes}
 	if credit, isListed := g.grant.RouteLargePayloadBytes[uint32(g.routes[request.Stream])]; isListed {
 		allowed.largePayloadBytes = credit
@@ -256,8 +278,13 @@ func (g *Gate) hasByteCredit(request *Request, claim claim) bool {
 	if request.IsResend {
 		allowed.largePayloadBytes += resendOverdraftBytes
 	}
-	return g.usage.bytes-g.grantBase.usage.bytes < allowed.bytes &&
-		(request.PayloadBytes < largePayloadBytes || g.usage.largePayloadBytes-g.grantBase.usage.largePayloadBytes < allowed.largePayloadBytes)
+	switch {
+	case g.usage.bytes-g.grantBase.usage.bytes >= allowed.bytes:
+		return CauseMemory
+	case request.PayloadBytes >= largePayloadBytes && g.usage.largePayloadBytes-g.grantBase.usage.largePayloadBytes >= allowed.largePayloadBytes:
+		return CausePayloads
+	}
+	return ""
 }
 
 // hasPlatformCredit applies the platform's rate to a request whose own deadline the delay threatens,

@@ -43,8 +43,8 @@ func newTestGate() *Gate {
 func expectVerdict(t *testing.T, gate *Gate, now time.Duration, request Request, expected string) {
 	t.Helper()
 	_, actual := gate.Admit(now, request)
-	if actual != expected {
-		t.Fatalf("Admit(%v, %+v) = %q, expected %q", now, request, actual, expected)
+	if actual.Code != expected {
+		t.Fatalf("Admit(%v, %+v) = %q, expected %q", now, request, actual.Code, expected)
 	}
 }
 
@@ -87,6 +87,21 @@ func TestRefusalsNameTheirCause(t *testing.T) {
 			installGrant(gate, 0, test.change)
 			expectVerdict(t, gate, 0, test.request, test.expected)
 		})
+	}
+}
+
+func TestOverloadRefusalsNameTheLimit(t *testing.T) {
+	for expected, change := range map[string]func(*wire.Grant){
+		string(CauseBacklog) + " at stage only": func(grant *wire.Grant) { grant.Accounts[2].Backlogs[0] = 2 },
+		string(CauseFailures):                   func(grant *wire.Grant) { grant.BlockedStreams = []uint32{0} },
+		string(CauseMemory):                     func(grant *wire.Grant) { grant.Bytes = 0 },
+		string(CausePayloads):                   func(grant *wire.Grant) { grant.LargePayloadBytes = 0 },
+	} {
+		gate := newTestGate()
+		installGrant(gate, 0, change)
+		_, refusal := gate.Admit(0, Request{SizeBytes: 1000, PayloadBytes: largePayloadBytes, Remaining: time.Second})
+		require.Equal(t, pb.CodeOverloaded, refusal.Code)
+		require.Equal(t, expected, refusal.DescribeCause())
 	}
 }
 
@@ -148,8 +163,8 @@ func TestOneStallDoesNotRaiseTheRoundTrip(t *testing.T) {
 
 func countAdmitted(gate *Gate, now time.Duration, request Request) (count int) {
 	for ; ; count++ {
-		_, refusalCode := gate.Admit(now, request)
-		if refusalCode != "" {
+		_, refusal := gate.Admit(now, request)
+		if refusal.Code != "" {
 			return count
 		}
 	}

@@ -104,10 +104,10 @@ func (c *testCell) submit(gateway int, request Request) (refusalCode string) {
 	if request.Remaining = request.Deadline; request.Deadline == 0 {
 		request.Remaining = time.Duration(c.chain.Streams[request.Stream].DeadlineUs) * time.Microsecond
 	}
-	kind, refusalCode := c.gates[gateway].Admit(c.now, request)
-	if refusalCode != "" {
+	kind, refusal := c.gates[gateway].Admit(c.now, request)
+	if refusal.Code != "" {
 		c.refusedCounts[request.Stream]++
-		return refusalCode
+		return refusal.Code
 	}
 	dueAt := c.now + request.Remaining - c.hiddenDelay
 	c.transit = append(c.transit, testRequest{stream: request.Stream, dueAt: dueAt, ticket: c.controller.Track(c.now, request.Stream, dueAt, request.PayloadBytes, kind)})

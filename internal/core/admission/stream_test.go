@@ -43,8 +43,8 @@ func TestRareVisitsToASkippedStageKeepTheReservation(t *testing.T) {
 		for range 500 {
 			now += DemandInterval
 			gate.Install(now, controller.Grant(now, 0, gate.NextDemand(now), state))
-			kind, refusalCode := gate.Admit(now, Request{SizeBytes: 1000, Remaining: time.Second})
-			require.Empty(t, refusalCode)
+			kind, refusal := gate.Admit(now, Request{SizeBytes: 1000, Remaining: time.Second})
+			require.Empty(t, refusal)
 			require.Equal(t, scheduler.TierReserved, SelectTier(kind))
 		}
 	}
@@ -57,8 +57,18 @@ func TestRiseOfSharedCostsKeepsTheReservation(t *testing.T) {
 	c.state.Model = trainScaledModel(10)
 	for range 300 {
 		c.run(DemandInterval, nil)
-		kind, refusalCode := c.gates[0].Admit(c.now, Request{SizeBytes: 1000, Remaining: 5 * time.Second})
-		require.Empty(t, refusalCode)
+		kind, refusal := c.gates[0].Admit(c.now, Request{SizeBytes: 1000, Remaining: 5 * time.Second})
+		require.Empty(t, refusal)
 		require.Equal(t, scheduler.TierReserved, SelectTier(kind))
 	}
+}
+
+func TestSurplusRequestUsesNoReservation(t *testing.T) {
+	c := newTestCell(newTestChain(1), 15)
+	for range 20 {
+		kind, _ := c.gates[0].Admit(c.now, Request{SizeBytes: 1000, Remaining: 5 * time.Second, IsSurplus: true})
+		require.Equal(t, scheduler.TierSurplus, SelectTier(kind))
+	}
+	kind, _ := c.gates[0].Admit(c.now, Request{SizeBytes: 1000, Remaining: 5 * time.Second})
+	require.Equal(t, scheduler.TierReserved, SelectTier(kind))
 }

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	pb "example.com/vireo/api/vireov1"
+	"example.com/vireo/internal/core/admission"
 	"example.com/vireo/internal/ops/tracing"
 	"example.com/vireo/internal/protocol/wire"
 )
@@ -88,6 +89,8 @@ type call struct {
 	isFinished              bool
 	// refusalCode is set if admitAhead has refused the call.
 	refusalCode string
+	// gateRefusal is the last result of admission.Gate.Admit.
+	gateRefusal admission.Refusal
 	// isRetryFutile means that the same call would get the same refusal, or unknown, at any later time.
 	isRetryFutile bool
 	// acceptedID is set with isAccepted, or by the client of a cancel.
@@ -179,6 +182,9 @@ func (c *call) isTokenRevoked() bool {
 func (c *call) describeRefusal(code string) string {
 	switch code {
 	case pb.CodeOverloaded:
+		if c.gateRefusal.Cause != "" {
+			return c.gateRefusal.DescribeCause()
+		}
 		return "the cluster has no room for this request inside its deadline"
 	case pb.CodeDeadlineInfeasible:
 		if c.isTighterThanAllowed() {

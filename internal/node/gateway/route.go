@@ -183,12 +183,12 @@ func (r *route) admitLocked(c *call, now time.Duration) (refusalCode string) {
 		// judging it by the time left, or by min_deadline, would answer unknown for ever.
 		remaining, deadline = maxDeadline, max(deadline, wire.FromMicroseconds(c.stream.MinDeadlineUs))
 	}
-	c.admissionKind, refusalCode = r.gate.Admit(now, admission.Request{
+	c.admissionKind, c.gateRefusal = r.gate.Admit(now, admission.Request{
 		Stream: c.stream.index, SizeBytes: c.request.SizeBytes, Type: c.request.Type,
 		PayloadBytes: len(c.request.Payload), Deadline: deadline, Remaining: remaining, IsResend: c.isResend,
 	})
-	c.isAdmitted = refusalCode == ""
-	return refusalCode
+	c.isAdmitted = c.gateRefusal.Code == ""
+	return c.gateRefusal.Code
 }
 
 // admitAhead takes the one decision on a submission that starts only after a lookup, so that its refusal does not wait.

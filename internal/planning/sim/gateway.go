@@ -79,14 +79,14 @@ func (g *gateway) admit(arrival workload.Arrival, isResend bool) (kind wire.Admi
 	if c.gatewaysDownUntil[g.id] > c.now {
 		return 0, false
 	}
-	kind, refusalCode := g.gate.Admit(c.getNodeTime(), admission.Request{
+	kind, refusal := g.gate.Admit(c.getNodeTime(), admission.Request{
 		Stream: arrival.Stream, SizeBytes: arrival.SizeBytes, Type: arrival.Type,
 		PayloadBytes: c.workload.PayloadBytes, Remaining: c.workload.Streams[arrival.Stream].Deadline(), IsResend: isResend,
 	})
 	if c.config.AdmitAll {
 		return wire.AdmissionKind_ADMISSION_KIND_RESERVED, true
 	}
-	return kind, refusalCode == ""
+	return kind, refusal.Code == ""
 }
 
 func (g *gateway) sendSubmissions() {
