@@ -60,8 +60,8 @@ var dispatchMutants = map[string]struct {
 	"progress keeps the effects of an earlier copy": {
 		edit{"dispatch/leader_postponed.go", "\tl.setProgress(r, &", "if r.getProgressStep() == item.Step {\nitem.Effects = r.progress.item.Effects\n}\nl.setProgress(r, &"},
 		"mixed_executions"},
-	"an expiry is on the clock of the shard": {
-		edit{"dispatch/dispatcher_batches.go", "b.session.worker.clock.convertTime(lateAt)", "lateAt"}, "late_start"},
+	"an expiry is on the clock of the shard":               {edit{"dispatch/dispatcher_clocks.go", "return worker.clock.convertTime(", "return ("}, "late_start"},
+	"an expiry relies on the estimate of the cell's clock": {edit{"dispatch/dispatcher_clocks.go", "min(expiresAt, ", "min(expiresAt+time.Hour, "}, "late_start"},
 	"the clock bound allows 50 ms of delay": {
 		edit{"dispatch/dispatcher_clocks.go", "return b.sample + elapsed", "return b.sample + 50*time.Millisecond + elapsed"}, "late_start"},
 }
@@ -75,6 +75,8 @@ var directedTests = map[string]string{
 	"an expiry ignores the retained progress":                "TestFailLateKeepsUncommittedEffects",
 	"a dropped output takes its effects along":               "TestFailLateKeepsUncommittedEffects",
 	"a later report replaces further progress":               "TestFailLateKeepsUncommittedEffects",
+	"an expiry relies on the estimate of the cell's clock":   "TestFailLateKeepsUncommittedEffects",
+	"the clock bound allows 50 ms of delay":                  "TestFailLateKeepsUncommittedEffects",
 	"progress outlasts a checkpoint":                         "TestFailLateKeepsUncommittedEffects",
 	"progress keeps the effects of an earlier copy":          "TestFailLateKeepsUncommittedEffects",
 }

@@ -74,10 +74,8 @@ func (d *Dispatcher) sendBatch(now time.Duration, b *batch) {
 			if source.Step == 0 {
 				message.MarkFirstStage()
 			}
-			if d.table.HasFailLate {
-				if lateAt := d.computeFailLateTime(visit); lateAt != Never {
-					message.SetExpiry(b.session.worker.clock.convertTime(lateAt))
-				}
+			if d.table.HasFailLate && d.hasFailLate(source) {
+				message.SetExpiry(d.computeWorkerExpiry(visit, b.session.worker))
 			}
 		}
 	}

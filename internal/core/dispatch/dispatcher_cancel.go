@@ -65,16 +65,6 @@ func (d *Dispatcher) failLateItem(now time.Duration, stage *hostedStage, visit *
 	d.failItem(now, stage, scheduler.Failure{Request: &visit.scheduled, Code: pb.CodeDeadlineExceeded})
 }
 
-// computeFailLateTime returns the time after which visit must start no stage, or Never. It allows
-// for the estimate of the cell's clock, which is up to half of a round trip ahead.
-func (d *Dispatcher) computeFailLateTime(visit *item) time.Duration {
-	request, message := &visit.scheduled, visit.message
-	if int(message.Stream) != request.Stream || !d.table.Chain.Streams[request.Stream].FailLate {
-		return Never
-	}
-	return request.Deadline + wire.FromMicroseconds(message.TransitUs) + d.getCell(message.Cell).roundTrip/2
-}
-
 // abortQueuedVisits covers the requests that wait for a worker. Like an inventory, it takes time for each request.
 func (d *Dispatcher) abortQueuedVisits(now time.Duration) {
 	if !d.mayAbortVisits() {

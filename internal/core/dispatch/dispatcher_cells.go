@@ -45,9 +45,11 @@ type cellSession struct {
 	// queueByteLimit is that of the last probe.
 	queueByteLimit int64
 
-	// clockOffset converts the host's clock to the log clock. It is for scheduling only.
+	// clockOffset converts the host's clock to the log clock. It is at most half of a round trip too high.
 	// windowOffset is the estimate of the window that began at windowStart.
 	clockOffset, windowOffset, windowStart time.Duration
+	// hostClock converts the log clock to a lower bound of the host's. It is zero until a leader has measured that.
+	hostClock clockBound
 }
 
 func (c *cellSession) isHeard(now time.Duration) bool {
@@ -132,6 +134,9 @@ func (d *Dispatcher) followLeader(now time.Duration, link LinkID, term uint64, p
 	cell.roster, cell.leaderAddress = cmp.Or(probe.Roster, cell.roster), probe.LeaderAddress
 	cell.queueByteLimit = probe.MaxQueueBytes
 	cell.observeClock(now, offset)
+	if probe.HostClockUs != 0 {
+		cell.hostClock = clockBound{wire.FromMicroseconds(probe.HostClockUs), wire.FromMicroseconds(probe.ClockUs)}
+	}
 	if len(probe.Plan) > 0 {
 		d.plan = probe.Plan
 		d.applyPlan(now, d.stages...)
@@ -265,7 +270,7 @@ func (d *Dispatcher) getLeaseEnd() time.Duration {
 func (d *Dispatcher) answerProbe(now time.Duration, cell *cellSession, probe *wire.Probe) {
 	status := &wire.HostStatus{
 		ClockUs: probe.ClockUs, CellCount: d.countHeardCells(now), IsLeaving: d.leaveAt != Never, Stages: d.reportStages(now),
-		LowestCell: d.findLowestCell(now),
+		LowestCell: d.findLowestCell(now), HostClockUs: now.Microseconds(),
 	}
 	for _, other := range d.cells {
 		status.IsLeader = status.IsLeader || (other.leaderAddress == d.config.Address && other.isHeard(now))

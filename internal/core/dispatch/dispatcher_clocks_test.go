@@ -45,3 +45,14 @@ func TestItemThatAWorkerReturnsBeforeItsExpiryRunsAgain(t *testing.T) {
 	require.Empty(t, d.reports)
 	require.Len(t, d.batches, 2)
 }
+
+func TestDelayedProbeOfANewLeaderDoesNotPostponeAnExpiry(t *testing.T) {
+	chain := newTestChain(pb.EffectMode_EFFECT_MODE_NONE)
+	chain.Streams[0].FailLate = true
+	d := startIdleDispatcher(t, chain, &wire.WorkerHello{Stage: "a"})
+	d.runWithProbes(time.Second)
+	d.HandleMessage(d.now, testLeaderLink, &wire.DispatchMessage{Term: 2, Probe: &wire.Probe{ClockUs: 100_000}})
+	d.receive(d.now, 0, []*wire.Item{{Route: []uint32{0}, DueClockUs: 500_000}})
+	d.runFor(10 * time.Millisecond)
+	require.True(t, d.batches[0].HasExpired(0, time.Second))
+}

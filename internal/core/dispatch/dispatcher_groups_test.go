@@ -27,7 +27,7 @@ func startWithOneBatch(t *testing.T, chain *pb.Chain, hello *wire.WorkerHello, s
 	require.NoError(t, err)
 	d := &testDispatcher{Dispatcher: NewDispatcher(DispatcherConfig{Name: "x", Address: "x", ParsePolicy: scheduler.ParsePolicy, FirstNonce: 1})}
 	d.HandleMessage(0, testLeaderLink, &wire.DispatchMessage{Term: 1, Probe: &wire.Probe{
-		Chain: encoded, Assignment: &wire.Assignment{ActiveStages: []uint32{0}}, Roster: newTestRoster("x"),
+		Chain: encoded, Assignment: &wire.Assignment{ActiveStages: []uint32{0}}, Roster: newTestRoster("x"), HostClockUs: 1,
 	}})
 	d.HandleWorkerMessage(0, testWorkerLink, &wire.FromWorker{Hello: hello})
 	d.HandleWorkerMessage(0, testWorkerLink, &wire.FromWorker{Join: &wire.Join{Epoch: 1}})

@@ -27,7 +27,7 @@ func startIdleDispatcher(t *testing.T, chain *pb.Chain, hellos ...*wire.WorkerHe
 }
 
 func (d *testDispatcher) receiveProbe(probe *wire.Probe) {
-	probe.ClockUs = d.now.Microseconds()
+	probe.ClockUs, probe.HostClockUs = d.now.Microseconds(), max(d.now.Microseconds(), 1)
 	d.HandleMessage(d.now, testLeaderLink, &wire.DispatchMessage{Term: 1, Probe: probe})
 }
 

@@ -58,7 +58,6 @@ func (o *LeaderOutput) reset() {
 // Leader is the state of one term of a cell. It is not safe for concurrent use, and
 // `now` is the caller's monotonic clock.
 type Leader struct {
-
 	config LeaderConfig
 	table  *route.Table
 	// encodedChain is what hosts are sent.

@@ -49,6 +49,7 @@ type host struct {
 	joinedWorkers []int
 	hasQueue      bool
 	isDraining    bool
+	clock         clockBound
 	minRoundTrip  time.Duration
 	roundTrips    delayRecord
 
@@ -178,7 +179,7 @@ func (l *Leader) probeHost(now time.Duration, h *host, plan []byte) {
 		probe.Plan, probe.Cancellations = plan, l.cancellations
 	}
 	if h.status != nil {
-		probe.MinRoundTripUs = h.minRoundTrip.Microseconds()
+		probe.MinRoundTripUs, probe.HostClockUs = h.minRoundTrip.Microseconds(), h.clock.convertTime(now).Microseconds()
 	}
 	// A host drops the probes of a leader that it takes to be deposed, so what it must
 	// have is repeated until it answers.
@@ -207,6 +208,7 @@ func (h *host) markAlive(now time.Duration) {
 func (l *Leader) handleStatus(now time.Duration, h *host, status *wire.HostStatus) {
 	roundTrip := now + l.config.ClockOffset - wire.FromMicroseconds(status.ClockUs)
 	h.minRoundTrip = min(h.minRoundTrip, max(roundTrip, 0))
+	h.clock.observeSample(now, wire.FromMicroseconds(status.HostClockUs))
 	if h.Address != l.ownAddress {
 		l.minRoundTrip = min(l.minRoundTrip, h.minRoundTrip)
 		l.recordDelay(now, &h.roundTrips, roundTrip)

@@ -156,12 +156,6 @@ func (d *Dispatcher) reportDroppedOutput(now time.Duration, message *wire.Item, 
 	d.getCell(message.Cell).reports.add(now, report)
 }
 
-// hasFailLate is false for a stream that this host has not heard of.
-func (d *Dispatcher) hasFailLate(message *wire.Item) bool {
-	streams := d.table.Chain.Streams
-	return int(message.Stream) < len(streams) && streams[message.Stream].FailLate
-}
-
 func getItemQueueKey(message *wire.Item) queueKey { return queueKey{message.Stream, message.Route[0]} }
 
 func (d *Dispatcher) listOutputQueues() (queues []*wire.OutputQueue) {

@@ -1059,6 +1059,8 @@ type Probe struct {
 	// The cell's log clock, and the shortest round trip to the host that the leader has measured.
 	ClockUs        int64 `protobuf:"varint,3,opt,name=clock_us,json=clockUs,proto3" json:"clock_us,omitempty"`
 	MinRoundTripUs int64 `protobuf:"varint,4,opt,name=min_round_trip_us,json=minRoundTripUs,proto3" json:"min_round_trip_us,omitempty"`
+	// A lower bound of HostStatus.host_clock_us at clock_us, or 0 until the host has answered.
+	HostClockUs int64 `protobuf:"varint,15,opt,name=host_clock_us,json=hostClockUs,proto3" json:"host_clock_us,omitempty"`
 	// An encoded vireo.v1.Chain without tokens, in the first probe and after each change.
 	Chain []byte `protobuf:"bytes,6,opt,name=chain,proto3" json:"chain,omitempty"`
 	// An encoded scheduler.Plan, from the coordinator only.
@@ -1130,6 +1132,13 @@ func (x *Probe) GetClockUs() int64 {
 func (x *Probe) GetMinRoundTripUs() int64 {
 	if x != nil {
 		return x.MinRoundTripUs
+	}
+	return 0
+}
+
+func (x *Probe) GetHostClockUs() int64 {
+	if x != nil {
+		return x.HostClockUs
 	}
 	return 0
 }
@@ -1240,6 +1249,8 @@ type HostStatus struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// From the probe.
 	ClockUs int64 `protobuf:"varint,1,opt,name=clock_us,json=clockUs,proto3" json:"clock_us,omitempty"`
+	// The host's monotonic clock before it answered.
+	HostClockUs int64 `protobuf:"varint,14,opt,name=host_clock_us,json=hostClockUs,proto3" json:"host_clock_us,omitempty"`
 	// How many cells' leaders the host hears, and the lowest of those cells.
 	CellCount  uint32 `protobuf:"varint,2,opt,name=cell_count,json=cellCount,proto3" json:"cell_count,omitempty"`
 	LowestCell uint32 `protobuf:"varint,3,opt,name=lowest_cell,json=lowestCell,proto3" json:"lowest_cell,omitempty"`
@@ -1290,6 +1301,13 @@ func (*HostStatus) Descriptor() ([]byte, []int) {
 func (x *HostStatus) GetClockUs() int64 {
 	if x != nil {
 		return x.ClockUs
+	}
+	return 0
+}
+
+func (x *HostStatus) GetHostClockUs() int64 {
+	if x != nil {
+		return x.HostClockUs
 	}
 	return 0
 }
@@ -1736,12 +1754,13 @@ const file_internal_protocol_wire_dispatch_proto_rawDesc = "" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x1a\n" +
 	"\bsequence\x18\x03 \x01(\x06R\bsequence\x12\x1d\n" +
 	"\n" +
-	"is_granted\x18\x04 \x01(\bR\tisGranted\"\xb4\x03\n" +
+	"is_granted\x18\x04 \x01(\bR\tisGranted\"\xd8\x03\n" +
 	"\x05Probe\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\rR\x04cell\x12%\n" +
 	"\x0eleader_address\x18\x02 \x01(\tR\rleaderAddress\x12\x19\n" +
 	"\bclock_us\x18\x03 \x01(\x03R\aclockUs\x12)\n" +
-	"\x11min_round_trip_us\x18\x04 \x01(\x03R\x0eminRoundTripUs\x12\x14\n" +
+	"\x11min_round_trip_us\x18\x04 \x01(\x03R\x0eminRoundTripUs\x12\"\n" +
+	"\rhost_clock_us\x18\x0f \x01(\x03R\vhostClockUs\x12\x14\n" +
 	"\x05chain\x18\x06 \x01(\fR\x05chain\x12\x12\n" +
 	"\x04plan\x18\a \x01(\fR\x04plan\x12'\n" +
 	"\x0finventory_round\x18\b \x01(\x04R\x0einventoryRound\x12?\n" +
@@ -1753,10 +1772,11 @@ const file_internal_protocol_wire_dispatch_proto_rawDesc = "" +
 	"\x0fmax_queue_bytes\x18( \x01(\x03R\rmaxQueueBytesJ\x04\b\x1e\x10\x1fJ\x04\b\x1f\x10 \"C\n" +
 	"\rCancellations\x12\x14\n" +
 	"\x05terms\x18\x01 \x03(\x04R\x05terms\x12\x1c\n" +
-	"\tsequences\x18\x02 \x03(\x06R\tsequences\"\xd7\x02\n" +
+	"\tsequences\x18\x02 \x03(\x06R\tsequences\"\xfb\x02\n" +
 	"\n" +
 	"HostStatus\x12\x19\n" +
-	"\bclock_us\x18\x01 \x01(\x03R\aclockUs\x12\x1d\n" +
+	"\bclock_us\x18\x01 \x01(\x03R\aclockUs\x12\"\n" +
+	"\rhost_clock_us\x18\x0e \x01(\x03R\vhostClockUs\x12\x1d\n" +
 	"\n" +
 	"cell_count\x18\x02 \x01(\rR\tcellCount\x12\x1f\n" +
 	"\vlowest_cell\x18\x03 \x01(\rR\n" +

@@ -933,6 +933,11 @@ func (m *Probe) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xc0
 	}
+	if m.HostClockUs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.HostClockUs))
+		i--
+		dAtA[i] = 0x78
+	}
 	if m.Assignment != nil {
 		size, err := m.Assignment.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -1098,6 +1103,11 @@ func (m *HostStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.HostClockUs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.HostClockUs))
+		i--
+		dAtA[i] = 0x70
 	}
 	if len(m.Events) > 0 {
 		for iNdEx := len(m.Events) - 1; iNdEx >= 0; iNdEx-- {
@@ -1860,6 +1870,9 @@ func (m *Probe) SizeVT() (n int) {
 		l = m.Assignment.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.HostClockUs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.HostClockUs))
+	}
 	if m.MaxQueueBytes != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.MaxQueueBytes))
 	}
@@ -1926,6 +1939,9 @@ func (m *HostStatus) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.HostClockUs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.HostClockUs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4619,6 +4635,25 @@ func (m *Probe) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 15:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HostClockUs", wireType)
+			}
+			m.HostClockUs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.HostClockUs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 40:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field MaxQueueBytes", wireType)
@@ -5088,6 +5123,25 @@ func (m *HostStatus) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 14:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HostClockUs", wireType)
+			}
+			m.HostClockUs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.HostClockUs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

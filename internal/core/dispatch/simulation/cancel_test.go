@@ -37,9 +37,8 @@ func (w *world) checkRunAfterAbort(r *request, stage *pb.Stage) {
 	}
 }
 
-// checkLateStart allows for the least delay from a leader to a shard, by which the shard's estimate of the cell's clock is behind.
 func (w *world) checkLateStart(r *request) {
-	if excess := w.now - r.deadline; r.cell.chain.Streams[r.stream].FailLate && excess > 4*w.networkDelay {
-		w.reportViolation("late_start", "%s starts %v after its deadline", r.name, excess)
+	if r.cell.chain.Streams[r.stream].FailLate && w.now > r.deadline {
+		w.reportViolation("late_start", "%s starts %v after its deadline", r.name, w.now-r.deadline)
 	}
 }

@@ -598,11 +598,13 @@ func (x *Hello) GetClock() *TermClock {
 
 // TermClock is a lower bound of a term's log clock at the time of sending.
 type TermClock struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Term          uint64                 `protobuf:"varint,1,opt,name=term,proto3" json:"term,omitempty"`
-	ClockUs       int64                  `protobuf:"varint,2,opt,name=clock_us,json=clockUs,proto3" json:"clock_us,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Term    uint64                 `protobuf:"varint,1,opt,name=term,proto3" json:"term,omitempty"`
+	ClockUs int64                  `protobuf:"varint,2,opt,name=clock_us,json=clockUs,proto3" json:"clock_us,omitempty"`
+	// 0, or a lower bound that also rests on the sender's synchronized wall clock.
+	WallEstimateUs int64 `protobuf:"varint,3,opt,name=wall_estimate_us,json=wallEstimateUs,proto3" json:"wall_estimate_us,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *TermClock) Reset() {
@@ -645,6 +647,13 @@ func (x *TermClock) GetTerm() uint64 {
 func (x *TermClock) GetClockUs() int64 {
 	if x != nil {
 		return x.ClockUs
+	}
+	return 0
+}
+
+func (x *TermClock) GetWallEstimateUs() int64 {
+	if x != nil {
+		return x.WallEstimateUs
 	}
 	return 0
 }
@@ -1590,10 +1599,11 @@ const file_internal_storage_raftlog_logpb_log_proto_rawDesc = "" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x17\n" +
 	"\ais_bulk\x18\x03 \x01(\bR\x06isBulk\x12.\n" +
-	"\x05clock\x18\x04 \x01(\v2\x18.vireo.raftlog.TermClockR\x05clock\":\n" +
+	"\x05clock\x18\x04 \x01(\v2\x18.vireo.raftlog.TermClockR\x05clock\"d\n" +
 	"\tTermClock\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x19\n" +
-	"\bclock_us\x18\x02 \x01(\x03R\aclockUs\"\x95\x01\n" +
+	"\bclock_us\x18\x02 \x01(\x03R\aclockUs\x12(\n" +
+	"\x10wall_estimate_us\x18\x03 \x01(\x03R\x0ewallEstimateUs\"\x95\x01\n" +
 	"\bEnvelope\x12.\n" +
 	"\x04raft\x18\x01 \x01(\v2\x1a.vireo.raftlog.RaftMessageR\x04raft\x12-\n" +
 	"\x06report\x18\x02 \x01(\v2\x15.vireo.raftlog.ReportR\x06report\x12*\n" +

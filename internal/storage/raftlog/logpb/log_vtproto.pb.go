@@ -545,6 +545,11 @@ func (m *TermClock) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.WallEstimateUs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.WallEstimateUs))
+		i--
+		dAtA[i] = 0x18
+	}
 	if m.ClockUs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ClockUs))
 		i--
@@ -1555,6 +1560,9 @@ func (m *TermClock) SizeVT() (n int) {
 	}
 	if m.ClockUs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ClockUs))
+	}
+	if m.WallEstimateUs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.WallEstimateUs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3210,6 +3218,25 @@ func (m *TermClock) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.ClockUs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WallEstimateUs", wireType)
+			}
+			m.WallEstimateUs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.WallEstimateUs |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
