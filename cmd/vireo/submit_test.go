@@ -4,6 +4,7 @@ import (
 	"net"
 	"regexp"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -12,6 +13,7 @@ import (
 
 	pb "example.com/vireo/api/vireov1"
 	"example.com/vireo/client"
+	"example.com/vireo/internal/sys/testwait"
 )
 
 // stubGateway gives every call the same reply, and answers nothing during startDelay.
@@ -19,6 +21,8 @@ type stubGateway struct {
 	pb.UnimplementedRequestsServer
 	startDelay time.Duration
 	reply      *pb.Reply
+	// firstSentUnixUs is that of the last call.
+	firstSentUnixUs atomic.Int64
 }
 
 func (g *stubGateway) Exchange(stream pb.Requests_ExchangeServer) error {
@@ -27,6 +31,9 @@ func (g *stubGateway) Exchange(stream pb.Requests_ExchangeServer) error {
 		batch, err := stream.Recv()
 		if err != nil {
 			return err
+		}
+		for _, call := range batch.Calls {
+			g.firstSentUnixUs.Store(call.FirstSentUnixUs)
 		}
 		replies := &pb.ReplyBatch{Pong: batch.Ping}
 		if len(batch.Calls) > 0 && g.reply != nil {
@@ -97,4 +104,27 @@ func TestDocumentIsJudgedWhenItIsWritten(t *testing.T) {
 	var output strings.Builder
 	require.NoError(t, printDocument(&output, convertAnswer("s", answer, nil), answer))
 	require.Contains(t, output.String(), `"late": true`)
+}
+
+func TestSubmitOverridesCompletedLateOnlyForItsOwnRequest(t *testing.T) {
+	for isDuplicate, expected := range map[bool]string{false: `"late": false`, true: `"late": true`} {
+		reply := newOutcomeReply(time.Hour)
+		reply.Outcome.CompletedLate, reply.Duplicate, reply.Resent = true, isDuplicate, true
+		output, _, err := runSubmit(t, &stubGateway{reply: reply})
+		require.NoError(t, err)
+		require.Contains(t, output, `"completed_late": true`)
+		require.Contains(t, output, expected)
+	}
+}
+
+func TestResendStatesTheFirstSentTimeOfItsFirstAttempt(t *testing.T) {
+	first, second := &stubGateway{}, &stubGateway{reply: newOutcomeReply(time.Hour)}
+	var err error
+	testwait.Until(t, "the first attempt is sent before its timeout", func() bool {
+		_, _, err = runSubmit(t, first, "--timeout", "100ms")
+		return first.firstSentUnixUs.Load() != 0
+	})
+	_, _, err = runSubmit(t, second, strings.Fields(regexp.MustCompile(`--resend .*`).FindString(err.Error()))...)
+	require.NoError(t, err)
+	require.Equal(t, first.firstSentUnixUs.Load(), second.firstSentUnixUs.Load())
 }

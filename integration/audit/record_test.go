@@ -30,7 +30,7 @@ type attempt struct {
 	// isMarked means that the attempt stated elapsed, the time since the first one.
 	isMarked bool
 	elapsed  time.Duration
-	// firstSentAt is the time that the elapsed of a marked submission counts from.
+	// firstSentAt is the header Vireo-First-Sent, unless it is 0. The elapsed of a marked submission counts from it.
 	firstSentAt time.Duration
 	// followsAnswer marks a resend that the client sent although it was not in doubt.
 	followsAnswer bool
@@ -39,9 +39,9 @@ type attempt struct {
 
 	sentAt, receivedAt time.Duration
 	// roundTrip is that of timedConnection.getRoundTrip, for HTTP.
-	roundTrip time.Duration
-	httpCode             int
-	hasRetryAfter        bool
+	roundTrip     time.Duration
+	httpCode      int
+	hasRetryAfter bool
 	response
 }
 
