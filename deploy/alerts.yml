@@ -195,6 +195,14 @@ groups:
           summary: "Sink {{ $labels.sink }} is {{ $value | humanize }} effects behind in cell {{ $labels.cell }}"
           runbook: docs/monitoring.md#vireosinkfallingbehind
 
+      - alert: VireoSinkInstanceHoldsFeed
+        expr: max by (job, cluster, namespace, release, cell, stream, sink) (min_over_time(vireo_sink_instance_lag_effects[5m])) > 0
+        for: 10m
+        labels: {severity: ticket}
+        annotations:
+          summary: "Cell {{ $labels.cell }} keeps {{ $value | humanize }} effects for an earlier database server of sink {{ $labels.sink }}"
+          runbook: docs/monitoring.md#vireosinkinstanceholdsfeed
+
       - alert: VireoWebhooksParked
         expr: max by (job, cluster, namespace, release, cell, stream, sink) (vireo_sink_parked_outcomes) > 0
         for: 15m

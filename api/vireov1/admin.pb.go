@@ -74,7 +74,7 @@ func (x NodeStatus_State) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use NodeStatus_State.Descriptor instead.
 func (NodeStatus_State) EnumDescriptor() ([]byte, []int) {
-	return file_api_vireov1_admin_proto_rawDescGZIP(), []int{7, 0}
+	return file_api_vireov1_admin_proto_rawDescGZIP(), []int{8, 0}
 }
 
 type ForgetNodeRequest struct {
@@ -352,9 +352,10 @@ type CellStatus struct {
 	// The cell may hold requests in slots that an added cell has taken, so calls for those slots visit it first.
 	HoldsMovedKeys bool `protobuf:"varint,60,opt,name=holds_moved_keys,json=holdsMovedKeys,proto3" json:"holds_moved_keys,omitempty"`
 	// The cell's NodeList, without the nodes that have drained.
-	Nodes         []*NodeStatus `protobuf:"bytes,80,rep,name=nodes,proto3" json:"nodes,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Nodes                []*NodeStatus          `protobuf:"bytes,80,rep,name=nodes,proto3" json:"nodes,omitempty"`
+	LaggingSinkInstances []*LaggingSinkInstance `protobuf:"bytes,95,rep,name=lagging_sink_instances,json=laggingSinkInstances,proto3" json:"lagging_sink_instances,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *CellStatus) Reset() {
@@ -527,6 +528,91 @@ func (x *CellStatus) GetNodes() []*NodeStatus {
 	return nil
 }
 
+func (x *CellStatus) GetLaggingSinkInstances() []*LaggingSinkInstance {
+	if x != nil {
+		return x.LaggingSinkInstances
+	}
+	return nil
+}
+
+// LaggingSinkInstance is a SinkInstance for which a feed keeps records that another instance of its sink has acknowledged.
+type LaggingSinkInstance struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Empty for the effect feed.
+	Stream          string `protobuf:"bytes,1,opt,name=stream,proto3" json:"stream,omitempty"`
+	Sink            string `protobuf:"bytes,2,opt,name=sink,proto3" json:"sink,omitempty"`
+	Id              string `protobuf:"bytes,3,opt,name=id,proto3" json:"id,omitempty"`
+	Address         string `protobuf:"bytes,4,opt,name=address,proto3" json:"address,omitempty"`
+	HeldRecordCount uint64 `protobuf:"varint,5,opt,name=held_record_count,json=heldRecordCount,proto3" json:"held_record_count,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *LaggingSinkInstance) Reset() {
+	*x = LaggingSinkInstance{}
+	mi := &file_api_vireov1_admin_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LaggingSinkInstance) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LaggingSinkInstance) ProtoMessage() {}
+
+func (x *LaggingSinkInstance) ProtoReflect() protoreflect.Message {
+	mi := &file_api_vireov1_admin_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LaggingSinkInstance.ProtoReflect.Descriptor instead.
+func (*LaggingSinkInstance) Descriptor() ([]byte, []int) {
+	return file_api_vireov1_admin_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *LaggingSinkInstance) GetStream() string {
+	if x != nil {
+		return x.Stream
+	}
+	return ""
+}
+
+func (x *LaggingSinkInstance) GetSink() string {
+	if x != nil {
+		return x.Sink
+	}
+	return ""
+}
+
+func (x *LaggingSinkInstance) GetId() string {
+	if x != nil {
+		return x.Id
+	}
+	return ""
+}
+
+func (x *LaggingSinkInstance) GetAddress() string {
+	if x != nil {
+		return x.Address
+	}
+	return ""
+}
+
+func (x *LaggingSinkInstance) GetHeldRecordCount() uint64 {
+	if x != nil {
+		return x.HeldRecordCount
+	}
+	return 0
+}
+
 // NodeList holds the nodes that a cell expects: its own log nodes, and every dispatcher and gateway that has
 // connected to it. Its leader logs each change, so the list survives failovers and restarts.
 type NodeList struct {
@@ -539,7 +625,7 @@ type NodeList struct {
 
 func (x *NodeList) Reset() {
 	*x = NodeList{}
-	mi := &file_api_vireov1_admin_proto_msgTypes[6]
+	mi := &file_api_vireov1_admin_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -551,7 +637,7 @@ func (x *NodeList) String() string {
 func (*NodeList) ProtoMessage() {}
 
 func (x *NodeList) ProtoReflect() protoreflect.Message {
-	mi := &file_api_vireov1_admin_proto_msgTypes[6]
+	mi := &file_api_vireov1_admin_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -564,7 +650,7 @@ func (x *NodeList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeList.ProtoReflect.Descriptor instead.
 func (*NodeList) Descriptor() ([]byte, []int) {
-	return file_api_vireov1_admin_proto_rawDescGZIP(), []int{6}
+	return file_api_vireov1_admin_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *NodeList) GetNodes() []*NodeStatus {
@@ -590,7 +676,7 @@ type NodeStatus struct {
 
 func (x *NodeStatus) Reset() {
 	*x = NodeStatus{}
-	mi := &file_api_vireov1_admin_proto_msgTypes[7]
+	mi := &file_api_vireov1_admin_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -602,7 +688,7 @@ func (x *NodeStatus) String() string {
 func (*NodeStatus) ProtoMessage() {}
 
 func (x *NodeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_vireov1_admin_proto_msgTypes[7]
+	mi := &file_api_vireov1_admin_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -615,7 +701,7 @@ func (x *NodeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStatus.ProtoReflect.Descriptor instead.
 func (*NodeStatus) Descriptor() ([]byte, []int) {
-	return file_api_vireov1_admin_proto_rawDescGZIP(), []int{7}
+	return file_api_vireov1_admin_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *NodeStatus) GetName() string {
@@ -669,7 +755,7 @@ type DelayQuantiles struct {
 
 func (x *DelayQuantiles) Reset() {
 	*x = DelayQuantiles{}
-	mi := &file_api_vireov1_admin_proto_msgTypes[8]
+	mi := &file_api_vireov1_admin_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -681,7 +767,7 @@ func (x *DelayQuantiles) String() string {
 func (*DelayQuantiles) ProtoMessage() {}
 
 func (x *DelayQuantiles) ProtoReflect() protoreflect.Message {
-	mi := &file_api_vireov1_admin_proto_msgTypes[8]
+	mi := &file_api_vireov1_admin_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -694,7 +780,7 @@ func (x *DelayQuantiles) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DelayQuantiles.ProtoReflect.Descriptor instead.
 func (*DelayQuantiles) Descriptor() ([]byte, []int) {
-	return file_api_vireov1_admin_proto_rawDescGZIP(), []int{8}
+	return file_api_vireov1_admin_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *DelayQuantiles) GetPeer() string {
@@ -752,7 +838,7 @@ type MemberStatus struct {
 
 func (x *MemberStatus) Reset() {
 	*x = MemberStatus{}
-	mi := &file_api_vireov1_admin_proto_msgTypes[9]
+	mi := &file_api_vireov1_admin_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -764,7 +850,7 @@ func (x *MemberStatus) String() string {
 func (*MemberStatus) ProtoMessage() {}
 
 func (x *MemberStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_vireov1_admin_proto_msgTypes[9]
+	mi := &file_api_vireov1_admin_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -777,7 +863,7 @@ func (x *MemberStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MemberStatus.ProtoReflect.Descriptor instead.
 func (*MemberStatus) Descriptor() ([]byte, []int) {
-	return file_api_vireov1_admin_proto_rawDescGZIP(), []int{9}
+	return file_api_vireov1_admin_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *MemberStatus) GetName() string {
@@ -851,7 +937,7 @@ type StageStatus struct {
 
 func (x *StageStatus) Reset() {
 	*x = StageStatus{}
-	mi := &file_api_vireov1_admin_proto_msgTypes[10]
+	mi := &file_api_vireov1_admin_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -863,7 +949,7 @@ func (x *StageStatus) String() string {
 func (*StageStatus) ProtoMessage() {}
 
 func (x *StageStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_vireov1_admin_proto_msgTypes[10]
+	mi := &file_api_vireov1_admin_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -876,7 +962,7 @@ func (x *StageStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StageStatus.ProtoReflect.Descriptor instead.
 func (*StageStatus) Descriptor() ([]byte, []int) {
-	return file_api_vireov1_admin_proto_rawDescGZIP(), []int{10}
+	return file_api_vireov1_admin_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *StageStatus) GetName() string {
@@ -1028,7 +1114,7 @@ type ShardStatus struct {
 
 func (x *ShardStatus) Reset() {
 	*x = ShardStatus{}
-	mi := &file_api_vireov1_admin_proto_msgTypes[11]
+	mi := &file_api_vireov1_admin_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1040,7 +1126,7 @@ func (x *ShardStatus) String() string {
 func (*ShardStatus) ProtoMessage() {}
 
 func (x *ShardStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_vireov1_admin_proto_msgTypes[11]
+	mi := &file_api_vireov1_admin_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1053,7 +1139,7 @@ func (x *ShardStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardStatus.ProtoReflect.Descriptor instead.
 func (*ShardStatus) Descriptor() ([]byte, []int) {
-	return file_api_vireov1_admin_proto_rawDescGZIP(), []int{11}
+	return file_api_vireov1_admin_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ShardStatus) GetName() string {
@@ -1109,7 +1195,7 @@ type CanaryStatus struct {
 
 func (x *CanaryStatus) Reset() {
 	*x = CanaryStatus{}
-	mi := &file_api_vireov1_admin_proto_msgTypes[12]
+	mi := &file_api_vireov1_admin_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1121,7 +1207,7 @@ func (x *CanaryStatus) String() string {
 func (*CanaryStatus) ProtoMessage() {}
 
 func (x *CanaryStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_vireov1_admin_proto_msgTypes[12]
+	mi := &file_api_vireov1_admin_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1134,7 +1220,7 @@ func (x *CanaryStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CanaryStatus.ProtoReflect.Descriptor instead.
 func (*CanaryStatus) Descriptor() ([]byte, []int) {
-	return file_api_vireov1_admin_proto_rawDescGZIP(), []int{12}
+	return file_api_vireov1_admin_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *CanaryStatus) GetVersion() string {
@@ -1193,7 +1279,7 @@ type StreamStatus struct {
 
 func (x *StreamStatus) Reset() {
 	*x = StreamStatus{}
-	mi := &file_api_vireov1_admin_proto_msgTypes[13]
+	mi := &file_api_vireov1_admin_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1205,7 +1291,7 @@ func (x *StreamStatus) String() string {
 func (*StreamStatus) ProtoMessage() {}
 
 func (x *StreamStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_vireov1_admin_proto_msgTypes[13]
+	mi := &file_api_vireov1_admin_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1218,7 +1304,7 @@ func (x *StreamStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamStatus.ProtoReflect.Descriptor instead.
 func (*StreamStatus) Descriptor() ([]byte, []int) {
-	return file_api_vireov1_admin_proto_rawDescGZIP(), []int{13}
+	return file_api_vireov1_admin_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *StreamStatus) GetName() string {
@@ -1280,7 +1366,7 @@ const file_api_vireov1_admin_proto_rawDesc = "" +
 	"\x04cell\x18\x01 \x01(\rR\x04cell\x12%\n" +
 	"\x05chain\x18\x02 \x01(\v2\x0f.vireo.v1.ChainR\x05chain\x12\x17\n" +
 	"\adry_run\x18\x03 \x01(\bR\x06dryRun\x12\x17\n" +
-	"\ais_copy\x18\x04 \x01(\bR\x06isCopy\"\x94\x06\n" +
+	"\ais_copy\x18\x04 \x01(\bR\x06isCopy\"\xe9\x06\n" +
 	"\n" +
 	"CellStatus\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\rR\x04cell\x12\x1d\n" +
@@ -1305,7 +1391,14 @@ const file_api_vireov1_admin_proto_rawDesc = "" +
 	"\vround_trips\x183 \x03(\v2\x18.vireo.v1.DelayQuantilesR\n" +
 	"roundTrips\x12(\n" +
 	"\x10holds_moved_keys\x18< \x01(\bR\x0eholdsMovedKeys\x12*\n" +
-	"\x05nodes\x18P \x03(\v2\x14.vireo.v1.NodeStatusR\x05nodesJ\x04\b)\x10*\"6\n" +
+	"\x05nodes\x18P \x03(\v2\x14.vireo.v1.NodeStatusR\x05nodes\x12S\n" +
+	"\x16lagging_sink_instances\x18_ \x03(\v2\x1d.vireo.v1.LaggingSinkInstanceR\x14laggingSinkInstancesJ\x04\b)\x10*\"\x97\x01\n" +
+	"\x13LaggingSinkInstance\x12\x16\n" +
+	"\x06stream\x18\x01 \x01(\tR\x06stream\x12\x12\n" +
+	"\x04sink\x18\x02 \x01(\tR\x04sink\x12\x0e\n" +
+	"\x02id\x18\x03 \x01(\tR\x02id\x12\x18\n" +
+	"\aaddress\x18\x04 \x01(\tR\aaddress\x12*\n" +
+	"\x11held_record_count\x18\x05 \x01(\x04R\x0fheldRecordCount\"6\n" +
 	"\bNodeList\x12*\n" +
 	"\x05nodes\x18\x01 \x03(\v2\x14.vireo.v1.NodeStatusR\x05nodes\"\xf9\x01\n" +
 	"\n" +
@@ -1401,50 +1494,52 @@ func file_api_vireov1_admin_proto_rawDescGZIP() []byte {
 }
 
 var file_api_vireov1_admin_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_api_vireov1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
+var file_api_vireov1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
 var file_api_vireov1_admin_proto_goTypes = []any{
-	(NodeStatus_State)(0),      // 0: vireo.v1.NodeStatus.State
-	(*ForgetNodeRequest)(nil),  // 1: vireo.v1.ForgetNodeRequest
-	(*ForgetNodeResponse)(nil), // 2: vireo.v1.ForgetNodeResponse
-	(*GetStatusRequest)(nil),   // 3: vireo.v1.GetStatusRequest
-	(*GetChainRequest)(nil),    // 4: vireo.v1.GetChainRequest
-	(*ApplyChainRequest)(nil),  // 5: vireo.v1.ApplyChainRequest
-	(*CellStatus)(nil),         // 6: vireo.v1.CellStatus
-	(*NodeList)(nil),           // 7: vireo.v1.NodeList
-	(*NodeStatus)(nil),         // 8: vireo.v1.NodeStatus
-	(*DelayQuantiles)(nil),     // 9: vireo.v1.DelayQuantiles
-	(*MemberStatus)(nil),       // 10: vireo.v1.MemberStatus
-	(*StageStatus)(nil),        // 11: vireo.v1.StageStatus
-	(*ShardStatus)(nil),        // 12: vireo.v1.ShardStatus
-	(*CanaryStatus)(nil),       // 13: vireo.v1.CanaryStatus
-	(*StreamStatus)(nil),       // 14: vireo.v1.StreamStatus
-	(*Chain)(nil),              // 15: vireo.v1.Chain
+	(NodeStatus_State)(0),       // 0: vireo.v1.NodeStatus.State
+	(*ForgetNodeRequest)(nil),   // 1: vireo.v1.ForgetNodeRequest
+	(*ForgetNodeResponse)(nil),  // 2: vireo.v1.ForgetNodeResponse
+	(*GetStatusRequest)(nil),    // 3: vireo.v1.GetStatusRequest
+	(*GetChainRequest)(nil),     // 4: vireo.v1.GetChainRequest
+	(*ApplyChainRequest)(nil),   // 5: vireo.v1.ApplyChainRequest
+	(*CellStatus)(nil),          // 6: vireo.v1.CellStatus
+	(*LaggingSinkInstance)(nil), // 7: vireo.v1.LaggingSinkInstance
+	(*NodeList)(nil),            // 8: vireo.v1.NodeList
+	(*NodeStatus)(nil),          // 9: vireo.v1.NodeStatus
+	(*DelayQuantiles)(nil),      // 10: vireo.v1.DelayQuantiles
+	(*MemberStatus)(nil),        // 11: vireo.v1.MemberStatus
+	(*StageStatus)(nil),         // 12: vireo.v1.StageStatus
+	(*ShardStatus)(nil),         // 13: vireo.v1.ShardStatus
+	(*CanaryStatus)(nil),        // 14: vireo.v1.CanaryStatus
+	(*StreamStatus)(nil),        // 15: vireo.v1.StreamStatus
+	(*Chain)(nil),               // 16: vireo.v1.Chain
 }
 var file_api_vireov1_admin_proto_depIdxs = []int32{
-	15, // 0: vireo.v1.ApplyChainRequest.chain:type_name -> vireo.v1.Chain
-	10, // 1: vireo.v1.CellStatus.members:type_name -> vireo.v1.MemberStatus
-	11, // 2: vireo.v1.CellStatus.stages:type_name -> vireo.v1.StageStatus
-	14, // 3: vireo.v1.CellStatus.streams:type_name -> vireo.v1.StreamStatus
-	9,  // 4: vireo.v1.CellStatus.commit_delay:type_name -> vireo.v1.DelayQuantiles
-	9,  // 5: vireo.v1.CellStatus.round_trips:type_name -> vireo.v1.DelayQuantiles
-	8,  // 6: vireo.v1.CellStatus.nodes:type_name -> vireo.v1.NodeStatus
-	8,  // 7: vireo.v1.NodeList.nodes:type_name -> vireo.v1.NodeStatus
-	0,  // 8: vireo.v1.NodeStatus.state:type_name -> vireo.v1.NodeStatus.State
-	12, // 9: vireo.v1.StageStatus.shards:type_name -> vireo.v1.ShardStatus
-	13, // 10: vireo.v1.ShardStatus.canary:type_name -> vireo.v1.CanaryStatus
-	3,  // 11: vireo.v1.Admin.GetStatus:input_type -> vireo.v1.GetStatusRequest
-	4,  // 12: vireo.v1.Admin.GetChain:input_type -> vireo.v1.GetChainRequest
-	5,  // 13: vireo.v1.Admin.ApplyChain:input_type -> vireo.v1.ApplyChainRequest
-	1,  // 14: vireo.v1.Admin.ForgetNode:input_type -> vireo.v1.ForgetNodeRequest
-	6,  // 15: vireo.v1.Admin.GetStatus:output_type -> vireo.v1.CellStatus
-	15, // 16: vireo.v1.Admin.GetChain:output_type -> vireo.v1.Chain
-	15, // 17: vireo.v1.Admin.ApplyChain:output_type -> vireo.v1.Chain
-	2,  // 18: vireo.v1.Admin.ForgetNode:output_type -> vireo.v1.ForgetNodeResponse
-	15, // [15:19] is the sub-list for method output_type
-	11, // [11:15] is the sub-list for method input_type
-	11, // [11:11] is the sub-list for extension type_name
-	11, // [11:11] is the sub-list for extension extendee
-	0,  // [0:11] is the sub-list for field type_name
+	16, // 0: vireo.v1.ApplyChainRequest.chain:type_name -> vireo.v1.Chain
+	11, // 1: vireo.v1.CellStatus.members:type_name -> vireo.v1.MemberStatus
+	12, // 2: vireo.v1.CellStatus.stages:type_name -> vireo.v1.StageStatus
+	15, // 3: vireo.v1.CellStatus.streams:type_name -> vireo.v1.StreamStatus
+	10, // 4: vireo.v1.CellStatus.commit_delay:type_name -> vireo.v1.DelayQuantiles
+	10, // 5: vireo.v1.CellStatus.round_trips:type_name -> vireo.v1.DelayQuantiles
+	9,  // 6: vireo.v1.CellStatus.nodes:type_name -> vireo.v1.NodeStatus
+	7,  // 7: vireo.v1.CellStatus.lagging_sink_instances:type_name -> vireo.v1.LaggingSinkInstance
+	9,  // 8: vireo.v1.NodeList.nodes:type_name -> vireo.v1.NodeStatus
+	0,  // 9: vireo.v1.NodeStatus.state:type_name -> vireo.v1.NodeStatus.State
+	13, // 10: vireo.v1.StageStatus.shards:type_name -> vireo.v1.ShardStatus
+	14, // 11: vireo.v1.ShardStatus.canary:type_name -> vireo.v1.CanaryStatus
+	3,  // 12: vireo.v1.Admin.GetStatus:input_type -> vireo.v1.GetStatusRequest
+	4,  // 13: vireo.v1.Admin.GetChain:input_type -> vireo.v1.GetChainRequest
+	5,  // 14: vireo.v1.Admin.ApplyChain:input_type -> vireo.v1.ApplyChainRequest
+	1,  // 15: vireo.v1.Admin.ForgetNode:input_type -> vireo.v1.ForgetNodeRequest
+	6,  // 16: vireo.v1.Admin.GetStatus:output_type -> vireo.v1.CellStatus
+	16, // 17: vireo.v1.Admin.GetChain:output_type -> vireo.v1.Chain
+	16, // 18: vireo.v1.Admin.ApplyChain:output_type -> vireo.v1.Chain
+	2,  // 19: vireo.v1.Admin.ForgetNode:output_type -> vireo.v1.ForgetNodeResponse
+	16, // [16:20] is the sub-list for method output_type
+	12, // [12:16] is the sub-list for method input_type
+	12, // [12:12] is the sub-list for extension type_name
+	12, // [12:12] is the sub-list for extension extendee
+	0,  // [0:12] is the sub-list for field type_name
 }
 
 func init() { file_api_vireov1_admin_proto_init() }
@@ -1459,7 +1554,7 @@ func file_api_vireov1_admin_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_vireov1_admin_proto_rawDesc), len(file_api_vireov1_admin_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   14,
+			NumMessages:   15,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

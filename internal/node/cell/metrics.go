@@ -95,6 +95,8 @@ func (c collector) Collect(metrics chan<- prometheus.Metric) {
 			writer := writer.withLabel("sink", sink.Name)
 			writer.writeGauge("vireo_sink_parked_outcomes", "Outcomes that the sink could not deliver.", float64(sink.ParkedCount))
 			writer.writeGauge("vireo_sink_lag_effects", "Records that the sink has not acknowledged.", float64(feed.CountFrom(sink.Offset)))
+			writer.writeGauge("vireo_sink_instance_lag_effects", "Records that only some of the sink's database servers have acknowledged.",
+				float64(countHeldRecords(feed, sink, sink.Offset)))
 		}
 	}
 }

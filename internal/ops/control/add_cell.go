@@ -42,11 +42,6 @@ func PlanCell(ctx context.Context, conn grpc.ClientConnInterface, cells []config
 		if !slices.Equal(registered, cells[feed.CellCount].ListAddresses()) || readOptionalChain(ctx, admin, feed.CellCount) != nil {
 			return topology, nil, fmt.Errorf("cell %d exists already, at %q; complete its addition with \"vireo cell add\"", feed.CellCount, registered)
 		}
-		chain.Version-- // no registration follows, so this leaves the version of cell 0 to the first copy
-	}
-	// The new cell needs the feeds that are turned off too, so that it gets their sinks. The first copy turns them off again.
-	for _, stream := range chain.Streams {
-		stream.OutcomeFeed = stream.OutcomeFeed || slices.Contains(feed.OutcomeStreams, stream.Name)
 	}
 	topology = config.Topology{ClusterID: feed.ClusterId, Cells: cells, AddedCellCount: addedIndex + 1}
 	if err := checkLastCellIsNew(ctx, admin, cells); err != nil {
@@ -228,28 +223,55 @@ func (a *cellAddition) checkReadiness(ctx context.Context) error {
 	return nil
 }
 
-// copySinks makes the cell keep its records for the sinks of cell 0, also for those that are not running.
+// copySinks gives the cell the feeds of cell 0, also those that are turned off, and makes it keep their records
+// for the same sinks and instances, also for those that are not running.
 func (a *cellAddition) copySinks(ctx context.Context) error {
-	added, err := a.feeds.GetFeedStatus(ctx, &pb.GetFeedStatusRequest{Cell: a.cell})
+	source, err := a.feeds.GetFeedStatus(ctx, &pb.GetFeedStatusRequest{})
 	if err != nil {
 		return err
 	}
 	copies, ctx := errgroup.WithContext(ctx)
 	copies.SetLimit(maxConcurrentFeedCalls)
-	for _, stream := range append([]string{""}, added.OutcomeStreams...) {
-		copies.Go(func() error { return RetryCall(ctx, func() error { return a.copyFeedSinks(ctx, stream) }) })
+	for _, stream := range append([]string{""}, source.OutcomeStreams...) {
+		copies.Go(func() error { return RetryCall(ctx, func() error { return a.copyFeed(ctx, stream) }) })
 	}
 	return copies.Wait()
 }
 
-func (a *cellAddition) copyFeedSinks(ctx context.Context, stream string) error {
+func (a *cellAddition) copyFeed(ctx context.Context, stream string) error {
 	source, err := a.feeds.GetFeedStatus(ctx, &pb.GetFeedStatusRequest{Stream: stream})
 	if err != nil {
 		return err
 	}
+	_, err = a.feeds.CreateFeed(ctx, &pb.CreateFeedRequest{Cell: a.cell, Stream: stream})
+	if status.Code(err) == codes.NotFound {
+		return nil // the stream is newer than the cell's chain, and the second copySinks follows that chain's copy
+	} else if err != nil {
+		return err
+	}
 	for _, sink := range source.Sinks {
-		request := &pb.RegisterSinkRequest{Cell: a.cell, Stream: stream, Name: sink.Name, Destination: sink.Destination}
-		if _, err := a.feeds.RegisterSink(ctx, request); err != nil {
+		if err := a.copySink(ctx, stream, sink); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (a *cellAddition) copySink(ctx context.Context, stream string, sink *pb.Sink) error {
+	added, err := a.feeds.RegisterSink(ctx, &pb.RegisterSinkRequest{Cell: a.cell, Stream: stream, Name: sink.Name, Destination: sink.Destination})
+	if err != nil {
+		return err
+	}
+	copied := added.FindSink(sink.Name)
+	for _, instance := range sink.Instances {
+		if slices.ContainsFunc(copied.GetInstances(), func(known *pb.SinkInstance) bool { return known.Id == instance.Id }) {
+			continue
+		}
+		_, err := a.feeds.AcknowledgeSink(ctx, &pb.AcknowledgeSinkRequest{
+			Cell: a.cell, Stream: stream, Name: sink.Name, Destination: sink.Destination, ClusterId: added.ClusterId,
+			HistoryId: added.FindHistoryID(copied.GetOffset()), Offset: copied.GetOffset(), Instance: instance,
+		})
+		if err != nil {
 			return err
 		}
 	}

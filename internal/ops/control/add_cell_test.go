@@ -56,6 +56,10 @@ func (f *slowFeeds) RegisterSink(ctx context.Context, request *pb.RegisterSinkRe
 	return f.GetFeedStatus(ctx, nil)
 }
 
+func (f *slowFeeds) CreateFeed(ctx context.Context, _ *pb.CreateFeedRequest, _ ...grpc.CallOption) (*pb.FeedStatus, error) {
+	return f.GetFeedStatus(ctx, nil)
+}
+
 func TestSinksOfThousandsOfFeedsAreCopiedInSeconds(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		feeds := &slowFeeds{}

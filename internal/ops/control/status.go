@@ -81,6 +81,7 @@ func WriteStatusText(output io.Writer, cells []*pb.CellStatus) error {
 		if cell.HoldsMovedKeys {
 			fmt.Fprintln(table, "It holds keys that have moved to an added cell, whose calls visit it first until those expire.")
 		}
+		writeLaggingInstances(table, cell.LaggingSinkInstances)
 		writeMembers(table, cell)
 		writeStreams(table, cell.Streams)
 		fmt.Fprintln(table)
@@ -90,6 +91,17 @@ func WriteStatusText(output io.Writer, cells []*pb.CellStatus) error {
 		writeNodes(table, timeline.ListExpectedNodes(cells))
 	}
 	return table.Flush()
+}
+
+func writeLaggingInstances(table io.Writer, instances []*pb.LaggingSinkInstance) {
+	for _, instance := range instances {
+		command := fmt.Sprintf("vireo sink unbind %s --instance %s", instance.Sink, instance.Id)
+		if instance.Stream != "" {
+			command += fmt.Sprintf(" --stream %q", instance.Stream)
+		}
+		fmt.Fprintf(table, "The feed keeps %d records for the server %q of sink %s, which another server has. If it is retired, run: %s\n",
+			instance.HeldRecordCount, instance.Address, instance.Sink, command)
+	}
 }
 
 func writeMembers(table io.Writer, cell *pb.CellStatus) {
