@@ -43,6 +43,18 @@ type Feed struct {
 	skipsDownloads bool
 	previousOffset uint64
 	historyID      uint64
+	instance       *pb.SinkInstance
+	skipsExpired   bool
+}
+
+// ExpiredError reports that the records in [StartOffset, EndOffset) have left the feed unread. Its gRPC code is OutOfRange.
+type ExpiredError struct{ StartOffset, EndOffset uint64 }
+
+func (e *ExpiredError) Error() string { return e.GRPCStatus().Err().Error() }
+
+// GRPCStatus makes status.Code work on the error.
+func (e *ExpiredError) GRPCStatus() *status.Status {
+	return status.Newf(codes.OutOfRange, "the records at offsets [%d, %d) have expired", e.StartOffset, e.EndOffset)
 }
 
 // Feed returns the effect feed of cell, which is in [0, CountCells()). It needs an admin token.
@@ -60,6 +72,13 @@ func (c *Client) OutcomeFeed(cell int, stream string) Feed {
 // and holds no secret. Its RegisterSink and AcknowledgeSink fail with FailedPrecondition for a sink that is bound to another.
 func (f Feed) WithDestination(destination string) Feed {
 	f.destination = destination
+	return f
+}
+
+// WithInstance returns a Feed whose AcknowledgeSink speaks for one physical copy of the destination. The cell keeps a record
+// until every instance that has ever acknowledged has it, or is unbound. Its UnbindSink removes only the instance with that Id.
+func (f Feed) WithInstance(instance *pb.SinkInstance) Feed {
+	f.instance = instance
 	return f
 }
 
@@ -123,7 +142,7 @@ func (f Feed) RegisterSink(ctx context.Context, name string) (*pb.FeedStatus, er
 func (f Feed) AcknowledgeSink(ctx context.Context, clusterID, name string, offset uint64, rejections ...*pb.Rejection) (*pb.FeedStatus, error) {
 	for {
 		request := &pb.AcknowledgeSinkRequest{
-			Cell: f.cell, Stream: f.stream, ClusterId: clusterID, Name: name, Destination: f.destination, HistoryId: f.historyID,
+			Cell: f.cell, Stream: f.stream, ClusterId: clusterID, Name: name, Destination: f.destination, HistoryId: f.historyID, Instance: f.instance,
 			Offset: offset, PreviousOffset: f.previousOffset, Rejections: rejections[:min(len(rejections), pb.MaxRejectionsPerCall)],
 		}
 		rejections = rejections[len(request.Rejections):]
@@ -139,7 +158,8 @@ func (f Feed) AcknowledgeSink(ctx context.Context, clusterID, name string, offse
 
 // UnbindSink lets the next RegisterSink bind the sink called name to another destination.
 func (f Feed) UnbindSink(ctx context.Context, name string) (*pb.FeedStatus, error) {
-	return callLeader(ctx, f, 0, f.service.UnbindSink, &pb.UnbindSinkRequest{Cell: f.cell, Stream: f.stream, Name: name})
+	request := &pb.UnbindSinkRequest{Cell: f.cell, Stream: f.stream, Name: name, InstanceId: f.instance.GetId()}
+	return callLeader(ctx, f, 0, f.service.UnbindSink, request)
 }
 
 // RemoveSink lets the cell delete the effects that only this sink was keeping.
@@ -164,6 +184,7 @@ func (f Feed) ReadPage(ctx context.Context, offset uint64, wait time.Duration) (
 func (f Feed) readRawPage(ctx context.Context, offset uint64, wait time.Duration) (*pb.ReadFeedResponse, error) {
 	request := &pb.ReadFeedRequest{
 		Cell: f.cell, Stream: f.stream, HistoryId: f.historyID, Offset: offset, WaitUs: wait.Microseconds(), FeatureLevel: feature.Supported,
+		SkipExpired: f.skipsExpired,
 	}
 	return callLeader(ctx, f, wait, f.service.ReadFeed, request)
 }
@@ -183,7 +204,7 @@ func (f Feed) FindGap(ctx context.Context, offset uint64, readError error) *pb.F
 
 // ReadRange yields the effects with offsets in [start, end) in order, skipping gaps and waiting
 // for those that do not exist yet; an end of math.MaxUint64 follows the feed. It
-// stops after yielding an error.
+// stops after yielding an error, except an *ExpiredError: a loop that continues then gets the next record that the feed holds.
 func (f Feed) ReadRange(ctx context.Context, start, end uint64) iter.Seq2[*pb.Effect, error] {
 	return func(yield func(*pb.Effect, error) bool) {
 		ctx, cancel := context.WithCancel(ctx)
@@ -194,6 +215,12 @@ func (f Feed) ReadRange(ctx context.Context, start, end uint64) iter.Seq2[*pb.Ef
 			if gap := f.FindGap(ctx, offset, err); gap != nil {
 				offset, reader.feed.historyID, reader.pending = gap.EndOffset, gap.GetNextHistoryID(), nil
 				continue
+			}
+			if page := reader.readAfterExpiry(ctx, offset, err); page.GetExpiredRange() != nil {
+				offset, effects = min(page.ExpiredRange.EndOffset, end), page.Effects
+				if !yield(nil, &ExpiredError{page.ExpiredRange.StartOffset, offset}) {
+					return
+				}
 			} else if err != nil {
 				yield(nil, err)
 				return
@@ -234,6 +261,20 @@ func (r *pageReader) startRead(ctx context.Context, offset uint64) pendingPage {
 	wait := sync.OnceValues(func() (*pb.ReadFeedResponse, error) { return feed.readRawPage(ctx, offset, feedPollWait) })
 	go wait() //nolint:errcheck // readEffects receives the error
 	return pendingPage{offset, wait}
+}
+
+// readAfterExpiry returns the page after the expired records at offset if those caused readError. One call gets both, because the range can grow.
+func (r *pageReader) readAfterExpiry(ctx context.Context, offset uint64, readError error) *pb.ReadFeedResponse {
+	if status.Code(readError) != codes.OutOfRange {
+		return nil
+	}
+	feed := r.feed
+	feed.skipsExpired = true
+	page, _ := feed.readRawPage(ctx, offset, 0) // on a failure the caller reports readError
+	if expired := page.GetExpiredRange(); expired != nil {
+		r.feed.historyID, r.pending = expired.HistoryId, nil
+	}
+	return page
 }
 
 // readEffects returns consecutive effects from offset, or none.

@@ -39,8 +39,15 @@ func (status *FeedStatus) FindSink(name string) *Sink {
 }
 
 // FindGap returns the gap that holds offset, or nil.
-func (status *FeedStatus) FindGap(offset uint64) *FeedGap {
-	for _, gap := range status.GetGaps() {
+func (status *FeedStatus) FindGap(offset uint64) *FeedGap { return findRange(status.GetGaps(), offset) }
+
+// FindExpiredRange returns the element of ExpiredRanges that holds offset, or nil.
+func (status *FeedStatus) FindExpiredRange(offset uint64) *FeedGap {
+	return findRange(status.GetExpiredRanges(), offset)
+}
+
+func findRange(ranges []*FeedGap, offset uint64) *FeedGap {
+	for _, gap := range ranges {
 		if gap.StartOffset <= offset && offset < gap.EndOffset {
 			return gap
 		}

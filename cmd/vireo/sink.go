@@ -65,7 +65,7 @@ func newSinkListCommand(connection *clientFlags) *cobra.Command {
 		Example: "  vireo sink list --cluster ./data",
 		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
-			var rows strings.Builder
+			var rows, instances strings.Builder
 			isSelected := func(string) bool { return true }
 			err := visitFeeds(command.Context(), connection, isSelected, func(_ context.Context, stream string, _ client.Feed, status *pb.FeedStatus) error {
 				feedColumns := fmt.Sprintf("%d\t%d\t%d", status.Cell, status.StartOffset, status.EndOffset)
@@ -75,6 +75,7 @@ func newSinkListCommand(connection *clientFlags) *cobra.Command {
 				for _, sink := range status.Sinks {
 					fmt.Fprintf(&rows, "%s\t%s\t%d\t%d\t%s\t%d\t%s\n", feedColumns, sink.Name, sink.Offset, status.CountFrom(sink.Offset),
 						describeFeed(stream), sink.ParkedCount, cmp.Or(sink.Destination, "-"))
+					writeInstances(&instances, status, sink)
 				}
 				return nil
 			})
@@ -82,9 +83,22 @@ func newSinkListCommand(connection *clientFlags) *cobra.Command {
 				return err
 			}
 			table := tabwriter.NewWriter(command.OutOrStdout(), 0, 0, 2, ' ', 0)
-			_, writeError := fmt.Fprint(table, "CELL\tFEED_START\tFEED_END\tSINK\tOFFSET\tLAG\tFEED\tPARKED\tDESTINATION\n", rows.String())
+			_, writeError := fmt.Fprint(table, "CELL\tFEED_START\tFEED_END\tSINK\tOFFSET\tLAG\tFEED\tPARKED\tDESTINATION\n", rows.String(), instances.String())
 			return errors.Join(err, writeError, table.Flush())
 		},
+	}
+}
+
+// writeInstances writes nothing for a sink with one server.
+func writeInstances(rows *strings.Builder, status *pb.FeedStatus, sink *pb.Sink) {
+	if len(sink.Instances) < 2 {
+		return
+	}
+	if rows.Len() == 0 {
+		rows.WriteString("\nCELL\tSINK\tINSTANCE\tOFFSET\tLAG\tADDRESS\n")
+	}
+	for _, instance := range sink.Instances {
+		fmt.Fprintf(rows, "%d\t%s\t%s\t%d\t%d\t%s\n", status.Cell, sink.Name, instance.Id, instance.Offset, status.CountFrom(instance.Offset), instance.Address)
 	}
 }
 
@@ -112,23 +126,23 @@ func visitSink(ctx context.Context, connection *clientFlags, stream, name string
 	return err
 }
 
-// sinkChange is a method of client.Feed that takes a sink's name.
-type sinkChange func(client.Feed, context.Context, string) (*pb.FeedStatus, error)
+// sinkChange returns what it has done, in the past tense.
+type sinkChange func(context.Context, client.Feed, *pb.Sink) (action string, err error)
 
 // addSinkChange makes command apply change in every cell, to the sink that its argument names.
-func addSinkChange(command *cobra.Command, connection *clientFlags, pastTense string, change sinkChange) *cobra.Command {
+func addSinkChange(command *cobra.Command, connection *clientFlags, change sinkChange) *cobra.Command {
 	stream := command.Flags().String("stream", "", "`name` of the stream whose outcome feed has the sink (default: the effect feed)")
 	command.Args = cobra.ExactArgs(1)
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		name := arguments[0]
 		return visitSink(command.Context(), connection, *stream, name, func(ctx context.Context, _ string, feed client.Feed, status *pb.FeedStatus) error {
-			_, err := change(feed, ctx, name)
+			sink := status.FindSink(name)
+			action, err := change(ctx, feed, sink)
 			if err != nil {
 				return err
 			}
-			sink := status.FindSink(name)
 			_, err = fmt.Fprintf(command.OutOrStdout(), "cell %d: %s sink %q, %d effects behind, %d parked\n",
-				status.Cell, pastTense, name, status.CountFrom(sink.Offset), sink.ParkedCount)
+				status.Cell, action, name, status.CountFrom(sink.Offset), sink.ParkedCount)
 			return err
 		})
 	}
@@ -142,17 +156,48 @@ func newSinkRemoveCommand(connection *clientFlags) *cobra.Command {
 		Long: "Unregister a sink in every cell. Its parked outcomes are deleted, and so are effects that are past their retention\n" +
 			"period and that only this sink was keeping. A running process of the sink exits with an error.",
 		Example: "  vireo sink remove old-index --cluster ./data",
-	}, connection, "removed", client.Feed.RemoveSink)
+	}, connection, func(ctx context.Context, feed client.Feed, sink *pb.Sink) (string, error) {
+		_, err := feed.RemoveSink(ctx, sink.Name)
+		return "removed", err
+	})
 }
 
 func newSinkUnbindCommand(connection *clientFlags) *cobra.Command {
-	return addSinkChange(&cobra.Command{
+	command := &cobra.Command{
 		Use:   "unbind NAME",
-		Short: "Let a sink continue with another URL or database",
+		Short: "Let a sink continue with another URL or database, or release one of its database servers",
 		Long: "Let a sink continue with another URL or database. Stop it first. The next process that starts with\n" +
-			"its name binds it again, and takes over its offset and its parked outcomes.",
-		Example: "  vireo sink unbind webhook --stream imports --cluster ./data",
-	}, connection, "unbound", client.Feed.UnbindSink)
+			"its name binds it again, and takes over its offset and its parked outcomes.\n" +
+			"With --instance, the cells only stop keeping effects for that server, and the sink may keep running.",
+		Example: "  vireo sink unbind webhook --stream imports --cluster ./data\n  vireo sink unbind postgres --instance 6650e3f1a2b4c --cluster ./data",
+	}
+	instanceID := command.Flags().String("instance", "", "`ID` of a retired database server, from \"vireo status\" or \"vireo sink list\"")
+	isFound := false
+	command.PreRunE = func(command *cobra.Command, _ []string) error {
+		if command.Flags().Changed("instance") && *instanceID == "" {
+			return errors.New("--instance is empty")
+		}
+		return nil
+	}
+	command.PostRunE = func(_ *cobra.Command, arguments []string) error {
+		if *instanceID != "" && !isFound {
+			return fmt.Errorf("sink %q has no instance %q; see \"vireo sink list\"", arguments[0], *instanceID)
+		}
+		return nil
+	}
+	return addSinkChange(command, connection, func(ctx context.Context, feed client.Feed, sink *pb.Sink) (string, error) {
+		if *instanceID == "" {
+			_, err := feed.UnbindSink(ctx, sink.Name)
+			return "unbound", err
+		}
+		index := slices.IndexFunc(sink.Instances, func(instance *pb.SinkInstance) bool { return instance.Id == *instanceID })
+		if index < 0 {
+			return "found no such instance of", nil
+		}
+		isFound = true
+		_, err := feed.WithInstance(sink.Instances[index]).UnbindSink(ctx, sink.Name)
+		return "released an instance of", err
+	})
 }
 
 func newSinkPostgresCommand(connection *clientFlags) *cobra.Command {

@@ -50,7 +50,7 @@ func (s *feedService) ReadFeed(ctx context.Context, request *pb.ReadFeedRequest)
 		// A timeout gives an empty page, and ReadFeed reports a storage error.
 		_ = store.WaitForEffect(waitContext, request.Stream, request.Offset)
 	}
-	effects, err := store.ReadFeed(request.Stream, request.Offset, feedPageBytes)
+	effects, expiredRange, err := readPage(store, request)
 	if errors.Is(err, ledger.ErrOffsetOutOfRange) {
 		return nil, status.Error(codes.OutOfRange, err.Error())
 	} else if err != nil {
@@ -60,6 +60,9 @@ func (s *feedService) ReadFeed(ctx context.Context, request *pb.ReadFeedRequest)
 	for _, effect := range effects {
 		effect.HistoryId = bounds.FindHistoryID(effect.Offset)
 	}
+	if expiredRange != nil {
+		expiredRange.HistoryId = bounds.FindHistoryID(expiredRange.EndOffset)
+	}
 	// The level is read after the records, since it may have risen during the wait.
 	readerLevel := feature.ComputeReaderLevel(store.Chain().FeatureLevel)
 	if err := feature.CheckSupport("the reader of the feed", request.FeatureLevel, readerLevel); err != nil {
@@ -67,8 +70,25 @@ func (s *feedService) ReadFeed(ctx context.Context, request *pb.ReadFeedRequest)
 	}
 	return &pb.ReadFeedResponse{
 		Effects: effects, EndOffset: store.GetFeedStatus(request.Stream).EndOffset, ClusterId: s.node.identity.ClusterID,
-		ClockUs: clock.Microseconds(), Term: l.term,
+		ClockUs: clock.Microseconds(), Term: l.term, ExpiredRange: expiredRange,
 	}, nil
+}
+
+// readPage returns nil as the range unless it has skipped expired records.
+func readPage(store *ledger.Ledger, request *pb.ReadFeedRequest) (effects []*pb.Effect, expiredRange *pb.FeedGap, err error) {
+	for offset := request.Offset; ; {
+		effects, err = store.ReadFeed(request.Stream, offset, feedPageBytes)
+		if !request.SkipExpired || !errors.Is(err, ledger.ErrOffsetOutOfRange) {
+			return effects, expiredRange, err
+		}
+		nextOffset := store.GetFeedStatus(request.Stream).SkipExpired(offset)
+		if nextOffset == offset && expiredRange != nil {
+			return nil, expiredRange, nil // a gap follows
+		} else if nextOffset == offset {
+			return nil, nil, err
+		}
+		offset, expiredRange = nextOffset, &pb.FeedGap{StartOffset: request.Offset, EndOffset: nextOffset}
+	}
 }
 
 func (s *feedService) GetFeedStatus(ctx context.Context, request *pb.GetFeedStatusRequest) (*pb.FeedStatus, error) {
@@ -109,5 +129,6 @@ func (s *feedService) commitChanges(ctx context.Context, stream string, changes 
 	return &pb.FeedStatus{
 		OutcomeStreams: outcomeStreams, ClusterId: id.ClusterID, Cell: uint32(id.Cell), CellCount: uint32(id.countCells(s.node.ledger.Chain())),
 		StartOffset: feed.StartOffset, EndOffset: feed.EndOffset, Sinks: s.node.listSinks(stream, feed), Gaps: feed.Gaps,
+		ExpiredRanges: feed.ExpiredRanges,
 	}, nil
 }

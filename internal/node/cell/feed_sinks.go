@@ -46,7 +46,7 @@ func (s *feedService) AcknowledgeSink(ctx context.Context, request *pb.Acknowled
 	}
 	feed, err := s.changeSink(ctx, &wire.SinkChange{
 		Kind: wire.SinkChange_KIND_ACKNOWLEDGE, Stream: request.Stream, Name: request.Name, Destination: request.Destination,
-		Offset: request.Offset, Parked: parked,
+		Offset: request.Offset, Parked: parked, Instance: request.Instance,
 	})
 	if err != nil {
 		return nil, err
@@ -54,7 +54,8 @@ func (s *feedService) AcknowledgeSink(ctx context.Context, request *pb.Acknowled
 	switch sink := feed.FindSink(request.Name); {
 	case sink == nil:
 		return nil, newUnknownSinkError(request.Name, feed)
-	case sink.Offset < request.Offset:
+	// Another process can have lowered the offset of an instance since.
+	case sink.FindHighestOffset() < request.Offset && (request.Instance == nil || feed.EndOffset < request.Offset):
 		return nil, status.Errorf(codes.OutOfRange, "offset %d is after the end of the feed", request.Offset)
 	default:
 		return feed, nil
@@ -119,7 +120,11 @@ func (s *feedService) RemoveSink(ctx context.Context, request *pb.RemoveSinkRequ
 }
 
 func (s *feedService) UnbindSink(ctx context.Context, request *pb.UnbindSinkRequest) (*pb.FeedStatus, error) {
-	return s.changeSink(ctx, &wire.SinkChange{Kind: wire.SinkChange_KIND_UNBIND, Stream: request.Stream, Name: request.Name})
+	change := &wire.SinkChange{Kind: wire.SinkChange_KIND_UNBIND, Stream: request.Stream, Name: request.Name}
+	if request.InstanceId != "" {
+		change.Instance = &pb.SinkInstance{Id: request.InstanceId}
+	}
+	return s.changeSink(ctx, change)
 }
 
 func (s *feedService) changeSink(ctx context.Context, change *wire.SinkChange) (*pb.FeedStatus, error) {
@@ -128,6 +133,12 @@ func (s *feedService) changeSink(ctx context.Context, change *wire.SinkChange) (
 	}
 	if len(change.Destination) > maxSinkTextBytes {
 		return nil, status.Errorf(codes.InvalidArgument, "destination has %d bytes and the limit is %d", len(change.Destination), maxSinkTextBytes)
+	}
+	if instance := change.Instance; instance != nil && (instance.Id == "" || max(len(instance.Id), len(instance.Address)) > maxSinkTextBytes) {
+		return nil, status.Errorf(codes.InvalidArgument, "instance needs an id, and its id and address may have %d bytes each", maxSinkTextBytes)
+	}
+	if change.Instance != nil && len(change.Parked) > 0 {
+		return nil, status.Error(codes.InvalidArgument, "a call with an instance cannot have rejections")
 	}
 	feed, err := s.commitChanges(ctx, change.Stream, change)
 	if sink := feed.FindSink(change.Name); sink != nil && !sink.AllowsDestination(change.Destination) {
@@ -143,7 +154,7 @@ func (n *Node) listSinks(stream string, feed ledger.FeedStatus) (sinks []*pb.Sin
 	for _, sink := range feed.Sinks {
 		parked := n.ledger.GetFeedStatus(pb.FormatParkedFeedName(stream, sink.Name))
 		parkedCount := parked.CountFrom(parked.StartOffset)
-		sinks = append(sinks, &pb.Sink{Name: sink.Name, Offset: sink.Offset, Destination: sink.Destination, ParkedCount: parkedCount})
+		sinks = append(sinks, &pb.Sink{Name: sink.Name, Offset: sink.Offset, Destination: sink.Destination, ParkedCount: parkedCount, Instances: sink.Instances})
 	}
 	return sinks
 }

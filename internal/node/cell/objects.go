@@ -117,7 +117,6 @@ func (s *sweeper) sweepStore(chain *pb.Chain) (err error) {
 	}
 }
 
-
 // claimGeneration fails if a forced recovery has superseded this log.
 func (s *sweeper) claimGeneration() error {
 	l := s.leader

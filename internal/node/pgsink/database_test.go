@@ -32,16 +32,23 @@ type database struct {
 }
 
 func startDatabase(t testing.TB) *database {
+	d := newDatabase(t)
+	d.start()
+	return d
+}
+
+func newDatabase(t testing.TB) *database {
 	clustertest.RequireProgram(t, "psql")
 	// The server's user cannot enter t.TempDir, whose path may also be too long for a socket.
 	directory, err := os.MkdirTemp("", "vireo-postgres") //nolint:usetesting // see above
 	require.NoError(t, err)
 	d := &database{t: t, directory: directory, url: "postgres:///postgres?user=vireo&host=" + directory}
 	t.Cleanup(func() {
-		d.crash()
+		if d.server != nil && d.server.ProcessState == nil {
+			d.crash()
+		}
 		require.NoError(t, os.RemoveAll(directory))
 	})
-	d.start()
 	return d
 }
 

@@ -9,6 +9,7 @@
 //   - The database's offset is the only authority. The cluster learns it
 //     afterwards, and uses it only to decide what it may delete.
 //   - A sink's name is bound to one table, so the cluster keeps the effects that this table lacks.
+//     An acknowledgement names the server that has the offset, so no physical copy speaks for another.
 //   - Effects that have left the feed stop the sink with an error.
 //   - A restore keeps the cluster ID, so the database has one offset for each history of a cell. The
 //     sink copies the first history of the feed that has effects after its offset.
@@ -82,10 +83,11 @@ type cellCopier struct {
 	// status has the feed's histories. It is read again when the cell rejects the position.
 	status *pb.FeedStatus
 	// position is at or behind the stored one, which another process may advance.
-	position           position
-	acknowledgedOffset uint64
-	acknowledgedAt     time.Time
-	rowLimit           rowLimit
+	position position
+	// acknowledged is the last progress that the cell has got, and checkedAt the last time at which it was compared.
+	acknowledged *pb.SinkInstance
+	checkedAt    time.Time
+	rowLimit     rowLimit
 }
 
 // run returns only with an error.
@@ -100,6 +102,10 @@ func (c *cellCopier) run(ctx context.Context) error {
 	c.position, c.startOffset = position{clusterID: feed.ClusterId, cell: feed.Cell}, max(c.startOffset, feed.StartOffset)
 	c.status = feed
 	if err := c.loadOffset(ctx); err != nil {
+		return err
+	}
+	// From here on the cell keeps effects for this server, also if a copy's sink passes them.
+	if err := c.acknowledge(ctx); err != nil {
 		return err
 	}
 	c.logger.Info("copying effects", "history_id", c.position.historyID, "offset", c.position.offset, "end_offset", feed.EndOffset)
@@ -255,16 +261,4 @@ func (c *cellCopier) retryOperation(ctx context.Context, operation func() error)
 		case <-time.After(databaseRetryDelay):
 		}
 	}
-}
-
-func (c *cellCopier) acknowledge(ctx context.Context) error {
-	if c.position.offset == c.acknowledgedOffset || time.Since(c.acknowledgedAt) < acknowledgeInterval {
-		return nil
-	}
-	_, err := c.feed.WithHistory(c.position.historyID).AcknowledgeSink(ctx, c.position.clusterID, c.name, c.position.offset)
-	if status.Code(err) == codes.OutOfRange {
-		return c.handleRejectedPosition(ctx, err)
-	}
-	c.acknowledgedOffset, c.acknowledgedAt = c.position.offset, time.Now()
-	return err
 }

@@ -122,28 +122,21 @@ type message struct {
 	rejection *pb.Rejection
 }
 
-// newMessage copies record, which aliases all of page. The read of page began at requestedAt,
-// which is no later than the page's clock, so the time left is never overstated.
+// newMessage copies record, which aliases all of page. The read of page began at requestedAt.
 func (r *receiver) newMessage(record *pb.Effect, page *pb.ReadFeedResponse, requestedAt time.Time) *message {
 	completion := proto.CloneOf(record.Completion)
 	if cause := completion.GetOutcome().GetError(); cause != nil {
 		cause.Code, cause.Message = strings.Clone(cause.Code), strings.Clone(cause.Message)
 	}
-	convertClock := func(clockUs int64) time.Time {
-		return requestedAt.Add(time.Duration(clockUs-page.ClockUs) * time.Microsecond)
-	}
-	reply := &pb.Reply{Status: pb.Status_STATUS_FINISHED, RequestId: record.RequestId, Outcome: completion.GetOutcome(), DeadlineUs: completion.GetDeadlineUs()}
-	document := answerjson.NewDocument(r.options.Stream, strings.Clone(record.Key), reply, r.listStageNames())
-	m := &message{Type: "request." + document.Status, Timestamp: convertClock(completion.GetCompletedClockUs()).UTC().Truncate(time.Millisecond), Data: document}
+	completedAt := requestedAt.Add(time.Duration(completion.GetCompletedClockUs()-page.ClockUs) * time.Microsecond)
+	document := answerjson.NewFeedDocument(r.options.Stream, &pb.Effect{RequestId: record.RequestId, Key: strings.Clone(record.Key), Completion: completion}, r.listStageNames())
+	m := &message{Type: "request." + document.Status, Timestamp: completedAt.UTC().Truncate(time.Millisecond), Data: document}
 	m.offset, m.resultObject = record.Offset, completion.GetOutcome().GetResultObject()
 	if parked := record.Rejection; parked != nil {
 		m.rejection = &pb.Rejection{Offset: record.Offset, Reason: strings.Clone(parked.Reason), ParkedUnixMs: parked.ParkedUnixMs}
 	}
-	// The log clock may have fallen behind since an earlier term.
-	if !document.CompletedLate && record.RequestId.GetTerm() == page.Term && completion.GetMinDueClockUs() != 0 {
-		// The bound has passed from the client's clock to the log clock, and from that to this process's.
-		drift := time.Duration(2*pb.MaxClockDrift*float64(completion.DeadlineUs)) * time.Microsecond
-		m.dueAt = convertClock(completion.MinDueClockUs).Add(-r.options.LateMargin - drift)
+	if timeLeft, isProven := page.ComputeTimeLeft(record); isProven {
+		m.dueAt = requestedAt.Add(timeLeft - r.options.LateMargin)
 	}
 	return m
 }

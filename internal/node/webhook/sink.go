@@ -165,6 +165,8 @@ func (r *cellReader) readPages(ctx context.Context, deliveries *errgroup.Group, 
 				return err
 			}
 		}
+		// A range that is ahead of the sink has expired before its registration.
+		offset = max(offset, registered.FindExpiredRange(offset).GetEndOffset())
 		messages, nextOffset, err := r.receiver.readMessages(ctx, r.feed, registered, offset)
 		if err != nil {
 			return err

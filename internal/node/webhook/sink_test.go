@@ -354,26 +354,18 @@ func TestAddedCellKeepsOutcomesForTheSinkOfADisabledFeed(t *testing.T) {
 	require.False(t, chain.Streams[0].OutcomeFeed)
 }
 
-func TestCellThatIsInitializedAgainGetsTheDisabledFeeds(t *testing.T) {
-	s := startSystem(t)
-	s.setOutcomeFeed(false)
+func TestAddedCellGetsTheSinkOfAFeedThatWasToggledDuringTheAddition(t *testing.T) {
+	s := startSystemWithFeed(t, false)
 	require.NoError(t, s.cluster.StartNewCell(t.Context()))
-	topology, err := config.LoadNode(s.cluster.Layout.GetRoleDirectory(pki.RoleLog))
+	s.setOutcomeFeed(true)
+	_, err := s.admin.OutcomeFeed(0, "team").RegisterSink(t.Context(), "webhook")
 	require.NoError(t, err)
-	registered, err := control.UpdateChain(t.Context(), s.admin.Admin(), false, func(chain *pb.Chain) error {
-		chain.AddedCells = []*pb.AddedCell{{Addresses: topology.Cells[1].ListAddresses()}}
-		return nil
-	})
+	s.setOutcomeFeed(false)
+	require.NoError(t, s.cluster.ActivateNewCell(t.Context()))
+	testwait.Until(t, "the client knows of the added cell", func() bool { return s.admin.CountCells() == 2 })
+	added, err := s.admin.OutcomeFeed(1, "team").GetStatus(t.Context())
 	require.NoError(t, err)
-	for _, node := range s.cluster.ListNodes(localcluster.RoleLog) {
-		if node.Cell == 1 {
-			require.NoError(t, node.Kill())
-		}
-	}
-	_, chain, err := control.PlanCell(t.Context(), s.admin.Conn(), topology.Cells)
-	require.NoError(t, err)
-	require.True(t, chain.Streams[0].OutcomeFeed)
-	require.Less(t, chain.Version, registered.After.Version, "the copy that turns the feed off must not overtake cell 0")
+	require.NotNil(t, added.FindSink("webhook"))
 }
 
 func TestRunningSinkDeliversOutcomesWhoseParkingARecoveryLost(t *testing.T) {
