@@ -91,13 +91,12 @@ func (m missLog) attributeMisses(r *Report) {
 	for index, scope := range scopes {
 		fault, timeline := &r.Faults[index], m.selectMisses(r.Timeline[:scope.endStep], scope.contains)
 		faultStep := r.findStep(fault.Seconds)
-		firstStep := slices.IndexFunc(timeline[:faultStep], func(entry TimelineEntry) bool { return entry.countMisses() > 0 })
-		if firstStep < 0 {
-			firstStep = faultStep
+		fault.Impact = measureImpact(timeline)
+		if fault.Misses == 0 {
+			fault.WorstSecond = computeWindow(timeline[faultStep:])
 		}
-		fault.Impact = measureImpact(timeline[firstStep:])
-		if scope.endStep-faultStep >= stepsPerSecond {
-			fault.OnTimeAgainMs = findRecoveryMs(timeline[firstStep:], fault.Seconds)
+		if sumCounts(timeline[faultStep:]).Offered > 0 && scope.endStep-faultStep >= stepsPerSecond {
+			fault.OnTimeAgainMs = findRecoveryMs(timeline, fault.Seconds)
 		}
 		fault.SharedMisses, fault.SharedWith = m.countSharedMisses(scopes, index)
 	}

@@ -34,9 +34,9 @@ function formatOnTimeShare(counts) {
   return countAnswers(counts) === 0 ? "–" : formatPercent(Math.floor(1e4 * counts.on_time / countAnswers(counts)) / 1e4, 2);
 }
 
-function formatNames(names) {
+function formatNames(names, separator = ", ") {
   const remainingCount = names.length - MAX_LISTED_NAMES;
-  return names.slice(0, MAX_LISTED_NAMES).join(", ") + (remainingCount > 0 ? ` and ${remainingCount} more` : "");
+  return names.slice(0, MAX_LISTED_NAMES).join(separator) + (remainingCount > 0 ? ` and ${remainingCount} more` : "");
 }
 
 // Returns a row, and a full-width row for each of notes. A narrow window shows the cells' labels.
@@ -52,12 +52,12 @@ function createRows(bodyId, key, cells, notes) {
 // Returns the class and the text of the page's one-line status.
 export function summarizeStatus(view) {
   const outages = view.alerts.filter((alert) => alert.severity === "outage");
-  if (outages.length > 0) return ["outage", `Outage: ${formatNames(outages.map((alert) => alert.title))}`];
+  if (outages.length > 0) return ["outage", `Outage: ${formatNames(outages.map((alert) => alert.title), ". ")}`];
   const belowTargetCount = listStreamsBelowTarget(view).length;
   const warnings = view.alerts.map((alert) => alert.title);
   const severity = view.streams.some((stream) => stream.outage) ? "outage" : "warning";
-  if (belowTargetCount > 0) return [severity, [`${belowTargetCount} of ${view.streams.length} streams below 99% on time`, formatNames(warnings)].filter(Boolean).join(". ")];
-  if (warnings.length > 0) return ["warning", formatNames(warnings)];
+  if (belowTargetCount > 0) return [severity, [`${belowTargetCount} of ${view.streams.length} streams below 99% on time`, formatNames(warnings, ". ")].filter(Boolean).join(". ")];
+  if (warnings.length > 0) return ["warning", formatNames(warnings, ". ")];
   if (!view.streams.some((stream) => stream.recent && countAnswers(stream.recent) > 0)) return ["unknown", `No answers in the last ${view.summary_s} s`];
   return ["healthy", "Every stream is at least 99% on time"];
 }
