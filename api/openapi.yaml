@@ -155,7 +155,7 @@ paths:
                   to_unix_s: {type: integer, format: int64}
                   summary_s: {type: integer}
                   series: {type: array, items: {type: object}}
-                  alerts: {type: array, items: {type: object}, description: Outages and lost redundancy.}
+                  alerts: {type: array, items: {type: object}, description: "Missing nodes, outages and lost redundancy."}
                   streams: {type: array, items: {type: object}}
                   overruns: {type: array, items: {type: object}, description: The streams above their reservation.}
                   stages: {type: array, items: {type: object}}

@@ -1,0 +1,30 @@
+# Missing nodes
+
+**Problem.** A leader counted the dispatchers whose links it had lost, in memory and for an hour. A failover turned the dashboard green while a
+dispatcher was dead, nothing named the node, and gateways were not tracked at all.
+
+| where the expectation lives | result |
+| --- | --- |
+| A list in the cluster file | Rejected. Dispatchers and gateways register themselves, and an autoscaler edits no file |
+| Prometheus, as a maximum over an hour | What the alert did. It forgot after an hour, fired after a deliberate removal, and named nothing |
+| The timeline's records | Rejected. They expire after 7 days, are keyed by wall clock, and would repeat the list each second |
+| **One value in the ledger, replaced at each change** | Chosen. It is opaque to the ledger, and is in snapshots and backups |
+
+**Names that never return.** A timeout would hide a dead machine, so a new name replaces a node that has left. Replacing the oldest missing one
+fails for a rolling update: the successor of a drained node would erase a crash. Preferring drained nodes fails too: after a scale-down, a crashed
+pod's replacement would take the drained entry. Replacing **the node that left last** handles both. A replaced node that returns counts as a new name,
+which corrects a wrong choice while nodes reconnect after a failover. A rolling update that starts its new pod first still erases one missing node: by
+counts alone it equals a replacement and then a scale-down.
+
+**Drains.** A leader learned of a dispatcher's drain from the answer to a probe. An idle dispatcher is probed every 100 ms and can exit after 60 ms, so it now
+announces the drain at once. A node that drains while its cell has no leader is reported as missing.
+
+**Several cells** each keep a list, and readers use the coordinator's. A union would report a node for ever because one cell missed its drain.
+
+**Workers** are not in the list. Leaders know only their number, and the desired replicas, which follow from the load, already outlive a term.
+The list's roles are strings, so machines can join it once they announce names to a leader.
+
+## The page
+
+Rendering replaced every element, which cleared a selection, so it paused while text was selected and left 100.00% on screen during an outage.
+Greying the page would have added a third state. Updating nodes in place removed the pause and the tracking of the pointer.
