@@ -8,7 +8,7 @@ stages:
   - {name: index, effect: idempotent}
 
 streams:
-  - {name: previews, deadline: 150ms, reserved_rate: 3000, retention: 1h}
+  - {name: previews, deadline: 150ms, reserved_rate: 3000, retention: 1h} # below 24h, HTTP clients must send Vireo-First-Sent
   - {name: imports, deadline: 2s, reserved_rate: 10000, max_rate: 30000}
 
 cells:

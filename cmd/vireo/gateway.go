@@ -40,7 +40,7 @@ func newGatewayCommand() *cobra.Command {
 	certificatePath := flags.String("tls-certificate", "", "PEM `file` with a certificate chain and its key; also turns TLS on for loopback (default: server.pem in --cluster-dir)")
 	flags.BoolVar(&options.AllowPlaintext, "allow-plaintext", false, "serve a non-loopback address without TLS, for use behind a TLS proxy")
 	flags.DurationVar(&options.CommitTimeout, "commit-timeout", gateway.DefaultCommitTimeout, "time until a call without a reply from a leader is answered as unknown")
-	flags.DurationVar(&options.LateMargin, "late-margin", gateway.DefaultLateMargin, "network round trip to HTTP clients; an outcome with less time left is late")
+	flags.DurationVar(&options.LateMargin, "late-margin", gateway.DefaultLateMargin, "network round trip to HTTP clients; an outcome that is sent with less time left is late. A call's margin_ms can raise it")
 	flags.DurationVar(&options.DrainDelay, "drain-delay", gateway.DefaultDrainDelay, "time after SIGTERM in which /readyz fails but new connections are still accepted")
 	flags.DurationVar(&options.DrainTimeout, "drain-timeout", gateway.DefaultDrainTimeout, "time to wait for open calls after --drain-delay")
 	uploadBufferMiB := flags.Uint32("upload-buffer-mib", gateway.DefaultUploadBufferBytes>>20, "`MiB` of memory for all open uploads")

@@ -11,7 +11,8 @@ func newGetCommand() *cobra.Command {
 		Use:   "get --stream STREAM --key KEY",
 		Short: "Print the state or the outcome of a request",
 		Long: "Print the state or the outcome of a request as JSON.\n" +
-			"\"late\" is always true, because this delivery is not timed; \"completed_late\" is the cluster's verdict.",
+			"\"late\" is always true, because this delivery is not timed; \"completed_late\" means that\n" +
+			"the leader received the result after the deadline, or cannot exclude that.",
 		Example: "  vireo get --cluster ./data --stream team-01 --key invoice-7 --wait outcome",
 		Args:    cobra.NoArgs,
 	}

@@ -136,7 +136,7 @@ func (call *callFlags) run(command *cobra.Command, send func(*client.Client, con
 	case !call.isRaw:
 		err = printDocument(command.OutOrStdout(), convertAnswer(call.request.Stream, answer, cluster.ListStageNames()), answer)
 		if answer.Late && !answer.CompletedLate && answer.Duplicate {
-			fmt.Fprintln(command.ErrOrStderr(), `The request completed on time ("completed_late": false). "late" describes this delivery, `+
+			fmt.Fprintln(command.ErrOrStderr(), `The leader received the result on time ("completed_late": false). "late" describes this delivery, `+
 				"which is not known to be within the deadline of the key's first submission.")
 		}
 	case answer.Status == client.StatusAccepted && callError == nil:

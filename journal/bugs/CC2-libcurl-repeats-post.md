@@ -35,3 +35,5 @@ and of any other client with its default headers, which can send `Connection: ke
   which it must refuse at once.
 
 **Tests.** `TestResponseToAKeylessSubmissionStartsBeforeItsAccept`, `TestConnectionOfLibcurlIsNotReused`. `clients/libcurl_repeats_post.py` shows what remains, and the fix with `--control`.
+
+**Now.** A key is required, so nothing runs twice. The refusal of a repeat is an exact limit in docs/guarantees.md, and says `key_checked: false`. `TestRefusalSaysThatItsKeyWasNotChecked` replaces the script.

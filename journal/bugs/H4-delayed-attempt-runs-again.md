@@ -24,3 +24,5 @@ retention is below the 20 s in which keepalives end a silent connection.
 first attempt on a new connection. In the other, that attempt was lost, and the client uses the expired key again at the same moment. Every node receives the same
 bytes at the same times, but the first must not run and the second must. Tombstones only move that moment: they are a longer `retention`.
 A held resend likewise equals a timely one with the same `elapsed_ms`. Only a send time on the cluster's clock separates them, which plain HTTP clients lack.
+
+**Now.** Fixed. [The first-sent time](../first-sent.md) is the missing send time, and replaces the idle time and its tests. `TestHeldAttemptDoesNotRunAfterItsResendHasExpired` replaces the script.

@@ -21,3 +21,5 @@ The same holds for a fast retransmission within those 150 ms, and for a gateway 
 **Failed attempt.** Adding only `--late-margin` to the 150 ms would have reset healthy distant clients. The kernel's measured round trip now counts.
 
 **Expected failure.** `lateness/proxy_delays_response.py`. The tester's script with packet loss passes since the fix, so it did not show what remains.
+
+**Now.** An exact limit, as [K5a](K5a-pause-follows-verdict.md). The tests above replace the script.

@@ -16,3 +16,5 @@ submission with a key. The caller then gets a transport error, and resends with 
 **Tests.** `TestResponseToAKeyedSubmissionStartsBeforeItsAccept`.
 
 **Failed attempt.** Doing so only on a reused connection: `net/http` also counts one that waited unused in its pool as reused.
+
+**Now.** What remains is the limit of [CC2](CC2-libcurl-repeats-post.md): the refusal says `key_checked: false`.

@@ -11,3 +11,5 @@ in a second entry doubles the commits of every outcome, and that entry can wait 
 
 Setting the flag on every outcome that a new leader inherits fails in the first execution, where a client already holds `false`. The script's case is no easier, although
 its leader survives: during its isolation the followers may have elected a leader, committed the entry and delivered `false` in time. It hears the same silence.
+
+**Now.** An exact limit in docs/guarantees.md, and the flag is defined by the leader's receipt of the result. `TestOutcomeWhoseCommitPassesItsDeadlineIsDeliveredLate` replaces the script.

@@ -13,3 +13,5 @@
 
 **Tests.** `TestStoredOutcomeIsLateOnceTheLogClockHasPassedItsDeadline`, `TestGRPCReplyIsLateUnlessProvenOnTime`,
 `TestOverdueOutcomeIsLateWhateverTheStartTime`.
+
+**Now.** What remains is an exact limit in docs/guarantees.md. The first-sent time could show the wait, but a client whose clock is 200 ms behind would then get only late results.

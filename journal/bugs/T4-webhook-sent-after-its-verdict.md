@@ -10,3 +10,5 @@ send buffer does the same, which the report's suggestion, `WroteRequest`, would 
 **Limit.** Only Linux reports unsent bytes. A segment that was sent in time and is retransmitted later is not seen.
 
 **Test.** `TestMessageThatWaitsInTheSendBufferIsRepeatedAsLate`.
+
+**Now.** An unacknowledged message is aborted too (`TestUnacknowledgedMessageIsAbortedAtItsDeadline`). What remains is an exact limit in docs/guarantees.md.

@@ -7,3 +7,5 @@
 - **Rejected:** Counting it in `elapsed_ms`, which was WD1. Reconnecting after a slow handshake, which never ends on a slow link.
 - **Cost:** A new header. Older gateways ignore it, and keep the bug.
 - **Tests:** `TestAgeOfAResendIncludesItsClientsHandshake`, `test_elapsed_time_of_a_resend_excludes_its_tls_handshake`.
+
+**Now.** [The first-sent time](../first-sent.md) replaces the header. Test: `TestHeldAttemptsOnlyReadTheirKeys`.

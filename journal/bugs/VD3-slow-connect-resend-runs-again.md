@@ -13,3 +13,5 @@
 **Limit.** Other HTTP clients must do the same or limit their connect timeout, as docs/api.md says.
 
 **Test.** `test_elapsed_time_of_a_resend_includes_its_connect`.
+
+**Now.** [The first-sent time](../first-sent.md) covers the connect for every client. The Python SDK still adds it to `elapsed_ms`, for the deadline.

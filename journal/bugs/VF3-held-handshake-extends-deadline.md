@@ -5,3 +5,5 @@
 - **Cause:** The fix omitted a handshake that was not known to be the call's own.
 - **Fix:** That change is undone.
 - **Test:** `TestFailLateCountsTheHandshake`.
+
+**Now.** With [two bounds](../first-sent.md#two-bounds) the stage can start that late again, but `completed_late` is true. That is an exact limit in docs/guarantees.md.

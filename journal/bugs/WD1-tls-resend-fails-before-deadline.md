@@ -9,3 +9,5 @@
 **Limit.** Neither side counted the time for which a proxy holds the ClientHello: [UD2](UD2-held-handshake-resend-runs-again.md).
 
 **Test.** `test_elapsed_time_of_a_resend_excludes_its_tls_handshake`.
+
+**Now.** `fail_late` no longer counts the handshake, so the SDK adds the whole connect again. Test: `test_elapsed_time_of_a_resend_includes_its_tls_handshake_once`.

@@ -1,4 +1,4 @@
-# ZD4: another call's slow TLS handshake shortens a deadline (open)
+# ZD4: another call's slow TLS handshake shortens a deadline
 
 - **Found by** the history tester, also in 05b570c.
 - **Symptom:** After a gateway's pause, Go's `net/http` gave new requests the connections that earlier calls had dialed. `fail_late` failed them after 3 s of 6 s.
@@ -10,3 +10,5 @@
   - VF4: a pooling reverse proxy forwards both headers, so curl's requests still failed early.
 - **Rejected:** The later start alone, which after a pause runs a request long after its deadline. Declining every slow handshake, which excludes distant clients.
 - **Tests:** `TestFailLateCountsTheHandshake` for VF3. `clients/pooled_tls_connection_shortens_deadline.py` is an expected failure.
+
+**Now.** Fixed by [two bounds of the start](../first-sent.md#two-bounds). `TestHandshakeCountsForLateFlagsAndSchedulingButNotForFailLate` and `TestOnlyTheLateFlagCountsFromTheEarliestStart` replace the script and the test.

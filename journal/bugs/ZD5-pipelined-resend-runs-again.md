@@ -9,3 +9,5 @@
 - **Cost:** One system call per call. One more 504 for a resend that closely follows the end of an idle time near the retention.
 - **Limit:** A resend that is held until well after an acknowledged response looks like a new one, as in [H4](H4-delayed-attempt-runs-again.md).
 - **Tests:** `TestPipelinedResendsThatMayBeStaleOnlyReadTheirKeys`, `TestResponseEndsTheIdleTimeOnlyForLaterRequests`.
+
+**Now.** [The first-sent time](../first-sent.md) replaces this mechanism and removes its limit. Test: `TestHeldAttemptsOnlyReadTheirKeys`.

@@ -1,4 +1,4 @@
-# ZD9: a request that fits is refused on an idle connection (open)
+# ZD9: a request that fits is refused on an idle connection
 
 **Found.** By the tester of the lateness fixes. With a stage of 110 ms, a deadline of 150 ms and a retention of 8 s, 9 of 10 requests were `deadline_infeasible`.
 
@@ -8,3 +8,5 @@ Admission counts 40 ms for that, the usual delay of an acknowledgement.
 **Why it is open.** No fix was attempted. Without the wait a request can run twice, and without the allowance it is accepted and late.
 
 **Test.** `lateness/idle_connection_is_refused.py`, an expected failure.
+
+**Now.** Fixed. [The first-sent time](../first-sent.md) replaces the wait. `TestIdleConnectionCostsARequestNoTime` replaces the script.

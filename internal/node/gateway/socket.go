@@ -147,12 +147,12 @@ func (s *timedSocket) closeNow() error {
 	return s.Conn.Close()
 }
 
-// waitForState returns the first state for which isDone holds. It returns at once if the state is not known.
-func (s *timedSocket) waitForState(isDone func(rawio.TCPState) bool) (_ rawio.TCPState, isKnown bool) {
+// waitForState returns once isDone holds or the socket is closed, and at once if the state is not known.
+func (s *timedSocket) waitForState(isDone func(rawio.TCPState) bool) {
 	const minPollDelay, maxPollDelay = 100 * time.Microsecond, 5 * time.Millisecond
 	for delay := minPollDelay; ; delay = min(2*delay, maxPollDelay) {
 		if state, isKnown := rawio.ReadTCPState(s.Conn); !isKnown || state.IsClosed || isDone(state) {
-			return state, isKnown
+			return
 		}
 		time.Sleep(delay)
 	}
