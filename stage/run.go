@@ -120,7 +120,7 @@ func RunStages(ctx context.Context, options Options, handlers map[string]Handler
 		return fmt.Errorf("pool is %d, expected 0 or more", options.Pool)
 	}
 	logger := cmp.Or(options.Logger, slog.Default())
-	dialer := transport.Dialer{Credentials: node.Credentials, Name: options.Name, Proxy: options.DialProxy}
+	dialer := transport.Dialer{Credentials: node.Credentials, Name: options.Name, Proxy: options.DialProxy, LoadHistoryID: node.NewHistoryLoader()}
 	lifetime, endLifetime := context.WithCancel(context.WithoutCancel(ctx))
 	defer endLifetime()
 	objects := &worker.ObjectClient{

@@ -15,7 +15,7 @@ import (
 
 func newKubernetesCommand() *cobra.Command {
 	command := newGroupCommand("kubernetes", "Steps that the Helm chart runs in its pods")
-	command.AddCommand(newKubernetesInitCommand(), newPrepareVolumeCommand(), newWaitUntilSafeCommand())
+	command.AddCommand(newKubernetesInitCommand(), newPrepareVolumeCommand(), newWaitUntilSafeCommand(), newKubernetesRecoverCommand())
 	return command
 }
 
@@ -52,7 +52,7 @@ func newKubernetesInitCommand() *cobra.Command {
 				return err
 			}
 			restore = &kubernetes.Restore{BackupID: source.GetID(), Parameters: *parameters}
-			options.ClusterID, options.AddedCellCount = source.ClusterID, source.AddedCellCount
+			options.ClusterID, options.AddedCellCount, options.HistoryID = source.ClusterID, source.AddedCellCount, parameters.HistoryID
 		}
 		if err := api.CheckCluster(command.Context(), *release, file.Cells, restore); *mustExist || !errors.Is(err, kubernetes.ErrNoCluster) {
 			return err

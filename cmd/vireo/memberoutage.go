@@ -70,7 +70,7 @@ func runForEachCell(command *cobra.Command, connection *clientFlags, run func(co
 		if node.Credentials.Role != pki.RoleGateway {
 			return fmt.Errorf("--gateway-dir %s holds credentials for role %q, expected %q", *gatewayDirectory, node.Credentials.Role, pki.RoleGateway)
 		}
-		dialer := transport.Dialer{Credentials: node.Credentials, Proxy: os.Getenv("VIREO_DIAL_PROXY")}
+		dialer := transport.Dialer{Credentials: node.Credentials, Proxy: os.Getenv("VIREO_DIAL_PROXY"), LoadHistoryID: node.NewHistoryLoader()}
 		return runAll(func(ctx context.Context, request *pb.GetMemberStatesRequest) (*pb.MemberStates, error) {
 			return control.AskMembers(ctx, dialer, node.Cells[request.Cell].Members, request), nil
 		}, len(node.Cells))

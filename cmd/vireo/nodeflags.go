@@ -79,6 +79,7 @@ func (node *nodeFlags) runNode(ctx context.Context, role pki.Role, run func(node
 		Readiness: new(metrics.Readiness),
 	}
 	environment.Dialer.LoadAddresses = loaded.ReloadAddresses
+	environment.Dialer.LoadHistoryID = loaded.NewHistoryLoader()
 	registerExpiry(environment.Registry, "node", func() time.Time { return loaded.Credentials.Certificate.Leaf.NotAfter })
 	registerExpiry(environment.Registry, "authority", func() time.Time { return loaded.Credentials.AuthorityExpiry })
 	if node.metrics.Address != "" {

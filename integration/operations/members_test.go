@@ -226,7 +226,7 @@ func TestRecoverRestartsCellFromOneNode(t *testing.T) {
 	o.expectOutput(1, "another process", "recover", "--data-dir", survivor.DataDirectory)
 	require.NoError(t, errors.Join(fault.Wipe(others[1]), survivor.Kill()))
 	o.expectOutput(0, "Nothing was changed", "recover", "--data-dir", survivor.DataDirectory)
-	o.expectOutput(0, "only voter", "recover", "--data-dir", survivor.DataDirectory, "--accept-data-loss")
+	o.expectOutput(0, "only voter", clustertest.ListRecoverArguments(t, o.Cluster, survivor)...)
 	require.NoError(t, survivor.Start())
 	o.submit("alone")
 	require.NoError(t, errors.Join(others[0].Start(), others[1].Start()))

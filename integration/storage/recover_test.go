@@ -39,9 +39,17 @@ func saveDirectory(t *testing.T, directory string) (rollBack func()) {
 	}
 }
 
+// listRecoverArguments returns the command that recovers the cell of the log node called name.
+func (c *cluster) listRecoverArguments(name, clusterFile string, cellCount int) []string {
+	return []string{
+		"recover", "--data-dir", c.layout.GetDataDirectory(name), "--cluster-dir", c.layout.GetRoleDirectory(pki.RoleLog),
+		"--config", clusterFile, "--cell-count", strconv.Itoa(cellCount), "--accept-data-loss",
+	}
+}
+
 // recoverFirstCell starts a stopped cluster in which only the survivor has data of cell 0.
-func (c *cluster) recoverFirstCell() *cluster {
-	runCommand(c.t, c.binary, "recover", "--data-dir", c.layout.GetDataDirectory(survivorName), "--accept-data-loss")
+func (c *cluster) recoverFirstCell(clusterFile string, cellCount int) *cluster {
+	runCommand(c.t, c.binary, c.listRecoverArguments(survivorName, clusterFile, cellCount)...)
 	for _, name := range []string{"log-0-2", "log-0-3"} {
 		require.NoError(c.t, os.RemoveAll(c.layout.GetDataDirectory(name)))
 	}
@@ -62,7 +70,7 @@ func TestRecoveryLeavesAGapIfTheLedgerIsAheadOfTheLog(t *testing.T) {
 	c.kill()
 	rollBackLog()
 
-	c = c.recoverFirstCell()
+	c = c.recoverFirstCell(writeClusterFile(t, nil), 1)
 	c.submit("second", true)
 	feed, err := c.admin.Feed(0).GetStatus(c.newContext())
 	require.NoError(t, err)
@@ -81,49 +89,89 @@ func TestRecoveredCellDeniesNoKeyOfACellWhoseAdditionItHasLost(t *testing.T) {
 	c.kill()
 	rollBackSurvivor()
 
-	c = c.recoverFirstCell()
+	c = c.recoverFirstCell(grownFile, 2)
 	c.waitUntilKeyIsHeldBack(key)
-	c.kill()
-	c.installTopology(c.layout.GetRoleDirectory(pki.RoleLog), pki.RoleGateway)
-	c = startCluster(t, c.binary, c.layout, c.stages)
 	runCommand(t, c.binary, c.addAdminFlags("cell", "add", "--config", grownFile)...)
 	require.Equal(t, expected, c.submit(key, true))
 }
 
+// readKey returns the body of the gateway's answer to a read of key, or "" if it does not answer.
+func (c *cluster) readKey(key string) string {
+	token, err := c.layout.ReadToken(provision.ClientTokenName)
+	require.NoError(c.t, err)
+	request, err := http.NewRequestWithContext(c.t.Context(), http.MethodGet, c.url+"/v1/streams/"+streamName+"/requests/"+key, http.NoBody)
+	require.NoError(c.t, err)
+	request.Header.Set("Authorization", "Bearer "+token)
+	response, err := http.DefaultClient.Do(request)
+	if err != nil {
+		return ""
+	}
+	defer response.Body.Close()
+	body, err := io.ReadAll(response.Body)
+	require.NoError(c.t, err)
+	return string(body)
+}
+
 // waitUntilKeyIsHeldBack fails the test if a read of key answers not_found.
 func (c *cluster) waitUntilKeyIsHeldBack(key string) {
-	t := c.t
-	token, err := c.layout.ReadToken(provision.ClientTokenName)
-	require.NoError(t, err)
-	request, err := http.NewRequestWithContext(t.Context(), http.MethodGet, c.url+"/v1/streams/"+streamName+"/requests/"+key, http.NoBody)
-	require.NoError(t, err)
-	request.Header.Set("Authorization", "Bearer "+token)
-	testwait.Until(t, "the answer names the repair", func() bool {
-		response, err := http.DefaultClient.Do(request)
-		require.NoError(t, err)
-		defer response.Body.Close()
-		body, err := io.ReadAll(response.Body)
-		require.NoError(t, err)
-		require.NotContains(t, string(body), pb.CodeNotFound)
-		return strings.Contains(string(body), "vireo cell add")
+	testwait.Until(c.t, "the answer names the repair", func() bool {
+		body := c.readKey(key)
+		require.NotContains(c.t, body, pb.CodeNotFound)
+		return strings.Contains(body, "vireo cell add")
 	})
 }
 
-func TestRecoveredCellLearnsOfAStoppedCellFromAGateway(t *testing.T) {
+func TestRecoveryFromFilesThatPredateAStoppedCellRunsNoneOfItsKeysAgain(t *testing.T) {
 	t.Parallel()
 	c, grownFile := startGrowingCluster(t, "24h")
-	output := t.TempDir()
-	runCommand(t, c.binary, c.addAdminFlags("cell", "init", "--config", grownFile, "--output-dir", output)...)
 	c.kill()
-	c.installTopology(output, pki.RoleGateway)
-	c = startCluster(t, c.binary, c.layout, c.stages) // the gateway's start must not count against the recovered node's wait
-	c.submit("first", true)
-	for _, name := range []string{"log-0-2", "log-0-3", survivorName} {
-		c.stop(name)
+	rollBacks := []func(){saveDirectory(t, c.layout.GetDataDirectory(survivorName))}
+	for _, role := range pki.ListRoles() {
+		rollBacks = append(rollBacks, saveDirectory(t, c.layout.GetRoleDirectory(role)))
 	}
-	runCommand(t, c.binary, "recover", "--data-dir", c.layout.GetDataDirectory(survivorName), "--accept-data-loss")
-	c.startNode(pki.RoleLog, survivorName, "--data-dir", c.layout.GetDataDirectory(survivorName))
-	c.waitUntilKeyIsHeldBack(findMovingKey("new"))
+	c = startCluster(t, c.binary, c.layout, c.stages)
+	c.addCell(grownFile)
+	key := findMovingKey("new")
+	expected := c.submit(key, true)
+	c.kill()
+	for _, rollBack := range rollBacks {
+		rollBack()
+	}
+
+	expectFailure(t, "needs --cluster-dir, --config and a --cell-count", c.binary, "recover", "--data-dir", c.layout.GetDataDirectory(survivorName), "--accept-data-loss")
+	expectFailure(t, "the cluster file lists 2 cells", c.binary, c.listRecoverArguments(survivorName, grownFile, 1)...)
+	expectFailure(t, "topology.json lists 1 cells", c.binary, c.listRecoverArguments(survivorName, writeClusterFile(t, nil), 2)...)
+	runCommand(t, c.binary, c.listRecoverArguments(survivorName, grownFile, 2)...)
+	c.startLogNodes(survivorName)
+	c.startGateway()
+	c.waitUntilKeyIsHeldBack(key)
+
+	c.removeData("log-0-2", "log-0-3")
+	c.kill()
+	c = startCluster(t, c.binary, c.layout, c.stages)
+	runCommand(t, c.binary, c.addAdminFlags("cell", "add", "--config", grownFile)...)
+	require.Equal(t, expected, c.submit(key, true))
+	require.Len(t, filterExecutions(c.stages.listExecutions(), stageNames[0], key), 1)
+}
+
+func TestRecoveredCellServesEveryKeyBesideACellThatWasNeverAdded(t *testing.T) {
+	t.Parallel()
+	c, grownFile := startGrowingCluster(t, "24h")
+	c.kill()
+	c = c.recoverFirstCell(writeClusterFile(t, nil), 1)
+	output := provision.Layout(t.TempDir())
+	runCommand(t, c.binary, c.addAdminFlags("cell", "init", "--config", grownFile, "--output-dir", string(output))...)
+	c.installTopology(string(output), pki.ListRoles()...)
+	c.stop("log-0-")
+	c.startLogNodes("log-0-1", "log-0-2", "log-0-3")
+	key := findMovingKey("new")
+	expected := c.submit(key, true)
+
+	c.startPreparedCell(output)
+	testwait.Until(t, "the cell is added", func() bool {
+		return exec.CommandContext(t.Context(), c.binary, c.addAdminFlags("cell", "add", "--config", grownFile)...).Run() == nil
+	})
+	require.Equal(t, expected, c.submit(key, true))
 }
 
 func TestNoKeyMovesUntilEveryMemberHasConfirmedTheRegistration(t *testing.T) {
@@ -200,12 +248,14 @@ func TestRecoverKeepsTheOwnerAndTheModesOfTheDataDirectory(t *testing.T) {
 	logDirectory, otherDisk := filepath.Join(dataDirectory, "raft"), filepath.Join(string(c.layout), "other-disk")
 	require.NoError(t, os.Rename(logDirectory, otherDisk))
 	require.NoError(t, os.Symlink(otherDisk, logDirectory))
+	arguments := c.listRecoverArguments(survivorName, writeClusterFile(t, nil), 1)
 	runCommand(t, "chown", "-R", owner, filepath.Dir(string(c.layout)))
 	unrelatedPath := filepath.Join(string(c.layout), "unrelated")
 	require.NoError(t, os.WriteFile(unrelatedPath, nil, 0o600))
 	expectFailure(t, "no such file", c.binary, "recover", "--data-dir", string(c.layout))
 	assert.Empty(t, runCommand(t, "find", unrelatedPath, "!", "-uid", strconv.Itoa(os.Geteuid())), "a wrong --data-dir changed an owner")
-	runCommand(t, "sh", "-c", `umask 022; exec "$0" "$@"`, c.binary, "recover", "--data-dir", dataDirectory, "--accept-data-loss")
+	runCommand(t, "sh", append([]string{"-c", `umask 022; exec "$0" "$@"`, c.binary}, arguments...)...)
+	assert.Empty(t, runCommand(t, "find", string(c.layout), "-name", config.TopologyFileName, "!", "-uid", owner), "another owner of a topology")
 	assert.Empty(t, runCommand(t, "find", "-L", dataDirectory, "!", "-uid", owner), "another owner")
 	assert.Empty(t, runCommand(t, "find", "-L", dataDirectory, "-perm", "/077"), "accessible to other users")
 }
@@ -223,7 +273,7 @@ func TestRecoverKeepsTheOwnerOfALogOnAVolumeOfRoot(t *testing.T) {
 	require.NoError(t, os.Chown(logDirectory, 0, 2000))
 	require.NoError(t, os.Chmod(logDirectory, 0o770))
 	require.NoError(t, os.Mkdir(filepath.Join(logDirectory, "lost+found"), 0o700))
-	runCommand(t, c.binary, "recover", "--data-dir", dataDirectory, "--accept-data-loss")
+	runCommand(t, c.binary, c.listRecoverArguments(survivorName, writeClusterFile(t, nil), 1)...)
 	assert.Empty(t, runCommand(t, "find", dataDirectory, "-type", "f", "!", "-uid", "65532"))
 }
 

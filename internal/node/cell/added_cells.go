@@ -6,7 +6,6 @@ import (
 	"time"
 
 	pb "example.com/vireo/api/vireov1"
-	"example.com/vireo/internal/ops/config"
 	"example.com/vireo/internal/protocol/slot"
 	"example.com/vireo/internal/protocol/wire"
 	"example.com/vireo/internal/storage/ledger"
@@ -16,66 +15,21 @@ import (
 // Its index and the store hold every key that it or an earlier leader has accepted, and every later leader starts with the
 // fence. So an excluded key that is in neither is absent for ever, and even a deposed leader may say so without a quorum.
 
-const (
-	movedKeysPollInterval = 500 * time.Millisecond
-	// addedCellConnectTimeout is how long after its start a node expects the running nodes of other cells to have dialed it.
-	addedCellConnectTimeout = 5 * time.Second
-)
+const movedKeysPollInterval = 500 * time.Millisecond
 
 func (i identity) getFence(chain *pb.Chain) slot.Fence {
 	return slot.Fence{Cell: i.Cell, OriginalCellCount: i.OriginalCellCount, CellCount: i.countCells(chain)}
 }
 
 // getPossibleFence returns the widest fence that the cell may have logged, including entries that a forced recovery has lost.
-// An added cell logs its own activation after all others, so its word decides.
 func (l *leader) getPossibleFence() slot.Fence {
-	active, heardCount := l.node.host.AddedCells.GetActiveCells()
-	addedCount, knownCount := len(active), max(l.knownAddedCellCount, int(l.node.gatewayAddedCellCount.Load()))
-	if l.isAwaitingAddedCells() {
-		addedCount = config.MaxAddedCellCount
-	} else if heardCount < knownCount && l.wasRecoveredByForce() {
-		addedCount = max(addedCount, knownCount)
-	}
 	fence := l.node.identity.getFence(l.chain)
-	fence.CellCount = max(fence.CellCount, fence.OriginalCellCount+addedCount)
+	fence.CellCount = max(fence.CellCount, fence.OriginalCellCount+l.node.ledger.GetMinAddedCellCount())
 	return fence
 }
 
-// isAwaitingAddedCells holds while a cell that neither the log nor the topology mentions may not have connected yet.
-func (l *leader) isAwaitingAddedCells() bool {
-	return !l.node.host.AddedCells.IsComplete.Load() && l.wasRecoveredByForce()
-}
-
-// recordGatewayCells covers a recovery from a disk and a topology that both predate an addition. It ignores
-// a gateway that connects after waitForAddedCells, whose topology may list a cell that is only being prepared.
-func (n *Node) recordGatewayCells(addedCount uint32) {
-	for !n.hasWaitedForGateways.Load() {
-		if previous := n.gatewayAddedCellCount.Load(); n.gatewayAddedCellCount.CompareAndSwap(previous, max(previous, addedCount)) {
-			return
-		}
-	}
-}
-
-// waitForAddedCells does not count the time without a log. A wiped member may start long before the recovered one.
-func (n *Node) waitForAddedCells(ctx context.Context) {
-	n.waitForChain(ctx)
-	select {
-	case <-ctx.Done():
-	case <-time.After(addedCellConnectTimeout):
-		n.hasWaitedForGateways.Store(true)
-		n.host.AddedCells.IsComplete.Store(true)
-	}
-}
-
-// wasRecoveredByForce ignores the gap of a restore, which gives every cell its fence, and anything before it.
-func (l *leader) wasRecoveredByForce() bool { return l.node.getLastGapEnd() > l.chain.RestoreId }
-
 func (l *leader) describeLostFence() string {
-	if l.isAwaitingAddedCells() {
-		return fmt.Sprintf("cell %d was recovered by force, and waits %v after a start for cells that it may have lost", l.node.identity.Cell, addedCellConnectTimeout)
-	}
-	return fmt.Sprintf(`cell %d may have lost the addition of cell %d in a recovery; start that cell's log nodes, `+
-		`restart any log node whose topology.json lacks it with the current file, and run "vireo cell add" again`,
+	return fmt.Sprintf(`cell %d may have lost the addition of cell %d in a recovery; start that cell's log nodes, and run "vireo cell add" again`,
 		l.node.identity.Cell, l.node.identity.countCells(l.chain))
 }
 

@@ -25,9 +25,6 @@ func (n *Node) serveDispatcher(link *transport.Link) error {
 		if err := link.Receive(message); err != nil {
 			return err
 		}
-		if message.Leadership != nil {
-			n.host.AddedCells.RecordReport(message.Leadership.AddedCells)
-		}
 		l := n.leader.Load()
 		if l == nil || l.term != message.Term {
 			continue

@@ -45,7 +45,6 @@ func (n *Node) serveGateway(link *transport.Link) error {
 			hello.GetName(), hello.GetCell(), hello.GetCellCount(), n.name, n.identity.Cell, n.identity.OriginalCellCount)
 		return n.reject(link, &wire.ToGateway{Rejection: reason}, reason)
 	}
-	n.recordGatewayCells(hello.AddedCellCount)
 	connectedAt := n.getTime()
 	gateway := n.peers.add(link, hello.Name, true)
 	defer n.peers.remove(gateway)

@@ -122,10 +122,8 @@ type testGateway struct {
 	unread map[uint64][]*pb.Reply
 }
 
-func (c *testCell) connectGateway() *testGateway { return c.connectGatewayWithAddedCells(0) }
-
-func (c *testCell) connectGatewayWithAddedCells(addedCount uint32) *testGateway {
-	hello := &wire.FromGateway{Hello: &wire.GatewayHello{Name: "gateway", CellCount: 1, AddedCellCount: addedCount}}
+func (c *testCell) connectGateway() *testGateway {
+	hello := &wire.FromGateway{Hello: &wire.GatewayHello{Name: "gateway", CellCount: 1}}
 	g := &testGateway{t: c.t, link: c.dial(pki.RoleGateway, transport.ChannelGateway, hello), unread: map[uint64][]*pb.Reply{}}
 	for g.term == 0 {
 		g.receiveMessage()

@@ -17,8 +17,8 @@ type identity struct {
 	// OriginalCellCount is the number of cells that the cluster was created with.
 	OriginalCellCount int
 	Members           []config.Member
-	// ListedAddedCellCount is the number of added cells in the node's topology.
-	ListedAddedCellCount int
+	// HistoryID is the cell's in the topology at the node's start.
+	HistoryID uint64
 }
 
 // findIdentity locates the log node called name in the cluster.
@@ -33,7 +33,7 @@ func findIdentity(cluster *config.Node, name string) (identity, config.Member, e
 func newIdentity(cluster *config.Node, cell int) identity {
 	return identity{
 		ClusterID: cluster.ClusterID, Cell: cell, OriginalCellCount: cluster.CountOriginalCells(),
-		Members: cluster.Cells[cell].Members, ListedAddedCellCount: cluster.AddedCellCount,
+		Members: cluster.Cells[cell].Members, HistoryID: cluster.HistoryIDs[cell],
 	}
 }
 
@@ -45,12 +45,21 @@ func loadIdentity(cluster *config.Node, name, dataDirectory string) (identity, c
 		return id, member, nil
 	}
 	stored, err := raftlog.InspectLog(datadir.GetLogDirectory(dataDirectory), nil)
-	for cell := range cluster.Cells {
-		if id = newIdentity(cluster, cell); err == nil && stored.Name == name && stored.Address != "" && stored.ClusterID == id.getGroupID() {
-			return id, config.Member{Name: name, Address: stored.Address}, nil
+	cell, isFound := FindCellOfLog(cluster.Topology, stored)
+	if err != nil || !isFound || stored.Name != name || stored.Address == "" {
+		return identity{}, member, unlistedError
+	}
+	return newIdentity(cluster, cell), config.Member{Name: name, Address: stored.Address}, nil
+}
+
+// FindCellOfLog returns the index of the cell of topology that a stored log belongs to.
+func FindCellOfLog(topology config.Topology, stored raftlog.LogSummary) (cell int, isFound bool) {
+	for cell := range topology.Cells {
+		if newIdentity(&config.Node{Topology: topology}, cell).getGroupID() == stored.ClusterID {
+			return cell, true
 		}
 	}
-	return identity{}, member, unlistedError
+	return 0, false
 }
 
 // getGroupID names the Raft group. It includes the original cell count, which decides

@@ -53,9 +53,6 @@ type leader struct {
 	// clockLostTerm is the last term that began after an outage of unknown length, or 0.
 	clockLostTerm uint64
 
-	// knownAddedCellCount counts the added cells that the chain or the topology had when the term began.
-	knownAddedCellCount int
-
 	// The remaining fields belong to the event loop.
 	eventLoop
 	startedAt time.Duration
@@ -106,7 +103,6 @@ func newLeader(node *Node, term uint64) *leader {
 	l.nodes = nodelist.NewTracker(node.ledger.GetNodeList())
 	l.init(l.startedAt)
 	l.setChain(node.ledger.Chain())
-	l.knownAddedCellCount = max(len(l.chain.AddedCells), node.identity.ListedAddedCellCount)
 	l.ctx, l.cancel = context.WithCancel(node.running)
 	node.clocks.updateAnchor(&node.anchors.previous)
 	l.startClock(&node.anchors, node.ledger.GetClockState())

@@ -73,10 +73,6 @@ type Node struct {
 	// objectsHeldUntil is the time on the node's clock before which a backup may need any object.
 	objectsHeldUntil atomic.Int64
 	clocks           clockExchange
-	// gatewayAddedCellCount is the highest number of added cells that recordGatewayCells has taken.
-	gatewayAddedCellCount atomic.Uint32
-	// hasWaitedForGateways is set only by waitForAddedCells, because a member's report omits that number.
-	hasWaitedForGateways atomic.Bool
 	// leader is nil unless this node leads. Only the apply goroutine sets it.
 	leader atomic.Pointer[leader]
 
@@ -106,7 +102,8 @@ func Open(options Options) (*Node, error) {
 		n.parsePolicy = scheduler.ParsePolicy
 	}
 	address := cmp.Or(options.ListenAddress, transport.ChooseListenAddress(member.Address))
-	n.mux, err = transport.ListenAsLogNode(&wire.LogNodeIdentity{Name: n.name, Cell: uint32(id.Cell)}, address, options.Cluster.Credentials, n.logger)
+	announced := &wire.LogNodeIdentity{Name: n.name, Cell: uint32(id.Cell), HistoryId: id.HistoryID}
+	n.mux, err = transport.ListenAsLogNode(announced, address, options.Cluster.Credentials, n.logger)
 	if err != nil {
 		return nil, err
 	}
@@ -122,7 +119,7 @@ func Open(options Options) (*Node, error) {
 	n.loadAnchor(options.DataDirectory)
 	n.log, err = raftlog.Open(raftlog.Options{
 		Directory: datadir.GetLogDirectory(options.DataDirectory), ClusterID: id.getGroupID(), Name: n.name, Members: id.listRaftMembers(),
-		Mux: n.mux, Dialer: options.Dialer, StateMachine: n.ledger, Observer: termObserver{n}, Clocks: &n.clocks, Logger: n.logger,
+		HistoryID: id.HistoryID, Mux: n.mux, Dialer: options.Dialer, StateMachine: n.ledger, Observer: termObserver{n}, Clocks: &n.clocks, Logger: n.logger,
 		WitnessDirectory: options.WitnessDirectory, StateDirectory: datadir.GetLedgerDirectory(options.DataDirectory),
 		FirstCandidate: id.Cell, GetDiskSpace: n.ledger.GetDiskSpace, CountClients: func() int { return len(n.peers.listGateways()) },
 	})
@@ -149,7 +146,6 @@ func (n *Node) Run(ctx context.Context) error {
 	n.tasks.Go(func() { stop(n.host.Run(running)) })
 	n.tasks.Go(func() { n.announceMembers(running) })
 	n.tasks.Go(func() { n.saveAnchors(running) })
-	n.tasks.Go(func() { n.waitForAddedCells(running) })
 	n.logger.Info("the log node is listening", "address", n.mux.Addr().String(), "cell", n.identity.Cell)
 
 	var err error

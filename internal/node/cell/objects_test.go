@@ -143,7 +143,7 @@ func TestSweepContinuesAfterUndeletableObjects(t *testing.T) {
 
 func (c *testCell) forceRecovery(t *testing.T) {
 	entry, err := ledger.NewDataLossEntry(time.Now()).MarshalVT()
-	require.NoError(t, errors.Join(err, raftlog.ForceRecovery(datadir.GetLogDirectory(c.layout.GetDataDirectory(c.name)), nil, entry)))
+	require.NoError(t, errors.Join(err, raftlog.ForceRecovery(datadir.GetLogDirectory(c.layout.GetDataDirectory(c.name)), nil, 0, entry)))
 }
 
 func TestRecoveredLogRemovesObjectsWithoutPermissionToWrite(t *testing.T) {

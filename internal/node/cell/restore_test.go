@@ -10,7 +10,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	pb "example.com/vireo/api/vireov1"
-	"example.com/vireo/internal/node/cell"
 	"example.com/vireo/internal/ops/localcluster"
 	"example.com/vireo/internal/protocol/pki"
 	"example.com/vireo/internal/protocol/slot"
@@ -19,7 +18,6 @@ import (
 	"example.com/vireo/internal/storage/datadir"
 	"example.com/vireo/internal/storage/ledger"
 	"example.com/vireo/internal/storage/raftlog"
-	"example.com/vireo/internal/sys/testwait"
 )
 
 func TestRequestIDsDoNotRecurAfterARestoreFromACopy(t *testing.T) {
@@ -34,7 +32,7 @@ func TestRequestIDsDoNotRecurAfterARestoreFromACopy(t *testing.T) {
 				require.NoError(t, os.RemoveAll(dataDirectory))
 				require.NoError(t, os.CopyFS(dataDirectory, os.DirFS(copyDirectory)))
 				if isForced {
-					require.NoError(t, raftlog.ForceRecovery(datadir.GetLogDirectory(dataDirectory), nil))
+					require.NoError(t, raftlog.ForceRecovery(datadir.GetLogDirectory(dataDirectory), nil, 0))
 				}
 				c.start()
 				gateway := c.connectGateway()
@@ -48,29 +46,9 @@ func TestRequestIDsDoNotRecurAfterARestoreFromACopy(t *testing.T) {
 	}
 }
 
-func TestRecoveredCellWaitsForAddedCellsToConnect(t *testing.T) {
+func TestRecoveredCellHoldsBackTheKeysOfTheAddedCellsThatItsEntryStates(t *testing.T) {
 	c := startCell(t, "none")
 	c.connectGateway()
-	c.stop()
-	entry, err := ledger.NewDataLossEntry(time.Now()).MarshalVT()
-	require.NoError(t, err)
-	require.NoError(t, raftlog.ForceRecovery(datadir.GetLogDirectory(c.layout.GetDataDirectory(c.name)), nil, entry))
-	startedAt := time.Now()
-	c.start()
-	gateway := c.connectGateway()
-	testwait.Until(t, "the key is absent", func() bool { return gateway.call(modeGet, "key", "").Error.GetCode() == pb.CodeNotFound })
-	require.Greater(t, time.Since(startedAt), 3*time.Second, "a node of another cell needs over 1 s to dial again")
-}
-
-func TestRecoveredCellHoldsBackTheKeysOfACellThatOnlyAGatewayKnows(t *testing.T) {
-	c := startCell(t, "none")
-	c.connectGateway()
-	c.stop()
-	entry, err := ledger.NewDataLossEntry(time.Now()).MarshalVT()
-	require.NoError(t, err)
-	require.NoError(t, raftlog.ForceRecovery(datadir.GetLogDirectory(c.layout.GetDataDirectory(c.name)), nil, entry))
-	c.start()
-	testwait.Until(t, "the wait for added cells has ended", c.node.KnowsAddedCells)
 	readCode := func(isMoved bool) string {
 		key, fence := "k", slot.Fence{OriginalCellCount: 1, CellCount: 2}
 		for fence.Excludes(slot.Hash(streamName, key)) != isMoved {
@@ -78,15 +56,24 @@ func TestRecoveredCellHoldsBackTheKeysOfACellThatOnlyAGatewayKnows(t *testing.T)
 		}
 		return c.connectGateway().call(modeGet, key, "").Error.GetCode()
 	}
-	c.connectGatewayWithAddedCells(1)
-	require.Equal(t, pb.CodeNotFound, readCode(true), "the gateway connected after the wait")
-
-	c.node.SetKnowsAddedCells(false)
-	c.node.RecordEmptyMemberReport()
-	c.connectGatewayWithAddedCells(1)
-	c.node.SetKnowsAddedCells(true)
-	require.Equal(t, pb.CodeUnavailable, readCode(true))
-	require.Equal(t, pb.CodeNotFound, readCode(false))
+	// The second recovery corrects the count of the first.
+	for _, recovery := range []struct {
+		addedCellCount uint32
+		expectedCode   string
+	}{{1, pb.CodeUnavailable}, {0, pb.CodeNotFound}} {
+		c.stop()
+		entry := ledger.NewDataLossEntry(time.Now())
+		entry.MinAddedCellCount = recovery.addedCellCount
+		data, err := entry.MarshalVT()
+		require.NoError(t, err)
+		require.NoError(t, raftlog.ForceRecovery(datadir.GetLogDirectory(c.layout.GetDataDirectory(c.name)), nil, 0, data))
+		for range 2 { // the second start reads the count from the ledger's state
+			c.stop()
+			c.start()
+			require.Equal(t, recovery.expectedCode, readCode(true))
+			require.Equal(t, pb.CodeNotFound, readCode(false))
+		}
+	}
 }
 
 func TestRecoveredNodeAnnouncesItsNewAddress(t *testing.T) {
@@ -95,7 +82,7 @@ func TestRecoveredNodeAnnouncesItsNewAddress(t *testing.T) {
 	for _, member := range members {
 		member.stop()
 	}
-	require.NoError(t, raftlog.ForceRecovery(datadir.GetLogDirectory(survivor.layout.GetDataDirectory(survivor.name)), nil))
+	require.NoError(t, raftlog.ForceRecovery(datadir.GetLogDirectory(survivor.layout.GetDataDirectory(survivor.name)), nil, 0))
 	ports := new(localcluster.PortSet)
 	t.Cleanup(ports.ReleaseAll)
 	newAddress, err := ports.ReserveAny()
@@ -114,40 +101,4 @@ func TestRecoveredNodeAnnouncesItsNewAddress(t *testing.T) {
 		require.NoError(t, link.Receive(message))
 	}
 	require.Contains(t, message.Leadership.MemberAddresses, newAddress)
-}
-
-func TestRestartedMemberOfARecoveredCellLearnsOfAddedCellsFromTheOthers(t *testing.T) {
-	members := startMembers(t, 3, "none")
-	survivor := waitForLeader(members)
-	for _, member := range members {
-		member.stop()
-	}
-	entry, err := ledger.NewDataLossEntry(time.Now()).MarshalVT()
-	require.NoError(t, err)
-	require.NoError(t, raftlog.ForceRecovery(datadir.GetLogDirectory(survivor.layout.GetDataDirectory(survivor.name)), nil, entry))
-	survivor.start()
-	gateway := survivor.connectGateway()
-	testwait.Until(t, "the key is absent", func() bool { return gateway.call(modeGet, "key", "").Error.GetCode() == pb.CodeNotFound })
-
-	restarted := without(members, survivor)[0]
-	require.NoError(t, os.RemoveAll(restarted.layout.GetDataDirectory(restarted.name)))
-	testwait.Until(t, "a start needs less than the timeout", func() bool {
-		restarted.stop()
-		startedAt := time.Now()
-		restarted.start()
-		testwait.Until(t, "the member knows the added cells", restarted.node.KnowsAddedCells)
-		return time.Since(startedAt) < cell.AddedCellConnectTimeout
-	})
-}
-
-func TestMemberWithoutALogDoesNotVouchForTheAddedCells(t *testing.T) {
-	members := startMembers(t, 3, "none")
-	for _, member := range members {
-		member.stop()
-	}
-	wiped := members[0]
-	require.NoError(t, os.RemoveAll(wiped.layout.GetDataDirectory(wiped.name)))
-	wiped.start()
-	time.Sleep(cell.AddedCellConnectTimeout + time.Second)
-	require.False(t, wiped.node.KnowsAddedCells())
 }

@@ -4,7 +4,6 @@ import (
 	"context"
 	"sync"
 
-	pb "example.com/vireo/api/vireov1"
 	"example.com/vireo/internal/protocol/transport"
 	"example.com/vireo/internal/protocol/wire"
 )
@@ -44,11 +43,6 @@ func (h *Host) connectCell(ctx context.Context, cell int, addresses []string) {
 func (h *Host) serveLogNode(ctx context.Context, cell int, members *transport.MemberSet, address string, link *transport.Link) error {
 	id, closeLink := h.openLink(link, "")
 	defer closeLink()
-	// The node may have lost the registration of a cell that its topology lacks too.
-	unsubscribe := h.AddedCells.subscribe(func(active []*pb.AddedCell) {
-		_ = link.Send(&wire.DispatchMessage{Leadership: &wire.Leadership{AddedCells: active}}) // an error closes the link
-	})
-	defer unsubscribe()
 	hello := &wire.HostHello{Name: h.options.Name, Address: h.options.Address, IsDedicated: h.options.IsDedicated}
 	var greetedTerm uint64
 	for {
@@ -58,15 +52,11 @@ func (h *Host) serveLogNode(ctx context.Context, cell int, members *transport.Me
 		}
 		if message.Leadership != nil {
 			members.HandleLeadership(address, message.Leadership)
-			if h.AddedCells.IsComplete.Load() && cell == h.options.OwnCell {
-				_ = link.Send(&wire.DispatchMessage{Leadership: &wire.Leadership{}})
-			}
 		}
 		switch leadership := message.Leadership; {
 		case leadership == nil:
 			h.loop.post(event{link: id, message: message})
 		case leadership.Leading:
-			h.AddedCells.recordLeader(cell-h.countOriginalCells(), leadership.AddedCells)
 			// A cell that is not registered yet neither gets hosts nor provides any. The coordinator would find fault with those that do not hear it.
 			isRegistered := max(cell, h.options.OwnCell) < h.countOriginalCells()+len(leadership.AddedCells)
 			if isRegistered && leadership.Term != greetedTerm {

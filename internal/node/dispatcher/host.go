@@ -47,8 +47,6 @@ type Options struct {
 
 // Host is a shard of the stages that the coordinator assigns to it.
 type Host struct {
-	AddedCells AddedCellStates
-
 	options    Options
 	loop       *eventLoop
 	peers      *transport.PeerSet

@@ -64,8 +64,10 @@ func (s *leaderSession) scheduleWrite(now, interval time.Duration) {
 func (r *route) run(ctx context.Context) {
 	options := r.gateway.options
 	var members *transport.MemberSet
+	var historyID uint64
 	members = transport.NewMemberSet(options.Dialer, transport.ChannelGateway, r.cell, r.seeds.ListAddresses(),
 		func(_ context.Context, address string, link *transport.Link) error {
+			r.enterHistory(&historyID)
 			return r.serveLink(address, link, members)
 		},
 		options.Logger.With("cell", r.cell))
@@ -83,6 +85,25 @@ func (r *route) run(ctx context.Context) {
 			r.handleTick()
 		}
 	}
+}
+
+// enterHistory forgets the highest term if the topology has named another history since historyID, which r.mutex
+// guards. After a return from a recovery to the former members, the terms are lower.
+func (r *route) enterHistory(historyID *uint64) {
+	loadHistoryID := r.gateway.options.Dialer.LoadHistoryID
+	if loadHistoryID == nil {
+		return
+	}
+	current := loadHistoryID(r.cell)
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if current == *historyID {
+		return
+	}
+	if r.leader != nil {
+		r.dropLeaderLocked()
+	}
+	*historyID, r.term, r.isTransferringLeadership = current, 0, false
 }
 
 func (r *route) handleTick() {
@@ -118,7 +139,6 @@ func (r *route) serveLink(address string, link *transport.Link, members *transpo
 		}
 	}()
 	hello := &wire.GatewayHello{Name: r.gateway.options.Name, Cell: uint32(r.cell), CellCount: uint32(r.gateway.countOriginalCells())}
-	hello.AddedCellCount = uint32(len(r.gateway.listRoutes())) - hello.CellCount
 	if err := link.Send(&wire.FromGateway{Hello: hello}); err != nil {
 		return err
 	}

@@ -390,7 +390,7 @@ func TestRunningSinkDeliversOutcomesWhoseParkingARecoveryLost(t *testing.T) {
 			require.NoError(t, node.Kill())
 		}
 	}
-	command := exec.CommandContext(t.Context(), clustertest.BuildBinary(t), "recover", "--data-dir", survivor.DataDirectory, "--accept-data-loss")
+	command := exec.CommandContext(t.Context(), clustertest.BuildBinary(t), clustertest.ListRecoverArguments(t, s.cluster, survivor)...)
 	output, err := command.CombinedOutput()
 	require.NoError(t, err, string(output))
 	divisor.Store(0)

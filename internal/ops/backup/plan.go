@@ -143,7 +143,7 @@ func (p *CellPlan) buildLog(state *wire.LedgerState, shared, settings *pb.Chain,
 	}
 	p.RerunCount = len(state.Unfinished) - p.FailedCount
 	p.clock = wire.FromMicroseconds(state.ClockUs)
-	p.log = raftlog.RestoredLog{Index: state.Index, Term: state.Term, Time: parameters.Time}
+	p.log = raftlog.RestoredLog{Index: state.Index, Term: state.Term, Time: parameters.Time, HistoryID: parameters.HistoryID}
 	for _, entry := range entries {
 		data, err := entry.MarshalVT()
 		if err != nil {

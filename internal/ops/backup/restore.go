@@ -26,7 +26,7 @@ const UnfinishedFileName = "unfinished.csv"
 // ID. The certificates are new, so no node of the original can reach the result.
 func (b *Backup) Restore(ctx context.Context, layout provision.Layout, options provision.Options, parameters Parameters) ([]*CellPlan, error) {
 	var plans []*CellPlan
-	options.ClusterID, options.AddedCellCount = b.ClusterID, b.AddedCellCount
+	options.ClusterID, options.AddedCellCount, options.HistoryID = b.ClusterID, b.AddedCellCount, parameters.HistoryID
 	err := provision.CreateWithData(layout, options, func(staging provision.Layout, topology config.Topology, settings *pb.Chain) (err error) {
 		plans, err = b.PlanRestore(topology.Cells, settings, parameters)
 		if err != nil {

@@ -7,7 +7,11 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"sync/atomic"
+	"time"
 	"unicode/utf8"
+
+	"golang.org/x/time/rate"
 
 	"example.com/vireo/internal/protocol/pki"
 )
@@ -24,6 +28,8 @@ const (
 	// HandlerTokenFileName is what workers present to their HTTP services.
 	HandlerTokenFileName = "handler.token"
 )
+
+const historyReloadInterval = 500 * time.Millisecond
 
 // Member is one log node of a cell.
 type Member struct {
@@ -52,6 +58,14 @@ type Topology struct {
 	Cells     []Cell `json:"cells"`
 	// AddedCellCount is the number of Cells, at their end, that the cluster was not created with.
 	AddedCellCount int `json:"added_cell_count,omitempty"`
+	// HistoryIDs holds, by cell, the ID that its last forced recovery or restore drew. Nodes talk to no other history of that cell.
+	HistoryIDs map[int]uint64 `json:"history_ids,omitempty"`
+}
+
+// Encode returns the content of a topology file.
+func (topology Topology) Encode() ([]byte, error) {
+	content, err := json.MarshalIndent(topology, "", "  ")
+	return append(content, '\n'), err
 }
 
 // CountOriginalCells returns the number of cells that the cluster was created with.
@@ -111,13 +125,35 @@ func LoadNode(directory string) (*Node, error) {
 	return node, nil
 }
 
-// ReloadAddresses returns the addresses that the topology file now lists for a cell. It returns nil if
-// the file is invalid, as it can be during an edit, or belongs to another cluster.
-func (node *Node) ReloadAddresses(cellIndex int) []string {
+// reloadTopology fails if the file is invalid, as it can be during an edit, or belongs to another cluster.
+func (node *Node) reloadTopology() (_ Topology, isUsable bool) {
 	content, readError := os.ReadFile(filepath.Join(node.Directory, TopologyFileName))
 	topology, parseError := ParseTopology(content)
-	if readError != nil || parseError != nil || topology.ClusterID != node.ClusterID || cellIndex >= len(topology.Cells) {
+	return topology, readError == nil && parseError == nil && topology.ClusterID == node.ClusterID
+}
+
+// ReloadAddresses returns the addresses that the topology file now lists for a cell, or nil if the file is unusable.
+func (node *Node) ReloadAddresses(cellIndex int) []string {
+	topology, isUsable := node.reloadTopology()
+	if !isUsable || cellIndex >= len(topology.Cells) {
 		return nil
 	}
 	return topology.Cells[cellIndex].ListAddresses()
+}
+
+// NewHistoryLoader returns a function that gives a cell's history ID in the last usable topology file, so that a forced
+// recovery needs no restart of the nodes of other cells. It is safe for concurrent use.
+func (node *Node) NewHistoryLoader() func(cellIndex int) uint64 {
+	var historyIDs atomic.Pointer[map[int]uint64]
+	historyIDs.Store(&node.HistoryIDs)
+	reloads := &rate.Sometimes{Interval: historyReloadInterval}
+	return func(cellIndex int) uint64 {
+		reloads.Do(func() {
+			topology, isUsable := node.reloadTopology()
+			if isUsable {
+				historyIDs.Store(&topology.HistoryIDs)
+			}
+		})
+		return (*historyIDs.Load())[cellIndex]
+	}
 }

@@ -44,6 +44,10 @@ func PlanCell(ctx context.Context, conn grpc.ClientConnInterface, cells []config
 		}
 	}
 	topology = config.Topology{ClusterID: feed.ClusterId, Cells: cells, AddedCellCount: addedIndex + 1}
+	topology.HistoryIDs, err = fetchHistoryIDs(ctx, pb.NewFeedClient(conn), int(feed.CellCount))
+	if err != nil {
+		return topology, nil, err
+	}
 	if err := checkLastCellIsNew(ctx, admin, cells); err != nil {
 		return topology, nil, err
 	}

@@ -1,7 +1,7 @@
 // Package kubernetes holds the steps that the Helm chart in deploy/helm runs in its pods.
 //
 // A cluster is bootstrapped at most once, although any pod can restart with an empty volume:
-//   - Credentials are only ever created, never replaced.
+//   - Credentials are only ever created, never replaced. A forced recovery replaces only the topology beside them.
 //   - A log node writes a founding log only if it deletes its bootstrap permit, a
 //     ConfigMap that is created once, before the credentials that it belongs to.
 package kubernetes
@@ -29,7 +29,7 @@ const (
 
 var errNotFound = errors.New("not found")
 
-// API calls the API server, for the objects of one namespace. It needs three kinds of call,
+// API calls the API server, for the objects of one namespace. It needs four kinds of call,
 // which does not justify linking client-go into every node; see journal/kubernetes.md.
 type API struct {
 	namespaceURL, token string
@@ -74,6 +74,9 @@ func (api *API) call(ctx context.Context, method, path string, body []byte) ([]b
 	}
 	request.Header.Set("Authorization", "Bearer "+api.token)
 	request.Header.Set("Content-Type", "application/json")
+	if method == http.MethodPatch {
+		request.Header.Set("Content-Type", "application/merge-patch+json")
+	}
 	response, err := api.client.Do(request)
 	if err != nil {
 		return nil, err

@@ -34,7 +34,7 @@ func (server *mockServer) ServeHTTP(writer http.ResponseWriter, request *http.Re
 	defer server.mutex.Unlock()
 	path := strings.TrimPrefix(request.URL.Path, "/")
 	var posted object
-	if json.NewDecoder(request.Body).Decode(&posted) == nil {
+	if json.NewDecoder(request.Body).Decode(&posted) == nil && request.Method == http.MethodPost {
 		path += "/" + posted.Metadata.Name
 	}
 	stored, isStored := server.objects[path]
@@ -47,6 +47,8 @@ func (server *mockServer) ServeHTTP(writer http.ResponseWriter, request *http.Re
 		server.objects[path] = posted
 	case !isStored:
 		writer.WriteHeader(http.StatusNotFound)
+	case request.Method == http.MethodPatch:
+		maps.Copy(stored.Data, posted.Data)
 	case request.Method == http.MethodDelete:
 		delete(server.objects, path)
 	default:
@@ -162,4 +164,20 @@ func TestStopWaitsForALeadersConsentOrItsAbsence(t *testing.T) {
 			require.InDelta(t, test.expected, time.Since(start), float64(safetyPollInterval), name)
 		})
 	}
+}
+
+func TestRecoveredHistoryReachesTheSecretOfEveryRole(t *testing.T) {
+	f := createFixture(t, nil)
+	topology, err := f.ReadTopology(t.Context(), "docs")
+	require.NoError(t, err)
+	topology.HistoryIDs = map[int]uint64{0: 7}
+	require.NoError(t, f.WriteTopology(t.Context(), "docs", topology))
+	for _, role := range []string{"log", "gateway", "dispatcher", "worker"} {
+		files := f.server.objects["secrets/docs-"+role].Data
+		stored, err := config.ParseTopology(files[config.TopologyFileName])
+		require.NoError(t, err)
+		require.Equal(t, topology, stored, role)
+		require.Contains(t, files, config.CredentialsFileName)
+	}
+	require.NoError(t, f.CheckCluster(t.Context(), "docs", f.options.Cells, nil), "an upgrade of the release must accept the topology")
 }

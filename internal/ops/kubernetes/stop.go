@@ -28,11 +28,12 @@ func WaitUntilSafeToStop(ctx context.Context, node *config.Node, name string) er
 		return fmt.Errorf("the cluster has no log node named %q", name)
 	}
 	request := &pb.CheckSafeToStopRequest{Cell: uint32(cell), Name: name}
+	dialer := transport.Dialer{Credentials: node.Credentials, LoadHistoryID: node.NewHistoryLoader()}
 	return pollSafety(ctx, func() *pb.StopSafety {
 		addresses := node.Cells[cell].ListAddresses()
 		answers := make(chan *pb.StopSafety, len(addresses))
 		for _, address := range addresses {
-			go func() { answers <- askMember(ctx, transport.Dialer{Credentials: node.Credentials}, address, request) }()
+			go func() { answers <- askMember(ctx, dialer, address, request) }()
 		}
 		for range addresses {
 			if safety := <-answers; safety != nil {

@@ -9,7 +9,6 @@ package provision
 import (
 	"cmp"
 	"crypto/rand"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"os"
@@ -72,18 +71,19 @@ func (layout Layout) WriteTopology(topology config.Topology) (err error) {
 	for _, role := range pki.ListRoles() {
 		// A layout of disk format 1 has no directory for dispatchers.
 		if _, statErr := os.Stat(layout.GetRoleDirectory(role)); err == nil && statErr == nil {
-			err = writeTopologyFile(layout.GetRoleDirectory(role), topology)
+			err = WriteTopologyFile(layout.GetRoleDirectory(role), topology)
 		}
 	}
 	return err
 }
 
-func writeTopologyFile(directory string, topology config.Topology) error {
-	content, err := json.MarshalIndent(topology, "", "  ")
+// WriteTopologyFile replaces the topology in one role's directory.
+func WriteTopologyFile(directory string, topology config.Topology) error {
+	content, err := topology.Encode()
 	if err != nil {
 		return err
 	}
-	return renameio.WriteFile(filepath.Join(directory, config.TopologyFileName), append(content, '\n'), 0o600)
+	return renameio.WriteFile(filepath.Join(directory, config.TopologyFileName), content, 0o600)
 }
 
 // Options describes a new cluster.
@@ -96,6 +96,8 @@ type Options struct {
 	ClusterID string
 	// AddedCellCount is that of config.Topology, and is set only by a restore.
 	AddedCellCount int
+	// HistoryID is that of every cell, and is set only by a restore.
+	HistoryID uint64
 }
 
 // Create writes a new cluster to layout, which must be absent or empty.
@@ -113,6 +115,12 @@ func CreateWithData(layout Layout, options Options, writeData DataWriter) error 
 	}
 	topology := config.Topology{ClusterID: cmp.Or(options.ClusterID, strings.ToLower(rand.Text()[:16])), Cells: options.Cells}
 	topology.AddedCellCount = options.AddedCellCount
+	if options.HistoryID != 0 {
+		topology.HistoryIDs = map[int]uint64{}
+		for cellIndex := range options.Cells {
+			topology.HistoryIDs[cellIndex] = options.HistoryID
+		}
+	}
 	return CreateDirectory(string(layout), func(staging string) error {
 		chain, err := writeCredentials(Layout(staging), topology, options)
 		if err != nil {
@@ -156,7 +164,7 @@ func BootstrapLastCell(layout Layout, topology config.Topology, chain *pb.Chain)
 // CreateCell writes topology, and the data directories of its last cell, to layout, which must be absent or empty.
 func CreateCell(layout Layout, topology config.Topology, chain *pb.Chain) error {
 	return CreateDirectory(string(layout), func(staging string) error {
-		return errors.Join(writeTopologyFile(staging, topology), BootstrapLastCell(Layout(staging), topology, chain))
+		return errors.Join(WriteTopologyFile(staging, topology), BootstrapLastCell(Layout(staging), topology, chain))
 	})
 }
 

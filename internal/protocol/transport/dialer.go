@@ -44,6 +44,8 @@ type Dialer struct {
 	DialSocket SocketDialFunc
 	// LoadAddresses, if set, returns the addresses that the topology now lists for cell, or nil. A MemberSet without a link dials them.
 	LoadAddresses func(cell int) []string
+	// LoadHistoryID, if set, returns the history that the topology now has for cell. The log nodes of any other history are refused.
+	LoadHistoryID func(cell int) uint64
 	// cell is nil unless RestrictToCell has set it.
 	cell *uint32
 }
@@ -102,8 +104,8 @@ func (dialer Dialer) openChannel(ctx context.Context, address string, channel Ch
 	if !stopClosing() {
 		err = ctx.Err()
 	}
-	if node := greeting.GetLogNode(); err == nil && node != nil && dialer.cell != nil && node.Cell != *dialer.cell {
-		err = fmt.Errorf("log node %q belongs to cell %d, expected cell %d", node.Name, node.Cell, *dialer.cell)
+	if err == nil {
+		err = dialer.checkLogNode(greeting.LogNode)
 	}
 	if err != nil {
 		_ = connection.Close()

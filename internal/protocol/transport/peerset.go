@@ -127,7 +127,7 @@ func (set *PeerSet) maintainLink(ctx context.Context, address string, isAddition
 		return
 	}
 	delay := minReconnectDelay
-	var hasWarned, hasLasted bool
+	var hasWarned, hasLasted, wasOtherHistory bool
 	for {
 		startTime := time.Now()
 		isConnected, err := set.serveLink(ctx, address)
@@ -143,10 +143,11 @@ func (set *PeerSet) maintainLink(ctx context.Context, address string, isAddition
 		}
 		// A peer that is down is routine. Anything else, such as a rejected
 		// certificate, is reported once per outage.
-		level := slog.LevelDebug
-		if !hasWarned && !errors.Is(err, syscall.ECONNREFUSED) {
+		level, isOtherHistory := slog.LevelDebug, errors.Is(err, ErrOtherHistory)
+		if !hasWarned && !errors.Is(err, syscall.ECONNREFUSED) || isOtherHistory && !wasOtherHistory {
 			level, hasWarned = slog.LevelWarn, true
 		}
+		wasOtherHistory = isOtherHistory
 		set.logger.Log(ctx, level, "a link is down", "channel", set.channel, "address", address, "error", err)
 		if !sleepUnlessCancelled(ctx, delay/2+rand.N(delay/2)) {
 			return
@@ -168,6 +169,8 @@ func (set *PeerSet) serveLink(ctx context.Context, address string) (isConnected 
 	}
 	link := NewLink(connection)
 	defer link.Close()
+	ctx, cancel := set.dialer.watchHistory(ctx, greeting.LogNode)
+	defer cancel()
 	defer context.AfterFunc(ctx, func() { _ = link.Close() })()
 	return true, set.serve(ctx, address, link)
 }

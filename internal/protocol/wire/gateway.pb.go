@@ -259,11 +259,9 @@ type GatewayHello struct {
 	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	Cell  uint32                 `protobuf:"varint,2,opt,name=cell,proto3" json:"cell,omitempty"`
 	// The number of cells that the cluster was created with.
-	CellCount uint32 `protobuf:"varint,3,opt,name=cell_count,json=cellCount,proto3" json:"cell_count,omitempty"`
-	// The number of further cells in the gateway's topology or in a chain that it has received. They may not be active.
-	AddedCellCount uint32 `protobuf:"varint,4,opt,name=added_cell_count,json=addedCellCount,proto3" json:"added_cell_count,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	CellCount     uint32 `protobuf:"varint,3,opt,name=cell_count,json=cellCount,proto3" json:"cell_count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GatewayHello) Reset() {
@@ -313,13 +311,6 @@ func (x *GatewayHello) GetCell() uint32 {
 func (x *GatewayHello) GetCellCount() uint32 {
 	if x != nil {
 		return x.CellCount
-	}
-	return 0
-}
-
-func (x *GatewayHello) GetAddedCellCount() uint32 {
-	if x != nil {
-		return x.AddedCellCount
 	}
 	return 0
 }
@@ -759,13 +750,12 @@ const file_internal_protocol_wire_gateway_proto_rawDesc = "" +
 	"\x0eabandoned_tags\x18\r \x03(\x04R\rabandonedTags\"Z\n" +
 	"\rRefusalReport\x12\x15\n" +
 	"\x06age_us\x18\x01 \x01(\x03R\x05ageUs\x122\n" +
-	"\astreams\x18\x02 \x03(\v2\x18.vireo.v1.StreamIntervalR\astreams\"\x7f\n" +
+	"\astreams\x18\x02 \x03(\v2\x18.vireo.v1.StreamIntervalR\astreams\"[\n" +
 	"\fGatewayHello\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04cell\x18\x02 \x01(\rR\x04cell\x12\x1d\n" +
 	"\n" +
-	"cell_count\x18\x03 \x01(\rR\tcellCount\x12(\n" +
-	"\x10added_cell_count\x18\x04 \x01(\rR\x0eaddedCellCount\"\xcb\x04\n" +
+	"cell_count\x18\x03 \x01(\rR\tcellCountJ\x04\b\x04\x10\x05\"\xcb\x04\n" +
 	"\n" +
 	"Submission\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x12+\n" +

@@ -237,11 +237,6 @@ func (m *GatewayHello) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.AddedCellCount != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AddedCellCount))
-		i--
-		dAtA[i] = 0x20
-	}
 	if m.CellCount != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CellCount))
 		i--
@@ -763,9 +758,6 @@ func (m *GatewayHello) SizeVT() (n int) {
 	}
 	if m.CellCount != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.CellCount))
-	}
-	if m.AddedCellCount != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.AddedCellCount))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1501,25 +1493,6 @@ func (m *GatewayHello) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.CellCount |= uint32(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-		case 4:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field AddedCellCount", wireType)
-			}
-			m.AddedCellCount = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.AddedCellCount |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -34,7 +34,6 @@ type Leadership struct {
 	// The term began, or if leading is false ended, by a planned transfer. Either message may arrive first.
 	HandedOver bool `protobuf:"varint,4,opt,name=handed_over,json=handedOver,proto3" json:"handed_over,omitempty"`
 	// Chain.added_cells, from a leader to a dispatcher. The message is repeated when a cell is added or activated.
-	// In the other direction, it is the only field, and has the cells that the dispatcher knows to be active.
 	AddedCells    []*vireov1.AddedCell `protobuf:"bytes,5,rep,name=added_cells,json=addedCells,proto3" json:"added_cells,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

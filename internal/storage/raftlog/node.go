@@ -38,6 +38,8 @@ type Options struct {
 	// ClusterID identifies the Raft group. Nodes of other groups are refused.
 	ClusterID string
 	Name      string
+	// HistoryID is described in replica.Config.
+	HistoryID uint64
 	// Members are the nodes that a recovering node contacts besides those in its log.
 	Members      []Member
 	Mux          *transport.Mux
@@ -121,7 +123,7 @@ func Open(options Options) (*Node, error) {
 	_, _ = cryptorand.Read(seed[:]) // documented never to fail
 	index, term := options.StateMachine.DurablePosition()
 	n.replica, err = replica.New(replica.Config{
-		ClusterID: options.ClusterID, Name: options.Name, Seeds: options.Members, Limits: options.Limits,
+		ClusterID: options.ClusterID, Name: options.Name, HistoryID: options.HistoryID, Seeds: options.Members, Limits: options.Limits,
 		FirstCandidate: options.FirstCandidate, WitnessedWrite: n.attachWitness(),
 		Random: rand.New(rand.NewChaCha8(seed)), Logger: options.Logger,
 	}, environment{n}, contents, &logpb.Position{Index: index, Term: term})

@@ -29,6 +29,8 @@ type RestoredLog struct {
 	// Entries follow that position. Time is that of the restore.
 	Entries [][]byte
 	Time    time.Time
+	// HistoryID becomes that of Options.
+	HistoryID uint64
 }
 
 // BootstrapRestored is Bootstrap for a restored cell. Every member must get the same members and log.
@@ -39,6 +41,7 @@ func BootstrapRestored(directory, clusterID, name string, members []Member, log 
 	}
 	frame.Previous, frame.Entries = &logpb.Position{Index: log.Index, Term: log.Term}, nil
 	frame.State.Term, frame.State.Commit, frame.State.Membership.Index = log.Term, log.Index, log.Index
+	frame.State.Membership.HistoryId = log.HistoryID
 	replica.AppendForced(frame, log.Time, log.Entries)
 	return createLog(directory, frame)
 }
@@ -60,6 +63,7 @@ type LogSummary struct {
 	// Of two logs, the one with the higher LastTerm is more advanced, and at equal
 	// terms the one with the higher LastIndex.
 	LastTerm, LastIndex uint64
+	HistoryID           uint64
 	// IsIncomplete means that the node had not finished rebuilding an empty disk.
 	IsIncomplete bool
 	MemberNames  []string
@@ -71,7 +75,7 @@ func InspectLog(directory string, applied *logpb.Position) (summary LogSummary, 
 		last := findLastPosition(contents, applied)
 		summary = LogSummary{
 			Name: contents.State.Name, ClusterID: contents.State.ClusterId, LastTerm: last.Term, LastIndex: last.Index,
-			IsIncomplete: contents.State.IsIncomplete,
+			IsIncomplete: contents.State.IsIncomplete, HistoryID: contents.State.Membership.GetHistoryId(),
 		}
 		for _, member := range contents.State.Membership.GetMembers() {
 			summary.MemberNames = append(summary.MemberNames, member.Name)
@@ -95,8 +99,8 @@ func findLastPosition(contents *wal.Contents, applied *logpb.Position) *logpb.Po
 
 // ForceRecovery makes a stopped node restart its cell alone. Every committed
 // entry that its log lacks is lost, and the other members must be emptied. entries
-// are appended to the log. applied is as for InspectLog.
-func ForceRecovery(directory string, applied *logpb.Position, entries ...[]byte) error {
+// are appended to the log. applied is as for InspectLog, and historyID becomes that of Options.
+func ForceRecovery(directory string, applied *logpb.Position, historyID uint64, entries ...[]byte) error {
 	return useExistingLog(directory, func(log *wal.Log, contents *wal.Contents) error {
 		last := findLastPosition(contents, applied)
 		if last.Index == 0 {
@@ -107,6 +111,7 @@ func ForceRecovery(directory string, applied *logpb.Position, entries ...[]byte)
 			return err
 		}
 		state.Term, state.Commit = max(state.Term, last.Term), max(state.Commit, applied.GetIndex())
+		state.Membership.HistoryId = historyID
 		frame := &logpb.Frame{State: state, Previous: last}
 		replica.AppendForced(frame, time.Now(), entries)
 		return log.Append(frame)

@@ -87,11 +87,11 @@ func TestLostMajorityNeedsForcedRecovery(t *testing.T) {
 	c.wipe(others[1])
 	c.start(c.nodes...)
 	waitForReason(t, survivor, "lost their data")
-	if err := raftlog.ForceRecovery(survivor.getLogDirectory(), nil); err == nil || !strings.Contains(err.Error(), "lock") {
+	if err := raftlog.ForceRecovery(survivor.getLogDirectory(), nil, 0); err == nil || !strings.Contains(err.Error(), "lock") {
 		t.Fatalf("ForceRecovery of a running node returned %v, expected a lock error", err)
 	}
 	c.stop(survivor)
-	require.NoError(t, raftlog.ForceRecovery(survivor.getLogDirectory(), nil))
+	require.NoError(t, raftlog.ForceRecovery(survivor.getLogDirectory(), nil, 0))
 	c.start(survivor)
 	c.waitUntilHealthy()
 	if _, term := c.waitForLeader(); term < oldTerm+1000 {
@@ -111,7 +111,7 @@ func TestOldMajorityWithItsOwnLeaderStopsAfterAForcedRecovery(t *testing.T) {
 	survivor, others := c.nodes[0], c.nodes[1:]
 	c.stop(survivor)
 	c.commit(1, 100)
-	require.NoError(t, raftlog.ForceRecovery(survivor.getLogDirectory(), nil))
+	require.NoError(t, raftlog.ForceRecovery(survivor.getLogDirectory(), nil, 0))
 	c.start(survivor)
 	for _, node := range others {
 		require.ErrorIs(t, c.waitForExit(node), replica.ErrSuperseded)

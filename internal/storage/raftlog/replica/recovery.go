@@ -2,6 +2,7 @@ package replica
 
 import (
 	"errors"
+	"fmt"
 	"maps"
 	"slices"
 
@@ -24,6 +25,9 @@ const (
 
 // ErrSuperseded reports data from before a forced recovery.
 var ErrSuperseded = errors.New("the cell was recovered by force from another node's log, so this node's data may conflict with it")
+
+// ErrOtherHistory reports a log that does not have Config.HistoryID.
+var ErrOtherHistory = errors.New("the node belongs to another history of its cell")
 
 type recoveryState struct {
 	// reports holds the latest report of each other node, by name.
@@ -134,6 +138,11 @@ func (r *Replica) receiveReport(report *logpb.Report) {
 	generation := report.State.Membership.GetGeneration()
 	if generation > r.membership.GetGeneration() && r.log.terms.GetLastIndex() > 0 {
 		r.environment.Fail(ErrSuperseded)
+		return
+	}
+	if offered := report.State.Membership; offered != nil && generation >= r.membership.GetGeneration() && offered.HistoryId != r.config.HistoryID {
+		r.environment.Fail(fmt.Errorf("%w: member %q has history %d, and history_ids in topology.json has %d for the cell. "+
+			"Give this node the current topology.json, or stop that member if a recovery has given it up", ErrOtherHistory, report.Name, offered.HistoryId, r.config.HistoryID))
 		return
 	}
 	if generation >= r.membership.GetGeneration() {

@@ -68,6 +68,8 @@ type Limits struct {
 // Config describes a node.
 type Config struct {
 	ClusterID, Name string
+	// HistoryID names the forced recovery or restore that the node's callers expect, or is 0. The node takes part in no other.
+	HistoryID uint64
 	// Seeds are contacted in addition to the members that the log names.
 	Seeds  []Member
 	Limits Limits
@@ -132,6 +134,11 @@ func New(config Config, environment Environment, contents *wal.Contents, applied
 	if state.ClusterId != config.ClusterID || state.Name != config.Name {
 		return nil, fmt.Errorf("the log belongs to node %q of cluster %q, not to node %q of cluster %q",
 			state.Name, state.ClusterId, config.Name, config.ClusterID)
+	}
+	if state.Membership != nil && state.Membership.HistoryId != config.HistoryID {
+		return nil, fmt.Errorf("%w: the log has history %d, and history_ids in topology.json has %d for its cell. If the cell was recovered from another node, "+
+			"move this node's data directory aside. To keep this log instead, give every node the topology.json of its history",
+			ErrOtherHistory, state.Membership.HistoryId, config.HistoryID)
 	}
 	if base := contents.Terms.GetBaseIndex(); applied.Index < base {
 		return nil, fmt.Errorf("%w: it starts after entry %d, but only entries up to %d were applied", wal.ErrCorrupt, base, applied.Index)

@@ -1,0 +1,152 @@
+//go:build linux
+
+package storage
+
+import (
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	pb "example.com/vireo/api/vireov1"
+	"example.com/vireo/internal/ops/config"
+	"example.com/vireo/internal/ops/provision"
+	"example.com/vireo/internal/protocol/pki"
+	"example.com/vireo/internal/sys/testwait"
+)
+
+// reconnectTime is longer than a gateway needs to dial a log node again.
+const reconnectTime = 2 * time.Second
+
+func (c *cluster) startLogNodes(names ...string) {
+	for _, name := range names {
+		c.startNode(pki.RoleLog, name, "--data-dir", c.layout.GetDataDirectory(name))
+	}
+}
+
+func (c *cluster) startGateway() {
+	c.startNode(pki.RoleGateway, "gateway", "--listen", strings.TrimPrefix(c.url, "http://"))
+}
+
+func (c *cluster) removeData(names ...string) {
+	for _, name := range names {
+		require.NoError(c.t, os.RemoveAll(c.layout.GetDataDirectory(name)))
+	}
+}
+
+// copyRoleDirectories returns a layout that later changes of the topology do not reach.
+func (c *cluster) copyRoleDirectories() provision.Layout {
+	copied := provision.Layout(c.t.TempDir())
+	for _, role := range pki.ListRoles() {
+		require.NoError(c.t, os.CopyFS(copied.GetRoleDirectory(role), os.DirFS(c.layout.GetRoleDirectory(role))))
+		require.NoError(c.t, os.Chmod(filepath.Join(copied.GetRoleDirectory(role), config.CredentialsFileName), 0o600))
+	}
+	return copied
+}
+
+// waitForMemberStatus asks the members directly, with the topology of layout.
+func (c *cluster) waitForMemberStatus(layout provision.Layout, expectedText string) {
+	testwait.Until(c.t, "the members' status has "+expectedText, func() bool {
+		command := exec.CommandContext(c.t.Context(), c.binary, "member", "status", "--gateway-dir", layout.GetRoleDirectory(pki.RoleGateway))
+		output, _ := command.CombinedOutput() // it fails for a cell without a leader
+		return strings.Contains(string(output), expectedText)
+	})
+}
+
+// startFormerMembers recovers the cell, lets it finish the key "recovered", and then runs only the two members that were given up.
+func startFormerMembers(t *testing.T) (c *cluster, former provision.Layout) {
+	c, _ = startGrowingCluster(t, "24h")
+	c.submit("first", true)
+	former = c.copyRoleDirectories()
+	c.stop("log-")
+	runCommand(t, c.binary, c.listRecoverArguments(survivorName, writeClusterFile(t, nil), 1)...)
+	c.startLogNodes(survivorName)
+	c.submit("recovered", true)
+	c.stop(survivorName)
+	for _, name := range []string{"log-0-2", "log-0-3"} {
+		dataFlags := []string{"--name", name, "--data-dir", c.layout.GetDataDirectory(name)}
+		expectFailure(t, "move this node's data directory aside", c.binary, append([]string{"log", "--cluster-dir", c.layout.GetRoleDirectory(pki.RoleLog)}, dataFlags...)...)
+		c.startProcess(name, append([]string{"log", "--cluster-dir", former.GetRoleDirectory(pki.RoleLog)}, dataFlags...)...)
+	}
+	c.waitForMemberStatus(former, "follower")
+	return c, former
+}
+
+func TestRestartedGatewayRefusesTheMembersThatARecoveryGaveUp(t *testing.T) {
+	t.Parallel()
+	c, _ := startFormerMembers(t)
+	c.stop("gateway")
+	c.startGateway()
+	testwait.Until(t, "the gateway answers", func() bool { return c.readKey("recovered") != "" })
+	for end := time.Now().Add(reconnectTime); time.Now().Before(end); time.Sleep(50 * time.Millisecond) {
+		require.Contains(t, c.readKey("recovered"), pb.CodeUnavailable)
+	}
+	c.waitForMemberStatus(c.layout, "Give every node the topology.json that the last recovery wrote")
+}
+
+func TestRunningNodesReturnToTheFormerMembersWithTheirTopology(t *testing.T) {
+	t.Parallel()
+	c, former := startFormerMembers(t)
+	c.installTopology(former.GetRoleDirectory(pki.RoleLog), pki.ListRoles()...)
+	expectFailure(t, "another history", c.binary,
+		"log", "--cluster-dir", c.layout.GetRoleDirectory(pki.RoleLog), "--name", survivorName, "--data-dir", c.layout.GetDataDirectory(survivorName))
+	c.removeData(survivorName)
+	c.startLogNodes(survivorName)
+	c.submit("returned", true)
+	require.Contains(t, c.readKey("first"), "succeeded")
+	require.Contains(t, c.readKey("recovered"), pb.CodeNotFound)
+}
+
+func TestRunningGatewayLeavesTheFormerMembersWhenItsTopologyChanges(t *testing.T) {
+	t.Parallel()
+	c, _ := startGrowingCluster(t, "24h")
+	c.submit("first", true)
+	c.stop(survivorName)
+	recovered := &cluster{t: t, layout: c.copyRoleDirectories()}
+	require.NoError(t, os.CopyFS(recovered.layout.GetDataDirectory(survivorName), os.DirFS(c.layout.GetDataDirectory(survivorName))))
+	runCommand(t, c.binary, recovered.listRecoverArguments(survivorName, writeClusterFile(t, nil), 1)...)
+	c.submit("second", true)
+	c.installTopology(recovered.layout.GetRoleDirectory(pki.RoleLog), pki.RoleGateway)
+	testwait.Until(t, "the gateway has closed its links", func() bool { return strings.Contains(c.readKey("first"), pb.CodeUnavailable) })
+}
+
+func TestOneOfTwoCellsIsRecoveredTwiceAndThenRestored(t *testing.T) {
+	t.Parallel()
+	c, grownFile := startGrowingCluster(t, "24h")
+	c.addCell(grownFile)
+	expected := map[string]outcome{}
+	submitKeys := func(prefix string) {
+		for _, key := range []string{findMovingKey(prefix), prefix + "-a", prefix + "-b", prefix + "-c"} {
+			expected[key] = c.submit(key, true)
+		}
+		for key, previous := range expected {
+			require.Equal(t, previous, c.submit(key, true))
+		}
+	}
+	submitKeys("original")
+	for round, survivor := range []string{"log-1-1", "log-1-2"} {
+		testwait.Until(t, "every member has caught up", func() bool {
+			return exec.CommandContext(t.Context(), c.binary, c.addAdminFlags("status", "--safe-to-stop", "log-1-3")...).Run() == nil
+		})
+		c.stop("log-1-")
+		runCommand(t, c.binary, c.listRecoverArguments(survivor, grownFile, 2)...)
+		c.removeData([]string{"log-1-2", "log-1-1"}[round], "log-1-3")
+		c.startLogNodes("log-1-1", "log-1-2", "log-1-3")
+		submitKeys(survivor)
+	}
+	node, err := config.LoadNode(c.layout.GetRoleDirectory(pki.RoleWorker))
+	require.NoError(t, err)
+	feed, err := c.admin.Feed(1).GetStatus(c.newContext())
+	require.NoError(t, err)
+	require.Equal(t, map[int]uint64{1: feed.GetLastHistoryID()}, node.HistoryIDs)
+
+	c, _ = c.restoreBackup(c.takeBackup(), editClusterFile(t, writeClusterFile(t, reserveAddresses(t, 6)), "87600h", "24h"))
+	submitKeys("restored")
+	feed, err = c.admin.Feed(1).GetStatus(c.newContext())
+	require.NoError(t, err)
+	require.Len(t, feed.ListHistories(), 4)
+}
