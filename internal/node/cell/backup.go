@@ -55,6 +55,7 @@ func (s *backupService) ReadBackup(request *pb.ReadBackupRequest, stream grpc.Se
 			ClusterId: s.node.identity.ClusterID, Member: s.node.name, Index: index,
 			CellCount: uint32(s.node.identity.countCells(s.node.ledger.Chain())), OriginalCellCount: uint32(s.node.identity.OriginalCellCount),
 		}
+		header.LatestWallTimeUs = s.node.clocks.readWallClock().Latest.Microseconds()
 		for _, file := range files {
 			header.Files = append(header.Files, &pb.BackupFile{Name: file.Path, SizeBytes: file.SizeBytes})
 		}

@@ -41,6 +41,8 @@ type MachineClock struct {
 	MachineTime time.Duration `json:"machine_time_ns"`
 	// TimeOffsets are those of the time namespace. Two readings are comparable if this and BootID are equal.
 	TimeOffsets string `json:"time_offsets,omitempty"`
+	// LatestWallTime is an upper bound of the Unix time of the reading, or 0 without a synchronized clock. It outlasts a reboot.
+	LatestWallTime time.Duration `json:"latest_wall_time_ns,omitempty"`
 }
 
 // anchorFile is a clockAnchor on the machine's monotonic clock, which lasts until a reboot.
@@ -74,7 +76,7 @@ func (a *clockAnchors) observeIndex(index uint64) {
 	a.lastIndex = index
 }
 
-// ReadMachineClock fails on a system without a boot ID.
+// ReadMachineClock fails on a system without a boot ID. It leaves LatestWallTime to the caller.
 func ReadMachineClock() (MachineClock, error) {
 	content, err := os.ReadFile(bootIDPath)
 	offsets, offsetsError := os.ReadFile(timeOffsetsPath)
@@ -109,10 +111,10 @@ func (n *Node) loadAnchor(dataDirectory string) {
 		n.logger.Warn("ignoring the saved log clock", "path", n.anchors.path, "error", err)
 	} else if saved.BootID == machine.BootID && saved.TimeOffsets == machine.TimeOffsets {
 		n.anchors.previous = clockAnchor{term: saved.Term, clock: saved.Clock, anchoredAt: n.getTime() - (machine.MachineTime - saved.MachineTime)}
-		n.clocks.setAnchor(n.anchors.previous, false)
+		n.clocks.setAnchor(n.anchors.previous, nil)
 	} else { // the disk may have moved to this machine, so only the time since the start of the process is proven
 		n.anchors.previous = clockAnchor{term: saved.Term, clock: saved.Clock}
-		n.clocks.setAnchor(n.anchors.previous, true)
+		n.clocks.setAnchor(n.anchors.previous, &saved)
 	}
 }
 
@@ -121,7 +123,7 @@ func (n *Node) saveAnchors(ctx context.Context) {
 	for hasFailed := false; ctx.Err() == nil || len(n.anchors.saveRequests) > 0; {
 		select {
 		case anchor := <-n.anchors.saveRequests:
-			n.clocks.setAnchor(anchor, false)
+			n.clocks.setAnchor(anchor, nil)
 			err := n.saveAnchor(anchor)
 			if err != nil && !hasFailed {
 				n.logger.Warn("cannot save the log clock, so fail_late may not count a restart of the whole cell", "error", err)
@@ -138,6 +140,7 @@ func (n *Node) saveAnchor(anchor clockAnchor) error {
 	if err != nil {
 		return err
 	}
+	machine.LatestWallTime = n.clocks.readWallClock().Latest
 	return anchorFile{MachineClock: machine, Term: anchor.term, Clock: clock}.writeFile(n.anchors.path)
 }
 

@@ -17,6 +17,7 @@ import (
 	"example.com/vireo/internal/storage/datadir"
 	"example.com/vireo/internal/storage/ledger"
 	"example.com/vireo/internal/storage/raftlog"
+	"example.com/vireo/internal/sys/wallclock"
 )
 
 func TestClockAnchor(t *testing.T) {
@@ -226,7 +227,7 @@ func TestSavedAnchorLastsUntilAReboot(t *testing.T) {
 	directory := t.TempDir()
 	require.NoError(t, os.Mkdir(datadir.GetLedgerDirectory(directory), 0o700))
 	openNode := func() *Node {
-		n := &Node{openedAt: time.Now(), logger: slog.New(slog.DiscardHandler)}
+		n := &Node{openedAt: time.Now(), logger: slog.New(slog.DiscardHandler), clocks: clockExchange{readWallClock: wallclock.Read}}
 		n.loadAnchor(directory)
 		return n
 	}
@@ -250,6 +251,23 @@ func TestSavedAnchorLastsUntilAReboot(t *testing.T) {
 	}
 }
 
+func TestRestoredMemberOnAnotherMachineCountsTheWallTimeSinceTheBackup(t *testing.T) {
+	if runtime.GOOS != "linux" {
+		t.Skip("only Linux has a boot ID")
+	}
+	const copiedAt, elapsed = 1000 * time.Hour, time.Hour
+	directory := t.TempDir()
+	require.NoError(t, os.Mkdir(datadir.GetLedgerDirectory(directory), 0o700))
+	require.NoError(t, SaveRestoredAnchor(directory, 4, time.Minute, MachineClock{BootID: "another", LatestWallTime: copiedAt}))
+	n := &Node{openedAt: time.Now(), logger: slog.New(slog.DiscardHandler)}
+	n.clocks = clockExchange{name: "only", getTime: func() time.Duration { return 0 }, listVoterNames: func() []string { return []string{"only"} }}
+	n.clocks.readWallClock = func() wallclock.Interval { return wallclock.Interval{Earliest: copiedAt + elapsed} }
+	n.loadAnchor(directory)
+	n.clocks.updateAnchor(&n.anchors.previous)
+	require.InDelta(t, time.Minute+elapsed-maxElectionDelay, n.anchors.previous.clock, float64(time.Second))
+	require.Zero(t, n.anchors.current, "only this one moves the log clock, and with it the retention")
+}
+
 func TestSnapshotVoidsTheAnchorOfTheLogClock(t *testing.T) {
 	n := &Node{openedAt: time.Now()}
 	n.observeCommit(raftlog.Entry{Index: 1, Term: 1}, 0)
@@ -268,7 +286,7 @@ func TestSavedAnchorIsReplacedAtomically(t *testing.T) {
 	if runtime.GOOS != "linux" {
 		t.Skip("only Linux has a boot ID")
 	}
-	n := &Node{openedAt: time.Now(), anchors: clockAnchors{path: filepath.Join(t.TempDir(), "CLOCK")}}
+	n := &Node{clocks: clockExchange{readWallClock: wallclock.Read}, openedAt: time.Now(), anchors: clockAnchors{path: filepath.Join(t.TempDir(), "CLOCK")}}
 	require.NoError(t, n.saveAnchor(clockAnchor{term: 4}))
 	require.NoError(t, os.Link(n.anchors.path, n.anchors.path+".link"))
 	require.NoError(t, n.saveAnchor(clockAnchor{term: 5}))

@@ -22,6 +22,7 @@ import (
 	"example.com/vireo/internal/protocol/pki"
 	"example.com/vireo/internal/protocol/transport"
 	"example.com/vireo/internal/protocol/wire"
+	"example.com/vireo/internal/sys/wallclock"
 )
 
 const (
@@ -34,6 +35,8 @@ const (
 // testCell runs one log node of a cell in the test's process. A test acts as its
 // gateways and workers, and so decides every message that the node receives.
 type testCell struct {
+	// readWallClock may be nil.
+	readWallClock func() wallclock.Interval
 	t             *testing.T
 	layout        provision.Layout
 	name, address string
@@ -78,7 +81,7 @@ func (c *testCell) loadRole(role pki.Role) *config.Node {
 func (c *testCell) start() {
 	cluster := c.loadRole(pki.RoleLog)
 	node, err := cell.Open(cell.Options{
-		Cluster: cluster, Name: c.name, DataDirectory: c.layout.GetDataDirectory(c.name),
+		Cluster: cluster, Name: c.name, DataDirectory: c.layout.GetDataDirectory(c.name), ReadWallClock: c.readWallClock,
 		Dialer: transport.Dialer{Credentials: cluster.Credentials}, Logger: slog.New(slog.NewTextHandler(c.t.Output(), nil)),
 	})
 	require.NoError(c.t, err)

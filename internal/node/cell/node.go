@@ -23,6 +23,7 @@ import (
 	"example.com/vireo/internal/storage/ledger"
 	"example.com/vireo/internal/storage/objectstore"
 	"example.com/vireo/internal/storage/raftlog"
+	"example.com/vireo/internal/sys/wallclock"
 )
 
 const (
@@ -49,6 +50,8 @@ type Options struct {
 	Logger           *slog.Logger
 	// ParsePolicy defaults to scheduler.ParsePolicy.
 	ParsePolicy scheduler.PolicyParser
+	// ReadWallClock defaults to wallclock.Read.
+	ReadWallClock func() wallclock.Interval
 }
 
 // Node is a running log node.
@@ -115,7 +118,10 @@ func Open(options Options) (*Node, error) {
 		return nil, errors.Join(err, n.mux.Close())
 	}
 	n.enforceFeatureLevel()
-	n.clocks.getTime = n.getTime
+	n.clocks = clockExchange{name: n.name, getTime: n.getTime, readWallClock: wallclock.Read, listVoterNames: n.listVoterNames}
+	if options.ReadWallClock != nil {
+		n.clocks.readWallClock = options.ReadWallClock
+	}
 	n.loadAnchor(options.DataDirectory)
 	n.log, err = raftlog.Open(raftlog.Options{
 		Directory: datadir.GetLogDirectory(options.DataDirectory), ClusterID: id.getGroupID(), Name: n.name, Members: id.listRaftMembers(),

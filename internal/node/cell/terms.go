@@ -124,16 +124,13 @@ func (l *leader) leaveForReplacement() {
 }
 
 func (n *Node) listMemberAddresses() []string {
-	var addresses, voterNames []string
+	var addresses []string
 	for _, member := range n.log.Status().Members {
 		addresses = append(addresses, member.Address)
-		if member.Voter {
-			voterNames = append(voterNames, member.Name)
-		}
 	}
 	// A recovered disk may run at a new address. Only a gateway can ask to record that, and no other member can lead meanwhile.
 	for _, listed := range n.identity.Members {
-		if listed.Name == n.name && slices.Equal(voterNames, []string{n.name}) {
+		if listed.Name == n.name && slices.Equal(n.listVoterNames(), []string{n.name}) {
 			addresses = append(addresses, listed.Address)
 		}
 	}

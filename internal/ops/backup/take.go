@@ -21,6 +21,7 @@ import (
 	"example.com/vireo/internal/storage/raftlog/logpb"
 	"example.com/vireo/internal/storage/raftlog/snapshot"
 	"example.com/vireo/internal/sys/pacedfs"
+	"example.com/vireo/internal/sys/wallclock"
 )
 
 // leaderTimeout is how long a backup waits for a cell to have a leader.
@@ -173,7 +174,16 @@ func copyCell(
 		return copied, nil, errors.Join(errors.New("the stream did not end after the last file"), err)
 	}
 	if copiedAt, err := cell.ReadMachineClock(); err == nil {
+		copiedAt.LatestWallTime = confirmWallTime(wallclock.Read().Latest, time.Duration(header.LatestWallTimeUs)*time.Microsecond)
 		copied.CopiedAt = copiedAt
 	}
 	return copied, header, nil
+}
+
+// confirmWallTime returns an upper bound of the time of a copy that holds if either bound does, or 0 if either clock is not synchronized.
+func confirmWallTime(ownBound, senderBound time.Duration) time.Duration {
+	if ownBound == 0 || senderBound == 0 {
+		return 0
+	}
+	return max(ownBound, senderBound)
 }

@@ -86,3 +86,9 @@ func TestBackupRepeatsACopyThatMakesNoProgress(t *testing.T) {
 		require.NoError(t, Take(t.Context(), &frozenMember{}, TakeOptions{Directory: t.TempDir(), CellCount: 1, OnCell: func(int, CellCopy) {}}))
 	})
 }
+
+func TestWallTimeOfACopyNeedsTwoSynchronizedClocks(t *testing.T) {
+	require.Equal(t, time.Hour, confirmWallTime(time.Minute, time.Hour))
+	require.Zero(t, confirmWallTime(0, time.Hour))
+	require.Zero(t, confirmWallTime(time.Hour, 0))
+}

@@ -126,7 +126,7 @@ func (p *peerLinks) serveLink(link *transport.Link, hello *logpb.Hello, isDialed
 		return fmt.Errorf("node %q belongs to cluster %q, expected %q", hello.Name, hello.ClusterId, expected)
 	}
 	if clocks := p.node.options.Clocks; clocks != nil && hello.Clock != nil {
-		clocks.ReceiveClock(hello.Clock)
+		clocks.ReceiveClock(strings.Clone(hello.Name), hello.Clock)
 	}
 	key := route{strings.Clone(hello.Name), hello.IsBulk}
 	added := &peerLink{Link: link, isDialed: isDialed, roundTrip: roundTripMeter{origin: time.Now()}}

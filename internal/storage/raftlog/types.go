@@ -56,5 +56,5 @@ var (
 type ClockExchange interface {
 	// GetClock returns nil if there is no estimate.
 	GetClock() *logpb.TermClock
-	ReceiveClock(clock *logpb.TermClock)
+	ReceiveClock(senderName string, clock *logpb.TermClock)
 }
