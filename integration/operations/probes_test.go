@@ -97,7 +97,7 @@ func fetchResponse(ctx context.Context, request, address string, header http.Hea
 func probeHTTP(request, headerName, prefix string) probeFunc {
 	return func(ctx context.Context, table *listenerTable, address string) map[string]error {
 		return tryEach(table.t, table.tokens, func(token string) error {
-			header := http.Header{}
+			header := http.Header{"Idempotency-Key": {"k1"}}
 			if token != "" {
 				header.Set(headerName, prefix+token)
 			}
