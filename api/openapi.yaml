@@ -136,6 +136,70 @@ paths:
         "404": {$ref: "#/components/responses/Error"}
         "410": {$ref: "#/components/responses/Error"}
         "504": {$ref: "#/components/responses/Unknown"}
+  /v1/streams/{stream}/outcomes:
+    get:
+      operationId: readOutcomes
+      summary: Read a stream's outcome feed
+      description: >-
+        Returns the outcomes after the cursor from all cells, and waits if there is none. The stream needs outcome_feed.
+        The call changes nothing, so repeat it with the same cursor after any failure. docs/outcomes.md has an example.
+      parameters:
+        - $ref: "#/components/parameters/stream"
+        - {name: cursor, in: query, allowEmptyValue: true, description: "From a page, an outcome or a 410. It is opaque, and works at every gateway.", schema: {type: string}}
+        - name: start
+          in: query
+          description: Where a call without a cursor starts. With now, it returns an empty page at once.
+          schema: {type: string, enum: [oldest, now], default: oldest}
+        - {name: limit, in: query, description: "The most outcomes in the page, which also ends at about 1 MiB of results.", schema: {type: integer, minimum: 1, maximum: 10000, default: 1000}}
+        - {name: wait_ms, in: query, description: How long to wait for an outcome., schema: {type: number, minimum: 0, maximum: 60000, default: 20000}}
+      responses:
+        "200":
+          description: The outcomes of one cell are in commit order. A page is empty only if no cell had an outcome after the cursor.
+          content:
+            application/json:
+              schema:
+                type: object
+                additionalProperties: false
+                required: [outcomes, cursor]
+                properties:
+                  outcomes: {type: array, items: {$ref: "#/components/schemas/Outcome"}}
+                  cursor: {type: string, description: Continues after this page.}
+        "400": {$ref: "#/components/responses/Error"}
+        "401": {$ref: "#/components/responses/Error"}
+        "403": {$ref: "#/components/responses/Error"}
+        "404": {$ref: "#/components/responses/Error"}
+        "410":
+          description: Outcomes after the cursor have expired (outcomes_expired), or it comes from another restore of the cluster (cursor_diverged).
+          content:
+            application/json:
+              schema:
+                type: object
+                additionalProperties: false
+                required: [error, cursor]
+                properties:
+                  error: {$ref: "#/components/schemas/Error"}
+                  cursor: {type: string, description: "Accepts the loss, and continues at the oldest outcome that the affected cell still has."}
+        "503": {$ref: "#/components/responses/Error"}
+  /v1/streams/{stream}/results/{reference}:
+    get:
+      operationId: downloadResult
+      summary: Download the large result of an outcome in a feed
+      description: The path is the outcome's result_url. A body that is shorter than its Content-Length has failed.
+      parameters:
+        - $ref: "#/components/parameters/stream"
+        - {name: reference, in: path, required: true, schema: {type: string}}
+      responses:
+        "200":
+          description: The result.
+          content:
+            application/octet-stream:
+              schema: {type: string, format: binary}
+        "400": {$ref: "#/components/responses/Error"}
+        "401": {$ref: "#/components/responses/Error"}
+        "403": {$ref: "#/components/responses/Error"}
+        "404": {$ref: "#/components/responses/Error"}
+        "410": {$ref: "#/components/responses/Error"}
+        "503": {$ref: "#/components/responses/Error"}
   /v1/overview:
     get:
       operationId: getOverview
@@ -286,7 +350,11 @@ components:
         overdue: {type: boolean, description: "Present, and true, if the deadline had certainly passed when the leader answered."}
         deadline_ms: {type: number, description: "The request's whole deadline, for a client that judges lateness on its own clock."}
         duplicate: {type: boolean, description: The key was accepted before this call.}
-        result: {type: string, format: byte, nullable: true, description: The last stage's output in base64; null for a failure.}
+        result: {type: string, format: byte, nullable: true, description: The last stage's output in base64; null for a failure or with result_url.}
+        result_url: {type: string, description: "Only in a feed: the path of a result above 262,144 bytes."}
+        result_bytes: {type: integer, format: int64, description: "With result_url: the size of the result."}
+        cursor: {type: string, description: "Only in a feed: continues after this outcome."}
+        due_in_ms: {type: number, description: "Only in a feed, and absent without a proof: the deadline passes no sooner than this long after the call was sent."}
         error:
           type: object
           nullable: true
@@ -354,5 +422,5 @@ components:
       properties:
         code:
           type: string
-          description: A Reason, or one of invalid_request, unauthenticated, forbidden, unknown_stream, not_found, conflict, clock_skew, payload_too_large, result_lost and unsupported_encoding.
+          description: A Reason, or one of invalid_request, unauthenticated, forbidden, unknown_stream, not_found, conflict, clock_skew, payload_too_large, result_lost, unsupported_encoding, no_outcome_feed, outcomes_expired and cursor_diverged.
         message: {type: string, description: Names the cause.}

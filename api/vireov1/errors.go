@@ -32,6 +32,13 @@ const (
 	CodeUnsupportedEncoding = "unsupported_encoding"
 )
 
+// Error codes of a read of an outcome feed over HTTP.
+const (
+	CodeNoOutcomeFeed   = "no_outcome_feed"
+	CodeOutcomesExpired = "outcomes_expired"
+	CodeCursorDiverged  = "cursor_diverged"
+)
+
 // Error codes of a failed outcome.
 const (
 	CodeStageError        = "stage_error"

@@ -128,7 +128,7 @@ func (c *clientConn) Write(data []byte) (int, error) {
 	now := c.socket.getTime()
 	isOnTime := verdict != nil && !verdict.judge(now)
 	if verdict != nil && !isOnTime {
-		data = bytes.Replace(data, []byte(onTimeField), []byte(lateField), 1)
+		data = bytes.ReplaceAll(data, []byte(onTimeField), []byte(lateField))
 	}
 	count, err := c.Conn.Write(data[skippedBytes:])
 	if isOnTime {

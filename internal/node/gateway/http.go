@@ -21,6 +21,8 @@ func (g *Gateway) listHTTPRoutes() []httpRoute {
 		{http.MethodPost, "/v1/streams/{stream}/requests", g.serveSubmit},
 		{http.MethodGet, "/v1/streams/{stream}/requests/{key...}", g.serveGet},
 		{http.MethodDelete, "/v1/streams/{stream}/requests/{key...}", g.serveGet},
+		{http.MethodGet, "/v1/streams/{stream}/outcomes", newOutcomeService(g).serveOutcomes},
+		{http.MethodGet, "/v1/streams/{stream}/results/{reference}", g.serveResult},
 		{http.MethodGet, "/v1/overview", g.serveOverview},
 		{http.MethodGet, "/v1/explanation", g.serveExplanation},
 		{http.MethodGet, "/healthz", metrics.ServeHealth},

@@ -278,6 +278,7 @@ func TestOpenAPIFileListsEveryOperationAndParameter(t *testing.T) {
 	served["POST /v1/streams/{stream}/requests"] = listSubmitParameters()
 	served["GET /v1/streams/{stream}/requests/{key}"] = listGetParameters()
 	served["DELETE /v1/streams/{stream}/requests/{key}"] = listCancelParameters()
+	served["GET /v1/streams/{stream}/outcomes"] = listOutcomeParameters()
 	served["GET /v1/explanation"] = []string{streamParameter, utcOffsetParameter}
 	if !maps.EqualFunc(documented, served, slices.Equal) {
 		t.Errorf("api/openapi.yaml documents %v, but the gateway serves %v", documented, served)
