@@ -3,5 +3,5 @@
 - **Found by** the tester of the fix of [OD4](OD4-feed-ignores-lowered-retention.md).
 - **Symptom:** The documented `ReadRange` loop ended with `OUT_OF_RANGE`.
 - **Cause:** The reader skipped a gap of expired outcomes only from its start, and the gap kept growing.
-- **Fix:** That change is undone.
-- **Test:** None, since such gaps no longer exist. The tester's script passes.
+- **Fix:** That change was undone. In [its successor](../feed-expiry.md), `ReadRange` yields an `ExpiredError`, and continues with the records that the same call returned.
+- **Test:** `TestOutcomeExpiresBeforeEarlierOnesAfterTheRetentionIsLowered`.

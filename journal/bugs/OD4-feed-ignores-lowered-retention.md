@@ -1,4 +1,4 @@
-# OD4: an outcome feed ignores a lowered retention (open)
+# OD4: an outcome feed ignores a lowered retention
 
 **Found by** the tester of the operator's tools. After a change from 24 h to 5 s, a later request was `not_found`, but its result stayed in the ledger's files, and a new sink delivered it. 05b570c does the same.
 
@@ -14,6 +14,6 @@ A reader without a sink that lagged by more than the new retention then skipped 
 - Blank the expired records in place. A sink that registers later would deliver wrong outcomes, and members of different builds would answer differently.
 - Refuse to lower the retention of a stream with a feed. That breaks a documented operation, and keeps the outcomes even longer.
 
-The second is the fix. Its risk exceeded the bug's in the time that was left.
+**Fix.** The second: see [expiry inside a feed](../feed-expiry.md). Outcomes from before disk format 3 still expire in order.
 
-**Test.** `operator/feed_ignores_lowered_retention.py` in `integration/knownissues`, expected to fail.
+**Tests.** `TestOutcomeExpiresBeforeEarlierOnesAfterTheRetentionIsLowered`, `TestEarlyExpiredOutcomesLeaveTheDiskAndTheBackups`, and the ledger's twin.

@@ -4,8 +4,8 @@
 
 **Cause.** K18's fix left out a cell that is registered already, because the copy that turns the feeds off again would have overtaken the version of cell 0.
 
-**Fix.** Such a cell starts one version lower.
+**First fix.** Such a cell started one version lower. A feed that was turned on for the first time, and off again, between `cell init` and `cell add` still reached the new cell without its sinks.
 
-**Limit.** A feed that is turned on for the first time, and off again, between `cell init` and `cell add` reaches the new cell only when it is next turned on.
+**Fix.** `cell add` creates each feed of cell 0 with `CreateFeed`. `cell init` no longer alters the chain or its version.
 
-**Test.** `TestCellThatIsInitializedAgainGetsTheDisabledFeeds`.
+**Tests.** `TestAddedCellGetsTheSinkOfAFeedThatWasToggledDuringTheAddition`, `TestAddedCellKeepsOutcomesForTheSinkOfADisabledFeed`.
