@@ -3,6 +3,7 @@
 package storage
 
 import (
+	"bytes"
 	"context"
 	"crypto/rand"
 	"encoding/json"
@@ -23,6 +24,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	pb "example.com/vireo/api/vireov1"
 	"example.com/vireo/client"
 	"example.com/vireo/internal/bench/clustertest"
 	"example.com/vireo/internal/ops/config"
@@ -40,6 +42,8 @@ const (
 	routedStreamName = "routed"
 	// poisonKey fails at the first stage.
 	poisonKey = "poison"
+	// A key with largeKeyInfix has a payload for the object store, which every output repeats. It has no effect.
+	largeKeyInfix = "-large-"
 )
 
 // The chain has every effect mode.
@@ -113,7 +117,7 @@ func (s *stageService) ServeHTTP(response http.ResponseWriter, request *http.Req
 		Items []struct {
 			Key            string
 			IdempotencyKey string `json:"idempotency_key"`
-			Input          []byte
+			Input, Payload []byte
 		}
 	}
 	_ = json.NewDecoder(request.Body).Decode(&batch) // a readiness probe has no body
@@ -121,11 +125,15 @@ func (s *stageService) ServeHTTP(response http.ResponseWriter, request *http.Req
 	s.mutex.Lock()
 	for _, item := range batch.Items {
 		output := fmt.Sprintf("%s/%s:%s", item.Input, stage, rand.Text()[:8])
+		isLarge := strings.Contains(item.Key, largeKeyInfix)
+		if isLarge && stage == stageNames[0] {
+			output += string(item.Payload)
+		}
 		s.executions = append(s.executions, execution{stage, item.Key, item.IdempotencyKey, string(item.Input), output})
 		result := map[string]any{"output": []byte(output)}
 		if item.Key == poisonKey {
 			result = map[string]any{"error": map[string]any{"message": "cannot read the document"}}
-		} else if slices.Contains(stageNames, stage) && stageEffects[slices.Index(stageNames, stage)] == "transactional" {
+		} else if !isLarge && slices.Contains(stageNames, stage) && stageEffects[slices.Index(stageNames, stage)] == "transactional" {
 			result["effect"] = []byte(output)
 		}
 		results = append(results, result)
@@ -288,6 +296,13 @@ func selectStream(key string) string {
 	return streamName
 }
 
+func buildPayload(key string) []byte {
+	if strings.Contains(key, largeKeyInfix) {
+		return bytes.Repeat(fmt.Appendf(nil, "%x", key), pb.MaxPayloadBytes/len(key))
+	}
+	return []byte("s3://inbox/" + key)
+}
+
 // submit repeats the call until key is accepted, and waits for its outcome if shouldWait.
 func (c *cluster) submit(key string, shouldWait bool) outcome {
 	c.t.Helper()
@@ -297,7 +312,7 @@ func (c *cluster) submit(key string, shouldWait bool) outcome {
 // submitUnless is submit, but also returns an answer for which isFinal holds.
 func (c *cluster) submitUnless(key string, shouldWait bool, isFinal func(client.Answer) bool) outcome {
 	c.t.Helper()
-	request := client.Request{Stream: selectStream(key), Key: key, Payload: []byte("s3://inbox/" + key), NoWait: !shouldWait}
+	request := client.Request{Stream: selectStream(key), Key: key, Payload: buildPayload(key), NoWait: !shouldWait}
 	var answer client.Answer
 	testwait.Until(c.t, key+" is accepted", func() bool {
 		answer, _ = c.Submit(c.newContext(), request)

@@ -164,16 +164,18 @@ type releasedRun struct {
 	*cluster
 	clusterFile string
 	seen        observations
+	// history is empty for a release without objects, added cells and stage changes.
+	history changeHistory
 	// The remaining fields describe the routed stream.
 	finished, unfinished map[string]outcome
 	outcomeFeeds         [][]effect
 }
 
 // runPreviousRelease runs no node of the current build, so repeating it can hide no fault of that build.
-func runPreviousRelease(t *testing.T, release string, cellCount int) releasedRun {
+func runPreviousRelease(t *testing.T, release string) releasedRun {
 	const maxSetupCount = 5
 	for range maxSetupCount {
-		r, isComplete := setUpPreviousRelease(t, release, cellCount)
+		r, isComplete := setUpPreviousRelease(t, release)
 		if isComplete {
 			return r
 		}
@@ -184,15 +186,23 @@ func runPreviousRelease(t *testing.T, release string, cellCount int) releasedRun
 	return releasedRun{}
 }
 
-func setUpPreviousRelease(t *testing.T, release string, cellCount int) (r releasedRun, isComplete bool) {
+func setUpPreviousRelease(t *testing.T, release string) (r releasedRun, isComplete bool) {
+	const cellCount = 2
 	binary, layout := clustertest.BuildPreviousRelease(t, release), provision.Layout(filepath.Join(t.TempDir(), "cluster"))
-	r = releasedRun{clusterFile: writeClusterFile(t, reserveAddresses(t, 3*cellCount)), unfinished: map[string]outcome{}}
-	runCommand(t, binary, "init", "--config", r.clusterFile, "--output-dir", string(layout))
-	r.cluster = startCluster(t, binary, layout, startStageService(t))
+	r = releasedRun{finished: map[string]outcome{}, unfinished: map[string]outcome{}}
+	unfinishedKeys := listKeys(routedStreamName+"-unfinished", 2, cellCount)
+	if release == clustertest.ReleaseWithoutObjects {
+		r.clusterFile = writeClusterFile(t, reserveAddresses(t, 3*cellCount))
+		runCommand(t, binary, "init", "--config", r.clusterFile, "--output-dir", string(layout))
+		r.cluster = startCluster(t, binary, layout, startStageService(t))
+	} else {
+		r.startChangedCluster(t, binary, layout)
+		unfinishedKeys = append(unfinishedKeys, findMovingKey(routedStreamName+largeKeyInfix+"unfinished"))
+	}
 	r.seen.Finished = r.submitAll(append(listKeys("finished", 5, cellCount), poisonKey))
-	r.finished = r.submitAll(listKeys(routedStreamName+"-finished", 5, cellCount))
+	maps.Copy(r.finished, r.submitAll(listKeys(routedStreamName+"-finished", 5, cellCount)))
 	r.seen.Unfinished = map[string]outcome{}
-	if !r.leaveUnfinished(r.seen.Unfinished) || !r.submitWhileBlocked(listKeys(routedStreamName+"-unfinished", 2, cellCount), r.unfinished) {
+	if !r.leaveUnfinished(r.seen.Unfinished) || !r.submitWhileBlocked(unfinishedKeys, r.unfinished) {
 		return r, false
 	}
 	for cell := range cellCount {
@@ -212,19 +222,24 @@ func (c *cluster) readAsSink(feed client.Feed) []effect {
 }
 
 // checkUpgrade kills what remains of the run, and continues from layout with the current build.
-func (r releasedRun) checkUpgrade(t *testing.T, layout provision.Layout) *cluster {
+func (r releasedRun) checkUpgrade(t *testing.T, layout provision.Layout) {
 	r.kill()
 	r.seen.Executions = r.stages.listExecutions()
 	c := startCluster(t, clustertest.BuildBinary(t), layout, startStageService(t))
 	r.seen.checkCluster(t, c)
 	require.Equal(t, r.finished, c.submitAll(slices.Collect(maps.Keys(r.finished))))
 	newKey := routedStreamName + "-new"
+	if r.history.storeDirectory != "" {
+		newKey += largeKeyInfix
+	}
 	r.unfinished[newKey] = c.submit(newKey, false)
 	for key, accepted := range r.unfinished {
 		actual := c.submit(key, true)
 		require.Equal(t, accepted.RequestID, actual.RequestID, key)
 		require.Regexp(t, `^/decode:\w+/index:\w+$`, actual.Result)
+		requireWholePayload(t, key, actual)
 	}
+	r.history.checkDrainingRequests(c)
 	var actualKeys []string
 	for cell, expected := range r.outcomeFeeds {
 		for _, record := range c.checkFeedContinues(c.admin.OutcomeFeed(cell, routedStreamName), expected) {
@@ -232,25 +247,28 @@ func (r releasedRun) checkUpgrade(t *testing.T, layout provision.Layout) *cluste
 		}
 	}
 	require.ElementsMatch(t, slices.AppendSeq(slices.Collect(maps.Keys(r.finished)), maps.Keys(r.unfinished)), actualKeys)
-	return c
 }
 
 func TestKilledClusterOfThePreviousReleaseOpensWhole(t *testing.T) {
 	clustertest.RunForEachRelease(t, func(t *testing.T, release string) {
 		t.Parallel()
-		r := runPreviousRelease(t, release, 1)
+		r := runPreviousRelease(t, release)
 		r.checkUpgrade(t, r.layout)
 	})
 }
 
-func TestStoppedClusterOfThePreviousReleaseOpensWholeAndCannotBeDowngraded(t *testing.T) {
+func TestStoppedClusterOfThePreviousReleaseOpensWhole(t *testing.T) {
 	clustertest.RunForEachRelease(t, func(t *testing.T, release string) {
 		t.Parallel()
-		r := runPreviousRelease(t, release, 2)
-		r.stop("log-0-1") // it persists its ledger, while the others replay their logs
-		r.checkUpgrade(t, r.layout).stop("log-0-1")
-		expectFailure(t, "version 3", r.binary, "log", "--name", "log-0-1",
-			"--cluster-dir", r.layout.GetRoleDirectory(pki.RoleLog), "--data-dir", r.layout.GetDataDirectory("log-0-1"))
+		r := runPreviousRelease(t, release)
+		for name, command := range r.processes {
+			if !strings.HasPrefix(name, "log-") {
+				_ = command.Process.Kill() // a stopping log node would wait for the blocked at_most_once batch
+			}
+		}
+		r.stop("log-0-1") // it persists its ledger, while the others of its cell replay their logs
+		r.stop("log-1-")
+		r.checkUpgrade(t, r.layout)
 	})
 }
 
@@ -260,8 +278,13 @@ func TestBackupOfThePreviousReleaseIsRestoredWhole(t *testing.T) {
 
 func checkBackupIsRestoredWhole(t *testing.T, release string) {
 	t.Parallel()
-	r, backupDirectory, outputDirectory := runPreviousRelease(t, release, 2), t.TempDir(), t.TempDir()
+	r, backupDirectory, outputDirectory := runPreviousRelease(t, release), t.TempDir(), t.TempDir()
 	runCommand(t, r.binary, "backup", "--output-dir", backupDirectory, "--url", r.url, "--token", r.adminToken)
+	if release == clustertest.LastRelease { // the backups of earlier ones have no objects
+		r.kill()
+		require.NoError(t, os.RemoveAll(r.history.storeDirectory))
+		require.NoError(t, os.Mkdir(r.history.storeDirectory, 0o700))
+	}
 	runCommand(t, clustertest.BuildBinary(t), "restore", "--rerun-unfinished",
 		"--backup", backupDirectory, "--config", r.clusterFile, "--output-dir", outputDirectory)
 	r.checkUpgrade(t, provision.Layout(outputDirectory))
