@@ -11,6 +11,7 @@ func PackReply(reply *pb.Reply) *Reply {
 	packed := &Reply{
 		Tag: reply.Tag, Status: reply.Status, Term: reply.RequestId.GetTerm(), Sequence: reply.RequestId.GetSequence(),
 		Error: reply.Error, DeadlineUs: reply.DeadlineUs, Duplicate: reply.Duplicate, Late: reply.Overdue,
+		Generation: reply.Generation, LatestGeneration: reply.LatestGeneration,
 	}
 	if reply.Outcome != nil {
 		packed.Outcome = PackOutcome(reply.Outcome).Encode()
@@ -27,6 +28,7 @@ func UnpackReplies(cell int, packed []*Reply) ([]*pb.Reply, error) {
 		reply.Tag, reply.Status, reply.Error = source.Tag, source.Status, source.Error
 		reply.DeadlineUs, reply.Duplicate = source.DeadlineUs, source.Duplicate
 		reply.Overdue = source.Late
+		reply.Generation, reply.LatestGeneration = source.Generation, source.LatestGeneration
 		if source.Term != 0 {
 			reply.RequestId, id.Cell, id.Term, id.Sequence = id, uint32(cell), source.Term, source.Sequence
 		}

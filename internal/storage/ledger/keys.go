@@ -4,8 +4,10 @@ import "encoding/binary"
 
 // Pebble's keys. Integers are big-endian.
 //
+//	'c' stream, 0, expiry (8) term (8) sequence (8)  -> wire.FailureContent
 //	'f' offset of the last effect (8)                -> wire.FeedBlock
 //	'h' Unix second (8) log index (8) position (4)   -> wire.HistoryRecord.data
+//	'k' stream, 0, expiry (8) term (8) sequence (8)  -> wire.StoredFailure
 //	'o' stream, 0, offset of the last outcome (8)    -> wire.FeedBlock
 //	'p'                                              -> log index of the last batch (8)
 //	'r' stream, 0, offset of an outcome (8)          -> the name of its result's object
@@ -13,8 +15,10 @@ import "encoding/binary"
 // Within a prefix, keys arrive in order and expire in order, so compaction rarely
 // rewrites a value and one range deletion removes many.
 const (
+	contentPrefix  = 'c'
 	feedPrefix     = 'f'
 	historyPrefix  = 'h'
+	failurePrefix  = 'k'
 	outcomePrefix  = 'o'
 	progressPrefix = 'p'
 	resultPrefix   = 'r'

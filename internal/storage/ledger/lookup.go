@@ -8,7 +8,7 @@ import (
 	"example.com/vireo/internal/protocol/wire"
 )
 
-// Lookup returns the retained outcome for the stream and key of each request, or
+// Lookup returns the newest retained outcome for the stream and key of each request, or
 // nil where there is none. It sees every entry up to the StoredIndex at the
 // time of the call.
 func (l *Ledger) Lookup(requests []*pb.Request) ([]*Record, error) {

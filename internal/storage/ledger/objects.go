@@ -7,6 +7,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/zeebo/xxh3"
 
+	pb "example.com/vireo/api/vireov1"
 	"example.com/vireo/internal/protocol/objectname"
 	"example.com/vireo/internal/protocol/slot"
 	"example.com/vireo/internal/protocol/wire"
@@ -27,14 +28,12 @@ func hashObjectName(name string) uint64 {
 // outcome and no record of an outcome feed. It sees every entry up to the StoredIndex at the
 // time of the call.
 func (l *Ledger) FilterUnreferenced(names []objectname.Name) ([]objectname.Name, error) {
-	// A request that finishes meanwhile moves from the first set to the others, so this order cannot miss it.
-	names, err := l.filterFinished(names)
-	if err != nil {
-		return nil, err
-	}
-	names, err = l.FilterUnretained(names)
-	if err != nil {
-		return nil, err
+	// Meanwhile a retained failure can be retried, and an unfinished request can finish. This order misses neither.
+	for _, filter := range []func([]objectname.Name) ([]objectname.Name, error){l.FilterUnretained, l.filterFinished, l.FilterUnretained} {
+		var err error
+		if names, err = filter(names); err != nil {
+			return nil, err
+		}
 	}
 	isInFeed, err := l.listResultNameHashes()
 	if err != nil {
@@ -57,7 +56,9 @@ func (l *Ledger) filterFinished(names []objectname.Name) ([]objectname.Name, err
 		if err != nil {
 			return nil, err
 		}
-		ids[requestID{accept.Id.Term, accept.Id.Sequence}] = true
+		for _, id := range listGenerationIDs(accept.Id, accept.Origin.GetGenerations()) {
+			ids[requestID{id.Term, id.Sequence}] = true
+		}
 		payloads[accept.Request.PayloadObject.GetName()] = true
 	}
 	return slices.DeleteFunc(slices.Clone(names), func(name objectname.Name) bool {
@@ -87,7 +88,9 @@ func (r *Record) ownsObject(name objectname.Name) bool {
 	if name.IsPayload() {
 		return r.payloadNameHash == hashObjectName(name.String())
 	}
-	return r.ID.Term == name.Term && r.ID.Sequence == name.Sequence
+	return slices.ContainsFunc(listGenerationIDs(r.ID, r.earlierGenerations), func(id *pb.RequestID) bool {
+		return id.Term == name.Term && id.Sequence == name.Sequence
+	})
 }
 
 // listResultNameHashes covers every outcome feed. It may include records that have just left one.

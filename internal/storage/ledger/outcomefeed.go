@@ -89,6 +89,6 @@ func (emitted emittedOutcome) decode(clockUS int64) (*pb.Effect, error) {
 	err := errors.Join(accept.UnmarshalVTUnsafe(emitted.accept), outcome.UnmarshalVTUnsafe(emitted.completion.Outcome))
 	return &pb.Effect{RequestId: emitted.completion.Id, Stream: emitted.stream, Key: accept.Request.GetKey(), Completion: &pb.Completion{
 		Outcome: outcome.Unpack(), DeadlineUs: accept.DeadlineUs, DueClockUs: accept.DueClockUs, CompletedClockUs: clockUS,
-		MinDueClockUs: accept.MinDueClockUs,
+		MinDueClockUs: accept.MinDueClockUs, Generation: accept.GetRetryGeneration(),
 	}}, err
 }

@@ -50,12 +50,16 @@ func (e *engine) runPersister() {
 // runMerger is a goroutine of its own because a large merge takes minutes. dbFailure ends when Pebble reports an error.
 func (e *engine) runMerger(ctx, dbFailure context.Context) {
 	eraser := feedEraser{engine: e, dbFailure: dbFailure, erased: map[string]offsetRanges{}}
+	failures := failureEraser{isCompacted: map[string]bool{}}
 	for {
 		select {
 		case <-e.mergeSignals:
 			err := e.records.Merge(ctx)
 			if err == nil {
 				err = eraser.eraseDeletedRecords(ctx)
+			}
+			if err == nil {
+				err = failures.eraseExpired(dbFailure, e)
 			}
 			if ctx.Err() == nil {
 				e.report("merge the index and compact the feed", err)

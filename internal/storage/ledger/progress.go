@@ -4,6 +4,7 @@ import (
 	"context"
 	"sync/atomic"
 
+	pb "example.com/vireo/api/vireov1"
 	"example.com/vireo/internal/storage/raftlog/logpb"
 )
 
@@ -13,6 +14,7 @@ type view struct {
 	index   uint64
 	term    uint64
 	clockUS int64
+	chain   *pb.Chain
 	// feeds has the effect feed, and each outcome feed under its stream's name.
 	feeds map[string]FeedStatus
 	// minAddedCellCount is that of the state.

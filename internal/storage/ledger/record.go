@@ -34,8 +34,13 @@ type Record struct {
 	Outcome     *pb.Outcome
 	// DueClock is the log clock at which Deadline ends, or 0 if it was not stored.
 	DueClock time.Duration
+	// Generation and LatestGeneration are 0 unless the key has been retried.
+	Generation, LatestGeneration uint32
 
-	payloadNameHash uint64
+	payloadNameHash    uint64
+	earlierGenerations []*wire.Generation
+	// expiryClockUS is 0 unless the request is a retry or a kept failure.
+	expiryClockUS int64
 }
 
 // fillStoredRecord overwrites stored, which then aliases finished.
@@ -45,6 +50,7 @@ func fillStoredRecord(stored *wire.StoredRecord, finished *finishedRequest) {
 	stored.ContentHash, stored.DeadlineUs, stored.Outcome = finished.contentHash[:], finished.deadlineUS, finished.completion.Outcome
 	stored.PayloadNameHash = finished.payloadNameHash
 	stored.DueClockUs = finished.dueClockUS
+	stored.EarlierGenerations, stored.ExpiryClockUs = finished.earlierGenerations, finished.expiryClockUS
 }
 
 // decodeRecord returns a Record that aliases value.
@@ -61,13 +67,18 @@ func decodeRecord(value []byte) (*Record, error) {
 	if len(stored.ContentHash) != len(ContentHash{}) {
 		return nil, fmt.Errorf("a record has a content hash of %d bytes", len(stored.ContentHash))
 	}
+	var generation uint32
+	if len(stored.EarlierGenerations) > 0 {
+		generation = uint32(len(stored.EarlierGenerations)) + 1
+	}
 	return &Record{
 		ID:          &pb.RequestID{Cell: stored.Cell, Term: stored.Term, Sequence: stored.Sequence},
 		ContentHash: ContentHash(stored.ContentHash),
 		Deadline:    wire.FromMicroseconds(stored.DeadlineUs),
 		Outcome:     outcome.Unpack(),
 		DueClock:    wire.FromMicroseconds(stored.DueClockUs),
+		Generation:  generation, LatestGeneration: generation,
 
-		payloadNameHash: stored.PayloadNameHash,
+		payloadNameHash: stored.PayloadNameHash, earlierGenerations: stored.EarlierGenerations, expiryClockUS: stored.ExpiryClockUs,
 	}, nil
 }

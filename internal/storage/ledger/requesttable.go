@@ -23,6 +23,8 @@ type request struct {
 	intent             intent
 	// checkpointStep is the checkpoint's, or 0.
 	checkpointStep uint32
+	// isRetry means that accept has an origin.
+	isRetry bool
 	// effectBytes is the size of the effects of all checkpoints.
 	effectBytes int64
 

@@ -31,7 +31,8 @@ func (s objectSet) add(object *pb.Object) {
 }
 
 // ListSnapshotObjects returns, ordered by name, the objects that a ledger restored from the snapshot in directory
-// can read: payloads and inputs of unfinished requests, and results that are retained or in a feed. It changes no file.
+// can read: payloads and inputs of unfinished requests and kept failures, and results that are retained or in a feed.
+// It changes no file.
 func ListSnapshotObjects(ctx context.Context, directory string, state *wire.LedgerState) ([]*pb.Object, error) {
 	objects := objectSet{}
 	var decoder UnfinishedDecoder
@@ -63,6 +64,7 @@ func (s objectSet) addFeeds(directory string, state *wire.LedgerState) error {
 	if err != nil {
 		return err
 	}
+	err = s.addFailures(db, state)
 	for _, feed := range state.OutcomeFeeds {
 		err = cmp.Or(err, s.addFeed(db, feed))
 	}

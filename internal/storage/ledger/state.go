@@ -30,6 +30,11 @@ type finishedRequest struct {
 	retention   time.Duration
 
 	payloadNameHash uint64
+
+	// details is nil unless the request is a retry or a kept failure. encodeFailures then sets the other two.
+	details            *finishedDetails
+	expiryClockUS      int64
+	earlierGenerations []*wire.Generation
 }
 
 type emittedEffect struct {
@@ -112,7 +117,7 @@ func (s *state) getView() *view {
 	outputBytes, guessedBytes := s.backlogs.estimateOutputBytes()
 	backlogBytes := max(reservedBytesPerUnfinishedByte*int64(s.unfinishedBytes), outputBytes)
 	return &view{
-		index: s.index, term: s.term, clockUS: s.clockUS, feeds: feeds, minAddedCellCount: s.minAddedCellCount,
+		index: s.index, term: s.term, clockUS: s.clockUS, chain: s.chain, feeds: feeds, minAddedCellCount: s.minAddedCellCount,
 		backlogBytes: uint64(backlogBytes), guessedBytes: uint64(guessedBytes), unfinishedBytes: int64(s.unfinishedBytes),
 	}
 }
@@ -182,7 +187,7 @@ func (s *state) addRequest(accept *decodedAccept) *request {
 	r.accept, r.deadlineUS, r.stream, r.key = accept.data, accept.message.DeadlineUs, content.Stream, content.Key
 	s.unfinishedBytes += len(r.accept)
 	r.digest, r.contentHash = slot.Hash(r.stream, r.key), HashContent(content)
-	r.dueClockUS = accept.message.DueClockUs
+	r.dueClockUS, r.isRetry = accept.message.DueClockUs, accept.message.Origin != nil
 	r.payloadNameHash = hashObjectName(content.PayloadObject.GetName())
 	// The chain's copy of the name stays in the CPU cache.
 	if stream := s.streams[r.stream]; stream != nil {
@@ -236,6 +241,9 @@ func (s *state) applyCompletion(completion *decodedCompletion, out *output) {
 		completion: &completion.message, digest: r.digest, contentHash: r.contentHash, deadlineUS: r.deadlineUS, retention: s.getRetention(r),
 		payloadNameHash: r.payloadNameHash, dueClockUS: r.dueClockUS,
 	})
+	if r.isRetry || completion.message.FailureRetention != nil {
+		out.finished[len(out.finished)-1].details = &finishedDetails{r.accept, r.checkpoint, r.intent.isOpen, completion.effects}
+	}
 	s.unfinishedBytes -= len(r.accept) + len(r.checkpoint)
 	s.backlogs.getBacklog(r.stream).recordCompletion(r, &completion.message)
 	s.unfinished.remove(ref)

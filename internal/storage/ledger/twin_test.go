@@ -103,7 +103,10 @@ func (w *twin) apply(entry *wire.LogEntry) {
 				w.outcomeRetentions = append(w.outcomeRetentions, GetRetention(w.chain.Streams[0]))
 			}
 			w.records[[2]string{accept.Request.Stream, accept.Request.Key}] = twinRecord{
-				Record{accept.Id, HashContent(accept.Request), time.Duration(accept.DeadlineUs) * time.Microsecond, completion.Outcome.Unpack(), wire.FromMicroseconds(accept.DueClockUs), 0},
+				Record{
+					ID: accept.Id, ContentHash: HashContent(accept.Request), Deadline: time.Duration(accept.DeadlineUs) * time.Microsecond,
+					Outcome: completion.Outcome.Unpack(), DueClock: wire.FromMicroseconds(accept.DueClockUs),
+				},
 				w.getExpiryUS(accept.Request),
 			}
 			delete(w.unfinished, completion.Id.Sequence)

@@ -97,6 +97,7 @@ func (e *engine) storeEntry(c change) error {
 	}
 	w.state.apply(c.position, &w.entry, &w.output)
 	return errors.Join(
+		encodeFailures(w.batch, &w.output, c.position.chain, c.position.clockUS),
 		w.encoder.encodeRecords(e.records, &w.output, c.position.clockUS),
 		w.encoder.encodeEffects(w.batch, &w.output),
 		w.encoder.encodeOutcomes(w.batch, w.output.outcomes, c.position.clockUS),

@@ -12,7 +12,7 @@
 //
 // Invariants:
 //
-//   - The caller adds a digest again only after its earlier record has expired.
+//   - The caller adds a digest again only with a later expiry. The new record then hides the earlier one.
 //   - The store has no log. Its durable state is a manifest, which the caller
 //     stores. Open discards everything that the manifest does not list.
 //   - A listed byte never changes, and a file is deleted only after a manifest

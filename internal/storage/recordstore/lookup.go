@@ -2,6 +2,7 @@ package recordstore
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"io/fs"
 	"math"
@@ -21,15 +22,19 @@ type candidate struct {
 	firstSegment uint32
 }
 
-// Lookup returns the value of each digest, or nil if it has no record that is
+// Lookup returns the newest value of each digest, or nil if it has no record that is
 // live at now. The caller owns the values.
 func (s *Store) Lookup(digests []slot.Digest, now time.Duration) ([][]byte, error) {
 	values := make([][]byte, len(digests))
+	var expiries []time.Duration
 	err := s.readCandidates(func() []candidate { return s.findCandidatesLocked(digests) }, func(c candidate) error {
 		digest := digests[c.digestIndex]
 		return s.visitRecords(c, getKey(digest), getKey(digest), func(record Record) {
-			if record.Digest == digest && now < record.Expiry {
-				values[c.digestIndex] = record.Value
+			if expiries == nil {
+				expiries = slices.Repeat([]time.Duration{now}, len(digests))
+			}
+			if record.Digest == digest && expiries[c.digestIndex] < record.Expiry {
+				values[c.digestIndex], expiries[c.digestIndex] = record.Value, record.Expiry
 			}
 		})
 	})
@@ -67,7 +72,7 @@ func (s *Store) findCandidatesLocked(digests []slot.Digest) (candidates []candid
 	return candidates
 }
 
-// ListRecords returns every record that is live at now, ordered by digest. It
+// ListRecords returns every record that is live at now, ordered by digest and expiry. It
 // reads each one separately through the index, so it suits only small stores.
 func (s *Store) ListRecords(now time.Duration) (records []Record, err error) {
 	err = s.readCandidates(func() (candidates []candidate) {
@@ -90,7 +95,9 @@ func (s *Store) ListRecords(now time.Duration) (records []Record, err error) {
 			}
 		})
 	})
-	slices.SortFunc(records, func(a, b Record) int { return bytes.Compare(a.Digest[:], b.Digest[:]) })
+	slices.SortFunc(records, func(a, b Record) int {
+		return cmp.Or(bytes.Compare(a.Digest[:], b.Digest[:]), cmp.Compare(a.Expiry, b.Expiry))
+	})
 	return records, err
 }
 

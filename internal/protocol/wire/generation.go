@@ -1,0 +1,56 @@
+package wire
+
+import (
+	"strconv"
+	"strings"
+
+	pb "example.com/vireo/api/vireov1"
+)
+
+// GetGeneration returns 1 for a submitted request, 2 for its first retry, and so on.
+func (a *Accept) GetGeneration() uint32 { return uint32(len(a.GetOrigin().GetGenerations())) + 1 }
+
+// GetFirstID returns the ID of generation 1, from which the idempotency keys of all generations derive.
+func (a *Accept) GetFirstID() *pb.RequestID {
+	if earlier := a.GetOrigin().GetGenerations(); len(earlier) > 0 {
+		return earlier[0].Id
+	}
+	return a.GetId()
+}
+
+// NewResumePoint takes input in the form of EncodeOutput.
+func NewResumePoint(step uint32, input []byte) *Checkpoint {
+	point := &Checkpoint{Step: step}
+	point.Input, point.InputObject = DecodeOutput(input)
+	return point
+}
+
+// ParseWorkerVersion returns the version that AppendWorkerVersion has added to message, or "".
+func ParseWorkerVersion(message string) string {
+	// A quoted version cannot contain this, because its quotation marks are escaped.
+	const opening = ` (worker version "`
+	start := strings.LastIndex(message, opening)
+	if start < 0 {
+		return ""
+	}
+	version, _ := strconv.Unquote(strings.TrimSuffix(message[start+len(opening)-1:], ")")) // "" for other text
+	return version
+}
+
+// FindMemberInput returns the input of the member at which item has failed, or nil.
+func (r *BatchResult) FindMemberInput(item int) *MemberInput {
+	for _, failed := range r.MemberInputs {
+		if int(failed.Item) == item && int(failed.Member) < r.GetMemberCount() {
+			return failed
+		}
+	}
+	return nil
+}
+
+// GetRetryGeneration is GetGeneration for a retry, and 0 for a submitted request, which keeps its messages short.
+func (a *Accept) GetRetryGeneration() uint32 {
+	if a.GetOrigin() == nil {
+		return 0
+	}
+	return a.GetGeneration()
+}

@@ -1,0 +1,137 @@
+package ledger
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	pb "example.com/vireo/api/vireov1"
+	"example.com/vireo/internal/core/route"
+	"example.com/vireo/internal/protocol/wire"
+)
+
+// This file stores the failures that can be listed and retried.
+//
+// Pebble can be ahead of the state file, so a retry deletes nothing here. A stored failure counts
+// only while the record store names its request as the newest generation of the key.
+
+// failurePositionBytes is the length of a GetFailurePosition.
+const failurePositionBytes = 24
+
+// finishedDetails is what the store needs of a request that is a retry or a kept failure.
+type finishedDetails struct {
+	accept, checkpoint []byte
+	hasIntent          bool
+	// effects are those of the completion.
+	effects []wire.StageEffect
+}
+
+// GetFailurePosition returns the part of a failure's keys that follows its stream.
+func GetFailurePosition(stored *wire.StoredFailure) []byte {
+	id := stored.GetFailure().GetRequestId()
+	position := binary.BigEndian.AppendUint64(make([]byte, 0, failurePositionBytes), uint64(stored.GetExpiryClockUs()))
+	return binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(position, id.GetTerm()), id.GetSequence())
+}
+
+func makeFailureKey(prefix byte, stream string, position []byte) []byte {
+	return slices.Concat([]byte{prefix}, []byte(stream), []byte{0}, position)
+}
+
+// makeUnexpiredKey returns the lowest key of the failures that outlast clockUS.
+func makeUnexpiredKey(prefix byte, stream string, clockUS int64) []byte {
+	return makeFailureKey(prefix, stream, binary.BigEndian.AppendUint64(nil, uint64(clockUS)+1))
+}
+
+// encodeFailures writes the kept failures of out, and completes the records of those and of retries.
+func encodeFailures(batch *pebble.Batch, out *output, chain *pb.Chain, clockUS int64) error {
+	for index := range out.finished {
+		finished := &out.finished[index]
+		if finished.details == nil {
+			continue
+		}
+		accept, err := new(wire.AcceptDecoder).Decode(finished.details.accept)
+		if err == nil {
+			finished.extendRecord(accept.Origin, clockUS)
+		}
+		if err == nil && finished.completion.FailureRetention != nil {
+			err = writeFailure(batch, finished, accept, chain, clockUS)
+		}
+		if err != nil {
+			return fmt.Errorf("store request %s: %w", finished.completion.Id.Format(), err)
+		}
+	}
+	return nil
+}
+
+// extendRecord retains the key while its failure is kept. A retry's record outlasts that of the
+// previous generation, which could otherwise be retried again.
+func (f *finishedRequest) extendRecord(origin *wire.RetryOrigin, clockUS int64) {
+	retentionUS := max(f.retention.Microseconds(), f.completion.FailureRetention.GetDurationUs(), origin.GetExpiryClockUs()+1-clockUS)
+	f.retention, f.expiryClockUS = time.Duration(retentionUS)*time.Microsecond, clockUS+retentionUS
+	f.earlierGenerations = origin.GetGenerations()
+}
+
+func writeFailure(batch *pebble.Batch, finished *finishedRequest, accept *wire.Accept, chain *pb.Chain, clockUS int64) error {
+	var outcome wire.PackedOutcome
+	resumePoint, retention := &wire.Checkpoint{}, finished.completion.FailureRetention
+	if err := errors.Join(outcome.UnmarshalVTUnsafe(finished.completion.Outcome), resumePoint.UnmarshalVTUnsafe(finished.details.checkpoint)); err != nil {
+		return err
+	}
+	stageIDs := GetRoute(accept, chain)
+	if logged := retention.ResumePoint; logged != nil && logged.Step >= resumePoint.Step && int(logged.Step) < len(stageIDs) {
+		resumePoint = logged
+	}
+	// At the start of a group, a retry that resumed inside it has the input of that member.
+	step := max(resumePoint.Step, accept.Origin.GetResumeStep())
+	resumePoint = &wire.Checkpoint{Step: step, Input: resumePoint.Input, InputObject: resumePoint.InputObject}
+
+	request, remainingRoute := accept.Request, stageIDs[min(int(step), len(stageIDs)):]
+	failure := &pb.Failure{
+		Stream: request.Stream, Key: request.Key, RequestId: accept.Id, Generation: accept.GetGeneration(), Error: outcome.Error,
+		WorkerVersion: wire.ParseWorkerVersion(outcome.Error.GetMessage()),
+		FailedUnixMs:  retention.FailedUnixMs, KeptUntilUnixMs: retention.FailedUnixMs + retention.DurationUs/1000,
+		AtMostOnceStarted: finished.details.hasIntent, SizeBytes: request.SizeBytes, Type: request.Type, DeadlineUs: accept.DeadlineUs,
+	}
+	for index, id := range remainingRoute {
+		if index == 0 || wire.HasTiming(outcome.Timings, id) {
+			failure.Stage = getStageName(chain, id)
+		}
+	}
+	repeatsEffect := false
+	for index := range finished.details.effects {
+		repeatsEffect = repeatsEffect || slices.Contains(remainingRoute, finished.details.effects[index].Stage)
+	}
+	if len(remainingRoute) > 0 && !repeatsEffect {
+		failure.ResumeStage = getStageName(chain, remainingRoute[0])
+	}
+	stored := &wire.StoredFailure{
+		Failure: failure, ExpiryClockUs: clockUS + retention.DurationUs,
+		ContentBytes: int64(len(request.Payload) + len(resumePoint.Input)), RemainingRoute: remainingRoute,
+	}
+	encodedPoint, pointError := resumePoint.MarshalVT()
+	content, contentError := (&wire.FailureContent{Accept: finished.details.accept, ResumePoint: encodedPoint}).MarshalVT()
+	summary, summaryError := stored.MarshalVT()
+	position := GetFailurePosition(stored)
+	return errors.Join(pointError, contentError, summaryError,
+		batch.Set(makeFailureKey(failurePrefix, request.Stream, position), summary, nil),
+		batch.Set(makeFailureKey(contentPrefix, request.Stream, position), content, nil))
+}
+
+// GetRoute returns the IDs of the stages that the request of accept passes.
+func GetRoute(accept *wire.Accept, chain *pb.Chain) []uint32 {
+	if len(accept.Route) == 0 {
+		return route.ListOriginalStages(chain)
+	}
+	return accept.Route
+}
+
+func getStageName(chain *pb.Chain, id uint32) string {
+	if int(id) >= len(chain.GetStages()) {
+		return ""
+	}
+	return chain.Stages[id].Name
+}
