@@ -34,6 +34,8 @@ type executor struct {
 	objects   *worker.ObjectClient
 	// missing lists the large content of the items that were decoded last.
 	missing []itemObjects
+	// skipping lists the items that decodeItems has omitted, because they are retries that resume at a later member.
+	skipping []int
 }
 
 func (e *executor) CheckReadiness(ctx context.Context) error {
@@ -79,12 +81,16 @@ func (e *executor) ExecuteBatch(ctx context.Context, batch *wire.Batch, times wo
 		if err != nil {
 			return nil, err
 		}
+		entering := e.passSkippingItems(encoded, index, remaining)
+		if len(entering) == 0 {
+			continue
+		}
 		results, err := e.runMemberWithObjects(ctx, batch, e.members[index], items)
 		replicaError = errors.Join(replicaError, cmp.Or(e.observeErrors(items, results), err))
 		if index < len(e.members)-1 {
 			e.failOversizeOutputs(results)
 		}
-		for position, item := range remaining {
+		for position, item := range entering {
 			if index > 0 && items[position].hasExpired() && (errors.Is(results[position].Err, errPostponed) || !wasStarted(results[position])) {
 				e.failExpiredItems(batch, encoded, index, []int{item}, time.Since(times.ClockOrigin)) // keeps the effects of the earlier members
 				continue
@@ -132,6 +138,7 @@ func (e *executor) failExpiredItems(batch *wire.Batch, encoded *wire.BatchResult
 		if !batch.HasExpired(item, workerTime) {
 			return false
 		}
+		recordMemberInput(encoded, item, member)
 		encodeError(encoded, item, wire.ItemStatus_ITEM_STATUS_FAILED, fmt.Sprintf("stage %q: %v", e.members[member].name, errDeadlinePassed))
 		encoded.ExpiredItems = append(encoded.ExpiredItems, uint32(item))
 		return true
@@ -206,21 +213,26 @@ func (e *executor) callHandler(ctx context.Context, handler Handler, items []Ite
 // decodeItems returns the items of batch at indexes, as the member with index member sees them.
 func (e *executor) decodeItems(batch *wire.Batch, times worker.BatchTimes, member int, indexes []int, inputs [][]byte) ([]Item, error) {
 	stageName := e.members[member].name
-	e.missing = nil
-	items := make([]Item, len(indexes))
+	e.missing, e.skipping = nil, nil
+	items := make([]Item, 0, len(indexes))
 	// All keys of a batch share one allocation, which a Builder only appends to.
 	var keys strings.Builder
 	const typicalIDBytes = 32
-	keys.Grow(len(items) * (len(e.clusterID) + len(stageName) + typicalIDBytes))
+	keys.Grow(len(indexes) * (len(e.clusterID) + len(stageName) + typicalIDBytes))
 	var scratch [64]byte
-	for position, index := range indexes {
+	for _, index := range indexes {
 		source, err := e.accepts.Decode(batch.Accepts[index])
 		if err != nil {
 			return nil, fmt.Errorf("decode item %d of batch %d: %w", index, batch.Id, err)
 		}
-		id := strconv.AppendUint(scratch[:0], uint64(source.Id.GetCell()), 10)
-		id = strconv.AppendUint(append(id, '-'), source.Id.GetTerm(), 10)
-		id = strconv.AppendUint(append(id, '-'), source.Id.GetSequence(), 10)
+		if slices.Contains(source.Origin.GetSkippedStages(), stageName) {
+			e.skipping = append(e.skipping, index)
+			continue
+		}
+		firstID, position := source.GetFirstID(), len(items)
+		id := strconv.AppendUint(scratch[:0], uint64(firstID.GetCell()), 10)
+		id = strconv.AppendUint(append(id, '-'), firstID.GetTerm(), 10)
+		id = strconv.AppendUint(append(id, '-'), firstID.GetSequence(), 10)
 		keyStart := keys.Len()
 		keys.WriteString(e.clusterID)
 		keys.WriteByte(':')
@@ -228,7 +240,7 @@ func (e *executor) decodeItems(batch *wire.Batch, times worker.BatchTimes, membe
 		keys.WriteByte(':')
 		keys.WriteString(stageName)
 		key, request := keys.String()[keyStart:], source.Request
-		items[position] = Item{
+		items = append(items, Item{
 			RequestID: key[len(e.clusterID)+1:][:len(id)], IdempotencyKey: key,
 			Stream: request.GetStream(), Key: request.GetKey(),
 			// The decoder leaves the following items in these slices' spare capacity.
@@ -236,6 +248,9 @@ func (e *executor) decodeItems(batch *wire.Batch, times worker.BatchTimes, membe
 			SizeBytes: request.GetSizeBytes(), Type: request.GetType(), IsFirstStage: member == 0 && batch.StartsRoute(index),
 			Deadline: times.ArrivalTime.Add(wire.FromMicroseconds(batch.BudgetsUs[index])), ExpiresAt: batch.GetExpiryTime(index, times.ClockOrigin),
 			Attempt: int(batch.Attempts[index]), Traceparent: request.GetTraceparent(), Tracestate: request.GetTracestate(),
+		})
+		if source.Origin != nil {
+			items[position].RequestID = source.Id.Format()
 		}
 		if request.PayloadObject != nil || wire.HasOutputMarker(inputs[index]) {
 			e.noteObjects(&items[position], position, member, request.PayloadObject)

@@ -45,7 +45,9 @@ func (e *executor) encodeResult(encoded *wire.BatchResult, item, member int, res
 	}
 	encoded.IsServiceLost = encoded.IsServiceLost || errors.Is(err, worker.ErrServiceLost)
 	status, message := classifyError(err), err.Error()
-	if status != wire.ItemStatus_ITEM_STATUS_FAILED && len(e.members) > 1 {
+	if status == wire.ItemStatus_ITEM_STATUS_FAILED {
+		recordMemberInput(encoded, item, member)
+	} else if len(e.members) > 1 {
 		// The cluster reports exhausted attempts under the group's name.
 		message = fmt.Sprintf("in stage %q: %s", e.members[member].name, message)
 	}
@@ -91,7 +93,8 @@ func encodeError(encoded *wire.BatchResult, item int, status wire.ItemStatus, me
 func limitResultSize(encoded *wire.BatchResult) (droppedCount int) {
 	totalBytes := 0
 	for item, output := range encoded.Outputs {
-		sizeBytes := len(output) + len(encoded.GetSkipTarget(item))
+		memberInput := encoded.FindMemberInput(item)
+		sizeBytes := len(output) + len(encoded.GetSkipTarget(item)) + len(memberInput.GetInput())
 		for _, effect := range getEffects(encoded, item) {
 			sizeBytes += len(effect)
 		}
@@ -100,6 +103,9 @@ func limitResultSize(encoded *wire.BatchResult) (droppedCount int) {
 			continue
 		}
 		encodeError(encoded, item, wire.ItemStatus_ITEM_STATUS_IN_DOUBT, oversizeMessage)
+		if memberInput != nil {
+			memberInput.Input = nil
+		}
 		if droppedCount++; encoded.SkipTargets != nil {
 			encoded.SkipTargets[item] = ""
 		}

@@ -25,8 +25,8 @@ import (
 type Item struct {
 	// RequestID identifies the request in its cluster.
 	RequestID string
-	// IdempotencyKey is the same for every attempt of this request at this
-	// stage, and differs for any other request, stage or cluster. An idempotent
+	// IdempotencyKey is the same for every attempt of this request and of its retries at
+	// this stage, and differs for any other request, stage or cluster. An idempotent
 	// stage writes under it.
 	IdempotencyKey string
 	// Stream and Key are the names under which the client submitted the request.
