@@ -31,8 +31,8 @@ const recoverSteps = `  1. Stop every remaining log node of the cell, and restar
      "vireo member replace NAME NAME ADDRESS".
   6. Start the others with empty data directories, and use "vireo member replace"
      for those that are gone. Until they join, the cell has a single copy.
-  7. If a cell was ever added, run "vireo cell add" again. Then run
-     "vireo config apply", and check "vireo token list".`
+  7. Run "vireo config apply", and check "vireo token list". If that reports a lost
+     addition of a cell, run "vireo cell add" first.`
 
 func newRecoverCommand() *cobra.Command {
 	command := &cobra.Command{

@@ -217,9 +217,10 @@ check_cell_is_recovered_from_one_volume() {
   kubectl exec vireo-log-0-0 --container log -- /vireo member status --gateway-dir /etc/vireo/gateway >"$state/logs/members.log" || fail "vireo member status"
   kubectl scale statefulset vireo-log-0 --replicas 0 >/dev/null
   wait_until 60 has_no_log_pod
-  sed 's|IMAGE|localhost/vireo:dev|; s/POD/vireo-log-0-0/; s/loss=false/loss/' deploy/helm/recover.yaml | kubectl create -f - >/dev/null
+  sed 's|IMAGE|localhost/vireo:dev|; s/RELEASE/vireo/g; s/POD/vireo-log-0-0/; s/loss=false/loss/' deploy/helm/recover.yaml | kubectl create -f - >/dev/null
   kubectl wait --for 'jsonpath={.status.phase}=Succeeded' pod/vireo-recover >/dev/null || fail "vireo recover: $(kubectl logs vireo-recover)"
-  kubectl delete pod/vireo-recover pvc/data-vireo-log-0-{1,2} >/dev/null
+  kubectl delete {pod,serviceaccount,role,rolebinding}/vireo-recover pvc/data-vireo-log-0-{1,2} >/dev/null
+  kubectl annotate pods --selector app.kubernetes.io/instance=vireo --overwrite "vireo/recovered-at=$(date +%s)" >/dev/null
   kubectl scale statefulset vireo-log-0 --replicas 3 >/dev/null
   wait_until_log_is_ready
   connect_clients

@@ -174,6 +174,24 @@ func TestRecoveredCellServesEveryKeyBesideACellThatWasNeverAdded(t *testing.T) {
 	require.Equal(t, expected, c.submit(key, true))
 }
 
+func TestCellThatARecoveryCountedCanStillBeAdded(t *testing.T) {
+	t.Parallel()
+	c, grownFile := startGrowingCluster(t, "24h")
+	output := provision.Layout(t.TempDir())
+	runCommand(t, c.binary, c.addAdminFlags("cell", "init", "--config", grownFile, "--output-dir", string(output))...)
+	c.startPreparedCell(output)
+	c.kill()
+	c = c.recoverFirstCell(grownFile, 2)
+	key := findMovingKey("new")
+	c.waitUntilKeyIsHeldBack(key)
+	testwait.Until(t, "the cell is added", func() bool {
+		ctx, cancel := context.WithTimeout(t.Context(), 5*time.Second)
+		defer cancel()
+		return exec.CommandContext(ctx, c.binary, c.addAdminFlags("cell", "add", "--config", grownFile)...).Run() == nil
+	})
+	c.submit(key, true)
+}
+
 func TestNoKeyMovesUntilEveryMemberHasConfirmedTheRegistration(t *testing.T) {
 	t.Parallel()
 	c, grownFile := startGrowingCluster(t, "24h")

@@ -117,7 +117,9 @@ func (l *leader) checkChainChange(current, next *pb.Chain, isCopy bool) error {
 	if isCopy {
 		return nil
 	}
-	if l.getPossibleFence().CellCount > l.node.identity.countCells(next) {
+	// The operator may have counted a cell whose addition had not begun or ended, so its steps must pass.
+	continuesAddition := len(next.AddedCells) > len(current.AddedCells) || next.CountActiveAddedCells() > current.CountActiveAddedCells()
+	if !continuesAddition && l.getPossibleFence().CellCount > l.node.identity.countCells(next) {
 		return status.Error(codes.Unavailable, l.describeLostFence()) // the added cell's chain would replace next
 	}
 	if err := l.core.CheckReservations(next); err != nil {
