@@ -140,7 +140,7 @@ func (s *system) readPage(cursor, parameters string) (received page) {
 // readToEnd returns the keys after cursor, and the cursor after them.
 func (s *system) readToEnd(cursor string) (keys []string, _ string) {
 	for {
-		received := s.readPage(cursor, "wait_ms=100&limit=7")
+		received := s.readPage(cursor, "wait_ms=0&limit=7")
 		require.Equal(s.t, http.StatusOK, received.statusCode, received.Error)
 		require.LessOrEqual(s.t, len(received.Outcomes), 7)
 		keys, cursor = append(keys, received.listKeys()...), received.Cursor

@@ -88,6 +88,17 @@ func TestReaderIsToldOfExactlyTheOutcomesThatItHasMissed(t *testing.T) {
 	require.Equal(t, []string{"0", "2"}, keys, "a new reader has missed nothing")
 }
 
+func TestPageIsNotEmptyOnceAnOutcomeHasBeenReported(t *testing.T) {
+	s := startSystem(t)
+	cursor := s.readPage("", "start=now").Cursor
+	for range 50 {
+		expected := s.finishRequests(1, 0)
+		received := s.readPage(cursor, "wait_ms=0")
+		require.Equal(t, expected, received.listKeys())
+		cursor = received.Cursor
+	}
+}
+
 func TestBadCallsNameTheirCause(t *testing.T) {
 	s := startSystem(t)
 	cursor := s.readPage("", "wait_ms=0").Cursor

@@ -140,9 +140,9 @@ func (s outcomeService) serveOutcomes(response http.ResponseWriter, request *htt
 		return
 	}
 	for cell, page := range pages {
-		if code := page.cause.GetCode(); code == pb.CodeOutcomesExpired || code == pb.CodeCursorDiverged {
+		if page.isLoss() {
 			query.cursor.Positions[cell] = page.position
-			loss := lossDocument{answerjson.Error{Code: code, Message: page.cause.Message}, encodeCursor(query.stream, query.cursor)}
+			loss := lossDocument{answerjson.Error{Code: page.cause.Code, Message: page.cause.Message}, encodeCursor(query.stream, query.cursor)}
 			g.writeBody(response, http.StatusGone, encodeJSON(loss))
 			return
 		}
@@ -182,13 +182,14 @@ func (s outcomeService) pollCells(ctx context.Context, query *outcomeQuery) (pag
 		if wait <= 0 || g.checkAccess(query.authorization, query.stream) != nil {
 			break
 		}
-		for cell, page := range pages {
-			query.cursor.Positions[cell] = page.position
-		}
 		pages = reader.readCells(ctx, query.cursor, wait)
 		if !slices.ContainsFunc(pages, cellPage.isFinal) {
 			time.Sleep(startedAt + wait - g.getTime()) // a cell without a leader fails at once
 		}
+	}
+	if !slices.ContainsFunc(pages, cellPage.isFinal) && findPollError(pages) == nil {
+		reader.isLinearizable = true
+		pages = reader.readCells(ctx, query.cursor, 0)
 	}
 	return pages, findPollError(pages)
 }
@@ -207,8 +208,7 @@ func findPollError(pages []cellPage) *pb.Error {
 func (g *Gateway) mergePages(query outcomeQuery, pages []cellPage) []feedOutcome {
 	outcomes, positions := []feedOutcome{}, query.cursor.Positions
 	recordCount := 0
-	for cell, page := range pages {
-		positions[cell] = page.position
+	for _, page := range pages {
 		recordCount += len(page.page.GetEffects())
 	}
 	cells, byteCount := rand.Perm(len(pages)), 0

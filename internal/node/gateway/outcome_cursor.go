@@ -46,8 +46,8 @@ func advancePosition(position *wire.FeedPosition, historyID, offset uint64) *wir
 	return &wire.FeedPosition{HistoryId: historyID, Offset: offset, IgnoredRanges: slices.DeleteFunc(slices.Clone(position.IgnoredRanges), isPassed)}
 }
 
-// isLoss reports whether a reader at position must be told of expired, which may be nil.
-func isLoss(position *wire.FeedPosition, expired *pb.FeedGap) bool {
+// isUnexpected reports whether a reader at position must be told of expired, which may be nil.
+func isUnexpected(position *wire.FeedPosition, expired *pb.FeedGap) bool {
 	return expired != nil && !position.SkipsExpired && !slices.ContainsFunc(position.IgnoredRanges, func(ignored *pb.FeedGap) bool {
 		return ignored.StartOffset <= expired.StartOffset && expired.EndOffset <= ignored.EndOffset
 	})

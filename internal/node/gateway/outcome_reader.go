@@ -34,12 +34,18 @@ func (p cellPage) isFinal() bool {
 	return len(p.page.GetEffects()) > 0 || p.cause != nil && p.cause.Code != pb.CodeUnavailable
 }
 
+func (p cellPage) isLoss() bool {
+	return p.cause.GetCode() == pb.CodeOutcomesExpired || p.cause.GetCode() == pb.CodeCursorDiverged
+}
+
 // outcomeReader reads the outcome feeds of one stream in all cells.
 type outcomeReader struct {
 	stream     string
 	countCells func() int
 	dialCell   func(cell int) (pb.FeedClient, error)
 	getTime    func() time.Duration
+	// isLinearizable makes a read see every outcome that was reported before it, for a commit in each cell.
+	isLinearizable bool
 }
 
 func (g *Gateway) newOutcomeReader(stream string) outcomeReader {
@@ -99,7 +105,7 @@ func describeFeedError(cell int, err error) *pb.Error {
 	}
 }
 
-// readCells returns a page for each cell, and first extends cursor to the cells that have been added.
+// readCells returns a page for each cell, also for an added one, and moves cursor to the start of each that is no loss.
 // Without a wait it reads every cell, so that a busy one starves no other. Otherwise the first final page ends the other reads.
 func (r outcomeReader) readCells(ctx context.Context, cursor *wire.OutcomeCursor, wait time.Duration) []cellPage {
 	pages := make([]cellPage, r.countCells())
@@ -118,6 +124,11 @@ func (r outcomeReader) readCells(ctx context.Context, cursor *wire.OutcomeCursor
 		})
 	}
 	reads.Wait()
+	for cell, page := range pages {
+		if !page.isLoss() {
+			cursor.Positions[cell] = page.position
+		}
+	}
 	return pages
 }
 
@@ -139,7 +150,7 @@ func (r outcomeReader) readCell(ctx context.Context, cursor *wire.OutcomeCursor,
 			return cellPage{position: position, cause: describeFeedError(cell, err)}
 		case page.ClusterId != cursor.ClusterId:
 			return cellPage{position: position, cause: newForeignCursorError(cursor, page.ClusterId)}
-		case isLoss(position, expired):
+		case isUnexpected(position, expired):
 			position = advancePosition(position, expired.HistoryId, expired.EndOffset)
 			position.SkipsExpired = true
 			return cellPage{position: position, cause: &pb.Error{Code: pb.CodeOutcomesExpired, Message: fmt.Sprintf(
@@ -156,6 +167,9 @@ func (r outcomeReader) readCell(ctx context.Context, cursor *wire.OutcomeCursor,
 
 func (r outcomeReader) readPage(ctx context.Context, cell int, position *wire.FeedPosition, wait time.Duration) (*pb.ReadFeedResponse, error) {
 	feeds, err := r.dialCell(cell)
+	if err == nil && r.isLinearizable {
+		_, err = r.readStatus(ctx, cell)
+	}
 	if err != nil {
 		return nil, err
 	}
