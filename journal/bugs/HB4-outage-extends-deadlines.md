@@ -16,10 +16,10 @@ get `completed_late`. This may explain the tester's two requests that were 0.4 s
 **Cost.** New fields `clock_lags`, and the file `ledger/CLOCK`, written at each term and about once a minute.
 
 **After a reboot.** The saved clock now counts from the start of the process, which covers a long wait for the other members, less the file's age of up to a minute. The time before that
-stays uncounted (`storage/reboot_extends_deadline`). Only the wall clock spans a reboot, and if it is ahead, requests fail before their deadlines. The machine's uptime is no
+stays uncounted. Only the wall clock spans a reboot, and if it is ahead, requests fail before their deadlines. The machine's uptime is no
 bound either, because a volume can move to a machine that has run for months.
 
-If every member has rebooted, no fix is possible. An outage of an hour, and one of 10 s after which the wall clocks are an hour ahead, give the members the same
+If every member has rebooted, the outage counts as far as [a majority's synchronized wall clocks](../fail-late.md#an-outage-with-a-reboot-of-every-member) confirm it. No more is possible: an outage of an hour, and one of 10 s after which the wall clocks are an hour ahead, give the members the same
 disks and clock readings. A request with a minute left must fail in the first and must not in the second.
 
 **If another member has not rebooted.** The `Hello` of each link between members carries the sender's estimate, and precedes every vote. A rebooted member adopts a higher one

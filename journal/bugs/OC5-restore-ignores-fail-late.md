@@ -8,7 +8,7 @@
 less the 2 s by which a term can have set that back. A leader on that machine counts the whole time, and so does one that a member on that machine has reached (HB4).
 Any other counts the time since the first member's start.
 
-**Still open** if no member runs on that machine, after its reboot, and for backups of earlier releases (`operator/restore_extends_deadline`). Only wall clocks span those, and if one is wrong, the
+**On other machines** the time counts by [synchronized wall clocks](../fail-late.md#an-outage-with-a-reboot-of-every-member). Without those, and for backups of earlier releases, it is a limit. Only wall clocks span a restore, and if one is wrong, the
 manifest's `started_at` would fail requests before their deadlines. 05b570c failed every such request, which was H1.
 No fix is possible there: a restore an hour after the backup, and one 10 s after it on a machine whose clock is an hour ahead, read the same files and clocks.
 A request with a minute left must fail in the first and must not in the second.

@@ -1,12 +1,13 @@
-# QD3: `ErrUnavailable` for one document stops the stage (open)
+# QD3: `ErrUnavailable` for one document stops the stage
 
 - **Found by:** a tester of the clients, by reading. A developer reproduced it on a cluster with two Go workers.
 - **How it showed:** the handler returned `ErrUnavailable` for each batch with one document. In 25 s the workers left 50 times, the document got no outcome,
   and 95 of 100 other requests were refused. An item error with both `ErrUnavailable` and `ErrNotStarted` does the same.
   With either one alone as the item's error, only that document fails.
 - **Cause:** the worker believes the handler. It leaves for 1 s and returns the batch, which uses no attempt, so the next worker gets the document at once.
-- **Fix:** none was kept. Charging attempts would fail accepted requests during a real outage of a handler without `CheckReadiness`,
-  which `ErrUnavailable` promises not to do.
+- **Fix:** the worker leaves only if its readiness check fails too. Otherwise the batch counts as declined, which isolates its requests and uses attempts only alone and after the deadline.
+  A document can also make the check fail, so a batch counts as declined as well if its worker rejoined less than a minute ago. A postponement now takes at most a quarter of the time left, which the failed attempt lacked.
+- **Cost:** during an outage of a handler without `CheckReadiness`, requests that are past their deadline use up attempts.
 - **Failed attempt:** the dispatcher counted how often a worker that had left returned a request. From the second time it isolated the batch's requests,
   and left one that ran alone to its leader, whose delay doubles up to 10 s. No attempt was charged. One run each, with two workers:
 
@@ -20,4 +21,4 @@
   The document still got no outcome: without other traffic, the dispatcher cannot tell it from an outage.
 - **Rejected, untried:** postponing a request only if others have succeeded at the stage between its returns. That also holds for a healthy request that meets
   two replicas whose services are down while the others serve, which would then be late. A document without other traffic would still get no outcome.
-- **Test:** `known/unavailable_document_stops_stage.py`, expected to fail.
+- **Test:** `TestDocumentsForWhichAHandlerIsAlwaysUnavailableFailAlone`, which never ended before; `TestOutageOfAHandlerWithoutAReadinessCheckFailsNoRequestWithTimeLeft`.

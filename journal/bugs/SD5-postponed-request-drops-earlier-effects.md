@@ -3,9 +3,8 @@
 - **Found by** a developer, reading the fix of [CD3](CD3-fail-late-after-download-drops-effects.md). A tester showed it.
 - **Symptom:** A transactional stage finished on time, and the store denied the next stage's reads until the deadline. Up to 6 of 6 effects never reached the sink, and the error named the first stage.
 - **Cause:** A dispatcher dropped a postponed item with its uncommitted effects, and the leader failed it at its last checkpoint.
-- **Fix:** A postponed `fail_late` item with such effects is reported as a checkpoint, like one that reaches no shard. Leaders of earlier releases accept that too.
-- **Cost:** One log record for such a request. Its input is not computed again, so one that stays unreadable makes it wait for its deadline.
-- **Open:** An output that is dropped for lack of memory or disk space takes its effects with it, as does a lost dispatcher. A checkpoint needs the very space that is lacking.
-  The outcome then does not list that stage as completed, so it agrees with the feed. `storage/dropped_output_loses_earlier_effects.py` shows it.
+- **First fix, removed:** A postponed `fail_late` item with such effects became a checkpoint. That caused [WD4](WD4-checkpoint-keeps-unreadable-input.md), and could not cover an output that was dropped for lack of memory or disk space.
+- **Fix:** The leader [keeps the effects apart from the output](../fail-late.md#effects-apart-from-outputs). With full disks, none of 60 requests lost its effect.
+- **Limit:** Those effects are in memory only. An outcome without them does not list their stages, and its message says that later results are discarded.
 - **No bug:** A cancellation promises only the stages up to the last checkpoint.
-- **Test:** `TestPostponedFailLateItemCheckpointsItsEffects`.
+- **Tests:** `TestResultThatDoesNotFitTheDiskKeepsTheEffectsOfEarlierStages`, and the simulation's rule `lost_effects`.

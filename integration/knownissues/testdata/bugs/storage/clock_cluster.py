@@ -8,22 +8,14 @@ OLD_VIREO = os.environ.get("OLD_VIREO")
 
 
 class ClockCluster(LogCluster):
-    """A node runs binary_by_name[name] if that is set, and sees a new boot ID after reboot_machine(name)."""
+    """A node runs binary_by_name[name] if that is set."""
 
     def __enter__(self):
-        self.binary_by_name, self.boot_id_paths = {}, {}
+        self.binary_by_name = {}
         return super().__enter__()
-
-    def reboot_machine(self, name):
-        self.boot_id_paths[name] = self.directory / f"boot_id-{uuid.uuid4()}"
-        self.boot_id_paths[name].write_text(f"{uuid.uuid4()}\n")
-        for path in (self.witness_root / name).iterdir():
-            path.unlink()
 
     def start_node(self, role, name, *flags):
         command = [self.binary_by_name.get(name, VIREO), role, "--cluster-dir", f"c/{role}", "--name", name, *flags]
-        if name in self.boot_id_paths:  # in a private mount namespace
-            command = ["unshare", "-rm", "sh", "-c", 'mount --bind "$0" /proc/sys/kernel/random/boot_id && exec "$@"', self.boot_id_paths[name], *command]
         with open(self.directory / f"{name}.log", "ab") as log:
             process = subprocess.Popen(command, cwd=self.directory, stdout=log, stderr=log,
                                        env={**os.environ, "HOME": str(self.directory), "VIREO_SHARED_MACHINE": "1"})
