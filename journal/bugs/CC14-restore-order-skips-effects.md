@@ -35,3 +35,9 @@ A gap that 05b570c skipped, or that preceded the
 table's first offset, is not recorded, and so not checked.
 
 **Tests.** `TestSinkCopiesAClusterThatWasRestoredBeforeAnIdleOne`, `TestSinkStopsAtAFeedThatReusesTheOffsetsOfItsRows`.
+
+## Resolution
+
+Fixed by [history IDs](../history-ids.md): two restores can still share offsets, but no cursor.
+
+**Tests.** `TestReaderCannotUseTheCursorOfAnotherRestore` replaces the script, which compared offsets.

@@ -34,3 +34,9 @@ restarted with the current topology. The error says so.
 
 **Remains** if no gateway that knows the cell connects during that wait (`operator/recover_from_old_disk_reruns_keys`, whose gateway now has the old topology too).
 With only such gateways, every input of the recovered node and of the gateways equals that of a cluster that never added a cell, where a recovery must serve all keys.
+
+## Resolution
+
+Fixed by [history IDs](../history-ids.md): the operator states the cell count, and the recovery logs it. That replaced the hearing of added cells, the 5 s wait and the gateways' count, with their tests.
+
+**Tests.** `TestRecoveryFromFilesThatPredateAStoppedCellRunsNoneOfItsKeysAgain` replaces the script.

@@ -26,3 +26,9 @@ two must serve. In the other it was recovered meanwhile, and they must not. Thei
 
 No timeout helps. The two must serve within some time T in the first execution, and the second can keep the recovered node cut off for longer than T.
 Nor can the recovered node wait for them: to it, that execution equals the one in which their disks are lost, where it must serve.
+
+## Resolution
+
+Fixed by [history IDs](../history-ids.md): nodes talk only to the history in their topology, which the operator distributes. Former members with former gateways remain an exact limit.
+
+**Tests.** `TestRestartedGatewayRefusesTheMembersThatARecoveryGaveUp` replaces the script.

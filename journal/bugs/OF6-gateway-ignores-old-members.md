@@ -1,4 +1,4 @@
-# OF6: running gateways do not return from a discarded recovery (open)
+# OF6: running gateways do not return from a discarded recovery
 
 **Found by** the tester of the operator's tools. A gateway that had seen the recovered node lead answered `unavailable` until its restart.
 
@@ -10,3 +10,9 @@ O10's second cell, and this rule is what keeps the gateway from sending them req
 **Change.** The manual says to restart the other nodes.
 
 **Test.** `operator/gateway_ignores_old_members`, an expected failure. It also checks that a restart of the gateway helps.
+
+## Resolution
+
+Fixed by [history IDs](../history-ids.md): the topology tells a gateway that the recovery was discarded, and it then forgets its highest term.
+
+**Tests.** `TestRunningNodesReturnToTheFormerMembersWithTheirTopology` replaces the script.

@@ -15,3 +15,9 @@ this feed was being copied. It then records the gap's end, as it does if its off
 that repeats no effect: delete the recorded ranges.
 
 **Tests.** `TestSinkContinuesAfterAGapThatAnEarlierReleaseSkipped`. `operator/upgraded_sink_rejects_own_rows` shows what remains, and the fix with `--control`.
+
+## Resolution
+
+Fixed with [history IDs](../history-ids.md): the sink's acknowledged offset in the cell replaces the comparison of a row. The script passed with 05b570c. A sink of that release that never acknowledged the gap still gets the error.
+
+**Tests.** `TestSinkContinuesAtTheOffsetOfAnEarlierRelease` replaces the script and the earlier test.

@@ -15,3 +15,9 @@ was prepared before or after the recovery.
 
 **Why that stays open.** `operator/recovered_cell_waits_for_unadded_cell` shows it. The survivor's log and topology are the same whether the listed cell was never added, or was
 added in the lost part of the log. Serving the keys would bring K1 back, which is worse. That `cell add` now waits for every member does not settle it, since the survivor's disk can be an old copy.
+
+## Resolution
+
+Fixed by [history IDs](../history-ids.md): only the stated count and the log's registrations hold keys back, and no later topology does.
+
+**Tests.** `TestRecoveredCellServesEveryKeyBesideACellThatWasNeverAdded` replaces the script.

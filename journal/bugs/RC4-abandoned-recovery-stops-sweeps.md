@@ -8,3 +8,7 @@ the objects of a recovered cell that was down for that long. So only the operato
 **Change.** The leader's warning and the manual now say to delete the marker. Sweeps then resume without a restart.
 
 **Test.** The last step of `TestLogFromBeforeAForcedRecoveryRemovesNoObject`. `operator/abandoned_recovery_stops_object_removal` is the expected failure.
+
+## Resolution
+
+[History IDs](../history-ids.md) do not help: members that were given up and members that the operator has returned to have the same topology. This is now an exact limit, and deleting the marker a step of the procedure.

@@ -67,7 +67,7 @@ func (t *table) checkOffsetsAreFree(copied copiedRanges, feed *pb.FeedStatus, ne
 	for historyID, other := range copied {
 		if historyID != next.historyID && max(other.Start, next.offset) < min(other.End, end) {
 			name, _ := t.formatOffsetRow(position{historyID: historyID})
-			return fmt.Errorf("%w: from %d to before %d. Restore the backup again; or move those rows out of %s, and set next_offset to %[2]d for history_id %[5]d in %s",
+			return fmt.Errorf("%w: from %d to before %d. Restore or recover the cell again; or move those rows out of %s, and set next_offset to %[2]d for history_id %[5]d in %s",
 				errForeignRows, other.Start, other.End, t.effects.Sanitize(), historyID, name)
 		}
 	}
