@@ -1002,8 +1002,10 @@ type StoredRecord struct {
 	EarlierGenerations []*Generation `protobuf:"bytes,20,rep,name=earlier_generations,json=earlierGenerations,proto3" json:"earlier_generations,omitempty"`
 	// Only for a retry or a kept failure: the log clock at which the record expires.
 	ExpiryClockUs int64 `protobuf:"varint,21,opt,name=expiry_clock_us,json=expiryClockUs,proto3" json:"expiry_clock_us,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// Only for a kept failure: StoredFailure.expiry_clock_us.
+	FailureExpiryClockUs int64 `protobuf:"varint,22,opt,name=failure_expiry_clock_us,json=failureExpiryClockUs,proto3" json:"failure_expiry_clock_us,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *StoredRecord) Reset() {
@@ -1102,6 +1104,13 @@ func (x *StoredRecord) GetEarlierGenerations() []*Generation {
 func (x *StoredRecord) GetExpiryClockUs() int64 {
 	if x != nil {
 		return x.ExpiryClockUs
+	}
+	return 0
+}
+
+func (x *StoredRecord) GetFailureExpiryClockUs() int64 {
+	if x != nil {
+		return x.FailureExpiryClockUs
 	}
 	return 0
 }
@@ -1593,7 +1602,7 @@ const file_internal_protocol_wire_store_proto_rawDesc = "" +
 	"\ventry_count\x18\x02 \x01(\x04R\n" +
 	"entryCount\x12!\n" +
 	"\ffilter_bytes\x18\x03 \x01(\x04R\vfilterBytes\x12\"\n" +
-	"\rmax_expiry_us\x18\x04 \x01(\x03R\vmaxExpiryUs\"\xef\x02\n" +
+	"\rmax_expiry_us\x18\x04 \x01(\x03R\vmaxExpiryUs\"\xa6\x03\n" +
 	"\fStoredRecord\x12!\n" +
 	"\fcontent_hash\x18\x01 \x01(\fR\vcontentHash\x12\x12\n" +
 	"\x04cell\x18\x02 \x01(\rR\x04cell\x12\x12\n" +
@@ -1606,7 +1615,8 @@ const file_internal_protocol_wire_store_proto_rawDesc = "" +
 	"\fdue_clock_us\x18\a \x01(\x12R\n" +
 	"dueClockUs\x12G\n" +
 	"\x13earlier_generations\x18\x14 \x03(\v2\x16.vireo.wire.GenerationR\x12earlierGenerations\x12&\n" +
-	"\x0fexpiry_clock_us\x18\x15 \x01(\x03R\rexpiryClockUs\"7\n" +
+	"\x0fexpiry_clock_us\x18\x15 \x01(\x03R\rexpiryClockUs\x125\n" +
+	"\x17failure_expiry_clock_us\x18\x16 \x01(\x03R\x14failureExpiryClockUs\"7\n" +
 	"\tFeedBlock\x12*\n" +
 	"\aeffects\x18\x01 \x03(\v2\x10.vireo.v1.EffectR\aeffects\"\xbd\x05\n" +
 	"\bRawEntry\x12\x19\n" +

@@ -1024,6 +1024,13 @@ func (m *StoredRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.FailureExpiryClockUs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FailureExpiryClockUs))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xb0
+	}
 	if m.ExpiryClockUs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ExpiryClockUs))
 		i--
@@ -1979,6 +1986,9 @@ func (m *StoredRecord) SizeVT() (n int) {
 	}
 	if m.ExpiryClockUs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.ExpiryClockUs))
+	}
+	if m.FailureExpiryClockUs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.FailureExpiryClockUs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4728,6 +4738,25 @@ func (m *StoredRecord) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.ExpiryClockUs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 22:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FailureExpiryClockUs", wireType)
+			}
+			m.FailureExpiryClockUs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.FailureExpiryClockUs |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

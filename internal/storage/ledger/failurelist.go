@@ -65,7 +65,7 @@ func (e *engine) readListedFailure(iterator *pebble.Iterator, filter *pb.Failure
 		return stored, false, err
 	}
 	record, err := decodeRecord(values[0])
-	return stored, err == nil && record.ID.IsSame(stored.Failure.RequestId), err
+	return stored, err == nil && record.RefersTo(stored), err
 }
 
 // matchesFilter also takes the name of a group for each of its stages.
@@ -111,8 +111,8 @@ func decodeFailureContent(value []byte) (FailureContent, error) {
 	return content, errors.Join(content.Accept.UnmarshalVTUnsafe(encoded.Accept), content.ResumePoint.UnmarshalVTUnsafe(encoded.ResumePoint))
 }
 
-// addFailures adds the objects that the retries of the failures in a snapshot would read.
-func (s objectSet) addFailures(db *pebble.DB, state *wire.LedgerState) error {
+// addFailures adds the objects that the retries of the failures at positions would read.
+func (s objectSet) addFailures(db *pebble.DB, positions map[string]bool) error {
 	iterator, err := db.NewIter(&pebble.IterOptions{LowerBound: []byte{contentPrefix}, UpperBound: []byte{contentPrefix + 1}})
 	if err != nil {
 		return err
@@ -121,7 +121,7 @@ func (s objectSet) addFailures(db *pebble.DB, state *wire.LedgerState) error {
 		value, readError := iterator.ValueAndErr()
 		content, decodeError := decodeFailureContent(value)
 		err = errors.Join(readError, decodeError)
-		if err == nil && bytes.Compare(iterator.Key(), makeUnexpiredKey(contentPrefix, content.Accept.Request.GetStream(), state.ClockUs)) >= 0 {
+		if err == nil && positions[string(iterator.Key()[len(iterator.Key())-failurePositionBytes:])] {
 			s.add(content.Accept.Request.GetPayloadObject())
 			s.add(content.ResumePoint.InputObject)
 		}

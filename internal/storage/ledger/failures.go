@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -16,8 +15,9 @@ import (
 
 // This file stores the failures that can be listed and retried.
 //
-// Pebble can be ahead of the state file, so a retry deletes nothing here. A stored failure counts
-// only while the record store names its request as the newest generation of the key.
+// Pebble can be ahead of the state file, and stays so in a restored copy, where a request that
+// it has as failed may end differently. So a retry deletes nothing here, and a stored failure
+// counts only while the newest record of its key refers to it.
 
 // failurePositionBytes is the length of a GetFailurePosition.
 const failurePositionBytes = 24
@@ -28,13 +28,25 @@ type finishedDetails struct {
 	hasIntent          bool
 	// effects are those of the completion.
 	effects []wire.StageEffect
+
+	// extendRecord sets the fields of the wire.StoredRecord.
+	expiryClockUS, failureExpiryClockUS int64
+	earlierGenerations                  []*wire.Generation
 }
 
 // GetFailurePosition returns the part of a failure's keys that follows its stream.
 func GetFailurePosition(stored *wire.StoredFailure) []byte {
-	id := stored.GetFailure().GetRequestId()
-	position := binary.BigEndian.AppendUint64(make([]byte, 0, failurePositionBytes), uint64(stored.GetExpiryClockUs()))
+	return makeFailurePosition(stored.GetExpiryClockUs(), stored.GetFailure().GetRequestId())
+}
+
+func makeFailurePosition(expiryClockUS int64, id *pb.RequestID) []byte {
+	position := binary.BigEndian.AppendUint64(make([]byte, 0, failurePositionBytes), uint64(expiryClockUS))
 	return binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(position, id.GetTerm()), id.GetSequence())
+}
+
+// RefersTo reports whether stored is the failure that r has kept.
+func (r *Record) RefersTo(stored *wire.StoredFailure) bool {
+	return r.ID.IsSame(stored.Failure.RequestId) && r.failureExpiryClockUS == stored.ExpiryClockUs
 }
 
 func makeFailureKey(prefix byte, stream string, position []byte) []byte {
@@ -58,7 +70,7 @@ func encodeFailures(batch *pebble.Batch, out *output, chain *pb.Chain, clockUS i
 			finished.extendRecord(accept.Origin, clockUS)
 		}
 		if err == nil && finished.completion.FailureRetention != nil {
-			err = writeFailure(batch, finished, accept, chain, clockUS)
+			err = writeFailure(batch, finished, accept, chain)
 		}
 		if err != nil {
 			return fmt.Errorf("store request %s: %w", finished.completion.Id.Format(), err)
@@ -71,11 +83,14 @@ func encodeFailures(batch *pebble.Batch, out *output, chain *pb.Chain, clockUS i
 // previous generation, which could otherwise be retried again.
 func (f *finishedRequest) extendRecord(origin *wire.RetryOrigin, clockUS int64) {
 	retentionUS := max(f.retention.Microseconds(), f.completion.FailureRetention.GetDurationUs(), origin.GetExpiryClockUs()+1-clockUS)
-	f.retention, f.expiryClockUS = time.Duration(retentionUS)*time.Microsecond, clockUS+retentionUS
-	f.earlierGenerations = origin.GetGenerations()
+	f.retention, f.details.expiryClockUS = wire.FromMicroseconds(retentionUS), clockUS+retentionUS
+	f.details.earlierGenerations = origin.GetGenerations()
+	if kept := f.completion.FailureRetention; kept != nil {
+		f.details.failureExpiryClockUS = clockUS + kept.DurationUs
+	}
 }
 
-func writeFailure(batch *pebble.Batch, finished *finishedRequest, accept *wire.Accept, chain *pb.Chain, clockUS int64) error {
+func writeFailure(batch *pebble.Batch, finished *finishedRequest, accept *wire.Accept, chain *pb.Chain) error {
 	var outcome wire.PackedOutcome
 	resumePoint, retention := &wire.Checkpoint{}, finished.completion.FailureRetention
 	if err := errors.Join(outcome.UnmarshalVTUnsafe(finished.completion.Outcome), resumePoint.UnmarshalVTUnsafe(finished.details.checkpoint)); err != nil {
@@ -109,7 +124,7 @@ func writeFailure(batch *pebble.Batch, finished *finishedRequest, accept *wire.A
 		failure.ResumeStage = getStageName(chain, remainingRoute[0])
 	}
 	stored := &wire.StoredFailure{
-		Failure: failure, ExpiryClockUs: clockUS + retention.DurationUs,
+		Failure: failure, ExpiryClockUs: finished.details.failureExpiryClockUS,
 		ContentBytes: int64(len(request.Payload) + len(resumePoint.Input)), RemainingRoute: remainingRoute,
 	}
 	encodedPoint, pointError := resumePoint.MarshalVT()

@@ -39,8 +39,8 @@ type Record struct {
 
 	payloadNameHash    uint64
 	earlierGenerations []*wire.Generation
-	// expiryClockUS is 0 unless the request is a retry or a kept failure.
-	expiryClockUS int64
+	// As in wire.StoredRecord.
+	expiryClockUS, failureExpiryClockUS int64
 }
 
 // fillStoredRecord overwrites stored, which then aliases finished.
@@ -50,7 +50,10 @@ func fillStoredRecord(stored *wire.StoredRecord, finished *finishedRequest) {
 	stored.ContentHash, stored.DeadlineUs, stored.Outcome = finished.contentHash[:], finished.deadlineUS, finished.completion.Outcome
 	stored.PayloadNameHash = finished.payloadNameHash
 	stored.DueClockUs = finished.dueClockUS
-	stored.EarlierGenerations, stored.ExpiryClockUs = finished.earlierGenerations, finished.expiryClockUS
+	stored.EarlierGenerations, stored.ExpiryClockUs, stored.FailureExpiryClockUs = nil, 0, 0
+	if details := finished.details; details != nil {
+		stored.EarlierGenerations, stored.ExpiryClockUs, stored.FailureExpiryClockUs = details.earlierGenerations, details.expiryClockUS, details.failureExpiryClockUS
+	}
 }
 
 // decodeRecord returns a Record that aliases value.
@@ -79,6 +82,7 @@ func decodeRecord(value []byte) (*Record, error) {
 		DueClock:    wire.FromMicroseconds(stored.DueClockUs),
 		Generation:  generation, LatestGeneration: generation,
 
-		payloadNameHash: stored.PayloadNameHash, earlierGenerations: stored.EarlierGenerations, expiryClockUS: stored.ExpiryClockUs,
+		payloadNameHash: stored.PayloadNameHash, earlierGenerations: stored.EarlierGenerations,
+		expiryClockUS: stored.ExpiryClockUs, failureExpiryClockUS: stored.FailureExpiryClockUs,
 	}, nil
 }

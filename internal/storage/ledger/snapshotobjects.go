@@ -44,27 +44,31 @@ func ListSnapshotObjects(ctx context.Context, directory string, state *wire.Ledg
 		objects.add(request.Accept.Request.GetPayloadObject())
 		objects.add(request.Checkpoint.GetInputObject())
 	}
+	failurePositions := map[string]bool{}
 	err := recordstore.ScanRecords(vfs.Default, directory, state.Records, func(stored recordstore.Record) error {
 		record, err := decodeRecord(stored.Value)
 		if err == nil && stored.Expiry > wire.FromMicroseconds(state.ClockUs) {
 			objects.add(record.Outcome.ResultObject)
 		}
+		if err == nil && record.failureExpiryClockUS > state.ClockUs {
+			failurePositions[string(makeFailurePosition(record.failureExpiryClockUS, record.ID))] = true
+		}
 		return cmp.Or(err, ctx.Err())
 	})
 	if err == nil {
-		err = objects.addFeeds(directory, state)
+		err = objects.addDatabase(directory, state, failurePositions)
 	}
 	return slices.SortedFunc(maps.Values(objects), func(a, b *pb.Object) int { return cmp.Compare(a.Name, b.Name) }), err
 }
 
-func (s objectSet) addFeeds(directory string, state *wire.LedgerState) error {
+func (s objectSet) addDatabase(directory string, state *wire.LedgerState, failurePositions map[string]bool) error {
 	options := newPebbleOptions(Options{FS: unlockedFS{vfs.Default}}.withDefaults(), func(error) {})
 	options.ReadOnly = true
 	db, err := openDB(directory, state.Index, options)
 	if err != nil {
 		return err
 	}
-	err = s.addFailures(db, state)
+	err = s.addFailures(db, failurePositions)
 	for _, feed := range state.OutcomeFeeds {
 		err = cmp.Or(err, s.addFeed(db, feed))
 	}

@@ -31,10 +31,8 @@ type finishedRequest struct {
 
 	payloadNameHash uint64
 
-	// details is nil unless the request is a retry or a kept failure. encodeFailures then sets the other two.
-	details            *finishedDetails
-	expiryClockUS      int64
-	earlierGenerations []*wire.Generation
+	// details is nil unless the request is a retry or a kept failure.
+	details *finishedDetails
 }
 
 type emittedEffect struct {
@@ -242,7 +240,7 @@ func (s *state) applyCompletion(completion *decodedCompletion, out *output) {
 		payloadNameHash: r.payloadNameHash, dueClockUS: r.dueClockUS,
 	})
 	if r.isRetry || completion.message.FailureRetention != nil {
-		out.finished[len(out.finished)-1].details = &finishedDetails{r.accept, r.checkpoint, r.intent.isOpen, completion.effects}
+		out.finished[len(out.finished)-1].details = &finishedDetails{accept: r.accept, checkpoint: r.checkpoint, hasIntent: r.intent.isOpen, effects: completion.effects}
 	}
 	s.unfinishedBytes -= len(r.accept) + len(r.checkpoint)
 	s.backlogs.getBacklog(r.stream).recordCompletion(r, &completion.message)
