@@ -3,6 +3,7 @@ package client
 import (
 	"cmp"
 	"context"
+	"crypto/rand"
 	"errors"
 	"io"
 	"maps"
@@ -31,6 +32,8 @@ const sweepInterval = 200 * time.Millisecond
 
 // exchange is one gRPC stream of a session, and the calls that are open on it.
 type exchange struct {
+	// id names the stream for WatchRefusals.
+	id     string
 	stream pb.Requests_ExchangeClient
 	cancel context.CancelFunc
 	// signalReady is called at each pong, and at the end of the stream.
@@ -40,6 +43,8 @@ type exchange struct {
 
 	// hasBatch is set by each batch of replies.
 	hasBatch atomic.Bool
+	// isWatched is set during a WatchRefusals, and until the next one may start.
+	isWatched atomic.Bool
 	// leaderlessSince holds, by cell, when the gateway lost its leader. It belongs to the receiver.
 	leaderlessSince map[uint32]time.Time
 
@@ -62,13 +67,14 @@ type exchange struct {
 // openExchange waits for the first pong, or the end of the stream. Without the gateway's clock, a call
 // would have no send time, and could be accepted after a delay in which its resend has run and expired.
 func (s *session) openExchange(ctx context.Context) (*exchange, error) {
-	ctx, cancel := context.WithCancel(metadata.AppendToOutgoingContext(ctx, pb.AcceptsObjectsKey, "true", pb.JudgesLatenessKey, "true"))
+	id := rand.Text()
+	ctx, cancel := context.WithCancel(metadata.AppendToOutgoingContext(ctx, pb.AcceptsObjectsKey, "true", pb.JudgesLatenessKey, "true", pb.ExchangeIDKey, id))
 	stream, err := pb.NewRequestsClient(s.conn).Exchange(ctx, grpc.ForceCodecV2(grpccodec.Codec{}))
 	if err != nil {
 		cancel()
 		return nil, err
 	}
-	e := &exchange{stream: stream, cancel: cancel, openedAt: s.openedAt, sent: make(map[uint64]*call), leaderlessSince: map[uint32]time.Time{}}
+	e := &exchange{id: id, stream: stream, cancel: cancel, openedAt: s.openedAt, sent: make(map[uint64]*call), leaderlessSince: map[uint32]time.Time{}}
 	isReady := make(chan struct{})
 	e.signalReady = sync.OnceFunc(func() { close(isReady) })
 	s.tasks.Go(func() { s.serveExchange(ctx, e) })
@@ -202,6 +208,7 @@ func (s *session) receiveReplies(e *exchange) (hasAnswered bool, _ error) {
 			s.observeBatch(batch)
 		}
 		calls, err = e.matchReplies(batch.Replies, calls[:0])
+		s.watchRefusalsBehind(e, batch.Replies)
 		for index, call := range calls {
 			if call != nil {
 				s.handleReply(call, batch.Replies[index])

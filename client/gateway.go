@@ -27,7 +27,7 @@ const (
 	successorDelay = 25 * time.Millisecond
 	// leaderlessDelay exceeds a usual election, and limits the connections while no gateway has a leader.
 	leaderlessDelay = time.Second
-	// Fixed windows replace gRPC's window estimation, which costs a ping per message. A refusal can wait behind a full callWindowBytes.
+	// Fixed windows replace gRPC's window estimation, which costs a ping per message. Without its copy, a refusal can wait behind a full callWindowBytes.
 	callWindowBytes, transferWindowBytes = 1 << 20, 4 << 20
 	// maxMessageBytes admits control-plane replies, such as a page of effects.
 	maxMessageBytes = 64 << 20

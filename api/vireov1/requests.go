@@ -18,6 +18,9 @@ const AcceptsObjectsKey = "vireo-accepts-objects"
 // JudgesLatenessKey is the metadata of an Exchange whose caller ignores Reply.Late. Its outcomes then share messages.
 const JudgesLatenessKey = "vireo-judges-lateness"
 
+// ExchangeIDKey is the metadata that names an Exchange for WatchRefusals.
+const ExchangeIDKey = "vireo-exchange-id"
+
 // Format returns the ID as users see it: "CELL-TERM-SEQUENCE".
 func (id *RequestID) Format() string {
 	return fmt.Sprintf("%d-%d-%d", id.GetCell(), id.GetTerm(), id.GetSequence())

@@ -139,6 +139,51 @@ func (Status) EnumDescriptor() ([]byte, []int) {
 	return file_api_vireov1_requests_proto_rawDescGZIP(), []int{1}
 }
 
+type WatchRefusalsRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The metadata "vireo-exchange-id" of the Exchange: a random text that its caller chooses.
+	ExchangeId    string `protobuf:"bytes,1,opt,name=exchange_id,json=exchangeId,proto3" json:"exchange_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *WatchRefusalsRequest) Reset() {
+	*x = WatchRefusalsRequest{}
+	mi := &file_api_vireov1_requests_proto_msgTypes[0]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *WatchRefusalsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*WatchRefusalsRequest) ProtoMessage() {}
+
+func (x *WatchRefusalsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_api_vireov1_requests_proto_msgTypes[0]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use WatchRefusalsRequest.ProtoReflect.Descriptor instead.
+func (*WatchRefusalsRequest) Descriptor() ([]byte, []int) {
+	return file_api_vireov1_requests_proto_rawDescGZIP(), []int{0}
+}
+
+func (x *WatchRefusalsRequest) GetExchangeId() string {
+	if x != nil {
+		return x.ExchangeId
+	}
+	return ""
+}
+
 // Request is the immutable content of a submission.
 type Request struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -160,7 +205,7 @@ type Request struct {
 
 func (x *Request) Reset() {
 	*x = Request{}
-	mi := &file_api_vireov1_requests_proto_msgTypes[0]
+	mi := &file_api_vireov1_requests_proto_msgTypes[1]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -172,7 +217,7 @@ func (x *Request) String() string {
 func (*Request) ProtoMessage() {}
 
 func (x *Request) ProtoReflect() protoreflect.Message {
-	mi := &file_api_vireov1_requests_proto_msgTypes[0]
+	mi := &file_api_vireov1_requests_proto_msgTypes[1]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -185,7 +230,7 @@ func (x *Request) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Request.ProtoReflect.Descriptor instead.
 func (*Request) Descriptor() ([]byte, []int) {
-	return file_api_vireov1_requests_proto_rawDescGZIP(), []int{0}
+	return file_api_vireov1_requests_proto_rawDescGZIP(), []int{1}
 }
 
 func (x *Request) GetStream() string {
@@ -259,7 +304,7 @@ type Object struct {
 
 func (x *Object) Reset() {
 	*x = Object{}
-	mi := &file_api_vireov1_requests_proto_msgTypes[1]
+	mi := &file_api_vireov1_requests_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -271,7 +316,7 @@ func (x *Object) String() string {
 func (*Object) ProtoMessage() {}
 
 func (x *Object) ProtoReflect() protoreflect.Message {
-	mi := &file_api_vireov1_requests_proto_msgTypes[1]
+	mi := &file_api_vireov1_requests_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -284,7 +329,7 @@ func (x *Object) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Object.ProtoReflect.Descriptor instead.
 func (*Object) Descriptor() ([]byte, []int) {
-	return file_api_vireov1_requests_proto_rawDescGZIP(), []int{1}
+	return file_api_vireov1_requests_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Object) GetName() string {
@@ -334,7 +379,7 @@ type CallBatch struct {
 
 func (x *CallBatch) Reset() {
 	*x = CallBatch{}
-	mi := &file_api_vireov1_requests_proto_msgTypes[2]
+	mi := &file_api_vireov1_requests_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -346,7 +391,7 @@ func (x *CallBatch) String() string {
 func (*CallBatch) ProtoMessage() {}
 
 func (x *CallBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_api_vireov1_requests_proto_msgTypes[2]
+	mi := &file_api_vireov1_requests_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -359,7 +404,7 @@ func (x *CallBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CallBatch.ProtoReflect.Descriptor instead.
 func (*CallBatch) Descriptor() ([]byte, []int) {
-	return file_api_vireov1_requests_proto_rawDescGZIP(), []int{2}
+	return file_api_vireov1_requests_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *CallBatch) GetCalls() []*Call {
@@ -403,7 +448,7 @@ type ClockInterval struct {
 
 func (x *ClockInterval) Reset() {
 	*x = ClockInterval{}
-	mi := &file_api_vireov1_requests_proto_msgTypes[3]
+	mi := &file_api_vireov1_requests_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -415,7 +460,7 @@ func (x *ClockInterval) String() string {
 func (*ClockInterval) ProtoMessage() {}
 
 func (x *ClockInterval) ProtoReflect() protoreflect.Message {
-	mi := &file_api_vireov1_requests_proto_msgTypes[3]
+	mi := &file_api_vireov1_requests_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -428,7 +473,7 @@ func (x *ClockInterval) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClockInterval.ProtoReflect.Descriptor instead.
 func (*ClockInterval) Descriptor() ([]byte, []int) {
-	return file_api_vireov1_requests_proto_rawDescGZIP(), []int{3}
+	return file_api_vireov1_requests_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *ClockInterval) GetEarliestUs() int64 {
@@ -489,7 +534,7 @@ type Call struct {
 
 func (x *Call) Reset() {
 	*x = Call{}
-	mi := &file_api_vireov1_requests_proto_msgTypes[4]
+	mi := &file_api_vireov1_requests_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -501,7 +546,7 @@ func (x *Call) String() string {
 func (*Call) ProtoMessage() {}
 
 func (x *Call) ProtoReflect() protoreflect.Message {
-	mi := &file_api_vireov1_requests_proto_msgTypes[4]
+	mi := &file_api_vireov1_requests_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -514,7 +559,7 @@ func (x *Call) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Call.ProtoReflect.Descriptor instead.
 func (*Call) Descriptor() ([]byte, []int) {
-	return file_api_vireov1_requests_proto_rawDescGZIP(), []int{4}
+	return file_api_vireov1_requests_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Call) GetTag() uint64 {
@@ -627,7 +672,7 @@ type ReplyBatch struct {
 
 func (x *ReplyBatch) Reset() {
 	*x = ReplyBatch{}
-	mi := &file_api_vireov1_requests_proto_msgTypes[5]
+	mi := &file_api_vireov1_requests_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -639,7 +684,7 @@ func (x *ReplyBatch) String() string {
 func (*ReplyBatch) ProtoMessage() {}
 
 func (x *ReplyBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_api_vireov1_requests_proto_msgTypes[5]
+	mi := &file_api_vireov1_requests_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -652,7 +697,7 @@ func (x *ReplyBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplyBatch.ProtoReflect.Descriptor instead.
 func (*ReplyBatch) Descriptor() ([]byte, []int) {
-	return file_api_vireov1_requests_proto_rawDescGZIP(), []int{5}
+	return file_api_vireov1_requests_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *ReplyBatch) GetReplies() []*Reply {
@@ -716,7 +761,7 @@ type ClusterLayout struct {
 
 func (x *ClusterLayout) Reset() {
 	*x = ClusterLayout{}
-	mi := &file_api_vireov1_requests_proto_msgTypes[6]
+	mi := &file_api_vireov1_requests_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -728,7 +773,7 @@ func (x *ClusterLayout) String() string {
 func (*ClusterLayout) ProtoMessage() {}
 
 func (x *ClusterLayout) ProtoReflect() protoreflect.Message {
-	mi := &file_api_vireov1_requests_proto_msgTypes[6]
+	mi := &file_api_vireov1_requests_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -741,7 +786,7 @@ func (x *ClusterLayout) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClusterLayout.ProtoReflect.Descriptor instead.
 func (*ClusterLayout) Descriptor() ([]byte, []int) {
-	return file_api_vireov1_requests_proto_rawDescGZIP(), []int{6}
+	return file_api_vireov1_requests_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ClusterLayout) GetStageNames() []string {
@@ -792,7 +837,7 @@ type Reply struct {
 
 func (x *Reply) Reset() {
 	*x = Reply{}
-	mi := &file_api_vireov1_requests_proto_msgTypes[7]
+	mi := &file_api_vireov1_requests_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -804,7 +849,7 @@ func (x *Reply) String() string {
 func (*Reply) ProtoMessage() {}
 
 func (x *Reply) ProtoReflect() protoreflect.Message {
-	mi := &file_api_vireov1_requests_proto_msgTypes[7]
+	mi := &file_api_vireov1_requests_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -817,7 +862,7 @@ func (x *Reply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reply.ProtoReflect.Descriptor instead.
 func (*Reply) Descriptor() ([]byte, []int) {
-	return file_api_vireov1_requests_proto_rawDescGZIP(), []int{7}
+	return file_api_vireov1_requests_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Reply) GetTag() uint64 {
@@ -930,7 +975,7 @@ type RequestID struct {
 
 func (x *RequestID) Reset() {
 	*x = RequestID{}
-	mi := &file_api_vireov1_requests_proto_msgTypes[8]
+	mi := &file_api_vireov1_requests_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -942,7 +987,7 @@ func (x *RequestID) String() string {
 func (*RequestID) ProtoMessage() {}
 
 func (x *RequestID) ProtoReflect() protoreflect.Message {
-	mi := &file_api_vireov1_requests_proto_msgTypes[8]
+	mi := &file_api_vireov1_requests_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -955,7 +1000,7 @@ func (x *RequestID) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RequestID.ProtoReflect.Descriptor instead.
 func (*RequestID) Descriptor() ([]byte, []int) {
-	return file_api_vireov1_requests_proto_rawDescGZIP(), []int{8}
+	return file_api_vireov1_requests_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *RequestID) GetCell() uint32 {
@@ -989,7 +1034,7 @@ type Error struct {
 
 func (x *Error) Reset() {
 	*x = Error{}
-	mi := &file_api_vireov1_requests_proto_msgTypes[9]
+	mi := &file_api_vireov1_requests_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1001,7 +1046,7 @@ func (x *Error) String() string {
 func (*Error) ProtoMessage() {}
 
 func (x *Error) ProtoReflect() protoreflect.Message {
-	mi := &file_api_vireov1_requests_proto_msgTypes[9]
+	mi := &file_api_vireov1_requests_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1014,7 +1059,7 @@ func (x *Error) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Error.ProtoReflect.Descriptor instead.
 func (*Error) Descriptor() ([]byte, []int) {
-	return file_api_vireov1_requests_proto_rawDescGZIP(), []int{9}
+	return file_api_vireov1_requests_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Error) GetCode() string {
@@ -1051,7 +1096,7 @@ type Outcome struct {
 
 func (x *Outcome) Reset() {
 	*x = Outcome{}
-	mi := &file_api_vireov1_requests_proto_msgTypes[10]
+	mi := &file_api_vireov1_requests_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1063,7 +1108,7 @@ func (x *Outcome) String() string {
 func (*Outcome) ProtoMessage() {}
 
 func (x *Outcome) ProtoReflect() protoreflect.Message {
-	mi := &file_api_vireov1_requests_proto_msgTypes[10]
+	mi := &file_api_vireov1_requests_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1076,7 +1121,7 @@ func (x *Outcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Outcome.ProtoReflect.Descriptor instead.
 func (*Outcome) Descriptor() ([]byte, []int) {
-	return file_api_vireov1_requests_proto_rawDescGZIP(), []int{10}
+	return file_api_vireov1_requests_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Outcome) GetResult() []byte {
@@ -1134,7 +1179,7 @@ type StageTiming struct {
 
 func (x *StageTiming) Reset() {
 	*x = StageTiming{}
-	mi := &file_api_vireov1_requests_proto_msgTypes[11]
+	mi := &file_api_vireov1_requests_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1146,7 +1191,7 @@ func (x *StageTiming) String() string {
 func (*StageTiming) ProtoMessage() {}
 
 func (x *StageTiming) ProtoReflect() protoreflect.Message {
-	mi := &file_api_vireov1_requests_proto_msgTypes[11]
+	mi := &file_api_vireov1_requests_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1159,7 +1204,7 @@ func (x *StageTiming) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StageTiming.ProtoReflect.Descriptor instead.
 func (*StageTiming) Descriptor() ([]byte, []int) {
-	return file_api_vireov1_requests_proto_rawDescGZIP(), []int{11}
+	return file_api_vireov1_requests_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *StageTiming) GetBudgetUs() uint32 {
@@ -1201,7 +1246,10 @@ var File_api_vireov1_requests_proto protoreflect.FileDescriptor
 
 const file_api_vireov1_requests_proto_rawDesc = "" +
 	"\n" +
-	"\x1aapi/vireov1/requests.proto\x12\bvireo.v1\"\xfb\x01\n" +
+	"\x1aapi/vireov1/requests.proto\x12\bvireo.v1\"7\n" +
+	"\x14WatchRefusalsRequest\x12\x1f\n" +
+	"\vexchange_id\x18\x01 \x01(\tR\n" +
+	"exchangeId\"\xfb\x01\n" +
 	"\aRequest\x12\x16\n" +
 	"\x06stream\x18\x01 \x01(\tR\x06stream\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\tR\x03key\x12\x18\n" +
@@ -1317,9 +1365,10 @@ const file_api_vireov1_requests_proto_rawDesc = "" +
 	"\x0fSTATUS_FINISHED\x10\x02\x12\x12\n" +
 	"\x0eSTATUS_REFUSED\x10\x03\x12\x12\n" +
 	"\x0eSTATUS_UNKNOWN\x10\x04\x12\x10\n" +
-	"\fSTATUS_ERROR\x10\x052E\n" +
+	"\fSTATUS_ERROR\x10\x052\x8e\x01\n" +
 	"\bRequests\x129\n" +
-	"\bExchange\x12\x13.vireo.v1.CallBatch\x1a\x14.vireo.v1.ReplyBatch(\x010\x01B\x1fZ\x1dexample.com/vireo/api/vireov1b\x06proto3"
+	"\bExchange\x12\x13.vireo.v1.CallBatch\x1a\x14.vireo.v1.ReplyBatch(\x010\x01\x12G\n" +
+	"\rWatchRefusals\x12\x1e.vireo.v1.WatchRefusalsRequest\x1a\x14.vireo.v1.ReplyBatch0\x01B\x1fZ\x1dexample.com/vireo/api/vireov1b\x06proto3"
 
 var (
 	file_api_vireov1_requests_proto_rawDescOnce sync.Once
@@ -1334,43 +1383,46 @@ func file_api_vireov1_requests_proto_rawDescGZIP() []byte {
 }
 
 var file_api_vireov1_requests_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_api_vireov1_requests_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
+var file_api_vireov1_requests_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_api_vireov1_requests_proto_goTypes = []any{
-	(GatewayState)(0),     // 0: vireo.v1.GatewayState
-	(Status)(0),           // 1: vireo.v1.Status
-	(*Request)(nil),       // 2: vireo.v1.Request
-	(*Object)(nil),        // 3: vireo.v1.Object
-	(*CallBatch)(nil),     // 4: vireo.v1.CallBatch
-	(*ClockInterval)(nil), // 5: vireo.v1.ClockInterval
-	(*Call)(nil),          // 6: vireo.v1.Call
-	(*ReplyBatch)(nil),    // 7: vireo.v1.ReplyBatch
-	(*ClusterLayout)(nil), // 8: vireo.v1.ClusterLayout
-	(*Reply)(nil),         // 9: vireo.v1.Reply
-	(*RequestID)(nil),     // 10: vireo.v1.RequestID
-	(*Error)(nil),         // 11: vireo.v1.Error
-	(*Outcome)(nil),       // 12: vireo.v1.Outcome
-	(*StageTiming)(nil),   // 13: vireo.v1.StageTiming
+	(GatewayState)(0),            // 0: vireo.v1.GatewayState
+	(Status)(0),                  // 1: vireo.v1.Status
+	(*WatchRefusalsRequest)(nil), // 2: vireo.v1.WatchRefusalsRequest
+	(*Request)(nil),              // 3: vireo.v1.Request
+	(*Object)(nil),               // 4: vireo.v1.Object
+	(*CallBatch)(nil),            // 5: vireo.v1.CallBatch
+	(*ClockInterval)(nil),        // 6: vireo.v1.ClockInterval
+	(*Call)(nil),                 // 7: vireo.v1.Call
+	(*ReplyBatch)(nil),           // 8: vireo.v1.ReplyBatch
+	(*ClusterLayout)(nil),        // 9: vireo.v1.ClusterLayout
+	(*Reply)(nil),                // 10: vireo.v1.Reply
+	(*RequestID)(nil),            // 11: vireo.v1.RequestID
+	(*Error)(nil),                // 12: vireo.v1.Error
+	(*Outcome)(nil),              // 13: vireo.v1.Outcome
+	(*StageTiming)(nil),          // 14: vireo.v1.StageTiming
 }
 var file_api_vireov1_requests_proto_depIdxs = []int32{
-	3,  // 0: vireo.v1.Request.payload_object:type_name -> vireo.v1.Object
-	6,  // 1: vireo.v1.CallBatch.calls:type_name -> vireo.v1.Call
-	5,  // 2: vireo.v1.CallBatch.sent_at:type_name -> vireo.v1.ClockInterval
-	2,  // 3: vireo.v1.Call.request:type_name -> vireo.v1.Request
-	10, // 4: vireo.v1.Call.request_id:type_name -> vireo.v1.RequestID
-	9,  // 5: vireo.v1.ReplyBatch.replies:type_name -> vireo.v1.Reply
+	4,  // 0: vireo.v1.Request.payload_object:type_name -> vireo.v1.Object
+	7,  // 1: vireo.v1.CallBatch.calls:type_name -> vireo.v1.Call
+	6,  // 2: vireo.v1.CallBatch.sent_at:type_name -> vireo.v1.ClockInterval
+	3,  // 3: vireo.v1.Call.request:type_name -> vireo.v1.Request
+	11, // 4: vireo.v1.Call.request_id:type_name -> vireo.v1.RequestID
+	10, // 5: vireo.v1.ReplyBatch.replies:type_name -> vireo.v1.Reply
 	0,  // 6: vireo.v1.ReplyBatch.state:type_name -> vireo.v1.GatewayState
-	8,  // 7: vireo.v1.ReplyBatch.layout:type_name -> vireo.v1.ClusterLayout
+	9,  // 7: vireo.v1.ReplyBatch.layout:type_name -> vireo.v1.ClusterLayout
 	1,  // 8: vireo.v1.Reply.status:type_name -> vireo.v1.Status
-	10, // 9: vireo.v1.Reply.request_id:type_name -> vireo.v1.RequestID
-	12, // 10: vireo.v1.Reply.outcome:type_name -> vireo.v1.Outcome
-	11, // 11: vireo.v1.Reply.error:type_name -> vireo.v1.Error
-	11, // 12: vireo.v1.Outcome.error:type_name -> vireo.v1.Error
-	13, // 13: vireo.v1.Outcome.stages:type_name -> vireo.v1.StageTiming
-	3,  // 14: vireo.v1.Outcome.result_object:type_name -> vireo.v1.Object
-	4,  // 15: vireo.v1.Requests.Exchange:input_type -> vireo.v1.CallBatch
-	7,  // 16: vireo.v1.Requests.Exchange:output_type -> vireo.v1.ReplyBatch
-	16, // [16:17] is the sub-list for method output_type
-	15, // [15:16] is the sub-list for method input_type
+	11, // 9: vireo.v1.Reply.request_id:type_name -> vireo.v1.RequestID
+	13, // 10: vireo.v1.Reply.outcome:type_name -> vireo.v1.Outcome
+	12, // 11: vireo.v1.Reply.error:type_name -> vireo.v1.Error
+	12, // 12: vireo.v1.Outcome.error:type_name -> vireo.v1.Error
+	14, // 13: vireo.v1.Outcome.stages:type_name -> vireo.v1.StageTiming
+	4,  // 14: vireo.v1.Outcome.result_object:type_name -> vireo.v1.Object
+	5,  // 15: vireo.v1.Requests.Exchange:input_type -> vireo.v1.CallBatch
+	2,  // 16: vireo.v1.Requests.WatchRefusals:input_type -> vireo.v1.WatchRefusalsRequest
+	8,  // 17: vireo.v1.Requests.Exchange:output_type -> vireo.v1.ReplyBatch
+	8,  // 18: vireo.v1.Requests.WatchRefusals:output_type -> vireo.v1.ReplyBatch
+	17, // [17:19] is the sub-list for method output_type
+	15, // [15:17] is the sub-list for method input_type
 	15, // [15:15] is the sub-list for extension type_name
 	15, // [15:15] is the sub-list for extension extendee
 	0,  // [0:15] is the sub-list for field type_name
@@ -1387,7 +1439,7 @@ func file_api_vireov1_requests_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_vireov1_requests_proto_rawDesc), len(file_api_vireov1_requests_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   12,
+			NumMessages:   13,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -22,7 +22,8 @@ import (
 const _ = grpc.SupportPackageIsVersion9
 
 const (
-	Requests_Exchange_FullMethodName = "/vireo.v1.Requests/Exchange"
+	Requests_Exchange_FullMethodName      = "/vireo.v1.Requests/Exchange"
+	Requests_WatchRefusals_FullMethodName = "/vireo.v1.Requests/WatchRefusals"
 )
 
 // RequestsClient is the client API for Requests service.
@@ -33,6 +34,9 @@ type RequestsClient interface {
 	// are matched to calls by tag and arrive in any order. Without the metadata
 	// "vireo-accepts-objects", an outcome with result_object becomes the error "result_too_large".
 	Exchange(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[CallBatch, ReplyBatch], error)
+	// WatchRefusals sends copies of the refusals of an open Exchange of this gateway and token, except those with the code
+	// "unavailable". On a connection of their own, they do not wait behind its results. It ends with that Exchange.
+	WatchRefusals(ctx context.Context, in *WatchRefusalsRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[ReplyBatch], error)
 }
 
 type requestsClient struct {
@@ -56,6 +60,25 @@ func (c *requestsClient) Exchange(ctx context.Context, opts ...grpc.CallOption) 
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
 type Requests_ExchangeClient = grpc.BidiStreamingClient[CallBatch, ReplyBatch]
 
+func (c *requestsClient) WatchRefusals(ctx context.Context, in *WatchRefusalsRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[ReplyBatch], error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	stream, err := c.cc.NewStream(ctx, &Requests_ServiceDesc.Streams[1], Requests_WatchRefusals_FullMethodName, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	x := &grpc.GenericClientStream[WatchRefusalsRequest, ReplyBatch]{ClientStream: stream}
+	if err := x.ClientStream.SendMsg(in); err != nil {
+		return nil, err
+	}
+	if err := x.ClientStream.CloseSend(); err != nil {
+		return nil, err
+	}
+	return x, nil
+}
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type Requests_WatchRefusalsClient = grpc.ServerStreamingClient[ReplyBatch]
+
 // RequestsServer is the server API for Requests service.
 // All implementations must embed UnimplementedRequestsServer
 // for forward compatibility.
@@ -64,6 +87,9 @@ type RequestsServer interface {
 	// are matched to calls by tag and arrive in any order. Without the metadata
 	// "vireo-accepts-objects", an outcome with result_object becomes the error "result_too_large".
 	Exchange(grpc.BidiStreamingServer[CallBatch, ReplyBatch]) error
+	// WatchRefusals sends copies of the refusals of an open Exchange of this gateway and token, except those with the code
+	// "unavailable". On a connection of their own, they do not wait behind its results. It ends with that Exchange.
+	WatchRefusals(*WatchRefusalsRequest, grpc.ServerStreamingServer[ReplyBatch]) error
 	mustEmbedUnimplementedRequestsServer()
 }
 
@@ -76,6 +102,9 @@ type UnimplementedRequestsServer struct{}
 
 func (UnimplementedRequestsServer) Exchange(grpc.BidiStreamingServer[CallBatch, ReplyBatch]) error {
 	return status.Error(codes.Unimplemented, "method Exchange not implemented")
+}
+func (UnimplementedRequestsServer) WatchRefusals(*WatchRefusalsRequest, grpc.ServerStreamingServer[ReplyBatch]) error {
+	return status.Error(codes.Unimplemented, "method WatchRefusals not implemented")
 }
 func (UnimplementedRequestsServer) mustEmbedUnimplementedRequestsServer() {}
 func (UnimplementedRequestsServer) testEmbeddedByValue()                  {}
@@ -105,6 +134,17 @@ func _Requests_Exchange_Handler(srv interface{}, stream grpc.ServerStream) error
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
 type Requests_ExchangeServer = grpc.BidiStreamingServer[CallBatch, ReplyBatch]
 
+func _Requests_WatchRefusals_Handler(srv interface{}, stream grpc.ServerStream) error {
+	m := new(WatchRefusalsRequest)
+	if err := stream.RecvMsg(m); err != nil {
+		return err
+	}
+	return srv.(RequestsServer).WatchRefusals(m, &grpc.GenericServerStream[WatchRefusalsRequest, ReplyBatch]{ServerStream: stream})
+}
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type Requests_WatchRefusalsServer = grpc.ServerStreamingServer[ReplyBatch]
+
 // Requests_ServiceDesc is the grpc.ServiceDesc for Requests service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -118,6 +158,11 @@ var Requests_ServiceDesc = grpc.ServiceDesc{
 			Handler:       _Requests_Exchange_Handler,
 			ServerStreams: true,
 			ClientStreams: true,
+		},
+		{
+			StreamName:    "WatchRefusals",
+			Handler:       _Requests_WatchRefusals_Handler,
+			ServerStreams: true,
 		},
 	},
 	Metadata: "api/vireov1/requests.proto",

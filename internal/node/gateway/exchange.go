@@ -46,6 +46,9 @@ type exchange struct {
 	replies *coalesce.Queue[queuedReply]
 	// refusals overtake a backlog of replies. Each is the only reply of its call.
 	refusals *coalesce.Queue[queuedReply]
+	// refusalCopies is nil without a WatchRefusals, which lasts until ended is closed.
+	refusalCopies atomic.Pointer[coalesce.Queue[*pb.Reply]]
+	ended         <-chan struct{}
 	// openCount counts the calls whose last reply is not queued yet.
 	openCount atomic.Int64
 	ping      atomic.Uint64
@@ -77,6 +80,7 @@ func (s requestsService) Exchange(stream pb.Requests_ExchangeServer) error {
 	e := &exchange{gateway: g, stream: stream, token: token, cancel: cancel, replies: coalesce.NewQueue[queuedReply](g.getWriteInterval())}
 	e.refusals, e.joinedCalls = coalesce.NewQueue[queuedReply](0), map[uint64]*call{}
 	e.isJudgedByClient = len(metadata.ValueFromIncomingContext(ctx, pb.JudgesLatenessKey)) > 0
+	g.registerExchange(ctx, e)
 	go func() { cancel(g.catalogs.watchToken(ctx, token)) }()
 	go func() { cancel(e.sendReplies(ctx)) }()
 	go e.serveCalls(ctx)
@@ -185,6 +189,9 @@ func (e *exchange) sendReply(reply *pb.Reply, dueAt time.Duration, isLast bool) 
 	reply = e.hideResultObject(reply)
 	sizeBytes := estimateReplyBytes(reply)
 	totalBytes := e.gateway.bufferedBytes.Add(int64(sizeBytes))
+	if reply.Status == pb.Status_STATUS_REFUSED {
+		e.copyRefusal(reply)
+	}
 	var unreadBytes int
 	if reply.Status == pb.Status_STATUS_REFUSED && e.replies.GetByteCount() > maxReplyBatchBytes {
 		unreadBytes = e.refusals.Push(queuedReply{reply, dueAt}, sizeBytes)

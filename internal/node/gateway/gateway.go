@@ -107,6 +107,8 @@ type Gateway struct {
 	catalogs  *catalogStore
 	snapshots snapshotCache
 	objects   *objectAccess
+	// exchanges maps an exchangeKey to its open *exchange.
+	exchanges sync.Map
 
 	bufferedBytes atomic.Int64
 	refusalCount  atomic.Int64
