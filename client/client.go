@@ -1,7 +1,8 @@
 // Package client is the Go SDK for submitting requests to a Vireo cluster.
 //
 // A Client keeps one gRPC connection to each gateway and sends concurrent calls in
-// batches. Large payloads and results use a second one. It maintains these invariants:
+// batches. Large payloads and results use a second one, and refusals a third while results queue.
+// It maintains these invariants:
 //
 //   - Every call gets exactly one Answer.
 //   - A call whose attempt may have been accepted is resent under the same key,

@@ -17,3 +17,15 @@ with a second client. It would cut a connection's throughput per round trip to a
 of its own would remove that.
 
 **Tests.** `TestRefusalOvertakesABacklogOfResults`.
+
+**Now.** Fixed. After a batch with 64 KiB of results and further open calls, the SDK calls `WatchRefusals` on a new connection, and the gateway sends a copy of each refusal there.
+The original still follows, so a lost copy or a load balancer costs only time. On three cores of a machine with a load of 48, the script's refusals over 10 ms were:
+
+| client | runs |
+| --- | --- |
+| one, before | 13 of 679, 15 of 686, 17 of 656 |
+| one, after | 4 of 700, 3 of 698, 3 of 693 |
+| a second one for the results | 3 of 684, 3 of 696, 6 of 692 |
+
+Not built: a second stream on the same connection, which still waits behind the socket's bytes; and reading outcomes on another connection, which adds a call to each such request.
+`TestRefusalReachesTheSDKWhileItsResultsWait` replaces the script.
