@@ -21,10 +21,13 @@ function showStatus(className, text) {
   statusHeldUntil = 0;
 }
 
+// The outage of a cell or a stage ranks above the misses that it causes.
+const rankStatus = (className, text) => SEVERITIES.indexOf(className) + Number(text.startsWith("Outage:"));
+
 // Counts and conditions change every second during an incident, faster than anyone reads them.
 function showViewStatus(className, text) {
   const status = getElement("status");
-  const isMoreSevere = SEVERITIES.indexOf(className) > SEVERITIES.indexOf(status.className);
+  const isMoreSevere = rankStatus(className, text) > rankStatus(status.className, status.textContent);
   const isChanged = className !== status.className || text !== status.textContent;
   if (isMoreSevere || isChanged && performance.now() >= statusHeldUntil) {
     showStatus(className, text);
