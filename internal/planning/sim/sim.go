@@ -131,7 +131,7 @@ func Run(ctx context.Context, config Config) (*report.Report, error) {
 	}
 	result := simulated.collector.BuildReport(config.Policy, config.Fleet)
 	result.Holds = result.Holds && !simulated.isStopped
-	addFaults(result, config.Workload)
+	warnOfUnreachedFaults(result, config.Workload)
 	if simulated.groups != nil {
 		result.Streams = simulated.groups.listFirstStreams(result.Streams)
 	}
