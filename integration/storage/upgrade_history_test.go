@@ -3,10 +3,14 @@
 package storage
 
 import (
+	"bytes"
+	"encoding/binary"
 	"fmt"
+	"io"
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
@@ -16,6 +20,7 @@ import (
 	"example.com/vireo/internal/ops/provision"
 	"example.com/vireo/internal/protocol/pki"
 	"example.com/vireo/internal/storage/datadir"
+	"example.com/vireo/internal/storage/raftlog"
 	"example.com/vireo/internal/sys/testwait"
 )
 
@@ -77,6 +82,32 @@ func requireWholePayload(t *testing.T, key string, actual outcome) {
 	if strings.Contains(key, largeKeyInfix) {
 		require.True(t, strings.Contains(actual.Result, string(buildPayload(key))), "the result of %s lacks its payload", key)
 	}
+}
+
+// appendTornFrame adds the header of a frame, without its payload, to the newest segment of a stopped node's log.
+func appendTornFrame(t *testing.T, dataDirectory string) {
+	const blockBytes, headerBytes, payloadSizeOffset = 4096, 28, 16
+	paths, err := filepath.Glob(filepath.Join(datadir.GetLogDirectory(dataDirectory), "*.wal"))
+	require.NoError(t, err)
+	segment, err := os.OpenFile(slices.Max(paths), os.O_RDWR, 0)
+	require.NoError(t, err)
+	defer segment.Close()
+	content, err := io.ReadAll(segment)
+	require.NoError(t, err)
+	header := content[bytes.LastIndex(content, content[:payloadSizeOffset]):]
+	frameBytes := headerBytes + int(binary.LittleEndian.Uint32(header[payloadSizeOffset:]))
+	endOffset := len(content) - len(header) + (frameBytes+blockBytes-1)/blockBytes*blockBytes
+	_, err = segment.WriteAt(header[:headerBytes], int64(endOffset))
+	require.NoError(t, err)
+}
+
+// interruptSnapshot leaves a copy of the ledger's store as pendingName, and an incomplete download.
+func interruptSnapshot(t *testing.T, dataDirectory, pendingName string) {
+	ledgerDirectory := datadir.GetLedgerDirectory(dataDirectory)
+	require.NoError(t, os.CopyFS(filepath.Join(ledgerDirectory, pendingName), os.DirFS(filepath.Join(ledgerDirectory, "store"))))
+	download := filepath.Join(datadir.GetLogDirectory(dataDirectory), raftlog.SnapshotRootName, "incomplete")
+	require.NoError(t, os.MkdirAll(download, 0o700))
+	require.NoError(t, os.WriteFile(filepath.Join(download, "STATE"), []byte("VIREO"), 0o600))
 }
 
 func (c *cluster) expectLogNodeRefusal(expectedText, binary, dataDirectory string) {

@@ -253,6 +253,12 @@ func TestKilledClusterOfThePreviousReleaseOpensWhole(t *testing.T) {
 	clustertest.RunForEachRelease(t, func(t *testing.T, release string) {
 		t.Parallel()
 		r := runPreviousRelease(t, release)
+		r.kill()
+		for _, name := range []string{"log-0-1", "log-0-2", "log-0-3"} {
+			appendTornFrame(t, r.layout.GetDataDirectory(name))
+		}
+		interruptSnapshot(t, r.layout.GetDataDirectory("log-1-1"), "store.incoming")
+		interruptSnapshot(t, r.layout.GetDataDirectory("log-1-2"), "store.staging")
 		r.checkUpgrade(t, r.layout)
 	})
 }

@@ -66,8 +66,6 @@ type Dispatcher struct {
 	table *route.Table
 	// plan is the coordinator's last encoded plan.
 	plan []byte
-	// isStoreInUse is set once any leader has said so.
-	isStoreInUse bool
 
 	cells         []*cellSession
 	cancellations cancellationSet

@@ -80,7 +80,7 @@ func (d *Dispatcher) sendBatch(now time.Duration, b *batch) {
 		}
 	}
 	if chain := d.table.Chain; chain.ObjectStore != nil {
-		message.Store = &wire.StoreSettings{Url: chain.ObjectStore.Url, RestoreId: chain.RestoreId, IsAtMostOnce: d.isAtMostOnce(stage), IsInUse: d.isStoreInUse}
+		message.Store = &wire.StoreSettings{Url: chain.ObjectStore.Url, RestoreId: chain.RestoreId, IsAtMostOnce: d.isAtMostOnce(stage)}
 	}
 	message.Forwardings, message.IsTransactional = d.prepareForwardings(b), stage.isTransactional
 	message.NeedsStartReport = b.scheduled.NeedsStartReport()

@@ -89,12 +89,8 @@ func (n *Node) describeGateways() map[string]string {
 }
 
 func (l *leader) recordCompletion(r *request, outcome *wire.Item) {
-	latency := l.now - r.dueAt + r.deadline
-	if r.isLate {
-		latency = max(latency, r.deadline+1)
-	}
 	l.timeline.RecordCompletion(timeline.Completion{
-		Stream: r.Stream, SizeBytes: r.SizeBytes, Type: r.Type, Latency: latency, Deadline: r.deadline,
+		Stream: r.Stream, SizeBytes: r.SizeBytes, Type: r.Type, Latency: l.now - r.dueAt + r.deadline, Deadline: r.deadline, IsLate: r.isLate,
 		Timings: l.timings[:wire.UnpackTimings(l.timings[:], outcome.Timings)], Route: r.Route, Failure: outcome.Failure,
 	})
 }

@@ -30,6 +30,8 @@ type Completion struct {
 	SizeBytes         int64
 	Type              string
 	Latency, Deadline time.Duration
+	// IsLate can hold with a Latency below Deadline, after an outage of which only the least duration is known.
+	IsLate bool
 	// Timings is indexed by the stage IDs in Route.
 	Timings []pb.StageTiming
 	Route   []uint32
@@ -85,12 +87,16 @@ func (r *Recorder) RecordCompletion(completion Completion) {
 	}
 	latency := max(completion.Latency, 0)
 	totals.observeLatency(latency)
-	bucket := int(min(float64(latency)/float64(max(completion.Deadline, 1))/deadlineUseStep, maxDeadlineUseBucket))
+	usedTime := latency
+	if completion.IsLate {
+		usedTime = max(latency, completion.Deadline+1)
+	}
+	bucket := int(min(float64(usedTime)/float64(max(completion.Deadline, 1))/deadlineUseStep, maxDeadlineUseBucket))
 	stream.DeadlineUseCounts = grow(stream.DeadlineUseCounts, bucket+1)
 	stream.DeadlineUseCounts[bucket]++
 
 	sums := stream.OnTime
-	if latency > completion.Deadline {
+	if usedTime > completion.Deadline {
 		sums = stream.Late
 	}
 	sums.Count++

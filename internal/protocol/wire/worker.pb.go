@@ -894,11 +894,9 @@ func (x *Batch) GetStore() *StoreSettings {
 type StoreSettings struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Empty if the chain has no object store.
-	Url          string `protobuf:"bytes,1,opt,name=url,proto3" json:"url,omitempty"`
-	RestoreId    uint64 `protobuf:"varint,2,opt,name=restore_id,json=restoreId,proto3" json:"restore_id,omitempty"`
-	IsAtMostOnce bool   `protobuf:"varint,3,opt,name=is_at_most_once,json=isAtMostOnce,proto3" json:"is_at_most_once,omitempty"`
-	// As ToGateway.is_store_in_use.
-	IsInUse       bool `protobuf:"varint,4,opt,name=is_in_use,json=isInUse,proto3" json:"is_in_use,omitempty"`
+	Url           string `protobuf:"bytes,1,opt,name=url,proto3" json:"url,omitempty"`
+	RestoreId     uint64 `protobuf:"varint,2,opt,name=restore_id,json=restoreId,proto3" json:"restore_id,omitempty"`
+	IsAtMostOnce  bool   `protobuf:"varint,3,opt,name=is_at_most_once,json=isAtMostOnce,proto3" json:"is_at_most_once,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -950,13 +948,6 @@ func (x *StoreSettings) GetRestoreId() uint64 {
 func (x *StoreSettings) GetIsAtMostOnce() bool {
 	if x != nil {
 		return x.IsAtMostOnce
-	}
-	return false
-}
-
-func (x *StoreSettings) GetIsInUse() bool {
-	if x != nil {
-		return x.IsInUse
 	}
 	return false
 }
@@ -1355,13 +1346,12 @@ const file_internal_protocol_wire_worker_proto_rawDesc = "" +
 	"\x12needs_start_report\x18\x14 \x01(\bR\x10needsStartReport\x12$\n" +
 	"\x0eis_first_stage\x18\x15 \x03(\bR\fisFirstStage\x12\"\n" +
 	"\rexpires_at_us\x18\x18 \x03(\x03R\vexpiresAtUs\x12/\n" +
-	"\x05store\x18\x17 \x01(\v2\x19.vireo.wire.StoreSettingsR\x05storeJ\x04\b\x16\x10\x17J\x04\b\x0e\x10\x0fJ\x04\b\x0f\x10\x10\"\x83\x01\n" +
+	"\x05store\x18\x17 \x01(\v2\x19.vireo.wire.StoreSettingsR\x05storeJ\x04\b\x16\x10\x17J\x04\b\x0e\x10\x0fJ\x04\b\x0f\x10\x10\"m\n" +
 	"\rStoreSettings\x12\x10\n" +
 	"\x03url\x18\x01 \x01(\tR\x03url\x12\x1d\n" +
 	"\n" +
 	"restore_id\x18\x02 \x01(\x04R\trestoreId\x12%\n" +
-	"\x0fis_at_most_once\x18\x03 \x01(\bR\fisAtMostOnce\x12\x1a\n" +
-	"\tis_in_use\x18\x04 \x01(\bR\aisInUse\"\xbb\x01\n" +
+	"\x0fis_at_most_once\x18\x03 \x01(\bR\fisAtMostOnceJ\x04\b\x04\x10\x05\"\xbb\x01\n" +
 	"\n" +
 	"Forwarding\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x14\n" +

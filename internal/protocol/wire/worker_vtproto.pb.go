@@ -813,16 +813,6 @@ func (m *StoreSettings) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.IsInUse {
-		i--
-		if m.IsInUse {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x20
-	}
 	if m.IsAtMostOnce {
 		i--
 		if m.IsAtMostOnce {
@@ -1523,9 +1513,6 @@ func (m *StoreSettings) SizeVT() (n int) {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.RestoreId))
 	}
 	if m.IsAtMostOnce {
-		n += 2
-	}
-	if m.IsInUse {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -3886,26 +3873,6 @@ func (m *StoreSettings) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.IsAtMostOnce = bool(v != 0)
-		case 4:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field IsInUse", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.IsInUse = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
