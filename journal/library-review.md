@@ -38,7 +38,7 @@ its proposal buffer, and the library neither documents that copy nor intends to 
   the order of intents and checkpoints; the gateway's rules for resends and refusals; header encoding in Python; the predictor's limits.
 - About 50 malformed variants each of a configuration and a workload file. The only silent misreading was a workload's `null` number, read as 0.
 
-## Not fixed
+## Fixed later
 
-- The Go client accepts an explicit `http://` address for a remote host.
-- Pebble's files are not scrubbed.
+- The Go client accepted an explicit `http://` address for a remote host: [K21](bugs/K21-go-sdk-sends-plaintext-token.md).
+- Pebble's files were not scrubbed: [K20](bugs/K20-feeds-not-scrubbed.md).

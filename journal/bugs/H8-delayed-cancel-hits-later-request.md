@@ -13,3 +13,6 @@ ID that it has learned.
 
 **Tests.** `TestCancelIsSentOnlyWithTheIDThatAReadHasReturned`, `TestCancelWithAnotherRequestIDCancelsNothing`,
 `test_cancel_of_an_absent_key_only_reads`, `TestReplyForAReusedKeyReleasesItsCall`.
+
+**Checked** after its script had become obsolete. Each of `TestCancelIsSentOnlyWithTheIDThatAReadHasReturned`, `TestCancelNamesItsRequestToTheLeader` and
+`TestCancelWithAnotherRequestIDCancelsNothing` fails if the SDK, the gateway or the leader, in that order, omits the ID.

@@ -18,3 +18,5 @@ submission with a key. The caller then gets a transport error, and resends with 
 **Failed attempt.** Doing so only on a reused connection: `net/http` also counts one that waited unused in its pool as reused.
 
 **Now.** What remains is the limit of [CC2](CC2-libcurl-repeats-post.md): the refusal says `key_checked: false`.
+
+**Checked** after its script had become obsolete: the test fails if `sendResponsePrefix` writes nothing.

@@ -12,3 +12,5 @@ provably lacks a cell. Refusing earlier commands would have left their existing 
 **Cost and limits.** None.
 
 **Test.** `TestAddedCellsAreCountedIfTheManifestOmitsThem`.
+
+**Checked** after its script had become obsolete: the test fails if `Open` does not call `readAddedCellCount`.

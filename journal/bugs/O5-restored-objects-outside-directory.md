@@ -12,3 +12,5 @@ still read and swept.
 **Cost and limits.** A Go stage that runs against such a directory must be rebuilt, since an earlier SDK knows only the outer one.
 
 **Test.** `TestLocalStoreOfARestoredDirectoryIsInsideIt`.
+
+**Checked** after its script had become obsolete: that test and `TestRestoreWithoutContentKeepsLaterObjectsInsideItsDirectory` fail if a node always opens the outer directory.

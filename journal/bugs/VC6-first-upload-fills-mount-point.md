@@ -10,3 +10,5 @@ My first version left an added store to the leader's next sweep, and its tester 
 **Cost and limits.** A store that is mounted only after the first start needs the subdirectory created by hand; the error says so (WC9). A store that 05b570c configured and never wrote to stays exposed until its first write.
 
 **Test.** `TestOnlyTheFirstLeaderCreatesTheClusterDirectory`, which that fix had deleted. The mount test no longer asserts that only a write creates the directory, which was the bug.
+
+**Closed** by the second fix of [RB6](RB6-upgraded-leader-fills-mount-point.md). A store that is not mounted at the first start still looks like a new one, which no program can tell.
