@@ -36,7 +36,6 @@ func openBucket(ctx context.Context, address string) (*blob.Bucket, error) {
 	return bucket, err
 }
 
-
 func limitUnsentBytes(_, _ string, socket syscall.RawConn) error {
 	return socket.Control(func(descriptor uintptr) {
 		_ = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, maxUnsentBytes) // a sandbox may lack the option

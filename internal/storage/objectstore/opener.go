@@ -112,4 +112,3 @@ func (o *Opener) open(ctx context.Context, chain *pb.Chain, isPrepared bool) (*S
 	}
 	return store, nil
 }
-
