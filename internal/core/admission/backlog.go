@@ -44,7 +44,9 @@ type claim struct {
 	rank, correction float64
 	// amount is the request's work in multiples of that of its stream's usual request.
 	amount float64
-	// guaranteedWait is the stream's deadline if the request fits its reserved bucket and the fleet can serve all reservations on its
+	// fitsBucket means that the request fits its stream's reserved bucket.
+	fitsBucket bool
+	// guaranteedWait is the stream's deadline if fitsBucket holds and the fleet can serve all reservations on its
 	// route, and otherwise 0. Unless a stage is saturated, only a longer backlog there refuses the request.
 	guaranteedWait float64
 }
@@ -55,14 +57,18 @@ func hasValidTables(grant *wire.Grant, stageCount int) bool {
 	isInvalid := func(a *wire.AccountGrant) bool {
 		return !hasLength(size, a.Backlogs, a.BacklogLimits, a.Workers, a.Overloads)
 	}
-	return size > 0 && len(grant.SetupWork) == size && len(grant.Accounts) == scheduler.TierCount && !slices.ContainsFunc(grant.Accounts, isInvalid)
+	isInvalidQuota := func(q *wire.QuotaGrant) bool {
+		return q != nil && (int(q.Stage) >= stageCount || len(q.Rates) != scheduler.TierCount)
+	}
+	return size > 0 && !isInvalidQuota(grant.PlatformQuota) && !slices.ContainsFunc(grant.StageQuotas, isInvalidQuota) &&
+		len(grant.SetupWork) == size && len(grant.Accounts) == scheduler.TierCount && !slices.ContainsFunc(grant.Accounts, isInvalid)
 }
 
 func hasDemandTables(demand *wire.Demand, stageCount, classCount int) bool {
 	isInvalid := func(a *wire.AccountDemand) bool {
 		return !hasLength(stageCount*classCount, a.AdmittedWork, a.BlockedWork)
 	}
-	return len(demand.RefusedWork) == stageCount && hasLength(stageCount*classCount, demand.Visits, demand.ItemWork) &&
+	return len(demand.RefusedWork) == stageCount && hasLength(stageCount*classCount, demand.Visits, demand.ItemWork, demand.RefusedReserved) &&
 		len(demand.Accounts) == scheduler.TierCount && !slices.ContainsFunc(demand.Accounts, isInvalid)
 }
 
@@ -122,6 +128,9 @@ func (b *backlogTable) tryAdd(now time.Duration, cost *prediction, claim claim, 
 			for _, tables := range demand.Accounts[claim.tier:] {
 				tables.BlockedWork[index] += float32(cost.work[index%b.stageCount])
 			}
+			if claim.fitsBucket {
+				demand.RefusedReserved[cost.class*b.stageCount+index%b.stageCount]++
+			}
 		}
 		b.recordRefusedWork(cost, demand)
 		return index % b.stageCount, false
@@ -173,7 +182,7 @@ func (b *backlogTable) allocateTables(demand *wire.Demand) {
 		return
 	}
 	demand.Visits, demand.ItemWork, demand.RefusedWork = make([]float32, size), make([]float32, size), make([]float32, b.stageCount)
-	demand.RefusedVisits, demand.Accounts = make([]float32, b.stageCount), nil
+	demand.RefusedVisits, demand.RefusedReserved, demand.Accounts = make([]float32, b.stageCount), make([]float32, size), nil
 	for range scheduler.TierCount {
 		demand.Accounts = append(demand.Accounts, &wire.AccountDemand{AdmittedWork: make([]float32, size), BlockedWork: make([]float32, size)})
 	}

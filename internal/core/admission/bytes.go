@@ -80,7 +80,7 @@ func (s State) ComputeBudgetBytes() int64 {
 	return int64(min(s.MemoryBytes/memoryDivisor/uint64(max(s.PoolCellCount, 1)), maxBudgetBytes))
 }
 
-func (c *Controller) grantBytes(now time.Duration, share float64, state State, grant *wire.Grant) {
+func (c *Controller) grantBytes(now time.Duration, state State, grant *wire.Grant) {
 	budget := state.ComputeBudgetBytes()
 	c.updateExpectedBytes()
 	grant.StageBytes = c.stageBytes
@@ -104,7 +104,6 @@ func (c *Controller) grantBytes(now time.Duration, share float64, state State, g
 		expectedBytes := c.expectedBytes - max(c.sumExpectedBytes(grant.StreamsOverByteShare)-sharedBudget, 0)
 		grant.ReservedBytes = computeCredit(budget, expectedBytes)
 	}
-	grant.PlatformRate, grant.PlatformDelay = float32(share*c.platform.byteRate), float32(c.platform.reportedDelay.Seconds())
 }
 
 func (c *Controller) sumExpectedBytes(streamIndexes []uint32) (sum int64) {

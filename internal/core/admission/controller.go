@@ -8,6 +8,7 @@ import (
 
 	pb "example.com/vireo/api/vireov1"
 	"example.com/vireo/internal/core/predictor"
+	"example.com/vireo/internal/core/quota"
 	"example.com/vireo/internal/core/route"
 	"example.com/vireo/internal/core/scheduler"
 	"example.com/vireo/internal/protocol/wire"
@@ -63,15 +64,18 @@ type Controller struct {
 	updatedAt, streamsUpdatedAt time.Duration
 	// pausedAt is the last time at which a stage was paused.
 	pausedAt time.Duration
+	// tightestDeadline is that of the streams in use.
+	tightestDeadline time.Duration
 
 	// expectedBytes is the size that the unfinishedCount requests are expected to grow to.
 	unfinishedCount, expectedBytes int64
 	// stageBytes is that of the last Grant, and is never modified.
 	stageBytes []int64
 
-	transit  transitMeter
-	platform platformLimit
-	payloads payloadWindow
+	transit       transitMeter
+	platform      platformLimit
+	payloads      payloadWindow
+	platformQuota platformQuota
 }
 
 // streamState is what a cell's leader knows about one stream.
@@ -80,6 +84,7 @@ type streamState struct {
 	load        streamLoad
 	corrections [scheduler.TierCount]correction
 	lateness    latenessLimit
+	outcomes    [scheduler.TierCount]outcomeCounts
 	transit     transitMinimum
 	// isModelPessimistic means that the stream's last probe was on time.
 	isModelPessimistic bool
@@ -89,12 +94,13 @@ type streamState struct {
 // NewController returns the controller for one of cellCount cells.
 func NewController(chain *pb.Chain, cellCount int) *Controller {
 	controller := &Controller{
-		cellCount:    max(cellCount, 1),
-		updatedAt:    -1,
-		addedClasses: map[int64]*addedClass{},
-		transit:      newTransitMeter(),
-		platform:     newPlatformLimit(),
-		payloads:     newPayloadWindow(),
+		cellCount:        max(cellCount, 1),
+		updatedAt:        -1,
+		tightestDeadline: scheduler.Never,
+		addedClasses:     map[int64]*addedClass{},
+		transit:          newTransitMeter(),
+		platform:         newPlatformLimit(),
+		payloads:         newPayloadWindow(),
 	}
 	controller.UpdateChain(chain)
 	return controller
@@ -184,8 +190,8 @@ func (c *Controller) createTicket(now time.Duration, streamIndex int, dueAt time
 // UnknownStageTime is the stage time of a request whose timings omit some of its waits or attempts.
 const UnknownStageTime time.Duration = -1
 
-// Release reports that a request has finished, after stageTime in the queues and batches of stages.
-func (c *Controller) Release(now, stageTime time.Duration, ticket Ticket) {
+// Release reports that a request has finished, after stageTime in the queues and batches of stages, and queueTime in the queues alone.
+func (c *Controller) Release(now, stageTime, queueTime time.Duration, ticket Ticket) {
 	stream := &c.streams[ticket.stream]
 	var platformDelay time.Duration
 	if !ticket.isRecovered && stageTime != UnknownStageTime { // a part of a recovered request's stageTime lies before addedAt
@@ -203,6 +209,9 @@ func (c *Controller) Release(now, stageTime time.Duration, ticket Ticket) {
 	case c.pausedAt > 0 && ticket.addedAt <= c.pausedAt+grantLifetime:
 		// The backlog that a pause leaves does not show that the model is wrong.
 	case !ticket.isRecovered && !ticket.isDelayed && ticket.dueAt > ticket.addedAt:
+		if stageTime != UnknownStageTime {
+			stream.outcomes[SelectTier(ticket.kind)].record(now-ticket.dueAt, queueTime, platformDelay)
+		}
 		// A shorter backlog at the stages would not have shortened platformDelay.
 		stream.corrections[SelectTier(ticket.kind)].recordOutcome(ticket.sample, now-platformDelay > ticket.dueAt)
 	}
@@ -220,6 +229,7 @@ func (c *Controller) Release(now, stageTime time.Duration, ticket Ticket) {
 	}
 	c.countUnfinished(stream, -1, int(ticket.payloadBytes))
 	c.payloads.remove(platformDelay, ticket.payload)
+	stream.load.requestBytes.add(float64(ticket.payloadBytes+requestOverheadBytes), 1)
 	c.platform.finishedBytes += float64(ticket.payloadBytes + requestOverheadBytes)
 }
 
@@ -231,7 +241,7 @@ func (c *Controller) Grant(now time.Duration, gatewayID int, demand *wire.Demand
 	c.recordAdmissions(demand)
 	c.updateStreams(now, max(state.PoolCellCount, 1))
 	c.advanceQueues(now, state)
-	c.platform.observe(now, max(state.CommitDelay, c.transit.updateStandingDelay(now)), wire.FromMicroseconds(c.capacity.deadlinesUs[0]))
+	c.platform.observe(now, max(state.CommitDelay, c.transit.updateStandingDelay(now)), c.tightestDeadline)
 	if now-gateway.modelSentAt >= modelInterval && c.model.StageCount() > 0 {
 		// A model that cannot be encoded leaves the gateway with its previous one.
 		grant.Model, _ = c.model.MarshalBinary()
@@ -246,7 +256,8 @@ func (c *Controller) Grant(now time.Duration, gatewayID int, demand *wire.Demand
 		grant.RefusalCode = pb.CodeUnavailable
 	}
 	c.grantBacklogs(now, share, grant)
-	c.grantBytes(now, share, state, grant)
+	c.grantQuotas(share, grant)
+	c.grantBytes(now, state, grant)
 	return grant
 }
 
@@ -282,7 +293,7 @@ func (c *Controller) recordAdmissions(demand *wire.Demand) {
 		return
 	}
 	for stage := range c.queues {
-		c.queues[stage].recordAdmissions(demand, stage)
+		c.queues[stage].recordAdmissions(demand, stage, c.capacity.deadlinesUs)
 	}
 }
 
@@ -349,10 +360,15 @@ func (c *Controller) updateStreams(now time.Duration, cellCount int) {
 	elapsed := (now - c.streamsUpdatedAt).Seconds()
 	c.streamsUpdatedAt = now
 	var limitedStages route.Set
+	c.tightestDeadline = scheduler.Never
 	for index, settings := range c.chain.Streams {
 		stream := &c.streams[index]
-		timeUnit := max(feedbackDeadlines*convertToSeconds(settings.DeadlineUs), minFeedbackSeconds)
+		timeUnit := quota.ComputeFeedbackTime(wire.FromMicroseconds(settings.DeadlineUs)).Seconds()
 		stream.load.update(elapsed, timeUnit)
+		if stream.unfinished.requestCount > 0 || stream.load.offeredRate*timeUnit >= 1 {
+			c.tightestDeadline = min(c.tightestDeadline, wire.FromMicroseconds(settings.DeadlineUs))
+		}
+		stream.lateness.isDeferred = stream.lateness.excessLateCount > 0 && c.canShedFor(index)
 		if stream.lateness.update(now); stream.lateness.rate > 0 {
 			limitedStages |= stream.route
 			stream.lateness.observeWorkers(c.sumWorkers(stream.route))
@@ -365,6 +381,7 @@ func (c *Controller) updateStreams(now time.Duration, cellCount int) {
 	for stage := range c.queues {
 		c.queues[stage].hasLimitedStream = limitedStages.Contains(stage)
 	}
+	c.updateQuotas(time.Duration(elapsed * float64(time.Second)))
 	c.updateShortfalls()
 	c.updateUnfinishedClasses(now)
 	c.updateMinBacklogs(float64(cellCount))

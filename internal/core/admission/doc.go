@@ -13,6 +13,7 @@
 //   - efficiency.go measures how fast a stage serves those backlogs.
 //   - overload.go sets the margin that shortens a backlog once requests are refused anyway.
 //   - correction.go corrects a stream's predicted waits by its own outcomes.
+//   - shortage.go finds the resource that has made a request late, and enforces the limits of package quota.
 //   - lateness.go limits the rate of a stream whose requests keep ending late, whatever the backlogs say.
 //   - bytes.go, payload_window.go and platform.go limit what the cost model cannot see.
 //

@@ -2,12 +2,12 @@ package admission
 
 import (
 	"cmp"
-	"math"
 	"slices"
 	"time"
 
 	pb "example.com/vireo/api/vireov1"
 	"example.com/vireo/internal/core/predictor"
+	"example.com/vireo/internal/core/quota"
 	"example.com/vireo/internal/core/route"
 	"example.com/vireo/internal/core/scheduler"
 	"example.com/vireo/internal/protocol/wire"
@@ -43,15 +43,13 @@ type Gate struct {
 	// modelVersion counts the models that have been installed.
 	modelVersion uint64
 
-	grant     *wire.Grant // nil until the first grant of a term
-	grantBase demandMark  // of the Demand that grant answers
-	backlogs  backlogTable
-	usage     usage
-	resends   resendBudget
-	// platformServedAt is the time, in seconds, at which the platform will have carried the admitted bytes.
-	platformServedAt float64
-	// reservedDeadline is the tightest deadline, in seconds, of a stream with a reservation.
-	reservedDeadline float64
+	grant         *wire.Grant // nil until the first grant of a term
+	grantBase     demandMark  // of the Demand that grant answers
+	backlogs      backlogTable
+	usage         usage
+	resends       resendBudget
+	stageMeters   [pb.MaxStageIDCount]quota.Meter
+	platformMeter quota.Meter
 
 	// next collects the next Demand.
 	next  *wire.Demand
@@ -93,12 +91,6 @@ func (g *Gate) UpdateChain(chain *pb.Chain) {
 	for index := range min(len(previousRoutes), len(g.routes)) {
 		if previousRoutes[index] != g.routes[index] {
 			g.streams[index].usualWork = usualWork{}
-		}
-	}
-	g.reservedDeadline = math.Inf(1)
-	for _, stream := range chain.GetStreams() {
-		if stream.ReservedRate > 0 {
-			g.reservedDeadline = min(g.reservedDeadline, convertToSeconds(stream.DeadlineUs))
 		}
 	}
 }
@@ -222,7 +214,7 @@ func (g *Gate) Admit(now time.Duration, request Request) (kind wire.AdmissionKin
 	if request.IsResend && g.resends.hasCredit(&cost, settings) { // it cannot be refused, so new requests must not keep it in doubt
 		claim.correction /= resendBacklogFactor
 	}
-	refusal = g.claimResources(now, &request, &cost, claim, settings)
+	refusal = g.claimResources(now, &request, &cost, claim)
 	if refusal.Code != "" {
 		if claim.tier == scheduler.TierReserved { // all of a flood would otherwise compete with the reserved requests of others
 			stream.chargeReservation(settings, claim.tier, amount)
@@ -233,22 +225,24 @@ func (g *Gate) Admit(now time.Duration, request Request) (kind wire.AdmissionKin
 	if needsPriority || !request.IsResend {
 		g.resends.chargeRequest(&cost, settings, request.IsResend)
 	}
-	g.chargeBytes(now, cost.route, int64(request.PayloadBytes))
+	g.chargeBytes(cost.route, int64(request.PayloadBytes))
 	return kind, Refusal{}
 }
 
 // claimResources adds the request to the backlogs, unless a resource that the streams share has no room for it.
-func (g *Gate) claimResources(now time.Duration, request *Request, cost *prediction, claim claim, settings streamSettings) Refusal {
+func (g *Gate) claimResources(now time.Duration, request *Request, cost *prediction, claim claim) Refusal {
 	if cause := g.checkByteCredit(request, claim); cause != "" {
 		return newOverloadRefusal(cause)
 	}
-	if !g.hasPlatformCredit(now, settings.deadline, claim) {
-		return newOverloadRefusal(CausePlatform)
+	refusal := g.checkQuotas(now.Seconds(), cost, claim)
+	if refusal.Code != "" {
+		return refusal
 	}
 	fullStage, isAdded := g.backlogs.tryAdd(now, cost, claim, g.next)
 	if !isAdded {
-		return Refusal{pb.CodeOverloaded, CauseBacklog, g.chain.Stages[fullStage].Name}
+		return newStageRefusal(CauseBacklog, g.chain.Stages[fullStage])
 	}
+	g.chargeQuotas(now.Seconds(), cost, claim.tier, request.PayloadBytes)
 	return Refusal{}
 }
 
@@ -287,20 +281,7 @@ func (g *Gate) checkByteCredit(request *Request, claim claim) Cause {
 	return ""
 }
 
-// hasPlatformCredit applies the platform's rate to a request whose own deadline the delay threatens,
-// and to surplus while it threatens that of a reserved stream. Refusing any other request would help nobody.
-func (g *Gate) hasPlatformCredit(now time.Duration, deadline float64, claim claim) bool {
-	toleratedDelay := deadline / standingDelayDivisor
-	if claim.tier == scheduler.TierReserved {
-		toleratedDelay *= reservedDelayFactor
-	}
-	if claim.tier == scheduler.TierSurplus {
-		toleratedDelay = min(deadline, g.reservedDeadline) / standingDelayDivisor
-	}
-	return float64(g.grant.PlatformDelay) <= toleratedDelay || g.platformServedAt <= (now+DemandInterval).Seconds()
-}
-
-func (g *Gate) chargeBytes(now time.Duration, stages route.Set, payloadBytes int64) {
+func (g *Gate) chargeBytes(stages route.Set, payloadBytes int64) {
 	expectedBytes := g.grant.ExpectedBytes
 	if len(g.grant.StageBytes) > 0 {
 		expectedBytes = findLargestBytes(g.grant.StageBytes, stages)
@@ -308,9 +289,5 @@ func (g *Gate) chargeBytes(now time.Duration, stages route.Set, payloadBytes int
 	g.usage.bytes += max(payloadBytes, expectedBytes) + requestOverheadBytes
 	if payloadBytes >= largePayloadBytes {
 		g.usage.largePayloadBytes += payloadBytes
-	}
-	if rate := float64(g.grant.PlatformRate); rate > 0 {
-		servedAt := max(g.platformServedAt, now.Seconds()) + float64(payloadBytes+requestOverheadBytes)/rate
-		g.platformServedAt = min(servedAt, (now + platformWindow).Seconds())
 	}
 }

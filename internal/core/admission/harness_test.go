@@ -157,7 +157,7 @@ func (c *testCell) serve(step time.Duration) {
 	for ; len(c.queue) > 0 && c.credit >= c.work; c.queue, c.credit = c.queue[1:], c.credit-c.work {
 		request := c.queue[0]
 		c.totals.CompletedItems++
-		c.controller.Release(c.now, c.now-request.queuedAt, request.ticket)
+		c.controller.Release(c.now, c.now-request.queuedAt, c.now-request.queuedAt, request.ticket)
 		if c.now > request.dueAt {
 			c.lateCounts[request.stream]++
 		} else {

@@ -56,6 +56,8 @@ type latenessLimit struct {
 	workers float64
 	// isStarted means that a gateway has reported the stream in this term.
 	isStarted bool
+	// isDeferred means that no limit starts, because less of the other traffic may still cure the lateness.
+	isDeferred bool
 }
 
 // latenessTrial has not begun while admittedCount is 0.
@@ -126,7 +128,7 @@ func (l *latenessLimit) update(now time.Duration) {
 	}
 	isPersistent := l.excessLateCount == maxExcessLateCount && trial.startedAt-l.lateSince >= minDuration
 	switch {
-	case hasFailed && (l.rate > 0 || isPersistent):
+	case hasFailed && (l.rate > 0 || isPersistent && !l.isDeferred):
 		l.lowerRate(now, admittedRate, trial.onTimeCount/trial.sampleCount)
 	case l.rate > 0:
 		l.raiseRate(now, admittedRate, trial.delayedCount+trial.lateCount > toleratedCount)

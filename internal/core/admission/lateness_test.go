@@ -171,7 +171,7 @@ func TestSlowDocumentsLimitTheirStreamWithOrWithoutAQueue(t *testing.T) {
 				}
 				ticketsByEnd[endsAt] = append(ticketsByEnd[endsAt], c.controller.Track(c.now, 0, c.now+deadline, 0, wire.AdmissionKind_ADMISSION_KIND_RESERVED))
 				for _, ticket := range ticketsByEnd[c.now] {
-					c.controller.Release(c.now, c.now-ticket.addedAt, ticket)
+					c.controller.Release(c.now, c.now-ticket.addedAt, 0, ticket)
 				}
 				c.controller.Grant(c.now, 0, &wire.Demand{}, c.state)
 				isLimited = isLimited || c.controller.streams[0].lateness.rate > 0
@@ -190,7 +190,7 @@ func TestLateResendsLimitNoStream(t *testing.T) {
 	for range 500 {
 		c.run(DemandInterval, rates)
 		for range 10 {
-			c.controller.Release(c.now, 0, c.controller.TrackDelayed(c.now, 0, c.now-time.Second, 0, wire.AdmissionKind_ADMISSION_KIND_RESERVED))
+			c.controller.Release(c.now, 0, 0, c.controller.TrackDelayed(c.now, 0, c.now-time.Second, 0, wire.AdmissionKind_ADMISSION_KIND_RESERVED))
 		}
 	}
 	require.Zero(t, c.refusedCounts[0])
@@ -206,7 +206,7 @@ func TestSlowUploadsThatEndLateLimitTheirStream(t *testing.T) {
 		}
 		c.run(DemandInterval, rates)
 		for _, ticket := range tickets {
-			c.controller.Release(c.now, DemandInterval, ticket)
+			c.controller.Release(c.now, DemandInterval, 0, ticket)
 		}
 	}
 	require.Positive(t, c.controller.streams[0].lateness.rate)
@@ -217,7 +217,7 @@ func TestProbeThatFailsEarlyDoesNotShowThatTheDeadlineIsFeasible(t *testing.T) {
 	for stageTime, expected := range map[time.Duration]bool{UnknownStageTime: false, time.Millisecond: true} {
 		c, _ := newTightCell()
 		ticket := c.controller.Track(c.now, 0, c.now+DemandInterval, 0, wire.AdmissionKind_ADMISSION_KIND_PROBE)
-		c.controller.Release(c.now+time.Millisecond, stageTime, ticket)
+		c.controller.Release(c.now+time.Millisecond, stageTime, 0, ticket)
 		require.Equal(t, expected, c.controller.streams[0].isModelPessimistic)
 	}
 }

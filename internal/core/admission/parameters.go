@@ -74,13 +74,10 @@ const (
 	rankOffset = 0.1
 )
 
-// The parameters of a correction. Its time unit is feedbackDeadlines times the
-// stream's deadline, and at least minFeedbackSeconds.
+// The parameters of a correction. Its time unit is quota.ComputeFeedbackTime.
 const (
-	feedbackDeadlines  = 2.0
-	minFeedbackSeconds = 0.5
-	maxCorrection      = 3.0
-	targetLateShare    = 0.002
+	maxCorrection   = 3.0
+	targetLateShare = 0.002
 	// correctionGain is the rise in one time unit in which every request is late, before discountLevel applies.
 	correctionGain = 20.0
 	// A late request counts 1/e as much for each discountLevel that the level has risen since its admission.

@@ -8,11 +8,10 @@ import (
 
 const (
 	// A delay that stays above the recent minimum for standingWindows of platformWindow is a queue or a slow host,
-	// and no pause. A request tolerates 1/standingDelayDivisor of its deadline, and a reserved one reservedDelayFactor times that.
+	// and no pause. A request tolerates 1/standingDelayDivisor of its deadline.
 	platformWindow       = 100 * time.Millisecond
 	standingWindows      = 4
 	standingDelayDivisor = 5
-	reservedDelayFactor  = 2
 	// Under such a delay the rate is the share of the best throughput of the last
 	// throughputWindows that drains it in a second, from minDrainShare to drainShare.
 	minDrainShare     = 0.5
@@ -65,10 +64,9 @@ func (m *transitMeter) updateStandingDelay(now time.Duration) time.Duration {
 // platformLimit finds the throughput of the log, the leader and the dispatchers,
 // which the stage cost model cannot see, from a standing delay.
 type platformLimit struct {
-	// byteRate is 0 while there is no limit. standingDelay is the delay above baseDelay,
-	// and reportedDelay the last one that lowered byteRate.
-	byteRate                                float64
-	baseDelay, standingDelay, reportedDelay time.Duration
+	// byteRate is 0 while there is no limit. standingDelay is the delay above baseDelay.
+	byteRate                 float64
+	baseDelay, standingDelay time.Duration
 
 	windowStart time.Duration
 	// finishedBytes counts the requests that finished in this window.
@@ -101,18 +99,19 @@ func (p *platformLimit) observe(now, delay, tightestDeadline time.Duration) {
 	p.windowStart, p.delays[0], p.finishedBytes = now, noDelay, 0
 }
 
+func (p *platformLimit) getBestThroughput() float64 { return slices.Max(p.throughputs[:]) }
+
 // updateRate accepts as usual a delay that a lower throughput leaves unchanged: it is a slow host's, and no queue.
 func (p *platformLimit) updateRate(toleratedDelay time.Duration) {
-	bestThroughput := slices.Max(p.throughputs[:])
+	bestThroughput := p.getBestThroughput()
 	if p.standingDelay <= toleratedDelay {
 		p.byteRate, p.limitedWindows = rateGrowth*p.byteRate, 0
 		if p.byteRate > 2*bestThroughput {
-			p.byteRate, p.reportedDelay = 0, 0
+			p.byteRate = 0
 		}
 		return
 	}
 	p.byteRate = bestThroughput * min(max(1-p.standingDelay.Seconds(), minDrainShare), drainShare)
-	p.reportedDelay = p.standingDelay
 	if p.limitedWindows == 0 {
 		p.limitedDelay = p.standingDelay
 	}

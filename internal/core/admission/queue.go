@@ -7,6 +7,7 @@ import (
 
 	"gonum.org/v1/gonum/floats"
 
+	"example.com/vireo/internal/core/quota"
 	"example.com/vireo/internal/core/scheduler"
 	"example.com/vireo/internal/protocol/wire"
 )
@@ -62,6 +63,9 @@ type stageQueue struct {
 	measuredWork float64
 	// shortfall is the share by which the reservations in use exceed the workers.
 	shortfall float64
+	// limit is the last result of resource.
+	resource quota.Resource
+	limit    quota.Limit
 }
 
 // accountQueue covers the requests of one tier and of those before it. It is indexed by class.
@@ -82,13 +86,16 @@ type classQueue struct {
 }
 
 // recordAdmissions takes the column of stage from the tables of demand.
-func (q *stageQueue) recordAdmissions(demand *wire.Demand, stage int) {
+func (q *stageQueue) recordAdmissions(demand *wire.Demand, stage int, deadlinesUs []int64) {
 	var visits, work, itemWork float64
 	for class := range q.itemWork {
 		index := class*len(demand.RefusedWork) + stage
 		for tier, tables := range demand.Accounts {
 			q.accounts[tier][class].addedWork += float64(tables.AdmittedWork[index])
 			q.accounts[tier][class].blockedWork += float64(tables.BlockedWork[index])
+		}
+		if count := float64(demand.RefusedReserved[index]); count > 0 {
+			q.resource.Record(quota.TierReserved, wire.FromMicroseconds(deadlinesUs[class]), quota.Outcomes{Requests: count, Refusals: count})
 		}
 		q.itemWork[class].add(float64(demand.ItemWork[index]), float64(demand.Visits[index]))
 		q.classVisits[class] += float64(demand.Visits[index])

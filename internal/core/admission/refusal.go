@@ -17,6 +17,7 @@ type Cause string
 // The causes, as clients read them.
 const (
 	CauseBacklog  Cause = "the request cannot finish inside its deadline behind the backlog"
+	CauseQuota    Cause = "the stream is above its share of the workers, which are too few for all streams"
 	CauseFailures Cause = "the stream's hanging or crashing documents have used up its share of the workers"
 	CauseLateness Cause = "the stream's rate is limited because its accepted requests keep ending late"
 	CauseMemory   Cause = "unfinished requests fill the log nodes' memory budget"
@@ -25,6 +26,10 @@ const (
 )
 
 func newOverloadRefusal(cause Cause) Refusal { return Refusal{Code: pb.CodeOverloaded, Cause: cause} }
+
+func newStageRefusal(cause Cause, stage *pb.Stage) Refusal {
+	return Refusal{Code: pb.CodeOverloaded, Cause: cause, Stage: stage.Name}
+}
 
 // DescribeCause returns the message of a refusal with a Cause.
 func (r Refusal) DescribeCause() string {

@@ -1,12 +1,12 @@
 package admission
 
 import (
-	"cmp"
 	"fmt"
 	"math"
 	"slices"
 
 	pb "example.com/vireo/api/vireov1"
+	"example.com/vireo/internal/core/quota"
 	"example.com/vireo/internal/core/route"
 	"example.com/vireo/internal/core/scheduler"
 	"example.com/vireo/internal/protocol/wire"
@@ -18,6 +18,8 @@ type streamLoad struct {
 	offeredRate, offeredCount float64
 	// usualWork is that of a usual request, by stage.
 	usualWork [pb.MaxStageIDCount]movingMean
+	// requestBytes is what a request costs the platform.
+	requestBytes movingMean
 	// shortfall is the share of the reserved rate that the fleet cannot serve.
 	shortfall float64
 }
@@ -33,57 +35,48 @@ func (l *streamLoad) update(elapsed, timeConstant float64) {
 	l.offeredRate, l.offeredCount = (l.offeredRate*timeConstant+l.offeredCount)/(timeConstant+elapsed), 0
 }
 
-// reservationUse holds the workers that a stream has reserved at one stage, and the share of them that it uses.
-type reservationUse struct{ workers, usedShare float64 }
-
-// updateShortfalls shrinks the reservations at each stage by one factor, until the parts in use fit its workers.
+// updateShortfalls shrinks the reservations of each resource by one factor, until the parts in use fit its quota.
 func (c *Controller) updateShortfalls() {
-	var uses []reservationUse
 	for stage := range c.queues {
 		queue := &c.queues[stage]
 		longestDeadline := convertToSeconds(c.capacity.deadlinesUs[queue.findLoosestClass(scheduler.TierSurplus)])
-		if queue.measuredWork <= shortfallDeadlineShare*longestDeadline*queue.workers && !queue.isSaturated() {
-			queue.shortfall = 0 // short queues overrule the model
-			continue
+		share := queue.limit.Shares[quota.TierReserved]
+		queue.shortfall = 0 // short queues overrule the model
+		if share < 1 || queue.measuredWork > shortfallDeadlineShare*longestDeadline*queue.workers || queue.isSaturated() {
+			queue.shortfall = c.computeShortfall(share*queue.workers, func(stream *streamState) float64 { return stream.getUsualWork(stage) })
 		}
-		uses = uses[:0]
-		for index, settings := range c.chain.Streams {
-			stream, rate := &c.streams[index], settings.ReservedRate/float64(c.cellCount)
-			if rate > 0 && stream.route.Contains(stage) {
-				uses = append(uses, reservationUse{rate * stream.load.usualWork[stage].getValue(0), min(stream.load.offeredRate/rate, 1)})
-			}
-		}
-		queue.shortfall = 1 - findReservationFactor(uses, queue.workers)
+	}
+	var platformShortfall float64
+	if rate := c.listPlatformRates()[quota.TierReserved]; rate > 0 {
+		platformShortfall = c.computeShortfall(rate, func(stream *streamState) float64 { return stream.load.requestBytes.getValue(requestOverheadBytes) })
 	}
 	for index := range c.chain.Streams {
-		load := &c.streams[index].load
-		load.shortfall = 0
-		for stage := range c.streams[index].route.All() {
-			if load.usualWork[stage].getValue(0) > 0 {
-				load.shortfall = max(load.shortfall, c.queues[stage].shortfall)
+		stream := &c.streams[index]
+		stream.load.shortfall = platformShortfall
+		for stage := range stream.route.All() {
+			if stream.getUsualWork(stage) > 0 {
+				stream.load.shortfall = max(stream.load.shortfall, c.queues[stage].shortfall)
 			}
 		}
 	}
 }
 
-// findReservationFactor returns the largest factor up to 1 for which the sum of
-// workers * min(usedShare, factor) is at most capacity. It reorders uses.
-func findReservationFactor(uses []reservationUse, capacity float64) float64 {
-	var reserved, used float64
-	for _, use := range uses {
-		reserved, used = reserved+use.workers, used+use.workers*use.usedShare
+func (s *streamState) getUsualWork(stage int) float64 {
+	if !s.route.Contains(stage) {
+		return 0
 	}
-	if used <= capacity {
-		return 1
-	}
-	slices.SortFunc(uses, func(a, b reservationUse) int { return cmp.Compare(a.usedShare, b.usedShare) })
-	for _, use := range uses {
-		if use.usedShare*reserved > capacity {
-			return capacity / reserved
+	return s.load.usualWork[stage].getValue(0)
+}
+
+// computeShortfall takes the capacity of a resource per second, and the amount of it that a stream's usual request takes.
+func (c *Controller) computeShortfall(capacity float64, getAmount func(*streamState) float64) float64 {
+	var reservations []quota.Reservation
+	for index, settings := range c.chain.Streams {
+		if stream, rate := &c.streams[index], settings.ReservedRate/float64(c.cellCount); rate > 0 {
+			reservations = append(reservations, quota.Reservation{Amount: rate * getAmount(stream), UsedShare: min(stream.load.offeredRate/rate, 1)})
 		}
-		reserved, capacity = reserved-use.workers, capacity-use.workers*use.usedShare
 	}
-	return 1
+	return 1 - quota.FindReservationFactor(reservations, capacity)
 }
 
 // GetReservationShortfall returns the share by which the reservations at stage have shrunk for lack of workers.

@@ -158,7 +158,8 @@ func (a *streamAccount) isLimitedByLateness(settings streamSettings, isResend bo
 // full queue therefore end up with surpluses in proportion to their reservations.
 func (a *streamAccount) describeClaim(settings streamSettings, tier scheduler.Tier, amount float64) claim {
 	described := claim{tier: tier, amount: amount, correction: 1}
-	if tier == scheduler.TierReserved && a.grant.GetReservationShortfall() == 0 && a.reservedUsed+amount <= settings.getReservedBucketSize() {
+	described.fitsBucket = tier == scheduler.TierReserved && a.reservedUsed+amount <= settings.getReservedBucketSize()
+	if described.fitsBucket && a.grant.GetReservationShortfall() == 0 {
 		described.guaranteedWait = settings.deadline
 	}
 	if levels := a.grant.GetCorrections(); int(tier) < len(levels) {

@@ -44,7 +44,7 @@ func TestMissingStageTimeIsNoPlatformDelay(t *testing.T) {
 			c.run(30*time.Second, []float64{30})
 			for range 100 {
 				ticket := c.controller.Track(c.now-test.age, 1, c.now+time.Minute, 0, wire.AdmissionKind_ADMISSION_KIND_SURPLUS)
-				c.controller.Release(c.now, test.stageTime, ticket)
+				c.controller.Release(c.now, test.stageTime, 0, ticket)
 				c.run(DemandInterval, nil)
 				require.Zero(t, c.controller.platform.byteRate)
 			}

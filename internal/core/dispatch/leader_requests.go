@@ -391,5 +391,5 @@ func (l *Leader) finish(now time.Duration, r *Request, outcome *wire.Item) {
 	if history := readHistory(outcome); history != (scheduler.History{}) {
 		l.planner.ObserveOutcome(now, r.Stream, r.Deadline, history)
 	}
-	l.admission.Release(now, stageTime, r.ticket)
+	l.admission.Release(now, stageTime, wire.FromMicroseconds(wire.SumQueueMicroseconds(outcome.Timings)), r.ticket)
 }

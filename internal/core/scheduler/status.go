@@ -21,7 +21,9 @@ type StageLoad struct {
 	// Utilization is the recent share of time that the workers ran batches. It
 	// is near 1 at moderate load too, because batches shrink to use idle workers.
 	Utilization float64
-	Queued      int
+	// PlatformLoad is the argument of Stage.SetPlatformLoad.
+	PlatformLoad float64
+	Queued       int
 	// Running counts the requests in batches that workers hold.
 	Running int
 	// Isolated counts the queued requests that wait for a retry in a small batch, which shares little of its setup.
@@ -59,7 +61,7 @@ func (p *Planner) Load(time.Duration) Load {
 	load := Load{Stages: make([]StageLoad, len(p.stages)), FixedTime: p.entry.budget.FixedTime}
 	for index, stage := range p.stages {
 		load.Stages[index] = StageLoad{
-			Workers: stage.workerCount, Utilization: stage.measured.Utilization,
+			Workers: stage.workerCount, Utilization: stage.measured.Utilization, PlatformLoad: stage.measured.PlatformLoad,
 			Queued: int(stage.queue.Count), Isolated: int(stage.queue.Isolated), QueuedWork: stage.queue.Work, LateWork: stage.queue.LateWork,
 			Running: int(stage.queue.Running), Burst: stage.queue.Burst, Surplus: stage.queue.Surplus,
 			BatchOverhead: estimateBatchOverhead(stage.measured.MedianLatency, stage.measured.MeanOverrun),

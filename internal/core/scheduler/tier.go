@@ -1,17 +1,17 @@
 package scheduler
 
-// Tier is a request's standing against its stream's reservation.
-type Tier uint8
+import "example.com/vireo/internal/core/quota"
 
-// The tiers, from the most protected.
+// Tier is quota.Tier.
+type Tier = quota.Tier
+
+// The tiers of package quota.
 const (
-	// TierReserved is inside the reserved rate.
-	TierReserved Tier = iota
-	// TierBurst is inside the part of the reservation that the stream has recently left unused.
-	TierBurst
-	TierSurplus
-	TierCount = int(iota)
+	TierReserved = quota.TierReserved
+	TierBurst    = quota.TierBurst
+	TierSurplus  = quota.TierSurplus
+	TierCount    = quota.TierCount
 )
 
-// NewTier decodes a Tier. An unknown number is TierSurplus.
-func NewTier(number uint32) Tier { return Tier(min(number, uint32(TierSurplus))) }
+// NewTier decodes a Tier.
+func NewTier(number uint32) Tier { return quota.NewTier(number) }

@@ -72,7 +72,7 @@ func listShortageScenarios() []scenario {
 		{name: "small-fleet-20", source: "demo", replicas: 20, criteria: shortageCriteria},
 		{name: "small-fleet-22", source: "demo", replicas: 22, criteria: shortageCriteria},
 		{name: "small-fleet-noisy", source: "noisy", replicas: 176, criteria: shortageCriteria, configure: func(config *sim.Config) {
-			config.Workload.WarmupSeconds, config.Workload.DurationSeconds = 3, 5
+			config.Workload.WarmupSeconds, config.Workload.DurationSeconds = 5, 8
 		}},
 		{name: "platform-cpu", source: "demo", replicas: 40, criteria: shortageCriteria, configure: func(config *sim.Config) {
 			config.Platform.ItemCost = 70 * time.Microsecond

@@ -18,6 +18,8 @@ type eventLoop struct {
 
 	deferred          []func()
 	busyUntil, wakeAt time.Duration
+	// busyTime sums the charges since a host last measured its load.
+	busyTime time.Duration
 }
 
 func (c *cluster) newEventLoop(m *machine, finishPass func() time.Duration) eventLoop {
@@ -72,7 +74,8 @@ func (e *eventLoop) wake() {
 // charge keeps the loop busy for the time that it takes to send or receive one message.
 func (e *eventLoop) charge(itemCount int) {
 	platform := &e.cluster.config.Platform
-	e.busyUntil = max(e.busyUntil, e.cluster.now) + platform.MessageCost + time.Duration(itemCount)*platform.ItemCost
+	cost := platform.MessageCost + time.Duration(itemCount)*platform.ItemCost
+	e.busyUntil, e.busyTime = max(e.busyUntil, e.cluster.now)+cost, e.busyTime+cost
 }
 
 // endpoint is a leader or a host.

@@ -94,6 +94,8 @@ type Demand struct {
 	RefusedWork []float32 `protobuf:"fixed32,11,rep,packed,name=refused_work,json=refusedWork,proto3" json:"refused_work,omitempty"`
 	// By stage: how many of those requests were expected there. Unlike refused_work, it is also set while the cost model is cold.
 	RefusedVisits []float32 `protobuf:"fixed32,14,rep,packed,name=refused_visits,json=refusedVisits,proto3" json:"refused_visits,omitempty"`
+	// A table of the reserved requests of each class that a backlog at each stage has refused.
+	RefusedReserved []float32 `protobuf:"fixed32,15,rep,packed,name=refused_reserved,json=refusedReserved,proto3" json:"refused_reserved,omitempty"`
 	// By tier.
 	Accounts      []*AccountDemand `protobuf:"bytes,12,rep,name=accounts,proto3" json:"accounts,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -168,6 +170,13 @@ func (x *Demand) GetRefusedWork() []float32 {
 func (x *Demand) GetRefusedVisits() []float32 {
 	if x != nil {
 		return x.RefusedVisits
+	}
+	return nil
+}
+
+func (x *Demand) GetRefusedReserved() []float32 {
+	if x != nil {
+		return x.RefusedReserved
 	}
 	return nil
 }
@@ -349,10 +358,9 @@ type Grant struct {
 	StageBytes []int64 `protobuf:"varint,31,rep,packed,name=stage_bytes,json=stageBytes,proto3" json:"stage_bytes,omitempty"`
 	// The largest of those. It applies to every route if stage_bytes is empty.
 	ExpectedBytes int64 `protobuf:"varint,17,opt,name=expected_bytes,json=expectedBytes,proto3" json:"expected_bytes,omitempty"`
-	// The seconds that every request waits in the log and the links beyond the usual, and the
-	// request bytes per second of this gateway that shorten that wait. A rate of 0 means no limit.
-	PlatformDelay float32 `protobuf:"fixed32,23,opt,name=platform_delay,json=platformDelay,proto3" json:"platform_delay,omitempty"`
-	PlatformRate  float32 `protobuf:"fixed32,24,opt,name=platform_rate,json=platformRate,proto3" json:"platform_rate,omitempty"`
+	// The quotas of the stages that are short of workers, and that of the platform if it is short.
+	StageQuotas   []*QuotaGrant `protobuf:"bytes,33,rep,name=stage_quotas,json=stageQuotas,proto3" json:"stage_quotas,omitempty"`
+	PlatformQuota *QuotaGrant   `protobuf:"bytes,34,opt,name=platform_quota,json=platformQuota,proto3" json:"platform_quota,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -520,16 +528,79 @@ func (x *Grant) GetExpectedBytes() int64 {
 	return 0
 }
 
-func (x *Grant) GetPlatformDelay() float32 {
+func (x *Grant) GetStageQuotas() []*QuotaGrant {
 	if x != nil {
-		return x.PlatformDelay
+		return x.StageQuotas
+	}
+	return nil
+}
+
+func (x *Grant) GetPlatformQuota() *QuotaGrant {
+	if x != nil {
+		return x.PlatformQuota
+	}
+	return nil
+}
+
+// QuotaGrant limits the rate at which a gateway admits the work for a stage, or the request bytes for the platform.
+type QuotaGrant struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Stage uint32                 `protobuf:"varint,1,opt,name=stage,proto3" json:"stage,omitempty"`
+	// By tier: the amount per second for that tier and those before it. 0 means no limit.
+	Rates []float32 `protobuf:"fixed32,2,rep,packed,name=rates,proto3" json:"rates,omitempty"`
+	// The seconds by which the admitted amount may be ahead of a rate.
+	MaxWait       float32 `protobuf:"fixed32,3,opt,name=max_wait,json=maxWait,proto3" json:"max_wait,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *QuotaGrant) Reset() {
+	*x = QuotaGrant{}
+	mi := &file_internal_protocol_wire_admission_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *QuotaGrant) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*QuotaGrant) ProtoMessage() {}
+
+func (x *QuotaGrant) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_protocol_wire_admission_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use QuotaGrant.ProtoReflect.Descriptor instead.
+func (*QuotaGrant) Descriptor() ([]byte, []int) {
+	return file_internal_protocol_wire_admission_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *QuotaGrant) GetStage() uint32 {
+	if x != nil {
+		return x.Stage
 	}
 	return 0
 }
 
-func (x *Grant) GetPlatformRate() float32 {
+func (x *QuotaGrant) GetRates() []float32 {
 	if x != nil {
-		return x.PlatformRate
+		return x.Rates
+	}
+	return nil
+}
+
+func (x *QuotaGrant) GetMaxWait() float32 {
+	if x != nil {
+		return x.MaxWait
 	}
 	return 0
 }
@@ -550,7 +621,7 @@ type AccountGrant struct {
 
 func (x *AccountGrant) Reset() {
 	*x = AccountGrant{}
-	mi := &file_internal_protocol_wire_admission_proto_msgTypes[4]
+	mi := &file_internal_protocol_wire_admission_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -562,7 +633,7 @@ func (x *AccountGrant) String() string {
 func (*AccountGrant) ProtoMessage() {}
 
 func (x *AccountGrant) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_wire_admission_proto_msgTypes[4]
+	mi := &file_internal_protocol_wire_admission_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -575,7 +646,7 @@ func (x *AccountGrant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AccountGrant.ProtoReflect.Descriptor instead.
 func (*AccountGrant) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_wire_admission_proto_rawDescGZIP(), []int{4}
+	return file_internal_protocol_wire_admission_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *AccountGrant) GetBacklogs() []float32 {
@@ -627,7 +698,7 @@ type StreamGrant struct {
 
 func (x *StreamGrant) Reset() {
 	*x = StreamGrant{}
-	mi := &file_internal_protocol_wire_admission_proto_msgTypes[5]
+	mi := &file_internal_protocol_wire_admission_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -639,7 +710,7 @@ func (x *StreamGrant) String() string {
 func (*StreamGrant) ProtoMessage() {}
 
 func (x *StreamGrant) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_wire_admission_proto_msgTypes[5]
+	mi := &file_internal_protocol_wire_admission_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -652,7 +723,7 @@ func (x *StreamGrant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamGrant.ProtoReflect.Descriptor instead.
 func (*StreamGrant) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_wire_admission_proto_rawDescGZIP(), []int{5}
+	return file_internal_protocol_wire_admission_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *StreamGrant) GetStream() uint32 {
@@ -709,7 +780,7 @@ var File_internal_protocol_wire_admission_proto protoreflect.FileDescriptor
 const file_internal_protocol_wire_admission_proto_rawDesc = "" +
 	"\n" +
 	"&internal/protocol/wire/admission.proto\x12\n" +
-	"vireo.wire\"\x8e\x02\n" +
+	"vireo.wire\"\xb9\x02\n" +
 	"\x06Demand\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x122\n" +
 	"\astreams\x18\x02 \x03(\v2\x18.vireo.wire.StreamDemandR\astreams\x12\x16\n" +
@@ -717,7 +788,8 @@ const file_internal_protocol_wire_admission_proto_rawDesc = "" +
 	" \x03(\x02R\x06visits\x12\x1b\n" +
 	"\titem_work\x18\r \x03(\x02R\bitemWork\x12!\n" +
 	"\frefused_work\x18\v \x03(\x02R\vrefusedWork\x12%\n" +
-	"\x0erefused_visits\x18\x0e \x03(\x02R\rrefusedVisits\x125\n" +
+	"\x0erefused_visits\x18\x0e \x03(\x02R\rrefusedVisits\x12)\n" +
+	"\x10refused_reserved\x18\x0f \x03(\x02R\x0frefusedReserved\x125\n" +
 	"\baccounts\x18\f \x03(\v2\x19.vireo.wire.AccountDemandR\baccounts\"W\n" +
 	"\rAccountDemand\x12#\n" +
 	"\radmitted_work\x18\x01 \x03(\x02R\fadmittedWork\x12!\n" +
@@ -728,7 +800,7 @@ const file_internal_protocol_wire_admission_proto_rawDesc = "" +
 	"\n" +
 	"stage_work\x18\x05 \x03(\x02R\tstageWork\x12%\n" +
 	"\x0eusual_requests\x18\x06 \x01(\x02R\rusualRequests\x12#\n" +
-	"\rlateness_rate\x18\a \x01(\x02R\flatenessRate\"\xe8\a\n" +
+	"\rlateness_rate\x18\a \x01(\x02R\flatenessRate\"\x96\b\n" +
 	"\x05Grant\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12!\n" +
 	"\frefusal_code\x18\x02 \x01(\tR\vrefusalCode\x12-\n" +
@@ -750,12 +822,17 @@ const file_internal_protocol_wire_admission_proto_rawDesc = "" +
 	"\x17streams_over_byte_share\x18\x16 \x03(\rR\x14streamsOverByteShare\x12\x1f\n" +
 	"\vstage_bytes\x18\x1f \x03(\x03R\n" +
 	"stageBytes\x12%\n" +
-	"\x0eexpected_bytes\x18\x11 \x01(\x03R\rexpectedBytes\x12%\n" +
-	"\x0eplatform_delay\x18\x17 \x01(\x02R\rplatformDelay\x12#\n" +
-	"\rplatform_rate\x18\x18 \x01(\x02R\fplatformRate\x1aI\n" +
+	"\x0eexpected_bytes\x18\x11 \x01(\x03R\rexpectedBytes\x129\n" +
+	"\fstage_quotas\x18! \x03(\v2\x16.vireo.wire.QuotaGrantR\vstageQuotas\x12=\n" +
+	"\x0eplatform_quota\x18\" \x01(\v2\x16.vireo.wire.QuotaGrantR\rplatformQuota\x1aI\n" +
 	"\x1bRouteLargePayloadBytesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"\x89\x01\n" +
+	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"S\n" +
+	"\n" +
+	"QuotaGrant\x12\x14\n" +
+	"\x05stage\x18\x01 \x01(\rR\x05stage\x12\x14\n" +
+	"\x05rates\x18\x02 \x03(\x02R\x05rates\x12\x19\n" +
+	"\bmax_wait\x18\x03 \x01(\x02R\amaxWait\"\x89\x01\n" +
 	"\fAccountGrant\x12\x1a\n" +
 	"\bbacklogs\x18\x01 \x03(\x02R\bbacklogs\x12%\n" +
 	"\x0ebacklog_limits\x18\x02 \x03(\x02R\rbacklogLimits\x12\x18\n" +
@@ -788,28 +865,31 @@ func file_internal_protocol_wire_admission_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_protocol_wire_admission_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_protocol_wire_admission_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
+var file_internal_protocol_wire_admission_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_internal_protocol_wire_admission_proto_goTypes = []any{
 	(AdmissionKind)(0),    // 0: vireo.wire.AdmissionKind
 	(*Demand)(nil),        // 1: vireo.wire.Demand
 	(*AccountDemand)(nil), // 2: vireo.wire.AccountDemand
 	(*StreamDemand)(nil),  // 3: vireo.wire.StreamDemand
 	(*Grant)(nil),         // 4: vireo.wire.Grant
-	(*AccountGrant)(nil),  // 5: vireo.wire.AccountGrant
-	(*StreamGrant)(nil),   // 6: vireo.wire.StreamGrant
-	nil,                   // 7: vireo.wire.Grant.RouteLargePayloadBytesEntry
+	(*QuotaGrant)(nil),    // 5: vireo.wire.QuotaGrant
+	(*AccountGrant)(nil),  // 6: vireo.wire.AccountGrant
+	(*StreamGrant)(nil),   // 7: vireo.wire.StreamGrant
+	nil,                   // 8: vireo.wire.Grant.RouteLargePayloadBytesEntry
 }
 var file_internal_protocol_wire_admission_proto_depIdxs = []int32{
 	3, // 0: vireo.wire.Demand.streams:type_name -> vireo.wire.StreamDemand
 	2, // 1: vireo.wire.Demand.accounts:type_name -> vireo.wire.AccountDemand
-	5, // 2: vireo.wire.Grant.accounts:type_name -> vireo.wire.AccountGrant
-	6, // 3: vireo.wire.Grant.streams:type_name -> vireo.wire.StreamGrant
-	7, // 4: vireo.wire.Grant.route_large_payload_bytes:type_name -> vireo.wire.Grant.RouteLargePayloadBytesEntry
-	5, // [5:5] is the sub-list for method output_type
-	5, // [5:5] is the sub-list for method input_type
-	5, // [5:5] is the sub-list for extension type_name
-	5, // [5:5] is the sub-list for extension extendee
-	0, // [0:5] is the sub-list for field type_name
+	6, // 2: vireo.wire.Grant.accounts:type_name -> vireo.wire.AccountGrant
+	7, // 3: vireo.wire.Grant.streams:type_name -> vireo.wire.StreamGrant
+	8, // 4: vireo.wire.Grant.route_large_payload_bytes:type_name -> vireo.wire.Grant.RouteLargePayloadBytesEntry
+	5, // 5: vireo.wire.Grant.stage_quotas:type_name -> vireo.wire.QuotaGrant
+	5, // 6: vireo.wire.Grant.platform_quota:type_name -> vireo.wire.QuotaGrant
+	7, // [7:7] is the sub-list for method output_type
+	7, // [7:7] is the sub-list for method input_type
+	7, // [7:7] is the sub-list for extension type_name
+	7, // [7:7] is the sub-list for extension extendee
+	0, // [0:7] is the sub-list for field type_name
 }
 
 func init() { file_internal_protocol_wire_admission_proto_init() }
@@ -823,7 +903,7 @@ func file_internal_protocol_wire_admission_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_protocol_wire_admission_proto_rawDesc), len(file_internal_protocol_wire_admission_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   7,
+			NumMessages:   8,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

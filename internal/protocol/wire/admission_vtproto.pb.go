@@ -51,11 +51,21 @@ func (m *Demand) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if len(m.RefusedVisits) > 0 {
-		for iNdEx := len(m.RefusedVisits) - 1; iNdEx >= 0; iNdEx-- {
-			f1 := math.Float32bits(float32(m.RefusedVisits[iNdEx]))
+	if len(m.RefusedReserved) > 0 {
+		for iNdEx := len(m.RefusedReserved) - 1; iNdEx >= 0; iNdEx-- {
+			f1 := math.Float32bits(float32(m.RefusedReserved[iNdEx]))
 			i -= 4
 			binary.LittleEndian.PutUint32(dAtA[i:], uint32(f1))
+		}
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.RefusedReserved)*4))
+		i--
+		dAtA[i] = 0x7a
+	}
+	if len(m.RefusedVisits) > 0 {
+		for iNdEx := len(m.RefusedVisits) - 1; iNdEx >= 0; iNdEx-- {
+			f2 := math.Float32bits(float32(m.RefusedVisits[iNdEx]))
+			i -= 4
+			binary.LittleEndian.PutUint32(dAtA[i:], uint32(f2))
 		}
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.RefusedVisits)*4))
 		i--
@@ -63,9 +73,9 @@ func (m *Demand) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	}
 	if len(m.ItemWork) > 0 {
 		for iNdEx := len(m.ItemWork) - 1; iNdEx >= 0; iNdEx-- {
-			f2 := math.Float32bits(float32(m.ItemWork[iNdEx]))
+			f3 := math.Float32bits(float32(m.ItemWork[iNdEx]))
 			i -= 4
-			binary.LittleEndian.PutUint32(dAtA[i:], uint32(f2))
+			binary.LittleEndian.PutUint32(dAtA[i:], uint32(f3))
 		}
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.ItemWork)*4))
 		i--
@@ -85,9 +95,9 @@ func (m *Demand) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	}
 	if len(m.RefusedWork) > 0 {
 		for iNdEx := len(m.RefusedWork) - 1; iNdEx >= 0; iNdEx-- {
-			f3 := math.Float32bits(float32(m.RefusedWork[iNdEx]))
+			f4 := math.Float32bits(float32(m.RefusedWork[iNdEx]))
 			i -= 4
-			binary.LittleEndian.PutUint32(dAtA[i:], uint32(f3))
+			binary.LittleEndian.PutUint32(dAtA[i:], uint32(f4))
 		}
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.RefusedWork)*4))
 		i--
@@ -95,9 +105,9 @@ func (m *Demand) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	}
 	if len(m.Visits) > 0 {
 		for iNdEx := len(m.Visits) - 1; iNdEx >= 0; iNdEx-- {
-			f4 := math.Float32bits(float32(m.Visits[iNdEx]))
+			f5 := math.Float32bits(float32(m.Visits[iNdEx]))
 			i -= 4
-			binary.LittleEndian.PutUint32(dAtA[i:], uint32(f4))
+			binary.LittleEndian.PutUint32(dAtA[i:], uint32(f5))
 		}
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Visits)*4))
 		i--
@@ -271,6 +281,32 @@ func (m *Grant) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.PlatformQuota != nil {
+		size, err := m.PlatformQuota.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0x92
+	}
+	if len(m.StageQuotas) > 0 {
+		for iNdEx := len(m.StageQuotas) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.StageQuotas[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x2
+			i--
+			dAtA[i] = 0x8a
+		}
+	}
 	if len(m.RouteLargePayloadBytes) > 0 {
 		for k := range m.RouteLargePayloadBytes {
 			v := m.RouteLargePayloadBytes[k]
@@ -346,22 +382,6 @@ func (m *Grant) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x1
 		i--
 		dAtA[i] = 0xca
-	}
-	if m.PlatformRate != 0 {
-		i -= 4
-		binary.LittleEndian.PutUint32(dAtA[i:], uint32(math.Float32bits(float32(m.PlatformRate))))
-		i--
-		dAtA[i] = 0x1
-		i--
-		dAtA[i] = 0xc5
-	}
-	if m.PlatformDelay != 0 {
-		i -= 4
-		binary.LittleEndian.PutUint32(dAtA[i:], uint32(math.Float32bits(float32(m.PlatformDelay))))
-		i--
-		dAtA[i] = 0x1
-		i--
-		dAtA[i] = 0xbd
 	}
 	if len(m.StreamsOverByteShare) > 0 {
 		var pksize6 int
@@ -497,6 +517,60 @@ func (m *Grant) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	}
 	if m.Sequence != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Sequence))
+		i--
+		dAtA[i] = 0x8
+	}
+	return len(dAtA) - i, nil
+}
+
+func (m *QuotaGrant) MarshalVT() (dAtA []byte, err error) {
+	if m == nil {
+		return nil, nil
+	}
+	size := m.SizeVT()
+	dAtA = make([]byte, size)
+	n, err := m.MarshalToSizedBufferVT(dAtA[:size])
+	if err != nil {
+		return nil, err
+	}
+	return dAtA[:n], nil
+}
+
+func (m *QuotaGrant) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *QuotaGrant) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	if m == nil {
+		return 0, nil
+	}
+	i := len(dAtA)
+	_ = i
+	var l int
+	_ = l
+	if m.unknownFields != nil {
+		i -= len(m.unknownFields)
+		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.MaxWait != 0 {
+		i -= 4
+		binary.LittleEndian.PutUint32(dAtA[i:], uint32(math.Float32bits(float32(m.MaxWait))))
+		i--
+		dAtA[i] = 0x1d
+	}
+	if len(m.Rates) > 0 {
+		for iNdEx := len(m.Rates) - 1; iNdEx >= 0; iNdEx-- {
+			f1 := math.Float32bits(float32(m.Rates[iNdEx]))
+			i -= 4
+			binary.LittleEndian.PutUint32(dAtA[i:], uint32(f1))
+		}
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Rates)*4))
+		i--
+		dAtA[i] = 0x12
+	}
+	if m.Stage != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Stage))
 		i--
 		dAtA[i] = 0x8
 	}
@@ -691,6 +765,9 @@ func (m *Demand) SizeVT() (n int) {
 	if len(m.RefusedVisits) > 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(len(m.RefusedVisits)*4)) + len(m.RefusedVisits)*4
 	}
+	if len(m.RefusedReserved) > 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(len(m.RefusedReserved)*4)) + len(m.RefusedReserved)*4
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -800,12 +877,6 @@ func (m *Grant) SizeVT() (n int) {
 		}
 		n += 2 + protohelpers.SizeOfVarint(uint64(l)) + l
 	}
-	if m.PlatformDelay != 0 {
-		n += 6
-	}
-	if m.PlatformRate != 0 {
-		n += 6
-	}
 	if len(m.BlockedStreams) > 0 {
 		l = 0
 		for _, e := range m.BlockedStreams {
@@ -833,6 +904,35 @@ func (m *Grant) SizeVT() (n int) {
 			mapEntrySize := 1 + protohelpers.SizeOfVarint(uint64(k)) + 1 + protohelpers.SizeOfVarint(uint64(v))
 			n += mapEntrySize + 2 + protohelpers.SizeOfVarint(uint64(mapEntrySize))
 		}
+	}
+	if len(m.StageQuotas) > 0 {
+		for _, e := range m.StageQuotas {
+			l = e.SizeVT()
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	if m.PlatformQuota != nil {
+		l = m.PlatformQuota.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	n += len(m.unknownFields)
+	return n
+}
+
+func (m *QuotaGrant) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.Stage != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Stage))
+	}
+	if len(m.Rates) > 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(len(m.Rates)*4)) + len(m.Rates)*4
+	}
+	if m.MaxWait != 0 {
+		n += 5
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1222,6 +1322,60 @@ func (m *Demand) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field RefusedVisits", wireType)
+			}
+		case 15:
+			if wireType == 5 {
+				var v uint32
+				if (iNdEx + 4) > l {
+					return io.ErrUnexpectedEOF
+				}
+				v = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
+				iNdEx += 4
+				v2 := float32(math.Float32frombits(v))
+				m.RefusedReserved = append(m.RefusedReserved, v2)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				elementCount = packedLen / 4
+				if elementCount != 0 && len(m.RefusedReserved) == 0 {
+					m.RefusedReserved = make([]float32, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint32
+					if (iNdEx + 4) > l {
+						return io.ErrUnexpectedEOF
+					}
+					v = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
+					iNdEx += 4
+					v2 := float32(math.Float32frombits(v))
+					m.RefusedReserved = append(m.RefusedReserved, v2)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field RefusedReserved", wireType)
 			}
 		default:
 			iNdEx = preIndex
@@ -2064,28 +2218,6 @@ func (m *Grant) UnmarshalVTUnsafe(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field StreamsOverByteShare", wireType)
 			}
-		case 23:
-			if wireType != 5 {
-				return fmt.Errorf("proto: wrong wireType = %d for field PlatformDelay", wireType)
-			}
-			var v uint32
-			if (iNdEx + 4) > l {
-				return io.ErrUnexpectedEOF
-			}
-			v = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
-			iNdEx += 4
-			m.PlatformDelay = float32(math.Float32frombits(v))
-		case 24:
-			if wireType != 5 {
-				return fmt.Errorf("proto: wrong wireType = %d for field PlatformRate", wireType)
-			}
-			var v uint32
-			if (iNdEx + 4) > l {
-				return io.ErrUnexpectedEOF
-			}
-			v = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
-			iNdEx += 4
-			m.PlatformRate = float32(math.Float32frombits(v))
 		case 25:
 			if wireType == 0 {
 				var v uint32
@@ -2375,6 +2507,211 @@ func (m *Grant) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.RouteLargePayloadBytes[mapkey] = mapvalue
 			iNdEx = postIndex
+		case 33:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StageQuotas", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.StageQuotas = append(m.StageQuotas, &QuotaGrant{})
+			if err := m.StageQuotas[len(m.StageQuotas)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 34:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PlatformQuota", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.PlatformQuota == nil {
+				m.PlatformQuota = &QuotaGrant{}
+			}
+			if err := m.PlatformQuota.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		default:
+			iNdEx = preIndex
+			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
+			if err != nil {
+				return err
+			}
+			if (skippy < 0) || (iNdEx+skippy) < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if (iNdEx + skippy) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.unknownFields = append(m.unknownFields, dAtA[iNdEx:iNdEx+skippy]...)
+			iNdEx += skippy
+		}
+	}
+
+	if iNdEx > l {
+		return io.ErrUnexpectedEOF
+	}
+	return nil
+}
+func (m *QuotaGrant) UnmarshalVTUnsafe(dAtA []byte) error {
+	l := len(dAtA)
+	iNdEx := 0
+	for iNdEx < l {
+		preIndex := iNdEx
+		var wire uint64
+		for shift := uint(0); ; shift += 7 {
+			if shift >= 64 {
+				return protohelpers.ErrIntOverflow
+			}
+			if iNdEx >= l {
+				return io.ErrUnexpectedEOF
+			}
+			b := dAtA[iNdEx]
+			iNdEx++
+			wire |= uint64(b&0x7F) << shift
+			if b < 0x80 {
+				break
+			}
+		}
+		fieldNum := int32(wire >> 3)
+		wireType := int(wire & 0x7)
+		if wireType == 4 {
+			return fmt.Errorf("proto: QuotaGrant: wiretype end group for non-group")
+		}
+		if fieldNum <= 0 {
+			return fmt.Errorf("proto: QuotaGrant: illegal tag %d (wire type %d)", fieldNum, wire)
+		}
+		switch fieldNum {
+		case 1:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Stage", wireType)
+			}
+			m.Stage = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Stage |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 2:
+			if wireType == 5 {
+				var v uint32
+				if (iNdEx + 4) > l {
+					return io.ErrUnexpectedEOF
+				}
+				v = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
+				iNdEx += 4
+				v2 := float32(math.Float32frombits(v))
+				m.Rates = append(m.Rates, v2)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				elementCount = packedLen / 4
+				if elementCount != 0 && len(m.Rates) == 0 {
+					m.Rates = make([]float32, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint32
+					if (iNdEx + 4) > l {
+						return io.ErrUnexpectedEOF
+					}
+					v = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
+					iNdEx += 4
+					v2 := float32(math.Float32frombits(v))
+					m.Rates = append(m.Rates, v2)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field Rates", wireType)
+			}
+		case 3:
+			if wireType != 5 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MaxWait", wireType)
+			}
+			var v uint32
+			if (iNdEx + 4) > l {
+				return io.ErrUnexpectedEOF
+			}
+			v = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
+			iNdEx += 4
+			m.MaxWait = float32(math.Float32frombits(v))
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -1,0 +1,138 @@
+package admission
+
+import (
+	"slices"
+	"time"
+
+	"example.com/vireo/internal/core/quota"
+	"example.com/vireo/internal/protocol/wire"
+)
+
+// outcomeCounts holds a stream's outcomes since the last update, and those that a wait for a stage or for the platform has made late.
+type outcomeCounts struct{ requests, stageMisses, platformMisses float64 }
+
+// record attributes lateness to the longer wait, unless the request would have been late without both.
+func (o *outcomeCounts) record(lateness, queueTime, platformDelay time.Duration) {
+	o.requests++
+	switch {
+	case lateness <= 0 || lateness > queueTime+platformDelay:
+	case queueTime >= platformDelay:
+		o.stageMisses++
+	default:
+		o.platformMisses++
+	}
+}
+
+// platformQuota is the quota of the log nodes, the dispatchers and their links.
+type platformQuota struct {
+	resource quota.Resource
+	limit    quota.Limit
+	// byteRate is the throughput that limit.Shares divide: the best one before the shortage.
+	byteRate float64
+}
+
+// updateQuotas gives the streams' outcomes to the resources on their routes.
+func (c *Controller) updateQuotas(elapsed time.Duration) {
+	// A wait outside the stages may be a slow host's, which less traffic does not shorten.
+	isPlatformBusy := slices.ContainsFunc(c.queues, func(queue stageQueue) bool { return queue.load.PlatformLoad >= 1 })
+	for index, settings := range c.chain.Streams {
+		stream, deadline := &c.streams[index], wire.FromMicroseconds(settings.DeadlineUs)
+		for tier, counts := range stream.outcomes {
+			if counts.requests == 0 {
+				continue
+			}
+			for stage := range stream.route.All() {
+				c.queues[stage].resource.Record(quota.Tier(tier), deadline, quota.Outcomes{Requests: counts.requests, Misses: counts.stageMisses})
+			}
+			if !isPlatformBusy {
+				counts.platformMisses = 0
+			}
+			c.platformQuota.resource.Record(quota.Tier(tier), deadline, quota.Outcomes{Requests: counts.requests, Misses: counts.platformMisses})
+		}
+		clear(stream.outcomes[:])
+	}
+	for stage := range c.queues {
+		c.queues[stage].limit = c.queues[stage].resource.Update(elapsed)
+	}
+	if c.platformQuota.limit.MaxWait == 0 {
+		c.platformQuota.byteRate = c.platform.getBestThroughput()
+	}
+	c.platformQuota.limit = c.platformQuota.resource.Update(elapsed)
+}
+
+// canShedFor reports whether less of the other traffic may still cure the lateness of the stream at index.
+func (c *Controller) canShedFor(index int) bool {
+	deadline := wire.FromMicroseconds(c.chain.Streams[index].DeadlineUs)
+	for stage := range c.streams[index].route.All() {
+		if c.queues[stage].resource.CanShedFor(deadline) {
+			return true
+		}
+	}
+	return c.platformQuota.resource.CanShedFor(deadline)
+}
+
+// listPlatformRates returns the bytes per second for each tier and those before it, or 0 for no limit.
+func (c *Controller) listPlatformRates() (rates [quota.TierCount]float64) {
+	for tier, share := range c.platformQuota.limit.Shares {
+		rates[tier] = c.platform.byteRate
+		if rate := share * c.platformQuota.byteRate; share < 1 && (rates[tier] == 0 || rate < rates[tier]) {
+			rates[tier] = rate
+		}
+	}
+	return rates
+}
+
+// grantQuotas lists the resources that are short, for a gateway that has share of the cell's requests.
+func (c *Controller) grantQuotas(share float64, grant *wire.Grant) {
+	for stage := range c.queues {
+		queue := &c.queues[stage]
+		if queue.limit.MaxWait == 0 {
+			continue
+		}
+		granted := &wire.QuotaGrant{Stage: uint32(stage), MaxWait: float32(queue.limit.MaxWait.Seconds()), Rates: make([]float32, quota.TierCount)}
+		for tier, usable := range queue.limit.Shares {
+			if usable < 1 {
+				granted.Rates[tier] = float32(share * usable * queue.workers)
+			}
+		}
+		grant.StageQuotas = append(grant.StageQuotas, granted)
+	}
+	if rates := c.listPlatformRates(); rates[quota.TierSurplus] > 0 {
+		grant.PlatformQuota = &wire.QuotaGrant{MaxWait: float32(DemandInterval.Seconds())}
+		for _, rate := range rates {
+			grant.PlatformQuota.Rates = append(grant.PlatformQuota.Rates, float32(share*rate))
+		}
+	}
+}
+
+// checkQuotas refuses a request whose tier has used up its share of a resource.
+func (g *Gate) checkQuotas(seconds float64, cost *prediction, claim claim) Refusal {
+	if granted := g.grant.PlatformQuota; granted != nil && g.platformMeter.GetWait(seconds, claim.tier) > float64(granted.MaxWait) {
+		return newOverloadRefusal(CausePlatform)
+	}
+	for _, granted := range g.grant.StageQuotas {
+		stage := int(granted.Stage)
+		if !cost.likelyStages.Contains(stage) {
+			continue
+		}
+		// As behind a backlog, competing floods get surpluses in proportion to their reservations.
+		factor := (1 + overloadMargin*g.backlogs.computeExposure(stage, claim)) / (1 + overloadMargin)
+		if g.stageMeters[stage].GetWait(seconds, claim.tier)*factor > float64(granted.MaxWait) {
+			g.backlogs.recordRank(cost, claim)
+			g.backlogs.recordRefusedWork(cost, g.next)
+			return newStageRefusal(CauseQuota, g.chain.Stages[stage])
+		}
+	}
+	return Refusal{}
+}
+
+func (g *Gate) chargeQuotas(seconds float64, cost *prediction, tier quota.Tier, payloadBytes int) {
+	// This exceeds the wait at which any stream is refused.
+	const maxWaitFactor = 2 + overloadMargin
+	if granted := g.grant.PlatformQuota; granted != nil {
+		g.platformMeter.Charge(seconds, tier, float64(payloadBytes+requestOverheadBytes), granted.Rates, maxWaitFactor*float64(granted.MaxWait))
+	}
+	for _, granted := range g.grant.StageQuotas {
+		g.stageMeters[granted.Stage].Charge(seconds, tier, cost.work[granted.Stage], granted.Rates, maxWaitFactor*float64(granted.MaxWait))
+	}
+}
