@@ -119,10 +119,12 @@ func (t *Tracker) RecordDrain(now int64, role, name string) {
 	}
 }
 
-// Forget removes a node that has left for good. It is expected again once it answers.
+// Forget removes a node that is missing or has drained. It is expected again once it answers.
 func (t *Tracker) Forget(name string) error {
 	named := t.selectEntries(func(e *entry) bool { return e.status.Name == name })
-	isRemovable := func(e *entry) bool { return e.status.Name == name && e.status.Role != RoleLog && e.hasLeft() }
+	isRemovable := func(e *entry) bool {
+		return e.status.Name == name && e.status.Role != RoleLog && e.status.State != pb.NodeStatus_STATE_PRESENT
+	}
 	switch {
 	case len(named) == 0:
 		return ErrUnknownNode

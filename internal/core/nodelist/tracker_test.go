@@ -115,6 +115,15 @@ func TestLogNodesFollowTheMembership(t *testing.T) {
 	require.Empty(t, cell.listMissing())
 }
 
+// The node would return as a new name, and replace the missing one.
+func TestNodeThatHasNotReconnectedYetCannotBeForgotten(t *testing.T) {
+	cell := newTestCell()
+	cell.observe(1, "d1")
+	cell.changeLeader()
+	cell.observe(1, "")
+	require.Error(t, cell.Forget("d1"))
+}
+
 func TestListIsBounded(t *testing.T) {
 	cell := newTestCell()
 	var names []string
