@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/proto"
 
 	pb "example.com/vireo/api/vireov1"
 	"example.com/vireo/client"
@@ -89,6 +90,31 @@ func TestRetryAfterIsObservedAndUsesNoAttempt(t *testing.T) {
 	answer := c.submit(t, client.Request{Stream: "team"})
 	require.Equal(t, client.StatusSucceeded, answer.Status, answer.Error)
 	require.EqualValues(t, 2, callCount.Load())
+}
+
+func TestDocumentThatItsServiceAlwaysDefersDoesNotStopAnotherStream(t *testing.T) {
+	t.Parallel()
+	var deferredCount atomic.Int32
+	options := newDocumentOptions(t, "deadline: 10m", "effect: none, replicas: 2", func(response http.ResponseWriter, request *http.Request) {
+		if body, _ := io.ReadAll(request.Body); string(body) == "deferred" {
+			deferredCount.Add(1)
+			response.Header().Set("Retry-After", "60")
+			response.WriteHeader(http.StatusTooManyRequests)
+		}
+	})
+	other := proto.CloneOf(options.Chain.Streams[0])
+	other.Name = "other"
+	options.Chain.Streams = append(options.Chain.Streams, other)
+	cluster := clustertest.Start(t, options)
+	c := &letterChain{Cluster: cluster, sdk: dialCluster(t, cluster)}
+	startedAt := time.Now()
+	c.submit(t, client.Request{Stream: "team", Payload: []byte("deferred"), NoWait: true})
+	testwait.Until(t, "both workers are paused", func() bool { return deferredCount.Load() >= 2 })
+	for range 20 {
+		answer := c.submit(t, client.Request{Stream: "other"})
+		require.Equal(t, client.StatusSucceeded, answer.Status, answer.Error)
+	}
+	require.Less(t, time.Since(startedAt), time.Minute, "the other stream has waited for the delay")
 }
 
 func TestBytesAfterAResponseAreNotLogged(t *testing.T) {

@@ -69,6 +69,7 @@ func (e *executor) ExecuteBatch(ctx context.Context, batch *wire.Batch, times wo
 		remaining[index] = index
 	}
 	var replicaError error
+	e.backoff.observeBatch(batch)
 	wasPaused := e.backoff.isActive()
 	for index := 0; index < len(e.members) && len(remaining) > 0; index++ {
 		startTime := time.Now()
@@ -109,9 +110,6 @@ func (e *executor) ExecuteBatch(ctx context.Context, batch *wire.Batch, times wo
 	e.encodeOutputs(ctx, batch, encoded)
 	if droppedCount := limitResultSize(encoded); droppedCount > 0 {
 		e.logger.Warn("results did not fit into one message and will be computed again; lower max_batch", "items", droppedCount, "limit_bytes", maxResultBytes)
-	}
-	if replicaError == nil {
-		e.backoff.holdResult(ctx, encoded, batch.BudgetsUs, times.ArrivalTime)
 	}
 	if e.backoff.isActive() {
 		encoded.BackoffUs = time.Until(e.backoff.endTime).Microseconds()

@@ -143,7 +143,8 @@ func Retryable(err error) error {
 
 // RetryAfter is Retryable for an error of the handler's service and not of the item, such as
 // a rate limit. The replica starts nothing for delay, at most a minute, or for an exponential
-// backoff if delay is 0. The attempt counts only once the request's deadline has passed.
+// backoff if delay is 0. If one stream's items delay several replicas, those serve the other
+// streams meanwhile. The attempt counts only once the request's deadline has passed.
 // RetryAfter(nil, delay) is nil.
 func RetryAfter(err error, delay time.Duration) error {
 	if err == nil {

@@ -100,12 +100,12 @@ func TestTimeoutOrServiceErrorAffectsOnlyItsOwnItem(t *testing.T) {
 		"later member is down":     {[]Handler{doubtLast, refuseAll}, "ok lost", batchOutcome{"unstarted in_doubt", 0, ErrUnavailable}},
 		"later member declines":    {[]Handler{doubtLast, declineAll}, "ok lost", batchOutcome{"unstarted in_doubt", 0, nil}},
 		"timeout before the start": {perItem, "ok connect", batchOutcome{"succeeded unstarted", stageTimeout, nil}},
-		"delay without a start":    {perItem, "postpone:2s", batchOutcome{"unstarted", 2 * time.Second, nil}},
+		"delay without a start":    {perItem, "postpone:2s", batchOutcome{"unstarted", 0, nil}},
 		"interrupted batch":        {interrupted, "ok ok", batchOutcome{"in_doubt in_doubt", stageTimeout, ErrBatchTimeout}},
 		"service goes down":        {perItem, "ok refuse ok", batchOutcome{"succeeded unstarted unstarted", 0, ErrUnavailable}},
 		"service is down":          {perItem, "refuse ok", batchOutcome{"unstarted unstarted", 0, ErrUnavailable}},
-		"rate limit":               {perItem, "limit:2s ok", batchOutcome{"deferred unstarted", 2 * time.Second, nil}},
-		"long rate limit":          {perItem, "limit:1h", batchOutcome{"deferred", stageTimeout / 2, nil}},
+		"rate limit":               {perItem, "limit:2s ok", batchOutcome{"deferred unstarted", 0, nil}},
+		"long rate limit":          {perItem, "limit:1h", batchOutcome{"deferred", 0, nil}},
 		"result is not held":       {[]Handler{perItem[0], perItem[0]}, "ok limit:2s", batchOutcome{"succeeded deferred", 0, nil}},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -124,12 +124,27 @@ func TestReplicaStartsNothingDuringItsBackoff(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		e := newTestExecutor(PerItem(1, handleScriptedItem))
 		executePayloads(t, e, 0, "ok limit:3s")
-		require.Equal(t, batchOutcome{"unstarted", time.Second, nil}, executePayloads(t, e, 2*time.Second, "ok"), "half of the budget is left")
-		require.Equal(t, batchOutcome{"unstarted", 2 * time.Second, nil}, executePayloads(t, e, time.Minute, "ok"))
-		require.Equal(t, batchOutcome{"succeeded", 0, nil}, executePayloads(t, e, time.Minute, "ok"))
+		time.Sleep(3*time.Second - time.Millisecond)
+		require.Equal(t, "unstarted", executePayloads(t, e, time.Minute, "ok").statuses)
+		time.Sleep(time.Millisecond)
+		require.Equal(t, "succeeded", executePayloads(t, e, time.Minute, "ok").statuses)
 		// The second attempt backs off for 200 ms, plus up to 100 ms of jitter.
-		require.InDelta(t, 0.25, executePayloads(t, e, time.Minute, "limit").elapsed.Seconds(), 0.05)
+		executePayloads(t, e, time.Minute, "limit")
+		require.InDelta(t, 0.25, time.Until(e.backoff.endTime).Seconds(), 0.05)
 	})
+}
+
+func TestBackoffEndsOnRequestOrWithItsEpoch(t *testing.T) {
+	for _, batch := range []*wire.Batch{{Epoch: 1, EndsBackoff: true}, {Epoch: 2}} {
+		e := newTestExecutor(PerItem(1, handleScriptedItem))
+		executePayloads(t, e, 0, "limit:1h")
+		require.InDelta(t, maxBackoff, time.Until(e.backoff.endTime), float64(maxBackoff/2))
+		batch.AddItem(wire.EncodeAccept(&wire.Accept{}), nil, time.Second, 1)
+		result, err := e.ExecuteBatch(t.Context(), batch, worker.BatchTimes{ArrivalTime: time.Now()})
+		require.NoError(t, err)
+		require.Equal(t, wire.ItemStatus_ITEM_STATUS_SUCCEEDED, result.Statuses[0])
+		require.Zero(t, result.BackoffUs)
+	}
 }
 
 func TestResultTellsADeclinedBatchFromABackoff(t *testing.T) {
@@ -139,13 +154,14 @@ func TestResultTellsADeclinedBatchFromABackoff(t *testing.T) {
 			payload    string
 			isDeclined bool
 			backoff    time.Duration
-		}{{"decline", true, 0}, {"postpone:3s", false, 2 * time.Second}, {"decline", false, time.Second}, {"decline", false, 0}, {"ok", false, 0}} {
+		}{{"decline", true, 0}, {"postpone:3s", false, 3 * time.Second}, {"decline", false, 2 * time.Second}, {"decline", false, time.Second}, {"ok", false, 0}} {
 			batch := wire.NewBatch(1, 1, stageTimeout, 0)
 			batch.AddItem(wire.EncodeAccept(&wire.Accept{Request: &pb.Request{Payload: []byte(test.payload)}}), nil, 2*time.Second, 1)
 			result, err := e.ExecuteBatch(t.Context(), batch, worker.BatchTimes{ArrivalTime: time.Now()})
 			require.NoError(t, err, "the replica stays")
 			require.Equal(t, test.isDeclined, result.IsDeclined, "%+v", test)
 			require.Equal(t, test.backoff.Microseconds(), result.BackoffUs, "%+v", test)
+			time.Sleep(time.Second)
 		}
 	})
 }

@@ -83,7 +83,7 @@ func (d *Dispatcher) sendBatch(now time.Duration, b *batch) {
 		message.Store = &wire.StoreSettings{Url: chain.ObjectStore.Url, RestoreId: chain.RestoreId, IsAtMostOnce: d.isAtMostOnce(stage)}
 	}
 	message.Forwardings, message.IsTransactional = d.prepareForwardings(b), stage.isTransactional
-	message.NeedsStartReport = b.scheduled.NeedsStartReport()
+	message.NeedsStartReport, message.EndsBackoff = b.scheduled.NeedsStartReport(), b.scheduled.EndsBackoff
 	b.isSent, b.sentAt, b.sentCount = true, now, len(message.Accepts)
 	d.pending.WorkerSends = append(d.pending.WorkerSends, WorkerSend{b.session.worker.link, &wire.ToWorker{Batch: message}, b.scheduled.Predicted})
 }
@@ -191,7 +191,7 @@ func (d *Dispatcher) handleResult(now time.Duration, worker *workerLink, result 
 		}
 	}
 	if result.BackoffUs > 0 {
-		stage.scheduler.PauseWorker(now, b.session.scheduled, wire.FromMicroseconds(result.BackoffUs), b.listDeferredRequests(result))
+		stage.scheduler.PauseWorker(now, b.scheduled, wire.FromMicroseconds(result.BackoffUs), b.listDeferredRequests(result))
 	}
 }
 

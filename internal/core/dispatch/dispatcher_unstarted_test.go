@@ -237,3 +237,58 @@ func TestPostponedItemReportsItsProgressWithoutACheckpoint(t *testing.T) {
 		require.Nil(t, d.findReport(wire.ItemKind_ITEM_KIND_CHECKPOINT), "an unreadable input would never be computed again")
 	}
 }
+
+// runWithDeferredInputs answers the batches for duration. It defers those with an input, and returns the number of each kind.
+func (d *testDispatcher) runWithDeferredInputs(duration time.Duration) (deferredCount, succeededCount int) {
+	for end := d.now + duration; d.now < end; d.runWithProbes(time.Millisecond) {
+		for _, sent := range d.batches {
+			if len(sent.Inputs[0]) == 0 {
+				succeededCount++
+				d.sendResult(sent, wire.ItemStatus_ITEM_STATUS_SUCCEEDED, nil)
+				continue
+			}
+			deferredCount++
+			d.sendResult(sent, wire.ItemStatus_ITEM_STATUS_DEFERRED, func(result *wire.BatchResult) { result.BackoffUs = 20e6 })
+		}
+		d.batches = nil
+	}
+	return deferredCount, succeededCount
+}
+
+func startWithDeferredDocument(t *testing.T, workerCount int) *testDispatcher {
+	chain := newTestChain(pb.EffectMode_EFFECT_MODE_NONE)
+	chain.Streams = append(chain.Streams, &pb.Stream{Name: "other", DeadlineUs: 1e6, ReservedRate: 1000})
+	d := startIdleDispatcher(t, chain, slices.Repeat([]*wire.WorkerHello{{Stage: "a"}}, workerCount)...)
+	d.receive(d.now, 0, []*wire.Item{{Route: []uint32{0}, Input: []byte("deferred"), DueClockUs: time.Hour.Microseconds()}})
+	deferredCount, _ := d.runWithDeferredInputs(time.Second)
+	require.Equal(t, min(workerCount, 2), deferredCount)
+	return d
+}
+
+func TestWorkersThatOneStreamHasPausedServeTheOthers(t *testing.T) {
+	for workerCount := 1; workerCount <= 3; workerCount++ {
+		d := startWithDeferredDocument(t, workerCount)
+		totalCount := min(workerCount, 2)
+		for sequence := range uint64(10) {
+			d.receive(d.now, 0, []*wire.Item{{Sequence: 1 + sequence, Route: []uint32{0}, Stream: 1, DueClockUs: time.Hour.Microseconds()}})
+			d.runFor(5 * time.Millisecond)
+			require.Len(t, d.batches, 1, "%d workers", workerCount)
+			require.True(t, d.batches[0].EndsBackoff || workerCount == 3, "only a third worker has no backoff")
+			deferredCount, _ := d.runWithDeferredInputs(time.Second)
+			totalCount += deferredCount
+		}
+		require.LessOrEqual(t, totalCount, workerCount, "no worker gets that stream twice")
+		deferredCount, _ := d.runWithDeferredInputs(10 * time.Second)
+		require.Positive(t, deferredCount, "the document runs again after the delay")
+	}
+}
+
+func TestWorkerThatDefersASecondStreamIsPausedForAll(t *testing.T) {
+	d := startWithDeferredDocument(t, 2)
+	d.receive(d.now, 0, []*wire.Item{{Sequence: 1, Route: []uint32{0}, Stream: 1, Input: []byte("deferred"), DueClockUs: time.Hour.Microseconds()}})
+	deferredCount, _ := d.runWithDeferredInputs(time.Second)
+	require.Equal(t, 2, deferredCount)
+	for _, worker := range d.pools[0].workers {
+		require.False(t, worker.joined.scheduled.IsReady())
+	}
+}

@@ -19,6 +19,8 @@ type Batch struct {
 	Items     []Item
 	Predicted time.Duration
 	Owner     any
+	// EndsBackoff means that the delay for which the worker's service has asked applies only to streams that the batch lacks.
+	EndsBackoff bool
 
 	deviation time.Duration
 	sentAt    time.Duration

@@ -38,7 +38,7 @@ func (s *Stage) dispatchIsolated(now time.Duration, pool *Pool) (retryAt time.Du
 		if account == nil {
 			return Never, false
 		}
-		index := slices.IndexFunc(pool.idle, func(worker *Worker) bool { return worker.isHealthy || pool.healthyWorkers == 0 })
+		index := slices.IndexFunc(pool.idle, func(worker *Worker) bool { return worker.canRunIsolated(now, account.stream) })
 		if index < 0 {
 			return Never, true
 		}
@@ -71,6 +71,9 @@ func (p *Pool) selectIsolated(now time.Duration) (selected *failureAccount, entr
 		if rank == rankCount || rank > selectedRank {
 			continue
 		}
+		if !slices.ContainsFunc(p.workers, func(worker *Worker) bool { return worker.canRunIsolated(now, account.stream) }) {
+			continue
+		}
 		candidate := &account.isolation.ranks[rank]
 		if (rank < selectedRank || (*candidate)[0].deadline < (*entries)[0].deadline) && account.canStartBatch(now, batchIsolated) {
 			selected, selectedRank, entries = account, rank, candidate
@@ -83,24 +86,28 @@ func (a *failureAccount) canStartQuarantined(now time.Duration) bool {
 	return a.quarantine.Len() > 0 && a.canStartBatch(now, batchQuarantined)
 }
 
-// offerBatches dispatches to the members of workers until one gets no batch. It
+// offerBatches dispatches to the members of workers until one that takes every stream gets no batch. It
 // returns the time at which a queue asked to be offered a worker again.
 func (s *Stage) offerBatches(now time.Duration, pool *Pool, workers *workerSet) time.Duration {
-	builder := &s.builder
-	for len(*workers) > 0 && pool.queue.Len()+len(pool.accounts) > 0 {
-		builder.Begin(now, (*workers)[0])
+	builder, skippedRetryAt := &s.builder, Never
+	for index := 0; index < len(*workers) && pool.queue.Len()+len(pool.accounts) > 0; {
+		builder.Begin(now, (*workers)[index])
 		account, retryAt := pool.fillQuarantinedBatch(now, builder)
 		kind := batchQuarantined
 		if account == nil && pool.queue.Len() > 0 {
 			retryAt, kind = min(retryAt, pool.queue.FillBatch(now, builder)), batchRegular
 		}
-		if builder.count == 0 {
-			return retryAt
+		switch {
+		case builder.count > 0:
+			s.recordDequeue(builder.requests...)
+			s.sendBatch(now, kind, account)
+		case builder.worker.streamPauses.isActive(now):
+			index, skippedRetryAt = index+1, min(skippedRetryAt, retryAt)
+		default:
+			return min(skippedRetryAt, retryAt)
 		}
-		s.recordDequeue(builder.requests...)
-		s.sendBatch(now, kind, account)
 	}
-	return Never
+	return skippedRetryAt
 }
 
 // fillQuarantinedBatch offers the builder to the quarantined streams in turn, and returns the one that filled it, or nil.
@@ -110,7 +117,7 @@ func (p *Pool) fillQuarantinedBatch(now time.Duration, builder *BatchBuilder) (f
 		return nil, retryAt // regular requests are the better test of the worker
 	}
 	for index, account := range p.accounts {
-		if !account.canStartQuarantined(now) {
+		if builder.worker.streamPauses.excludes(now, account.stream) || !account.canStartQuarantined(now) {
 			continue
 		}
 		retryAt = min(retryAt, account.quarantine.FillBatch(now, builder))
@@ -125,7 +132,7 @@ func (p *Pool) fillQuarantinedBatch(now time.Duration, builder *BatchBuilder) (f
 // sendBatch turns the content of s.builder into a decision. account is nil for a regular batch.
 func (s *Stage) sendBatch(now time.Duration, kind batchKind, account *failureAccount) {
 	batch := s.createBatch(now, &s.builder)
-	batch.kind, batch.account = kind, account
+	batch.kind, batch.account, batch.EndsBackoff = kind, account, batch.Worker.streamPauses.isActive(now)
 	batch.evidence = newAttemptEvidence(batch.Items[0].Request)
 	batch.isWorkerTest = kind == batchRegular || (kind == batchQuarantined && now >= account.failingUntil)
 	if kind == batchIsolated && !account.isRestricted {

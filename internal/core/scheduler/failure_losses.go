@@ -28,6 +28,9 @@ type workerLoss struct {
 	exitedAt time.Duration
 	// deferred is the first request whose result paused the worker, or nil if the loss is no pause.
 	deferred *Request
+	// A pause is for a request of stream, and ends at pausedUntil.
+	stream      int
+	pausedUntil time.Duration
 }
 
 func (l *workerLoss) isPause() bool { return l.deferred != nil }
@@ -133,7 +136,7 @@ func (s *Stage) ReplaceExitedWorker(options WorkerOptions) {
 
 func (p *Pool) reviewLosses(now time.Duration) {
 	p.losses = slices.DeleteFunc(p.losses, func(loss workerLoss) bool {
-		return now-loss.exitedAt >= maxRestartTime || (loss.isPause() && now >= loss.worker.pausedUntil)
+		return now-loss.exitedAt >= maxRestartTime || (loss.isPause() && now >= loss.pausedUntil)
 	})
 	for index := range p.losses {
 		loss := &p.losses[index]

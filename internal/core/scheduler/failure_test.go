@@ -432,3 +432,11 @@ func TestAnotherStreamEndsTheBackoffOfABrokenWorkerOnlyOnce(t *testing.T) {
 		t.Errorf("%d broken workers failed %d requests", len(c.workers), failedCount)
 	}
 }
+
+func TestRetryableErrorsOfABacklogDoNotSuspendWorkersForAStreamWithALaterDeadline(t *testing.T) {
+	c := newCellWithFailingBacklog(t)
+	require.Less(t, countFailed(c.requests), 3000, "the backlog is tested one request at a time")
+	requests := c.offer(80, 3*time.Second, time.Hour)
+	c.advance(time.Second)
+	require.Equal(t, len(requests), countRequests(requests, (*testRequest).isOnTime))
+}

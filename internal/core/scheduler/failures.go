@@ -25,8 +25,8 @@ type workerFailures struct {
 	streak         int
 	hasFailed      bool
 	suspendedUntil time.Duration
-	// wasResumedEarly means that resumeWorkerFor has ended a backoff since the last success.
-	wasResumedEarly bool
+	// streakStream is that of all requests in the streak, if streak is not 0.
+	streakStream optionalStream
 
 	// The remaining fields describe the last completed batch. It counts as a
 	// success until the caller has reported all its unreportedItems as failed.
@@ -36,10 +36,6 @@ type workerFailures struct {
 	hadFailed       bool
 	// hasRequeuedItem means that the batch has failed without cost to a request.
 	hasRequeuedItem bool
-	hadResumedEarly bool
-	// stream and deadline are those of the batch's last failed request.
-	stream   int
-	deadline time.Duration
 }
 
 // isHealthy reports whether the worker's last batch had any success.
@@ -51,7 +47,7 @@ func (f *workerFailures) isBroken() bool { return f.streak > toleratedFailures }
 // observeResult takes a batch of which currentItems are not superseded.
 func (f *workerFailures) observeResult(batch *Batch, currentItems int) {
 	if currentItems > 0 {
-		*f = workerFailures{batch: batch, unreportedItems: currentItems, previousStreak: f.streak, hadFailed: f.hasFailed, hadResumedEarly: f.wasResumedEarly}
+		*f = workerFailures{batch: batch, unreportedItems: currentItems, previousStreak: f.streak, hadFailed: f.hasFailed, streakStream: f.streakStream}
 	}
 }
 
@@ -67,9 +63,9 @@ func (s *Stage) recordItemFailure(now time.Duration, worker *Worker) {
 	if failures.unreportedItems != 0 {
 		return
 	}
-	failures.streak, failures.hasFailed, failures.wasResumedEarly = failures.previousStreak, true, failures.hadResumedEarly
+	failures.streak, failures.hasFailed = failures.previousStreak, true
 	if failures.batch.isWorkerTest {
-		failures.streak++
+		failures.extendStreak()
 	}
 	if excess := failures.streak - toleratedFailures; excess > 0 && failures.batch.isWorkerTest {
 		limit := maxFailureBackoff
@@ -77,23 +73,28 @@ func (s *Stage) recordItemFailure(now time.Duration, worker *Worker) {
 			limit = maxAtMostOnceBackoff
 		}
 		failures.suspendedUntil, worker.health.rampStep = now+min(minFailureBackoff<<min(excess-1, fullRamp), limit), 0
+		if failures.streakStream.isKnown {
+			worker.pool.limitSuspensions(now, failures.streakStream.index)
+		}
 	}
 	s.updateWorker(now, worker)
 	worker.pool.requestDispatch()
 }
 
-// resumeWorkerFor ends the backoff of one worker that last failed a less urgent request of another stream, which may have
-// been the cause. request then tests the worker. If that is broken, it fails one additional request until it recovers.
-func (p *Pool) resumeWorkerFor(now time.Duration, request *Request) {
-	if !p.stage.isAtMostOnce() || p.healthyWorkers == len(p.workers) || slices.ContainsFunc(p.idle, func(worker *Worker) bool { return worker.isHealthy }) {
-		return
+// optionalStream is the index of one stream, or the zero value for several or unknown ones.
+type optionalStream struct {
+	index   int
+	isKnown bool
+}
+
+func newOptionalStream(index int) optionalStream { return optionalStream{index, true} }
+
+// extendStreak counts the last batch.
+func (f *workerFailures) extendStreak() {
+	items := f.batch.Items
+	stream := newOptionalStream(items[0].Request.Stream)
+	if f.streak > 0 && f.streakStream != stream || slices.ContainsFunc(items, func(item Item) bool { return item.Request.Stream != stream.index }) {
+		stream = optionalStream{}
 	}
-	for _, worker := range p.workers {
-		failures := &worker.failures
-		if now < failures.suspendedUntil && !failures.wasResumedEarly && request.Stream != failures.stream && request.Deadline < failures.deadline {
-			failures.suspendedUntil, failures.wasResumedEarly = now, true
-			p.stage.updateWorker(now, worker)
-			return
-		}
-	}
+	f.streak, f.streakStream = f.streak+1, stream
 }

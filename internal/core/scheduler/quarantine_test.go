@@ -162,7 +162,7 @@ func TestDeferredDocumentDoesNotPauseTheLastOfThreeWorkers(t *testing.T) {
 		batch := c.scheduleNextBatch()
 		stage.CompleteBatch(c.now, batch, 0, 0)
 		stage.Defer(c.now, request)
-		stage.PauseWorker(c.now, batch.Worker, pause, []*Request{request})
+		stage.PauseWorker(c.now, batch, pause, []*Request{request})
 	}
 	for _, isRetried := range []bool{false, true} {
 		require.Equal(t, isRetried, len(c.scheduleWithPings(pause*2/3)) > 0)
@@ -179,7 +179,7 @@ func TestDeferredRequestIsHedgedOnTheLastOfThreeWorkers(t *testing.T) {
 	require.Len(t, c.scheduleWithPings(1500*ms), 1, "a worker that holds its result is hedged")
 	stage.CompleteBatch(c.now, first, 0, 0)
 	stage.Defer(c.now, request)
-	stage.PauseWorker(c.now, first.Worker, pause, []*Request{request})
+	stage.PauseWorker(c.now, first, pause, []*Request{request})
 	require.Len(t, c.scheduleWithPings(pause*2/3), 1, "the second worker's service may be frozen")
 }
 

@@ -198,7 +198,6 @@ func (p *Pool) push(now time.Duration, request *Request) {
 		request.stageDeadline = account.quarantine.Push(now, request)
 	default:
 		request.stageDeadline = p.queue.Push(now, request)
-		p.resumeWorkerFor(now, request)
 	}
 	p.requestDispatch()
 }

@@ -37,7 +37,6 @@ func (s *Stage) MarkInDoubt(now time.Duration, request *Request) {
 // and only if a healthy worker can test that.
 func (s *Stage) resumeVisit(now time.Duration, request *Request) (failures *workerFailures, isWorkerAtFault bool) {
 	worker := request.lastWorker
-	worker.failures.stream, worker.failures.deadline = request.Stream, request.Deadline
 	s.recordItemFailure(now, worker)
 	if request.liveAttempts > 0 {
 		request.visit.stage, request.lastWorker = s, nil // the items of its other batches are current again

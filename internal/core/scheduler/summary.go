@@ -91,7 +91,7 @@ func (s *Stage) Summarize(now time.Duration) *Summary {
 // isExpectedBack reports whether an unusable worker keeps its stage available. Only admitted requests can show
 // that a broken one has recovered. One that is paused, or that answers during an overdue batch, is only busy.
 func (w *Worker) isExpectedBack(now time.Duration) bool {
-	return w.failures.isBroken() || now < w.pausedUntil || (!w.isDraining && len(w.batches) > 0 && w.batches[0].isWorkerResponsive)
+	return w.failures.isBroken() || w.isPaused(now) || (!w.isDraining && len(w.batches) > 0 && w.batches[0].isWorkerResponsive)
 }
 
 // MarshalBinary encodes a version byte, a fixed-size record and the cost model.

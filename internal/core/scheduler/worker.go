@@ -46,7 +46,8 @@ type Worker struct {
 	isDraining, isRemoved bool
 	isUnreachable         bool
 	// The worker's service takes no calls before pausedUntil.
-	pausedUntil time.Duration
+	pausedUntil  time.Duration
+	streamPauses streamPauses
 	// isUsable means that the worker is expected to take further batches.
 	isUsable bool
 	// isHealthy means that it is usable and that its last batch had any success.
@@ -132,6 +133,9 @@ func (s *Stage) updateWorker(now time.Duration, worker *Worker) {
 	if len(worker.batches) > 0 {
 		timerAt = min(timerAt, nextEscalationAt(worker.batches[0]))
 	}
+	if worker.streamPauses.isActive(now) && !worker.isRemoved {
+		timerAt = min(timerAt, worker.streamPauses.endsAt)
+	}
 	worker.updateAvailability(now)
 	if set != worker.set || set == &worker.pool.prefetchable {
 		worker.moveTo(now, set)
@@ -143,7 +147,7 @@ func (s *Stage) updateWorker(now time.Duration, worker *Worker) {
 }
 
 func (w *Worker) updateAvailability(now time.Duration) {
-	isUsable := !w.isRemoved && !w.isDraining && !w.failures.isBroken() && now >= w.pausedUntil &&
+	isUsable := !w.isRemoved && !w.isDraining && !w.failures.isBroken() && !w.isPaused(now) &&
 		(len(w.batches) == 0 || w.batches[0].escalation < escalationHedged && !w.batches[0].isSilent)
 	updateCount(&w.pool.stage.usableWorkers, &w.isUsable, isUsable)
 	if isHealthy := isUsable && w.failures.isHealthy(); isHealthy != w.isHealthy {
@@ -158,6 +162,11 @@ func (w *Worker) updateAvailability(now time.Duration) {
 	default:
 		w.freeAt = now
 	}
+}
+
+// isPaused includes a pause for one stream until the worker has had a success, which shows that it serves the others.
+func (w *Worker) isPaused(now time.Duration) bool {
+	return now < w.pausedUntil || w.streamPauses.isActive(now) && !w.failures.isHealthy()
 }
 
 // updateCount sets one of the flags that count counts.

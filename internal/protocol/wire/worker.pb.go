@@ -763,7 +763,9 @@ type Batch struct {
 	IsFirstStage []bool `protobuf:"varint,21,rep,packed,name=is_first_stage,json=isFirstStage,proto3" json:"is_first_stage,omitempty"`
 	// The value of FromWorker.clock_us from which the item starts no stage or member of a group, because
 	// its stream has fail_late. 0 means never. It can precede the deadline, so only the shard fails the item.
-	ExpiresAtUs   []int64        `protobuf:"varint,24,rep,packed,name=expires_at_us,json=expiresAtUs,proto3" json:"expires_at_us,omitempty"`
+	ExpiresAtUs []int64 `protobuf:"varint,24,rep,packed,name=expires_at_us,json=expiresAtUs,proto3" json:"expires_at_us,omitempty"`
+	// The delay of an earlier BatchResult.backoff_us applies only to streams that this batch lacks, so the worker ends it.
+	EndsBackoff   bool           `protobuf:"varint,25,opt,name=ends_backoff,json=endsBackoff,proto3" json:"ends_backoff,omitempty"`
 	Store         *StoreSettings `protobuf:"bytes,23,opt,name=store,proto3" json:"store,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -881,6 +883,13 @@ func (x *Batch) GetExpiresAtUs() []int64 {
 		return x.ExpiresAtUs
 	}
 	return nil
+}
+
+func (x *Batch) GetEndsBackoff() bool {
+	if x != nil {
+		return x.EndsBackoff
+	}
+	return false
 }
 
 func (x *Batch) GetStore() *StoreSettings {
@@ -1329,7 +1338,7 @@ const file_internal_protocol_wire_worker_proto_rawDesc = "" +
 	"\x0fis_cell_missing\x18\x04 \x01(\bR\risCellMissing\x12)\n" +
 	"\x04role\x18\x05 \x01(\x0e2\x15.vireo.wire.ShardRoleR\x04role\x12\x1d\n" +
 	"\n" +
-	"is_closing\x18\x06 \x01(\bR\tisClosing\"\xd9\x03\n" +
+	"is_closing\x18\x06 \x01(\bR\tisClosing\"\xfc\x03\n" +
 	"\x05Batch\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x04R\x02id\x12\x1d\n" +
@@ -1345,7 +1354,8 @@ const file_internal_protocol_wire_worker_proto_rawDesc = "" +
 	" \x03(\bR\x0fisTransactional\x12,\n" +
 	"\x12needs_start_report\x18\x14 \x01(\bR\x10needsStartReport\x12$\n" +
 	"\x0eis_first_stage\x18\x15 \x03(\bR\fisFirstStage\x12\"\n" +
-	"\rexpires_at_us\x18\x18 \x03(\x03R\vexpiresAtUs\x12/\n" +
+	"\rexpires_at_us\x18\x18 \x03(\x03R\vexpiresAtUs\x12!\n" +
+	"\fends_backoff\x18\x19 \x01(\bR\vendsBackoff\x12/\n" +
 	"\x05store\x18\x17 \x01(\v2\x19.vireo.wire.StoreSettingsR\x05storeJ\x04\b\x16\x10\x17J\x04\b\x0e\x10\x0fJ\x04\b\x0f\x10\x10\"m\n" +
 	"\rStoreSettings\x12\x10\n" +
 	"\x03url\x18\x01 \x01(\tR\x03url\x12\x1d\n" +
