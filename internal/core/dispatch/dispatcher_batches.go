@@ -233,6 +233,9 @@ func (d *Dispatcher) advance(now time.Duration, session *workerSession, visit *i
 	} else {
 		next.Failure = result.GetItemError(index)
 	}
+	if next.Failure != nil {
+		next.ResumePoint = d.buildResultResumePoint(next, result, index)
+	}
 	next.Advance(result, index, timing, stage.isTransactional)
 	if next.Failure.GetCode() == pb.CodeDeadlineExceeded && len(next.Route) > 0 {
 		next.Timings = wire.SetTiming(next.Timings, next.Route[0], &pb.StageTiming{Attempts: 1}) // the member that it did not enter
@@ -289,6 +292,6 @@ func (d *Dispatcher) failItem(now time.Duration, stage *hostedStage, failure sch
 	failed.Failure = &pb.Error{Code: failure.Code, Message: fmt.Sprintf("stage %q: %s", d.getUnit(stage).Stage.Name, cause)}
 	attemptCount := max(visit.scheduled.LostAttempts, visit.scheduled.FailedAttempts)
 	failed.Timings = wire.SetTiming(failed.Timings, stage.pool.stageID, &pb.StageTiming{Attempts: uint32(max(attemptCount, 1))})
-	failed.Kind = wire.ItemKind_ITEM_KIND_COMPLETION
+	failed.Kind, failed.ResumePoint = wire.ItemKind_ITEM_KIND_COMPLETION, d.buildResumePoint(failed)
 	d.reportProgress(now, failed)
 }

@@ -77,7 +77,7 @@ func writeHistory(item *wire.Item, history scheduler.History) {
 
 // CountOutputBytes returns the size of what stages have added to item.
 func CountOutputBytes(item *wire.Item) int {
-	sizeBytes := len(item.Input) + len(item.Failure.GetMessage())
+	sizeBytes := len(item.Input) + len(item.Failure.GetMessage()) + len(item.ResumePoint.GetInput())
 	for _, effect := range item.Effects {
 		sizeBytes += len(effect.Data)
 	}

@@ -126,6 +126,9 @@ func (l *Leader) failLate(r *Request) {
 	const format = "stage %q: " + failLateCause + "; any result of this stage or a later one is discarded"
 	if r.progress != nil {
 		outcome := l.buildFailure(r, r.progress.item, pb.CodeDeadlineExceeded, format)
+		if r.progress.isResumable && l.table.Chain.Streams[r.Stream].KeepFailedUs > 0 {
+			outcome.ResumePoint = wire.NewResumePoint(outcome.Step, r.progress.item.Input)
+		}
 		if l.claimDiskSpace(r, outcome) {
 			l.complete(r, outcome)
 			return

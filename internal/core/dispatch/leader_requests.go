@@ -35,6 +35,8 @@ type Request struct {
 	AdmissionKind wire.AdmissionKind
 	// IsDelayed is the result of admission.IsDelayed, and is not logged.
 	IsDelayed bool
+	// IsRetry means that the accept has an origin.
+	IsRetry bool
 	// Capability is that of the accept.
 	Capability uint64
 	// Deadline is the time by which the outcome should commit. The client's deadline is Transit later.
@@ -115,7 +117,7 @@ type RecordKind uint8
 
 // The kinds of record.
 const (
-	// RecordAccept logs Request.Accept.
+	// RecordAccept logs Request.Accept, and with an Item also the checkpoint at which a retry resumes.
 	RecordAccept RecordKind = iota
 	// RecordCheckpoint logs the step, input, effects and timings of Item.
 	RecordCheckpoint
@@ -336,7 +338,7 @@ func (l *Leader) CommitRecords(now time.Duration, records []Record) {
 		switch record, r := &records[index], records[index].Request; record.Kind {
 		case RecordAccept:
 			// A request that started early may already wait for a later record.
-			if r.state == stateCommitting && r.Step == 0 {
+			if r.state == stateCommitting && r.Step == record.Item.GetStep() {
 				l.dispatch(now, r, scheduler.History{TotalTime: r.totalTime})
 			}
 		case RecordCheckpoint:
@@ -358,7 +360,7 @@ func (l *Leader) CommitRecords(now time.Duration, records []Record) {
 }
 
 func (l *Leader) observeVisits(now time.Duration, r *Request, outcome *wire.Item) {
-	if outcome.Failure != nil {
+	if outcome.Failure != nil || r.IsRetry {
 		return
 	}
 	var units, visited route.Set

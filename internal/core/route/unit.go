@@ -47,7 +47,7 @@ func ListUnits(chain *pb.Chain) []Unit {
 		default:
 			units = append(units, Unit{First: index, Count: 1, Stage: &pb.Stage{
 				Name: group, Effect: stage.Effect, MaxBatch: stage.MaxBatch, TimeoutUs: stage.TimeoutUs, MaxAttempts: stage.MaxAttempts,
-				Canary: stage.Canary, Position: stage.Position, Inactive: stage.Inactive,
+				Canary: stage.Canary, Position: stage.Position, Inactive: stage.Inactive, Held: stage.Held,
 			}})
 		}
 	}

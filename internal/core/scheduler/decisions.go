@@ -54,6 +54,10 @@ func (s *Stage) Schedule(now time.Duration) *Decisions {
 		wakeAt = s.reviewCanary(now)
 	}
 	for _, pool := range s.pools {
+		if s.isHeld {
+			pool.wakeAt = now // for the first call after the release
+			continue
+		}
 		if pool.wakeAt <= now {
 			s.dispatchPool(now, pool)
 		}

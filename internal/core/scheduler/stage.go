@@ -71,10 +71,11 @@ type stageLimits struct {
 	maxAttempts int
 	timeout     time.Duration
 	isInactive  bool
+	isHeld      bool
 }
 
 func newStageLimits(config *pb.Stage) stageLimits {
-	limits := stageLimits{config.GetEffect(), max(int(config.GetMaxBatch()), 1), defaultMaxAttempts, defaultBatchTimeout, config.GetInactive()}
+	limits := stageLimits{config.GetEffect(), max(int(config.GetMaxBatch()), 1), defaultMaxAttempts, defaultBatchTimeout, config.GetInactive(), config.GetHeld()}
 	if attempts := config.GetMaxAttempts(); attempts > 0 {
 		limits.maxAttempts = int(attempts)
 	}

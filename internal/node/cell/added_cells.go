@@ -79,40 +79,44 @@ func (l *leader) trackMovedKeys() {
 // logFinishedKeys does nothing while a request that fence excludes is unfinished.
 func (l *leader) logFinishedKeys(logged *wire.MovedKeys, fence slot.Fence) error {
 	// Accepts that were proposed before the fence had committed can follow it in the log.
-	if err := l.commitMovedKeys(logged); err != nil {
+	if _, err := l.commitMovedKeys(logged, logged); err != nil {
 		return err
 	}
 	expiry, isKnown, err := l.node.ledger.FindExpiry(fence)
 	if !isKnown {
 		return err
 	}
-	return l.commitMovedKeys(&wire.MovedKeys{
+	_, err = l.commitMovedKeys(logged, &wire.MovedKeys{
 		FinishedCellCount: uint32(fence.CellCount), ExpiryClockUs: expiry.Microseconds(), ExpiredCellCount: logged.GetExpiredCellCount(),
 	})
+	return err
 }
 
 // logExpiredKeys expects that the log clock has reached the expiry. The entry carries that clock to all later leaders.
 func (l *leader) logExpiredKeys(logged *wire.MovedKeys) error {
-	err := l.commitMovedKeys(&wire.MovedKeys{FinishedCellCount: logged.FinishedCellCount, ExpiredCellCount: logged.FinishedCellCount})
-	if err == nil {
+	isReplaced, err := l.commitMovedKeys(logged, &wire.MovedKeys{FinishedCellCount: logged.FinishedCellCount, ExpiredCellCount: logged.FinishedCellCount})
+	if isReplaced {
 		l.node.logger.Info("the keys that moved to added cells have expired here", "cell_count", logged.FinishedCellCount)
 	}
 	return err
 }
 
-// commitMovedKeys returns once the store has applied a new entry with movedKeys, which may be nil.
-func (l *leader) commitMovedKeys(movedKeys *wire.MovedKeys) error {
+// commitMovedKeys returns once the store has applied a new entry. That replaces previous by next,
+// which may be nil, unless reopenMovedKeys has run since previous was read.
+func (l *leader) commitMovedKeys(previous, next *wire.MovedKeys) (isReplaced bool, _ error) {
 	index, err := call(l.ctx, l, func(finish func(uint64, error)) {
-		l.awaitCommit(func() { finish(l.proposals.committedIndex, nil) }).MovedKeys = movedKeys
+		entry := l.awaitCommit(func() { finish(l.proposals.committedIndex, nil) })
+		if l.movedKeys.Load() == previous {
+			entry.MovedKeys = next
+		}
 	})
 	if err != nil {
-		return err
+		return false, err
 	}
 	if err := l.node.ledger.WaitUntilStored(l.ctx, index); err != nil {
-		return err
+		return false, err
 	}
-	l.movedKeys.Store(movedKeys)
-	return nil
+	return l.movedKeys.CompareAndSwap(previous, next), nil
 }
 
 // holdsMovedKeys reports whether gateways still ask this cell for keys that another one owns.

@@ -53,10 +53,11 @@ func (e *entryEncoder) addRecord(entry *wire.LogEntry, r *request, record dispat
 	switch item := record.Item; record.Kind {
 	case dispatch.RecordAccept:
 		e.accepts = append(e.accepts, r.Accept)
+		if item != nil { // in one entry, or a failover could run a retry from its first stage
+			e.addCheckpoint(r, item)
+		}
 	case dispatch.RecordCheckpoint:
-		checkpoint := e.checkpoints.add()
-		checkpoint.Id, checkpoint.Step, checkpoint.Effects, checkpoint.Timings = &r.id, item.Step, item.Effects, item.Timings
-		checkpoint.Input, checkpoint.InputObject = wire.DecodeOutput(item.Input)
+		e.addCheckpoint(r, item)
 	case dispatch.RecordCompletion:
 		completion, outcome := e.completions.add(), e.outcomes.add()
 		outcome.Error, outcome.CompletedLate, outcome.Timings = item.Failure, r.isLate, item.Timings
@@ -65,6 +66,7 @@ func (e *entryEncoder) addRecord(entry *wire.LogEntry, r *request, record dispat
 			outcome.StageOrder = r.Route
 		}
 		completion.Id, completion.Outcome, completion.Effects = &r.id, outcome, item.Effects
+		completion.FailureRetention = r.failureRetention
 		r.outcome = outcome.Encode()
 	case dispatch.RecordRetry:
 		entry.Retries = append(entry.Retries, &wire.Retry{
@@ -73,6 +75,12 @@ func (e *entryEncoder) addRecord(entry *wire.LogEntry, r *request, record dispat
 	case dispatch.RecordIntent, dispatch.RecordRevocation:
 		addIntent(entry, &r.id, item, record.Kind == dispatch.RecordRevocation)
 	}
+}
+
+func (e *entryEncoder) addCheckpoint(r *request, item *wire.Item) {
+	checkpoint := e.checkpoints.add()
+	checkpoint.Id, checkpoint.Step, checkpoint.Effects, checkpoint.Timings = &r.id, item.Step, item.Effects, item.Timings
+	checkpoint.Input, checkpoint.InputObject = wire.DecodeOutput(item.Input)
 }
 
 // addIntent extends the entry's last intent if it is of the same batch.

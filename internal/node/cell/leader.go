@@ -45,7 +45,7 @@ type leader struct {
 	isTransferring atomic.Bool
 	// lastSequence numbers the candidates for acceptance, so request IDs have gaps.
 	lastSequence atomic.Uint64
-	// movedKeys is nil or the last one that the store has applied.
+	// movedKeys is nil or the last one that the store has applied, or that reopenMovedKeys has proposed.
 	movedKeys atomic.Pointer[wire.MovedKeys]
 	// clockOffset converts the node's clock to the log clock. It does not change.
 	clockOffset time.Duration
@@ -78,6 +78,8 @@ type leader struct {
 	timeline  timeline.Recorder
 	nodes     *nodelist.Tracker
 	moveCount uint64
+	// retryWindows is indexed by stream, as far as it reaches.
+	retryWindows []retryWindow
 	// timings is the buffer of recordCompletion.
 	timings [pb.MaxStageIDCount]pb.StageTiming
 

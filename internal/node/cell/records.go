@@ -14,10 +14,11 @@ func (l *leader) logRecord(record dispatch.Record) {
 	sizeBytes := 0
 	switch record.Kind {
 	case dispatch.RecordAccept:
-		sizeBytes = len(record.Request.Accept)
+		sizeBytes = len(record.Request.Accept) + len(record.Item.GetInput())
 	case dispatch.RecordCompletion:
 		r := getRequest(record.Request)
 		r.isLate, sizeBytes = r.mayBeLate(l.now), dispatch.CountOutputBytes(record.Item)
+		r.failureRetention = l.buildFailureRetention(r, record.Item)
 	case dispatch.RecordCheckpoint:
 		sizeBytes = dispatch.CountOutputBytes(record.Item)
 	}
@@ -61,6 +62,9 @@ func (l *leader) finish(r *request, outcome *wire.Item, commitIndex uint64) {
 	r.state = stateFinished
 	l.answerWaiters(r)
 	l.recordCompletion(r, outcome)
+	if r.IsRetry && r.ID.Term == l.term {
+		l.getRetryWindow(r.Stream).recordOutcome(l.now, r.deadline, outcome.Failure == nil)
+	}
 	l.index.finished = append(l.index.finished, finishedKey{request: r, commitIndex: commitIndex})
 	switch status := l.streamStatus[r.Stream]; {
 	case outcome.Failure != nil:

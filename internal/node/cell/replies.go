@@ -29,6 +29,7 @@ func (l *leader) answerWaiter(caller waiter, r *request) (keepsWaiting bool) {
 		return false
 	}
 	reply := &wire.Reply{Status: pb.Status_STATUS_ACCEPTED, Term: r.id.Term, Sequence: r.id.Sequence, DeadlineUs: r.deadline.Microseconds()}
+	reply.Generation, reply.LatestGeneration = r.generation, r.generation
 	if r.state == stateFinished {
 		reply.Status, reply.Outcome = pb.Status_STATUS_FINISHED, r.outcome
 		reply.Late = l.now > r.dueAt
@@ -45,6 +46,7 @@ func (l *leader) replyStored(caller waiter, submission *wire.Submission, record 
 	caller.isDuplicate = true
 	l.reply(caller, wire.PackReply(&pb.Reply{
 		Status: pb.Status_STATUS_FINISHED, RequestId: record.ID, Outcome: record.Outcome, DeadlineUs: record.Deadline.Microseconds(),
+		Generation: record.Generation, LatestGeneration: record.LatestGeneration,
 		Overdue: record.DueClock != 0 && l.now+l.clockOffset+l.clockLags.find(record.ID.GetTerm()) > record.DueClock,
 	}))
 }

@@ -30,11 +30,15 @@ type request struct {
 	// dueAt is the latest time, on the node's clock, at which deadline can end. It can end up to startError earlier.
 	deadline, dueAt, startError time.Duration
 	state                       requestState
+	// generation is 0 unless the request is a retry.
+	generation uint32
 
 	// isLate is set before the completion is proposed. The encoder then sets outcome, an
 	// encoded wire.PackedOutcome, which the event loop reads from stateFinished on.
 	isLate  bool
 	outcome []byte
+	// failureRetention is set with isLate if the outcome is a failure to keep.
+	failureRetention *wire.FailureRetention
 
 	waiters       []waiter
 	waiterStorage [1]waiter
@@ -50,6 +54,7 @@ func newRequest(accept *wire.Accept, encoded []byte, route []uint32) *request {
 	r.digest, r.deadline = slot.Hash(content.Stream, content.Key), wire.FromMicroseconds(accept.DeadlineUs)
 	r.Capability, r.AdmissionKind = accept.Capability, accept.AdmissionKind
 	r.startError = wire.FromMicroseconds(accept.StartErrorUs)
+	r.IsRetry, r.generation = accept.Origin != nil, accept.GetRetryGeneration()
 	r.waiters = r.waiterStorage[:0]
 	return r
 }

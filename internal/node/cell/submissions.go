@@ -139,7 +139,8 @@ func (l *leader) handleSubmissions(batch *submissionBatch) {
 		stream, isKnown := l.streamIndexes[submission.Request.Stream]
 		objectRefusal := l.checkPayloadObject(submission.Request.PayloadObject)
 		digest := batch.getDigest(index)
-		switch original := l.index.find(digest); {
+		original, record := l.selectGeneration(submission, l.index.find(digest), batch.records[index])
+		switch {
 		case !isKnown:
 			l.replyError(caller, pb.Status_STATUS_ERROR, pb.CodeUnknownStream, fmt.Sprintf("stream %q does not exist", submission.Request.Stream))
 		case original != nil && original.state != stateFinished && submission.Mode == wire.SubmissionMode_SUBMISSION_MODE_GET && submission.RequestId == nil:
@@ -147,8 +148,8 @@ func (l *leader) handleSubmissions(batch *submissionBatch) {
 			reads = append(reads, unconfirmedRead{caller, original})
 		case original != nil:
 			l.attachDuplicate(caller, submission, original)
-		case batch.records[index] != nil:
-			l.replyStored(caller, submission, batch.records[index])
+		case record != nil:
+			l.replyStored(caller, submission, record)
 		case possibleFence != fence && possibleFence.Excludes(digest) && !fence.Excludes(digest):
 			l.replyError(caller, pb.Status_STATUS_UNKNOWN, pb.CodeUnavailable, l.describeLostFence())
 		case l.mayHaveExpired(batch, submission, l.chain.Streams[stream]): // the gateway still reads a moved key at its owner
@@ -223,7 +224,7 @@ func (l *leader) confirmReads(reads []unconfirmedRead) {
 			if read.unfinished != nil {
 				l.addWaiter(read.caller, read.unfinished)
 			} else {
-				l.replyError(read.caller, pb.Status_STATUS_ERROR, pb.CodeNotFound, "no request has this key, or its retention period has ended")
+				l.replyError(read.caller, pb.Status_STATUS_ERROR, pb.CodeNotFound, "no request has this key and generation, or its retention period has ended")
 			}
 		}
 	})

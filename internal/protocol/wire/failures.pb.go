@@ -266,8 +266,10 @@ func (x *ListCellFailuresResponse) GetNextPosition() []byte {
 }
 
 type StartRetriesRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Retries       []*AdmittedRetry       `protobuf:"bytes,1,rep,name=retries,proto3" json:"retries,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Retries []*AdmittedRetry       `protobuf:"bytes,1,rep,name=retries,proto3" json:"retries,omitempty"`
+	// The stream of all retries, of which there may be none.
+	Stream        string `protobuf:"bytes,2,opt,name=stream,proto3" json:"stream,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -307,6 +309,13 @@ func (x *StartRetriesRequest) GetRetries() []*AdmittedRetry {
 		return x.Retries
 	}
 	return nil
+}
+
+func (x *StartRetriesRequest) GetStream() string {
+	if x != nil {
+		return x.Stream
+	}
+	return ""
 }
 
 type AdmittedRetry struct {
@@ -372,9 +381,11 @@ func (x *AdmittedRetry) GetDeadlineUs() int64 {
 type StartRetriesResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// One for each retry, without the field failure.
-	Results       []*vireov1.RetryResult `protobuf:"bytes,1,rep,name=results,proto3" json:"results,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Results []*vireov1.RetryResult `protobuf:"bytes,1,rep,name=results,proto3" json:"results,omitempty"`
+	// How many more retries of the stream may start now.
+	AvailableCount uint32 `protobuf:"varint,2,opt,name=available_count,json=availableCount,proto3" json:"available_count,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *StartRetriesResponse) Reset() {
@@ -414,6 +425,13 @@ func (x *StartRetriesResponse) GetResults() []*vireov1.RetryResult {
 	return nil
 }
 
+func (x *StartRetriesResponse) GetAvailableCount() uint32 {
+	if x != nil {
+		return x.AvailableCount
+	}
+	return 0
+}
+
 var File_internal_protocol_wire_failures_proto protoreflect.FileDescriptor
 
 const file_internal_protocol_wire_failures_proto_rawDesc = "" +
@@ -434,16 +452,18 @@ const file_internal_protocol_wire_failures_proto_rawDesc = "" +
 	"\tmax_count\x18\x03 \x01(\rR\bmaxCount\"v\n" +
 	"\x18ListCellFailuresResponse\x125\n" +
 	"\bfailures\x18\x01 \x03(\v2\x19.vireo.wire.StoredFailureR\bfailures\x12#\n" +
-	"\rnext_position\x18\x02 \x01(\fR\fnextPosition\"J\n" +
+	"\rnext_position\x18\x02 \x01(\fR\fnextPosition\"b\n" +
 	"\x13StartRetriesRequest\x123\n" +
-	"\aretries\x18\x01 \x03(\v2\x19.vireo.wire.AdmittedRetryR\aretries\"\xa5\x01\n" +
+	"\aretries\x18\x01 \x03(\v2\x19.vireo.wire.AdmittedRetryR\aretries\x12\x16\n" +
+	"\x06stream\x18\x02 \x01(\tR\x06stream\"\xa5\x01\n" +
 	"\rAdmittedRetry\x121\n" +
 	"\x06stored\x18\x01 \x01(\v2\x19.vireo.wire.StoredFailureR\x06stored\x12@\n" +
 	"\x0eadmission_kind\x18\x02 \x01(\x0e2\x19.vireo.wire.AdmissionKindR\radmissionKind\x12\x1f\n" +
 	"\vdeadline_us\x18\x03 \x01(\x03R\n" +
-	"deadlineUs\"G\n" +
+	"deadlineUs\"p\n" +
 	"\x14StartRetriesResponse\x12/\n" +
-	"\aresults\x18\x01 \x03(\v2\x15.vireo.v1.RetryResultR\aresults2\xc0\x01\n" +
+	"\aresults\x18\x01 \x03(\v2\x15.vireo.v1.RetryResultR\aresults\x12'\n" +
+	"\x0favailable_count\x18\x02 \x01(\rR\x0eavailableCount2\xc0\x01\n" +
 	"\fCellFailures\x12]\n" +
 	"\x10ListCellFailures\x12#.vireo.wire.ListCellFailuresRequest\x1a$.vireo.wire.ListCellFailuresResponse\x12Q\n" +
 	"\fStartRetries\x12\x1f.vireo.wire.StartRetriesRequest\x1a .vireo.wire.StartRetriesResponseB*Z(example.com/vireo/internal/protocol/wireb\x06proto3"

@@ -1,0 +1,85 @@
+package cell
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	pb "example.com/vireo/api/vireov1"
+	"example.com/vireo/internal/protocol/slot"
+	"example.com/vireo/internal/protocol/wire"
+	"example.com/vireo/internal/storage/ledger"
+)
+
+// failuresService serves wire.CellFailures to gateways, which have checked the token.
+type failuresService struct {
+	wire.UnimplementedCellFailuresServer
+	node *Node
+}
+
+// buildFailureRetention returns nil unless outcome is a failure to keep. Whoever cancels a request does not want it retried.
+func (l *leader) buildFailureRetention(r *request, outcome *wire.Item) *wire.FailureRetention {
+	if outcome.Failure == nil || outcome.Failure.Code == pb.CodeCancelled || l.chain.Streams[r.Stream].KeepFailedUs == 0 {
+		return nil
+	}
+	return &wire.FailureRetention{DurationUs: l.chain.Streams[r.Stream].KeepFailedUs, FailedUnixMs: time.Now().UnixMilli(), ResumePoint: outcome.ResumePoint}
+}
+
+// ListCellFailures sees every failure that a client has heard of before the call.
+func (s *failuresService) ListCellFailures(ctx context.Context, request *wire.ListCellFailuresRequest) (*wire.ListCellFailuresResponse, error) {
+	index, err := callLeader(ctx, s.node, func(l *leader, finish func(uint64, error)) {
+		l.awaitCommit(func() { finish(l.proposals.committedIndex, nil) })
+	})
+	if err != nil {
+		return nil, err
+	}
+	if err := s.node.ledger.WaitUntilStored(ctx, index); err != nil {
+		return nil, status.Error(codes.Unavailable, err.Error())
+	}
+	failures, nextPosition, err := s.node.ledger.ListFailures(request.Filter, request.Position, int(request.MaxCount))
+	if err != nil {
+		s.node.stop(err)
+		return nil, status.Error(codes.Unavailable, err.Error())
+	}
+	return callLeader(ctx, s.node, func(l *leader, finish func(*wire.ListCellFailuresResponse, error)) {
+		finish(&wire.ListCellFailuresResponse{Failures: slices.DeleteFunc(failures, l.hasRetry), NextPosition: nextPosition}, nil)
+	})
+}
+
+// hasRetry covers the retries that the store does not hold yet.
+func (l *leader) hasRetry(stored *wire.StoredFailure) bool {
+	newest := l.index.find(slot.Hash(stored.Failure.Stream, stored.Failure.Key))
+	return newest != nil && !newest.id.IsSame(stored.Failure.RequestId)
+}
+
+// selectGeneration takes the newest generation of a submission's key, from the index and from the store.
+// It returns the one that the submission names in one of those forms, or in neither if it does not exist.
+func (l *leader) selectGeneration(submission *wire.Submission, newest *request, stored *ledger.Record) (*request, *ledger.Record) {
+	generation := uint32(1)
+	if !hasContent(submission) {
+		generation = max(submission.Generation, 1)
+	}
+	switch {
+	case newest == nil:
+		return nil, stored.SelectGeneration(generation)
+	case generation == max(newest.generation, 1):
+		return newest, nil
+	}
+	accept, err := new(wire.AcceptDecoder).Decode(newest.Accept)
+	if err != nil {
+		l.node.stop(fmt.Errorf("decode the accept of request %s: %w", newest.id.Format(), err))
+		return newest, nil
+	}
+	earlier := ledger.SelectEarlierGeneration(accept, generation)
+	if earlier != nil && newest.state == stateAccepting { // the retry may yet be lost
+		earlier.LatestGeneration--
+		if earlier.LatestGeneration == 1 {
+			earlier.Generation, earlier.LatestGeneration = 0, 0
+		}
+	}
+	return nil, earlier
+}

@@ -1,0 +1,184 @@
+package cell
+
+import (
+	"context"
+	"crypto/rand"
+	"encoding/binary"
+	"slices"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	pb "example.com/vireo/api/vireov1"
+	"example.com/vireo/internal/core/dispatch"
+	"example.com/vireo/internal/protocol/wire"
+	"example.com/vireo/internal/storage/ledger"
+)
+
+// A retry is accepted by the rule for any key: the leader's index must lack the key, and a store that
+// holds all that the index has dropped must name the failure as its newest generation. The term's
+// entries commit in order or not at all, so the log has at most one successor of each failure.
+
+// retryCandidate is a retry on its way to the event loop.
+type retryCandidate struct {
+	*wire.AdmittedRetry
+	content ledger.FailureContent
+	// Either request or skipReason is set once the store has been read.
+	request    *request
+	skipReason *pb.Error
+}
+
+// StartRetries answers only after a commit, also for a retry that another call has proposed.
+func (s *failuresService) StartRetries(ctx context.Context, request *wire.StartRetriesRequest) (*wire.StartRetriesResponse, error) {
+	l := s.node.leader.Load()
+	if l == nil {
+		return nil, status.Error(codes.Unavailable, errNotLeader.Error())
+	}
+	candidates := make([]retryCandidate, len(request.Retries))
+	for index, retry := range request.Retries {
+		content, err := s.node.ledger.ReadFailureContent(retry.Stored)
+		if err != nil {
+			s.node.stop(err)
+			return nil, status.Error(codes.Unavailable, err.Error())
+		}
+		candidates[index] = retryCandidate{AdmittedRetry: retry, content: content}
+	}
+	if len(candidates) > 0 {
+		if err := l.commitRetries(ctx, candidates); err != nil {
+			return nil, status.Error(codes.Unavailable, err.Error())
+		}
+	}
+	response := &wire.StartRetriesResponse{}
+	for _, candidate := range candidates {
+		result := &pb.RetryResult{SkipReason: candidate.skipReason}
+		if candidate.skipReason == nil {
+			result.RequestId = &candidate.request.id
+		}
+		response.Results = append(response.Results, result)
+	}
+	return callLeader(ctx, s.node, func(l *leader, finish func(*wire.StartRetriesResponse, error)) {
+		response.AvailableCount = uint32(l.getRetryWindow(l.streamIndexes[request.Stream]).countAvailable(l.now))
+		finish(response, nil)
+	})
+}
+
+func (l *leader) commitRetries(ctx context.Context, candidates []retryCandidate) error {
+	select {
+	case <-l.storeIsCurrent:
+	case <-l.ctx.Done():
+		return errNotLeader
+	}
+	for {
+		storedIndex := l.node.ledger.StoredIndex()
+		if err := l.prepareRetries(candidates); err != nil {
+			return err
+		}
+		isCommitted, err := call(ctx, l, func(finish func(bool, error)) {
+			if storedIndex < l.index.floor || slices.ContainsFunc(candidates, l.isFailureIndexed) {
+				finish(false, nil)
+				return
+			}
+			for index := range candidates {
+				l.acceptRetry(&candidates[index])
+			}
+			l.carryOut(l.core.TakeOutput(l.now)) // puts the accepts before the awaited entry
+			l.awaitCommit(func() { finish(true, nil) })
+		})
+		if isCommitted || err != nil {
+			return err
+		}
+		if l.sleep(evictionDelay/2) != nil {
+			return errNotLeader
+		}
+	}
+}
+
+// isFailureIndexed holds for about evictionDelay after the failure, during which the index has no room for another generation.
+func (l *leader) isFailureIndexed(candidate retryCandidate) bool {
+	return candidate.request != nil && l.index.find(candidate.request.digest) != nil && !l.hasRetry(candidate.Stored)
+}
+
+// prepareRetries compares each candidate with the store. It runs beside the event loop.
+func (l *leader) prepareRetries(candidates []retryCandidate) error {
+	names := make([]*pb.Request, len(candidates))
+	for index, candidate := range candidates {
+		names[index] = &pb.Request{Stream: candidate.Stored.Failure.Stream, Key: candidate.Stored.Failure.Key}
+	}
+	records, err := l.node.ledger.Lookup(names)
+	if err != nil {
+		return err
+	}
+	for index, record := range records {
+		candidate := &candidates[index]
+		candidate.request, candidate.skipReason = nil, nil
+		switch {
+		case record == nil || candidate.content.Accept == nil:
+			candidate.skipReason = newExpiredFailureError()
+		case !record.RefersTo(candidate.Stored):
+			candidate.skipReason = newAlreadyRetriedError()
+		default:
+			candidate.request = l.buildRetry(candidate, record)
+		}
+	}
+	return nil
+}
+
+func newExpiredFailureError() *pb.Error {
+	return &pb.Error{Code: pb.CodeNotFound, Message: "its keep_failed period has ended"}
+}
+
+func newAlreadyRetriedError() *pb.Error {
+	return &pb.Error{Code: pb.CodeAlreadyRetried, Message: "another call has retried it"}
+}
+
+// buildRetry returns the generation after failed. Its deadline begins now.
+func (l *leader) buildRetry(candidate *retryCandidate, failed *ledger.Record) *request {
+	table, point := l.publishedTable.Load(), candidate.content.ResumePoint
+	stageIDs, origin := ledger.GetRoute(candidate.content.Accept, table.Chain), failed.BuildOrigin()
+	origin.ResumeStep = point.Step
+	// A worker runs a whole group, so the members before the resume point pass its input on.
+	unitIndex, _ := table.FindUnit(stageIDs[point.Step])
+	skippedCount := stageIDs[point.Step] - table.GetUnitID(unitIndex)
+	origin.SkippedStages = table.Units[unitIndex].ListMemberNames(table.Chain)[:skippedCount]
+
+	var capability [8]byte
+	_, _ = rand.Read(capability[:]) // it never fails
+	dueAt := l.getTime() + wire.FromMicroseconds(candidate.DeadlineUs)
+	dueClockUS := (dueAt + l.clockOffset).Microseconds()
+	accept := &wire.Accept{
+		Id:      &pb.RequestID{Cell: uint32(l.node.identity.Cell), Term: l.term, Sequence: l.lastSequence.Add(1)},
+		Request: candidate.content.Accept.Request, Route: stageIDs, Origin: origin,
+		DeadlineUs: candidate.DeadlineUs, DueClockUs: dueClockUS, MinDueClockUs: dueClockUS,
+		Capability: binary.LittleEndian.Uint64(capability[:]), AdmissionKind: candidate.AdmissionKind,
+	}
+	r := newRequest(accept, wire.EncodeAccept(accept), stageIDs)
+	r.dueAt, r.LoggedState = dueAt, dispatch.LoggedState{Step: point.Step - skippedCount, Input: point.EncodeInput()}
+	return r
+}
+
+func (l *leader) acceptRetry(candidate *retryCandidate) {
+	switch r := candidate.request; {
+	case r == nil:
+	case l.index.find(r.digest) != nil:
+		candidate.skipReason = newAlreadyRetriedError()
+	case l.now+l.clockOffset >= wire.FromMicroseconds(candidate.Stored.ExpiryClockUs): // a sweep may be removing its objects
+		candidate.skipReason = newExpiredFailureError()
+	default:
+		if l.node.identity.getFence(l.chain).Excludes(r.digest) {
+			l.reopenMovedKeys()
+		}
+		r.assignStream(l.streamIndexes[candidate.Stored.Failure.Stream], r.dueAt, 0)
+		l.getRetryWindow(r.Stream).unfinishedCount++
+		l.index.insert(r)
+		l.core.AcceptRetry(l.now, &r.Request)
+	}
+}
+
+// reopenMovedKeys precedes the retry of a key that an added cell has taken. The retry stays in
+// this cell, which gateways must therefore ask for longer than trackMovedKeys may have logged.
+func (l *leader) reopenMovedKeys() {
+	expiredCellCount := l.movedKeys.Load().GetExpiredCellCount()
+	reopened := &wire.MovedKeys{FinishedCellCount: expiredCellCount, ExpiredCellCount: expiredCellCount}
+	l.proposals.open(l.now, 0).entry.MovedKeys = reopened
+	l.movedKeys.Store(reopened)
+}
