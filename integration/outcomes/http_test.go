@@ -134,4 +134,5 @@ func TestWaitingCallEndsWhenItsTokenLosesTheStream(t *testing.T) {
 		return nil
 	})
 	require.Equal(t, http.StatusForbidden, <-statusCodes)
+	require.Equal(t, http.StatusOK, s.sendCall(s.cluster.AdminToken, "team", "wait_ms=0").statusCode)
 }

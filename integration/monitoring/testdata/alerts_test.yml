@@ -27,3 +27,13 @@ tests:
           - {labels: '{alertname="VireoNodeMissing", cluster="a"}', value: 1}
           - {labels: '{alertname="VireoNoGateway", cluster="a"}', value: 1}
           - {labels: '{alertname="VireoReservationsExceedCapacity", cluster="a"}', value: 1}
+  # Cluster a has had a failover of its database. In b, two servers acknowledge in turn.
+  - interval: 1m
+    input_series:
+      - {series: 'vireo_sink_instance_lag_effects{job="vireo", cluster="a", sink="postgres"}', values: 1+5x15}
+      - {series: 'vireo_sink_instance_lag_effects{job="vireo", cluster="b", sink="postgres"}', values: 9 0 9 9 0 9 9 0 9 9 0 9 9 0 9 9}
+    promql_expr_test:
+      - expr: count by (alertname, cluster) (ALERTS{alertstate="firing", sink="postgres"})
+        eval_time: 15m
+        exp_samples:
+          - {labels: '{alertname="VireoSinkInstanceHoldsFeed", cluster="a"}', value: 1}

@@ -14,7 +14,6 @@ import (
 	"google.golang.org/grpc/status"
 
 	pb "example.com/vireo/api/vireov1"
-	"example.com/vireo/internal/ops/config"
 	"example.com/vireo/internal/protocol/wire"
 )
 
@@ -128,10 +127,7 @@ func (s objectsService) Download(request *pb.DownloadRequest, stream pb.Objects_
 	}
 	revoked := make(chan error, 1)
 	go func(token *pb.Token) { revoked <- g.catalogs.watchToken(stream.Context(), token) }(token)
-	if token.Admin { // as for the feeds
-		token = &pb.Token{Streams: []string{config.AllStreams}}
-	}
-	entry, cause := g.catalogs.current.Load().findStream(token, request.Stream)
+	entry, cause := g.catalogs.current.Load().findFeedStream(token, request.Stream)
 	if cause.GetCode() == pb.CodeUnavailable {
 		return convertDownloadError(cause)
 	} else if cause != nil {

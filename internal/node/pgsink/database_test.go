@@ -277,7 +277,7 @@ func TestTableWorksBehindPgBouncerInTransactionMode(t *testing.T) {
 	t.Parallel()
 	clustertest.RequireProgram(t, "pgbouncer")
 	d := startDatabase(t)
-	d.openAuditedTable()
+	direct := d.openAuditedTable()
 	path := filepath.Join(d.directory, "pgbouncer.ini")
 	require.NoError(t, os.WriteFile(path, fmt.Appendf(nil, `[databases]
 postgres = host=%[1]s user=vireo
@@ -303,6 +303,11 @@ default_pool_size = 1
 		require.NoError(t, err)
 		_, err = table.appendEffects(t.Context(), position{offset: offset}, makeEffects(offset, 10*(start+1)))
 		require.NoError(t, err)
+		expected, err := direct.readProgress(t.Context(), position{})
+		require.NoError(t, err)
+		instance, err := table.readProgress(t.Context(), position{})
+		require.NoError(t, err)
+		require.Equal(t, expected.Id, instance.Id, "the pooler is no further instance")
 		table.close()
 	}
 	d.expectOffsets(30)

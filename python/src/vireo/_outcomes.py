@@ -82,16 +82,20 @@ class _Read:
         self._gateway_index = gateways.current_index
         self._ends_at = time.monotonic() + gateways.config.call_timeout_s
         self._failure_count = 0
-        self.sent_at = math.nan
+        self._sent_at = self._sent_unix_s = math.nan
 
     def close(self) -> None:
         """Do nothing, since a read has no payload."""
 
     def create_attempt(self) -> Attempt:
         """Return the next HTTP request."""
-        self.sent_at = time.monotonic()
+        self._sent_at, self._sent_unix_s = time.monotonic(), time.time()
         headers = {"Authorization": f"Bearer {self._gateways.config.token}"}
         return Attempt(self._gateway_index, "GET", self._target, headers, None, self._timeout_s)
+
+    def measure_elapsed_s(self) -> float:
+        """Return the time since the last attempt began, including a suspension of the machine."""
+        return max(time.monotonic() - self._sent_at, time.time() - self._sent_unix_s)
 
     def handle_transport_error(self, error: Exception, *, was_sent: bool) -> float:
         """React to an attempt that got no response."""
@@ -173,7 +177,7 @@ class FeedReader:
     def take_record(self, record: Record, source: PageRead, result: bytes | None) -> Outcome:
         """Move past record, and judge its lateness now."""
         self._cursor = record.cursor
-        elapsed_s = time.monotonic() - source.sent_at
+        elapsed_s = source.measure_elapsed_s()
         return Outcome(
             record.status,
             record.key,
