@@ -24,3 +24,9 @@ Found by the admission tester. One document with `retry_after_ms: 20000` paused 
   requests than a stopped pool does, but two did not. A ping that takes over 50 ms lets the hedge start, so the script stays listed.
 - **Cost.** If the second worker's service is frozen instead, that request waits until the pause ends.
 - **Reverted** because of that cost: [TD6](TD6-deferred-request-loses-hedge.md).
+
+## The pool of two
+
+- **Fix.** Pauses that are charged to a stream [apply to it alone](../stream-pauses.md), and a replica no longer holds a deferred result, which was the cause of the hedge.
+- **Limit.** A call that defers several streams pauses its worker for all.
+- **Tests.** `TestWorkersThatOneStreamHasPausedServeTheOthers`, `TestWorkerThatDefersASecondStreamIsPausedForAll`, `TestDocumentThatItsServiceAlwaysDefersDoesNotStopAnotherStream`.

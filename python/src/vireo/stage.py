@@ -91,8 +91,8 @@ class StageError(Exception):
 
     The message reaches the client. `retryable` asks for another attempt; `in_doubt` says
     that this one may have had its effect. `retry_after_s` asks for another attempt after a
-    fault of the handler's own service, such as a rate limit: the replica gets no call for that
-    long, and the attempt counts only once the request's deadline has passed.
+    fault of the handler's own service, such as a rate limit: the replica gets no item of this
+    stream for that long, and the attempt counts only once the request's deadline has passed.
     """
 
     def __init__(
