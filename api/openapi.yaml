@@ -100,6 +100,7 @@ paths:
           in: query
           description: The time since the request's first attempt. Without it, the outcome is late.
           schema: {type: number, minimum: 0}
+        - $ref: "#/components/parameters/generation"
         - $ref: "#/components/parameters/marginMs"
         - $ref: "#/components/parameters/waitMs"
       responses:
@@ -121,6 +122,7 @@ paths:
         - $ref: "#/components/parameters/stream"
         - {name: key, in: path, required: true, description: "The idempotency key, percent-encoded.", schema: {type: string}}
         - {name: elapsed_ms, in: query, description: As for getRequest., schema: {type: number, minimum: 0}}
+        - $ref: "#/components/parameters/generation"
         - $ref: "#/components/parameters/marginMs"
         - $ref: "#/components/parameters/waitMs"
         - name: Vireo-Request-Id
@@ -199,6 +201,119 @@ paths:
         "403": {$ref: "#/components/responses/Error"}
         "404": {$ref: "#/components/responses/Error"}
         "410": {$ref: "#/components/responses/Error"}
+        "503": {$ref: "#/components/responses/Error"}
+  /v1/streams/{stream}/failures:
+    get:
+      operationId: listFailures
+      summary: List the failed requests that have not been retried
+      description: The stream needs keep_failed. A token for the stream or an admin token may call it.
+      parameters:
+        - $ref: "#/components/parameters/stream"
+        - $ref: "#/components/parameters/failureStage"
+        - $ref: "#/components/parameters/failureErrorCode"
+        - $ref: "#/components/parameters/failureWorkerVersion"
+        - $ref: "#/components/parameters/failureSince"
+        - $ref: "#/components/parameters/failureUntil"
+        - $ref: "#/components/parameters/failureKey"
+        - $ref: "#/components/parameters/failureKeyPrefix"
+        - $ref: "#/components/parameters/failureGeneration"
+        - $ref: "#/components/parameters/failurePageSize"
+        - $ref: "#/components/parameters/failurePageToken"
+      responses:
+        "200":
+          description: One page, which can be short or empty before the last.
+          content:
+            application/json:
+              schema:
+                type: object
+                additionalProperties: false
+                required: [failures]
+                properties:
+                  failures: {type: array, items: {$ref: "#/components/schemas/Failure"}}
+                  next_page_token: {type: string, description: Absent on the last page.}
+        "400": {$ref: "#/components/responses/Error"}
+        "401": {$ref: "#/components/responses/Error"}
+        "403": {$ref: "#/components/responses/Error"}
+        "404": {$ref: "#/components/responses/Error"}
+        "503": {$ref: "#/components/responses/Error"}
+  /v1/streams/{stream}/retries:
+    post:
+      operationId: retryFailures
+      summary: Start the next generation of a page of failures
+      description: It takes about a second at most. Repeat it with next_page_token until that is absent. A repeated call retries nothing twice.
+      parameters:
+        - $ref: "#/components/parameters/stream"
+        - $ref: "#/components/parameters/failureStage"
+        - $ref: "#/components/parameters/failureErrorCode"
+        - $ref: "#/components/parameters/failureWorkerVersion"
+        - $ref: "#/components/parameters/failureSince"
+        - $ref: "#/components/parameters/failureUntil"
+        - $ref: "#/components/parameters/failureKey"
+        - $ref: "#/components/parameters/failureKeyPrefix"
+        - $ref: "#/components/parameters/failureGeneration"
+        - $ref: "#/components/parameters/failurePageSize"
+        - $ref: "#/components/parameters/failurePageToken"
+        - {name: rate, in: query, description: "Retries per second, at least 0.5. The default is as many as admission allows.", schema: {type: number, minimum: 0}}
+        - {name: dry_run, in: query, schema: {type: boolean, default: false}}
+        - name: repeat_at_most_once
+          in: query
+          description: Also run an at_most_once stage that has started, whose effect may then be applied twice.
+          schema: {type: boolean, default: false}
+        - {name: deadline_ms, in: query, description: The default is that of the failed request., schema: {type: number, minimum: 0.001, maximum: 86400000}}
+      responses:
+        "200":
+          description: The retries of this page are durably accepted.
+          content:
+            application/json:
+              schema:
+                type: object
+                additionalProperties: false
+                required: [results, other_generation_count]
+                properties:
+                  results:
+                    type: array
+                    items:
+                      type: object
+                      additionalProperties: false
+                      required: [failure]
+                      properties:
+                        failure: {$ref: "#/components/schemas/Failure"}
+                        request_id: {type: string, description: That of the next generation. Absent in a dry run and with skip_reason.}
+                        skip_reason: {$ref: "#/components/schemas/Cause"}
+                  next_page_token: {type: string, description: Absent on the last page.}
+                  refusal: {$ref: "#/components/schemas/Cause"}
+                  other_generation_count: {type: integer, description: The failures that match except for their generation.}
+        "400": {$ref: "#/components/responses/Error"}
+        "401": {$ref: "#/components/responses/Error"}
+        "403": {$ref: "#/components/responses/Error"}
+        "404": {$ref: "#/components/responses/Error"}
+        "503": {$ref: "#/components/responses/Error"}
+  /v1/stages/{stage}/hold:
+    put:
+      operationId: holdStage
+      summary: Make requests wait before a stage
+      description: Running batches finish. It needs an admin token.
+      parameters:
+        - {name: stage, in: path, required: true, description: A stage or a group., schema: {type: string}}
+      responses:
+        "200": {$ref: "#/components/responses/Hold"}
+        "400": {$ref: "#/components/responses/Error"}
+        "401": {$ref: "#/components/responses/Error"}
+        "403": {$ref: "#/components/responses/Error"}
+        "404": {$ref: "#/components/responses/Error"}
+        "503": {$ref: "#/components/responses/Error"}
+    delete:
+      operationId: releaseStage
+      summary: End a hold
+      description: The waiting requests run. It needs an admin token.
+      parameters:
+        - {name: stage, in: path, required: true, description: A stage or a group., schema: {type: string}}
+      responses:
+        "200": {$ref: "#/components/responses/Hold"}
+        "400": {$ref: "#/components/responses/Error"}
+        "401": {$ref: "#/components/responses/Error"}
+        "403": {$ref: "#/components/responses/Error"}
+        "404": {$ref: "#/components/responses/Error"}
         "503": {$ref: "#/components/responses/Error"}
   /v1/overview:
     get:
@@ -286,6 +401,17 @@ components:
       in: path
       required: true
       schema: {type: string}
+    generation: {name: generation, in: query, description: "1 is the submitted request, 2 its first retry, and so on.", schema: {type: integer, minimum: 1, default: 1}}
+    failureStage: {name: stage, in: query, description: The stage or group at which the request failed., schema: {type: string}}
+    failureErrorCode: {name: error_code, in: query, schema: {type: string}}
+    failureWorkerVersion: {name: worker_version, in: query, schema: {type: string}}
+    failureSince: {name: since, in: query, description: The earliest failed_at., schema: {type: string, format: date-time}}
+    failureUntil: {name: until, in: query, description: Only failures before this time., schema: {type: string, format: date-time}}
+    failureKey: {name: key, in: query, schema: {type: string}}
+    failureKeyPrefix: {name: key_prefix, in: query, schema: {type: string}}
+    failureGeneration: {name: generation, in: query, description: "By default a list has all generations, and a retry selects 1.", schema: {type: integer, minimum: 1}}
+    failurePageSize: {name: page_size, in: query, schema: {type: integer, minimum: 1, maximum: 1000, default: 1000}}
+    failurePageToken: {name: page_token, in: query, description: The next_page_token of the previous page., schema: {type: string}}
     marginMs:
       name: margin_ms
       in: query
@@ -302,7 +428,7 @@ components:
       schema: {type: integer}
   responses:
     Outcome:
-      description: The final outcome. Everything but `late`, `overdue` and `duplicate` is the same in every delivery.
+      description: The final outcome. Everything but `late`, `overdue`, `duplicate` and the generations is the same in every delivery.
       content:
         application/json:
           schema: {$ref: "#/components/schemas/Outcome"}
@@ -335,7 +461,46 @@ components:
             required: [error]
             properties:
               error: {$ref: "#/components/schemas/Error"}
+    Hold:
+      description: Every cell has logged the change.
+      content:
+        application/json:
+          schema:
+            type: object
+            additionalProperties: false
+            required: [stage, held, chain_version]
+            properties:
+              stage: {type: string}
+              held: {type: boolean}
+              chain_version: {type: integer, format: int64}
   schemas:
+    Failure:
+      type: object
+      additionalProperties: false
+      required: [stream, key, request_id, generation, error, stage, worker_version, failed_at, kept_until, resume_stage, at_most_once_started, size_bytes, type, deadline_ms]
+      properties:
+        stream: {type: string}
+        key: {type: string}
+        request_id: {type: string}
+        generation: {type: integer}
+        error: {$ref: "#/components/schemas/Cause"}
+        stage: {type: string}
+        worker_version: {type: string}
+        failed_at: {type: string, format: date-time}
+        kept_until: {type: string, format: date-time}
+        resume_stage: {type: string, description: The first stage that a retry runs. Empty if every retry would repeat a transactional effect.}
+        at_most_once_started: {type: boolean, description: A retry needs repeat_at_most_once.}
+        size_bytes: {type: integer, format: int64}
+        type: {type: string}
+        deadline_ms: {type: number}
+    Cause:
+      type: object
+      description: The error of a failure, the reason for which it was skipped, or the refusal that has ended a page of retries.
+      additionalProperties: false
+      required: [code, message]
+      properties:
+        code: {type: string}
+        message: {type: string}
     Outcome:
       type: object
       additionalProperties: false
@@ -345,6 +510,8 @@ components:
         key: {type: string}
         request_id: {type: string, example: 0-2-1187}
         status: {type: string, enum: [succeeded, failed]}
+        generation: {type: integer, description: That of this request. Present only if the key has been retried.}
+        latest_generation: {type: integer, description: The key's newest generation. Present with generation.}
         completed_late: {type: boolean, description: "The leader received the result after the deadline, or cannot exclude that."}
         late: {type: boolean, description: "Judged at sending: true unless the gateway is proven to have sent this response margin_ms before the deadline."}
         overdue: {type: boolean, description: "Present, and true, if the deadline had certainly passed when the leader answered."}
@@ -388,6 +555,8 @@ components:
         key: {type: string}
         request_id: {type: string}
         status: {type: string, enum: [accepted]}
+        generation: {type: integer, description: That of this request. Present only if the key has been retried.}
+        latest_generation: {type: integer, description: The key's newest generation. Present with generation.}
         duplicate: {type: boolean, description: "As in Outcome. Only with Vireo-Wait-Ms, or for a payload above 262,144 bytes."}
         error: {type: object, nullable: true, description: Always null.}
     Refused:

@@ -39,6 +39,8 @@ type Request struct {
 	Resend bool
 	// NoWait ends the call at StatusAccepted instead of at the outcome.
 	NoWait bool
+	// Generation selects a retry of the key in Get and Cancel. 0 means 1, the submitted request; 2 is its first retry.
+	Generation uint32
 }
 
 // Status is the kind of an Answer.
@@ -67,7 +69,9 @@ type Answer struct {
 	Key    string
 	// RequestID is set if the request is known to be accepted.
 	RequestID *pb.RequestID
-	Result    []byte
+	// LatestGeneration is set on an outcome whose key has been retried: the newest Request.Generation.
+	LatestGeneration uint32
+	Result           []byte
 	// Error is the cause of a failure, a refusal, an unknown or an error.
 	Error *Error
 	// Deadline is set on an outcome: the deadline that the request was accepted with.

@@ -117,7 +117,7 @@ func (c *call) encode(message *pb.Call, now time.Time) {
 		message.RequestId = c.acceptedID.Load()
 		message.Cancel = !c.needsRequestID()
 	}
-	message.WaitForOutcome = c.waitsForOutcome()
+	message.WaitForOutcome, message.Generation = c.waitsForOutcome(), c.request.Generation
 	message.ElapsedUs = max(0, now.Sub(c.request.StartedAt).Microseconds())
 	message.Request.Stream, message.Request.Key = c.request.Stream, c.request.Key
 	if message.Get {
@@ -181,6 +181,7 @@ func (c *call) getFirstAttemptTime() time.Time {
 func (c *call) finishWithOutcome(reply *pb.Reply) {
 	answer := c.completeAnswer(convertOutcome(reply.Outcome))
 	answer.Duplicate = reply.Duplicate && (c.upload == nil || c.isDuplicate)
+	answer.LatestGeneration = reply.LatestGeneration
 	answer.Deadline = time.Duration(reply.DeadlineUs) * time.Microsecond
 	answer.Created = c.hasCreated
 	// CompletedLate also means that the leader could not tell, which matters only if another call may have started the deadline.

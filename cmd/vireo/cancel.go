@@ -20,6 +20,7 @@ func newCancelCommand() *cobra.Command {
 		Args:    cobra.NoArgs,
 	}
 	call := addCallFlags(command)
+	call.addGenerationFlag(command)
 	requireFlags(command, "key")
 	command.RunE = func(command *cobra.Command, _ []string) error { return call.run(command, cancelRequest) }
 	return command

@@ -17,7 +17,12 @@ func newGetCommand() *cobra.Command {
 		Args:    cobra.NoArgs,
 	}
 	call := addCallFlags(command, "accept", "outcome")
+	call.addGenerationFlag(command)
 	requireFlags(command, "key")
 	command.RunE = func(command *cobra.Command, _ []string) error { return call.run(command, (*client.Client).Get) }
 	return command
+}
+
+func (call *callFlags) addGenerationFlag(command *cobra.Command) {
+	command.Flags().Uint32Var(&call.request.Generation, "generation", 1, "`number` of the key's generation: 1 is the submitted request, 2 its first retry")
 }

@@ -73,6 +73,7 @@ func newRootCommand() *cobra.Command {
 		newSubmitCommand(),
 		newGetCommand(),
 		newCancelCommand(),
+		newRequestsCommand(),
 	)
 	addCommandGroup(root, "Size and measure a fleet:",
 		newProfileCommand(),
@@ -94,6 +95,7 @@ func newRootCommand() *cobra.Command {
 		newStatusCommand(),
 		newExplainCommand(),
 		newConfigCommand(),
+		newStageCommand(),
 		newTokenCommand(),
 		newCertificatesCommand(),
 		newSinkCommand(),

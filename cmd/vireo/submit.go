@@ -134,7 +134,11 @@ func (call *callFlags) run(command *cobra.Command, send func(*client.Client, con
 	switch {
 	case answer.Status == client.StatusError:
 	case !call.isRaw:
-		err = printDocument(command.OutOrStdout(), convertAnswer(call.request.Stream, answer, cluster.ListStageNames()), answer)
+		document := convertAnswer(call.request.Stream, answer, cluster.ListStageNames())
+		if answer.LatestGeneration > 0 {
+			document.Generation, document.LatestGeneration = max(call.request.Generation, 1), answer.LatestGeneration
+		}
+		err = printDocument(command.OutOrStdout(), document, answer)
 		if answer.Late && !answer.CompletedLate && answer.Duplicate {
 			fmt.Fprintln(command.ErrOrStderr(), `The leader received the result on time ("completed_late": false). "late" describes this delivery, `+
 				"which is not known to be within the deadline of the key's first submission.")

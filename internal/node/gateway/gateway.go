@@ -218,6 +218,7 @@ func (g *Gateway) newGRPCServer() *grpc.Server {
 		grpc.KeepaliveParams(keepalive.ServerParameters{Time: clientTimeout, Timeout: clientTimeout, MaxConnectionIdle: idleTimeout}),
 	)
 	pb.RegisterRequestsServer(server, requestsService{gateway: g})
+	pb.RegisterRecoveryServer(server, recoveryService{gateway: g})
 	pb.RegisterObjectsServer(server, objectsService{gateway: g})
 	return server
 }

@@ -22,9 +22,9 @@ func listSubmitParameters() []string {
 	return []string{"size_bytes", "type", "deadline_ms", "wait", "elapsed_ms", "margin_ms"}
 }
 
-func listGetParameters() []string { return []string{"wait", "elapsed_ms", "margin_ms"} }
+func listGetParameters() []string { return []string{"wait", "elapsed_ms", "margin_ms", "generation"} }
 
-func listCancelParameters() []string { return []string{"elapsed_ms", "margin_ms"} }
+func listCancelParameters() []string { return []string{"elapsed_ms", "margin_ms", "generation"} }
 
 // httpCall is an HTTP request as a call of the gRPC API.
 type httpCall struct {
@@ -140,6 +140,8 @@ func setParameter(message *pb.Call, name, value string) (expected string) {
 	case "type":
 		message.Request.Type = value
 		return ""
+	case "generation":
+		return bindCount(&message.Generation)(value)
 	case "wait":
 		message.WaitForOutcome = value == "outcome"
 		isValid, expected = message.WaitForOutcome || value == "accept", "accept or outcome"

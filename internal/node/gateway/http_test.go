@@ -279,8 +279,13 @@ func TestOpenAPIFileListsEveryOperationAndParameter(t *testing.T) {
 	served["GET /v1/streams/{stream}/requests/{key}"] = listGetParameters()
 	served["DELETE /v1/streams/{stream}/requests/{key}"] = listCancelParameters()
 	served["GET /v1/streams/{stream}/outcomes"] = listOutcomeParameters()
+	served["GET /v1/streams/{stream}/failures"] = slices.Collect(maps.Keys(bindFailureQuery(&pb.FailureFilter{}, nil, nil)))
+	served["POST /v1/streams/{stream}/retries"] = slices.Collect(maps.Keys(bindRetryQuery(&pb.RetryFailuresRequest{Filter: &pb.FailureFilter{}})))
 	served["GET /v1/explanation"] = []string{streamParameter, utcOffsetParameter}
-	if !maps.EqualFunc(documented, served, slices.Equal) {
+	hasSameNames := func(a, b []string) bool {
+		return slices.Equal(slices.Sorted(slices.Values(a)), slices.Sorted(slices.Values(b)))
+	}
+	if !maps.EqualFunc(documented, served, hasSameNames) {
 		t.Errorf("api/openapi.yaml documents %v, but the gateway serves %v", documented, served)
 	}
 }

@@ -278,7 +278,7 @@ func (r *route) releaseLookupSlotLocked(c *call) {
 }
 
 func (r *route) sendLocked(c *call, now time.Duration) {
-	submission := &wire.Submission{Tag: c.tag, Request: c.request, WaitForOutcome: c.waitForOutcome, IsResend: c.isResend}
+	submission := &wire.Submission{Tag: c.tag, Request: c.request, WaitForOutcome: c.waitForOutcome, IsResend: c.isResend, Generation: c.generation}
 	switch {
 	case c.request == nil:
 		if submission.Mode, submission.RequestId = wire.SubmissionMode_SUBMISSION_MODE_GET, c.acceptedID; c.isCancel {

@@ -142,6 +142,9 @@ func (v *validator) validateStream(path string, stream *pb.Stream, names map[str
 	v.requireDuration(path+".deadline", stream.GetDeadlineUs(), 0, maxDeadline)
 	v.requireDuration(path+".min_deadline", stream.GetMinDeadlineUs(), 0, wire.FromMicroseconds(stream.GetDeadlineUs()))
 	v.requireDuration(path+".retention", stream.GetRetentionUs(), minRetention, maxRetention)
+	if stream.GetKeepFailedUs() != 0 {
+		v.requireDuration(path+".keep_failed", stream.GetKeepFailedUs(), minRetention, maxRetention)
+	}
 	v.requireRate(path+".reserved_rate", stream.GetReservedRate())
 	v.requireRate(path+".max_rate", stream.GetMaxRate())
 	v.require(stream.GetMaxRate() == 0 || stream.GetMaxRate() >= stream.GetReservedRate(), path+".max_rate",

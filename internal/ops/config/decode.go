@@ -9,6 +9,7 @@ import (
 	"reflect"
 	"regexp"
 	"slices"
+	"strconv"
 	"strings"
 	"time"
 
@@ -177,6 +178,11 @@ func decodeScalar(node *yaml.Node, target reflect.Value, path string) error {
 		expected = "true or false"
 	case time.Duration:
 		expected = "a duration with a unit, such as 150ms, 2s or 24h"
+		if text, hasDays := strings.CutSuffix(node.Value, "d"); hasDays {
+			if dayCount, err := strconv.ParseUint(text, 10, 16); err == nil {
+				node.Value = fmt.Sprintf("%dh", 24*dayCount)
+			}
+		}
 	case float64:
 		expected, isValid = "a number such as 2500 or 0.5", !octalPattern.MatchString(node.Value)
 	default:

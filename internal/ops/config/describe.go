@@ -120,6 +120,7 @@ func listStreamSettings(chain *pb.Chain, stream *pb.Stream) []setting {
 		{"reserved_rate", stream.GetReservedRate()},
 		{"max_rate", rateLimit},
 		{"retention", time.Duration(stream.GetRetentionUs()) * time.Microsecond},
+		{"keep_failed", time.Duration(stream.GetKeepFailedUs()) * time.Microsecond},
 		{"paused", stream.GetPaused()},
 		{"outcome_feed", stream.GetOutcomeFeed()},
 		{"fail_late", stream.GetFailLate()},

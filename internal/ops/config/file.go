@@ -67,6 +67,7 @@ type Stream struct {
 	OutcomeFeed  bool          `yaml:"outcome_feed"`
 	Route        []string      `yaml:"route"`
 	FailLate     bool          `yaml:"fail_late"`
+	KeepFailed   time.Duration `yaml:"keep_failed"`
 }
 
 // Gateways describes how clients reach the cluster.
@@ -153,6 +154,7 @@ func (file *File) Chain() *pb.Chain {
 			OutcomeFeed:   stream.OutcomeFeed,
 			Route:         stream.Route,
 			FailLate:      stream.FailLate,
+			KeepFailedUs:  stream.KeepFailed.Microseconds(),
 		})
 	}
 	return chain

@@ -65,7 +65,7 @@ func mergeUnit(merged, file *pb.Chain, unit route.Unit) (index int, err error) {
 			unit.Stage.Name, names, known.Stage.Name, knownNames)
 	}
 	for member, stage := range members {
-		stage.Added = merged.Stages[known.First+member].Added
+		stage.Added, stage.Held = merged.Stages[known.First+member].Added, merged.Stages[known.First+member].Held
 		merged.Stages[known.First+member] = stage
 	}
 	return index, nil

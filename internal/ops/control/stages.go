@@ -107,6 +107,8 @@ func describeStage(cells []*pb.CellStatus, index int) string {
 		}
 	}
 	switch {
+	case stage.Held:
+		return stage.Name + " (held)"
 	case !stage.Inactive:
 		return stage.Name
 	case requestCount > 0:

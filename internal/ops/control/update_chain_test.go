@@ -88,7 +88,7 @@ func TestApplyFileKeepsStreamIndexesAndTokens(t *testing.T) {
 	expected := []string{
 		`~ stream "a": max_rate unlimited -> 5`,
 		`~ stream "b": paused false -> true`,
-		`+ stream "c": deadline 3s, min_deadline 3s, reserved_rate 0, max_rate unlimited, retention 24h0m0s, paused false, outcome_feed false, fail_late false, route ["scan"]`,
+		`+ stream "c": deadline 3s, min_deadline 3s, reserved_rate 0, max_rate unlimited, retention 24h0m0s, keep_failed 0s, paused false, outcome_feed false, fail_late false, route ["scan"]`,
 	}
 	for _, step := range []struct {
 		isDryRun bool

@@ -10,6 +10,9 @@ type Document struct {
 	Key       string `json:"key"`
 	RequestID string `json:"request_id,omitempty"`
 	Status    string `json:"status"`
+	// Generation and LatestGeneration are omitted unless the key has been retried.
+	Generation       uint32 `json:"generation,omitempty"`
+	LatestGeneration uint32 `json:"latest_generation,omitempty"`
 	// Reason is the error code of a refusal or an unknown.
 	Reason string `json:"reason,omitempty"`
 	// KeyChecked is set, to false, in a refusal. That takes no lookup, so it says nothing about an earlier attempt with the key.
@@ -51,7 +54,7 @@ type Stage struct {
 // NewDocument converts a reply other than STATUS_ERROR. Late starts as
 // CompletedLate; the caller adds its own judgement.
 func NewDocument(stream, key string, reply *pb.Reply, stageNames []string) *Document {
-	document := &Document{Stream: stream, Key: key}
+	document := &Document{Stream: stream, Key: key, Generation: reply.Generation, LatestGeneration: reply.LatestGeneration}
 	if reply.RequestId != nil {
 		document.RequestID = reply.RequestId.Format()
 	}
@@ -72,9 +75,7 @@ func NewDocument(stream, key string, reply *pb.Reply, stageNames []string) *Docu
 	default:
 		document.Status, document.Reason = "unknown", cause.GetCode()
 	}
-	if cause != nil {
-		document.Error = &Error{cause.Code, cause.Message}
-	}
+	document.Error = convertError(cause)
 	return document
 }
 

@@ -9,6 +9,7 @@ from vireo._async_client import AsyncClient
 from vireo._client import Client
 from vireo._config import Config
 from vireo._outcomes import FeedError, Outcome
+from vireo._recovery import Failure, RetryReport, RetryResult
 
 __all__ = [
     "Answer",
@@ -16,9 +17,12 @@ __all__ = [
     "Client",
     "Config",
     "Error",
+    "Failure",
     "FeedError",
     "Outcome",
     "RequestError",
+    "RetryReport",
+    "RetryResult",
     "StageTiming",
     "Status",
 ]

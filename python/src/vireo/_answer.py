@@ -47,6 +47,10 @@ class Answer:
     completed_late: bool = False
     """True if the leader received the result after the deadline, or cannot exclude that."""
     stages: tuple[StageTiming, ...] = ()
+    generation: int = 1
+    """That of an outcome: 1 for the submitted request, 2 for its first retry, and so on."""
+    latest_generation: int = 1
+    """With an outcome: the key's newest generation."""
 
 
 class RequestError(Exception):

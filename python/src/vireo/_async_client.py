@@ -19,11 +19,20 @@ from vireo._call import (
     SubmitOptions,
     Value_co,
     add_connect_time,
-    add_key,
+    create_read,
 )
 from vireo._config import Config
 from vireo._outcomes import FeedOptions, FeedReader, Outcome
 from vireo._payload import LargePayload, Payload
+from vireo._recovery import (
+    Failure,
+    FailureFilter,
+    RetryOptions,
+    RetryReport,
+    create_hold_call,
+    create_list_call,
+    create_retry_call,
+)
 
 
 class AsyncClient:
@@ -51,15 +60,15 @@ class AsyncClient:
 
     async def get(self, stream: str, key: str, **options: Unpack[GetOptions]) -> Answer:
         """Read an earlier request. An absent key raises RequestError with code "not_found"."""
-        return await self._run_call(Call(self._gateways, stream, None, add_key(options, key)))
+        return await self._run_call(create_read(self._gateways, stream, key, options))
 
-    async def cancel(self, stream: str, key: str) -> Answer:
+    async def cancel(self, stream: str, key: str, *, generation: int = 1) -> Answer:
         """Cancel a request, and return its outcome.
 
         That is "failed" with the code "cancelled", unless the request had an outcome already or
         a running batch gave it one. After "accepted" or "unknown", call again.
         """
-        call = Call(self._gateways, stream, None, {"key": key}, is_cancel=True)
+        call = create_read(self._gateways, stream, key, {"generation": generation}, is_cancel=True)
         return await self._run_call(call)
 
     async def outcomes(self, stream: str, **options: Unpack[FeedOptions]) -> AsyncIterator[Outcome]:
@@ -73,6 +82,37 @@ class AsyncClient:
                 result = await self._run_call(result_read) if result_read else None
                 yield reader.take_record(record, page_read, result)
             reader.finish_page(records, cursor)
+
+    async def list_failures(
+        self, stream: str, **options: Unpack[FailureFilter]
+    ) -> AsyncIterator[Failure]:
+        """Yield the failures of a stream with keep_failed that have not been retried."""
+        token: str | None = ""
+        while token is not None:
+            page = await self._run_call(create_list_call(self._gateways, stream, options, token))
+            for failure in page.failures:
+                yield failure
+            token = page.next_page_token
+
+    async def retry_failures(self, stream: str, **options: Unpack[RetryOptions]) -> RetryReport:
+        """Start the next generation of each failure that matches, and return all results.
+
+        It waits while admission refuses. A call that is repeated retries nothing twice.
+        """
+        report = RetryReport()
+        token: str | None = ""
+        while token is not None:
+            call = create_retry_call(self._gateways, stream, options, token)
+            token = report.add_page(await self._run_call(call))
+        return report
+
+    async def hold_stage(self, stage: str) -> None:
+        """Make requests wait before a stage or a group. It needs an admin token."""
+        await self._run_call(create_hold_call(self._gateways, stage, is_held=True))
+
+    async def release_stage(self, stage: str) -> None:
+        """End a hold. It needs an admin token."""
+        await self._run_call(create_hold_call(self._gateways, stage, is_held=False))
 
     async def close(self) -> None:
         """Close the connections."""

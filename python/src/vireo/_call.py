@@ -29,8 +29,8 @@ MAX_ELAPSED_MS = 365 * 86_400_000
 Wait = Literal["accept", "outcome"]
 
 
-class GetOptions(TypedDict, total=False):
-    """The keyword arguments of `get`."""
+class _WaitOptions(TypedDict, total=False):
+    """The keyword arguments of both `get` and `submit`."""
 
     wait: Wait
     """Whether to return once the request is logged, or with its outcome (the default)."""
@@ -38,7 +38,14 @@ class GetOptions(TypedDict, total=False):
     """`Answer.started_at` of the key's first call in this process. It marks a resend."""
 
 
-class SubmitOptions(GetOptions, total=False):
+class GetOptions(_WaitOptions, total=False):
+    """The keyword arguments of `get`."""
+
+    generation: int
+    """1 for the submitted request (the default), 2 for its first retry, and so on."""
+
+
+class SubmitOptions(_WaitOptions, total=False):
     """The keyword arguments of `submit`."""
 
     key: str
@@ -51,9 +58,14 @@ class SubmitOptions(GetOptions, total=False):
     tracestate: str
 
 
-def add_key(options: GetOptions, key: str) -> SubmitOptions:
-    """Return the options of a Call that reads key."""
-    return cast(SubmitOptions, {**options, "key": key})
+def create_read(
+    gateways: "Gateways", stream: str, key: str, options: GetOptions, *, is_cancel: bool = False
+) -> "Call":
+    """Return the Call that reads or cancels key."""
+    others = {name: value for name, value in options.items() if name != "generation"}
+    call = Call(gateways, stream, None, cast(SubmitOptions, others | {"key": key}))
+    call.is_cancel, call.generation = is_cancel, options.get("generation", 1)
+    return call
 
 
 class _Document(msgspec.Struct):
@@ -71,6 +83,8 @@ class _Document(msgspec.Struct):
     duplicate: bool = True
     deadline_ms: float = 0
     stages: tuple[StageTiming, ...] = ()
+    generation: int = 1
+    latest_generation: int = 1
 
 
 _decoder = msgspec.json.Decoder(_Document)
@@ -158,20 +172,14 @@ class Call:
     """
 
     def __init__(
-        self,
-        gateways: Gateways,
-        stream: str,
-        payload: Payload | None,
-        options: SubmitOptions,
-        *,
-        is_cancel: bool = False,
+        self, gateways: Gateways, stream: str, payload: Payload | None, options: SubmitOptions
     ) -> None:
         _validate_arguments(payload, options)
         now = time.monotonic()
         self._gateways = gateways
         self._stream = stream
         self._path = f"/v1/streams/{quote_segment(stream)}/requests"
-        self._is_cancel = is_cancel
+        self.is_cancel, self.generation = False, 1
         self._options = options
         self._key = options["key"] if "key" in options else secrets.token_hex(16)
         self._is_start_unknown = math.isnan(options.get("started_at", now))
@@ -217,12 +225,14 @@ class Call:
         written_key = _escape_key(self._key)
         if self._is_read():
             method, path, body = "GET", f"{self._path}/{quote_segment(written_key)}", None
-            if self._is_cancel and self._request_id:
+            if self.is_cancel and self._request_id:
                 method, query = "DELETE", {}
                 headers["Vireo-Request-Id"] = self._request_id
-            elif self._is_cancel:
+            elif self.is_cancel:
                 # Without the ID, an attempt that is delayed could cancel a later request.
                 query["wait"] = "accept"
+            if self.generation != 1:
+                query["generation"] = self.generation
         else:
             method, path, body = "POST", self._path, self._payload
             headers["Idempotency-Key"] = written_key
@@ -347,6 +357,8 @@ class Call:
             late=is_flagged or not self._is_timed or max_elapsed_s * 1000 > document.deadline_ms,
             completed_late=document.completed_late,
             stages=document.stages,
+            generation=document.generation,
+            latest_generation=document.latest_generation,
         )
 
 

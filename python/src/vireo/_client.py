@@ -11,11 +11,20 @@ import urllib3
 from urllib3.exceptions import ClosedPoolError, ConnectTimeoutError, HTTPError
 
 from vireo._answer import Answer
-from vireo._call import Call, Gateways, GetOptions, Operation, SubmitOptions, Value_co, add_key
+from vireo._call import Call, Gateways, GetOptions, Operation, SubmitOptions, Value_co, create_read
 from vireo._config import Config
 from vireo._connection import TimedConnection, TimedTLSConnection
 from vireo._outcomes import FeedOptions, FeedReader, Outcome
 from vireo._payload import LargePayload, Payload
+from vireo._recovery import (
+    Failure,
+    FailureFilter,
+    RetryOptions,
+    RetryReport,
+    create_hold_call,
+    create_list_call,
+    create_retry_call,
+)
 from vireo._upload import send_upload
 
 MAX_IDLE_CONNECTIONS = 64
@@ -36,15 +45,15 @@ class Client:
 
     def get(self, stream: str, key: str, **options: Unpack[GetOptions]) -> Answer:
         """Read an earlier request. An absent key raises RequestError with code "not_found"."""
-        return self._run_call(Call(self._gateways, stream, None, add_key(options, key)))
+        return self._run_call(create_read(self._gateways, stream, key, options))
 
-    def cancel(self, stream: str, key: str) -> Answer:
+    def cancel(self, stream: str, key: str, *, generation: int = 1) -> Answer:
         """Cancel a request, and return its outcome.
 
         That is "failed" with the code "cancelled", unless the request had an outcome already or
         a running batch gave it one. After "accepted" or "unknown", call again.
         """
-        call = Call(self._gateways, stream, None, {"key": key}, is_cancel=True)
+        call = create_read(self._gateways, stream, key, {"generation": generation}, is_cancel=True)
         return self._run_call(call)
 
     def outcomes(self, stream: str, **options: Unpack[FeedOptions]) -> Iterator[Outcome]:
@@ -58,6 +67,34 @@ class Client:
                 result = self._run_call(result_read) if result_read else None
                 yield reader.take_record(record, page_read, result)
             reader.finish_page(records, cursor)
+
+    def list_failures(self, stream: str, **options: Unpack[FailureFilter]) -> Iterator[Failure]:
+        """Yield the failures of a stream with keep_failed that have not been retried."""
+        token: str | None = ""
+        while token is not None:
+            page = self._run_call(create_list_call(self._gateways, stream, options, token))
+            yield from page.failures
+            token = page.next_page_token
+
+    def retry_failures(self, stream: str, **options: Unpack[RetryOptions]) -> RetryReport:
+        """Start the next generation of each failure that matches, and return all results.
+
+        It waits while admission refuses. A call that is repeated retries nothing twice.
+        """
+        report = RetryReport()
+        token: str | None = ""
+        while token is not None:
+            call = create_retry_call(self._gateways, stream, options, token)
+            token = report.add_page(self._run_call(call))
+        return report
+
+    def hold_stage(self, stage: str) -> None:
+        """Make requests wait before a stage or a group. It needs an admin token."""
+        self._run_call(create_hold_call(self._gateways, stage, is_held=True))
+
+    def release_stage(self, stage: str) -> None:
+        """End a hold. It needs an admin token."""
+        self._run_call(create_hold_call(self._gateways, stage, is_held=False))
 
     def close(self) -> None:
         """Close the connections."""

@@ -1,7 +1,6 @@
 """The protocol of an outcome feed's reader, without I/O, so that both clients share it."""
 
 import math
-import time
 from dataclasses import dataclass
 from http import HTTPStatus
 from typing import Literal, TypedDict
@@ -10,7 +9,8 @@ from urllib.parse import urlencode
 import msgspec
 
 from vireo._answer import Answer, Error, RequestError, StageTiming
-from vireo._call import Attempt, Gateways, compute_backoff_s, quote_segment
+from vireo._call import Gateways, quote_segment
+from vireo._repeated import RepeatedCall
 
 MAX_WAIT_S = 60.0
 
@@ -58,6 +58,7 @@ class Record(msgspec.Struct):
     error: Error | None
     result_url: str | None = None
     due_in_ms: float = 0
+    generation: int = 1
 
 
 class _Page(msgspec.Struct):
@@ -73,50 +74,20 @@ def _decode_page(body: bytes) -> _Page:
         return _Page()
 
 
-class _Read:
-    """One GET over all of its attempts. It is an Operation."""
+class _Read(RepeatedCall):
+    """One GET of a feed."""
 
     def __init__(self, gateways: Gateways, target: str, cursor: str | None, wait_s: float) -> None:
-        self._gateways, self._target, self._cursor = gateways, target, cursor
-        self._timeout_s = wait_s + gateways.config.attempt_timeout_s
-        self._gateway_index = gateways.current_index
-        self._ends_at = time.monotonic() + gateways.config.call_timeout_s
-        self._failure_count = 0
-        self._sent_at = self._sent_unix_s = math.nan
-
-    def close(self) -> None:
-        """Do nothing, since a read has no payload."""
-
-    def create_attempt(self) -> Attempt:
-        """Return the next HTTP request."""
-        self._sent_at, self._sent_unix_s = time.monotonic(), time.time()
-        headers = {"Authorization": f"Bearer {self._gateways.config.token}"}
-        return Attempt(self._gateway_index, "GET", self._target, headers, None, self._timeout_s)
-
-    def measure_elapsed_s(self) -> float:
-        """Return the time since the last attempt began, including a suspension of the machine."""
-        return max(time.monotonic() - self._sent_at, time.time() - self._sent_unix_s)
-
-    def handle_transport_error(self, error: Exception, *, was_sent: bool) -> float:
-        """React to an attempt that got no response."""
-        self._gateways.is_unresponsive[self._gateway_index] = True
-        return self._retry(f"{type(error).__name__}: {error}")
+        super().__init__(gateways, "GET", target, wait_s)
+        self._cursor = cursor
 
     def _handle_failure(self, status_code: int, page: _Page, next_cursor: str | None) -> float:
-        if page.error is None:
-            return self._retry(f"unexpected response with status {status_code}")
-        if status_code >= HTTPStatus.INTERNAL_SERVER_ERROR:
-            return self._retry(page.error.message)
-        cursor = next_cursor if status_code == HTTPStatus.GONE else self._cursor
-        raise FeedError(page.error.code, page.error.message, cursor)
+        if page.error and status_code == HTTPStatus.GONE:
+            raise FeedError(page.error.code, page.error.message, next_cursor)
+        return self._handle_error(status_code, page.error)
 
-    def _retry(self, message: str) -> float:
-        self._gateways.skip(self._gateway_index)
-        self._gateway_index = (self._gateway_index + 1) % len(self._gateways.config.urls)
-        self._failure_count += 1
-        if time.monotonic() >= self._ends_at:
-            raise FeedError("unavailable", message, self._cursor)
-        return compute_backoff_s(self._failure_count)
+    def _create_error(self, code: str, message: str) -> RequestError:
+        return FeedError(code, message, self._cursor)
 
 
 class PageRead(_Read):
@@ -189,6 +160,8 @@ class FeedReader:
             late=elapsed_s * 1000 >= record.due_in_ms,
             completed_late=record.completed_late,
             stages=record.stages,
+            generation=record.generation,
+            latest_generation=record.generation,
             cursor=record.cursor,
         )
 

@@ -1,0 +1,67 @@
+package client
+
+import (
+	"context"
+	"iter"
+
+	"google.golang.org/protobuf/proto"
+
+	pb "example.com/vireo/api/vireov1"
+)
+
+// The methods of this file repeat a call while a cell has no reachable leader, until their
+// context ends. They return other failures as gRPC status errors.
+
+// ListFailures yields the kept failures of all cells that match filter and have not been retried.
+// The stream needs keep_failed. It stops after an error.
+func (c *Client) ListFailures(ctx context.Context, filter *pb.FailureFilter) iter.Seq2[*pb.Failure, error] {
+	return func(yield func(*pb.Failure, error) bool) {
+		for request := (&pb.ListFailuresRequest{Filter: filter}); ; {
+			page, err := callLeader(ctx, Feed{client: c}, 0, pb.NewRecoveryClient(c.Conn()).ListFailures, request)
+			if err != nil {
+				yield(nil, err)
+				return
+			}
+			for _, failure := range page.Failures {
+				if !yield(failure, nil) {
+					return
+				}
+			}
+			if page.NextPageToken == "" {
+				return
+			}
+			request.PageToken = page.NextPageToken
+		}
+	}
+}
+
+// RetryFailures starts the next generation of each failure that request selects, and yields a page about
+// once a second. It retries only while it is iterated, and waits while admission refuses. It stops after an error.
+//
+// Repeating it retries nothing twice. A retry whose reply is lost in a failover is in no page.
+func (c *Client) RetryFailures(ctx context.Context, request *pb.RetryFailuresRequest) iter.Seq2[*pb.RetryFailuresResponse, error] {
+	return func(yield func(*pb.RetryFailuresResponse, error) bool) {
+		for next := proto.CloneOf(request); ; {
+			page, err := callLeader(ctx, Feed{client: c}, 0, pb.NewRecoveryClient(c.Conn()).RetryFailures, next)
+			if !yield(page, err) || page.GetNextPageToken() == "" {
+				return
+			}
+			next.PageToken = page.NextPageToken
+		}
+	}
+}
+
+// HoldStage makes requests wait before a stage or a group until ReleaseStage. It needs an admin token.
+func (c *Client) HoldStage(ctx context.Context, stage string) error {
+	return c.setStageHold(ctx, stage, true)
+}
+
+// ReleaseStage ends a hold. It needs an admin token.
+func (c *Client) ReleaseStage(ctx context.Context, stage string) error {
+	return c.setStageHold(ctx, stage, false)
+}
+
+func (c *Client) setStageHold(ctx context.Context, stage string, isHeld bool) error {
+	_, err := callLeader(ctx, Feed{client: c}, 0, pb.NewRecoveryClient(c.Conn()).SetStageHold, &pb.SetStageHoldRequest{Stage: stage, Held: isHeld})
+	return err
+}

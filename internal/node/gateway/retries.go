@@ -1,0 +1,235 @@
+package gateway
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"math"
+	"slices"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	pb "example.com/vireo/api/vireov1"
+	"example.com/vireo/internal/core/admission"
+	"example.com/vireo/internal/protocol/wire"
+	"example.com/vireo/internal/storage/ledger"
+)
+
+const (
+	// minRetryRate bounds the wait before a page's first retry.
+	minRetryRate = 0.5
+	// The admitted retries leave for their leader at either limit, or before a wait.
+	maxPendingRetries, maxPendingRetryBytes = 128, 4 << 20
+	// refusalPause is the time between two offers of a retry that admission refuses.
+	refusalPause = 10 * time.Millisecond
+	// maxPacingLag is how far the retries may catch up with their rate after a wait.
+	maxPacingLag = 50 * time.Millisecond
+)
+
+// retryPage is one call of RetryFailures.
+type retryPage struct {
+	*failureScan
+	request  *pb.RetryFailuresRequest
+	response *pb.RetryFailuresResponse
+	// startAt is the earliest time for the next retry.
+	startAt time.Duration
+	// pending have been admitted by the gate of cell, and not sent to its leader.
+	cell         int
+	pending      []*wire.AdmittedRetry
+	pendingBytes int64
+	// availableCount is how many retries that leader has last said may start, or 0 before it has.
+	availableCount int
+}
+
+func (g *Gateway) retryFailures(ctx context.Context, authorization string, request *pb.RetryFailuresRequest) (*pb.RetryFailuresResponse, *pb.Error) {
+	scan, cause := g.startFailureScan(authorization, request)
+	if cause == nil {
+		cause = checkRetryOptions(request, scan.stream.Stream)
+	}
+	if cause != nil {
+		return nil, cause
+	}
+	scan.filter = proto.CloneOf(scan.filter)
+	scan.filter.Generation = 0 // the others are counted
+	if request.Rate > 0 && !request.DryRun {
+		scan.remainingCount = int(min(float64(scan.remainingCount), math.Ceil(request.Rate*failurePageTime.Seconds())))
+	}
+	page := &retryPage{failureScan: scan, request: request, response: &pb.RetryFailuresResponse{}, startAt: g.getTime()}
+	for !page.isPageComplete() {
+		if cause := page.retryNextFailures(ctx); cause != nil {
+			return nil, cause
+		}
+	}
+	page.response.NextPageToken = page.cursor.formatPageToken()
+	return page.response, scan.checkKeepsFailures(request, len(page.response.Results)+int(page.response.OtherGenerationCount))
+}
+
+func checkRetryOptions(request *pb.RetryFailuresRequest, stream *pb.Stream) *pb.Error {
+	switch {
+	case request.Rate != 0 && (request.Rate < minRetryRate || math.IsNaN(request.Rate)):
+		return newInvalidError("rate is %v; expected at least %v retries per second, or 0 for no limit", request.Rate, minRetryRate)
+	case request.DeadlineUs != 0 && (request.DeadlineUs < stream.MinDeadlineUs || request.DeadlineUs > maxDeadline.Microseconds()):
+		return newInvalidError("the deadline is %d ms; expected %d to %d ms", request.DeadlineUs/1000, stream.MinDeadlineUs/1000, maxDeadline.Milliseconds())
+	}
+	return nil
+}
+
+// retryNextFailures reads from one cell. If the page ends among those failures, it moves the cursor back.
+func (p *retryPage) retryNextFailures(ctx context.Context) *pb.Error {
+	handled := *p.cursor
+	p.cell, p.availableCount = handled.cell, 0
+	failures, cause := p.readFailures(ctx)
+	if cause != nil {
+		return cause
+	}
+	for _, stored := range failures {
+		isHandled, cause := p.retryFailure(ctx, stored)
+		if cause != nil {
+			return cause
+		}
+		if !isHandled {
+			p.cursor = &handled
+			break
+		}
+		handled.position = ledger.GetFailurePosition(stored)
+	}
+	return p.startPending(ctx)
+}
+
+// retryFailure returns false if the page's time has ended first.
+func (p *retryPage) retryFailure(ctx context.Context, stored *wire.StoredFailure) (isHandled bool, _ *pb.Error) {
+	if stored.Failure.Generation != max(p.request.Filter.Generation, 1) {
+		p.response.OtherGenerationCount++
+		return true, nil
+	}
+	skipReason := findSkipReason(stored, p.gateway.catalogs.current.Load().chain, p.request.RepeatAtMostOnce)
+	if skipReason != nil || p.request.DryRun {
+		p.response.Results = append(p.response.Results, &pb.RetryResult{Failure: stored.Failure, SkipReason: skipReason})
+		return true, nil
+	}
+	if p.gateway.getTime() >= p.endsAt && len(p.response.Results) > 0 {
+		return false, nil
+	}
+	if p.request.Rate > 0 {
+		p.startAt = max(p.startAt, p.gateway.getTime()-maxPacingLag) + time.Duration(float64(time.Second)/p.request.Rate)
+		if cause := p.waitUntil(ctx, p.startAt); cause != nil {
+			return false, cause
+		}
+	}
+	return p.admitRetry(ctx, &wire.AdmittedRetry{Stored: stored, DeadlineUs: cmp.Or(p.request.DeadlineUs, stored.Failure.DeadlineUs)})
+}
+
+// findSkipReason returns nil if stored may be retried.
+func findSkipReason(stored *wire.StoredFailure, chain *pb.Chain, repeatsAtMostOnce bool) *pb.Error {
+	removedIndex := slices.IndexFunc(stored.RemainingRoute, func(id uint32) bool { return int(id) < len(chain.Stages) && chain.Stages[id].Inactive })
+	switch failure := stored.Failure; {
+	case failure.ResumeStage == "":
+		return &pb.Error{Code: pb.CodeEffectCommitted, Message: "a stage's transactional effect has committed but its output is not kept, so a retry would repeat it"}
+	case failure.Generation >= pb.MaxGeneration:
+		return &pb.Error{Code: pb.CodeGenerationLimit, Message: fmt.Sprintf("the key has reached the limit of %d generations", pb.MaxGeneration)}
+	case removedIndex >= 0:
+		return &pb.Error{Code: pb.CodeStageRemoved, Message: fmt.Sprintf(
+			"the rest of its route has the removed stage %q; add that stage to the cluster file again", chain.Stages[stored.RemainingRoute[removedIndex]].Name)}
+	case failure.AtMostOnceStarted && !repeatsAtMostOnce:
+		return &pb.Error{Code: pb.CodeAtMostOnceStarted, Message: fmt.Sprintf(
+			"at_most_once stage %q has started and may have had its effect; only repeat_at_most_once runs it again", failure.ResumeStage)}
+	}
+	return nil
+}
+
+// admitRetry offers retry until it is admitted or the page's time has ended.
+func (p *retryPage) admitRetry(ctx context.Context, retry *wire.AdmittedRetry) (isHandled bool, _ *pb.Error) {
+	for {
+		if len(p.pending) >= p.availableCount {
+			if cause := p.callLeader(ctx); cause != nil {
+				return false, cause
+			}
+		}
+		refusal := p.offerRetry(retry)
+		if refusal == nil {
+			break
+		}
+		if refusal.Code == pb.CodeDeadlineInfeasible { // waiting would not help, and would delay the others
+			p.response.Results = append(p.response.Results, &pb.RetryResult{Failure: retry.Stored.Failure, SkipReason: refusal})
+			return true, nil
+		}
+		if p.gateway.getTime() >= p.endsAt {
+			p.response.Refusal = refusal
+			return false, nil
+		}
+		if cause := p.waitUntil(ctx, p.gateway.getTime()+refusalPause); cause != nil {
+			return false, cause
+		}
+	}
+	p.pending, p.pendingBytes = append(p.pending, retry), p.pendingBytes+retry.Stored.ContentBytes
+	if len(p.pending) >= maxPendingRetries || p.pendingBytes >= maxPendingRetryBytes {
+		return true, p.startPending(ctx)
+	}
+	return true, nil
+}
+
+// offerRetry returns nil if retry is admitted.
+func (p *retryPage) offerRetry(retry *wire.AdmittedRetry) *pb.Error {
+	if p.availableCount == 0 {
+		return &pb.Error{Code: pb.CodeOverloaded, Message: "the stream's earlier retries have not finished"}
+	}
+	route := p.gateway.listRoutes()[p.cell]
+	refusal := route.admitRetry(p.stream, retry)
+	if refusal.Code == "" {
+		return nil
+	}
+	offer := &call{route: route, stream: p.stream, deadline: wire.FromMicroseconds(retry.DeadlineUs), gateRefusal: refusal}
+	return &pb.Error{Code: refusal.Code, Message: offer.describeRefusal(refusal.Code)}
+}
+
+// admitRetry sets the admission kind of retry unless it returns a refusal.
+func (r *route) admitRetry(stream *streamEntry, retry *wire.AdmittedRetry) (refusal admission.Refusal) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if r.leader == nil {
+		return admission.Refusal{Code: pb.CodeUnavailable}
+	}
+	failure, deadline := retry.Stored.Failure, wire.FromMicroseconds(retry.DeadlineUs)
+	retry.AdmissionKind, refusal = r.gate.Admit(r.gateway.getTime(), admission.Request{
+		Stream: stream.index, SizeBytes: failure.SizeBytes, Type: failure.Type, PayloadBytes: int(retry.Stored.ContentBytes),
+		Deadline: deadline, Remaining: deadline, IsSurplus: true,
+	})
+	return refusal
+}
+
+// waitUntil first starts the pending retries, whose admission holds only now.
+func (p *retryPage) waitUntil(ctx context.Context, wakeAt time.Duration) *pb.Error {
+	if p.gateway.getTime() >= wakeAt {
+		return nil
+	}
+	if cause := p.startPending(ctx); cause != nil {
+		return cause
+	}
+	select {
+	case <-time.After(wakeAt - p.gateway.getTime()):
+		return nil
+	case <-ctx.Done():
+		return &pb.Error{Code: pb.CodeUnavailable, Message: "the call has ended"}
+	}
+}
+
+func (p *retryPage) startPending(ctx context.Context) *pb.Error {
+	if len(p.pending) == 0 {
+		return nil
+	}
+	return p.callLeader(ctx)
+}
+
+// callLeader starts the pending retries, if there are any, and updates availableCount.
+func (p *retryPage) callLeader(ctx context.Context) *pb.Error {
+	started, cause := callCell(ctx, p.gateway, p.cell, func(ctx context.Context, cell wire.CellFailuresClient) (*wire.StartRetriesResponse, error) {
+		return cell.StartRetries(ctx, &wire.StartRetriesRequest{Stream: p.stream.Name, Retries: p.pending})
+	})
+	for index, result := range started.GetResults() {
+		result.Failure = p.pending[index].Stored.Failure
+		p.response.Results = append(p.response.Results, result)
+	}
+	p.pending, p.pendingBytes, p.availableCount = nil, 0, int(started.GetAvailableCount())
+	return cause
+}
