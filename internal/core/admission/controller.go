@@ -222,7 +222,7 @@ func (c *Controller) Release(now, stageTime, queueTime time.Duration, ticket Tic
 		}
 	}
 	if ticket.isTrialSample {
-		stream.lateness.recordOutcome(ticket.addedAt, ticket.dueAt-now)
+		stream.lateness.recordOutcome(ticket.addedAt, ticket.dueAt-now, wire.FromMicroseconds(c.chain.Streams[ticket.stream].DeadlineUs))
 	}
 	if ticket.addedClass != nil {
 		ticket.addedClass.unfinishedCount--

@@ -22,10 +22,10 @@ const (
 	minOnTimeShare = 0.2
 	// minLatenessRate, per second, keeps the trials going.
 	// However many gateways share it, each admits minGatewayLatenessRate, which is one request within latenessIdleTimeout.
-	minLatenessRate, minGatewayLatenessRate = 0.5, 0.25
+	minLatenessRate, minGatewayLatenessRate = 2.0, 0.25
 	// Any other trial multiplies it by recoveryFactor, up to a ceiling that grows e-fold in its first growth time, and then ever faster.
 	// That time is growthTimeFactor times the interval between the last two relapses, so a lasting limit is exceeded rarely.
-	recoveryFactor               = 3
+	recoveryFactor               = 8
 	growthTimeFactor             = 3
 	minGrowthTime, maxGrowthTime = 10 * time.Second, 30 * time.Second
 	// The ceiling also grows by ceilingIncrement requests/s per growth time, which matters only at the rate of probes.
@@ -33,6 +33,8 @@ const (
 	// A request is delayed if it uses over delayedSpareShare of the time that the stream's fastest one left.
 	// A trial without delayed requests multiplies the rate by undelayedFactor even above the ceiling. Any other restores the ceiling.
 	delayedSpareShare, undelayedFactor = 0.2, 1.4
+	// The ceiling ends once a trial's requests leave recoveredDeadlineShare of the deadline more than those that passed before it did.
+	recoveredDeadlineShare = 0.15
 	// A stream that has had no trial for latenessIdleTimeout starts without a limit.
 	latenessIdleTimeout = 5 * time.Second
 )
@@ -50,8 +52,12 @@ type latenessLimit struct {
 	ceiling                          float64
 	relapsedAt, growthTime, judgedAt time.Duration
 	hasLastTrialFailed               bool
+	// passedRate is the admitted rate of the last trial that passed.
+	passedRate float64
 	// maxSpareTime is the most time that a sample has left unused.
 	maxSpareTime time.Duration
+	// passedSpareTime is the highest mean, in deadlines, that the samples of a passed trial have left unused under the limit.
+	passedSpareTime float64
 	// workers is the last value of observeWorkers.
 	workers float64
 	// isStarted means that a gateway has reported the stream in this term.
@@ -66,6 +72,8 @@ type latenessTrial struct {
 	startedAt, dueAt time.Duration
 	// admittedCount includes the requests that are no samples.
 	admittedCount, sampleCount, onTimeCount, lateCount, delayedCount float64
+	// spareTime sums what the on-time samples have left unused, in deadlines.
+	spareTime float64
 }
 
 // restoreRate continues the limit of an earlier leader, once per term.
@@ -89,13 +97,14 @@ func (l *latenessLimit) recordAdmission(now, dueAt, streamDeadline time.Duration
 }
 
 // recordOutcome takes the outcome of a sample that was admitted at addedAt, and has ended spareTime before it was due.
-func (l *latenessLimit) recordOutcome(addedAt, spareTime time.Duration) {
+func (l *latenessLimit) recordOutcome(addedAt, spareTime, streamDeadline time.Duration) {
 	l.maxSpareTime = max(l.maxSpareTime, spareTime)
 	switch trial := &l.trial; {
 	case trial.admittedCount == 0 || addedAt < trial.startedAt:
 	case spareTime < 0:
 		trial.lateCount++
 	default:
+		trial.spareTime += float64(spareTime) / float64(max(streamDeadline, 1))
 		if trial.onTimeCount++; float64(spareTime) < (1-delayedSpareShare)*float64(l.maxSpareTime) {
 			trial.delayedCount++
 		}
@@ -131,6 +140,7 @@ func (l *latenessLimit) update(now time.Duration) {
 	case hasFailed && (l.rate > 0 || isPersistent && !l.isDeferred):
 		l.lowerRate(now, admittedRate, trial.onTimeCount/trial.sampleCount)
 	case l.rate > 0:
+		l.observePassedTrial(trial)
 		l.raiseRate(now, admittedRate, trial.delayedCount+trial.lateCount > toleratedCount)
 	}
 	l.trial, l.judgedAt, l.hasLastTrialFailed = latenessTrial{}, now, hasFailed
@@ -143,10 +153,19 @@ func (l *latenessLimit) lowerRate(now time.Duration, admittedRate, onTimeShare f
 			if l.growthTime = minGrowthTime; l.ceiling > 0 {
 				l.growthTime = min(max(growthTimeFactor*(now-l.relapsedAt), minGrowthTime), maxGrowthTime)
 			}
-			l.ceiling, l.relapsedAt = backoffFactor*admittedRate, now
+			l.ceiling, l.relapsedAt = min(backoffFactor*admittedRate, math.Sqrt(admittedRate*l.passedRate)), now
 		}
 	}
 	l.rate = max(backoffFactor*admittedRate*max(onTimeShare, minOnTimeShare), minLatenessRate)
+}
+
+// observePassedTrial ends a ceiling whose cause has gone. A lower rate cannot explain a latency below that of all earlier passed trials.
+func (l *latenessLimit) observePassedTrial(trial latenessTrial) {
+	spareTime := trial.spareTime / max(trial.onTimeCount, 1)
+	if spareTime > l.passedSpareTime+recoveredDeadlineShare {
+		l.ceiling = 0
+	}
+	l.passedSpareTime = max(l.passedSpareTime, spareTime)
 }
 
 // observeWorkers takes the workers on the stream's route. A ceiling ends once they have increased.
@@ -157,10 +176,11 @@ func (l *latenessLimit) observeWorkers(workers float64) {
 	l.workers = workers
 }
 
-// raiseRate ends a limit that is far above the stream's traffic.
+// raiseRate ends a limit that is already far above the stream's traffic.
 func (l *latenessLimit) raiseRate(now time.Duration, admittedRate float64, isDelayed bool) {
-	if l.rate > recoveryFactor*admittedRate {
-		l.rate, l.ceiling = 0, 0
+	l.passedRate = admittedRate
+	if l.rate > recoveryFactor*admittedRate/2 {
+		l.rate, l.ceiling, l.passedSpareTime = 0, 0, 0
 		return
 	}
 	rate := recoveryFactor * l.rate

@@ -25,10 +25,10 @@ func TestLateStreamIsRefusedUntilItIsOnTimeAgain(t *testing.T) {
 	c.run(5*time.Second, rates)
 	c.resetCounts()
 	c.run(20*time.Second, rates)
-	require.InDelta(t, 12, c.lateCounts[0], 8, "probes in 20 s")
+	require.InDelta(t, 20*minLatenessRate, c.lateCounts[0], 8, "probes in 20 s")
 
 	c.hiddenDelay = 0
-	c.run(7*time.Second, rates)
+	c.run(2*time.Second, rates)
 	c.resetCounts()
 	c.run(time.Second, rates)
 	require.Zero(t, c.refusedCounts[0])
@@ -45,7 +45,7 @@ func TestNewLeaderKeepsTheLimitOfALateStream(t *testing.T) {
 	}
 	c.resetCounts()
 	c.run(3*time.Second, rates)
-	require.Less(t, c.lateCounts[0], 5)
+	require.Less(t, c.lateCounts[0], int(3*minLatenessRate)+4)
 }
 
 func TestLimitHoldsOverManyGateways(t *testing.T) {
@@ -136,6 +136,21 @@ func TestRefusalsEndSoonAfterRepeatedPeriodsOfLateness(t *testing.T) {
 	c.run(7*time.Second, rates)
 	c.resetCounts()
 	c.run(10*time.Second, rates)
+	require.Zero(t, c.refusedCounts[0])
+}
+
+// A slow network leaves the requests little time to spare, so trials pass and fail in turn.
+func TestLimitEndsWithinTwoSecondsOfAVaryingDelay(t *testing.T) {
+	c, rates := newTightCell()
+	for _, delayMs := range []time.Duration{600, 600, 600, 600, 600, 400, 400, 600, 600, 400, 600, 400, 600} {
+		c.hiddenDelay = delayMs * time.Millisecond
+		c.run(700*time.Millisecond, rates)
+	}
+	require.Positive(t, c.controller.streams[0].lateness.ceiling)
+	c.hiddenDelay = 0
+	c.run(2*time.Second, rates)
+	c.resetCounts()
+	c.run(3*time.Second, rates)
 	require.Zero(t, c.refusedCounts[0])
 }
 
