@@ -178,7 +178,7 @@ func (a *auditor) indexRecord() {
 // checkAttempt applies the rules that concern one attempt.
 func (a *auditor) checkAttempt(current *attempt) {
 	isRefused, code := current.Status == "refused", current.Error.Code
-	if (isRefused || current.expectedCode != "") && a.executed[current.traceparent] {
+	if (isRefused || code == "clock_skew" || current.expectedCode != "") && a.executed[current.traceparent] {
 		a.report(ruleRefusal, "a stage ran %+v", current)
 	}
 	if isRefused && (current.isMarked || current.isGet) {
@@ -188,6 +188,7 @@ func (a *auditor) checkAttempt(current *attempt) {
 	case current.Status == statusNoResponse, isRefused && code == "unavailable": // a new gateway knows no token yet
 	case current.expectedCode != "" && (code != current.expectedCode || current.Error.Message == ""):
 		a.report(ruleProtocol, "bad input got another answer than %s: %+v", current.expectedCode, current)
+	case code == "clock_skew" && current.stream == streamExpiring && current.receivedAt-cmp.Or(current.firstSentAt, current.sentAt) >= shortRetention/2:
 	case current.expectedCode == "" && current.Status == statusError && code != "conflict" && code != "not_found":
 		a.report(ruleProtocol, "valid input got an error: %+v", current)
 	}

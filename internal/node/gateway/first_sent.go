@@ -42,7 +42,8 @@ func (c *call) applyFirstSent(firstSentUnixUs int64, now time.Duration, wallTime
 			"stream's retention of %v. Correct the client's clock", -age.Round(time.Millisecond), formatWallTime(wallTime), retention)
 	case c.sentAt-firstSentAt >= retention/2:
 		c.firstSentProblem = fmt.Sprintf("the first-sent time is %v behind the gateway's clock (%s); expected under half of the stream's retention "+
-			"of %v. Either the client's clock is behind, or an earlier attempt may have run and expired", age.Round(time.Millisecond), formatWallTime(wallTime), retention)
+			"of %v. Either the client's clock is behind, or this attempt is so delayed that another may have run and expired",
+			age.Round(time.Millisecond), formatWallTime(wallTime), retention)
 	case c.isResend || !c.hasSendTime: // an attempt with a send time and no predecessor is dated exactly
 		c.sentAt = min(c.sentAt, firstSentAt)
 	}
