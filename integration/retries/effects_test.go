@@ -2,6 +2,7 @@ package retries
 
 import (
 	"bytes"
+	"strconv"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -106,4 +107,24 @@ func TestHeldStageQueuesRequestsThroughAFailover(t *testing.T) {
 	request.DeadlineUs = callTimeout.Microseconds()
 	require.Equal(t, map[string]int{"": 1}, c.retry(request))
 	c.requireOneExecution("strict", 2, 1, "expired")
+}
+
+func TestWorkerVersionSelectsTheFailuresOfACanary(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1, "scan, effect: transactional", "classify, effect: none, canary: {version: v2, share: 1, streams: [mail]}")
+	c.breakStage("classify")
+	c.submitFailing("mail", "stable")
+	_, err := c.AddWorker(0, 0, 1, "v2")
+	require.NoError(t, err)
+	request, index := selectStream("mail"), 0
+	request.Filter.WorkerVersion = "v2"
+	testwait.Until(t, "a request fails at the canary", func() bool {
+		index++
+		c.submitFailing("mail", strconv.Itoa(index))
+		return len(c.listFailures(request.Filter)) > 0
+	})
+	c.repairStage("classify")
+	require.Equal(t, map[string]int{"": 1}, c.retry(request))
+	c.requireOneExecution("mail", 2, 1, strconv.Itoa(index))
+	require.Len(t, c.listFailures(&pb.FailureFilter{Stream: "mail"}), index)
 }

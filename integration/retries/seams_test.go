@@ -191,6 +191,7 @@ func TestHTTPListsPagesOfAllCellsAndChecksAccess(t *testing.T) {
 	c.sendHTTP(own, http.MethodGet, "/v1/streams/mail/requests/doc-7", http.StatusOK, &first)
 	require.Equal(t, []any{"succeeded", retried.Results[0].RequestID, uint32(2)}, []any{second.Status, second.RequestID, second.Generation})
 	require.Equal(t, []any{"failed", uint32(1), uint32(2)}, []any{first.Status, first.Generation, first.LatestGeneration})
+	require.Contains(t, c.sendHTTP(own, http.MethodGet, "/v1/streams/mail/outcomes", http.StatusOK, nil), `"status":"succeeded","generation":2`)
 }
 
 func TestRefusedRetryEndsItsPageAndBeginsTheNext(t *testing.T) {

@@ -72,7 +72,7 @@ func (l *Leader) shouldReplaceInput(now time.Duration, r *Request) bool {
 // retainProgress takes a current report that is not logged. It copies that, since it aliases a whole
 // message, unless it does not fit or r.progress is at a later step.
 func (l *Leader) retainProgress(r *Request, report *wire.Item) {
-	item := &wire.Item{Step: report.Step, Effects: report.Effects, Timings: report.Timings}
+	item := &wire.Item{Step: report.Step, Effects: report.Effects, Timings: report.Timings, ResumePoint: report.ResumePoint}
 	if report.Kind == wire.ItemKind_ITEM_KIND_COMPLETION || int(report.Step) == len(r.Route) {
 		removeLastStage(item, r.Route)
 	}
@@ -126,6 +126,7 @@ func (l *Leader) failLate(r *Request) {
 	const format = "stage %q: " + failLateCause + "; any result of this stage or a later one is discarded"
 	if r.progress != nil {
 		outcome := l.buildFailure(r, r.progress.item, pb.CodeDeadlineExceeded, format)
+		outcome.ResumePoint = r.progress.item.ResumePoint
 		if r.progress.isResumable && l.table.Chain.Streams[r.Stream].KeepFailedUs > 0 {
 			outcome.ResumePoint = wire.NewResumePoint(outcome.Step, r.progress.item.Input)
 		}

@@ -53,6 +53,8 @@ func listStageChanges(before, after *pb.Chain) (changes []string) {
 			changes = append(changes, "- "+subject)
 		default:
 			changes = append(changes, compareSettings(subject, listStageSettings(before.Stages[id]), settings)...)
+			// It is not among the settings, since no cluster file has it.
+			changes = append(changes, compareSettings(subject, []setting{{"held", before.Stages[id].Held}}, []setting{{"held", stage.Held}})...)
 		}
 	}
 	listOrder := func(chain *pb.Chain) []setting { return []setting{{"stages", formatRoute(chain, nil)}} }
