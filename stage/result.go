@@ -44,6 +44,9 @@ func (e *executor) encodeResult(encoded *wire.BatchResult, item, member int, res
 		return
 	}
 	encoded.IsServiceLost = encoded.IsServiceLost || errors.Is(err, worker.ErrServiceLost)
+	if _, hasDelay := errors.AsType[retryAfterError](err); hasDelay {
+		encoded.DelayingItems = append(encoded.DelayingItems, uint32(item))
+	}
 	status, message := classifyError(err), err.Error()
 	if status == wire.ItemStatus_ITEM_STATUS_FAILED {
 		recordMemberInput(encoded, item, member)

@@ -147,6 +147,17 @@ func TestBackoffEndsOnRequestOrWithItsEpoch(t *testing.T) {
 	}
 }
 
+func TestResultNamesOnlyTheItemThatAskedForADelay(t *testing.T) {
+	batch := wire.NewBatch(1, 1, stageTimeout, 0)
+	for _, payload := range []string{"ok", "postpone:1m", "ok"} {
+		batch.AddItem(wire.EncodeAccept(&wire.Accept{Request: &pb.Request{Payload: []byte(payload)}}), nil, time.Second, 1)
+	}
+	result, err := newTestExecutor(PerItem(1, handleScriptedItem)).ExecuteBatch(t.Context(), batch, worker.BatchTimes{ArrivalTime: time.Now()})
+	require.NoError(t, err)
+	require.Equal(t, result.Statuses[1], result.Statuses[2], "neither has started")
+	require.Equal(t, []uint32{1}, result.DelayingItems)
+}
+
 func TestResultTellsADeclinedBatchFromABackoff(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		e := newTestExecutor(PerItem(1, handleScriptedItem))

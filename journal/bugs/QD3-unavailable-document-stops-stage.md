@@ -7,6 +7,7 @@
 - **Cause:** the worker believes the handler. It leaves for 1 s and returns the batch, which uses no attempt, so the next worker gets the document at once.
 - **Fix:** the worker leaves only if its readiness check fails too. Otherwise the batch counts as declined, which isolates its requests and uses attempts only alone and after the deadline.
   A document can also make the check fail, so a batch counts as declined as well if its worker rejoined less than a minute ago. A postponement now takes at most a quarter of the time left, which the failed attempt lacked.
+- **Result:** with one such document and with ten, on two workers, all of 100 other requests were on time. With a deadline of 2 s, the documents ended after about 5 to 6 s.
 - **Cost:** during an outage of a handler without `CheckReadiness`, requests that are past their deadline use up attempts.
 - **Failed attempt:** the dispatcher counted how often a worker that had left returned a request. From the second time it isolated the batch's requests,
   and left one that ran alone to its leader, whose delay doubles up to 10 s. No attempt was charged. One run each, with two workers:

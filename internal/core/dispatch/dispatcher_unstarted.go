@@ -1,7 +1,6 @@
 package dispatch
 
 import (
-	"slices"
 	"time"
 
 	pb "example.com/vireo/api/vireov1"
@@ -70,21 +69,18 @@ func (d *Dispatcher) chargeDeclinedAttempt(now time.Duration, stage *hostedStage
 	return false
 }
 
-// listDeferredRequests returns the requests of b whose item in result may have asked for a delay.
+// listDeferredRequests returns the requests of b whose item in result has asked for a delay.
 func (b *batch) listDeferredRequests(result *wire.BatchResult) (requests []*scheduler.Request) {
-	status := wire.ItemStatus_ITEM_STATUS_DEFERRED
-	if !slices.Contains(result.Statuses, status) {
-		status = wire.ItemStatus_ITEM_STATUS_UNSTARTED
-	}
-	statuses := result.Statuses
+	var sent []*scheduler.Request
 	for index := range b.scheduled.Items {
-		if b.isOmitted(index) {
-			continue
+		if !b.isOmitted(index) {
+			sent = append(sent, b.scheduled.Items[index].Request)
 		}
-		if statuses[0] == status {
-			requests = append(requests, b.scheduled.Items[index].Request)
+	}
+	for _, index := range result.DelayingItems {
+		if int(index) < len(sent) {
+			requests = append(requests, sent[index])
 		}
-		statuses = statuses[1:]
 	}
 	return requests
 }

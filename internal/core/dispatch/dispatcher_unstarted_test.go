@@ -23,6 +23,13 @@ func (d *testDispatcher) sendResult(sent *wire.Batch, status wire.ItemStatus, ed
 	}
 }
 
+// askForDelay returns an edit for sendResult.
+func askForDelay(delay time.Duration) func(*wire.BatchResult) {
+	return func(result *wire.BatchResult) {
+		result.BackoffUs, result.DelayingItems = delay.Microseconds(), []uint32{0}
+	}
+}
+
 func (d *testDispatcher) findReport(kind wire.ItemKind) *wire.Item {
 	if index := slices.IndexFunc(d.reports, func(report *wire.Item) bool { return report.Kind == kind }); index >= 0 {
 		return d.reports[index]
@@ -80,7 +87,7 @@ func TestDeferredDocumentsPauseOnlyTheShareOfTheirStream(t *testing.T) {
 		deferBatches := func(duration time.Duration) {
 			for end := d.now + duration; d.now < end; d.runWithProbes(time.Millisecond) {
 				for ; answeredCount < len(d.batches); answeredCount++ {
-					d.sendResult(d.batches[answeredCount], wire.ItemStatus_ITEM_STATUS_DEFERRED, func(result *wire.BatchResult) { result.BackoffUs = pause.Microseconds() })
+					d.sendResult(d.batches[answeredCount], wire.ItemStatus_ITEM_STATUS_DEFERRED, askForDelay(pause))
 				}
 			}
 		}
@@ -107,7 +114,7 @@ func TestSuccessOfADeferredRequestTakesItsPausesBack(t *testing.T) {
 	d.receive(d.now, 0, []*wire.Item{{Route: []uint32{0}, DueClockUs: time.Hour.Microseconds()}})
 	for index := range 2 {
 		d.runWithProbes(10 * time.Millisecond)
-		d.sendResult(d.batches[index], wire.ItemStatus_ITEM_STATUS_DEFERRED, func(result *wire.BatchResult) { result.BackoffUs = time.Minute.Microseconds() })
+		d.sendResult(d.batches[index], wire.ItemStatus_ITEM_STATUS_DEFERRED, askForDelay(time.Minute))
 	}
 	d.runWithProbes(10 * time.Millisecond)
 	d.sendResult(d.batches[2], wire.ItemStatus_ITEM_STATUS_SUCCEEDED, nil)
@@ -248,7 +255,7 @@ func (d *testDispatcher) runWithDeferredInputs(duration time.Duration) (deferred
 				continue
 			}
 			deferredCount++
-			d.sendResult(sent, wire.ItemStatus_ITEM_STATUS_DEFERRED, func(result *wire.BatchResult) { result.BackoffUs = 20e6 })
+			d.sendResult(sent, wire.ItemStatus_ITEM_STATUS_DEFERRED, askForDelay(20*time.Second))
 		}
 		d.batches = nil
 	}

@@ -1080,6 +1080,8 @@ type BatchResult struct {
 	IsDeclined bool `protobuf:"varint,18,opt,name=is_declined,json=isDeclined,proto3" json:"is_declined,omitempty"`
 	// The time for which the worker will start no item, because its service has asked for a delay.
 	BackoffUs int64 `protobuf:"varint,19,opt,name=backoff_us,json=backoffUs,proto3" json:"backoff_us,omitempty"`
+	// The indexes of the items that have asked for that delay, whether they started or not.
+	DelayingItems []uint32 `protobuf:"varint,35,rep,packed,name=delaying_items,json=delayingItems,proto3" json:"delaying_items,omitempty"`
 	// For the items that have failed in a group after an earlier member's effect, so that a retry can resume there.
 	MemberInputs  []*MemberInput `protobuf:"bytes,30,rep,name=member_inputs,json=memberInputs,proto3" json:"member_inputs,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1212,6 +1214,13 @@ func (x *BatchResult) GetBackoffUs() int64 {
 		return x.BackoffUs
 	}
 	return 0
+}
+
+func (x *BatchResult) GetDelayingItems() []uint32 {
+	if x != nil {
+		return x.DelayingItems
+	}
+	return nil
 }
 
 func (x *BatchResult) GetMemberInputs() []*MemberInput {
@@ -1370,7 +1379,7 @@ const file_internal_protocol_wire_worker_proto_rawDesc = "" +
 	"isToLeader\x12\x18\n" +
 	"\aindexes\x18\x04 \x03(\rR\aindexes\x12&\n" +
 	"\x05items\x18\x05 \x03(\v2\x10.vireo.wire.ItemR\x05items\x12\x19\n" +
-	"\bqueue_us\x18\x06 \x03(\rR\aqueueUs\"\x82\x04\n" +
+	"\bqueue_us\x18\x06 \x03(\rR\aqueueUs\"\xa9\x04\n" +
 	"\vBatchResult\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x04R\x02id\x12\x15\n" +
@@ -1388,7 +1397,8 @@ const file_internal_protocol_wire_worker_proto_rawDesc = "" +
 	"\vis_declined\x18\x12 \x01(\bR\n" +
 	"isDeclined\x12\x1d\n" +
 	"\n" +
-	"backoff_us\x18\x13 \x01(\x03R\tbackoffUs\x12<\n" +
+	"backoff_us\x18\x13 \x01(\x03R\tbackoffUs\x12%\n" +
+	"\x0edelaying_items\x18# \x03(\rR\rdelayingItems\x12<\n" +
 	"\rmember_inputs\x18\x1e \x03(\v2\x17.vireo.wire.MemberInputR\fmemberInputs\"O\n" +
 	"\vMemberInput\x12\x12\n" +
 	"\x04item\x18\x01 \x01(\rR\x04item\x12\x16\n" +

@@ -207,6 +207,7 @@ func (w *world) declineItem(r *request, unitIndex int, result *wire.BatchResult,
 	returnItem(result, index, wire.ItemStatus_ITEM_STATUS_UNSTARTED)
 	if isDelayed {
 		result.BackoffUs = w.drawDuration(time.Millisecond, 100*time.Millisecond).Microseconds()
+		result.DelayingItems = append(result.DelayingItems, uint32(index))
 	}
 	return true
 }
