@@ -335,7 +335,9 @@ type Stage struct {
 	// The cluster was created without the stage.
 	Added bool `protobuf:"varint,22,opt,name=added,proto3" json:"added,omitempty"`
 	// Requests wait in the stage's queue, and no batch starts. In a group, that of the first stage counts.
-	Held          bool `protobuf:"varint,25,opt,name=held,proto3" json:"held,omitempty"`
+	Held bool `protobuf:"varint,25,opt,name=held,proto3" json:"held,omitempty"`
+	// The names of the options in which all requests of a batch are equal. A group has those of all its stages.
+	BatchBy       []string `protobuf:"bytes,35,rep,name=batch_by,json=batchBy,proto3" json:"batch_by,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -447,6 +449,13 @@ func (x *Stage) GetHeld() bool {
 	return false
 }
 
+func (x *Stage) GetBatchBy() []string {
+	if x != nil {
+		return x.BatchBy
+	}
+	return nil
+}
+
 // Canary limits the workers of one version to a selection of a stage's requests.
 type Canary struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -530,7 +539,9 @@ type Stream struct {
 	// A request whose deadline has passed fails with "deadline_exceeded" before its next stage.
 	FailLate bool `protobuf:"varint,10,opt,name=fail_late,json=failLate,proto3" json:"fail_late,omitempty"`
 	// How long a failed request can be listed and retried, counted from its outcome. 0 keeps none.
-	KeepFailedUs  int64 `protobuf:"varint,20,opt,name=keep_failed_us,json=keepFailedUs,proto3" json:"keep_failed_us,omitempty"`
+	KeepFailedUs int64 `protobuf:"varint,20,opt,name=keep_failed_us,json=keepFailedUs,proto3" json:"keep_failed_us,omitempty"`
+	// The defaults of Request.options. A request keeps those that the stream had at its accept.
+	Options       []*Option `protobuf:"bytes,35,rep,name=options,proto3" json:"options,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -642,6 +653,13 @@ func (x *Stream) GetKeepFailedUs() int64 {
 	return 0
 }
 
+func (x *Stream) GetOptions() []*Option {
+	if x != nil {
+		return x.Options
+	}
+	return nil
+}
+
 type Token struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Name   string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -715,7 +733,7 @@ var File_api_vireov1_chain_proto protoreflect.FileDescriptor
 
 const file_api_vireov1_chain_proto_rawDesc = "" +
 	"\n" +
-	"\x17api/vireov1/chain.proto\x12\bvireo.v1\"\xf7\x02\n" +
+	"\x17api/vireov1/chain.proto\x12\bvireo.v1\x1a\x1aapi/vireov1/requests.proto\"\xf7\x02\n" +
 	"\x05Chain\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12'\n" +
 	"\x06stages\x18\x02 \x03(\v2\x0f.vireo.v1.StageR\x06stages\x12*\n" +
@@ -734,7 +752,7 @@ const file_api_vireov1_chain_proto_rawDesc = "" +
 	"\vObjectStore\x12\x10\n" +
 	"\x03url\x18\x01 \x01(\tR\x03url\x12*\n" +
 	"\x11max_payload_bytes\x18\x02 \x01(\x03R\x0fmaxPayloadBytes\x12*\n" +
-	"\x11sweep_interval_us\x18\x03 \x01(\x03R\x0fsweepIntervalUs\"\xd0\x02\n" +
+	"\x11sweep_interval_us\x18\x03 \x01(\x03R\x0fsweepIntervalUs\"\xeb\x02\n" +
 	"\x05Stage\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12,\n" +
 	"\x06effect\x18\x02 \x01(\x0e2\x14.vireo.v1.EffectModeR\x06effect\x12\x1b\n" +
@@ -747,11 +765,12 @@ const file_api_vireov1_chain_proto_rawDesc = "" +
 	"\bposition\x18\x14 \x01(\rR\bposition\x12\x1a\n" +
 	"\binactive\x18\x15 \x01(\bR\binactive\x12\x14\n" +
 	"\x05added\x18\x16 \x01(\bR\x05added\x12\x12\n" +
-	"\x04held\x18\x19 \x01(\bR\x04heldJ\x04\bF\x10G\"R\n" +
+	"\x04held\x18\x19 \x01(\bR\x04held\x12\x19\n" +
+	"\bbatch_by\x18# \x03(\tR\abatchByJ\x04\bF\x10G\"R\n" +
 	"\x06Canary\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\tR\aversion\x12\x14\n" +
 	"\x05share\x18\x02 \x01(\x01R\x05share\x12\x18\n" +
-	"\astreams\x18\x03 \x03(\tR\astreams\"\xe8\x02\n" +
+	"\astreams\x18\x03 \x03(\tR\astreams\"\x94\x03\n" +
 	"\x06Stream\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1f\n" +
 	"\vdeadline_us\x18\x02 \x01(\x03R\n" +
@@ -765,7 +784,8 @@ const file_api_vireov1_chain_proto_rawDesc = "" +
 	"\x05route\x18\t \x03(\tR\x05route\x12\x1b\n" +
 	"\tfail_late\x18\n" +
 	" \x01(\bR\bfailLate\x12$\n" +
-	"\x0ekeep_failed_us\x18\x14 \x01(\x03R\fkeepFailedUsJ\x04\bF\x10GJ\x04\bG\x10H\"c\n" +
+	"\x0ekeep_failed_us\x18\x14 \x01(\x03R\fkeepFailedUs\x12*\n" +
+	"\aoptions\x18# \x03(\v2\x10.vireo.v1.OptionR\aoptionsJ\x04\bF\x10GJ\x04\bG\x10H\"c\n" +
 	"\x05Token\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06sha256\x18\x02 \x01(\fR\x06sha256\x12\x18\n" +
@@ -802,6 +822,7 @@ var file_api_vireov1_chain_proto_goTypes = []any{
 	(*Canary)(nil),      // 5: vireo.v1.Canary
 	(*Stream)(nil),      // 6: vireo.v1.Stream
 	(*Token)(nil),       // 7: vireo.v1.Token
+	(*Option)(nil),      // 8: vireo.v1.Option
 }
 var file_api_vireov1_chain_proto_depIdxs = []int32{
 	4, // 0: vireo.v1.Chain.stages:type_name -> vireo.v1.Stage
@@ -811,11 +832,12 @@ var file_api_vireov1_chain_proto_depIdxs = []int32{
 	2, // 4: vireo.v1.Chain.added_cells:type_name -> vireo.v1.AddedCell
 	0, // 5: vireo.v1.Stage.effect:type_name -> vireo.v1.EffectMode
 	5, // 6: vireo.v1.Stage.canary:type_name -> vireo.v1.Canary
-	7, // [7:7] is the sub-list for method output_type
-	7, // [7:7] is the sub-list for method input_type
-	7, // [7:7] is the sub-list for extension type_name
-	7, // [7:7] is the sub-list for extension extendee
-	0, // [0:7] is the sub-list for field type_name
+	8, // 7: vireo.v1.Stream.options:type_name -> vireo.v1.Option
+	8, // [8:8] is the sub-list for method output_type
+	8, // [8:8] is the sub-list for method input_type
+	8, // [8:8] is the sub-list for extension type_name
+	8, // [8:8] is the sub-list for extension extendee
+	0, // [0:8] is the sub-list for field type_name
 }
 
 func init() { file_api_vireov1_chain_proto_init() }
@@ -823,6 +845,7 @@ func file_api_vireov1_chain_proto_init() {
 	if File_api_vireov1_chain_proto != nil {
 		return
 	}
+	file_api_vireov1_requests_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

@@ -139,6 +139,80 @@ func (Status) EnumDescriptor() ([]byte, []int) {
 	return file_api_vireov1_requests_proto_rawDescGZIP(), []int{1}
 }
 
+type ProgressState int32
+
+const (
+	// A dispatcher has not answered in time, or the leader has too many reads of progress.
+	ProgressState_PROGRESS_STATE_UNKNOWN ProgressState = 0
+	ProgressState_PROGRESS_STATE_QUEUED  ProgressState = 1
+	ProgressState_PROGRESS_STATE_RUNNING ProgressState = 2
+	// It is queued at a stage that an operator holds.
+	ProgressState_PROGRESS_STATE_HELD ProgressState = 3
+	// It is queued after an attempt that failed or was lost.
+	ProgressState_PROGRESS_STATE_WAITING_FOR_RETRY ProgressState = 4
+	// The object store is unavailable.
+	ProgressState_PROGRESS_STATE_WAITING_FOR_STORE ProgressState = 5
+	// The log nodes have no memory or disk space for a stage's output.
+	ProgressState_PROGRESS_STATE_WAITING_FOR_SPACE ProgressState = 6
+	// The log is committing a checkpoint, an intent or the outcome.
+	ProgressState_PROGRESS_STATE_COMMITTING ProgressState = 7
+	// No dispatcher has it: it is between two stages, or it was lost and will be sent again.
+	ProgressState_PROGRESS_STATE_IN_TRANSIT ProgressState = 8
+)
+
+// Enum value maps for ProgressState.
+var (
+	ProgressState_name = map[int32]string{
+		0: "PROGRESS_STATE_UNKNOWN",
+		1: "PROGRESS_STATE_QUEUED",
+		2: "PROGRESS_STATE_RUNNING",
+		3: "PROGRESS_STATE_HELD",
+		4: "PROGRESS_STATE_WAITING_FOR_RETRY",
+		5: "PROGRESS_STATE_WAITING_FOR_STORE",
+		6: "PROGRESS_STATE_WAITING_FOR_SPACE",
+		7: "PROGRESS_STATE_COMMITTING",
+		8: "PROGRESS_STATE_IN_TRANSIT",
+	}
+	ProgressState_value = map[string]int32{
+		"PROGRESS_STATE_UNKNOWN":           0,
+		"PROGRESS_STATE_QUEUED":            1,
+		"PROGRESS_STATE_RUNNING":           2,
+		"PROGRESS_STATE_HELD":              3,
+		"PROGRESS_STATE_WAITING_FOR_RETRY": 4,
+		"PROGRESS_STATE_WAITING_FOR_STORE": 5,
+		"PROGRESS_STATE_WAITING_FOR_SPACE": 6,
+		"PROGRESS_STATE_COMMITTING":        7,
+		"PROGRESS_STATE_IN_TRANSIT":        8,
+	}
+)
+
+func (x ProgressState) Enum() *ProgressState {
+	p := new(ProgressState)
+	*p = x
+	return p
+}
+
+func (x ProgressState) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (ProgressState) Descriptor() protoreflect.EnumDescriptor {
+	return file_api_vireov1_requests_proto_enumTypes[2].Descriptor()
+}
+
+func (ProgressState) Type() protoreflect.EnumType {
+	return &file_api_vireov1_requests_proto_enumTypes[2]
+}
+
+func (x ProgressState) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use ProgressState.Descriptor instead.
+func (ProgressState) EnumDescriptor() ([]byte, []int) {
+	return file_api_vireov1_requests_proto_rawDescGZIP(), []int{2}
+}
+
 type WatchRefusalsRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The metadata "vireo-exchange-id" of the Exchange: a random text that its caller chooses.
@@ -199,6 +273,8 @@ type Request struct {
 	Tracestate  string `protobuf:"bytes,15,opt,name=tracestate,proto3" json:"tracestate,omitempty"`
 	// Replaces payload. Only a gateway sets it; a call that has it is invalid.
 	PayloadObject *Object `protobuf:"bytes,14,opt,name=payload_object,json=payloadObject,proto3" json:"payload_object,omitempty"`
+	// For the stages, in any order. They override the stream's options of the same name, and a resend must match them.
+	Options       []*Option `protobuf:"bytes,20,rep,name=options,proto3" json:"options,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -289,6 +365,68 @@ func (x *Request) GetPayloadObject() *Object {
 	return nil
 }
 
+func (x *Request) GetOptions() []*Option {
+	if x != nil {
+		return x.Options
+	}
+	return nil
+}
+
+// Option is a setting for the stages. A request and a stream may each have 16, with 1,024 bytes of names and values.
+type Option struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// 1 to 64 ASCII letters, digits, "_", "-" and ".".
+	Name string `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	// Any UTF-8 text, which may be empty.
+	Value         string `protobuf:"bytes,2,opt,name=value,proto3" json:"value,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Option) Reset() {
+	*x = Option{}
+	mi := &file_api_vireov1_requests_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Option) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Option) ProtoMessage() {}
+
+func (x *Option) ProtoReflect() protoreflect.Message {
+	mi := &file_api_vireov1_requests_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Option.ProtoReflect.Descriptor instead.
+func (*Option) Descriptor() ([]byte, []int) {
+	return file_api_vireov1_requests_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Option) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *Option) GetValue() string {
+	if x != nil {
+		return x.Value
+	}
+	return ""
+}
+
 // Object refers to immutable content in the cluster's object store.
 type Object struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
@@ -304,7 +442,7 @@ type Object struct {
 
 func (x *Object) Reset() {
 	*x = Object{}
-	mi := &file_api_vireov1_requests_proto_msgTypes[2]
+	mi := &file_api_vireov1_requests_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -316,7 +454,7 @@ func (x *Object) String() string {
 func (*Object) ProtoMessage() {}
 
 func (x *Object) ProtoReflect() protoreflect.Message {
-	mi := &file_api_vireov1_requests_proto_msgTypes[2]
+	mi := &file_api_vireov1_requests_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -329,7 +467,7 @@ func (x *Object) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Object.ProtoReflect.Descriptor instead.
 func (*Object) Descriptor() ([]byte, []int) {
-	return file_api_vireov1_requests_proto_rawDescGZIP(), []int{2}
+	return file_api_vireov1_requests_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Object) GetName() string {
@@ -379,7 +517,7 @@ type CallBatch struct {
 
 func (x *CallBatch) Reset() {
 	*x = CallBatch{}
-	mi := &file_api_vireov1_requests_proto_msgTypes[3]
+	mi := &file_api_vireov1_requests_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -391,7 +529,7 @@ func (x *CallBatch) String() string {
 func (*CallBatch) ProtoMessage() {}
 
 func (x *CallBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_api_vireov1_requests_proto_msgTypes[3]
+	mi := &file_api_vireov1_requests_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -404,7 +542,7 @@ func (x *CallBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CallBatch.ProtoReflect.Descriptor instead.
 func (*CallBatch) Descriptor() ([]byte, []int) {
-	return file_api_vireov1_requests_proto_rawDescGZIP(), []int{3}
+	return file_api_vireov1_requests_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *CallBatch) GetCalls() []*Call {
@@ -448,7 +586,7 @@ type ClockInterval struct {
 
 func (x *ClockInterval) Reset() {
 	*x = ClockInterval{}
-	mi := &file_api_vireov1_requests_proto_msgTypes[4]
+	mi := &file_api_vireov1_requests_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -460,7 +598,7 @@ func (x *ClockInterval) String() string {
 func (*ClockInterval) ProtoMessage() {}
 
 func (x *ClockInterval) ProtoReflect() protoreflect.Message {
-	mi := &file_api_vireov1_requests_proto_msgTypes[4]
+	mi := &file_api_vireov1_requests_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -473,7 +611,7 @@ func (x *ClockInterval) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClockInterval.ProtoReflect.Descriptor instead.
 func (*ClockInterval) Descriptor() ([]byte, []int) {
-	return file_api_vireov1_requests_proto_rawDescGZIP(), []int{4}
+	return file_api_vireov1_requests_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *ClockInterval) GetEarliestUs() int64 {
@@ -527,14 +665,16 @@ type Call struct {
 	// Reply.late is set unless the reply is sent this long before the deadline. The gateway's --late-margin is the minimum.
 	MarginUs int64 `protobuf:"varint,12,opt,name=margin_us,json=marginUs,proto3" json:"margin_us,omitempty"`
 	// With get or cancel: the generation of the key. 0 means 1, the submitted request; 2 is its first retry.
-	Generation    uint32 `protobuf:"varint,20,opt,name=generation,proto3" json:"generation,omitempty"`
+	Generation uint32 `protobuf:"varint,20,opt,name=generation,proto3" json:"generation,omitempty"`
+	// With get, and without wait_for_outcome: ask for Reply.progress, which delays a STATUS_ACCEPTED by at most 0.1 s.
+	Progress      bool `protobuf:"varint,25,opt,name=progress,proto3" json:"progress,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Call) Reset() {
 	*x = Call{}
-	mi := &file_api_vireov1_requests_proto_msgTypes[5]
+	mi := &file_api_vireov1_requests_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -546,7 +686,7 @@ func (x *Call) String() string {
 func (*Call) ProtoMessage() {}
 
 func (x *Call) ProtoReflect() protoreflect.Message {
-	mi := &file_api_vireov1_requests_proto_msgTypes[5]
+	mi := &file_api_vireov1_requests_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -559,7 +699,7 @@ func (x *Call) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Call.ProtoReflect.Descriptor instead.
 func (*Call) Descriptor() ([]byte, []int) {
-	return file_api_vireov1_requests_proto_rawDescGZIP(), []int{5}
+	return file_api_vireov1_requests_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Call) GetTag() uint64 {
@@ -653,6 +793,13 @@ func (x *Call) GetGeneration() uint32 {
 	return 0
 }
 
+func (x *Call) GetProgress() bool {
+	if x != nil {
+		return x.Progress
+	}
+	return false
+}
+
 type ReplyBatch struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Replies []*Reply               `protobuf:"bytes,1,rep,name=replies,proto3" json:"replies,omitempty"`
@@ -672,7 +819,7 @@ type ReplyBatch struct {
 
 func (x *ReplyBatch) Reset() {
 	*x = ReplyBatch{}
-	mi := &file_api_vireov1_requests_proto_msgTypes[6]
+	mi := &file_api_vireov1_requests_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -684,7 +831,7 @@ func (x *ReplyBatch) String() string {
 func (*ReplyBatch) ProtoMessage() {}
 
 func (x *ReplyBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_api_vireov1_requests_proto_msgTypes[6]
+	mi := &file_api_vireov1_requests_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -697,7 +844,7 @@ func (x *ReplyBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplyBatch.ProtoReflect.Descriptor instead.
 func (*ReplyBatch) Descriptor() ([]byte, []int) {
-	return file_api_vireov1_requests_proto_rawDescGZIP(), []int{6}
+	return file_api_vireov1_requests_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ReplyBatch) GetReplies() []*Reply {
@@ -761,7 +908,7 @@ type ClusterLayout struct {
 
 func (x *ClusterLayout) Reset() {
 	*x = ClusterLayout{}
-	mi := &file_api_vireov1_requests_proto_msgTypes[7]
+	mi := &file_api_vireov1_requests_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -773,7 +920,7 @@ func (x *ClusterLayout) String() string {
 func (*ClusterLayout) ProtoMessage() {}
 
 func (x *ClusterLayout) ProtoReflect() protoreflect.Message {
-	mi := &file_api_vireov1_requests_proto_msgTypes[7]
+	mi := &file_api_vireov1_requests_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -786,7 +933,7 @@ func (x *ClusterLayout) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClusterLayout.ProtoReflect.Descriptor instead.
 func (*ClusterLayout) Descriptor() ([]byte, []int) {
-	return file_api_vireov1_requests_proto_rawDescGZIP(), []int{7}
+	return file_api_vireov1_requests_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ClusterLayout) GetStageNames() []string {
@@ -830,14 +977,16 @@ type Reply struct {
 	// The key's newest generation. It is 0 unless the request has been retried.
 	LatestGeneration uint32 `protobuf:"varint,20,opt,name=latest_generation,json=latestGeneration,proto3" json:"latest_generation,omitempty"`
 	// Set with latest_generation: the generation that request_id names.
-	Generation    uint32 `protobuf:"varint,21,opt,name=generation,proto3" json:"generation,omitempty"`
+	Generation uint32 `protobuf:"varint,21,opt,name=generation,proto3" json:"generation,omitempty"`
+	// With STATUS_ACCEPTED, if Call.progress is set.
+	Progress      *Progress `protobuf:"bytes,25,opt,name=progress,proto3" json:"progress,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Reply) Reset() {
 	*x = Reply{}
-	mi := &file_api_vireov1_requests_proto_msgTypes[8]
+	mi := &file_api_vireov1_requests_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -849,7 +998,7 @@ func (x *Reply) String() string {
 func (*Reply) ProtoMessage() {}
 
 func (x *Reply) ProtoReflect() protoreflect.Message {
-	mi := &file_api_vireov1_requests_proto_msgTypes[8]
+	mi := &file_api_vireov1_requests_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -862,7 +1011,7 @@ func (x *Reply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reply.ProtoReflect.Descriptor instead.
 func (*Reply) Descriptor() ([]byte, []int) {
-	return file_api_vireov1_requests_proto_rawDescGZIP(), []int{8}
+	return file_api_vireov1_requests_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Reply) GetTag() uint64 {
@@ -963,6 +1112,208 @@ func (x *Reply) GetGeneration() uint32 {
 	return 0
 }
 
+func (x *Reply) GetProgress() *Progress {
+	if x != nil {
+		return x.Progress
+	}
+	return nil
+}
+
+// Progress says where an unfinished request was while it was read. It is advisory: after a fault, a request can return to an earlier stage.
+type Progress struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	State ProgressState          `protobuf:"varint,1,opt,name=state,proto3,enum=vireo.v1.ProgressState" json:"state,omitempty"`
+	// The name of the stage or group. It is empty if the state is unknown or in transit, or the outcome is committing.
+	Stage string `protobuf:"bytes,2,opt,name=stage,proto3" json:"stage,omitempty"`
+	// What the request waits for, or why the state is unknown. The wording may change.
+	Detail string `protobuf:"bytes,3,opt,name=detail,proto3" json:"detail,omitempty"`
+	// How long the request has had this state, or 0 if that is not known.
+	StateAgeUs int64 `protobuf:"varint,4,opt,name=state_age_us,json=stateAgeUs,proto3" json:"state_age_us,omitempty"`
+	// The number of the running or next attempt at this stage, from 1, or 0 if that is not known.
+	Attempt uint32 `protobuf:"varint,5,opt,name=attempt,proto3" json:"attempt,omitempty"`
+	// Only while it runs.
+	Worker        string `protobuf:"bytes,6,opt,name=worker,proto3" json:"worker,omitempty"`
+	WorkerVersion string `protobuf:"bytes,7,opt,name=worker_version,json=workerVersion,proto3" json:"worker_version,omitempty"`
+	// Only between a split and its join. The other fields then describe an unfinished part.
+	PartsDone uint32 `protobuf:"varint,8,opt,name=parts_done,json=partsDone,proto3" json:"parts_done,omitempty"`
+	PartCount uint32 `protobuf:"varint,9,opt,name=part_count,json=partCount,proto3" json:"part_count,omitempty"`
+	// The predicted time until the outcome if no later stage has a queue, or 0 without a prediction.
+	EstimatedRemainingUs int64 `protobuf:"varint,10,opt,name=estimated_remaining_us,json=estimatedRemainingUs,proto3" json:"estimated_remaining_us,omitempty"`
+	// Only for an admin token, while the request is in a queue: the streams that the workers of its dispatcher run, most workers first.
+	BusyWorkers   []*StreamWorkers `protobuf:"bytes,11,rep,name=busy_workers,json=busyWorkers,proto3" json:"busy_workers,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Progress) Reset() {
+	*x = Progress{}
+	mi := &file_api_vireov1_requests_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Progress) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Progress) ProtoMessage() {}
+
+func (x *Progress) ProtoReflect() protoreflect.Message {
+	mi := &file_api_vireov1_requests_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Progress.ProtoReflect.Descriptor instead.
+func (*Progress) Descriptor() ([]byte, []int) {
+	return file_api_vireov1_requests_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *Progress) GetState() ProgressState {
+	if x != nil {
+		return x.State
+	}
+	return ProgressState_PROGRESS_STATE_UNKNOWN
+}
+
+func (x *Progress) GetStage() string {
+	if x != nil {
+		return x.Stage
+	}
+	return ""
+}
+
+func (x *Progress) GetDetail() string {
+	if x != nil {
+		return x.Detail
+	}
+	return ""
+}
+
+func (x *Progress) GetStateAgeUs() int64 {
+	if x != nil {
+		return x.StateAgeUs
+	}
+	return 0
+}
+
+func (x *Progress) GetAttempt() uint32 {
+	if x != nil {
+		return x.Attempt
+	}
+	return 0
+}
+
+func (x *Progress) GetWorker() string {
+	if x != nil {
+		return x.Worker
+	}
+	return ""
+}
+
+func (x *Progress) GetWorkerVersion() string {
+	if x != nil {
+		return x.WorkerVersion
+	}
+	return ""
+}
+
+func (x *Progress) GetPartsDone() uint32 {
+	if x != nil {
+		return x.PartsDone
+	}
+	return 0
+}
+
+func (x *Progress) GetPartCount() uint32 {
+	if x != nil {
+		return x.PartCount
+	}
+	return 0
+}
+
+func (x *Progress) GetEstimatedRemainingUs() int64 {
+	if x != nil {
+		return x.EstimatedRemainingUs
+	}
+	return 0
+}
+
+func (x *Progress) GetBusyWorkers() []*StreamWorkers {
+	if x != nil {
+		return x.BusyWorkers
+	}
+	return nil
+}
+
+type StreamWorkers struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Stream string                 `protobuf:"bytes,1,opt,name=stream,proto3" json:"stream,omitempty"`
+	// A worker whose batch has several streams counts for each.
+	WorkerCount uint32 `protobuf:"varint,2,opt,name=worker_count,json=workerCount,proto3" json:"worker_count,omitempty"`
+	// The age of the oldest of those batches.
+	LongestRunUs  int64 `protobuf:"varint,3,opt,name=longest_run_us,json=longestRunUs,proto3" json:"longest_run_us,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StreamWorkers) Reset() {
+	*x = StreamWorkers{}
+	mi := &file_api_vireov1_requests_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StreamWorkers) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StreamWorkers) ProtoMessage() {}
+
+func (x *StreamWorkers) ProtoReflect() protoreflect.Message {
+	mi := &file_api_vireov1_requests_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StreamWorkers.ProtoReflect.Descriptor instead.
+func (*StreamWorkers) Descriptor() ([]byte, []int) {
+	return file_api_vireov1_requests_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *StreamWorkers) GetStream() string {
+	if x != nil {
+		return x.Stream
+	}
+	return ""
+}
+
+func (x *StreamWorkers) GetWorkerCount() uint32 {
+	if x != nil {
+		return x.WorkerCount
+	}
+	return 0
+}
+
+func (x *StreamWorkers) GetLongestRunUs() int64 {
+	if x != nil {
+		return x.LongestRunUs
+	}
+	return 0
+}
+
 // RequestID never recurs. Each leader counts its sequences from a random 63-bit number.
 type RequestID struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -975,7 +1326,7 @@ type RequestID struct {
 
 func (x *RequestID) Reset() {
 	*x = RequestID{}
-	mi := &file_api_vireov1_requests_proto_msgTypes[9]
+	mi := &file_api_vireov1_requests_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -987,7 +1338,7 @@ func (x *RequestID) String() string {
 func (*RequestID) ProtoMessage() {}
 
 func (x *RequestID) ProtoReflect() protoreflect.Message {
-	mi := &file_api_vireov1_requests_proto_msgTypes[9]
+	mi := &file_api_vireov1_requests_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1000,7 +1351,7 @@ func (x *RequestID) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RequestID.ProtoReflect.Descriptor instead.
 func (*RequestID) Descriptor() ([]byte, []int) {
-	return file_api_vireov1_requests_proto_rawDescGZIP(), []int{9}
+	return file_api_vireov1_requests_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *RequestID) GetCell() uint32 {
@@ -1034,7 +1385,7 @@ type Error struct {
 
 func (x *Error) Reset() {
 	*x = Error{}
-	mi := &file_api_vireov1_requests_proto_msgTypes[10]
+	mi := &file_api_vireov1_requests_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1046,7 +1397,7 @@ func (x *Error) String() string {
 func (*Error) ProtoMessage() {}
 
 func (x *Error) ProtoReflect() protoreflect.Message {
-	mi := &file_api_vireov1_requests_proto_msgTypes[10]
+	mi := &file_api_vireov1_requests_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1059,7 +1410,7 @@ func (x *Error) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Error.ProtoReflect.Descriptor instead.
 func (*Error) Descriptor() ([]byte, []int) {
-	return file_api_vireov1_requests_proto_rawDescGZIP(), []int{10}
+	return file_api_vireov1_requests_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Error) GetCode() string {
@@ -1096,7 +1447,7 @@ type Outcome struct {
 
 func (x *Outcome) Reset() {
 	*x = Outcome{}
-	mi := &file_api_vireov1_requests_proto_msgTypes[11]
+	mi := &file_api_vireov1_requests_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1108,7 +1459,7 @@ func (x *Outcome) String() string {
 func (*Outcome) ProtoMessage() {}
 
 func (x *Outcome) ProtoReflect() protoreflect.Message {
-	mi := &file_api_vireov1_requests_proto_msgTypes[11]
+	mi := &file_api_vireov1_requests_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1121,7 +1472,7 @@ func (x *Outcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Outcome.ProtoReflect.Descriptor instead.
 func (*Outcome) Descriptor() ([]byte, []int) {
-	return file_api_vireov1_requests_proto_rawDescGZIP(), []int{11}
+	return file_api_vireov1_requests_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Outcome) GetResult() []byte {
@@ -1179,7 +1530,7 @@ type StageTiming struct {
 
 func (x *StageTiming) Reset() {
 	*x = StageTiming{}
-	mi := &file_api_vireov1_requests_proto_msgTypes[12]
+	mi := &file_api_vireov1_requests_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1191,7 +1542,7 @@ func (x *StageTiming) String() string {
 func (*StageTiming) ProtoMessage() {}
 
 func (x *StageTiming) ProtoReflect() protoreflect.Message {
-	mi := &file_api_vireov1_requests_proto_msgTypes[12]
+	mi := &file_api_vireov1_requests_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1204,7 +1555,7 @@ func (x *StageTiming) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StageTiming.ProtoReflect.Descriptor instead.
 func (*StageTiming) Descriptor() ([]byte, []int) {
-	return file_api_vireov1_requests_proto_rawDescGZIP(), []int{12}
+	return file_api_vireov1_requests_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *StageTiming) GetBudgetUs() uint32 {
@@ -1249,7 +1600,7 @@ const file_api_vireov1_requests_proto_rawDesc = "" +
 	"\x1aapi/vireov1/requests.proto\x12\bvireo.v1\"7\n" +
 	"\x14WatchRefusalsRequest\x12\x1f\n" +
 	"\vexchange_id\x18\x01 \x01(\tR\n" +
-	"exchangeId\"\xfb\x01\n" +
+	"exchangeId\"\xa7\x02\n" +
 	"\aRequest\x12\x16\n" +
 	"\x06stream\x18\x01 \x01(\tR\x06stream\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\tR\x03key\x12\x18\n" +
@@ -1261,7 +1612,11 @@ const file_api_vireov1_requests_proto_rawDesc = "" +
 	"\n" +
 	"tracestate\x18\x0f \x01(\tR\n" +
 	"tracestate\x127\n" +
-	"\x0epayload_object\x18\x0e \x01(\v2\x10.vireo.v1.ObjectR\rpayloadObject\"t\n" +
+	"\x0epayload_object\x18\x0e \x01(\v2\x10.vireo.v1.ObjectR\rpayloadObject\x12*\n" +
+	"\aoptions\x18\x14 \x03(\v2\x10.vireo.v1.OptionR\aoptions\"2\n" +
+	"\x06Option\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value\"t\n" +
 	"\x06Object\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1d\n" +
 	"\n" +
@@ -1277,7 +1632,7 @@ const file_api_vireov1_requests_proto_rawDesc = "" +
 	"\vearliest_us\x18\x01 \x01(\x03R\n" +
 	"earliestUs\x12\x1b\n" +
 	"\tlatest_us\x18\x02 \x01(\x03R\blatestUs\x12\x19\n" +
-	"\bclock_id\x18\x03 \x01(\x06R\aclockId\"\xae\x03\n" +
+	"\bclock_id\x18\x03 \x01(\x06R\aclockId\"\xca\x03\n" +
 	"\x04Call\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x12+\n" +
 	"\arequest\x18\x02 \x01(\v2\x11.vireo.v1.RequestR\arequest\x12\x10\n" +
@@ -1298,7 +1653,8 @@ const file_api_vireov1_requests_proto_rawDesc = "" +
 	"\tmargin_us\x18\f \x01(\x03R\bmarginUs\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x14 \x01(\rR\n" +
-	"generation\"\x8b\x02\n" +
+	"generation\x12\x1a\n" +
+	"\bprogress\x18\x19 \x01(\bR\bprogress\"\x8b\x02\n" +
 	"\n" +
 	"ReplyBatch\x12)\n" +
 	"\areplies\x18\x01 \x03(\v2\x0f.vireo.v1.ReplyR\areplies\x12\x12\n" +
@@ -1312,7 +1668,7 @@ const file_api_vireov1_requests_proto_rawDesc = "" +
 	"\vstage_names\x18\x01 \x03(\tR\n" +
 	"stageNames\x12\x1d\n" +
 	"\n" +
-	"cell_count\x18\x02 \x01(\rR\tcellCount\"\xc7\x03\n" +
+	"cell_count\x18\x02 \x01(\rR\tcellCount\"\xf7\x03\n" +
 	"\x05Reply\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x12(\n" +
 	"\x06status\x18\x02 \x01(\x0e2\x10.vireo.v1.StatusR\x06status\x122\n" +
@@ -1332,7 +1688,28 @@ const file_api_vireov1_requests_proto_rawDesc = "" +
 	"\x11latest_generation\x18\x14 \x01(\rR\x10latestGeneration\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x15 \x01(\rR\n" +
-	"generation\"O\n" +
+	"generation\x12.\n" +
+	"\bprogress\x18\x19 \x01(\v2\x12.vireo.v1.ProgressR\bprogress\"\x92\x03\n" +
+	"\bProgress\x12-\n" +
+	"\x05state\x18\x01 \x01(\x0e2\x17.vireo.v1.ProgressStateR\x05state\x12\x14\n" +
+	"\x05stage\x18\x02 \x01(\tR\x05stage\x12\x16\n" +
+	"\x06detail\x18\x03 \x01(\tR\x06detail\x12 \n" +
+	"\fstate_age_us\x18\x04 \x01(\x03R\n" +
+	"stateAgeUs\x12\x18\n" +
+	"\aattempt\x18\x05 \x01(\rR\aattempt\x12\x16\n" +
+	"\x06worker\x18\x06 \x01(\tR\x06worker\x12%\n" +
+	"\x0eworker_version\x18\a \x01(\tR\rworkerVersion\x12\x1d\n" +
+	"\n" +
+	"parts_done\x18\b \x01(\rR\tpartsDone\x12\x1d\n" +
+	"\n" +
+	"part_count\x18\t \x01(\rR\tpartCount\x124\n" +
+	"\x16estimated_remaining_us\x18\n" +
+	" \x01(\x03R\x14estimatedRemainingUs\x12:\n" +
+	"\fbusy_workers\x18\v \x03(\v2\x17.vireo.v1.StreamWorkersR\vbusyWorkers\"p\n" +
+	"\rStreamWorkers\x12\x16\n" +
+	"\x06stream\x18\x01 \x01(\tR\x06stream\x12!\n" +
+	"\fworker_count\x18\x02 \x01(\rR\vworkerCount\x12$\n" +
+	"\x0elongest_run_us\x18\x03 \x01(\x03R\flongestRunUs\"O\n" +
 	"\tRequestID\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\rR\x04cell\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x1a\n" +
@@ -1365,7 +1742,17 @@ const file_api_vireov1_requests_proto_rawDesc = "" +
 	"\x0fSTATUS_FINISHED\x10\x02\x12\x12\n" +
 	"\x0eSTATUS_REFUSED\x10\x03\x12\x12\n" +
 	"\x0eSTATUS_UNKNOWN\x10\x04\x12\x10\n" +
-	"\fSTATUS_ERROR\x10\x052\x8e\x01\n" +
+	"\fSTATUS_ERROR\x10\x05*\xab\x02\n" +
+	"\rProgressState\x12\x1a\n" +
+	"\x16PROGRESS_STATE_UNKNOWN\x10\x00\x12\x19\n" +
+	"\x15PROGRESS_STATE_QUEUED\x10\x01\x12\x1a\n" +
+	"\x16PROGRESS_STATE_RUNNING\x10\x02\x12\x17\n" +
+	"\x13PROGRESS_STATE_HELD\x10\x03\x12$\n" +
+	" PROGRESS_STATE_WAITING_FOR_RETRY\x10\x04\x12$\n" +
+	" PROGRESS_STATE_WAITING_FOR_STORE\x10\x05\x12$\n" +
+	" PROGRESS_STATE_WAITING_FOR_SPACE\x10\x06\x12\x1d\n" +
+	"\x19PROGRESS_STATE_COMMITTING\x10\a\x12\x1d\n" +
+	"\x19PROGRESS_STATE_IN_TRANSIT\x10\b2\x8e\x01\n" +
 	"\bRequests\x129\n" +
 	"\bExchange\x12\x13.vireo.v1.CallBatch\x1a\x14.vireo.v1.ReplyBatch(\x010\x01\x12G\n" +
 	"\rWatchRefusals\x12\x1e.vireo.v1.WatchRefusalsRequest\x1a\x14.vireo.v1.ReplyBatch0\x01B\x1fZ\x1dexample.com/vireo/api/vireov1b\x06proto3"
@@ -1382,50 +1769,58 @@ func file_api_vireov1_requests_proto_rawDescGZIP() []byte {
 	return file_api_vireov1_requests_proto_rawDescData
 }
 
-var file_api_vireov1_requests_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_api_vireov1_requests_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
+var file_api_vireov1_requests_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
+var file_api_vireov1_requests_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
 var file_api_vireov1_requests_proto_goTypes = []any{
 	(GatewayState)(0),            // 0: vireo.v1.GatewayState
 	(Status)(0),                  // 1: vireo.v1.Status
-	(*WatchRefusalsRequest)(nil), // 2: vireo.v1.WatchRefusalsRequest
-	(*Request)(nil),              // 3: vireo.v1.Request
-	(*Object)(nil),               // 4: vireo.v1.Object
-	(*CallBatch)(nil),            // 5: vireo.v1.CallBatch
-	(*ClockInterval)(nil),        // 6: vireo.v1.ClockInterval
-	(*Call)(nil),                 // 7: vireo.v1.Call
-	(*ReplyBatch)(nil),           // 8: vireo.v1.ReplyBatch
-	(*ClusterLayout)(nil),        // 9: vireo.v1.ClusterLayout
-	(*Reply)(nil),                // 10: vireo.v1.Reply
-	(*RequestID)(nil),            // 11: vireo.v1.RequestID
-	(*Error)(nil),                // 12: vireo.v1.Error
-	(*Outcome)(nil),              // 13: vireo.v1.Outcome
-	(*StageTiming)(nil),          // 14: vireo.v1.StageTiming
+	(ProgressState)(0),           // 2: vireo.v1.ProgressState
+	(*WatchRefusalsRequest)(nil), // 3: vireo.v1.WatchRefusalsRequest
+	(*Request)(nil),              // 4: vireo.v1.Request
+	(*Option)(nil),               // 5: vireo.v1.Option
+	(*Object)(nil),               // 6: vireo.v1.Object
+	(*CallBatch)(nil),            // 7: vireo.v1.CallBatch
+	(*ClockInterval)(nil),        // 8: vireo.v1.ClockInterval
+	(*Call)(nil),                 // 9: vireo.v1.Call
+	(*ReplyBatch)(nil),           // 10: vireo.v1.ReplyBatch
+	(*ClusterLayout)(nil),        // 11: vireo.v1.ClusterLayout
+	(*Reply)(nil),                // 12: vireo.v1.Reply
+	(*Progress)(nil),             // 13: vireo.v1.Progress
+	(*StreamWorkers)(nil),        // 14: vireo.v1.StreamWorkers
+	(*RequestID)(nil),            // 15: vireo.v1.RequestID
+	(*Error)(nil),                // 16: vireo.v1.Error
+	(*Outcome)(nil),              // 17: vireo.v1.Outcome
+	(*StageTiming)(nil),          // 18: vireo.v1.StageTiming
 }
 var file_api_vireov1_requests_proto_depIdxs = []int32{
-	4,  // 0: vireo.v1.Request.payload_object:type_name -> vireo.v1.Object
-	7,  // 1: vireo.v1.CallBatch.calls:type_name -> vireo.v1.Call
-	6,  // 2: vireo.v1.CallBatch.sent_at:type_name -> vireo.v1.ClockInterval
-	3,  // 3: vireo.v1.Call.request:type_name -> vireo.v1.Request
-	11, // 4: vireo.v1.Call.request_id:type_name -> vireo.v1.RequestID
-	10, // 5: vireo.v1.ReplyBatch.replies:type_name -> vireo.v1.Reply
-	0,  // 6: vireo.v1.ReplyBatch.state:type_name -> vireo.v1.GatewayState
-	9,  // 7: vireo.v1.ReplyBatch.layout:type_name -> vireo.v1.ClusterLayout
-	1,  // 8: vireo.v1.Reply.status:type_name -> vireo.v1.Status
-	11, // 9: vireo.v1.Reply.request_id:type_name -> vireo.v1.RequestID
-	13, // 10: vireo.v1.Reply.outcome:type_name -> vireo.v1.Outcome
-	12, // 11: vireo.v1.Reply.error:type_name -> vireo.v1.Error
-	12, // 12: vireo.v1.Outcome.error:type_name -> vireo.v1.Error
-	14, // 13: vireo.v1.Outcome.stages:type_name -> vireo.v1.StageTiming
-	4,  // 14: vireo.v1.Outcome.result_object:type_name -> vireo.v1.Object
-	5,  // 15: vireo.v1.Requests.Exchange:input_type -> vireo.v1.CallBatch
-	2,  // 16: vireo.v1.Requests.WatchRefusals:input_type -> vireo.v1.WatchRefusalsRequest
-	8,  // 17: vireo.v1.Requests.Exchange:output_type -> vireo.v1.ReplyBatch
-	8,  // 18: vireo.v1.Requests.WatchRefusals:output_type -> vireo.v1.ReplyBatch
-	17, // [17:19] is the sub-list for method output_type
-	15, // [15:17] is the sub-list for method input_type
-	15, // [15:15] is the sub-list for extension type_name
-	15, // [15:15] is the sub-list for extension extendee
-	0,  // [0:15] is the sub-list for field type_name
+	6,  // 0: vireo.v1.Request.payload_object:type_name -> vireo.v1.Object
+	5,  // 1: vireo.v1.Request.options:type_name -> vireo.v1.Option
+	9,  // 2: vireo.v1.CallBatch.calls:type_name -> vireo.v1.Call
+	8,  // 3: vireo.v1.CallBatch.sent_at:type_name -> vireo.v1.ClockInterval
+	4,  // 4: vireo.v1.Call.request:type_name -> vireo.v1.Request
+	15, // 5: vireo.v1.Call.request_id:type_name -> vireo.v1.RequestID
+	12, // 6: vireo.v1.ReplyBatch.replies:type_name -> vireo.v1.Reply
+	0,  // 7: vireo.v1.ReplyBatch.state:type_name -> vireo.v1.GatewayState
+	11, // 8: vireo.v1.ReplyBatch.layout:type_name -> vireo.v1.ClusterLayout
+	1,  // 9: vireo.v1.Reply.status:type_name -> vireo.v1.Status
+	15, // 10: vireo.v1.Reply.request_id:type_name -> vireo.v1.RequestID
+	17, // 11: vireo.v1.Reply.outcome:type_name -> vireo.v1.Outcome
+	16, // 12: vireo.v1.Reply.error:type_name -> vireo.v1.Error
+	13, // 13: vireo.v1.Reply.progress:type_name -> vireo.v1.Progress
+	2,  // 14: vireo.v1.Progress.state:type_name -> vireo.v1.ProgressState
+	14, // 15: vireo.v1.Progress.busy_workers:type_name -> vireo.v1.StreamWorkers
+	16, // 16: vireo.v1.Outcome.error:type_name -> vireo.v1.Error
+	18, // 17: vireo.v1.Outcome.stages:type_name -> vireo.v1.StageTiming
+	6,  // 18: vireo.v1.Outcome.result_object:type_name -> vireo.v1.Object
+	7,  // 19: vireo.v1.Requests.Exchange:input_type -> vireo.v1.CallBatch
+	3,  // 20: vireo.v1.Requests.WatchRefusals:input_type -> vireo.v1.WatchRefusalsRequest
+	10, // 21: vireo.v1.Requests.Exchange:output_type -> vireo.v1.ReplyBatch
+	10, // 22: vireo.v1.Requests.WatchRefusals:output_type -> vireo.v1.ReplyBatch
+	21, // [21:23] is the sub-list for method output_type
+	19, // [19:21] is the sub-list for method input_type
+	19, // [19:19] is the sub-list for extension type_name
+	19, // [19:19] is the sub-list for extension extendee
+	0,  // [0:19] is the sub-list for field type_name
 }
 
 func init() { file_api_vireov1_requests_proto_init() }
@@ -1438,8 +1833,8 @@ func file_api_vireov1_requests_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_vireov1_requests_proto_rawDesc), len(file_api_vireov1_requests_proto_rawDesc)),
-			NumEnums:      2,
-			NumMessages:   13,
+			NumEnums:      3,
+			NumMessages:   16,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

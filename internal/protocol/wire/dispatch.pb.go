@@ -164,9 +164,12 @@ type DispatchMessage struct {
 	Status   *HostStatus      `protobuf:"bytes,8,opt,name=status,proto3" json:"status,omitempty"`
 	Verdicts []*IntentVerdict `protobuf:"bytes,9,rep,name=verdicts,proto3" json:"verdicts,omitempty"`
 	// From a host that has begun to drain, to each leader. An idle one can exit before the next probe.
-	IsDraining    bool `protobuf:"varint,30,opt,name=is_draining,json=isDraining,proto3" json:"is_draining,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IsDraining bool `protobuf:"varint,30,opt,name=is_draining,json=isDraining,proto3" json:"is_draining,omitempty"`
+	// From a leader, and the answer, which a host sends at once.
+	ProgressQuery  *ProgressQuery  `protobuf:"bytes,35,opt,name=progress_query,json=progressQuery,proto3" json:"progress_query,omitempty"`
+	ProgressAnswer *ProgressAnswer `protobuf:"bytes,36,opt,name=progress_answer,json=progressAnswer,proto3" json:"progress_answer,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *DispatchMessage) Reset() {
@@ -276,6 +279,197 @@ func (x *DispatchMessage) GetIsDraining() bool {
 	return false
 }
 
+func (x *DispatchMessage) GetProgressQuery() *ProgressQuery {
+	if x != nil {
+		return x.ProgressQuery
+	}
+	return nil
+}
+
+func (x *DispatchMessage) GetProgressAnswer() *ProgressAnswer {
+	if x != nil {
+		return x.ProgressAnswer
+	}
+	return nil
+}
+
+// ProgressQuery asks a host where it has some requests.
+type ProgressQuery struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Round uint64                 `protobuf:"varint,1,opt,name=round,proto3" json:"round,omitempty"`
+	// Each has only the fields that identify the copies of a request from its current checkpoint.
+	Items            []*Item `protobuf:"bytes,2,rep,name=items,proto3" json:"items,omitempty"`
+	NeedsBusyWorkers bool    `protobuf:"varint,3,opt,name=needs_busy_workers,json=needsBusyWorkers,proto3" json:"needs_busy_workers,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
+}
+
+func (x *ProgressQuery) Reset() {
+	*x = ProgressQuery{}
+	mi := &file_internal_protocol_wire_dispatch_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ProgressQuery) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ProgressQuery) ProtoMessage() {}
+
+func (x *ProgressQuery) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_protocol_wire_dispatch_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ProgressQuery.ProtoReflect.Descriptor instead.
+func (*ProgressQuery) Descriptor() ([]byte, []int) {
+	return file_internal_protocol_wire_dispatch_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *ProgressQuery) GetRound() uint64 {
+	if x != nil {
+		return x.Round
+	}
+	return 0
+}
+
+func (x *ProgressQuery) GetItems() []*Item {
+	if x != nil {
+		return x.Items
+	}
+	return nil
+}
+
+func (x *ProgressQuery) GetNeedsBusyWorkers() bool {
+	if x != nil {
+		return x.NeedsBusyWorkers
+	}
+	return false
+}
+
+type ProgressAnswer struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Round         uint64                 `protobuf:"varint,1,opt,name=round,proto3" json:"round,omitempty"`
+	Items         []*ItemProgress        `protobuf:"bytes,2,rep,name=items,proto3" json:"items,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ProgressAnswer) Reset() {
+	*x = ProgressAnswer{}
+	mi := &file_internal_protocol_wire_dispatch_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ProgressAnswer) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ProgressAnswer) ProtoMessage() {}
+
+func (x *ProgressAnswer) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_protocol_wire_dispatch_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ProgressAnswer.ProtoReflect.Descriptor instead.
+func (*ProgressAnswer) Descriptor() ([]byte, []int) {
+	return file_internal_protocol_wire_dispatch_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *ProgressAnswer) GetRound() uint64 {
+	if x != nil {
+		return x.Round
+	}
+	return 0
+}
+
+func (x *ProgressAnswer) GetItems() []*ItemProgress {
+	if x != nil {
+		return x.Items
+	}
+	return nil
+}
+
+// ItemProgress describes one copy of a request.
+type ItemProgress struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Its index in ProgressQuery.items.
+	Index uint32 `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
+	Step  uint32 `protobuf:"varint,2,opt,name=step,proto3" json:"step,omitempty"`
+	// Its estimated_remaining_us ends with this stage.
+	Progress      *vireov1.Progress `protobuf:"bytes,3,opt,name=progress,proto3" json:"progress,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ItemProgress) Reset() {
+	*x = ItemProgress{}
+	mi := &file_internal_protocol_wire_dispatch_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ItemProgress) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ItemProgress) ProtoMessage() {}
+
+func (x *ItemProgress) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_protocol_wire_dispatch_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ItemProgress.ProtoReflect.Descriptor instead.
+func (*ItemProgress) Descriptor() ([]byte, []int) {
+	return file_internal_protocol_wire_dispatch_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *ItemProgress) GetIndex() uint32 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
+func (x *ItemProgress) GetStep() uint32 {
+	if x != nil {
+		return x.Step
+	}
+	return 0
+}
+
+func (x *ItemProgress) GetProgress() *vireov1.Progress {
+	if x != nil {
+		return x.Progress
+	}
+	return nil
+}
+
 type HostHello struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -289,7 +483,7 @@ type HostHello struct {
 
 func (x *HostHello) Reset() {
 	*x = HostHello{}
-	mi := &file_internal_protocol_wire_dispatch_proto_msgTypes[1]
+	mi := &file_internal_protocol_wire_dispatch_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -301,7 +495,7 @@ func (x *HostHello) String() string {
 func (*HostHello) ProtoMessage() {}
 
 func (x *HostHello) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_wire_dispatch_proto_msgTypes[1]
+	mi := &file_internal_protocol_wire_dispatch_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -314,7 +508,7 @@ func (x *HostHello) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HostHello.ProtoReflect.Descriptor instead.
 func (*HostHello) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_wire_dispatch_proto_rawDescGZIP(), []int{1}
+	return file_internal_protocol_wire_dispatch_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *HostHello) GetName() string {
@@ -349,7 +543,7 @@ type Assignment struct {
 
 func (x *Assignment) Reset() {
 	*x = Assignment{}
-	mi := &file_internal_protocol_wire_dispatch_proto_msgTypes[2]
+	mi := &file_internal_protocol_wire_dispatch_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -361,7 +555,7 @@ func (x *Assignment) String() string {
 func (*Assignment) ProtoMessage() {}
 
 func (x *Assignment) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_wire_dispatch_proto_msgTypes[2]
+	mi := &file_internal_protocol_wire_dispatch_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -374,7 +568,7 @@ func (x *Assignment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Assignment.ProtoReflect.Descriptor instead.
 func (*Assignment) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_wire_dispatch_proto_rawDescGZIP(), []int{2}
+	return file_internal_protocol_wire_dispatch_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Assignment) GetActiveStages() []uint32 {
@@ -401,7 +595,7 @@ type Roster struct {
 
 func (x *Roster) Reset() {
 	*x = Roster{}
-	mi := &file_internal_protocol_wire_dispatch_proto_msgTypes[3]
+	mi := &file_internal_protocol_wire_dispatch_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -413,7 +607,7 @@ func (x *Roster) String() string {
 func (*Roster) ProtoMessage() {}
 
 func (x *Roster) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_wire_dispatch_proto_msgTypes[3]
+	mi := &file_internal_protocol_wire_dispatch_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -426,7 +620,7 @@ func (x *Roster) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Roster.ProtoReflect.Descriptor instead.
 func (*Roster) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_wire_dispatch_proto_rawDescGZIP(), []int{3}
+	return file_internal_protocol_wire_dispatch_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Roster) GetShards() []*Shard {
@@ -449,7 +643,7 @@ type Shard struct {
 
 func (x *Shard) Reset() {
 	*x = Shard{}
-	mi := &file_internal_protocol_wire_dispatch_proto_msgTypes[4]
+	mi := &file_internal_protocol_wire_dispatch_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -461,7 +655,7 @@ func (x *Shard) String() string {
 func (*Shard) ProtoMessage() {}
 
 func (x *Shard) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_wire_dispatch_proto_msgTypes[4]
+	mi := &file_internal_protocol_wire_dispatch_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -474,7 +668,7 @@ func (x *Shard) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Shard.ProtoReflect.Descriptor instead.
 func (*Shard) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_wire_dispatch_proto_rawDescGZIP(), []int{4}
+	return file_internal_protocol_wire_dispatch_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Shard) GetStage() uint32 {
@@ -509,7 +703,7 @@ type HostLoad struct {
 
 func (x *HostLoad) Reset() {
 	*x = HostLoad{}
-	mi := &file_internal_protocol_wire_dispatch_proto_msgTypes[5]
+	mi := &file_internal_protocol_wire_dispatch_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -521,7 +715,7 @@ func (x *HostLoad) String() string {
 func (*HostLoad) ProtoMessage() {}
 
 func (x *HostLoad) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_wire_dispatch_proto_msgTypes[5]
+	mi := &file_internal_protocol_wire_dispatch_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -534,7 +728,7 @@ func (x *HostLoad) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HostLoad.ProtoReflect.Descriptor instead.
 func (*HostLoad) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_wire_dispatch_proto_rawDescGZIP(), []int{5}
+	return file_internal_protocol_wire_dispatch_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *HostLoad) GetAddress() string {
@@ -569,7 +763,7 @@ type ShardLoad struct {
 
 func (x *ShardLoad) Reset() {
 	*x = ShardLoad{}
-	mi := &file_internal_protocol_wire_dispatch_proto_msgTypes[6]
+	mi := &file_internal_protocol_wire_dispatch_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -581,7 +775,7 @@ func (x *ShardLoad) String() string {
 func (*ShardLoad) ProtoMessage() {}
 
 func (x *ShardLoad) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_wire_dispatch_proto_msgTypes[6]
+	mi := &file_internal_protocol_wire_dispatch_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -594,7 +788,7 @@ func (x *ShardLoad) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardLoad.ProtoReflect.Descriptor instead.
 func (*ShardLoad) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_wire_dispatch_proto_rawDescGZIP(), []int{6}
+	return file_internal_protocol_wire_dispatch_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ShardLoad) GetStage() uint32 {
@@ -655,7 +849,7 @@ type Transfer struct {
 
 func (x *Transfer) Reset() {
 	*x = Transfer{}
-	mi := &file_internal_protocol_wire_dispatch_proto_msgTypes[7]
+	mi := &file_internal_protocol_wire_dispatch_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -667,7 +861,7 @@ func (x *Transfer) String() string {
 func (*Transfer) ProtoMessage() {}
 
 func (x *Transfer) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_wire_dispatch_proto_msgTypes[7]
+	mi := &file_internal_protocol_wire_dispatch_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -680,7 +874,7 @@ func (x *Transfer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Transfer.ProtoReflect.Descriptor instead.
 func (*Transfer) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_wire_dispatch_proto_rawDescGZIP(), []int{7}
+	return file_internal_protocol_wire_dispatch_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Transfer) GetStage() uint32 {
@@ -764,7 +958,7 @@ type Item struct {
 
 func (x *Item) Reset() {
 	*x = Item{}
-	mi := &file_internal_protocol_wire_dispatch_proto_msgTypes[8]
+	mi := &file_internal_protocol_wire_dispatch_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -776,7 +970,7 @@ func (x *Item) String() string {
 func (*Item) ProtoMessage() {}
 
 func (x *Item) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_wire_dispatch_proto_msgTypes[8]
+	mi := &file_internal_protocol_wire_dispatch_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -789,7 +983,7 @@ func (x *Item) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Item.ProtoReflect.Descriptor instead.
 func (*Item) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_wire_dispatch_proto_rawDescGZIP(), []int{8}
+	return file_internal_protocol_wire_dispatch_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Item) GetKind() ItemKind {
@@ -994,7 +1188,7 @@ type IntentVerdict struct {
 
 func (x *IntentVerdict) Reset() {
 	*x = IntentVerdict{}
-	mi := &file_internal_protocol_wire_dispatch_proto_msgTypes[9]
+	mi := &file_internal_protocol_wire_dispatch_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1006,7 +1200,7 @@ func (x *IntentVerdict) String() string {
 func (*IntentVerdict) ProtoMessage() {}
 
 func (x *IntentVerdict) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_wire_dispatch_proto_msgTypes[9]
+	mi := &file_internal_protocol_wire_dispatch_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1019,7 +1213,7 @@ func (x *IntentVerdict) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IntentVerdict.ProtoReflect.Descriptor instead.
 func (*IntentVerdict) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_wire_dispatch_proto_rawDescGZIP(), []int{9}
+	return file_internal_protocol_wire_dispatch_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *IntentVerdict) GetNonce() uint64 {
@@ -1080,7 +1274,7 @@ type Probe struct {
 
 func (x *Probe) Reset() {
 	*x = Probe{}
-	mi := &file_internal_protocol_wire_dispatch_proto_msgTypes[10]
+	mi := &file_internal_protocol_wire_dispatch_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1092,7 +1286,7 @@ func (x *Probe) String() string {
 func (*Probe) ProtoMessage() {}
 
 func (x *Probe) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_wire_dispatch_proto_msgTypes[10]
+	mi := &file_internal_protocol_wire_dispatch_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1105,7 +1299,7 @@ func (x *Probe) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Probe.ProtoReflect.Descriptor instead.
 func (*Probe) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_wire_dispatch_proto_rawDescGZIP(), []int{10}
+	return file_internal_protocol_wire_dispatch_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Probe) GetCell() uint32 {
@@ -1203,7 +1397,7 @@ type Cancellations struct {
 
 func (x *Cancellations) Reset() {
 	*x = Cancellations{}
-	mi := &file_internal_protocol_wire_dispatch_proto_msgTypes[11]
+	mi := &file_internal_protocol_wire_dispatch_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1215,7 +1409,7 @@ func (x *Cancellations) String() string {
 func (*Cancellations) ProtoMessage() {}
 
 func (x *Cancellations) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_wire_dispatch_proto_msgTypes[11]
+	mi := &file_internal_protocol_wire_dispatch_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1228,7 +1422,7 @@ func (x *Cancellations) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Cancellations.ProtoReflect.Descriptor instead.
 func (*Cancellations) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_wire_dispatch_proto_rawDescGZIP(), []int{11}
+	return file_internal_protocol_wire_dispatch_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Cancellations) GetTerms() []uint64 {
@@ -1270,7 +1464,7 @@ type HostStatus struct {
 
 func (x *HostStatus) Reset() {
 	*x = HostStatus{}
-	mi := &file_internal_protocol_wire_dispatch_proto_msgTypes[12]
+	mi := &file_internal_protocol_wire_dispatch_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1282,7 +1476,7 @@ func (x *HostStatus) String() string {
 func (*HostStatus) ProtoMessage() {}
 
 func (x *HostStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_wire_dispatch_proto_msgTypes[12]
+	mi := &file_internal_protocol_wire_dispatch_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1295,7 +1489,7 @@ func (x *HostStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HostStatus.ProtoReflect.Descriptor instead.
 func (*HostStatus) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_wire_dispatch_proto_rawDescGZIP(), []int{12}
+	return file_internal_protocol_wire_dispatch_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *HostStatus) GetClockUs() int64 {
@@ -1386,7 +1580,7 @@ type StageReport struct {
 
 func (x *StageReport) Reset() {
 	*x = StageReport{}
-	mi := &file_internal_protocol_wire_dispatch_proto_msgTypes[13]
+	mi := &file_internal_protocol_wire_dispatch_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1398,7 +1592,7 @@ func (x *StageReport) String() string {
 func (*StageReport) ProtoMessage() {}
 
 func (x *StageReport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_wire_dispatch_proto_msgTypes[13]
+	mi := &file_internal_protocol_wire_dispatch_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1411,7 +1605,7 @@ func (x *StageReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StageReport.ProtoReflect.Descriptor instead.
 func (*StageReport) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_wire_dispatch_proto_rawDescGZIP(), []int{13}
+	return file_internal_protocol_wire_dispatch_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *StageReport) GetStage() uint32 {
@@ -1479,7 +1673,7 @@ type Inventory struct {
 
 func (x *Inventory) Reset() {
 	*x = Inventory{}
-	mi := &file_internal_protocol_wire_dispatch_proto_msgTypes[14]
+	mi := &file_internal_protocol_wire_dispatch_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1491,7 +1685,7 @@ func (x *Inventory) String() string {
 func (*Inventory) ProtoMessage() {}
 
 func (x *Inventory) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_wire_dispatch_proto_msgTypes[14]
+	mi := &file_internal_protocol_wire_dispatch_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1504,7 +1698,7 @@ func (x *Inventory) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Inventory.ProtoReflect.Descriptor instead.
 func (*Inventory) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_wire_dispatch_proto_rawDescGZIP(), []int{14}
+	return file_internal_protocol_wire_dispatch_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Inventory) GetRound() uint64 {
@@ -1561,7 +1755,7 @@ type OutputQueue struct {
 
 func (x *OutputQueue) Reset() {
 	*x = OutputQueue{}
-	mi := &file_internal_protocol_wire_dispatch_proto_msgTypes[15]
+	mi := &file_internal_protocol_wire_dispatch_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1573,7 +1767,7 @@ func (x *OutputQueue) String() string {
 func (*OutputQueue) ProtoMessage() {}
 
 func (x *OutputQueue) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_wire_dispatch_proto_msgTypes[15]
+	mi := &file_internal_protocol_wire_dispatch_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1586,7 +1780,7 @@ func (x *OutputQueue) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OutputQueue.ProtoReflect.Descriptor instead.
 func (*OutputQueue) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_wire_dispatch_proto_rawDescGZIP(), []int{15}
+	return file_internal_protocol_wire_dispatch_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *OutputQueue) GetStream() uint32 {
@@ -1622,7 +1816,7 @@ type HostEvent struct {
 
 func (x *HostEvent) Reset() {
 	*x = HostEvent{}
-	mi := &file_internal_protocol_wire_dispatch_proto_msgTypes[16]
+	mi := &file_internal_protocol_wire_dispatch_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1634,7 +1828,7 @@ func (x *HostEvent) String() string {
 func (*HostEvent) ProtoMessage() {}
 
 func (x *HostEvent) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_wire_dispatch_proto_msgTypes[16]
+	mi := &file_internal_protocol_wire_dispatch_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1647,7 +1841,7 @@ func (x *HostEvent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HostEvent.ProtoReflect.Descriptor instead.
 func (*HostEvent) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_wire_dispatch_proto_rawDescGZIP(), []int{16}
+	return file_internal_protocol_wire_dispatch_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *HostEvent) GetKind() int32 {
@@ -1669,7 +1863,7 @@ var File_internal_protocol_wire_dispatch_proto protoreflect.FileDescriptor
 const file_internal_protocol_wire_dispatch_proto_rawDesc = "" +
 	"\n" +
 	"%internal/protocol/wire/dispatch.proto\x12\n" +
-	"vireo.wire\x1a\x17api/vireov1/admin.proto\x1a\x1aapi/vireov1/requests.proto\x1a'internal/protocol/wire/leadership.proto\x1a#internal/protocol/wire/ledger.proto\"\xf4\x03\n" +
+	"vireo.wire\x1a\x17api/vireov1/admin.proto\x1a\x1aapi/vireov1/requests.proto\x1a'internal/protocol/wire/leadership.proto\x1a#internal/protocol/wire/ledger.proto\"\xfb\x04\n" +
 	"\x0fDispatchMessage\x126\n" +
 	"\n" +
 	"leadership\x18\x01 \x01(\v2\x16.vireo.wire.LeadershipR\n" +
@@ -1685,7 +1879,20 @@ const file_internal_protocol_wire_dispatch_proto_rawDesc = "" +
 	"\x06status\x18\b \x01(\v2\x16.vireo.wire.HostStatusR\x06status\x125\n" +
 	"\bverdicts\x18\t \x03(\v2\x19.vireo.wire.IntentVerdictR\bverdicts\x12\x1f\n" +
 	"\vis_draining\x18\x1e \x01(\bR\n" +
-	"isDraining\"\\\n" +
+	"isDraining\x12@\n" +
+	"\x0eprogress_query\x18# \x01(\v2\x19.vireo.wire.ProgressQueryR\rprogressQuery\x12C\n" +
+	"\x0fprogress_answer\x18$ \x01(\v2\x1a.vireo.wire.ProgressAnswerR\x0eprogressAnswer\"{\n" +
+	"\rProgressQuery\x12\x14\n" +
+	"\x05round\x18\x01 \x01(\x04R\x05round\x12&\n" +
+	"\x05items\x18\x02 \x03(\v2\x10.vireo.wire.ItemR\x05items\x12,\n" +
+	"\x12needs_busy_workers\x18\x03 \x01(\bR\x10needsBusyWorkers\"V\n" +
+	"\x0eProgressAnswer\x12\x14\n" +
+	"\x05round\x18\x01 \x01(\x04R\x05round\x12.\n" +
+	"\x05items\x18\x02 \x03(\v2\x18.vireo.wire.ItemProgressR\x05items\"h\n" +
+	"\fItemProgress\x12\x14\n" +
+	"\x05index\x18\x01 \x01(\rR\x05index\x12\x12\n" +
+	"\x04step\x18\x02 \x01(\rR\x04step\x12.\n" +
+	"\bprogress\x18\x03 \x01(\v2\x12.vireo.v1.ProgressR\bprogress\"\\\n" +
 	"\tHostHello\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12!\n" +
@@ -1840,65 +2047,74 @@ func file_internal_protocol_wire_dispatch_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_protocol_wire_dispatch_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_internal_protocol_wire_dispatch_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
+var file_internal_protocol_wire_dispatch_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
 var file_internal_protocol_wire_dispatch_proto_goTypes = []any{
 	(ShardRole)(0),               // 0: vireo.wire.ShardRole
 	(ItemKind)(0),                // 1: vireo.wire.ItemKind
 	(*DispatchMessage)(nil),      // 2: vireo.wire.DispatchMessage
-	(*HostHello)(nil),            // 3: vireo.wire.HostHello
-	(*Assignment)(nil),           // 4: vireo.wire.Assignment
-	(*Roster)(nil),               // 5: vireo.wire.Roster
-	(*Shard)(nil),                // 6: vireo.wire.Shard
-	(*HostLoad)(nil),             // 7: vireo.wire.HostLoad
-	(*ShardLoad)(nil),            // 8: vireo.wire.ShardLoad
-	(*Transfer)(nil),             // 9: vireo.wire.Transfer
-	(*Item)(nil),                 // 10: vireo.wire.Item
-	(*IntentVerdict)(nil),        // 11: vireo.wire.IntentVerdict
-	(*Probe)(nil),                // 12: vireo.wire.Probe
-	(*Cancellations)(nil),        // 13: vireo.wire.Cancellations
-	(*HostStatus)(nil),           // 14: vireo.wire.HostStatus
-	(*StageReport)(nil),          // 15: vireo.wire.StageReport
-	(*Inventory)(nil),            // 16: vireo.wire.Inventory
-	(*OutputQueue)(nil),          // 17: vireo.wire.OutputQueue
-	(*HostEvent)(nil),            // 18: vireo.wire.HostEvent
-	(*Leadership)(nil),           // 19: vireo.wire.Leadership
-	(*StageEffect)(nil),          // 20: vireo.wire.StageEffect
-	(*Retry)(nil),                // 21: vireo.wire.Retry
-	(*vireov1.Error)(nil),        // 22: vireo.v1.Error
-	(*Checkpoint)(nil),           // 23: vireo.wire.Checkpoint
-	(*vireov1.CanaryStatus)(nil), // 24: vireo.v1.CanaryStatus
+	(*ProgressQuery)(nil),        // 3: vireo.wire.ProgressQuery
+	(*ProgressAnswer)(nil),       // 4: vireo.wire.ProgressAnswer
+	(*ItemProgress)(nil),         // 5: vireo.wire.ItemProgress
+	(*HostHello)(nil),            // 6: vireo.wire.HostHello
+	(*Assignment)(nil),           // 7: vireo.wire.Assignment
+	(*Roster)(nil),               // 8: vireo.wire.Roster
+	(*Shard)(nil),                // 9: vireo.wire.Shard
+	(*HostLoad)(nil),             // 10: vireo.wire.HostLoad
+	(*ShardLoad)(nil),            // 11: vireo.wire.ShardLoad
+	(*Transfer)(nil),             // 12: vireo.wire.Transfer
+	(*Item)(nil),                 // 13: vireo.wire.Item
+	(*IntentVerdict)(nil),        // 14: vireo.wire.IntentVerdict
+	(*Probe)(nil),                // 15: vireo.wire.Probe
+	(*Cancellations)(nil),        // 16: vireo.wire.Cancellations
+	(*HostStatus)(nil),           // 17: vireo.wire.HostStatus
+	(*StageReport)(nil),          // 18: vireo.wire.StageReport
+	(*Inventory)(nil),            // 19: vireo.wire.Inventory
+	(*OutputQueue)(nil),          // 20: vireo.wire.OutputQueue
+	(*HostEvent)(nil),            // 21: vireo.wire.HostEvent
+	(*Leadership)(nil),           // 22: vireo.wire.Leadership
+	(*vireov1.Progress)(nil),     // 23: vireo.v1.Progress
+	(*StageEffect)(nil),          // 24: vireo.wire.StageEffect
+	(*Retry)(nil),                // 25: vireo.wire.Retry
+	(*vireov1.Error)(nil),        // 26: vireo.v1.Error
+	(*Checkpoint)(nil),           // 27: vireo.wire.Checkpoint
+	(*vireov1.CanaryStatus)(nil), // 28: vireo.v1.CanaryStatus
 }
 var file_internal_protocol_wire_dispatch_proto_depIdxs = []int32{
-	19, // 0: vireo.wire.DispatchMessage.leadership:type_name -> vireo.wire.Leadership
-	3,  // 1: vireo.wire.DispatchMessage.hello:type_name -> vireo.wire.HostHello
-	9,  // 2: vireo.wire.DispatchMessage.transfer:type_name -> vireo.wire.Transfer
-	7,  // 3: vireo.wire.DispatchMessage.ping:type_name -> vireo.wire.HostLoad
-	7,  // 4: vireo.wire.DispatchMessage.answer:type_name -> vireo.wire.HostLoad
-	12, // 5: vireo.wire.DispatchMessage.probe:type_name -> vireo.wire.Probe
-	14, // 6: vireo.wire.DispatchMessage.status:type_name -> vireo.wire.HostStatus
-	11, // 7: vireo.wire.DispatchMessage.verdicts:type_name -> vireo.wire.IntentVerdict
-	6,  // 8: vireo.wire.Roster.shards:type_name -> vireo.wire.Shard
-	8,  // 9: vireo.wire.HostLoad.shards:type_name -> vireo.wire.ShardLoad
-	10, // 10: vireo.wire.Transfer.items:type_name -> vireo.wire.Item
-	1,  // 11: vireo.wire.Item.kind:type_name -> vireo.wire.ItemKind
-	20, // 12: vireo.wire.Item.effects:type_name -> vireo.wire.StageEffect
-	21, // 13: vireo.wire.Item.retry:type_name -> vireo.wire.Retry
-	22, // 14: vireo.wire.Item.failure:type_name -> vireo.v1.Error
-	23, // 15: vireo.wire.Item.resume_point:type_name -> vireo.wire.Checkpoint
-	13, // 16: vireo.wire.Probe.cancellations:type_name -> vireo.wire.Cancellations
-	5,  // 17: vireo.wire.Probe.roster:type_name -> vireo.wire.Roster
-	4,  // 18: vireo.wire.Probe.assignment:type_name -> vireo.wire.Assignment
-	15, // 19: vireo.wire.HostStatus.stages:type_name -> vireo.wire.StageReport
-	16, // 20: vireo.wire.HostStatus.inventory:type_name -> vireo.wire.Inventory
-	18, // 21: vireo.wire.HostStatus.events:type_name -> vireo.wire.HostEvent
-	0,  // 22: vireo.wire.StageReport.role:type_name -> vireo.wire.ShardRole
-	24, // 23: vireo.wire.StageReport.canary:type_name -> vireo.v1.CanaryStatus
-	17, // 24: vireo.wire.Inventory.output_queues:type_name -> vireo.wire.OutputQueue
-	25, // [25:25] is the sub-list for method output_type
-	25, // [25:25] is the sub-list for method input_type
-	25, // [25:25] is the sub-list for extension type_name
-	25, // [25:25] is the sub-list for extension extendee
-	0,  // [0:25] is the sub-list for field type_name
+	22, // 0: vireo.wire.DispatchMessage.leadership:type_name -> vireo.wire.Leadership
+	6,  // 1: vireo.wire.DispatchMessage.hello:type_name -> vireo.wire.HostHello
+	12, // 2: vireo.wire.DispatchMessage.transfer:type_name -> vireo.wire.Transfer
+	10, // 3: vireo.wire.DispatchMessage.ping:type_name -> vireo.wire.HostLoad
+	10, // 4: vireo.wire.DispatchMessage.answer:type_name -> vireo.wire.HostLoad
+	15, // 5: vireo.wire.DispatchMessage.probe:type_name -> vireo.wire.Probe
+	17, // 6: vireo.wire.DispatchMessage.status:type_name -> vireo.wire.HostStatus
+	14, // 7: vireo.wire.DispatchMessage.verdicts:type_name -> vireo.wire.IntentVerdict
+	3,  // 8: vireo.wire.DispatchMessage.progress_query:type_name -> vireo.wire.ProgressQuery
+	4,  // 9: vireo.wire.DispatchMessage.progress_answer:type_name -> vireo.wire.ProgressAnswer
+	13, // 10: vireo.wire.ProgressQuery.items:type_name -> vireo.wire.Item
+	5,  // 11: vireo.wire.ProgressAnswer.items:type_name -> vireo.wire.ItemProgress
+	23, // 12: vireo.wire.ItemProgress.progress:type_name -> vireo.v1.Progress
+	9,  // 13: vireo.wire.Roster.shards:type_name -> vireo.wire.Shard
+	11, // 14: vireo.wire.HostLoad.shards:type_name -> vireo.wire.ShardLoad
+	13, // 15: vireo.wire.Transfer.items:type_name -> vireo.wire.Item
+	1,  // 16: vireo.wire.Item.kind:type_name -> vireo.wire.ItemKind
+	24, // 17: vireo.wire.Item.effects:type_name -> vireo.wire.StageEffect
+	25, // 18: vireo.wire.Item.retry:type_name -> vireo.wire.Retry
+	26, // 19: vireo.wire.Item.failure:type_name -> vireo.v1.Error
+	27, // 20: vireo.wire.Item.resume_point:type_name -> vireo.wire.Checkpoint
+	16, // 21: vireo.wire.Probe.cancellations:type_name -> vireo.wire.Cancellations
+	8,  // 22: vireo.wire.Probe.roster:type_name -> vireo.wire.Roster
+	7,  // 23: vireo.wire.Probe.assignment:type_name -> vireo.wire.Assignment
+	18, // 24: vireo.wire.HostStatus.stages:type_name -> vireo.wire.StageReport
+	19, // 25: vireo.wire.HostStatus.inventory:type_name -> vireo.wire.Inventory
+	21, // 26: vireo.wire.HostStatus.events:type_name -> vireo.wire.HostEvent
+	0,  // 27: vireo.wire.StageReport.role:type_name -> vireo.wire.ShardRole
+	28, // 28: vireo.wire.StageReport.canary:type_name -> vireo.v1.CanaryStatus
+	20, // 29: vireo.wire.Inventory.output_queues:type_name -> vireo.wire.OutputQueue
+	30, // [30:30] is the sub-list for method output_type
+	30, // [30:30] is the sub-list for method input_type
+	30, // [30:30] is the sub-list for extension type_name
+	30, // [30:30] is the sub-list for extension extendee
+	0,  // [0:30] is the sub-list for field type_name
 }
 
 func init() { file_internal_protocol_wire_dispatch_proto_init() }
@@ -1914,7 +2130,7 @@ func file_internal_protocol_wire_dispatch_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_protocol_wire_dispatch_proto_rawDesc), len(file_internal_protocol_wire_dispatch_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   17,
+			NumMessages:   20,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

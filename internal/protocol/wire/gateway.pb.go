@@ -346,9 +346,12 @@ type Submission struct {
 	// The client has marked this attempt as a resend.
 	IsResend bool `protobuf:"varint,16,opt,name=is_resend,json=isResend,proto3" json:"is_resend,omitempty"`
 	// As in vireo.v1.Call.
-	Generation    uint32 `protobuf:"varint,20,opt,name=generation,proto3" json:"generation,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Generation uint32 `protobuf:"varint,20,opt,name=generation,proto3" json:"generation,omitempty"`
+	// Only in a SUBMISSION_MODE_GET: ask for Reply.progress, and for its busy_workers.
+	NeedsProgress    bool `protobuf:"varint,25,opt,name=needs_progress,json=needsProgress,proto3" json:"needs_progress,omitempty"`
+	NeedsBusyWorkers bool `protobuf:"varint,26,opt,name=needs_busy_workers,json=needsBusyWorkers,proto3" json:"needs_busy_workers,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Submission) Reset() {
@@ -486,6 +489,20 @@ func (x *Submission) GetGeneration() uint32 {
 	return 0
 }
 
+func (x *Submission) GetNeedsProgress() bool {
+	if x != nil {
+		return x.NeedsProgress
+	}
+	return false
+}
+
+func (x *Submission) GetNeedsBusyWorkers() bool {
+	if x != nil {
+		return x.NeedsBusyWorkers
+	}
+	return false
+}
+
 // ToGateway may set several fields.
 type ToGateway struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
@@ -618,8 +635,9 @@ type Reply struct {
 	// With STATUS_FINISHED: the log clock has passed the request's deadline.
 	Late bool `protobuf:"varint,9,opt,name=late,proto3" json:"late,omitempty"`
 	// As in vireo.v1.Reply.
-	LatestGeneration uint32 `protobuf:"varint,20,opt,name=latest_generation,json=latestGeneration,proto3" json:"latest_generation,omitempty"`
-	Generation       uint32 `protobuf:"varint,21,opt,name=generation,proto3" json:"generation,omitempty"`
+	LatestGeneration uint32            `protobuf:"varint,20,opt,name=latest_generation,json=latestGeneration,proto3" json:"latest_generation,omitempty"`
+	Generation       uint32            `protobuf:"varint,21,opt,name=generation,proto3" json:"generation,omitempty"`
+	Progress         *vireov1.Progress `protobuf:"bytes,25,opt,name=progress,proto3" json:"progress,omitempty"`
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
@@ -731,6 +749,13 @@ func (x *Reply) GetGeneration() uint32 {
 	return 0
 }
 
+func (x *Reply) GetProgress() *vireov1.Progress {
+	if x != nil {
+		return x.Progress
+	}
+	return nil
+}
+
 var File_internal_protocol_wire_gateway_proto protoreflect.FileDescriptor
 
 const file_internal_protocol_wire_gateway_proto_rawDesc = "" +
@@ -755,7 +780,7 @@ const file_internal_protocol_wire_gateway_proto_rawDesc = "" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04cell\x18\x02 \x01(\rR\x04cell\x12\x1d\n" +
 	"\n" +
-	"cell_count\x18\x03 \x01(\rR\tcellCountJ\x04\b\x04\x10\x05\"\xcb\x04\n" +
+	"cell_count\x18\x03 \x01(\rR\tcellCountJ\x04\b\x04\x10\x05\"\xa0\x05\n" +
 	"\n" +
 	"Submission\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x12+\n" +
@@ -779,7 +804,9 @@ const file_internal_protocol_wire_gateway_proto_rawDesc = "" +
 	"\tis_resend\x18\x10 \x01(\bR\bisResend\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x14 \x01(\rR\n" +
-	"generation\"\xfc\x02\n" +
+	"generation\x12%\n" +
+	"\x0eneeds_progress\x18\x19 \x01(\bR\rneedsProgress\x12,\n" +
+	"\x12needs_busy_workers\x18\x1a \x01(\bR\x10needsBusyWorkers\"\xfc\x02\n" +
 	"\tToGateway\x126\n" +
 	"\n" +
 	"leadership\x18\x01 \x01(\v2\x16.vireo.wire.LeadershipR\n" +
@@ -793,7 +820,7 @@ const file_internal_protocol_wire_gateway_proto_rawDesc = "" +
 	"\x0fcommitted_index\x18\x0f \x01(\x04R\x0ecommittedIndex\x12\x1d\n" +
 	"\n" +
 	"moved_tags\x18\x10 \x03(\x04R\tmovedTags\x12,\n" +
-	"\x12expired_cell_count\x18\x11 \x01(\rR\x10expiredCellCountJ\x04\b\x12\x10\x13\"\xd4\x02\n" +
+	"\x12expired_cell_count\x18\x11 \x01(\rR\x10expiredCellCountJ\x04\b\x12\x10\x13\"\x84\x03\n" +
 	"\x05Reply\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x12(\n" +
 	"\x06status\x18\x02 \x01(\x0e2\x10.vireo.v1.StatusR\x06status\x12\x12\n" +
@@ -808,7 +835,8 @@ const file_internal_protocol_wire_gateway_proto_rawDesc = "" +
 	"\x11latest_generation\x18\x14 \x01(\rR\x10latestGeneration\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x15 \x01(\rR\n" +
-	"generation*\x84\x01\n" +
+	"generation\x12.\n" +
+	"\bprogress\x18\x19 \x01(\v2\x12.vireo.v1.ProgressR\bprogress*\x84\x01\n" +
 	"\x0eSubmissionMode\x12\x1a\n" +
 	"\x16SUBMISSION_MODE_ACCEPT\x10\x00\x12!\n" +
 	"\x1dSUBMISSION_MODE_RESEND_LOOKUP\x10\x01\x12\x17\n" +
@@ -847,6 +875,7 @@ var file_internal_protocol_wire_gateway_proto_goTypes = []any{
 	(*Grant)(nil),                  // 14: vireo.wire.Grant
 	(vireov1.Status)(0),            // 15: vireo.v1.Status
 	(*vireov1.Error)(nil),          // 16: vireo.v1.Error
+	(*vireov1.Progress)(nil),       // 17: vireo.v1.Progress
 }
 var file_internal_protocol_wire_gateway_proto_depIdxs = []int32{
 	3,  // 0: vireo.wire.FromGateway.hello:type_name -> vireo.wire.GatewayHello
@@ -864,11 +893,12 @@ var file_internal_protocol_wire_gateway_proto_depIdxs = []int32{
 	14, // 12: vireo.wire.ToGateway.grant:type_name -> vireo.wire.Grant
 	15, // 13: vireo.wire.Reply.status:type_name -> vireo.v1.Status
 	16, // 14: vireo.wire.Reply.error:type_name -> vireo.v1.Error
-	15, // [15:15] is the sub-list for method output_type
-	15, // [15:15] is the sub-list for method input_type
-	15, // [15:15] is the sub-list for extension type_name
-	15, // [15:15] is the sub-list for extension extendee
-	0,  // [0:15] is the sub-list for field type_name
+	17, // 15: vireo.wire.Reply.progress:type_name -> vireo.v1.Progress
+	16, // [16:16] is the sub-list for method output_type
+	16, // [16:16] is the sub-list for method input_type
+	16, // [16:16] is the sub-list for extension type_name
+	16, // [16:16] is the sub-list for extension extendee
+	0,  // [0:16] is the sub-list for field type_name
 }
 
 func init() { file_internal_protocol_wire_gateway_proto_init() }

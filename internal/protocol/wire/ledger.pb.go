@@ -480,7 +480,9 @@ type Accept struct {
 	// Only a later leader reads it. An earlier release omits it, so its requests count as reserved.
 	AdmissionKind AdmissionKind `protobuf:"varint,13,opt,name=admission_kind,json=admissionKind,proto3,enum=vireo.wire.AdmissionKind" json:"admission_kind,omitempty"`
 	// Set if the request is the retry of a failed one. Unless it resumes at step 0, its entry also has its Checkpoint.
-	Origin        *RetryOrigin `protobuf:"bytes,20,opt,name=origin,proto3" json:"origin,omitempty"`
+	Origin *RetryOrigin `protobuf:"bytes,20,opt,name=origin,proto3" json:"origin,omitempty"`
+	// The stream's options at the first accept of the key. They are not part of the content that a resend must match.
+	StreamOptions []*vireov1.Option `protobuf:"bytes,35,rep,name=stream_options,json=streamOptions,proto3" json:"stream_options,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -581,6 +583,13 @@ func (x *Accept) GetAdmissionKind() AdmissionKind {
 func (x *Accept) GetOrigin() *RetryOrigin {
 	if x != nil {
 		return x.Origin
+	}
+	return nil
+}
+
+func (x *Accept) GetStreamOptions() []*vireov1.Option {
+	if x != nil {
+		return x.StreamOptions
 	}
 	return nil
 }
@@ -1378,7 +1387,7 @@ const file_internal_protocol_wire_ledger_proto_rawDesc = "" +
 	"\rHistoryRecord\x12\x1f\n" +
 	"\vunix_second\x18\x01 \x01(\x03R\n" +
 	"unixSecond\x12\x12\n" +
-	"\x04data\x18\x02 \x01(\fR\x04data\"\x9b\x03\n" +
+	"\x04data\x18\x02 \x01(\fR\x04data\"\xd4\x03\n" +
 	"\x06Accept\x12#\n" +
 	"\x02id\x18\x01 \x01(\v2\x13.vireo.v1.RequestIDR\x02id\x12+\n" +
 	"\arequest\x18\x02 \x01(\v2\x11.vireo.v1.RequestR\arequest\x12\x1f\n" +
@@ -1393,7 +1402,8 @@ const file_internal_protocol_wire_ledger_proto_rawDesc = "" +
 	"capability\x18\x0f \x01(\x06R\n" +
 	"capability\x12@\n" +
 	"\x0eadmission_kind\x18\r \x01(\x0e2\x19.vireo.wire.AdmissionKindR\radmissionKind\x12/\n" +
-	"\x06origin\x18\x14 \x01(\v2\x17.vireo.wire.RetryOriginR\x06originJ\x04\bF\x10G\"\xb7\x01\n" +
+	"\x06origin\x18\x14 \x01(\v2\x17.vireo.wire.RetryOriginR\x06origin\x127\n" +
+	"\x0estream_options\x18# \x03(\v2\x10.vireo.v1.OptionR\rstreamOptionsJ\x04\bF\x10G\"\xb7\x01\n" +
 	"\vRetryOrigin\x128\n" +
 	"\vgenerations\x18\x01 \x03(\v2\x16.vireo.wire.GenerationR\vgenerations\x12&\n" +
 	"\x0fexpiry_clock_us\x18\x02 \x01(\x03R\rexpiryClockUs\x12\x1f\n" +
@@ -1501,10 +1511,11 @@ var file_internal_protocol_wire_ledger_proto_goTypes = []any{
 	(*vireov1.RequestID)(nil),    // 17: vireo.v1.RequestID
 	(*vireov1.Request)(nil),      // 18: vireo.v1.Request
 	(AdmissionKind)(0),           // 19: vireo.wire.AdmissionKind
-	(*vireov1.Object)(nil),       // 20: vireo.v1.Object
-	(*vireov1.Error)(nil),        // 21: vireo.v1.Error
-	(*vireov1.Effect)(nil),       // 22: vireo.v1.Effect
-	(*vireov1.SinkInstance)(nil), // 23: vireo.v1.SinkInstance
+	(*vireov1.Option)(nil),       // 20: vireo.v1.Option
+	(*vireov1.Object)(nil),       // 21: vireo.v1.Object
+	(*vireov1.Error)(nil),        // 22: vireo.v1.Error
+	(*vireov1.Effect)(nil),       // 23: vireo.v1.Effect
+	(*vireov1.SinkInstance)(nil), // 24: vireo.v1.SinkInstance
 }
 var file_internal_protocol_wire_ledger_proto_depIdxs = []int32{
 	16, // 0: vireo.wire.LogEntry.chain:type_name -> vireo.v1.Chain
@@ -1521,29 +1532,30 @@ var file_internal_protocol_wire_ledger_proto_depIdxs = []int32{
 	18, // 11: vireo.wire.Accept.request:type_name -> vireo.v1.Request
 	19, // 12: vireo.wire.Accept.admission_kind:type_name -> vireo.wire.AdmissionKind
 	6,  // 13: vireo.wire.Accept.origin:type_name -> vireo.wire.RetryOrigin
-	7,  // 14: vireo.wire.RetryOrigin.generations:type_name -> vireo.wire.Generation
-	17, // 15: vireo.wire.Generation.id:type_name -> vireo.v1.RequestID
-	14, // 16: vireo.wire.Generation.outcome:type_name -> vireo.wire.PackedOutcome
-	9,  // 17: vireo.wire.FailureRetention.resume_point:type_name -> vireo.wire.Checkpoint
-	17, // 18: vireo.wire.Checkpoint.id:type_name -> vireo.v1.RequestID
-	10, // 19: vireo.wire.Checkpoint.effects:type_name -> vireo.wire.StageEffect
-	20, // 20: vireo.wire.Checkpoint.input_object:type_name -> vireo.v1.Object
-	17, // 21: vireo.wire.Intent.ids:type_name -> vireo.v1.RequestID
-	17, // 22: vireo.wire.Retry.id:type_name -> vireo.v1.RequestID
-	17, // 23: vireo.wire.Completion.id:type_name -> vireo.v1.RequestID
-	14, // 24: vireo.wire.Completion.outcome:type_name -> vireo.wire.PackedOutcome
-	10, // 25: vireo.wire.Completion.effects:type_name -> vireo.wire.StageEffect
-	8,  // 26: vireo.wire.Completion.failure_retention:type_name -> vireo.wire.FailureRetention
-	21, // 27: vireo.wire.PackedOutcome.error:type_name -> vireo.v1.Error
-	20, // 28: vireo.wire.PackedOutcome.result_object:type_name -> vireo.v1.Object
-	0,  // 29: vireo.wire.SinkChange.kind:type_name -> vireo.wire.SinkChange.Kind
-	22, // 30: vireo.wire.SinkChange.parked:type_name -> vireo.v1.Effect
-	23, // 31: vireo.wire.SinkChange.instance:type_name -> vireo.v1.SinkInstance
-	32, // [32:32] is the sub-list for method output_type
-	32, // [32:32] is the sub-list for method input_type
-	32, // [32:32] is the sub-list for extension type_name
-	32, // [32:32] is the sub-list for extension extendee
-	0,  // [0:32] is the sub-list for field type_name
+	20, // 14: vireo.wire.Accept.stream_options:type_name -> vireo.v1.Option
+	7,  // 15: vireo.wire.RetryOrigin.generations:type_name -> vireo.wire.Generation
+	17, // 16: vireo.wire.Generation.id:type_name -> vireo.v1.RequestID
+	14, // 17: vireo.wire.Generation.outcome:type_name -> vireo.wire.PackedOutcome
+	9,  // 18: vireo.wire.FailureRetention.resume_point:type_name -> vireo.wire.Checkpoint
+	17, // 19: vireo.wire.Checkpoint.id:type_name -> vireo.v1.RequestID
+	10, // 20: vireo.wire.Checkpoint.effects:type_name -> vireo.wire.StageEffect
+	21, // 21: vireo.wire.Checkpoint.input_object:type_name -> vireo.v1.Object
+	17, // 22: vireo.wire.Intent.ids:type_name -> vireo.v1.RequestID
+	17, // 23: vireo.wire.Retry.id:type_name -> vireo.v1.RequestID
+	17, // 24: vireo.wire.Completion.id:type_name -> vireo.v1.RequestID
+	14, // 25: vireo.wire.Completion.outcome:type_name -> vireo.wire.PackedOutcome
+	10, // 26: vireo.wire.Completion.effects:type_name -> vireo.wire.StageEffect
+	8,  // 27: vireo.wire.Completion.failure_retention:type_name -> vireo.wire.FailureRetention
+	22, // 28: vireo.wire.PackedOutcome.error:type_name -> vireo.v1.Error
+	21, // 29: vireo.wire.PackedOutcome.result_object:type_name -> vireo.v1.Object
+	0,  // 30: vireo.wire.SinkChange.kind:type_name -> vireo.wire.SinkChange.Kind
+	23, // 31: vireo.wire.SinkChange.parked:type_name -> vireo.v1.Effect
+	24, // 32: vireo.wire.SinkChange.instance:type_name -> vireo.v1.SinkInstance
+	33, // [33:33] is the sub-list for method output_type
+	33, // [33:33] is the sub-list for method input_type
+	33, // [33:33] is the sub-list for extension type_name
+	33, // [33:33] is the sub-list for extension extendee
+	0,  // [0:33] is the sub-list for field type_name
 }
 
 func init() { file_internal_protocol_wire_ledger_proto_init() }
