@@ -476,9 +476,11 @@ type HostHello struct {
 	// Where workers and other dispatchers reach the host. It identifies the host.
 	Address string `protobuf:"bytes,2,opt,name=address,proto3" json:"address,omitempty"`
 	// The process is not a log node.
-	IsDedicated   bool `protobuf:"varint,3,opt,name=is_dedicated,json=isDedicated,proto3" json:"is_dedicated,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IsDedicated bool `protobuf:"varint,3,opt,name=is_dedicated,json=isDedicated,proto3" json:"is_dedicated,omitempty"`
+	// The name differs in each replacement of the node, so a new one stands for a node that has left.
+	HasGeneratedName bool `protobuf:"varint,21,opt,name=has_generated_name,json=hasGeneratedName,proto3" json:"has_generated_name,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *HostHello) Reset() {
@@ -528,6 +530,13 @@ func (x *HostHello) GetAddress() string {
 func (x *HostHello) GetIsDedicated() bool {
 	if x != nil {
 		return x.IsDedicated
+	}
+	return false
+}
+
+func (x *HostHello) GetHasGeneratedName() bool {
+	if x != nil {
+		return x.HasGeneratedName
 	}
 	return false
 }
@@ -1892,11 +1901,12 @@ const file_internal_protocol_wire_dispatch_proto_rawDesc = "" +
 	"\fItemProgress\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\rR\x05index\x12\x12\n" +
 	"\x04step\x18\x02 \x01(\rR\x04step\x12.\n" +
-	"\bprogress\x18\x03 \x01(\v2\x12.vireo.v1.ProgressR\bprogress\"\\\n" +
+	"\bprogress\x18\x03 \x01(\v2\x12.vireo.v1.ProgressR\bprogress\"\x8a\x01\n" +
 	"\tHostHello\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12!\n" +
-	"\fis_dedicated\x18\x03 \x01(\bR\visDedicated\"X\n" +
+	"\fis_dedicated\x18\x03 \x01(\bR\visDedicated\x12,\n" +
+	"\x12has_generated_name\x18\x15 \x01(\bR\x10hasGeneratedName\"X\n" +
 	"\n" +
 	"Assignment\x12#\n" +
 	"\ractive_stages\x18\x01 \x03(\rR\factiveStages\x12%\n" +

@@ -389,6 +389,18 @@ func (m *HostHello) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.HasGeneratedName {
+		i--
+		if m.HasGeneratedName {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa8
+	}
 	if m.IsDedicated {
 		i--
 		if m.IsDedicated {
@@ -1828,6 +1840,9 @@ func (m *HostHello) SizeVT() (n int) {
 	}
 	if m.IsDedicated {
 		n += 2
+	}
+	if m.HasGeneratedName {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3288,6 +3303,26 @@ func (m *HostHello) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.IsDedicated = bool(v != 0)
+		case 21:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasGeneratedName", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasGeneratedName = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

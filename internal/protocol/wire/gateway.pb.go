@@ -259,9 +259,11 @@ type GatewayHello struct {
 	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	Cell  uint32                 `protobuf:"varint,2,opt,name=cell,proto3" json:"cell,omitempty"`
 	// The number of cells that the cluster was created with.
-	CellCount     uint32 `protobuf:"varint,3,opt,name=cell_count,json=cellCount,proto3" json:"cell_count,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	CellCount uint32 `protobuf:"varint,3,opt,name=cell_count,json=cellCount,proto3" json:"cell_count,omitempty"`
+	// As in HostHello.
+	HasGeneratedName bool `protobuf:"varint,21,opt,name=has_generated_name,json=hasGeneratedName,proto3" json:"has_generated_name,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *GatewayHello) Reset() {
@@ -315,6 +317,13 @@ func (x *GatewayHello) GetCellCount() uint32 {
 	return 0
 }
 
+func (x *GatewayHello) GetHasGeneratedName() bool {
+	if x != nil {
+		return x.HasGeneratedName
+	}
+	return false
+}
+
 // Submission is answered by a Reply with its tag: one that ends it, or
 // STATUS_ACCEPTED and later STATUS_FINISHED if wait_for_outcome is set.
 type Submission struct {
@@ -347,6 +356,8 @@ type Submission struct {
 	IsResend bool `protobuf:"varint,16,opt,name=is_resend,json=isResend,proto3" json:"is_resend,omitempty"`
 	// As in vireo.v1.Call.
 	Generation uint32 `protobuf:"varint,20,opt,name=generation,proto3" json:"generation,omitempty"`
+	// Set if the first-sent time is ahead of the gateway's clock: the retention that the gateway has compared it with.
+	MinRetentionUs int64 `protobuf:"varint,21,opt,name=min_retention_us,json=minRetentionUs,proto3" json:"min_retention_us,omitempty"`
 	// Only in a SUBMISSION_MODE_GET: ask for Reply.progress, and for its busy_workers.
 	NeedsProgress    bool `protobuf:"varint,25,opt,name=needs_progress,json=needsProgress,proto3" json:"needs_progress,omitempty"`
 	NeedsBusyWorkers bool `protobuf:"varint,26,opt,name=needs_busy_workers,json=needsBusyWorkers,proto3" json:"needs_busy_workers,omitempty"`
@@ -485,6 +496,13 @@ func (x *Submission) GetIsResend() bool {
 func (x *Submission) GetGeneration() uint32 {
 	if x != nil {
 		return x.Generation
+	}
+	return 0
+}
+
+func (x *Submission) GetMinRetentionUs() int64 {
+	if x != nil {
+		return x.MinRetentionUs
 	}
 	return 0
 }
@@ -775,12 +793,13 @@ const file_internal_protocol_wire_gateway_proto_rawDesc = "" +
 	"\x0eabandoned_tags\x18\r \x03(\x04R\rabandonedTags\"Z\n" +
 	"\rRefusalReport\x12\x15\n" +
 	"\x06age_us\x18\x01 \x01(\x03R\x05ageUs\x122\n" +
-	"\astreams\x18\x02 \x03(\v2\x18.vireo.v1.StreamIntervalR\astreams\"[\n" +
+	"\astreams\x18\x02 \x03(\v2\x18.vireo.v1.StreamIntervalR\astreams\"\x89\x01\n" +
 	"\fGatewayHello\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04cell\x18\x02 \x01(\rR\x04cell\x12\x1d\n" +
 	"\n" +
-	"cell_count\x18\x03 \x01(\rR\tcellCountJ\x04\b\x04\x10\x05\"\xa0\x05\n" +
+	"cell_count\x18\x03 \x01(\rR\tcellCount\x12,\n" +
+	"\x12has_generated_name\x18\x15 \x01(\bR\x10hasGeneratedNameJ\x04\b\x04\x10\x05\"\xca\x05\n" +
 	"\n" +
 	"Submission\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x12+\n" +
@@ -804,7 +823,8 @@ const file_internal_protocol_wire_gateway_proto_rawDesc = "" +
 	"\tis_resend\x18\x10 \x01(\bR\bisResend\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x14 \x01(\rR\n" +
-	"generation\x12%\n" +
+	"generation\x12(\n" +
+	"\x10min_retention_us\x18\x15 \x01(\x03R\x0eminRetentionUs\x12%\n" +
 	"\x0eneeds_progress\x18\x19 \x01(\bR\rneedsProgress\x12,\n" +
 	"\x12needs_busy_workers\x18\x1a \x01(\bR\x10needsBusyWorkers\"\xfc\x02\n" +
 	"\tToGateway\x126\n" +

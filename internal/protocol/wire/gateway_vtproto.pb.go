@@ -237,6 +237,18 @@ func (m *GatewayHello) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.HasGeneratedName {
+		i--
+		if m.HasGeneratedName {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa8
+	}
 	if m.CellCount != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CellCount))
 		i--
@@ -310,6 +322,13 @@ func (m *Submission) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x1
 		i--
 		dAtA[i] = 0xc8
+	}
+	if m.MinRetentionUs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MinRetentionUs))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa8
 	}
 	if m.Generation != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Generation))
@@ -807,6 +826,9 @@ func (m *GatewayHello) SizeVT() (n int) {
 	if m.CellCount != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.CellCount))
 	}
+	if m.HasGeneratedName {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -876,6 +898,9 @@ func (m *Submission) SizeVT() (n int) {
 	}
 	if m.Generation != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Generation))
+	}
+	if m.MinRetentionUs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.MinRetentionUs))
 	}
 	if m.NeedsProgress {
 		n += 3
@@ -1561,6 +1586,26 @@ func (m *GatewayHello) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 21:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasGeneratedName", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasGeneratedName = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1961,6 +2006,25 @@ func (m *Submission) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Generation |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 21:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MinRetentionUs", wireType)
+			}
+			m.MinRetentionUs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MinRetentionUs |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -481,6 +481,8 @@ type Accept struct {
 	AdmissionKind AdmissionKind `protobuf:"varint,13,opt,name=admission_kind,json=admissionKind,proto3,enum=vireo.wire.AdmissionKind" json:"admission_kind,omitempty"`
 	// Set if the request is the retry of a failed one. Unless it resumes at step 0, its entry also has its Checkpoint.
 	Origin *RetryOrigin `protobuf:"bytes,20,opt,name=origin,proto3" json:"origin,omitempty"`
+	// Submission.min_retention_us. The outcome is retained that long even if the stream's retention is lowered first.
+	MinRetentionUs int64 `protobuf:"varint,21,opt,name=min_retention_us,json=minRetentionUs,proto3" json:"min_retention_us,omitempty"`
 	// The stream's options at the first accept of the key. They are not part of the content that a resend must match.
 	StreamOptions []*vireov1.Option `protobuf:"bytes,35,rep,name=stream_options,json=streamOptions,proto3" json:"stream_options,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -585,6 +587,13 @@ func (x *Accept) GetOrigin() *RetryOrigin {
 		return x.Origin
 	}
 	return nil
+}
+
+func (x *Accept) GetMinRetentionUs() int64 {
+	if x != nil {
+		return x.MinRetentionUs
+	}
+	return 0
 }
 
 func (x *Accept) GetStreamOptions() []*vireov1.Option {
@@ -1387,7 +1396,7 @@ const file_internal_protocol_wire_ledger_proto_rawDesc = "" +
 	"\rHistoryRecord\x12\x1f\n" +
 	"\vunix_second\x18\x01 \x01(\x03R\n" +
 	"unixSecond\x12\x12\n" +
-	"\x04data\x18\x02 \x01(\fR\x04data\"\xd4\x03\n" +
+	"\x04data\x18\x02 \x01(\fR\x04data\"\xfe\x03\n" +
 	"\x06Accept\x12#\n" +
 	"\x02id\x18\x01 \x01(\v2\x13.vireo.v1.RequestIDR\x02id\x12+\n" +
 	"\arequest\x18\x02 \x01(\v2\x11.vireo.v1.RequestR\arequest\x12\x1f\n" +
@@ -1402,7 +1411,8 @@ const file_internal_protocol_wire_ledger_proto_rawDesc = "" +
 	"capability\x18\x0f \x01(\x06R\n" +
 	"capability\x12@\n" +
 	"\x0eadmission_kind\x18\r \x01(\x0e2\x19.vireo.wire.AdmissionKindR\radmissionKind\x12/\n" +
-	"\x06origin\x18\x14 \x01(\v2\x17.vireo.wire.RetryOriginR\x06origin\x127\n" +
+	"\x06origin\x18\x14 \x01(\v2\x17.vireo.wire.RetryOriginR\x06origin\x12(\n" +
+	"\x10min_retention_us\x18\x15 \x01(\x03R\x0eminRetentionUs\x127\n" +
 	"\x0estream_options\x18# \x03(\v2\x10.vireo.v1.OptionR\rstreamOptionsJ\x04\bF\x10G\"\xb7\x01\n" +
 	"\vRetryOrigin\x128\n" +
 	"\vgenerations\x18\x01 \x03(\v2\x16.vireo.wire.GenerationR\vgenerations\x12&\n" +

@@ -445,6 +445,13 @@ func (m *Accept) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			dAtA[i] = 0x9a
 		}
 	}
+	if m.MinRetentionUs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MinRetentionUs))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa8
+	}
 	if m.Origin != nil {
 		size, err := m.Origin.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -1611,6 +1618,9 @@ func (m *Accept) SizeVT() (n int) {
 	if m.Origin != nil {
 		l = m.Origin.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.MinRetentionUs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.MinRetentionUs))
 	}
 	if len(m.StreamOptions) > 0 {
 		for _, e := range m.StreamOptions {
@@ -3206,6 +3216,25 @@ func (m *Accept) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 21:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MinRetentionUs", wireType)
+			}
+			m.MinRetentionUs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MinRetentionUs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 35:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field StreamOptions", wireType)
