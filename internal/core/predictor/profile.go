@@ -32,6 +32,8 @@ const (
 	// restoredPriorShare is the uncertainty of a curve taken from a snapshot.
 	restoredPriorShare = 0.01
 	minRunTime         = time.Microsecond
+	// After unmeasuredOutlierRun consecutive slow outliers, the cost of a class is unknown again.
+	unmeasuredOutlierRun = 3
 )
 
 // Profile is the learned cost of one version of one stage.
@@ -111,9 +113,11 @@ func (p *Profile) PredictItem(document Document) ItemPrediction {
 	}
 }
 
-// CountObservedItems returns about how many recent items the costs of document's stream and type are based on.
-func (p *Profile) CountObservedItems(document Document) int {
-	return int(p.classes.classes[document.class].itemCount)
+// IsMeasured reports whether the costs of document's stream and type are based on minItemCount recent
+// items, and their last batches have not kept exceeding the prediction.
+func (p *Profile) IsMeasured(document Document, minItemCount int) bool {
+	class := &p.classes.classes[document.class]
+	return class.itemCount >= float32(minItemCount) && class.outlierRun < unmeasuredOutlierRun
 }
 
 // Padding returns the share, in [0, 1], of the difference to the SizeCost of

@@ -111,14 +111,7 @@ type batchShape struct {
 // HasRoomFor reports whether request fits the count and byte limits. An empty
 // batch has room for any request.
 func (s *batchShape) HasRoomFor(request *Request) bool {
-	return s.count == 0 || (s.count < s.computeMaxCountWith(request) && s.bytes+request.Bytes <= maxBatchBytes)
-}
-
-func (s *batchShape) computeMaxCountWith(request *Request) int {
-	if request.unmeasuredLimit > 0 {
-		return min(s.maxCount, int(request.unmeasuredLimit))
-	}
-	return s.maxCount
+	return s.count == 0 || (s.count < s.maxCount && s.bytes+request.Bytes <= maxBatchBytes)
 }
 
 // PredictWith returns the run time of the batch if request were included.
@@ -133,7 +126,7 @@ func (s *batchShape) predictPadding() time.Duration {
 }
 
 func (s *batchShape) include(request *Request) {
-	s.count, s.maxCount = s.count+1, s.computeMaxCountWith(request)
+	s.count++
 	s.bytes += request.Bytes
 	s.itemSum += request.cost
 	s.sizeCostSum += request.sizeCost

@@ -9,7 +9,7 @@ import (
 // A request blocks a class if its item cost exceeds 1/blockingDivisor of that class's deadline.
 const blockingDivisor = 3
 
-// longQueue holds the requests that would block a worker for much of a tighter deadline even if they ran alone.
+// longQueue holds the requests that would block a worker for much of a tighter deadline even if they ran alone, or whose cost is unknown.
 // Batches are not preempted, so these run only on the workers that the reserved traffic with such deadlines leaves.
 type longQueue struct {
 	// requests is ordered like deadlineQueue.waiting.
@@ -20,6 +20,7 @@ type longQueue struct {
 type longBatch struct {
 	worker *Worker
 	id     uint64
+	stream int
 }
 
 func (b longBatch) hasEnded() bool {
@@ -35,7 +36,7 @@ func (q *deadlineQueue) isLong(request *Request) bool {
 }
 
 func (c *classActivity) isBlockedBy(request *Request) bool {
-	return request.cost > c.deadline.value()/blockingDivisor
+	return request.isUnmeasured || request.cost > c.deadline.value()/blockingDivisor
 }
 
 // hasWorkerForLong reports whether the first long request may start. One always may, so that none starves.
@@ -65,6 +66,6 @@ func (q *deadlineQueue) tryFillLongBatch(now time.Duration, builder *BatchBuilde
 	request.History.EarlierWait += now - request.enqueuedAt
 	request.History.PlannedSlack = 0
 	builder.Add(request)
-	q.long.running = append(q.long.running, longBatch{builder.worker, q.pool.stage.lastBatchID + 1})
+	q.long.running = append(q.long.running, longBatch{builder.worker, q.pool.stage.lastBatchID + 1, request.Stream})
 	return true
 }

@@ -103,7 +103,8 @@ func (q *deadlineQueue) Push(now time.Duration, request *Request) (stageDeadline
 		stage.delays.addSincePlan(request.Deadline-resultBase, request.History)
 	}
 	stageDeadline = now + plan.setup + request.cost + itemTime
-	if q.isLong(request) {
+	request.isUnmeasured = q.isUnmeasured(now, request)
+	if request.isUnmeasured || q.isLong(request) {
 		q.long.requests.Push(latestStart+request.deferral, request)
 		q.heldUntil = 0
 		return stageDeadline

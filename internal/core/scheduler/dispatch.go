@@ -210,7 +210,7 @@ func (s *Stage) CompleteBatch(now time.Duration, batch *Batch, runTime, waitTime
 			item.Request.visit.stage, item.Request.lastWorker = nil, worker // resumeVisit needs visit.sequence
 			item.Request.liveAttempts--
 			currentItems++
-			if item.Request.unmeasuredLimit > 0 && !slices.Contains(s.remeasuredStreams, item.Request.Stream) {
+			if item.Request.isUnmeasured && !slices.Contains(s.remeasuredStreams, item.Request.Stream) {
 				s.remeasuredStreams = append(s.remeasuredStreams, item.Request.Stream)
 			}
 		}

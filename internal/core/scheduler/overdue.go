@@ -145,7 +145,11 @@ func planHedge(batch *Batch) time.Duration {
 		return batch.expectedAt + delay
 	}
 	for i := range batch.Items {
-		if item := &batch.Items[i]; item.isCurrent() {
+		switch item := &batch.Items[i]; {
+		case !item.isCurrent():
+		case item.Request.isUnmeasured: // its stage budget is a guess too
+			delay = min(delay, (item.Request.Deadline-batch.expectedAt)/2)
+		default:
 			delay = min(delay, (item.Request.stageDeadline-batch.expectedAt)/2)
 		}
 	}

@@ -62,8 +62,8 @@ type Request struct {
 	// costVariance and modeCost are those of predictor.ItemPrediction.
 	costVariance float64
 	modeCost     time.Duration
-	// unmeasuredLimit is the result of computeUnmeasuredLimit.
-	unmeasuredLimit int32
+	// isUnmeasured means that the request runs alone because cost is a guess.
+	isUnmeasured bool
 	// stageDeadline is the end of the stage budget.
 	stageDeadline time.Duration
 
@@ -118,6 +118,7 @@ func (s *Stage) Enqueue(now time.Duration, request *Request) {
 	request.class = computeClassIndex(getNominalDeadline(s.chain, request.Stream, request.History.TotalTime))
 	request.attempts = int32(max(request.LostAttempts, request.FailedAttempts))
 	request.enqueuedAt, request.stageDeadline, request.declinedCount = now, request.Deadline, 0
+	request.isUnmeasured = false
 	s.classifySize(request)
 	s.beginVisit(request)
 	s.pushRequest(now, request)
@@ -128,7 +129,6 @@ func (s *Stage) predictCost(request *Request) {
 	prediction := s.profile().PredictItem(request.document)
 	request.cost, request.sizeCost = prediction.Mean, prediction.SizeCost
 	request.costVariance, request.modeCost = prediction.Variance, prediction.ModeCost
-	request.unmeasuredLimit = s.computeUnmeasuredLimit(request)
 }
 
 // TakeQueued removes and returns every request that is in no batch.

@@ -48,7 +48,7 @@ type Stage struct {
 	// restrictedWork is the part of queuedWork that the last Summary left out.
 	restrictedWork time.Duration
 	surplus        queuedSurplus
-	// remeasuredStreams have completed a request with an unmeasuredLimit since predictedAgainAt.
+	// remeasuredStreams have completed a request with isUnmeasured since predictedAgainAt.
 	remeasuredStreams []int
 	predictedAgainAt  time.Duration
 	stageMeters

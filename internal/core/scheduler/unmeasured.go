@@ -5,28 +5,40 @@ import (
 	"time"
 )
 
-// minMeasuredItems is the number of completed items from which the predicted cost of a stream's documents of one type is trusted.
-const minMeasuredItems = 16
+// The cost of a new stream's documents is a guess, and a batch of them could hold a worker for many deadlines. So they
+// are limited by count: each runs alone, on the workers that longQueue leaves it, until its stream's costs are measured.
 
-// One worker needs limitedBatchCount batches for those. Their setups at all stages may take maxLimitedSetupShare of a request's time.
-const limitedBatchCount, maxLimitedSetupShare = 6, 0.5
+const (
+	// minMeasuredItems is the number of completed items from which the predicted cost of a stream's documents of one type is trusted.
+	minMeasuredItems = 8
+	// The setups that those take at all stages may use maxMeasuringShare of a request's time, or maxSurplusMeasuringShare of that of surplus.
+	maxMeasuringShare, maxSurplusMeasuringShare = 0.05, 0.5
+)
 
-// computeUnmeasuredLimit returns the most requests of a batch with request, or 0 for no limit. The cost of a new stream's documents is a
-// guess, and full batches of them could hold every worker for many deadlines. So beside reserved traffic, their batches grow with the evidence.
-func (s *Stage) computeUnmeasuredLimit(request *Request) int32 {
-	if request.Tier != TierSurplus || !s.profile().IsWarm() {
-		return 0
+// isUnmeasured reports whether request must run alone because its cost is unknown. On a pool without an idle worker, a
+// reserved request does so only behind one of its stream, since thousands of small streams are never measured.
+func (q *deadlineQueue) isUnmeasured(now time.Duration, request *Request) bool {
+	stage := q.pool.stage
+	profile := stage.profile()
+	if profile.IsMeasured(request.document, minMeasuredItems) || !profile.IsWarm() {
+		return false
 	}
-	if s.profile().SetupCost()*time.Duration(limitedBatchCount*len(s.chain.GetStages())) > scaleDuration(request.History.TotalTime, maxLimitedSetupShare) {
-		return 0 // admission has counted on full batches
+	if now-stage.firstSampledAt < establishedAge {
+		return false // the model of its predecessor does not list the streams with typical costs
 	}
-	measuredCount := s.profile().CountObservedItems(request.document)
-	hasReservedWork := func(class classActivity) bool { return class.reservedWork > float64(request.cost) }
-	if measuredCount >= minMeasuredItems || s.surplus.getStream(request.Stream)[TierSurplus].Count <= int64(measuredCount) ||
-		!slices.ContainsFunc(s.classes[:], hasReservedWork) {
-		return 0
+	if stage.canary != nil && q.pool == stage.canary.pool {
+		return false // a cold version measures no stream, and the selection bounds its requests
 	}
-	return int32(1 + measuredCount/2)
+	maxShare := maxMeasuringShare
+	if request.Tier == TierSurplus {
+		maxShare = maxSurplusMeasuringShare
+	}
+	roundCount := 1 + minMeasuredItems/max(stage.usableWorkers, 1)
+	if profile.SetupCost()*time.Duration(roundCount*stage.GetRoute(request.Stream).Len()) > scaleDuration(request.History.TotalTime, maxShare) {
+		return false // admission has counted on full batches
+	}
+	return request.Tier == TierSurplus || request.isUnmeasured || len(q.pool.idle) > 0 ||
+		slices.ContainsFunc(q.long.running, func(batch longBatch) bool { return batch.stream == request.Stream && !batch.hasEnded() })
 }
 
 // predictQueuedAgain updates the costs of the queued requests of remeasuredStreams, at most once per ExchangeInterval.
@@ -36,13 +48,15 @@ func (s *Stage) predictQueuedAgain(now time.Duration) {
 	}
 	var requests []*Request
 	for _, pool := range s.pools {
-		pool.queue.DeleteFunc(func(request *Request) bool {
-			matches := request.unmeasuredLimit > 0 && slices.Contains(s.remeasuredStreams, request.Stream)
-			if matches {
-				requests = append(requests, request)
-			}
-			return matches
-		})
+		if queue, isDeadlineQueue := pool.queue.(*deadlineQueue); isDeadlineQueue {
+			queue.long.requests.DeleteFunc(func(request *Request) bool {
+				matches := request.isUnmeasured && slices.Contains(s.remeasuredStreams, request.Stream)
+				if matches {
+					requests = append(requests, request)
+				}
+				return matches
+			})
+		}
 	}
 	s.remeasuredStreams, s.predictedAgainAt = nil, now
 	for _, request := range requests {

@@ -88,3 +88,41 @@ func TestAtMostOnceBatchesOfManyStreamsReachTheirFullSize(t *testing.T) {
 func TestAtMostOnceBurstWithNoTimeForSmallBatchesIsOnTime(t *testing.T) {
 	expectOnTime(t, runBurstAfterLoneRequests(t, 1500*ms, ms, 120, 10*time.Second), 1)
 }
+
+// newPreviewCell has four workers, which a reserved stream has used lightly for ten seconds.
+func newPreviewCell(t *testing.T) *testCell {
+	stage := newTestStage(4)
+	chain := newTestChain("", []testStage{stage})
+	chain.Streams = []*pb.Stream{{Name: "previews", DeadlineUs: 500_000, ReservedRate: 10}, {Name: "archive", DeadlineUs: time.Hour.Microseconds()}}
+	chain.Stages[0].TimeoutUs = (5 * time.Minute).Microseconds()
+	c := newColdCell(t, chain, nil, stage)
+	c.offer(8, 10*time.Second, 500*ms)
+	return c
+}
+
+func TestLongDocumentsOfUnknownCostLeaveAWorkerToReservedRequests(t *testing.T) {
+	c := newPreviewCell(t)
+	c.tier = TierSurplus
+	for range 4 {
+		c.enqueueOnStream(1, time.Hour, 100<<10).hiddenCost = 26 * time.Second
+		c.advance(500 * ms)
+	}
+	c.tier = TierReserved
+	previews := c.offer(8, 30*time.Second, 500*ms)
+	c.drain()
+	expectOnTime(t, previews, 1)
+}
+
+func TestDocumentsOfUnknownCostAreSpreadOverIdleWorkers(t *testing.T) {
+	for _, tier := range []Tier{TierReserved, TierSurplus} {
+		c := newPreviewCell(t)
+		c.tier = tier
+		var pages []*testRequest
+		for index := range 16 {
+			pages = append(pages, c.enqueueOnStream(1, 15*time.Second, 100<<10))
+			pages[index].hiddenCost = 2 * time.Second
+		}
+		c.drain()
+		expectOnTime(t, pages, 1)
+	}
+}
