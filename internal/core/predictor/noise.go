@@ -1,6 +1,10 @@
 package predictor
 
-import "math"
+import (
+	"cmp"
+	"math"
+	"slices"
+)
 
 const (
 	minVariance  = 1e-4
@@ -40,6 +44,10 @@ const (
 	// minOutlierShare makes that run two batches long where outliers are rare.
 	minOutlierShare  = 0.0009
 	outlierShareGain = 0.002
+	// SimilarSlowdown is the ratio within which replicas count as equally fast.
+	SimilarSlowdown = 1.75
+	// keptItemShare is the weight that Replica.recentItems keeps at each Profile.Recenter.
+	keptItemShare = 0.95
 )
 
 // Replica is the speed of one worker relative to its profile. The zero value
@@ -47,6 +55,8 @@ const (
 type Replica struct {
 	logSlowdown  float64
 	observations int
+	// recentItems counts the items that the replica has run, and decays with each Profile.Recenter.
+	recentItems float64
 	// smallestOutlier is the least residual of the current run of outliers on one side,
 	// or 0, and runProbability the probability of that run by chance.
 	smallestOutlier, runProbability float64
@@ -55,7 +65,38 @@ type Replica struct {
 // Slowdown returns the replica's run time divided by the profile's.
 func (r *Replica) Slowdown() float64 { return exponential(r.logSlowdown) }
 
+// SetSlowdown replaces the replica's speed by that of one batch of itemCount items. A first batch, which may
+// have loaded a model, does not count toward the speed that its profile describes.
+func (r *Replica) SetSlowdown(slowdown float64, itemCount int) {
+	if r.observations > 0 {
+		r.recentItems += float64(itemCount)
+	}
+	*r = Replica{logSlowdown: clamp(math.Log(slowdown), -maxLogSlowdown, maxLogSlowdown), observations: 1, recentItems: r.recentItems}
+}
+
 func (r *Replica) variance() float64 { return replicaPriorVariance / float64(1+r.observations) }
+
+// findReferenceSpeed returns the median logSlowdown of the replicas that are about as fast as the one that ran the median recent
+// item. Faster replicas get work first, so slower ones set the reference only if they run most of it. It reorders replicas.
+func findReferenceSpeed(replicas []*Replica) float64 {
+	slices.SortFunc(replicas, func(a, b *Replica) int { return cmp.Compare(a.logSlowdown, b.logSlowdown) })
+	var itemSum float64
+	for _, replica := range replicas {
+		replica.recentItems *= keptItemShare
+		itemSum += replica.recentItems
+	}
+	anchor, remaining := 0, itemSum/2
+	for anchor < len(replicas)-1 && remaining > replicas[anchor].recentItems {
+		remaining -= replicas[anchor].recentItems
+		anchor++
+	}
+	countFaster := func(slowdown float64) int {
+		limit := replicas[anchor].logSlowdown + math.Log(slowdown)
+		index, _ := slices.BinarySearchFunc(replicas, limit, func(replica *Replica, limit float64) int { return cmp.Compare(replica.logSlowdown, limit) })
+		return index
+	}
+	return replicas[(countFaster(1/SimilarSlowdown)+countFaster(SimilarSlowdown)-1)/2].logSlowdown
+}
 
 // observe treats an outlier as a stall, and an improbable run of them as a change of
 // the replica's speed. outlierShare is the probability of an outlier on any replica.

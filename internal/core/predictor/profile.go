@@ -1,7 +1,6 @@
 package predictor
 
 import (
-	"cmp"
 	"math"
 	"slices"
 	"time"
@@ -158,6 +157,7 @@ func (p *Profile) observeBatch(documents []Document, replica *Replica, runTime t
 	if !mayBeCostly {
 		update.excessTime = 0
 	}
+	replica.recentItems += float64(len(documents))
 	if p.IsWarm() {
 		p.classes.observe(&update)
 	}
@@ -277,16 +277,14 @@ func (p *Profile) updateFilter(documents []Document, replica *Replica, runTime t
 	return update
 }
 
-// Recenter moves the median slowdown of replicas into the profile and leaves
+// Recenter moves the slowdown of the typical replica into the profile and leaves
 // their predictions unchanged. Only the product of the two is observed, so
-// without this a change of the whole stage could end up in its replicas. It
-// reorders replicas.
+// without this a change of the whole stage could end up in its replicas. It reorders replicas.
 func (p *Profile) Recenter(replicas []*Replica) {
 	if len(replicas) == 0 {
 		return
 	}
-	slices.SortFunc(replicas, func(a, b *Replica) int { return cmp.Compare(a.logSlowdown, b.logSlowdown) })
-	median := replicas[(len(replicas)-1)/2].logSlowdown
+	median := findReferenceSpeed(replicas)
 	for _, replica := range replicas {
 		replica.logSlowdown -= median
 	}

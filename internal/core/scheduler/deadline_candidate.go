@@ -112,10 +112,17 @@ func (c *candidate) findFirstAnchor() int {
 	}
 	plan, index := c.queue.plan, 0
 	minRunTime := scaleDuration(plan.UrgentRunTime, c.builder.slowdown)
-	for index < len(c.queue.waiting.window) && plan.setup+c.allotItemTime(index) < minRunTime {
+	for index < len(c.queue.waiting.window) && plan.setup+c.allotItemTime(index) < minRunTime && !c.isSoonerOnStraggler(index) {
 		index++
 	}
 	return index
+}
+
+// isSoonerOnStraggler reports whether the request at index can afford the builder's worker, and has waited for a faster one in vain.
+func (c *candidate) isSoonerOnStraggler(index int) bool {
+	request := c.getRequest(index)
+	delay := scaleDuration(c.queue.plan.setup+request.cost, c.builder.slowdown-1)
+	return delay < c.queue.waiting.window[index].key-c.queue.plan.getReserve(request)-c.builder.resultBase && c.now-request.enqueuedAt > delay/2
 }
 
 // build fills the candidate in queue order from anchor on, and returns the next

@@ -54,10 +54,13 @@ func (q *deadlineQueue) hasWorkerForLong() bool {
 
 // tryFillLongBatch gives the builder's worker a long request if that is the most urgent one, or if hasOtherBatch is false.
 func (q *deadlineQueue) tryFillLongBatch(now time.Duration, builder *BatchBuilder, hasOtherBatch bool) bool {
-	if len(q.long.requests) == 0 || builder.isStraggler {
+	if len(q.long.requests) == 0 {
 		return false
 	}
 	first, window := q.long.requests[0], q.waiting.window
+	if builder.worker.health.isStraggler && now+2*builder.PredictWith(first.request) > first.request.infeasibleAt {
+		return false
+	}
 	isMostUrgent := len(window) == 0 || first.key <= window[0].order
 	if (hasOtherBatch && !isMostUrgent) || !q.hasWorkerForLong() {
 		return false

@@ -141,6 +141,10 @@ func (s *Stage) sendBatch(now time.Duration, kind batchKind, account *failureAcc
 	if account != nil {
 		account.runningBatches[kind]++
 	}
+	isProbe := batch.Worker.health.isStraggler && !s.builder.isStraggler
+	if isProbe && !s.isAtMostOnce() && batch.expectedAt > batch.Items[0].Request.stageDeadline {
+		hedgeBatch(now, batch)
+	}
 	s.updateWorker(now, batch.Worker)
 	s.pending.Batches = append(s.pending.Batches, batch)
 }
@@ -238,13 +242,8 @@ func (s *Stage) learnFromBatch(now time.Duration, batch *Batch, runTime, waitTim
 		for i := range batch.Items {
 			s.documents = append(s.documents, batch.Items[i].document)
 		}
-		if slices.ContainsFunc(batch.Items, func(item Item) bool { return !item.Superseded }) {
-			worker.profile.Observe(s.documents, &worker.replica, runTime)
-		} else {
-			worker.profile.ObserveSuperseded(s.documents, &worker.replica, runTime)
-		}
-		if batch.isPredicted {
-			s.overrun.add(now, runTime-batch.Predicted)
+		if worker.testSpeed(now, s.documents, runTime) {
+			s.observeRunTime(now, batch, runTime)
 		}
 		latency := now - batch.sentAt - waitTime - runTime
 		s.observeLatency(now, latency)
@@ -257,6 +256,19 @@ func (s *Stage) learnFromBatch(now time.Duration, batch *Batch, runTime, waitTim
 	}
 	worker.pool.earnHedgeCredit()
 	s.totals.recordBatch(batch, runTime)
+}
+
+// observeRunTime takes a batch whose documents are s.documents.
+func (s *Stage) observeRunTime(now time.Duration, batch *Batch, runTime time.Duration) {
+	worker := batch.Worker
+	if slices.ContainsFunc(batch.Items, func(item Item) bool { return !item.Superseded }) {
+		worker.profile.Observe(s.documents, &worker.replica, runTime)
+	} else {
+		worker.profile.ObserveSuperseded(s.documents, &worker.replica, runTime)
+	}
+	if batch.isPredicted && !worker.health.isStraggler {
+		s.overrun.add(now, runTime-batch.Predicted)
+	}
 }
 
 // detachBatch removes batch from the worker's list and reports whether it was there.

@@ -12,7 +12,7 @@ import (
 )
 
 // encodingVersion must change with any record of a Summary or a Plan. Neither is stored.
-const encodingVersion = 5
+const encodingVersion = 6
 
 // typicalStageBytes is enough for one stage in a Summary or a Plan, unless its type names are long.
 const typicalStageBytes = 2048

@@ -111,5 +111,9 @@ func (p *Pool) limitSuspensions(now time.Duration, stream int) {
 
 // canRunIsolated reports whether the worker may get isolated requests of stream once it is idle.
 func (w *Worker) canRunIsolated(now time.Duration, stream int) bool {
-	return (w.isHealthy || w.pool.healthyWorkers == 0) && !w.streamPauses.excludes(now, stream)
+	if w.streamPauses.excludes(now, stream) || !w.isHealthy && w.pool.healthyWorkers > 0 {
+		return false
+	}
+	// A second slow attempt would be blamed on the stream.
+	return w.isTrusted() || !slices.ContainsFunc(w.pool.workers, func(other *Worker) bool { return other.isTrusted() && !other.streamPauses.excludes(now, stream) })
 }

@@ -1,6 +1,7 @@
 package scheduler
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -9,14 +10,14 @@ import (
 
 const (
 	// A worker becomes a straggler above stragglerSlowdown and recovers below recoveredSlowdown.
-	stragglerSlowdown = 1.75
+	stragglerSlowdown = predictor.SimilarSlowdown
 	recoveredSlowdown = 1.4
 	// minStragglerRunTime exempts batches so short that the operating system decides their speed.
 	minStragglerRunTime = 5 * time.Millisecond
 	// reviewInterval is how often the workers of a busy stage are compared.
 	reviewInterval = 50 * time.Millisecond
-	// probeInterval is the longest time for which a straggler is passed over.
-	// Without a batch it could not show that it has recovered.
+	// A straggler gets a probe once it has had no batch for probeInterval, or it could not
+	// show that it has recovered. A pool has at most one probe for each other worker in that time.
 	probeInterval = time.Second
 
 	// establishedAge separates a worker that joins a running pool from a fleet
@@ -32,6 +33,8 @@ type workerHealth struct {
 	// rampStep limits a batch to 2^rampStep requests, and grows with each result.
 	rampStep    int
 	isStraggler bool
+	// isUntested means that the worker has joined a running pool, and has yet to run a batch at its speed.
+	isUntested bool
 	// probeAt is when a straggler is next treated as a normal worker.
 	probeAt       time.Duration
 	lastPredicted time.Duration
@@ -43,6 +46,7 @@ func newWorkerHealth(now time.Duration, pool *Pool, profile *predictor.Profile) 
 	if profile.IsWarm() && !joinsRunningPool {
 		health.rampStep = fullRamp
 	}
+	health.isUntested = profile.IsWarm() && joinsRunningPool
 	return health
 }
 
@@ -51,7 +55,53 @@ func (h *workerHealth) limitBatchSize(maxBatch int) int { return min(maxBatch, 1
 func (h *workerHealth) observeResult(now time.Duration, batch *Batch) {
 	h.lastPredicted = batch.Predicted
 	h.rampStep = min(h.rampStep+1, fullRamp)
-	h.probeAt = now + probeInterval
+	if h.isStraggler && now >= h.probeAt {
+		h.probeAt = batch.Worker.pool.scheduleProbe(now)
+	}
+	h.probeAt = max(h.probeAt, now+probeInterval)
+}
+
+// scheduleProbe returns the time of the pool's next probe. Only a hedge keeps a probe on time, so an at_most_once stage has few.
+func (p *Pool) scheduleProbe(now time.Duration) time.Duration {
+	gap := probeInterval
+	if !p.stage.isAtMostOnce() {
+		gap /= time.Duration(max(len(p.workers)-p.stragglerCount, 1))
+	}
+	p.lastProbeAt = max(p.lastProbeAt+gap, now+probeInterval)
+	return p.lastProbeAt
+}
+
+// testSpeed reports whether runTime describes the stage. If an untested worker is slow, it describes only that worker.
+func (w *Worker) testSpeed(now time.Duration, documents []predictor.Document, runTime time.Duration) bool {
+	if !w.health.isUntested {
+		return true
+	}
+	usual := w.profile.PredictBatch(documents, &predictor.Replica{})
+	w.health.isUntested = runTime > max(scaleDuration(usual.Mean, stragglerSlowdown), usual.Mean+overdueDeviations*usual.Deviation, minStragglerRunTime)
+	slowdown := 1.0
+	if w.health.isUntested {
+		slowdown = float64(runTime) / float64(usual.Mean)
+	}
+	w.replica.SetSlowdown(slowdown, len(documents))
+	w.pool.reviewStragglers(now)
+	return !w.health.isUntested
+}
+
+// isTrusted reports whether the worker is known to run at the speed of its pool.
+func (w *Worker) isTrusted() bool {
+	return w.isHealthy && !w.health.isStraggler && !w.health.isUntested
+}
+
+// sumLostCapacity returns the workers that the stragglers lack to run at the speed of the stage.
+func (s *Stage) sumLostCapacity() (workers float64) {
+	for _, pool := range s.pools {
+		for _, worker := range pool.workers {
+			if worker.isUsable && worker.health.isStraggler {
+				workers += max(1-1/worker.slowdown(), 0)
+			}
+		}
+	}
+	return workers
 }
 
 // reviewWorkers compares the workers with each other.
@@ -63,28 +113,42 @@ func (s *Stage) reviewWorkers(now time.Duration) {
 	s.model.RecenterClasses()
 	s.selectPrimaryProfile()
 	for _, pool := range s.pools {
-		// Fewer than half of a pool can be stragglers, so that others always remain.
-		allowed := (len(pool.workers) - 1) / 2
-		for _, worker := range pool.workers {
-			isStraggler := allowed > 0 && worker.isSlow()
-			if isStraggler {
-				allowed--
-			}
-			if health := &worker.health; isStraggler != health.isStraggler {
-				if health.isStraggler = isStraggler; !isStraggler {
-					health.rampStep = 0
-				}
-				s.updateWorker(now, worker)
-			}
-		}
+		pool.reviewStragglers(now)
 	}
 }
 
-func (w *Worker) isSlow() bool {
-	if w.health.isStraggler {
-		return w.slowdown() > recoveredSlowdown
+// reviewStragglers never makes the fastest usable worker one.
+func (p *Pool) reviewStragglers(now time.Duration) {
+	fastest := math.Inf(1)
+	for _, worker := range p.workers {
+		if worker.isUsable {
+			fastest = min(fastest, worker.slowdown())
+		}
 	}
-	return w.slowdown() > stragglerSlowdown && w.health.lastPredicted > minStragglerRunTime
+	p.stragglerCount = 0
+	for _, worker := range p.workers {
+		health, isStraggler := &worker.health, worker.isSlowerThan(max(fastest, 1))
+		if isStraggler {
+			p.stragglerCount++
+		}
+		if isStraggler == health.isStraggler {
+			continue
+		}
+		health.isStraggler = isStraggler
+		if isStraggler {
+			health.probeAt = p.scheduleProbe(now)
+		} else {
+			health.rampStep = 0
+		}
+		p.stage.updateWorker(now, worker)
+	}
+}
+
+func (w *Worker) isSlowerThan(slowdown float64) bool {
+	if w.health.isStraggler {
+		return w.slowdown() > recoveredSlowdown*slowdown
+	}
+	return w.slowdown() > stragglerSlowdown*slowdown && (w.health.isUntested || w.health.lastPredicted > minStragglerRunTime)
 }
 
 // stageVersion groups the connected workers that share a profile.

@@ -1,6 +1,7 @@
 package scheduler
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -90,6 +91,7 @@ func (s *plannedStage) mergeQueues() {
 	}
 	s.workerCount = max(int(s.queue.Workers)+linkedCount-joinedCount, 0)
 	s.queue.Workers = uint32(s.workerCount)
+	s.workerCount = max(s.workerCount-int(math.Round(s.queue.LostCapacity)), min(s.workerCount, 1))
 }
 
 // mergeMeasurements sums the rates of the shards, and weights their means by demand.

@@ -164,6 +164,9 @@ type Pool struct {
 	// idle workers have no batch, and each prefetchable worker has one that is
 	// about to end. stragglers are idle too, but get only what the others leave.
 	idle, prefetchable, stragglers workerSet
+	// stragglerCount is that of the last review, and lastProbeAt the time of the last probe that is scheduled.
+	stragglerCount int
+	lastProbeAt    time.Duration
 	// hedgeDebt is the number of recent hedges that completed batches have not yet paid for.
 	hedgeDebt float64
 	// wakeAt is the earliest time at which dispatchPool can have an effect.

@@ -16,7 +16,7 @@ type Load struct {
 
 // StageLoad is the state of one stage.
 type StageLoad struct {
-	// Workers counts the workers that accept batches.
+	// Workers counts the workers that accept batches. A straggler counts by its speed.
 	Workers int
 	// Utilization is the recent share of time that the workers ran batches. It
 	// is near 1 at moderate load too, because batches shrink to use idle workers.

@@ -42,8 +42,10 @@ type summaryRecord struct {
 // queueState is explained at StageLoad.
 type queueState struct {
 	Workers, Count, Isolated, Running uint32
-	Work, LateWork, ShedWork          time.Duration
-	Burst, Surplus                    TierLoad
+	// LostCapacity is the result of sumLostCapacity.
+	LostCapacity             float64
+	Work, LateWork, ShedWork time.Duration
+	Burst, Surplus           TierLoad
 	// The first BlockedCount elements of BlockedStreams are in use.
 	BlockedCount   uint8
 	BlockedStreams [maxBlockedStreams]uint32
@@ -51,6 +53,7 @@ type queueState struct {
 
 func (q *queueState) add(other *queueState) {
 	q.Workers += other.Workers
+	q.LostCapacity += other.LostCapacity
 	q.Count += other.Count
 	q.Isolated += other.Isolated
 	q.Running += other.Running
@@ -66,6 +69,7 @@ func (q *queueState) add(other *queueState) {
 func (s *Stage) Summarize(now time.Duration) *Summary {
 	s.updateRates(now)
 	queue := queueState{Workers: uint32(s.usableWorkers), Count: uint32(s.queuedCount), Running: uint32(s.runningCount), Work: s.queuedWork}
+	queue.LostCapacity = s.sumLostCapacity()
 	if s.canary != nil {
 		queue.Workers -= uint32(s.canary.countUnusedWorkers())
 	}

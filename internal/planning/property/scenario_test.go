@@ -104,7 +104,7 @@ func listPlatformScenarios() []scenario {
 	}
 }
 
-// Three workers hold the workload, so no request needs the ones that join.
+// Three workers hold the workload by themselves.
 func listJoinScenarios() (scenarios []scenario) {
 	for _, count := range []int{1, 3, 6, 24} {
 		for name, join := range map[string]sim.Join{
@@ -119,6 +119,19 @@ func listJoinScenarios() (scenarios []scenario) {
 				configure: func(config *sim.Config) { config.Joins = []sim.Join{join} },
 			})
 		}
+	}
+	// At this rate the three need help, and the workers that join add 60% to their capacity at first.
+	for name, join := range map[string]sim.Join{
+		"cold":   {Count: 18, Slowdown: 10, SlowBatchCount: 20},
+		"slower": {Count: 4, Slowdown: 2.2, SlowBatchCount: math.MaxInt},
+	} {
+		scenarios = append(scenarios, scenario{
+			name: "needed-" + name, source: "testdata/previews.json", replicas: 3, criteria: []criterion{limitMisses("missed", maxMissShare, 0)},
+			configure: func(config *sim.Config) {
+				config.Joins = []sim.Join{join}
+				config.Workload.Streams[0].Rate = 260
+			},
+		})
 	}
 	return scenarios
 }
