@@ -337,7 +337,10 @@ type Stage struct {
 	// Requests wait in the stage's queue, and no batch starts. In a group, that of the first stage counts.
 	Held bool `protobuf:"varint,25,opt,name=held,proto3" json:"held,omitempty"`
 	// The names of the options in which all requests of a batch are equal. A group has those of all its stages.
-	BatchBy       []string `protobuf:"bytes,35,rep,name=batch_by,json=batchBy,proto3" json:"batch_by,omitempty"`
+	BatchBy []string `protobuf:"bytes,35,rep,name=batch_by,json=batchBy,proto3" json:"batch_by,omitempty"`
+	// Set if the stage may return parts.
+	Split         *Split `protobuf:"bytes,70,opt,name=split,proto3" json:"split,omitempty"`
+	Join          *Join  `protobuf:"bytes,71,opt,name=join,proto3" json:"join,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -456,6 +459,120 @@ func (x *Stage) GetBatchBy() []string {
 	return nil
 }
 
+func (x *Stage) GetSplit() *Split {
+	if x != nil {
+		return x.Split
+	}
+	return nil
+}
+
+func (x *Stage) GetJoin() *Join {
+	if x != nil {
+		return x.Join
+	}
+	return nil
+}
+
+// Split lets a stage return parts, which pass the following stages in parallel.
+type Split struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	MaxParts      uint32                 `protobuf:"varint,1,opt,name=max_parts,json=maxParts,proto3" json:"max_parts,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Split) Reset() {
+	*x = Split{}
+	mi := &file_api_vireov1_chain_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Split) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Split) ProtoMessage() {}
+
+func (x *Split) ProtoReflect() protoreflect.Message {
+	mi := &file_api_vireov1_chain_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Split.ProtoReflect.Descriptor instead.
+func (*Split) Descriptor() ([]byte, []int) {
+	return file_api_vireov1_chain_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *Split) GetMaxParts() uint32 {
+	if x != nil {
+		return x.MaxParts
+	}
+	return 0
+}
+
+// Join gives a stage the results of a request's parts, once all have ended.
+type Join struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The name of the stage that splits.
+	From string `protobuf:"bytes,1,opt,name=from,proto3" json:"from,omitempty"`
+	// The stage also runs if parts have failed. Otherwise the request fails.
+	ContinuesOnPartFailure bool `protobuf:"varint,2,opt,name=continues_on_part_failure,json=continuesOnPartFailure,proto3" json:"continues_on_part_failure,omitempty"`
+	unknownFields          protoimpl.UnknownFields
+	sizeCache              protoimpl.SizeCache
+}
+
+func (x *Join) Reset() {
+	*x = Join{}
+	mi := &file_api_vireov1_chain_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Join) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Join) ProtoMessage() {}
+
+func (x *Join) ProtoReflect() protoreflect.Message {
+	mi := &file_api_vireov1_chain_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Join.ProtoReflect.Descriptor instead.
+func (*Join) Descriptor() ([]byte, []int) {
+	return file_api_vireov1_chain_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *Join) GetFrom() string {
+	if x != nil {
+		return x.From
+	}
+	return ""
+}
+
+func (x *Join) GetContinuesOnPartFailure() bool {
+	if x != nil {
+		return x.ContinuesOnPartFailure
+	}
+	return false
+}
+
 // Canary limits the workers of one version to a selection of a stage's requests.
 type Canary struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -470,7 +587,7 @@ type Canary struct {
 
 func (x *Canary) Reset() {
 	*x = Canary{}
-	mi := &file_api_vireov1_chain_proto_msgTypes[4]
+	mi := &file_api_vireov1_chain_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -482,7 +599,7 @@ func (x *Canary) String() string {
 func (*Canary) ProtoMessage() {}
 
 func (x *Canary) ProtoReflect() protoreflect.Message {
-	mi := &file_api_vireov1_chain_proto_msgTypes[4]
+	mi := &file_api_vireov1_chain_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -495,7 +612,7 @@ func (x *Canary) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Canary.ProtoReflect.Descriptor instead.
 func (*Canary) Descriptor() ([]byte, []int) {
-	return file_api_vireov1_chain_proto_rawDescGZIP(), []int{4}
+	return file_api_vireov1_chain_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Canary) GetVersion() string {
@@ -548,7 +665,7 @@ type Stream struct {
 
 func (x *Stream) Reset() {
 	*x = Stream{}
-	mi := &file_api_vireov1_chain_proto_msgTypes[5]
+	mi := &file_api_vireov1_chain_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -560,7 +677,7 @@ func (x *Stream) String() string {
 func (*Stream) ProtoMessage() {}
 
 func (x *Stream) ProtoReflect() protoreflect.Message {
-	mi := &file_api_vireov1_chain_proto_msgTypes[5]
+	mi := &file_api_vireov1_chain_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -573,7 +690,7 @@ func (x *Stream) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Stream.ProtoReflect.Descriptor instead.
 func (*Stream) Descriptor() ([]byte, []int) {
-	return file_api_vireov1_chain_proto_rawDescGZIP(), []int{5}
+	return file_api_vireov1_chain_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Stream) GetName() string {
@@ -673,7 +790,7 @@ type Token struct {
 
 func (x *Token) Reset() {
 	*x = Token{}
-	mi := &file_api_vireov1_chain_proto_msgTypes[6]
+	mi := &file_api_vireov1_chain_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -685,7 +802,7 @@ func (x *Token) String() string {
 func (*Token) ProtoMessage() {}
 
 func (x *Token) ProtoReflect() protoreflect.Message {
-	mi := &file_api_vireov1_chain_proto_msgTypes[6]
+	mi := &file_api_vireov1_chain_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -698,7 +815,7 @@ func (x *Token) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Token.ProtoReflect.Descriptor instead.
 func (*Token) Descriptor() ([]byte, []int) {
-	return file_api_vireov1_chain_proto_rawDescGZIP(), []int{6}
+	return file_api_vireov1_chain_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Token) GetName() string {
@@ -752,7 +869,7 @@ const file_api_vireov1_chain_proto_rawDesc = "" +
 	"\vObjectStore\x12\x10\n" +
 	"\x03url\x18\x01 \x01(\tR\x03url\x12*\n" +
 	"\x11max_payload_bytes\x18\x02 \x01(\x03R\x0fmaxPayloadBytes\x12*\n" +
-	"\x11sweep_interval_us\x18\x03 \x01(\x03R\x0fsweepIntervalUs\"\xeb\x02\n" +
+	"\x11sweep_interval_us\x18\x03 \x01(\x03R\x0fsweepIntervalUs\"\xb0\x03\n" +
 	"\x05Stage\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12,\n" +
 	"\x06effect\x18\x02 \x01(\x0e2\x14.vireo.v1.EffectModeR\x06effect\x12\x1b\n" +
@@ -766,7 +883,14 @@ const file_api_vireov1_chain_proto_rawDesc = "" +
 	"\binactive\x18\x15 \x01(\bR\binactive\x12\x14\n" +
 	"\x05added\x18\x16 \x01(\bR\x05added\x12\x12\n" +
 	"\x04held\x18\x19 \x01(\bR\x04held\x12\x19\n" +
-	"\bbatch_by\x18# \x03(\tR\abatchByJ\x04\bF\x10G\"R\n" +
+	"\bbatch_by\x18# \x03(\tR\abatchBy\x12%\n" +
+	"\x05split\x18F \x01(\v2\x0f.vireo.v1.SplitR\x05split\x12\"\n" +
+	"\x04join\x18G \x01(\v2\x0e.vireo.v1.JoinR\x04join\"$\n" +
+	"\x05Split\x12\x1b\n" +
+	"\tmax_parts\x18\x01 \x01(\rR\bmaxParts\"U\n" +
+	"\x04Join\x12\x12\n" +
+	"\x04from\x18\x01 \x01(\tR\x04from\x129\n" +
+	"\x19continues_on_part_failure\x18\x02 \x01(\bR\x16continuesOnPartFailure\"R\n" +
 	"\x06Canary\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\tR\aversion\x12\x14\n" +
 	"\x05share\x18\x02 \x01(\x01R\x05share\x12\x18\n" +
@@ -812,32 +936,36 @@ func file_api_vireov1_chain_proto_rawDescGZIP() []byte {
 }
 
 var file_api_vireov1_chain_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_api_vireov1_chain_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
+var file_api_vireov1_chain_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_api_vireov1_chain_proto_goTypes = []any{
 	(EffectMode)(0),     // 0: vireo.v1.EffectMode
 	(*Chain)(nil),       // 1: vireo.v1.Chain
 	(*AddedCell)(nil),   // 2: vireo.v1.AddedCell
 	(*ObjectStore)(nil), // 3: vireo.v1.ObjectStore
 	(*Stage)(nil),       // 4: vireo.v1.Stage
-	(*Canary)(nil),      // 5: vireo.v1.Canary
-	(*Stream)(nil),      // 6: vireo.v1.Stream
-	(*Token)(nil),       // 7: vireo.v1.Token
-	(*Option)(nil),      // 8: vireo.v1.Option
+	(*Split)(nil),       // 5: vireo.v1.Split
+	(*Join)(nil),        // 6: vireo.v1.Join
+	(*Canary)(nil),      // 7: vireo.v1.Canary
+	(*Stream)(nil),      // 8: vireo.v1.Stream
+	(*Token)(nil),       // 9: vireo.v1.Token
+	(*Option)(nil),      // 10: vireo.v1.Option
 }
 var file_api_vireov1_chain_proto_depIdxs = []int32{
-	4, // 0: vireo.v1.Chain.stages:type_name -> vireo.v1.Stage
-	6, // 1: vireo.v1.Chain.streams:type_name -> vireo.v1.Stream
-	7, // 2: vireo.v1.Chain.tokens:type_name -> vireo.v1.Token
-	3, // 3: vireo.v1.Chain.object_store:type_name -> vireo.v1.ObjectStore
-	2, // 4: vireo.v1.Chain.added_cells:type_name -> vireo.v1.AddedCell
-	0, // 5: vireo.v1.Stage.effect:type_name -> vireo.v1.EffectMode
-	5, // 6: vireo.v1.Stage.canary:type_name -> vireo.v1.Canary
-	8, // 7: vireo.v1.Stream.options:type_name -> vireo.v1.Option
-	8, // [8:8] is the sub-list for method output_type
-	8, // [8:8] is the sub-list for method input_type
-	8, // [8:8] is the sub-list for extension type_name
-	8, // [8:8] is the sub-list for extension extendee
-	0, // [0:8] is the sub-list for field type_name
+	4,  // 0: vireo.v1.Chain.stages:type_name -> vireo.v1.Stage
+	8,  // 1: vireo.v1.Chain.streams:type_name -> vireo.v1.Stream
+	9,  // 2: vireo.v1.Chain.tokens:type_name -> vireo.v1.Token
+	3,  // 3: vireo.v1.Chain.object_store:type_name -> vireo.v1.ObjectStore
+	2,  // 4: vireo.v1.Chain.added_cells:type_name -> vireo.v1.AddedCell
+	0,  // 5: vireo.v1.Stage.effect:type_name -> vireo.v1.EffectMode
+	7,  // 6: vireo.v1.Stage.canary:type_name -> vireo.v1.Canary
+	5,  // 7: vireo.v1.Stage.split:type_name -> vireo.v1.Split
+	6,  // 8: vireo.v1.Stage.join:type_name -> vireo.v1.Join
+	10, // 9: vireo.v1.Stream.options:type_name -> vireo.v1.Option
+	10, // [10:10] is the sub-list for method output_type
+	10, // [10:10] is the sub-list for method input_type
+	10, // [10:10] is the sub-list for extension type_name
+	10, // [10:10] is the sub-list for extension extendee
+	0,  // [0:10] is the sub-list for field type_name
 }
 
 func init() { file_api_vireov1_chain_proto_init() }
@@ -852,7 +980,7 @@ func file_api_vireov1_chain_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_vireov1_chain_proto_rawDesc), len(file_api_vireov1_chain_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   7,
+			NumMessages:   9,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

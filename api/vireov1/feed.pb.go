@@ -44,7 +44,9 @@ type Effect struct {
 	Rejection *Rejection `protobuf:"bytes,14,opt,name=rejection,proto3" json:"rejection,omitempty"`
 	// Each restore or forced recovery of the cell begins a history with a new ID, below 2^53. The first one has 0.
 	// A reader's cursor is the history_id of its last effect and the offset after that effect.
-	HistoryId     uint64 `protobuf:"varint,16,opt,name=history_id,json=historyId,proto3" json:"history_id,omitempty"`
+	HistoryId uint64 `protobuf:"varint,16,opt,name=history_id,json=historyId,proto3" json:"history_id,omitempty"`
+	// Set if the stage has returned the effect for a part of the request.
+	PartIndex     *uint32 `protobuf:"varint,30,opt,name=part_index,json=partIndex,proto3,oneof" json:"part_index,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -138,6 +140,13 @@ func (x *Effect) GetRejection() *Rejection {
 func (x *Effect) GetHistoryId() uint64 {
 	if x != nil {
 		return x.HistoryId
+	}
+	return 0
+}
+
+func (x *Effect) GetPartIndex() uint32 {
+	if x != nil && x.PartIndex != nil {
+		return *x.PartIndex
 	}
 	return 0
 }
@@ -1301,7 +1310,7 @@ var File_api_vireov1_feed_proto protoreflect.FileDescriptor
 
 const file_api_vireov1_feed_proto_rawDesc = "" +
 	"\n" +
-	"\x16api/vireov1/feed.proto\x12\bvireo.v1\x1a\x1aapi/vireov1/requests.proto\"\xb0\x02\n" +
+	"\x16api/vireov1/feed.proto\x12\bvireo.v1\x1a\x1aapi/vireov1/requests.proto\"\xe3\x02\n" +
 	"\x06Effect\x12\x16\n" +
 	"\x06offset\x18\x01 \x01(\x04R\x06offset\x122\n" +
 	"\n" +
@@ -1315,7 +1324,10 @@ const file_api_vireov1_feed_proto_rawDesc = "" +
 	"completion\x121\n" +
 	"\trejection\x18\x0e \x01(\v2\x13.vireo.v1.RejectionR\trejection\x12\x1d\n" +
 	"\n" +
-	"history_id\x18\x10 \x01(\x04R\thistoryId\"a\n" +
+	"history_id\x18\x10 \x01(\x04R\thistoryId\x12\"\n" +
+	"\n" +
+	"part_index\x18\x1e \x01(\rH\x00R\tpartIndex\x88\x01\x01B\r\n" +
+	"\v_part_index\"a\n" +
 	"\tRejection\x12\x16\n" +
 	"\x06offset\x18\x01 \x01(\x04R\x06offset\x12\x16\n" +
 	"\x06reason\x18\x02 \x01(\tR\x06reason\x12$\n" +
@@ -1507,6 +1519,7 @@ func file_api_vireov1_feed_proto_init() {
 		return
 	}
 	file_api_vireov1_requests_proto_init()
+	file_api_vireov1_feed_proto_msgTypes[0].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

@@ -49,6 +49,13 @@ func (m *Effect) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.PartIndex != nil {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.PartIndex))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xf0
+	}
 	if m.HistoryId != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.HistoryId))
 		i--
@@ -483,6 +490,9 @@ func (m *Effect) SizeVT() (n int) {
 	}
 	if m.HistoryId != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.HistoryId))
+	}
+	if m.PartIndex != nil {
+		n += 2 + protohelpers.SizeOfVarint(uint64(*m.PartIndex))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -935,6 +945,26 @@ func (m *Effect) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 30:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PartIndex", wireType)
+			}
+			var v uint32
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.PartIndex = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -666,6 +666,8 @@ type Call struct {
 	MarginUs int64 `protobuf:"varint,12,opt,name=margin_us,json=marginUs,proto3" json:"margin_us,omitempty"`
 	// With get or cancel: the generation of the key. 0 means 1, the submitted request; 2 is its first retry.
 	Generation uint32 `protobuf:"varint,20,opt,name=generation,proto3" json:"generation,omitempty"`
+	// The number of parts that the request is expected to have, for admission. 0 selects its stream's recent mean.
+	PartCount uint32 `protobuf:"varint,30,opt,name=part_count,json=partCount,proto3" json:"part_count,omitempty"`
 	// With get, and without wait_for_outcome: ask for Reply.progress, which delays a STATUS_ACCEPTED by at most 0.1 s.
 	Progress      bool `protobuf:"varint,25,opt,name=progress,proto3" json:"progress,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -789,6 +791,13 @@ func (x *Call) GetMarginUs() int64 {
 func (x *Call) GetGeneration() uint32 {
 	if x != nil {
 		return x.Generation
+	}
+	return 0
+}
+
+func (x *Call) GetPartCount() uint32 {
+	if x != nil {
+		return x.PartCount
 	}
 	return 0
 }
@@ -1440,7 +1449,9 @@ type Outcome struct {
 	// The IDs of the request's route, if they do not ascend.
 	StageOrder []uint32 `protobuf:"varint,14,rep,packed,name=stage_order,json=stageOrder,proto3" json:"stage_order,omitempty"`
 	// Replaces a result of more than 256 KiB. Objects.Download returns its content.
-	ResultObject  *Object `protobuf:"bytes,15,opt,name=result_object,json=resultObject,proto3" json:"result_object,omitempty"`
+	ResultObject *Object `protobuf:"bytes,15,opt,name=result_object,json=resultObject,proto3" json:"result_object,omitempty"`
+	// Set if the request was split. Between the split and the join, stages has the times of its slowest part, or of the one that failed it.
+	PartCounts    *PartCounts `protobuf:"bytes,30,opt,name=part_counts,json=partCounts,proto3" json:"part_counts,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1517,6 +1528,66 @@ func (x *Outcome) GetResultObject() *Object {
 	return nil
 }
 
+func (x *Outcome) GetPartCounts() *PartCounts {
+	if x != nil {
+		return x.PartCounts
+	}
+	return nil
+}
+
+// PartCounts describes a request's last split.
+type PartCounts struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Total         uint32                 `protobuf:"varint,1,opt,name=total,proto3" json:"total,omitempty"`
+	Failed        uint32                 `protobuf:"varint,2,opt,name=failed,proto3" json:"failed,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PartCounts) Reset() {
+	*x = PartCounts{}
+	mi := &file_api_vireov1_requests_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PartCounts) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PartCounts) ProtoMessage() {}
+
+func (x *PartCounts) ProtoReflect() protoreflect.Message {
+	mi := &file_api_vireov1_requests_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PartCounts.ProtoReflect.Descriptor instead.
+func (*PartCounts) Descriptor() ([]byte, []int) {
+	return file_api_vireov1_requests_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *PartCounts) GetTotal() uint32 {
+	if x != nil {
+		return x.Total
+	}
+	return 0
+}
+
+func (x *PartCounts) GetFailed() uint32 {
+	if x != nil {
+		return x.Failed
+	}
+	return 0
+}
+
 type StageTiming struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	BudgetUs      uint32                 `protobuf:"varint,1,opt,name=budget_us,json=budgetUs,proto3" json:"budget_us,omitempty"`
@@ -1530,7 +1601,7 @@ type StageTiming struct {
 
 func (x *StageTiming) Reset() {
 	*x = StageTiming{}
-	mi := &file_api_vireov1_requests_proto_msgTypes[15]
+	mi := &file_api_vireov1_requests_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1542,7 +1613,7 @@ func (x *StageTiming) String() string {
 func (*StageTiming) ProtoMessage() {}
 
 func (x *StageTiming) ProtoReflect() protoreflect.Message {
-	mi := &file_api_vireov1_requests_proto_msgTypes[15]
+	mi := &file_api_vireov1_requests_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1555,7 +1626,7 @@ func (x *StageTiming) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StageTiming.ProtoReflect.Descriptor instead.
 func (*StageTiming) Descriptor() ([]byte, []int) {
-	return file_api_vireov1_requests_proto_rawDescGZIP(), []int{15}
+	return file_api_vireov1_requests_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *StageTiming) GetBudgetUs() uint32 {
@@ -1632,7 +1703,7 @@ const file_api_vireov1_requests_proto_rawDesc = "" +
 	"\vearliest_us\x18\x01 \x01(\x03R\n" +
 	"earliestUs\x12\x1b\n" +
 	"\tlatest_us\x18\x02 \x01(\x03R\blatestUs\x12\x19\n" +
-	"\bclock_id\x18\x03 \x01(\x06R\aclockId\"\xca\x03\n" +
+	"\bclock_id\x18\x03 \x01(\x06R\aclockId\"\xe9\x03\n" +
 	"\x04Call\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x12+\n" +
 	"\arequest\x18\x02 \x01(\v2\x11.vireo.v1.RequestR\arequest\x12\x10\n" +
@@ -1653,7 +1724,9 @@ const file_api_vireov1_requests_proto_rawDesc = "" +
 	"\tmargin_us\x18\f \x01(\x03R\bmarginUs\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x14 \x01(\rR\n" +
-	"generation\x12\x1a\n" +
+	"generation\x12\x1d\n" +
+	"\n" +
+	"part_count\x18\x1e \x01(\rR\tpartCount\x12\x1a\n" +
 	"\bprogress\x18\x19 \x01(\bR\bprogress\"\x8b\x02\n" +
 	"\n" +
 	"ReplyBatch\x12)\n" +
@@ -1716,7 +1789,7 @@ const file_api_vireov1_requests_proto_rawDesc = "" +
 	"\bsequence\x18\x03 \x01(\x04R\bsequence\"5\n" +
 	"\x05Error\x12\x12\n" +
 	"\x04code\x18\x01 \x01(\tR\x04code\x12\x18\n" +
-	"\amessage\x18\x02 \x01(\tR\amessage\"\xf6\x01\n" +
+	"\amessage\x18\x02 \x01(\tR\amessage\"\xad\x02\n" +
 	"\aOutcome\x12\x16\n" +
 	"\x06result\x18\x01 \x01(\fR\x06result\x12%\n" +
 	"\x05error\x18\x02 \x01(\v2\x0f.vireo.v1.ErrorR\x05error\x12%\n" +
@@ -1724,7 +1797,13 @@ const file_api_vireov1_requests_proto_rawDesc = "" +
 	"\x06stages\x18\x04 \x03(\v2\x15.vireo.v1.StageTimingR\x06stages\x12\x1f\n" +
 	"\vstage_order\x18\x0e \x03(\rR\n" +
 	"stageOrder\x125\n" +
-	"\rresult_object\x18\x0f \x01(\v2\x10.vireo.v1.ObjectR\fresultObject\"\x97\x01\n" +
+	"\rresult_object\x18\x0f \x01(\v2\x10.vireo.v1.ObjectR\fresultObject\x125\n" +
+	"\vpart_counts\x18\x1e \x01(\v2\x14.vireo.v1.PartCountsR\n" +
+	"partCounts\":\n" +
+	"\n" +
+	"PartCounts\x12\x14\n" +
+	"\x05total\x18\x01 \x01(\rR\x05total\x12\x16\n" +
+	"\x06failed\x18\x02 \x01(\rR\x06failed\"\x97\x01\n" +
 	"\vStageTiming\x12\x1b\n" +
 	"\tbudget_us\x18\x01 \x01(\rR\bbudgetUs\x12\x19\n" +
 	"\bqueue_us\x18\x02 \x01(\rR\aqueueUs\x12\x15\n" +
@@ -1770,7 +1849,7 @@ func file_api_vireov1_requests_proto_rawDescGZIP() []byte {
 }
 
 var file_api_vireov1_requests_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_api_vireov1_requests_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
+var file_api_vireov1_requests_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
 var file_api_vireov1_requests_proto_goTypes = []any{
 	(GatewayState)(0),            // 0: vireo.v1.GatewayState
 	(Status)(0),                  // 1: vireo.v1.Status
@@ -1790,7 +1869,8 @@ var file_api_vireov1_requests_proto_goTypes = []any{
 	(*RequestID)(nil),            // 15: vireo.v1.RequestID
 	(*Error)(nil),                // 16: vireo.v1.Error
 	(*Outcome)(nil),              // 17: vireo.v1.Outcome
-	(*StageTiming)(nil),          // 18: vireo.v1.StageTiming
+	(*PartCounts)(nil),           // 18: vireo.v1.PartCounts
+	(*StageTiming)(nil),          // 19: vireo.v1.StageTiming
 }
 var file_api_vireov1_requests_proto_depIdxs = []int32{
 	6,  // 0: vireo.v1.Request.payload_object:type_name -> vireo.v1.Object
@@ -1810,17 +1890,18 @@ var file_api_vireov1_requests_proto_depIdxs = []int32{
 	2,  // 14: vireo.v1.Progress.state:type_name -> vireo.v1.ProgressState
 	14, // 15: vireo.v1.Progress.busy_workers:type_name -> vireo.v1.StreamWorkers
 	16, // 16: vireo.v1.Outcome.error:type_name -> vireo.v1.Error
-	18, // 17: vireo.v1.Outcome.stages:type_name -> vireo.v1.StageTiming
+	19, // 17: vireo.v1.Outcome.stages:type_name -> vireo.v1.StageTiming
 	6,  // 18: vireo.v1.Outcome.result_object:type_name -> vireo.v1.Object
-	7,  // 19: vireo.v1.Requests.Exchange:input_type -> vireo.v1.CallBatch
-	3,  // 20: vireo.v1.Requests.WatchRefusals:input_type -> vireo.v1.WatchRefusalsRequest
-	10, // 21: vireo.v1.Requests.Exchange:output_type -> vireo.v1.ReplyBatch
-	10, // 22: vireo.v1.Requests.WatchRefusals:output_type -> vireo.v1.ReplyBatch
-	21, // [21:23] is the sub-list for method output_type
-	19, // [19:21] is the sub-list for method input_type
-	19, // [19:19] is the sub-list for extension type_name
-	19, // [19:19] is the sub-list for extension extendee
-	0,  // [0:19] is the sub-list for field type_name
+	18, // 19: vireo.v1.Outcome.part_counts:type_name -> vireo.v1.PartCounts
+	7,  // 20: vireo.v1.Requests.Exchange:input_type -> vireo.v1.CallBatch
+	3,  // 21: vireo.v1.Requests.WatchRefusals:input_type -> vireo.v1.WatchRefusalsRequest
+	10, // 22: vireo.v1.Requests.Exchange:output_type -> vireo.v1.ReplyBatch
+	10, // 23: vireo.v1.Requests.WatchRefusals:output_type -> vireo.v1.ReplyBatch
+	22, // [22:24] is the sub-list for method output_type
+	20, // [20:22] is the sub-list for method input_type
+	20, // [20:20] is the sub-list for extension type_name
+	20, // [20:20] is the sub-list for extension extendee
+	0,  // [0:20] is the sub-list for field type_name
 }
 
 func init() { file_api_vireov1_requests_proto_init() }
@@ -1834,7 +1915,7 @@ func file_api_vireov1_requests_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_vireov1_requests_proto_rawDesc), len(file_api_vireov1_requests_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   16,
+			NumMessages:   17,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -1931,7 +1931,7 @@ const file_internal_protocol_wire_dispatch_proto_rawDesc = "" +
 	"\x05stage\x18\x01 \x01(\rR\x05stage\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12&\n" +
 	"\x05items\x18\x03 \x03(\v2\x10.vireo.wire.ItemR\x05items\x123\n" +
-	"\x15needs_acknowledgement\x18\x04 \x01(\bR\x14needsAcknowledgement\"\xd3\x06\n" +
+	"\x15needs_acknowledgement\x18\x04 \x01(\bR\x14needsAcknowledgement\"\xcd\x06\n" +
 	"\x04Item\x12(\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x14.vireo.wire.ItemKindR\x04kind\x12\x12\n" +
 	"\x04cell\x18\x02 \x01(\rR\x04cell\x12\x12\n" +
@@ -1965,7 +1965,7 @@ const file_internal_protocol_wire_dispatch_proto_rawDesc = "" +
 	"\n" +
 	"transit_us\x18\x18 \x01(\x03R\ttransitUs\x12\x1b\n" +
 	"\tis_resent\x18) \x01(\bR\bisResent\x129\n" +
-	"\fresume_point\x182 \x01(\v2\x16.vireo.wire.CheckpointR\vresumePointJ\x04\bF\x10G\"t\n" +
+	"\fresume_point\x182 \x01(\v2\x16.vireo.wire.CheckpointR\vresumePoint\"t\n" +
 	"\rIntentVerdict\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x1a\n" +

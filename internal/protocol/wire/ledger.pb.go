@@ -84,7 +84,7 @@ func (x SinkChange_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use SinkChange_Kind.Descriptor instead.
 func (SinkChange_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_internal_protocol_wire_ledger_proto_rawDescGZIP(), []int{14, 0}
+	return file_internal_protocol_wire_ledger_proto_rawDescGZIP(), []int{17, 0}
 }
 
 // LogEntry is applied field by field, in the order of the field numbers.
@@ -481,6 +481,9 @@ type Accept struct {
 	AdmissionKind AdmissionKind `protobuf:"varint,13,opt,name=admission_kind,json=admissionKind,proto3,enum=vireo.wire.AdmissionKind" json:"admission_kind,omitempty"`
 	// Set if the request is the retry of a failed one. Unless it resumes at step 0, its entry also has its Checkpoint.
 	Origin *RetryOrigin `protobuf:"bytes,20,opt,name=origin,proto3" json:"origin,omitempty"`
+	// Set if this is a part of a split request. It has no Completion: its last Checkpoint is at the end of
+	// its route, and it is removed by its parent's next Checkpoint or Completion.
+	Part *PartOrigin `protobuf:"bytes,30,opt,name=part,proto3" json:"part,omitempty"`
 	// Submission.min_retention_us. The outcome is retained that long even if the stream's retention is lowered first.
 	MinRetentionUs int64 `protobuf:"varint,21,opt,name=min_retention_us,json=minRetentionUs,proto3" json:"min_retention_us,omitempty"`
 	// The stream's options at the first accept of the key. They are not part of the content that a resend must match.
@@ -589,6 +592,13 @@ func (x *Accept) GetOrigin() *RetryOrigin {
 	return nil
 }
 
+func (x *Accept) GetPart() *PartOrigin {
+	if x != nil {
+		return x.Part
+	}
+	return nil
+}
+
 func (x *Accept) GetMinRetentionUs() int64 {
 	if x != nil {
 		return x.MinRetentionUs
@@ -601,6 +611,258 @@ func (x *Accept) GetStreamOptions() []*vireov1.Option {
 		return x.StreamOptions
 	}
 	return nil
+}
+
+// PartOrigin links a part to the request that was split.
+type PartOrigin struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	ParentId *vireov1.RequestID     `protobuf:"bytes,1,opt,name=parent_id,json=parentId,proto3" json:"parent_id,omitempty"`
+	Index    uint32                 `protobuf:"varint,2,opt,name=index,proto3" json:"index,omitempty"`
+	Count    uint32                 `protobuf:"varint,3,opt,name=count,proto3" json:"count,omitempty"`
+	Name     string                 `protobuf:"bytes,4,opt,name=name,proto3" json:"name,omitempty"`
+	// The ID of the parent's first generation, for the idempotency keys.
+	FirstId       *vireov1.RequestID `protobuf:"bytes,5,opt,name=first_id,json=firstId,proto3" json:"first_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PartOrigin) Reset() {
+	*x = PartOrigin{}
+	mi := &file_internal_protocol_wire_ledger_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PartOrigin) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PartOrigin) ProtoMessage() {}
+
+func (x *PartOrigin) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_protocol_wire_ledger_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PartOrigin.ProtoReflect.Descriptor instead.
+func (*PartOrigin) Descriptor() ([]byte, []int) {
+	return file_internal_protocol_wire_ledger_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *PartOrigin) GetParentId() *vireov1.RequestID {
+	if x != nil {
+		return x.ParentId
+	}
+	return nil
+}
+
+func (x *PartOrigin) GetIndex() uint32 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
+func (x *PartOrigin) GetCount() uint32 {
+	if x != nil {
+		return x.Count
+	}
+	return 0
+}
+
+func (x *PartOrigin) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *PartOrigin) GetFirstId() *vireov1.RequestID {
+	if x != nil {
+		return x.FirstId
+	}
+	return nil
+}
+
+// PartList is a request's input from a split up to its join.
+type PartList struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Parts []*Part                `protobuf:"bytes,1,rep,name=parts,proto3" json:"parts,omitempty"`
+	// The content is the output of the stage that has split the request.
+	Remainder *Part `protobuf:"bytes,2,opt,name=remainder,proto3" json:"remainder,omitempty"`
+	// The step of the joining stage, which the leader sets. A request at an earlier step waits for its parts.
+	JoinStep      uint32 `protobuf:"varint,3,opt,name=join_step,json=joinStep,proto3" json:"join_step,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PartList) Reset() {
+	*x = PartList{}
+	mi := &file_internal_protocol_wire_ledger_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PartList) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PartList) ProtoMessage() {}
+
+func (x *PartList) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_protocol_wire_ledger_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PartList.ProtoReflect.Descriptor instead.
+func (*PartList) Descriptor() ([]byte, []int) {
+	return file_internal_protocol_wire_ledger_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *PartList) GetParts() []*Part {
+	if x != nil {
+		return x.Parts
+	}
+	return nil
+}
+
+func (x *PartList) GetRemainder() *Part {
+	if x != nil {
+		return x.Remainder
+	}
+	return nil
+}
+
+func (x *PartList) GetJoinStep() uint32 {
+	if x != nil {
+		return x.JoinStep
+	}
+	return 0
+}
+
+type Part struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Name      string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Type      string                 `protobuf:"bytes,2,opt,name=type,proto3" json:"type,omitempty"`
+	SizeBytes int64                  `protobuf:"varint,3,opt,name=size_bytes,json=sizeBytes,proto3" json:"size_bytes,omitempty"`
+	// The payload, or with has_succeeded the result. object replaces content.
+	Content      []byte          `protobuf:"bytes,4,opt,name=content,proto3" json:"content,omitempty"`
+	Object       *vireov1.Object `protobuf:"bytes,5,opt,name=object,proto3" json:"object,omitempty"`
+	HasSucceeded bool            `protobuf:"varint,6,opt,name=has_succeeded,json=hasSucceeded,proto3" json:"has_succeeded,omitempty"`
+	Error        *vireov1.Error  `protobuf:"bytes,7,opt,name=error,proto3" json:"error,omitempty"`
+	// With error, before the join: where a retry resumes the part. It is absent if that would repeat an effect.
+	ResumePoint *Checkpoint `protobuf:"bytes,8,opt,name=resume_point,json=resumePoint,proto3" json:"resume_point,omitempty"`
+	// With error: the part had an open intent.
+	HasIntent     bool `protobuf:"varint,9,opt,name=has_intent,json=hasIntent,proto3" json:"has_intent,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Part) Reset() {
+	*x = Part{}
+	mi := &file_internal_protocol_wire_ledger_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Part) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Part) ProtoMessage() {}
+
+func (x *Part) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_protocol_wire_ledger_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Part.ProtoReflect.Descriptor instead.
+func (*Part) Descriptor() ([]byte, []int) {
+	return file_internal_protocol_wire_ledger_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *Part) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *Part) GetType() string {
+	if x != nil {
+		return x.Type
+	}
+	return ""
+}
+
+func (x *Part) GetSizeBytes() int64 {
+	if x != nil {
+		return x.SizeBytes
+	}
+	return 0
+}
+
+func (x *Part) GetContent() []byte {
+	if x != nil {
+		return x.Content
+	}
+	return nil
+}
+
+func (x *Part) GetObject() *vireov1.Object {
+	if x != nil {
+		return x.Object
+	}
+	return nil
+}
+
+func (x *Part) GetHasSucceeded() bool {
+	if x != nil {
+		return x.HasSucceeded
+	}
+	return false
+}
+
+func (x *Part) GetError() *vireov1.Error {
+	if x != nil {
+		return x.Error
+	}
+	return nil
+}
+
+func (x *Part) GetResumePoint() *Checkpoint {
+	if x != nil {
+		return x.ResumePoint
+	}
+	return nil
+}
+
+func (x *Part) GetHasIntent() bool {
+	if x != nil {
+		return x.HasIntent
+	}
+	return false
 }
 
 // RetryOrigin links a request to the failed ones of its key.
@@ -620,7 +882,7 @@ type RetryOrigin struct {
 
 func (x *RetryOrigin) Reset() {
 	*x = RetryOrigin{}
-	mi := &file_internal_protocol_wire_ledger_proto_msgTypes[5]
+	mi := &file_internal_protocol_wire_ledger_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -632,7 +894,7 @@ func (x *RetryOrigin) String() string {
 func (*RetryOrigin) ProtoMessage() {}
 
 func (x *RetryOrigin) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_wire_ledger_proto_msgTypes[5]
+	mi := &file_internal_protocol_wire_ledger_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -645,7 +907,7 @@ func (x *RetryOrigin) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetryOrigin.ProtoReflect.Descriptor instead.
 func (*RetryOrigin) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_wire_ledger_proto_rawDescGZIP(), []int{5}
+	return file_internal_protocol_wire_ledger_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *RetryOrigin) GetGenerations() []*Generation {
@@ -689,7 +951,7 @@ type Generation struct {
 
 func (x *Generation) Reset() {
 	*x = Generation{}
-	mi := &file_internal_protocol_wire_ledger_proto_msgTypes[6]
+	mi := &file_internal_protocol_wire_ledger_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -701,7 +963,7 @@ func (x *Generation) String() string {
 func (*Generation) ProtoMessage() {}
 
 func (x *Generation) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_wire_ledger_proto_msgTypes[6]
+	mi := &file_internal_protocol_wire_ledger_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -714,7 +976,7 @@ func (x *Generation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Generation.ProtoReflect.Descriptor instead.
 func (*Generation) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_wire_ledger_proto_rawDescGZIP(), []int{6}
+	return file_internal_protocol_wire_ledger_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Generation) GetId() *vireov1.RequestID {
@@ -759,7 +1021,7 @@ type FailureRetention struct {
 
 func (x *FailureRetention) Reset() {
 	*x = FailureRetention{}
-	mi := &file_internal_protocol_wire_ledger_proto_msgTypes[7]
+	mi := &file_internal_protocol_wire_ledger_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -771,7 +1033,7 @@ func (x *FailureRetention) String() string {
 func (*FailureRetention) ProtoMessage() {}
 
 func (x *FailureRetention) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_wire_ledger_proto_msgTypes[7]
+	mi := &file_internal_protocol_wire_ledger_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -784,7 +1046,7 @@ func (x *FailureRetention) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FailureRetention.ProtoReflect.Descriptor instead.
 func (*FailureRetention) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_wire_ledger_proto_rawDescGZIP(), []int{7}
+	return file_internal_protocol_wire_ledger_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *FailureRetention) GetDurationUs() int64 {
@@ -821,14 +1083,18 @@ type Checkpoint struct {
 	// The timings of all earlier stages, from PackTimings.
 	Timings []uint32 `protobuf:"varint,5,rep,packed,name=timings,proto3" json:"timings,omitempty"`
 	// Replaces input.
-	InputObject   *vireov1.Object `protobuf:"bytes,15,opt,name=input_object,json=inputObject,proto3" json:"input_object,omitempty"`
+	InputObject *vireov1.Object `protobuf:"bytes,15,opt,name=input_object,json=inputObject,proto3" json:"input_object,omitempty"`
+	// An encoded PartList, which replaces input. That of a failed part lists only its failure.
+	PartList []byte `protobuf:"bytes,70,opt,name=part_list,json=partList,proto3" json:"part_list,omitempty"`
+	// Those of the request's last split.
+	PartCounts    *vireov1.PartCounts `protobuf:"bytes,71,opt,name=part_counts,json=partCounts,proto3" json:"part_counts,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Checkpoint) Reset() {
 	*x = Checkpoint{}
-	mi := &file_internal_protocol_wire_ledger_proto_msgTypes[8]
+	mi := &file_internal_protocol_wire_ledger_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -840,7 +1106,7 @@ func (x *Checkpoint) String() string {
 func (*Checkpoint) ProtoMessage() {}
 
 func (x *Checkpoint) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_wire_ledger_proto_msgTypes[8]
+	mi := &file_internal_protocol_wire_ledger_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -853,7 +1119,7 @@ func (x *Checkpoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Checkpoint.ProtoReflect.Descriptor instead.
 func (*Checkpoint) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_wire_ledger_proto_rawDescGZIP(), []int{8}
+	return file_internal_protocol_wire_ledger_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Checkpoint) GetId() *vireov1.RequestID {
@@ -898,6 +1164,20 @@ func (x *Checkpoint) GetInputObject() *vireov1.Object {
 	return nil
 }
 
+func (x *Checkpoint) GetPartList() []byte {
+	if x != nil {
+		return x.PartList
+	}
+	return nil
+}
+
+func (x *Checkpoint) GetPartCounts() *vireov1.PartCounts {
+	if x != nil {
+		return x.PartCounts
+	}
+	return nil
+}
+
 type StageEffect struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The stage's ID.
@@ -909,7 +1189,7 @@ type StageEffect struct {
 
 func (x *StageEffect) Reset() {
 	*x = StageEffect{}
-	mi := &file_internal_protocol_wire_ledger_proto_msgTypes[9]
+	mi := &file_internal_protocol_wire_ledger_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -921,7 +1201,7 @@ func (x *StageEffect) String() string {
 func (*StageEffect) ProtoMessage() {}
 
 func (x *StageEffect) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_wire_ledger_proto_msgTypes[9]
+	mi := &file_internal_protocol_wire_ledger_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -934,7 +1214,7 @@ func (x *StageEffect) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StageEffect.ProtoReflect.Descriptor instead.
 func (*StageEffect) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_wire_ledger_proto_rawDescGZIP(), []int{9}
+	return file_internal_protocol_wire_ledger_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *StageEffect) GetStage() uint32 {
@@ -966,7 +1246,7 @@ type Intent struct {
 
 func (x *Intent) Reset() {
 	*x = Intent{}
-	mi := &file_internal_protocol_wire_ledger_proto_msgTypes[10]
+	mi := &file_internal_protocol_wire_ledger_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -978,7 +1258,7 @@ func (x *Intent) String() string {
 func (*Intent) ProtoMessage() {}
 
 func (x *Intent) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_wire_ledger_proto_msgTypes[10]
+	mi := &file_internal_protocol_wire_ledger_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -991,7 +1271,7 @@ func (x *Intent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Intent.ProtoReflect.Descriptor instead.
 func (*Intent) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_wire_ledger_proto_rawDescGZIP(), []int{10}
+	return file_internal_protocol_wire_ledger_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Intent) GetStep() uint32 {
@@ -1041,7 +1321,7 @@ type Retry struct {
 
 func (x *Retry) Reset() {
 	*x = Retry{}
-	mi := &file_internal_protocol_wire_ledger_proto_msgTypes[11]
+	mi := &file_internal_protocol_wire_ledger_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1053,7 +1333,7 @@ func (x *Retry) String() string {
 func (*Retry) ProtoMessage() {}
 
 func (x *Retry) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_wire_ledger_proto_msgTypes[11]
+	mi := &file_internal_protocol_wire_ledger_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1066,7 +1346,7 @@ func (x *Retry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Retry.ProtoReflect.Descriptor instead.
 func (*Retry) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_wire_ledger_proto_rawDescGZIP(), []int{11}
+	return file_internal_protocol_wire_ledger_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Retry) GetId() *vireov1.RequestID {
@@ -1119,7 +1399,7 @@ type Completion struct {
 
 func (x *Completion) Reset() {
 	*x = Completion{}
-	mi := &file_internal_protocol_wire_ledger_proto_msgTypes[12]
+	mi := &file_internal_protocol_wire_ledger_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1131,7 +1411,7 @@ func (x *Completion) String() string {
 func (*Completion) ProtoMessage() {}
 
 func (x *Completion) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_wire_ledger_proto_msgTypes[12]
+	mi := &file_internal_protocol_wire_ledger_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1144,7 +1424,7 @@ func (x *Completion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Completion.ProtoReflect.Descriptor instead.
 func (*Completion) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_wire_ledger_proto_rawDescGZIP(), []int{12}
+	return file_internal_protocol_wire_ledger_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Completion) GetId() *vireov1.RequestID {
@@ -1184,13 +1464,14 @@ type PackedOutcome struct {
 	Timings       []uint32               `protobuf:"varint,4,rep,packed,name=timings,proto3" json:"timings,omitempty"`
 	StageOrder    []uint32               `protobuf:"varint,14,rep,packed,name=stage_order,json=stageOrder,proto3" json:"stage_order,omitempty"`
 	ResultObject  *vireov1.Object        `protobuf:"bytes,15,opt,name=result_object,json=resultObject,proto3" json:"result_object,omitempty"`
+	PartCounts    *vireov1.PartCounts    `protobuf:"bytes,30,opt,name=part_counts,json=partCounts,proto3" json:"part_counts,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *PackedOutcome) Reset() {
 	*x = PackedOutcome{}
-	mi := &file_internal_protocol_wire_ledger_proto_msgTypes[13]
+	mi := &file_internal_protocol_wire_ledger_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1202,7 +1483,7 @@ func (x *PackedOutcome) String() string {
 func (*PackedOutcome) ProtoMessage() {}
 
 func (x *PackedOutcome) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_wire_ledger_proto_msgTypes[13]
+	mi := &file_internal_protocol_wire_ledger_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1215,7 +1496,7 @@ func (x *PackedOutcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PackedOutcome.ProtoReflect.Descriptor instead.
 func (*PackedOutcome) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_wire_ledger_proto_rawDescGZIP(), []int{13}
+	return file_internal_protocol_wire_ledger_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *PackedOutcome) GetResult() []byte {
@@ -1260,6 +1541,13 @@ func (x *PackedOutcome) GetResultObject() *vireov1.Object {
 	return nil
 }
 
+func (x *PackedOutcome) GetPartCounts() *vireov1.PartCounts {
+	if x != nil {
+		return x.PartCounts
+	}
+	return nil
+}
+
 type SinkChange struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Kind   SinkChange_Kind        `protobuf:"varint,1,opt,name=kind,proto3,enum=vireo.wire.SinkChange_Kind" json:"kind,omitempty"`
@@ -1277,7 +1565,7 @@ type SinkChange struct {
 
 func (x *SinkChange) Reset() {
 	*x = SinkChange{}
-	mi := &file_internal_protocol_wire_ledger_proto_msgTypes[14]
+	mi := &file_internal_protocol_wire_ledger_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1289,7 +1577,7 @@ func (x *SinkChange) String() string {
 func (*SinkChange) ProtoMessage() {}
 
 func (x *SinkChange) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_wire_ledger_proto_msgTypes[14]
+	mi := &file_internal_protocol_wire_ledger_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1302,7 +1590,7 @@ func (x *SinkChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SinkChange.ProtoReflect.Descriptor instead.
 func (*SinkChange) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_wire_ledger_proto_rawDescGZIP(), []int{14}
+	return file_internal_protocol_wire_ledger_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *SinkChange) GetKind() SinkChange_Kind {
@@ -1359,7 +1647,7 @@ var File_internal_protocol_wire_ledger_proto protoreflect.FileDescriptor
 const file_internal_protocol_wire_ledger_proto_rawDesc = "" +
 	"\n" +
 	"#internal/protocol/wire/ledger.proto\x12\n" +
-	"vireo.wire\x1a\x17api/vireov1/chain.proto\x1a\x16api/vireov1/feed.proto\x1a\x1aapi/vireov1/requests.proto\x1a&internal/protocol/wire/admission.proto\"\xcb\x06\n" +
+	"vireo.wire\x1a\x17api/vireov1/chain.proto\x1a\x16api/vireov1/feed.proto\x1a\x1aapi/vireov1/requests.proto\x1a&internal/protocol/wire/admission.proto\"\xc5\x06\n" +
 	"\bLogEntry\x12\x19\n" +
 	"\bclock_us\x18\x01 \x01(\x03R\aclockUs\x12%\n" +
 	"\x05chain\x18\x02 \x01(\v2\x0f.vireo.v1.ChainR\x05chain\x12,\n" +
@@ -1385,7 +1673,7 @@ const file_internal_protocol_wire_ledger_proto_rawDesc = "" +
 	"clock_lags\x18* \x03(\v2\x14.vireo.wire.ClockLagR\tclockLags\x12\x1f\n" +
 	"\vdisk_format\x187 \x01(\rR\n" +
 	"diskFormat\x12\x1b\n" +
-	"\tnode_list\x18< \x01(\fR\bnodeListJ\x04\b\f\x10\rJ\x04\bF\x10GJ\x04\bG\x10H\"<\n" +
+	"\tnode_list\x18< \x01(\fR\bnodeListJ\x04\b\f\x10\rJ\x04\bG\x10H\"<\n" +
 	"\bClockLag\x12\x19\n" +
 	"\bmax_term\x18\x01 \x01(\x04R\amaxTerm\x12\x15\n" +
 	"\x06lag_us\x18\x02 \x01(\x03R\x05lagUs\"\x91\x01\n" +
@@ -1396,7 +1684,7 @@ const file_internal_protocol_wire_ledger_proto_rawDesc = "" +
 	"\rHistoryRecord\x12\x1f\n" +
 	"\vunix_second\x18\x01 \x01(\x03R\n" +
 	"unixSecond\x12\x12\n" +
-	"\x04data\x18\x02 \x01(\fR\x04data\"\xfe\x03\n" +
+	"\x04data\x18\x02 \x01(\fR\x04data\"\xaa\x04\n" +
 	"\x06Accept\x12#\n" +
 	"\x02id\x18\x01 \x01(\v2\x13.vireo.v1.RequestIDR\x02id\x12+\n" +
 	"\arequest\x18\x02 \x01(\v2\x11.vireo.v1.RequestR\arequest\x12\x1f\n" +
@@ -1411,9 +1699,33 @@ const file_internal_protocol_wire_ledger_proto_rawDesc = "" +
 	"capability\x18\x0f \x01(\x06R\n" +
 	"capability\x12@\n" +
 	"\x0eadmission_kind\x18\r \x01(\x0e2\x19.vireo.wire.AdmissionKindR\radmissionKind\x12/\n" +
-	"\x06origin\x18\x14 \x01(\v2\x17.vireo.wire.RetryOriginR\x06origin\x12(\n" +
+	"\x06origin\x18\x14 \x01(\v2\x17.vireo.wire.RetryOriginR\x06origin\x12*\n" +
+	"\x04part\x18\x1e \x01(\v2\x16.vireo.wire.PartOriginR\x04part\x12(\n" +
 	"\x10min_retention_us\x18\x15 \x01(\x03R\x0eminRetentionUs\x127\n" +
-	"\x0estream_options\x18# \x03(\v2\x10.vireo.v1.OptionR\rstreamOptionsJ\x04\bF\x10G\"\xb7\x01\n" +
+	"\x0estream_options\x18# \x03(\v2\x10.vireo.v1.OptionR\rstreamOptionsJ\x04\bF\x10G\"\xae\x01\n" +
+	"\n" +
+	"PartOrigin\x120\n" +
+	"\tparent_id\x18\x01 \x01(\v2\x13.vireo.v1.RequestIDR\bparentId\x12\x14\n" +
+	"\x05index\x18\x02 \x01(\rR\x05index\x12\x14\n" +
+	"\x05count\x18\x03 \x01(\rR\x05count\x12\x12\n" +
+	"\x04name\x18\x04 \x01(\tR\x04name\x12.\n" +
+	"\bfirst_id\x18\x05 \x01(\v2\x13.vireo.v1.RequestIDR\afirstId\"\x7f\n" +
+	"\bPartList\x12&\n" +
+	"\x05parts\x18\x01 \x03(\v2\x10.vireo.wire.PartR\x05parts\x12.\n" +
+	"\tremainder\x18\x02 \x01(\v2\x10.vireo.wire.PartR\tremainder\x12\x1b\n" +
+	"\tjoin_step\x18\x03 \x01(\rR\bjoinStep\"\xb7\x02\n" +
+	"\x04Part\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
+	"\x04type\x18\x02 \x01(\tR\x04type\x12\x1d\n" +
+	"\n" +
+	"size_bytes\x18\x03 \x01(\x03R\tsizeBytes\x12\x18\n" +
+	"\acontent\x18\x04 \x01(\fR\acontent\x12(\n" +
+	"\x06object\x18\x05 \x01(\v2\x10.vireo.v1.ObjectR\x06object\x12#\n" +
+	"\rhas_succeeded\x18\x06 \x01(\bR\fhasSucceeded\x12%\n" +
+	"\x05error\x18\a \x01(\v2\x0f.vireo.v1.ErrorR\x05error\x129\n" +
+	"\fresume_point\x18\b \x01(\v2\x16.vireo.wire.CheckpointR\vresumePoint\x12\x1d\n" +
+	"\n" +
+	"has_intent\x18\t \x01(\bR\thasIntent\"\xb7\x01\n" +
 	"\vRetryOrigin\x128\n" +
 	"\vgenerations\x18\x01 \x03(\v2\x16.vireo.wire.GenerationR\vgenerations\x12&\n" +
 	"\x0fexpiry_clock_us\x18\x02 \x01(\x03R\rexpiryClockUs\x12\x1f\n" +
@@ -1432,7 +1744,7 @@ const file_internal_protocol_wire_ledger_proto_rawDesc = "" +
 	"\vduration_us\x18\x01 \x01(\x03R\n" +
 	"durationUs\x12$\n" +
 	"\x0efailed_unix_ms\x18\x02 \x01(\x03R\ffailedUnixMs\x129\n" +
-	"\fresume_point\x18\x03 \x01(\v2\x16.vireo.wire.CheckpointR\vresumePoint\"\xe9\x01\n" +
+	"\fresume_point\x18\x03 \x01(\v2\x16.vireo.wire.CheckpointR\vresumePoint\"\xb1\x02\n" +
 	"\n" +
 	"Checkpoint\x12#\n" +
 	"\x02id\x18\x01 \x01(\v2\x13.vireo.v1.RequestIDR\x02id\x12\x12\n" +
@@ -1440,27 +1752,30 @@ const file_internal_protocol_wire_ledger_proto_rawDesc = "" +
 	"\x05input\x18\x03 \x01(\fR\x05input\x121\n" +
 	"\aeffects\x18\x04 \x03(\v2\x17.vireo.wire.StageEffectR\aeffects\x12\x18\n" +
 	"\atimings\x18\x05 \x03(\rR\atimings\x123\n" +
-	"\finput_object\x18\x0f \x01(\v2\x10.vireo.v1.ObjectR\vinputObjectJ\x04\bF\x10GJ\x04\bG\x10H\"7\n" +
+	"\finput_object\x18\x0f \x01(\v2\x10.vireo.v1.ObjectR\vinputObject\x12\x1b\n" +
+	"\tpart_list\x18F \x01(\fR\bpartList\x125\n" +
+	"\vpart_counts\x18G \x01(\v2\x14.vireo.v1.PartCountsR\n" +
+	"partCounts\"7\n" +
 	"\vStageEffect\x12\x14\n" +
 	"\x05stage\x18\x01 \x01(\rR\x05stage\x12\x12\n" +
-	"\x04data\x18\x02 \x01(\fR\x04data\"\x7f\n" +
+	"\x04data\x18\x02 \x01(\fR\x04data\"y\n" +
 	"\x06Intent\x12\x12\n" +
 	"\x04step\x18\x01 \x01(\rR\x04step\x12%\n" +
 	"\x03ids\x18\x03 \x03(\v2\x13.vireo.v1.RequestIDR\x03ids\x12\x18\n" +
 	"\arevoked\x18\x04 \x01(\bR\arevoked\x12\x14\n" +
-	"\x05nonce\x18\x05 \x01(\x06R\x05nonceJ\x04\b\x02\x10\x03J\x04\bF\x10G\"\xb9\x01\n" +
+	"\x05nonce\x18\x05 \x01(\x06R\x05nonceJ\x04\b\x02\x10\x03\"\xb3\x01\n" +
 	"\x05Retry\x12#\n" +
 	"\x02id\x18\x01 \x01(\v2\x13.vireo.v1.RequestIDR\x02id\x12\x12\n" +
 	"\x04step\x18\x02 \x01(\rR\x04step\x12#\n" +
 	"\rlost_attempts\x18\x03 \x01(\rR\flostAttempts\x12'\n" +
 	"\x0ffailed_attempts\x18\x04 \x01(\rR\x0efailedAttempts\x12#\n" +
-	"\rwas_postponed\x18\x0f \x01(\bR\fwasPostponedJ\x04\bF\x10G\"\xe4\x01\n" +
+	"\rwas_postponed\x18\x0f \x01(\bR\fwasPostponed\"\xe4\x01\n" +
 	"\n" +
 	"Completion\x12#\n" +
 	"\x02id\x18\x01 \x01(\v2\x13.vireo.v1.RequestIDR\x02id\x123\n" +
 	"\aoutcome\x18\x02 \x01(\v2\x19.vireo.wire.PackedOutcomeR\aoutcome\x121\n" +
 	"\aeffects\x18\x03 \x03(\v2\x17.vireo.wire.StageEffectR\aeffects\x12I\n" +
-	"\x11failure_retention\x18\x14 \x01(\v2\x1c.vireo.wire.FailureRetentionR\x10failureRetention\"\xe7\x01\n" +
+	"\x11failure_retention\x18\x14 \x01(\v2\x1c.vireo.wire.FailureRetentionR\x10failureRetention\"\x9e\x02\n" +
 	"\rPackedOutcome\x12\x16\n" +
 	"\x06result\x18\x01 \x01(\fR\x06result\x12%\n" +
 	"\x05error\x18\x02 \x01(\v2\x0f.vireo.v1.ErrorR\x05error\x12%\n" +
@@ -1468,7 +1783,9 @@ const file_internal_protocol_wire_ledger_proto_rawDesc = "" +
 	"\atimings\x18\x04 \x03(\rR\atimings\x12\x1f\n" +
 	"\vstage_order\x18\x0e \x03(\rR\n" +
 	"stageOrder\x125\n" +
-	"\rresult_object\x18\x0f \x01(\v2\x10.vireo.v1.ObjectR\fresultObject\"\x80\x03\n" +
+	"\rresult_object\x18\x0f \x01(\v2\x10.vireo.v1.ObjectR\fresultObject\x125\n" +
+	"\vpart_counts\x18\x1e \x01(\v2\x14.vireo.v1.PartCountsR\n" +
+	"partCounts\"\x80\x03\n" +
 	"\n" +
 	"SinkChange\x12/\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x1b.vireo.wire.SinkChange.KindR\x04kind\x12\x12\n" +
@@ -1499,7 +1816,7 @@ func file_internal_protocol_wire_ledger_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_protocol_wire_ledger_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_protocol_wire_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
+var file_internal_protocol_wire_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
 var file_internal_protocol_wire_ledger_proto_goTypes = []any{
 	(SinkChange_Kind)(0),         // 0: vireo.wire.SinkChange.Kind
 	(*LogEntry)(nil),             // 1: vireo.wire.LogEntry
@@ -1507,65 +1824,79 @@ var file_internal_protocol_wire_ledger_proto_goTypes = []any{
 	(*MovedKeys)(nil),            // 3: vireo.wire.MovedKeys
 	(*HistoryRecord)(nil),        // 4: vireo.wire.HistoryRecord
 	(*Accept)(nil),               // 5: vireo.wire.Accept
-	(*RetryOrigin)(nil),          // 6: vireo.wire.RetryOrigin
-	(*Generation)(nil),           // 7: vireo.wire.Generation
-	(*FailureRetention)(nil),     // 8: vireo.wire.FailureRetention
-	(*Checkpoint)(nil),           // 9: vireo.wire.Checkpoint
-	(*StageEffect)(nil),          // 10: vireo.wire.StageEffect
-	(*Intent)(nil),               // 11: vireo.wire.Intent
-	(*Retry)(nil),                // 12: vireo.wire.Retry
-	(*Completion)(nil),           // 13: vireo.wire.Completion
-	(*PackedOutcome)(nil),        // 14: vireo.wire.PackedOutcome
-	(*SinkChange)(nil),           // 15: vireo.wire.SinkChange
-	(*vireov1.Chain)(nil),        // 16: vireo.v1.Chain
-	(*vireov1.RequestID)(nil),    // 17: vireo.v1.RequestID
-	(*vireov1.Request)(nil),      // 18: vireo.v1.Request
-	(AdmissionKind)(0),           // 19: vireo.wire.AdmissionKind
-	(*vireov1.Option)(nil),       // 20: vireo.v1.Option
-	(*vireov1.Object)(nil),       // 21: vireo.v1.Object
-	(*vireov1.Error)(nil),        // 22: vireo.v1.Error
-	(*vireov1.Effect)(nil),       // 23: vireo.v1.Effect
-	(*vireov1.SinkInstance)(nil), // 24: vireo.v1.SinkInstance
+	(*PartOrigin)(nil),           // 6: vireo.wire.PartOrigin
+	(*PartList)(nil),             // 7: vireo.wire.PartList
+	(*Part)(nil),                 // 8: vireo.wire.Part
+	(*RetryOrigin)(nil),          // 9: vireo.wire.RetryOrigin
+	(*Generation)(nil),           // 10: vireo.wire.Generation
+	(*FailureRetention)(nil),     // 11: vireo.wire.FailureRetention
+	(*Checkpoint)(nil),           // 12: vireo.wire.Checkpoint
+	(*StageEffect)(nil),          // 13: vireo.wire.StageEffect
+	(*Intent)(nil),               // 14: vireo.wire.Intent
+	(*Retry)(nil),                // 15: vireo.wire.Retry
+	(*Completion)(nil),           // 16: vireo.wire.Completion
+	(*PackedOutcome)(nil),        // 17: vireo.wire.PackedOutcome
+	(*SinkChange)(nil),           // 18: vireo.wire.SinkChange
+	(*vireov1.Chain)(nil),        // 19: vireo.v1.Chain
+	(*vireov1.RequestID)(nil),    // 20: vireo.v1.RequestID
+	(*vireov1.Request)(nil),      // 21: vireo.v1.Request
+	(AdmissionKind)(0),           // 22: vireo.wire.AdmissionKind
+	(*vireov1.Option)(nil),       // 23: vireo.v1.Option
+	(*vireov1.Object)(nil),       // 24: vireo.v1.Object
+	(*vireov1.Error)(nil),        // 25: vireo.v1.Error
+	(*vireov1.PartCounts)(nil),   // 26: vireo.v1.PartCounts
+	(*vireov1.Effect)(nil),       // 27: vireo.v1.Effect
+	(*vireov1.SinkInstance)(nil), // 28: vireo.v1.SinkInstance
 }
 var file_internal_protocol_wire_ledger_proto_depIdxs = []int32{
-	16, // 0: vireo.wire.LogEntry.chain:type_name -> vireo.v1.Chain
+	19, // 0: vireo.wire.LogEntry.chain:type_name -> vireo.v1.Chain
 	5,  // 1: vireo.wire.LogEntry.accepts:type_name -> vireo.wire.Accept
-	9,  // 2: vireo.wire.LogEntry.checkpoints:type_name -> vireo.wire.Checkpoint
-	11, // 3: vireo.wire.LogEntry.intents:type_name -> vireo.wire.Intent
-	12, // 4: vireo.wire.LogEntry.retries:type_name -> vireo.wire.Retry
-	13, // 5: vireo.wire.LogEntry.completions:type_name -> vireo.wire.Completion
-	15, // 6: vireo.wire.LogEntry.sink_changes:type_name -> vireo.wire.SinkChange
+	12, // 2: vireo.wire.LogEntry.checkpoints:type_name -> vireo.wire.Checkpoint
+	14, // 3: vireo.wire.LogEntry.intents:type_name -> vireo.wire.Intent
+	15, // 4: vireo.wire.LogEntry.retries:type_name -> vireo.wire.Retry
+	16, // 5: vireo.wire.LogEntry.completions:type_name -> vireo.wire.Completion
+	18, // 6: vireo.wire.LogEntry.sink_changes:type_name -> vireo.wire.SinkChange
 	4,  // 7: vireo.wire.LogEntry.history:type_name -> vireo.wire.HistoryRecord
 	3,  // 8: vireo.wire.LogEntry.moved_keys:type_name -> vireo.wire.MovedKeys
 	2,  // 9: vireo.wire.LogEntry.clock_lags:type_name -> vireo.wire.ClockLag
-	17, // 10: vireo.wire.Accept.id:type_name -> vireo.v1.RequestID
-	18, // 11: vireo.wire.Accept.request:type_name -> vireo.v1.Request
-	19, // 12: vireo.wire.Accept.admission_kind:type_name -> vireo.wire.AdmissionKind
-	6,  // 13: vireo.wire.Accept.origin:type_name -> vireo.wire.RetryOrigin
-	20, // 14: vireo.wire.Accept.stream_options:type_name -> vireo.v1.Option
-	7,  // 15: vireo.wire.RetryOrigin.generations:type_name -> vireo.wire.Generation
-	17, // 16: vireo.wire.Generation.id:type_name -> vireo.v1.RequestID
-	14, // 17: vireo.wire.Generation.outcome:type_name -> vireo.wire.PackedOutcome
-	9,  // 18: vireo.wire.FailureRetention.resume_point:type_name -> vireo.wire.Checkpoint
-	17, // 19: vireo.wire.Checkpoint.id:type_name -> vireo.v1.RequestID
-	10, // 20: vireo.wire.Checkpoint.effects:type_name -> vireo.wire.StageEffect
-	21, // 21: vireo.wire.Checkpoint.input_object:type_name -> vireo.v1.Object
-	17, // 22: vireo.wire.Intent.ids:type_name -> vireo.v1.RequestID
-	17, // 23: vireo.wire.Retry.id:type_name -> vireo.v1.RequestID
-	17, // 24: vireo.wire.Completion.id:type_name -> vireo.v1.RequestID
-	14, // 25: vireo.wire.Completion.outcome:type_name -> vireo.wire.PackedOutcome
-	10, // 26: vireo.wire.Completion.effects:type_name -> vireo.wire.StageEffect
-	8,  // 27: vireo.wire.Completion.failure_retention:type_name -> vireo.wire.FailureRetention
-	22, // 28: vireo.wire.PackedOutcome.error:type_name -> vireo.v1.Error
-	21, // 29: vireo.wire.PackedOutcome.result_object:type_name -> vireo.v1.Object
-	0,  // 30: vireo.wire.SinkChange.kind:type_name -> vireo.wire.SinkChange.Kind
-	23, // 31: vireo.wire.SinkChange.parked:type_name -> vireo.v1.Effect
-	24, // 32: vireo.wire.SinkChange.instance:type_name -> vireo.v1.SinkInstance
-	33, // [33:33] is the sub-list for method output_type
-	33, // [33:33] is the sub-list for method input_type
-	33, // [33:33] is the sub-list for extension type_name
-	33, // [33:33] is the sub-list for extension extendee
-	0,  // [0:33] is the sub-list for field type_name
+	20, // 10: vireo.wire.Accept.id:type_name -> vireo.v1.RequestID
+	21, // 11: vireo.wire.Accept.request:type_name -> vireo.v1.Request
+	22, // 12: vireo.wire.Accept.admission_kind:type_name -> vireo.wire.AdmissionKind
+	9,  // 13: vireo.wire.Accept.origin:type_name -> vireo.wire.RetryOrigin
+	6,  // 14: vireo.wire.Accept.part:type_name -> vireo.wire.PartOrigin
+	23, // 15: vireo.wire.Accept.stream_options:type_name -> vireo.v1.Option
+	20, // 16: vireo.wire.PartOrigin.parent_id:type_name -> vireo.v1.RequestID
+	20, // 17: vireo.wire.PartOrigin.first_id:type_name -> vireo.v1.RequestID
+	8,  // 18: vireo.wire.PartList.parts:type_name -> vireo.wire.Part
+	8,  // 19: vireo.wire.PartList.remainder:type_name -> vireo.wire.Part
+	24, // 20: vireo.wire.Part.object:type_name -> vireo.v1.Object
+	25, // 21: vireo.wire.Part.error:type_name -> vireo.v1.Error
+	12, // 22: vireo.wire.Part.resume_point:type_name -> vireo.wire.Checkpoint
+	10, // 23: vireo.wire.RetryOrigin.generations:type_name -> vireo.wire.Generation
+	20, // 24: vireo.wire.Generation.id:type_name -> vireo.v1.RequestID
+	17, // 25: vireo.wire.Generation.outcome:type_name -> vireo.wire.PackedOutcome
+	12, // 26: vireo.wire.FailureRetention.resume_point:type_name -> vireo.wire.Checkpoint
+	20, // 27: vireo.wire.Checkpoint.id:type_name -> vireo.v1.RequestID
+	13, // 28: vireo.wire.Checkpoint.effects:type_name -> vireo.wire.StageEffect
+	24, // 29: vireo.wire.Checkpoint.input_object:type_name -> vireo.v1.Object
+	26, // 30: vireo.wire.Checkpoint.part_counts:type_name -> vireo.v1.PartCounts
+	20, // 31: vireo.wire.Intent.ids:type_name -> vireo.v1.RequestID
+	20, // 32: vireo.wire.Retry.id:type_name -> vireo.v1.RequestID
+	20, // 33: vireo.wire.Completion.id:type_name -> vireo.v1.RequestID
+	17, // 34: vireo.wire.Completion.outcome:type_name -> vireo.wire.PackedOutcome
+	13, // 35: vireo.wire.Completion.effects:type_name -> vireo.wire.StageEffect
+	11, // 36: vireo.wire.Completion.failure_retention:type_name -> vireo.wire.FailureRetention
+	25, // 37: vireo.wire.PackedOutcome.error:type_name -> vireo.v1.Error
+	24, // 38: vireo.wire.PackedOutcome.result_object:type_name -> vireo.v1.Object
+	26, // 39: vireo.wire.PackedOutcome.part_counts:type_name -> vireo.v1.PartCounts
+	0,  // 40: vireo.wire.SinkChange.kind:type_name -> vireo.wire.SinkChange.Kind
+	27, // 41: vireo.wire.SinkChange.parked:type_name -> vireo.v1.Effect
+	28, // 42: vireo.wire.SinkChange.instance:type_name -> vireo.v1.SinkInstance
+	43, // [43:43] is the sub-list for method output_type
+	43, // [43:43] is the sub-list for method input_type
+	43, // [43:43] is the sub-list for extension type_name
+	43, // [43:43] is the sub-list for extension extendee
+	0,  // [0:43] is the sub-list for field type_name
 }
 
 func init() { file_internal_protocol_wire_ledger_proto_init() }
@@ -1580,7 +1911,7 @@ func file_internal_protocol_wire_ledger_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_protocol_wire_ledger_proto_rawDesc), len(file_internal_protocol_wire_ledger_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   15,
+			NumMessages:   18,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -47,21 +47,24 @@ const (
 	// The item needs the object store, which is unavailable. The dispatcher forgets it, so its
 	// leader sends it again later. At an at_most_once stage, the handler provably never started it.
 	ItemStatus_ITEM_STATUS_POSTPONED ItemStatus = 9
+	// The item succeeded, and its output is from EncodePartList.
+	ItemStatus_ITEM_STATUS_SPLIT ItemStatus = 10
 )
 
 // Enum value maps for ItemStatus.
 var (
 	ItemStatus_name = map[int32]string{
-		0: "ITEM_STATUS_SUCCEEDED",
-		1: "ITEM_STATUS_FINAL",
-		2: "ITEM_STATUS_FAILED",
-		3: "ITEM_STATUS_RETRYABLE",
-		4: "ITEM_STATUS_IN_DOUBT",
-		5: "ITEM_STATUS_FORWARDED",
-		6: "ITEM_STATUS_SKIPPING",
-		7: "ITEM_STATUS_UNSTARTED",
-		8: "ITEM_STATUS_DEFERRED",
-		9: "ITEM_STATUS_POSTPONED",
+		0:  "ITEM_STATUS_SUCCEEDED",
+		1:  "ITEM_STATUS_FINAL",
+		2:  "ITEM_STATUS_FAILED",
+		3:  "ITEM_STATUS_RETRYABLE",
+		4:  "ITEM_STATUS_IN_DOUBT",
+		5:  "ITEM_STATUS_FORWARDED",
+		6:  "ITEM_STATUS_SKIPPING",
+		7:  "ITEM_STATUS_UNSTARTED",
+		8:  "ITEM_STATUS_DEFERRED",
+		9:  "ITEM_STATUS_POSTPONED",
+		10: "ITEM_STATUS_SPLIT",
 	}
 	ItemStatus_value = map[string]int32{
 		"ITEM_STATUS_SUCCEEDED": 0,
@@ -74,6 +77,7 @@ var (
 		"ITEM_STATUS_UNSTARTED": 7,
 		"ITEM_STATUS_DEFERRED":  8,
 		"ITEM_STATUS_POSTPONED": 9,
+		"ITEM_STATUS_SPLIT":     10,
 	}
 )
 
@@ -1403,7 +1407,7 @@ const file_internal_protocol_wire_worker_proto_rawDesc = "" +
 	"\vMemberInput\x12\x12\n" +
 	"\x04item\x18\x01 \x01(\rR\x04item\x12\x16\n" +
 	"\x06member\x18\x02 \x01(\rR\x06member\x12\x14\n" +
-	"\x05input\x18\x03 \x01(\fR\x05input*\x90\x02\n" +
+	"\x05input\x18\x03 \x01(\fR\x05input*\xa7\x02\n" +
 	"\n" +
 	"ItemStatus\x12\x19\n" +
 	"\x15ITEM_STATUS_SUCCEEDED\x10\x00\x12\x15\n" +
@@ -1415,7 +1419,9 @@ const file_internal_protocol_wire_worker_proto_rawDesc = "" +
 	"\x14ITEM_STATUS_SKIPPING\x10\x06\x12\x19\n" +
 	"\x15ITEM_STATUS_UNSTARTED\x10\a\x12\x18\n" +
 	"\x14ITEM_STATUS_DEFERRED\x10\b\x12\x19\n" +
-	"\x15ITEM_STATUS_POSTPONED\x10\tB*Z(example.com/vireo/internal/protocol/wireb\x06proto3"
+	"\x15ITEM_STATUS_POSTPONED\x10\t\x12\x15\n" +
+	"\x11ITEM_STATUS_SPLIT\x10\n" +
+	"B*Z(example.com/vireo/internal/protocol/wireb\x06proto3"
 
 var (
 	file_internal_protocol_wire_worker_proto_rawDescOnce sync.Once
