@@ -25,6 +25,8 @@ type Request struct {
 	// A SizeBytes of 0 selects the payload's length.
 	SizeBytes int64
 	Type      string
+	// Options are for the stages, and override the stream's. A resend must have the same ones. See pb.Option for the limits.
+	Options map[string]string
 	// Deadline counts from StartedAt; 0 selects the stream's deadline.
 	Deadline time.Duration
 	// Traceparent and Tracestate are the W3C trace context that the stages receive.

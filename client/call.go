@@ -9,10 +9,11 @@ import (
 	pb "example.com/vireo/api/vireov1"
 )
 
-// Upper bounds of the encoded size of a call without its strings and payload, and of a batch without its calls.
+// Upper bounds of the encoded size of a call without its strings and payload, of an option without its strings, and of a batch without its calls.
 const (
-	callOverheadBytes  = 90
-	batchOverheadBytes = 16
+	optionOverheadBytes = 9
+	callOverheadBytes   = 90
+	batchOverheadBytes  = 16
 )
 
 // call is one Submit or Get, over all of its attempts. It has one owner at a
@@ -22,6 +23,8 @@ type call struct {
 	request Request
 	handler Handler
 	isGet   bool
+	// options is a copy of request.Options, which the caller may modify once the call has started.
+	options []*pb.Option
 	// upload is nil unless the payload is large. It does not change once the call has started.
 	upload *largePayload
 	// isDuplicate is what the gateway said of an upload; the read that follows is always one.
@@ -62,7 +65,7 @@ type call struct {
 }
 
 func newCall(request Request, isGet bool, handler Handler) *call {
-	c := &call{request: request, handler: handler, isGet: isGet, isInDoubt: request.Resend}
+	c := &call{request: request, handler: handler, isGet: isGet, isInDoubt: request.Resend, options: pb.NewOptions(request.Options)}
 	c.isTimed = !request.StartedAt.IsZero()
 	if !c.isTimed {
 		c.request.StartedAt = time.Now()
@@ -107,6 +110,7 @@ func (c *call) getSizeBytes() int {
 	if c.isRead() {
 		return sizeBytes
 	}
+	sizeBytes += pb.CountOptionBytes(c.options) + len(c.options)*optionOverheadBytes
 	return sizeBytes + len(c.request.Type) + len(c.request.Traceparent) + len(c.request.Tracestate) + len(c.request.Payload)
 }
 
@@ -132,7 +136,7 @@ func (c *call) encode(message *pb.Call, now time.Time) {
 	message.DeadlineUs = c.request.Deadline.Microseconds()
 	message.Request.Payload = c.request.Payload
 	message.Request.SizeBytes = c.request.SizeBytes
-	message.Request.Type = c.request.Type
+	message.Request.Type, message.Request.Options = c.request.Type, c.options
 	message.Request.Traceparent, message.Request.Tracestate = c.request.Traceparent, c.request.Tracestate
 }
 

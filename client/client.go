@@ -203,6 +203,10 @@ func (c *Client) start(call *call) {
 		call.finish(Answer{Status: StatusError, Error: convertError(cause)})
 		return
 	}
+	if err := pb.CheckOptions(call.options); err != nil {
+		call.finish(Answer{Status: StatusError, Error: &Error{pb.CodeInvalidRequest, err.Error()}})
+		return
+	}
 	call.request.Traceparent, call.request.Tracestate = pb.LimitTraceContext(call.request.Traceparent, call.request.Tracestate)
 	c.resends.recordCall()
 	c.dispatch(call)

@@ -11,6 +11,7 @@ import (
 	"strings"
 	"time"
 
+	pb "example.com/vireo/api/vireov1"
 	"example.com/vireo/internal/node/worker"
 	"example.com/vireo/internal/protocol/wire"
 )
@@ -246,6 +247,7 @@ func (e *executor) decodeItems(batch *wire.Batch, times worker.BatchTimes, membe
 			SizeBytes: request.GetSizeBytes(), Type: request.GetType(), IsFirstStage: member == 0 && batch.StartsRoute(index),
 			Deadline: times.ArrivalTime.Add(wire.FromMicroseconds(batch.BudgetsUs[index])), ExpiresAt: batch.GetExpiryTime(index, times.ClockOrigin),
 			Attempt: int(batch.Attempts[index]), Traceparent: request.GetTraceparent(), Tracestate: request.GetTracestate(),
+			Options: pb.MergeOptions(source.StreamOptions, request.Options),
 		})
 		if source.Origin != nil {
 			items[position].RequestID = source.Id.Format()

@@ -40,6 +40,9 @@ type Item struct {
 	// SizeBytes and Type describe the document that Payload refers to.
 	SizeBytes int64
 	Type      string
+	// Options are the request's, over those that its stream had when it was accepted. They are the
+	// same in every attempt and stage, and nil if there are none.
+	Options map[string]string
 	// Deadline is the end of this stage's or its group's share of the request's deadline. It is
 	// advice: an item that is past it must still be processed.
 	Deadline time.Time

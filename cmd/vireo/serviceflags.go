@@ -49,6 +49,10 @@ func addServiceFlags(command *cobra.Command) *serviceFlags {
 		f.setAllowCloseDelimited)
 	addText("handler-token-file", handlerTokenUsage, func(o *httpstage.Options) *string { return &o.TokenPath })
 	flags.Func("header", "add `\"Name: value\"` to every call, with ${NAME} replaced from the environment; repeatable", f.addHeader)
+	flags.Func("option-header", "send an option as a header: `OPTION=HEADER`; repeatable",
+		func(text string) error { return addAssignment(&f.getCurrent().OptionHeaders, text) })
+	flags.Func("option-parameter", "send an option as a parameter of the query, or of an inference request: `OPTION=PARAMETER`; repeatable",
+		func(text string) error { return addAssignment(&f.getCurrent().OptionParameters, text) })
 	flags.Func("concurrency", "`number` of calls at a time; above 1, each item has a call of its own (default 1)", f.setConcurrency)
 	flags.BoolVar(&f.allowPlaintext, "allow-plaintext", false, "allow an http URL whose host is not loopback")
 	return f

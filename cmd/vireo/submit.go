@@ -32,6 +32,8 @@ func newSubmitCommand() *cobra.Command {
 	data := flags.String("data", "", "the payload, as `text`")
 	flags.Int64Var(&call.request.SizeBytes, "size-bytes", 0, "size of the document that the payload refers to (default: the payload's length)")
 	flags.StringVar(&call.request.Type, "type", "", "`type` of the document")
+	flags.Func("option", "an option for the stages, as `NAME=VALUE`; it overrides the stream's; repeatable",
+		func(text string) error { return addAssignment(&call.request.Options, text) })
 	flags.DurationVar(&call.request.Deadline, "deadline", 0, "deadline, such as 500ms (default: the stream's)")
 	flags.BoolVar(&call.request.Resend, "resend", false, "an earlier attempt with this --key ended as unknown; without --started-at, the key is only looked up")
 	flags.TimeVar(&call.request.StartedAt, "started-at", time.Time{}, []string{time.RFC3339Nano}, "with --resend, the `time` that the first attempt printed")

@@ -181,6 +181,9 @@ func (d *Dispatcher) enqueue(now time.Duration, stage *hostedStage, message *wir
 	request.Owner, request.SizeBytes, request.Type, request.History = added, message.SizeBytes, message.Type, readHistory(message)
 	request.Bytes, request.Tier = len(message.Accept)+len(message.Input), scheduler.NewTier(message.Tier)
 	request.Hash, request.WasPostponed = key.computeSampleHash(), message.Retry.GetWasPostponed()
+	if names := d.getUnit(stage).Stage.BatchBy; len(names) > 0 {
+		request.BatchKey = computeBatchKey(names, message.Accept)
+	}
 	// A new stream's first requests may overtake the chain that has it.
 	request.Stream = min(int(message.Stream), len(d.table.Chain.Streams)-1)
 	if cell := d.getCell(message.Cell); cell.term != 0 {

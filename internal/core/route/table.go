@@ -24,11 +24,13 @@ type Table struct {
 	defaultRoute []uint32
 	// routes has the streams that list their stages, by name.
 	routes map[string][]uint32
+	// options has the streams that have any, by name.
+	options map[string][]*pb.Option
 }
 
 // NewTable returns the table of chain, which must not be modified afterwards.
 func NewTable(chain *pb.Chain) *Table {
-	table := &Table{Chain: chain, Fused: FuseChain(chain), Units: ListUnits(chain), routes: map[string][]uint32{}}
+	table := &Table{Chain: chain, Fused: FuseChain(chain), Units: ListUnits(chain), routes: map[string][]uint32{}, options: map[string][]*pb.Option{}}
 	table.unitIndexes, table.UnitRoutes = IndexUnits(table.Units), ListDistinctRoutes(table.Fused)
 	order := NewOrder(chain)
 	listIDs := func(names []string) (ids []uint32) {
@@ -42,6 +44,9 @@ func NewTable(chain *pb.Chain) *Table {
 		table.HasFailLate = table.HasFailLate || stream.GetFailLate()
 		if len(stream.GetRoute()) > 0 {
 			table.routes[stream.Name] = listIDs(stream.Route)
+		}
+		if len(stream.GetOptions()) > 0 {
+			table.options[stream.Name] = stream.Options
 		}
 	}
 	return table
@@ -81,6 +86,9 @@ func (t *Table) GetRoute(stream string) []uint32 {
 	}
 	return t.defaultRoute
 }
+
+// GetOptions returns the options that a new request of stream inherits. The caller must not modify them.
+func (t *Table) GetOptions(stream string) []*pb.Option { return t.options[stream] }
 
 // findEntry returns the index of the unit that is called name, or whose first stage is, or -1.
 func (t *Table) findEntry(name string) int {

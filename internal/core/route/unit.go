@@ -25,7 +25,7 @@ const MaxAtMostOnceBatch = 192
 type Unit struct {
 	// Stage describes the unit as one stage. A group has its own name, its first
 	// member's effect (transactional if that is none and another member is), the least
-	// max_batch and max_attempts, and the sum of the timeouts.
+	// max_batch and max_attempts, the sum of the timeouts, and every name in batch_by.
 	Stage *pb.Stage
 	// The members are chain.Stages[First : First+Count].
 	First, Count int
@@ -47,7 +47,7 @@ func ListUnits(chain *pb.Chain) []Unit {
 		default:
 			units = append(units, Unit{First: index, Count: 1, Stage: &pb.Stage{
 				Name: group, Effect: stage.Effect, MaxBatch: stage.MaxBatch, TimeoutUs: stage.TimeoutUs, MaxAttempts: stage.MaxAttempts,
-				Canary: stage.Canary, Position: stage.Position, Inactive: stage.Inactive, Held: stage.Held,
+				Canary: stage.Canary, Position: stage.Position, Inactive: stage.Inactive, Held: stage.Held, BatchBy: stage.BatchBy,
 			}})
 		}
 	}
@@ -63,6 +63,7 @@ func (u *Unit) addMember(member *pb.Stage) {
 	u.Stage.MaxBatch = min(u.Stage.MaxBatch, member.MaxBatch)
 	u.Stage.MaxAttempts = min(u.Stage.MaxAttempts, member.MaxAttempts)
 	u.Stage.TimeoutUs += member.TimeoutUs
+	u.Stage.BatchBy = slices.Concat(u.Stage.BatchBy, member.BatchBy)
 	if u.Stage.Effect == pb.EffectMode_EFFECT_MODE_NONE && member.Effect == pb.EffectMode_EFFECT_MODE_TRANSACTIONAL {
 		u.Stage.Effect = member.Effect
 	}

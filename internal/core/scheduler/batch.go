@@ -106,12 +106,18 @@ type batchShape struct {
 
 	count, bytes                          int
 	itemSum, sizeCostSum, largestSizeCost time.Duration
+	batchKey                              string
 }
 
-// HasRoomFor reports whether request fits the count and byte limits. An empty
+// HasRoomFor reports whether request fits the count and byte limits, and has the key of the batch. An empty
 // batch has room for any request.
 func (s *batchShape) HasRoomFor(request *Request) bool {
-	return s.count == 0 || (s.count < s.maxCount && s.bytes+request.Bytes <= maxBatchBytes)
+	return s.count == 0 || (s.count < s.maxCount && s.bytes+request.Bytes <= maxBatchBytes && s.batchKey == request.BatchKey)
+}
+
+// excludesByKey reports whether the batch could take more requests, but none with the key of request.
+func (s *batchShape) excludesByKey(request *Request) bool {
+	return s.batchKey != request.BatchKey && s.count > 0 && s.count < s.maxCount
 }
 
 // PredictWith returns the run time of the batch if request were included.
@@ -126,6 +132,9 @@ func (s *batchShape) predictPadding() time.Duration {
 }
 
 func (s *batchShape) include(request *Request) {
+	if s.count == 0 {
+		s.batchKey = request.BatchKey
+	}
 	s.count++
 	s.bytes += request.Bytes
 	s.itemSum += request.cost

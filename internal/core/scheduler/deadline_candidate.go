@@ -131,7 +131,16 @@ func (c *candidate) build(anchor int) (nextAnchor int) {
 	window := c.queue.waiting.window
 	c.anchor, nextAnchor = anchor, len(window)
 	c.clear()
+	excludedCount := 0
 	for index, skips := anchor, 0; index < len(window); index++ {
+		if c.shape.excludesByKey(c.getRequest(index)) {
+			nextAnchor = min(nextAnchor, index)
+			excludedCount++
+			if excludedCount == c.shape.maxCount {
+				c.score++ // with a full batch of other keys behind it, waiting for its own only adds to the queue
+			}
+			continue
+		}
 		if !c.shape.HasRoomFor(c.getRequest(index)) {
 			if c.shape.count < c.shape.maxCount {
 				c.score = max(c.score, 1) // full by bytes, which the needs do not count
@@ -224,6 +233,9 @@ func (c *candidate) regroupBySize() {
 	anchorCost, meanCost := c.getRequest(c.anchor).sizeCost, q.pool.stage.meanItemCost.value()
 	c.ranking = c.ranking[:0]
 	for index := c.anchor + 1; index < len(window); index++ {
+		if c.getRequest(index).BatchKey != c.shape.batchKey {
+			continue
+		}
 		difference := float64(anchorCost - c.getRequest(index).sizeCost)
 		need := computeNeed(meanCost, window[index].cost+c.allotItemTime(index), c.shape.maxCount)
 		waste := c.shape.padding*max(difference, -largerDocumentWeight*difference) + setup*(1-need)

@@ -49,6 +49,9 @@ func (l *lateQueue) fillBatch(builder *BatchBuilder, maxRunTime time.Duration) (
 	l.indexes = l.indexes[:0]
 	for index := range l.requests.window {
 		request := l.requests.getRequest(index)
+		if builder.excludesByKey(request) {
+			continue
+		}
 		longer := builder.PredictWith(request)
 		if !builder.HasRoomFor(request) || (index > 0 && longer > maxRunTime) {
 			break

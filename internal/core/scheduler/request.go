@@ -29,6 +29,8 @@ type Request struct {
 	WasPostponed bool
 	// IsCancelled means that the request only waits for its running attempts, so no hedge of it starts.
 	IsCancelled bool
+	// BatchKey is equal for all requests of a batch.
+	BatchKey string
 	// History comes from the previous stage, and is ready for the next one once the request is in a batch.
 	History History
 

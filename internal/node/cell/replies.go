@@ -52,7 +52,7 @@ func (l *leader) replyStored(caller waiter, submission *wire.Submission, record 
 }
 
 func (l *leader) replyConflict(caller waiter) {
-	l.replyError(caller, pb.Status_STATUS_ERROR, pb.CodeConflict, "this key was accepted with another payload, size_bytes or type")
+	l.replyError(caller, pb.Status_STATUS_ERROR, pb.CodeConflict, "this key was accepted with another payload, size_bytes, type or options")
 }
 
 func (l *leader) replyError(caller waiter, status pb.Status, code, message string) {

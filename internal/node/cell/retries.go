@@ -147,7 +147,7 @@ func (l *leader) buildRetry(candidate *retryCandidate, failed *ledger.Record) *r
 	dueClockUS := (dueAt + l.clockOffset).Microseconds()
 	accept := &wire.Accept{
 		Id:      &pb.RequestID{Cell: uint32(l.node.identity.Cell), Term: l.term, Sequence: l.lastSequence.Add(1)},
-		Request: candidate.content.Accept.Request, Route: stageIDs, Origin: origin,
+		Request: candidate.content.Accept.Request, StreamOptions: candidate.content.Accept.StreamOptions, Route: stageIDs, Origin: origin,
 		DeadlineUs: candidate.DeadlineUs, DueClockUs: dueClockUS, MinDueClockUs: dueClockUS,
 		Capability: binary.LittleEndian.Uint64(capability[:]), AdmissionKind: candidate.AdmissionKind,
 	}

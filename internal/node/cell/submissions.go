@@ -26,7 +26,7 @@ type submissionBatch struct {
 	// candidates holds, by submission, the request to track if the key is new.
 	// It is nil where the mode accepts nothing.
 	candidates []*request
-	// table gave the candidates their routes.
+	// table gave the candidates their routes and stream options.
 	table *route.Table
 	// records holds, by submission, what a store at storedIndex or later held.
 	records     []*ledger.Record
@@ -58,6 +58,7 @@ func (l *leader) receiveSubmissions(batch *submissionBatch) {
 			accept.Id.Sequence, accept.Request, accept.DeadlineUs = l.lastSequence.Add(1), submission.Request, submission.DeadlineUs
 			accept.Capability = binary.LittleEndian.Uint64(capabilities[8*index:])
 			accept.Route = batch.table.GetRoute(submission.Request.Stream)
+			accept.StreamOptions = batch.table.GetOptions(submission.Request.Stream)
 			accept.DueClockUs = (batch.getDueTime(submission) + l.clockOffset).Microseconds()
 			accept.StartErrorUs = submission.StartErrorUs
 			accept.MinDueClockUs, accept.AdmissionKind = submission.MinDueClockUs, submission.AdmissionKind
@@ -126,7 +127,7 @@ func (l *leader) handleSubmissions(batch *submissionBatch) {
 		return
 	}
 	l.prefetchSubmissions(batch)
-	if batch.table != l.publishedTable.Load() { // a route may have changed, or its stream been added
+	if batch.table != l.publishedTable.Load() { // a stream may have been changed or added
 		l.node.tasks.Go(func() { l.receiveSubmissions(batch) })
 		return
 	}

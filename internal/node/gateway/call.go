@@ -105,6 +105,9 @@ func (g *Gateway) newCall(token *pb.Token, message *pb.Call, receivedAt time.Dur
 	if cause := pb.CheckRequestLimits(request.GetStream(), request.GetKey(), request.GetType(), len(request.GetPayload())); cause != nil {
 		return nil, cause
 	}
+	if err := pb.CheckOptions(request.Options); err != nil {
+		return nil, newInvalidError("%v", err)
+	}
 	stream, cause := g.catalogs.current.Load().findStream(token, request.Stream)
 	if cause != nil {
 		return nil, cause
@@ -141,6 +144,9 @@ func (g *Gateway) newCall(token *pb.Token, message *pb.Call, receivedAt time.Dur
 		c.request = request
 		// The decoder keeps unknown fields, which no limit counts and the log would store.
 		request.ProtoReflect().SetUnknown(nil)
+		for _, option := range request.Options {
+			option.ProtoReflect().SetUnknown(nil)
+		}
 		request.Traceparent, request.Tracestate = pb.LimitTraceContext(request.Traceparent, request.Tracestate)
 		c.trace = g.options.Tracer.Sample(request.Traceparent, request.Tracestate)
 	}
@@ -169,6 +175,11 @@ func checkRanges(message *pb.Call) *pb.Error {
 
 func newInvalidError(format string, values ...any) *pb.Error {
 	return &pb.Error{Code: pb.CodeInvalidRequest, Message: fmt.Sprintf(format, values...)}
+}
+
+// countContentBytes returns the size of the parts of request that submissionOverheadSize does not cover.
+func countContentBytes(request *pb.Request) int {
+	return len(request.GetPayload()) + pb.CountOptionBytes(request.GetOptions())
 }
 
 // canBeRefused reports whether no attempt of the call can have been accepted.

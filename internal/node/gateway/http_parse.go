@@ -13,6 +13,7 @@ import (
 	"time"
 
 	pb "example.com/vireo/api/vireov1"
+	"example.com/vireo/internal/protocol/optionheader"
 )
 
 // maxUnixSeconds is below the present Unix time in milliseconds, so that a wrong unit is named as such.
@@ -68,7 +69,7 @@ func parseHTTPCall(request *http.Request, isGet bool) (httpCall, *pb.Error) {
 	if err != nil {
 		return parsed, newInvalidError("the query is malformed: %v", err)
 	}
-	if cause := parsed.parseOptionHeaders(request.Header); cause != nil {
+	if cause := parsed.parseVireoHeaders(request.Header); cause != nil {
 		return parsed, cause
 	}
 	for name, values := range query {
@@ -85,8 +86,13 @@ func parseHTTPCall(request *http.Request, isGet bool) (httpCall, *pb.Error) {
 	return parsed, nil
 }
 
-// parseOptionHeaders reads the headers that start with "Vireo-".
-func (c *httpCall) parseOptionHeaders(header http.Header) *pb.Error {
+// parseVireoHeaders reads the headers that start with "Vireo-".
+func (c *httpCall) parseVireoHeaders(header http.Header) *pb.Error {
+	var err error
+	c.message.Request.Options, err = optionheader.Parse(header[optionheader.Name])
+	if err != nil {
+		return newInvalidError("%v", err)
+	}
 	if text := header.Get("Vireo-Elapsed-Ms"); text != "" {
 		var isValid bool
 		if c.message.ElapsedUs, isValid = parseMilliseconds(text); !isValid {

@@ -185,7 +185,7 @@ func (r *route) admitLocked(c *call, now time.Duration) (refusalCode string) {
 	}
 	c.admissionKind, c.gateRefusal = r.gate.Admit(now, admission.Request{
 		Stream: c.stream.index, SizeBytes: c.request.SizeBytes, Type: c.request.Type,
-		PayloadBytes: len(c.request.Payload), Deadline: deadline, Remaining: remaining, IsResend: c.isResend,
+		PayloadBytes: countContentBytes(c.request), Deadline: deadline, Remaining: remaining, IsResend: c.isResend,
 	})
 	c.isAdmitted = c.gateRefusal.Code == ""
 	return c.gateRefusal.Code
@@ -211,7 +211,7 @@ func (r *route) declineLocked(c *call, code string, now time.Duration) {
 }
 
 func (r *route) queueLookupLocked(c *call, needsAdmission bool) {
-	sizeBytes := submissionOverheadSize + len(c.request.GetPayload())
+	sizeBytes := submissionOverheadSize + countContentBytes(c.request)
 	r.waitingLookups = append(r.waitingLookups, waitingLookup{c, sizeBytes, needsAdmission})
 	r.waitingLookupBytes += sizeBytes
 }
@@ -304,7 +304,7 @@ func (r *route) sendLocked(c *call, now time.Duration) {
 	}
 	c.isResent, c.isSent = c.isSent, true
 	r.outgoing = append(r.outgoing, submission)
-	if r.outgoingBytes += submissionOverheadSize + len(submission.Request.Payload); r.outgoingBytes >= maxFrameBytes {
+	if r.outgoingBytes += submissionOverheadSize + countContentBytes(submission.Request); r.outgoingBytes >= maxFrameBytes {
 		r.flushLocked(now)
 	}
 }

@@ -22,19 +22,20 @@ type (
 		Items     []requestItem `json:"items"`
 	}
 	requestItem struct {
-		RequestID      string   `json:"request_id"`
-		IdempotencyKey string   `json:"idempotency_key"`
-		Stream         string   `json:"stream"`
-		Key            string   `json:"key"`
-		Payload        []byte   `json:"payload"`
-		Input          []byte   `json:"input"`
-		SizeBytes      int64    `json:"size_bytes"`
-		Type           string   `json:"type"`
-		DeadlineMs     float64  `json:"deadline_ms"`
-		Attempt        int      `json:"attempt"`
-		Traceparent    string   `json:"traceparent"`
-		Tracestate     string   `json:"tracestate"`
-		ExpiresInMs    *float64 `json:"expires_in_ms,omitempty"`
+		RequestID      string            `json:"request_id"`
+		IdempotencyKey string            `json:"idempotency_key"`
+		Stream         string            `json:"stream"`
+		Key            string            `json:"key"`
+		Payload        []byte            `json:"payload"`
+		Input          []byte            `json:"input"`
+		SizeBytes      int64             `json:"size_bytes"`
+		Type           string            `json:"type"`
+		DeadlineMs     float64           `json:"deadline_ms"`
+		Attempt        int               `json:"attempt"`
+		Traceparent    string            `json:"traceparent"`
+		Tracestate     string            `json:"tracestate"`
+		ExpiresInMs    *float64          `json:"expires_in_ms,omitempty"`
+		Options        map[string]string `json:"options,omitempty"`
 	}
 	batchResponse struct {
 		Results resultList `json:"results"`
@@ -95,7 +96,7 @@ func (p *batchProtocol) encodeCalls(ctx context.Context, items []stage.Item, res
 		request.Items[index] = requestItem{
 			RequestID: item.RequestID, IdempotencyKey: item.IdempotencyKey, Stream: item.Stream, Key: repairText(item.Key),
 			Payload: replaceNil(item.Payload), Input: replaceNil(item.Input), SizeBytes: item.SizeBytes, Type: repairText(item.Type),
-			DeadlineMs: toMilliseconds(item.Deadline.Sub(now)), Attempt: item.Attempt,
+			DeadlineMs: toMilliseconds(item.Deadline.Sub(now)), Attempt: item.Attempt, Options: item.Options,
 			Traceparent: repairText(item.Traceparent), Tracestate: repairText(item.Tracestate),
 		}
 		if !item.ExpiresAt.IsZero() {

@@ -13,6 +13,7 @@ import (
 
 	pb "example.com/vireo/api/vireov1"
 	"example.com/vireo/internal/ops/config"
+	"example.com/vireo/internal/protocol/optionheader"
 	"example.com/vireo/stage"
 )
 
@@ -21,6 +22,7 @@ import (
 type documentProtocol struct {
 	send                 string
 	allowsCloseDelimited bool
+	mapping              optionMapping
 }
 
 // UsesPayload implements stage.PayloadUser.
@@ -42,10 +44,21 @@ func (documentProtocol) configure(context.Context, *Handler, *response) error { 
 func (p documentProtocol) encodeCalls(ctx context.Context, items []stage.Item, results []stage.Result) (calls []call, _ error) {
 	for index := range items {
 		item := &items[index]
+		mapped, err := p.mapping.apply(item.Options)
+		if err != nil {
+			results[index].Err = err
+			continue
+		}
 		// net/http replays a request by itself if it finds this header in its canonical spelling.
 		header := http.Header{"Content-Type": {"application/octet-stream"}, "idempotency-key": {item.IdempotencyKey}}
 		setTraceContext(header, item)
-		calls = append(calls, call{header: header, body: selectContent(item, p.send), results: []*stage.Result{&results[index]}})
+		if len(item.Options) > 0 {
+			header.Set(optionheader.Name, optionheader.Format(pb.NewOptions(item.Options)))
+		}
+		calls = append(calls, call{
+			header: header, optionHeaders: mapped.headers, optionQuery: mapped.parameters,
+			body: selectContent(item, p.send), results: []*stage.Result{&results[index]},
+		})
 	}
 	return calls, nil
 }

@@ -103,7 +103,7 @@ func NewHandler(options Options) (_ *Handler, err error) {
 	h.workerID.Store(rand.Uint64())
 	switch options.Protocol {
 	case config.ProtocolDocument:
-		h.protocol = documentProtocol{send: options.Send, allowsCloseDelimited: options.AllowCloseDelimited}
+		h.protocol = documentProtocol{send: options.Send, allowsCloseDelimited: options.AllowCloseDelimited, mapping: newOptionMapping(&options.Service)}
 	case config.ProtocolInference:
 		h.options.ReadyURL = cmp.Or(options.ReadyURL, getModelURL(options.HandlerURL)+"/ready")
 		h.protocol, err = newInferenceProtocol(options.Service)

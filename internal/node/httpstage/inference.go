@@ -19,7 +19,8 @@ import (
 // inferenceProtocol calls a model server with the HTTP form of the Open Inference Protocol.
 // The first dimension of every tensor counts the items.
 type inferenceProtocol struct {
-	send string
+	send    string
+	mapping optionMapping
 	// configured takes precedence over the server's metadata.
 	configured modelMetadata
 	// inputs and outputs are the model's tensors, as of the last readiness check. outputs may omit any.
@@ -39,7 +40,7 @@ func newInferenceProtocol(service config.Service) (*inferenceProtocol, error) {
 	if err != nil {
 		return nil, fmt.Errorf("model_metadata: %w", err)
 	}
-	return &inferenceProtocol{send: service.Send, configured: configured}, nil
+	return &inferenceProtocol{send: service.Send, configured: configured, mapping: newOptionMapping(&service)}, nil
 }
 
 func (p *inferenceProtocol) configure(ctx context.Context, h *Handler, readiness *response) error {
@@ -68,32 +69,44 @@ func (p *inferenceProtocol) configure(ctx context.Context, h *Handler, readiness
 	return nil
 }
 
-// encodeCalls returns one call for each combination of shapes among the items. An item that
+// encodeCalls returns one call for each combination of shapes and mapped options among the items. An item that
 // does not fit the model's inputs fails without a call.
 func (p *inferenceProtocol) encodeCalls(ctx context.Context, items []stage.Item, results []stage.Result) (calls []call, err error) {
-	var batches [][]tensor
+	type batch struct {
+		inputs  []tensor
+		options mappedOptions
+	}
+	var batches []batch
 	for index := range items {
 		row, err := p.parseRow(selectContent(&items[index], p.send))
 		if err != nil {
 			results[index].Err = misfitError{err}
 			continue
 		}
-		position := slices.IndexFunc(batches, func(batch []tensor) bool { return slices.EqualFunc(batch, row, haveSameRowShape) })
+		mapped, err := p.mapping.apply(items[index].Options)
+		if err != nil {
+			results[index].Err = err
+			continue
+		}
+		position := slices.IndexFunc(batches, func(b batch) bool {
+			return b.options.isEqual(mapped) && slices.EqualFunc(b.inputs, row, haveSameRowShape)
+		})
 		if position < 0 {
-			batches, calls = append(batches, row), append(calls, call{header: http.Header{"Content-Type": {string(mediaTypeJSON)}}})
+			batches = append(batches, batch{row, mapped})
+			calls = append(calls, call{header: http.Header{"Content-Type": {string(mediaTypeJSON)}}, optionHeaders: mapped.headers})
 			position = len(batches) - 1
 		} else {
-			appendRow(batches[position], row)
+			appendRow(batches[position].inputs, row)
 		}
 		setTraceContext(calls[position].header, &items[index])
 		calls[position].results = append(calls[position].results, &results[index])
 	}
-	request := inferenceRequest{Parameters: p.configured.Parameters}
+	var request inferenceRequest
 	for _, output := range p.configured.Outputs {
 		request.Outputs = append(request.Outputs, map[string]string{"name": output.Name})
 	}
-	for position, batch := range batches {
-		request.Inputs = batch
+	for position, b := range batches {
+		request.Inputs, request.Parameters = b.inputs, mergeParameters(p.configured.Parameters, b.options.parameters)
 		calls[position].body, err = json.Marshal(request)
 		if err != nil {
 			return nil, err

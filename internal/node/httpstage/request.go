@@ -41,7 +41,9 @@ const maxLargeOutputBytes = pb.MaxObjectBytes / 3 * 4
 // call is one request to the service.
 type call struct {
 	header http.Header
-	body   []byte
+	// optionHeaders and optionQuery replace the service's fixed values of the same names.
+	optionHeaders, optionQuery map[string]string
+	body                       []byte
 	// results has an element for each of the call's items.
 	results []*stage.Result
 }
@@ -78,6 +80,10 @@ func (h *Handler) sendRequest(ctx context.Context, method, address string, c cal
 	}
 	maps.Copy(request.Header, c.header)
 	maps.Copy(request.Header, h.header)
+	for name, value := range c.optionHeaders {
+		request.Header.Set(name, value)
+	}
+	setOptionQuery(request, c.optionQuery)
 	if _, isBatch := h.protocol.(*batchProtocol); isBatch {
 		request.Header.Set(workerIDHeader, strconv.FormatUint(h.workerID.Load(), 16))
 	}

@@ -134,6 +134,7 @@ func (v *validator) validateStage(path string, stage *pb.Stage, names map[string
 	v.require(stage.GetMaxBatch() >= 1 && stage.GetMaxBatch() <= maxBatchSize, path+".max_batch", "is %d, expected 1 to %d", stage.GetMaxBatch(), maxBatchSize)
 	v.requireDuration(path+".timeout", stage.GetTimeoutUs(), minTimeout, maxTimeout)
 	v.require(stage.GetMaxAttempts() >= 1 && stage.GetMaxAttempts() <= maxAttempts, path+".max_attempts", "is %d, expected 1 to %d", stage.GetMaxAttempts(), maxAttempts)
+	v.validateBatchBy(path+".batch_by", stage.GetBatchBy())
 }
 
 func (v *validator) validateStream(path string, stream *pb.Stream, names map[string]bool) {
@@ -145,6 +146,7 @@ func (v *validator) validateStream(path string, stream *pb.Stream, names map[str
 	if stream.GetKeepFailedUs() != 0 {
 		v.requireDuration(path+".keep_failed", stream.GetKeepFailedUs(), minRetention, maxRetention)
 	}
+	v.validateStreamOptions(path+".options", stream.GetOptions())
 	v.requireRate(path+".reserved_rate", stream.GetReservedRate())
 	v.requireRate(path+".max_rate", stream.GetMaxRate())
 	v.require(stream.GetMaxRate() == 0 || stream.GetMaxRate() >= stream.GetReservedRate(), path+".max_rate",

@@ -36,9 +36,11 @@ func ListChainChanges(before, after *pb.Chain) []string {
 				previous = listStreamSettings(after, before.Streams[index])
 			}
 			changes = append(changes, compareSettings(subject, previous, settings)...)
+			changes = append(changes, listOptionChanges(subject, before.Streams[index], stream)...)
 			continue
 		}
 		changes = append(changes, "+ "+formatSettings(subject, settings))
+		changes = append(changes, listOptionChanges(subject, nil, stream)...)
 	}
 	return changes
 }
@@ -71,15 +73,18 @@ func DescribeChain(chain *pb.Chain) []string {
 		lines = append(lines, formatSettings(fmt.Sprintf("stage %q", stage.GetName()), listStageSettings(stage)))
 	}
 	for _, stream := range chain.GetStreams() {
-		lines = append(lines, formatSettings(fmt.Sprintf("stream %q", stream.GetName()), listStreamSettings(chain, stream)))
+		lines = append(lines, formatSettings(fmt.Sprintf("stream %q", stream.GetName()), append(listStreamSettings(chain, stream), listOptionSettings(stream)...)))
 	}
 	return lines
 }
 
+// formatSettings leaves out an empty list.
 func formatSettings(subject string, settings []setting) string {
-	values := make([]string, len(settings))
-	for index, setting := range settings {
-		values[index] = fmt.Sprintf("%s %v", setting.key, setting.value)
+	var values []string
+	for _, setting := range settings {
+		if setting.value != "[]" {
+			values = append(values, fmt.Sprintf("%s %v", setting.key, setting.value))
+		}
 	}
 	return subject + ": " + strings.Join(values, ", ")
 }
@@ -103,6 +108,7 @@ func listStageSettings(stage *pb.Stage) []setting {
 		{"max_batch", stage.GetMaxBatch()},
 		{"timeout", time.Duration(stage.GetTimeoutUs()) * time.Microsecond},
 		{"max_attempts", stage.GetMaxAttempts()},
+		{"batch_by", "[" + strings.Join(stage.GetBatchBy(), ", ") + "]"},
 		{"canary", formatCanary(stage.GetCanary())},
 	}
 	if stage.GetGroup() != "" {

@@ -48,6 +48,7 @@ type Stage struct {
 	MaxAttempts uint32        `yaml:"max_attempts,positive"`
 	Group       string        `yaml:"group"`
 	Canary      *Canary       `yaml:"canary"`
+	BatchBy     []string      `yaml:"batch_by"`
 
 	// The remaining keys tell `vireo up` how to run the stage.
 	Replicas int      `yaml:"replicas,positive"`
@@ -57,17 +58,18 @@ type Stage struct {
 
 // Stream is one team's traffic class.
 type Stream struct {
-	Name         string        `yaml:"name,required"`
-	Deadline     time.Duration `yaml:"deadline,required"`
-	MinDeadline  time.Duration `yaml:"min_deadline,positive"`
-	ReservedRate float64       `yaml:"reserved_rate"`
-	MaxRate      float64       `yaml:"max_rate,limit"`
-	Retention    time.Duration `yaml:"retention,positive"`
-	Paused       bool          `yaml:"paused"`
-	OutcomeFeed  bool          `yaml:"outcome_feed"`
-	Route        []string      `yaml:"route"`
-	FailLate     bool          `yaml:"fail_late"`
-	KeepFailed   time.Duration `yaml:"keep_failed"`
+	Name         string            `yaml:"name,required"`
+	Deadline     time.Duration     `yaml:"deadline,required"`
+	MinDeadline  time.Duration     `yaml:"min_deadline,positive"`
+	ReservedRate float64           `yaml:"reserved_rate"`
+	MaxRate      float64           `yaml:"max_rate,limit"`
+	Retention    time.Duration     `yaml:"retention,positive"`
+	Paused       bool              `yaml:"paused"`
+	OutcomeFeed  bool              `yaml:"outcome_feed"`
+	Route        []string          `yaml:"route"`
+	FailLate     bool              `yaml:"fail_late"`
+	KeepFailed   time.Duration     `yaml:"keep_failed"`
+	Options      map[string]string `yaml:"options"`
 }
 
 // Gateways describes how clients reach the cluster.
@@ -140,6 +142,7 @@ func (file *File) Chain() *pb.Chain {
 			MaxAttempts: stage.MaxAttempts,
 			Group:       stage.Group,
 			Canary:      stage.Canary.convert(),
+			BatchBy:     stage.BatchBy,
 		})
 	}
 	for _, stream := range file.Streams {
@@ -155,6 +158,7 @@ func (file *File) Chain() *pb.Chain {
 			Route:         stream.Route,
 			FailLate:      stream.FailLate,
 			KeepFailedUs:  stream.KeepFailed.Microseconds(),
+			Options:       pb.NewOptions(stream.Options),
 		})
 	}
 	return chain

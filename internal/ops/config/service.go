@@ -40,6 +40,10 @@ type Service struct {
 	Method string `yaml:"method"`
 	// Headers are added to every call. A worker replaces ${NAME} in their values from its environment.
 	Headers map[string]string `yaml:"headers"`
+	// OptionHeaders and OptionParameters give, for the name of an option, the header or the parameter in which the service expects it.
+	// A parameter is part of the query under ProtocolDocument, and of the request's "parameters" under ProtocolInference.
+	OptionHeaders    map[string]string `yaml:"option_headers"`
+	OptionParameters map[string]string `yaml:"option_parameters"`
 	// AllowCloseDelimited accepts a document's output that only the end of its connection delimits.
 	// That suits an HTTP/1.0 server. It is off because a crash of the service then yields a
 	// truncated output; see journal/http-stages.md.
@@ -92,7 +96,12 @@ func (v *validator) validateService(prefix string, service *Service) {
 	for _, name := range slices.Sorted(maps.Keys(service.Headers)) {
 		v.require(httpguts.ValidHeaderFieldName(name), prefix+"headers", "%q is not a header name", name)
 		v.require(httpguts.ValidHeaderFieldValue(service.Headers[name]), prefix+"headers", "the value of %q has a control character", name)
-		v.require(!slices.Contains([]string{"idempotency-key", "x-idempotency-key", "content-length", "host"}, strings.ToLower(name)), prefix+"headers",
-			"%q cannot have a fixed value", name)
+		v.require(!slices.Contains(listComputedHeaders(), strings.ToLower(name)), prefix+"headers", "%q cannot have a fixed value", name)
 	}
+	v.validateOptionTargets(prefix, service)
+}
+
+// listComputedHeaders returns, in lower case, the headers that only the worker may set.
+func listComputedHeaders() []string {
+	return []string{"idempotency-key", "x-idempotency-key", "content-length", "host"}
 }

@@ -86,6 +86,12 @@ func formatServiceFlags(service config.Service) (flags []string) {
 			flags = append(flags, flag...)
 		}
 	}
+	for _, name := range slices.Sorted(maps.Keys(service.OptionHeaders)) {
+		flags = append(flags, "--option-header="+name+"="+service.OptionHeaders[name])
+	}
+	for _, name := range slices.Sorted(maps.Keys(service.OptionParameters)) {
+		flags = append(flags, "--option-parameter="+name+"="+service.OptionParameters[name])
+	}
 	if service.AllowCloseDelimited {
 		flags = append(flags, "--allow-close-delimited")
 	}

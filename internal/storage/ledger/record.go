@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/zeebo/xxh3"
+	"google.golang.org/protobuf/encoding/protowire"
 
 	pb "example.com/vireo/api/vireov1"
 	"example.com/vireo/internal/protocol/wire"
@@ -15,7 +16,7 @@ import (
 // not resist collisions: only the stream's own clients can construct one.
 type ContentHash [16]byte
 
-// HashContent returns the hash of the request's payload, size and type.
+// HashContent returns the hash of the request's payload, size, type and options.
 func HashContent(request *pb.Request) ContentHash {
 	var buffer [96]byte
 	payloadHash := xxh3.Hash128(request.GetPayload()).Bytes()
@@ -23,7 +24,21 @@ func HashContent(request *pb.Request) ContentHash {
 		copy(payloadHash[:], object.Checksum) // the same function of the content
 	}
 	input := binary.BigEndian.AppendUint64(append(buffer[:0], payloadHash[:]...), uint64(request.GetSizeBytes()))
-	return xxh3.Hash128(append(input, request.GetType()...)).Bytes()
+	hash := xxh3.Hash128(append(input, request.GetType()...)).Bytes()
+	if len(request.GetOptions()) > 0 {
+		return hashOptions(hash, request.Options)
+	}
+	return hash
+}
+
+// hashOptions extends hash by options, in the order of their names. Its seed separates the result from that of any request without options.
+func hashOptions(hash ContentHash, options []*pb.Option) ContentHash {
+	const seed = 1
+	input := hash[:]
+	for _, option := range pb.NewOptions(pb.MergeOptions(nil, options)) {
+		input = protowire.AppendString(protowire.AppendString(input, option.Name), option.Value)
+	}
+	return xxh3.Hash128Seed(input, seed).Bytes()
 }
 
 // Record is a retained outcome.

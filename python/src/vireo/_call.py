@@ -5,6 +5,7 @@ import random
 import re
 import secrets
 import time
+from collections.abc import Mapping
 from dataclasses import dataclass
 from http import HTTPStatus
 from typing import Literal, Protocol, TypedDict, TypeVar, cast
@@ -25,6 +26,8 @@ WAIT_SHARE = 0.5
 UPLOAD_TIMEOUT_FACTOR = 4
 # As the elapsed time of a resend, this makes it only look its key up.
 MAX_ELAPSED_MS = 365 * 86_400_000
+# The limit on the names and values of a request's options.
+MAX_OPTION_BYTES = 1024
 
 Wait = Literal["accept", "outcome"]
 
@@ -53,6 +56,8 @@ class SubmitOptions(_WaitOptions, total=False):
     size_bytes: int
     """The size of the document that the payload refers to; by default the payload's."""
     type: str
+    options: Mapping[str, str]
+    """For the stages. They override the stream's, and a resend must have the same ones."""
     deadline_ms: float
     traceparent: str
     tracestate: str
@@ -181,6 +186,7 @@ class Call:
         self._path = f"/v1/streams/{quote_segment(stream)}/requests"
         self.is_cancel, self.generation = False, 1
         self._options = options
+        self._options_header = _format_options(options.get("options", {}))
         self._key = options["key"] if "key" in options else secrets.token_hex(16)
         self._is_start_unknown = math.isnan(options.get("started_at", now))
         self._started_at = _convert_start_time(
@@ -252,6 +258,8 @@ class Call:
         if isinstance(self._payload, LargePayload):
             # A slow outcome must not cause a second upload.
             headers["Content-Length"], query["wait"] = str(self._payload.size_bytes), "accept"
+        if self._options_header:
+            headers["Vireo-Options"] = self._options_header
         if "traceparent" in self._options:
             headers["Traceparent"] = self._options["traceparent"]
         if "tracestate" in self._options:
@@ -367,6 +375,20 @@ def _escape_key(key: str) -> str:
     if not key.startswith('"'):
         return key
     return '"' + key.replace("\\", "\\\\").replace('"', '\\"') + '"'
+
+
+def _format_options(options: Mapping[str, str]) -> str:
+    """Return the value of the header Vireo-Options."""
+    size_bytes = 0
+    for name, value in options.items():
+        if not isinstance(name, str) or not isinstance(value, str):
+            raise TypeError(f"the name or the value of option {name!r} is not a str")
+        size_bytes += len(name.encode()) + len(value.encode())
+    # A proxy or a gateway answers an oversize header with a status that leaves the call in doubt.
+    if size_bytes > MAX_OPTION_BYTES:
+        message = f"the options have {size_bytes} bytes; expected at most {MAX_OPTION_BYTES}"
+        raise RequestError("invalid_request", message)
+    return ",".join(f"{quote(name, '')}={quote(value, '')}" for name, value in options.items())
 
 
 def compute_backoff_s(failure_count: int) -> float:

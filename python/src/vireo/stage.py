@@ -62,6 +62,8 @@ class Item(msgspec.Struct, frozen=True, kw_only=True):
     key: str = ""
     size_bytes: int = 0
     type: str = ""
+    options: dict[str, str] = {}
+    """The request's, over those that its stream had when it was accepted."""
     deadline_ms: float = 0
     """What was left of this stage's budget at the call. An overdue item must still be handled."""
     expires_in_ms: float | None = None
