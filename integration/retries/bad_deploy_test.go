@@ -36,7 +36,14 @@ func TestOneCommandRetries500FailuresWhileLeadersAreKilled(t *testing.T) {
 	// The cells are retried in turn, and each has about half of the keys.
 	for cell, remainingCount := range []int{430, 170} {
 		testwait.Until(t, "the retries have reached the cell", func() bool { return len(c.listFailures(&pb.FailureFilter{Stream: "mail"})) <= remainingCount })
+		require.NoError(t, c.admin.HoldStage(c.newContext(), "classify"))
+		testwait.Until(t, "the cell has unfinished retries", func() bool {
+			status, _ := c.Admin.GetStatus(c.newContext(), &pb.GetStatusRequest{Cell: uint32(cell)})
+			return status.GetUnfinishedRequests() > 0 || len(c.listFailures(&pb.FailureFilter{Stream: "mail"})) < remainingCount-100
+		})
 		c.restartLeader(cell)
+		require.NoError(t, c.admin.ReleaseStage(c.newContext(), "classify"))
+		c.restartLeader(cell) // while they run
 	}
 	require.NoError(t, command.Wait(), "%s", &output)
 

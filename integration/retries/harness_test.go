@@ -31,7 +31,7 @@ const callTimeout = 2 * time.Minute
 const streams = `
 streams:
   - {name: mail, deadline: 10m, min_deadline: 1s, keep_failed: 7d, outcome_feed: true}
-  - {name: brief, deadline: 10m, retention: 1s, keep_failed: 6s}
+  - {name: brief, deadline: 10m, retention: 3s, keep_failed: 12s}
   - {name: strict, deadline: 1s, keep_failed: 1h, fail_late: true}
   - {name: plain, deadline: 10m}
 `
