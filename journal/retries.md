@@ -58,6 +58,13 @@ The window allows 16 unfinished retries plus the successes of about the last hal
 A hold is a field of the chain, and the scheduler starts no batch. Parking requests at the leader would have needed a checkpoint before the stage and a recall of queued items, and would have hidden the backlog from admission.
 In a hold of 10 s, streams with deadlines of 0.5 s and 3 s were refused after 1 s and 3.5 s, one with 10 min was not, and all were served again within 0.3 s of the release.
 
+## Checks
+
+Two runs of 4,500 failures at an idempotent stage, inside a group and at the last stage were retried by three concurrent callers, while leaders, gateways and workers were killed or paused 74 and 62 times.
+Each left one retry and three effects for every key. The callers heard of only 3,846 and 4,157 retries, because a page is lost with its gateway or leader. So the command's count is a lower bound under faults.
+
+Removing each of eight safeguards, such as the retry's checkpoint or the reopening of moved keys, made a test fail. A full disk has only a unit test.
+
 ## Times with 100,000 failures
 
 `BenchmarkListAndRetry`: two cells, four stages, and all processes on the same three cores. Every run ended with 100,000 effects.
