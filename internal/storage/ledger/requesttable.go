@@ -6,6 +6,7 @@ import (
 	"maps"
 	"slices"
 	"strings"
+	"time"
 
 	pb "example.com/vireo/api/vireov1"
 	"example.com/vireo/internal/protocol/slot"
@@ -34,6 +35,8 @@ type request struct {
 	contentHash ContentHash
 	deadlineUS  int64
 	dueClockUS  int64
+	// minRetention is that of wire.Accept.
+	minRetention time.Duration
 	// payloadNameHash is 0 unless the payload is an object.
 	payloadNameHash uint64
 }

@@ -132,7 +132,7 @@ func (s *state) setChain(chain *pb.Chain) {
 }
 
 func (s *state) getRetention(r *request) time.Duration {
-	return GetRetention(s.streams[r.stream])
+	return max(GetRetention(s.streams[r.stream]), r.minRetention)
 }
 
 // apply applies one entry and overwrites out with what the store must add.
@@ -186,6 +186,7 @@ func (s *state) addRequest(accept *decodedAccept) *request {
 	s.unfinishedBytes += len(r.accept)
 	r.digest, r.contentHash = slot.Hash(r.stream, r.key), HashContent(content)
 	r.dueClockUS, r.isRetry = accept.message.DueClockUs, accept.message.Origin != nil
+	r.minRetention = wire.FromMicroseconds(accept.message.MinRetentionUs)
 	r.payloadNameHash = hashObjectName(content.PayloadObject.GetName())
 	// The chain's copy of the name stays in the CPU cache.
 	if stream := s.streams[r.stream]; stream != nil {
