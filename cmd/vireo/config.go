@@ -65,7 +65,7 @@ func newConfigCheckCommand() *cobra.Command {
 		RunE: func(command *cobra.Command, arguments []string) error {
 			chain, err := loadChain(arguments[0])
 			if err == nil {
-				printLines(command.OutOrStdout(), config.DescribeChain(chain))
+				printLines(command.OutOrStdout(), append(config.DescribeChain(chain), config.ListWarnings(nil, chain)...))
 			}
 			return err
 		},
@@ -149,15 +149,19 @@ func (c *fileChange) apply(ctx context.Context, admin pb.AdminClient) error {
 }
 
 func (c *fileChange) printUpdate(result control.ChainUpdate) {
-	printLines(c.output, append(config.ListChainChanges(result.Before, result.After), summarizeUpdate(result, c.isDryRun)))
+	printLines(c.output, append(describeChange(result.Before, result.After), summarizeUpdate(result, c.isDryRun)))
 }
 
 func (c *fileChange) printRemainingChanges(registered *pb.Chain) error {
 	applied, err := control.PreviewFile(registered, c.chain)
 	if err == nil {
-		printLines(c.output, append(config.ListChainChanges(registered, applied), "Dry run: this would follow once the new stages have workers."))
+		printLines(c.output, append(describeChange(registered, applied), "Dry run: this would follow once the new stages have workers."))
 	}
 	return err
+}
+
+func describeChange(before, after *pb.Chain) []string {
+	return append(config.ListChainChanges(before, after), config.ListWarnings(before, after)...)
 }
 
 func summarizeUpdate(result control.ChainUpdate, isDryRun bool) string {

@@ -6,6 +6,8 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"example.com/vireo/internal/sys/testwait"
 )
 
@@ -57,4 +59,17 @@ func TestConfigApplyCapsARateAndRefusesAnImpossibleReservation(t *testing.T) {
 		return result.code == http.StatusTooManyRequests && result.Reason == "rate_limited"
 	})
 	d.requireResult(d.submit(d.Token, "beta", "", "x"), "X")
+}
+
+func TestConfigCommandsWarnOfARetentionThatRequiresAFirstSentTime(t *testing.T) {
+	t.Parallel()
+	const warning = `Warning: stream "alpha" has a retention below 24h0m0s, so an HTTP submission without the header Vireo-First-Sent gets 400`
+	d := newDeployment(t).start()
+	require.NotContains(t, d.run(0, "", "config", "check", "vireo.yaml"), "Warning")
+	d.writeConfig(strings.Replace(twoStreams, "reserved_rate: 10", "retention: 23h", 1))
+	d.run(0, warning, "config", "check", "vireo.yaml")
+	d.run(0, warning, "config", "apply", "vireo.yaml", "--dry-run")
+	d.run(0, warning, "config", "apply", "vireo.yaml")
+	d.writeConfig(strings.Replace(twoStreams, "reserved_rate: 10", "retention: 22h", 1))
+	require.NotContains(t, d.run(0, "Applied", "config", "apply", "vireo.yaml"), "Warning", "its clients already send the header")
 }

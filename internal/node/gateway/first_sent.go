@@ -15,13 +15,8 @@ import (
 // F + R/2 on the gateway's wall clock. A key that one attempt has created thus outlasts the window, however wrong the client's
 // clock is. The remaining R/4 is the margin for differences between the gateways' clocks.
 
-const (
-	// minUndatedRetention is the shortest retention at which a submission needs no send time.
-	// It is far above idleTimeout and clientTimeout, so only a proxy can hold an attempt for half of it.
-	minUndatedRetention = 24 * time.Hour
-	// maxFirstSentAge exceeds half of any retention, and keeps the age far from overflow.
-	maxFirstSentAge = 100 * pb.MaxElapsed
-)
+// maxFirstSentAge exceeds half of any retention, and keeps the age far from overflow.
+const maxFirstSentAge = 100 * pb.MaxElapsed
 
 // applyFirstSent dates the submission c by firstSentUnixUs, which may be 0. now and wallTime are the gateway's two clocks.
 // It follows applySendTime, or else the setting of c.sentAt to the earliest arrival.
@@ -54,11 +49,11 @@ func formatWallTime(wallTime time.Time) string { return wallTime.UTC().Format(ti
 
 // checkUndatedSubmission returns an error only for a first attempt. A resend must still find its original.
 func (c *call) checkUndatedSubmission(retention time.Duration) *pb.Error {
-	if c.hasSendTime || c.isStartUnknown || retention >= minUndatedRetention {
+	if c.hasSendTime || c.isStartUnknown || retention >= pb.MinUndatedRetention {
 		return nil
 	}
 	c.firstSentProblem = fmt.Sprintf("the stream's retention of %v is below %v, so a submission must state the Unix time of its first attempt, equal in "+
-		`every attempt. With curl: first_sent=$(date +%%s); curl -H "Vireo-First-Sent: $first_sent" ... In gRPC it is Call.first_sent_unix_us`, retention, minUndatedRetention)
+		`every attempt. With curl: first_sent=$(date +%%s); curl -H "Vireo-First-Sent: $first_sent" ... In gRPC it is Call.first_sent_unix_us`, retention, pb.MinUndatedRetention)
 	if c.isResend {
 		return nil
 	}
