@@ -5,6 +5,9 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
 )
 
 // checkRulesCanFail corrupts a clean record in one way for each rule, around one
@@ -76,4 +79,39 @@ func checkRulesCanFail(t *testing.T, clean record, modes []string) {
 			t.Errorf("the rule %q did not notice its corruption", rule)
 		}
 	}
+}
+
+func TestExemptionsFromTheRulesAreNarrow(t *testing.T) {
+	const sentAt = time.Minute
+	skewed := attempt{keyName: keyName{streamExpiring, "k"}, sentAt: sentAt, receivedAt: sentAt + shortRetention/2, httpCode: 400}
+	skewed.Status, skewed.Error.Code = statusError, "clock_skew"
+	overruled := attempt{keyName: keyName{streamBulk, "k"}, isSDK: true, sentAt: sentAt, receivedAt: sentAt + time.Millisecond}
+	overruled.response = response{Status: "failed", RequestID: "0-1-1", CompletedLate: true}
+	for name, test := range map[string]struct {
+		exempt attempt
+		rule   string
+		// provenAt is when an earlier attempt was accepted, or 0.
+		provenAt time.Duration
+		corrupt  func(*attempt)
+	}{
+		"clock_skew for a resend":          {skewed, ruleProtocol, 0, func(a *attempt) { a.isMarked = true }},
+		"clock_skew after a slow response": {skewed, ruleProtocol, 0, func(a *attempt) { a.roundTrip = shortRetention / 4 }},
+		"clock_skew for a stored key":      {skewed, ruleDurable, sentAt - time.Millisecond, func(*attempt) {}},
+		"on time after the deadline":       {overruled, ruleLateFlag, 0, func(a *attempt) { a.receivedAt += bulkDeadline }},
+		"on time as a duplicate":           {overruled, ruleLateFlag, sentAt - time.Millisecond, func(*attempt) {}},
+	} {
+		require.Empty(t, auditRecord(newRecordOfAttempts(test.exempt), []string{modeNone}).violations[test.rule], name)
+		test.corrupt(&test.exempt)
+		corrupted := newRecordOfAttempts(test.exempt)
+		if test.provenAt != 0 {
+			accepted := attempt{keyName: test.exempt.keyName, sentAt: test.provenAt, receivedAt: test.provenAt, httpCode: 202}
+			accepted.response = response{Status: "accepted", RequestID: "0-1-1"}
+			corrupted = newRecordOfAttempts(accepted, test.exempt)
+		}
+		assert.NotEmpty(t, auditRecord(corrupted, []string{modeNone}).violations[test.rule], name)
+	}
+}
+
+func newRecordOfAttempts(attempts ...attempt) record {
+	return record{attempts: attempts, chains: []chainVersion{{stages: []int{0}}}}
 }

@@ -1,6 +1,7 @@
 package audit
 
 import (
+	"cmp"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -94,6 +95,14 @@ func (a *auditor) getExpiryBound(r *request) time.Duration {
 		}
 	}
 	return unfinishedAt + retention
+}
+
+// mayBeTooOld reports whether a is a first attempt that left its client half of a retention after its first-sent time.
+// A wait in the gateway's socket or a slow response does not count, and a resend gets resend_expired instead.
+func (a *attempt) mayBeTooOld() bool {
+	age := a.receivedAt - a.roundTrip - cmp.Or(a.firstSentAt, a.sentAt)
+	// The header has whole milliseconds, and a request of several segments can count as 10 ms older.
+	return a.stream == streamExpiring && !a.isGet && !a.isMarked && age+11*time.Millisecond >= shortRetention/2
 }
 
 // findOrigin returns the attempt that created r, or nil if r never ran.

@@ -188,7 +188,7 @@ func (a *auditor) checkAttempt(current *attempt) {
 	case current.Status == statusNoResponse, isRefused && code == "unavailable": // a new gateway knows no token yet
 	case current.expectedCode != "" && (code != current.expectedCode || current.Error.Message == ""):
 		a.report(ruleProtocol, "bad input got another answer than %s: %+v", current.expectedCode, current)
-	case code == "clock_skew" && current.stream == streamExpiring && current.receivedAt-cmp.Or(current.firstSentAt, current.sentAt) >= shortRetention/2:
+	case code == "clock_skew" && current.mayBeTooOld():
 	case current.expectedCode == "" && current.Status == statusError && code != "conflict" && code != "not_found":
 		a.report(ruleProtocol, "valid input got an error: %+v", current)
 	}
@@ -215,7 +215,7 @@ func (a *auditor) checkKey(attempts []*attempt, requests []*request) {
 	}
 	for _, current := range attempts {
 		switch current.Error.Code {
-		case "not_found":
+		case "not_found", "clock_skew":
 			if !current.isGet && current.stream != streamExpiring {
 				a.report(ruleDurable, "a submission lost the request that it waited for: %+v", current)
 			}
@@ -375,7 +375,8 @@ func (a *auditor) checkLateFlags(r *request) {
 		} else if !isDuplicate {
 			minElapsed += max(endedAt-startedAt, 0)
 		}
-		hasTimedRequest := current.isSDK && !isDuplicate
+		// Only the SDK call that created the request, and had its outcome in time, can overrule completed_late.
+		hasTimedRequest := current.isSDK && !isDuplicate && r.provenAt > current.sentAt && current.receivedAt-current.sentAt <= getDeadline(current.stream)
 		if current.CompletedLate && !hasTimedRequest || minElapsed > getDeadline(current.stream) || isDuplicate && !current.isMarked && !current.isSDK {
 			a.report(ruleLateFlag, "a delivery that took at least %v is on time: %+v", minElapsed, current)
 		}

@@ -271,6 +271,13 @@ var corruptions = map[string]struct {
 		s.replies[1].CompletedLate = true
 		s.addReply(get, pb.Status_STATUS_FINISHED, 700, 800).CompletedLate = true
 	}},
+	"completed_late after the deadline without late": {ruleLateNotFlagged, func(s *script) {
+		s.replies[1].CompletedLate, s.replies[1].ReceivedUs = true, deadlineUs+1
+	}},
+	"completed_late without late in a resend": {ruleLateNotFlagged, func(s *script) {
+		s.replies[1].CompletedLate = true
+		s.addReply(resend, pb.Status_STATUS_FINISHED, 700, 800).CompletedLate = true
+	}},
 	"feed has an effect twice":        {ruleEffectTwice, func(s *script) { s.addEffect(stageTransactional) }},
 	"at_most_once runs again":         {ruleEffectTwice, func(s *script) { s.recompute(stageAtMostOnce); s.addEffect(stageAtMostOnce) }},
 	"index applies a second write":    {ruleEffectTwice, func(s *script) { s.addEffect(stageIdempotent) }},

@@ -85,24 +85,25 @@ func TestHandshakeCountsForLateFlagsAndSchedulingButNotForFailLate(t *testing.T)
 	cluster.cell.changeChain(func(chain *pb.Chain) { chain.Streams[0].FailLate = true })
 	g := cluster.startTLSGateway(t)
 	var sentAt time.Duration
-	testwait.Until(t, "the request has succeeded", func() bool {
+	key := ""
+	// The gateway's clock omits stalls, which a socket's timestamp counts, so only a prompt answer shows the latest start.
+	testwait.Until(t, "a request has succeeded without a stall", func() bool {
 		socket := &delayedWriter{Conn: dialAddress(t, g.url), beforeWrite: func(writeNumber int) {
 			if writeNumber == 2 {
 				g.waitForDuration(handshakeTime)
 				sentAt = g.getTime()
 			}
 		}}
-		_, document := postOnConnection(t, tls.Client(socket, &tls.Config{InsecureSkipVerify: true}), "", "Idempotency-Key: k\r\n")
-		return document.Status == "succeeded"
+		key += "k"
+		_, document := postOnConnection(t, tls.Client(socket, &tls.Config{InsecureSkipVerify: true}), "", "Idempotency-Key: "+key+"\r\n")
+		return document.Status == "succeeded" && g.getTime()-sentAt < maxHandshakeGap
 	})
-	maxAge := g.getTime() - sentAt
 	cluster.cell.update(func() {
-		sent := cluster.cell.requests[[2]string{"team-a", "k"}].submission
-		require.Less(t, sent.RemainingUs-sent.TransitUs, (slowDeadline - handshakeTime/2).Microseconds(), "scheduling counts the handshake")
-		require.Less(t, sent.RemainingUs-sent.StartErrorUs, (slowDeadline - handshakeTime/2).Microseconds(), "completed_late counts the handshake")
-		if maxAge < maxHandshakeGap { // the gateway's clock has not omitted a stall since the request's arrival
-			require.GreaterOrEqual(t, sent.RemainingUs, (slowDeadline - handshakeTime/2).Microseconds(), "fail_late counts from the request's arrival")
-		}
+		sent, limitUs := cluster.cell.requests[[2]string{"team-a", key}].submission, (slowDeadline - handshakeTime/2).Microseconds()
+		require.Less(t, sent.RemainingUs-sent.TransitUs, limitUs, "scheduling counts the handshake")
+		require.Less(t, sent.RemainingUs-sent.StartErrorUs, limitUs, "completed_late counts the handshake")
+		require.GreaterOrEqual(t, sent.RemainingUs, limitUs, "fail_late counts from the request's arrival")
+		require.LessOrEqual(t, sent.RemainingUs, slowDeadline.Microseconds(), "fail_late counts from no later time")
 	})
 }
 
