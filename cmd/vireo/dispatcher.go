@@ -30,6 +30,8 @@ away before it stops.`,
 	node, heap := addNodeFlags(command), addHeapFlag(command)
 	address := command.Flags().String("advertise", "", "`address` at which workers and other nodes reach this one")
 	listenAddress := command.Flags().String("listen", "", "`address` to listen on (default: --advertise)")
+	var hasGeneratedName bool
+	addGeneratedNameFlag(command, &hasGeneratedName)
 	requireFlags(command, "advertise")
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		if host, _, err := net.SplitHostPort(*address); err != nil || host == "" || net.ParseIP(host).IsUnspecified() {
@@ -45,7 +47,8 @@ away before it stops.`,
 			defer mux.Close()
 			environment.Dialer.Address = *address
 			host := dispatcher.New(dispatcher.Options{
-				Name: environment.Name, Address: *address, IsDedicated: true, Cells: environment.Cells, AddedCellCount: environment.AddedCellCount,
+				Name: environment.Name, HasGeneratedName: hasGeneratedName, Address: *address, IsDedicated: true,
+				Cells: environment.Cells, AddedCellCount: environment.AddedCellCount,
 				Mux: mux, Dialer: environment.Dialer, ParsePolicy: baseline.ParsePolicy, Logger: environment.Logger,
 			})
 			go tuner.Run(ctx, host.WaitForReservedRate, nil)

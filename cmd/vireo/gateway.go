@@ -45,6 +45,7 @@ func newGatewayCommand() *cobra.Command {
 	flags.DurationVar(&options.DrainTimeout, "drain-timeout", gateway.DefaultDrainTimeout, "time to wait for open calls after --drain-delay")
 	uploadBufferMiB := flags.Uint32("upload-buffer-mib", gateway.DefaultUploadBufferBytes>>20, "`MiB` of memory for all open uploads")
 	traces := addTracingFlags(command)
+	addGeneratedNameFlag(command, &options.HasGeneratedName)
 	command.MarkFlagsMutuallyExclusive("tls-certificate", "allow-plaintext")
 
 	command.RunE = func(command *cobra.Command, _ []string) error {

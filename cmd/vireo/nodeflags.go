@@ -58,6 +58,11 @@ func addNodeFlags(command *cobra.Command) *nodeFlags {
 	return node
 }
 
+func addGeneratedNameFlag(command *cobra.Command, hasGeneratedName *bool) {
+	command.Flags().BoolVar(hasGeneratedName, "generated-name", false,
+		"--name differs in each replacement of this node, as in a Deployment, so this node ends the warning about one that is missing")
+}
+
 // runNode loads the credentials of role and calls run, serving metrics until
 // it returns.
 func (node *nodeFlags) runNode(ctx context.Context, role pki.Role, run func(nodeEnvironment) error) error {

@@ -218,3 +218,9 @@ func TestFirstStageChoosesItsContentByEachRequestsRoute(t *testing.T) {
 	objects := renderObjects(t, "workers: {redact: {handlerURL: 'http://127.0.0.1:1/', protocol: document}}")
 	require.Contains(t, objects["Deployment/vireo-worker-redact"], "--send=auto")
 }
+
+func TestPodsOfDeploymentsReplaceMissingNodes(t *testing.T) {
+	objects := renderObjects(t, "dispatcher: {replicas: 2}")
+	require.Contains(t, objects["Deployment/vireo-gateway"], "--generated-name")
+	require.Contains(t, objects["Deployment/vireo-dispatcher"], "--generated-name")
+}

@@ -107,3 +107,30 @@ func TestDeadDispatcherStaysMissingAcrossLeaderChangesAndRestarts(t *testing.T) 
 	require.NoError(t, leader.Kill())
 	o.waitForMissingNodes(leader.Name)
 }
+
+func TestOnlyANodeWithAGeneratedNameReplacesAMissingOne(t *testing.T) {
+	t.Parallel()
+	options := clustertest.NewSimulationOptions(t, []byte(testWorkload), 1)
+	options.DispatcherCount, options.NoRestart = 1, true
+	o := &operator{Cluster: clustertest.Start(t, options), t: t}
+	waitUntilListed := func(name string) {
+		o.waitForNodes(name+" is listed", func(nodes []*pb.NodeStatus) bool {
+			return slices.ContainsFunc(nodes, func(node *pb.NodeStatus) bool { return node.Name == name })
+		})
+	}
+	restartAs := func(node *localcluster.Node, name string, flags ...string) {
+		require.NoError(t, node.Kill())
+		node.Command = slices.Concat(node.Command, []string{"--name", name}, flags)
+		require.NoError(t, node.Start())
+		waitUntilListed(name)
+	}
+	for _, node := range []*localcluster.Node{o.ListNodes(localcluster.RoleDispatcher)[0], o.ListNodes(localcluster.RoleGateway)[1]} {
+		waitUntilListed(node.Name)
+		restartAs(node, node.Name+"-added")
+		o.waitForMissingNodes(node.Name)
+		restartAs(node, node.Name+"-generated", "--generated-name")
+		o.waitForMissingNodes(node.Name)
+		o.expectOutput(1, "expects no node", "node", "forget", node.Name+"-added")
+		o.expectOutput(0, "no longer expects", "node", "forget", node.Name)
+	}
+}

@@ -1,9 +1,9 @@
 // Package nodelist maintains a cell's pb.NodeList: the nodes that it expects, and which of them are missing.
 //
-// A node is expected from its first answer until it drains, is forgotten or is replaced. A name that the
+// A node is expected from its first answer until it drains, is forgotten or is replaced. A generated name that the
 // list lacks replaces the node of its role that left last, if any has left. So a pod that returns under
 // a new name leaves no entry behind, and a rolling restart does not hide a node that crashed before it.
-// Log nodes are never replaced here, because the cell's membership names them.
+// Any other new name adds a node. Log nodes are never replaced here, because the cell's membership names them.
 package nodelist
 
 import (
@@ -42,7 +42,9 @@ var ErrUnknownNode = errors.New("the node is not listed")
 // Observation describes a node that answers and is not draining.
 type Observation struct {
 	Role, Name string
-	Stages     []string
+	// HasGeneratedName means that each replacement of the node has another name.
+	HasGeneratedName bool
+	Stages           []string
 }
 
 type entry struct {
@@ -95,10 +97,13 @@ func (t *Tracker) Update(now int64, members []string, observations []Observation
 		}
 	}
 	for _, observed := range newcomers {
-		if t.findEntry(observed.Role, observed.Name) == nil { // a restarted node can have two links
-			t.removeLastDeparture(observed.Role)
-			t.addEntry(now, observed)
+		if t.findEntry(observed.Role, observed.Name) != nil { // a restarted node can have two links
+			continue
 		}
+		if observed.HasGeneratedName {
+			t.removeLastDeparture(observed.Role)
+		}
+		t.addEntry(now, observed)
 	}
 	for _, e := range t.entries {
 		if e.status.State == pb.NodeStatus_STATE_PRESENT && e.absentUpdates >= minAbsentUpdates {

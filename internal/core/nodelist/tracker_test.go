@@ -11,6 +11,7 @@ import (
 )
 
 // testCell runs a Tracker as the leaders of one cell do. A name's first letter is that of its role.
+// A name that ends in "*" is a generated one.
 type testCell struct {
 	*Tracker
 	now     int64
@@ -27,7 +28,8 @@ func getRole(name string) string {
 func (c *testCell) observe(updateCount int, names string) {
 	var observations []Observation
 	for name := range strings.FieldsSeq(names) {
-		observations = append(observations, Observation{Role: getRole(name), Name: name, Stages: []string{"stage-of-" + name[:2]}})
+		name, isGenerated := strings.CutSuffix(name, "*")
+		observations = append(observations, Observation{Role: getRole(name), Name: name, HasGeneratedName: isGenerated, Stages: []string{"stage-of-" + name[:2]}})
 	}
 	for range updateCount {
 		c.now++
@@ -63,14 +65,16 @@ func TestMissingNodes(t *testing.T) {
 		{"drain", "d1 g1; drain d1; drain g1; failover; ", ""},
 		{"crash after a restart", "d1; drain d1; ; d1; ", "d1"},
 		{"forgotten", "d1 d2; d1; forget d2; failover; d1", ""},
-		{"replaced under a new name", "d1 d2; d1; d1 d3", ""},
-		{"replaced at once", "d1 d2; d1 d3", ""},
-		{"one of two replaced, with two links", "d1 d2 d3; d1 d2; d1; d1 d4 d4", "d3"},
-		{"another role replaces nothing", "d1; g1", "d1"},
+		{"scale-up beside a crash", "d1 d2; d1; d1 d3", "d2"},
+		{"return of a forgotten node beside a crash", "d1 d2; d1; forget d2; ; d2", "d1"},
+		{"replaced under a new name", "d1 d2; d1; d1 d3*", ""},
+		{"replaced at once", "d1 d2; d1 d3*", ""},
+		{"one of two replaced, with two links", "d1 d2 d3; d1 d2; d1; d1 d4* d4*", "d3"},
+		{"another role replaces nothing", "d1; g1*", "d1"},
 		{"rolling restart beside a crash", "d1 d2; d1; drain d1; ; d1", "d2"},
-		{"rolling update beside a crash", "d1 d2; d1; drain d1; ; d3", "d2"},
-		{"replaced after a scale-down", "d1 d2 d3; drain d3; d1 d2; d1; d1 d4", ""},
-		{"replacement connects before a slow node", "d1 d2; failover; once d3; d1 d3", ""},
+		{"rolling update beside a crash", "d1 d2; d1; drain d1; ; d3*", "d2"},
+		{"replaced after a scale-down", "d1 d2 d3; drain d3; d1 d2; d1; d1 d4*", ""},
+		{"replacement connects before a slow node", "d1 d2; failover; once d3*; d1* d3*", ""},
 	} {
 		cell := newTestCell()
 		for step := range strings.SplitSeq(test.steps, ";") {

@@ -8,7 +8,7 @@ import (
 
 // serveDispatcher reads the link of a dispatcher, of any cell's node or of its own, until it closes.
 func (n *Node) serveDispatcher(link *transport.Link) error {
-	host := n.peers.add(link, "", false)
+	host := n.peers.add(link, nil)
 	defer n.peers.remove(host)
 	id := dispatch.LinkID(host.id)
 	var joined *leader

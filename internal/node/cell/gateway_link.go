@@ -46,7 +46,7 @@ func (n *Node) serveGateway(link *transport.Link) error {
 		return n.reject(link, &wire.ToGateway{Rejection: reason}, reason)
 	}
 	connectedAt := n.getTime()
-	gateway := n.peers.add(link, hello.Name, true)
+	gateway := n.peers.add(link, hello)
 	defer n.peers.remove(gateway)
 	lookups := make(chan *submissionBatch, lookupQueueLength)
 	defer close(lookups)

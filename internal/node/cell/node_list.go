@@ -38,11 +38,13 @@ func (l *leader) updateNodes(members []raftlog.MemberStatus) {
 	var observations []nodelist.Observation
 	stages := l.core.ListStageStatus()
 	for _, host := range l.core.ListServingHosts() {
-		observations = append(observations, nodelist.Observation{Role: getHostRole(host), Name: host.Name, Stages: listHostedStages(stages, host.Name)})
+		observations = append(observations, nodelist.Observation{
+			Role: getHostRole(host), Name: host.Name, HasGeneratedName: host.HasGeneratedName, Stages: listHostedStages(stages, host.Name),
+		})
 	}
 	isServing := func(p *peer) bool { return p.isGateway && !p.isDraining.Load() && int64(l.now) < p.silentAt.Load() }
-	for _, name := range l.node.peers.listNames(isServing) {
-		observations = append(observations, nodelist.Observation{Role: nodelist.RoleGateway, Name: name})
+	for _, gateway := range l.node.peers.selectPeers(isServing) {
+		observations = append(observations, nodelist.Observation{Role: nodelist.RoleGateway, Name: gateway.name, HasGeneratedName: gateway.hasGeneratedName})
 	}
 	l.nodes.Update(time.Now().Unix(), memberNames, observations)
 	l.logNodes()

@@ -26,7 +26,9 @@ type peer struct {
 	id        int
 	name      string
 	isGateway bool
-	link      *transport.Link
+	// hasGeneratedName is that of a gateway's hello.
+	hasGeneratedName bool
+	link             *transport.Link
 	// isDraining is known only to a leader, and only of a gateway.
 	isDraining atomic.Bool
 	// silentAt is the time.Duration on the node's clock that follows a gateway's last demand by gatewaySilenceTimeout.
@@ -47,11 +49,12 @@ type peerRegistry struct {
 	chain      *pb.Chain // nil unless leading
 }
 
-func (r *peerRegistry) add(link *transport.Link, name string, isGateway bool) *peer {
+// add takes the hello of a gateway, or nil for a dispatcher.
+func (r *peerRegistry) add(link *transport.Link, hello *wire.GatewayHello) *peer {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	r.lastID++
-	added := &peer{id: r.lastID, name: name, isGateway: isGateway, link: link}
+	added := &peer{id: r.lastID, name: hello.GetName(), isGateway: hello != nil, hasGeneratedName: hello.GetHasGeneratedName(), link: link}
 	r.peers[added.id] = added
 	r.informLocked(added)
 	return added
@@ -139,14 +142,21 @@ func (r *peerRegistry) selectSilentGateways(names []string, now time.Duration) [
 	return slices.DeleteFunc(slices.Clone(names), func(name string) bool { return slices.Contains(activeNames, name) })
 }
 
-func (r *peerRegistry) listNames(isSelected func(*peer) bool) []string {
+func (r *peerRegistry) selectPeers(isSelected func(*peer) bool) (selected []*peer) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	var names []string
 	for _, p := range r.peers {
 		if isSelected(p) {
-			names = append(names, p.name)
+			selected = append(selected, p)
 		}
+	}
+	return selected
+}
+
+func (r *peerRegistry) listNames(isSelected func(*peer) bool) []string {
+	var names []string
+	for _, p := range r.selectPeers(isSelected) {
+		names = append(names, p.name)
 	}
 	slices.Sort(names)
 	return names

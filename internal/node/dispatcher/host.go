@@ -32,6 +32,8 @@ type Options struct {
 	Name, Address string
 	// IsDedicated means that the process is not a log node.
 	IsDedicated bool
+	// HasGeneratedName is that of wire.HostHello.
+	HasGeneratedName bool
 	// OwnCell is the cell of the log node, and 0 in a dedicated host.
 	OwnCell int
 	// Cells and AddedCellCount are those of config.Topology.

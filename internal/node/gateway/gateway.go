@@ -64,6 +64,8 @@ const (
 // Options configures a Gateway. A duration of 0 selects its default.
 type Options struct {
 	Name string
+	// HasGeneratedName is that of wire.GatewayHello.
+	HasGeneratedName bool
 	// Cells and AddedCellCount are those of config.Topology.
 	Cells          []config.Cell
 	AddedCellCount int

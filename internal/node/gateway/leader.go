@@ -138,7 +138,10 @@ func (r *route) serveLink(address string, link *transport.Link, members *transpo
 			r.dropLeaderLocked()
 		}
 	}()
-	hello := &wire.GatewayHello{Name: r.gateway.options.Name, Cell: uint32(r.cell), CellCount: uint32(r.gateway.countOriginalCells())}
+	hello := &wire.GatewayHello{
+		Name: r.gateway.options.Name, HasGeneratedName: r.gateway.options.HasGeneratedName,
+		Cell: uint32(r.cell), CellCount: uint32(r.gateway.countOriginalCells()),
+	}
 	if err := link.Send(&wire.FromGateway{Hello: hello}); err != nil {
 		return err
 	}

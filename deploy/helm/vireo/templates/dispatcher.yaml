@@ -29,6 +29,7 @@ containers:
     {{- include "vireo.nodeContainer" (list $ .Values.dispatcher) | nindent 4 }}
     args:
       {{- include "vireo.nodeArguments" "dispatcher" | nindent 6 }}
+      - --generated-name
       # The brackets suit both IPv4 and IPv6.
       - --advertise=[$(POD_IP)]:7400
       - --listen=:7400

@@ -35,6 +35,7 @@ containers:
     {{- include "vireo.nodeContainer" (list $ .Values.gateway) | nindent 4 }}
     args:
       {{- include "vireo.nodeArguments" "gateway" | nindent 6 }}
+      - --generated-name
       - --listen=:8443
       # Longer than the Service needs to stop sending new connections.
       - --drain-delay=5s
