@@ -40,8 +40,8 @@ var mutants = map[string]mutant{
 		{"internal/node/cell/recovery.go", "r := newRequest(", "logged.Checkpoint, logged.HasIntent = nil, false\nr := newRequest("},
 	}, []string{"effect_twice", "mixed_executions"}},
 	"finished keys are not deduplicated": {[]edit{
-		{"internal/node/cell/submissions.go", "case batch.records[index] != nil:",
-			"case batch.records[index] != nil && submission.Mode == wire.SubmissionMode_SUBMISSION_MODE_GET:"},
+		{"internal/node/cell/submissions.go", "case record != nil:",
+			"case record != nil && submission.Mode == wire.SubmissionMode_SUBMISSION_MODE_GET:"},
 	}, []string{"two_request_ids", "two_outcomes"}},
 	"reads of stored outcomes are stale": {[]edit{
 		{"internal/node/cell/replies.go", "Status: pb.Status_STATUS_FINISHED, RequestId: record.ID",
@@ -68,7 +68,7 @@ var mutants = map[string]mutant{
 		{"client/call.go", "answer.Key = c.request.Key", "answer.Key = c.request.Key\nif c.request.Resend { answer.Status = StatusRefused }"},
 	}, []string{"refused_after_unknown"}},
 	"the SDK trusts completed_late": {[]edit{
-		{"client/call.go", "answer.Late = answer.CompletedLate ||", "answer.Late = answer.CompletedLate; _ ="},
+		{"client/call.go", "answer.Late = reply.Overdue ||", "answer.Late = answer.CompletedLate; _ ="},
 	}, []string{"late_not_flagged"}},
 }
 
