@@ -1,0 +1,275 @@
+// The resend protocol, against gateways that follow a script.
+
+import assert from "node:assert/strict";
+import { once } from "node:events";
+import { Agent, createServer, type IncomingHttpHeaders, type ServerResponse } from "node:http";
+import { Socket } from "node:net";
+import { PassThrough, Readable } from "node:stream";
+import { test, type TestContext } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
+import { inspect } from "node:util";
+
+import { AbortError, Client, type Config, type Payload } from "../src/index.js";
+import { ResultWriter } from "../src/result.js";
+import { readAnswer } from "../src/wire.js";
+import { assertStatus, collect, createClient, createClosedUrl, listen, waitUntil } from "./harness.js";
+
+type Reply = (response: ServerResponse) => void;
+
+function createReply(statusCode: number, document: object): Reply {
+  return (response) => response.writeHead(statusCode).end(JSON.stringify({ stream: "s", key: "k", ...document }));
+}
+
+function createOutcome(fields: object = {}): Reply {
+  const outcome = { request_id: "1", status: "succeeded", late: false, completed_late: false, result: "b2s=" };
+  return createReply(200, { ...outcome, stages: [], deadline_ms: 60_000, duplicate: false, ...fields });
+}
+
+function createFailure(statusCode: number, status: string | undefined, code: string): Reply {
+  return createReply(statusCode, { status, error: { code, message: "scripted" } });
+}
+
+const accepted = createReply(202, { request_id: "1", status: "accepted", duplicate: false });
+const overloaded = createFailure(429, "refused", "overloaded");
+const unknown = createFailure(504, "unknown", "unavailable");
+const disconnect: Reply = (response) => response.destroy();
+const staySilent: Reply = () => undefined;
+
+/** Starts a gateway that gives `replies` in order, and then repeats the last one. */
+async function startGateway(context: TestContext, replies: Reply[], config: Partial<Config> = {}) {
+  const attempts: { method: string | undefined; query: URLSearchParams; headers: IncomingHttpHeaders }[] = [];
+  const server = createServer((request, response) => {
+    const reply = replies[attempts.length] ?? replies.at(-1);
+    const query = new URL(request.url ?? "", "http://localhost").searchParams;
+    attempts.push({ method: request.method, query, headers: request.headers });
+    request.resume().on("end", () => reply?.(response));
+  });
+  const url = `http://127.0.0.1:${await listen(context, server)}`;
+  return { url, attempts, client: createClient(context, { urls: [url], token: "t", ...config }) };
+}
+
+const doubtfulReplies: Record<string, Reply> = {
+  unknown: unknown,
+  "a lost connection": disconnect,
+  silence: staySilent,
+  "a truncated response": (response) =>
+    response.writeHead(200, { "Content-Length": 9 }).write("{", () => response.destroy()),
+  "a proxy's page": (response) => response.writeHead(429).end("<html>"),
+  "a proxy's JSON": (response) => response.writeHead(403).end('{"error": "denied"}'),
+  "an answer for another key": createOutcome({ key: "other", result: "YmFk" }),
+};
+
+for (const [name, reply] of Object.entries(doubtfulReplies)) {
+  test(`after ${name}, the key is resent with its first-sent time, and never refused`, async (context) => {
+    const gateway = await startGateway(context, [reply, overloaded, createOutcome()], { attemptTimeoutMs: 500 });
+    const answer = await gateway.client.submit("s", "x", { key: "k", options: { language: "deu+eng" } });
+    assertStatus(answer, "succeeded");
+    assert.equal(answer.result.toString(), "ok");
+    assert.deepEqual(
+      gateway.attempts.map(({ query }) => query.has("elapsed_ms")),
+      [false, true, true],
+    );
+    for (const { headers } of gateway.attempts) {
+      assert.equal(headers["idempotency-key"], "k");
+      assert.equal(headers["vireo-options"], "language=deu%2Beng");
+      assert.equal(Number(headers["vireo-first-sent"]), Number(answer.startedAt?.unixMs) / 1000);
+    }
+  });
+}
+
+test("a call that only gets refusals after a doubt is unknown, and so is its continuation", async (context) => {
+  const { client, attempts } = await startGateway(context, [disconnect, overloaded], { callTimeoutMs: 300 });
+  const first = await client.submit("s", "x", { key: "k" });
+  assertStatus(first, "unknown");
+  assertStatus(await client.submit("s", "x", { key: "k", startedAt: first.startedAt }), "unknown");
+  assert.equal(new Set(attempts.map(({ headers }) => headers["vireo-first-sent"])).size, 1);
+});
+
+test("an error or an expiry of a resend leaves the call unknown, but a conflict is thrown", async (context) => {
+  for (const reply of [
+    createFailure(401, undefined, "unauthenticated"),
+    createFailure(504, "unknown", "resend_expired"),
+  ]) {
+    const { client, attempts } = await startGateway(context, [unknown, reply]);
+    assertStatus(await client.submit("s", "x", { key: "k" }), "unknown");
+    assert.equal(attempts.length, 2);
+  }
+  const { client } = await startGateway(context, [unknown, createFailure(409, undefined, "conflict")]);
+  await assert.rejects(client.submit("s", "x", { key: "k" }), { name: "RequestError", code: "conflict" });
+});
+
+test("a refusal for overload is not retried, and an unreachable gateway leaves no doubt", async (context) => {
+  const { url, attempts } = await startGateway(context, [overloaded]);
+  const closedUrl = await createClosedUrl();
+  const answer = await createClient(context, { urls: [closedUrl, url], token: "t" }).submit("s", "x", { key: "k" });
+  assertStatus(answer, "refused");
+  assert.deepEqual([answer.error.code, attempts.length], ["overloaded", 1]);
+  assertStatus(await createClient(context, { urls: [closedUrl], token: "t" }).submit("s", "x"), "refused");
+});
+
+test("new calls stay off a gateway that does not respond", async (context) => {
+  const silent = await startGateway(context, [disconnect]);
+  const live = await startGateway(context, [unknown, createOutcome()]);
+  const client = createClient(context, { urls: [silent.url, live.url], token: "t" });
+  await client.submit("s", "x", { key: "k" });
+  const attemptCount = silent.attempts.length;
+  for (let index = 0; index < 5; index++) assertStatus(await client.submit("s", "x", { key: "k" }), "succeeded");
+  assert.equal(silent.attempts.length, attemptCount);
+});
+
+test("an accepted request is only read afterwards, and never as a later request with its key", async (context) => {
+  const { client, attempts } = await startGateway(context, [accepted, disconnect, createOutcome({ request_id: "2" })]);
+  await assert.rejects(client.submit("s", "x", { key: "k" }), { code: "not_found" });
+  assert.deepEqual(
+    attempts.map(({ method }) => method),
+    ["POST", "GET", "GET"],
+  );
+});
+
+test("cancel names the request that it has read, and repeats until there is an outcome", async (context) => {
+  const { client, attempts } = await startGateway(context, [accepted, unknown, accepted, createOutcome()]);
+  assertStatus(await client.cancel("s", "k"), "succeeded");
+  const sent = attempts.map(({ method, headers }) => [method, headers["vireo-request-id"]]);
+  assert.deepEqual(sent, [
+    ["GET", undefined],
+    ["DELETE", "1"],
+    ["DELETE", "1"],
+    ["DELETE", "1"],
+  ]);
+});
+
+test("the elapsed time of a resend includes its connect", async (context) => {
+  const { client, attempts } = await startGateway(context, [disconnect, createOutcome()]);
+  context.mock.method(Agent.prototype, "createConnection", ({ port }: { port: number }) => {
+    const socket = new Socket();
+    setTimeout(() => socket.connect(port, "127.0.0.1"), 200);
+    return socket;
+  });
+  await client.submit("s", "x", { key: "k" });
+  assert.ok(Number(attempts[1]?.query.get("elapsed_ms")) >= 400);
+});
+
+const latenessCases: [string, Reply[], boolean][] = [
+  ["an outcome inside the deadline", [createOutcome()], false],
+  ["an outcome that arrives after the deadline", [createOutcome({ deadline_ms: 0.001 })], true],
+  ["an unproven flag for the call that created the request", [createOutcome({ late: true })], false],
+  ["a proven flag", [createOutcome({ late: true, overdue: true })], true],
+  ["a duplicate of another call's request", [createOutcome({ duplicate: true })], true],
+  ["a duplicate after a lost response", [disconnect, createOutcome({ duplicate: true })], true],
+  ["a read after the call's own accept", [accepted, createOutcome({ duplicate: true })], false],
+];
+
+for (const [name, replies, isLate] of latenessCases) {
+  test(`late is ${String(isLate)} for ${name}`, async (context) => {
+    const answer = await (await startGateway(context, replies)).client.submit("s", "x", { key: "k" });
+    assertStatus(answer, "succeeded");
+    assert.equal(answer.late, isLate);
+  });
+}
+
+test("a suspension, which only the wall clock counts, makes an outcome late", async (context) => {
+  const resumedAtMs = Date.now() + 3_600_000;
+  const suspend: Reply = (response) => {
+    context.mock.method(Date, "now", () => resumedAtMs);
+    createOutcome()(response);
+  };
+  const answer = await (await startGateway(context, [suspend])).client.submit("s", "x", { key: "k" });
+  assertStatus(answer, "succeeded");
+  assert.equal(answer.late, true);
+});
+
+test("a resend with an unknown start only looks its key up, and is late", async (context) => {
+  const { client, attempts } = await startGateway(context, [createOutcome({ duplicate: true })]);
+  const answer = await client.submit("s", "x", { key: "k", startedAt: null });
+  assertStatus(answer, "succeeded");
+  assert.deepEqual([answer.late, answer.startedAt], [true, null]);
+  assert.equal(attempts[0]?.query.get("elapsed_ms"), String(365 * 86_400_000));
+});
+
+test("an abort or a close ends a call with what it knows, and sends nothing more", async (context) => {
+  const cases = [
+    ["refused", [staySilent], 0],
+    ["unknown", [staySilent], 1],
+    ["accepted", [accepted, staySilent], 2],
+  ] as const;
+  for (const [status, replies, attemptCount] of cases) {
+    for (const closesClient of [false, true]) {
+      const { client, attempts } = await startGateway(context, [...replies], { attemptTimeoutMs: 60_000 });
+      const controller = new AbortController();
+      const call = client.submit("s", "x", { key: "k", signal: controller.signal }).catch((error: unknown) => error);
+      if (attemptCount > 0) await waitUntil(() => attempts.length === attemptCount);
+      if (closesClient) client.close();
+      else controller.abort();
+      const error = await call;
+      assert.ok(error instanceof AbortError);
+      assertStatus(error.answer, status);
+      await sleep(50);
+      assert.equal(attempts.length, attemptCount);
+    }
+  }
+});
+
+test("an abort ends a download whose output is not read", async (context) => {
+  const { client } = await startGateway(context, [createOutcome({ result: Buffer.alloc(1 << 20).toString("base64") })]);
+  const output = new PassThrough();
+  const controller = new AbortController();
+  const call = client.get("s", "k", { output, signal: controller.signal });
+  await once(output, "readable");
+  controller.abort();
+  await assert.rejects(call, { name: "AbortError" });
+  assert.deepEqual([output.destroyed, output.writableEnded], [true, false]);
+});
+
+test("an upload that is slow to store gets a longer timeout", async (context) => {
+  const storeSlowly: Reply = (response) => void setTimeout(createOutcome(), 400, response);
+  const { client } = await startGateway(context, [storeSlowly], { attemptTimeoutMs: 200, callTimeoutMs: 20_000 });
+  assertStatus(await client.submit("s", Buffer.alloc(300_000), { key: "k" }), "succeeded");
+});
+
+test("a result is decoded wherever its response is split", async () => {
+  const result = Buffer.from("0123456789");
+  const fields = { key: 'é,"result":"', status: "succeeded" };
+  const body = Buffer.from(JSON.stringify({ ...fields, result: result.toString("base64"), late: true }));
+  for (let chunkBytes = 1; chunkBytes <= body.length; chunkBytes++) {
+    const chunks = [];
+    for (let offset = 0; offset < body.length; offset += chunkBytes)
+      chunks.push(body.subarray(offset, offset + chunkBytes));
+    const writer = new ResultWriter(undefined, undefined);
+    const document = await readAnswer(
+      { statusCode: 200, contentType: undefined, body: Readable.from(chunks) },
+      () => writer,
+    );
+    assert.deepEqual([document, writer.getBytes()], [{ ...fields, late: true }, result]);
+  }
+});
+
+test("a feed without a live gateway ends with its cursor", async (context) => {
+  const client = createClient(context, { urls: [await createClosedUrl()], token: "t", callTimeoutMs: 100 });
+  await assert.rejects(collect(client.outcomes("s", { cursor: "c" })), {
+    name: "FeedError",
+    code: "unavailable",
+    cursor: "c",
+  });
+});
+
+test("invalid arguments are rejected before anything is sent", async (context) => {
+  const { client, attempts } = await startGateway(context, [createOutcome()]);
+  for (const key of ["", " a", "a ", "a\nb", "\ud800"])
+    await assert.rejects(client.submit("s", "x", { key }), /^TypeError: key/);
+  await assert.rejects(client.submit("s", "x", { startedAt: null }), /needs the key/);
+  await assert.rejects(client.submit("s", Readable.from([]) as unknown as Payload), /payload must be/);
+  await assert.rejects(client.get("s", undefined as never), /non-empty string/);
+  await assert.rejects(client.retryFailures("s", { key: undefined as never }), /the filter key is undefined/);
+  assert.equal(attempts.length, 0);
+});
+
+test("the token is neither sent unencrypted outside loopback nor shown", () => {
+  for (const host of ["gateway.invalid", "192.0.2.1", "127.0.0.1.invalid", "[2001:db8::1]"]) {
+    const config = { urls: [`http://${host}:8080`], token: "secret" };
+    assert.throws(() => new Client(config), /unencrypted/);
+    assert.doesNotMatch(inspect(new Client({ ...config, allowPlaintext: true }), { depth: null }), /secret/);
+  }
+  assert.throws(() => new Client({ urls: ["localhost:8080"], token: "t" }), /is not http:/);
+  assert.throws(() => new Client({ urls: [], token: "t" }), /one or more URLs/);
+  assert.throws(() => new Client({ urls: ["http://[::1]:8080"], token: "t\n" }), /line break/);
+});
