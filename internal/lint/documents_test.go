@@ -28,7 +28,7 @@ func readSources(t *testing.T, repository fs.FS, extension string) map[string]st
 		switch {
 		case err != nil:
 			return err
-		case entry.IsDir() && (name == "bin" || name != "." && strings.HasPrefix(entry.Name(), ".")):
+		case entry.IsDir() && (name == "bin" || entry.Name() == "node_modules" || name != "." && strings.HasPrefix(entry.Name(), ".")):
 			return fs.SkipDir
 		case strings.HasSuffix(name, extension):
 			content, err := fs.ReadFile(repository, name)

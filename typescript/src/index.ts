@@ -19,5 +19,6 @@ export type { Timestamp } from "./clock.js";
 export { loadConfig } from "./config.js";
 export type { Config } from "./config.js";
 export type { FeedOptions, FeedOutcome } from "./outcomes.js";
+export { createFilePayload } from "./payload.js";
 export type { Payload, PayloadSource } from "./payload.js";
 export type { Failure, FailureFilter, RetryOptions, RetryReport } from "./recovery.js";

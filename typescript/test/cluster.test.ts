@@ -4,14 +4,14 @@ import assert from "node:assert/strict";
 import { spawn } from "node:child_process";
 import { randomBytes } from "node:crypto";
 import { once } from "node:events";
-import { createWriteStream, openAsBlob } from "node:fs";
+import { createWriteStream } from "node:fs";
 import { readFile, writeFile } from "node:fs/promises";
 import { join } from "node:path";
 import { PassThrough, Readable } from "node:stream";
 import { after, before, test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 
-import { Client, FeedError } from "../src/index.js";
+import { Client, createFilePayload, FeedError } from "../src/index.js";
 import {
   assertStatus,
   Cluster,
@@ -134,7 +134,7 @@ test("a file is streamed in both directions, and is the same request as its byte
   for (const sizeBytes of [0, 10, DOCUMENT.length]) {
     const [key, document] = [`file ${sizeBytes}`, DOCUMENT.subarray(0, sizeBytes)];
     await writeFile(inputPath, document);
-    const first = await client.submit("team", await openAsBlob(inputPath), {
+    const first = await client.submit("team", await createFilePayload(inputPath), {
       key,
       output: createWriteStream(outputPath),
     });
