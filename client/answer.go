@@ -73,7 +73,9 @@ type Answer struct {
 	RequestID *pb.RequestID
 	// LatestGeneration is set on an outcome whose key has been retried: the newest Request.Generation.
 	LatestGeneration uint32
-	Result           []byte
+	// Progress is set on the StatusAccepted of a Get with NoWait. Its durations count from this answer.
+	Progress *pb.Progress
+	Result   []byte
 	// Error is the cause of a failure, a refusal, an unknown or an error.
 	Error *Error
 	// Deadline is set on an outcome: the deadline that the request was accepted with.
@@ -136,6 +138,17 @@ func convertError(cause *pb.Error) *Error {
 		return nil
 	}
 	return &Error{Code: strings.Clone(cause.Code), Message: strings.Clone(cause.Message)}
+}
+
+// copyProgress accepts nil. Unlike proto.Clone, it copies the strings, which alias a whole batch of replies.
+func copyProgress(progress *pb.Progress) *pb.Progress {
+	if progress == nil {
+		return nil
+	}
+	copied := &pb.Progress{}
+	encoded, _ := progress.MarshalVT()    // it has no failure mode
+	_ = copied.UnmarshalVTUnsafe(encoded) // nor has the decoding of its result
+	return copied
 }
 
 func convertOutcome(outcome *pb.Outcome) Answer {

@@ -125,6 +125,7 @@ func (c *call) encode(message *pb.Call, now time.Time) {
 	message.ElapsedUs = max(0, now.Sub(c.request.StartedAt).Microseconds())
 	message.Request.Stream, message.Request.Key = c.request.Stream, c.request.Key
 	if message.Get {
+		message.Progress = c.isGet && c.request.NoWait
 		return
 	}
 	message.Resend = c.isInDoubt

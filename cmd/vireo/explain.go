@@ -25,11 +25,14 @@ const (
 
 func newExplainCommand() *cobra.Command {
 	command := &cobra.Command{
-		Use:   "explain --stream STREAM [--at TIME]",
-		Short: "Explain why a stream was late or refused at some time",
+		Use:   "explain --stream STREAM [--at TIME | --key KEY]",
+		Short: "Explain why a stream was late or refused at some time, or where one request is",
 		Long: "Explain why a stream was late or refused, from the per-second records of the last 7 days:\n" +
-			"the stage where time was lost, refusal reasons, competing streams, deploys and elections.",
+			"the stage where time was lost, refusal reasons, competing streams, deploys and elections.\n" +
+			"With --key, explain where the time of a finished request went, or what an unfinished one waits for.\n" +
+			"That needs only a token of the stream. An admin token also shows which streams hold the workers.",
 		Example: "  vireo explain --cluster ./data --stream team-02 --at 14:03\n" +
+			"  vireo explain --cluster ./data --stream team-02 --key invoice-7\n" +
 			"  vireo explain --cluster ./data --stream team-02 --at 2027-01-08T14:03:20Z --window 10s --json",
 		Args: cobra.NoArgs,
 	}
@@ -38,8 +41,11 @@ func newExplainCommand() *cobra.Command {
 	stream := flags.String("stream", "", "`name` of the stream")
 	at := flags.String("at", "now", "`time`: now, 14:03 (local), 2027-01-08 14:03:20, RFC 3339, Unix seconds, or an age such as 10m")
 	window := flags.Duration("window", time.Minute, "length of the period to explain, from 1s to 1h")
+	key := flags.String("key", "", "idempotency `key` of the request to explain")
 	isJSON := flags.Bool("json", false, "print JSON")
 	requireFlags(command, "stream")
+	command.MarkFlagsMutuallyExclusive("key", "at")
+	command.MarkFlagsMutuallyExclusive("key", "window")
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		if *window < time.Second || *window > maxExplainWindow {
 			return fmt.Errorf("--window is %v; expected 1s to %v", *window, maxExplainWindow)
@@ -53,6 +59,9 @@ func newExplainCommand() *cobra.Command {
 			return err
 		}
 		defer cluster.Close()
+		if flags.Changed("key") {
+			return explainRequest(command.Context(), cluster, command.OutOrStdout(), *stream, *key, *isJSON)
+		}
 		explanation, err := explainStream(command.Context(), cluster, *stream, from.Unix(), to.Unix())
 		switch {
 		case explanation == nil:

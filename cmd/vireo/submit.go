@@ -194,7 +194,7 @@ func convertAnswer(stream string, answer client.Answer, stageNames []string) *an
 			Result: answer.Result, Error: reply.Error, CompletedLate: answer.CompletedLate, Stages: answer.Stages, StageOrder: answer.StageOrder,
 		}
 	case client.StatusAccepted:
-		reply.Status = pb.Status_STATUS_ACCEPTED
+		reply.Status, reply.Progress = pb.Status_STATUS_ACCEPTED, answer.Progress
 	case client.StatusRefused:
 		reply.Status = pb.Status_STATUS_REFUSED
 	default:

@@ -44,6 +44,8 @@ type call struct {
 	isSubmission   bool
 	// isCancel marks a read that also cancels the request.
 	isCancel bool
+	// needsProgress marks a read that asks for pb.Reply.Progress, and isAdmin a token that may see all of that.
+	needsProgress, isAdmin bool
 	// generation is that of pb.Call.
 	generation uint32
 	// tokenHash is the SHA-256 of the caller's token.
@@ -108,7 +110,7 @@ func (g *Gateway) newCall(token *pb.Token, message *pb.Call, receivedAt time.Dur
 	if err := pb.CheckOptions(request.Options); err != nil {
 		return nil, newInvalidError("%v", err)
 	}
-	stream, cause := g.catalogs.current.Load().findStream(token, request.Stream)
+	stream, cause := g.catalogs.current.Load().findCallStream(token, request.Stream, message.Get && !message.Cancel)
 	if cause != nil {
 		return nil, cause
 	}
@@ -127,6 +129,7 @@ func (g *Gateway) newCall(token *pb.Token, message *pb.Call, receivedAt time.Dur
 	if message.Resend && message.ElapsedUs == pb.MaxElapsed.Microseconds() {
 		c.isStartUnknown, c.startedAt = true, receivedAt
 	}
+	c.needsProgress, c.isAdmin = message.Progress && message.Get && !message.WaitForOutcome, token.Admin
 	c.isTimed = message.Resend || message.Get && message.ElapsedUs > 0
 	if message.Cancel {
 		c.acceptedID = message.RequestId
@@ -184,6 +187,9 @@ func countContentBytes(request *pb.Request) int {
 
 // canBeRefused reports whether no attempt of the call can have been accepted.
 func (c *call) canBeRefused() bool { return c.isSubmission && !c.isResend && !c.isSent }
+
+// isRead reports whether the call changes nothing.
+func (c *call) isRead() bool { return !c.isSubmission && !c.isCancel }
 
 func (c *call) isTighterThanAllowed() bool {
 	return c.deadline < wire.FromMicroseconds(c.stream.MinDeadlineUs)

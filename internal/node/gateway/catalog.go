@@ -176,6 +176,14 @@ func (c *catalog) findStream(token *pb.Token, name string) (*streamEntry, *pb.Er
 	return nil, c.confirmDenial(pb.CodeUnknownStream, fmt.Sprintf("stream %q does not exist", name))
 }
 
+// findCallStream is findStream, except that an admin token may read the requests, the feed and the results of every stream.
+func (c *catalog) findCallStream(token *pb.Token, name string, isRead bool) (*streamEntry, *pb.Error) {
+	if isRead && token.Admin {
+		token = &pb.Token{Streams: []string{config.AllStreams}}
+	}
+	return c.findStream(token, name)
+}
+
 func checkAdmin(token *pb.Token) *pb.Error {
 	if token.Admin {
 		return nil

@@ -66,11 +66,14 @@ func (g *Gateway) serveExplanation(response http.ResponseWriter, request *http.R
 	g.writeBody(response, http.StatusOK, encodeJSON(map[string]string{"text": text}))
 }
 
-// explainStream returns what `vireo explain` prints for the last minute.
+// explainStream returns what `vireo explain` prints for the last minute, or for one request.
 func (g *Gateway) explainStream(request *http.Request) (string, *pb.Error) {
 	token, cause := g.catalogs.authenticate(request.Header.Get("Authorization"))
 	if cause != nil {
 		return "", cause
+	}
+	if request.URL.Query().Has(keyParameter) {
+		return g.explainRequest(request, token)
 	}
 	query, location := request.URL.Query(), time.UTC
 	if text := query.Get(utcOffsetParameter); text != "" {

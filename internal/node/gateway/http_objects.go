@@ -63,7 +63,7 @@ func (g *Gateway) writeLargeResult(response http.ResponseWriter, request *http.R
 	encoder := base64.NewEncoder(base64.StdEncoding, buffered)
 	_, _ = buffered.WriteString(head) // an error recurs
 	cause = result.sendParts(func(part []byte) error {
-		if cause := g.checkAccess(request.Header.Get("Authorization"), name.Stream); cause != nil {
+		if cause := g.checkReadAccess(request.Header.Get("Authorization"), name.Stream); cause != nil {
 			return errors.New(cause.Message)
 		}
 		_, err := encoder.Write(part)

@@ -16,7 +16,6 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	pb "example.com/vireo/api/vireov1"
-	"example.com/vireo/internal/ops/config"
 	"example.com/vireo/internal/protocol/answerjson"
 	"example.com/vireo/internal/protocol/wire"
 )
@@ -127,14 +126,14 @@ func (s outcomeService) serveOutcomes(response http.ResponseWriter, request *htt
 	query, parseError := parseOutcomeQuery(request)
 	query.receivedAt = g.getTime()
 	var pages []cellPage
-	cause := cmp.Or(g.checkFeedAccess(query.authorization, query.stream), parseError)
+	cause := cmp.Or(g.checkReadAccess(query.authorization, query.stream), parseError)
 	if cause == nil {
 		pages, cause = s.pollCells(request.Context(), &query)
 	}
 	if cause == nil {
 		// A paused gateway may not have read a revocation yet.
 		g.waitForChainConfirmation()
-		cause = g.checkFeedAccess(query.authorization, query.stream)
+		cause = g.checkReadAccess(query.authorization, query.stream)
 	}
 	if cause != nil {
 		g.writeFeedError(response, cause)
@@ -149,22 +148,6 @@ func (s outcomeService) serveOutcomes(response http.ResponseWriter, request *htt
 		}
 	}
 	g.writeOutcomePage(response, getConnection(request), query, pages)
-}
-
-// findFeedStream is findStream, except that an admin token may read every feed and its results.
-func (c *catalog) findFeedStream(token *pb.Token, name string) (*streamEntry, *pb.Error) {
-	if token.Admin {
-		token = &pb.Token{Streams: []string{config.AllStreams}}
-	}
-	return c.findStream(token, name)
-}
-
-func (g *Gateway) checkFeedAccess(authorization, stream string) *pb.Error {
-	token, cause := g.catalogs.authenticate(authorization)
-	if cause == nil {
-		_, cause = g.catalogs.current.Load().findFeedStream(token, stream)
-	}
-	return cause
 }
 
 func (g *Gateway) writeFeedError(response http.ResponseWriter, cause *pb.Error) {
@@ -196,7 +179,7 @@ func (s outcomeService) pollCells(ctx context.Context, query *outcomeQuery) (pag
 	for !slices.ContainsFunc(pages, cellPage.isFinal) && !g.isDraining.Load() && ctx.Err() == nil {
 		startedAt := g.getTime()
 		wait := min(query.receivedAt+query.wait-startedAt, feedPollInterval)
-		if wait <= 0 || g.checkFeedAccess(query.authorization, query.stream) != nil {
+		if wait <= 0 || g.checkReadAccess(query.authorization, query.stream) != nil {
 			break
 		}
 		pages = reader.readCells(ctx, query.cursor, wait)

@@ -46,6 +46,7 @@ func parseHTTPCall(request *http.Request, isGet bool) (httpCall, *pb.Error) {
 	query, err := url.ParseQuery(request.URL.RawQuery)
 	message := &pb.Call{Get: isGet, WaitForOutcome: !isGet, Resend: query.Has("elapsed_ms"), Request: &pb.Request{Stream: request.PathValue("stream")}}
 	parsed := httpCall{message: message, hasSizeBytes: query.Has("size_bytes")}
+	message.Progress = isGet
 	allowed := listGetParameters()
 	if message.Cancel = request.Method == http.MethodDelete; message.Cancel {
 		allowed = listCancelParameters()

@@ -82,7 +82,7 @@ func (g *Gateway) serveCall(response http.ResponseWriter, request *http.Request,
 		connection.sendResponsePrefix()
 	}
 	reply := g.waitForReply(request.Context(), c, authorization, parsed.maxWait)
-	if cause := g.checkAccess(authorization, name.Stream); cause != nil && reply.Outcome != nil {
+	if cause := g.checkReadAccess(authorization, name.Stream); cause != nil && (reply.Outcome != nil || reply.Progress != nil) {
 		reply = newRevokedReply(c, reply, cause)
 	}
 	timedDelivery := delivery{
@@ -99,10 +99,14 @@ func (g *Gateway) serveCall(response http.ResponseWriter, request *http.Request,
 	}
 }
 
-func (g *Gateway) checkAccess(authorization, stream string) *pb.Error {
+func (g *Gateway) checkReadAccess(authorization, stream string) *pb.Error {
+	return g.checkAccess(authorization, stream, true)
+}
+
+func (g *Gateway) checkAccess(authorization, stream string, isRead bool) *pb.Error {
 	token, cause := g.catalogs.authenticate(authorization)
 	if cause == nil {
-		_, cause = g.catalogs.current.Load().findStream(token, stream)
+		_, cause = g.catalogs.current.Load().findCallStream(token, stream, isRead)
 	}
 	return cause
 }
@@ -167,7 +171,7 @@ func (g *Gateway) receivePayload(response http.ResponseWriter, request *http.Req
 // wait ends first. It ends once authorization is revoked, and maxWait after the accept unless that is 0.
 func (g *Gateway) waitForReply(ctx context.Context, c *call, authorization string, maxWait time.Duration) *pb.Reply {
 	checked := g.catalogs.current.Load()
-	if cause := g.checkAccess(authorization, c.stream.Name); cause != nil {
+	if cause := g.checkAccess(authorization, c.stream.Name, c.isRead()); cause != nil {
 		return newLocalReply(&pb.Call{Resend: !c.canBeRefused()}, cause)
 	}
 	replies := make(httpResponder, 2)
@@ -191,7 +195,7 @@ func (g *Gateway) waitForReply(ctx context.Context, c *call, authorization strin
 			return latest
 		case <-checked.replaced:
 			checked = g.catalogs.current.Load()
-			cause := g.checkAccess(authorization, c.stream.Name)
+			cause := g.checkAccess(authorization, c.stream.Name, c.isRead())
 			if cause == nil {
 				continue
 			}

@@ -24,7 +24,7 @@ func (g *Gateway) serveResult(response http.ResponseWriter, request *http.Reques
 	header.Set("X-Content-Type-Options", "nosniff")
 	hasWritten := false
 	cause = result.sendParts(func(part []byte) error {
-		if cause := g.checkFeedAccess(authorization, stream); cause != nil {
+		if cause := g.checkReadAccess(authorization, stream); cause != nil {
 			return errors.New(cause.Message)
 		}
 		hasWritten = true
@@ -40,7 +40,7 @@ func (g *Gateway) serveResult(response http.ResponseWriter, request *http.Reques
 func (g *Gateway) openReferencedResult(request *http.Request) (*pb.Object, *download, *pb.Error) {
 	stream := request.PathValue("stream")
 	g.waitForChainConfirmation()
-	if cause := g.checkFeedAccess(request.Header.Get("Authorization"), stream); cause != nil {
+	if cause := g.checkReadAccess(request.Header.Get("Authorization"), stream); cause != nil {
 		return nil, nil, cause
 	}
 	object := &pb.Object{}

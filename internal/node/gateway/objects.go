@@ -67,7 +67,7 @@ func (g *Gateway) storePayload(ctx context.Context, c *call, body *uploadBody) *
 		// A client that leaves fails the next read. The store then needs a live context to drop the parts.
 		c.request.PayloadObject, err = store.Write(context.WithoutCancel(ctx), name, body, c.route.committedIndex.Load)
 	}
-	if cause := cmp.Or(body.failure, g.checkAccess(body.authorization, c.stream.Name)); cause != nil {
+	if cause := cmp.Or(body.failure, g.checkAccess(body.authorization, c.stream.Name, false)); cause != nil {
 		return c.rejectUpload(cause)
 	} else if err != nil {
 		return c.route.declineUpload(c, pb.CodeUnavailable, g.reportStoreError(err).Message)

@@ -127,7 +127,7 @@ func (s objectsService) Download(request *pb.DownloadRequest, stream pb.Objects_
 	}
 	revoked := make(chan error, 1)
 	go func(token *pb.Token) { revoked <- g.catalogs.watchToken(stream.Context(), token) }(token)
-	entry, cause := g.catalogs.current.Load().findFeedStream(token, request.Stream)
+	entry, cause := g.catalogs.current.Load().findCallStream(token, request.Stream, true)
 	if cause.GetCode() == pb.CodeUnavailable {
 		return convertDownloadError(cause)
 	} else if cause != nil {

@@ -284,6 +284,7 @@ func (r *route) sendLocked(c *call, now time.Duration) {
 		if submission.Mode, submission.RequestId = wire.SubmissionMode_SUBMISSION_MODE_GET, c.acceptedID; c.isCancel {
 			submission.Mode = wire.SubmissionMode_SUBMISSION_MODE_CANCEL
 		}
+		submission.NeedsProgress, submission.NeedsBusyWorkers = c.needsProgress, c.needsProgress && c.isAdmin
 		submission.Request = &pb.Request{Stream: c.stream.Name, Key: c.key}
 	case r != c.owner:
 		contentHash := ledger.HashContent(c.request)

@@ -17,6 +17,8 @@ type Document struct {
 	Reason string `json:"reason,omitempty"`
 	// KeyChecked is set, to false, in a refusal. That takes no lookup, so it says nothing about an earlier attempt with the key.
 	KeyChecked *bool `json:"key_checked,omitempty"`
+	// Progress is set in a read of an unfinished request that does not wait.
+	Progress *Progress `json:"progress,omitempty"`
 	*Outcome
 	// Duplicate is set with an outcome, and with the accept of a large payload.
 	Duplicate *bool  `json:"duplicate,omitempty"`
@@ -61,7 +63,7 @@ func NewDocument(stream, key string, reply *pb.Reply, stageNames []string) *Docu
 	cause := reply.Error
 	switch reply.Status {
 	case pb.Status_STATUS_ACCEPTED:
-		document.Status = "accepted"
+		document.Status, document.Progress = "accepted", newProgress(reply.Progress)
 	case pb.Status_STATUS_FINISHED:
 		document.Status, document.Outcome = "succeeded", newOutcome(reply.Outcome, stageNames)
 		document.DeadlineMs, document.Duplicate = float64(reply.DeadlineUs)/1000, new(reply.Duplicate)

@@ -11,7 +11,7 @@ func PackReply(reply *pb.Reply) *Reply {
 	packed := &Reply{
 		Tag: reply.Tag, Status: reply.Status, Term: reply.RequestId.GetTerm(), Sequence: reply.RequestId.GetSequence(),
 		Error: reply.Error, DeadlineUs: reply.DeadlineUs, Duplicate: reply.Duplicate, Late: reply.Overdue,
-		Generation: reply.Generation, LatestGeneration: reply.LatestGeneration,
+		Generation: reply.Generation, LatestGeneration: reply.LatestGeneration, Progress: reply.Progress,
 	}
 	if reply.Outcome != nil {
 		packed.Outcome = PackOutcome(reply.Outcome).Encode()
@@ -27,7 +27,7 @@ func UnpackReplies(cell int, packed []*Reply) ([]*pb.Reply, error) {
 		reply, id := &storage[index], &ids[index]
 		reply.Tag, reply.Status, reply.Error = source.Tag, source.Status, source.Error
 		reply.DeadlineUs, reply.Duplicate = source.DeadlineUs, source.Duplicate
-		reply.Overdue = source.Late
+		reply.Overdue, reply.Progress = source.Late, source.Progress
 		reply.Generation, reply.LatestGeneration = source.Generation, source.LatestGeneration
 		if source.Term != 0 {
 			reply.RequestId, id.Cell, id.Term, id.Sequence = id, uint32(cell), source.Term, source.Sequence
