@@ -37,7 +37,7 @@ func TestWaitingItemReleasesTheFrameThatItArrivedIn(t *testing.T) {
 func TestLeaderCopiesTheInputOfACheckpoint(t *testing.T) {
 	l := startLeader("x")
 	r, report := l.recoverRequests(1)[0], &wire.Item{Kind: wire.ItemKind_ITEM_KIND_CHECKPOINT, Step: 1, Input: []byte("input")}
-	require.True(t, l.logCheckpoint(r, report))
+	l.logCheckpoint(r, report)
 	require.Equal(t, report.Input, r.Input)
 	require.NotSame(t, &report.Input[0], &r.Input[0])
 }

@@ -25,6 +25,8 @@
 //     ones, have committed. Until then its dispatcher repeats it to each new leader.
 //   - A cancelled request gets no new intent, and ends only when it is at the Leader
 //     or no dispatcher holds it.
+//   - The parts of a request start only from a list that has committed. These rules hold for
+//     each of them, and their parent continues only after the last one has ended.
 //
 // Progress rests on the Leader too: it takes inventories of what the dispatchers
 // hold, and sends again what none of them has.

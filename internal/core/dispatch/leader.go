@@ -31,6 +31,8 @@ type LeaderConfig struct {
 	ClockOffset time.Duration
 	// MinShardWorkers defaults to placement.MinShardWorkers.
 	MinShardWorkers int
+	// NewPart allocates the part of parent at index, and sets its Owner.
+	NewPart func(parent *Request, id RequestID, index int) *Request
 }
 
 // Event is for the timeline.
@@ -75,6 +77,9 @@ type Leader struct {
 	cancellations *wire.Cancellations
 	// requestedAt is the last tick at which the cell or a stage had a request.
 	requestedAt time.Duration
+	// partCount is the number of parts in requests. recoveredParents wait for RecoverParts.
+	partCount        int
+	recoveredParents []*Request
 
 	// hosts is ordered by name. ownAddress is that of the one in this process, and
 	// minRoundTrip the shortest to any other.
@@ -187,7 +192,7 @@ func (l *Leader) CountUnfinishedBytes() int64 {
 }
 
 // CountUnfinishedRequests counts the requests whose outcome has not committed.
-func (l *Leader) CountUnfinishedRequests() int { return l.requests.Len() }
+func (l *Leader) CountUnfinishedRequests() int { return l.requests.Len() - l.partCount }
 
 // EncodeModel returns the learned costs, for LeaderConfig.Model.
 func (l *Leader) EncodeModel() []byte { return l.planner.EncodeModel() }

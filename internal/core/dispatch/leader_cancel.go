@@ -20,6 +20,9 @@ const maxProbeCancellations = 4096
 func (l *Leader) Cancel(r *Request) {
 	if !r.isCancelled && r.state != stateEnded {
 		r.isCancelled, l.cancelled = true, append(l.cancelled, r)
+		for _, part := range r.ListUnfinishedParts() {
+			l.Cancel(part)
+		}
 	}
 }
 

@@ -134,8 +134,8 @@ func (l *Leader) checkDiskSpace(r *Request, claim diskClaim) bool {
 // claimDiskSpace reports whether a checkpoint or a completion fits, and deducts it if so.
 func (l *Leader) claimDiskSpace(r *Request, report *wire.Item) bool {
 	claim := l.disk.buildReportClaim(r, report, l.requests.Len())
-	if report.Failure != nil && l.table.Chain.Streams[r.Stream].KeepFailedUs > 0 {
-		claim.shrinksState = false // its payload moves to the kept failures, and takes that space
+	if r.IsPart() || report.Failure != nil && l.table.Chain.Streams[r.Stream].KeepFailedUs > 0 {
+		claim.shrinksState = false // its payload stays until the join, or moves to the kept failures and takes that space
 	}
 	fits := l.checkDiskSpace(r, claim)
 	if fits {

@@ -69,6 +69,9 @@ type Request struct {
 	droppedOutput memoryClaim
 	// hasWaited means that either has happened in this term.
 	hasWaited bool
+	// split is set in stateSplit, and in a part, which has partIndex there.
+	partIndex int32
+	split     *split
 }
 
 // LoggedState is what the log holds of a request besides its accept.
@@ -81,6 +84,8 @@ type LoggedState struct {
 	Retry       *wire.Retry
 	HasIntent   bool
 	IntentNonce uint64
+	// PartCounts is logged with the next checkpoint or completion.
+	PartCounts PartCounts
 }
 
 // Apply changes s as the log does when record commits.
@@ -91,7 +96,7 @@ func (s *LoggedState) Apply(record Record) {
 		if retry.GetStep() < item.Step {
 			retry = nil
 		}
-		*s = LoggedState{Step: item.Step, Input: item.Input, Timings: item.Timings, Retry: retry}
+		*s = LoggedState{Step: item.Step, Input: item.Input, Timings: item.Timings, Retry: retry, PartCounts: record.PartCounts}
 	case RecordRetry:
 		s.Retry = item.Retry
 	case RecordIntent:
@@ -108,6 +113,8 @@ const (
 	// stateCommitting means that the request is sent once its accept or checkpoint has committed.
 	stateCommitting requestState = iota
 	stateDispatched
+	// stateSplit means that it waits for its parts, and that no host has it.
+	stateSplit
 	// stateEnded means that its outcome is proposed.
 	stateEnded
 )
@@ -138,6 +145,8 @@ type Record struct {
 	Kind    RecordKind
 	Request *Request
 	Item    *wire.Item
+	// PartCounts is that of Request, for a checkpoint or a completion.
+	PartCounts PartCounts
 
 	// link takes the answer to an intent, or the acknowledgement of sequence.
 	link                 LinkID
@@ -147,6 +156,7 @@ type Record struct {
 
 func (l *Leader) log(record Record) {
 	if record.Request != nil {
+		record.PartCounts = record.Request.PartCounts
 		l.disk.countIntent(record.Request, -1)
 		record.Request.Apply(record)
 		l.disk.countIntent(record.Request, 1)
@@ -157,17 +167,28 @@ func (l *Leader) log(record Record) {
 // Accept logs a new request. A first stage without an external effect starts at once.
 func (l *Leader) Accept(now time.Duration, r *Request) {
 	l.track(now, r)
+	l.logAccept(now, r)
+}
+
+func (l *Leader) logAccept(now time.Duration, r *Request) {
 	l.log(Record{Kind: RecordAccept, Request: r})
-	if !l.table.GetStage(r.Route[0]).GetEffect().IsExternal() {
+	if l.startsEarly(r) {
 		l.dispatch(now, r, scheduler.History{TotalTime: r.totalTime})
 	}
 }
 
+func (l *Leader) startsEarly(r *Request) bool {
+	return !l.table.GetStage(r.Route[0]).GetEffect().IsExternal()
+}
+
 // Recover adds a request of an earlier term, with its LoggedState set. It is sent again
-// only if no dispatcher has it. Call it before any other method.
+// only if no dispatcher has it. Call it, and then RecoverParts, before any other method.
 func (l *Leader) Recover(now time.Duration, r *Request) {
 	l.track(now, r)
 	r.state, r.missingAt = stateDispatched, Never
+	if wire.IsPartList(r.Input) {
+		l.recoveredParents = append(l.recoveredParents, r)
+	}
 }
 
 func (l *Leader) track(now time.Duration, r *Request) {
@@ -191,7 +212,7 @@ func (l *Leader) findRequest(id RequestID) *Request { return l.requests.Find(id.
 func (l *Leader) dispatch(now time.Duration, r *Request, history scheduler.History) {
 	r.state, r.seenRound, r.missingAt, r.isContended = stateDispatched, l.inventory.round, Never, false
 	r.isPostponed = false
-	if r.isCancelled {
+	if r.isCancelled || wire.IsPartList(r.Input) && l.startParts(now, r, nil) {
 		return
 	}
 	step, input, effects, timings := l.findResumePoint(now, r)
@@ -251,6 +272,10 @@ func (l *Leader) buildFailure(r *Request, progress *wire.Item, code, format stri
 
 func (l *Leader) complete(r *Request, outcome *wire.Item) {
 	r.state = stateEnded
+	if r.IsPart() {
+		l.finishPart(r, outcome)
+		return
+	}
 	l.log(Record{Kind: RecordCompletion, Request: r, Item: outcome})
 }
 
@@ -287,7 +312,11 @@ func (l *Leader) handleReport(now time.Duration, h *host, report *wire.Item) {
 			l.retainProgress(r, report)
 		}
 	case report.Kind == wire.ItemKind_ITEM_KIND_CHECKPOINT && report.Step > r.Step && int(report.Step) < len(r.Route):
-		l.logCheckpoint(r, report)
+		if wire.IsPartList(report.Input) {
+			l.logSplit(r, report)
+		} else {
+			l.logCheckpoint(r, report)
+		}
 	case report.Kind == wire.ItemKind_ITEM_KIND_RETRY && report.Retry != nil:
 		l.log(Record{Kind: RecordRetry, Request: r, Item: &wire.Item{Retry: mergeRetries(r.Retry, report.Retry)}})
 	case report.Kind == wire.ItemKind_ITEM_KIND_POSTPONEMENT:
@@ -301,11 +330,15 @@ func (l *Leader) handleReport(now time.Duration, h *host, report *wire.Item) {
 }
 
 // logCheckpoint drops report if the memory or the disk has no room for it.
-func (l *Leader) logCheckpoint(r *Request, report *wire.Item) (isLogged bool) {
+func (l *Leader) logCheckpoint(r *Request, report *wire.Item) {
 	if !l.checkMemory(r, report.Step, len(report.Input)) || !l.claimDiskSpace(r, report) {
 		l.retainProgress(r, report)
-		return false
+		return
 	}
+	l.replaceCheckpoint(r, report)
+}
+
+func (l *Leader) replaceCheckpoint(r *Request, report *wire.Item) {
 	l.setProgress(r, nil)
 	l.unfinishedBytes += int64(len(report.Input) - len(r.Input))
 	r.state, r.droppedOutput = stateCommitting, memoryClaim{}
@@ -313,7 +346,6 @@ func (l *Leader) logCheckpoint(r *Request, report *wire.Item) (isLogged bool) {
 	l.log(Record{Kind: RecordCheckpoint, Request: r, Item: report})
 	r.Input = bytes.Clone(r.Input) // it aliases a message with the outputs of other requests
 	l.memory.countCheckpoint(r, 1)
-	return true
 }
 
 // handleIntent grants a nonce again that it has granted before, since the first verdict
@@ -342,7 +374,9 @@ func (l *Leader) CommitRecords(now time.Duration, records []Record) {
 				l.dispatch(now, r, scheduler.History{TotalTime: r.totalTime})
 			}
 		case RecordCheckpoint:
-			l.dispatch(now, r, readHistory(record.Item))
+			if r.state != stateEnded { // the last one of a part
+				l.dispatch(now, r, readHistory(record.Item))
+			}
 		case RecordCompletion:
 			l.observeVisits(now, r, record.Item)
 			l.finish(now, r, record.Item)

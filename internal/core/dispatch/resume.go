@@ -13,6 +13,10 @@ import (
 // starts only after the commit, because another leader may accept a retry of the same failure.
 func (l *Leader) AcceptRetry(now time.Duration, r *Request) {
 	l.track(now, r)
+	l.logResumedAccept(r)
+}
+
+func (l *Leader) logResumedAccept(r *Request) {
 	record := Record{Kind: RecordAccept, Request: r}
 	if r.Step > 0 || len(r.Input) > 0 {
 		record.Item = &wire.Item{Step: r.Step, Input: r.Input}

@@ -54,14 +54,15 @@ func (e *entryEncoder) addRecord(entry *wire.LogEntry, r *request, record dispat
 	case dispatch.RecordAccept:
 		e.accepts = append(e.accepts, r.Accept)
 		if item != nil { // in one entry, or a failover could run a retry from its first stage
-			e.addCheckpoint(r, item)
+			e.addCheckpoint(r, record)
 		}
 	case dispatch.RecordCheckpoint:
-		e.addCheckpoint(r, item)
+		e.addCheckpoint(r, record)
 	case dispatch.RecordCompletion:
 		completion, outcome := e.completions.add(), e.outcomes.add()
 		outcome.Error, outcome.CompletedLate, outcome.Timings = item.Failure, r.isLate, item.Timings
 		outcome.Result, outcome.ResultObject = wire.DecodeOutput(item.Input)
+		outcome.PartCounts = record.PartCounts.Encode()
 		if !slices.IsSorted(r.Route) {
 			outcome.StageOrder = r.Route
 		}
@@ -77,10 +78,11 @@ func (e *entryEncoder) addRecord(entry *wire.LogEntry, r *request, record dispat
 	}
 }
 
-func (e *entryEncoder) addCheckpoint(r *request, item *wire.Item) {
-	checkpoint := e.checkpoints.add()
+func (e *entryEncoder) addCheckpoint(r *request, record dispatch.Record) {
+	checkpoint, item := e.checkpoints.add(), record.Item
 	checkpoint.Id, checkpoint.Step, checkpoint.Effects, checkpoint.Timings = &r.id, item.Step, item.Effects, item.Timings
-	checkpoint.Input, checkpoint.InputObject = wire.DecodeOutput(item.Input)
+	checkpoint.SetInput(item.Input)
+	checkpoint.PartCounts = record.PartCounts.Encode()
 }
 
 // addIntent extends the entry's last intent if it is of the same batch.

@@ -111,7 +111,7 @@ func newLeader(node *Node, term uint64) *leader {
 	l.proposals.open(l.now, maxEntryBytes).entry.DiskFormat = diskformat.Version // closes the first entry; see isAwaitingFirstCommit
 	l.core = dispatch.NewLeader(l.now, dispatch.LeaderConfig{
 		Name: node.name, Cell: node.identity.Cell, CellCount: node.identity.countSharingCells(l.chain), Term: term, Chain: l.chain,
-		Model: node.ledger.Model(), ParsePolicy: node.parsePolicy,
+		Model: node.ledger.Model(), ParsePolicy: node.parsePolicy, NewPart: newPart,
 		// Dispatchers keep due times across terms, so theirs is the clock of the first term, which omits no known outage.
 		ClockOffset: l.clockOffset + l.clockLags.find(0),
 	})

@@ -39,7 +39,9 @@ func (l *leader) handleCommit(index uint64) {
 	for _, record := range committed.records {
 		switch record.Kind {
 		case dispatch.RecordAccept:
-			l.confirmAccept(getRequest(record.Request))
+			if !record.Request.IsPart() {
+				l.confirmAccept(getRequest(record.Request))
+			}
 		case dispatch.RecordCompletion:
 			l.finish(getRequest(record.Request), record.Item, index)
 		}

@@ -84,7 +84,9 @@ func (c *recovery) removeRequests(ids []*pb.RequestID) {
 	for _, id := range ids {
 		if r := c.byID[dispatch.RequestID{Term: id.Term, Sequence: id.Sequence}]; r != nil {
 			r.state = stateFinished
-			c.index.byDigest.Remove(&r.indexEntry)
+			if !r.IsPart() {
+				c.index.byDigest.Remove(&r.indexEntry)
+			}
 		}
 	}
 }
@@ -101,7 +103,9 @@ func (c *recovery) addRequests(saved []*wire.UnfinishedRequest) error {
 		return err
 	}
 	for _, r := range requests {
-		c.index.insert(r)
+		if !r.IsPart() {
+			c.index.insert(r)
+		}
 	}
 	c.requests = append(c.requests, requests...)
 	return nil
@@ -124,6 +128,7 @@ func (c *recovery) rebuildRequests(saved []*wire.UnfinishedRequest, requests []*
 		r.state, r.LoggedState = stateAccepted, dispatch.LoggedState{
 			Step: logged.Checkpoint.GetStep(), Input: logged.Checkpoint.EncodeInput(), Timings: slices.Clone(logged.Checkpoint.GetTimings()),
 			Retry: logged.Retry, HasIntent: logged.HasIntent, IntentNonce: logged.IntentNonce,
+			PartCounts: dispatch.PartCounts{Total: logged.Checkpoint.GetPartCounts().GetTotal(), Failed: logged.Checkpoint.GetPartCounts().GetFailed()},
 		}
 		requests[index] = r
 	}
@@ -138,7 +143,7 @@ func (l *leader) recoverRequests(recovered *recovery) error {
 	}
 	close(l.storeIsCurrent)
 	l.index = recovered.index
-	now := l.node.getTime()
+	now, parts := l.node.getTime(), map[dispatch.RequestID]dispatch.LoggedState{}
 	for index, r := range recovered.requests {
 		if index%prefetchGroupLength == 0 {
 			prefetchRequests(recovered.requests[index:min(index+prefetchGroupLength, len(recovered.requests))])
@@ -146,11 +151,16 @@ func (l *leader) recoverRequests(recovered *recovery) error {
 		if r.state == stateFinished {
 			continue
 		}
+		if r.IsPart() {
+			parts[r.ID] = r.LoggedState
+			continue
+		}
 		// The outage before clockLostTerm may have been of any length, so the request is not provably on time.
 		r.isLate = r.ID.Term < l.clockLostTerm
 		r.assignStream(r.Stream, r.dueAt-l.clockOffset-l.clockLags.find(r.ID.Term), r.startError)
 		l.core.Recover(now, &r.Request)
 	}
+	l.core.RecoverParts(now, parts)
 	l.node.logger.Info("leading the cell", "term", l.term,
 		"unfinished_requests", l.core.CountUnfinishedRequests(), "rebuild_time", l.node.getTime()-l.startedAt)
 	return nil

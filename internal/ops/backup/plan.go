@@ -130,7 +130,8 @@ func (p *CellPlan) buildLog(state *wire.LedgerState, shared, settings *pb.Chain,
 	for _, token := range shared.Tokens {
 		p.TokenNames = append(p.TokenNames, token.Name)
 	}
-	p.inDoubt, err = listRequestsInDoubt(state)
+	var partCount int
+	p.inDoubt, partCount, err = listRequestsInDoubt(state)
 	if err != nil {
 		return err
 	}
@@ -141,7 +142,7 @@ func (p *CellPlan) buildLog(state *wire.LedgerState, shared, settings *pb.Chain,
 		entries = append(entries, buildFailureEntries(p.inDoubt)...)
 		p.FailedCount = len(p.inDoubt)
 	}
-	p.RerunCount = len(state.Unfinished) - p.FailedCount
+	p.RerunCount = len(state.Unfinished) - partCount - p.FailedCount
 	p.clock = wire.FromMicroseconds(state.ClockUs)
 	p.log = raftlog.RestoredLog{Index: state.Index, Term: state.Term, Time: parameters.Time, HistoryID: parameters.HistoryID}
 	for _, entry := range entries {
@@ -182,14 +183,19 @@ func applySettings(stored, shared, settings *pb.Chain, parameters Parameters) (*
 }
 
 // listRequestsInDoubt selects by the stages from the checkpoint on. The effects of earlier ones are in the backup.
-func listRequestsInDoubt(state *wire.LedgerState) (requests []unfinishedRequest, err error) {
+// A split request stands for its parts, which it only counts.
+func listRequestsInDoubt(state *wire.LedgerState) (requests []unfinishedRequest, partCount int, err error) {
 	originalRoute := route.ListOriginalStages(state.Chain)
 	hasEffect := func(stageID uint32) bool { return state.Chain.Stages[stageID].Effect != pb.EffectMode_EFFECT_MODE_NONE }
 	var decoder ledger.UnfinishedDecoder
 	for _, encoded := range state.Unfinished {
 		request, err := decoder.Decode(encoded)
 		if err != nil {
-			return nil, fmt.Errorf("decode an unfinished request: %w", err)
+			return nil, 0, fmt.Errorf("decode an unfinished request: %w", err)
+		}
+		if request.Accept.Part != nil {
+			partCount++
+			continue
 		}
 		accept, stageIDs := request.Accept, request.Accept.Route
 		if len(stageIDs) == 0 {
@@ -199,7 +205,7 @@ func listRequestsInDoubt(state *wire.LedgerState) (requests []unfinishedRequest,
 			requests = append(requests, unfinishedRequest{proto.CloneOf(accept.Id), accept.Request.GetStream(), accept.Request.GetKey()})
 		}
 	}
-	return requests, nil
+	return requests, partCount, nil
 }
 
 func buildFailureEntries(requests []unfinishedRequest) (entries []*wire.LogEntry) {

@@ -41,7 +41,7 @@ func TestOnlyAnEffectOnTheRestOfItsRoutePutsARequestInDoubt(t *testing.T) {
 			request.Checkpoint, err = (&wire.Checkpoint{Step: test.checkpointStep}).MarshalVT()
 			require.NoError(t, err)
 		}
-		inDoubt, err := listRequestsInDoubt(&wire.LedgerState{Chain: chain, Unfinished: []*wire.UnfinishedRequest{request}})
+		inDoubt, _, err := listRequestsInDoubt(&wire.LedgerState{Chain: chain, Unfinished: []*wire.UnfinishedRequest{request}})
 		require.NoError(t, err)
 		require.Len(t, inDoubt, test.expectedCount, name)
 	}

@@ -12,6 +12,9 @@ func (a *Accept) GetGeneration() uint32 { return uint32(len(a.GetOrigin().GetGen
 
 // GetFirstID returns the ID of generation 1, from which the idempotency keys of all generations derive.
 func (a *Accept) GetFirstID() *pb.RequestID {
+	if a.GetPart() != nil {
+		return a.Part.FirstId
+	}
 	if earlier := a.GetOrigin().GetGenerations(); len(earlier) > 0 {
 		return earlier[0].Id
 	}
@@ -21,7 +24,7 @@ func (a *Accept) GetFirstID() *pb.RequestID {
 // NewResumePoint takes input in the form of EncodeOutput.
 func NewResumePoint(step uint32, input []byte) *Checkpoint {
 	point := &Checkpoint{Step: step}
-	point.Input, point.InputObject = DecodeOutput(input)
+	point.SetInput(input)
 	return point
 }
 

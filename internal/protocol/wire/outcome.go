@@ -63,7 +63,7 @@ func UnpackTimings(timings []pb.StageTiming, packed []uint32) int {
 func PackOutcome(outcome *pb.Outcome) *PackedOutcome {
 	return &PackedOutcome{
 		Result: outcome.Result, ResultObject: outcome.ResultObject, Error: outcome.Error,
-		CompletedLate: outcome.CompletedLate, Timings: PackTimings(outcome.Stages), StageOrder: outcome.StageOrder,
+		CompletedLate: outcome.CompletedLate, Timings: PackTimings(outcome.Stages), StageOrder: outcome.StageOrder, PartCounts: outcome.PartCounts,
 	}
 }
 
@@ -76,6 +76,7 @@ func (p *PackedOutcome) Unpack() *pb.Outcome {
 	outcome := &pb.Outcome{
 		Result: p.GetResult(), ResultObject: p.GetResultObject(), Error: p.GetError(),
 		CompletedLate: p.GetCompletedLate(), Stages: make([]*pb.StageTiming, len(timings)), StageOrder: p.GetStageOrder(),
+		PartCounts: p.GetPartCounts(),
 	}
 	for index := range UnpackTimings(timings, p.GetTimings()) {
 		outcome.Stages[index] = &timings[index]

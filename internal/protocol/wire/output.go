@@ -12,6 +12,7 @@ import (
 //	content                             if that does not begin with outputMarker
 //	outputMarker, literalTag, content   if it does
 //	outputMarker, objectTag, an encoded pb.Object
+//	partListPrefix, an encoded PartList
 //
 // So dispatchers carry plain bytes, a usual output costs nothing, and no content can pass
 // for a reference. The log never holds this form: its records have a field for each case.
@@ -50,6 +51,3 @@ func DecodeOutput(encoded []byte) (content []byte, object *pb.Object) {
 func HasOutputMarker(data []byte) bool {
 	return len(data) >= len(outputMarker) && string(data[:len(outputMarker)]) == outputMarker
 }
-
-// EncodeInput returns the checkpoint's input as EncodeOutput does. c may be nil.
-func (c *Checkpoint) EncodeInput() []byte { return EncodeOutput(c.GetInput(), c.GetInputObject()) }

@@ -120,7 +120,8 @@ func (r *BatchResult) IsComplete() bool {
 // GetItemError returns nil if the item at index succeeded.
 func (r *BatchResult) GetItemError(index int) *pb.Error {
 	switch r.Statuses[index] {
-	case ItemStatus_ITEM_STATUS_SUCCEEDED, ItemStatus_ITEM_STATUS_FINAL, ItemStatus_ITEM_STATUS_SKIPPING, ItemStatus_ITEM_STATUS_FORWARDED:
+	case ItemStatus_ITEM_STATUS_SUCCEEDED, ItemStatus_ITEM_STATUS_FINAL, ItemStatus_ITEM_STATUS_SKIPPING, ItemStatus_ITEM_STATUS_FORWARDED,
+		ItemStatus_ITEM_STATUS_SPLIT:
 		return nil
 	default:
 		code := pb.CodeStageError

@@ -53,7 +53,7 @@ func (e *encoder) encodeEffects(batch *pebble.Batch, out *output) error {
 		for ; index < len(out.effects) && len(e.value) < feedBlockTargetBytes; index++ {
 			emitted := &out.effects[index]
 			effect.RequestId, effect.Stream, effect.Key = emitted.id, emitted.stream, emitted.key
-			effect.Stage, effect.Data = emitted.stage, emitted.data
+			effect.Stage, effect.Data, effect.PartIndex = emitted.stage, emitted.data, emitted.partIndex
 			if err := e.appendValue(&e.feedBlock); err != nil {
 				return err
 			}

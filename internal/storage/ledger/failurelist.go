@@ -123,7 +123,7 @@ func (s objectSet) addFailures(db *pebble.DB, positions map[string]bool) error {
 		err = errors.Join(readError, decodeError)
 		if err == nil && positions[string(iterator.Key()[len(iterator.Key())-failurePositionBytes:])] {
 			s.add(content.Accept.Request.GetPayloadObject())
-			s.add(content.ResumePoint.InputObject)
+			s.addInputs(content.ResumePoint)
 		}
 	}
 	return errors.Join(err, iterator.Close())

@@ -102,21 +102,21 @@ func writeFailure(batch *pebble.Batch, finished *finishedRequest, accept *wire.A
 	}
 	// At the start of a group, a retry that resumed inside it has the input of that member.
 	step := max(resumePoint.Step, accept.Origin.GetResumeStep())
-	resumePoint = &wire.Checkpoint{Step: step, Input: resumePoint.Input, InputObject: resumePoint.InputObject}
+	resumePoint = &wire.Checkpoint{Step: step, Input: resumePoint.Input, InputObject: resumePoint.InputObject, PartList: resumePoint.PartList}
+	hasPartIntent, repeatsEffect := inspectFailedParts(resumePoint)
 
 	request, remainingRoute := accept.Request, stageIDs[min(int(step), len(stageIDs)):]
 	failure := &pb.Failure{
 		Stream: request.Stream, Key: request.Key, RequestId: accept.Id, Generation: accept.GetGeneration(), Error: outcome.Error,
 		WorkerVersion: wire.ParseWorkerVersion(outcome.Error.GetMessage()),
 		FailedUnixMs:  retention.FailedUnixMs, KeptUntilUnixMs: retention.FailedUnixMs + retention.DurationUs/1000,
-		AtMostOnceStarted: finished.details.hasIntent, SizeBytes: request.SizeBytes, Type: request.Type, DeadlineUs: accept.DeadlineUs,
+		AtMostOnceStarted: finished.details.hasIntent || hasPartIntent, SizeBytes: request.SizeBytes, Type: request.Type, DeadlineUs: accept.DeadlineUs,
 	}
 	for index, id := range remainingRoute {
 		if index == 0 || wire.HasTiming(outcome.Timings, id) {
 			failure.Stage = getStageName(chain, id)
 		}
 	}
-	repeatsEffect := false
 	for index := range finished.details.effects {
 		repeatsEffect = repeatsEffect || slices.Contains(remainingRoute, finished.details.effects[index].Stage)
 	}
@@ -125,7 +125,7 @@ func writeFailure(batch *pebble.Batch, finished *finishedRequest, accept *wire.A
 	}
 	stored := &wire.StoredFailure{
 		Failure: failure, ExpiryClockUs: finished.details.failureExpiryClockUS,
-		ContentBytes: int64(len(request.Payload) + len(resumePoint.Input)), RemainingRoute: remainingRoute,
+		ContentBytes: int64(len(request.Payload) + len(resumePoint.Input) + len(resumePoint.PartList)), RemainingRoute: remainingRoute,
 	}
 	encodedPoint, pointError := resumePoint.MarshalVT()
 	content, contentError := (&wire.FailureContent{Accept: finished.details.accept, ResumePoint: encodedPoint}).MarshalVT()

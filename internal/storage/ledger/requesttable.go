@@ -28,6 +28,8 @@ type request struct {
 	isRetry bool
 	// effectBytes is the size of the effects of all checkpoints.
 	effectBytes int64
+	// links is not shared with a capture.
+	links *partLinks
 
 	// These are derived from accept while it is in the CPU cache.
 	stream, key string

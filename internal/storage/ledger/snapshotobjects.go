@@ -30,6 +30,12 @@ func (s objectSet) add(object *pb.Object) {
 	}
 }
 
+func (s objectSet) addInputs(checkpoint *wire.Checkpoint) {
+	for _, object := range checkpoint.ListObjects() {
+		s.add(object)
+	}
+}
+
 // ListSnapshotObjects returns, ordered by name, the objects that a ledger restored from the snapshot in directory
 // can read: payloads and inputs of unfinished requests and kept failures, and results that are retained or in a feed.
 // It changes no file.
@@ -42,7 +48,7 @@ func ListSnapshotObjects(ctx context.Context, directory string, state *wire.Ledg
 			return nil, err
 		}
 		objects.add(request.Accept.Request.GetPayloadObject())
-		objects.add(request.Checkpoint.GetInputObject())
+		objects.addInputs(request.Checkpoint)
 	}
 	failurePositions := map[string]bool{}
 	err := recordstore.ScanRecords(vfs.Default, directory, state.Records, func(stored recordstore.Record) error {

@@ -39,6 +39,7 @@ type emittedEffect struct {
 	id                 *pb.RequestID
 	stream, key, stage string
 	data               []byte
+	partIndex          *uint32
 }
 
 // state is the in-memory state machine. It does no I/O.
@@ -192,7 +193,11 @@ func (s *state) addRequest(accept *decodedAccept) *request {
 	if stream := s.streams[r.stream]; stream != nil {
 		r.stream = stream.Name
 	}
-	s.backlogs.getBacklog(r.stream).unfinishedCount++
+	if accept.message.Part != nil {
+		s.linkPart(r, accept.message)
+	} else {
+		s.backlogs.getBacklog(r.stream).unfinishedCount++
+	}
 	return r
 }
 
@@ -202,6 +207,7 @@ func (s *state) applyCheckpoint(checkpoint *decodedCheckpoint, out *output) {
 	if r == nil || r.checkpoint != nil && checkpoint.message.Step <= r.checkpointStep {
 		return
 	}
+	s.removeParts(r)
 	s.emitEffects(&checkpoint.id, r, checkpoint.effects, out)
 	for index := range checkpoint.effects {
 		r.effectBytes += int64(len(checkpoint.effects[index].Data))
@@ -234,6 +240,7 @@ func (s *state) applyCompletion(completion *decodedCompletion, out *output) {
 	if r == nil {
 		return
 	}
+	s.removeParts(r)
 	s.emitEffects(&completion.id, r, completion.effects, out)
 	s.emitOutcome(&completion.message, r, out)
 	out.finished = append(out.finished, finishedRequest{
@@ -256,6 +263,9 @@ func (s *state) emitEffects(id *pb.RequestID, r *request, effects []wire.StageEf
 	for index := range effects {
 		effect := &effects[index]
 		emitted := emittedEffect{id: id, stream: r.stream, key: r.key, data: effect.Data}
+		if r.isPart() {
+			emitted.id, emitted.partIndex = r.links.parentID, &r.links.index
+		}
 		if int(effect.Stage) < len(stages) {
 			emitted.stage = stages[effect.Stage].Name
 		}

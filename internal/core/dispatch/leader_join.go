@@ -1,0 +1,160 @@
+package dispatch
+
+import (
+	"bytes"
+	"fmt"
+	"slices"
+
+	pb "example.com/vireo/api/vireov1"
+	"example.com/vireo/internal/protocol/wire"
+)
+
+// A part ends with a checkpoint at the end of its route, which commits its effects and holds its result or its failure.
+// After the last one, the parent gets a checkpoint at the join with all of them, or its outcome.
+
+// maxKeptListBytes limits what a kept failure holds of its parts. A larger one cannot be retried.
+const maxKeptListBytes = 4 * pb.MaxInlinePartBytes
+
+// finishPart takes what would be the outcome of a whole request.
+func (l *Leader) finishPart(part *Request, outcome *wire.Item) {
+	last := &wire.Item{Step: uint32(len(part.Route)), Input: bytes.Clone(outcome.Input), Effects: outcome.Effects, Timings: slices.Clone(outcome.Timings)}
+	if outcome.Failure != nil {
+		failed := &wire.Part{Error: outcome.Failure, HasIntent: part.HasIntent, ResumePoint: l.findPartResumePoint(part, outcome)}
+		last.Input = wire.EncodePartList(&wire.PartList{Parts: []*wire.Part{failed}})
+	}
+	l.requests.Remove(&part.entry)
+	l.setProgress(part, nil)
+	l.memory.countCheckpoint(part, -1)
+	l.unfinishedBytes += int64(len(last.Input) - len(part.Input))
+	l.log(Record{Kind: RecordCheckpoint, Request: part, Item: last})
+	l.partCount--
+	s := part.split
+	s.unfinishedCount--
+	s.parent.hasWaited = s.parent.hasWaited || part.hasWaited || part.postponedCount > 0
+	l.joinParts(s)
+}
+
+// findPartResumePoint follows the ledger's rule for a whole request. It returns nil if a retry would repeat an effect of outcome.
+func (l *Leader) findPartResumePoint(part *Request, outcome *wire.Item) *wire.Checkpoint {
+	point := wire.NewResumePoint(part.Step, part.Input)
+	if reported := outcome.ResumePoint; reported != nil && reported.Step >= part.Step && int(reported.Step) < len(part.Route) {
+		point = wire.NewResumePoint(reported.Step, reported.EncodeInput())
+	}
+	point.Step = max(point.Step, part.split.list.Parts[part.partIndex].ResumePoint.GetStep())
+	isRepeated := func(effect *wire.StageEffect) bool { return slices.Contains(part.Route[point.Step:], effect.Stage) }
+	if l.table.Chain.Streams[part.Stream].KeepFailedUs == 0 || slices.ContainsFunc(outcome.Effects, isRepeated) {
+		return nil
+	}
+	return point
+}
+
+// joinParts does nothing until every part of s has ended.
+func (l *Leader) joinParts(s *split) {
+	r := s.parent
+	if s.unfinishedCount > 0 || r.split != s {
+		return
+	}
+	for _, part := range s.parts {
+		if part != nil {
+			l.unfinishedBytes -= int64(part.PayloadBytes + len(part.Input))
+			s.list.Parts[part.partIndex] = describeEndedPart(s.list.Parts[part.partIndex], part.Input)
+		}
+	}
+	r.split, r.PartCounts = nil, countParts(s.list)
+	if outcome := l.buildJoinFailure(s); outcome != nil {
+		l.disk.deductBytes(DiskBytesPerLoggedByte * int64(CountOutputBytes(outcome)))
+		l.complete(r, outcome)
+		return
+	}
+	for index, listed := range s.list.Parts {
+		if listed.Error != nil {
+			s.list.Parts[index] = &wire.Part{Name: listed.Name, Type: listed.Type, Error: listed.Error}
+		}
+	}
+	// The checkpoint replaces the parts' records, so it needs no claim.
+	checkpoint := &wire.Item{Step: s.list.JoinStep, Input: wire.EncodePartList(s.list), Timings: s.mergeTimings(s.findSlowestPart())}
+	checkpoint.TotalTimeUs = r.totalTime.Microseconds()
+	l.disk.deductBytes(DiskBytesPerLoggedByte * int64(len(checkpoint.Input)))
+	l.replaceCheckpoint(r, checkpoint)
+}
+
+// describeEndedPart returns listed after a run whose last checkpoint has input. A failed part keeps its payload, for a retry.
+func describeEndedPart(listed *wire.Part, input []byte) *wire.Part {
+	ended := &wire.Part{Name: listed.Name, Type: listed.Type, SizeBytes: listed.SizeBytes}
+	if failures := wire.DecodePartList(input).GetParts(); len(failures) > 0 {
+		ended.Content, ended.Object = listed.Content, listed.Object
+		ended.Error, ended.ResumePoint, ended.HasIntent = failures[0].Error, failures[0].ResumePoint, failures[0].HasIntent
+		return ended
+	}
+	ended.Content, ended.Object = wire.DecodeOutput(input)
+	ended.HasSucceeded = true
+	return ended
+}
+
+// buildJoinFailure returns nil if the joining stage should run.
+func (l *Leader) buildJoinFailure(s *split) *wire.Item {
+	r := s.parent
+	findFailure := func(codes ...string) int {
+		return slices.IndexFunc(s.list.Parts, func(listed *wire.Part) bool {
+			return listed.Error != nil && (len(codes) == 0 || slices.Contains(codes, listed.Error.Code))
+		})
+	}
+	join := l.table.GetStage(r.Route[s.list.JoinStep])
+	// The cancellation of a part is that of its parent, perhaps in an earlier term.
+	isAborted := r.isCancelled || findFailure(pb.CodeCancelled, pb.CodeDeadlineExceeded) >= 0
+	if r.PartCounts.Failed == 0 || join.GetJoin().GetContinuesOnPartFailure() && !isAborted {
+		return s.checkResultSizes(join)
+	}
+	index := findFailure()
+	for _, code := range []string{pb.CodeDeadlineExceeded, pb.CodeCancelled, pb.CodeEffectUnknown} { // in ascending precedence
+		if found := findFailure(code); found >= 0 {
+			index = found
+		}
+	}
+	listed := s.list.Parts[index]
+	failure := &pb.Error{Code: listed.Error.Code, Message: listed.Error.Message}
+	if failure.Code != pb.CodeCancelled {
+		failure.Message = fmt.Sprintf("%d of %d parts failed; part %d (%q): %s", r.PartCounts.Failed, len(s.parts), index, listed.Name, failure.Message)
+	}
+	return s.buildOutcome(failure, s.parts[index])
+}
+
+// checkResultSizes returns the parent's outcome if the results of its parts do not fit into one item of join, or nil.
+func (s *split) checkResultSizes(join *pb.Stage) *wire.Item {
+	succeeded := &wire.PartList{Parts: slices.DeleteFunc(slices.Clone(s.list.Parts), func(listed *wire.Part) bool { return !listed.HasSucceeded })}
+	inlineBytes, totalBytes := succeeded.CountBytes()
+	if inlineBytes <= pb.MaxInlinePartBytes && totalBytes <= pb.MaxObjectBytes {
+		return nil
+	}
+	return s.buildOutcome(&pb.Error{Code: pb.CodeStageError, Message: fmt.Sprintf(
+		"the results of the parts for stage %q have %d bytes, limit is %d, or %d with object_store",
+		join.GetName(), totalBytes, pb.MaxInlinePartBytes, pb.MaxObjectBytes)}, s.findSlowestPart())
+}
+
+// buildOutcome returns the parent's failure with the timings of part, which may be nil. A retry resumes at its list, so it runs only the failed parts.
+func (s *split) buildOutcome(failure *pb.Error, part *Request) *wire.Item {
+	kept := s.list
+	if kept.SizeVT() > maxKeptListBytes {
+		kept = &wire.PartList{JoinStep: s.list.JoinStep, Parts: []*wire.Part{{Error: failure}}}
+	}
+	step := s.parent.Step
+	return &wire.Item{Step: step, Failure: failure, Timings: s.mergeTimings(part), ResumePoint: wire.NewResumePoint(step, wire.EncodePartList(kept))}
+}
+
+// findSlowestPart returns nil if no part has run in this generation.
+func (s *split) findSlowestPart() (slowest *Request) {
+	for _, part := range s.parts {
+		if part != nil && (slowest == nil || wire.SumStageMicroseconds(part.Timings) > wire.SumStageMicroseconds(slowest.Timings)) {
+			slowest = part
+		}
+	}
+	return slowest
+}
+
+// mergeTimings returns the parent's timings with those of part, which may be nil.
+func (s *split) mergeTimings(part *Request) []uint32 {
+	if part == nil {
+		return s.parent.Timings
+	}
+	return wire.MergeTimings(s.parent.Timings, part.Timings)
+}

@@ -1,0 +1,105 @@
+package wire
+
+import (
+	"bytes"
+	"slices"
+
+	pb "example.com/vireo/api/vireov1"
+)
+
+// partListPrefix begins the fourth form of an output, which an encoded PartList follows.
+const partListPrefix = outputMarker + "P"
+
+// EncodePartList returns the form in which list travels as an output or an input.
+func EncodePartList(list *PartList) []byte {
+	return slices.Concat([]byte(partListPrefix), encodeMessage(list))
+}
+
+// IsPartList reports whether encoded has the form of EncodePartList.
+func IsPartList(encoded []byte) bool {
+	return len(encoded) >= len(partListPrefix) && string(encoded[:len(partListPrefix)]) == partListPrefix
+}
+
+// DecodePartList reverses EncodePartList, and returns nil for any other output. The list aliases encoded.
+func DecodePartList(encoded []byte) *PartList {
+	if !IsPartList(encoded) {
+		return nil
+	}
+	list := &PartList{}
+	if list.UnmarshalVTUnsafe(encoded[len(partListPrefix):]) != nil {
+		return nil
+	}
+	return list
+}
+
+// SetInput takes the form in which an input travels, and aliases it.
+func (c *Checkpoint) SetInput(encoded []byte) {
+	if IsPartList(encoded) {
+		c.PartList = bytes.TrimPrefix(encoded, []byte(partListPrefix))
+		return
+	}
+	c.Input, c.InputObject = DecodeOutput(encoded)
+}
+
+// EncodeInput reverses SetInput. c may be nil.
+func (c *Checkpoint) EncodeInput() []byte {
+	if list := c.GetPartList(); len(list) > 0 {
+		return slices.Concat([]byte(partListPrefix), list)
+	}
+	return EncodeOutput(c.GetInput(), c.GetInputObject())
+}
+
+// DecodePartList returns nil unless the input is a list of parts. c may be nil.
+func (c *Checkpoint) DecodePartList() *PartList {
+	if len(c.GetPartList()) == 0 {
+		return nil
+	}
+	return DecodePartList(c.EncodeInput())
+}
+
+// ListObjects returns the objects that the input refers to. c may be nil.
+func (c *Checkpoint) ListObjects() []*pb.Object {
+	list := c.DecodePartList()
+	objects := []*pb.Object{c.GetInputObject(), list.GetRemainder().GetObject()}
+	for _, part := range list.GetParts() {
+		objects = append(objects, part.Object, part.ResumePoint.GetInputObject())
+	}
+	return slices.DeleteFunc(objects, func(object *pb.Object) bool { return object == nil })
+}
+
+// IsOpenAt reports whether a request with this input at step waits for its parts. l may be nil.
+func (l *PartList) IsOpenAt(step uint32) bool { return step < l.GetJoinStep() }
+
+// CountBytes returns the size of the parts' contents, outside the object store and in total.
+func (l *PartList) CountBytes() (inlineBytes, totalBytes int64) {
+	for _, part := range l.Parts {
+		inlineBytes += int64(len(part.Content))
+		totalBytes += int64(len(part.Content)) + part.Object.GetSizeBytes()
+	}
+	return inlineBytes, totalBytes
+}
+
+// ComputeInlineLimit returns the size above which the content of one of partCount parts goes to the object store.
+func ComputeInlineLimit(partCount int) int {
+	return min(pb.MaxPayloadBytes, pb.MaxInlinePartBytes/max(partCount, 1))
+}
+
+// GetOwnerID returns the ID of the request that a part belongs to, or else that of a.
+func (a *Accept) GetOwnerID() *pb.RequestID {
+	if a.Part != nil {
+		return a.Part.ParentId
+	}
+	return a.Id
+}
+
+// MergeTimings returns packed with every timing that other has. It modifies neither.
+func MergeTimings(packed, other []uint32) []uint32 {
+	merged := make([]uint32, max(len(packed), len(other)))
+	copy(merged, packed)
+	for id := range len(other) / timingFieldCount {
+		if HasTiming(other, uint32(id)) {
+			copy(merged[id*timingFieldCount:], other[id*timingFieldCount:][:timingFieldCount])
+		}
+	}
+	return merged
+}
