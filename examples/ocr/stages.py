@@ -15,6 +15,8 @@ MAX_HEADER_BYTES = 1024
 NEEDS_OCR = b"\xffneeds OCR"
 # Tesseract exits with status 0 after its image library has failed to decode a page.
 DECODING_ERROR = re.compile(rb"^Error in \w*(Read|[Tt]iff)", re.MULTILINE)
+# The option "language", as Tesseract takes it: "deu", or "deu+eng". It also opens paths.
+LANGUAGES = re.compile(r"[a-z_]+(\+[a-z_]+)*")
 
 
 def run_program(arguments: list[str], document: bytes) -> bytes:
@@ -44,7 +46,10 @@ def recognize_text(item: stage.Item) -> bytes:
     # Tesseract would read any other input as a list of files and URLs to open.
     if not item.payload.startswith(IMAGE_SIGNATURES):
         raise stage.StageError("the payload is not a PNG, JPEG or TIFF file")
-    return run_program(["tesseract", "stdin", "stdout"], item.payload)
+    language = item.options.get("language", "eng")
+    if not LANGUAGES.fullmatch(language):
+        raise stage.StageError("the option language is not of the form deu or deu+eng")
+    return run_program(["tesseract", "stdin", "stdout", "-l", language], item.payload)
 
 
 @stage.per_item

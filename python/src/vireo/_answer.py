@@ -1,6 +1,7 @@
 """What a call returns or raises."""
 
 from dataclasses import dataclass, field
+from datetime import datetime
 from typing import Literal
 
 import msgspec
@@ -24,6 +25,35 @@ class StageTiming(msgspec.Struct, frozen=True):
     run_ms: float
     batch_size: int
     attempts: int
+
+
+class StreamWorkers(msgspec.Struct, frozen=True):
+    """The workers of a stage that run one stream's requests."""
+
+    stream: str
+    worker_count: int
+    longest_run_ms: float
+
+
+class Progress(msgspec.Struct, frozen=True):
+    """Where an unfinished request was while it was read. None means that a value is not known."""
+
+    state: str
+    """Such as "queued", "running", "held" or "unknown"; docs/progress.md lists them."""
+    stage: str | None = None
+    detail: str | None = None
+    since: datetime | None = None
+    """By the gateway's clock, like estimated_finish."""
+    state_ms: float | None = None
+    attempt: int | None = None
+    worker: str | None = None
+    version: str | None = None
+    parts_done: int | None = None
+    part_count: int | None = None
+    estimated_finish: datetime | None = None
+    estimated_remaining_ms: float | None = None
+    busy_workers: tuple[StreamWorkers, ...] = ()
+    """Only for an admin token."""
 
 
 @dataclass(frozen=True, slots=True)
@@ -51,6 +81,8 @@ class Answer:
     """That of an outcome: 1 for the submitted request, 2 for its first retry, and so on."""
     latest_generation: int = 1
     """With an outcome: the key's newest generation."""
+    progress: Progress | None = None
+    """Set if `get` with `wait="accept"` finds the request unfinished."""
 
 
 class RequestError(Exception):

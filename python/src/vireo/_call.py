@@ -6,14 +6,14 @@ import re
 import secrets
 import time
 from collections.abc import Mapping
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from http import HTTPStatus
 from typing import Literal, Protocol, TypedDict, TypeVar, cast
 from urllib.parse import quote, urlencode
 
 import msgspec
 
-from vireo._answer import Answer, Error, RequestError, StageTiming, Status
+from vireo._answer import Answer, Error, Progress, RequestError, StageTiming, Status
 from vireo._config import Config
 from vireo._payload import LargePayload, Payload, prepare_payload
 
@@ -90,6 +90,7 @@ class _Document(msgspec.Struct):
     stages: tuple[StageTiming, ...] = ()
     generation: int = 1
     latest_generation: int = 1
+    progress: Progress | None = None
 
 
 _decoder = msgspec.json.Decoder(_Document)
@@ -318,7 +319,7 @@ class Call:
         self._record_origin(document)
         self._request_id, self._is_in_doubt, self._failure_count = document.request_id, True, 0
         if self._options.get("wait") == "accept" or time.monotonic() >= self._ends_at:
-            return self._create_answer("accepted", None)
+            return replace(self._create_answer("accepted", None), progress=document.progress)
         return 0.0 if is_submission else MIN_BACKOFF_S
 
     def _handle_request_error(self, error: Error) -> Answer:

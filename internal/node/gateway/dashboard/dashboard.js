@@ -1,6 +1,6 @@
-// Signs in, polls /v1/overview, and opens explanations.
+// Signs in, polls /v1/overview, and opens the explanations of streams and requests.
 
-import { createElement, getElement } from "./elements.js";
+import { createElement, formatTime, getElement } from "./elements.js";
 import { renderStatus, renderView, summarizeStatus } from "./view.js";
 
 const POLL_INTERVAL_MS = 1000;
@@ -43,6 +43,10 @@ function storeToken(token) {
   getElement("overview").hidden = true;
   getElement("updated").textContent = "";
   getElement("explanation").close();
+  getElement("open-lookup").hidden = true;
+  getElement("lookup").close();
+  getElement("lookup-form").reset();
+  getElement("lookup-text").replaceChildren();
   showStatus("", "");
 }
 
@@ -82,6 +86,7 @@ async function refreshView() {
     renderView(view);
     showViewStatus(...summarizeStatus(view));
     overview.hidden = false;
+    getElement("open-lookup").hidden = false;
     overview.classList.remove("stale");
   } catch (error) {
     if (token !== sessionStorage.getItem("token")) return;
@@ -101,21 +106,40 @@ async function pollView() {
   setTimeout(pollView, POLL_INTERVAL_MS);
 }
 
-async function openExplanation(stream) {
-  const query = new URLSearchParams({ stream, utc_offset_s: -60 * new Date().getTimezoneOffset() });
-  const content = createElement("div", "", "Loading…"); // a late answer for another stream has its own
-  getElement("explanation-title").textContent = `vireo explain --stream ${stream}`;
-  getElement("explanation-text").replaceChildren(content);
-  getElement("explanation").showModal();
+// Fills the element called id. Its heading, if any, precedes the text.
+async function loadExplanation(id, parameters, createHeading = () => []) {
+  const content = createElement("div", "", "Loading…"); // a late answer to another question has its own
+  getElement(id).replaceChildren(content);
   try {
-    const { text } = await fetchDocument(`explanation?${query}`, sessionStorage.getItem("token"));
+    const { text } = await fetchDocument(`explanation?${new URLSearchParams(parameters)}`, sessionStorage.getItem("token"));
     // Paragraphs with aligned columns scroll, and the others wrap.
-    content.replaceChildren(...text.split("\n\n").map((paragraph) => createElement("pre", paragraph.includes("  ") ? "" : "prose", paragraph)));
+    const isTable = (paragraph) => paragraph.includes("  ") && !paragraph.startsWith("Request ");
+    content.replaceChildren(...createHeading(), ...text.split("\n\n").map((paragraph) => createElement("pre", isTable(paragraph) ? "" : "prose", paragraph)));
   } catch (error) {
     content.textContent = `No explanation: ${error.message}`;
   }
 }
 
+function openExplanation(stream) {
+  getElement("explanation-title").textContent = `vireo explain --stream ${stream}`;
+  getElement("explanation").showModal();
+  loadExplanation("explanation-text", { stream, utc_offset_s: -60 * new Date().getTimezoneOffset() });
+}
+
+function openLookup() {
+  const select = getElement("lookup-stream");
+  const selected = select.value;
+  const names = lastView.streams.map((stream) => stream.name).sort();
+  select.replaceChildren(...names.map((name) => new Option(name, name, false, name === selected)));
+  getElement("lookup").showModal();
+}
+
+getElement("open-lookup").addEventListener("click", openLookup);
+getElement("lookup-form").addEventListener("submit", (event) => {
+  event.preventDefault();
+  const createHeading = () => [createElement("p", "note", `Read at ${formatTime(Date.now() / 1000)}. Look it up again to update this.`)];
+  loadExplanation("lookup-text", { stream: getElement("lookup-stream").value, key: getElement("lookup-key").value }, createHeading);
+});
 getElement("sign-in").addEventListener("submit", (event) => {
   event.preventDefault();
   signIn(getElement("token").value.trim());
