@@ -130,6 +130,9 @@ func (d *Dispatcher) HandleMessage(now time.Duration, link LinkID, message *wire
 		d.answerProbe(now, cell, message.Probe)
 	}
 	d.handleVerdicts(now, cell, message.Verdicts)
+	if message.ProgressQuery != nil {
+		d.answerProgressQuery(now, cell, message.ProgressQuery)
+	}
 }
 
 // balanceWorkers follows the arrival of another host's load.

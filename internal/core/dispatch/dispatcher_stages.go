@@ -59,6 +59,8 @@ type hostedStage struct {
 
 	summary      []byte
 	summarizedAt time.Duration
+	// backlog is nil until a client has read the progress of a queued request.
+	backlog *backlogSample
 
 	// A retired stage starts no batch. It is closed when it has no item.
 	isRetired, isClosed bool

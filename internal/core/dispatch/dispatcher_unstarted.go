@@ -38,14 +38,15 @@ func (d *Dispatcher) handleUnstartedItem(now time.Duration, b *batch, visit *ite
 	if hasExpired {
 		d.failLateItem(now, stage, visit) // its leader lacks the effects since the last checkpoint
 	} else if isPostponed {
-		d.postponeItem(now, stage, visit)
+		d.postponeItem(now, stage, visit, result.Statuses[index] == wire.ItemStatus_ITEM_STATUS_POSTPONED)
 	}
 }
 
 // postponeItem leaves visit to its leader, with what the earlier stages have produced since its checkpoint.
-func (d *Dispatcher) postponeItem(now time.Duration, stage *hostedStage, visit *item) {
+func (d *Dispatcher) postponeItem(now time.Duration, stage *hostedStage, visit *item, needsStore bool) {
 	message := stage.removeItem(visit)
 	report := newReport(wire.ItemKind_ITEM_KIND_POSTPONEMENT, message)
+	report.Retry = &wire.Retry{WasPostponed: needsStore}
 	if message.Step > message.Base {
 		report.Input, report.Effects, report.Timings = message.Input, message.Effects, message.Timings
 	}

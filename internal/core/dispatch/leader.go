@@ -49,6 +49,8 @@ type LeaderOutput struct {
 	Events  []Event
 	// DrainingHosts have just announced that they are stopping on purpose.
 	DrainingHosts []*wire.HostHello
+	// ProgressReads are answered.
+	ProgressReads []*ProgressRead
 	// WakeAt is the latest time for the next call of TakeOutput.
 	WakeAt time.Duration
 }
@@ -69,6 +71,7 @@ type Leader struct {
 	unfinishedBytes int64
 	router          router
 	inventory       inventory
+	progress        progressRounds
 	resentCount     uint64
 	// routedCounts holds, by stage ID, the number of requests whose route has the stage.
 	routedCounts [pb.MaxStageIDCount]int
@@ -225,6 +228,9 @@ func (l *Leader) HandleMessage(now time.Duration, link LinkID, message *wire.Dis
 		h.isDraining = true
 		l.pending.DrainingHosts = append(l.pending.DrainingHosts, h.HostHello)
 	}
+	if message.ProgressAnswer != nil {
+		l.progress.handleAnswer(h, message.ProgressAnswer)
+	}
 	if message.Status != nil {
 		l.handleStatus(now, h, message.Status)
 	}
@@ -243,7 +249,7 @@ func (l *Leader) TakeOutput(now time.Duration) *LeaderOutput {
 		}
 	}
 	wakeAt, _ := l.router.flush(now, computeTransferInterval(l.minRoundTrip), l)
-	l.pending.WakeAt = min(wakeAt, l.tickAt)
+	l.pending.WakeAt = min(wakeAt, l.tickAt, l.runProgressRounds(now))
 	l.returned.reset()
 	l.pending, l.returned = l.returned, l.pending
 	return l.returned

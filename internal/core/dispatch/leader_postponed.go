@@ -30,10 +30,10 @@ type retainedProgress struct {
 	isResumable bool
 }
 
-func (l *Leader) handlePostponement(r *Request, report *wire.Item) {
+func (l *Leader) handlePostponement(now time.Duration, r *Request, report *wire.Item) {
 	switch {
 	case report.SizeBytes == 0:
-		r.isPostponed = true
+		r.isPostponed, r.postponement = true, &postponement{step: report.Step, postponedAt: now, needsStore: report.Retry.GetWasPostponed()}
 		r.postponedCount++
 	case int(report.Step) < len(r.Route):
 		r.dropOutput(report.Step, int(report.SizeBytes))

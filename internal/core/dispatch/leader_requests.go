@@ -57,6 +57,7 @@ type Request struct {
 	// isPostponed means that a shard has dropped the last copy that was sent, for the postponedCount-th time in this term.
 	isPostponed    bool
 	postponedCount uint32
+	postponement   *postponement
 	// progress is nil, or that of the furthest copy since the last checkpoint that was postponed or dropped.
 	progress *retainedProgress
 	// seenRound is the last inventory that listed the request or began before it was
@@ -320,7 +321,7 @@ func (l *Leader) handleReport(now time.Duration, h *host, report *wire.Item) {
 	case report.Kind == wire.ItemKind_ITEM_KIND_RETRY && report.Retry != nil:
 		l.log(Record{Kind: RecordRetry, Request: r, Item: &wire.Item{Retry: mergeRetries(r.Retry, report.Retry)}})
 	case report.Kind == wire.ItemKind_ITEM_KIND_POSTPONEMENT:
-		l.handlePostponement(r, report)
+		l.handlePostponement(now, r, report)
 	case report.Kind == wire.ItemKind_ITEM_KIND_REVOCATION && r.HasIntent && report.Nonce == r.IntentNonce:
 		l.log(Record{Kind: RecordRevocation, Request: r, Item: report})
 		if r.isContended {

@@ -154,6 +154,9 @@ func (l *leader) carryOut(output *dispatch.LeaderOutput) (wakeAt time.Duration) 
 	for _, record := range output.Records {
 		l.logRecord(record)
 	}
+	for _, read := range output.ProgressReads {
+		l.finishRead(read)
+	}
 	for _, host := range output.DrainingHosts {
 		l.recordDrain(getHostRole(host), host.Name)
 	}

@@ -33,6 +33,8 @@ func (l *leader) answerWaiter(caller waiter, r *request) (keepsWaiting bool) {
 	if r.state == stateFinished {
 		reply.Status, reply.Outcome = pb.Status_STATUS_FINISHED, r.outcome
 		reply.Late = l.now > r.dueAt
+	} else {
+		reply.Progress = caller.progress
 	}
 	l.reply(caller, reply)
 	return caller.waitForOutcome && r.state != stateFinished

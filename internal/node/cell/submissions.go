@@ -41,6 +41,8 @@ type waiter struct {
 	isDuplicate    bool
 	// hasConflict is reported only once the original has committed.
 	hasConflict bool
+	// progress is nil unless the submission has asked for it.
+	progress *pb.Progress
 }
 
 // receiveSubmissions does the work that needs no leader state, beside the loop.
@@ -146,7 +148,7 @@ func (l *leader) handleSubmissions(batch *submissionBatch) {
 			l.replyError(caller, pb.Status_STATUS_ERROR, pb.CodeUnknownStream, fmt.Sprintf("stream %q does not exist", submission.Request.Stream))
 		case original != nil && original.state != stateFinished && submission.Mode == wire.SubmissionMode_SUBMISSION_MODE_GET && submission.RequestId == nil:
 			caller.isDuplicate = true
-			reads = append(reads, unconfirmedRead{caller, original})
+			reads = append(reads, unconfirmedRead{caller, original, submission})
 		case original != nil:
 			l.attachDuplicate(caller, submission, original)
 		case record != nil:
@@ -212,6 +214,7 @@ func hasConflict(submission *wire.Submission, original ledger.ContentHash) bool 
 type unconfirmedRead struct {
 	caller     waiter
 	unfinished *request
+	submission *wire.Submission
 }
 
 // confirmReads answers once a quorum has confirmed that this node still led after
@@ -223,7 +226,7 @@ func (l *leader) confirmReads(reads []unconfirmedRead) {
 	l.post(func() {
 		for _, read := range reads {
 			if read.unfinished != nil {
-				l.addWaiter(read.caller, read.unfinished)
+				l.continueRead(read.caller, read.submission, read.unfinished)
 			} else {
 				l.replyError(read.caller, pb.Status_STATUS_ERROR, pb.CodeNotFound, "no request has this key and generation, or its retention period has ended")
 			}
