@@ -23,8 +23,6 @@ const (
 	maxDeadline  = time.Hour
 	maxTimeout   = 24 * time.Hour
 	maxRetention = 10 * 365 * 24 * time.Hour
-	// minRetention leaves a resend the time to reach the leader; see the gateway's mayHaveExpired.
-	minRetention = time.Second
 	// A worker exits when a batch exceeds its timeout, which a shorter one makes certain.
 	minTimeout  = time.Millisecond
 	maxAttempts = 1000
@@ -142,9 +140,9 @@ func (v *validator) validateStream(path string, stream *pb.Stream, names map[str
 	v.requireName(path+".name", stream.GetName(), names)
 	v.requireDuration(path+".deadline", stream.GetDeadlineUs(), 0, maxDeadline)
 	v.requireDuration(path+".min_deadline", stream.GetMinDeadlineUs(), 0, wire.FromMicroseconds(stream.GetDeadlineUs()))
-	v.requireDuration(path+".retention", stream.GetRetentionUs(), minRetention, maxRetention)
+	v.requireDuration(path+".retention", stream.GetRetentionUs(), pb.MinRetention, maxRetention)
 	if stream.GetKeepFailedUs() != 0 {
-		v.requireDuration(path+".keep_failed", stream.GetKeepFailedUs(), minRetention, maxRetention)
+		v.requireDuration(path+".keep_failed", stream.GetKeepFailedUs(), pb.MinRetention, maxRetention)
 	}
 	v.validateStreamOptions(path+".options", stream.GetOptions())
 	v.requireRate(path+".reserved_rate", stream.GetReservedRate())
