@@ -82,3 +82,27 @@ func TestHeldAttemptDoesNotRunAfterItsResendHasExpired(t *testing.T) {
 		}
 	}
 }
+
+// The first-sent time is within a quarter of raisedRetention, but further ahead than all of shortRetention.
+func TestHeldAttemptOfAFastClockDoesNotRunAgainAfterTheRetentionIsLowered(t *testing.T) {
+	t.Parallel()
+	released := make(chan struct{})
+	h := startHarness(t, setup{modes: []string{modeAtMostOnce}, cellCount: 1, replicasPerCell: 1, stageTimeout: time.Minute, intercept: func(_ int, running item) {
+		if running.Key == "k" {
+			<-released
+		}
+	}})
+	h.changeRetention(raisedRetention)
+	held, requestID := attempt{keyName: keyName{streamExpiring, "k"}, payload: document{}.encode()}, ""
+	h.waitUntil("the request is accepted", func() bool {
+		held.firstSentAt = h.getTime() + raisedRetention/4
+		requestID = h.sendHTTP(held, "wait=accept").RequestID
+		return requestID != ""
+	})
+	h.changeRetention(shortRetention)
+	close(released)
+	for h.getTime() < held.firstSentAt+shortRetention {
+		require.Contains(t, []string{"", requestID}, h.sendHTTP(held, "wait=accept").RequestID)
+		time.Sleep(shortRetention / 30)
+	}
+}

@@ -62,7 +62,7 @@ func (l *leader) receiveSubmissions(batch *submissionBatch) {
 			accept.Route = batch.table.GetRoute(submission.Request.Stream)
 			accept.StreamOptions = batch.table.GetOptions(submission.Request.Stream)
 			accept.DueClockUs = (batch.getDueTime(submission) + l.clockOffset).Microseconds()
-			accept.StartErrorUs = submission.StartErrorUs
+			accept.StartErrorUs, accept.MinRetentionUs = submission.StartErrorUs, submission.MinRetentionUs
 			accept.MinDueClockUs, accept.AdmissionKind = submission.MinDueClockUs, submission.AdmissionKind
 			batch.candidates[index] = newRequest(accept, wire.EncodeAccept(accept), accept.Route)
 		}

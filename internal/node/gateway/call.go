@@ -70,6 +70,8 @@ type call struct {
 	expiryError *pb.Error
 	// firstSentProblem says why the first-sent time permits no accept, or is "". The call then only reads.
 	firstSentProblem string
+	// minRetention is the value of wire.Submission.MinRetentionUs.
+	minRetention time.Duration
 	// sentAt is the earliest known time at which another attempt of the call can have been accepted.
 	sentAt time.Duration
 	// hasSendTime means that a gRPC caller has stated this attempt's send time on the gateway's clock.

@@ -31,6 +31,9 @@ func (c *call) applyFirstSent(firstSentUnixUs int64, now time.Duration, wallTime
 	maxAgeUs := maxFirstSentAge.Microseconds()
 	age := wire.FromMicroseconds(min(max(wallTime.UnixMicro()-firstSentUnixUs, -maxAgeUs), maxAgeUs))
 	firstSentAt := now - age
+	if -age > pb.MinRetention/4 { // under a lower retention, the key could expire before the window of F has ended
+		c.minRetention = retention
+	}
 	switch {
 	case -age > retention/4:
 		c.firstSentProblem = fmt.Sprintf("the first-sent time is %v ahead of the gateway's clock (%s); expected at most a quarter of the "+

@@ -295,6 +295,7 @@ func (r *route) sendLocked(c *call, now time.Duration) {
 		submission.DeadlineUs = c.deadline.Microseconds()
 		submission.RemainingUs = (c.startedAt + c.deadline - now).Microseconds()
 		submission.StartErrorUs = c.maxStartError.Microseconds()
+		submission.MinRetentionUs = c.minRetention.Microseconds()
 		submission.MinDueClockUs = c.getMinDueClock(r.leader).Microseconds()
 		submission.TransitUs = (c.transit + r.gate.RoundTrip()).Microseconds()
 	default:
