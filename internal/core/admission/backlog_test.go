@@ -10,7 +10,6 @@ import (
 	"example.com/vireo/internal/core/predictor"
 	"example.com/vireo/internal/core/route"
 	"example.com/vireo/internal/core/scheduler"
-	"example.com/vireo/internal/protocol/wire"
 )
 
 // newTwoStageState returns a model in which the first stream reaches the second stage once in visitPeriod requests, or never if that is 0.
@@ -33,7 +32,7 @@ func TestBacklogOfARarelyVisitedStageCausesRefusals(t *testing.T) {
 		chain := newTestChain(0)
 		chain.Stages = append(chain.Stages, &pb.Stage{Name: "second", MaxBatch: 8})
 		gate, controller := NewGate(), NewController(chain, 1)
-		state := newTwoStageState(visitPeriod, scheduler.StageLoad{Workers: 1, Queued: 1000, QueuedWork: 10 * time.Second})
+		state := newTwoStageState(visitPeriod, newQueuedLoad(1, 5*time.Second, scheduler.TierReserved, 1000, testItemCost))
 		gate.Reset(chain)
 		gate.Install(time.Second, controller.Grant(time.Second, 0, gate.NextDemand(time.Second), state))
 		expectVerdict(t, gate, time.Second, Request{SizeBytes: 1000, Remaining: time.Second}, expected)
@@ -79,8 +78,8 @@ func TestBacklogKeepsWorkThatWaitsAtAStageOfSeveralRoutes(t *testing.T) {
 	first.Workers = 100
 	for now := time.Second; now < 1300*time.Millisecond; now += DemandInterval {
 		gate.Install(now, controller.Grant(now, 0, gate.NextDemand(now), state))
-		first.Queued += countAdmitted(gate, now, Request{SizeBytes: 1000, Remaining: 5 * time.Second})
-		first.QueuedWork = time.Duration(first.Queued) * testItemCost
+		queuedCount := first.Queued + countAdmitted(gate, now, Request{SizeBytes: 1000, Remaining: 5 * time.Second})
+		*first = newQueuedLoad(first.Workers, 5*time.Second, scheduler.TierReserved, queuedCount, testItemCost)
 	}
 	require.InDelta(t, 4, (time.Duration(first.Queued) * testWork).Seconds(), 1, "seconds of work for the second stage")
 }
@@ -94,13 +93,8 @@ func TestQueueBeyondTheLooserRequestsIsABacklogOfTheTighterClass(t *testing.T) {
 		gate, controller := NewGate(), NewController(chain, 1)
 		state := newTwoStageState(16, scheduler.StageLoad{Workers: 1, Queued: queuedCount, QueuedWork: 20 * time.Second})
 		gate.Reset(chain)
-		for index := range queuedCount {
-			stream, deadline := 0, time.Second
-			if index < looserCount {
-				stream, deadline = 1, time.Hour
-			}
-			controller.Track(time.Second, stream, time.Second+deadline, 0, wire.AdmissionKind_ADMISSION_KIND_RESERVED)
-		}
+		state.Load.Stages[1].Classes = addQueued(nil, time.Second, scheduler.TierReserved, queuedCount-looserCount, testItemCost)
+		state.Load.Stages[1].Classes = addQueued(state.Load.Stages[1].Classes, time.Hour, scheduler.TierReserved, looserCount, testItemCost)
 		const end = time.Second + 2*streamInterval
 		for now := time.Second; now <= end; now += DemandInterval {
 			gate.Install(now, controller.Grant(now, 0, gate.NextDemand(now), state))
@@ -115,7 +109,7 @@ func TestCheapRequestsOfAnotherRouteDoNotHideAnUpstreamQueue(t *testing.T) {
 	chain.Stages = append(chain.Stages, &pb.Stage{Name: "second", MaxBatch: 8})
 	chain.Streams[1].Route = []string{"second"}
 	gate, controller, state := NewGate(), NewController(chain, 1), newTwoStageState(1, scheduler.StageLoad{Workers: testWorkers})
-	state.Load.Stages[0] = scheduler.StageLoad{Workers: testWorkers, Queued: queuedCount, QueuedWork: queuedCount * 50 * testItemCost}
+	state.Load.Stages[0] = newQueuedLoad(testWorkers, 5*time.Second, scheduler.TierReserved, queuedCount, 50*testItemCost)
 	gate.Reset(chain)
 	for now := time.Second; now < 4*time.Second; now += DemandInterval {
 		gate.Install(now, controller.Grant(now, 0, gate.NextDemand(now), state))
@@ -126,6 +120,5 @@ func TestCheapRequestsOfAnotherRouteDoNotHideAnUpstreamQueue(t *testing.T) {
 			expectVerdict(t, gate, now, Request{Stream: 1, SizeBytes: 1000, Remaining: 5 * time.Second}, "")
 		}
 	}
-	measured, _, _ := controller.measureBacklogs(1)
-	require.GreaterOrEqual(t, measured[scheduler.TierSurplus], state.Load.Stages[0].QueuedWork.Seconds()/2)
+	require.GreaterOrEqual(t, controller.queues[1].accounts[scheduler.TierSurplus].sumMeasured(), state.Load.Stages[0].QueuedWork.Seconds()/2)
 }

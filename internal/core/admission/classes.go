@@ -5,8 +5,6 @@ import (
 	"math"
 	"slices"
 	"time"
-
-	"gonum.org/v1/gonum/floats"
 )
 
 // addedClassTimeout is how long an added class outlasts its last request.
@@ -38,55 +36,13 @@ func (c *Controller) trackAddedClass(now, timeLeft time.Duration, streamDeadline
 	return class
 }
 
-// updateUnfinishedClasses finds the longest deadline of the unfinished requests at each stage, and removes the unused added classes.
-func (c *Controller) updateUnfinishedClasses(now time.Duration) {
-	var addedDeadlineUs int64
+func (c *Controller) removeUnusedClasses(now time.Duration) {
 	for deadlineUs, class := range c.addedClasses {
 		if class.unfinishedCount > 0 {
-			addedDeadlineUs, class.usedAt = max(addedDeadlineUs, deadlineUs), now
+			class.usedAt = now
 		} else if now-class.usedAt > addedClassTimeout {
 			delete(c.addedClasses, deadlineUs)
 			c.updateClasses()
-		}
-	}
-	for stage := range c.queues {
-		c.queues[stage].unfinishedDeadlineUs = addedDeadlineUs
-	}
-	for index, settings := range c.chain.Streams {
-		if stream := &c.streams[index]; stream.unfinished.requestCount > 0 {
-			for stage := range stream.route.All() {
-				c.queues[stage].unfinishedDeadlineUs = max(c.queues[stage].unfinishedDeadlineUs, settings.DeadlineUs)
-			}
-		}
-	}
-}
-
-// updateMinBacklogs charges each class for the queued requests that outnumber the unfinished ones of looser classes.
-// Otherwise the work that the model misses would count for the loosest class in use, however few its requests.
-func (c *Controller) updateMinBacklogs(cellCount float64) {
-	counts := make([][]float64, len(c.queues))
-	for stage := range counts {
-		counts[stage] = make([]float64, len(c.capacity.deadlinesUs))
-		for deadlineUs, class := range c.addedClasses {
-			counts[stage][findClass(c.capacity.deadlinesUs, deadlineUs)] += float64(class.unfinishedCount)
-		}
-	}
-	for index, settings := range c.chain.Streams {
-		stream, class := &c.streams[index], findClass(c.capacity.deadlinesUs, settings.DeadlineUs)
-		for stage := range stream.route.All() {
-			counts[stage][class] += float64(stream.unfinished.requestCount)
-		}
-	}
-	for stage, classCounts := range counts {
-		queue, costs := &c.queues[stage], &c.capacity.stages[stage]
-		for tier, queued := range queue.load.SumTiers() {
-			meanItemWork := queued.Work.Seconds() / float64(max(queued.Count, 1))
-			for class := range classCounts {
-				// The factor allows for other cells that hold more of the looser requests than this one.
-				looserCount := cellCount * floats.Sum(classCounts[class+1:])
-				count := min(max(float64(queued.Count)/cellCount-looserCount, 0), floats.Sum(classCounts[:class+1]))
-				queue.accounts[tier][class].minBacklog = count * (min(costs.itemWork[class], meanItemWork) + costs.setupWork[class])
-			}
 		}
 	}
 }

@@ -10,13 +10,13 @@ import (
 	"example.com/vireo/internal/protocol/wire"
 )
 
-// advanceGate exchanges credit for duration, while the only stage reports queuedCount surplus requests.
+// advanceGate exchanges credit for duration, while the only stage reports queuedCount surplus requests with a deadline of ten minutes.
 func advanceGate(c *testCell, duration time.Duration, queuedCount int) {
-	queued := scheduler.TierLoad{Count: int64(queuedCount), Work: time.Duration(queuedCount) * testItemCost}
 	for end := c.now + duration; c.now < end; {
 		c.now += DemandInterval
 		c.totals.CompletedItems++
-		c.state.Load.Stages = []scheduler.StageLoad{{Workers: c.workers, Queued: queuedCount, QueuedWork: queued.Work, Surplus: queued, CompletedItems: c.totals.CompletedItems}}
+		c.state.Load.Stages = []scheduler.StageLoad{newQueuedLoad(c.workers, 10*time.Minute, scheduler.TierSurplus, queuedCount, testItemCost)}
+		c.state.Load.Stages[0].CompletedItems = c.totals.CompletedItems
 		c.gates[0].Install(c.now, c.controller.Grant(c.now, 0, c.gates[0].NextDemand(c.now), c.state))
 	}
 }

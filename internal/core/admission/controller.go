@@ -174,8 +174,7 @@ func (c *Controller) createTicket(now time.Duration, streamIndex int, dueAt time
 	}
 	class, fill := findClass(c.capacity.deadlinesUs, classDeadlineUs), 0.0
 	for stage := range stream.route.All() {
-		queue := &c.queues[stage]
-		fill, queue.unfinishedDeadlineUs = max(fill, queue.accounts[tier][class].fill), max(queue.unfinishedDeadlineUs, classDeadlineUs)
+		fill = max(fill, c.queues[stage].accounts[tier][class].fill)
 	}
 	// Gateways admit nothing before the first grant.
 	isRecovered := c.updatedAt < 0
@@ -239,7 +238,7 @@ func (c *Controller) Grant(now time.Duration, gatewayID int, demand *wire.Demand
 	gateway := c.findGateway(now, gatewayID)
 	share := c.recordOffers(now, gateway, demand, grant)
 	c.recordAdmissions(demand)
-	c.updateStreams(now, max(state.PoolCellCount, 1))
+	c.updateStreams(now)
 	c.advanceQueues(now, state)
 	c.platform.observe(now, max(state.CommitDelay, c.transit.updateStandingDelay(now)), c.tightestDeadline)
 	if now-gateway.modelSentAt >= modelInterval && c.model.StageCount() > 0 {
@@ -315,45 +314,18 @@ func (c *Controller) advanceQueues(now time.Duration, state State) {
 		queue.recentWork, queue.recentItemWork = kept*queue.recentWork, kept*queue.recentItemWork
 		queue.recentSlowCount *= kept
 		floats.Scale(kept, queue.classVisits)
-		queue.unfinishedClass = findClass(c.capacity.deadlinesUs, queue.unfinishedDeadlineUs)
-		measured, possible, lag := c.measureBacklogs(stage)
-		queue.measuredWork = measured[scheduler.TierSurplus] / cellCount
+	}
+	for stage := range c.queues {
+		queue, costs := &c.queues[stage], &c.capacity.stages[stage]
+		possible, lag := c.measureBacklogs(stage, cellCount)
 		for tier, classes := range queue.accounts {
 			classes.updateRates(elapsed, scheduler.Tier(tier), queue, costs)
-			classes.advance(elapsed, measured[tier]/cellCount, possible[tier]/cellCount, lag, costs, queue.findLoosestClass(scheduler.Tier(tier)), queue.load.Running >= queue.load.Workers)
+			classes.advance(elapsed, possible[tier], lag, costs, queue.load.Running >= queue.load.Workers)
 		}
 	}
 }
 
-// measureBacklogs returns, by account, the work for stage that the dispatchers report, and the seconds that an admitted
-// request may take to show in it. The requests that wait at an earlier stage count as far as they are likely to arrive.
-// They count in possible instead if some route through that stage omits this one.
-func (c *Controller) measureBacklogs(stage int) (measured, possible [scheduler.TierCount]float64, lag float64) {
-	queue, costs := &c.queues[stage], &c.capacity.stages[stage]
-	load := &queue.load
-	setupWork := queue.setupWork.getValue(costs.setupWork[0]) + costs.setup*float64(load.Isolated)/float64(max(load.Queued, 1))
-	for tier, queued := range load.SumTiers() {
-		measured[tier] = queued.Work.Seconds() + float64(queued.Count)*setupWork
-	}
-	typicalWork := costs.itemWork[0] + costs.setupWork[0]
-	lag = loadLag.Seconds()
-	for index, upstreamCosts := range c.capacity.stages {
-		if upstream := &c.queues[index]; upstreamCosts.possibleSuccessors.Contains(stage) {
-			// This is the work here per second of item work there.
-			ratio := (queue.recentWork + typicalWork) / (upstream.recentItemWork + upstreamCosts.itemWork[0])
-			sums := &possible
-			if upstreamCosts.successors.Contains(stage) {
-				sums, lag = &measured, lag+upstreamCosts.runTimes[0]
-			}
-			for tier, queued := range upstream.load.SumTiers() {
-				sums[tier] += ratio * queued.Work.Seconds()
-			}
-		}
-	}
-	return measured, possible, lag
-}
-
-func (c *Controller) updateStreams(now time.Duration, cellCount int) {
+func (c *Controller) updateStreams(now time.Duration) {
 	if now-c.streamsUpdatedAt < streamInterval {
 		return
 	}
@@ -383,8 +355,7 @@ func (c *Controller) updateStreams(now time.Duration, cellCount int) {
 	}
 	c.updateQuotas(time.Duration(elapsed * float64(time.Second)))
 	c.updateShortfalls()
-	c.updateUnfinishedClasses(now)
-	c.updateMinBacklogs(float64(cellCount))
+	c.removeUnusedClasses(now)
 }
 
 func (c *Controller) sumWorkers(stages route.Set) (workers float64) {

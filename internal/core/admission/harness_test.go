@@ -1,6 +1,7 @@
 package admission
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -75,9 +76,9 @@ type testCell struct {
 }
 
 type testRequest struct {
-	stream          int
-	queuedAt, dueAt time.Duration
-	ticket          Ticket
+	stream                    int
+	queuedAt, dueAt, deadline time.Duration
+	ticket                    Ticket
 }
 
 // newTestCell has two gateways, which have received their first grants.
@@ -110,7 +111,7 @@ func (c *testCell) submit(gateway int, request Request) (refusalCode string) {
 		return refusal.Code
 	}
 	dueAt := c.now + request.Remaining - c.hiddenDelay
-	c.transit = append(c.transit, testRequest{stream: request.Stream, dueAt: dueAt, ticket: c.controller.Track(c.now, request.Stream, dueAt, request.PayloadBytes, kind)})
+	c.transit = append(c.transit, testRequest{stream: request.Stream, dueAt: dueAt, deadline: request.Remaining, ticket: c.controller.Track(c.now, request.Stream, dueAt, request.PayloadBytes, kind)})
 	return ""
 }
 
@@ -167,14 +168,29 @@ func (c *testCell) serve(step time.Duration) {
 	c.credit = min(c.credit, c.work)
 }
 
+// addQueued adds count requests with deadline to classes, each of which costs itemCost.
+func addQueued(classes []scheduler.ClassLoad, deadline time.Duration, tier scheduler.Tier, count int, itemCost time.Duration) []scheduler.ClassLoad {
+	index := slices.IndexFunc(classes, func(class scheduler.ClassLoad) bool { return class.MaxDeadline == deadline })
+	if index < 0 {
+		index, classes = len(classes), append(classes, scheduler.ClassLoad{MaxDeadline: deadline})
+	}
+	classes[index].Tiers[tier].Count += int64(count)
+	classes[index].Tiers[tier].Work += time.Duration(count) * itemCost
+	return classes
+}
+
+// newQueuedLoad returns a stage with count queued requests of one class.
+func newQueuedLoad(workers int, deadline time.Duration, tier scheduler.Tier, count int, itemCost time.Duration) scheduler.StageLoad {
+	return scheduler.StageLoad{
+		Workers: workers, Queued: count, QueuedWork: time.Duration(count) * itemCost, Classes: addQueued(nil, deadline, tier, count, itemCost),
+	}
+}
+
 func (c *testCell) exchangeCredit() {
 	load := c.totals
 	load.Workers, load.Queued, load.QueuedWork = c.workers, len(c.queue), time.Duration(len(c.queue))*testItemCost
-	tiers := [scheduler.TierCount]*scheduler.TierLoad{{}, &load.Burst, &load.Surplus}
 	for _, request := range c.queue {
-		tier := tiers[SelectTier(request.ticket.kind)]
-		tier.Count++
-		tier.Work += testItemCost
+		load.Classes = addQueued(load.Classes, request.deadline, SelectTier(request.ticket.kind), 1, testItemCost)
 	}
 	c.state.Load.Stages = nil
 	if !c.isUnreported {

@@ -54,13 +54,8 @@ type stageQueue struct {
 	recentSlowCount float64
 
 	accounts [scheduler.TierCount]accountQueue
-	// unfinishedDeadlineUs is the longest deadline of the unfinished requests on the routes through the stage, and unfinishedClass its class.
-	unfinishedDeadlineUs int64
-	unfinishedClass      int
 	// hasLimitedStream means that a latenessLimit holds traffic back from the stage.
 	hasLimitedStream bool
-	// measuredWork is the backlog of all tiers that the dispatchers report.
-	measuredWork float64
 	// shortfall is the share by which the reservations in use exceed the workers.
 	shortfall float64
 	// limit is the last result of resource.
@@ -74,8 +69,8 @@ type accountQueue []classQueue
 type classQueue struct {
 	// backlog covers this class and all tighter ones, and workers is the number that can serve it soon.
 	backlog, workers float64
-	// minBacklog is the queued work that cannot belong to a looser class.
-	minBacklog float64
+	// measured is the work of this class alone that the dispatchers report.
+	measured float64
 	// workRate is the recent admitted work of this class per second.
 	workRate float64
 	overloadLevel
@@ -190,40 +185,35 @@ func (q accountQueue) updateRates(elapsed float64, tier scheduler.Tier, stage *s
 	}
 }
 
-// findLoosestClass returns the last class with recent traffic in the account of tier, or the last of all.
-// Unfinished requests count as traffic, since a new leader has not admitted them itself.
+// findLoosestClass returns the last class with recent traffic or queued work in the account of tier, or the last of all.
 func (q *stageQueue) findLoosestClass(tier scheduler.Tier) int {
 	classes := q.accounts[tier]
 	for index := range slices.Backward(classes) {
-		if classes[index].workRate > minimumWork || index == q.unfinishedClass && q.unfinishedDeadlineUs > 0 {
+		if classes[index].workRate > minimumWork || classes[index].measured > 0 {
 			return index
 		}
 	}
 	return len(classes) - 1
 }
 
-// advance serves the backlogs for elapsed seconds and corrects them by the measured work. An estimate
-// above the measurement is work that the stages have not reported yet, or an error, and decays within lag.
+// advance serves the backlogs for elapsed seconds. A backlog is at least the measured work of its class and the tighter ones.
+// An estimate above all measured work is work that the stages have not reported yet, or an error, and decays within lag.
 // possible is further work that may be waiting at earlier stages.
 // While isBusy, one batch of it may be the remainder of the running batch that frees the next worker.
-func (q accountQueue) advance(elapsed, measured, possible, lag float64, costs *stageCosts, loosestClass int, isBusy bool) {
-	kept, addedWork, slacks := computeDecay(elapsed, lag), 0.0, costs.slacks
-	longestSlack := slacks[loosestClass]
+func (q accountQueue) advance(elapsed, possible, lag float64, costs *stageCosts, isBusy bool) {
+	kept, total := computeDecay(elapsed, lag), q.sumMeasured()
+	var addedWork, measured float64
 	for index := range q {
 		class := &q[index]
-		addedWork, class.addedWork = addedWork+class.addedWork, 0
+		addedWork += class.addedWork
+		measured += class.measured
+		class.addedWork = 0
 		predicted := max(class.backlog+addedWork-class.workers*elapsed, 0)
-		explained := measured + possible
+		explained := total + possible
 		if isBusy {
 			explained += costs.runTimes[index]
 		}
-		class.backlog = min(predicted, explained+(predicted-explained)*kept)
-	}
-	// Work beyond the estimate has come back, or runs slower than predicted. It yields to requests
-	// that can still be on time, so it counts in proportion to a class's slack.
-	excess := max(measured-q[len(q)-1].backlog, 0)
-	for index, slack := range slacks {
-		q[index].backlog += excess * min(slack/longestSlack, 1)
+		class.backlog = max(min(predicted, explained+(predicted-explained)*kept), measured)
 	}
 }
 
@@ -254,7 +244,7 @@ func (q accountQueue) fillColumn(grant *wire.AccountGrant, stage int, slacks, us
 			limit += usableShares[last] * (slack - previousSlack) * max(1-lastingShare*tighterRate/workers[last], 0)
 			previousSlack, tighterRate = slack, tighterRate+q[tighter].workRate
 		}
-		wait := max(class.backlog, min(class.minBacklog, q[len(q)-1].backlog))/class.workers + stallTime
+		wait := class.backlog/class.workers + stallTime
 		grant.Backlogs[index], grant.BacklogLimits[index] = float32(wait), float32(limit)
 		grant.Workers[index], grant.Overloads[index] = float32(share*class.workers), float32(class.overload)
 		fill = max(fill, wait/limit, class.overload)

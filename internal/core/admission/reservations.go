@@ -42,7 +42,7 @@ func (c *Controller) updateShortfalls() {
 		longestDeadline := convertToSeconds(c.capacity.deadlinesUs[queue.findLoosestClass(scheduler.TierSurplus)])
 		share := queue.limit.Shares[quota.TierReserved]
 		queue.shortfall = 0 // short queues overrule the model
-		if share < 1 || queue.measuredWork > shortfallDeadlineShare*longestDeadline*queue.workers || queue.isSaturated() {
+		if share < 1 || queue.accounts[quota.TierSurplus].sumMeasured() > shortfallDeadlineShare*longestDeadline*queue.workers || queue.isSaturated() {
 			queue.shortfall = c.computeShortfall(share*queue.workers, func(stream *streamState) float64 { return stream.getUsualWork(stage) })
 		}
 	}

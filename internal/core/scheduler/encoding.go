@@ -2,6 +2,7 @@ package scheduler
 
 import (
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"math"
 	"reflect"
@@ -12,7 +13,7 @@ import (
 )
 
 // encodingVersion must change with any record of a Summary or a Plan. Neither is stored.
-const encodingVersion = 6
+const encodingVersion = 7
 
 // typicalStageBytes is enough for one stage in a Summary or a Plan, unless its type names are long.
 const typicalStageBytes = 2048
@@ -76,6 +77,19 @@ func (d *decoder) readRecord(record reflect.Value) {
 			d.err = fmt.Errorf("%s is %v, expected a finite number", record.Type().Field(index).Name, field.Float())
 		}
 	}
+}
+
+func (d *decoder) readNumber() int64 {
+	if d.err != nil {
+		return 0
+	}
+	number, size := binary.Uvarint(d.rest)
+	if size <= 0 || number > math.MaxInt64 {
+		d.err = errors.New("a number is truncated, or exceeds 63 bits")
+		return 0
+	}
+	d.rest = d.rest[size:]
+	return int64(number)
 }
 
 // getFields returns the struct at pointer.

@@ -233,7 +233,7 @@ func (p *Pool) reviewAccounts(now time.Duration) {
 // summarizeAccount adds the account's requests to queue. Those of a restricted stream delay
 // no other stream, so they are subtracted instead, and the stream is listed if any is late
 // or they need half of their time. They all return to the shared queue when the restriction ends.
-func (a *failureAccount) summarizeAccount(now time.Duration, queue *queueState) {
+func (a *failureAccount) summarizeAccount(now time.Duration, queue *queueState, classes *classLoads) {
 	late, shed := a.quarantine.SumLateWork(now)
 	if !a.isRestricted || a.workerLimit >= a.pool.countNominalWorkers() || queue.BlockedCount == maxBlockedStreams {
 		queue.Isolated += uint32(a.isolation.countRequests())
@@ -245,6 +245,7 @@ func (a *failureAccount) summarizeAccount(now time.Duration, queue *queueState) 
 	lastDeadline := now
 	countRequest := func(request *Request) bool {
 		queued.add(1, TierLoad{1, request.cost})
+		classes.addRequest(-1, request)
 		lastDeadline = max(lastDeadline, request.Deadline)
 		return false
 	}
@@ -252,9 +253,6 @@ func (a *failureAccount) summarizeAccount(now time.Duration, queue *queueState) 
 	a.isolation.deleteFunc(countRequest)
 	queue.Count, queue.Work = queue.Count-uint32(queued.Count), queue.Work-queued.Work
 	serviceTime := a.pool.stage.estimateWork(queued) / time.Duration(max(a.workerLimit-a.pool.countLosses(a), 1))
-	tiers := a.pool.stage.surplus.getStream(a.stream)
-	queue.Burst.add(-1, tiers[TierBurst])
-	queue.Surplus.add(-1, tiers[TierSurplus])
 	if late > 0 || a.quarantine.Len() > 0 && serviceTime > (lastDeadline-now)/2 {
 		queue.BlockedStreams[queue.BlockedCount] = uint32(a.stream)
 		queue.BlockedCount++

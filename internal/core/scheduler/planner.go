@@ -62,6 +62,7 @@ type plannedStage struct {
 	costs           *predictor.StageSnapshot
 	measured        Measurements
 	queue           queueState
+	classes         classLoads
 	totals          stageTotals
 	workerCount     int
 	// refusedWork and refusedCount are running totals, which take the other cells to refuse as much as this one.

@@ -83,10 +83,11 @@ func (s *plannedStage) findBusiestShard() (busiest *Summary) {
 
 // mergeQueues counts a worker that is between two shards, or that two of them list, once.
 func (s *plannedStage) mergeQueues() {
-	s.queue = queueState{}
+	s.queue, s.classes = queueState{}, nil
 	var linkedCount, joinedCount int
 	for _, shard := range s.shards {
 		s.queue.add(&shard.record.Queue)
+		s.classes.addAll(shard.classes)
 		linkedCount, joinedCount = max(linkedCount, shard.Shard.LinkedWorkers), joinedCount+shard.Shard.JoinedWorkers
 	}
 	s.workerCount = max(int(s.queue.Workers)+linkedCount-joinedCount, 0)

@@ -57,6 +57,9 @@ type Request struct {
 	// class is the deadline class.
 	class uint8
 
+	// maxDeadline names the request's ClassLoad.
+	maxDeadline time.Duration
+
 	enqueuedAt time.Duration
 	// cost is the predicted run time that the request adds to a batch of its
 	// stage. sizeCost leaves out the document's type, and determines padding.
@@ -121,6 +124,7 @@ func (s *Stage) Enqueue(now time.Duration, request *Request) {
 	request.attempts = int32(max(request.LostAttempts, request.FailedAttempts))
 	request.enqueuedAt, request.stageDeadline, request.declinedCount = now, request.Deadline, 0
 	request.isUnmeasured = false
+	request.maxDeadline = s.computeMaxDeadline(request)
 	s.classifySize(request)
 	s.beginVisit(request)
 	s.pushRequest(now, request)
@@ -146,7 +150,7 @@ func (s *Stage) TakeQueued(now time.Duration) []*Request {
 		request.visit = visitID{}
 		request.History.EarlierWait += now - request.enqueuedAt
 	}
-	s.queuedCount, s.queuedWork, s.surplus = 0, 0, queuedSurplus{}
+	s.queuedCount, s.queuedWork, s.queuedClasses, s.surplus = 0, 0, nil, queuedSurplus{}
 	return requests
 }
 
@@ -181,6 +185,7 @@ func (s *Stage) pushRequest(now time.Duration, request *Request) {
 	s.queuedCount++
 	s.queuedWork += request.cost
 	s.surplus.add(1, request)
+	s.queuedClasses.addRequest(1, request)
 	s.assignPool(now, request).push(now, request)
 }
 

@@ -41,10 +41,11 @@ type Stage struct {
 	reviewedAt    time.Duration
 	timers        workerTimers
 
-	// queuedCount and queuedWork cover every request that waits for a batch.
-	queuedCount  int
-	queuedWork   time.Duration
-	runningCount int
+	// queuedCount, queuedWork and queuedClasses cover every request that waits for a batch.
+	queuedCount   int
+	queuedWork    time.Duration
+	queuedClasses classLoads
+	runningCount  int
 	// restrictedWork is the part of queuedWork that the last Summary left out.
 	restrictedWork time.Duration
 	surplus        queuedSurplus
@@ -142,6 +143,7 @@ func (s *Stage) recordDequeue(requests ...*Request) {
 	for _, request := range requests {
 		s.queuedWork -= request.cost
 		s.surplus.add(-1, request)
+		s.queuedClasses.addRequest(-1, request)
 	}
 }
 

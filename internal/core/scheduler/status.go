@@ -30,12 +30,12 @@ type StageLoad struct {
 	Isolated int
 	// QueuedWork is the predicted item cost of the queued requests, without setup.
 	QueuedWork time.Duration
-	// Burst and Surplus are the parts of Queued and QueuedWork in those tiers.
-	Burst, Surplus TierLoad
+	// Classes divides Queued and QueuedWork by deadline and tier.
+	Classes []ClassLoad
 	// BatchOverhead is the worker time that a batch costs beyond its predicted run time.
 	BatchOverhead time.Duration
-	// LateWork is the part of QueuedWork that is past its stage budget.
-	LateWork time.Duration
+	// LateWork is the part of QueuedWork that is past its stage budget, and ShedWork the part of that which lets all other work go first.
+	LateWork, ShedWork time.Duration
 	// Requests counts the requests that have been queued since NewPlanner, and InputBytes sums their Request.Bytes.
 	Requests, InputBytes uint64
 	// CompletedItems counts the items of the batches that have returned a result.
@@ -49,13 +49,6 @@ type StageLoad struct {
 	BlockedStreams []int
 }
 
-// SumTiers returns, for each tier, the queued requests of that tier and those before it.
-func (l *StageLoad) SumTiers() [TierCount]TierLoad {
-	all := TierLoad{int64(l.Queued), l.QueuedWork}
-	withBursts := TierLoad{all.Count - l.Surplus.Count, all.Work - l.Surplus.Work}
-	return [TierCount]TierLoad{{withBursts.Count - l.Burst.Count, withBursts.Work - l.Burst.Work}, withBursts, all}
-}
-
 // Load returns the state of every stage, for all cells together, as of its last Summary.
 func (p *Planner) Load(time.Duration) Load {
 	load := Load{Stages: make([]StageLoad, len(p.stages)), FixedTime: p.entry.budget.FixedTime}
@@ -63,7 +56,7 @@ func (p *Planner) Load(time.Duration) Load {
 		load.Stages[index] = StageLoad{
 			Workers: stage.workerCount, Utilization: stage.measured.Utilization, PlatformLoad: stage.measured.PlatformLoad,
 			Queued: int(stage.queue.Count), Isolated: int(stage.queue.Isolated), QueuedWork: stage.queue.Work, LateWork: stage.queue.LateWork,
-			Running: int(stage.queue.Running), Burst: stage.queue.Burst, Surplus: stage.queue.Surplus,
+			Running: int(stage.queue.Running), Classes: stage.classes, ShedWork: stage.queue.ShedWork,
 			BatchOverhead: estimateBatchOverhead(stage.measured.MedianLatency, stage.measured.MeanOverrun),
 			Requests:      stage.totals.Requests, InputBytes: stage.totals.InputBytes, CompletedItems: stage.totals.Items, ExtraWork: stage.totals.ExtraWork,
 			ItemWork: stage.totals.ItemWork, BlockedStreams: stage.queue.listBlockedStreams(),

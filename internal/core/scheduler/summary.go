@@ -17,9 +17,10 @@ type Summary struct {
 	// Stage is the index in the chain.
 	Stage int
 	// Shard is not encoded. The receiver sets it.
-	Shard  Shard
-	record summaryRecord
-	costs  *predictor.StageSnapshot
+	Shard   Shard
+	record  summaryRecord
+	classes classLoads
+	costs   *predictor.StageSnapshot
 }
 
 // summaryRecord has exported fields for encoding/binary.
@@ -45,7 +46,6 @@ type queueState struct {
 	// LostCapacity is the result of sumLostCapacity.
 	LostCapacity             float64
 	Work, LateWork, ShedWork time.Duration
-	Burst, Surplus           TierLoad
 	// The first BlockedCount elements of BlockedStreams are in use.
 	BlockedCount   uint8
 	BlockedStreams [maxBlockedStreams]uint32
@@ -60,8 +60,6 @@ func (q *queueState) add(other *queueState) {
 	q.Work += other.Work
 	q.LateWork += other.LateWork
 	q.ShedWork += other.ShedWork
-	q.Burst.add(1, other.Burst)
-	q.Surplus.add(1, other.Surplus)
 	q.BlockedCount += uint8(copy(q.BlockedStreams[q.BlockedCount:], other.BlockedStreams[:min(other.BlockedCount, maxBlockedStreams)]))
 }
 
@@ -73,7 +71,8 @@ func (s *Stage) Summarize(now time.Duration) *Summary {
 	if s.canary != nil {
 		queue.Workers -= uint32(s.canary.countUnusedWorkers())
 	}
-	queue.Burst, queue.Surplus = s.surplus.tiers[TierBurst], s.surplus.tiers[TierSurplus]
+	s.queuedClasses.deleteEmpty()
+	classes := append(classLoads(nil), s.queuedClasses...)
 	for _, pool := range s.pools {
 		if queue.Workers == 0 && slices.ContainsFunc(pool.workers, func(worker *Worker) bool { return worker.isExpectedBack(now) }) {
 			queue.Workers = 1
@@ -81,11 +80,11 @@ func (s *Stage) Summarize(now time.Duration) *Summary {
 		late, shed := pool.queue.SumLateWork(now)
 		queue.LateWork, queue.ShedWork = queue.LateWork+late, queue.ShedWork+shed
 		for _, account := range pool.accounts {
-			account.summarizeAccount(now, &queue)
+			account.summarizeAccount(now, &queue, &classes)
 		}
 	}
 	s.restrictedWork = s.queuedWork - queue.Work
-	return &Summary{Stage: s.index, costs: s.model.TakeSnapshot(), record: summaryRecord{
+	return &Summary{Stage: s.index, classes: classes, costs: s.model.TakeSnapshot(), record: summaryRecord{
 		Stage: uint32(s.index), InstanceID: uint64(s.firstSampledAt), Age: now - s.firstSampledAt, HasPlan: s.plan.source != nil,
 		Measured: s.takeMeasurements(), Queue: queue, Totals: s.totals,
 		LogPrice: s.plan.LogPrice, OutcomeDelays: s.plan.chain.OutcomeDelays,
@@ -98,9 +97,10 @@ func (w *Worker) isExpectedBack(now time.Duration) bool {
 	return w.failures.isBroken() || w.isPaused(now) || (!w.isDraining && len(w.batches) > 0 && w.batches[0].isWorkerResponsive)
 }
 
-// MarshalBinary encodes a version byte, a fixed-size record and the cost model.
+// MarshalBinary encodes a version byte, a fixed-size record, the classes and the cost model.
 func (s *Summary) MarshalBinary() ([]byte, error) {
-	return s.costs.AppendBinary(appendRecord(append(make([]byte, 0, typicalStageBytes), encodingVersion), getFields(&s.record)))
+	data := appendRecord(append(make([]byte, 0, typicalStageBytes), encodingVersion), getFields(&s.record))
+	return s.costs.AppendBinary(s.classes.appendBinary(data))
 }
 
 // UnmarshalBinary replaces s by the decoded data, or leaves it unchanged on an error.
@@ -108,6 +108,7 @@ func (s *Summary) UnmarshalBinary(data []byte) error {
 	var decoded Summary
 	input := newDecoder(data)
 	input.readRecord(getFields(&decoded.record))
+	decoded.classes = input.readClassLoads()
 	decoded.Stage, decoded.costs = int(decoded.record.Stage), input.readCosts()
 	if err := input.finish(); err != nil {
 		return fmt.Errorf("decode a stage summary: %w", err)

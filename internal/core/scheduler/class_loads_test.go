@@ -1,0 +1,33 @@
+package scheduler
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestLoadDividesTheQueueByDeadlineAndTier(t *testing.T) {
+	c := newWarmCell(t, "", newTestStage(1))
+	c.workers[0].slowdown = 20
+	c.submitAll(300, time.Minute)
+	c.tier = TierSurplus
+	c.submitAll(200, time.Hour)
+	c.advance(2 * ExchangeInterval)
+	load := c.scheduler.Load(c.now).Stages[0]
+	require.Len(t, load.Classes, 2)
+	require.InEpsilon(t, time.Minute, load.Classes[0].MaxDeadline, 0.125)
+	require.EqualValues(t, load.Queued-200, load.Classes[0].Tiers[TierReserved].Count)
+	require.EqualValues(t, 200, load.Classes[1].Tiers[TierSurplus].Count)
+	require.Equal(t, load.QueuedWork, load.Classes[0].Tiers[TierReserved].Work+load.Classes[1].Tiers[TierSurplus].Work)
+
+	summary, decoded := c.scheduler.Stage(0).Summarize(c.now), new(Summary)
+	encoded, err := summary.MarshalBinary()
+	require.NoError(t, err)
+	require.NoError(t, decoded.UnmarshalBinary(encoded))
+	require.Equal(t, summary.classes, decoded.classes)
+
+	c.drain()
+	c.advance(2 * ExchangeInterval)
+	require.Empty(t, c.scheduler.Load(c.now).Stages[0].Classes)
+}
