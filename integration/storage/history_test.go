@@ -88,6 +88,20 @@ func TestRestartedGatewayRefusesTheMembersThatARecoveryGaveUp(t *testing.T) {
 	c.waitForMemberStatus(c.layout, "Give every node the topology.json that the last recovery wrote")
 }
 
+func TestFormerMembersExitOnceTheyReachTheRecoveredNode(t *testing.T) {
+	t.Parallel()
+	c, _ := startFormerMembers(t)
+	c.startLogNodes(survivorName)
+	for _, name := range []string{"log-0-2", "log-0-3"} {
+		process := c.processes[name]
+		delete(c.processes, name)
+		timeout := time.AfterFunc(callTimeout/2, func() { _ = process.Process.Kill() })
+		require.EqualError(t, process.Wait(), "exit status 1", name)
+		timeout.Stop()
+	}
+	require.Contains(t, c.submit("recovered", true).Result, stageNames[0])
+}
+
 func TestRunningNodesReturnToTheFormerMembersWithTheirTopology(t *testing.T) {
 	t.Parallel()
 	c, former := startFormerMembers(t)

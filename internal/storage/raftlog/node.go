@@ -99,6 +99,7 @@ type Node struct {
 // Open verifies and locks the log. The caller must call Run, which closes it. An
 // empty directory gives a node that waits to be rebuilt by the other members.
 func Open(options Options) (*Node, error) {
+	options.Dialer.LoadHistoryID = nil // members of different histories must exchange reports, which stop the superseded ones
 	options.FS = cmp.Or[vfs.FS](options.FS, pacedfs.New())
 	options.Limits = cmp.Or(options.Limits, replica.Limits{
 		TailBytes: 64 << 20, ReadBytes: 4 << 20, SegmentBytes: defaultSegmentBytes,
