@@ -229,6 +229,7 @@ func TestSinkContinuesAtTheOffsetOfAnEarlierRelease(t *testing.T) {
 			var distinctCount int
 			require.NoError(t, s.database.run(`SELECT count(DISTINCT feed_offset) FROM audit`, &distinctCount))
 			require.Equal(t, 5*effectsPerRequest, distinctCount)
+			require.Equal(t, distinctCount, s.database.countRows("audit"), "an effect was inserted twice")
 		})
 	}
 }
@@ -247,6 +248,23 @@ func TestUpgradedSinkStopsAtAnotherRestoreOfAnEarlierRelease(t *testing.T) {
 		s.submitRequest()
 		require.ErrorIs(t, s.runSinkUntilFailure(), errForeignRows)
 	}
+}
+
+func TestUpgradedSinkStopsAtAnotherRestoreAfterAnUnrecordedSkip(t *testing.T) {
+	t.Parallel()
+	s, restoredAt := startSystem(t, time.Hour), time.Now()
+	s.submitAndCopy(1)
+	directory := s.takeBackup()
+	for _, age := range []time.Duration{time.Second, 0} {
+		s.restoreWithParameters(directory, backup.Parameters{Time: restoredAt.Add(-age)})
+		s.submitAndCopy(1)
+	}
+	s.database.storeOffsetsAsEarlierRelease()
+	require.NoError(t, s.database.run(`DELETE FROM vireo_effects_skipped WHERE end_offset = (SELECT max(end_offset) FROM vireo_effects_skipped)`))
+	s.restoreWithParameters(directory, backup.Parameters{Time: restoredAt.Add(-time.Microsecond)})
+	s.submitRequest()
+	s.submitRequest()
+	require.ErrorIs(t, s.runSinkUntilFailure(), errForeignRows)
 }
 
 func TestCellsSkipTheirFirstGapsConcurrently(t *testing.T) {
