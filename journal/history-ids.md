@@ -18,7 +18,7 @@ The fix adds an input: a random ID that the command draws, and a cell count that
 
 A log node announces the ID of its own topology in the handshake, and exits if its log has another. The announcement is then constant, also for an empty node.
 The ID is in the Raft membership beside the generation, because the ledger knows it only after applying the entry, and an empty member replays earlier histories first.
-Raft's own channels are not checked, so reports still stop the old members.
+Raft's own channels are not checked, so reports still stop the old members ([OG4](bugs/OG4-former-members-never-exit.md)).
 
 Callers reload the file. Exiting on a change would have reset all state for free, but would restart every gateway and the log nodes of healthy cells at once.
 Only the gateway's highest term needed a reset: dispatchers already follow a lower term when the higher one is silent. The cost is one file read per second and
@@ -34,7 +34,7 @@ A restore needs no ID in the topology, since its certificates are new. It gets o
 `recover` compares `--cell-count` with the cluster file and the topology, and logs the number of added cells. Applying the entry raises it to the number that the log has
 registered, so `cell add` still waits for every member. This deleted the 5 s wait, the gateways' count and the dispatchers' reports of active cells: 190 lines.
 
-What was given up: a running added cell used to correct a survivor that knew nothing of it. Now a wrong count, with an old disk, topology and cluster file, is believed.
+A running added cell used to correct a survivor that knew nothing of it. Now the command hears it and refuses ([OG2](bugs/OG2-low-cell-count-beside-running-cell.md)).
 
 A wrong guess: the old rule that refuses changes while a fence may be lost could stay as it was. It also refused the registration of a cell that the operator had counted
 but never added, for ever. Steps of an addition now pass (`TestCellThatARecoveryCountedCanStillBeAdded`).

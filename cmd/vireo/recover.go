@@ -10,6 +10,7 @@ import (
 	"example.com/vireo/internal/ops/config"
 	"example.com/vireo/internal/ops/kubernetes"
 	"example.com/vireo/internal/ops/recovery"
+	"example.com/vireo/internal/protocol/pki"
 	"example.com/vireo/internal/storage/datadir"
 	"example.com/vireo/internal/sys/fileowner"
 )
@@ -50,6 +51,7 @@ for good. With a majority, "vireo member resume" is enough, and loses nothing.
 	configPath := command.Flags().String("config", "", "the current cluster `file` in YAML")
 	cellCount := command.Flags().Int("cell-count", 0, "`number` of cells that the cluster had before the failure, with every added one; keys run twice if it is too low")
 	var topology config.Topology
+	var credentials *pki.Credentials
 	// The service user may be unable to read the cluster file, so this precedes the switch to that user.
 	prepare := func() error {
 		if *clusterDirectory == "" || *configPath == "" || *cellCount < 1 {
@@ -63,10 +65,14 @@ for good. With a majority, "vireo member resume" is enough, and loses nothing.
 		if err != nil {
 			return fmt.Errorf("--cluster-dir: %w", err)
 		}
+		credentials = node.Credentials
 		topology, err = recovery.CompleteTopology(node.Topology, file.Cells, *cellCount)
 		return err
 	}
-	return attachRecovery(command, &topology, prepare, func() error {
+	check := func(survivor *recovery.Survivor) error {
+		return survivor.CheckRunningCells(command.Context(), topology, credentials)
+	}
+	return attachRecovery(command, &topology, prepare, check, func() error {
 		paths, err := recovery.WriteTopology(*clusterDirectory, topology)
 		for _, path := range paths {
 			fmt.Fprintf(command.OutOrStdout(), "Wrote %s.\n", path)
@@ -97,11 +103,15 @@ func newKubernetesRecoverCommand() *cobra.Command {
 		}
 		return err
 	}
-	return attachRecovery(command, &topology, prepare, func() error { return api.WriteTopology(command.Context(), *release, topology) })
+	check := func(*recovery.Survivor) error { return nil } // the Secrets are the only copy of the topology
+	return attachRecovery(command, &topology, prepare, check, func() error { return api.WriteTopology(command.Context(), *release, topology) })
 }
 
-// attachRecovery makes command inspect a data directory, or recover its cell. loadTopology sets topology, and saveTopology stores its next value.
-func attachRecovery(command *cobra.Command, topology *config.Topology, loadTopology, saveTopology func() error) *cobra.Command {
+// attachRecovery makes command inspect a data directory, or recover its cell. loadTopology sets topology,
+// checkTopology can refuse it before any change, and saveTopology stores its next value.
+func attachRecovery(
+	command *cobra.Command, topology *config.Topology, loadTopology func() error, checkTopology func(*recovery.Survivor) error, saveTopology func() error,
+) *cobra.Command {
 	dataDirectory := command.Flags().String("data-dir", "", "data `directory` of a stopped log node")
 	acceptsDataLoss := command.Flags().Bool("accept-data-loss", false, "make this node the cell's only voter")
 	requireFlags(command, "data-dir")
@@ -127,6 +137,9 @@ func attachRecovery(command *cobra.Command, topology *config.Topology, loadTopol
 		if !*acceptsDataLoss {
 			fmt.Fprintf(output, "\nNothing was changed. --accept-data-loss restarts the cell from this node alone.\n%s\n", recoverRisk)
 			return nil
+		}
+		if err := checkTopology(survivor); err != nil {
+			return err
 		}
 		cellIndex, recovered, err := survivor.Recover(*topology)
 		if err != nil {

@@ -24,12 +24,18 @@ func (i identity) getFence(chain *pb.Chain) slot.Fence {
 // getPossibleFence returns the widest fence that the cell may have logged, including entries that a forced recovery has lost.
 func (l *leader) getPossibleFence() slot.Fence {
 	fence := l.node.identity.getFence(l.chain)
-	fence.CellCount = max(fence.CellCount, fence.OriginalCellCount+l.node.ledger.GetMinAddedCellCount())
+	fence.CellCount = l.node.countPossibleCells(l.chain)
 	return fence
 }
 
+// countPossibleCells includes the cells whose addition a forced recovery may have lost.
+func (n *Node) countPossibleCells(chain *pb.Chain) int {
+	return max(n.identity.countCells(chain), n.identity.OriginalCellCount+n.ledger.GetMinAddedCellCount())
+}
+
 func (l *leader) describeLostFence() string {
-	return fmt.Sprintf(`cell %d may have lost the addition of cell %d in a recovery; start that cell's log nodes, and run "vireo cell add" again`,
+	return fmt.Sprintf(`cell %d may have lost the addition of cell %d in a recovery; start that cell's log nodes, `+
+		`and run "vireo cell add" again with a cluster file that ends with that cell`,
 		l.node.identity.Cell, l.node.identity.countCells(l.chain))
 }
 

@@ -53,7 +53,7 @@ func (s *backupService) ReadBackup(request *pb.ReadBackupRequest, stream grpc.Se
 		}
 		header := &pb.BackupHeader{
 			ClusterId: s.node.identity.ClusterID, Member: s.node.name, Index: index,
-			CellCount: uint32(s.node.identity.countCells(s.node.ledger.Chain())), OriginalCellCount: uint32(s.node.identity.OriginalCellCount),
+			CellCount: uint32(s.node.countPossibleCells(s.node.ledger.Chain())), OriginalCellCount: uint32(s.node.identity.OriginalCellCount),
 		}
 		header.LatestWallTimeUs = s.node.clocks.readWallClock().Latest.Microseconds()
 		for _, file := range files {

@@ -53,7 +53,9 @@ func Take(ctx context.Context, client pb.BackupsClient, options TakeOptions) err
 		lastCell := options.CellCount - 1
 		for cell := lastCell; cell >= 0; cell-- {
 			copied, header, err := copyCellWithObjects(ctx, client, options, staging, cell)
-			if err != nil {
+			if pb.IsUnknownCellError(err) {
+				return fmt.Errorf(`the gateway does not know cell %d; if a recovery has lost its addition, run "vireo cell add" first`, cell)
+			} else if err != nil {
 				return fmt.Errorf("copy cell %d: %s", cell, status.Convert(err).Message())
 			}
 			if cell < lastCell && header.GetClusterId() != manifest.ClusterID {

@@ -15,6 +15,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"example.com/vireo/internal/protocol/feature"
+	"example.com/vireo/internal/protocol/pki"
 	"example.com/vireo/internal/protocol/wire"
 )
 
@@ -110,6 +111,15 @@ func (mux *Mux) ListCallers() []*wire.NodeInfo {
 	mux.callers.mutex.Lock()
 	defer mux.callers.mutex.Unlock()
 	return slices.Collect(maps.Values(mux.callers.callers))
+}
+
+// IdentifyCaller describes the caller of an open connection that a Listener of mux has returned.
+func (mux *Mux) IdentifyCaller(connection net.Conn) (pki.Role, *wire.NodeInfo) {
+	secure := connection.(*tls.Conn)
+	role := pki.ReadRole(secure.ConnectionState().PeerCertificates[0])
+	mux.callers.mutex.Lock()
+	defer mux.callers.mutex.Unlock()
+	return role, mux.callers.callers[secure.NetConn().(*corkedConnection).Conn]
 }
 
 // RequireFeatureLevel closes the connections of callers below level, and refuses such
