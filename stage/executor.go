@@ -37,6 +37,8 @@ type executor struct {
 	missing []itemObjects
 	// skipping lists the items that decodeItems has omitted, because they are retries that resume at a later member.
 	skipping []int
+	// inlineLimits holds, for each item of the batch that is a part, the size above which its output goes to the object store.
+	inlineLimits map[int]int
 }
 
 func (e *executor) CheckReadiness(ctx context.Context) error {
@@ -251,6 +253,9 @@ func (e *executor) decodeItems(batch *wire.Batch, times worker.BatchTimes, membe
 		})
 		if source.Origin != nil {
 			items[position].RequestID = source.Id.Format()
+		}
+		if source.Part != nil {
+			e.describePart(&items[position], index, source, stageName)
 		}
 		if request.PayloadObject != nil || wire.HasOutputMarker(inputs[index]) {
 			e.noteObjects(&items[position], position, member, request.PayloadObject)

@@ -48,13 +48,19 @@ type PayloadUser interface {
 type itemObjects struct {
 	position       int
 	payload, input *pb.Object
+	parts          []partObject
 	err            error
 }
 
 // noteObjects lists what item lacks for member. The input of a later member comes straight from a handler.
 func (e *executor) noteObjects(item *Item, position, member int, payload *pb.Object) {
 	var input *pb.Object
-	if member == 0 {
+	var parts []partObject
+	switch {
+	case member > 0 || item.Part != nil && item.IsFirstStage: // the input is plain content
+	case wire.IsPartList(item.Input):
+		input, parts = decodeParts(item, wire.DecodePartList(item.Input))
+	default:
 		item.Input, input = wire.DecodeOutput(item.Input)
 	}
 	if payload != nil && !item.IsFirstStage {
@@ -62,8 +68,8 @@ func (e *executor) noteObjects(item *Item, position, member int, payload *pb.Obj
 			payload = nil
 		}
 	}
-	if payload != nil || input != nil {
-		e.missing = append(e.missing, itemObjects{position: position, payload: payload, input: input})
+	if payload != nil || input != nil || len(parts) > 0 {
+		e.missing = append(e.missing, itemObjects{position: position, payload: payload, input: input, parts: parts})
 	}
 }
 
@@ -108,6 +114,9 @@ func (e *executor) loadObjects(ctx context.Context, batch *wire.Batch, items []I
 	for index := range missing {
 		objects := &missing[index]
 		sizeBytes := objects.payload.GetSizeBytes() + objects.input.GetSizeBytes()
+		for _, part := range objects.parts {
+			sizeBytes += part.object.SizeBytes
+		}
 		if index > 0 && loadedBytes+sizeBytes > maxLoadedBytes {
 			objects.err = ErrNotStarted
 			continue
@@ -125,11 +134,23 @@ func (e *executor) loadItem(ctx context.Context, batch *wire.Batch, item *Item, 
 	stallTimeout := wire.FromMicroseconds(batch.TimeoutUs) / 4 // a stall is reported before the batch times out
 	if objects.payload != nil {
 		item.Payload, err = e.objects.ReadObject(ctx, stallTimeout, item.Stream, objects.payload, objects.input)
+		item.copyPartPayload()
 	}
 	if err == nil && objects.input != nil {
 		item.Input, err = e.objects.ReadObject(ctx, stallTimeout, item.Stream, objects.input, objects.payload)
 	}
-	return err
+	if err != nil {
+		return err
+	}
+	var reads errgroup.Group
+	reads.SetLimit(concurrentTransfers)
+	for _, part := range objects.parts {
+		reads.Go(func() (err error) {
+			item.Parts[part.index].Output, err = e.objects.ReadObject(ctx, stallTimeout, item.Stream, part.object, nil)
+			return err
+		})
+	}
+	return reads.Wait()
 }
 
 // classifyStoreError returns the item's error after a transfer.
@@ -176,12 +197,15 @@ func (e *executor) encodeOutputs(ctx context.Context, batch *wire.Batch, encoded
 	var pending []largeOutput
 	for item, output := range encoded.Outputs {
 		// An error message is short, and valid UTF-8, which the marker is not.
-		if len(output) > pb.MaxPayloadBytes {
+		if encoded.Statuses[item] == wire.ItemStatus_ITEM_STATUS_SPLIT {
+			e.storeParts(ctx, batch, encoded, item)
+		} else if len(output) > cmp.Or(e.inlineLimits[item], pb.MaxPayloadBytes) {
 			pending, encoded.Outputs[item] = append(pending, largeOutput{item, output}), nil
 		} else if wire.HasOutputMarker(output) {
 			encoded.Outputs[item] = wire.EncodeOutput(output, nil)
 		}
 	}
+	e.inlineLimits = nil
 	if len(pending) == 0 {
 		return
 	}
@@ -249,5 +273,5 @@ func (e *executor) writeOutput(ctx context.Context, batch *wire.Batch, item int,
 	if err != nil {
 		return nil, err
 	}
-	return e.objects.WriteOutput(ctx, accept.Id, accept.Request, output)
+	return e.objects.WriteOutput(ctx, accept.GetOwnerID(), accept.Request, output)
 }

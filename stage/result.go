@@ -34,9 +34,15 @@ func (e *executor) encodeResult(encoded *wire.BatchResult, item, member int, res
 		err = fmt.Errorf("output has %d bytes and effect has %d, limits are %d and %d",
 			len(result.Output), len(result.Effect), pb.MaxObjectBytes, pb.MaxPayloadBytes)
 	}
+	output := result.Output
+	if err == nil && len(result.Parts) > 0 {
+		output, err = e.encodeParts(result)
+	}
 	if err == nil {
-		encoded.Outputs[item], getEffects(encoded, item)[member] = result.Output, result.Effect
-		if result.Final {
+		encoded.Outputs[item], getEffects(encoded, item)[member] = output, result.Effect
+		if len(result.Parts) > 0 {
+			encoded.Statuses[item] = wire.ItemStatus_ITEM_STATUS_SPLIT
+		} else if result.Final {
 			encoded.Statuses[item] = wire.ItemStatus_ITEM_STATUS_FINAL
 		} else if result.SkipTo != "" {
 			encoded.SetSkipTarget(item, result.SkipTo[:min(len(result.SkipTo), maxSkipTargetBytes)])

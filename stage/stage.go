@@ -26,7 +26,7 @@ type Item struct {
 	// RequestID identifies the request in its cluster.
 	RequestID string
 	// IdempotencyKey is the same for every attempt of this request and of its retries at
-	// this stage, and differs for any other request, stage or cluster. An idempotent
+	// this stage, and differs for any other request, part, stage or cluster. An idempotent
 	// stage writes under it.
 	IdempotencyKey string
 	// Stream and Key are the names under which the client submitted the request.
@@ -43,6 +43,11 @@ type Item struct {
 	// Options are the request's, over those that its stream had when it was accepted. They are the
 	// same in every attempt and stage, and nil if there are none.
 	Options map[string]string
+	// Part is set between a split and its join. Payload, SizeBytes and Type then are those of the part,
+	// and IsFirstStage marks the first stage after the split, whose Input is the part's payload too.
+	Part *PartInfo
+	// Parts is set at a join if the request was split. Input then is the output of the stage that split it.
+	Parts []PartResult
 	// Deadline is the end of this stage's or its group's share of the request's deadline. It is
 	// advice: an item that is past it must still be processed.
 	Deadline time.Time
@@ -74,6 +79,9 @@ type Result struct {
 	// before that one, and Output is the input of the next stage on its route, or its
 	// result if there is none. Final takes precedence.
 	SkipTo string
+	// Parts, if not empty, splits the request. The stage needs split in the cluster file. The payloads
+	// count toward the limit of Output, which goes to the join. Final and SkipTo must not be set.
+	Parts []Part
 	// Err fails the item; the other fields are then ignored. Its text reaches
 	// the client.
 	Err error

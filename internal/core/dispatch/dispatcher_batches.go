@@ -228,6 +228,10 @@ func (d *Dispatcher) advance(now time.Duration, session *workerSession, visit *i
 	if result.Statuses[index] == wire.ItemStatus_ITEM_STATUS_SKIPPING && next.Failure == nil {
 		skippedCount, next.Failure = d.resolveSkip(stage, next, result, index)
 	}
+	isSplit := result.Statuses[index] == wire.ItemStatus_ITEM_STATUS_SPLIT
+	if isSplit && next.Failure == nil {
+		next.Failure = d.checkSplit(next, result, index)
+	}
 	if next.Failure != nil {
 		next.Failure.Message = wire.AppendWorkerVersion(next.Failure.Message, session.worker.hello.Version)
 	} else {
@@ -244,6 +248,8 @@ func (d *Dispatcher) advance(now time.Duration, session *workerSession, visit *i
 	next.Kind = d.findDestination(stage.pool.unitIndex, next.Route).kind
 	if next.Failure != nil || result.Statuses[index] == wire.ItemStatus_ITEM_STATUS_FINAL {
 		next.Kind = wire.ItemKind_ITEM_KIND_COMPLETION
+	} else if isSplit {
+		next.Kind = wire.ItemKind_ITEM_KIND_CHECKPOINT
 	}
 	if next.Kind == wire.ItemKind_ITEM_KIND_WORK {
 		d.deliver(now, next)

@@ -36,17 +36,20 @@ type (
 		Tracestate     string            `json:"tracestate"`
 		ExpiresInMs    *float64          `json:"expires_in_ms,omitempty"`
 		Options        map[string]string `json:"options,omitempty"`
+		Part           *partInfo         `json:"part,omitempty"`
+		Parts          []partResult      `json:"parts,omitempty"`
 	}
 	batchResponse struct {
 		Results resultList `json:"results"`
 	}
-	resultList   []responseItem
+	resultList   = decodedList[responseItem]
 	responseItem struct {
 		// Output is nil if absent, and empty if "".
 		Output []byte         `json:"output"`
 		Effect []byte         `json:"effect"`
 		Final  bool           `json:"final"`
 		SkipTo string         `json:"skip_to"`
+		Parts  partList       `json:"parts"`
 		Error  *responseError `json:"error"`
 	}
 	responseError struct {
@@ -99,6 +102,7 @@ func (p *batchProtocol) encodeCalls(ctx context.Context, items []stage.Item, res
 			DeadlineMs: toMilliseconds(item.Deadline.Sub(now)), Attempt: item.Attempt, Options: item.Options,
 			Traceparent: repairText(item.Traceparent), Tracestate: repairText(item.Tracestate),
 		}
+		sizeBytes += request.Items[index].setParts(&items[index])
 		if !item.ExpiresAt.IsZero() {
 			request.Items[index].ExpiresInMs = new(toMilliseconds(item.ExpiresAt.Sub(now)))
 		}
@@ -171,10 +175,10 @@ func (e *responseError) getRetryDelay() time.Duration {
 
 func (item responseItem) convert() stage.Result {
 	switch {
-	case item.Error == nil && item.Output == nil:
+	case item.Error == nil && item.Output == nil && len(item.Parts) == 0:
 		return stage.Result{Err: stage.InDoubt(errors.New(`the handler's result has neither "output" nor "error"`))}
 	case item.Error == nil:
-		return stage.Result{Output: item.Output, Effect: item.Effect, Final: item.Final, SkipTo: item.SkipTo}
+		return stage.Result{Output: item.Output, Effect: item.Effect, Final: item.Final, SkipTo: item.SkipTo, Parts: convertParts(item.Parts)}
 	case item.Error.InDoubt:
 		return stage.Result{Err: stage.InDoubt(errors.New(item.Error.Message))}
 	case item.Error.NotStarted && item.Error.RetryAfterMs != nil:

@@ -42,12 +42,15 @@ func (encoding mediaType) decodeMessage(body []byte, message any) error {
 	return decoder.Decode(message)
 }
 
-// DecodeMsgpack grows the list as results arrive. The library would allocate
+// decodedList is a list in a response.
+type decodedList[T any] []T
+
+// DecodeMsgpack grows the list as elements arrive. The library would allocate
 // whatever length a corrupt response declares.
-func (list *resultList) DecodeMsgpack(decoder *msgpack.Decoder) error {
+func (list *decodedList[T]) DecodeMsgpack(decoder *msgpack.Decoder) error {
 	count, err := decoder.DecodeArrayLen()
 	for ; err == nil && count > 0; count-- {
-		var item responseItem
+		var item T
 		err = decoder.Decode(&item)
 		*list = append(*list, item)
 	}

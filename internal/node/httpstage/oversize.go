@@ -146,11 +146,11 @@ func (f messagePackFilter) copyValues(count, depth int) (err error) {
 
 // copyValue writes a string as bytes, which the decoder takes for the same.
 func (f messagePackFilter) copyValue(depth int) error {
-	const errorFieldDepth = batchResultDepth + 2
+	const partFieldDepth = batchResultDepth + 3
 	switch code, err := f.decoder.PeekCode(); {
 	case err != nil:
 		return err
-	case depth > errorFieldDepth || msgpcode.IsExt(code):
+	case depth > partFieldDepth || msgpcode.IsExt(code):
 		return fmt.Errorf("unexpected code %#x at depth %d", code, depth)
 	case msgpcode.IsBin(code) || msgpcode.IsString(code):
 		length, err := f.decoder.DecodeBytesLen()

@@ -26,8 +26,20 @@ from aiohttp import web
 
 from vireo._config import is_loopback
 from vireo._handler_token import load_token, require_token
+from vireo._parts import Part, PartInfo, PartResult, copy_parts
 
-__all__ = ["Handler", "Item", "Result", "StageError", "create_app", "per_item", "serve"]
+__all__ = [
+    "Handler",
+    "Item",
+    "Part",
+    "PartInfo",
+    "PartResult",
+    "Result",
+    "StageError",
+    "create_app",
+    "per_item",
+    "serve",
+]
 
 # A batch may hold a payload and an input of 1 GiB each, which base64 makes larger.
 MAX_REQUEST_BYTES = 3 << 30
@@ -71,18 +83,34 @@ class Item(msgspec.Struct, frozen=True, kw_only=True):
     attempt: int = 1
     traceparent: str = ""
     tracestate: str = ""
+    part: PartInfo | None = None
+    """Set between a split and its join; payload, size_bytes and type then are the part's."""
+    parts: Sequence[PartResult] = ()
+    """At the join of a request that was split; input then is the splitting stage's output."""
 
 
-class Result(msgspec.Struct, frozen=True, omit_defaults=True):
+class Result(msgspec.Struct, frozen=True):
     """What a stage returns for one item. Plain bytes stand for `Result(output)`."""
 
-    output: bytes
+    output: bytes = b""
     effect: bytes = b""
     """A transactional stage's side effect as data; it appears once in the effect feed."""
     final: bool = False
     """Make output the request's result, and skip the later stages."""
     skip_to: str = ""
     """A later stage or group; the request passes over the stages before it."""
+    parts: Sequence[Part] = ()
+    """Split the request into these, unless there are none. The join gets output as its input."""
+
+
+class _EncodedResult(msgspec.Struct, frozen=True, omit_defaults=True):
+    """A Result in a response: it always has output, and never the fields of a subclass."""
+
+    output: bytes
+    effect: bytes = b""
+    final: bool = False
+    skip_to: str = ""
+    parts: list[Part] = []
 
 
 class StageError(Exception):
@@ -210,14 +238,18 @@ def _convert_exception(error: BaseException, item_count: int = 1) -> StageError:
 
 def _encode_result(result: object) -> object:
     match result:
-        case Result(bytes(output), bytes(effect), final, skip_to):
+        case Result(bytes(output), bytes(effect), final, skip_to, parts):
             is_name = skip_to is None or (isinstance(skip_to, str) and skip_to.isprintable())
-            if is_name and isinstance(final, bool | None):
-                return Result(output, effect, final, skip_to)  # a subclass may have more fields
-            message = "handler returned an invalid Result: final must be a bool and skip_to a name"
+            copied_parts = copy_parts(parts)
+            if is_name and isinstance(final, bool | None) and copied_parts is not None:
+                return _EncodedResult(output, effect, final, skip_to, copied_parts)
+            message = (
+                "handler returned an invalid Result: final must be a bool, skip_to a name, and"
+                " parts a list of Part with a payload of bytes"
+            )
             return _encode_result(StageError(message, in_doubt=True))
         case bytes():
-            return Result(result)
+            return _EncodedResult(result)
         case StageError(retryable=retryable, in_doubt=in_doubt):
             # A lone surrogate, as in an undecodable file name, would fail the whole response.
             message = str(result)[:MAX_MESSAGE_LENGTH].encode(errors="replace").decode()
@@ -242,7 +274,9 @@ def _convert_subclass(value: bytes | str) -> memoryview | str:
 
 def _count_output_bytes(result: object) -> int:
     output = result.output if isinstance(result, Result) else result
-    return len(output) if isinstance(output, bytes) else 0
+    parts = copy_parts(result.parts) if isinstance(result, Result) else None
+    part_bytes = sum(len(part.payload) for part in parts or ())
+    return part_bytes + (len(output) if isinstance(output, bytes) else 0)
 
 
 def _exit_on_timeout() -> None:

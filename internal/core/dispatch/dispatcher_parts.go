@@ -1,0 +1,18 @@
+package dispatch
+
+import (
+	pb "example.com/vireo/api/vireov1"
+	"example.com/vireo/internal/protocol/wire"
+)
+
+// checkSplit takes source, the item of result at index, whose output is a list of parts. If its stage
+// may not return those, the stage has failed, so its effect is removed from result.
+func (d *Dispatcher) checkSplit(source *wire.Item, result *wire.BatchResult, index int) *pb.Error {
+	member := result.GetEnteredCount(index) - 1
+	_, err := d.table.CountPartStages(source.Route[member], source.Route[member+1:], len(wire.DecodePartList(result.Outputs[index]).GetParts()))
+	if err != nil {
+		result.Effects[index*result.GetMemberCount()+member] = nil
+		return &pb.Error{Code: pb.CodeStageError, Message: err.Error()}
+	}
+	return nil
+}

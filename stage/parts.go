@@ -1,0 +1,150 @@
+package stage
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"unicode/utf8"
+
+	"golang.org/x/sync/errgroup"
+
+	pb "example.com/vireo/api/vireov1"
+	"example.com/vireo/internal/node/worker"
+	"example.com/vireo/internal/protocol/wire"
+)
+
+// Part is a piece of a document, such as a page or an attachment. It passes the stages up to
+// the join as an item of its own.
+type Part struct {
+	// Name is optional, and has at most 256 bytes of UTF-8.
+	Name    string
+	Payload []byte
+	// Type defaults to that of the request, and SizeBytes to the length of Payload.
+	Type      string
+	SizeBytes int64
+}
+
+// PartInfo says which part of its request an item is.
+type PartInfo struct {
+	// Index counts from 0.
+	Index, Count int
+	Name         string
+}
+
+// PartResult is how a part has ended.
+type PartResult struct {
+	Name, Type string
+	Output     []byte
+	// Err is nil unless the part has failed, which a join sees only with on_part_failure: continue.
+	Err *PartError
+}
+
+// PartError has the code and the message with which a whole request would have failed.
+type PartError struct{ Code, Message string }
+
+func (err *PartError) Error() string { return err.Code + ": " + err.Message }
+
+// describePart completes item, the one of its batch at index, whose accept is that of a part.
+func (e *executor) describePart(item *Item, index int, accept *wire.Accept, stageName string) {
+	origin := accept.Part
+	item.Part = &PartInfo{Index: int(origin.Index), Count: int(origin.Count), Name: origin.Name}
+	item.RequestID = origin.ParentId.Format()
+	item.IdempotencyKey = fmt.Sprintf("%s:%s.%d:%s", e.clusterID, origin.FirstId.Format(), origin.Index, stageName)
+	item.copyPartPayload()
+	if e.objects.HasStore() {
+		if e.inlineLimits == nil {
+			e.inlineLimits = map[int]int{}
+		}
+		e.inlineLimits[index] = wire.ComputeInlineLimit(int(origin.Count))
+	}
+}
+
+// copyPartPayload makes a part's payload the input of its first stage, since the previous stage has produced it.
+func (item *Item) copyPartPayload() {
+	if item.Part != nil && item.IsFirstStage {
+		item.Input = item.Payload
+	}
+}
+
+// partObject is a result that belongs in the Output of Item.Parts[index].
+type partObject struct {
+	index  int
+	object *pb.Object
+}
+
+// decodeParts replaces the input of item by the content of list. It returns what item then lacks.
+func decodeParts(item *Item, list *wire.PartList) (input *pb.Object, results []partObject) {
+	item.Input, item.Parts = slices.Clip(list.Remainder.GetContent()), make([]PartResult, len(list.Parts))
+	for index, part := range list.Parts {
+		item.Parts[index] = PartResult{Name: part.Name, Type: part.Type, Output: slices.Clip(part.Content)}
+		if part.Error != nil {
+			item.Parts[index].Err = &PartError{Code: part.Error.Code, Message: part.Error.Message}
+		} else if part.Object != nil {
+			results = append(results, partObject{index, part.Object})
+		}
+	}
+	return list.Remainder.GetObject(), results
+}
+
+// encodeParts returns the output of a result with parts. storeParts later moves its large contents to the object store.
+func (e *executor) encodeParts(result *Result) ([]byte, error) {
+	switch {
+	case result.Final || result.SkipTo != "":
+		return nil, errors.New("a result with parts cannot be final or have skip_to")
+	case len(e.members) > 1:
+		return nil, errors.New("a stage of a group cannot return parts")
+	case len(result.Parts) > pb.MaxPartCount:
+		return nil, fmt.Errorf("the result has %d parts, limit is %d", len(result.Parts), pb.MaxPartCount)
+	}
+	list, totalBytes := &wire.PartList{Remainder: &wire.Part{Content: result.Output}}, len(result.Output)
+	for index, part := range result.Parts {
+		if len(part.Name) > pb.MaxPartNameBytes || len(part.Type) > pb.MaxTypeBytes || !utf8.ValidString(part.Name) || !utf8.ValidString(part.Type) || part.SizeBytes < 0 {
+			return nil, fmt.Errorf("part %d is invalid: name and type must be UTF-8 of at most %d and %d bytes, and size_bytes at least 0",
+				index, pb.MaxPartNameBytes, pb.MaxTypeBytes)
+		}
+		totalBytes += len(part.Payload)
+		list.Parts = append(list.Parts, &wire.Part{Name: part.Name, Type: part.Type, SizeBytes: cmp.Or(part.SizeBytes, int64(len(part.Payload))), Content: part.Payload})
+	}
+	if totalBytes > pb.MaxObjectBytes || totalBytes > pb.MaxPayloadBytes && !e.objects.HasStore() {
+		return nil, fmt.Errorf("the output and the parts have %d bytes, limit is %d, or %d with object_store in the cluster file",
+			totalBytes, pb.MaxPayloadBytes, pb.MaxObjectBytes)
+	}
+	return wire.EncodePartList(list), nil
+}
+
+// storeParts replaces the large contents of item, which has ITEM_STATUS_SPLIT, by references.
+func (e *executor) storeParts(ctx context.Context, batch *wire.Batch, encoded *wire.BatchResult, item int) {
+	if !e.objects.HasStore() {
+		return
+	}
+	list := wire.DecodePartList(encoded.Outputs[item])
+	var err error
+	worker.RunTransfer(ctx, func(ctx context.Context) {
+		var writes errgroup.Group
+		writes.SetLimit(concurrentTransfers)
+		storeContent := func(part *wire.Part, inlineLimit int) {
+			if content := part.Content; len(content) > inlineLimit {
+				part.Content = nil
+				writes.Go(func() (err error) {
+					part.Object, err = e.writeOutput(ctx, batch, item, content)
+					return err
+				})
+			}
+		}
+		storeContent(list.Remainder, pb.MaxPayloadBytes)
+		for _, part := range list.Parts {
+			storeContent(part, wire.ComputeInlineLimit(len(list.Parts)))
+		}
+		err = writes.Wait()
+	})
+	switch {
+	case err == nil:
+		encoded.Outputs[item] = wire.EncodePartList(list)
+	case e.objects.CanRunTwice():
+		failOutputs(encoded, errPostponed, largeOutput{item: item})
+	default:
+		failOutputs(encoded, errors.New("an at_most_once stage cannot return parts"), largeOutput{item: item})
+	}
+}
