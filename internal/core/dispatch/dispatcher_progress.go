@@ -187,7 +187,7 @@ func (i *stageInspection) describeQueued(visit *item, progress *pb.Progress) {
 	case i.stage.joinedCount == 0:
 		progress.Detail = "its dispatcher has no worker"
 	default:
-		ahead := i.stage.estimateQueueAhead(i.now, request.Deadline)
+		ahead := i.stage.estimateQueueAhead(i.now, visit)
 		progress.Detail = fmt.Sprintf("it waits for a worker (workers: %d, requests ahead: about %d)", i.stage.joinedCount, ahead.Count)
 		if i.isPredicted {
 			progress.EstimatedRemainingUs = max((i.freeAt - i.now + i.stage.scheduler.EstimateServiceTime(request, ahead)).Microseconds(), 1)
@@ -198,8 +198,12 @@ func (i *stageInspection) describeQueued(visit *item, progress *pb.Progress) {
 	}
 }
 
-// estimateQueueAhead returns the queued requests that are due before deadline.
-func (s *hostedStage) estimateQueueAhead(now, deadline time.Duration) scheduler.TierLoad {
+// estimateQueueAhead returns the queued requests that are due before visit. A part counts the others too, since its parent waits for all.
+func (s *hostedStage) estimateQueueAhead(now time.Duration, visit *item) scheduler.TierLoad {
+	deadline := visit.scheduled.Deadline
+	if visit.id.Term>>partStepShift != 0 {
+		deadline += time.Millisecond // the estimate of its cell's clock varies
+	}
 	if s.backlog == nil || now >= s.backlog.expiresAt {
 		s.backlog = s.sampleBacklog(now)
 	}

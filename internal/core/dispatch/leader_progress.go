@@ -21,6 +21,8 @@ const (
 	// minStreamProgressReads, so that the streams that poll the most leave room for the others.
 	maxProgressReads, sharedProgressReads          = 256, 192
 	maxStreamProgressReads, minStreamProgressReads = 128, 4
+	// Of a split request, only the first and the last partLookupsPerEnd unfinished parts are looked up.
+	partLookupsPerEnd = 4
 
 	heldDetail = "an operator holds the stage"
 )
@@ -33,15 +35,24 @@ type ProgressRead struct {
 	// Progress is set once the read is in a LeaderOutput.
 	Progress *pb.Progress
 
-	// asked identifies the copies that the hosts look for, and found is the furthest that one has.
-	asked *wire.Item
+	// lookups has one element for Request, or one for each of some of its parts.
+	lookups []*lookup
+}
+
+// lookup is an item of a ProgressQuery.
+type lookup struct {
+	request *Request
+	// base is that of the copies that the hosts look for, and found is the furthest that one has.
+	base  uint32
 	found *wire.ItemProgress
 }
 
 type progressRounds struct {
 	// waiting is for the next round, which does not start before startAt. open is empty between rounds.
 	waiting, open []*ProgressRead
-	// streamCounts covers both.
+	// lookups holds those of open, in the order of the query.
+	lookups []*lookup
+	// streamCounts covers waiting and open.
 	streamCounts    map[int]int
 	round           uint64
 	sentAt, startAt time.Duration
@@ -93,7 +104,7 @@ func (l *Leader) runProgressRounds(now time.Duration) (wakeAt time.Duration) {
 }
 
 func (r *progressRounds) needsAnswer() bool {
-	return slices.ContainsFunc(r.awaited, (*host).isResponsive) && slices.ContainsFunc(r.open, func(read *ProgressRead) bool { return read.found == nil })
+	return slices.ContainsFunc(r.awaited, (*host).isResponsive) && slices.ContainsFunc(r.lookups, func(asked *lookup) bool { return asked.found == nil })
 }
 
 func (l *Leader) startProgressRound(now time.Duration) {
@@ -102,9 +113,11 @@ func (l *Leader) startProgressRound(now time.Duration) {
 	rounds.open, rounds.waiting, rounds.sentAt, rounds.awaited = rounds.waiting, nil, now, slices.Clone(l.hosts)
 	query := &wire.ProgressQuery{Round: rounds.round}
 	for _, read := range rounds.open {
-		r := read.Request
-		read.asked = &wire.Item{Cell: uint32(l.config.Cell), Term: r.ID.Term, Sequence: r.ID.Sequence, Base: r.Step, Capability: r.Capability}
-		query.Items, query.NeedsBusyWorkers = append(query.Items, read.asked), query.NeedsBusyWorkers || read.NeedsBusyWorkers
+		for _, r := range read.Request.selectLookups() {
+			read.lookups = append(read.lookups, &lookup{request: r, base: r.Step})
+			query.Items = append(query.Items, &wire.Item{Cell: uint32(l.config.Cell), Term: r.ID.Term, Sequence: r.ID.Sequence, Base: r.Step, Capability: r.Capability})
+		}
+		rounds.lookups, query.NeedsBusyWorkers = append(rounds.lookups, read.lookups...), query.NeedsBusyWorkers || read.NeedsBusyWorkers
 	}
 	for _, h := range l.hosts {
 		if h.isResponsive() {
@@ -114,19 +127,31 @@ func (l *Leader) startProgressRound(now time.Duration) {
 	rounds.startAt = now + min(max(time.Duration(len(query.Items)*len(l.hosts))*roundTimePerLookup, minRoundInterval), progressTimeout)
 }
 
+// selectLookups returns r, or else its parts that are likely to run now and to finish last.
+func (r *Request) selectLookups() []*Request {
+	parts := r.ListUnfinishedParts()
+	switch {
+	case len(parts) == 0:
+		return []*Request{r}
+	case len(parts) > 2*partLookupsPerEnd:
+		return slices.Delete(parts, partLookupsPerEnd, len(parts)-partLookupsPerEnd)
+	}
+	return parts
+}
+
 func (r *progressRounds) handleAnswer(h *host, answer *wire.ProgressAnswer) {
 	if answer.Round != r.round {
 		return
 	}
 	r.awaited = slices.DeleteFunc(r.awaited, func(other *host) bool { return other == h })
 	for _, item := range answer.Items {
-		if int(item.Index) >= len(r.open) || item.Progress == nil {
+		if int(item.Index) >= len(r.lookups) || item.Progress == nil {
 			continue
 		}
-		read := r.open[item.Index]
+		asked := r.lookups[item.Index]
 		isRunning := item.Progress.State == pb.ProgressState_PROGRESS_STATE_RUNNING
-		if read.found == nil || item.Step > read.found.Step || item.Step == read.found.Step && isRunning {
-			read.found = item
+		if asked.found == nil || item.Step > asked.found.Step || item.Step == asked.found.Step && isRunning {
+			asked.found = item
 		}
 	}
 }
@@ -134,19 +159,60 @@ func (r *progressRounds) handleAnswer(h *host, answer *wire.ProgressAnswer) {
 func (l *Leader) finishProgressRound(now time.Duration) {
 	rounds := &l.progress
 	for _, read := range rounds.open {
-		read.Progress = l.describeProgress(now, read)
+		read.Progress = l.describeRead(now, read)
 		if !read.NeedsBusyWorkers {
 			read.Progress.BusyWorkers = nil
 		}
 		rounds.streamCounts[read.Request.Stream]--
 	}
 	l.pending.ProgressReads = append(l.pending.ProgressReads, rounds.open...)
-	rounds.open, rounds.awaited = nil, nil
+	rounds.open, rounds.lookups, rounds.awaited = nil, nil, nil
 }
 
-// describeProgress prefers what the Leader knows itself to the answers, which are older.
-func (l *Leader) describeProgress(now time.Duration, read *ProgressRead) *pb.Progress {
-	r := read.Request
+func (l *Leader) describeRead(now time.Duration, read *ProgressRead) *pb.Progress {
+	r, first := read.Request, read.lookups[0]
+	var progress *pb.Progress
+	switch {
+	case first.request == r:
+		progress = l.describeLookup(now, first)
+	case r.state == stateSplit:
+		progress = l.describeParts(now, read)
+	default: // its parts have ended since
+		progress = l.describeLookup(now, &lookup{request: r, base: supersededBase})
+	}
+	doneCount, partCount := r.CountParts()
+	progress.PartsDone, progress.PartCount = uint32(doneCount), uint32(partCount)
+	return progress
+}
+
+// describeParts returns the state of a running part, or else of the first, with the estimate of the slowest.
+func (l *Leader) describeParts(now time.Duration, read *ProgressRead) *pb.Progress {
+	const running = pb.ProgressState_PROGRESS_STATE_RUNNING
+	var selected *pb.Progress
+	var remainingUs []int64
+	for _, asked := range read.lookups {
+		if asked.request.Step == uint32(len(asked.request.Route)) {
+			continue // it has ended since
+		}
+		progress := l.describeLookup(now, asked)
+		remainingUs = append(remainingUs, progress.EstimatedRemainingUs)
+		if selected == nil || progress.State == running && selected.State != running {
+			selected = progress
+		}
+	}
+	if selected == nil {
+		return &pb.Progress{State: pb.ProgressState_PROGRESS_STATE_IN_TRANSIT, Detail: "the parts that were looked up have just ended"}
+	}
+	selected.EstimatedRemainingUs = 0
+	if r := read.Request; slices.Min(remainingUs) > 0 {
+		selected.EstimatedRemainingUs = l.addLaterStages(r, r.split.list.JoinStep-1, wire.FromMicroseconds(slices.Max(remainingUs))).Microseconds()
+	}
+	return selected
+}
+
+// describeLookup prefers what the Leader knows itself to the answers, which are older.
+func (l *Leader) describeLookup(now time.Duration, asked *lookup) *pb.Progress {
+	r := asked.request
 	switch {
 	case r.state == stateEnded:
 		return &pb.Progress{State: pb.ProgressState_PROGRESS_STATE_COMMITTING, Detail: "the log is committing its outcome"}
@@ -154,11 +220,11 @@ func (l *Leader) describeProgress(now time.Duration, read *ProgressRead) *pb.Pro
 		return l.newProgress(r, r.Step, pb.ProgressState_PROGRESS_STATE_COMMITTING, "the log is committing the input of the stage")
 	case now > l.progress.sentAt+2*progressTimeout:
 		return &pb.Progress{Detail: "the leader was paused during the read"}
-	case read.asked.Base != r.Step:
+	case asked.base != r.Step || r.state == stateSplit:
 		return &pb.Progress{State: pb.ProgressState_PROGRESS_STATE_IN_TRANSIT, Detail: "it has just passed a checkpoint"}
-	case read.found != nil:
-		progress := read.found.Progress
-		progress.EstimatedRemainingUs = l.addLaterStages(r, read.found.Step, wire.FromMicroseconds(progress.EstimatedRemainingUs)).Microseconds()
+	case asked.found != nil:
+		progress := asked.found.Progress
+		progress.EstimatedRemainingUs = l.addLaterStages(r, asked.found.Step, wire.FromMicroseconds(progress.EstimatedRemainingUs)).Microseconds()
 		return progress
 	case r.isPostponed:
 		return l.describePostponement(now, r)
