@@ -24,6 +24,7 @@ streams:
   - {name: previews, deadline: 4s, reserved_rate: 3, route: [extract, redact]}
   - {name: contracts, deadline: 8s, reserved_rate: 2, route: [extract, redact]}
   - {name: mail, deadline: 15s, reserved_rate: 2}
-  - {name: claims, deadline: 15s, reserved_rate: 0.6}
+  # A request can name another language that Tesseract has: vireo submit --option language=deu
+  - {name: claims, deadline: 15s, reserved_rate: 0.6, options: {language: eng}}
   - {name: receipts, deadline: 10s, reserved_rate: 0.4}
   - {name: archive, deadline: 60s, reserved_rate: 2}

@@ -232,3 +232,29 @@ def test_example_counts_words(tmp_path: Path) -> None:
             "be": 1,
             "do": 1,
         }
+
+
+def test_options_reach_a_stage_unchanged_and_are_part_of_the_content(client: vireo.Client) -> None:
+    options = {"note": ' +%2B&=,"\\\r\n\0 履歴 😀 ', "empty": ""}
+    payload = b"first return options"
+    answer = client.submit("team", payload, key="with options", options=options)
+    assert json.loads(answer.result) == options
+    reordered = dict(reversed(options.items()))
+    resent = client.submit("team", payload, key="with options", options=reordered)
+    assert resent.request_id == answer.request_id
+    with pytest.raises(vireo.RequestError, match="conflict"):
+        client.submit("team", payload, key="with options")
+    for invalid in [{"a=b,c": "d"}, {" a": "b"}, {"a": "v" * 1_000_000}]:
+        with pytest.raises(vireo.RequestError, match="invalid_request"):
+            client.submit("team", payload, options=invalid)
+
+
+def test_read_of_an_unfinished_request_has_its_progress(client: vireo.Client) -> None:
+    def is_seen_running() -> bool:
+        key = client.submit("team", b"second sleep", wait="accept").key
+        while progress := client.get("team", key, wait="accept").progress:
+            if (progress.state, progress.stage) == ("running", "second"):
+                return bool(progress.worker and progress.since and progress.attempt == 1)
+        return False
+
+    wait_until(is_seen_running)

@@ -27,6 +27,13 @@ def test_only_images_reach_ocr(tmp_path: Path) -> None:
 
             pdf, png = ((tmp_path / "samples" / name).read_bytes() for name in ("0.pdf", "0.png"))
             assert b"Invoice 1042" in client.submit("previews", b"\r\n" + pdf).result
+            for language, status in [
+                ("eng+osd", "succeeded"),
+                ("xx", "failed"),
+                ("../a", "failed"),
+            ]:
+                answer = client.submit("archive", png, options={"language": language})
+                assert answer.status == status
             assert client.submit("previews", png).status == "failed"
             subprocess.run(["pdftoppm", "-tiff", "invoice.pdf", "page"], cwd=tmp_path, check=True)
             tiff = (tmp_path / "page-1.tif").read_bytes()

@@ -13,6 +13,7 @@ import (
 
 	pb "example.com/vireo/api/vireov1"
 	"example.com/vireo/internal/bench/clustertest"
+	"example.com/vireo/internal/protocol/wire"
 	"example.com/vireo/internal/sys/browsertest"
 	"example.com/vireo/internal/sys/testwait"
 )
@@ -37,6 +38,7 @@ func TestDashboardInABrowser(t *testing.T) {
 		"invalid token": checkInvalidToken, "markup in names": checkMarkup, "routes": checkRoutes,
 		"click and selection": checkClickAndSelection, "slow stage": checkSlowStage, "400 streams and missing nodes": checkFirstScreen,
 		"sort and filter": checkSortAndFilter, "flapping stage": checkSteadyStatusLine, "low rate": checkLowRate,
+		"request look-up": checkRequestLookup,
 	} {
 		t.Run(name, func(t *testing.T) {
 			page := &dashboardPage{t: t, browser: browser}
@@ -292,4 +294,34 @@ func checkMarkup(p *dashboardPage) {
 	p.waitForText("#explanation-text", "Stream "+markupName)
 	require.Empty(p.t, p.readText("#injected"))
 	require.Equal(p.t, []bool{true}, mapElements[bool](p, "body", `performance.getEntriesByType("resource").every((entry) => entry.name.startsWith(location.origin))`))
+}
+
+func checkRequestLookup(p *dashboardPage) {
+	cluster := startReservedCluster(p.t, 1)
+	p.openDashboard(cluster, adminToken)
+	p.waitForText("#status", "Every stream")
+	cluster.cell.update(func() {
+		cluster.cell.requests[[2]string{"team-b", markupName}] = &fakeRequest{
+			submission: &wire.Submission{DeadlineUs: 1e6}, id: &pb.RequestID{Term: 1, Sequence: 1},
+			outcome: &pb.Outcome{CompletedLate: true, Stages: []*pb.StageTiming{{QueueUs: 25_316_000, RunUs: 553_000, BatchSize: 1, Attempts: 1}}},
+		}
+	})
+	for _, width := range []int64{1366, 390, 320} {
+		p.runActions(chromedp.EmulateViewport(width, 768))
+		p.requireInViewport("#open-lookup")
+		p.clickElement("#open-lookup")
+		for _, key := range []string{"absent", markupName} {
+			mapElements[any](p, "#lookup-stream", `e.value = "team-b"`)
+			mapElements[any](p, "#lookup-key", fmt.Sprintf("e.value = %q", key))
+			p.clickElement("#lookup-form button")
+			p.waitForText("#lookup-text", map[bool]string{true: "no request has this key", false: `25.3s in the queue of stage "decode"`}[key == "absent"])
+		}
+		require.Empty(p.t, mapElements[string](p, "#injected", "e.id"))
+		p.requireInViewport("#lookup")
+		p.requireNoOverflow()
+		p.saveScreenshot(fmt.Sprintf("lookup-%d.png", width), chromedp.FullScreenshot(100))
+		p.clickElement(`#lookup [method="dialog"] button`)
+	}
+	p.clickElement("#sign-out")
+	require.Equal(p.t, []bool{false}, mapElements[bool](p, "body", `e.textContent.includes("25.3s")`))
 }

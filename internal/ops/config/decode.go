@@ -159,6 +159,11 @@ func decodeTextMap(node *yaml.Node, target reflect.Value, path string) error {
 	if node.Kind != yaml.MappingNode || node.Decode(target.Addr().Interface()) != nil {
 		return &fieldError{path, "expected a mapping of distinct names to text, such as {Accept: text/plain}"}
 	}
+	for pair := range slices.Chunk(node.Content, 2) {
+		if isNull(pair[1]) { // the library would turn the words null and ~ into empty text
+			return &fieldError{path, fmt.Sprintf("%q has no value; put its text in quotes", pair[0].Value)}
+		}
+	}
 	return nil
 }
 

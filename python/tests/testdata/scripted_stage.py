@@ -1,5 +1,6 @@
 """A stage that obeys payloads of the form "STAGE ACTION", and appends its name to its input."""
 
+import json
 import os
 import sys
 import time
@@ -16,6 +17,8 @@ def obey_payload(item: stage.Item) -> stage.Result | bytes:
             raise stage.StageError("corrupt document")
         case "fail once" if item.attempt == 1:
             raise stage.StageError("busy", retryable=True)
+        case "return options":
+            return stage.Result(json.dumps(item.options).encode(), final=True)
         case "end":
             return stage.Result(b"ended", final=True)
         case "skip":
