@@ -2,7 +2,9 @@ package stage
 
 import (
 	"errors"
+	"maps"
 	"math/rand/v2"
+	"strings"
 	"time"
 
 	"example.com/vireo/internal/protocol/wire"
@@ -19,31 +21,59 @@ const (
 // backoff is the period after a RetryAfter error, in which a replica calls no handler unless its dispatcher ends it.
 type backoff struct {
 	endTime time.Time
+	// endOfStream has the end of the delay that each stream's items have asked for. It outlasts an early end of the backoff.
+	endOfStream map[string]time.Time
 	// epoch is that of the last batch.
 	epoch uint64
 }
 
-// observeBatch also ends the backoff in a new epoch. That shard can only learn from a call which stream the delay is for.
+// observeBatch also ends the backoff in a new epoch, whose shard has not seen which stream the delay is for.
 func (b *backoff) observeBatch(batch *wire.Batch) {
 	if batch.EndsBackoff || batch.Epoch != b.epoch {
-		*b = backoff{epoch: batch.Epoch}
+		b.endTime, b.epoch = time.Time{}, batch.Epoch
 	}
+}
+
+// resumeForItems restarts a backoff that has ended early if the stream of one of items is still delayed.
+// It returns the batch indexes of those items, which it takes from indexes.
+func (b *backoff) resumeForItems(items []Item, indexes []int) (delayed []uint32) {
+	if len(b.endOfStream) == 0 || b.isActive() {
+		return nil
+	}
+	now := time.Now()
+	maps.DeleteFunc(b.endOfStream, func(_ string, endTime time.Time) bool { return !now.Before(endTime) })
+	for position, index := range indexes {
+		if endTime, isDelayed := b.endOfStream[items[position].Stream]; isDelayed {
+			b.endTime, delayed = selectLater(b.endTime, endTime), append(delayed, uint32(index))
+		}
+	}
+	return delayed
 }
 
 func (b *backoff) isActive() bool { return !b.endTime.IsZero() && time.Now().Before(b.endTime) }
 
-// observeError extends the backoff if err has RetryAfter. attempt counts from 1.
-func (b *backoff) observeError(err error, attempt int) {
+// observeError extends the backoff if err, the error of item, has RetryAfter.
+func (b *backoff) observeError(err error, item *Item) {
 	cause, hasDelay := errors.AsType[retryAfterError](err)
 	if !hasDelay {
 		return
 	}
 	delay := min(cause.delay, maxBackoff)
 	if delay <= 0 {
-		delay = initialBackoff << min(max(attempt-1, 0), maxBackoffShift)
+		delay = initialBackoff << min(max(item.Attempt-1, 0), maxBackoffShift)
 		delay += rand.N(delay / 2)
 	}
-	if endTime := time.Now().Add(delay); endTime.After(b.endTime) {
-		b.endTime = endTime
+	if b.endOfStream == nil {
+		b.endOfStream = map[string]time.Time{}
 	}
+	endTime := time.Now().Add(delay)
+	b.endTime = selectLater(b.endTime, endTime)
+	b.endOfStream[strings.Clone(item.Stream)] = selectLater(b.endOfStream[item.Stream], endTime) // the name aliases a whole batch
+}
+
+func selectLater(a, b time.Time) time.Time {
+	if a.After(b) {
+		return a
+	}
+	return b
 }

@@ -89,6 +89,10 @@ func (e *executor) ExecuteBatch(ctx context.Context, batch *wire.Batch, times wo
 		if len(entering) == 0 {
 			continue
 		}
+		if index == 0 {
+			encoded.DelayingItems = e.backoff.resumeForItems(items, entering)
+			wasPaused = wasPaused || len(encoded.DelayingItems) > 0
+		}
 		results, err := e.runMemberWithObjects(ctx, batch, e.members[index], items)
 		replicaError = errors.Join(replicaError, cmp.Or(e.observeErrors(items, results), err))
 		if index < len(e.members)-1 {
@@ -159,7 +163,7 @@ func (e *executor) observeErrors(items []Item, results []Result) (replicaError e
 		case errors.Is(err, ErrUnavailable):
 			replicaError = err
 		}
-		e.backoff.observeError(err, items[index].Attempt)
+		e.backoff.observeError(err, &items[index])
 	}
 	return replicaError
 }

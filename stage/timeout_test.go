@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"slices"
 	"strconv"
 	"strings"
 	"testing"
@@ -134,17 +135,43 @@ func TestReplicaStartsNothingDuringItsBackoff(t *testing.T) {
 	})
 }
 
-func TestBackoffEndsOnRequestOrWithItsEpoch(t *testing.T) {
+func TestBackoffEndsForOtherStreamsOnRequestOrWithItsEpoch(t *testing.T) {
 	for _, batch := range []*wire.Batch{{Epoch: 1, EndsBackoff: true}, {Epoch: 2}} {
 		e := newTestExecutor(PerItem(1, handleScriptedItem))
 		executePayloads(t, e, 0, "limit:1h")
 		require.InDelta(t, maxBackoff, time.Until(e.backoff.endTime), float64(maxBackoff/2))
-		batch.AddItem(wire.EncodeAccept(&wire.Accept{}), nil, time.Second, 1)
+		batch.AddItem(wire.EncodeAccept(&wire.Accept{Request: &pb.Request{Stream: "other"}}), nil, time.Second, 1)
 		result, err := e.ExecuteBatch(t.Context(), batch, worker.BatchTimes{ArrivalTime: time.Now()})
 		require.NoError(t, err)
 		require.Equal(t, wire.ItemStatus_ITEM_STATUS_SUCCEEDED, result.Statuses[0])
 		require.Zero(t, result.BackoffUs)
 	}
+}
+
+func TestNewShardLearnsTheDelayOfAStreamWithoutACall(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		e := newTestExecutor(PerItem(1, handleScriptedItem))
+		executePayloads(t, e, 0, "limit:3s")
+		executeInEpoch := func(epoch uint64) *wire.BatchResult {
+			batch := wire.NewBatch(epoch, 1, stageTimeout, 0)
+			for _, stream := range []string{"other", ""} {
+				batch.AddItem(wire.EncodeAccept(&wire.Accept{Request: &pb.Request{Stream: stream}}), nil, -time.Second, 1)
+			}
+			result, err := e.ExecuteBatch(t.Context(), batch, worker.BatchTimes{ArrivalTime: time.Now()})
+			require.NoError(t, err)
+			return result
+		}
+		for index, remaining := range []time.Duration{2 * time.Second, time.Second} {
+			time.Sleep(time.Second)
+			result := executeInEpoch(uint64(2 + index))
+			require.Equal(t, slices.Repeat([]wire.ItemStatus{wire.ItemStatus_ITEM_STATUS_UNSTARTED}, 2), result.Statuses)
+			require.Equal(t, remaining.Microseconds(), result.BackoffUs)
+			require.Equal(t, []uint32{1}, result.DelayingItems)
+			require.False(t, result.IsDeclined, "no attempt is used without a call")
+		}
+		time.Sleep(time.Second)
+		require.Equal(t, wire.ItemStatus_ITEM_STATUS_SUCCEEDED, executeInEpoch(4).Statuses[1])
+	})
 }
 
 func TestResultNamesOnlyTheItemThatAskedForADelay(t *testing.T) {
