@@ -90,6 +90,9 @@ func TestLeaderAndWorkerKilledUnderLoad(t *testing.T) {
 		t.Error("the report shows no election")
 	}
 	for _, fault := range result.Faults {
+		if len(fault.Nodes) == 0 {
+			t.Errorf("the report has the planned fault, not the injected one: %+v", fault)
+		}
 		if len(fault.AcceptsResumeMs) != len(fault.LeaderCells) {
 			t.Errorf("nothing was accepted after %+v", fault)
 		}

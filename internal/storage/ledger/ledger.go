@@ -61,7 +61,7 @@ type position struct {
 	minUploadIndex uint64
 	// movedKeys is nil or that of the last entry that had one.
 	movedKeys *wire.MovedKeys
-	// nodeList is nil or that of the last entry that had one.
+	// nodeList is nil or that of the last entry that had one, since the last restore.
 	nodeList []byte
 	// retentionIncreases is immutable.
 	retentionIncreases []*wire.RetentionIncrease
@@ -92,6 +92,9 @@ func (p position) advance(index, term uint64, entry *wire.LogEntry) position {
 	p.minUploadIndex = max(p.minUploadIndex, entry.MinUploadIndex)
 	if entry.Chain != nil && entry.Chain.Version == p.chain.GetVersion()+1 {
 		p.retentionIncreases = p.listIncreasesAfter(entry.Chain)
+		if entry.Chain.RestoreId != p.chain.GetRestoreId() { // a restored cluster has its own nodes
+			p.nodeList = nil
+		}
 		p.chain = entry.Chain
 	}
 	if entry.MovedKeys != nil {
