@@ -60,7 +60,8 @@ type hostedStage struct {
 	summary      []byte
 	summarizedAt time.Duration
 	// backlog is nil until a client has read the progress of a queued request.
-	backlog *backlogSample
+	backlog      *backlogSample
+	reservedKeys reservedBatchKeys
 
 	// A retired stage starts no batch. It is closed when it has no item.
 	isRetired, isClosed bool
@@ -185,6 +186,7 @@ func (d *Dispatcher) enqueue(now time.Duration, stage *hostedStage, message *wir
 	request.Hash, request.WasPostponed = key.computeSampleHash(), message.Retry.GetWasPostponed()
 	if names := d.getUnit(stage).Stage.BatchBy; len(names) > 0 {
 		request.BatchKey = computeBatchKey(names, message.Accept)
+		request.Tier = stage.reservedKeys.limitTier(now, message.Stream, request)
 	}
 	// A new stream's first requests may overtake the chain that has it.
 	request.Stream = min(int(message.Stream), len(d.table.Chain.Streams)-1)

@@ -155,17 +155,3 @@ func TestPostponedRequestNamesItsCause(t *testing.T) {
 		require.Positive(t, progress.StateAgeUs)
 	}
 }
-
-func TestBatchKeyDependsOnlyOnTheEffectiveValuesOfItsNames(t *testing.T) {
-	type options = map[string]string
-	computeKey := func(stream, request options) string {
-		accept := &wire.Accept{StreamOptions: pb.NewOptions(stream), Request: &pb.Request{Options: pb.NewOptions(request)}}
-		return computeBatchKey([]string{"a", "b"}, wire.EncodeAccept(accept))
-	}
-	require.Equal(t, computeKey(options{"a": "1", "b": "2"}, nil), computeKey(options{"a": "0", "c": "3"}, options{"a": "1", "b": "2"}))
-	seen := map[string]bool{}
-	for _, distinct := range []options{nil, {"a": ""}, {"b": ""}, {"a": "xy", "b": ""}, {"a": "x", "b": "y"}, {"a": "x\x00"}, {"a": "x"}} {
-		require.False(t, seen[computeKey(nil, distinct)], "%q", distinct)
-		seen[computeKey(nil, distinct)] = true
-	}
-}

@@ -29,8 +29,14 @@ func (d *Document) FormatExplanation() string {
 }
 
 func (d *Document) writeOutcome(text io.Writer) {
+	var queueMs, runMs float64
+	for _, stage := range d.Stages {
+		queueMs, runMs = queueMs+stage.QueueMs, runMs+stage.RunMs
+	}
 	verdict := "within"
-	if d.CompletedLate {
+	if d.CompletedLate && queueMs+runMs > d.DeadlineMs {
+		verdict = "after"
+	} else if d.CompletedLate {
 		verdict = "not provably within"
 	}
 	fmt.Fprintf(text, "%s, %s its deadline of %s.\n", d.Status, verdict, formatMilliseconds(d.DeadlineMs))
@@ -39,10 +45,6 @@ func (d *Document) writeOutcome(text io.Writer) {
 	}
 	if len(d.Stages) == 0 {
 		return
-	}
-	var queueMs, runMs float64
-	for _, stage := range d.Stages {
-		queueMs, runMs = queueMs+stage.QueueMs, runMs+stage.RunMs
 	}
 	fmt.Fprintf(text, "It waited %s in queues and ran for %s.", formatMilliseconds(queueMs), formatMilliseconds(runMs))
 	slowest := slices.MaxFunc(d.Stages, func(a, b Stage) int { return cmp.Compare(max(a.QueueMs, a.RunMs), max(b.QueueMs, b.RunMs)) })
