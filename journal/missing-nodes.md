@@ -10,14 +10,15 @@ dispatcher was dead, nothing named the node, and gateways were not tracked at al
 | The timeline's records | Rejected. They expire after 7 days, are keyed by wall clock, and would repeat the list each second |
 | **One value in the ledger, replaced at each change** | Chosen. It is opaque to the ledger, and is in snapshots and backups |
 
-**Names that never return.** A timeout would hide a dead machine, so a new name replaces a node that has left. Replacing the oldest missing one
+**Names that never return.** A timeout would hide a dead machine, so a new name replaces a node that has left, if it is [a generated one](bugs/AG2-scale-up-erases-missing-node.md). Replacing the oldest missing one
 fails for a rolling update: the successor of a drained node would erase a crash. Preferring drained nodes fails too: after a scale-down, a crashed
 pod's replacement would take the drained entry. Replacing **the node that left last** handles both. A replaced node that returns counts as a new name,
 which corrects a wrong choice while nodes reconnect after a failover. A rolling update that starts its new pod first still erases one missing node: by
 counts alone it equals a replacement and then a scale-down.
 
 **Drains.** A leader learned of a dispatcher's drain from the answer to a probe. An idle dispatcher is probed every 100 ms and can exit after 60 ms, so it now
-announces the drain at once. A node that drains while its cell has no leader is reported as missing.
+announces the drain at once. A node that reaches no leader before it exits is reported as missing. An election is no such case: a gateway and a dispatcher
+that got SIGTERM as the leader was killed were recorded as drained, and so was a dispatcher during 4 s without a majority.
 
 **Several cells** each keep a list, and readers use the coordinator's. A union would report a node for ever because one cell missed its drain.
 
