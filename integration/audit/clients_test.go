@@ -63,7 +63,8 @@ func (h *harness) receiveResponse(request *http.Request, a *attempt) error {
 		return err
 	}
 	defer received.Body.Close()
-	a.roundTrip = connection.getRoundTrip()
+	writtenAt, roundTrip := connection.getRoundTrip()
+	a.writtenAt, a.roundTrip = writtenAt.Sub(h.startedAt), roundTrip
 	body, err := io.ReadAll(received.Body)
 	a.httpCode, a.hasRetryAfter = received.StatusCode, received.Header.Get("Retry-After") != ""
 	if json.Unmarshal(body, &a.response) == nil && a.Status == "" {

@@ -38,10 +38,10 @@ type attempt struct {
 	expectedCode string
 
 	sentAt, receivedAt time.Duration
-	// roundTrip is that of timedConnection.getRoundTrip, for HTTP.
-	roundTrip     time.Duration
-	httpCode      int
-	hasRetryAfter bool
+	// writtenAt and roundTrip are those of timedConnection.getRoundTrip, for HTTP.
+	writtenAt, roundTrip time.Duration
+	httpCode             int
+	hasRetryAfter        bool
 	response
 }
 
