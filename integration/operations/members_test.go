@@ -197,18 +197,27 @@ func TestSafeToStopFollowsTheQuorum(t *testing.T) {
 	t.Parallel()
 	o := startOperator(t)
 	leader, followers := o.findLogNodes()
+	probe := o.startStallProbe(o.ListGatewayURLs()[1])
 	waitUntilSafe := func(name string) {
 		o.retryUntilSuccess(func(context.Context) error { return o.buildCommand("status", "--safe-to-stop", name).Run() })
 	}
 	waitUntilSafe(leader.Name)
 	o.expectOutput(1, "no log node or connected gateway", "status", "--safe-to-stop", "log-typo")
-	// A gateway is unsafe to stop for as long as the other one stalls.
-	var approval []byte
-	o.retryUntilSuccess(func(context.Context) (err error) {
-		approval, err = o.buildCommand("status", "--safe-to-stop", o.ListNodes(localcluster.RoleGateway)[0].Name).CombinedOutput()
-		return err
+	// A gateway is unsafe to stop only while the other one is silent.
+	const expectedApprovalCount = 10
+	approvalCount := 0
+	testwait.Until(t, "a gateway is safe to stop, without a stall", func() bool {
+		startedAt := time.Now()
+		output, err := o.buildCommand("status", "--safe-to-stop", o.ListNodes(localcluster.RoleGateway)[0].Name).CombinedOutput()
+		if err != nil {
+			time.Sleep(gatewaySilenceTimeout / 2) // the probe learns of a new term after the command
+			require.True(t, probe.hasFaultSince(startedAt), "no stall or new term explains %q", output)
+			return false
+		}
+		require.Contains(t, string(output), "is safe to stop")
+		approvalCount++
+		return approvalCount == expectedApprovalCount
 	})
-	require.Contains(t, string(approval), "is safe to stop")
 
 	require.NoError(t, followers[0].Kill())
 	o.expectOutput(1, "down or catching up: "+followers[0].Name, "status", "--safe-to-stop", leader.Name)
