@@ -102,6 +102,20 @@ func TestCrashesAndPausesLoseNoAcceptedDocument(t *testing.T) {
 	}
 }
 
+type nodeFault struct {
+	begin, end func(*localcluster.Node) error
+}
+
+// selectNode returns the leader, or the first node of another role.
+func (c *testCluster) selectNode(ctx context.Context, role localcluster.Role) *localcluster.Node {
+	if role != localcluster.RoleLog {
+		return c.ListNodes(role)[0]
+	}
+	leader, err := c.FindLeader(ctx, 0)
+	require.NoError(c.tb, err)
+	return leader
+}
+
 // checkCrashesAndPauses gives the first stage workerCount workers, of which one fails.
 func checkCrashesAndPauses(t *testing.T, workerCount int) {
 	c := startCluster(t, settings{
@@ -134,34 +148,34 @@ func checkCrashesAndPauses(t *testing.T, workerCount int) {
 		testwait.Until(t, "more documents are accepted", func() bool { return acceptedCount.Load() >= expectedCount })
 	}
 	// After a second without its only worker, a stage is unavailable. A slow machine may not accept eight documents before that.
-	waitForAcceptsOrOutage := func(faultStartedAt time.Time) {
+	waitForAcceptsOrOutage := func(faultStartedAt time.Time) (areAccepted bool) {
 		expectedCount, earlierCount := acceptedCount.Load()+8, unavailableCount.Load()
 		testwait.Until(t, "more documents are accepted, or the stage is unavailable", func() bool {
-			return acceptedCount.Load() >= expectedCount || time.Since(faultStartedAt) > time.Second && unavailableCount.Load() > earlierCount
+			areAccepted = acceptedCount.Load() >= expectedCount
+			return areAccepted || time.Since(faultStartedAt) > time.Second && unavailableCount.Load() > earlierCount
 		})
+		return areAccepted
+	}
+	injectFault := func(role localcluster.Role, fault nodeFault) (areAccepted bool) {
+		require.NoError(t, c.WaitUntilServing(ctx))
+		waitForAccepts()
+		node := c.selectNode(ctx, role)
+		faultStartedAt := time.Now()
+		require.NoError(t, fault.begin(node))
+		defer func() { require.NoError(t, fault.end(node)) }()
+		time.Sleep(300 * time.Millisecond)
+		if role == localcluster.RoleWorker && workerCount == 1 {
+			return waitForAcceptsOrOutage(faultStartedAt)
+		}
+		waitForAccepts()
+		return true
 	}
 	for _, role := range []localcluster.Role{localcluster.RoleGateway, localcluster.RoleLog, localcluster.RoleWorker} {
-		for _, fault := range []struct {
-			begin, end func(*localcluster.Node) error
-		}{
+		for _, fault := range []nodeFault{
 			{(*localcluster.Node).Pause, (*localcluster.Node).Resume}, {(*localcluster.Node).Kill, (*localcluster.Node).Start},
 		} {
-			require.NoError(t, c.WaitUntilServing(ctx))
-			waitForAccepts()
-			node, err := c.FindLeader(ctx, 0)
-			require.NoError(t, err)
-			if role != localcluster.RoleLog {
-				node = c.ListNodes(role)[0]
-			}
-			faultStartedAt := time.Now()
-			require.NoError(t, fault.begin(node))
-			time.Sleep(300 * time.Millisecond)
-			if role == localcluster.RoleWorker && workerCount == 1 {
-				waitForAcceptsOrOutage(faultStartedAt)
-			} else {
-				waitForAccepts()
-			}
-			require.NoError(t, fault.end(node))
+			// A fault that ends in an outage does not count, although its documents are checked.
+			testwait.Until(t, fmt.Sprint("eight documents are accepted during a fault of a ", role), func() bool { return injectFault(role, fault) })
 		}
 	}
 	waitForAccepts()
