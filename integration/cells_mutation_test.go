@@ -21,10 +21,11 @@ func listCellMutants() map[string]cellMutant {
 		change := edit{"internal/protocol/slot/ownership.go", original, replacement}
 		return cellMutant{[]edit{change}, "./internal/protocol/slot", "ModelAccepts", `seed \d+, step`}
 	}
-	breakCluster := func(testName, path, original, replacement string, otherEdits ...edit) cellMutant {
-		return cellMutant{append(otherEdits, edit{"internal/" + path, original, replacement}), "./integration/storage", testName, "accepted twice"}
+	breakCluster := func(testName, path, original, replacement string) cellMutant {
+		return cellMutant{[]edit{{"internal/" + path, original, replacement}}, "./integration/storage", testName, "accepted twice"}
 	}
 	keepOwnFence := edit{"internal/ops/backup/plan.go", "chain.Version++", "chain.Version++; chain.AddedCells = chain.AddedCells[:len(stored.AddedCells)]"}
+	ignoreLostFence := edit{"internal/node/cell/submissions.go", "possibleFence != fence &&", "false &&"}
 	return map[string]cellMutant{
 		"a call skips the previous owners":     breakModel("path.First = cell", "_ = cell"),
 		"an expiry covers the next added cell": breakModel("next >= o.getState", "next > o.getState"),
@@ -35,8 +36,10 @@ func listCellMutants() map[string]cellMutant {
 		"moved keys expire while one is unfinished": breakCluster("PreviousOwnerIsNotNeeded",
 			"storage/ledger/movedkeys.go", "err != nil || fence.Excludes", "err != nil && fence.Excludes"),
 		"a restore keeps each cell's own fence": {[]edit{keepOwnFence}, "./internal/ops/backup", "EveryRestoredCell", "cell 0 lacks a fence"},
-		"neither a restore nor the leader makes up for a missing fence": breakCluster("KeysKeepTheirRequests",
-			"node/cell/submissions.go", "possibleFence != fence &&", "false &&", keepOwnFence),
+		"a leader ignores a lost fence":         {[]edit{ignoreLostFence}, "./integration/storage", "WhoseAdditionItHasLost", `should not contain "not_found"`},
+		"neither a restore nor the leader makes up for a missing fence": {
+			[]edit{keepOwnFence, ignoreLostFence}, "./integration/storage", "KeysKeepTheirRequests", "accepted twice",
+		},
 	}
 }
 
