@@ -34,9 +34,11 @@ func TestShareSettlesWhereTheMissesStart(t *testing.T) {
 	}
 }
 
-func TestPauseLimitsNothing(t *testing.T) {
+func TestFirstMissesShortenTheBacklogAndLimitNoRate(t *testing.T) {
 	var resource Resource
-	require.Zero(t, runResource(&resource, 400*time.Millisecond, TierReserved, missAll).MaxWait)
+	limit := runResource(&resource, 400*time.Millisecond, TierReserved, missAll)
+	require.Less(t, limit.BacklogShares[TierReserved], 0.5)
+	require.Zero(t, limit.MaxWait)
 	for range 10 {
 		require.Zero(t, runResource(&resource, testInterval, TierReserved, missNone).MaxWait)
 	}
