@@ -299,6 +299,8 @@ func (c *Controller) advanceQueues(now time.Duration, state State) {
 		}
 		queue.recentWork, queue.recentItemWork = kept*queue.recentWork, kept*queue.recentItemWork
 		queue.recentSlowCount *= kept
+		queuedWork := queue.load.QueuedWork.Seconds() + float64(queue.load.Queued)*queue.setupWork.getValue(costs.setupWork[0])
+		queue.recentWait += (1 - kept) * (queuedWork/float64(max(queue.load.Workers, 1)) - queue.recentWait)
 		floats.Scale(kept, queue.classVisits)
 	}
 	for stage := range c.queues {

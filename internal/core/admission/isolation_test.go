@@ -6,7 +6,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	pb "example.com/vireo/api/vireov1"
 	"example.com/vireo/internal/core/scheduler"
+	"example.com/vireo/internal/protocol/wire"
 )
 
 func TestFloodDoesNotGetReservedRequestsRefused(t *testing.T) {
@@ -113,4 +115,19 @@ func TestRefusedFloodClaimsNoMoreThanItsReservation(t *testing.T) {
 	require.Equal(t, 100, c.submitBurst(100, Request{}))
 	// The gateway's share of the bucket of 54 requests has risen from a half.
 	require.NotEqual(t, scheduler.TierReserved, SelectTier(c.transit[30].ticket.kind))
+}
+
+func TestMissesLowerOnlyTheQuotaOfTheStageWithTheQueue(t *testing.T) {
+	chain := newTestChain(100)
+	chain.Stages = append(chain.Stages, &pb.Stage{Name: "second", MaxBatch: 8})
+	controller := NewController(chain, 1)
+	state := newTwoStageState(1, newQueuedLoad(1, 5*time.Second, scheduler.TierReserved, 1000, testItemCost))
+	var grant *wire.Grant
+	for now := time.Second; now < time.Minute; now += DemandInterval {
+		state.Load.Stages[1].CompletedItems++
+		grant = controller.Grant(now, 0, &wire.Demand{}, state)
+		controller.Release(now, 6*time.Second, 5*time.Second, controller.Track(now-6*time.Second, 0, now-time.Second, 0, wire.AdmissionKind_ADMISSION_KIND_RESERVED))
+	}
+	require.Len(t, grant.StageQuotas, 1)
+	require.EqualValues(t, 1, grant.StageQuotas[0].Stage)
 }

@@ -50,6 +50,8 @@ type stageQueue struct {
 	// These sums over the admitted requests decay with rateSeconds.
 	recentWork, recentItemWork float64
 	classVisits                []float64
+	// recentWait is the mean seconds that the workers need for the stage's own queue.
+	recentWait float64
 	// recentSlowCount decays alike, and counts the slow outcomes on the routes through the stage.
 	recentSlowCount float64
 

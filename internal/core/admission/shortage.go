@@ -5,8 +5,12 @@ import (
 	"time"
 
 	"example.com/vireo/internal/core/quota"
+	"example.com/vireo/internal/core/route"
 	"example.com/vireo/internal/protocol/wire"
 )
+
+// A stage shares in the misses of a route if its queue has at least minWaitShare of the longest wait on that route.
+const minWaitShare = 0.25
 
 // outcomeCounts holds a stream's outcomes since the last update, and those that a wait for a stage or for the platform has made late.
 type outcomeCounts struct{ requests, stageMisses, platformMisses float64 }
@@ -41,9 +45,7 @@ func (c *Controller) updateQuotas(elapsed time.Duration) {
 			if counts.requests == 0 {
 				continue
 			}
-			for stage := range stream.route.All() {
-				c.queues[stage].resource.Record(quota.Tier(tier), deadline, quota.Outcomes{Requests: counts.requests, Misses: counts.stageMisses})
-			}
+			c.recordStageOutcomes(stream.route, quota.Tier(tier), deadline, counts)
 			if !isPlatformBusy {
 				counts.platformMisses = 0
 			}
@@ -58,6 +60,21 @@ func (c *Controller) updateQuotas(elapsed time.Duration) {
 		c.platformQuota.byteRate = c.platform.getBestThroughput()
 	}
 	c.platformQuota.limit = c.platformQuota.resource.Update(elapsed)
+}
+
+// recordStageOutcomes spares the stages with short queues, or a bottleneck would get the other routes through them refused.
+func (c *Controller) recordStageOutcomes(stages route.Set, tier quota.Tier, deadline time.Duration, counts outcomeCounts) {
+	var longestWait float64
+	for stage := range stages.All() {
+		longestWait = max(longestWait, c.queues[stage].recentWait)
+	}
+	for stage := range stages.All() {
+		outcomes := quota.Outcomes{Requests: counts.requests}
+		if c.queues[stage].recentWait >= minWaitShare*longestWait {
+			outcomes.Misses = counts.stageMisses
+		}
+		c.queues[stage].resource.Record(tier, deadline, outcomes)
+	}
 }
 
 // canShedFor reports whether less of the other traffic may still cure the lateness of the stream at index.
