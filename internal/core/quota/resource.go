@@ -1,6 +1,7 @@
 package quota
 
 import (
+	"math"
 	"math/bits"
 	"time"
 )
@@ -76,6 +77,8 @@ func (r *Resource) Update(elapsed time.Duration) (limit Limit) {
 		}
 		limit.Shares[tier], limit.BacklogShares[tier] = share, backlogShare
 	}
+	// A shorter backlog refuses tight requests first, so Shares handles the rest of a shortage of the reservations.
+	limit.BacklogShares[TierReserved] = max(limit.BacklogShares[TierReserved], math.Exp(-backlogGain*missBudget))
 	return limit
 }
 

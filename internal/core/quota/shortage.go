@@ -60,7 +60,7 @@ func (s *shortage) getUsableShare() float64 {
 }
 
 func (s *shortage) getBacklogShare() float64 {
-	return math.Exp(-backlogGain * min(s.level, missBudget))
+	return math.Exp(-backlogGain * min(s.level, 2*missBudget))
 }
 
 // canRise reports whether the misses continue, and the share has yet to reach its minimum.
