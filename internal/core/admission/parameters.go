@@ -11,8 +11,8 @@ const (
 	minSlackShare = 0.1
 	// The tighter classes' recent rate is expected to continue. In an overload it lags behind, and counts overloadRateShare times.
 	overloadRateShare = 1.3
-	// A backlog may fill the time that a class can wait less one batch, and at least minLimitShare of it.
-	minLimitShare = 0.7
+	// A backlog may fill maxLimitShare of the time that a class can wait, less one batch, and at least minLimitShare.
+	minLimitShare, maxLimitShare = 0.7, 0.92
 	// errorDeviations of the backlog's random run time add to that reserve in quadrature, down to minNoisyLimitShare.
 	errorDeviations, minNoisyLimitShare = 2.33, 0.5
 	// rateSeconds is the shortest time over which rates are averaged.

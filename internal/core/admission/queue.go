@@ -224,7 +224,7 @@ func (q accountQueue) advance(elapsed, possible, lag float64, costs *stageCosts,
 
 // computeUsableShare returns the share of a class's slack that its backlog may take. The rest covers a running batch and random run times.
 func (q *stageQueue) computeUsableShare(costs *stageCosts, class int) float64 {
-	share := max(1-costs.runTimes[class]/costs.slacks[class], minLimitShare)
+	share := max(maxLimitShare-costs.runTimes[class]/costs.slacks[class], minLimitShare)
 	// This is the squared coefficient of variation of the time that the pool needs for a backlog of one slack.
 	variance := (costs.itemVariance*costs.itemWork[class] + costs.batchVariance*costs.runTimes[class]) / (costs.slacks[class] * float64(max(q.load.Workers, 1)))
 	return max(1-math.Hypot(1-share, errorDeviations*math.Sqrt(variance)), minNoisyLimitShare)
