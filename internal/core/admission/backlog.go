@@ -40,8 +40,8 @@ type prediction struct {
 // claim is how a request is tested against the backlogs of its tier.
 type claim struct {
 	tier scheduler.Tier
-	// rank grows with the stream's recent surplus, from 0. waitFactor is the factor on its predicted waits.
-	rank, waitFactor float64
+	// rank grows with the stream's recent surplus, from 0. correction is the factor on its predicted waits.
+	rank, correction float64
 	// amount is the request's work in multiples of that of its stream's usual request.
 	amount float64
 	// fitsBucket means that the request fits its stream's reserved bucket.
@@ -211,7 +211,7 @@ func (b *backlogTable) findFullBacklog(seconds float64, cost *prediction, claim 
 				// The last term keeps the proportions between floods once the margin has ended.
 				factor = max(factor, 1+margin*(float64(level)-overloadThreshold)/(1-overloadThreshold), (1+margin)/(1+overloadMargin))
 			}
-			wait := weight * max(servedAt[index]-seconds, 0) * claim.waitFactor * factor
+			wait := weight * max(servedAt[index]-seconds, 0) * claim.correction * factor
 			if wait > float64(tables.BacklogLimits[index])+cost.extraSlack {
 				return index
 			}

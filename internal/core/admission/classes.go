@@ -55,7 +55,6 @@ func (c *Controller) updateClasses() {
 	for stage := range c.queues {
 		queue := &c.queues[stage]
 		previous := *queue
-		queue.limit = queue.resource.Update(0)
 		queue.itemWork, queue.classVisits = make([]movingMean, classCount), make([]float64, classCount)
 		queue.lostShares = make([]float64, classCount)
 		for tier := range queue.accounts {

@@ -18,7 +18,7 @@ const (
 	// modelInterval is how often a gateway receives the cost model.
 	modelInterval = 100 * time.Millisecond
 
-	// streamInterval is how often the streams' loads and the quotas are updated.
+	// streamInterval is how often the streams' loads and corrections are updated.
 	streamInterval = 100 * time.Millisecond
 
 	// loadLag is how long an admitted request may take to show in State.Load.
@@ -80,11 +80,12 @@ type Controller struct {
 
 // streamState is what a cell's leader knows about one stream.
 type streamState struct {
-	route    route.Set
-	load     streamLoad
-	lateness latenessLimit
-	outcomes [scheduler.TierCount]outcomeCounts
-	transit  transitMinimum
+	route       route.Set
+	load        streamLoad
+	corrections [scheduler.TierCount]correction
+	lateness    latenessLimit
+	outcomes    [scheduler.TierCount]outcomeCounts
+	transit     transitMinimum
 	// isModelPessimistic means that the stream's last probe was on time.
 	isModelPessimistic bool
 	unfinished         heldBytes
@@ -132,6 +133,7 @@ type Ticket struct {
 	payload              *windowTicket
 	addedClass           *addedClass
 	kind                 wire.AdmissionKind
+	sample               correctionSample
 	// isRecovered marks a request of an earlier leader.
 	isRecovered bool
 	// isDelayed marks a request of TrackDelayed.
@@ -164,14 +166,22 @@ func (c *Controller) TrackDelayed(now time.Duration, streamIndex int, dueAt time
 }
 
 func (c *Controller) createTicket(now time.Duration, streamIndex int, dueAt time.Duration, payloadBytes int, kind wire.AdmissionKind) Ticket {
-	stream, deadlineUs := &c.streams[streamIndex], c.chain.Streams[streamIndex].DeadlineUs
+	stream, deadlineUs, tier := &c.streams[streamIndex], c.chain.Streams[streamIndex].DeadlineUs, SelectTier(kind)
 	c.countUnfinished(stream, 1, payloadBytes)
-	added := c.trackAddedClass(now, dueAt-now, deadlineUs)
+	added, classDeadlineUs := c.trackAddedClass(now, dueAt-now, deadlineUs), deadlineUs
+	if added != nil {
+		classDeadlineUs = added.deadlineUs
+	}
+	class, fill := findClass(c.capacity.deadlinesUs, classDeadlineUs), 0.0
+	for stage := range stream.route.All() {
+		fill = max(fill, c.queues[stage].accounts[tier][class].fill)
+	}
 	// Gateways admit nothing before the first grant.
 	isRecovered := c.updatedAt < 0
 	return Ticket{
 		addedAt: now, dueAt: dueAt, stream: int32(streamIndex), payloadBytes: int32(payloadBytes), kind: kind, addedClass: added,
 		payload:     c.payloads.add(max(dueAt-now, wire.FromMicroseconds(deadlineUs)), payloadBytes),
+		sample:      stream.corrections[tier].takeSample(fill),
 		isRecovered: isRecovered,
 	}
 }
@@ -198,7 +208,11 @@ func (c *Controller) Release(now, stageTime, queueTime time.Duration, ticket Tic
 	case c.pausedAt > 0 && ticket.addedAt <= c.pausedAt+grantLifetime:
 		// The backlog that a pause leaves does not show that the model is wrong.
 	case !ticket.isRecovered && !ticket.isDelayed && ticket.dueAt > ticket.addedAt:
-		stream.outcomes[SelectTier(ticket.kind)].record(now-ticket.dueAt, queueTime, platformDelay)
+		if stageTime != UnknownStageTime {
+			stream.outcomes[SelectTier(ticket.kind)].record(now-ticket.dueAt, queueTime, platformDelay)
+		}
+		// A shorter backlog at the stages would not have shortened platformDelay.
+		stream.corrections[SelectTier(ticket.kind)].recordOutcome(ticket.sample, now-platformDelay > ticket.dueAt)
 	}
 	usedShare := float64(now-ticket.addedAt) / float64(max(ticket.dueAt-ticket.addedAt, 1))
 	if !ticket.isDelayed && usedShare > slowOutcomeShare && usedShare < staleOutcomeShare {
@@ -333,6 +347,10 @@ func (c *Controller) updateStreams(now time.Duration) {
 			limitedStages |= stream.route
 			stream.lateness.observeWorkers(c.sumWorkers(stream.route))
 		}
+		for tier := range stream.corrections {
+			stream.corrections[tier].update(elapsed/timeUnit, stream.lateness.rate > 0)
+			stream.corrections[tier].level = max(stream.corrections[tier].level, stream.corrections[max(tier-1, 0)].level)
+		}
 	}
 	for stage := range c.queues {
 		c.queues[stage].hasLimitedStream = limitedStages.Contains(stage)
@@ -381,7 +399,7 @@ func (c *Controller) grantBacklogs(now time.Duration, share float64, grant *wire
 			for class, slack := range costs.slacks {
 				workers[class] = queue.getEffectiveWorkers(scheduler.Tier(tier), class, slack)
 			}
-			classes.fillColumn(grant.Accounts[tier], stage, costs.slacks, usableShares, workers, queue.limit.BacklogShares[tier], share, stallTime)
+			classes.fillColumn(grant.Accounts[tier], stage, costs.slacks, usableShares, workers, share, stallTime)
 		}
 	}
 }

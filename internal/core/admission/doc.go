@@ -9,9 +9,10 @@
 //   - stream.go, usual_work.go and shared_costs.go assign the tier, and reservations.go shrinks reservations that exceed the fleet.
 //   - capacity.go derives each class's work and slack from the cost model, and classes.go adds classes for long deadlines.
 //   - transit.go measures the time that a stream's requests need outside the stages.
-//   - queue.go estimates a stage's backlogs from the reports in measured.go, and backlog.go tests a request against them.
+//   - queue.go estimates a stage's backlogs, and backlog.go tests a request against them.
 //   - efficiency.go measures how fast a stage serves those backlogs.
 //   - overload.go sets the margin that shortens a backlog once requests are refused anyway.
+//   - correction.go corrects a stream's predicted waits by its own outcomes.
 //   - shortage.go finds the resource that has made a request late, and enforces the limits of package quota.
 //   - lateness.go limits the rate of a stream whose requests keep ending late, whatever the backlogs say.
 //   - bytes.go, payload_window.go and platform.go limit what the cost model cannot see.

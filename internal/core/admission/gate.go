@@ -212,7 +212,7 @@ func (g *Gate) Admit(now time.Duration, request Request) (kind wire.AdmissionKin
 	claim := stream.describeClaim(settings, SelectTier(kind), amount)
 	needsPriority := request.IsResend && g.backlogs.findFullBacklog(now.Seconds(), &cost, claim) >= 0
 	if request.IsResend && g.resends.hasCredit(&cost, settings) { // it cannot be refused, so new requests must not keep it in doubt
-		claim.waitFactor /= resendBacklogFactor
+		claim.correction /= resendBacklogFactor
 	}
 	refusal = g.claimResources(now, &request, &cost, claim)
 	if refusal.Code != "" {

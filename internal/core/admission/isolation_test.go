@@ -68,13 +68,17 @@ func TestOnTimeProbeOverrulesAPessimisticModelUntilOneIsLate(t *testing.T) {
 	require.False(t, c.controller.streams[0].isModelPessimistic)
 }
 
-func TestOnlyAWaitThatExplainsTheLatenessIsAMiss(t *testing.T) {
-	var counts outcomeCounts
-	counts.record(-time.Second, 2*time.Second, 0)
-	counts.record(3*time.Second, 2*time.Second, 0)
-	counts.record(time.Second, 2*time.Second, time.Second)
-	counts.record(time.Second, 0, time.Second)
-	require.Equal(t, outcomeCounts{requests: 4, stageMisses: 1, platformMisses: 1}, counts)
+func TestLatenessRaisesACorrectionOnlyBehindABacklog(t *testing.T) {
+	computeLevel := func(fill float64) float64 {
+		var c correction
+		for range 100 {
+			c.recordOutcome(c.takeSample(fill), true)
+			c.update(0.1, false)
+		}
+		return c.level
+	}
+	require.Less(t, computeLevel(0.02), 0.1)
+	require.Greater(t, computeLevel(0.8), 1.0)
 }
 
 func TestOverloadIsReportedOnlyWhileManyRequestsAreRefused(t *testing.T) {
@@ -92,7 +96,7 @@ func TestOverloadIsReportedOnlyWhileManyRequestsAreRefused(t *testing.T) {
 	require.Zero(t, c.controller.ListOverloadedStages(), "after the flood")
 }
 
-func TestPauseShortensNoBacklog(t *testing.T) {
+func TestPauseRaisesNoCorrection(t *testing.T) {
 	chain := newTestChain(0)
 	chain.Streams[0].DeadlineUs = 500_000
 	c, rates := newTestCell(chain, testWorkers), []float64{900}
@@ -102,7 +106,7 @@ func TestPauseShortensNoBacklog(t *testing.T) {
 	c.isStuck = false
 	c.run(time.Second, rates)
 	require.Positive(t, c.lateCounts[0])
-	require.InDelta(t, 1, c.controller.queues[0].limit.BacklogShares[scheduler.TierSurplus], 0)
+	require.Zero(t, c.controller.streams[0].corrections[scheduler.TierSurplus].level)
 }
 
 func TestRefusedFloodClaimsNoMoreThanItsReservation(t *testing.T) {
@@ -130,4 +134,13 @@ func TestMissesLowerOnlyTheQuotaOfTheStageWithTheQueue(t *testing.T) {
 	}
 	require.Len(t, grant.StageQuotas, 1)
 	require.EqualValues(t, 1, grant.StageQuotas[0].Stage)
+}
+
+func TestOnlyAWaitThatExplainsTheLatenessIsAMiss(t *testing.T) {
+	var counts outcomeCounts
+	counts.record(-time.Second, 2*time.Second, 0)
+	counts.record(3*time.Second, 2*time.Second, 0)
+	counts.record(time.Second, 2*time.Second, time.Second)
+	counts.record(time.Second, 0, time.Second)
+	require.Equal(t, outcomeCounts{requests: 4, stageMisses: 1, platformMisses: 1}, counts)
 }

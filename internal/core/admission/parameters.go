@@ -56,7 +56,6 @@ const (
 	// After its first overloadStartSlacks, it also decays within unneededOverloadSlacks while under targetLateShare of the
 	// outcomes are slow, which means that they have used over slowOutcomeShare of their time.
 	// From staleOutcomeShare on, an outcome tells nothing about the present backlog.
-	targetLateShare                     = 0.002
 	slowOutcomeShare, staleOutcomeShare = 0.6, 2.0
 	overloadStartSlacks                 = 3.0
 	unneededOverloadSlacks              = 10.0
@@ -71,4 +70,18 @@ const (
 	maxExposure    = 2.0
 	// rankOffset gives streams with ranks near 0 the same exposure.
 	rankOffset = 0.1
+)
+
+// The parameters of a correction. Its time unit is quota.ComputeFeedbackTime.
+const (
+	maxCorrection   = 3.0
+	targetLateShare = 0.002
+	// correctionGain is the rise in one time unit in which every request is late, before discountLevel applies.
+	correctionGain = 20.0
+	// A late request counts 1/e as much for each discountLevel that the level has risen since its admission.
+	discountLevel = 1.0 / 3
+	// correctionRelease is the share of the level that is lost per time unit without a backlog.
+	correctionRelease = 0.1
+	// priorOutcomes keeps a few late requests from moving the level far.
+	priorOutcomes = 50.0
 )

@@ -231,8 +231,8 @@ func (q *stageQueue) computeUsableShare(costs *stageCosts, class int) float64 {
 }
 
 // fillColumn sets the column of stage in grant, for a gateway that has share of the cell's requests.
-// A backlog may take backlogShare times its usableShares of the time that its class can wait. Once a class's slack exceeds that of a tighter one, the arrivals of that class overtake it.
-func (q accountQueue) fillColumn(grant *wire.AccountGrant, stage int, slacks, usableShares, workers []float64, backlogShare, share, stallTime float64) {
+// A backlog may take its usableShares of the time that its class can wait. Once a class's slack exceeds that of a tighter one, the arrivals of that class overtake it.
+func (q accountQueue) fillColumn(grant *wire.AccountGrant, stage int, slacks, usableShares, workers []float64, share, stallTime float64) {
 	stageCount, fill := len(grant.Backlogs)/len(q), 0.0
 	for last := len(q) - 1; last >= 0; last-- {
 		class, index := &q[last], last*stageCount+stage
@@ -240,7 +240,7 @@ func (q accountQueue) fillColumn(grant *wire.AccountGrant, stage int, slacks, us
 		var limit, previousSlack, tighterRate float64
 		for tighter, slack := range slacks[:last+1] {
 			slack = max(min(slack, slacks[last]), previousSlack)
-			limit += backlogShare * usableShares[last] * (slack - previousSlack) * max(1-lastingShare*tighterRate/workers[last], 0)
+			limit += usableShares[last] * (slack - previousSlack) * max(1-lastingShare*tighterRate/workers[last], 0)
 			previousSlack, tighterRate = slack, tighterRate+q[tighter].overtakingRate
 		}
 		wait := class.backlog/class.workers + stallTime

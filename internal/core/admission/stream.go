@@ -157,15 +157,18 @@ func (a *streamAccount) isLimitedByLateness(settings streamSettings, isResend bo
 // describeClaim ranks surplus relative to the reservation. Streams that compete for a
 // full queue therefore end up with surpluses in proportion to their reservations.
 func (a *streamAccount) describeClaim(settings streamSettings, tier scheduler.Tier, amount float64) claim {
-	described := claim{tier: tier, amount: amount, waitFactor: 1}
+	described := claim{tier: tier, amount: amount, correction: 1}
 	described.fitsBucket = tier == scheduler.TierReserved && a.reservedUsed+amount <= settings.getReservedBucketSize()
 	if described.fitsBucket && a.grant.GetReservationShortfall() == 0 {
 		described.guaranteedWait = settings.deadline
 	}
+	if levels := a.grant.GetCorrections(); int(tier) < len(levels) {
+		described.correction = math.Exp(float64(levels[tier]))
+	}
 	if tier != scheduler.TierReserved {
 		described.rank = math.Log1p(a.surplus / (surplusShare*settings.reservedRate*settings.getSurplusSeconds() + randomRequests))
 		if a.usualWork.isUnusual() {
-			described.waitFactor *= unusualWaitFactor
+			described.correction *= unusualWaitFactor
 		}
 	}
 	return described

@@ -34,11 +34,9 @@ func TestShareSettlesWhereTheMissesStart(t *testing.T) {
 	}
 }
 
-func TestFirstMissesShortenTheBacklogAndLimitNoRate(t *testing.T) {
+func TestPauseLimitsNothing(t *testing.T) {
 	var resource Resource
-	limit := runResource(&resource, 400*time.Millisecond, TierReserved, missAll)
-	require.Less(t, limit.BacklogShares[TierReserved], 0.5)
-	require.Zero(t, limit.MaxWait)
+	require.Zero(t, runResource(&resource, 400*time.Millisecond, TierReserved, missAll).MaxWait)
 	for range 10 {
 		require.Zero(t, runResource(&resource, testInterval, TierReserved, missNone).MaxWait)
 	}

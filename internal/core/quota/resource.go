@@ -1,7 +1,6 @@
 package quota
 
 import (
-	"math"
 	"math/bits"
 	"time"
 )
@@ -42,8 +41,6 @@ type deadlineClass struct {
 type Limit struct {
 	// Shares holds, by tier, the share of the resource for that tier and those before it. 1 means no limit. It never rises with the tier.
 	Shares [TierCount]float64
-	// BacklogShares holds, by tier, the share of its limit that a backlog may reach. It falls with the first misses, before Shares.
-	BacklogShares [TierCount]float64
 	// MaxWait is how far the admitted work may be ahead of a share. It is half of the deadline that has the most misses, and 0 without a limit.
 	MaxWait time.Duration
 }
@@ -64,21 +61,18 @@ func (r *Resource) Record(tier Tier, deadline time.Duration, outcomes Outcomes) 
 
 // Update folds in the outcomes of the last elapsed time. Misses limit their own tier and the later ones only.
 func (r *Resource) Update(elapsed time.Duration) (limit Limit) {
-	share, backlogShare := 1.0, 1.0
+	share := 1.0
 	for tier := range limit.Shares {
 		r.countUnevenRefusals(tier)
 		for index := range r.classes {
 			class := &r.classes[index]
 			class.tiers[tier].update(float64(elapsed) / float64(ComputeFeedbackTime(class.deadline)))
-			backlogShare = min(backlogShare, class.tiers[tier].getBacklogShare())
 			if usable := class.tiers[tier].getUsableShare(); usable < share {
 				share, limit.MaxWait = usable, class.deadline/2
 			}
 		}
-		limit.Shares[tier], limit.BacklogShares[tier] = share, backlogShare
+		limit.Shares[tier] = share
 	}
-	// A shorter backlog refuses tight requests first, so Shares handles the rest of a shortage of the reservations.
-	limit.BacklogShares[TierReserved] = max(limit.BacklogShares[TierReserved], math.Exp(-backlogGain*missBudget))
 	return limit
 }
 

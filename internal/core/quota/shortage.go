@@ -8,9 +8,8 @@ import (
 const (
 	// Per unit, a shortage's level rises by missGain times the miss share above targetMissShare, and by at most maxRise.
 	targetMissShare, missGain, maxRise = 0.003, 4.0, 0.5
-	// A level up to missBudget limits no rate, so a pause or a peak that barely fits causes no refusal.
-	// It only shortens the backlogs, by exp(-backlogGain * level).
-	missBudget, backlogGain = 0.6, 2.0
+	// A level up to missBudget limits nothing, so a pause or a peak that barely fits causes no refusal.
+	missBudget = 0.6
 	// Of a rise, lastingShare remains. The rest only drains the backlog, and decays within drainUnits.
 	lastingShare, drainUnits = 0.25, 2.0
 	minUsableShare           = 0.2
@@ -57,10 +56,6 @@ func (s *shortage) getUsableShare() float64 {
 		return 1
 	}
 	return max(math.Exp(-lastingShare*(s.level-missBudget)-s.drain), minUsableShare)
-}
-
-func (s *shortage) getBacklogShare() float64 {
-	return math.Exp(-backlogGain * min(s.level, 2*missBudget))
 }
 
 // canRise reports whether the misses continue, and the share has yet to reach its minimum.

@@ -684,6 +684,8 @@ type StreamGrant struct {
 	Share float32 `protobuf:"fixed32,2,opt,name=share,proto3" json:"share,omitempty"`
 	// The share of the stream's reserved rate that the fleet cannot serve.
 	ReservationShortfall float32 `protobuf:"fixed32,3,opt,name=reservation_shortfall,json=reservationShortfall,proto3" json:"reservation_shortfall,omitempty"`
+	// By tier: the logarithm of the factor by which the stream's requests wait longer than the backlogs predict.
+	Corrections []float32 `protobuf:"fixed32,4,rep,packed,name=corrections,proto3" json:"corrections,omitempty"`
 	// The stream's last probe was on time.
 	IsModelPessimistic bool `protobuf:"varint,5,opt,name=is_model_pessimistic,json=isModelPessimistic,proto3" json:"is_model_pessimistic,omitempty"`
 	// While the stream's accepted requests end late: the requests per second that the cell admits, times the cells. 0 means no limit.
@@ -743,6 +745,13 @@ func (x *StreamGrant) GetReservationShortfall() float32 {
 		return x.ReservationShortfall
 	}
 	return 0
+}
+
+func (x *StreamGrant) GetCorrections() []float32 {
+	if x != nil {
+		return x.Corrections
+	}
+	return nil
 }
 
 func (x *StreamGrant) GetIsModelPessimistic() bool {
@@ -828,11 +837,12 @@ const file_internal_protocol_wire_admission_proto_rawDesc = "" +
 	"\bbacklogs\x18\x01 \x03(\x02R\bbacklogs\x12%\n" +
 	"\x0ebacklog_limits\x18\x02 \x03(\x02R\rbacklogLimits\x12\x18\n" +
 	"\aworkers\x18\x03 \x03(\x02R\aworkers\x12\x1c\n" +
-	"\toverloads\x18\x04 \x03(\x02R\toverloads\"\xea\x01\n" +
+	"\toverloads\x18\x04 \x03(\x02R\toverloads\"\x8c\x02\n" +
 	"\vStreamGrant\x12\x16\n" +
 	"\x06stream\x18\x01 \x01(\rR\x06stream\x12\x14\n" +
 	"\x05share\x18\x02 \x01(\x02R\x05share\x123\n" +
-	"\x15reservation_shortfall\x18\x03 \x01(\x02R\x14reservationShortfall\x120\n" +
+	"\x15reservation_shortfall\x18\x03 \x01(\x02R\x14reservationShortfall\x12 \n" +
+	"\vcorrections\x18\x04 \x03(\x02R\vcorrections\x120\n" +
 	"\x14is_model_pessimistic\x18\x05 \x01(\bR\x12isModelPessimistic\x12#\n" +
 	"\rlateness_rate\x18\x06 \x01(\x02R\flatenessRate\x12!\n" +
 	"\ftransit_time\x18\a \x01(\x02R\vtransitTime*|\n" +
