@@ -5,7 +5,7 @@ package admission
 const (
 	// batchingShare of a class's spare time is assumed to go to the other items of its batches. A request that
 	// waits still needs keptBatchingShare of this time, up to maxKeptSetups times a stage's setup.
-	batchingShare, keptBatchingShare = 0.8, 0.4
+	batchingShare, keptBatchingShare = 0.8, 0.6
 	maxKeptSetups                    = 5.0
 	// minSlackShare of its deadline is the slack of a class that a mean request barely fits.
 	minSlackShare = 0.1
