@@ -166,7 +166,11 @@ func (a *streamAccount) describeClaim(settings streamSettings, tier scheduler.Ti
 		described.correction = math.Exp(float64(levels[tier]))
 	}
 	if tier != scheduler.TierReserved {
-		described.rank = math.Log1p(a.surplus / (surplusShare*settings.reservedRate*settings.getSurplusSeconds() + randomRequests))
+		excess := a.surplus
+		if tier == scheduler.TierBurst { // this counts refused bursts too, so a flood outranks a peak from its start
+			excess = a.burstUsed
+		}
+		described.rank = math.Log1p(excess / (surplusShare*settings.reservedRate*settings.getSurplusSeconds() + randomRequests))
 		if a.usualWork.isUnusual() {
 			described.correction *= unusualWaitFactor
 		}
