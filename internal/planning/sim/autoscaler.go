@@ -2,9 +2,13 @@ package sim
 
 import (
 	"slices"
+	"time"
 
 	"example.com/vireo/internal/planning/workload"
 )
+
+// drainCheckInterval is how often a worker that is leaving checks whether it can exit.
+const drainCheckInterval = 100 * time.Millisecond
 
 // followDesiredReplicas starts and drains workers until each stage has as many
 // as the planner asks for. It assumes a policy with one pool.
@@ -22,7 +26,19 @@ func (c *cluster) followDesiredReplicas() {
 			c.workers = slices.DeleteFunc(c.workers, func(w *worker) bool { return w == removed })
 			if removed.outageCount++; removed.session != nil { // it never restarts
 				removed.post(removed.session, removed.session.Leave)
+				removed.exitOnceDrained()
 			}
 		}
 	}
+}
+
+// exitOnceDrained closes the worker's links, or its stage would keep counting it.
+func (w *worker) exitOnceDrained() {
+	w.cluster.schedule(w.cluster.now+drainCheckInterval, func() {
+		if w.running != nil {
+			w.exitOnceDrained()
+		} else if w.session != nil {
+			w.exit()
+		}
+	})
 }
