@@ -106,3 +106,27 @@ func TestHeldAttemptOfAFastClockDoesNotRunAgainAfterTheRetentionIsLowered(t *tes
 		time.Sleep(shortRetention / 30)
 	}
 }
+
+// The first-sent time is too far after both changes for the lowest retention to apply to it.
+func TestHeldAttemptOfAFastClockDoesNotRunAgainAfterTheRetentionIsLoweredAndRaised(t *testing.T) {
+	t.Parallel()
+	const firstRetention = 6 * time.Second
+	h := startHarness(t, setup{modes: []string{modeAtMostOnce}, cellCount: 1, replicasPerCell: 1, stageTimeout: time.Minute})
+	h.changeRetention(firstRetention)
+	held := attempt{keyName: keyName{streamExpiring, "k"}, payload: document{}.encode()}
+	h.waitUntil("the request is accepted", func() bool {
+		held.firstSentAt = h.getTime() + firstRetention/4
+		return h.sendHTTP(held, "").RequestID != ""
+	})
+	h.changeRetention(pb.MinRetention)
+	h.changeRetention(time.Hour)
+	h.waitUntil("the key has expired", func() bool {
+		return h.sendHTTP(attempt{keyName: held.keyName, isGet: true}, "").httpCode == http.StatusNotFound
+	})
+	held.isMarked = true
+	h.waitUntil("the held attempt has its final answer", func() bool {
+		answer := h.sendHTTP(held, "")
+		require.Empty(t, answer.RequestID)
+		return answer.Error.Code == pb.CodeResendExpired
+	})
+}

@@ -18,6 +18,7 @@ const (
 	minUploadIndexField = 40
 	movedKeysField      = 41
 	clockLagsField      = 42
+	diskFormatField     = 55
 	nodeListField       = 60
 )
 
@@ -32,7 +33,7 @@ func decodeHeader(data []byte) (*wire.LogEntry, error) {
 			return nil, protowire.ParseError(length)
 		}
 		switch number {
-		case clockField, chainField, modelField, minUploadIndexField, movedKeysField, clockLostField, clockLagsField, nodeListField:
+		case clockField, chainField, modelField, minUploadIndexField, movedKeysField, clockLostField, clockLagsField, diskFormatField, nodeListField:
 			// A copy, because a chain would keep its whole entry in memory.
 			if err := header.UnmarshalVTUnsafe(bytes.Clone(data[:length])); err != nil {
 				return nil, err

@@ -63,6 +63,8 @@ type position struct {
 	movedKeys *wire.MovedKeys
 	// nodeList is nil or that of the last entry that had one, since the last restore.
 	nodeList []byte
+	// diskFormat is the highest DiskFormat of any entry.
+	diskFormat uint32
 	// retentionIncreases is immutable.
 	retentionIncreases []*wire.RetentionIncrease
 }
@@ -90,6 +92,7 @@ func (p position) advance(index, term uint64, entry *wire.LogEntry) position {
 		p.clockLags, p.clockLagTerm = entry.ClockLags, max(p.clockLagTerm, findClockLagTerm(term, entry))
 	}
 	p.minUploadIndex = max(p.minUploadIndex, entry.MinUploadIndex)
+	p.diskFormat = max(p.diskFormat, entry.DiskFormat)
 	if entry.Chain != nil && entry.Chain.Version == p.chain.GetVersion()+1 {
 		p.retentionIncreases = p.listIncreasesAfter(entry.Chain)
 		if entry.Chain.RestoreId != p.chain.GetRestoreId() { // a restored cluster has its own nodes

@@ -56,20 +56,18 @@ type state struct {
 	minAddedCellCount uint32
 	// streams holds the chain's streams by name.
 	streams map[string]*pb.Stream
-	// diskFormat is the highest DiskFormat of any entry.
-	diskFormat uint32
 }
 
 func newState(saved *wire.LedgerState) (*state, error) {
 	s := &state{
 		position:   position{index: saved.Index, term: saved.Term, clockUS: saved.ClockUs, model: saved.Model, clockLostTerm: saved.ClockLostTerm},
-		unfinished: requestTable{}, backlogs: loadBacklogs(saved.OutputSizes), diskFormat: saved.DiskFormat,
+		unfinished: requestTable{}, backlogs: loadBacklogs(saved.OutputSizes),
 		feed: feedState{
 			start: saved.FeedStart, end: saved.FeedEnd, expired: saved.FeedExpired,
 			expiries: saved.FeedExpiries, sinks: saved.Sinks, gaps: saved.FeedGaps,
 		},
 	}
-	s.minUploadIndex, s.movedKeys = saved.MinUploadIndex, saved.MovedKeys
+	s.minUploadIndex, s.movedKeys, s.diskFormat = saved.MinUploadIndex, saved.MovedKeys, saved.DiskFormat
 	s.nodeList = slices.Clone(saved.NodeList) // it aliases the whole state file
 	s.clockLags, s.clockLagTerm, s.clockDeficitUS = saved.ClockLags, saved.ClockLagTerm, saved.ClockDeficitUs
 	for _, increase := range saved.RetentionIncreases {
@@ -142,7 +140,6 @@ func (s *state) apply(after position, entry *decodedEntry, out *output) {
 		s.setChain(after.chain)
 	}
 	s.position = after
-	s.diskFormat = max(s.diskFormat, entry.raw.DiskFormat)
 	if entry.raw.MinFeedOffset > 0 {
 		s.beginHistory(&entry.raw)
 	}
