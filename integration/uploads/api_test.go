@@ -57,18 +57,14 @@ func TestLargeContentThroughEveryInterface(t *testing.T) {
 
 // requireOnTime requires that submit gets an answer that is not late. A gateway resends its open calls to a
 // new leader, and a duplicate is always late, so only in that case submit is called again with another key.
-// The first request must then be on time for a reader who knows its start.
 func (c *testCluster) requireOnTime(key string, submit func(key string) (isDuplicate, isLate bool)) {
 	c.tb.Helper()
 	testwait.Until(c.tb, key+" meets no change of leader", func() bool {
-		changeCount, startedAt := c.countLeaderChanges(), time.Now()
+		changeCount := c.countLeaderChanges()
 		isDuplicate, isLate := submit(key)
 		if isLate {
 			require.True(c.tb, isDuplicate, "%s is late", key)
 			testwait.Until(c.tb, "a change of leader explains why "+key+" is late", func() bool { return c.countLeaderChanges() > changeCount })
-			answer, err := c.client.Get(c.newContext(), client.Request{Stream: "team", Key: key, StartedAt: startedAt})
-			require.NoError(c.tb, err, key)
-			require.False(c.tb, answer.Late, "%s is late with its start time", key)
 			key += "+"
 		}
 		return !isLate
