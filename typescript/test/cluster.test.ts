@@ -11,7 +11,7 @@ import { PassThrough, Readable } from "node:stream";
 import { after, before, test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 
-import { Client, createFilePayload, FeedError } from "../src/index.js";
+import { Client, createFilePayload, FeedError, type Progress } from "../src/index.js";
 import {
   assertStatus,
   Cluster,
@@ -85,12 +85,32 @@ test("invalid calls name their cause", async (context) => {
   await assert.rejects(stranger.submit("team", ""), { code: "unauthenticated" });
 });
 
-test("a held request can be cancelled", async (context) => {
+test("options reach the stage, and are part of a request's content", async () => {
+  const options = { language: "deu+eng", note: "grüße, a=b %41", empty: "" };
+  const answer = await client.submit("team", "describe", { key: "options", options });
+  assertStatus(answer, "succeeded");
+  assert.deepEqual((JSON.parse(answer.result.toString()) as { options: object }).options, options);
+  await assert.rejects(client.submit("team", "describe", { key: "options" }), { code: "conflict" });
+  await assert.rejects(client.submit("team", "", { options: { "a,b": "" } }), { code: "invalid_request" });
+});
+
+test("a held request shows its progress, and can be cancelled", async (context) => {
   const admin = createClient(context, { ...cluster.config, token: cluster.readManifest().admin_token });
   await assert.rejects(client.holdStage("reverse"), { code: "forbidden" });
   await admin.holdStage("reverse");
   try {
     assertStatus(await client.submit("team", "x", { key: "held", wait: "accept" }), "accepted");
+    let progress: Progress | undefined;
+    await waitUntil(async () => {
+      const read = await client.get("team", "held", { wait: "accept" });
+      assertStatus(read, "accepted");
+      progress = read.progress;
+      return progress?.state === "held" && progress.since !== undefined;
+    });
+    assert.deepEqual(
+      [progress?.stage, progress?.since instanceof Date, typeof progress?.stateMs],
+      ["reverse", true, "number"],
+    );
     const answer = await client.cancel("team", "held");
     assertStatus(answer, "failed");
     assert.equal(answer.error.code, "cancelled");

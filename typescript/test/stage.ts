@@ -3,22 +3,15 @@
 import { readFileSync } from "node:fs";
 import { createServer } from "node:http";
 import { json } from "node:stream/consumers";
-import { setTimeout as sleep } from "node:timers/promises";
 
 interface Item {
   payload: string;
-  type: string;
-  size_bytes: number;
-  traceparent: string;
-  tracestate: string;
-  options?: Record<string, string>;
 }
 
-async function runItem(item: Item): Promise<object> {
+function runItem(item: Item): object {
   const payload = Buffer.from(item.payload, "base64");
   const command = payload.toString("latin1", 0, 16);
   if (command === "fail") return { error: { message: "corrupt document" } };
-  if (command === "sleep") await sleep(1500);
   const output = command === "describe" ? Buffer.from(JSON.stringify(item)) : payload.reverse();
   return { output: output.toString("base64") };
 }
@@ -29,7 +22,7 @@ createServer((request, response) => {
   else if (request.method !== "POST") response.end();
   else {
     json(request)
-      .then((batch) => Promise.all((batch as { items: Item[] }).items.map(runItem)))
+      .then((batch) => (batch as { items: Item[] }).items.map(runItem))
       .then((results) => response.end(JSON.stringify({ results })))
       .catch(() => response.destroy());
   }
