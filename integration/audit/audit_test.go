@@ -160,10 +160,14 @@ func (h *harness) waitUntilIdle(cell int) {
 
 func (h *harness) reportViolations(recorded record, modes []string) *auditor {
 	result := auditRecord(recorded, modes)
+	h.reportMessages(result)
+	return result
+}
+
+func (h *harness) reportMessages(result *auditor) {
 	for rule, messages := range result.violations {
 		h.t.Errorf("%d violations of the rule %q:\n%s", len(messages), rule, strings.Join(messages[:min(len(messages), 5)], "\n"))
 	}
-	return result
 }
 
 // checkCoverage fails a run that had too few faults, or too few successes, to prove anything.

@@ -69,6 +69,10 @@ type setup struct {
 	routes map[string][]int
 	// hasAborts is that of the record.
 	hasAborts bool
+	// keepsFailures gives each stream keep_failed and an outcome feed.
+	keepsFailures bool
+	// groupSize is the number of stages, from the first on, that are fused as groupName.
+	groupSize int
 	// binary is the path of vireo, or "" for a build of the current source.
 	binary string
 }
@@ -99,7 +103,7 @@ func startHarness(t *testing.T, s setup) *harness {
 	h.httpClient = &http.Client{Transport: &http.Transport{MaxIdleConnsPerHost: maxSessions, DialContext: dialTimedConnection}, Timeout: 2 * bulkDeadline}
 	t.Cleanup(h.httpClient.CloseIdleConnections)
 	for index, mode := range s.modes {
-		server := httptest.NewServer(&stageService{index: index, mode: mode, recorder: h.recorder, intercept: s.intercept})
+		server := httptest.NewServer(&stageService{index: index, mode: mode, recorder: h.recorder, intercept: s.intercept, requestIDs: map[string][]string{}})
 		t.Cleanup(server.Close)
 		h.handlerURLs = append(h.handlerURLs, server.URL)
 	}
@@ -132,8 +136,12 @@ func (h *harness) formatFile(chain chainVersion) string {
 	var content strings.Builder
 	content.WriteString("stages:\n")
 	for _, index := range chain.stages {
+		extra := canary
+		if index < s.groupSize {
+			extra += ", group: " + groupName
+		}
 		fmt.Fprintf(&content, "  - {name: %s, effect: %s, handler_url: %q, replicas: %d, timeout: %v, max_attempts: %d%s}\n",
-			formatStageName(index), s.modes[index], h.handlerURLs[index], s.cellCount*s.replicasPerCell, s.stageTimeout, maxAttempts, canary)
+			formatStageName(index), s.modes[index], h.handlerURLs[index], s.cellCount*s.replicasPerCell, s.stageTimeout, maxAttempts, extra)
 	}
 	content.WriteString("streams:\n")
 	streamSettings := map[string]string{streamBulk: "", streamUrgent: "", streamExpiring: "", streamCapped: ", max_rate: 1"}
@@ -143,6 +151,9 @@ func (h *harness) formatFile(chain chainVersion) string {
 	for stream, extra := range streamSettings {
 		if s.hasAborts && hasFailLate(stream) {
 			extra += ", fail_late: true"
+		}
+		if s.keepsFailures {
+			extra += ", keep_failed: 24h, outcome_feed: true"
 		}
 		if route := chain.routes[stream]; route != nil {
 			extra += ", route: [" + strings.Join(formatStageNames(route), ", ") + "]"

@@ -22,6 +22,8 @@ type attempt struct {
 	// isCancel marks a read that is sent as DELETE.
 	isCancel bool
 	payload  string
+	// generation is the one that a read or a cancel names, or 0.
+	generation int
 	// waitMs is the header Vireo-Wait-Ms.
 	waitMs string
 	// traceparent differs for each attempt, is not part of a request's content
@@ -58,6 +60,7 @@ type response struct {
 		Code    string `json:"code"`
 		Message string `json:"message"`
 	} `json:"error"`
+	LatestGeneration int `json:"latest_generation"`
 }
 
 type stageEntry struct {
@@ -122,6 +125,9 @@ type record struct {
 	poisonedItems []stageVisit
 	// followedEffects were read during the faults, and finalEffects afterwards.
 	followedEffects, finalEffects []effect
+	retryResults                  []retryResult
+	// finalFailures and finalOutcomes are the lists of failures and the outcome feeds, read after the last retry.
+	finalFailures, finalOutcomes []generationEntry
 }
 
 // recorder is safe for concurrent use.
@@ -163,6 +169,8 @@ type document struct {
 	Nonce     uint64
 	Behaviour string
 	Stage     int
+	// FailureCount, unless it is 0, limits the behaviour to that many request IDs of the key.
+	FailureCount int `json:",omitempty"`
 }
 
 func (d document) encode() string {

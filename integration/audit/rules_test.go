@@ -100,12 +100,17 @@ func (a *auditor) report(rule, format string, values ...any) {
 	a.violations[rule] = append(a.violations[rule], fmt.Sprintf(format, values...))
 }
 
-func auditRecord(recorded record, modes []string) *auditor {
+func newAuditor(recorded record, modes []string) *auditor {
 	a := &auditor{
 		record: recorded, modes: modes, requests: map[string]*request{}, attemptsByKey: map[keyName][]*attempt{},
 		executed: map[string]bool{}, poisonedVisits: map[stageVisit]bool{}, violations: map[string][]string{},
 	}
 	a.indexRecord()
+	return a
+}
+
+func auditRecord(recorded record, modes []string) *auditor {
+	a := newAuditor(recorded, modes)
 	requestsByKey := map[keyName][]*request{}
 	for _, id := range slices.Sorted(maps.Keys(a.requests)) {
 		r := a.requests[id]
@@ -272,7 +277,8 @@ func (a *auditor) checkExecutions(r *request) {
 	}
 }
 
-func (a *auditor) checkOutcome(r *request) {
+// checkAnswers compares the attempts that r has answered.
+func (a *auditor) checkAnswers(r *request) {
 	for _, current := range r.attempts {
 		if !current.isGet && len(r.executions) > 0 && current.payload != string(r.executions[0].Payload) {
 			a.report(ruleConflict, "request %s has the payload %q, and answered %+v", r.id, r.executions[0].Payload, current)
@@ -282,6 +288,10 @@ func (a *auditor) checkOutcome(r *request) {
 			a.report(ruleOneOutcome, "request %s has the outcomes %+v and %+v", r.id, first.response, current.response)
 		}
 	}
+}
+
+func (a *auditor) checkOutcome(r *request) {
+	a.checkAnswers(r)
 	switch {
 	case r.outcome == nil && r.keyName.stream != streamExpiring:
 		a.report(ruleDurable, "request %s for %v has no outcome", r.id, r.keyName)

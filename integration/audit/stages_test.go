@@ -51,6 +51,9 @@ type stageService struct {
 	executionCount atomic.Uint64
 	// firstOutputs is the outside system of an idempotent stage, by idempotency key.
 	firstOutputs sync.Map
+	mutex        sync.Mutex
+	// requestIDs has the IDs under which each key with a FailureCount has arrived.
+	requestIDs map[string][]string
 }
 
 type itemResult struct {
@@ -94,6 +97,19 @@ func (s *stageService) recordPoisonedItems(items []item) {
 	}
 }
 
+// isRepaired reports whether failureCount other requests of the key of current have arrived before it.
+func (s *stageService) isRepaired(current item, failureCount int) bool {
+	if failureCount == 0 {
+		return false
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if !slices.Contains(s.requestIDs[current.Key], current.RequestID) {
+		s.requestIDs[current.Key] = append(s.requestIDs[current.Key], current.RequestID)
+	}
+	return slices.Index(s.requestIDs[current.Key], current.RequestID) >= failureCount
+}
+
 func (s *stageService) executeItem(current item, isCanary bool) (result itemResult) {
 	run := execution{item: current, stage: s.index, isCanary: isCanary, startedAt: s.recorder.getTime()}
 	defer func() {
@@ -103,7 +119,7 @@ func (s *stageService) executeItem(current item, isCanary bool) (result itemResu
 	if s.intercept != nil {
 		s.intercept(s.index, current)
 	}
-	if d := decodeDocument(current.Payload); d.Stage == s.index {
+	if d := decodeDocument(current.Payload); d.Stage == s.index && !s.isRepaired(current, d.FailureCount) {
 		switch d.Behaviour {
 		case behaviourSlow:
 			time.Sleep(slowTime)
