@@ -11,6 +11,7 @@ const (
 	CodeAlreadyRetried    = "already_retried"
 	CodeAtMostOnceStarted = "at_most_once_started"
 	CodeEffectCommitted   = "effect_committed"
+	CodeNotKept           = "not_kept"
 	CodeStageRemoved      = "stage_removed"
 	CodeGenerationLimit   = "generation_limit"
 )

@@ -46,7 +46,7 @@ type stageItem struct {
 }
 
 // testCluster runs stages that are not deterministic. Each appends "/NAME:RANDOM" to its input, and one
-// whose name begins with "scan" also returns that suffix as its effect.
+// whose name begins with "scan" also returns that suffix as its effect. "summarize" returns only the suffix.
 type testCluster struct {
 	*localcluster.Cluster
 	tb            testing.TB
@@ -120,6 +120,8 @@ func (c *testCluster) serveStage(response http.ResponseWriter, request *http.Req
 			result = map[string]any{"error": cause}
 		} else if strings.HasPrefix(stage, "scan") {
 			result["effect"] = []byte(suffix)
+		} else if stage == "summarize" {
+			result["output"] = []byte(suffix)
 		}
 		results = append(results, result)
 	}

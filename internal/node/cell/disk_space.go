@@ -32,6 +32,8 @@ type diskAccount struct {
 	// totals is ordered by index. A measurement before the first counts as taken at it.
 	totals           []commitTotal
 	updateAt, warnAt time.Duration
+	// keptWarnAt is warnAt for failures whose content is not kept.
+	keptWarnAt time.Duration
 	// warnedCount is the number of denied claims at the last warning.
 	warnedCount uint64
 	// isFull is the last result of isComparableDiskFull.

@@ -13,6 +13,7 @@ import (
 	"example.com/vireo/internal/protocol/slot"
 	"example.com/vireo/internal/protocol/wire"
 	"example.com/vireo/internal/storage/ledger"
+	"example.com/vireo/internal/storage/raftlog/logpb"
 )
 
 // failuresService serves wire.CellFailures to gateways, which have checked the token.
@@ -26,7 +27,29 @@ func (l *leader) buildFailureRetention(r *request, outcome *wire.Item) *wire.Fai
 	if outcome.Failure == nil || outcome.Failure.Code == pb.CodeCancelled || l.chain.Streams[r.Stream].KeepFailedUs == 0 {
 		return nil
 	}
-	return &wire.FailureRetention{DurationUs: l.chain.Streams[r.Stream].KeepFailedUs, FailedUnixMs: time.Now().UnixMilli(), ResumePoint: outcome.ResumePoint}
+	stream := l.chain.Streams[r.Stream]
+	retention := &wire.FailureRetention{DurationUs: stream.KeepFailedUs, FailedUnixMs: time.Now().UnixMilli(), ResumePoint: outcome.ResumePoint}
+	if !l.hasRoomToKeep(stream.Name, r.IsRetry) { // it then takes about as much space as any outcome
+		retention.OmitsContent, retention.DurationUs = true, min(stream.KeepFailedUs, ledger.GetRetention(stream).Microseconds())
+		retention.ResumePoint = &wire.Checkpoint{Step: outcome.ResumePoint.GetStep()}
+	}
+	return retention
+}
+
+// hasRoomToKeep counts the Raft log as free space, because a nearly full node truncates it.
+func (l *leader) hasRoomToKeep(stream string, isRetry bool) bool {
+	spaces := l.node.log.ListDiskSpaces().Active
+	if len(spaces) == 0 {
+		return true
+	}
+	freeBytes := findLowerMedian(spaces, func(space *logpb.DiskSpace) int64 { return space.FreeBytes + space.ReclaimableBytes })
+	hasRoom := l.node.ledger.GetKeptSpace().HasRoom(stream, freeBytes, isRetry)
+	if !hasRoom && l.now >= l.disk.keptWarnAt {
+		l.disk.keptWarnAt = l.now + diskWarningInterval
+		l.node.logger.Warn("kept failures have reached their share of the disk, so new ones cannot be retried; hold the failing stage, or enlarge the disk",
+			"stream", stream, "free_bytes", freeBytes)
+	}
+	return hasRoom
 }
 
 // ListCellFailures sees every failure that a client has heard of before the call.

@@ -124,6 +124,8 @@ func (p *retryPage) retryFailure(ctx context.Context, stored *wire.StoredFailure
 func findSkipReason(stored *wire.StoredFailure, chain *pb.Chain, repeatsAtMostOnce bool) *pb.Error {
 	removedIndex := slices.IndexFunc(stored.RemainingRoute, func(id uint32) bool { return int(id) < len(chain.Stages) && chain.Stages[id].Inactive })
 	switch failure := stored.Failure; {
+	case stored.OmitsContent:
+		return &pb.Error{Code: pb.CodeNotKept, Message: "its payload was not kept, because the kept failures had reached their share of the disk"}
 	case failure.ResumeStage == "":
 		return &pb.Error{Code: pb.CodeEffectCommitted, Message: "a stage's transactional effect has committed but its output is not kept, so a retry would repeat it"}
 	case failure.Generation >= pb.MaxGeneration:

@@ -34,8 +34,10 @@ type StoredFailure struct {
 	ContentBytes int64 `protobuf:"varint,3,opt,name=content_bytes,json=contentBytes,proto3" json:"content_bytes,omitempty"`
 	// The IDs of the stages that a retry passes.
 	RemainingRoute []uint32 `protobuf:"varint,4,rep,packed,name=remaining_route,json=remainingRoute,proto3" json:"remaining_route,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// As in FailureRetention.
+	OmitsContent  bool `protobuf:"varint,5,opt,name=omits_content,json=omitsContent,proto3" json:"omits_content,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *StoredFailure) Reset() {
@@ -94,6 +96,13 @@ func (x *StoredFailure) GetRemainingRoute() []uint32 {
 		return x.RemainingRoute
 	}
 	return nil
+}
+
+func (x *StoredFailure) GetOmitsContent() bool {
+	if x != nil {
+		return x.OmitsContent
+	}
+	return false
 }
 
 // FailureContent is what a retry needs besides.
@@ -437,12 +446,13 @@ var File_internal_protocol_wire_failures_proto protoreflect.FileDescriptor
 const file_internal_protocol_wire_failures_proto_rawDesc = "" +
 	"\n" +
 	"%internal/protocol/wire/failures.proto\x12\n" +
-	"vireo.wire\x1a\x1aapi/vireov1/recovery.proto\x1a&internal/protocol/wire/admission.proto\"\xb2\x01\n" +
+	"vireo.wire\x1a\x1aapi/vireov1/recovery.proto\x1a&internal/protocol/wire/admission.proto\"\xd7\x01\n" +
 	"\rStoredFailure\x12+\n" +
 	"\afailure\x18\x01 \x01(\v2\x11.vireo.v1.FailureR\afailure\x12&\n" +
 	"\x0fexpiry_clock_us\x18\x02 \x01(\x03R\rexpiryClockUs\x12#\n" +
 	"\rcontent_bytes\x18\x03 \x01(\x03R\fcontentBytes\x12'\n" +
-	"\x0fremaining_route\x18\x04 \x03(\rR\x0eremainingRoute\"K\n" +
+	"\x0fremaining_route\x18\x04 \x03(\rR\x0eremainingRoute\x12#\n" +
+	"\romits_content\x18\x05 \x01(\bR\fomitsContent\"K\n" +
 	"\x0eFailureContent\x12\x16\n" +
 	"\x06accept\x18\x01 \x01(\fR\x06accept\x12!\n" +
 	"\fresume_point\x18\x02 \x01(\fR\vresumePoint\"\x83\x01\n" +

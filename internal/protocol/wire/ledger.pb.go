@@ -1014,7 +1014,9 @@ type FailureRetention struct {
 	// By the leader's wall clock.
 	FailedUnixMs int64 `protobuf:"varint,2,opt,name=failed_unix_ms,json=failedUnixMs,proto3" json:"failed_unix_ms,omitempty"`
 	// If set, its step and input replace those of the last checkpoint.
-	ResumePoint   *Checkpoint `protobuf:"bytes,3,opt,name=resume_point,json=resumePoint,proto3" json:"resume_point,omitempty"`
+	ResumePoint *Checkpoint `protobuf:"bytes,3,opt,name=resume_point,json=resumePoint,proto3" json:"resume_point,omitempty"`
+	// The disk has no room for the payload and the input, so the failure can only be listed.
+	OmitsContent  bool `protobuf:"varint,4,opt,name=omits_content,json=omitsContent,proto3" json:"omits_content,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1068,6 +1070,13 @@ func (x *FailureRetention) GetResumePoint() *Checkpoint {
 		return x.ResumePoint
 	}
 	return nil
+}
+
+func (x *FailureRetention) GetOmitsContent() bool {
+	if x != nil {
+		return x.OmitsContent
+	}
+	return false
 }
 
 // Checkpoint fixes the input of a stage with an external effect. It is ignored
@@ -1739,12 +1748,13 @@ const file_internal_protocol_wire_ledger_proto_rawDesc = "" +
 	"\vdeadline_us\x18\x03 \x01(\x03R\n" +
 	"deadlineUs\x12 \n" +
 	"\fdue_clock_us\x18\x04 \x01(\x12R\n" +
-	"dueClockUs\"\x94\x01\n" +
+	"dueClockUs\"\xb9\x01\n" +
 	"\x10FailureRetention\x12\x1f\n" +
 	"\vduration_us\x18\x01 \x01(\x03R\n" +
 	"durationUs\x12$\n" +
 	"\x0efailed_unix_ms\x18\x02 \x01(\x03R\ffailedUnixMs\x129\n" +
-	"\fresume_point\x18\x03 \x01(\v2\x16.vireo.wire.CheckpointR\vresumePoint\"\xb1\x02\n" +
+	"\fresume_point\x18\x03 \x01(\v2\x16.vireo.wire.CheckpointR\vresumePoint\x12#\n" +
+	"\romits_content\x18\x04 \x01(\bR\fomitsContent\"\xb1\x02\n" +
 	"\n" +
 	"Checkpoint\x12#\n" +
 	"\x02id\x18\x01 \x01(\v2\x13.vireo.v1.RequestIDR\x02id\x12\x12\n" +

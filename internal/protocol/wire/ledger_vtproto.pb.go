@@ -1030,6 +1030,16 @@ func (m *FailureRetention) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.OmitsContent {
+		i--
+		if m.OmitsContent {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x20
+	}
 	if m.ResumePoint != nil {
 		size, err := m.ResumePoint.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -2189,6 +2199,9 @@ func (m *FailureRetention) SizeVT() (n int) {
 	if m.ResumePoint != nil {
 		l = m.ResumePoint.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.OmitsContent {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4960,6 +4973,26 @@ func (m *FailureRetention) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OmitsContent", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.OmitsContent = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -120,20 +120,25 @@ func writeFailure(batch *pebble.Batch, finished *finishedRequest, accept *wire.A
 	for index := range finished.details.effects {
 		repeatsEffect = repeatsEffect || slices.Contains(remainingRoute, finished.details.effects[index].Stage)
 	}
-	if len(remainingRoute) > 0 && !repeatsEffect {
+	if len(remainingRoute) > 0 && !repeatsEffect && !retention.OmitsContent {
 		failure.ResumeStage = getStageName(chain, remainingRoute[0])
 	}
 	stored := &wire.StoredFailure{
 		Failure: failure, ExpiryClockUs: finished.details.failureExpiryClockUS,
 		ContentBytes: int64(len(request.Payload) + len(resumePoint.Input) + len(resumePoint.PartList)), RemainingRoute: remainingRoute,
+		OmitsContent: retention.OmitsContent,
+	}
+	position := GetFailurePosition(stored)
+	summary, err := stored.MarshalVT()
+	if err == nil {
+		err = batch.Set(makeFailureKey(failurePrefix, request.Stream, position), summary, nil)
+	}
+	if err != nil || retention.OmitsContent {
+		return err
 	}
 	encodedPoint, pointError := resumePoint.MarshalVT()
 	content, contentError := (&wire.FailureContent{Accept: finished.details.accept, ResumePoint: encodedPoint}).MarshalVT()
-	summary, summaryError := stored.MarshalVT()
-	position := GetFailurePosition(stored)
-	return errors.Join(pointError, contentError, summaryError,
-		batch.Set(makeFailureKey(failurePrefix, request.Stream, position), summary, nil),
-		batch.Set(makeFailureKey(contentPrefix, request.Stream, position), content, nil))
+	return errors.Join(pointError, contentError, batch.Set(makeFailureKey(contentPrefix, request.Stream, position), content, nil))
 }
 
 // GetRoute returns the IDs of the stages that the request of accept passes.

@@ -35,6 +35,7 @@ type progress struct {
 	isDiskFull      atomic.Bool
 	diskSpace       atomic.Pointer[logpb.DiskSpace]
 	diskMarginBytes atomic.Int64
+	keptSpace       atomic.Pointer[KeptSpace]
 	// indexMemoryRatioBits holds a float64.
 	indexMemoryRatioBits atomic.Uint64
 	// failure is cancelled with the first storage error, or with ErrClosed.

@@ -88,6 +88,7 @@ func (e *engine) measureDiskSpace() {
 	// The next state file is written beside the current one, and must leave room for its own successor.
 	stateBytes := stored.unfinishedBytes + max(stored.unfinishedBytes-e.stateFileBytes.Load(), 0)
 	e.progress.diskMarginBytes.Store(computeMarginBytes(usage))
+	e.measureKeptSpace(stored.chain, computeReservedBytes(usage))
 	e.progress.diskSpace.Store(&logpb.DiskSpace{
 		Index: stored.index, FreeBytes: int64(usage.AvailBytes) - stateBytes - memoryBytes, ReclaimableBytes: memoryBytes,
 		CapacityBytes: int64(usage.AvailBytes) + e.measureFileBytes(usage), MarginBytes: computeMarginBytes(usage),
@@ -130,6 +131,10 @@ func (e *engine) hasRoomToCompact() bool {
 	return err != nil || int64(usage.AvailBytes) >= neededBytes
 }
 
+func computeReservedBytes(usage vfs.DiskUsage) uint64 {
+	return min(usage.TotalBytes/10, maxReservedBytes)
+}
+
 func computeMarginBytes(usage vfs.DiskUsage) int64 {
 	return int64(min(usage.TotalBytes/12, maxMarginBytes))
 }
@@ -167,7 +172,7 @@ func (e *engine) runSpaceTicker(ctx context.Context) {
 func (e *engine) checkFreeSpace() {
 	if usage, err := e.options.FS.GetDiskUsage(e.directory); err == nil {
 		stored := e.progress.stored.Load()
-		e.progress.isDiskFull.Store(usage.AvailBytes < min(usage.TotalBytes/10, maxReservedBytes)+stored.backlogBytes+stored.guessedBytes)
+		e.progress.isDiskFull.Store(usage.AvailBytes < computeReservedBytes(usage)+stored.backlogBytes+stored.guessedBytes)
 	}
 	if e.options.MemoryLimitBytes == 0 {
 		return

@@ -1,0 +1,79 @@
+package retries
+
+import (
+	"crypto/rand"
+	"fmt"
+	"os"
+	"os/exec"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	pb "example.com/vireo/api/vireov1"
+	"example.com/vireo/client"
+	"example.com/vireo/internal/ops/localcluster"
+)
+
+const namespaceVariable = "VIREO_TEST_HAS_MOUNT_NAMESPACE"
+
+// runInMountNamespace runs test in a copy of the test process that may mount file systems.
+func runInMountNamespace(t *testing.T, test func()) {
+	if os.Getenv(namespaceVariable) != "" {
+		test()
+		return
+	}
+	command := exec.CommandContext(t.Context(), "unshare", "--map-root-user", "--mount", os.Args[0], "-test.v", "-test.run=^"+t.Name()+"$")
+	command.Env = append(os.Environ(), namespaceVariable+"=1")
+	output, err := command.CombinedOutput()
+	t.Logf("%s", output)
+	require.NoError(t, err)
+}
+
+// moveToSmallDisks restarts each log node on an empty tmpfs of its own.
+func (c *testCluster) moveToSmallDisks(sizeMiB int) {
+	for _, node := range c.ListNodes(localcluster.RoleLog) {
+		directory := node.DataDirectory
+		require.NoError(c.tb, node.Kill())
+		require.NoError(c.tb, syscall.Mount("none", directory, "tmpfs", 0, fmt.Sprintf("size=%dm,mode=700", sizeMiB)))
+		c.tb.Cleanup(func() { require.NoError(c.tb, syscall.Unmount(directory, syscall.MNT_DETACH)) })
+		require.NoError(c.tb, node.Start())
+		require.NoError(c.tb, c.WaitUntilServing(c.newContext()))
+	}
+}
+
+func TestKeptFailuresLeaveDiskSpaceForOtherStreamsAndTheirRetries(t *testing.T) {
+	t.Parallel()
+	runInMountNamespace(t, func() {
+		const diskMiB, payloadBytes = 128, 200 << 10
+		// The last stage returns a short result, so only the kept failures need much space.
+		c, keys := startCluster(t, 1, "summarize, effect: none"), listKeys(diskMiB<<20/payloadBytes)
+		c.moveToSmallDisks(diskMiB)
+		c.breakStage("summarize")
+		for _, key := range keys {
+			payload, startedAt := make([]byte, payloadBytes), time.Now()
+			_, _ = rand.Read(payload) // it never fails
+			answer := c.submit(client.Request{Stream: "mail", Key: key, Payload: payload})
+			require.Equal(t, client.StatusFailed, answer.Status, "%s after %v: %v", key, time.Since(startedAt), answer.Error)
+		}
+		require.Len(t, c.listFailures(&pb.FailureFilter{Stream: "mail"}), len(keys), "a failure without its content is listed too")
+
+		c.submitFailing("strict", "other")
+		counts := c.retry(selectStream("mail"))
+		t.Logf("results of the retry: %v", counts)
+		require.Equal(t, len(keys), counts[""]+counts["not_kept"])
+		require.Greater(t, counts[""], len(keys)/10)
+		for _, key := range keys[:len(keys)/10] {
+			require.Equal(t, client.StatusFailed, c.readGeneration("mail", key, 2).Status)
+		}
+
+		c.repairStage("summarize")
+		require.Equal(t, client.StatusSucceeded, c.submit(client.Request{Stream: "plain", Key: "new"}).Status)
+		require.Equal(t, map[string]int{"": 1}, c.retry(selectStream("strict")), "the limit is that of one stream")
+		request := selectStream("mail")
+		request.Filter.Generation = 2
+		require.NotContains(t, c.retry(request), "not_kept", "a retry that fails can be retried again")
+		c.requireOneExecution("mail", 3, 0, keys[:len(keys)/10]...)
+	})
+}

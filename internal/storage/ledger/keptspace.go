@@ -1,0 +1,52 @@
+package ledger
+
+import pb "example.com/vireo/api/vireov1"
+
+// KeptSpace is an immutable measurement of the kept failures in Pebble's files.
+type KeptSpace struct {
+	totalBytes, reservedBytes int64
+	streamBytes               map[string]int64
+}
+
+// GetKeptSpace returns nil or the last measurement.
+func (l *Ledger) GetKeptSpace() *KeptSpace { return l.progress.keptSpace.Load() }
+
+// HasRoom reports whether the content of another failure of stream may be kept on a disk with freeBytes.
+//
+// Of the space that neither the reserve nor other data takes, one stream's failures may have a fifth, and those of all
+// streams a third. Failed retries may raise that to three quarters, so that all can fail once more and still be kept.
+func (s *KeptSpace) HasRoom(stream string, freeBytes int64, isRetry bool) bool {
+	if s == nil {
+		return true
+	}
+	spareBytes := max(freeBytes-s.reservedBytes, 0)
+	if isRetry {
+		return s.totalBytes <= 3*spareBytes
+	}
+	return s.totalBytes <= spareBytes/2 && s.streamBytes[stream] <= spareBytes/4
+}
+
+// measureKeptSpace measures each stream only if the total has changed.
+func (e *engine) measureKeptSpace(chain *pb.Chain, reservedBytes uint64) {
+	next := &KeptSpace{totalBytes: e.estimateKeptBytes(nil), reservedBytes: int64(reservedBytes)}
+	if previous := e.progress.keptSpace.Load(); previous != nil && previous.totalBytes == next.totalBytes {
+		next.streamBytes = previous.streamBytes
+	} else {
+		next.streamBytes = map[string]int64{}
+		for _, stream := range chain.GetStreams() {
+			next.streamBytes[stream.Name] = e.estimateKeptBytes(append([]byte(stream.Name), 0))
+		}
+	}
+	e.progress.keptSpace.Store(next)
+}
+
+// estimateKeptBytes covers the summaries and contents whose keys continue with keyPrefix.
+func (e *engine) estimateKeptBytes(keyPrefix []byte) (sizeBytes int64) {
+	for _, prefix := range []byte{contentPrefix, failurePrefix} {
+		start := append([]byte{prefix}, keyPrefix...)
+		prefixBytes, err := e.db.EstimateDiskUsage(start, append(start[:len(start):len(start)], 0xff))
+		e.report("measure the kept failures", err)
+		sizeBytes += int64(prefixBytes)
+	}
+	return sizeBytes
+}
