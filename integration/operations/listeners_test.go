@@ -151,8 +151,11 @@ func (table *listenerTable) loadToken(name string, pathElements ...string) {
 
 func (table *listenerTable) addGateway(node *localcluster.Node) {
 	for request, accepted := range map[string][]string{
-		"POST /v1/streams/any/requests": {"client"}, "GET /v1/streams/any/requests/k1": {"client"}, "GET /v1/overview": {"client", "admin"},
-		"GET /v1/explanation?stream=any": {"client", "admin"},
+		"POST /v1/streams/any/requests": {"client"}, "DELETE /v1/streams/any/requests/k1": {"client"},
+		"GET /v1/streams/any/requests/k1": {"client", "admin"}, "GET /v1/overview": {"client", "admin"},
+		"GET /v1/explanation?stream=any": {"client", "admin"}, "GET /v1/streams/any/outcomes?wait_ms=0": {"client", "admin"},
+		"GET /v1/streams/any/results/r1": {"client", "admin"}, "GET /v1/streams/any/failures": {"client", "admin"},
+		"POST /v1/streams/any/retries": {"client", "admin"}, "PUT /v1/stages/absent/hold": {"admin"}, "DELETE /v1/stages/absent/hold": {"admin"},
 	} {
 		table.add(node.Name+", "+request, node.Address, probeHTTP(request, "Authorization", "Bearer "), accepted...)
 	}
@@ -160,8 +163,8 @@ func (table *listenerTable) addGateway(node *localcluster.Node) {
 	require.Contains(table.t, methods, "/vireo.v1.Admin/ApplyChain")
 	for _, method := range methods {
 		accepted := []string{"admin"}
-		if strings.HasPrefix(method, "/vireo.v1.Requests/") || strings.HasPrefix(method, "/vireo.v1.Objects/") {
-			// Any valid token opens a session or a transfer. Each call in it is checked against the token's streams.
+		if strings.HasPrefix(method, "/vireo.v1.Requests/") || strings.HasPrefix(method, "/vireo.v1.Objects/") || strings.HasSuffix(method, "Failures") {
+			// Any valid token opens a session or a transfer. Each call in it, and each filter of failures, is checked against the token's streams.
 			accepted = append(accepted, "client")
 		}
 		table.add(node.Name+", "+method, node.Address, probeGRPC(method), accepted...)

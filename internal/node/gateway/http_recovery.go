@@ -101,10 +101,18 @@ func parseQuery(request *http.Request, parameters map[string]queryParameter) *pb
 	return nil
 }
 
+// parseAuthenticatedQuery reports a missing or wrong token before any error in the query, as other calls do.
+func (g *Gateway) parseAuthenticatedQuery(request *http.Request, parameters map[string]queryParameter) *pb.Error {
+	if _, cause := g.catalogs.authenticate(request.Header.Get("Authorization")); cause != nil {
+		return cause
+	}
+	return parseQuery(request, parameters)
+}
+
 func (g *Gateway) serveFailures(response http.ResponseWriter, request *http.Request) {
 	query := &pb.ListFailuresRequest{Filter: &pb.FailureFilter{Stream: request.PathValue("stream")}}
 	var page *pb.ListFailuresResponse
-	cause := parseQuery(request, bindFailureQuery(query.Filter, &query.PageSize, &query.PageToken))
+	cause := g.parseAuthenticatedQuery(request, bindFailureQuery(query.Filter, &query.PageSize, &query.PageToken))
 	if cause == nil {
 		page, cause = g.listFailures(request.Context(), request.Header.Get("Authorization"), query)
 	}
@@ -114,7 +122,7 @@ func (g *Gateway) serveFailures(response http.ResponseWriter, request *http.Requ
 func (g *Gateway) serveRetries(response http.ResponseWriter, request *http.Request) {
 	query := &pb.RetryFailuresRequest{Filter: &pb.FailureFilter{Stream: request.PathValue("stream")}}
 	var page *pb.RetryFailuresResponse
-	cause := parseQuery(request, bindRetryQuery(query))
+	cause := g.parseAuthenticatedQuery(request, bindRetryQuery(query))
 	if cause == nil {
 		page, cause = g.retryFailures(request.Context(), request.Header.Get("Authorization"), query)
 	}
