@@ -71,7 +71,7 @@ func TestCommandLineAndTimelineSurviveAFailover(t *testing.T) {
 	leader, err := cluster.FindLeader(t.Context(), 0)
 	require.NoError(t, err)
 	require.NoError(t, leader.Kill())
-	require.Contains(t, waitForOutput(`"status": "succeeded"`, "get", "--stream", "previews", "--key", "k"), "completed on time")
+	require.Contains(t, waitForOutput(`"status": "succeeded"`, "get", "--stream", "previews", "--key", "k"), "The leader received the result on time")
 	successor, err := cluster.FindLeader(t.Context(), 0)
 	require.NoError(t, err)
 	waitForOutput("leader "+successor.Name, "status")

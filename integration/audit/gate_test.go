@@ -74,7 +74,9 @@ func (h *harness) blockExecution(g *gate, payload string, blockedNumber int64) b
 			return true
 		}
 	}
-	require.FailNow(h.t, "the gated execution did not start", "after %s, with the same term and dispatcher", roundTimeout)
+	status, _ := h.cluster.Admin.GetStatus(h.newTimeoutContext(), &pb.GetStatusRequest{}) // nil after an error
+	require.FailNow(h.t, "the gated execution did not start", "after %s with the same term and dispatcher, the gate has seen %d executions, a read gives %+v, and the stages are %v",
+		roundTimeout, g.executionCount.Load(), h.sendHTTP(attempt{keyName: g.name, isGet: true}, "").response, status.GetStages())
 	return false
 }
 

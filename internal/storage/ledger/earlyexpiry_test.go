@@ -1,7 +1,6 @@
 package ledger
 
 import (
-	"crypto/rand"
 	"math"
 	"path/filepath"
 	"testing"
@@ -116,7 +115,8 @@ func TestStateOfEarlyExpiriesIsBounded(t *testing.T) {
 
 func TestEarlyExpiredOutcomesLeaveTheDiskAndTheBackups(t *testing.T) {
 	f := newFixture(t, t.TempDir(), Options{PersistInterval: time.Hour})
-	first, expired, acknowledged, held := "firs"+rand.Text(), "expi"+rand.Text(), "ackn"+rand.Text(), "held"+rand.Text()
+	// The keys end differently and share no four bytes, or compression could replace a part of one by a reference to another.
+	first, expired, acknowledged, held := "firs2FJDPQGMWDJOFUKA", "expiIYMKLWA6MH5MXNNB", "acknSQ2SJ5WLF5PZF7JC", "heldRIWFWFA46WWSARPD"
 	f.changeOutcomeSink(wire.SinkChange_KIND_REGISTER, "webhook", 0)
 	f.setRetention(time.Hour, earlyExpiryFormat)
 	f.finishWithObjects(first)

@@ -3,6 +3,8 @@ package ledger
 import (
 	"bytes"
 	"crypto/rand"
+	"errors"
+	"io/fs"
 	"os"
 	"path/filepath"
 	"testing"
@@ -20,8 +22,11 @@ func (f *fixture) isOnDisk(marker string) bool {
 	paths, err := filepath.Glob(filepath.Join(f.directory, storeName, "*"))
 	require.NoError(f.t, err)
 	for _, path := range paths {
-		// A file that a compaction has just removed holds nothing.
-		if content, _ := os.ReadFile(path); bytes.Contains(content, []byte(marker)) {
+		content, err := os.ReadFile(path)
+		if errors.Is(err, fs.ErrNotExist) {
+			return f.isOnDisk(marker) // a compaction may have moved the marker to a file that paths lacks
+		}
+		if bytes.Contains(content, []byte(marker)) {
 			return true
 		}
 	}
