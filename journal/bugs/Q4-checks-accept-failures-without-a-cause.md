@@ -10,7 +10,7 @@ a timeout. `deadline_exceeded` needs the whole deadline, now also in the 10 s st
 and sends marked resends after the retention (rule *resend*). The checker believes the SDK's time of its verdict only back to the accept.
 
 **Limits.** No record shows a stall of the machine, so an `at_most_once` request that was open for 1 s may fail without a recorded fault. A request counts as open until a client
-has its outcome. Two deliveries of a run may pass their deadline between the verdict and the write. The upgrade audit exempts earlier releases from the new rules.
+has its outcome. Two deliveries of a run may pass their deadline between the verdict and the write, [if their execution ended in time](../test-strictness.md#the-audits-two-unflagged-deliveries). The upgrade audit exempts earlier releases from the new rules.
 
 **Tests.** `TestPromisesHoldThroughRestartsIdlePeriodsAndRetentionChanges`, which on 05b570c reports H1 three times and H2 nine times. `TestFailureNeedsACause`, two
 corruptions in `checkRulesCanFail`, and five in `TestEachCorruptionBreaksExactlyItsRule`.
