@@ -7,7 +7,7 @@ import { once } from "node:events";
 import { createWriteStream } from "node:fs";
 import { readFile, writeFile } from "node:fs/promises";
 import { join } from "node:path";
-import { PassThrough, Readable } from "node:stream";
+import { PassThrough } from "node:stream";
 import { after, before, test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 
@@ -177,8 +177,14 @@ test("an early answer ends an upload, and destroys the output", async () => {
 });
 
 test("a source of the wrong size adds nothing", async () => {
+  async function* yieldSlowly(parts: Buffer[]): AsyncIterable<Buffer> {
+    for (const part of parts) {
+      yield part;
+      await sleep(500); // a gateway would accept a complete body meanwhile
+    }
+  }
   for (const parts of [[DOCUMENT.subarray(1)], [DOCUMENT, Buffer.from("x")]]) {
-    const source = { size: DOCUMENT.length, stream: () => Readable.from(parts) };
+    const source = { size: DOCUMENT.length, stream: () => yieldSlowly(parts) };
     await assert.rejects(client.submit("team", source, { key: "wrong size" }), /read the payload: it (ended|exceeds)/);
   }
   await assert.rejects(client.get("team", "wrong size"), { code: "not_found" });
