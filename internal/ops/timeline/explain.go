@@ -102,6 +102,7 @@ func (h History) Explain(stream int, fromSecond, toSecond int64) Explanation {
 	}
 	e.explainLateRequests(late, onTime)
 	e.explainLoad(h.listOverruns(affected))
+	h.explainHeldWorkers(&e, stream)
 	for _, stage := range e.Stages {
 		for _, change := range listStageChanges(stage.Affected, stage.Normal) {
 			e.addFinding("Stage %s %s.", stage.Affected.Name, change)
