@@ -50,6 +50,10 @@ paths:
           in: query
           description: The document's type, which the cost model learns from.
           schema: {type: string, maxLength: 64}
+        - name: part_count
+          in: query
+          description: The number of parts into which a stage will split the request, as a hint for admission. The default is the stream's recent mean.
+          schema: {type: integer, minimum: 1, maximum: 2000}
         - name: deadline_ms
           in: query
           description: The default is the stream's deadline. A value below the stream's minimum is refused as deadline_infeasible.
@@ -535,6 +539,15 @@ components:
           type: array
           description: One entry per stage reached, in chain order. After a cancellation, only those up to the last checkpoint.
           items: {$ref: "#/components/schemas/StageTiming"}
+        parts: {$ref: "#/components/schemas/PartCounts"}
+    PartCounts:
+      type: object
+      description: Only for a request that a stage has split.
+      additionalProperties: false
+      required: [total, failed]
+      properties:
+        total: {type: integer}
+        failed: {type: integer}
     StageTiming:
       type: object
       additionalProperties: false

@@ -25,6 +25,8 @@ type Request struct {
 	// A SizeBytes of 0 selects the payload's length.
 	SizeBytes int64
 	Type      string
+	// PartCount is a hint for admission: the number of parts into which a stage will split the request. 0 selects its stream's recent mean.
+	PartCount uint32
 	// Options are for the stages, and override the stream's. A resend must have the same ones. See pb.Option for the limits.
 	Options map[string]string
 	// Deadline counts from StartedAt; 0 selects the stream's deadline.
@@ -95,6 +97,8 @@ type Answer struct {
 	Stages []*pb.StageTiming
 	// StageOrder holds the request's route as indexes of those names, unless they ascend. See pb.ListEnteredStages.
 	StageOrder []uint32
+	// Parts is set on the outcome of a request that was split.
+	Parts *pb.PartCounts
 	// StartedAt is the Request.StartedAt for a Resend or a Get that continues this call.
 	// It is zero after a Resend or a Get that had none, and for a key that another call may have submitted.
 	StartedAt time.Time
@@ -159,6 +163,7 @@ func convertOutcome(outcome *pb.Outcome) Answer {
 		CompletedLate: outcome.GetCompletedLate(),
 		Stages:        outcome.GetStages(),
 		StageOrder:    outcome.GetStageOrder(),
+		Parts:         outcome.GetPartCounts(),
 	}
 	if answer.Error != nil {
 		answer.Status = StatusFailed

@@ -134,7 +134,7 @@ func (c *call) encode(message *pb.Call, now time.Time) {
 	} else {
 		message.FirstSentUnixUs = c.request.StartedAt.UnixMicro()
 	}
-	message.DeadlineUs = c.request.Deadline.Microseconds()
+	message.DeadlineUs, message.PartCount = c.request.Deadline.Microseconds(), c.request.PartCount
 	message.Request.Payload = c.request.Payload
 	message.Request.SizeBytes = c.request.SizeBytes
 	message.Request.Type, message.Request.Options = c.request.Type, c.options

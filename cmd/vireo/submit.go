@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"strconv"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -31,6 +32,11 @@ func newSubmitCommand() *cobra.Command {
 	flags := command.Flags()
 	data := flags.String("data", "", "the payload, as `text`")
 	flags.Int64Var(&call.request.SizeBytes, "size-bytes", 0, "size of the document that the payload refers to (default: the payload's length)")
+	flags.Func("part-count", "number of parts into which a stage will split the request, as a hint for admission", func(value string) error {
+		count, err := strconv.ParseUint(value, 10, 32)
+		call.request.PartCount = uint32(count)
+		return err
+	})
 	flags.StringVar(&call.request.Type, "type", "", "`type` of the document")
 	flags.Func("option", "an option for the stages, as `NAME=VALUE`; it overrides the stream's; repeatable",
 		func(text string) error { return addAssignment(&call.request.Options, text) })
@@ -192,6 +198,7 @@ func convertAnswer(stream string, answer client.Answer, stageNames []string) *an
 		reply.Status = pb.Status_STATUS_FINISHED
 		reply.Outcome = &pb.Outcome{
 			Result: answer.Result, Error: reply.Error, CompletedLate: answer.CompletedLate, Stages: answer.Stages, StageOrder: answer.StageOrder,
+			PartCounts: answer.Parts,
 		}
 	case client.StatusAccepted:
 		reply.Status, reply.Progress = pb.Status_STATUS_ACCEPTED, answer.Progress

@@ -63,6 +63,8 @@ interface OutcomeFields extends AnswerFields {
   /** True if the leader received the result after the deadline, or cannot exclude that. */
   completedLate: boolean;
   stages: StageTiming[];
+  /** Only for a request that a stage has split. */
+  parts?: { total: number; failed: number };
   /** 1 for the submitted request, 2 for its first retry, and so on. */
   generation: number;
   latestGeneration: number;

@@ -56,6 +56,8 @@ export interface SubmitOptions extends WaitOptions {
   key?: string | undefined;
   /** The size of the document that the payload refers to; by default the payload's. */
   sizeBytes?: number | undefined;
+  /** A hint for admission: the number of parts into which a stage will split the request. */
+  partCount?: number | undefined;
   type?: string | undefined;
   /** The default is the stream's deadline. */
   deadlineMs?: number | undefined;

@@ -32,6 +32,7 @@ export interface Document {
     batch_size: number;
     attempts: number;
   }[];
+  parts?: { total: number; failed: number };
   progress?: object;
   cursor?: string;
 }
@@ -150,6 +151,7 @@ export function convertOutcome(
       batchSize: stage.batch_size,
       attempts: stage.attempts,
     })),
+    ...(document.parts && { parts: document.parts }),
   };
   if (document.status === "succeeded") return { status: "succeeded", result, ...fields };
   return { status: "failed", error: getCause(document, 200), ...fields };

@@ -25,6 +25,8 @@ type Request struct {
 	SizeBytes    int64
 	Type         string
 	PayloadBytes int
+	// PartCount is the client's hint, or 0.
+	PartCount uint32
 	// Deadline is the request's own, or 0 for that of its stream. Remaining is the time left of it.
 	Deadline, Remaining time.Duration
 	// IsResend means that an earlier attempt is in doubt.
@@ -145,9 +147,11 @@ func (g *Gate) recordRoundTrip(sequence uint64, roundTrip time.Duration) {
 func (g *Gate) predictCost(cost *prediction, request *Request) (aloneTime time.Duration) {
 	cost.route = g.routes[request.Stream]
 	for stage := range cost.route.All() {
-		itemCost, probability := g.model.ItemCost(stage, request.Stream, request.SizeBytes, request.Type), g.model.VisitProbability(stage, request.Stream, request.Type)
-		cost.visits[stage], cost.itemWork[stage] = probability, probability*itemCost.Seconds()
-		cost.ownWork[stage] = cost.itemWork[stage] + probability*g.computeSetupWork(stage) + minimumWork
+		itemCount, itemCost := g.predictItems(stage, request)
+		probability := g.model.VisitProbability(stage, request.Stream, request.Type)
+		visits := probability * itemCount
+		cost.visits[stage], cost.itemWork[stage] = visits, visits*itemCost.Seconds()
+		cost.ownWork[stage] = cost.itemWork[stage] + visits*g.computeSetupWork(stage) + minimumWork
 		if probability >= unlikelyProbability {
 			cost.likelyStages |= 1 << stage
 		}

@@ -31,7 +31,8 @@ type LeaderConfig struct {
 	ClockOffset time.Duration
 	// MinShardWorkers defaults to placement.MinShardWorkers.
 	MinShardWorkers int
-	// NewPart allocates the part of parent at index, and sets its Owner.
+	// NewPart allocates the part of parent at index. It sets Owner, and a Capability that is the same in every term.
+	// A caller whose accepts are not encoded sets Accept too.
 	NewPart func(parent *Request, id RequestID, index int) *Request
 }
 
@@ -103,6 +104,7 @@ type Leader struct {
 	memory       memoryBudget
 
 	planner   *scheduler.Planner
+	partCosts predictor.PartTable
 	admission *admission.Controller
 
 	pending, returned *LeaderOutput
@@ -120,6 +122,7 @@ func NewLeader(now time.Duration, config LeaderConfig) *Leader {
 	l.setChain(config.Chain)
 	l.admission = admission.NewController(l.table.Fused, config.CellCount)
 	l.startPlanner(config.Model)
+	l.restorePartCosts(config.Model)
 	return l
 }
 
@@ -171,7 +174,7 @@ func (l *Leader) CheckReservations(chain *pb.Chain) error {
 // GrantCredit answers a gateway's demand. The caller sets the fields of state that
 // describe the log and the machine.
 func (l *Leader) GrantCredit(now time.Duration, gatewayID int, demand *wire.Demand, state admission.State) *wire.Grant {
-	state.Model, state.Load, state.PoolCellCount = l.planner.CostModel(), l.planner.Load(now), l.config.CellCount
+	state.Model, state.Load, state.PoolCellCount = l.GetCostModel(), l.planner.Load(now), l.config.CellCount
 	state.UnfinishedBytes, l.memory.byteLimit = l.CountUnfinishedBytes(), state.ComputeBudgetBytes()
 	var requestCount int
 	for _, offer := range demand.Streams {
@@ -196,12 +199,6 @@ func (l *Leader) CountUnfinishedBytes() int64 {
 
 // CountUnfinishedRequests counts the requests whose outcome has not committed.
 func (l *Leader) CountUnfinishedRequests() int { return l.requests.Len() - l.partCount }
-
-// EncodeModel returns the learned costs, for LeaderConfig.Model.
-func (l *Leader) EncodeModel() []byte { return l.planner.EncodeModel() }
-
-// GetCostModel returns the predictions for each unit.
-func (l *Leader) GetCostModel() predictor.Snapshot { return l.planner.CostModel() }
 
 // HandleMessage takes a message of this term from a host. The first on a link has its hello.
 func (l *Leader) HandleMessage(now time.Duration, link LinkID, message *wire.DispatchMessage) {

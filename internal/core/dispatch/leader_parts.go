@@ -1,8 +1,7 @@
 package dispatch
 
 import (
-	"crypto/sha256"
-	"encoding/binary"
+	"cmp"
 	"time"
 
 	pb "example.com/vireo/api/vireov1"
@@ -80,13 +79,6 @@ func (r *Request) computePartID(index int) RequestID {
 	return RequestID{Term: r.ID.Term | uint64(r.Step)<<partStepShift, Sequence: r.ID.Sequence*partSequenceStride + uint64(index)}
 }
 
-// computePartCapability does not let the worker of one part derive the capability of another.
-func (r *Request) computePartCapability(index int) uint64 {
-	input := binary.LittleEndian.AppendUint64(nil, r.Capability)
-	digest := sha256.Sum256(binary.LittleEndian.AppendUint64(input, uint64(r.Step)<<32|uint64(index)))
-	return binary.LittleEndian.Uint64(digest[:])
-}
-
 // logSplit takes a checkpoint whose input is a list of parts. It drops one that only the host's version of the chain allows.
 func (l *Leader) logSplit(r *Request, report *wire.Item) {
 	list := wire.DecodePartList(report.Input)
@@ -96,11 +88,14 @@ func (l *Leader) logSplit(r *Request, report *wire.Item) {
 	}
 	list.JoinStep = report.Step + uint32(stageCount)
 	for _, part := range list.Parts {
-		part.HasSucceeded = stageCount == 0
+		part.Type, part.HasSucceeded = cmp.Or(part.Type, r.Type), stageCount == 0
 	}
 	checkpoint := cloneWork(report)
 	checkpoint.Kind, checkpoint.Input = report.Kind, wire.EncodePartList(list)
 	l.logCheckpoint(r, checkpoint)
+	if r.Step == report.Step {
+		l.observeParts(r, list)
+	}
 }
 
 // RecoverParts follows the last call of Recover. logged has the state of each part in the log, and is not nil.
@@ -157,7 +152,7 @@ func (l *Leader) buildPart(s *split, accept *wire.Accept, index int) *Request {
 	parent, listed := s.parent, s.list.Parts[index]
 	id := parent.computePartID(index)
 	part := l.config.NewPart(parent, id, index)
-	part.ID, part.Route, part.Capability = id, parent.Route[parent.Step:s.list.JoinStep], parent.computePartCapability(index)
+	part.ID, part.Route = id, parent.Route[parent.Step:s.list.JoinStep]
 	part.Stream, part.SizeBytes, part.Type, part.PayloadBytes = parent.Stream, listed.SizeBytes, listed.Type, len(listed.Content)
 	part.AdmissionKind, part.Transit, part.Deadline, part.totalTime = parent.AdmissionKind, parent.Transit, parent.Deadline, parent.totalTime
 	part.split, part.partIndex = s, int32(index)
@@ -175,7 +170,9 @@ func (l *Leader) buildPart(s *split, accept *wire.Accept, index int) *Request {
 		part.Step, accept.Origin.SkippedStages = l.table.FindResumeUnit(part.Route, point.Step)
 		part.Input = point.EncodeInput()
 	}
-	part.Accept = wire.EncodeAccept(accept)
+	if part.Accept == nil {
+		part.Accept = wire.EncodeAccept(accept)
+	}
 	return part
 }
 

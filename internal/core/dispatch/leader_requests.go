@@ -408,6 +408,9 @@ func (l *Leader) observeVisits(now time.Duration, r *Request, outcome *wire.Item
 		}
 	}
 	l.planner.ObserveVisits(now, r.Stream, r.Type, units, visited)
+	if l.table.HasSplit && r.PartCounts.Total == 0 {
+		l.observeWholeRequest(r, outcome.Timings)
+	}
 }
 
 func (l *Leader) finish(now time.Duration, r *Request, outcome *wire.Item) {

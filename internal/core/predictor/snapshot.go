@@ -16,6 +16,8 @@ import (
 const (
 	sharedNamesVersion = 1
 	encodingVersion    = 3
+	// partsMarker and a PartTable precede the version, if any request has been on a route with a split.
+	partsMarker = 255
 )
 
 // AnyStream selects the costs that all streams share.
@@ -144,6 +146,7 @@ func decodeFields(data []byte, fields ...any) (rest []byte, err error) {
 type Snapshot struct {
 	stages []*StageSnapshot
 	Skips  *SkipSnapshot
+	Parts  PartTable
 }
 
 // NewSnapshot returns the snapshot of the chain of stages.
@@ -196,9 +199,15 @@ func (s Snapshot) VisitProbability(stage, stream int, documentType string) float
 	return 1 - float64(s.Skips.findShares(stream, documentType)[stage])/skipScale
 }
 
-// MarshalBinary encodes a version byte, the skips and each stage.
+// MarshalBinary encodes the parts, a version byte, the skips and each stage.
 func (s Snapshot) MarshalBinary() (data []byte, err error) {
-	data, err = s.Skips.AppendBinary([]byte{encodingVersion})
+	if len(s.Parts) > 0 {
+		data, err = s.Parts.appendBinary([]byte{partsMarker})
+		if err != nil {
+			return nil, err
+		}
+	}
+	data, err = s.Skips.AppendBinary(append(data, encodingVersion))
 	if err != nil {
 		return nil, err
 	}
@@ -212,6 +221,13 @@ func (s Snapshot) MarshalBinary() (data []byte, err error) {
 
 // UnmarshalBinary replaces s by the decoded data, or leaves it unchanged on an error.
 func (s *Snapshot) UnmarshalBinary(data []byte) (err error) {
+	var parts PartTable
+	if len(data) > 0 && data[0] == partsMarker {
+		parts, data, err = decodePartTable(data[1:])
+		if err != nil {
+			return err
+		}
+	}
 	if len(data) == 0 || data[0] < sharedNamesVersion || data[0] > encodingVersion {
 		return fmt.Errorf("cost model does not start with an encoding version from %d to %d", sharedNamesVersion, encodingVersion)
 	}
@@ -238,6 +254,6 @@ func (s *Snapshot) UnmarshalBinary(data []byte) (err error) {
 		decoded := stage
 		stages = append(stages, &decoded)
 	}
-	s.stages, s.Skips = stages, skips
+	s.stages, s.Skips, s.Parts = stages, skips, parts
 	return nil
 }

@@ -19,6 +19,8 @@ type Table struct {
 	UnitOrder  Order
 	// HasFailLate means that some stream has that setting.
 	HasFailLate bool
+	// HasSplit means that some stage may return parts.
+	HasSplit bool
 
 	unitIndexes  []int
 	defaultRoute []uint32
@@ -32,6 +34,7 @@ type Table struct {
 func NewTable(chain *pb.Chain) *Table {
 	table := &Table{Chain: chain, Fused: FuseChain(chain), Units: ListUnits(chain), routes: map[string][]uint32{}, options: map[string][]*pb.Option{}}
 	table.unitIndexes, table.UnitRoutes = IndexUnits(table.Units), ListDistinctRoutes(table.Fused)
+	table.HasSplit = slices.ContainsFunc(chain.GetStages(), func(stage *pb.Stage) bool { return stage.GetSplit() != nil })
 	order := NewOrder(chain)
 	listIDs := func(names []string) (ids []uint32) {
 		for _, id := range order.List(NewSet(chain, names)) {

@@ -46,8 +46,8 @@ type call struct {
 	isCancel bool
 	// needsProgress marks a read that asks for pb.Reply.Progress, and isAdmin a token that may see all of that.
 	needsProgress, isAdmin bool
-	// generation is that of pb.Call.
-	generation uint32
+	// generation and partCount are those of pb.Call.
+	generation, partCount uint32
 	// tokenHash is the SHA-256 of the caller's token.
 	tokenHash []byte
 	// expiresAt is that of the call's latest entry in route.timeouts.
@@ -123,7 +123,7 @@ func (g *Gateway) newCall(token *pb.Token, message *pb.Call, receivedAt time.Dur
 		message.Get, message.WaitForOutcome = true, true
 	}
 	c := &call{
-		clientTag: message.Tag, stream: stream, key: request.Key, generation: message.Generation, tokenHash: token.Sha256,
+		clientTag: message.Tag, stream: stream, key: request.Key, generation: message.Generation, partCount: message.PartCount, tokenHash: token.Sha256,
 		waitForOutcome: message.WaitForOutcome, isSubmission: !message.Get, isResend: message.Resend, isCancel: message.Cancel,
 		deadline:  wire.FromMicroseconds(stream.DeadlineUs),
 		startedAt: receivedAt - wire.FromMicroseconds(message.ElapsedUs), receivedAt: receivedAt, sentAt: receivedAt,
@@ -164,6 +164,8 @@ func checkRanges(message *pb.Call) *pb.Error {
 		return newInvalidError("payload_object is set; send the content with Objects.Upload")
 	case message.Generation > 0 && !message.Get && !message.Cancel:
 		return newInvalidError("generation is %d in a submission; only a read or a cancel can name one", message.Generation)
+	case message.PartCount > pb.MaxPartCount:
+		return newInvalidError("part_count is %d; expected at most %d", message.PartCount, pb.MaxPartCount)
 	case message.Request.SizeBytes < 0 || message.Request.SizeBytes > maxSizeBytes:
 		return newInvalidError("size_bytes is %d; expected 0 to %d", message.Request.SizeBytes, int64(maxSizeBytes))
 	case message.DeadlineUs < 0 || message.DeadlineUs > maxDeadline.Microseconds():

@@ -20,7 +20,7 @@ import (
 const maxUnixSeconds = 1e11
 
 func listSubmitParameters() []string {
-	return []string{"size_bytes", "type", "deadline_ms", "wait", "elapsed_ms", "margin_ms"}
+	return []string{"size_bytes", "type", "part_count", "deadline_ms", "wait", "elapsed_ms", "margin_ms"}
 }
 
 func listGetParameters() []string { return []string{"wait", "elapsed_ms", "margin_ms", "generation"} }
@@ -152,6 +152,8 @@ func setParameter(message *pb.Call, name, value string) (expected string) {
 	case "wait":
 		message.WaitForOutcome = value == "outcome"
 		isValid, expected = message.WaitForOutcome || value == "accept", "accept or outcome"
+	case "part_count":
+		return bindCount(&message.PartCount)(value)
 	case "size_bytes":
 		sizeBytes, err := strconv.ParseInt(value, 10, 64)
 		message.Request.SizeBytes = sizeBytes

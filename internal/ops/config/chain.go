@@ -105,6 +105,7 @@ func ValidateChain(chain *pb.Chain) error {
 		v.require(err == nil, fmt.Sprintf("streams[%d].route", index), "%v", err)
 	}
 	v.validateCanaries(chain, streamNames)
+	v.validateSplits(chain)
 	routeCount := len(route.ListDistinctRoutes(chain))
 	v.require(routeCount <= route.MaxRouteCount, "streams", "have %d different routes, limit is %d", routeCount, route.MaxRouteCount)
 	digests := map[string]bool{}

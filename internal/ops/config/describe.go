@@ -50,11 +50,12 @@ func listStageChanges(before, after *pb.Chain) (changes []string) {
 		subject, settings := fmt.Sprintf("stage %q", stage.GetName()), listStageSettings(stage)
 		switch {
 		case id >= len(before.GetStages()):
-			changes = append(changes, "+ "+formatSettings(subject, settings))
+			changes = append(changes, "+ "+formatStage(stage))
 		case stage.Inactive && !before.Stages[id].Inactive:
 			changes = append(changes, "- "+subject)
 		default:
 			changes = append(changes, compareSettings(subject, listStageSettings(before.Stages[id]), settings)...)
+			changes = append(changes, compareSettings(subject, listSplitSettings(before.Stages[id]), listSplitSettings(stage))...)
 			// It is not among the settings, since no cluster file has it.
 			changes = append(changes, compareSettings(subject, []setting{{"held", before.Stages[id].Held}}, []setting{{"held", stage.Held}})...)
 		}
@@ -70,7 +71,7 @@ func DescribeChain(chain *pb.Chain) []string {
 		lines = append(lines, formatSettings(objectStoreKey, listObjectStoreSettings(chain)))
 	}
 	for _, stage := range chain.GetStages() {
-		lines = append(lines, formatSettings(fmt.Sprintf("stage %q", stage.GetName()), listStageSettings(stage)))
+		lines = append(lines, formatStage(stage))
 	}
 	for _, stream := range chain.GetStreams() {
 		lines = append(lines, formatSettings(fmt.Sprintf("stream %q", stream.GetName()), append(listStreamSettings(chain, stream), listOptionSettings(stream)...)))
@@ -79,6 +80,14 @@ func DescribeChain(chain *pb.Chain) []string {
 }
 
 // formatSettings leaves out an empty list.
+func formatStage(stage *pb.Stage) string {
+	settings := listStageSettings(stage)
+	if stage.GetSplit() != nil || stage.GetJoin() != nil {
+		settings = append(settings, listSplitSettings(stage)...)
+	}
+	return formatSettings(fmt.Sprintf("stage %q", stage.GetName()), settings)
+}
+
 func formatSettings(subject string, settings []setting) string {
 	var values []string
 	for _, setting := range settings {

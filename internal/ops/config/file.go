@@ -48,6 +48,8 @@ type Stage struct {
 	MaxAttempts uint32        `yaml:"max_attempts,positive"`
 	Group       string        `yaml:"group"`
 	Canary      *Canary       `yaml:"canary"`
+	Split       *Split        `yaml:"split"`
+	Join        *Join         `yaml:"join"`
 	BatchBy     []string      `yaml:"batch_by"`
 
 	// The remaining keys tell `vireo up` how to run the stage.
@@ -142,6 +144,8 @@ func (file *File) Chain() *pb.Chain {
 			MaxAttempts: stage.MaxAttempts,
 			Group:       stage.Group,
 			Canary:      stage.Canary.convert(),
+			Split:       stage.Split.convert(),
+			Join:        stage.Join.convert(),
 			BatchBy:     stage.BatchBy,
 		})
 	}
@@ -169,6 +173,7 @@ func (file *File) validate() error {
 	for index, stage := range file.Stages {
 		path := fmt.Sprintf("stages[%d]", index)
 		v.validateHandler(path, stage)
+		v.validateSplitKeys(path, stage)
 		v.validateCanaryKeys(path+".canary", stage.Canary)
 		v.require(index > 0 || stage.Send != SendInput, path+".send", "is input, but the first stage has none; use payload")
 		v.require(stage.Group == "" || stage.Replicas == file.findGroupReplicas(stage.Group), path+".replicas",

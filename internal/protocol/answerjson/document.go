@@ -31,10 +31,18 @@ type Outcome struct {
 	Late          bool    `json:"late"`
 	Result        []byte  `json:"result"`
 	Stages        []Stage `json:"stages"`
+	// Parts is set if the request was split.
+	Parts *PartCounts `json:"parts,omitempty"`
 	// DeadlineMs and Document.Duplicate let a client judge lateness on its own clock.
 	DeadlineMs float64 `json:"deadline_ms,omitempty"`
 	// Overdue is pb.Reply.Overdue. Unlike Late it is a proof, so it overrides the client's clock.
 	Overdue bool `json:"overdue,omitempty"`
+}
+
+// PartCounts is a pb.PartCounts.
+type PartCounts struct {
+	Total  uint32 `json:"total"`
+	Failed uint32 `json:"failed"`
 }
 
 // Error names a cause.
@@ -85,6 +93,9 @@ func newOutcome(outcome *pb.Outcome, stageNames []string) *Outcome {
 	converted := &Outcome{
 		CompletedLate: outcome.GetCompletedLate(), Late: outcome.GetCompletedLate(),
 		Result: outcome.GetResult(), Stages: make([]Stage, 0, len(outcome.GetStages())),
+	}
+	if counts := outcome.GetPartCounts(); counts != nil {
+		converted.Parts = &PartCounts{Total: counts.Total, Failed: counts.Failed}
 	}
 	if converted.Result == nil && outcome.GetError() == nil {
 		converted.Result = []byte{} // an empty result is "", and only a failure has null

@@ -4,7 +4,16 @@ The clients resend a request that may have been accepted under the same key, nev
 request as refused, and report an outcome as late unless this process's clock proves otherwise.
 """
 
-from vireo._answer import Answer, Error, Progress, RequestError, StageTiming, Status, StreamWorkers
+from vireo._answer import (
+    Answer,
+    Error,
+    PartCounts,
+    Progress,
+    RequestError,
+    StageTiming,
+    Status,
+    StreamWorkers,
+)
 from vireo._async_client import AsyncClient
 from vireo._client import Client
 from vireo._config import Config
@@ -20,6 +29,7 @@ __all__ = [
     "Failure",
     "FeedError",
     "Outcome",
+    "PartCounts",
     "Progress",
     "RequestError",
     "RetryReport",

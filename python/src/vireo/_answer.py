@@ -16,6 +16,13 @@ class Error(msgspec.Struct, frozen=True):
     message: str
 
 
+class PartCounts(msgspec.Struct, frozen=True):
+    """The parts of a request that a stage has split."""
+
+    total: int
+    failed: int
+
+
 class StageTiming(msgspec.Struct, frozen=True):
     """A request's time at one stage."""
 
@@ -81,6 +88,8 @@ class Answer:
     """That of an outcome: 1 for the submitted request, 2 for its first retry, and so on."""
     latest_generation: int = 1
     """With an outcome: the key's newest generation."""
+    parts: PartCounts | None = None
+    """With the outcome of a request that was split."""
     progress: Progress | None = None
     """Set if `get` with `wait="accept"` finds the request unfinished."""
 

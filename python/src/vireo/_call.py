@@ -13,7 +13,7 @@ from urllib.parse import quote, urlencode
 
 import msgspec
 
-from vireo._answer import Answer, Error, Progress, RequestError, StageTiming, Status
+from vireo._answer import Answer, Error, PartCounts, Progress, RequestError, StageTiming, Status
 from vireo._config import Config
 from vireo._payload import LargePayload, Payload, prepare_payload
 
@@ -56,6 +56,8 @@ class SubmitOptions(_WaitOptions, total=False):
     size_bytes: int
     """The size of the document that the payload refers to; by default the payload's."""
     type: str
+    part_count: int
+    """A hint for admission: the number of parts into which a stage will split the request."""
     options: Mapping[str, str]
     """For the stages. They override the stream's, and a resend must have the same ones."""
     deadline_ms: float
@@ -91,6 +93,7 @@ class _Document(msgspec.Struct):
     generation: int = 1
     latest_generation: int = 1
     progress: Progress | None = None
+    parts: PartCounts | None = None
 
 
 _decoder = msgspec.json.Decoder(_Document)
@@ -265,7 +268,7 @@ class Call:
             headers["Traceparent"] = self._options["traceparent"]
         if "tracestate" in self._options:
             headers["Tracestate"] = self._options["tracestate"]
-        for name in ("size_bytes", "type", "deadline_ms"):
+        for name in ("size_bytes", "type", "part_count", "deadline_ms"):
             if name in self._options:
                 query[name] = self._options.get(name)
 
@@ -366,6 +369,7 @@ class Call:
             late=is_flagged or not self._is_timed or max_elapsed_s * 1000 > document.deadline_ms,
             completed_late=document.completed_late,
             stages=document.stages,
+            parts=document.parts,
             generation=document.generation,
             latest_generation=document.latest_generation,
         )

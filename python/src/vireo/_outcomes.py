@@ -8,7 +8,7 @@ from urllib.parse import urlencode
 
 import msgspec
 
-from vireo._answer import Answer, Error, RequestError, StageTiming
+from vireo._answer import Answer, Error, PartCounts, RequestError, StageTiming
 from vireo._call import Gateways, quote_segment
 from vireo._repeated import RepeatedCall
 
@@ -59,6 +59,7 @@ class Record(msgspec.Struct):
     result_url: str | None = None
     due_in_ms: float = 0
     generation: int = 1
+    parts: PartCounts | None = None
 
 
 class _Page(msgspec.Struct):
@@ -160,6 +161,7 @@ class FeedReader:
             late=elapsed_s * 1000 >= record.due_in_ms,
             completed_late=record.completed_late,
             stages=record.stages,
+            parts=record.parts,
             generation=record.generation,
             latest_generation=record.generation,
             cursor=record.cursor,

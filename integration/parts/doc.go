@@ -1,0 +1,2 @@
+// Package parts tests split requests on real clusters.
+package parts

@@ -1,0 +1,153 @@
+package parts
+
+import (
+	"bytes"
+	"context"
+	"crypto/rand"
+	"encoding/json"
+	"fmt"
+	"net/http"
+	"slices"
+	"strings"
+	"sync"
+)
+
+// stageItem is an item of the batch protocol.
+type stageItem struct {
+	RequestID      string `json:"request_id"`
+	IdempotencyKey string `json:"idempotency_key"`
+	Key            string `json:"key"`
+	Payload        []byte `json:"payload"`
+	Input          []byte `json:"input"`
+	Type           string `json:"type"`
+	Options        map[string]string
+	Part           *struct {
+		Index, Count int
+		Name         string
+	}
+	Parts []partResult
+}
+
+type partResult struct {
+	Name   string
+	Output []byte
+	Error  *struct{ Code, Message string }
+}
+
+// joinedResult is the output of the stage "join". The outputs in it have no padding.
+type joinedResult struct {
+	Input        string
+	Parts        []partResult
+	PaddingBytes int
+}
+
+// execution is a call of a stage for one item. input and output have no padding.
+type execution struct {
+	stageItem
+	input, output string
+}
+
+// service runs stages that are not deterministic, so that each output names the executions that led to it.
+//
+//   - "split" takes the payload "PARTS PADDING", and returns that many parts "NONCE.INDEX" with that many spaces after each. Its output and effect are NONCE.
+//   - "join" returns a joinedResult.
+//   - Any other appends "/NAME:RANDOM" to its input. "scan" also returns that as its effect, and "write" keeps the first output of each idempotency key.
+type service struct {
+	mutex sync.Mutex
+	// intercept may block, and returns nil or the error object for an item.
+	intercept func(ctx context.Context, stage string, item stageItem) map[string]any
+	// executions is indexed by "STAGE/KEY", and written by idempotency key.
+	executions map[string][]execution
+	written    map[string]string
+}
+
+func (s *service) setIntercept(intercept func(ctx context.Context, stage string, item stageItem) map[string]any) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.intercept = intercept
+}
+
+// failParts makes stage answer the parts at indexes with an error that has flags, such as "in_doubt".
+func (s *service) failParts(stage string, indexes []int, flags ...string) {
+	cause := map[string]any{"message": "bad page"}
+	for _, flag := range flags {
+		cause[flag] = true
+	}
+	s.setIntercept(func(_ context.Context, name string, item stageItem) map[string]any {
+		if name == stage && item.Part != nil && slices.Contains(indexes, item.Part.Index) {
+			return cause
+		}
+		return nil
+	})
+}
+
+func (s *service) listExecutions(stage, key string) []execution {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return slices.Clone(s.executions[stage+"/"+key])
+}
+
+func (s *service) ServeHTTP(response http.ResponseWriter, request *http.Request) {
+	var batch struct{ Items []stageItem }
+	_ = json.NewDecoder(request.Body).Decode(&batch) // a readiness probe has no body
+	stage, results := request.URL.Path[1:], []map[string]any{}
+	for _, item := range batch.Items {
+		s.mutex.Lock()
+		intercept := s.intercept
+		s.mutex.Unlock()
+		var cause map[string]any
+		if intercept != nil {
+			cause = intercept(request.Context(), stage, item)
+		}
+		if cause != nil {
+			results = append(results, map[string]any{"error": cause})
+		} else {
+			results = append(results, s.runItem(stage, item))
+		}
+	}
+	_ = json.NewEncoder(response).Encode(map[string]any{"results": results})
+}
+
+func (s *service) runItem(stage string, item stageItem) map[string]any {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	input, result := strings.TrimRight(string(item.Input), " "), map[string]any{}
+	output, padding := input+"/"+stage+":"+rand.Text()[:8], item.Input[len(input):]
+	switch stage {
+	case "split":
+		output = rand.Text()[:8]
+		result["parts"], result["effect"] = buildParts(output, string(item.Payload)), []byte(output)
+	case "join":
+		output = joinParts(item)
+	case "scan":
+		result["effect"] = []byte(output)
+	case "write":
+		if first, isWritten := s.written[item.IdempotencyKey]; isWritten {
+			output = first
+		}
+		s.written[item.IdempotencyKey] = output
+	}
+	result["output"] = append([]byte(output), padding...)
+	s.executions[stage+"/"+item.Key] = append(s.executions[stage+"/"+item.Key], execution{item, input, output})
+	return result
+}
+
+func buildParts(nonce, payload string) (parts []map[string]any) {
+	var count, paddingBytes int
+	_, _ = fmt.Sscan(payload, &count, &paddingBytes) // the padding is optional
+	for index := range count {
+		parts = append(parts, map[string]any{"name": fmt.Sprint("page ", index), "payload": fmt.Appendf(nil, "%s.%d%s", nonce, index, strings.Repeat(" ", paddingBytes))})
+	}
+	return parts
+}
+
+func joinParts(item stageItem) string {
+	joined := joinedResult{Input: string(item.Input)}
+	for _, part := range item.Parts {
+		trimmed := bytes.TrimRight(part.Output, " ")
+		joined.PaddingBytes += len(part.Output) - len(trimmed)
+		joined.Parts = append(joined.Parts, partResult{part.Name, trimmed, part.Error})
+	}
+	encoded, _ := json.Marshal(joined)
+	return string(encoded)
+}
