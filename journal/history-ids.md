@@ -24,8 +24,7 @@ Callers reload the file. Exiting on a change would have reset all state for free
 Only the gateway's highest term needed a reset: dispatchers already follow a lower term when the higher one is silent. The cost is one file read per second and
 process, and one timer per link.
 
-Only the caller checks. A former member can therefore still offer itself as a dispatcher to a healthy cell. In a trial it got shard roles without workers, and that cell
-served 887 of 887 requests on time, so no check was added on the server's side.
+Servers check the hosts that call them too. A first trial without that check served 887 of 887 requests on time, but it had no second fault ([OG6](bugs/OG6-former-members-stop-healthy-cell.md)).
 
 A restore needs no ID in the topology, since its certificates are new. It gets one anyway, so that `cell init` can take every ID from the feeds.
 

@@ -6,6 +6,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -14,6 +15,7 @@ import (
 
 	pb "example.com/vireo/api/vireov1"
 	"example.com/vireo/internal/ops/config"
+	"example.com/vireo/internal/ops/localcluster"
 	"example.com/vireo/internal/ops/provision"
 	"example.com/vireo/internal/protocol/pki"
 	"example.com/vireo/internal/sys/testwait"
@@ -100,6 +102,55 @@ func TestFormerMembersExitOnceTheyReachTheRecoveredNode(t *testing.T) {
 		timeout.Stop()
 	}
 	require.Contains(t, c.submit("recovered", true).Result, stageNames[0])
+}
+
+// Workers refuse the former members, so a stage that one of them dispatches stops for every cell.
+func TestFormerMembersDispatchNoStageOfAnotherCell(t *testing.T) {
+	t.Parallel()
+	for name, keepsRunning := range map[string]bool{"restarted": false, "running throughout": true} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c, grownFile := startGrowingCluster(t, "24h")
+			c.addCell(grownFile)
+			// listHosts returns nil while cell 0 has no leader.
+			listHosts := func() (names []string) {
+				status, _ := c.admin.Admin().GetStatus(c.newContext(), &pb.GetStatusRequest{})
+				for _, stage := range status.GetStages() {
+					for _, shard := range stage.Shards {
+						names = append(names, shard.Name)
+					}
+				}
+				return names
+			}
+			isFormer := func(name string) bool { return name == "log-1-2" || name == "log-1-3" }
+			former := c.copyRoleDirectories()
+			startFormer := func() {
+				for _, name := range []string{"log-1-2", "log-1-3"} {
+					c.startProcess(name, "log", "--cluster-dir", former.GetRoleDirectory(pki.RoleLog), "--name", name, "--data-dir", c.layout.GetDataDirectory(name))
+				}
+				node, err := config.LoadNode(former.GetRoleDirectory(pki.RoleLog))
+				require.NoError(t, err)
+				started := config.Cell{Members: node.Cells[1].Members[1:]}
+				testwait.Until(t, "they listen", func() bool { return localcluster.CheckListening(t.Context(), started) == nil })
+			}
+			c.stop("log-1-")
+			if keepsRunning {
+				startFormer()
+				testwait.Until(t, "they dispatch a stage", func() bool { return slices.ContainsFunc(listHosts(), isFormer) })
+			}
+			runCommand(t, c.binary, c.listRecoverArguments("log-1-1", grownFile, 2)...)
+			testwait.Until(t, "they dispatch no stage", func() bool {
+				names := listHosts()
+				return len(names) > 0 && !slices.ContainsFunc(names, isFormer)
+			})
+			if !keepsRunning {
+				startFormer()
+			}
+			for end := time.Now().Add(2 * reconnectTime); time.Now().Before(end); time.Sleep(200 * time.Millisecond) {
+				require.False(t, slices.ContainsFunc(listHosts(), isFormer))
+			}
+		})
+	}
 }
 
 func TestRunningNodesReturnToTheFormerMembersWithTheirTopology(t *testing.T) {

@@ -132,9 +132,11 @@ func Open(options Options) (*Node, error) {
 	if err != nil {
 		return nil, errors.Join(err, n.ledger.Close(), n.mux.Close())
 	}
+	hostDialer := options.Dialer
+	hostDialer.LogNode = announced
 	n.host = dispatcher.New(dispatcher.Options{
 		Name: n.name, Address: member.Address, OwnCell: id.Cell, Cells: options.Cluster.Cells, AddedCellCount: options.Cluster.AddedCellCount,
-		Mux: n.mux, Dialer: options.Dialer, ParsePolicy: n.parsePolicy, Logger: n.logger, HandleReports: n.handleWorkerReports,
+		Mux: n.mux, Dialer: hostDialer, ParsePolicy: n.parsePolicy, Logger: n.logger, HandleReports: n.handleWorkerReports,
 	})
 	return n, nil
 }
@@ -148,7 +150,9 @@ func (n *Node) Run(ctx context.Context) error {
 	n.tasks.Go(func() { stop(n.log.Run(running)) })
 	n.tasks.Go(func() { stop(control.Serve(n.mux.Listener(transport.ChannelControl))) })
 	n.tasks.Go(func() { stop(n.mux.ServeLinks(running, transport.ChannelGateway, n.serveGateway)) })
-	n.tasks.Go(func() { stop(n.mux.ServeLinks(running, transport.ChannelDispatch, n.serveDispatcher)) })
+	n.tasks.Go(func() {
+		stop(n.mux.ServeHostLinks(running, transport.ChannelDispatch, n.dialer.LoadHistoryID, n.serveDispatcher))
+	})
 	n.tasks.Go(func() { stop(n.host.Run(running)) })
 	n.tasks.Go(func() { n.announceMembers(running) })
 	n.tasks.Go(func() { n.saveAnchors(running) })

@@ -76,7 +76,8 @@ func (h *Host) Run(ctx context.Context) error {
 	tasks.Go(func() error { h.peers.Run(ctx); return nil })
 	tasks.Go(func() error { return h.options.Mux.ServeLinks(ctx, transport.ChannelWorker, h.serveWorker) })
 	tasks.Go(func() error {
-		return h.options.Mux.ServeLinks(ctx, transport.ChannelTransfer, func(link *transport.Link) error { return h.servePeer(ctx, "", link) })
+		serve := func(link *transport.Link) error { return h.servePeer(ctx, "", link) }
+		return h.options.Mux.ServeHostLinks(ctx, transport.ChannelTransfer, h.options.Dialer.LoadHistoryID, serve)
 	})
 	tasks.Go(func() error { h.connectCells(ctx); return nil })
 	return tasks.Wait()

@@ -88,9 +88,9 @@ func (s *Survivor) checkCallers(ctx context.Context, topology config.Topology, c
 		if err != nil {
 			return nil //nolint:nilerr // ctx has ended
 		}
-		role, caller := mux.IdentifyCaller(connection)
+		caller := mux.IdentifyCaller(connection)
 		_ = connection.Close()
-		if role == pki.RoleLog && !slices.Contains(knownNames, caller.GetName()) {
+		if caller.GetLogNode() != nil && !slices.Contains(knownNames, caller.GetName()) {
 			return fmt.Errorf("log node %q is running, and is in none of the %d cells of %s. Use the current file and cluster file, and count its cell in --cell-count. "+
 				`Stop that node instead only if it was replaced, or "vireo cell add" was never run for its cell`, caller.GetName(), len(topology.Cells), config.TopologyFileName)
 		}

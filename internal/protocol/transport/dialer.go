@@ -36,6 +36,8 @@ type Dialer struct {
 	Credentials *pki.Credentials
 	// Name and Address describe the caller to the server, as in wire.NodeInfo.
 	Name, Address string
+	// LogNode is set for the host in a log node, so that a server can refuse a member that a recovery has given up.
+	LogNode *wire.LogNodeIdentity
 	// FeatureLevel defaults to feature.Supported. A test lowers it to act as an older build.
 	FeatureLevel uint32
 	// Proxy is the URL of a SOCKS5 proxy, or "" to connect directly.
@@ -98,7 +100,7 @@ func (dialer Dialer) openChannel(ctx context.Context, address string, channel Ch
 		DynamicRecordSizingDisabled: true,
 	})
 	stopClosing := context.AfterFunc(ctx, func() { _ = connection.Close() })
-	self := &wire.NodeInfo{Name: dialer.Name, Address: dialer.Address, FeatureLevel: cmp.Or(dialer.FeatureLevel, feature.Supported)}
+	self := &wire.NodeInfo{Name: dialer.Name, Address: dialer.Address, LogNode: dialer.LogNode, FeatureLevel: cmp.Or(dialer.FeatureLevel, feature.Supported)}
 	// The first read runs the TLS handshake.
 	greeting, err := greetServer(secure, self)
 	if !stopClosing() {

@@ -15,7 +15,6 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"example.com/vireo/internal/protocol/feature"
-	"example.com/vireo/internal/protocol/pki"
 	"example.com/vireo/internal/protocol/wire"
 )
 
@@ -113,13 +112,12 @@ func (mux *Mux) ListCallers() []*wire.NodeInfo {
 	return slices.Collect(maps.Values(mux.callers.callers))
 }
 
-// IdentifyCaller describes the caller of an open connection that a Listener of mux has returned.
-func (mux *Mux) IdentifyCaller(connection net.Conn) (pki.Role, *wire.NodeInfo) {
-	secure := connection.(*tls.Conn)
-	role := pki.ReadRole(secure.ConnectionState().PeerCertificates[0])
+// IdentifyCaller describes the caller of a connection that a Listener of mux has returned. It returns nil once that is closed.
+func (mux *Mux) IdentifyCaller(connection net.Conn) *wire.NodeInfo {
+	socket := connection.(*tls.Conn).NetConn().(*corkedConnection).Conn
 	mux.callers.mutex.Lock()
 	defer mux.callers.mutex.Unlock()
-	return role, mux.callers.callers[secure.NetConn().(*corkedConnection).Conn]
+	return mux.callers.callers[socket]
 }
 
 // RequireFeatureLevel closes the connections of callers below level, and refuses such

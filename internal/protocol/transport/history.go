@@ -26,7 +26,7 @@ func (dialer Dialer) checkLogNode(node *wire.LogNodeIdentity) error {
 		return nil
 	}
 	if expected := dialer.LoadHistoryID(int(node.Cell)); node.HistoryId != expected {
-		return fmt.Errorf("%w: log node %q has history %d, and history_ids in the caller's topology.json has %d for cell %d. "+
+		return fmt.Errorf("%w: log node %q has history %d, and history_ids in the local topology.json has %d for cell %d. "+
 			"Give every node the topology.json that the last recovery wrote, and empty the log nodes that it gave up",
 			ErrOtherHistory, node.Name, node.HistoryId, expected, node.Cell)
 	}

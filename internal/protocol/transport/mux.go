@@ -98,6 +98,12 @@ func (mux *Mux) Listener(channel Channel) net.Listener {
 // ServeLinks runs serve on a link for each connection of channel, until ctx ends or
 // the mux is closed. It then closes the links, and waits for every call of serve.
 func (mux *Mux) ServeLinks(ctx context.Context, channel Channel, serve func(*Link) error) error {
+	return mux.ServeHostLinks(ctx, channel, nil, serve)
+}
+
+// ServeHostLinks is ServeLinks, but closes the link of a log node whenever loadHistoryID, which may be nil, names another history than its own.
+func (mux *Mux) ServeHostLinks(ctx context.Context, channel Channel, loadHistoryID func(cell int) uint64, serve func(*Link) error) error {
+	checker := Dialer{LoadHistoryID: loadHistoryID}
 	var links sync.WaitGroup
 	defer links.Wait()
 	ctx, cancel := context.WithCancel(ctx)
@@ -109,7 +115,15 @@ func (mux *Mux) ServeLinks(ctx context.Context, channel Channel, serve func(*Lin
 		if err != nil {
 			return fmt.Errorf("accept a %s connection: %w", channel, err)
 		}
+		caller := mux.IdentifyCaller(connection)
+		if err := checker.checkLogNode(caller.GetLogNode()); err != nil {
+			mux.warnings.Do(func() { mux.logger.Warn("connection refused", "peer", connection.RemoteAddr(), "error", err) })
+			_ = connection.Close()
+			continue
+		}
 		links.Go(func() {
+			ctx, cancel := checker.watchHistory(ctx, caller.GetLogNode())
+			defer cancel()
 			link := NewLink(connection)
 			defer link.Close()
 			defer context.AfterFunc(ctx, func() { _ = link.Close() })()

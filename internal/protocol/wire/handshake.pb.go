@@ -164,7 +164,9 @@ type NodeInfo struct {
 	// The highest level that the node's build supports.
 	FeatureLevel uint32 `protobuf:"varint,2,opt,name=feature_level,json=featureLevel,proto3" json:"feature_level,omitempty"`
 	// Where a dedicated dispatcher accepts connections; empty for other nodes.
-	Address       string `protobuf:"bytes,3,opt,name=address,proto3" json:"address,omitempty"`
+	Address string `protobuf:"bytes,3,opt,name=address,proto3" json:"address,omitempty"`
+	// Set by a log node that calls as a host of stages.
+	LogNode       *LogNodeIdentity `protobuf:"bytes,4,opt,name=log_node,json=logNode,proto3" json:"log_node,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -220,6 +222,13 @@ func (x *NodeInfo) GetAddress() string {
 	return ""
 }
 
+func (x *NodeInfo) GetLogNode() *LogNodeIdentity {
+	if x != nil {
+		return x.LogNode
+	}
+	return nil
+}
+
 var File_internal_protocol_wire_handshake_proto protoreflect.FileDescriptor
 
 const file_internal_protocol_wire_handshake_proto_rawDesc = "" +
@@ -237,11 +246,12 @@ const file_internal_protocol_wire_handshake_proto_rawDesc = "" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04cell\x18\x02 \x01(\rR\x04cell\x12\x1d\n" +
 	"\n" +
-	"history_id\x18\x03 \x01(\x04R\thistoryId\"i\n" +
+	"history_id\x18\x03 \x01(\x04R\thistoryId\"\xa1\x01\n" +
 	"\bNodeInfo\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12#\n" +
 	"\rfeature_level\x18\x02 \x01(\rR\ffeatureLevel\x12\x18\n" +
-	"\aaddress\x18\x03 \x01(\tR\aaddressJ\x04\bF\x10GJ\x04\bG\x10HB*Z(example.com/vireo/internal/protocol/wireb\x06proto3"
+	"\aaddress\x18\x03 \x01(\tR\aaddress\x126\n" +
+	"\blog_node\x18\x04 \x01(\v2\x1b.vireo.wire.LogNodeIdentityR\alogNodeJ\x04\bF\x10GJ\x04\bG\x10HB*Z(example.com/vireo/internal/protocol/wireb\x06proto3"
 
 var (
 	file_internal_protocol_wire_handshake_proto_rawDescOnce sync.Once
@@ -264,11 +274,12 @@ var file_internal_protocol_wire_handshake_proto_goTypes = []any{
 var file_internal_protocol_wire_handshake_proto_depIdxs = []int32{
 	2, // 0: vireo.wire.ServerGreeting.oldest_node:type_name -> vireo.wire.NodeInfo
 	1, // 1: vireo.wire.ServerGreeting.log_node:type_name -> vireo.wire.LogNodeIdentity
-	2, // [2:2] is the sub-list for method output_type
-	2, // [2:2] is the sub-list for method input_type
-	2, // [2:2] is the sub-list for extension type_name
-	2, // [2:2] is the sub-list for extension extendee
-	0, // [0:2] is the sub-list for field type_name
+	1, // 2: vireo.wire.NodeInfo.log_node:type_name -> vireo.wire.LogNodeIdentity
+	3, // [3:3] is the sub-list for method output_type
+	3, // [3:3] is the sub-list for method input_type
+	3, // [3:3] is the sub-list for extension type_name
+	3, // [3:3] is the sub-list for extension extendee
+	0, // [0:3] is the sub-list for field type_name
 }
 
 func init() { file_internal_protocol_wire_handshake_proto_init() }
