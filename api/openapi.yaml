@@ -29,6 +29,12 @@ paths:
             An absent key is accepted only from a quarter of the retention before this time until half of the retention after it.
             It does not affect the deadline.
           schema: {type: number, minimum: 1, example: 1799535600.25}
+        - name: Vireo-Options
+          in: header
+          description: >-
+            Options for the stages, which override the stream's and are part of the content: NAME=VALUE, separated by commas, with
+            percent-encoded values in which "+" is a plus. At most 16, with 1,024 bytes of names and decoded values.
+          schema: {type: string, example: "language=deu+eng,psm=6"}
         - name: traceparent
           in: header
           description: W3C trace context, which the stages receive.
@@ -349,10 +355,11 @@ paths:
   /v1/explanation:
     get:
       operationId: getExplanation
-      summary: Read what `vireo explain` prints for the last minute of a stream
-      description: It names no stream that the token may not use. Such a stream is a 404.
+      summary: Read what `vireo explain` prints for the last minute of a stream, or for one request
+      description: It names no stream that the token may not use. Such a stream is a 404, or a 403 with key.
       parameters:
         - {name: stream, in: query, required: true, schema: {type: string}}
+        - {name: key, in: query, description: Selects the newest generation of one request., schema: {type: string}}
         - {name: utc_offset_s, in: query, description: The time zone of the text., schema: {type: integer, default: 0}}
       responses:
         "200":
@@ -367,6 +374,7 @@ paths:
                   text: {type: string}
         "400": {$ref: "#/components/responses/Error"}
         "401": {$ref: "#/components/responses/Error"}
+        "403": {$ref: "#/components/responses/Error"}
         "404": {$ref: "#/components/responses/Error"}
         "503": {$ref: "#/components/responses/Error"}
   /healthz:
@@ -568,10 +576,40 @@ components:
         key: {type: string}
         request_id: {type: string}
         status: {type: string, enum: [accepted]}
+        progress: {$ref: "#/components/schemas/Progress"}
         generation: {type: integer, description: That of this request. Present only if the key has been retried.}
         latest_generation: {type: integer, description: The key's newest generation. Present with generation.}
         duplicate: {type: boolean, description: "As in Outcome. Only with Vireo-Wait-Ms, or for a payload above 262,144 bytes."}
         error: {type: object, nullable: true, description: Always null.}
+    Progress:
+      type: object
+      description: Advisory, and only in a GET with wait=accept. What is not known is omitted. docs/progress.md describes the states.
+      additionalProperties: false
+      required: [state]
+      properties:
+        state: {type: string, enum: [unknown, queued, running, held, waiting_for_retry, waiting_for_store, waiting_for_space, committing, in_transit]}
+        stage: {type: string}
+        detail: {type: string, description: "For people, and may change."}
+        since: {type: string, format: date-time, description: "By the gateway's clock, state_ms ago."}
+        state_ms: {type: number}
+        attempt: {type: integer, description: The running or the next one.}
+        worker: {type: string}
+        version: {type: string}
+        parts_done: {type: integer}
+        part_count: {type: integer}
+        estimated_finish: {type: string, format: date-time, description: "By the gateway's clock, in estimated_remaining_ms."}
+        estimated_remaining_ms: {type: number}
+        busy_workers:
+          type: array
+          description: Only for an admin token. The 16 streams that hold the most workers of the request's dispatcher.
+          items:
+            type: object
+            additionalProperties: false
+            required: [stream, worker_count, longest_run_ms]
+            properties:
+              stream: {type: string}
+              worker_count: {type: integer}
+              longest_run_ms: {type: number}
     Refused:
       type: object
       additionalProperties: false
