@@ -116,3 +116,26 @@ func TestProgressNamesEachCauseOfAWait(t *testing.T) {
 	require.EqualValues(t, 2, retried.Attempt)
 	require.Contains(t, retried.Detail, "rate limit")
 }
+
+func TestSplitRequestCountsItsPartsWhichHaveItsOptions(t *testing.T) {
+	c := startCluster(t, `
+stages:
+  - {name: decode, effect: none, handler_url: $SERVICE/decode, split: {max_parts: 10}}
+  - {name: page, effect: none, max_batch: 1, replicas: 6, timeout: 5m, handler_url: $SERVICE/page}
+  - {name: merge, effect: none, handler_url: $SERVICE/merge, join: {from: decode}}
+streams:
+  - {name: mail, deadline: 10m, options: {language: deu}}
+`)
+	c.accept(client.Request{Stream: "mail", Key: "k", Payload: []byte("decode split"), Options: options{"psm": "6"}})
+	progress := c.waitForProgress("mail", "k", func(progress *pb.Progress) bool {
+		return progress.PartsDone == 2 && progress.State == pb.ProgressState_PROGRESS_STATE_RUNNING
+	})
+	require.EqualValues(t, 6, progress.PartCount)
+	require.Equal(t, "page", progress.Stage)
+	c.unblockItems()
+	expected := options{"language": "deu", "psm": "6"}
+	require.Equal(t, expected, c.decodeOptions(c.waitForOutcome("mail", "k")))
+	for _, item := range slices.Concat(c.listBatches("page")...) {
+		require.Equal(t, expected, item.Options)
+	}
+}
