@@ -24,6 +24,9 @@ import (
 // reconnectTime is longer than a gateway needs to dial a log node again.
 const reconnectTime = 2 * time.Second
 
+// topologyReloadTime is the time within which running nodes read topology.json, according to the operations guide.
+const topologyReloadTime = 2 * time.Second
+
 func (c *cluster) startLogNodes(names ...string) {
 	for _, name := range names {
 		c.startNode(pki.RoleLog, name, "--data-dir", c.layout.GetDataDirectory(name))
@@ -144,6 +147,7 @@ func TestFormerMembersDispatchNoStageOfAnotherCell(t *testing.T) {
 				return len(names) > 0 && !slices.ContainsFunc(names, isFormer)
 			})
 			if !keepsRunning {
+				time.Sleep(topologyReloadTime)
 				startFormer()
 			}
 			for end := time.Now().Add(2 * reconnectTime); time.Now().Before(end); time.Sleep(200 * time.Millisecond) {

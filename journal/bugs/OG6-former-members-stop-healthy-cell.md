@@ -11,4 +11,5 @@ workers refuse. That cell completed nothing for over 8 s, and to the end of the 
 
 **Cost and limits.** One timer for each such link. A dedicated dispatcher with the former `topology.json` is not recognized.
 
-**Test.** `TestFormerMembersDispatchNoStageOfAnotherCell`.
+**Test.** `TestFormerMembersDispatchNoStageOfAnotherCell`. Its first version failed once: it started the former members 0.3 s after the file was written,
+before the healthy nodes had read it. It now waits for the documented 2 s.
