@@ -601,7 +601,7 @@ components:
         estimated_remaining_ms: {type: number}
         busy_workers:
           type: array
-          description: Only for an admin token. The 16 streams that hold the most workers of the request's dispatcher.
+          description: Only for an admin token. The 16 streams that hold the most workers of the request's stage.
           items:
             type: object
             additionalProperties: false

@@ -1148,7 +1148,7 @@ type Progress struct {
 	PartCount uint32 `protobuf:"varint,9,opt,name=part_count,json=partCount,proto3" json:"part_count,omitempty"`
 	// The predicted time until the outcome if no later stage has a queue, or 0 without a prediction.
 	EstimatedRemainingUs int64 `protobuf:"varint,10,opt,name=estimated_remaining_us,json=estimatedRemainingUs,proto3" json:"estimated_remaining_us,omitempty"`
-	// Only for an admin token, while the request is in a queue: the streams that the workers of its dispatcher run, most workers first.
+	// Only for an admin token, while the request is in a queue: the 16 streams that hold the most workers of its stage, in that order.
 	BusyWorkers   []*StreamWorkers `protobuf:"bytes,11,rep,name=busy_workers,json=busyWorkers,proto3" json:"busy_workers,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

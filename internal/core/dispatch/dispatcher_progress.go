@@ -19,7 +19,6 @@ const (
 	maxBacklogSamples     = 1024
 	backlogSampleLifetime = 100 * time.Millisecond
 	maxQuotedErrorRunes   = 200
-	maxBusyStreams        = 16
 )
 
 // backlogSample is a systematic sample of a stage's queue, by deadline.
@@ -43,7 +42,6 @@ type stageInspection struct {
 	now    time.Duration
 	// batches has a key for each request in question. The value is nil for one that is in no live batch.
 	batches     map[*scheduler.Request]*batch
-	busyWorkers []*pb.StreamWorkers
 	freeAt      time.Duration
 	isPredicted bool
 }
@@ -51,6 +49,9 @@ type stageInspection struct {
 func (d *Dispatcher) answerProgressQuery(now time.Duration, cell *cellSession, query *wire.ProgressQuery) {
 	answer := &wire.ProgressAnswer{Round: query.Round}
 	for _, stage := range d.stages {
+		if query.NeedsBusyWorkers {
+			answer.Stages = append(answer.Stages, &wire.StageWorkers{Stage: d.getUnit(stage).Stage.Name, Streams: d.countBusyWorkers(now, stage)})
+		}
 		var visits []*item
 		first := len(answer.Items)
 		for index, asked := range query.Items {
@@ -63,7 +64,7 @@ func (d *Dispatcher) answerProgressQuery(now time.Duration, cell *cellSession, q
 		if len(visits) == 0 {
 			continue
 		}
-		inspection := d.inspectStage(now, stage, visits, query.NeedsBusyWorkers)
+		inspection := d.inspectStage(now, stage, visits)
 		for index, visit := range visits {
 			answer.Items[first+index].Progress = inspection.describeVisit(visit)
 		}
@@ -91,14 +92,13 @@ func (b *batch) getRunTime(now time.Duration) time.Duration {
 	return max(now-b.scheduled.EstimateStartTime(), time.Microsecond)
 }
 
-func (d *Dispatcher) inspectStage(now time.Duration, stage *hostedStage, visits []*item, needsBusyWorkers bool) *stageInspection {
+func (d *Dispatcher) inspectStage(now time.Duration, stage *hostedStage, visits []*item) *stageInspection {
 	inspection := &stageInspection{stage: stage, config: d.getUnit(stage).Stage, now: now, batches: map[*scheduler.Request]*batch{}}
 	inspection.freeAt, inspection.isPredicted = stage.scheduler.EstimateFreeTime(now)
 	for _, visit := range visits {
 		inspection.batches[&visit.scheduled] = nil
 	}
-	batches := stage.listLiveBatches()
-	for _, open := range batches {
+	for _, open := range stage.listLiveBatches() {
 		for index := range open.scheduled.Items {
 			request := open.scheduled.Items[index].Request
 			// Of a hedged request's batches, the newest says the most.
@@ -107,36 +107,41 @@ func (d *Dispatcher) inspectStage(now time.Duration, stage *hostedStage, visits 
 			}
 		}
 	}
-	if needsBusyWorkers {
-		inspection.busyWorkers = d.countBusyWorkers(now, batches)
-	}
 	return inspection
 }
 
 // isDenied reports whether the batch was sent without the item at index.
 func (b *batch) isDenied(index int) bool { return b.isSent && b.isOmitted(index) }
 
-func (d *Dispatcher) countBusyWorkers(now time.Duration, batches []*batch) []*pb.StreamWorkers {
-	counts := map[int]*pb.StreamWorkers{}
-	for _, open := range batches {
+func (d *Dispatcher) countBusyWorkers(now time.Duration, stage *hostedStage) []*pb.StreamWorkers {
+	var busy []*pb.StreamWorkers
+	for _, open := range stage.listLiveBatches() {
 		var counted []int
 		for index := range open.scheduled.Items {
 			stream := open.scheduled.Items[index].Request.Stream
-			if !open.isRunning() || slices.Contains(counted, stream) {
-				continue
+			if open.isRunning() && !slices.Contains(counted, stream) {
+				counted = append(counted, stream)
+				busy = append(busy, &pb.StreamWorkers{Stream: d.table.Chain.Streams[stream].Name, WorkerCount: 1, LongestRunUs: open.getRunTime(now).Microseconds()})
 			}
-			counted = append(counted, stream)
-			if counts[stream] == nil {
-				counts[stream] = &pb.StreamWorkers{Stream: d.table.Chain.Streams[stream].Name}
-			}
-			counts[stream].WorkerCount++
-			counts[stream].LongestRunUs = max(counts[stream].LongestRunUs, open.getRunTime(now).Microseconds())
 		}
 	}
-	sorted := slices.SortedFunc(maps.Values(counts), func(a, b *pb.StreamWorkers) int {
+	return sumBusyWorkers(busy)
+}
+
+// sumBusyWorkers returns one new entry for each stream of entries, most workers first.
+func sumBusyWorkers(entries []*pb.StreamWorkers) []*pb.StreamWorkers {
+	sums := map[string]*pb.StreamWorkers{}
+	for _, entry := range entries {
+		sum := sums[entry.Stream]
+		if sum == nil {
+			sum = &pb.StreamWorkers{Stream: entry.Stream}
+			sums[entry.Stream] = sum
+		}
+		sum.WorkerCount, sum.LongestRunUs = sum.WorkerCount+entry.WorkerCount, max(sum.LongestRunUs, entry.LongestRunUs)
+	}
+	return slices.SortedFunc(maps.Values(sums), func(a, b *pb.StreamWorkers) int {
 		return cmp.Or(cmp.Compare(b.WorkerCount, a.WorkerCount), cmp.Compare(a.Stream, b.Stream))
 	})
-	return sorted[:min(len(sorted), maxBusyStreams)]
 }
 
 func (i *stageInspection) describeVisit(visit *item) *pb.Progress {
@@ -157,7 +162,7 @@ func (i *stageInspection) describeVisit(visit *item) *pb.Progress {
 	case !open.isSent && open.session.batches[0] == open:
 		progress.State, progress.Detail, progress.StateAgeUs = pb.ProgressState_PROGRESS_STATE_COMMITTING, "the log is committing the intent to run it", 0
 	case !open.isRunning():
-		progress.Detail, progress.BusyWorkers = fmt.Sprintf("it is next on worker %q", worker.hello.Name), i.busyWorkers
+		progress.Detail = fmt.Sprintf("it is next on worker %q", worker.hello.Name)
 		_, isPreviousPredicted := open.session.batches[0].scheduled.EstimateResultTime(i.now)
 		isPredicted = isPredicted && isPreviousPredicted
 	default:
@@ -170,10 +175,9 @@ func (i *stageInspection) describeVisit(visit *item) *pb.Progress {
 	return progress
 }
 
-// describeQueued names no other stream outside BusyWorkers.
+// describeQueued names no other stream.
 func (i *stageInspection) describeQueued(visit *item, progress *pb.Progress) {
 	request := &visit.scheduled
-	progress.BusyWorkers = i.busyWorkers
 	progress.Attempt++
 	switch {
 	case i.config.Held:
@@ -185,7 +189,7 @@ func (i *stageInspection) describeQueued(visit *item, progress *pb.Progress) {
 			progress.Detail = fmt.Sprintf("the last error was %.*q", maxQuotedErrorRunes, visit.lastError.Message)
 		}
 	case i.stage.joinedCount == 0:
-		progress.Detail = "its dispatcher has no worker"
+		progress.Detail = "its dispatcher has no worker: the stage has none, or they are busy for another dispatcher"
 	default:
 		ahead := i.stage.estimateQueueAhead(i.now, visit)
 		progress.Detail = fmt.Sprintf("it waits for a worker (workers: %d, requests ahead: about %d)", i.stage.joinedCount, ahead.Count)

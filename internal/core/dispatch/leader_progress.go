@@ -23,6 +23,7 @@ const (
 	maxStreamProgressReads, minStreamProgressReads = 128, 4
 	// Of a split request, only the first and the last partLookupsPerEnd unfinished parts are looked up.
 	partLookupsPerEnd = 4
+	maxBusyStreams    = 16
 
 	heldDetail = "an operator holds the stage"
 )
@@ -58,6 +59,8 @@ type progressRounds struct {
 	sentAt, startAt time.Duration
 	// awaited holds the hosts that have not answered the open round, among them the silent ones, which were not asked.
 	awaited []*host
+	// busyWorkers sums the answers by the name of the stage. It is nil unless an open read needs it.
+	busyWorkers map[string][]*pb.StreamWorkers
 }
 
 // postponement describes the last copy of a request that a shard has dropped.
@@ -104,7 +107,8 @@ func (l *Leader) runProgressRounds(now time.Duration) (wakeAt time.Duration) {
 }
 
 func (r *progressRounds) needsAnswer() bool {
-	return slices.ContainsFunc(r.awaited, (*host).isResponsive) && slices.ContainsFunc(r.lookups, func(asked *lookup) bool { return asked.found == nil })
+	isIncomplete := r.busyWorkers != nil || slices.ContainsFunc(r.lookups, func(asked *lookup) bool { return asked.found == nil })
+	return isIncomplete && slices.ContainsFunc(r.awaited, (*host).isResponsive)
 }
 
 func (l *Leader) startProgressRound(now time.Duration) {
@@ -118,6 +122,9 @@ func (l *Leader) startProgressRound(now time.Duration) {
 			query.Items = append(query.Items, &wire.Item{Cell: uint32(l.config.Cell), Term: r.ID.Term, Sequence: r.ID.Sequence, Base: r.Step, Capability: r.Capability})
 		}
 		rounds.lookups, query.NeedsBusyWorkers = append(rounds.lookups, read.lookups...), query.NeedsBusyWorkers || read.NeedsBusyWorkers
+	}
+	if query.NeedsBusyWorkers {
+		rounds.busyWorkers = map[string][]*pb.StreamWorkers{}
 	}
 	for _, h := range l.hosts {
 		if h.isResponsive() {
@@ -144,6 +151,11 @@ func (r *progressRounds) handleAnswer(h *host, answer *wire.ProgressAnswer) {
 		return
 	}
 	r.awaited = slices.DeleteFunc(r.awaited, func(other *host) bool { return other == h })
+	for _, stage := range answer.Stages {
+		if r.busyWorkers != nil {
+			r.busyWorkers[stage.Stage] = sumBusyWorkers(append(r.busyWorkers[stage.Stage], stage.Streams...))
+		}
+	}
 	for _, item := range answer.Items {
 		if int(item.Index) >= len(r.lookups) || item.Progress == nil {
 			continue
@@ -160,13 +172,15 @@ func (l *Leader) finishProgressRound(now time.Duration) {
 	rounds := &l.progress
 	for _, read := range rounds.open {
 		read.Progress = l.describeRead(now, read)
-		if !read.NeedsBusyWorkers {
-			read.Progress.BusyWorkers = nil
+		queuedStates := []pb.ProgressState{pb.ProgressState_PROGRESS_STATE_QUEUED, pb.ProgressState_PROGRESS_STATE_WAITING_FOR_RETRY}
+		if read.NeedsBusyWorkers && slices.Contains(queuedStates, read.Progress.State) {
+			busy := rounds.busyWorkers[read.Progress.Stage]
+			read.Progress.BusyWorkers = busy[:min(len(busy), maxBusyStreams)]
 		}
 		rounds.streamCounts[read.Request.Stream]--
 	}
 	l.pending.ProgressReads = append(l.pending.ProgressReads, rounds.open...)
-	rounds.open, rounds.lookups, rounds.awaited = nil, nil, nil
+	rounds.open, rounds.lookups, rounds.awaited, rounds.busyWorkers = nil, nil, nil, nil
 }
 
 func (l *Leader) describeRead(now time.Duration, read *ProgressRead) *pb.Progress {

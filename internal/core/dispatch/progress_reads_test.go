@@ -54,9 +54,12 @@ func (l *progressLeader) answerQuery(name string, query *wire.ProgressQuery) {
 		return
 	}
 	answer := &wire.ProgressAnswer{Round: query.Round}
+	if query.NeedsBusyWorkers {
+		answer.Stages = []*wire.StageWorkers{{Stage: "a", Streams: []*pb.StreamWorkers{{Stream: "other", WorkerCount: 2}}}}
+	}
 	for index := range query.Items {
 		if progress != nil {
-			answer.Items = append(answer.Items, &wire.ItemProgress{Index: uint32(index), Progress: &pb.Progress{State: progress.State, BusyWorkers: progress.BusyWorkers}})
+			answer.Items = append(answer.Items, &wire.ItemProgress{Index: uint32(index), Progress: &pb.Progress{State: progress.State, Stage: "a"}})
 		}
 	}
 	l.HandleMessage(l.now, l.scripted[name].link, &wire.DispatchMessage{ProgressAnswer: answer})
@@ -125,13 +128,14 @@ func TestPollingHasABoundedCostAndLeavesRoomForOtherStreams(t *testing.T) {
 	require.Equal(t, 100, quietCount)
 }
 
-func TestOnlyAReadThatMayGetsTheBusyWorkersOfItsRound(t *testing.T) {
+func TestOnlyAReadThatNeedsThemGetsTheBusyWorkersOfAllShards(t *testing.T) {
 	l := startProgressLeader()
-	l.answers["x"] = &pb.Progress{State: pb.ProgressState_PROGRESS_STATE_QUEUED, BusyWorkers: []*pb.StreamWorkers{{Stream: "other"}}}
+	l.answers["x"] = &pb.Progress{State: pb.ProgressState_PROGRESS_STATE_QUEUED}
 	admin := &ProgressRead{Request: l.request, NeedsBusyWorkers: true}
 	l.ReadProgress(admin)
 	require.Empty(t, l.readProgress(t).BusyWorkers)
 	require.Len(t, admin.Progress.BusyWorkers, 1)
+	require.EqualValues(t, 4, admin.Progress.BusyWorkers[0].WorkerCount)
 }
 
 func TestPostponedRequestNamesItsCause(t *testing.T) {

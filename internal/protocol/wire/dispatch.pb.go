@@ -356,9 +356,11 @@ func (x *ProgressQuery) GetNeedsBusyWorkers() bool {
 }
 
 type ProgressAnswer struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Round         uint64                 `protobuf:"varint,1,opt,name=round,proto3" json:"round,omitempty"`
-	Items         []*ItemProgress        `protobuf:"bytes,2,rep,name=items,proto3" json:"items,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Round uint64                 `protobuf:"varint,1,opt,name=round,proto3" json:"round,omitempty"`
+	Items []*ItemProgress        `protobuf:"bytes,2,rep,name=items,proto3" json:"items,omitempty"`
+	// With needs_busy_workers, for every stage: a request may wait at one shard while the workers serve another.
+	Stages        []*StageWorkers `protobuf:"bytes,3,rep,name=stages,proto3" json:"stages,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -407,6 +409,66 @@ func (x *ProgressAnswer) GetItems() []*ItemProgress {
 	return nil
 }
 
+func (x *ProgressAnswer) GetStages() []*StageWorkers {
+	if x != nil {
+		return x.Stages
+	}
+	return nil
+}
+
+type StageWorkers struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The name of the stage or group.
+	Stage         string                   `protobuf:"bytes,1,opt,name=stage,proto3" json:"stage,omitempty"`
+	Streams       []*vireov1.StreamWorkers `protobuf:"bytes,2,rep,name=streams,proto3" json:"streams,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StageWorkers) Reset() {
+	*x = StageWorkers{}
+	mi := &file_internal_protocol_wire_dispatch_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StageWorkers) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StageWorkers) ProtoMessage() {}
+
+func (x *StageWorkers) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_protocol_wire_dispatch_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StageWorkers.ProtoReflect.Descriptor instead.
+func (*StageWorkers) Descriptor() ([]byte, []int) {
+	return file_internal_protocol_wire_dispatch_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *StageWorkers) GetStage() string {
+	if x != nil {
+		return x.Stage
+	}
+	return ""
+}
+
+func (x *StageWorkers) GetStreams() []*vireov1.StreamWorkers {
+	if x != nil {
+		return x.Streams
+	}
+	return nil
+}
+
 // ItemProgress describes one copy of a request.
 type ItemProgress struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -421,7 +483,7 @@ type ItemProgress struct {
 
 func (x *ItemProgress) Reset() {
 	*x = ItemProgress{}
-	mi := &file_internal_protocol_wire_dispatch_proto_msgTypes[3]
+	mi := &file_internal_protocol_wire_dispatch_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -433,7 +495,7 @@ func (x *ItemProgress) String() string {
 func (*ItemProgress) ProtoMessage() {}
 
 func (x *ItemProgress) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_wire_dispatch_proto_msgTypes[3]
+	mi := &file_internal_protocol_wire_dispatch_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -446,7 +508,7 @@ func (x *ItemProgress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ItemProgress.ProtoReflect.Descriptor instead.
 func (*ItemProgress) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_wire_dispatch_proto_rawDescGZIP(), []int{3}
+	return file_internal_protocol_wire_dispatch_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *ItemProgress) GetIndex() uint32 {
@@ -485,7 +547,7 @@ type HostHello struct {
 
 func (x *HostHello) Reset() {
 	*x = HostHello{}
-	mi := &file_internal_protocol_wire_dispatch_proto_msgTypes[4]
+	mi := &file_internal_protocol_wire_dispatch_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -497,7 +559,7 @@ func (x *HostHello) String() string {
 func (*HostHello) ProtoMessage() {}
 
 func (x *HostHello) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_wire_dispatch_proto_msgTypes[4]
+	mi := &file_internal_protocol_wire_dispatch_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -510,7 +572,7 @@ func (x *HostHello) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HostHello.ProtoReflect.Descriptor instead.
 func (*HostHello) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_wire_dispatch_proto_rawDescGZIP(), []int{4}
+	return file_internal_protocol_wire_dispatch_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *HostHello) GetName() string {
@@ -552,7 +614,7 @@ type Assignment struct {
 
 func (x *Assignment) Reset() {
 	*x = Assignment{}
-	mi := &file_internal_protocol_wire_dispatch_proto_msgTypes[5]
+	mi := &file_internal_protocol_wire_dispatch_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -564,7 +626,7 @@ func (x *Assignment) String() string {
 func (*Assignment) ProtoMessage() {}
 
 func (x *Assignment) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_wire_dispatch_proto_msgTypes[5]
+	mi := &file_internal_protocol_wire_dispatch_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -577,7 +639,7 @@ func (x *Assignment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Assignment.ProtoReflect.Descriptor instead.
 func (*Assignment) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_wire_dispatch_proto_rawDescGZIP(), []int{5}
+	return file_internal_protocol_wire_dispatch_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Assignment) GetActiveStages() []uint32 {
@@ -604,7 +666,7 @@ type Roster struct {
 
 func (x *Roster) Reset() {
 	*x = Roster{}
-	mi := &file_internal_protocol_wire_dispatch_proto_msgTypes[6]
+	mi := &file_internal_protocol_wire_dispatch_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -616,7 +678,7 @@ func (x *Roster) String() string {
 func (*Roster) ProtoMessage() {}
 
 func (x *Roster) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_wire_dispatch_proto_msgTypes[6]
+	mi := &file_internal_protocol_wire_dispatch_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -629,7 +691,7 @@ func (x *Roster) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Roster.ProtoReflect.Descriptor instead.
 func (*Roster) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_wire_dispatch_proto_rawDescGZIP(), []int{6}
+	return file_internal_protocol_wire_dispatch_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Roster) GetShards() []*Shard {
@@ -652,7 +714,7 @@ type Shard struct {
 
 func (x *Shard) Reset() {
 	*x = Shard{}
-	mi := &file_internal_protocol_wire_dispatch_proto_msgTypes[7]
+	mi := &file_internal_protocol_wire_dispatch_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -664,7 +726,7 @@ func (x *Shard) String() string {
 func (*Shard) ProtoMessage() {}
 
 func (x *Shard) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_wire_dispatch_proto_msgTypes[7]
+	mi := &file_internal_protocol_wire_dispatch_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -677,7 +739,7 @@ func (x *Shard) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Shard.ProtoReflect.Descriptor instead.
 func (*Shard) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_wire_dispatch_proto_rawDescGZIP(), []int{7}
+	return file_internal_protocol_wire_dispatch_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Shard) GetStage() uint32 {
@@ -712,7 +774,7 @@ type HostLoad struct {
 
 func (x *HostLoad) Reset() {
 	*x = HostLoad{}
-	mi := &file_internal_protocol_wire_dispatch_proto_msgTypes[8]
+	mi := &file_internal_protocol_wire_dispatch_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -724,7 +786,7 @@ func (x *HostLoad) String() string {
 func (*HostLoad) ProtoMessage() {}
 
 func (x *HostLoad) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_wire_dispatch_proto_msgTypes[8]
+	mi := &file_internal_protocol_wire_dispatch_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -737,7 +799,7 @@ func (x *HostLoad) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HostLoad.ProtoReflect.Descriptor instead.
 func (*HostLoad) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_wire_dispatch_proto_rawDescGZIP(), []int{8}
+	return file_internal_protocol_wire_dispatch_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *HostLoad) GetAddress() string {
@@ -772,7 +834,7 @@ type ShardLoad struct {
 
 func (x *ShardLoad) Reset() {
 	*x = ShardLoad{}
-	mi := &file_internal_protocol_wire_dispatch_proto_msgTypes[9]
+	mi := &file_internal_protocol_wire_dispatch_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -784,7 +846,7 @@ func (x *ShardLoad) String() string {
 func (*ShardLoad) ProtoMessage() {}
 
 func (x *ShardLoad) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_wire_dispatch_proto_msgTypes[9]
+	mi := &file_internal_protocol_wire_dispatch_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -797,7 +859,7 @@ func (x *ShardLoad) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardLoad.ProtoReflect.Descriptor instead.
 func (*ShardLoad) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_wire_dispatch_proto_rawDescGZIP(), []int{9}
+	return file_internal_protocol_wire_dispatch_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ShardLoad) GetStage() uint32 {
@@ -858,7 +920,7 @@ type Transfer struct {
 
 func (x *Transfer) Reset() {
 	*x = Transfer{}
-	mi := &file_internal_protocol_wire_dispatch_proto_msgTypes[10]
+	mi := &file_internal_protocol_wire_dispatch_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -870,7 +932,7 @@ func (x *Transfer) String() string {
 func (*Transfer) ProtoMessage() {}
 
 func (x *Transfer) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_wire_dispatch_proto_msgTypes[10]
+	mi := &file_internal_protocol_wire_dispatch_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -883,7 +945,7 @@ func (x *Transfer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Transfer.ProtoReflect.Descriptor instead.
 func (*Transfer) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_wire_dispatch_proto_rawDescGZIP(), []int{10}
+	return file_internal_protocol_wire_dispatch_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Transfer) GetStage() uint32 {
@@ -967,7 +1029,7 @@ type Item struct {
 
 func (x *Item) Reset() {
 	*x = Item{}
-	mi := &file_internal_protocol_wire_dispatch_proto_msgTypes[11]
+	mi := &file_internal_protocol_wire_dispatch_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -979,7 +1041,7 @@ func (x *Item) String() string {
 func (*Item) ProtoMessage() {}
 
 func (x *Item) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_wire_dispatch_proto_msgTypes[11]
+	mi := &file_internal_protocol_wire_dispatch_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -992,7 +1054,7 @@ func (x *Item) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Item.ProtoReflect.Descriptor instead.
 func (*Item) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_wire_dispatch_proto_rawDescGZIP(), []int{11}
+	return file_internal_protocol_wire_dispatch_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Item) GetKind() ItemKind {
@@ -1197,7 +1259,7 @@ type IntentVerdict struct {
 
 func (x *IntentVerdict) Reset() {
 	*x = IntentVerdict{}
-	mi := &file_internal_protocol_wire_dispatch_proto_msgTypes[12]
+	mi := &file_internal_protocol_wire_dispatch_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1209,7 +1271,7 @@ func (x *IntentVerdict) String() string {
 func (*IntentVerdict) ProtoMessage() {}
 
 func (x *IntentVerdict) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_wire_dispatch_proto_msgTypes[12]
+	mi := &file_internal_protocol_wire_dispatch_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1222,7 +1284,7 @@ func (x *IntentVerdict) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IntentVerdict.ProtoReflect.Descriptor instead.
 func (*IntentVerdict) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_wire_dispatch_proto_rawDescGZIP(), []int{12}
+	return file_internal_protocol_wire_dispatch_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *IntentVerdict) GetNonce() uint64 {
@@ -1283,7 +1345,7 @@ type Probe struct {
 
 func (x *Probe) Reset() {
 	*x = Probe{}
-	mi := &file_internal_protocol_wire_dispatch_proto_msgTypes[13]
+	mi := &file_internal_protocol_wire_dispatch_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1295,7 +1357,7 @@ func (x *Probe) String() string {
 func (*Probe) ProtoMessage() {}
 
 func (x *Probe) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_wire_dispatch_proto_msgTypes[13]
+	mi := &file_internal_protocol_wire_dispatch_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1308,7 +1370,7 @@ func (x *Probe) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Probe.ProtoReflect.Descriptor instead.
 func (*Probe) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_wire_dispatch_proto_rawDescGZIP(), []int{13}
+	return file_internal_protocol_wire_dispatch_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Probe) GetCell() uint32 {
@@ -1406,7 +1468,7 @@ type Cancellations struct {
 
 func (x *Cancellations) Reset() {
 	*x = Cancellations{}
-	mi := &file_internal_protocol_wire_dispatch_proto_msgTypes[14]
+	mi := &file_internal_protocol_wire_dispatch_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1418,7 +1480,7 @@ func (x *Cancellations) String() string {
 func (*Cancellations) ProtoMessage() {}
 
 func (x *Cancellations) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_wire_dispatch_proto_msgTypes[14]
+	mi := &file_internal_protocol_wire_dispatch_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1431,7 +1493,7 @@ func (x *Cancellations) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Cancellations.ProtoReflect.Descriptor instead.
 func (*Cancellations) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_wire_dispatch_proto_rawDescGZIP(), []int{14}
+	return file_internal_protocol_wire_dispatch_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Cancellations) GetTerms() []uint64 {
@@ -1473,7 +1535,7 @@ type HostStatus struct {
 
 func (x *HostStatus) Reset() {
 	*x = HostStatus{}
-	mi := &file_internal_protocol_wire_dispatch_proto_msgTypes[15]
+	mi := &file_internal_protocol_wire_dispatch_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1485,7 +1547,7 @@ func (x *HostStatus) String() string {
 func (*HostStatus) ProtoMessage() {}
 
 func (x *HostStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_wire_dispatch_proto_msgTypes[15]
+	mi := &file_internal_protocol_wire_dispatch_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1498,7 +1560,7 @@ func (x *HostStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HostStatus.ProtoReflect.Descriptor instead.
 func (*HostStatus) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_wire_dispatch_proto_rawDescGZIP(), []int{15}
+	return file_internal_protocol_wire_dispatch_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *HostStatus) GetClockUs() int64 {
@@ -1589,7 +1651,7 @@ type StageReport struct {
 
 func (x *StageReport) Reset() {
 	*x = StageReport{}
-	mi := &file_internal_protocol_wire_dispatch_proto_msgTypes[16]
+	mi := &file_internal_protocol_wire_dispatch_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1601,7 +1663,7 @@ func (x *StageReport) String() string {
 func (*StageReport) ProtoMessage() {}
 
 func (x *StageReport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_wire_dispatch_proto_msgTypes[16]
+	mi := &file_internal_protocol_wire_dispatch_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1614,7 +1676,7 @@ func (x *StageReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StageReport.ProtoReflect.Descriptor instead.
 func (*StageReport) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_wire_dispatch_proto_rawDescGZIP(), []int{16}
+	return file_internal_protocol_wire_dispatch_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *StageReport) GetStage() uint32 {
@@ -1682,7 +1744,7 @@ type Inventory struct {
 
 func (x *Inventory) Reset() {
 	*x = Inventory{}
-	mi := &file_internal_protocol_wire_dispatch_proto_msgTypes[17]
+	mi := &file_internal_protocol_wire_dispatch_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1694,7 +1756,7 @@ func (x *Inventory) String() string {
 func (*Inventory) ProtoMessage() {}
 
 func (x *Inventory) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_wire_dispatch_proto_msgTypes[17]
+	mi := &file_internal_protocol_wire_dispatch_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1707,7 +1769,7 @@ func (x *Inventory) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Inventory.ProtoReflect.Descriptor instead.
 func (*Inventory) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_wire_dispatch_proto_rawDescGZIP(), []int{17}
+	return file_internal_protocol_wire_dispatch_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Inventory) GetRound() uint64 {
@@ -1764,7 +1826,7 @@ type OutputQueue struct {
 
 func (x *OutputQueue) Reset() {
 	*x = OutputQueue{}
-	mi := &file_internal_protocol_wire_dispatch_proto_msgTypes[18]
+	mi := &file_internal_protocol_wire_dispatch_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1776,7 +1838,7 @@ func (x *OutputQueue) String() string {
 func (*OutputQueue) ProtoMessage() {}
 
 func (x *OutputQueue) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_wire_dispatch_proto_msgTypes[18]
+	mi := &file_internal_protocol_wire_dispatch_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1789,7 +1851,7 @@ func (x *OutputQueue) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OutputQueue.ProtoReflect.Descriptor instead.
 func (*OutputQueue) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_wire_dispatch_proto_rawDescGZIP(), []int{18}
+	return file_internal_protocol_wire_dispatch_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *OutputQueue) GetStream() uint32 {
@@ -1825,7 +1887,7 @@ type HostEvent struct {
 
 func (x *HostEvent) Reset() {
 	*x = HostEvent{}
-	mi := &file_internal_protocol_wire_dispatch_proto_msgTypes[19]
+	mi := &file_internal_protocol_wire_dispatch_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1837,7 +1899,7 @@ func (x *HostEvent) String() string {
 func (*HostEvent) ProtoMessage() {}
 
 func (x *HostEvent) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_wire_dispatch_proto_msgTypes[19]
+	mi := &file_internal_protocol_wire_dispatch_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1850,7 +1912,7 @@ func (x *HostEvent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HostEvent.ProtoReflect.Descriptor instead.
 func (*HostEvent) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_wire_dispatch_proto_rawDescGZIP(), []int{19}
+	return file_internal_protocol_wire_dispatch_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *HostEvent) GetKind() int32 {
@@ -1894,10 +1956,14 @@ const file_internal_protocol_wire_dispatch_proto_rawDesc = "" +
 	"\rProgressQuery\x12\x14\n" +
 	"\x05round\x18\x01 \x01(\x04R\x05round\x12&\n" +
 	"\x05items\x18\x02 \x03(\v2\x10.vireo.wire.ItemR\x05items\x12,\n" +
-	"\x12needs_busy_workers\x18\x03 \x01(\bR\x10needsBusyWorkers\"V\n" +
+	"\x12needs_busy_workers\x18\x03 \x01(\bR\x10needsBusyWorkers\"\x88\x01\n" +
 	"\x0eProgressAnswer\x12\x14\n" +
 	"\x05round\x18\x01 \x01(\x04R\x05round\x12.\n" +
-	"\x05items\x18\x02 \x03(\v2\x18.vireo.wire.ItemProgressR\x05items\"h\n" +
+	"\x05items\x18\x02 \x03(\v2\x18.vireo.wire.ItemProgressR\x05items\x120\n" +
+	"\x06stages\x18\x03 \x03(\v2\x18.vireo.wire.StageWorkersR\x06stages\"W\n" +
+	"\fStageWorkers\x12\x14\n" +
+	"\x05stage\x18\x01 \x01(\tR\x05stage\x121\n" +
+	"\astreams\x18\x02 \x03(\v2\x17.vireo.v1.StreamWorkersR\astreams\"h\n" +
 	"\fItemProgress\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\rR\x05index\x12\x12\n" +
 	"\x04step\x18\x02 \x01(\rR\x04step\x12.\n" +
@@ -2057,74 +2123,78 @@ func file_internal_protocol_wire_dispatch_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_protocol_wire_dispatch_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_internal_protocol_wire_dispatch_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
+var file_internal_protocol_wire_dispatch_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
 var file_internal_protocol_wire_dispatch_proto_goTypes = []any{
-	(ShardRole)(0),               // 0: vireo.wire.ShardRole
-	(ItemKind)(0),                // 1: vireo.wire.ItemKind
-	(*DispatchMessage)(nil),      // 2: vireo.wire.DispatchMessage
-	(*ProgressQuery)(nil),        // 3: vireo.wire.ProgressQuery
-	(*ProgressAnswer)(nil),       // 4: vireo.wire.ProgressAnswer
-	(*ItemProgress)(nil),         // 5: vireo.wire.ItemProgress
-	(*HostHello)(nil),            // 6: vireo.wire.HostHello
-	(*Assignment)(nil),           // 7: vireo.wire.Assignment
-	(*Roster)(nil),               // 8: vireo.wire.Roster
-	(*Shard)(nil),                // 9: vireo.wire.Shard
-	(*HostLoad)(nil),             // 10: vireo.wire.HostLoad
-	(*ShardLoad)(nil),            // 11: vireo.wire.ShardLoad
-	(*Transfer)(nil),             // 12: vireo.wire.Transfer
-	(*Item)(nil),                 // 13: vireo.wire.Item
-	(*IntentVerdict)(nil),        // 14: vireo.wire.IntentVerdict
-	(*Probe)(nil),                // 15: vireo.wire.Probe
-	(*Cancellations)(nil),        // 16: vireo.wire.Cancellations
-	(*HostStatus)(nil),           // 17: vireo.wire.HostStatus
-	(*StageReport)(nil),          // 18: vireo.wire.StageReport
-	(*Inventory)(nil),            // 19: vireo.wire.Inventory
-	(*OutputQueue)(nil),          // 20: vireo.wire.OutputQueue
-	(*HostEvent)(nil),            // 21: vireo.wire.HostEvent
-	(*Leadership)(nil),           // 22: vireo.wire.Leadership
-	(*vireov1.Progress)(nil),     // 23: vireo.v1.Progress
-	(*StageEffect)(nil),          // 24: vireo.wire.StageEffect
-	(*Retry)(nil),                // 25: vireo.wire.Retry
-	(*vireov1.Error)(nil),        // 26: vireo.v1.Error
-	(*Checkpoint)(nil),           // 27: vireo.wire.Checkpoint
-	(*vireov1.CanaryStatus)(nil), // 28: vireo.v1.CanaryStatus
+	(ShardRole)(0),                // 0: vireo.wire.ShardRole
+	(ItemKind)(0),                 // 1: vireo.wire.ItemKind
+	(*DispatchMessage)(nil),       // 2: vireo.wire.DispatchMessage
+	(*ProgressQuery)(nil),         // 3: vireo.wire.ProgressQuery
+	(*ProgressAnswer)(nil),        // 4: vireo.wire.ProgressAnswer
+	(*StageWorkers)(nil),          // 5: vireo.wire.StageWorkers
+	(*ItemProgress)(nil),          // 6: vireo.wire.ItemProgress
+	(*HostHello)(nil),             // 7: vireo.wire.HostHello
+	(*Assignment)(nil),            // 8: vireo.wire.Assignment
+	(*Roster)(nil),                // 9: vireo.wire.Roster
+	(*Shard)(nil),                 // 10: vireo.wire.Shard
+	(*HostLoad)(nil),              // 11: vireo.wire.HostLoad
+	(*ShardLoad)(nil),             // 12: vireo.wire.ShardLoad
+	(*Transfer)(nil),              // 13: vireo.wire.Transfer
+	(*Item)(nil),                  // 14: vireo.wire.Item
+	(*IntentVerdict)(nil),         // 15: vireo.wire.IntentVerdict
+	(*Probe)(nil),                 // 16: vireo.wire.Probe
+	(*Cancellations)(nil),         // 17: vireo.wire.Cancellations
+	(*HostStatus)(nil),            // 18: vireo.wire.HostStatus
+	(*StageReport)(nil),           // 19: vireo.wire.StageReport
+	(*Inventory)(nil),             // 20: vireo.wire.Inventory
+	(*OutputQueue)(nil),           // 21: vireo.wire.OutputQueue
+	(*HostEvent)(nil),             // 22: vireo.wire.HostEvent
+	(*Leadership)(nil),            // 23: vireo.wire.Leadership
+	(*vireov1.StreamWorkers)(nil), // 24: vireo.v1.StreamWorkers
+	(*vireov1.Progress)(nil),      // 25: vireo.v1.Progress
+	(*StageEffect)(nil),           // 26: vireo.wire.StageEffect
+	(*Retry)(nil),                 // 27: vireo.wire.Retry
+	(*vireov1.Error)(nil),         // 28: vireo.v1.Error
+	(*Checkpoint)(nil),            // 29: vireo.wire.Checkpoint
+	(*vireov1.CanaryStatus)(nil),  // 30: vireo.v1.CanaryStatus
 }
 var file_internal_protocol_wire_dispatch_proto_depIdxs = []int32{
-	22, // 0: vireo.wire.DispatchMessage.leadership:type_name -> vireo.wire.Leadership
-	6,  // 1: vireo.wire.DispatchMessage.hello:type_name -> vireo.wire.HostHello
-	12, // 2: vireo.wire.DispatchMessage.transfer:type_name -> vireo.wire.Transfer
-	10, // 3: vireo.wire.DispatchMessage.ping:type_name -> vireo.wire.HostLoad
-	10, // 4: vireo.wire.DispatchMessage.answer:type_name -> vireo.wire.HostLoad
-	15, // 5: vireo.wire.DispatchMessage.probe:type_name -> vireo.wire.Probe
-	17, // 6: vireo.wire.DispatchMessage.status:type_name -> vireo.wire.HostStatus
-	14, // 7: vireo.wire.DispatchMessage.verdicts:type_name -> vireo.wire.IntentVerdict
+	23, // 0: vireo.wire.DispatchMessage.leadership:type_name -> vireo.wire.Leadership
+	7,  // 1: vireo.wire.DispatchMessage.hello:type_name -> vireo.wire.HostHello
+	13, // 2: vireo.wire.DispatchMessage.transfer:type_name -> vireo.wire.Transfer
+	11, // 3: vireo.wire.DispatchMessage.ping:type_name -> vireo.wire.HostLoad
+	11, // 4: vireo.wire.DispatchMessage.answer:type_name -> vireo.wire.HostLoad
+	16, // 5: vireo.wire.DispatchMessage.probe:type_name -> vireo.wire.Probe
+	18, // 6: vireo.wire.DispatchMessage.status:type_name -> vireo.wire.HostStatus
+	15, // 7: vireo.wire.DispatchMessage.verdicts:type_name -> vireo.wire.IntentVerdict
 	3,  // 8: vireo.wire.DispatchMessage.progress_query:type_name -> vireo.wire.ProgressQuery
 	4,  // 9: vireo.wire.DispatchMessage.progress_answer:type_name -> vireo.wire.ProgressAnswer
-	13, // 10: vireo.wire.ProgressQuery.items:type_name -> vireo.wire.Item
-	5,  // 11: vireo.wire.ProgressAnswer.items:type_name -> vireo.wire.ItemProgress
-	23, // 12: vireo.wire.ItemProgress.progress:type_name -> vireo.v1.Progress
-	9,  // 13: vireo.wire.Roster.shards:type_name -> vireo.wire.Shard
-	11, // 14: vireo.wire.HostLoad.shards:type_name -> vireo.wire.ShardLoad
-	13, // 15: vireo.wire.Transfer.items:type_name -> vireo.wire.Item
-	1,  // 16: vireo.wire.Item.kind:type_name -> vireo.wire.ItemKind
-	24, // 17: vireo.wire.Item.effects:type_name -> vireo.wire.StageEffect
-	25, // 18: vireo.wire.Item.retry:type_name -> vireo.wire.Retry
-	26, // 19: vireo.wire.Item.failure:type_name -> vireo.v1.Error
-	27, // 20: vireo.wire.Item.resume_point:type_name -> vireo.wire.Checkpoint
-	16, // 21: vireo.wire.Probe.cancellations:type_name -> vireo.wire.Cancellations
-	8,  // 22: vireo.wire.Probe.roster:type_name -> vireo.wire.Roster
-	7,  // 23: vireo.wire.Probe.assignment:type_name -> vireo.wire.Assignment
-	18, // 24: vireo.wire.HostStatus.stages:type_name -> vireo.wire.StageReport
-	19, // 25: vireo.wire.HostStatus.inventory:type_name -> vireo.wire.Inventory
-	21, // 26: vireo.wire.HostStatus.events:type_name -> vireo.wire.HostEvent
-	0,  // 27: vireo.wire.StageReport.role:type_name -> vireo.wire.ShardRole
-	28, // 28: vireo.wire.StageReport.canary:type_name -> vireo.v1.CanaryStatus
-	20, // 29: vireo.wire.Inventory.output_queues:type_name -> vireo.wire.OutputQueue
-	30, // [30:30] is the sub-list for method output_type
-	30, // [30:30] is the sub-list for method input_type
-	30, // [30:30] is the sub-list for extension type_name
-	30, // [30:30] is the sub-list for extension extendee
-	0,  // [0:30] is the sub-list for field type_name
+	14, // 10: vireo.wire.ProgressQuery.items:type_name -> vireo.wire.Item
+	6,  // 11: vireo.wire.ProgressAnswer.items:type_name -> vireo.wire.ItemProgress
+	5,  // 12: vireo.wire.ProgressAnswer.stages:type_name -> vireo.wire.StageWorkers
+	24, // 13: vireo.wire.StageWorkers.streams:type_name -> vireo.v1.StreamWorkers
+	25, // 14: vireo.wire.ItemProgress.progress:type_name -> vireo.v1.Progress
+	10, // 15: vireo.wire.Roster.shards:type_name -> vireo.wire.Shard
+	12, // 16: vireo.wire.HostLoad.shards:type_name -> vireo.wire.ShardLoad
+	14, // 17: vireo.wire.Transfer.items:type_name -> vireo.wire.Item
+	1,  // 18: vireo.wire.Item.kind:type_name -> vireo.wire.ItemKind
+	26, // 19: vireo.wire.Item.effects:type_name -> vireo.wire.StageEffect
+	27, // 20: vireo.wire.Item.retry:type_name -> vireo.wire.Retry
+	28, // 21: vireo.wire.Item.failure:type_name -> vireo.v1.Error
+	29, // 22: vireo.wire.Item.resume_point:type_name -> vireo.wire.Checkpoint
+	17, // 23: vireo.wire.Probe.cancellations:type_name -> vireo.wire.Cancellations
+	9,  // 24: vireo.wire.Probe.roster:type_name -> vireo.wire.Roster
+	8,  // 25: vireo.wire.Probe.assignment:type_name -> vireo.wire.Assignment
+	19, // 26: vireo.wire.HostStatus.stages:type_name -> vireo.wire.StageReport
+	20, // 27: vireo.wire.HostStatus.inventory:type_name -> vireo.wire.Inventory
+	22, // 28: vireo.wire.HostStatus.events:type_name -> vireo.wire.HostEvent
+	0,  // 29: vireo.wire.StageReport.role:type_name -> vireo.wire.ShardRole
+	30, // 30: vireo.wire.StageReport.canary:type_name -> vireo.v1.CanaryStatus
+	21, // 31: vireo.wire.Inventory.output_queues:type_name -> vireo.wire.OutputQueue
+	32, // [32:32] is the sub-list for method output_type
+	32, // [32:32] is the sub-list for method input_type
+	32, // [32:32] is the sub-list for extension type_name
+	32, // [32:32] is the sub-list for extension extendee
+	0,  // [0:32] is the sub-list for field type_name
 }
 
 func init() { file_internal_protocol_wire_dispatch_proto_init() }
@@ -2140,7 +2210,7 @@ func file_internal_protocol_wire_dispatch_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_protocol_wire_dispatch_proto_rawDesc), len(file_internal_protocol_wire_dispatch_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   20,
+			NumMessages:   21,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
