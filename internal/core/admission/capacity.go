@@ -164,7 +164,7 @@ func (m *capacityModel) updateRoute(class int, stages route.Set, fixedTime float
 	for stage := range stages.All() {
 		costs := &m.stages[stage]
 		batchingTimes[stage] = min(batchingShare*spareTime*math.Sqrt(costs.setup*costs.itemWork[class])/weightSum, (costs.maxBatch-1)*costs.itemWork[class])
-		slack -= min(keptBatchingShare*batchingTimes[stage], maxKeptSetups*costs.setup)
+		slack -= min(batchingShare*batchingTimes[stage], maxKeptSetups*costs.setup)
 	}
 	slack = max(slack, minSlackShare*deadline)
 	for stage := range stages.All() {

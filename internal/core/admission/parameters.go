@@ -4,15 +4,17 @@ package admission
 // them, and journal/admission.md the effect of each.
 const (
 	// batchingShare of a class's spare time is assumed to go to the other items of its batches. A request that
-	// waits still needs keptBatchingShare of this time, up to maxKeptSetups times a stage's setup.
-	batchingShare, keptBatchingShare = 0.8, 0.6
-	maxKeptSetups                    = 5.0
+	// waits still needs that share of this time, up to maxKeptSetups times a stage's setup.
+	batchingShare = 0.8
+	maxKeptSetups = 5.0
 	// minSlackShare of its deadline is the slack of a class that a mean request barely fits.
 	minSlackShare = 0.1
 	// The tighter classes' recent rate is expected to continue. In an overload it lags behind, and counts overloadRateShare times.
 	overloadRateShare = 1.3
-	// A backlog may fill maxLimitShare of the time that a class can wait, less one batch, and at least minLimitShare.
-	minLimitShare, maxLimitShare = 0.7, 0.92
+	// A backlog may fill maxLimitShare of the time that a class can wait, less one batch, errorLags times loadLag and the utilization
+	// by other classes, and at least minLimitShare. Queues are ordered by deadline, so a class that runs out of time makes all tighter ones late with it.
+	minLimitShare, maxLimitShare = 0.7, 0.95
+	errorLags                    = 3.0
 	// errorDeviations of the backlog's random run time add to that reserve in quadrature, down to minNoisyLimitShare.
 	errorDeviations, minNoisyLimitShare = 2.33, 0.5
 	// rateSeconds is the shortest time over which rates are averaged.

@@ -75,8 +75,6 @@ type classQueue struct {
 	measured float64
 	// workRate is the recent admitted work of this class per second.
 	workRate float64
-	// overtakingRate is the part that is expected to continue: the reserved one, and in an overload all of it.
-	overtakingRate float64
 	overloadLevel
 	// fill is the highest ratio of a backlog to its limit, over this class and the looser ones.
 	fill float64
@@ -177,7 +175,6 @@ func (q accountQueue) updateRates(elapsed float64, tier scheduler.Tier, stage *s
 	var ownRate float64
 	for index, slack := range costs.slacks {
 		ownRate += reserved[index].workRate
-		q[index].overtakingRate = reserved[index].workRate + q[index].overload*(q[index].workRate-reserved[index].workRate)
 		var looserRate, blockingRate float64
 		for looser := index + 1; looser < len(q); looser++ {
 			yieldTime := yieldBatches * costs.runTimes[looser]
@@ -222,9 +219,15 @@ func (q accountQueue) advance(elapsed, possible, lag float64, costs *stageCosts,
 	}
 }
 
-// computeUsableShare returns the share of a class's slack that its backlog may take. The rest covers a running batch and random run times.
+// computeUsableShare returns the share of a class's slack that its backlog may take. The rest covers the errors of the model.
 func (q *stageQueue) computeUsableShare(costs *stageCosts, class int) float64 {
-	share := max(maxLimitShare-costs.runTimes[class]/costs.slacks[class], minLimitShare)
+	classes := q.accounts[scheduler.TierSurplus]
+	otherRate := -classes[class].workRate
+	for index := range classes {
+		otherRate += classes[index].workRate
+	}
+	errorTime := errorLags*loadLag.Seconds() + costs.runTimes[class]
+	share := max(maxLimitShare-otherRate/q.workers-errorTime/costs.slacks[class], minLimitShare)
 	// This is the squared coefficient of variation of the time that the pool needs for a backlog of one slack.
 	variance := (costs.itemVariance*costs.itemWork[class] + costs.batchVariance*costs.runTimes[class]) / (costs.slacks[class] * float64(max(q.load.Workers, 1)))
 	return max(1-math.Hypot(1-share, errorDeviations*math.Sqrt(variance)), minNoisyLimitShare)
@@ -241,7 +244,7 @@ func (q accountQueue) fillColumn(grant *wire.AccountGrant, stage int, slacks, us
 		for tighter, slack := range slacks[:last+1] {
 			slack = max(min(slack, slacks[last]), previousSlack)
 			limit += usableShares[last] * (slack - previousSlack) * max(1-lastingShare*tighterRate/workers[last], 0)
-			previousSlack, tighterRate = slack, tighterRate+q[tighter].overtakingRate
+			previousSlack, tighterRate = slack, tighterRate+q[tighter].workRate
 		}
 		wait := class.backlog/class.workers + stallTime
 		grant.Backlogs[index], grant.BacklogLimits[index] = float32(wait), float32(limit)
