@@ -39,17 +39,20 @@ func (c *Controller) measureBacklogs(stage int, cellCount float64) (possible [qu
 }
 
 // addMeasuredWork adds the queue of source to the classes of target, with a factor on its work and setupWork for each request.
-// Work that has been shed lets all other requests go first, so it counts only for the loosest class in use.
+// Work that has been shed lets all other requests go first, and that of an earlier stage has yet to arrive. Both count only for the loosest class in use.
 func (c *Controller) addMeasuredWork(target, source *stageQueue, factor, setupWork float64) {
-	shedShare := min(float64(source.load.ShedWork)/float64(max(source.load.QueuedWork, 1)), 1)
+	looseShare := 1.0
+	if source == target {
+		looseShare = min(float64(source.load.ShedWork)/float64(max(source.load.QueuedWork, 1)), 1)
+	}
 	for _, reported := range source.load.Classes {
 		class := findClass(c.capacity.deadlinesUs, reported.MaxDeadline.Microseconds())
 		var work float64
 		for tier, queued := range reported.Tiers {
 			work += factor*queued.Work.Seconds() + setupWork*float64(queued.Count)
 			if work > 0 {
-				target.accounts[tier][class].measured += (1 - shedShare) * work
-				target.accounts[tier][max(target.findLoosestClass(quota.Tier(tier)), class)].measured += shedShare * work
+				target.accounts[tier][class].measured += (1 - looseShare) * work
+				target.accounts[tier][max(target.findLoosestClass(quota.Tier(tier)), class)].measured += looseShare * work
 			}
 		}
 	}
