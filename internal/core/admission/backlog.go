@@ -7,8 +7,8 @@ import (
 	"gonum.org/v1/gonum/floats"
 
 	pb "example.com/vireo/api/vireov1"
+	"example.com/vireo/internal/core/quota"
 	"example.com/vireo/internal/core/route"
-	"example.com/vireo/internal/core/scheduler"
 	"example.com/vireo/internal/protocol/wire"
 )
 
@@ -17,7 +17,7 @@ type backlogTable struct {
 	grant      *wire.Grant
 	stageCount int
 	// servedAt holds a table for each tier, of the times, in seconds, at which each backlog will have been served.
-	servedAt [scheduler.TierCount][]float64
+	servedAt [quota.TierCount][]float64
 	// By stage: the recent offered work of bursts and surplus, the same weighted by rank, and the part of the bursts.
 	recentWork, rankedWork, burstWork [pb.MaxStageIDCount]float64
 }
@@ -39,7 +39,7 @@ type prediction struct {
 
 // claim is how a request is tested against the backlogs of its tier.
 type claim struct {
-	tier scheduler.Tier
+	tier quota.Tier
 	// rank grows with the stream's recent surplus, from 0. correction is the factor on its predicted waits.
 	rank, correction float64
 	// amount is the request's work in multiples of that of its stream's usual request.
@@ -58,10 +58,10 @@ func hasValidTables(grant *wire.Grant, stageCount int) bool {
 		return !hasLength(size, a.Backlogs, a.BacklogLimits, a.Workers, a.Overloads)
 	}
 	isInvalidQuota := func(q *wire.QuotaGrant) bool {
-		return q != nil && (int(q.Stage) >= stageCount || len(q.Rates) != scheduler.TierCount)
+		return q != nil && (int(q.Stage) >= stageCount || len(q.Rates) != quota.TierCount)
 	}
 	return size > 0 && !isInvalidQuota(grant.PlatformQuota) && !slices.ContainsFunc(grant.StageQuotas, isInvalidQuota) &&
-		len(grant.SetupWork) == size && len(grant.Accounts) == scheduler.TierCount && !slices.ContainsFunc(grant.Accounts, isInvalid)
+		len(grant.SetupWork) == size && len(grant.Accounts) == quota.TierCount && !slices.ContainsFunc(grant.Accounts, isInvalid)
 }
 
 func hasDemandTables(demand *wire.Demand, stageCount, classCount int) bool {
@@ -69,7 +69,7 @@ func hasDemandTables(demand *wire.Demand, stageCount, classCount int) bool {
 		return !hasLength(stageCount*classCount, a.AdmittedWork, a.BlockedWork)
 	}
 	return len(demand.RefusedWork) == stageCount && hasLength(stageCount*classCount, demand.Visits, demand.ItemWork, demand.RefusedReserved) &&
-		len(demand.Accounts) == scheduler.TierCount && !slices.ContainsFunc(demand.Accounts, isInvalid)
+		len(demand.Accounts) == quota.TierCount && !slices.ContainsFunc(demand.Accounts, isInvalid)
 }
 
 func hasLength(length int, tables ...[]float32) bool {
@@ -113,7 +113,7 @@ func (b *backlogTable) classify(cost *prediction, deadlineUs int64) {
 	deadlinesUs := b.grant.ClassDeadlinesUs
 	cost.class, cost.extraSlack = findClass(deadlinesUs, deadlineUs), convertToSeconds(max(deadlineUs-deadlinesUs[len(deadlinesUs)-1], 0))
 	for stage := range cost.route.All() {
-		cost.workers[stage] = float64(b.grant.Accounts[scheduler.TierSurplus].Workers[(len(deadlinesUs)-1)*b.stageCount+stage])
+		cost.workers[stage] = float64(b.grant.Accounts[quota.TierSurplus].Workers[(len(deadlinesUs)-1)*b.stageCount+stage])
 		cost.work[stage] = cost.itemWork[stage] + cost.visits[stage]*float64(b.grant.SetupWork[cost.class*b.stageCount+stage])
 	}
 }
@@ -140,7 +140,7 @@ func (b *backlogTable) tryAdd(now time.Duration, cost *prediction, claim claim, 
 		// A request counts as amount usual ones, so that one stream's large documents do not change the mean request of its class.
 		demand.Visits[first] += float32(cost.visits[stage] * claim.amount)
 		demand.ItemWork[first] += float32(cost.itemWork[stage])
-		for tier := claim.tier; int(tier) < scheduler.TierCount; tier++ {
+		for tier := claim.tier; int(tier) < quota.TierCount; tier++ {
 			demand.Accounts[tier].AdmittedWork[first] += float32(work)
 			servedAt, workers := b.servedAt[tier], b.grant.Accounts[tier].Workers
 			for index := first; index < len(servedAt); index += b.stageCount {
@@ -164,13 +164,13 @@ func (b *backlogTable) recordRefusedWork(cost *prediction, demand *wire.Demand) 
 
 // recordRank counts refused requests too. A flood then determines the mean rank even while little of it is admitted.
 func (b *backlogTable) recordRank(cost *prediction, claim claim) {
-	if claim.tier == scheduler.TierReserved {
+	if claim.tier == quota.TierReserved {
 		return
 	}
 	for stage := range cost.route.All() {
 		b.recentWork[stage] += cost.work[stage]
 		b.rankedWork[stage] += claim.rank * cost.work[stage]
-		if claim.tier == scheduler.TierBurst {
+		if claim.tier == quota.TierBurst {
 			b.burstWork[stage] += cost.work[stage]
 		}
 	}
@@ -183,7 +183,7 @@ func (b *backlogTable) allocateTables(demand *wire.Demand) {
 	}
 	demand.Visits, demand.ItemWork, demand.RefusedWork = make([]float32, size), make([]float32, size), make([]float32, b.stageCount)
 	demand.RefusedVisits, demand.RefusedReserved, demand.Accounts = make([]float32, b.stageCount), make([]float32, size), nil
-	for range scheduler.TierCount {
+	for range quota.TierCount {
 		demand.Accounts = append(demand.Accounts, &wire.AccountDemand{AdmittedWork: make([]float32, size), BlockedWork: make([]float32, size)})
 	}
 }
@@ -222,12 +222,12 @@ func (b *backlogTable) findFullBacklog(seconds float64, cost *prediction, claim 
 
 // computeExposure compares the claim's rank with the mean at stage, so that the streams with the most surplus are refused first.
 func (b *backlogTable) computeExposure(stage int, claim claim) float64 {
-	if claim.tier == scheduler.TierReserved {
+	if claim.tier == quota.TierReserved {
 		return 1
 	}
 	meanRank := b.rankedWork[stage] / (b.recentWork[stage] + minimumWork)
 	ratio := (claim.rank + rankOffset) / (meanRank + rankOffset)
-	if claim.tier == scheduler.TierBurst { // any surplus is refused before a burst, whatever their ranks
+	if claim.tier == quota.TierBurst { // any surplus is refused before a burst, whatever their ranks
 		ratio *= b.burstWork[stage] / (b.recentWork[stage] + minimumWork)
 	}
 	return min(ratio*ratio, maxExposure)

@@ -8,6 +8,7 @@ import (
 
 	pb "example.com/vireo/api/vireov1"
 	"example.com/vireo/internal/core/predictor"
+	"example.com/vireo/internal/core/quota"
 	"example.com/vireo/internal/core/route"
 	"example.com/vireo/internal/core/scheduler"
 )
@@ -32,7 +33,7 @@ func TestBacklogOfARarelyVisitedStageCausesRefusals(t *testing.T) {
 		chain := newTestChain(0)
 		chain.Stages = append(chain.Stages, &pb.Stage{Name: "second", MaxBatch: 8})
 		gate, controller := NewGate(), NewController(chain, 1)
-		state := newTwoStageState(visitPeriod, newQueuedLoad(1, 5*time.Second, scheduler.TierReserved, 1000, testItemCost))
+		state := newTwoStageState(visitPeriod, newQueuedLoad(1, 5*time.Second, quota.TierReserved, 1000, testItemCost))
 		gate.Reset(chain)
 		gate.Install(time.Second, controller.Grant(time.Second, 0, gate.NextDemand(time.Second), state))
 		expectVerdict(t, gate, time.Second, Request{SizeBytes: 1000, Remaining: time.Second}, expected)
@@ -79,7 +80,7 @@ func TestBacklogKeepsWorkThatWaitsAtAStageOfSeveralRoutes(t *testing.T) {
 	for now := time.Second; now < 1300*time.Millisecond; now += DemandInterval {
 		gate.Install(now, controller.Grant(now, 0, gate.NextDemand(now), state))
 		queuedCount := first.Queued + countAdmitted(gate, now, Request{SizeBytes: 1000, Remaining: 5 * time.Second})
-		*first = newQueuedLoad(first.Workers, 5*time.Second, scheduler.TierReserved, queuedCount, testItemCost)
+		*first = newQueuedLoad(first.Workers, 5*time.Second, quota.TierReserved, queuedCount, testItemCost)
 	}
 	require.InDelta(t, 4, (time.Duration(first.Queued) * testWork).Seconds(), 1, "seconds of work for the second stage")
 }
@@ -93,8 +94,8 @@ func TestQueueBeyondTheLooserRequestsIsABacklogOfTheTighterClass(t *testing.T) {
 		gate, controller := NewGate(), NewController(chain, 1)
 		state := newTwoStageState(16, scheduler.StageLoad{Workers: 1, Queued: queuedCount, QueuedWork: 20 * time.Second})
 		gate.Reset(chain)
-		state.Load.Stages[1].Classes = addQueued(nil, time.Second, scheduler.TierReserved, queuedCount-looserCount, testItemCost)
-		state.Load.Stages[1].Classes = addQueued(state.Load.Stages[1].Classes, time.Hour, scheduler.TierReserved, looserCount, testItemCost)
+		state.Load.Stages[1].Classes = addQueued(nil, time.Second, quota.TierReserved, queuedCount-looserCount, testItemCost)
+		state.Load.Stages[1].Classes = addQueued(state.Load.Stages[1].Classes, time.Hour, quota.TierReserved, looserCount, testItemCost)
 		const end = time.Second + 2*streamInterval
 		for now := time.Second; now <= end; now += DemandInterval {
 			gate.Install(now, controller.Grant(now, 0, gate.NextDemand(now), state))
@@ -109,7 +110,7 @@ func TestCheapRequestsOfAnotherRouteDoNotHideAnUpstreamQueue(t *testing.T) {
 	chain.Stages = append(chain.Stages, &pb.Stage{Name: "second", MaxBatch: 8})
 	chain.Streams[1].Route = []string{"second"}
 	gate, controller, state := NewGate(), NewController(chain, 1), newTwoStageState(1, scheduler.StageLoad{Workers: testWorkers})
-	state.Load.Stages[0] = newQueuedLoad(testWorkers, 5*time.Second, scheduler.TierReserved, queuedCount, 50*testItemCost)
+	state.Load.Stages[0] = newQueuedLoad(testWorkers, 5*time.Second, quota.TierReserved, queuedCount, 50*testItemCost)
 	gate.Reset(chain)
 	for now := time.Second; now < 4*time.Second; now += DemandInterval {
 		gate.Install(now, controller.Grant(now, 0, gate.NextDemand(now), state))
@@ -120,5 +121,5 @@ func TestCheapRequestsOfAnotherRouteDoNotHideAnUpstreamQueue(t *testing.T) {
 			expectVerdict(t, gate, now, Request{Stream: 1, SizeBytes: 1000, Remaining: 5 * time.Second}, "")
 		}
 	}
-	require.GreaterOrEqual(t, controller.queues[1].accounts[scheduler.TierSurplus].sumMeasured(), state.Load.Stages[0].QueuedWork.Seconds()/2)
+	require.GreaterOrEqual(t, controller.queues[1].accounts[quota.TierSurplus].sumMeasured(), state.Load.Stages[0].QueuedWork.Seconds()/2)
 }

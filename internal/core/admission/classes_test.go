@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"example.com/vireo/internal/core/quota"
 	"example.com/vireo/internal/core/scheduler"
 	"example.com/vireo/internal/protocol/wire"
 )
@@ -15,7 +16,7 @@ func advanceGate(c *testCell, duration time.Duration, queuedCount int) {
 	for end := c.now + duration; c.now < end; {
 		c.now += DemandInterval
 		c.totals.CompletedItems++
-		c.state.Load.Stages = []scheduler.StageLoad{newQueuedLoad(c.workers, 10*time.Minute, scheduler.TierSurplus, queuedCount, testItemCost)}
+		c.state.Load.Stages = []scheduler.StageLoad{newQueuedLoad(c.workers, 10*time.Minute, quota.TierSurplus, queuedCount, testItemCost)}
 		c.state.Load.Stages[0].CompletedItems = c.totals.CompletedItems
 		c.gates[0].Install(c.now, c.controller.Grant(c.now, 0, c.gates[0].NextDemand(c.now), c.state))
 	}

@@ -82,9 +82,9 @@ type Controller struct {
 type streamState struct {
 	route       route.Set
 	load        streamLoad
-	corrections [scheduler.TierCount]correction
+	corrections [quota.TierCount]correction
 	lateness    latenessLimit
-	outcomes    [scheduler.TierCount]outcomeCounts
+	outcomes    [quota.TierCount]outcomeCounts
 	transit     transitMinimum
 	// isModelPessimistic means that the stream's last probe was on time.
 	isModelPessimistic bool
@@ -321,7 +321,7 @@ func (c *Controller) advanceQueues(now time.Duration, state State) {
 		queue, costs := &c.queues[stage], &c.capacity.stages[stage]
 		possible, lag := c.measureBacklogs(stage, cellCount)
 		for tier, classes := range queue.accounts {
-			classes.updateRates(elapsed, scheduler.Tier(tier), queue, costs)
+			classes.updateRates(elapsed, quota.Tier(tier), queue, costs)
 			classes.advance(elapsed, possible[tier], lag, costs, queue.load.Running >= queue.load.Workers)
 		}
 	}
@@ -372,7 +372,7 @@ func (c *Controller) grantBacklogs(now time.Duration, share float64, grant *wire
 	stageCount := len(c.queues)
 	newTable := func() []float32 { return make([]float32, stageCount*len(c.capacity.deadlinesUs)) }
 	grant.ClassDeadlinesUs, grant.SetupWork = c.capacity.deadlinesUs, newTable()
-	for range scheduler.TierCount {
+	for range quota.TierCount {
 		tables := &wire.AccountGrant{Backlogs: newTable(), BacklogLimits: newTable(), Workers: newTable(), Overloads: newTable()}
 		grant.Accounts = append(grant.Accounts, tables)
 	}
@@ -397,7 +397,7 @@ func (c *Controller) grantBacklogs(now time.Duration, share float64, grant *wire
 		stallTime := queue.getStallTime(now, slices.Max(costs.runTimes))
 		for tier, classes := range queue.accounts {
 			for class, slack := range costs.slacks {
-				workers[class] = queue.getEffectiveWorkers(scheduler.Tier(tier), class, slack)
+				workers[class] = queue.getEffectiveWorkers(quota.Tier(tier), class, slack)
 			}
 			classes.fillColumn(grant.Accounts[tier], stage, costs.slacks, usableShares, workers, share, stallTime)
 		}

@@ -8,6 +8,7 @@ import (
 
 	pb "example.com/vireo/api/vireov1"
 	"example.com/vireo/internal/core/predictor"
+	"example.com/vireo/internal/core/quota"
 	"example.com/vireo/internal/core/scheduler"
 )
 
@@ -186,7 +187,7 @@ func TestBacklogRefusesOnlyTheRoutesThroughItsStage(t *testing.T) {
 	chain.Streams[0].Route = []string{"only"}
 	costs, gate, controller := trainModel().Stage(0), NewGate(), NewController(chain, 1)
 	state := State{Model: predictor.NewSnapshot(costs, costs), Load: scheduler.Load{Stages: []scheduler.StageLoad{
-		{Workers: 1}, newQueuedLoad(1, 5*time.Second, scheduler.TierReserved, 6000, testItemCost),
+		{Workers: 1}, newQueuedLoad(1, 5*time.Second, quota.TierReserved, 6000, testItemCost),
 	}}}
 	gate.Reset(chain)
 	gate.Install(time.Second, controller.Grant(time.Second, 0, gate.NextDemand(time.Second), state))

@@ -1,12 +1,12 @@
 // Package admission decides which requests enter a cell. docs/admission.md gives the rules as formulas.
 //
-// A gateway's Gate gives each request a scheduler.Tier by its stream's reservation. Each tier has an
+// A gateway's Gate gives each request a quota.Tier by its stream's reservation. Each tier has an
 // account: for each deadline class and stage, the backlog of that tier and those before it, and the wait
 // that the class can afford. A request is tested against its own account only, so no later tier can get it refused.
 // The leader's Controller keeps the accounts and sends them to the gateways. Each Gate adds the
 // requests that it admits to its own copy, so a refusal needs no network round trip.
 //
-//   - stream.go, usual_work.go and shared_costs.go assign the tier, and reservations.go shrinks reservations that exceed the fleet.
+//   - stream.go, usual_work.go and shared_costs.go convert a request to the unit of its quota.Account, and reservations.go shrinks reservations that exceed the fleet.
 //   - capacity.go derives each class's work and slack from the cost model, and classes.go adds classes for long deadlines.
 //   - transit.go measures the time that a stream's requests need outside the stages.
 //   - queue.go estimates a stage's backlogs, and backlog.go tests a request against them.
@@ -24,7 +24,7 @@ package admission
 import (
 	"time"
 
-	"example.com/vireo/internal/core/scheduler"
+	"example.com/vireo/internal/core/quota"
 	"example.com/vireo/internal/protocol/wire"
 )
 
@@ -45,4 +45,4 @@ const (
 )
 
 // SelectTier returns the tier of a request that was admitted as kind. A probe is surplus.
-func SelectTier(kind wire.AdmissionKind) scheduler.Tier { return scheduler.NewTier(uint32(kind)) }
+func SelectTier(kind wire.AdmissionKind) quota.Tier { return quota.NewTier(uint32(kind)) }

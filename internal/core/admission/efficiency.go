@@ -3,6 +3,7 @@ package admission
 import (
 	"math"
 
+	"example.com/vireo/internal/core/quota"
 	"example.com/vireo/internal/core/scheduler"
 )
 
@@ -63,7 +64,7 @@ func (q *stageQueue) updateEfficiency(elapsed float64, costs *stageCosts) {
 	minWork := (costs.meanItemWork + setupWork) * max(1-errorDeviations*math.Sqrt(costs.itemVariance+costs.batchVariance), 0)
 	sample := q.efficiency.takeSample(elapsed, q.load, int(costs.maxBatch), setupWork, minWork)
 	rounds := max(efficiencyRounds, efficiencyBatches/float64(max(q.load.Workers, 1)))
-	minSeconds := max(efficiencySeconds, rounds*costs.runTimes[q.findLoosestClass(scheduler.TierSurplus)])
+	minSeconds := max(efficiencySeconds, rounds*costs.runTimes[q.findLoosestClass(quota.TierSurplus)])
 	for class, slack := range costs.slacks {
 		gain := 1 - computeDecay(sample.weight, max(minSeconds, efficiencySlackShare*slack))
 		// The bound keeps a queue that was cancelled or moved from hiding later losses.
@@ -73,9 +74,9 @@ func (q *stageQueue) updateEfficiency(elapsed float64, costs *stageCosts) {
 
 // getEffectiveWorkers returns the predicted work that the stage serves per second, for a request of tier and class with slack.
 // Missing workers are expected to stay so for maxOutage, which matters little to a long slack.
-func (q *stageQueue) getEffectiveWorkers(tier scheduler.Tier, class int, slack float64) float64 {
+func (q *stageQueue) getEffectiveWorkers(tier quota.Tier, class int, slack float64) float64 {
 	workers := q.workers - q.missingWorkers*min(maxOutage.Seconds()/slack, 1)
-	if tier == scheduler.TierReserved { // lostShares depends on the surplus of other streams, which must not shrink a reservation
+	if tier == quota.TierReserved { // lostShares depends on the surplus of other streams, which must not shrink a reservation
 		return workers
 	}
 	return workers * min(max(1-q.lostShares[class], minEfficiency), 1)

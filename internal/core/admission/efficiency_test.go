@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	pb "example.com/vireo/api/vireov1"
+	"example.com/vireo/internal/core/quota"
 	"example.com/vireo/internal/core/scheduler"
 	"example.com/vireo/internal/protocol/wire"
 )
@@ -22,13 +23,13 @@ func TestEfficiencyRecoversWithoutAQueue(t *testing.T) {
 	c, rates := newTightCell()
 	c.totals.Running, c.isStuck = testWorkers, true
 	c.run(300*time.Millisecond, rates)
-	require.Less(t, c.controller.queues[0].getEffectiveWorkers(scheduler.TierSurplus, 0, 1), 0.6*testWorkers)
+	require.Less(t, c.controller.queues[0].getEffectiveWorkers(quota.TierSurplus, 0, 1), 0.6*testWorkers)
 	c.isStuck = false
 	c.run(500*time.Millisecond, rates)
 	c.resetCounts()
 	c.run(5*time.Second, rates)
 	require.Zero(t, c.refusedCounts[0])
-	require.Greater(t, c.controller.queues[0].getEffectiveWorkers(scheduler.TierSurplus, 0, 1), 0.97*testWorkers)
+	require.Greater(t, c.controller.queues[0].getEffectiveWorkers(quota.TierSurplus, 0, 1), 0.97*testWorkers)
 }
 
 func TestStageWithoutWorkersIsRefusedBeforeItIsUnavailable(t *testing.T) {
@@ -70,14 +71,14 @@ func TestRandomCostsShortenTheBacklogOfASmallPoolOnly(t *testing.T) {
 }
 
 func TestEfficiencyDoesNotShrinkTheReservedAccount(t *testing.T) {
-	getWorkers := func(lostShare float64, tier scheduler.Tier) float64 {
+	getWorkers := func(lostShare float64, tier quota.Tier) float64 {
 		c := newTestCell(newTestChain(100), testWorkers)
 		c.controller.queues[0].lostShares[0] = lostShare
 		c.run(DemandInterval, nil)
 		return c.controller.queues[0].accounts[tier][0].workers
 	}
-	require.Equal(t, getWorkers(0, scheduler.TierReserved), getWorkers(0.6, scheduler.TierReserved))
-	require.Less(t, getWorkers(0.6, scheduler.TierSurplus), getWorkers(0, scheduler.TierSurplus)/2)
+	require.Equal(t, getWorkers(0, quota.TierReserved), getWorkers(0.6, quota.TierReserved))
+	require.Less(t, getWorkers(0.6, quota.TierSurplus), getWorkers(0, quota.TierSurplus)/2)
 }
 
 func TestAddedClassDoesNotInheritAPauseFromATightClass(t *testing.T) {
@@ -94,7 +95,7 @@ func TestAddedClassDoesNotInheritAPauseFromATightClass(t *testing.T) {
 func TestSynchronousWorkersLoseEfficiencyOnlyIfTheyAreSlow(t *testing.T) {
 	const workerCount, itemCost = 8, 500 * time.Millisecond
 	computeMaxLostShare := func(runTime time.Duration) (maxLostShare float64) {
-		queue := stageQueue{lostShares: []float64{0}, accounts: [scheduler.TierCount]accountQueue{scheduler.TierSurplus: {{}}}}
+		queue := stageQueue{lostShares: []float64{0}, accounts: [quota.TierCount]accountQueue{quota.TierSurplus: {{}}}}
 		costs := stageCosts{maxBatch: 1, meanItemWork: itemCost.Seconds(), setupWork: []float64{0}, runTimes: []float64{itemCost.Seconds()}, slacks: []float64{4.5}}
 		for now := time.Duration(0); now < 4*time.Second; now += DemandInterval {
 			requestCount := workerCount + int(now/DemandInterval)

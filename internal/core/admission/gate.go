@@ -9,7 +9,6 @@ import (
 	"example.com/vireo/internal/core/predictor"
 	"example.com/vireo/internal/core/quota"
 	"example.com/vireo/internal/core/route"
-	"example.com/vireo/internal/core/scheduler"
 	"example.com/vireo/internal/protocol/wire"
 )
 
@@ -220,8 +219,8 @@ func (g *Gate) Admit(now time.Duration, request Request) (kind wire.AdmissionKin
 	}
 	refusal = g.claimResources(now, &request, &cost, claim)
 	if refusal.Code != "" {
-		if claim.tier == scheduler.TierReserved { // all of a flood would otherwise compete with the reserved requests of others
-			stream.chargeReservation(settings, claim.tier, amount)
+		if claim.tier == quota.TierReserved { // all of a flood would otherwise compete with the reserved requests of others
+			stream.reservation.Charge(settings.Terms, claim.tier, amount)
 		}
 		return 0, refusal
 	}
@@ -270,7 +269,7 @@ func (g *Gate) checkByteCredit(request *Request, claim claim) Cause {
 	if credit, isListed := g.grant.RouteLargePayloadBytes[uint32(g.routes[request.Stream])]; isListed {
 		allowed.largePayloadBytes = credit
 	}
-	if _, isOverShare := slices.BinarySearch(g.grant.StreamsOverByteShare, uint32(request.Stream)); claim.tier == scheduler.TierReserved && !isOverShare {
+	if _, isOverShare := slices.BinarySearch(g.grant.StreamsOverByteShare, uint32(request.Stream)); claim.tier == quota.TierReserved && !isOverShare {
 		allowed = usage{max(allowed.bytes, g.grant.ReservedBytes), max(allowed.largePayloadBytes, g.grant.ReservedLargePayloadBytes)}
 	}
 	if request.IsResend {

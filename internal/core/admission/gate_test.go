@@ -8,6 +8,7 @@ import (
 
 	pb "example.com/vireo/api/vireov1"
 	"example.com/vireo/internal/core/predictor"
+	"example.com/vireo/internal/core/quota"
 	"example.com/vireo/internal/core/scheduler"
 	"example.com/vireo/internal/protocol/wire"
 )
@@ -15,7 +16,7 @@ import (
 // newTestGrant allows a backlog of one second on one worker.
 func newTestGrant(sequence uint64) *wire.Grant {
 	grant := &wire.Grant{Sequence: sequence, Bytes: 1 << 20, LargePayloadBytes: 1 << 20, ClassDeadlinesUs: []int64{5e6}, SetupWork: []float32{0}}
-	for range scheduler.TierCount {
+	for range quota.TierCount {
 		tables := &wire.AccountGrant{Backlogs: []float32{0}, BacklogLimits: []float32{1}, Workers: []float32{1}, Overloads: []float32{0}}
 		grant.Accounts = append(grant.Accounts, tables)
 	}

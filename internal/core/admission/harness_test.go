@@ -9,6 +9,7 @@ import (
 
 	pb "example.com/vireo/api/vireov1"
 	"example.com/vireo/internal/core/predictor"
+	"example.com/vireo/internal/core/quota"
 	"example.com/vireo/internal/core/scheduler"
 )
 
@@ -169,7 +170,7 @@ func (c *testCell) serve(step time.Duration) {
 }
 
 // addQueued adds count requests with deadline to classes, each of which costs itemCost.
-func addQueued(classes []scheduler.ClassLoad, deadline time.Duration, tier scheduler.Tier, count int, itemCost time.Duration) []scheduler.ClassLoad {
+func addQueued(classes []scheduler.ClassLoad, deadline time.Duration, tier quota.Tier, count int, itemCost time.Duration) []scheduler.ClassLoad {
 	index := slices.IndexFunc(classes, func(class scheduler.ClassLoad) bool { return class.MaxDeadline == deadline })
 	if index < 0 {
 		index, classes = len(classes), append(classes, scheduler.ClassLoad{MaxDeadline: deadline})
@@ -180,7 +181,7 @@ func addQueued(classes []scheduler.ClassLoad, deadline time.Duration, tier sched
 }
 
 // newQueuedLoad returns a stage with count queued requests of one class.
-func newQueuedLoad(workers int, deadline time.Duration, tier scheduler.Tier, count int, itemCost time.Duration) scheduler.StageLoad {
+func newQueuedLoad(workers int, deadline time.Duration, tier quota.Tier, count int, itemCost time.Duration) scheduler.StageLoad {
 	return scheduler.StageLoad{
 		Workers: workers, Queued: count, QueuedWork: time.Duration(count) * itemCost, Classes: addQueued(nil, deadline, tier, count, itemCost),
 	}

@@ -7,7 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	pb "example.com/vireo/api/vireov1"
-	"example.com/vireo/internal/core/scheduler"
+	"example.com/vireo/internal/core/quota"
 	"example.com/vireo/internal/protocol/wire"
 )
 
@@ -106,7 +106,7 @@ func TestPauseRaisesNoCorrection(t *testing.T) {
 	c.isStuck = false
 	c.run(time.Second, rates)
 	require.Positive(t, c.lateCounts[0])
-	require.Zero(t, c.controller.streams[0].corrections[scheduler.TierSurplus].level)
+	require.Zero(t, c.controller.streams[0].corrections[quota.TierSurplus].level)
 }
 
 func TestRefusedFloodClaimsNoMoreThanItsReservation(t *testing.T) {
@@ -118,14 +118,14 @@ func TestRefusedFloodClaimsNoMoreThanItsReservation(t *testing.T) {
 	c.run(DemandInterval, nil)
 	require.Equal(t, 100, c.submitBurst(100, Request{}))
 	// The gateway's share of the bucket of 54 requests has risen from a half.
-	require.NotEqual(t, scheduler.TierReserved, SelectTier(c.transit[30].ticket.kind))
+	require.NotEqual(t, quota.TierReserved, SelectTier(c.transit[30].ticket.kind))
 }
 
 func TestMissesLowerOnlyTheQuotaOfTheStageWithTheQueue(t *testing.T) {
 	chain := newTestChain(100)
 	chain.Stages = append(chain.Stages, &pb.Stage{Name: "second", MaxBatch: 8})
 	controller := NewController(chain, 1)
-	state := newTwoStageState(1, newQueuedLoad(1, 5*time.Second, scheduler.TierReserved, 1000, testItemCost))
+	state := newTwoStageState(1, newQueuedLoad(1, 5*time.Second, quota.TierReserved, 1000, testItemCost))
 	var grant *wire.Grant
 	for now := time.Second; now < time.Minute; now += DemandInterval {
 		state.Load.Stages[1].CompletedItems++

@@ -31,19 +31,12 @@ const (
 	rareProbability = 0.02
 )
 
-// The parameters of a reservation. Their unit of time is the stream's deadline, and at least a second.
+// The parameters of a reservation.
 const (
-	// A stream saves up to savedDeadlines of its unused reservation for bursts. burstRefill of the reserved
-	// rate is saved in any case, or the savings of a stream at exactly that rate would be a random walk.
-	savedDeadlines = 10.0
-	burstRefill    = 0.05
 	// The surplus of a stream with unusual requests meets unusualWaitFactor times the backlog. The mean request of its class does not describe it.
 	unusualWaitFactor = 2.5
 	// Reservations shrink only at a stage whose queues hold shortfallDeadlineShare of the longest deadline in use.
 	shortfallDeadlineShare = 0.05
-	// A stream's surplus is remembered for surplusDeadlines. It is compared with surplusShare of the reserved traffic of that time.
-	surplusDeadlines = 3.0
-	surplusShare     = 0.3
 )
 
 // The parameters that shorten a backlog once requests are refused anyway.

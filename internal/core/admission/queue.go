@@ -55,7 +55,7 @@ type stageQueue struct {
 	// recentSlowCount decays alike, and counts the slow outcomes on the routes through the stage.
 	recentSlowCount float64
 
-	accounts [scheduler.TierCount]accountQueue
+	accounts [quota.TierCount]accountQueue
 	// hasLimitedStream means that a latenessLimit holds traffic back from the stage.
 	hasLimitedStream bool
 	// shortfall is the share by which the reservations in use exceed the workers.
@@ -98,7 +98,7 @@ func (q *stageQueue) recordAdmissions(demand *wire.Demand, stage int, deadlinesU
 		q.classVisits[class] += float64(demand.Visits[index])
 		visits += float64(demand.Visits[index])
 		itemWork += float64(demand.ItemWork[index])
-		work += float64(demand.Accounts[scheduler.TierSurplus].AdmittedWork[index])
+		work += float64(demand.Accounts[quota.TierSurplus].AdmittedWork[index])
 	}
 	q.setupWork.add(work-itemWork, visits)
 	q.recentWork, q.recentItemWork = q.recentWork+work, q.recentItemWork+itemWork
@@ -132,12 +132,12 @@ func (q *stageQueue) observeLoad(now time.Duration, load scheduler.StageLoad, ce
 }
 
 func (q *stageQueue) isOverloaded() bool {
-	return slices.ContainsFunc(q.accounts[scheduler.TierSurplus], func(class classQueue) bool { return class.currentOverload > overloadThreshold })
+	return slices.ContainsFunc(q.accounts[quota.TierSurplus], func(class classQueue) bool { return class.currentOverload > overloadThreshold })
 }
 
 // isSaturated reports whether even the loosest class in use has a backlog of half its limit, or many refusals.
 func (q *stageQueue) isSaturated() bool {
-	return q.accounts[scheduler.TierSurplus][q.findLoosestClass(scheduler.TierSurplus)].fill > 0.5
+	return q.accounts[quota.TierSurplus][q.findLoosestClass(quota.TierSurplus)].fill > 0.5
 }
 
 // isPaused reports whether the stage has completed nothing for longer than the gaps between batches of runTime seconds explain.
@@ -157,8 +157,8 @@ func (q *stageQueue) getStallTime(now time.Duration, runTime float64) float64 {
 }
 
 // updateRates finds the workers that each class can count on: all, less those that still run looser batches.
-func (q accountQueue) updateRates(elapsed float64, tier scheduler.Tier, stage *stageQueue, costs *stageCosts) {
-	workers, reserved := stage.workers, stage.accounts[scheduler.TierReserved]
+func (q accountQueue) updateRates(elapsed float64, tier quota.Tier, stage *stageQueue, costs *stageCosts) {
+	workers, reserved := stage.workers, stage.accounts[quota.TierReserved]
 	var idleShare float64
 	if stage.load.Queued <= stage.load.Workers && !stage.hasLimitedStream { // a queue overrules the model
 		idleShare = max(1-stage.recentWork/rateSeconds/max(workers, minimumWork), 0)
@@ -188,7 +188,7 @@ func (q accountQueue) updateRates(elapsed float64, tier scheduler.Tier, stage *s
 }
 
 // findLoosestClass returns the last class with recent traffic or queued work in the account of tier, or the last of all.
-func (q *stageQueue) findLoosestClass(tier scheduler.Tier) int {
+func (q *stageQueue) findLoosestClass(tier quota.Tier) int {
 	classes := q.accounts[tier]
 	for index := range slices.Backward(classes) {
 		if classes[index].workRate > minimumWork || classes[index].measured > 0 {
@@ -221,7 +221,7 @@ func (q accountQueue) advance(elapsed, possible, lag float64, costs *stageCosts,
 
 // computeUsableShare returns the share of a class's slack that its backlog may take. The rest covers the errors of the model.
 func (q *stageQueue) computeUsableShare(costs *stageCosts, class int) float64 {
-	classes := q.accounts[scheduler.TierSurplus]
+	classes := q.accounts[quota.TierSurplus]
 	otherRate := -classes[class].workRate
 	for index := range classes {
 		otherRate += classes[index].workRate

@@ -19,7 +19,7 @@ type resendBudget struct {
 // computeBudgetShare returns the share of a resendBudget that a request takes at its bottleneck stage.
 func computeBudgetShare(cost *prediction, settings streamSettings) (share float64) {
 	for stage := range cost.route.All() {
-		share = max(share, cost.work[stage]/max(cost.workers[stage]*resendBudgetDeadlines*settings.getTimeUnit(), minimumWork))
+		share = max(share, cost.work[stage]/max(cost.workers[stage]*resendBudgetDeadlines*settings.GetPeriod(), minimumWork))
 	}
 	return min(share, 1)
 }

@@ -8,7 +8,6 @@ import (
 	pb "example.com/vireo/api/vireov1"
 	"example.com/vireo/internal/core/quota"
 	"example.com/vireo/internal/core/route"
-	"example.com/vireo/internal/core/scheduler"
 	"example.com/vireo/internal/protocol/wire"
 )
 
@@ -39,7 +38,7 @@ func (l *streamLoad) update(elapsed, timeConstant float64) {
 func (c *Controller) updateShortfalls() {
 	for stage := range c.queues {
 		queue := &c.queues[stage]
-		longestDeadline := convertToSeconds(c.capacity.deadlinesUs[queue.findLoosestClass(scheduler.TierSurplus)])
+		longestDeadline := convertToSeconds(c.capacity.deadlinesUs[queue.findLoosestClass(quota.TierSurplus)])
 		share := queue.limit.Shares[quota.TierReserved]
 		queue.shortfall = 0 // short queues overrule the model
 		if share < 1 || queue.accounts[quota.TierSurplus].sumMeasured() > shortfallDeadlineShare*longestDeadline*queue.workers || queue.isSaturated() {

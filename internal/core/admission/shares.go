@@ -4,7 +4,7 @@ import (
 	"slices"
 	"time"
 
-	"example.com/vireo/internal/core/scheduler"
+	"example.com/vireo/internal/core/quota"
 	"example.com/vireo/internal/protocol/wire"
 )
 
@@ -47,7 +47,7 @@ func (c *Controller) updateShare(gateway *gatewayTraffic, index int, requests ui
 func (c *Controller) recordOffers(now time.Duration, gateway *gatewayTraffic, demand *wire.Demand, grant *wire.Grant) float64 {
 	var requests uint32
 	listed := make([]wire.StreamGrant, len(demand.Streams))
-	corrections := make([]float32, scheduler.TierCount*len(listed))
+	corrections := make([]float32, quota.TierCount*len(listed))
 	grant.Streams = make([]*wire.StreamGrant, 0, len(listed))
 	for index, offered := range demand.Streams {
 		if int(offered.Stream) >= len(c.streams) {
@@ -61,7 +61,7 @@ func (c *Controller) recordOffers(now time.Duration, gateway *gatewayTraffic, de
 		entry.ReservationShortfall, entry.IsModelPessimistic = float32(stream.load.shortfall), stream.isModelPessimistic
 		entry.LatenessRate = float32(stream.lateness.rate * float64(c.cellCount))
 		entry.TransitTime = float32(stream.transit.getValue(now).Seconds())
-		entry.Corrections = corrections[index*scheduler.TierCount:][:scheduler.TierCount]
+		entry.Corrections = corrections[index*quota.TierCount:][:quota.TierCount]
 		for tier := range stream.corrections {
 			entry.Corrections[tier] = float32(stream.corrections[tier].level)
 		}

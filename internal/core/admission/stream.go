@@ -6,13 +6,11 @@ import (
 	"time"
 
 	pb "example.com/vireo/api/vireov1"
-	"example.com/vireo/internal/core/scheduler"
+	"example.com/vireo/internal/core/quota"
 	"example.com/vireo/internal/protocol/wire"
 )
 
 const (
-	// randomRequests is what a slow stream exceeds its rate by from randomness alone.
-	randomRequests = 4
 	// rateLimitSeconds of its max_rate is the burst that a stream may send.
 	rateLimitSeconds = 1.0
 
@@ -32,12 +30,10 @@ type streamAccount struct {
 	// latenessUsed is one that drains at this gateway's share of latenessRate, the last that a Grant listed.
 	// Resends have their own, so that new requests do not keep them in doubt.
 	latenessUsed, resendLatenessUsed, latenessRate float64
-	// The next fields count multiples of usualWork. reservedUsed drains at the guaranteed rate, and burstUsed at what that leaves.
-	reservedUsed, burstUsed float64
-	// admitted is the recent admitted or reserved traffic, and surplus, over a longer time, its part beyond scheduler.TierReserved.
-	admitted, surplus float64
-	drainedAt         time.Duration
-	usualWork         usualWork
+	// reservation counts multiples of usualWork.
+	reservation quota.Account
+	drainedAt   time.Duration
+	usualWork   usualWork
 
 	// offer is part of the Demand with offerSequence.
 	offer         *wire.StreamDemand
@@ -47,32 +43,21 @@ type streamAccount struct {
 	firstInfeasibleAt time.Duration
 }
 
-// streamSettings holds one gateway's part of a stream's rates, per second, and its deadline in seconds.
-// guaranteedRate is the part of reservedRate that the fleet can serve.
+// streamSettings holds one gateway's part of a stream's rates, per second.
 type streamSettings struct {
-	reservedRate, guaranteedRate, maxRate, latenessRate, deadline float64
-}
-
-// getTimeUnit returns the seconds over which the reserved rate is a mean.
-func (s streamSettings) getTimeUnit() float64 { return max(s.deadline, 1) }
-
-// getReservedBucketSize returns the limit of streamAccount.reservedUsed.
-func (s streamSettings) getReservedBucketSize() float64 {
-	return s.guaranteedRate*s.deadline + randomRequests
+	quota.Terms
+	maxRate, latenessRate float64
 }
 
 // getMaxRateBucketSize returns the limit of streamAccount.limitUsed.
 func (s streamSettings) getMaxRateBucketSize() float64 {
-	return max(s.maxRate*rateLimitSeconds, randomRequests)
+	return max(s.maxRate*rateLimitSeconds, quota.RandomRequests)
 }
 
 // getLatenessBucketSize returns the limit of streamAccount.latenessUsed.
 func (s streamSettings) getLatenessBucketSize() float64 {
 	return s.latenessRate * trialDuration.Seconds()
 }
-
-// getSurplusSeconds returns the time constant of streamAccount.surplus.
-func (s streamSettings) getSurplusSeconds() float64 { return surplusDeadlines * s.getTimeUnit() }
 
 // forgetIdleLimit drops a latenessRate that the leader has dropped too. No Grant lists an idle stream.
 func (a *streamAccount) forgetIdleLimit(now time.Duration) {
@@ -85,21 +70,21 @@ func (a *streamAccount) getSettings(stream *pb.Stream, defaultShare float64) str
 	share := cmp.Or(float64(a.grant.GetShare()), defaultShare)
 	latenessRate := min(max(share*a.latenessRate, minGatewayLatenessRate), a.latenessRate)
 	return streamSettings{
-		reservedRate: share * stream.ReservedRate, guaranteedRate: share * stream.ReservedRate * float64(1-a.grant.GetReservationShortfall()),
-		maxRate: share * stream.MaxRate, latenessRate: latenessRate, deadline: convertToSeconds(max(stream.DeadlineUs, 1)),
+		Terms: quota.Terms{
+			ReservedRate: share * stream.ReservedRate, GuaranteedRate: share * stream.ReservedRate * float64(1-a.grant.GetReservationShortfall()),
+			Deadline: convertToSeconds(max(stream.DeadlineUs, 1)),
+		},
+		maxRate: share * stream.MaxRate, latenessRate: latenessRate,
 	}
 }
 
 func (a *streamAccount) drain(now time.Duration, settings streamSettings) {
 	elapsed := max(now-a.drainedAt, 0).Seconds()
-	used := a.reservedUsed - settings.guaranteedRate*elapsed
-	a.reservedUsed, a.burstUsed = max(used, 0), max(a.burstUsed+min(used, 0)-burstRefill*settings.guaranteedRate*elapsed, 0)
+	a.reservation.Drain(elapsed, settings.Terms)
 	a.limitUsed = max(min(a.limitUsed, settings.getMaxRateBucketSize()+1)-settings.maxRate*elapsed, 0)
 	for _, bucket := range [...]*float64{&a.latenessUsed, &a.resendLatenessUsed} {
 		*bucket = max(min(*bucket, settings.getLatenessBucketSize()+1)-settings.latenessRate*elapsed, 0)
 	}
-	a.surplus *= computeDecay(elapsed, settings.getSurplusSeconds())
-	a.admitted *= computeDecay(elapsed, settings.getTimeUnit())
 	a.drainedAt = max(now, a.drainedAt)
 }
 
@@ -121,22 +106,10 @@ func (a *streamAccount) recordOffer(index int, cost *prediction, demand *wire.De
 	return amount
 }
 
-// selectKind returns the first tier that a request of amount fits. A burst is charged even if it is then refused,
-// so that a flood soon becomes surplus. An unused reservation is not available to a stream with unusual requests.
+// selectKind withholds an unused reservation from a stream with unusual requests, and during a shortage.
 func (a *streamAccount) selectKind(settings streamSettings, amount float64) wire.AdmissionKind {
-	unitAmount := settings.guaranteedRate * settings.getTimeUnit()
-	switch {
-	case settings.guaranteedRate > 0 && a.reservedUsed+amount <= settings.getReservedBucketSize():
-		return wire.AdmissionKind_ADMISSION_KIND_RESERVED
-	case a.usualWork.isUnusual() || a.grant.GetReservationShortfall() > 0:
-		return wire.AdmissionKind_ADMISSION_KIND_SURPLUS
-	case a.admitted+amount <= unitAmount:
-		return wire.AdmissionKind_ADMISSION_KIND_RESERVED
-	case a.burstUsed+amount <= savedDeadlines*unitAmount:
-		a.burstUsed += amount
-		return wire.AdmissionKind_ADMISSION_KIND_BURST
-	}
-	return wire.AdmissionKind_ADMISSION_KIND_SURPLUS
+	mayUseSavings := !a.usualWork.isUnusual() && a.grant.GetReservationShortfall() == 0
+	return wire.AdmissionKind(a.reservation.SelectTier(settings.Terms, amount, mayUseSavings))
 }
 
 func (a *streamAccount) isRateLimited(settings streamSettings) bool {
@@ -154,23 +127,17 @@ func (a *streamAccount) isLimitedByLateness(settings streamSettings, isResend bo
 	return settings.latenessRate > 0 && *a.getLatenessBucket(isResend) > settings.getLatenessBucketSize()
 }
 
-// describeClaim ranks surplus relative to the reservation. Streams that compete for a
-// full queue therefore end up with surpluses in proportion to their reservations.
-func (a *streamAccount) describeClaim(settings streamSettings, tier scheduler.Tier, amount float64) claim {
+func (a *streamAccount) describeClaim(settings streamSettings, tier quota.Tier, amount float64) claim {
 	described := claim{tier: tier, amount: amount, correction: 1}
-	described.fitsBucket = tier == scheduler.TierReserved && a.reservedUsed+amount <= settings.getReservedBucketSize()
+	described.fitsBucket = tier == quota.TierReserved && a.reservation.FitsBucket(settings.Terms, amount)
 	if described.fitsBucket && a.grant.GetReservationShortfall() == 0 {
-		described.guaranteedWait = settings.deadline
+		described.guaranteedWait = settings.Deadline
 	}
 	if levels := a.grant.GetCorrections(); int(tier) < len(levels) {
 		described.correction = math.Exp(float64(levels[tier]))
 	}
-	if tier != scheduler.TierReserved {
-		excess := a.surplus
-		if tier == scheduler.TierBurst { // this counts refused bursts too, so a flood outranks a peak from its start
-			excess = a.burstUsed
-		}
-		described.rank = math.Log1p(excess / (surplusShare*settings.reservedRate*settings.getSurplusSeconds() + randomRequests))
+	if tier != quota.TierReserved {
+		described.rank = a.reservation.ComputeRank(settings.Terms, tier)
 		if a.usualWork.isUnusual() {
 			described.correction *= unusualWaitFactor
 		}
@@ -179,9 +146,9 @@ func (a *streamAccount) describeClaim(settings streamSettings, tier scheduler.Ti
 }
 
 // charge counts an admitted request.
-func (a *streamAccount) charge(settings streamSettings, tier scheduler.Tier, cost *prediction, amount float64, isResend bool) {
+func (a *streamAccount) charge(settings streamSettings, tier quota.Tier, cost *prediction, amount float64, isResend bool) {
 	if cost.isWarm {
-		a.usualWork.add(cost, settings.reservedRate)
+		a.usualWork.add(cost, settings.ReservedRate)
 	}
 	if settings.maxRate > 0 {
 		a.limitUsed++
@@ -189,16 +156,7 @@ func (a *streamAccount) charge(settings streamSettings, tier scheduler.Tier, cos
 	if settings.latenessRate > 0 {
 		*a.getLatenessBucket(isResend)++
 	}
-	a.chargeReservation(settings, tier, amount)
-}
-
-func (a *streamAccount) chargeReservation(settings streamSettings, tier scheduler.Tier, amount float64) {
-	a.admitted += amount
-	if tier == scheduler.TierReserved {
-		a.reservedUsed = min(a.reservedUsed+amount, settings.getReservedBucketSize())
-	} else {
-		a.surplus += amount
-	}
+	a.reservation.Charge(settings.Terms, tier, amount)
 }
 
 // isProbeDue counts a request that the model finds infeasible.

@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	pb "example.com/vireo/api/vireov1"
+	"example.com/vireo/internal/core/quota"
 	"example.com/vireo/internal/core/scheduler"
 )
 
@@ -45,7 +46,7 @@ func TestRareVisitsToASkippedStageKeepTheReservation(t *testing.T) {
 			gate.Install(now, controller.Grant(now, 0, gate.NextDemand(now), state))
 			kind, refusal := gate.Admit(now, Request{SizeBytes: 1000, Remaining: time.Second})
 			require.Empty(t, refusal)
-			require.Equal(t, scheduler.TierReserved, SelectTier(kind))
+			require.Equal(t, quota.TierReserved, SelectTier(kind))
 		}
 	}
 }
@@ -59,7 +60,7 @@ func TestRiseOfSharedCostsKeepsTheReservation(t *testing.T) {
 		c.run(DemandInterval, nil)
 		kind, refusal := c.gates[0].Admit(c.now, Request{SizeBytes: 1000, Remaining: 5 * time.Second})
 		require.Empty(t, refusal)
-		require.Equal(t, scheduler.TierReserved, SelectTier(kind))
+		require.Equal(t, quota.TierReserved, SelectTier(kind))
 	}
 }
 
@@ -67,8 +68,8 @@ func TestSurplusRequestUsesNoReservation(t *testing.T) {
 	c := newTestCell(newTestChain(1), 15)
 	for range 20 {
 		kind, _ := c.gates[0].Admit(c.now, Request{SizeBytes: 1000, Remaining: 5 * time.Second, IsSurplus: true})
-		require.Equal(t, scheduler.TierSurplus, SelectTier(kind))
+		require.Equal(t, quota.TierSurplus, SelectTier(kind))
 	}
 	kind, _ := c.gates[0].Admit(c.now, Request{SizeBytes: 1000, Remaining: 5 * time.Second})
-	require.Equal(t, scheduler.TierReserved, SelectTier(kind))
+	require.Equal(t, quota.TierReserved, SelectTier(kind))
 }

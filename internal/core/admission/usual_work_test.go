@@ -5,6 +5,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"example.com/vireo/internal/core/quota"
 	"example.com/vireo/internal/protocol/wire"
 )
 
@@ -30,14 +31,14 @@ func TestHeavyTailIsUsual(t *testing.T) {
 
 func TestLargerDocumentsCountAtTheirStageAndGetNoBurstTier(t *testing.T) {
 	var account streamAccount
-	settings, large := streamSettings{reservedRate: 10, guaranteedRate: 10, deadline: 1}, newTwoStageCost(30)
+	settings, large := streamSettings{Terms: quota.Terms{ReservedRate: 10, GuaranteedRate: 10, Deadline: 1}}, newTwoStageCost(30)
 	for range 1000 {
-		account.usualWork.add(newTwoStageCost(1), settings.reservedRate)
+		account.usualWork.add(newTwoStageCost(1), settings.ReservedRate)
 	}
 	require.InEpsilon(t, 130.0/101, account.usualWork.computeAmount(large), 0.01)
 	require.Equal(t, wire.AdmissionKind_ADMISSION_KIND_BURST, account.selectKind(settings, 30))
 	for range 10 {
-		account.usualWork.add(large, settings.reservedRate)
+		account.usualWork.add(large, settings.ReservedRate)
 	}
 	require.InEpsilon(t, 30, account.usualWork.computeAmount(large), 0.01)
 	require.Equal(t, wire.AdmissionKind_ADMISSION_KIND_SURPLUS, account.selectKind(settings, 30))

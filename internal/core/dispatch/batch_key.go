@@ -7,6 +7,7 @@ import (
 	"time"
 
 	pb "example.com/vireo/api/vireov1"
+	"example.com/vireo/internal/core/quota"
 	"example.com/vireo/internal/core/scheduler"
 	"example.com/vireo/internal/protocol/wire"
 )
@@ -19,8 +20,8 @@ const maxReservedKeys, reservedKeyLifetime = 32, time.Second
 // reservedBatchKeys holds, by stream, when each covered key was last used. Its zero value is empty.
 type reservedBatchKeys map[uint32]map[string]time.Duration
 
-// limitTier returns the tier of request, or scheduler.TierSurplus if its stream has too many other keys.
-func (k *reservedBatchKeys) limitTier(now time.Duration, stream uint32, request *scheduler.Request) scheduler.Tier {
+// limitTier returns the tier of request, or quota.TierSurplus if its stream has too many other keys.
+func (k *reservedBatchKeys) limitTier(now time.Duration, stream uint32, request *scheduler.Request) quota.Tier {
 	if *k == nil {
 		*k = reservedBatchKeys{}
 	}
@@ -32,7 +33,7 @@ func (k *reservedBatchKeys) limitTier(now time.Duration, stream uint32, request 
 	if _, isCovered := usedAt[request.BatchKey]; !isCovered {
 		maps.DeleteFunc(usedAt, func(_ string, at time.Duration) bool { return now-at >= reservedKeyLifetime })
 		if len(usedAt) >= maxReservedKeys {
-			return scheduler.TierSurplus
+			return quota.TierSurplus
 		}
 	}
 	usedAt[request.BatchKey] = now

@@ -8,7 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	pb "example.com/vireo/api/vireov1"
-	"example.com/vireo/internal/core/scheduler"
+	"example.com/vireo/internal/core/quota"
 	"example.com/vireo/internal/protocol/wire"
 )
 
@@ -31,7 +31,7 @@ func TestReservationCoversALimitedNumberOfKeysOfEachStream(t *testing.T) {
 	chain.Stages[0].BatchBy = []string{"a"}
 	d := startIdleDispatcher(t, chain)
 	var sequence uint64
-	enqueueValue := func(stream uint32, value int) scheduler.Tier {
+	enqueueValue := func(stream uint32, value int) quota.Tier {
 		sequence++
 		accept := &wire.Accept{Request: &pb.Request{Options: []*pb.Option{{Name: "a", Value: strconv.Itoa(value)}}}}
 		message := &wire.Item{Term: 1, Sequence: sequence, Stream: stream, Route: []uint32{0}, Accept: wire.EncodeAccept(accept)}
@@ -40,11 +40,11 @@ func TestReservationCoversALimitedNumberOfKeysOfEachStream(t *testing.T) {
 		return d.stages[0].items.Find(key.computeHash(), key).scheduled.Tier
 	}
 	for value := range maxReservedKeys {
-		require.Equal(t, scheduler.TierReserved, enqueueValue(0, value))
+		require.Equal(t, quota.TierReserved, enqueueValue(0, value))
 	}
-	require.Equal(t, scheduler.TierSurplus, enqueueValue(0, maxReservedKeys))
-	require.Equal(t, scheduler.TierReserved, enqueueValue(0, 0))
-	require.Equal(t, scheduler.TierReserved, enqueueValue(1, maxReservedKeys))
+	require.Equal(t, quota.TierSurplus, enqueueValue(0, maxReservedKeys))
+	require.Equal(t, quota.TierReserved, enqueueValue(0, 0))
+	require.Equal(t, quota.TierReserved, enqueueValue(1, maxReservedKeys))
 	d.now += reservedKeyLifetime + time.Millisecond
-	require.Equal(t, scheduler.TierReserved, enqueueValue(0, maxReservedKeys))
+	require.Equal(t, quota.TierReserved, enqueueValue(0, maxReservedKeys))
 }

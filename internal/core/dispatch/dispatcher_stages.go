@@ -6,6 +6,7 @@ import (
 
 	pb "example.com/vireo/api/vireov1"
 	"example.com/vireo/internal/core/hashindex"
+	"example.com/vireo/internal/core/quota"
 	"example.com/vireo/internal/core/route"
 	"example.com/vireo/internal/core/scheduler"
 	"example.com/vireo/internal/protocol/wire"
@@ -182,7 +183,7 @@ func (d *Dispatcher) enqueue(now time.Duration, stage *hostedStage, message *wir
 
 	request := &added.scheduled
 	request.Owner, request.SizeBytes, request.Type, request.History = added, message.SizeBytes, message.Type, readHistory(message)
-	request.Bytes, request.Tier = len(message.Accept)+len(message.Input), scheduler.NewTier(message.Tier)
+	request.Bytes, request.Tier = len(message.Accept)+len(message.Input), quota.NewTier(message.Tier)
 	request.Hash, request.WasPostponed = key.computeSampleHash(), message.Retry.GetWasPostponed()
 	if names := d.getUnit(stage).Stage.BatchBy; len(names) > 0 {
 		request.BatchKey = computeBatchKey(names, message.Accept)

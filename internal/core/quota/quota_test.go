@@ -97,3 +97,32 @@ func TestReservationFactorSparesTheStreamsThatUseLess(t *testing.T) {
 	require.InDelta(t, 1, FindReservationFactor(reservations, 42), 0)
 	require.InDelta(t, 0.5, FindReservationFactor(reservations, 22), 1e-9)
 }
+
+func TestAccountUsesTheReservationAndThenItsSavings(t *testing.T) {
+	var account Account
+	var counts [TierCount]int
+	terms := Terms{ReservedRate: 10, GuaranteedRate: 10, Deadline: 2}
+	for range 1000 {
+		tier := account.SelectTier(terms, 1, true)
+		account.Charge(terms, tier, 1)
+		counts[tier]++
+	}
+	require.Equal(t, [TierCount]int{24, 200, 776}, counts)
+	account.Drain(1, terms)
+	require.Equal(t, TierReserved, account.SelectTier(terms, 10, false))
+	require.Equal(t, TierSurplus, account.SelectTier(terms, 11, false))
+}
+
+func TestRefusedBurstsRaiseTheRankOfAFlood(t *testing.T) {
+	var flood, peak Account
+	terms := Terms{ReservedRate: 10, GuaranteedRate: 10, Deadline: 1}
+	for index := range 100 {
+		if tier := flood.SelectTier(terms, 1, true); tier == TierReserved {
+			flood.Charge(terms, tier, 1)
+		}
+		if index < 40 {
+			peak.Charge(terms, peak.SelectTier(terms, 1, true), 1)
+		}
+	}
+	require.Greater(t, flood.ComputeRank(terms, TierBurst), peak.ComputeRank(terms, TierBurst))
+}

@@ -5,6 +5,8 @@ import (
 	"strconv"
 	"testing"
 	"time"
+
+	"example.com/vireo/internal/core/quota"
 )
 
 // offerKeys is offer with the key that drawKey returns. It fails the test if a batch has two keys.
@@ -92,9 +94,9 @@ func TestSurplusWithUniqueKeysLeavesReservedRequestsOnTime(t *testing.T) {
 	c := newWarmCell(t, "", newTestStage(8))
 	var reserved []*testRequest
 	for index := range 6000 {
-		c.tier = TierReserved
+		c.tier = quota.TierReserved
 		reserved = append(reserved, c.enqueue(100*ms, c.drawSize()))
-		c.tier = TierSurplus
+		c.tier = quota.TierSurplus
 		c.enqueueOnStream(1, 2*time.Second, c.drawSize()).BatchKey = strconv.Itoa(index)
 		c.advance(scaleDuration(time.Second, c.random.ExpFloat64()/1350))
 	}

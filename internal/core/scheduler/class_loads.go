@@ -6,6 +6,8 @@ import (
 	"math/bits"
 	"slices"
 	"time"
+
+	"example.com/vireo/internal/core/quota"
 )
 
 // A Summary reports the queued work by deadline. Each doubling of the deadline is divided into 2^loadClassBits classes.
@@ -14,7 +16,7 @@ const loadClassBits = 3
 // ClassLoad describes the queued requests whose deadlines are up to an eighth below MaxDeadline.
 type ClassLoad struct {
 	MaxDeadline time.Duration
-	Tiers       [TierCount]TierLoad
+	Tiers       [quota.TierCount]TierLoad
 }
 
 // classLoads is ordered by MaxDeadline.
@@ -31,7 +33,7 @@ func (s *Stage) computeMaxDeadline(request *Request) time.Duration {
 }
 
 // getTiers adds the class if it is missing.
-func (l *classLoads) getTiers(maxDeadline time.Duration) *[TierCount]TierLoad {
+func (l *classLoads) getTiers(maxDeadline time.Duration) *[quota.TierCount]TierLoad {
 	index, isFound := slices.BinarySearchFunc(*l, maxDeadline, func(class ClassLoad, deadline time.Duration) int { return cmp.Compare(class.MaxDeadline, deadline) })
 	if !isFound {
 		*l = slices.Insert(*l, index, ClassLoad{MaxDeadline: maxDeadline})
@@ -54,7 +56,7 @@ func (l *classLoads) addAll(others classLoads) {
 }
 
 func (l *classLoads) deleteEmpty() {
-	*l = slices.DeleteFunc(*l, func(class ClassLoad) bool { return class.Tiers == [TierCount]TierLoad{} })
+	*l = slices.DeleteFunc(*l, func(class ClassLoad) bool { return class.Tiers == [quota.TierCount]TierLoad{} })
 }
 
 func (l classLoads) appendBinary(data []byte) []byte {

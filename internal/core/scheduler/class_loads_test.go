@@ -5,21 +5,23 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"example.com/vireo/internal/core/quota"
 )
 
 func TestLoadDividesTheQueueByDeadlineAndTier(t *testing.T) {
 	c := newWarmCell(t, "", newTestStage(1))
 	c.workers[0].slowdown = 20
 	c.submitAll(300, time.Minute)
-	c.tier = TierSurplus
+	c.tier = quota.TierSurplus
 	c.submitAll(200, time.Hour)
 	c.advance(2 * ExchangeInterval)
 	load := c.scheduler.Load(c.now).Stages[0]
 	require.Len(t, load.Classes, 2)
 	require.InEpsilon(t, time.Minute, load.Classes[0].MaxDeadline, 0.125)
-	require.EqualValues(t, load.Queued-200, load.Classes[0].Tiers[TierReserved].Count)
-	require.EqualValues(t, 200, load.Classes[1].Tiers[TierSurplus].Count)
-	require.Equal(t, load.QueuedWork, load.Classes[0].Tiers[TierReserved].Work+load.Classes[1].Tiers[TierSurplus].Work)
+	require.EqualValues(t, load.Queued-200, load.Classes[0].Tiers[quota.TierReserved].Count)
+	require.EqualValues(t, 200, load.Classes[1].Tiers[quota.TierSurplus].Count)
+	require.Equal(t, load.QueuedWork, load.Classes[0].Tiers[quota.TierReserved].Work+load.Classes[1].Tiers[quota.TierSurplus].Work)
 
 	summary, decoded := c.scheduler.Stage(0).Summarize(c.now), new(Summary)
 	encoded, err := summary.MarshalBinary()

@@ -4,6 +4,8 @@ import (
 	"math"
 	"slices"
 	"time"
+
+	"example.com/vireo/internal/core/quota"
 )
 
 // A request blocks a class if its item cost exceeds 1/blockingDivisor of that class's deadline.
@@ -29,7 +31,7 @@ func (b longBatch) hasEnded() bool {
 
 func (q *deadlineQueue) isLong(request *Request) bool {
 	urgentClass := q.plan.UrgentClass
-	if request.cost <= q.plan.batchCost || urgentClass == noClass || (request.class <= urgentClass && request.Tier == TierReserved) {
+	if request.cost <= q.plan.batchCost || urgentClass == noClass || (request.class <= urgentClass && request.Tier == quota.TierReserved) {
 		return false
 	}
 	return q.pool.stage.classes[urgentClass].isBlockedBy(request)
@@ -45,7 +47,7 @@ func (q *deadlineQueue) hasWorkerForLong() bool {
 	stage, request, demand := q.pool.stage, q.long.requests.Peek(), 0.0
 	for index := range stage.classes {
 		class := &stage.classes[index]
-		if class.reservedWork > 0 && class.isBlockedBy(request) && (request.Tier != TierReserved || uint8(index) < request.class) {
+		if class.reservedWork > 0 && class.isBlockedBy(request) && (request.Tier != quota.TierReserved || uint8(index) < request.class) {
 			demand += class.reservedWork / float64(trafficTimeConstant)
 		}
 	}

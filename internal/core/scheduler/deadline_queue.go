@@ -4,6 +4,8 @@ import (
 	"math"
 	"slices"
 	"time"
+
+	"example.com/vireo/internal/core/quota"
 )
 
 const (
@@ -48,7 +50,7 @@ type deadlineQueue struct {
 	// isOverloaded means that the deferrals in waiting are those of an overload.
 	isOverloaded bool
 	// deferralBases holds, by stream and tier, the last result of assignDeferral plus half of its time.
-	deferralBases [][TierCount]time.Duration
+	deferralBases [][quota.TierCount]time.Duration
 
 	dispatchedAt time.Duration
 	// Until heldUntil, no candidate is ready unless requests with a total need
@@ -111,7 +113,7 @@ func (q *deadlineQueue) Push(now time.Duration, request *Request) (stageDeadline
 	}
 	need := computeNeed(request.cost, request.cost+itemTime, q.pool.stage.maxBatch)
 	q.missingNeed -= need
-	if request.Tier != TierSurplus {
+	if request.Tier != quota.TierSurplus {
 		stage.classes[request.class].reservedWork += float64(request.cost) + need*float64(plan.batchCost)
 	}
 	if request.class == plan.UrgentClass {

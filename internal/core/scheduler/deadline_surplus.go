@@ -1,6 +1,10 @@
 package scheduler
 
-import "time"
+import (
+	"time"
+
+	"example.com/vireo/internal/core/quota"
+)
 
 const (
 	// A request is deferred by deferralFactor times its stream's backlog. In an overload, surplus is deferred by its square.
@@ -20,23 +24,23 @@ func (l *TierLoad) add(sign int64, other TierLoad) {
 	l.Work += time.Duration(sign) * other.Work
 }
 
-// queuedSurplus counts the requests beyond TierReserved that wait for a batch.
+// queuedSurplus counts the requests beyond quota.TierReserved that wait for a batch.
 type queuedSurplus struct {
-	tiers       [TierCount]TierLoad
-	streamTiers [][TierCount]TierLoad
+	tiers       [quota.TierCount]TierLoad
+	streamTiers [][quota.TierCount]TierLoad
 }
 
 // add takes a sign of 1 for a request that enters a queue, and -1 for one that leaves it.
 func (s *queuedSurplus) add(sign int64, request *Request) {
-	if request.Tier != TierReserved {
+	if request.Tier != quota.TierReserved {
 		s.tiers[request.Tier].add(sign, TierLoad{1, request.cost})
 		s.getStream(request.Stream)[request.Tier].add(sign, TierLoad{1, request.cost})
 	}
 }
 
-func (s *queuedSurplus) getStream(stream int) *[TierCount]TierLoad {
+func (s *queuedSurplus) getStream(stream int) *[quota.TierCount]TierLoad {
 	if missingCount := stream + 1 - len(s.streamTiers); missingCount > 0 {
-		s.streamTiers = append(s.streamTiers, make([][TierCount]TierLoad, missingCount)...)
+		s.streamTiers = append(s.streamTiers, make([][quota.TierCount]TierLoad, missingCount)...)
 	}
 	return &s.streamTiers[stream]
 }
@@ -45,14 +49,14 @@ func (s *queuedSurplus) getStream(stream int) *[TierCount]TierLoad {
 // and surplus need. So a flood waits behind everyone, and a small burst behind no one. A peak that fits
 // the fleet may need all of its slack, so bursts are deferred only once admission has found an overload.
 func (q *deadlineQueue) computeDeferral(request *Request) time.Duration {
-	if request.Tier == TierReserved || (request.Tier == TierBurst && !q.isOverloaded) {
+	if request.Tier == quota.TierReserved || (request.Tier == quota.TierBurst && !q.isOverloaded) {
 		return 0
 	}
 	queued := sumLaterTiers(q.pool.stage.surplus.getStream(request.Stream))
 	queued.add(-1, TierLoad{1, request.cost})
 	deferral := deferralFactor * max(q.estimateServiceTime(queued), 0)
 	limit := max(request.History.TotalTime, 0) / deferralDivisor
-	if q.isOverloaded && request.Tier == TierSurplus {
+	if q.isOverloaded && request.Tier == quota.TierSurplus {
 		return min(deferralFactor*deferral, 2*limit)
 	}
 	return min(deferral, limit)
@@ -61,11 +65,11 @@ func (q *deadlineQueue) computeDeferral(request *Request) time.Duration {
 // assignDeferral is computeDeferral, except that a stream's deferral falls by at most half of the time that passes.
 // While its backlog shrinks, its new requests would otherwise overtake the accepted ones until those are late.
 func (q *deadlineQueue) assignDeferral(now time.Duration, request *Request) time.Duration {
-	if request.Tier == TierReserved {
+	if request.Tier == quota.TierReserved {
 		return 0
 	}
 	if missingCount := request.Stream + 1 - len(q.deferralBases); missingCount > 0 {
-		q.deferralBases = append(q.deferralBases, make([][TierCount]time.Duration, missingCount)...)
+		q.deferralBases = append(q.deferralBases, make([][quota.TierCount]time.Duration, missingCount)...)
 	}
 	base := &q.deferralBases[request.Stream][request.Tier]
 	if q.pool.stage.surplus.getStream(request.Stream)[request.Tier].Count <= 1 { // request is the only one
@@ -85,9 +89,9 @@ func (q *deadlineQueue) followOverload(now time.Duration) {
 	}
 }
 
-func sumLaterTiers(tiers *[TierCount]TierLoad) TierLoad {
-	sum := tiers[TierBurst]
-	sum.add(1, tiers[TierSurplus])
+func sumLaterTiers(tiers *[quota.TierCount]TierLoad) TierLoad {
+	sum := tiers[quota.TierBurst]
+	sum.add(1, tiers[quota.TierSurplus])
 	return sum
 }
 

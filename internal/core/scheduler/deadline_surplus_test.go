@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"example.com/vireo/internal/core/quota"
 	"example.com/vireo/internal/core/route"
 )
 
@@ -13,10 +14,10 @@ func TestQueuedBurstsWaitForReservedRequestsOnlyInAnOverload(t *testing.T) {
 	measureLatency := func(overloaded route.Set) time.Duration {
 		c := newWarmCell(t, "", newTestStage(4))
 		startedAt := c.now
-		c.tier = TierBurst
+		c.tier = quota.TierBurst
 		c.submitAll(4000, 5*time.Second)
 		c.advance(ms)
-		c.tier = TierReserved
+		c.tier = quota.TierReserved
 		reserved := c.submitAll(1, 5*time.Second)[0]
 		c.advance(100 * ms)
 		c.scheduler.SetOverloadedStages(overloaded)
@@ -30,7 +31,7 @@ func TestQueuedBurstsWaitForReservedRequestsOnlyInAnOverload(t *testing.T) {
 
 func TestDeferralKeepsTheOrderOfAStreamWhoseBacklogShrinks(t *testing.T) {
 	c := newWarmCell(t, "", newTestStage(1))
-	c.tier = TierSurplus
+	c.tier = quota.TierSurplus
 	c.scheduler.SetOverloadedStages(1)
 	c.advance(100 * ms)
 	c.submitAll(800, 2*time.Second)
@@ -43,9 +44,9 @@ func TestDeferredBurstIsOnTimeWhileReservedRequestsHaveSlack(t *testing.T) {
 	c := newWarmCell(t, "", newTestStage(1))
 	c.scheduler.SetOverloadedStages(1)
 	c.advance(100 * ms)
-	c.tier = TierBurst
+	c.tier = quota.TierBurst
 	c.submitAll(800, 2*time.Second)
-	c.tier = TierReserved
+	c.tier = quota.TierReserved
 	c.offer(750, 5*time.Second, 2*time.Second)
 	c.drain()
 	expectOnTime(t, c.requests, 1)

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	pb "example.com/vireo/api/vireov1"
+	"example.com/vireo/internal/core/quota"
 )
 
 const (
@@ -92,7 +93,7 @@ type testCell struct {
 	now, wakeAt  time.Duration
 	requests     []*testRequest
 	// tier is that of new requests.
-	tier Tier
+	tier quota.Tier
 }
 
 func newTestChain(policy string, stages []testStage) *pb.Chain {

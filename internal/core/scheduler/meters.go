@@ -140,7 +140,7 @@ type stageMeters struct {
 type classActivity struct {
 	deadline movingAverage
 	activeAt time.Duration
-	// reservedWork is that of its recent requests before TierSurplus, apart from long ones. It decays with trafficTimeConstant.
+	// reservedWork is that of its recent requests before quota.TierSurplus, apart from long ones. It decays with trafficTimeConstant.
 	reservedWork float64
 }
 

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"example.com/vireo/internal/core/predictor"
+	"example.com/vireo/internal/core/quota"
 )
 
 // Request is allocated by the caller, usually inside its own struct.
@@ -13,7 +14,7 @@ type Request struct {
 	Stream    int
 	SizeBytes int64
 	Type      string
-	Tier      Tier
+	Tier      quota.Tier
 	// Hash is uniform over the requests, and the same for all copies of one. It decides whether a canary's share includes it.
 	Hash uint32
 	// Deadline is the time, on the stage's clock, by which the outcome should commit.

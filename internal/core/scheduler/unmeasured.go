@@ -3,6 +3,8 @@ package scheduler
 import (
 	"slices"
 	"time"
+
+	"example.com/vireo/internal/core/quota"
 )
 
 // The cost of a new stream's documents is a guess, and a batch of them could hold a worker for many deadlines. So they
@@ -30,14 +32,14 @@ func (q *deadlineQueue) isUnmeasured(now time.Duration, request *Request) bool {
 		return false // a cold version measures no stream, and the selection bounds its requests
 	}
 	maxShare := maxMeasuringShare
-	if request.Tier == TierSurplus {
+	if request.Tier == quota.TierSurplus {
 		maxShare = maxSurplusMeasuringShare
 	}
 	roundCount := 1 + minMeasuredItems/max(stage.usableWorkers, 1)
 	if profile.SetupCost()*time.Duration(roundCount*stage.GetRoute(request.Stream).Len()) > scaleDuration(request.History.TotalTime, maxShare) {
 		return false // admission has counted on full batches
 	}
-	return request.Tier == TierSurplus || request.isUnmeasured || len(q.pool.idle) > 0 ||
+	return request.Tier == quota.TierSurplus || request.isUnmeasured || len(q.pool.idle) > 0 ||
 		slices.ContainsFunc(q.long.running, func(batch longBatch) bool { return batch.stream == request.Stream && !batch.hasEnded() })
 }
 

@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	pb "example.com/vireo/api/vireov1"
+	"example.com/vireo/internal/core/quota"
 )
 
 // startFirstFlood queues 200 documents of a new stream, beside a reserved one whose costs are known.
@@ -17,12 +18,12 @@ func startFirstFlood(t *testing.T, hiddenCost time.Duration) (c *testCell, flood
 	chain.Stages[0].TimeoutUs = time.Minute.Microseconds()
 	c = newColdCell(t, chain, nil, stage)
 	c.offer(15, 10*time.Second, time.Second)
-	c.tier = TierSurplus
+	c.tier = quota.TierSurplus
 	for index := range 200 {
 		flood = append(flood, c.enqueueOnStream(1, 5*time.Second, 100<<10))
 		flood[index].hiddenCost = hiddenCost
 	}
-	c.tier = TierReserved
+	c.tier = quota.TierReserved
 	return c, flood
 }
 
@@ -45,7 +46,7 @@ func TestFirstBurstOfANewStreamIsOnTimeAtAStageWithALongSetup(t *testing.T) {
 	chain.Streams = []*pb.Stream{{Name: "web", DeadlineUs: 3e6, ReservedRate: 10}, {Name: "other", DeadlineUs: 2e6}}
 	c := newColdCell(t, chain, nil, stage)
 	c.offer(5, 30*time.Second, 3*time.Second)
-	c.tier = TierSurplus
+	c.tier = quota.TierSurplus
 	var burst []*testRequest
 	for range 30 {
 		burst = append(burst, c.enqueueOnStream(1, 2*time.Second, 100<<10))
@@ -102,19 +103,19 @@ func newPreviewCell(t *testing.T) *testCell {
 
 func TestLongDocumentsOfUnknownCostLeaveAWorkerToReservedRequests(t *testing.T) {
 	c := newPreviewCell(t)
-	c.tier = TierSurplus
+	c.tier = quota.TierSurplus
 	for range 4 {
 		c.enqueueOnStream(1, time.Hour, 100<<10).hiddenCost = 26 * time.Second
 		c.advance(500 * ms)
 	}
-	c.tier = TierReserved
+	c.tier = quota.TierReserved
 	previews := c.offer(8, 30*time.Second, 500*ms)
 	c.drain()
 	expectOnTime(t, previews, 1)
 }
 
 func TestDocumentsOfUnknownCostAreSpreadOverIdleWorkers(t *testing.T) {
-	for _, tier := range []Tier{TierReserved, TierSurplus} {
+	for _, tier := range []quota.Tier{quota.TierReserved, quota.TierSurplus} {
 		c := newPreviewCell(t)
 		c.tier = tier
 		var pages []*testRequest
