@@ -29,6 +29,10 @@ func (b longBatch) hasEnded() bool {
 	return len(b.worker.batches) == 0 || b.worker.batches[0].ID > b.id || b.worker.batches[0].escalation == escalationAbandoned
 }
 
+func (l *longQueue) isRunning(stream int) bool {
+	return slices.ContainsFunc(l.running, func(batch longBatch) bool { return batch.stream == stream && !batch.hasEnded() })
+}
+
 func (q *deadlineQueue) isLong(request *Request) bool {
 	urgentClass := q.plan.UrgentClass
 	if request.cost <= q.plan.batchCost || urgentClass == noClass || (request.class <= urgentClass && request.Tier == quota.TierReserved) {
@@ -45,6 +49,9 @@ func (c *classActivity) isBlockedBy(request *Request) bool {
 func (q *deadlineQueue) hasWorkerForLong() bool {
 	q.long.running = slices.DeleteFunc(q.long.running, longBatch.hasEnded)
 	stage, request, demand := q.pool.stage, q.long.requests.Peek(), 0.0
+	if request.isUnmeasured && request.Tier != quota.TierSurplus && !q.long.isRunning(request.Stream) {
+		return true // it is probably short, and must not wait for the long requests of other streams
+	}
 	for index := range stage.classes {
 		class := &stage.classes[index]
 		if class.reservedWork > 0 && class.isBlockedBy(request) && (request.Tier != quota.TierReserved || uint8(index) < request.class) {

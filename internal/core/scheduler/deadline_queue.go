@@ -41,12 +41,13 @@ const (
 // every batch short. Instead the front is passed over until it fills a batch or
 // has waited for about as long as that is worth.
 type deadlineQueue struct {
-	tuning  Tuning
-	pool    *Pool
-	plan    *stagePlan
-	waiting orderedQueue
-	late    lateQueue
-	long    longQueue
+	tuning    Tuning
+	pool      *Pool
+	plan      *stagePlan
+	waiting   orderedQueue
+	late      lateQueue
+	long      longQueue
+	measuring measuringBudget
 	// isOverloaded means that the deferrals in waiting are those of an overload.
 	isOverloaded bool
 	// deferralBases holds, by stream and tier, the last result of assignDeferral plus half of its time.

@@ -15,10 +15,12 @@ const (
 	minMeasuredItems = 8
 	// The setups that those take at all stages may use maxMeasuringShare of a request's time, or maxSurplusMeasuringShare of that of surplus.
 	maxMeasuringShare, maxSurplusMeasuringShare = 0.05, 0.5
+	// A queue starts to measure one stream per measuringInterval, and up to maxMeasuredStreams at once.
+	measuringInterval, maxMeasuredStreams = 250 * time.Millisecond, 32
 )
 
 // isUnmeasured reports whether request must run alone because its cost is unknown. On a pool without an idle worker, a
-// reserved request does so only behind one of its stream, since thousands of small streams are never measured.
+// reserved request does so only behind one of its stream.
 func (q *deadlineQueue) isUnmeasured(now time.Duration, request *Request) bool {
 	stage := q.pool.stage
 	profile := stage.profile()
@@ -39,8 +41,33 @@ func (q *deadlineQueue) isUnmeasured(now time.Duration, request *Request) bool {
 	if profile.SetupCost()*time.Duration(roundCount*stage.GetRoute(request.Stream).Len()) > scaleDuration(request.History.TotalTime, maxShare) {
 		return false // admission has counted on full batches
 	}
-	return request.Tier == quota.TierSurplus || request.isUnmeasured || len(q.pool.idle) > 0 ||
-		slices.ContainsFunc(q.long.running, func(batch longBatch) bool { return batch.stream == request.Stream && !batch.hasEnded() })
+	if request.isUnmeasured || q.long.isRunning(request.Stream) {
+		return true
+	}
+	return (request.Tier == quota.TierSurplus || len(q.pool.idle) > 0) && q.measuring.tryStart(now, request)
+}
+
+// measuringBudget bounds the streams whose requests run alone to be measured. Thousands of small streams would otherwise never share a batch.
+type measuringBudget struct {
+	// The budget is unused from emptyAt on. lastStream, plus 1, was the last to use it.
+	emptyAt    time.Duration
+	lastStream int
+}
+
+// tryStart keeps half of the budget for surplus.
+func (b *measuringBudget) tryStart(now time.Duration, request *Request) bool {
+	if b.lastStream == request.Stream+1 {
+		return true
+	}
+	limit := now + maxMeasuredStreams*measuringInterval
+	if request.Tier != quota.TierSurplus {
+		limit -= maxMeasuredStreams / 2 * measuringInterval
+	}
+	if b.emptyAt >= limit {
+		return false
+	}
+	b.emptyAt, b.lastStream = max(b.emptyAt, now)+measuringInterval, request.Stream+1
+	return true
 }
 
 // predictQueuedAgain updates the costs of the queued requests of remeasuredStreams, at most once per ExchangeInterval.

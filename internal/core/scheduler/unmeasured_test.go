@@ -127,3 +127,32 @@ func TestDocumentsOfUnknownCostAreSpreadOverIdleWorkers(t *testing.T) {
 		expectOnTime(t, pages, 1)
 	}
 }
+
+func TestThousandsOfSmallStreamsShareBatches(t *testing.T) {
+	for _, tier := range []quota.Tier{quota.TierReserved, quota.TierSurplus} {
+		c := newPreviewCell(t)
+		var requests []*testRequest
+		for index := range 6000 {
+			c.tier = tier
+			requests = append(requests, c.enqueueOnStream(2+index%3000, 2*time.Second, 100<<10))
+			c.tier = quota.TierReserved
+			c.enqueue(500*ms, 100<<10)
+			c.advance(ms)
+		}
+		c.drain()
+		expectOnTime(t, requests, 1)
+	}
+}
+
+func TestFirstRequestOfAReservedStreamDoesNotWaitForLongDocuments(t *testing.T) {
+	c := newPreviewCell(t)
+	c.tier = quota.TierSurplus
+	for range 4 {
+		c.enqueueOnStream(1, time.Hour, 100<<10).hiddenCost = 26 * time.Second
+	}
+	c.advance(time.Second)
+	c.tier = quota.TierReserved
+	first := c.enqueueOnStream(2, 5*time.Second, 100<<10)
+	c.drain()
+	require.True(t, first.isOnTime())
+}
