@@ -4,21 +4,24 @@ package integration
 
 import (
 	"cmp"
+	"maps"
 	"os/exec"
 	"regexp"
 	"testing"
 )
 
-// dispatchMutants must each violate a rule of internal/core/dispatch/simulation. Their
-// paths are relative to internal/core.
-var dispatchMutants = map[string]struct {
+type dispatchMutant struct {
 	edit
 	rule string
-}{
+}
+
+// dispatchMutants must each violate a rule of internal/core/dispatch/simulation. Their
+// paths are relative to internal/core.
+var dispatchMutants = map[string]dispatchMutant{
 	"reports count whatever their base": {edit{"dispatch/leader_requests.go", " && report.Base == r.Step", ""}, "mixed_executions"},
 	"reports count after the outcome":   {edit{"dispatch/leader_requests.go", "r.state = stateEnded", ""}, "second_outcome"},
 	"an external first stage starts before its accept commits": {
-		edit{"dispatch/leader_requests.go", "if !l.table.GetStage(r.Route[0]).GetEffect().IsExternal() {", "if true {"}, "uncommitted_input"},
+		edit{"dispatch/leader_requests.go", "if l.startsEarly(r) {", "if true {"}, "uncommitted_input"},
 	"an external stage needs no checkpoint": {edit{"dispatch/dispatcher_forwarding.go", "next.GetEffect().IsExternal() || ", ""}, "uncommitted_input"},
 	"every nonce gets an intent":            {edit{"dispatch/leader_requests.go", " && (!r.HasIntent || r.IntentNonce == report.Nonce)", ""}, "effect_twice"},
 	"any nonce revokes an intent":           {edit{"dispatch/leader_requests.go", " && report.Nonce == r.IntentNonce", ""}, "no_intent"},
@@ -66,6 +69,19 @@ var dispatchMutants = map[string]struct {
 		edit{"dispatch/dispatcher_clocks.go", "return b.sample + elapsed", "return b.sample + 50*time.Millisecond + elapsed"}, "late_start"},
 }
 
+// partMutants are like dispatchMutants, for TestPartsUnderFaults.
+var partMutants = map[string]dispatchMutant{
+	"parts start before their list commits": {
+		edit{"dispatch/leader_parts.go", "l.observeParts(r, list)", "l.startParts(l.tickedAt, r, nil)"}, "uncommitted_parts"},
+	"the join does not wait for the last part": {edit{"dispatch/leader_join.go", "s.unfinishedCount > 0 ||", "s.unfinishedCount > 1 ||"}, "wrong_join"},
+	"a new leader starts the parts again":      {edit{"dispatch/leader_parts.go", "; isLogged {", "; isLogged && false {"}, "second_outcome"},
+	"the parts of two requests share IDs":      {edit{"dispatch/leader_parts.go", "r.ID.Sequence*partSequenceStride", "r.ID.Sequence"}, "shared_id"},
+	"the effects of a part are lost":           {edit{"dispatch/leader_join.go", "Effects: outcome.Effects, ", ""}, "wrong_effects"},
+	"a join hides an aborted part":             {edit{"dispatch/leader_join.go", " && !isAborted {", " && (isAborted || true) {"}, "hidden_failure"},
+	"the bytes of parts stay counted": {
+		edit{"dispatch/leader_join.go", "l.unfinishedBytes -= int64(part.PayloadBytes + len(part.Input))", ""}, "leak"},
+}
+
 // directedTests names the test for each mutant that random faults rarely reach.
 var directedTests = map[string]string{
 	"items wait for an unreachable shard":                    "TestHostsWithoutPeers",
@@ -82,11 +98,16 @@ var directedTests = map[string]string{
 }
 
 func TestDispatchMutantsAreCaught(t *testing.T) {
-	for name, mutant := range dispatchMutants {
+	mutants := maps.Clone(dispatchMutants)
+	maps.Copy(mutants, partMutants)
+	for name, mutant := range mutants {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			mutant.path = "internal/core/" + mutant.path
 			testName := cmp.Or(directedTests[name], "TestRandomFaults")
+			if _, isListed := partMutants[name]; isListed {
+				testName = "TestPartsUnderFaults"
+			}
 			command := exec.CommandContext(t.Context(), "go", "test", "-vet=off", "-overlay", writeOverlay(t, t.TempDir(), []edit{mutant.edit}),
 				"./internal/core/dispatch/simulation", "-run", testName, "-cpu", "2", "-seeds", "2000", "-stop-at-rule", mutant.rule)
 			command.Dir = ".."

@@ -1,8 +1,13 @@
-"""Stages that extract the text of PDFs and images, and redact it. Only images need OCR."""
+"""Stages that extract the text of PDFs and images, and redact it. Only images need OCR.
+
+A PDF that is submitted with the type "scan" is split into pages, which are recognized in parallel.
+"""
 
 import os
 import re
 import subprocess
+import tempfile
+from pathlib import Path
 
 from vireo import stage
 
@@ -32,31 +37,47 @@ def run_program(arguments: list[str], document: bytes) -> bytes:
     return process.stdout
 
 
+def split_pages(document: bytes) -> list[stage.Part]:
+    with tempfile.TemporaryDirectory() as directory:
+        source = Path(directory, "source.pdf")
+        source.write_bytes(document)
+        run_program(["pdfseparate", str(source), f"{directory}/page-%06d.pdf"], b"")
+        paths = sorted(Path(directory).glob("page-*.pdf"))
+        return [stage.Part(path.read_bytes(), name=path.stem, type="page") for path in paths]
+
+
 @stage.per_item
 def extract_text(item: stage.Item) -> stage.Result:
     if item.payload.startswith(IMAGE_SIGNATURES):
         return stage.Result(NEEDS_OCR)
     if b"%PDF-" not in item.payload[:MAX_HEADER_BYTES]:
         raise stage.StageError("the payload is not a PDF, PNG, JPEG or TIFF file")
+    if item.type == "scan":
+        return stage.Result(parts=split_pages(item.payload))
     return stage.Result(run_program(["pdftotext", "-", "-"], item.payload), skip_to="redact")
 
 
 @stage.per_item
 def recognize_text(item: stage.Item) -> bytes:
+    image = item.payload
+    if item.part:
+        image = run_program(["pdftoppm", "-png", "-gray", "-r", "200", "-"], item.payload)
     # Tesseract would read any other input as a list of files and URLs to open.
-    if not item.payload.startswith(IMAGE_SIGNATURES):
+    if not image.startswith(IMAGE_SIGNATURES):
         raise stage.StageError("the payload is not a PNG, JPEG or TIFF file")
     language = item.options.get("language", "eng")
     if not LANGUAGES.fullmatch(language):
         raise stage.StageError("the option language is not of the form deu or deu+eng")
-    return run_program(["tesseract", "stdin", "stdout", "-l", language], item.payload)
+    return run_program(["tesseract", "stdin", "stdout", "-l", language], image)
 
 
 @stage.per_item
 def redact_text(item: stage.Item) -> bytes:
-    if item.input == NEEDS_OCR:
+    text = b"".join(page.output for page in item.parts) if item.parts else item.input
+    # Without ocr, the results of the pages are their payloads.
+    if text == NEEDS_OCR or (item.parts and text.startswith(b"%PDF-") and b"%%EOF" in text):
         raise stage.StageError("the payload is an image, and the stream's route omits ocr")
-    return EMAIL_ADDRESS.sub(b"[redacted]", item.input)
+    return EMAIL_ADDRESS.sub(b"[redacted]", text)
 
 
 if __name__ == "__main__":

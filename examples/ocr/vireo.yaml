@@ -6,6 +6,7 @@ stages:
     replicas: 1
     # The largest PDFs take over ten seconds.
     timeout: 90s
+    split: {max_parts: 500}
     command: [python3, stages.py]
     handler_url: http://127.0.0.1:$PORT/extract
   - name: ocr
@@ -17,6 +18,7 @@ stages:
     handler_url: http://127.0.0.1:$PORT/ocr
   - name: redact
     effect: none
+    join: {from: extract}
     replicas: 1
     command: [python3, stages.py]
     handler_url: http://127.0.0.1:$PORT/redact

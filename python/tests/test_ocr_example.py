@@ -35,6 +35,15 @@ def test_only_images_reach_ocr(tmp_path: Path) -> None:
                 answer = client.submit("archive", png, options={"language": language})
                 assert answer.status == status
             assert client.submit("previews", png).status == "failed"
+
+            command = ["pdfunite", "invoice.pdf", "invoice.pdf", "scan.pdf"]
+            subprocess.run(command, cwd=tmp_path, check=True)
+            scan = (tmp_path / "scan.pdf").read_bytes()
+            answer = client.submit("archive", scan, type="scan", part_count=2)
+            assert answer.parts == vireo.PartCounts(total=2, failed=0)
+            assert answer.result.count(b"Invoice 1042") == 2
+            assert client.submit("previews", scan, type="scan").status == "failed"
+
             subprocess.run(["pdftoppm", "-tiff", "invoice.pdf", "page"], cwd=tmp_path, check=True)
             tiff = (tmp_path / "page-1.tif").read_bytes()
             assert client.submit("archive", tiff[: len(tiff) // 2]).status == "failed"

@@ -30,6 +30,7 @@ type cell struct {
 	unfinished map[dispatch.RequestID]*request
 	// submitted is indexed by sequence.
 	submitted []*request
+	parts     map[dispatch.RequestID]*request
 	// Nothing commits before stalledUntil.
 	stalledUntil time.Duration
 }
@@ -54,9 +55,8 @@ type leader struct {
 	// and core knows that of the first appliedCount.
 	records                      []proposedRecord
 	committedCount, appliedCount int
-	// recoveredRetries is indexed by sequence.
-	recoveredRetries map[uint64]*wire.Retry
-	progress         map[*request]reportedProgress
+	recoveredRetries             map[dispatch.RequestID]*wire.Retry
+	progress                     map[*request]reportedProgress
 }
 
 // proposedRecord has a copy of the item, as an entry does once it is encoded.
@@ -97,23 +97,25 @@ func (c *cell) elect(n *node) {
 	}
 	c.term++
 	w.trace("%s leads term %d of cell %d", n.name, c.term, c.index)
-	l := &leader{member: h.members[c.index], term: c.term, recoveredRetries: map[uint64]*wire.Retry{}, core: dispatch.NewLeader(h.getTime(), dispatch.LeaderConfig{
+	l := &leader{member: h.members[c.index], term: c.term, recoveredRetries: map[dispatch.RequestID]*wire.Retry{}}
+	l.core = dispatch.NewLeader(h.getTime(), dispatch.LeaderConfig{
 		Name: n.name, Cell: c.index, CellCount: len(w.cells), Term: c.term, Chain: c.chain, ParsePolicy: baseline.ParsePolicy,
-		ClockOffset: time.Duration(c.index)*time.Hour - h.clockOffset, MinShardWorkers: 1,
-	})}
+		ClockOffset: time.Duration(c.index)*time.Hour - h.clockOffset, MinShardWorkers: 1, NewPart: l.newPart,
+	})
 	c.leader, l.leader, l.dispatched = l, l, map[*request]*dispatch.Request{}
 	l.chain, l.progress = c.chain, map[*request]reportedProgress{}
 	if w.memoryBytes > 0 {
 		l.core.GrantCredit(h.getTime(), 0, &wire.Demand{}, admission.State{MemoryBytes: w.memoryBytes})
 	}
 	for _, r := range w.requests {
-		if c.unfinished[r.id] == r {
+		if c.unfinished[r.id] == r && r.parent == nil {
 			recovered := l.newRequest(r)
-			recovered.LoggedState, l.recoveredRetries[r.id.Sequence] = r.logged, r.logged.Retry
+			recovered.LoggedState, l.recoveredRetries[r.id] = r.logged, r.logged.Retry
 			l.core.Recover(h.getTime(), recovered)
 			w.counters["recovered requests"]++
 		}
 	}
+	l.recoverParts()
 	l.announceLeadership(l.endpoints...)
 	h.requestWake(w.now)
 }
@@ -209,18 +211,23 @@ func (l *leader) applyCommitted() {
 func (c *cell) applyRecord(r *request, kind dispatch.RecordKind, item *wire.Item) {
 	w := c.world
 	w.trace("cell %d commits a record of kind %d for %s: %v", c.index, kind, r.name, item)
-	if kind == dispatch.RecordAccept {
+	if kind == dispatch.RecordAccept && !r.isAccepted {
 		c.unfinished[r.id], r.isAccepted = r, true
 		return
 	}
-	if c.unfinished[r.id] != r {
+	if c.unfinished[r.id] != r || kind == dispatch.RecordAccept {
 		w.reportViolation("second_outcome", "%s has a record of kind %d, although it is not unfinished", r.name, kind)
 		return
 	}
 	switch logged := &r.logged; kind {
 	case dispatch.RecordCheckpoint:
-		w.checkProgress(r, item)
-		r.checkpoints[item.Step] = string(item.Input)
+		if r.parent != nil && int(item.Step) == len(r.route) {
+			c.endPart(r, item)
+			return
+		}
+		progress := w.checkPartList(r, item)
+		w.checkProgress(r, progress)
+		r.checkpoints[item.Step] = string(progress.Input)
 		logged.Step, logged.Input, logged.Timings, logged.HasIntent, logged.IntentNonce = item.Step, item.Input, item.Timings, false, 0
 		if logged.Retry.GetStep() < item.Step {
 			logged.Retry = nil
@@ -238,7 +245,11 @@ func (c *cell) applyRecord(r *request, kind dispatch.RecordKind, item *wire.Item
 		logged.HasIntent, logged.IntentNonce = false, 0
 		w.counters["revocations"]++
 	case dispatch.RecordCompletion:
-		w.checkOutcome(r, item)
+		if r.partList.IsOpenAt(logged.Step) {
+			w.checkSplitOutcome(r, item)
+		} else {
+			w.checkOutcome(r, item)
+		}
 		delete(c.unfinished, r.id)
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	pb "example.com/vireo/api/vireov1"
+	"example.com/vireo/internal/core/dispatch"
 	"example.com/vireo/internal/protocol/wire"
 )
 
@@ -83,7 +84,7 @@ func (w *world) checkProgress(r *request, item *wire.Item) {
 	}
 	var expected []uint32
 	for _, id := range r.listEnteredStages(succeededCount) {
-		if w.table.GetStage(id).Effect == pb.EffectMode_EFFECT_MODE_TRANSACTIONAL {
+		if w.table.GetStage(id).Effect == pb.EffectMode_EFFECT_MODE_TRANSACTIONAL && !r.isRunByParts(id) {
 			expected = append(expected, id)
 		}
 	}
@@ -127,8 +128,9 @@ func (w *world) checkTimings(r *request, outcome *wire.Item) {
 	for _, id := range pb.ListEnteredStages((&wire.PackedOutcome{Timings: outcome.Timings}).Unpack().Stages, r.route) {
 		entered = append(entered, uint32(id))
 	}
-	expected := r.listEnteredStages(len(r.route))
-	if len(entered) < len(r.listEnteredStages(int(outcome.Step))) || !slices.Equal(entered, expected[:min(len(entered), len(expected))]) {
+	entered = slices.DeleteFunc(entered, r.isRunByParts) // a part may have ended early
+	expected := slices.DeleteFunc(r.listEnteredStages(len(r.route)), r.isRunByParts)
+	if len(entered) < len(slices.DeleteFunc(r.listEnteredStages(int(outcome.Step)), r.isRunByParts)) || !slices.Equal(entered, expected[:min(len(entered), len(expected))]) {
 		w.reportViolation("wrong_timings", "%s ends at step %d with timings of the stages %v, but its route is %v", r.name, outcome.Step, entered, r.route)
 	}
 }
@@ -143,7 +145,7 @@ func isBehind(next, previous *wire.Retry) bool {
 func (l *leader) checkSend(sent *wire.DispatchMessage) {
 	w := l.cell.world
 	for _, item := range sent.Transfer.GetItems() {
-		if recovered := l.recoveredRetries[item.Sequence]; recovered != nil && recovered.Step >= item.Step {
+		if recovered := l.recoveredRetries[dispatch.RequestID{Term: item.Term, Sequence: item.Sequence}]; recovered != nil && recovered.Step >= item.Step {
 			if w.counters["attempts resent in a later term"]++; isBehind(item.Retry, recovered) {
 				w.reportViolation("attempts_forgotten", "%s is sent with %v, expected %v", w.findRequestOfItem(item).name, item.Retry, recovered)
 			}

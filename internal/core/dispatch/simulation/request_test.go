@@ -73,6 +73,16 @@ type request struct {
 	// lineage is the last output in a checkpoint or an effect.
 	lineage     string
 	effectSteps []uint32
+
+	// partList has committed at splitStep, and joinedInput at the join.
+	partList    *wire.PartList
+	splitStep   uint32
+	joinedInput []byte
+	parts       []*request
+	// Only a part has the remaining fields.
+	parent    *request
+	partIndex int
+	outcome   *wire.Item
 }
 
 func (w *world) findUnitIndex(r *request, step int) int {
@@ -103,6 +113,9 @@ func (w *world) findRequest(encodedAccept []byte) *request {
 
 // findRequestOfItem relies on submit, which makes the sequences of different cells collide.
 func (w *world) findRequestOfItem(item *wire.Item) *request {
+	if part := w.cells[item.Cell].parts[dispatch.RequestID{Term: item.Term, Sequence: item.Sequence}]; part != nil {
+		return part
+	}
 	return w.cells[item.Cell].submitted[item.Sequence]
 }
 
@@ -154,25 +167,31 @@ func (w *world) submit(b behavior) {
 	if stageCount < len(c.chain.Stages) {
 		w.counters["requests on a partial route"]++
 	}
-	r := &request{
-		name: fmt.Sprint("request", len(w.requests)), cell: c, id: dispatch.RequestID{Term: l.term, Sequence: uint64(len(c.submitted))}, stream: stream, route: stages,
-		behavior: b, oddStep: w.random.IntN(stageCount), oddStatus: drawElement(w, oddStatuses), submittedAt: w.now,
-		runCounts: make([]int, stageCount), failedCounts: make([]int, len(w.table.Units)), outputs: map[string]bool{}, checkpoints: map[uint32]string{},
-		intentSenders: map[uint64]*machine{}, capability: w.random.Uint64(),
-	}
+	r := w.newRequest(c, dispatch.RequestID{Term: l.term, Sequence: uint64(len(c.submitted))}, stream, stages, b)
 	if b == behaviorSkip {
 		w.drawSkip(r)
 	}
 	w.drawUnreadableTime(r)
-	r.deadline, r.lineage = w.now+time.Duration(c.chain.Streams[r.stream].DeadlineUs)*time.Microsecond, r.name
-	r.accept = wire.EncodeAccept(&wire.Accept{Request: &pb.Request{SizeBytes: int64(len(w.requests))}})
-	w.requests, c.submitted = append(w.requests, r), append(c.submitted, r)
+	r.deadline, c.submitted = w.now+time.Duration(c.chain.Streams[r.stream].DeadlineUs)*time.Microsecond, append(c.submitted, r)
 	w.trace("%s is sequence %d of term %d of cell %d", r.name, r.id.Sequence, l.term, c.index)
 	l.core.Accept(l.host.getTime(), l.newRequest(r))
 	l.host.requestWake(w.now)
 	if w.drawChance(w.cancelledShare) {
 		w.schedule(w.drawDuration(0, drawElement(w, []time.Duration{10 * time.Millisecond, 200 * time.Millisecond})), func() { w.cancel(r) })
 	}
+}
+
+// newRequest adds a request to the world.
+func (w *world) newRequest(c *cell, id dispatch.RequestID, stream int, stages []uint32, b behavior) *request {
+	r := &request{
+		name: fmt.Sprint("request", len(w.requests)), cell: c, id: id, stream: stream, route: stages,
+		behavior: b, oddStep: w.random.IntN(len(stages)), oddStatus: drawElement(w, oddStatuses), submittedAt: w.now,
+		runCounts: make([]int, len(stages)), failedCounts: make([]int, len(w.table.Units)), outputs: map[string]bool{}, checkpoints: map[uint32]string{},
+		intentSenders: map[uint64]*machine{}, capability: w.random.Uint64(),
+	}
+	r.lineage, r.accept = r.name, wire.EncodeAccept(&wire.Accept{Request: &pb.Request{SizeBytes: int64(len(w.requests))}})
+	w.requests = append(w.requests, r)
+	return r
 }
 
 // drawSkip selects a target outside the route of r only if its position cannot change.

@@ -142,7 +142,8 @@ func (s *session) runBatch(batch replica.Batch[*endpoint]) {
 		w.reportViolation("revoked_batch_runs", "%s runs batch %d, which it has reported as revoked", s.name, batch.Id)
 	}
 	for index, accept := range batch.Accepts {
-		r, data := w.findRequest(accept), string(batch.Inputs[index])
+		r := w.findRequest(accept)
+		data := w.readInput(r, batch.Inputs[index])
 		if batch.HasExpired(index, startedAt) {
 			w.counters["items returned for their expiry"]++
 			returnItem(result, index, wire.ItemStatus_ITEM_STATUS_UNSTARTED)
@@ -180,6 +181,7 @@ func (s *session) runBatch(batch replica.Batch[*endpoint]) {
 			}
 		}
 		result.Outputs[index] = []byte(data)
+		w.splitItem(r, unit.Stage, result, index)
 	}
 	hasStarted := func(status wire.ItemStatus) bool { return status != wire.ItemStatus_ITEM_STATUS_UNSTARTED }
 	result.IsDeclined = result.BackoffUs == 0 && !batch.HasExpiredItem(startedAt) && !slices.ContainsFunc(result.Statuses, hasStarted)

@@ -126,7 +126,7 @@ func newWorld(seed uint64) *world {
 	}
 	w.logNodes = w.nodes[:min(2+w.random.IntN(2), len(w.nodes))]
 	for index := range 1 + w.random.IntN(3) {
-		w.cells = append(w.cells, &cell{world: w, index: index, chain: w.table.Chain, unfinished: map[dispatch.RequestID]*request{}})
+		w.cells = append(w.cells, &cell{world: w, index: index, chain: w.table.Chain, unfinished: map[dispatch.RequestID]*request{}, parts: map[dispatch.RequestID]*request{}})
 	}
 	for unitIndex := range w.table.Units {
 		w.workers = append(w.workers, w.drawWorkers(unitIndex)...)
