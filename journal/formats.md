@@ -41,16 +41,11 @@ Each is `reserved` in its .proto file. Whoever builds the feature replaces that 
 | `NodeInfo` in handshake.proto | 70, 71 | zone (empty means unknown); partition |
 | `ServerGreeting` in handshake.proto | 70, 71 | the same, of the server |
 | `Roster` in dispatch.proto | 70 | roster version, so that it is sent only on change |
-| `Item` in dispatch.proto | 70 | part index plus 1; 0 means the whole request |
 | `Accept` in ledger.proto | 70 | the request's class when it was accepted; 0 means interactive |
-| `Checkpoint` in ledger.proto | 70, 71 | part index plus 1; the list of parts, logged once |
-| `Intent` in ledger.proto | 70 | part index plus 1 of each ID |
-| `Retry` in ledger.proto | 70 | part index plus 1 |
-| `LogEntry` in ledger.proto | 70, 71 | results of parts; background requests that start |
+| `LogEntry` in ledger.proto | 71 | background requests that start |
 | `LedgerState` in store.proto | 70 | start and end of each background queue |
 | `Chain` in chain.proto | 70, 71 | the partitions and their cells (empty means one); the time after which a spare replaces a member (0 means never) |
 | `AddedCell` in chain.proto | 70 | partition; 0 is the first |
-| `Stage` in chain.proto | 70 | splits or joins |
 | `Stream` in chain.proto | 70, 71 | `class`; `autoscale` |
 | `MemberState` in members.proto | 70, 71 | zone; is a spare |
 | `Member` in log.proto | 70 | zone |

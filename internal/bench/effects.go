@@ -33,20 +33,33 @@ var serviceSources = []history.Source{history.Source_SOURCE_INDEX, history.Sourc
 // service's record file into a history.
 func importServiceRecords(path string, isOfRun func(*pb.RequestID) bool, output *history.Writer) error {
 	return simstage.ReadRecords(path, func(record simstage.Record) error {
-		id, err := parseIdempotencyKey(record.Key)
+		key, partIndex := cutPartIndex(record.Key)
+		id, err := parseIdempotencyKey(key)
 		if err != nil || !isOfRun(id) {
 			return err
 		}
 		// The effect is a document ID, a digest and one nonce for each stage so far.
 		stage := len(record.Effect)/wordBytes - 3
 		effect := decodeEffect(history.Source_SOURCE_INDEX, id, stage, record.Effect)
-		effect.Discarded = record.Kind == simstage.RecordDuplicate
+		effect.Discarded, effect.PartIndex = record.Kind == simstage.RecordDuplicate, partIndex
 		if record.Kind == simstage.RecordAppended {
 			effect.Source = history.Source_SOURCE_SINK
 		}
 		output.RecordEffect(effect)
 		return nil
 	})
+}
+
+// cutPartIndex removes the index from "CLUSTER:REQUEST.INDEX:STAGE". It returns any other key as it is, with 0.
+func cutPartIndex(key string) (requestKey string, partIndex uint32) {
+	cluster, rest, _ := strings.Cut(key, ":")
+	request, stage, _ := strings.Cut(rest, ":")
+	request, indexText, _ := strings.Cut(request, ".")
+	index, err := strconv.ParseUint(indexText, 10, 32)
+	if err != nil {
+		return key, 0
+	}
+	return cluster + ":" + request + ":" + stage, uint32(index)
 }
 
 // parseIdempotencyKey returns the request ID of "CLUSTER:CELL-TERM-SEQUENCE:STAGE".
@@ -80,7 +93,9 @@ func (g *generator) importFeed(ctx context.Context, feed client.Feed, offset uin
 		}
 		offset++
 		if strings.HasPrefix(effect.Key, g.keyPrefix) {
-			g.history.RecordEffect(decodeEffect(history.Source_SOURCE_FEED, effect.RequestId, g.workload.FindStage(effect.Stage), effect.Data))
+			decoded := decodeEffect(history.Source_SOURCE_FEED, effect.RequestId, g.workload.FindStage(effect.Stage), effect.Data)
+			decoded.PartIndex = effect.GetPartIndex()
+			g.history.RecordEffect(decoded)
 		}
 	}
 	return nil

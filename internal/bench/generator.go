@@ -199,6 +199,9 @@ func (g *generator) submit(c *client.Client, arrival workload.Arrival, lag time.
 	if stage, _ := g.workload.FindPoisonStage(arrival.ID); stage >= 0 && visited.Contains(stage) {
 		record.PoisonStage = new(uint32(stage))
 	}
+	if split, join := g.workload.FindSplit(); split >= 0 && visited.Contains(split) && join > split+1 {
+		record.PartCount, record.PartStages = uint32(g.workload.CountParts(split, arrival.ID, arrival.Type)), 1<<join-2<<split
+	}
 	g.history.RecordSubmission(&record)
 	g.counters.sent.Add(1)
 	g.openRequests.Add(1)

@@ -29,12 +29,24 @@ func (c *requestCheck) checkEffects() {
 		c.report(ruleRefusedButRan, "refused at %v, and stage %d had an effect", getReceiptTime(c.refusal), c.effects[0].Stage)
 		return
 	}
-	var execution []byte // the longest sequence of nonces seen so far
+	var result []byte
 	if c.hasRightResult {
-		execution = c.outcome.ResultHeader[wordBytes:]
+		result = c.outcome.ResultHeader[wordBytes:]
 	}
+	// A failed request completed every stage before the last one that it reached.
+	completedCount := max(len(result)/wordBytes, int(c.outcome.GetStagesReached())-1)
+	if c.submission.PartCount > 0 {
+		c.checkSplitEffects(result, completedCount)
+	} else {
+		c.checkExecution(c.effects, result, 0, completedCount)
+	}
+}
+
+// checkExecution checks effects, which must continue the nonces of execution and cover the stages from
+// firstStage to completedCount. It returns the longest sequence of nonces that it has seen.
+func (c *requestCheck) checkExecution(effects []*history.Effect, execution []byte, firstStage, completedCount int) []byte {
 	var appliedCounts [pb.MaxStageCount]int
-	for _, effect := range c.effects {
+	for _, effect := range effects {
 		if !c.isValidEffect(effect) {
 			continue
 		}
@@ -53,15 +65,15 @@ func (c *requestCheck) checkEffects() {
 		}
 	}
 	if c.outcome == nil {
-		return // The request may still have been running when the effects were read.
+		return execution // The request may still have been running when the effects were read.
 	}
-	// A failed request completed every stage before the last one that it reached.
-	completedCount := max(len(execution)/wordBytes, int(c.outcome.StagesReached)-1)
+	completedCount = max(completedCount, len(execution)/wordBytes)
 	for index, stage := range c.header.Stages {
-		if index < completedCount && c.hashes.isOnRoute(index) && c.complete[index] && appliedCounts[index] == 0 {
+		if index >= firstStage && index < completedCount && c.hashes.isOnRoute(index) && c.complete[index] && appliedCounts[index] == 0 {
 			c.report(ruleEffectMissing, "stage %s of request %s, whose outcome has code %q", stage.Name, c.outcome.RequestId.Format(), c.outcome.Code)
 		}
 	}
+	return execution
 }
 
 // isValidEffect reports a violation if it returns false.

@@ -506,6 +506,9 @@ type Submission struct {
 	LagUs int64 `protobuf:"varint,7,opt,name=lag_us,json=lagUs,proto3" json:"lag_us,omitempty"`
 	// Bit i is set if the document skips stage i of its stream's route.
 	SkippedStages uint32 `protobuf:"varint,8,opt,name=skipped_stages,json=skippedStages,proto3" json:"skipped_stages,omitempty"`
+	// The number of parts into which the workload splits the document, and a bit for each stage between the split and the join.
+	PartCount     uint32 `protobuf:"varint,9,opt,name=part_count,json=partCount,proto3" json:"part_count,omitempty"`
+	PartStages    uint32 `protobuf:"varint,10,opt,name=part_stages,json=partStages,proto3" json:"part_stages,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -592,6 +595,20 @@ func (x *Submission) GetLagUs() int64 {
 func (x *Submission) GetSkippedStages() uint32 {
 	if x != nil {
 		return x.SkippedStages
+	}
+	return 0
+}
+
+func (x *Submission) GetPartCount() uint32 {
+	if x != nil {
+		return x.PartCount
+	}
+	return 0
+}
+
+func (x *Submission) GetPartStages() uint32 {
+	if x != nil {
+		return x.PartStages
 	}
 	return 0
 }
@@ -771,7 +788,9 @@ type Effect struct {
 	// The digest and nonces of the execution that produced the effect.
 	Header []byte `protobuf:"bytes,5,opt,name=header,proto3" json:"header,omitempty"`
 	// The index service saw this attempt and kept an earlier write instead.
-	Discarded     bool `protobuf:"varint,6,opt,name=discarded,proto3" json:"discarded,omitempty"`
+	Discarded bool `protobuf:"varint,6,opt,name=discarded,proto3" json:"discarded,omitempty"`
+	// 0 also for the whole request.
+	PartIndex     uint32 `protobuf:"varint,7,opt,name=part_index,json=partIndex,proto3" json:"part_index,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -848,6 +867,13 @@ func (x *Effect) GetDiscarded() bool {
 	return false
 }
 
+func (x *Effect) GetPartIndex() uint32 {
+	if x != nil {
+		return x.PartIndex
+	}
+	return 0
+}
+
 var File_internal_bench_history_history_proto protoreflect.FileDescriptor
 
 const file_internal_bench_history_history_proto_rawDesc = "" +
@@ -882,7 +908,7 @@ const file_internal_bench_history_history_proto_rawDesc = "" +
 	"\x05Block\x12;\n" +
 	"\vsubmissions\x18\x01 \x03(\v2\x19.vireo.history.SubmissionR\vsubmissions\x12.\n" +
 	"\areplies\x18\x02 \x03(\v2\x14.vireo.history.ReplyR\areplies\x12/\n" +
-	"\aeffects\x18\x03 \x03(\v2\x15.vireo.history.EffectR\aeffects\"\x9f\x02\n" +
+	"\aeffects\x18\x03 \x03(\v2\x15.vireo.history.EffectR\aeffects\"\xdf\x02\n" +
 	"\n" +
 	"Submission\x12\x1f\n" +
 	"\vdocument_id\x18\x01 \x01(\x06R\n" +
@@ -895,7 +921,12 @@ const file_internal_bench_history_history_proto_rawDesc = "" +
 	"size_bytes\x18\x05 \x01(\x03R\tsizeBytes\x12&\n" +
 	"\fpoison_stage\x18\x06 \x01(\rH\x00R\vpoisonStage\x88\x01\x01\x12\x15\n" +
 	"\x06lag_us\x18\a \x01(\x03R\x05lagUs\x12%\n" +
-	"\x0eskipped_stages\x18\b \x01(\rR\rskippedStagesB\x0f\n" +
+	"\x0eskipped_stages\x18\b \x01(\rR\rskippedStages\x12\x1d\n" +
+	"\n" +
+	"part_count\x18\t \x01(\rR\tpartCount\x12\x1f\n" +
+	"\vpart_stages\x18\n" +
+	" \x01(\rR\n" +
+	"partStagesB\x0f\n" +
 	"\r_poison_stage\"\x99\x04\n" +
 	"\x05Reply\x12\x1f\n" +
 	"\vdocument_id\x18\x01 \x01(\x06R\n" +
@@ -919,7 +950,7 @@ const file_internal_bench_history_history_proto_rawDesc = "" +
 	"handoverUs\x12\"\n" +
 	"\rstage_time_us\x18\x0e \x01(\x03R\vstageTimeUs\x12\x1f\n" +
 	"\vbatch_sizes\x18\x0f \x03(\rR\n" +
-	"batchSizes\"\xd8\x01\n" +
+	"batchSizes\"\xf7\x01\n" +
 	"\x06Effect\x12\x1f\n" +
 	"\vdocument_id\x18\x01 \x01(\x06R\n" +
 	"documentId\x12-\n" +
@@ -928,7 +959,9 @@ const file_internal_bench_history_history_proto_rawDesc = "" +
 	"\n" +
 	"request_id\x18\x04 \x01(\v2\x13.vireo.v1.RequestIDR\trequestId\x12\x16\n" +
 	"\x06header\x18\x05 \x01(\fR\x06header\x12\x1c\n" +
-	"\tdiscarded\x18\x06 \x01(\bR\tdiscarded*b\n" +
+	"\tdiscarded\x18\x06 \x01(\bR\tdiscarded\x12\x1d\n" +
+	"\n" +
+	"part_index\x18\a \x01(\rR\tpartIndex*b\n" +
 	"\bCallKind\x12\x14\n" +
 	"\x10CALL_KIND_SUBMIT\x10\x00\x12\x14\n" +
 	"\x10CALL_KIND_RESEND\x10\x01\x12\x17\n" +

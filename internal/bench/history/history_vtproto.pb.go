@@ -453,6 +453,16 @@ func (m *Submission) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.PartStages != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PartStages))
+		i--
+		dAtA[i] = 0x50
+	}
+	if m.PartCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PartCount))
+		i--
+		dAtA[i] = 0x48
+	}
 	if m.SkippedStages != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SkippedStages))
 		i--
@@ -682,6 +692,11 @@ func (m *Effect) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.PartIndex != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PartIndex))
+		i--
+		dAtA[i] = 0x38
 	}
 	if m.Discarded {
 		i--
@@ -928,6 +943,12 @@ func (m *Submission) SizeVT() (n int) {
 	if m.SkippedStages != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.SkippedStages))
 	}
+	if m.PartCount != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.PartCount))
+	}
+	if m.PartStages != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.PartStages))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1031,6 +1052,9 @@ func (m *Effect) SizeVT() (n int) {
 	}
 	if m.Discarded {
 		n += 2
+	}
+	if m.PartIndex != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.PartIndex))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2215,6 +2239,44 @@ func (m *Submission) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PartCount", wireType)
+			}
+			m.PartCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.PartCount |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PartStages", wireType)
+			}
+			m.PartStages = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.PartStages |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2840,6 +2902,25 @@ func (m *Effect) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Discarded = bool(v != 0)
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PartIndex", wireType)
+			}
+			m.PartIndex = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.PartIndex |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -37,6 +37,9 @@
 // run after one with a higher number: its header then keeps all nonces of its
 // input, and the last of them seeds the padding.
 //
+// Each part of a split request continues from payload and the split's output by
+// itself. The join checks that all of them do, and continues from part 0.
+//
 // A transactional stage returns effect[s] as its effect. An idempotent stage
 // writes it to the index service, which keeps the first write for each key; on
 // a duplicate, the stage returns the output of that first write. An

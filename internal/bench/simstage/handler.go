@@ -76,7 +76,11 @@ func (h *handler) drawBatchTime(now time.Time, items []stage.Item) time.Duration
 	h.documents = h.documents[:0]
 	for index := range items {
 		item := &items[index]
-		h.documents = append(h.documents, h.workload.NewDocument(readDocumentID(item.Payload), item.SizeBytes, item.Type))
+		document := h.workload.NewDocument(readDocumentID(item.Payload), item.SizeBytes, item.Type)
+		if item.Part != nil {
+			document = document.Divide(item.Part.Index, 1) // SizeBytes is that of the part
+		}
+		h.documents = append(h.documents, document)
 	}
 	h.replica.Slowdown = conditions.getSlowdown(h.subscription.workerName)
 	return h.replica.DrawMemberCost(h.member, at, h.documents).Total()
@@ -99,6 +103,14 @@ func (h *handler) executeItems(items []stage.Item) ([]stage.Result, workload.Poi
 			}
 			continue
 		}
+		if item.Part != nil || len(item.Parts) > 0 {
+			unpacked, err := h.unpackParts(*item)
+			if err != nil {
+				result.Err = err
+				continue
+			}
+			item = &unpacked
+		}
 		nonceCount := countNonces(item.Input, stageCount)
 		lastStage := max(h.stageIndex, nonceCount-1)
 		effectBytes, outputBytes := countEffectBytes(lastStage), countOutputBytes(lastStage, paddedBytes)
@@ -108,6 +120,9 @@ func (h *handler) executeItems(items []stage.Item) ([]stage.Result, workload.Poi
 		fillOutput(result.Output, effect)
 		if skip := h.workload.FindSkip(h.stageIndex, readDocumentID(item.Payload), item.Type); skip != nil {
 			result.SkipTo, result.Final = skip.SkipTo, skip.IsFinal
+		}
+		if count := h.workload.CountParts(h.stageIndex, readDocumentID(item.Payload), item.Type); count > 0 {
+			result.Parts = buildParts(item, result.Output, count)
 		}
 		switch h.effectMode { // the other modes have no effect
 		case pb.EffectMode_EFFECT_MODE_TRANSACTIONAL:
@@ -141,6 +156,9 @@ func (h *handler) adoptFirstWrites(items []stage.Item, results []stage.Result) e
 				return fmt.Errorf("the index service holds an effect of %d bytes, expected %d", len(effect), expected)
 			}
 			fillOutput(results[index].Output, effect)
+			if count := len(results[index].Parts); count > 0 {
+				results[index].Parts = buildParts(&items[index], results[index].Output, count)
+			}
 		}
 	}
 	return nil

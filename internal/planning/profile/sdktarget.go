@@ -102,6 +102,10 @@ func (target *sdkTarget) HandleBatch(ctx context.Context, items []stage.Item) ([
 			results[index].Err = errors.New(failure.Message)
 			continue
 		}
+		if status == wire.ItemStatus_ITEM_STATUS_SPLIT {
+			results[index].Err = errors.New("the stage returned parts, which a profile does not follow")
+			continue
+		}
 		output, err := target.objects.readOutput(ctx, &items[index], message.Result.Outputs[index])
 		if err != nil {
 			return nil, err

@@ -93,15 +93,18 @@ func (c *cell) electLeader() {
 	l.eventLoop, c.leader = cluster.newEventLoop(&elected.machine, l.carryOut), l
 	l.core = dispatch.NewLeader(now, dispatch.LeaderConfig{
 		Name: elected.name, Cell: c.index, CellCount: len(cluster.cells), Term: c.term, Chain: cluster.table.Chain, Model: c.model,
-		ParsePolicy: baseline.ParsePolicy,
+		ParsePolicy: baseline.ParsePolicy, NewPart: cluster.newPart,
 	})
+	parts := map[dispatch.RequestID]dispatch.LoggedState{}
 	for r := range cluster.requests.listLive {
 		if r.gateway.cell == c {
 			cluster.describeRequest(r)
 			r.LoggedState = r.logged
 			l.core.Recover(now, &r.Request)
+			r.listLoggedParts(parts)
 		}
 	}
+	l.core.RecoverParts(now, parts)
 	for _, n := range cluster.nodes {
 		if n.host != nil {
 			l.connect(n.host)
@@ -203,7 +206,11 @@ func (l *leader) commitEntry() {
 	toGateway, toClient := c.oneWayDelay.draw(), c.oneWayDelay.draw()
 	for _, record := range entry.records {
 		switch record.Kind {
-		case dispatch.RecordAccept, dispatch.RecordBarrier:
+		case dispatch.RecordBarrier:
+		case dispatch.RecordAccept:
+			if record.Request.IsPart() {
+				getRequest(record.Request).isAccepted = true
+			}
 		case dispatch.RecordCompletion:
 			r := getRequest(record.Request)
 			c.deliverOutcome(r, record.Item.Failure != nil, c.now+r.gateway.sumDeliveryDelays(toGateway, toClient))

@@ -26,6 +26,9 @@ type request struct {
 	// logged is the committed state, from which a new leader resumes.
 	logged           dispatch.LoggedState
 	isLive, isResend bool
+	// parts is set once a leader has started them. A part is never live, and isAccepted once its accept has committed.
+	parts      []*request
+	isAccepted bool
 }
 
 func getRequest(dispatched *dispatch.Request) *request {
@@ -78,9 +81,11 @@ func (p *requestPool) findDocument(accept []byte) workload.Document {
 	return p.documents[cap(accept)-len(accept)]
 }
 
+func (p *requestPool) findRequest(accept []byte) *request { return p.all[cap(accept)-len(accept)] }
+
 func (p *requestPool) release(r *request) {
 	r.isLive = false
-	p.free = append(p.free, r)
+	p.free = append(append(p.free, r), r.parts...)
 }
 
 func (p *requestPool) countLive() int { return len(p.all) - len(p.free) }

@@ -216,6 +216,8 @@ func (w *worker) prepareResult(batch *wire.Batch) (result *wire.BatchResult, wor
 		switch item := w.replica.FindItemResult(document); {
 		case item.IsFinal:
 			result.Statuses[index] = wire.ItemStatus_ITEM_STATUS_FINAL
+		case item.PartCount > 0:
+			splitItem(result, index, item.PartCount, c.requests.findRequest(batch.Accepts[index]).SizeBytes)
 		case item.SkipTo != "":
 			result.SetSkipTarget(index, item.SkipTo)
 		case item.Poison == workload.PoisonError:

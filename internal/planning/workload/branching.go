@@ -202,6 +202,9 @@ func (v *validator) checkBranching(stage *Stage) {
 		v.checkSelector(key, mode.Selector)
 		v.checkPositive(key+".factor", mode.Factor, maxFactor)
 	}
+	if stage.Split != nil {
+		v.checkSelector("split", stage.Split.Selector)
+	}
 	checkProbabilitySums(v, "skips", stage.Skips)
 	checkProbabilitySums(v, "cost.modes", stage.Cost.Modes)
 }

@@ -18,6 +18,8 @@ type Document struct {
 	logNoise     float64
 	// stageMs is nil unless the document is a RecordedDocument.
 	stageMs []float64
+	// partSalt is 0 unless the document is a part.
+	partSalt uint64
 }
 
 // NewDocument derives a request's hidden difficulty from w.Seed and its ID.
@@ -105,6 +107,8 @@ type ItemResult struct {
 	IsFinal bool
 	// SkipTo is the name of a later unit.
 	SkipTo string
+	// PartCount is 0 unless the unit splits the document.
+	PartCount int
 }
 
 // FindItemResult follows a document through the unit's stages.
@@ -117,6 +121,9 @@ func (r *Replica) FindItemResult(document Document) ItemResult {
 		}
 		if skip := r.workload.FindSkip(stage, document.id, document.documentType); skip != nil {
 			return ItemResult{IsFinal: skip.IsFinal, SkipTo: r.unitNames[skip.SkipTo]}
+		}
+		if count := r.workload.CountParts(stage, document.id, document.documentType); count > 0 {
+			return ItemResult{PartCount: count}
 		}
 	}
 	return ItemResult{}
@@ -144,7 +151,7 @@ func (r *Replica) DrawMemberCost(member int, at time.Duration, documents []Docum
 	for i := range documents {
 		document := &documents[i]
 		size := math.Exp(curve.SizeExponent * document.logSize)
-		itemNoise := computeLogNoise(curve.ItemSigma, drawNormal(r.workload.Seed, drawItemNoise+drawPurpose(curve.stage), document.id))
+		itemNoise := computeLogNoise(curve.ItemSigma, drawNormal(r.workload.Seed, drawItemNoise+drawPurpose(curve.stage), document.id^document.partSalt))
 		weight := curve.lookupTypeFactor(document.documentType) * math.Exp(document.logNoise+itemNoise) * r.workload.drawModeFactor(curve.Cost, document)
 		weightSum += weight
 		weightedSizeSum += weight * size

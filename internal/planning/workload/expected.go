@@ -55,7 +55,7 @@ func (c *Cost) ComputeMeanTypeFactor(stream *Stream) float64 {
 
 // StageLoad is what one request of a stream is expected to bring to a stage.
 type StageLoad struct {
-	// VisitShare is the probability that the request reaches the stage.
+	// VisitShare is the probability that the request reaches the stage, times its mean number of parts there.
 	VisitShare float64
 	// ItemMs excludes setup and padding, and counts 0 for a request that does not reach the stage.
 	ItemMs float64
@@ -71,8 +71,9 @@ func (w *Workload) ComputeStageLoads(stream *Stream) []StageLoad {
 		visitShares, documents := w.computeVisitShares(stream, name), w.Documents.selectForStream(stream, name)
 		for index := range loads {
 			cost, share := &w.Stages[index].Cost, stream.Types[name]*visitShares[index]
-			itemMs := cost.ItemMs + cost.SizeMs*stream.SizeKiB.ComputeMeanSizeTerm(cost.SizeExponent) + documents.computeMeanItemMs(index)
-			loads[index].VisitShare += share
+			visitFactor, sizeFactor := w.computePartFactors(index, stream, name)
+			itemMs := visitFactor*cost.ItemMs + sizeFactor*cost.SizeMs*stream.SizeKiB.ComputeMeanSizeTerm(cost.SizeExponent) + documents.computeMeanItemMs(index)
+			loads[index].VisitShare += share * visitFactor
 			loads[index].ItemMs += share * itemMs * cost.computeMeanFactor(documentClass{stream.Name, name})
 		}
 	}

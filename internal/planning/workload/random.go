@@ -21,8 +21,10 @@ const (
 	drawFault
 	// A stage's index is added to drawItemNoise and to drawSkip.
 	drawItemNoise
-	drawSkip     = drawItemNoise + pb.MaxStageCount
-	drawCostMode = drawSkip + pb.MaxStageCount
+	drawSkip      = drawItemNoise + pb.MaxStageCount
+	drawCostMode  = drawSkip + pb.MaxStageCount
+	drawSplit     = drawCostMode + pb.MaxStageCount
+	drawPartCount = drawSplit + 1
 )
 
 // hashDraw is a counter-based generator: any process can compute any draw.

@@ -32,8 +32,9 @@ func (w *Workload) listRequestLoads(stream *Stream, request RecordedRequest) ite
 		for index := range w.Stages {
 			cost := &w.Stages[index].Cost
 			size := math.Pow(float64(request.SizeBytes)/(referenceSizeKiB*1024), cost.SizeExponent)
-			itemMs := (cost.ItemMs + cost.SizeMs*size) * cost.computeMeanFactor(documentClass{stream.Name, request.Type})
-			if !yield(index, StageLoad{VisitShare: visitShares[index], ItemMs: visitShares[index] * itemMs}) {
+			visitFactor, sizeFactor := w.computePartFactors(index, stream, request.Type)
+			itemMs := (visitFactor*cost.ItemMs + sizeFactor*cost.SizeMs*size) * cost.computeMeanFactor(documentClass{stream.Name, request.Type})
+			if !yield(index, StageLoad{VisitShare: visitShares[index] * visitFactor, ItemMs: visitShares[index] * itemMs}) {
 				return
 			}
 		}

@@ -97,7 +97,7 @@ func (w *Workload) Fuse(groups string) error {
 			w.Stages[index].Group = stageRange
 		}
 	}
-	return errors.Join(config.ValidateGroups(&pb.Chain{Stages: w.listChainStages()}), w.checkRoutes(), w.checkSkipTargets())
+	return errors.Join(config.ValidateGroups(&pb.Chain{Stages: w.listChainStages()}), w.checkRoutes(), w.checkSkipTargets(), w.checkSplit())
 }
 
 // checkRoutes returns the first error in the streams' routes.
@@ -166,7 +166,8 @@ func (w *Workload) listMandatoryStarts() stageSet {
 	starts, stages := stageSet(1), w.listChainStages()
 	for index := 1; index < len(stages); index++ {
 		splitsRoute := slices.ContainsFunc(w.Streams, func(s Stream) bool { return s.UsesStage(stages[index-1].Name) != s.UsesStage(stages[index].Name) })
-		if splitsRoute || w.isSkipTarget(stages[index].Name) || route.CheckMember(stages[index-1], 0) != nil || route.CheckMember(stages[index], 1) != nil {
+		splitsOrJoins := slices.ContainsFunc(stages[index-1:index+1], func(stage *pb.Stage) bool { return stage.Split != nil || stage.Join != nil })
+		if splitsRoute || splitsOrJoins || w.isSkipTarget(stages[index].Name) || route.CheckMember(stages[index-1], 0) != nil || route.CheckMember(stages[index], 1) != nil {
 			starts |= 1 << index
 		}
 	}

@@ -51,7 +51,7 @@ func (w *Workload) Validate() error {
 		v.checkStage(&w.Stages[i])
 		v.checkBranching(&w.Stages[i])
 	}
-	if err := errors.Join(config.ValidateGroups(&pb.Chain{Stages: w.listChainStages()}), w.checkRoutes(), w.checkSkipTargets()); err != nil {
+	if err := errors.Join(config.ValidateGroups(&pb.Chain{Stages: w.listChainStages()}), w.checkRoutes(), w.checkSkipTargets(), w.checkSplit()); err != nil {
 		v.problems = append(v.problems, err)
 	}
 	for i := range w.Streams {

@@ -57,6 +57,7 @@ type Stage struct {
 	Group string `json:"group,omitempty"`
 	// Skips sends some documents past later stages.
 	Skips []Skip `json:"skips,omitempty"`
+	Split *Split `json:"split,omitempty"`
 }
 
 // Cost is a stage's true cost curve; Replica evaluates it.
@@ -243,6 +244,7 @@ func (w *Workload) listChainStages() (stages []*pb.Stage) {
 			Group:       stage.Group,
 		})
 	}
+	w.describeSplit(stages)
 	return stages
 }
 
