@@ -15,6 +15,9 @@ import (
 	"example.com/vireo/internal/protocol/wire"
 )
 
+// maxPartSizeBytes limits Part.SizeBytes, as a gateway limits that of a request.
+const maxPartSizeBytes = 1 << 40
+
 // Part is a piece of a document, such as a page or an attachment. It passes the stages up to
 // the join as an item of its own.
 type Part struct {
@@ -100,9 +103,11 @@ func (e *executor) encodeParts(result *Result) ([]byte, error) {
 	}
 	list, totalBytes := &wire.PartList{Remainder: &wire.Part{Content: result.Output}}, len(result.Output)
 	for index, part := range result.Parts {
-		if len(part.Name) > pb.MaxPartNameBytes || len(part.Type) > pb.MaxTypeBytes || !utf8.ValidString(part.Name) || !utf8.ValidString(part.Type) || part.SizeBytes < 0 {
-			return nil, fmt.Errorf("part %d is invalid: name and type must be UTF-8 of at most %d and %d bytes, and size_bytes at least 0",
-				index, pb.MaxPartNameBytes, pb.MaxTypeBytes)
+		if len(part.Name) > pb.MaxPartNameBytes || len(part.Type) > pb.MaxTypeBytes || !utf8.ValidString(part.Name) || !utf8.ValidString(part.Type) {
+			return nil, fmt.Errorf("the name and type of part %d must be UTF-8 of at most %d and %d bytes", index, pb.MaxPartNameBytes, pb.MaxTypeBytes)
+		}
+		if part.SizeBytes < 0 || part.SizeBytes > maxPartSizeBytes {
+			return nil, fmt.Errorf("size_bytes of part %d is %d, expected 0 to %d", index, part.SizeBytes, int64(maxPartSizeBytes))
 		}
 		totalBytes += len(part.Payload)
 		list.Parts = append(list.Parts, &wire.Part{Name: part.Name, Type: part.Type, SizeBytes: cmp.Or(part.SizeBytes, int64(len(part.Payload))), Content: part.Payload})

@@ -102,10 +102,11 @@ func (c *testCluster) sendRandomRequest(key string) recordedRequest {
 // injectFault takes a leader, a dispatcher, a leader and a worker in turn. It pauses them in every third round, and otherwise kills them.
 func (c *testCluster) injectFault(index int) {
 	nodes := c.ListNodes([]localcluster.Role{localcluster.RoleDispatcher, localcluster.RoleWorker}[index/2%2])
-	node, err := nodes[rand.IntN(len(nodes))], error(nil)
+	node := nodes[rand.IntN(len(nodes))]
 	if index%2 == 0 {
-		node, err = c.FindLeader(c.newContext(), index/2%2)
+		leader, err := c.FindLeader(c.newContext(), index/2%2)
 		require.NoError(c.t, err)
+		node = leader
 	}
 	if index/4%3 == 1 {
 		require.NoError(c.t, node.Pause())

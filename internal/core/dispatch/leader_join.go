@@ -22,15 +22,16 @@ func (l *Leader) finishPart(part *Request, outcome *wire.Item) {
 		failed := &wire.Part{Error: outcome.Failure, HasIntent: part.HasIntent, ResumePoint: l.findPartResumePoint(part, outcome)}
 		last.Input = wire.EncodePartList(&wire.PartList{Parts: []*wire.Part{failed}})
 	}
+	// The parent's timings then omit a wait or an attempt, which admission must not take for the platform's delay.
+	s := part.split
+	s.parent.hasWaited = s.parent.hasWaited || part.hasWaited || part.postponedCount > 0 || part.Retry != nil || outcome.Failure != nil
 	l.requests.Remove(&part.entry)
 	l.setProgress(part, nil)
 	l.memory.countCheckpoint(part, -1)
 	l.unfinishedBytes += int64(len(last.Input) - len(part.Input))
 	l.log(Record{Kind: RecordCheckpoint, Request: part, Item: last})
 	l.partCount--
-	s := part.split
 	s.unfinishedCount--
-	s.parent.hasWaited = s.parent.hasWaited || part.hasWaited || part.postponedCount > 0
 	l.joinParts(s)
 }
 

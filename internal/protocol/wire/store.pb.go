@@ -1357,6 +1357,8 @@ type RawCheckpoint struct {
 	Effects       [][]byte               `protobuf:"bytes,4,rep,name=effects,proto3" json:"effects,omitempty"`
 	Timings       []byte                 `protobuf:"bytes,5,opt,name=timings,proto3" json:"timings,omitempty"`
 	InputObject   []byte                 `protobuf:"bytes,15,opt,name=input_object,json=inputObject,proto3" json:"input_object,omitempty"`
+	PartList      []byte                 `protobuf:"bytes,70,opt,name=part_list,json=partList,proto3" json:"part_list,omitempty"`
+	PartCounts    []byte                 `protobuf:"bytes,71,opt,name=part_counts,json=partCounts,proto3" json:"part_counts,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1429,6 +1431,20 @@ func (x *RawCheckpoint) GetTimings() []byte {
 func (x *RawCheckpoint) GetInputObject() []byte {
 	if x != nil {
 		return x.InputObject
+	}
+	return nil
+}
+
+func (x *RawCheckpoint) GetPartList() []byte {
+	if x != nil {
+		return x.PartList
+	}
+	return nil
+}
+
+func (x *RawCheckpoint) GetPartCounts() []byte {
+	if x != nil {
+		return x.PartCounts
 	}
 	return nil
 }
@@ -1644,14 +1660,17 @@ const file_internal_protocol_wire_store_proto_rawDesc = "" +
 	"clock_lags\x18* \x03(\fR\tclockLags\x12\x1f\n" +
 	"\vdisk_format\x187 \x01(\rR\n" +
 	"diskFormat\x12\x1b\n" +
-	"\tnode_list\x18< \x01(\fR\bnodeListJ\x04\b\f\x10\r\"\xb5\x01\n" +
+	"\tnode_list\x18< \x01(\fR\bnodeListJ\x04\b\f\x10\r\"\xf3\x01\n" +
 	"\rRawCheckpoint\x12#\n" +
 	"\x02id\x18\x01 \x01(\v2\x13.vireo.v1.RequestIDR\x02id\x12\x12\n" +
 	"\x04step\x18\x02 \x01(\rR\x04step\x12\x14\n" +
 	"\x05input\x18\x03 \x01(\fR\x05input\x12\x18\n" +
 	"\aeffects\x18\x04 \x03(\fR\aeffects\x12\x18\n" +
 	"\atimings\x18\x05 \x01(\fR\atimings\x12!\n" +
-	"\finput_object\x18\x0f \x01(\fR\vinputObject\"\xb3\x01\n" +
+	"\finput_object\x18\x0f \x01(\fR\vinputObject\x12\x1b\n" +
+	"\tpart_list\x18F \x01(\fR\bpartList\x12\x1f\n" +
+	"\vpart_counts\x18G \x01(\fR\n" +
+	"partCounts\"\xb3\x01\n" +
 	"\rRawCompletion\x12#\n" +
 	"\x02id\x18\x01 \x01(\v2\x13.vireo.v1.RequestIDR\x02id\x12\x18\n" +
 	"\aoutcome\x18\x02 \x01(\fR\aoutcome\x12\x18\n" +
