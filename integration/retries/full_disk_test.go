@@ -57,6 +57,8 @@ func TestKeptFailuresLeaveDiskSpaceForOtherStreamsAndTheirRetries(t *testing.T) 
 			answer := c.submit(client.Request{Stream: "mail", Key: key, Payload: payload})
 			require.Equal(t, client.StatusFailed, answer.Status, "%s after %v: %v", key, time.Since(startedAt), answer.Error)
 		}
+		c.moveToSmallDisks(diskMiB) // the log is truncated by now
+		require.Contains(t, c.ListNodes(localcluster.RoleLog)[0].ReadLogTail(1000), "snapshot")
 		require.Len(t, c.listFailures(&pb.FailureFilter{Stream: "mail"}), len(keys), "a failure without its content is listed too")
 
 		c.submitFailing("strict", "other")

@@ -13,6 +13,7 @@ import (
 	pb "example.com/vireo/api/vireov1"
 	"example.com/vireo/internal/ops/config"
 	"example.com/vireo/internal/protocol/wire"
+	"example.com/vireo/internal/storage/ledger"
 )
 
 const (
@@ -28,12 +29,12 @@ type failureCursor struct {
 	position []byte
 }
 
-func parsePageToken(token string) (failureCursor, *pb.Error) {
+func parsePageToken(token string, cellCount int) (failureCursor, *pb.Error) {
 	decoded, err := base64.RawURLEncoding.DecodeString(token)
 	switch {
 	case token == "":
 		return failureCursor{}, nil
-	case err != nil || len(decoded) < 2:
+	case err != nil || len(decoded) != 2 && len(decoded) != 2+ledger.FailurePositionBytes || int(binary.BigEndian.Uint16(decoded)) >= cellCount:
 		return failureCursor{}, newInvalidError("page_token is %.60q; expected the next_page_token of the previous page", token)
 	}
 	return failureCursor{cell: int(binary.BigEndian.Uint16(decoded)), position: decoded[2:]}, nil
@@ -85,7 +86,7 @@ func (g *Gateway) startFailureScan(authorization string, query failureQuery) (*f
 	if cause != nil {
 		return nil, cause
 	}
-	cursor, cause := parsePageToken(query.GetPageToken())
+	cursor, cause := parsePageToken(query.GetPageToken(), len(g.listRoutes()))
 	return &failureScan{
 		gateway: g, stream: stream, filter: filter, cursor: &cursor,
 		remainingCount: int(cmp.Or(query.GetPageSize(), pb.MaxFailurePageSize)), endsAt: g.getTime() + failurePageTime,

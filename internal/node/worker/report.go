@@ -35,10 +35,10 @@ func newBatchReport(result *wire.BatchResult, runTime time.Duration) BatchReport
 	return report
 }
 
-// appendVersion names version, unless it is empty, in each error message of result.
+// appendVersion names version in each error message of result.
 func appendVersion(result *wire.BatchResult, version string) {
 	for index := range result.Statuses {
-		if version != "" && result.GetItemError(index) != nil {
+		if result.GetItemError(index) != nil {
 			result.Outputs[index] = []byte(wire.AppendWorkerVersion(string(result.Outputs[index]), version))
 		}
 	}

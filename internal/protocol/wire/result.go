@@ -132,10 +132,13 @@ func (r *BatchResult) GetItemError(index int) *pb.Error {
 	}
 }
 
-// AppendWorkerVersion names version, unless it is empty, at the end of an error message.
+// AppendWorkerVersion names version at the end of an error message. It names an empty one only if message itself ends like that.
 func AppendWorkerVersion(message, version string) string {
-	if version == "" {
+	if version == "" && ParseWorkerVersion(message) == "" {
 		return message
 	}
-	return fmt.Sprintf("%s (worker version %.64q)", message, version)
+	return fmt.Sprintf("%s (worker version %q)", message, AbbreviateWorkerVersion(version))
 }
+
+// AbbreviateWorkerVersion returns the part of version that an error message has.
+func AbbreviateWorkerVersion(version string) string { return fmt.Sprintf("%.64s", version) }

@@ -73,7 +73,8 @@ func matchesFilter(failure *pb.Failure, filter *pb.FailureFilter, chain *pb.Chai
 	matchesText := func(expected, actual string) bool { return expected == "" || expected == actual }
 	isInGroup := func(stage *pb.Stage) bool { return stage.Name == failure.Stage && stage.Group == filter.Stage }
 	return matchesText(filter.Key, failure.Key) && strings.HasPrefix(failure.Key, filter.KeyPrefix) &&
-		matchesText(filter.ErrorCode, failure.Error.GetCode()) && matchesText(filter.WorkerVersion, failure.WorkerVersion) &&
+		matchesText(filter.ErrorCode, failure.Error.GetCode()) &&
+		(filter.WorkerVersion == "" || wire.AbbreviateWorkerVersion(filter.WorkerVersion) == failure.WorkerVersion) &&
 		failure.FailedUnixMs >= filter.SinceUnixMs && (filter.UntilUnixMs == 0 || failure.FailedUnixMs < filter.UntilUnixMs) &&
 		(filter.Generation == 0 || filter.Generation == failure.Generation) &&
 		(matchesText(filter.Stage, failure.Stage) || slices.ContainsFunc(chain.GetStages(), isInGroup))
@@ -121,7 +122,7 @@ func (s objectSet) addFailures(db *pebble.DB, positions map[string]bool) error {
 		value, readError := iterator.ValueAndErr()
 		content, decodeError := decodeFailureContent(value)
 		err = errors.Join(readError, decodeError)
-		if err == nil && positions[string(iterator.Key()[len(iterator.Key())-failurePositionBytes:])] {
+		if err == nil && positions[string(iterator.Key()[len(iterator.Key())-FailurePositionBytes:])] {
 			s.add(content.Accept.Request.GetPayloadObject())
 			s.addInputs(content.ResumePoint)
 		}

@@ -19,8 +19,8 @@ import (
 // it has as failed may end differently. So a retry deletes nothing here, and a stored failure
 // counts only while the newest record of its key refers to it.
 
-// failurePositionBytes is the length of a GetFailurePosition.
-const failurePositionBytes = 24
+// FailurePositionBytes is the length of a GetFailurePosition.
+const FailurePositionBytes = 24
 
 // finishedDetails is what the store needs of a request that is a retry or a kept failure.
 type finishedDetails struct {
@@ -40,7 +40,7 @@ func GetFailurePosition(stored *wire.StoredFailure) []byte {
 }
 
 func makeFailurePosition(expiryClockUS int64, id *pb.RequestID) []byte {
-	position := binary.BigEndian.AppendUint64(make([]byte, 0, failurePositionBytes), uint64(expiryClockUS))
+	position := binary.BigEndian.AppendUint64(make([]byte, 0, FailurePositionBytes), uint64(expiryClockUS))
 	return binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(position, id.GetTerm()), id.GetSequence())
 }
 

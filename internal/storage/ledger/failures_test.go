@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"crypto/rand"
+	"strings"
 	"testing"
 	"time"
 
@@ -79,6 +80,14 @@ func TestFiltersSelectFailures(t *testing.T) {
 	} {
 		require.Equal(t, expected, f.listFailureKeys(filter), "%v", filter)
 	}
+}
+
+func TestFilterTakesAVersionThatMessagesAbbreviate(t *testing.T) {
+	f, version := newMemoryFixture(t), "sha256:"+strings.Repeat("0123456789abcdef", 4)
+	entry := f.buildFailure("a")
+	entry.Completions[0].Outcome.Error.Message = wire.AppendWorkerVersion("broken", version)
+	f.commit(entry)
+	require.Equal(t, []string{"a"}, f.listFailureKeys(&pb.FailureFilter{WorkerVersion: version}))
 }
 
 func TestFailureWhoseEffectLacksItsOutputHasNoResumeStage(t *testing.T) {

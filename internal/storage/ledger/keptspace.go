@@ -1,6 +1,10 @@
 package ledger
 
-import pb "example.com/vireo/api/vireov1"
+import (
+	"slices"
+
+	pb "example.com/vireo/api/vireov1"
+)
 
 // KeptSpace is an immutable measurement of the kept failures in Pebble's files.
 type KeptSpace struct {
@@ -44,7 +48,7 @@ func (e *engine) measureKeptSpace(chain *pb.Chain, reservedBytes uint64) {
 func (e *engine) estimateKeptBytes(keyPrefix []byte) (sizeBytes int64) {
 	for _, prefix := range []byte{contentPrefix, failurePrefix} {
 		start := append([]byte{prefix}, keyPrefix...)
-		prefixBytes, err := e.db.EstimateDiskUsage(start, append(start[:len(start):len(start)], 0xff))
+		prefixBytes, err := e.db.EstimateDiskUsage(start, append(slices.Clip(start), 0xff))
 		e.report("measure the kept failures", err)
 		sizeBytes += int64(prefixBytes)
 	}
