@@ -28,6 +28,7 @@ var recordedProperties = []property{
 	{"on-time", maxMissShare, measureLateShare},
 	{"isolated", maxMissShare, measureIsolationLoss},
 	{"proportional", maxShortageLoss, measureShortageLoss},
+	{"ample", maxMissShare, func(s *subject) float64 { return s.computeMissShare(s.getReport(s.scaleFleet(1.25))) }},
 }
 
 // allProperties adds those that take too long for that.
