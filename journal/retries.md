@@ -75,3 +75,17 @@ Removing each of eight safeguards, such as the retry's checkpoint or the reopeni
 | `requests list --key` | 0.15 s | 0.15 s |
 | `requests retry --dry-run` | 2.5 s | 2.8 s |
 | `requests retry` | 9.0 s | 10.5 s |
+
+## An independent check
+
+`TestPromisesHoldThroughRetries` is the audit with half of its documents failing, two concurrent operators, holds, cancels and `fail_late`. It applies the rules for executions and effects
+to all generations of a key together. Three seeds at 250 sessions/s on two cells, with 16 leader faults each, had no violation.
+
+Other tests found [RG1](bugs/RG1-kept-failures-fill-the-disk.md), [RG2](bugs/RG2-wrong-worker-version.md) and [RG3](bugs/RG3-foreign-page-token.md).
+
+They also confirmed that fast failures teach the cost model a zero cost. One worker took 10 ms an item, the deadline was 1 s, and 600 requests arrived in 0.3 s (single runs on three busy cores):
+
+| the 15 s before, at 60 requests/s | refused | late | on time |
+| --- | --- | --- | --- |
+| every item succeeded | 268 | 243 | 89 |
+| every item failed at once | 0 | 510 | 90 |

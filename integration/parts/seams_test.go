@@ -124,27 +124,11 @@ func TestFinishedPartsSurviveARestartOfEveryLogNode(t *testing.T) {
 
 func TestRestoreContinuesThePartsOfABackup(t *testing.T) {
 	t.Parallel()
-	c, directory := startCluster(t, localStore, splitStage, "ocr, effect: none, max_batch: 1, replicas: 4", joinStage), t.TempDir()
+	c := startCluster(t, localStore, splitStage, "ocr, effect: none, max_batch: 1, replicas: 4", joinStage)
 	release := c.blockParts("ocr", 2)
 	c.acceptMail("scan", "4 300000")
 	c.waitForProgress("scan", 2, 4)
-	require.NoError(t, backup.Take(t.Context(), pb.NewBackupsClient(c.admin.Conn()), backup.TakeOptions{
-		Directory: directory, CellCount: 1, MaxBytesPerSecond: 1 << 30, Objects: pb.NewObjectsClient(c.admin.Conn()), OnCell: func(int, backup.CellCopy) {},
-	}))
-	for _, node := range c.ListNodes(localcluster.RoleLog) {
-		require.NoError(t, node.Kill())
-	}
-	release()
-	c.Stop()
-	require.NoError(t, os.RemoveAll(c.GetPath("objects")))
-	node, err := config.LoadNode(c.Layout.GetRoleDirectory(pki.RoleLog))
-	require.NoError(t, err)
-	taken, err := backup.Open(directory)
-	require.NoError(t, err)
-	c.options.DataDirectory = filepath.Join(t.TempDir(), "restored")
-	_, err = taken.Restore(t.Context(), provision.Layout(c.options.DataDirectory), provision.Options{Chain: c.options.Chain, Cells: node.Cells}, backup.Parameters{Time: time.Now()})
-	require.NoError(t, err)
-	c.start()
+	c.restoreFromBackup(release)
 	require.Equal(t, 4*300_000, c.requireSuccess("scan", 4, c.readOutcome("mail", "scan", 1)).PaddingBytes)
 }
 
@@ -160,4 +144,42 @@ func TestSplitRequestOutlivesTheRemovalOfItsSplit(t *testing.T) {
 	release()
 	c.requireSuccess("before", 3, c.readOutcome("mail", "before", 1))
 	c.requireFailure(c.submitMail("after", "3"), pb.CodeStageError, "has no split in the cluster file")
+}
+
+func TestRestoredClusterRetriesLargePartsOfEarlierGenerations(t *testing.T) {
+	t.Parallel()
+	c, request := startCluster(t, localStore, listAllModes(joinStage)...), selectStream("mail")
+	c.failParts("ocr", []int{1, 3})
+	c.requireFailure(c.submitMail("scan", "4 300000"), pb.CodeStageError, "2 of 4 parts failed")
+	c.failParts("write", []int{3})
+	require.Empty(t, c.retry(request))
+	c.requireFailure(c.readOutcome("mail", "scan", 2), pb.CodeStageError, "1 of 4 parts failed")
+	c.restoreFromBackup(func() {})
+
+	c.setIntercept(nil)
+	request.Filter.Generation = 2
+	require.Empty(t, c.retry(request))
+	require.Equal(t, 4*300_000, c.requireSuccess("scan", 4, c.readOutcome("mail", "scan", 3)).PaddingBytes)
+}
+
+// restoreFromBackup replaces the cluster by a restored one. It calls afterKill once no log node runs.
+func (c *testCluster) restoreFromBackup(afterKill func()) {
+	t, directory := c.t, c.t.TempDir()
+	require.NoError(t, backup.Take(t.Context(), pb.NewBackupsClient(c.admin.Conn()), backup.TakeOptions{
+		Directory: directory, CellCount: 1, MaxBytesPerSecond: 1 << 30, Objects: pb.NewObjectsClient(c.admin.Conn()), OnCell: func(int, backup.CellCopy) {},
+	}))
+	for _, node := range c.ListNodes(localcluster.RoleLog) {
+		require.NoError(t, node.Kill())
+	}
+	afterKill()
+	c.Stop()
+	require.NoError(t, os.RemoveAll(c.GetPath("objects")))
+	node, err := config.LoadNode(c.Layout.GetRoleDirectory(pki.RoleLog))
+	require.NoError(t, err)
+	taken, err := backup.Open(directory)
+	require.NoError(t, err)
+	c.options.DataDirectory = filepath.Join(t.TempDir(), "restored")
+	_, err = taken.Restore(t.Context(), provision.Layout(c.options.DataDirectory), provision.Options{Chain: c.options.Chain, Cells: node.Cells}, backup.Parameters{Time: time.Now()})
+	require.NoError(t, err)
+	c.start()
 }
