@@ -78,6 +78,8 @@ var partMutants = map[string]dispatchMutant{
 	"the parts of two requests share IDs":      {edit{"dispatch/leader_parts.go", "r.ID.Sequence*partSequenceStride", "r.ID.Sequence"}, "shared_id"},
 	"the effects of a part are lost":           {edit{"dispatch/leader_join.go", "Effects: outcome.Effects, ", ""}, "wrong_effects"},
 	"a join hides an aborted part":             {edit{"dispatch/leader_join.go", " && !isAborted {", " && (isAborted || true) {"}, "hidden_failure"},
+	"a cancellation turns the error of a part into the outcome": {
+		edit{"dispatch/leader_join.go", " && findFailure(pb.CodeEffectUnknown) >= 0", ""}, "failure_without_cause"},
 	"the bytes of parts stay counted": {
 		edit{"dispatch/leader_join.go", "l.unfinishedBytes -= int64(part.PayloadBytes + len(part.Input))", ""}, "leak"},
 }

@@ -26,7 +26,7 @@ A part's payload is its own content. With the parent's, 500 pages would each dow
 
 `fail` is the default, because a join that ignores `error` would drop pages silently. It still waits for all parts: ending early would have needed cancellations, and a retry would repeat the cancelled work.
 A kept failure holds the list with the results of the parts that succeeded and a resume point for each other one. A cancellation is not logged, so a part that was logged as cancelled
-must end its parent in a later term too, also under `continue`.
+must end its parent in a later term too, also under `continue`. My first rule also failed a cancelled request with the error of any part, although `continue` tolerates that. The counts of the fault test showed it.
 
 ## Admission
 
@@ -42,6 +42,8 @@ Single runs on four cores of a machine with a load average of 20 to 50. `example
 | `max_batch: 1` | 2.61, 2.56, 2.57 s | 0.55 s | 2.03 s | 21 of 21 |
 | default `max_batch` | 2.65, 4.46, 4.47 s | 0.55 s | 2.04, 3.92, 3.91 s | 31 of 31 |
 
-I expected the two to be equal. Once the model knows the cost, the scheduler pairs pages that have a deadline of 60 s, although workers are idle.
+With real OCR, three pages on three workers took 2.00, 1.85 and 1.55 s, of which the slowest page took 1.83, 1.67 and 1.41 s.
+
+I expected the two settings to be equal. Once the model knows the cost, the scheduler pairs pages that have a deadline of 60 s, although workers are idle.
 
 The first runs of the dispatch simulation failed only through its own new scenario: route changes that a cluster refuses, and objects that stayed unreadable for longer than a partition rule allows.

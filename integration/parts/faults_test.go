@@ -62,6 +62,7 @@ func TestPartsUnderFaults(t *testing.T) {
 		for _, r := range requests {
 			if r.answer.Status != client.StatusSucceeded {
 				require.True(t, r.isCancelled && r.answer.Status == client.StatusFailed, "%s has the answer %+v", r.key, r.answer)
+				require.Contains(t, []string{pb.CodeCancelled, pb.CodeEffectUnknown}, r.answer.Error.Code, r.answer.Error.Message)
 				counts["request: "+r.answer.Error.Code]++
 			}
 			for _, part := range c.requireOneExecution(r.key, r.partCount, r.answer, effects[r.key]).Parts {

@@ -101,8 +101,8 @@ func (l *Leader) buildJoinFailure(s *split) *wire.Item {
 		})
 	}
 	join := l.table.GetStage(r.Route[s.list.JoinStep])
-	// The cancellation of a part is that of its parent, perhaps in an earlier term.
-	isAborted := r.isCancelled || findFailure(pb.CodeCancelled, pb.CodeDeadlineExceeded) >= 0
+	// The cancellation of a part is that of its parent, perhaps in an earlier term. A cancellation before the join must not hide an effect in doubt.
+	isAborted := findFailure(pb.CodeCancelled, pb.CodeDeadlineExceeded) >= 0 || r.isCancelled && findFailure(pb.CodeEffectUnknown) >= 0
 	if r.PartCounts.Failed == 0 || join.GetJoin().GetContinuesOnPartFailure() && !isAborted {
 		return s.checkResultSizes(join)
 	}

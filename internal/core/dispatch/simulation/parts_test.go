@@ -20,6 +20,7 @@ import (
 func TestPartsUnderFaults(t *testing.T) {
 	runSeeds(t, *seedCount, func(w *world) error {
 		w.addSplit()
+		w.cancelledShare = drawElement(w, []float64{0, 0.5})
 		if w.level == levelAll && w.drawChance(0.2) {
 			w.postponedShare = 0.1 // an unreadable object takes longer than a partition may
 			return w.runScenario(func() { w.scheduleFaults(loadTime) })
@@ -190,7 +191,8 @@ func (w *world) checkSplitOutcome(r *request, outcome *wire.Item) {
 			hasCause = true
 		}
 	}
-	if !hasCause {
-		w.reportViolation("failure_without_cause", "%s ends with %v, which none of its parts has", r.name, outcome.Failure)
+	isAborted := slices.Contains([]string{pb.CodeCancelled, pb.CodeDeadlineExceeded, pb.CodeEffectUnknown}, code)
+	if !hasCause || !isAborted && w.getStage(r, int(r.partList.JoinStep)).Join.ContinuesOnPartFailure {
+		w.reportViolation("failure_without_cause", "%s ends with %v, which its parts do not explain", r.name, outcome.Failure)
 	}
 }
