@@ -47,3 +47,4 @@ With real OCR, three pages on three workers took 2.00, 1.85 and 1.55 s, of which
 I expected the two settings to be equal. Once the model knows the cost, the scheduler pairs pages that have a deadline of 60 s, although workers are idle.
 
 The first runs of the dispatch simulation failed only through its own new scenario: route changes that a cluster refuses, and objects that stayed unreadable for longer than a partition rule allows.
+It also gave a request that was postponed eight times 5 s to end, although its leader then waits for 10 s, with or without parts. Only postponed requests now get that time.

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"google.golang.org/protobuf/proto"
 
@@ -23,13 +24,31 @@ func TestPartsUnderFaults(t *testing.T) {
 		w.cancelledShare = drawElement(w, []float64{0, 0.5})
 		if w.level == levelAll && w.drawChance(0.2) {
 			w.postponedShare = 0.1 // an unreadable object takes longer than a partition may
-			return w.runScenario(func() { w.scheduleFaults(loadTime) })
+			return w.runScenario(w.checkRecoveryWithPostponements)
 		}
 		return w.run()
 	}, map[string]uint64{
 		"joins": 100, "joins with failed parts": 100, "failures by a part": 100, "recovered parts": 100,
 		"parts whose accept was lost": 2000, "cancelled parts": 300,
 	})
+}
+
+// checkRecoveryWithPostponements adds a leader's longest delay to the recovery time only of the requests that were postponed.
+func (w *world) checkRecoveryWithPostponements() {
+	const maxPostponementDelay = 10240 * time.Millisecond
+	w.scheduleFaults(loadTime)
+	w.healedAt = max(w.healedAt, startTime+loadTime)
+	for w.now < w.healedAt && w.violation == nil {
+		w.runUntil(w.healedAt)
+	}
+	isUnreadable := func(r *request) bool { return r.unreadableUntil > 0 }
+	isOverdue := func(r *request) bool {
+		return isUnfinished(r) && !isUnreadable(r) && !slices.ContainsFunc(r.parts, isUnreadable)
+	}
+	if !w.waitUntil(w.now+maxRecoveryTime, func() bool { return !slices.ContainsFunc(w.requests, isOverdue) }) && w.violation == nil {
+		w.reportViolation("no_outcome", "%s was not postponed, and the faults ended at %v", w.requests[slices.IndexFunc(w.requests, isOverdue)].name, w.healedAt)
+	}
+	w.backlogTime = maxPostponementDelay
 }
 
 // addSplit makes the first stage that can split do so, and the last one join, if the chain has both.
