@@ -83,7 +83,7 @@ to all generations of a key together. Three seeds at 250 sessions/s on two cells
 
 Other tests found [RG1](bugs/RG1-kept-failures-fill-the-disk.md), [RG2](bugs/RG2-wrong-worker-version.md) and [RG3](bugs/RG3-foreign-page-token.md).
 
-They also confirmed that fast failures teach the cost model a zero cost. One worker took 10 ms an item, the deadline was 1 s, and 600 requests arrived in 0.3 s (single runs on three busy cores):
+They also confirmed that fast failures teach the cost model a zero cost ([RG4](bugs/RG4-fast-failures-lower-the-cost.md)). One worker took 10 ms an item, the deadline was 1 s, and 600 requests arrived in 0.3 s (single runs on three busy cores):
 
 | the 15 s before, at 60 requests/s | refused | late | on time |
 | --- | --- | --- | --- |

@@ -17,6 +17,9 @@
 **Fix.** The leader compares Pebble's estimate of the kept bytes with the majority's free space, and logs its decision with the completion. Failed retries have a higher limit,
 or one retry against a stage that is still broken would end every key's generations. With it, 130 of 655 failures were kept, failed a second time, and then succeeded.
 
+My first limit fell to zero with the free space. The audit then ran while other files had filled the machine's disk to the reserve, and reported 21 `not_kept` skips with a tiny amount kept.
+The spare space now counts as at least an eighth of the reserve (`TestKeptFailuresHaveAShareOfTheSpareSpace`).
+
 **Remaining.** A retry still frees nothing, so a stream at its limit stays there until its failures expire. Objects are not counted.
 
 **Test.** `TestKeptFailuresLeaveDiskSpaceForOtherStreamsAndTheirRetries`.

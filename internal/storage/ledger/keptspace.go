@@ -23,7 +23,7 @@ func (s *KeptSpace) HasRoom(stream string, freeBytes int64, isRetry bool) bool {
 	if s == nil {
 		return true
 	}
-	spareBytes := max(freeBytes-s.reservedBytes, 0)
+	spareBytes := max(freeBytes-s.reservedBytes, s.reservedBytes/8) // a few failures are kept even if other data has filled the disk
 	if isRetry {
 		return s.totalBytes <= 3*spareBytes
 	}
