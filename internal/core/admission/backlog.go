@@ -68,7 +68,8 @@ func hasDemandTables(demand *wire.Demand, stageCount, classCount int) bool {
 	isInvalid := func(a *wire.AccountDemand) bool {
 		return !hasLength(stageCount*classCount, a.AdmittedWork, a.BlockedWork)
 	}
-	return len(demand.RefusedWork) == stageCount && hasLength(stageCount*classCount, demand.Visits, demand.ItemWork, demand.RefusedReserved) &&
+	return len(demand.RefusedVisits) == stageCount &&
+		hasLength(stageCount*classCount, demand.RefusedWork, demand.Visits, demand.ItemWork, demand.RefusedReserved) &&
 		len(demand.Accounts) == quota.TierCount && !slices.ContainsFunc(demand.Accounts, isInvalid)
 }
 
@@ -157,7 +158,7 @@ func (b *backlogTable) recordRefusedWork(cost *prediction, demand *wire.Demand) 
 	for stage := range cost.route.All() {
 		demand.RefusedVisits[stage] += float32(cost.visits[stage])
 		if cost.isWarm {
-			demand.RefusedWork[stage] += float32(cost.work[stage])
+			demand.RefusedWork[cost.class*b.stageCount+stage] += float32(cost.work[stage])
 		}
 	}
 }
@@ -178,10 +179,10 @@ func (b *backlogTable) recordRank(cost *prediction, claim claim) {
 
 func (b *backlogTable) allocateTables(demand *wire.Demand) {
 	size := len(b.grant.SetupWork)
-	if len(demand.RefusedWork) == b.stageCount && len(demand.Visits) == size {
+	if len(demand.RefusedVisits) == b.stageCount && len(demand.Visits) == size {
 		return
 	}
-	demand.Visits, demand.ItemWork, demand.RefusedWork = make([]float32, size), make([]float32, size), make([]float32, b.stageCount)
+	demand.Visits, demand.ItemWork, demand.RefusedWork = make([]float32, size), make([]float32, size), make([]float32, size)
 	demand.RefusedVisits, demand.RefusedReserved, demand.Accounts = make([]float32, b.stageCount), make([]float32, size), nil
 	for range quota.TierCount {
 		demand.Accounts = append(demand.Accounts, &wire.AccountDemand{AdmittedWork: make([]float32, size), BlockedWork: make([]float32, size)})

@@ -86,7 +86,7 @@ type classQueue struct {
 func (q *stageQueue) recordAdmissions(demand *wire.Demand, stage int, deadlinesUs []int64) {
 	var visits, work, itemWork float64
 	for class := range q.itemWork {
-		index := class*len(demand.RefusedWork) + stage
+		index := class*len(demand.RefusedVisits) + stage
 		for tier, tables := range demand.Accounts {
 			q.accounts[tier][class].addedWork += float64(tables.AdmittedWork[index])
 			q.accounts[tier][class].blockedWork += float64(tables.BlockedWork[index])

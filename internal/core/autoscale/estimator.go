@@ -1,6 +1,9 @@
 // Package autoscale estimates the replicas that each stage needs. Utilization cannot
 // tell that, because batches shrink until they keep all workers busy. The estimate
 // instead starts from the planned work, which depends little on the fleet.
+//
+// No replica starts within a tight deadline, so tight requests are sized by the peak of
+// their arrivals. Loose ones are sized by the work that is due (backlog.go).
 package autoscale
 
 import (
@@ -10,6 +13,9 @@ import (
 
 	"gonum.org/v1/gonum/floats"
 )
+
+// SampleInterval is the least time between two calls of Estimator.Update.
+const SampleInterval = demandInterval
 
 const (
 	demandInterval = 100 * time.Millisecond
@@ -61,16 +67,21 @@ type Sample struct {
 	// Work and SetupWork are running totals. Work charges each request its item cost and
 	// its SetupWork: its share of the setup of the largest batch that its budget allows.
 	Work, SetupWork time.Duration
-	// RefusedWork is the running total of the refused requests. Without it, a fleet that is too small would ask only for what it has.
+	// LooseWork is the part of Work for loose requests, and RefusedLooseWork the total of the refused ones.
+	LooseWork, RefusedLooseWork LooseTotals
+	// Due lists the loose requests that wait. UpstreamWork sums those that wait at earlier stages.
+	Due          []DueWork
+	UpstreamWork [ClassCount]time.Duration
+	// RefusedWork is the running total of the refused tight requests. Without it, a fleet that is too small would ask only for what it has.
 	RefusedWork time.Duration
-	// RefusedCount is the running total of their number. It replaces RefusedWork until IsWarm.
+	// RefusedCount is the running total of all refusals. It replaces RefusedWork until IsWarm.
 	RefusedCount float64
 	// RequestCount is the running total of the requests behind Work.
 	RequestCount uint64
 	// BatchCount, ItemCount and BusyTime are running totals of the completed batches.
 	BatchCount, ItemCount uint64
 	BusyTime              time.Duration
-	// LateWork is the cost of the queued requests that are past their stage budget.
+	// LateWork is the cost of the queued tight requests that are past their stage budget.
 	LateWork    time.Duration
 	WorkerCount int
 	// MeanDeadline is weighted by item cost.
@@ -82,8 +93,6 @@ type Sample struct {
 // Estimator follows the demand of one chain. It reads no clock.
 type Estimator struct {
 	meters []demandMeter
-	// The current interval has lasted for elapsed.
-	elapsed time.Duration
 	// shortage, in [0, 1], is the integral of the tightest class's miss rate above shortageMissRate.
 	shortage float64
 }
@@ -101,15 +110,13 @@ func (e *Estimator) Grow(stageCount int) {
 // Update takes one sample per stage, elapsed after the previous ones. urgentSlack
 // is the slack of a new request with the tightest deadline.
 func (e *Estimator) Update(elapsed time.Duration, samples []Sample, urgentSlack time.Duration) {
-	if e.elapsed += elapsed; e.elapsed < demandInterval {
-		return
-	}
 	for index, sample := range samples {
-		e.meters[index].closeInterval(e.elapsed, sample)
-		e.meters[index].saturation.observe(e.elapsed, sample)
+		e.meters[index].closeInterval(elapsed, sample)
+		e.meters[index].backlog.recordDemand(e.meters[index].listDueWork())
+		e.meters[index].saturation.observe(elapsed, sample)
+		e.meters[index].updateState()
 	}
 	e.divideShortage(samples, urgentSlack)
-	e.elapsed = 0
 }
 
 // EstimateReplicas returns the desired replicas of the stage at index, at least 1.
@@ -129,8 +136,10 @@ type demandMeter struct {
 	itemTimes []time.Duration
 	// hasRepeatedBatch means that some worker has completed a second batch.
 	hasRepeatedBatch bool
-	// history holds the smoothed demand of the last intervals, in workers, newest first.
+	// history holds the smoothed demand of tight requests in the last intervals, in workers, newest first.
 	history [demandIntervals]float64
+	backlog backlogMeter
+	state   State
 }
 
 func (m *demandMeter) closeInterval(elapsed time.Duration, sample Sample) {
@@ -145,15 +154,17 @@ func (m *demandMeter) closeInterval(elapsed time.Duration, sample Sample) {
 		}
 		return // the totals include guessed costs, or the time before the first sample
 	}
-	work := float64(sample.Work - previous.Work)
+	m.backlog.observeArrivals(elapsed, &previous, &sample)
+	totalWork := sample.Work - previous.Work
+	work := float64(totalWork - (sample.LooseWork.Sum() - previous.LooseWork.Sum()))
 	refusedWork := min(float64(sample.RefusedWork-previous.RefusedWork), maxRefusedRatio*max(work, float64(elapsed)))
 	demand := (work+refusedWork)/float64(elapsed) + float64(sample.LateWork)/float64(backlogDrainTime)
 	copy(m.history[1:], m.history[:])
 	if m.history[0] = smooth(m.history[0], demand, elapsed, m.selectSmoothingTime()); m.history[0] < idleDemand {
 		m.history[0] = 0
 	}
-	if work > 0 {
-		m.setupShare = smooth(m.setupShare, float64(sample.SetupWork-previous.SetupWork)/work, elapsed, setupTimeConstant)
+	if totalWork > 0 {
+		m.setupShare = smooth(m.setupShare, float64(sample.SetupWork-previous.SetupWork)/float64(totalWork), elapsed, setupTimeConstant)
 	}
 }
 
@@ -199,17 +210,36 @@ func (m *demandMeter) estimateColdDemand() float64 {
 	return min((m.requestRate+m.refusedRate)*slices.Min(m.itemTimes).Seconds(), (1+maxRefusedRatio)*float64(m.last.WorkerCount))
 }
 
-// estimateReplicas sizes the stage for the highest recent burst, as it would be at the present load.
+// listDueWork uses the same run times as estimateColdDemand until the costs have been learned.
+func (m *demandMeter) listDueWork() []DueWork {
+	if m.last.IsWarm {
+		return m.last.Due
+	}
+	if !m.hasRepeatedBatch {
+		return nil
+	}
+	due, itemTime := slices.Clone(m.last.Due), slices.Min(m.itemTimes)
+	for index := range due {
+		due[index].Work = time.Duration(due[index].Count * float64(itemTime))
+	}
+	return due
+}
+
+// estimateReplicas sizes the stage for the highest recent burst of tight requests, as it would be at the present load, and for the loose work that is due.
 func (m *demandMeter) estimateReplicas() int {
 	peak, growth := 0.0, m.estimateGrowth()
 	for index, demand := range m.history {
 		age := min(time.Duration(index)*demandInterval, maxTrendAge)
 		peak = max(peak, demand*(1+growthHeadroom*growth*(age+scalingDelay).Seconds()))
 	}
-	peak = max(m.removeNoise(peak), m.estimateColdDemand())
+	peak = m.removeNoise(peak)
+	coldDemand := m.estimateColdDemand()
+	demand := max(peak+float64(m.state.LoosePeak), coldDemand)
+	// A backlog keeps every worker busy, so only arrivals need headroom for random waits.
+	arrivalDemand := max(peak+m.backlog.sumExpectedRates(), coldDemand)
 	unbufferedShare := 1 - float64(m.estimateBufferTime())/float64(minBufferTime)
 	rootCount := poolingHeadroom + tightnessHeadroom*max(m.setupShare, unbufferedShare) + shortageHeadroom*m.shortage
-	return max(int(math.Ceil(demandHeadroom*peak+rootCount*math.Sqrt(peak))), m.saturation.workerCount+1)
+	return max(int(math.Ceil(demandHeadroom*demand+rootCount*math.Sqrt(arrivalDemand))), m.saturation.workerCount+1)
 }
 
 func smooth(mean, sample float64, elapsed, timeConstant time.Duration) float64 {

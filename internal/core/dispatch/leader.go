@@ -180,8 +180,9 @@ func (l *Leader) GrantCredit(now time.Duration, gatewayID int, demand *wire.Dema
 	for _, offer := range demand.Streams {
 		requestCount += int(offer.Requests)
 	}
-	l.planner.RecordOffers(requestCount, demand.RefusedWork, demand.RefusedVisits)
+	l.planner.RecordOffers(requestCount)
 	grant := l.admission.Grant(now, gatewayID, demand, state)
+	l.planner.RecordRefusals(grant.GetClassDeadlinesUs(), demand.RefusedWork, demand.RefusedVisits)
 	l.memory.limitGrant(grant)
 	l.planner.SetOverloadedStages(l.admission.ListOverloadedStages())
 	return grant
@@ -259,6 +260,7 @@ func (l *Leader) tick(now time.Duration) {
 	l.tickAt, l.tickedAt = now+l.selectTickInterval(now), now
 	l.detectSilentHosts(now)
 	l.updateRoster(now)
+	l.planner.SetPartTable(l.partCosts)
 	plan := l.planner.Update(now)
 	var encodedPlan []byte
 	if l.IsCoordinator() && now >= l.joinedAt {

@@ -8,12 +8,13 @@ import (
 	"reflect"
 	"time"
 
+	"example.com/vireo/internal/core/autoscale"
 	"example.com/vireo/internal/core/predictor"
 	"example.com/vireo/internal/core/route"
 )
 
 // encodingVersion must change with any record of a Summary or a Plan. Neither is stored.
-const encodingVersion = 7
+const encodingVersion = 8
 
 // typicalStageBytes is enough for one stage in a Summary or a Plan, unless its type names are long.
 const typicalStageBytes = 2048
@@ -39,6 +40,8 @@ func getFixedSizeValue(field reflect.Value) any {
 	case *[predictionErrorBuckets]uint64:
 		return pointer[:]
 	case *[maxBlockedStreams]uint32:
+		return pointer[:]
+	case *[autoscale.ClassCount]float32:
 		return pointer[:]
 	case *route.Set:
 		return (*uint32)(pointer)

@@ -3,6 +3,8 @@ package scheduler
 import (
 	"math"
 	"time"
+
+	"example.com/vireo/internal/core/autoscale"
 )
 
 const (
@@ -23,6 +25,8 @@ type stageTotals struct {
 	// the share of a batch's setup that it takes within its budget, in SetupWork.
 	Requests, InputBytes uint64
 	ItemWork, SetupWork  time.Duration
+	// LooseWork is the part of both for loose requests.
+	LooseWork autoscale.LooseTotals
 	// ExtraWork is the predicted time of padding and of isolated batches.
 	ExtraWork time.Duration
 	// DelayedBatches counts the urgent batches that were queued behind others.
@@ -65,6 +69,9 @@ func (t *stageTotals) addDifference(previous, current *stageTotals) {
 	t.RunTime += current.RunTime - previous.RunTime
 	t.QueueTime += current.QueueTime - previous.QueueTime
 	t.BudgetTime += current.BudgetTime - previous.BudgetTime
+	for class := range t.LooseWork {
+		t.LooseWork[class] += current.LooseWork[class] - previous.LooseWork[class]
+	}
 	for index := range t.PredictionErrors {
 		t.PredictionErrors[index] += current.PredictionErrors[index] - previous.PredictionErrors[index]
 	}
@@ -163,7 +170,11 @@ func (s *Stage) measureArrival(now time.Duration, request *Request) {
 	s.totals.Requests++
 	s.totals.InputBytes += uint64(request.Bytes)
 	s.totals.ItemWork += request.cost
-	s.totals.SetupWork += scaleDuration(s.plan.batchCost, need)
+	setupWork := scaleDuration(s.plan.batchCost, need)
+	s.totals.SetupWork += setupWork
+	if request.looseDeadline != 0 {
+		s.totals.LooseWork[autoscale.FindClass(request.looseDeadline)] += request.cost + setupWork
+	}
 
 	leastNeed := computeNeed(request.cost, totalTime/time.Duration(fullLoadItemTimeDivisor*s.GetRoute(request.Stream).Len()), s.maxBatch)
 	s.streamWork.add(request.Stream, request.cost+scaleDuration(s.plan.batchCost, leastNeed))

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"time"
 
+	"example.com/vireo/internal/core/autoscale"
 	"example.com/vireo/internal/core/predictor"
 	"example.com/vireo/internal/core/route"
 )
@@ -37,6 +38,7 @@ type chainBudget struct {
 type planRecord struct {
 	Budget   stageBudget
 	Measured Measurements
+	Replicas autoscale.State
 }
 
 // stageBudget describes the rest of the chain as seen from one stage. Item time

@@ -44,7 +44,12 @@ type Planner struct {
 	tailRisk       float64
 	urgentOutcomes outcomeCounter
 	limit          priceLimit
-	replicas       *autoscale.Estimator
+
+	// replicas got its last samples sinceSampled ago.
+	replicas     *autoscale.Estimator
+	sinceSampled time.Duration
+	streamRoutes []route.Set
+	parts        predictor.PartTable
 
 	updatedAt, solvedAt time.Duration
 	// newRequestCount counts the requests that the stages have queued since solvedAt.
@@ -65,9 +70,12 @@ type plannedStage struct {
 	classes         classLoads
 	totals          stageTotals
 	workerCount     int
-	// refusedWork and refusedCount are running totals, which take the other cells to refuse as much as this one.
-	refusedWork  time.Duration
-	refusedCount float64
+	// hasReplicaState means that the estimator has taken over the state of a Summary.
+	hasReplicaState bool
+	// These are running totals, which take the other cells to refuse as much as this one. refusedWork leaves out loose requests.
+	refusedWork      time.Duration
+	refusedLooseWork autoscale.LooseTotals
+	refusedCount     float64
 
 	stageLoad
 	budget stageBudget
@@ -115,23 +123,15 @@ func (p *Planner) UpdateChain(chain *pb.Chain) {
 	for index, stage := range p.stages {
 		stage.stageLimits = newStageLimits(chain.GetStages()[index])
 	}
+	p.streamRoutes = route.ListStreamRoutes(chain)
 	p.updateRoutes()
 }
 
 // SetCellCount sets the number of cells that share the stages. It is 1 at first.
 func (p *Planner) SetCellCount(cellCount int) { p.cellCount = max(cellCount, 1) }
 
-// RecordOffers reports requests that were offered to the cell. refusedWork is the work, in seconds by
-// stage, of those that it refused for lack of capacity, and refusedVisits their number. Both count toward the desired replicas.
-func (p *Planner) RecordOffers(requestCount int, refusedWork, refusedVisits []float32) {
-	p.limit.offerCount += requestCount
-	for index, seconds := range refusedWork[:min(len(refusedWork), len(p.stages))] {
-		p.stages[index].refusedWork += scaleDuration(time.Second, float64(seconds)*float64(p.cellCount))
-	}
-	for index, count := range refusedVisits[:min(len(refusedVisits), len(p.stages))] {
-		p.stages[index].refusedCount += float64(count) * float64(p.cellCount)
-	}
-}
+// RecordOffers reports requests that were offered to the cell.
+func (p *Planner) RecordOffers(requestCount int) { p.limit.offerCount += requestCount }
 
 // SetOverloadedStages selects the stages at which bursts and surplus wait for reserved requests.
 func (p *Planner) SetOverloadedStages(stages route.Set) { p.budget.OverloadedStages = stages }
@@ -184,7 +184,7 @@ func (p *Planner) Update(now time.Duration) *Plan {
 	plan := &Plan{chain: p.budget, routes: p.routeRecords, stages: make([]planRecord, len(p.stages)), costs: p.listCosts(), skips: p.skips}
 	for index, stage := range p.stages {
 		stage.budget.LogPrice = stage.logPrice
-		plan.stages[index] = planRecord{stage.budget, stage.measured}
+		plan.stages[index] = planRecord{stage.budget, stage.measured, p.replicas.GetState(index)}
 	}
 	return plan
 }
@@ -202,21 +202,6 @@ func (p *Planner) solveIfDue(now time.Duration) {
 		}
 	}
 	p.tailRisk = p.computeTailRisk()
-}
-
-func (p *Planner) updateReplicaEstimates(elapsed time.Duration) {
-	samples := make([]autoscale.Sample, len(p.stages))
-	for index, stage := range p.stages {
-		samples[index] = autoscale.Sample{
-			IsWarm: stage.costs.IsWarm(), Work: stage.totals.sumWork(), SetupWork: stage.totals.SetupWork, RefusedWork: stage.refusedWork,
-			RequestCount: stage.totals.Requests, MeanDeadline: stage.measured.MeanDeadline, UrgentWait: stage.measured.UrgentWait,
-			BatchCount: stage.totals.Batches, ItemCount: stage.totals.Items, BusyTime: stage.totals.BusyTime, RefusedCount: stage.refusedCount,
-		}
-		if stage.workerCount > 0 {
-			samples[index].LateWork, samples[index].WorkerCount = stage.queue.LateWork, stage.workerCount
-		}
-	}
-	p.replicas.Update(elapsed, samples, p.entry.budget.UrgentSlack)
 }
 
 func (p *Planner) listCosts() []*predictor.StageSnapshot {

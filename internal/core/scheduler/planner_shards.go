@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"gonum.org/v1/gonum/floats"
+
+	"example.com/vireo/internal/core/autoscale"
 )
 
 // This file merges the summaries of a stage's shards into one view of the stage.
@@ -41,6 +43,10 @@ func (p *Planner) ObserveSummary(now time.Duration, summary *Summary) {
 		if p.outcomeDelays.total == 0 {
 			p.outcomeDelays = unpackHistogram(&record.OutcomeDelays)
 		}
+	}
+	if record.Replicas != (autoscale.State{}) && !stage.hasReplicaState {
+		stage.hasReplicaState = true
+		p.replicas.RestoreState(summary.Stage, &record.Replicas)
 	}
 	previous := stage.replaceSummary(now, summary)
 	stage.totals.addDifference(previous, &record.Totals)

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"example.com/vireo/internal/core/autoscale"
 	"example.com/vireo/internal/core/predictor"
 	"example.com/vireo/internal/core/quota"
 )
@@ -60,6 +61,8 @@ type Request struct {
 
 	// maxDeadline names the request's ClassLoad.
 	maxDeadline time.Duration
+	// looseDeadline is the nominal deadline if that is at least autoscale.MinLooseDeadline, and otherwise 0.
+	looseDeadline time.Duration
 
 	enqueuedAt time.Duration
 	// cost is the predicted run time that the request adds to a batch of its
@@ -121,7 +124,11 @@ func (r *Request) StageDeadline() time.Duration { return r.stageDeadline }
 func (s *Stage) Enqueue(now time.Duration, request *Request) {
 	request.document = s.model.DescribeDocument(request.Stream, request.SizeBytes, request.Type).WithInput(request.Bytes)
 	s.predictCost(request)
-	request.class = computeClassIndex(getNominalDeadline(s.chain, request.Stream, request.History.TotalTime))
+	deadline := getNominalDeadline(s.chain, request.Stream, request.History.TotalTime)
+	request.class, request.looseDeadline = computeClassIndex(deadline), 0
+	if deadline >= autoscale.MinLooseDeadline {
+		request.looseDeadline = deadline
+	}
 	request.attempts = int32(max(request.LostAttempts, request.FailedAttempts))
 	request.enqueuedAt, request.stageDeadline, request.declinedCount = now, request.Deadline, 0
 	request.isUnmeasured = false
@@ -151,7 +158,7 @@ func (s *Stage) TakeQueued(now time.Duration) []*Request {
 		request.visit = visitID{}
 		request.History.EarlierWait += now - request.enqueuedAt
 	}
-	s.queuedCount, s.queuedWork, s.queuedClasses, s.surplus = 0, 0, nil, queuedSurplus{}
+	s.queuedCount, s.queuedWork, s.queuedClasses, s.queuedDue, s.surplus = 0, 0, nil, nil, queuedSurplus{}
 	return requests
 }
 
@@ -187,6 +194,7 @@ func (s *Stage) pushRequest(now time.Duration, request *Request) {
 	s.queuedWork += request.cost
 	s.surplus.add(1, request)
 	s.queuedClasses.addRequest(1, request)
+	s.queuedDue.addRequest(1, request)
 	s.assignPool(now, request).push(now, request)
 }
 

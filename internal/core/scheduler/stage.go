@@ -45,7 +45,9 @@ type Stage struct {
 	queuedCount   int
 	queuedWork    time.Duration
 	queuedClasses classLoads
-	runningCount  int
+	// queuedDue covers the loose ones.
+	queuedDue    dueGroups
+	runningCount int
 	// restrictedWork is the part of queuedWork that the last Summary left out.
 	restrictedWork time.Duration
 	surplus        queuedSurplus
@@ -144,6 +146,7 @@ func (s *Stage) recordDequeue(requests ...*Request) {
 		s.queuedWork -= request.cost
 		s.surplus.add(-1, request)
 		s.queuedClasses.addRequest(-1, request)
+		s.queuedDue.addRequest(-1, request)
 	}
 }
 

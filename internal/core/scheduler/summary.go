@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"example.com/vireo/internal/core/autoscale"
 	"example.com/vireo/internal/core/predictor"
 )
 
@@ -20,6 +21,7 @@ type Summary struct {
 	Shard   Shard
 	record  summaryRecord
 	classes classLoads
+	due     dueGroups
 	costs   *predictor.StageSnapshot
 }
 
@@ -35,9 +37,10 @@ type summaryRecord struct {
 	Measured Measurements
 	Queue    queueState
 	Totals   stageTotals
-	// LogPrice and OutcomeDelays are from the last Plan. A new Planner starts from them.
+	// LogPrice, OutcomeDelays and Replicas are from the last Plan. A new Planner starts from them.
 	LogPrice      float64
 	OutcomeDelays packedCurve
+	Replicas      autoscale.State
 }
 
 // queueState is explained at StageLoad.
@@ -46,6 +49,8 @@ type queueState struct {
 	// LostCapacity is the result of sumLostCapacity.
 	LostCapacity             float64
 	Work, LateWork, ShedWork time.Duration
+	// OverdueLooseWork is the part of Work in dueGroups that are past due.
+	OverdueLooseWork time.Duration
 	// The first BlockedCount elements of BlockedStreams are in use.
 	BlockedCount   uint8
 	BlockedStreams [maxBlockedStreams]uint32
@@ -60,6 +65,7 @@ func (q *queueState) add(other *queueState) {
 	q.Work += other.Work
 	q.LateWork += other.LateWork
 	q.ShedWork += other.ShedWork
+	q.OverdueLooseWork += other.OverdueLooseWork
 	q.BlockedCount += uint8(copy(q.BlockedStreams[q.BlockedCount:], other.BlockedStreams[:min(other.BlockedCount, maxBlockedStreams)]))
 }
 
@@ -84,10 +90,16 @@ func (s *Stage) Summarize(now time.Duration) *Summary {
 		}
 	}
 	s.restrictedWork = s.queuedWork - queue.Work
-	return &Summary{Stage: s.index, classes: classes, costs: s.model.TakeSnapshot(), record: summaryRecord{
+	due, overdueWork := s.queuedDue.summarize(now)
+	queue.OverdueLooseWork = overdueWork
+	var replicas autoscale.State
+	if s.plan.source != nil {
+		replicas = s.plan.source.stages[s.index].Replicas
+	}
+	return &Summary{Stage: s.index, classes: classes, due: due, costs: s.model.TakeSnapshot(), record: summaryRecord{
 		Stage: uint32(s.index), InstanceID: uint64(s.firstSampledAt), Age: now - s.firstSampledAt, HasPlan: s.plan.source != nil,
 		Measured: s.takeMeasurements(), Queue: queue, Totals: s.totals,
-		LogPrice: s.plan.LogPrice, OutcomeDelays: s.plan.chain.OutcomeDelays,
+		LogPrice: s.plan.LogPrice, OutcomeDelays: s.plan.chain.OutcomeDelays, Replicas: replicas,
 	}}
 }
 
@@ -97,10 +109,10 @@ func (w *Worker) isExpectedBack(now time.Duration) bool {
 	return w.failures.isBroken() || w.isPaused(now) || (!w.isDraining && len(w.batches) > 0 && w.batches[0].isWorkerResponsive)
 }
 
-// MarshalBinary encodes a version byte, a fixed-size record, the classes and the cost model.
+// MarshalBinary encodes a version byte, a fixed-size record, the classes, the due groups and the cost model.
 func (s *Summary) MarshalBinary() ([]byte, error) {
 	data := appendRecord(append(make([]byte, 0, typicalStageBytes), encodingVersion), getFields(&s.record))
-	return s.costs.AppendBinary(s.classes.appendBinary(data))
+	return s.costs.AppendBinary(s.due.appendBinary(s.classes.appendBinary(data)))
 }
 
 // UnmarshalBinary replaces s by the decoded data, or leaves it unchanged on an error.
@@ -109,6 +121,7 @@ func (s *Summary) UnmarshalBinary(data []byte) error {
 	input := newDecoder(data)
 	input.readRecord(getFields(&decoded.record))
 	decoded.classes = input.readClassLoads()
+	decoded.due = input.readDueGroups()
 	decoded.Stage, decoded.costs = int(decoded.record.Stage), input.readCosts()
 	if err := input.finish(); err != nil {
 		return fmt.Errorf("decode a stage summary: %w", err)

@@ -90,7 +90,7 @@ type Demand struct {
 	// Tables of how many admitted requests are expected at each stage, and of their work without setup.
 	Visits   []float32 `protobuf:"fixed32,10,rep,packed,name=visits,proto3" json:"visits,omitempty"`
 	ItemWork []float32 `protobuf:"fixed32,13,rep,packed,name=item_work,json=itemWork,proto3" json:"item_work,omitempty"`
-	// By stage: the work of the requests that were refused for a backlog at any stage, or for lateness.
+	// By class and stage: the work of the requests that were refused for a backlog at any stage, or for lateness.
 	RefusedWork []float32 `protobuf:"fixed32,11,rep,packed,name=refused_work,json=refusedWork,proto3" json:"refused_work,omitempty"`
 	// By stage: how many of those requests were expected there. Unlike refused_work, it is also set while the cost model is cold.
 	RefusedVisits []float32 `protobuf:"fixed32,14,rep,packed,name=refused_visits,json=refusedVisits,proto3" json:"refused_visits,omitempty"`
