@@ -56,6 +56,10 @@ func (r *Report) formatTitle() string {
 	if r.Replicas == 0 { // the cluster's status was not readable
 		return fmt.Sprintf("Workload %s, seed %d, on an unknown fleet (lower bound %d) for %g s", r.Workload, r.Seed, r.LowerBound, r.DurationSeconds)
 	}
+	if r.ReplicaHours > 0 {
+		return fmt.Sprintf("Workload %s, seed %d, policy %s: %.2f replica-hours under an autoscaler (a mean of %.1f replicas, lower bound %d) for %g s",
+			r.Workload, r.Seed, r.Policy, r.ReplicaHours, r.ReplicaHours*3600/r.DurationSeconds, r.LowerBound, r.DurationSeconds)
+	}
 	return fmt.Sprintf("Workload %s, seed %d, policy %s: %d replicas (lower bound %d) for %g s",
 		r.Workload, r.Seed, r.Policy, r.Replicas, r.LowerBound, r.DurationSeconds)
 }

@@ -14,7 +14,7 @@ import (
 func TestFleetThatFollowsDesiredReplicasHoldsARamp(t *testing.T) {
 	skipIfShort(t)
 	config := newDemoConfig(t)
-	config.Workload.WarmupSeconds, config.Workload.DurationSeconds, config.ScalingInterval = 10, 120, 2*time.Second
+	config.Workload.WarmupSeconds, config.Workload.DurationSeconds, config.Autoscaler.Interval = 10, 120, 2*time.Second
 	require.NoError(t, config.Workload.RampUp(0.2))
 	if result := runAndCheck(t, config); !result.Holds {
 		t.Errorf("the fleet does not hold: %+v", result.Counts)
@@ -23,7 +23,7 @@ func TestFleetThatFollowsDesiredReplicasHoldsARamp(t *testing.T) {
 
 func TestRefusedRequestsRaiseDesiredReplicas(t *testing.T) {
 	config := newDemoConfig(t)
-	config.Fleet, config.ScalingInterval = workload.Fleet{{{1, 1, 1, 1, 1, 1}}}, 2*time.Second
+	config.Fleet, config.Autoscaler.Interval = workload.Fleet{{{1, 1, 1, 1, 1, 1}}}, 2*time.Second
 	config.Workload.DurationSeconds = 12
 	for index := range config.Workload.Streams {
 		config.Workload.Streams[index].Rate *= 4
@@ -64,7 +64,7 @@ func TestWaitsThatCauseMissesRaiseDesiredReplicas(t *testing.T) {
 			w := workload.Generate(308)
 			w.Seed, w.WarmupSeconds, w.DurationSeconds = w.Seed+offset, 16, 100
 			fleet := workload.Fleet{{{5, 4, 5, 8, 3, 20, 12, 34, 6, 24}}}
-			result := runAndCheck(t, Config{Workload: w, Fleet: fleet, Platform: NewLocalPlatform(), ScalingInterval: 2 * time.Second})
+			result := runAndCheck(t, Config{Workload: w, Fleet: fleet, Platform: NewLocalPlatform(), Autoscaler: Autoscaler{Interval: 2 * time.Second}})
 			if worst := result.FindWorstStream(); worst.OnTimeShare() < 0.97 {
 				t.Errorf("stream %s has %+v, expected 97%% on time", worst.Name, worst.Counts)
 			}

@@ -42,6 +42,8 @@ type cluster struct {
 	lastLinkID               dispatch.LinkID
 	// pendingResendCount counts the requests whose clients have yet to resend them.
 	pendingResendCount int
+	// scaledStages is nil without an Autoscaler.
+	scaledStages []scaledStage
 
 	// groups is nil unless Config.StopsAtFailure or Config.MinGroupRequests is set.
 	groups    *streamGroups
@@ -133,8 +135,8 @@ func (c *cluster) run(ctx context.Context) error {
 	}
 	c.scheduleFaults()
 	c.scheduleDisturbances()
-	if interval := c.config.ScalingInterval; interval > 0 {
-		c.repeat(interval, c.followDesiredReplicas)
+	if c.config.Autoscaler.Interval > 0 {
+		c.startAutoscaler()
 	}
 	c.repeat(report.TimelineStep, func() {
 		if err := ctx.Err(); err != nil {
@@ -165,7 +167,7 @@ func (c *cluster) drain() {
 	for i := range c.workload.Streams {
 		timeoutAt = max(timeoutAt, c.now+c.workload.Streams[i].Deadline()+drainTimeout)
 	}
-	for c.isRunning() && c.requests.countLive()+c.pendingResendCount > 0 && c.now < timeoutAt {
+	for c.isRunning() && (c.isMeasuringReplicas() || c.requests.countLive()+c.pendingResendCount > 0 && c.now < timeoutAt) {
 		c.runNext()
 	}
 	if c.isRunning() {

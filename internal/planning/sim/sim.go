@@ -102,9 +102,7 @@ type Config struct {
 	Fleet    workload.Fleet
 	Platform Platform
 	Disturbances
-	// ScalingInterval, if positive, is how often Fleet is replaced after warm-up by
-	// the scheduler's desired replicas.
-	ScalingInterval time.Duration
+	Autoscaler Autoscaler
 	// AdmitAll disables admission control, to measure a scheduling policy by itself.
 	AdmitAll bool
 	// StopsAtFailure ends the run once a stream has more misses than the whole run
@@ -122,6 +120,9 @@ func Run(ctx context.Context, config Config) (*report.Report, error) {
 	if err := config.Platform.validate(); err != nil {
 		return nil, err
 	}
+	if err := config.Autoscaler.validate(config.Fleet); err != nil {
+		return nil, err
+	}
 	if _, err := baseline.ParsePolicy(config.Policy); err != nil {
 		return nil, err
 	}
@@ -129,8 +130,9 @@ func Run(ctx context.Context, config Config) (*report.Report, error) {
 	if err := simulated.run(ctx); err != nil {
 		return nil, err
 	}
-	result := simulated.collector.BuildReport(config.Policy, config.Fleet)
+	result := simulated.collector.BuildReport(config.Policy, simulated.computeMeanFleet())
 	result.Holds = result.Holds && !simulated.isStopped
+	result.ReplicaHours = simulated.sumReplicaTime().Hours()
 	warnOfUnreachedFaults(result, config.Workload)
 	if simulated.groups != nil {
 		result.Streams = simulated.groups.listFirstStreams(result.Streams)
