@@ -117,6 +117,15 @@ func TestProgressNamesEachCauseOfAWait(t *testing.T) {
 	require.Contains(t, retried.Detail, "rate limit")
 }
 
+func TestExplanationOfAnExpiredRequestNamesItsLastQueue(t *testing.T) {
+	c := startCluster(t, progressFile+"  - {name: preview, deadline: 2s, fail_late: true, route: [extract]}\n")
+	require.NoError(t, c.admin.HoldStage(c.newContext(), "extract"))
+	c.accept(client.Request{Stream: "preview", Key: "expired"})
+	text := c.readUntil("deadline_exceeded", func() string { return c.runCommand(c.Token, 0, "explain", "--stream", "preview", "--key", "expired") })
+	require.Contains(t, text, "failed, after its deadline")
+	require.Contains(t, text, `in the queue of stage "extract"`)
+}
+
 func TestSplitRequestCountsItsPartsWhichHaveItsOptions(t *testing.T) {
 	c := startCluster(t, `
 stages:

@@ -297,7 +297,11 @@ func (d *Dispatcher) failItem(now time.Duration, stage *hostedStage, failure sch
 	failed := copyWork(&wire.Item{}, stage.removeItem(visit), scheduler.History{})
 	failed.Failure = &pb.Error{Code: failure.Code, Message: fmt.Sprintf("stage %q: %s", d.getUnit(stage).Stage.Name, cause)}
 	attemptCount := max(visit.scheduled.LostAttempts, visit.scheduled.FailedAttempts)
-	failed.Timings = wire.SetTiming(failed.Timings, stage.pool.stageID, &pb.StageTiming{Attempts: uint32(max(attemptCount, 1))})
+	timing := &pb.StageTiming{Attempts: uint32(max(attemptCount, 1))}
+	if failure.Code == pb.CodeDeadlineExceeded {
+		timing.QueueUs = toMicroseconds(now - visit.scheduled.EnqueuedAt())
+	}
+	failed.Timings = wire.SetTiming(failed.Timings, stage.pool.stageID, timing)
 	failed.Kind, failed.ResumePoint = wire.ItemKind_ITEM_KIND_COMPLETION, d.buildResumePoint(failed)
 	d.reportProgress(now, failed)
 }

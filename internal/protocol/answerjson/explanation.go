@@ -10,6 +10,8 @@ import (
 	"text/tabwriter"
 	"time"
 	"unicode"
+
+	pb "example.com/vireo/api/vireov1"
 )
 
 // FormatExplanation returns paragraphs that say where the time of a finished request went, or what an accepted one waits for.
@@ -28,13 +30,15 @@ func (d *Document) FormatExplanation() string {
 	return text.String()
 }
 
+func (d *Document) getErrorCode() string { return cmp.Or(d.Error, &Error{}).Code }
+
 func (d *Document) writeOutcome(text io.Writer) {
 	var queueMs, runMs float64
 	for _, stage := range d.Stages {
 		queueMs, runMs = queueMs+stage.QueueMs, runMs+stage.RunMs
 	}
 	verdict := "within"
-	if d.CompletedLate && queueMs+runMs > d.DeadlineMs {
+	if d.CompletedLate && queueMs+runMs > d.DeadlineMs || d.getErrorCode() == pb.CodeDeadlineExceeded {
 		verdict = "after"
 	} else if d.CompletedLate {
 		verdict = "not provably within"
@@ -46,7 +50,14 @@ func (d *Document) writeOutcome(text io.Writer) {
 	if len(d.Stages) == 0 {
 		return
 	}
-	fmt.Fprintf(text, "It waited %s in queues and ran for %s.", formatMilliseconds(queueMs), formatMilliseconds(runMs))
+	subject := "It"
+	switch d.getErrorCode() {
+	case pb.CodeCancelled:
+		subject = "Up to its last checkpoint, it"
+	case pb.CodeAttemptsExhausted, pb.CodeEffectUnknown:
+		subject = "Before the stage at which it failed, it"
+	}
+	fmt.Fprintf(text, "%s waited %s in queues and ran for %s.", subject, formatMilliseconds(queueMs), formatMilliseconds(runMs))
 	slowest := slices.MaxFunc(d.Stages, func(a, b Stage) int { return cmp.Compare(max(a.QueueMs, a.RunMs), max(b.QueueMs, b.RunMs)) })
 	switch {
 	case slowest.QueueMs > slowest.RunMs && slowest.Attempts > 1:

@@ -1,0 +1,23 @@
+package answerjson
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	pb "example.com/vireo/api/vireov1"
+)
+
+func TestExplanationSaysWhichTimesAFailureLacks(t *testing.T) {
+	for code, expected := range map[string]string{
+		pb.CodeStageError:        "It waited 5ms in queues",
+		pb.CodeCancelled:         "Up to its last checkpoint, it waited 5ms in queues",
+		pb.CodeAttemptsExhausted: "Before the stage at which it failed, it waited 5ms in queues",
+		pb.CodeEffectUnknown:     "Before the stage at which it failed, it waited 5ms in queues",
+		pb.CodeDeadlineExceeded:  "failed, after its deadline",
+	} {
+		outcome := &Outcome{CompletedLate: true, DeadlineMs: 100, Stages: []Stage{{Name: "decode", QueueMs: 5, RunMs: 1}}}
+		document := &Document{Status: "failed", Outcome: outcome, Error: &Error{Code: code}}
+		require.Contains(t, document.FormatExplanation(), expected)
+	}
+}
