@@ -131,7 +131,7 @@ export class Call implements Operation<Answer> {
     if (tracestate !== undefined) this.#submissionHeaders.Tracestate = tracestate;
     const optionsText = formatOptions(stageOptions ?? {});
     if (optionsText) this.#submissionHeaders["Vireo-Options"] = optionsText;
-    this.#result = new ResultWriter(output, signal);
+    this.#result = new ResultWriter(output, signal, gateways.closeSignal);
   }
 
   async run(): Promise<Answer> {

@@ -1,3 +1,5 @@
+import type { Writable } from "node:stream";
+
 import type { Answer } from "./answer.js";
 import { Call, type CancelOptions, type GetOptions, type SubmitOptions } from "./call.js";
 import type { Config } from "./config.js";
@@ -16,12 +18,12 @@ export class Client {
 
   /** Submits a request. It rejects with a RequestError if the call is invalid, unauthorized or conflicting. */
   async submit(stream: string, payload: Payload, options: SubmitOptions = {}): Promise<Answer> {
-    return new Call(this.#gateways, stream, createBody(payload), options).run();
+    return runCall(() => new Call(this.#gateways, stream, createBody(payload), options), options.output);
   }
 
   /** Reads an earlier request. An absent key rejects with the RequestError `not_found`. */
   async get(stream: string, key: string, options: GetOptions = {}): Promise<Answer> {
-    return new Call(this.#gateways, stream, "get", { ...options, key }).run();
+    return runCall(() => new Call(this.#gateways, stream, "get", { ...options, key }), options.output);
   }
 
   /**
@@ -60,5 +62,15 @@ export class Client {
   /** Closes the connections, and aborts the open calls. Idle connections do not keep a process alive. */
   close(): void {
     this.#gateways.close();
+  }
+}
+
+/** Destroys `output` if an argument is invalid. A running call does so itself. */
+function runCall(createCall: () => Call, output: Writable | undefined): Promise<Answer> {
+  try {
+    return createCall().run();
+  } catch (error) {
+    output?.destroy();
+    throw error;
   }
 }

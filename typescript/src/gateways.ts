@@ -1,6 +1,7 @@
 // The connections of one client, and the loop that takes an operation from gateway to gateway.
 
 import { randomInt } from "node:crypto";
+import { setMaxListeners } from "node:events";
 import { Agent, type RequestOptions } from "node:http";
 import { Agent as TlsAgent } from "node:https";
 import { setTimeout as sleep } from "node:timers/promises";
@@ -38,7 +39,7 @@ export class Gateways {
   readonly #exchanges = new Set<Exchange>();
   /** The gateway at which new calls start. */
   #currentIndex: number;
-  #closeError: Error | undefined;
+  readonly #closeController = new AbortController();
 
   constructor(config: Config) {
     this.#gateways = validateConfig(config).map((url) => {
@@ -49,6 +50,12 @@ export class Gateways {
     this.#authorization = `Bearer ${config.token}`;
     this.callTimeoutMs = config.callTimeoutMs ?? 60_000;
     this.attemptTimeoutMs = config.attemptTimeoutMs ?? 5000;
+    setMaxListeners(0, this.closeSignal);
+  }
+
+  /** It is aborted by `close`. */
+  get closeSignal(): AbortSignal {
+    return this.#closeController.signal;
   }
 
   get count(): number {
@@ -72,12 +79,12 @@ export class Gateways {
 
   throwIfAborted(signal: AbortSignal | undefined): void {
     if (signal?.aborted) throw new AbortError(signal.reason);
-    if (this.#closeError) throw new AbortError(this.#closeError);
+    if (this.closeSignal.aborted) throw new AbortError(this.closeSignal.reason);
   }
 
   close(): void {
-    this.#closeError = new Error("the client is closed");
-    for (const exchange of this.#exchanges) exchange.fail(new AbortError(this.#closeError));
+    this.#closeController.abort(new Error("the client is closed"));
+    for (const exchange of this.#exchanges) exchange.fail(new AbortError(this.closeSignal.reason));
     for (const gateway of this.#gateways) gateway.options.agent.destroy();
   }
 

@@ -69,7 +69,8 @@ export async function* readOutcomes(
       gateways.throwIfAborted(signal);
       const output =
         record.status === "succeeded" ? openOutput?.({ key: record.key, requestId: record.request_id }) : undefined;
-      const result = await readResult(gateways, record, new ResultWriter(output, signal), position.cursor, signal);
+      const writer = new ResultWriter(output, signal, gateways.closeSignal);
+      const result = await readResult(gateways, record, writer, position.cursor, signal);
       const elapsedMs = measureElapsedMs(sentAt);
       const late = elapsedMs >= (record.due_in_ms ?? 0);
       position.cursor = record.cursor;

@@ -12,14 +12,18 @@ export class ResultWriter {
   /** Settles when the output has finished, or has failed, or the signal is aborted. */
   readonly #finished: Promise<void> | undefined;
   readonly #signal: AbortSignal | undefined;
+  readonly #closeSignal: AbortSignal | undefined;
+  readonly #abort = () => this.close();
   readonly #parts: Buffer[] = [];
   #writtenBytes = 0;
   #downloadedBytes = 0;
   #rejectWrite: ((error: unknown) => void) | undefined;
 
-  constructor(output: Writable | undefined, signal: AbortSignal | undefined) {
+  constructor(output: Writable | undefined, signal: AbortSignal | undefined, closeSignal?: AbortSignal) {
     this.#output = output;
     this.#signal = signal;
+    this.#closeSignal = output && closeSignal;
+    this.#closeSignal?.addEventListener("abort", this.#abort);
     this.#finished = output && finished(output, { readable: false, signal });
     this.#finished?.catch((error: unknown) => this.#rejectWrite?.(error));
   }
@@ -64,6 +68,7 @@ export class ResultWriter {
 
   /** Destroys an output that has not finished, so that its reader cannot take a prefix for the result. */
   close(): void {
+    this.#closeSignal?.removeEventListener("abort", this.#abort);
     if (!this.#output?.writableFinished) this.#output?.destroy();
   }
 
@@ -71,7 +76,8 @@ export class ResultWriter {
     try {
       await operation;
     } catch (error) {
-      throw this.#signal?.aborted ? new AbortError(this.#signal.reason) : error;
+      const abortedSignal = [this.#signal, this.#closeSignal].find((signal) => signal?.aborted);
+      throw abortedSignal ? new AbortError(abortedSignal.reason) : error;
     }
   }
 }

@@ -60,8 +60,14 @@ export function formatQuery(parameters: object): string {
 
 /** Returns the value of the header Vireo-Options. */
 export function formatOptions(options: Readonly<Record<string, string>>): string {
+  // Object.entries finds nothing in a Map, so the stream's options would apply without an error.
+  if (Object.prototype.toString.call(options) !== "[object Object]") {
+    throw new TypeError('options must be a plain object, such as { language: "deu" }');
+  }
   const pairs = Object.entries(options).map(([name, value]) => {
     if (typeof value !== "string") throw new TypeError(`the option ${name} is not a string`);
+    if (/\p{Cs}/u.test(value))
+      throw new TypeError(`the option ${name} has a lone surrogate, which UTF-8 cannot encode`);
     return `${encodeURIComponent(name)}=${encodeURIComponent(value)}`;
   });
   return pairs.join(",");

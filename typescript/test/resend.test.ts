@@ -220,6 +220,48 @@ test("an abort ends a download whose output is not read", async (context) => {
   assert.deepEqual([output.destroyed, output.writableEnded], [true, false]);
 });
 
+test("a close ends a call and a feed whose output is not read", async (context) => {
+  const result = Buffer.alloc(1 << 20).toString("base64");
+  const page = createReply(200, { outcomes: [{ status: "succeeded", result, cursor: "c" }], cursor: "c" });
+  const cases: [Reply, (client: Client, output: PassThrough) => Promise<unknown>][] = [
+    [createOutcome({ result }), (client, output) => client.get("s", "k", { output })],
+    [page, (client, output) => client.outcomes("s", { openOutput: () => output }).next()],
+  ];
+  for (const [reply, startCall] of cases) {
+    const { client } = await startGateway(context, [reply]);
+    const output = new PassThrough({ highWaterMark: 1 });
+    const call = startCall(client, output);
+    await once(output, "readable");
+    client.close();
+    assert.ok(output.destroyed);
+    await assert.rejects(call, { name: "AbortError" });
+  }
+});
+
+test("an invalid argument destroys the output", async (context) => {
+  const { client } = await startGateway(context, [createOutcome()]);
+  const calls = [
+    (output: PassThrough) => client.submit("s", "x", { key: "", output }),
+    (output: PassThrough) => client.submit("s", 1 as never, { output }),
+    (output: PassThrough) => client.get("", "k", { output }),
+  ];
+  for (const startCall of calls) {
+    const output = new PassThrough();
+    await assert.rejects(startCall(output), TypeError);
+    assert.ok(output.destroyed);
+  }
+});
+
+test("options that cannot be sent unchanged are rejected", async (context) => {
+  const { client, attempts } = await startGateway(context, [createOutcome()]);
+  for (const options of [new Map([["language", "deu"]]), new URLSearchParams("language=deu"), ["deu"], "deu"]) {
+    const call = client.submit("s", "x", { key: "k", options: options as never });
+    await assert.rejects(call, /^TypeError: options must be a plain object/);
+  }
+  await assert.rejects(client.submit("s", "x", { key: "k", options: { title: "\ud83d" } }), /^TypeError: .*title/);
+  assert.equal(attempts.length, 0);
+});
+
 test("an upload that is slow to store gets a longer timeout", async (context) => {
   const storeSlowly: Reply = (response) => void setTimeout(createOutcome(), 400, response);
   const { client } = await startGateway(context, [storeSlowly], { attemptTimeoutMs: 200, callTimeoutMs: 20_000 });
