@@ -38,7 +38,7 @@ func (s *Stage) dispatchIsolated(now time.Duration, pool *Pool) (retryAt time.Du
 		if account == nil {
 			return Never, false
 		}
-		index := slices.IndexFunc(pool.idle, func(worker *Worker) bool { return worker.canRunIsolated(now, account.stream) })
+		index := pool.findIsolatedWorker(now, account.stream, &(*entries)[0])
 		if index < 0 {
 			return Never, true
 		}
@@ -133,7 +133,7 @@ func (p *Pool) fillQuarantinedBatch(now time.Duration, builder *BatchBuilder) (f
 func (s *Stage) sendBatch(now time.Duration, kind batchKind, account *failureAccount) {
 	batch := s.createBatch(now, &s.builder)
 	batch.kind, batch.account, batch.EndsBackoff = kind, account, batch.Worker.streamPauses.isActive(now)
-	batch.evidence = newAttemptEvidence(batch.Items[0].Request)
+	batch.evidence = newAttemptEvidence(batch)
 	batch.isWorkerTest = kind == batchRegular || (kind == batchQuarantined && now >= account.failingUntil)
 	if kind == batchIsolated && !account.isRestricted {
 		s.totals.ExtraWork += batch.Predicted

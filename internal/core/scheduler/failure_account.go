@@ -129,7 +129,7 @@ func (a *failureAccount) computeWorkerLimit() int {
 	}
 	share := max(poolSize*own/(own+others), poolSize/limitedWorkerDivisor/restrictedCount)
 	spare := poolSize - others - queueingAllowance*math.Sqrt(others)
-	return int(max(min(share, spare), poolSize*ownReserved/(own+others), 1))
+	return int(max(min(share, spare)/float64(a.countSlotsAtRisk()), poolSize*ownReserved/(own+others), 1))
 }
 
 // canStartBatch reports whether the stream may take another worker for a batch of kind.
@@ -184,7 +184,8 @@ func (p *Pool) computeRestrictedLimit() int { return max(p.countNominalWorkers()
 // those workers may have been removed for good. Each exit beyond the limits doubles the delay, from usualRestartTime.
 func (a *failureAccount) isTrialDue(now time.Duration, kind batchKind) bool {
 	pool := a.pool
-	lostCount, chargedCount := pool.countLosses(a), len(pool.losses)-pool.countLosses(nil)
+	lostCount := pool.countMatchingLosses(func(loss *workerLoss) bool { return loss.account == a }) // a machine is one exit here
+	chargedCount := pool.countMatchingLosses(func(loss *workerLoss) bool { return loss.account != nil })
 	isSuspect := kind == batchIsolated && a.isolation.findFirstRank() == rankFailedAlone
 	if isSuspect && lostCount > toleratedLosses && (len(pool.workers) <= 1 || a.quarantine.Len() > 0) {
 		return false // it may crash another worker, so the stream's other requests go first

@@ -2,8 +2,8 @@ package scheduler
 
 // A document that crashes its worker looks like a fault of the machine or the network, except that it does so
 // whenever it runs. So the loss of a batch uses up an attempt only if its one request was running, and
-//   - the worker has reported that the handler did not return, or
-//   - the batch was sent after an earlier loss, and no other loss has been counted since.
+//   - the worker has reported that the handler did not return, as the first of its machine, or
+//   - the batch was sent after an earlier loss, no other loss has been counted since, and no other slot of the machine ran a batch.
 //
 // One fault of the platform thus uses no attempt, however many copies of a request it takes, and each further one at most one.
 
@@ -13,10 +13,13 @@ type attemptEvidence struct {
 	lostAttempts, failedAttempts int
 	hasStarted, hasTimedOut      bool
 	isServiceLost                bool
+	isExclusive, followsTimeout  bool
 }
 
-func newAttemptEvidence(request *Request) attemptEvidence {
-	return attemptEvidence{lostAttempts: request.LostAttempts, failedAttempts: request.FailedAttempts}
+func newAttemptEvidence(batch *Batch) attemptEvidence {
+	request := batch.Items[0].Request
+	isExclusive := len(batch.Items) == 1 && batch.Worker.Machine.isShared() && request.needsExclusiveRun() && request.liveAttempts == 1
+	return attemptEvidence{lostAttempts: request.LostAttempts, failedAttempts: request.FailedAttempts, isExclusive: isExclusive}
 }
 
 // NeedsStartReport reports whether the worker must confirm the start of the batch, for MarkStarted.
@@ -27,6 +30,9 @@ func (b *Batch) MarkStarted() { b.evidence.hasStarted = true }
 
 // MarkTimedOut reports that the worker exits because the batch's handler has not returned.
 func (b *Batch) MarkTimedOut() { b.evidence.hasTimedOut = true }
+
+// MarkEarlierTimeout reports that another handler of the worker's process had hung before, which can hang this one too.
+func (b *Batch) MarkEarlierTimeout() { b.evidence.followsTimeout = true }
 
 // MarkServiceLost reports that the worker has lost the connection to the handler's service during the
 // batch. An item in doubt then counts like one whose worker was lost.
@@ -40,7 +46,11 @@ func (b *Batch) isDoubtAttributable() bool {
 // isLossAttributable reports whether the loss of the batch counts against Stage.max_attempts.
 func (b *Batch) isLossAttributable() bool {
 	if b.evidence.hasTimedOut {
-		return len(b.Items) == 1
+		return len(b.Items) == 1 && !b.evidence.followsTimeout
 	}
-	return b.NeedsStartReport() && b.evidence.hasStarted && b.Items[0].Request.FailedAttempts == b.evidence.failedAttempts
+	isAlone := b.evidence.isExclusive || !b.Worker.Machine.isShared()
+	return isAlone && b.isRetryLost() && b.Items[0].Request.FailedAttempts == b.evidence.failedAttempts
 }
+
+// isRetryLost takes a batch that has no result, or whose service was lost.
+func (b *Batch) isRetryLost() bool { return b.NeedsStartReport() && b.evidence.hasStarted }

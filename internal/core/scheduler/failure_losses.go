@@ -120,7 +120,7 @@ func (p *Pool) recordAnswer(worker *Worker) {
 	p.losses = slices.DeleteFunc(p.losses, func(loss workerLoss) bool { return loss.worker == worker && !loss.isPause() })
 }
 
-// ReplaceExitedWorker reports that a worker of a pool has connected, also if it joins another shard. It
+// ReplaceExitedWorker reports that a machine of a pool has connected, also if it joins another shard. It
 // replaces the last one that has exited, first among those that are charged to a stream.
 func (s *Stage) ReplaceExitedWorker(options WorkerOptions) {
 	pool := s.selectWorkerPool(options)
@@ -128,6 +128,7 @@ func (s *Stage) ReplaceExitedWorker(options WorkerOptions) {
 		for index, loss := range slices.Backward(pool.losses) {
 			if loss.exitedAt != Never && (loss.account != nil) == isCharged {
 				pool.losses = slices.Delete(pool.losses, index, index+1)
+				pool.losses = slices.DeleteFunc(pool.losses, func(other workerLoss) bool { return loss.hasSameExit(&other) })
 				return
 			}
 		}
@@ -156,11 +157,15 @@ func (p *Pool) attributeRecurrence(now time.Duration, batch *Batch) {
 	if !p.stage.isAtMostOnce() || batch.kind != batchRegular || batch.sentAt <= previous.failedAt {
 		return
 	}
-	p.lastFailure = failedBatch{failedAt: min(now, batch.expectedAt)}
+	p.lastFailure = failedBatch{}
+	for _, failed := range p.listFailedBatches(batch) {
+		p.lastFailure.failedAt = max(p.lastFailure.failedAt, min(now, failed.expectedAt))
+		for index := range failed.Items {
+			p.lastFailure.streams = append(p.lastFailure.streams, failed.Items[index].Request.Stream)
+		}
+	}
 	smallestStream, smallestDemand := -1, 0.0
-	for index := range batch.Items {
-		stream := batch.Items[index].Request.Stream
-		p.lastFailure.streams = append(p.lastFailure.streams, stream)
+	for _, stream := range p.lastFailure.streams {
 		demand, _ := p.stage.estimateStreamDemand(stream)
 		if slices.Contains(previous.streams, stream) && (smallestStream < 0 || demand < smallestDemand) {
 			smallestStream, smallestDemand = stream, demand
@@ -171,8 +176,13 @@ func (p *Pool) attributeRecurrence(now time.Duration, batch *Batch) {
 	}
 }
 
+// countLosses takes the exit of a machine as one loss, and as all of its slots once the stream is known to be the cause.
 func (p *Pool) countLosses(account *failureAccount) int {
-	return p.countMatchingLosses(func(loss *workerLoss) bool { return loss.account == account })
+	matches := func(loss *workerLoss) bool { return loss.account == account }
+	if account.isConfirmed {
+		return p.sumLosses(matches, (*workerLoss).countSlots)
+	}
+	return p.countMatchingLosses(matches)
 }
 
 // countRunningHedges returns how many losses of account only repeat a request that the worker of an earlier one still runs.
@@ -190,19 +200,15 @@ func (p *Pool) countRunningHedges(account *failureAccount) int {
 
 // countWorkerFaults returns the number of losses that no document has caused.
 func (p *Pool) countWorkerFaults() int {
-	return p.countMatchingLosses(func(loss *workerLoss) bool { return len(loss.suspects) == 0 && !loss.isPause() })
+	return p.countMatchingLosses(func(loss *workerLoss) bool { return !loss.isPause() }) -
+		p.countMatchingLosses(func(loss *workerLoss) bool { return len(loss.suspects) > 0 && !loss.isPause() })
 }
 
 // countNominalWorkers includes the workers that are expected to restart.
 func (p *Pool) countNominalWorkers() int {
-	return len(p.workers) + p.countMatchingLosses(func(loss *workerLoss) bool { return loss.exitedAt != Never && loss.account != nil })
+	return len(p.workers) + p.sumLosses(func(loss *workerLoss) bool { return loss.exitedAt != Never && loss.account != nil }, (*workerLoss).countSlots)
 }
 
-func (p *Pool) countMatchingLosses(matches func(*workerLoss) bool) (count int) {
-	for index := range p.losses {
-		if matches(&p.losses[index]) {
-			count++
-		}
-	}
-	return count
+func (p *Pool) countMatchingLosses(matches func(*workerLoss) bool) int {
+	return p.sumLosses(matches, func(*workerLoss) int { return 1 })
 }

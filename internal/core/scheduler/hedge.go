@@ -39,6 +39,9 @@ func renewHedges(now time.Duration, batch *Batch) {
 func queueHedges(now time.Duration, batch *Batch, matches func(*Request) bool) {
 	stage := batch.Worker.pool.stage
 	batch.hedgeAt = now + hedgeRenewalInterval
+	if batch.IsExclusive() {
+		return // it may only be waiting for the other slots, and its hedge would stop a second machine
+	}
 	for i := range batch.Items {
 		item, request := &batch.Items[i], batch.Items[i].Request
 		if batch.isReleased || !item.isCurrent() || request.hasQueuedHedge || now < request.nextHedgeAt || !stage.canRetry(request) || !matches(request) {

@@ -129,7 +129,11 @@ func (h *isolationHeap) fillBatch(now time.Duration, builder *BatchBuilder) {
 		entry := (*h)[0]
 		splits := entry.request.LostAttempts + int(entry.request.hedgeCount+entry.request.declinedCount)
 		builder.LimitCount(max(stage.maxBatch>>(isolationSplitBits*splits), 1))
-		if !builder.HasRoomFor(entry.request) || now < builder.worker.pool.computeStartTime(&entry) {
+		if entry.request.needsExclusiveRun() {
+			builder.LimitCount(1)
+		}
+		pool := builder.worker.pool
+		if !builder.HasRoomFor(entry.request) || now < pool.computeStartTime(&entry) || pool.excludesMachine(now, &entry, builder.worker) {
 			return
 		}
 		h.removeFirst()

@@ -52,6 +52,10 @@ type Request struct {
 	hedgedBatch *Batch
 	// No hedge is queued before nextHedgeAt.
 	nextHedgeAt time.Duration
+	// lostMachine had the last attempt that was lost, or is nil.
+	lostMachine *Machine
+	// isCrashSuspect means that a machine was lost while the request ran alone in one of its several slots.
+	isCrashSuspect bool
 	// hasQueuedHedge means that an isolation queue has a hedge that is not stale.
 	hasQueuedHedge bool
 	// isLarge means that the document is far larger than those before it.

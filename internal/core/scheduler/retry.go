@@ -10,6 +10,7 @@ import (
 // for request.
 func (s *Stage) Retry(now time.Duration, request *Request) {
 	failures, isWorkerAtFault := s.resumeVisit(now, request)
+	request.lostMachine = failures.batch.Worker.Machine
 	if failures.isWorkerInDoubt() {
 		request.LostAttempts++ // so that it next runs on a healthy worker
 	}
@@ -29,6 +30,7 @@ func (s *Stage) MarkInDoubt(now time.Duration, request *Request) {
 	} else if failures.unreportedItems == 0 {
 		failures.batch.Worker.pool.attributeRecurrence(now, failures.batch)
 	}
+	request.recordLostMachine(failures.batch, failures.batch.evidence.isServiceLost)
 	s.loseAttempt(now, request, kind, failures.batch.isDoubtAttributable() && !isWorkerAtFault)
 }
 
@@ -80,6 +82,7 @@ func (s *Stage) abandonBatches(now time.Duration, worker *Worker) {
 		s.withdrawAttempts(batch, func(request *Request) {
 			// A prefetched batch did not cause the loss, but it may have started.
 			if !batch.isHeld && (position == 0 || isAtMostOnce) {
+				request.recordLostMachine(batch, !batch.evidence.hasTimedOut)
 				s.loseAttempt(now, request, batch.kind, batch.isLossAttributable())
 			} else {
 				s.requeueUnlessLive(now, request)

@@ -22,13 +22,15 @@ type WorkerOptions struct {
 	Stage, Pool int
 	Version     string
 	Owner       any
+	// Machine may be nil for a worker with one slot.
+	Machine *Machine
 	// CompletedBatches counts the results that the worker gave other shards, and FailedBatches the last ones without a success.
 	CompletedBatches, FailedBatches int
-	// Previous is the same process as it last served this host, or nil. Its measured speed is kept.
+	// Previous is the same slot as it last served this host, or nil. Its measured speed is kept.
 	Previous *Worker
 }
 
-// Worker is one replica. It runs its batches one at a time, in order.
+// Worker is one replica, which is a slot of a Machine. It runs its batches one at a time, in order.
 type Worker struct {
 	WorkerOptions
 

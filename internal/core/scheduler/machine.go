@@ -1,0 +1,141 @@
+package scheduler
+
+import (
+	"slices"
+	"time"
+)
+
+// A Worker is one slot, and has its own speed and health. The slots of a Machine crash and stall together, so
+//   - a crash is evidence against a document only if no other slot ran a batch meanwhile,
+//   - a hedge or a retry prefers another machine, and
+//   - a crash is one loss, and costs a stream that is known to cause them all slots of the machine.
+
+// maxSharedLosses is the number of uncounted losses from which a request runs exclusively, also at a shard that has seen none of them.
+const maxSharedLosses = 6
+
+// Machine is one worker process. The caller gives the same one to all of its slots.
+type Machine struct {
+	SlotCount int
+	// IsLost is set before the slots of a closed link are removed.
+	IsLost bool
+}
+
+// isShared accepts a nil machine, which has one slot.
+func (m *Machine) isShared() bool { return m != nil && m.SlotCount > 1 }
+
+func (m *Machine) countSlots() int {
+	if m == nil {
+		return 1
+	}
+	return m.SlotCount
+}
+
+func (w *Worker) isOnMachine(machine *Machine) bool { return machine != nil && w.Machine == machine }
+
+// needsExclusiveRun reports whether the next batch of the request must have its machine to itself.
+func (r *Request) needsExclusiveRun() bool {
+	return r.isCrashSuspect || r.LostAttempts-r.FailedAttempts >= maxSharedLosses
+}
+
+// IsExclusive reports whether the worker must run no other batch beside this one.
+func (b *Batch) IsExclusive() bool { return b.evidence.isExclusive }
+
+// RestartTimeout reports the start of an exclusive batch, which has waited for the other slots.
+func (s *Stage) RestartTimeout(now time.Duration, batch *Batch) {
+	batch.expectedAt = max(batch.expectedAt, now+batch.Predicted)
+	s.updateWorker(now, batch.Worker)
+}
+
+// recordLostMachine precedes the retry of request, which batch has lost. A handler that hangs does not
+// become a suspect, since its exclusive batch would stop a machine for the whole timeout.
+func (r *Request) recordLostMachine(batch *Batch, mayBeCrash bool) {
+	r.lostMachine = batch.Worker.Machine
+	r.isCrashSuspect = mayBeCrash && (r.isCrashSuspect || r.lostMachine.isShared() && batch.isRetryLost())
+}
+
+// findIsolatedWorker returns the index in p.idle of the worker for entry, or -1.
+func (p *Pool) findIsolatedWorker(now time.Duration, stream int, entry *isolatedRequest) int {
+	avoided := entry.request.lostMachine
+	if entry.isHedge {
+		avoided = entry.request.hedgedBatch.Worker.Machine
+	}
+	selected := -1
+	for index, worker := range p.idle {
+		switch {
+		case !worker.canRunIsolated(now, stream):
+		case !worker.isOnMachine(avoided):
+			return index
+		case selected < 0 && !p.excludesMachine(now, entry, worker):
+			selected = index
+		}
+	}
+	return selected
+}
+
+// excludesMachine reports whether entry is a hedge that waits for another machine than that of worker. The
+// idle slots of a paused machine would otherwise take every hedge, since they are the first to be free.
+func (p *Pool) excludesMachine(now time.Duration, entry *isolatedRequest, worker *Worker) bool {
+	overdue := entry.request.hedgedBatch
+	if !entry.isHedge || !worker.isOnMachine(overdue.Worker.Machine) || overdue.isWorkerResponsive {
+		return false
+	}
+	return slices.ContainsFunc(p.workers, func(other *Worker) bool {
+		return other.Machine != worker.Machine && other.isUsable && other.canRunIsolated(now, entry.request.Stream)
+	})
+}
+
+// listFailedBatches returns batch, and the running batches of the other slots if their machine is lost.
+func (p *Pool) listFailedBatches(batch *Batch) []*Batch {
+	batches := []*Batch{batch}
+	if machine := batch.Worker.Machine; machine.isShared() && machine.IsLost {
+		for _, other := range p.workers {
+			if other != batch.Worker && other.Machine == machine && len(other.batches) > 0 && !other.batches[0].isHeld {
+				batches = append(batches, other.batches[0])
+			}
+		}
+	}
+	return batches
+}
+
+// hasSameExit reports whether two losses are slots of one machine that has exited.
+func (l *workerLoss) hasSameExit(other *workerLoss) bool {
+	return l.exitedAt != Never && other.exitedAt != Never && other.worker.isOnMachine(l.worker.Machine)
+}
+
+// sumLosses adds up the weights of the matching losses. It takes one loss of each machine that has exited.
+func (p *Pool) sumLosses(matches func(*workerLoss) bool, getWeight func(*workerLoss) int) (sum int) {
+	var exited []*Machine
+	for index := range p.losses {
+		loss := &p.losses[index]
+		isSharedExit := loss.exitedAt != Never && loss.worker.Machine.isShared()
+		if isSharedExit && slices.Contains(exited, loss.worker.Machine) || !matches(loss) {
+			continue
+		}
+		if isSharedExit {
+			exited = append(exited, loss.worker.Machine)
+		}
+		sum += getWeight(loss)
+	}
+	return sum
+}
+
+// countSlotsAtRisk returns how many workers a batch of the stream takes from the share beyond its reservation. Once its
+// documents are known to end machines, that is the mean size of the machine on which the batch lands.
+func (a *failureAccount) countSlotsAtRisk() int {
+	if !a.isConfirmed || len(a.pool.workers) == 0 {
+		return 1
+	}
+	var sum int
+	for _, worker := range a.pool.workers {
+		sum += worker.Machine.countSlots()
+	}
+	return (sum + len(a.pool.workers)/2) / len(a.pool.workers)
+}
+
+// countSlots returns the number of workers that the pool lacks because of the loss.
+func (l *workerLoss) countSlots() int {
+	if l.exitedAt == Never {
+		return 1
+	}
+	return l.worker.Machine.countSlots()
+}

@@ -1,0 +1,123 @@
+package scheduler
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+// machinePool is a stage whose test plays the workers.
+type machinePool struct {
+	*Stage
+	now time.Duration
+}
+
+func newMachinePool() *machinePool {
+	return &machinePool{Stage: NewStage(newTestChain("fifo", []testStage{newTestStage(0)}), 0, nil)}
+}
+
+func (p *machinePool) addMachine(slotCount int) (machine *Machine, slots []*Worker) {
+	machine = &Machine{SlotCount: slotCount}
+	p.ReplaceExitedWorker(WorkerOptions{})
+	for range slotCount {
+		slots = append(slots, p.AddWorker(p.now, WorkerOptions{Machine: machine}))
+	}
+	return machine, slots
+}
+
+func (p *machinePool) crash(machine *Machine, slots []*Worker) {
+	machine.IsLost = true
+	for _, slot := range slots {
+		p.RemoveWorker(p.now, slot)
+	}
+}
+
+func (p *machinePool) enqueueRequest() *Request {
+	request := &Request{Deadline: p.now + time.Second, History: History{TotalTime: time.Second}}
+	p.Enqueue(p.now, request)
+	return request
+}
+
+// waitForBatch returns nil if there is none within timeout.
+func (p *machinePool) waitForBatch(timeout time.Duration) *Batch {
+	for end := p.now + timeout; p.now < end; p.now += ms {
+		if batches := p.Schedule(p.now).Batches; len(batches) > 0 {
+			return batches[0]
+		}
+	}
+	return nil
+}
+
+func TestHedgeWaitsForAnotherMachineUnlessItsWorkerAnswers(t *testing.T) {
+	for _, isResponsive := range []bool{false, true} {
+		p := newMachinePool()
+		paused, _ := p.addMachine(4)
+		p.enqueueRequest()
+		overdue := p.waitForBatch(time.Second)
+		other, slots := p.addMachine(1)
+		slots[0].moveTo(p.now, nil) // as if it were busy
+		require.Nil(t, p.waitForBatch(testTimeout*3/4))
+		require.Equal(t, escalationHedged, overdue.escalation)
+		expected := other
+		if isResponsive {
+			expected = paused
+			overdue.Worker.MarkResponsive()
+		} else {
+			p.updateWorker(p.now, slots[0])
+		}
+		require.Same(t, expected, p.waitForBatch(ms).Worker.Machine)
+	}
+}
+
+func TestRetryPrefersAnotherMachine(t *testing.T) {
+	p := newMachinePool()
+	p.addMachine(4)
+	request := p.enqueueRequest()
+	failed := p.waitForBatch(time.Second)
+	other, _ := p.addMachine(1)
+	p.CompleteBatch(p.now, failed, 0, 0)
+	p.MarkInDoubt(p.now, request)
+	require.Same(t, other, p.waitForBatch(time.Second).Worker.Machine)
+}
+
+func TestCrashUsesAnAttemptOnlyInAnExclusiveBatch(t *testing.T) {
+	p := newMachinePool()
+	request := p.enqueueRequest()
+	for crashCount, expectedAttempts := range []int{0, 0, 1, 2, 3} {
+		machine, slots := p.addMachine(8)
+		batch := p.waitForBatch(time.Minute)
+		require.Equal(t, crashCount >= 2, batch.IsExclusive())
+		batch.MarkStarted()
+		p.crash(machine, slots)
+		require.Equal(t, expectedAttempts, request.FailedAttempts)
+		if crashCount > 0 {
+			require.Zero(t, p.pools[0].countWorkerFaults(), "the idle slots are no faults of their own")
+		}
+	}
+	require.Len(t, p.Schedule(p.now).Failures, 1)
+	require.Equal(t, 8, p.pools[0].countLosses(p.pools[0].getAccount(0)))
+	p.addMachine(8)
+	require.Empty(t, p.pools[0].losses)
+	require.Equal(t, 8, p.pools[0].getAccount(0).countSlotsAtRisk())
+}
+
+func TestMachineThatNeverReturnsDelaysItsStreamLikeOneExit(t *testing.T) {
+	p := newMachinePool()
+	p.Enqueue(p.now, &Request{Deadline: time.Second, LostAttempts: maxSharedLosses + 2, FailedAttempts: 2})
+	machine, slots := p.addMachine(16)
+	last := p.waitForBatch(time.Second)
+	p.addMachine(2)
+	last.MarkStarted()
+	p.crash(machine, slots)
+	require.True(t, p.pools[0].getAccount(0).isConfirmed)
+	p.enqueueRequest()
+	require.NotNil(t, p.waitForBatch(2*usualRestartTime))
+}
+
+func TestRequestWithManyUncountedLossesRunsExclusivelyAtANewShard(t *testing.T) {
+	p := newMachinePool()
+	p.addMachine(2)
+	p.Enqueue(p.now, &Request{Deadline: time.Second, LostAttempts: maxSharedLosses})
+	require.True(t, p.waitForBatch(time.Second).IsExclusive())
+}
