@@ -67,6 +67,17 @@ var dispatchMutants = map[string]dispatchMutant{
 	"an expiry relies on the estimate of the cell's clock": {edit{"dispatch/dispatcher_clocks.go", "min(expiresAt, ", "min(expiresAt+time.Hour, "}, "late_start"},
 	"the clock bound allows 50 ms of delay": {
 		edit{"dispatch/dispatcher_clocks.go", "return b.sample + elapsed", "return b.sample + 50*time.Millisecond + elapsed"}, "late_start"},
+	"a crash counts against every slot": {
+		edit{"scheduler/failure_evidence.go", "return isAlone && ", "return (isAlone || true) && "}, "attempt_of_another_slot"},
+	"a timeout counts after another one": {edit{"scheduler/failure_evidence.go", " && !b.evidence.followsTimeout", ""}, "attempt_of_another_slot"},
+	"no batch is exclusive":              {edit{"dispatch/dispatcher_batches.go", "= b.scheduled.IsExclusive()", "= false"}, "attempt_of_another_slot"},
+	"a crash never counts":               {edit{"scheduler/failure_evidence.go", "b.evidence.isExclusive || !", "!"}, "no_outcome"},
+	"an exclusive batch does not wait":   {edit{"replica/slots.go", " || !s.isRunning()", " || true"}, "shared_exclusive_batch"},
+	"other slots join during an exclusive batch": {
+		edit{"replica/slots.go", " && !slices.ContainsFunc(s.slots, (*slot[Link]).hasExclusiveBatch)", ""}, "shared_exclusive_batch"},
+	"a hung slot ends the others": {edit{"replica/session.go", "func (s *Session[Link]) HasLeft() bool {", "func (s *Session[Link]) HasLeft() bool {\nif s.hasAbandonedSlot {\nreturn true\n}"}, "doubt_of_another_slot"},
+	"an available slot is not announced": {
+		edit{"replica/slots.go", "\t\ts.announceSlots(s.hosts...)\n\t\ts.followDirectories()", "s.followDirectories()"}, "unsettled_placement"},
 }
 
 // partMutants are like dispatchMutants, for TestPartsUnderFaults.
@@ -97,6 +108,14 @@ var directedTests = map[string]string{
 	"the clock bound allows 50 ms of delay":                  "TestFailLateKeepsUncommittedEffects",
 	"progress outlasts a checkpoint":                         "TestFailLateKeepsUncommittedEffects",
 	"progress keeps the effects of an earlier copy":          "TestFailLateKeepsUncommittedEffects",
+	"a crash counts against every slot":                      "TestPoisonDocumentsUseNoAttemptOfOtherSlots",
+	"a timeout counts after another one":                     "TestPoisonDocumentsUseNoAttemptOfOtherSlots",
+	"no batch is exclusive":                                  "TestPoisonDocumentsUseNoAttemptOfOtherSlots",
+	"a crash never counts":                                   "TestPoisonDocumentsUseNoAttemptOfOtherSlots",
+	"an exclusive batch does not wait":                       "TestPoisonDocumentsUseNoAttemptOfOtherSlots",
+	"other slots join during an exclusive batch":             "TestPoisonDocumentsUseNoAttemptOfOtherSlots",
+	"a hung slot ends the others":                            "TestPoisonDocumentsUseNoAttemptOfOtherSlots",
+	"an available slot is not announced":                     "TestSlotsUnderFaults",
 }
 
 func TestDispatchMutantsAreCaught(t *testing.T) {

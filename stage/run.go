@@ -41,7 +41,7 @@ const (
 // BatchReport counts how the attempts of one batch ended.
 type BatchReport = worker.BatchReport
 
-// Options describes one replica. ClusterDirectory, Name and Stage are required.
+// Options describes one worker. ClusterDirectory, Name and Stage are required.
 type Options struct {
 	// ClusterDirectory is the directory that `vireo init` wrote for workers.
 	ClusterDirectory string
@@ -51,6 +51,8 @@ type Options struct {
 	Stage string
 	// Members names the stages of the group, in order. It is empty for a single stage.
 	Members []string
+	// Slots is the number of batches that the worker runs at once, each as one replica. 0 means 1. More need RunSlots.
+	Slots int
 	// Cell is the index of the cell whose log nodes the replica asks for its dispatcher.
 	// It serves the requests of all cells.
 	Cell int
@@ -68,7 +70,7 @@ type Options struct {
 	// OnStateChange, if set, lets a program answer its orchestrator's readiness
 	// probe. Calls never overlap, and must not block.
 	OnStateChange func(State)
-	// OnBatch, if set, is called after each batch, and must not block. Package stagemetrics sets it.
+	// OnBatch, if set, is called after each batch, and must not block. The calls of different slots may overlap. Package stagemetrics sets it.
 	OnBatch func(BatchReport)
 	// Logger defaults to slog.Default().
 	Logger *slog.Logger
@@ -98,15 +100,31 @@ func (options Options) ListStages() []string {
 // A group runs each batch through its handlers in turn. An item that is retryable or in
 // doubt at any of them runs the whole group again, and the effects of that attempt are dropped.
 func RunStages(ctx context.Context, options Options, handlers map[string]Handler) error {
-	if options.ClusterDirectory == "" || options.Name == "" || options.Stage == "" {
-		return errors.New("ClusterDirectory, Name and Stage are required")
+	if options.Slots > 1 {
+		return fmt.Errorf("the worker has %d slots, but the calls of one handler never overlap; call RunSlots with a handler for each slot", options.Slots)
 	}
-	var members []member
 	for _, name := range options.ListStages() {
 		if handlers[name] == nil {
 			return fmt.Errorf("stage %q has no handler; there are handlers for %q", name, slices.Sorted(maps.Keys(handlers)))
 		}
-		members = append(members, member{name: name, handler: handlers[name]})
+	}
+	return RunSlots(ctx, options, func(name string, _ int) (Handler, error) { return handlers[name], nil })
+}
+
+// HandlerFactory returns the handler of a stage for one slot, which counts from 0. It may
+// return the same handler for several slots if that is safe for concurrent use.
+type HandlerFactory func(stage string, slot int) (Handler, error)
+
+// RunSlots is RunStages for a worker that runs options.Slots batches at once. It first calls
+// newHandler for each slot and each stage of options.ListStages. After a batch
+// timeout, it returns once the other slots have finished their running batches.
+func RunSlots(ctx context.Context, options Options, newHandler HandlerFactory) error {
+	if options.ClusterDirectory == "" || options.Name == "" || options.Stage == "" {
+		return errors.New("ClusterDirectory, Name and Stage are required")
+	}
+	membersBySlot, err := createMembers(options, newHandler)
+	if err != nil {
+		return err
 	}
 	node, err := config.LoadNode(options.ClusterDirectory)
 	switch {
@@ -126,15 +144,19 @@ func RunStages(ctx context.Context, options Options, handlers map[string]Handler
 	objects := &worker.ObjectClient{
 		Lifetime: lifetime, Opener: objectstore.NewOpener(node.ClusterID, node.Directory), Stage: options.Stage, Logger: logger,
 	}
+	var executors []worker.Executor
+	for _, members := range membersBySlot {
+		executors = append(executors, &executor{members: members, clusterID: node.ClusterID, objects: objects, logger: logger})
+	}
 	return worker.Run(worker.WithLargeOutputCheck(ctx, objects.HasStore), worker.Config{
 		Hello: &wire.WorkerHello{
 			Name: options.Name, Incarnation: rand.Uint64(), Stage: options.Stage, Members: options.Members, Version: options.Version,
-			Cell: uint32(options.Cell), Pool: uint32(options.Pool),
+			Cell: uint32(options.Cell), Pool: uint32(options.Pool), SlotCount: uint32(len(executors)),
 		},
 		Dialer:        dialer,
 		Addresses:     node.Cells[options.Cell].ListAddresses(),
 		LoadAddresses: func() []string { return node.ReloadAddresses(options.Cell) },
-		Executor:      &executor{members: members, clusterID: node.ClusterID, objects: objects, logger: logger},
+		Executors:     executors,
 		AsyncResults:  options.AsyncResults,
 		OnStateChange: options.OnStateChange,
 		OnBatch:       options.OnBatch,
@@ -142,8 +164,29 @@ func RunStages(ctx context.Context, options Options, handlers map[string]Handler
 	})
 }
 
+func createMembers(options Options, newHandler HandlerFactory) ([][]member, error) {
+	slotCount := cmp.Or(options.Slots, 1)
+	if err := replica.CheckSlotCount(slotCount); err != nil {
+		return nil, err
+	}
+	membersBySlot := make([][]member, slotCount)
+	for slot := range membersBySlot {
+		for _, name := range options.ListStages() {
+			handler, err := newHandler(name, slot)
+			if err == nil && handler == nil {
+				err = fmt.Errorf("the handler of slot %d is nil", slot)
+			}
+			if err != nil {
+				return nil, fmt.Errorf("stage %q: %w", name, err)
+			}
+			membersBySlot[slot] = append(membersBySlot[slot], member{name: name, handler: handler})
+		}
+	}
+	return membersBySlot, nil
+}
+
 // LoadOptions returns the options that `vireo up` passes to a stage's command in
-// VIREO_CLUSTER_DIR, VIREO_NAME, VIREO_STAGE, VIREO_MEMBERS, VIREO_CELL,
+// VIREO_CLUSTER_DIR, VIREO_NAME, VIREO_STAGE, VIREO_MEMBERS, VIREO_CELL, VIREO_SLOTS,
 // VIREO_VERSION and VIREO_DIAL_PROXY. The first three are required. VIREO_MEMBERS
 // is comma-separated, with the quoting of CSV.
 func LoadOptions() (Options, error) {
@@ -165,6 +208,9 @@ func LoadOptions() (Options, error) {
 	}
 	if options.Cell, err = strconv.Atoi(cmp.Or(os.Getenv("VIREO_CELL"), "0")); err != nil {
 		return options, fmt.Errorf("VIREO_CELL: %w", err)
+	}
+	if options.Slots, err = strconv.Atoi(cmp.Or(os.Getenv("VIREO_SLOTS"), "1")); err != nil {
+		return options, fmt.Errorf("VIREO_SLOTS: %w", err)
 	}
 	return options, nil
 }

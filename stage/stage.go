@@ -1,8 +1,8 @@
-// Package stage turns a Go function into one replica of a Vireo stage, or several
-// functions into one replica of a group of fused stages.
+// Package stage turns a Go function into a worker of a Vireo stage, or several
+// functions into a worker of a group of fused stages.
 //
-// A replica receives batches from its stage's dispatcher and runs them one at a
-// time. What happens to an item depends on how its attempt ends:
+// A worker has one or more slots. Each is a replica, which receives batches from its
+// stage's dispatcher and runs them one at a time. What happens to an item depends on how its attempt ends:
 //
 //   - A Result without Err passes its Output to the next stage.
 //   - A Result with Err fails that request, and only that one, with the code
@@ -87,7 +87,7 @@ type Result struct {
 	Err error
 }
 
-// Handler processes batches. Calls never overlap.
+// Handler processes the batches of one slot, whose calls never overlap.
 type Handler interface {
 	// HandleBatch returns one result per item, in order. An error leaves every
 	// item in doubt, unless it wraps ErrUnavailable. ctx ends at the stage's

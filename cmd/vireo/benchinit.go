@@ -33,7 +33,7 @@ func newBenchInitCommand() *cobra.Command {
 		if deployment.Fleet, err = selection.buildFleet(deployment.Workload); err != nil {
 			return err
 		}
-		deployment.Policy = selection.policy
+		deployment.Policy, deployment.SlotCount = selection.policy, selection.slotCount
 		if err := deployment.Create(*directory); err != nil {
 			return err
 		}

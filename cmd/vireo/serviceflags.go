@@ -8,6 +8,7 @@ import (
 	"log"
 	"log/slog"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -25,12 +26,14 @@ const handlerTokenUsage = "`file` with the token that the service requires (defa
 type serviceFlags struct {
 	members []string
 	// services has an element for each member. A flag applies to the last one.
-	services       []httpstage.Options
-	allowPlaintext bool
+	services []httpstage.Options
+	// portsOfService has the value of --ports by index in services.
+	portsOfService           map[int][]int
+	isShared, allowPlaintext bool
 }
 
 func addServiceFlags(command *cobra.Command) *serviceFlags {
-	f, flags := new(serviceFlags), command.Flags()
+	f, flags := &serviceFlags{portsOfService: map[int][]int{}}, command.Flags()
 	addText := func(name, usage string, getField func(*httpstage.Options) *string) {
 		flags.Func(name, usage, func(value string) error { *getField(f.getCurrent()) = value; return nil })
 	}
@@ -54,6 +57,8 @@ func addServiceFlags(command *cobra.Command) *serviceFlags {
 	flags.Func("option-parameter", "send an option as a parameter of the query, or of an inference request: `OPTION=PARAMETER`; repeatable",
 		func(text string) error { return addAssignment(&f.getCurrent().OptionParameters, text) })
 	flags.Func("concurrency", "`number` of calls at a time; above 1, each item has a call of its own (default 1)", f.setConcurrency)
+	flags.Func("ports", "comma-separated `numbers` that replace $PORT in the URLs, one for each slot's own service", f.setPorts)
+	flags.BoolVar(&f.isShared, "shared-service", false, "let all slots call each service without --ports, which must run that many batches at a time")
 	flags.BoolVar(&f.allowPlaintext, "allow-plaintext", false, "allow an http URL whose host is not loopback")
 	return f
 }
@@ -105,17 +110,56 @@ func (f *serviceFlags) runWorker(ctx context.Context, replica stage.Options) err
 	slog.SetDefault(replica.Logger)
 	log.SetOutput(io.Discard)
 	replica.Members, replica.AsyncResults = f.members, true
-	handlers := map[string]stage.Handler{}
-	for index, name := range replica.ListStages() {
-		service := f.services[index]
+	var handlers []*httpstage.Handler
+	defer func() {
+		for _, handler := range handlers {
+			handler.Close()
+		}
+	}()
+	return stage.RunSlots(ctx, replica, func(name string, slot int) (stage.Handler, error) {
+		service, err := f.selectService(slices.Index(replica.ListStages(), name), slot, replica.Slots)
+		if err != nil {
+			return nil, err
+		}
 		service.AllowPlaintext, service.Logger = f.allowPlaintext, replica.Logger.With("stage", name)
 		service.ClusterTokenPath = filepath.Join(replica.ClusterDirectory, config.HandlerTokenFileName)
 		handler, err := httpstage.NewHandler(service)
 		if err != nil {
-			return fmt.Errorf("stage %q: %w", name, err)
+			return nil, err
 		}
-		defer handler.Close()
-		handlers[name] = handler
+		handlers = append(handlers, handler)
+		return handler, nil
+	})
+}
+
+func (f *serviceFlags) setPorts(text string) error {
+	var ports []int
+	for field := range strings.SplitSeq(text, ",") {
+		port, err := strconv.ParseUint(strings.TrimSpace(field), 10, 16)
+		if err != nil || port == 0 || slices.Contains(ports, int(port)) {
+			return errors.New("expected different numbers from 1 to 65535")
+		}
+		ports = append(ports, int(port))
 	}
-	return stage.RunStages(ctx, replica, handlers)
+	f.getCurrent()
+	f.portsOfService[len(f.services)-1] = ports
+	return nil
+}
+
+// selectService returns the service of a member for slot. Sharing one is never the default: a
+// service that runs one call at a time would spend a batch's timeout on the batches of other slots.
+func (f *serviceFlags) selectService(member, slot, slotCount int) (httpstage.Options, error) {
+	service, ports := f.services[member], f.portsOfService[member]
+	hasPortVariable := config.ExpandPort(service.HandlerURL, 1) != service.HandlerURL
+	switch {
+	case hasPortVariable && len(ports) != slotCount:
+		return service, fmt.Errorf("--handler-url uses $PORT, so --ports needs %d numbers, one for each slot; it has %d", slotCount, len(ports))
+	case hasPortVariable:
+		service.Service = service.ExpandPort(ports[slot])
+	case len(ports) > 0:
+		return service, errors.New("--ports needs $PORT in --handler-url; quote it in a shell")
+	case slotCount > 1 && !f.isShared:
+		return service, fmt.Errorf("%d slots would call one service; give each its own with $PORT and --ports, or pass --shared-service if it runs %[1]d batches at a time", slotCount)
+	}
+	return service, nil
 }

@@ -28,3 +28,26 @@ func TestServiceFlagsDescribeTheMemberBeforeThem(t *testing.T) {
 	_, err = parseServiceFlags("--handler-url u --member a")
 	require.ErrorContains(t, err, "must come before the flags that describe its service")
 }
+
+func TestSlotsShareAServiceOnlyOnRequest(t *testing.T) {
+	for line, expected := range map[string]string{
+		"--handler-url http://h:$PORT/ --ports 7,8":   "http://h:8/",
+		"--handler-url http://h:7/ --shared-service":  "http://h:7/",
+		"--handler-url http://h:7/":                   "2 slots would call one service",
+		"--handler-url http://h:$PORT/ --ports 7":     "--ports needs 2 numbers",
+		"--handler-url http://h:$PORT/ --ports 7,8,9": "--ports needs 2 numbers",
+		"--handler-url http://h:/ --ports 7,8":        "--ports needs $PORT",
+	} {
+		flags, err := parseServiceFlags(line)
+		require.NoError(t, err)
+		service, err := flags.selectService(0, 1, 2)
+		if strings.HasPrefix(expected, "http") {
+			require.NoError(t, err, line)
+			require.Equal(t, expected, service.HandlerURL, line)
+		} else {
+			require.ErrorContains(t, err, expected, line)
+		}
+	}
+	_, err := parseServiceFlags("--handler-url http://h:$PORT/ --ports 7,7")
+	require.ErrorContains(t, err, "different numbers")
+}

@@ -84,6 +84,7 @@ func (up *upFlags) buildOptions() (localcluster.Options, error) {
 	}
 	options, _, err := testbed.NewOptions(simulated, up.workload.policy, fleet, up.work)
 	options.DispatcherCount = up.workload.selectDispatcherCount(simulated)
+	options.SetSlotCount(up.workload.slotCount)
 	return options, err
 }
 
@@ -110,6 +111,9 @@ func (up *upFlags) buildFileOptions() (localcluster.Options, error) {
 		return localcluster.Options{}, err
 	}
 	options, err := localcluster.NewFileOptions(file, cellCount)
+	if shared.flags.Changed("slots") {
+		options.SetSlotCount(shared.slotCount)
+	}
 	options.Replicas = localcluster.DistributeReplicas(file, cellCount, slices.Max(poolOfStream)+1)
 	return options, err
 }

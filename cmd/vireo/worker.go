@@ -31,15 +31,19 @@ func newWorkerCommand() *cobra.Command {
 	var simulated simulatedStageFlags
 	command := &cobra.Command{
 		Use:   "worker --cluster-dir DIR --name NAME --stage STAGE --handler-url URL",
-		Short: "Run one replica of a stage",
-		Long: `Run one replica of a stage by calling its HTTP service, as docs/stages.md describes.
+		Short: "Run replicas of a stage",
+		Long: `Run a stage by calling its HTTP service, as docs/stages.md describes. Each of --slots is
+one replica, and needs a service of its own (--ports) or one that takes several batches
+at a time (--shared-service).
 For a group of fused stages, give --stage the group's name, and --member before the
 service flags of each of its stages.
 
-SIGTERM finishes the batches that the replica holds and then exits. A call that
+SIGTERM finishes the batches that the worker holds and then exits. A call that
 exceeds the stage's timeout is cancelled, and leaves only its own items in doubt.`,
 		Example: `  vireo worker --cluster-dir cluster/worker --name classify-1 --stage classify \
     --handler-url http://127.0.0.1:8000/batch
+  vireo worker --cluster-dir cluster/worker --name classify-1 --stage classify \
+    --slots 2 --handler-url 'http://127.0.0.1:$PORT/batch' --ports 8000,8001
   vireo worker --cluster-dir cluster/worker --name extract-1 --stage extract \
     --handler-url http://127.0.0.1:9998/text --protocol document --send payload --concurrency 8
   vireo worker --cluster-dir cluster/worker --name parse-1 --stage parse \
@@ -49,6 +53,7 @@ exceeds the stage's timeout is cancelled, and leaves only its own items in doubt
 	}
 	node, services, flags := addNodeFlags(command), addServiceFlags(command), command.Flags()
 	flags.StringVar(&replica.Stage, "stage", "", "`name` of the stage or group in the chain")
+	addSlotsFlag(flags, &replica.Slots, "`number` of batches to run at once")
 	flags.IntVar(&replica.Cell, "cell", 0, "`index` of the cell to serve")
 	flags.IntVar(&replica.Pool, "pool", 0, "`index` of the partition, under the silo and tiers policies")
 	flags.StringVar(&replica.Version, "version", "", "`version` of the stage's code; each has its own cost model and metrics")
@@ -90,7 +95,7 @@ func (simulated *simulatedStageFlags) register(command *cobra.Command) {
 	flags.StringVar(&simulated.workloadPath, "workload", "", "simulate the stage as this workload `file` describes it")
 	flags.Uint64Var(&simulated.seed, "seed", 0, "with --workload: replaces the file's seed")
 	addWorkFlag(command, &simulated.work)
-	flags.IntVar(&simulated.options.ReplicaIndex, "replica", 0, "with --workload: `index` of the replica within its stage")
+	flags.IntVar(&simulated.options.ReplicaIndex, "replica", 0, "with --workload: `index` of the first slot within its stage")
 	simulated.index.register(command, "--workload")
 	for _, name := range []string{"workload", "seed", "work", "replica", "index-address", "index-token-file", "pool"} {
 		cobra.CheckErr(flags.MarkHidden(name))
@@ -104,8 +109,8 @@ func (simulated *simulatedStageFlags) runWorker(ctx context.Context, replica sta
 		// With a second processor, each hand-over between goroutines wakes a thread.
 		runtime.GOMAXPROCS(1)
 	case "burn":
-		// The second processor receives the next batch meanwhile, even on one core.
-		runtime.GOMAXPROCS(2)
+		// The last processor receives the next batches meanwhile, even without a core of its own.
+		runtime.GOMAXPROCS(replica.Slots + 1)
 		options.BurnsCPU = true
 	}
 	if os.Getenv("GOGC") == "" {

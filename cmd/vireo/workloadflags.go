@@ -24,6 +24,7 @@ type workloadFlags struct {
 	replicas         string
 	cellCount        int
 	dispatcherCount  int
+	slotCount        int
 	policy           string
 	groups           string
 	seed             uint64
@@ -32,7 +33,7 @@ type workloadFlags struct {
 	trace *traceFlags
 }
 
-// addWorkloadFlags adds every flag but --replicas; see addReplicasFlag.
+// addWorkloadFlags adds every flag but --replicas and --slots; see addReplicasFlag.
 func addWorkloadFlags(command *cobra.Command) *workloadFlags {
 	f := &workloadFlags{flags: command.Flags()}
 	f.flags.StringVar(&f.path, "workload", "", "workload `file`, or the name of a built-in one such as demo or reference")
@@ -47,6 +48,7 @@ func addWorkloadFlags(command *cobra.Command) *workloadFlags {
 
 func (f *workloadFlags) addReplicasFlag() *workloadFlags {
 	f.flags.StringVar(&f.replicas, "replicas", "", "fleet size as a total `N`, or N1,N2,... per stage or group (default: an estimate with room to spare)")
+	addSlotsFlag(f.flags, &f.slotCount, "largest `number` of a stage's replicas in one worker process")
 	return f
 }
 

@@ -45,5 +45,5 @@ func runStage() error {
 	if err != nil {
 		return err
 	}
-	return stage.Run(ctx, options, stage.PerItem(1, redactAddresses))
+	return stage.RunSlots(ctx, options, func(string, int) (stage.Handler, error) { return stage.PerItem(1, redactAddresses), nil })
 }

@@ -39,6 +39,13 @@ func TestPromisesHoldUnderFaults(t *testing.T) {
 	runForEachSeed(t, func(t *testing.T, random *rand.Rand) { auditCluster(t, random, setup{}, (*harness).injectFaults) })
 }
 
+func TestPromisesHoldWithSlots(t *testing.T) {
+	runForEachSeed(t, func(t *testing.T, random *rand.Rand) {
+		slotCount := 2 + random.IntN(3)
+		auditCluster(t, random, setup{slotCount: slotCount, replicasPerCell: 2 * slotCount, hasAborts: true}, (*harness).injectFaults)
+	})
+}
+
 func TestPromisesHoldWithRoutesAndCancellations(t *testing.T) {
 	runForEachSeed(t, func(t *testing.T, random *rand.Rand) {
 		s := setup{routes: map[string][]int{}, hasAborts: true}

@@ -61,6 +61,8 @@ type setup struct {
 	stageTimeout               time.Duration
 	intercept                  func(stage int, current item)
 	dispatcherCount            int
+	// slotCount is that of each worker, and divides replicasPerCell. 0 means 1.
+	slotCount int
 	// initialStages has the stages that the cluster is created with, in order, or is nil for all.
 	initialStages []int
 	// hasCanaries gives each stage one worker per cell that may run only canaryStream.
@@ -110,6 +112,7 @@ func startHarness(t *testing.T, s setup) *harness {
 	options, err := localcluster.NewFileOptions(h.buildFile(all), s.cellCount)
 	require.NoError(t, err)
 	options.InitialChain, options.DispatcherCount = h.buildFile(initial).Chain(), s.dispatcherCount
+	options.SetSlotCount(s.slotCount)
 	if s.hasCanaries {
 		options.Stages = canaryStages{options.Stages, s.replicasPerCell}
 	}

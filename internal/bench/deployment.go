@@ -20,7 +20,7 @@ import (
 const (
 	// WorkloadFileName holds the workload with its seed and durations.
 	WorkloadFileName = "workload.json"
-	// WorkersFileName holds one line of `vireo worker` flags for each replica.
+	// WorkersFileName holds one line of `vireo worker` flags for each worker process.
 	WorkersFileName = "workers.txt"
 	// IndexTokenFileName holds the token of the index service.
 	IndexTokenFileName = "index.token"
@@ -32,6 +32,8 @@ type Deployment struct {
 	Workload *workload.Workload
 	Policy   string
 	Fleet    workload.Fleet
+	// SlotCount is the most replicas in one worker process. 0 means 1.
+	SlotCount int
 	// LogAddresses lists three or five addresses for each cell of Fleet in turn.
 	LogAddresses []string
 	GatewayHosts []string
@@ -48,10 +50,10 @@ func (d *Deployment) Create(directory string) error {
 		return err
 	}
 	var workers strings.Builder
-	for _, replica := range d.Fleet.ListPlacements() {
+	for _, replica := range d.Fleet.ListPlacements(d.SlotCount) {
 		stage := d.Workload.ListUnits()[replica.Stage].Name
-		fmt.Fprintf(&workers, "--name worker-%s-%d --cell %d --pool %d --stage %s --replica %d\n",
-			stage, replica.Index+1, replica.Cell, replica.Pool, stage, replica.Index)
+		fmt.Fprintf(&workers, "--name worker-%s-%d --cell %d --pool %d --stage %s --replica %d --slots %d\n",
+			stage, replica.Index+1, replica.Cell, replica.Pool, stage, replica.Index, replica.SlotCount)
 	}
 	options := provision.Options{Chain: d.Workload.Chain(d.Policy), Cells: cells, GatewayHosts: d.GatewayHosts}
 	if err := provision.Create(provision.Layout(directory), options); err != nil {

@@ -21,7 +21,11 @@ func Register(registerer prometheus.Registerer, options *stage.Options) error {
 		Name: "vireo_worker_batch_duration_seconds", Help: "The handler's time for a batch.", ConstLabels: labels,
 		Buckets: prometheus.ExponentialBuckets(0.001, 2, 16),
 	})
-	err := errors.Join(registerer.Register(attempts), registerer.Register(batchTimes))
+	slots := prometheus.NewGauge(prometheus.GaugeOpts{
+		Name: "vireo_worker_slots", Help: "The number of batches that this worker can run at once.", ConstLabels: labels,
+	})
+	slots.Set(float64(max(options.Slots, 1)))
+	err := errors.Join(registerer.Register(attempts), registerer.Register(batchTimes), registerer.Register(slots))
 	if err != nil {
 		return err
 	}

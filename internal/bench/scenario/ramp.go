@@ -67,13 +67,17 @@ func (operator *operator) scaleStage(ctx context.Context, cell, stage, count int
 	workers := operator.listWorkers(func(node *localcluster.Node) bool {
 		return node.Cell == cell && node.Stage == operator.workload.ListUnits()[stage].Name
 	})
-	for range count - len(workers) {
-		if _, err := operator.cluster.AddWorker(cell, 0, stage, ""); err != nil {
+	keptCount := 0
+	for ; keptCount < len(workers) && count > 0; keptCount++ {
+		count -= workers[keptCount].SlotCount
+	}
+	for _, slotCount := range operator.cluster.DivideSlots(stage, max(count, 0)) {
+		if _, err := operator.cluster.AddWorkerWithSlots(cell, 0, stage, slotCount, ""); err != nil {
 			return err
 		}
 	}
 	var removals errgroup.Group
-	for _, worker := range workers[min(count, len(workers)):] {
+	for _, worker := range workers[keptCount:] {
 		removals.Go(func() error { return operator.cluster.RemoveNode(ctx, worker) })
 	}
 	return removals.Wait()

@@ -112,8 +112,8 @@ func addMiddleStage(ctx context.Context, operator *operator) error {
 func (operator *operator) startWorkers(ctx context.Context, unitIndex int) error {
 	for cell, pools := range operator.fleet {
 		for pool, counts := range pools {
-			for range counts[unitIndex] {
-				if _, err := operator.cluster.AddWorker(cell, pool, unitIndex, ""); err != nil {
+			for _, slotCount := range operator.cluster.DivideSlots(unitIndex, counts[unitIndex]) {
+				if _, err := operator.cluster.AddWorkerWithSlots(cell, pool, unitIndex, slotCount, ""); err != nil {
 					return err
 				}
 				time.Sleep(workerStartInterval)

@@ -49,7 +49,7 @@ func startHandler(t *testing.T, stageName string, options WorkerOptions) *handle
 	var err error
 	options.Workload, err = workload.Parse([]byte(testWorkload))
 	require.NoError(t, err)
-	handlers, err := newHandlers(stageName, "w", options)
+	handlers, err := newHandlers(stageName, &subscription{endpoint: options.Index, workerName: "w"}, options)
 	require.NoError(t, err)
 	h := handlers[0]
 	t.Cleanup(func() { require.NoError(t, h.close()) })

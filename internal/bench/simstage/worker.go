@@ -2,17 +2,19 @@ package simstage
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"slices"
 
 	"example.com/vireo/internal/planning/workload"
 	"example.com/vireo/internal/sys/rawio"
 	"example.com/vireo/stage"
 )
 
-// WorkerOptions describes one simulated replica.
+// WorkerOptions describes one simulated worker.
 type WorkerOptions struct {
 	Workload *workload.Workload
-	// ReplicaIndex is unique within the stage, and draws the replica's speed.
+	// ReplicaIndex is that of the first slot. It is unique within the stage, and draws the replica's speed.
 	ReplicaIndex int
 	// BurnsCPU spends the modelled time on the CPU instead of asleep.
 	BurnsCPU bool
@@ -21,33 +23,43 @@ type WorkerOptions struct {
 	Crash func()
 }
 
-// RunWorker serves the stage or group that replica names, as stage.RunStages does.
+// RunWorker serves the stage or group that replica names, as stage.RunSlots does.
 func RunWorker(ctx context.Context, replica stage.Options, options WorkerOptions) error {
-	members, err := newHandlers(replica.Stage, replica.Name, options)
-	if err != nil {
-		return err
+	conditions := &subscription{endpoint: options.Index, workerName: replica.Name}
+	slots := make([][]*handler, max(replica.Slots, 1))
+	for slot := range slots {
+		members, err := newHandlers(replica.Stage, conditions, options)
+		if err != nil {
+			return err
+		}
+		slots[slot] = members
+		options.ReplicaIndex++
 	}
-	handlers := map[string]stage.Handler{}
-	for _, h := range members {
-		name := options.Workload.Stages[h.stageIndex].Name
-		if handlers[name] = h; len(members) > 1 {
-			replica.Members = append(replica.Members, name)
+	if len(slots[0]) > 1 {
+		for _, h := range slots[0] {
+			replica.Members = append(replica.Members, options.Workload.Stages[h.stageIndex].Name)
 		}
 	}
 	// The subscription outlives a drain, whose batches are reported too.
 	background, stop := context.WithCancel(context.WithoutCancel(ctx))
 	defer stop()
-	go members[0].subscription.run(background)
-	if err := stage.RunStages(ctx, replica, handlers); err != nil {
+	go conditions.run(background)
+	err := stage.RunSlots(ctx, replica, func(name string, slot int) (stage.Handler, error) {
+		return slots[slot][slices.Index(replica.ListStages(), name)], nil
+	})
+	if err != nil {
 		return err // a handler may still be running
 	}
-	members[0].subscription.reportTimes(0)
-	return members[0].close()
+	conditions.reportTimes(0)
+	for _, members := range slots {
+		err = errors.Join(err, members[0].close())
+	}
+	return err
 }
 
-// newHandlers returns a handler for each stage of a unit. They run one at a time, and share
+// newHandlers returns a handler for each stage of a unit, for one slot. They run one at a time, and share
 // the replica's speed, timer and connections.
-func newHandlers(unitName, workerName string, options WorkerOptions) (handlers []*handler, err error) {
+func newHandlers(unitName string, conditions *subscription, options WorkerOptions) (handlers []*handler, err error) {
 	w := options.Workload
 	unitIndex := w.FindUnit(unitName)
 	if unitIndex < 0 {
@@ -56,7 +68,7 @@ func newHandlers(unitName, workerName string, options WorkerOptions) (handlers [
 	shared := handler{
 		workload:     w,
 		replica:      w.NewReplica(unitIndex, options.ReplicaIndex),
-		subscription: &subscription{endpoint: options.Index, workerName: workerName},
+		subscription: conditions,
 		index:        &indexClient{endpoint: options.Index},
 		crash:        options.Crash,
 	}

@@ -15,7 +15,7 @@ import (
 // loads in pings. Each is due a share of the workers in proportion to those that it needs, and
 // redirects its excess. Workers that no answering sibling has, it claims as it needs them.
 //
-// A move costs a worker one round trip, which it also waits for any batch that is not prefetched.
+// Each slot counts as a worker here, and moves by itself. A move costs it one round trip, which it also waits for any batch that is not prefetched.
 
 const (
 	// A shard keeps up to minExcessWorkers and excessShare more than it is due, so that noise moves no worker.
@@ -77,7 +77,7 @@ func (d *Dispatcher) listSiblings(now time.Duration, stage *hostedStage) (siblin
 			totalNeed += float64(load.NeededWorkers)
 		}
 	}
-	return siblings, float64(len(stage.pool.workers)) / max(totalNeed, 1)
+	return siblings, float64(len(stage.pool.slots)) / max(totalNeed, 1)
 }
 
 // redirectExcessWorkers is called whenever a sibling's load has arrived.
@@ -86,7 +86,10 @@ func (d *Dispatcher) redirectExcessWorkers(now time.Duration, stage *hostedStage
 	d.redirectCanaryWorker(now, stage, siblings)
 	keptCount := supply*stage.estimateNeed(now)*(1+excessShare) + minExcessWorkers
 	isMovable := func(worker *scheduler.Worker) bool {
-		return now >= getSession(worker).worker.redirectableAt && !worker.IsCanary()
+		session := getSession(worker)
+		// A move would return such a batch to the queue, for which the shard would claim the next slot, and so on for ever.
+		awaitsIntent := len(session.batches) > 0 && !session.batches[0].isSent
+		return now >= session.slot.redirectableAt && !worker.IsCanary() && !awaitsIntent
 	}
 	for len(siblings) > 0 && float64(stage.joinedCount) > keptCount {
 		slices.SortStableFunc(siblings, func(a, b sibling) int { return cmp.Compare(b.needed/(b.workers+1), a.needed/(a.workers+1)) })
@@ -95,27 +98,26 @@ func (d *Dispatcher) redirectExcessWorkers(now time.Duration, stage *hostedStage
 			return
 		}
 		neediest.workers++
-		worker := getSession(spare).worker
-		worker.redirectableAt = now + moveInterval
-		d.redirectWorker(now, worker, neediest.address)
+		slot := getSession(spare).slot
+		slot.redirectableAt = now + moveInterval
+		d.redirectSlot(now, slot, neediest.address)
 	}
 }
 
 // claimWorkers returns the time of the next call. A shard without a usable worker takes one
 // even from a sibling that answers, so every queue makes progress whatever the shards know of each other.
 func (d *Dispatcher) claimWorkers(now time.Duration, stage *hostedStage) (wakeAt time.Duration) {
-	workers := stage.pool.workers
-	if stage.joinedCount == len(workers) || !stage.scheduler.HasQueued() {
+	if stage.joinedCount >= len(stage.pool.slots) || !stage.scheduler.HasQueued() {
 		return Never
 	}
 	isStarved := stage.scheduler.IsStarved()
 	if now >= stage.claimAt {
 		stage.claimAt = now + claimInterval
-		claim, missingCount := d.planClaims(now, stage)
+		exemptAddresses, missingCount := d.planClaims(now, stage)
 		if isStarved {
-			claim, missingCount = &wire.Claim{}, max(missingCount, 1)
+			exemptAddresses, missingCount = nil, max(missingCount, 1)
 		}
-		d.sendClaims(now, stage, claim, missingCount)
+		d.sendClaims(now, stage, exemptAddresses, missingCount)
 	}
 	if isStarved {
 		return now + moveInterval/4
@@ -136,36 +138,35 @@ func (d *Dispatcher) computeClaimDelay(pool *workerPool) time.Duration {
 }
 
 // planClaims returns how many of the workers that have not joined stage should have an open claim.
-func (d *Dispatcher) planClaims(now time.Duration, stage *hostedStage) (claim *wire.Claim, count int) {
+func (d *Dispatcher) planClaims(now time.Duration, stage *hostedStage) (exemptAddresses []string, count int) {
 	siblings, supply := d.listSiblings(now, stage)
-	absentCount := float64(len(stage.pool.workers) - stage.joinedCount)
+	absentCount := float64(len(stage.pool.slots) - stage.joinedCount)
 	unservedCount := absentCount
-	claim = &wire.Claim{}
 	for _, other := range siblings {
 		unservedCount -= other.workers
-		claim.ExemptAddresses = append(claim.ExemptAddresses, other.address)
+		exemptAddresses = append(exemptAddresses, other.address)
 	}
-	if unservedCount*transitDivisor <= float64(len(stage.pool.workers)) {
-		return claim, 0
+	if unservedCount*transitDivisor <= float64(len(stage.pool.slots)) {
+		return exemptAddresses, 0
 	}
 	missingCount := min(supply, claimFactor)*stage.estimateNeed(now) - float64(stage.joinedCount)
 	// The shard cannot tell which of the absent workers are exempt.
-	return claim, int(math.Ceil(missingCount * absentCount / unservedCount))
+	return exemptAddresses, int(math.Ceil(missingCount * absentCount / unservedCount))
 }
 
-// sendClaims takes the workers in turn, so that one that does not answer holds nothing up.
-func (d *Dispatcher) sendClaims(now time.Duration, stage *hostedStage, claim *wire.Claim, count int) {
-	workers := stage.pool.workers
-	for index := 0; index < len(workers) && count > 0; index++ {
-		if now < workers[index].claimableAt {
+// sendClaims takes the slots in turn, so that one that does not answer holds nothing up.
+func (d *Dispatcher) sendClaims(now time.Duration, stage *hostedStage, exemptAddresses []string, count int) {
+	slots := stage.pool.slots
+	for index := 0; index < len(slots) && count > 0; index++ {
+		if now < slots[index].claimableAt {
 			count--
 		}
 	}
-	for remaining := len(workers); remaining > 0 && count > 0; remaining-- {
-		stage.claimIndex = (stage.claimIndex + 1) % len(workers)
-		if worker := workers[stage.claimIndex]; worker.joined == nil && now >= worker.claimableAt {
-			worker.claimableAt = now + moveInterval
-			d.sendToWorker(worker, &wire.ToWorker{Claim: claim})
+	for remaining := len(slots); remaining > 0 && count > 0; remaining-- {
+		stage.claimIndex = (stage.claimIndex + 1) % len(slots)
+		if slot := slots[stage.claimIndex]; slot.joined == nil && now >= slot.claimableAt {
+			slot.claimableAt = now + moveInterval
+			d.sendToWorker(slot.worker, &wire.ToWorker{Claim: &wire.Claim{Slot: slot.index, ExemptAddresses: exemptAddresses}})
 			count--
 		}
 	}

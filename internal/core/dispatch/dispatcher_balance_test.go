@@ -52,7 +52,7 @@ func TestTwoShardsShareOneAtMostOnceWorkerWhileCommitsAreSlow(t *testing.T) {
 		for link, shard := range shards {
 			shard.runForOneStep(link, worker)
 		}
-		if batch, found := worker.StartBatch(); found {
+		if batch, found := worker.StartBatch(0); found {
 			runCount++
 			worker.FinishBatch(0, 0, batch, wire.NewBatchResult(1))
 		}

@@ -75,7 +75,7 @@ func (d *Dispatcher) sendBatch(now time.Duration, b *batch) {
 				message.MarkFirstStage()
 			}
 			if d.table.HasFailLate && d.hasFailLate(source) {
-				message.SetExpiry(d.computeWorkerExpiry(visit, b.session.worker))
+				message.SetExpiry(d.computeWorkerExpiry(visit, b.session.slot.worker))
 			}
 		}
 	}
@@ -84,13 +84,14 @@ func (d *Dispatcher) sendBatch(now time.Duration, b *batch) {
 	}
 	message.Forwardings, message.IsTransactional = d.prepareForwardings(b), stage.isTransactional
 	message.NeedsStartReport, message.EndsBackoff = b.scheduled.NeedsStartReport(), b.scheduled.EndsBackoff
+	message.IsExclusive = b.scheduled.IsExclusive()
 	b.isSent, b.sentAt, b.sentCount = true, now, len(message.Accepts)
-	d.pending.WorkerSends = append(d.pending.WorkerSends, WorkerSend{b.session.worker.link, &wire.ToWorker{Batch: message}, b.scheduled.Predicted})
+	d.pending.WorkerSends = append(d.pending.WorkerSends, WorkerSend{b.session.slot.worker.link, &wire.ToWorker{Batch: message}, b.scheduled.Predicted})
 }
 
 // findBatch returns the sent batch with id, or nil.
 func (w *workerLink) findBatch(id uint64) *batch {
-	for _, session := range w.sessions {
+	for session := range w.listSessions {
 		for _, open := range session.batches {
 			if open.id == id && open.isSent {
 				return open
@@ -113,7 +114,7 @@ func (b *batch) close() bool {
 
 func (d *Dispatcher) revokeBatch(now time.Duration, scheduled *scheduler.Batch) {
 	if revoked := scheduled.Owner.(*batch); revoked.isSent { // startBatch sets every owner
-		d.sendToWorker(revoked.session.worker, &wire.ToWorker{RevokeBatch: revoked.id})
+		d.sendToWorker(revoked.session.slot.worker, &wire.ToWorker{RevokeBatch: revoked.id})
 	} else {
 		d.withdrawBatch(now, revoked)
 	}
@@ -135,14 +136,10 @@ func (d *Dispatcher) withdrawUnsentBatches(now time.Duration, session *workerSes
 	}
 }
 
-func (d *Dispatcher) handleResult(now time.Duration, worker *workerLink, result *wire.BatchResult) {
-	b := worker.findBatch(result.Id)
-	if b == nil {
-		return
-	}
+func (d *Dispatcher) handleResult(now time.Duration, b *batch, result *wire.BatchResult) {
 	stage := b.session.stage
 	if !result.HasShape(b.sentCount, d.getUnit(stage).Count) {
-		d.pending.FaultyLinks = append(d.pending.FaultyLinks, worker.link)
+		d.pending.FaultyLinks = append(d.pending.FaultyLinks, b.session.slot.worker.link)
 		return
 	}
 	b.close()
@@ -233,7 +230,7 @@ func (d *Dispatcher) advance(now time.Duration, session *workerSession, visit *i
 		next.Failure = d.checkSplit(next, result, index)
 	}
 	if next.Failure != nil {
-		next.Failure.Message = wire.AppendWorkerVersion(next.Failure.Message, session.worker.hello.Version)
+		next.Failure.Message = wire.AppendWorkerVersion(next.Failure.Message, session.slot.worker.hello.Version)
 	} else {
 		next.Failure = result.GetItemError(index)
 	}

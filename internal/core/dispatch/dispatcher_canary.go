@@ -21,26 +21,26 @@ func (id RequestID) computeSampleHash() uint32 {
 	return uint32((id.Sequence + id.Term) * goldenRatio >> 32)
 }
 
-func (s *hostedStage) listCanaryWorkers() (workers []*workerLink) {
+func (s *hostedStage) listCanaryWorkers() (slots []*workerSlot) {
 	if !s.scheduler.HasCanary() {
 		return nil
 	}
-	for _, worker := range s.pool.workers {
-		if worker.joined != nil && worker.joined.scheduled.IsCanary() {
-			workers = append(workers, worker)
+	for _, slot := range s.pool.slots {
+		if slot.joined != nil && slot.joined.scheduled.IsCanary() {
+			slots = append(slots, slot)
 		}
 	}
-	return workers
+	return slots
 }
 
-// countLimitedWorkers returns how many linked workers may run only some requests. A host that reaches no other cannot serve the stage.
+// countLimitedWorkers returns how many linked slots may run only some requests. A host that reaches no other cannot serve the stage.
 func (d *Dispatcher) countLimitedWorkers(pool *workerPool) (count int) {
 	canary := d.table.Units[pool.unitIndex].Stage.Canary
 	if canary == nil || scheduler.SelectsEveryRequest(canary) {
 		return 0
 	}
-	for _, worker := range pool.workers {
-		if worker.hello.Version == canary.Version {
+	for _, slot := range pool.slots {
+		if slot.worker.hello.Version == canary.Version {
 			count++
 		}
 	}
@@ -61,7 +61,7 @@ func (d *Dispatcher) redirectCanaryWorker(now time.Duration, stage *hostedStage,
 	}
 	if bestAddress != "" {
 		stage.canaryMovableAt = now + moveInterval
-		d.redirectWorker(now, workers[0], bestAddress)
+		d.redirectSlot(now, workers[0], bestAddress)
 	}
 }
 

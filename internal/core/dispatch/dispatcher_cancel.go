@@ -109,8 +109,8 @@ func (b *batch) omitEndedVisits() bool {
 // listSupersededAttempts returns the requests that have left a queue while a batch still has them. Its worker may
 // yet start the handler, as after loading a large document, or further stages.
 func (d *Dispatcher) listSupersededAttempts(pool *workerPool) (ids []cellRequestID) {
-	for _, worker := range pool.workers {
-		for _, session := range worker.sessions {
+	for _, worker := range pool.links {
+		for session := range worker.listSessions {
 			for _, open := range session.batches {
 				ids = open.appendEndedVisits(ids)
 			}

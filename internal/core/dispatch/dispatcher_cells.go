@@ -300,7 +300,7 @@ func (d *Dispatcher) answerProbe(now time.Duration, cell *cellSession, probe *wi
 func (d *Dispatcher) reportStages(now time.Duration) []*wire.StageReport {
 	reports := make([]*wire.StageReport, len(d.pools))
 	for index, pool := range d.pools {
-		report := &wire.StageReport{Stage: pool.stageID, Role: pool.role, LinkedWorkers: uint32(len(pool.workers) - pool.silentCount)}
+		report := &wire.StageReport{Stage: pool.stageID, Role: pool.role, LinkedWorkers: uint32(len(pool.slots) - pool.silentCount)}
 		report.LimitedWorkers = min(uint32(d.countLimitedWorkers(pool)), report.LinkedWorkers)
 		if stage := pool.stage; stage != nil {
 			report.JoinedWorkers, report.Summary = uint32(stage.joinedCount), stage.getSummary(now)

@@ -1,6 +1,7 @@
 package dispatch
 
 import (
+	"slices"
 	"time"
 
 	pb "example.com/vireo/api/vireov1"
@@ -73,8 +74,9 @@ func (d *Dispatcher) refreshClockBounds(now time.Duration, pool *workerPool) {
 		return
 	}
 	pool.clockPingAt = now + clockPingInterval
-	for _, worker := range pool.workers {
-		if worker.joined != nil && len(worker.joined.batches) == 0 && now-worker.clock.receivedAt >= maxClockSampleAge {
+	isIdle := func(slot *workerSlot) bool { return slot.joined != nil && len(slot.joined.batches) == 0 }
+	for _, worker := range pool.links {
+		if slices.ContainsFunc(worker.slots, isIdle) && now-worker.clock.receivedAt >= maxClockSampleAge {
 			d.sendToWorker(worker, &wire.ToWorker{IsPing: true})
 		}
 	}

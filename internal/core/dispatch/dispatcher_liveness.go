@@ -26,16 +26,11 @@ func (d *Dispatcher) pingWorkers(now time.Duration, stage *hostedStage) (wakeAt 
 		return pool.pingAt
 	}
 	pool.pingAt = now + workerPingInterval
-	for _, worker := range pool.workers {
+	for _, worker := range pool.links {
 		switch {
 		case worker.isSilent:
 		case worker.isPinged:
-			worker.isSilent, worker.wasJoined = true, worker.joined != nil
-			pool.silentCount++
-			if worker.joined != nil && len(worker.sessions) > 1 {
-				d.redirectWorker(now, worker, "") // an output that waits for the object store would delay its release
-			}
-			d.endSession(now, worker) // it joins again once it is released
+			d.markSilent(now, worker)
 		default:
 			worker.isPinged = true
 			d.sendToWorker(worker, &wire.ToWorker{IsPing: true})
@@ -44,33 +39,50 @@ func (d *Dispatcher) pingWorkers(now time.Duration, stage *hostedStage) (wakeAt 
 	return pool.pingAt
 }
 
-func (w *workerLink) handleProgress(message *wire.FromWorker) {
+func (d *Dispatcher) markSilent(now time.Duration, worker *workerLink) {
+	worker.isSilent, worker.wasJoined = true, worker.hasJoinedSlot()
+	worker.pool.silentCount += worker.countAvailableSlots()
+	for _, slot := range worker.slots {
+		if slot.joined != nil && len(slot.sessions) > 1 {
+			d.redirectSlot(now, slot, "") // an output that waits for the object store would delay its release
+		}
+		d.endSession(now, slot) // it joins again once it is released
+	}
+}
+
+func (d *Dispatcher) handleProgress(now time.Duration, worker *workerLink, message *wire.FromWorker) {
 	if message.IsPingAnswer {
-		w.clearPing()
-		for _, session := range w.sessions {
+		worker.clearPing()
+		for session := range worker.listSessions {
 			session.scheduled.MarkResponsive()
 		}
 	}
-	if started := w.findBatch(message.StartedBatch); started != nil {
-		started.scheduled.MarkStarted()
-	}
-	if timedOut := w.findBatch(message.TimedOutBatch); timedOut != nil {
-		timedOut.scheduled.MarkTimedOut()
+	switch reported := worker.findBatch(max(message.StartedBatch, message.StoringBatch, message.TimedOutBatch)); {
+	case reported == nil:
+	case message.StartedBatch != 0:
+		reported.scheduled.MarkStarted()
+		if reported.scheduled.IsExclusive() {
+			reported.session.stage.scheduler.RestartTimeout(now, reported.scheduled)
+		}
+	case message.StoringBatch != 0:
+		reported.session.stage.scheduler.ExtendTimeout(now, reported.scheduled)
+	default:
+		d.removeHungSlot(now, reported, message.FollowsTimeout)
 	}
 }
 
 func (w *workerLink) clearPing() {
 	if w.isSilent {
-		w.pool.silentCount--
+		w.pool.silentCount -= w.countAvailableSlots()
 	}
 	w.isPinged, w.isSilent = false, false
 }
 
-func (p *workerPool) isMostlySilent() bool { return 2*p.silentCount > len(p.workers) }
+func (p *workerPool) isMostlySilent() bool { return 2*p.silentCount > len(p.slots) }
 
 // reachesWorkers reports whether this host has a link to a worker of pool that may run every request, and most workers answer.
 func (d *Dispatcher) reachesWorkers(pool *workerPool) bool {
-	return len(pool.workers) > d.countLimitedWorkers(pool) && !pool.isMostlySilent()
+	return len(pool.slots) > d.countLimitedWorkers(pool) && !pool.isMostlySilent()
 }
 
 // isCutOffFromWorkers reports whether this host does not reach the workers of pool, while another shard is better.

@@ -72,10 +72,10 @@ func (d *Dispatcher) answerProgressQuery(now time.Duration, cell *cellSession, q
 	d.send(cell.link, &wire.DispatchMessage{Term: cell.term, ProgressAnswer: answer})
 }
 
-// listLiveBatches returns each worker's batches in the order in which it runs them.
+// listLiveBatches returns each slot's batches in the order in which it runs them.
 func (s *hostedStage) listLiveBatches() (batches []*batch) {
-	for _, worker := range s.pool.workers {
-		for _, session := range worker.sessions {
+	for _, worker := range s.pool.links {
+		for session := range worker.listSessions {
 			for _, open := range session.batches {
 				if session.stage == s && open.scheduled.IsLive() {
 					batches = append(batches, open)
@@ -154,7 +154,7 @@ func (i *stageInspection) describeVisit(visit *item) *pb.Progress {
 		i.describeQueued(visit, progress)
 		return progress
 	}
-	worker := open.session.worker
+	worker := open.session.slot.worker
 	resultAt, isPredicted := open.scheduled.EstimateResultTime(i.now)
 	switch {
 	case worker.isSilent:

@@ -107,7 +107,7 @@ func TestWorkerHasOneAtMostOnceBatchAtATime(t *testing.T) {
 		}
 		require.Len(t, d.batches[index:], 1)
 	}
-	require.Len(t, d.workerByLink[testWorkerLink].joined.batches, 2, "the intents of the next batch are prefetched")
+	require.Len(t, d.workerByLink[testWorkerLink].slots[0].joined.batches, 2, "the intents of the next batch are prefetched")
 	d.CloseLink(d.now, testWorkerLink)
 	d.runFor(time.Millisecond)
 	require.Equal(t, 100, d.stages[0].items.Len(), "only the running batch fails")
@@ -189,7 +189,7 @@ func TestPostponedRequestLeavesTheCanary(t *testing.T) {
 		d := startIdleDispatcher(t, chain, &wire.WorkerHello{Stage: "a", Version: "new"}, &wire.WorkerHello{Stage: "a"})
 		d.receive(d.now, 0, []*wire.Item{sent})
 		d.runFor(10 * time.Millisecond)
-		require.Len(t, d.workerByLink[testWorkerLink+LinkID(index)].joined.batches, 1, "copy %d", index)
+		require.Len(t, d.workerByLink[testWorkerLink+LinkID(index)].slots[0].joined.batches, 1, "copy %d", index)
 	}
 }
 

@@ -36,7 +36,7 @@ type hostedStage struct {
 	workersVersion uint64
 	// workerRoundTrip is the recent time that a batch and its result spend in transit.
 	workerRoundTrip time.Duration
-	// The next search for workers is at claimAt, and starts after pool.workers[claimIndex].
+	// The next search for workers is at claimAt, and starts after pool.slots[claimIndex].
 	claimAt    time.Duration
 	claimIndex int
 	// No worker of the canary is redirected before canaryMovableAt.
@@ -146,9 +146,11 @@ func (d *Dispatcher) retireStage(now time.Duration, pool *workerPool) {
 		return
 	}
 	pool.stage.isRetired, pool.stage = true, nil
-	for _, worker := range pool.workers {
-		if worker.joined != nil {
-			d.redirectWorker(now, worker, d.config.Address)
+	for _, worker := range pool.links {
+		for _, slot := range worker.slots {
+			if slot.joined != nil {
+				d.redirectSlot(now, slot, d.config.Address)
+			}
 		}
 	}
 }
@@ -232,7 +234,7 @@ func (d *Dispatcher) runStage(now time.Duration, stage *hostedStage) (wakeAt tim
 		}
 	}
 	for _, overdue := range decisions.Overdue {
-		d.sendToWorker(getSession(overdue).worker, &wire.ToWorker{IsPing: true})
+		d.sendToWorker(getSession(overdue).slot.worker, &wire.ToWorker{IsPing: true})
 	}
 	for _, retried := range decisions.Retried {
 		if message := getItem(retried).message; message != nil {
@@ -281,7 +283,7 @@ func (d *Dispatcher) drainStage(now time.Duration, stage *hostedStage) (wakeAt t
 	}
 	if now >= wakeAt {
 		wakeAt = d.pingWorkers(now, stage)
-		for _, worker := range stage.pool.workers {
+		for _, worker := range stage.pool.links {
 			if worker.isSilent {
 				d.passOnBatches(now, stage, worker)
 			}
@@ -291,8 +293,10 @@ func (d *Dispatcher) drainStage(now time.Duration, stage *hostedStage) (wakeAt t
 		return wakeAt
 	}
 	stage.isClosed = true
-	for _, worker := range stage.pool.workers {
-		d.closeSessions(now, worker, func(session *workerSession) bool { return session.stage == stage })
+	for _, worker := range stage.pool.links {
+		for _, slot := range worker.slots {
+			d.closeSessions(now, slot, func(session *workerSession) bool { return session.stage == stage })
+		}
 	}
 	return Never
 }
@@ -321,7 +325,7 @@ func (d *Dispatcher) passOnQueue(now time.Duration, stage *hostedStage) {
 
 // passOnBatches leaves a request with a failed attempt to the timeout of the link or the batch, since its copy would not count the running one.
 func (d *Dispatcher) passOnBatches(now time.Duration, stage *hostedStage, worker *workerLink) {
-	for _, session := range worker.sessions {
+	for session := range worker.listSessions {
 		if session.stage != stage {
 			continue
 		}

@@ -295,7 +295,7 @@ func TestWorkerThatDefersASecondStreamIsPausedForAll(t *testing.T) {
 	d.receive(d.now, 0, []*wire.Item{{Sequence: 1, Route: []uint32{0}, Stream: 1, Input: []byte("deferred"), DueClockUs: time.Hour.Microseconds()}})
 	deferredCount, _ := d.runWithDeferredInputs(time.Second)
 	require.Equal(t, 2, deferredCount)
-	for _, worker := range d.pools[0].workers {
+	for _, worker := range d.pools[0].slots {
 		require.False(t, worker.joined.scheduled.IsReady())
 	}
 }

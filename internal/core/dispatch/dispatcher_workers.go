@@ -1,6 +1,7 @@
 package dispatch
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -8,6 +9,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	pb "example.com/vireo/api/vireov1"
+	"example.com/vireo/internal/core/replica"
 	"example.com/vireo/internal/core/route"
 	"example.com/vireo/internal/core/scheduler"
 	"example.com/vireo/internal/protocol/wire"
@@ -20,20 +22,22 @@ type workerPool struct {
 	stageID   uint32
 	unitIndex int
 	role      wire.ShardRole
-	workers   []*workerLink
-	// workersVersion rises with each change of workers.
+	links     []*workerLink
+	// slots holds the available slots of links, which are the stage's replicas.
+	slots []*workerSlot
+	// workersVersion rises with each change of slots.
 	workersVersion uint64
 	directory      *wire.Directory
 	// stage takes the unit's items and workers. It is nil while the host has no queue for them.
 	stage *hostedStage
-	// pingAt is when the workers are next pinged, unless one sends a result. silentCount counts those with isSilent.
+	// pingAt is when the workers are next pinged, unless one sends a result. silentCount counts the elements of slots whose worker has isSilent.
 	pingAt      time.Duration
 	silentCount int
 	// clockPingAt is the earliest time for the next pings of refreshClockBounds.
 	clockPingAt time.Duration
 }
 
-// workerLink is a worker's connection.
+// workerLink is a worker's connection, which its slots share.
 type workerLink struct {
 	link  LinkID
 	hello *wire.WorkerHello
@@ -41,72 +45,59 @@ type workerLink struct {
 	// pool is nil until the hello has matched the chain.
 	pool       *workerPool
 	isRejected bool
-	// sessions holds the epochs that may have batches, and joined the one that takes more, or nil.
-	sessions  []*workerSession
-	joined    *workerSession
-	lastEpoch uint64
-	// lastScheduled has what the scheduler has learned in the latest epoch, or is nil.
-	lastScheduled *scheduler.Worker
-	// The worker is not redirected before redirectableAt, nor claimed before claimableAt.
-	redirectableAt, claimableAt time.Duration
+	slots      []*workerSlot
+	// machine is what the slots have in common, for the scheduler.
+	machine scheduler.Machine
 	// isPinged means that a ping has no answer, and isSilent that it has had none for workerPingInterval.
 	isPinged, isSilent bool
-	// wasJoined means that the worker served this shard when it last fell silent.
+	// wasJoined means that a slot served this shard when the worker last fell silent.
 	wasJoined bool
-}
-
-// workerSession is one epoch of a worker.
-type workerSession struct {
-	worker    *workerLink
-	stage     *hostedStage
-	epoch     uint64
-	scheduled *scheduler.Worker
-	// batches are dispatched and not answered, oldest first.
-	batches []*batch
-}
-
-func getSession(scheduled *scheduler.Worker) *workerSession {
-	return scheduled.Owner.(*workerSession) // joinWorker sets every owner
 }
 
 // HandleWorkerMessage takes a message from a worker. The first on a link is its hello.
 func (d *Dispatcher) HandleWorkerMessage(now time.Duration, link LinkID, message *wire.FromWorker) {
 	worker, workerTime := d.workerByLink[link], wire.FromMicroseconds(message.ClockUs)
 	if worker == nil {
-		worker = &workerLink{link: link, hello: message.Hello, clock: clockBound{workerTime, now}}
+		worker = newWorkerLink(link, message.Hello, clockBound{workerTime, now})
 		d.workerByLink[link], d.unresolvedWorkers = worker, append(d.unresolvedWorkers, worker)
 		d.resolveWorkers()
 		return
 	}
 	worker.clock.observeSample(now, workerTime)
 	switch {
+	case int(max(message.Join.GetSlot(), message.Leave.GetSlot())) >= len(worker.slots):
+		d.pending.FaultyLinks = append(d.pending.FaultyLinks, link)
+	case message.SlotStatus != nil:
+		worker.setUnavailableSlots(message.SlotStatus.UnavailableSlots)
 	case worker.pool == nil:
 	case message.Result != nil:
 		worker.pool.pingAt = now + workerPingInterval
-		d.handleResult(now, worker, message.Result)
-		d.closeEndedSessions(now, worker)
+		if finished := worker.findBatch(message.Result.Id); finished != nil {
+			d.handleResult(now, finished, message.Result)
+			d.closeEndedSessions(now, finished.session.slot)
+		}
 	case message.Transfer != nil:
 		d.receiveForwarded(now, worker, message.Transfer)
 	case message.RevokedBatch != 0:
 		if revoked := worker.findBatch(message.RevokedBatch); revoked != nil {
 			d.withdrawBatch(now, revoked)
-			d.closeEndedSessions(now, worker)
-		}
-	case message.StoringBatch != 0:
-		if storing := worker.findBatch(message.StoringBatch); storing != nil {
-			storing.session.stage.scheduler.ExtendTimeout(now, storing.scheduled)
+			d.closeEndedSessions(now, revoked.session.slot)
 		}
 	case message.Leave != nil:
-		if message.Leave.IsFinal {
-			d.recordWorkerEvent(worker, pb.EventKind_EVENT_KIND_DEPLOY, "drained")
-		}
-		worker.claimableAt = now + d.computeClaimDelay(worker.pool)
-		d.endSession(now, worker)
+		d.handleLeave(now, worker.slots[message.Leave.Slot], message.Leave)
 	case message.Join != nil:
-		d.joinWorker(now, worker, message.Join)
+		d.joinSlot(now, worker.slots[message.Join.Slot], message.Join)
 	default:
-		worker.handleProgress(message)
+		d.handleProgress(now, worker, message)
 	}
+}
+
+func newWorkerLink(link LinkID, hello *wire.WorkerHello, clock clockBound) *workerLink {
+	worker := &workerLink{link: link, hello: hello, clock: clock, machine: scheduler.Machine{SlotCount: hello.CountSlots()}}
+	for index := range min(hello.CountSlots(), replica.MaxSlotCount) {
+		worker.slots = append(worker.slots, &workerSlot{worker: worker, index: uint32(index)})
+	}
+	return worker
 }
 
 // resolveWorkers checks the workers' hellos once the chain is known. It keeps the rejected
@@ -117,6 +108,7 @@ func (d *Dispatcher) resolveWorkers() {
 	}
 	for _, worker := range d.unresolvedWorkers {
 		unitIndex, err := route.FindWorkerUnit(d.table.Chain, worker.hello.GetStage(), worker.hello.GetMembers())
+		err = cmp.Or(err, replica.CheckSlotCount(worker.hello.CountSlots()))
 		if err != nil {
 			if !worker.isRejected {
 				d.sendToWorker(worker, &wire.ToWorker{Rejection: err.Error()})
@@ -125,8 +117,8 @@ func (d *Dispatcher) resolveWorkers() {
 			continue
 		}
 		pool := d.pools[unitIndex]
-		worker.pool, pool.workers = pool, append(pool.workers, worker)
-		pool.workersVersion++
+		worker.pool, pool.links = pool, append(pool.links, worker)
+		pool.updateSlots()
 		pool.recordReplacement(worker)
 		if pool.directory != nil {
 			d.sendToWorker(worker, &wire.ToWorker{Directory: pool.directory})
@@ -151,9 +143,9 @@ func (s *hostedStage) updateLinkedWorkers(now time.Duration) {
 		return
 	}
 	s.workersVersion = s.pool.workersVersion
-	options := make([]scheduler.WorkerOptions, len(s.pool.workers))
-	for index, worker := range s.pool.workers {
-		options[index] = worker.getOptions()
+	options := make([]scheduler.WorkerOptions, len(s.pool.slots))
+	for index, slot := range s.pool.slots {
+		options[index] = slot.worker.getOptions()
 	}
 	s.scheduler.SetLinkedWorkers(now, options)
 }
@@ -174,39 +166,14 @@ func (d *Dispatcher) updateDirectory(pool *workerPool, isCellMissing bool) {
 		return
 	}
 	pool.directory = directory
-	for _, worker := range pool.workers {
+	for _, worker := range pool.links {
 		d.sendToWorker(worker, &wire.ToWorker{Directory: directory})
 	}
 }
 
-func (d *Dispatcher) joinWorker(now time.Duration, worker *workerLink, join *wire.Join) {
-	d.endSession(now, worker)
-	worker.lastEpoch = join.Epoch
-	stage := d.openStage(now, worker.pool)
-	if stage == nil {
-		if len(worker.sessions) == 0 {
-			d.sendToWorker(worker, &wire.ToWorker{ReleasedEpoch: worker.lastEpoch})
-		}
-		return
-	}
-	if join.Epoch == 1 {
-		d.recordFirstJoin(worker)
-	}
-	session := &workerSession{worker: worker, stage: stage, epoch: join.Epoch}
-	session.scheduled = stage.scheduler.AddWorker(now, scheduler.WorkerOptions{
-		Pool: int(worker.hello.Pool), Version: worker.hello.Version, Owner: session, Previous: worker.lastScheduled,
-		CompletedBatches: int(join.CompletedBatches), FailedBatches: int(join.FailedBatches),
-	})
-	worker.joined, worker.sessions, worker.claimableAt = session, append(worker.sessions, session), now
-	worker.lastScheduled = session.scheduled
-	stage.joinedCount++
-	stage.sessionCount++
-	d.pingSiblings(stage)
-}
-
 func (d *Dispatcher) recordFirstJoin(worker *workerLink) {
 	action := "joined"
-	if slices.ContainsFunc(worker.pool.workers, func(other *workerLink) bool {
+	if slices.ContainsFunc(worker.pool.links, func(other *workerLink) bool {
 		return other.hello.Name == worker.hello.Name && other.hello.Incarnation != worker.hello.Incarnation
 	}) {
 		action = fmt.Sprintf("joined under the name %.64q, which another one has", worker.hello.Name)
@@ -214,71 +181,29 @@ func (d *Dispatcher) recordFirstJoin(worker *workerLink) {
 	d.recordWorkerEvent(worker, pb.EventKind_EVENT_KIND_DEPLOY, action)
 }
 
-// redirectWorker sends a joined worker to the host at address, once it has run its batches. With "" it joins this host again.
-func (d *Dispatcher) redirectWorker(now time.Duration, worker *workerLink, address string) {
-	d.sendToWorker(worker, &wire.ToWorker{Redirect: &wire.Redirect{Epoch: worker.joined.epoch, Address: address}})
-	d.endSession(now, worker)
-}
-
-// endSession stops the dispatch to worker, if it has joined.
-func (d *Dispatcher) endSession(now time.Duration, worker *workerLink) {
-	session := worker.joined
-	if session == nil {
-		return
-	}
-	worker.joined = nil
-	session.stage.joinedCount--
-	session.stage.scheduler.DrainWorker(now, session.scheduled)
-	d.withdrawUnsentBatches(now, session)
-	d.closeEndedSessions(now, worker)
-}
-
-func (d *Dispatcher) closeEndedSessions(now time.Duration, worker *workerLink) {
-	d.closeSessions(now, worker, func(session *workerSession) bool { return session != worker.joined && len(session.batches) == 0 })
-}
-
-// closeSessions gives up the batches of the matching sessions, which have ended. It releases the worker after its last one.
-func (d *Dispatcher) closeSessions(now time.Duration, worker *workerLink, matches func(*workerSession) bool) {
-	if !slices.ContainsFunc(worker.sessions, matches) {
-		return
-	}
-	for _, session := range worker.sessions {
-		if matches(session) {
-			session.stage.scheduler.RemoveWorker(now, session.scheduled)
-			session.stage.sessionCount--
-		}
-	}
-	worker.sessions = slices.DeleteFunc(worker.sessions, matches)
-	if len(worker.sessions) == 0 {
-		d.sendToWorker(worker, &wire.ToWorker{ReleasedEpoch: worker.lastEpoch})
-	}
-}
-
 // MarkLinkSilent reports, before CloseLink, that a link has timed out instead of being closed by its peer.
 func (d *Dispatcher) MarkLinkSilent(link LinkID) {
 	if worker := d.workerByLink[link]; worker != nil {
-		for _, session := range worker.sessions {
+		for session := range worker.listSessions {
 			session.scheduled.MarkUnreachable()
 		}
 	}
 }
 
 func (d *Dispatcher) removeWorker(now time.Duration, worker *workerLink) {
-	if worker.joined != nil || worker.isSilent && worker.wasJoined {
+	if worker.hasJoinedSlot() || worker.isSilent && worker.wasJoined {
 		d.recordWorkerEvent(worker, pb.EventKind_EVENT_KIND_WORKER_LOST, "was lost")
 	}
-	if session := worker.joined; session != nil && len(session.batches) == 0 {
-		session.stage.scheduler.RemoveWorker(now, session.scheduled) // after a drain it would not count as lost
+	worker.machine.IsLost = true
+	for _, slot := range worker.slots {
+		d.removeSlot(now, slot)
 	}
-	d.endSession(now, worker)
-	d.closeSessions(now, worker, func(*workerSession) bool { return true })
 	isThis := func(other *workerLink) bool { return other == worker }
 	if worker.pool != nil {
-		worker.clearPing()
-		worker.pool.workers = slices.DeleteFunc(worker.pool.workers, isThis)
-		worker.pool.workersVersion++
+		worker.pool.links = slices.DeleteFunc(worker.pool.links, isThis)
+		worker.pool.updateSlots()
 		// A worker that detects a broken link first opens its next one before this loss is recorded.
-		if slices.ContainsFunc(worker.pool.workers, func(other *workerLink) bool { return other.hello.Incarnation == worker.hello.Incarnation }) {
+		if slices.ContainsFunc(worker.pool.links, func(other *workerLink) bool { return other.hello.Incarnation == worker.hello.Incarnation }) {
 			worker.pool.recordReplacement(worker)
 		}
 	}
@@ -288,6 +213,9 @@ func (d *Dispatcher) removeWorker(now time.Duration, worker *workerLink) {
 
 func (d *Dispatcher) recordWorkerEvent(worker *workerLink, kind pb.EventKind, action string) {
 	message := fmt.Sprintf("a worker of stage %s %s", worker.hello.Stage, action)
+	if len(worker.slots) > 1 {
+		message += fmt.Sprintf(", with %d slots", len(worker.slots))
+	}
 	if worker.hello.Version != "" {
 		message += fmt.Sprintf(", version %.64q", worker.hello.Version)
 	}

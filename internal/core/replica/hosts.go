@@ -8,7 +8,7 @@ import (
 	"example.com/vireo/internal/protocol/wire"
 )
 
-// This file decides which hosts a worker has links to, and which of them it serves.
+// This file decides which hosts a worker has links to, and which of them each slot serves.
 
 // RejectionDelay is the time that the hosts get to learn of a new stage.
 const RejectionDelay = time.Second
@@ -17,9 +17,11 @@ const RejectionDelay = time.Second
 type host[Link comparable] struct {
 	link    Link
 	address string
-	// epoch is that of the last join, until the host releases it. Closing the link before
+	// epochs has that of each slot's last join, until the host releases it. Closing the link before
 	// that would put the host's batches in doubt.
-	epoch uint64
+	epochs []uint64
+	// unavailableSlots is what the host was last told.
+	unavailableSlots []uint32
 	// directory is nil until the host has sent one.
 	directory   *wire.Directory
 	hasRejected bool
@@ -72,7 +74,11 @@ func (s *Session[Link]) needsLink(h *host[Link]) bool {
 	return slices.Contains(s.knownAddresses, h.address) || s.isServing(h) || slices.Contains(s.seeds, h.address) && s.needsSeeds()
 }
 
-func (s *Session[Link]) isServing(h *host[Link]) bool { return h.epoch != 0 || h == s.shard }
+func (s *Session[Link]) isServing(h *host[Link]) bool {
+	return h.hasOpenEpoch() || slices.ContainsFunc(s.slots, func(l *slot[Link]) bool { return l.shard == h })
+}
+
+func (h *host[Link]) hasOpenEpoch() bool { return slices.Max(h.epochs) != 0 }
 
 func (s *Session[Link]) needsSeeds() bool {
 	return !slices.ContainsFunc(s.hosts, func(h *host[Link]) bool {
@@ -89,18 +95,21 @@ func (s *Session[Link]) IsRejected() bool {
 
 // AddLink reports a new link to the host at address.
 func (s *Session[Link]) AddLink(link Link, address string) {
-	added := &host[Link]{link: link, address: address}
+	added := &host[Link]{link: link, address: address, epochs: make([]uint64, len(s.slots))}
 	s.hosts = append(s.hosts, added)
 	s.send(added, &wire.FromWorker{Hello: s.hello})
+	s.announceSlots(added)
 }
 
 // CloseLink reports the end of a link.
 func (s *Session[Link]) CloseLink(link Link) {
-	s.revokeBatches(func(batch Batch[Link]) bool { return batch.host.link == link })
-	s.hosts = slices.DeleteFunc(s.hosts, func(h *host[Link]) bool { return h.link == link })
-	if s.shard != nil && s.shard.link == link {
-		s.shard, s.hasJoined = nil, false
+	for _, l := range s.slots {
+		s.revokeBatches(l, func(batch Batch[Link]) bool { return batch.host.link == link })
+		if l.shard != nil && l.shard.link == link {
+			l.shard, l.hasJoined = nil, false
+		}
 	}
+	s.hosts = slices.DeleteFunc(s.hosts, func(h *host[Link]) bool { return h.link == link })
 	s.followDirectories()
 }
 
@@ -120,22 +129,33 @@ func (s *Session[Link]) handleMembership(h *host[Link], message *wire.ToWorker) 
 	case message.Directory != nil:
 		h.directory = message.Directory
 		s.followDirectories()
-	case message.Redirect != nil && s.isCurrent(h, message.Redirect.Epoch):
-		s.hasJoined = false
-		if target := s.findHost(message.Redirect.Address); target != nil && target.directory != nil && !target.directory.IsClosing {
-			s.shard = target
+	case message.Redirect != nil:
+		s.followRedirect(h, message.Redirect)
+	case message.Claim != nil && int(message.Claim.Slot) < len(s.slots):
+		if l := s.slots[message.Claim.Slot]; l.shard == nil || !slices.Contains(message.Claim.ExemptAddresses, l.shard.address) {
+			s.changeShard(l, h)
 		}
-	case message.Claim != nil && (s.shard == nil || !slices.Contains(message.Claim.ExemptAddresses, s.shard.address)):
-		s.changeShard(h)
-	case message.ReleasedEpoch != 0 && message.ReleasedEpoch == h.epoch:
-		s.hasJoined = s.hasJoined && h != s.shard
-		h.epoch = 0
+	case message.ReleasedEpoch != 0 && slices.Contains(h.epochs, message.ReleasedEpoch):
+		l := s.slots[slices.Index(h.epochs, message.ReleasedEpoch)]
+		l.hasJoined = l.hasJoined && h != l.shard
+		h.epochs[l.index] = 0
 		s.hasNewAddresses = s.hasNewAddresses || !slices.Contains(s.knownAddresses, h.address)
 	}
 }
 
+func (s *Session[Link]) followRedirect(h *host[Link], redirect *wire.Redirect) {
+	l := s.findJoinedSlot(h, redirect.Epoch)
+	if l == nil {
+		return
+	}
+	l.hasJoined = false
+	if target := s.findHost(redirect.Address); target != nil && target.directory != nil && !target.directory.IsClosing {
+		l.shard = target
+	}
+}
+
 // followDirectories leaves a shard that is closing, or that has a lower role than another. Among
-// equals the worker chooses by a hash, so a fleet that starts spreads evenly.
+// equals the worker chooses by a hash, so a fleet that starts spreads evenly, and its slots start at one shard.
 func (s *Session[Link]) followDirectories() {
 	var addresses, previous []string
 	var best *host[Link]
@@ -158,23 +178,25 @@ func (s *Session[Link]) followDirectories() {
 		s.knownAddresses = slices.Compact(addresses)
 	}
 	s.hasNewAddresses = true
-	if s.shard == nil || s.shard.directory.GetIsClosing() || best != nil && best.directory.Role > s.shard.directory.GetRole() {
-		s.changeShard(best)
+	for _, l := range s.slots {
+		if l.shard == nil || l.shard.directory.GetIsClosing() || best != nil && best.directory.Role > l.shard.directory.GetRole() {
+			s.changeShard(l, best)
+		}
 	}
 }
 
 // changeShard accepts a nil target.
-func (s *Session[Link]) changeShard(target *host[Link]) {
-	if target != s.shard && !s.isLeaving {
-		s.EndEpoch()
-		s.shard = target
+func (s *Session[Link]) changeShard(l *slot[Link], target *host[Link]) {
+	if target != l.shard && !l.isLeaving {
+		s.EndEpoch(l.index)
+		l.shard = target
 	}
 }
 
-// EndEpoch makes the next StartBatch join again. The shard then sends further batches, and still awaits the results of the earlier epoch.
-func (s *Session[Link]) EndEpoch() {
-	if s.hasJoined && !s.isLeaving {
-		s.send(s.shard, &wire.FromWorker{Leave: &wire.Leave{}})
-		s.hasJoined = false
+// EndEpoch makes a slot's next StartBatch join again. The shard then sends further batches, and still awaits the results of the earlier epoch.
+func (s *Session[Link]) EndEpoch(slotIndex int) {
+	if l := s.slots[slotIndex]; l.hasJoined && !l.isLeaving {
+		s.send(l.shard, &wire.FromWorker{Leave: &wire.Leave{Slot: uint32(slotIndex)}})
+		l.hasJoined = false
 	}
 }

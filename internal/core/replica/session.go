@@ -1,14 +1,16 @@
-// Package replica is the pure state machine of one worker: which shard of its stage it serves,
+// Package replica is the pure state machine of one worker: which shard of its stage each slot serves,
 // which batch it runs next, and where the result goes. The worker process and the
 // simulators both run it.
 //
-// A worker has links to all shards of its stage, and is joined to one at a time. Each join
-// begins a new epoch. The shard ends it by a Redirect, and the worker by a Leave.
+// A worker has one link to each shard of its stage, which its slots share. A slot is joined to one shard at a
+// time. Each join begins an epoch, whose number is unique in the worker and so names the slot too. The
+// shard ends it by a Redirect, and the worker by a Leave.
 //
 // Invariants:
-//   - A batch is queued only under the worker's current epoch, and starts only while its link is open.
+//   - A batch is queued only under its slot's current epoch, and starts only while its link is open.
 //   - A batch leaves the queue once: it runs, or is reported as revoked. It is never both.
-//   - The worker joins a shard while it has no batch to run, so the shard's view of it is complete.
+//   - A slot joins a shard while it has no batch to run, so the shard's view of it is complete.
+//   - No other batch runs beside an exclusive one.
 package replica
 
 import (
@@ -18,7 +20,7 @@ import (
 	"example.com/vireo/internal/protocol/wire"
 )
 
-// maxQueuedBatches is far above what a dispatcher prefetches. Further batches are
+// maxQueuedBatches is far above what a dispatcher prefetches for a slot. Further batches are
 // returned as revoked.
 const maxQueuedBatches = 64
 
@@ -43,6 +45,7 @@ type Send[Link comparable] struct {
 type Batch[Link comparable] struct {
 	*wire.Batch
 	ArrivedAt time.Duration
+	Slot      int
 	host      *host[Link]
 }
 
@@ -60,15 +63,10 @@ type Session[Link comparable] struct {
 	knownAddresses  []string
 	hasNewAddresses bool
 
-	// shard is the host that the worker serves, or will join after its batches. It may be nil.
-	shard     *host[Link]
-	hasJoined bool
-	lastEpoch uint64
-	queue     []Batch[Link]
-	// completedBatches counts all results, and failedBatches the last ones that had only lost attempts.
-	completedBatches, failedBatches uint32
-	// isLeaving is set with isDraining or isUnavailable. With an unavailable handler, batches are returned instead of run.
-	isLeaving, isDraining, isUnavailable bool
+	slots []*slot[Link]
+	// lastEpoch is that of the last join of any slot.
+	lastEpoch                    uint64
+	isDraining, hasAbandonedSlot bool
 
 	sends []Send[Link]
 }
@@ -76,20 +74,28 @@ type Session[Link comparable] struct {
 // NewSession returns a session without links. knownAddresses come from an earlier
 // session's ListKnownAddresses, in case the seeds have been replaced.
 func NewSession[Link comparable](hello *wire.WorkerHello, seeds, knownAddresses []string) *Session[Link] {
-	return &Session[Link]{hello: hello, seeds: seeds, knownAddresses: knownAddresses, hasNewAddresses: true}
+	s := &Session[Link]{hello: hello, seeds: seeds, knownAddresses: knownAddresses, hasNewAddresses: true}
+	for index := range hello.CountSlots() {
+		s.slots = append(s.slots, &slot[Link]{index: index})
+	}
+	return s
 }
 
-// GetState describes the worker.
+// GetState describes the worker. It serves while any slot does.
 func (s *Session[Link]) GetState() State {
-	switch {
-	case s.isUnavailable:
-		return StateHandlerUnavailable
-	case s.isLeaving:
-		return StateDraining
-	case s.shard != nil && s.lastEpoch > 0:
-		return StateServing
+	state := StateHandlerUnavailable
+	for _, l := range s.slots {
+		switch {
+		case l.isUnavailable:
+		case s.isDraining:
+			return StateDraining
+		case l.shard != nil && l.epoch > 0:
+			return StateServing
+		default:
+			state = StateNoLeader
+		}
 	}
-	return StateNoLeader
+	return state
 }
 
 // TakeSends returns the messages to send, in order. They are valid until the next call of any method.
@@ -111,13 +117,11 @@ func (s *Session[Link]) HandleMessage(now time.Duration, link Link, message *wir
 	}
 	switch h := s.hosts[index]; {
 	case message.Batch != nil:
-		if !s.isCurrent(h, message.Batch.Epoch) || s.isUnavailable || len(s.queue) == maxQueuedBatches {
-			s.send(h, &wire.FromWorker{RevokedBatch: message.Batch.Id})
-		} else {
-			s.queue = append(s.queue, Batch[Link]{message.Batch, now, h})
-		}
+		s.queueBatch(now, h, message.Batch)
 	case message.RevokeBatch != 0:
-		s.revokeBatches(func(batch Batch[Link]) bool { return batch.host == h && batch.Id == message.RevokeBatch })
+		for _, l := range s.slots {
+			s.revokeBatches(l, func(batch Batch[Link]) bool { return batch.host == h && batch.Id == message.RevokeBatch })
+		}
 	case message.IsPing:
 		s.send(h, &wire.FromWorker{IsPingAnswer: true})
 	default:
@@ -125,12 +129,22 @@ func (s *Session[Link]) HandleMessage(now time.Duration, link Link, message *wir
 	}
 }
 
-func (s *Session[Link]) isCurrent(h *host[Link], epoch uint64) bool {
-	return h == s.shard && s.hasJoined && epoch == s.lastEpoch
+func (s *Session[Link]) queueBatch(now time.Duration, h *host[Link], batch *wire.Batch) {
+	l := s.findJoinedSlot(h, batch.Epoch)
+	// A draining slot keeps its epoch, so it can be sent a batch after another slot's exclusive one.
+	isReserved := func(other *slot[Link]) bool { return other != l && other.hasExclusiveBatch() }
+	if l == nil || l.isUnavailable || len(l.queue) == maxQueuedBatches || (s.isDraining && slices.ContainsFunc(s.slots, isReserved)) {
+		s.send(h, &wire.FromWorker{RevokedBatch: batch.Id})
+		return
+	}
+	l.queue = append(l.queue, Batch[Link]{batch, now, l.index, h})
+	if batch.IsExclusive {
+		s.reserveMachine(l)
+	}
 }
 
-func (s *Session[Link]) revokeBatches(matches func(Batch[Link]) bool) {
-	s.queue = slices.DeleteFunc(s.queue, func(batch Batch[Link]) bool {
+func (s *Session[Link]) revokeBatches(l *slot[Link], matches func(Batch[Link]) bool) {
+	l.queue = slices.DeleteFunc(l.queue, func(batch Batch[Link]) bool {
 		if !matches(batch) {
 			return false
 		}
@@ -139,23 +153,36 @@ func (s *Session[Link]) revokeBatches(matches func(Batch[Link]) bool) {
 	})
 }
 
-// StartBatch is called while the worker runs nothing. It returns the batch to run, if
-// there is one, and otherwise joins its shard. Before a batch with NeedsStartReport, the caller flushes its sends.
-func (s *Session[Link]) StartBatch() (batch Batch[Link], found bool) {
-	switch {
-	case len(s.queue) > 0:
-		batch = s.queue[0]
-		s.queue = slices.Delete(s.queue, 0, 1)
-		if batch.NeedsStartReport {
-			s.send(batch.host, &wire.FromWorker{StartedBatch: batch.Id})
-		}
-		return batch, true
-	case s.shard != nil && !s.hasJoined && !s.isLeaving:
-		s.lastEpoch++
-		s.hasJoined, s.shard.epoch = true, s.lastEpoch
-		s.send(s.shard, &wire.FromWorker{Join: &wire.Join{Epoch: s.lastEpoch, CompletedBatches: s.completedBatches, FailedBatches: s.failedBatches}})
+// StartBatch is called while a slot runs nothing. It returns the batch to run, if
+// there is one, and otherwise joins the slot's shard. Before a batch with NeedsStartReport, the caller flushes its sends.
+func (s *Session[Link]) StartBatch(slotIndex int) (batch Batch[Link], found bool) {
+	l := s.slots[slotIndex]
+	l.running = nil
+	if l.delaysDrain {
+		l.delaysDrain = false
+		s.drainUnlessDelayed()
 	}
-	return batch, false
+	if !s.CanStart(slotIndex) {
+		return batch, false
+	}
+	if len(l.queue) == 0 {
+		s.joinShard(l)
+		return batch, false
+	}
+	batch = l.queue[0]
+	l.running, l.queue = batch.Batch, slices.Delete(l.queue, 0, 1)
+	if batch.NeedsStartReport {
+		s.send(batch.host, &wire.FromWorker{StartedBatch: batch.Id})
+	}
+	return batch, true
+}
+
+func (s *Session[Link]) joinShard(l *slot[Link]) {
+	s.lastEpoch++
+	l.hasJoined, l.epoch, l.shard.epochs[l.index] = true, s.lastEpoch, s.lastEpoch
+	s.send(l.shard, &wire.FromWorker{Join: &wire.Join{
+		Epoch: l.epoch, Slot: uint32(l.index), CompletedBatches: l.completedBatches, FailedBatches: l.failedBatches,
+	}})
 }
 
 // FinishBatch sends the result of batch, which ran from startedAt to now. Without a link
@@ -163,10 +190,11 @@ func (s *Session[Link]) StartBatch() (batch Batch[Link], found bool) {
 func (s *Session[Link]) FinishBatch(now, startedAt time.Duration, batch Batch[Link], result *wire.BatchResult) {
 	result.Epoch, result.Id = batch.Epoch, batch.Id
 	result.RunUs, result.WaitUs = (now - startedAt).Microseconds(), (startedAt - batch.ArrivedAt).Microseconds()
-	s.completedBatches++
-	s.failedBatches++
+	l := s.slots[batch.Slot]
+	l.completedBatches++
+	l.failedBatches++
 	if !result.HasOnlyLostAttempts() {
-		s.failedBatches = 0
+		l.failedBatches = 0
 	}
 	for _, forwarding := range batch.TakeForwardings(result) {
 		target := s.findHost(forwarding.Address)
@@ -184,45 +212,23 @@ func (s *Session[Link]) FinishBatch(now, startedAt time.Duration, batch Batch[Li
 	s.send(batch.host, &wire.FromWorker{Result: result})
 }
 
-// ReportTimeout is called instead of FinishBatch if the handler does not return, before the worker exits.
-func (s *Session[Link]) ReportTimeout(batch Batch[Link]) {
-	s.send(batch.host, &wire.FromWorker{TimedOutBatch: batch.Id})
-}
-
 // Leave asks for no more batches. Those already dispatched still run.
 func (s *Session[Link]) Leave() {
 	s.isDraining = true
-	s.leaveShard()
-}
-
-func (s *Session[Link]) leaveShard() {
-	if s.hasJoined && !s.isLeaving {
-		s.send(s.shard, &wire.FromWorker{Leave: &wire.Leave{IsFinal: true}})
+	for _, l := range s.slots {
+		s.leaveShard(l)
 	}
-	s.isLeaving = true
 }
 
-// HasLeft reports whether no batch can follow, and every shard has had its answers.
+func (s *Session[Link]) leaveShard(l *slot[Link]) {
+	if l.hasJoined && !l.isLeaving {
+		s.send(l.shard, &wire.FromWorker{Leave: &wire.Leave{Slot: uint32(l.index), IsFinal: true}})
+	}
+	l.isLeaving = true
+}
+
+// HasLeft reports whether no slot has a batch or can get one, and every shard has had its answers.
 func (s *Session[Link]) HasLeft() bool {
-	return s.isLeaving && !slices.ContainsFunc(s.hosts, func(h *host[Link]) bool { return h.epoch != 0 })
-}
-
-// MarkUnavailable leaves the shard and returns its batches, beginning with those
-// that StartBatch returned but that provably did not start.
-func (s *Session[Link]) MarkUnavailable(unstarted ...Batch[Link]) {
-	s.isUnavailable = true
-	// The leave goes first, or the shard would send the batches straight back.
-	s.leaveShard()
-	for _, batch := range unstarted {
-		s.send(batch.host, &wire.FromWorker{RevokedBatch: batch.Id})
-	}
-	s.revokeBatches(func(Batch[Link]) bool { return true })
-}
-
-// MarkAvailable undoes MarkUnavailable, unless Leave was called too.
-func (s *Session[Link]) MarkAvailable() {
-	if s.isUnavailable && !s.isDraining {
-		s.isUnavailable, s.isLeaving, s.hasJoined = false, false, false
-		s.followDirectories()
-	}
+	return !slices.ContainsFunc(s.slots, func(l *slot[Link]) bool { return !l.isLeaving || l.running != nil || len(l.queue) > 0 }) &&
+		!slices.ContainsFunc(s.hosts, (*host[Link]).hasOpenEpoch)
 }

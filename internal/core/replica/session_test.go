@@ -34,7 +34,7 @@ func (s testSession) receiveRedirect(link string, epoch uint64, address string) 
 // takeJoin returns the link on which the worker joins once it is idle, or "".
 func (s testSession) takeJoin() string {
 	s.TakeSends()
-	s.StartBatch()
+	s.StartBatch(0)
 	for _, send := range s.TakeSends() {
 		if send.Message.Join != nil {
 			return send.Link
@@ -76,19 +76,19 @@ func TestQueuedBatchRunsOrIsRevokedButNeverBoth(t *testing.T) {
 		"a drain":                     {func(s testSession) { s.Leave() }, false},
 		"a revocation":                {func(s testSession) { s.HandleMessage(0, "a", &wire.ToWorker{RevokeBatch: 2}) }, true},
 		"the end of the link":         {func(s testSession) { s.CloseLink("a") }, true},
-		"an unavailable handler":      {func(s testSession) { s.MarkUnavailable() }, true},
+		"an unavailable handler":      {func(s testSession) { s.MarkUnavailable(0) }, true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			s := newTestSession("a", "b")
 			s.receiveClaim("a")
-			s.StartBatch()
+			s.StartBatch(0)
 			s.receiveBatch("a", 1, 1)
 			s.receiveBatch("a", 1, 2)
-			running, _ := s.StartBatch()
+			running, _ := s.StartBatch(0)
 			require.EqualValues(t, 1, running.Id)
 
 			test.interrupt(s)
-			_, isStarted := s.StartBatch()
+			_, isStarted := s.StartBatch(0)
 			require.Equal(t, !test.isRevoked, isStarted)
 			require.Equal(t, map[bool][]uint64{true: {2}}[test.isRevoked], s.takeRevokedIDs())
 		})
@@ -129,12 +129,12 @@ func TestHealthTravelsWithTheWorker(t *testing.T) {
 	s.takeJoin()
 	for _, status := range []wire.ItemStatus{wire.ItemStatus_ITEM_STATUS_RETRYABLE, wire.ItemStatus_ITEM_STATUS_FAILED, wire.ItemStatus_ITEM_STATUS_IN_DOUBT} {
 		s.receiveBatch("a", 1, 1)
-		batch, _ := s.StartBatch()
+		batch, _ := s.StartBatch(0)
 		s.FinishBatch(0, 0, batch, &wire.BatchResult{Statuses: []wire.ItemStatus{status}})
 	}
 	s.receiveClaim("b")
 	s.TakeSends()
-	s.StartBatch()
+	s.StartBatch(0)
 	join := s.TakeSends()[0].Message.Join
 	require.Equal(t, []uint32{3, 1}, []uint32{join.CompletedBatches, join.FailedBatches})
 }
@@ -201,10 +201,10 @@ func TestRecoveredHandlerDoesNotEndADrain(t *testing.T) {
 		s := newTestSession("a")
 		s.receiveDirectory("a", active)
 		require.Equal(t, "a", s.takeJoin())
-		if s.MarkUnavailable(); isDraining {
+		if s.MarkUnavailable(0); isDraining {
 			s.Leave()
 		}
-		s.MarkAvailable()
+		s.MarkAvailable(0)
 		require.Equal(t, expectedLink, s.takeJoin())
 	}
 }

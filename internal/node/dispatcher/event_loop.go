@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"example.com/vireo/internal/core/dispatch"
+	"example.com/vireo/internal/core/replica"
 	"example.com/vireo/internal/protocol/transport"
 	"example.com/vireo/internal/protocol/wire"
 )
@@ -150,6 +151,9 @@ func (e *eventLoop) runPass(events []event, written []*transport.Link, send func
 func (e *eventLoop) handleEvent(now time.Duration, next *event) {
 	switch {
 	case next.fromWorker != nil:
+		if hello := next.fromWorker.Hello; hello != nil {
+			e.links[next.link].SetSenderCount(min(hello.CountSlots(), replica.MaxSlotCount))
+		}
 		e.core.HandleWorkerMessage(now, next.link, next.fromWorker)
 	case next.message != nil:
 		e.core.HandleMessage(now, next.link, next.message)

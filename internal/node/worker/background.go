@@ -7,7 +7,7 @@ import (
 	"example.com/vireo/internal/protocol/wire"
 )
 
-// maxBackgroundBatches bounds the outputs that wait in memory, and the results that a long outage of the store can lose.
+// maxBackgroundBatches bounds the outputs of a slot that wait in memory, and the results that a long outage of the store can lose.
 const maxBackgroundBatches = 4
 
 // FinishInBackground delays the result of the batch of ctx until finish, which may modify that result, has returned.
@@ -16,19 +16,19 @@ func FinishInBackground(ctx context.Context, finish func(context.Context)) {
 	ctx.Value(watchdogKey{}).(*watchdog).finish = finish
 }
 
-// sendResultInBackground blocks while maxBackgroundBatches others are unfinished. The shard releases the worker only after the result.
-func (s *session) sendResultInBackground(ctx context.Context, w *watchdog, startedAt time.Duration, result *wire.BatchResult) {
+// sendResultInBackground blocks while maxBackgroundBatches others are unfinished. The shard releases the slot only after the result.
+func (l *slot) sendResultInBackground(ctx context.Context, w *watchdog, startedAt time.Duration, result *wire.BatchResult) {
 	ctx, cancel := context.WithCancel(ctx)
 	go w.sendReports(ctx)
 	go func() {
 		defer cancel()
 		w.finish(ctx)
-		s.sendResult(time.Since(s.startTime), startedAt, w.batch, result)
+		l.sendResult(time.Since(l.startTime), startedAt, w.batch, result)
 	}()
 	select {
-	case s.backgroundSlots <- struct{}{}:
-		context.AfterFunc(ctx, func() { <-s.backgroundSlots })
-		s.update(s.core.EndEpoch)
+	case l.backgroundBatches <- struct{}{}:
+		context.AfterFunc(ctx, func() { <-l.backgroundBatches })
+		l.update(func() { l.core.EndEpoch(l.index) })
 	case <-ctx.Done():
 	}
 }

@@ -1,9 +1,11 @@
 package worker
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"sync"
 	"time"
@@ -18,7 +20,7 @@ var errSessionEnded = errors.New("session ended")
 type queuedBatch = replica.Batch[*transport.Link]
 
 // session runs a replica.Session on real links. This file holds the links; runner.go
-// holds the batch loop. The errors of sending are ignored throughout: they close the
+// holds the batch loop of a slot. The errors of sending are ignored throughout: they close the
 // link, which its reader reports.
 type session struct {
 	Config
@@ -26,30 +28,36 @@ type session struct {
 	stop  context.CancelCauseFunc
 	// startTime is the origin of the worker's clock.
 	startTime time.Time
-	// hasRejoined means that the worker has left an earlier session because its handler was unavailable.
-	hasRejoined bool
-	pauses      pauseDetector
-	// backgroundSlots has an element for each result that waits while the runner continues.
-	backgroundSlots chan struct{}
+	pauses    pauseDetector
+	slots     []*slot
 
-	mutex sync.Mutex
-	// changed is signalled when the runner may have something to do.
-	changed       sync.Cond
+	mutex         sync.Mutex
 	core          *replica.Session[*transport.Link]
 	links         map[*transport.Link]struct{}
 	reportedState replica.State
-	// cancelIdleCheck ends the readiness check of an idle runner, if one is running.
-	cancelIdleCheck context.CancelFunc
+	// hasLeft is closed when isEnding is set: the core has left, and no slot joins again.
+	hasLeft  chan struct{}
+	isEnding bool
+	// timeoutError is that of the first batch whose timeout ends the worker, or nil.
+	timeoutError error
 }
 
-func newSession(config Config, knownAddresses []string) *session {
+// newSession takes the result of each slot's readiness check. hasRejoined means that the
+// worker has left an earlier session because its handlers were unavailable.
+func newSession(config Config, knownAddresses []string, readinessErrors []error, hasRejoined bool) *session {
 	s := &session{
-		Config: config, startTime: time.Now(), links: map[*transport.Link]struct{}{}, cancelIdleCheck: func() {},
-		core: replica.NewSession[*transport.Link](config.Hello, config.Addresses, knownAddresses), backgroundSlots: make(chan struct{}, maxBackgroundBatches),
+		Config: config, startTime: time.Now(), links: map[*transport.Link]struct{}{}, hasLeft: make(chan struct{}),
+		core: replica.NewSession[*transport.Link](config.Hello, config.Addresses, knownAddresses),
 	}
-	s.changed.L = &s.mutex
 	s.peers = transport.NewPeerSet(config.Dialer, transport.ChannelWorker, nil, s.serveLink, config.Logger)
 	s.peers.IsOptional = s.isOptional
+	for index, err := range readinessErrors {
+		s.slots = append(s.slots, newSlot(s, index, hasRejoined))
+		if err != nil {
+			s.Logger.Warn("waiting for the handler to become ready", "slot", index, "error", err)
+			s.core.MarkUnavailable(index)
+		}
+	}
 	s.carryOutLocked()
 	return s
 }
@@ -58,20 +66,51 @@ func newSession(config Config, knownAddresses []string) *session {
 func (s *session) run(drainContext context.Context) error {
 	ctx, stop := context.WithCancelCause(context.WithoutCancel(drainContext))
 	s.stop = stop
-	beginDrain := func() { s.update(s.core.Leave) }
-	defer context.AfterFunc(drainContext, beginDrain)()
-	defer beginDrain() // wakes an idle runner after a rejection
-	// The runner is not awaited, because a handler that hangs cannot be stopped.
-	go func() {
-		s.runBatches(ctx)
-		stop(errSessionEnded)
-	}()
+	defer context.AfterFunc(drainContext, func() { s.update(s.core.Leave) })()
+	// The slots are not awaited, because a handler that hangs cannot be stopped.
+	for _, l := range s.slots {
+		go l.runBatches(ctx)
+	}
+	go s.stopAfterLeaving(ctx)
+	go s.wakeIdleSlots(ctx)
+	go s.pauses.run(ctx)
 	go s.reloadSeeds(ctx)
 	s.peers.Run(ctx)
 	if err := context.Cause(ctx); !errors.Is(err, errSessionEnded) {
 		return err
 	}
 	return nil
+}
+
+// stopAfterLeaving cannot flush for long, because a stalled link closes itself.
+func (s *session) stopAfterLeaving(ctx context.Context) {
+	select {
+	case <-ctx.Done():
+		return
+	case <-s.hasLeft:
+	}
+	s.mutex.Lock()
+	links, cause := slices.Collect(maps.Keys(s.links)), cmp.Or(s.timeoutError, errSessionEnded)
+	s.mutex.Unlock()
+	for _, link := range links {
+		_ = link.Flush(ctx)
+	}
+	s.stop(cause)
+}
+
+// wakeIdleSlots lets them check their executors, and see the end of ctx.
+func (s *session) wakeIdleSlots(ctx context.Context) {
+	for ctx.Err() == nil {
+		select {
+		case <-ctx.Done():
+		case <-time.After(maxReadinessInterval):
+		}
+		s.mutex.Lock()
+		for _, l := range s.slots {
+			l.changed.Signal()
+		}
+		s.mutex.Unlock()
+	}
 }
 
 // reloadSeeds follows replacements of log nodes, also those that happened while the worker had no link.
@@ -91,6 +130,7 @@ func (s *session) reloadSeeds(ctx context.Context) {
 }
 
 func (s *session) serveLink(_ context.Context, address string, link *transport.Link) error {
+	link.SetSenderCount(len(s.slots))
 	s.update(func() {
 		s.links[link] = struct{}{}
 		s.core.AddLink(link, address)
@@ -108,12 +148,7 @@ func (s *session) serveLink(_ context.Context, address string, link *transport.L
 			rejection := fmt.Errorf("%w: %s", ErrRejected, message.Rejection)
 			time.AfterFunc(replica.RejectionDelay, func() { s.stopIfRejected(rejection) })
 		}
-		s.update(func() {
-			if message.Batch != nil {
-				s.cancelIdleCheck()
-			}
-			s.core.HandleMessage(time.Since(s.startTime), link, &message)
-		})
+		s.update(func() { s.core.HandleMessage(time.Since(s.startTime), link, &message) })
 	}
 }
 
@@ -137,7 +172,6 @@ func (s *session) update(change func()) {
 	defer s.mutex.Unlock()
 	change()
 	s.carryOutLocked()
-	s.changed.Signal()
 }
 
 func (s *session) carryOutLocked() {
@@ -149,6 +183,17 @@ func (s *session) carryOutLocked() {
 		_ = send.Link.Send(send.Message)
 	}
 	s.peers.SetAddresses(s.core.TakeAddresses())
+	for _, l := range s.slots {
+		if s.core.CanStart(l.index) {
+			l.cancelIdleCheck()
+			l.changed.Signal()
+		}
+	}
+	if !s.isEnding && s.core.HasLeft() {
+		s.isEnding = true
+		s.core.Leave()
+		close(s.hasLeft)
+	}
 }
 
 // takeSendsLocked gives each message the worker's clock, from which its receiver bounds the expiries of later batches.

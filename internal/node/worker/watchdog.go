@@ -1,6 +1,7 @@
 package worker
 
 import (
+	"cmp"
 	"context"
 	"sync/atomic"
 	"time"
@@ -11,7 +12,7 @@ import (
 // storingReportInterval is well below the time for which a dispatcher waits after each report.
 const storingReportInterval = 200 * time.Millisecond
 
-// watchdog ends the worker if an executor does not return after the timeout of its batch.
+// watchdog drains and ends the worker if an executor does not return after the timeout of its batch.
 type watchdog struct {
 	// ctx is that of the session, and cancel ends the executor's context.
 	ctx                 context.Context
@@ -31,21 +32,23 @@ type watchdogKey struct{}
 func (s *session) startWatchdog(ctx context.Context, batch queuedBatch) *watchdog {
 	now, timeout := time.Now(), wire.FromMicroseconds(batch.TimeoutUs)
 	w := &watchdog{ctx: ctx, batch: batch, pauses: &s.pauses, startedAt: now, deadline: now.Add(timeout)}
-	w.timer = time.AfterFunc(timeout+executorGrace, func() { s.stopAfterTimeout(ctx, w) })
+	w.timer = time.AfterFunc(timeout+executorGrace, func() { s.abandonSlot(w) })
 	return w
 }
 
-// stopAfterTimeout gives the executor executorGrace after a pause, and blames the batch only if there was none.
-func (s *session) stopAfterTimeout(ctx context.Context, w *watchdog) {
+// abandonSlot gives the executor executorGrace after a pause, and blames the batch only if there was none.
+func (s *session) abandonSlot(w *watchdog) {
 	time.Sleep(time.Until(w.pauses.getResumeTime().Add(executorGrace)))
 	if w.hasEnded.Swap(true) {
 		return
 	}
-	if !w.wasPaused() {
-		s.update(func() { s.core.ReportTimeout(w.batch) })
-		_ = w.batch.GetLink().Flush(ctx)
-	}
-	s.stop(newTimeoutError(w.batch))
+	s.update(func() {
+		if !w.wasPaused() {
+			s.core.ReportTimeout(w.batch)
+		}
+		s.timeoutError = cmp.Or(s.timeoutError, newTimeoutError(w.batch))
+		s.core.AbandonSlot(w.batch.Slot)
+	})
 }
 
 // stop returns false if the watchdog has expired.

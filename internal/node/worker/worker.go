@@ -1,6 +1,6 @@
-// Package worker is the runtime of one stage replica. It finds its stage's dispatcher
-// through the log nodes of one cell, runs that dispatcher's batches one at a time, and
-// sends their outputs to the next stage's dispatcher.
+// Package worker is the runtime of one worker process. It finds its stage's dispatchers
+// through the log nodes of one cell, runs one of their batches at a time in each slot, and
+// sends the outputs to the next stage's dispatcher.
 // Package replica has the rules.
 package worker
 
@@ -8,6 +8,8 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"slices"
+	"sync"
 	"time"
 
 	"example.com/vireo/internal/core/replica"
@@ -39,7 +41,7 @@ type BatchTimes struct {
 	ClockOrigin, ArrivalTime time.Time
 }
 
-// Executor runs batches.
+// Executor runs the batches of one slot.
 type Executor interface {
 	// ExecuteBatch returns the columns of the result, or an error if it cannot read the batch. With
 	// both, the worker leaves for good after ErrBatchTimeout, and otherwise if CheckReadiness fails.
@@ -57,10 +59,11 @@ type Config struct {
 	Addresses []string
 	// LoadAddresses returns the log nodes' current addresses, or nil. The worker asks those too.
 	LoadAddresses func() []string
-	Executor      Executor
+	// Executors has an element for each slot of Hello.
+	Executors []Executor
 	// AsyncResults starts the next batch before the previous result is encoded.
 	AsyncResults bool
-	// OnBatch may be nil. It is called before each result is sent.
+	// OnBatch may be nil. It is called before each result is sent, by the goroutine of its slot.
 	OnBatch func(BatchReport)
 	// OnStateChange may be nil. It is called under the session's lock.
 	OnStateChange func(replica.State)
@@ -68,17 +71,20 @@ type Config struct {
 }
 
 // Run serves batches until ctx is cancelled and the worker has drained. While
-// the executor is not ready, the worker is disconnected from the cluster. After
-// ErrBatchTimeout the executor may still be running, so the process must exit.
+// no executor is ready, the worker is disconnected from the cluster. After
+// ErrBatchTimeout an executor may still be running, so the process must exit.
 func Run(ctx context.Context, config Config) error {
 	var knownAddresses []string
 	if config.OnStateChange == nil {
 		config.OnStateChange = func(replica.State) {}
 	}
 	config.OnStateChange(replica.StateHandlerUnavailable)
-	for hasRejoined := false; waitUntilReady(ctx, config); hasRejoined = true {
-		s := newSession(config, knownAddresses)
-		s.hasRejoined = hasRejoined
+	for hasRejoined := false; ctx.Err() == nil; hasRejoined = true {
+		readinessErrors := waitUntilReady(ctx, config)
+		if readinessErrors == nil {
+			break
+		}
+		s := newSession(config, knownAddresses, readinessErrors, hasRejoined)
 		if err := s.run(ctx); err != nil {
 			return err
 		}
@@ -93,14 +99,20 @@ func Run(ctx context.Context, config Config) error {
 	return nil
 }
 
-// waitUntilReady returns false once ctx is cancelled.
-func waitUntilReady(ctx context.Context, config Config) bool {
+// waitUntilReady returns the result of each slot's readiness check once one has passed, or nil once ctx is cancelled.
+func waitUntilReady(ctx context.Context, config Config) []error {
 	var lastCause string
 	for interval := minReadinessInterval; ctx.Err() == nil; interval = min(2*interval, maxReadinessInterval) {
-		err := checkReadiness(ctx, config.Executor)
-		if err == nil {
-			return true
+		readinessErrors := make([]error, len(config.Executors))
+		var checks sync.WaitGroup
+		for index, executor := range config.Executors {
+			checks.Go(func() { readinessErrors[index] = checkReadiness(ctx, executor) })
 		}
+		checks.Wait()
+		if slices.Contains(readinessErrors, nil) {
+			return readinessErrors
+		}
+		err := readinessErrors[0]
 		// A service that has finished starting may then refuse the token.
 		if cause := describeCause(err); cause != lastCause {
 			lastCause = cause
@@ -111,7 +123,7 @@ func waitUntilReady(ctx context.Context, config Config) bool {
 		case <-time.After(interval):
 		}
 	}
-	return false
+	return nil
 }
 
 // describeCause returns the innermost error, which names no ephemeral port.

@@ -22,7 +22,7 @@ const (
 	DefaultTimeout     = 30 * time.Second
 	DefaultMaxAttempts = 3
 	DefaultRetention   = 24 * time.Hour
-	defaultReplicas    = 1
+	defaultSlots       = 1
 )
 
 // File is a cluster file. docs/configuration.md describes each key.
@@ -54,6 +54,7 @@ type Stage struct {
 
 	// The remaining keys tell `vireo up` how to run the stage.
 	Replicas int      `yaml:"replicas,positive"`
+	Slots    int      `yaml:"slots,positive"`
 	Command  []string `yaml:"command"`
 	Service
 }
@@ -118,7 +119,8 @@ func (file *File) fillDefaults() {
 		stage.MaxBatch = cmp.Or(stage.MaxBatch, DefaultMaxBatch)
 		stage.Timeout = cmp.Or(stage.Timeout, DefaultTimeout)
 		stage.MaxAttempts = cmp.Or(stage.MaxAttempts, DefaultMaxAttempts)
-		stage.Replicas = cmp.Or(stage.Replicas, file.findGroupReplicas(stage.Group), defaultReplicas)
+		stage.Slots = cmp.Or(stage.Slots, file.findGroupValue(stage.Group, getSlots), defaultSlots)
+		stage.Replicas = cmp.Or(stage.Replicas, file.findGroupValue(stage.Group, getReplicas), stage.Slots)
 		if !stage.IsBatchProtocol() && index == 0 {
 			stage.Send = cmp.Or(stage.Send, SendAuto)
 		} else if !stage.IsBatchProtocol() {
@@ -176,8 +178,7 @@ func (file *File) validate() error {
 		v.validateSplitKeys(path, stage)
 		v.validateCanaryKeys(path+".canary", stage.Canary)
 		v.require(index > 0 || stage.Send != SendInput, path+".send", "is input, but the first stage has none; use payload")
-		v.require(stage.Group == "" || stage.Replicas == file.findGroupReplicas(stage.Group), path+".replicas",
-			"is %d, but another stage of group %q has %d; each replica runs all of them", stage.Replicas, stage.Group, file.findGroupReplicas(stage.Group))
+		v.validateWorkers(path, file, stage)
 	}
 	for index, stream := range file.Streams {
 		path := fmt.Sprintf("streams[%d].route", index)

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	pb "example.com/vireo/api/vireov1"
+	"example.com/vireo/internal/core/replica"
 	"example.com/vireo/internal/core/route"
 )
 
@@ -40,11 +41,24 @@ func (v *validator) validateGroups(chain *pb.Chain) {
 	}
 }
 
-// findGroupReplicas returns the first replica count that a stage of group has, or 0.
-func (file *File) findGroupReplicas(group string) int {
+func getReplicas(stage Stage) int { return stage.Replicas }
+
+func getSlots(stage Stage) int { return stage.Slots }
+
+func (v *validator) validateWorkers(path string, file *File, stage Stage) {
+	replicaCount, slotCount := file.findGroupValue(stage.Group, getReplicas), file.findGroupValue(stage.Group, getSlots)
+	v.require(stage.Group == "" || stage.Replicas == replicaCount, path+".replicas",
+		"is %d, but another stage of group %q has %d; each replica runs all of them", stage.Replicas, stage.Group, replicaCount)
+	v.require(stage.Group == "" || stage.Slots == slotCount, path+".slots",
+		"is %d, but another stage of group %q has %d; each slot runs all of them", stage.Slots, stage.Group, slotCount)
+	v.require(stage.Slots <= replica.MaxSlotCount, path+".slots", "is %d, expected at most %d", stage.Slots, replica.MaxSlotCount)
+}
+
+// findGroupValue returns the first positive value that a stage of group has, or 0.
+func (file *File) findGroupValue(group string, getValue func(Stage) int) int {
 	for _, stage := range file.Stages {
-		if group != "" && stage.Group == group && stage.Replicas > 0 {
-			return stage.Replicas
+		if group != "" && stage.Group == group && getValue(stage) > 0 {
+			return getValue(stage)
 		}
 	}
 	return 0

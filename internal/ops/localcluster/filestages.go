@@ -24,26 +24,22 @@ func (s fileStages) CompleteWorker(cluster *Cluster, worker *Node, replica Repli
 		worker.Command = s.runInDirectory(formatSDKCommand(cluster, worker, replica.Version, members))
 		return nil, nil
 	}
-	// Members with the same command share one copy of it.
-	ports := make([]int, len(members))
+	// Members with the same command share one copy of it in each slot.
+	ports := make([][]int, len(members))
 	for index, member := range members {
 		hasSameCommand := func(other config.Stage) bool { return slices.Equal(other.Command, member.Command) }
 		if first := slices.IndexFunc(members, hasSameCommand); first < index {
 			ports[index] = ports[first]
 		} else if len(member.Command) > 0 {
-			var command, variables []string
-			if slices.ContainsFunc(members, func(other config.Stage) bool { return hasSameCommand(other) && other.IsBatchProtocol() }) {
-				variables = []string{httpstage.TokenFileVariable + "=" + cluster.getHandlerTokenPath()}
+			needsToken := slices.ContainsFunc(members, func(other config.Stage) bool { return hasSameCommand(other) && other.IsBatchProtocol() })
+			for slot := range worker.SlotCount {
+				handler, port, err := s.describeHandler(cluster, worker, member, needsToken)
+				if err != nil {
+					return nil, err
+				}
+				handler.Name = formatHandlerName(worker, member, slot)
+				handlers, ports[index] = append(handlers, handler), append(ports[index], port)
 			}
-			command, ports[index], err = cluster.ports.assignPort(member.Command, variables...)
-			if err != nil {
-				return nil, err
-			}
-			handler := &Node{Name: worker.Name + "-handler", Role: RoleService, Cell: worker.Cell, Stage: worker.Stage, Command: s.runInDirectory(command)}
-			if len(members) > 1 {
-				handler.Name += "-" + member.Name
-			}
-			handlers = append(handlers, handler)
 		}
 		if len(members) > 1 {
 			worker.Command = append(worker.Command, "--member", member.Name)
@@ -51,9 +47,46 @@ func (s fileStages) CompleteWorker(cluster *Cluster, worker *Node, replica Repli
 		if len(member.Command) > 0 && member.IsBatchProtocol() {
 			worker.Command = append(worker.Command, "--handler-token-file", cluster.getHandlerTokenPath())
 		}
-		worker.Command = append(worker.Command, formatServiceFlags(member.ExpandPort(ports[index]))...)
+		worker.Command = append(worker.Command, formatSlotFlags(member.Service, ports[index], worker.SlotCount)...)
 	}
 	return handlers, nil
+}
+
+func (s fileStages) describeHandler(cluster *Cluster, worker *Node, member config.Stage, needsToken bool) (_ *Node, port int, err error) {
+	var variables []string
+	if needsToken {
+		variables = []string{httpstage.TokenFileVariable + "=" + cluster.getHandlerTokenPath()}
+	}
+	command, port, err := cluster.ports.assignPort(member.Command, variables...)
+	return &Node{Role: RoleService, Cell: worker.Cell, Stage: worker.Stage, Command: s.runInDirectory(command)}, port, err
+}
+
+func formatHandlerName(worker *Node, member config.Stage, slot int) string {
+	name := worker.Name + "-handler"
+	if member.Group != "" {
+		name += "-" + member.Name
+	}
+	if worker.SlotCount > 1 {
+		name += "-slot-" + strconv.Itoa(slot)
+	}
+	return name
+}
+
+// formatSlotFlags takes the port of each slot's copy of the service. Without any, all replicas of the stage share the service.
+func formatSlotFlags(service config.Service, ports []int, slotCount int) []string {
+	switch {
+	case len(ports) == 1:
+		return formatServiceFlags(service.ExpandPort(ports[0]))
+	case len(ports) > 1:
+		var fields []string
+		for _, port := range ports {
+			fields = append(fields, strconv.Itoa(port))
+		}
+		return append(formatServiceFlags(service), "--ports", strings.Join(fields, ","))
+	case slotCount > 1:
+		return append(formatServiceFlags(service), "--shared-service")
+	}
+	return formatServiceFlags(service)
 }
 
 // runInDirectory makes the file's directory part of command, so that cluster.json's works anywhere.
@@ -74,6 +107,7 @@ func formatSDKCommand(cluster *Cluster, worker *Node, version string, members []
 	return append([]string{
 		"env", "VIREO_CLUSTER_DIR=" + cluster.Layout.GetRoleDirectory(pki.RoleWorker), "VIREO_NAME=" + worker.Name, "VIREO_CELL=" + strconv.Itoa(worker.Cell),
 		"VIREO_STAGE=" + worker.Stage, "VIREO_MEMBERS=" + strings.TrimSuffix(record.String(), "\n"), "VIREO_VERSION=" + version,
+		"VIREO_SLOTS=" + strconv.Itoa(worker.SlotCount),
 	}, members[0].Command...)
 }
 

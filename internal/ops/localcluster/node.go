@@ -36,9 +36,9 @@ const (
 type Node struct {
 	Name string
 	Role Role
-	// Cell is set for log nodes and workers, Pool and Stage for workers.
-	Cell, Pool int
-	Stage      string
+	// Cell is set for log nodes and workers, Pool, SlotCount and Stage for workers.
+	Cell, Pool, SlotCount int
+	Stage                 string
 	// DataDirectory is set for log nodes.
 	DataDirectory string
 	// Address and MetricsAddress are set for log nodes and gateways.

@@ -20,9 +20,11 @@ type Options struct {
 	Chain         *pb.Chain
 	// InitialChain, if set, replaces Chain in a new cluster. Start adds no workers for the stages that it lacks.
 	InitialChain *pb.Chain
-	// Replicas is the number of workers by cell, pool and unit of route.ListUnits.
+	// Replicas is the number of slots by cell, pool and unit of route.ListUnits.
 	Replicas [][][]int
-	Stages   Stages
+	// SlotCounts has the most slots of one worker by the name of a unit. A missing name means 1.
+	SlotCounts map[string]int
+	Stages     Stages
 	// DispatcherCount is the number of `vireo dispatcher` processes. Without any, the log nodes dispatch.
 	DispatcherCount int
 	// GatewayHosts are added to the gateways' certificate.
@@ -43,7 +45,19 @@ type Options struct {
 // NewFileOptions returns the options that run the stages of file in one pool.
 func NewFileOptions(file *config.File, cellCount int) (Options, error) {
 	options := Options{Chain: file.Chain(), Replicas: DistributeReplicas(file, cellCount, 1), Stages: fileStages{file}, GatewayHosts: file.Gateways.Hosts}
+	options.SlotCounts = map[string]int{}
+	for _, unit := range route.ListUnits(options.Chain) {
+		options.SlotCounts[unit.Stage.Name] = file.Stages[unit.First].Slots
+	}
 	return options, checkRunnable(file)
+}
+
+// SetSlotCount sets the element of SlotCounts for every unit of Chain.
+func (options *Options) SetSlotCount(slotCount int) {
+	options.SlotCounts = map[string]int{}
+	for _, unit := range route.ListUnits(options.Chain) {
+		options.SlotCounts[unit.Stage.Name] = slotCount
+	}
 }
 
 // DistributeReplicas returns Options.Replicas for file. Each stage's replicas are divided

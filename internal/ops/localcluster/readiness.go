@@ -167,11 +167,11 @@ func (cluster *Cluster) checkCell(cell int, status *pb.CellStatus) error {
 	}
 	expectedCounts := map[string]uint32{}
 	for _, node := range cluster.listExpectedNodes(RoleWorker) {
-		expectedCounts[node.Stage]++
+		expectedCounts[node.Stage] += uint32(node.SlotCount)
 	}
 	for _, stage := range status.GetStages() {
 		if expected := expectedCounts[stage.GetName()]; stage.GetWorkers() < expected {
-			return fmt.Errorf("%d of %d workers of stage %q have joined; their logs are in %s", stage.GetWorkers(), expected, stage.GetName(), cluster.GetPath("logs"))
+			return fmt.Errorf("%d of %d replicas of stage %q have joined; their logs are in %s", stage.GetWorkers(), expected, stage.GetName(), cluster.GetPath("logs"))
 		}
 	}
 	return nil

@@ -27,7 +27,7 @@ func (a Autoscaler) validate(fleet workload.Fleet) error {
 		return fmt.Errorf("scaling interval %v must be 0 or at least %v, and start delay %v and stabilization window %v at least 0",
 			a.Interval, drainCheckInterval, a.StartDelay, a.StabilizationWindow)
 	}
-	if a.Interval > 0 && slices.ContainsFunc(fleet.ListPlacements(), func(placement workload.Placement) bool { return placement.Pool > 0 }) {
+	if a.Interval > 0 && slices.ContainsFunc(fleet.ListPlacements(1), func(placement workload.Placement) bool { return placement.Pool > 0 }) {
 		return fmt.Errorf("scaling interval is %v, expected 0 under a policy with several worker pools", a.Interval)
 	}
 	return nil
@@ -38,7 +38,7 @@ type scaledStage struct {
 	// desiredCounts covers the stabilization window, and readyTimes the workers that are starting. Both are oldest first.
 	desiredCounts []int
 	readyTimes    []time.Duration
-	// replicaTime sums the time of the workers in the measured period, start-up included.
+	// replicaTime sums the time of the slots in the measured period, start-up included.
 	replicaTime time.Duration
 }
 
@@ -50,10 +50,10 @@ func (c *cluster) startAutoscaler() {
 			return
 		}
 		for index := range c.scaledStages {
-			c.scaledStages[index].replicaTime += time.Duration(len(c.scaledStages[index].readyTimes)) * drainCheckInterval
+			c.scaledStages[index].replicaTime += time.Duration(len(c.scaledStages[index].readyTimes)*c.getSlotCount()) * drainCheckInterval
 		}
 		for _, running := range c.workers {
-			c.scaledStages[running.placement.Stage].replicaTime += drainCheckInterval
+			c.scaledStages[running.placement.Stage].replicaTime += time.Duration(len(running.slots)) * drainCheckInterval
 		}
 	})
 }
@@ -102,10 +102,16 @@ func (c *cluster) listStageWorkers(index int) []*worker {
 	return slices.DeleteFunc(slices.Clone(c.workers), func(w *worker) bool { return w.placement.Stage != index })
 }
 
-// resizeStage cancels workers that are starting before it drains any that run.
+func (c *cluster) getSlotCount() int { return max(c.config.SlotCount, 1) }
+
+// resizeStage leaves the fewest workers that hold replicaCount slots. It cancels those that are starting before it drains any that run.
 func (c *cluster) resizeStage(index, replicaCount int) {
 	stage, workers := &c.scaledStages[index], c.listStageWorkers(index)
-	missingCount := max(replicaCount-len(workers), 0)
+	keptCount := 0
+	for ; keptCount < len(workers) && replicaCount > 0; keptCount++ {
+		replicaCount -= len(workers[keptCount].slots)
+	}
+	missingCount := (max(replicaCount, 0) + c.getSlotCount() - 1) / c.getSlotCount()
 	readyAt := c.now + c.config.Autoscaler.StartDelay
 	for len(stage.readyTimes) < missingCount {
 		stage.readyTimes = append(stage.readyTimes, readyAt)
@@ -114,10 +120,10 @@ func (c *cluster) resizeStage(index, replicaCount int) {
 	c.schedule(readyAt, func() {
 		for len(stage.readyTimes) > 0 && stage.readyTimes[0] <= c.now {
 			stage.readyTimes = stage.readyTimes[1:]
-			c.addWorker(workload.Placement{Stage: index, Index: len(c.listStageWorkers(index))})
+			c.addWorker(workload.Placement{Stage: index, Index: countSlots(c.listStageWorkers(index)), SlotCount: c.getSlotCount()})
 		}
 	})
-	for _, removed := range workers[min(replicaCount, len(workers)):] {
+	for _, removed := range workers[keptCount:] {
 		c.workers = slices.DeleteFunc(c.workers, func(w *worker) bool { return w == removed })
 		removed.outageCount++ // it never restarts
 		if removed.session != nil {
@@ -130,7 +136,7 @@ func (c *cluster) resizeStage(index, replicaCount int) {
 // exitOnceDrained closes the worker's links, or its stage would keep counting it.
 func (w *worker) exitOnceDrained() {
 	w.cluster.schedule(w.cluster.now+drainCheckInterval, func() {
-		if w.running != nil {
+		if w.isRunning() {
 			w.exitOnceDrained()
 		} else if w.session != nil {
 			w.exit()

@@ -103,6 +103,8 @@ func (w *worker) injectFault(fault workload.Fault, end time.Duration) {
 }
 
 func (w *worker) slowDown(factor float64, end time.Duration) {
-	w.replica.Slowdown *= factor
-	w.cluster.schedule(end, func() { w.replica.Slowdown /= factor })
+	for _, slowed := range w.slots {
+		slowed.replica.Slowdown *= factor
+		w.cluster.schedule(end, func() { slowed.replica.Slowdown /= factor })
+	}
 }

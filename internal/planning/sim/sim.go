@@ -100,7 +100,9 @@ type Config struct {
 	Workload *workload.Workload
 	Policy   string
 	Fleet    workload.Fleet
-	Platform Platform
+	// SlotCount is the most replicas in one worker process. 0 means 1.
+	SlotCount int
+	Platform  Platform
 	Disturbances
 	Autoscaler Autoscaler
 	// AdmitAll disables admission control, to measure a scheduling policy by itself.

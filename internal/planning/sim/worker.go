@@ -12,25 +12,37 @@ import (
 	"example.com/vireo/internal/protocol/wire"
 )
 
-// worker is one replica. It runs a replica.Session with the stage's true costs.
+// worker is one process. It runs a replica.Session with the stage's true costs.
 type worker struct {
 	machine
 	cluster   *cluster
 	placement workload.Placement
-	replica   *workload.Replica
+	slots     []*slot
 	// session is nil while the process is down.
 	session *replica.Session[*workerLink]
 	links   []*workerLink
-	// running is nil while the worker is idle.
-	running *wire.Batch
 	// predictions holds, by batch, the run times that the dispatchers expect.
-	predictions map[*wire.Batch]time.Duration
+	predictions map[batchKey]time.Duration
 	// outageCount counts the faults that keep the process down.
 	outageCount int
+	// hasHungSlot means that the process exits once its other slots have finished.
+	hasHungSlot bool
 	documents   []workload.Document
 	// The next slowBatchCount batches take initialSlowdown times as long.
 	slowBatchCount  int
 	initialSlowdown float64
+}
+
+type batchKey struct {
+	link *workerLink
+	id   uint64
+}
+
+// slot is one replica.
+type slot struct {
+	replica *workload.Replica
+	// isRunning stays set while the handler hangs.
+	isRunning bool
 }
 
 // workerLink is the connection between one worker and one host.
@@ -43,17 +55,27 @@ type workerLink struct {
 }
 
 func (c *cluster) addWorker(placement workload.Placement) {
-	added := &worker{cluster: c, placement: placement, replica: c.workload.NewReplica(placement.Stage, placement.Index)}
-	added.contention = c.config.newContention(roleWorker, len(c.workers)/workersPerMachine)
+	added := &worker{cluster: c, placement: placement}
+	for index := range placement.SlotCount {
+		added.slots = append(added.slots, &slot{replica: c.workload.NewReplica(placement.Stage, placement.Index+index)})
+	}
+	added.contention = c.config.newContention(roleWorker, countSlots(c.workers)/workersPerMachine)
 	added.stoppedUntil, c.workers = c.now, append(c.workers, added)
 	added.start()
 }
 
+func countSlots(workers []*worker) (count int) {
+	for _, w := range workers {
+		count += len(w.slots)
+	}
+	return count
+}
+
 func (w *worker) start() {
 	c := w.cluster
-	hello := &wire.WorkerHello{Stage: c.table.Units[w.placement.Stage].Stage.Name, Pool: uint32(w.placement.Pool)}
+	hello := &wire.WorkerHello{Stage: c.table.Units[w.placement.Stage].Stage.Name, Pool: uint32(w.placement.Pool), SlotCount: uint32(len(w.slots))}
 	hello.Name, hello.Incarnation = strconv.Itoa(w.placement.Index), uint64(c.drawLinkID())*goldenRatio
-	w.session, w.predictions = replica.NewSession[*workerLink](hello, nil, nil), map[*wire.Batch]time.Duration{}
+	w.session, w.predictions = replica.NewSession[*workerLink](hello, nil, nil), map[batchKey]time.Duration{}
 	for _, n := range c.nodes {
 		if n.host != nil {
 			w.connect(n.host)
@@ -76,7 +98,10 @@ func (w *worker) exit() {
 	for _, closed := range w.links {
 		closed.toHost.send(func() { closed.host.post(func() { closed.host.handleClose(closed.id) }) })
 	}
-	w.session, w.links, w.running = nil, nil, nil
+	w.session, w.links, w.hasHungSlot = nil, nil, false
+	for _, stopped := range w.slots {
+		stopped.isRunning = false
+	}
 	w.outageCount++
 }
 
@@ -94,9 +119,25 @@ func (w *worker) post(session *replica.Session[*workerLink], handle func()) {
 		c.schedule(runAt, func() { w.post(session, handle) })
 	default:
 		handle()
-		w.startNextBatch()
+		// A slot that has finished can let another one join or start.
+		for index := range w.slots {
+			w.startNextBatch(index)
+		}
+		for index := range w.slots {
+			if session.CanStart(index) {
+				w.startNextBatch(index)
+			}
+		}
 		w.carryOut()
+		if w.hasHungSlot && session.HasLeft() {
+			w.crash()
+		}
 	}
+}
+
+func (w *worker) crash() {
+	w.exit()
+	w.cluster.schedule(w.cluster.now+workload.RestartDelay, w.restart)
 }
 
 func (l *workerLink) sendToWorker(send dispatch.WorkerSend) {
@@ -108,7 +149,7 @@ func (l *workerLink) sendToWorker(send dispatch.WorkerSend) {
 	l.toWorker.sendBytes(sizeBytes, func() {
 		w.post(l.session, func() {
 			if batch != nil {
-				w.predictions[batch] = send.Predicted
+				w.predictions[batchKey{l, batch.Id}] = send.Predicted
 			}
 			w.session.HandleMessage(w.cluster.now, l, send.Message)
 		})
@@ -128,6 +169,9 @@ func (l *workerLink) closeAtWorker() {
 func (w *worker) carryOut() {
 	for _, send := range w.session.TakeSends() {
 		l, h, items := send.Link, send.Link.host, cmp.Or(send.Message.Transfer, send.Message.Reports).GetItems()
+		if id := send.Message.RevokedBatch; id != 0 {
+			delete(w.predictions, batchKey{l, id})
+		}
 		itemCount := len(items) + len(send.Message.Result.GetStatuses())
 		l.toHost.sendBytes(w.cluster.countItemBytes(items), func() {
 			if send.Message.Reports != nil {
@@ -156,22 +200,23 @@ func (n *node) receiveReports(reports []*wire.Item) {
 	})
 }
 
-func (w *worker) startNextBatch() {
-	if w.running != nil {
+func (w *worker) startNextBatch(slotIndex int) {
+	runner := w.slots[slotIndex]
+	if runner.isRunning {
 		return
 	}
 	c, session, stage := w.cluster, w.session, w.placement.Stage
-	batch, found := session.StartBatch()
+	batch, found := session.StartBatch(slotIndex)
 	if !found {
-		clear(w.predictions) // those of revoked batches
 		return
 	}
-	result, worstPoison := w.prepareResult(batch.Batch)
-	cost := w.replica.DrawBatchCost(c.now, w.documents)
-	c.collector.RecordTrueCost(c.now, stage, w.predictions[batch.Batch], cost)
+	result, worstPoison := w.prepareResult(runner.replica, batch.Batch)
+	cost := runner.replica.DrawBatchCost(c.now, w.documents)
+	key := batchKey{batch.GetLink(), batch.Id}
+	c.collector.RecordTrueCost(c.now, stage, w.predictions[key], cost)
 	c.collector.RecordBatchSize(c.now, stage, len(w.documents), len(w.documents))
-	delete(w.predictions, batch.Batch)
-	w.running = batch.Batch
+	delete(w.predictions, key)
+	runner.isRunning = true
 
 	startedAt, runTime := c.now, cost.Total()+c.config.Platform.BatchOverhead
 	if w.slowBatchCount > 0 {
@@ -188,23 +233,27 @@ func (w *worker) startNextBatch() {
 		isFatal = false
 	}
 	c.schedule(c.now+runTime, func() {
-		if isFatal && w.session == session {
-			if worstPoison != workload.PoisonCrash {
+		switch {
+		case w.session != session:
+		case worstPoison == workload.PoisonCrash:
+			w.crash()
+		case isFatal:
+			w.hasHungSlot = true
+			w.post(session, func() {
 				session.ReportTimeout(batch)
-				w.carryOut()
-			}
-			w.exit()
-			c.schedule(c.now+workload.RestartDelay, w.restart)
+				session.AbandonSlot(slotIndex)
+			})
+		default:
+			w.post(session, func() {
+				runner.isRunning = false
+				session.FinishBatch(c.now, startedAt, batch, result)
+			})
 		}
-		w.post(session, func() {
-			w.running = nil
-			session.FinishBatch(c.now, startedAt, batch, result)
-		})
 	})
 }
 
 // prepareResult also sets w.documents. worstPoison is PoisonCrash, PoisonHang or PoisonNone.
-func (w *worker) prepareResult(batch *wire.Batch) (result *wire.BatchResult, worstPoison workload.PoisonMode) {
+func (w *worker) prepareResult(runner *workload.Replica, batch *wire.Batch) (result *wire.BatchResult, worstPoison workload.PoisonMode) {
 	c, stage := w.cluster, w.placement.Stage
 	result, worstPoison, w.documents = wire.NewBatchResult(len(batch.Accepts)), workload.PoisonNone, w.documents[:0]
 	// In a loop of their own, the cache misses of these loads overlap.
@@ -213,7 +262,7 @@ func (w *worker) prepareResult(batch *wire.Batch) (result *wire.BatchResult, wor
 	}
 	for index, document := range w.documents {
 		result.Outputs[index] = zeros[:c.outputBytes[stage]]
-		switch item := w.replica.FindItemResult(document); {
+		switch item := runner.FindItemResult(document); {
 		case item.IsFinal:
 			result.Statuses[index] = wire.ItemStatus_ITEM_STATUS_FINAL
 		case item.PartCount > 0:
@@ -227,4 +276,8 @@ func (w *worker) prepareResult(batch *wire.Batch) (result *wire.BatchResult, wor
 		}
 	}
 	return result, worstPoison
+}
+
+func (w *worker) isRunning() bool {
+	return slices.ContainsFunc(w.slots, func(runner *slot) bool { return runner.isRunning })
 }

@@ -144,6 +144,17 @@ func TestQueueOverflowClosesTheLinkWithoutBlocking(t *testing.T) {
 	}
 }
 
+func TestEachSenderHasRoomForAFullQueue(t *testing.T) {
+	const senderCount = 3
+	link, _ := newLinkAndConnection(t)
+	link.SetSenderCount(senderCount)
+	message := rawMessage(make([]byte, 1<<20))
+	for range senderCount * maxQueuedBytes / len(message) {
+		require.NoError(t, link.Queue(message))
+	}
+	require.ErrorIs(t, link.Queue(message), ErrQueueOverflow)
+}
+
 func TestFlushWaitsForQueuedMessages(t *testing.T) {
 	link, peer := newLinkAndConnection(t)
 	received := make(chan []byte)

@@ -93,3 +93,6 @@ func (d *AcceptDecoder) Decode(encoded []byte) (*Accept, error) {
 	*d = AcceptDecoder{accept: Accept{Id: &d.id, Request: &d.request, Route: d.accept.Route[:0]}}
 	return &d.accept, d.accept.UnmarshalVTUnsafe(encoded)
 }
+
+// CountSlots returns 1 or more, also for a nil hello.
+func (h *WorkerHello) CountSlots() int { return max(int(h.GetSlotCount()), 1) }

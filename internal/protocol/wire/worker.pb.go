@@ -126,9 +126,14 @@ type FromWorker struct {
 	Reports *Transfer `protobuf:"bytes,10,opt,name=reports,proto3" json:"reports,omitempty"`
 	// The ID of a batch with needs_start_report. It is written to the socket before the handler starts.
 	StartedBatch uint64 `protobuf:"varint,20,opt,name=started_batch,json=startedBatch,proto3" json:"started_batch,omitempty"`
-	// The ID of a batch whose handler has not returned after its timeout. The worker exits.
+	// The ID of a batch whose handler has not returned after its timeout. Its slot answers no
+	// further batch, and the worker exits once the other slots have finished theirs.
 	TimedOutBatch uint64 `protobuf:"varint,21,opt,name=timed_out_batch,json=timedOutBatch,proto3" json:"timed_out_batch,omitempty"`
-	IsPingAnswer  bool   `protobuf:"varint,22,opt,name=is_ping_answer,json=isPingAnswer,proto3" json:"is_ping_answer,omitempty"`
+	// Beside timed_out_batch: another slot's handler has hung before, and may be the cause.
+	FollowsTimeout bool `protobuf:"varint,24,opt,name=follows_timeout,json=followsTimeout,proto3" json:"follows_timeout,omitempty"`
+	// To every host, after each change.
+	SlotStatus   *SlotStatus `protobuf:"bytes,25,opt,name=slot_status,json=slotStatus,proto3" json:"slot_status,omitempty"`
+	IsPingAnswer bool        `protobuf:"varint,22,opt,name=is_ping_answer,json=isPingAnswer,proto3" json:"is_ping_answer,omitempty"`
 	// The ID of a batch whose handler has returned, and whose outputs are still on their way to the
 	// object store. It is repeated until the result, and each one postpones the batch's timeout.
 	StoringBatch  uint64 `protobuf:"varint,23,opt,name=storing_batch,json=storingBatch,proto3" json:"storing_batch,omitempty"`
@@ -236,6 +241,20 @@ func (x *FromWorker) GetTimedOutBatch() uint64 {
 	return 0
 }
 
+func (x *FromWorker) GetFollowsTimeout() bool {
+	if x != nil {
+		return x.FollowsTimeout
+	}
+	return false
+}
+
+func (x *FromWorker) GetSlotStatus() *SlotStatus {
+	if x != nil {
+		return x.SlotStatus
+	}
+	return nil
+}
+
 func (x *FromWorker) GetIsPingAnswer() bool {
 	if x != nil {
 		return x.IsPingAnswer
@@ -250,12 +269,59 @@ func (x *FromWorker) GetStoringBatch() uint64 {
 	return 0
 }
 
-// Join asks for batches. The worker has none.
+type SlotStatus struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The slots whose handlers are not ready. They do not count as replicas.
+	UnavailableSlots []uint32 `protobuf:"varint,1,rep,packed,name=unavailable_slots,json=unavailableSlots,proto3" json:"unavailable_slots,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
+}
+
+func (x *SlotStatus) Reset() {
+	*x = SlotStatus{}
+	mi := &file_internal_protocol_wire_worker_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SlotStatus) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SlotStatus) ProtoMessage() {}
+
+func (x *SlotStatus) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_protocol_wire_worker_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SlotStatus.ProtoReflect.Descriptor instead.
+func (*SlotStatus) Descriptor() ([]byte, []int) {
+	return file_internal_protocol_wire_worker_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *SlotStatus) GetUnavailableSlots() []uint32 {
+	if x != nil {
+		return x.UnavailableSlots
+	}
+	return nil
+}
+
+// Join asks for batches for one slot, which has none.
 type Join struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Higher for each join of a process.
+	// Higher for each join of any slot of a process, so later messages name the slot by it.
 	Epoch uint64 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
-	// The worker's health, for a shard that has not seen its results: how many there
+	// From 0.
+	Slot uint32 `protobuf:"varint,4,opt,name=slot,proto3" json:"slot,omitempty"`
+	// The slot's health, for a shard that has not seen its results: how many there
 	// were, and how many of the last ones had only lost attempts.
 	CompletedBatches uint32 `protobuf:"varint,2,opt,name=completed_batches,json=completedBatches,proto3" json:"completed_batches,omitempty"`
 	FailedBatches    uint32 `protobuf:"varint,3,opt,name=failed_batches,json=failedBatches,proto3" json:"failed_batches,omitempty"`
@@ -265,7 +331,7 @@ type Join struct {
 
 func (x *Join) Reset() {
 	*x = Join{}
-	mi := &file_internal_protocol_wire_worker_proto_msgTypes[1]
+	mi := &file_internal_protocol_wire_worker_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -277,7 +343,7 @@ func (x *Join) String() string {
 func (*Join) ProtoMessage() {}
 
 func (x *Join) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_wire_worker_proto_msgTypes[1]
+	mi := &file_internal_protocol_wire_worker_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -290,12 +356,19 @@ func (x *Join) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Join.ProtoReflect.Descriptor instead.
 func (*Join) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_wire_worker_proto_rawDescGZIP(), []int{1}
+	return file_internal_protocol_wire_worker_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Join) GetEpoch() uint64 {
 	if x != nil {
 		return x.Epoch
+	}
+	return 0
+}
+
+func (x *Join) GetSlot() uint32 {
+	if x != nil {
+		return x.Slot
 	}
 	return 0
 }
@@ -314,18 +387,19 @@ func (x *Join) GetFailedBatches() uint32 {
 	return 0
 }
 
-// Leave asks for no more batches. The host answers with ToWorker.released_epoch.
+// Leave asks for no more batches for one slot. The host answers with ToWorker.released_epoch.
 type Leave struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// The worker is stopping. Otherwise it joins another shard.
-	IsFinal       bool `protobuf:"varint,1,opt,name=is_final,json=isFinal,proto3" json:"is_final,omitempty"`
+	// The slot is stopping. Otherwise it joins again, or another shard.
+	IsFinal       bool   `protobuf:"varint,1,opt,name=is_final,json=isFinal,proto3" json:"is_final,omitempty"`
+	Slot          uint32 `protobuf:"varint,2,opt,name=slot,proto3" json:"slot,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Leave) Reset() {
 	*x = Leave{}
-	mi := &file_internal_protocol_wire_worker_proto_msgTypes[2]
+	mi := &file_internal_protocol_wire_worker_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -337,7 +411,7 @@ func (x *Leave) String() string {
 func (*Leave) ProtoMessage() {}
 
 func (x *Leave) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_wire_worker_proto_msgTypes[2]
+	mi := &file_internal_protocol_wire_worker_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -350,7 +424,7 @@ func (x *Leave) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Leave.ProtoReflect.Descriptor instead.
 func (*Leave) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_wire_worker_proto_rawDescGZIP(), []int{2}
+	return file_internal_protocol_wire_worker_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Leave) GetIsFinal() bool {
@@ -358,6 +432,13 @@ func (x *Leave) GetIsFinal() bool {
 		return x.IsFinal
 	}
 	return false
+}
+
+func (x *Leave) GetSlot() uint32 {
+	if x != nil {
+		return x.Slot
+	}
+	return 0
 }
 
 type WorkerHello struct {
@@ -373,14 +454,16 @@ type WorkerHello struct {
 	// The scheduling partition, for the baselines that split the fleet.
 	Pool uint32 `protobuf:"varint,6,opt,name=pool,proto3" json:"pool,omitempty"`
 	// The stages of the group that the worker runs, in order; empty for a single stage.
-	Members       []string `protobuf:"bytes,7,rep,name=members,proto3" json:"members,omitempty"`
+	Members []string `protobuf:"bytes,7,rep,name=members,proto3" json:"members,omitempty"`
+	// The number of batches that the worker runs at once. 0 means 1.
+	SlotCount     uint32 `protobuf:"varint,70,opt,name=slot_count,json=slotCount,proto3" json:"slot_count,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *WorkerHello) Reset() {
 	*x = WorkerHello{}
-	mi := &file_internal_protocol_wire_worker_proto_msgTypes[3]
+	mi := &file_internal_protocol_wire_worker_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -392,7 +475,7 @@ func (x *WorkerHello) String() string {
 func (*WorkerHello) ProtoMessage() {}
 
 func (x *WorkerHello) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_wire_worker_proto_msgTypes[3]
+	mi := &file_internal_protocol_wire_worker_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -405,7 +488,7 @@ func (x *WorkerHello) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WorkerHello.ProtoReflect.Descriptor instead.
 func (*WorkerHello) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_wire_worker_proto_rawDescGZIP(), []int{3}
+	return file_internal_protocol_wire_worker_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *WorkerHello) GetName() string {
@@ -457,6 +540,13 @@ func (x *WorkerHello) GetMembers() []string {
 	return nil
 }
 
+func (x *WorkerHello) GetSlotCount() uint32 {
+	if x != nil {
+		return x.SlotCount
+	}
+	return 0
+}
+
 // ToWorker has exactly one field set.
 type ToWorker struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -469,7 +559,7 @@ type ToWorker struct {
 	Directory *Directory `protobuf:"bytes,7,opt,name=directory,proto3" json:"directory,omitempty"`
 	Redirect  *Redirect  `protobuf:"bytes,8,opt,name=redirect,proto3" json:"redirect,omitempty"`
 	Claim     *Claim     `protobuf:"bytes,9,opt,name=claim,proto3" json:"claim,omitempty"`
-	// The host has an answer for every batch up to this epoch, and sends no more. Until then the worker keeps the link open.
+	// The host has an answer for every batch of a slot up to this epoch, and sends it no more. Until then the worker keeps the link open.
 	ReleasedEpoch uint64 `protobuf:"varint,10,opt,name=released_epoch,json=releasedEpoch,proto3" json:"released_epoch,omitempty"`
 	// The worker answers at once, also during a batch.
 	IsPing        bool `protobuf:"varint,20,opt,name=is_ping,json=isPing,proto3" json:"is_ping,omitempty"`
@@ -479,7 +569,7 @@ type ToWorker struct {
 
 func (x *ToWorker) Reset() {
 	*x = ToWorker{}
-	mi := &file_internal_protocol_wire_worker_proto_msgTypes[4]
+	mi := &file_internal_protocol_wire_worker_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -491,7 +581,7 @@ func (x *ToWorker) String() string {
 func (*ToWorker) ProtoMessage() {}
 
 func (x *ToWorker) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_wire_worker_proto_msgTypes[4]
+	mi := &file_internal_protocol_wire_worker_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -504,7 +594,7 @@ func (x *ToWorker) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ToWorker.ProtoReflect.Descriptor instead.
 func (*ToWorker) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_wire_worker_proto_rawDescGZIP(), []int{4}
+	return file_internal_protocol_wire_worker_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *ToWorker) GetBatch() *Batch {
@@ -563,7 +653,7 @@ func (x *ToWorker) GetIsPing() bool {
 	return false
 }
 
-// Redirect ends an epoch. After its batches, the worker joins the host at address, or else the sender again.
+// Redirect ends an epoch. After its batches, the slot joins the host at address, or else the sender again.
 type Redirect struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Epoch         uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
@@ -574,7 +664,7 @@ type Redirect struct {
 
 func (x *Redirect) Reset() {
 	*x = Redirect{}
-	mi := &file_internal_protocol_wire_worker_proto_msgTypes[5]
+	mi := &file_internal_protocol_wire_worker_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -586,7 +676,7 @@ func (x *Redirect) String() string {
 func (*Redirect) ProtoMessage() {}
 
 func (x *Redirect) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_wire_worker_proto_msgTypes[5]
+	mi := &file_internal_protocol_wire_worker_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -599,7 +689,7 @@ func (x *Redirect) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Redirect.ProtoReflect.Descriptor instead.
 func (*Redirect) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_wire_worker_proto_rawDescGZIP(), []int{5}
+	return file_internal_protocol_wire_worker_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Redirect) GetEpoch() uint64 {
@@ -616,17 +706,18 @@ func (x *Redirect) GetAddress() string {
 	return ""
 }
 
-// Claim asks a worker to join the sender, unless it serves one of exempt_addresses.
+// Claim asks a slot to join the sender, unless it serves one of exempt_addresses.
 type Claim struct {
 	state           protoimpl.MessageState `protogen:"open.v1"`
 	ExemptAddresses []string               `protobuf:"bytes,1,rep,name=exempt_addresses,json=exemptAddresses,proto3" json:"exempt_addresses,omitempty"`
+	Slot            uint32                 `protobuf:"varint,2,opt,name=slot,proto3" json:"slot,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Claim) Reset() {
 	*x = Claim{}
-	mi := &file_internal_protocol_wire_worker_proto_msgTypes[6]
+	mi := &file_internal_protocol_wire_worker_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -638,7 +729,7 @@ func (x *Claim) String() string {
 func (*Claim) ProtoMessage() {}
 
 func (x *Claim) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_wire_worker_proto_msgTypes[6]
+	mi := &file_internal_protocol_wire_worker_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -651,7 +742,7 @@ func (x *Claim) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Claim.ProtoReflect.Descriptor instead.
 func (*Claim) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_wire_worker_proto_rawDescGZIP(), []int{6}
+	return file_internal_protocol_wire_worker_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Claim) GetExemptAddresses() []string {
@@ -659,6 +750,13 @@ func (x *Claim) GetExemptAddresses() []string {
 		return x.ExemptAddresses
 	}
 	return nil
+}
+
+func (x *Claim) GetSlot() uint32 {
+	if x != nil {
+		return x.Slot
+	}
+	return 0
 }
 
 // Directory is what one host tells the workers of one stage.
@@ -679,7 +777,7 @@ type Directory struct {
 
 func (x *Directory) Reset() {
 	*x = Directory{}
-	mi := &file_internal_protocol_wire_worker_proto_msgTypes[7]
+	mi := &file_internal_protocol_wire_worker_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -691,7 +789,7 @@ func (x *Directory) String() string {
 func (*Directory) ProtoMessage() {}
 
 func (x *Directory) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_wire_worker_proto_msgTypes[7]
+	mi := &file_internal_protocol_wire_worker_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -704,7 +802,7 @@ func (x *Directory) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Directory.ProtoReflect.Descriptor instead.
 func (*Directory) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_wire_worker_proto_rawDescGZIP(), []int{7}
+	return file_internal_protocol_wire_worker_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Directory) GetAddresses() []string {
@@ -742,7 +840,7 @@ func (x *Directory) GetIsClosing() bool {
 	return false
 }
 
-// Batch is run in arrival order, if it arrives in the worker's current epoch. Its
+// Batch is run in arrival order, if epoch is the current one of a slot. Its
 // repeated fields have one element per item: columns need no allocation per item.
 type Batch struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -768,6 +866,8 @@ type Batch struct {
 	// The value of FromWorker.clock_us from which the item starts no stage or member of a group, because
 	// its stream has fail_late. 0 means never. It can precede the deadline, so only the shard fails the item.
 	ExpiresAtUs []int64 `protobuf:"varint,24,rep,packed,name=expires_at_us,json=expiresAtUs,proto3" json:"expires_at_us,omitempty"`
+	// No other slot runs a batch meanwhile, so that a crash of the worker is evidence against this one.
+	IsExclusive bool `protobuf:"varint,26,opt,name=is_exclusive,json=isExclusive,proto3" json:"is_exclusive,omitempty"`
 	// The delay of an earlier BatchResult.backoff_us applies only to streams that this batch lacks, so the worker ends it.
 	EndsBackoff   bool           `protobuf:"varint,25,opt,name=ends_backoff,json=endsBackoff,proto3" json:"ends_backoff,omitempty"`
 	Store         *StoreSettings `protobuf:"bytes,23,opt,name=store,proto3" json:"store,omitempty"`
@@ -777,7 +877,7 @@ type Batch struct {
 
 func (x *Batch) Reset() {
 	*x = Batch{}
-	mi := &file_internal_protocol_wire_worker_proto_msgTypes[8]
+	mi := &file_internal_protocol_wire_worker_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -789,7 +889,7 @@ func (x *Batch) String() string {
 func (*Batch) ProtoMessage() {}
 
 func (x *Batch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_wire_worker_proto_msgTypes[8]
+	mi := &file_internal_protocol_wire_worker_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -802,7 +902,7 @@ func (x *Batch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Batch.ProtoReflect.Descriptor instead.
 func (*Batch) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_wire_worker_proto_rawDescGZIP(), []int{8}
+	return file_internal_protocol_wire_worker_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Batch) GetEpoch() uint64 {
@@ -889,6 +989,13 @@ func (x *Batch) GetExpiresAtUs() []int64 {
 	return nil
 }
 
+func (x *Batch) GetIsExclusive() bool {
+	if x != nil {
+		return x.IsExclusive
+	}
+	return false
+}
+
 func (x *Batch) GetEndsBackoff() bool {
 	if x != nil {
 		return x.EndsBackoff
@@ -916,7 +1023,7 @@ type StoreSettings struct {
 
 func (x *StoreSettings) Reset() {
 	*x = StoreSettings{}
-	mi := &file_internal_protocol_wire_worker_proto_msgTypes[9]
+	mi := &file_internal_protocol_wire_worker_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -928,7 +1035,7 @@ func (x *StoreSettings) String() string {
 func (*StoreSettings) ProtoMessage() {}
 
 func (x *StoreSettings) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_wire_worker_proto_msgTypes[9]
+	mi := &file_internal_protocol_wire_worker_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -941,7 +1048,7 @@ func (x *StoreSettings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreSettings.ProtoReflect.Descriptor instead.
 func (*StoreSettings) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_wire_worker_proto_rawDescGZIP(), []int{9}
+	return file_internal_protocol_wire_worker_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *StoreSettings) GetUrl() string {
@@ -983,7 +1090,7 @@ type Forwarding struct {
 
 func (x *Forwarding) Reset() {
 	*x = Forwarding{}
-	mi := &file_internal_protocol_wire_worker_proto_msgTypes[10]
+	mi := &file_internal_protocol_wire_worker_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -995,7 +1102,7 @@ func (x *Forwarding) String() string {
 func (*Forwarding) ProtoMessage() {}
 
 func (x *Forwarding) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_wire_worker_proto_msgTypes[10]
+	mi := &file_internal_protocol_wire_worker_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1008,7 +1115,7 @@ func (x *Forwarding) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Forwarding.ProtoReflect.Descriptor instead.
 func (*Forwarding) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_wire_worker_proto_rawDescGZIP(), []int{10}
+	return file_internal_protocol_wire_worker_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Forwarding) GetAddress() string {
@@ -1082,7 +1189,7 @@ type BatchResult struct {
 	IsServiceLost bool `protobuf:"varint,17,opt,name=is_service_lost,json=isServiceLost,proto3" json:"is_service_lost,omitempty"`
 	// The handler was called and started no item, although it is ready. It asked for no delay, or some item's budget had passed.
 	IsDeclined bool `protobuf:"varint,18,opt,name=is_declined,json=isDeclined,proto3" json:"is_declined,omitempty"`
-	// The time for which the worker will start no item, because its service has asked for a delay.
+	// The time for which the slot will start no item, because its service has asked for a delay.
 	BackoffUs int64 `protobuf:"varint,19,opt,name=backoff_us,json=backoffUs,proto3" json:"backoff_us,omitempty"`
 	// The indexes of the items that have asked for that delay, whether they started or not.
 	DelayingItems []uint32 `protobuf:"varint,35,rep,packed,name=delaying_items,json=delayingItems,proto3" json:"delaying_items,omitempty"`
@@ -1094,7 +1201,7 @@ type BatchResult struct {
 
 func (x *BatchResult) Reset() {
 	*x = BatchResult{}
-	mi := &file_internal_protocol_wire_worker_proto_msgTypes[11]
+	mi := &file_internal_protocol_wire_worker_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1106,7 +1213,7 @@ func (x *BatchResult) String() string {
 func (*BatchResult) ProtoMessage() {}
 
 func (x *BatchResult) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_wire_worker_proto_msgTypes[11]
+	mi := &file_internal_protocol_wire_worker_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1119,7 +1226,7 @@ func (x *BatchResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BatchResult.ProtoReflect.Descriptor instead.
 func (*BatchResult) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_wire_worker_proto_rawDescGZIP(), []int{11}
+	return file_internal_protocol_wire_worker_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *BatchResult) GetEpoch() uint64 {
@@ -1246,7 +1353,7 @@ type MemberInput struct {
 
 func (x *MemberInput) Reset() {
 	*x = MemberInput{}
-	mi := &file_internal_protocol_wire_worker_proto_msgTypes[12]
+	mi := &file_internal_protocol_wire_worker_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1258,7 +1365,7 @@ func (x *MemberInput) String() string {
 func (*MemberInput) ProtoMessage() {}
 
 func (x *MemberInput) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_wire_worker_proto_msgTypes[12]
+	mi := &file_internal_protocol_wire_worker_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1271,7 +1378,7 @@ func (x *MemberInput) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MemberInput.ProtoReflect.Descriptor instead.
 func (*MemberInput) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_wire_worker_proto_rawDescGZIP(), []int{12}
+	return file_internal_protocol_wire_worker_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *MemberInput) GetItem() uint32 {
@@ -1300,7 +1407,7 @@ var File_internal_protocol_wire_worker_proto protoreflect.FileDescriptor
 const file_internal_protocol_wire_worker_proto_rawDesc = "" +
 	"\n" +
 	"#internal/protocol/wire/worker.proto\x12\n" +
-	"vireo.wire\x1a%internal/protocol/wire/dispatch.proto\"\xf5\x03\n" +
+	"vireo.wire\x1a%internal/protocol/wire/dispatch.proto\"\xd7\x04\n" +
 	"\n" +
 	"FromWorker\x12-\n" +
 	"\x05hello\x18\x01 \x01(\v2\x17.vireo.wire.WorkerHelloR\x05hello\x12\x19\n" +
@@ -1313,15 +1420,23 @@ const file_internal_protocol_wire_worker_proto_rawDesc = "" +
 	"\areports\x18\n" +
 	" \x01(\v2\x14.vireo.wire.TransferR\areports\x12#\n" +
 	"\rstarted_batch\x18\x14 \x01(\x04R\fstartedBatch\x12&\n" +
-	"\x0ftimed_out_batch\x18\x15 \x01(\x04R\rtimedOutBatch\x12$\n" +
+	"\x0ftimed_out_batch\x18\x15 \x01(\x04R\rtimedOutBatch\x12'\n" +
+	"\x0ffollows_timeout\x18\x18 \x01(\bR\x0efollowsTimeout\x127\n" +
+	"\vslot_status\x18\x19 \x01(\v2\x16.vireo.wire.SlotStatusR\n" +
+	"slotStatus\x12$\n" +
 	"\x0eis_ping_answer\x18\x16 \x01(\bR\fisPingAnswer\x12#\n" +
-	"\rstoring_batch\x18\x17 \x01(\x04R\fstoringBatch\"p\n" +
+	"\rstoring_batch\x18\x17 \x01(\x04R\fstoringBatch\"9\n" +
+	"\n" +
+	"SlotStatus\x12+\n" +
+	"\x11unavailable_slots\x18\x01 \x03(\rR\x10unavailableSlots\"\x84\x01\n" +
 	"\x04Join\x12\x14\n" +
-	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12+\n" +
+	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x12\n" +
+	"\x04slot\x18\x04 \x01(\rR\x04slot\x12+\n" +
 	"\x11completed_batches\x18\x02 \x01(\rR\x10completedBatches\x12%\n" +
-	"\x0efailed_batches\x18\x03 \x01(\rR\rfailedBatches\"\"\n" +
+	"\x0efailed_batches\x18\x03 \x01(\rR\rfailedBatches\"6\n" +
 	"\x05Leave\x12\x19\n" +
-	"\bis_final\x18\x01 \x01(\bR\aisFinal\"\xc7\x01\n" +
+	"\bis_final\x18\x01 \x01(\bR\aisFinal\x12\x12\n" +
+	"\x04slot\x18\x02 \x01(\rR\x04slot\"\xe0\x01\n" +
 	"\vWorkerHello\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\x12\x14\n" +
@@ -1329,7 +1444,9 @@ const file_internal_protocol_wire_worker_proto_rawDesc = "" +
 	"\aversion\x18\x04 \x01(\tR\aversion\x12\x12\n" +
 	"\x04cell\x18\x05 \x01(\rR\x04cell\x12\x12\n" +
 	"\x04pool\x18\x06 \x01(\rR\x04pool\x12\x18\n" +
-	"\amembers\x18\a \x03(\tR\amembersJ\x04\b\x14\x10\x15J\x04\bF\x10GJ\x04\bG\x10H\"\xc4\x02\n" +
+	"\amembers\x18\a \x03(\tR\amembers\x12\x1d\n" +
+	"\n" +
+	"slot_count\x18F \x01(\rR\tslotCountJ\x04\b\x14\x10\x15J\x04\bG\x10H\"\xc4\x02\n" +
 	"\bToWorker\x12'\n" +
 	"\x05batch\x18\x02 \x01(\v2\x11.vireo.wire.BatchR\x05batch\x12!\n" +
 	"\frevoke_batch\x18\x03 \x01(\x04R\vrevokeBatch\x12\x1c\n" +
@@ -1342,16 +1459,17 @@ const file_internal_protocol_wire_worker_proto_rawDesc = "" +
 	"\ais_ping\x18\x14 \x01(\bR\x06isPing\":\n" +
 	"\bRedirect\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x18\n" +
-	"\aaddress\x18\x02 \x01(\tR\aaddress\"2\n" +
+	"\aaddress\x18\x02 \x01(\tR\aaddress\"F\n" +
 	"\x05Claim\x12)\n" +
-	"\x10exempt_addresses\x18\x01 \x03(\tR\x0fexemptAddresses\"\xca\x01\n" +
+	"\x10exempt_addresses\x18\x01 \x03(\tR\x0fexemptAddresses\x12\x12\n" +
+	"\x04slot\x18\x02 \x01(\rR\x04slot\"\xca\x01\n" +
 	"\tDirectory\x12\x1c\n" +
 	"\taddresses\x18\x02 \x03(\tR\taddresses\x12-\n" +
 	"\x12optional_addresses\x18\a \x03(\tR\x11optionalAddresses\x12&\n" +
 	"\x0fis_cell_missing\x18\x04 \x01(\bR\risCellMissing\x12)\n" +
 	"\x04role\x18\x05 \x01(\x0e2\x15.vireo.wire.ShardRoleR\x04role\x12\x1d\n" +
 	"\n" +
-	"is_closing\x18\x06 \x01(\bR\tisClosing\"\xfc\x03\n" +
+	"is_closing\x18\x06 \x01(\bR\tisClosing\"\x9f\x04\n" +
 	"\x05Batch\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x04R\x02id\x12\x1d\n" +
@@ -1368,6 +1486,7 @@ const file_internal_protocol_wire_worker_proto_rawDesc = "" +
 	"\x12needs_start_report\x18\x14 \x01(\bR\x10needsStartReport\x12$\n" +
 	"\x0eis_first_stage\x18\x15 \x03(\bR\fisFirstStage\x12\"\n" +
 	"\rexpires_at_us\x18\x18 \x03(\x03R\vexpiresAtUs\x12!\n" +
+	"\fis_exclusive\x18\x1a \x01(\bR\visExclusive\x12!\n" +
 	"\fends_backoff\x18\x19 \x01(\bR\vendsBackoff\x12/\n" +
 	"\x05store\x18\x17 \x01(\v2\x19.vireo.wire.StoreSettingsR\x05storeJ\x04\b\x16\x10\x17J\x04\b\x0e\x10\x0fJ\x04\b\x0f\x10\x10\"m\n" +
 	"\rStoreSettings\x12\x10\n" +
@@ -1436,48 +1555,50 @@ func file_internal_protocol_wire_worker_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_protocol_wire_worker_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_protocol_wire_worker_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
+var file_internal_protocol_wire_worker_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
 var file_internal_protocol_wire_worker_proto_goTypes = []any{
 	(ItemStatus)(0),       // 0: vireo.wire.ItemStatus
 	(*FromWorker)(nil),    // 1: vireo.wire.FromWorker
-	(*Join)(nil),          // 2: vireo.wire.Join
-	(*Leave)(nil),         // 3: vireo.wire.Leave
-	(*WorkerHello)(nil),   // 4: vireo.wire.WorkerHello
-	(*ToWorker)(nil),      // 5: vireo.wire.ToWorker
-	(*Redirect)(nil),      // 6: vireo.wire.Redirect
-	(*Claim)(nil),         // 7: vireo.wire.Claim
-	(*Directory)(nil),     // 8: vireo.wire.Directory
-	(*Batch)(nil),         // 9: vireo.wire.Batch
-	(*StoreSettings)(nil), // 10: vireo.wire.StoreSettings
-	(*Forwarding)(nil),    // 11: vireo.wire.Forwarding
-	(*BatchResult)(nil),   // 12: vireo.wire.BatchResult
-	(*MemberInput)(nil),   // 13: vireo.wire.MemberInput
-	(*Transfer)(nil),      // 14: vireo.wire.Transfer
-	(ShardRole)(0),        // 15: vireo.wire.ShardRole
-	(*Item)(nil),          // 16: vireo.wire.Item
+	(*SlotStatus)(nil),    // 2: vireo.wire.SlotStatus
+	(*Join)(nil),          // 3: vireo.wire.Join
+	(*Leave)(nil),         // 4: vireo.wire.Leave
+	(*WorkerHello)(nil),   // 5: vireo.wire.WorkerHello
+	(*ToWorker)(nil),      // 6: vireo.wire.ToWorker
+	(*Redirect)(nil),      // 7: vireo.wire.Redirect
+	(*Claim)(nil),         // 8: vireo.wire.Claim
+	(*Directory)(nil),     // 9: vireo.wire.Directory
+	(*Batch)(nil),         // 10: vireo.wire.Batch
+	(*StoreSettings)(nil), // 11: vireo.wire.StoreSettings
+	(*Forwarding)(nil),    // 12: vireo.wire.Forwarding
+	(*BatchResult)(nil),   // 13: vireo.wire.BatchResult
+	(*MemberInput)(nil),   // 14: vireo.wire.MemberInput
+	(*Transfer)(nil),      // 15: vireo.wire.Transfer
+	(ShardRole)(0),        // 16: vireo.wire.ShardRole
+	(*Item)(nil),          // 17: vireo.wire.Item
 }
 var file_internal_protocol_wire_worker_proto_depIdxs = []int32{
-	4,  // 0: vireo.wire.FromWorker.hello:type_name -> vireo.wire.WorkerHello
-	2,  // 1: vireo.wire.FromWorker.join:type_name -> vireo.wire.Join
-	3,  // 2: vireo.wire.FromWorker.leave:type_name -> vireo.wire.Leave
-	12, // 3: vireo.wire.FromWorker.result:type_name -> vireo.wire.BatchResult
-	14, // 4: vireo.wire.FromWorker.transfer:type_name -> vireo.wire.Transfer
-	14, // 5: vireo.wire.FromWorker.reports:type_name -> vireo.wire.Transfer
-	9,  // 6: vireo.wire.ToWorker.batch:type_name -> vireo.wire.Batch
-	8,  // 7: vireo.wire.ToWorker.directory:type_name -> vireo.wire.Directory
-	6,  // 8: vireo.wire.ToWorker.redirect:type_name -> vireo.wire.Redirect
-	7,  // 9: vireo.wire.ToWorker.claim:type_name -> vireo.wire.Claim
-	15, // 10: vireo.wire.Directory.role:type_name -> vireo.wire.ShardRole
-	11, // 11: vireo.wire.Batch.forwardings:type_name -> vireo.wire.Forwarding
-	10, // 12: vireo.wire.Batch.store:type_name -> vireo.wire.StoreSettings
-	16, // 13: vireo.wire.Forwarding.items:type_name -> vireo.wire.Item
-	0,  // 14: vireo.wire.BatchResult.statuses:type_name -> vireo.wire.ItemStatus
-	13, // 15: vireo.wire.BatchResult.member_inputs:type_name -> vireo.wire.MemberInput
-	16, // [16:16] is the sub-list for method output_type
-	16, // [16:16] is the sub-list for method input_type
-	16, // [16:16] is the sub-list for extension type_name
-	16, // [16:16] is the sub-list for extension extendee
-	0,  // [0:16] is the sub-list for field type_name
+	5,  // 0: vireo.wire.FromWorker.hello:type_name -> vireo.wire.WorkerHello
+	3,  // 1: vireo.wire.FromWorker.join:type_name -> vireo.wire.Join
+	4,  // 2: vireo.wire.FromWorker.leave:type_name -> vireo.wire.Leave
+	13, // 3: vireo.wire.FromWorker.result:type_name -> vireo.wire.BatchResult
+	15, // 4: vireo.wire.FromWorker.transfer:type_name -> vireo.wire.Transfer
+	15, // 5: vireo.wire.FromWorker.reports:type_name -> vireo.wire.Transfer
+	2,  // 6: vireo.wire.FromWorker.slot_status:type_name -> vireo.wire.SlotStatus
+	10, // 7: vireo.wire.ToWorker.batch:type_name -> vireo.wire.Batch
+	9,  // 8: vireo.wire.ToWorker.directory:type_name -> vireo.wire.Directory
+	7,  // 9: vireo.wire.ToWorker.redirect:type_name -> vireo.wire.Redirect
+	8,  // 10: vireo.wire.ToWorker.claim:type_name -> vireo.wire.Claim
+	16, // 11: vireo.wire.Directory.role:type_name -> vireo.wire.ShardRole
+	12, // 12: vireo.wire.Batch.forwardings:type_name -> vireo.wire.Forwarding
+	11, // 13: vireo.wire.Batch.store:type_name -> vireo.wire.StoreSettings
+	17, // 14: vireo.wire.Forwarding.items:type_name -> vireo.wire.Item
+	0,  // 15: vireo.wire.BatchResult.statuses:type_name -> vireo.wire.ItemStatus
+	14, // 16: vireo.wire.BatchResult.member_inputs:type_name -> vireo.wire.MemberInput
+	17, // [17:17] is the sub-list for method output_type
+	17, // [17:17] is the sub-list for method input_type
+	17, // [17:17] is the sub-list for extension type_name
+	17, // [17:17] is the sub-list for extension extendee
+	0,  // [0:17] is the sub-list for field type_name
 }
 
 func init() { file_internal_protocol_wire_worker_proto_init() }
@@ -1492,7 +1613,7 @@ func file_internal_protocol_wire_worker_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_protocol_wire_worker_proto_rawDesc), len(file_internal_protocol_wire_worker_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   13,
+			NumMessages:   14,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -162,6 +162,7 @@ func (l *leader) checkSend(sent *wire.DispatchMessage) {
 func (w *world) observeReports(source *process, transfer *wire.Transfer) {
 	for _, report := range transfer.GetItems() {
 		r := w.findRequestOfItem(report)
+		w.checkCountedAttempts(r, report)
 		if report.Kind == wire.ItemKind_ITEM_KIND_INTENT {
 			r.intentSenders[report.Nonce] = source.machine
 		}

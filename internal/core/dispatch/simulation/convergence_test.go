@@ -76,7 +76,8 @@ func (w *world) findUnsettledPlacement() string {
 	}
 	workerCounts := make([]uint32, len(w.table.Units))
 	for _, k := range w.workers {
-		if workerCounts[k.unitIndex]++; k.session == nil || k.session.core.GetState() != replica.StateServing {
+		workerCounts[k.unitIndex] += uint32(k.slotCount)
+		if k.session == nil || k.session.core.GetState() != replica.StateServing {
 			return k.name + " does not serve"
 		}
 	}

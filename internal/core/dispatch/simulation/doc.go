@@ -4,6 +4,7 @@
 //
 //	go test ./internal/core/dispatch/simulation -run TestRandomFaults -seeds 10000 -v
 //	go test ./internal/core/dispatch/simulation -run TestRandomFaults -first-seed 7 -seeds 1 -trace-events
+//	go test ./internal/core/dispatch/simulation -max-slots 8
 //
 // A run has no faults, only planned changes, or faults of every kind. The fewer it has,
 // the more its checks demand. While a minority of the nodes is cut off, the others must go on

@@ -174,7 +174,7 @@ func (w *world) crashWorker() {
 
 func (w *world) disableHandler() {
 	if s := drawElement(w, w.workers).session; s != nil {
-		s.refusesBatch = true
+		s.slots[w.faultCount%len(s.slots)].refusesBatch = true
 	}
 }
 

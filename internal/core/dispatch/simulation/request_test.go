@@ -28,6 +28,8 @@ const (
 	// behaviorDeclined never starts at the unit of oddStep. behaviorDelayed does once it has paused three workers.
 	behaviorDeclined
 	behaviorDelayed
+	// behaviorHang never returns at oddStep.
+	behaviorHang
 )
 
 var oddStatuses = []wire.ItemStatus{
@@ -62,6 +64,7 @@ type request struct {
 	intentSenders     map[uint64]*machine
 	submittedAt       time.Duration
 	isCancelRequested bool
+	wasInHungBatch    bool
 
 	// The remaining fields describe what has committed.
 	isAccepted bool
@@ -131,7 +134,7 @@ func (w *world) scheduleRequests(loadTime time.Duration) {
 }
 
 func (w *world) drawBehavior() behavior {
-	switch isFaulty := w.level == levelAll; {
+	switch isFaulty := w.level == levelAll && w.poison == behaviorSuccess; {
 	case w.drawChance(0.05):
 		return behaviorFixed
 	case w.drawChance(0.08):

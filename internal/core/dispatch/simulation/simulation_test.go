@@ -18,6 +18,7 @@ var (
 	firstSeed   = flag.Uint64("first-seed", 1, "the first seed of TestRandomFaults")
 	seedCount   = flag.Uint64("seeds", 300, "the number of seeds")
 	traceEvents = flag.Bool("trace-events", false, "log the faults, the messages and the commits")
+	maxSlots    = flag.Int("max-slots", 1, "the most slots of a worker, in the tests that do not set that")
 	stopAtRule  = flag.String("stop-at-rule", "", "start no further seed once this rule is violated")
 )
 
@@ -64,6 +65,7 @@ func runSeeds(t *testing.T, runCount uint64, run func(*world) error, requiredPat
 	for seed := *firstSeed; seed < *firstSeed+runCount && ctx.Err() == nil; seed++ {
 		group.Go(func() error {
 			w := newWorld(seed)
+			w.addSlots(*maxSlots)
 			if *traceEvents {
 				w.traceOutput = t.Output()
 			}

@@ -20,6 +20,7 @@ type worker struct {
 	*machine
 	unitIndex int
 	version   string
+	slotCount int
 	// session is nil while the process is down.
 	session *session
 }
@@ -27,12 +28,12 @@ type worker struct {
 // session is a worker's process, driven as node/worker does.
 type session struct {
 	*process
-	worker    *worker
-	core      *replica.Session[*endpoint]
-	peers     *peerSet
-	isRunning bool
-	// refusesBatch means that the handler is unavailable for the next batch.
-	refusesBatch bool
+	worker *worker
+	core   *replica.Session[*endpoint]
+	peers  *peerSet
+	slots  []simulatedSlot
+	// holdsLock means that a hung handler keeps all later ones from returning.
+	holdsLock, isExiting bool
 	// revokedBatches holds the IDs that the worker has reported as revoked on each link.
 	revokedBatches map[*endpoint][]uint64
 }
@@ -40,11 +41,12 @@ type session struct {
 func (k *worker) start() {
 	w := k.world
 	unit := w.table.Units[k.unitIndex]
-	hello := &wire.WorkerHello{Name: k.name, Incarnation: w.random.Uint64(), Stage: unit.Stage.Name, Version: k.version}
+	hello := &wire.WorkerHello{Name: k.name, Incarnation: w.random.Uint64(), Stage: unit.Stage.Name, Version: k.version, SlotCount: uint32(k.slotCount)}
 	if unit.Count > 1 {
 		hello.Members = unit.ListMemberNames(w.table.Chain)
 	}
 	s := &session{worker: k, revokedBatches: map[*endpoint][]uint64{}, core: replica.NewSession[*endpoint](hello, w.listLogAddresses(), nil)}
+	s.slots = make([]simulatedSlot, k.slotCount)
 	s.process, k.session = k.newProcess(s.takeOutput), s
 	s.peers = &peerSet{process: s.process, serve: func(target *node, local, remote *endpoint) {
 		target.host.serveWorker(remote)
@@ -87,24 +89,49 @@ func (s *session) stop(closeDelay, downtime time.Duration) {
 
 func (s *session) takeOutput() (wakeAt time.Duration) {
 	s.sendMessages()
-	for !s.isRunning {
-		batch, found := s.core.StartBatch()
-		if !found {
-			break
-		}
-		if s.refusesBatch {
-			s.core.MarkUnavailable(batch)
-		} else {
-			s.runBatch(batch)
+	// A slot that has finished can let an earlier one join or start.
+	for range 2 {
+		for index := range s.slots {
+			s.startBatches(index)
 		}
 	}
 	s.sendMessages()
 	s.peers.setAddresses(s.core.TakeAddresses())
-	if !s.isRunning && s.core.HasLeft() {
-		s.isRunning = true // while it flushes its links
+	if !s.isExiting && s.core.HasLeft() {
+		s.isExiting = true // while it flushes its links
 		s.post(time.Microsecond, func() { s.stop(0, s.world.drawDuration(0, 100*time.Millisecond)) })
 	}
 	return dispatch.Never
+}
+
+func (s *session) startBatches(index int) {
+	for slot := &s.slots[index]; slot.running == nil && !s.isExiting; {
+		batch, found := s.core.StartBatch(index)
+		switch {
+		case !found:
+			return
+		case slot.refusesBatch:
+			s.disableSlot(batch)
+		default:
+			s.runBatch(batch)
+		}
+	}
+}
+
+// disableSlot lets the handler recover while the other slots keep the process from exiting.
+func (s *session) disableSlot(unstarted replica.Batch[*endpoint]) {
+	s.core.MarkUnavailable(unstarted.Slot, unstarted)
+	if len(s.slots) == 1 {
+		return
+	}
+	downtime := s.world.drawFaultTime()
+	s.recordOutage(downtime)
+	s.post(downtime, func() {
+		if s.slots[unstarted.Slot].refusesBatch = false; !s.isExiting {
+			s.world.counters["slots that became available again"]++
+			s.core.MarkAvailable(unstarted.Slot)
+		}
+	})
 }
 
 func (s *session) sendMessages() {
@@ -136,7 +163,8 @@ func (s *session) runBatch(batch replica.Batch[*endpoint]) {
 	w, unit, startedAt := s.world, s.world.table.Units[s.worker.unitIndex], s.getTime()
 	result := wire.NewGroupResult(len(batch.Accepts), unit.Count)
 	runTime := w.drawDuration(2000*time.Microsecond, 2200*time.Microsecond) + time.Duration(len(batch.Accepts))*500*time.Microsecond
-	crashes := false
+	fatalBehavior := behaviorSuccess
+	s.checkExclusion(batch.Batch)
 	w.observeStart(s, batch.Batch)
 	if slices.Contains(s.revokedBatches[batch.GetLink()], batch.Id) {
 		w.reportViolation("revoked_batch_runs", "%s runs batch %d, which it has reported as revoked", s.name, batch.Id)
@@ -175,7 +203,9 @@ func (s *session) runBatch(batch replica.Batch[*endpoint]) {
 			if step == r.oddStep && r.behavior == behaviorSlow {
 				runTime += w.drawDuration(0, 200*time.Millisecond)
 			}
-			crashes = crashes || (step == r.oddStep && r.behavior == behaviorCrash)
+			if step == r.oddStep && (r.behavior == behaviorCrash || r.behavior == behaviorHang) {
+				fatalBehavior = r.behavior
+			}
 			if result.Statuses[index] != wire.ItemStatus_ITEM_STATUS_SUCCEEDED {
 				break
 			}
@@ -185,9 +215,22 @@ func (s *session) runBatch(batch replica.Batch[*endpoint]) {
 	}
 	hasStarted := func(status wire.ItemStatus) bool { return status != wire.ItemStatus_ITEM_STATUS_UNSTARTED }
 	result.IsDeclined = result.BackoffUs == 0 && !batch.HasExpiredItem(startedAt) && !slices.ContainsFunc(result.Statuses, hasStarted)
-	s.isRunning = true
+	s.endBatchAfter(runTime, batch, result, fatalBehavior)
+}
+
+// endBatchAfter takes behaviorSuccess as fatalBehavior unless a document of batch crashes or hangs its handler.
+func (s *session) endBatchAfter(runTime time.Duration, batch replica.Batch[*endpoint], result *wire.BatchResult, fatalBehavior behavior) {
+	w, slot, startedAt := s.world, &s.slots[batch.Slot], s.getTime()
+	slot.running = batch.Batch
+	if s.holdsLock {
+		w.counters["handlers that wait for a hung one"]++
+	}
+	if s.holdsLock || fatalBehavior == behaviorHang {
+		s.hangSlot(batch)
+		return
+	}
 	s.post(runTime, func() {
-		if s.isRunning = false; crashes {
+		if slot.running = nil; fatalBehavior == behaviorCrash {
 			w.counters["crashes by a poison document"]++
 			s.outages = append(s.outages, interval{w.now, w.now + 100*time.Millisecond})
 			s.stop(0, 10*time.Millisecond)

@@ -65,6 +65,10 @@ type world struct {
 	// postponedShare of the requests cannot read an object at oddStep for up to 2 s.
 	postponedShare float64
 	hasCanaries    bool
+	maxSlotCount   int
+	// poison is behaviorSuccess, or that of the documents that are the run's only faults. With hasSharedLock, a hung handler blocks the other slots.
+	poison        behavior
+	hasSharedLock bool
 	// hasPoolPolicies lets changePolicy also draw the policies that divide the workers into pools.
 	hasPoolPolicies bool
 	// hasOnlySlowHandlers means that the run has levelAll only because hedges repeat executions.
@@ -137,7 +141,7 @@ func newWorld(seed uint64) *world {
 func (w *world) drawWorkers(unitIndex int) (workers []*worker) {
 	for index := range 1 + w.random.IntN(4) {
 		name := fmt.Sprint(w.table.Units[unitIndex].Stage.Name, "-worker-", index)
-		workers = append(workers, &worker{machine: w.newMachine(name), unitIndex: unitIndex})
+		workers = append(workers, &worker{machine: w.newMachine(name), unitIndex: unitIndex, slotCount: w.drawSlotCount()})
 	}
 	return workers
 }
