@@ -118,9 +118,14 @@ workerDefaults:
   send: ""
   # Added to every call. ${NAME} is replaced from env or envFrom, which can read a Secret.
   headers: {}
-  # With maxReplicas, this is the minimum.
+  # The batches that one pod runs at once. A Go stage needs stage.RunSlots. With $PORT in handlerURL, the pod has one
+  # copy of the container per slot, each with its own PORT from 8000 on.
+  slots: 1
+  # All slots call one container, which must run that many batches at a time. A URL outside the pod is always shared.
+  sharedService: false
+  # The number of pods. With maxReplicas, this is the minimum.
   replicas: 2
-  # Above 0, a HorizontalPodAutoscaler follows vireo_stage_desired_replicas up to this count.
+  # Above 0, a HorizontalPodAutoscaler follows vireo_stage_desired_replicas, divided by slots, up to this many pods.
   maxReplicas: 0
   # Twice the stage's timeout, and a margin: a worker finishes the two batches that it holds.
   terminationGracePeriodSeconds: 130

@@ -1,7 +1,7 @@
 {{- range $key, $overrides := .Values.workers }}
 {{- $worker := mergeOverwrite (deepCopy $.Values.workerDefaults) $overrides }}
 {{- $_ := set $worker "stage" ($worker.stage | default $key) }}
-{{- $isRemote := and $worker.handlerURL (not (regexMatch `^https?://([^/?#@]*@)?(localhost|127(\.\d+){3}|\[::1\])(:\d+)?(/|$)` $worker.handlerURL)) }}
+{{- $isRemote := and $worker.handlerURL (not (regexMatch `^https?://([^/?#@]*@)?(localhost|127(\.\d+){3}|\[::1\])(:(\d+|\$PORT))?(/|$)` $worker.handlerURL)) }}
 {{- $version := printf "url-%s" (sha256sum $worker.handlerURL | trunc 8) }}
 {{- if or $worker.container (not $isRemote) }}
 {{- $image := required (printf "workers.%s.container.image is required" $key) $worker.container.image }}
@@ -9,6 +9,17 @@
 {{- end }}
 {{- if and (not $worker.handlerURL) (or $worker.protocol $worker.send $worker.headers) }}
 {{- fail (printf "workers.%s has protocol, send or headers, which need a handlerURL" $key) }}
+{{- end }}
+{{- $_ := set $worker "ports" list }}
+{{- if contains "$PORT" $worker.handlerURL }}
+{{- if $isRemote }}
+{{- fail (printf "workers.%s.handlerURL uses $PORT, which needs a loopback host" $key) }}
+{{- end }}
+{{- $_ := untilStep 8000 (add 8000 $worker.slots | int) 1 | set $worker "ports" }}
+{{- else if $isRemote }}
+{{- $_ := set $worker "sharedService" true }}
+{{- else if and $worker.handlerURL (gt (int $worker.slots) 1) (not $worker.sharedService) }}
+{{- fail (printf "workers.%s has several slots and one container; put $PORT in handlerURL for a container per slot, or set sharedService" $key) }}
 {{- end }}
 {{- /* The handler token opens every stage, so only a service in this pod that speaks the batch protocol gets it. */}}
 {{- $isBatch := printf "--protocol=%s %s" $worker.protocol (join " " $worker.args) | regexMatch "--protocol[= ](document|inference)" | not }}
@@ -61,7 +72,7 @@ spec:
           name: vireo_stage_desired_replicas
           selector:
             matchLabels: {release: {{ quote $.Release.Name }}, stage: {{ quote $worker.stage }}}
-        target: {type: AverageValue, averageValue: "1"}
+        target: {type: AverageValue, averageValue: {{ quote $worker.slots }}}
   behavior:
     scaleUp:
       policies: [{type: Pods, value: {{ $worker.maxReplicas }}, periodSeconds: 15}]
@@ -94,7 +105,14 @@ terminationGracePeriodSeconds: {{ $worker.terminationGracePeriodSeconds }}
 {{- if $worker.handlerURL }}
 {{- if $worker.container }}
 # A sidecar is stopped after the other containers, so the worker drains first.
-initContainers: [{{ set $container "restartPolicy" "Always" | toJson }}]
+initContainers:
+  {{- $_ := set $container "restartPolicy" "Always" }}
+  {{- range $slot, $port := $worker.ports }}
+  {{- $copy := set (deepCopy $container) "name" (printf "%s-%d" $container.name $slot) }}
+  - {{ $copy.env | default list | concat (list (dict "name" "PORT" "value" (toString $port))) | set $copy "env" | toJson }}
+  {{- else }}
+  - {{ toJson $container }}
+  {{- end }}
 {{- end }}
 containers:
   - name: worker
@@ -103,11 +121,18 @@ containers:
       {{- include "vireo.nodeArguments" "worker" | nindent 6 }}
       - {{ printf "--stage=%s" $worker.stage | quote }}
       - {{ printf "--version=%s" $worker.version | quote }}
+      - --slots={{ $worker.slots }}
+      {{- if $worker.sharedService }}
+      - --shared-service
+      {{- end }}
       {{- range $member := $worker.members | default (list "") }}
       {{- with $member }}
       - {{ printf "--member=%s" . | quote }}
       {{- end }}
       - {{ replace "$MEMBER" $member $worker.handlerURL | printf "--handler-url=%s" | quote }}
+      {{- with $worker.ports }}
+      - --ports={{ join "," . }}
+      {{- end }}
       {{- if $worker.usesToken }}
       - --handler-token-file=/etc/vireo/worker/handler.token
       {{- end }}
@@ -170,6 +195,7 @@ env:
   - {name: VIREO_NAME, valueFrom: {fieldRef: {fieldPath: metadata.name}}}
   - {name: VIREO_STAGE, value: {{ quote .stage }}}
   - {name: VIREO_MEMBERS, value: {{ join "," .members | quote }}}
+  - {name: VIREO_SLOTS, value: {{ quote .slots }}}
   - {name: VIREO_VERSION, value: {{ quote .version }}}
   {{- range .env }}
   - {{ toJson . }}
