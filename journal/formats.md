@@ -36,7 +36,7 @@ Each is `reserved` in its .proto file. Whoever builds the feature replaces that 
 
 | message | numbers | meaning |
 | --- | --- | --- |
-| `WorkerHello` in worker.proto | 70, 71 | slot count (0 means 1); the stages that the machine hosts, each with its version. Empty means `stage` and `members` |
+| `WorkerHello` in worker.proto | 71 | the stages that the machine hosts, each with its version. Empty means `stage` and `members` |
 | `Batch` in worker.proto | 14, 15 | the first stage ID; the IDs of the stages through which the batch continues |
 | `NodeInfo` in handshake.proto | 70, 71 | zone (empty means unknown); partition |
 | `ServerGreeting` in handshake.proto | 70, 71 | the same, of the server |
