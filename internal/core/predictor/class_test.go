@@ -118,3 +118,20 @@ func TestTypesHaveTheirOwnSizeExponents(t *testing.T) {
 		require.InEpsilon(t, computeCost(1e6, documentType), profile.PredictItem(model.DescribeDocument(0, 1e6, documentType)).Mean, 0.1)
 	}
 }
+
+func TestCostlyDocumentsOfANewStreamDoNotSlowTheStage(t *testing.T) {
+	model, replicas := NewModel(), []*Replica{{}, {}, {}, {}}
+	profile := model.Primary()
+	observe := func(stream, count int, runTime time.Duration) Document {
+		document := model.DescribeDocument(stream, 1000, "")
+		for index := range count {
+			profile.Observe([]Document{document}, replicas[index%len(replicas)], runTime)
+			profile.Recenter(replicas)
+		}
+		return document
+	}
+	cheap := observe(0, 100, 30*time.Millisecond)
+	costly := observe(1, 32, 1500*time.Millisecond)
+	require.InEpsilon(t, 30*time.Millisecond, profile.PredictBatch([]Document{cheap}, replicas[0]).Mean, 0.5)
+	require.InEpsilon(t, 1500*time.Millisecond, profile.PredictBatch([]Document{costly}, replicas[0]).Mean, 0.3)
+}

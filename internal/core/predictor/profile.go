@@ -250,6 +250,9 @@ func (p *Profile) updateFilter(documents []Document, replica *Replica, runTime t
 		outlierSide:      sample.outlierSide, runTime: batch.runTime, excessTime: min(sample.excess*batch.runTime, maxCost),
 	}
 
+	if update.isFarOutlier && p.IsWarm() && p.classes.isNewClassAlone() {
+		return update // only its class learns from this, or a new stream's documents would make the stage or the replica look slow
+	}
 	var step vector
 	for i, value := range cross[:len(p.covariance)] {
 		step[i] = value * update.gain
