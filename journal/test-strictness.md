@@ -43,3 +43,8 @@ Four audits with 33,897 attempts used none of it.
 
 It was too wide, though. Rule *late flag* counts an HTTP request from its first stage, so two requests per run could wait past their deadline before that stage and be on time. Now a delivery is
 tolerated only if its last execution ended inside the deadline, counted from the client's write. `TestOnlyADeliveryThatWasReadyInTimeCanHaveBeenPreempted` checks that.
+
+## A second review
+
+Another model read the changes above. The tests of `--safe-to-stop` and of crashes and pauses passed twice each at a load average of about 100, and are stricter than before, as is the audit's rule, which was only read.
+The two mutants of the lost fence and the two mutants that were anchored anew are caught. Nothing needed a correction.
