@@ -145,6 +145,7 @@ func TestBackoffEndsForOtherStreamsOnRequestOrWithItsEpoch(t *testing.T) {
 		require.NoError(t, err)
 		require.Equal(t, wire.ItemStatus_ITEM_STATUS_SUCCEEDED, result.Statuses[0])
 		require.Zero(t, result.BackoffUs)
+		require.Equal(t, "unstarted", executePayloads(t, e, time.Minute, "ok").statuses, "the stream that asked for the delay keeps it")
 	}
 }
 
