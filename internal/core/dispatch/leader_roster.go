@@ -47,7 +47,19 @@ func (l *Leader) updateRoster(now time.Duration) {
 	if !slices.EqualFunc(roster.Shards, l.roster.GetShards(), isSameShard) {
 		l.roster = roster
 		l.router.shards.SetRosters(roster)
+		if l.hasStrandedQueue(roster) {
+			l.restartInventory(now)
+		}
 	}
+}
+
+// hasStrandedQueue reports whether a host has a queue and an active shard that few workers reach, while another shard of
+// that stage is well linked. If the host does not reach that shard, it leaves its queue to an inventory.
+func (l *Leader) hasStrandedQueue(roster *wire.Roster) bool {
+	return slices.ContainsFunc(roster.Shards, func(shard *wire.Shard) bool {
+		isAlternative := func(other *wire.Shard) bool { return other.Stage == shard.Stage && other.Rank >= rankWellLinked }
+		return shard.Rank == rankActive && l.findHost(shard.Address).hasQueue && slices.ContainsFunc(roster.Shards, isAlternative)
+	})
 }
 
 func isSameShard(a, b *wire.Shard) bool {

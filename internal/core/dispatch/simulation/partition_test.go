@@ -4,6 +4,8 @@ import (
 	"slices"
 	"testing"
 	"time"
+
+	"github.com/stretchr/testify/require"
 )
 
 const (
@@ -148,4 +150,11 @@ func (w *world) closeSilentLinks() {
 			}
 		}
 	}
+}
+
+// In this run, the active shard loses its workers and has no link yet to the shard that replaces it.
+func TestQueueOfAShardWithoutWorkersIsResentPromptly(t *testing.T) {
+	w := newWorld(17966)
+	w.addSlots(6)
+	require.NoError(t, w.run())
 }
