@@ -25,7 +25,7 @@ func TestLateStreamIsRefusedUntilItIsOnTimeAgain(t *testing.T) {
 	c.run(5*time.Second, rates)
 	c.resetCounts()
 	c.run(20*time.Second, rates)
-	require.InDelta(t, 20*minLatenessRate, c.lateCounts[0], 8, "probes in 20 s")
+	require.InDelta(t, 40, c.lateCounts[0], 8, "probes in 20 s")
 
 	c.hiddenDelay = 0
 	c.run(2*time.Second, rates)
@@ -45,7 +45,7 @@ func TestNewLeaderKeepsTheLimitOfALateStream(t *testing.T) {
 	}
 	c.resetCounts()
 	c.run(3*time.Second, rates)
-	require.Less(t, c.lateCounts[0], int(3*minLatenessRate)+4)
+	require.Less(t, c.lateCounts[0], 10)
 }
 
 func TestLimitHoldsOverManyGateways(t *testing.T) {

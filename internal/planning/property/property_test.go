@@ -54,7 +54,7 @@ func TestRecordedWorkloads(t *testing.T) {
 			for index, p := range recordedProperties {
 				recorded, loss := parseNumber(t, row[firstLossColumn+index]), p.measure(s)
 				row[firstLossColumn+index] = formatLoss(loss)
-				if !*isUpdate && recorded <= p.limit && loss > p.limit+maxDeclineMargin {
+				if !*isUpdate && hasDeclined(recorded, loss, p.limit) {
 					t.Errorf("the loss of %s is %.4f, expected about %.4f or at most %g", p.name, loss, recorded, p.limit)
 				}
 			}

@@ -13,9 +13,8 @@ import (
 
 // Any change of timing moves the losses, most of all where a workload already violates a property. A decline must exceed that noise.
 const (
-	// A scenario has declined once its loss exceeds both its limit and its recorded value by declineMargin times the larger, up to maxDeclineMargin.
+	// A loss has declined once it exceeds both its limit and its recorded value by declineMargin times the larger, up to maxDeclineMargin.
 	declineMargin, maxDeclineMargin = 1.5, 0.1
-	// A workload that had a property has declined once its loss exceeds the limit by maxDeclineMargin.
 	// A property has declined once it holds on over toleratedFlipShare fewer of the workloads.
 	toleratedFlipShare = 0.05
 )
