@@ -1,6 +1,8 @@
 package dispatch
 
 import (
+	"fmt"
+
 	pb "example.com/vireo/api/vireov1"
 	"example.com/vireo/internal/protocol/wire"
 )
@@ -10,6 +12,9 @@ import (
 func (d *Dispatcher) checkSplit(source *wire.Item, result *wire.BatchResult, index int) *pb.Error {
 	member := result.GetEnteredCount(index) - 1
 	_, err := d.table.CountPartStages(source.Route[member], source.Route[member+1:], len(wire.DecodePartList(result.Outputs[index]).GetParts()))
+	if err == nil && getRequestID(source).isPart() { // the split has moved since its parent passed it
+		err = fmt.Errorf("stage %q returned parts for a part; splits cannot be nested", d.table.GetStage(source.Route[member]).GetName())
+	}
 	if err != nil {
 		result.Effects[index*result.GetMemberCount()+member] = nil
 		return &pb.Error{Code: pb.CodeStageError, Message: err.Error()}

@@ -188,14 +188,14 @@ func (l *Leader) GrantCredit(now time.Duration, gatewayID int, demand *wire.Dema
 	return grant
 }
 
-// CountUnfinishedBytes returns the payloads and checkpoints of the cell's unfinished
+// CountUnfinishedBytes returns the payloads, checkpoints and parts of the cell's unfinished
 // requests, and its share of the outputs that dispatchers hold.
 func (l *Leader) CountUnfinishedBytes() int64 {
 	var heldBytes int64
 	for _, h := range l.hosts {
 		heldBytes += h.status.GetHeldBytes()
 	}
-	return l.unfinishedBytes + heldBytes/int64(l.config.CellCount)
+	return l.unfinishedBytes + l.memory.partBytes + heldBytes/int64(l.config.CellCount)
 }
 
 // CountUnfinishedRequests counts the requests whose outcome has not committed.

@@ -35,6 +35,8 @@ type diskClaim struct {
 	sizeBytes, marginBytes int64
 	// shrinksState means that the state shrinks by at least sizeBytes, now or with the completion, so the claim may use the next state file's space.
 	shrinksState bool
+	// isSplit means that the claims of all open splits must fit besides. Their parts need that space to end, and free none before the join.
+	isSplit bool
 }
 
 // fitsIn takes a freeBytes from which stateBytes were deducted for the next state file.
@@ -120,9 +122,17 @@ func (l *Leader) countUsableStateBytes() int64 {
 	return l.unfinishedBytes
 }
 
+// checkDiskClaim reports whether claim fits into freeBytes.
+func (l *Leader) checkDiskClaim(claim diskClaim, freeBytes int64) bool {
+	if claim.isSplit {
+		freeBytes -= l.memory.partDiskBytes
+	}
+	return claim.fitsIn(freeBytes, l.countUsableStateBytes())
+}
+
 // checkDiskSpace reports whether claim fits. If not, r waits until it does.
 func (l *Leader) checkDiskSpace(r *Request, claim diskClaim) bool {
-	if !claim.fitsIn(l.countFreeDiskBytes(), l.countUsableStateBytes()) {
+	if !l.checkDiskClaim(claim, l.countFreeDiskBytes()) {
 		r.deniedClaim, r.hasWaited = claim, true
 		l.disk.deniedCount++
 		return false

@@ -139,7 +139,7 @@ func (l *Leader) finishInventory(now time.Duration) {
 	})
 	for _, r := range lost {
 		if !r.HasIntent && !r.isCancelled && !l.mustFailLate(now, r) {
-			if !r.deniedClaim.fitsIn(freeBytes, l.countUsableStateBytes()) || !memory.checkClaim(r.droppedOutput) {
+			if !l.checkDiskClaim(r.deniedClaim, freeBytes) || !memory.checkClaim(r.droppedOutput) {
 				continue
 			}
 			freeBytes -= r.deniedClaim.sizeBytes

@@ -19,6 +19,10 @@ const (
 	partStepShift = 56
 	// partSequenceStride is at least pb.MaxPartCount. It is odd, so that the sequences fill all buckets of an index.
 	partSequenceStride = pb.MaxPartCount | 1
+	// partOverheadBytes is the memory of a part in its leader, ledger and dispatcher, without its accept.
+	partOverheadBytes = 2 << 10
+	// partRecordBytes is what a part's accept and last checkpoint add to the accept of its parent.
+	partRecordBytes = 128
 )
 
 // PartCounts is a pb.PartCounts. It is zero for a request that was not split.
@@ -52,7 +56,9 @@ type split struct {
 }
 
 // IsPart reports whether r is a part of another request. A part has no RecordCompletion.
-func (r *Request) IsPart() bool { return r.ID.Term>>partStepShift != 0 }
+func (r *Request) IsPart() bool { return r.ID.isPart() }
+
+func (id RequestID) isPart() bool { return id.Term>>partStepShift != 0 }
 
 // CountParts returns zeros unless r waits for its parts.
 func (r *Request) CountParts() (finishedCount, totalCount int) {
@@ -79,6 +85,28 @@ func (r *Request) computePartID(index int) RequestID {
 	return RequestID{Term: r.ID.Term | uint64(r.Step)<<partStepShift, Sequence: r.ID.Sequence*partSequenceStride + uint64(index)}
 }
 
+// partCost is what the parts of a list take besides the list. Only diskBytes includes their contents.
+type partCost struct {
+	memoryBytes int
+	diskBytes   int64
+}
+
+// estimatePartCost returns zeros unless r would wait for its parts with input at step.
+func (r *Request) estimatePartCost(step uint32, input []byte) (cost partCost) {
+	list := wire.DecodePartList(input)
+	if !list.IsOpenAt(step) {
+		return cost
+	}
+	acceptBytes := max(len(r.Accept)-r.PayloadBytes, 0) + partRecordBytes
+	for _, listed := range list.Parts {
+		if !listed.HasSucceeded {
+			cost.memoryBytes += partOverheadBytes + acceptBytes
+			cost.diskBytes += DiskBytesPerLoggedByte * int64(acceptBytes+listed.SizeVT())
+		}
+	}
+	return cost
+}
+
 // logSplit takes a checkpoint whose input is a list of parts. It drops one that only the host's version of the chain allows.
 func (l *Leader) logSplit(r *Request, report *wire.Item) {
 	list := wire.DecodePartList(report.Input)
@@ -92,6 +120,12 @@ func (l *Leader) logSplit(r *Request, report *wire.Item) {
 	}
 	checkpoint := cloneWork(report)
 	checkpoint.Kind, checkpoint.Input = report.Kind, wire.EncodePartList(list)
+	cost := r.estimatePartCost(checkpoint.Step, checkpoint.Input)
+	claim := diskClaim{sizeBytes: cost.diskBytes, marginBytes: l.disk.computeMargin(r, int(report.Step)), isSplit: true}
+	if !l.checkMemory(r, report.Step, len(checkpoint.Input)+cost.memoryBytes) || !l.checkDiskSpace(r, claim) {
+		l.retainProgress(r, checkpoint)
+		return
+	}
 	l.logCheckpoint(r, checkpoint)
 	if r.Step == report.Step {
 		l.observeParts(r, list)

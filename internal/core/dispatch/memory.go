@@ -53,6 +53,8 @@ type memoryBudget struct {
 	// checkpoints covers the inputs that the log holds, and checkpointBytes is their sum.
 	checkpoints     queueSizes
 	checkpointBytes int64
+	// partBytes and partDiskBytes sum the partCost of those inputs. checkpoints includes partBytes, but checkpointBytes does not.
+	partBytes, partDiskBytes int64
 	// retainedBytes is the size of each Request.progress, which has its own limit.
 	retainedBytes int
 	// waitingStreams had a request that the last inventory did not send for lack of memory.
@@ -62,6 +64,11 @@ type memoryBudget struct {
 func (b *memoryBudget) countCheckpoint(r *Request, count int64) {
 	if len(r.Input) > 0 {
 		b.checkpointBytes += b.checkpoints.add(r.getQueueKey(r.Step), count, len(r.Input))
+	}
+	if wire.IsPartList(r.Input) {
+		cost := r.estimatePartCost(r.Step, r.Input)
+		b.partBytes += b.checkpoints.add(r.getQueueKey(r.Step), count, cost.memoryBytes)
+		b.partDiskBytes += count * cost.diskBytes
 	}
 }
 
