@@ -45,6 +45,7 @@ const createEffectsSQL = `CREATE TABLE IF NOT EXISTS %s (
 	key         text    NOT NULL,
 	stage       text    NOT NULL,
 	data        bytea   NOT NULL,
+	part_index  integer,
 	PRIMARY KEY (cluster_id, cell, feed_offset))`
 
 const createOffsetsSQL = `CREATE TABLE IF NOT EXISTS %s (
@@ -52,6 +53,9 @@ const createOffsetsSQL = `CREATE TABLE IF NOT EXISTS %s (
 	cell        integer NOT NULL,
 	next_offset bigint  NOT NULL,
 	PRIMARY KEY (cluster_id, cell))`
+
+// hasPartIndexSQL is false for a table that an earlier release has created. The sink's role may not be allowed to alter it.
+const hasPartIndexSQL = `SELECT EXISTS (SELECT FROM pg_attribute WHERE attrelid = to_regclass($1) AND attname = 'part_index')`
 
 const whereCellSQL = ` WHERE cluster_id = $1 AND cell = $2`
 
@@ -294,9 +298,20 @@ func (t *table) storeOffset(ctx context.Context, tx pgx.Tx, next position) error
 
 func (t *table) insertEffects(ctx context.Context, tx pgx.Tx, from position, effects []*pb.Effect) error {
 	columns := []string{"cluster_id", "cell", "feed_offset", "request_id", "stream", "key", "stage", "data"}
+	if slices.ContainsFunc(effects, func(effect *pb.Effect) bool { return effect.PartIndex != nil }) {
+		var hasColumn bool
+		err := tx.QueryRow(ctx, hasPartIndexSQL, t.effects.Sanitize()).Scan(&hasColumn)
+		if err != nil {
+			return err
+		}
+		if hasColumn {
+			columns = append(columns, "part_index")
+		}
+	}
 	_, err := tx.CopyFrom(ctx, t.effects, columns, pgx.CopyFromSlice(len(effects), func(index int) ([]any, error) {
 		effect := effects[index]
-		return []any{from.clusterID, int32(from.cell), int64(effect.Offset), effect.RequestId.Format(), effect.Stream, effect.Key, effect.Stage, effect.Data}, nil
+		values := []any{from.clusterID, int32(from.cell), int64(effect.Offset), effect.RequestId.Format(), effect.Stream, effect.Key, effect.Stage, effect.Data, effect.PartIndex}
+		return values[:len(columns)], nil
 	}))
 	return err
 }
