@@ -50,6 +50,7 @@ type execution struct {
 // service runs stages that are not deterministic, so that each output names the executions that led to it.
 //
 //   - "split" takes the payload "PARTS PADDING", and returns that many parts "NONCE.INDEX" with that many spaces after each. Its output and effect are NONCE.
+//   - "pages" returns two parts.
 //   - "join" returns a joinedResult.
 //   - Any other appends "/NAME:RANDOM" to its input. "scan" also returns that as its effect, and "write" keeps the first output of each idempotency key.
 type service struct {
@@ -117,6 +118,8 @@ func (s *service) runItem(stage string, item stageItem) map[string]any {
 	case "split":
 		output = rand.Text()[:8]
 		result["parts"], result["effect"] = buildParts(output, string(item.Payload)), []byte(output)
+	case "pages":
+		result["parts"] = buildParts(output, "2")
 	case "join":
 		output = joinParts(item)
 	case "scan":

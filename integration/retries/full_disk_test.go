@@ -2,10 +2,6 @@ package retries
 
 import (
 	"crypto/rand"
-	"fmt"
-	"os"
-	"os/exec"
-	"syscall"
 	"testing"
 	"time"
 
@@ -13,43 +9,17 @@ import (
 
 	pb "example.com/vireo/api/vireov1"
 	"example.com/vireo/client"
+	"example.com/vireo/internal/bench/clustertest"
 	"example.com/vireo/internal/ops/localcluster"
 )
 
-const namespaceVariable = "VIREO_TEST_HAS_MOUNT_NAMESPACE"
-
-// runInMountNamespace runs test in a copy of the test process that may mount file systems.
-func runInMountNamespace(t *testing.T, test func()) {
-	if os.Getenv(namespaceVariable) != "" {
-		test()
-		return
-	}
-	command := exec.CommandContext(t.Context(), "unshare", "--map-root-user", "--mount", os.Args[0], "-test.v", "-test.run=^"+t.Name()+"$")
-	command.Env = append(os.Environ(), namespaceVariable+"=1")
-	output, err := command.CombinedOutput()
-	t.Logf("%s", output)
-	require.NoError(t, err)
-}
-
-// moveToSmallDisks restarts each log node on an empty tmpfs of its own.
-func (c *testCluster) moveToSmallDisks(sizeMiB int) {
-	for _, node := range c.ListNodes(localcluster.RoleLog) {
-		directory := node.DataDirectory
-		require.NoError(c.tb, node.Kill())
-		require.NoError(c.tb, syscall.Mount("none", directory, "tmpfs", 0, fmt.Sprintf("size=%dm,mode=700", sizeMiB)))
-		c.tb.Cleanup(func() { require.NoError(c.tb, syscall.Unmount(directory, syscall.MNT_DETACH)) })
-		require.NoError(c.tb, node.Start())
-		require.NoError(c.tb, c.WaitUntilServing(c.newContext()))
-	}
-}
-
 func TestKeptFailuresLeaveDiskSpaceForOtherStreamsAndTheirRetries(t *testing.T) {
 	t.Parallel()
-	runInMountNamespace(t, func() {
+	clustertest.RunInMountNamespace(t, func() {
 		const diskMiB, payloadBytes = 128, 200 << 10
 		// The last stage returns a short result, so only the kept failures need much space.
 		c, keys := startCluster(t, 1, "summarize, effect: none"), listKeys(diskMiB<<20/payloadBytes)
-		c.moveToSmallDisks(diskMiB)
+		clustertest.MoveToSmallDisks(t, c.Cluster, diskMiB)
 		c.breakStage("summarize")
 		for _, key := range keys {
 			payload, startedAt := make([]byte, payloadBytes), time.Now()
@@ -57,7 +27,7 @@ func TestKeptFailuresLeaveDiskSpaceForOtherStreamsAndTheirRetries(t *testing.T) 
 			answer := c.submit(client.Request{Stream: "mail", Key: key, Payload: payload})
 			require.Equal(t, client.StatusFailed, answer.Status, "%s after %v: %v", key, time.Since(startedAt), answer.Error)
 		}
-		c.moveToSmallDisks(diskMiB) // the log is truncated by now
+		clustertest.MoveToSmallDisks(t, c.Cluster, diskMiB) // the log is truncated by now
 		require.Contains(t, c.ListNodes(localcluster.RoleLog)[0].ReadLogTail(1000), "snapshot")
 		require.Len(t, c.listFailures(&pb.FailureFilter{Stream: "mail"}), len(keys), "a failure without its content is listed too")
 

@@ -1,0 +1,54 @@
+package parts
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	pb "example.com/vireo/api/vireov1"
+	"example.com/vireo/client"
+	"example.com/vireo/internal/bench/clustertest"
+	"example.com/vireo/internal/sys/testwait"
+)
+
+func TestBacklogWithMorePartsThanTheDiskHoldsDrains(t *testing.T) {
+	t.Parallel()
+	clustertest.RunInMountNamespace(t, func() {
+		c := startCluster(t, "", splitStage, "ocr, effect: none", joinStage)
+		clustertest.MoveToSmallDisks(t, c.Cluster, 64)
+		require.NoError(t, c.admin.HoldStage(c.newContext(), "split"))
+		require.NoError(t, c.admin.HoldStage(c.newContext(), "ocr"))
+		var keys []string
+		for index := range 60 {
+			keys = append(keys, fmt.Sprint(strings.Repeat("k", 200), index)) // the accept of each part repeats the key
+			c.acceptMail(keys[index], "2000")
+		}
+		require.NoError(t, c.admin.ReleaseStage(c.newContext(), "split"))
+		testwait.Until(t, "the split of the last request has run", func() bool { return len(c.listExecutions("split", keys[len(keys)-1])) > 0 })
+		require.NoError(t, c.admin.ReleaseStage(c.newContext(), "ocr"))
+		for _, key := range keys {
+			answer := c.readOutcome("mail", key, 1)
+			require.Equal(t, client.StatusSucceeded, answer.Status, "%v %v", answer.Error, answer.Progress)
+			require.EqualValues(t, 2000, answer.Parts.Total)
+		}
+	})
+}
+
+func TestOpenPartsCountTowardTheByteBudget(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, "", splitStage, "ocr, effect: none", joinStage)
+	getUnfinishedBytes := func() uint64 {
+		status, err := c.Admin.GetStatus(c.newContext(), &pb.GetStatusRequest{})
+		require.NoError(t, err)
+		return status.UnfinishedBytes
+	}
+	require.NoError(t, c.admin.HoldStage(c.newContext(), "ocr"))
+	c.acceptMail("scan", "2000")
+	c.waitForProgress("scan", 0, 2000)
+	require.Greater(t, getUnfinishedBytes(), uint64(2000<<10), "each part takes over 1 KiB, however short its payload is")
+	require.NoError(t, c.admin.ReleaseStage(c.newContext(), "ocr"))
+	c.requireSuccess("scan", 2000, c.readOutcome("mail", "scan", 1))
+	testwait.Until(t, "no bytes are counted", func() bool { return getUnfinishedBytes() == 0 })
+}
