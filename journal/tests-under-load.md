@@ -14,3 +14,16 @@ Each failure was traced to its cause instead of being run again.
 | A data race in the gateway's fake cell | It listed its second address without the lock, while the first already served | It takes the lock |
 | The backup test found a copy "from the leader" | It asked for the leader after the backup. The logs show that the follower which sent it became the leader 1.2 s later | It compares with the leaders before the backup, and repeats the backup if a term ended meanwhile |
 | `TestLostMajorityNeedsForcedRecovery` missed a committed value | The survivor had 6 of 7 entries. The two followers had committed the last before the leader wrote it, and the test then wiped both. A forced recovery is documented to lose such entries | One follower stops first, so the survivor is in every quorum |
+
+## Checks side by side
+
+In sequence the checks took 22 to 35 minutes. On a busy 32-core machine the tests took 263 s of wall time but only 31 CPU-minutes, the race run 445 s, the known issues 139 s, Python 80 s and the
+mutants 70 s. Most of that is waiting for timers. `.ci/run` now runs the checks that use every core together first, and then the race run beside the other tests of real clusters. Two runs
+beside other work took about 15 and 12 minutes.
+
+| failure | cause | change |
+| --- | --- | --- |
+| `TestEarlyExpiredOutcomesLeaveTheDiskAndTheBackups` did not find its markers, in 6% of runs | Two wrong guesses came first: a prefix that an object's name shares, and a compaction during the scan. In fact two random keys ended in the same character, which compression then took into a reference | The keys are fixed, and end differently. The scan also starts again if a file disappears |
+| "The gated execution did not start", once in each of the two runs, and in none of 100 repeats | The second time, with a fuller message, the gate had seen all three executions, and the stage had five batches. The count from before the round evidently lacked a batch of an abandoned round | A count that is too high abandons the round, as a move of the stage does |
+| The expected failure of CC11 passed | A stream of unknown cost no longer gets every worker | The script lets that cost be learned first, and fails again: 42 and 44 of 50, against 0 in its control |
+| The expected failure of K12 passed on seed 7024 | Quotas cured that workload, but not others | It uses seed 131 |

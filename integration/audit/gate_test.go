@@ -70,8 +70,11 @@ func (h *harness) blockExecution(g *gate, payload string, blockedNumber int64) b
 		if err != nil || status.Term != before.Term || status.Stages[gatedStage].Dispatcher != g.dispatcher.Name {
 			return false
 		}
-		if stage := status.Stages[gatedStage]; isBlocked && stage.Running > 0 && int64(stage.Batches-before.Stages[gatedStage].Batches) == blockedNumber-1 {
-			return true
+		stage := status.Stages[gatedStage]
+		batchCount := int64(stage.Batches - before.Stages[gatedStage].Batches)
+		if isBlocked && stage.Running > 0 && batchCount >= blockedNumber-1 {
+			// The count is too high if before lacked a batch of an abandoned round, and then shows nothing.
+			return batchCount == blockedNumber-1
 		}
 	}
 	status, _ := h.cluster.Admin.GetStatus(h.newTimeoutContext(), &pb.GetStatusRequest{}) // nil after an error

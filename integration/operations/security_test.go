@@ -20,10 +20,11 @@ func TestTeamsCannotReadOrCollideAndRevocationEndsAccess(t *testing.T) {
 	d.requireResult(d.submit(alpha, "alpha", "same-key", "first"), "FIRST")
 	d.requireResult(d.submit(beta, "beta", "same-key", "second"), "SECOND")
 	d.requireResult(d.get(alpha, "alpha", "same-key"), "FIRST")
+	d.requireResult(d.get(d.AdminToken, "alpha", "same-key"), "FIRST")
 	// An absent key and an absent stream read the same as a present one.
 	for _, result := range []reply{
 		d.get(beta, "alpha", "same-key"), d.get(beta, "alpha", "absent"), d.get(beta, "absent", "same-key"),
-		d.submit(beta, "alpha", "same-key", "first"), d.get(d.AdminToken, "alpha", "same-key"),
+		d.submit(beta, "alpha", "same-key", "first"), d.submit(d.AdminToken, "alpha", "same-key", "first"),
 	} {
 		if result.code != http.StatusForbidden {
 			t.Errorf("reply = %d %s, expected 403", result.code, result.body)

@@ -103,7 +103,7 @@ func AddCell(ctx context.Context, conn grpc.ClientConnInterface, cells []config.
 	}{
 		{"register the cell", a.registerCell},
 		{"wait for the log nodes", a.checkRegistration},
-		{"copy the settings", a.copyChain},
+		{"copy the settings", a.reconcileChains},
 		{"wait for gateways and workers", a.checkReadiness},
 		{"register the sinks", a.copySinks},
 		{"move the keys", a.activateCell},
@@ -187,6 +187,19 @@ func (a *cellAddition) checkRegistration(ctx context.Context) error {
 		}
 	}
 	return nil
+}
+
+// reconcileChains is copyChain, unless cell 0 has lost the cell's activation in a recovery. An empty
+// update then restores it from the cell, which may not have answered during registerCell.
+func (a *cellAddition) reconcileChains(ctx context.Context) error {
+	current, err := a.admin.GetChain(ctx, &pb.GetChainRequest{Cell: a.cell})
+	if err == nil && current.CountActiveAddedCells() > a.addedIndex {
+		_, err = UpdateChain(ctx, a.admin, false, func(*pb.Chain) error { return nil })
+	}
+	if err != nil {
+		return err
+	}
+	return a.copyChain(ctx)
 }
 
 // copyChain gives the cell the chain of cell 0, which UpdateChain does only once the cell is active.

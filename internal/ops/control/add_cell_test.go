@@ -11,6 +11,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 	"google.golang.org/grpc"
+	"google.golang.org/protobuf/proto"
 
 	pb "example.com/vireo/api/vireov1"
 	"example.com/vireo/internal/protocol/feature"
@@ -37,6 +38,23 @@ func TestNewCellHasEveryEarlierChangeAtTheFirstFence(t *testing.T) {
 	addition := cellAddition{admin: cells, cell: newCell}
 	require.NoError(t, addition.activateCell(t.Context()))
 	require.Empty(t, chainsAtFence[newCell].Tokens)
+}
+
+// After a recovery, cell 0 registers the cell again if that does not answer in time.
+func TestRepeatedAdditionAdoptsTheChainOfACellThatAnswersLate(t *testing.T) {
+	const addedCell = 2
+	cells := newFakeCells(t)
+	registered := cells.chains[0] // all cells share it
+	registered.AddedCells = []*pb.AddedCell{{Addresses: []string{"127.0.0.1:1", "127.0.0.1:2", "127.0.0.1:3"}}}
+	registered.FeatureLevel = feature.ComputeLevel(registered, registered)
+	activated := proto.CloneOf(registered)
+	activated.AddedCells[0].Active = true
+	activated.Version++
+	cells.chains[addedCell] = activated
+
+	addition := cellAddition{admin: cells, cell: addedCell}
+	require.NoError(t, addition.reconcileChains(t.Context()))
+	cells.requireAll(t, "the added cell is active", func(chain *pb.Chain) bool { return chain.AddedCells[0].Active })
 }
 
 // slowFeeds has one sink for each feed, and takes 20 ms to commit a call.

@@ -47,6 +47,8 @@ object_store: {{url: "s3://bucket?region=test&use_path_style=true&endpoint=http:
         cluster.start_workers(handle_batch, worker_count=2)
         for _ in range(50):
             cluster.wait_until_serving()
+        for index in range(30):  # a stream of unknown cost would not get every worker
+            cluster.call("POST", f"warm{index}", bytes(300_000), "wait=outcome", "large")
         if not IS_CONTROL:
             is_faulty.set()
         calls = []
