@@ -34,6 +34,7 @@ func TestTwoSplitsAndTheirRetriesUnderFaults(t *testing.T) {
 	const clientCount, faultCount = 12, 16
 	c, recorder := newTwoSplitCluster(t, 2)
 	c.options.DispatcherCount = 2
+	c.options.Chain.Streams[0].MinDeadlineUs = auditDeadline.Microseconds()
 	relay := clustertest.AddRelay(t, &c.options)
 	c.start()
 	loading, stopLoad := context.WithCancel(t.Context())
@@ -80,6 +81,7 @@ func TestTwoSplitsAndTheirRetriesUnderFaults(t *testing.T) {
 	}
 	t.Log(counts)
 	require.Positive(t, counts["generation 2: succeeded"])
+	require.Positive(t, counts["on time"], "no late flag was checked")
 	require.Empty(t, c.ListUnexpectedExits())
 }
 
@@ -175,6 +177,7 @@ func (c *testCluster) requireAuditedKey(audited auditedKey, runs []stageRun, eff
 		counts["late"]++
 		require.Greater(t, audited.receivedAt.Sub(audited.sentAt), auditDeadline*9/10, "%s is flagged late", key)
 	} else if audited.isAcceptedAtFirstCall && first.Status == client.StatusSucceeded {
+		counts["on time"]++
 		for _, run := range runs {
 			require.False(t, run.output == string(result) && run.endedAt.Sub(audited.sentAt) > auditDeadline*11/10, "%s is not flagged late", key)
 		}
