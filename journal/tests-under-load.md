@@ -27,3 +27,4 @@ beside other work took about 15 and 12 minutes.
 | "The gated execution did not start", once in each of the two runs, and in none of 100 repeats | The second time, with a fuller message, the gate had seen all three executions, and the stage had five batches. The count from before the round evidently lacked a batch of an abandoned round | A count that is too high abandons the round, as a move of the stage does |
 | The expected failure of CC11 passed | A stream of unknown cost no longer gets every worker | The script lets that cost be learned first, and fails again: 42 and 44 of 50, against 0 in its control |
 | The expected failure of K12 passed on seed 7024 | Quotas cured that workload, but not others | It uses seed 131 |
+| The expected failure of HF1 passed in one run of three | Not traced. Whether the backlog fills the byte budget depends on timing | It is marked `race`, as are BK1 and FG5, whose verdicts are shares of requests on time |
