@@ -28,3 +28,4 @@ beside other work took about 15 and 12 minutes.
 | The expected failure of CC11 passed | A stream of unknown cost no longer gets every worker | The script lets that cost be learned first, and fails again: 42 and 44 of 50, against 0 in its control |
 | The expected failure of K12 passed on seed 7024 | Quotas cured that workload, but not others | It uses seed 131 |
 | The expected failure of HF1 passed in one run of three | Not traced. Whether the backlog fills the byte budget depends on timing | It is marked `race`, as are BK1 and FG5, whose verdicts are shares of requests on time |
+| The backup test found a copy from the leader, 90 ms after the first election | No follower had caught up yet, and the leader is then the documented source | The set-up waits for a follower that has caught up. The assertion is unchanged |

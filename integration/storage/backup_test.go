@@ -67,6 +67,16 @@ func backUpFromFollowers(t *testing.T, c *cluster, o original, cellCount int) {
 	testwait.Until(t, "a backup ends in the terms in which it began", func() bool {
 		require.NoError(t, os.RemoveAll(o.backupDirectory))
 		before := readStatuses()
+		// Just after an election no follower has caught up, and the leader is then the right source.
+		for cell := range uint32(cellCount) {
+			states, err := pb.NewMembersClient(c.admin.Conn()).GetMemberStates(c.newContext(), &pb.GetMemberStatesRequest{Cell: cell})
+			isSource := func(member *pb.MemberState) bool {
+				return member.State == "follower" && member.HasCaughtUp && member.Term == before[cell].Term
+			}
+			if err != nil || !slices.ContainsFunc(states.Members, isSource) {
+				return false
+			}
+		}
 		output := runCommand(t, o.binary, "backup", "--output-dir", o.backupDirectory, "--url", c.url, "--token", c.adminToken)
 		require.Contains(t, output, "Cell 1: copied")
 		if !slices.EqualFunc(before, readStatuses(), func(a, b *pb.CellStatus) bool { return a.Term == b.Term }) {
