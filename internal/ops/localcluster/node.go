@@ -73,6 +73,12 @@ type Exit struct {
 	// Status is text such as "exit status 1" or "signal: killed".
 	Status string
 	Time   time.Time
+	// LastOutput usually has the cause. The restarted process appends to the same log.
+	LastOutput string
+}
+
+func (exit Exit) String() string {
+	return fmt.Sprintf("%s ended with %s at %s: %s", exit.Node.Name, exit.Status, exit.Time.Format(time.StampMilli), exit.LastOutput)
 }
 
 // ListUnexpectedExits returns the most recent unexpected exits, oldest first.
@@ -156,7 +162,7 @@ func (node *Node) superviseProcess(process *process) {
 	node.mutex.Unlock()
 	node.cluster.addExitedCPU(node.Role, state.UserTime()+state.SystemTime())
 	if isUnexpected {
-		node.cluster.recordUnexpectedExit(Exit{Node: node, Status: state.String(), Time: time.Now()})
+		node.cluster.recordUnexpectedExit(Exit{Node: node, Status: state.String(), Time: time.Now(), LastOutput: node.ReadLogTail(1)})
 		if !node.cluster.options.NoRestart {
 			time.AfterFunc(restartDelay, node.restartIfSupervised)
 		}
