@@ -30,10 +30,10 @@ func newBenchInitCommand() *cobra.Command {
 		if deployment.Workload, err = selection.loadWorkload(); err != nil {
 			return err
 		}
-		if deployment.Fleet, err = selection.buildFleet(deployment.Workload); err != nil {
+		if deployment.Fleet, deployment.Layout, err = selection.buildFleet(deployment.Workload); err != nil {
 			return err
 		}
-		deployment.Policy, deployment.SlotCount = selection.policy, selection.slotCount
+		deployment.Policy = selection.policy
 		if err := deployment.Create(*directory); err != nil {
 			return err
 		}

@@ -40,8 +40,7 @@ Scenarios:`,
 			return err
 		}
 		local.Policy, local.DispatcherCount = workloadFlags.policy, workloadFlags.selectDispatcherCount(options.Workload)
-		local.SlotCount = workloadFlags.slotCount
-		if local.Fleet, err = workloadFlags.buildFleet(options.Workload); err != nil {
+		if local.Fleet, local.Layout, err = workloadFlags.buildFleet(options.Workload); err != nil {
 			return err
 		}
 		result, err := change.Run(command.Context(), options, local)

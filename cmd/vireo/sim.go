@@ -110,7 +110,7 @@ func (o *simOptions) run(ctx context.Context, output, progress io.Writer) error 
 
 func (o *simOptions) buildSearch(w *workload.Workload, progress io.Writer) (search plan.Search, err error) {
 	search = plan.Search{
-		Config:    sim.Config{Workload: w, Policy: o.policy, SlotCount: o.slotCount, Platform: *o.delays.platform, AdmitAll: o.admitAll},
+		Config:    sim.Config{Workload: w, Policy: o.policy, Platform: *o.delays.platform, AdmitAll: o.admitAll},
 		CellCount: o.cellCount, Tolerance: defaultTolerance, TunesBaseline: o.tunesBaseline,
 		OnTrial: func(trial plan.Trial) { fmt.Fprintln(progress, trial) },
 	}
@@ -123,7 +123,7 @@ func (o *simOptions) buildSearch(w *workload.Workload, progress io.Writer) (sear
 	if search.Seeds, err = plan.ListSeeds(w.Seed, o.runCount); err != nil {
 		return search, err
 	}
-	search.Config.Fleet, err = o.buildFleet(w)
+	search.Config.Fleet, search.Config.Layout, err = o.buildFleet(w)
 	if o.replicas != "" {
 		search.Start = search.Config.Fleet.CountReplicas()
 	}

@@ -78,13 +78,13 @@ func (up *upFlags) buildOptions() (localcluster.Options, error) {
 	if err != nil {
 		return localcluster.Options{}, err
 	}
-	fleet, err := up.workload.buildFleet(simulated)
+	fleet, layout, err := up.workload.buildFleet(simulated)
 	if err != nil {
 		return localcluster.Options{}, err
 	}
 	options, _, err := testbed.NewOptions(simulated, up.workload.policy, fleet, up.work)
 	options.DispatcherCount = up.workload.selectDispatcherCount(simulated)
-	options.SetSlotCount(up.workload.slotCount)
+	options.SetSlotCount(layout.SlotCount)
 	return options, err
 }
 

@@ -19,12 +19,15 @@ const dispatchersUsage = "`number` of \"vireo dispatcher\" processes; with none,
 
 // workloadFlags selects a workload and the fleet that runs it.
 type workloadFlags struct {
-	flags            *pflag.FlagSet
-	path             string
-	replicas         string
-	cellCount        int
-	dispatcherCount  int
-	slotCount        int
+	command         *cobra.Command
+	flags           *pflag.FlagSet
+	path            string
+	replicas        string
+	cellCount       int
+	dispatcherCount int
+	slotCount       int
+	// machineCoreCount is 0 unless --machine-cores is set.
+	machineCoreCount int
 	policy           string
 	groups           string
 	seed             uint64
@@ -33,9 +36,9 @@ type workloadFlags struct {
 	trace *traceFlags
 }
 
-// addWorkloadFlags adds every flag but --replicas and --slots; see addReplicasFlag.
+// addWorkloadFlags adds every flag but those of the fleet; see addReplicasFlag.
 func addWorkloadFlags(command *cobra.Command) *workloadFlags {
-	f := &workloadFlags{flags: command.Flags()}
+	f := &workloadFlags{command: command, flags: command.Flags()}
 	f.flags.StringVar(&f.path, "workload", "", "workload `file`, or the name of a built-in one such as demo or reference")
 	f.flags.IntVar(&f.cellCount, "cells", 1, "number of cells")
 	f.flags.StringVar(&f.policy, "policy", pb.DefaultPolicy, "scheduling `policy`: deadline, slack, tiers, priority, fifo or silo, optionally followed by :key=value,...")
@@ -49,6 +52,8 @@ func addWorkloadFlags(command *cobra.Command) *workloadFlags {
 func (f *workloadFlags) addReplicasFlag() *workloadFlags {
 	f.flags.StringVar(&f.replicas, "replicas", "", "fleet size as a total `N`, or N1,N2,... per stage or group (default: an estimate with room to spare)")
 	addSlotsFlag(f.flags, &f.slotCount, "largest `number` of a stage's replicas in one worker process")
+	f.flags.Var((*slotCountValue)(&f.machineCoreCount), "machine-cores", "run the replicas as machines with this `number` of slots, each of which hosts every stage")
+	f.command.MarkFlagsMutuallyExclusive("slots", "machine-cores")
 	return f
 }
 
@@ -114,6 +119,10 @@ func (f *workloadFlags) applyOverrides(w *workload.Workload) error {
 	return nil
 }
 
-func (f *workloadFlags) buildFleet(w *workload.Workload) (workload.Fleet, error) {
-	return plan.ParseFleet(w, f.policy, f.replicas, f.cellCount)
+func (f *workloadFlags) buildFleet(w *workload.Workload) (workload.Fleet, workload.Layout, error) {
+	fleet, err := plan.ParseFleet(w, f.policy, f.replicas, f.cellCount)
+	if f.machineCoreCount > 0 {
+		return fleet, workload.Layout{SlotCount: f.machineCoreCount, HostsAllStages: true}, err
+	}
+	return fleet, workload.Layout{SlotCount: f.slotCount}, err
 }

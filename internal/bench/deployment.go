@@ -32,8 +32,7 @@ type Deployment struct {
 	Workload *workload.Workload
 	Policy   string
 	Fleet    workload.Fleet
-	// SlotCount is the most replicas in one worker process. 0 means 1.
-	SlotCount int
+	Layout   workload.Layout
 	// LogAddresses lists three or five addresses for each cell of Fleet in turn.
 	LogAddresses []string
 	GatewayHosts []string
@@ -50,7 +49,7 @@ func (d *Deployment) Create(directory string) error {
 		return err
 	}
 	var workers strings.Builder
-	for _, replica := range d.Fleet.ListPlacements(d.SlotCount) {
+	for _, replica := range d.Fleet.ListPlacements(d.Layout) {
 		stage := d.Workload.ListUnits()[replica.Stage].Name
 		fmt.Fprintf(&workers, "--name worker-%s-%d --cell %d --pool %d --stage %s --replica %d --slots %d\n",
 			stage, replica.Index+1, replica.Cell, replica.Pool, stage, replica.Index, replica.SlotCount)

@@ -27,8 +27,7 @@ var exitCausePattern = regexp.MustCompile(`(?m)^(panic|fatal error|vireo): .*|ex
 type Local struct {
 	Policy string
 	Fleet  workload.Fleet
-	// SlotCount is the most replicas in one worker process. 0 means 1.
-	SlotCount int
+	Layout workload.Layout
 	// DispatcherCount is that of localcluster.Options.
 	DispatcherCount int
 	// Work is "sleep" or "burn".
@@ -111,7 +110,7 @@ func startCluster(ctx context.Context, w *workload.Workload, local Local) (*loca
 	}
 	options.Binary, options.DataDirectory, options.InitialChain = local.Binary, local.DataDirectory, local.Chain
 	options.DispatcherCount = local.DispatcherCount
-	options.SetSlotCount(local.SlotCount)
+	options.SetSlotCount(local.Layout.SlotCount)
 	cluster := &localCluster{simulation: simulation}
 	if hasFault(w, workload.FaultPartition) {
 		if cluster.relay, err = fault.StartRelay(); err != nil {

@@ -27,7 +27,7 @@ func (a Autoscaler) validate(fleet workload.Fleet) error {
 		return fmt.Errorf("scaling interval %v must be 0 or at least %v, and start delay %v and stabilization window %v at least 0",
 			a.Interval, drainCheckInterval, a.StartDelay, a.StabilizationWindow)
 	}
-	if a.Interval > 0 && slices.ContainsFunc(fleet.ListPlacements(1), func(placement workload.Placement) bool { return placement.Pool > 0 }) {
+	if a.Interval > 0 && slices.ContainsFunc(fleet.ListPlacements(workload.Layout{}), func(placement workload.Placement) bool { return placement.Pool > 0 }) {
 		return fmt.Errorf("scaling interval is %v, expected 0 under a policy with several worker pools", a.Interval)
 	}
 	return nil
@@ -102,7 +102,7 @@ func (c *cluster) listStageWorkers(index int) []*worker {
 	return slices.DeleteFunc(slices.Clone(c.workers), func(w *worker) bool { return w.placement.Stage != index })
 }
 
-func (c *cluster) getSlotCount() int { return max(c.config.SlotCount, 1) }
+func (c *cluster) getSlotCount() int { return max(c.config.Layout.SlotCount, 1) }
 
 // resizeStage leaves the fewest workers that hold replicaCount slots. It cancels those that are starting before it drains any that run.
 func (c *cluster) resizeStage(index, replicaCount int) {

@@ -80,7 +80,7 @@ func newCluster(config *Config) *cluster {
 	for index := range platform.DispatcherCount {
 		c.addNode(fmt.Sprintf("dispatcher-%d", index+1), nil, c.config.newContention(roleDispatcher, index))
 	}
-	for _, placement := range config.Fleet.ListPlacements(config.SlotCount) {
+	for _, placement := range config.Fleet.ListPlacements(config.Layout) {
 		c.addWorker(placement)
 	}
 	return c

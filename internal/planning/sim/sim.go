@@ -100,9 +100,8 @@ type Config struct {
 	Workload *workload.Workload
 	Policy   string
 	Fleet    workload.Fleet
-	// SlotCount is the most replicas in one worker process. 0 means 1.
-	SlotCount int
-	Platform  Platform
+	Layout   workload.Layout
+	Platform Platform
 	Disturbances
 	Autoscaler Autoscaler
 	// AdmitAll disables admission control, to measure a scheduling policy by itself.
