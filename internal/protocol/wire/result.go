@@ -34,12 +34,7 @@ func (r *BatchResult) HasShape(itemCount, memberCount int) bool {
 	if len(r.GetStageRunUs()) != memberCount || len(r.GetEnteredStages()) != itemCount {
 		return false
 	}
-	for item, count := range r.EnteredStages {
-		if count < 1 || int(count) > memberCount || (int(count) < memberCount && r.Statuses[item] == ItemStatus_ITEM_STATUS_SUCCEEDED) {
-			return false
-		}
-	}
-	return true
+	return !slices.ContainsFunc(r.EnteredStages, func(count uint32) bool { return count < 1 || int(count) > memberCount })
 }
 
 // GetMemberCount returns the number of stages in the unit that ran the batch.

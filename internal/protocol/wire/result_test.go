@@ -22,7 +22,6 @@ func TestHasShapeRefusesEveryInconsistentGroupResult(t *testing.T) {
 	for name, corrupt := range map[string]func(*BatchResult){
 		"no member entered":  func(r *BatchResult) { r.EnteredStages[1] = 0 },
 		"too many entered":   func(r *BatchResult) { r.EnteredStages[0] = 4 },
-		"a skipped member":   func(r *BatchResult) { r.EnteredStages[0] = 2 },
 		"a missing effect":   func(r *BatchResult) { r.Effects = r.Effects[1:] },
 		"a missing run time": func(r *BatchResult) { r.StageRunUs = r.StageRunUs[1:] },
 	} {

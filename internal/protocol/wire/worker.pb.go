@@ -129,6 +129,8 @@ type FromWorker struct {
 	// The ID of a batch whose handler has not returned after its timeout. Its slot answers no
 	// further batch, and the worker exits once the other slots have finished theirs.
 	TimedOutBatch uint64 `protobuf:"varint,21,opt,name=timed_out_batch,json=timedOutBatch,proto3" json:"timed_out_batch,omitempty"`
+	// Beside timed_out_batch: the member of the batch whose handler has not returned.
+	TimedOutMember uint32 `protobuf:"varint,26,opt,name=timed_out_member,json=timedOutMember,proto3" json:"timed_out_member,omitempty"`
 	// Beside timed_out_batch: another slot's handler has hung before, and may be the cause.
 	FollowsTimeout bool `protobuf:"varint,24,opt,name=follows_timeout,json=followsTimeout,proto3" json:"follows_timeout,omitempty"`
 	// To every host, after each change.
@@ -241,6 +243,13 @@ func (x *FromWorker) GetTimedOutBatch() uint64 {
 	return 0
 }
 
+func (x *FromWorker) GetTimedOutMember() uint32 {
+	if x != nil {
+		return x.TimedOutMember
+	}
+	return 0
+}
+
 func (x *FromWorker) GetFollowsTimeout() bool {
 	if x != nil {
 		return x.FollowsTimeout
@@ -321,6 +330,8 @@ type Join struct {
 	Epoch uint64 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	// From 0.
 	Slot uint32 `protobuf:"varint,4,opt,name=slot,proto3" json:"slot,omitempty"`
+	// The stage that the slot's batches start at, as an index in WorkerHello.stages.
+	Stage uint32 `protobuf:"varint,5,opt,name=stage,proto3" json:"stage,omitempty"`
 	// The slot's health, for a shard that has not seen its results: how many there
 	// were, and how many of the last ones had only lost attempts.
 	CompletedBatches uint32 `protobuf:"varint,2,opt,name=completed_batches,json=completedBatches,proto3" json:"completed_batches,omitempty"`
@@ -369,6 +380,13 @@ func (x *Join) GetEpoch() uint64 {
 func (x *Join) GetSlot() uint32 {
 	if x != nil {
 		return x.Slot
+	}
+	return 0
+}
+
+func (x *Join) GetStage() uint32 {
+	if x != nil {
+		return x.Stage
 	}
 	return 0
 }
@@ -456,7 +474,9 @@ type WorkerHello struct {
 	// The stages of the group that the worker runs, in order; empty for a single stage.
 	Members []string `protobuf:"bytes,7,rep,name=members,proto3" json:"members,omitempty"`
 	// The number of batches that the worker runs at once. 0 means 1.
-	SlotCount     uint32 `protobuf:"varint,70,opt,name=slot_count,json=slotCount,proto3" json:"slot_count,omitempty"`
+	SlotCount uint32 `protobuf:"varint,70,opt,name=slot_count,json=slotCount,proto3" json:"slot_count,omitempty"`
+	// The stages that every slot can run, in any order. Later messages of the link name a stage by its index here.
+	Stages        []*HostedStage `protobuf:"bytes,71,rep,name=stages,proto3" json:"stages,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -547,6 +567,65 @@ func (x *WorkerHello) GetSlotCount() uint32 {
 	return 0
 }
 
+func (x *WorkerHello) GetStages() []*HostedStage {
+	if x != nil {
+		return x.Stages
+	}
+	return nil
+}
+
+type HostedStage struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Version       string                 `protobuf:"bytes,2,opt,name=version,proto3" json:"version,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *HostedStage) Reset() {
+	*x = HostedStage{}
+	mi := &file_internal_protocol_wire_worker_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *HostedStage) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*HostedStage) ProtoMessage() {}
+
+func (x *HostedStage) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_protocol_wire_worker_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use HostedStage.ProtoReflect.Descriptor instead.
+func (*HostedStage) Descriptor() ([]byte, []int) {
+	return file_internal_protocol_wire_worker_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *HostedStage) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *HostedStage) GetVersion() string {
+	if x != nil {
+		return x.Version
+	}
+	return ""
+}
+
 // ToWorker has exactly one field set.
 type ToWorker struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -569,7 +648,7 @@ type ToWorker struct {
 
 func (x *ToWorker) Reset() {
 	*x = ToWorker{}
-	mi := &file_internal_protocol_wire_worker_proto_msgTypes[5]
+	mi := &file_internal_protocol_wire_worker_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -581,7 +660,7 @@ func (x *ToWorker) String() string {
 func (*ToWorker) ProtoMessage() {}
 
 func (x *ToWorker) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_wire_worker_proto_msgTypes[5]
+	mi := &file_internal_protocol_wire_worker_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -594,7 +673,7 @@ func (x *ToWorker) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ToWorker.ProtoReflect.Descriptor instead.
 func (*ToWorker) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_wire_worker_proto_rawDescGZIP(), []int{5}
+	return file_internal_protocol_wire_worker_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *ToWorker) GetBatch() *Batch {
@@ -655,16 +734,18 @@ func (x *ToWorker) GetIsPing() bool {
 
 // Redirect ends an epoch. After its batches, the slot joins the host at address, or else the sender again.
 type Redirect struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Epoch         uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
-	Address       string                 `protobuf:"bytes,2,opt,name=address,proto3" json:"address,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Epoch   uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Address string                 `protobuf:"bytes,2,opt,name=address,proto3" json:"address,omitempty"`
+	// The stage to join at address, as an index in WorkerHello.stages.
+	Stage         uint32 `protobuf:"varint,3,opt,name=stage,proto3" json:"stage,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Redirect) Reset() {
 	*x = Redirect{}
-	mi := &file_internal_protocol_wire_worker_proto_msgTypes[6]
+	mi := &file_internal_protocol_wire_worker_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -676,7 +757,7 @@ func (x *Redirect) String() string {
 func (*Redirect) ProtoMessage() {}
 
 func (x *Redirect) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_wire_worker_proto_msgTypes[6]
+	mi := &file_internal_protocol_wire_worker_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -689,7 +770,7 @@ func (x *Redirect) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Redirect.ProtoReflect.Descriptor instead.
 func (*Redirect) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_wire_worker_proto_rawDescGZIP(), []int{6}
+	return file_internal_protocol_wire_worker_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Redirect) GetEpoch() uint64 {
@@ -706,18 +787,27 @@ func (x *Redirect) GetAddress() string {
 	return ""
 }
 
+func (x *Redirect) GetStage() uint32 {
+	if x != nil {
+		return x.Stage
+	}
+	return 0
+}
+
 // Claim asks a slot to join the sender, unless it serves one of exempt_addresses.
 type Claim struct {
 	state           protoimpl.MessageState `protogen:"open.v1"`
 	ExemptAddresses []string               `protobuf:"bytes,1,rep,name=exempt_addresses,json=exemptAddresses,proto3" json:"exempt_addresses,omitempty"`
 	Slot            uint32                 `protobuf:"varint,2,opt,name=slot,proto3" json:"slot,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The stage to join, as an index in WorkerHello.stages.
+	Stage         uint32 `protobuf:"varint,3,opt,name=stage,proto3" json:"stage,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Claim) Reset() {
 	*x = Claim{}
-	mi := &file_internal_protocol_wire_worker_proto_msgTypes[7]
+	mi := &file_internal_protocol_wire_worker_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -729,7 +819,7 @@ func (x *Claim) String() string {
 func (*Claim) ProtoMessage() {}
 
 func (x *Claim) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_wire_worker_proto_msgTypes[7]
+	mi := &file_internal_protocol_wire_worker_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -742,7 +832,7 @@ func (x *Claim) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Claim.ProtoReflect.Descriptor instead.
 func (*Claim) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_wire_worker_proto_rawDescGZIP(), []int{7}
+	return file_internal_protocol_wire_worker_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Claim) GetExemptAddresses() []string {
@@ -759,6 +849,13 @@ func (x *Claim) GetSlot() uint32 {
 	return 0
 }
 
+func (x *Claim) GetStage() uint32 {
+	if x != nil {
+		return x.Stage
+	}
+	return 0
+}
+
 // Directory is what one host tells the workers of one stage.
 type Directory struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -770,14 +867,16 @@ type Directory struct {
 	IsCellMissing bool      `protobuf:"varint,4,opt,name=is_cell_missing,json=isCellMissing,proto3" json:"is_cell_missing,omitempty"`
 	Role          ShardRole `protobuf:"varint,5,opt,name=role,proto3,enum=vireo.wire.ShardRole" json:"role,omitempty"`
 	// The host is stopping or hears no leader, so it takes neither workers nor items.
-	IsClosing     bool `protobuf:"varint,6,opt,name=is_closing,json=isClosing,proto3" json:"is_closing,omitempty"`
+	IsClosing bool `protobuf:"varint,6,opt,name=is_closing,json=isClosing,proto3" json:"is_closing,omitempty"`
+	// The stage that role is for, as an index in WorkerHello.stages.
+	Stage         uint32 `protobuf:"varint,8,opt,name=stage,proto3" json:"stage,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Directory) Reset() {
 	*x = Directory{}
-	mi := &file_internal_protocol_wire_worker_proto_msgTypes[8]
+	mi := &file_internal_protocol_wire_worker_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -789,7 +888,7 @@ func (x *Directory) String() string {
 func (*Directory) ProtoMessage() {}
 
 func (x *Directory) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_wire_worker_proto_msgTypes[8]
+	mi := &file_internal_protocol_wire_worker_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -802,7 +901,7 @@ func (x *Directory) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Directory.ProtoReflect.Descriptor instead.
 func (*Directory) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_wire_worker_proto_rawDescGZIP(), []int{8}
+	return file_internal_protocol_wire_worker_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Directory) GetAddresses() []string {
@@ -840,14 +939,22 @@ func (x *Directory) GetIsClosing() bool {
 	return false
 }
 
+func (x *Directory) GetStage() uint32 {
+	if x != nil {
+		return x.Stage
+	}
+	return 0
+}
+
 // Batch is run in arrival order, if epoch is the current one of a slot. Its
 // repeated fields have one element per item: columns need no allocation per item.
 type Batch struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Epoch uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	// Unique on its link; never 0.
-	Id        uint64 `protobuf:"varint,2,opt,name=id,proto3" json:"id,omitempty"`
-	TimeoutUs int64  `protobuf:"varint,3,opt,name=timeout_us,json=timeoutUs,proto3" json:"timeout_us,omitempty"`
+	Id uint64 `protobuf:"varint,2,opt,name=id,proto3" json:"id,omitempty"`
+	// The timeout of the first member. Each member's begins when that member starts.
+	TimeoutUs int64 `protobuf:"varint,3,opt,name=timeout_us,json=timeoutUs,proto3" json:"timeout_us,omitempty"`
 	// Each request's encoded Accept, as it was logged.
 	Accepts [][]byte `protobuf:"bytes,4,rep,name=accepts,proto3" json:"accepts,omitempty"`
 	// The previous stage's output; empty at the first stage.
@@ -857,7 +964,7 @@ type Batch struct {
 	Attempts  []uint32 `protobuf:"varint,7,rep,packed,name=attempts,proto3" json:"attempts,omitempty"`
 	// Where the worker may send the items that succeed. Each item is in one at most.
 	Forwardings []*Forwarding `protobuf:"bytes,9,rep,name=forwardings,proto3" json:"forwardings,omitempty"`
-	// With forwardings: for each stage that the worker runs, whether it may return an effect.
+	// For each member, whether it may return an effect.
 	IsTransactional []bool `protobuf:"varint,10,rep,packed,name=is_transactional,json=isTransactional,proto3" json:"is_transactional,omitempty"`
 	// Asks for FromWorker.started_batch.
 	NeedsStartReport bool `protobuf:"varint,20,opt,name=needs_start_report,json=needsStartReport,proto3" json:"needs_start_report,omitempty"`
@@ -869,15 +976,23 @@ type Batch struct {
 	// No other slot runs a batch meanwhile, so that a crash of the worker is evidence against this one.
 	IsExclusive bool `protobuf:"varint,26,opt,name=is_exclusive,json=isExclusive,proto3" json:"is_exclusive,omitempty"`
 	// The delay of an earlier BatchResult.backoff_us applies only to streams that this batch lacks, so the worker ends it.
-	EndsBackoff   bool           `protobuf:"varint,25,opt,name=ends_backoff,json=endsBackoff,proto3" json:"ends_backoff,omitempty"`
-	Store         *StoreSettings `protobuf:"bytes,23,opt,name=store,proto3" json:"store,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	EndsBackoff bool           `protobuf:"varint,25,opt,name=ends_backoff,json=endsBackoff,proto3" json:"ends_backoff,omitempty"`
+	Store       *StoreSettings `protobuf:"bytes,23,opt,name=store,proto3" json:"store,omitempty"`
+	// The members of a batch are the stages that it passes on its worker: stage, and then later_stages. They
+	// are indexes in WorkerHello.stages.
+	Stage       uint32   `protobuf:"varint,14,opt,name=stage,proto3" json:"stage,omitempty"`
+	LaterStages []uint32 `protobuf:"varint,15,rep,packed,name=later_stages,json=laterStages,proto3" json:"later_stages,omitempty"`
+	// For each of later_stages, its timeout.
+	LaterTimeoutsUs []int64 `protobuf:"varint,11,rep,packed,name=later_timeouts_us,json=laterTimeoutsUs,proto3" json:"later_timeouts_us,omitempty"`
+	// Empty, or for each of later_stages the time from the start of the batch after which it has overrun, for IsHandedBack.
+	OverrunTimesUs []int64 `protobuf:"varint,12,rep,packed,name=overrun_times_us,json=overrunTimesUs,proto3" json:"overrun_times_us,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Batch) Reset() {
 	*x = Batch{}
-	mi := &file_internal_protocol_wire_worker_proto_msgTypes[9]
+	mi := &file_internal_protocol_wire_worker_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -889,7 +1004,7 @@ func (x *Batch) String() string {
 func (*Batch) ProtoMessage() {}
 
 func (x *Batch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_wire_worker_proto_msgTypes[9]
+	mi := &file_internal_protocol_wire_worker_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -902,7 +1017,7 @@ func (x *Batch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Batch.ProtoReflect.Descriptor instead.
 func (*Batch) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_wire_worker_proto_rawDescGZIP(), []int{9}
+	return file_internal_protocol_wire_worker_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Batch) GetEpoch() uint64 {
@@ -1010,6 +1125,34 @@ func (x *Batch) GetStore() *StoreSettings {
 	return nil
 }
 
+func (x *Batch) GetStage() uint32 {
+	if x != nil {
+		return x.Stage
+	}
+	return 0
+}
+
+func (x *Batch) GetLaterStages() []uint32 {
+	if x != nil {
+		return x.LaterStages
+	}
+	return nil
+}
+
+func (x *Batch) GetLaterTimeoutsUs() []int64 {
+	if x != nil {
+		return x.LaterTimeoutsUs
+	}
+	return nil
+}
+
+func (x *Batch) GetOverrunTimesUs() []int64 {
+	if x != nil {
+		return x.OverrunTimesUs
+	}
+	return nil
+}
+
 // StoreSettings is what a worker needs of the dispatcher's chain to use the object store.
 type StoreSettings struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1023,7 +1166,7 @@ type StoreSettings struct {
 
 func (x *StoreSettings) Reset() {
 	*x = StoreSettings{}
-	mi := &file_internal_protocol_wire_worker_proto_msgTypes[10]
+	mi := &file_internal_protocol_wire_worker_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1035,7 +1178,7 @@ func (x *StoreSettings) String() string {
 func (*StoreSettings) ProtoMessage() {}
 
 func (x *StoreSettings) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_wire_worker_proto_msgTypes[10]
+	mi := &file_internal_protocol_wire_worker_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1048,7 +1191,7 @@ func (x *StoreSettings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreSettings.ProtoReflect.Descriptor instead.
 func (*StoreSettings) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_wire_worker_proto_rawDescGZIP(), []int{10}
+	return file_internal_protocol_wire_worker_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *StoreSettings) GetUrl() string {
@@ -1090,7 +1233,7 @@ type Forwarding struct {
 
 func (x *Forwarding) Reset() {
 	*x = Forwarding{}
-	mi := &file_internal_protocol_wire_worker_proto_msgTypes[11]
+	mi := &file_internal_protocol_wire_worker_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1102,7 +1245,7 @@ func (x *Forwarding) String() string {
 func (*Forwarding) ProtoMessage() {}
 
 func (x *Forwarding) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_wire_worker_proto_msgTypes[11]
+	mi := &file_internal_protocol_wire_worker_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1115,7 +1258,7 @@ func (x *Forwarding) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Forwarding.ProtoReflect.Descriptor instead.
 func (*Forwarding) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_wire_worker_proto_rawDescGZIP(), []int{11}
+	return file_internal_protocol_wire_worker_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Forwarding) GetAddress() string {
@@ -1172,14 +1315,14 @@ type BatchResult struct {
 	Statuses []ItemStatus `protobuf:"varint,5,rep,packed,name=statuses,proto3,enum=vireo.wire.ItemStatus" json:"statuses,omitempty"`
 	// The output, or the error message of an item that did not succeed.
 	Outputs [][]byte `protobuf:"bytes,6,rep,name=outputs,proto3" json:"outputs,omitempty"`
-	// The effect of a transactional stage; empty means none. A group has an element per
+	// The effect of a transactional stage; empty means none. There is an element per
 	// item and member, item-major.
 	Effects [][]byte `protobuf:"bytes,7,rep,name=effects,proto3" json:"effects,omitempty"`
-	// Only for a group of several stages: the time spent in each member's handler.
+	// Only for a batch of several members: the time spent in each one's handler, or 0 if no item entered it.
 	StageRunUs []int64 `protobuf:"varint,8,rep,packed,name=stage_run_us,json=stageRunUs,proto3" json:"stage_run_us,omitempty"`
-	// Only for a group of several stages: how many members each item entered. Its status
-	// and output are those of the last one. A retryable or in-doubt item runs the whole
-	// group again, and its effects are dropped.
+	// Only for a batch of several members: how many each item entered, at least 1. Its status and output are
+	// those of the last one. With ITEM_STATUS_SUCCEEDED before the last member, the worker has handed the
+	// item back, which it may do for any reason, and the item continues in the queue of its next stage.
 	EnteredStages []uint32 `protobuf:"varint,9,rep,packed,name=entered_stages,json=enteredStages,proto3" json:"entered_stages,omitempty"`
 	// Empty, or by item the name of a stage, for ITEM_STATUS_SKIPPING.
 	SkipTargets []string `protobuf:"bytes,15,rep,name=skip_targets,json=skipTargets,proto3" json:"skip_targets,omitempty"`
@@ -1193,7 +1336,8 @@ type BatchResult struct {
 	BackoffUs int64 `protobuf:"varint,19,opt,name=backoff_us,json=backoffUs,proto3" json:"backoff_us,omitempty"`
 	// The indexes of the items that have asked for that delay, whether they started or not.
 	DelayingItems []uint32 `protobuf:"varint,35,rep,packed,name=delaying_items,json=delayingItems,proto3" json:"delaying_items,omitempty"`
-	// For the items that have failed in a group after an earlier member's effect, so that a retry can resume there.
+	// For the items that have entered a later member without success, whatever their status. They keep the effects of the
+	// earlier members, and a retry starts at that member. Without its input, a retry starts at the first member.
 	MemberInputs  []*MemberInput `protobuf:"bytes,30,rep,name=member_inputs,json=memberInputs,proto3" json:"member_inputs,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1201,7 +1345,7 @@ type BatchResult struct {
 
 func (x *BatchResult) Reset() {
 	*x = BatchResult{}
-	mi := &file_internal_protocol_wire_worker_proto_msgTypes[12]
+	mi := &file_internal_protocol_wire_worker_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1213,7 +1357,7 @@ func (x *BatchResult) String() string {
 func (*BatchResult) ProtoMessage() {}
 
 func (x *BatchResult) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_wire_worker_proto_msgTypes[12]
+	mi := &file_internal_protocol_wire_worker_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1226,7 +1370,7 @@ func (x *BatchResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BatchResult.ProtoReflect.Descriptor instead.
 func (*BatchResult) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_wire_worker_proto_rawDescGZIP(), []int{12}
+	return file_internal_protocol_wire_worker_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *BatchResult) GetEpoch() uint64 {
@@ -1341,7 +1485,7 @@ func (x *BatchResult) GetMemberInputs() []*MemberInput {
 	return nil
 }
 
-// MemberInput is the content that a member of a group was given for an item.
+// MemberInput is the content that a later member of a batch was given for an item.
 type MemberInput struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Item          uint32                 `protobuf:"varint,1,opt,name=item,proto3" json:"item,omitempty"`
@@ -1353,7 +1497,7 @@ type MemberInput struct {
 
 func (x *MemberInput) Reset() {
 	*x = MemberInput{}
-	mi := &file_internal_protocol_wire_worker_proto_msgTypes[13]
+	mi := &file_internal_protocol_wire_worker_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1365,7 +1509,7 @@ func (x *MemberInput) String() string {
 func (*MemberInput) ProtoMessage() {}
 
 func (x *MemberInput) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_wire_worker_proto_msgTypes[13]
+	mi := &file_internal_protocol_wire_worker_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1378,7 +1522,7 @@ func (x *MemberInput) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MemberInput.ProtoReflect.Descriptor instead.
 func (*MemberInput) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_wire_worker_proto_rawDescGZIP(), []int{13}
+	return file_internal_protocol_wire_worker_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *MemberInput) GetItem() uint32 {
@@ -1407,7 +1551,7 @@ var File_internal_protocol_wire_worker_proto protoreflect.FileDescriptor
 const file_internal_protocol_wire_worker_proto_rawDesc = "" +
 	"\n" +
 	"#internal/protocol/wire/worker.proto\x12\n" +
-	"vireo.wire\x1a%internal/protocol/wire/dispatch.proto\"\xd7\x04\n" +
+	"vireo.wire\x1a%internal/protocol/wire/dispatch.proto\"\x81\x05\n" +
 	"\n" +
 	"FromWorker\x12-\n" +
 	"\x05hello\x18\x01 \x01(\v2\x17.vireo.wire.WorkerHelloR\x05hello\x12\x19\n" +
@@ -1420,7 +1564,8 @@ const file_internal_protocol_wire_worker_proto_rawDesc = "" +
 	"\areports\x18\n" +
 	" \x01(\v2\x14.vireo.wire.TransferR\areports\x12#\n" +
 	"\rstarted_batch\x18\x14 \x01(\x04R\fstartedBatch\x12&\n" +
-	"\x0ftimed_out_batch\x18\x15 \x01(\x04R\rtimedOutBatch\x12'\n" +
+	"\x0ftimed_out_batch\x18\x15 \x01(\x04R\rtimedOutBatch\x12(\n" +
+	"\x10timed_out_member\x18\x1a \x01(\rR\x0etimedOutMember\x12'\n" +
 	"\x0ffollows_timeout\x18\x18 \x01(\bR\x0efollowsTimeout\x127\n" +
 	"\vslot_status\x18\x19 \x01(\v2\x16.vireo.wire.SlotStatusR\n" +
 	"slotStatus\x12$\n" +
@@ -1428,15 +1573,16 @@ const file_internal_protocol_wire_worker_proto_rawDesc = "" +
 	"\rstoring_batch\x18\x17 \x01(\x04R\fstoringBatch\"9\n" +
 	"\n" +
 	"SlotStatus\x12+\n" +
-	"\x11unavailable_slots\x18\x01 \x03(\rR\x10unavailableSlots\"\x84\x01\n" +
+	"\x11unavailable_slots\x18\x01 \x03(\rR\x10unavailableSlots\"\x9a\x01\n" +
 	"\x04Join\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x12\n" +
-	"\x04slot\x18\x04 \x01(\rR\x04slot\x12+\n" +
+	"\x04slot\x18\x04 \x01(\rR\x04slot\x12\x14\n" +
+	"\x05stage\x18\x05 \x01(\rR\x05stage\x12+\n" +
 	"\x11completed_batches\x18\x02 \x01(\rR\x10completedBatches\x12%\n" +
 	"\x0efailed_batches\x18\x03 \x01(\rR\rfailedBatches\"6\n" +
 	"\x05Leave\x12\x19\n" +
 	"\bis_final\x18\x01 \x01(\bR\aisFinal\x12\x12\n" +
-	"\x04slot\x18\x02 \x01(\rR\x04slot\"\xe0\x01\n" +
+	"\x04slot\x18\x02 \x01(\rR\x04slot\"\x8b\x02\n" +
 	"\vWorkerHello\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\x12\x14\n" +
@@ -1446,7 +1592,11 @@ const file_internal_protocol_wire_worker_proto_rawDesc = "" +
 	"\x04pool\x18\x06 \x01(\rR\x04pool\x12\x18\n" +
 	"\amembers\x18\a \x03(\tR\amembers\x12\x1d\n" +
 	"\n" +
-	"slot_count\x18F \x01(\rR\tslotCountJ\x04\b\x14\x10\x15J\x04\bG\x10H\"\xc4\x02\n" +
+	"slot_count\x18F \x01(\rR\tslotCount\x12/\n" +
+	"\x06stages\x18G \x03(\v2\x17.vireo.wire.HostedStageR\x06stagesJ\x04\b\x14\x10\x15\";\n" +
+	"\vHostedStage\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
+	"\aversion\x18\x02 \x01(\tR\aversion\"\xc4\x02\n" +
 	"\bToWorker\x12'\n" +
 	"\x05batch\x18\x02 \x01(\v2\x11.vireo.wire.BatchR\x05batch\x12!\n" +
 	"\frevoke_batch\x18\x03 \x01(\x04R\vrevokeBatch\x12\x1c\n" +
@@ -1456,20 +1606,23 @@ const file_internal_protocol_wire_worker_proto_rawDesc = "" +
 	"\x05claim\x18\t \x01(\v2\x11.vireo.wire.ClaimR\x05claim\x12%\n" +
 	"\x0ereleased_epoch\x18\n" +
 	" \x01(\x04R\rreleasedEpoch\x12\x17\n" +
-	"\ais_ping\x18\x14 \x01(\bR\x06isPing\":\n" +
+	"\ais_ping\x18\x14 \x01(\bR\x06isPing\"P\n" +
 	"\bRedirect\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x18\n" +
-	"\aaddress\x18\x02 \x01(\tR\aaddress\"F\n" +
+	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x14\n" +
+	"\x05stage\x18\x03 \x01(\rR\x05stage\"\\\n" +
 	"\x05Claim\x12)\n" +
 	"\x10exempt_addresses\x18\x01 \x03(\tR\x0fexemptAddresses\x12\x12\n" +
-	"\x04slot\x18\x02 \x01(\rR\x04slot\"\xca\x01\n" +
+	"\x04slot\x18\x02 \x01(\rR\x04slot\x12\x14\n" +
+	"\x05stage\x18\x03 \x01(\rR\x05stage\"\xe0\x01\n" +
 	"\tDirectory\x12\x1c\n" +
 	"\taddresses\x18\x02 \x03(\tR\taddresses\x12-\n" +
 	"\x12optional_addresses\x18\a \x03(\tR\x11optionalAddresses\x12&\n" +
 	"\x0fis_cell_missing\x18\x04 \x01(\bR\risCellMissing\x12)\n" +
 	"\x04role\x18\x05 \x01(\x0e2\x15.vireo.wire.ShardRoleR\x04role\x12\x1d\n" +
 	"\n" +
-	"is_closing\x18\x06 \x01(\bR\tisClosing\"\x9f\x04\n" +
+	"is_closing\x18\x06 \x01(\bR\tisClosing\x12\x14\n" +
+	"\x05stage\x18\b \x01(\rR\x05stage\"\xa2\x05\n" +
 	"\x05Batch\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x04R\x02id\x12\x1d\n" +
@@ -1488,7 +1641,11 @@ const file_internal_protocol_wire_worker_proto_rawDesc = "" +
 	"\rexpires_at_us\x18\x18 \x03(\x03R\vexpiresAtUs\x12!\n" +
 	"\fis_exclusive\x18\x1a \x01(\bR\visExclusive\x12!\n" +
 	"\fends_backoff\x18\x19 \x01(\bR\vendsBackoff\x12/\n" +
-	"\x05store\x18\x17 \x01(\v2\x19.vireo.wire.StoreSettingsR\x05storeJ\x04\b\x16\x10\x17J\x04\b\x0e\x10\x0fJ\x04\b\x0f\x10\x10\"m\n" +
+	"\x05store\x18\x17 \x01(\v2\x19.vireo.wire.StoreSettingsR\x05store\x12\x14\n" +
+	"\x05stage\x18\x0e \x01(\rR\x05stage\x12!\n" +
+	"\flater_stages\x18\x0f \x03(\rR\vlaterStages\x12*\n" +
+	"\x11later_timeouts_us\x18\v \x03(\x03R\x0flaterTimeoutsUs\x12(\n" +
+	"\x10overrun_times_us\x18\f \x03(\x03R\x0eoverrunTimesUsJ\x04\b\x16\x10\x17\"m\n" +
 	"\rStoreSettings\x12\x10\n" +
 	"\x03url\x18\x01 \x01(\tR\x03url\x12\x1d\n" +
 	"\n" +
@@ -1555,7 +1712,7 @@ func file_internal_protocol_wire_worker_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_protocol_wire_worker_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_protocol_wire_worker_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
+var file_internal_protocol_wire_worker_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
 var file_internal_protocol_wire_worker_proto_goTypes = []any{
 	(ItemStatus)(0),       // 0: vireo.wire.ItemStatus
 	(*FromWorker)(nil),    // 1: vireo.wire.FromWorker
@@ -1563,42 +1720,44 @@ var file_internal_protocol_wire_worker_proto_goTypes = []any{
 	(*Join)(nil),          // 3: vireo.wire.Join
 	(*Leave)(nil),         // 4: vireo.wire.Leave
 	(*WorkerHello)(nil),   // 5: vireo.wire.WorkerHello
-	(*ToWorker)(nil),      // 6: vireo.wire.ToWorker
-	(*Redirect)(nil),      // 7: vireo.wire.Redirect
-	(*Claim)(nil),         // 8: vireo.wire.Claim
-	(*Directory)(nil),     // 9: vireo.wire.Directory
-	(*Batch)(nil),         // 10: vireo.wire.Batch
-	(*StoreSettings)(nil), // 11: vireo.wire.StoreSettings
-	(*Forwarding)(nil),    // 12: vireo.wire.Forwarding
-	(*BatchResult)(nil),   // 13: vireo.wire.BatchResult
-	(*MemberInput)(nil),   // 14: vireo.wire.MemberInput
-	(*Transfer)(nil),      // 15: vireo.wire.Transfer
-	(ShardRole)(0),        // 16: vireo.wire.ShardRole
-	(*Item)(nil),          // 17: vireo.wire.Item
+	(*HostedStage)(nil),   // 6: vireo.wire.HostedStage
+	(*ToWorker)(nil),      // 7: vireo.wire.ToWorker
+	(*Redirect)(nil),      // 8: vireo.wire.Redirect
+	(*Claim)(nil),         // 9: vireo.wire.Claim
+	(*Directory)(nil),     // 10: vireo.wire.Directory
+	(*Batch)(nil),         // 11: vireo.wire.Batch
+	(*StoreSettings)(nil), // 12: vireo.wire.StoreSettings
+	(*Forwarding)(nil),    // 13: vireo.wire.Forwarding
+	(*BatchResult)(nil),   // 14: vireo.wire.BatchResult
+	(*MemberInput)(nil),   // 15: vireo.wire.MemberInput
+	(*Transfer)(nil),      // 16: vireo.wire.Transfer
+	(ShardRole)(0),        // 17: vireo.wire.ShardRole
+	(*Item)(nil),          // 18: vireo.wire.Item
 }
 var file_internal_protocol_wire_worker_proto_depIdxs = []int32{
 	5,  // 0: vireo.wire.FromWorker.hello:type_name -> vireo.wire.WorkerHello
 	3,  // 1: vireo.wire.FromWorker.join:type_name -> vireo.wire.Join
 	4,  // 2: vireo.wire.FromWorker.leave:type_name -> vireo.wire.Leave
-	13, // 3: vireo.wire.FromWorker.result:type_name -> vireo.wire.BatchResult
-	15, // 4: vireo.wire.FromWorker.transfer:type_name -> vireo.wire.Transfer
-	15, // 5: vireo.wire.FromWorker.reports:type_name -> vireo.wire.Transfer
+	14, // 3: vireo.wire.FromWorker.result:type_name -> vireo.wire.BatchResult
+	16, // 4: vireo.wire.FromWorker.transfer:type_name -> vireo.wire.Transfer
+	16, // 5: vireo.wire.FromWorker.reports:type_name -> vireo.wire.Transfer
 	2,  // 6: vireo.wire.FromWorker.slot_status:type_name -> vireo.wire.SlotStatus
-	10, // 7: vireo.wire.ToWorker.batch:type_name -> vireo.wire.Batch
-	9,  // 8: vireo.wire.ToWorker.directory:type_name -> vireo.wire.Directory
-	7,  // 9: vireo.wire.ToWorker.redirect:type_name -> vireo.wire.Redirect
-	8,  // 10: vireo.wire.ToWorker.claim:type_name -> vireo.wire.Claim
-	16, // 11: vireo.wire.Directory.role:type_name -> vireo.wire.ShardRole
-	12, // 12: vireo.wire.Batch.forwardings:type_name -> vireo.wire.Forwarding
-	11, // 13: vireo.wire.Batch.store:type_name -> vireo.wire.StoreSettings
-	17, // 14: vireo.wire.Forwarding.items:type_name -> vireo.wire.Item
-	0,  // 15: vireo.wire.BatchResult.statuses:type_name -> vireo.wire.ItemStatus
-	14, // 16: vireo.wire.BatchResult.member_inputs:type_name -> vireo.wire.MemberInput
-	17, // [17:17] is the sub-list for method output_type
-	17, // [17:17] is the sub-list for method input_type
-	17, // [17:17] is the sub-list for extension type_name
-	17, // [17:17] is the sub-list for extension extendee
-	0,  // [0:17] is the sub-list for field type_name
+	6,  // 7: vireo.wire.WorkerHello.stages:type_name -> vireo.wire.HostedStage
+	11, // 8: vireo.wire.ToWorker.batch:type_name -> vireo.wire.Batch
+	10, // 9: vireo.wire.ToWorker.directory:type_name -> vireo.wire.Directory
+	8,  // 10: vireo.wire.ToWorker.redirect:type_name -> vireo.wire.Redirect
+	9,  // 11: vireo.wire.ToWorker.claim:type_name -> vireo.wire.Claim
+	17, // 12: vireo.wire.Directory.role:type_name -> vireo.wire.ShardRole
+	13, // 13: vireo.wire.Batch.forwardings:type_name -> vireo.wire.Forwarding
+	12, // 14: vireo.wire.Batch.store:type_name -> vireo.wire.StoreSettings
+	18, // 15: vireo.wire.Forwarding.items:type_name -> vireo.wire.Item
+	0,  // 16: vireo.wire.BatchResult.statuses:type_name -> vireo.wire.ItemStatus
+	15, // 17: vireo.wire.BatchResult.member_inputs:type_name -> vireo.wire.MemberInput
+	18, // [18:18] is the sub-list for method output_type
+	18, // [18:18] is the sub-list for method input_type
+	18, // [18:18] is the sub-list for extension type_name
+	18, // [18:18] is the sub-list for extension extendee
+	0,  // [0:18] is the sub-list for field type_name
 }
 
 func init() { file_internal_protocol_wire_worker_proto_init() }
@@ -1613,7 +1772,7 @@ func file_internal_protocol_wire_worker_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_protocol_wire_worker_proto_rawDesc), len(file_internal_protocol_wire_worker_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   14,
+			NumMessages:   15,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
