@@ -354,8 +354,10 @@ type CellStatus struct {
 	// The cell's NodeList, without the nodes that have drained.
 	Nodes                []*NodeStatus          `protobuf:"bytes,80,rep,name=nodes,proto3" json:"nodes,omitempty"`
 	LaggingSinkInstances []*LaggingSinkInstance `protobuf:"bytes,95,rep,name=lagging_sink_instances,json=laggingSinkInstances,proto3" json:"lagging_sink_instances,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	// The cells of one partition share the workers that stages describes, and the dispatchers in nodes.
+	Partition     uint32 `protobuf:"varint,100,opt,name=partition,proto3" json:"partition,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *CellStatus) Reset() {
@@ -533,6 +535,13 @@ func (x *CellStatus) GetLaggingSinkInstances() []*LaggingSinkInstance {
 		return x.LaggingSinkInstances
 	}
 	return nil
+}
+
+func (x *CellStatus) GetPartition() uint32 {
+	if x != nil {
+		return x.Partition
+	}
+	return 0
 }
 
 // LaggingSinkInstance is a SinkInstance for which a feed keeps records that another instance of its sink has acknowledged.
@@ -930,7 +939,9 @@ type StageStatus struct {
 	// The cell's unfinished requests whose route has the stage.
 	UnfinishedRequests uint64 `protobuf:"varint,32,opt,name=unfinished_requests,json=unfinishedRequests,proto3" json:"unfinished_requests,omitempty"`
 	// As in Stage.
-	Held          bool `protobuf:"varint,35,opt,name=held,proto3" json:"held,omitempty"`
+	Held bool `protobuf:"varint,35,opt,name=held,proto3" json:"held,omitempty"`
+	// Those of workers that serve this partition, but belong to another one. Only a coordinator sets it.
+	GuestWorkers  uint32 `protobuf:"varint,100,opt,name=guest_workers,json=guestWorkers,proto3" json:"guest_workers,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1096,6 +1107,13 @@ func (x *StageStatus) GetHeld() bool {
 		return x.Held
 	}
 	return false
+}
+
+func (x *StageStatus) GetGuestWorkers() uint32 {
+	if x != nil {
+		return x.GuestWorkers
+	}
+	return 0
 }
 
 // ShardStatus describes one node that can dispatch a stage.
@@ -1366,7 +1384,7 @@ const file_api_vireov1_admin_proto_rawDesc = "" +
 	"\x04cell\x18\x01 \x01(\rR\x04cell\x12%\n" +
 	"\x05chain\x18\x02 \x01(\v2\x0f.vireo.v1.ChainR\x05chain\x12\x17\n" +
 	"\adry_run\x18\x03 \x01(\bR\x06dryRun\x12\x17\n" +
-	"\ais_copy\x18\x04 \x01(\bR\x06isCopy\"\xe9\x06\n" +
+	"\ais_copy\x18\x04 \x01(\bR\x06isCopy\"\x87\a\n" +
 	"\n" +
 	"CellStatus\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\rR\x04cell\x12\x1d\n" +
@@ -1392,7 +1410,8 @@ const file_api_vireov1_admin_proto_rawDesc = "" +
 	"roundTrips\x12(\n" +
 	"\x10holds_moved_keys\x18< \x01(\bR\x0eholdsMovedKeys\x12*\n" +
 	"\x05nodes\x18P \x03(\v2\x14.vireo.v1.NodeStatusR\x05nodes\x12S\n" +
-	"\x16lagging_sink_instances\x18_ \x03(\v2\x1d.vireo.v1.LaggingSinkInstanceR\x14laggingSinkInstancesJ\x04\b)\x10*\"\x97\x01\n" +
+	"\x16lagging_sink_instances\x18_ \x03(\v2\x1d.vireo.v1.LaggingSinkInstanceR\x14laggingSinkInstances\x12\x1c\n" +
+	"\tpartition\x18d \x01(\rR\tpartitionJ\x04\b)\x10*\"\x97\x01\n" +
 	"\x13LaggingSinkInstance\x12\x16\n" +
 	"\x06stream\x18\x01 \x01(\tR\x06stream\x12\x12\n" +
 	"\x04sink\x18\x02 \x01(\tR\x04sink\x12\x0e\n" +
@@ -1427,7 +1446,7 @@ const file_api_vireov1_admin_proto_rawDesc = "" +
 	"\x05voter\x18\x03 \x01(\bR\x05voter\x12\x16\n" +
 	"\x06active\x18\x04 \x01(\bR\x06active\x12\x1f\n" +
 	"\vlag_entries\x18\x05 \x01(\x04R\n" +
-	"lagEntries\"\xe9\x04\n" +
+	"lagEntries\"\x8e\x05\n" +
 	"\vStageStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aworkers\x18\x02 \x01(\rR\aworkers\x12\x16\n" +
@@ -1450,7 +1469,8 @@ const file_api_vireov1_admin_proto_rawDesc = "" +
 	"\bposition\x18\x1e \x01(\rR\bposition\x12\x1a\n" +
 	"\binactive\x18\x1f \x01(\bR\binactive\x12/\n" +
 	"\x13unfinished_requests\x18  \x01(\x04R\x12unfinishedRequests\x12\x12\n" +
-	"\x04held\x18# \x01(\bR\x04held\"\xad\x01\n" +
+	"\x04held\x18# \x01(\bR\x04held\x12#\n" +
+	"\rguest_workers\x18d \x01(\rR\fguestWorkers\"\xad\x01\n" +
 	"\vShardStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1b\n" +
 	"\tis_active\x18\x02 \x01(\bR\bisActive\x12#\n" +

@@ -201,7 +201,9 @@ type AddedCell struct {
 	// The addresses of its first log nodes, for a node whose topology.json lacks the cell.
 	Addresses []string `protobuf:"bytes,1,rep,name=addresses,proto3" json:"addresses,omitempty"`
 	// A cell that has logged this accepts no new key in the slots that the added cell takes from it.
-	Active        bool `protobuf:"varint,2,opt,name=active,proto3" json:"active,omitempty"`
+	Active bool `protobuf:"varint,2,opt,name=active,proto3" json:"active,omitempty"`
+	// As in topology.json, which takes precedence if it lists the cell.
+	Partition     uint32 `protobuf:"varint,70,opt,name=partition,proto3" json:"partition,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -248,6 +250,13 @@ func (x *AddedCell) GetActive() bool {
 		return x.Active
 	}
 	return false
+}
+
+func (x *AddedCell) GetPartition() uint32 {
+	if x != nil {
+		return x.Partition
+	}
+	return 0
 }
 
 // ObjectStore holds the payloads and outputs that are too large for the log.
@@ -850,7 +859,7 @@ var File_api_vireov1_chain_proto protoreflect.FileDescriptor
 
 const file_api_vireov1_chain_proto_rawDesc = "" +
 	"\n" +
-	"\x17api/vireov1/chain.proto\x12\bvireo.v1\x1a\x1aapi/vireov1/requests.proto\"\xf7\x02\n" +
+	"\x17api/vireov1/chain.proto\x12\bvireo.v1\x1a\x1aapi/vireov1/requests.proto\"\xf1\x02\n" +
 	"\x05Chain\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12'\n" +
 	"\x06stages\x18\x02 \x03(\v2\x0f.vireo.v1.StageR\x06stages\x12*\n" +
@@ -862,10 +871,11 @@ const file_api_vireov1_chain_proto_rawDesc = "" +
 	"\n" +
 	"restore_id\x18\x0f \x01(\x04R\trestoreId\x124\n" +
 	"\vadded_cells\x18( \x03(\v2\x13.vireo.v1.AddedCellR\n" +
-	"addedCellsJ\x04\bF\x10GJ\x04\bG\x10H\"G\n" +
+	"addedCellsJ\x04\bG\x10H\"_\n" +
 	"\tAddedCell\x12\x1c\n" +
 	"\taddresses\x18\x01 \x03(\tR\taddresses\x12\x16\n" +
-	"\x06active\x18\x02 \x01(\bR\x06activeJ\x04\bF\x10G\"w\n" +
+	"\x06active\x18\x02 \x01(\bR\x06active\x12\x1c\n" +
+	"\tpartition\x18F \x01(\rR\tpartition\"w\n" +
 	"\vObjectStore\x12\x10\n" +
 	"\x03url\x18\x01 \x01(\tR\x03url\x12*\n" +
 	"\x11max_payload_bytes\x18\x02 \x01(\x03R\x0fmaxPayloadBytes\x12*\n" +

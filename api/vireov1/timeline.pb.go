@@ -223,7 +223,9 @@ type Interval struct {
 	// Not stored; set by the reader.
 	Cell uint32 `protobuf:"varint,6,opt,name=cell,proto3" json:"cell,omitempty"`
 	// The number of active cells in that second, or 0 if it was not recorded.
-	CellCount     uint32 `protobuf:"varint,40,opt,name=cell_count,json=cellCount,proto3" json:"cell_count,omitempty"`
+	CellCount uint32 `protobuf:"varint,40,opt,name=cell_count,json=cellCount,proto3" json:"cell_count,omitempty"`
+	// The partition whose workers stages describes.
+	Partition     uint32 `protobuf:"varint,100,opt,name=partition,proto3" json:"partition,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -303,6 +305,13 @@ func (x *Interval) GetCell() uint32 {
 func (x *Interval) GetCellCount() uint32 {
 	if x != nil {
 		return x.CellCount
+	}
+	return 0
+}
+
+func (x *Interval) GetPartition() uint32 {
+	if x != nil {
+		return x.Partition
 	}
 	return 0
 }
@@ -580,10 +589,12 @@ type StageInterval struct {
 	BusyUs                 uint64 `protobuf:"varint,5,opt,name=busy_us,json=busyUs,proto3" json:"busy_us,omitempty"`
 	PredictionErrorPercent uint64 `protobuf:"varint,6,opt,name=prediction_error_percent,json=predictionErrorPercent,proto3" json:"prediction_error_percent,omitempty"`
 	// Sums over items.
-	Items         uint64 `protobuf:"varint,7,opt,name=items,proto3" json:"items,omitempty"`
-	QueueUs       uint64 `protobuf:"varint,8,opt,name=queue_us,json=queueUs,proto3" json:"queue_us,omitempty"`
-	RunUs         uint64 `protobuf:"varint,9,opt,name=run_us,json=runUs,proto3" json:"run_us,omitempty"`
-	BudgetUs      uint64 `protobuf:"varint,10,opt,name=budget_us,json=budgetUs,proto3" json:"budget_us,omitempty"`
+	Items    uint64 `protobuf:"varint,7,opt,name=items,proto3" json:"items,omitempty"`
+	QueueUs  uint64 `protobuf:"varint,8,opt,name=queue_us,json=queueUs,proto3" json:"queue_us,omitempty"`
+	RunUs    uint64 `protobuf:"varint,9,opt,name=run_us,json=runUs,proto3" json:"run_us,omitempty"`
+	BudgetUs uint64 `protobuf:"varint,10,opt,name=budget_us,json=budgetUs,proto3" json:"budget_us,omitempty"`
+	// As in StageStatus.
+	GuestWorkers  uint64 `protobuf:"varint,100,opt,name=guest_workers,json=guestWorkers,proto3" json:"guest_workers,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -695,6 +706,13 @@ func (x *StageInterval) GetBudgetUs() uint64 {
 	return 0
 }
 
+func (x *StageInterval) GetGuestWorkers() uint64 {
+	if x != nil {
+		return x.GuestWorkers
+	}
+	return 0
+}
+
 type Event struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Kind    EventKind              `protobuf:"varint,1,opt,name=kind,proto3,enum=vireo.v1.EventKind" json:"kind,omitempty"`
@@ -767,7 +785,7 @@ const file_api_vireov1_timeline_proto_rawDesc = "" +
 	"\tto_unix_s\x18\x03 \x01(\x03R\atoUnixS\"`\n" +
 	"\fTimelinePage\x120\n" +
 	"\tintervals\x18\x01 \x03(\v2\x12.vireo.v1.IntervalR\tintervals\x12\x1e\n" +
-	"\vnext_unix_s\x18\x02 \x01(\x03R\tnextUnixS\"\xfa\x01\n" +
+	"\vnext_unix_s\x18\x02 \x01(\x03R\tnextUnixS\"\x98\x02\n" +
 	"\bInterval\x12\x15\n" +
 	"\x06unix_s\x18\x01 \x01(\x03R\x05unixS\x122\n" +
 	"\astreams\x18\x02 \x03(\v2\x18.vireo.v1.StreamIntervalR\astreams\x12/\n" +
@@ -776,7 +794,8 @@ const file_api_vireov1_timeline_proto_rawDesc = "" +
 	"\x06closed\x18\x05 \x01(\bR\x06closed\x12\x12\n" +
 	"\x04cell\x18\x06 \x01(\rR\x04cell\x12\x1d\n" +
 	"\n" +
-	"cell_count\x18( \x01(\rR\tcellCount\"\xb1\x03\n" +
+	"cell_count\x18( \x01(\rR\tcellCount\x12\x1c\n" +
+	"\tpartition\x18d \x01(\rR\tpartition\"\xb1\x03\n" +
 	"\x0eStreamInterval\x12\x16\n" +
 	"\x06stream\x18\x01 \x01(\rR\x06stream\x12\x1a\n" +
 	"\baccepted\x18\x02 \x01(\x04R\baccepted\x12.\n" +
@@ -802,7 +821,7 @@ const file_api_vireov1_timeline_proto_rawDesc = "" +
 	"latency_us\x18\x03 \x01(\x04R\tlatencyUs\x12\x18\n" +
 	"\aretries\x18\x04 \x01(\x04R\aretries\x12\x19\n" +
 	"\bqueue_us\x18\x05 \x03(\x04R\aqueueUs\x12\x15\n" +
-	"\x06run_us\x18\x06 \x03(\x04R\x05runUs\"\xd8\x02\n" +
+	"\x06run_us\x18\x06 \x03(\x04R\x05runUs\"\xfd\x02\n" +
 	"\rStageInterval\x12\x18\n" +
 	"\aworkers\x18\x01 \x01(\x04R\aworkers\x12)\n" +
 	"\x10desired_replicas\x18\x02 \x01(\x04R\x0fdesiredReplicas\x12\x16\n" +
@@ -815,7 +834,8 @@ const file_api_vireov1_timeline_proto_rawDesc = "" +
 	"\bqueue_us\x18\b \x01(\x04R\aqueueUs\x12\x15\n" +
 	"\x06run_us\x18\t \x01(\x04R\x05runUs\x12\x1b\n" +
 	"\tbudget_us\x18\n" +
-	" \x01(\x04R\bbudgetUs\"`\n" +
+	" \x01(\x04R\bbudgetUs\x12#\n" +
+	"\rguest_workers\x18d \x01(\x04R\fguestWorkers\"`\n" +
 	"\x05Event\x12'\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x13.vireo.v1.EventKindR\x04kind\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12\x14\n" +

@@ -168,8 +168,11 @@ type DispatchMessage struct {
 	// From a leader, and the answer, which a host sends at once.
 	ProgressQuery  *ProgressQuery  `protobuf:"bytes,35,opt,name=progress_query,json=progressQuery,proto3" json:"progress_query,omitempty"`
 	ProgressAnswer *ProgressAnswer `protobuf:"bytes,36,opt,name=progress_answer,json=progressAnswer,proto3" json:"progress_answer,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// From a coordinator, and the answer.
+	BalanceOrder  *BalanceOrder `protobuf:"bytes,100,opt,name=balance_order,json=balanceOrder,proto3" json:"balance_order,omitempty"`
+	Census        *WorkerCensus `protobuf:"bytes,101,opt,name=census,proto3" json:"census,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *DispatchMessage) Reset() {
@@ -289,6 +292,20 @@ func (x *DispatchMessage) GetProgressQuery() *ProgressQuery {
 func (x *DispatchMessage) GetProgressAnswer() *ProgressAnswer {
 	if x != nil {
 		return x.ProgressAnswer
+	}
+	return nil
+}
+
+func (x *DispatchMessage) GetBalanceOrder() *BalanceOrder {
+	if x != nil {
+		return x.BalanceOrder
+	}
+	return nil
+}
+
+func (x *DispatchMessage) GetCensus() *WorkerCensus {
+	if x != nil {
+		return x.Census
 	}
 	return nil
 }
@@ -1934,7 +1951,7 @@ var File_internal_protocol_wire_dispatch_proto protoreflect.FileDescriptor
 const file_internal_protocol_wire_dispatch_proto_rawDesc = "" +
 	"\n" +
 	"%internal/protocol/wire/dispatch.proto\x12\n" +
-	"vireo.wire\x1a\x17api/vireov1/admin.proto\x1a\x1aapi/vireov1/requests.proto\x1a'internal/protocol/wire/leadership.proto\x1a#internal/protocol/wire/ledger.proto\"\xfb\x04\n" +
+	"vireo.wire\x1a\x17api/vireov1/admin.proto\x1a\x1aapi/vireov1/requests.proto\x1a'internal/protocol/wire/leadership.proto\x1a#internal/protocol/wire/ledger.proto\x1a&internal/protocol/wire/partition.proto\"\xec\x05\n" +
 	"\x0fDispatchMessage\x126\n" +
 	"\n" +
 	"leadership\x18\x01 \x01(\v2\x16.vireo.wire.LeadershipR\n" +
@@ -1952,7 +1969,9 @@ const file_internal_protocol_wire_dispatch_proto_rawDesc = "" +
 	"\vis_draining\x18\x1e \x01(\bR\n" +
 	"isDraining\x12@\n" +
 	"\x0eprogress_query\x18# \x01(\v2\x19.vireo.wire.ProgressQueryR\rprogressQuery\x12C\n" +
-	"\x0fprogress_answer\x18$ \x01(\v2\x1a.vireo.wire.ProgressAnswerR\x0eprogressAnswer\"{\n" +
+	"\x0fprogress_answer\x18$ \x01(\v2\x1a.vireo.wire.ProgressAnswerR\x0eprogressAnswer\x12=\n" +
+	"\rbalance_order\x18d \x01(\v2\x18.vireo.wire.BalanceOrderR\fbalanceOrder\x120\n" +
+	"\x06census\x18e \x01(\v2\x18.vireo.wire.WorkerCensusR\x06census\"{\n" +
 	"\rProgressQuery\x12\x14\n" +
 	"\x05round\x18\x01 \x01(\x04R\x05round\x12&\n" +
 	"\x05items\x18\x02 \x03(\v2\x10.vireo.wire.ItemR\x05items\x12,\n" +
@@ -2149,13 +2168,15 @@ var file_internal_protocol_wire_dispatch_proto_goTypes = []any{
 	(*OutputQueue)(nil),           // 21: vireo.wire.OutputQueue
 	(*HostEvent)(nil),             // 22: vireo.wire.HostEvent
 	(*Leadership)(nil),            // 23: vireo.wire.Leadership
-	(*vireov1.StreamWorkers)(nil), // 24: vireo.v1.StreamWorkers
-	(*vireov1.Progress)(nil),      // 25: vireo.v1.Progress
-	(*StageEffect)(nil),           // 26: vireo.wire.StageEffect
-	(*Retry)(nil),                 // 27: vireo.wire.Retry
-	(*vireov1.Error)(nil),         // 28: vireo.v1.Error
-	(*Checkpoint)(nil),            // 29: vireo.wire.Checkpoint
-	(*vireov1.CanaryStatus)(nil),  // 30: vireo.v1.CanaryStatus
+	(*BalanceOrder)(nil),          // 24: vireo.wire.BalanceOrder
+	(*WorkerCensus)(nil),          // 25: vireo.wire.WorkerCensus
+	(*vireov1.StreamWorkers)(nil), // 26: vireo.v1.StreamWorkers
+	(*vireov1.Progress)(nil),      // 27: vireo.v1.Progress
+	(*StageEffect)(nil),           // 28: vireo.wire.StageEffect
+	(*Retry)(nil),                 // 29: vireo.wire.Retry
+	(*vireov1.Error)(nil),         // 30: vireo.v1.Error
+	(*Checkpoint)(nil),            // 31: vireo.wire.Checkpoint
+	(*vireov1.CanaryStatus)(nil),  // 32: vireo.v1.CanaryStatus
 }
 var file_internal_protocol_wire_dispatch_proto_depIdxs = []int32{
 	23, // 0: vireo.wire.DispatchMessage.leadership:type_name -> vireo.wire.Leadership
@@ -2168,33 +2189,35 @@ var file_internal_protocol_wire_dispatch_proto_depIdxs = []int32{
 	15, // 7: vireo.wire.DispatchMessage.verdicts:type_name -> vireo.wire.IntentVerdict
 	3,  // 8: vireo.wire.DispatchMessage.progress_query:type_name -> vireo.wire.ProgressQuery
 	4,  // 9: vireo.wire.DispatchMessage.progress_answer:type_name -> vireo.wire.ProgressAnswer
-	14, // 10: vireo.wire.ProgressQuery.items:type_name -> vireo.wire.Item
-	6,  // 11: vireo.wire.ProgressAnswer.items:type_name -> vireo.wire.ItemProgress
-	5,  // 12: vireo.wire.ProgressAnswer.stages:type_name -> vireo.wire.StageWorkers
-	24, // 13: vireo.wire.StageWorkers.streams:type_name -> vireo.v1.StreamWorkers
-	25, // 14: vireo.wire.ItemProgress.progress:type_name -> vireo.v1.Progress
-	10, // 15: vireo.wire.Roster.shards:type_name -> vireo.wire.Shard
-	12, // 16: vireo.wire.HostLoad.shards:type_name -> vireo.wire.ShardLoad
-	14, // 17: vireo.wire.Transfer.items:type_name -> vireo.wire.Item
-	1,  // 18: vireo.wire.Item.kind:type_name -> vireo.wire.ItemKind
-	26, // 19: vireo.wire.Item.effects:type_name -> vireo.wire.StageEffect
-	27, // 20: vireo.wire.Item.retry:type_name -> vireo.wire.Retry
-	28, // 21: vireo.wire.Item.failure:type_name -> vireo.v1.Error
-	29, // 22: vireo.wire.Item.resume_point:type_name -> vireo.wire.Checkpoint
-	17, // 23: vireo.wire.Probe.cancellations:type_name -> vireo.wire.Cancellations
-	9,  // 24: vireo.wire.Probe.roster:type_name -> vireo.wire.Roster
-	8,  // 25: vireo.wire.Probe.assignment:type_name -> vireo.wire.Assignment
-	19, // 26: vireo.wire.HostStatus.stages:type_name -> vireo.wire.StageReport
-	20, // 27: vireo.wire.HostStatus.inventory:type_name -> vireo.wire.Inventory
-	22, // 28: vireo.wire.HostStatus.events:type_name -> vireo.wire.HostEvent
-	0,  // 29: vireo.wire.StageReport.role:type_name -> vireo.wire.ShardRole
-	30, // 30: vireo.wire.StageReport.canary:type_name -> vireo.v1.CanaryStatus
-	21, // 31: vireo.wire.Inventory.output_queues:type_name -> vireo.wire.OutputQueue
-	32, // [32:32] is the sub-list for method output_type
-	32, // [32:32] is the sub-list for method input_type
-	32, // [32:32] is the sub-list for extension type_name
-	32, // [32:32] is the sub-list for extension extendee
-	0,  // [0:32] is the sub-list for field type_name
+	24, // 10: vireo.wire.DispatchMessage.balance_order:type_name -> vireo.wire.BalanceOrder
+	25, // 11: vireo.wire.DispatchMessage.census:type_name -> vireo.wire.WorkerCensus
+	14, // 12: vireo.wire.ProgressQuery.items:type_name -> vireo.wire.Item
+	6,  // 13: vireo.wire.ProgressAnswer.items:type_name -> vireo.wire.ItemProgress
+	5,  // 14: vireo.wire.ProgressAnswer.stages:type_name -> vireo.wire.StageWorkers
+	26, // 15: vireo.wire.StageWorkers.streams:type_name -> vireo.v1.StreamWorkers
+	27, // 16: vireo.wire.ItemProgress.progress:type_name -> vireo.v1.Progress
+	10, // 17: vireo.wire.Roster.shards:type_name -> vireo.wire.Shard
+	12, // 18: vireo.wire.HostLoad.shards:type_name -> vireo.wire.ShardLoad
+	14, // 19: vireo.wire.Transfer.items:type_name -> vireo.wire.Item
+	1,  // 20: vireo.wire.Item.kind:type_name -> vireo.wire.ItemKind
+	28, // 21: vireo.wire.Item.effects:type_name -> vireo.wire.StageEffect
+	29, // 22: vireo.wire.Item.retry:type_name -> vireo.wire.Retry
+	30, // 23: vireo.wire.Item.failure:type_name -> vireo.v1.Error
+	31, // 24: vireo.wire.Item.resume_point:type_name -> vireo.wire.Checkpoint
+	17, // 25: vireo.wire.Probe.cancellations:type_name -> vireo.wire.Cancellations
+	9,  // 26: vireo.wire.Probe.roster:type_name -> vireo.wire.Roster
+	8,  // 27: vireo.wire.Probe.assignment:type_name -> vireo.wire.Assignment
+	19, // 28: vireo.wire.HostStatus.stages:type_name -> vireo.wire.StageReport
+	20, // 29: vireo.wire.HostStatus.inventory:type_name -> vireo.wire.Inventory
+	22, // 30: vireo.wire.HostStatus.events:type_name -> vireo.wire.HostEvent
+	0,  // 31: vireo.wire.StageReport.role:type_name -> vireo.wire.ShardRole
+	32, // 32: vireo.wire.StageReport.canary:type_name -> vireo.v1.CanaryStatus
+	21, // 33: vireo.wire.Inventory.output_queues:type_name -> vireo.wire.OutputQueue
+	34, // [34:34] is the sub-list for method output_type
+	34, // [34:34] is the sub-list for method input_type
+	34, // [34:34] is the sub-list for extension type_name
+	34, // [34:34] is the sub-list for extension extendee
+	0,  // [0:34] is the sub-list for field type_name
 }
 
 func init() { file_internal_protocol_wire_dispatch_proto_init() }
@@ -2204,6 +2227,7 @@ func file_internal_protocol_wire_dispatch_proto_init() {
 	}
 	file_internal_protocol_wire_leadership_proto_init()
 	file_internal_protocol_wire_ledger_proto_init()
+	file_internal_protocol_wire_partition_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

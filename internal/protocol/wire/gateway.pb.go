@@ -102,8 +102,10 @@ type FromGateway struct {
 	MinLogClockUs int64 `protobuf:"varint,12,opt,name=min_log_clock_us,json=minLogClockUs,proto3" json:"min_log_clock_us,omitempty"`
 	// The submissions of this link and term whose callers no longer wait.
 	AbandonedTags []uint64 `protobuf:"varint,13,rep,packed,name=abandoned_tags,json=abandonedTags,proto3" json:"abandoned_tags,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// The answer to ToGateway.partition_load: the recent loads of the other partitions.
+	PartitionLoads []*PartitionLoad `protobuf:"bytes,100,rep,name=partition_loads,json=partitionLoads,proto3" json:"partition_loads,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *FromGateway) Reset() {
@@ -195,6 +197,13 @@ func (x *FromGateway) GetMinLogClockUs() int64 {
 func (x *FromGateway) GetAbandonedTags() []uint64 {
 	if x != nil {
 		return x.AbandonedTags
+	}
+	return nil
+}
+
+func (x *FromGateway) GetPartitionLoads() []*PartitionLoad {
+	if x != nil {
+		return x.PartitionLoads
 	}
 	return nil
 }
@@ -540,8 +549,10 @@ type ToGateway struct {
 	MovedTags []uint64 `protobuf:"varint,16,rep,packed,name=moved_tags,json=movedTags,proto3" json:"moved_tags,omitempty"`
 	// With each grant: the committed MovedKeys.expired_cell_count.
 	ExpiredCellCount uint32 `protobuf:"varint,17,opt,name=expired_cell_count,json=expiredCellCount,proto3" json:"expired_cell_count,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// From a coordinator.
+	PartitionLoad *PartitionLoad `protobuf:"bytes,100,opt,name=partition_load,json=partitionLoad,proto3" json:"partition_load,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ToGateway) Reset() {
@@ -635,6 +646,13 @@ func (x *ToGateway) GetExpiredCellCount() uint32 {
 		return x.ExpiredCellCount
 	}
 	return 0
+}
+
+func (x *ToGateway) GetPartitionLoad() *PartitionLoad {
+	if x != nil {
+		return x.PartitionLoad
+	}
+	return nil
 }
 
 // Reply is the part of a vireo.v1.Reply that the leader determines.
@@ -779,7 +797,7 @@ var File_internal_protocol_wire_gateway_proto protoreflect.FileDescriptor
 const file_internal_protocol_wire_gateway_proto_rawDesc = "" +
 	"\n" +
 	"$internal/protocol/wire/gateway.proto\x12\n" +
-	"vireo.wire\x1a\x17api/vireov1/chain.proto\x1a\x1aapi/vireov1/requests.proto\x1a\x1aapi/vireov1/timeline.proto\x1a&internal/protocol/wire/admission.proto\x1a'internal/protocol/wire/leadership.proto\"\xfa\x02\n" +
+	"vireo.wire\x1a\x17api/vireov1/chain.proto\x1a\x1aapi/vireov1/requests.proto\x1a\x1aapi/vireov1/timeline.proto\x1a&internal/protocol/wire/admission.proto\x1a'internal/protocol/wire/leadership.proto\x1a&internal/protocol/wire/partition.proto\"\xbe\x03\n" +
 	"\vFromGateway\x12.\n" +
 	"\x05hello\x18\x01 \x01(\v2\x18.vireo.wire.GatewayHelloR\x05hello\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x128\n" +
@@ -790,7 +808,8 @@ const file_internal_protocol_wire_gateway_proto_rawDesc = "" +
 	"\vis_draining\x18\x14 \x01(\bR\n" +
 	"isDraining\x12'\n" +
 	"\x10min_log_clock_us\x18\f \x01(\x03R\rminLogClockUs\x12%\n" +
-	"\x0eabandoned_tags\x18\r \x03(\x04R\rabandonedTags\"Z\n" +
+	"\x0eabandoned_tags\x18\r \x03(\x04R\rabandonedTags\x12B\n" +
+	"\x0fpartition_loads\x18d \x03(\v2\x19.vireo.wire.PartitionLoadR\x0epartitionLoads\"Z\n" +
 	"\rRefusalReport\x12\x15\n" +
 	"\x06age_us\x18\x01 \x01(\x03R\x05ageUs\x122\n" +
 	"\astreams\x18\x02 \x03(\v2\x18.vireo.v1.StreamIntervalR\astreams\"\x89\x01\n" +
@@ -826,7 +845,7 @@ const file_internal_protocol_wire_gateway_proto_rawDesc = "" +
 	"generation\x12(\n" +
 	"\x10min_retention_us\x18\x15 \x01(\x03R\x0eminRetentionUs\x12%\n" +
 	"\x0eneeds_progress\x18\x19 \x01(\bR\rneedsProgress\x12,\n" +
-	"\x12needs_busy_workers\x18\x1a \x01(\bR\x10needsBusyWorkers\"\xfc\x02\n" +
+	"\x12needs_busy_workers\x18\x1a \x01(\bR\x10needsBusyWorkers\"\xbe\x03\n" +
 	"\tToGateway\x126\n" +
 	"\n" +
 	"leadership\x18\x01 \x01(\v2\x16.vireo.wire.LeadershipR\n" +
@@ -840,7 +859,8 @@ const file_internal_protocol_wire_gateway_proto_rawDesc = "" +
 	"\x0fcommitted_index\x18\x0f \x01(\x04R\x0ecommittedIndex\x12\x1d\n" +
 	"\n" +
 	"moved_tags\x18\x10 \x03(\x04R\tmovedTags\x12,\n" +
-	"\x12expired_cell_count\x18\x11 \x01(\rR\x10expiredCellCountJ\x04\b\x12\x10\x13\"\x84\x03\n" +
+	"\x12expired_cell_count\x18\x11 \x01(\rR\x10expiredCellCount\x12@\n" +
+	"\x0epartition_load\x18d \x01(\v2\x19.vireo.wire.PartitionLoadR\rpartitionLoadJ\x04\b\x12\x10\x13\"\x84\x03\n" +
 	"\x05Reply\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x12(\n" +
 	"\x06status\x18\x02 \x01(\x0e2\x10.vireo.v1.StatusR\x06status\x12\x12\n" +
@@ -886,39 +906,42 @@ var file_internal_protocol_wire_gateway_proto_goTypes = []any{
 	(*ToGateway)(nil),              // 5: vireo.wire.ToGateway
 	(*Reply)(nil),                  // 6: vireo.wire.Reply
 	(*Demand)(nil),                 // 7: vireo.wire.Demand
-	(*vireov1.StreamInterval)(nil), // 8: vireo.v1.StreamInterval
-	(*vireov1.Request)(nil),        // 9: vireo.v1.Request
-	(AdmissionKind)(0),             // 10: vireo.wire.AdmissionKind
-	(*vireov1.RequestID)(nil),      // 11: vireo.v1.RequestID
-	(*Leadership)(nil),             // 12: vireo.wire.Leadership
-	(*vireov1.Chain)(nil),          // 13: vireo.v1.Chain
-	(*Grant)(nil),                  // 14: vireo.wire.Grant
-	(vireov1.Status)(0),            // 15: vireo.v1.Status
-	(*vireov1.Error)(nil),          // 16: vireo.v1.Error
-	(*vireov1.Progress)(nil),       // 17: vireo.v1.Progress
+	(*PartitionLoad)(nil),          // 8: vireo.wire.PartitionLoad
+	(*vireov1.StreamInterval)(nil), // 9: vireo.v1.StreamInterval
+	(*vireov1.Request)(nil),        // 10: vireo.v1.Request
+	(AdmissionKind)(0),             // 11: vireo.wire.AdmissionKind
+	(*vireov1.RequestID)(nil),      // 12: vireo.v1.RequestID
+	(*Leadership)(nil),             // 13: vireo.wire.Leadership
+	(*vireov1.Chain)(nil),          // 14: vireo.v1.Chain
+	(*Grant)(nil),                  // 15: vireo.wire.Grant
+	(vireov1.Status)(0),            // 16: vireo.v1.Status
+	(*vireov1.Error)(nil),          // 17: vireo.v1.Error
+	(*vireov1.Progress)(nil),       // 18: vireo.v1.Progress
 }
 var file_internal_protocol_wire_gateway_proto_depIdxs = []int32{
 	3,  // 0: vireo.wire.FromGateway.hello:type_name -> vireo.wire.GatewayHello
 	4,  // 1: vireo.wire.FromGateway.submissions:type_name -> vireo.wire.Submission
 	7,  // 2: vireo.wire.FromGateway.demand:type_name -> vireo.wire.Demand
 	2,  // 3: vireo.wire.FromGateway.refusals:type_name -> vireo.wire.RefusalReport
-	8,  // 4: vireo.wire.RefusalReport.streams:type_name -> vireo.v1.StreamInterval
-	9,  // 5: vireo.wire.Submission.request:type_name -> vireo.v1.Request
-	0,  // 6: vireo.wire.Submission.mode:type_name -> vireo.wire.SubmissionMode
-	10, // 7: vireo.wire.Submission.admission_kind:type_name -> vireo.wire.AdmissionKind
-	11, // 8: vireo.wire.Submission.request_id:type_name -> vireo.v1.RequestID
-	12, // 9: vireo.wire.ToGateway.leadership:type_name -> vireo.wire.Leadership
-	13, // 10: vireo.wire.ToGateway.chain:type_name -> vireo.v1.Chain
-	6,  // 11: vireo.wire.ToGateway.replies:type_name -> vireo.wire.Reply
-	14, // 12: vireo.wire.ToGateway.grant:type_name -> vireo.wire.Grant
-	15, // 13: vireo.wire.Reply.status:type_name -> vireo.v1.Status
-	16, // 14: vireo.wire.Reply.error:type_name -> vireo.v1.Error
-	17, // 15: vireo.wire.Reply.progress:type_name -> vireo.v1.Progress
-	16, // [16:16] is the sub-list for method output_type
-	16, // [16:16] is the sub-list for method input_type
-	16, // [16:16] is the sub-list for extension type_name
-	16, // [16:16] is the sub-list for extension extendee
-	0,  // [0:16] is the sub-list for field type_name
+	8,  // 4: vireo.wire.FromGateway.partition_loads:type_name -> vireo.wire.PartitionLoad
+	9,  // 5: vireo.wire.RefusalReport.streams:type_name -> vireo.v1.StreamInterval
+	10, // 6: vireo.wire.Submission.request:type_name -> vireo.v1.Request
+	0,  // 7: vireo.wire.Submission.mode:type_name -> vireo.wire.SubmissionMode
+	11, // 8: vireo.wire.Submission.admission_kind:type_name -> vireo.wire.AdmissionKind
+	12, // 9: vireo.wire.Submission.request_id:type_name -> vireo.v1.RequestID
+	13, // 10: vireo.wire.ToGateway.leadership:type_name -> vireo.wire.Leadership
+	14, // 11: vireo.wire.ToGateway.chain:type_name -> vireo.v1.Chain
+	6,  // 12: vireo.wire.ToGateway.replies:type_name -> vireo.wire.Reply
+	15, // 13: vireo.wire.ToGateway.grant:type_name -> vireo.wire.Grant
+	8,  // 14: vireo.wire.ToGateway.partition_load:type_name -> vireo.wire.PartitionLoad
+	16, // 15: vireo.wire.Reply.status:type_name -> vireo.v1.Status
+	17, // 16: vireo.wire.Reply.error:type_name -> vireo.v1.Error
+	18, // 17: vireo.wire.Reply.progress:type_name -> vireo.v1.Progress
+	18, // [18:18] is the sub-list for method output_type
+	18, // [18:18] is the sub-list for method input_type
+	18, // [18:18] is the sub-list for extension type_name
+	18, // [18:18] is the sub-list for extension extendee
+	0,  // [0:18] is the sub-list for field type_name
 }
 
 func init() { file_internal_protocol_wire_gateway_proto_init() }
@@ -928,6 +951,7 @@ func file_internal_protocol_wire_gateway_proto_init() {
 	}
 	file_internal_protocol_wire_admission_proto_init()
 	file_internal_protocol_wire_leadership_proto_init()
+	file_internal_protocol_wire_partition_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

@@ -138,7 +138,9 @@ type FromWorker struct {
 	IsPingAnswer bool        `protobuf:"varint,22,opt,name=is_ping_answer,json=isPingAnswer,proto3" json:"is_ping_answer,omitempty"`
 	// The ID of a batch whose handler has returned, and whose outputs are still on their way to the
 	// object store. It is repeated until the result, and each one postpones the batch's timeout.
-	StoringBatch  uint64 `protobuf:"varint,23,opt,name=storing_batch,json=storingBatch,proto3" json:"storing_batch,omitempty"`
+	StoringBatch uint64 `protobuf:"varint,23,opt,name=storing_batch,json=storingBatch,proto3" json:"storing_batch,omitempty"`
+	// To every host, after each change: the partitions that the worker serves. Until then, it serves only the receiver's.
+	Partitions    *PartitionAssignment `protobuf:"bytes,100,opt,name=partitions,proto3" json:"partitions,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -276,6 +278,13 @@ func (x *FromWorker) GetStoringBatch() uint64 {
 		return x.StoringBatch
 	}
 	return 0
+}
+
+func (x *FromWorker) GetPartitions() *PartitionAssignment {
+	if x != nil {
+		return x.Partitions
+	}
+	return nil
 }
 
 type SlotStatus struct {
@@ -641,7 +650,9 @@ type ToWorker struct {
 	// The host has an answer for every batch of a slot up to this epoch, and sends it no more. Until then the worker keeps the link open.
 	ReleasedEpoch uint64 `protobuf:"varint,10,opt,name=released_epoch,json=releasedEpoch,proto3" json:"released_epoch,omitempty"`
 	// The worker answers at once, also during a batch.
-	IsPing        bool `protobuf:"varint,20,opt,name=is_ping,json=isPing,proto3" json:"is_ping,omitempty"`
+	IsPing bool `protobuf:"varint,20,opt,name=is_ping,json=isPing,proto3" json:"is_ping,omitempty"`
+	// The worker serves these partitions instead, once it has reached a shard of the first.
+	Partitions    *PartitionAssignment `protobuf:"bytes,100,opt,name=partitions,proto3" json:"partitions,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -730,6 +741,13 @@ func (x *ToWorker) GetIsPing() bool {
 		return x.IsPing
 	}
 	return false
+}
+
+func (x *ToWorker) GetPartitions() *PartitionAssignment {
+	if x != nil {
+		return x.Partitions
+	}
+	return nil
 }
 
 // Redirect ends an epoch. After its batches, the slot joins the host at address, or else the sender again.
@@ -869,7 +887,9 @@ type Directory struct {
 	// The host is stopping or hears no leader, so it takes neither workers nor items.
 	IsClosing bool `protobuf:"varint,6,opt,name=is_closing,json=isClosing,proto3" json:"is_closing,omitempty"`
 	// The stage that role is for, as an index in WorkerHello.stages.
-	Stage         uint32 `protobuf:"varint,8,opt,name=stage,proto3" json:"stage,omitempty"`
+	Stage uint32 `protobuf:"varint,8,opt,name=stage,proto3" json:"stage,omitempty"`
+	// The host's partition.
+	Partition     uint32 `protobuf:"varint,100,opt,name=partition,proto3" json:"partition,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -942,6 +962,13 @@ func (x *Directory) GetIsClosing() bool {
 func (x *Directory) GetStage() uint32 {
 	if x != nil {
 		return x.Stage
+	}
+	return 0
+}
+
+func (x *Directory) GetPartition() uint32 {
+	if x != nil {
+		return x.Partition
 	}
 	return 0
 }
@@ -1551,7 +1578,7 @@ var File_internal_protocol_wire_worker_proto protoreflect.FileDescriptor
 const file_internal_protocol_wire_worker_proto_rawDesc = "" +
 	"\n" +
 	"#internal/protocol/wire/worker.proto\x12\n" +
-	"vireo.wire\x1a%internal/protocol/wire/dispatch.proto\"\x81\x05\n" +
+	"vireo.wire\x1a%internal/protocol/wire/dispatch.proto\x1a&internal/protocol/wire/partition.proto\"\xc2\x05\n" +
 	"\n" +
 	"FromWorker\x12-\n" +
 	"\x05hello\x18\x01 \x01(\v2\x17.vireo.wire.WorkerHelloR\x05hello\x12\x19\n" +
@@ -1570,7 +1597,10 @@ const file_internal_protocol_wire_worker_proto_rawDesc = "" +
 	"\vslot_status\x18\x19 \x01(\v2\x16.vireo.wire.SlotStatusR\n" +
 	"slotStatus\x12$\n" +
 	"\x0eis_ping_answer\x18\x16 \x01(\bR\fisPingAnswer\x12#\n" +
-	"\rstoring_batch\x18\x17 \x01(\x04R\fstoringBatch\"9\n" +
+	"\rstoring_batch\x18\x17 \x01(\x04R\fstoringBatch\x12?\n" +
+	"\n" +
+	"partitions\x18d \x01(\v2\x1f.vireo.wire.PartitionAssignmentR\n" +
+	"partitions\"9\n" +
 	"\n" +
 	"SlotStatus\x12+\n" +
 	"\x11unavailable_slots\x18\x01 \x03(\rR\x10unavailableSlots\"\x9a\x01\n" +
@@ -1596,7 +1626,7 @@ const file_internal_protocol_wire_worker_proto_rawDesc = "" +
 	"\x06stages\x18G \x03(\v2\x17.vireo.wire.HostedStageR\x06stagesJ\x04\b\x14\x10\x15\";\n" +
 	"\vHostedStage\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
-	"\aversion\x18\x02 \x01(\tR\aversion\"\xc4\x02\n" +
+	"\aversion\x18\x02 \x01(\tR\aversion\"\x85\x03\n" +
 	"\bToWorker\x12'\n" +
 	"\x05batch\x18\x02 \x01(\v2\x11.vireo.wire.BatchR\x05batch\x12!\n" +
 	"\frevoke_batch\x18\x03 \x01(\x04R\vrevokeBatch\x12\x1c\n" +
@@ -1606,7 +1636,10 @@ const file_internal_protocol_wire_worker_proto_rawDesc = "" +
 	"\x05claim\x18\t \x01(\v2\x11.vireo.wire.ClaimR\x05claim\x12%\n" +
 	"\x0ereleased_epoch\x18\n" +
 	" \x01(\x04R\rreleasedEpoch\x12\x17\n" +
-	"\ais_ping\x18\x14 \x01(\bR\x06isPing\"P\n" +
+	"\ais_ping\x18\x14 \x01(\bR\x06isPing\x12?\n" +
+	"\n" +
+	"partitions\x18d \x01(\v2\x1f.vireo.wire.PartitionAssignmentR\n" +
+	"partitions\"P\n" +
 	"\bRedirect\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x14\n" +
@@ -1614,7 +1647,7 @@ const file_internal_protocol_wire_worker_proto_rawDesc = "" +
 	"\x05Claim\x12)\n" +
 	"\x10exempt_addresses\x18\x01 \x03(\tR\x0fexemptAddresses\x12\x12\n" +
 	"\x04slot\x18\x02 \x01(\rR\x04slot\x12\x14\n" +
-	"\x05stage\x18\x03 \x01(\rR\x05stage\"\xe0\x01\n" +
+	"\x05stage\x18\x03 \x01(\rR\x05stage\"\xfe\x01\n" +
 	"\tDirectory\x12\x1c\n" +
 	"\taddresses\x18\x02 \x03(\tR\taddresses\x12-\n" +
 	"\x12optional_addresses\x18\a \x03(\tR\x11optionalAddresses\x12&\n" +
@@ -1622,7 +1655,8 @@ const file_internal_protocol_wire_worker_proto_rawDesc = "" +
 	"\x04role\x18\x05 \x01(\x0e2\x15.vireo.wire.ShardRoleR\x04role\x12\x1d\n" +
 	"\n" +
 	"is_closing\x18\x06 \x01(\bR\tisClosing\x12\x14\n" +
-	"\x05stage\x18\b \x01(\rR\x05stage\"\xa2\x05\n" +
+	"\x05stage\x18\b \x01(\rR\x05stage\x12\x1c\n" +
+	"\tpartition\x18d \x01(\rR\tpartition\"\xa2\x05\n" +
 	"\x05Batch\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x04R\x02id\x12\x1d\n" +
@@ -1714,25 +1748,26 @@ func file_internal_protocol_wire_worker_proto_rawDescGZIP() []byte {
 var file_internal_protocol_wire_worker_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
 var file_internal_protocol_wire_worker_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
 var file_internal_protocol_wire_worker_proto_goTypes = []any{
-	(ItemStatus)(0),       // 0: vireo.wire.ItemStatus
-	(*FromWorker)(nil),    // 1: vireo.wire.FromWorker
-	(*SlotStatus)(nil),    // 2: vireo.wire.SlotStatus
-	(*Join)(nil),          // 3: vireo.wire.Join
-	(*Leave)(nil),         // 4: vireo.wire.Leave
-	(*WorkerHello)(nil),   // 5: vireo.wire.WorkerHello
-	(*HostedStage)(nil),   // 6: vireo.wire.HostedStage
-	(*ToWorker)(nil),      // 7: vireo.wire.ToWorker
-	(*Redirect)(nil),      // 8: vireo.wire.Redirect
-	(*Claim)(nil),         // 9: vireo.wire.Claim
-	(*Directory)(nil),     // 10: vireo.wire.Directory
-	(*Batch)(nil),         // 11: vireo.wire.Batch
-	(*StoreSettings)(nil), // 12: vireo.wire.StoreSettings
-	(*Forwarding)(nil),    // 13: vireo.wire.Forwarding
-	(*BatchResult)(nil),   // 14: vireo.wire.BatchResult
-	(*MemberInput)(nil),   // 15: vireo.wire.MemberInput
-	(*Transfer)(nil),      // 16: vireo.wire.Transfer
-	(ShardRole)(0),        // 17: vireo.wire.ShardRole
-	(*Item)(nil),          // 18: vireo.wire.Item
+	(ItemStatus)(0),             // 0: vireo.wire.ItemStatus
+	(*FromWorker)(nil),          // 1: vireo.wire.FromWorker
+	(*SlotStatus)(nil),          // 2: vireo.wire.SlotStatus
+	(*Join)(nil),                // 3: vireo.wire.Join
+	(*Leave)(nil),               // 4: vireo.wire.Leave
+	(*WorkerHello)(nil),         // 5: vireo.wire.WorkerHello
+	(*HostedStage)(nil),         // 6: vireo.wire.HostedStage
+	(*ToWorker)(nil),            // 7: vireo.wire.ToWorker
+	(*Redirect)(nil),            // 8: vireo.wire.Redirect
+	(*Claim)(nil),               // 9: vireo.wire.Claim
+	(*Directory)(nil),           // 10: vireo.wire.Directory
+	(*Batch)(nil),               // 11: vireo.wire.Batch
+	(*StoreSettings)(nil),       // 12: vireo.wire.StoreSettings
+	(*Forwarding)(nil),          // 13: vireo.wire.Forwarding
+	(*BatchResult)(nil),         // 14: vireo.wire.BatchResult
+	(*MemberInput)(nil),         // 15: vireo.wire.MemberInput
+	(*Transfer)(nil),            // 16: vireo.wire.Transfer
+	(*PartitionAssignment)(nil), // 17: vireo.wire.PartitionAssignment
+	(ShardRole)(0),              // 18: vireo.wire.ShardRole
+	(*Item)(nil),                // 19: vireo.wire.Item
 }
 var file_internal_protocol_wire_worker_proto_depIdxs = []int32{
 	5,  // 0: vireo.wire.FromWorker.hello:type_name -> vireo.wire.WorkerHello
@@ -1742,22 +1777,24 @@ var file_internal_protocol_wire_worker_proto_depIdxs = []int32{
 	16, // 4: vireo.wire.FromWorker.transfer:type_name -> vireo.wire.Transfer
 	16, // 5: vireo.wire.FromWorker.reports:type_name -> vireo.wire.Transfer
 	2,  // 6: vireo.wire.FromWorker.slot_status:type_name -> vireo.wire.SlotStatus
-	6,  // 7: vireo.wire.WorkerHello.stages:type_name -> vireo.wire.HostedStage
-	11, // 8: vireo.wire.ToWorker.batch:type_name -> vireo.wire.Batch
-	10, // 9: vireo.wire.ToWorker.directory:type_name -> vireo.wire.Directory
-	8,  // 10: vireo.wire.ToWorker.redirect:type_name -> vireo.wire.Redirect
-	9,  // 11: vireo.wire.ToWorker.claim:type_name -> vireo.wire.Claim
-	17, // 12: vireo.wire.Directory.role:type_name -> vireo.wire.ShardRole
-	13, // 13: vireo.wire.Batch.forwardings:type_name -> vireo.wire.Forwarding
-	12, // 14: vireo.wire.Batch.store:type_name -> vireo.wire.StoreSettings
-	18, // 15: vireo.wire.Forwarding.items:type_name -> vireo.wire.Item
-	0,  // 16: vireo.wire.BatchResult.statuses:type_name -> vireo.wire.ItemStatus
-	15, // 17: vireo.wire.BatchResult.member_inputs:type_name -> vireo.wire.MemberInput
-	18, // [18:18] is the sub-list for method output_type
-	18, // [18:18] is the sub-list for method input_type
-	18, // [18:18] is the sub-list for extension type_name
-	18, // [18:18] is the sub-list for extension extendee
-	0,  // [0:18] is the sub-list for field type_name
+	17, // 7: vireo.wire.FromWorker.partitions:type_name -> vireo.wire.PartitionAssignment
+	6,  // 8: vireo.wire.WorkerHello.stages:type_name -> vireo.wire.HostedStage
+	11, // 9: vireo.wire.ToWorker.batch:type_name -> vireo.wire.Batch
+	10, // 10: vireo.wire.ToWorker.directory:type_name -> vireo.wire.Directory
+	8,  // 11: vireo.wire.ToWorker.redirect:type_name -> vireo.wire.Redirect
+	9,  // 12: vireo.wire.ToWorker.claim:type_name -> vireo.wire.Claim
+	17, // 13: vireo.wire.ToWorker.partitions:type_name -> vireo.wire.PartitionAssignment
+	18, // 14: vireo.wire.Directory.role:type_name -> vireo.wire.ShardRole
+	13, // 15: vireo.wire.Batch.forwardings:type_name -> vireo.wire.Forwarding
+	12, // 16: vireo.wire.Batch.store:type_name -> vireo.wire.StoreSettings
+	19, // 17: vireo.wire.Forwarding.items:type_name -> vireo.wire.Item
+	0,  // 18: vireo.wire.BatchResult.statuses:type_name -> vireo.wire.ItemStatus
+	15, // 19: vireo.wire.BatchResult.member_inputs:type_name -> vireo.wire.MemberInput
+	20, // [20:20] is the sub-list for method output_type
+	20, // [20:20] is the sub-list for method input_type
+	20, // [20:20] is the sub-list for extension type_name
+	20, // [20:20] is the sub-list for extension extendee
+	0,  // [0:20] is the sub-list for field type_name
 }
 
 func init() { file_internal_protocol_wire_worker_proto_init() }
@@ -1766,6 +1803,7 @@ func file_internal_protocol_wire_worker_proto_init() {
 		return
 	}
 	file_internal_protocol_wire_dispatch_proto_init()
+	file_internal_protocol_wire_partition_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
