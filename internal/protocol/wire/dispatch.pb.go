@@ -673,10 +673,12 @@ func (x *Assignment) GetStandbyStages() []uint32 {
 	return nil
 }
 
-// Roster lists the shards of all stages, as one leader sees them.
+// Roster lists the shards of all stages. A host has one, from the leader of the lowest cell that it hears.
 type Roster struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Shards        []*Shard               `protobuf:"bytes,1,rep,name=shards,proto3" json:"shards,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Shards []*Shard               `protobuf:"bytes,1,rep,name=shards,proto3" json:"shards,omitempty"`
+	// A hash of shards, so a new coordinator that finds the same shards sends nothing. Never 0.
+	Version       uint64 `protobuf:"fixed64,70,opt,name=version,proto3" json:"version,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -716,6 +718,13 @@ func (x *Roster) GetShards() []*Shard {
 		return x.Shards
 	}
 	return nil
+}
+
+func (x *Roster) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
 }
 
 type Shard struct {
@@ -1350,12 +1359,16 @@ type Probe struct {
 	// If not 0, the host lists the requests of this cell that it holds.
 	InventoryRound uint64         `protobuf:"varint,8,opt,name=inventory_round,json=inventoryRound,proto3" json:"inventory_round,omitempty"`
 	Cancellations  *Cancellations `protobuf:"bytes,12,opt,name=cancellations,proto3" json:"cancellations,omitempty"`
-	// Sent after each change, and until the host answers.
+	// From the coordinator, while the host reports another version.
 	Roster *Roster `protobuf:"bytes,13,opt,name=roster,proto3" json:"roster,omitempty"`
 	// From the coordinator, while the host reports other roles.
 	Assignment *Assignment `protobuf:"bytes,14,opt,name=assignment,proto3" json:"assignment,omitempty"`
 	// If not 0, the host drops an item with a large output that is not logged, once its OutputQueue has this size.
 	MaxQueueBytes int64 `protobuf:"varint,40,opt,name=max_queue_bytes,json=maxQueueBytes,proto3" json:"max_queue_bytes,omitempty"`
+	// The leader has enough dedicated hosts, so a log node without a role needs no links to other cells.
+	HasDedicatedHosts bool `protobuf:"varint,70,opt,name=has_dedicated_hosts,json=hasDedicatedHosts,proto3" json:"has_dedicated_hosts,omitempty"`
+	// The summaries in the answer need not have their cost models.
+	OmitsCosts    bool `protobuf:"varint,71,opt,name=omits_costs,json=omitsCosts,proto3" json:"omits_costs,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1474,6 +1487,20 @@ func (x *Probe) GetMaxQueueBytes() int64 {
 	return 0
 }
 
+func (x *Probe) GetHasDedicatedHosts() bool {
+	if x != nil {
+		return x.HasDedicatedHosts
+	}
+	return false
+}
+
+func (x *Probe) GetOmitsCosts() bool {
+	if x != nil {
+		return x.OmitsCosts
+	}
+	return false
+}
+
 // Cancellations lists the requests of a cell that a host should put in no further batch.
 type Cancellations struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1545,9 +1572,12 @@ type HostStatus struct {
 	HeldBytes int64      `protobuf:"varint,8,opt,name=held_bytes,json=heldBytes,proto3" json:"held_bytes,omitempty"`
 	Inventory *Inventory `protobuf:"bytes,9,opt,name=inventory,proto3" json:"inventory,omitempty"`
 	// Only to lowest_cell.
-	Events        []*HostEvent `protobuf:"bytes,10,rep,name=events,proto3" json:"events,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Events []*HostEvent `protobuf:"bytes,10,rep,name=events,proto3" json:"events,omitempty"`
+	// The version of the host's roster, or 0, and the number of hosts that it lists.
+	RosterVersion   uint64 `protobuf:"fixed64,70,opt,name=roster_version,json=rosterVersion,proto3" json:"roster_version,omitempty"`
+	RosterHostCount uint32 `protobuf:"varint,71,opt,name=roster_host_count,json=rosterHostCount,proto3" json:"roster_host_count,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *HostStatus) Reset() {
@@ -1650,6 +1680,20 @@ func (x *HostStatus) GetEvents() []*HostEvent {
 	return nil
 }
 
+func (x *HostStatus) GetRosterVersion() uint64 {
+	if x != nil {
+		return x.RosterVersion
+	}
+	return 0
+}
+
+func (x *HostStatus) GetRosterHostCount() uint32 {
+	if x != nil {
+		return x.RosterHostCount
+	}
+	return 0
+}
+
 type StageReport struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Stage uint32                 `protobuf:"varint,1,opt,name=stage,proto3" json:"stage,omitempty"`
@@ -1662,8 +1706,10 @@ type StageReport struct {
 	Canary  *vireov1.CanaryStatus `protobuf:"bytes,12,opt,name=canary,proto3" json:"canary,omitempty"`
 	// Those of linked_workers that the canary keeps from some requests.
 	LimitedWorkers uint32 `protobuf:"varint,13,opt,name=limited_workers,json=limitedWorkers,proto3" json:"limited_workers,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The part of the host's capacity that the stage's queue takes, averaged over some seconds.
+	HostLoad      float32 `protobuf:"fixed32,70,opt,name=host_load,json=hostLoad,proto3" json:"host_load,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *StageReport) Reset() {
@@ -1741,6 +1787,13 @@ func (x *StageReport) GetCanary() *vireov1.CanaryStatus {
 func (x *StageReport) GetLimitedWorkers() uint32 {
 	if x != nil {
 		return x.LimitedWorkers
+	}
+	return 0
+}
+
+func (x *StageReport) GetHostLoad() float32 {
+	if x != nil {
+		return x.HostLoad
 	}
 	return 0
 }
@@ -1995,9 +2048,10 @@ const file_internal_protocol_wire_dispatch_proto_rawDesc = "" +
 	"\n" +
 	"Assignment\x12#\n" +
 	"\ractive_stages\x18\x01 \x03(\rR\factiveStages\x12%\n" +
-	"\x0estandby_stages\x18\x02 \x03(\rR\rstandbyStages\"9\n" +
+	"\x0estandby_stages\x18\x02 \x03(\rR\rstandbyStages\"M\n" +
 	"\x06Roster\x12)\n" +
-	"\x06shards\x18\x01 \x03(\v2\x11.vireo.wire.ShardR\x06shardsJ\x04\bF\x10G\"K\n" +
+	"\x06shards\x18\x01 \x03(\v2\x11.vireo.wire.ShardR\x06shards\x12\x18\n" +
+	"\aversion\x18F \x01(\x06R\aversion\"K\n" +
 	"\x05Shard\x12\x14\n" +
 	"\x05stage\x18\x01 \x01(\rR\x05stage\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x12\n" +
@@ -2056,7 +2110,7 @@ const file_internal_protocol_wire_dispatch_proto_rawDesc = "" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x1a\n" +
 	"\bsequence\x18\x03 \x01(\x06R\bsequence\x12\x1d\n" +
 	"\n" +
-	"is_granted\x18\x04 \x01(\bR\tisGranted\"\xd8\x03\n" +
+	"is_granted\x18\x04 \x01(\bR\tisGranted\"\xa9\x04\n" +
 	"\x05Probe\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\rR\x04cell\x12%\n" +
 	"\x0eleader_address\x18\x02 \x01(\tR\rleaderAddress\x12\x19\n" +
@@ -2071,10 +2125,13 @@ const file_internal_protocol_wire_dispatch_proto_rawDesc = "" +
 	"\n" +
 	"assignment\x18\x0e \x01(\v2\x16.vireo.wire.AssignmentR\n" +
 	"assignment\x12&\n" +
-	"\x0fmax_queue_bytes\x18( \x01(\x03R\rmaxQueueBytesJ\x04\b\x1e\x10\x1fJ\x04\b\x1f\x10 \"C\n" +
+	"\x0fmax_queue_bytes\x18( \x01(\x03R\rmaxQueueBytes\x12.\n" +
+	"\x13has_dedicated_hosts\x18F \x01(\bR\x11hasDedicatedHosts\x12\x1f\n" +
+	"\vomits_costs\x18G \x01(\bR\n" +
+	"omitsCostsJ\x04\b\x1e\x10\x1fJ\x04\b\x1f\x10 \"C\n" +
 	"\rCancellations\x12\x14\n" +
 	"\x05terms\x18\x01 \x03(\x04R\x05terms\x12\x1c\n" +
-	"\tsequences\x18\x02 \x03(\x06R\tsequences\"\xfb\x02\n" +
+	"\tsequences\x18\x02 \x03(\x06R\tsequences\"\xce\x03\n" +
 	"\n" +
 	"HostStatus\x12\x19\n" +
 	"\bclock_us\x18\x01 \x01(\x03R\aclockUs\x12\"\n" +
@@ -2091,7 +2148,9 @@ const file_internal_protocol_wire_dispatch_proto_rawDesc = "" +
 	"held_bytes\x18\b \x01(\x03R\theldBytes\x123\n" +
 	"\tinventory\x18\t \x01(\v2\x15.vireo.wire.InventoryR\tinventory\x12-\n" +
 	"\x06events\x18\n" +
-	" \x03(\v2\x15.vireo.wire.HostEventR\x06events\"\x8f\x02\n" +
+	" \x03(\v2\x15.vireo.wire.HostEventR\x06events\x12%\n" +
+	"\x0eroster_version\x18F \x01(\x06R\rrosterVersion\x12*\n" +
+	"\x11roster_host_count\x18G \x01(\rR\x0frosterHostCount\"\xac\x02\n" +
 	"\vStageReport\x12\x14\n" +
 	"\x05stage\x18\x01 \x01(\rR\x05stage\x12%\n" +
 	"\x0elinked_workers\x18\x02 \x01(\rR\rlinkedWorkers\x12%\n" +
@@ -2099,7 +2158,8 @@ const file_internal_protocol_wire_dispatch_proto_rawDesc = "" +
 	"\asummary\x18\x03 \x01(\fR\asummary\x12)\n" +
 	"\x04role\x18\x05 \x01(\x0e2\x15.vireo.wire.ShardRoleR\x04role\x12.\n" +
 	"\x06canary\x18\f \x01(\v2\x16.vireo.v1.CanaryStatusR\x06canary\x12'\n" +
-	"\x0flimited_workers\x18\r \x01(\rR\x0elimitedWorkers\"\xbf\x01\n" +
+	"\x0flimited_workers\x18\r \x01(\rR\x0elimitedWorkers\x12\x1b\n" +
+	"\thost_load\x18F \x01(\x02R\bhostLoad\"\xbf\x01\n" +
 	"\tInventory\x12\x14\n" +
 	"\x05round\x18\x01 \x01(\x04R\x05round\x12\x14\n" +
 	"\x05terms\x18\x02 \x03(\x04R\x05terms\x12\x1c\n" +

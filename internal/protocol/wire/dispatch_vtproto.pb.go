@@ -631,6 +631,14 @@ func (m *Roster) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Version != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Version))
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xb1
+	}
 	if len(m.Shards) > 0 {
 		for iNdEx := len(m.Shards) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.Shards[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -1237,6 +1245,30 @@ func (m *Probe) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.OmitsCosts {
+		i--
+		if m.OmitsCosts {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xb8
+	}
+	if m.HasDedicatedHosts {
+		i--
+		if m.HasDedicatedHosts {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xb0
+	}
 	if m.MaxQueueBytes != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MaxQueueBytes))
 		i--
@@ -1415,6 +1447,21 @@ func (m *HostStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.RosterHostCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RosterHostCount))
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xb8
+	}
+	if m.RosterVersion != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.RosterVersion))
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xb1
+	}
 	if m.HostClockUs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.HostClockUs))
 		i--
@@ -1526,6 +1573,14 @@ func (m *StageReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.HostLoad != 0 {
+		i -= 4
+		binary.LittleEndian.PutUint32(dAtA[i:], uint32(math.Float32bits(float32(m.HostLoad))))
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xb5
 	}
 	if m.LimitedWorkers != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LimitedWorkers))
@@ -2024,6 +2079,9 @@ func (m *Roster) SizeVT() (n int) {
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	if m.Version != 0 {
+		n += 10
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2305,6 +2363,12 @@ func (m *Probe) SizeVT() (n int) {
 	if m.MaxQueueBytes != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.MaxQueueBytes))
 	}
+	if m.HasDedicatedHosts {
+		n += 3
+	}
+	if m.OmitsCosts {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2372,6 +2436,12 @@ func (m *HostStatus) SizeVT() (n int) {
 	if m.HostClockUs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.HostClockUs))
 	}
+	if m.RosterVersion != 0 {
+		n += 10
+	}
+	if m.RosterHostCount != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.RosterHostCount))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2410,6 +2480,9 @@ func (m *StageReport) SizeVT() (n int) {
 	}
 	if m.LimitedWorkers != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.LimitedWorkers))
+	}
+	if m.HostLoad != 0 {
+		n += 6
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3986,6 +4059,16 @@ func (m *Roster) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 70:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Version", wireType)
+			}
+			m.Version = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Version = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5790,6 +5873,46 @@ func (m *Probe) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 70:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasDedicatedHosts", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasDedicatedHosts = bool(v != 0)
+		case 71:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OmitsCosts", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.OmitsCosts = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6259,6 +6382,35 @@ func (m *HostStatus) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 70:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RosterVersion", wireType)
+			}
+			m.RosterVersion = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.RosterVersion = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 71:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RosterHostCount", wireType)
+			}
+			m.RosterHostCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RosterHostCount |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6480,6 +6632,17 @@ func (m *StageReport) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 70:
+			if wireType != 5 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HostLoad", wireType)
+			}
+			var v uint32
+			if (iNdEx + 4) > l {
+				return io.ErrUnexpectedEOF
+			}
+			v = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
+			iNdEx += 4
+			m.HostLoad = float32(math.Float32frombits(v))
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
