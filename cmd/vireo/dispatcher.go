@@ -45,6 +45,7 @@ away before it stops.`,
 				return fmt.Errorf("--listen: %w", err)
 			}
 			defer mux.Close()
+			environment.Registry.MustRegister(dispatcher.NewTrafficCollector(mux))
 			environment.Dialer.Address = *address
 			host := dispatcher.New(dispatcher.Options{
 				Name: environment.Name, HasGeneratedName: hasGeneratedName, Address: *address, IsDedicated: true,

@@ -86,7 +86,7 @@ func mergeMeasurements(readers []*history.Reader) (*measurements, error) {
 			return nil, fmt.Errorf("%s: measurements: %w", reader.Name, err)
 		}
 		if part.Fleet != nil {
-			total.Fleet, total.Usage, total.Overtime = part.Fleet, part.Usage, part.Overtime
+			total.Fleet, total.Usage, total.Traffic, total.Overtime = part.Fleet, part.Usage, part.Traffic, part.Overtime
 		}
 		total.GeneratorCPU += part.GeneratorCPU
 		total.ServiceTimeRatio = cmp.Or(total.ServiceTimeRatio, part.ServiceTimeRatio)
@@ -262,6 +262,7 @@ func (a *analysis) buildReport(verdict *checker.Result) *Report {
 		}
 		r.CPUMicrosPerRequest = &report.CPUUsage{Log: perRequest("log") + perRequest("dispatcher"), Gateway: perRequest("gateway"), Worker: perRequest("worker")}
 	}
+	r.TrafficPerRequest = divideTraffic(measured.Traffic, float64(max(r.Offered, 1)))
 	if measured.TraceLowerBound != nil {
 		r.LowerBound = *measured.TraceLowerBound
 	}

@@ -149,6 +149,7 @@ func (r *loadRun) executeOnCluster(ctx context.Context, cluster *localCluster, l
 	tasks := []func(context.Context){
 		injector.injectFaults,
 		func(ctx context.Context) { r.measureUsage(ctx, cluster.Cluster) },
+		func(ctx context.Context) { r.measureTraffic(ctx, cluster.Cluster) },
 		func(ctx context.Context) {
 			if local.Operate != nil {
 				local.Operate(ctx, cluster.Cluster, r.getMeasurementStart())

@@ -22,6 +22,7 @@ const statusTimeout = 3 * report.TimelineStep
 type measurements struct {
 	Fleet            workload.Fleet       `json:"fleet,omitempty"`
 	Usage            map[string]RoleUsage `json:"usage,omitempty"`
+	Traffic          map[string]Traffic   `json:"traffic,omitempty"`
 	GeneratorCPU     time.Duration        `json:"generator_cpu_ns"`
 	ServiceTimeRatio *float64             `json:"service_time_ratio,omitempty"`
 	Exits            []Exit               `json:"exits,omitempty"`

@@ -38,6 +38,8 @@ type Report struct {
 	Elections       []Election           `json:"elections,omitempty"`
 	UnexpectedExits []Exit               `json:"unexpected_exits,omitempty"`
 	Checked         checker.Evidence     `json:"checked"`
+	// TrafficPerRequest is by channel.
+	TrafficPerRequest map[string]Traffic `json:"traffic_per_request,omitempty"`
 	*report.Report
 }
 
@@ -98,6 +100,9 @@ func (r *Report) WriteText(output io.Writer) error {
 	text.WriteString("\n")
 	if len(r.Usage) > 0 {
 		text.WriteString(report.FormatTable(r.listUsageRows()) + "\n")
+	}
+	if len(r.TrafficPerRequest) > 0 {
+		text.WriteString(report.FormatTable(r.listTrafficRows()) + "\n")
 	}
 	for _, line := range r.listFindings() {
 		text.WriteString(line + "\n")

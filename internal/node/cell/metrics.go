@@ -12,6 +12,7 @@ import (
 
 	pb "example.com/vireo/api/vireov1"
 	"example.com/vireo/internal/core/nodelist"
+	"example.com/vireo/internal/node/dispatcher"
 	"example.com/vireo/internal/ops/timeline"
 	"example.com/vireo/internal/protocol/wire"
 	"example.com/vireo/internal/storage/raftlog"
@@ -45,6 +46,7 @@ func (collector) Describe(chan<- *prometheus.Desc) {}
 
 func (c collector) Collect(metrics chan<- prometheus.Metric) {
 	n := c.node
+	dispatcher.NewTrafficCollector(n.mux).Collect(metrics)
 	cell := metricWriter{metrics, prometheus.Labels{"cell": strconv.Itoa(n.identity.Cell)}}
 	raft := n.log.Status()
 	cell.writeGauge("vireo_raft_term", "The node's Raft term.", float64(raft.Term))

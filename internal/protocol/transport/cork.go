@@ -30,8 +30,9 @@ type corkedConnection struct {
 	mutex sync.Mutex
 	// pending is nil unless the connection is corked.
 	pending *[]byte
-	// onClose is nil for a dialed connection.
+	// onClose and traffic are nil for a dialed connection.
 	onClose func(socket net.Conn)
+	traffic *Traffic
 }
 
 func (c *corkedConnection) Close() error {
@@ -41,7 +42,14 @@ func (c *corkedConnection) Close() error {
 	return c.Conn.Close()
 }
 
+func (c *corkedConnection) Read(buffer []byte) (int, error) {
+	count, err := c.Conn.Read(buffer)
+	c.traffic.addBytes(count)
+	return count, err
+}
+
 func (c *corkedConnection) Write(data []byte) (int, error) {
+	c.traffic.addBytes(len(data))
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if c.pending == nil {

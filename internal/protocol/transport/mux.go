@@ -28,6 +28,7 @@ const (
 type channelListener struct {
 	*QueueListener
 	channel Channel
+	traffic *Traffic
 }
 
 // Mux serves every channel of a node on one port.
@@ -82,7 +83,7 @@ func ListenAsLogNode(identity *wire.LogNodeIdentity, address string, credentials
 		if credentials.Role == pki.RoleDispatcher && !channel.allowsServer(credentials.Role) {
 			continue
 		}
-		mux.listeners[channel.formatProtocol()] = channelListener{NewQueueListener(ctx, listener.Addr()), channel}
+		mux.listeners[channel.formatProtocol()] = channelListener{NewQueueListener(ctx, listener.Addr()), channel, &Traffic{}}
 		mux.tlsConfig.NextProtos = append(mux.tlsConfig.NextProtos, channel.formatProtocol())
 	}
 	mux.goroutines.Go(func() { mux.acceptConnections(ctx) })
@@ -173,7 +174,8 @@ func (mux *Mux) acceptConnections(ctx context.Context) {
 func (mux *Mux) routeConnection(ctx context.Context, connection net.Conn) error {
 	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
 	defer cancel()
-	secure := tls.Server(&corkedConnection{Conn: connection, onClose: mux.callers.removeCaller}, mux.tlsConfig)
+	socket := &corkedConnection{Conn: connection, onClose: mux.callers.removeCaller}
+	secure := tls.Server(socket, mux.tlsConfig)
 	stopClosing := context.AfterFunc(ctx, func() { _ = connection.Close() })
 	// The first write runs the TLS handshake.
 	err := mux.callers.greetCaller(secure, connection, mux.BuildGreeting())
@@ -186,6 +188,7 @@ func (mux *Mux) routeConnection(ctx context.Context, connection net.Conn) error 
 		return err
 	}
 	listener := mux.listeners[secure.ConnectionState().NegotiatedProtocol]
+	socket.traffic = listener.traffic
 	if !listener.Offer(ctx, secure) {
 		mux.callers.removeCaller(connection)
 		return fmt.Errorf("channel %q is not accepting connections", listener.channel)

@@ -1,0 +1,109 @@
+package bench
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+	"strconv"
+	"sync"
+
+	"github.com/prometheus/common/expfmt"
+	"github.com/prometheus/common/model"
+
+	"example.com/vireo/internal/ops/localcluster"
+)
+
+// Traffic is what nodes sent each other on one channel, in both directions.
+type Traffic struct {
+	Bytes    float64 `json:"bytes"`
+	Messages float64 `json:"messages"`
+}
+
+// totalChannel is the key of the sum in Report.TrafficPerRequest.
+const totalChannel = "total"
+
+// measureTraffic leaves out the nodes that restart or do not answer during the measured interval.
+func (r *loadRun) measureTraffic(ctx context.Context, cluster *localcluster.Cluster) {
+	if !sleepUntil(ctx, r.getMeasurementStart()) {
+		return
+	}
+	traffic := map[string]Traffic{}
+	var mutex sync.Mutex
+	var scrapers sync.WaitGroup
+	for _, node := range cluster.ListNodes() {
+		if node.Role != localcluster.RoleLog && node.Role != localcluster.RoleDispatcher {
+			continue
+		}
+		scrapers.Go(func() {
+			url, pid := fmt.Sprintf("http://:%s@%s/metrics", cluster.ServiceToken, node.MetricsAddress), node.PID()
+			first := scrapeTraffic(ctx, url)
+			if first == nil || !sleepUntil(ctx, r.getMeasurementStart().Add(r.workload.Duration())) {
+				return
+			}
+			last := scrapeTraffic(ctx, url)
+			if node.PID() != pid {
+				return
+			}
+			mutex.Lock()
+			defer mutex.Unlock()
+			for channel, counts := range last {
+				sum := traffic[channel]
+				traffic[channel] = Traffic{sum.Bytes + counts.Bytes - first[channel].Bytes, sum.Messages + counts.Messages - first[channel].Messages}
+			}
+		})
+	}
+	scrapers.Wait()
+	r.measurements.Traffic = traffic
+}
+
+// scrapeTraffic returns a node's counters by channel, or nil if it does not answer.
+func scrapeTraffic(ctx context.Context, url string) map[string]Traffic {
+	ctx, cancel := context.WithTimeout(ctx, statusTimeout)
+	defer cancel()
+	var text bytes.Buffer
+	if download(ctx, url, &text) != nil {
+		return nil
+	}
+	parser := expfmt.NewTextParser(model.LegacyValidation)
+	families, err := parser.TextToMetricFamilies(&text)
+	if err != nil {
+		return nil
+	}
+	traffic := map[string]Traffic{}
+	for _, metric := range families["vireo_link_bytes_total"].GetMetric() {
+		traffic[metric.GetLabel()[0].GetValue()] = Traffic{Bytes: metric.GetCounter().GetValue()}
+	}
+	for _, metric := range families["vireo_link_messages_total"].GetMetric() {
+		channel := metric.GetLabel()[0].GetValue()
+		traffic[channel] = Traffic{traffic[channel].Bytes, metric.GetCounter().GetValue()}
+	}
+	return traffic
+}
+
+// divideTraffic returns the traffic per request of each channel that had any, and of totalChannel.
+func divideTraffic(traffic map[string]Traffic, requestCount float64) map[string]Traffic {
+	shares := map[string]Traffic{}
+	for channel, counts := range traffic {
+		if counts.Bytes > 0 {
+			share, total := Traffic{counts.Bytes / requestCount, counts.Messages / requestCount}, shares[totalChannel]
+			shares[channel], shares[totalChannel] = share, Traffic{total.Bytes + share.Bytes, total.Messages + share.Messages}
+		}
+	}
+	return shares
+}
+
+func (r *Report) listTrafficRows() [][]string {
+	rows := [][]string{{"channel", "bytes/request", "messages/request"}}
+	for _, channel := range slices.Sorted(maps.Keys(r.TrafficPerRequest)) {
+		traffic := r.TrafficPerRequest[channel]
+		row := []string{channel, strconv.FormatFloat(traffic.Bytes, 'f', 0, 64), strconv.FormatFloat(traffic.Messages, 'f', 3, 64)}
+		if channel == totalChannel {
+			rows = slices.Insert(rows, 1, row)
+		} else {
+			rows = append(rows, row)
+		}
+	}
+	return rows
+}

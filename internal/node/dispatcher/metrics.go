@@ -1,0 +1,20 @@
+package dispatcher
+
+import (
+	"github.com/prometheus/client_golang/prometheus"
+
+	"example.com/vireo/internal/protocol/transport"
+)
+
+// NewTrafficCollector returns the metrics of the connections that mux has accepted.
+func NewTrafficCollector(mux *transport.Mux) prometheus.Collector {
+	labels := []string{"channel"}
+	bytes := prometheus.NewDesc("vireo_link_bytes_total", "Bytes in both directions of the connections that other nodes opened.", labels, nil)
+	messages := prometheus.NewDesc("vireo_link_messages_total", "Messages in both directions of the connections that other nodes opened.", labels, nil)
+	return prometheus.CollectorFunc(func(metrics chan<- prometheus.Metric) {
+		for channel, traffic := range mux.ListTraffic() {
+			metrics <- prometheus.MustNewConstMetric(bytes, prometheus.CounterValue, float64(traffic.Bytes.Load()), string(channel))
+			metrics <- prometheus.MustNewConstMetric(messages, prometheus.CounterValue, float64(traffic.Messages.Load()), string(channel))
+		}
+	})
+}

@@ -1,0 +1,35 @@
+package transport
+
+import (
+	"sync/atomic"
+)
+
+// Traffic counts both directions of the connections that a Mux has accepted on one channel. Each
+// connection has one such end, so the sum over all log nodes and dispatchers covers the cluster once.
+type Traffic struct {
+	// Bytes includes TLS's overhead. Messages leaves out keepalives and the calls of ChannelControl.
+	Bytes, Messages atomic.Int64
+}
+
+// The methods below do nothing for the nil Traffic of a dialed connection.
+
+func (t *Traffic) addBytes(count int) {
+	if t != nil {
+		t.Bytes.Add(int64(count))
+	}
+}
+
+func (t *Traffic) addMessages(count int) {
+	if t != nil {
+		t.Messages.Add(int64(count))
+	}
+}
+
+// ListTraffic returns the counters of each channel that mux serves.
+func (mux *Mux) ListTraffic() map[Channel]*Traffic {
+	traffic := map[Channel]*Traffic{}
+	for _, listener := range mux.listeners {
+		traffic[listener.channel] = listener.traffic
+	}
+	return traffic
+}
