@@ -22,7 +22,7 @@ import (
 // startCluster also returns the path of the index service's record file.
 func startCluster(t *testing.T, w *workload.Workload, cellCount int) (*localcluster.Cluster, string) {
 	t.Helper()
-	options, simulation, err := testbed.NewOptions(w, "", newFleet(w, cellCount), "sleep")
+	options, simulation, err := testbed.NewOptions(w, "", newFleet(w, cellCount), workload.Layout{}, "sleep")
 	require.NoError(t, err)
 	cluster := clustertest.Start(t, options)
 	return cluster, simulation.RecordFile

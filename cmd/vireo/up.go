@@ -15,7 +15,6 @@ import (
 	"github.com/spf13/cobra"
 
 	"example.com/vireo/internal/bench/testbed"
-	"example.com/vireo/internal/core/route"
 	"example.com/vireo/internal/ops/config"
 	"example.com/vireo/internal/ops/localcluster"
 	"example.com/vireo/internal/planning/baseline"
@@ -82,9 +81,8 @@ func (up *upFlags) buildOptions() (localcluster.Options, error) {
 	if err != nil {
 		return localcluster.Options{}, err
 	}
-	options, _, err := testbed.NewOptions(simulated, up.workload.policy, fleet, up.work)
+	options, _, err := testbed.NewOptions(simulated, up.workload.policy, fleet, layout, up.work)
 	options.DispatcherCount = up.workload.selectDispatcherCount(simulated)
-	options.SetSlotCount(layout.SlotCount)
 	return options, err
 }
 
@@ -102,6 +100,9 @@ func (up *upFlags) buildFileOptions() (localcluster.Options, error) {
 			return localcluster.Options{}, fmt.Errorf("--replicas: %w", err)
 		}
 	}
+	if shared.flags.Changed("slots") {
+		file.SetSlots(shared.slotCount)
+	}
 	cellCount := shared.cellCount
 	if !shared.flags.Changed("cells") {
 		cellCount = max(1, len(file.Cells))
@@ -111,30 +112,31 @@ func (up *upFlags) buildFileOptions() (localcluster.Options, error) {
 		return localcluster.Options{}, err
 	}
 	options, err := localcluster.NewFileOptions(file, cellCount)
-	if shared.flags.Changed("slots") {
-		options.SetSlotCount(shared.slotCount)
-	}
-	options.Replicas = localcluster.DistributeReplicas(file, cellCount, slices.Max(poolOfStream)+1)
+	options.Workers = localcluster.ListFileWorkers(file, cellCount, slices.Max(poolOfStream)+1)
 	return options, err
 }
 
 // overrideReplicas applies a count per stage or group, or a total. A cluster file has no
 // cost curves, so a total is split evenly.
 func overrideReplicas(file *config.File, value string) error {
-	units := route.ListUnits(file.Chain())
+	groups := file.ListGroups()
 	fields := strings.Split(value, ",")
-	if len(fields) != 1 && len(fields) != len(units) {
-		return fmt.Errorf("has %d values, expected a total or one for each of the %d stages or groups", len(fields), len(units))
+	if len(fields) != 1 && len(fields) != len(groups) {
+		return fmt.Errorf("has %d values, expected a total or one for each of the %d stages or groups", len(fields), len(groups))
 	}
-	for index, unit := range units {
+	for index, group := range groups {
 		count, err := strconv.Atoi(strings.TrimSpace(fields[index%len(fields)]))
 		if len(fields) == 1 {
-			count = (count + len(units) - 1 - index) / len(units)
+			count = (count + len(groups) - 1 - index) / len(groups)
 		}
 		if err != nil || count < 1 {
-			return fmt.Errorf("%q gives stage %q no replica", value, unit.Stage.Name)
+			return fmt.Errorf("%q gives stage %q no replica", value, group.Name)
 		}
-		file.Stages[unit.First].Replicas = count
+		for index := range file.Stages {
+			if stage := &file.Stages[index]; slices.Contains(group.ListStages(), stage.Name) {
+				stage.Replicas = count
+			}
+		}
 	}
 	return nil
 }

@@ -109,10 +109,11 @@ func startHarness(t *testing.T, s setup) *harness {
 		t.Cleanup(server.Close)
 		h.handlerURLs = append(h.handlerURLs, server.URL)
 	}
-	options, err := localcluster.NewFileOptions(h.buildFile(all), s.cellCount)
+	file := h.buildFile(all)
+	file.SetSlots(s.slotCount)
+	options, err := localcluster.NewFileOptions(file, s.cellCount)
 	require.NoError(t, err)
 	options.InitialChain, options.DispatcherCount = h.buildFile(initial).Chain(), s.dispatcherCount
-	options.SetSlotCount(s.slotCount)
 	if s.hasCanaries {
 		options.Stages = canaryStages{options.Stages, s.replicasPerCell}
 	}

@@ -46,7 +46,7 @@ func (s canaryStages) CompleteWorker(
 ) ([]*localcluster.Node, error) {
 	if (replica.Index+1)%s.replicasPerCell == 0 {
 		worker.Command = append(worker.Command, "--version", canaryVersion, "--header", versionHeader+": "+canaryVersion)
-		worker.Stage += canarySuffix
+		defer func() { worker.Stage += canarySuffix }()
 	}
 	return s.Stages.CompleteWorker(cluster, worker, replica)
 }

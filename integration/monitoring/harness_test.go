@@ -22,7 +22,12 @@ func startCluster(t *testing.T, cellCount int) (*localcluster.Cluster, *client.C
 	workloadJSON, err := os.ReadFile("../testdata/small.json")
 	require.NoError(t, err)
 	options := clustertest.NewSimulationOptions(t, workloadJSON, 1)
-	options.Replicas, options.NoRestart = slices.Repeat(options.Replicas, cellCount), true
+	options.CellCount, options.NoRestart = cellCount, true
+	workersPerCell := len(options.Workers)
+	options.Workers = slices.Repeat(options.Workers, cellCount)
+	for index := range options.Workers {
+		options.Workers[index].Cell = index / workersPerCell
+	}
 	cluster := clustertest.Start(t, options)
 	sdk, err := client.Dial(t.Context(), cluster.NewClientConfig(cluster.Token))
 	require.NoError(t, err)

@@ -45,15 +45,12 @@ func newTwoSplitCluster(t *testing.T, cellCount int) (*testCluster, *recordingSe
 	c := &testCluster{t: t, serviceURL: server.URL}
 	var stages []string
 	for _, stage := range twoSplitStages {
-		stages = append(stages, stage+", replicas: 4, timeout: 3s, max_attempts: 10")
+		stages = append(stages, stage+", replicas: 4, slots: 4, timeout: 3s, max_attempts: 10")
 	}
 	var err error
 	c.options, err = localcluster.NewFileOptions(c.parseFile(localStore, stages...), cellCount)
 	require.NoError(t, err)
-	c.options.DataDirectory, c.options.SlotCounts = t.TempDir(), map[string]int{}
-	for _, stage := range c.options.Chain.Stages {
-		c.options.SlotCounts[stage.Name] = 4
-	}
+	c.options.DataDirectory = t.TempDir()
 	return c, recorder
 }
 

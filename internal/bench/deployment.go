@@ -10,6 +10,7 @@ import (
 	"slices"
 	"strings"
 
+	"example.com/vireo/internal/bench/testbed"
 	"example.com/vireo/internal/ops/config"
 	"example.com/vireo/internal/ops/provision"
 	"example.com/vireo/internal/planning/workload"
@@ -49,10 +50,14 @@ func (d *Deployment) Create(directory string) error {
 		return err
 	}
 	var workers strings.Builder
-	for _, replica := range d.Fleet.ListPlacements(d.Layout) {
-		stage := d.Workload.ListUnits()[replica.Stage].Name
-		fmt.Fprintf(&workers, "--name worker-%s-%d --cell %d --pool %d --stage %s --replica %d --slots %d\n",
-			stage, replica.Index+1, replica.Cell, replica.Pool, stage, replica.Index, replica.SlotCount)
+	for _, placement := range d.Fleet.ListPlacements(d.Layout) {
+		worker := testbed.DescribeWorker(d.Workload, placement)
+		fmt.Fprintf(&workers, "--name worker-%s-%d --cell %d --pool %d --stage %s --replica %d --slots %d",
+			worker.Stage, placement.Index+1, worker.Cell, worker.Pool, worker.Stage, placement.Index, worker.SlotCount)
+		for _, member := range worker.Members {
+			fmt.Fprintf(&workers, " --member %s", member)
+		}
+		workers.WriteByte('\n')
 	}
 	options := provision.Options{Chain: d.Workload.Chain(d.Policy), Cells: cells, GatewayHosts: d.GatewayHosts}
 	if err := provision.Create(provision.Layout(directory), options); err != nil {

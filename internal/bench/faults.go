@@ -156,7 +156,7 @@ func (f *faultInjector) waitForTargets(ctx context.Context, index int) ([]*local
 }
 
 // claimTargets draws a fault's targets and marks them as faulty. It leaves out
-// any log node whose loss would leave its cell without a majority.
+// any log node whose loss would leave its cell without a majority. A worker counts as its slots.
 func (f *faultInjector) claimTargets(index int, candidates []*localcluster.Node) []*localcluster.Node {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
@@ -167,7 +167,8 @@ func (f *faultInjector) claimTargets(index int, candidates []*localcluster.Node)
 	w.Faults[index].Count = len(candidates)
 	var targets []*localcluster.Node
 	for _, drawn := range w.DrawFaultTargets(index, len(candidates)) {
-		if node := candidates[drawn]; len(targets) < count && f.canFailLocked(node) {
+		if node := candidates[drawn]; count > 0 && f.canFailLocked(node) {
+			count -= max(node.SlotCount, 1)
 			f.isFaulty[node], targets = true, append(targets, node)
 		}
 	}

@@ -68,7 +68,7 @@ func RunLocal(ctx context.Context, options Options, local Local) (*Report, error
 	} else if len(entries) > 0 {
 		return nil, fmt.Errorf("data directory %s is not empty: a run starts without data and without a cost profile", local.DataDirectory)
 	}
-	options.printProgress("Starting a cluster with %d replicas %v.", local.Fleet.CountReplicas(), local.Fleet.CountPerStage())
+	options.printProgress("Starting a cluster with %s.", local.Fleet.Describe(local.Layout))
 	cluster, err := startCluster(ctx, options.Workload, local)
 	if err != nil {
 		return nil, fmt.Errorf("start the cluster: %w", err)
@@ -104,13 +104,12 @@ type localCluster struct {
 }
 
 func startCluster(ctx context.Context, w *workload.Workload, local Local) (*localCluster, error) {
-	options, simulation, err := testbed.NewOptions(w, local.Policy, local.Fleet, local.Work)
+	options, simulation, err := testbed.NewOptions(w, local.Policy, local.Fleet, local.Layout, local.Work)
 	if err != nil {
 		return nil, err
 	}
 	options.Binary, options.DataDirectory, options.InitialChain = local.Binary, local.DataDirectory, local.Chain
 	options.DispatcherCount = local.DispatcherCount
-	options.SetSlotCount(local.Layout.SlotCount)
 	cluster := &localCluster{simulation: simulation}
 	if hasFault(w, workload.FaultPartition) {
 		if cluster.relay, err = fault.StartRelay(); err != nil {

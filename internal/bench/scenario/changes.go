@@ -37,7 +37,7 @@ func replaceWorkers(ctx context.Context, operator *operator) error {
 					if err := operator.cluster.RemoveNode(ctx, old); err != nil {
 						return err
 					}
-					_, err := operator.cluster.AddWorkerWithSlots(old.Cell, old.Pool, stage, old.SlotCount, newVersion)
+					_, err := operator.cluster.StartWorker(old.DescribeWorker(), newVersion)
 					return err
 				})
 			}

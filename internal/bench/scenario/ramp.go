@@ -9,6 +9,8 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"example.com/vireo/internal/bench"
+	"example.com/vireo/internal/bench/testbed"
+	"example.com/vireo/internal/core/replica"
 	"example.com/vireo/internal/ops/control"
 	"example.com/vireo/internal/ops/localcluster"
 	"example.com/vireo/internal/planning/workload"
@@ -71,8 +73,9 @@ func (operator *operator) scaleStage(ctx context.Context, cell, stage, count int
 	for ; keptCount < len(workers) && count > 0; keptCount++ {
 		count -= workers[keptCount].SlotCount
 	}
-	for _, slotCount := range operator.cluster.DivideSlots(stage, max(count, 0)) {
-		if _, err := operator.cluster.AddWorkerWithSlots(cell, 0, stage, slotCount, ""); err != nil {
+	for _, slotCount := range replica.DivideSlots(max(count, 0), operator.layout.SlotCount) {
+		placement := workload.Placement{Cell: cell, Stage: stage, SlotCount: slotCount, HostsAllStages: operator.layout.HostsAllStages}
+		if _, err := operator.cluster.StartWorker(testbed.DescribeWorker(operator.workload, placement), ""); err != nil {
 			return err
 		}
 	}

@@ -88,7 +88,7 @@ func (scenario Scenario) Run(ctx context.Context, options bench.Options, local b
 			return nil, err
 		}
 	}
-	operator := &operator{workload: options.Workload, policy: local.Policy, fleet: local.Fleet, lastStreamStart: local.LastStreamStart}
+	operator := &operator{workload: options.Workload, policy: local.Policy, fleet: local.Fleet, layout: local.Layout, lastStreamStart: local.LastStreamStart}
 	local.MaxOvertime = maxOvertime
 	local.ListStageChanges = func() []bench.StageChange { return operator.stageChanges }
 	var operateErr error
@@ -159,6 +159,7 @@ type operator struct {
 	workload         *workload.Workload
 	policy           string
 	fleet            workload.Fleet
+	layout           workload.Layout
 	lastStreamStart  *bench.Latch
 	cluster          *localcluster.Cluster
 	measurementStart time.Time

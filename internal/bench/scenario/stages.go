@@ -9,6 +9,7 @@ import (
 
 	pb "example.com/vireo/api/vireov1"
 	"example.com/vireo/internal/bench"
+	"example.com/vireo/internal/bench/testbed"
 	"example.com/vireo/internal/ops/control"
 	"example.com/vireo/internal/ops/localcluster"
 	"example.com/vireo/internal/planning/workload"
@@ -110,15 +111,14 @@ func addMiddleStage(ctx context.Context, operator *operator) error {
 }
 
 func (operator *operator) startWorkers(ctx context.Context, unitIndex int) error {
-	for cell, pools := range operator.fleet {
-		for pool, counts := range pools {
-			for _, slotCount := range operator.cluster.DivideSlots(unitIndex, counts[unitIndex]) {
-				if _, err := operator.cluster.AddWorkerWithSlots(cell, pool, unitIndex, slotCount, ""); err != nil {
-					return err
-				}
-				time.Sleep(workerStartInterval)
-			}
+	for _, placement := range operator.fleet.ListPlacements(operator.layout) {
+		if placement.Stage != unitIndex {
+			continue
 		}
+		if _, err := operator.cluster.StartWorker(testbed.DescribeWorker(operator.workload, placement), ""); err != nil {
+			return err
+		}
+		time.Sleep(workerStartInterval)
 	}
 	return operator.cluster.WaitUntilServing(ctx)
 }

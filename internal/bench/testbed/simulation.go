@@ -40,7 +40,7 @@ type Simulation struct {
 
 // NewOptions returns the options that run fleet on the stages of w, and their Stages. work is
 // "sleep" or "burn"; "" selects "sleep".
-func NewOptions(w *workload.Workload, policy string, fleet workload.Fleet, work string) (localcluster.Options, *Simulation, error) {
+func NewOptions(w *workload.Workload, policy string, fleet workload.Fleet, layout workload.Layout, work string) (localcluster.Options, *Simulation, error) {
 	// Every worker parses the file when it starts, and needs no arrival rates.
 	withoutSeries := w.Clone()
 	for index := range withoutSeries.Streams {
@@ -48,7 +48,22 @@ func NewOptions(w *workload.Workload, policy string, fleet workload.Fleet, work 
 	}
 	content, err := json.Marshal(withoutSeries)
 	simulation := &Simulation{workloadJSON: content, work: cmp.Or(work, "sleep")}
-	return localcluster.Options{Chain: w.Chain(policy), Replicas: fleet, Stages: simulation}, simulation, err
+	options := localcluster.Options{Chain: w.Chain(policy), CellCount: len(fleet), Stages: simulation}
+	for _, placement := range fleet.ListPlacements(layout) {
+		options.Workers = append(options.Workers, DescribeWorker(w, placement))
+	}
+	return options, simulation, err
+}
+
+// DescribeWorker returns the worker that placement stands for.
+func DescribeWorker(w *workload.Workload, placement workload.Placement) localcluster.Worker {
+	worker := localcluster.Worker{Cell: placement.Cell, Pool: placement.Pool, SlotCount: placement.SlotCount, Stage: w.ListUnits()[placement.Stage].Name}
+	if placement.HostsAllStages {
+		for _, stage := range w.Stages {
+			worker.Members = append(worker.Members, stage.Name)
+		}
+	}
+	return worker
 }
 
 // DescribeServices writes the workers' files, and returns the index service.
@@ -68,6 +83,9 @@ func (s *Simulation) DescribeServices(cluster *localcluster.Cluster) (_ []*local
 func (s *Simulation) CompleteWorker(cluster *localcluster.Cluster, worker *localcluster.Node, replica localcluster.Replica) ([]*localcluster.Node, error) {
 	worker.Command = append(worker.Command, "--workload", cluster.GetPath(workloadFileName), "--work", s.work, "--replica", strconv.Itoa(replica.Index),
 		"--index-address", s.Index.Address, "--index-token-file", cluster.GetPath(indexTokenFileName))
+	for _, member := range worker.Members {
+		worker.Command = append(worker.Command, "--member", member)
+	}
 	// The worker chooses its own value; this keeps the runtime of each of a
 	// thousand processes from first starting threads for every core.
 	worker.Environment = []string{"GOMAXPROCS=1"}

@@ -1,6 +1,7 @@
 package config
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 
@@ -38,6 +39,48 @@ func (v *validator) validateGroups(chain *pb.Chain) {
 	for _, unit := range route.ListUnits(chain) {
 		group := chain.Stages[unit.First].GetGroup()
 		v.require(group == "" || unit.Count > 1, fmt.Sprintf("stages[%d].group", unit.First), "group %q has one stage, expected 2 or more adjacent ones", group)
+	}
+}
+
+// Group is a set of stages that `vireo up` runs on the same workers. A stage without a group is one by itself, and has no Members.
+type Group struct {
+	Name            string
+	Members         []string
+	Replicas, Slots int
+}
+
+// ListStages returns the names of the stages in g.
+func (g Group) ListStages() []string {
+	if len(g.Members) > 0 {
+		return g.Members
+	}
+	return []string{g.Name}
+}
+
+// ListGroups returns the groups in the order of their first stages.
+func (file *File) ListGroups() (groups []Group) {
+	for _, stage := range file.Stages {
+		name := cmp.Or(stage.Group, stage.Name)
+		index := slices.IndexFunc(groups, func(group Group) bool { return group.Name == name })
+		if index < 0 {
+			index, groups = len(groups), append(groups, Group{Name: name, Replicas: stage.Replicas, Slots: stage.Slots})
+		}
+		if stage.Group != "" {
+			groups[index].Members = append(groups[index].Members, stage.Name)
+		}
+	}
+	return groups
+}
+
+// SelectStages returns the stages with one of names, in the file's order.
+func (file *File) SelectStages(names []string) []Stage {
+	return slices.DeleteFunc(slices.Clone(file.Stages), func(stage Stage) bool { return !slices.Contains(names, stage.Name) })
+}
+
+// SetSlots replaces the slots of every stage.
+func (file *File) SetSlots(slotCount int) {
+	for index := range file.Stages {
+		file.Stages[index].Slots = slotCount
 	}
 }
 

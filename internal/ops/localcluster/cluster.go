@@ -71,8 +71,8 @@ type Cluster struct {
 
 	mutex sync.Mutex
 	nodes []*Node
-	// replicaCounts holds, by unit, the next replica index.
-	replicaCounts []int
+	// replicaCounts holds, by Worker.Stage, the next replica index.
+	replicaCounts map[string]int
 	exits         []Exit
 	exitedCPU     map[Role]time.Duration
 }
@@ -88,7 +88,7 @@ func Start(ctx context.Context, options Options) (*Cluster, error) {
 		ServiceToken:  secret.Generate(),
 		HandlerToken:  secret.Generate(),
 		options:       options,
-		replicaCounts: make([]int, len(options.Chain.GetStages())),
+		replicaCounts: map[string]int{},
 		exitedCPU:     make(map[Role]time.Duration),
 	}
 	ctx, cancel := context.WithTimeout(ctx, startTimeout)

@@ -87,7 +87,7 @@ func (cluster *Cluster) openData(ctx context.Context) error {
 		return err
 	}
 	cluster.topology, cluster.roots = node.Topology, node.Credentials.Roots
-	if requested := len(cluster.options.Replicas); requested < node.CountOriginalCells() || requested > len(node.Cells) {
+	if requested := cluster.options.CellCount; requested < node.CountOriginalCells() || requested > len(node.Cells) {
 		return fmt.Errorf("%s holds a cluster with a cell count of %d, not %d; only \"vireo cell add\" changes it, while the cluster runs",
 			cluster.options.DataDirectory, len(node.Cells), requested)
 	}
@@ -132,7 +132,7 @@ func (cluster *Cluster) getInitialChain() *pb.Chain {
 }
 
 func (cluster *Cluster) createData() error {
-	cells, err := cluster.ports.ReserveCells(len(cluster.options.Replicas))
+	cells, err := cluster.ports.ReserveCells(cluster.options.CellCount)
 	if err != nil {
 		return err
 	}

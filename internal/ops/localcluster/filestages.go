@@ -19,9 +19,9 @@ type fileStages struct{ file *config.File }
 func (fileStages) DescribeServices(*Cluster) ([]*Node, error) { return nil, nil }
 
 func (s fileStages) CompleteWorker(cluster *Cluster, worker *Node, replica Replica) (handlers []*Node, err error) {
-	members := s.file.Stages[replica.Unit.First:][:replica.Unit.Count]
+	members := s.file.SelectStages(worker.listStages())
 	if members[0].HandlerURL == "" {
-		worker.Command = s.runInDirectory(formatSDKCommand(cluster, worker, replica.Version, members))
+		worker.Command = s.runInDirectory(formatSDKCommand(cluster, worker, replica.Version, members[0].Command))
 		return nil, nil
 	}
 	// Members with the same command share one copy of it in each slot.
@@ -41,7 +41,7 @@ func (s fileStages) CompleteWorker(cluster *Cluster, worker *Node, replica Repli
 				handlers, ports[index] = append(handlers, handler), append(ports[index], port)
 			}
 		}
-		if len(members) > 1 {
+		if len(worker.Members) > 0 {
 			worker.Command = append(worker.Command, "--member", member.Name)
 		}
 		if len(member.Command) > 0 && member.IsBatchProtocol() {
@@ -58,12 +58,12 @@ func (s fileStages) describeHandler(cluster *Cluster, worker *Node, member confi
 		variables = []string{httpstage.TokenFileVariable + "=" + cluster.getHandlerTokenPath()}
 	}
 	command, port, err := cluster.ports.assignPort(member.Command, variables...)
-	return &Node{Role: RoleService, Cell: worker.Cell, Stage: worker.Stage, Command: s.runInDirectory(command)}, port, err
+	return &Node{Role: RoleService, Cell: worker.Cell, Stage: worker.Stage, Members: worker.Members, Command: s.runInDirectory(command)}, port, err
 }
 
 func formatHandlerName(worker *Node, member config.Stage, slot int) string {
 	name := worker.Name + "-handler"
-	if member.Group != "" {
+	if len(worker.Members) > 0 {
 		name += "-" + member.Name
 	}
 	if worker.SlotCount > 1 {
@@ -95,20 +95,14 @@ func (s fileStages) runInDirectory(command []string) []string {
 }
 
 // formatSDKCommand sets the variables that stage.LoadOptions reads.
-func formatSDKCommand(cluster *Cluster, worker *Node, version string, members []config.Stage) []string {
-	var names []string
-	for _, member := range members {
-		if member.Group != "" {
-			names = append(names, member.Name)
-		}
-	}
+func formatSDKCommand(cluster *Cluster, worker *Node, version string, command []string) []string {
 	var record strings.Builder
-	_ = csv.NewWriter(&record).WriteAll([][]string{names}) // a Builder cannot fail
+	_ = csv.NewWriter(&record).WriteAll([][]string{worker.Members}) // a Builder cannot fail
 	return append([]string{
 		"env", "VIREO_CLUSTER_DIR=" + cluster.Layout.GetRoleDirectory(pki.RoleWorker), "VIREO_NAME=" + worker.Name, "VIREO_CELL=" + strconv.Itoa(worker.Cell),
 		"VIREO_STAGE=" + worker.Stage, "VIREO_MEMBERS=" + strings.TrimSuffix(record.String(), "\n"), "VIREO_VERSION=" + version,
 		"VIREO_SLOTS=" + strconv.Itoa(worker.SlotCount),
-	}, members[0].Command...)
+	}, command...)
 }
 
 func formatServiceFlags(service config.Service) (flags []string) {
@@ -140,17 +134,17 @@ func formatServiceFlags(service config.Service) (flags []string) {
 
 // checkRunnable returns the first reason why a stage of file cannot run locally.
 func checkRunnable(file *config.File) error {
-	for index, stage := range file.Stages {
-		if stage.HandlerURL == "" && len(stage.Command) == 0 {
-			return fmt.Errorf("stage %q needs a handler_url or a command to run locally", stage.Name)
-		}
-		if index == 0 || stage.Group == "" || stage.Group != file.Stages[index-1].Group {
-			continue
-		}
-		previous := file.Stages[index-1]
-		if (stage.HandlerURL == "") != (previous.HandlerURL == "") || (stage.HandlerURL == "" && !slices.Equal(stage.Command, previous.Command)) {
-			return fmt.Errorf("stages %q and %q are in group %q, so both need a handler_url, or neither has one and their command is the same",
-				previous.Name, stage.Name, stage.Group)
+	for _, group := range file.ListGroups() {
+		members := file.SelectStages(group.ListStages())
+		for _, stage := range members {
+			if stage.HandlerURL == "" && len(stage.Command) == 0 {
+				return fmt.Errorf("stage %q needs a handler_url or a command to run locally", stage.Name)
+			}
+			first := members[0]
+			if (stage.HandlerURL == "") != (first.HandlerURL == "") || (stage.HandlerURL == "" && !slices.Equal(stage.Command, first.Command)) {
+				return fmt.Errorf("stages %q and %q share their workers, so both need a handler_url, or neither has one and their command is the same",
+					first.Name, stage.Name)
+			}
 		}
 	}
 	return nil

@@ -57,7 +57,11 @@ func TestStopUnlocksTheDirectoryWhileAForkHoldsItsDescriptor(t *testing.T) {
 func TestFileReplicasAreDistributedOverCells(t *testing.T) {
 	file, err := config.Parse([]byte("stages: [{name: a, effect: none, replicas: 5}, {name: b, effect: none}]\nstreams: [{name: s, deadline: 1s}]"))
 	require.NoError(t, err)
-	require.Equal(t, [][][]int{{{3, 1}}, {{2, 1}}}, DistributeReplicas(file, 2, 1))
+	counts := [2]map[string]int{{}, {}}
+	for _, worker := range ListFileWorkers(file, 2, 1) {
+		counts[worker.Cell][worker.Stage] += worker.SlotCount
+	}
+	require.Equal(t, [2]map[string]int{{"a": 3, "b": 1}, {"a": 2, "b": 1}}, counts)
 }
 
 func TestGroupMustRunAsServicesOrAsOneProgram(t *testing.T) {

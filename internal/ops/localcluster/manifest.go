@@ -33,10 +33,13 @@ type Manifest struct {
 
 // ManifestNode describes one process.
 type ManifestNode struct {
-	Name           string   `json:"name"`
-	Role           Role     `json:"role"`
-	Cell           int      `json:"cell"`
-	Stage          string   `json:"stage"`
+	Name  string `json:"name"`
+	Role  Role   `json:"role"`
+	Cell  int    `json:"cell"`
+	Stage string `json:"stage"`
+	// Stages are those that a worker hosts.
+	Stages         []string `json:"stages,omitempty"`
+	SlotCount      int      `json:"slots,omitempty"`
 	PID            int      `json:"pid"`
 	DataDirectory  string   `json:"data_dir"`
 	Command        []string `json:"command"`
@@ -70,7 +73,7 @@ func (cluster *Cluster) buildManifest() Manifest {
 			list = &manifest.Services
 		}
 		*list = append(*list, ManifestNode{
-			Name: node.Name, Role: node.Role, Cell: node.Cell, Stage: node.Stage, PID: int(node.lastPID.Load()),
+			Name: node.Name, Role: node.Role, Cell: node.Cell, Stage: node.Stage, Stages: node.listStages(), SlotCount: node.SlotCount, PID: int(node.lastPID.Load()),
 			DataDirectory: node.DataDirectory, Command: node.Command,
 			Address: node.Address, MetricsAddress: node.MetricsAddress, LogFile: node.GetLogPath(),
 		})

@@ -36,9 +36,10 @@ const (
 type Node struct {
 	Name string
 	Role Role
-	// Cell is set for log nodes and workers, Pool, SlotCount and Stage for workers.
+	// Cell is set for log nodes and workers, and Pool, SlotCount, Stage and Members are those of a Worker.
 	Cell, Pool, SlotCount int
 	Stage                 string
+	Members               []string
 	// DataDirectory is set for log nodes.
 	DataDirectory string
 	// Address and MetricsAddress are set for log nodes and gateways.

@@ -2,13 +2,13 @@ package localcluster
 
 import (
 	"cmp"
-	"errors"
+	"fmt"
 	"log/slog"
 	"os"
 	"path/filepath"
 
 	pb "example.com/vireo/api/vireov1"
-	"example.com/vireo/internal/core/route"
+	"example.com/vireo/internal/core/replica"
 	"example.com/vireo/internal/ops/config"
 )
 
@@ -20,11 +20,9 @@ type Options struct {
 	Chain         *pb.Chain
 	// InitialChain, if set, replaces Chain in a new cluster. Start adds no workers for the stages that it lacks.
 	InitialChain *pb.Chain
-	// Replicas is the number of slots by cell, pool and unit of route.ListUnits.
-	Replicas [][][]int
-	// SlotCounts has the most slots of one worker by the name of a unit. A missing name means 1.
-	SlotCounts map[string]int
-	Stages     Stages
+	CellCount    int
+	Workers      []Worker
+	Stages       Stages
 	// DispatcherCount is the number of `vireo dispatcher` processes. Without any, the log nodes dispatch.
 	DispatcherCount int
 	// GatewayHosts are added to the gateways' certificate.
@@ -44,45 +42,34 @@ type Options struct {
 
 // NewFileOptions returns the options that run the stages of file in one pool.
 func NewFileOptions(file *config.File, cellCount int) (Options, error) {
-	options := Options{Chain: file.Chain(), Replicas: DistributeReplicas(file, cellCount, 1), Stages: fileStages{file}, GatewayHosts: file.Gateways.Hosts}
-	options.SlotCounts = map[string]int{}
-	for _, unit := range route.ListUnits(options.Chain) {
-		options.SlotCounts[unit.Stage.Name] = file.Stages[unit.First].Slots
-	}
-	return options, checkRunnable(file)
+	return Options{
+		Chain: file.Chain(), CellCount: cellCount, Workers: ListFileWorkers(file, cellCount, 1), Stages: fileStages{file}, GatewayHosts: file.Gateways.Hosts,
+	}, checkRunnable(file)
 }
 
-// SetSlotCount sets the element of SlotCounts for every unit of Chain.
-func (options *Options) SetSlotCount(slotCount int) {
-	options.SlotCounts = map[string]int{}
-	for _, unit := range route.ListUnits(options.Chain) {
-		options.SlotCounts[unit.Stage.Name] = slotCount
-	}
-}
-
-// DistributeReplicas returns Options.Replicas for file. Each stage's replicas are divided
+// ListFileWorkers returns Options.Workers for file. The replicas of each stage or group are divided
 // between the cells and pools, and rounded up to one in each.
-func DistributeReplicas(file *config.File, cellCount, poolCount int) (replicas [][][]int) {
-	groupCount := cellCount * poolCount
+func ListFileWorkers(file *config.File, cellCount, poolCount int) (workers []Worker) {
+	shareCount := cellCount * poolCount
 	for cell := range cellCount {
-		pools := make([][]int, poolCount)
-		for pool := range pools {
-			groupIndex := pool*cellCount + cell
-			for _, unit := range route.ListUnits(file.Chain()) {
-				pools[pool] = append(pools[pool], max(1, (file.Stages[unit.First].Replicas+groupCount-1-groupIndex)/groupCount))
+		for pool := range poolCount {
+			for _, group := range file.ListGroups() {
+				replicaCount := max(1, (group.Replicas+shareCount-1-(pool*cellCount+cell))/shareCount)
+				for _, slotCount := range replica.DivideSlots(replicaCount, group.Slots) {
+					workers = append(workers, Worker{Cell: cell, Pool: pool, SlotCount: slotCount, Stage: group.Name, Members: group.Members})
+				}
 			}
 		}
-		replicas = append(replicas, pools)
 	}
-	return replicas
+	return workers
 }
 
 func (options *Options) normalize() (err error) {
 	if err := config.ValidateChain(options.Chain); err != nil {
 		return err
 	}
-	if len(options.Replicas) == 0 {
-		return errors.New("the cell count is 0, expected 1 or more")
+	if options.CellCount < 1 {
+		return fmt.Errorf("the cell count is %d, expected 1 or more", options.CellCount)
 	}
 	options.Logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
 	if options.Binary == "" {

@@ -74,22 +74,22 @@ func (cluster *Cluster) findStartFailure(ctx context.Context, checkErr error) er
 		node := exit.Node
 		exitCounts[node]++
 		isSuspect := node.Role == RoleService && exitCounts[node] == 1 || exitCounts[node] == maxStartupExits
-		if node.Stage == "" || cluster.options.NoRestart || isSuspect && !cluster.mayHaveRunRequests(ctx, node.Stage) {
+		if node.Stage == "" || cluster.options.NoRestart || isSuspect && !cluster.mayHaveRunRequests(ctx, node) {
 			return fmt.Errorf("%s ended during startup (%s); %s ends with:\n%s", node.Name, exit.Status, node.GetLogPath(), node.ReadLogTail(10))
 		}
 	}
 	return nil
 }
 
-// mayHaveRunRequests reports whether a document, such as one in reopened data, may have crashed a process of the stage called name.
-func (cluster *Cluster) mayHaveRunRequests(ctx context.Context, name string) bool {
+// mayHaveRunRequests reports whether a document, such as one in reopened data, may have crashed node.
+func (cluster *Cluster) mayHaveRunRequests(ctx context.Context, node *Node) bool {
 	for cell, cellCount := uint32(0), uint32(1); cell < cellCount; cell++ {
 		status, err := cluster.Admin.GetStatus(ctx, &pb.GetStatusRequest{Cell: cell})
 		if err != nil || slices.ContainsFunc(status.Streams, func(stream *pb.StreamStatus) bool { return stream.Failed > 0 }) {
 			return true
 		}
 		for _, stage := range status.Stages {
-			if stage.Name == name && stage.UnfinishedRequests+stage.Batches > 0 {
+			if (stage.Name == node.Stage || slices.Contains(node.Members, stage.Name)) && stage.UnfinishedRequests+stage.Batches > 0 {
 				return true
 			}
 		}

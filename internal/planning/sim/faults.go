@@ -18,7 +18,7 @@ func (c *cluster) scheduleFaults() {
 		c.schedule(start, func() {
 			switch role, stageName := fault.SplitTarget(); role {
 			case workload.TargetWorker:
-				for _, w := range drawTargets(c, index, c.listWorkers(stageName)) {
+				for _, w := range c.drawWorkers(index, stageName) {
 					w.injectFault(fault, end)
 				}
 			case workload.TargetGateway:
@@ -38,6 +38,16 @@ func (c *cluster) scheduleFaults() {
 func drawTargets[T any](c *cluster, faultIndex int, candidates []T) (targets []T) {
 	for _, drawn := range c.workload.DrawFaultTargets(faultIndex, len(candidates)) {
 		targets = append(targets, candidates[drawn])
+	}
+	return targets
+}
+
+// drawWorkers returns whole workers, until they have as many slots as the fault's count.
+func (c *cluster) drawWorkers(faultIndex int, stageName string) (targets []*worker) {
+	for _, drawn := range drawTargets(c, faultIndex, c.listWorkers(stageName)) {
+		if countSlots(targets) < max(c.workload.Faults[faultIndex].Count, 1) {
+			targets = append(targets, drawn)
+		}
 	}
 	return targets
 }

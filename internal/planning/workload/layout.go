@@ -1,6 +1,7 @@
 package workload
 
 import (
+	"fmt"
 	"slices"
 
 	"example.com/vireo/internal/core/replica"
@@ -37,6 +38,14 @@ func (f Fleet) ListPlacements(layout Layout) []Placement {
 		nextIndex[placement.Stage] += placement.SlotCount
 	}
 	return placements
+}
+
+// Describe returns text such as "12 replicas [4 8]".
+func (f Fleet) Describe(layout Layout) string {
+	if layout.HostsAllStages {
+		return fmt.Sprintf("%d replicas on %d machines that host all stages", f.CountReplicas(), len(f.ListPlacements(layout)))
+	}
+	return fmt.Sprintf("%d replicas %v", f.CountReplicas(), f.CountPerStage())
 }
 
 // listStageWorkers orders its result by cell, pool and stage.
