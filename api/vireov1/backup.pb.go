@@ -238,7 +238,8 @@ type BackupHeader struct {
 	CellCount         uint32 `protobuf:"varint,5,opt,name=cell_count,json=cellCount,proto3" json:"cell_count,omitempty"`
 	OriginalCellCount uint32 `protobuf:"varint,6,opt,name=original_cell_count,json=originalCellCount,proto3" json:"original_cell_count,omitempty"`
 	// An upper bound of the Unix time of the copy, or 0 unless the sender's clock is synchronized.
-	LatestWallTimeUs int64 `protobuf:"varint,12,opt,name=latest_wall_time_us,json=latestWallTimeUs,proto3" json:"latest_wall_time_us,omitempty"`
+	LatestWallTimeUs int64  `protobuf:"varint,12,opt,name=latest_wall_time_us,json=latestWallTimeUs,proto3" json:"latest_wall_time_us,omitempty"`
+	Partition        uint32 `protobuf:"varint,70,opt,name=partition,proto3" json:"partition,omitempty"`
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
@@ -322,6 +323,13 @@ func (x *BackupHeader) GetLatestWallTimeUs() int64 {
 	return 0
 }
 
+func (x *BackupHeader) GetPartition() uint32 {
+	if x != nil {
+		return x.Partition
+	}
+	return 0
+}
+
 type BackupFile struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -390,7 +398,7 @@ const file_api_vireov1_backup_proto_rawDesc = "" +
 	"BackupPart\x12.\n" +
 	"\x06header\x18\x01 \x01(\v2\x16.vireo.v1.BackupHeaderR\x06header\x12\x12\n" +
 	"\x04data\x18\x02 \x01(\fR\x04data\x12\x1a\n" +
-	"\bchecksum\x18\x03 \x01(\aR\bchecksum\"\x85\x02\n" +
+	"\bchecksum\x18\x03 \x01(\aR\bchecksum\"\xa3\x02\n" +
 	"\fBackupHeader\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12\x16\n" +
@@ -400,7 +408,8 @@ const file_api_vireov1_backup_proto_rawDesc = "" +
 	"\n" +
 	"cell_count\x18\x05 \x01(\rR\tcellCount\x12.\n" +
 	"\x13original_cell_count\x18\x06 \x01(\rR\x11originalCellCount\x12-\n" +
-	"\x13latest_wall_time_us\x18\f \x01(\x03R\x10latestWallTimeUs\"?\n" +
+	"\x13latest_wall_time_us\x18\f \x01(\x03R\x10latestWallTimeUs\x12\x1c\n" +
+	"\tpartition\x18F \x01(\rR\tpartition\"?\n" +
 	"\n" +
 	"BackupFile\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1d\n" +

@@ -103,6 +103,7 @@ type LogNodeIdentity struct {
 	Cell  uint32                 `protobuf:"varint,2,opt,name=cell,proto3" json:"cell,omitempty"`
 	// The cell's history in the node's topology. A node exits if its log has another.
 	HistoryId     uint64 `protobuf:"varint,3,opt,name=history_id,json=historyId,proto3" json:"history_id,omitempty"`
+	Partition     uint32 `protobuf:"varint,4,opt,name=partition,proto3" json:"partition,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -154,6 +155,13 @@ func (x *LogNodeIdentity) GetCell() uint32 {
 func (x *LogNodeIdentity) GetHistoryId() uint64 {
 	if x != nil {
 		return x.HistoryId
+	}
+	return 0
+}
+
+func (x *LogNodeIdentity) GetPartition() uint32 {
+	if x != nil {
+		return x.Partition
 	}
 	return 0
 }
@@ -234,24 +242,25 @@ var File_internal_protocol_wire_handshake_proto protoreflect.FileDescriptor
 const file_internal_protocol_wire_handshake_proto_rawDesc = "" +
 	"\n" +
 	"&internal/protocol/wire/handshake.proto\x12\n" +
-	"vireo.wire\"\xd3\x01\n" +
+	"vireo.wire\"\xcd\x01\n" +
 	"\x0eServerGreeting\x12%\n" +
 	"\x0erequired_level\x18\x01 \x01(\rR\rrequiredLevel\x125\n" +
 	"\voldest_node\x18\x02 \x01(\v2\x14.vireo.wire.NodeInfoR\n" +
 	"oldestNode\x126\n" +
 	"\blog_node\x18\x03 \x01(\v2\x1b.vireo.wire.LogNodeIdentityR\alogNode\x12\x1f\n" +
 	"\vis_stopping\x18\x04 \x01(\bR\n" +
-	"isStoppingJ\x04\bF\x10GJ\x04\bG\x10H\"X\n" +
+	"isStoppingJ\x04\bF\x10G\"v\n" +
 	"\x0fLogNodeIdentity\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04cell\x18\x02 \x01(\rR\x04cell\x12\x1d\n" +
 	"\n" +
-	"history_id\x18\x03 \x01(\x04R\thistoryId\"\xa1\x01\n" +
+	"history_id\x18\x03 \x01(\x04R\thistoryId\x12\x1c\n" +
+	"\tpartition\x18\x04 \x01(\rR\tpartition\"\x9b\x01\n" +
 	"\bNodeInfo\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12#\n" +
 	"\rfeature_level\x18\x02 \x01(\rR\ffeatureLevel\x12\x18\n" +
 	"\aaddress\x18\x03 \x01(\tR\aaddress\x126\n" +
-	"\blog_node\x18\x04 \x01(\v2\x1b.vireo.wire.LogNodeIdentityR\alogNodeJ\x04\bF\x10GJ\x04\bG\x10HB*Z(example.com/vireo/internal/protocol/wireb\x06proto3"
+	"\blog_node\x18\x04 \x01(\v2\x1b.vireo.wire.LogNodeIdentityR\alogNodeJ\x04\bF\x10GB*Z(example.com/vireo/internal/protocol/wireb\x06proto3"
 
 var (
 	file_internal_protocol_wire_handshake_proto_rawDescOnce sync.Once

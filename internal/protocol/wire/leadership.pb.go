@@ -34,7 +34,9 @@ type Leadership struct {
 	// The term began, or if leading is false ended, by a planned transfer. Either message may arrive first.
 	HandedOver bool `protobuf:"varint,4,opt,name=handed_over,json=handedOver,proto3" json:"handed_over,omitempty"`
 	// Chain.added_cells, from a leader to a dispatcher. The message is repeated when a cell is added or activated.
-	AddedCells    []*vireov1.AddedCell `protobuf:"bytes,5,rep,name=added_cells,json=addedCells,proto3" json:"added_cells,omitempty"`
+	AddedCells []*vireov1.AddedCell `protobuf:"bytes,5,rep,name=added_cells,json=addedCells,proto3" json:"added_cells,omitempty"`
+	// The cell's partition, from a log node to a dispatcher.
+	Partition     uint32 `protobuf:"varint,70,opt,name=partition,proto3" json:"partition,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -104,12 +106,19 @@ func (x *Leadership) GetAddedCells() []*vireov1.AddedCell {
 	return nil
 }
 
+func (x *Leadership) GetPartition() uint32 {
+	if x != nil {
+		return x.Partition
+	}
+	return 0
+}
+
 var File_internal_protocol_wire_leadership_proto protoreflect.FileDescriptor
 
 const file_internal_protocol_wire_leadership_proto_rawDesc = "" +
 	"\n" +
 	"'internal/protocol/wire/leadership.proto\x12\n" +
-	"vireo.wire\x1a\x17api/vireov1/chain.proto\"\xbc\x01\n" +
+	"vireo.wire\x1a\x17api/vireov1/chain.proto\"\xda\x01\n" +
 	"\n" +
 	"Leadership\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x18\n" +
@@ -118,7 +127,8 @@ const file_internal_protocol_wire_leadership_proto_rawDesc = "" +
 	"\vhanded_over\x18\x04 \x01(\bR\n" +
 	"handedOver\x124\n" +
 	"\vadded_cells\x18\x05 \x03(\v2\x13.vireo.v1.AddedCellR\n" +
-	"addedCellsB*Z(example.com/vireo/internal/protocol/wireb\x06proto3"
+	"addedCells\x12\x1c\n" +
+	"\tpartition\x18F \x01(\rR\tpartitionB*Z(example.com/vireo/internal/protocol/wireb\x06proto3"
 
 var (
 	file_internal_protocol_wire_leadership_proto_rawDescOnce sync.Once

@@ -195,10 +195,8 @@ type WorkerGroup struct {
 	SlotCount   uint32 `protobuf:"varint,3,opt,name=slot_count,json=slotCount,proto3" json:"slot_count,omitempty"`
 	// The available slots of the workers that serve the partition, but have another home.
 	GuestSlotCount uint32 `protobuf:"varint,4,opt,name=guest_slot_count,json=guestSlotCount,proto3" json:"guest_slot_count,omitempty"`
-	// Only in a PartitionLoad: the partition has just sent workers away, so the counts of all partitions are unreliable.
-	IsMoving      bool `protobuf:"varint,5,opt,name=is_moving,json=isMoving,proto3" json:"is_moving,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *WorkerGroup) Reset() {
@@ -257,13 +255,6 @@ func (x *WorkerGroup) GetGuestSlotCount() uint32 {
 		return x.GuestSlotCount
 	}
 	return 0
-}
-
-func (x *WorkerGroup) GetIsMoving() bool {
-	if x != nil {
-		return x.IsMoving
-	}
-	return false
 }
 
 // WorkerCensus is a host's answer to a BalanceOrder.
@@ -568,14 +559,13 @@ const file_internal_protocol_wire_partition_proto_rawDesc = "" +
 	"WorkerKind\x12\x14\n" +
 	"\x05units\x18\x01 \x01(\x04R\x05units\x12\x12\n" +
 	"\x04pool\x18\x02 \x01(\rR\x04pool\x12\x1b\n" +
-	"\tis_canary\x18\x03 \x01(\bR\bisCanary\"\xc2\x01\n" +
+	"\tis_canary\x18\x03 \x01(\bR\bisCanary\"\xa5\x01\n" +
 	"\vWorkerGroup\x12*\n" +
 	"\x04kind\x18\x01 \x01(\v2\x16.vireo.wire.WorkerKindR\x04kind\x12!\n" +
 	"\fworker_count\x18\x02 \x01(\rR\vworkerCount\x12\x1d\n" +
 	"\n" +
 	"slot_count\x18\x03 \x01(\rR\tslotCount\x12(\n" +
-	"\x10guest_slot_count\x18\x04 \x01(\rR\x0eguestSlotCount\x12\x1b\n" +
-	"\tis_moving\x18\x05 \x01(\bR\bisMoving\"?\n" +
+	"\x10guest_slot_count\x18\x04 \x01(\rR\x0eguestSlotCount\"?\n" +
 	"\fWorkerCensus\x12/\n" +
 	"\x06groups\x18\x01 \x03(\v2\x17.vireo.wire.WorkerGroupR\x06groups\">\n" +
 	"\fBalanceOrder\x12.\n" +

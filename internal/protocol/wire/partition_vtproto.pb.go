@@ -194,16 +194,6 @@ func (m *WorkerGroup) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.IsMoving {
-		i--
-		if m.IsMoving {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x28
-	}
 	if m.GuestSlotCount != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.GuestSlotCount))
 		i--
@@ -592,9 +582,6 @@ func (m *WorkerGroup) SizeVT() (n int) {
 	}
 	if m.GuestSlotCount != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.GuestSlotCount))
-	}
-	if m.IsMoving {
-		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1128,26 +1115,6 @@ func (m *WorkerGroup) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
-		case 5:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field IsMoving", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.IsMoving = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

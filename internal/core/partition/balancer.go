@@ -1,0 +1,181 @@
+package partition
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"example.com/vireo/internal/protocol/wire"
+)
+
+const (
+	// Interval is the time between two calls of Balancer.Update.
+	Interval = 250 * time.Millisecond
+	// An imbalance must last for settleTime, while the number of slots changes by at most maxSlotChange. Workers that
+	// are starting, or reconnecting after a fault, thus take none from other partitions.
+	settleTime, maxSlotChange = 2 * time.Second, 0.05
+	// moveTime is how long workers take to connect to their new partition and to appear in its load.
+	moveTime = time.Second
+)
+
+// Kind is the comparable form of wire.WorkerKind.
+type Kind struct {
+	Units    uint64
+	Pool     uint32
+	IsCanary bool
+}
+
+// DecodeKind accepts nil.
+func DecodeKind(kind *wire.WorkerKind) Kind {
+	return Kind{kind.GetUnits(), kind.GetPool(), kind.GetIsCanary()}
+}
+
+// Encode is the inverse of DecodeKind.
+func (k Kind) Encode() *wire.WorkerKind {
+	return &wire.WorkerKind{Units: k.Units, Pool: k.Pool, IsCanary: k.IsCanary}
+}
+
+// Balancer is a coordinator's part. Its zero value is ready, and it is not safe for concurrent use.
+type Balancer struct {
+	loads loadTable
+	// cellCounts has the last of each partition that has ever had a load.
+	cellCounts map[uint32]uint32
+	timers     map[Kind]kindTimers
+}
+
+type kindTimers struct {
+	// The partition has had workers to give since imbalancedAt, when the cluster had slotCount slots.
+	imbalancedAt time.Duration
+	slotCount    float64
+	movableAt    time.Duration
+}
+
+// ObserveLoads takes a Relay's answer.
+func (b *Balancer) ObserveLoads(now time.Duration, loads []*wire.PartitionLoad) {
+	for _, load := range loads {
+		b.loads.store(now, load)
+	}
+}
+
+// Update returns an order for each kind of which own has workers, or none while it hears of no other partition.
+func (b *Balancer) Update(now time.Duration, own *wire.PartitionLoad) (orders []*wire.GroupOrder) {
+	b.loads.store(now, own)
+	loads := loadTable(b.loads.listRecent(now))
+	haveKeysMoved := b.updateCellCounts(loads)
+	previousTimers := b.timers
+	b.timers = map[Kind]kindTimers{}
+	ownIndex := slices.IndexFunc(loads, func(load timedLoad) bool { return load.PartitionLoad == own })
+	for _, group := range own.Groups {
+		if group.WorkerCount == 0 || len(loads) == 1 {
+			continue
+		}
+		kind := DecodeKind(group.Kind)
+		order := &wire.GroupOrder{Kind: group.Kind, Assignment: &wire.PartitionAssignment{Partitions: []*wire.PartitionSeeds{own.Seeds}}}
+		orders = append(orders, order)
+		if loads.needsSharing(kind) {
+			for _, other := range slices.Delete(slices.Clone(loads), ownIndex, ownIndex+1) {
+				order.Assignment.Partitions = append(order.Assignment.Partitions, other.Seeds)
+			}
+			continue
+		}
+		timers := previousTimers[kind]
+		for index, slots := range timers.selectMoves(now, loads.listShares(kind), ownIndex, haveKeysMoved) {
+			if slots > 0 {
+				order.Moves = append(order.Moves, &wire.WorkerMove{Destination: loads[index].Seeds, SlotCount: roundSlots(slots)})
+			}
+		}
+		b.timers[kind] = timers
+	}
+	return orders
+}
+
+// updateCellCounts reports whether the addition of a cell has begun a partition, or moved keys.
+func (b *Balancer) updateCellCounts(loads loadTable) (hasChanged bool) {
+	if b.cellCounts == nil {
+		b.cellCounts = map[uint32]uint32{}
+	}
+	for _, load := range loads {
+		previous, isKnown := b.cellCounts[load.Seeds.GetPartition()]
+		hasChanged = hasChanged || isKnown && previous != load.CellCount || !isKnown && load.CellCount == 0
+		b.cellCounts[load.Seeds.GetPartition()] = load.CellCount
+	}
+	return hasChanged
+}
+
+// selectMoves returns the slots that the partition at ownIndex gives now to each one.
+func (t *kindTimers) selectMoves(now time.Duration, shares []share, ownIndex int, isUrgent bool) []float64 {
+	var slotCount float64
+	for _, s := range shares {
+		slotCount += s.slots
+	}
+	moves := planMoves(slices.Clone(shares), true)[ownIndex]
+	if slices.Max(moves) == 0 || math.Abs(slotCount-t.slotCount) > maxSlotChange*slotCount {
+		t.imbalancedAt, t.slotCount = now, slotCount
+	}
+	switch {
+	case isUrgent || now-t.imbalancedAt >= settleTime:
+		t.imbalancedAt = now
+	case now >= t.movableAt:
+		moves = planMoves(shares, false)[ownIndex]
+	default:
+		return nil
+	}
+	if slices.Max(moves) > 0 {
+		t.movableAt = now + moveTime
+	}
+	return moves
+}
+
+// sumGroups adds up the groups of all partitions whose kind is selected.
+func (t loadTable) sumGroups(isSelected func(Kind) bool) (workerCount int, slots float64) {
+	for _, load := range t {
+		for _, group := range load.Groups {
+			if isSelected(DecodeKind(group.Kind)) {
+				workerCount += int(group.WorkerCount)
+				slots += float64(group.SlotCount)
+			}
+		}
+	}
+	return workerCount, slots
+}
+
+// isScarce reports whether some partition cannot have a worker of kind.
+func (t loadTable) isScarce(kind Kind) bool {
+	workerCount, _ := t.sumGroups(func(other Kind) bool { return other == kind })
+	return workerCount < len(t)
+}
+
+// needsSharing reports whether the workers of kind must serve all partitions, because some would lack one of their stages otherwise.
+func (t loadTable) needsSharing(kind Kind) bool {
+	if kind.IsCanary || !t.isScarce(kind) {
+		return false
+	}
+	uncoveredUnits := kind.Units
+	for _, load := range t {
+		for _, group := range load.Groups {
+			if other := DecodeKind(group.Kind); other.Pool == kind.Pool && !other.IsCanary && !t.isScarce(other) {
+				uncoveredUnits &^= other.Units
+			}
+		}
+	}
+	return uncoveredUnits != 0
+}
+
+// listShares divides the desired replicas of a stage between the kinds that run it, in proportion to their slots.
+func (t loadTable) listShares(kind Kind) []share {
+	_, kindSlots := t.sumGroups(func(other Kind) bool { return other == kind })
+	_, stageSlots := t.sumGroups(func(other Kind) bool { return other.Units&kind.Units != 0 })
+	shares := make([]share, len(t))
+	for index, load := range t {
+		s := &shares[index]
+		s.cellCount = int(load.CellCount)
+		s.workerCount, s.slots = t[index : index+1].sumGroups(func(other Kind) bool { return other == kind })
+		for unit, desired := range load.DesiredReplicas {
+			if kind.Units>>unit&1 != 0 {
+				s.need += float64(desired) * kindSlots / max(stageSlots, 1)
+			}
+		}
+	}
+	setTargets(shares)
+	return shares
+}
