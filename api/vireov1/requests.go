@@ -1,8 +1,8 @@
 package vireov1
 
 import (
-	"fmt"
 	"slices"
+	"strconv"
 	"time"
 )
 
@@ -22,8 +22,13 @@ const JudgesLatenessKey = "vireo-judges-lateness"
 const ExchangeIDKey = "vireo-exchange-id"
 
 // Format returns the ID as users see it: "CELL-TERM-SEQUENCE".
-func (id *RequestID) Format() string {
-	return fmt.Sprintf("%d-%d-%d", id.GetCell(), id.GetTerm(), id.GetSequence())
+func (id *RequestID) Format() string { return string(id.AppendFormat(make([]byte, 0, 64))) }
+
+// AppendFormat appends the result of Format to buffer.
+func (id *RequestID) AppendFormat(buffer []byte) []byte {
+	buffer = append(strconv.AppendUint(buffer, uint64(id.GetCell()), 10), '-')
+	buffer = append(strconv.AppendUint(buffer, id.GetTerm(), 10), '-')
+	return strconv.AppendUint(buffer, id.GetSequence(), 10)
 }
 
 // IsSame reports whether id and other name one request.

@@ -94,7 +94,7 @@ func TestCancelWaitsForAConfirmedChainAndEndsIfItsTokenIsRevoked(t *testing.T) {
 	resumedAt := g.getTime() + chainConfirmationLifetime
 	c, cause := g.newCall(token, &pb.Call{Cancel: true, Request: &pb.Request{Stream: "team-a", Key: "key"}}, resumedAt)
 	require.Nil(t, cause)
-	replies := make(httpResponder, 2)
+	replies := make(replyChannel, 2)
 	c.responder = replies
 	r.isLive.Store(true)
 	r.startLocked(c, resumedAt, nil)
@@ -118,7 +118,7 @@ func TestSubmissionIsRefusedIfItsTokenIsRevokedBeforeItEntersItsRoute(t *testing
 	require.Nil(t, cause)
 	c, cause := g.newCall(token, &pb.Call{Request: &pb.Request{Stream: "team-a", Key: "key"}}, g.getTime())
 	require.Nil(t, cause)
-	replies := make(httpResponder, 2)
+	replies := make(replyChannel, 2)
 	c.responder = replies
 	cluster.cell.changeChain(func(chain *pb.Chain) { chain.Tokens = chain.Tokens[:1] })
 	testwait.Until(t, "the token is refused", func() bool { return g.get("key").statusCode == http.StatusUnauthorized })
@@ -135,7 +135,7 @@ func TestWaitingResendIsNotSentIfItsTokenIsRevoked(t *testing.T) {
 	defer r.mutex.Unlock()
 	c, cause := g.newCall(token, &pb.Call{Resend: true, ElapsedUs: 1000, Request: &pb.Request{Stream: "team-a", Key: "key"}}, g.getTime())
 	require.Nil(t, cause)
-	replies := make(httpResponder, 2)
+	replies := make(replyChannel, 2)
 	c.responder = replies
 	r.queueLookupLocked(c, true)
 
@@ -161,7 +161,7 @@ func TestUnconfirmedCancelBlocksNoReadAndKeepsItsCommitTimeout(t *testing.T) {
 		message.Request = &pb.Request{Stream: "team-a", Key: "key"}
 		c, cause := g.newCall(token, message, receivedAt)
 		require.Nil(t, cause)
-		c.responder = make(httpResponder, 2)
+		c.responder = make(replyChannel, 2)
 		r.startLocked(c, receivedAt, nil)
 		return c
 	}

@@ -3,11 +3,11 @@ package gateway
 import (
 	"bytes"
 	"context"
-	"io"
 	"net"
 	"net/http"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"google.golang.org/grpc/peer"
@@ -39,6 +39,9 @@ type clientConn struct {
 	// verdict, if set, judges the outcome whose last byte is in the next Write.
 	verdict *verdict
 
+	// skipsBackgroundRead is set by skipBackgroundRead, until that read or the next Write.
+	skipsBackgroundRead atomic.Bool
+
 	// mutex guards the fields below, because the HTTP server reads in the background during a handler.
 	mutex sync.Mutex
 	// head holds the first bytes that were read since the last Write.
@@ -58,7 +61,14 @@ func (c *clientConn) endHandshake() {
 	c.socket.clearFirstArrival()
 }
 
+// skipBackgroundRead ends the read of one byte by which the HTTP server waits for the client's close during this request.
+// That read costs a system call and three goroutine switches. The request's context then outlasts the client; see replyWait.
+func (c *clientConn) skipBackgroundRead() { c.skipsBackgroundRead.Store(c.socket.reader.IsPolled()) }
+
 func (c *clientConn) Read(buffer []byte) (count int, err error) {
+	if len(buffer) == 1 && c.skipsBackgroundRead.Swap(false) {
+		return 0, nil
+	}
 	if len(c.prefix) == 0 {
 		count, err = c.Conn.Read(buffer)
 	} else {
@@ -117,6 +127,7 @@ func (c *clientConn) hasClientClosed() bool {
 func (c *clientConn) Write(data []byte) (int, error) {
 	// The next request can be read before this call returns.
 	c.socket.clearFirstArrival()
+	c.skipsBackgroundRead.Store(false)
 	c.mutex.Lock()
 	c.head = c.head[:0]
 	c.mutex.Unlock()
@@ -140,7 +151,7 @@ func (c *clientConn) Write(data []byte) (int, error) {
 // sendResponsePrefix starts the response to the current request, whose body must have been read. HTTP libraries repeat a request by
 // themselves if a pooled connection fails before the first byte of the response. Such a repeat is unmarked, so it could be refused although the request runs.
 func (c *clientConn) sendResponsePrefix() {
-	_, _ = io.WriteString(c.Conn, responsePrefix) // an error recurs
+	_, _ = c.Conn.Write([]byte(responsePrefix)) // an error recurs
 	c.hasSentPrefix = true
 }
 

@@ -54,6 +54,16 @@ func (g *deliveryGuard) addResponse(dueAt, roundTrip time.Duration) {
 	}
 }
 
+// observeAcknowledgement spares the timer's check if the client has acknowledged every response, as it has by its next request.
+func (g *deliveryGuard) observeAcknowledgement(ackedBytes int64) {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	if count := len(g.pending); count > 0 && !g.isCloseDeferred && g.pending[count-1].endOffset <= ackedBytes {
+		g.pending = g.pending[:0]
+		g.timer.Stop()
+	}
+}
+
 func (g *deliveryGuard) scheduleCheckLocked(checkAt, now time.Duration) {
 	if g.checkAt = checkAt; g.timer != nil {
 		g.timer.Reset(checkAt - now)

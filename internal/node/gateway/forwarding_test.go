@@ -112,7 +112,7 @@ func TestForwardedCallIsReleasedWhenItsClientLeaves(t *testing.T) {
 	request := &pb.Request{Stream: "team-a", Key: findMovingKey("key")}
 	c, cause := g.newCall(&pb.Token{Streams: []string{"team-a"}}, &pb.Call{Request: request, WaitForOutcome: true}, g.getTime())
 	require.Nil(t, cause)
-	replies := make(httpResponder, 2)
+	replies := make(replyChannel, 2)
 	c.responder = replies
 	c.route.startCalls(c)
 	require.Equal(t, pb.Status_STATUS_ACCEPTED, (<-replies).Status)

@@ -111,6 +111,9 @@ type Gateway struct {
 	objects   *objectAccess
 	// exchanges maps an exchangeKey to its open *exchange.
 	exchanges sync.Map
+	waits     waitSet
+	// bodyBuffers holds a *[]byte for each response that is encoded at one time.
+	bodyBuffers sync.Pool
 
 	bufferedBytes atomic.Int64
 	refusalCount  atomic.Int64
@@ -136,6 +139,8 @@ func New(options Options) *Gateway {
 	startedAt := time.Now()
 	g.getTime = func() time.Duration { return time.Since(startedAt) }
 	g.metrics = newMetrics()
+	g.bodyBuffers.New = func() any { return new([]byte) }
+	g.waits.waits = map[*replyWait]struct{}{}
 	g.objects = newObjectAccess(cmp.Or(options.UploadBufferBytes, DefaultUploadBufferBytes))
 	g.catalogs = &catalogStore{metrics: g.metrics}
 	g.initCells()
@@ -175,6 +180,7 @@ func (g *Gateway) Serve(ctx context.Context, listener net.Listener) error {
 	}
 	tasks.Go(func() { monitor.Run(linkContext) })
 	g.waitForLeaders(ctx)
+	tasks.Go(func() { g.sweepWaits(linkContext) })
 	splitter := g.newSplitter(linkContext, listener, monitor)
 	httpServer, grpcServer := g.newHTTPServer(), g.newGRPCServer()
 	tasks.Go(func() { _ = httpServer.Serve(splitter.http) })
@@ -240,9 +246,11 @@ func (g *Gateway) getState() pb.GatewayState {
 	return pb.GatewayState_GATEWAY_STATE_SERVING
 }
 
-func (g *Gateway) isClosing() bool {
+func (g *Gateway) isClosing() bool { return isClosed(g.closing) }
+
+func isClosed(channel <-chan struct{}) bool {
 	select {
-	case <-g.closing:
+	case <-channel:
 		return true
 	default:
 		return false

@@ -76,7 +76,7 @@ func (m *scriptedMember) disconnect() {
 // the number of refusals and the keys that reached the successor.
 func changeLeader(t *testing.T, isPlanned, isSuccessorFirst bool) (refusalCount int, successorKeys []string) {
 	g := New(Options{Cells: make([]config.Cell, 1), Logger: slog.New(slog.DiscardHandler), Registerer: prometheus.NewRegistry()})
-	r, replies := g.listRoutes()[0], make(httpResponder, 16)
+	r, replies := g.listRoutes()[0], make(replyChannel, 16)
 	previous, successor := connectMember(r), connectMember(r)
 	defer successor.disconnect()
 	steps := []func(){
@@ -136,7 +136,7 @@ func TestOpenCallsReachASuccessorByUrgencyAndAWindowAtATime(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const callCount = maxLookupsInFlight + 100
 		g := New(Options{Cells: make([]config.Cell, 1), Logger: slog.New(slog.DiscardHandler), Registerer: prometheus.NewRegistry()})
-		r, replies := g.listRoutes()[0], make(httpResponder, 2*callCount)
+		r, replies := g.listRoutes()[0], make(replyChannel, 2*callCount)
 		previous, successor := connectMember(r), connectMember(r)
 		defer successor.disconnect()
 		previous.beginTerm(1)
@@ -164,7 +164,7 @@ func TestOpenCallsReachASuccessorByUrgencyAndAWindowAtATime(t *testing.T) {
 func TestOnlySubmissionsInQuickSuccessionWaitForOneWrite(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		g := New(Options{Cells: make([]config.Cell, 2), Logger: slog.New(slog.DiscardHandler), Registerer: prometheus.NewRegistry()})
-		r, replies := g.listRoutes()[0], make(httpResponder, 16)
+		r, replies := g.listRoutes()[0], make(replyChannel, 16)
 		leader := connectMember(r)
 		defer leader.disconnect()
 		leader.beginTerm(1)

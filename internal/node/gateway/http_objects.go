@@ -53,15 +53,13 @@ func (g *Gateway) writeLargeResult(response http.ResponseWriter, request *http.R
 		g.writeReply(response, name, failure, delivery)
 		return
 	}
-	document := answerjson.NewDocument(name.Stream, name.Key, reply, g.catalogs.current.Load().stageNames)
-	document.Late = false
-	before, after, _ := bytes.Cut(cutVerdict(encodeJSON(document)), []byte(`,"result":""`))
-	head, tail := string(before)+`,"result":"`, `"`+string(after)
+	head := append(answerjson.AppendBeforeResult(nil, name.Stream, name.Key, reply, ""), '"')
+	tail := answerjson.AppendAfterResult([]byte{'"'}, reply, g.catalogs.current.Load().stageNames)
 	g.writeHeader(response, http.StatusOK, len(head)+base64.StdEncoding.EncodedLen(int(object.SizeBytes))+len(tail)+len(verdictTail))
 
 	buffered := bufio.NewWriterSize(response, downloadPartBytes)
 	encoder := base64.NewEncoder(base64.StdEncoding, buffered)
-	_, _ = buffered.WriteString(head) // an error recurs
+	_, _ = buffered.Write(head) // an error recurs
 	cause = result.sendParts(func(part []byte) error {
 		if cause := g.checkReadAccess(request.Header.Get("Authorization"), name.Stream); cause != nil {
 			return errors.New(cause.Message)
@@ -72,6 +70,6 @@ func (g *Gateway) writeLargeResult(response http.ResponseWriter, request *http.R
 	if cause != nil || errors.Join(encoder.Close(), buffered.Flush()) != nil {
 		return // the server closes a connection whose response is shorter than declared
 	}
-	_, _ = io.WriteString(response, tail)
+	_, _ = response.Write(tail)
 	g.writeVerdictTail(response, delivery)
 }

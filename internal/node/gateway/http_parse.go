@@ -1,7 +1,6 @@
 package gateway
 
 import (
-	"bytes"
 	"fmt"
 	"io"
 	"math"
@@ -55,9 +54,9 @@ func parseHTTPCall(request *http.Request, isGet bool) (httpCall, *pb.Error) {
 		parsed.writtenKey = request.PathValue("key")
 	} else {
 		allowed = listSubmitParameters()
-		parsed.writtenKey = request.Header.Get("Idempotency-Key")
-		message.Request.Traceparent = request.Header.Get("Traceparent")
-		message.Request.Tracestate = strings.Join(request.Header.Values("Tracestate"), ",")
+		parsed.writtenKey = getHeader(request.Header, "Idempotency-Key")
+		message.Request.Traceparent = getHeader(request.Header, "Traceparent")
+		message.Request.Tracestate = strings.Join(request.Header["Tracestate"], ",")
 	}
 	message.Request.Key = unquoteKey(parsed.writtenKey)
 	if parsed.writtenKey == "" && !isGet {
@@ -94,13 +93,13 @@ func (c *httpCall) parseVireoHeaders(header http.Header) *pb.Error {
 	if err != nil {
 		return newInvalidError("%v", err)
 	}
-	if text := header.Get("Vireo-Elapsed-Ms"); text != "" {
+	if text := getHeader(header, "Vireo-Elapsed-Ms"); text != "" {
 		var isValid bool
 		if c.message.ElapsedUs, isValid = parseMilliseconds(text); !isValid {
 			return newInvalidError("header Vireo-Elapsed-Ms is %.40q; expected a number of milliseconds, at least 0", text)
 		}
 	}
-	if text := header.Get("Vireo-First-Sent"); text != "" {
+	if text := getHeader(header, "Vireo-First-Sent"); text != "" {
 		seconds, err := strconv.ParseFloat(text, 64)
 		// NaN fails both comparisons.
 		if isValid := err == nil && seconds >= 1 && seconds < maxUnixSeconds; !isValid {
@@ -108,14 +107,14 @@ func (c *httpCall) parseVireoHeaders(header http.Header) *pb.Error {
 		}
 		c.message.FirstSentUnixUs = int64(seconds * 1e6)
 	}
-	if text := header.Get("Vireo-Wait-Ms"); text != "" {
+	if text := getHeader(header, "Vireo-Wait-Ms"); text != "" {
 		waitUs, isValid := parseMilliseconds(text)
 		if !isValid || waitUs == 0 {
 			return newInvalidError("header Vireo-Wait-Ms is %.40q; expected a positive number of milliseconds", text)
 		}
 		c.maxWait = time.Duration(waitUs) * time.Microsecond
 	}
-	if text := header.Get("Vireo-Request-Id"); text != "" && c.message.Cancel {
+	if text := getHeader(header, "Vireo-Request-Id"); text != "" && c.message.Cancel {
 		id := &pb.RequestID{}
 		if _, err := fmt.Sscanf(text, "%d-%d-%d", &id.Cell, &id.Term, &id.Sequence); err != nil || id.Format() != text {
 			return newInvalidError("header Vireo-Request-Id is %.60q; expected the request_id of an answer", text)
@@ -123,6 +122,14 @@ func (c *httpCall) parseVireoHeaders(header http.Header) *pb.Error {
 		c.message.RequestId = id
 	}
 	return nil
+}
+
+// getHeader is header.Get for a name that is canonical.
+func getHeader(header http.Header, name string) string {
+	if values := header[name]; len(values) > 0 {
+		return values[0]
+	}
+	return ""
 }
 
 func checkHeaders(header http.Header) *pb.Error {
@@ -184,7 +191,10 @@ func parseMilliseconds(text string) (microseconds int64, isValid bool) {
 // readPayload reads at most maxBytes and one more byte, which exceeds the limit
 // if the body has no declared length.
 func readPayload(request *http.Request, maxBytes int64) ([]byte, error) {
-	payload := bytes.NewBuffer(make([]byte, 0, max(request.ContentLength, 0)+bytes.MinRead))
-	_, err := payload.ReadFrom(io.LimitReader(request.Body, maxBytes+1))
-	return payload.Bytes(), err
+	if request.ContentLength < 0 {
+		return io.ReadAll(io.LimitReader(request.Body, maxBytes+1))
+	}
+	payload := make([]byte, request.ContentLength)
+	_, err := io.ReadFull(request.Body, payload)
+	return payload, err
 }

@@ -1,28 +1,13 @@
 package gateway
 
 import (
-	"cmp"
-	"context"
 	"net/http"
 	"time"
 
 	pb "example.com/vireo/api/vireov1"
-	"example.com/vireo/internal/protocol/wire"
 )
 
-const (
-	// maxOutcomeWait is how long after its deadline an HTTP call still waits for
-	// the outcome, before it answers 202.
-	maxOutcomeWait    = 30 * time.Second
-	maxDiscardedBytes = 64 << 20
-)
-
-// httpResponder holds the accept and the last reply of one call.
-type httpResponder chan *pb.Reply
-
-func (r httpResponder) sendReply(reply *pb.Reply, _ time.Duration, _ bool) { r <- reply }
-
-func (httpResponder) addJoinedCall(*call) {}
+const maxDiscardedBytes = 64 << 20
 
 func (g *Gateway) serveSubmit(response http.ResponseWriter, request *http.Request) {
 	g.serveCall(response, request, false)
@@ -35,6 +20,9 @@ func (g *Gateway) serveGet(response http.ResponseWriter, request *http.Request) 
 func (g *Gateway) serveCall(response http.ResponseWriter, request *http.Request, isGet bool) {
 	connection := getConnection(request)
 	arrived := connection.takeArrival(request)
+	if request.ContentLength >= 0 && request.ContentLength <= pb.MaxPayloadBytes {
+		connection.skipBackgroundRead()
+	}
 	parsed, parseError := parseHTTPCall(request, isGet)
 	message := parsed.message
 	// The outcome is needed this much before the deadline, which counts from arrived.latest.
@@ -165,52 +153,4 @@ func (g *Gateway) receivePayload(response http.ResponseWriter, request *http.Req
 		content.SizeBytes = int64(len(payload))
 	}
 	return nil
-}
-
-// waitForReply starts c and returns its last reply, or the latest one if the
-// wait ends first. It ends once authorization is revoked, and maxWait after the accept unless that is 0.
-func (g *Gateway) waitForReply(ctx context.Context, c *call, authorization string, maxWait time.Duration) *pb.Reply {
-	checked := g.catalogs.current.Load()
-	if cause := g.checkAccess(authorization, c.stream.Name, c.isRead()); cause != nil {
-		return newLocalReply(&pb.Call{Resend: !c.canBeRefused()}, cause)
-	}
-	replies := make(httpResponder, 2)
-	c.responder = replies
-	timeout := time.NewTimer(c.deadline + maxOutcomeWait)
-	defer timeout.Stop()
-	c.route.startCalls(c)
-
-	latest := &pb.Reply{Status: pb.Status_STATUS_UNKNOWN, Error: &pb.Error{
-		Code: pb.CodeUnavailable, Message: "the gateway stopped waiting; resend the same key",
-	}}
-	for {
-		select {
-		case latest = <-replies:
-			if latest.Status == pb.Status_STATUS_ACCEPTED && c.waitForOutcome {
-				// The deadline of a duplicate or a read is that of the original.
-				wait := wire.FromMicroseconds(latest.DeadlineUs) + maxOutcomeWait
-				timeout.Reset(min(wait, cmp.Or(maxWait, wait)))
-				continue
-			}
-			return latest
-		case <-checked.replaced:
-			checked = g.catalogs.current.Load()
-			cause := g.checkAccess(authorization, c.stream.Name, c.isRead())
-			if cause == nil {
-				continue
-			}
-			if len(replies) > 0 { // select takes either of two ready cases
-				latest = <-replies
-			}
-			latest = newRevokedReply(c, latest, cause)
-		case <-ctx.Done():
-		case <-timeout.C:
-			if c.isSubmission {
-				c.stream.metrics.recordAnswer(c, latest, g.getTime())
-			}
-		case <-g.expired:
-		}
-		c.route.abandonCall(c)
-		return latest
-	}
 }

@@ -33,28 +33,39 @@ func (g *Gateway) writeReply(response http.ResponseWriter, name *pb.Request, rep
 		g.writeError(response, statusCode, reply.Error)
 		return
 	}
-	if (reply.Status == pb.Status_STATUS_REFUSED || reply.Status == pb.Status_STATUS_UNKNOWN) && !delivery.isRetryFutile {
+	if reply.Status == pb.Status_STATUS_FINISHED {
+		g.writeOutcome(response, name, reply, delivery)
+		return
+	}
+	if reply.Status != pb.Status_STATUS_ACCEPTED && !delivery.isRetryFutile {
 		response.Header().Set("Retry-After", "1")
 	}
-	var stageNames []string
-	if current := g.catalogs.current.Load(); current != nil {
-		stageNames = current.stageNames
-	}
-	document := answerjson.NewDocument(name.Stream, name.Key, reply, stageNames)
+	document := answerjson.NewDocument(name.Stream, name.Key, reply, nil)
 	if delivery.reportsDuplicate && reply.Status == pb.Status_STATUS_ACCEPTED {
 		document.Duplicate = &reply.Duplicate // the client needs it to judge the outcome that it reads next
 	}
-	if now := g.getTime(); document.Outcome != nil && delivery.verdict.isLate(now) {
-		document.Late = delivery.verdict.judge(now)
+	g.writeBody(response, statusCode, encodeJSON(document))
+}
+
+func (g *Gateway) writeOutcome(response http.ResponseWriter, name *pb.Request, reply *pb.Reply, delivery delivery) {
+	buffer := g.bodyBuffers.Get().(*[]byte) // the pool holds one type
+	defer g.bodyBuffers.Put(buffer)
+	now, field := g.getTime(), onTimeField
+	isLate := delivery.verdict.isLate(now) && delivery.verdict.judge(now)
+	if isLate {
+		field = `,"late":true`
 	}
-	switch body := encodeJSON(document); {
-	case document.Outcome == nil || document.Late:
-		g.writeBody(response, statusCode, body)
+	body := answerjson.AppendOutcome((*buffer)[:0], name.Stream, name.Key, reply, g.catalogs.current.Load().stageNames, field)
+	body = append(body, documentEnd...)
+	*buffer = body
+	switch {
+	case isLate:
+		g.writeBody(response, http.StatusOK, body)
 	case len(body) <= maxSingleWriteBytes:
 		delivery.connection.verdict = delivery.verdict
-		g.writeBody(response, statusCode, body)
+		g.writeBody(response, http.StatusOK, body)
 	default:
-		g.writeBodyStart(response, statusCode, cutVerdict(body), len(verdictTail))
+		g.writeBodyStart(response, http.StatusOK, cutVerdict(body), len(verdictTail))
 		g.writeVerdictTail(response, delivery)
 	}
 }
@@ -135,10 +146,10 @@ func (g *Gateway) writeHeader(response http.ResponseWriter, statusCode, bodyByte
 	if statusCode >= http.StatusInternalServerError {
 		g.closeIfLeaderless(response)
 	}
-	header := response.Header()
-	header.Set("Content-Type", "application/json")
-	header.Set("Content-Length", strconv.Itoa(bodyBytes))
-	header.Set("Cache-Control", "no-store")
-	header.Set("X-Content-Type-Options", "nosniff")
+	// One allocation holds the values, and the names are canonical.
+	header, values := response.Header(), []string{"application/json", strconv.Itoa(bodyBytes), "no-store", "nosniff"}
+	for index, name := range [...]string{"Content-Type", "Content-Length", "Cache-Control", "X-Content-Type-Options"} {
+		header[name] = values[index : index+1 : index+1]
+	}
 	response.WriteHeader(statusCode)
 }

@@ -11,8 +11,9 @@ import (
 
 const (
 	onTimeField, lateField = `,"late":false`, `,"late": true`
+	documentEnd            = "}\n"
 	// verdictTail ends the document of an outcome that takes several writes, so that its verdict covers the others.
-	verdictTail = onTimeField + "}\n"
+	verdictTail = onTimeField + documentEnd
 	// maxSingleWriteBytes leaves room for the header in the HTTP server's buffer of 4 KiB.
 	maxSingleWriteBytes = 3 << 10
 	// maxUnackedSegments is the most that a receiver leaves to a delayed acknowledgement.
@@ -37,9 +38,11 @@ func (v *verdict) judge(now time.Duration) (isLate bool) {
 	return isLate
 }
 
-// cutVerdict returns what precedes verdictTail in an encoded document that has onTimeField.
+// cutVerdict returns what precedes verdictTail in an encoded document that has onTimeField. It moves only the fields before that one.
 func cutVerdict(body []byte) []byte {
-	return bytes.TrimSuffix(bytes.Replace(body, []byte(onTimeField), nil, 1), []byte("}\n"))
+	before, _, _ := bytes.Cut(body, []byte(onTimeField))
+	copy(body[len(onTimeField):], before)
+	return body[len(onTimeField) : len(body)-len(documentEnd)]
 }
 
 // writeVerdictTail ends a response once its client has received the rest, or it is late. The kernel's send buffer can hold seconds of data.

@@ -118,7 +118,7 @@ func (c *call) rejectUpload(cause *pb.Error) *pb.Reply {
 
 // declineUpload returns the reply to a call that will not be started.
 func (r *route) declineUpload(c *call, code, message string) *pb.Reply {
-	replies := make(httpResponder, 1)
+	replies := make(replyChannel, 1)
 	c.responder, c.isRetryFutile = replies, code == pb.CodeDeadlineInfeasible && c.isTighterThanAllowed()
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
@@ -180,3 +180,10 @@ func (d *download) sendParts(send func(part []byte) error) *pb.Error {
 		}
 	}
 }
+
+// replyChannel is a responder with room for every reply that it gets.
+type replyChannel chan *pb.Reply
+
+func (r replyChannel) sendReply(reply *pb.Reply, _ time.Duration, _ bool) { r <- reply }
+
+func (replyChannel) addJoinedCall(*call) {}

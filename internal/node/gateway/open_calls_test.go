@@ -111,7 +111,7 @@ func TestStoppingGatewayStartsOnlyCallsWithAStoredUpload(t *testing.T) {
 	for object, expected := range map[*pb.Object]pb.Status{nil: pb.Status_STATUS_REFUSED, {Name: "stored"}: pb.Status_STATUS_ACCEPTED} {
 		c, cause := g.newCall(&pb.Token{Streams: []string{"team-a"}}, &pb.Call{Request: &pb.Request{Stream: "team-a", Key: "k"}}, g.getTime())
 		require.Nil(t, cause)
-		replies := make(httpResponder, 2)
+		replies := make(replyChannel, 2)
 		c.request.PayloadObject, c.responder = object, replies
 		c.route.enterCalls([]*call{c}, true)
 		require.Equal(t, expected, (<-replies).Status)

@@ -6,6 +6,7 @@ import (
 	"os"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"example.com/vireo/internal/sys/rawio"
@@ -20,8 +21,10 @@ type arrival struct {
 type timedSocket struct {
 	net.Conn
 	// raw is the same connection, for the methods of *net.TCPConn.
-	raw     net.Conn
-	getTime func() time.Duration
+	raw net.Conn
+	// descriptor is nil unless raw is a socket.
+	descriptor syscall.RawConn
+	getTime    func() time.Duration
 	// release frees the connection's slot, once.
 	release func()
 	// reader is nil for gRPC. It and the next three fields belong to the goroutine that reads.
@@ -44,6 +47,9 @@ type timedSocket struct {
 
 func newTimedSocket(connection net.Conn, monitor *rawio.SocketMonitor, getTime func() time.Duration, release func()) *timedSocket {
 	s := &timedSocket{Conn: rawio.Wrap(connection), raw: connection, getTime: getTime, release: sync.OnceFunc(release)}
+	if socket, isSocket := s.Conn.(syscall.Conn); isSocket {
+		s.descriptor, _ = socket.SyscallConn() // it is nil after an error
+	}
 	s.reader, s.guard.socket = monitor.NewTimedReader(s.Conn), s
 	return s
 }
@@ -76,6 +82,7 @@ func (s *timedSocket) Read(buffer []byte) (int, error) {
 				earliest = latest
 			}
 			s.segmentCount, s.receivedBytes = state.ReceivedSegmentCount, state.ReceivedBytes
+			s.guard.observeAcknowledgement(state.AckedBytes)
 		}
 		s.firstArrival, s.hasFirstArrival = arrival{earliest, latest}, true
 	}
@@ -108,6 +115,14 @@ func (s *timedSocket) Write(data []byte) (totalCount int, _ error) {
 	if !s.isHTTP || s.hasWriteDeadline.Load() {
 		return s.writeOnce(data)
 	}
+	if s.descriptor != nil { // most writes do not block, and so need no timer
+		totalCount = rawio.TryWrite(s.descriptor, data)
+		s.writtenBytes.Add(int64(totalCount))
+	}
+	if totalCount == len(data) {
+		return totalCount, nil
+	}
+	defer func() { _ = s.Conn.SetWriteDeadline(time.Time{}) }()
 	for progressAt := time.Now(); ; {
 		_ = s.Conn.SetWriteDeadline(time.Now().Add(pollInterval))
 		count, err := s.writeOnce(data[totalCount:])

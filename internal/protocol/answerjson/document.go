@@ -102,14 +102,18 @@ func newOutcome(outcome *pb.Outcome, stageNames []string) *Outcome {
 	}
 	for _, index := range pb.ListEnteredStages(outcome.GetStages(), outcome.GetStageOrder()) {
 		timing := outcome.Stages[index]
-		stage := Stage{
+		converted.Stages = append(converted.Stages, Stage{
+			Name:     getStageName(stageNames, index),
 			BudgetMs: float64(timing.BudgetUs) / 1000, QueueMs: float64(timing.QueueUs) / 1000, RunMs: float64(timing.RunUs) / 1000,
 			BatchSize: timing.BatchSize, Attempts: timing.Attempts,
-		}
-		if index < len(stageNames) {
-			stage.Name = stageNames[index]
-		}
-		converted.Stages = append(converted.Stages, stage)
+		})
 	}
 	return converted
+}
+
+func getStageName(stageNames []string, index int) string {
+	if index < len(stageNames) {
+		return stageNames[index]
+	}
+	return ""
 }

@@ -85,11 +85,19 @@ type TimedReader struct {
 	watchedAt time.Time
 	// emptyAt precedes the arrival of all unread data.
 	emptyAt time.Time
+	// descriptor is -1 unless the monitor has started to poll the socket. It does not change.
+	descriptor int32
+
+	// The remaining fields serve the present Read, and save it their allocations.
+	message timestampMessage
+	call    *systemCall
+	attempt func(descriptor uintptr) (isDone bool)
 }
 
 // NewTimedReader expects that nothing has been written to connection. Unless that comes from Wrap, data is dated by its read.
 func (m *SocketMonitor) NewTimedReader(connection net.Conn) *TimedReader {
-	r := &TimedReader{connection: connection, monitor: m, emptyAt: time.Now()}
+	r := &TimedReader{connection: connection, monitor: m, emptyAt: time.Now(), descriptor: -1}
+	r.attempt = r.runAttempt
 	socket, isRaw := connection.(*rawConnection)
 	if !isRaw {
 		return r
@@ -97,8 +105,18 @@ func (m *SocketMonitor) NewTimedReader(connection net.Conn) *TimedReader {
 	r.emptyAt = socket.estimateTime(func(info *unix.TCPInfo) uint32 { return info.Last_data_sent }) // starts at the handshake
 	if r.controlEpoll(unix.EPOLL_CTL_ADD) {
 		r.watchedAt = time.Now()
+		_ = socket.raw.Control(func(descriptor uintptr) { r.descriptor = int32(descriptor) })
 	}
 	return r
+}
+
+// IsPolled reports whether HasPolledInput works, until Release. Any goroutine may call it.
+func (r *TimedReader) IsPolled() bool { return r.descriptor >= 0 }
+
+// HasPolledInput reports whether the last poll found unread data, or the peer's close. Any goroutine may call it.
+func (r *TimedReader) HasPolledInput() bool {
+	_, hasInput := r.monitor.lastPoll.Load().emptyAt[r.descriptor]
+	return hasInput
 }
 
 // Release ends the polls of the socket, as its Close does.
@@ -129,7 +147,7 @@ type timestampMessage struct {
 
 // Read is that of the connection. arrival.Latest is exact if the data came in one segment.
 func (r *TimedReader) Read(buffer []byte) (count int, arrival Arrival, err error) {
-	count, arrival.Latest, err = readTimed(r.connection, buffer, r.observeAttempt)
+	count, arrival.Latest, err = r.readTimed(buffer)
 	if _, isRaw := r.connection.(*rawConnection); !isRaw {
 		r.emptyAt = arrival.Latest
 	}
@@ -141,24 +159,26 @@ func (r *TimedReader) Read(buffer []byte) (count int, arrival Arrival, err error
 // that waited in several segments, the kernel may give the time of the last one. Unless
 // connection comes from Wrap, arrivedAt is the time of the read.
 func ReadTimed(connection net.Conn, buffer []byte) (count int, arrivedAt time.Time, err error) {
-	return readTimed(connection, buffer, func(descriptor uintptr, receive func(uintptr) bool) bool { return receive(descriptor) })
+	r := &TimedReader{connection: connection}
+	r.attempt = r.runAttempt
+	return r.readTimed(buffer)
 }
 
-// readTimed makes each attempt through runAttempt, which returns the result of receive.
-func readTimed(connection net.Conn, buffer []byte, runAttempt func(descriptor uintptr, receive func(uintptr) bool) bool) (count int, arrivedAt time.Time, err error) {
-	socket, isRaw := connection.(*rawConnection)
+func (r *TimedReader) readTimed(buffer []byte) (count int, arrivedAt time.Time, err error) {
+	socket, isRaw := r.connection.(*rawConnection)
 	if !isRaw || len(buffer) == 0 {
-		count, err = connection.Read(buffer)
+		count, err = r.connection.Read(buffer)
 		return count, time.Now(), err
 	}
-	message := &timestampMessage{vector: unix.Iovec{Base: &buffer[0]}}
+	message := &r.message
+	*message = timestampMessage{vector: unix.Iovec{Base: &buffer[0]}}
 	message.vector.SetLen(len(buffer))
 	message.header.Iov, message.header.Control = &message.vector, (*byte)(unsafe.Pointer(&message.control))
 	message.header.SetIovlen(1)
 	message.header.SetControllen(int(unsafe.Sizeof(message.control)))
-	count, err = transferBytes(func(receive func(uintptr) bool) error {
-		return socket.raw.Read(func(descriptor uintptr) bool { return runAttempt(descriptor, receive) })
-	}, unix.SYS_RECVMSG, unsafe.Pointer(&message.header), 0)
+	r.call = newSystemCall(unix.SYS_RECVMSG, unsafe.Pointer(&message.header), 0)
+	count, err = r.call.finish(socket.raw.Read(r.attempt))
+	r.call, message.vector.Base = nil, nil
 	switch {
 	case count == 0:
 		return 0, time.Now(), cmp.Or(err, io.EOF)
@@ -173,14 +193,17 @@ func readTimed(connection net.Conn, buffer []byte, runAttempt func(descriptor ui
 	return count, arrivedAt, nil
 }
 
-// observeAttempt uses only evidence from before receive, which itself empties the socket.
-func (r *TimedReader) observeAttempt(descriptor uintptr, receive func(uintptr) bool) (isDone bool) {
-	polledAt := r.monitor.lastPoll.Load().getEmptyTime(int32(descriptor))
-	if !r.watchedAt.IsZero() && polledAt.After(r.watchedAt) && polledAt.After(r.emptyAt) {
-		r.emptyAt = polledAt
+// runAttempt uses only evidence from before the system call, which itself empties the socket.
+func (r *TimedReader) runAttempt(descriptor uintptr) (isDone bool) {
+	if !r.watchedAt.IsZero() {
+		polledAt := r.monitor.lastPoll.Load().getEmptyTime(int32(descriptor))
+		if polledAt.After(r.watchedAt) && polledAt.After(r.emptyAt) {
+			r.emptyAt = polledAt
+		}
 	}
 	startedAt := time.Now()
-	if isDone = receive(descriptor); !isDone {
+	isDone = r.call.runAttempt(descriptor)
+	if !isDone {
 		r.emptyAt = startedAt
 	}
 	return isDone

@@ -5,6 +5,7 @@ import (
 	"io"
 	"net"
 	"os"
+	"sync"
 	"syscall"
 	"time"
 	"unsafe"
@@ -82,12 +83,9 @@ func (connection *rawConnection) SyscallConn() (syscall.RawConn, error) { return
 
 // TryWrite writes what the kernel takes at once, and returns 0 after an error.
 func TryWrite(descriptor syscall.RawConn, data []byte) (count int) {
-	_ = descriptor.Write(func(fd uintptr) (isDone bool) {
-		if written, _, errno := unix.RawSyscall(unix.SYS_WRITE, fd, uintptr(unsafe.Pointer(unsafe.SliceData(data))), uintptr(len(data))); errno == 0 {
-			count = int(written)
-		}
-		return true
-	})
+	call := newSystemCall(unix.SYS_WRITE, unsafe.Pointer(unsafe.SliceData(data)), len(data))
+	call.isSingleAttempt = true
+	count, _ = call.finish(descriptor.Write(call.attempt))
 	return count
 }
 
@@ -95,7 +93,8 @@ func (connection *rawConnection) Read(buffer []byte) (int, error) {
 	if len(buffer) == 0 {
 		return 0, nil
 	}
-	count, err := transferBytes(connection.raw.Read, unix.SYS_READ, unsafe.Pointer(&buffer[0]), len(buffer))
+	call := newSystemCall(unix.SYS_READ, unsafe.Pointer(&buffer[0]), len(buffer))
+	count, err := call.finish(connection.raw.Read(call.attempt))
 	if count == 0 && err == nil {
 		return 0, io.EOF
 	}
@@ -105,7 +104,8 @@ func (connection *rawConnection) Read(buffer []byte) (int, error) {
 func (connection *rawConnection) Write(buffer []byte) (int, error) {
 	written := 0
 	for written < len(buffer) {
-		count, err := transferBytes(connection.raw.Write, unix.SYS_WRITE, unsafe.Pointer(&buffer[written]), len(buffer)-written)
+		call := newSystemCall(unix.SYS_WRITE, unsafe.Pointer(&buffer[written]), len(buffer)-written)
+		count, err := call.finish(connection.raw.Write(call.attempt))
 		if err != nil {
 			return written, err
 		}
@@ -114,22 +114,48 @@ func (connection *rawConnection) Write(buffer []byte) (int, error) {
 	return written, nil
 }
 
-// transferBytes repeats one read or write system call until it makes progress.
-// poll waits in the network poller each time that its argument returns false.
-func transferBytes(poll func(func(uintptr) bool) error, call uintptr, pointer unsafe.Pointer, lengthOrFlags int) (int, error) {
-	var count uintptr
-	var errno syscall.Errno
-	err := poll(func(descriptor uintptr) (isDone bool) {
-		for errno = unix.EINTR; errno == unix.EINTR; {
-			count, _, errno = unix.RawSyscall(call, descriptor, uintptr(pointer), uintptr(lengthOrFlags))
-		}
-		return errno != unix.EAGAIN
-	})
+// systemCall is one read or write, which a syscall.RawConn repeats until it makes progress.
+type systemCall struct {
+	number, lengthOrFlags uintptr
+	pointer               unsafe.Pointer
+	isSingleAttempt       bool
+	count                 uintptr
+	errno                 syscall.Errno
+	// attempt is runAttempt, bound once, since a closure and its variables would take four allocations per call.
+	attempt func(descriptor uintptr) (isDone bool)
+}
+
+var systemCalls = sync.Pool{New: func() any {
+	call := &systemCall{}
+	call.attempt = call.runAttempt
+	return call
+}}
+
+// newSystemCall returns a call that the caller must finish.
+func newSystemCall(number uintptr, pointer unsafe.Pointer, lengthOrFlags int) *systemCall {
+	call := systemCalls.Get().(*systemCall) // the pool holds one type
+	call.number, call.pointer, call.lengthOrFlags = number, pointer, uintptr(lengthOrFlags)
+	return call
+}
+
+// runAttempt returns false to wait in the network poller.
+func (call *systemCall) runAttempt(descriptor uintptr) (isDone bool) {
+	for call.errno = unix.EINTR; call.errno == unix.EINTR; {
+		call.count, _, call.errno = unix.RawSyscall(call.number, descriptor, uintptr(call.pointer), call.lengthOrFlags)
+	}
+	return call.errno != unix.EAGAIN || call.isSingleAttempt
+}
+
+// finish takes the error of the syscall.RawConn, and releases call.
+func (call *systemCall) finish(pollError error) (int, error) {
+	count, errno := int(call.count), call.errno
+	*call = systemCall{attempt: call.attempt}
+	systemCalls.Put(call)
 	switch {
-	case err != nil:
-		return 0, err
+	case pollError != nil:
+		return 0, pollError
 	case errno != 0:
 		return 0, errno
 	}
-	return int(count), nil
+	return count, nil
 }

@@ -65,6 +65,12 @@ func (*SocketMonitor) NewTimedReader(connection net.Conn) *TimedReader {
 	return &TimedReader{connection}
 }
 
+// IsPolled returns false.
+func (*TimedReader) IsPolled() bool { return false }
+
+// HasPolledInput returns false.
+func (*TimedReader) HasPolledInput() bool { return false }
+
 // Release does nothing.
 func (*TimedReader) Release() {}
 

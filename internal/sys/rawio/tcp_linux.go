@@ -1,18 +1,29 @@
 package rawio
 
 import (
-	"cmp"
 	"net"
+	"syscall"
 	"time"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
 
-func (connection *rawConnection) readTCPInfo() (info *unix.TCPInfo, err error) {
-	controlError := connection.raw.Control(func(descriptor uintptr) {
-		info, err = unix.GetsockoptTCPInfo(int(descriptor), unix.IPPROTO_TCP, unix.TCP_INFO)
+func (connection *rawConnection) readTCPInfo() (*unix.TCPInfo, error) {
+	var call struct {
+		info      unix.TCPInfo
+		sizeBytes uint32
+		errno     syscall.Errno
+	}
+	call.sizeBytes = unix.SizeofTCPInfo
+	err := connection.raw.Control(func(descriptor uintptr) {
+		_, _, call.errno = unix.RawSyscall6(unix.SYS_GETSOCKOPT, descriptor, unix.IPPROTO_TCP, unix.TCP_INFO,
+			uintptr(unsafe.Pointer(&call.info)), uintptr(unsafe.Pointer(&call.sizeBytes)), 0)
 	})
-	return info, cmp.Or(controlError, err)
+	if call.errno != 0 {
+		return nil, call.errno
+	}
+	return &call.info, err
 }
 
 // ReadTCPState needs an open connection from Wrap that has received data.

@@ -1,0 +1,172 @@
+package gateway
+
+import (
+	"cmp"
+	"context"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	pb "example.com/vireo/api/vireov1"
+	"example.com/vireo/internal/protocol/wire"
+)
+
+const (
+	// maxOutcomeWait is how long after its deadline a blocking call still waits for the outcome, before it answers with the accept.
+	maxOutcomeWait = 30 * time.Second
+	// waitSweepInterval is how late a wait may notice maxOutcomeWait, or that its client has gone.
+	waitSweepInterval = 50 * time.Millisecond
+)
+
+// replyWait is the responder of a call whose goroutine blocks until the last reply. That goroutine usually wakes
+// once. One sweep watches the rare ends of all waits, since a timer and a select for each cost a tenth of an HTTP call.
+type replyWait struct {
+	gateway *Gateway
+	ctx     context.Context
+	// connection is nil unless the call has come over HTTP.
+	connection *clientConn
+	// maxWait limits the wait from the accept to the outcome, unless it is 0.
+	maxWait time.Duration
+	wake    chan struct{}
+
+	accept, lastReply atomic.Pointer[pb.Reply]
+	// endsAt is a time.Duration on the gateway's clock.
+	endsAt atomic.Int64
+}
+
+func (w *replyWait) sendReply(reply *pb.Reply, _ time.Duration, isLast bool) {
+	if isLast {
+		w.lastReply.Store(reply)
+		w.signal()
+		return
+	}
+	// The deadline of a duplicate or a read is that of the original.
+	wait := wire.FromMicroseconds(reply.DeadlineUs) + maxOutcomeWait
+	w.endsAt.Store(int64(w.gateway.getTime() + min(wait, cmp.Or(w.maxWait, wait))))
+	w.accept.Store(reply)
+	if w.maxWait > 0 {
+		w.signal()
+	}
+}
+
+func (*replyWait) addJoinedCall(*call) {}
+
+func (w *replyWait) signal() {
+	select {
+	case w.wake <- struct{}{}:
+	default:
+	}
+}
+
+func (w *replyWait) getLatestReply() *pb.Reply {
+	if reply := cmp.Or(w.lastReply.Load(), w.accept.Load()); reply != nil {
+		return reply
+	}
+	return &pb.Reply{Status: pb.Status_STATUS_UNKNOWN, Error: &pb.Error{Code: pb.CodeUnavailable, Message: "the gateway stopped waiting; resend the same key"}}
+}
+
+func (w *replyWait) hasTimedOut(now time.Duration) bool { return int64(now) >= w.endsAt.Load() }
+
+// isInterrupted reports whether the client has gone, or the gateway has stopped waiting for open calls.
+func (w *replyWait) isInterrupted() bool {
+	return w.ctx.Err() != nil || isClosed(w.gateway.expired) ||
+		w.connection != nil && w.connection.socket.reader.HasPolledInput() && w.connection.hasClientClosed()
+}
+
+// waitSet holds the waits whose goroutines may block.
+type waitSet struct {
+	mutex sync.Mutex
+	waits map[*replyWait]struct{}
+}
+
+func (s *waitSet) add(w *replyWait) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.waits[w] = struct{}{}
+}
+
+func (s *waitSet) remove(w *replyWait) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	delete(s.waits, w)
+}
+
+func (s *waitSet) signalWaits(isSelected func(*replyWait) bool) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for w := range s.waits {
+		if isSelected(w) {
+			w.signal()
+		}
+	}
+}
+
+// sweepWaits wakes each wait that may have to end, until ctx is cancelled.
+func (g *Gateway) sweepWaits(ctx context.Context) {
+	ticker := time.NewTicker(waitSweepInterval)
+	defer ticker.Stop()
+	expired, swept := g.expired, g.catalogs.current.Load()
+	for {
+		var replaced chan struct{}
+		if swept != nil {
+			replaced = swept.replaced
+		}
+		select {
+		case <-ctx.Done():
+			g.waits.signalWaits(func(*replyWait) bool { return true })
+			return
+		case <-expired:
+			expired = nil
+		case <-replaced:
+		case <-ticker.C:
+		}
+		now, current := g.getTime(), g.catalogs.current.Load()
+		g.waits.signalWaits(func(w *replyWait) bool { return current != swept || w.hasTimedOut(now) || w.isInterrupted() })
+		swept = current
+	}
+}
+
+// waitForReply starts c and returns its last reply, or the latest one if the
+// wait ends first. It ends once authorization is revoked, and maxWait after the accept unless that is 0.
+func (g *Gateway) waitForReply(ctx context.Context, c *call, authorization string, maxWait time.Duration) *pb.Reply {
+	w := &replyWait{gateway: g, ctx: ctx, maxWait: maxWait, wake: make(chan struct{}, 1)}
+	w.connection, _ = ctx.Value(connectionKey{}).(*clientConn)
+	w.endsAt.Store(int64(g.getTime() + c.deadline + maxOutcomeWait))
+	g.waits.add(w) // before the catalog is read, so that the sweep signals every later one
+	defer g.waits.remove(w)
+	checked := g.catalogs.current.Load()
+	if cause := g.checkAccess(authorization, c.stream.Name, c.isRead()); cause != nil {
+		return newLocalReply(&pb.Call{Resend: !c.canBeRefused()}, cause)
+	}
+	c.responder = w
+	c.route.startCalls(c)
+
+	var maxWaitTimer *time.Timer
+	for {
+		<-w.wake
+		if reply := w.lastReply.Load(); reply != nil {
+			return reply
+		}
+		if maxWait > 0 && maxWaitTimer == nil && w.accept.Load() != nil {
+			maxWaitTimer = time.AfterFunc(time.Duration(w.endsAt.Load())-g.getTime(), w.signal)
+			defer maxWaitTimer.Stop()
+		}
+		var revocation *pb.Error
+		if current := g.catalogs.current.Load(); current != checked {
+			checked, revocation = current, g.checkAccess(authorization, c.stream.Name, c.isRead())
+		}
+		hasTimedOut := w.hasTimedOut(g.getTime())
+		if revocation == nil && !hasTimedOut && !w.isInterrupted() {
+			continue
+		}
+		c.route.abandonCall(c)
+		latest := w.getLatestReply()
+		if revocation != nil {
+			return newRevokedReply(c, latest, revocation)
+		}
+		if hasTimedOut && c.isSubmission && w.lastReply.Load() == nil {
+			c.stream.metrics.recordAnswer(c, latest, g.getTime())
+		}
+		return latest
+	}
+}
