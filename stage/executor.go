@@ -7,11 +7,8 @@ import (
 	"fmt"
 	"log/slog"
 	"slices"
-	"strconv"
-	"strings"
 	"time"
 
-	pb "example.com/vireo/api/vireov1"
 	"example.com/vireo/internal/node/worker"
 	"example.com/vireo/internal/protocol/wire"
 )
@@ -57,7 +54,8 @@ func (e *executor) CheckReadiness(ctx context.Context) error {
 //
 // If a later member is unavailable, its items are returned as if they had not started.
 // That is safe because every stage of a group may run twice.
-func (e *executor) ExecuteBatch(ctx context.Context, batch *wire.Batch, times worker.BatchTimes) (*wire.BatchResult, error) {
+func (e *executor) ExecuteBatch(execution *worker.Execution) (*wire.BatchResult, error) {
+	batch, ctx := execution.Batch, execution.StartMember(0, time.Now())
 	if !batch.HasEqualColumns() {
 		return nil, fmt.Errorf("the columns of batch %d differ in length", batch.Id)
 	}
@@ -77,11 +75,11 @@ func (e *executor) ExecuteBatch(ctx context.Context, batch *wire.Batch, times wo
 	for index := 0; index < len(e.members) && len(remaining) > 0; index++ {
 		startTime := time.Now()
 		if index > 0 {
-			if remaining = e.failExpiredItems(batch, encoded, index, remaining, startTime.Sub(times.ClockOrigin)); len(remaining) == 0 {
+			if remaining = e.failExpiredItems(batch, encoded, index, remaining, startTime.Sub(execution.ClockOrigin)); len(remaining) == 0 {
 				break
 			}
 		}
-		items, err := e.decodeItems(batch, times, index, remaining, encoded.Outputs)
+		items, err := e.decodeItems(batch, execution, index, remaining, encoded.Outputs)
 		if err != nil {
 			return nil, err
 		}
@@ -100,7 +98,7 @@ func (e *executor) ExecuteBatch(ctx context.Context, batch *wire.Batch, times wo
 		}
 		for position, item := range entering {
 			if index > 0 && items[position].hasExpired() && (errors.Is(results[position].Err, errPostponed) || !wasStarted(results[position])) {
-				e.failExpiredItems(batch, encoded, index, []int{item}, time.Since(times.ClockOrigin)) // keeps the effects of the earlier members
+				e.failExpiredItems(batch, encoded, index, []int{item}, time.Since(execution.ClockOrigin)) // keeps the effects of the earlier members
 				continue
 			}
 			e.encodeResult(encoded, item, index, &results[position])
@@ -112,7 +110,7 @@ func (e *executor) ExecuteBatch(ctx context.Context, batch *wire.Batch, times wo
 	}
 	hasStarted := func(status wire.ItemStatus) bool { return status != wire.ItemStatus_ITEM_STATUS_UNSTARTED }
 	if !slices.ContainsFunc(encoded.Statuses, hasStarted) {
-		encoded.IsDeclined = replicaError != nil || e.isDeclined(ctx, batch, times, wasPaused)
+		encoded.IsDeclined = replicaError != nil || e.isDeclined(ctx, batch, execution, wasPaused)
 	}
 	e.encodeOutputs(ctx, batch, encoded)
 	if droppedCount := limitResultSize(encoded); droppedCount > 0 {
@@ -125,16 +123,16 @@ func (e *executor) ExecuteBatch(ctx context.Context, batch *wire.Batch, times wo
 }
 
 // isDeclined reports whether the handler is the reason why no item of batch has started. wasPaused means that a backoff was active.
-func (e *executor) isDeclined(ctx context.Context, batch *wire.Batch, times worker.BatchTimes, wasPaused bool) bool {
+func (e *executor) isDeclined(ctx context.Context, batch *wire.Batch, execution *worker.Execution, wasPaused bool) bool {
 	if slices.ContainsFunc(e.missing, func(objects itemObjects) bool { return errors.Is(objects.err, errDownloadTimeout) }) {
 		return true
 	}
-	if ctx.Err() != nil || wasPaused || batch.HasExpiredItem(time.Since(times.ClockOrigin)) {
+	if ctx.Err() != nil || wasPaused || batch.HasExpiredItem(time.Since(execution.ClockOrigin)) {
 		return false
 	}
 	// A delay excuses the batch only while its items have time left, or one of them could be delayed for ever.
 	isOverBudget := slices.ContainsFunc(batch.BudgetsUs, func(budgetUs int64) bool { return budgetUs <= 0 })
-	return isOverBudget || e.backoff.endTime.Before(times.ArrivalTime)
+	return isOverBudget || e.backoff.endTime.Before(execution.ArrivalTime)
 }
 
 // failExpiredItems fails those of items that fail_late keeps from entering member, and returns the others.
@@ -213,57 +211,4 @@ func wasStarted(result Result) bool {
 func (e *executor) callHandler(ctx context.Context, handler Handler, items []Item) (results []Result, err error) {
 	defer recoverPanic(e.logger, &err)
 	return handler.HandleBatch(ctx, items)
-}
-
-// decodeItems returns the items of batch at indexes, as the member with index member sees them.
-func (e *executor) decodeItems(batch *wire.Batch, times worker.BatchTimes, member int, indexes []int, inputs [][]byte) ([]Item, error) {
-	stageName := e.members[member].name
-	e.missing, e.skipping = nil, nil
-	items := make([]Item, 0, len(indexes))
-	// All keys of a batch share one allocation, which a Builder only appends to.
-	var keys strings.Builder
-	const typicalIDBytes = 32
-	keys.Grow(len(indexes) * (len(e.clusterID) + len(stageName) + typicalIDBytes))
-	var scratch [64]byte
-	for _, index := range indexes {
-		source, err := e.accepts.Decode(batch.Accepts[index])
-		if err != nil {
-			return nil, fmt.Errorf("decode item %d of batch %d: %w", index, batch.Id, err)
-		}
-		if slices.Contains(source.Origin.GetSkippedStages(), stageName) {
-			e.skipping = append(e.skipping, index)
-			continue
-		}
-		firstID, position := source.GetFirstID(), len(items)
-		id := strconv.AppendUint(scratch[:0], uint64(firstID.GetCell()), 10)
-		id = strconv.AppendUint(append(id, '-'), firstID.GetTerm(), 10)
-		id = strconv.AppendUint(append(id, '-'), firstID.GetSequence(), 10)
-		keyStart := keys.Len()
-		keys.WriteString(e.clusterID)
-		keys.WriteByte(':')
-		keys.Write(id)
-		keys.WriteByte(':')
-		keys.WriteString(stageName)
-		key, request := keys.String()[keyStart:], source.Request
-		items = append(items, Item{
-			RequestID: key[len(e.clusterID)+1:][:len(id)], IdempotencyKey: key,
-			Stream: request.GetStream(), Key: request.GetKey(),
-			// The decoder leaves the following items in these slices' spare capacity.
-			Payload: slices.Clip(request.GetPayload()), Input: slices.Clip(inputs[index]),
-			SizeBytes: request.GetSizeBytes(), Type: request.GetType(), IsFirstStage: member == 0 && batch.StartsRoute(index),
-			Deadline: times.ArrivalTime.Add(wire.FromMicroseconds(batch.BudgetsUs[index])), ExpiresAt: batch.GetExpiryTime(index, times.ClockOrigin),
-			Attempt: int(batch.Attempts[index]), Traceparent: request.GetTraceparent(), Tracestate: request.GetTracestate(),
-			Options: pb.MergeOptions(source.StreamOptions, request.Options),
-		})
-		if source.Origin != nil {
-			items[position].RequestID = source.Id.Format()
-		}
-		if source.Part != nil {
-			e.describePart(&items[position], index, source, stageName)
-		}
-		if request.PayloadObject != nil || wire.HasOutputMarker(inputs[index]) {
-			e.noteObjects(&items[position], position, member, request.PayloadObject)
-		}
-	}
-	return items, nil
 }

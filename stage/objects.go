@@ -160,11 +160,11 @@ func (e *executor) classifyStoreError(ctx context.Context, err error) error {
 		return nil
 	case errors.Is(err, objectstore.ErrLost) || errors.Is(err, objectstore.ErrForeign):
 		e.logger.Error("the object store lacks the content of a request", "error", err)
-		if !e.objects.CanRunTwice() {
+		if worker.IsAtMostOnce(ctx) {
 			return errObjectLost // a retryable error would end as effect_unknown
 		}
 		return Retryable(errObjectLost)
-	case ctx.Err() != nil && e.objects.CanRunTwice():
+	case ctx.Err() != nil && !worker.IsAtMostOnce(ctx):
 		return errTransferTimeout
 	case ctx.Err() != nil:
 		return errDownloadTimeout
@@ -212,7 +212,7 @@ func (e *executor) encodeOutputs(ctx context.Context, batch *wire.Batch, encoded
 	startTime := time.Now()
 	deadline, _ := ctx.Deadline()
 	worker.RunTransfer(ctx, func(ctx context.Context) { pending = e.storeOutputs(ctx, batch, encoded, pending) })
-	if len(pending) == 0 || e.objects.CanRunTwice() {
+	if len(pending) == 0 || !worker.IsAtMostOnce(ctx) {
 		failOutputs(encoded, errPostponed, pending...)
 		return
 	}

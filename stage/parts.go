@@ -147,7 +147,7 @@ func (e *executor) storeParts(ctx context.Context, batch *wire.Batch, encoded *w
 	switch {
 	case err == nil:
 		encoded.Outputs[item] = wire.EncodePartList(list)
-	case e.objects.CanRunTwice():
+	case !worker.IsAtMostOnce(ctx):
 		failOutputs(encoded, errPostponed, largeOutput{item: item})
 	default:
 		failOutputs(encoded, errors.New("an at_most_once stage cannot return parts"), largeOutput{item: item})

@@ -142,7 +142,7 @@ func RunSlots(ctx context.Context, options Options, newHandler HandlerFactory) e
 	lifetime, endLifetime := context.WithCancel(context.WithoutCancel(ctx))
 	defer endLifetime()
 	objects := &worker.ObjectClient{
-		Lifetime: lifetime, Opener: objectstore.NewOpener(node.ClusterID, node.Directory), Stage: options.Stage, Logger: logger,
+		Lifetime: lifetime, Opener: objectstore.NewOpener(node.ClusterID, node.Directory), Logger: logger,
 	}
 	var executors []worker.Executor
 	for _, members := range membersBySlot {

@@ -52,6 +52,10 @@ func newTestExecutor(handlers ...Handler) *executor {
 	return e
 }
 
+func newExecution(t *testing.T, batch *wire.Batch) *worker.Execution {
+	return worker.NewExecution(t.Context(), batch, time.Time{}, time.Now())
+}
+
 // batchOutcome has the items' statuses as words.
 type batchOutcome struct {
 	statuses string
@@ -65,9 +69,7 @@ func executePayloads(t *testing.T, e *executor, budget time.Duration, payloads s
 	for payload := range strings.FieldsSeq(payloads) {
 		batch.AddItem(wire.EncodeAccept(&wire.Accept{Request: &pb.Request{Payload: []byte(payload)}}), nil, budget, 2)
 	}
-	ctx, cancel := context.WithTimeout(t.Context(), stageTimeout)
-	defer cancel()
-	result, err := e.ExecuteBatch(ctx, batch, worker.BatchTimes{ArrivalTime: startTime})
+	result, err := e.ExecuteBatch(newExecution(t, batch))
 	var statuses []string
 	for _, status := range result.GetStatuses() {
 		statuses = append(statuses, strings.ToLower(strings.TrimPrefix(status.String(), "ITEM_STATUS_")))
@@ -137,11 +139,12 @@ func TestReplicaStartsNothingDuringItsBackoff(t *testing.T) {
 
 func TestBackoffEndsForOtherStreamsOnRequestOrWithItsEpoch(t *testing.T) {
 	for _, batch := range []*wire.Batch{{Epoch: 1, EndsBackoff: true}, {Epoch: 2}} {
+		batch.TimeoutUs = stageTimeout.Microseconds()
 		e := newTestExecutor(PerItem(1, handleScriptedItem))
 		executePayloads(t, e, 0, "limit:1h")
 		require.InDelta(t, maxBackoff, time.Until(e.backoff.endTime), float64(maxBackoff/2))
 		batch.AddItem(wire.EncodeAccept(&wire.Accept{Request: &pb.Request{Stream: "other"}}), nil, time.Second, 1)
-		result, err := e.ExecuteBatch(t.Context(), batch, worker.BatchTimes{ArrivalTime: time.Now()})
+		result, err := e.ExecuteBatch(newExecution(t, batch))
 		require.NoError(t, err)
 		require.Equal(t, wire.ItemStatus_ITEM_STATUS_SUCCEEDED, result.Statuses[0])
 		require.Zero(t, result.BackoffUs)
@@ -158,7 +161,7 @@ func TestNewShardLearnsTheDelayOfAStreamWithoutACall(t *testing.T) {
 			for _, stream := range []string{"other", ""} {
 				batch.AddItem(wire.EncodeAccept(&wire.Accept{Request: &pb.Request{Stream: stream}}), nil, -time.Second, 1)
 			}
-			result, err := e.ExecuteBatch(t.Context(), batch, worker.BatchTimes{ArrivalTime: time.Now()})
+			result, err := e.ExecuteBatch(newExecution(t, batch))
 			require.NoError(t, err)
 			return result
 		}
@@ -180,7 +183,7 @@ func TestResultNamesOnlyTheItemThatAskedForADelay(t *testing.T) {
 	for _, payload := range []string{"ok", "postpone:1m", "ok"} {
 		batch.AddItem(wire.EncodeAccept(&wire.Accept{Request: &pb.Request{Payload: []byte(payload)}}), nil, time.Second, 1)
 	}
-	result, err := newTestExecutor(PerItem(1, handleScriptedItem)).ExecuteBatch(t.Context(), batch, worker.BatchTimes{ArrivalTime: time.Now()})
+	result, err := newTestExecutor(PerItem(1, handleScriptedItem)).ExecuteBatch(newExecution(t, batch))
 	require.NoError(t, err)
 	require.Equal(t, result.Statuses[1], result.Statuses[2], "neither has started")
 	require.Equal(t, []uint32{1}, result.DelayingItems)
@@ -196,7 +199,7 @@ func TestResultTellsADeclinedBatchFromABackoff(t *testing.T) {
 		}{{"decline", true, 0}, {"postpone:3s", false, 3 * time.Second}, {"decline", false, 2 * time.Second}, {"decline", false, time.Second}, {"ok", false, 0}} {
 			batch := wire.NewBatch(1, 1, stageTimeout, 0)
 			batch.AddItem(wire.EncodeAccept(&wire.Accept{Request: &pb.Request{Payload: []byte(test.payload)}}), nil, 2*time.Second, 1)
-			result, err := e.ExecuteBatch(t.Context(), batch, worker.BatchTimes{ArrivalTime: time.Now()})
+			result, err := e.ExecuteBatch(newExecution(t, batch))
 			require.NoError(t, err, "the replica stays")
 			require.Equal(t, test.isDeclined, result.IsDeclined, "%+v", test)
 			require.Equal(t, test.backoff.Microseconds(), result.BackoffUs, "%+v", test)
@@ -211,9 +214,7 @@ func TestBatchWithoutBudgetIsDeclinedDespiteADelay(t *testing.T) {
 		for _, isHandlerCalled := range []bool{true, false} {
 			batch := wire.NewBatch(1, 1, stageTimeout, 0)
 			batch.AddItem(wire.EncodeAccept(&wire.Accept{Request: &pb.Request{Payload: []byte("postpone:1m")}}), nil, -time.Second, 1)
-			ctx, cancel := context.WithTimeout(t.Context(), stageTimeout)
-			result, err := e.ExecuteBatch(ctx, batch, worker.BatchTimes{ArrivalTime: time.Now()})
-			cancel()
+			result, err := e.ExecuteBatch(newExecution(t, batch))
 			require.NoError(t, err)
 			require.Equal(t, isHandlerCalled, result.IsDeclined)
 			require.Positive(t, result.BackoffUs)

@@ -13,17 +13,17 @@ const maxBackgroundBatches = 4
 // FinishInBackground delays the result of the batch of ctx until finish, which may modify that result, has returned.
 // The worker calls finish after the executor has returned, and runs further batches meanwhile.
 func FinishInBackground(ctx context.Context, finish func(context.Context)) {
-	ctx.Value(watchdogKey{}).(*watchdog).finish = finish
+	findCall(ctx).execution.finish = finish
 }
 
 // sendResultInBackground blocks while maxBackgroundBatches others are unfinished. The shard releases the slot only after the result.
-func (l *slot) sendResultInBackground(ctx context.Context, w *watchdog, startedAt time.Duration, result *wire.BatchResult) {
+func (l *slot) sendResultInBackground(ctx context.Context, execution *Execution, startedAt time.Duration, result *wire.BatchResult) {
 	ctx, cancel := context.WithCancel(ctx)
-	go w.sendReports(ctx)
+	go execution.sendReports(ctx)
 	go func() {
 		defer cancel()
-		w.finish(ctx)
-		l.sendResult(time.Since(l.startTime), startedAt, w.batch, result)
+		execution.finish(ctx)
+		l.sendResult(time.Since(l.startTime), startedAt, execution.queued, result)
 	}()
 	select {
 	case l.backgroundBatches <- struct{}{}:

@@ -3,7 +3,6 @@ package worker
 import (
 	"context"
 	"log/slog"
-	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -19,7 +18,6 @@ type ObjectClient struct {
 	// Lifetime ends with the worker.
 	Lifetime context.Context
 	Opener   *objectstore.Opener
-	Stage    string
 	Logger   *slog.Logger
 
 	// chain is nil until a batch has named a store.
@@ -36,19 +34,8 @@ func (c *ObjectClient) ApplySettings(settings *wire.StoreSettings) {
 	if settings.Url == "" || c.chain.Load() != nil {
 		return
 	}
-	stage := &pb.Stage{Name: c.Stage}
-	if settings.IsAtMostOnce {
-		stage.Effect = pb.EffectMode_EFFECT_MODE_AT_MOST_ONCE
-	}
 	// The URL aliases the memory of its batch.
-	c.chain.Store(&pb.Chain{Stages: []*pb.Stage{stage}, ObjectStore: &pb.ObjectStore{Url: strings.Clone(settings.Url)}, RestoreId: settings.RestoreId})
-}
-
-// CanRunTwice reports whether the worker's stage is known not to be at_most_once.
-func (c *ObjectClient) CanRunTwice() bool {
-	return slices.ContainsFunc(c.chain.Load().GetStages(), func(stage *pb.Stage) bool {
-		return (stage.Name == c.Stage || stage.Group == c.Stage) && stage.Effect != pb.EffectMode_EFFECT_MODE_AT_MOST_ONCE
-	})
+	c.chain.Store(&pb.Chain{ObjectStore: &pb.ObjectStore{Url: strings.Clone(settings.Url)}, RestoreId: settings.RestoreId})
 }
 
 // HasStore reports whether a batch has named an object store.

@@ -28,7 +28,6 @@ type session struct {
 	stop  context.CancelCauseFunc
 	// startTime is the origin of the worker's clock.
 	startTime time.Time
-	pauses    pauseDetector
 	slots     []*slot
 
 	mutex         sync.Mutex
@@ -73,7 +72,6 @@ func (s *session) run(drainContext context.Context) error {
 	}
 	go s.stopAfterLeaving(ctx)
 	go s.wakeIdleSlots(ctx)
-	go s.pauses.run(ctx)
 	go s.reloadSeeds(ctx)
 	s.peers.Run(ctx)
 	if err := context.Cause(ctx); !errors.Is(err, errSessionEnded) {

@@ -1,115 +1,114 @@
 package worker
 
 import (
-	"cmp"
-	"context"
-	"sync/atomic"
+	"sync"
 	"time"
-
-	"example.com/vireo/internal/protocol/wire"
 )
 
-// storingReportInterval is well below the time for which a dispatcher waits after each report.
-const storingReportInterval = 200 * time.Millisecond
+const (
+	// executorGrace is the time in which a handler must return after its timeout, and after a pause of the process.
+	executorGrace = time.Second
+	// The clock is sampled at this interval. A sample that is minPauseTime late means that the process was stopped or starved.
+	pauseSampleInterval, minPauseTime = 100 * time.Millisecond, 200 * time.Millisecond
+	// Sampling starts once a call has used 1/unsampledTimeoutDivisor of its timeout, so that ordinary batches cause no wake-up.
+	unsampledTimeoutDivisor = 32
+)
 
-// watchdog drains and ends the worker if an executor does not return after the timeout of its batch.
+// watchdog notices that the handler of one slot does not return after its timeout, and whether a pause may be the cause.
+// Its timer is not stopped between calls: it finds out what is running when it fires.
 type watchdog struct {
-	// ctx is that of the session, and cancel ends the executor's context.
-	ctx                 context.Context
-	cancel              context.CancelFunc
-	batch               queuedBatch
-	pauses              *pauseDetector
-	timer               *time.Timer
-	startedAt, deadline time.Time
-	// finish is that of FinishInBackground, or nil.
-	finish func(context.Context)
-	// hasEnded is set by the executor's return or by the expiry, whichever is first.
-	hasEnded atomic.Bool
+	// onExpiry is called once at most, without the mutex.
+	onExpiry func(expired *callContext, wasPaused bool)
+
+	mutex sync.Mutex
+	timer *time.Timer
+	// firesAt is zero unless timer is pending.
+	firesAt time.Time
+	// call is nil between batches.
+	call *callContext
+	// deadline is that of call, plus the time of its suspensions. resumedAt is the end of its last pause, or zero.
+	deadline, resumedAt, nextSampleAt time.Time
+	isSuspended, hasExpired           bool
 }
 
-type watchdogKey struct{}
-
-func (s *session) startWatchdog(ctx context.Context, batch queuedBatch) *watchdog {
-	now, timeout := time.Now(), wire.FromMicroseconds(batch.TimeoutUs)
-	w := &watchdog{ctx: ctx, batch: batch, pauses: &s.pauses, startedAt: now, deadline: now.Add(timeout)}
-	w.timer = time.AfterFunc(timeout+executorGrace, func() { s.abandonSlot(w) })
-	return w
+// watch replaces the running call.
+func (w *watchdog) watch(call *callContext) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	w.call, w.deadline, w.resumedAt = call, call.deadline, time.Time{}
+	w.nextSampleAt = call.startedAt.Add(max(pauseSampleInterval, call.getTimeout()/unsampledTimeoutDivisor))
+	if w.firesAt.IsZero() || w.nextSampleAt.Before(w.firesAt) {
+		w.scheduleSampleLocked()
+	}
 }
 
-// abandonSlot gives the executor executorGrace after a pause, and blames the batch only if there was none.
-func (s *session) abandonSlot(w *watchdog) {
-	time.Sleep(time.Until(w.pauses.getResumeTime().Add(executorGrace)))
-	if w.hasEnded.Swap(true) {
+func (w *watchdog) scheduleSampleLocked() {
+	w.firesAt = w.nextSampleAt
+	if w.timer == nil {
+		w.timer = time.AfterFunc(time.Until(w.firesAt), w.handleTimer)
+	} else {
+		w.timer.Reset(time.Until(w.firesAt))
+	}
+}
+
+func (w *watchdog) handleTimer() {
+	w.mutex.Lock()
+	w.firesAt = time.Time{}
+	call := w.call
+	if call == nil || w.hasExpired {
+		w.mutex.Unlock()
 		return
 	}
-	s.update(func() {
-		if !w.wasPaused() {
-			s.core.ReportTimeout(w.batch)
-		}
-		s.timeoutError = cmp.Or(s.timeoutError, newTimeoutError(w.batch))
-		s.core.AbandonSlot(w.batch.Slot)
-	})
-}
-
-// stop returns false if the watchdog has expired.
-func (w *watchdog) stop() bool {
-	w.cancel()
-	w.timer.Stop()
-	return !w.hasEnded.Swap(true)
-}
-
-func (w *watchdog) wasPaused() bool { return w.pauses.getResumeTime().After(w.startedAt) }
-
-// newContext returns the executor's context, which ends at the present deadline.
-func (w *watchdog) newContext() (ctx context.Context) {
-	ctx, w.cancel = context.WithDeadline(context.WithValue(w.ctx, watchdogKey{}, w), w.deadline)
-	return ctx
-}
-
-// GetContextError is ctx.Err, but never nil after the deadline of ctx: a socket's timer with the
-// same deadline can fire first. It waits for the timer of ctx then, so later calls of ctx.Err agree.
-func GetContextError(ctx context.Context) error {
-	if deadline, hasDeadline := ctx.Deadline(); hasDeadline && time.Until(deadline) <= 0 {
-		<-ctx.Done()
+	now := time.Now()
+	w.sampleLocked(now)
+	hasExpired := !w.isSuspended && now.Sub(w.deadline) >= executorGrace && now.Sub(w.resumedAt) >= executorGrace
+	if !hasExpired {
+		w.scheduleSampleLocked()
 	}
-	return ctx.Err()
+	wasPaused := !w.resumedAt.IsZero()
+	w.hasExpired = hasExpired
+	w.mutex.Unlock()
+	if hasExpired {
+		w.onExpiry(call, wasPaused)
+	}
 }
 
-// GetStartDeadline returns the middle of the timeout, downloads included, if the batch of ctx is at_most_once and has several items.
-// An item that starts later risks effect_unknown, and a smaller batch would leave it more time.
-func GetStartDeadline(ctx context.Context) (_ time.Time, isLimited bool) {
-	w, hasWatchdog := ctx.Value(watchdogKey{}).(*watchdog)
-	if !hasWatchdog || !w.batch.Store.GetIsAtMostOnce() || len(w.batch.Accepts) == 1 {
-		return time.Time{}, false
+func (w *watchdog) sampleLocked(now time.Time) {
+	delay := now.Sub(w.nextSampleAt)
+	if delay >= minPauseTime {
+		w.resumedAt = now
 	}
-	return w.startedAt.Add(wire.FromMicroseconds(w.batch.TimeoutUs) / 2), true
+	if delay >= 0 {
+		w.nextSampleAt = now.Add(pauseSampleInterval)
+	}
 }
 
-// RunTransfer calls transfer with a context that outlasts ctx, and keeps the worker and its dispatcher waiting for the batch
-// of ctx meanwhile. It is for the writes to the object store, which have a timeout on progress instead.
-func RunTransfer(ctx context.Context, transfer func(context.Context)) {
-	w, hasWatchdog := ctx.Value(watchdogKey{}).(*watchdog)
-	if !hasWatchdog || !w.timer.Stop() {
-		transfer(ctx)
-		return
+// stop ends the batch. It takes a sample of its own, because the timers that expire during a pause fire in any order.
+func (w *watchdog) stop(now time.Time) (hasExpired, hasTimedOutAfterPause bool) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	if w.call == nil {
+		return false, false
 	}
-	ctx, cancel := context.WithCancel(w.ctx)
-	defer cancel()
-	go w.sendReports(ctx)
-	startedAt := time.Now()
-	transfer(ctx)
-	w.deadline = w.deadline.Add(time.Since(startedAt))
-	w.timer.Reset(max(time.Until(w.deadline), 0) + executorGrace)
+	w.call = nil
+	w.sampleLocked(now)
+	return w.hasExpired, !now.Before(w.deadline) && !w.resumedAt.IsZero()
 }
 
-// sendReports postpones the dispatcher's timeout until ctx ends.
-func (w *watchdog) sendReports(ctx context.Context) {
-	for {
-		select {
-		case <-ctx.Done():
-			return
-		case <-time.After(storingReportInterval):
-			_ = w.batch.GetLink().Send(&wire.FromWorker{StoringBatch: w.batch.Id})
-		}
+// suspend prevents an expiry until resume. It returns false if there was one, or the watchdog is suspended.
+func (w *watchdog) suspend() bool {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	if w.hasExpired || w.isSuspended {
+		return false
 	}
+	w.isSuspended = true
+	return true
+}
+
+// resume leaves the call at least executorGrace.
+func (w *watchdog) resume(suspendedAt time.Time) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	w.isSuspended, w.deadline = false, time.Now().Add(max(w.deadline.Sub(suspendedAt), 0))
 }

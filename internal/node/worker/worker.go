@@ -35,17 +35,11 @@ var (
 // counts against the item's attempts like the loss of a worker.
 var ErrServiceLost = errors.New("the connection to the service was lost")
 
-// BatchTimes holds the times that the fields of a batch count from.
-type BatchTimes struct {
-	// The expiries count from ClockOrigin, and the budgets from ArrivalTime.
-	ClockOrigin, ArrivalTime time.Time
-}
-
 // Executor runs the batches of one slot.
 type Executor interface {
 	// ExecuteBatch returns the columns of the result, or an error if it cannot read the batch. With
 	// both, the worker leaves for good after ErrBatchTimeout, and otherwise if CheckReadiness fails.
-	ExecuteBatch(ctx context.Context, batch *wire.Batch, times BatchTimes) (*wire.BatchResult, error)
+	ExecuteBatch(execution *Execution) (*wire.BatchResult, error)
 	// CheckReadiness returns nil if the executor can take a batch. It is never
 	// called during ExecuteBatch.
 	CheckReadiness(ctx context.Context) error

@@ -1,0 +1,70 @@
+package worker
+
+import (
+	"context"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"example.com/vireo/internal/protocol/wire"
+)
+
+// newWatchedExecution returns a batch of two members, with timeouts of 30 s and 2 s, and the members that expire.
+func newWatchedExecution(t *testing.T) (*Execution, chan int) {
+	batch := wire.NewBatch(1, 1, 30*time.Second, 0)
+	batch.LaterStages, batch.LaterTimeoutsUs = []uint32{1}, []int64{2e6}
+	execution, expired := NewExecution(t.Context(), batch, time.Now(), time.Now()), make(chan int, 1)
+	execution.watchdog = &watchdog{onExpiry: func(call *callContext, _ bool) { expired <- call.member }}
+	return execution, expired
+}
+
+func TestEachMemberHasItsOwnTimeout(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		execution, expired := newWatchedExecution(t)
+		first := execution.StartMember(0, time.Now())
+		time.Sleep(10 * time.Millisecond)
+		startTime := time.Now()
+		second := execution.StartMember(1, startTime)
+		require.ErrorIs(t, first.Err(), context.Canceled)
+		require.NoError(t, second.Err())
+		derived, cancel := context.WithCancel(second)
+		defer cancel()
+		<-derived.Done()
+		require.Equal(t, 2*time.Second, time.Since(startTime))
+		require.ErrorIs(t, context.Cause(second), context.DeadlineExceeded)
+		require.Equal(t, 1, <-expired)
+		require.Equal(t, 2*time.Second+executorGrace, time.Since(startTime))
+		hasExpired, _ := execution.watchdog.stop(time.Now())
+		require.True(t, hasExpired)
+	})
+}
+
+func TestWatchdogCountsNeitherIdleTimeNorTransfers(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		execution, expired := newWatchedExecution(t)
+		execution.StartMember(1, time.Now())
+		execution.watchdog.stop(time.Now())
+		time.Sleep(time.Minute)
+		execution.StartMember(1, time.Now())
+		require.True(t, execution.watchdog.suspend())
+		suspendedAt := time.Now()
+		time.Sleep(time.Minute)
+		execution.watchdog.resume(suspendedAt)
+		time.Sleep(2 * time.Second)
+		require.Empty(t, expired)
+		require.Equal(t, 1, <-expired)
+	})
+}
+
+func TestTimeoutAfterALateSampleCountsAsAPause(t *testing.T) {
+	for delay, expected := range map[time.Duration]bool{time.Second: false, time.Minute: true} {
+		synctest.Test(t, func(t *testing.T) {
+			execution, _ := newWatchedExecution(t)
+			execution.StartMember(0, time.Now())
+			_, hasTimedOutAfterPause := execution.watchdog.stop(time.Now().Add(delay))
+			require.Equal(t, expected, hasTimedOutAfterPause)
+		})
+	}
+}
