@@ -912,14 +912,17 @@ func (x *MemberStatus) GetLagEntries() uint64 {
 
 // StageStatus describes a stage, or a group of fused stages under the group's name.
 type StageStatus struct {
-	state   protoimpl.MessageState `protogen:"open.v1"`
-	Name    string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
-	Workers uint32                 `protobuf:"varint,2,opt,name=workers,proto3" json:"workers,omitempty"`
-	Queued  uint32                 `protobuf:"varint,3,opt,name=queued,proto3" json:"queued,omitempty"`
-	Running uint32                 `protobuf:"varint,4,opt,name=running,proto3" json:"running,omitempty"`
-	Batches uint64                 `protobuf:"varint,5,opt,name=batches,proto3" json:"batches,omitempty"`
-	Items   uint64                 `protobuf:"varint,6,opt,name=items,proto3" json:"items,omitempty"`
-	BusyUs  int64                  `protobuf:"varint,7,opt,name=busy_us,json=busyUs,proto3" json:"busy_us,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	// The slots that can run the stage. One of a worker with several stages counts at each of them.
+	Workers uint32 `protobuf:"varint,2,opt,name=workers,proto3" json:"workers,omitempty"`
+	// Those slots, if each is divided among its stages by their work. The sum over all stages is the fleet.
+	WorkerShare float64 `protobuf:"fixed64,40,opt,name=worker_share,json=workerShare,proto3" json:"worker_share,omitempty"`
+	Queued      uint32  `protobuf:"varint,3,opt,name=queued,proto3" json:"queued,omitempty"`
+	Running     uint32  `protobuf:"varint,4,opt,name=running,proto3" json:"running,omitempty"`
+	Batches     uint64  `protobuf:"varint,5,opt,name=batches,proto3" json:"batches,omitempty"`
+	Items       uint64  `protobuf:"varint,6,opt,name=items,proto3" json:"items,omitempty"`
+	BusyUs      int64   `protobuf:"varint,7,opt,name=busy_us,json=busyUs,proto3" json:"busy_us,omitempty"`
 	// Bucket i counts batches with |actual - predicted| / predicted in
 	// [i, i+1) percent; the last bucket has no upper limit.
 	PredictionErrorCounts []uint64 `protobuf:"varint,8,rep,packed,name=prediction_error_counts,json=predictionErrorCounts,proto3" json:"prediction_error_counts,omitempty"`
@@ -986,6 +989,13 @@ func (x *StageStatus) GetName() string {
 func (x *StageStatus) GetWorkers() uint32 {
 	if x != nil {
 		return x.Workers
+	}
+	return 0
+}
+
+func (x *StageStatus) GetWorkerShare() float64 {
+	if x != nil {
+		return x.WorkerShare
 	}
 	return 0
 }
@@ -1446,10 +1456,11 @@ const file_api_vireov1_admin_proto_rawDesc = "" +
 	"\x05voter\x18\x03 \x01(\bR\x05voter\x12\x16\n" +
 	"\x06active\x18\x04 \x01(\bR\x06active\x12\x1f\n" +
 	"\vlag_entries\x18\x05 \x01(\x04R\n" +
-	"lagEntries\"\x8e\x05\n" +
+	"lagEntries\"\xb1\x05\n" +
 	"\vStageStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
-	"\aworkers\x18\x02 \x01(\rR\aworkers\x12\x16\n" +
+	"\aworkers\x18\x02 \x01(\rR\aworkers\x12!\n" +
+	"\fworker_share\x18( \x01(\x01R\vworkerShare\x12\x16\n" +
 	"\x06queued\x18\x03 \x01(\rR\x06queued\x12\x18\n" +
 	"\arunning\x18\x04 \x01(\rR\arunning\x12\x18\n" +
 	"\abatches\x18\x05 \x01(\x04R\abatches\x12\x14\n" +

@@ -854,6 +854,13 @@ type ShardLoad struct {
 	WorkerRoundTripUs int64 `protobuf:"varint,5,opt,name=worker_round_trip_us,json=workerRoundTripUs,proto3" json:"worker_round_trip_us,omitempty"`
 	// Those of the workers that run the version of the stage's canary.
 	CanaryWorkers uint32 `protobuf:"varint,12,opt,name=canary_workers,json=canaryWorkers,proto3" json:"canary_workers,omitempty"`
+	// The next three are set only if some of the stage's workers host other stages too.
+	// The slots that serve the stage at any shard, or are on their way to one.
+	AssignedWorkers uint32 `protobuf:"varint,20,opt,name=assigned_workers,json=assignedWorkers,proto3" json:"assigned_workers,omitempty"`
+	// The part of needed_workers for requests that have passed an earlier stage.
+	ContinuedShare float32 `protobuf:"fixed32,21,opt,name=continued_share,json=continuedShare,proto3" json:"continued_share,omitempty"`
+	// The shard has a queue and no worker.
+	IsStarved     bool `protobuf:"varint,22,opt,name=is_starved,json=isStarved,proto3" json:"is_starved,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -928,6 +935,27 @@ func (x *ShardLoad) GetCanaryWorkers() uint32 {
 		return x.CanaryWorkers
 	}
 	return 0
+}
+
+func (x *ShardLoad) GetAssignedWorkers() uint32 {
+	if x != nil {
+		return x.AssignedWorkers
+	}
+	return 0
+}
+
+func (x *ShardLoad) GetContinuedShare() float32 {
+	if x != nil {
+		return x.ContinuedShare
+	}
+	return 0
+}
+
+func (x *ShardLoad) GetIsStarved() bool {
+	if x != nil {
+		return x.IsStarved
+	}
+	return false
 }
 
 // Transfer carries items to a shard of a stage, or reports to a cell's leader. A leader or a
@@ -1706,6 +1734,9 @@ type StageReport struct {
 	Canary  *vireov1.CanaryStatus `protobuf:"bytes,12,opt,name=canary,proto3" json:"canary,omitempty"`
 	// Those of linked_workers that the canary keeps from some requests.
 	LimitedWorkers uint32 `protobuf:"varint,13,opt,name=limited_workers,json=limitedWorkers,proto3" json:"limited_workers,omitempty"`
+	// Those of linked_workers that host other stages too: for each set of stages, as a bit mask of IDs, the number of slots.
+	SharedStageSets  []uint32 `protobuf:"varint,20,rep,packed,name=shared_stage_sets,json=sharedStageSets,proto3" json:"shared_stage_sets,omitempty"`
+	SharedSlotCounts []uint32 `protobuf:"varint,21,rep,packed,name=shared_slot_counts,json=sharedSlotCounts,proto3" json:"shared_slot_counts,omitempty"`
 	// The part of the host's capacity that the stage's queue takes, averaged over some seconds.
 	HostLoad      float32 `protobuf:"fixed32,70,opt,name=host_load,json=hostLoad,proto3" json:"host_load,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1789,6 +1820,20 @@ func (x *StageReport) GetLimitedWorkers() uint32 {
 		return x.LimitedWorkers
 	}
 	return 0
+}
+
+func (x *StageReport) GetSharedStageSets() []uint32 {
+	if x != nil {
+		return x.SharedStageSets
+	}
+	return nil
+}
+
+func (x *StageReport) GetSharedSlotCounts() []uint32 {
+	if x != nil {
+		return x.SharedSlotCounts
+	}
+	return nil
 }
 
 func (x *StageReport) GetHostLoad() float32 {
@@ -2058,14 +2103,18 @@ const file_internal_protocol_wire_dispatch_proto_rawDesc = "" +
 	"\x04rank\x18\x03 \x01(\rR\x04rank\"S\n" +
 	"\bHostLoad\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12-\n" +
-	"\x06shards\x18\x02 \x03(\v2\x15.vireo.wire.ShardLoadR\x06shards\"\xdf\x01\n" +
+	"\x06shards\x18\x02 \x03(\v2\x15.vireo.wire.ShardLoadR\x06shards\"\xd2\x02\n" +
 	"\tShardLoad\x12\x14\n" +
 	"\x05stage\x18\x01 \x01(\rR\x05stage\x12\x18\n" +
 	"\aworkers\x18\x02 \x01(\rR\aworkers\x12%\n" +
 	"\x0eneeded_workers\x18\x03 \x01(\x02R\rneededWorkers\x12#\n" +
 	"\rcongestion_us\x18\x04 \x01(\x03R\fcongestionUs\x12/\n" +
 	"\x14worker_round_trip_us\x18\x05 \x01(\x03R\x11workerRoundTripUs\x12%\n" +
-	"\x0ecanary_workers\x18\f \x01(\rR\rcanaryWorkers\"\x99\x01\n" +
+	"\x0ecanary_workers\x18\f \x01(\rR\rcanaryWorkers\x12)\n" +
+	"\x10assigned_workers\x18\x14 \x01(\rR\x0fassignedWorkers\x12'\n" +
+	"\x0fcontinued_share\x18\x15 \x01(\x02R\x0econtinuedShare\x12\x1d\n" +
+	"\n" +
+	"is_starved\x18\x16 \x01(\bR\tisStarved\"\x99\x01\n" +
 	"\bTransfer\x12\x14\n" +
 	"\x05stage\x18\x01 \x01(\rR\x05stage\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12&\n" +
@@ -2150,7 +2199,7 @@ const file_internal_protocol_wire_dispatch_proto_rawDesc = "" +
 	"\x06events\x18\n" +
 	" \x03(\v2\x15.vireo.wire.HostEventR\x06events\x12%\n" +
 	"\x0eroster_version\x18F \x01(\x06R\rrosterVersion\x12*\n" +
-	"\x11roster_host_count\x18G \x01(\rR\x0frosterHostCount\"\xac\x02\n" +
+	"\x11roster_host_count\x18G \x01(\rR\x0frosterHostCount\"\x86\x03\n" +
 	"\vStageReport\x12\x14\n" +
 	"\x05stage\x18\x01 \x01(\rR\x05stage\x12%\n" +
 	"\x0elinked_workers\x18\x02 \x01(\rR\rlinkedWorkers\x12%\n" +
@@ -2158,7 +2207,9 @@ const file_internal_protocol_wire_dispatch_proto_rawDesc = "" +
 	"\asummary\x18\x03 \x01(\fR\asummary\x12)\n" +
 	"\x04role\x18\x05 \x01(\x0e2\x15.vireo.wire.ShardRoleR\x04role\x12.\n" +
 	"\x06canary\x18\f \x01(\v2\x16.vireo.v1.CanaryStatusR\x06canary\x12'\n" +
-	"\x0flimited_workers\x18\r \x01(\rR\x0elimitedWorkers\x12\x1b\n" +
+	"\x0flimited_workers\x18\r \x01(\rR\x0elimitedWorkers\x12*\n" +
+	"\x11shared_stage_sets\x18\x14 \x03(\rR\x0fsharedStageSets\x12,\n" +
+	"\x12shared_slot_counts\x18\x15 \x03(\rR\x10sharedSlotCounts\x12\x1b\n" +
 	"\thost_load\x18F \x01(\x02R\bhostLoad\"\xbf\x01\n" +
 	"\tInventory\x12\x14\n" +
 	"\x05round\x18\x01 \x01(\x04R\x05round\x12\x14\n" +

@@ -291,8 +291,10 @@ type SlotStatus struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The slots whose handlers are not ready. They do not count as replicas.
 	UnavailableSlots []uint32 `protobuf:"varint,1,rep,packed,name=unavailable_slots,json=unavailableSlots,proto3" json:"unavailable_slots,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// For each slot, the stage that it serves or joins next, as an index in WorkerHello.stages. Empty means 0 for all.
+	Stages        []uint32 `protobuf:"varint,2,rep,packed,name=stages,proto3" json:"stages,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SlotStatus) Reset() {
@@ -328,6 +330,13 @@ func (*SlotStatus) Descriptor() ([]byte, []int) {
 func (x *SlotStatus) GetUnavailableSlots() []uint32 {
 	if x != nil {
 		return x.UnavailableSlots
+	}
+	return nil
+}
+
+func (x *SlotStatus) GetStages() []uint32 {
+	if x != nil {
+		return x.Stages
 	}
 	return nil
 }
@@ -1600,10 +1609,11 @@ const file_internal_protocol_wire_worker_proto_rawDesc = "" +
 	"\rstoring_batch\x18\x17 \x01(\x04R\fstoringBatch\x12?\n" +
 	"\n" +
 	"partitions\x18d \x01(\v2\x1f.vireo.wire.PartitionAssignmentR\n" +
-	"partitions\"9\n" +
+	"partitions\"Q\n" +
 	"\n" +
 	"SlotStatus\x12+\n" +
-	"\x11unavailable_slots\x18\x01 \x03(\rR\x10unavailableSlots\"\x9a\x01\n" +
+	"\x11unavailable_slots\x18\x01 \x03(\rR\x10unavailableSlots\x12\x16\n" +
+	"\x06stages\x18\x02 \x03(\rR\x06stages\"\x9a\x01\n" +
 	"\x04Join\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x12\n" +
 	"\x04slot\x18\x04 \x01(\rR\x04slot\x12\x14\n" +
