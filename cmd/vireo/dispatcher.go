@@ -8,7 +8,9 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"example.com/vireo/internal/core/partition"
 	"example.com/vireo/internal/node/dispatcher"
+	"example.com/vireo/internal/ops/config"
 	"example.com/vireo/internal/planning/baseline"
 	"example.com/vireo/internal/protocol/pki"
 	"example.com/vireo/internal/protocol/transport"
@@ -30,6 +32,7 @@ away before it stops.`,
 	node, heap := addNodeFlags(command), addHeapFlag(command)
 	address := command.Flags().String("advertise", "", "`address` at which workers and other nodes reach this one")
 	listenAddress := command.Flags().String("listen", "", "`address` to listen on (default: --advertise)")
+	partitionIndex := command.Flags().Int("partition", 0, "`index` of the partition to serve (default: names that end in consecutive numbers take the partitions in turn)")
 	var hasGeneratedName bool
 	addGeneratedNameFlag(command, &hasGeneratedName)
 	requireFlags(command, "advertise")
@@ -39,6 +42,12 @@ away before it stops.`,
 		}
 		ctx := command.Context()
 		return node.runNode(ctx, pki.RoleDispatcher, func(environment nodeEnvironment) error {
+			partitionCount := config.CountPartitions(environment.Cells)
+			if !command.Flags().Changed("partition") {
+				*partitionIndex = partition.ChooseByName(environment.Name, partitionCount)
+			} else if *partitionIndex < 0 || *partitionIndex >= partitionCount {
+				return fmt.Errorf("--partition is %d, expected 0 to %d, the partitions in %s", *partitionIndex, partitionCount-1, config.TopologyFileName)
+			}
 			tuner := goruntime.NewDispatcherProfile().Apply(ctx, heap.getBytes())
 			mux, err := transport.Listen(cmp.Or(*listenAddress, transport.ChooseListenAddress(*address)), environment.Credentials, environment.Logger)
 			if err != nil {
@@ -49,12 +58,12 @@ away before it stops.`,
 			environment.Dialer.Address = *address
 			host := dispatcher.New(dispatcher.Options{
 				Name: environment.Name, HasGeneratedName: hasGeneratedName, Address: *address, IsDedicated: true,
-				Cells: environment.Cells, AddedCellCount: environment.AddedCellCount,
+				Cells: environment.Cells, AddedCellCount: environment.AddedCellCount, Partition: *partitionIndex,
 				Mux: mux, Dialer: environment.Dialer, ParsePolicy: baseline.ParsePolicy, Logger: environment.Logger,
 			})
 			go tuner.Run(ctx, host.WaitForReservedRate, nil)
 			environment.Readiness.SetCheck(host.CheckReadiness)
-			environment.Logger.Info("the dispatcher is listening", "address", mux.Addr().String())
+			environment.Logger.Info("the dispatcher is listening", "address", mux.Addr().String(), "partition", *partitionIndex)
 			return runDispatcher(ctx, host)
 		})
 	}

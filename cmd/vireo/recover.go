@@ -67,6 +67,9 @@ for good. With a majority, "vireo member resume" is enough, and loses nothing.
 		}
 		credentials = node.Credentials
 		topology, err = recovery.CompleteTopology(node.Topology, file.Cells, *cellCount)
+		if err == nil {
+			topology.Cells, err = recovery.FetchPartitions(command.Context(), credentials, topology.Cells, len(node.Cells))
+		}
 		return err
 	}
 	check := func(survivor *recovery.Survivor) error {

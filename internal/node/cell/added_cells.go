@@ -48,17 +48,19 @@ func (n *Node) getLastGapEnd() uint64 {
 	return gaps[len(gaps)-1].EndOffset
 }
 
-// checkNewCell tests the addresses of the cell that next adds, because they cannot be corrected later.
-// The other cells copy what cell 0 has accepted.
-func (n *Node) checkNewCell(ctx context.Context, current, next *pb.Chain) error {
+// inspectNewCell tests the addresses of the cell that next adds, because they cannot be corrected later, and
+// sets the partition that its log nodes name. The other cells copy what cell 0 has accepted.
+func (n *Node) inspectNewCell(ctx context.Context, current, next *pb.Chain) error {
 	if n.identity.Cell != 0 {
 		return nil
 	}
 	for _, added := range next.AddedCells[min(len(current.AddedCells), len(next.AddedCells)):] {
 		for _, address := range added.Addresses {
-			if _, err := n.dialer.FetchOldestNode(ctx, address); err != nil {
+			greeting, err := n.dialer.FetchGreeting(ctx, address)
+			if err != nil {
 				return fmt.Errorf("the new cell's log node at %s must be running, but did not answer: %w", address, err)
 			}
+			added.Partition = greeting.LogNode.GetPartition()
 		}
 	}
 	return nil

@@ -53,6 +53,7 @@ func (l *leader) buildStatus() *pb.CellStatus {
 		ChainVersion: l.chain.Version, Policy: l.chain.Policy, UptimeUs: (l.now - l.startedAt).Microseconds(),
 		UnfinishedRequests: uint64(l.core.CountUnfinishedRequests()), UnfinishedBytes: uint64(l.core.CountUnfinishedBytes()),
 		Stages: l.core.ListStageStatus(), FeatureLevel: l.chain.FeatureLevel, HoldsMovedKeys: l.holdsMovedKeys(),
+		Partition: uint32(l.node.identity.getPartition()),
 	}
 	cellStatus.CommitDelay, cellStatus.RoundTrips = l.core.DescribeDelays()
 	cellStatus.Nodes = l.nodes.ListExpected()
@@ -91,7 +92,7 @@ func (s *adminService) ApplyChain(ctx context.Context, request *pb.ApplyChainReq
 		return nil, status.Errorf(codes.FailedPrecondition, "cell %d cannot apply the new settings: %v", s.node.identity.Cell, err)
 	}
 	if !request.IsCopy {
-		if err := s.node.checkNewCell(ctx, current, next); err != nil {
+		if err := s.node.inspectNewCell(ctx, current, next); err != nil {
 			return nil, status.Error(codes.FailedPrecondition, err.Error())
 		}
 		if err := s.node.prepareAddedStore(ctx, next, request.DryRun); err != nil {

@@ -52,7 +52,7 @@ func (s *backupService) ReadBackup(request *pb.ReadBackupRequest, stream grpc.Se
 			return err
 		}
 		header := &pb.BackupHeader{
-			ClusterId: s.node.identity.ClusterID, Member: s.node.name, Index: index,
+			ClusterId: s.node.identity.ClusterID, Member: s.node.name, Index: index, Partition: uint32(s.node.identity.getPartition()),
 			CellCount: uint32(s.node.countPossibleCells(s.node.ledger.Chain())), OriginalCellCount: uint32(s.node.identity.OriginalCellCount),
 		}
 		header.LatestWallTimeUs = s.node.clocks.readWallClock().Latest.Microseconds()

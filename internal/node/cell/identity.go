@@ -19,6 +19,8 @@ type identity struct {
 	Members           []config.Member
 	// HistoryID is the cell's in the topology at the node's start.
 	HistoryID uint64
+	// Partitions has that of each cell in the same topology.
+	Partitions []int
 }
 
 // findIdentity locates the log node called name in the cluster.
@@ -33,7 +35,7 @@ func findIdentity(cluster *config.Node, name string) (identity, config.Member, e
 func newIdentity(cluster *config.Node, cell int) identity {
 	return identity{
 		ClusterID: cluster.ClusterID, Cell: cell, OriginalCellCount: cluster.CountOriginalCells(),
-		Members: cluster.Cells[cell].Members, HistoryID: cluster.HistoryIDs[cell],
+		Members: cluster.Cells[cell].Members, HistoryID: cluster.HistoryIDs[cell], Partitions: config.ListPartitions(cluster.Cells),
 	}
 }
 
@@ -67,6 +69,8 @@ func FindCellOfLog(topology config.Topology, stored raftlog.LogSummary) (cell in
 func (i identity) getGroupID() string {
 	return fmt.Sprintf("%s/cell-%d-of-%d", i.ClusterID, i.Cell, i.OriginalCellCount)
 }
+
+func (i identity) getPartition() int { return i.Partitions[i.Cell] }
 
 // countCells returns the number of cells that own keys under chain.
 func (i identity) countCells(chain *pb.Chain) int {

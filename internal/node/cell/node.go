@@ -98,14 +98,14 @@ func Open(options Options) (*Node, error) {
 	}
 	n := &Node{
 		name: options.Name, identity: id, logger: options.Logger, parsePolicy: options.ParsePolicy, memoryLimitBytes: options.MemoryLimitBytes, openedAt: time.Now(),
-		peers: peerRegistry{peers: map[int]*peer{}, leadership: &wire.Leadership{}}, dialer: options.Dialer,
+		peers: peerRegistry{peers: map[int]*peer{}, leadership: &wire.Leadership{}, partition: id.getPartition()}, dialer: options.Dialer,
 	}
 	n.objects = objectstore.NewOpener(options.Cluster.ClusterID, options.Cluster.Directory)
 	if n.parsePolicy == nil {
 		n.parsePolicy = scheduler.ParsePolicy
 	}
 	address := cmp.Or(options.ListenAddress, transport.ChooseListenAddress(member.Address))
-	announced := &wire.LogNodeIdentity{Name: n.name, Cell: uint32(id.Cell), HistoryId: id.HistoryID}
+	announced := &wire.LogNodeIdentity{Name: n.name, Cell: uint32(id.Cell), HistoryId: id.HistoryID, Partition: uint32(id.getPartition())}
 	n.mux, err = transport.ListenAsLogNode(announced, address, options.Cluster.Credentials, n.logger)
 	if err != nil {
 		return nil, err
@@ -135,7 +135,8 @@ func Open(options Options) (*Node, error) {
 	hostDialer := options.Dialer
 	hostDialer.LogNode = announced
 	n.host = dispatcher.New(dispatcher.Options{
-		Name: n.name, Address: member.Address, OwnCell: id.Cell, Cells: options.Cluster.Cells, AddedCellCount: options.Cluster.AddedCellCount,
+		Name: n.name, Address: member.Address, OwnCell: id.Cell, Partition: id.getPartition(),
+		Cells: options.Cluster.Cells, AddedCellCount: options.Cluster.AddedCellCount,
 		Mux: n.mux, Dialer: hostDialer, ParsePolicy: n.parsePolicy, Logger: n.logger, HandleReports: n.handleWorkerReports,
 	})
 	return n, nil

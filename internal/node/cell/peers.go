@@ -47,6 +47,7 @@ type peerRegistry struct {
 	lastID     int
 	leadership *wire.Leadership
 	chain      *pb.Chain // nil unless leading
+	partition  int
 }
 
 // add takes the hello of a gateway, or nil for a dispatcher.
@@ -123,7 +124,7 @@ func (r *peerRegistry) informLocked(p *peer) {
 		p.send(&wire.ToGateway{Leadership: r.leadership, Chain: r.chain})
 	} else {
 		leadership := proto.CloneOf(r.leadership)
-		leadership.AddedCells = r.chain.GetAddedCells()
+		leadership.AddedCells, leadership.Partition = r.chain.GetAddedCells(), uint32(r.partition)
 		p.send(&wire.DispatchMessage{Leadership: leadership})
 	}
 }

@@ -45,10 +45,10 @@ func (l *leader) recordTimeline() {
 			}
 			chain, members, gateways = l.chain, nextMembers, nextGateways
 			interval := l.timeline.CloseInterval(second.Unix(), l.core.ListStageStatus())
-			interval.CellCount = uint32(l.node.identity.countCells(l.chain))
+			interval.CellCount, interval.Partition = uint32(l.node.identity.countCells(l.chain)), uint32(l.node.identity.getPartition())
 			l.timeline.SetCostModel(l.chain, l.core.GetCostModel())
 			if !l.core.IsCoordinator() {
-				interval.Stages = nil // all cells share the stages
+				interval.Stages = nil // the cells of a partition share the stages
 			}
 			l.logInterval(interval)
 		})

@@ -2,6 +2,7 @@ package dispatcher
 
 import (
 	"context"
+	"fmt"
 	"sync"
 
 	"example.com/vireo/internal/protocol/transport"
@@ -10,12 +11,14 @@ import (
 
 func (h *Host) countOriginalCells() int { return len(h.options.Cells) - h.options.AddedCellCount }
 
-// connectCells keeps a link to every log node until ctx ends, also in the cells that are added meanwhile.
+// connectCells keeps a link to every log node of the partition until ctx ends, also in the cells that are added meanwhile.
 func (h *Host) connectCells(ctx context.Context) {
 	var tasks sync.WaitGroup
 	defer tasks.Wait()
 	for index, cell := range h.options.Cells {
-		tasks.Go(func() { h.connectCell(ctx, index, cell.ListAddresses()) })
+		if cell.GetPartition() == h.options.Partition {
+			tasks.Go(func() { h.connectCell(ctx, index, cell.ListAddresses()) })
+		}
 	}
 	for cellCount := len(h.options.Cells); ; {
 		select {
@@ -23,8 +26,10 @@ func (h *Host) connectCells(ctx context.Context) {
 			return
 		case added := <-h.announcedCells:
 			for ; cellCount < h.countOriginalCells()+len(added); cellCount++ {
-				index := cellCount
-				tasks.Go(func() { h.connectCell(ctx, index, added[index-h.countOriginalCells()].Addresses) })
+				index, cell := cellCount, added[cellCount-h.countOriginalCells()]
+				if int(cell.Partition) == h.options.Partition {
+					tasks.Go(func() { h.connectCell(ctx, index, cell.Addresses) })
+				}
 			}
 		}
 	}
@@ -56,6 +61,8 @@ func (h *Host) serveLogNode(ctx context.Context, cell int, members *transport.Me
 		switch leadership := message.Leadership; {
 		case leadership == nil:
 			h.loop.post(event{link: id, message: message})
+		case leadership.Leading && int(leadership.Partition) != h.options.Partition:
+			return fmt.Errorf("cell %d is in partition %d, but this node's topology has it in %d", cell, leadership.Partition, h.options.Partition)
 		case leadership.Leading:
 			// A cell that is not registered yet neither gets hosts nor provides any. The coordinator would find fault with those that do not hear it.
 			isRegistered := max(cell, h.options.OwnCell) < h.countOriginalCells()+len(leadership.AddedCells)

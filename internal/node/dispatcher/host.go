@@ -36,6 +36,8 @@ type Options struct {
 	HasGeneratedName bool
 	// OwnCell is the cell of the log node, and 0 in a dedicated host.
 	OwnCell int
+	// Partition selects the cells that the host serves.
+	Partition int
 	// Cells and AddedCellCount are those of config.Topology.
 	Cells          []config.Cell
 	AddedCellCount int

@@ -25,6 +25,7 @@ type cellTable struct {
 type cellStore struct {
 	updateMutex sync.Mutex
 	current     atomic.Pointer[cellTable]
+	loads       loadRelay
 }
 
 func (g *Gateway) countOriginalCells() int { return len(g.options.Cells) - g.options.AddedCellCount }

@@ -199,6 +199,7 @@ func (r *route) handleMessage(address string, link *transport.Link, message *wir
 		r.leader.updateClockOffset(message.Grant.Sequence, wire.FromMicroseconds(message.LogClockUs), now)
 		r.installGrantLocked(message.Grant, now)
 	}
+	r.exchangeLoadsLocked(message.PartitionLoad)
 	r.handleRepliesLocked(replies, now)
 	r.forwardCallsLocked(message.MovedTags)
 	if isCurrent && !leadership.Leading {

@@ -16,6 +16,7 @@ import (
 	"time"
 
 	"example.com/vireo/internal/node/cell"
+	"example.com/vireo/internal/ops/config"
 	"example.com/vireo/internal/ops/provision"
 	"example.com/vireo/internal/storage/diskformat"
 	"example.com/vireo/internal/storage/ledger"
@@ -39,6 +40,7 @@ type CellCopy struct {
 	Member    string    `json:"member"`
 	Index     uint64    `json:"index"`
 	Files     []File    `json:"files"`
+	Partition int       `json:"partition,omitempty"`
 	// ObjectCount and ObjectBytes describe the cell's objects in the backup.
 	ObjectCount int   `json:"object_count,omitempty"`
 	ObjectBytes int64 `json:"object_bytes,omitempty"`
@@ -107,6 +109,15 @@ func (b *Backup) readAddedCellCount() error {
 		}
 	}
 	return nil
+}
+
+// FillPartitions returns cells in the partitions of the backup, unless they name others.
+func (b *Backup) FillPartitions(cells []config.Cell) ([]config.Cell, error) {
+	var partitions []int
+	for _, copied := range b.Cells {
+		partitions = append(partitions, copied.Partition)
+	}
+	return config.FillPartitions(cells, partitions)
 }
 
 // GetID distinguishes the backup from all others.

@@ -106,7 +106,7 @@ func mergeChains(chains []*pb.Chain, addedCells []config.Cell) *pb.Chain {
 	}
 	shared.AddedCells = nil
 	for _, added := range addedCells {
-		shared.AddedCells = append(shared.AddedCells, &pb.AddedCell{Addresses: added.ListAddresses(), Active: true})
+		shared.AddedCells = append(shared.AddedCells, &pb.AddedCell{Addresses: added.ListAddresses(), Active: true, Partition: uint32(added.GetPartition())})
 	}
 	return shared
 }

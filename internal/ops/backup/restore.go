@@ -27,7 +27,12 @@ const UnfinishedFileName = "unfinished.csv"
 func (b *Backup) Restore(ctx context.Context, layout provision.Layout, options provision.Options, parameters Parameters) ([]*CellPlan, error) {
 	var plans []*CellPlan
 	options.ClusterID, options.AddedCellCount, options.HistoryID = b.ClusterID, b.AddedCellCount, parameters.HistoryID
-	err := provision.CreateWithData(layout, options, func(staging provision.Layout, topology config.Topology, settings *pb.Chain) (err error) {
+	cells, err := b.FillPartitions(options.Cells)
+	if err != nil {
+		return nil, err
+	}
+	options.Cells = cells
+	err = provision.CreateWithData(layout, options, func(staging provision.Layout, topology config.Topology, settings *pb.Chain) (err error) {
 		plans, err = b.PlanRestore(topology.Cells, settings, parameters)
 		if err != nil {
 			return err

@@ -148,7 +148,7 @@ func copyCell(
 	if err != nil {
 		return copied, nil, err
 	}
-	copied.Member, copied.Index = header.GetMember(), header.GetIndex()
+	copied.Member, copied.Index, copied.Partition = header.GetMember(), header.GetIndex(), int(header.GetPartition())
 	var files []*logpb.SnapshotFile
 	for _, file := range header.GetFiles() {
 		files = append(files, &logpb.SnapshotFile{Path: file.Name, SizeBytes: file.SizeBytes})

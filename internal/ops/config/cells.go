@@ -40,6 +40,7 @@ func (v *validator) validateAddedCellsChange(current, next []*pb.AddedCell) {
 	for index, cell := range current[:min(len(current), len(next))] {
 		path := fmt.Sprintf("added_cells[%d]", index)
 		v.require(slices.Equal(cell.GetAddresses(), next[index].GetAddresses()), path+".addresses", "cannot change from %q", cell.GetAddresses())
+		v.require(cell.GetPartition() == next[index].GetPartition(), path+".partition", "cannot change from %d", cell.GetPartition())
 		v.require(!cell.GetActive() || next[index].GetActive(), path+".active", "cannot be unset")
 	}
 }

@@ -234,6 +234,8 @@ func (v *validator) validateCells(cells []Cell) {
 	for cellIndex, cell := range cells {
 		path := fmt.Sprintf("cells[%d].members", cellIndex)
 		v.require(len(cell.Members) == 3 || len(cell.Members) == 5, path, "has %d entries, expected 3 or 5", len(cell.Members))
+		v.require(cell.GetPartition() >= 0 && cell.GetPartition() <= cellIndex, fmt.Sprintf("cells[%d].partition", cellIndex),
+			"is %d, expected 0 to %d: partitions are numbered in the order of their first cells", cell.GetPartition(), cellIndex)
 		for index, member := range cell.Members {
 			path := fmt.Sprintf("%s[%d]", path, index)
 			v.requireName(path+".name", member.Name, names)

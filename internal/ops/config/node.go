@@ -40,6 +40,8 @@ type Member struct {
 // Cell is one Raft group.
 type Cell struct {
 	Members []Member `json:"members" yaml:"members,required"`
+	// Partition is nil for the first one in a topology, and for the default in a cluster file.
+	Partition *int `json:"partition,omitempty" yaml:"partition"`
 }
 
 // ListAddresses returns the address of each member.
@@ -118,6 +120,9 @@ func LoadNode(directory string) (*Node, error) {
 	}
 	if node.AddedCellCount < 0 || node.AddedCellCount >= len(node.Cells) {
 		return nil, fmt.Errorf("%s: added_cell_count is %d, expected 0 to %d", path, node.AddedCellCount, len(node.Cells)-1)
+	}
+	if err := checkPartitions(node.Cells); err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
 	}
 	if node.Credentials, err = pki.Load(filepath.Join(directory, CredentialsFileName)); err != nil {
 		return nil, err

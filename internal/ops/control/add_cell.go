@@ -11,7 +11,9 @@ import (
 	"google.golang.org/grpc/status"
 
 	pb "example.com/vireo/api/vireov1"
+	"example.com/vireo/internal/core/partition"
 	"example.com/vireo/internal/ops/config"
+	"example.com/vireo/internal/ops/timeline"
 )
 
 // maxConcurrentFeedCalls lets the calls for many feeds share a commit. A cluster can have 10,000 feeds.
@@ -51,23 +53,47 @@ func PlanCell(ctx context.Context, conn grpc.ClientConnInterface, cells []config
 	if err := checkLastCellIsNew(ctx, admin, cells); err != nil {
 		return topology, nil, err
 	}
-	return topology, chain, checkMembersAreListed(ctx, admin, cells[:feed.CellCount])
+	statuses, err := fetchListedCells(ctx, admin, cells[:feed.CellCount])
+	if err != nil {
+		return topology, nil, err
+	}
+	topology.Cells, err = config.FillPartitions(cells, listPartitions(statuses, chain.AddedCells[addedIndex:]))
+	return topology, chain, err
 }
 
-// checkMembersAreListed keeps a member that has been replaced out of the topology, which goes to every machine.
-func checkMembersAreListed(ctx context.Context, admin pb.AdminClient, cells []config.Cell) error {
+// listPartitions returns those of cells, and the default for one more, unless that is registered already.
+func listPartitions(cells []*pb.CellStatus, registered []*pb.AddedCell) (partitions []int) {
+	for _, cell := range cells {
+		partitions = append(partitions, int(cell.Partition))
+	}
+	if len(registered) > 0 {
+		return append(partitions, int(registered[0].Partition))
+	}
+	slotCount := 0
+	for _, stage := range timeline.MergeStages(cells) {
+		slotCount += int(stage.Workers)
+	}
+	return append(partitions, partition.ChooseForNewCell(partitions, slotCount))
+}
+
+// fetchListedCells fails unless cells match the cluster, because they go into the topology of every machine.
+func fetchListedCells(ctx context.Context, admin pb.AdminClient, cells []config.Cell) (statuses []*pb.CellStatus, _ error) {
 	for index, listed := range cells {
 		existing, err := fetchStatus(ctx, admin, uint32(index))
 		if err != nil {
-			return err
+			return nil, err
+		}
+		if listed.Partition != nil && *listed.Partition != int(existing.Partition) {
+			return nil, fmt.Errorf("cells[%d].partition is %d, but the cell is in partition %d", index, *listed.Partition, existing.Partition)
 		}
 		for _, member := range existing.Members {
 			if !slices.Contains(listed.Members, config.Member{Name: member.Name, Address: member.Address}) {
-				return fmt.Errorf("cells[%d].members lacks the cell's log node %q at %s; list the members that \"vireo status\" shows", index, member.Name, member.Address)
+				return nil, fmt.Errorf("cells[%d].members lacks the cell's log node %q at %s; list the members that \"vireo status\" shows", index, member.Name, member.Address)
 			}
 		}
+		statuses = append(statuses, existing)
 	}
-	return nil
+	return statuses, nil
 }
 
 // checkLastCellIsNew expects that the cells before the last one are active.
@@ -232,9 +258,25 @@ func (a *cellAddition) checkReadiness(ctx context.Context) error {
 			return status.Errorf(codes.Unavailable, "gateway %q has not connected to the leader %q", gateway, added.Leader)
 		}
 	}
-	for index, stage := range first.Stages {
-		if index >= len(added.Stages) || added.Stages[index].Workers < stage.Workers {
+	return a.checkWorkers(ctx, first, added)
+}
+
+// checkWorkers expects that added has all workers of its partition. A new partition needs one of each stage that first has.
+func (a *cellAddition) checkWorkers(ctx context.Context, first, added *pb.CellStatus) (err error) {
+	peer := first
+	for peer.Partition != added.Partition && peer.Cell+1 < a.cell {
+		peer, err = a.admin.GetStatus(ctx, &pb.GetStatusRequest{Cell: peer.Cell + 1})
+		if err != nil {
+			return err
+		}
+	}
+	hasWorkers := func(shard *pb.ShardStatus) bool { return shard.IsActive || shard.Workers > 0 }
+	for index, stage := range peer.Stages {
+		switch {
+		case index >= len(added.Stages), peer.Partition == added.Partition && added.Stages[index].Workers < stage.Workers:
 			return status.Errorf(codes.Unavailable, "a dispatcher of stage %q has not connected to the leader %q", stage.Name, added.Leader)
+		case stage.Workers > 0 && (added.Stages[index].Workers == 0 || !slices.ContainsFunc(added.Stages[index].Shards, hasWorkers)):
+			return status.Errorf(codes.Unavailable, "no worker of stage %q has reached partition %d", stage.Name, added.Partition)
 		}
 	}
 	return nil

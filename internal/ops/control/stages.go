@@ -98,8 +98,7 @@ func waitForStages(
 }
 
 // describeStage returns the name of the stage at index and its state, or "" for an inactive one that nothing uses.
-func describeStage(cells []*pb.CellStatus, index int) string {
-	stage := cells[0].Stages[index]
+func describeStage(cells []*pb.CellStatus, stage *pb.StageStatus, index int) string {
 	var requestCount uint64
 	for _, cell := range cells {
 		if index < len(cell.Stages) {

@@ -15,6 +15,7 @@ import (
 
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/encoding/protojson"
+	"google.golang.org/protobuf/proto"
 
 	pb "example.com/vireo/api/vireov1"
 	"example.com/vireo/internal/core/nodelist"
@@ -38,18 +39,27 @@ func ReadCells(ctx context.Context, admin pb.AdminClient, cellCount int) ([]*pb.
 	return slices.DeleteFunc(cells, func(cell *pb.CellStatus) bool { return cell == nil }), errors.Join(failures...)
 }
 
-// WriteStatusJSON writes {"cells": [...]} in the protobuf JSON mapping.
+// WriteStatusJSON writes {"cells": [...], "stages": [...]} in the protobuf JSON mapping. The stages are those of the whole cluster.
 func WriteStatusJSON(output io.Writer, cells []*pb.CellStatus) error {
-	documents := make([]json.RawMessage, len(cells))
-	for index, cell := range cells {
-		var err error
-		if documents[index], err = (protojson.MarshalOptions{UseProtoNames: true, EmitDefaultValues: true}).Marshal(cell); err != nil {
-			return err
-		}
+	encodedCells, cellError := encodeMessages(cells)
+	encodedStages, stageError := encodeMessages(timeline.MergeStages(cells))
+	if err := errors.Join(cellError, stageError); err != nil {
+		return err
 	}
 	encoder := json.NewEncoder(output)
 	encoder.SetIndent("", "  ")
-	return encoder.Encode(map[string]any{"cells": documents})
+	return encoder.Encode(map[string]any{"cells": encodedCells, "stages": encodedStages})
+}
+
+func encodeMessages[Message proto.Message](messages []Message) (documents []json.RawMessage, err error) {
+	documents = make([]json.RawMessage, len(messages))
+	for index, message := range messages {
+		documents[index], err = protojson.MarshalOptions{UseProtoNames: true, EmitDefaultValues: true}.Marshal(message)
+		if err != nil {
+			return nil, err
+		}
+	}
+	return documents, nil
 }
 
 // ParseStatusJSON reads the output of WriteStatusJSON.
@@ -70,7 +80,7 @@ func ParseStatusJSON(encoded []byte) ([]*pb.CellStatus, error) {
 	return cells, nil
 }
 
-// WriteStatusText writes the members and streams of each cell, and then the stages and the nodes, which all cells share.
+// WriteStatusText writes the members and streams of each cell, and then the stages and the nodes of the whole cluster.
 func WriteStatusText(output io.Writer, cells []*pb.CellStatus) error {
 	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
 	for _, cell := range cells {
@@ -88,6 +98,7 @@ func WriteStatusText(output io.Writer, cells []*pb.CellStatus) error {
 	}
 	if len(cells) > 0 {
 		writeStages(table, cells)
+		writePartitions(table, cells)
 		writeNodes(table, timeline.ListExpectedNodes(cells))
 	}
 	return table.Flush()
@@ -118,11 +129,11 @@ func writeMembers(table io.Writer, cell *pb.CellStatus) {
 }
 
 func writeStages(table io.Writer, cells []*pb.CellStatus) {
-	stages := cells[0].Stages // the lowest cell with a leader is the coordinator
+	stages := timeline.MergeStages(cells)
 	fmt.Fprintln(table, "STAGE\tDISPATCHER\tWORKERS\tDESIRED\tQUEUED\tRUNNING\tMEAN BATCH\tQUEUE MS\tRUN MS\tBUDGET MS\tSHARDS (WORKERS)")
 	comparePositions := func(a, b *pb.StageStatus) int { return cmp.Compare(a.Position, b.Position) }
 	for _, stage := range slices.SortedStableFunc(slices.Values(stages), comparePositions) {
-		description := describeStage(cells, slices.Index(stages, stage))
+		description := describeStage(cells, stage, slices.Index(stages, stage))
 		if description == "" {
 			continue
 		}
@@ -134,6 +145,28 @@ func writeStages(table io.Writer, cells []*pb.CellStatus) {
 			strings.Join(timeline.DescribeShards(stage), ", "))
 	}
 	writeCanaries(table, stages)
+}
+
+// writePartitions writes nothing if all cells are in the first one.
+func writePartitions(table io.Writer, cells []*pb.CellStatus) {
+	if !slices.ContainsFunc(cells, func(cell *pb.CellStatus) bool { return cell.Partition > 0 }) {
+		return
+	}
+	fmt.Fprintln(table, "\nPARTITION\tCELLS\tDISPATCHERS\tWORKERS (DESIRED)")
+	for _, coordinator := range timeline.ListCoordinators(cells) {
+		var cellIndexes, stages []string
+		for _, cell := range cells {
+			if cell.Partition == coordinator.Partition {
+				cellIndexes = append(cellIndexes, fmt.Sprint(cell.Cell))
+			}
+		}
+		for _, stage := range coordinator.Stages {
+			if !stage.IsUnused() {
+				stages = append(stages, fmt.Sprintf("%s %d (%d)", stage.Name, stage.Workers, stage.DesiredReplicas))
+			}
+		}
+		fmt.Fprintf(table, "%d\t%s\t%d\t%s\n", coordinator.Partition, strings.Join(cellIndexes, ", "), coordinator.Dispatchers, strings.Join(stages, ", "))
+	}
 }
 
 func writeCanaries(table io.Writer, stages []*pb.StageStatus) {

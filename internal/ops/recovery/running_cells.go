@@ -43,9 +43,8 @@ func (s *Survivor) CheckRunningCells(ctx context.Context, topology config.Topolo
 	return ctx.Err()
 }
 
-// checkHistory fails if members of the cell answer, and none of them has the history that topology names.
-func checkHistory(ctx context.Context, dialer transport.Dialer, topology config.Topology, cellIndex int) error {
-	expected, members := topology.HistoryIDs[cellIndex], topology.Cells[cellIndex].Members
+// fetchIdentities omits the members that do not answer.
+func fetchIdentities(ctx context.Context, dialer transport.Dialer, members []config.Member) []*wire.LogNodeIdentity {
 	identities := make([]*wire.LogNodeIdentity, len(members))
 	var dials sync.WaitGroup
 	for index, member := range members {
@@ -55,7 +54,23 @@ func checkHistory(ctx context.Context, dialer transport.Dialer, topology config.
 		})
 	}
 	dials.Wait()
-	identities = slices.DeleteFunc(identities, func(identity *wire.LogNodeIdentity) bool { return identity == nil })
+	return slices.DeleteFunc(identities, func(identity *wire.LogNodeIdentity) bool { return identity == nil })
+}
+
+// FetchPartitions returns cells with the partitions that their running members name, for those from firstCell on that name none.
+func FetchPartitions(ctx context.Context, credentials *pki.Credentials, cells []config.Cell, firstCell int) ([]config.Cell, error) {
+	partitions := make([]int, len(cells))
+	for index := firstCell; index < len(cells); index++ {
+		for _, identity := range fetchIdentities(ctx, transport.Dialer{Credentials: credentials}, cells[index].Members) {
+			partitions[index] = int(identity.Partition)
+		}
+	}
+	return config.FillPartitions(cells, partitions)
+}
+
+// checkHistory fails if members of the cell answer, and none of them has the history that topology names.
+func checkHistory(ctx context.Context, dialer transport.Dialer, topology config.Topology, cellIndex int) error {
+	expected, identities := topology.HistoryIDs[cellIndex], fetchIdentities(ctx, dialer, topology.Cells[cellIndex].Members)
 	if len(identities) == 0 || slices.ContainsFunc(identities, func(identity *wire.LogNodeIdentity) bool { return identity.HistoryId == expected }) {
 		return nil
 	}
@@ -63,7 +78,7 @@ func checkHistory(ctx context.Context, dialer transport.Dialer, topology config.
 		"or stop that node if a recovery gave it up", identities[0].Name, identities[0].HistoryId, config.TopologyFileName, expected, cellIndex)
 }
 
-// checkCallers listens in place of the survivor until ctx ends. Every log node dials those of all other cells,
+// checkCallers listens in place of the survivor until ctx ends. Log nodes dial those of other cells in their partition,
 // so a caller that topology lacks belongs to a cell that the survivor's files may predate.
 func (s *Survivor) checkCallers(ctx context.Context, topology config.Topology, credentials *pki.Credentials) error {
 	member, _, isListed := topology.FindMember(s.Name)

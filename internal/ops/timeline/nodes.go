@@ -12,12 +12,20 @@ import (
 // maxTitleNames bounds the nodes that an alert's title names. Its detail names all.
 const maxTitleNames = 3
 
-// ListExpectedNodes takes the cells that answer, in order. It returns each cell's log nodes, and the other nodes as the coordinator sees them.
+// ListExpectedNodes takes the cells that answer, in order. It returns each cell's log nodes, and the other nodes as the
+// coordinators see them. A gateway is in all partitions, and a dispatcher may have changed its own: one that is present in any counts as present.
 func ListExpectedNodes(cells []*pb.CellStatus) (nodes []*pb.NodeStatus) {
-	for index, cell := range cells {
+	coordinators := ListCoordinators(cells)
+	for _, cell := range cells {
 		for _, node := range cell.Nodes {
-			if index == 0 || node.Role == nodelist.RoleLog {
+			if node.Role != nodelist.RoleLog && !slices.Contains(coordinators, cell) {
+				continue
+			}
+			index := slices.IndexFunc(nodes, func(other *pb.NodeStatus) bool { return other.Role == node.Role && other.Name == node.Name })
+			if index < 0 {
 				nodes = append(nodes, node)
+			} else if nodes[index].State == pb.NodeStatus_STATE_MISSING {
+				nodes[index] = node
 			}
 		}
 	}
@@ -38,13 +46,7 @@ func formatAge(seconds int64) string {
 
 // findMissingNodes returns nil if no node is missing.
 func findMissingNodes(cells []CellReading, toSecond int64) *Alert {
-	var statuses []*pb.CellStatus
-	for _, cell := range cells {
-		if cell.Status != nil {
-			statuses = append(statuses, cell.Status)
-		}
-	}
-	missing := slices.DeleteFunc(ListExpectedNodes(statuses), func(node *pb.NodeStatus) bool { return node.State != pb.NodeStatus_STATE_MISSING })
+	missing := slices.DeleteFunc(ListExpectedNodes(listStatuses(cells)), func(node *pb.NodeStatus) bool { return node.State != pb.NodeStatus_STATE_MISSING })
 	if len(missing) == 0 {
 		return nil
 	}

@@ -23,16 +23,26 @@ type stall struct {
 // findStalls returns each unit's stalls that last into the window that starts at fromSecond. intervals include the baseline.
 func (d diagnosis) findStalls(intervals []*pb.Interval, fromSecond int64) []stall {
 	unitCount := len(d.windowStages)
-	stalls, idleSeconds, limits := make([]stall, unitCount), make([]int, unitCount), d.listStallLimits()
+	stalls, idleSeconds, limits := make([]stall, unitCount), map[uint32][]int{}, d.listStallLimits()
 	for _, second := range groupBySecond(intervals) {
-		for unit, stage := range readStages(second, unitCount) {
-			idleSeconds[unit]++
-			// A batch that times out adds no busy time. Overdue workers are not counted, but their requests are.
-			if stage.BusyUs > 0 || stage.Running == 0 && (stage.Queued == 0 || stage.Workers == 0) {
-				idleSeconds[unit], stalls[unit].currentSeconds = 0, 0
+		// A stage is stalled if it is so in any partition.
+		var longestSeconds []int
+		for partition, stages := range readPartitionStages(second, unitCount) {
+			idle := grow(idleSeconds[partition], unitCount)
+			idleSeconds[partition], longestSeconds = idle, grow(longestSeconds, len(stages))
+			for unit, stage := range stages {
+				idle[unit]++
+				// A batch that times out adds no busy time. Overdue workers are not counted, but their requests are.
+				if stage.BusyUs > 0 || stage.Running == 0 && (stage.Queued == 0 || stage.Workers == 0) {
+					idle[unit] = 0
+				}
+				longestSeconds[unit] = max(longestSeconds[unit], idle[unit])
 			}
-			if second[0].UnixS >= fromSecond && float64(idleSeconds[unit]) >= limits[unit] {
-				stalls[unit] = stall{max(stalls[unit].longestSeconds, idleSeconds[unit]), idleSeconds[unit]}
+		}
+		for unit, seconds := range longestSeconds {
+			stalls[unit].currentSeconds = 0
+			if second[0].UnixS >= fromSecond && float64(seconds) >= limits[unit] {
+				stalls[unit] = stall{max(stalls[unit].longestSeconds, seconds), seconds}
 			}
 		}
 	}

@@ -63,21 +63,35 @@ func newStageSums(unitCount int) []*pb.StageInterval {
 	return sums
 }
 
-// readStages returns the stages in the intervals of one second, or nil if none has them.
-// While the coordinator changes, two cells can describe the same pool. A record lacks the stages that were added later.
+// readStages returns the stages in the intervals of one second, summed over the partitions, or nil if none has them.
 func readStages(second []*pb.Interval, unitCount int) (sums []*pb.StageInterval) {
+	for _, stages := range readPartitionStages(second, unitCount) {
+		sums = addStages(sums, stages)
+	}
+	return sums
+}
+
+// readPartitionStages returns the stages in the intervals of one second, by partition. While a coordinator
+// changes, two cells can describe the same pool. A record lacks the stages that were added later.
+func readPartitionStages(second []*pb.Interval, unitCount int) map[uint32][]*pb.StageInterval {
+	partitions, isClosed := map[uint32][]*pb.StageInterval{}, map[uint32]bool{}
 	for _, interval := range second {
 		stages := interval.Stages[:min(len(interval.Stages), unitCount)]
-		if len(stages) == 0 {
-			continue
+		switch {
+		case len(stages) == 0 || isClosed[interval.Partition]:
+		case interval.Closed:
+			partitions[interval.Partition], isClosed[interval.Partition] = stages, true
+		default:
+			partitions[interval.Partition] = addStages(partitions[interval.Partition], stages)
 		}
-		if interval.Closed {
-			return stages
-		}
-		sums = append(sums, newStageSums(max(len(stages)-len(sums), 0))...)
-		for index, stage := range stages {
-			addStage(sums[index], stage)
-		}
+	}
+	return partitions
+}
+
+func addStages(sums, stages []*pb.StageInterval) []*pb.StageInterval {
+	sums = append(sums, newStageSums(max(len(stages)-len(sums), 0))...)
+	for index, stage := range stages {
+		addStage(sums[index], stage)
 	}
 	return sums
 }
@@ -188,9 +202,10 @@ func addElements(sums, values []uint64) []uint64 {
 }
 
 func addStage(sum, stage *pb.StageInterval) {
-	sum.Workers += stage.Workers
+	sum.Workers += stage.Workers - min(stage.GuestWorkers, stage.Workers)
 	sum.DesiredReplicas += stage.DesiredReplicas
 	sum.Queued += stage.Queued
+	sum.Running += stage.Running
 	sum.Batches += stage.Batches
 	sum.BusyUs += stage.BusyUs
 	sum.PredictionErrorPercent += stage.PredictionErrorPercent

@@ -126,7 +126,7 @@ func NewHistory(chain *pb.Chain, token *pb.Token, cells []CellReading) History {
 // NewView summarizes the ViewSeconds before toSecond for the holder of token.
 func NewView(chain *pb.Chain, token *pb.Token, cells []CellReading, toSecond int64) View {
 	h := NewHistory(chain, token, cells)
-	d, stages := h.newDiagnosis(toSecond-summarySeconds, toSecond), selectCoordinator(cells).GetStages()
+	d, stages := h.newDiagnosis(toSecond-summarySeconds, toSecond), MergeStages(listStatuses(cells))
 	view := View{FromUnixSecond: toSecond - ViewSeconds, ToUnixSecond: toSecond, SummarySeconds: summarySeconds, Overruns: []Overrun{}}
 	intervals := selectRange(h.Intervals, view.FromUnixSecond, toSecond)
 	view.Series = h.listSeconds(intervals, len(d.windowStages))
@@ -154,14 +154,14 @@ func NewView(chain *pb.Chain, token *pb.Token, cells []CellReading, toSecond int
 	return view
 }
 
-// selectCoordinator returns nil if no leader answers.
-func selectCoordinator(cells []CellReading) *pb.CellStatus {
+// listStatuses omits the cells without a leader that answers.
+func listStatuses(cells []CellReading) (statuses []*pb.CellStatus) {
 	for _, cell := range cells {
 		if cell.Status != nil {
-			return cell.Status
+			statuses = append(statuses, cell.Status)
 		}
 	}
-	return nil
+	return statuses
 }
 
 // listStageAlerts omits, for a team's token, the stages outside its streams' routes.
