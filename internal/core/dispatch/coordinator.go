@@ -6,7 +6,6 @@ import (
 	"maps"
 	"slices"
 	"strings"
-	"time"
 
 	pb "example.com/vireo/api/vireov1"
 	"example.com/vireo/internal/core/placement"
@@ -14,31 +13,17 @@ import (
 	"example.com/vireo/internal/protocol/wire"
 )
 
-const (
-	// A host is faulty once it has had a defect for faultDelay. Senders avoid it long before that, so
-	// replacing it only restores the redundancy. It is a last resort for faultMemory afterwards.
-	faultDelay  = 1500 * time.Millisecond
-	faultMemory = 20 * time.Second
-)
-
 // coordinator gives the hosts their roles. It is not on any request's path. The hosts report
 // their roles, so it needs no state of its predecessor, and two coordinators cost only efficiency.
 type coordinator struct {
 	minShardWorkers int
-	// hosts is empty while another leader coordinates.
-	hosts map[*host]*coordinatedHost
-}
-
-// coordinatedHost has the roles that the host is to have.
-type coordinatedHost struct {
-	placement.Host
-	// The host last had no defect at soundAt, and was last faulty at faultyAt.
-	soundAt, faultyAt time.Duration
+	// hosts has the roles that each host is to have. It is empty while another leader coordinates.
+	hosts map[*host]*placement.Host
 }
 
 // assignRoles returns an event for each stage that an active shard has left.
-func (c *coordinator) assignRoles(now time.Duration, table *route.Table, hosts []*host) (events []Event) {
-	candidates := c.updateHosts(now, hosts)
+func (c *coordinator) assignRoles(table *route.Table, hosts []*host) (events []Event) {
+	candidates := c.updateHosts(hosts)
 	previousShards := c.listActiveShards(table)
 	for h, state := range c.hosts {
 		if !slices.Contains(hosts, h) {
@@ -78,47 +63,19 @@ func (c *coordinator) explainMove(source *host) string {
 }
 
 // updateHosts returns the hosts that can take roles.
-func (c *coordinator) updateHosts(now time.Duration, hosts []*host) (candidates []*placement.Host) {
-	responsive := describeResponsiveHosts(hosts)
-	var cellCount uint32
-	for _, h := range hosts {
-		if h.isResponsive() {
-			cellCount = max(cellCount, h.status.CellCount)
-		}
-	}
+func (c *coordinator) updateHosts(hosts []*host) (candidates []*placement.Host) {
 	for _, h := range hosts {
 		if h.status == nil {
 			continue
 		}
-		state := c.hosts[h]
-		if state == nil {
-			state = &coordinatedHost{Host: placement.Host{Roles: slices.Clone(h.reported.Roles)}, soundAt: now, faultyAt: -Never}
-		}
-		if h.isResponsive() && h.status.CellCount == cellCount && !h.lacksWorkerLinks(responsive) {
-			state.soundAt = now
-		}
-		state.IsFaulty = now-state.soundAt >= faultDelay
-		if state.IsFaulty {
-			state.faultyAt = now
-		}
-		state.WasFaulty = now < state.faultyAt+faultMemory
-		state.IsDedicated, state.IsLeader, state.LinkedWorkers = h.IsDedicated, h.status.IsLeader, h.reported.LinkedWorkers
-		c.hosts[h] = state
+		state := h.reported
+		state.Roles = slices.Clone(cmp.Or(c.hosts[h], &h.reported).Roles)
+		c.hosts[h] = &state
 		if !h.status.IsLeaving {
-			candidates = append(candidates, &state.Host)
+			candidates = append(candidates, &state)
 		}
 	}
 	return candidates
-}
-
-// lacksWorkerLinks reports whether most workers of one of the host's stages do not reach it.
-func (h *host) lacksWorkerLinks(responsive []*placement.Host) bool {
-	for index, role := range h.reported.Roles {
-		if role != wire.ShardRole_SHARD_ROLE_NONE && !placement.IsWellLinked(responsive, &h.reported, index) {
-			return true
-		}
-	}
-	return false
 }
 
 // listActiveShards returns them by unit, ordered by their links.

@@ -69,7 +69,9 @@ type Dispatcher struct {
 
 	cells         []*cellSession
 	cancellations cancellationSet
-	// isViewStale means that the rosters, the leaders or this host's roles have changed since updateView.
+	// roster is nil until a leader has sent one. It counts while any cell has a lease.
+	roster *wire.Roster
+	// isViewStale means that the roster, the leases or this host's roles have changed since updateView.
 	isViewStale bool
 	router      router
 

@@ -1,7 +1,6 @@
 package dispatch
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
@@ -18,7 +17,7 @@ import (
 const (
 	// heardTimeout is how long after a probe its cell counts as having a leader.
 	heardTimeout = 4 * idleProbeInterval
-	// A host forgets the roster of a cell that it has not heard for leaseTimeout. Without any, it
+	// A cell's lease ends once the host has not heard it for leaseTimeout. Without any lease, the host
 	// may be cut off, and lets its workers go.
 	leaseTimeout = 2 * time.Second
 	// The estimate of a cell's clock follows the fastest probe of the last one or two clockWindows.
@@ -37,11 +36,11 @@ type cellSession struct {
 	link    LinkID
 	reports outbox
 	heardAt time.Duration
-	// hasLease ends leaseTimeout after heardAt. roster and leaderAddress count only with it.
-	hasLease      bool
-	roster        *wire.Roster
-	leaderAddress string
-	roundTrip     time.Duration
+	// hasLease ends leaseTimeout after heardAt. leaderAddress and hasDedicatedHosts count only with it.
+	hasLease          bool
+	hasDedicatedHosts bool
+	leaderAddress     string
+	roundTrip         time.Duration
 	// queueByteLimit is that of the last probe.
 	queueByteLimit int64
 
@@ -129,9 +128,9 @@ func (d *Dispatcher) followLeader(now time.Duration, link LinkID, term uint64, p
 		cell.setLink(link)
 		cell.term, cell.clockOffset, cell.windowOffset, cell.windowStart = term, offset, offset, now
 	}
-	d.isViewStale = d.isViewStale || !cell.hasLease || probe.Roster != nil || probe.LeaderAddress != cell.leaderAddress
+	d.isViewStale = d.isViewStale || !cell.hasLease || probe.LeaderAddress != cell.leaderAddress
 	cell.heardAt, cell.hasLease, cell.roundTrip = now, true, wire.FromMicroseconds(probe.MinRoundTripUs)
-	cell.roster, cell.leaderAddress = cmp.Or(probe.Roster, cell.roster), probe.LeaderAddress
+	cell.hasDedicatedHosts, cell.leaderAddress = probe.HasDedicatedHosts, probe.LeaderAddress
 	cell.queueByteLimit = probe.MaxQueueBytes
 	cell.observeClock(now, offset)
 	if probe.HostClockUs != 0 {
@@ -143,6 +142,9 @@ func (d *Dispatcher) followLeader(now time.Duration, link LinkID, term uint64, p
 	}
 	if probe.Assignment != nil && d.findLowestCell(now) == cell.index {
 		d.applyAssignment(probe.Assignment)
+	}
+	if probe.Roster != nil && d.findLowestCell(now) == cell.index {
+		d.roster, d.isViewStale = probe.Roster, true
 	}
 	if d.isViewStale {
 		d.updateView(now)
@@ -162,26 +164,39 @@ func (d *Dispatcher) applyAssignment(assignment *wire.Assignment) {
 	}
 }
 
+// NeedsOtherCells reports whether the host of a log node of ownCell may be given work, or still has some. Otherwise it
+// only tells workers where the shards are, for which its own cell's leader is enough.
+func (d *Dispatcher) NeedsOtherCells(ownCell int) bool {
+	cell := d.getCell(uint32(ownCell))
+	return !cell.hasLease || !cell.hasDedicatedHosts || len(d.stages) > 0 ||
+		slices.ContainsFunc(d.pools, func(pool *workerPool) bool { return pool.role != wire.ShardRole_SHARD_ROLE_NONE }) ||
+		slices.ContainsFunc(d.router.outboxes, func(box *outbox) bool { return !box.isEmpty() }) ||
+		slices.ContainsFunc(d.cells, func(other *cellSession) bool { return !other.reports.isEmpty() })
+}
+
 // isClosing reports whether the host is stopping or has no cell's lease.
 func (d *Dispatcher) isClosing() bool { return d.router.shards.IsClosing }
 
-// updateView makes the steering, the stages, the links and the workers follow the rosters and the roles.
+// updateView makes the steering, the stages, the links and the workers follow the roster and the roles.
 func (d *Dispatcher) updateView(now time.Duration) {
-	var rosters []*wire.Roster
+	var roster *wire.Roster
+	hasLease, isCellMissing := false, false
 	for _, cell := range d.cells {
 		if cell.hasLease {
-			rosters = append(rosters, cell.roster)
+			roster, hasLease = d.roster, true
+		} else if cell.term != 0 {
+			isCellMissing = true
 		}
 	}
-	d.isViewStale, d.router.shards.IsClosing = false, len(rosters) == 0 || d.leaveAt != Never
-	d.router.shards.SetRosters(rosters...)
+	d.isViewStale, d.router.shards.IsClosing = false, !hasLease || d.leaveAt != Never
+	d.router.shards.SetRoster(roster)
 	// Closing a link before its acknowledgements would repeat items that have arrived.
 	addresses := d.router.listAwaitedAddresses()
 	for _, pool := range d.pools {
 		if pool.role == wire.ShardRole_SHARD_ROLE_ACTIVE {
 			d.openStage(now, pool)
 		}
-		d.updateDirectory(pool, len(rosters) < len(d.cells))
+		d.updateDirectory(pool, isCellMissing)
 		if d.isClosing() {
 			d.retireStage(now, pool)
 		}
@@ -271,6 +286,7 @@ func (d *Dispatcher) answerProbe(now time.Duration, cell *cellSession, probe *wi
 	status := &wire.HostStatus{
 		ClockUs: probe.ClockUs, CellCount: d.countHeardCells(now), IsLeaving: d.leaveAt != Never, Stages: d.reportStages(now),
 		LowestCell: d.findLowestCell(now), HostClockUs: now.Microseconds(),
+		RosterVersion: d.roster.GetVersion(), RosterHostCount: uint32(d.router.shards.CountListedHosts()),
 	}
 	for _, other := range d.cells {
 		status.IsLeader = status.IsLeader || (other.leaderAddress == d.config.Address && other.isHeard(now))

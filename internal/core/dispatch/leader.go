@@ -94,6 +94,8 @@ type Leader struct {
 	roster      *wire.Roster
 	servedAt    []time.Duration
 	coordinator coordinator
+	// hasDedicatedHosts means that the log nodes need no roles.
+	hasDedicatedHosts bool
 	// tickAt is the time of the next round of planning and probes, and tickedAt that of the last.
 	tickAt, tickedAt time.Duration
 	// Until joinedAt a host may be missing only because it has not greeted this leader yet.
@@ -115,7 +117,7 @@ func NewLeader(now time.Duration, config LeaderConfig) *Leader {
 	l := &Leader{
 		config: config, tickAt: now, tickedAt: now, joinedAt: now + joinTime, inventory: inventory{startAt: now, quickRoundCount: quickRoundsAfterLoss},
 		router: router{shards: steering.NewTable("")}, minRoundTrip: maxRoundTrip, requestedAt: now,
-		coordinator: coordinator{minShardWorkers: cmp.Or(config.MinShardWorkers, placement.MinShardWorkers), hosts: map[*host]*coordinatedHost{}},
+		coordinator: coordinator{minShardWorkers: cmp.Or(config.MinShardWorkers, placement.MinShardWorkers), hosts: map[*host]*placement.Host{}},
 		pending:     &LeaderOutput{}, returned: &LeaderOutput{},
 	}
 	l.memory = memoryBudget{byteLimit: admission.State{}.ComputeBudgetBytes(), checkpoints: queueSizes{}}
@@ -259,13 +261,17 @@ func (l *Leader) tick(now time.Duration) {
 	}
 	l.tickAt, l.tickedAt = now+l.selectTickInterval(now), now
 	l.detectSilentHosts(now)
+	l.detectFaults(now)
 	l.updateRoster(now)
 	l.planner.SetPartTable(l.partCosts)
 	plan := l.planner.Update(now)
 	var encodedPlan []byte
-	if l.IsCoordinator() && now >= l.joinedAt {
+	isCoordinator := l.IsCoordinator()
+	if isCoordinator && now >= l.joinedAt {
 		encodedPlan, _ = plan.MarshalBinary() // without one, the stages keep the last
-		l.pending.Events = append(l.pending.Events, l.coordinator.assignRoles(now, l.table, l.hosts)...)
+	}
+	if isCoordinator && l.knowsShards(now) {
+		l.pending.Events = append(l.pending.Events, l.coordinator.assignRoles(l.table, l.hosts)...)
 	} else {
 		clear(l.coordinator.hosts)
 	}
@@ -278,14 +284,18 @@ func (l *Leader) tick(now time.Duration) {
 
 // selectTickInterval lets a cluster without requests use less CPU.
 func (l *Leader) selectTickInterval(now time.Duration) time.Duration {
-	const idleDelay = time.Second
 	if l.requests.Len() > 0 || l.planner.HasRequests() {
 		l.requestedAt = now
 	}
-	if now-l.requestedAt >= idleDelay {
+	if l.isIdle(now) {
 		return idleProbeInterval
 	}
 	return scheduler.ExchangeInterval
+}
+
+func (l *Leader) isIdle(now time.Duration) bool {
+	const idleDelay = time.Second
+	return now-l.requestedAt >= idleDelay
 }
 
 func (l *Leader) send(link LinkID, message *wire.DispatchMessage) {

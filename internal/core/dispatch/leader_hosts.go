@@ -14,8 +14,11 @@ import (
 // This file holds a Leader's side of its links to the hosts of dispatchers.
 
 const (
-	// A host is probed at every tick, or once per idleProbeInterval while it has no queue.
+	// A host is probed at every tick, or once per idleProbeInterval unless it has a backlog or 1/busyWorkerDivisor of a stage's workers.
 	idleProbeInterval = 4 * scheduler.ExchangeInterval
+	busyWorkerDivisor = 8
+	// Without requests or without a queue, a host needs a plan only to start a queue warm, and gets one per idlePlanInterval.
+	idlePlanInterval = time.Second
 	// A host is silent after minSilentProbes without an answer. Probes are counted, not time, so
 	// that a leader that has stalled does not take the hosts for silent.
 	minSilentProbes = 6
@@ -48,21 +51,23 @@ type host struct {
 	reported      placement.Host
 	joinedWorkers []int
 	hasQueue      bool
+	isBusy        bool
 	isDraining    bool
 	clock         clockBound
 	minRoundTrip  time.Duration
 	roundTrips    delayRecord
+	hostHealth
 
-	probedAt         time.Duration
-	unansweredProbes int
-	isSilent         bool
+	// probedAt is the time of the last probe, and planSentAt that of the last with a plan.
+	probedAt, planSentAt time.Duration
+	unansweredProbes     int
+	isSilent             bool
 	// silenceBackoff is the exponent of minSilentProbes, and last changed at silenceBackoffAt.
 	silenceBackoff   int
 	silenceBackoffAt time.Duration
 
-	// chainVersion and roster are the last that the host was sent.
+	// chainVersion is the last that the host was sent.
 	chainVersion uint64
-	roster       *wire.Roster
 	// committedSequence is the next acknowledgement of the host's reports, or 0.
 	committedSequence    uint64
 	needsAcknowledgement bool
@@ -109,8 +114,9 @@ func (l *Leader) addHost(now time.Duration, link LinkID, hello *wire.HostHello) 
 	}
 	unitCount := len(l.table.Units)
 	added := &host{
-		HostHello: hello, link: link, probedAt: -Never, minRoundTrip: maxRoundTrip, joinedWorkers: make([]int, unitCount),
-		reported: placement.Host{LinkedWorkers: make([]int, unitCount), Roles: make([]wire.ShardRole, unitCount)},
+		HostHello: hello, link: link, probedAt: -Never, planSentAt: -Never,
+		minRoundTrip: maxRoundTrip, joinedWorkers: make([]int, unitCount), hostHealth: newHostHealth(now),
+		reported: placement.Host{IsDedicated: hello.IsDedicated, LinkedWorkers: make([]int, unitCount), Roles: make([]wire.ShardRole, unitCount)},
 	}
 	if hello.Name == l.config.Name {
 		l.ownAddress = hello.Address
@@ -163,20 +169,23 @@ func (l *Leader) detectSilentHosts(now time.Duration) {
 // probeHost sends a probe unless the host is idle and has had one lately. plan may be nil.
 func (l *Leader) probeHost(now time.Duration, h *host, plan []byte) {
 	assignment := l.coordinator.getAssignment(l.table, h)
-	// Until joinedAt the roster may be incomplete, and the hosts keep that of the last term.
-	hasNewRoster := h.roster != l.roster && now >= l.joinedAt
-	isBusy := h.hasQueue || h.unansweredProbes > 0 || h.committedSequence != 0 || h.inventoryState == inventoryDue ||
+	needsRoster := l.needsRoster(now, h)
+	isBusy := h.isBusy || h.unansweredProbes > 0 || h.committedSequence != 0 || h.inventoryState == inventoryDue ||
 		h.chainVersion != l.table.Chain.Version
 	// The first assignment needs current answers, since the first ones may precede another cell's probe.
-	if !isBusy && !hasNewRoster && assignment == nil && l.roster != nil && now < h.probedAt+idleProbeInterval {
+	if !isBusy && !needsRoster && assignment == nil && l.roster != nil && now < h.probedAt+idleProbeInterval {
 		return
 	}
 	probe := &wire.Probe{
 		Cell: uint32(l.config.Cell), LeaderAddress: l.ownAddress, ClockUs: (now + l.config.ClockOffset).Microseconds(), Assignment: assignment,
+		HasDedicatedHosts: l.hasDedicatedHosts || now < l.joinedAt+shardJoinTime,
 	}
 	probe.MaxQueueBytes = l.memory.computeQueueLimit(l.countFreeMemoryBytes()) * int64(l.config.CellCount)
 	if !h.isSilent {
-		probe.Plan, probe.Cancellations = plan, l.cancellations
+		probe.Cancellations = l.cancellations
+	}
+	if plan != nil && !h.isSilent && (h.hasQueue && !l.isIdle(now) || now >= h.planSentAt+idlePlanInterval) {
+		probe.Plan, h.planSentAt = plan, now
 	}
 	if h.status != nil {
 		probe.MinRoundTripUs, probe.HostClockUs = h.minRoundTrip.Microseconds(), h.clock.convertTime(now).Microseconds()
@@ -186,8 +195,8 @@ func (l *Leader) probeHost(now time.Duration, h *host, plan []byte) {
 	if h.chainVersion != l.table.Chain.Version || h.status == nil {
 		probe.Chain, h.chainVersion = l.encodedChain, l.table.Chain.Version
 	}
-	if hasNewRoster || h.unansweredProbes > 0 && h.roster != nil {
-		probe.Roster, h.roster = l.roster, l.roster
+	if needsRoster {
+		probe.Roster = l.roster
 	}
 	if h.inventoryState == inventoryDue {
 		probe.InventoryRound, h.inventoryState = l.inventory.round, inventoryRequested
@@ -214,7 +223,7 @@ func (l *Leader) handleStatus(now time.Duration, h *host, status *wire.HostStatu
 		l.recordDelay(now, &h.roundTrips, roundTrip)
 	}
 	isFirst := h.status == nil
-	h.status, h.hasQueue = status, false
+	h.status, h.hasQueue, h.isBusy, h.reported.IsLeader = status, false, false, status.IsLeader
 	for _, report := range status.Stages {
 		l.handleStageReport(now, h, report)
 	}
@@ -235,8 +244,11 @@ func (l *Leader) handleStageReport(now time.Duration, h *host, report *wire.Stag
 		return
 	}
 	shard := scheduler.Shard{Name: h.Address, LinkedWorkers: int(report.LinkedWorkers), JoinedWorkers: int(report.JoinedWorkers)}
-	h.reported.Roles[index], h.reported.LinkedWorkers[index], h.joinedWorkers[index] = report.Role, shard.LinkedWorkers, shard.JoinedWorkers
-	h.reported.LinkedWorkers[index] -= int(report.LimitedWorkers)
+	linkedCount := shard.LinkedWorkers - int(report.LimitedWorkers)
+	if report.Role != wire.ShardRole_SHARD_ROLE_NONE && linkedCount > h.reported.LinkedWorkers[index] {
+		h.gainedWorkerAt = now
+	}
+	h.reported.Roles[index], h.reported.LinkedWorkers[index], h.joinedWorkers[index] = report.Role, linkedCount, shard.JoinedWorkers
 	if len(report.Summary) == 0 {
 		return
 	}
@@ -245,5 +257,6 @@ func (l *Leader) handleStageReport(now time.Duration, h *host, report *wire.Stag
 	if summary.UnmarshalBinary(report.Summary) == nil {
 		summary.Shard = shard
 		l.planner.ObserveSummary(now, summary)
+		h.isBusy = h.isBusy || busyWorkerDivisor*shard.JoinedWorkers >= shard.LinkedWorkers || summary.CountQueued() > shard.JoinedWorkers
 	}
 }

@@ -1,6 +1,7 @@
 package dispatch
 
 import (
+	"hash/crc64"
 	"slices"
 	"time"
 
@@ -9,48 +10,97 @@ import (
 	"example.com/vireo/internal/protocol/wire"
 )
 
-// This file ranks the shards of each stage, from what the hosts report to this Leader. A roster
-// has no version and no authority: each cell's items go where that cell's leader gets answers.
+// This file ranks the shards of each stage, from what the hosts report to this Leader. Each cell's items go where
+// its own leader gets answers. A host has one roster, from the lowest cell that it hears: the coordinator, except in a partition.
 
-// The ranks of a shard. One that most workers have a link to adds rankWellLinked.
+// The ranks of a shard. One that hears every cell adds rankHearsAllCells, and one that most workers have a link to rankWellLinked.
 const (
 	rankIdleStandby = 1 + iota
 	rankServingStandby
 	rankActive
-	rankWellLinked
+	rankHearsAllCells
+	rankWellLinked = 2 * rankHearsAllCells
 )
 
-// updateRoster sends the items of a stage that has had no usable shard for faultDelay to any
-// host that its workers reach. The coordinator may not see what keeps them from this cell.
+const (
+	// maxFallbackHosts bounds the handshakes that a stage without a usable shard causes, since its workers dial each listed host.
+	maxFallbackHosts = 2
+	// After joinedAt, a new leader waits up to shardJoinTime for the hosts of its predecessor's roster.
+	shardJoinTime = 400 * time.Millisecond
+)
+
+// knowsShards reports whether a host that is missing may be taken for lost. Until then all keep their roles and their roster.
+func (l *Leader) knowsShards(now time.Duration) bool {
+	if now < l.joinedAt || now >= l.joinedAt+shardJoinTime {
+		return now >= l.joinedAt
+	}
+	var shardCount, expectedCount uint32
+	for _, h := range l.hosts {
+		expectedCount = max(expectedCount, h.status.GetRosterHostCount())
+		if h.hasRole() {
+			shardCount++
+		}
+	}
+	return shardCount >= expectedCount
+}
+
+// needsRoster reports whether h follows this leader's roster, and has another version.
+func (l *Leader) needsRoster(now time.Duration, h *host) bool {
+	return h.status != nil && l.roster != nil && int(h.status.LowestCell) == l.config.Cell && h.status.RosterVersion != l.roster.Version && l.knowsShards(now)
+}
+
 func (l *Leader) updateRoster(now time.Duration) {
 	roster, responsive := &wire.Roster{}, describeResponsiveHosts(l.hosts)
 	for index := range l.table.Units {
-		isUsable := func(h *host) bool { return h.isResponsive() && !h.status.IsLeaving }
-		isWellLinked := func(h *host) bool { return isUsable(h) && placement.IsWellLinked(responsive, &h.reported, index) }
-		if slices.ContainsFunc(l.hosts, func(h *host) bool { return isWellLinked(h) && h.getRoleRank(index) > 0 }) {
-			l.servedAt[index] = now
-		}
-		isUnserved := now-l.servedAt[index] >= faultDelay
-		for _, h := range l.hosts {
-			rank := h.getRoleRank(index)
-			switch {
-			case rank == 0 && (!isUnserved || !isWellLinked(h)):
+		roster.Shards = append(roster.Shards, l.rankShards(now, index, responsive)...)
+	}
+	if slices.EqualFunc(roster.Shards, l.roster.GetShards(), isSameShard) {
+		return
+	}
+	encoded, _ := roster.MarshalVT() // it fails only for a buffer that is too small
+	roster.Version = crc64.Checksum(encoded, crc64.MakeTable(crc64.ISO)) | 1
+	l.roster = roster
+	l.router.shards.SetRoster(roster)
+	if l.hasStrandedQueue(roster) {
+		l.restartInventory(now)
+	}
+}
+
+// rankShards adds hosts that the workers reach if the unit has had no usable shard for faultDelay.
+// The coordinator may not see what keeps the shards from this cell.
+func (l *Leader) rankShards(now time.Duration, unitIndex int, responsive []*placement.Host) (shards []*wire.Shard) {
+	workerCount := placement.CountWorkers(responsive, unitIndex)
+	isUsable := func(h *host) bool { return h.isResponsive() && !h.status.IsLeaving }
+	isWellLinked := func(h *host) bool { return isUsable(h) && h.reported.HasMostWorkers(unitIndex, workerCount) }
+	isServing := func(h *host) bool {
+		return h.getRoleRank(unitIndex) > 0 && (isWellLinked(h) || isUsable(h) && now < h.gainedWorkerAt+linkingTime)
+	}
+	if slices.ContainsFunc(l.hosts, isServing) {
+		l.servedAt[unitIndex] = now
+	}
+	fallbackCount := 0
+	for _, h := range l.hosts {
+		rank := h.getRoleRank(unitIndex)
+		if rank == 0 {
+			if now-l.servedAt[unitIndex] < faultDelay || fallbackCount == maxFallbackHosts || !isWellLinked(h) {
 				continue
-			case !isUsable(h), rank < rankServingStandby && now < l.joinedAt:
-				rank = 0
-			case isWellLinked(h):
-				rank += rankWellLinked
 			}
-			roster.Shards = append(roster.Shards, &wire.Shard{Stage: l.table.GetUnitID(index), Address: h.Address, Rank: rank})
+			fallbackCount++
+		}
+		shard := &wire.Shard{Stage: l.table.GetUnitID(unitIndex), Address: h.Address}
+		shards = append(shards, shard)
+		if !isUsable(h) || rank < rankServingStandby && now < l.joinedAt {
+			continue
+		}
+		shard.Rank = rank
+		if now-h.heardAllCellsAt < missingCellDelay {
+			shard.Rank += rankHearsAllCells
+		}
+		if isWellLinked(h) {
+			shard.Rank += rankWellLinked
 		}
 	}
-	if !slices.EqualFunc(roster.Shards, l.roster.GetShards(), isSameShard) {
-		l.roster = roster
-		l.router.shards.SetRosters(roster)
-		if l.hasStrandedQueue(roster) {
-			l.restartInventory(now)
-		}
-	}
+	return shards
 }
 
 // hasStrandedQueue reports whether a host has a queue and an active shard that few workers reach, while another shard of
@@ -58,7 +108,7 @@ func (l *Leader) updateRoster(now time.Duration) {
 func (l *Leader) hasStrandedQueue(roster *wire.Roster) bool {
 	return slices.ContainsFunc(roster.Shards, func(shard *wire.Shard) bool {
 		isAlternative := func(other *wire.Shard) bool { return other.Stage == shard.Stage && other.Rank >= rankWellLinked }
-		return shard.Rank == rankActive && l.findHost(shard.Address).hasQueue && slices.ContainsFunc(roster.Shards, isAlternative)
+		return shard.Rank&^rankHearsAllCells == rankActive && l.findHost(shard.Address).hasQueue && slices.ContainsFunc(roster.Shards, isAlternative)
 	})
 }
 

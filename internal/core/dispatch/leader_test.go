@@ -26,6 +26,7 @@ type scriptedHost struct {
 	status   *wire.HostStatus
 	isSilent bool
 	items    []*wire.Item
+	probes   []*wire.Probe
 }
 
 type testLeader struct {
@@ -81,6 +82,10 @@ func (l *testLeader) deliver(h *scriptedHost, message *wire.DispatchMessage) {
 				report.Role = assignment.GetRole(report.Stage)
 			}
 		}
+		if roster := message.Probe.Roster; roster != nil {
+			h.status.RosterVersion = roster.Version
+		}
+		h.probes = append(h.probes, message.Probe)
 		h.status.ClockUs = l.now.Microseconds()
 		l.HandleMessage(l.now, h.link, &wire.DispatchMessage{Status: h.status})
 	}

@@ -20,6 +20,8 @@ const (
 	followerCost, leaderCost, activeCost, standbyCost = 2, 9, 2, 0.01
 	// A faulty host has a role only if no other can take it. One that has recovered may still have the fault's cause.
 	faultyCost, recoveredCost = 1000, 100
+	// A log node is the last resort of those that work while there are enough dedicated hosts, so that it needs no links.
+	reserveCost = 200
 	// A role changes hosts only for minGain.
 	minGain = 1
 )
@@ -35,6 +37,8 @@ type Host struct {
 	IsFaulty, WasFaulty bool
 	LinkedWorkers       []int
 	Roles               []wire.ShardRole
+	// isReserve is set by Assign.
+	isReserve bool
 }
 
 // Assign updates the Roles of hosts. The order of hosts breaks ties. A further active shard is added if
@@ -42,6 +46,10 @@ type Host struct {
 func Assign(hosts []*Host, minShardWorkers int) {
 	if len(hosts) == 0 {
 		return
+	}
+	hasDedicatedHosts := HasEnoughDedicatedHosts(hosts, len(hosts[0].Roles))
+	for _, h := range hosts {
+		h.isReserve = hasDedicatedHosts && !h.IsDedicated
 	}
 	placeNewStages(hosts)
 	activeCounts := planActiveCounts(hosts, minShardWorkers)
@@ -60,6 +68,17 @@ func Assign(hosts []*Host, minShardWorkers int) {
 	}
 }
 
+// HasEnoughDedicatedHosts reports whether those that are not faulty can take all roles, with a standby and at most two stages each.
+func HasEnoughDedicatedHosts(hosts []*Host, stageCount int) bool {
+	count := 0
+	for _, h := range hosts {
+		if h.IsDedicated && !h.IsFaulty {
+			count++
+		}
+	}
+	return count >= 2 && 2*count >= stageCount
+}
+
 // isLinked reports whether the workers have reached the shards of stage. Until then, none loses its role.
 func isLinked(hosts []*Host, stage int) bool {
 	return !slices.ContainsFunc(hosts, func(h *Host) bool { return h.Roles[stage] != none && !h.IsFaulty && !IsWellLinked(hosts, h, stage) })
@@ -67,10 +86,16 @@ func isLinked(hosts []*Host, stage int) bool {
 
 // IsWellLinked reports whether at least half of the workers of stage have a link to host.
 func IsWellLinked(hosts []*Host, host *Host, stage int) bool {
-	return 2*host.LinkedWorkers[stage] >= countWorkers(hosts, stage)
+	return host.HasMostWorkers(stage, CountWorkers(hosts, stage))
 }
 
-func countWorkers(hosts []*Host, stage int) (count int) {
+// HasMostWorkers is IsWellLinked for a caller that has the result of CountWorkers.
+func (h *Host) HasMostWorkers(stage, workerCount int) bool {
+	return 2*h.LinkedWorkers[stage] >= workerCount
+}
+
+// CountWorkers returns the most workers of stage that any host has a link to.
+func CountWorkers(hosts []*Host, stage int) (count int) {
 	for _, h := range hosts {
 		count = max(count, h.LinkedWorkers[stage])
 	}
@@ -97,6 +122,9 @@ func (h *Host) computeCost(stage int) (cost float64) {
 		cost = leaderCost
 	case !h.IsDedicated:
 		cost = followerCost
+	}
+	if h.isReserve {
+		cost += reserveCost
 	}
 	for other, role := range h.Roles {
 		switch {
@@ -165,7 +193,7 @@ func planActiveCounts(hosts []*Host, minShardWorkers int) []int {
 	for range spareCount {
 		bestStage, bestKey := -1, []int(nil)
 		for stage, count := range counts {
-			workerCount, presentCount := countWorkers(hosts, stage), 0
+			workerCount, presentCount := CountWorkers(hosts, stage), 0
 			if countRole(hosts, stage, active) > count {
 				presentCount = 1
 			}

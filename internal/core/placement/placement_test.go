@@ -26,6 +26,16 @@ func parseHosts(description string, workerCount int) (hosts []*Host) {
 	return hosts
 }
 
+func formatRoles(hosts []*Host) (description string) {
+	for _, h := range hosts {
+		for _, role := range h.Roles {
+			description += string(roleLetters[role])
+		}
+		description += " "
+	}
+	return description
+}
+
 func TestAssignmentReachesAFixedPoint(t *testing.T) {
 	for name, test := range map[string]struct {
 		workerCount       int
@@ -34,7 +44,8 @@ func TestAssignmentReachesAFixedPoint(t *testing.T) {
 		"one host":                          {4, "L:--", "L:AA"},
 		"followers get adjacent stages":     {4, "L:---- F:---- F:----", "L:---- F:AAss F:ssAA"},
 		"a new leader gives its stages up":  {4, "F:-- L:As F:sA", "F:As L:-- F:sA"},
-		"dedicated hosts relieve followers": {4, "F:As F:sA D:-- D:--", "F:s- F:-s D:A- D:-A"},
+		"dedicated hosts relieve followers": {4, "F:As F:sA D:-- D:--", "F:-- F:-- D:As D:sA"},
+		"too few of them do not":            {4, "F:----- D:----- D:-----", "F:As-s- D:sAA-s D:--sAA"},
 		"spare hosts become shards":         {100, "D:-- D:-- D:-- D:--", "D:A- D:-A D:A- D:-A"},
 		"a small pool is not split":         {40, "D:-- D:-- D:-- D:--", "D:A- D:-A D:s- D:-s"},
 		"a pool that shrinks stays split":   {40, "D:A- D:-A D:A- D:-A", "D:A- D:-A D:A- D:-A"},
@@ -48,9 +59,9 @@ func TestAssignmentReachesAFixedPoint(t *testing.T) {
 			for range 5 {
 				Assign(hosts, MinShardWorkers)
 			}
-			require.Equal(t, expected, hosts)
+			require.Equal(t, formatRoles(expected), formatRoles(hosts))
 			Assign(hosts, MinShardWorkers)
-			require.Equal(t, expected, hosts)
+			require.Equal(t, formatRoles(expected), formatRoles(hosts))
 		})
 	}
 }

@@ -109,6 +109,9 @@ func (w *Worker) isExpectedBack(now time.Duration) bool {
 	return w.failures.isBroken() || w.isPaused(now) || (!w.isDraining && len(w.batches) > 0 && w.batches[0].isWorkerResponsive)
 }
 
+// CountQueued returns the number of requests that wait for a batch.
+func (s *Summary) CountQueued() int { return int(s.record.Queue.Count) }
+
 // MarshalBinary encodes a version byte, a fixed-size record, the classes, the due groups and the cost model.
 func (s *Summary) MarshalBinary() ([]byte, error) {
 	data := appendRecord(append(make([]byte, 0, typicalStageBytes), encodingVersion), getFields(&s.record))

@@ -33,7 +33,7 @@ const (
 // Shard is one host's part in a stage.
 type Shard struct {
 	*Peer
-	// Rank is the sum of wire.Shard.rank over the cells that list the shard.
+	// Rank is that of wire.Shard.
 	Rank uint32
 	// penalty is 0 for the preferred shard of a stage.
 	penalty time.Duration
@@ -52,10 +52,11 @@ type Table struct {
 	IsClosing bool
 
 	// self is the host that owns the table. It needs no link.
-	self    *Peer
-	peers   []*Peer
-	stages  []*stageShards
-	weights []float64
+	self        *Peer
+	peers       []*Peer
+	stages      []*stageShards
+	weights     []float64
+	listedCount int
 	// penalizedAt is when the penalties were last updated.
 	penalizedAt time.Duration
 }
@@ -91,18 +92,20 @@ func (t *Table) FindPeerByLink(link uint64) *Peer {
 	return nil
 }
 
-// SetRosters replaces the shards by those that the leaders of the cells list.
-func (t *Table) SetRosters(rosters ...*wire.Roster) {
+// CountListedHosts returns the number of hosts in the roster.
+func (t *Table) CountListedHosts() int { return t.listedCount }
+
+// SetRoster replaces the shards. roster may be nil.
+func (t *Table) SetRoster(roster *wire.Roster) {
 	previous := Table{stages: t.stages}
 	t.stages = nil
 	isListed := map[*Peer]bool{}
-	for _, roster := range rosters {
-		for _, listed := range roster.GetShards() {
-			peer := t.GetPeer(listed.Address)
-			isListed[peer], peer.pingInterval = true, slowPingInterval
-			t.getStage(listed.Stage).addRank(peer, listed.Rank)
-		}
+	for _, listed := range roster.GetShards() {
+		peer, stage := t.GetPeer(listed.Address), t.getStage(listed.Stage)
+		isListed[peer], peer.pingInterval = true, slowPingInterval
+		stage.shards = append(stage.shards, Shard{Peer: peer, Rank: listed.Rank})
 	}
+	t.listedCount = len(isListed)
 	t.peers = slices.DeleteFunc(t.peers, func(peer *Peer) bool { return peer.Link == 0 && !isListed[peer] })
 	for _, stage := range t.stages {
 		shards := stage.shards
@@ -112,16 +115,6 @@ func (t *Table) SetRosters(rosters ...*wire.Roster) {
 			shards[0].pingInterval, shards[index].pingInterval = fastPingInterval, fastPingInterval
 		}
 	}
-}
-
-func (s *stageShards) addRank(peer *Peer, rank uint32) {
-	for index := range s.shards {
-		if s.shards[index].Peer == peer {
-			s.shards[index].Rank += rank
-			return
-		}
-	}
-	s.shards = append(s.shards, Shard{Peer: peer, Rank: rank})
 }
 
 func (s *stageShards) copyPenalties(previous []Shard) {

@@ -26,7 +26,7 @@ func newTestRoster() *wire.Roster {
 
 func newTestSender() *testSender {
 	s := &testSender{Table: NewTable(""), roundTrips: map[string]time.Duration{}, answerAt: map[*Peer]time.Duration{}}
-	s.SetRosters(newTestRoster())
+	s.SetRoster(newTestRoster())
 	for index, address := range []string{"a", "b", "c"} {
 		s.GetPeer(address).SetLink(uint64(index + 1))
 		s.roundTrips[address] = time.Millisecond
@@ -82,7 +82,7 @@ func TestPenaltyOutlastsARosterAndEndsOnceTheShardIsFaster(t *testing.T) {
 	s := newTestSender()
 	s.roundTrips["a"] = 5 * time.Millisecond
 	s.send(3000, tight)
-	s.SetRosters(newTestRoster())
+	s.SetRoster(newTestRoster())
 	require.Less(t, s.send(100, tight)["a"], 0.05)
 	s.roundTrips["a"], s.roundTrips["b"] = s.roundTrips["b"], s.roundTrips["a"]
 	s.send(4000, tight)
@@ -102,13 +102,4 @@ func TestPausedSenderTakesNoPeerForSilent(t *testing.T) {
 	s.send(1, tight)
 	s.Poll(s.now+time.Minute, func(*Peer) {}, func(peer *Peer) { t.Errorf("%s is silent", peer.Address) })
 	require.True(t, s.GetPeer("a").IsResponsive())
-}
-
-func TestShardThatOneCellDoesNotReachLosesItsTraffic(t *testing.T) {
-	s := newTestSender()
-	s.SetRosters(
-		&wire.Roster{Shards: []*wire.Shard{{Address: "a", Rank: 2}, {Address: "b", Rank: 2}}},
-		&wire.Roster{Shards: []*wire.Shard{{Address: "a", Rank: 0}, {Address: "b", Rank: 2}}},
-	)
-	require.Zero(t, s.send(100, tight)["a"])
 }
