@@ -53,8 +53,8 @@ type Options struct {
 	Members []string
 	// Slots is the number of batches that the worker runs at once, each as one replica. 0 means 1. More need RunSlots.
 	Slots int
-	// Cell is the index of the cell whose log nodes the replica asks for its dispatcher.
-	// It serves the requests of all cells.
+	// Cell is the index of the cell whose log nodes the replica asks first, or AnyCell.
+	// The cluster decides which partition it serves.
 	Cell int
 	// Version names the handler's code. The cluster learns a cost model for each, and error messages end with it.
 	Version string
@@ -132,11 +132,12 @@ func RunSlots(ctx context.Context, options Options, newHandler HandlerFactory) e
 		return err
 	case node.Credentials.Role != pki.RoleWorker:
 		return fmt.Errorf("%s holds credentials for role %q, expected %q", options.ClusterDirectory, node.Credentials.Role, pki.RoleWorker)
-	case options.Cell < 0 || options.Cell >= len(node.Cells):
+	case options.Cell < AnyCell || options.Cell >= len(node.Cells):
 		return fmt.Errorf("cell is %d, expected 0 to %d", options.Cell, len(node.Cells)-1)
 	case options.Pool < 0:
 		return fmt.Errorf("pool is %d, expected 0 or more", options.Pool)
 	}
+	options.Cell = selectFirstCell(options, node.Cells)
 	logger := cmp.Or(options.Logger, slog.Default())
 	dialer := transport.Dialer{Credentials: node.Credentials, Name: options.Name, Proxy: options.DialProxy, LoadHistoryID: node.NewHistoryLoader()}
 	lifetime, endLifetime := context.WithCancel(context.WithoutCancel(ctx))
@@ -155,7 +156,7 @@ func RunSlots(ctx context.Context, options Options, newHandler HandlerFactory) e
 		},
 		Dialer:        dialer,
 		Addresses:     node.Cells[options.Cell].ListAddresses(),
-		LoadAddresses: func() []string { return node.ReloadAddresses(options.Cell) },
+		LoadCells:     func() []*wire.PartitionSeeds { return listSeeds(node.ReloadCells()) },
 		Executors:     executors,
 		AsyncResults:  options.AsyncResults,
 		OnStateChange: options.OnStateChange,
@@ -206,7 +207,7 @@ func LoadOptions() (Options, error) {
 			return options, fmt.Errorf("VIREO_MEMBERS: %w", err)
 		}
 	}
-	if options.Cell, err = strconv.Atoi(cmp.Or(os.Getenv("VIREO_CELL"), "0")); err != nil {
+	if options.Cell, err = strconv.Atoi(cmp.Or(os.Getenv("VIREO_CELL"), strconv.Itoa(AnyCell))); err != nil {
 		return options, fmt.Errorf("VIREO_CELL: %w", err)
 	}
 	if options.Slots, err = strconv.Atoi(cmp.Or(os.Getenv("VIREO_SLOTS"), "1")); err != nil {

@@ -28,11 +28,17 @@ type host[Link comparable] struct {
 }
 
 // ListKnownAddresses returns the hosts of the last directories.
-func (s *Session[Link]) ListKnownAddresses() []string { return s.knownAddresses }
+// After a change of partitions it returns none, since the next session begins in the partition of its seeds.
+func (s *Session[Link]) ListKnownAddresses() []string {
+	if s.partitions.isAssigned {
+		return nil
+	}
+	return s.knownAddresses
+}
 
 // SetSeeds replaces the addresses of the log nodes. It closes no link on which the worker serves.
 func (s *Session[Link]) SetSeeds(seeds []string) {
-	if !slices.Equal(seeds, s.seeds) {
+	if !slices.Equal(seeds, s.seeds) && !s.partitions.isAssigned {
 		s.seeds, s.hasNewAddresses = seeds, true
 	}
 }
@@ -45,7 +51,7 @@ func (s *Session[Link]) TakeAddresses() []string {
 		return nil
 	}
 	s.hasNewAddresses = false
-	addresses := slices.Clone(s.knownAddresses)
+	addresses := slices.Concat(s.knownAddresses, s.listPartitionSeeds())
 	if s.needsSeeds() {
 		addresses = append(addresses, s.seeds...)
 	}
@@ -99,6 +105,7 @@ func (s *Session[Link]) AddLink(link Link, address string) {
 	s.hosts = append(s.hosts, added)
 	s.send(added, &wire.FromWorker{Hello: s.hello})
 	s.announceSlots(added)
+	s.announcePartitions(added)
 }
 
 // CloseLink reports the end of a link.
@@ -129,6 +136,9 @@ func (s *Session[Link]) handleMembership(h *host[Link], message *wire.ToWorker) 
 	case message.Directory != nil:
 		h.directory = message.Directory
 		s.followDirectories()
+	case s.isForeign(h) && (message.Partitions != nil || message.Claim != nil):
+	case len(message.Partitions.GetPartitions()) > 0:
+		s.setTarget(message.Partitions.Partitions)
 	case message.Redirect != nil:
 		s.followRedirect(h, message.Redirect)
 	case message.Claim != nil && int(message.Claim.Slot) < len(s.slots):
@@ -160,7 +170,11 @@ func (s *Session[Link]) followDirectories() {
 	var addresses, previous []string
 	var best *host[Link]
 	var bestKey []uint64
+	s.updatePartitions()
 	for _, h := range s.hosts {
+		if s.isForeign(h) {
+			continue
+		}
 		// Most hosts list the same addresses.
 		if listed := h.directory.GetAddresses(); len(listed) > 0 && !slices.Equal(listed, previous) {
 			addresses, previous = append(addresses, listed...), listed
@@ -179,7 +193,7 @@ func (s *Session[Link]) followDirectories() {
 	}
 	s.hasNewAddresses = true
 	for _, l := range s.slots {
-		if l.shard == nil || l.shard.directory.GetIsClosing() || best != nil && best.directory.Role > l.shard.directory.GetRole() {
+		if l.shard == nil || l.shard.directory.GetIsClosing() || s.isForeign(l.shard) || best != nil && best.directory.Role > l.shard.directory.GetRole() {
 			s.changeShard(l, best)
 		}
 	}

@@ -62,6 +62,7 @@ type Session[Link comparable] struct {
 	// knownAddresses are those of the hosts' directories, or else the last that were.
 	knownAddresses  []string
 	hasNewAddresses bool
+	partitions      partitionState
 
 	slots []*slot[Link]
 	// lastEpoch is that of the last join of any slot.

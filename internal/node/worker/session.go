@@ -114,15 +114,19 @@ func (s *session) wakeIdleSlots(ctx context.Context) {
 // reloadSeeds follows replacements of log nodes, also those that happened while the worker had no link.
 func (s *session) reloadSeeds(ctx context.Context) {
 	for {
-		seeds := slices.Concat(s.Addresses, s.LoadAddresses())
-		s.mutex.Lock()
-		s.core.SetSeeds(seeds)
-		s.peers.SetAddresses(s.core.TakeAddresses())
-		s.mutex.Unlock()
+		cells := s.LoadCells()
+		seeds := s.Addresses
+		if cell := int(s.Hello.Cell); cell < len(cells) {
+			seeds = slices.Concat(seeds, cells[cell].Addresses)
+		}
+		s.update(func() {
+			s.core.SetSeeds(seeds)
+			s.core.CheckPartitions(cells)
+		})
 		select {
 		case <-ctx.Done():
 			return
-		case <-time.After(seedReloadInterval):
+		case <-time.After(replica.PartitionCheckInterval):
 		}
 	}
 }

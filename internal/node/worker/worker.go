@@ -22,7 +22,6 @@ const (
 	maxReadinessInterval  = time.Second
 	idleReadinessInterval = 5 * time.Second
 	readinessTimeout      = 5 * time.Second
-	seedReloadInterval    = time.Second
 )
 
 // The errors with which Run ends the worker.
@@ -51,8 +50,9 @@ type Config struct {
 	Dialer transport.Dialer
 	// Addresses are those of the log nodes that the worker asks first.
 	Addresses []string
-	// LoadAddresses returns the log nodes' current addresses, or nil. The worker asks those too.
-	LoadAddresses func() []string
+	// LoadCells returns the current log nodes of each cell, or nil. The worker asks those of
+	// Hello.Cell too, and those of other partitions if it does not reach its own.
+	LoadCells func() []*wire.PartitionSeeds
 	// Executors has an element for each slot of Hello.
 	Executors []Executor
 	// AsyncResults starts the next batch before the previous result is encoded.

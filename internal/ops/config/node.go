@@ -137,13 +137,22 @@ func (node *Node) reloadTopology() (_ Topology, isUsable bool) {
 	return topology, readError == nil && parseError == nil && topology.ClusterID == node.ClusterID
 }
 
-// ReloadAddresses returns the addresses that the topology file now lists for a cell, or nil if the file is unusable.
-func (node *Node) ReloadAddresses(cellIndex int) []string {
+// ReloadCells returns the cells that the topology file now lists, or nil if the file is unusable.
+func (node *Node) ReloadCells() []Cell {
 	topology, isUsable := node.reloadTopology()
-	if !isUsable || cellIndex >= len(topology.Cells) {
+	if !isUsable {
 		return nil
 	}
-	return topology.Cells[cellIndex].ListAddresses()
+	return topology.Cells
+}
+
+// ReloadAddresses returns the addresses of one of ReloadCells, or nil.
+func (node *Node) ReloadAddresses(cellIndex int) []string {
+	cells := node.ReloadCells()
+	if cellIndex >= len(cells) {
+		return nil
+	}
+	return cells[cellIndex].ListAddresses()
 }
 
 // NewHistoryLoader returns a function that gives a cell's history ID in the last usable topology file, so that a forced
