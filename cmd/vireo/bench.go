@@ -50,7 +50,7 @@ func newBenchCommand() *cobra.Command {
 	o.index.register(command, "--target")
 	flags.StringVar(&o.shard, "shard", "0/1", "with --target: send only part `I/N` of the arrivals, where I counts from 0")
 	flags.StringVar(&o.startAt, "start-at", "", "with --target: start `time` of warm-up, in Unix seconds or RFC 3339; all shards need the same")
-	for _, name := range []string{"replicas", "slots", "machine-cores", "cells", "dispatchers", "policy", "work", "data-dir", "cpu-profile"} {
+	for _, name := range []string{"replicas", "slots", "machine-cores", "cells", "partitions", "dispatchers", "policy", "work", "data-dir", "cpu-profile"} {
 		command.MarkFlagsMutuallyExclusive("target", name)
 	}
 	command.AddCommand(newBenchInitCommand(), newBenchScenarioCommand())
@@ -83,6 +83,7 @@ func (o *benchOptions) runLocal(command *cobra.Command) (*bench.Report, error) {
 		return nil, errors.New("--cpu-profile needs --data-dir")
 	}
 	var err error
+	o.local.PartitionCount = o.partitionCount
 	o.local.Policy, o.local.DispatcherCount = o.policy, o.selectDispatcherCount(o.run.Workload)
 	if o.local.Fleet, o.local.Layout, err = o.buildFleet(o.run.Workload); err != nil {
 		return nil, err

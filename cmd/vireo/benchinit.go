@@ -33,7 +33,7 @@ func newBenchInitCommand() *cobra.Command {
 		if deployment.Fleet, deployment.Layout, err = selection.buildFleet(deployment.Workload); err != nil {
 			return err
 		}
-		deployment.Policy = selection.policy
+		deployment.Policy, deployment.PartitionCount = selection.policy, selection.partitionCount
 		if err := deployment.Create(*directory); err != nil {
 			return err
 		}

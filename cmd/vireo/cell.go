@@ -6,6 +6,8 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"path/filepath"
+	"strconv"
 	"syscall"
 	"time"
 
@@ -23,6 +25,8 @@ const (
 	manifestPollInterval = 50 * time.Millisecond
 	// addCellSignal makes "vireo up" start the log nodes of one more cell.
 	addCellSignal = syscall.SIGUSR1
+	// partitionRequestFileName, in the data directory of "vireo up", holds the partition for the next addCellSignal.
+	partitionRequestFileName = "new-cell-partition"
 )
 
 func newCellCommand() *cobra.Command {
@@ -80,7 +84,8 @@ and the new topology.json, and then run "vireo cell add".`,
 			if err := provision.CreateCell(provision.Layout(*outputDirectory), topology, chain); err != nil {
 				return err
 			}
-			fmt.Fprintf(command.OutOrStdout(), "Wrote cell %d to %s. Start its log nodes next.\n", len(cells)-1, *outputDirectory)
+			fmt.Fprintf(command.OutOrStdout(), "Wrote cell %d to %s. Start its log nodes next. It is in partition %d.\n",
+				len(cells)-1, *outputDirectory, topology.Cells[len(cells)-1].GetPartition())
 			return nil
 		})
 	}
@@ -97,15 +102,21 @@ If the command is interrupted, run it again.
 
 For "vireo up", omit --config: it then starts the log nodes of one more cell.`,
 		Example: `  vireo cell add --config vireo.yaml
-  vireo cell add --cluster ./data`,
+  vireo cell add --cluster ./data
+  vireo cell add --cluster ./data --partition 1`,
 		Args: cobra.NoArgs,
 	}
 	configPath := command.Flags().String("config", "", "cluster `file` in YAML, with the new cell last")
+	partition := command.Flags().Int("partition", 0, "for \"vireo up\", the `index` of the cell's partition; the next one begins a partition (default: chosen from the cells and the workers)")
+	command.MarkFlagsMutuallyExclusive("config", "partition")
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		output := command.OutOrStdout()
+		if !command.Flags().Changed("partition") {
+			partition = nil
+		}
 		addCell := func(ctx context.Context, cluster *client.Client, cells []config.Cell) (err error) {
 			if cells == nil {
-				cells, err = startLocalCell(ctx, connection, cluster)
+				cells, err = startLocalCell(ctx, connection, cluster, partition)
 			}
 			if err == nil {
 				err = control.AddCell(ctx, cluster.Conn(), cells, func(step string) { fmt.Fprintln(output, step) })
@@ -121,7 +132,7 @@ For "vireo up", omit --config: it then starts the log nodes of one more cell.`,
 }
 
 // startLocalCell returns the cells of "vireo up", once it runs one whose addition is incomplete.
-func startLocalCell(ctx context.Context, connection *clientFlags, cluster *client.Client) ([]config.Cell, error) {
+func startLocalCell(ctx context.Context, connection *clientFlags, cluster *client.Client, partition *int) ([]config.Cell, error) {
 	path := cmp.Or(connection.clusterPath, os.Getenv("VIREO_CLUSTER"))
 	manifest, err := readClusterManifest(path)
 	if err != nil {
@@ -137,6 +148,9 @@ func startLocalCell(ctx context.Context, connection *clientFlags, cluster *clien
 		return nil, err
 	}
 	if len(manifest.ListCells()) <= int(activeCount) {
+		if err := requestPartition(manifest, partition); err != nil {
+			return nil, err
+		}
 		if err := syscall.Kill(manifest.PID, addCellSignal); err != nil {
 			return nil, fmt.Errorf("signal \"vireo up\", process %d: %w", manifest.PID, err)
 		}
@@ -148,4 +162,28 @@ func startLocalCell(ctx context.Context, connection *clientFlags, cluster *clien
 		time.Sleep(manifestPollInterval)
 	}
 	return nil, cmp.Or(err, errors.New("\"vireo up\" has not started the new log nodes; its output has the cause"))
+}
+
+// requestPartition leaves partition, which may be nil, for takeRequestedPartition.
+func requestPartition(manifest localcluster.Manifest, partition *int) error {
+	path := filepath.Join(manifest.DataDirectory, partitionRequestFileName)
+	if partition == nil {
+		return os.RemoveAll(path)
+	}
+	if partitionCount := config.CountPartitions(manifest.ListCells()); *partition < 0 || *partition > partitionCount {
+		return fmt.Errorf("--partition is %d, expected an existing one, or %d for a new one", *partition, partitionCount)
+	}
+	return os.WriteFile(path, []byte(strconv.Itoa(*partition)), 0o600)
+}
+
+// takeRequestedPartition returns nil if there is no request.
+func takeRequestedPartition(dataDirectory string) *int {
+	path := filepath.Join(dataDirectory, partitionRequestFileName)
+	defer os.Remove(path)
+	content, readError := os.ReadFile(path)
+	partition, parseError := strconv.Atoi(string(content))
+	if readError != nil || parseError != nil {
+		return nil
+	}
+	return &partition
 }

@@ -33,6 +33,8 @@ cluster file that lists its cells. It never overwrites an existing cluster.`,
 		Example: "  vireo init --config vireo.yaml --output-dir ./production",
 		Args:    cobra.NoArgs,
 	}
+	var partitionCount int
+	addPartitionsFlag(command.Flags(), &partitionCount)
 	return attachProvisioning(command, func(file *config.File, layout provision.Layout) error {
 		if len(file.Cells) == 0 {
 			return errors.New(`the key cells is required, with the name and address of each log node; "vireo up" runs a local cluster without it`)
@@ -40,10 +42,17 @@ cluster file that lists its cells. It never overwrites an existing cluster.`,
 		if err := checkFileOfNewCluster(file); err != nil {
 			return err
 		}
-		if err := provision.Create(layout, provision.Options{Chain: file.Chain(), Cells: file.Cells, GatewayHosts: file.Gateways.Hosts}); err != nil {
+		cells, err := config.DivideCells(file.Cells, partitionCount, 0)
+		if err != nil {
+			return err
+		}
+		if err := provision.Create(layout, provision.Options{Chain: file.Chain(), Cells: cells, GatewayHosts: file.Gateways.Hosts}); err != nil {
 			return err
 		}
 		fmt.Fprintf(command.OutOrStdout(), initSummary, layout)
+		if count := config.CountPartitions(cells); count > 1 {
+			fmt.Fprintf(command.OutOrStdout(), "\nThe cluster has %d partitions. Those of its cells are %v.\n", count, config.ListPartitions(cells))
+		}
 		return nil
 	})
 }

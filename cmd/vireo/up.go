@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"io"
@@ -47,6 +48,7 @@ the URL and the tokens. Running it again on the same DIR reopens the data.`,
 				return err
 			}
 			options.DataDirectory, options.ListenAddress, options.NoRestart = up.dataDirectory, up.listenAddress, up.noRestart
+			options.PartitionCount = cmp.Or(up.workload.partitionCount, options.PartitionCount)
 			options.LogLevel, options.Logger = up.logLevel, slog.New(slog.NewTextHandler(command.ErrOrStderr(), nil))
 			return runCluster(command.Context(), options, command.OutOrStdout())
 		},
@@ -112,6 +114,9 @@ func (up *upFlags) buildFileOptions() (localcluster.Options, error) {
 		return localcluster.Options{}, err
 	}
 	options, err := localcluster.NewFileOptions(file, cellCount)
+	if cellCount == len(file.Cells) && file.Cells[0].Partition != nil {
+		options.PartitionCount = config.CountPartitions(file.Cells)
+	}
 	options.Workers = localcluster.ListFileWorkers(file, cellCount, slices.Max(poolOfStream)+1)
 	return options, err
 }
@@ -164,7 +169,7 @@ The tokens are in %s. In another terminal:
 		case <-ctx.Done():
 			return nil
 		case <-cellRequests:
-			if err := cluster.StartNewCell(ctx); err != nil {
+			if err := cluster.StartNewCellIn(ctx, takeRequestedPartition(cluster.GetPath())); err != nil {
 				fmt.Fprintf(output, "Cannot start the log nodes of a new cell: %v\n", err)
 			}
 		}

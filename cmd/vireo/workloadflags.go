@@ -24,6 +24,7 @@ type workloadFlags struct {
 	path            string
 	replicas        string
 	cellCount       int
+	partitionCount  int
 	dispatcherCount int
 	slotCount       int
 	// machineCoreCount is 0 unless --machine-cores is set.
@@ -51,10 +52,16 @@ func addWorkloadFlags(command *cobra.Command) *workloadFlags {
 
 func (f *workloadFlags) addReplicasFlag() *workloadFlags {
 	f.flags.StringVar(&f.replicas, "replicas", "", "fleet size as a total `N`, or N1,N2,... per stage or group (default: an estimate with room to spare)")
+	addPartitionsFlag(f.flags, &f.partitionCount)
 	addSlotsFlag(f.flags, &f.slotCount, "largest `number` of a stage's replicas in one worker process")
 	f.flags.Var((*slotCountValue)(&f.machineCoreCount), "machine-cores", "run the replicas as machines with this `number` of slots, each of which hosts every stage")
 	f.command.MarkFlagsMutuallyExclusive("slots", "machine-cores")
 	return f
+}
+
+func addPartitionsFlag(flags *pflag.FlagSet, partitionCount *int) {
+	flags.IntVar(partitionCount, "partitions", 0, "`number` of partitions, each with its own cells, dispatchers and workers "+
+		"(default: one for every 4 cells, if each then has about 400 replicas or more)")
 }
 
 // addDispatchersFlag is for the commands that start a cluster on this machine.

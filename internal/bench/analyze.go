@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"maps"
 	"os"
 	"slices"
 	"time"
@@ -12,6 +13,7 @@ import (
 	pb "example.com/vireo/api/vireov1"
 	"example.com/vireo/internal/bench/checker"
 	"example.com/vireo/internal/bench/history"
+	"example.com/vireo/internal/ops/timeline"
 	"example.com/vireo/internal/planning/report"
 	"example.com/vireo/internal/planning/workload"
 )
@@ -183,8 +185,12 @@ func (a *analysis) recordStatus(sample *history.StatusSample) {
 		return // A deposed leader answered.
 	}
 	a.lastSamples[cell], a.policy = sample, cmp.Or(status.GetPolicy(), pb.DefaultPolicy)
-	if cell == 0 { // every cell describes the same stages
-		a.collector.RecordStatus(at, a.matchStages(status.GetStages()))
+	if cell == 0 {
+		var cells []*pb.CellStatus
+		for _, index := range slices.Sorted(maps.Keys(a.lastSamples)) {
+			cells = append(cells, a.lastSamples[index].Status)
+		}
+		a.collector.RecordStatus(at, a.matchStages(timeline.MergeStages(cells)))
 	}
 }
 

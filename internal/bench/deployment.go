@@ -37,6 +37,8 @@ type Deployment struct {
 	// LogAddresses lists three or five addresses for each cell of Fleet in turn.
 	LogAddresses []string
 	GatewayHosts []string
+	// PartitionCount is chosen from Fleet if it is 0.
+	PartitionCount int
 }
 
 // Create bootstraps the cluster in directory, which must be absent or empty.
@@ -86,5 +88,5 @@ func (d *Deployment) listCells() ([]config.Cell, error) {
 		name := fmt.Sprintf("log-%d-%d", cellIndex, len(cells[cellIndex].Members)+1)
 		cells[cellIndex].Members = append(cells[cellIndex].Members, config.Member{Name: name, Address: address})
 	}
-	return cells, nil
+	return config.DivideCells(cells, d.PartitionCount, d.Fleet.CountReplicas())
 }

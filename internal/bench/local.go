@@ -28,8 +28,8 @@ type Local struct {
 	Policy string
 	Fleet  workload.Fleet
 	Layout workload.Layout
-	// DispatcherCount is that of localcluster.Options.
-	DispatcherCount int
+	// DispatcherCount and PartitionCount are those of localcluster.Options.
+	DispatcherCount, PartitionCount int
 	// Work is "sleep" or "burn".
 	Work string
 	// DataDirectory must be empty or absent, and is kept after the run. If it is
@@ -109,7 +109,7 @@ func startCluster(ctx context.Context, w *workload.Workload, local Local) (*loca
 		return nil, err
 	}
 	options.Binary, options.DataDirectory, options.InitialChain = local.Binary, local.DataDirectory, local.Chain
-	options.DispatcherCount = local.DispatcherCount
+	options.DispatcherCount, options.PartitionCount = local.DispatcherCount, local.PartitionCount
 	cluster := &localCluster{simulation: simulation}
 	if hasFault(w, workload.FaultPartition) {
 		if cluster.relay, err = fault.StartRelay(); err != nil {

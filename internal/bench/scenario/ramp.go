@@ -13,6 +13,7 @@ import (
 	"example.com/vireo/internal/core/replica"
 	"example.com/vireo/internal/ops/control"
 	"example.com/vireo/internal/ops/localcluster"
+	"example.com/vireo/internal/ops/timeline"
 	"example.com/vireo/internal/planning/workload"
 )
 
@@ -40,14 +41,13 @@ func followDesiredReplicas(ctx context.Context, operator *operator) error {
 		if err != nil {
 			continue // as after a failed scrape, the fleet keeps its size
 		}
-		var desired [][]int
-		total := 0
-		for _, cell := range cells {
-			var counts []int
-			for _, stage := range cell.GetStages() {
-				counts, total = append(counts, int(stage.GetDesiredReplicas())), total+int(stage.GetDesiredReplicas())
+		// The workers of a stage first connect to the cells in equal numbers.
+		desired, total := make([][]int, len(cells)), 0
+		for _, stage := range timeline.MergeStages(cells) {
+			total += int(stage.GetDesiredReplicas())
+			for cell := range desired {
+				desired[cell] = append(desired[cell], (int(stage.GetDesiredReplicas())+len(cells)-1-cell)/len(cells))
 			}
-			desired = append(desired, counts)
 		}
 		err = operator.perform(ctx, offset, fmt.Sprintf("scale to %d replicas %v", total, desired), func() error {
 			var stages errgroup.Group

@@ -15,13 +15,18 @@ import (
 // StartNewCell bootstraps one more cell and starts its log nodes, unless the last one still waits for
 // its activation. Calls must not overlap with each other, or with ReplaceLogNode or WaitUntilServing.
 func (cluster *Cluster) StartNewCell(ctx context.Context) error {
+	return cluster.StartNewCellIn(ctx, nil)
+}
+
+// StartNewCellIn is StartNewCell in partition, or in the default one if that is nil.
+func (cluster *Cluster) StartNewCellIn(ctx context.Context, partition *int) error {
 	ctx, cancel := context.WithTimeout(ctx, startTimeout)
 	defer cancel()
 	chain, err := control.FetchChain(ctx, cluster.Admin)
 	if err != nil || chain.CountActiveAddedCells() < cluster.topology.AddedCellCount {
 		return err
 	}
-	if err := cluster.bootstrapNewCell(ctx); err != nil {
+	if err := cluster.bootstrapNewCell(ctx, partition); err != nil {
 		return err
 	}
 	cellIndex := len(cluster.topology.Cells) - 1
@@ -52,11 +57,12 @@ func CheckListening(ctx context.Context, cell config.Cell) error {
 	return nil
 }
 
-func (cluster *Cluster) bootstrapNewCell(ctx context.Context) error {
+func (cluster *Cluster) bootstrapNewCell(ctx context.Context, partition *int) error {
 	cell, err := cluster.ports.reserveCell(len(cluster.topology.Cells))
 	if err != nil {
 		return err
 	}
+	cell.Partition = partition
 	topology, chain, err := control.PlanCell(ctx, cluster.adminClient.Conn(), append(slices.Clone(cluster.topology.Cells), cell))
 	if err != nil {
 		return err

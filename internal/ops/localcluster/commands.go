@@ -93,22 +93,25 @@ func (cluster *Cluster) describeLogNodes() ([]*Node, error) {
 }
 
 func (cluster *Cluster) completeLogNode(node *Node) (err error) {
-	node.DataDirectory = cluster.Layout.GetDataDirectory(node.Name)
+	node.DataDirectory, node.Partition = cluster.Layout.GetDataDirectory(node.Name), cluster.topology.Cells[node.Cell].GetPartition()
 	node.MetricsAddress, err = cluster.ReserveStableAddress(node.Name + "/metrics")
 	node.Command = cluster.formatCommand(pki.RoleLog, node.Name, "--data-dir", node.DataDirectory, "--metrics-listen", node.MetricsAddress)
 	return err
 }
 
 func (cluster *Cluster) describeDispatchers() (nodes []*Node, err error) {
+	// Each partition gets dispatchers in proportion to its cells.
+	partitions := config.ListPartitions(cluster.topology.Cells)
 	for index := range cluster.options.DispatcherCount {
-		node := &Node{Name: fmt.Sprintf("dispatcher-%d", index+1), Role: RoleDispatcher}
+		node := &Node{Name: fmt.Sprintf("dispatcher-%d", index+1), Role: RoleDispatcher, Partition: partitions[index*len(partitions)/cluster.options.DispatcherCount]}
 		if node.Address, err = cluster.ReserveStableAddress(node.Name); err != nil {
 			return nil, err
 		}
 		if node.MetricsAddress, err = cluster.ReserveStableAddress(node.Name + "/metrics"); err != nil {
 			return nil, err
 		}
-		node.Command = cluster.formatCommand(pki.RoleDispatcher, node.Name, "--advertise", node.Address, "--metrics-listen", node.MetricsAddress)
+		node.Command = cluster.formatCommand(pki.RoleDispatcher, node.Name, "--advertise", node.Address, "--metrics-listen", node.MetricsAddress,
+			"--partition", strconv.Itoa(node.Partition))
 		nodes = append(nodes, node)
 	}
 	return nodes, nil

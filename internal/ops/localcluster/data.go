@@ -91,6 +91,10 @@ func (cluster *Cluster) openData(ctx context.Context) error {
 		return fmt.Errorf("%s holds a cluster with a cell count of %d, not %d; only \"vireo cell add\" changes it, while the cluster runs",
 			cluster.options.DataDirectory, len(node.Cells), requested)
 	}
+	if requested := cluster.options.PartitionCount; requested != 0 && (requested < config.CountPartitions(node.Cells[:node.CountOriginalCells()]) || requested > config.CountPartitions(node.Cells)) {
+		return fmt.Errorf("%s holds a cluster with a partition count of %d, not %d; \"vireo cell add --partition\" adds one, while the cluster runs",
+			cluster.options.DataDirectory, config.CountPartitions(node.Cells), requested)
+	}
 	if err := checkLocal(node.Cells); err != nil {
 		return fmt.Errorf("%s holds a cluster for separate machines: %w", cluster.Layout, err)
 	}
@@ -133,6 +137,10 @@ func (cluster *Cluster) getInitialChain() *pb.Chain {
 
 func (cluster *Cluster) createData() error {
 	cells, err := cluster.ports.ReserveCells(cluster.options.CellCount)
+	if err != nil {
+		return err
+	}
+	cells, err = config.DivideCells(cells, cluster.options.PartitionCount, cluster.options.countSlots())
 	if err != nil {
 		return err
 	}

@@ -22,6 +22,7 @@ type Manifest struct {
 	// PID is that of the process that supervises the nodes.
 	PID           int            `json:"pid"`
 	URL           string         `json:"url"`
+	DataDirectory string         `json:"data_dir"`
 	GatewayURLs   []string       `json:"gateway_urls"`
 	Token         string         `json:"token"`
 	AdminToken    string         `json:"admin_token"`
@@ -37,6 +38,8 @@ type ManifestNode struct {
 	Role  Role   `json:"role"`
 	Cell  int    `json:"cell"`
 	Stage string `json:"stage"`
+	// Partition is that of a log node or a dispatcher. Workers move between partitions.
+	Partition int `json:"partition,omitempty"`
 	// Stages are those that a worker hosts.
 	Stages         []string `json:"stages,omitempty"`
 	SlotCount      int      `json:"slots,omitempty"`
@@ -50,14 +53,15 @@ type ManifestNode struct {
 
 // ListCells returns the cells of which every log node has been started.
 func (manifest Manifest) ListCells() (cells []config.Cell) {
-	membersByCell := map[int][]config.Member{}
+	membersByCell, partitions := map[int][]config.Member{}, map[int]int{}
 	for _, node := range manifest.Nodes {
 		if node.Role == RoleLog {
+			partitions[node.Cell] = node.Partition
 			membersByCell[node.Cell] = append(membersByCell[node.Cell], config.Member{Name: node.Name, Address: node.Address})
 		}
 	}
 	for len(membersByCell[len(cells)]) >= membersPerCell {
-		cells = append(cells, config.Cell{Members: membersByCell[len(cells)]})
+		cells = append(cells, config.Cell{Members: membersByCell[len(cells)], Partition: new(partitions[len(cells)])})
 	}
 	return cells
 }
@@ -66,6 +70,7 @@ func (cluster *Cluster) buildManifest() Manifest {
 	manifest := Manifest{
 		URL: cluster.URL, GatewayURLs: cluster.ListGatewayURLs(), Token: cluster.Token, AdminToken: cluster.AdminToken,
 		ServiceToken: cluster.ServiceToken, AuthorityFile: cluster.Layout.GetAuthorityPath(), Services: []ManifestNode{}, PID: os.Getpid(),
+		DataDirectory: cluster.options.DataDirectory,
 	}
 	for _, node := range cluster.ListNodes() {
 		list := &manifest.Nodes
@@ -73,7 +78,7 @@ func (cluster *Cluster) buildManifest() Manifest {
 			list = &manifest.Services
 		}
 		*list = append(*list, ManifestNode{
-			Name: node.Name, Role: node.Role, Cell: node.Cell, Stage: node.Stage, Stages: node.listStages(), SlotCount: node.SlotCount, PID: int(node.lastPID.Load()),
+			Name: node.Name, Role: node.Role, Cell: node.Cell, Partition: node.Partition, Stage: node.Stage, Stages: node.listStages(), SlotCount: node.SlotCount, PID: int(node.lastPID.Load()),
 			DataDirectory: node.DataDirectory, Command: node.Command,
 			Address: node.Address, MetricsAddress: node.MetricsAddress, LogFile: node.GetLogPath(),
 		})

@@ -40,6 +40,8 @@ type Node struct {
 	Cell, Pool, SlotCount int
 	Stage                 string
 	Members               []string
+	// Partition is set for log nodes and dispatchers.
+	Partition int
 	// DataDirectory is set for log nodes.
 	DataDirectory string
 	// Address and MetricsAddress are set for log nodes and gateways.

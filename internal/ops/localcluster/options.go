@@ -21,8 +21,10 @@ type Options struct {
 	// InitialChain, if set, replaces Chain in a new cluster. Start adds no workers for the stages that it lacks.
 	InitialChain *pb.Chain
 	CellCount    int
-	Workers      []Worker
-	Stages       Stages
+	// PartitionCount is that of a new cluster. 0 chooses it from the cells and the workers.
+	PartitionCount int
+	Workers        []Worker
+	Stages         Stages
 	// DispatcherCount is the number of `vireo dispatcher` processes. Without any, the log nodes dispatch.
 	DispatcherCount int
 	// GatewayHosts are added to the gateways' certificate.
@@ -62,6 +64,13 @@ func ListFileWorkers(file *config.File, cellCount, poolCount int) (workers []Wor
 		}
 	}
 	return workers
+}
+
+func (options *Options) countSlots() (slotCount int) {
+	for _, worker := range options.Workers {
+		slotCount += worker.SlotCount
+	}
+	return slotCount
 }
 
 func (options *Options) normalize() (err error) {

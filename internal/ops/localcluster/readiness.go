@@ -14,7 +14,9 @@ import (
 	pb "example.com/vireo/api/vireov1"
 	"example.com/vireo/client"
 	"example.com/vireo/internal/core/admission"
+	"example.com/vireo/internal/ops/control"
 	"example.com/vireo/internal/ops/provision"
+	"example.com/vireo/internal/ops/timeline"
 )
 
 const (
@@ -138,12 +140,14 @@ func (cluster *Cluster) listExpectedNodes(role Role) []*Node {
 }
 
 func (cluster *Cluster) checkServing(ctx context.Context) error {
-	for cell := range cluster.topology.Cells {
-		status, err := cluster.Admin.GetStatus(ctx, &pb.GetStatusRequest{Cell: uint32(cell)})
-		if err == nil {
-			err = cluster.checkCell(cell, status)
-		}
-		if err != nil {
+	cells, err := control.ReadCells(ctx, cluster.Admin, len(cluster.topology.Cells))
+	if err != nil {
+		return err
+	}
+	for cell, status := range cells {
+		// Each cell must see the workers of its own partition.
+		otherPartitions := slices.DeleteFunc(slices.Clone(cells), func(other *pb.CellStatus) bool { return other.Partition == status.Partition })
+		if err := cluster.checkCell(cell, status, otherPartitions); err != nil {
 			return fmt.Errorf("cell %d: %w", cell, err)
 		}
 	}
@@ -157,7 +161,7 @@ func (cluster *Cluster) checkServing(ctx context.Context) error {
 	return nil
 }
 
-func (cluster *Cluster) checkCell(cell int, status *pb.CellStatus) error {
+func (cluster *Cluster) checkCell(cell int, status *pb.CellStatus, otherPartitions []*pb.CellStatus) error {
 	for _, node := range cluster.listExpectedNodes(RoleLog) {
 		if node.Cell == cell && !slices.ContainsFunc(status.GetMembers(), func(member *pb.MemberStatus) bool {
 			return member.GetName() == node.Name && member.GetVoter() && member.GetActive()
@@ -169,9 +173,13 @@ func (cluster *Cluster) checkCell(cell int, status *pb.CellStatus) error {
 	for _, node := range cluster.listExpectedNodes(RoleWorker) {
 		expectedCounts[node.Stage] += uint32(node.SlotCount)
 	}
-	for _, stage := range status.GetStages() {
-		if expected := expectedCounts[stage.GetName()]; stage.GetWorkers() < expected {
+	for index, stage := range timeline.MergeStages(append([]*pb.CellStatus{status}, otherPartitions...)) {
+		expected := expectedCounts[stage.GetName()]
+		if stage.GetWorkers() < expected {
 			return fmt.Errorf("%d of %d replicas of stage %q have joined; their logs are in %s", stage.GetWorkers(), expected, stage.GetName(), cluster.GetPath("logs"))
+		}
+		if expected > 0 && index < len(status.Stages) && status.Stages[index].Workers == 0 {
+			return fmt.Errorf("no replica of stage %q has reached partition %d", stage.GetName(), status.Partition)
 		}
 	}
 	return nil
