@@ -161,7 +161,7 @@ func convertOutcome(outcome *pb.Outcome) Answer {
 		Result:        bytes.Clone(outcome.GetResult()),
 		Error:         convertError(outcome.GetError()),
 		CompletedLate: outcome.GetCompletedLate(),
-		Stages:        outcome.GetStages(),
+		Stages:        outcome.DecodeStages(),
 		StageOrder:    outcome.GetStageOrder(),
 		Parts:         outcome.GetPartCounts(),
 	}

@@ -68,7 +68,8 @@ type exchange struct {
 // would have no send time, and could be accepted after a delay in which its resend has run and expired.
 func (s *session) openExchange(ctx context.Context) (*exchange, error) {
 	id := rand.Text()
-	ctx, cancel := context.WithCancel(metadata.AppendToOutgoingContext(ctx, pb.AcceptsObjectsKey, "true", pb.JudgesLatenessKey, "true", pb.ExchangeIDKey, id))
+	ctx = metadata.AppendToOutgoingContext(ctx, pb.AcceptsObjectsKey, "true", pb.JudgesLatenessKey, "true", pb.PackedStagesKey, "true", pb.ExchangeIDKey, id)
+	ctx, cancel := context.WithCancel(ctx)
 	stream, err := pb.NewRequestsClient(s.conn).Exchange(ctx, grpc.ForceCodecV2(grpccodec.Codec{}))
 	if err != nil {
 		cancel()

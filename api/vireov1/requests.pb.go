@@ -1446,6 +1446,8 @@ type Outcome struct {
 	// Entry i is that of the stage with ID i, up to the highest one reached. Every field is 0 for a
 	// stage that the request did not enter.
 	Stages []*StageTiming `protobuf:"bytes,4,rep,name=stages,proto3" json:"stages,omitempty"`
+	// Replaces stages in an Exchange with the metadata "vireo-accepts-packed-stages": the five fields of each entry in order, as varints.
+	PackedStages []byte `protobuf:"bytes,5,opt,name=packed_stages,json=packedStages,proto3" json:"packed_stages,omitempty"`
 	// The IDs of the request's route, if they do not ascend.
 	StageOrder []uint32 `protobuf:"varint,14,rep,packed,name=stage_order,json=stageOrder,proto3" json:"stage_order,omitempty"`
 	// Replaces a result of more than 256 KiB. Objects.Download returns its content.
@@ -1510,6 +1512,13 @@ func (x *Outcome) GetCompletedLate() bool {
 func (x *Outcome) GetStages() []*StageTiming {
 	if x != nil {
 		return x.Stages
+	}
+	return nil
+}
+
+func (x *Outcome) GetPackedStages() []byte {
+	if x != nil {
+		return x.PackedStages
 	}
 	return nil
 }
@@ -1789,12 +1798,13 @@ const file_api_vireov1_requests_proto_rawDesc = "" +
 	"\bsequence\x18\x03 \x01(\x04R\bsequence\"5\n" +
 	"\x05Error\x12\x12\n" +
 	"\x04code\x18\x01 \x01(\tR\x04code\x12\x18\n" +
-	"\amessage\x18\x02 \x01(\tR\amessage\"\xad\x02\n" +
+	"\amessage\x18\x02 \x01(\tR\amessage\"\xd2\x02\n" +
 	"\aOutcome\x12\x16\n" +
 	"\x06result\x18\x01 \x01(\fR\x06result\x12%\n" +
 	"\x05error\x18\x02 \x01(\v2\x0f.vireo.v1.ErrorR\x05error\x12%\n" +
 	"\x0ecompleted_late\x18\x03 \x01(\bR\rcompletedLate\x12-\n" +
-	"\x06stages\x18\x04 \x03(\v2\x15.vireo.v1.StageTimingR\x06stages\x12\x1f\n" +
+	"\x06stages\x18\x04 \x03(\v2\x15.vireo.v1.StageTimingR\x06stages\x12#\n" +
+	"\rpacked_stages\x18\x05 \x01(\fR\fpackedStages\x12\x1f\n" +
 	"\vstage_order\x18\x0e \x03(\rR\n" +
 	"stageOrder\x125\n" +
 	"\rresult_object\x18\x0f \x01(\v2\x10.vireo.v1.ObjectR\fresultObject\x125\n" +

@@ -1168,6 +1168,13 @@ func (m *Outcome) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x72
 	}
+	if len(m.PackedStages) > 0 {
+		i -= len(m.PackedStages)
+		copy(dAtA[i:], m.PackedStages)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.PackedStages)))
+		i--
+		dAtA[i] = 0x2a
+	}
 	if len(m.Stages) > 0 {
 		for iNdEx := len(m.Stages) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.Stages[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -1768,6 +1775,10 @@ func (m *Outcome) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	l = len(m.PackedStages)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if len(m.StageOrder) > 0 {
 		l = 0
@@ -4887,6 +4898,37 @@ func (m *Outcome) UnmarshalVTUnsafe(dAtA []byte) error {
 			if err := m.Stages[len(m.Stages)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
+			iNdEx = postIndex
+		case 5:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PackedStages", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.PackedStages = dAtA[iNdEx:postIndex]
 			iNdEx = postIndex
 		case 14:
 			if wireType == 0 {

@@ -141,6 +141,9 @@ func (g *testGateway) receiveMessage() {
 		g.term = message.Leadership.Term
 	}
 	replies, err := wire.UnpackReplies(0, message.Replies)
+	for _, reply := range replies {
+		reply.Outcome = reply.Outcome.WithStages()
+	}
 	require.NoError(g.t, err)
 	for _, reply := range replies {
 		g.unread[reply.Tag] = append(g.unread[reply.Tag], reply)

@@ -13,6 +13,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	pb "example.com/vireo/api/vireov1"
+	"example.com/vireo/internal/protocol/protofield"
 	"example.com/vireo/internal/sys/coalesce"
 )
 
@@ -56,6 +57,8 @@ type exchange struct {
 	isEnding atomic.Bool
 	// isJudgedByClient means that the stream has pb.JudgesLatenessKey.
 	isJudgedByClient bool
+	// acceptsPackedStages means that it has pb.PackedStagesKey.
+	acceptsPackedStages bool
 
 	mutex sync.Mutex
 	// joinedCalls holds, by the client's tag, the open calls that the client can abandon.
@@ -80,6 +83,7 @@ func (s requestsService) Exchange(stream pb.Requests_ExchangeServer) error {
 	e := &exchange{gateway: g, stream: stream, token: token, cancel: cancel, replies: coalesce.NewQueue[queuedReply](g.getWriteInterval())}
 	e.refusals, e.joinedCalls = coalesce.NewQueue[queuedReply](0), map[uint64]*call{}
 	e.isJudgedByClient = len(metadata.ValueFromIncomingContext(ctx, pb.JudgesLatenessKey)) > 0
+	e.acceptsPackedStages = len(metadata.ValueFromIncomingContext(ctx, pb.PackedStagesKey)) > 0
 	g.registerExchange(ctx, e)
 	go func() { cancel(g.catalogs.watchToken(ctx, token)) }()
 	go func() { cancel(e.sendReplies(ctx)) }()
@@ -127,11 +131,30 @@ func (e *exchange) serveCalls(ctx context.Context) {
 	e.releaseReplies(append(e.replies.TakeAll(), e.refusals.TakeAll()...))
 }
 
+// callDecoder receives each CallBatch of a stream. A batch overwrites the previous one and its calls, but not their requests.
+type callDecoder struct {
+	batch pb.CallBatch
+	calls protofield.Slab[pb.Call, *pb.Call]
+}
+
+func (d *callDecoder) UnmarshalVTUnsafe(data []byte) error {
+	const callsFieldNumber = 1
+	d.batch.Reset()
+	calls, err := d.calls.Decode(data, callsFieldNumber, &d.batch, func(calls []*pb.Call) {
+		requests := make([]pb.Request, len(calls))
+		for index, message := range calls {
+			message.Request = &requests[index]
+		}
+	})
+	d.batch.Calls = calls
+	return err
+}
+
 func (e *exchange) receiveCalls() error {
 	var pending callsByCell
-	for {
-		batch, err := e.stream.Recv()
-		if err != nil {
+	var decoder callDecoder
+	for batch := &decoder.batch; ; {
+		if err := e.stream.RecvMsg(&decoder); err != nil {
 			return err
 		}
 		receivedAt, wallTime := e.gateway.getTime(), time.Now()
@@ -229,6 +252,11 @@ func (e *exchange) sendReplies(ctx context.Context) error {
 		replies, err := e.takeReplies(ctx)
 		if err != nil {
 			return err
+		}
+		if !e.acceptsPackedStages {
+			for _, queued := range replies {
+				queued.reply.Outcome = queued.reply.Outcome.WithStages()
+			}
 		}
 		batch := &pb.ReplyBatch{Replies: flagLateReplies(replies, e.gateway.getTime()+e.gateway.options.LateMargin), Pong: e.ping.Swap(0), State: e.gateway.getState()}
 		stageNames, cellCount := e.gateway.catalogs.current.Load().stageNames, len(e.gateway.listActiveRoutes())

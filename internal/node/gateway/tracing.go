@@ -20,6 +20,7 @@ func (r *route) recordAccept(c *call, now time.Duration) {
 func (g *Gateway) exportTrace(c *call, reply *pb.Reply, now time.Duration) {
 	trace := c.trace
 	trace.Stream, trace.StageNames, trace.Reply = c.stream.Name, g.catalogs.current.Load().stageNames, proto.CloneOf(reply)
+	trace.Reply.Outcome = trace.Reply.Outcome.WithStages()
 	trace.TotalTime = now - c.receivedAt
 	trace.ReceivedAt = time.Now().Add(c.receivedAt - g.getTime())
 	g.options.Tracer.Export(trace)

@@ -60,6 +60,7 @@ func (w *replyWait) signal() {
 
 func (w *replyWait) getLatestReply() *pb.Reply {
 	if reply := cmp.Or(w.lastReply.Load(), w.accept.Load()); reply != nil {
+		reply.Outcome = reply.Outcome.WithStages()
 		return reply
 	}
 	return &pb.Reply{Status: pb.Status_STATUS_UNKNOWN, Error: &pb.Error{Code: pb.CodeUnavailable, Message: "the gateway stopped waiting; resend the same key"}}
@@ -144,8 +145,8 @@ func (g *Gateway) waitForReply(ctx context.Context, c *call, authorization strin
 	var maxWaitTimer *time.Timer
 	for {
 		<-w.wake
-		if reply := w.lastReply.Load(); reply != nil {
-			return reply
+		if w.lastReply.Load() != nil {
+			return w.getLatestReply()
 		}
 		if maxWait > 0 && maxWaitTimer == nil && w.accept.Load() != nil {
 			maxWaitTimer = time.AfterFunc(time.Duration(w.endsAt.Load())-g.getTime(), w.signal)

@@ -17,7 +17,7 @@ func TestPackingKeepsEveryFieldOfAnOutcome(t *testing.T) {
 	for _, message := range []proto.Message{timing, outcome} {
 		fields := message.ProtoReflect().Descriptor().Fields()
 		for index := range fields.Len() {
-			if !message.ProtoReflect().Has(fields.Get(index)) {
+			if !message.ProtoReflect().Has(fields.Get(index)) && fields.Get(index).Name() != "packed_stages" {
 				t.Errorf("%s is new: pack it and change the ledger's format version", fields.Get(index).FullName())
 			}
 		}
@@ -25,6 +25,17 @@ func TestPackingKeepsEveryFieldOfAnOutcome(t *testing.T) {
 	if actual := PackOutcome(outcome).Unpack(); !proto.Equal(actual, outcome) {
 		t.Fatalf("Unpack = %v, expected %v", actual, outcome)
 	}
+
+	timing.RunUs = 1 << 31
+	reply := &pb.Reply{Tag: 1, Status: pb.Status_STATUS_FINISHED, RequestId: &pb.RequestID{Cell: 2, Term: 3, Sequence: 4}, Outcome: outcome}
+	var decoder ToGatewayDecoder
+	require.NoError(t, decoder.UnmarshalVTUnsafe(encodeMessage(&ToGateway{Replies: []*Reply{PackReply(reply)}})))
+	relayed, err := UnpackReplies(2, decoder.Message.Replies)
+	require.NoError(t, err)
+	require.Empty(t, relayed[0].Outcome.Stages)
+	require.Empty(t, relayed[0].Outcome.ProtoReflect().GetUnknown(), "PackedOutcome has a field that Outcome lacks")
+	relayed[0].Outcome = relayed[0].Outcome.WithStages()
+	require.True(t, proto.Equal(reply, relayed[0]), "got %v, expected %v", relayed[0], reply)
 }
 
 func TestTimingOfALowerIDLeavesOtherCopiesUnchanged(t *testing.T) {
