@@ -4,6 +4,7 @@ import (
 	"fmt"
 
 	"example.com/vireo/internal/core/admission"
+	"example.com/vireo/internal/core/linger"
 	"example.com/vireo/internal/core/nodelist"
 	"example.com/vireo/internal/protocol/slot"
 	"example.com/vireo/internal/protocol/transport"
@@ -25,9 +26,12 @@ type gatewaySession struct {
 	peer   *peer
 	// isDraining belongs to the link's reader.
 	isDraining bool
-	// replies, and an estimate of their size, belong to the event loop.
+	// The replies that wait, an estimate of their size, and their window belong to the event loop.
 	replies    []*wire.Reply
 	replyBytes int
+	window     linger.Window
+	// isReplied means that the session is in leader.repliedGateways.
+	isReplied bool
 	// joinedRequests holds, by tag, the request of each waiter that did not create it. It belongs
 	// to the event loop, and is nil once the link has ended.
 	joinedRequests map[uint64]*request
@@ -61,11 +65,11 @@ func (n *Node) serveGateway(link *transport.Link) error {
 	defer func() { session.close() }()
 	var gatewayClock delayEstimator
 	for {
-		message := &wire.FromGateway{}
-		if err := link.Receive(message); err != nil {
+		decoder := &wire.FromGatewayDecoder{}
+		if err := link.Receive(decoder); err != nil {
 			return err
 		}
-		receivedAt := n.getTime()
+		message, receivedAt := &decoder.Message, n.getTime()
 		delay := gatewayClock.measureDelay(receivedAt, wire.FromMicroseconds(message.ClockUs))
 		l := n.leader.Load()
 		if l == nil || l.term != message.Term {

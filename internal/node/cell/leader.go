@@ -87,7 +87,7 @@ type leader struct {
 	// minUploadIndex is the highest that the log holds or that this term has proposed.
 	minUploadIndex uint64
 
-	// The replies of repliedGateways leave at the end of the pass.
+	// repliedGateways have replies that wait for their message.
 	repliedGateways []*gatewaySession
 }
 
@@ -137,7 +137,7 @@ func (l *leader) finishPass() (wakeAt time.Duration) {
 	wakeAt = l.carryOut(l.core.TakeOutput(l.now))
 	l.updateDiskBudget()
 	wakeAt = min(wakeAt, l.propose())
-	l.sendReplies()
+	wakeAt = min(wakeAt, l.sendReplies())
 	if l.now-l.modelLoggedAt >= modelInterval {
 		l.logModel()
 	}

@@ -1,13 +1,17 @@
 package cell
 
 import (
+	"slices"
+	"time"
+
 	pb "example.com/vireo/api/vireov1"
+	"example.com/vireo/internal/core/linger"
 	"example.com/vireo/internal/protocol/wire"
 	"example.com/vireo/internal/storage/ledger"
 )
 
-// maxReplyBytes closes a message to a gateway; its last reply may take it past this.
-const maxReplyBytes = 4 << 20
+// awaitedAcceptTimeLeft lets an accept linger as long as any item, if its caller waits for the outcome anyway.
+const awaitedAcceptTimeLeft = time.Hour
 
 // answerWaiters tells r's waiters of its new state.
 func (l *leader) answerWaiters(r *request) {
@@ -36,8 +40,15 @@ func (l *leader) answerWaiter(caller waiter, r *request) (keepsWaiting bool) {
 	} else {
 		reply.Progress = caller.progress
 	}
-	l.reply(caller, reply)
-	return caller.waitForOutcome && r.state != stateFinished
+	keepsWaiting = caller.waitForOutcome && r.state != stateFinished
+	timeLeft := r.dueAt - l.now
+	if caller.isDuplicate { // it may hold a slot of its gateway's lookup window
+		timeLeft = 0
+	} else if keepsWaiting {
+		timeLeft = awaitedAcceptTimeLeft
+	}
+	l.queueReply(caller, reply, timeLeft)
+	return keepsWaiting
 }
 
 func (l *leader) replyStored(caller waiter, submission *wire.Submission, record *ledger.Record) {
@@ -61,29 +72,42 @@ func (l *leader) replyError(caller waiter, status pb.Status, code, message strin
 	l.reply(caller, &wire.Reply{Status: status, Error: &pb.Error{Code: code, Message: message}})
 }
 
-func (l *leader) reply(caller waiter, reply *wire.Reply) {
+// reply sends at the end of the pass.
+func (l *leader) reply(caller waiter, reply *wire.Reply) { l.queueReply(caller, reply, 0) }
+
+// queueReply takes timeLeft as linger.Window.Add does.
+func (l *leader) queueReply(caller waiter, reply *wire.Reply, timeLeft time.Duration) {
 	gateway := caller.gateway
-	if len(gateway.replies) == 0 {
+	if !gateway.isReplied {
+		gateway.isReplied = true
 		l.repliedGateways = append(l.repliedGateways, gateway)
 	}
 	reply.Tag, reply.Duplicate = caller.tag, caller.isDuplicate
 	gateway.replies = append(gateway.replies, reply)
 	gateway.replyBytes += len(reply.Outcome) + recordOverheadBytes
-	if gateway.replyBytes >= maxReplyBytes {
+	gateway.window.Add(timeLeft)
+	if gateway.replyBytes >= linger.FullMessageBytes {
 		l.flushReplies(gateway)
 	}
 }
 
-func (l *leader) sendReplies() {
-	for _, gateway := range l.repliedGateways {
-		l.flushReplies(gateway)
-	}
-	l.repliedGateways = l.repliedGateways[:0]
+// sendReplies sends the replies that are due, and returns when the next ones are.
+func (l *leader) sendReplies() (wakeAt time.Duration) {
+	wakeAt = linger.Never
+	l.repliedGateways = slices.DeleteFunc(l.repliedGateways, func(gateway *gatewaySession) bool {
+		if dueAt := gateway.window.GetDueTime(0); dueAt <= l.now {
+			l.flushReplies(gateway)
+		} else {
+			wakeAt = min(wakeAt, dueAt)
+		}
+		gateway.isReplied = len(gateway.replies) > 0
+		return !gateway.isReplied
+	})
+	return wakeAt
 }
 
 func (l *leader) flushReplies(g *gatewaySession) {
-	if len(g.replies) > 0 {
-		l.send(g.peer, &wire.ToGateway{Replies: g.replies})
-		g.replies, g.replyBytes = nil, 0
-	}
+	l.send(g.peer, &wire.ToGateway{Replies: g.replies})
+	g.replies, g.replyBytes = make([]*wire.Reply, 0, len(g.replies)), 0
+	g.window.MarkSent(l.now)
 }

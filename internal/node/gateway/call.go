@@ -8,6 +8,7 @@ import (
 	"example.com/vireo/internal/core/admission"
 	"example.com/vireo/internal/ops/tracing"
 	"example.com/vireo/internal/protocol/wire"
+	"example.com/vireo/internal/storage/ledger"
 )
 
 // These limits keep the arithmetic on times and costs far from overflow.
@@ -82,6 +83,10 @@ type call struct {
 	hasHTTPVerdict bool
 	// trace is nil unless the call is a sampled submission.
 	trace *tracing.Submission
+
+	// contentHash is set when a submission starts.
+	contentHash ledger.ContentHash
+	duplicateState
 
 	tag uint64
 	// isAdmitted means that the call has been charged to the admission gate.
@@ -190,7 +195,9 @@ func countContentBytes(request *pb.Request) int {
 }
 
 // canBeRefused reports whether no attempt of the call can have been accepted.
-func (c *call) canBeRefused() bool { return c.isSubmission && !c.isResend && !c.isSent }
+func (c *call) canBeRefused() bool {
+	return c.isSubmission && !c.isResend && !c.isSent && !c.isAccepted
+}
 
 // isRead reports whether the call changes nothing.
 func (c *call) isRead() bool { return !c.isSubmission && !c.isCancel }

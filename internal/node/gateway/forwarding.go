@@ -56,7 +56,7 @@ func (r *route) forwardCallsLocked(movedTags []uint64) {
 // copyForRoute returns a copy, because the queues of c's route may still refer to c.
 func (c *call) copyForRoute(next, owner *route) *call {
 	copied := *c
-	copied.route, copied.owner = next, owner
+	copied.route, copied.owner, copied.duplicateState = next, owner, duplicateState{}
 	copied.isAdmitted = c.isAdmitted && owner == c.owner && c.request != nil
 	// An earlier leader may have accepted the call, and its outcome have expired since.
 	copied.isResend = c.isResend || c.isResent

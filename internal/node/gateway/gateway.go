@@ -17,6 +17,7 @@ import (
 	"context"
 	"crypto/tls"
 	"fmt"
+	"hash/maphash"
 	"log/slog"
 	"math/rand/v2"
 	"net"
@@ -101,7 +102,8 @@ type Options struct {
 type Gateway struct {
 	options Options
 	// clockID tells this process's clock from those of others.
-	clockID uint64
+	clockID  uint64
+	hashSeed maphash.Seed
 	// getTime returns the gateway's monotonic clock.
 	getTime   func() time.Duration
 	cells     cellStore
@@ -135,7 +137,7 @@ func New(options Options) *Gateway {
 		options.RequestThreads = func() {}
 	}
 	g := &Gateway{options: options, closing: make(chan struct{}), expired: make(chan struct{})}
-	g.clockID = rand.Uint64()
+	g.clockID, g.hashSeed = rand.Uint64(), maphash.MakeSeed()
 	startedAt := time.Now()
 	g.getTime = func() time.Duration { return time.Since(startedAt) }
 	g.metrics = newMetrics()

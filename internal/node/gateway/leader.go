@@ -31,33 +31,10 @@ type leaderSession struct {
 	// control connects on first use.
 	control                *grpc.ClientConn
 	adoptedAt, lastGrantAt time.Duration
-	// writeAt is the time of the last write of submissions, or of the one that is scheduled.
-	writeAt time.Duration
 	// minClockOffset is a lower bound of the log clock minus the gateway's clock. It is set with lastGrantAt.
 	minClockOffset time.Duration
 	// openDemands have had no grant yet. The oldest is first.
 	openDemands []sentDemand
-}
-
-// getWriteInterval returns the least time between two writes to a leader or to a client. Several
-// cells split each batch of calls, and of replies, into as many packets; see journal/log-node-cpu.md.
-func (g *Gateway) getWriteInterval() time.Duration {
-	if len(g.listActiveRoutes()) == 1 {
-		return 0
-	}
-	return 500 * time.Microsecond
-}
-
-// scheduleWrite writes the link's queue now, or interval after the previous write if that is later.
-func (s *leaderSession) scheduleWrite(now, interval time.Duration) {
-	switch {
-	case now >= s.writeAt+interval:
-		s.writeAt = now
-		s.link.FlushLater()
-	case now >= s.writeAt:
-		s.writeAt += interval
-		time.AfterFunc(s.writeAt-now, s.link.TryFlush)
-	}
 }
 
 // run keeps a link to every member of the cell until ctx is cancelled.
@@ -117,6 +94,7 @@ func (r *route) handleTick() {
 		r.sendDemandLocked(now)
 	}
 	r.expireCallsLocked(now)
+	r.duplicates.expireHotKeys(now)
 	r.sendLookupsLocked(now)
 	r.flushLocked(now)
 }
@@ -145,15 +123,15 @@ func (r *route) serveLink(address string, link *transport.Link, members *transpo
 	if err := link.Send(&wire.FromGateway{Hello: hello}); err != nil {
 		return err
 	}
-	for {
-		var message wire.ToGateway
-		if err := link.Receive(&message); err != nil {
+	var decoder wire.ToGatewayDecoder
+	for message := &decoder.Message; ; {
+		if err := link.Receive(&decoder); err != nil {
 			return err
 		}
 		if message.Rejection != "" {
 			return errors.New(message.Rejection)
 		}
-		if err := r.handleMessage(address, link, &message, members); err != nil {
+		if err := r.handleMessage(address, link, message, members); err != nil {
 			return err
 		}
 	}
@@ -259,6 +237,7 @@ func (r *route) adoptLeaderLocked(address string, link *transport.Link, term uin
 }
 
 func (r *route) dropLeaderLocked() {
+	r.flushNowLocked(r.gateway.getTime())
 	// Close can wait seconds for an unresponsive peer.
 	go func(conn *grpc.ClientConn) { _ = conn.Close() }(r.leader.control)
 	r.leader = nil

@@ -16,7 +16,6 @@ import (
 	"example.com/vireo/internal/core/admission"
 	"example.com/vireo/internal/ops/config"
 	"example.com/vireo/internal/protocol/wire"
-	"example.com/vireo/internal/storage/ledger"
 )
 
 const (
@@ -26,7 +25,6 @@ const (
 	maxLookupsInFlight     = 512
 	maxWaitingLookupBytes  = 64 << 20
 	submissionOverheadSize = 512
-	maxFrameBytes          = 1 << 20
 )
 
 // route holds the open calls of one cell, and sends them to its leader.
@@ -70,11 +68,8 @@ type route struct {
 	// detachedCalls are accepted calls that the present leader has not been told of.
 	detachedCalls []detachedCall
 	refusals      refusalLog
-	// abandonedTags waits for the next frame.
-	abandonedTags []uint64
-	// outgoing is the next frame; it is empty whenever the mutex is free.
-	outgoing      []*wire.Submission
-	outgoingBytes int
+	duplicates    duplicateIndex
+	outbox        outbox
 }
 
 type callTimeout struct {
@@ -97,12 +92,18 @@ type waitingLookup struct {
 func newRoute(gateway *Gateway, cell int, seeds config.Cell) *route {
 	return &route{
 		gateway: gateway, cell: cell, seeds: seeds, gate: admission.NewGate(), open: make(map[uint64]*call),
+		duplicates:  duplicateIndex{originals: map[uint64]*call{}, hotKeys: map[uint64]time.Duration{}},
 		acceptTimes: gateway.metrics.acceptTimes.WithLabelValues(strconv.Itoa(cell)),
 	}
 }
 
 // startCalls refuses, sends or queues each call.
 func (r *route) startCalls(calls ...*call) {
+	for _, c := range calls {
+		if c.request != nil {
+			c.hashContent(r.gateway.hashSeed)
+		}
+	}
 	redirected := r.enterCalls(calls, r.gateway.isClosing())
 	redirected.startCalls()
 }
@@ -134,6 +135,9 @@ func (r *route) startLocked(c *call, now time.Duration, redirected *callsByCell)
 	switch {
 	case !c.isSubmission, refusalCode != "":
 	case r == c.owner && !c.isAdmitted:
+		if r.startDuplicateLocked(c, now) {
+			return
+		}
 		refusalCode = r.admitLocked(c, now)
 	case r.leader == nil || r != c.owner && r.isLeaderSilentLocked(now):
 		refusalCode, c.isAdmitted = pb.CodeUnavailable, false
@@ -151,15 +155,20 @@ func (r *route) startLocked(c *call, now time.Duration, redirected *callsByCell)
 		r.declineLocked(c, pb.CodeOverloaded, now)
 		return
 	}
-	r.lastTag++
-	c.tag = r.lastTag
-	r.open[c.tag] = c
-	r.startTimeoutLocked(c, now)
+	r.openLocked(c, now)
 	if c.isAdmitted {
+		r.duplicates.addOriginal(c)
 		r.sendLocked(c, now)
 	} else {
 		r.queueLookupLocked(c, r == c.owner && refusalCode == pb.CodeUnavailable)
 	}
+}
+
+func (r *route) openLocked(c *call, now time.Duration) {
+	r.lastTag++
+	c.tag = r.lastTag
+	r.open[c.tag] = c
+	r.startTimeoutLocked(c, now)
 }
 
 // startTimeoutLocked supersedes any earlier entry of c in timeouts.
@@ -277,55 +286,6 @@ func (r *route) releaseLookupSlotLocked(c *call) {
 	}
 }
 
-func (r *route) sendLocked(c *call, now time.Duration) {
-	submission := &wire.Submission{Tag: c.tag, Request: c.request, WaitForOutcome: c.waitForOutcome, IsResend: c.isResend, Generation: c.generation}
-	switch {
-	case c.request == nil:
-		if submission.Mode, submission.RequestId = wire.SubmissionMode_SUBMISSION_MODE_GET, c.acceptedID; c.isCancel {
-			submission.Mode = wire.SubmissionMode_SUBMISSION_MODE_CANCEL
-		}
-		submission.NeedsProgress, submission.NeedsBusyWorkers = c.needsProgress, c.needsProgress && c.isAdmin
-		submission.Request = &pb.Request{Stream: c.stream.Name, Key: c.key}
-	case r != c.owner:
-		contentHash := ledger.HashContent(c.request)
-		submission.Mode, submission.ContentHash = wire.SubmissionMode_SUBMISSION_MODE_RESEND_LOOKUP, contentHash[:]
-		submission.Request = &pb.Request{Stream: c.stream.Name, Key: c.key}
-	case c.isAdmitted && !c.mayHaveExpired(now):
-		submission.AdmissionKind = c.admissionKind
-		submission.DeadlineUs = c.deadline.Microseconds()
-		submission.RemainingUs = (c.startedAt + c.deadline - now).Microseconds()
-		submission.StartErrorUs = c.maxStartError.Microseconds()
-		submission.MinRetentionUs = c.minRetention.Microseconds()
-		submission.MinDueClockUs = c.getMinDueClock(r.leader).Microseconds()
-		submission.TransitUs = (c.transit + r.gate.RoundTrip()).Microseconds()
-	default:
-		submission.Mode = wire.SubmissionMode_SUBMISSION_MODE_RESEND_LOOKUP
-	}
-	if c.request != nil {
-		submission.MaxAgeUs = c.getMaxAge(now).Microseconds()
-	}
-	c.isResent, c.isSent = c.isSent, true
-	r.outgoing = append(r.outgoing, submission)
-	if r.outgoingBytes += submissionOverheadSize + countContentBytes(submission.Request); r.outgoingBytes >= maxFrameBytes {
-		r.flushLocked(now)
-	}
-}
-
-// flushLocked ignores a failure to send: it closes the link, and the calls are
-// resent to the next leader.
-func (r *route) flushLocked(now time.Duration) {
-	if len(r.outgoing) > 0 || len(r.abandonedTags) > 0 && r.leader != nil {
-		_ = r.leader.link.Queue(&wire.FromGateway{
-			Term: r.term, ClockUs: now.Microseconds(), MinLogClockUs: r.leader.getMinLogClock(now).Microseconds(), Submissions: slices.Clone(r.outgoing),
-			AbandonedTags: r.abandonedTags,
-		})
-		r.leader.scheduleWrite(r.gateway.getTime(), r.gateway.getWriteInterval()) // a scheduled write may have happened since now
-		clear(r.outgoing)
-		r.outgoing, r.outgoingBytes = r.outgoing[:0], 0
-	}
-	r.abandonedTags = nil
-}
-
 // resendCallsLocked gives a new leader the calls that were sent to an earlier
 // one. An in-doubt submission keeps its admission: it cannot be refused, and
 // the credit of one grant bounds how many there are.
@@ -365,48 +325,63 @@ func (r *route) handleRepliesLocked(replies []*pb.Reply, now time.Duration) {
 		c := r.open[reply.Tag]
 		if c == nil {
 			if reply.Status == pb.Status_STATUS_ACCEPTED { // the call ended before the leader had made it a waiter
-				r.abandonedTags = append(r.abandonedTags, reply.Tag)
+				r.outbox.abandonedTags = append(r.outbox.abandonedTags, reply.Tag)
 			}
 			continue
 		}
 		r.releaseLookupSlotLocked(c)
-		if reply.Error.GetCode() == pb.CodeResendExpired && (c.isResend || c.isResent) {
-			// If the key has moved, its owner may still hold it.
-			c.expiryError = reply.Error
-			if r.forwardCallsLocked([]uint64{c.tag}); c.isFinished {
-				continue
-			}
+		r.handleReplyLocked(c, reply, now)
+	}
+}
+
+func (r *route) handleReplyLocked(c *call, reply *pb.Reply, now time.Duration) {
+	if c.isKnownDuplicate && !c.isAccepted && reply.Status == pb.Status_STATUS_UNKNOWN {
+		r.restartKnownDuplicateLocked(c)
+		return
+	}
+	if reply.Error.GetCode() == pb.CodeResendExpired && (c.isResend || c.isResent) {
+		// If the key has moved, its owner may still hold it.
+		c.expiryError = reply.Error
+		r.forwardCallsLocked([]uint64{c.tag})
+		if c.isFinished {
+			return
 		}
-		if c.acceptedID != nil && reply.RequestId != nil && !reply.RequestId.IsSame(c.acceptedID) {
-			r.abandonedTags = append(r.abandonedTags, c.tag)
-			reply = &pb.Reply{Status: pb.Status_STATUS_ERROR, Error: pb.NewKeyReusedError()}
+	}
+	if c.acceptedID != nil && reply.RequestId != nil && !reply.RequestId.IsSame(c.acceptedID) {
+		r.outbox.abandonedTags = append(r.outbox.abandonedTags, c.tag)
+		reply = &pb.Reply{Status: pb.Status_STATUS_ERROR, Error: pb.NewKeyReusedError()}
+	}
+	isProof := reply.Status == pb.Status_STATUS_ACCEPTED || reply.Status == pb.Status_STATUS_FINISHED
+	isFirstProof := isProof && !c.isAccepted
+	if isFirstProof {
+		// The key and the payload alias a whole batch of calls.
+		c.isAccepted, c.isDuplicate, c.request, c.key = true, reply.Duplicate, nil, strings.Clone(c.key)
+		c.acceptedID = reply.RequestId
+		if c.isSubmission {
+			r.recordAccept(c, now)
 		}
-		isFirstProof := !c.isAccepted && (reply.Status == pb.Status_STATUS_ACCEPTED || reply.Status == pb.Status_STATUS_FINISHED)
-		if isFirstProof {
-			// The key and the payload alias a whole batch of calls.
-			c.isAccepted, c.isDuplicate, c.request, c.key = true, reply.Duplicate, nil, strings.Clone(c.key)
-			if c.acceptedID = reply.RequestId; c.isSubmission {
-				r.recordAccept(c, now)
-			}
+	}
+	if isProof {
+		r.shareReplyLocked(c, reply, now)
+	}
+	reply.Duplicate, reply.Resent = c.isDuplicate, c.isResent
+	if reply.Status == pb.Status_STATUS_REFUSED && (c.isResend || c.isResent) {
+		reply.Status = pb.Status_STATUS_UNKNOWN
+	}
+	if c.request != nil {
+		c.explainExpiry(reply, now)
+	}
+	if reply.RequestId != nil {
+		reply.Stream, reply.Key = c.stream.Name, c.key
+	}
+	if reply.Status != pb.Status_STATUS_ACCEPTED || !c.waitForOutcome {
+		r.finishLocked(c, reply, now)
+	} else if isFirstProof {
+		reply.Tag = c.clientTag
+		if c.isDuplicate {
+			c.responder.addJoinedCall(c)
 		}
-		reply.Duplicate, reply.Resent = c.isDuplicate, c.isResent
-		if reply.Status == pb.Status_STATUS_REFUSED && (c.isResend || c.isResent) {
-			reply.Status = pb.Status_STATUS_UNKNOWN
-		}
-		if c.request != nil {
-			c.explainExpiry(reply, now)
-		}
-		if reply.RequestId != nil {
-			reply.Stream, reply.Key = c.stream.Name, c.key
-		}
-		if reply.Status != pb.Status_STATUS_ACCEPTED || !c.waitForOutcome {
-			r.finishLocked(c, reply, now)
-		} else if isFirstProof {
-			if reply.Tag = c.clientTag; c.isDuplicate {
-				c.responder.addJoinedCall(c)
-			}
-			c.responder.sendReply(reply, 0, false)
-		}
+		c.responder.sendReply(reply, 0, false)
 	}
 }
 
@@ -426,6 +401,7 @@ func (r *route) removeLocked(c *call) {
 	r.releaseLookupSlotLocked(c)
 	delete(r.open, c.tag)
 	c.isFinished, c.request = true, nil
+	r.detachDuplicatesLocked(c)
 }
 
 // expireCallsLocked answers unknown to the calls that no leader has answered in time.
@@ -458,7 +434,7 @@ func (r *route) abandonCall(c *call) {
 
 func (r *route) abandonLocked(c *call) {
 	if c.isAccepted && !c.isFinished {
-		r.abandonedTags = append(r.abandonedTags, c.tag)
+		r.outbox.abandonedTags = append(r.outbox.abandonedTags, c.tag)
 	}
 	r.removeLocked(c)
 }
@@ -468,7 +444,7 @@ func (r *route) endWait(c *call) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	if !c.isFinished {
-		r.abandonedTags = append(r.abandonedTags, c.tag)
+		r.outbox.abandonedTags = append(r.outbox.abandonedTags, c.tag)
 		reply := &pb.Reply{Status: pb.Status_STATUS_ACCEPTED, RequestId: c.acceptedID, Duplicate: true, Stream: c.stream.Name, Key: c.key}
 		r.finishLocked(c, reply, r.gateway.getTime())
 	}

@@ -2,7 +2,11 @@
 // a caller can pass its bytes on, or put a repeated field's messages in one allocation.
 package protofield
 
-import "google.golang.org/protobuf/encoding/protowire"
+import (
+	"slices"
+
+	"google.golang.org/protobuf/encoding/protowire"
+)
 
 // Unmarshaler has vtprotobuf's aliasing decoder, which merges into its message.
 type Unmarshaler interface {
@@ -29,7 +33,7 @@ func Split(data []byte, number protowire.Number, rest Unmarshaler, handleValue f
 			if err := decodeRest(offset); err != nil {
 				return err
 			}
-			if err := handleValue(value[:len(value):len(value)]); err != nil {
+			if err := handleValue(slices.Clip(value)); err != nil {
 				return err
 			}
 			restStart = offset + length
