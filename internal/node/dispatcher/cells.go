@@ -12,12 +12,26 @@ import (
 func (h *Host) countOriginalCells() int { return len(h.options.Cells) - h.options.AddedCellCount }
 
 // connectCells keeps a link to every log node of the partition until ctx ends, also in the cells that are added meanwhile.
+// A log node that is in reserve keeps only those of its own cell.
 func (h *Host) connectCells(ctx context.Context) {
 	var tasks sync.WaitGroup
 	defer tasks.Wait()
+	reserve := sync.OnceValue(func() *reserveWatcher {
+		watcher := newReserveWatcher()
+		tasks.Go(func() { watcher.run(ctx, h) })
+		return watcher
+	})
+	connect := func(cell int, addresses []string) {
+		if h.options.IsDedicated || cell == h.options.OwnCell {
+			tasks.Go(func() { h.connectCell(ctx, cell, addresses) })
+			return
+		}
+		watcher := reserve()
+		tasks.Go(func() { watcher.runWhileNeeded(ctx, func(ctx context.Context) { h.connectCell(ctx, cell, addresses) }) })
+	}
 	for index, cell := range h.options.Cells {
 		if cell.GetPartition() == h.options.Partition {
-			tasks.Go(func() { h.connectCell(ctx, index, cell.ListAddresses()) })
+			connect(index, cell.ListAddresses())
 		}
 	}
 	for cellCount := len(h.options.Cells); ; {
@@ -26,9 +40,8 @@ func (h *Host) connectCells(ctx context.Context) {
 			return
 		case added := <-h.announcedCells:
 			for ; cellCount < h.countOriginalCells()+len(added); cellCount++ {
-				index, cell := cellCount, added[cellCount-h.countOriginalCells()]
-				if int(cell.Partition) == h.options.Partition {
-					tasks.Go(func() { h.connectCell(ctx, index, cell.Addresses) })
+				if cell := added[cellCount-h.countOriginalCells()]; int(cell.Partition) == h.options.Partition {
+					connect(cellCount, cell.Addresses)
 				}
 			}
 		}

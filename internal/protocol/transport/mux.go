@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -23,6 +24,10 @@ const (
 	// or waiting for Accept. Further ones wait in the kernel's backlog.
 	maxPendingConnections = 4096
 	acceptRetryDelay      = 50 * time.Millisecond
+	// A handshake takes about 0.4 ms of CPU time here, so a fleet that starts together gets under half of a core.
+	// A worker that would wait longer than maxHandshakeWait is refused before that work, and dials again.
+	workerHandshakesPerSecond, workerHandshakeBurst = 1000, 32
+	maxHandshakeWait                                = handshakeTimeout / 2
 )
 
 type channelListener struct {
@@ -43,9 +48,10 @@ type Mux struct {
 	logNode    *wire.LogNodeIdentity
 	isStopping atomic.Bool
 	// warnings keeps a misconfigured fleet from flooding the log.
-	warnings   rate.Sometimes
-	cancel     context.CancelFunc
-	goroutines sync.WaitGroup
+	warnings         rate.Sometimes
+	workerHandshakes *rate.Limiter
+	cancel           context.CancelFunc
+	goroutines       sync.WaitGroup
 }
 
 // Listen starts to accept connections at address.
@@ -69,12 +75,15 @@ func ListenAsLogNode(identity *wire.LogNodeIdentity, address string, credentials
 		callers:   callerTable{callers: make(map[net.Conn]*wire.NodeInfo)},
 		warnings:  rate.Sometimes{Interval: time.Second},
 		cancel:    cancel,
+
+		workerHandshakes: rate.NewLimiter(workerHandshakesPerSecond, workerHandshakeBurst),
 	}
 	mux.tlsConfig = &tls.Config{
 		MinVersion:                  tls.VersionTLS13,
 		Certificates:                []tls.Certificate{credentials.Certificate},
 		ClientCAs:                   credentials.Roots,
 		ClientAuth:                  tls.RequireAndVerifyClientCert,
+		GetConfigForClient:          func(hello *tls.ClientHelloInfo) (*tls.Config, error) { return nil, mux.paceHandshake(ctx, hello) },
 		VerifyConnection:            mux.verifyRole,
 		SessionTicketsDisabled:      true,
 		DynamicRecordSizingDisabled: true,
@@ -192,6 +201,19 @@ func (mux *Mux) routeConnection(ctx context.Context, connection net.Conn) error 
 	if !listener.Offer(ctx, secure) {
 		mux.callers.removeCaller(connection)
 		return fmt.Errorf("channel %q is not accepting connections", listener.channel)
+	}
+	return nil
+}
+
+// paceHandshake delays only workers, so the links between the nodes of the platform never queue behind a fleet.
+func (mux *Mux) paceHandshake(ctx context.Context, hello *tls.ClientHelloInfo) error {
+	if !slices.Contains(hello.SupportedProtos, ChannelWorker.formatProtocol()) {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, maxHandshakeWait)
+	defer cancel()
+	if err := mux.workerHandshakes.Wait(ctx); err != nil {
+		return fmt.Errorf("over %d workers per second are connecting: %w", workerHandshakesPerSecond, err)
 	}
 	return nil
 }

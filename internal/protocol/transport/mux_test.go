@@ -202,7 +202,7 @@ func TestDialsToAnOptionalPeerAreSpreadUntilItIsNeeded(t *testing.T) {
 			for range 1000 {
 				startTime := time.Now()
 				set := PeerSet{IsOptional: func(string) bool { return time.Since(startTime) < neededAfter }}
-				require.True(t, set.waitBeforeFirstDial(t.Context(), "leader"))
+				set.waitBeforeFirstDial(t.Context(), "leader")
 				longest = max(longest, time.Since(startTime))
 			}
 			require.InEpsilon(t, expected, longest, 0.05)

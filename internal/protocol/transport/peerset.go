@@ -19,6 +19,9 @@ const (
 	maxAdditionDelay = 200 * time.Millisecond
 	// An optional peer, such as a new leader, has other work, which 750 handshakes in maxAdditionDelay make late.
 	maxOptionalDelay = 3 * time.Second
+	// A worker needs one answer to find the shards. So it dials its first addresses in random order,
+	// seedInterval apart, or all at once after a failure.
+	seedInterval, maxSeedIntervals = time.Second, 2
 )
 
 // ServeFunc uses link until it fails or ctx is cancelled. The PeerSet closes
@@ -35,6 +38,9 @@ type PeerSet struct {
 	serve   ServeFunc
 	logger  *slog.Logger
 	changed chan struct{}
+	// failed is closed by markFailed, once a dial or a link has failed.
+	failed     chan struct{}
+	markFailed func()
 	// linkedNames, if set, has the address of each linked log node by its name. It keeps a second address of a node from getting a link.
 	linkedNames *sync.Map
 
@@ -44,7 +50,8 @@ type PeerSet struct {
 
 // NewPeerSet returns a set that connects to addresses once Run is called.
 func NewPeerSet(dialer Dialer, channel Channel, addresses []string, serve ServeFunc, logger *slog.Logger) *PeerSet {
-	set := &PeerSet{dialer: dialer, channel: channel, serve: serve, logger: logger, changed: make(chan struct{}, 1)}
+	set := &PeerSet{dialer: dialer, channel: channel, serve: serve, logger: logger, changed: make(chan struct{}, 1), failed: make(chan struct{})}
+	set.markFailed = sync.OnceFunc(func() { close(set.failed) })
 	set.SetAddresses(addresses)
 	return set
 }
@@ -85,12 +92,23 @@ func (set *PeerSet) Run(ctx context.Context) {
 			}
 		}
 		isAddition := len(cancels) > 0
-		for _, address := range addresses {
-			if cancels[address] == nil {
-				peerContext, cancel := context.WithCancel(ctx)
-				cancels[address] = cancel
-				goroutines.Go(func() { set.maintainLink(peerContext, address, isAddition) })
+		for order, index := range rand.Perm(len(addresses)) {
+			address := addresses[index]
+			if cancels[address] != nil {
+				continue
 			}
+			peerContext, cancel := context.WithCancel(ctx)
+			cancels[address] = cancel
+			goroutines.Go(func() {
+				switch {
+				case !set.spreadsDials():
+				case isAddition:
+					set.waitBeforeFirstDial(peerContext, address)
+				default:
+					set.waitForSeedTurn(peerContext, order)
+				}
+				set.maintainLink(peerContext, address)
+			})
 		}
 	}
 }
@@ -110,36 +128,42 @@ func sleepUnlessCancelled(ctx context.Context, duration time.Duration) bool {
 	}
 }
 
-// waitBeforeFirstDial reports whether the wait ended before ctx did.
-func (set *PeerSet) waitBeforeFirstDial(ctx context.Context, address string) bool {
+func (set *PeerSet) waitBeforeFirstDial(ctx context.Context, address string) {
 	remaining := rand.N(maxOptionalDelay)
 	for step := remaining % maxAdditionDelay; sleepUnlessCancelled(ctx, step); step = maxAdditionDelay {
 		remaining -= step
 		if remaining == 0 || set.IsOptional == nil || !set.IsOptional(address) {
-			return true
+			return
 		}
 	}
-	return false
 }
 
-func (set *PeerSet) maintainLink(ctx context.Context, address string, isAddition bool) {
-	if isAddition && set.spreadsDials() && !set.waitBeforeFirstDial(ctx, address) {
-		return
+func (set *PeerSet) waitForSeedTurn(ctx context.Context, order int) {
+	select {
+	case <-ctx.Done():
+	case <-set.failed:
+	case <-time.After(time.Duration(min(order, maxSeedIntervals)) * seedInterval):
 	}
+}
+
+func (set *PeerSet) maintainLink(ctx context.Context, address string) {
 	delay := minReconnectDelay
 	var hasWarned, hasLasted, wasOtherHistory bool
-	for {
+	for ctx.Err() == nil {
 		startTime := time.Now()
 		isConnected, err := set.serveLink(ctx, address)
 		if ctx.Err() != nil {
 			return
 		}
+		set.markFailed()
 		// Only a link that lasted resets the backoff: a peer that accepts and
 		// closes at once must not be redialled in a tight loop.
 		if isConnected && time.Since(startTime) > maxReconnectDelay {
 			delay, hasWarned, hasLasted = minReconnectDelay, false, true
 		} else if hasLasted && set.spreadsDials() && errors.Is(err, syscall.ECONNREFUSED) {
 			delay = maxReconnectDelay // the process has ended
+		} else if set.spreadsDials() && time.Since(startTime) > maxReconnectDelay {
+			delay = maxReconnectDelay // a handshake has timed out, probably among many
 		}
 		// A peer that is down is routine. Anything else, such as a rejected
 		// certificate, is reported once per outage.
