@@ -156,10 +156,8 @@ func (d *Dispatcher) updateDirectory(pool *workerPool, isCellMissing bool) {
 	if directory.IsClosing {
 		directory.Role = wire.ShardRole_SHARD_ROLE_NONE
 	}
-	shards, leaders := d.listForwardingAddresses(pool.unitIndex)
-	shards = append(shards, d.listShardAddresses(pool.stageID)...)
-	directory.Addresses = slices.Concat(shards, leaders)
-	directory.OptionalAddresses = slices.DeleteFunc(leaders, func(address string) bool { return slices.Contains(shards, address) })
+	shards, _ := d.listForwardingAddresses(pool.unitIndex)
+	directory.Addresses = append(shards, d.listShardAddresses(pool.stageID)...)
 	slices.Sort(directory.Addresses)
 	directory.Addresses = slices.Compact(directory.Addresses)
 	if proto.Equal(directory, pool.directory) {

@@ -60,24 +60,16 @@ func (s *Session[Link]) TakeAddresses() []string {
 			addresses = append(addresses, h.address)
 		}
 	}
-	return addresses
-}
-
-// IsOptional reports whether a link to address would only carry copies of reports.
-func (s *Session[Link]) IsOptional(address string) (isOptional bool) {
-	for _, h := range s.hosts {
-		if slices.Contains(h.directory.GetOptionalAddresses(), address) {
-			isOptional = true
-		} else if slices.Contains(h.directory.GetAddresses(), address) {
-			return false
-		}
+	for _, leader := range s.leaders {
+		addresses = append(addresses, leader.address)
 	}
-	return isOptional && !s.needsSeeds()
+	return addresses
 }
 
 // needsLink is false for a host that TakeAddresses omits. Its link is about to close, which loses what has not been written.
 func (s *Session[Link]) needsLink(h *host[Link]) bool {
-	return slices.Contains(s.knownAddresses, h.address) || s.isServing(h) || slices.Contains(s.seeds, h.address) && s.needsSeeds()
+	return slices.Contains(s.knownAddresses, h.address) || s.findLeader(h.address) >= 0 || s.isServing(h) ||
+		slices.Contains(s.seeds, h.address) && s.needsSeeds()
 }
 
 func (s *Session[Link]) isServing(h *host[Link]) bool {

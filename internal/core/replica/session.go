@@ -62,6 +62,7 @@ type Session[Link comparable] struct {
 	// knownAddresses are those of the hosts' directories, or else the last that were.
 	knownAddresses  []string
 	hasNewAddresses bool
+	leaders         []usedLeader
 	partitions      partitionState
 
 	slots []*slot[Link]
@@ -197,7 +198,11 @@ func (s *Session[Link]) FinishBatch(now, startedAt time.Duration, batch Batch[Li
 	if !result.HasOnlyLostAttempts() {
 		l.failedBatches = 0
 	}
+	s.expireLeaders(now)
 	for _, forwarding := range batch.TakeForwardings(result) {
+		if forwarding.IsToLeader {
+			s.markLeaderUsed(now, forwarding.Address)
+		}
 		target := s.findHost(forwarding.Address)
 		if target == nil || !s.needsLink(target) || target.directory.GetIsClosing() && !forwarding.IsToLeader {
 			continue

@@ -3,6 +3,7 @@ package replica
 import (
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -184,16 +185,22 @@ func TestWorkerLeavesOnlyOnceEveryHostThatItJoinedHasAnswered(t *testing.T) {
 	require.Equal(t, []uint64{7}, s.takeRevokedIDs())
 }
 
-func TestLeaderIsOptionalUnlessSomeHostNeedsIt(t *testing.T) {
-	s := NewSession[string](&wire.WorkerHello{}, []string{"leader"}, nil)
-	s.AddLink("a", "a")
-	s.AddLink("b", "b")
-	listing := &wire.Directory{Role: active, Addresses: []string{"a", "b", "leader"}, OptionalAddresses: []string{"leader"}}
-	s.HandleMessage(0, "a", &wire.ToWorker{Directory: listing})
+func TestLeaderIsDialledOnlyWhileItGetsReports(t *testing.T) {
+	s := newTestSession("a")
+	s.receiveDirectory("a", active, "a")
+	s.takeJoin()
+	require.Equal(t, []string{"a"}, s.takeSortedAddresses())
+	finishBatch := func(now time.Duration, forwardings ...*wire.Forwarding) {
+		s.HandleMessage(now, "a", &wire.ToWorker{Batch: &wire.Batch{Epoch: 1, Id: 1, Forwardings: forwardings}})
+		batch, _ := s.StartBatch(0)
+		s.FinishBatch(now, now, batch, &wire.BatchResult{})
+	}
+	finishBatch(0, &wire.Forwarding{Address: "leader", IsToLeader: true})
+	require.Equal(t, []string{"a", "leader"}, s.takeSortedAddresses())
 	require.True(t, s.IsOptional("leader"))
-	require.False(t, s.IsOptional("b"))
-	s.HandleMessage(0, "b", &wire.ToWorker{Directory: &wire.Directory{Role: active, Addresses: listing.Addresses}})
-	require.False(t, s.IsOptional("leader"))
+	require.False(t, s.IsOptional("a"))
+	finishBatch(leaderLinkTime + time.Second)
+	require.Equal(t, []string{"a"}, s.takeSortedAddresses())
 }
 
 func TestRecoveredHandlerDoesNotEndADrain(t *testing.T) {
