@@ -74,7 +74,7 @@ groups:
           runbook: docs/monitoring.md#vireopredictionerrorhigh
 
       - alert: VireoStageWithoutDispatcher
-        expr: max by (job, cluster, namespace, release, stage) (vireo_stage_shards) == 0
+        expr: max by (job, cluster, namespace, release, partition, stage) (vireo_stage_shards) == 0
         for: 15s
         labels: {severity: page}
         annotations:

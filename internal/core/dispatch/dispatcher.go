@@ -23,6 +23,7 @@ const (
 // DispatcherConfig describes one process that can dispatch stages.
 type DispatcherConfig struct {
 	Name, Address string
+	Partition     int
 	ParsePolicy   scheduler.PolicyParser
 	// FirstNonce comes from NewFirstNonce, so that no two processes use the same nonce.
 	FirstNonce uint64

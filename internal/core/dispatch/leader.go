@@ -20,8 +20,10 @@ import (
 // LeaderConfig describes one term of one cell.
 type LeaderConfig struct {
 	// Name is that of the log node.
-	Name            string
+	Name string
+	// CellCount is the number of cells in the partition, which share the stages.
 	Cell, CellCount int
+	Partition       PartitionConfig
 	Term            uint64
 	Chain           *pb.Chain
 	// Model is optional and comes from EncodeModel.
@@ -52,6 +54,8 @@ type LeaderOutput struct {
 	DrainingHosts []*wire.HostHello
 	// ProgressReads are answered.
 	ProgressReads []*ProgressRead
+	// PartitionLoad, unless nil, goes to every gateway.
+	PartitionLoad *wire.PartitionLoad
 	// WakeAt is the latest time for the next call of TakeOutput.
 	WakeAt time.Duration
 }
@@ -94,6 +98,7 @@ type Leader struct {
 	roster      *wire.Roster
 	servedAt    []time.Duration
 	coordinator coordinator
+	balancing   balancing
 	// hasDedicatedHosts means that the log nodes need no roles.
 	hasDedicatedHosts bool
 	// tickAt is the time of the next round of planning and probes, and tickedAt that of the last.
@@ -122,7 +127,7 @@ func NewLeader(now time.Duration, config LeaderConfig) *Leader {
 	}
 	l.memory = memoryBudget{byteLimit: admission.State{}.ComputeBudgetBytes(), checkpoints: queueSizes{}}
 	l.setChain(config.Chain)
-	l.admission = admission.NewController(l.table.Fused, config.CellCount)
+	l.admission = admission.NewController(l.table.Fused, l.countClusterCells())
 	l.startPlanner(config.Model)
 	l.restorePartCosts(config.Model)
 	return l
@@ -132,8 +137,8 @@ func NewLeader(now time.Duration, config LeaderConfig) *Leader {
 func (l *Leader) startPlanner(model []byte) {
 	policy := selectPolicy(l.config.ParsePolicy, l.table.Chain)
 	var err error
-	if l.planner, err = scheduler.NewPlanner(l.table.Fused, policy, model); err != nil {
-		l.planner, _ = scheduler.NewPlanner(l.table.Fused, policy, nil) // only a model can be invalid
+	if l.planner, err = scheduler.NewPlanner(l.scaleReservations(l.table.Fused), policy, model); err != nil {
+		l.planner, _ = scheduler.NewPlanner(l.scaleReservations(l.table.Fused), policy, nil) // only a model can be invalid
 	}
 	l.planner.SetCellCount(l.config.CellCount)
 }
@@ -142,7 +147,7 @@ func (l *Leader) setChain(chain *pb.Chain) {
 	l.table = route.NewTable(chain)
 	l.addUnits()
 	l.encodedChain, _ = proto.Marshal(&pb.Chain{ // a chain that was logged can be encoded
-		Version: chain.Version, Stages: chain.Stages, Streams: chain.Streams, Policy: chain.Policy, FeatureLevel: chain.FeatureLevel,
+		Version: chain.Version, Stages: chain.Stages, Streams: l.scaleReservations(chain).Streams, Policy: chain.Policy, FeatureLevel: chain.FeatureLevel,
 		// An empty URL says that there is no store.
 		ObjectStore: &pb.ObjectStore{Url: chain.ObjectStore.GetUrl()}, RestoreId: chain.RestoreId,
 	})
@@ -155,17 +160,10 @@ func (l *Leader) UpdateChain(chain *pb.Chain) {
 	l.tickAt = l.tickedAt // the hosts need the chain before its first requests
 	l.admission.UpdateChain(l.table.Fused)
 	if chain.Policy == previousPolicy {
-		l.planner.UpdateChain(l.table.Fused)
+		l.planner.UpdateChain(l.scaleReservations(l.table.Fused))
 	} else {
 		l.startPlanner(l.planner.EncodeModel())
 	}
-}
-
-// SetCellCount changes the number of cells that share the traffic and the stages.
-func (l *Leader) SetCellCount(cellCount int) {
-	l.config.CellCount = cellCount
-	l.admission.SetCellCount(cellCount)
-	l.planner.SetCellCount(cellCount)
 }
 
 // CheckReservations returns an error if the fleet cannot honour the reservations of chain.
@@ -231,6 +229,7 @@ func (l *Leader) HandleMessage(now time.Duration, link LinkID, message *wire.Dis
 	if message.ProgressAnswer != nil {
 		l.progress.handleAnswer(h, message.ProgressAnswer)
 	}
+	l.handleCensus(now, h, message.Census)
 	if message.Status != nil {
 		l.handleStatus(now, h, message.Status)
 	}
@@ -275,6 +274,7 @@ func (l *Leader) tick(now time.Duration) {
 	} else {
 		clear(l.coordinator.hosts)
 	}
+	l.balanceWorkers(now)
 	l.updateCancellations()
 	l.beginInventory(now)
 	for _, h := range l.hosts {

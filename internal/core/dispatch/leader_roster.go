@@ -144,7 +144,7 @@ func (l *Leader) ListStageStatus() []*pb.StageStatus {
 		status.ReservationShortfall = l.admission.GetReservationShortfall(index)
 		unit := l.table.Units[index]
 		status.Position, status.Inactive, status.UnfinishedRequests = unit.Stage.Position, unit.Stage.Inactive, uint64(l.routedCounts[unit.First])
-		status.Held = unit.Stage.Held
+		status.Held, status.GuestWorkers = unit.Stage.Held, l.countGuestSlots(index)
 		var bestKey []uint32
 		for _, h := range l.hosts {
 			workerCount, rank := uint32(h.joinedWorkers[index]), h.getRoleRank(index)

@@ -57,6 +57,19 @@ func (b *Balancer) ObserveLoads(now time.Duration, loads []*wire.PartitionLoad) 
 	}
 }
 
+// SumOthers returns the slots that run a unit, and its desired replicas, in all partitions but own. One that is
+// down has no slots, but keeps its desired replicas, so that an autoscaler does not shrink the fleet before it is back.
+func (b *Balancer) SumOthers(now time.Duration, own uint32, unit int) (slotCount, desiredCount uint32) {
+	others := slices.DeleteFunc(slices.Clone(b.loads), func(load timedLoad) bool { return load.Seeds.GetPartition() == own })
+	for _, load := range others {
+		if unit < len(load.DesiredReplicas) {
+			desiredCount += load.DesiredReplicas[unit]
+		}
+	}
+	_, slots := loadTable(others.listRecent(now)).sumGroups(func(kind Kind) bool { return kind.Units>>unit&1 != 0 })
+	return uint32(slots), desiredCount
+}
+
 // Update returns an order for each kind of which own has workers, or none while it hears of no other partition.
 func (b *Balancer) Update(now time.Duration, own *wire.PartitionLoad) (orders []*wire.GroupOrder) {
 	b.loads.store(now, own)

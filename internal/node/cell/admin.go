@@ -138,8 +138,8 @@ func (l *leader) proposeChain(next *pb.Chain, onCommit func()) {
 	l.awaitCommit(func() {
 		l.isChainChanging = false
 		l.setChain(next)
+		l.core.SetCells(l.node.identity.describePartition(next))
 		l.core.UpdateChain(next)
-		l.core.SetCellCount(l.node.identity.countSharingCells(next))
 		l.node.peers.announceChain(l.term, next)
 		l.node.logger.Info("the chain changed", "version", next.Version)
 		onCommit()

@@ -90,6 +90,9 @@ func (n *Node) serveGateway(link *transport.Link) error {
 			gateway.silentAt.Store(int64(receivedAt + gatewaySilenceTimeout))
 			l.post(func() { l.grantCredit(gateway, message.Demand) })
 		}
+		if len(message.PartitionLoads) > 0 {
+			l.post(func() { l.core.ObservePartitionLoads(l.now, message.PartitionLoads) })
+		}
 		if len(message.Refusals) > 0 {
 			l.post(func() { l.recordRefusals(message.Refusals) })
 		}

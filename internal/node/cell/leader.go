@@ -109,8 +109,9 @@ func newLeader(node *Node, term uint64) *leader {
 	node.clocks.updateAnchor(&node.anchors.previous)
 	l.startClock(&node.anchors, node.ledger.GetClockState())
 	l.proposals.open(l.now, maxEntryBytes).entry.DiskFormat = diskformat.Version // closes the first entry; see isAwaitingFirstCommit
+	cellCount, partition := node.identity.describePartition(l.chain)
 	l.core = dispatch.NewLeader(l.now, dispatch.LeaderConfig{
-		Name: node.name, Cell: node.identity.Cell, CellCount: node.identity.countSharingCells(l.chain), Term: term, Chain: l.chain,
+		Name: node.name, Cell: node.identity.Cell, CellCount: cellCount, Partition: partition, Term: term, Chain: l.chain,
 		Model: node.ledger.Model(), ParsePolicy: node.parsePolicy, NewPart: newPart,
 		// Dispatchers keep due times across terms, so theirs is the clock of the first term, which omits no known outage.
 		ClockOffset: l.clockOffset + l.clockLags.find(0),
@@ -146,6 +147,7 @@ func (l *leader) finishPass() (wakeAt time.Duration) {
 }
 
 func (l *leader) carryOut(output *dispatch.LeaderOutput) (wakeAt time.Duration) {
+	l.publishPartitionLoad(output.PartitionLoad)
 	for _, send := range output.Sends {
 		if host := l.hostLinks[send.Link]; host != nil {
 			l.send(host, send.Message)

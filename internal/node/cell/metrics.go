@@ -82,9 +82,9 @@ func (c collector) Collect(metrics chan<- prometheus.Metric) {
 	for index, stream := range status.Streams {
 		cell.withLabel("stream", stream.Name).writeStream(stream, &sample.totals[index], sample.stages)
 	}
-	for _, stage := range status.Stages {
+	for index, stage := range status.Stages {
 		if !stage.IsUnused() {
-			cell.withLabel("stage", stage.Name).writeStage(stage)
+			cell.withLabel("stage", stage.Name).writeStage(stage, status.Partition, sample.fleets[index])
 		}
 	}
 	for stream, feed := range n.ledger.ListFeeds() {
@@ -112,7 +112,12 @@ type leaderSample struct {
 	commitDelay            time.Duration
 	resentCount, moveCount uint64
 	isStorageFull          bool
+	// fleets has an element for each of status.Stages.
+	fleets []stageFleet
 }
+
+// stageFleet covers all partitions, so that an autoscaler can read it from any coordinator.
+type stageFleet struct{ workerCount, desiredCount uint32 }
 
 func (l *leader) takeSample() leaderSample {
 	sample := leaderSample{
@@ -122,6 +127,10 @@ func (l *leader) takeSample() leaderSample {
 	if !l.core.IsCoordinator() {
 		sample.status.Stages = nil
 		sample.status.Nodes = slices.DeleteFunc(sample.status.Nodes, func(node *pb.NodeStatus) bool { return node.Role != nodelist.RoleLog })
+	}
+	for index, stage := range sample.status.Stages {
+		slotCount, desiredCount := l.core.SumOtherPartitions(l.now, index)
+		sample.fleets = append(sample.fleets, stageFleet{stage.Workers - min(stage.GuestWorkers, stage.Workers) + slotCount, stage.DesiredReplicas + desiredCount})
 	}
 	return sample
 }
@@ -181,7 +190,7 @@ func (w metricWriter) writeCanary(canary *pb.CanaryStatus) {
 	}
 }
 
-func (w metricWriter) writeStage(stage *pb.StageStatus) {
+func (w metricWriter) writeStage(stage *pb.StageStatus, partitionIndex uint32, fleet stageFleet) {
 	// A restarted node can be listed twice, until its old link has closed.
 	shardWorkers, canaries := map[string]uint32{}, map[string]*pb.CanaryStatus{}
 	for _, shard := range stage.Shards {
@@ -199,12 +208,14 @@ func (w metricWriter) writeStage(stage *pb.StageStatus) {
 	if stage.Dispatcher != "" {
 		w.withLabel("dispatcher", stage.Dispatcher).writeGauge("vireo_stage_dispatcher", "1 for the shard with the most workers.", 1)
 	}
-	w.writeGauge("vireo_stage_shards", "Shards that answer, standbys included.", float64(len(shardWorkers)))
-	w.writeGauge("vireo_stage_workers", "Workers that accept batches.", float64(stage.Workers))
-	w.writeGauge("vireo_stage_desired_replicas", "The replicas that the offered load needs; the signal for an autoscaler.", float64(stage.DesiredReplicas))
+	partition := w.withLabel("partition", strconv.Itoa(int(partitionIndex)))
+	partition.writeGauge("vireo_partition_workers", "Workers that accept the partition's batches.", float64(stage.Workers))
+	partition.writeGauge("vireo_stage_shards", "Shards that answer, standbys included.", float64(len(shardWorkers)))
+	w.writeGauge("vireo_stage_workers", "Workers that accept batches, in all partitions.", float64(fleet.workerCount))
+	w.writeGauge("vireo_stage_desired_replicas", "The replicas that the offered load needs; the signal for an autoscaler.", float64(fleet.desiredCount))
 	w.writeGauge("vireo_stage_reservation_shortfall_ratio", "The share of each reserved rate that the workers cannot serve.", stage.ReservationShortfall)
-	w.writeGauge("vireo_stage_queued_requests", "Requests that wait for a worker.", float64(stage.Queued))
-	w.writeGauge("vireo_stage_running_requests", "Requests that have been sent to a worker.", float64(stage.Running))
+	partition.writeGauge("vireo_stage_queued_requests", "Requests that wait for a worker.", float64(stage.Queued))
+	partition.writeGauge("vireo_stage_running_requests", "Requests that have been sent to a worker.", float64(stage.Running))
 	w.writeCounter("vireo_stage_batches_total", "Completed batches.", float64(stage.Batches))
 	w.writeCounter("vireo_stage_items_total", "Requests in completed batches.", float64(stage.Items))
 	w.writeCounter("vireo_stage_busy_seconds_total", "Run time, summed over batches.", wire.FromMicroseconds(stage.BusyUs).Seconds())

@@ -64,7 +64,7 @@ func New(options Options) *Host {
 	h := &Host{options: options, announcedCells: make(chan []*pb.AddedCell)}
 	h.peers = transport.NewPeerSet(options.Dialer, transport.ChannelTransfer, nil, h.servePeer, options.Logger)
 	h.loop = newEventLoop(options.Mux, h.peers, options.Logger, dispatch.NewDispatcher(dispatch.DispatcherConfig{
-		Name: options.Name, Address: options.Address, ParsePolicy: options.ParsePolicy, OwnsMessages: true,
+		Name: options.Name, Address: options.Address, Partition: options.Partition, ParsePolicy: options.ParsePolicy, OwnsMessages: true,
 		FirstNonce: dispatch.NewFirstNonce(options.Name, rand.Uint64()),
 	}))
 	return h
