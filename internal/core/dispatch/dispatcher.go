@@ -133,6 +133,9 @@ func (d *Dispatcher) HandleMessage(now time.Duration, link LinkID, message *wire
 		d.answerProbe(now, cell, message.Probe)
 	}
 	d.handleVerdicts(now, cell, message.Verdicts)
+	if message.BalanceOrder != nil {
+		d.followBalanceOrder(cell, message.BalanceOrder)
+	}
 	if message.ProgressQuery != nil {
 		d.answerProgressQuery(now, cell, message.ProgressQuery)
 	}

@@ -52,6 +52,8 @@ type workerLink struct {
 	isPinged, isSilent bool
 	// wasJoined means that a slot served this shard when the worker last fell silent.
 	wasJoined bool
+	// partitions is nil until the worker has announced any.
+	partitions *wire.PartitionAssignment
 }
 
 // HandleWorkerMessage takes a message from a worker. The first on a link is its hello.
@@ -69,6 +71,8 @@ func (d *Dispatcher) HandleWorkerMessage(now time.Duration, link LinkID, message
 		d.pending.FaultyLinks = append(d.pending.FaultyLinks, link)
 	case message.SlotStatus != nil:
 		worker.setUnavailableSlots(message.SlotStatus.UnavailableSlots)
+	case message.Partitions != nil:
+		worker.partitions = message.Partitions
 	case worker.pool == nil:
 	case message.Result != nil:
 		worker.pool.pingAt = now + workerPingInterval
@@ -152,7 +156,7 @@ func (s *hostedStage) updateLinkedWorkers(now time.Duration) {
 
 // updateDirectory tells the workers of pool of a change.
 func (d *Dispatcher) updateDirectory(pool *workerPool, isCellMissing bool) {
-	directory := &wire.Directory{Role: pool.role, IsCellMissing: isCellMissing, IsClosing: d.isClosing()}
+	directory := &wire.Directory{Role: pool.role, IsCellMissing: isCellMissing, IsClosing: d.isClosing(), Partition: uint32(d.config.Partition)}
 	if directory.IsClosing {
 		directory.Role = wire.ShardRole_SHARD_ROLE_NONE
 	}

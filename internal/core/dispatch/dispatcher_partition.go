@@ -1,0 +1,103 @@
+package dispatch
+
+import (
+	"slices"
+
+	"example.com/vireo/internal/core/partition"
+	"example.com/vireo/internal/core/scheduler"
+	"example.com/vireo/internal/protocol/wire"
+)
+
+// This file counts a host's workers for its coordinator, and passes that one's orders on to them.
+
+// workerGroup holds the linked workers of one kind.
+type workerGroup struct {
+	*wire.WorkerGroup
+	// members are those whose home is the host's partition.
+	members []*workerLink
+}
+
+func (d *Dispatcher) followBalanceOrder(cell *cellSession, order *wire.BalanceOrder) {
+	census := &wire.WorkerCensus{}
+	for _, group := range d.groupWorkers() {
+		census.Groups = append(census.Groups, group.WorkerGroup)
+		for _, groupOrder := range order.Groups {
+			if partition.DecodeKind(groupOrder.Kind) == partition.DecodeKind(group.Kind) {
+				d.assignWorkers(group.members, groupOrder)
+			}
+		}
+	}
+	d.send(cell.link, &wire.DispatchMessage{Term: cell.term, Census: census})
+}
+
+// groupWorkers omits the workers that are only on their way to this partition, or have left it.
+func (d *Dispatcher) groupWorkers() (groups []*workerGroup) {
+	var workers []*workerLink
+	kinds := map[*workerLink]partition.Kind{}
+	for index, pool := range d.pools {
+		canary := d.table.Units[index].Stage.Canary
+		for _, worker := range pool.links {
+			kind, isListed := kinds[worker]
+			if !isListed {
+				workers = append(workers, worker)
+			}
+			isLimited := canary != nil && !scheduler.SelectsEveryRequest(canary) && worker.hello.Version == canary.Version
+			kinds[worker] = partition.Kind{Units: kind.Units | 1<<index, Pool: worker.hello.Pool, IsCanary: kind.IsCanary || isLimited}
+		}
+	}
+	groupByKind := map[partition.Kind]*workerGroup{}
+	for _, worker := range workers {
+		position, slotCount := slices.Index(d.listServedPartitions(worker), uint32(d.config.Partition)), uint32(worker.countAvailableSlots())
+		if position < 0 || slotCount == 0 {
+			continue
+		}
+		group := groupByKind[kinds[worker]]
+		if group == nil {
+			group = &workerGroup{WorkerGroup: &wire.WorkerGroup{Kind: kinds[worker].Encode()}}
+			groups, groupByKind[kinds[worker]] = append(groups, group), group
+		}
+		if position > 0 {
+			group.GuestSlotCount += slotCount
+			continue
+		}
+		group.members = append(group.members, worker)
+		group.WorkerCount++
+		group.SlotCount += slotCount
+	}
+	return groups
+}
+
+// listServedPartitions returns the worker's home first.
+func (d *Dispatcher) listServedPartitions(worker *workerLink) []uint32 {
+	if worker.partitions == nil {
+		return []uint32{uint32(d.config.Partition)}
+	}
+	return listPartitions(worker.partitions)
+}
+
+func listPartitions(assignment *wire.PartitionAssignment) (partitions []uint32) {
+	for _, seeds := range assignment.GetPartitions() {
+		partitions = append(partitions, seeds.Partition)
+	}
+	return partitions
+}
+
+// assignWorkers takes the workers in a fixed order, so a repeated move selects those that have not completed it.
+func (d *Dispatcher) assignWorkers(workers []*workerLink, order *wire.GroupOrder) {
+	for _, move := range order.Moves {
+		assignment, remainingSlots := &wire.PartitionAssignment{Partitions: []*wire.PartitionSeeds{move.Destination}}, int(move.SlotCount)
+		for index := len(workers) - 1; index >= 0 && len(workers) > 1; index-- {
+			if worker := workers[index]; !worker.isSilent && worker.countAvailableSlots() <= remainingSlots {
+				remainingSlots -= worker.countAvailableSlots()
+				d.sendToWorker(worker, &wire.ToWorker{Partitions: assignment})
+				workers = slices.Delete(workers, index, index+1)
+			}
+		}
+	}
+	expected := listPartitions(order.Assignment)
+	for _, worker := range workers {
+		if !slices.Equal(d.listServedPartitions(worker), expected) {
+			d.sendToWorker(worker, &wire.ToWorker{Partitions: order.Assignment})
+		}
+	}
+}
