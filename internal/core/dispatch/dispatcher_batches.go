@@ -268,11 +268,13 @@ func (d *Dispatcher) resolveSkip(stage *hostedStage, source *wire.Item, result *
 
 // reportProgress queues a checkpoint or a completion, to which nothing else refers.
 func (d *Dispatcher) reportProgress(now time.Duration, progress *wire.Item) {
+	cell := d.getCell(progress.Cell)
+	timeLeft := wire.FromMicroseconds(progress.DueClockUs) - cell.clockOffset - now
 	clearWorkFields(progress)
 	if progress.Route = nil; progress.Failure != nil {
 		progress.Input = nil
 	}
-	d.getCell(progress.Cell).reports.add(now, progress)
+	cell.reports.addLingering(now, progress, timeLeft)
 }
 
 // clearWorkFields removes what a leader does not need, except for the route.

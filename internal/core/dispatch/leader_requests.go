@@ -236,7 +236,7 @@ func (l *Leader) dispatch(now time.Duration, r *Request, history scheduler.Histo
 	if l.table.Chain.Streams[r.Stream].FailLate {
 		work.TransitUs = r.Transit.Microseconds()
 	}
-	l.router.add(now, work.Route[0], work)
+	l.router.getOutbox(work.Route[0]).addLingering(now, work, r.Deadline-now)
 }
 
 // resend replaces a copy of r that no host holds. If that copy had an intent, or r must not run, r fails instead.

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"example.com/vireo/internal/core/linger"
 	"example.com/vireo/internal/protocol/wire"
 )
 
@@ -27,11 +28,15 @@ type outbox struct {
 	stage uint32
 
 	queue []*wire.Item
+	// window decides when queue is sent. addedBytes is the size of the items that it covers.
+	window     linger.Window
+	addedBytes int
+	// lastLink took the last transfer.
+	lastLink LinkID
 	// sent is ordered by sequence.
 	sent         []sentTransfer
 	sentBytes    int
 	lastSequence uint64
-	sentAt       time.Duration
 	// progressAt is when the outbox was last empty or acknowledged.
 	progressAt time.Duration
 	// acknowledgementDelay is the longest time that a transfer has lately waited for its acknowledgement.
@@ -51,12 +56,32 @@ type sentTransfer struct {
 
 func (o *outbox) isEmpty() bool { return len(o.queue)+len(o.sent) == 0 }
 
-func (o *outbox) add(now time.Duration, item *wire.Item) {
+// add queues an item that must not linger.
+func (o *outbox) add(now time.Duration, item *wire.Item) { o.addLingering(now, item, 0) }
+
+// addLingering queues an item whose deadline is timeLeft away.
+func (o *outbox) addLingering(now time.Duration, item *wire.Item, timeLeft time.Duration) {
 	if o.isEmpty() {
 		o.progressAt = now
 	}
+	if len(o.queue) == 0 {
+		o.addedBytes = 0
+	}
 	o.queue = append(o.queue, item)
-	o.outputBytes += CountOutputBytes(item)
+	outputBytes := CountOutputBytes(item)
+	o.outputBytes += outputBytes
+	o.addedBytes += outputBytes + len(item.Accept) + itemOverheadBytes
+	if o.addedBytes >= linger.FullMessageBytes {
+		timeLeft = 0
+	}
+	o.window.Add(timeLeft)
+}
+
+// joinMessages ends the lingering of the queued items if sends has a message for their link, since both then take one write.
+func (o *outbox) joinMessages(sends []Send) {
+	if len(o.queue) > 0 && slices.ContainsFunc(sends, func(send Send) bool { return send.Link == o.lastLink }) {
+		o.window.Expedite()
+	}
 }
 
 // requeue puts what was sent on link back at the front of the queue, in order.
@@ -71,6 +96,7 @@ func (o *outbox) requeue(link LinkID) {
 	})
 	if len(items) > 0 {
 		o.queue = append(items, o.queue...)
+		o.window.Expedite()
 	}
 }
 
@@ -119,11 +145,15 @@ func (o *outbox) deleteQueued(matches func(*wire.Item) bool) {
 }
 
 // flush calls send for each transfer that is due, and returns the time of the next
-// call. Transfers that are not full are at least interval apart, because a machine's
+// call. Transfers are at least minInterval apart, unless they share a write, because a machine's
 // limit is its message rate. selectLink returns 0 if the items must wait.
-func (o *outbox) flush(now, interval time.Duration, selectLink func([]*wire.Item) LinkID, send func(LinkID, *wire.Transfer)) time.Duration {
-	if len(o.queue) > 0 && now < o.sentAt+interval && o.lastSequence > 0 {
-		return o.sentAt + interval
+func (o *outbox) flush(now, minInterval time.Duration, selectLink func([]*wire.Item) LinkID, send func(LinkID, *wire.Transfer)) time.Duration {
+	if len(o.queue) == 0 {
+		o.addedBytes = 0
+		return Never
+	}
+	if dueAt := o.window.GetDueTime(minInterval); now < dueAt {
+		return dueAt
 	}
 	for len(o.queue) > 0 && o.sentBytes < maxUnacknowledgedBytes {
 		next, count := sentTransfer{sentAt: now}, 0
@@ -144,9 +174,12 @@ func (o *outbox) flush(now, interval time.Duration, selectLink func([]*wire.Item
 		} else {
 			o.queue = o.queue[count:]
 		}
-		o.sent, o.sentBytes, o.sentAt = append(o.sent, next), o.sentBytes+next.sizeBytes, now
+		o.sent, o.sentBytes, o.lastLink = append(o.sent, next), o.sentBytes+next.sizeBytes, next.link
 		next.NeedsAcknowledgement = o.sentBytes > maxUnacknowledgedBytes/4
 		send(next.link, next.Transfer)
+	}
+	if len(o.queue) == 0 {
+		o.window.MarkSent(now)
 	}
 	return Never
 }

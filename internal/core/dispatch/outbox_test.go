@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"example.com/vireo/internal/core/linger"
 	"example.com/vireo/internal/protocol/wire"
 )
 
@@ -71,4 +72,31 @@ func TestOutboxCoalescesWithinTheInterval(t *testing.T) {
 	box.add(0, &wire.Item{Sequence: 3})
 	require.Empty(t, flushSequences(box, 1, interval-1, interval))
 	require.Equal(t, [][]uint64{{2, 3}}, flushSequences(box, 1, interval, interval))
+}
+
+func TestOutboxLingersUntilATightItemAFullMessageOrAnotherWrite(t *testing.T) {
+	const link, now, looseTime = 1, 500 * time.Microsecond, time.Minute
+	for name, test := range map[string]struct {
+		change   func(*outbox)
+		expected [][]uint64
+	}{
+		"nothing":      {func(*outbox) {}, nil},
+		"a tight item": {func(box *outbox) { box.addLingering(now, &wire.Item{Sequence: 4}, 150*time.Millisecond) }, [][]uint64{{3, 4}}},
+		"a full message": {func(box *outbox) {
+			box.addLingering(now, &wire.Item{Sequence: 4, Input: make([]byte, linger.FullMessageBytes)}, looseTime)
+		}, [][]uint64{{3, 4}}},
+		"a message for its link":     {func(box *outbox) { box.joinMessages([]Send{{Link: link}}) }, [][]uint64{{3}}},
+		"a message for another link": {func(box *outbox) { box.joinMessages([]Send{{Link: link + 1}}) }, nil},
+		"a closed link":              {func(box *outbox) { box.requeue(link) }, [][]uint64{{1, 2, 3}}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			box := &outbox{}
+			box.addLingering(0, &wire.Item{Sequence: 1}, looseTime)
+			box.addLingering(0, &wire.Item{Sequence: 2}, looseTime)
+			require.Len(t, flushSequences(box, link, 0, 0), 1, "an idle link does not wait")
+			box.addLingering(0, &wire.Item{Sequence: 3}, looseTime)
+			test.change(box)
+			require.Equal(t, test.expected, flushSequences(box, link, now, 0))
+		})
+	}
 }

@@ -10,6 +10,8 @@ import (
 // routerOwner is a Leader or a Dispatcher.
 type routerOwner interface {
 	send(link LinkID, message *wire.DispatchMessage)
+	// listSends returns the messages of the current pass.
+	listSends() []Send
 	// describeLoad returns the content of a ping.
 	describeLoad(now time.Duration) *wire.HostLoad
 }
@@ -22,15 +24,24 @@ type router struct {
 	outboxes []*outbox
 }
 
+func (l *Leader) listSends() []Send     { return l.pending.Sends }
+func (d *Dispatcher) listSends() []Send { return d.pending.Sends }
+
+// add queues an item that must not linger.
 func (r *router) add(now time.Duration, stage uint32, item *wire.Item) {
+	r.getOutbox(stage).add(now, item)
+}
+
+// getOutbox creates the outbox if needed.
+func (r *router) getOutbox(stage uint32) *outbox {
 	for _, box := range r.outboxes {
 		if box.stage == stage {
-			box.add(now, item)
-			return
+			return box
 		}
 	}
-	r.outboxes = append(r.outboxes, &outbox{stage: stage})
-	r.add(now, stage, item)
+	added := &outbox{stage: stage}
+	r.outboxes = append(r.outboxes, added)
+	return added
 }
 
 func (r *router) addLink(link LinkID, address string) {
@@ -81,23 +92,25 @@ func (r *router) handleAnswer(now time.Duration, link LinkID, answer *wire.HostL
 // flush sends the transfers and pings that are due, and returns the time of the next call.
 // It leaves an outbox as it is if its next transfer is for the router's own host, and returns those.
 func (r *router) flush(now, interval time.Duration, owner routerOwner) (wakeAt time.Duration, local []*outbox) {
+	// The outboxes that are due go first, so that the others can share their writes.
 	wakeAt = Never
-	for _, box := range r.outboxes {
-		var peer *steering.Peer
-		selectLink := func(items []*wire.Item) LinkID {
-			peer = r.shards.Select(box.stage, findTightestDeadline(items))
-			if peer == nil {
-				return 0
-			}
-			return LinkID(peer.Link)
-		}
-		wakeAt = min(wakeAt, box.flush(now, interval, selectLink, func(link LinkID, transfer *wire.Transfer) {
-			peer.RequestPing(transfer.NeedsAcknowledgement)
-			owner.send(link, &wire.DispatchMessage{Transfer: transfer})
-		}))
-		if r.shards.IsSelf(peer) {
+	var storage [8]*outbox
+	waiting := storage[:0]
+	flush := func(box *outbox) (dueAt time.Duration) {
+		dueAt, isLocal := r.flushOutbox(now, interval, box, owner)
+		if isLocal {
 			local = append(local, box)
 		}
+		return dueAt
+	}
+	for _, box := range r.outboxes {
+		if flush(box) != Never {
+			waiting = append(waiting, box)
+		}
+	}
+	for _, box := range waiting {
+		box.joinMessages(owner.listSends())
+		wakeAt = min(wakeAt, flush(box))
 	}
 	ping := func(peer *steering.Peer) {
 		for _, box := range r.outboxes {
@@ -107,6 +120,23 @@ func (r *router) flush(now, interval time.Duration, owner routerOwner) (wakeAt t
 	}
 	divert := func(peer *steering.Peer) { r.requeueTransfers(LinkID(peer.Link)) }
 	return min(wakeAt, r.shards.Poll(now, ping, divert)), local
+}
+
+// flushOutbox returns the time of the next call, and whether the next transfer is for the router's own host.
+func (r *router) flushOutbox(now, interval time.Duration, box *outbox, owner routerOwner) (wakeAt time.Duration, isLocal bool) {
+	var peer *steering.Peer
+	selectLink := func(items []*wire.Item) LinkID {
+		peer = r.shards.Select(box.stage, findTightestDeadline(items))
+		if peer == nil {
+			return 0
+		}
+		return LinkID(peer.Link)
+	}
+	wakeAt = box.flush(now, interval, selectLink, func(link LinkID, transfer *wire.Transfer) {
+		peer.RequestPing(transfer.NeedsAcknowledgement)
+		owner.send(link, &wire.DispatchMessage{Transfer: transfer})
+	})
+	return wakeAt, r.shards.IsSelf(peer)
 }
 
 func findTightestDeadline(items []*wire.Item) time.Duration {

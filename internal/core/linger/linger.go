@@ -39,7 +39,7 @@ type Window struct {
 	// interval is the shortest of the waiting items, and sentInterval that of the message of sentAt.
 	interval, sentInterval time.Duration
 	sentAt                 time.Duration
-	hasSent                bool
+	hasSent, isExpedited   bool
 	// lingerCount is the number of further messages whose items may wait beyond the minimum.
 	lingerCount int
 }
@@ -57,9 +57,14 @@ func (w *Window) AddInterval(interval time.Duration) {
 	w.itemCount++
 }
 
+// Expedite makes the next message due at once.
+func (w *Window) Expedite() { w.isExpedited = true }
+
 // GetDueTime returns the time from which the waiting items must be sent, which may have passed.
 func (w *Window) GetDueTime(minInterval time.Duration) time.Duration {
 	switch {
+	case w.isExpedited:
+		return -Never
 	case w.itemCount == 0:
 		return Never
 	case !w.hasSent:
