@@ -8,6 +8,7 @@ plugins:
 inputs:
   - directory: .
     paths: [internal]
+    exclude_paths: [internal/protocol/wire/transfer.proto]
   - directory: .
     paths: [api]
     # Each type brings the types that it contains.

@@ -267,9 +267,9 @@ func TestOnlyPlainSuccessesGoToTheNextDispatcher(t *testing.T) {
 	f := startReplica(t, stage.PerItem(1, func(_ context.Context, item stage.Item) stage.Result { return results[string(item.Payload)] }))
 	runBatch := func(id uint64, address string) *wire.BatchResult {
 		message := newBatch(1, id, "fails", "succeeds", "final")
-		forwarding := &wire.Forwarding{Address: address, Stage: 5, Indexes: []uint32{0, 1, 2}, QueueUs: make([]uint32, 3)}
+		forwarding := &wire.Forwarding{Address: address, Transfer: &wire.Transfer{Stage: 5}, Indexes: []uint32{0, 1, 2}, QueueUs: make([]uint32, 3)}
 		for sequence := range uint64(3) {
-			forwarding.Items = append(forwarding.Items, &wire.Item{Sequence: sequence, Step: 1, Route: []uint32{4, 5}})
+			forwarding.Transfer.Items = append(forwarding.Transfer.Items, &wire.Item{Sequence: sequence, Step: 1, Route: []uint32{4, 5}})
 		}
 		message.Batch.Forwardings, message.Batch.IsTransactional = []*wire.Forwarding{forwarding}, []bool{true}
 		f.send(0, message)

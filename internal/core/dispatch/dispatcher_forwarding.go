@@ -89,7 +89,7 @@ func (d *Dispatcher) prepareForwardings(b *batch) (forwardings []*wire.Forwardin
 			continue
 		}
 		position := slices.IndexFunc(forwardings, func(other *wire.Forwarding) bool {
-			return other.IsToLeader == isToLeader && other.Stage == next.stage && (!isToLeader || other.Address == d.getCell(source.Cell).leaderAddress)
+			return other.IsToLeader == isToLeader && other.Transfer.Stage == next.stage && (!isToLeader || other.Address == d.getCell(source.Cell).leaderAddress)
 		})
 		if position < 0 {
 			position, forwardings = len(forwardings), append(forwardings, d.createForwarding(next, items[index:]))
@@ -106,22 +106,22 @@ func (d *Dispatcher) prepareForwardings(b *batch) (forwardings []*wire.Forwardin
 		if isToLeader {
 			clearWorkFields(state)
 		}
-		forwarding.Indexes, forwarding.Items = append(forwarding.Indexes, uint32(index)), append(forwarding.Items, state)
+		forwarding.Indexes, forwarding.Transfer.Items = append(forwarding.Indexes, uint32(index)), append(forwarding.Transfer.Items, state)
 		forwarding.QueueUs = append(forwarding.QueueUs, toMicroseconds(items[index].QueueTime))
 		carriedBytes += CountOutputBytes(source)
 	}
 	if carriedBytes > wire.MaxForwardedBytes {
 		return nil
 	}
-	return slices.DeleteFunc(forwardings, func(forwarding *wire.Forwarding) bool { return len(forwarding.Items) == 0 })
+	return slices.DeleteFunc(forwardings, func(forwarding *wire.Forwarding) bool { return len(forwarding.Indexes) == 0 })
 }
 
 // createForwarding chooses the address for the first of items, which is the most urgent, and has room for all.
 func (d *Dispatcher) createForwarding(next destination, items []scheduler.Item) *wire.Forwarding {
 	numbers, first := make([]uint32, 2*len(items)), items[0].Request
 	forwarding := &wire.Forwarding{
-		Stage: next.stage, IsToLeader: next.kind != wire.ItemKind_ITEM_KIND_WORK,
-		Items: make([]*wire.Item, 0, len(items)), Indexes: numbers[:0:len(items)], QueueUs: numbers[len(items):len(items)],
+		Transfer: &wire.Transfer{Stage: next.stage, Items: make([]*wire.Item, 0, len(items))}, IsToLeader: next.kind != wire.ItemKind_ITEM_KIND_WORK,
+		Indexes: numbers[:0:len(items)], QueueUs: numbers[len(items):len(items)],
 	}
 	if forwarding.IsToLeader {
 		forwarding.Address = d.getCell(getItem(first).message.Cell).leaderAddress

@@ -214,7 +214,8 @@ func (d *Dispatcher) detachWaitingItems() {
 
 // detachMessage returns an upper bound of the bytes that it copies. If isLeaderLocal, a large accept or checkpoint stays shared with the leader.
 func (i *item) detachMessage(isLeaderLocal bool) (sizeBytes int) {
-	message := i.message
+	message := cloneWork(i.message) // it shares an allocation with other items
+	i.message, message.Route, message.Timings = message, slices.Clone(message.Route), slices.Clone(message.Timings)
 	if !isLeaderLocal || len(message.Accept) <= smallOutputBytes {
 		message.Accept = bytes.Clone(message.Accept)
 	}

@@ -75,75 +75,6 @@ func (ShardRole) EnumDescriptor() ([]byte, []int) {
 	return file_internal_protocol_wire_dispatch_proto_rawDescGZIP(), []int{0}
 }
 
-type ItemKind int32
-
-const (
-	// To a dispatcher: run the request at route[0].
-	ItemKind_ITEM_KIND_WORK ItemKind = 0
-	// The others go to a leader. Log input, effects and timings, and resume at step.
-	ItemKind_ITEM_KIND_CHECKPOINT ItemKind = 1
-	// Log the outcome: failure if that is set, and otherwise input as the result.
-	ItemKind_ITEM_KIND_COMPLETION ItemKind = 2
-	// Log the attempt counts.
-	ItemKind_ITEM_KIND_RETRY ItemKind = 3
-	// Grant nonce the only run of an at_most_once stage.
-	ItemKind_ITEM_KIND_INTENT ItemKind = 4
-	// The run under nonce has not started and never will.
-	ItemKind_ITEM_KIND_REVOCATION ItemKind = 5
-	// The host has dropped the item, which needs the unavailable object store. With size_bytes, outputs of that size did not fit in the queue at step.
-	// With timings, it also has the input and the effects, from which the leader may resume it at step.
-	ItemKind_ITEM_KIND_POSTPONEMENT ItemKind = 6
-)
-
-// Enum value maps for ItemKind.
-var (
-	ItemKind_name = map[int32]string{
-		0: "ITEM_KIND_WORK",
-		1: "ITEM_KIND_CHECKPOINT",
-		2: "ITEM_KIND_COMPLETION",
-		3: "ITEM_KIND_RETRY",
-		4: "ITEM_KIND_INTENT",
-		5: "ITEM_KIND_REVOCATION",
-		6: "ITEM_KIND_POSTPONEMENT",
-	}
-	ItemKind_value = map[string]int32{
-		"ITEM_KIND_WORK":         0,
-		"ITEM_KIND_CHECKPOINT":   1,
-		"ITEM_KIND_COMPLETION":   2,
-		"ITEM_KIND_RETRY":        3,
-		"ITEM_KIND_INTENT":       4,
-		"ITEM_KIND_REVOCATION":   5,
-		"ITEM_KIND_POSTPONEMENT": 6,
-	}
-)
-
-func (x ItemKind) Enum() *ItemKind {
-	p := new(ItemKind)
-	*p = x
-	return p
-}
-
-func (x ItemKind) String() string {
-	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
-}
-
-func (ItemKind) Descriptor() protoreflect.EnumDescriptor {
-	return file_internal_protocol_wire_dispatch_proto_enumTypes[1].Descriptor()
-}
-
-func (ItemKind) Type() protoreflect.EnumType {
-	return &file_internal_protocol_wire_dispatch_proto_enumTypes[1]
-}
-
-func (x ItemKind) Number() protoreflect.EnumNumber {
-	return protoreflect.EnumNumber(x)
-}
-
-// Deprecated: Use ItemKind.Descriptor instead.
-func (ItemKind) EnumDescriptor() ([]byte, []int) {
-	return file_internal_protocol_wire_dispatch_proto_rawDescGZIP(), []int{1}
-}
-
 // DispatchMessage may set several fields.
 type DispatchMessage struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -958,348 +889,6 @@ func (x *ShardLoad) GetIsStarved() bool {
 	return false
 }
 
-// Transfer carries items to a shard of a stage, or reports to a cell's leader. A leader or a
-// host keeps what it sends until that is acknowledged.
-type Transfer struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// The stage's ID; 0 in a transfer to a leader.
-	Stage    uint32  `protobuf:"varint,1,opt,name=stage,proto3" json:"stage,omitempty"`
-	Sequence uint64  `protobuf:"varint,2,opt,name=sequence,proto3" json:"sequence,omitempty"`
-	Items    []*Item `protobuf:"bytes,3,rep,name=items,proto3" json:"items,omitempty"`
-	// The sender is near its limit of unacknowledged bytes, so the acknowledgement must not wait.
-	NeedsAcknowledgement bool `protobuf:"varint,4,opt,name=needs_acknowledgement,json=needsAcknowledgement,proto3" json:"needs_acknowledgement,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
-}
-
-func (x *Transfer) Reset() {
-	*x = Transfer{}
-	mi := &file_internal_protocol_wire_dispatch_proto_msgTypes[11]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Transfer) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Transfer) ProtoMessage() {}
-
-func (x *Transfer) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_wire_dispatch_proto_msgTypes[11]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Transfer.ProtoReflect.Descriptor instead.
-func (*Transfer) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_wire_dispatch_proto_rawDescGZIP(), []int{11}
-}
-
-func (x *Transfer) GetStage() uint32 {
-	if x != nil {
-		return x.Stage
-	}
-	return 0
-}
-
-func (x *Transfer) GetSequence() uint64 {
-	if x != nil {
-		return x.Sequence
-	}
-	return 0
-}
-
-func (x *Transfer) GetItems() []*Item {
-	if x != nil {
-		return x.Items
-	}
-	return nil
-}
-
-func (x *Transfer) GetNeedsAcknowledgement() bool {
-	if x != nil {
-		return x.NeedsAcknowledgement
-	}
-	return false
-}
-
-// Item is one copy of a request, with all that it has produced since its last
-// checkpoint. It is never modified once it is sent.
-type Item struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	Kind  ItemKind               `protobuf:"varint,1,opt,name=kind,proto3,enum=vireo.wire.ItemKind" json:"kind,omitempty"`
-	// The request's ID.
-	Cell     uint32 `protobuf:"varint,2,opt,name=cell,proto3" json:"cell,omitempty"`
-	Term     uint64 `protobuf:"varint,3,opt,name=term,proto3" json:"term,omitempty"`
-	Sequence uint64 `protobuf:"fixed64,4,opt,name=sequence,proto3" json:"sequence,omitempty"`
-	// The step of the checkpoint that this copy started from, or 0 for the accept. A leader
-	// drops a report whose base is not the request's current one.
-	Base uint32 `protobuf:"varint,5,opt,name=base,proto3" json:"base,omitempty"`
-	// The number of stages of the request's route that are behind it.
-	Step uint32 `protobuf:"varint,6,opt,name=step,proto3" json:"step,omitempty"`
-	// The last stage's output.
-	Input   []byte         `protobuf:"bytes,7,opt,name=input,proto3" json:"input,omitempty"`
-	Effects []*StageEffect `protobuf:"bytes,8,rep,name=effects,proto3" json:"effects,omitempty"`
-	// The timings of all earlier stages, by ID, from SetTiming.
-	Timings []uint32 `protobuf:"varint,9,rep,packed,name=timings,proto3" json:"timings,omitempty"`
-	// The fields of scheduler.History.
-	TotalTimeUs    int64 `protobuf:"zigzag64,10,opt,name=total_time_us,json=totalTimeUs,proto3" json:"total_time_us,omitempty"`
-	EarlierWaitUs  int64 `protobuf:"zigzag64,11,opt,name=earlier_wait_us,json=earlierWaitUs,proto3" json:"earlier_wait_us,omitempty"`
-	PlannedSlackUs int64 `protobuf:"zigzag64,12,opt,name=planned_slack_us,json=plannedSlackUs,proto3" json:"planned_slack_us,omitempty"`
-	ResultSlackUs  int64 `protobuf:"zigzag64,13,opt,name=result_slack_us,json=resultSlackUs,proto3" json:"result_slack_us,omitempty"`
-	// Only for work: the IDs of the stages that are ahead, the encoded Accept, and what
-	// a scheduler needs of it.
-	Route     []uint32 `protobuf:"varint,14,rep,packed,name=route,proto3" json:"route,omitempty"`
-	Accept    []byte   `protobuf:"bytes,15,opt,name=accept,proto3" json:"accept,omitempty"`
-	Stream    uint32   `protobuf:"varint,16,opt,name=stream,proto3" json:"stream,omitempty"`
-	SizeBytes int64    `protobuf:"varint,17,opt,name=size_bytes,json=sizeBytes,proto3" json:"size_bytes,omitempty"`
-	Type      string   `protobuf:"bytes,18,opt,name=type,proto3" json:"type,omitempty"`
-	// The time by which the outcome should commit, on the log clock of the request's cell.
-	DueClockUs int64 `protobuf:"zigzag64,19,opt,name=due_clock_us,json=dueClockUs,proto3" json:"due_clock_us,omitempty"`
-	// A scheduler.Tier.
-	Tier uint32 `protobuf:"varint,40,opt,name=tier,proto3" json:"tier,omitempty"`
-	// The attempts that earlier copies used up. Its id is not set.
-	Retry   *Retry         `protobuf:"bytes,20,opt,name=retry,proto3" json:"retry,omitempty"`
-	Failure *vireov1.Error `protobuf:"bytes,21,opt,name=failure,proto3" json:"failure,omitempty"`
-	Nonce   uint64         `protobuf:"fixed64,22,opt,name=nonce,proto3" json:"nonce,omitempty"`
-	// That of the Accept. A leader drops a report with another.
-	Capability uint64 `protobuf:"fixed64,23,opt,name=capability,proto3" json:"capability,omitempty"`
-	// Only in a stream with fail_late: how long after due_clock_us the deadline passes.
-	TransitUs int64 `protobuf:"varint,24,opt,name=transit_us,json=transitUs,proto3" json:"transit_us,omitempty"`
-	// An earlier copy was lost, perhaps on a link that drops packets. So workers do not forward this one, which nothing would acknowledge.
-	IsResent bool `protobuf:"varint,41,opt,name=is_resent,json=isResent,proto3" json:"is_resent,omitempty"`
-	// Only with failure, in a stream with keep_failed: the step and the input of the first stage whose effect is not in effects.
-	ResumePoint   *Checkpoint `protobuf:"bytes,50,opt,name=resume_point,json=resumePoint,proto3" json:"resume_point,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *Item) Reset() {
-	*x = Item{}
-	mi := &file_internal_protocol_wire_dispatch_proto_msgTypes[12]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Item) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Item) ProtoMessage() {}
-
-func (x *Item) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_wire_dispatch_proto_msgTypes[12]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Item.ProtoReflect.Descriptor instead.
-func (*Item) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_wire_dispatch_proto_rawDescGZIP(), []int{12}
-}
-
-func (x *Item) GetKind() ItemKind {
-	if x != nil {
-		return x.Kind
-	}
-	return ItemKind_ITEM_KIND_WORK
-}
-
-func (x *Item) GetCell() uint32 {
-	if x != nil {
-		return x.Cell
-	}
-	return 0
-}
-
-func (x *Item) GetTerm() uint64 {
-	if x != nil {
-		return x.Term
-	}
-	return 0
-}
-
-func (x *Item) GetSequence() uint64 {
-	if x != nil {
-		return x.Sequence
-	}
-	return 0
-}
-
-func (x *Item) GetBase() uint32 {
-	if x != nil {
-		return x.Base
-	}
-	return 0
-}
-
-func (x *Item) GetStep() uint32 {
-	if x != nil {
-		return x.Step
-	}
-	return 0
-}
-
-func (x *Item) GetInput() []byte {
-	if x != nil {
-		return x.Input
-	}
-	return nil
-}
-
-func (x *Item) GetEffects() []*StageEffect {
-	if x != nil {
-		return x.Effects
-	}
-	return nil
-}
-
-func (x *Item) GetTimings() []uint32 {
-	if x != nil {
-		return x.Timings
-	}
-	return nil
-}
-
-func (x *Item) GetTotalTimeUs() int64 {
-	if x != nil {
-		return x.TotalTimeUs
-	}
-	return 0
-}
-
-func (x *Item) GetEarlierWaitUs() int64 {
-	if x != nil {
-		return x.EarlierWaitUs
-	}
-	return 0
-}
-
-func (x *Item) GetPlannedSlackUs() int64 {
-	if x != nil {
-		return x.PlannedSlackUs
-	}
-	return 0
-}
-
-func (x *Item) GetResultSlackUs() int64 {
-	if x != nil {
-		return x.ResultSlackUs
-	}
-	return 0
-}
-
-func (x *Item) GetRoute() []uint32 {
-	if x != nil {
-		return x.Route
-	}
-	return nil
-}
-
-func (x *Item) GetAccept() []byte {
-	if x != nil {
-		return x.Accept
-	}
-	return nil
-}
-
-func (x *Item) GetStream() uint32 {
-	if x != nil {
-		return x.Stream
-	}
-	return 0
-}
-
-func (x *Item) GetSizeBytes() int64 {
-	if x != nil {
-		return x.SizeBytes
-	}
-	return 0
-}
-
-func (x *Item) GetType() string {
-	if x != nil {
-		return x.Type
-	}
-	return ""
-}
-
-func (x *Item) GetDueClockUs() int64 {
-	if x != nil {
-		return x.DueClockUs
-	}
-	return 0
-}
-
-func (x *Item) GetTier() uint32 {
-	if x != nil {
-		return x.Tier
-	}
-	return 0
-}
-
-func (x *Item) GetRetry() *Retry {
-	if x != nil {
-		return x.Retry
-	}
-	return nil
-}
-
-func (x *Item) GetFailure() *vireov1.Error {
-	if x != nil {
-		return x.Failure
-	}
-	return nil
-}
-
-func (x *Item) GetNonce() uint64 {
-	if x != nil {
-		return x.Nonce
-	}
-	return 0
-}
-
-func (x *Item) GetCapability() uint64 {
-	if x != nil {
-		return x.Capability
-	}
-	return 0
-}
-
-func (x *Item) GetTransitUs() int64 {
-	if x != nil {
-		return x.TransitUs
-	}
-	return 0
-}
-
-func (x *Item) GetIsResent() bool {
-	if x != nil {
-		return x.IsResent
-	}
-	return false
-}
-
-func (x *Item) GetResumePoint() *Checkpoint {
-	if x != nil {
-		return x.ResumePoint
-	}
-	return nil
-}
-
 // IntentVerdict answers one ITEM_KIND_INTENT. It grants only once the intent has committed.
 type IntentVerdict struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1313,7 +902,7 @@ type IntentVerdict struct {
 
 func (x *IntentVerdict) Reset() {
 	*x = IntentVerdict{}
-	mi := &file_internal_protocol_wire_dispatch_proto_msgTypes[13]
+	mi := &file_internal_protocol_wire_dispatch_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1325,7 +914,7 @@ func (x *IntentVerdict) String() string {
 func (*IntentVerdict) ProtoMessage() {}
 
 func (x *IntentVerdict) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_wire_dispatch_proto_msgTypes[13]
+	mi := &file_internal_protocol_wire_dispatch_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1338,7 +927,7 @@ func (x *IntentVerdict) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IntentVerdict.ProtoReflect.Descriptor instead.
 func (*IntentVerdict) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_wire_dispatch_proto_rawDescGZIP(), []int{13}
+	return file_internal_protocol_wire_dispatch_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *IntentVerdict) GetNonce() uint64 {
@@ -1403,7 +992,7 @@ type Probe struct {
 
 func (x *Probe) Reset() {
 	*x = Probe{}
-	mi := &file_internal_protocol_wire_dispatch_proto_msgTypes[14]
+	mi := &file_internal_protocol_wire_dispatch_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1415,7 +1004,7 @@ func (x *Probe) String() string {
 func (*Probe) ProtoMessage() {}
 
 func (x *Probe) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_wire_dispatch_proto_msgTypes[14]
+	mi := &file_internal_protocol_wire_dispatch_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1428,7 +1017,7 @@ func (x *Probe) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Probe.ProtoReflect.Descriptor instead.
 func (*Probe) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_wire_dispatch_proto_rawDescGZIP(), []int{14}
+	return file_internal_protocol_wire_dispatch_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Probe) GetCell() uint32 {
@@ -1540,7 +1129,7 @@ type Cancellations struct {
 
 func (x *Cancellations) Reset() {
 	*x = Cancellations{}
-	mi := &file_internal_protocol_wire_dispatch_proto_msgTypes[15]
+	mi := &file_internal_protocol_wire_dispatch_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1552,7 +1141,7 @@ func (x *Cancellations) String() string {
 func (*Cancellations) ProtoMessage() {}
 
 func (x *Cancellations) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_wire_dispatch_proto_msgTypes[15]
+	mi := &file_internal_protocol_wire_dispatch_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1565,7 +1154,7 @@ func (x *Cancellations) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Cancellations.ProtoReflect.Descriptor instead.
 func (*Cancellations) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_wire_dispatch_proto_rawDescGZIP(), []int{15}
+	return file_internal_protocol_wire_dispatch_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Cancellations) GetTerms() []uint64 {
@@ -1610,7 +1199,7 @@ type HostStatus struct {
 
 func (x *HostStatus) Reset() {
 	*x = HostStatus{}
-	mi := &file_internal_protocol_wire_dispatch_proto_msgTypes[16]
+	mi := &file_internal_protocol_wire_dispatch_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1622,7 +1211,7 @@ func (x *HostStatus) String() string {
 func (*HostStatus) ProtoMessage() {}
 
 func (x *HostStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_wire_dispatch_proto_msgTypes[16]
+	mi := &file_internal_protocol_wire_dispatch_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1635,7 +1224,7 @@ func (x *HostStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HostStatus.ProtoReflect.Descriptor instead.
 func (*HostStatus) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_wire_dispatch_proto_rawDescGZIP(), []int{16}
+	return file_internal_protocol_wire_dispatch_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *HostStatus) GetClockUs() int64 {
@@ -1745,7 +1334,7 @@ type StageReport struct {
 
 func (x *StageReport) Reset() {
 	*x = StageReport{}
-	mi := &file_internal_protocol_wire_dispatch_proto_msgTypes[17]
+	mi := &file_internal_protocol_wire_dispatch_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1757,7 +1346,7 @@ func (x *StageReport) String() string {
 func (*StageReport) ProtoMessage() {}
 
 func (x *StageReport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_wire_dispatch_proto_msgTypes[17]
+	mi := &file_internal_protocol_wire_dispatch_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1770,7 +1359,7 @@ func (x *StageReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StageReport.ProtoReflect.Descriptor instead.
 func (*StageReport) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_wire_dispatch_proto_rawDescGZIP(), []int{17}
+	return file_internal_protocol_wire_dispatch_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *StageReport) GetStage() uint32 {
@@ -1859,7 +1448,7 @@ type Inventory struct {
 
 func (x *Inventory) Reset() {
 	*x = Inventory{}
-	mi := &file_internal_protocol_wire_dispatch_proto_msgTypes[18]
+	mi := &file_internal_protocol_wire_dispatch_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1871,7 +1460,7 @@ func (x *Inventory) String() string {
 func (*Inventory) ProtoMessage() {}
 
 func (x *Inventory) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_wire_dispatch_proto_msgTypes[18]
+	mi := &file_internal_protocol_wire_dispatch_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1884,7 +1473,7 @@ func (x *Inventory) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Inventory.ProtoReflect.Descriptor instead.
 func (*Inventory) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_wire_dispatch_proto_rawDescGZIP(), []int{18}
+	return file_internal_protocol_wire_dispatch_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Inventory) GetRound() uint64 {
@@ -1941,7 +1530,7 @@ type OutputQueue struct {
 
 func (x *OutputQueue) Reset() {
 	*x = OutputQueue{}
-	mi := &file_internal_protocol_wire_dispatch_proto_msgTypes[19]
+	mi := &file_internal_protocol_wire_dispatch_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1953,7 +1542,7 @@ func (x *OutputQueue) String() string {
 func (*OutputQueue) ProtoMessage() {}
 
 func (x *OutputQueue) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_wire_dispatch_proto_msgTypes[19]
+	mi := &file_internal_protocol_wire_dispatch_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1966,7 +1555,7 @@ func (x *OutputQueue) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OutputQueue.ProtoReflect.Descriptor instead.
 func (*OutputQueue) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_wire_dispatch_proto_rawDescGZIP(), []int{19}
+	return file_internal_protocol_wire_dispatch_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *OutputQueue) GetStream() uint32 {
@@ -2002,7 +1591,7 @@ type HostEvent struct {
 
 func (x *HostEvent) Reset() {
 	*x = HostEvent{}
-	mi := &file_internal_protocol_wire_dispatch_proto_msgTypes[20]
+	mi := &file_internal_protocol_wire_dispatch_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2014,7 +1603,7 @@ func (x *HostEvent) String() string {
 func (*HostEvent) ProtoMessage() {}
 
 func (x *HostEvent) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_wire_dispatch_proto_msgTypes[20]
+	mi := &file_internal_protocol_wire_dispatch_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2027,7 +1616,7 @@ func (x *HostEvent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HostEvent.ProtoReflect.Descriptor instead.
 func (*HostEvent) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_wire_dispatch_proto_rawDescGZIP(), []int{20}
+	return file_internal_protocol_wire_dispatch_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *HostEvent) GetKind() int32 {
@@ -2049,7 +1638,7 @@ var File_internal_protocol_wire_dispatch_proto protoreflect.FileDescriptor
 const file_internal_protocol_wire_dispatch_proto_rawDesc = "" +
 	"\n" +
 	"%internal/protocol/wire/dispatch.proto\x12\n" +
-	"vireo.wire\x1a\x17api/vireov1/admin.proto\x1a\x1aapi/vireov1/requests.proto\x1a'internal/protocol/wire/leadership.proto\x1a#internal/protocol/wire/ledger.proto\x1a&internal/protocol/wire/partition.proto\"\xec\x05\n" +
+	"vireo.wire\x1a\x17api/vireov1/admin.proto\x1a\x1aapi/vireov1/requests.proto\x1a!internal/protocol/wire/item.proto\x1a'internal/protocol/wire/leadership.proto\x1a&internal/protocol/wire/partition.proto\x1a%internal/protocol/wire/transfer.proto\"\xec\x05\n" +
 	"\x0fDispatchMessage\x126\n" +
 	"\n" +
 	"leadership\x18\x01 \x01(\v2\x16.vireo.wire.LeadershipR\n" +
@@ -2114,46 +1703,7 @@ const file_internal_protocol_wire_dispatch_proto_rawDesc = "" +
 	"\x10assigned_workers\x18\x14 \x01(\rR\x0fassignedWorkers\x12'\n" +
 	"\x0fcontinued_share\x18\x15 \x01(\x02R\x0econtinuedShare\x12\x1d\n" +
 	"\n" +
-	"is_starved\x18\x16 \x01(\bR\tisStarved\"\x99\x01\n" +
-	"\bTransfer\x12\x14\n" +
-	"\x05stage\x18\x01 \x01(\rR\x05stage\x12\x1a\n" +
-	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12&\n" +
-	"\x05items\x18\x03 \x03(\v2\x10.vireo.wire.ItemR\x05items\x123\n" +
-	"\x15needs_acknowledgement\x18\x04 \x01(\bR\x14needsAcknowledgement\"\xcd\x06\n" +
-	"\x04Item\x12(\n" +
-	"\x04kind\x18\x01 \x01(\x0e2\x14.vireo.wire.ItemKindR\x04kind\x12\x12\n" +
-	"\x04cell\x18\x02 \x01(\rR\x04cell\x12\x12\n" +
-	"\x04term\x18\x03 \x01(\x04R\x04term\x12\x1a\n" +
-	"\bsequence\x18\x04 \x01(\x06R\bsequence\x12\x12\n" +
-	"\x04base\x18\x05 \x01(\rR\x04base\x12\x12\n" +
-	"\x04step\x18\x06 \x01(\rR\x04step\x12\x14\n" +
-	"\x05input\x18\a \x01(\fR\x05input\x121\n" +
-	"\aeffects\x18\b \x03(\v2\x17.vireo.wire.StageEffectR\aeffects\x12\x18\n" +
-	"\atimings\x18\t \x03(\rR\atimings\x12\"\n" +
-	"\rtotal_time_us\x18\n" +
-	" \x01(\x12R\vtotalTimeUs\x12&\n" +
-	"\x0fearlier_wait_us\x18\v \x01(\x12R\rearlierWaitUs\x12(\n" +
-	"\x10planned_slack_us\x18\f \x01(\x12R\x0eplannedSlackUs\x12&\n" +
-	"\x0fresult_slack_us\x18\r \x01(\x12R\rresultSlackUs\x12\x14\n" +
-	"\x05route\x18\x0e \x03(\rR\x05route\x12\x16\n" +
-	"\x06accept\x18\x0f \x01(\fR\x06accept\x12\x16\n" +
-	"\x06stream\x18\x10 \x01(\rR\x06stream\x12\x1d\n" +
-	"\n" +
-	"size_bytes\x18\x11 \x01(\x03R\tsizeBytes\x12\x12\n" +
-	"\x04type\x18\x12 \x01(\tR\x04type\x12 \n" +
-	"\fdue_clock_us\x18\x13 \x01(\x12R\n" +
-	"dueClockUs\x12\x12\n" +
-	"\x04tier\x18( \x01(\rR\x04tier\x12'\n" +
-	"\x05retry\x18\x14 \x01(\v2\x11.vireo.wire.RetryR\x05retry\x12)\n" +
-	"\afailure\x18\x15 \x01(\v2\x0f.vireo.v1.ErrorR\afailure\x12\x14\n" +
-	"\x05nonce\x18\x16 \x01(\x06R\x05nonce\x12\x1e\n" +
-	"\n" +
-	"capability\x18\x17 \x01(\x06R\n" +
-	"capability\x12\x1d\n" +
-	"\n" +
-	"transit_us\x18\x18 \x01(\x03R\ttransitUs\x12\x1b\n" +
-	"\tis_resent\x18) \x01(\bR\bisResent\x129\n" +
-	"\fresume_point\x182 \x01(\v2\x16.vireo.wire.CheckpointR\vresumePoint\"t\n" +
+	"is_starved\x18\x16 \x01(\bR\tisStarved\"t\n" +
 	"\rIntentVerdict\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x1a\n" +
@@ -2230,15 +1780,7 @@ const file_internal_protocol_wire_dispatch_proto_rawDesc = "" +
 	"\tShardRole\x12\x13\n" +
 	"\x0fSHARD_ROLE_NONE\x10\x00\x12\x16\n" +
 	"\x12SHARD_ROLE_STANDBY\x10\x01\x12\x15\n" +
-	"\x11SHARD_ROLE_ACTIVE\x10\x02*\xb3\x01\n" +
-	"\bItemKind\x12\x12\n" +
-	"\x0eITEM_KIND_WORK\x10\x00\x12\x18\n" +
-	"\x14ITEM_KIND_CHECKPOINT\x10\x01\x12\x18\n" +
-	"\x14ITEM_KIND_COMPLETION\x10\x02\x12\x13\n" +
-	"\x0fITEM_KIND_RETRY\x10\x03\x12\x14\n" +
-	"\x10ITEM_KIND_INTENT\x10\x04\x12\x18\n" +
-	"\x14ITEM_KIND_REVOCATION\x10\x05\x12\x1a\n" +
-	"\x16ITEM_KIND_POSTPONEMENT\x10\x06B*Z(example.com/vireo/internal/protocol/wireb\x06proto3"
+	"\x11SHARD_ROLE_ACTIVE\x10\x02B*Z(example.com/vireo/internal/protocol/wireb\x06proto3"
 
 var (
 	file_internal_protocol_wire_dispatch_proto_rawDescOnce sync.Once
@@ -2252,83 +1794,72 @@ func file_internal_protocol_wire_dispatch_proto_rawDescGZIP() []byte {
 	return file_internal_protocol_wire_dispatch_proto_rawDescData
 }
 
-var file_internal_protocol_wire_dispatch_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_internal_protocol_wire_dispatch_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
+var file_internal_protocol_wire_dispatch_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
+var file_internal_protocol_wire_dispatch_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
 var file_internal_protocol_wire_dispatch_proto_goTypes = []any{
 	(ShardRole)(0),                // 0: vireo.wire.ShardRole
-	(ItemKind)(0),                 // 1: vireo.wire.ItemKind
-	(*DispatchMessage)(nil),       // 2: vireo.wire.DispatchMessage
-	(*ProgressQuery)(nil),         // 3: vireo.wire.ProgressQuery
-	(*ProgressAnswer)(nil),        // 4: vireo.wire.ProgressAnswer
-	(*StageWorkers)(nil),          // 5: vireo.wire.StageWorkers
-	(*ItemProgress)(nil),          // 6: vireo.wire.ItemProgress
-	(*HostHello)(nil),             // 7: vireo.wire.HostHello
-	(*Assignment)(nil),            // 8: vireo.wire.Assignment
-	(*Roster)(nil),                // 9: vireo.wire.Roster
-	(*Shard)(nil),                 // 10: vireo.wire.Shard
-	(*HostLoad)(nil),              // 11: vireo.wire.HostLoad
-	(*ShardLoad)(nil),             // 12: vireo.wire.ShardLoad
-	(*Transfer)(nil),              // 13: vireo.wire.Transfer
-	(*Item)(nil),                  // 14: vireo.wire.Item
-	(*IntentVerdict)(nil),         // 15: vireo.wire.IntentVerdict
-	(*Probe)(nil),                 // 16: vireo.wire.Probe
-	(*Cancellations)(nil),         // 17: vireo.wire.Cancellations
-	(*HostStatus)(nil),            // 18: vireo.wire.HostStatus
-	(*StageReport)(nil),           // 19: vireo.wire.StageReport
-	(*Inventory)(nil),             // 20: vireo.wire.Inventory
-	(*OutputQueue)(nil),           // 21: vireo.wire.OutputQueue
-	(*HostEvent)(nil),             // 22: vireo.wire.HostEvent
-	(*Leadership)(nil),            // 23: vireo.wire.Leadership
-	(*BalanceOrder)(nil),          // 24: vireo.wire.BalanceOrder
-	(*WorkerCensus)(nil),          // 25: vireo.wire.WorkerCensus
-	(*vireov1.StreamWorkers)(nil), // 26: vireo.v1.StreamWorkers
-	(*vireov1.Progress)(nil),      // 27: vireo.v1.Progress
-	(*StageEffect)(nil),           // 28: vireo.wire.StageEffect
-	(*Retry)(nil),                 // 29: vireo.wire.Retry
-	(*vireov1.Error)(nil),         // 30: vireo.v1.Error
-	(*Checkpoint)(nil),            // 31: vireo.wire.Checkpoint
-	(*vireov1.CanaryStatus)(nil),  // 32: vireo.v1.CanaryStatus
+	(*DispatchMessage)(nil),       // 1: vireo.wire.DispatchMessage
+	(*ProgressQuery)(nil),         // 2: vireo.wire.ProgressQuery
+	(*ProgressAnswer)(nil),        // 3: vireo.wire.ProgressAnswer
+	(*StageWorkers)(nil),          // 4: vireo.wire.StageWorkers
+	(*ItemProgress)(nil),          // 5: vireo.wire.ItemProgress
+	(*HostHello)(nil),             // 6: vireo.wire.HostHello
+	(*Assignment)(nil),            // 7: vireo.wire.Assignment
+	(*Roster)(nil),                // 8: vireo.wire.Roster
+	(*Shard)(nil),                 // 9: vireo.wire.Shard
+	(*HostLoad)(nil),              // 10: vireo.wire.HostLoad
+	(*ShardLoad)(nil),             // 11: vireo.wire.ShardLoad
+	(*IntentVerdict)(nil),         // 12: vireo.wire.IntentVerdict
+	(*Probe)(nil),                 // 13: vireo.wire.Probe
+	(*Cancellations)(nil),         // 14: vireo.wire.Cancellations
+	(*HostStatus)(nil),            // 15: vireo.wire.HostStatus
+	(*StageReport)(nil),           // 16: vireo.wire.StageReport
+	(*Inventory)(nil),             // 17: vireo.wire.Inventory
+	(*OutputQueue)(nil),           // 18: vireo.wire.OutputQueue
+	(*HostEvent)(nil),             // 19: vireo.wire.HostEvent
+	(*Leadership)(nil),            // 20: vireo.wire.Leadership
+	(*Transfer)(nil),              // 21: vireo.wire.Transfer
+	(*BalanceOrder)(nil),          // 22: vireo.wire.BalanceOrder
+	(*WorkerCensus)(nil),          // 23: vireo.wire.WorkerCensus
+	(*Item)(nil),                  // 24: vireo.wire.Item
+	(*vireov1.StreamWorkers)(nil), // 25: vireo.v1.StreamWorkers
+	(*vireov1.Progress)(nil),      // 26: vireo.v1.Progress
+	(*vireov1.CanaryStatus)(nil),  // 27: vireo.v1.CanaryStatus
 }
 var file_internal_protocol_wire_dispatch_proto_depIdxs = []int32{
-	23, // 0: vireo.wire.DispatchMessage.leadership:type_name -> vireo.wire.Leadership
-	7,  // 1: vireo.wire.DispatchMessage.hello:type_name -> vireo.wire.HostHello
-	13, // 2: vireo.wire.DispatchMessage.transfer:type_name -> vireo.wire.Transfer
-	11, // 3: vireo.wire.DispatchMessage.ping:type_name -> vireo.wire.HostLoad
-	11, // 4: vireo.wire.DispatchMessage.answer:type_name -> vireo.wire.HostLoad
-	16, // 5: vireo.wire.DispatchMessage.probe:type_name -> vireo.wire.Probe
-	18, // 6: vireo.wire.DispatchMessage.status:type_name -> vireo.wire.HostStatus
-	15, // 7: vireo.wire.DispatchMessage.verdicts:type_name -> vireo.wire.IntentVerdict
-	3,  // 8: vireo.wire.DispatchMessage.progress_query:type_name -> vireo.wire.ProgressQuery
-	4,  // 9: vireo.wire.DispatchMessage.progress_answer:type_name -> vireo.wire.ProgressAnswer
-	24, // 10: vireo.wire.DispatchMessage.balance_order:type_name -> vireo.wire.BalanceOrder
-	25, // 11: vireo.wire.DispatchMessage.census:type_name -> vireo.wire.WorkerCensus
-	14, // 12: vireo.wire.ProgressQuery.items:type_name -> vireo.wire.Item
-	6,  // 13: vireo.wire.ProgressAnswer.items:type_name -> vireo.wire.ItemProgress
-	5,  // 14: vireo.wire.ProgressAnswer.stages:type_name -> vireo.wire.StageWorkers
-	26, // 15: vireo.wire.StageWorkers.streams:type_name -> vireo.v1.StreamWorkers
-	27, // 16: vireo.wire.ItemProgress.progress:type_name -> vireo.v1.Progress
-	10, // 17: vireo.wire.Roster.shards:type_name -> vireo.wire.Shard
-	12, // 18: vireo.wire.HostLoad.shards:type_name -> vireo.wire.ShardLoad
-	14, // 19: vireo.wire.Transfer.items:type_name -> vireo.wire.Item
-	1,  // 20: vireo.wire.Item.kind:type_name -> vireo.wire.ItemKind
-	28, // 21: vireo.wire.Item.effects:type_name -> vireo.wire.StageEffect
-	29, // 22: vireo.wire.Item.retry:type_name -> vireo.wire.Retry
-	30, // 23: vireo.wire.Item.failure:type_name -> vireo.v1.Error
-	31, // 24: vireo.wire.Item.resume_point:type_name -> vireo.wire.Checkpoint
-	17, // 25: vireo.wire.Probe.cancellations:type_name -> vireo.wire.Cancellations
-	9,  // 26: vireo.wire.Probe.roster:type_name -> vireo.wire.Roster
-	8,  // 27: vireo.wire.Probe.assignment:type_name -> vireo.wire.Assignment
-	19, // 28: vireo.wire.HostStatus.stages:type_name -> vireo.wire.StageReport
-	20, // 29: vireo.wire.HostStatus.inventory:type_name -> vireo.wire.Inventory
-	22, // 30: vireo.wire.HostStatus.events:type_name -> vireo.wire.HostEvent
-	0,  // 31: vireo.wire.StageReport.role:type_name -> vireo.wire.ShardRole
-	32, // 32: vireo.wire.StageReport.canary:type_name -> vireo.v1.CanaryStatus
-	21, // 33: vireo.wire.Inventory.output_queues:type_name -> vireo.wire.OutputQueue
-	34, // [34:34] is the sub-list for method output_type
-	34, // [34:34] is the sub-list for method input_type
-	34, // [34:34] is the sub-list for extension type_name
-	34, // [34:34] is the sub-list for extension extendee
-	0,  // [0:34] is the sub-list for field type_name
+	20, // 0: vireo.wire.DispatchMessage.leadership:type_name -> vireo.wire.Leadership
+	6,  // 1: vireo.wire.DispatchMessage.hello:type_name -> vireo.wire.HostHello
+	21, // 2: vireo.wire.DispatchMessage.transfer:type_name -> vireo.wire.Transfer
+	10, // 3: vireo.wire.DispatchMessage.ping:type_name -> vireo.wire.HostLoad
+	10, // 4: vireo.wire.DispatchMessage.answer:type_name -> vireo.wire.HostLoad
+	13, // 5: vireo.wire.DispatchMessage.probe:type_name -> vireo.wire.Probe
+	15, // 6: vireo.wire.DispatchMessage.status:type_name -> vireo.wire.HostStatus
+	12, // 7: vireo.wire.DispatchMessage.verdicts:type_name -> vireo.wire.IntentVerdict
+	2,  // 8: vireo.wire.DispatchMessage.progress_query:type_name -> vireo.wire.ProgressQuery
+	3,  // 9: vireo.wire.DispatchMessage.progress_answer:type_name -> vireo.wire.ProgressAnswer
+	22, // 10: vireo.wire.DispatchMessage.balance_order:type_name -> vireo.wire.BalanceOrder
+	23, // 11: vireo.wire.DispatchMessage.census:type_name -> vireo.wire.WorkerCensus
+	24, // 12: vireo.wire.ProgressQuery.items:type_name -> vireo.wire.Item
+	5,  // 13: vireo.wire.ProgressAnswer.items:type_name -> vireo.wire.ItemProgress
+	4,  // 14: vireo.wire.ProgressAnswer.stages:type_name -> vireo.wire.StageWorkers
+	25, // 15: vireo.wire.StageWorkers.streams:type_name -> vireo.v1.StreamWorkers
+	26, // 16: vireo.wire.ItemProgress.progress:type_name -> vireo.v1.Progress
+	9,  // 17: vireo.wire.Roster.shards:type_name -> vireo.wire.Shard
+	11, // 18: vireo.wire.HostLoad.shards:type_name -> vireo.wire.ShardLoad
+	14, // 19: vireo.wire.Probe.cancellations:type_name -> vireo.wire.Cancellations
+	8,  // 20: vireo.wire.Probe.roster:type_name -> vireo.wire.Roster
+	7,  // 21: vireo.wire.Probe.assignment:type_name -> vireo.wire.Assignment
+	16, // 22: vireo.wire.HostStatus.stages:type_name -> vireo.wire.StageReport
+	17, // 23: vireo.wire.HostStatus.inventory:type_name -> vireo.wire.Inventory
+	19, // 24: vireo.wire.HostStatus.events:type_name -> vireo.wire.HostEvent
+	0,  // 25: vireo.wire.StageReport.role:type_name -> vireo.wire.ShardRole
+	27, // 26: vireo.wire.StageReport.canary:type_name -> vireo.v1.CanaryStatus
+	18, // 27: vireo.wire.Inventory.output_queues:type_name -> vireo.wire.OutputQueue
+	28, // [28:28] is the sub-list for method output_type
+	28, // [28:28] is the sub-list for method input_type
+	28, // [28:28] is the sub-list for extension type_name
+	28, // [28:28] is the sub-list for extension extendee
+	0,  // [0:28] is the sub-list for field type_name
 }
 
 func init() { file_internal_protocol_wire_dispatch_proto_init() }
@@ -2336,16 +1867,17 @@ func file_internal_protocol_wire_dispatch_proto_init() {
 	if File_internal_protocol_wire_dispatch_proto != nil {
 		return
 	}
+	file_internal_protocol_wire_item_proto_init()
 	file_internal_protocol_wire_leadership_proto_init()
-	file_internal_protocol_wire_ledger_proto_init()
 	file_internal_protocol_wire_partition_proto_init()
+	file_internal_protocol_wire_transfer_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_protocol_wire_dispatch_proto_rawDesc), len(file_internal_protocol_wire_dispatch_proto_rawDesc)),
-			NumEnums:      2,
-			NumMessages:   21,
+			NumEnums:      1,
+			NumMessages:   19,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

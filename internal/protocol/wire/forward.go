@@ -48,10 +48,10 @@ func (b *Batch) TakeForwardings(result *BatchResult) []*Forwarding {
 // Forward returns a transfer of the items of forwarding that simply succeeded, or nil if there are none.
 // Unless it is for a leader, their outputs and effects leave result, whose times must be set.
 func (b *Batch) Forward(forwarding *Forwarding, result *BatchResult) *Transfer {
-	transfer := &Transfer{Stage: forwarding.Stage, Items: forwarding.Items[:0]}
+	transfer := &Transfer{Stage: forwarding.Transfer.Stage, Items: forwarding.Transfer.Items[:0]}
 	timing := pb.StageTiming{RunUs: uint32(result.RunUs), BatchSize: uint32(len(b.Accepts))}
 	memberCount := len(b.IsTransactional)
-	for position, item := range forwarding.Items {
+	for position, item := range forwarding.Transfer.Items {
 		index := int(forwarding.Indexes[position])
 		if result.Statuses[index] != ItemStatus_ITEM_STATUS_SUCCEEDED || result.FindForbiddenEffect(index, b.IsTransactional) >= 0 {
 			continue

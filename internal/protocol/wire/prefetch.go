@@ -74,8 +74,8 @@ func (m *ToWorker) Prefetch() {
 		prefetch.Slice(m.Batch.Inputs[index])
 	}
 	for _, forwarding := range m.Batch.GetForwardings() {
-		PrefetchItems(forwarding.Items)
-		PrefetchPayloads(forwarding.Items)
+		PrefetchItems(forwarding.Transfer.Items)
+		PrefetchPayloads(forwarding.Transfer.Items)
 	}
 }
 

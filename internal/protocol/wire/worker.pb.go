@@ -1255,13 +1255,11 @@ func (x *StoreSettings) GetIsAtMostOnce() bool {
 type Forwarding struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Address string                 `protobuf:"bytes,1,opt,name=address,proto3" json:"address,omitempty"`
-	// The items go to a shard of stage, or as reports to a leader.
-	Stage      uint32 `protobuf:"varint,2,opt,name=stage,proto3" json:"stage,omitempty"`
-	IsToLeader bool   `protobuf:"varint,3,opt,name=is_to_leader,json=isToLeader,proto3" json:"is_to_leader,omitempty"`
-	// For each item, its index in the batch, its state without accept and input, and its queue time.
-	// The state's kind is the one to forward.
+	// Its items go to a shard of its stage, or as reports to a leader. They lack accept and input, and have the kind to forward.
+	Transfer   *Transfer `protobuf:"bytes,2,opt,name=transfer,proto3" json:"transfer,omitempty"`
+	IsToLeader bool      `protobuf:"varint,3,opt,name=is_to_leader,json=isToLeader,proto3" json:"is_to_leader,omitempty"`
+	// For each item of transfer, its index in the batch and its queue time.
 	Indexes       []uint32 `protobuf:"varint,4,rep,packed,name=indexes,proto3" json:"indexes,omitempty"`
-	Items         []*Item  `protobuf:"bytes,5,rep,name=items,proto3" json:"items,omitempty"`
 	QueueUs       []uint32 `protobuf:"varint,6,rep,packed,name=queue_us,json=queueUs,proto3" json:"queue_us,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1304,11 +1302,11 @@ func (x *Forwarding) GetAddress() string {
 	return ""
 }
 
-func (x *Forwarding) GetStage() uint32 {
+func (x *Forwarding) GetTransfer() *Transfer {
 	if x != nil {
-		return x.Stage
+		return x.Transfer
 	}
-	return 0
+	return nil
 }
 
 func (x *Forwarding) GetIsToLeader() bool {
@@ -1321,13 +1319,6 @@ func (x *Forwarding) GetIsToLeader() bool {
 func (x *Forwarding) GetIndexes() []uint32 {
 	if x != nil {
 		return x.Indexes
-	}
-	return nil
-}
-
-func (x *Forwarding) GetItems() []*Item {
-	if x != nil {
-		return x.Items
 	}
 	return nil
 }
@@ -1587,7 +1578,7 @@ var File_internal_protocol_wire_worker_proto protoreflect.FileDescriptor
 const file_internal_protocol_wire_worker_proto_rawDesc = "" +
 	"\n" +
 	"#internal/protocol/wire/worker.proto\x12\n" +
-	"vireo.wire\x1a%internal/protocol/wire/dispatch.proto\x1a&internal/protocol/wire/partition.proto\"\xc2\x05\n" +
+	"vireo.wire\x1a%internal/protocol/wire/dispatch.proto\x1a&internal/protocol/wire/partition.proto\x1a%internal/protocol/wire/transfer.proto\"\xc2\x05\n" +
 	"\n" +
 	"FromWorker\x12-\n" +
 	"\x05hello\x18\x01 \x01(\v2\x17.vireo.wire.WorkerHelloR\x05hello\x12\x19\n" +
@@ -1694,15 +1685,14 @@ const file_internal_protocol_wire_worker_proto_rawDesc = "" +
 	"\x03url\x18\x01 \x01(\tR\x03url\x12\x1d\n" +
 	"\n" +
 	"restore_id\x18\x02 \x01(\x04R\trestoreId\x12%\n" +
-	"\x0fis_at_most_once\x18\x03 \x01(\bR\fisAtMostOnceJ\x04\b\x04\x10\x05\"\xbb\x01\n" +
+	"\x0fis_at_most_once\x18\x03 \x01(\bR\fisAtMostOnceJ\x04\b\x04\x10\x05\"\xaf\x01\n" +
 	"\n" +
 	"Forwarding\x12\x18\n" +
-	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x14\n" +
-	"\x05stage\x18\x02 \x01(\rR\x05stage\x12 \n" +
+	"\aaddress\x18\x01 \x01(\tR\aaddress\x120\n" +
+	"\btransfer\x18\x02 \x01(\v2\x14.vireo.wire.TransferR\btransfer\x12 \n" +
 	"\fis_to_leader\x18\x03 \x01(\bR\n" +
 	"isToLeader\x12\x18\n" +
-	"\aindexes\x18\x04 \x03(\rR\aindexes\x12&\n" +
-	"\x05items\x18\x05 \x03(\v2\x10.vireo.wire.ItemR\x05items\x12\x19\n" +
+	"\aindexes\x18\x04 \x03(\rR\aindexes\x12\x19\n" +
 	"\bqueue_us\x18\x06 \x03(\rR\aqueueUs\"\xa9\x04\n" +
 	"\vBatchResult\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x0e\n" +
@@ -1777,7 +1767,6 @@ var file_internal_protocol_wire_worker_proto_goTypes = []any{
 	(*Transfer)(nil),            // 16: vireo.wire.Transfer
 	(*PartitionAssignment)(nil), // 17: vireo.wire.PartitionAssignment
 	(ShardRole)(0),              // 18: vireo.wire.ShardRole
-	(*Item)(nil),                // 19: vireo.wire.Item
 }
 var file_internal_protocol_wire_worker_proto_depIdxs = []int32{
 	5,  // 0: vireo.wire.FromWorker.hello:type_name -> vireo.wire.WorkerHello
@@ -1797,7 +1786,7 @@ var file_internal_protocol_wire_worker_proto_depIdxs = []int32{
 	18, // 14: vireo.wire.Directory.role:type_name -> vireo.wire.ShardRole
 	13, // 15: vireo.wire.Batch.forwardings:type_name -> vireo.wire.Forwarding
 	12, // 16: vireo.wire.Batch.store:type_name -> vireo.wire.StoreSettings
-	19, // 17: vireo.wire.Forwarding.items:type_name -> vireo.wire.Item
+	16, // 17: vireo.wire.Forwarding.transfer:type_name -> vireo.wire.Transfer
 	0,  // 18: vireo.wire.BatchResult.statuses:type_name -> vireo.wire.ItemStatus
 	15, // 19: vireo.wire.BatchResult.member_inputs:type_name -> vireo.wire.MemberInput
 	20, // [20:20] is the sub-list for method output_type
@@ -1814,6 +1803,7 @@ func file_internal_protocol_wire_worker_proto_init() {
 	}
 	file_internal_protocol_wire_dispatch_proto_init()
 	file_internal_protocol_wire_partition_proto_init()
+	file_internal_protocol_wire_transfer_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
