@@ -21,15 +21,22 @@ const (
 	commonFaultDelay     = 5 * time.Second
 	// The hosts greet a new leader at different times, so one that lacks a cell keeps its rank for missingCellDelay.
 	missingCellDelay = 250 * time.Millisecond
+	// The log nodes leave the reserve once no dedicated host has heard every cell for reserveDelay. They may reach the
+	// missing one, and a forced recovery of it learns from their dials which cells are running.
+	reserveDelay = 500 * time.Millisecond
 	// A host that has gained a worker within linkingTime is not cut off from the others, which may still be starting.
 	linkingTime = 500 * time.Millisecond
 )
 
-// hostHealth has the last times at which a host had no defect, was faulty, heard as many cells as any other, and gained a worker.
-type hostHealth struct{ soundAt, faultyAt, heardAllCellsAt, gainedWorkerAt time.Duration }
+// hostHealth has the last times at which a host had no defect, was faulty, and gained a worker.
+type hostHealth struct {
+	soundAt, faultyAt, gainedWorkerAt time.Duration
+	// The host last heard as many cells as any other at heardAllCellsAt, and every cell of the partition at heardPartitionAt.
+	heardAllCellsAt, heardPartitionAt time.Duration
+}
 
 func newHostHealth(now time.Duration) hostHealth {
-	return hostHealth{soundAt: now, faultyAt: -Never, heardAllCellsAt: now, gainedWorkerAt: -Never}
+	return hostHealth{soundAt: now, faultyAt: -Never, gainedWorkerAt: -Never, heardAllCellsAt: now, heardPartitionAt: now}
 }
 
 // detectFaults sets IsFaulty and WasFaulty of the hosts that have answered, and hasDedicatedHosts.
@@ -47,6 +54,9 @@ func (l *Leader) detectFaults(now time.Duration) {
 		isReserve := l.hasDedicatedHosts && !h.IsDedicated && !h.hasRole() // it has no links to other cells
 		if h.status.CellCount >= cellCount || isReserve {
 			h.heardAllCellsAt = now
+		}
+		if int(h.status.CellCount) >= l.config.CellCount {
+			h.heardPartitionAt = now
 		}
 		if h.isResponsive() && h.heardAllCellsAt == now && !h.lacksWorkerLinks(now, responsive) {
 			h.soundAt = now
@@ -69,7 +79,9 @@ func (l *Leader) detectFaults(now time.Duration) {
 			candidates = append(candidates, &h.reported)
 		}
 	}
-	l.hasDedicatedHosts = placement.HasEnoughDedicatedHosts(candidates, len(listPlacedUnits(l.table, candidates)))
+	hearsPartition := func(h *host) bool { return h.IsDedicated && now-h.heardPartitionAt < reserveDelay }
+	l.hasDedicatedHosts = slices.ContainsFunc(hosts, hearsPartition) &&
+		placement.HasEnoughDedicatedHosts(candidates, len(listPlacedUnits(l.table, candidates)))
 }
 
 func (h *host) hasRole() bool {

@@ -98,3 +98,13 @@ func TestShardThatDoesNotHearSomeCellLosesItsTraffic(t *testing.T) {
 	require.Equal(t, "z", shards[0].Address)
 	require.Greater(t, shards[0].Rank, shards[1].Rank)
 }
+
+func TestLogNodesLeaveTheReserveWhileACellIsMissing(t *testing.T) {
+	l := startLeader("x", "y")
+	x := l.scripted["x"]
+	for _, cellCount := range []uint32{2, 1} {
+		x.status.CellCount, l.scripted["y"].status.CellCount = cellCount, cellCount
+		l.runFor(2 * reserveDelay)
+		require.Equal(t, cellCount == 2, x.probes[len(x.probes)-1].HasDedicatedHosts)
+	}
+}
