@@ -40,9 +40,7 @@ type sibling struct {
 }
 
 func (d *Dispatcher) pingSiblings(stage *hostedStage) {
-	for _, shard := range d.router.shards.ListShards(stage.pool.stageID) {
-		shard.RequestPing(false)
-	}
+	d.router.shards.PingSiblings(stage.pool.stageID, stage.joinedCount)
 }
 
 func (d *Dispatcher) describeLoad(now time.Duration) *wire.HostLoad {

@@ -7,8 +7,8 @@ import (
 )
 
 const (
-	// A peer that shares a stage's traffic with others is pinged every fastPingInterval, so that
-	// a pause diverts that traffic before it is late. Any other is pinged every slowPingInterval.
+	// A peer that shares a stage's traffic with others is pinged every fastPingInterval while it gets batches,
+	// so that a pause diverts that traffic before it is late. Any other is pinged every slowPingInterval.
 	fastPingInterval, slowPingInterval = 4 * time.Millisecond, 25 * time.Millisecond
 	// A peer is silent once a ping has waited for silentIntervals and silentRoundTrips.
 	silentIntervals, silentRoundTrips = 4, 3
@@ -29,8 +29,10 @@ type Peer struct {
 	loads                     []*wire.ShardLoad
 	roundTrip, usualRoundTrip time.Duration
 	pingInterval              time.Duration
-	// isUsed means that the sender has needed the peer's state since the last ping.
-	isUsed bool
+	// isUsed means that the peer has been given work since the last ping, and isWatched that it could have been.
+	isUsed, isWatched bool
+	// hasNewWork means that RequestPing was called since the last poll. A ping then shares the write of that work.
+	hasNewWork bool
 	// isAwaited means that the ping of pingedAt has no answer. waitTime advances by one interval
 	// at each checkAt, so a sender that has itself been paused does not take its peers for silent.
 	isAwaited                   bool
@@ -47,9 +49,10 @@ func (p *Peer) IsResponsive() bool {
 	return p.Link != 0 && p.waitTime <= silentIntervals*p.pingInterval+silentRoundTrips*p.usualRoundTrip
 }
 
-// RequestPing makes Table.Poll ping the peer within its interval, or at once if isUrgent is set.
+// RequestPing makes Table.Poll ping the peer with its first work after its interval, or fastPingInterval later,
+// or at once if isUrgent is set.
 func (p *Peer) RequestPing(isUrgent bool) {
-	p.isUsed = true
+	p.isUsed, p.hasNewWork = true, true
 	if isUrgent && !p.isAwaited {
 		p.checkAt = p.pingedAt
 	}
@@ -85,7 +88,9 @@ func (p *Peer) GetLoad(stage uint32) *wire.ShardLoad {
 
 // poll reports whether a ping is due, or whether the peer has just become silent.
 func (p *Peer) poll(now time.Duration) (isPingDue, hasFallenSilent bool) {
-	if now < p.getWakeTime() {
+	isDue := now >= p.getWakeTime() || p.hasNewWork && now >= p.checkAt && p.IsResponsive()
+	p.hasNewWork = false
+	if !isDue {
 		return false, false
 	}
 	p.checkAt = now + p.pingInterval
@@ -93,13 +98,19 @@ func (p *Peer) poll(now time.Duration) (isPingDue, hasFallenSilent bool) {
 		p.waitTime += p.pingInterval
 		return false, !p.IsResponsive()
 	}
-	p.isUsed, p.isAwaited, p.pingedAt = false, true, now
+	p.isUsed, p.isWatched, p.isAwaited, p.pingedAt = false, false, true, now
 	return true, false
 }
 
 func (p *Peer) getWakeTime() time.Duration {
-	if (p.isUsed || p.isAwaited) && p.IsResponsive() {
+	switch {
+	case !p.IsResponsive():
+	case p.isAwaited:
 		return p.checkAt
+	case p.isUsed:
+		return p.checkAt + fastPingInterval
+	case p.isWatched:
+		return p.pingedAt + slowPingInterval
 	}
 	return never
 }

@@ -25,7 +25,8 @@ import (
 const (
 	never = scheduler.Never
 
-	toleranceDivisor = 40
+	toleranceDivisor  = 40
+	minorShardDivisor = 8
 	// In each penaltyTime, a shard's penalty grows by the amount by which its delay exceeds the preferred shard's, up to maxPenalty.
 	penaltyTime, maxPenalty = 250 * time.Millisecond, 14 * time.Millisecond
 )
@@ -169,6 +170,26 @@ func (t *Table) IsOutranked(stage uint32) bool {
 // Select returns the reachable shard for a batch whose tightest request has the whole
 // deadline given, or nil if there is none.
 func (t *Table) Select(stageID uint32, deadline time.Duration) *Peer {
+	peer := t.selectPeer(stageID, deadline)
+	if peer != nil {
+		peer.RequestPing(false)
+	}
+	return peer
+}
+
+// PingSiblings follows the other shards of a stage of which the table's own host has ownWorkerCount workers. One with few
+// workers has none to give or to lose, and itself pings while it gets items.
+func (t *Table) PingSiblings(stage uint32, ownWorkerCount int) {
+	for _, shard := range t.ListShards(stage) {
+		if minorShardDivisor*int(shard.GetLoad(stage).GetWorkers()+1) >= ownWorkerCount {
+			shard.RequestPing(false)
+		} else {
+			shard.isWatched = true
+		}
+	}
+}
+
+func (t *Table) selectPeer(stageID uint32, deadline time.Duration) *Peer {
 	stage := t.getStage(stageID)
 	first := slices.IndexFunc(stage.shards, t.IsReachable)
 	if first < 0 {
@@ -176,7 +197,7 @@ func (t *Table) Select(stageID uint32, deadline time.Duration) *Peer {
 	}
 	end := first
 	for ; end < len(stage.shards) && stage.shards[end].Rank == stage.shards[first].Rank; end++ {
-		stage.shards[end].RequestPing(false)
+		stage.shards[end].isWatched = true
 	}
 	candidates := stage.shards[first:end]
 	if len(candidates) == 1 {

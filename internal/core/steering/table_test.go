@@ -18,6 +18,7 @@ type testSender struct {
 	roundTrips map[string]time.Duration
 	loads      map[string][]*wire.ShardLoad
 	answerAt   map[*Peer]time.Duration
+	pingCounts map[string]int
 }
 
 func newTestRoster() *wire.Roster {
@@ -25,13 +26,18 @@ func newTestRoster() *wire.Roster {
 }
 
 func newTestSender() *testSender {
-	s := &testSender{Table: NewTable(""), roundTrips: map[string]time.Duration{}, answerAt: map[*Peer]time.Duration{}}
+	s := &testSender{Table: NewTable(""), roundTrips: map[string]time.Duration{}, answerAt: map[*Peer]time.Duration{}, pingCounts: map[string]int{}}
 	s.SetRoster(newTestRoster())
 	for index, address := range []string{"a", "b", "c"} {
 		s.GetPeer(address).SetLink(uint64(index + 1))
 		s.roundTrips[address] = time.Millisecond
 	}
 	return s
+}
+
+func (s *testSender) ping(peer *Peer) {
+	s.answerAt[peer] = s.now + s.roundTrips[peer.Address]
+	s.pingCounts[peer.Address]++
 }
 
 // send selects a shard in each of count milliseconds, and returns the shares by address.
@@ -45,7 +51,7 @@ func (s *testSender) send(count int, deadline time.Duration) map[string]float64 
 			}
 		}
 		shares[s.Select(0, deadline).Address] += 1 / float64(count)
-		s.Poll(s.now, func(peer *Peer) { s.answerAt[peer] = s.now + s.roundTrips[peer.Address] }, func(*Peer) {})
+		s.Poll(s.now, s.ping, func(*Peer) {})
 	}
 	return shares
 }
@@ -102,4 +108,13 @@ func TestPausedSenderTakesNoPeerForSilent(t *testing.T) {
 	s.send(1, tight)
 	s.Poll(s.now+time.Minute, func(*Peer) {}, func(peer *Peer) { t.Errorf("%s is silent", peer.Address) })
 	require.True(t, s.GetPeer("a").IsResponsive())
+}
+
+func TestPingsFollowTheTraffic(t *testing.T) {
+	s := newTestSender()
+	s.loads = map[string][]*wire.ShardLoad{"a": {{Workers: 1000}}}
+	s.send(1000, tight)
+	require.InDelta(t, int(time.Second/fastPingInterval), s.pingCounts["a"], 5)
+	require.InDelta(t, int(time.Second/slowPingInterval), s.pingCounts["b"], 5)
+	require.Zero(t, s.pingCounts["c"])
 }
