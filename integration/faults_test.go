@@ -35,7 +35,7 @@ func newFault(kind workload.FaultKind, target string, atSeconds, forSeconds floa
 }
 
 func newFleet(w *workload.Workload, cellCount int) workload.Fleet {
-	return slices.Repeat(workload.Fleet{{slices.Repeat([]int{replicasPerStage}, len(w.ListUnits()))}}, cellCount)
+	return slices.Repeat(workload.Fleet{{slices.Repeat([]int{replicasPerStage}, len(w.Stages))}}, cellCount)
 }
 
 func skipIfShort(t *testing.T) {

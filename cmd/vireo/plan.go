@@ -69,7 +69,6 @@ func (o *planOptions) run(ctx context.Context, output, progress io.Writer) error
 	}
 	o.search.Policies = append([]string{o.policy}, slices.DeleteFunc(o.baselines, func(name string) bool { return name == o.policy })...)
 	o.search.CellCount, o.search.MeasuresCurves = o.cellCount, o.files.htmlPath != ""
-	o.search.AdvisesFusion = !o.flags.Changed("fuse")
 	logger := log.New(progress, "", 0)
 	o.search.OnProgress = func(line string) { logger.Print(line) }
 	if len(o.search.Policies) > 1 {

@@ -30,7 +30,6 @@ type workloadFlags struct {
 	// machineCoreCount is 0 unless --machine-cores is set.
 	machineCoreCount int
 	policy           string
-	groups           string
 	seed             uint64
 	warmup, duration time.Duration
 	// trace is nil for a command that takes no trace.
@@ -43,7 +42,6 @@ func addWorkloadFlags(command *cobra.Command) *workloadFlags {
 	f.flags.StringVar(&f.path, "workload", "", "workload `file`, or the name of a built-in one such as demo or reference")
 	f.flags.IntVar(&f.cellCount, "cells", 1, "number of cells")
 	f.flags.StringVar(&f.policy, "policy", pb.DefaultPolicy, "scheduling `policy`: deadline, slack, tiers, priority, fifo or silo, optionally followed by :key=value,...")
-	f.flags.StringVar(&f.groups, "fuse", "", "run these `groups` of adjacent stages in one worker each: FIRST..LAST,..., max for the longest possible, or none (default: the workload's)")
 	f.flags.Uint64Var(&f.seed, "seed", 0, "random seed (default: the workload's)")
 	f.flags.DurationVar(&f.warmup, "warmup", 0, "time before measurement starts (default: the workload's)")
 	f.flags.DurationVar(&f.duration, "duration", 0, "measured time (default: the workload's)")
@@ -117,11 +115,6 @@ func (f *workloadFlags) applyOverrides(w *workload.Workload) error {
 	}
 	if err := w.Validate(); err != nil {
 		return fmt.Errorf("--warmup or --duration: %w", err)
-	}
-	if f.flags.Changed("fuse") {
-		if err := w.Fuse(f.groups); err != nil {
-			return fmt.Errorf("--fuse: %w", err)
-		}
 	}
 	return nil
 }

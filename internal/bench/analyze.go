@@ -107,7 +107,6 @@ func mergeMeasurements(readers []*history.Reader) (*measurements, error) {
 // analysis accumulates a run's requests and status samples.
 type analysis struct {
 	workload  *workload.Workload
-	units     []workload.Unit
 	measured  *measurements
 	collector *report.Collector
 	result    *Report
@@ -136,7 +135,7 @@ func analyzeHistories(readers []*history.Reader) (*Report, error) {
 	extended := w.Clone()
 	extended.DurationSeconds += measured.Overtime.Seconds()
 	a := &analysis{
-		workload: w, units: w.ListUnits(), measured: measured, collector: report.NewCollector(extended), lastSamples: map[uint32]*history.StatusSample{},
+		workload: w, measured: measured, collector: report.NewCollector(extended), lastSamples: map[uint32]*history.StatusSample{},
 		laggedSteps: map[time.Duration]time.Duration{},
 		result:      &Report{RunID: readers[0].Header.RunId, FailureCodes: map[string]int{}, RefusalCodes: map[string]int{}},
 	}
@@ -237,11 +236,11 @@ func (a *analysis) recordRequest(request checker.Request) {
 	}
 }
 
-// recordBatchSizes takes a request's batch size at each stage. A group's stages share one batch.
+// recordBatchSizes takes a request's batch size at each stage.
 func (a *analysis) recordBatchSizes(at time.Duration, batchSizes []uint32) {
-	for index, unit := range a.units {
-		if unit.First < len(batchSizes) && batchSizes[unit.First] > 0 {
-			a.collector.RecordBatchSize(at, index, min(int(batchSizes[unit.First]), unit.MaxBatch), 1)
+	for index, stage := range a.workload.Stages {
+		if index < len(batchSizes) && batchSizes[index] > 0 {
+			a.collector.RecordBatchSize(at, index, min(int(batchSizes[index]), stage.MaxBatch), 1)
 		}
 	}
 }

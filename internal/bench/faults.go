@@ -197,9 +197,6 @@ func (f *faultInjector) canFailLocked(candidate *localcluster.Node) bool {
 // listCandidates returns no log nodes if ctx ends while a cell has no leader.
 func (f *faultInjector) listCandidates(ctx context.Context, fault *workload.Fault) []*localcluster.Node {
 	role, stage := fault.SplitTarget()
-	if unit := f.run.workload.FindUnit(stage); unit >= 0 {
-		stage = f.run.workload.ListUnits()[unit].Name
-	}
 	switch role {
 	case workload.TargetDispatcher:
 		return f.listDispatchers(ctx, stage)
@@ -223,8 +220,8 @@ func (f *faultInjector) listCandidates(ctx context.Context, fault *workload.Faul
 	})
 }
 
-// listDispatchers returns the nodes that the cells name as the dispatcher of a stage or group.
-func (f *faultInjector) listDispatchers(ctx context.Context, unitName string) []*localcluster.Node {
+// listDispatchers returns the nodes that the cells name as the dispatcher of a stage.
+func (f *faultInjector) listDispatchers(ctx context.Context, stageName string) []*localcluster.Node {
 	ctx, cancel := context.WithTimeout(ctx, rejoinCheckTimeout)
 	defer cancel()
 	cells, err := control.ReadCells(ctx, f.cluster.Admin, f.run.admin.CountCells())
@@ -234,7 +231,7 @@ func (f *faultInjector) listDispatchers(ctx context.Context, unitName string) []
 	isDispatcher := map[string]bool{}
 	for _, cell := range cells {
 		for _, stage := range cell.GetStages() {
-			if stage.GetName() == unitName {
+			if stage.GetName() == stageName {
 				isDispatcher[stage.GetDispatcher()] = true
 			}
 		}

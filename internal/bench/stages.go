@@ -62,12 +62,12 @@ func (g *generator) recordTimings(reply *history.Reply, timings []*pb.StageTimin
 	reply.BatchSizes = batchSizes[:reply.StagesReached]
 }
 
-// matchStages returns the status of each of the workload's units, which is empty if the cluster lacks it.
+// matchStages returns the status of each of the workload's stages, which is empty if the cluster lacks it.
 func (a *analysis) matchStages(statuses []*pb.StageStatus) []*pb.StageStatus {
-	matched := make([]*pb.StageStatus, len(a.units))
-	for index, unit := range a.units {
+	matched := make([]*pb.StageStatus, len(a.workload.Stages))
+	for index, stage := range a.workload.Stages {
 		matched[index] = &pb.StageStatus{}
-		if id := slices.IndexFunc(statuses, func(status *pb.StageStatus) bool { return status.Name == unit.Name }); id >= 0 {
+		if id := slices.IndexFunc(statuses, func(status *pb.StageStatus) bool { return status.Name == stage.Name }); id >= 0 {
 			matched[index] = statuses[id]
 		}
 	}

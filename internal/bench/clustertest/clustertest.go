@@ -69,7 +69,7 @@ func NewSimulationOptions(tb testing.TB, workloadJSON []byte, replicasPerStage i
 	tb.Helper()
 	parsed, err := workload.Parse(workloadJSON)
 	require.NoError(tb, err)
-	options, _, err := testbed.NewOptions(parsed, "", workload.Fleet{{slices.Repeat([]int{replicasPerStage}, len(parsed.ListUnits()))}}, workload.Layout{}, "")
+	options, _, err := testbed.NewOptions(parsed, "", workload.Fleet{{slices.Repeat([]int{replicasPerStage}, len(parsed.Stages))}}, workload.Layout{}, "")
 	require.NoError(tb, err)
 	return options
 }

@@ -26,7 +26,7 @@ const (
 func replaceWorkers(ctx context.Context, operator *operator) error {
 	counts := operator.fleet.CountPerStage()
 	stage := slices.Index(counts, slices.Max(counts))
-	workers := operator.listWorkers(func(node *localcluster.Node) bool { return node.Stage == operator.workload.ListUnits()[stage].Name })
+	workers := operator.listWorkers(func(node *localcluster.Node) bool { return node.Stage == operator.workload.Stages[stage].Name })
 	groups := slices.Collect(slices.Chunk(workers, max(1, int(rolloutShare*float64(len(workers))))))
 	for index, group := range groups {
 		description := fmt.Sprintf("replace %d of %d workers of stage %s", len(group), len(workers), group[0].Stage)

@@ -67,7 +67,7 @@ func followDesiredReplicas(ctx context.Context, operator *operator) error {
 
 func (operator *operator) scaleStage(ctx context.Context, cell, stage, count int) error {
 	workers := operator.listWorkers(func(node *localcluster.Node) bool {
-		return node.Cell == cell && node.Stage == operator.workload.ListUnits()[stage].Name
+		return node.Cell == cell && node.Stage == operator.workload.Stages[stage].Name
 	})
 	keptCount := 0
 	for ; keptCount < len(workers) && count > 0; keptCount++ {

@@ -24,27 +24,27 @@ func checkStagesCanChange(simulated *workload.Workload, _ *bench.Local) error {
 		slices.ContainsFunc(simulated.Streams, func(stream workload.Stream) bool { return stream.Poison != nil }) {
 		return errors.New("the workload has skips or poison documents, expected neither")
 	}
-	_, remaining := splitMiddleUnit(simulated)
+	_, remaining := splitMiddleStage(simulated)
 	for _, stream := range simulated.Streams {
-		if !slices.ContainsFunc(remaining, func(unit workload.Unit) bool { return stream.UsesStage(unit.Stages[0].Name) }) {
-			return fmt.Errorf("stream %q uses only the middle stage or group, expected another one too", stream.Name)
+		if !slices.ContainsFunc(remaining, func(stage workload.Stage) bool { return stream.UsesStage(stage.Name) }) {
+			return fmt.Errorf("stream %q uses only the middle stage, expected another one too", stream.Name)
 		}
 	}
 	return nil
 }
 
-func splitMiddleUnit(simulated *workload.Workload) (middle workload.Unit, remaining []workload.Unit) {
-	units := simulated.ListUnits()
-	middle = units[len(units)/2]
-	return middle, slices.Delete(units, len(units)/2, len(units)/2+1)
+func splitMiddleStage(simulated *workload.Workload) (middle workload.Stage, remaining []workload.Stage) {
+	selected := slices.Clone(simulated.Stages)
+	middle = selected[len(selected)/2]
+	return middle, slices.Delete(selected, len(selected)/2, len(selected)/2+1)
 }
 
-// buildChain returns the workload's chain with only units, in their order.
-func buildChain(simulated *workload.Workload, policy string, units []workload.Unit) *pb.Chain {
+// buildChain returns the workload's chain with only the selected stages, in their order.
+func buildChain(simulated *workload.Workload, policy string, selected []workload.Stage) *pb.Chain {
 	chain := simulated.Chain(policy)
 	var stages []*pb.Stage
-	for _, unit := range units {
-		stages = append(stages, chain.Stages[unit.First:][:len(unit.Stages)]...)
+	for _, stage := range selected {
+		stages = append(stages, chain.Stages[simulated.FindStage(stage.Name)])
 	}
 	chain.Stages = stages
 	for _, stream := range chain.Streams {
@@ -78,9 +78,9 @@ func (operator *operator) repeatCommand(ctx context.Context, command func() erro
 	}
 }
 
-func (operator *operator) changeStages(ctx context.Context, description string, units []workload.Unit) error {
+func (operator *operator) changeStages(ctx context.Context, description string, selected []workload.Stage) error {
 	return operator.perform(ctx, scheduleStep(operator.workload, 0, 1), description, func() error {
-		change := bench.StageChange{Chain: buildChain(operator.workload, operator.policy, units), StartedAt: time.Now()}
+		change := bench.StageChange{Chain: buildChain(operator.workload, operator.policy, selected), StartedAt: time.Now()}
 		err := operator.updateChain(ctx, control.ApplyFile(change.Chain))
 		change.FinishedAt = time.Now()
 		operator.stageChanges = append(operator.stageChanges, change)
@@ -89,30 +89,30 @@ func (operator *operator) changeStages(ctx context.Context, description string, 
 }
 
 func omitMiddleStage(simulated *workload.Workload, local *bench.Local) error {
-	_, remaining := splitMiddleUnit(simulated)
+	_, remaining := splitMiddleStage(simulated)
 	local.Chain = buildChain(simulated, local.Policy, remaining)
 	return checkStagesCanChange(simulated, local)
 }
 
 func addMiddleStage(ctx context.Context, operator *operator) error {
-	middle, _ := splitMiddleUnit(operator.workload)
+	middle, _ := splitMiddleStage(operator.workload)
 	description := fmt.Sprintf("register stage %s and start its workers", middle.Name)
 	err := operator.perform(ctx, scheduleStep(operator.workload, 0, 1), description, func() error {
 		err := operator.updateChain(ctx, control.RegisterStages(operator.workload.Chain(operator.policy)))
 		if err != nil {
 			return err
 		}
-		return operator.startWorkers(ctx, operator.workload.FindUnit(middle.Name))
+		return operator.startWorkers(ctx, operator.workload.FindStage(middle.Name))
 	})
 	if err != nil {
 		return err
 	}
-	return operator.changeStages(ctx, fmt.Sprintf("put stage %s on its routes", middle.Name), operator.workload.ListUnits())
+	return operator.changeStages(ctx, fmt.Sprintf("put stage %s on its routes", middle.Name), operator.workload.Stages)
 }
 
-func (operator *operator) startWorkers(ctx context.Context, unitIndex int) error {
+func (operator *operator) startWorkers(ctx context.Context, stageIndex int) error {
 	for _, placement := range operator.fleet.ListPlacements(operator.layout) {
-		if placement.Stage != unitIndex {
+		if placement.Stage != stageIndex {
 			continue
 		}
 		if _, err := operator.cluster.StartWorker(testbed.DescribeWorker(operator.workload, placement), ""); err != nil {
@@ -124,7 +124,7 @@ func (operator *operator) startWorkers(ctx context.Context, unitIndex int) error
 }
 
 func removeMiddleStage(ctx context.Context, operator *operator) error {
-	middle, remaining := splitMiddleUnit(operator.workload)
+	middle, remaining := splitMiddleStage(operator.workload)
 	if err := operator.changeStages(ctx, "remove stage "+middle.Name, remaining); err != nil {
 		return err
 	}
@@ -144,11 +144,11 @@ func removeMiddleStage(ctx context.Context, operator *operator) error {
 	})
 }
 
-// findSwappableUnits returns the index of the first of two adjacent units without effects, or -1. Only such simulated stages run in any order.
-func findSwappableUnits(units []workload.Unit) int {
+// findSwappableStages returns the index of the first of two adjacent stages without effects, or -1. Only such simulated stages run in any order.
+func findSwappableStages(selected []workload.Stage) int {
 	hasEffect := func(stage workload.Stage) bool { return stage.EffectMode() != pb.EffectMode_EFFECT_MODE_NONE }
-	for index := range len(units) - 1 {
-		if !slices.ContainsFunc(slices.Concat(units[index].Stages, units[index+1].Stages), hasEffect) {
+	for index := range len(selected) - 1 {
+		if !slices.ContainsFunc(selected[index:index+2], hasEffect) {
 			return index
 		}
 	}
@@ -156,15 +156,15 @@ func findSwappableUnits(units []workload.Unit) int {
 }
 
 func checkStagesCanSwap(simulated *workload.Workload, local *bench.Local) error {
-	if findSwappableUnits(simulated.ListUnits()) < 0 {
-		return errors.New(`the workload has no two adjacent stages or groups with the effect "none"`)
+	if findSwappableStages(simulated.Stages) < 0 {
+		return errors.New(`the workload has no two adjacent stages with the effect "none"`)
 	}
 	return checkStagesCanChange(simulated, local)
 }
 
 func swapStages(ctx context.Context, operator *operator) error {
-	units := operator.workload.ListUnits()
-	pair := units[findSwappableUnits(units):][:2]
+	selected := slices.Clone(operator.workload.Stages)
+	pair := selected[findSwappableStages(selected):][:2]
 	slices.Reverse(pair)
-	return operator.changeStages(ctx, fmt.Sprintf("move stage %s before %s", pair[0].Name, pair[1].Name), units)
+	return operator.changeStages(ctx, fmt.Sprintf("move stage %s before %s", pair[0].Name, pair[1].Name), selected)
 }

@@ -16,15 +16,14 @@ var errPoison = errors.New("poison document")
 
 // handler is one replica of a simulated stage.
 type handler struct {
-	workload *workload.Workload
-	// stageIndex counts in the chain, and member in the replica's unit.
-	stageIndex, member int
-	effectMode         pb.EffectMode
-	replica            *workload.Replica
-	timer              *rawio.Timer // nil in burn mode
-	subscription       *subscription
-	index              *indexClient
-	crash              func()
+	workload     *workload.Workload
+	stageIndex   int
+	effectMode   pb.EffectMode
+	replica      *workload.Replica
+	timer        *rawio.Timer // nil in burn mode
+	subscription *subscription
+	index        *indexClient
+	crash        func()
 
 	documents []workload.Document // reused between batches
 }
@@ -83,7 +82,7 @@ func (h *handler) drawBatchTime(now time.Time, items []stage.Item) time.Duration
 		h.documents = append(h.documents, document)
 	}
 	h.replica.Slowdown = conditions.getSlowdown(h.subscription.workerName)
-	return h.replica.DrawMemberCost(h.member, at, h.documents).Total()
+	return h.replica.DrawBatchCost(at, h.documents).Total()
 }
 
 // executeItems computes the results and queues the external writes. It returns

@@ -61,7 +61,7 @@ func RunWorker(ctx context.Context, replica stage.Options, options WorkerOptions
 // the replica's speed, timer and connections.
 func newHandlers(unitName string, conditions *subscription, options WorkerOptions) (handlers []*handler, err error) {
 	w := options.Workload
-	unitIndex := w.FindUnit(unitName)
+	unitIndex := w.FindStage(unitName)
 	if unitIndex < 0 {
 		return nil, fmt.Errorf("stage %q is not in workload %q", unitName, w.Name)
 	}
@@ -75,12 +75,8 @@ func newHandlers(unitName string, conditions *subscription, options WorkerOption
 	if !options.BurnsCPU {
 		shared.timer, err = rawio.NewTimer()
 	}
-	unit := w.ListUnits()[unitIndex]
-	for member := range unit.Stages {
-		h := shared
-		h.member, h.stageIndex, h.effectMode = member, unit.First+member, unit.Stages[member].EffectMode()
-		handlers = append(handlers, &h)
-	}
+	shared.stageIndex, shared.effectMode = unitIndex, w.Stages[unitIndex].EffectMode()
+	handlers = append(handlers, &shared)
 	return handlers, err
 }
 

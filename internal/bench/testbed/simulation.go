@@ -57,7 +57,7 @@ func NewOptions(w *workload.Workload, policy string, fleet workload.Fleet, layou
 
 // DescribeWorker returns the worker that placement stands for.
 func DescribeWorker(w *workload.Workload, placement workload.Placement) localcluster.Worker {
-	worker := localcluster.Worker{Cell: placement.Cell, Pool: placement.Pool, SlotCount: placement.SlotCount, Stage: w.ListUnits()[placement.Stage].Name}
+	worker := localcluster.Worker{Cell: placement.Cell, Pool: placement.Pool, SlotCount: placement.SlotCount, Stage: w.Stages[placement.Stage].Name}
 	if placement.HostsAllStages {
 		for _, stage := range w.Stages {
 			worker.Members = append(worker.Members, stage.Name)

@@ -29,8 +29,8 @@ func (s Search) MeasureCurve(ctx context.Context, minimum Trial) ([]CurvePoint, 
 	for i, factor := range factors {
 		group.Go(func() error {
 			config, counts := s.Config, make([]int, len(worst.ReplicasPerStage))
-			for unit, count := range worst.ReplicasPerStage {
-				counts[unit] = max(int(math.Round(factor*float64(count))), min(count, len(pools)))
+			for stage, count := range worst.ReplicasPerStage {
+				counts[stage] = max(int(math.Round(factor*float64(count))), min(count, len(pools)))
 			}
 			var err error
 			config.Fleet, err = SplitStages(config.Workload, config.Policy, counts, s.CellCount)

@@ -35,27 +35,24 @@ const (
 // poolModel estimates the replicas that each stage of one pool needs.
 type poolModel struct {
 	workload         *workload.Workload
-	units            []workload.Unit
 	streams          []streamModel
 	isDeadlinePolicy bool
-	// hopMs is taken from a request's time in batches for each unit.
-	hopMs float64
 }
 
 type streamModel struct {
 	*workload.Stream
-	// visitShares and itemMs, the mean time of one visit, are indexed by unit, and typeFactors by stage.
+	// These are indexed by stage. itemMs is the mean time of one visit.
 	visitShares, itemMs, typeFactors []float64
-	// route holds the indexes of the units that the stream's requests can reach.
+	// route holds the indexes of the stages that the stream's requests can reach.
 	route []int
 }
 
 func (p *poolModel) addStream(index int) {
 	model := streamModel{Stream: &p.workload.Streams[index]}
-	model.visitShares, model.itemMs = make([]float64, len(p.units)), make([]float64, len(p.units))
+	model.visitShares, model.itemMs = make([]float64, len(p.workload.Stages)), make([]float64, len(p.workload.Stages))
 	stageLoads := p.workload.ComputeStageLoads(model.Stream)
-	for i := range p.units {
-		if load := p.units[i].SumLoads(stageLoads); load.VisitShare > 0 {
+	for i := range p.workload.Stages {
+		if load := stageLoads[i]; load.VisitShare > 0 {
 			model.visitShares[i], model.itemMs[i] = load.VisitShare, max(load.ItemMs/load.VisitShare, minItemMs)
 			model.route = append(model.route, i)
 		}
@@ -66,18 +63,18 @@ func (p *poolModel) addStream(index int) {
 	p.streams = append(p.streams, model)
 }
 
-// listMinimumReplicas returns 1 for each unit that a stream of the pool uses, and 0 for the others.
+// listMinimumReplicas returns 1 for each stage that a stream of the pool uses, and 0 for the others.
 func (p *poolModel) listMinimumReplicas() []int {
-	minima := make([]int, len(p.units))
-	for unit := range p.units {
-		if slices.ContainsFunc(p.streams, func(stream streamModel) bool { return p.units[unit].IsUsedBy(stream.Stream) }) {
-			minima[unit] = 1
+	minima := make([]int, len(p.workload.Stages))
+	for stage := range p.workload.Stages {
+		if slices.ContainsFunc(p.streams, func(stream streamModel) bool { return stream.UsesStage(p.workload.Stages[stage].Name) }) {
+			minima[stage] = 1
 		}
 	}
 	return minima
 }
 
-func (p *poolModel) countUsedUnits() int { return sumCounts(p.listMinimumReplicas()) }
+func (p *poolModel) countUsedStages() int { return sumCounts(p.listMinimumReplicas()) }
 
 // extractWorkload returns the workload with only the pool's streams.
 func (p *poolModel) extractWorkload() *workload.Workload {
@@ -118,13 +115,13 @@ func (p *poolModel) fitDemand(replicas float64) []float64 {
 // computeDemand returns the replicas of each stage if every request spends
 // runShare of its deadline in batches, at rateFactor times the mean rate.
 func (p *poolModel) computeDemand(runShare, rateFactor float64) []float64 {
-	stages := p.units
+	stages := p.workload.Stages
 	demand := make([]float64, len(stages))
 	for _, stream := range p.streams {
-		batchSizes := stream.chooseBatchSizes(stages, runShare*stream.DeadlineMs-p.hopMs*float64(len(stream.route)))
+		batchSizes := stream.chooseBatchSizes(stages, runShare*stream.DeadlineMs)
 		for _, i := range stream.route {
 			batchSize := batchSizes[i]
-			setupMs, paddingMs := getSetupMs(&stages[i])/batchSize, stream.estimatePaddingMs(&stages[i], batchSize)
+			setupMs, paddingMs := getSetupMs(&stages[i])/batchSize, stream.estimatePaddingMs(&stages[i].Cost, stream.typeFactors[i], batchSize)
 			if p.isDeadlinePolicy {
 				paddingMs *= groupedPaddingShare
 				if i == slices.Max(stream.route) {
@@ -141,11 +138,11 @@ func (p *poolModel) computeDemand(runShare, rateFactor float64) []float64 {
 	return demand
 }
 
-func getSetupMs(unit *workload.Unit) float64 { return unit.ComputeSetupMs() + batchOverheadMs }
+func getSetupMs(stage *workload.Stage) float64 { return stage.Cost.SetupMs + batchOverheadMs }
 
 // chooseBatchSizes minimizes the setup cost per request, given the total time
 // of its batches. The optimum makes each size proportional to sqrt(setup / item).
-func (s *streamModel) chooseBatchSizes(stages []workload.Unit, runMs float64) []float64 {
+func (s *streamModel) chooseBatchSizes(stages []workload.Stage, runMs float64) []float64 {
 	weightSum := 0.0
 	for _, i := range s.route {
 		runMs -= getSetupMs(&stages[i])
@@ -159,15 +156,13 @@ func (s *streamModel) chooseBatchSizes(stages []workload.Unit, runMs float64) []
 }
 
 // estimatePaddingMs returns the padding per document in a batch of random sizes.
-func (s *streamModel) estimatePaddingMs(unit *workload.Unit, batchSize float64) (paddingMs float64) {
-	for member := range unit.Stages {
-		if cost := &unit.Stages[member].Cost; cost.Padding > 0 {
-			// Blom's approximation of the expected largest of batchSize samples.
-			largest := s.SizeKiB.ComputeSizeTermQuantile(cost.SizeExponent, (batchSize-0.375)/(batchSize+0.25))
-			paddingMs += cost.SizeMs * cost.Padding * s.typeFactors[unit.First+member] * max(largest-s.SizeKiB.ComputeMeanSizeTerm(cost.SizeExponent), 0)
-		}
+func (s *streamModel) estimatePaddingMs(cost *workload.Cost, typeFactor, batchSize float64) float64 {
+	if cost.Padding == 0 {
+		return 0
 	}
-	return paddingMs
+	// Blom's approximation of the expected largest of batchSize samples.
+	largest := s.SizeKiB.ComputeSizeTermQuantile(cost.SizeExponent, (batchSize-0.375)/(batchSize+0.25))
+	return cost.SizeMs * cost.Padding * typeFactor * max(largest-s.SizeKiB.ComputeMeanSizeTerm(cost.SizeExponent), 0)
 }
 
 // estimatePeakFactor returns the pool's peak work over its mean work. Bursts

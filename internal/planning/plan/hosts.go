@@ -29,30 +29,32 @@ const (
 
 // ChooseLocalDispatcherCount returns how many `vireo dispatcher` processes w needs on one
 // machine: none if the followers of cellCount cells are enough, and otherwise one for each
-// stage or group and a spare, as far as coreCount allows.
+// stage and a spare, as far as coreCount allows.
 func ChooseLocalDispatcherCount(w *workload.Workload, cellCount, coreCount int) int {
-	units := computeTraffic(w).units
-	total, _ := computeFollowerLoad(units, func(unit unitTraffic) float64 { return unit.outputBytes / maxLocalBytesPerSecond })
+	stages := computeTraffic(w).stages
+	total, _ := computeFollowerLoad(stages, func(stage stageTraffic) float64 { return stage.outputBytes / maxLocalBytesPerSecond })
 	if total <= float64(followersPerCell*cellCount) {
 		return 0
 	}
-	return min(len(units)+spareHostCount, max(coreCount/coresPerLocalDispatcher, 1+spareHostCount))
+	return min(len(stages)+spareHostCount, max(coreCount/coresPerLocalDispatcher, 1+spareHostCount))
 }
 
-// computeFollowerLoad returns how many followers all units would fill, and the largest of
-// them. getByteLoad returns that figure for a unit's bytes.
-func computeFollowerLoad(units []unitTraffic, getByteLoad func(unitTraffic) float64) (total, largest float64) {
+// computeFollowerLoad returns how many followers all stages would fill, and the largest of
+// them. getByteLoad returns that figure for a stage's bytes.
+func computeFollowerLoad(stages []stageTraffic, getByteLoad func(stageTraffic) float64) (total, largest float64) {
 	var loopLoad, byteLoad float64
-	for _, unit := range units {
-		loopLoad, byteLoad = loopLoad+unit.items/maxVisitsPerSecond, byteLoad+getByteLoad(unit)
-		largest = max(largest, unit.items/maxVisitsPerSecond, getByteLoad(unit))
+	for _, stage := range stages {
+		loopLoad, byteLoad = loopLoad+stage.items/maxVisitsPerSecond, byteLoad+getByteLoad(stage)
+		largest = max(largest, stage.items/maxVisitsPerSecond, getByteLoad(stage))
 	}
 	return max(loopLoad, byteLoad), largest
 }
 
 // needsDedicatedHosts is for separate machines that can each send machineBytes per second.
 func (t *traffic) needsDedicatedHosts(cellCount int, machineBytes float64) bool {
-	total, largest := computeFollowerLoad(t.units, func(unit unitTraffic) float64 { return unit.dispatchedBytes / (followerBandwidthShare * machineBytes) })
+	total, largest := computeFollowerLoad(t.stages, func(stage stageTraffic) float64 {
+		return stage.dispatchedBytes / (followerBandwidthShare * machineBytes)
+	})
 	return largest > 1 || total > float64(followersPerCell*cellCount)
 }
 

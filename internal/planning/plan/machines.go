@@ -40,8 +40,8 @@ func (r *Resources) sizeMachines(peak *traffic, meanRate float64, shardCount int
 	machines := []Machines{newMachines("log", r.Cells*(1+followersPerCell), leaderCores, logBytes)}
 	if r.Dispatchers > 0 {
 		shardRate := 0.0
-		for _, unit := range peak.units {
-			shardRate = max(shardRate, unit.items/float64(max(shardCount-1, 1)))
+		for _, stage := range peak.stages {
+			shardRate = max(shardRate, stage.items/float64(max(shardCount-1, 1)))
 		}
 		shardCores := estimateCores(shardRate, hostBaseCores, dispatcherMicrosPerItem)
 		shardBytes := goruntime.NewDispatcherProfile().ComputeNeededMemory(meanRate)

@@ -30,7 +30,7 @@ func describePolicy(policy string) string {
 
 // WriteText writes the plan for a terminal.
 func (p *Plan) WriteText(output io.Writer) error {
-	lines := slices.Concat(p.listSavings(), p.listFusionAdvice(), p.listConditions(), report.FormatWarnings(p.Warnings))
+	lines := slices.Concat(p.listSavings(), p.listConditions(), report.FormatWarnings(p.Warnings))
 	lines = append(lines, p.formatDeployment())
 	_, err := fmt.Fprintf(output, "Fewest replicas that hold workload %s, by simulation (lower bound %d)\n\n%s\n%s\n",
 		p.Workload, p.LowerBound, report.FormatTable(p.listPolicyRows()), strings.Join(lines, "\n"))
@@ -106,9 +106,6 @@ func (p *Plan) listConditions() (lines []string) {
 
 func (p *Plan) formatUsage() string {
 	usage := "Use this fleet with --replicas " + strings.Join(formatCounts(p.ReplicasPerStage), ",")
-	if p.Groups != "" {
-		usage += " --fuse " + p.Groups
-	}
 	if p.Cells > 1 {
 		usage += " --cells " + strconv.Itoa(p.Cells)
 	}

@@ -17,7 +17,7 @@ func (p *Plan) BuildPage() report.Page {
 		Heading: "The fleet",
 		Paragraphs: slices.Concat([]string{fmt.Sprintf(
 			"A replica is one worker process of one stage. With this fleet and %s, at least %.0f%% of each stream's requests met their deadline in simulation.",
-			describePolicy(p.Policy), 100*report.RequiredOnTime)}, p.listConditions(), p.Resources.listLines(), []string{p.formatUsage()}, p.listFusionAdvice()),
+			describePolicy(p.Policy), 100*report.RequiredOnTime)}, p.listConditions(), p.Resources.listLines(), []string{p.formatUsage()}),
 		Tables: []report.Table{
 			{Caption: "Replicas to run, by stage.", Rows: p.listStageRows()},
 			{Caption: "The platform's machines.", Rows: p.Resources.listMachineRows()},

@@ -44,16 +44,11 @@ type Options struct {
 	Spare float64
 	// TunesBaseline is as in Search, and applies to each pool by itself.
 	TunesBaseline bool
-	// AdvisesFusion fills Plan.Fusion, which takes one more search.
-	AdvisesFusion bool
 	// MeasuresCurves fills Sizing.Curve.
 	MeasuresCurves bool
 	// OnProgress gets a line for each simulated fleet of the first policy, and periodic summaries of the
 	// other searches. Calls may overlap.
 	OnProgress func(line string)
-
-	// isFusionSearch marks the additional search of AdvisesFusion.
-	isFusionSearch bool
 }
 
 // NewOptions returns the default options.
@@ -68,17 +63,14 @@ func NewOptions() Options {
 type Plan struct {
 	Workload   string   `json:"workload"`
 	StageNames []string `json:"stage_names"`
-	// Groups is the value for --fuse, or empty.
-	Groups     string  `json:"fuse,omitempty"`
-	Cells      int     `json:"cells"`
-	LowerBound int     `json:"lower_bound"`
-	Drift      float64 `json:"drift"`
-	Spare      float64 `json:"spare"`
+	Cells      int      `json:"cells"`
+	LowerBound int      `json:"lower_bound"`
+	Drift      float64  `json:"drift"`
+	Spare      float64  `json:"spare"`
 	Sizing
 	Baselines []Sizing  `json:"baselines"`
 	Resources Resources `json:"platform"`
 	IsTuned   bool      `json:"tuned"`
-	Fusion    *Fusion   `json:"fusion,omitempty"`
 	// SearchedTraceSeconds is the part of a trace that the fleets were sized for, or 0 for all of it.
 	SearchedTraceSeconds float64 `json:"searched_trace_s,omitempty"`
 	// MinGroupRequests is as in sim.Config.
@@ -103,9 +95,6 @@ func Build(ctx context.Context, w *workload.Workload, options Options) (*Plan, e
 	}
 	if !(options.MachineBytesPerSecond >= 1e6 && options.MachineBytesPerSecond <= 1e12) {
 		return nil, fmt.Errorf("machine bytes per second is %g, expected between 1e6 and 1e12", options.MachineBytesPerSecond)
-	}
-	if options.AdvisesFusion {
-		return buildWithFusion(ctx, w, options)
 	}
 	samplingDrift, err := computeSamplingDrift(w, &options)
 	if err != nil {
@@ -146,21 +135,21 @@ func Build(ctx context.Context, w *workload.Workload, options Options) (*Plan, e
 	}
 	plan := &Plan{
 		Workload: w.Name, Cells: resources.Cells, LowerBound: w.ComputeLowerBound(), Drift: options.Drift, Spare: options.Spare,
-		Sizing: sizings[0], Baselines: sizings[1:], IsTuned: options.TunesBaseline, Resources: resources, Groups: w.FormatGroups(),
+		Sizing: sizings[0], Baselines: sizings[1:], IsTuned: options.TunesBaseline, Resources: resources,
 		MinGroupRequests: search.Config.MinGroupRequests,
 	}
 	if w.IsRecorded() && runSeconds < w.DurationSeconds {
 		plan.SearchedTraceSeconds = runSeconds
 	}
-	for _, unit := range w.ListUnits() {
-		plan.StageNames = append(plan.StageNames, unit.Name)
+	for _, stage := range w.Stages {
+		plan.StageNames = append(plan.StageNames, stage.Name)
 	}
 	return plan, nil
 }
 
 func computeSamplingDrift(w *workload.Workload, options *Options) (float64, error) {
 	replicas, err := EstimateReplicas(w, options.Policies[0], options.CellCount)
-	standardError := w.Noise.ReplicaSigma / math.Sqrt(float64(replicas)/float64(len(w.ListUnits())))
+	standardError := w.Noise.ReplicaSigma / math.Sqrt(float64(replicas)/float64(len(w.Stages)))
 	return max(samplingErrors*standardError, minSamplingDrift), err
 }
 

@@ -37,9 +37,9 @@ func ParseFleet(w *workload.Workload, policy, replicas string, cellCount int) (w
 	switch len(counts) {
 	case 1:
 		return Split(w, policy, counts[0], cellCount)
-	case len(w.ListUnits()):
+	case len(w.Stages):
 		return SplitStages(w, policy, counts, cellCount)
 	default:
-		return nil, fmt.Errorf("replicas %q has %d counts, expected 1 or one for each of the %d stages or groups", replicas, len(counts), len(w.ListUnits()))
+		return nil, fmt.Errorf("replicas %q has %d counts, expected 1 or one for each of the %d stages", replicas, len(counts), len(w.Stages))
 	}
 }

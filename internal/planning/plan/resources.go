@@ -72,12 +72,12 @@ func estimateResources(w *workload.Workload, options *Options) Resources {
 	r.LogCores = float64(r.Cells) * estimateCores(peak.requests/float64(r.Cells), leaderBaseCores+followersPerCell*followerCores, leaderMicrosPerRequest)
 	r.Dispatchers = options.Platform.DispatcherCount
 	if peak.needsDedicatedHosts(r.Cells, machineBytes) {
-		r.Dispatchers = max(r.Dispatchers, len(peak.units)*peak.countShards(machineBytes))
+		r.Dispatchers = max(r.Dispatchers, len(peak.stages)*peak.countShards(machineBytes))
 	}
-	shardCount := max(r.Dispatchers/len(peak.units), 1)
-	for _, unit := range peak.units {
-		r.DispatcherBytesPerSecond = max(r.DispatcherBytesPerSecond, unit.dispatchedBytes/float64(shardCount))
-		r.DispatcherCores += float64(shardCount) * estimateCores(unit.items/float64(shardCount), hostBaseCores, dispatcherMicrosPerItem)
+	shardCount := max(r.Dispatchers/len(peak.stages), 1)
+	for _, stage := range peak.stages {
+		r.DispatcherBytesPerSecond = max(r.DispatcherBytesPerSecond, stage.dispatchedBytes/float64(shardCount))
+		r.DispatcherCores += float64(shardCount) * estimateCores(stage.items/float64(shardCount), hostBaseCores, dispatcherMicrosPerItem)
 	}
 	// Further shards make no machine smaller, since traffic gathers at the fastest ones.
 	r.Machines = r.sizeMachines(&peak, w.ComputeTotalRate(), min(shardCount, peak.countShards(machineBytes)))
@@ -86,8 +86,8 @@ func estimateResources(w *workload.Workload, options *Options) Resources {
 
 // countShards returns the shards per stage with which the busiest stage can lose one.
 func (t *traffic) countShards(machineBytes float64) (count int) {
-	for _, unit := range t.units {
-		count = max(count, 1+int(math.Ceil(max(unit.dispatchedBytes/machineBytes, unit.items/maxStageRate))))
+	for _, stage := range t.stages {
+		count = max(count, 1+int(math.Ceil(max(stage.dispatchedBytes/machineBytes, stage.items/maxStageRate))))
 	}
 	return count
 }

@@ -37,10 +37,6 @@ func TestPlatformFollowsRatesPayloadsAndEffects(t *testing.T) {
 		{"further cells are kept", "reference", keep, 8, 60e6, [4]int{8, 8, 12, 3}},
 		{"a fast network leaves the event loops", "reference", keep, 1, 1e9, [4]int{1, 1, 12, 3}},
 		{
-			"fused stages share a host", "reference", func(w *workload.Workload) { require.NoError(t, w.Fuse("max")) },
-			4, 60e6, [4]int{4, 6, 4, 3},
-		},
-		{
 			"no checkpoint without an external effect", "reference", func(w *workload.Workload) { w.Stages[5].Effect = "none" },
 			4, 60e6, [4]int{4, 4, 12, 3},
 		},
@@ -89,8 +85,8 @@ func TestTrafficFollowsRoutes(t *testing.T) {
 	full := computeTraffic(w)
 	w.Streams[0].Route = []string{"scan", "redact"}
 	routed := computeTraffic(w)
-	require.Zero(t, routed.units[0].items)
-	require.InEpsilon(t, full.units[0].dispatchedBytes, routed.units[1].dispatchedBytes, 1e-9, "a route's first stage has no input")
+	require.Zero(t, routed.stages[0].items)
+	require.InEpsilon(t, full.stages[0].dispatchedBytes, routed.stages[1].dispatchedBytes, 1e-9, "a route's first stage has no input")
 	require.InEpsilon(t, full.loggedBytes*2/3, routed.loggedBytes, 1e-9, "the route has no checkpoint")
 }
 
@@ -110,11 +106,13 @@ func TestMachinesOfTheReferenceHaveTheMeasuredSizes(t *testing.T) {
 
 func TestPlanSimulatesThePlatformThatItPrints(t *testing.T) {
 	t.Parallel()
-	w, options := loadSparseWorkload(t), newFusionOptions()
-	require.NoError(t, w.Fuse("max"))
+	w, options := loadWorkload(t, "demo"), NewOptions()
+	options.Policies, options.RunCount, options.RequestsPerRun = options.Policies[:1], 1, 1000
+	w.Stages, w.Streams, w.DurationSeconds = w.Stages[4:], w.Streams[1:2], 30
+	w.Streams[0].Rate, w.Streams[0].DeadlineMs = 3, 1500
 	w.PayloadBytes, options.MachineBytesPerSecond, options.Platform = 48<<10, 1e6, sim.NewSharedPlatform()
 	plan, err := Build(t.Context(), w, options)
 	require.NoError(t, err)
-	require.Equal(t, "Use this fleet with --replicas 1,1 --fuse decode..redact --cells 2", plan.formatUsage())
+	require.Equal(t, "Use this fleet with --replicas 1,1 --cells 2", plan.formatUsage())
 	require.Equal(t, plan.Resources.Cells, plan.worstRun.Cells)
 }

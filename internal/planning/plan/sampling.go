@@ -9,11 +9,11 @@ import (
 // maxSimulatedPools bounds the searches for one policy. Further pools are estimated from those.
 const maxSimulatedPools = 48
 
-// estimateSize counts at least one replica for each unit in use.
+// estimateSize counts at least one replica for each stage in use.
 func (p *poolModel) estimateSize() (replicas float64) {
 	minima := p.listMinimumReplicas()
-	for unit, demand := range p.computeDemand(typicalRunShare, p.estimatePeakFactor()) {
-		replicas += max(demand, float64(minima[unit]))
+	for stage, demand := range p.computeDemand(typicalRunShare, p.estimatePeakFactor()) {
+		replicas += max(demand, float64(minima[stage]))
 	}
 	return replicas
 }
@@ -54,8 +54,8 @@ func extrapolateSizing(sizing Sizing, stratum []*poolModel) Sizing {
 	sizing.ReplicasPerStage = make([]int, len(sizing.ReplicasPerStage))
 	for _, pool := range stratum {
 		replicas := math.Round(correction * pool.estimateSize())
-		for unit, count := range apportion(int(replicas), pool.listMinimumReplicas(), pool.fitDemand(replicas)) {
-			sizing.ReplicasPerStage[unit] += count
+		for stage, count := range apportion(int(replicas), pool.listMinimumReplicas(), pool.fitDemand(replicas)) {
+			sizing.ReplicasPerStage[stage] += count
 		}
 	}
 	for index := range sizing.Curve {

@@ -47,7 +47,7 @@ type Search struct {
 	OnTrial func(Trial)
 
 	// screened, if set, is the result of a search of one pool on fewer seeds or a part of the workload. It gives
-	// the parameter set, and the minimum of each unit.
+	// the parameter set, and the minimum of each stage.
 	screened Trial
 	// trials may be shared by the searches of one workload.
 	trials *trialRunner

@@ -118,11 +118,7 @@ func (s sizer) sizePools(ctx context.Context) (Sizing, error) {
 
 func (s sizer) newProgress(poolCount int) *progress {
 	p := &progress{subject: s.search.Config.Policy, report: s.options.OnProgress, poolCount: poolCount, reportedAt: time.Now()}
-	if s.options.isFusionSearch {
-		p.subject += " with fused stages"
-	} else {
-		p.listsTrials = s.isFirstPolicy
-	}
+	p.listsTrials = s.isFirstPolicy
 	return p
 }
 

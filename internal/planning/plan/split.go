@@ -23,7 +23,7 @@ func Split(w *workload.Workload, policy string, replicas, cellCount int) (worklo
 		return nil, err
 	}
 	if minimum := s.sumMinima(replicas); replicas < minimum {
-		return nil, fmt.Errorf("%d replicas are too few: %d stages in %d pools need at least %d", replicas, len(w.ListUnits()), len(s.pools), minimum)
+		return nil, fmt.Errorf("%d replicas are too few: %d stages in %d pools need at least %d", replicas, len(w.Stages), len(s.pools), minimum)
 	}
 	return spreadOverCells(s.divide(replicas), cellCount), nil
 }
@@ -31,7 +31,7 @@ func Split(w *workload.Workload, policy string, replicas, cellCount int) (worklo
 // splitter divides fleets by the pools' models, within limits that a search may set.
 type splitter struct {
 	pools []*poolModel
-	// estimates is indexed by pool, and minima by pool and unit.
+	// estimates is indexed by pool, and minima by pool and stage.
 	estimates []float64
 	minima    [][]unitMinimum
 }
@@ -53,7 +53,7 @@ func (s *splitter) resetMinima() {
 	}
 }
 
-// listMinima returns the minima in a fleet of replicas, by pool and unit.
+// listMinima returns the minima in a fleet of replicas, by pool and stage.
 func (s *splitter) listMinima(replicas int) [][]int {
 	counts := make([][]int, len(s.pools))
 	for pool, minima := range s.minima {
@@ -68,7 +68,7 @@ func (s *splitter) sumMinima(replicas int) int {
 	return sumCounts(slices.Concat(s.listMinima(replicas)...))
 }
 
-// divide returns the counts by pool and unit. replicas must be at least sumMinima.
+// divide returns the counts by pool and stage. replicas must be at least sumMinima.
 func (s *splitter) divide(replicas int) [][]int {
 	minima := s.listMinima(replicas)
 	poolMinima, counts := make([]int, len(s.pools)), make([][]int, len(s.pools))
@@ -97,7 +97,7 @@ func SplitStages(w *workload.Workload, policy string, replicasPerStage []int, ce
 			minima[i], weights[i] = pool.listMinimumReplicas()[stage], demands[i][stage]
 		}
 		if minimum := sumCounts(minima); replicas < minimum {
-			return nil, fmt.Errorf("stage %q has %d replicas, but needs at least %d, one in each pool", w.ListUnits()[stage].Name, replicas, minimum)
+			return nil, fmt.Errorf("stage %q has %d replicas, but needs at least %d, one in each pool", w.Stages[stage].Name, replicas, minimum)
 		}
 		for i, count := range apportion(replicas, minima, weights) {
 			counts[i] = append(counts[i], count)
@@ -112,7 +112,7 @@ func EstimateReplicas(w *workload.Workload, policy string, cellCount int) (int, 
 	pools, err := newPoolModels(w, policy, cellCount)
 	total := 0
 	for _, pool := range pools {
-		total += max(int(math.Ceil(pool.estimateReplicas())), pool.countUsedUnits())
+		total += max(int(math.Ceil(pool.estimateReplicas())), pool.countUsedStages())
 	}
 	if total > maxReplicas {
 		return 0, fmt.Errorf("the workload needs about %d replicas, above the limit of %d", total, maxReplicas)
@@ -131,7 +131,7 @@ func newPoolModels(w *workload.Workload, policy string, cellCount int) ([]*poolM
 	var pools []*poolModel
 	for stream, pool := range poolOfStream {
 		for len(pools) <= pool {
-			pools = append(pools, &poolModel{workload: w, units: w.ListUnits(), isDeadlinePolicy: scheduler.IsDeadlinePolicy(policy)})
+			pools = append(pools, &poolModel{workload: w, isDeadlinePolicy: scheduler.IsDeadlinePolicy(policy)})
 		}
 		pools[pool].addStream(stream)
 	}
@@ -160,7 +160,7 @@ func spreadOverCells(counts [][]int, cellCount int) workload.Fleet {
 }
 
 // apportion divides total in proportion to weights, with at least minima. Every further
-// unit goes where the weight per unit is highest, which minimizes the highest load.
+// count goes where the weight per count is highest, which minimizes the highest load.
 func apportion(total int, minima []int, weights []float64) []int {
 	counts := slices.Clone(minima)
 	for range total - sumCounts(minima) {

@@ -2,7 +2,6 @@ package plan
 
 import (
 	"example.com/vireo/internal/core/dispatch"
-	"example.com/vireo/internal/core/route"
 	"example.com/vireo/internal/planning/workload"
 )
 
@@ -17,11 +16,11 @@ type traffic struct {
 	loggedBytes, routedBytes float64
 	// gatewayBytes go from the gateways to leaders and clients.
 	gatewayBytes float64
-	units        []unitTraffic
+	stages       []stageTraffic
 }
 
-// unitTraffic is that of one stage or group.
-type unitTraffic struct {
+// stageTraffic is that of one stage.
+type stageTraffic struct {
 	name  string
 	items float64
 	// dispatchedBytes leave its shards, and outputBytes its workers.
@@ -30,10 +29,10 @@ type unitTraffic struct {
 
 // computeTraffic follows each stream's route at its mean rate.
 func computeTraffic(w *workload.Workload) traffic {
-	units, stages := w.ListUnits(), route.FuseChain(w.Chain("")).Stages
+	stages := w.Chain("").Stages
 	var sum traffic
-	for _, unit := range units {
-		sum.units = append(sum.units, unitTraffic{name: unit.Name})
+	for _, stage := range stages {
+		sum.stages = append(sum.stages, stageTraffic{name: stage.Name})
 	}
 	for streamIndex := range w.Streams {
 		stream := &w.Streams[streamIndex]
@@ -44,17 +43,17 @@ func computeTraffic(w *workload.Workload) traffic {
 		}
 		addRecord(payloadBytes, payloadBytes)
 		previous, inputBytes := -1, 0.0
-		for index, unit := range units {
-			if !unit.IsUsedBy(stream) {
+		for index, stage := range stages {
+			if !stream.UsesStage(stage.Name) {
 				continue
 			}
 			if previous >= 0 && dispatch.NeedsCheckpoint(stages[previous], stages[index]) {
 				addRecord(inputBytes, payloadBytes+inputBytes)
 			}
-			outputBytes := float64(w.GetOutputBytes(unit.First + len(unit.Stages) - 1))
-			sum.units[index].items += rate
-			sum.units[index].dispatchedBytes += rate * (payloadBytes + inputBytes + batchItemOverheadBytes)
-			sum.units[index].outputBytes += rate * outputBytes
+			outputBytes := float64(w.GetOutputBytes(index))
+			sum.stages[index].items += rate
+			sum.stages[index].dispatchedBytes += rate * (payloadBytes + inputBytes + batchItemOverheadBytes)
+			sum.stages[index].outputBytes += rate * outputBytes
 			previous, inputBytes = index, outputBytes
 		}
 		addRecord(inputBytes, inputBytes)

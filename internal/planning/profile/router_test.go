@@ -72,7 +72,6 @@ func TestSamplesFollowRoutesAndSkips(t *testing.T) {
 	expected := workload.Skip{Selector: workload.Selector{Types: []string{"pdf"}, Probability: 0.75}, SkipTo: "redact"}
 	require.Equal(t, []workload.Skip{expected}, loaded.Stages[0].Skips)
 	require.InDelta(t, assumedDrift, loaded.Drift, 0)
-	require.Equal(t, "finish", loaded.Stages[4].Group)
 	require.Equal(t, workload.ProfileStream{Name: "web", DeadlineMs: 1000, Route: []string{"sniff", "redact", "index"}}, loaded.Streams[1])
 }
 

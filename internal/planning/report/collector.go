@@ -60,7 +60,7 @@ func NewCollector(w *workload.Workload) *Collector {
 		warmup:   w.Warmup(),
 		duration: w.Duration(),
 		streams:  make([]streamTotals, len(w.Streams)),
-		stages:   make([]stageTotals, len(w.ListUnits())),
+		stages:   make([]stageTotals, len(w.Stages)),
 		timeline: make([]Counts, stepCount),
 		samples:  statusSamples{queues: make([][]queueSample, stepCount)},
 	}
@@ -138,7 +138,7 @@ func (c *Collector) BuildReport(policy string, fleet workload.Fleet) *Report {
 	}
 	for i, replicas := range report.ReplicasPerStage {
 		report.Replicas += replicas
-		report.Stages = append(report.Stages, c.stages[i].summarize(c.workload.ListUnits()[i].Name, replicas, c.duration))
+		report.Stages = append(report.Stages, c.stages[i].summarize(c.workload.Stages[i].Name, replicas, c.duration))
 	}
 	for i := range c.streams {
 		totals := &c.streams[i]

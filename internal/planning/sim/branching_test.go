@@ -14,15 +14,14 @@ func TestSkippedStagesGetOnlyTheRemainingWork(t *testing.T) {
 	w.Stages[0].Skips = []workload.Skip{
 		{Selector: workload.Selector{Probability: 0.5}, SkipTo: "classify"}, {Selector: workload.Selector{Probability: 0.25}, IsFinal: true},
 	}
-	require.NoError(t, w.Fuse("classify..redact"))
-	config.Fleet = workload.Fleet{{{7, 4, 4, 12, 7}}}
+	config.Fleet = workload.Fleet{{{7, 4, 4, 6, 6, 7}}}
 	result := runAndCheck(t, config)
 	require.Zero(t, result.Failed)
-	for index, unit := range w.ListUnits() {
+	for index, stage := range w.Stages {
 		expectedReplicas := 0.0
 		for _, stream := range w.Streams {
-			expectedReplicas += stream.Rate * unit.SumLoads(w.ComputeStageLoads(&stream)).ItemMs / 1000
+			expectedReplicas += stream.Rate * w.ComputeStageLoads(&stream)[index].ItemMs / 1000
 		}
-		require.InEpsilon(t, expectedReplicas, result.Stages[index].ReplicaTime.Items, 0.2, unit.Name)
+		require.InEpsilon(t, expectedReplicas, result.Stages[index].ReplicaTime.Items, 0.2, stage.Name)
 	}
 }

@@ -54,7 +54,7 @@ func (c *cluster) drawWorkers(faultIndex int, stageName string) (targets []*work
 
 func (c *cluster) listWorkers(stageName string) []*worker {
 	return slices.DeleteFunc(slices.Clone(c.workers), func(w *worker) bool {
-		return stageName != workload.AnyTarget && w.placement.Stage != c.workload.FindUnit(stageName)
+		return stageName != workload.AnyTarget && w.placement.Stage != c.workload.FindStage(stageName)
 	})
 }
 
@@ -66,7 +66,7 @@ func (c *cluster) listNodes(role, stageName string) []*node {
 			return true
 		case role == workload.TargetDispatcher:
 			statuses := c.listStageStatus()
-			return statuses == nil || statuses[c.workload.FindUnit(stageName)].Dispatcher != n.name
+			return statuses == nil || statuses[c.workload.FindStage(stageName)].Dispatcher != n.name
 		}
 		return n.cell == nil || n.isLeader() != (role == workload.TargetLeader)
 	})

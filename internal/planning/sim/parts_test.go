@@ -18,12 +18,12 @@ func TestPartsBringTheirWorkToTheStagesBeforeTheJoin(t *testing.T) {
 	config := newPartsConfig(t, 14)
 	w, result := config.Workload, runAndCheck(t, config)
 	require.Zero(t, result.Failed+result.Late+result.Refused)
-	for index, unit := range w.ListUnits() {
+	for index, stage := range w.Stages {
 		expectedReplicas := 0.0
 		for _, stream := range w.Streams {
-			expectedReplicas += stream.Rate * unit.SumLoads(w.ComputeStageLoads(&stream)).ItemMs / 1000
+			expectedReplicas += stream.Rate * w.ComputeStageLoads(&stream)[index].ItemMs / 1000
 		}
-		require.InEpsilon(t, expectedReplicas, result.Stages[index].ReplicaTime.Items, 0.2, unit.Name)
+		require.InEpsilon(t, expectedReplicas, result.Stages[index].ReplicaTime.Items, 0.2, stage.Name)
 	}
 }
 

@@ -31,7 +31,6 @@ streams: [{name: web, deadline: 1s, route: [a, b]}, {name: mail, deadline: 9s}, 
 		lastStageShares[stream.Name] = w.ComputeStageLoads(&stream)[2].VisitShare
 	}
 	require.Equal(t, map[string]float64{"Web": 0, "mail@500ms": 0.75, "mail@9s": 0.75, "other": 1}, lastStageShares)
-	require.Equal(t, "g", w.ListUnits()[0].Name)
 	require.Equal(t, file.Chain().Stages[2].TimeoutUs, w.Chain("").Stages[2].TimeoutUs)
 	require.Contains(t, replay.Warnings[0], `such as ["other"], so they are taken to use every stage`)
 

@@ -169,22 +169,12 @@ func (s *Selector) renameStreams(newNames map[string][]string) (canMatch bool) {
 	return len(oldNames) == 0 || len(s.Streams) > 0
 }
 
-// isSkipTarget reports whether any stage skips to the stage called name.
-func (w *Workload) isSkipTarget(name string) bool {
-	return slices.ContainsFunc(w.Stages, func(stage Stage) bool {
-		return slices.ContainsFunc(stage.Skips, func(skip Skip) bool { return skip.SkipTo == name })
-	})
-}
-
 // checkSkipTargets returns an error for the first skip_to that a cluster would reject.
 func (w *Workload) checkSkipTargets() error {
-	units := w.ListUnits()
 	for stageIndex, stage := range w.Stages {
 		for index, skip := range stage.Skips {
-			isTarget := func(unit Unit) bool { return unit.First > stageIndex && unit.Stages[0].Name == skip.SkipTo }
-			if skip.SkipTo != "" && !slices.ContainsFunc(units, isTarget) {
-				return fmt.Errorf("stages[%d] (%q): skips[%d].skip_to is %q, expected a later stage; a group is entered at its first stage",
-					stageIndex, stage.Name, index, skip.SkipTo)
+			if skip.SkipTo != "" && w.FindStage(skip.SkipTo) <= stageIndex {
+				return fmt.Errorf("stages[%d] (%q): skips[%d].skip_to is %q, expected a later stage", stageIndex, stage.Name, index, skip.SkipTo)
 			}
 		}
 	}

@@ -43,18 +43,6 @@ func TestLowerBoundsMatchTheDrawnSkipsAndModes(t *testing.T) {
 	require.InDelta(t, (0.6*0.05+0.4*0.8)/2, w.ComputeStageLoads(&w.Streams[0])[2].VisitShare, 1e-9)
 }
 
-func TestSkippingDocumentLeavesItsGroup(t *testing.T) {
-	w, err := Parse([]byte(strings.NewReplacer("0.75", "1", `"streams": ["mail"]`, `"types": ["exe"]`).Replace(branchingWorkload)))
-	require.NoError(t, err)
-	require.ErrorContains(t, w.Fuse("ocr..index"), "a group is entered at its first stage")
-	w.Streams[1].Route = nil
-	require.NoError(t, w.Fuse(FuseMax))
-	require.Equal(t, "sniff..ocr", w.ListUnits()[0].Name)
-	replica, document := w.NewReplica(0, 0), w.NewDocument(1, 1024, "pdf")
-	require.Equal(t, ItemResult{SkipTo: "index"}, replica.FindItemResult(document))
-	require.Equal(t, fromMilliseconds(2), replica.DrawBatchCost(0, []Document{document}).Total())
-}
-
 func TestInvalidBranchingNamesItsKey(t *testing.T) {
 	for expected, edit := range map[string][2]string{
 		`skips[0].skip_to is "sniff", expected a later stage`: {`"skip_to": "index"`, `"skip_to": "sniff"`},

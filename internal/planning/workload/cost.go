@@ -3,7 +3,6 @@ package workload
 import (
 	"math"
 	"math/rand/v2"
-	"slices"
 	"time"
 )
 
@@ -60,107 +59,68 @@ type Replica struct {
 	// Slowdown multiplies the batch time. It is 1 except during a FaultSlow.
 	Slowdown float64
 
-	workload *Workload
-	// unitNames maps the first stage of each unit to the unit's name.
-	unitNames map[string]string
-	members   []memberCost
-	noise     *Noise
-	// speedFactor belongs to the machine, so all members share it.
+	workload    *Workload
+	stage       int
+	cost        *Cost
+	events      eventSchedule
+	noise       *Noise
 	speedFactor float64
 	random      *rand.Rand
 }
 
-// memberCost is the cost of one of a replica's stages.
-type memberCost struct {
-	*Cost
-	stage  int
-	events eventSchedule
-}
-
-// NewReplica returns the cost model of one replica of the unit with index unit.
-// replicaIndex must be unique in that unit.
-func (w *Workload) NewReplica(unit, replicaIndex int) *Replica {
-	units := w.ListUnits()
-	source := units[unit]
-	counter := uint64(source.First)<<32 | uint64(replicaIndex)
-	r := &Replica{
+// NewReplica returns the cost model of one replica of the stage with that index. replicaIndex must be unique in the stage.
+func (w *Workload) NewReplica(stage, replicaIndex int) *Replica {
+	counter := uint64(stage)<<32 | uint64(replicaIndex)
+	return &Replica{
 		Slowdown:    1,
 		workload:    w,
-		unitNames:   make(map[string]string, len(units)),
+		stage:       stage,
+		cost:        &w.Stages[stage].Cost,
+		events:      w.selectEvents(EventCost, w.Stages[stage].Name),
 		noise:       &w.Noise,
 		speedFactor: math.Exp(computeLogNoise(w.Noise.ReplicaSigma, drawNormal(w.Seed, drawReplicaNoise, counter))),
 		random:      rand.New(rand.NewPCG(w.Seed, hashDraw(w.Seed, drawBatchNoise, counter))),
 	}
-	for _, other := range units {
-		r.unitNames[other.Stages[0].Name] = other.Name
-	}
-	for member := range source.Stages {
-		stage := &source.Stages[member]
-		r.members = append(r.members, memberCost{Cost: &stage.Cost, stage: source.First + member, events: w.selectEvents(EventCost, stage.Name)})
-	}
-	return r
 }
 
-// ItemResult is what a unit does with a document. The zero value is an ordinary output.
+// ItemResult is what a stage does with a document. The zero value is an ordinary output.
 type ItemResult struct {
 	Poison  PoisonMode
 	IsFinal bool
-	// SkipTo is the name of a later unit.
+	// SkipTo is the name of a later stage.
 	SkipTo string
-	// PartCount is 0 unless the unit splits the document.
+	// PartCount is 0 unless the stage splits the document.
 	PartCount int
 }
 
-// FindItemResult follows a document through the unit's stages.
+// FindItemResult returns what the replica's stage does with document.
 func (r *Replica) FindItemResult(document Document) ItemResult {
-	poisonStage, poison := r.workload.FindPoisonStage(document.id)
-	for index := range r.members {
-		stage := r.members[index].stage
-		if stage == poisonStage {
-			return ItemResult{Poison: poison}
-		}
-		if skip := r.workload.FindSkip(stage, document.id, document.documentType); skip != nil {
-			return ItemResult{IsFinal: skip.IsFinal, SkipTo: r.unitNames[skip.SkipTo]}
-		}
-		if count := r.workload.CountParts(stage, document.id, document.documentType); count > 0 {
-			return ItemResult{PartCount: count}
-		}
+	if poisonStage, poison := r.workload.FindPoisonStage(document.id); poisonStage == r.stage {
+		return ItemResult{Poison: poison}
 	}
-	return ItemResult{}
+	if skip := r.workload.FindSkip(r.stage, document.id, document.documentType); skip != nil {
+		return ItemResult{IsFinal: skip.IsFinal, SkipTo: skip.SkipTo}
+	}
+	return ItemResult{PartCount: r.workload.CountParts(r.stage, document.id, document.documentType)}
 }
 
-// DrawBatchCost returns the true time of a batch that starts at the given instant and
-// passes through each of the unit's stages in turn. A document that skips leaves the batch.
-func (r *Replica) DrawBatchCost(at time.Duration, documents []Document) (total BatchCost) {
-	for member := 0; member < len(r.members) && len(documents) > 0; member++ {
-		cost := r.DrawMemberCost(member, at+total.Total(), documents)
-		total = BatchCost{total.Setup + cost.Setup, total.Items + cost.Items, total.Padding + cost.Padding, total.Stall + cost.Stall}
-		if stage := r.members[member].stage; member+1 < len(r.members) && len(r.workload.Stages[stage].Skips) > 0 {
-			documents = slices.DeleteFunc(slices.Clone(documents), func(document Document) bool {
-				return r.workload.FindSkip(stage, document.id, document.documentType) != nil
-			})
-		}
-	}
-	return total
-}
-
-// DrawMemberCost is DrawBatchCost for the unit's stage with index member alone.
-func (r *Replica) DrawMemberCost(member int, at time.Duration, documents []Document) BatchCost {
-	curve := &r.members[member]
+// DrawBatchCost returns the true time of a batch that starts at the given instant.
+func (r *Replica) DrawBatchCost(at time.Duration, documents []Document) BatchCost {
+	curve := r.cost
 	var weightSum, weightedSizeSum, maxSize, recordedMs float64
 	for i := range documents {
 		document := &documents[i]
 		size := math.Exp(curve.SizeExponent * document.logSize)
-		itemNoise := computeLogNoise(curve.ItemSigma, drawNormal(r.workload.Seed, drawItemNoise+drawPurpose(curve.stage), document.id^document.partSalt))
-		weight := curve.lookupTypeFactor(document.documentType) * math.Exp(document.logNoise+itemNoise) * r.workload.drawModeFactor(curve.Cost, document)
+		itemNoise := computeLogNoise(curve.ItemSigma, drawNormal(r.workload.Seed, drawItemNoise+drawPurpose(r.stage), document.id^document.partSalt))
+		weight := curve.lookupTypeFactor(document.documentType) * math.Exp(document.logNoise+itemNoise) * r.workload.drawModeFactor(curve, document)
 		weightSum += weight
 		weightedSizeSum += weight * size
 		maxSize = max(maxSize, size)
 		if document.stageMs != nil {
-			recordedMs += weight * document.stageMs[curve.stage]
+			recordedMs += weight * document.stageMs[r.stage]
 		}
 	}
-	factor, _ := curve.events.evaluate(at)
+	factor, _ := r.events.evaluate(at)
 	factor *= r.Slowdown * r.speedFactor * math.Exp(computeLogNoise(r.noise.BatchSigma, r.random.NormFloat64()))
 	cost := BatchCost{
 		Setup:   fromMilliseconds(factor * curve.SetupMs),

@@ -32,7 +32,7 @@ func TestRecordedDocumentsSetSizesAndCosts(t *testing.T) {
 	require.Equal(t, BatchCost{Setup: 8 * time.Millisecond, Items: 64 * time.Millisecond}, drawBatchCost(w.ScaleCosts(2), 0))
 	require.Equal(t, BatchCost{Setup: 4 * time.Millisecond, Items: 32 * time.Millisecond}, drawBatchCost(w, 0))
 	require.Equal(t, BatchCost{Items: 7 * time.Millisecond}, drawBatchCost(w, 1))
-	require.InDelta(t, 9, w.ListUnits()[0].SumLoads(w.ComputeStageLoads(&w.Streams[0])).ItemMs, 1e-9)
+	require.InDelta(t, 9, w.ComputeStageLoads(&w.Streams[0])[0].ItemMs, 1e-9)
 	require.Equal(t, 4+9+2, w.ComputeLowerBound())
 }
 

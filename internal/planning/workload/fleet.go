@@ -2,7 +2,7 @@ package workload
 
 import "slices"
 
-// Fleet is the number of replicas in each cell, pool and Unit, indexed in that
+// Fleet is the number of replicas in each cell, pool and stage, indexed in that
 // order. Only the policies that partition their workers have more than one pool.
 // All cells share the replicas: a replica's cell is only the one that it first connects to.
 type Fleet [][][]int

@@ -1,7 +1,6 @@
 package workload
 
 import (
-	"fmt"
 	"math"
 	"slices"
 )
@@ -23,20 +22,6 @@ func (g generator) addRoutes(w *Workload) {
 	}
 }
 
-// addGroups joins adjacent units up to three times.
-func (g generator) addGroups(w *Workload) {
-	for range 1 + g.IntN(3) {
-		merges := w.ListMerges()
-		if len(merges) == 0 {
-			return
-		}
-		err := w.Fuse(merges[g.IntN(len(merges))])
-		if err != nil {
-			panic(fmt.Sprintf("workload: ListMerges returned invalid groups for %s: %v", w.Name, err))
-		}
-	}
-}
-
 // drawSelector selects among all documents, those of one type, or those of one of the largest streams.
 func (g generator) drawSelector(w *Workload, probability float64) Selector {
 	selector := Selector{Probability: probability}
@@ -49,15 +34,13 @@ func (g generator) drawSelector(w *Workload, probability float64) Selector {
 	return selector
 }
 
-// addSkip sends some documents past one unit.
+// addSkip sends some documents past one stage.
 func (g generator) addSkip(w *Workload) {
-	units := w.ListUnits()
-	if len(units) < 3 {
+	if len(w.Stages) < 3 {
 		return
 	}
-	skipped := 1 + g.IntN(len(units)-2)
-	skip := Skip{Selector: g.drawSelector(w, min(g.drawUniform(0.3, 1.3), 1)), SkipTo: units[skipped+1].Stages[0].Name}
-	w.Stages[units[skipped].First-1].Skips = []Skip{skip}
+	skipped := 1 + g.IntN(len(w.Stages)-2)
+	w.Stages[skipped-1].Skips = []Skip{{Selector: g.drawSelector(w, min(g.drawUniform(0.3, 1.3), 1)), SkipTo: w.Stages[skipped+1].Name}}
 }
 
 // addCostMode makes some documents far more costly at one stage, and extends the deadlines by that time.

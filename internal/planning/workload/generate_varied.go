@@ -21,7 +21,7 @@ const (
 // GenerateVaried returns a workload from a much wider range than Generate: stages of
 // microseconds to seconds, 1 to 4,000 streams, fleets from a few replicas, silence, steps,
 // spikes of up to 40 times the mean rate, heavy-tailed sizes, stalls, failing documents, routes,
-// fused groups, skips, costs with two modes, large payloads, an unused reservation and a lost worker.
+// skips, costs with two modes, large payloads, an unused reservation and a lost worker.
 func GenerateVaried(seed uint64) *Workload {
 	g := generator{rand.New(rand.NewPCG(seed, 1))}
 	scaleMs := g.drawLogUniform(0.02, 100)
@@ -38,7 +38,8 @@ func GenerateVaried(seed uint64) *Workload {
 		w.Stages = append(w.Stages, stage)
 	}
 	g.addVariedStreams(w)
-	for _, addFeature := range []func(*Workload){g.addRoutes, g.addGroups, g.addSkip, g.addCostMode} {
+	// The second draw has no effect. Without it, every seed with a recorded result would give another workload.
+	for _, addFeature := range []func(*Workload){g.addRoutes, func(*Workload) {}, g.addSkip, g.addCostMode} {
 		if g.isDrawn(0.3) {
 			addFeature(w)
 		}

@@ -17,7 +17,7 @@ type Layout struct {
 
 // Placement identifies one worker of a fleet.
 type Placement struct {
-	// Stage is an index in Workload.ListUnits. With HostsAllStages it is the worker's nominal stage, which
+	// Stage is an index in Workload.Stages. With HostsAllStages it is the worker's nominal stage, which
 	// names it and selects it for faults. The nominal stages divide the workers as the Fleet divides its replicas.
 	Cell, Pool, Stage int
 	// The worker has SlotCount replicas from Index on. Their indexes are unique within Stage, over all cells and pools.

@@ -60,7 +60,7 @@ func LoadProfile(path string) (*Profile, error) {
 	return profile, nil
 }
 
-// ApplyChain takes the streams, and the stages with their settings and groups, from a cluster's chain.
+// ApplyChain takes the streams, and the stages with their settings, from a cluster's chain.
 // It keeps what was measured.
 func (p *Profile) ApplyChain(chain *pb.Chain) error {
 	var stages []Stage
@@ -70,7 +70,7 @@ func (p *Profile) ApplyChain(chain *pb.Chain) error {
 			return fmt.Errorf("stage %q is not in the profile; run vireo profile again", settings.Name)
 		}
 		stage := p.Stages[index]
-		stage.Effect, stage.Group = config.FormatEffect(settings.Effect), settings.Group
+		stage.Effect = config.FormatEffect(settings.Effect)
 		stage.MaxBatch, stage.TimeoutMs = int(settings.MaxBatch), float64(settings.TimeoutUs)/1000
 		stages = append(stages, stage)
 	}

@@ -86,7 +86,7 @@ type Fault struct {
 }
 
 // SplitTarget returns the fault's role and, for workers and dispatchers, a name for
-// Workload.FindUnit or AnyTarget.
+// Workload.FindStage or AnyTarget.
 func (f *Fault) SplitTarget() (role, stage string) {
 	role, stage, _ = strings.Cut(f.Target, ":")
 	return role, stage

@@ -8,7 +8,6 @@ import (
 	"slices"
 
 	pb "example.com/vireo/api/vireov1"
-	"example.com/vireo/internal/ops/config"
 )
 
 // Limits of a workload. Those on times keep every sum inside a time.Duration.
@@ -51,7 +50,7 @@ func (w *Workload) Validate() error {
 		v.checkStage(&w.Stages[i])
 		v.checkBranching(&w.Stages[i])
 	}
-	if err := errors.Join(config.ValidateGroups(&pb.Chain{Stages: w.listChainStages()}), w.checkRoutes(), w.checkSkipTargets(), w.checkSplit()); err != nil {
+	if err := errors.Join(w.checkRoutes(), w.checkSkipTargets(), w.checkSplit()); err != nil {
 		v.problems = append(v.problems, err)
 	}
 	for i := range w.Streams {
@@ -172,9 +171,9 @@ func (v *validator) checkFault(fault *Fault) {
 	role, stage := fault.SplitTarget()
 	switch role {
 	case TargetWorker:
-		v.require(stage == AnyTarget || v.workload.FindUnit(stage) >= 0, "target %q must be worker:* or name a stage, as worker:STAGE", fault.Target)
+		v.require(stage == AnyTarget || v.workload.FindStage(stage) >= 0, "target %q must be worker:* or name a stage, as worker:STAGE", fault.Target)
 	case TargetDispatcher:
-		v.require(v.workload.FindUnit(stage) >= 0, "target %q must name a stage, as dispatcher:STAGE", fault.Target)
+		v.require(v.workload.FindStage(stage) >= 0, "target %q must name a stage, as dispatcher:STAGE", fault.Target)
 	default:
 		v.require(slices.Contains([]string{TargetLeader, TargetFollower, TargetGateway}, fault.Target),
 			"target must be worker:STAGE, worker:*, dispatcher:STAGE, leader, follower or gateway, got %q", fault.Target)

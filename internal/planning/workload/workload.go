@@ -53,8 +53,6 @@ type Stage struct {
 	TimeoutMs float64 `json:"timeout_ms,omitempty"`
 	// OutputBytes, if not nil, is the size of the stage's output in place of PayloadBytes.
 	OutputBytes *int `json:"output_bytes,omitempty"`
-	// Group fuses the stage with the adjacent ones that have the same value.
-	Group string `json:"group,omitempty"`
 	// Skips sends some documents past later stages.
 	Skips []Skip `json:"skips,omitempty"`
 	Split *Split `json:"split,omitempty"`
@@ -241,7 +239,6 @@ func (w *Workload) listChainStages() (stages []*pb.Stage) {
 			MaxBatch:    uint32(stage.MaxBatch),
 			TimeoutUs:   cmp.Or(fromMilliseconds(stage.TimeoutMs), StageTimeout).Microseconds(),
 			MaxAttempts: MaxAttempts,
-			Group:       stage.Group,
 		})
 	}
 	w.describeSplit(stages)

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """K16, K25: with the delays of shared VMs, every stream of "demo" must have 99% on time on the simulator's first ten seeds.
 
-K16: the fleet is four times the lower bound. K25 (--plan): it is the fused one that "vireo plan" advises for those delays.
+K16: the fleet is four times the lower bound. K25 (--plan): it is the one that "vireo plan" advises for those delays.
 --control uses the delays of one idle machine.
 """
 import json, os, pathlib, subprocess, sys, tempfile
@@ -17,6 +17,6 @@ def run_command(*arguments: str) -> dict:
 
 fleet_flags = ["--replicas", "48"]
 if "--plan" in sys.argv:
-    plan = run_command("plan", "--fuse", "decode..redact", "--compare=")
-    fleet_flags = ["--fuse", plan["fuse"], "--replicas", ",".join(map(str, plan["replicas_per_stage"]))]
+    plan = run_command("plan", "--compare=")
+    fleet_flags = ["--replicas", ",".join(map(str, plan["replicas_per_stage"]))]
 sys.exit(not run_command("sim", *fleet_flags, "--runs", "10")["holds"])
