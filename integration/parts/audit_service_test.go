@@ -45,7 +45,8 @@ func newTwoSplitCluster(t *testing.T, cellCount int) (*testCluster, *recordingSe
 	c := &testCluster{t: t, serviceURL: server.URL}
 	var stages []string
 	for _, stage := range twoSplitStages {
-		stages = append(stages, stage+", replicas: 4, slots: 4, timeout: 3s, max_attempts: 10")
+		// No handler may time out. Under the race detector, the 3 MB of JSON of one split take seconds of CPU.
+		stages = append(stages, stage+", replicas: 4, slots: 4, timeout: 1m, max_attempts: 10")
 	}
 	var err error
 	c.options, err = localcluster.NewFileOptions(c.parseFile(localStore, stages...), cellCount)
