@@ -32,7 +32,8 @@ type Item struct {
 	// Stream and Key are the names under which the client submitted the request.
 	Stream, Key string
 	// Payload is the request's original payload, and Input is the previous
-	// stage's output, which is empty at the first stage.
+	// stage's output, which is empty at the first stage. Payload may be empty at
+	// a later stage with ignores_payload in the cluster file.
 	Payload, Input []byte
 	// IsFirstStage is true if the request's route starts at this stage. An empty Input does not
 	// show that, since it may be the previous stage's output.

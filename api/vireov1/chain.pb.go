@@ -347,6 +347,8 @@ type Stage struct {
 	Held bool `protobuf:"varint,25,opt,name=held,proto3" json:"held,omitempty"`
 	// The names of the options in which all requests of a batch are equal. A group has those of all its stages.
 	BatchBy []string `protobuf:"bytes,35,rep,name=batch_by,json=batchBy,proto3" json:"batch_by,omitempty"`
+	// The stage reads the request's payload only as the first of a route, so it may not be sent otherwise.
+	IgnoresPayload bool `protobuf:"varint,36,opt,name=ignores_payload,json=ignoresPayload,proto3" json:"ignores_payload,omitempty"`
 	// Set if the stage may return parts.
 	Split         *Split `protobuf:"bytes,70,opt,name=split,proto3" json:"split,omitempty"`
 	Join          *Join  `protobuf:"bytes,71,opt,name=join,proto3" json:"join,omitempty"`
@@ -466,6 +468,13 @@ func (x *Stage) GetBatchBy() []string {
 		return x.BatchBy
 	}
 	return nil
+}
+
+func (x *Stage) GetIgnoresPayload() bool {
+	if x != nil {
+		return x.IgnoresPayload
+	}
+	return false
 }
 
 func (x *Stage) GetSplit() *Split {
@@ -879,7 +888,7 @@ const file_api_vireov1_chain_proto_rawDesc = "" +
 	"\vObjectStore\x12\x10\n" +
 	"\x03url\x18\x01 \x01(\tR\x03url\x12*\n" +
 	"\x11max_payload_bytes\x18\x02 \x01(\x03R\x0fmaxPayloadBytes\x12*\n" +
-	"\x11sweep_interval_us\x18\x03 \x01(\x03R\x0fsweepIntervalUs\"\xb0\x03\n" +
+	"\x11sweep_interval_us\x18\x03 \x01(\x03R\x0fsweepIntervalUs\"\xd9\x03\n" +
 	"\x05Stage\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12,\n" +
 	"\x06effect\x18\x02 \x01(\x0e2\x14.vireo.v1.EffectModeR\x06effect\x12\x1b\n" +
@@ -893,7 +902,8 @@ const file_api_vireov1_chain_proto_rawDesc = "" +
 	"\binactive\x18\x15 \x01(\bR\binactive\x12\x14\n" +
 	"\x05added\x18\x16 \x01(\bR\x05added\x12\x12\n" +
 	"\x04held\x18\x19 \x01(\bR\x04held\x12\x19\n" +
-	"\bbatch_by\x18# \x03(\tR\abatchBy\x12%\n" +
+	"\bbatch_by\x18# \x03(\tR\abatchBy\x12'\n" +
+	"\x0fignores_payload\x18$ \x01(\bR\x0eignoresPayload\x12%\n" +
 	"\x05split\x18F \x01(\v2\x0f.vireo.v1.SplitR\x05split\x12\"\n" +
 	"\x04join\x18G \x01(\v2\x0e.vireo.v1.JoinR\x04join\"$\n" +
 	"\x05Split\x12\x1b\n" +

@@ -200,6 +200,7 @@ func copyWork(target, source *wire.Item, history scheduler.History) *wire.Item {
 	target.Route, target.Accept, target.Stream, target.SizeBytes, target.Type = source.Route, source.Accept, source.Stream, source.SizeBytes, source.Type
 	target.DueClockUs, target.Retry, target.Tier = source.DueClockUs, source.Retry, source.Tier
 	target.Capability, target.TransitUs, target.IsResent = source.Capability, source.TransitUs, source.IsResent
+	target.LacksPayload = source.LacksPayload
 	writeHistory(target, history)
 	return target
 }
@@ -249,6 +250,7 @@ func (d *Dispatcher) advance(now time.Duration, session *workerSession, visit *i
 		next.Kind = wire.ItemKind_ITEM_KIND_CHECKPOINT
 	}
 	if next.Kind == wire.ItemKind_ITEM_KIND_WORK {
+		removeUnreadPayload(d.table, next)
 		d.deliver(now, next)
 	} else if !d.dropExcessReport(now, stage, next) {
 		d.reportProgress(now, next)
@@ -280,7 +282,7 @@ func (d *Dispatcher) reportProgress(now time.Duration, progress *wire.Item) {
 // clearWorkFields removes what a leader does not need, except for the route.
 func clearWorkFields(item *wire.Item) {
 	item.Accept, item.Retry, item.Stream, item.SizeBytes, item.Type, item.DueClockUs = nil, nil, 0, 0, "", 0
-	item.TransitUs = 0
+	item.TransitUs, item.LacksPayload = 0, false
 }
 
 // failItem ends a request that will not be attempted again.

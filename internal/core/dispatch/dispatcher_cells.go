@@ -240,7 +240,8 @@ func (d *Dispatcher) updateChain(now time.Duration, cell *cellSession, encoded [
 	}
 	for _, stage := range d.stages {
 		stage.scheduler.UpdateChain(d.table.Fused)
-		if chain.Policy != previous.Chain.Policy || !slices.Equal(d.getUnit(stage).Stage.BatchBy, previous.Units[stage.pool.unitIndex].Stage.BatchBy) {
+		if chain.Policy != previous.Chain.Policy || restoresPayload(previous.Chain, chain) ||
+			!slices.Equal(d.getUnit(stage).Stage.BatchBy, previous.Units[stage.pool.unitIndex].Stage.BatchBy) {
 			d.retireStage(now, stage.pool) // its items and workers open it again, with the new policy and batch keys
 		}
 	}

@@ -166,6 +166,9 @@ func (d *Dispatcher) enqueue(now time.Duration, stage *hostedStage, message *wir
 	if stage.scheduler.HasCanary() && int(message.Stream) >= len(d.table.Chain.Streams) {
 		return // it is too old to tell whether the canary may run that stream
 	}
+	if message.LacksPayload && needsPayload(d.table, message) {
+		return
+	}
 	key := getItemKey(message)
 	if first := stage.items.Find(key.computeHash(), key); first != nil {
 		first.mergeAttempts(message)
@@ -178,6 +181,7 @@ func (d *Dispatcher) enqueue(now time.Duration, stage *hostedStage, message *wir
 	if !d.config.OwnsMessages {
 		message = cloneWork(message)
 	}
+	removeUnreadPayload(d.table, message)
 	added := &item{id: cellRequestID{key.RequestID, key.cell}, message: message, outputBytes: outputBytes}
 	stage.items.Insert(key.computeHash(), key, added, &added.entry)
 	stage.outputBytes += added.outputBytes

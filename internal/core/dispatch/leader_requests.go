@@ -24,13 +24,14 @@ import (
 type Request struct {
 	Owner any
 	ID    RequestID
-	// Accept is the encoded wire.Accept, for the workers.
-	Accept       []byte
-	Route        []uint32
-	Stream       int
-	SizeBytes    int64
-	Type         string
-	PayloadBytes int
+	// Accept is the encoded wire.Accept. The workers get all but its last UnreadAcceptBytes.
+	Accept            []byte
+	UnreadAcceptBytes int
+	Route             []uint32
+	Stream            int
+	SizeBytes         int64
+	Type              string
+	PayloadBytes      int
 	// AdmissionKind is that of the accept.
 	AdmissionKind wire.AdmissionKind
 	// IsDelayed is the result of admission.IsDelayed, and is not logged.
@@ -225,11 +226,12 @@ func (l *Leader) dispatch(now time.Duration, r *Request, history scheduler.Histo
 	}
 	work := &wire.Item{
 		Cell: uint32(l.config.Cell), Term: r.ID.Term, Sequence: r.ID.Sequence, Base: r.Step, Step: step, Input: input, Effects: effects, Timings: timings,
-		Route: r.Route[step:], Accept: r.Accept, Stream: uint32(r.Stream), SizeBytes: r.SizeBytes, Type: r.Type,
+		Route: r.Route[step:], Accept: r.Accept[:len(r.Accept)-r.UnreadAcceptBytes], Stream: uint32(r.Stream), SizeBytes: r.SizeBytes, Type: r.Type,
 		DueClockUs: (r.Deadline + l.config.ClockOffset).Microseconds(), Retry: r.Retry, Capability: r.Capability,
 		Tier: uint32(admission.SelectTier(r.AdmissionKind)), IsResent: r.isResent,
 	}
 	writeHistory(work, history)
+	removeUnreadPayload(l.table, work)
 	if r.postponedCount > 0 {
 		work.Retry = &wire.Retry{Step: r.Retry.GetStep(), LostAttempts: r.Retry.GetLostAttempts(), FailedAttempts: r.Retry.GetFailedAttempts(), WasPostponed: true}
 	}

@@ -49,6 +49,7 @@ func newRequest(accept *wire.Accept, encoded []byte, route []uint32) *request {
 	r, content := &request{}, accept.Request
 	r.Owner, r.ID = r, dispatch.RequestID{Term: accept.Id.Term, Sequence: accept.Id.Sequence}
 	r.Accept, r.Route, r.SizeBytes, r.PayloadBytes = encoded, route, content.SizeBytes, len(content.Payload)
+	r.UnreadAcceptBytes = accept.CountUnreadBytes(len(encoded))
 	r.PayloadBytes += pb.CountOptionBytes(content.Options) + pb.CountOptionBytes(accept.StreamOptions)
 	r.Type = unique.Make(content.Type).Value() // the original aliases a whole message
 	r.id.Cell, r.id.Term, r.id.Sequence = accept.Id.Cell, accept.Id.Term, accept.Id.Sequence

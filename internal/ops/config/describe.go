@@ -91,7 +91,7 @@ func formatStage(stage *pb.Stage) string {
 func formatSettings(subject string, settings []setting) string {
 	var values []string
 	for _, setting := range settings {
-		if setting.value != "[]" {
+		if setting.value != "[]" && (setting.key != "ignores_payload" || setting.value != false) {
 			values = append(values, fmt.Sprintf("%s %v", setting.key, setting.value))
 		}
 	}
@@ -118,6 +118,7 @@ func listStageSettings(stage *pb.Stage) []setting {
 		{"timeout", time.Duration(stage.GetTimeoutUs()) * time.Microsecond},
 		{"max_attempts", stage.GetMaxAttempts()},
 		{"batch_by", "[" + strings.Join(stage.GetBatchBy(), ", ") + "]"},
+		{"ignores_payload", stage.GetIgnoresPayload()},
 		{"canary", formatCanary(stage.GetCanary())},
 	}
 	if stage.GetGroup() != "" {

@@ -41,16 +41,17 @@ type File struct {
 
 // Stage is one step of the chain.
 type Stage struct {
-	Name        string        `yaml:"name,required"`
-	Effect      string        `yaml:"effect,required"`
-	MaxBatch    uint32        `yaml:"max_batch,positive"`
-	Timeout     time.Duration `yaml:"timeout,positive"`
-	MaxAttempts uint32        `yaml:"max_attempts,positive"`
-	Group       string        `yaml:"group"`
-	Canary      *Canary       `yaml:"canary"`
-	Split       *Split        `yaml:"split"`
-	Join        *Join         `yaml:"join"`
-	BatchBy     []string      `yaml:"batch_by"`
+	Name           string        `yaml:"name,required"`
+	Effect         string        `yaml:"effect,required"`
+	MaxBatch       uint32        `yaml:"max_batch,positive"`
+	Timeout        time.Duration `yaml:"timeout,positive"`
+	MaxAttempts    uint32        `yaml:"max_attempts,positive"`
+	Group          string        `yaml:"group"`
+	Canary         *Canary       `yaml:"canary"`
+	Split          *Split        `yaml:"split"`
+	Join           *Join         `yaml:"join"`
+	BatchBy        []string      `yaml:"batch_by"`
+	IgnoresPayload bool          `yaml:"ignores_payload"`
 
 	// The remaining keys tell `vireo up` how to run the stage.
 	Replicas int      `yaml:"replicas,positive"`
@@ -139,16 +140,17 @@ func (file *File) Chain() *pb.Chain {
 	chain := &pb.Chain{Policy: file.Policy, ObjectStore: file.ObjectStore.convert()}
 	for _, stage := range file.Stages {
 		chain.Stages = append(chain.Stages, &pb.Stage{
-			Name:        stage.Name,
-			Effect:      ParseEffect(stage.Effect),
-			MaxBatch:    stage.MaxBatch,
-			TimeoutUs:   stage.Timeout.Microseconds(),
-			MaxAttempts: stage.MaxAttempts,
-			Group:       stage.Group,
-			Canary:      stage.Canary.convert(),
-			Split:       stage.Split.convert(),
-			Join:        stage.Join.convert(),
-			BatchBy:     stage.BatchBy,
+			Name:           stage.Name,
+			Effect:         ParseEffect(stage.Effect),
+			MaxBatch:       stage.MaxBatch,
+			TimeoutUs:      stage.Timeout.Microseconds(),
+			MaxAttempts:    stage.MaxAttempts,
+			Group:          stage.Group,
+			Canary:         stage.Canary.convert(),
+			Split:          stage.Split.convert(),
+			Join:           stage.Join.convert(),
+			BatchBy:        stage.BatchBy,
+			IgnoresPayload: stage.IgnoresPayload,
 		})
 	}
 	for _, stream := range file.Streams {
@@ -177,6 +179,7 @@ func (file *File) validate() error {
 		v.validateHandler(path, stage)
 		v.validateSplitKeys(path, stage)
 		v.validateCanaryKeys(path+".canary", stage.Canary)
+		v.require(!stage.IgnoresPayload || stage.Send != SendPayload, path+".send", "is payload, but the stage has ignores_payload")
 		v.require(index > 0 || stage.Send != SendInput, path+".send", "is input, but the first stage has none; use payload")
 		v.validateWorkers(path, file, stage)
 	}

@@ -117,7 +117,7 @@ type Item struct {
 	EarlierWaitUs  int64 `protobuf:"zigzag64,11,opt,name=earlier_wait_us,json=earlierWaitUs,proto3" json:"earlier_wait_us,omitempty"`
 	PlannedSlackUs int64 `protobuf:"zigzag64,12,opt,name=planned_slack_us,json=plannedSlackUs,proto3" json:"planned_slack_us,omitempty"`
 	ResultSlackUs  int64 `protobuf:"zigzag64,13,opt,name=result_slack_us,json=resultSlackUs,proto3" json:"result_slack_us,omitempty"`
-	// Only for work: the IDs of the stages that are ahead, the encoded Accept, and what
+	// Only for work: the IDs of the stages that are ahead, the encoded Accept as far as stages read it, and what
 	// a scheduler needs of it.
 	Route     []uint32 `protobuf:"varint,14,rep,packed,name=route,proto3" json:"route,omitempty"`
 	Accept    []byte   `protobuf:"bytes,15,opt,name=accept,proto3" json:"accept,omitempty"`
@@ -138,6 +138,8 @@ type Item struct {
 	TransitUs int64 `protobuf:"varint,24,opt,name=transit_us,json=transitUs,proto3" json:"transit_us,omitempty"`
 	// An earlier copy was lost, perhaps on a link that drops packets. So workers do not forward this one, which nothing would acknowledge.
 	IsResent bool `protobuf:"varint,41,opt,name=is_resent,json=isResent,proto3" json:"is_resent,omitempty"`
+	// accept has no payload, because no stage of route reads it.
+	LacksPayload bool `protobuf:"varint,42,opt,name=lacks_payload,json=lacksPayload,proto3" json:"lacks_payload,omitempty"`
 	// Only with failure, in a stream with keep_failed: the step and the input of the first stage whose effect is not in effects.
 	ResumePoint   *Checkpoint `protobuf:"bytes,50,opt,name=resume_point,json=resumePoint,proto3" json:"resume_point,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -356,6 +358,13 @@ func (x *Item) GetIsResent() bool {
 	return false
 }
 
+func (x *Item) GetLacksPayload() bool {
+	if x != nil {
+		return x.LacksPayload
+	}
+	return false
+}
+
 func (x *Item) GetResumePoint() *Checkpoint {
 	if x != nil {
 		return x.ResumePoint
@@ -368,7 +377,7 @@ var File_internal_protocol_wire_item_proto protoreflect.FileDescriptor
 const file_internal_protocol_wire_item_proto_rawDesc = "" +
 	"\n" +
 	"!internal/protocol/wire/item.proto\x12\n" +
-	"vireo.wire\x1a\x1aapi/vireov1/requests.proto\x1a#internal/protocol/wire/ledger.proto\"\xcd\x06\n" +
+	"vireo.wire\x1a\x1aapi/vireov1/requests.proto\x1a#internal/protocol/wire/ledger.proto\"\xf2\x06\n" +
 	"\x04Item\x12(\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x14.vireo.wire.ItemKindR\x04kind\x12\x12\n" +
 	"\x04cell\x18\x02 \x01(\rR\x04cell\x12\x12\n" +
@@ -401,7 +410,8 @@ const file_internal_protocol_wire_item_proto_rawDesc = "" +
 	"capability\x12\x1d\n" +
 	"\n" +
 	"transit_us\x18\x18 \x01(\x03R\ttransitUs\x12\x1b\n" +
-	"\tis_resent\x18) \x01(\bR\bisResent\x129\n" +
+	"\tis_resent\x18) \x01(\bR\bisResent\x12#\n" +
+	"\rlacks_payload\x18* \x01(\bR\flacksPayload\x129\n" +
 	"\fresume_point\x182 \x01(\v2\x16.vireo.wire.CheckpointR\vresumePoint*\xb3\x01\n" +
 	"\bItemKind\x12\x12\n" +
 	"\x0eITEM_KIND_WORK\x10\x00\x12\x18\n" +

@@ -64,6 +64,18 @@ func (m *Item) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x92
 	}
+	if m.LacksPayload {
+		i--
+		if m.LacksPayload {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xd0
+	}
 	if m.IsResent {
 		i--
 		if m.IsResent {
@@ -396,6 +408,9 @@ func (m *Item) SizeVT() (n int) {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Tier))
 	}
 	if m.IsResent {
+		n += 3
+	}
+	if m.LacksPayload {
 		n += 3
 	}
 	if m.ResumePoint != nil {
@@ -1125,6 +1140,26 @@ func (m *Item) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.IsResent = bool(v != 0)
+		case 42:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LacksPayload", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.LacksPayload = bool(v != 0)
 		case 50:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field ResumePoint", wireType)

@@ -43,6 +43,7 @@ const (
 	scalarTransit
 	scalarNonce
 	scalarIsResent
+	scalarLacksPayload
 	scalarRareLength
 	scalarCount
 )
@@ -63,7 +64,7 @@ func (s *itemScalars) readItem(item *Item) {
 	s[scalarTotalTime], s[scalarEarlierWait] = item.TotalTimeUs, item.EarlierWaitUs
 	s[scalarPlannedSlack], s[scalarResultSlack] = item.PlannedSlackUs, item.ResultSlackUs
 	s[scalarStream], s[scalarTier], s[scalarSizeBytes] = int64(item.Stream), int64(item.Tier), item.SizeBytes
-	s[scalarDueClock], s[scalarTransit] = item.DueClockUs, item.TransitUs
+	s[scalarDueClock], s[scalarTransit], s[scalarLacksPayload] = item.DueClockUs, item.TransitUs, encodeBool(item.LacksPayload)
 	s[scalarRouteLength], s[scalarTimingLength], s[scalarEffectCount] = int64(len(item.Route)), int64(len(item.Timings)), int64(len(item.Effects))
 	s[scalarInputLength], s[scalarAcceptLength], s[scalarTypeLength] = int64(len(item.Input)), int64(len(item.Accept)), int64(len(item.Type))
 	s[scalarRareLength] = int64(item.selectRareFields().SizeVT())
@@ -76,7 +77,7 @@ func (s *itemScalars) writeItem(item *Item) {
 	item.TotalTimeUs, item.EarlierWaitUs = s[scalarTotalTime], s[scalarEarlierWait]
 	item.PlannedSlackUs, item.ResultSlackUs = s[scalarPlannedSlack], s[scalarResultSlack]
 	item.Stream, item.Tier, item.SizeBytes = uint32(s[scalarStream]), uint32(s[scalarTier]), s[scalarSizeBytes]
-	item.DueClockUs, item.TransitUs = s[scalarDueClock], s[scalarTransit]
+	item.DueClockUs, item.TransitUs, item.LacksPayload = s[scalarDueClock], s[scalarTransit], s[scalarLacksPayload] != 0
 }
 
 // findDifferences returns the mask of the scalars that differ from those of previous.
