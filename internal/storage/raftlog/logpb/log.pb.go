@@ -970,12 +970,10 @@ type Health struct {
 	// The number of gateways that are connected to the node.
 	ClientCount   uint32 `protobuf:"varint,2,opt,name=client_count,json=clientCount,proto3" json:"client_count,omitempty"`
 	IsStorageFull bool   `protobuf:"varint,3,opt,name=is_storage_full,json=isStorageFull,proto3" json:"is_storage_full,omitempty"`
-	// The share of the recent time in which the process could not run.
-	StallRatio float32 `protobuf:"fixed32,4,opt,name=stall_ratio,json=stallRatio,proto3" json:"stall_ratio,omitempty"`
-	// The share of the machine's recent demand for CPU that its hypervisor withheld.
-	StealRatio float32 `protobuf:"fixed32,5,opt,name=steal_ratio,json=stealRatio,proto3" json:"steal_ratio,omitempty"`
-	// The round trip to the nearest quorum, or 0 if it is unknown.
-	QuorumRoundTripMs float32 `protobuf:"fixed32,6,opt,name=quorum_round_trip_ms,json=quorumRoundTripMs,proto3" json:"quorum_round_trip_ms,omitempty"`
+	// The delay, in milliseconds, that the node's machine and links add to a request if it leads.
+	Slowness float32 `protobuf:"fixed32,9,opt,name=slowness,proto3" json:"slowness,omitempty"`
+	// Set if slowness includes a measured round trip to a quorum.
+	HasRoundTrip bool `protobuf:"varint,10,opt,name=has_round_trip,json=hasRoundTrip,proto3" json:"has_round_trip,omitempty"`
 	// Absent if the node has not measured it.
 	DiskSpace     *DiskSpace `protobuf:"bytes,8,opt,name=disk_space,json=diskSpace,proto3" json:"disk_space,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1033,25 +1031,18 @@ func (x *Health) GetIsStorageFull() bool {
 	return false
 }
 
-func (x *Health) GetStallRatio() float32 {
+func (x *Health) GetSlowness() float32 {
 	if x != nil {
-		return x.StallRatio
+		return x.Slowness
 	}
 	return 0
 }
 
-func (x *Health) GetStealRatio() float32 {
+func (x *Health) GetHasRoundTrip() bool {
 	if x != nil {
-		return x.StealRatio
+		return x.HasRoundTrip
 	}
-	return 0
-}
-
-func (x *Health) GetQuorumRoundTripMs() float32 {
-	if x != nil {
-		return x.QuorumRoundTripMs
-	}
-	return 0
+	return false
 }
 
 func (x *Health) GetDiskSpace() *DiskSpace {
@@ -1633,18 +1624,16 @@ const file_internal_storage_raftlog_logpb_log_proto_rawDesc = "" +
 	"\fis_successor\x18\x0f \x01(\bR\visSuccessor\x12\x1f\n" +
 	"\vis_prepared\x18\x10 \x01(\bR\n" +
 	"isPrepared\x12#\n" +
-	"\ris_compressed\x18\x11 \x01(\bR\fisCompressed\"\xa8\x02\n" +
+	"\ris_compressed\x18\x11 \x01(\bR\fisCompressed\"\xf7\x01\n" +
 	"\x06Health\x12!\n" +
 	"\fuptime_ticks\x18\x01 \x01(\x03R\vuptimeTicks\x12!\n" +
 	"\fclient_count\x18\x02 \x01(\rR\vclientCount\x12&\n" +
-	"\x0fis_storage_full\x18\x03 \x01(\bR\risStorageFull\x12\x1f\n" +
-	"\vstall_ratio\x18\x04 \x01(\x02R\n" +
-	"stallRatio\x12\x1f\n" +
-	"\vsteal_ratio\x18\x05 \x01(\x02R\n" +
-	"stealRatio\x12/\n" +
-	"\x14quorum_round_trip_ms\x18\x06 \x01(\x02R\x11quorumRoundTripMs\x127\n" +
+	"\x0fis_storage_full\x18\x03 \x01(\bR\risStorageFull\x12\x1a\n" +
+	"\bslowness\x18\t \x01(\x02R\bslowness\x12$\n" +
+	"\x0ehas_round_trip\x18\n" +
+	" \x01(\bR\fhasRoundTrip\x127\n" +
 	"\n" +
-	"disk_space\x18\b \x01(\v2\x18.vireo.raftlog.DiskSpaceR\tdiskSpaceJ\x04\b\a\x10\b\"\xb7\x01\n" +
+	"disk_space\x18\b \x01(\v2\x18.vireo.raftlog.DiskSpaceR\tdiskSpaceJ\x04\b\x04\x10\b\"\xb7\x01\n" +
 	"\tDiskSpace\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x1d\n" +
 	"\n" +

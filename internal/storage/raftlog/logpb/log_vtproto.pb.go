@@ -862,6 +862,22 @@ func (m *Health) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.HasRoundTrip {
+		i--
+		if m.HasRoundTrip {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x50
+	}
+	if m.Slowness != 0 {
+		i -= 4
+		binary.LittleEndian.PutUint32(dAtA[i:], uint32(math.Float32bits(float32(m.Slowness))))
+		i--
+		dAtA[i] = 0x4d
+	}
 	if m.DiskSpace != nil {
 		size, err := m.DiskSpace.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -871,24 +887,6 @@ func (m *Health) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
 		i--
 		dAtA[i] = 0x42
-	}
-	if m.QuorumRoundTripMs != 0 {
-		i -= 4
-		binary.LittleEndian.PutUint32(dAtA[i:], uint32(math.Float32bits(float32(m.QuorumRoundTripMs))))
-		i--
-		dAtA[i] = 0x35
-	}
-	if m.StealRatio != 0 {
-		i -= 4
-		binary.LittleEndian.PutUint32(dAtA[i:], uint32(math.Float32bits(float32(m.StealRatio))))
-		i--
-		dAtA[i] = 0x2d
-	}
-	if m.StallRatio != 0 {
-		i -= 4
-		binary.LittleEndian.PutUint32(dAtA[i:], uint32(math.Float32bits(float32(m.StallRatio))))
-		i--
-		dAtA[i] = 0x25
 	}
 	if m.IsStorageFull {
 		i--
@@ -1691,18 +1689,15 @@ func (m *Health) SizeVT() (n int) {
 	if m.IsStorageFull {
 		n += 2
 	}
-	if m.StallRatio != 0 {
-		n += 5
-	}
-	if m.StealRatio != 0 {
-		n += 5
-	}
-	if m.QuorumRoundTripMs != 0 {
-		n += 5
-	}
 	if m.DiskSpace != nil {
 		l = m.DiskSpace.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.Slowness != 0 {
+		n += 5
+	}
+	if m.HasRoundTrip {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4054,39 +4049,6 @@ func (m *Health) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.IsStorageFull = bool(v != 0)
-		case 4:
-			if wireType != 5 {
-				return fmt.Errorf("proto: wrong wireType = %d for field StallRatio", wireType)
-			}
-			var v uint32
-			if (iNdEx + 4) > l {
-				return io.ErrUnexpectedEOF
-			}
-			v = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
-			iNdEx += 4
-			m.StallRatio = float32(math.Float32frombits(v))
-		case 5:
-			if wireType != 5 {
-				return fmt.Errorf("proto: wrong wireType = %d for field StealRatio", wireType)
-			}
-			var v uint32
-			if (iNdEx + 4) > l {
-				return io.ErrUnexpectedEOF
-			}
-			v = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
-			iNdEx += 4
-			m.StealRatio = float32(math.Float32frombits(v))
-		case 6:
-			if wireType != 5 {
-				return fmt.Errorf("proto: wrong wireType = %d for field QuorumRoundTripMs", wireType)
-			}
-			var v uint32
-			if (iNdEx + 4) > l {
-				return io.ErrUnexpectedEOF
-			}
-			v = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
-			iNdEx += 4
-			m.QuorumRoundTripMs = float32(math.Float32frombits(v))
 		case 8:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field DiskSpace", wireType)
@@ -4123,6 +4085,37 @@ func (m *Health) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 9:
+			if wireType != 5 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Slowness", wireType)
+			}
+			var v uint32
+			if (iNdEx + 4) > l {
+				return io.ErrUnexpectedEOF
+			}
+			v = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
+			iNdEx += 4
+			m.Slowness = float32(math.Float32frombits(v))
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasRoundTrip", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasRoundTrip = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -20,7 +20,8 @@ type Health struct {
 	IsStorageFull bool
 	// DiskSpace is nil or immutable.
 	DiskSpace *logpb.DiskSpace
-	// StallRatio and StealRatio are described in logpb.Health.
+	// StallRatio is the share of the recent time in which the process could not run, and StealRatio
+	// the share of the machine's recent demand for CPU that its hypervisor withheld.
 	StallRatio, StealRatio float64
 	// RoundTrips has the recent round trip to each member that answers, by name.
 	RoundTrips map[string]time.Duration
@@ -28,46 +29,33 @@ type Health struct {
 
 type healthState struct {
 	measured Health
-	peaks    [len(slownessMetrics)]peak
-	penalty  penalty
+	history  slownessHistory
 }
 
 // SetHealth replaces the node's measurements.
 func (r *Replica) SetHealth(measured Health) {
 	r.health.measured = measured
-	health := r.encodeMeasurements()
-	for index, metric := range slownessMetrics {
-		r.health.peaks[index].observeValue(r.ticks, metric, *metric.getField(health))
-	}
-}
-
-func (r *Replica) encodeMeasurements() *logpb.Health {
-	measured := &r.health.measured
-	return &logpb.Health{
-		UptimeTicks: r.ticks, ClientCount: uint32(measured.ClientCount), IsStorageFull: measured.IsStorageFull, DiskSpace: measured.DiskSpace,
-		StallRatio: float32(measured.StallRatio), StealRatio: float32(measured.StealRatio),
-		QuorumRoundTripMs: float32(r.computeQuorumRoundTrip()) / float32(time.Millisecond),
-	}
+	r.health.history.recordSlowness(r.ticks, r.computeSlowness())
 }
 
 func (r *Replica) buildHealth() *logpb.Health {
-	health := r.encodeMeasurements()
+	measured := &r.health.measured
+	health := &logpb.Health{
+		UptimeTicks: r.ticks, ClientCount: uint32(measured.ClientCount), IsStorageFull: measured.IsStorageFull, DiskSpace: measured.DiskSpace,
+		Slowness: r.computeSlowness(), HasRoundTrip: r.computeQuorumRoundTrip() > 0,
+	}
 	if r.leadership == nil {
-		for index, metric := range slownessMetrics {
-			*metric.getField(health) = r.health.peaks[index].value
-		}
-		r.health.penalty.apply(r.ticks, health)
-	} else if !r.leadership.isLoaded {
-		health.StealRatio = 0 // an idle machine's is the delay of a few wake-ups, and changes by the second
+		health.Slowness = max(health.Slowness, r.health.history.getPeak(r.ticks))
 	}
 	return health
 }
 
-// The reasons for a transfer, besides those of slownessMetrics.
+// The reasons for a transfer.
 const (
 	reasonReplaced    = "this node is being replaced"
 	reasonUnreachable = "another member reaches more gateways"
 	reasonStorageFull = "this node's storage is full"
+	reasonSlow        = "this node's machine or network is slow"
 )
 
 // findDeficit returns the respect in which other is measurably better than own, or "".
@@ -82,8 +70,10 @@ func findDeficit(own, other *logpb.Health) string {
 		return ""
 	case own.IsStorageFull && !other.IsStorageFull:
 		return reasonStorageFull
+	case isMuchSlower(own.Slowness, other.Slowness) && (other.HasRoundTrip || !own.HasRoundTrip):
+		return reasonSlow
 	default:
-		return findSlowness(own, other)
+		return ""
 	}
 }
 
@@ -92,7 +82,7 @@ func (r *Replica) watchHealth() {
 	r.sampleLoad()
 	own, ids := r.buildHealth(), r.listPossibleSuccessors()
 	if r.ticks == r.leadership.startTick+baselineTicks {
-		r.leadership.baselineHealth = own
+		r.leadership.baselineSlowness = own.Slowness
 	}
 	for id, follower := range r.leadership.followers {
 		follower.advantage = findDeficit(own, follower.health)

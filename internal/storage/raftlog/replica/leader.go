@@ -24,8 +24,8 @@ const (
 type leadership struct {
 	term      uint64
 	startTick int64
-	// baselineHealth is this node's health at baselineTicks into the term, and nil before.
-	baselineHealth *logpb.Health
+	// baselineSlowness is this node's at baselineTicks into the term.
+	baselineSlowness float32
 	// isLoaded describes the last full second of the term, which ended at sampledCommit.
 	isLoaded      bool
 	sampledCommit uint64

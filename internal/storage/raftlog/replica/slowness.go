@@ -1,88 +1,91 @@
 package replica
 
 import (
-	"math"
 	"slices"
 	"time"
-
-	"example.com/vireo/internal/storage/raftlog/logpb"
 )
 
+// A node's slowness estimates, in milliseconds, the delay that its machine and its links add to
+// a request if it leads. The numbers are from journal/leader-health.md.
 const (
-	ticksPerSecond  = int64(time.Second / TickInterval)
-	maxPenaltyTicks = 32 * 60 * ticksPerSecond
-	// baselineTicks into a term, every metric reflects the load of leading.
+	stallWeight = 100
+	stealWeight = 40
+	// Only a leader's round trip includes a backlog of entries, which would follow the leadership.
+	roundTripWeight = 0.5
+	// A transfer pays only if the leader's slowness is at least slownessFactor times the follower's, plus slownessMargin.
+	// The factor allows for the load of leading, which the follower's measurement lacks.
+	slownessFactor = 3
+	slownessMargin = 6
+
+	ticksPerSecond = int64(time.Second / TickInterval)
+	// A follower reports its highest slowness of the present and the previous window.
+	peakWindowTicks = 5 * ticksPerSecond
+	minPenaltyTicks = 60 * ticksPerSecond
+	// Steal depends less on the load of leading, and changes by the minute.
+	minStealPenaltyTicks = 10 * ticksPerSecond
+	maxPenaltyTicks      = 32 * minPenaltyTicks
+	// baselineTicks into a term, the slowness reflects the load of leading.
 	baselineTicks = 5 * ticksPerSecond
-	// peakTicks is how long a follower reports a value that it has risen to.
-	peakTicks = 10 * ticksPerSecond
 	// An idle cell commits two entries a second.
 	minLoadedEntriesPerSecond = 8
 )
 
-// slownessMetric is a field of logpb.Health that rises as a node becomes slower.
-type slownessMetric struct {
-	name, reason string
-	getField     func(*logpb.Health) *float32
-	// isWorse requires a difference that is beyond the noise, and worth a transfer.
-	isWorse func(own, other float32) bool
-	// minPenaltyTicks is long for a metric that the load of leading is likely to raise.
-	minPenaltyTicks int64
-	// weight is the metric's factor in sumSlowness. The least measurable differences count 10, 5 and 2.4.
-	weight float32
+func isMuchSlower(own, other float32) bool { return own >= slownessFactor*other+slownessMargin }
+
+// slownessHistory keeps a follower from looking better than it would be as the leader.
+type slownessHistory struct {
+	// peaks has the maximum of the window that ends at windowEndTick, and that of the one before.
+	peaks         [2]float32
+	windowEndTick int64
+	// penalty is the slowness that ended the node's last term. The load of leading may have caused it.
+	penalty                        float32
+	penaltyStartTick, penaltyTicks int64
 }
 
-// slownessMetrics are ordered by the delay that a measurable difference causes, largest first.
-var slownessMetrics = [...]*slownessMetric{
-	{
-		name: "stall_ratio", weight: 100, reason: "this node's machine is slow", minPenaltyTicks: 60 * ticksPerSecond,
-		getField: func(health *logpb.Health) *float32 { return &health.StallRatio },
-		isWorse:  func(own, other float32) bool { return own >= 4*other+0.1 },
-	},
-	{
-		name: "quorum_round_trip_ms", weight: 1, reason: "another member would commit faster", minPenaltyTicks: 60 * ticksPerSecond,
-		getField: func(health *logpb.Health) *float32 { return &health.QuorumRoundTripMs },
-		isWorse:  func(own, other float32) bool { return other > 0 && own >= 2*other+5 },
-	},
-	{
-		name: "steal_ratio", weight: 40, reason: "this node's hypervisor withholds CPU time", minPenaltyTicks: 10 * ticksPerSecond,
-		getField: func(health *logpb.Health) *float32 { return &health.StealRatio },
-		isWorse:  func(own, other float32) bool { return own >= 1.5*other+0.06 },
-	},
+func (h *slownessHistory) recordSlowness(tick int64, slowness float32) {
+	if tick >= h.windowEndTick {
+		h.peaks, h.windowEndTick = [2]float32{0, h.peaks[0]}, tick+peakWindowTicks
+	}
+	if tick >= warmUpTicks {
+		h.peaks[0] = max(h.peaks[0], slowness)
+	}
 }
 
-// findSlowness returns the reason why own is slower than other, or "". The first metric in
-// which they differ measurably decides. That order is not transitive, so other must also have the lower sum.
-func findSlowness(own, other *logpb.Health) string {
-	if sumSlowness(other) >= sumSlowness(own) {
-		return ""
+func (h *slownessHistory) getPeak(tick int64) float32 {
+	if tick < h.penaltyStartTick+h.penaltyTicks {
+		return max(h.peaks[0], h.peaks[1], h.penalty)
 	}
-	for _, metric := range slownessMetrics {
-		ownValue, otherValue := *metric.getField(own), *metric.getField(other)
-		if metric.isWorse(ownValue, otherValue) {
-			return metric.reason
-		}
-		if metric.isWorse(otherValue, ownValue) {
-			break
-		}
-	}
-	return ""
+	return max(h.peaks[0], h.peaks[1])
 }
 
-func sumSlowness(health *logpb.Health) (sum float32) {
-	for _, metric := range slownessMetrics {
-		sum += metric.weight * *metric.getField(health)
+// computeSlowness uses the last measurements only.
+func (r *Replica) computeSlowness() float32 {
+	measured := &r.health.measured
+	slowness := stallWeight*measured.StallRatio + roundTripWeight*float64(r.computeQuorumRoundTrip())/float64(time.Millisecond)
+	// An idle machine's steal is the delay of a few wake-ups, and changes by the second.
+	if r.leadership == nil || r.leadership.isLoaded {
+		slowness += stealWeight * measured.StealRatio
 	}
-	return sum
+	return float32(slowness)
 }
 
-// findMetric returns nil if reason is not a result of findSlowness.
-func findMetric(reason string) *slownessMetric {
-	for _, metric := range slownessMetrics {
-		if metric.reason == reason {
-			return metric
-		}
+// penalizeSlowness starts a penalty that lasts twice as long as the previous one. There is none
+// if this node was fast earlier in the term: leading is then not what slows it.
+func (r *Replica) penalizeSlowness() {
+	h, l := &r.health.history, r.leadership
+	slowness := r.computeSlowness()
+	if r.ticks > l.startTick+baselineTicks && isMuchSlower(slowness, l.baselineSlowness) {
+		return
 	}
-	return nil
+	if r.ticks-h.penaltyStartTick > 2*maxPenaltyTicks {
+		h.penaltyTicks = 0
+	}
+	minTicks := minPenaltyTicks
+	if 2*stealWeight*float32(r.health.measured.StealRatio) > slowness {
+		minTicks = minStealPenaltyTicks
+	}
+	h.penalty, h.penaltyStartTick = slowness, r.ticks
+	h.penaltyTicks = min(max(2*h.penaltyTicks, minTicks), maxPenaltyTicks)
 }
 
 func (r *Replica) sampleLoad() {
@@ -110,52 +113,4 @@ func (r *Replica) computeQuorumRoundTrip() time.Duration {
 	}
 	slices.Sort(roundTrips)
 	return roundTrips[voterCount/2]
-}
-
-// peak makes a follower report the top of a metric that fluctuates. Otherwise each of
-// several equally starved members would look better than the leader now and then.
-type peak struct {
-	// trough is the least value since the last measurable rise.
-	value, trough float32
-	endTick       int64
-}
-
-func (p *peak) observeValue(tick int64, metric *slownessMetric, value float32) {
-	if tick >= p.endTick {
-		p.value = value
-	}
-	switch {
-	case tick < warmUpTicks:
-		p.trough = value
-	case metric.isWorse(value, max(p.trough, math.SmallestNonzeroFloat32)): // a round trip of 0 would count as unknown
-		*p = peak{value: p.value / 2, trough: value, endTick: tick + peakTicks}
-	}
-	p.value, p.trough = max(p.value, value), min(p.trough, value)
-}
-
-// penalty makes a follower keep reporting the value that ended its leadership. The load of
-// leading may be what slowed it, and it would look fast again without that load.
-type penalty struct {
-	metric                   *slownessMetric
-	value                    float32
-	startTick, durationTicks int64
-}
-
-func (p *penalty) apply(tick int64, health *logpb.Health) {
-	if tick < p.startTick+p.durationTicks {
-		field := p.metric.getField(health)
-		*field = max(*field, p.value)
-	}
-}
-
-// penalizeSlowness starts a penalty that lasts twice as long as the previous one, unless
-// this node was fast earlier in the term: leading is then not what slows it.
-func (r *Replica) penalizeSlowness(metric *slownessMetric) {
-	previous, baseline := r.health.penalty, r.leadership.baselineHealth
-	next := penalty{metric: metric, value: *metric.getField(r.buildHealth()), startTick: r.ticks, durationTicks: metric.minPenaltyTicks}
-	wasFast := baseline != nil && metric.isWorse(next.value, *metric.getField(baseline))
-	if !wasFast && r.ticks-previous.startTick <= 2*maxPenaltyTicks {
-		next.durationTicks = min(max(2*previous.durationTicks, next.durationTicks), maxPenaltyTicks)
-	}
-	r.health.penalty = next
 }

@@ -45,9 +45,9 @@ func (r *Replica) findSuccessor() uint64 {
 	toleratedEntries := (r.applier.commitSamples[1] - r.applier.commitSamples[0]) * lagToleranceTicks / lagSampleTicks
 	ids = slices.DeleteFunc(ids, func(id uint64) bool { return r.findStoredIndex(id)+1+toleratedEntries < bestIndex })
 	followers := r.leadership.followers
-	if metric := findMetric(followers[ids[0]].advantage); metric != nil && followers[ids[0]].isBetterSuccessor() {
+	if followers[ids[0]].advantage == reasonSlow && followers[ids[0]].isBetterSuccessor() {
 		return slices.MinFunc(ids, func(a, b uint64) int {
-			return cmp.Compare(*metric.getField(followers[a].health), *metric.getField(followers[b].health))
+			return cmp.Compare(followers[a].health.GetSlowness(), followers[b].health.GetSlowness())
 		})
 	}
 	return slices.MaxFunc(ids, func(a, b uint64) int {

@@ -48,10 +48,11 @@ func (r *Replica) TransferLeadership() error {
 	}
 	if reason := r.findTransferReason(); reason != "" {
 		attributes := []any{"reason", reason, "successor", findMemberByID(r.membership, l.successorID).Name}
-		if metric := findMetric(reason); metric != nil {
-			r.penalizeSlowness(metric)
-			successorValue := *metric.getField(l.followers[l.successorID].health)
-			attributes = append(attributes, metric.name, r.health.penalty.value, "successor_"+metric.name, successorValue)
+		if reason == reasonSlow {
+			r.penalizeSlowness()
+			attributes = append(attributes,
+				"slowness_ms", r.computeSlowness(), "successor_slowness_ms", l.followers[l.successorID].health.GetSlowness(),
+				"stall_ratio", r.health.measured.StallRatio, "steal_ratio", r.health.measured.StealRatio, "quorum_round_trip", r.computeQuorumRoundTrip())
 		}
 		r.config.Logger.Warn("transferring leadership", attributes...)
 	}

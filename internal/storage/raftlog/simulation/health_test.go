@@ -42,9 +42,11 @@ func TestLeadershipMovesOnlyToAMeasurablyHealthierMember(t *testing.T) {
 		"slow, and one is full":     {health{StallRatio: 0.3}, health{}, health{IsStorageFull: true}, true},
 		"all slow":                  {health{StallRatio: 0.5}, health{StallRatio: 0.2}, health{StallRatio: 0.3}, false},
 		"slightly slow":             {health{StallRatio: 0.05}, health{}, health{}, false},
-		"steal":                     {health{StealRatio: 0.3}, health{StealRatio: 0.1}, health{StealRatio: 0.3}, true},
-		"steal, and two are better": {health{StealRatio: 0.4}, health{StealRatio: 0.05}, health{StealRatio: 0.1}, true},
-		"steal, and one stalls":     {health{StealRatio: 0.4}, health{StealRatio: 0.1}, health{StallRatio: 0.3}, true},
+		"steal":                     {health{StealRatio: 0.3}, health{StealRatio: 0.02}, health{StealRatio: 0.3}, true},
+		"some steal elsewhere":      {health{StealRatio: 0.3}, health{StealRatio: 0.1}, health{StealRatio: 0.3}, false},
+		"stopped for a third":       {health{StallRatio: 0.07}, health{}, health{StallRatio: 0.07}, true},
+		"steal, and two are better": {health{StealRatio: 0.5}, health{StealRatio: 0.05}, health{StealRatio: 0.1}, true},
+		"steal, and one stalls":     {health{StealRatio: 0.5}, health{StealRatio: 0.1}, health{StallRatio: 0.3}, true},
 		"steal everywhere":          {health{StealRatio: 0.4}, health{StealRatio: 0.25}, health{StealRatio: 0.3}, false},
 		"little steal":              {health{StealRatio: 0.05}, health{}, health{}, false},
 		"slow, but alone reachable": {health{ClientCount: 2, StallRatio: 0.5}, health{ClientCount: 1}, health{}, false},
@@ -118,9 +120,11 @@ func TestLeadershipKeepsFollowingTheHostWithoutSteal(t *testing.T) {
 				}
 				return health
 			}
-			w.runWithHealth(time.Second, getHealth)
+			transferCount := w.runWithHealth(4*time.Second, getHealth)
+			require.True(t, period == 0 || transferCount == 0, "the steal of period %d has only just ended", period-1)
+			require.LessOrEqual(t, w.runWithHealth(7*time.Second, getHealth), 1)
 			require.NotZero(t, fastest.process.leadingTerm, "period %d", period)
-			require.Zero(t, w.runWithHealth(14*time.Second, getHealth))
+			require.Zero(t, w.runWithHealth(4*time.Second, getHealth))
 		}
 	})
 }
@@ -155,12 +159,11 @@ func TestMetricsThatEachPreferAnotherMemberCauseNoCycle(t *testing.T) {
 		healths := map[*machine]replica.Health{
 			leader.machine: {StealRatio: 0.6}, first: {StallRatio: 0.09, StealRatio: 0.3}, second: {StallRatio: 0.4, StealRatio: 0.1},
 		}
-		require.Equal(t, 1, w.runWithHealth(16*time.Second, func(m *machine) replica.Health { return healths[m] }))
-		require.NotZero(t, first.process.leadingTerm)
+		require.Zero(t, w.runWithHealth(16*time.Second, func(m *machine) replica.Health { return healths[m] }))
 	})
 }
 
-func TestEquallyStarvedMembersCauseFewTransfers(t *testing.T) {
+func TestEquallyStarvedMembersCauseNoTransfer(t *testing.T) {
 	for seed := range uint64(5) {
 		require.NoError(t, newRealisticWorld(seed, 3).run(func(w *world) {
 			w.runUntil(time.Second)
@@ -177,7 +180,7 @@ func TestEquallyStarvedMembersCauseFewTransfers(t *testing.T) {
 				}
 				return healths[m]
 			}
-			require.LessOrEqual(t, w.runWithHealth(80*time.Second, getHealth), 8, "seed %d", seed)
+			require.Zero(t, w.runWithHealth(80*time.Second, getHealth), "seed %d", seed)
 		}))
 	}
 }
