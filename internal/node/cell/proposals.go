@@ -6,13 +6,13 @@ import (
 	"time"
 
 	"example.com/vireo/internal/core/dispatch"
+	"example.com/vireo/internal/core/linger"
 	"example.com/vireo/internal/protocol/wire"
 )
 
 const (
-	// proposalInterval is the least time between entries that are not full. Each
-	// entry costs every member several wake-ups and a share of an fsync.
-	proposalInterval = 750 * time.Microsecond
+	// maxLingeringBytes ends the wait of loose records, so that an urgent one is never sent behind more of them.
+	maxLingeringBytes = 384 << 10
 	// maxEntryBytes closes an entry; its last record may take it past this.
 	maxEntryBytes = 1 << 20
 	// recordOverheadBytes is an upper estimate of a record without its payloads.
@@ -26,9 +26,10 @@ const (
 // proposal is a log entry with the work that waits for its commit.
 type proposal struct {
 	// entry holds what is not in records.
-	entry                *wire.LogEntry
-	openedAt, proposedAt time.Duration
-	bytes                int
+	entry *wire.LogEntry
+	// dueAt is when its records have waited for others as long as they may.
+	dueAt, proposedAt time.Duration
+	bytes             int
 
 	records  []dispatch.Record
 	onCommit []func()
@@ -40,7 +41,7 @@ type proposals struct {
 	uncommitted []*proposal
 	// proposedCount is how many of uncommitted are closed and proposed.
 	proposedCount int
-	proposedAt    time.Duration
+	window        linger.Window
 	encodeQueue   chan *proposal
 	flushRequests chan struct{}
 	// The holder of encoderMutex receives from encodeQueue, and owns encoder.
@@ -58,16 +59,26 @@ func newProposals() proposals {
 	return proposals{encodeQueue: make(chan *proposal, encodeQueueLength), flushRequests: make(chan struct{}, 1)}
 }
 
-// open returns the proposal that takes a record with the given payload size.
+// open returns the proposal that takes an urgent record with the given payload size.
 func (p *proposals) open(now time.Duration, payloadBytes int) *proposal {
+	return p.openWithin(now, payloadBytes, 0)
+}
+
+// openWithin is open for a record that may wait until interval has passed since the previous entry.
+func (p *proposals) openWithin(now time.Duration, payloadBytes int, interval time.Duration) *proposal {
 	if len(p.uncommitted) == p.proposedCount || p.uncommitted[len(p.uncommitted)-1].bytes >= maxEntryBytes {
 		opened := p.takeSpare()
-		opened.entry, opened.openedAt = &wire.LogEntry{}, now
+		opened.entry, opened.dueAt = &wire.LogEntry{}, linger.Never
 		p.uncommitted = append(p.uncommitted, opened)
 	}
 	last := p.uncommitted[len(p.uncommitted)-1]
 	last.bytes += payloadBytes + recordOverheadBytes
 	p.totalBytes += int64(payloadBytes + recordOverheadBytes)
+	if last.bytes >= maxLingeringBytes {
+		interval = 0
+	}
+	p.window.AddInterval(interval)
+	last.dueAt = min(last.dueAt, max(now, p.window.GetDueTime(dispatch.MinEntryInterval)))
 	return last
 }
 
@@ -92,11 +103,12 @@ func (p *proposals) release(committed *proposal) {
 // truncate empties values without keeping their targets alive.
 func truncate[T any](values []T) []T { return slices.Delete(values, 0, len(values)) }
 
+// getCommitDelay omits the time for which the oldest proposal has lingered.
 func (p *proposals) getCommitDelay(now time.Duration) time.Duration {
 	if len(p.uncommitted) == 0 {
 		return 0
 	}
-	return now - p.uncommitted[0].openedAt
+	return max(now-p.uncommitted[0].dueAt, 0)
 }
 
 // isAwaitingFirstCommit holds back all records until checkCommitDelay has a delay to compare theirs with.
@@ -109,19 +121,20 @@ func (l *leader) propose() (wakeAt time.Duration) {
 	l.checkCommitDelay()
 	for p.proposedCount < len(p.uncommitted) && !l.isResigning && !p.isAwaitingFirstCommit() {
 		next := p.uncommitted[p.proposedCount]
-		if next.bytes < maxEntryBytes && l.now < p.proposedAt+proposalInterval {
-			return p.proposedAt + proposalInterval
+		if next.bytes < maxEntryBytes && l.now < next.dueAt {
+			return next.dueAt
 		}
 		if next.bytes < maxEntryBytes && len(p.encodeQueue) > 0 {
-			return l.now + proposalInterval // closing it would only add an entry to the encoder's backlog
+			return l.now + dispatch.MinEntryInterval // closing it would only add an entry to the encoder's backlog
 		}
 		next.proposedAt = l.now
 		next.entry.ClockUs = (l.now + l.clockOffset).Microseconds()
 		select {
 		case p.encodeQueue <- next:
-			p.proposedCount, p.proposedAt, l.hasProposed = p.proposedCount+1, l.now, true
+			p.proposedCount, l.hasProposed = p.proposedCount+1, true
+			p.window.MarkSent(l.now)
 		default:
-			return l.now + proposalInterval
+			return l.now + dispatch.MinEntryInterval
 		}
 	}
 	return dispatch.Never

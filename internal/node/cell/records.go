@@ -2,6 +2,7 @@ package cell
 
 import (
 	"cmp"
+	"slices"
 
 	"example.com/vireo/internal/core/dispatch"
 	"example.com/vireo/internal/protocol/wire"
@@ -11,10 +12,13 @@ import (
 // acts on their commits.
 
 func (l *leader) logRecord(record dispatch.Record) {
-	sizeBytes := 0
+	sizeBytes, interval := 0, record.ComputeEntryInterval(l.now)
 	switch record.Kind {
 	case dispatch.RecordAccept:
 		sizeBytes = len(record.Request.Accept) + len(record.Item.GetInput())
+		if slices.ContainsFunc(getRequest(record.Request).waiters, func(caller waiter) bool { return !caller.waitForOutcome }) {
+			interval = 0
+		}
 	case dispatch.RecordCompletion:
 		r := getRequest(record.Request)
 		r.isLate, sizeBytes = r.mayBeLate(l.now), dispatch.CountOutputBytes(record.Item)
@@ -22,7 +26,7 @@ func (l *leader) logRecord(record dispatch.Record) {
 	case dispatch.RecordCheckpoint:
 		sizeBytes = dispatch.CountOutputBytes(record.Item)
 	}
-	open := l.proposals.open(l.now, sizeBytes)
+	open := l.proposals.openWithin(l.now, sizeBytes, interval)
 	open.records = append(open.records, record)
 }
 

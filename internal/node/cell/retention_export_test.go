@@ -25,7 +25,9 @@ func (n *Node) ResignsAfter(minCommitDelay, delay time.Duration) bool {
 func (n *Node) CountRecordsBeforeFirstCommit() (recordCount int) {
 	l := newLeader(n, math.MaxUint32)
 	defer l.cancel()
-	l.logRecord(dispatch.Record{Kind: dispatch.RecordAccept, Request: &dispatch.Request{}})
+	r := &request{}
+	r.Owner = r
+	l.logRecord(dispatch.Record{Kind: dispatch.RecordAccept, Request: &r.Request})
 	for range 3 {
 		l.now += time.Second
 		for l.propose(); len(l.proposals.encodeQueue) > 0; {

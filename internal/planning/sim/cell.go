@@ -7,6 +7,7 @@ import (
 
 	"example.com/vireo/internal/core/admission"
 	"example.com/vireo/internal/core/dispatch"
+	"example.com/vireo/internal/core/linger"
 	"example.com/vireo/internal/planning/baseline"
 	"example.com/vireo/internal/planning/report"
 	"example.com/vireo/internal/protocol/wire"
@@ -14,8 +15,6 @@ import (
 
 const (
 	membersPerCell = 3
-	// proposalInterval is how long records are collected into one log entry.
-	proposalInterval = 500 * time.Microsecond
 	// modelInterval is how often the cost model is logged for the next leader.
 	modelInterval = time.Second
 )
@@ -43,13 +42,15 @@ type leader struct {
 	log         link
 	// openEntry takes records until it is proposed; it is nil if there are none.
 	openEntry     *logEntry
+	entryWindow   linger.Window
 	uncommitted   []*logEntry
 	modelLoggedAt time.Duration
 }
 
 type logEntry struct {
-	openedAt, proposedAt time.Duration
-	records              []dispatch.Record
+	// dueAt is the time of its proposal.
+	dueAt   time.Duration
+	records []dispatch.Record
 }
 
 // selectCandidate returns the running member on the least busy host, to which a real cell soon
@@ -158,8 +159,7 @@ func (l *leader) carryOut() (wakeAt time.Duration) {
 		}
 	}
 	if len(output.Records) > 0 {
-		entry := l.getOpenEntry()
-		entry.records = append(entry.records, output.Records...)
+		l.logRecords(output.Records)
 	}
 	return output.WakeAt
 }
@@ -167,7 +167,7 @@ func (l *leader) carryOut() (wakeAt time.Duration) {
 func (l *leader) grantCredit(gatewayID int, demand *wire.Demand) *wire.Grant {
 	c, state := l.cluster, admission.State{}
 	if len(l.uncommitted) > 0 {
-		state.CommitDelay = c.now - l.uncommitted[0].openedAt
+		state.CommitDelay = max(c.now-l.uncommitted[0].dueAt, 0)
 	}
 	if c.config.AdmitAll {
 		demand.RefusedWork, demand.RefusedVisits = nil, nil
@@ -178,30 +178,37 @@ func (l *leader) grantCredit(gatewayID int, demand *wire.Demand) *wire.Grant {
 	return l.core.GrantCredit(c.getNodeTime(), gatewayID, demand, state)
 }
 
-// getOpenEntry returns the entry that takes the next record. An idle log
-// proposes it at once.
-func (l *leader) getOpenEntry() *logEntry {
-	if c := l.cluster; l.openEntry == nil {
-		proposeAt := c.now
-		if count := len(l.uncommitted); count > 0 {
-			proposeAt = max(proposeAt, l.uncommitted[count-1].openedAt+proposalInterval)
-		}
-		l.openEntry = &logEntry{openedAt: c.now}
+// logRecords adds records to the open entry, and schedules its proposal.
+func (l *leader) logRecords(records []dispatch.Record) {
+	c := l.cluster
+	if l.openEntry == nil {
+		l.openEntry = &logEntry{dueAt: linger.Never}
 		l.uncommitted = append(l.uncommitted, l.openEntry)
-		c.schedule(proposeAt, func() {
-			l.openEntry.proposedAt = c.now
-			l.openEntry = nil
-			l.log.send(func() { l.post(l.commitEntry) })
-		})
 	}
-	return l.openEntry
+	entry := l.openEntry
+	entry.records = append(entry.records, records...)
+	for index := range records {
+		l.entryWindow.AddInterval(records[index].ComputeEntryInterval(c.getNodeTime()))
+	}
+	if dueAt := max(c.now, l.entryWindow.GetDueTime(dispatch.MinEntryInterval)); dueAt < entry.dueAt {
+		entry.dueAt = dueAt
+		c.schedule(dueAt, func() { l.proposeEntry(entry) })
+	}
+}
+
+func (l *leader) proposeEntry(entry *logEntry) {
+	if entry == l.openEntry {
+		l.openEntry = nil
+		l.entryWindow.MarkSent(l.cluster.now)
+		l.log.send(func() { l.post(l.commitEntry) })
+	}
 }
 
 func (l *leader) commitEntry() {
 	c, entry := l.cluster, l.uncommitted[0]
 	l.uncommitted = l.uncommitted[1:]
 	l.charge(len(entry.records))
-	l.core.RecordCommitDelay(c.getNodeTime(), c.now-entry.proposedAt)
+	l.core.RecordCommitDelay(c.getNodeTime(), c.now-entry.dueAt)
 	l.core.CommitRecords(c.getNodeTime(), entry.records)
 	toGateway, toClient := c.oneWayDelay.draw(), c.oneWayDelay.draw()
 	for _, record := range entry.records {

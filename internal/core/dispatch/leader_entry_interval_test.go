@@ -1,0 +1,30 @@
+package dispatch
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestRecordWaitsForASmallShareOfItsRequestsTime(t *testing.T) {
+	const now, ms = time.Hour, time.Millisecond
+	for name, test := range map[string]struct {
+		kind                     RecordKind
+		state                    requestState
+		totalTime, age, expected time.Duration
+	}{
+		"a tight outcome":                   {RecordCompletion, stateEnded, 160 * ms, 100 * ms, 5 * ms},
+		"a loose checkpoint":                {RecordCheckpoint, stateCommitting, 2000 * ms, 1000 * ms, maxEntryInterval},
+		"fast stages, a distant deadline":   {RecordCompletion, stateEnded, time.Minute, 16 * ms, ms},
+		"an outcome near its deadline":      {RecordCompletion, stateEnded, 2000 * ms, 1996 * ms, ms},
+		"a late outcome":                    {RecordCompletion, stateEnded, 160 * ms, 161 * ms, 5 * ms},
+		"an accept whose stages have begun": {RecordAccept, stateDispatched, 160 * ms, 0, maxEntryInterval},
+		"an accept that a stage waits for":  {RecordAccept, stateCommitting, 2000 * ms, 0, 0},
+		"an intent":                         {RecordIntent, stateDispatched, 2000 * ms, 1000 * ms, 0},
+	} {
+		r := &Request{state: test.state, totalTime: test.totalTime, Deadline: now - test.age + test.totalTime}
+		record := Record{Kind: test.kind, Request: r}
+		require.Equal(t, test.expected, record.ComputeEntryInterval(now), name)
+	}
+}
