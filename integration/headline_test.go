@@ -44,8 +44,8 @@ func TestReferenceHoldsNearItsMinimum(t *testing.T) {
 	})
 }
 
-// These delays make over 4% of the tightest requests late, whatever their batches. A stream that keeps
-// ending late must be refused, so a run without admission decides which streams may be, and how often.
+// These delays make over 4% of the tightest requests late, whatever their batches. Less traffic does not shorten
+// them, so no stream may be refused, or have fewer requests on time than in a run without admission.
 func TestNoisyHostsDoNotStarveLooseStreams(t *testing.T) {
 	skipIfShort(t)
 	t.Parallel()
@@ -53,17 +53,16 @@ func TestNoisyHostsDoNotStarveLooseStreams(t *testing.T) {
 	result, output := simulateShortReference(t, 800, flags...)
 	control, _ := simulateShortReference(t, 800, append(flags, "--admit-all")...)
 	require.Greater(t, result.OnTimeShare(), 0.95, output)
-	require.Less(t, result.Refused, control.Late*3/2, output)
-	var tightest, loose report.Counts
+	var tightest, tightestControl, loose report.Counts
 	for index, stream := range result.Streams {
+		require.LessOrEqual(t, stream.Refused, stream.Offered/1000, "%s:\n%s", stream.Name, output)
 		if control.Streams[index].OnTimeShare() < 0.96 && stream.DeadlineMs <= 150 {
 			tightest.Add(stream.Counts)
-			require.Greater(t, stream.OnTimeShare(), 0.6, "%s:\n%s", stream.Name, output)
+			tightestControl.Add(control.Streams[index].Counts)
 		} else {
 			loose.Add(stream.Counts)
-			require.LessOrEqual(t, stream.Refused, stream.Offered/1000, "%s:\n%s", stream.Name, output)
 		}
 	}
 	require.Greater(t, loose.OnTimeShare(), report.RequiredOnTime, output)
-	require.Less(t, tightest.Late, tightest.Accepted/20, output)
+	require.Greater(t, tightest.OnTimeShare(), tightestControl.OnTimeShare()-0.01, output)
 }

@@ -1,6 +1,7 @@
 package admission
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -16,6 +17,10 @@ import (
 type backlogTable struct {
 	grant      *wire.Grant
 	stageCount int
+	// share is the gateway's part of the workers.
+	share float64
+	// traffic holds the requests since the last takeTraffic, by class and then by tier.
+	traffic []*wire.ClassDemand
 	// servedAt holds a table for each tier, of the times, in seconds, at which each backlog will have been served.
 	servedAt [quota.TierCount][]float64
 	// By stage: the recent offered work of bursts and surplus, the same weighted by rank, and the part of the bursts.
@@ -57,29 +62,20 @@ func hasValidTables(grant *wire.Grant, stageCount int) bool {
 	isInvalid := func(a *wire.AccountGrant) bool {
 		return !hasLength(size, a.Backlogs, a.BacklogLimits, a.Workers, a.Overloads)
 	}
-	isInvalidQuota := func(q *wire.QuotaGrant) bool {
-		return q != nil && (int(q.Stage) >= stageCount || len(q.Rates) != quota.TierCount)
-	}
-	return size > 0 && !isInvalidQuota(grant.PlatformQuota) && !slices.ContainsFunc(grant.StageQuotas, isInvalidQuota) &&
+	isInvalidQuota := func(q *wire.QuotaGrant) bool { return int(q.Stage) >= stageCount || len(q.Rates) != quota.TierCount }
+	return size > 0 && !slices.ContainsFunc(grant.StageQuotas, isInvalidQuota) &&
 		len(grant.SetupWork) == size && len(grant.Accounts) == quota.TierCount && !slices.ContainsFunc(grant.Accounts, isInvalid)
-}
-
-func hasDemandTables(demand *wire.Demand, stageCount, classCount int) bool {
-	isInvalid := func(a *wire.AccountDemand) bool {
-		return !hasLength(stageCount*classCount, a.AdmittedWork, a.BlockedWork)
-	}
-	return len(demand.RefusedVisits) == stageCount &&
-		hasLength(stageCount*classCount, demand.RefusedWork, demand.Visits, demand.ItemWork, demand.RefusedReserved) &&
-		len(demand.Accounts) == quota.TierCount && !slices.ContainsFunc(demand.Accounts, isInvalid)
 }
 
 func hasLength(length int, tables ...[]float32) bool {
 	return !slices.ContainsFunc(tables, func(table []float32) bool { return len(table) != length })
 }
 
-// reset adopts a grant with valid tables, whose Demand was created at demandAt.
+// reset adopts a grant with valid tables, whose Demand was created at demandAt. It follows takeTraffic.
 func (b *backlogTable) reset(grant *wire.Grant, demandAt time.Duration) {
 	b.grant, b.stageCount = grant, len(grant.SetupWork)/len(grant.ClassDeadlinesUs)
+	b.share = cmp.Or(float64(grant.Share), 1)
+	b.traffic = extendSlice(b.traffic[:0], quota.TierCount*len(grant.ClassDeadlinesUs))
 	for tier, tables := range grant.Accounts {
 		b.servedAt[tier] = b.servedAt[tier][:0]
 		for _, backlog := range tables.Backlogs {
@@ -89,20 +85,72 @@ func (b *backlogTable) reset(grant *wire.Grant, demandAt time.Duration) {
 }
 
 // addUnreportedWork adds admitted work that the leader did not know of when it made the grant.
-func (b *backlogTable) addUnreportedWork(accounts []*wire.AccountDemand) {
-	for tier, tables := range accounts {
-		servedAt := b.servedAt[tier]
-		for stage := 0; stage < b.stageCount && len(tables.AdmittedWork) == len(servedAt); stage++ {
-			var work float64
-			for index := stage; index < len(servedAt); index += b.stageCount {
-				work += float64(tables.AdmittedWork[index])
-				servedAt[index] += work / float64(b.grant.Accounts[tier].Workers[index])
-			}
+func (b *backlogTable) addUnreportedWork(traffic []*wire.ClassDemand) {
+	for _, row := range traffic {
+		first := findClass(b.grant.ClassDeadlinesUs, row.DeadlineUs) * b.stageCount
+		for stage, work := range row.AdmittedWork[:min(len(row.AdmittedWork), b.stageCount)] {
+			b.addWork(quota.NewTier(row.Tier), first+stage, float64(work), 0)
 		}
 	}
 }
 
-// decayRanks is called once per Demand.
+// addWork adds work, which cannot start before seconds, to the backlog at index first, and to those of the looser classes and later tiers.
+func (b *backlogTable) addWork(tier quota.Tier, first int, work, seconds float64) {
+	for ; int(tier) < quota.TierCount; tier++ {
+		servedAt, workers := b.servedAt[tier], b.grant.Accounts[tier].Workers
+		for index := first; index < len(servedAt); index += b.stageCount {
+			servedAt[index] = max(servedAt[index], seconds) + work/(b.share*float64(workers[index]))
+		}
+	}
+}
+
+// getTraffic returns the row of class and tier.
+func (b *backlogTable) getTraffic(class int, tier quota.Tier) *wire.ClassDemand {
+	row := &b.traffic[class*quota.TierCount+int(tier)]
+	if *row == nil {
+		*row = &wire.ClassDemand{DeadlineUs: b.grant.ClassDeadlinesUs[class], Tier: uint32(tier)}
+	}
+	return *row
+}
+
+// addAtStage adds value to a list of a wire.ClassDemand, which it allocates if needed.
+func (b *backlogTable) addAtStage(list *[]float32, stage int, value float64) {
+	if *list == nil {
+		*list = make([]float32, b.stageCount)
+	}
+	(*list)[stage] += float32(value)
+}
+
+// takeTraffic adds the requests since its previous call to the next Demand of each of gates.
+func (b *backlogTable) takeTraffic(gates []*Gate) {
+	for _, row := range b.traffic {
+		for index := 0; row != nil && index < len(gates); index++ {
+			gates[index].next.Classes = mergeTraffic(gates[index].next.Classes, row)
+		}
+	}
+	clear(b.traffic)
+}
+
+func mergeTraffic(rows []*wire.ClassDemand, added *wire.ClassDemand) []*wire.ClassDemand {
+	index := slices.IndexFunc(rows, func(row *wire.ClassDemand) bool { return row.DeadlineUs == added.DeadlineUs && row.Tier == added.Tier })
+	if index < 0 {
+		index, rows = len(rows), append(rows, &wire.ClassDemand{DeadlineUs: added.DeadlineUs, Tier: added.Tier})
+	}
+	sums := listStageLists(rows[index])
+	for position, list := range listStageLists(added) {
+		*sums[position] = extendSlice(*sums[position], len(*list))
+		for stage, value := range *list {
+			(*sums[position])[stage] += value
+		}
+	}
+	return rows
+}
+
+func listStageLists(row *wire.ClassDemand) [7]*[]float32 {
+	return [...]*[]float32{&row.Visits, &row.ItemWork, &row.AdmittedWork, &row.RefusedVisits, &row.RefusedWork, &row.RefusedReserved, &row.BlockedWork}
+}
+
+// decayRanks is called once per Demand for the tables.
 func (b *backlogTable) decayRanks() {
 	floats.Scale(computeKeptShare(1), b.recentWork[:])
 	floats.Scale(computeKeptShare(1), b.rankedWork[:])
@@ -114,51 +162,44 @@ func (b *backlogTable) classify(cost *prediction, deadlineUs int64) {
 	deadlinesUs := b.grant.ClassDeadlinesUs
 	cost.class, cost.extraSlack = findClass(deadlinesUs, deadlineUs), convertToSeconds(max(deadlineUs-deadlinesUs[len(deadlinesUs)-1], 0))
 	for stage := range cost.route.All() {
-		cost.workers[stage] = float64(b.grant.Accounts[quota.TierSurplus].Workers[(len(deadlinesUs)-1)*b.stageCount+stage])
+		cost.workers[stage] = b.share * float64(b.grant.Accounts[quota.TierSurplus].Workers[(len(deadlinesUs)-1)*b.stageCount+stage])
 		cost.work[stage] = cost.itemWork[stage] + cost.visits[stage]*float64(b.grant.SetupWork[cost.class*b.stageCount+stage])
 	}
 }
 
-// tryAdd reports whether the request fits, and records it in demand as admitted or refused.
-func (b *backlogTable) tryAdd(now time.Duration, cost *prediction, claim claim, demand *wire.Demand) (fullStage int, isAdded bool) {
-	b.allocateTables(demand)
+// tryAdd reports whether the request fits, and records it as admitted or refused.
+func (b *backlogTable) tryAdd(now time.Duration, cost *prediction, claim claim) (fullStage int, isAdded bool) {
 	b.recordRank(cost, claim)
 	seconds := now.Seconds()
 	if index := b.findFullBacklog(seconds, cost, claim); index >= 0 {
+		fullStage = index % b.stageCount
 		if cost.isWarm { // refusals under a cold model say nothing about the fleet
-			for _, tables := range demand.Accounts[claim.tier:] {
-				tables.BlockedWork[index] += float32(cost.work[index%b.stageCount])
-			}
+			b.addAtStage(&b.getTraffic(index/b.stageCount, claim.tier).BlockedWork, fullStage, cost.work[fullStage])
 			if claim.fitsBucket {
-				demand.RefusedReserved[cost.class*b.stageCount+index%b.stageCount]++
+				b.addAtStage(&b.getTraffic(cost.class, claim.tier).RefusedReserved, fullStage, 1)
 			}
 		}
-		b.recordRefusedWork(cost, demand)
-		return index % b.stageCount, false
+		b.recordRefusedWork(cost)
+		return fullStage, false
 	}
+	row := b.getTraffic(cost.class, claim.tier)
 	for stage := range cost.route.All() {
-		first, work := cost.class*b.stageCount+stage, cost.work[stage]
 		// A request counts as amount usual ones, so that one stream's large documents do not change the mean request of its class.
-		demand.Visits[first] += float32(cost.visits[stage] * claim.amount)
-		demand.ItemWork[first] += float32(cost.itemWork[stage])
-		for tier := claim.tier; int(tier) < quota.TierCount; tier++ {
-			demand.Accounts[tier].AdmittedWork[first] += float32(work)
-			servedAt, workers := b.servedAt[tier], b.grant.Accounts[tier].Workers
-			for index := first; index < len(servedAt); index += b.stageCount {
-				servedAt[index] = max(servedAt[index], seconds) + work/float64(workers[index])
-			}
-		}
+		b.addAtStage(&row.Visits, stage, cost.visits[stage]*claim.amount)
+		b.addAtStage(&row.ItemWork, stage, cost.itemWork[stage])
+		b.addAtStage(&row.AdmittedWork, stage, cost.work[stage])
+		b.addWork(claim.tier, cost.class*b.stageCount+stage, cost.work[stage], seconds)
 	}
 	return 0, true
 }
 
-// recordRefusedWork counts a refused request as demand for replicas. Its work is omitted while the model is cold.
-func (b *backlogTable) recordRefusedWork(cost *prediction, demand *wire.Demand) {
-	b.allocateTables(demand)
+// recordRefusedWork counts a refused request as demand for replicas, whatever its tier. Its work is omitted while the model is cold.
+func (b *backlogTable) recordRefusedWork(cost *prediction) {
+	row := b.getTraffic(cost.class, quota.TierSurplus)
 	for stage := range cost.route.All() {
-		demand.RefusedVisits[stage] += float32(cost.visits[stage])
+		b.addAtStage(&row.RefusedVisits, stage, cost.visits[stage])
 		if cost.isWarm {
-			demand.RefusedWork[cost.class*b.stageCount+stage] += float32(cost.work[stage])
+			b.addAtStage(&row.RefusedWork, stage, cost.work[stage])
 		}
 	}
 }
@@ -174,18 +215,6 @@ func (b *backlogTable) recordRank(cost *prediction, claim claim) {
 		if claim.tier == quota.TierBurst {
 			b.burstWork[stage] += cost.work[stage]
 		}
-	}
-}
-
-func (b *backlogTable) allocateTables(demand *wire.Demand) {
-	size := len(b.grant.SetupWork)
-	if len(demand.RefusedVisits) == b.stageCount && len(demand.Visits) == size {
-		return
-	}
-	demand.Visits, demand.ItemWork, demand.RefusedWork = make([]float32, size), make([]float32, size), make([]float32, size)
-	demand.RefusedVisits, demand.RefusedReserved, demand.Accounts = make([]float32, b.stageCount), make([]float32, size), nil
-	for range quota.TierCount {
-		demand.Accounts = append(demand.Accounts, &wire.AccountDemand{AdmittedWork: make([]float32, size), BlockedWork: make([]float32, size)})
 	}
 }
 

@@ -32,7 +32,7 @@ func TestBacklogOfARarelyVisitedStageCausesRefusals(t *testing.T) {
 	for visitPeriod, expected := range map[int]string{16: pb.CodeOverloaded, 0: ""} {
 		chain := newTestChain(0)
 		chain.Stages = append(chain.Stages, &pb.Stage{Name: "second", MaxBatch: 8})
-		gate, controller := NewGate(), NewController(chain, 1)
+		gate, controller := newSingleGate(), NewController(chain, 1)
 		state := newTwoStageState(visitPeriod, newQueuedLoad(1, 5*time.Second, quota.TierReserved, 1000, testItemCost))
 		gate.Reset(chain)
 		gate.Install(time.Second, controller.Grant(time.Second, 0, gate.NextDemand(time.Second), state))
@@ -43,7 +43,7 @@ func TestBacklogOfARarelyVisitedStageCausesRefusals(t *testing.T) {
 func TestStallOfARarelyVisitedStageRefusesNoReservedRequest(t *testing.T) {
 	chain := newTestChain(10, 0)
 	chain.Stages = append(chain.Stages, &pb.Stage{Name: "second", MaxBatch: 8})
-	gate, controller := NewGate(), NewController(chain, 1)
+	gate, controller := newSingleGate(), NewController(chain, 1)
 	state := newTwoStageState(32, scheduler.StageLoad{Workers: 1, Running: 1, Queued: 1})
 	gate.Reset(chain)
 	const end = 10 * time.Second
@@ -73,14 +73,14 @@ func TestBacklogKeepsWorkThatWaitsAtAStageOfSeveralRoutes(t *testing.T) {
 	chain := newTestChain(0, 0)
 	chain.Stages = append(chain.Stages, &pb.Stage{Name: "second", MaxBatch: 8})
 	chain.Streams[1].Route = []string{"only"}
-	gate, controller, state := NewGate(), NewController(chain, 1), newTwoStageState(1, scheduler.StageLoad{Workers: 1})
+	gate, controller, state := newSingleGate(), NewController(chain, 1), newTwoStageState(1, scheduler.StageLoad{Workers: 1})
 	gate.Reset(chain)
 	first := &state.Load.Stages[0]
 	first.Workers = 100
 	for now := time.Second; now < 1300*time.Millisecond; now += DemandInterval {
 		gate.Install(now, controller.Grant(now, 0, gate.NextDemand(now), state))
 		queuedCount := first.Queued + countAdmitted(gate, now, Request{SizeBytes: 1000, Remaining: 5 * time.Second})
-		*first = newQueuedLoad(first.Workers, 5*time.Second, quota.TierReserved, queuedCount, testItemCost)
+		*first = newQueuedLoad(int(first.Workers), 5*time.Second, quota.TierReserved, queuedCount, testItemCost)
 	}
 	require.InDelta(t, 4, (time.Duration(first.Queued) * testWork).Seconds(), 1, "seconds of work for the second stage")
 }
@@ -91,7 +91,7 @@ func TestQueueBeyondTheLooserRequestsIsABacklogOfTheTighterClass(t *testing.T) {
 		chain := newTestChain(0, 0)
 		chain.Streams[0].DeadlineUs, chain.Streams[1].DeadlineUs = 1e6, time.Hour.Microseconds()
 		chain.Stages = append(chain.Stages, &pb.Stage{Name: "second", MaxBatch: 8})
-		gate, controller := NewGate(), NewController(chain, 1)
+		gate, controller := newSingleGate(), NewController(chain, 1)
 		state := newTwoStageState(16, scheduler.StageLoad{Workers: 1, Queued: queuedCount, QueuedWork: 20 * time.Second})
 		gate.Reset(chain)
 		state.Load.Stages[1].Classes = addQueued(nil, time.Second, quota.TierReserved, queuedCount-looserCount, testItemCost)
@@ -109,7 +109,7 @@ func TestCheapRequestsOfAnotherRouteDoNotHideAnUpstreamQueue(t *testing.T) {
 	chain := newTestChain(0, 500)
 	chain.Stages = append(chain.Stages, &pb.Stage{Name: "second", MaxBatch: 8})
 	chain.Streams[1].Route = []string{"second"}
-	gate, controller, state := NewGate(), NewController(chain, 1), newTwoStageState(1, scheduler.StageLoad{Workers: testWorkers})
+	gate, controller, state := newSingleGate(), NewController(chain, 1), newTwoStageState(1, scheduler.StageLoad{Workers: testWorkers})
 	state.Load.Stages[0] = newQueuedLoad(testWorkers, 5*time.Second, quota.TierReserved, queuedCount, 50*testItemCost)
 	gate.Reset(chain)
 	for now := time.Second; now < 4*time.Second; now += DemandInterval {

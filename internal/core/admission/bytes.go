@@ -53,8 +53,8 @@ func (c *Controller) updateExpectedBytes() {
 	for stage := range c.queues {
 		stageBytes[stage] = int64(c.queues[stage].inputBytes.getValue(0))
 	}
-	isSimilar := func(a, b int64) bool { return max(a, b)-min(a, b) <= max(b, requestOverheadBytes)/sizeToleranceDivisor }
-	if slices.EqualFunc(stageBytes, c.stageBytes, isSimilar) {
+	isSameSize := func(a, b int64) bool { return max(a, b)-min(a, b) <= max(b, requestOverheadBytes)/sizeToleranceDivisor }
+	if slices.EqualFunc(stageBytes, c.stageBytes, isSameSize) {
 		return
 	}
 	c.stageBytes, c.expectedBytes = stageBytes, 0
@@ -84,7 +84,6 @@ func (c *Controller) grantBytes(now time.Duration, state State, grant *wire.Gran
 	budget := state.ComputeBudgetBytes()
 	c.updateExpectedBytes()
 	grant.StageBytes = c.stageBytes
-	grant.ExpectedBytes = findLargestBytes(grant.StageBytes, route.NewFullSet(len(c.queues)))
 	sharedBudget := budget
 	if c.hasReservations {
 		sharedBudget -= budget / reservedMemoryDivisor

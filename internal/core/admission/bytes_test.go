@@ -21,7 +21,7 @@ func TestRequestIsChargedTheSizesOfItsOwnRouteOnly(t *testing.T) {
 		{Workers: 1000}, {Workers: 1000, Requests: 1, InputBytes: 256 << 10},
 	}}}
 	for stream, expected := range []int{(10 << 20) / requestOverheadBytes, 40} {
-		gate, controller, admittedCount := NewGate(), NewController(chain, 1), 0
+		gate, controller, admittedCount := newSingleGate(), NewController(chain, 1), 0
 		gate.Reset(chain)
 		for now := time.Second; now < 2*time.Second; now += DemandInterval {
 			gate.Install(now, controller.Grant(now, 0, gate.NextDemand(now), state))
@@ -57,7 +57,7 @@ func TestWaitingPayloadsLeaveAnotherRouteItsShareOfTheWindow(t *testing.T) {
 	costs := trainModel().Stage(0)
 	state := State{Model: predictor.NewSnapshot(costs, costs), Load: scheduler.Load{Stages: []scheduler.StageLoad{{Workers: 1000}, {Workers: 1000}}}}
 	for congestedUntil, expectedCounts := range map[time.Duration][]int{0: {windowCount, 0, windowCount / 2}, time.Minute: {windowCount, 0, 0}} {
-		gate, controller, admittedCounts := NewGate(), NewController(chain, 1), make([]int, len(chain.Streams))
+		gate, controller, admittedCounts := newSingleGate(), NewController(chain, 1), make([]int, len(chain.Streams))
 		gate.Reset(chain)
 		controller.payloads.congestedUntil = congestedUntil
 		for now := time.Duration(0); now < 3*time.Second; now += DemandInterval {

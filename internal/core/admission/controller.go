@@ -1,6 +1,7 @@
 package admission
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -15,7 +16,7 @@ import (
 )
 
 const (
-	// modelInterval is how often a gateway receives the cost model.
+	// modelInterval is how often the cost model is encoded for the gateways.
 	modelInterval = 100 * time.Millisecond
 
 	// streamInterval is how often the streams' loads and corrections are updated.
@@ -35,6 +36,8 @@ type State struct {
 	Load scheduler.Load
 	// PoolCellCount is the number of cells that share that pool equally. 0 means 1.
 	PoolCellCount int
+	// Partition identifies those cells.
+	Partition uint32
 	// UnfinishedBytes counts the payloads and stage outputs held in memory.
 	UnfinishedBytes int64
 	// MemoryBytes is the node's memory limit, or 0 for none.
@@ -44,24 +47,31 @@ type State struct {
 	StorageFull bool
 }
 
-// Controller issues a cell's credits for one term.
+// Controller issues a cell's credits for one term. It learns the traffic of the whole partition, so
+// any cell's Controller can provide the tables. Its own cell's outcomes are a sample of the partition's.
 type Controller struct {
 	chain *pb.Chain
 	// routes has each route of chain once.
-	routes          []route.Set
-	cellCount       int
-	gateways        []*gatewayTraffic
-	streams         []streamState
-	hasReservations bool
+	routes []route.Set
+	// The cluster has cellCount cells, and the partition poolCellCount.
+	cellCount, poolCellCount int
+	gateways                 []*gatewayTraffic
+	streams                  []streamState
+	hasReservations          bool
 
 	model     predictor.Snapshot
 	fixedTime time.Duration
-	capacity  capacityModel
+	// encodedModel is from modelEncodedAt, and is never modified.
+	encodedModel   []byte
+	modelEncodedAt time.Duration
+	capacity       capacityModel
 	// addedClasses is indexed by deadline, in microseconds.
 	addedClasses map[int64]*addedClass
 	queues       []stageQueue
-	// updatedAt is the time of the last Grant, and negative before the first.
-	updatedAt, streamsUpdatedAt time.Duration
+	// The queues were first advanced at startedAt, and last at updatedAt, which is negative before that.
+	startedAt, updatedAt, streamsUpdatedAt time.Duration
+	// streamsVersion counts the changes of any streamState.published.
+	streamsVersion uint64
 	// pausedAt is the last time at which a stage was paused.
 	pausedAt time.Duration
 	// tightestDeadline is that of the streams in use.
@@ -89,13 +99,20 @@ type streamState struct {
 	// isModelPessimistic means that the stream's last probe was on time.
 	isModelPessimistic bool
 	unfinished         heldBytes
+	trackedAt          time.Duration
+	account            sharedAccount
+	// published is nil while all of its values are 0. It was set at publishedVersion, and is never modified.
+	published        *wire.StreamGrant
+	publishedVersion uint64
 }
 
 // NewController returns the controller for one of cellCount cells.
 func NewController(chain *pb.Chain, cellCount int) *Controller {
 	controller := &Controller{
 		cellCount:        max(cellCount, 1),
+		poolCellCount:    1,
 		updatedAt:        -1,
+		modelEncodedAt:   -modelInterval,
 		tightestDeadline: scheduler.Never,
 		addedClasses:     map[int64]*addedClass{},
 		transit:          newTransitMeter(),
@@ -108,6 +125,11 @@ func NewController(chain *pb.Chain, cellCount int) *Controller {
 
 // SetCellCount adopts a new number of cells.
 func (c *Controller) SetCellCount(cellCount int) { c.cellCount = max(cellCount, 1) }
+
+// getKeyShare returns the partition's share of the cluster's keys.
+func (c *Controller) getKeyShare() float64 {
+	return min(float64(c.poolCellCount)/float64(c.cellCount), 1)
+}
 
 // UpdateChain adopts a new version of the chain.
 func (c *Controller) UpdateChain(chain *pb.Chain) {
@@ -168,6 +190,7 @@ func (c *Controller) TrackDelayed(now time.Duration, streamIndex int, dueAt time
 func (c *Controller) createTicket(now time.Duration, streamIndex int, dueAt time.Duration, payloadBytes int, kind wire.AdmissionKind) Ticket {
 	stream, deadlineUs, tier := &c.streams[streamIndex], c.chain.Streams[streamIndex].DeadlineUs, SelectTier(kind)
 	c.countUnfinished(stream, 1, payloadBytes)
+	stream.trackedAt = now
 	added, classDeadlineUs := c.trackAddedClass(now, dueAt-now, deadlineUs), deadlineUs
 	if added != nil {
 		classDeadlineUs = added.deadlineUs
@@ -217,7 +240,7 @@ func (c *Controller) Release(now, stageTime, queueTime time.Duration, ticket Tic
 	usedShare := float64(now-ticket.addedAt) / float64(max(ticket.dueAt-ticket.addedAt, 1))
 	if !ticket.isDelayed && usedShare > slowOutcomeShare && usedShare < staleOutcomeShare {
 		for stage := range stream.route.All() {
-			c.queues[stage].recentSlowCount++
+			c.queues[stage].recentSlowCount += float64(c.poolCellCount)
 		}
 	}
 	if ticket.isTrialSample {
@@ -230,34 +253,6 @@ func (c *Controller) Release(now, stageTime, queueTime time.Duration, ticket Tic
 	c.payloads.remove(platformDelay, ticket.payload)
 	stream.load.requestBytes.add(float64(ticket.payloadBytes+requestOverheadBytes), 1)
 	c.platform.finishedBytes += float64(ticket.payloadBytes + requestOverheadBytes)
-}
-
-// Grant records a gateway's demand and answers it.
-func (c *Controller) Grant(now time.Duration, gatewayID int, demand *wire.Demand, state State) *wire.Grant {
-	grant := &wire.Grant{Sequence: demand.Sequence}
-	gateway := c.findGateway(now, gatewayID)
-	share := c.recordOffers(now, gateway, demand, grant)
-	c.recordAdmissions(demand)
-	c.updateStreams(now)
-	c.advanceQueues(now, state)
-	c.platform.observe(now, max(state.CommitDelay, c.transit.updateStandingDelay(now)), c.tightestDeadline)
-	if now-gateway.modelSentAt >= modelInterval && c.model.StageCount() > 0 {
-		// A model that cannot be encoded leaves the gateway with its previous one.
-		grant.Model, _ = c.model.MarshalBinary()
-		gateway.modelSentAt = now
-	}
-	unavailable := c.listUnavailableStages(now)
-	grant.UnavailableStages = uint32(unavailable)
-	switch {
-	case state.StorageFull:
-		grant.RefusalCode = pb.CodeStorageFull
-	case unavailable != 0 && !slices.ContainsFunc(c.routes, func(stages route.Set) bool { return stages&unavailable == 0 }):
-		grant.RefusalCode = pb.CodeUnavailable
-	}
-	c.grantBacklogs(now, share, grant)
-	c.grantQuotas(share, grant)
-	c.grantBytes(now, state, grant)
-	return grant
 }
 
 // ListOverloadedStages returns the stages of every route that has an overloaded stage.
@@ -285,20 +280,12 @@ func (c *Controller) listUnavailableStages(now time.Duration) (stages route.Set)
 	return stages
 }
 
-// recordAdmissions ignores tables that were made for another version of the chain.
-func (c *Controller) recordAdmissions(demand *wire.Demand) {
-	stageCount := len(c.queues)
-	if !hasDemandTables(demand, stageCount, len(c.capacity.deadlinesUs)) {
-		return
-	}
-	for stage := range c.queues {
-		c.queues[stage].recordAdmissions(demand, stage, c.capacity.deadlinesUs)
-	}
-}
-
 // advanceQueues brings the queues up to now.
 func (c *Controller) advanceQueues(now time.Duration, state State) {
-	elapsed, cellCount := (now - c.updatedAt).Seconds(), float64(max(state.PoolCellCount, 1))
+	if c.updatedAt < 0 {
+		c.startedAt = now
+	}
+	elapsed := (now - c.updatedAt).Seconds()
 	c.updatedAt, c.model, c.fixedTime = now, state.Model, state.Load.FixedTime
 	c.capacity.update(c.model, c.fixedTime, c.queues)
 	kept := computeDecay(elapsed, rateSeconds)
@@ -308,29 +295,26 @@ func (c *Controller) advanceQueues(now time.Duration, state State) {
 			c.pausedAt = now
 		}
 		if stage < len(state.Load.Stages) {
-			queue.observeLoad(now, state.Load.Stages[stage], cellCount)
+			queue.observeLoad(now, state.Load.Stages[stage])
 			queue.updateEfficiency(elapsed, costs)
 		}
 		queue.recentWork, queue.recentItemWork = kept*queue.recentWork, kept*queue.recentItemWork
 		queue.recentSlowCount *= kept
 		queuedWork := queue.load.QueuedWork.Seconds() + float64(queue.load.Queued)*queue.setupWork.getValue(costs.setupWork[0])
-		queue.recentWait += (1 - kept) * (queuedWork/float64(max(queue.load.Workers, 1)) - queue.recentWait)
+		queue.recentWait += (1 - kept) * (queuedWork/cmp.Or(queue.load.Workers, 1) - queue.recentWait)
 		floats.Scale(kept, queue.classVisits)
 	}
 	for stage := range c.queues {
 		queue, costs := &c.queues[stage], &c.capacity.stages[stage]
-		possible, lag := c.measureBacklogs(stage, cellCount)
+		possible, lag := c.measureBacklogs(stage)
 		for tier, classes := range queue.accounts {
 			classes.updateRates(elapsed, quota.Tier(tier), queue, costs)
-			classes.advance(elapsed, possible[tier], lag, costs, queue.load.Running >= queue.load.Workers)
+			classes.advance(elapsed, possible[tier], lag, costs, float64(queue.load.Running) >= queue.load.Workers)
 		}
 	}
 }
 
 func (c *Controller) updateStreams(now time.Duration) {
-	if now-c.streamsUpdatedAt < streamInterval {
-		return
-	}
 	elapsed := (now - c.streamsUpdatedAt).Seconds()
 	c.streamsUpdatedAt = now
 	var limitedStages route.Set
@@ -339,7 +323,7 @@ func (c *Controller) updateStreams(now time.Duration) {
 		stream := &c.streams[index]
 		timeUnit := quota.ComputeFeedbackTime(wire.FromMicroseconds(settings.DeadlineUs)).Seconds()
 		stream.load.update(elapsed, timeUnit)
-		if stream.unfinished.requestCount > 0 || stream.load.offeredRate*timeUnit >= 1 {
+		if stream.unfinished.requestCount > 0 || stream.trackedAt > 0 && (now-stream.trackedAt).Seconds() < timeUnit {
 			c.tightestDeadline = min(c.tightestDeadline, wire.FromMicroseconds(settings.DeadlineUs))
 		}
 		stream.lateness.isDeferred = stream.lateness.excessLateCount > 0 && c.canShedFor(index)
@@ -358,6 +342,9 @@ func (c *Controller) updateStreams(now time.Duration) {
 	c.updateQuotas(time.Duration(elapsed * float64(time.Second)))
 	c.updateShortfalls()
 	c.removeUnusedClasses(now)
+	for index := range c.streams {
+		c.publishStream(now, index)
+	}
 }
 
 func (c *Controller) sumWorkers(stages route.Set) (workers float64) {
@@ -367,8 +354,8 @@ func (c *Controller) sumWorkers(stages route.Set) (workers float64) {
 	return workers
 }
 
-// grantBacklogs fills the tables for a gateway that has share of the cell's requests.
-func (c *Controller) grantBacklogs(now time.Duration, share float64, grant *wire.Grant) {
+// grantBacklogs fills the tables of grant, and sets the fill of the queues.
+func (c *Controller) grantBacklogs(now time.Duration, grant *wire.Grant) {
 	stageCount := len(c.queues)
 	newTable := func() []float32 { return make([]float32, stageCount*len(c.capacity.deadlinesUs)) }
 	grant.ClassDeadlinesUs, grant.SetupWork = c.capacity.deadlinesUs, newTable()
@@ -377,13 +364,10 @@ func (c *Controller) grantBacklogs(now time.Duration, share float64, grant *wire
 		grant.Accounts = append(grant.Accounts, tables)
 	}
 	usableShares, workers := make([]float64, len(c.capacity.deadlinesUs)), make([]float64, len(c.capacity.deadlinesUs))
-	for stage := range (route.NewFullSet(stageCount) &^ route.Set(grant.UnavailableStages)).All() {
+	for stage := range (route.NewFullSet(stageCount) &^ c.listUnavailableStages(now)).All() {
 		queue, costs := &c.queues[stage], &c.capacity.stages[stage]
 		for class, work := range costs.setupWork {
 			grant.SetupWork[class*stageCount+stage] = float32(work)
-		}
-		for _, stream := range queue.load.BlockedStreams {
-			grant.BlockedStreams = append(grant.BlockedStreams, uint32(stream))
 		}
 		if queue.isSaturated() {
 			grant.SaturatedStages |= 1 << stage
@@ -399,7 +383,7 @@ func (c *Controller) grantBacklogs(now time.Duration, share float64, grant *wire
 			for class, slack := range costs.slacks {
 				workers[class] = queue.getEffectiveWorkers(quota.Tier(tier), class, slack)
 			}
-			classes.fillColumn(grant.Accounts[tier], stage, costs.slacks, usableShares, workers, share, stallTime)
+			classes.fillColumn(grant.Accounts[tier], stage, costs.slacks, usableShares, workers, stallTime)
 		}
 	}
 }

@@ -61,13 +61,6 @@ func TestGatewayWithAllTheTrafficGetsAllTheCapacity(t *testing.T) {
 	require.Equal(t, 2500, c.submitBurst(2500, Request{}))
 }
 
-func TestCellHandsOutOnlyItsShareOfThePool(t *testing.T) {
-	alone, shared := newTestCell(newTestChain(0), testWorkers), newTestCell(newTestChain(0), 4*testWorkers)
-	shared.state.PoolCellCount = 4
-	shared.run(time.Second, nil)
-	require.InEpsilon(t, alone.submitBurst(10_000, Request{}), shared.submitBurst(10_000, Request{}), 0.02)
-}
-
 func TestLargeDocumentDoesNotGetSmallOnesRefused(t *testing.T) {
 	c := newTestCell(newTestChain(5), 6)
 	c.run(time.Second, []float64{5})
@@ -77,7 +70,7 @@ func TestLargeDocumentDoesNotGetSmallOnesRefused(t *testing.T) {
 
 func TestColdModelRefusesNothingThatFits(t *testing.T) {
 	c := newTestCell(newTestChain(0, 0), 2)
-	c.state, c.gates[0].model = State{}, State{}.Model
+	c.state, c.gates[0].pool.model = State{}, State{}.Model
 	c.run(time.Second, nil)
 	require.Equal(t, 100, c.submitBurst(100, Request{}))
 }
@@ -185,7 +178,7 @@ func TestBacklogRefusesOnlyTheRoutesThroughItsStage(t *testing.T) {
 	chain := newTestChain(0, 0)
 	chain.Stages = append(chain.Stages, &pb.Stage{Name: "second", MaxBatch: 8})
 	chain.Streams[0].Route = []string{"only"}
-	costs, gate, controller := trainModel().Stage(0), NewGate(), NewController(chain, 1)
+	costs, gate, controller := trainModel().Stage(0), newSingleGate(), NewController(chain, 1)
 	state := State{Model: predictor.NewSnapshot(costs, costs), Load: scheduler.Load{Stages: []scheduler.StageLoad{
 		{Workers: 1}, newQueuedLoad(1, 5*time.Second, quota.TierReserved, 6000, testItemCost),
 	}}}

@@ -1,11 +1,13 @@
-// Package admission decides which requests enter a cell. docs/admission.md gives the rules as formulas.
+// Package admission decides which requests enter the cluster. docs/admission.md gives the rules as formulas.
 //
 // A gateway's Gate gives each request a quota.Tier by its stream's reservation. Each tier has an
 // account: for each deadline class and stage, the backlog of that tier and those before it, and the wait
 // that the class can afford. A request is tested against its own account only, so no later tier can get it refused.
-// The leader's Controller keeps the accounts and sends them to the gateways. Each Gate adds the
+// Each cell's leader has a Controller, and a gateway takes a partition's accounts from one of them. It adds the
 // requests that it admits to its own copy, so a refusal needs no network round trip.
 //
+//   - pool.go holds a gateway's copy for one partition, and gate.go what is specific to one cell.
+//   - demand.go and grant.go are the two ends of the exchange. shares.go sums the streams' charges over the gateways.
 //   - stream.go, usual_work.go and shared_costs.go convert a request to the unit of its quota.Account, and reservations.go shrinks reservations that exceed the fleet.
 //   - capacity.go derives each class's work and slack from the cost model, and classes.go adds classes for long deadlines.
 //   - transit.go measures the time that a stream's requests need outside the stages.
@@ -29,8 +31,10 @@ import (
 )
 
 const (
-	// DemandInterval is how often a gateway asks for credit.
+	// DemandInterval is how often a gateway asks for the tables of a partition that has traffic.
 	DemandInterval = 20 * time.Millisecond
+	// MaxDemandInterval is how often it asks any other cell for credit.
+	MaxDemandInterval = 3 * DemandInterval
 
 	// grantLifetime counts from the moment the Demand was created, so a grant
 	// that waited in a socket during a pause is already expired when it is read.

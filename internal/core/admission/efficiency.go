@@ -41,12 +41,12 @@ func (m *efficiencyMeter) takeSample(elapsed float64, load scheduler.StageLoad, 
 	}
 	elapsed, m.elapsed, m.load = m.elapsed, 0, load
 	hasQueue := func(load scheduler.StageLoad) bool {
-		return load.Workers > 0 && load.Queued >= max(maxBatch, load.Workers) && load.Running >= load.Workers
+		return load.Workers > 0 && float64(load.Queued) >= max(float64(maxBatch), load.Workers) && float64(load.Running) >= load.Workers
 	}
 	servedCount := int(load.Requests-previous.Requests) + previous.Queued - load.Queued
 	servedWork := (load.ItemWork - previous.ItemWork + previous.QueuedWork - load.QueuedWork).Seconds() + float64(servedCount)*setupWork
 	// Work is credited while it runs. Workers that start their batches together would otherwise show a loss until the next round.
-	startedWork, workerTime := m.runningWork+max(servedWork, 0), float64(previous.Workers)*elapsed
+	startedWork, workerTime := m.runningWork+max(servedWork, 0), previous.Workers*elapsed
 	m.runningWork = min(max(startedWork-workerTime, 0), float64(load.Running)*minWork)
 	if !hasQueue(previous) {
 		return efficiencySample{weight: unqueuedWeight * elapsed}
@@ -63,7 +63,7 @@ func (q *stageQueue) updateEfficiency(elapsed float64, costs *stageCosts) {
 	setupWork := q.setupWork.getValue(costs.setupWork[0])
 	minWork := (costs.meanItemWork + setupWork) * max(1-errorDeviations*math.Sqrt(costs.itemVariance+costs.batchVariance), 0)
 	sample := q.efficiency.takeSample(elapsed, q.load, int(costs.maxBatch), setupWork, minWork)
-	rounds := max(efficiencyRounds, efficiencyBatches/float64(max(q.load.Workers, 1)))
+	rounds := max(efficiencyRounds, efficiencyBatches/max(q.load.Workers, 1))
 	minSeconds := max(efficiencySeconds, rounds*costs.runTimes[q.findLoosestClass(quota.TierSurplus)])
 	for class, slack := range costs.slacks {
 		gain := 1 - computeDecay(sample.weight, max(minSeconds, efficiencySlackShare*slack))

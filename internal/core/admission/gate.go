@@ -3,19 +3,13 @@ package admission
 import (
 	"cmp"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	pb "example.com/vireo/api/vireov1"
-	"example.com/vireo/internal/core/predictor"
 	"example.com/vireo/internal/core/quota"
 	"example.com/vireo/internal/core/route"
 	"example.com/vireo/internal/protocol/wire"
-)
-
-const (
-	// demandHistory covers grantLifetime; an older Demand's grant has expired.
-	demandHistory  = 16
-	roundTripCount = 32
 )
 
 // Request describes a request to Gate.Admit.
@@ -34,30 +28,37 @@ type Request struct {
 	IsSurplus bool
 }
 
-// Gate admits or refuses requests for one gateway and cell. It is not safe for
-// concurrent use.
+// Gate admits or refuses one gateway's requests for one cell. It holds what is specific to that cell, and
+// shares the rest with the other Gates of its partition. The Gates of one GateSet may be used concurrently.
 type Gate struct {
-	chain   *pb.Chain
-	streams []streamAccount
-	routes  []route.Set // by stream
-	model   predictor.Snapshot
-	// modelVersion counts the models that have been installed.
-	modelVersion uint64
+	set  *GateSet
+	cell int
+	// chain is the version that the cell's leader has announced.
+	chain  *pb.Chain
+	routes []route.Set // by stream
+	// pool is nil until a grant has named the partition.
+	pool *pool
 
-	grant         *wire.Grant // nil until the first grant of a term
-	grantBase     demandMark  // of the Demand that grant answers
-	backlogs      backlogTable
+	grant     *wire.Grant // nil until the first grant of a term
+	grantBase demandMark  // of the Demand that grant answers
+	// tables is the last grant that had any, with those filled in that it omitted. model has yet to be installed in pool.
+	tables *wire.Grant
+	model  []byte
+
+	streams       []cellStream
 	usage         usage
-	resends       resendBudget
-	stageMeters   [pb.MaxStageIDCount]quota.Meter
 	platformMeter quota.Meter
 
 	// next collects the next Demand.
 	next  *wire.Demand
 	marks [demandHistory]demandMark // by sequence, modulo the length
+	// needsCompleteGrant is set from a change of the leader, or a gap in its grants, until such a grant arrives.
+	needsCompleteGrant bool
+	// needsByteCredit means that the requests since the last Demand may soon lack it.
+	needsByteCredit bool
 
 	roundTrips  [roundTripCount]time.Duration // by sequence, modulo the length
-	roundTrip   time.Duration
+	roundTrip   atomic.Int64
 	installedAt time.Duration // of the current grant
 }
 
@@ -67,87 +68,43 @@ type usage struct {
 	largePayloadBytes int64
 }
 
-type demandMark struct {
-	sequence  uint64
-	createdAt time.Duration
-	usage     usage
-	accounts  []*wire.AccountDemand
-}
-
-// NewGate returns a Gate that refuses everything until Reset and Install.
-func NewGate() *Gate { return &Gate{next: &wire.Demand{Sequence: 1}} }
-
 // Reset drops all credit, because it is bound to the term that has ended.
 func (g *Gate) Reset(chain *pb.Chain) {
-	g.grant, g.next = nil, &wire.Demand{Sequence: g.next.Sequence + 1}
-	g.marks = [demandHistory]demandMark{}
 	g.UpdateChain(chain)
+	g.set.mutex.Lock()
+	defer g.set.mutex.Unlock()
+	g.grant, g.next, g.needsCompleteGrant = nil, &wire.Demand{Sequence: g.next.Sequence + 1}, true
+	g.marks = [demandHistory]demandMark{}
+}
+
+// FollowSuccessor replaces Reset after a planned change of the leader. The last grant holds until it expires.
+func (g *Gate) FollowSuccessor() {
+	g.set.mutex.Lock()
+	defer g.set.mutex.Unlock()
+	g.needsCompleteGrant = true
 }
 
 // UpdateChain adopts a new version of the chain.
 func (g *Gate) UpdateChain(chain *pb.Chain) {
-	previousRoutes := g.routes
-	g.chain, g.routes = chain, route.ListStreamRoutes(chain)
-	g.streams = append(g.streams, make([]streamAccount, max(len(chain.GetStreams())-len(g.streams), 0))...)
-	for index := range min(len(previousRoutes), len(g.routes)) {
-		if previousRoutes[index] != g.routes[index] {
-			g.streams[index].usualWork = usualWork{}
-		}
-	}
+	routes := route.ListStreamRoutes(chain)
+	g.set.mutex.Lock()
+	defer g.set.mutex.Unlock()
+	g.chain, g.routes = chain, routes
+	g.streams = extendSlice(g.streams, len(routes))
 }
 
-// NextDemand reports the traffic offered since its previous call.
-func (g *Gate) NextDemand(now time.Duration) *wire.Demand {
-	demand := g.next
-	g.next = &wire.Demand{Sequence: demand.Sequence + 1}
-	g.marks[demand.Sequence%demandHistory] = demandMark{sequence: demand.Sequence, createdAt: now, usage: g.usage, accounts: demand.Accounts}
-	g.backlogs.decayRanks()
-	return demand
-}
-
-// Install replaces the current grant. It ignores a grant that does not fit the chain, or
-// whose Demand belongs to an earlier term or is older than the current grant's.
-func (g *Gate) Install(now time.Duration, grant *wire.Grant) {
-	mark := g.marks[grant.GetSequence()%demandHistory]
-	if mark.sequence != grant.GetSequence() || mark.sequence <= g.grantBase.sequence || !hasValidTables(grant, len(g.chain.GetStages())) {
-		return
-	}
-	g.grant, g.grantBase = grant, mark
-	// The grants that a stall releases together are one observation, not many.
-	if now-g.installedAt >= DemandInterval/4 {
-		g.recordRoundTrip(mark.sequence, now-mark.createdAt)
-	}
-	g.installedAt = now
-	if len(grant.Model) > 0 {
-		_ = g.model.UnmarshalBinary(grant.Model) // an error keeps the previous model
-		g.modelVersion++
-	}
-	for _, listed := range grant.Streams {
-		if int(listed.Stream) < len(g.streams) {
-			g.streams[listed.Stream].grant, g.streams[listed.Stream].latenessRate = listed, float64(listed.LatenessRate)
-		}
-	}
-	g.backlogs.reset(grant, mark.createdAt)
-	for sequence := mark.sequence + 1; sequence < g.next.Sequence; sequence++ {
-		g.backlogs.addUnreportedWork(g.marks[sequence%demandHistory].accounts)
-	}
-	g.backlogs.addUnreportedWork(g.next.Accounts)
-}
-
-func (g *Gate) recordRoundTrip(sequence uint64, roundTrip time.Duration) {
-	g.roundTrips[sequence%roundTripCount] = roundTrip
-	sorted := g.roundTrips
-	slices.Sort(sorted[:])
-	g.roundTrip = sorted[roundTripCount*3/4]
+// extendSlice appends zero values until values has at least length elements.
+func extendSlice[T any](values []T, length int) []T {
+	return append(values, make([]T, max(length-len(values), 0))...)
 }
 
 // predictCost uses the model's prior while it is cold. It returns the time that the
 // request would take alone at the stages that it is sure to visit and between them, or 0 if the model is cold.
-func (g *Gate) predictCost(cost *prediction, request *Request) (aloneTime time.Duration) {
+func (g *Gate) predictCost(cost *prediction, request *Request, usual *usualWork) (aloneTime time.Duration) {
 	cost.route = g.routes[request.Stream]
 	for stage := range cost.route.All() {
 		itemCount, itemCost := g.predictItems(stage, request)
-		probability := g.model.VisitProbability(stage, request.Stream, request.Type)
+		probability := g.pool.model.VisitProbability(stage, request.Stream, request.Type)
 		visits := probability * itemCount
 		cost.visits[stage], cost.itemWork[stage] = visits, visits*itemCost.Seconds()
 		cost.ownWork[stage] = cost.itemWork[stage] + visits*g.computeSetupWork(stage) + minimumWork
@@ -155,33 +112,37 @@ func (g *Gate) predictCost(cost *prediction, request *Request) (aloneTime time.D
 			cost.likelyStages |= 1 << stage
 		}
 		if probability > 1-unlikelyProbability {
-			aloneTime += itemCost + g.model.SetupCost(stage)
+			aloneTime += itemCost + g.pool.model.SetupCost(stage)
 		}
 	}
-	g.backlogs.classify(cost, cmp.Or(request.Deadline.Microseconds(), g.chain.Streams[request.Stream].DeadlineUs))
-	cost.isWarm = g.model.IsWarmOn(cost.likelyStages)
+	g.pool.backlogs.classify(cost, cmp.Or(request.Deadline.Microseconds(), g.chain.Streams[request.Stream].DeadlineUs))
+	cost.isWarm = g.pool.model.IsWarmOn(cost.likelyStages)
 	if !cost.isWarm {
 		return 0
 	}
-	g.discountSharedRise(&g.streams[request.Stream].usualWork, cost, request.SizeBytes)
+	g.discountSharedRise(usual, cost, request.SizeBytes)
 	return aloneTime + time.Duration(float64(g.streams[request.Stream].grant.GetTransitTime())*float64(time.Second))
 }
 
 // computeSetupWork returns a request's part of the setup of a full batch, in seconds.
 func (g *Gate) computeSetupWork(stage int) float64 {
-	return g.model.SetupCost(stage).Seconds() / float64(max(g.chain.Stages[stage].MaxBatch, 1))
+	return g.pool.model.SetupCost(stage).Seconds() / float64(max(g.chain.Stages[stage].MaxBatch, 1))
 }
 
 // HasUnavailableRoute reports whether grant refuses some stream for lack of workers.
 func (g *Gate) HasUnavailableRoute(grant *wire.Grant) bool {
+	g.set.mutex.Lock()
+	defer g.set.mutex.Unlock()
 	return slices.ContainsFunc(g.routes, func(stages route.Set) bool { return stages&route.Set(grant.UnavailableStages) != 0 })
 }
 
 // RoundTrip returns the 75th percentile of recent times from Demand to Grant.
-func (g *Gate) RoundTrip() time.Duration { return g.roundTrip }
+func (g *Gate) RoundTrip() time.Duration { return time.Duration(g.roundTrip.Load()) }
 
 // Admit charges the request to the gate's credit and returns its kind, or refuses it.
 func (g *Gate) Admit(now time.Duration, request Request) (kind wire.AdmissionKind, refusal Refusal) {
+	g.set.mutex.Lock()
+	defer g.set.mutex.Unlock()
 	if code := g.checkAvailability(now, request.Stream); code != "" {
 		return 0, Refusal{Code: code}
 	}
@@ -189,44 +150,52 @@ func (g *Gate) Admit(now time.Duration, request Request) (kind wire.AdmissionKin
 		return 0, newOverloadRefusal(CauseFailures)
 	}
 	var cost prediction
-	stream := &g.streams[request.Stream]
-	isProbe := g.predictCost(&cost, &request) > max(request.Remaining, 0)
-	if isProbe && !stream.grant.GetIsModelPessimistic() && !stream.isProbeDue(now) {
+	stream, inCell := g.chain.Streams[request.Stream], &g.streams[request.Stream]
+	account, terms := g.pool.openAccount(now, request.Stream, stream)
+	account.followRoute(g.routes[request.Stream])
+	isProbe := g.predictCost(&cost, &request, &account.usualWork) > max(request.Remaining, 0)
+	if isProbe && !inCell.grant.GetIsModelPessimistic() && !inCell.isProbeDue(now) {
 		return 0, Refusal{Code: pb.CodeDeadlineInfeasible}
 	}
-	stream.forgetIdleLimit(now)
-	settings := stream.getSettings(g.chain.Streams[request.Stream], float64(g.grant.DefaultShare))
-	stream.drain(now, settings)
-	amount := stream.recordOffer(request.Stream, &cost, g.next)
-	if stream.isRateLimited(settings) {
-		return 0, Refusal{Code: pb.CodeRateLimited}
+	g.next.CellRequests++
+	amount := g.pool.recordOffer(now, account, &cost)
+	limitAccount, limitTerms := account, terms
+	if stream.MaxRate > 0 {
+		if holder := g.set.findLimitPool(now, request.Stream, g.pool); holder != g.pool {
+			limitAccount, limitTerms = holder.openAccount(now, request.Stream, stream)
+			holder.countRequest(limitAccount)
+		}
+		if !limitAccount.checkRateLimit(limitTerms) {
+			return 0, Refusal{Code: pb.CodeRateLimited}
+		}
 	}
-	if stream.isLimitedByLateness(settings, request.IsResend) {
-		g.backlogs.recordRefusedWork(&cost, g.next)
+	if !inCell.checkLatenessLimit(now, terms.share, request.IsResend) {
+		g.pool.backlogs.recordRefusedWork(&cost)
 		return 0, newOverloadRefusal(CauseLateness)
 	}
 	kind = wire.AdmissionKind_ADMISSION_KIND_SURPLUS
-	if !request.IsSurplus {
-		kind = stream.selectKind(settings, amount)
-	}
 	if isProbe {
 		kind = wire.AdmissionKind_ADMISSION_KIND_PROBE
+	} else if !request.IsSurplus {
+		kind = account.selectKind(terms, amount)
 	}
-	claim := stream.describeClaim(settings, SelectTier(kind), amount)
-	needsPriority := request.IsResend && g.backlogs.findFullBacklog(now.Seconds(), &cost, claim) >= 0
-	if request.IsResend && g.resends.hasCredit(&cost, settings) { // it cannot be refused, so new requests must not keep it in doubt
+	claim := account.describeClaim(terms, SelectTier(kind), amount)
+	needsPriority := request.IsResend && g.pool.backlogs.findFullBacklog(now.Seconds(), &cost, claim) >= 0
+	if request.IsResend && g.pool.resends.hasCredit(&cost, terms) { // it cannot be refused, so new requests must not keep it in doubt
 		claim.correction /= resendBacklogFactor
 	}
 	refusal = g.claimResources(now, &request, &cost, claim)
+	account.chargeReservation(terms, quota.ComputeCharge(claim.tier, amount, refusal.Code == ""))
 	if refusal.Code != "" {
-		if claim.tier == quota.TierReserved { // all of a flood would otherwise compete with the reserved requests of others
-			stream.reservation.Charge(settings.Terms, claim.tier, amount)
-		}
 		return 0, refusal
 	}
-	stream.charge(settings, claim.tier, &cost, amount, request.IsResend)
+	if cost.isWarm {
+		account.usualWork.add(&cost, terms.share*terms.ReservedRate)
+	}
+	limitAccount.chargeRateLimit(limitTerms)
+	inCell.chargeLatenessLimit(request.IsResend)
 	if needsPriority || !request.IsResend {
-		g.resends.chargeRequest(&cost, settings, request.IsResend)
+		g.pool.resends.chargeRequest(&cost, terms, request.IsResend)
 	}
 	g.chargeBytes(cost.route, int64(request.PayloadBytes))
 	return kind, Refusal{}
@@ -235,13 +204,14 @@ func (g *Gate) Admit(now time.Duration, request Request) (kind wire.AdmissionKin
 // claimResources adds the request to the backlogs, unless a resource that the streams share has no room for it.
 func (g *Gate) claimResources(now time.Duration, request *Request, cost *prediction, claim claim) Refusal {
 	if cause := g.checkByteCredit(request, claim); cause != "" {
+		g.needsByteCredit = true
 		return newOverloadRefusal(cause)
 	}
 	refusal := g.checkQuotas(now.Seconds(), cost, claim)
 	if refusal.Code != "" {
 		return refusal
 	}
-	fullStage, isAdded := g.backlogs.tryAdd(now, cost, claim, g.next)
+	fullStage, isAdded := g.pool.backlogs.tryAdd(now, cost, claim)
 	if !isAdded {
 		return newStageRefusal(CauseBacklog, g.chain.Stages[fullStage])
 	}
@@ -255,7 +225,9 @@ func (g *Gate) checkAvailability(now time.Duration, stream int) (refusalCode str
 		return pb.CodeUnavailable
 	case g.grant.RefusalCode != "":
 		return g.grant.RefusalCode
-	case stream >= len(g.routes) || g.routes[stream].From(g.backlogs.stageCount) != 0, g.routes[stream]&route.Set(g.grant.UnavailableStages) != 0:
+	case !g.pool.hasTables(now) || stream >= len(g.routes) || g.routes[stream].From(g.pool.backlogs.stageCount) != 0:
+		return pb.CodeUnavailable
+	case g.routes[stream]&route.Set(g.grant.UnavailableStages|g.pool.backlogs.grant.UnavailableStages) != 0:
 		return pb.CodeUnavailable
 	case g.chain.Streams[stream].Paused:
 		return pb.CodeStreamPaused
@@ -285,12 +257,12 @@ func (g *Gate) checkByteCredit(request *Request, claim claim) Cause {
 }
 
 func (g *Gate) chargeBytes(stages route.Set, payloadBytes int64) {
-	expectedBytes := g.grant.ExpectedBytes
-	if len(g.grant.StageBytes) > 0 {
-		expectedBytes = findLargestBytes(g.grant.StageBytes, stages)
-	}
-	g.usage.bytes += max(payloadBytes, expectedBytes) + requestOverheadBytes
+	g.usage.bytes += max(payloadBytes, findLargestBytes(g.grant.StageBytes, stages)) + requestOverheadBytes
 	if payloadBytes >= largePayloadBytes {
 		g.usage.largePayloadBytes += payloadBytes
+	}
+	// A credit must last for MaxDemandInterval.
+	if payloadBytes >= largePayloadBytes || (g.usage.bytes-g.grantBase.usage.bytes)*int64(2*MaxDemandInterval/DemandInterval) > g.grant.Bytes {
+		g.needsByteCredit = true
 	}
 }

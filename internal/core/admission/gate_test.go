@@ -34,10 +34,11 @@ func installGrant(gate *Gate, now time.Duration, change func(*wire.Grant)) {
 
 // newTestGate has a warm model, and a second stream that is paused.
 func newTestGate() *Gate {
-	gate, chain := NewGate(), newTestChain(0, 0)
+	gate, chain := newSingleGate(), newTestChain(0, 0)
 	chain.Streams[1].Paused = true
 	gate.Reset(chain)
-	gate.model = trainModel()
+	gate.set.joinPool(gate, 0)
+	gate.pool.model = trainModel()
 	return gate
 }
 
@@ -188,12 +189,13 @@ func TestResendJoinsALongerBacklogThanANewRequest(t *testing.T) {
 }
 
 func TestColdModelReportsRefusedRequestsWithoutTheirWork(t *testing.T) {
-	chain, gate := newTestChain(0), NewGate()
+	chain, gate := newTestChain(0), newSingleGate()
 	gate.Reset(chain)
 	state := State{Model: predictor.NewSnapshot(predictor.NewModel().TakeSnapshot()), Load: scheduler.Load{Stages: []scheduler.StageLoad{{Workers: 1}}}}
 	gate.Install(0, NewController(chain, 1).Grant(0, 0, gate.NextDemand(0), state))
 	require.Positive(t, countAdmitted(gate, 0, Request{SizeBytes: 1000, Remaining: time.Second}))
 	demand := gate.NextDemand(DemandInterval)
-	require.Equal(t, []float32{1}, demand.RefusedVisits)
-	require.Equal(t, []float32{0}, demand.RefusedWork)
+	require.Len(t, demand.Classes, 1)
+	require.Equal(t, []float32{1}, demand.Classes[0].RefusedVisits)
+	require.Empty(t, demand.Classes[0].RefusedWork)
 }

@@ -48,6 +48,9 @@ func trainScaledModel(factor time.Duration) predictor.Snapshot {
 	return predictor.NewSnapshot(model.TakeSnapshot())
 }
 
+// newSingleGate returns the Gate of a gateway that has one cell.
+func newSingleGate() *Gate { return new(GateSet).NewGate(0) }
+
 // testCell joins a Controller and its Gates to a stage that serves one queue in order, as a fluid.
 type testCell struct {
 	now        time.Duration
@@ -86,7 +89,7 @@ type testRequest struct {
 func newTestCell(chain *pb.Chain, workers int) *testCell {
 	c := &testCell{now: time.Second, chain: chain, controller: NewController(chain, 1), workers: workers, work: testWork, state: State{Model: trainModel()}}
 	for range 2 {
-		c.gates = append(c.gates, NewGate())
+		c.gates = append(c.gates, newSingleGate())
 		c.gates[len(c.gates)-1].Reset(chain)
 	}
 	c.resetCounts()
@@ -183,13 +186,13 @@ func addQueued(classes []scheduler.ClassLoad, deadline time.Duration, tier quota
 // newQueuedLoad returns a stage with count queued requests of one class.
 func newQueuedLoad(workers int, deadline time.Duration, tier quota.Tier, count int, itemCost time.Duration) scheduler.StageLoad {
 	return scheduler.StageLoad{
-		Workers: workers, Queued: count, QueuedWork: time.Duration(count) * itemCost, Classes: addQueued(nil, deadline, tier, count, itemCost),
+		Workers: float64(workers), Queued: count, QueuedWork: time.Duration(count) * itemCost, Classes: addQueued(nil, deadline, tier, count, itemCost),
 	}
 }
 
 func (c *testCell) exchangeCredit() {
 	load := c.totals
-	load.Workers, load.Queued, load.QueuedWork = c.workers, len(c.queue), time.Duration(len(c.queue))*testItemCost
+	load.Workers, load.Queued, load.QueuedWork = float64(c.workers), len(c.queue), time.Duration(len(c.queue))*testItemCost
 	for _, request := range c.queue {
 		load.Classes = addQueued(load.Classes, request.deadline, SelectTier(request.ticket.kind), 1, testItemCost)
 	}

@@ -129,7 +129,7 @@ func TestMissesLowerOnlyTheQuotaOfTheStageWithTheQueue(t *testing.T) {
 	var grant *wire.Grant
 	for now := time.Second; now < time.Minute; now += DemandInterval {
 		state.Load.Stages[1].CompletedItems++
-		grant = controller.Grant(now, 0, &wire.Demand{}, state)
+		grant = controller.Grant(now, 0, &wire.Demand{NeedsTables: true}, state)
 		controller.Release(now, 6*time.Second, 5*time.Second, controller.Track(now-6*time.Second, 0, now-time.Second, 0, wire.AdmissionKind_ADMISSION_KIND_RESERVED))
 	}
 	require.Len(t, grant.StageQuotas, 1)

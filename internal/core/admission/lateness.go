@@ -6,17 +6,14 @@ import (
 )
 
 const (
-	// A trial samples the requests that are admitted during trialDuration. It fails if over toleratedLateShare of them are late,
-	// by more than chanceDeviations standard deviations.
-	chanceDeviations   = 2
-	trialDuration      = 250 * time.Millisecond
-	toleratedLateShare = 0.05
-	// A limit starts once lateness has lasted for minLateDuration, with maxExcessLateCount late requests beyond that share.
+	// A trial samples the requests that are admitted during trialDuration, and fails if most of them are late.
+	// A limit on a stream that is mostly on time would refuse more requests than it could save.
+	trialDuration = 250 * time.Millisecond
+	// A trial ignores a negligibleShare of unfinished or delayed requests.
+	negligibleShare = 0.05
+	// A limit starts once trials have failed for minLateDuration, with maxExcessLateCount more late requests than on-time ones.
 	minLateDuration    = time.Second
 	maxExcessLateCount = 10
-	// Below severeLateShare it must last for minMildLateDuration, in which the backlog test can refuse a neighbour that causes it.
-	severeLateShare     = 1.0 / 3
-	minMildLateDuration = 3 * time.Second
 	// A failed trial lowers the rate to backoffFactor times its rate of on-time requests, counting at least minOnTimeShare as on time.
 	backoffFactor  = 0.7
 	minOnTimeShare = 0.2
@@ -39,20 +36,23 @@ const (
 	latenessIdleTimeout = 5 * time.Second
 )
 
-// latenessLimit limits the rate of a stream whose accepted requests keep ending late, whatever the cause. It runs one trial
-// at a time, so each change of the rate is judged only by requests that were admitted after it.
+// latenessLimit limits the rate of a stream whose accepted requests mostly end late, whatever the cause. It runs one trial
+// at a time, so each change of the rate is evaluated only by requests that were admitted after it.
 type latenessLimit struct {
 	// rate is in requests per second, and 0 without a limit.
 	rate  float64
 	trial latenessTrial
-	// excessLateCount sums the late requests beyond toleratedLateShare, since the trial that began at lateSince.
+	// excessLateCount sums the late requests less the on-time ones, since the trial that began at lateSince.
 	excessLateCount float64
 	lateSince       time.Duration
 	// ceiling is below the rate at which lateness returned at relapsedAt. It is 0 until then, so the limit that a pause causes ends quickly.
-	ceiling                          float64
-	relapsedAt, growthTime, judgedAt time.Duration
-	hasLastTrialFailed               bool
-	// passedRate is the admitted rate of the last trial that passed.
+	ceiling                             float64
+	relapsedAt, growthTime, evaluatedAt time.Duration
+	// Lateness that starts before relapseUntil counts as returning under the limit that has just ended.
+	relapseUntil time.Duration
+	// passedCount is the samples of the last trial, or 0 if it failed. passedShare of them were on time.
+	passedCount, passedShare float64
+	// passedRate is the admitted rate of the last trial that passed without delays, or else of the first that passed.
 	passedRate float64
 	// maxSpareTime is the most time that a sample has left unused.
 	maxSpareTime time.Duration
@@ -60,7 +60,7 @@ type latenessLimit struct {
 	passedSpareTime float64
 	// workers is the last value of observeWorkers.
 	workers float64
-	// isStarted means that a gateway has reported the stream in this term.
+	// isStarted means that the stream has had a limit in this term.
 	isStarted bool
 	// isDeferred means that no limit starts, because less of the other traffic may still cure the lateness.
 	isDeferred bool
@@ -79,7 +79,7 @@ type latenessTrial struct {
 // restoreRate continues the limit of an earlier leader, once per term.
 func (l *latenessLimit) restoreRate(now time.Duration, rate float64) {
 	if !l.isStarted {
-		l.rate, l.judgedAt, l.isStarted = rate, now, true
+		l.rate, l.evaluatedAt, l.isStarted = rate, now, true
 	}
 }
 
@@ -115,48 +115,54 @@ func (l *latenessLimit) recordOutcome(addedAt, spareTime, streamDeadline time.Du
 func (l *latenessLimit) update(now time.Duration) {
 	trial := l.trial
 	if trial.admittedCount == 0 {
-		if now-l.judgedAt > latenessIdleTimeout {
-			*l = latenessLimit{judgedAt: now, isStarted: l.isStarted}
+		if now-l.evaluatedAt > latenessIdleTimeout {
+			*l = latenessLimit{evaluatedAt: now, isStarted: l.isStarted}
 		}
 		return
 	}
-	lateCount := trial.sampleCount - trial.onTimeCount
-	toleratedCount := toleratedLateShare * trial.sampleCount
-	hasFailed := lateCount > toleratedCount+chanceDeviations*math.Sqrt(toleratedCount)
-	if now-trial.startedAt < trialDuration || hasFailed && now <= trial.dueAt && trial.lateCount < lateCount {
+	negligibleCount := negligibleShare * trial.sampleCount
+	isAwaited := now <= trial.dueAt && trial.sampleCount-trial.onTimeCount-trial.lateCount > negligibleCount
+	if now-trial.startedAt < trialDuration || isAwaited {
 		return
 	}
+	excessCount := trial.sampleCount - 2*trial.onTimeCount
+	onTimeShare := trial.onTimeCount / trial.sampleCount
+	// Under a limit, any lateness counts that has come with the last rise of the rate. The margin is at least two standard deviations.
+	hasReturned := l.rate > 0 && l.passedCount > 0 && l.passedShare-onTimeShare > math.Sqrt(1/l.passedCount+1/trial.sampleCount)
+	hasFailed := excessCount > 0 || hasReturned
 	if l.excessLateCount == 0 {
 		l.lateSince = trial.startedAt
 	}
-	l.excessLateCount = min(max(l.excessLateCount+lateCount-toleratedCount, 0), maxExcessLateCount)
-	admittedRate := trial.admittedCount / (now - l.judgedAt).Seconds()
-	minDuration := minMildLateDuration
-	if lateCount >= severeLateShare*trial.sampleCount {
-		minDuration = minLateDuration
-	}
-	isPersistent := l.excessLateCount == maxExcessLateCount && trial.startedAt-l.lateSince >= minDuration
+	l.excessLateCount = min(max(l.excessLateCount+excessCount, 0), maxExcessLateCount)
+	admittedRate := trial.admittedCount / (now - l.evaluatedAt).Seconds()
+	isPersistent := l.excessLateCount == maxExcessLateCount && trial.startedAt-l.lateSince >= minLateDuration
 	switch {
 	case hasFailed && (l.rate > 0 || isPersistent && !l.isDeferred):
-		l.lowerRate(now, admittedRate, trial.onTimeCount/trial.sampleCount)
+		// A queue that grows slowly makes requests late only after the limit has ended.
+		l.lowerRate(now, admittedRate, onTimeShare, hasReturned || l.rate == 0 && l.lateSince < l.relapseUntil)
 	case l.rate > 0:
 		l.observePassedTrial(trial)
-		l.raiseRate(now, admittedRate, trial.delayedCount+trial.lateCount > toleratedCount)
+		l.raiseRate(now, admittedRate, trial.delayedCount+trial.lateCount > negligibleCount)
 	}
-	l.trial, l.judgedAt, l.hasLastTrialFailed = latenessTrial{}, now, hasFailed
+	l.trial, l.evaluatedAt, l.passedCount = latenessTrial{}, now, 0
+	if !hasFailed {
+		l.passedCount, l.passedShare = trial.sampleCount, onTimeShare
+	}
 }
 
-func (l *latenessLimit) lowerRate(now time.Duration, admittedRate, onTimeShare float64) {
+func (l *latenessLimit) lowerRate(now time.Duration, admittedRate, onTimeShare float64, isRelapse bool) {
 	if l.rate > 0 {
 		admittedRate = min(admittedRate, l.rate)
-		if !l.hasLastTrialFailed {
-			if l.growthTime = minGrowthTime; l.ceiling > 0 {
-				l.growthTime = min(max(growthTimeFactor*(now-l.relapsedAt), minGrowthTime), maxGrowthTime)
-			}
-			l.ceiling, l.relapsedAt = min(backoffFactor*admittedRate, math.Sqrt(admittedRate*l.passedRate)), now
-		}
+	} else if !isRelapse {
+		l.passedRate, l.passedSpareTime = 0, 0
 	}
-	l.rate = max(backoffFactor*admittedRate*max(onTimeShare, minOnTimeShare), minLatenessRate)
+	if isRelapse {
+		if l.growthTime = minGrowthTime; l.ceiling > 0 {
+			l.growthTime = min(max(growthTimeFactor*(now-l.relapsedAt), minGrowthTime), maxGrowthTime)
+		}
+		l.ceiling, l.relapsedAt = min(backoffFactor*admittedRate, math.Sqrt(admittedRate*l.passedRate)), now
+	}
+	l.rate, l.isStarted = max(backoffFactor*admittedRate*max(onTimeShare, minOnTimeShare), minLatenessRate), true
 }
 
 // observePassedTrial ends a ceiling whose cause has gone. A lower rate cannot explain a latency below that of all earlier passed trials.
@@ -178,9 +184,11 @@ func (l *latenessLimit) observeWorkers(workers float64) {
 
 // raiseRate ends a limit that is already far above the stream's traffic.
 func (l *latenessLimit) raiseRate(now time.Duration, admittedRate float64, isDelayed bool) {
-	l.passedRate = admittedRate
+	if !isDelayed || l.passedRate == 0 {
+		l.passedRate = admittedRate
+	}
 	if l.rate > recoveryFactor*admittedRate/2 {
-		l.rate, l.ceiling, l.passedSpareTime = 0, 0, 0
+		l.rate, l.ceiling, l.relapseUntil = 0, 0, now+minLateDuration
 		return
 	}
 	rate := recoveryFactor * l.rate

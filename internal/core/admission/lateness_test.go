@@ -1,6 +1,7 @@
 package admission
 
 import (
+	"math/rand/v2"
 	"testing"
 	"time"
 
@@ -51,7 +52,7 @@ func TestNewLeaderKeepsTheLimitOfALateStream(t *testing.T) {
 func TestLimitHoldsOverManyGateways(t *testing.T) {
 	c, rates := newTightCell()
 	for range 6 {
-		c.gates = append(c.gates, NewGate())
+		c.gates = append(c.gates, newSingleGate())
 		c.gates[len(c.gates)-1].Reset(c.chain)
 	}
 	c.hiddenDelay = time.Second
@@ -94,24 +95,47 @@ func TestLimitAfterALongerPeriodOfLatenessEndsQuickly(t *testing.T) {
 	require.Zero(t, c.refusedCounts[0])
 }
 
-// The stream is late for as long as it is admitted at over 100 requests/s, as on a host that is short of CPU.
+// The stream is late for as long as it is admitted at over capacity requests/s, as on a host that is short of CPU.
 func TestStreamSettlesBelowTheRateThatMakesItLate(t *testing.T) {
-	const step, capacity = 100 * time.Millisecond, 100
-	c, rates := newTightCell()
-	var backlog float64
-	for index := range 1000 {
-		if index == 100 {
-			c.resetCounts()
+	const step = 100 * time.Millisecond
+	for _, capacity := range []float64{40, 100, 200, 300} {
+		c, rates := newTightCell()
+		var backlog float64
+		for index := range 1000 {
+			if index == 100 {
+				c.resetCounts()
+			}
+			refusedCount := c.refusedCounts[0]
+			c.run(step, rates)
+			backlog = max(backlog+(rates[0]-capacity)*step.Seconds()-float64(c.refusedCounts[0]-refusedCount), 0)
+			c.hiddenDelay = time.Duration(min(backlog/capacity, 2) * float64(time.Second))
+			backlog = min(backlog, 2*capacity)
 		}
-		refusedCount := c.refusedCounts[0]
-		c.run(step, rates)
-		backlog = max(backlog+(rates[0]-capacity)*step.Seconds()-float64(c.refusedCounts[0]-refusedCount), 0)
-		c.hiddenDelay = time.Duration(min(backlog/capacity, 2) * float64(time.Second))
-		backlog = min(backlog, 2*capacity)
+		require.Greater(t, float64(c.onTimeCounts[0]), 90*capacity*0.8, "capacity %v", capacity)
+		require.Less(t, c.lateCounts[0], c.onTimeCounts[0]/20, "capacity %v", capacity)
 	}
-	t.Log(c.onTimeCounts, c.lateCounts)
-	require.Greater(t, c.onTimeCounts[0], 90*capacity/2)
-	require.Less(t, c.lateCounts[0], c.onTimeCounts[0]/20)
+}
+
+// The hosts delay a share of the requests, whatever their rate.
+func TestLimitEndsThoughSomeLatenessRemains(t *testing.T) {
+	for _, lateShare := range []float64{0.06, 0.15, 0.3} {
+		c, rates := newTightCell()
+		c.hiddenDelay = time.Second
+		c.run(4*time.Second, rates)
+		require.Positive(t, c.refusedCounts[0])
+		random := rand.New(rand.NewPCG(1, 2))
+		for step := range 10_000 {
+			if step == 1600 {
+				c.resetCounts()
+			}
+			c.hiddenDelay = 0
+			if random.Float64() < lateShare {
+				c.hiddenDelay = time.Second
+			}
+			c.run(2*time.Millisecond, rates)
+		}
+		require.Zero(t, c.refusedCounts[0], "late share %v", lateShare)
+	}
 }
 
 func TestOverdueRequestsCountBeforeTheyFinish(t *testing.T) {
@@ -163,15 +187,15 @@ func TestNewRequestsDoNotUseUpTheLatenessLimitOfResends(t *testing.T) {
 	require.Equal(t, 1, c.submitBurst(10, Request{IsResend: true}))
 }
 
-func TestSlowDocumentsLimitTheirStreamWithOrWithoutAQueue(t *testing.T) {
+func TestSlowDocumentsLimitTheirStreamOnlyIfTheyAreTheMajority(t *testing.T) {
 	for name, test := range map[string]struct {
 		slowOfTen, queuedCount int
 		isLimitExpected        bool
 	}{
 		"none":           {0, 0, false},
-		"minority":       {2, 0, true},
+		"minority":       {2, 0, false},
 		"majority":       {7, 0, true},
-		"behind a queue": {2, 1, true},
+		"behind a queue": {7, 1, true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			const deadline, slowTime = 500 * time.Millisecond, 600 * time.Millisecond

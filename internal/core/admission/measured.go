@@ -2,10 +2,10 @@ package admission
 
 import "example.com/vireo/internal/core/quota"
 
-// measureBacklogs sets each class's measured to this cell's part of the work for stage that the dispatchers report. The requests that wait
+// measureBacklogs sets each class's measured to the work for stage that the dispatchers report. The requests that wait
 // at an earlier stage count as far as they are likely to arrive. They count in possible instead, by account, if some route
 // through that stage omits this one. lag is the seconds that an admitted request may take to show in the reports.
-func (c *Controller) measureBacklogs(stage int, cellCount float64) (possible [quota.TierCount]float64, lag float64) {
+func (c *Controller) measureBacklogs(stage int) (possible [quota.TierCount]float64, lag float64) {
 	queue, costs := &c.queues[stage], &c.capacity.stages[stage]
 	for _, classes := range queue.accounts {
 		for class := range classes {
@@ -13,13 +13,13 @@ func (c *Controller) measureBacklogs(stage int, cellCount float64) (possible [qu
 		}
 	}
 	setupWork := queue.setupWork.getValue(costs.setupWork[0]) + costs.setup*float64(queue.load.Isolated)/float64(max(queue.load.Queued, 1))
-	c.addMeasuredWork(queue, queue, 1/cellCount, setupWork/cellCount)
+	c.addMeasuredWork(queue, queue, 1, setupWork)
 	typicalWork := costs.itemWork[0] + costs.setupWork[0]
 	lag = loadLag.Seconds()
 	for index := range c.capacity.stages {
 		upstream, upstreamCosts := &c.queues[index], &c.capacity.stages[index]
 		// This is the work here per second of item work there.
-		ratio := (queue.recentWork + typicalWork) / (upstream.recentItemWork + upstreamCosts.itemWork[0]) / cellCount
+		ratio := (queue.recentWork + typicalWork) / (upstream.recentItemWork + upstreamCosts.itemWork[0])
 		switch {
 		case !upstreamCosts.possibleSuccessors.Contains(stage):
 		case upstreamCosts.successors.Contains(stage):

@@ -11,9 +11,9 @@ import (
 // of a split request multiply its work, but run in parallel, so they do not multiply its time.
 func (g *Gate) predictItems(stage int, request *Request) (count float64, itemCost time.Duration) {
 	count, sizeBytes, documentType := 1, request.SizeBytes, request.Type
-	if len(g.model.Parts) > 0 || request.PartCount > 0 {
+	if len(g.pool.model.Parts) > 0 || request.PartCount > 0 {
 		hint := float64(min(request.PartCount, pb.MaxPartCount))
-		if class := g.model.Parts.Find(stage, request.Stream, request.Type); class != nil {
+		if class := g.pool.model.Parts.Find(stage, request.Stream, request.Type); class != nil {
 			count, sizeBytes, documentType = float64(class.Count), int64(class.PartBytes), class.PartType
 			if hint > 0 {
 				count = hint
@@ -22,5 +22,5 @@ func (g *Gate) predictItems(stage int, request *Request) (count float64, itemCos
 			count, sizeBytes = hint, sizeBytes/int64(hint)
 		}
 	}
-	return count, g.model.ItemCost(stage, request.Stream, sizeBytes, documentType)
+	return count, g.pool.model.ItemCost(stage, request.Stream, sizeBytes, documentType)
 }

@@ -25,7 +25,7 @@ func TestRequestIsChargedTheWorkOfItsParts(t *testing.T) {
 		model.Parts = parts
 		encoded, err := model.MarshalBinary()
 		require.NoError(t, err)
-		require.NoError(t, gate.model.UnmarshalBinary(encoded))
+		require.NoError(t, gate.pool.model.UnmarshalBinary(encoded))
 		installGrant(gate, 0, nil)
 		// As one item, a document of this size would take half of the backlog of 1 s. A part takes 10 ms.
 		test.request.SizeBytes, test.request.Remaining = 10e6, time.Second

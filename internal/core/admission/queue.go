@@ -21,10 +21,10 @@ const (
 	outageFactor = 4
 )
 
-// stageQueue estimates this cell's work that has yet to start at one stage, wherever
+// stageQueue estimates the partition's work that has yet to start at one stage, wherever
 // in the chain it is. Work is in worker seconds, and includes setup unless stated otherwise.
 type stageQueue struct {
-	// workers is the cell's part of the stage's usable workers. It is 0 only
+	// workers counts the stage's usable workers. It is 0 only
 	// before the first one, and keeps its value during an outage.
 	workers float64
 	// missingWorkers is the part of workers, at most half, that has just become unusable.
@@ -82,23 +82,29 @@ type classQueue struct {
 	addedWork, blockedWork float64
 }
 
-// recordAdmissions takes the column of stage from the tables of demand.
-func (q *stageQueue) recordAdmissions(demand *wire.Demand, stage int, deadlinesUs []int64) {
-	var visits, work, itemWork float64
-	for class := range q.itemWork {
-		index := class*len(demand.RefusedVisits) + stage
-		for tier, tables := range demand.Accounts {
-			q.accounts[tier][class].addedWork += float64(tables.AdmittedWork[index])
-			q.accounts[tier][class].blockedWork += float64(tables.BlockedWork[index])
+// recordAdmissions takes the values at stage from traffic. The cell's outcomes are cellShare of the partition's.
+func (q *stageQueue) recordAdmissions(traffic []*wire.ClassDemand, stage int, deadlinesUs []int64, cellShare float64) {
+	getValue := func(list []float32) float64 {
+		if stage >= len(list) {
+			return 0
 		}
-		if count := float64(demand.RefusedReserved[index]); count > 0 {
+		return float64(list[stage])
+	}
+	var visits, work, itemWork float64
+	for _, row := range traffic {
+		class := findClass(deadlinesUs, row.DeadlineUs)
+		for _, classes := range q.accounts[quota.NewTier(row.Tier):] {
+			classes[class].addedWork += getValue(row.AdmittedWork)
+			classes[class].blockedWork += getValue(row.BlockedWork)
+		}
+		if count := cellShare * getValue(row.RefusedReserved); count > 0 {
 			q.resource.Record(quota.TierReserved, wire.FromMicroseconds(deadlinesUs[class]), quota.Outcomes{Requests: count, Refusals: count})
 		}
-		q.itemWork[class].add(float64(demand.ItemWork[index]), float64(demand.Visits[index]))
-		q.classVisits[class] += float64(demand.Visits[index])
-		visits += float64(demand.Visits[index])
-		itemWork += float64(demand.ItemWork[index])
-		work += float64(demand.Accounts[quota.TierSurplus].AdmittedWork[index])
+		q.itemWork[class].add(getValue(row.ItemWork), getValue(row.Visits))
+		q.classVisits[class] += getValue(row.Visits)
+		visits += getValue(row.Visits)
+		itemWork += getValue(row.ItemWork)
+		work += getValue(row.AdmittedWork)
 	}
 	q.setupWork.add(work-itemWork, visits)
 	q.recentWork, q.recentItemWork = q.recentWork+work, q.recentItemWork+itemWork
@@ -106,7 +112,7 @@ func (q *stageQueue) recordAdmissions(demand *wire.Demand, stage int, deadlinesU
 
 // observeLoad follows a fall in the workers only after grantLifetime. After a stall all of them
 // look overdue for a moment, and those of a stage that has moved take a moment to rejoin.
-func (q *stageQueue) observeLoad(now time.Duration, load scheduler.StageLoad, cellCount float64) {
+func (q *stageQueue) observeLoad(now time.Duration, load scheduler.StageLoad) {
 	if load.Requests > q.load.Requests && load.InputBytes >= q.load.InputBytes {
 		count := float64(load.Requests - q.load.Requests)
 		q.extraWork.add(max(load.ExtraWork-q.load.ExtraWork, 0).Seconds(), count)
@@ -122,7 +128,7 @@ func (q *stageQueue) observeLoad(now time.Duration, load scheduler.StageLoad, ce
 		q.completedAt = now
 	}
 	q.load = load
-	if workers := float64(load.Workers) / cellCount; workers > 0 {
+	if workers := load.Workers; workers > 0 {
 		q.servedAt = now
 		if workers >= q.workers || now-q.workersSeenAt > grantLifetime {
 			q.workers, q.workersSeenAt = workers, now
@@ -160,7 +166,7 @@ func (q *stageQueue) getStallTime(now time.Duration, runTime float64) float64 {
 func (q accountQueue) updateRates(elapsed float64, tier quota.Tier, stage *stageQueue, costs *stageCosts) {
 	workers, reserved := stage.workers, stage.accounts[quota.TierReserved]
 	var idleShare float64
-	if stage.load.Queued <= stage.load.Workers && !stage.hasLimitedStream { // a queue overrules the model
+	if float64(stage.load.Queued) <= max(stage.load.Workers, 1) && !stage.hasLimitedStream { // a queue overrules the model
 		idleShare = max(1-stage.recentWork/rateSeconds/max(workers, minimumWork), 0)
 	}
 	hasSlowOutcomes := stage.hasLimitedStream || stage.recentSlowCount > targetLateShare*floats.Sum(stage.classVisits)
@@ -229,13 +235,13 @@ func (q *stageQueue) computeUsableShare(costs *stageCosts, class int) float64 {
 	errorTime := errorLags*loadLag.Seconds() + costs.runTimes[class]
 	share := max(maxLimitShare-otherRate/q.workers-errorTime/costs.slacks[class], minLimitShare)
 	// This is the squared coefficient of variation of the time that the pool needs for a backlog of one slack.
-	variance := (costs.itemVariance*costs.itemWork[class] + costs.batchVariance*costs.runTimes[class]) / (costs.slacks[class] * float64(max(q.load.Workers, 1)))
+	variance := (costs.itemVariance*costs.itemWork[class] + costs.batchVariance*costs.runTimes[class]) / (costs.slacks[class] * max(q.load.Workers, 1))
 	return max(1-math.Hypot(1-share, errorDeviations*math.Sqrt(variance)), minNoisyLimitShare)
 }
 
-// fillColumn sets the column of stage in grant, for a gateway that has share of the cell's requests.
+// fillColumn sets the column of stage in grant.
 // A backlog may take its usableShares of the time that its class can wait. Once a class's slack exceeds that of a tighter one, the arrivals of that class overtake it.
-func (q accountQueue) fillColumn(grant *wire.AccountGrant, stage int, slacks, usableShares, workers []float64, share, stallTime float64) {
+func (q accountQueue) fillColumn(grant *wire.AccountGrant, stage int, slacks, usableShares, workers []float64, stallTime float64) {
 	stageCount, fill := len(grant.Backlogs)/len(q), 0.0
 	for last := len(q) - 1; last >= 0; last-- {
 		class, index := &q[last], last*stageCount+stage
@@ -248,7 +254,7 @@ func (q accountQueue) fillColumn(grant *wire.AccountGrant, stage int, slacks, us
 		}
 		wait := class.backlog/class.workers + stallTime
 		grant.Backlogs[index], grant.BacklogLimits[index] = float32(wait), float32(limit)
-		grant.Workers[index], grant.Overloads[index] = float32(share*class.workers), float32(class.overload)
+		grant.Workers[index], grant.Overloads[index] = float32(class.workers), float32(class.overload)
 		fill = max(fill, wait/limit, class.overload)
 		class.fill = fill
 	}

@@ -17,22 +17,22 @@ type resendBudget struct {
 }
 
 // computeBudgetShare returns the share of a resendBudget that a request takes at its bottleneck stage.
-func computeBudgetShare(cost *prediction, settings streamSettings) (share float64) {
+func computeBudgetShare(cost *prediction, terms streamTerms) (share float64) {
 	for stage := range cost.route.All() {
-		share = max(share, cost.work[stage]/max(cost.workers[stage]*resendBudgetDeadlines*settings.GetPeriod(), minimumWork))
+		share = max(share, cost.work[stage]/max(cost.workers[stage]*resendBudgetDeadlines*terms.GetPeriod(), minimumWork))
 	}
 	return min(share, 1)
 }
 
-func (b *resendBudget) hasCredit(cost *prediction, settings streamSettings) bool {
-	return b.usedShare+computeBudgetShare(cost, settings) <= 1
+func (b *resendBudget) hasCredit(cost *prediction, terms streamTerms) bool {
+	return b.usedShare+computeBudgetShare(cost, terms) <= 1
 }
 
 // chargeRequest counts an admitted request.
-func (b *resendBudget) chargeRequest(cost *prediction, settings streamSettings, isResend bool) {
+func (b *resendBudget) chargeRequest(cost *prediction, terms streamTerms, isResend bool) {
 	if isResend {
-		b.usedShare = min(b.usedShare+computeBudgetShare(cost, settings), 1)
+		b.usedShare = min(b.usedShare+computeBudgetShare(cost, terms), 1)
 	} else if b.usedShare > 0 {
-		b.usedShare = max(b.usedShare-resendRefillShare*computeBudgetShare(cost, settings), 0)
+		b.usedShare = max(b.usedShare-resendRefillShare*computeBudgetShare(cost, terms), 0)
 	}
 }

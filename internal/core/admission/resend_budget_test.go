@@ -36,5 +36,5 @@ func TestResendsLeaveCapacityForFirstAttempts(t *testing.T) {
 func TestResendsThatNeedNoPriorityUseNoBudget(t *testing.T) {
 	c := newTestCell(newTestChain(0), testWorkers)
 	require.Equal(t, 10, c.submitBurst(10, Request{IsResend: true}))
-	require.Zero(t, c.gates[0].resends.usedShare)
+	require.Zero(t, c.gates[0].pool.resends.usedShare)
 }

@@ -11,7 +11,7 @@ import (
 	"example.com/vireo/internal/protocol/wire"
 )
 
-// streamLoad is the traffic that one stream offers to a cell, in multiples of its usual request.
+// streamLoad is the traffic that one stream offers to a partition, in multiples of its usual request.
 type streamLoad struct {
 	// offeredRate is per second. offeredCount is the traffic since its last update.
 	offeredRate, offeredCount float64
@@ -47,7 +47,7 @@ func (c *Controller) updateShortfalls() {
 	}
 	var platformShortfall float64
 	if rate := c.listPlatformRates()[quota.TierReserved]; rate > 0 {
-		platformShortfall = c.computeShortfall(rate, func(stream *streamState) float64 { return stream.load.requestBytes.getValue(requestOverheadBytes) })
+		platformShortfall = c.computeShortfall(rate*float64(c.poolCellCount), func(stream *streamState) float64 { return stream.load.requestBytes.getValue(requestOverheadBytes) })
 	}
 	for index := range c.chain.Streams {
 		stream := &c.streams[index]
@@ -71,7 +71,7 @@ func (s *streamState) getUsualWork(stage int) float64 {
 func (c *Controller) computeShortfall(capacity float64, getAmount func(*streamState) float64) float64 {
 	var reservations []quota.Reservation
 	for index, settings := range c.chain.Streams {
-		if stream, rate := &c.streams[index], settings.ReservedRate/float64(c.cellCount); rate > 0 {
+		if stream, rate := &c.streams[index], settings.ReservedRate*c.getKeyShare(); rate > 0 {
 			reservations = append(reservations, quota.Reservation{Amount: rate * getAmount(stream), UsedShare: min(stream.load.offeredRate/rate, 1)})
 		}
 	}
@@ -113,7 +113,7 @@ func (c *Controller) computeReservedShare(chain *pb.Chain) (share float64) {
 	}
 	for stage := range c.queues {
 		if workers := c.queues[stage].workers; workers > 0 {
-			share = max(share, stageWork[stage]/float64(c.cellCount)/workers)
+			share = max(share, stageWork[stage]*c.getKeyShare()/workers)
 		}
 	}
 	return share

@@ -20,10 +20,10 @@ func (g *Gate) discountSharedRise(work *usualWork, cost *prediction, sizeBytes i
 	if work.count == 0 {
 		shared.sizeBytes = sizeBytes
 	}
-	if work.count == 0 || shared.modelVersion != g.modelVersion {
-		shared.modelVersion = g.modelVersion
+	if work.count == 0 || shared.modelVersion != g.pool.modelVersion {
+		shared.modelVersion = g.pool.modelVersion
 		for stage := range cost.route.All() {
-			shared.current[stage] = g.model.ItemCost(stage, predictor.AnyStream, shared.sizeBytes, "").Seconds() + g.computeSetupWork(stage)
+			shared.current[stage] = g.pool.model.ItemCost(stage, predictor.AnyStream, shared.sizeBytes, "").Seconds() + g.computeSetupWork(stage)
 		}
 	}
 	for stage := range cost.route.All() {

@@ -1,17 +1,18 @@
 package admission
 
 import (
+	"math"
 	"slices"
 	"time"
 
-	"example.com/vireo/internal/core/quota"
 	"example.com/vireo/internal/protocol/wire"
 )
 
 // gatewayTraffic is one gateway's part of the recent offered requests.
 type gatewayTraffic struct {
-	id                  int
-	seenAt, modelSentAt time.Duration
+	id     int
+	seenAt time.Duration
+	sent   sentState
 	// requests is the total at index 0, and then by stream. All gateways' counts decay together.
 	requests []float64
 }
@@ -24,7 +25,7 @@ func (c *Controller) findGateway(now time.Duration, id int) *gatewayTraffic {
 	index := slices.IndexFunc(c.gateways, func(gateway *gatewayTraffic) bool { return gateway.id == id })
 	if index < 0 {
 		index = len(c.gateways)
-		c.gateways = append(c.gateways, &gatewayTraffic{id: id, modelSentAt: now - modelInterval, requests: make([]float64, 1+len(c.streams))})
+		c.gateways = append(c.gateways, &gatewayTraffic{id: id, requests: make([]float64, 1+len(c.streams))})
 	}
 	c.gateways[index].seenAt = now
 	return c.gateways[index]
@@ -42,32 +43,41 @@ func (c *Controller) updateShare(gateway *gatewayTraffic, index int, requests ui
 	return (gateway.requests[index] + 1) / total
 }
 
-// recordOffers sets grant.Streams, and returns the gateway's share of the cell's capacity.
-// That is at least an even one, because clients move to a gateway before its Demands show it.
-func (c *Controller) recordOffers(now time.Duration, gateway *gatewayTraffic, demand *wire.Demand, grant *wire.Grant) float64 {
-	var requests uint32
-	listed := make([]wire.StreamGrant, len(demand.Streams))
-	corrections := make([]float32, quota.TierCount*len(listed))
-	grant.Streams = make([]*wire.StreamGrant, 0, len(listed))
-	for index, offered := range demand.Streams {
-		if int(offered.Stream) >= len(c.streams) {
+// sharedAccount sums the charges of all gateways for one stream.
+type sharedAccount struct {
+	accountLevels
+	drainedAt time.Duration
+}
+
+// settleAccounts adds the charges of demand to the streams' accounts, and returns those.
+func (c *Controller) settleAccounts(now time.Duration, gateway *gatewayTraffic, demand *wire.Demand) []*wire.StreamAccount {
+	entries, settled := make([]wire.StreamAccount, len(demand.Streams)), make([]*wire.StreamAccount, 0, len(demand.Streams))
+	for index, offer := range demand.Streams {
+		if int(offer.Stream) >= len(c.chain.Streams) {
 			continue
 		}
-		requests += offered.Requests
-		stream, entry := &c.streams[offered.Stream], &listed[index]
-		stream.load.recordOffer(offered)
-		stream.lateness.restoreRate(now, float64(offered.LatenessRate)/float64(c.cellCount))
-		entry.Stream, entry.Share = offered.Stream, float32(c.updateShare(gateway, 1+int(offered.Stream), offered.Requests)/float64(c.cellCount))
-		entry.ReservationShortfall, entry.IsModelPessimistic = float32(stream.load.shortfall), stream.isModelPessimistic
-		entry.LatenessRate = float32(stream.lateness.rate * float64(c.cellCount))
-		entry.TransitTime = float32(stream.transit.getValue(now).Seconds())
-		entry.Corrections = corrections[index*quota.TierCount:][:quota.TierCount]
-		for tier := range stream.corrections {
-			entry.Corrections[tier] = float32(stream.corrections[tier].level)
+		stream, entry := &c.streams[offer.Stream], &entries[index]
+		stream.load.recordOffer(offer)
+		terms := computeTerms(c.chain.Streams[offer.Stream], c.getKeyShare(), stream.load.shortfall, len(c.gateways))
+		// The debt of a gateway's requests grows with their size.
+		terms.MaxDebt *= max(float64(offer.UsualRequests)/float64(max(offer.Requests, 1)), 1)
+		account := &stream.account
+		account.drain((now - account.drainedAt).Seconds(), terms)
+		account.drainedAt = now
+		if offer.Previous != nil {
+			account.raiseTo(decodeLevels(offer.Previous))
 		}
-		grant.Streams = append(grant.Streams, entry)
+		account.add(terms, decodeCharges(offer), 1, 1)
+		share := c.updateShare(gateway, 1+int(offer.Stream), offer.Requests)
+		entry.Stream, entry.Share = offer.Stream, float32(share)
+		entry.Reserved, entry.Burst = float32(account.Reserved), float32(account.Burst)
+		entry.Admitted, entry.Surplus, entry.Limit = float32(account.Admitted), float32(account.Surplus), float32(account.limit)
+		if offer.IsRateLimited {
+			// All gateways that wait for room in the bucket would take it at once, unless each waits for another level.
+			_, fraction := math.Modf(float64(demand.Sequence)*math.Phi + float64(gateway.id)*math.Sqrt2)
+			entry.Limit += float32(fraction * (min(1/share, terms.getLimitBucketSize()) - 1))
+		}
+		settled = append(settled, entry)
 	}
-	evenShare := 1 / float64(len(c.gateways))
-	grant.DefaultShare = float32(evenShare / float64(c.cellCount))
-	return max(c.updateShare(gateway, 0, requests), evenShare)
+	return settled
 }

@@ -99,8 +99,8 @@ func (c *Controller) listPlatformRates() (rates [quota.TierCount]float64) {
 	return rates
 }
 
-// grantQuotas lists the resources that are short, for a gateway that has share of the cell's requests.
-func (c *Controller) grantQuotas(share float64, grant *wire.Grant) {
+// grantStageQuotas lists the stages that are short, for a gateway that has share of the partition's requests.
+func (c *Controller) grantStageQuotas(share float64, grant *wire.Grant) {
 	for stage := range c.queues {
 		queue := &c.queues[stage]
 		if queue.limit.MaxWait == 0 {
@@ -114,6 +114,9 @@ func (c *Controller) grantQuotas(share float64, grant *wire.Grant) {
 		}
 		grant.StageQuotas = append(grant.StageQuotas, granted)
 	}
+}
+
+func (c *Controller) grantPlatformQuota(share float64, grant *wire.Grant) {
 	if rates := c.listPlatformRates(); rates[quota.TierSurplus] > 0 {
 		grant.PlatformQuota = &wire.QuotaGrant{MaxWait: float32(DemandInterval.Seconds())}
 		for _, rate := range rates {
@@ -127,16 +130,16 @@ func (g *Gate) checkQuotas(seconds float64, cost *prediction, claim claim) Refus
 	if granted := g.grant.PlatformQuota; granted != nil && g.platformMeter.GetWait(seconds, claim.tier) > float64(granted.MaxWait) {
 		return newOverloadRefusal(CausePlatform)
 	}
-	for _, granted := range g.grant.StageQuotas {
+	for _, granted := range g.pool.backlogs.grant.StageQuotas {
 		stage := int(granted.Stage)
 		if !cost.likelyStages.Contains(stage) {
 			continue
 		}
 		// As behind a backlog, competing floods get surpluses in proportion to their reservations.
-		factor := (1 + overloadMargin*g.backlogs.computeExposure(stage, claim)) / (1 + overloadMargin)
-		if g.stageMeters[stage].GetWait(seconds, claim.tier)*factor > float64(granted.MaxWait) {
-			g.backlogs.recordRank(cost, claim)
-			g.backlogs.recordRefusedWork(cost, g.next)
+		factor := (1 + overloadMargin*g.pool.backlogs.computeExposure(stage, claim)) / (1 + overloadMargin)
+		if g.pool.stageMeters[stage].GetWait(seconds, claim.tier)*factor > float64(granted.MaxWait) {
+			g.pool.backlogs.recordRank(cost, claim)
+			g.pool.backlogs.recordRefusedWork(cost)
 			return newStageRefusal(CauseQuota, g.chain.Stages[stage])
 		}
 	}
@@ -149,7 +152,7 @@ func (g *Gate) chargeQuotas(seconds float64, cost *prediction, tier quota.Tier, 
 	if granted := g.grant.PlatformQuota; granted != nil {
 		g.platformMeter.Charge(seconds, tier, float64(payloadBytes+requestOverheadBytes), granted.Rates, maxWaitFactor*float64(granted.MaxWait))
 	}
-	for _, granted := range g.grant.StageQuotas {
-		g.stageMeters[granted.Stage].Charge(seconds, tier, cost.work[granted.Stage], granted.Rates, maxWaitFactor*float64(granted.MaxWait))
+	for _, granted := range g.pool.backlogs.grant.StageQuotas {
+		g.pool.stageMeters[granted.Stage].Charge(seconds, tier, cost.work[granted.Stage], granted.Rates, maxWaitFactor*float64(granted.MaxWait))
 	}
 }

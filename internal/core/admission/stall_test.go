@@ -14,7 +14,7 @@ func TestQueueBesideASpareWorkerIsAStall(t *testing.T) {
 	for runningCount := range 5 {
 		var queue stageQueue
 		for _, now := range []time.Duration{0, time.Minute} {
-			queue.observeLoad(now, scheduler.StageLoad{Workers: 4, Running: runningCount, Queued: 2}, 1)
+			queue.observeLoad(now, scheduler.StageLoad{Workers: 4, Running: runningCount, Queued: 2})
 		}
 		require.Positive(t, queue.getStallTime(time.Minute, 1), "runningCount = %d", runningCount)
 	}

@@ -36,7 +36,7 @@ func TestMaxRateAdmitsOneSecondOfRequestsTogether(t *testing.T) {
 func TestRareVisitsToASkippedStageKeepTheReservation(t *testing.T) {
 	chain := newTestChain(100)
 	chain.Stages = append(chain.Stages, &pb.Stage{Name: "second", MaxBatch: 8})
-	gate, controller, now := NewGate(), NewController(chain, 1), time.Second
+	gate, controller, now := newSingleGate(), NewController(chain, 1), time.Second
 	gate.Reset(chain)
 	for _, visitPeriod := range []int{0, 50} {
 		state := newTwoStageState(visitPeriod, scheduler.StageLoad{Workers: 2})

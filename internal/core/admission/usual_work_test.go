@@ -31,7 +31,7 @@ func TestHeavyTailIsUsual(t *testing.T) {
 
 func TestLargerDocumentsCountAtTheirStageAndGetNoBurstTier(t *testing.T) {
 	var account streamAccount
-	settings, large := streamSettings{Terms: quota.Terms{ReservedRate: 10, GuaranteedRate: 10, Deadline: 1}}, newTwoStageCost(30)
+	settings, large := streamTerms{Terms: quota.Terms{ReservedRate: 10, GuaranteedRate: 10, Deadline: 1}}, newTwoStageCost(30)
 	for range 1000 {
 		account.usualWork.add(newTwoStageCost(1), settings.ReservedRate)
 	}

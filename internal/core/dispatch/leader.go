@@ -176,13 +176,12 @@ func (l *Leader) CheckReservations(chain *pb.Chain) error {
 func (l *Leader) GrantCredit(now time.Duration, gatewayID int, demand *wire.Demand, state admission.State) *wire.Grant {
 	state.Model, state.Load, state.PoolCellCount = l.GetCostModel(), l.planner.Load(now), l.config.CellCount
 	state.UnfinishedBytes, l.memory.byteLimit = l.CountUnfinishedBytes(), state.ComputeBudgetBytes()
-	var requestCount int
-	for _, offer := range demand.Streams {
-		requestCount += int(offer.Requests)
+	state.Partition = uint32(l.config.Partition.Index)
+	l.planner.RecordOffers(int(demand.CellRequests))
+	for _, row := range demand.Classes {
+		l.planner.RecordRefusals(wire.FromMicroseconds(row.DeadlineUs), row.RefusedWork, row.RefusedVisits)
 	}
-	l.planner.RecordOffers(requestCount)
 	grant := l.admission.Grant(now, gatewayID, demand, state)
-	l.planner.RecordRefusals(grant.GetClassDeadlinesUs(), demand.RefusedWork, demand.RefusedVisits)
 	l.memory.limitGrant(grant)
 	l.planner.SetOverloadedStages(l.admission.ListOverloadedStages())
 	return grant

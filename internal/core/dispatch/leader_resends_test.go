@@ -16,7 +16,7 @@ func TestEarlyResendsThatEndLateLimitTheirStream(t *testing.T) {
 		l := startLeader("x")
 		var grant *wire.Grant
 		for round := range uint64(10) {
-			grant = l.GrantCredit(l.now, 0, &wire.Demand{Streams: []*wire.StreamDemand{{}}}, admission.State{})
+			grant = l.GrantCredit(l.now, 0, &wire.Demand{NeedsCompleteGrant: true}, admission.State{})
 			requests := make([]Request, 20)
 			for index := range requests {
 				requests[index] = Request{ID: RequestID{round, uint64(index)}, Route: []uint32{0}, Deadline: l.now + 600*time.Millisecond}
@@ -27,6 +27,6 @@ func TestEarlyResendsThatEndLateLimitTheirStream(t *testing.T) {
 				l.finish(l.now, &requests[index], &wire.Item{})
 			}
 		}
-		require.Equal(t, isLimitExpected, grant.Streams[0].LatenessRate > 0, "run time %v", runTime)
+		require.Equal(t, isLimitExpected, len(grant.Streams) > 0 && grant.Streams[0].LatenessRate > 0, "run time %v", runTime)
 	}
 }

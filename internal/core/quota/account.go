@@ -14,10 +14,12 @@ const (
 	surplusShare   = 0.3
 )
 
-// Terms holds one gateway's part of a stream's reservation, in usual requests per second, and its deadline in seconds.
+// Terms holds one partition's part of a stream's reservation, in usual requests per second, and its deadline in seconds.
 type Terms struct {
 	// GuaranteedRate is the part of ReservedRate that the resources can serve.
 	ReservedRate, GuaranteedRate, Deadline float64
+	// MaxDebt is the amount by which gateways that admit at the same time can overdraw the bucket.
+	MaxDebt float64
 }
 
 // GetPeriod returns the seconds over which the reserved rate is a mean.
@@ -25,29 +27,29 @@ func (t Terms) GetPeriod() float64 { return max(t.Deadline, 1) }
 
 func (t Terms) getBucketSize() float64 { return t.GuaranteedRate*t.Deadline + RandomRequests }
 
-// Account gives a stream's requests their tiers at one gateway. Amounts are multiples of the stream's usual request.
+// Account gives a stream's requests their tiers in one partition. Amounts are multiples of the stream's usual request.
 type Account struct {
-	// reservedUsed drains at the guaranteed rate, and burstUsed at what that leaves.
-	reservedUsed, burstUsed float64
-	// admitted is the recent admitted or reserved traffic, and surplus, over a longer time, its part beyond TierReserved.
-	admitted, surplus float64
+	// Reserved drains at the guaranteed rate, and Burst at what that leaves.
+	Reserved, Burst float64
+	// Admitted is the recent admitted or reserved traffic, and Surplus, over a longer time, its part beyond TierReserved.
+	Admitted, Surplus float64
 }
 
 // Drain lets elapsedSeconds pass.
 func (a *Account) Drain(elapsedSeconds float64, terms Terms) {
-	used := a.reservedUsed - terms.GuaranteedRate*elapsedSeconds
-	a.reservedUsed = max(used, 0)
-	a.burstUsed = max(a.burstUsed+min(used, 0)-burstRefill*terms.GuaranteedRate*elapsedSeconds, 0)
-	a.surplus *= math.Exp(-elapsedSeconds / (surplusPeriods * terms.GetPeriod()))
-	a.admitted *= math.Exp(-elapsedSeconds / terms.GetPeriod())
+	used := a.Reserved - terms.GuaranteedRate*elapsedSeconds
+	a.Reserved = max(used, 0)
+	a.Burst = max(a.Burst+min(used, 0)-burstRefill*terms.GuaranteedRate*elapsedSeconds, 0)
+	a.Surplus *= math.Exp(-elapsedSeconds / (surplusPeriods * terms.GetPeriod()))
+	a.Admitted *= math.Exp(-elapsedSeconds / terms.GetPeriod())
 }
 
 // FitsBucket reports whether amount is reserved even without the part of the reservation that the stream has left unused.
 func (a *Account) FitsBucket(terms Terms, amount float64) bool {
-	return terms.GuaranteedRate > 0 && a.reservedUsed+amount <= terms.getBucketSize()
+	return terms.GuaranteedRate > 0 && a.Reserved+amount <= terms.getBucketSize()
 }
 
-// SelectTier returns the first tier that amount fits. A burst is charged even if it is then refused, so that a flood soon becomes surplus.
+// SelectTier returns the first tier that amount fits.
 func (a *Account) SelectTier(terms Terms, amount float64, mayUseSavings bool) Tier {
 	periodAmount := terms.GuaranteedRate * terms.GetPeriod()
 	switch {
@@ -55,31 +57,43 @@ func (a *Account) SelectTier(terms Terms, amount float64, mayUseSavings bool) Ti
 		return TierReserved
 	case !mayUseSavings:
 		return TierSurplus
-	case a.admitted+amount <= periodAmount:
+	case a.Admitted+amount <= periodAmount:
 		return TierReserved
-	case a.burstUsed+amount <= savedPeriods*periodAmount:
-		a.burstUsed += amount
+	case a.Burst+amount <= savedPeriods*periodAmount:
 		return TierBurst
 	}
 	return TierSurplus
 }
 
-// Charge counts a request that was admitted, or that was refused in TierReserved.
-func (a *Account) Charge(terms Terms, tier Tier, amount float64) {
-	a.admitted += amount
-	if tier == TierReserved {
-		a.reservedUsed = min(a.reservedUsed+amount, terms.getBucketSize())
-	} else {
-		a.surplus += amount
+// ComputeCharge returns what a request adds to an Account. A refused one uses up its bucket too,
+// or all of a flood would compete with the reserved requests and bursts of other streams.
+func ComputeCharge(tier Tier, amount float64, isAdmitted bool) (charge Account) {
+	switch {
+	case tier == TierReserved:
+		return Account{Reserved: amount, Admitted: amount}
+	case isAdmitted:
+		charge.Admitted, charge.Surplus = amount, amount
 	}
+	if tier == TierBurst {
+		charge.Burst = amount
+	}
+	return charge
+}
+
+// Add adds charge weight times.
+func (a *Account) Add(terms Terms, charge Account, weight float64) {
+	a.Reserved = min(a.Reserved+weight*charge.Reserved, terms.getBucketSize()+terms.MaxDebt)
+	a.Burst += weight * charge.Burst
+	a.Admitted += weight * charge.Admitted
+	a.Surplus += weight * charge.Surplus
 }
 
 // ComputeRank grows from 0 with the stream's recent traffic in a later tier, relative to its reservation. Streams that
 // compete for a full queue are refused by rank, and so end up with surpluses in proportion to their reservations.
 func (a *Account) ComputeRank(terms Terms, tier Tier) float64 {
-	excess := a.surplus
+	excess := a.Surplus
 	if tier == TierBurst { // this counts refused bursts too, so a flood outranks a peak from its start
-		excess = a.burstUsed
+		excess = a.Burst
 	}
 	return math.Log1p(excess / (surplusShare*terms.ReservedRate*(surplusPeriods*terms.GetPeriod()) + RandomRequests))
 }

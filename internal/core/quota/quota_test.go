@@ -104,7 +104,7 @@ func TestAccountUsesTheReservationAndThenItsSavings(t *testing.T) {
 	terms := Terms{ReservedRate: 10, GuaranteedRate: 10, Deadline: 2}
 	for range 1000 {
 		tier := account.SelectTier(terms, 1, true)
-		account.Charge(terms, tier, 1)
+		account.Add(terms, ComputeCharge(tier, 1, true), 1)
 		counts[tier]++
 	}
 	require.Equal(t, [TierCount]int{24, 200, 776}, counts)
@@ -117,11 +117,9 @@ func TestRefusedBurstsRaiseTheRankOfAFlood(t *testing.T) {
 	var flood, peak Account
 	terms := Terms{ReservedRate: 10, GuaranteedRate: 10, Deadline: 1}
 	for index := range 100 {
-		if tier := flood.SelectTier(terms, 1, true); tier == TierReserved {
-			flood.Charge(terms, tier, 1)
-		}
+		flood.Add(terms, ComputeCharge(flood.SelectTier(terms, 1, true), 1, false), 1)
 		if index < 40 {
-			peak.Charge(terms, peak.SelectTier(terms, 1, true), 1)
+			peak.Add(terms, ComputeCharge(peak.SelectTier(terms, 1, true), 1, true), 1)
 		}
 	}
 	require.Greater(t, flood.ComputeRank(terms, TierBurst), peak.ComputeRank(terms, TierBurst))

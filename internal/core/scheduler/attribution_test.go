@@ -52,7 +52,7 @@ func TestWorkersThatADocumentBreaksAreTakenOutAndCostNoAttempt(t *testing.T) {
 		c.offer(rate, time.Second, time.Second)
 		c.submitAll(1, time.Second)[0].poison = poisonSticky
 		c.offer(rate, 20*time.Second, time.Second)
-		require.LessOrEqual(t, c.scheduler.Load(c.now).Stages[0].Workers, 10)
+		require.LessOrEqual(t, int(c.scheduler.Load(c.now).Stages[0].Workers), 10)
 		c.drain()
 		require.Equal(t, 1, countRequests(c.requests, func(r *testRequest) bool { return r.FailedAttempts > 0 || !r.isOnTime() }))
 	}

@@ -111,7 +111,7 @@ func TestCanaryWithoutStableWorkersRunsOnlyItsSelection(t *testing.T) {
 	c.advance(c.restartDelay * 9 / 10)
 	require.True(t, selected.isFinished && retried.isFinished)
 	require.Empty(t, unselected.versions)
-	require.Zero(t, c.scheduler.Load(c.now).Stages[0].Workers)
+	require.Zero(t, int(c.scheduler.Load(c.now).Stages[0].Workers))
 	c.drain()
 	require.Equal(t, []string{""}, unselected.versions)
 }
@@ -143,7 +143,7 @@ func TestCanaryIsCapacityOnlyForItsSelection(t *testing.T) {
 	}{{0.05, nil, 3}, {0.25, nil, 4}, {1, nil, 4}, {0.2, []string{"listed"}, 3}, {1, []string{"listed"}, 4}} {
 		c, _ := newCanaryCell(t, effectNone, test.share, test.streams...)
 		c.offerToBothStreams()
-		require.Equal(t, test.expectedCount, c.scheduler.Load(c.now).Stages[0].Workers, "%+v", test)
+		require.Equal(t, test.expectedCount, int(c.scheduler.Load(c.now).Stages[0].Workers), "%+v", test)
 	}
 }
 

@@ -73,7 +73,8 @@ func TestSummaryOfManyDueGroupsKeepsTheirCount(t *testing.T) {
 func TestRefusedRequestsCountByTheirDeadline(t *testing.T) {
 	planner, err := NewPlanner(newTestChain("", []testStage{newTestStage(1), newTestStage(1)}), nil, nil)
 	require.NoError(t, err)
-	planner.RecordRefusals([]int64{1e6, 3600e6}, []float32{1, 2, 3, 4}, []float32{5, 6})
+	planner.RecordRefusals(time.Second, []float32{1, 2}, []float32{2, 3})
+	planner.RecordRefusals(time.Hour, []float32{3, 4}, []float32{3, 3})
 	require.Equal(t, 2*time.Second, planner.stages[1].refusedWork)
 	require.Equal(t, 4*time.Second, planner.stages[1].refusedLooseWork[autoscale.FindClass(time.Hour)])
 }

@@ -118,7 +118,7 @@ func TestReplacedStageStartsWarm(t *testing.T) {
 	c.replaceStage(1)
 	for range 8 {
 		c.offer(5000, ExchangeInterval, 100*ms, time.Second)
-		require.Equal(t, 8, c.scheduler.Load(c.now).Stages[1].Workers)
+		require.Equal(t, 8, int(c.scheduler.Load(c.now).Stages[1].Workers))
 		require.GreaterOrEqual(t, c.scheduler.Stats()[1].Items, itemCount)
 		require.InEpsilon(t, 8*ms, c.scheduler.CostModel().SetupCost(1), 0.1)
 		require.InEpsilon(t, before.Measured.MedianLatency, c.scheduler.plan.stages[1].Measured.MedianLatency, 0.2)

@@ -140,7 +140,7 @@ func TestSilentWorkerIsHedgedAndUsedAgainOnceItAnswers(t *testing.T) {
 	silent.isSilent = true
 	batchCount := len(silent.sizes)
 	c.offer(2000, 2*time.Second, 200*ms)
-	if extra := len(silent.sizes) - batchCount; extra > 1 || c.scheduler.Load(c.now).Stages[0].Workers != 7 {
+	if extra := len(silent.sizes) - batchCount; extra > 1 || int(c.scheduler.Load(c.now).Stages[0].Workers) != 7 {
 		t.Errorf("the silent worker got %d more batches and Load is %+v", extra, c.scheduler.Load(c.now))
 	}
 	silent.isSilent = false
@@ -354,11 +354,11 @@ func TestStallOfTheCallerHedgesOnlyTheWorkerThatStaysSilent(t *testing.T) {
 	silent.isSilent = true
 	c.now += 100 * ms
 	c.schedule() // the results of the stall are still unread
-	if workers := c.scheduler.Load(c.now).Stages[0].Workers; workers != 8 {
+	if workers := int(c.scheduler.Load(c.now).Stages[0].Workers); workers != 8 {
 		t.Fatalf("%d workers are usable after the stall, expected 8", workers)
 	}
 	c.advance(2 * maxStallAllowance)
-	if workers := c.scheduler.Load(c.now).Stages[0].Workers; workers != 7 {
+	if workers := int(c.scheduler.Load(c.now).Stages[0].Workers); workers != 7 {
 		t.Errorf("%d workers are usable once the results are read, expected 7", workers)
 	}
 }

@@ -20,7 +20,7 @@ func TestSlowerWorkersThatJoinCostNoDeadlines(t *testing.T) {
 			c.drain()
 			expectOnTime(t, requests, 0.99)
 			require.InEpsilon(t, 8*ms, c.scheduler.CostModel().SetupCost(0), 0.3, "the cost model describes the workers that run the load")
-			require.LessOrEqual(t, c.scheduler.Load(c.now).Stages[0].Workers, 4+joinCount/10)
+			require.LessOrEqual(t, int(c.scheduler.Load(c.now).Stages[0].Workers), 4+joinCount/10)
 		})
 	}
 }
@@ -39,5 +39,5 @@ func TestSlowerWorkersBecomeTheCostModelOnceTheOthersHaveLeft(t *testing.T) {
 	c.drain()
 	expectOnTime(t, requests, 1)
 	require.InEpsilon(t, 24*ms, c.scheduler.CostModel().SetupCost(0), 0.3)
-	require.Equal(t, 6, c.scheduler.Load(c.now).Stages[0].Workers)
+	require.Equal(t, 6, int(c.scheduler.Load(c.now).Stages[0].Workers))
 }

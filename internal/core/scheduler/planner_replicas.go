@@ -10,19 +10,18 @@ import (
 
 // This file prepares the samples from which package autoscale estimates the desired replicas.
 
-// RecordRefusals reports requests that the cell refused for lack of capacity, which count toward the desired replicas.
-// visits is their number by stage. work, in seconds, has such a row for each of deadlinesUs, or is ignored.
-func (p *Planner) RecordRefusals(deadlinesUs []int64, work, visits []float32) {
+// RecordRefusals reports requests with deadline that the partition refused for lack of capacity, which count toward the desired replicas.
+// visits is their number by stage. work, in seconds, may be empty.
+func (p *Planner) RecordRefusals(deadline time.Duration, work, visits []float32) {
 	for index, count := range visits[:min(len(visits), len(p.stages))] {
-		stage := p.stages[index]
-		stage.refusedCount += float64(count) * float64(p.cellCount)
-		for row := 0; row < len(deadlinesUs) && len(work) == len(deadlinesUs)*len(visits); row++ {
-			total := &stage.refusedWork
-			if class := autoscale.FindClass(time.Duration(deadlinesUs[row]) * time.Microsecond); class >= 0 {
-				total = &stage.refusedLooseWork[class]
-			}
-			*total += scaleDuration(time.Second, float64(work[row*len(visits)+index])*float64(p.cellCount))
+		p.stages[index].refusedCount += float64(count)
+	}
+	for index, seconds := range work[:min(len(work), len(p.stages))] {
+		total := &p.stages[index].refusedWork
+		if class := autoscale.FindClass(deadline); class >= 0 {
+			total = &p.stages[index].refusedLooseWork[class]
 		}
+		*total += scaleDuration(time.Second, float64(seconds))
 	}
 }
 

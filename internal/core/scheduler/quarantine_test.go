@@ -121,7 +121,7 @@ func TestStreamThatCrashesWorkersWhichRestartSlowlyLosesThemEverMoreSlowly(t *te
 	c.restartDelay = time.Hour
 	c.offerWithPoison(poisonNone, 0, time.Second)
 	expectOnTime(t, c.offerWithPoison(poisonCrash, 0.1, maxRestartTime/2), 0.99)
-	require.GreaterOrEqual(t, c.scheduler.Load(c.now).Stages[0].Workers, 7)
+	require.GreaterOrEqual(t, int(c.scheduler.Load(c.now).Stages[0].Workers), 7)
 }
 
 // scheduleWithPings returns the batches of the next duration, which never end although their workers answer pings.

@@ -17,7 +17,7 @@ type Load struct {
 // StageLoad is the state of one stage.
 type StageLoad struct {
 	// Workers counts the workers that accept batches. A straggler counts by its speed.
-	Workers int
+	Workers float64
 	// Utilization is the recent share of time that the workers ran batches. It
 	// is near 1 at moderate load too, because batches shrink to use idle workers.
 	Utilization float64
@@ -54,7 +54,7 @@ func (p *Planner) Load(time.Duration) Load {
 	load := Load{Stages: make([]StageLoad, len(p.stages)), FixedTime: p.entry.budget.FixedTime}
 	for index, stage := range p.stages {
 		load.Stages[index] = StageLoad{
-			Workers: stage.workerCount, Utilization: stage.measured.Utilization, PlatformLoad: stage.measured.PlatformLoad,
+			Workers: float64(stage.workerCount), Utilization: stage.measured.Utilization, PlatformLoad: stage.measured.PlatformLoad,
 			Queued: int(stage.queue.Count), Isolated: int(stage.queue.Isolated), QueuedWork: stage.queue.Work, LateWork: stage.queue.LateWork,
 			Running: int(stage.queue.Running), Classes: stage.classes, ShedWork: stage.queue.ShedWork,
 			BatchOverhead: estimateBatchOverhead(stage.measured.MedianLatency, stage.measured.MeanOverrun),

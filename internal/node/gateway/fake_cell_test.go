@@ -192,7 +192,7 @@ func newAmpleGrant(sequence uint64, refusalCode string) *wire.Grant {
 	tables := &wire.AccountGrant{Backlogs: zeros, BacklogLimits: unlimited, Workers: unlimited, Overloads: zeros}
 	return &wire.Grant{
 		Sequence: sequence, RefusalCode: refusalCode, Bytes: 1 << 40, LargePayloadBytes: 1 << 40,
-		ClassDeadlinesUs: []int64{1e6}, DefaultShare: 1, SetupWork: zeros, Accounts: []*wire.AccountGrant{tables, tables, tables},
+		ClassDeadlinesUs: []int64{1e6}, SetupWork: zeros, Accounts: []*wire.AccountGrant{tables, tables, tables},
 	}
 }
 

@@ -31,6 +31,7 @@ import (
 	"google.golang.org/grpc/keepalive"
 
 	pb "example.com/vireo/api/vireov1"
+	"example.com/vireo/internal/core/admission"
 	"example.com/vireo/internal/ops/config"
 	"example.com/vireo/internal/ops/tracing"
 	"example.com/vireo/internal/protocol/grpccodec"
@@ -107,6 +108,7 @@ type Gateway struct {
 	// getTime returns the gateway's monotonic clock.
 	getTime   func() time.Duration
 	cells     cellStore
+	gates     admission.GateSet
 	metrics   *gatewayMetrics
 	catalogs  *catalogStore
 	snapshots snapshotCache

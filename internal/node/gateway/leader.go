@@ -17,7 +17,7 @@ import (
 )
 
 const (
-	// A leader that has granted nothing for livenessTimeout is paused or cut off.
+	// A leader that has granted nothing for livenessTimeout, beyond the pause between demands, is paused or cut off.
 	livenessTimeout = 150 * time.Millisecond
 	// chainConfirmationLifetime equals that of a grant, so every link that can admit requests also confirms the chain.
 	chainConfirmationLifetime = 300 * time.Millisecond
@@ -88,10 +88,12 @@ func (r *route) handleTick() {
 	defer r.mutex.Unlock()
 	now := r.gateway.getTime()
 	if r.leader != nil {
-		if now-r.leader.lastGrantAt > livenessTimeout {
+		if now-r.leader.lastGrantAt > livenessTimeout+admission.MaxDemandInterval-admission.DemandInterval {
 			r.isLive.Store(false)
 		}
-		r.sendDemandLocked(now)
+		if r.gate.IsDemandDue(now) {
+			r.sendDemandLocked(now)
+		}
 	}
 	r.expireCallsLocked(now)
 	r.duplicates.expireHotKeys(now)
@@ -227,7 +229,9 @@ func (r *route) adoptLeaderLocked(address string, link *transport.Link, term uin
 		r.dropLeaderLocked()
 	}
 	r.term, r.leader = term, &leaderSession{link: link, control: conn, adoptedAt: now}
-	if !r.isTransferringLeadership {
+	if r.isTransferringLeadership {
+		r.gate.FollowSuccessor()
+	} else {
 		r.gate.Reset(units.FuseChain(chain))
 	}
 	r.sendDemandLocked(now)

@@ -91,7 +91,7 @@ type waitingLookup struct {
 
 func newRoute(gateway *Gateway, cell int, seeds config.Cell) *route {
 	return &route{
-		gateway: gateway, cell: cell, seeds: seeds, gate: admission.NewGate(), open: make(map[uint64]*call),
+		gateway: gateway, cell: cell, seeds: seeds, gate: gateway.gates.NewGate(cell), open: make(map[uint64]*call),
 		duplicates:  duplicateIndex{originals: map[uint64]*call{}, hotKeys: map[uint64]time.Duration{}},
 		acceptTimes: gateway.metrics.acceptTimes.WithLabelValues(strconv.Itoa(cell)),
 	}

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	pb "example.com/vireo/api/vireov1"
+	"example.com/vireo/internal/core/admission"
 	"example.com/vireo/internal/core/dispatch"
 	"example.com/vireo/internal/core/route"
 	"example.com/vireo/internal/planning/report"
@@ -38,6 +39,7 @@ type cluster struct {
 	nodes                    []*node
 	workers                  []*worker
 	gatewaysDownUntil        []time.Duration
+	gateSets                 []admission.GateSet
 	requests                 requestPool
 	lastLinkID               dispatch.LinkID
 	// pendingResendCount counts the requests whose clients have yet to resend them.
@@ -60,7 +62,7 @@ func newCluster(config *Config) *cluster {
 	c := &cluster{
 		clock:  clock{now: -startupTime, congestion: congestion{until: -startupTime}},
 		config: config, workload: w, table: route.NewTable(route.FuseChain(chain)), collector: report.NewCollector(w),
-		gatewaysDownUntil: make([]time.Duration, platform.GatewayCount),
+		gatewaysDownUntil: make([]time.Duration, platform.GatewayCount), gateSets: make([]admission.GateSet, platform.GatewayCount),
 	}
 	for _, unit := range w.ListUnits() {
 		c.outputBytes = append(c.outputBytes, w.GetOutputBytes(unit.First+len(unit.Stages)-1))

@@ -25,8 +25,12 @@ type gateway struct {
 
 func newGateway(owner *cell, id int) *gateway {
 	c := owner.cluster
-	g := &gateway{cell: owner, id: id, gate: admission.NewGate(), contention: c.config.newContention(roleGateway, id)}
-	c.repeat(admission.DemandInterval, g.requestCredit)
+	g := &gateway{cell: owner, id: id, gate: c.gateSets[id].NewGate(owner.index), contention: c.config.newContention(roleGateway, id)}
+	c.repeat(admission.DemandInterval, func() {
+		if g.gate.IsDemandDue(c.getNodeTime()) {
+			g.requestCredit()
+		}
+	})
 	return g
 }
 
@@ -45,6 +49,9 @@ func (g *gateway) requestCredit() {
 		return
 	}
 	demand := g.gate.NextDemand(c.getNodeTime())
+	for index := 0; c.config.AdmitAll && index < len(demand.Classes); index++ {
+		demand.Classes[index].RefusedWork, demand.Classes[index].RefusedVisits = nil, nil
+	}
 	g.sendToLeader(l, func() {
 		grant := l.grantCredit(g.id, demand)
 		g.fromLeader.send(func() { g.gate.Install(c.getNodeTime(), grant) })

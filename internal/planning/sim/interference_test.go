@@ -49,9 +49,13 @@ func TestHeavyTailedDelaysDoNotOverloadTheFleet(t *testing.T) {
 			loose.Add(stream.Counts)
 		}
 	}
+	config.AdmitAll = true
+	control := runAndCheck(t, config)
 	require.LessOrEqual(t, loose.Refused, loose.Offered/100, "refusals of the streams that can be on time")
-	require.LessOrEqual(t, result.Late, result.Accepted*3/100, "late requests")
-	require.Greater(t, tightest.OnTimeShare(), 0.4, "on-time share of the streams that the delays make late")
+	require.LessOrEqual(t, tightest.Refused, tightest.Offered/100, "refusals that cannot cure the delays")
+	require.LessOrEqual(t, result.Late, control.Late*11/10, "late requests, against a run without admission")
+	require.Greater(t, result.OnTimeShare(), 0.95)
+	require.Greater(t, tightest.OnTimeShare(), 0.8, "on-time share of the streams that the delays make late")
 }
 
 // Probes wait behind the items on a saturated link. Its host must not be taken for dead,

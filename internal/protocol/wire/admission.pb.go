@@ -81,23 +81,26 @@ func (AdmissionKind) EnumDescriptor() ([]byte, []int) {
 	return file_internal_protocol_wire_admission_proto_rawDescGZIP(), []int{0}
 }
 
-// Demand is a gateway's request for credit. It describes the requests since the previous Demand.
+// Demand is a gateway's request for credit. It describes the requests since the previous Demand to the cell.
 type Demand struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Sequence uint64                 `protobuf:"varint,1,opt,name=sequence,proto3" json:"sequence,omitempty"`
-	// The streams that offered requests, refused ones included.
+	// The gateway lacks an earlier Grant of this leader.
+	NeedsCompleteGrant bool `protobuf:"varint,3,opt,name=needs_complete_grant,json=needsCompleteGrant,proto3" json:"needs_complete_grant,omitempty"`
+	// The gateway takes the partition's tables from this cell.
+	NeedsTables bool `protobuf:"varint,4,opt,name=needs_tables,json=needsTables,proto3" json:"needs_tables,omitempty"`
+	// The requests that were offered to the cell, and to its whole partition. Refused ones are included.
+	CellRequests      uint32 `protobuf:"varint,5,opt,name=cell_requests,json=cellRequests,proto3" json:"cell_requests,omitempty"`
+	PartitionRequests uint32 `protobuf:"varint,6,opt,name=partition_requests,json=partitionRequests,proto3" json:"partition_requests,omitempty"`
+	// The partition's traffic, for each class and tier that had any.
+	Classes []*ClassDemand `protobuf:"bytes,7,rep,name=classes,proto3" json:"classes,omitempty"`
+	// The partition's streams that offered requests. Only with needs_tables.
 	Streams []*StreamDemand `protobuf:"bytes,2,rep,name=streams,proto3" json:"streams,omitempty"`
-	// Tables of how many admitted requests are expected at each stage, and of their work without setup.
-	Visits   []float32 `protobuf:"fixed32,10,rep,packed,name=visits,proto3" json:"visits,omitempty"`
-	ItemWork []float32 `protobuf:"fixed32,13,rep,packed,name=item_work,json=itemWork,proto3" json:"item_work,omitempty"`
-	// By class and stage: the work of the requests that were refused for a backlog at any stage, or for lateness.
-	RefusedWork []float32 `protobuf:"fixed32,11,rep,packed,name=refused_work,json=refusedWork,proto3" json:"refused_work,omitempty"`
-	// By stage: how many of those requests were expected there. Unlike refused_work, it is also set while the cost model is cold.
+	// The cell's last StreamGrants that have a lateness_rate, from which a new leader starts. Only with needs_complete_grant.
+	LimitedStreams []*StreamGrant `protobuf:"bytes,8,rep,name=limited_streams,json=limitedStreams,proto3" json:"limited_streams,omitempty"`
+	// Unused.
+	RefusedWork   []float32 `protobuf:"fixed32,11,rep,packed,name=refused_work,json=refusedWork,proto3" json:"refused_work,omitempty"`
 	RefusedVisits []float32 `protobuf:"fixed32,14,rep,packed,name=refused_visits,json=refusedVisits,proto3" json:"refused_visits,omitempty"`
-	// A table of the reserved requests of each class that a backlog at each stage has refused.
-	RefusedReserved []float32 `protobuf:"fixed32,15,rep,packed,name=refused_reserved,json=refusedReserved,proto3" json:"refused_reserved,omitempty"`
-	// By tier.
-	Accounts      []*AccountDemand `protobuf:"bytes,12,rep,name=accounts,proto3" json:"accounts,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -139,6 +142,41 @@ func (x *Demand) GetSequence() uint64 {
 	return 0
 }
 
+func (x *Demand) GetNeedsCompleteGrant() bool {
+	if x != nil {
+		return x.NeedsCompleteGrant
+	}
+	return false
+}
+
+func (x *Demand) GetNeedsTables() bool {
+	if x != nil {
+		return x.NeedsTables
+	}
+	return false
+}
+
+func (x *Demand) GetCellRequests() uint32 {
+	if x != nil {
+		return x.CellRequests
+	}
+	return 0
+}
+
+func (x *Demand) GetPartitionRequests() uint32 {
+	if x != nil {
+		return x.PartitionRequests
+	}
+	return 0
+}
+
+func (x *Demand) GetClasses() []*ClassDemand {
+	if x != nil {
+		return x.Classes
+	}
+	return nil
+}
+
 func (x *Demand) GetStreams() []*StreamDemand {
 	if x != nil {
 		return x.Streams
@@ -146,16 +184,9 @@ func (x *Demand) GetStreams() []*StreamDemand {
 	return nil
 }
 
-func (x *Demand) GetVisits() []float32 {
+func (x *Demand) GetLimitedStreams() []*StreamGrant {
 	if x != nil {
-		return x.Visits
-	}
-	return nil
-}
-
-func (x *Demand) GetItemWork() []float32 {
-	if x != nil {
-		return x.ItemWork
+		return x.LimitedStreams
 	}
 	return nil
 }
@@ -174,44 +205,40 @@ func (x *Demand) GetRefusedVisits() []float32 {
 	return nil
 }
 
-func (x *Demand) GetRefusedReserved() []float32 {
-	if x != nil {
-		return x.RefusedReserved
-	}
-	return nil
-}
-
-func (x *Demand) GetAccounts() []*AccountDemand {
-	if x != nil {
-		return x.Accounts
-	}
-	return nil
-}
-
-type AccountDemand struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// A table of the admitted work.
-	AdmittedWork []float32 `protobuf:"fixed32,1,rep,packed,name=admitted_work,json=admittedWork,proto3" json:"admitted_work,omitempty"`
-	// A table of the work that each backlog has caused to be refused.
-	BlockedWork   []float32 `protobuf:"fixed32,2,rep,packed,name=blocked_work,json=blockedWork,proto3" json:"blocked_work,omitempty"`
+// ClassDemand has lists by stage. An empty list stands for zeros.
+type ClassDemand struct {
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	DeadlineUs int64                  `protobuf:"varint,1,opt,name=deadline_us,json=deadlineUs,proto3" json:"deadline_us,omitempty"`
+	Tier       uint32                 `protobuf:"varint,2,opt,name=tier,proto3" json:"tier,omitempty"`
+	// How many admitted requests are expected, and their work without and with setup.
+	Visits       []float32 `protobuf:"fixed32,3,rep,packed,name=visits,proto3" json:"visits,omitempty"`
+	ItemWork     []float32 `protobuf:"fixed32,4,rep,packed,name=item_work,json=itemWork,proto3" json:"item_work,omitempty"`
+	AdmittedWork []float32 `protobuf:"fixed32,5,rep,packed,name=admitted_work,json=admittedWork,proto3" json:"admitted_work,omitempty"`
+	// The same for the requests that were refused for a backlog at any stage, or for lateness. Their work is omitted while the cost model is cold.
+	RefusedVisits []float32 `protobuf:"fixed32,6,rep,packed,name=refused_visits,json=refusedVisits,proto3" json:"refused_visits,omitempty"`
+	RefusedWork   []float32 `protobuf:"fixed32,7,rep,packed,name=refused_work,json=refusedWork,proto3" json:"refused_work,omitempty"`
+	// The reserved requests of this class that a backlog at the stage has refused.
+	RefusedReserved []float32 `protobuf:"fixed32,8,rep,packed,name=refused_reserved,json=refusedReserved,proto3" json:"refused_reserved,omitempty"`
+	// The work, of any class, that this class's backlog has caused to be refused.
+	BlockedWork   []float32 `protobuf:"fixed32,9,rep,packed,name=blocked_work,json=blockedWork,proto3" json:"blocked_work,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *AccountDemand) Reset() {
-	*x = AccountDemand{}
+func (x *ClassDemand) Reset() {
+	*x = ClassDemand{}
 	mi := &file_internal_protocol_wire_admission_proto_msgTypes[1]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *AccountDemand) String() string {
+func (x *ClassDemand) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*AccountDemand) ProtoMessage() {}
+func (*ClassDemand) ProtoMessage() {}
 
-func (x *AccountDemand) ProtoReflect() protoreflect.Message {
+func (x *ClassDemand) ProtoReflect() protoreflect.Message {
 	mi := &file_internal_protocol_wire_admission_proto_msgTypes[1]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -223,19 +250,68 @@ func (x *AccountDemand) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use AccountDemand.ProtoReflect.Descriptor instead.
-func (*AccountDemand) Descriptor() ([]byte, []int) {
+// Deprecated: Use ClassDemand.ProtoReflect.Descriptor instead.
+func (*ClassDemand) Descriptor() ([]byte, []int) {
 	return file_internal_protocol_wire_admission_proto_rawDescGZIP(), []int{1}
 }
 
-func (x *AccountDemand) GetAdmittedWork() []float32 {
+func (x *ClassDemand) GetDeadlineUs() int64 {
+	if x != nil {
+		return x.DeadlineUs
+	}
+	return 0
+}
+
+func (x *ClassDemand) GetTier() uint32 {
+	if x != nil {
+		return x.Tier
+	}
+	return 0
+}
+
+func (x *ClassDemand) GetVisits() []float32 {
+	if x != nil {
+		return x.Visits
+	}
+	return nil
+}
+
+func (x *ClassDemand) GetItemWork() []float32 {
+	if x != nil {
+		return x.ItemWork
+	}
+	return nil
+}
+
+func (x *ClassDemand) GetAdmittedWork() []float32 {
 	if x != nil {
 		return x.AdmittedWork
 	}
 	return nil
 }
 
-func (x *AccountDemand) GetBlockedWork() []float32 {
+func (x *ClassDemand) GetRefusedVisits() []float32 {
+	if x != nil {
+		return x.RefusedVisits
+	}
+	return nil
+}
+
+func (x *ClassDemand) GetRefusedWork() []float32 {
+	if x != nil {
+		return x.RefusedWork
+	}
+	return nil
+}
+
+func (x *ClassDemand) GetRefusedReserved() []float32 {
+	if x != nil {
+		return x.RefusedReserved
+	}
+	return nil
+}
+
+func (x *ClassDemand) GetBlockedWork() []float32 {
 	if x != nil {
 		return x.BlockedWork
 	}
@@ -246,11 +322,19 @@ type StreamDemand struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Stream   uint32                 `protobuf:"varint,1,opt,name=stream,proto3" json:"stream,omitempty"`
 	Requests uint32                 `protobuf:"varint,2,opt,name=requests,proto3" json:"requests,omitempty"`
-	// Their work by stage, and in multiples of the stream's usual request. Both are 0 while the cost model is cold.
-	StageWork     []float32 `protobuf:"fixed32,5,rep,packed,name=stage_work,json=stageWork,proto3" json:"stage_work,omitempty"`
-	UsualRequests float32   `protobuf:"fixed32,6,opt,name=usual_requests,json=usualRequests,proto3" json:"usual_requests,omitempty"`
-	// The last StreamGrant.lateness_rate, from which a new leader starts.
-	LatenessRate  float32 `protobuf:"fixed32,7,opt,name=lateness_rate,json=latenessRate,proto3" json:"lateness_rate,omitempty"`
+	// The requests in multiples of the stream's usual one, and sometimes their work by stage. Both are 0 while the cost model is cold.
+	UsualRequests float32   `protobuf:"fixed32,3,opt,name=usual_requests,json=usualRequests,proto3" json:"usual_requests,omitempty"`
+	StageWork     []float32 `protobuf:"fixed32,4,rep,packed,name=stage_work,json=stageWork,proto3" json:"stage_work,omitempty"`
+	// What to add to the levels of the StreamAccount.
+	Reserved float32 `protobuf:"fixed32,5,opt,name=reserved,proto3" json:"reserved,omitempty"`
+	Burst    float32 `protobuf:"fixed32,6,opt,name=burst,proto3" json:"burst,omitempty"`
+	Admitted float32 `protobuf:"fixed32,7,opt,name=admitted,proto3" json:"admitted,omitempty"`
+	Surplus  float32 `protobuf:"fixed32,8,opt,name=surplus,proto3" json:"surplus,omitempty"`
+	Limit    float32 `protobuf:"fixed32,9,opt,name=limit,proto3" json:"limit,omitempty"`
+	// A request was refused for max_rate.
+	IsRateLimited bool `protobuf:"varint,10,opt,name=is_rate_limited,json=isRateLimited,proto3" json:"is_rate_limited,omitempty"`
+	// The account as another leader last returned it.
+	Previous      *StreamAccount `protobuf:"bytes,11,opt,name=previous,proto3" json:"previous,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -299,13 +383,6 @@ func (x *StreamDemand) GetRequests() uint32 {
 	return 0
 }
 
-func (x *StreamDemand) GetStageWork() []float32 {
-	if x != nil {
-		return x.StageWork
-	}
-	return nil
-}
-
 func (x *StreamDemand) GetUsualRequests() float32 {
 	if x != nil {
 		return x.UsualRequests
@@ -313,17 +390,172 @@ func (x *StreamDemand) GetUsualRequests() float32 {
 	return 0
 }
 
-func (x *StreamDemand) GetLatenessRate() float32 {
+func (x *StreamDemand) GetStageWork() []float32 {
 	if x != nil {
-		return x.LatenessRate
+		return x.StageWork
+	}
+	return nil
+}
+
+func (x *StreamDemand) GetReserved() float32 {
+	if x != nil {
+		return x.Reserved
 	}
 	return 0
 }
 
-// Grant answers the Demand with the same sequence and replaces earlier grants.
+func (x *StreamDemand) GetBurst() float32 {
+	if x != nil {
+		return x.Burst
+	}
+	return 0
+}
+
+func (x *StreamDemand) GetAdmitted() float32 {
+	if x != nil {
+		return x.Admitted
+	}
+	return 0
+}
+
+func (x *StreamDemand) GetSurplus() float32 {
+	if x != nil {
+		return x.Surplus
+	}
+	return 0
+}
+
+func (x *StreamDemand) GetLimit() float32 {
+	if x != nil {
+		return x.Limit
+	}
+	return 0
+}
+
+func (x *StreamDemand) GetIsRateLimited() bool {
+	if x != nil {
+		return x.IsRateLimited
+	}
+	return false
+}
+
+func (x *StreamDemand) GetPrevious() *StreamAccount {
+	if x != nil {
+		return x.Previous
+	}
+	return nil
+}
+
+// StreamAccount sums a stream's charges over all gateways.
+type StreamAccount struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Stream uint32                 `protobuf:"varint,1,opt,name=stream,proto3" json:"stream,omitempty"`
+	// This gateway's share of the stream's requests.
+	Share float32 `protobuf:"fixed32,2,opt,name=share,proto3" json:"share,omitempty"`
+	// The levels of quota.Account, for the partition's part of the reservation.
+	Reserved float32 `protobuf:"fixed32,3,opt,name=reserved,proto3" json:"reserved,omitempty"`
+	Burst    float32 `protobuf:"fixed32,4,opt,name=burst,proto3" json:"burst,omitempty"`
+	Admitted float32 `protobuf:"fixed32,5,opt,name=admitted,proto3" json:"admitted,omitempty"`
+	Surplus  float32 `protobuf:"fixed32,6,opt,name=surplus,proto3" json:"surplus,omitempty"`
+	// The requests in the bucket of max_rate. One partition keeps that for the whole cluster.
+	Limit         float32 `protobuf:"fixed32,7,opt,name=limit,proto3" json:"limit,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StreamAccount) Reset() {
+	*x = StreamAccount{}
+	mi := &file_internal_protocol_wire_admission_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StreamAccount) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StreamAccount) ProtoMessage() {}
+
+func (x *StreamAccount) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_protocol_wire_admission_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StreamAccount.ProtoReflect.Descriptor instead.
+func (*StreamAccount) Descriptor() ([]byte, []int) {
+	return file_internal_protocol_wire_admission_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *StreamAccount) GetStream() uint32 {
+	if x != nil {
+		return x.Stream
+	}
+	return 0
+}
+
+func (x *StreamAccount) GetShare() float32 {
+	if x != nil {
+		return x.Share
+	}
+	return 0
+}
+
+func (x *StreamAccount) GetReserved() float32 {
+	if x != nil {
+		return x.Reserved
+	}
+	return 0
+}
+
+func (x *StreamAccount) GetBurst() float32 {
+	if x != nil {
+		return x.Burst
+	}
+	return 0
+}
+
+func (x *StreamAccount) GetAdmitted() float32 {
+	if x != nil {
+		return x.Admitted
+	}
+	return 0
+}
+
+func (x *StreamAccount) GetSurplus() float32 {
+	if x != nil {
+		return x.Surplus
+	}
+	return 0
+}
+
+func (x *StreamAccount) GetLimit() float32 {
+	if x != nil {
+		return x.Limit
+	}
+	return 0
+}
+
+// Grant answers the Demand with the same sequence.
 type Grant struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Sequence uint64                 `protobuf:"varint,1,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	// The previous Grant, whose class_deadlines_us, tables, model and streams hold where this one omits them. 0 means that this one is complete.
+	BaseSequence uint64 `protobuf:"varint,3,opt,name=base_sequence,json=baseSequence,proto3" json:"base_sequence,omitempty"`
+	Partition    uint32 `protobuf:"varint,7,opt,name=partition,proto3" json:"partition,omitempty"`
+	// The partition's share of the cluster's keys.
+	KeyShare float32 `protobuf:"fixed32,9,opt,name=key_share,json=keyShare,proto3" json:"key_share,omitempty"`
+	// A gateway takes the tables from the partition's first cell with the highest priority.
+	TablePriority uint32 `protobuf:"varint,10,opt,name=table_priority,json=tablePriority,proto3" json:"table_priority,omitempty"`
+	// The gateways that use the cell, and this one's share of the partition's capacity.
+	GatewayCount uint32  `protobuf:"varint,11,opt,name=gateway_count,json=gatewayCount,proto3" json:"gateway_count,omitempty"`
+	Share        float32 `protobuf:"fixed32,12,opt,name=share,proto3" json:"share,omitempty"`
 	// If set, every request is refused with this code.
 	RefusalCode string `protobuf:"bytes,2,opt,name=refusal_code,json=refusalCode,proto3" json:"refusal_code,omitempty"`
 	// Bit i is set if stage i has no worker. Its streams are refused as unavailable.
@@ -332,18 +564,18 @@ type Grant struct {
 	BlockedStreams []uint32 `protobuf:"varint,25,rep,packed,name=blocked_streams,json=blockedStreams,proto3" json:"blocked_streams,omitempty"`
 	// Bit i is set if even the loosest class in use is being refused at stage i.
 	SaturatedStages uint32 `protobuf:"varint,26,opt,name=saturated_stages,json=saturatedStages,proto3" json:"saturated_stages,omitempty"`
-	// The encoded cost model; empty keeps the previous one.
+	// The encoded cost model.
 	Model []byte `protobuf:"bytes,5,opt,name=model,proto3" json:"model,omitempty"`
 	// The shortest deadline of each class, ascending.
 	ClassDeadlinesUs []int64 `protobuf:"varint,18,rep,packed,name=class_deadlines_us,json=classDeadlinesUs,proto3" json:"class_deadlines_us,omitempty"`
 	// A table of one request's share of a batch's setup.
 	SetupWork []float32 `protobuf:"fixed32,8,rep,packed,name=setup_work,json=setupWork,proto3" json:"setup_work,omitempty"`
-	// By tier. Each covers the requests of its tier and of those before it.
+	// By tier, and only for a Demand with needs_tables. Each covers the requests of its tier and of those before it.
 	Accounts []*AccountGrant `protobuf:"bytes,19,rep,name=accounts,proto3" json:"accounts,omitempty"`
 	// For the streams of the Demand.
+	StreamAccounts []*StreamAccount `protobuf:"bytes,14,rep,name=stream_accounts,json=streamAccounts,proto3" json:"stream_accounts,omitempty"`
+	// The streams whose values have changed.
 	Streams []*StreamGrant `protobuf:"bytes,13,rep,name=streams,proto3" json:"streams,omitempty"`
-	// The StreamGrant.share of the streams that no Grant has listed yet.
-	DefaultShare float32 `protobuf:"fixed32,14,opt,name=default_share,json=defaultShare,proto3" json:"default_share,omitempty"`
 	// The memory that admitted requests may take, counted from the Demand, and what reserved requests may take.
 	Bytes         int64 `protobuf:"varint,4,opt,name=bytes,proto3" json:"bytes,omitempty"`
 	ReservedBytes int64 `protobuf:"varint,20,opt,name=reserved_bytes,json=reservedBytes,proto3" json:"reserved_bytes,omitempty"`
@@ -356,8 +588,6 @@ type Grant struct {
 	StreamsOverByteShare []uint32 `protobuf:"varint,22,rep,packed,name=streams_over_byte_share,json=streamsOverByteShare,proto3" json:"streams_over_byte_share,omitempty"`
 	// By stage: the mean bytes of its requests. A request is charged at least the largest on its route against bytes.
 	StageBytes []int64 `protobuf:"varint,31,rep,packed,name=stage_bytes,json=stageBytes,proto3" json:"stage_bytes,omitempty"`
-	// The largest of those. It applies to every route if stage_bytes is empty.
-	ExpectedBytes int64 `protobuf:"varint,17,opt,name=expected_bytes,json=expectedBytes,proto3" json:"expected_bytes,omitempty"`
 	// The quotas of the stages that are short of workers, and that of the platform if it is short.
 	StageQuotas   []*QuotaGrant `protobuf:"bytes,33,rep,name=stage_quotas,json=stageQuotas,proto3" json:"stage_quotas,omitempty"`
 	PlatformQuota *QuotaGrant   `protobuf:"bytes,34,opt,name=platform_quota,json=platformQuota,proto3" json:"platform_quota,omitempty"`
@@ -367,7 +597,7 @@ type Grant struct {
 
 func (x *Grant) Reset() {
 	*x = Grant{}
-	mi := &file_internal_protocol_wire_admission_proto_msgTypes[3]
+	mi := &file_internal_protocol_wire_admission_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -379,7 +609,7 @@ func (x *Grant) String() string {
 func (*Grant) ProtoMessage() {}
 
 func (x *Grant) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_wire_admission_proto_msgTypes[3]
+	mi := &file_internal_protocol_wire_admission_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -392,12 +622,54 @@ func (x *Grant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Grant.ProtoReflect.Descriptor instead.
 func (*Grant) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_wire_admission_proto_rawDescGZIP(), []int{3}
+	return file_internal_protocol_wire_admission_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Grant) GetSequence() uint64 {
 	if x != nil {
 		return x.Sequence
+	}
+	return 0
+}
+
+func (x *Grant) GetBaseSequence() uint64 {
+	if x != nil {
+		return x.BaseSequence
+	}
+	return 0
+}
+
+func (x *Grant) GetPartition() uint32 {
+	if x != nil {
+		return x.Partition
+	}
+	return 0
+}
+
+func (x *Grant) GetKeyShare() float32 {
+	if x != nil {
+		return x.KeyShare
+	}
+	return 0
+}
+
+func (x *Grant) GetTablePriority() uint32 {
+	if x != nil {
+		return x.TablePriority
+	}
+	return 0
+}
+
+func (x *Grant) GetGatewayCount() uint32 {
+	if x != nil {
+		return x.GatewayCount
+	}
+	return 0
+}
+
+func (x *Grant) GetShare() float32 {
+	if x != nil {
+		return x.Share
 	}
 	return 0
 }
@@ -458,18 +730,18 @@ func (x *Grant) GetAccounts() []*AccountGrant {
 	return nil
 }
 
+func (x *Grant) GetStreamAccounts() []*StreamAccount {
+	if x != nil {
+		return x.StreamAccounts
+	}
+	return nil
+}
+
 func (x *Grant) GetStreams() []*StreamGrant {
 	if x != nil {
 		return x.Streams
 	}
 	return nil
-}
-
-func (x *Grant) GetDefaultShare() float32 {
-	if x != nil {
-		return x.DefaultShare
-	}
-	return 0
 }
 
 func (x *Grant) GetBytes() int64 {
@@ -521,13 +793,6 @@ func (x *Grant) GetStageBytes() []int64 {
 	return nil
 }
 
-func (x *Grant) GetExpectedBytes() int64 {
-	if x != nil {
-		return x.ExpectedBytes
-	}
-	return 0
-}
-
 func (x *Grant) GetStageQuotas() []*QuotaGrant {
 	if x != nil {
 		return x.StageQuotas
@@ -556,7 +821,7 @@ type QuotaGrant struct {
 
 func (x *QuotaGrant) Reset() {
 	*x = QuotaGrant{}
-	mi := &file_internal_protocol_wire_admission_proto_msgTypes[4]
+	mi := &file_internal_protocol_wire_admission_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -568,7 +833,7 @@ func (x *QuotaGrant) String() string {
 func (*QuotaGrant) ProtoMessage() {}
 
 func (x *QuotaGrant) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_wire_admission_proto_msgTypes[4]
+	mi := &file_internal_protocol_wire_admission_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -581,7 +846,7 @@ func (x *QuotaGrant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QuotaGrant.ProtoReflect.Descriptor instead.
 func (*QuotaGrant) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_wire_admission_proto_rawDescGZIP(), []int{4}
+	return file_internal_protocol_wire_admission_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *QuotaGrant) GetStage() uint32 {
@@ -611,7 +876,7 @@ type AccountGrant struct {
 	// In seconds: the wait for the work of this class and the tighter ones, and its limit.
 	Backlogs      []float32 `protobuf:"fixed32,1,rep,packed,name=backlogs,proto3" json:"backlogs,omitempty"`
 	BacklogLimits []float32 `protobuf:"fixed32,2,rep,packed,name=backlog_limits,json=backlogLimits,proto3" json:"backlog_limits,omitempty"`
-	// The workers that can serve this gateway's part of that work.
+	// The workers that can serve that work.
 	Workers []float32 `protobuf:"fixed32,3,rep,packed,name=workers,proto3" json:"workers,omitempty"`
 	// From 0 to 1: how much work this backlog has recently caused to be refused.
 	Overloads     []float32 `protobuf:"fixed32,4,rep,packed,name=overloads,proto3" json:"overloads,omitempty"`
@@ -621,7 +886,7 @@ type AccountGrant struct {
 
 func (x *AccountGrant) Reset() {
 	*x = AccountGrant{}
-	mi := &file_internal_protocol_wire_admission_proto_msgTypes[5]
+	mi := &file_internal_protocol_wire_admission_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -633,7 +898,7 @@ func (x *AccountGrant) String() string {
 func (*AccountGrant) ProtoMessage() {}
 
 func (x *AccountGrant) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_wire_admission_proto_msgTypes[5]
+	mi := &file_internal_protocol_wire_admission_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -646,7 +911,7 @@ func (x *AccountGrant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AccountGrant.ProtoReflect.Descriptor instead.
 func (*AccountGrant) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_wire_admission_proto_rawDescGZIP(), []int{5}
+	return file_internal_protocol_wire_admission_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *AccountGrant) GetBacklogs() []float32 {
@@ -677,18 +942,17 @@ func (x *AccountGrant) GetOverloads() []float32 {
 	return nil
 }
 
+// StreamGrant holds what a cell's leader has concluded from a stream's outcomes.
 type StreamGrant struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Stream uint32                 `protobuf:"varint,1,opt,name=stream,proto3" json:"stream,omitempty"`
-	// This gateway's share of the cluster's requests of the stream.
-	Share float32 `protobuf:"fixed32,2,opt,name=share,proto3" json:"share,omitempty"`
 	// The share of the stream's reserved rate that the fleet cannot serve.
 	ReservationShortfall float32 `protobuf:"fixed32,3,opt,name=reservation_shortfall,json=reservationShortfall,proto3" json:"reservation_shortfall,omitempty"`
 	// By tier: the logarithm of the factor by which the stream's requests wait longer than the backlogs predict.
 	Corrections []float32 `protobuf:"fixed32,4,rep,packed,name=corrections,proto3" json:"corrections,omitempty"`
 	// The stream's last probe was on time.
 	IsModelPessimistic bool `protobuf:"varint,5,opt,name=is_model_pessimistic,json=isModelPessimistic,proto3" json:"is_model_pessimistic,omitempty"`
-	// While the stream's accepted requests end late: the requests per second that the cell admits, times the cells. 0 means no limit.
+	// While the stream's accepted requests end late: the requests per second that the cell admits. 0 means no limit.
 	LatenessRate float32 `protobuf:"fixed32,6,opt,name=lateness_rate,json=latenessRate,proto3" json:"lateness_rate,omitempty"`
 	// The least seconds that the stream's recent requests spent outside the stages, in hops and commits.
 	TransitTime   float32 `protobuf:"fixed32,7,opt,name=transit_time,json=transitTime,proto3" json:"transit_time,omitempty"`
@@ -698,7 +962,7 @@ type StreamGrant struct {
 
 func (x *StreamGrant) Reset() {
 	*x = StreamGrant{}
-	mi := &file_internal_protocol_wire_admission_proto_msgTypes[6]
+	mi := &file_internal_protocol_wire_admission_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -710,7 +974,7 @@ func (x *StreamGrant) String() string {
 func (*StreamGrant) ProtoMessage() {}
 
 func (x *StreamGrant) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_wire_admission_proto_msgTypes[6]
+	mi := &file_internal_protocol_wire_admission_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -723,19 +987,12 @@ func (x *StreamGrant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamGrant.ProtoReflect.Descriptor instead.
 func (*StreamGrant) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_wire_admission_proto_rawDescGZIP(), []int{6}
+	return file_internal_protocol_wire_admission_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *StreamGrant) GetStream() uint32 {
 	if x != nil {
 		return x.Stream
-	}
-	return 0
-}
-
-func (x *StreamGrant) GetShare() float32 {
-	if x != nil {
-		return x.Share
 	}
 	return 0
 }
@@ -780,29 +1037,60 @@ var File_internal_protocol_wire_admission_proto protoreflect.FileDescriptor
 const file_internal_protocol_wire_admission_proto_rawDesc = "" +
 	"\n" +
 	"&internal/protocol/wire/admission.proto\x12\n" +
-	"vireo.wire\"\xb9\x02\n" +
+	"vireo.wire\"\xc0\x03\n" +
 	"\x06Demand\x12\x1a\n" +
-	"\bsequence\x18\x01 \x01(\x04R\bsequence\x122\n" +
-	"\astreams\x18\x02 \x03(\v2\x18.vireo.wire.StreamDemandR\astreams\x12\x16\n" +
-	"\x06visits\x18\n" +
-	" \x03(\x02R\x06visits\x12\x1b\n" +
-	"\titem_work\x18\r \x03(\x02R\bitemWork\x12!\n" +
+	"\bsequence\x18\x01 \x01(\x04R\bsequence\x120\n" +
+	"\x14needs_complete_grant\x18\x03 \x01(\bR\x12needsCompleteGrant\x12!\n" +
+	"\fneeds_tables\x18\x04 \x01(\bR\vneedsTables\x12#\n" +
+	"\rcell_requests\x18\x05 \x01(\rR\fcellRequests\x12-\n" +
+	"\x12partition_requests\x18\x06 \x01(\rR\x11partitionRequests\x121\n" +
+	"\aclasses\x18\a \x03(\v2\x17.vireo.wire.ClassDemandR\aclasses\x122\n" +
+	"\astreams\x18\x02 \x03(\v2\x18.vireo.wire.StreamDemandR\astreams\x12@\n" +
+	"\x0flimited_streams\x18\b \x03(\v2\x17.vireo.wire.StreamGrantR\x0elimitedStreams\x12!\n" +
 	"\frefused_work\x18\v \x03(\x02R\vrefusedWork\x12%\n" +
-	"\x0erefused_visits\x18\x0e \x03(\x02R\rrefusedVisits\x12)\n" +
-	"\x10refused_reserved\x18\x0f \x03(\x02R\x0frefusedReserved\x125\n" +
-	"\baccounts\x18\f \x03(\v2\x19.vireo.wire.AccountDemandR\baccounts\"W\n" +
-	"\rAccountDemand\x12#\n" +
-	"\radmitted_work\x18\x01 \x03(\x02R\fadmittedWork\x12!\n" +
-	"\fblocked_work\x18\x02 \x03(\x02R\vblockedWork\"\xad\x01\n" +
+	"\x0erefused_visits\x18\x0e \x03(\x02R\rrefusedVisits\"\xb4\x02\n" +
+	"\vClassDemand\x12\x1f\n" +
+	"\vdeadline_us\x18\x01 \x01(\x03R\n" +
+	"deadlineUs\x12\x12\n" +
+	"\x04tier\x18\x02 \x01(\rR\x04tier\x12\x16\n" +
+	"\x06visits\x18\x03 \x03(\x02R\x06visits\x12\x1b\n" +
+	"\titem_work\x18\x04 \x03(\x02R\bitemWork\x12#\n" +
+	"\radmitted_work\x18\x05 \x03(\x02R\fadmittedWork\x12%\n" +
+	"\x0erefused_visits\x18\x06 \x03(\x02R\rrefusedVisits\x12!\n" +
+	"\frefused_work\x18\a \x03(\x02R\vrefusedWork\x12)\n" +
+	"\x10refused_reserved\x18\b \x03(\x02R\x0frefusedReserved\x12!\n" +
+	"\fblocked_work\x18\t \x03(\x02R\vblockedWork\"\xe5\x02\n" +
 	"\fStreamDemand\x12\x16\n" +
 	"\x06stream\x18\x01 \x01(\rR\x06stream\x12\x1a\n" +
-	"\brequests\x18\x02 \x01(\rR\brequests\x12\x1d\n" +
+	"\brequests\x18\x02 \x01(\rR\brequests\x12%\n" +
+	"\x0eusual_requests\x18\x03 \x01(\x02R\rusualRequests\x12\x1d\n" +
 	"\n" +
-	"stage_work\x18\x05 \x03(\x02R\tstageWork\x12%\n" +
-	"\x0eusual_requests\x18\x06 \x01(\x02R\rusualRequests\x12#\n" +
-	"\rlateness_rate\x18\a \x01(\x02R\flatenessRate\"\x96\b\n" +
+	"stage_work\x18\x04 \x03(\x02R\tstageWork\x12\x1a\n" +
+	"\breserved\x18\x05 \x01(\x02R\breserved\x12\x14\n" +
+	"\x05burst\x18\x06 \x01(\x02R\x05burst\x12\x1a\n" +
+	"\badmitted\x18\a \x01(\x02R\badmitted\x12\x18\n" +
+	"\asurplus\x18\b \x01(\x02R\asurplus\x12\x14\n" +
+	"\x05limit\x18\t \x01(\x02R\x05limit\x12&\n" +
+	"\x0fis_rate_limited\x18\n" +
+	" \x01(\bR\risRateLimited\x125\n" +
+	"\bprevious\x18\v \x01(\v2\x19.vireo.wire.StreamAccountR\bprevious\"\xbb\x01\n" +
+	"\rStreamAccount\x12\x16\n" +
+	"\x06stream\x18\x01 \x01(\rR\x06stream\x12\x14\n" +
+	"\x05share\x18\x02 \x01(\x02R\x05share\x12\x1a\n" +
+	"\breserved\x18\x03 \x01(\x02R\breserved\x12\x14\n" +
+	"\x05burst\x18\x04 \x01(\x02R\x05burst\x12\x1a\n" +
+	"\badmitted\x18\x05 \x01(\x02R\badmitted\x12\x18\n" +
+	"\asurplus\x18\x06 \x01(\x02R\asurplus\x12\x14\n" +
+	"\x05limit\x18\a \x01(\x02R\x05limit\"\xd0\t\n" +
 	"\x05Grant\x12\x1a\n" +
-	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12!\n" +
+	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12#\n" +
+	"\rbase_sequence\x18\x03 \x01(\x04R\fbaseSequence\x12\x1c\n" +
+	"\tpartition\x18\a \x01(\rR\tpartition\x12\x1b\n" +
+	"\tkey_share\x18\t \x01(\x02R\bkeyShare\x12%\n" +
+	"\x0etable_priority\x18\n" +
+	" \x01(\rR\rtablePriority\x12#\n" +
+	"\rgateway_count\x18\v \x01(\rR\fgatewayCount\x12\x14\n" +
+	"\x05share\x18\f \x01(\x02R\x05share\x12!\n" +
 	"\frefusal_code\x18\x02 \x01(\tR\vrefusalCode\x12-\n" +
 	"\x12unavailable_stages\x18\x1e \x01(\rR\x11unavailableStages\x12'\n" +
 	"\x0fblocked_streams\x18\x19 \x03(\rR\x0eblockedStreams\x12)\n" +
@@ -811,9 +1099,9 @@ const file_internal_protocol_wire_admission_proto_rawDesc = "" +
 	"\x12class_deadlines_us\x18\x12 \x03(\x03R\x10classDeadlinesUs\x12\x1d\n" +
 	"\n" +
 	"setup_work\x18\b \x03(\x02R\tsetupWork\x124\n" +
-	"\baccounts\x18\x13 \x03(\v2\x18.vireo.wire.AccountGrantR\baccounts\x121\n" +
-	"\astreams\x18\r \x03(\v2\x17.vireo.wire.StreamGrantR\astreams\x12#\n" +
-	"\rdefault_share\x18\x0e \x01(\x02R\fdefaultShare\x12\x14\n" +
+	"\baccounts\x18\x13 \x03(\v2\x18.vireo.wire.AccountGrantR\baccounts\x12B\n" +
+	"\x0fstream_accounts\x18\x0e \x03(\v2\x19.vireo.wire.StreamAccountR\x0estreamAccounts\x121\n" +
+	"\astreams\x18\r \x03(\v2\x17.vireo.wire.StreamGrantR\astreams\x12\x14\n" +
 	"\x05bytes\x18\x04 \x01(\x03R\x05bytes\x12%\n" +
 	"\x0ereserved_bytes\x18\x14 \x01(\x03R\rreservedBytes\x12.\n" +
 	"\x13large_payload_bytes\x18\x06 \x01(\x03R\x11largePayloadBytes\x12?\n" +
@@ -821,8 +1109,7 @@ const file_internal_protocol_wire_admission_proto_rawDesc = "" +
 	"\x19route_large_payload_bytes\x18  \x03(\v2-.vireo.wire.Grant.RouteLargePayloadBytesEntryR\x16routeLargePayloadBytes\x125\n" +
 	"\x17streams_over_byte_share\x18\x16 \x03(\rR\x14streamsOverByteShare\x12\x1f\n" +
 	"\vstage_bytes\x18\x1f \x03(\x03R\n" +
-	"stageBytes\x12%\n" +
-	"\x0eexpected_bytes\x18\x11 \x01(\x03R\rexpectedBytes\x129\n" +
+	"stageBytes\x129\n" +
 	"\fstage_quotas\x18! \x03(\v2\x16.vireo.wire.QuotaGrantR\vstageQuotas\x12=\n" +
 	"\x0eplatform_quota\x18\" \x01(\v2\x16.vireo.wire.QuotaGrantR\rplatformQuota\x1aI\n" +
 	"\x1bRouteLargePayloadBytesEntry\x12\x10\n" +
@@ -837,10 +1124,9 @@ const file_internal_protocol_wire_admission_proto_rawDesc = "" +
 	"\bbacklogs\x18\x01 \x03(\x02R\bbacklogs\x12%\n" +
 	"\x0ebacklog_limits\x18\x02 \x03(\x02R\rbacklogLimits\x12\x18\n" +
 	"\aworkers\x18\x03 \x03(\x02R\aworkers\x12\x1c\n" +
-	"\toverloads\x18\x04 \x03(\x02R\toverloads\"\x8c\x02\n" +
+	"\toverloads\x18\x04 \x03(\x02R\toverloads\"\xf6\x01\n" +
 	"\vStreamGrant\x12\x16\n" +
-	"\x06stream\x18\x01 \x01(\rR\x06stream\x12\x14\n" +
-	"\x05share\x18\x02 \x01(\x02R\x05share\x123\n" +
+	"\x06stream\x18\x01 \x01(\rR\x06stream\x123\n" +
 	"\x15reservation_shortfall\x18\x03 \x01(\x02R\x14reservationShortfall\x12 \n" +
 	"\vcorrections\x18\x04 \x03(\x02R\vcorrections\x120\n" +
 	"\x14is_model_pessimistic\x18\x05 \x01(\bR\x12isModelPessimistic\x12#\n" +
@@ -865,31 +1151,35 @@ func file_internal_protocol_wire_admission_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_protocol_wire_admission_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_protocol_wire_admission_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_internal_protocol_wire_admission_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_internal_protocol_wire_admission_proto_goTypes = []any{
 	(AdmissionKind)(0),    // 0: vireo.wire.AdmissionKind
 	(*Demand)(nil),        // 1: vireo.wire.Demand
-	(*AccountDemand)(nil), // 2: vireo.wire.AccountDemand
+	(*ClassDemand)(nil),   // 2: vireo.wire.ClassDemand
 	(*StreamDemand)(nil),  // 3: vireo.wire.StreamDemand
-	(*Grant)(nil),         // 4: vireo.wire.Grant
-	(*QuotaGrant)(nil),    // 5: vireo.wire.QuotaGrant
-	(*AccountGrant)(nil),  // 6: vireo.wire.AccountGrant
-	(*StreamGrant)(nil),   // 7: vireo.wire.StreamGrant
-	nil,                   // 8: vireo.wire.Grant.RouteLargePayloadBytesEntry
+	(*StreamAccount)(nil), // 4: vireo.wire.StreamAccount
+	(*Grant)(nil),         // 5: vireo.wire.Grant
+	(*QuotaGrant)(nil),    // 6: vireo.wire.QuotaGrant
+	(*AccountGrant)(nil),  // 7: vireo.wire.AccountGrant
+	(*StreamGrant)(nil),   // 8: vireo.wire.StreamGrant
+	nil,                   // 9: vireo.wire.Grant.RouteLargePayloadBytesEntry
 }
 var file_internal_protocol_wire_admission_proto_depIdxs = []int32{
-	3, // 0: vireo.wire.Demand.streams:type_name -> vireo.wire.StreamDemand
-	2, // 1: vireo.wire.Demand.accounts:type_name -> vireo.wire.AccountDemand
-	6, // 2: vireo.wire.Grant.accounts:type_name -> vireo.wire.AccountGrant
-	7, // 3: vireo.wire.Grant.streams:type_name -> vireo.wire.StreamGrant
-	8, // 4: vireo.wire.Grant.route_large_payload_bytes:type_name -> vireo.wire.Grant.RouteLargePayloadBytesEntry
-	5, // 5: vireo.wire.Grant.stage_quotas:type_name -> vireo.wire.QuotaGrant
-	5, // 6: vireo.wire.Grant.platform_quota:type_name -> vireo.wire.QuotaGrant
-	7, // [7:7] is the sub-list for method output_type
-	7, // [7:7] is the sub-list for method input_type
-	7, // [7:7] is the sub-list for extension type_name
-	7, // [7:7] is the sub-list for extension extendee
-	0, // [0:7] is the sub-list for field type_name
+	2,  // 0: vireo.wire.Demand.classes:type_name -> vireo.wire.ClassDemand
+	3,  // 1: vireo.wire.Demand.streams:type_name -> vireo.wire.StreamDemand
+	8,  // 2: vireo.wire.Demand.limited_streams:type_name -> vireo.wire.StreamGrant
+	4,  // 3: vireo.wire.StreamDemand.previous:type_name -> vireo.wire.StreamAccount
+	7,  // 4: vireo.wire.Grant.accounts:type_name -> vireo.wire.AccountGrant
+	4,  // 5: vireo.wire.Grant.stream_accounts:type_name -> vireo.wire.StreamAccount
+	8,  // 6: vireo.wire.Grant.streams:type_name -> vireo.wire.StreamGrant
+	9,  // 7: vireo.wire.Grant.route_large_payload_bytes:type_name -> vireo.wire.Grant.RouteLargePayloadBytesEntry
+	6,  // 8: vireo.wire.Grant.stage_quotas:type_name -> vireo.wire.QuotaGrant
+	6,  // 9: vireo.wire.Grant.platform_quota:type_name -> vireo.wire.QuotaGrant
+	10, // [10:10] is the sub-list for method output_type
+	10, // [10:10] is the sub-list for method input_type
+	10, // [10:10] is the sub-list for extension type_name
+	10, // [10:10] is the sub-list for extension extendee
+	0,  // [0:10] is the sub-list for field type_name
 }
 
 func init() { file_internal_protocol_wire_admission_proto_init() }
@@ -903,7 +1193,7 @@ func file_internal_protocol_wire_admission_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_protocol_wire_admission_proto_rawDesc), len(file_internal_protocol_wire_admission_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   8,
+			NumMessages:   9,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -51,67 +51,79 @@ func (m *Demand) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if len(m.RefusedReserved) > 0 {
-		for iNdEx := len(m.RefusedReserved) - 1; iNdEx >= 0; iNdEx-- {
-			f1 := math.Float32bits(float32(m.RefusedReserved[iNdEx]))
-			i -= 4
-			binary.LittleEndian.PutUint32(dAtA[i:], uint32(f1))
-		}
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.RefusedReserved)*4))
-		i--
-		dAtA[i] = 0x7a
-	}
 	if len(m.RefusedVisits) > 0 {
 		for iNdEx := len(m.RefusedVisits) - 1; iNdEx >= 0; iNdEx-- {
-			f2 := math.Float32bits(float32(m.RefusedVisits[iNdEx]))
+			f1 := math.Float32bits(float32(m.RefusedVisits[iNdEx]))
 			i -= 4
-			binary.LittleEndian.PutUint32(dAtA[i:], uint32(f2))
+			binary.LittleEndian.PutUint32(dAtA[i:], uint32(f1))
 		}
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.RefusedVisits)*4))
 		i--
 		dAtA[i] = 0x72
 	}
-	if len(m.ItemWork) > 0 {
-		for iNdEx := len(m.ItemWork) - 1; iNdEx >= 0; iNdEx-- {
-			f3 := math.Float32bits(float32(m.ItemWork[iNdEx]))
+	if len(m.RefusedWork) > 0 {
+		for iNdEx := len(m.RefusedWork) - 1; iNdEx >= 0; iNdEx-- {
+			f2 := math.Float32bits(float32(m.RefusedWork[iNdEx]))
 			i -= 4
-			binary.LittleEndian.PutUint32(dAtA[i:], uint32(f3))
+			binary.LittleEndian.PutUint32(dAtA[i:], uint32(f2))
 		}
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.ItemWork)*4))
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.RefusedWork)*4))
 		i--
-		dAtA[i] = 0x6a
+		dAtA[i] = 0x5a
 	}
-	if len(m.Accounts) > 0 {
-		for iNdEx := len(m.Accounts) - 1; iNdEx >= 0; iNdEx-- {
-			size, err := m.Accounts[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+	if len(m.LimitedStreams) > 0 {
+		for iNdEx := len(m.LimitedStreams) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.LimitedStreams[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
 			if err != nil {
 				return 0, err
 			}
 			i -= size
 			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
 			i--
-			dAtA[i] = 0x62
+			dAtA[i] = 0x42
 		}
 	}
-	if len(m.RefusedWork) > 0 {
-		for iNdEx := len(m.RefusedWork) - 1; iNdEx >= 0; iNdEx-- {
-			f4 := math.Float32bits(float32(m.RefusedWork[iNdEx]))
-			i -= 4
-			binary.LittleEndian.PutUint32(dAtA[i:], uint32(f4))
+	if len(m.Classes) > 0 {
+		for iNdEx := len(m.Classes) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.Classes[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x3a
 		}
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.RefusedWork)*4))
-		i--
-		dAtA[i] = 0x5a
 	}
-	if len(m.Visits) > 0 {
-		for iNdEx := len(m.Visits) - 1; iNdEx >= 0; iNdEx-- {
-			f5 := math.Float32bits(float32(m.Visits[iNdEx]))
-			i -= 4
-			binary.LittleEndian.PutUint32(dAtA[i:], uint32(f5))
-		}
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Visits)*4))
+	if m.PartitionRequests != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PartitionRequests))
 		i--
-		dAtA[i] = 0x52
+		dAtA[i] = 0x30
+	}
+	if m.CellRequests != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CellRequests))
+		i--
+		dAtA[i] = 0x28
+	}
+	if m.NeedsTables {
+		i--
+		if m.NeedsTables {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x20
+	}
+	if m.NeedsCompleteGrant {
+		i--
+		if m.NeedsCompleteGrant {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x18
 	}
 	if len(m.Streams) > 0 {
 		for iNdEx := len(m.Streams) - 1; iNdEx >= 0; iNdEx-- {
@@ -133,7 +145,7 @@ func (m *Demand) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	return len(dAtA) - i, nil
 }
 
-func (m *AccountDemand) MarshalVT() (dAtA []byte, err error) {
+func (m *ClassDemand) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
 	}
@@ -146,12 +158,12 @@ func (m *AccountDemand) MarshalVT() (dAtA []byte, err error) {
 	return dAtA[:n], nil
 }
 
-func (m *AccountDemand) MarshalToVT(dAtA []byte) (int, error) {
+func (m *ClassDemand) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
 }
 
-func (m *AccountDemand) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+func (m *ClassDemand) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m == nil {
 		return 0, nil
 	}
@@ -171,17 +183,77 @@ func (m *AccountDemand) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		}
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.BlockedWork)*4))
 		i--
-		dAtA[i] = 0x12
+		dAtA[i] = 0x4a
 	}
-	if len(m.AdmittedWork) > 0 {
-		for iNdEx := len(m.AdmittedWork) - 1; iNdEx >= 0; iNdEx-- {
-			f2 := math.Float32bits(float32(m.AdmittedWork[iNdEx]))
+	if len(m.RefusedReserved) > 0 {
+		for iNdEx := len(m.RefusedReserved) - 1; iNdEx >= 0; iNdEx-- {
+			f2 := math.Float32bits(float32(m.RefusedReserved[iNdEx]))
 			i -= 4
 			binary.LittleEndian.PutUint32(dAtA[i:], uint32(f2))
 		}
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.RefusedReserved)*4))
+		i--
+		dAtA[i] = 0x42
+	}
+	if len(m.RefusedWork) > 0 {
+		for iNdEx := len(m.RefusedWork) - 1; iNdEx >= 0; iNdEx-- {
+			f3 := math.Float32bits(float32(m.RefusedWork[iNdEx]))
+			i -= 4
+			binary.LittleEndian.PutUint32(dAtA[i:], uint32(f3))
+		}
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.RefusedWork)*4))
+		i--
+		dAtA[i] = 0x3a
+	}
+	if len(m.RefusedVisits) > 0 {
+		for iNdEx := len(m.RefusedVisits) - 1; iNdEx >= 0; iNdEx-- {
+			f4 := math.Float32bits(float32(m.RefusedVisits[iNdEx]))
+			i -= 4
+			binary.LittleEndian.PutUint32(dAtA[i:], uint32(f4))
+		}
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.RefusedVisits)*4))
+		i--
+		dAtA[i] = 0x32
+	}
+	if len(m.AdmittedWork) > 0 {
+		for iNdEx := len(m.AdmittedWork) - 1; iNdEx >= 0; iNdEx-- {
+			f5 := math.Float32bits(float32(m.AdmittedWork[iNdEx]))
+			i -= 4
+			binary.LittleEndian.PutUint32(dAtA[i:], uint32(f5))
+		}
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.AdmittedWork)*4))
 		i--
-		dAtA[i] = 0xa
+		dAtA[i] = 0x2a
+	}
+	if len(m.ItemWork) > 0 {
+		for iNdEx := len(m.ItemWork) - 1; iNdEx >= 0; iNdEx-- {
+			f6 := math.Float32bits(float32(m.ItemWork[iNdEx]))
+			i -= 4
+			binary.LittleEndian.PutUint32(dAtA[i:], uint32(f6))
+		}
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.ItemWork)*4))
+		i--
+		dAtA[i] = 0x22
+	}
+	if len(m.Visits) > 0 {
+		for iNdEx := len(m.Visits) - 1; iNdEx >= 0; iNdEx-- {
+			f7 := math.Float32bits(float32(m.Visits[iNdEx]))
+			i -= 4
+			binary.LittleEndian.PutUint32(dAtA[i:], uint32(f7))
+		}
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Visits)*4))
+		i--
+		dAtA[i] = 0x1a
+	}
+	if m.Tier != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Tier))
+		i--
+		dAtA[i] = 0x10
+	}
+	if m.DeadlineUs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DeadlineUs))
+		i--
+		dAtA[i] = 0x8
 	}
 	return len(dAtA) - i, nil
 }
@@ -216,17 +288,55 @@ func (m *StreamDemand) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.LatenessRate != 0 {
+	if m.Previous != nil {
+		size, err := m.Previous.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x5a
+	}
+	if m.IsRateLimited {
+		i--
+		if m.IsRateLimited {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x50
+	}
+	if m.Limit != 0 {
 		i -= 4
-		binary.LittleEndian.PutUint32(dAtA[i:], uint32(math.Float32bits(float32(m.LatenessRate))))
+		binary.LittleEndian.PutUint32(dAtA[i:], uint32(math.Float32bits(float32(m.Limit))))
+		i--
+		dAtA[i] = 0x4d
+	}
+	if m.Surplus != 0 {
+		i -= 4
+		binary.LittleEndian.PutUint32(dAtA[i:], uint32(math.Float32bits(float32(m.Surplus))))
+		i--
+		dAtA[i] = 0x45
+	}
+	if m.Admitted != 0 {
+		i -= 4
+		binary.LittleEndian.PutUint32(dAtA[i:], uint32(math.Float32bits(float32(m.Admitted))))
 		i--
 		dAtA[i] = 0x3d
 	}
-	if m.UsualRequests != 0 {
+	if m.Burst != 0 {
 		i -= 4
-		binary.LittleEndian.PutUint32(dAtA[i:], uint32(math.Float32bits(float32(m.UsualRequests))))
+		binary.LittleEndian.PutUint32(dAtA[i:], uint32(math.Float32bits(float32(m.Burst))))
 		i--
 		dAtA[i] = 0x35
+	}
+	if m.Reserved != 0 {
+		i -= 4
+		binary.LittleEndian.PutUint32(dAtA[i:], uint32(math.Float32bits(float32(m.Reserved))))
+		i--
+		dAtA[i] = 0x2d
 	}
 	if len(m.StageWork) > 0 {
 		for iNdEx := len(m.StageWork) - 1; iNdEx >= 0; iNdEx-- {
@@ -236,12 +346,92 @@ func (m *StreamDemand) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		}
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.StageWork)*4))
 		i--
-		dAtA[i] = 0x2a
+		dAtA[i] = 0x22
+	}
+	if m.UsualRequests != 0 {
+		i -= 4
+		binary.LittleEndian.PutUint32(dAtA[i:], uint32(math.Float32bits(float32(m.UsualRequests))))
+		i--
+		dAtA[i] = 0x1d
 	}
 	if m.Requests != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Requests))
 		i--
 		dAtA[i] = 0x10
+	}
+	if m.Stream != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Stream))
+		i--
+		dAtA[i] = 0x8
+	}
+	return len(dAtA) - i, nil
+}
+
+func (m *StreamAccount) MarshalVT() (dAtA []byte, err error) {
+	if m == nil {
+		return nil, nil
+	}
+	size := m.SizeVT()
+	dAtA = make([]byte, size)
+	n, err := m.MarshalToSizedBufferVT(dAtA[:size])
+	if err != nil {
+		return nil, err
+	}
+	return dAtA[:n], nil
+}
+
+func (m *StreamAccount) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *StreamAccount) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	if m == nil {
+		return 0, nil
+	}
+	i := len(dAtA)
+	_ = i
+	var l int
+	_ = l
+	if m.unknownFields != nil {
+		i -= len(m.unknownFields)
+		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Limit != 0 {
+		i -= 4
+		binary.LittleEndian.PutUint32(dAtA[i:], uint32(math.Float32bits(float32(m.Limit))))
+		i--
+		dAtA[i] = 0x3d
+	}
+	if m.Surplus != 0 {
+		i -= 4
+		binary.LittleEndian.PutUint32(dAtA[i:], uint32(math.Float32bits(float32(m.Surplus))))
+		i--
+		dAtA[i] = 0x35
+	}
+	if m.Admitted != 0 {
+		i -= 4
+		binary.LittleEndian.PutUint32(dAtA[i:], uint32(math.Float32bits(float32(m.Admitted))))
+		i--
+		dAtA[i] = 0x2d
+	}
+	if m.Burst != 0 {
+		i -= 4
+		binary.LittleEndian.PutUint32(dAtA[i:], uint32(math.Float32bits(float32(m.Burst))))
+		i--
+		dAtA[i] = 0x25
+	}
+	if m.Reserved != 0 {
+		i -= 4
+		binary.LittleEndian.PutUint32(dAtA[i:], uint32(math.Float32bits(float32(m.Reserved))))
+		i--
+		dAtA[i] = 0x1d
+	}
+	if m.Share != 0 {
+		i -= 4
+		binary.LittleEndian.PutUint32(dAtA[i:], uint32(math.Float32bits(float32(m.Share))))
+		i--
+		dAtA[i] = 0x15
 	}
 	if m.Stream != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Stream))
@@ -456,18 +646,17 @@ func (m *Grant) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x92
 	}
-	if m.ExpectedBytes != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ExpectedBytes))
-		i--
-		dAtA[i] = 0x1
-		i--
-		dAtA[i] = 0x88
-	}
-	if m.DefaultShare != 0 {
-		i -= 4
-		binary.LittleEndian.PutUint32(dAtA[i:], uint32(math.Float32bits(float32(m.DefaultShare))))
-		i--
-		dAtA[i] = 0x75
+	if len(m.StreamAccounts) > 0 {
+		for iNdEx := len(m.StreamAccounts) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.StreamAccounts[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x72
+		}
 	}
 	if len(m.Streams) > 0 {
 		for iNdEx := len(m.Streams) - 1; iNdEx >= 0; iNdEx-- {
@@ -481,6 +670,28 @@ func (m *Grant) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			dAtA[i] = 0x6a
 		}
 	}
+	if m.Share != 0 {
+		i -= 4
+		binary.LittleEndian.PutUint32(dAtA[i:], uint32(math.Float32bits(float32(m.Share))))
+		i--
+		dAtA[i] = 0x65
+	}
+	if m.GatewayCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.GatewayCount))
+		i--
+		dAtA[i] = 0x58
+	}
+	if m.TablePriority != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TablePriority))
+		i--
+		dAtA[i] = 0x50
+	}
+	if m.KeyShare != 0 {
+		i -= 4
+		binary.LittleEndian.PutUint32(dAtA[i:], uint32(math.Float32bits(float32(m.KeyShare))))
+		i--
+		dAtA[i] = 0x4d
+	}
 	if len(m.SetupWork) > 0 {
 		for iNdEx := len(m.SetupWork) - 1; iNdEx >= 0; iNdEx-- {
 			f9 := math.Float32bits(float32(m.SetupWork[iNdEx]))
@@ -490,6 +701,11 @@ func (m *Grant) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.SetupWork)*4))
 		i--
 		dAtA[i] = 0x42
+	}
+	if m.Partition != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Partition))
+		i--
+		dAtA[i] = 0x38
 	}
 	if m.LargePayloadBytes != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LargePayloadBytes))
@@ -507,6 +723,11 @@ func (m *Grant) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Bytes))
 		i--
 		dAtA[i] = 0x20
+	}
+	if m.BaseSequence != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.BaseSequence))
+		i--
+		dAtA[i] = 0x18
 	}
 	if len(m.RefusalCode) > 0 {
 		i -= len(m.RefusalCode)
@@ -718,12 +939,6 @@ func (m *StreamGrant) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x1d
 	}
-	if m.Share != 0 {
-		i -= 4
-		binary.LittleEndian.PutUint32(dAtA[i:], uint32(math.Float32bits(float32(m.Share))))
-		i--
-		dAtA[i] = 0x15
-	}
 	if m.Stream != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Stream))
 		i--
@@ -747,39 +962,69 @@ func (m *Demand) SizeVT() (n int) {
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
-	if len(m.Visits) > 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(len(m.Visits)*4)) + len(m.Visits)*4
+	if m.NeedsCompleteGrant {
+		n += 2
 	}
-	if len(m.RefusedWork) > 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(len(m.RefusedWork)*4)) + len(m.RefusedWork)*4
+	if m.NeedsTables {
+		n += 2
 	}
-	if len(m.Accounts) > 0 {
-		for _, e := range m.Accounts {
+	if m.CellRequests != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.CellRequests))
+	}
+	if m.PartitionRequests != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.PartitionRequests))
+	}
+	if len(m.Classes) > 0 {
+		for _, e := range m.Classes {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
-	if len(m.ItemWork) > 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(len(m.ItemWork)*4)) + len(m.ItemWork)*4
+	if len(m.LimitedStreams) > 0 {
+		for _, e := range m.LimitedStreams {
+			l = e.SizeVT()
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	if len(m.RefusedWork) > 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(len(m.RefusedWork)*4)) + len(m.RefusedWork)*4
 	}
 	if len(m.RefusedVisits) > 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(len(m.RefusedVisits)*4)) + len(m.RefusedVisits)*4
-	}
-	if len(m.RefusedReserved) > 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(len(m.RefusedReserved)*4)) + len(m.RefusedReserved)*4
 	}
 	n += len(m.unknownFields)
 	return n
 }
 
-func (m *AccountDemand) SizeVT() (n int) {
+func (m *ClassDemand) SizeVT() (n int) {
 	if m == nil {
 		return 0
 	}
 	var l int
 	_ = l
+	if m.DeadlineUs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.DeadlineUs))
+	}
+	if m.Tier != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Tier))
+	}
+	if len(m.Visits) > 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(len(m.Visits)*4)) + len(m.Visits)*4
+	}
+	if len(m.ItemWork) > 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(len(m.ItemWork)*4)) + len(m.ItemWork)*4
+	}
 	if len(m.AdmittedWork) > 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(len(m.AdmittedWork)*4)) + len(m.AdmittedWork)*4
+	}
+	if len(m.RefusedVisits) > 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(len(m.RefusedVisits)*4)) + len(m.RefusedVisits)*4
+	}
+	if len(m.RefusedWork) > 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(len(m.RefusedWork)*4)) + len(m.RefusedWork)*4
+	}
+	if len(m.RefusedReserved) > 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(len(m.RefusedReserved)*4)) + len(m.RefusedReserved)*4
 	}
 	if len(m.BlockedWork) > 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(len(m.BlockedWork)*4)) + len(m.BlockedWork)*4
@@ -800,13 +1045,63 @@ func (m *StreamDemand) SizeVT() (n int) {
 	if m.Requests != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Requests))
 	}
-	if len(m.StageWork) > 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(len(m.StageWork)*4)) + len(m.StageWork)*4
-	}
 	if m.UsualRequests != 0 {
 		n += 5
 	}
-	if m.LatenessRate != 0 {
+	if len(m.StageWork) > 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(len(m.StageWork)*4)) + len(m.StageWork)*4
+	}
+	if m.Reserved != 0 {
+		n += 5
+	}
+	if m.Burst != 0 {
+		n += 5
+	}
+	if m.Admitted != 0 {
+		n += 5
+	}
+	if m.Surplus != 0 {
+		n += 5
+	}
+	if m.Limit != 0 {
+		n += 5
+	}
+	if m.IsRateLimited {
+		n += 2
+	}
+	if m.Previous != nil {
+		l = m.Previous.SizeVT()
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	n += len(m.unknownFields)
+	return n
+}
+
+func (m *StreamAccount) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.Stream != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Stream))
+	}
+	if m.Share != 0 {
+		n += 5
+	}
+	if m.Reserved != 0 {
+		n += 5
+	}
+	if m.Burst != 0 {
+		n += 5
+	}
+	if m.Admitted != 0 {
+		n += 5
+	}
+	if m.Surplus != 0 {
+		n += 5
+	}
+	if m.Limit != 0 {
 		n += 5
 	}
 	n += len(m.unknownFields)
@@ -826,6 +1121,9 @@ func (m *Grant) SizeVT() (n int) {
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.BaseSequence != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.BaseSequence))
+	}
 	if m.Bytes != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Bytes))
 	}
@@ -836,8 +1134,23 @@ func (m *Grant) SizeVT() (n int) {
 	if m.LargePayloadBytes != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.LargePayloadBytes))
 	}
+	if m.Partition != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Partition))
+	}
 	if len(m.SetupWork) > 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(len(m.SetupWork)*4)) + len(m.SetupWork)*4
+	}
+	if m.KeyShare != 0 {
+		n += 5
+	}
+	if m.TablePriority != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.TablePriority))
+	}
+	if m.GatewayCount != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.GatewayCount))
+	}
+	if m.Share != 0 {
+		n += 5
 	}
 	if len(m.Streams) > 0 {
 		for _, e := range m.Streams {
@@ -845,11 +1158,11 @@ func (m *Grant) SizeVT() (n int) {
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
-	if m.DefaultShare != 0 {
-		n += 5
-	}
-	if m.ExpectedBytes != 0 {
-		n += 2 + protohelpers.SizeOfVarint(uint64(m.ExpectedBytes))
+	if len(m.StreamAccounts) > 0 {
+		for _, e := range m.StreamAccounts {
+			l = e.SizeVT()
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	if len(m.ClassDeadlinesUs) > 0 {
 		l = 0
@@ -969,9 +1282,6 @@ func (m *StreamGrant) SizeVT() (n int) {
 	if m.Stream != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Stream))
 	}
-	if m.Share != 0 {
-		n += 5
-	}
 	if m.ReservationShortfall != 0 {
 		n += 5
 	}
@@ -1073,60 +1383,152 @@ func (m *Demand) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
-		case 10:
-			if wireType == 5 {
-				var v uint32
-				if (iNdEx + 4) > l {
-					return io.ErrUnexpectedEOF
-				}
-				v = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
-				iNdEx += 4
-				v2 := float32(math.Float32frombits(v))
-				m.Visits = append(m.Visits, v2)
-			} else if wireType == 2 {
-				var packedLen int
-				for shift := uint(0); ; shift += 7 {
-					if shift >= 64 {
-						return protohelpers.ErrIntOverflow
-					}
-					if iNdEx >= l {
-						return io.ErrUnexpectedEOF
-					}
-					b := dAtA[iNdEx]
-					iNdEx++
-					packedLen |= int(b&0x7F) << shift
-					if b < 0x80 {
-						break
-					}
-				}
-				if packedLen < 0 {
-					return protohelpers.ErrInvalidLength
-				}
-				postIndex := iNdEx + packedLen
-				if postIndex < 0 {
-					return protohelpers.ErrInvalidLength
-				}
-				if postIndex > l {
-					return io.ErrUnexpectedEOF
-				}
-				var elementCount int
-				elementCount = packedLen / 4
-				if elementCount != 0 && len(m.Visits) == 0 {
-					m.Visits = make([]float32, 0, elementCount)
-				}
-				for iNdEx < postIndex {
-					var v uint32
-					if (iNdEx + 4) > l {
-						return io.ErrUnexpectedEOF
-					}
-					v = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
-					iNdEx += 4
-					v2 := float32(math.Float32frombits(v))
-					m.Visits = append(m.Visits, v2)
-				}
-			} else {
-				return fmt.Errorf("proto: wrong wireType = %d for field Visits", wireType)
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NeedsCompleteGrant", wireType)
 			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.NeedsCompleteGrant = bool(v != 0)
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NeedsTables", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.NeedsTables = bool(v != 0)
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CellRequests", wireType)
+			}
+			m.CellRequests = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.CellRequests |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PartitionRequests", wireType)
+			}
+			m.PartitionRequests = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.PartitionRequests |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 7:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Classes", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Classes = append(m.Classes, &ClassDemand{})
+			if err := m.Classes[len(m.Classes)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 8:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LimitedStreams", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.LimitedStreams = append(m.LimitedStreams, &StreamGrant{})
+			if err := m.LimitedStreams[len(m.LimitedStreams)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		case 11:
 			if wireType == 5 {
 				var v uint32
@@ -1180,94 +1582,6 @@ func (m *Demand) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field RefusedWork", wireType)
-			}
-		case 12:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Accounts", wireType)
-			}
-			var msglen int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				msglen |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			if msglen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + msglen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.Accounts = append(m.Accounts, &AccountDemand{})
-			if err := m.Accounts[len(m.Accounts)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
-				return err
-			}
-			iNdEx = postIndex
-		case 13:
-			if wireType == 5 {
-				var v uint32
-				if (iNdEx + 4) > l {
-					return io.ErrUnexpectedEOF
-				}
-				v = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
-				iNdEx += 4
-				v2 := float32(math.Float32frombits(v))
-				m.ItemWork = append(m.ItemWork, v2)
-			} else if wireType == 2 {
-				var packedLen int
-				for shift := uint(0); ; shift += 7 {
-					if shift >= 64 {
-						return protohelpers.ErrIntOverflow
-					}
-					if iNdEx >= l {
-						return io.ErrUnexpectedEOF
-					}
-					b := dAtA[iNdEx]
-					iNdEx++
-					packedLen |= int(b&0x7F) << shift
-					if b < 0x80 {
-						break
-					}
-				}
-				if packedLen < 0 {
-					return protohelpers.ErrInvalidLength
-				}
-				postIndex := iNdEx + packedLen
-				if postIndex < 0 {
-					return protohelpers.ErrInvalidLength
-				}
-				if postIndex > l {
-					return io.ErrUnexpectedEOF
-				}
-				var elementCount int
-				elementCount = packedLen / 4
-				if elementCount != 0 && len(m.ItemWork) == 0 {
-					m.ItemWork = make([]float32, 0, elementCount)
-				}
-				for iNdEx < postIndex {
-					var v uint32
-					if (iNdEx + 4) > l {
-						return io.ErrUnexpectedEOF
-					}
-					v = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
-					iNdEx += 4
-					v2 := float32(math.Float32frombits(v))
-					m.ItemWork = append(m.ItemWork, v2)
-				}
-			} else {
-				return fmt.Errorf("proto: wrong wireType = %d for field ItemWork", wireType)
 			}
 		case 14:
 			if wireType == 5 {
@@ -1323,7 +1637,96 @@ func (m *Demand) UnmarshalVTUnsafe(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field RefusedVisits", wireType)
 			}
-		case 15:
+		default:
+			iNdEx = preIndex
+			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
+			if err != nil {
+				return err
+			}
+			if (skippy < 0) || (iNdEx+skippy) < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if (iNdEx + skippy) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.unknownFields = append(m.unknownFields, dAtA[iNdEx:iNdEx+skippy]...)
+			iNdEx += skippy
+		}
+	}
+
+	if iNdEx > l {
+		return io.ErrUnexpectedEOF
+	}
+	return nil
+}
+func (m *ClassDemand) UnmarshalVTUnsafe(dAtA []byte) error {
+	l := len(dAtA)
+	iNdEx := 0
+	for iNdEx < l {
+		preIndex := iNdEx
+		var wire uint64
+		for shift := uint(0); ; shift += 7 {
+			if shift >= 64 {
+				return protohelpers.ErrIntOverflow
+			}
+			if iNdEx >= l {
+				return io.ErrUnexpectedEOF
+			}
+			b := dAtA[iNdEx]
+			iNdEx++
+			wire |= uint64(b&0x7F) << shift
+			if b < 0x80 {
+				break
+			}
+		}
+		fieldNum := int32(wire >> 3)
+		wireType := int(wire & 0x7)
+		if wireType == 4 {
+			return fmt.Errorf("proto: ClassDemand: wiretype end group for non-group")
+		}
+		if fieldNum <= 0 {
+			return fmt.Errorf("proto: ClassDemand: illegal tag %d (wire type %d)", fieldNum, wire)
+		}
+		switch fieldNum {
+		case 1:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DeadlineUs", wireType)
+			}
+			m.DeadlineUs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.DeadlineUs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 2:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Tier", wireType)
+			}
+			m.Tier = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Tier |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 3:
 			if wireType == 5 {
 				var v uint32
 				if (iNdEx + 4) > l {
@@ -1332,7 +1735,7 @@ func (m *Demand) UnmarshalVTUnsafe(dAtA []byte) error {
 				v = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
 				iNdEx += 4
 				v2 := float32(math.Float32frombits(v))
-				m.RefusedReserved = append(m.RefusedReserved, v2)
+				m.Visits = append(m.Visits, v2)
 			} else if wireType == 2 {
 				var packedLen int
 				for shift := uint(0); ; shift += 7 {
@@ -1361,8 +1764,8 @@ func (m *Demand) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 				var elementCount int
 				elementCount = packedLen / 4
-				if elementCount != 0 && len(m.RefusedReserved) == 0 {
-					m.RefusedReserved = make([]float32, 0, elementCount)
+				if elementCount != 0 && len(m.Visits) == 0 {
+					m.Visits = make([]float32, 0, elementCount)
 				}
 				for iNdEx < postIndex {
 					var v uint32
@@ -1372,63 +1775,66 @@ func (m *Demand) UnmarshalVTUnsafe(dAtA []byte) error {
 					v = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
 					iNdEx += 4
 					v2 := float32(math.Float32frombits(v))
-					m.RefusedReserved = append(m.RefusedReserved, v2)
+					m.Visits = append(m.Visits, v2)
 				}
 			} else {
-				return fmt.Errorf("proto: wrong wireType = %d for field RefusedReserved", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Visits", wireType)
 			}
-		default:
-			iNdEx = preIndex
-			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
-			if err != nil {
-				return err
+		case 4:
+			if wireType == 5 {
+				var v uint32
+				if (iNdEx + 4) > l {
+					return io.ErrUnexpectedEOF
+				}
+				v = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
+				iNdEx += 4
+				v2 := float32(math.Float32frombits(v))
+				m.ItemWork = append(m.ItemWork, v2)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				elementCount = packedLen / 4
+				if elementCount != 0 && len(m.ItemWork) == 0 {
+					m.ItemWork = make([]float32, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint32
+					if (iNdEx + 4) > l {
+						return io.ErrUnexpectedEOF
+					}
+					v = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
+					iNdEx += 4
+					v2 := float32(math.Float32frombits(v))
+					m.ItemWork = append(m.ItemWork, v2)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field ItemWork", wireType)
 			}
-			if (skippy < 0) || (iNdEx+skippy) < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if (iNdEx + skippy) > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.unknownFields = append(m.unknownFields, dAtA[iNdEx:iNdEx+skippy]...)
-			iNdEx += skippy
-		}
-	}
-
-	if iNdEx > l {
-		return io.ErrUnexpectedEOF
-	}
-	return nil
-}
-func (m *AccountDemand) UnmarshalVTUnsafe(dAtA []byte) error {
-	l := len(dAtA)
-	iNdEx := 0
-	for iNdEx < l {
-		preIndex := iNdEx
-		var wire uint64
-		for shift := uint(0); ; shift += 7 {
-			if shift >= 64 {
-				return protohelpers.ErrIntOverflow
-			}
-			if iNdEx >= l {
-				return io.ErrUnexpectedEOF
-			}
-			b := dAtA[iNdEx]
-			iNdEx++
-			wire |= uint64(b&0x7F) << shift
-			if b < 0x80 {
-				break
-			}
-		}
-		fieldNum := int32(wire >> 3)
-		wireType := int(wire & 0x7)
-		if wireType == 4 {
-			return fmt.Errorf("proto: AccountDemand: wiretype end group for non-group")
-		}
-		if fieldNum <= 0 {
-			return fmt.Errorf("proto: AccountDemand: illegal tag %d (wire type %d)", fieldNum, wire)
-		}
-		switch fieldNum {
-		case 1:
+		case 5:
 			if wireType == 5 {
 				var v uint32
 				if (iNdEx + 4) > l {
@@ -1482,7 +1888,169 @@ func (m *AccountDemand) UnmarshalVTUnsafe(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field AdmittedWork", wireType)
 			}
-		case 2:
+		case 6:
+			if wireType == 5 {
+				var v uint32
+				if (iNdEx + 4) > l {
+					return io.ErrUnexpectedEOF
+				}
+				v = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
+				iNdEx += 4
+				v2 := float32(math.Float32frombits(v))
+				m.RefusedVisits = append(m.RefusedVisits, v2)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				elementCount = packedLen / 4
+				if elementCount != 0 && len(m.RefusedVisits) == 0 {
+					m.RefusedVisits = make([]float32, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint32
+					if (iNdEx + 4) > l {
+						return io.ErrUnexpectedEOF
+					}
+					v = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
+					iNdEx += 4
+					v2 := float32(math.Float32frombits(v))
+					m.RefusedVisits = append(m.RefusedVisits, v2)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field RefusedVisits", wireType)
+			}
+		case 7:
+			if wireType == 5 {
+				var v uint32
+				if (iNdEx + 4) > l {
+					return io.ErrUnexpectedEOF
+				}
+				v = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
+				iNdEx += 4
+				v2 := float32(math.Float32frombits(v))
+				m.RefusedWork = append(m.RefusedWork, v2)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				elementCount = packedLen / 4
+				if elementCount != 0 && len(m.RefusedWork) == 0 {
+					m.RefusedWork = make([]float32, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint32
+					if (iNdEx + 4) > l {
+						return io.ErrUnexpectedEOF
+					}
+					v = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
+					iNdEx += 4
+					v2 := float32(math.Float32frombits(v))
+					m.RefusedWork = append(m.RefusedWork, v2)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field RefusedWork", wireType)
+			}
+		case 8:
+			if wireType == 5 {
+				var v uint32
+				if (iNdEx + 4) > l {
+					return io.ErrUnexpectedEOF
+				}
+				v = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
+				iNdEx += 4
+				v2 := float32(math.Float32frombits(v))
+				m.RefusedReserved = append(m.RefusedReserved, v2)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				elementCount = packedLen / 4
+				if elementCount != 0 && len(m.RefusedReserved) == 0 {
+					m.RefusedReserved = make([]float32, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint32
+					if (iNdEx + 4) > l {
+						return io.ErrUnexpectedEOF
+					}
+					v = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
+					iNdEx += 4
+					v2 := float32(math.Float32frombits(v))
+					m.RefusedReserved = append(m.RefusedReserved, v2)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field RefusedReserved", wireType)
+			}
+		case 9:
 			if wireType == 5 {
 				var v uint32
 				if (iNdEx + 4) > l {
@@ -1625,7 +2193,18 @@ func (m *StreamDemand) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
-		case 5:
+		case 3:
+			if wireType != 5 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UsualRequests", wireType)
+			}
+			var v uint32
+			if (iNdEx + 4) > l {
+				return io.ErrUnexpectedEOF
+			}
+			v = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
+			iNdEx += 4
+			m.UsualRequests = float32(math.Float32frombits(v))
+		case 4:
 			if wireType == 5 {
 				var v uint32
 				if (iNdEx + 4) > l {
@@ -1679,9 +2258,20 @@ func (m *StreamDemand) UnmarshalVTUnsafe(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field StageWork", wireType)
 			}
+		case 5:
+			if wireType != 5 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Reserved", wireType)
+			}
+			var v uint32
+			if (iNdEx + 4) > l {
+				return io.ErrUnexpectedEOF
+			}
+			v = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
+			iNdEx += 4
+			m.Reserved = float32(math.Float32frombits(v))
 		case 6:
 			if wireType != 5 {
-				return fmt.Errorf("proto: wrong wireType = %d for field UsualRequests", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Burst", wireType)
 			}
 			var v uint32
 			if (iNdEx + 4) > l {
@@ -1689,10 +2279,10 @@ func (m *StreamDemand) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			v = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
 			iNdEx += 4
-			m.UsualRequests = float32(math.Float32frombits(v))
+			m.Burst = float32(math.Float32frombits(v))
 		case 7:
 			if wireType != 5 {
-				return fmt.Errorf("proto: wrong wireType = %d for field LatenessRate", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Admitted", wireType)
 			}
 			var v uint32
 			if (iNdEx + 4) > l {
@@ -1700,7 +2290,221 @@ func (m *StreamDemand) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			v = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
 			iNdEx += 4
-			m.LatenessRate = float32(math.Float32frombits(v))
+			m.Admitted = float32(math.Float32frombits(v))
+		case 8:
+			if wireType != 5 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Surplus", wireType)
+			}
+			var v uint32
+			if (iNdEx + 4) > l {
+				return io.ErrUnexpectedEOF
+			}
+			v = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
+			iNdEx += 4
+			m.Surplus = float32(math.Float32frombits(v))
+		case 9:
+			if wireType != 5 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Limit", wireType)
+			}
+			var v uint32
+			if (iNdEx + 4) > l {
+				return io.ErrUnexpectedEOF
+			}
+			v = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
+			iNdEx += 4
+			m.Limit = float32(math.Float32frombits(v))
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsRateLimited", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsRateLimited = bool(v != 0)
+		case 11:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Previous", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Previous == nil {
+				m.Previous = &StreamAccount{}
+			}
+			if err := m.Previous.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		default:
+			iNdEx = preIndex
+			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
+			if err != nil {
+				return err
+			}
+			if (skippy < 0) || (iNdEx+skippy) < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if (iNdEx + skippy) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.unknownFields = append(m.unknownFields, dAtA[iNdEx:iNdEx+skippy]...)
+			iNdEx += skippy
+		}
+	}
+
+	if iNdEx > l {
+		return io.ErrUnexpectedEOF
+	}
+	return nil
+}
+func (m *StreamAccount) UnmarshalVTUnsafe(dAtA []byte) error {
+	l := len(dAtA)
+	iNdEx := 0
+	for iNdEx < l {
+		preIndex := iNdEx
+		var wire uint64
+		for shift := uint(0); ; shift += 7 {
+			if shift >= 64 {
+				return protohelpers.ErrIntOverflow
+			}
+			if iNdEx >= l {
+				return io.ErrUnexpectedEOF
+			}
+			b := dAtA[iNdEx]
+			iNdEx++
+			wire |= uint64(b&0x7F) << shift
+			if b < 0x80 {
+				break
+			}
+		}
+		fieldNum := int32(wire >> 3)
+		wireType := int(wire & 0x7)
+		if wireType == 4 {
+			return fmt.Errorf("proto: StreamAccount: wiretype end group for non-group")
+		}
+		if fieldNum <= 0 {
+			return fmt.Errorf("proto: StreamAccount: illegal tag %d (wire type %d)", fieldNum, wire)
+		}
+		switch fieldNum {
+		case 1:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Stream", wireType)
+			}
+			m.Stream = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Stream |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 2:
+			if wireType != 5 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Share", wireType)
+			}
+			var v uint32
+			if (iNdEx + 4) > l {
+				return io.ErrUnexpectedEOF
+			}
+			v = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
+			iNdEx += 4
+			m.Share = float32(math.Float32frombits(v))
+		case 3:
+			if wireType != 5 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Reserved", wireType)
+			}
+			var v uint32
+			if (iNdEx + 4) > l {
+				return io.ErrUnexpectedEOF
+			}
+			v = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
+			iNdEx += 4
+			m.Reserved = float32(math.Float32frombits(v))
+		case 4:
+			if wireType != 5 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Burst", wireType)
+			}
+			var v uint32
+			if (iNdEx + 4) > l {
+				return io.ErrUnexpectedEOF
+			}
+			v = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
+			iNdEx += 4
+			m.Burst = float32(math.Float32frombits(v))
+		case 5:
+			if wireType != 5 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Admitted", wireType)
+			}
+			var v uint32
+			if (iNdEx + 4) > l {
+				return io.ErrUnexpectedEOF
+			}
+			v = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
+			iNdEx += 4
+			m.Admitted = float32(math.Float32frombits(v))
+		case 6:
+			if wireType != 5 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Surplus", wireType)
+			}
+			var v uint32
+			if (iNdEx + 4) > l {
+				return io.ErrUnexpectedEOF
+			}
+			v = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
+			iNdEx += 4
+			m.Surplus = float32(math.Float32frombits(v))
+		case 7:
+			if wireType != 5 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Limit", wireType)
+			}
+			var v uint32
+			if (iNdEx + 4) > l {
+				return io.ErrUnexpectedEOF
+			}
+			v = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
+			iNdEx += 4
+			m.Limit = float32(math.Float32frombits(v))
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1807,6 +2611,25 @@ func (m *Grant) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.RefusalCode = stringValue
 			iNdEx = postIndex
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BaseSequence", wireType)
+			}
+			m.BaseSequence = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.BaseSequence |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 4:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Bytes", wireType)
@@ -1876,6 +2699,25 @@ func (m *Grant) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Partition", wireType)
+			}
+			m.Partition = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Partition |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 8:
 			if wireType == 5 {
 				var v uint32
@@ -1930,6 +2772,66 @@ func (m *Grant) UnmarshalVTUnsafe(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field SetupWork", wireType)
 			}
+		case 9:
+			if wireType != 5 {
+				return fmt.Errorf("proto: wrong wireType = %d for field KeyShare", wireType)
+			}
+			var v uint32
+			if (iNdEx + 4) > l {
+				return io.ErrUnexpectedEOF
+			}
+			v = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
+			iNdEx += 4
+			m.KeyShare = float32(math.Float32frombits(v))
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TablePriority", wireType)
+			}
+			m.TablePriority = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.TablePriority |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field GatewayCount", wireType)
+			}
+			m.GatewayCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.GatewayCount |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 12:
+			if wireType != 5 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Share", wireType)
+			}
+			var v uint32
+			if (iNdEx + 4) > l {
+				return io.ErrUnexpectedEOF
+			}
+			v = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
+			iNdEx += 4
+			m.Share = float32(math.Float32frombits(v))
 		case 13:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Streams", wireType)
@@ -1965,21 +2867,10 @@ func (m *Grant) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			iNdEx = postIndex
 		case 14:
-			if wireType != 5 {
-				return fmt.Errorf("proto: wrong wireType = %d for field DefaultShare", wireType)
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StreamAccounts", wireType)
 			}
-			var v uint32
-			if (iNdEx + 4) > l {
-				return io.ErrUnexpectedEOF
-			}
-			v = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
-			iNdEx += 4
-			m.DefaultShare = float32(math.Float32frombits(v))
-		case 17:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field ExpectedBytes", wireType)
-			}
-			m.ExpectedBytes = 0
+			var msglen int
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -1989,11 +2880,26 @@ func (m *Grant) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.ExpectedBytes |= int64(b&0x7F) << shift
+				msglen |= int(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
 			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.StreamAccounts = append(m.StreamAccounts, &StreamAccount{})
+			if err := m.StreamAccounts[len(m.StreamAccounts)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		case 18:
 			if wireType == 0 {
 				var v int64
@@ -3049,17 +3955,6 @@ func (m *StreamGrant) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
-		case 2:
-			if wireType != 5 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Share", wireType)
-			}
-			var v uint32
-			if (iNdEx + 4) > l {
-				return io.ErrUnexpectedEOF
-			}
-			v = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
-			iNdEx += 4
-			m.Share = float32(math.Float32frombits(v))
 		case 3:
 			if wireType != 5 {
 				return fmt.Errorf("proto: wrong wireType = %d for field ReservationShortfall", wireType)
