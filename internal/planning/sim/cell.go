@@ -169,9 +169,6 @@ func (l *leader) grantCredit(gatewayID int, demand *wire.Demand) *wire.Grant {
 	if len(l.uncommitted) > 0 {
 		state.CommitDelay = max(c.now-l.uncommitted[0].dueAt, 0)
 	}
-	if c.config.AdmitAll {
-		demand.RefusedWork, demand.RefusedVisits = nil, nil
-	}
 	if c.now-l.modelLoggedAt >= modelInterval {
 		l.modelLoggedAt, l.cell.model = c.now, l.core.EncodeModel()
 	}

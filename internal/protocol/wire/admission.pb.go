@@ -98,11 +98,8 @@ type Demand struct {
 	Streams []*StreamDemand `protobuf:"bytes,2,rep,name=streams,proto3" json:"streams,omitempty"`
 	// The cell's last StreamGrants that have a lateness_rate, from which a new leader starts. Only with needs_complete_grant.
 	LimitedStreams []*StreamGrant `protobuf:"bytes,8,rep,name=limited_streams,json=limitedStreams,proto3" json:"limited_streams,omitempty"`
-	// Unused.
-	RefusedWork   []float32 `protobuf:"fixed32,11,rep,packed,name=refused_work,json=refusedWork,proto3" json:"refused_work,omitempty"`
-	RefusedVisits []float32 `protobuf:"fixed32,14,rep,packed,name=refused_visits,json=refusedVisits,proto3" json:"refused_visits,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Demand) Reset() {
@@ -187,20 +184,6 @@ func (x *Demand) GetStreams() []*StreamDemand {
 func (x *Demand) GetLimitedStreams() []*StreamGrant {
 	if x != nil {
 		return x.LimitedStreams
-	}
-	return nil
-}
-
-func (x *Demand) GetRefusedWork() []float32 {
-	if x != nil {
-		return x.RefusedWork
-	}
-	return nil
-}
-
-func (x *Demand) GetRefusedVisits() []float32 {
-	if x != nil {
-		return x.RefusedVisits
 	}
 	return nil
 }
@@ -1037,7 +1020,7 @@ var File_internal_protocol_wire_admission_proto protoreflect.FileDescriptor
 const file_internal_protocol_wire_admission_proto_rawDesc = "" +
 	"\n" +
 	"&internal/protocol/wire/admission.proto\x12\n" +
-	"vireo.wire\"\xc0\x03\n" +
+	"vireo.wire\"\xf6\x02\n" +
 	"\x06Demand\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x120\n" +
 	"\x14needs_complete_grant\x18\x03 \x01(\bR\x12needsCompleteGrant\x12!\n" +
@@ -1046,9 +1029,7 @@ const file_internal_protocol_wire_admission_proto_rawDesc = "" +
 	"\x12partition_requests\x18\x06 \x01(\rR\x11partitionRequests\x121\n" +
 	"\aclasses\x18\a \x03(\v2\x17.vireo.wire.ClassDemandR\aclasses\x122\n" +
 	"\astreams\x18\x02 \x03(\v2\x18.vireo.wire.StreamDemandR\astreams\x12@\n" +
-	"\x0flimited_streams\x18\b \x03(\v2\x17.vireo.wire.StreamGrantR\x0elimitedStreams\x12!\n" +
-	"\frefused_work\x18\v \x03(\x02R\vrefusedWork\x12%\n" +
-	"\x0erefused_visits\x18\x0e \x03(\x02R\rrefusedVisits\"\xb4\x02\n" +
+	"\x0flimited_streams\x18\b \x03(\v2\x17.vireo.wire.StreamGrantR\x0elimitedStreams\"\xb4\x02\n" +
 	"\vClassDemand\x12\x1f\n" +
 	"\vdeadline_us\x18\x01 \x01(\x03R\n" +
 	"deadlineUs\x12\x12\n" +

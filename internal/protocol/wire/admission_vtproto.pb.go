@@ -51,26 +51,6 @@ func (m *Demand) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if len(m.RefusedVisits) > 0 {
-		for iNdEx := len(m.RefusedVisits) - 1; iNdEx >= 0; iNdEx-- {
-			f1 := math.Float32bits(float32(m.RefusedVisits[iNdEx]))
-			i -= 4
-			binary.LittleEndian.PutUint32(dAtA[i:], uint32(f1))
-		}
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.RefusedVisits)*4))
-		i--
-		dAtA[i] = 0x72
-	}
-	if len(m.RefusedWork) > 0 {
-		for iNdEx := len(m.RefusedWork) - 1; iNdEx >= 0; iNdEx-- {
-			f2 := math.Float32bits(float32(m.RefusedWork[iNdEx]))
-			i -= 4
-			binary.LittleEndian.PutUint32(dAtA[i:], uint32(f2))
-		}
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.RefusedWork)*4))
-		i--
-		dAtA[i] = 0x5a
-	}
 	if len(m.LimitedStreams) > 0 {
 		for iNdEx := len(m.LimitedStreams) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.LimitedStreams[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -986,12 +966,6 @@ func (m *Demand) SizeVT() (n int) {
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
-	if len(m.RefusedWork) > 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(len(m.RefusedWork)*4)) + len(m.RefusedWork)*4
-	}
-	if len(m.RefusedVisits) > 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(len(m.RefusedVisits)*4)) + len(m.RefusedVisits)*4
-	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1529,114 +1503,6 @@ func (m *Demand) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
-		case 11:
-			if wireType == 5 {
-				var v uint32
-				if (iNdEx + 4) > l {
-					return io.ErrUnexpectedEOF
-				}
-				v = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
-				iNdEx += 4
-				v2 := float32(math.Float32frombits(v))
-				m.RefusedWork = append(m.RefusedWork, v2)
-			} else if wireType == 2 {
-				var packedLen int
-				for shift := uint(0); ; shift += 7 {
-					if shift >= 64 {
-						return protohelpers.ErrIntOverflow
-					}
-					if iNdEx >= l {
-						return io.ErrUnexpectedEOF
-					}
-					b := dAtA[iNdEx]
-					iNdEx++
-					packedLen |= int(b&0x7F) << shift
-					if b < 0x80 {
-						break
-					}
-				}
-				if packedLen < 0 {
-					return protohelpers.ErrInvalidLength
-				}
-				postIndex := iNdEx + packedLen
-				if postIndex < 0 {
-					return protohelpers.ErrInvalidLength
-				}
-				if postIndex > l {
-					return io.ErrUnexpectedEOF
-				}
-				var elementCount int
-				elementCount = packedLen / 4
-				if elementCount != 0 && len(m.RefusedWork) == 0 {
-					m.RefusedWork = make([]float32, 0, elementCount)
-				}
-				for iNdEx < postIndex {
-					var v uint32
-					if (iNdEx + 4) > l {
-						return io.ErrUnexpectedEOF
-					}
-					v = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
-					iNdEx += 4
-					v2 := float32(math.Float32frombits(v))
-					m.RefusedWork = append(m.RefusedWork, v2)
-				}
-			} else {
-				return fmt.Errorf("proto: wrong wireType = %d for field RefusedWork", wireType)
-			}
-		case 14:
-			if wireType == 5 {
-				var v uint32
-				if (iNdEx + 4) > l {
-					return io.ErrUnexpectedEOF
-				}
-				v = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
-				iNdEx += 4
-				v2 := float32(math.Float32frombits(v))
-				m.RefusedVisits = append(m.RefusedVisits, v2)
-			} else if wireType == 2 {
-				var packedLen int
-				for shift := uint(0); ; shift += 7 {
-					if shift >= 64 {
-						return protohelpers.ErrIntOverflow
-					}
-					if iNdEx >= l {
-						return io.ErrUnexpectedEOF
-					}
-					b := dAtA[iNdEx]
-					iNdEx++
-					packedLen |= int(b&0x7F) << shift
-					if b < 0x80 {
-						break
-					}
-				}
-				if packedLen < 0 {
-					return protohelpers.ErrInvalidLength
-				}
-				postIndex := iNdEx + packedLen
-				if postIndex < 0 {
-					return protohelpers.ErrInvalidLength
-				}
-				if postIndex > l {
-					return io.ErrUnexpectedEOF
-				}
-				var elementCount int
-				elementCount = packedLen / 4
-				if elementCount != 0 && len(m.RefusedVisits) == 0 {
-					m.RefusedVisits = make([]float32, 0, elementCount)
-				}
-				for iNdEx < postIndex {
-					var v uint32
-					if (iNdEx + 4) > l {
-						return io.ErrUnexpectedEOF
-					}
-					v = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
-					iNdEx += 4
-					v2 := float32(math.Float32frombits(v))
-					m.RefusedVisits = append(m.RefusedVisits, v2)
-				}
-			} else {
-				return fmt.Errorf("proto: wrong wireType = %d for field RefusedVisits", wireType)
-			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
