@@ -9,6 +9,7 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
 
 	pb "example.com/vireo/api/vireov1"
 	"example.com/vireo/internal/protocol/grpccodec"
@@ -47,6 +48,7 @@ func (s *session) downloadObject(ctx context.Context, call *call, stream string,
 }
 
 func (s *session) startDownload(call *call, reply *pb.Reply) {
+	reply = proto.CloneOf(reply) // the next batch overwrites it
 	s.tasks.Go(func() { s.downloadResult(call, reply) })
 }
 

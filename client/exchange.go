@@ -20,6 +20,7 @@ import (
 
 	pb "example.com/vireo/api/vireov1"
 	"example.com/vireo/internal/protocol/grpccodec"
+	"example.com/vireo/internal/protocol/protofield"
 )
 
 // A proxy takes a stream for one request, and resets it at its limit for a body, which is
@@ -195,10 +196,25 @@ func (s *session) serveExchange(ctx context.Context, e *exchange) {
 	}
 }
 
+// replyDecoder receives each ReplyBatch of a stream. A batch overwrites the previous one and its replies, but not their fields' messages.
+type replyDecoder struct {
+	batch   pb.ReplyBatch
+	replies protofield.Slab[pb.Reply, *pb.Reply]
+}
+
+func (d *replyDecoder) UnmarshalVTUnsafe(data []byte) error {
+	const repliesFieldNumber = 1
+	d.batch.Reset()
+	replies, err := d.replies.Decode(data, repliesFieldNumber, &d.batch, nil)
+	d.batch.Replies = replies
+	return err
+}
+
 func (s *session) receiveReplies(e *exchange) (hasAnswered bool, _ error) {
 	var calls []*call
-	for ; ; hasAnswered = true {
-		batch, err := e.stream.Recv()
+	var decoder replyDecoder
+	for batch := &decoder.batch; ; hasAnswered = true {
+		err := e.stream.RecvMsg(&decoder)
 		if err != nil {
 			return hasAnswered, err
 		}

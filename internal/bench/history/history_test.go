@@ -121,7 +121,7 @@ func TestWriteErrorIsReportedAndDoesNotBlockRecording(t *testing.T) {
 // valid checksum, which random mutation alone would not reach.
 func FuzzReader(f *testing.F) {
 	f.Add(writeHistory(f, 3))
-	f.Add(appendMessage(nil, &Block{Replies: []*Reply{{}}}, 2))
+	f.Add(appendMessage(nil, (&Block{Replies: []*Reply{{}}}).MarshalToSizedBufferVT, 2))
 	f.Fuzz(func(t *testing.T, input []byte) {
 		_, _, _ = readPartitions(input)
 		file := append([]byte(formatLine), encodeFrame(nil, tagHeader, nil)...)

@@ -43,10 +43,8 @@ type queuedMessage struct {
 	encoded []byte
 }
 
-type message interface {
-	SizeVT() int
-	MarshalToSizedBufferVT([]byte) (int, error)
-}
+// encodeFunc is the MarshalToSizedBufferVT of a message.
+type encodeFunc func([]byte) (int, error)
 
 // NewWriter starts a history on output. Close reports any write error.
 func NewWriter(output io.Writer, header *Header) *Writer {
@@ -55,29 +53,29 @@ func NewWriter(output io.Writer, header *Header) *Writer {
 		spare:    make(chan []byte, PartitionCount),
 		finished: make(chan error, 1),
 	}
-	w.queue <- queuedMessage{tagHeader, appendMessage(nil, header, header.SizeVT())}
+	w.queue <- queuedMessage{tagHeader, appendMessage(nil, header.MarshalToSizedBufferVT, header.SizeVT())}
 	go func() { w.finished <- w.writeFrames(output) }()
 	return w
 }
 
 // RecordSubmission adds submission to the history.
 func (w *Writer) RecordSubmission(submission *Submission) {
-	w.appendRecord(submission.DocumentId, fieldSubmissions, submission)
+	w.appendRecord(submission.DocumentId, fieldSubmissions, submission.SizeVT(), submission.MarshalToSizedBufferVT)
 }
 
 // RecordReply adds reply to the history.
 func (w *Writer) RecordReply(reply *Reply) {
-	w.appendRecord(reply.DocumentId, fieldReplies, reply)
+	w.appendRecord(reply.DocumentId, fieldReplies, reply.SizeVT(), reply.MarshalToSizedBufferVT)
 }
 
 // RecordEffect adds effect to the history.
 func (w *Writer) RecordEffect(effect *Effect) {
-	w.appendRecord(effect.DocumentId, fieldEffects, effect)
+	w.appendRecord(effect.DocumentId, fieldEffects, effect.SizeVT(), effect.MarshalToSizedBufferVT)
 }
 
 // RecordStatus adds sample to the history.
 func (w *Writer) RecordStatus(sample *StatusSample) {
-	w.queue <- queuedMessage{tagStatus, appendMessage(nil, sample, sample.SizeVT())}
+	w.queue <- queuedMessage{tagStatus, appendMessage(nil, sample.MarshalToSizedBufferVT, sample.SizeVT())}
 }
 
 // Close writes the remaining records and the trailer. No Record call may
@@ -88,19 +86,20 @@ func (w *Writer) Close(trailer *Trailer) error {
 			w.queue <- queuedMessage{uint16(partition), encoded}
 		}
 	}
-	w.queue <- queuedMessage{tagTrailer, appendMessage(nil, trailer, trailer.SizeVT())}
+	w.queue <- queuedMessage{tagTrailer, appendMessage(nil, trailer.MarshalToSizedBufferVT, trailer.SizeVT())}
 	close(w.queue)
 	return <-w.finished
 }
 
-func (w *Writer) appendRecord(documentID uint64, field protowire.Number, record message) {
-	partition, size := getPartition(documentID), record.SizeVT()
+// appendRecord takes no interface, which would move each record to the heap.
+func (w *Writer) appendRecord(documentID uint64, field protowire.Number, size int, encode encodeFunc) {
+	partition := getPartition(documentID)
 	block := &w.partitions[partition]
 	block.mutex.Lock()
 	defer block.mutex.Unlock()
 	block.encoded = protowire.AppendTag(block.encoded, field, protowire.BytesType)
 	block.encoded = protowire.AppendVarint(block.encoded, uint64(size))
-	block.encoded = appendMessage(block.encoded, record, size)
+	block.encoded = appendMessage(block.encoded, encode, size)
 	if len(block.encoded) < blockBytes {
 		return
 	}
@@ -113,10 +112,10 @@ func (w *Writer) appendRecord(documentID uint64, field protowire.Number, record 
 	}
 }
 
-func appendMessage(buffer []byte, m message, size int) []byte {
+func appendMessage(buffer []byte, encode encodeFunc, size int) []byte {
 	buffer = slices.Grow(buffer, size)[:len(buffer)+size]
 	// Encoding into a buffer of the exact size has no failure case.
-	_, _ = m.MarshalToSizedBufferVT(buffer[len(buffer)-size:])
+	_, _ = encode(buffer[len(buffer)-size:])
 	return buffer
 }
 

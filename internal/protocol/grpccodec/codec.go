@@ -6,6 +6,10 @@
 package grpccodec
 
 import (
+	"bytes"
+	"math/bits"
+	"sync"
+
 	"google.golang.org/grpc/encoding"
 	"google.golang.org/grpc/encoding/proto"
 	"google.golang.org/grpc/mem"
@@ -44,11 +48,28 @@ func (Codec) Marshal(value any) (mem.BufferSlice, error) {
 		_, err := message.MarshalToSizedBufferVT(buffer)
 		return mem.BufferSlice{mem.SliceBuffer(buffer)}, err
 	}
-	pool := mem.DefaultBufferPool()
-	buffer := pool.Get(size)
+	buffer := buffers.Get(size)
 	_, err := message.MarshalToSizedBufferVT(*buffer)
-	return mem.BufferSlice{mem.NewBuffer(buffer, pool)}, err
+	return mem.BufferSlice{mem.NewBuffer(buffer, buffers)}, err
 }
+
+// bufferPool has a pool for each power of two. gRPC's own would clear 1 MiB for every message above 32 KiB.
+type bufferPool [bits.UintSize]sync.Pool
+
+var buffers = &bufferPool{}
+
+// Get returns a buffer with old content.
+func (p *bufferPool) Get(length int) *[]byte {
+	exponent := bits.Len(uint(length - 1))
+	buffer, isReused := p[exponent].Get().(*[]byte)
+	if !isReused {
+		buffer = new(make([]byte, 1<<exponent))
+	}
+	*buffer = (*buffer)[:length]
+	return buffer
+}
+
+func (p *bufferPool) Put(buffer *[]byte) { p[bits.Len(uint(cap(*buffer)))-1].Put(buffer) }
 
 // Unmarshal decodes a copy of data into value.
 func (Codec) Unmarshal(data mem.BufferSlice, value any) error {
@@ -56,5 +77,9 @@ func (Codec) Unmarshal(data mem.BufferSlice, value any) error {
 	if !ok {
 		return standardCodec.Unmarshal(data, value)
 	}
-	return message.UnmarshalVTUnsafe(data.Materialize())
+	parts := make([][]byte, 0, 16)
+	for _, buffer := range data {
+		parts = append(parts, buffer.ReadOnlyData())
+	}
+	return message.UnmarshalVTUnsafe(bytes.Join(parts, nil)) // unlike data.Materialize, it does not clear its result first
 }
