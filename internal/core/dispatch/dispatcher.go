@@ -36,8 +36,8 @@ type DispatcherConfig struct {
 type WorkerSend struct {
 	Link    LinkID
 	Message *wire.ToWorker
-	// Predicted is the run time of the message's batch, if it has one.
-	Predicted time.Duration
+	// Scheduled has the predictions for the message's batch, if it has one.
+	Scheduled *scheduler.Batch
 }
 
 // DispatcherOutput is valid until the next call of any method of its Dispatcher.
@@ -144,8 +144,12 @@ func (d *Dispatcher) HandleMessage(now time.Duration, link LinkID, message *wire
 // balanceWorkers follows the arrival of another host's load.
 func (d *Dispatcher) balanceWorkers(now time.Duration, other *wire.HostLoad) {
 	for _, load := range other.Shards {
-		if pool := d.findPool(load.Stage); pool != nil && pool.stage != nil {
+		pool := d.findPool(load.Stage)
+		if pool != nil && pool.stage != nil {
 			d.redirectExcessWorkers(now, pool.stage)
+		}
+		if pool != nil && load.IsStarved {
+			d.noteStarvedStage(now, pool)
 		}
 	}
 }

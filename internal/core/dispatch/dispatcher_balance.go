@@ -22,6 +22,8 @@ const (
 	minExcessWorkers, excessShare = 0.75, 0.03
 	// moveInterval spaces the attempts to move one worker, which may not reach its target.
 	moveInterval = 100 * time.Millisecond
+	// sharedClaimDelay lets the shards of other stages answer a starved one.
+	sharedClaimDelay = 20 * time.Millisecond
 	// maxClaimDelay bounds the effect of a commit delay that was measured during an outage.
 	maxClaimDelay = 2 * time.Second
 	// claimInterval spaces a shard's searches for workers.
@@ -47,12 +49,20 @@ func (d *Dispatcher) describeLoad(now time.Duration) *wire.HostLoad {
 	load := &wire.HostLoad{Address: d.config.Address}
 	for _, pool := range d.pools {
 		if stage := pool.stage; stage != nil && !pool.isMostlySilent() { // the siblings claim the workers of a shard without a load
-			load.Shards = append(load.Shards, &wire.ShardLoad{
-				Stage: stage.pool.stageID, Workers: uint32(stage.joinedCount), NeededWorkers: float32(stage.estimateNeed(now)),
-				CongestionUs: stage.scheduler.EstimateCongestion().Microseconds(), WorkerRoundTripUs: stage.workerRoundTrip.Microseconds(),
-				CanaryWorkers: uint32(len(stage.listCanaryWorkers())),
-			})
+			load.Shards = append(load.Shards, stage.describeLoad(now))
 		}
+	}
+	return load
+}
+
+func (s *hostedStage) describeLoad(now time.Duration) *wire.ShardLoad {
+	load := &wire.ShardLoad{
+		Stage: s.pool.stageID, Workers: uint32(s.joinedCount), NeededWorkers: float32(s.estimateNeed(now)),
+		CongestionUs: s.scheduler.EstimateCongestion().Microseconds(), WorkerRoundTripUs: s.workerRoundTrip.Microseconds(),
+		CanaryWorkers: uint32(len(s.listCanaryWorkers())),
+	}
+	if s.pool.sharingStages != 0 {
+		s.describeSharing(now, load)
 	}
 	return load
 }
@@ -75,7 +85,7 @@ func (d *Dispatcher) listSiblings(now time.Duration, stage *hostedStage) (siblin
 			totalNeed += float64(load.NeededWorkers)
 		}
 	}
-	return siblings, float64(len(stage.pool.slots)) / max(totalNeed, 1)
+	return siblings, float64(stage.pool.assignedCount) / max(totalNeed, 1)
 }
 
 // redirectExcessWorkers is called whenever a sibling's load has arrived.
@@ -83,12 +93,7 @@ func (d *Dispatcher) redirectExcessWorkers(now time.Duration, stage *hostedStage
 	siblings, supply := d.listSiblings(now, stage)
 	d.redirectCanaryWorker(now, stage, siblings)
 	keptCount := supply*stage.estimateNeed(now)*(1+excessShare) + minExcessWorkers
-	isMovable := func(worker *scheduler.Worker) bool {
-		session := getSession(worker)
-		// A move would return such a batch to the queue, for which the shard would claim the next slot, and so on for ever.
-		awaitsIntent := len(session.batches) > 0 && !session.batches[0].isSent
-		return now >= session.slot.redirectableAt && !worker.IsCanary() && !awaitsIntent
-	}
+	isMovable := func(worker *scheduler.Worker) bool { return getSession(worker).isMovable(now) && !worker.IsCanary() }
 	for len(siblings) > 0 && float64(stage.joinedCount) > keptCount {
 		slices.SortStableFunc(siblings, func(a, b sibling) int { return cmp.Compare(b.needed/(b.workers+1), a.needed/(a.workers+1)) })
 		neediest, spare := &siblings[0], stage.scheduler.FindSpareWorker(isMovable)
@@ -98,13 +103,18 @@ func (d *Dispatcher) redirectExcessWorkers(now time.Duration, stage *hostedStage
 		neediest.workers++
 		slot := getSession(spare).slot
 		slot.redirectableAt = now + moveInterval
-		d.redirectSlot(now, slot, neediest.address)
+		d.redirectSlot(now, slot, stage.pool, neediest.address)
 	}
 }
 
 // claimWorkers returns the time of the next call. A shard without a usable worker takes one
 // even from a sibling that answers, so every queue makes progress whatever the shards know of each other.
 func (d *Dispatcher) claimWorkers(now time.Duration, stage *hostedStage) (wakeAt time.Duration) {
+	if !stage.hasOnlyQueue() {
+		stage.unservedAt = Never
+	} else if stage.unservedAt == Never {
+		stage.unservedAt = now
+	}
 	if stage.joinedCount >= len(stage.pool.slots) || !stage.scheduler.HasQueued() {
 		return Never
 	}
@@ -138,13 +148,13 @@ func (d *Dispatcher) computeClaimDelay(pool *workerPool) time.Duration {
 // planClaims returns how many of the workers that have not joined stage should have an open claim.
 func (d *Dispatcher) planClaims(now time.Duration, stage *hostedStage) (exemptAddresses []string, count int) {
 	siblings, supply := d.listSiblings(now, stage)
-	absentCount := float64(len(stage.pool.slots) - stage.joinedCount)
+	absentCount := float64(stage.pool.assignedCount - stage.joinedCount)
 	unservedCount := absentCount
 	for _, other := range siblings {
 		unservedCount -= other.workers
 		exemptAddresses = append(exemptAddresses, other.address)
 	}
-	if unservedCount*transitDivisor <= float64(len(stage.pool.slots)) {
+	if unservedCount*transitDivisor <= float64(stage.pool.assignedCount) {
 		return exemptAddresses, 0
 	}
 	missingCount := min(supply, claimFactor)*stage.estimateNeed(now) - float64(stage.joinedCount)
@@ -152,19 +162,29 @@ func (d *Dispatcher) planClaims(now time.Duration, stage *hostedStage) (exemptAd
 	return exemptAddresses, int(math.Ceil(missingCount * absentCount / unservedCount))
 }
 
-// sendClaims takes the slots in turn, so that one that does not answer holds nothing up.
+// sendClaims takes the slots in turn, so that one that does not answer holds nothing up. It takes one from
+// another stage only if the shard has had no worker for sharedClaimDelay, since that stage's shards choose better.
 func (d *Dispatcher) sendClaims(now time.Duration, stage *hostedStage, exemptAddresses []string, count int) {
-	slots := stage.pool.slots
+	slots, takesAny := stage.pool.slots, now-stage.unservedAt >= sharedClaimDelay
 	for index := 0; index < len(slots) && count > 0; index++ {
-		if now < slots[index].claimableAt {
+		if now < slots[index].claimableAt && slots[index].pool == stage.pool {
 			count--
 		}
 	}
 	for remaining := len(slots); remaining > 0 && count > 0; remaining-- {
 		stage.claimIndex = (stage.claimIndex + 1) % len(slots)
-		if slot := slots[stage.claimIndex]; slot.joined == nil && now >= slot.claimableAt {
+		slot := slots[stage.claimIndex]
+		isClaimable := slot.joined == nil && now >= slot.claimableAt
+		if slot.pool != stage.pool {
+			isClaimable = takesAny && now >= slot.reclaimableAt
+		}
+		if isClaimable {
 			slot.claimableAt = now + moveInterval
-			d.sendToWorker(slot.worker, &wire.ToWorker{Claim: &wire.Claim{Slot: slot.index, ExemptAddresses: exemptAddresses}})
+			if slot.pool != stage.pool {
+				slot.reclaimableAt, stage.unservedAt = slot.claimableAt, slot.claimableAt-sharedClaimDelay
+			}
+			claim := &wire.Claim{Slot: slot.index, Stage: slot.worker.findStageIndex(stage.pool), ExemptAddresses: exemptAddresses}
+			d.sendToWorker(slot.worker, &wire.ToWorker{Claim: claim})
 			count--
 		}
 	}

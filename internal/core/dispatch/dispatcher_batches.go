@@ -25,6 +25,9 @@ type batch struct {
 	// sentCount is the number of items that the worker was sent. They are all of them,
 	// unless verdicts is set.
 	sentCount int
+	// isTransactional has an element for each member, and itemCounts is from the result's CountMemberItems.
+	isTransactional []bool
+	itemCounts      []uint32
 
 	// verdicts has an element per item at an at_most_once stage, and wherever an item is omitted.
 	verdicts []verdict
@@ -82,11 +85,12 @@ func (d *Dispatcher) sendBatch(now time.Duration, b *batch) {
 	if chain := d.table.Chain; chain.ObjectStore != nil {
 		message.Store = &wire.StoreSettings{Url: chain.ObjectStore.Url, RestoreId: chain.RestoreId, IsAtMostOnce: d.isAtMostOnce(stage)}
 	}
-	message.Forwardings, message.IsTransactional = d.prepareForwardings(b), stage.isTransactional
+	d.describeMembers(now, b, message)
+	message.Forwardings = d.prepareForwardings(b)
 	message.NeedsStartReport, message.EndsBackoff = b.scheduled.NeedsStartReport(), b.scheduled.EndsBackoff
 	message.IsExclusive = b.scheduled.IsExclusive()
 	b.isSent, b.sentAt, b.sentCount = true, now, len(message.Accepts)
-	d.pending.WorkerSends = append(d.pending.WorkerSends, WorkerSend{b.session.slot.worker.link, &wire.ToWorker{Batch: message}, b.scheduled.Predicted})
+	d.pending.WorkerSends = append(d.pending.WorkerSends, WorkerSend{b.session.slot.worker.link, &wire.ToWorker{Batch: message}, b.scheduled})
 }
 
 // findBatch returns the sent batch with id, or nil.
@@ -138,7 +142,7 @@ func (d *Dispatcher) withdrawUnsentBatches(now time.Duration, session *workerSes
 
 func (d *Dispatcher) handleResult(now time.Duration, b *batch, result *wire.BatchResult) {
 	stage := b.session.stage
-	if !result.HasShape(b.sentCount, d.getUnit(stage).Count) {
+	if !result.HasShape(b.sentCount, len(b.isTransactional)) {
 		d.pending.FaultyLinks = append(d.pending.FaultyLinks, b.session.slot.worker.link)
 		return
 	}
@@ -150,7 +154,7 @@ func (d *Dispatcher) handleResult(now time.Duration, b *batch, result *wire.Batc
 	transitTime := min(now-b.sentAt-runTime-wire.FromMicroseconds(result.WaitUs), maxRoundTrip)
 	stage.workerRoundTrip += (transitTime - stage.workerRoundTrip) / workerRoundTripSamples
 	costSample := max(runTime, 1)
-	if !result.IsComplete() || b.sentCount < len(b.scheduled.Items) {
+	if !b.recordMemberResults(result) || b.sentCount < len(b.scheduled.Items) {
 		costSample = 0 // the handler did not finish the batch that was predicted
 	}
 	if result.IsServiceLost {
@@ -158,6 +162,7 @@ func (d *Dispatcher) handleResult(now time.Duration, b *batch, result *wire.Batc
 	}
 	prefetchVisits(b.scheduled.Items)
 	stage.scheduler.CompleteBatch(now, b.scheduled, costSample, wire.FromMicroseconds(result.WaitUs))
+	b.itemCounts = result.CountMemberItems()
 	timing, resultIndex := pb.StageTiming{RunUs: toMicroseconds(runTime), BatchSize: uint32(b.sentCount)}, -1
 	for index := range b.scheduled.Items {
 		if b.isOmitted(index) {
@@ -165,10 +170,14 @@ func (d *Dispatcher) handleResult(now time.Duration, b *batch, result *wire.Batc
 		}
 		resultIndex++
 		scheduled := &b.scheduled.Items[index]
+		timing.BudgetUs, timing.QueueUs, timing.Attempts = toMicroseconds(scheduled.Budget), toMicroseconds(scheduled.QueueTime), uint32(scheduled.Attempt)
 		switch visit, status := getItem(scheduled.Request), result.Statuses[resultIndex]; {
 		case scheduled.Superseded || visit.message == nil:
 		case status == wire.ItemStatus_ITEM_STATUS_FORWARDED:
 			stage.removeItem(visit)
+		case b.needsLaterRetry(result, resultIndex):
+			used := d.endAtLaterMember(b, visit, result, resultIndex)
+			d.advance(now, b, visit, result, resultIndex, &timing, used)
 		case status == wire.ItemStatus_ITEM_STATUS_IN_DOUBT:
 			visit.lastError = result.GetItemError(resultIndex)
 			stage.scheduler.MarkInDoubt(now, scheduled.Request)
@@ -183,8 +192,7 @@ func (d *Dispatcher) handleResult(now time.Duration, b *batch, result *wire.Batc
 		case slices.Contains(result.ExpiredItems, uint32(resultIndex)) && now <= d.computeFailLateTime(visit):
 			stage.scheduler.Requeue(now, scheduled.Request) // every stage of a group may run twice
 		default:
-			timing.BudgetUs, timing.QueueUs, timing.Attempts = toMicroseconds(scheduled.Budget), toMicroseconds(scheduled.QueueTime), uint32(scheduled.Attempt)
-			d.advance(now, b.session, visit, result, resultIndex, &timing)
+			d.advance(now, b, visit, result, resultIndex, &timing, nil)
 		}
 	}
 	if result.BackoffUs > 0 {
@@ -210,40 +218,41 @@ func cloneWork(source *wire.Item) *wire.Item {
 	return copyWork(&wire.Item{}, source, readHistory(source))
 }
 
-// advance applies the item of result at index, which ends visit.
-func (d *Dispatcher) advance(now time.Duration, session *workerSession, visit *item, result *wire.BatchResult, index int, timing *pb.StageTiming) {
-	stage := session.stage
+// advance applies the item of result at index, which ends visit. used is nil, or comes from endAtLaterMember.
+func (d *Dispatcher) advance(now time.Duration, b *batch, visit *item, result *wire.BatchResult, index int, timing *pb.StageTiming, used *wire.Retry) {
+	stage := b.session.stage
 	next := stage.removeItem(visit)
 	writeHistory(next, visit.scheduled.History)
-	if member := result.FindForbiddenEffect(index, stage.isTransactional); member >= 0 {
+	if member := result.FindForbiddenEffect(index, b.isTransactional); member >= 0 {
 		next.Failure = &pb.Error{Code: pb.CodeStageError, Message: fmt.Sprintf(
 			"stage %q returned an effect, but its effect mode is not transactional", d.table.GetStage(next.Route[member]).GetName())}
 		if len(result.EnteredStages) > 0 {
 			result.EnteredStages[index] = uint32(member + 1) // the later members' effects must not commit
 		}
 	}
+	lastIndex, _ := d.table.FindUnit(next.Route[result.GetEnteredCount(index)-1])
 	var skippedCount int
 	if result.Statuses[index] == wire.ItemStatus_ITEM_STATUS_SKIPPING && next.Failure == nil {
-		skippedCount, next.Failure = d.resolveSkip(stage, next, result, index)
+		skippedCount, next.Failure = d.resolveSkip(lastIndex, next, result, index)
 	}
 	isSplit := result.Statuses[index] == wire.ItemStatus_ITEM_STATUS_SPLIT
 	if isSplit && next.Failure == nil {
 		next.Failure = d.checkSplit(next, result, index)
 	}
 	if next.Failure != nil {
-		next.Failure.Message = wire.AppendWorkerVersion(next.Failure.Message, session.slot.worker.hello.Version)
+		next.Failure.Message = wire.AppendWorkerVersion(next.Failure.Message, b.session.slot.worker.getVersion(d.pools[lastIndex]))
 	} else {
 		next.Failure = result.GetItemError(index)
 	}
 	if next.Failure != nil {
 		next.ResumePoint = d.buildResultResumePoint(next, result, index)
 	}
-	next.Advance(result, index, timing, stage.isTransactional)
+	next.Advance(result, index, timing, b.isTransactional, b.itemCounts)
 	if next.Failure.GetCode() == pb.CodeDeadlineExceeded && len(next.Route) > 0 {
 		next.Timings = wire.SetTiming(next.Timings, next.Route[0], &pb.StageTiming{Attempts: 1}) // the member that it did not enter
 	}
 	next.Route, next.Step = next.Route[skippedCount:], next.Step+uint32(skippedCount)
-	next.Kind = d.findDestination(stage.pool.unitIndex, next.Route).kind
+	next.Kind = d.findDestination(lastIndex, next.Route).kind
 	if next.Failure != nil || result.Statuses[index] == wire.ItemStatus_ITEM_STATUS_FINAL {
 		next.Kind = wire.ItemKind_ITEM_KIND_COMPLETION
 	} else if isSplit {
@@ -251,6 +260,7 @@ func (d *Dispatcher) advance(now time.Duration, session *workerSession, visit *i
 	}
 	if next.Kind == wire.ItemKind_ITEM_KIND_WORK {
 		removeUnreadPayload(d.table, next)
+		d.carryAttempts(now, stage, visit, next, used)
 		d.deliver(now, next)
 	} else if !d.dropExcessReport(now, stage, next) {
 		d.reportProgress(now, next)
@@ -259,8 +269,8 @@ func (d *Dispatcher) advance(now time.Duration, session *workerSession, visit *i
 
 // resolveSkip returns the number of stages that source, the item of result at index, skips. If its target
 // is invalid, the stage has failed, so its effect is removed from result.
-func (d *Dispatcher) resolveSkip(stage *hostedStage, source *wire.Item, result *wire.BatchResult, index int) (int, *pb.Error) {
-	count, err := d.table.CountSkippedStages(stage.pool.unitIndex, source.Route[result.GetEnteredCount(index):], result.GetSkipTarget(index))
+func (d *Dispatcher) resolveSkip(lastIndex int, source *wire.Item, result *wire.BatchResult, index int) (int, *pb.Error) {
+	count, err := d.table.CountSkippedStages(lastIndex, source.Route[result.GetEnteredCount(index):], result.GetSkipTarget(index))
 	if err != nil {
 		result.Effects[index*result.GetMemberCount()+result.GetEnteredCount(index)-1] = nil
 		return 0, &pb.Error{Code: pb.CodeStageError, Message: err.Error()}

@@ -4,7 +4,6 @@ import (
 	"time"
 
 	pb "example.com/vireo/api/vireov1"
-	"example.com/vireo/internal/core/scheduler"
 	"example.com/vireo/internal/protocol/wire"
 )
 
@@ -26,7 +25,7 @@ func (s *hostedStage) listCanaryWorkers() (slots []*workerSlot) {
 		return nil
 	}
 	for _, slot := range s.pool.slots {
-		if slot.joined != nil && slot.joined.scheduled.IsCanary() {
+		if slot.hasJoined(s) && slot.joined.scheduled.IsCanary() {
 			slots = append(slots, slot)
 		}
 	}
@@ -35,12 +34,12 @@ func (s *hostedStage) listCanaryWorkers() (slots []*workerSlot) {
 
 // countLimitedWorkers returns how many linked slots may run only some requests. A host that reaches no other cannot serve the stage.
 func (d *Dispatcher) countLimitedWorkers(pool *workerPool) (count int) {
-	canary := d.table.Units[pool.unitIndex].Stage.Canary
-	if canary == nil || scheduler.SelectsEveryRequest(canary) {
+	version := d.findLimitedVersion(pool)
+	if version == noVersion {
 		return 0
 	}
 	for _, slot := range pool.slots {
-		if slot.worker.hello.Version == canary.Version {
+		if slot.worker.getVersion(pool) == version {
 			count++
 		}
 	}
@@ -61,7 +60,7 @@ func (d *Dispatcher) redirectCanaryWorker(now time.Duration, stage *hostedStage,
 	}
 	if bestAddress != "" {
 		stage.canaryMovableAt = now + moveInterval
-		d.redirectSlot(now, workers[0], bestAddress)
+		d.redirectSlot(now, workers[0], stage.pool, bestAddress)
 	}
 }
 

@@ -112,7 +112,9 @@ func (d *Dispatcher) listSupersededAttempts(pool *workerPool) (ids []cellRequest
 	for _, worker := range pool.links {
 		for session := range worker.listSessions {
 			for _, open := range session.batches {
-				ids = open.appendEndedVisits(ids)
+				if session.stage.pool == pool {
+					ids = open.appendEndedVisits(ids)
+				}
 			}
 		}
 	}

@@ -321,6 +321,7 @@ func (d *Dispatcher) reportStages(now time.Duration) []*wire.StageReport {
 		report.LimitedWorkers = min(uint32(d.countLimitedWorkers(pool)), report.LinkedWorkers)
 		if stage := pool.stage; stage != nil {
 			report.JoinedWorkers, report.Summary = uint32(stage.joinedCount), stage.getSummary(now)
+			pool.reportSlotGroups(report)
 			report.Canary = stage.scheduler.DescribeCanary()
 		}
 		reports[index] = report

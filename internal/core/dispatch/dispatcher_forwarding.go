@@ -5,6 +5,7 @@ import (
 	"time"
 
 	pb "example.com/vireo/api/vireov1"
+	"example.com/vireo/internal/core/route"
 	"example.com/vireo/internal/core/scheduler"
 	"example.com/vireo/internal/protocol/wire"
 )
@@ -22,22 +23,15 @@ type destination struct {
 	stage uint32
 }
 
-// findDestination decides the destination of an item that has succeeded at a unit, with route ahead of it.
-func (d *Dispatcher) findDestination(unitIndex int, route []uint32) destination {
+// findDestination decides the destination of an item that has succeeded at a unit, with the stages ahead before it.
+func (d *Dispatcher) findDestination(unitIndex int, ahead []uint32) destination {
 	switch {
-	case len(route) == 0:
+	case len(ahead) == 0:
 		return destination{kind: wire.ItemKind_ITEM_KIND_COMPLETION}
-	case NeedsCheckpoint(d.table.Units[unitIndex].Stage, d.table.GetStage(route[0])):
+	case route.NeedsCheckpoint(d.table.Units[unitIndex].Stage, d.table.GetStage(ahead[0])):
 		return destination{kind: wire.ItemKind_ITEM_KIND_CHECKPOINT}
 	}
-	return destination{kind: wire.ItemKind_ITEM_KIND_WORK, stage: route[0]}
-}
-
-// NeedsCheckpoint reports whether a request is logged between two stages. After an
-// at_most_once stage that closes its intent, so that a later loss resumes the request
-// instead of failing it.
-func NeedsCheckpoint(finished, next *pb.Stage) bool {
-	return next.GetEffect().IsExternal() || finished.GetEffect() == pb.EffectMode_EFFECT_MODE_AT_MOST_ONCE
+	return destination{kind: wire.ItemKind_ITEM_KIND_WORK, stage: ahead[0]}
 }
 
 // listForwardingAddresses returns the shards and the leaders that the outputs of a unit go to, on any stream's route.
@@ -79,13 +73,14 @@ func (d *Dispatcher) prepareForwardings(b *batch) (forwardings []*wire.Forwardin
 		return nil
 	}
 	stage, items, carriedBytes := b.session.stage, b.scheduled.Items, 0
+	lastIndex := b.scheduled.GetMemberStage(b.scheduled.CountMembers() - 1)
 	var states []wire.Item
 	for index := range items {
 		request := items[index].Request
 		source := getItem(request).message
-		next := d.findDestination(stage.pool.unitIndex, source.Route[len(stage.isTransactional):])
+		next := d.findDestination(lastIndex, source.Route[len(b.isTransactional):])
 		isToLeader := next.kind != wire.ItemKind_ITEM_KIND_WORK
-		if source.IsResent || (isToLeader && !stage.scheduler.IsAtRisk(request)) {
+		if source.IsResent || request.RunsStageByStage() && stage.pool.sharingStages != 0 || (isToLeader && !stage.scheduler.IsAtRisk(request)) {
 			continue
 		}
 		position := slices.IndexFunc(forwardings, func(other *wire.Forwarding) bool {
@@ -133,11 +128,13 @@ func (d *Dispatcher) createForwarding(next destination, items []scheduler.Item) 
 	return forwarding
 }
 
-// receiveForwarded takes a worker's outputs. It drops those that a worker of that stage may not send.
+// receiveForwarded takes a worker's outputs. It drops those that a worker of its stages may not send.
 func (d *Dispatcher) receiveForwarded(now time.Duration, worker *workerLink, transfer *wire.Transfer) {
-	source := worker.pool.unitIndex
 	target, found := d.table.FindUnit(transfer.Stage)
-	if found && target != source && d.findDestination(source, []uint32{transfer.Stage}).kind == wire.ItemKind_ITEM_KIND_WORK {
+	isSource := func(source *workerPool) bool {
+		return source.unitIndex != target && d.findDestination(source.unitIndex, []uint32{transfer.Stage}).kind == wire.ItemKind_ITEM_KIND_WORK
+	}
+	if found && slices.ContainsFunc(worker.pools, isSource) {
 		d.receive(now, transfer.Stage, transfer.Items)
 	}
 }

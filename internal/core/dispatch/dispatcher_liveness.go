@@ -28,11 +28,11 @@ func (d *Dispatcher) pingWorkers(now time.Duration, stage *hostedStage) (wakeAt 
 	pool.pingAt = now + workerPingInterval
 	for _, worker := range pool.links {
 		switch {
-		case worker.isSilent:
+		case worker.isSilent, worker.isPinged && now-worker.pingedAt < workerPingInterval: // for another of its stages
 		case worker.isPinged:
 			d.markSilent(now, worker)
 		default:
-			worker.isPinged = true
+			worker.isPinged, worker.pingedAt = true, now
 			d.sendToWorker(worker, &wire.ToWorker{IsPing: true})
 		}
 	}
@@ -41,10 +41,12 @@ func (d *Dispatcher) pingWorkers(now time.Duration, stage *hostedStage) (wakeAt 
 
 func (d *Dispatcher) markSilent(now time.Duration, worker *workerLink) {
 	worker.isSilent, worker.wasJoined = true, worker.hasJoinedSlot()
-	worker.pool.silentCount += worker.countAvailableSlots()
+	for _, pool := range worker.pools {
+		pool.silentCount += worker.countAvailableSlots()
+	}
 	for _, slot := range worker.slots {
 		if slot.joined != nil && len(slot.sessions) > 1 {
-			d.redirectSlot(now, slot, "") // an output that waits for the object store would delay its release
+			d.redirectSlot(now, slot, slot.pool, "") // an output that waits for the object store would delay its release
 		}
 		d.endSession(now, slot) // it joins again once it is released
 	}
@@ -67,13 +69,15 @@ func (d *Dispatcher) handleProgress(now time.Duration, worker *workerLink, messa
 	case message.StoringBatch != 0:
 		reported.session.stage.scheduler.ExtendTimeout(now, reported.scheduled)
 	default:
-		d.removeHungSlot(now, reported, message.FollowsTimeout)
+		d.removeHungSlot(now, reported, message)
 	}
 }
 
 func (w *workerLink) clearPing() {
 	if w.isSilent {
-		w.pool.silentCount -= w.countAvailableSlots()
+		for _, pool := range w.pools {
+			pool.silentCount -= w.countAvailableSlots()
+		}
 	}
 	w.isPinged, w.isSilent = false, false
 }

@@ -5,9 +5,11 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 	"time"
 
 	pb "example.com/vireo/api/vireov1"
+	"example.com/vireo/internal/core/route"
 	"example.com/vireo/internal/core/scheduler"
 	"example.com/vireo/internal/protocol/wire"
 )
@@ -38,6 +40,7 @@ type backlogEntry struct {
 // stageInspection holds what the answers about one stage share.
 type stageInspection struct {
 	stage  *hostedStage
+	table  *route.Table
 	config *pb.Stage
 	now    time.Duration
 	// batches has a key for each request in question. The value is nil for one that is in no live batch.
@@ -93,7 +96,7 @@ func (b *batch) getRunTime(now time.Duration) time.Duration {
 }
 
 func (d *Dispatcher) inspectStage(now time.Duration, stage *hostedStage, visits []*item) *stageInspection {
-	inspection := &stageInspection{stage: stage, config: d.getUnit(stage).Stage, now: now, batches: map[*scheduler.Request]*batch{}}
+	inspection := &stageInspection{stage: stage, table: d.table, config: d.getUnit(stage).Stage, now: now, batches: map[*scheduler.Request]*batch{}}
 	inspection.freeAt, inspection.isPredicted = stage.scheduler.EstimateFreeTime(now)
 	for _, visit := range visits {
 		inspection.batches[&visit.scheduled] = nil
@@ -167,7 +170,10 @@ func (i *stageInspection) describeVisit(visit *item) *pb.Progress {
 		isPredicted = isPredicted && isPreviousPredicted
 	default:
 		progress.State, progress.StateAgeUs = pb.ProgressState_PROGRESS_STATE_RUNNING, open.getRunTime(i.now).Microseconds()
-		progress.Worker, progress.WorkerVersion = worker.hello.Name, worker.hello.Version
+		progress.Worker, progress.WorkerVersion = worker.hello.Name, worker.getVersion(i.stage.pool)
+		if names := open.listLaterStageNames(i.table); len(names) > 0 {
+			progress.Detail = fmt.Sprintf("its batch continues on the worker through %s, and may have reached any of those", strings.Join(names, ", "))
+		}
 	}
 	if isPredicted {
 		progress.EstimatedRemainingUs = max((resultAt - i.now).Microseconds(), 1)

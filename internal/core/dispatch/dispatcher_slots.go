@@ -15,16 +15,18 @@ import (
 type workerSlot struct {
 	worker *workerLink
 	index  uint32
+	// pool is the stage that the slot serves at some shard, or will join.
+	pool *workerPool
 	// isUnavailable means that the slot's handler is not ready, or has hung.
 	isUnavailable bool
 	// sessions holds the epochs that may have batches, and joined the one that takes more, or nil.
 	sessions  []*workerSession
 	joined    *workerSession
 	lastEpoch uint64
-	// lastScheduled has what the scheduler has learned in the latest epoch, or is nil.
-	lastScheduled *scheduler.Worker
-	// The slot is not redirected before redirectableAt, nor claimed before claimableAt.
-	redirectableAt, claimableAt time.Duration
+	// lastScheduled has, for each stage of the hello, what its scheduler has learned in the latest epoch there, or nil.
+	lastScheduled []*scheduler.Worker
+	// The slot is not redirected before redirectableAt, nor claimed before claimableAt, nor claimed for another stage before reclaimableAt.
+	redirectableAt, claimableAt, reclaimableAt time.Duration
 }
 
 // workerSession is one epoch of a slot.
@@ -56,18 +58,44 @@ func (w *workerLink) hasJoinedSlot() bool {
 	return slices.ContainsFunc(w.slots, func(slot *workerSlot) bool { return slot.joined != nil })
 }
 
-func (w *workerLink) setUnavailableSlots(indexes []uint32) {
-	for _, slot := range w.slots {
-		slot.isUnavailable = false
-	}
-	for _, index := range indexes {
-		if int(index) < len(w.slots) {
-			w.slots[index].isUnavailable = true
+func (d *Dispatcher) handleSlotStatus(now time.Duration, worker *workerLink, status *wire.SlotStatus) {
+	worker.slotStages = status.Stages
+	isChanged := false
+	for index, slot := range worker.slots {
+		if worker.pools != nil {
+			d.setSlotPool(now, slot, worker.getSlotPool(index))
 		}
+		isUnavailable := slices.Contains(status.UnavailableSlots, uint32(index))
+		isChanged = isChanged || isUnavailable != slot.isUnavailable
+		slot.isUnavailable = isUnavailable
 	}
-	if w.pool != nil {
-		w.pool.updateSlots()
+	if isChanged {
+		worker.updatePools()
 	}
+}
+
+// getSlotPool returns the stage of the slot at index, by the last SlotStatus.
+func (w *workerLink) getSlotPool(index int) *workerPool {
+	if index < len(w.slotStages) && int(w.slotStages[index]) < len(w.pools) {
+		return w.pools[w.slotStages[index]]
+	}
+	return w.pools[0]
+}
+
+func (w *workerLink) updatePools() {
+	for _, pool := range w.pools {
+		pool.updateSlots()
+	}
+}
+
+// isMovable is false for a slot whose batch awaits its intent. A move would return that
+// batch to the queue, for which the shard would claim the next slot, and so on for ever.
+func (s *workerSession) isMovable(now time.Duration) bool {
+	return now >= s.slot.redirectableAt && (len(s.batches) == 0 || s.batches[0].isSent)
+}
+
+func (s *workerSlot) hasJoined(stage *hostedStage) bool {
+	return s.joined != nil && s.joined.stage == stage
 }
 
 // updateSlots follows a change of links, or of the availability of a slot.
@@ -84,6 +112,7 @@ func (p *workerPool) updateSlots() {
 			p.silentCount += worker.countAvailableSlots()
 		}
 	}
+	p.updateSlotGroups()
 }
 
 func (w *workerLink) countAvailableSlots() (count int) {
@@ -99,7 +128,8 @@ func (d *Dispatcher) joinSlot(now time.Duration, slot *workerSlot, join *wire.Jo
 	worker := slot.worker
 	d.endSession(now, slot)
 	slot.lastEpoch = join.Epoch
-	stage := d.openStage(now, worker.pool)
+	d.setSlotPool(now, slot, worker.pools[join.Stage])
+	stage := d.openStage(now, slot.pool)
 	if stage == nil {
 		if len(slot.sessions) == 0 {
 			d.sendToWorker(worker, &wire.ToWorker{ReleasedEpoch: slot.lastEpoch})
@@ -110,28 +140,29 @@ func (d *Dispatcher) joinSlot(now time.Duration, slot *workerSlot, join *wire.Jo
 		d.recordFirstJoin(worker)
 	}
 	session := &workerSession{slot: slot, stage: stage, epoch: join.Epoch}
-	options := worker.getOptions()
-	options.Owner, options.Previous, options.Machine = session, slot.lastScheduled, &worker.machine
+	options := worker.getOptions(slot.pool)
+	options.Owner, options.Previous, options.Machine, options.Stages = session, slot.lastScheduled[join.Stage], &worker.machine, worker.stages
 	options.CompletedBatches, options.FailedBatches = int(join.CompletedBatches), int(join.FailedBatches)
 	session.scheduled = stage.scheduler.AddWorker(now, options)
 	slot.joined, slot.sessions, slot.claimableAt = session, append(slot.sessions, session), now
-	slot.lastScheduled = session.scheduled
+	slot.lastScheduled[join.Stage] = session.scheduled
 	stage.joinedCount++
 	stage.sessionCount++
 	d.pingSiblings(stage)
 }
 
 func (d *Dispatcher) handleLeave(now time.Duration, slot *workerSlot, leave *wire.Leave) {
-	slot.claimableAt = now + d.computeClaimDelay(slot.worker.pool)
+	slot.claimableAt = now + d.computeClaimDelay(slot.pool)
 	d.endSession(now, slot)
 	if leave.IsFinal && !slot.worker.hasJoinedSlot() {
 		d.recordWorkerEvent(slot.worker, pb.EventKind_EVENT_KIND_DEPLOY, "drained")
 	}
 }
 
-// redirectSlot sends a joined slot to the host at address, once it has run its batches. With "" it joins this host again.
-func (d *Dispatcher) redirectSlot(now time.Duration, slot *workerSlot, address string) {
-	d.sendToWorker(slot.worker, &wire.ToWorker{Redirect: &wire.Redirect{Epoch: slot.joined.epoch, Address: address}})
+// redirectSlot sends a joined slot to the shard of pool at address, once it has run its batches. With "" it joins the same shard again.
+func (d *Dispatcher) redirectSlot(now time.Duration, slot *workerSlot, pool *workerPool, address string) {
+	redirect := &wire.Redirect{Epoch: slot.joined.epoch, Address: address, Stage: slot.worker.findStageIndex(pool)}
+	d.sendToWorker(slot.worker, &wire.ToWorker{Redirect: redirect})
 	d.endSession(now, slot)
 }
 
@@ -179,14 +210,14 @@ func (d *Dispatcher) removeSlot(now time.Duration, slot *workerSlot) {
 }
 
 // removeHungSlot does not wait for the end of the link, which the worker keeps until its other slots have finished.
-func (d *Dispatcher) removeHungSlot(now time.Duration, timedOut *batch, followsTimeout bool) {
+func (d *Dispatcher) removeHungSlot(now time.Duration, timedOut *batch, report *wire.FromWorker) {
 	slot := timedOut.session.slot
-	timedOut.scheduled.MarkTimedOut()
-	if followsTimeout {
+	timedOut.scheduled.MarkTimedOut(int(report.TimedOutMember))
+	if report.FollowsTimeout {
 		timedOut.scheduled.MarkEarlierTimeout()
 	}
 	d.recordWorkerEvent(slot.worker, pb.EventKind_EVENT_KIND_WORKER_LOST, "was lost")
 	d.removeSlot(now, slot)
 	slot.isUnavailable = true
-	slot.worker.pool.updateSlots()
+	slot.worker.updatePools()
 }

@@ -39,6 +39,10 @@ type hostedStage struct {
 	// The next search for workers is at claimAt, and starts after pool.slots[claimIndex].
 	claimAt    time.Duration
 	claimIndex int
+	// The next comparison with the stages that share slots is at shareAt. Without any slot, the next request for one is at requestAt.
+	shareAt, requestAt time.Duration
+	// unservedAt is the time since which hasOnlyQueue has held, or Never.
+	unservedAt time.Duration
 	// No worker of the canary is redirected before canaryMovableAt.
 	canaryMovableAt time.Duration
 	// handoverAt is when a shard that is not active passes its queue on, or Never.
@@ -119,8 +123,9 @@ func (d *Dispatcher) openStage(now time.Duration, pool *workerPool) *hostedStage
 		return pool.stage
 	}
 	stage := &hostedStage{
-		pool: pool, usedAt: now, claimAt: now, canaryMovableAt: now, handoverAt: Never, cutOffAt: Never, outputQueues: d.outputQueues,
-		scheduler: scheduler.NewStage(d.table.Fused, pool.unitIndex, selectPolicy(d.config.ParsePolicy, d.table.Chain)),
+		pool: pool, usedAt: now, claimAt: now, canaryMovableAt: now, handoverAt: Never, cutOffAt: Never, unservedAt: Never,
+		outputQueues: d.outputQueues,
+		scheduler:    scheduler.NewStage(d.table.Fused, pool.unitIndex, selectPolicy(d.config.ParsePolicy, d.table.Chain)),
 	}
 	for _, member := range d.table.ListMembers(pool.unitIndex) {
 		stage.isTransactional = append(stage.isTransactional, member.Effect == pb.EffectMode_EFFECT_MODE_TRANSACTIONAL)
@@ -148,8 +153,8 @@ func (d *Dispatcher) retireStage(now time.Duration, pool *workerPool) {
 	pool.stage.isRetired, pool.stage = true, nil
 	for _, worker := range pool.links {
 		for _, slot := range worker.slots {
-			if slot.joined != nil {
-				d.redirectSlot(now, slot, d.config.Address)
+			if slot.joined != nil && slot.joined.stage.pool == pool {
+				d.redirectSlot(now, slot, pool, d.config.Address)
 			}
 		}
 	}
@@ -190,7 +195,7 @@ func (d *Dispatcher) enqueue(now time.Duration, stage *hostedStage, message *wir
 	request := &added.scheduled
 	request.Owner, request.SizeBytes, request.Type, request.History = added, message.SizeBytes, message.Type, readHistory(message)
 	request.Bytes, request.Tier = len(message.Accept)+len(message.Input), quota.NewTier(message.Tier)
-	request.Hash, request.WasPostponed = key.computeSampleHash(), message.Retry.GetWasPostponed()
+	request.Hash, request.WasPostponed, request.HasPassedStage = key.computeSampleHash(), message.Retry.GetWasPostponed(), message.Step > 0
 	if names := d.getUnit(stage).Stage.BatchBy; len(names) > 0 {
 		request.BatchKey = computeBatchKey(names, message.Accept)
 		request.Tier = stage.reservedKeys.limitTier(now, message.Stream, request)
@@ -229,6 +234,9 @@ func (s *hostedStage) removeItem(removed *item) *wire.Item {
 // runStage carries out the scheduler's decisions, and returns the time of the next call.
 func (d *Dispatcher) runStage(now time.Duration, stage *hostedStage) (wakeAt time.Duration) {
 	stage.updateLinkedWorkers(now)
+	if stage.items.Len() > 0 {
+		d.linkLaterStages(now, stage)
+	}
 	d.releaseBatches(now, stage)
 	decisions := stage.scheduler.Schedule(now)
 	wakeAt = decisions.WakeAt
@@ -274,6 +282,9 @@ func (d *Dispatcher) runStage(now time.Duration, stage *hostedStage) (wakeAt tim
 		stage.cutOffAt = Never
 	}
 	wakeAt = min(wakeAt, d.handOverQueue(now, stage))
+	if stage.pool.sharingStages != 0 {
+		wakeAt = min(wakeAt, d.shareSlots(now, stage))
+	}
 	return min(wakeAt, d.claimWorkers(now, stage), d.pingWorkers(now, stage))
 }
 

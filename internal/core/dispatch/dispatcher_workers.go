@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -23,8 +24,14 @@ type workerPool struct {
 	unitIndex int
 	role      wire.ShardRole
 	links     []*workerLink
-	// slots holds the available slots of links, which are the stage's replicas.
-	slots []*workerSlot
+	// slots holds the available slots of links, which can all run the stage. assignedCount counts those that serve it.
+	slots         []*workerSlot
+	assignedCount int
+	// slotGroups counts those that host other stages too, which are sharingStages.
+	slotGroups    []scheduler.SlotGroup
+	sharingStages route.Set
+	// No further slot is sent to the stage before settledAt.
+	settledAt time.Duration
 	// workersVersion rises with each change of slots.
 	workersVersion uint64
 	directory      *wire.Directory
@@ -42,14 +49,18 @@ type workerLink struct {
 	link  LinkID
 	hello *wire.WorkerHello
 	clock clockBound
-	// pool is nil until the hello has matched the chain.
-	pool       *workerPool
+	// pools has the stages of the hello, in its order, once they have matched the chain. stages has their indexes.
+	pools  []*workerPool
+	stages route.Set
+	// slotStages is from the last SlotStatus.
+	slotStages []uint32
 	isRejected bool
 	slots      []*workerSlot
 	// machine is what the slots have in common, for the scheduler.
 	machine scheduler.Machine
 	// isPinged means that a ping has no answer, and isSilent that it has had none for workerPingInterval.
 	isPinged, isSilent bool
+	pingedAt           time.Duration
 	// wasJoined means that a slot served this shard when the worker last fell silent.
 	wasJoined bool
 	// partitions is nil until the worker has announced any.
@@ -67,15 +78,17 @@ func (d *Dispatcher) HandleWorkerMessage(now time.Duration, link LinkID, message
 	}
 	worker.clock.observeSample(now, workerTime)
 	switch {
-	case int(max(message.Join.GetSlot(), message.Leave.GetSlot())) >= len(worker.slots):
+	case int(max(message.Join.GetSlot(), message.Leave.GetSlot())) >= len(worker.slots), int(message.Join.GetStage()) >= worker.hello.CountStages():
 		d.pending.FaultyLinks = append(d.pending.FaultyLinks, link)
 	case message.SlotStatus != nil:
-		worker.setUnavailableSlots(message.SlotStatus.UnavailableSlots)
+		d.handleSlotStatus(now, worker, message.SlotStatus)
 	case message.Partitions != nil:
 		worker.partitions = message.Partitions
-	case worker.pool == nil:
+	case worker.pools == nil:
 	case message.Result != nil:
-		worker.pool.pingAt = now + workerPingInterval
+		for _, pool := range worker.pools {
+			pool.pingAt = now + workerPingInterval
+		}
 		if finished := worker.findBatch(message.Result.Id); finished != nil {
 			d.handleResult(now, finished, message.Result)
 			d.closeEndedSessions(now, finished.session.slot)
@@ -111,7 +124,7 @@ func (d *Dispatcher) resolveWorkers() {
 		return
 	}
 	for _, worker := range d.unresolvedWorkers {
-		unitIndex, err := route.FindWorkerUnit(d.table.Chain, worker.hello.GetStage(), worker.hello.GetMembers())
+		pools, err := d.findWorkerPools(worker.hello)
 		err = cmp.Or(err, replica.CheckSlotCount(worker.hello.CountSlots()))
 		if err != nil {
 			if !worker.isRejected {
@@ -120,26 +133,64 @@ func (d *Dispatcher) resolveWorkers() {
 			worker.isRejected = true
 			continue
 		}
-		pool := d.pools[unitIndex]
-		worker.pool, pool.links = pool, append(pool.links, worker)
+		d.linkWorker(worker, pools)
+	}
+	d.unresolvedWorkers = slices.DeleteFunc(d.unresolvedWorkers, func(worker *workerLink) bool { return worker.pools != nil })
+}
+
+// findWorkerPools returns the stages of hello, or the reason to reject it.
+func (d *Dispatcher) findWorkerPools(hello *wire.WorkerHello) (pools []*workerPool, err error) {
+	for _, hosted := range hello.ListStages() {
+		index, err := route.FindWorkerUnit(d.table.Chain, hosted.GetName(), hello.GetMembers())
+		if err != nil {
+			return nil, err
+		}
+		if slices.Contains(pools, d.pools[index]) {
+			return nil, fmt.Errorf("the worker lists stage %q twice", hosted.GetName())
+		}
+		pools = append(pools, d.pools[index])
+	}
+	return pools, nil
+}
+
+func (d *Dispatcher) linkWorker(worker *workerLink, pools []*workerPool) {
+	worker.pools, worker.machine.Versions = pools, map[int]string{}
+	for index, hosted := range worker.hello.ListStages() {
+		worker.stages |= 1 << pools[index].unitIndex
+		worker.machine.Versions[pools[index].unitIndex] = hosted.GetVersion()
+	}
+	for index, slot := range worker.slots {
+		slot.pool = worker.getSlotPool(index)
+		slot.lastScheduled = make([]*scheduler.Worker, len(pools))
+	}
+	for _, pool := range pools {
+		pool.links = append(pool.links, worker)
 		pool.updateSlots()
 		pool.recordReplacement(worker)
 		if pool.directory != nil {
-			d.sendToWorker(worker, &wire.ToWorker{Directory: pool.directory})
+			d.sendDirectory(worker, pool)
 		}
 	}
-	d.unresolvedWorkers = slices.DeleteFunc(d.unresolvedWorkers, func(worker *workerLink) bool { return worker.pool != nil })
+}
+
+func (d *Dispatcher) sendDirectory(worker *workerLink, pool *workerPool) {
+	directory := pool.directory
+	if index := worker.findStageIndex(pool); index > 0 {
+		directory = proto.CloneOf(directory)
+		directory.Stage = index
+	}
+	d.sendToWorker(worker, &wire.ToWorker{Directory: directory})
 }
 
 // recordReplacement counts worker as the replacement of one that has exited, whichever shard it joins.
 func (p *workerPool) recordReplacement(worker *workerLink) {
 	if p.stage != nil {
-		p.stage.scheduler.ReplaceExitedWorker(worker.getOptions())
+		p.stage.scheduler.ReplaceExitedWorker(worker.getOptions(p))
 	}
 }
 
-func (w *workerLink) getOptions() scheduler.WorkerOptions {
-	return scheduler.WorkerOptions{Pool: int(w.hello.Pool), Version: w.hello.Version}
+func (w *workerLink) getOptions(pool *workerPool) scheduler.WorkerOptions {
+	return scheduler.WorkerOptions{Pool: int(w.hello.Pool), Version: w.getVersion(pool)}
 }
 
 func (s *hostedStage) updateLinkedWorkers(now time.Duration) {
@@ -149,7 +200,7 @@ func (s *hostedStage) updateLinkedWorkers(now time.Duration) {
 	s.workersVersion = s.pool.workersVersion
 	options := make([]scheduler.WorkerOptions, len(s.pool.slots))
 	for index, slot := range s.pool.slots {
-		options[index] = slot.worker.getOptions()
+		options[index] = slot.worker.getOptions(s.pool)
 	}
 	s.scheduler.SetLinkedWorkers(now, options)
 }
@@ -169,13 +220,13 @@ func (d *Dispatcher) updateDirectory(pool *workerPool, isCellMissing bool) {
 	}
 	pool.directory = directory
 	for _, worker := range pool.links {
-		d.sendToWorker(worker, &wire.ToWorker{Directory: directory})
+		d.sendDirectory(worker, pool)
 	}
 }
 
 func (d *Dispatcher) recordFirstJoin(worker *workerLink) {
 	action := "joined"
-	if slices.ContainsFunc(worker.pool.links, func(other *workerLink) bool {
+	if slices.ContainsFunc(worker.pools[0].links, func(other *workerLink) bool {
 		return other.hello.Name == worker.hello.Name && other.hello.Incarnation != worker.hello.Incarnation
 	}) {
 		action = fmt.Sprintf("joined under the name %.64q, which another one has", worker.hello.Name)
@@ -201,12 +252,12 @@ func (d *Dispatcher) removeWorker(now time.Duration, worker *workerLink) {
 		d.removeSlot(now, slot)
 	}
 	isThis := func(other *workerLink) bool { return other == worker }
-	if worker.pool != nil {
-		worker.pool.links = slices.DeleteFunc(worker.pool.links, isThis)
-		worker.pool.updateSlots()
+	for _, pool := range worker.pools {
+		pool.links = slices.DeleteFunc(pool.links, isThis)
+		pool.updateSlots()
 		// A worker that detects a broken link first opens its next one before this loss is recorded.
-		if slices.ContainsFunc(worker.pool.links, func(other *workerLink) bool { return other.hello.Incarnation == worker.hello.Incarnation }) {
-			worker.pool.recordReplacement(worker)
+		if slices.ContainsFunc(pool.links, func(other *workerLink) bool { return other.hello.Incarnation == worker.hello.Incarnation }) {
+			pool.recordReplacement(worker)
 		}
 	}
 	d.unresolvedWorkers = slices.DeleteFunc(d.unresolvedWorkers, isThis)
@@ -214,12 +265,16 @@ func (d *Dispatcher) removeWorker(now time.Duration, worker *workerLink) {
 }
 
 func (d *Dispatcher) recordWorkerEvent(worker *workerLink, kind pb.EventKind, action string) {
-	message := fmt.Sprintf("a worker of stage %s %s", worker.hello.Stage, action)
+	var names, versions []string
+	for _, hosted := range worker.hello.ListStages() {
+		names, versions = append(names, hosted.GetName()), append(versions, hosted.GetVersion())
+	}
+	message := fmt.Sprintf("a worker of stage %s %s", strings.Join(names, "+"), action)
 	if len(worker.slots) > 1 {
 		message += fmt.Sprintf(", with %d slots", len(worker.slots))
 	}
-	if worker.hello.Version != "" {
-		message += fmt.Sprintf(", version %.64q", worker.hello.Version)
+	if version := strings.Join(slices.Compact(versions), "+"); version != "" {
+		message += fmt.Sprintf(", version %.64q", version)
 	}
 	d.recordEvent(kind, message)
 }

@@ -256,6 +256,7 @@ func (l *Leader) handleStageReport(now time.Duration, h *host, report *wire.Stag
 	summary := new(scheduler.Summary)
 	if summary.UnmarshalBinary(report.Summary) == nil {
 		summary.Shard = shard
+		summary.Shard.SlotGroups = listSlotGroups(report)
 		l.planner.ObserveSummary(now, summary)
 		h.isBusy = h.isBusy || busyWorkerDivisor*shard.JoinedWorkers >= shard.LinkedWorkers || summary.CountQueued() > shard.JoinedWorkers
 	}

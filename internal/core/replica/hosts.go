@@ -20,11 +20,12 @@ type host[Link comparable] struct {
 	// epochs has that of each slot's last join, until the host releases it. Closing the link before
 	// that would put the host's batches in doubt.
 	epochs []uint64
-	// unavailableSlots is what the host was last told.
-	unavailableSlots []uint32
-	// directory is nil until the host has sent one.
-	directory   *wire.Directory
-	hasRejected bool
+	// unavailableSlots and slotStages are what the host was last told.
+	unavailableSlots, slotStages []uint32
+	// directory is nil until the host has sent one. It merges stageDirectories.
+	directory        *wire.Directory
+	stageDirectories []*wire.Directory
+	hasRejected      bool
 }
 
 // ListKnownAddresses returns the hosts of the last directories.
@@ -94,6 +95,7 @@ func (s *Session[Link]) IsRejected() bool {
 // AddLink reports a new link to the host at address.
 func (s *Session[Link]) AddLink(link Link, address string) {
 	added := &host[Link]{link: link, address: address, epochs: make([]uint64, len(s.slots))}
+	added.stageDirectories = make([]*wire.Directory, s.hello.CountStages())
 	s.hosts = append(s.hosts, added)
 	s.send(added, &wire.FromWorker{Hello: s.hello})
 	s.announceSlots(added)
@@ -125,8 +127,9 @@ func (s *Session[Link]) handleMembership(h *host[Link], message *wire.ToWorker) 
 	switch {
 	case message.Rejection != "":
 		h.hasRejected = true
+	case !s.hasStage(max(message.Directory.GetStage(), message.Redirect.GetStage(), message.Claim.GetStage())):
 	case message.Directory != nil:
-		h.directory = message.Directory
+		h.setDirectory(message.Directory)
 		s.followDirectories()
 	case s.isForeign(h) && (message.Partitions != nil || message.Claim != nil):
 	case len(message.Partitions.GetPartitions()) > 0:
@@ -136,6 +139,7 @@ func (s *Session[Link]) handleMembership(h *host[Link], message *wire.ToWorker) 
 	case message.Claim != nil && int(message.Claim.Slot) < len(s.slots):
 		if l := s.slots[message.Claim.Slot]; l.shard == nil || !slices.Contains(message.Claim.ExemptAddresses, l.shard.address) {
 			s.changeShard(l, h)
+			s.changeStage(l, int(message.Claim.Stage))
 		}
 	case message.ReleasedEpoch != 0 && slices.Contains(h.epochs, message.ReleasedEpoch):
 		l := s.slots[slices.Index(h.epochs, message.ReleasedEpoch)]
@@ -153,6 +157,7 @@ func (s *Session[Link]) followRedirect(h *host[Link], redirect *wire.Redirect) {
 	l.hasJoined = false
 	if target := s.findHost(redirect.Address); target != nil && target.directory != nil && !target.directory.IsClosing {
 		l.shard = target
+		s.changeStage(l, int(redirect.Stage))
 	}
 }
 
@@ -160,8 +165,6 @@ func (s *Session[Link]) followRedirect(h *host[Link], redirect *wire.Redirect) {
 // equals the worker chooses by a hash, so a fleet that starts spreads evenly, and its slots start at one shard.
 func (s *Session[Link]) followDirectories() {
 	var addresses, previous []string
-	var best *host[Link]
-	var bestKey []uint64
 	s.updatePartitions()
 	for _, h := range s.hosts {
 		if s.isForeign(h) {
@@ -171,24 +174,38 @@ func (s *Session[Link]) followDirectories() {
 		if listed := h.directory.GetAddresses(); len(listed) > 0 && !slices.Equal(listed, previous) {
 			addresses, previous = append(addresses, listed...), listed
 		}
-		if h.directory.GetRole() == wire.ShardRole_SHARD_ROLE_NONE {
-			continue
-		}
-		key := []uint64{uint64(h.directory.GetRole()), uint64(crc32.ChecksumIEEE([]byte(h.address))) * s.hello.Incarnation}
-		if slices.Compare(key, bestKey) > 0 {
-			best, bestKey = h, key
-		}
 	}
 	if len(addresses) > 0 {
 		slices.Sort(addresses)
 		s.knownAddresses = slices.Compact(addresses)
 	}
 	s.hasNewAddresses = true
-	for _, l := range s.slots {
-		if l.shard == nil || l.shard.directory.GetIsClosing() || s.isForeign(l.shard) || best != nil && best.directory.Role > l.shard.directory.GetRole() {
-			s.changeShard(l, best)
+	for stage := range s.hello.CountStages() {
+		best := s.findBestShard(stage)
+		for _, l := range s.slots {
+			if l.stage != stage {
+				continue
+			}
+			if l.shard == nil || l.shard.directory.GetIsClosing() || s.isForeign(l.shard) || best != nil && best.getRole(stage) > l.shard.getRole(stage) {
+				s.changeShard(l, best)
+			}
 		}
 	}
+}
+
+// findBestShard returns nil if no host has a role in stage.
+func (s *Session[Link]) findBestShard(stage int) (best *host[Link]) {
+	var bestKey []uint64
+	for _, h := range s.hosts {
+		if s.isForeign(h) || h.getRole(stage) == wire.ShardRole_SHARD_ROLE_NONE || h.directory.IsClosing {
+			continue
+		}
+		key := []uint64{uint64(h.getRole(stage)), uint64(crc32.ChecksumIEEE([]byte(h.address))) * s.hello.Incarnation}
+		if slices.Compare(key, bestKey) > 0 {
+			best, bestKey = h, key
+		}
+	}
+	return best
 }
 
 // changeShard accepts a nil target.

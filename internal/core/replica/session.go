@@ -135,7 +135,8 @@ func (s *Session[Link]) queueBatch(now time.Duration, h *host[Link], batch *wire
 	l := s.findJoinedSlot(h, batch.Epoch)
 	// A draining slot keeps its epoch, so it can be sent a batch after another slot's exclusive one.
 	isReserved := func(other *slot[Link]) bool { return other != l && other.hasExclusiveBatch() }
-	if l == nil || l.isUnavailable || len(l.queue) == maxQueuedBatches || (s.isDraining && slices.ContainsFunc(s.slots, isReserved)) {
+	if l == nil || l.isUnavailable || len(l.queue) == maxQueuedBatches || !batch.HasValidMembers(s.hello.CountStages()) ||
+		(s.isDraining && slices.ContainsFunc(s.slots, isReserved)) {
 		s.send(h, &wire.FromWorker{RevokedBatch: batch.Id})
 		return
 	}
@@ -183,7 +184,7 @@ func (s *Session[Link]) joinShard(l *slot[Link]) {
 	s.lastEpoch++
 	l.hasJoined, l.epoch, l.shard.epochs[l.index] = true, s.lastEpoch, s.lastEpoch
 	s.send(l.shard, &wire.FromWorker{Join: &wire.Join{
-		Epoch: l.epoch, Slot: uint32(l.index), CompletedBatches: l.completedBatches, FailedBatches: l.failedBatches,
+		Epoch: l.epoch, Slot: uint32(l.index), Stage: uint32(l.stage), CompletedBatches: l.completedBatches, FailedBatches: l.failedBatches,
 	}})
 }
 

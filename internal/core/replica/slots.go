@@ -37,6 +37,8 @@ type slot[Link comparable] struct {
 	// shard is the host that the slot serves, or will join after its batches. It may be nil.
 	shard     *host[Link]
 	hasJoined bool
+	// stage is the one that it serves there, as an index in the hello.
+	stage int
 	// epoch is that of the slot's last join.
 	epoch uint64
 	queue []Batch[Link]
@@ -119,7 +121,7 @@ func (s *Session[Link]) MarkAvailable(slotIndex int) {
 	}
 }
 
-// announceSlots tells hosts of a change of the unavailable slots. A worker without an available slot closes its links instead.
+// announceSlots tells hosts of a change of the unavailable slots or of the slots' stages. A worker without an available slot closes its links instead.
 func (s *Session[Link]) announceSlots(hosts ...*host[Link]) {
 	var unavailable []uint32
 	for _, l := range s.slots {
@@ -127,17 +129,18 @@ func (s *Session[Link]) announceSlots(hosts ...*host[Link]) {
 			unavailable = append(unavailable, uint32(l.index))
 		}
 	}
+	stages := s.listSlotStages()
 	for _, h := range hosts {
-		if len(unavailable) < len(s.slots) && !slices.Equal(unavailable, h.unavailableSlots) {
-			h.unavailableSlots = unavailable
-			s.send(h, &wire.FromWorker{SlotStatus: &wire.SlotStatus{UnavailableSlots: unavailable}})
+		if len(unavailable) < len(s.slots) && (!slices.Equal(unavailable, h.unavailableSlots) || !slices.Equal(stages, h.slotStages)) {
+			h.unavailableSlots, h.slotStages = unavailable, stages
+			s.send(h, &wire.FromWorker{SlotStatus: &wire.SlotStatus{UnavailableSlots: unavailable, Stages: stages}})
 		}
 	}
 }
 
-// ReportTimeout precedes AbandonSlot if the timeout of batch is evidence against its documents.
-func (s *Session[Link]) ReportTimeout(batch Batch[Link]) {
-	s.send(batch.host, &wire.FromWorker{TimedOutBatch: batch.Id, FollowsTimeout: s.hasAbandonedSlot})
+// ReportTimeout precedes AbandonSlot if the timeout of a member of batch is evidence against its documents.
+func (s *Session[Link]) ReportTimeout(batch Batch[Link], member int) {
+	s.send(batch.host, &wire.FromWorker{TimedOutBatch: batch.Id, TimedOutMember: uint32(member), FollowsTimeout: s.hasAbandonedSlot})
 }
 
 // AbandonSlot is called instead of FinishBatch if a handler does not return. It retires the slot, and awaits no release of it.

@@ -21,6 +21,12 @@ type Batch struct {
 	Owner     any
 	// EndsBackoff means that the delay for which the worker's service has asked applies only to streams that the batch lacks.
 	EndsBackoff bool
+	// The caller sets Results, with an element for each member, before it completes a batch that has several.
+	Results []MemberResult
+
+	// firstPrediction is for the batch's own stage, and later has its other members.
+	firstPrediction predictor.Prediction
+	later           []laterMember
 
 	deviation time.Duration
 	sentAt    time.Duration
@@ -74,6 +80,8 @@ type Item struct {
 	Budget, QueueTime time.Duration
 	// Attempt is 1 for the first dispatch to the stage.
 	Attempt int
+	// LaterCount is the number of later members that the item has entered. The caller sets it before CompleteBatch.
+	LaterCount int
 	// Superseded is set by CompleteBatch if another attempt or a failure came first.
 	// The caller drops the item's result.
 	Superseded bool
@@ -160,7 +168,7 @@ func (b *BatchBuilder) Begin(now time.Duration, worker *Worker) {
 	stage := worker.pool.stage
 	b.batchShape = batchShape{
 		maxCount: worker.health.limitBatchSize(stage.maxBatch),
-		setup:    stage.profile().SetupCost(), padding: stage.profile().Padding(), slowdown: worker.slowdown(),
+		setup:    stage.plan.setup, padding: stage.getPadding(), slowdown: worker.slowdown(),
 	}
 	b.worker, b.requests = worker, b.requests[:0]
 	b.isStraggler = worker.set == &worker.pool.stragglers

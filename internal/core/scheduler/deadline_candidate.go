@@ -76,7 +76,7 @@ func (c *candidate) begin(now time.Duration, queue *deadlineQueue, builder *Batc
 	c.queue, c.builder, c.anchor = queue, builder, -1
 	c.now, c.workerGap = now, queue.plan.UrgentRunTime/time.Duration(max(stage.usableWorkers, 1))
 	c.maxRunTime = stage.computeMaxRunTime()
-	c.batchVariance = stage.profile().BatchVariance()
+	c.batchVariance = stage.span.batchVariance
 	// With urgent work w and a free worker every g, batches of item time x end
 	// the last of them after x + g*w/x, which is least at the square root of g*w.
 	urgentWork := queue.waiting.sumWindowCostBefore(builder.resultBase + queue.plan.UrgentSlack)
@@ -230,7 +230,7 @@ func (c *candidate) regroupBySize() {
 	if float64(c.shape.predictPadding())*q.tuning.regroupGain < setup || len(window)-c.anchor == len(c.indexes) {
 		return
 	}
-	anchorCost, meanCost := c.getRequest(c.anchor).sizeCost, q.pool.stage.meanItemCost.value()
+	anchorCost, meanCost := c.getRequest(c.anchor).sizeCost, q.pool.stage.sumMeanItemCosts()
 	c.ranking = c.ranking[:0]
 	for index := c.anchor + 1; index < len(window); index++ {
 		if c.getRequest(index).BatchKey != c.shape.batchKey {

@@ -116,7 +116,7 @@ func (l *lateQueue) push(request *Request) {
 // has left without their keptItemTime. Either would delay the requests behind them for no gain.
 func (q *deadlineQueue) demoteInfeasible(now, startAt time.Duration) {
 	limit := startAt + maxKeptItemTimeShare*q.plan.batchCost
-	batchTime := min(q.plan.UrgentRunTime, time.Duration(q.pool.stage.maxBatch)*q.pool.stage.meanItemCost.value())
+	batchTime := min(q.plan.UrgentRunTime, time.Duration(q.pool.stage.maxBatch)*q.pool.stage.sumMeanItemCosts())
 	hasBacklog := q.waiting.sumWindowCostBefore(limit) > batchTime
 	if !hasBacklog {
 		limit = startAt

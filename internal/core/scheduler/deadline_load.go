@@ -1,6 +1,7 @@
 package scheduler
 
 import (
+	"cmp"
 	"math"
 	"time"
 
@@ -68,7 +69,7 @@ func (p *Planner) sumRouteLoad(stages route.Set) (busiest, backlog float64) {
 }
 
 func (s *plannedStage) measureLoad(meanSlack float64) {
-	workerCount, demand := float64(max(s.workerCount, 1)), s.measured.Demand
+	workerCount, demand := cmp.Or(s.capacity, 1), s.measured.Demand
 	utilization := (demand + queueingAllowance*math.Sqrt(demand)) / workerCount
 	drainTime := float64(s.queue.Work-s.queue.LateWork)/workerCount + max(utilization-saturatedUtilization, 0)*float64(burstHorizon)
 	s.utilization, s.backlog = max(min(utilization, 1), s.measured.PlatformLoad), drainTime/meanSlack

@@ -39,9 +39,9 @@ type routeSolutions map[route.Set]*routeSolution
 // planItemTimes solves the budget problem of each stage of each route. Routes share their common suffixes.
 func (p *Planner) planItemTimes() routeSolutions {
 	solutions, requestWork := routeSolutions{}, p.estimateRequestWork()
-	for _, stage := range p.stages {
+	for index, stage := range p.stages {
 		// One prefetched batch cannot hide a latency that exceeds its run time.
-		setup, measured := stage.costs.SetupCost(), &stage.measured
+		setup, measured := p.sumSpanCosts(index, stage.budget.LaterStages).setup, &stage.measured
 		stage.budget.MinItemTime = max(scaleDuration(setup, minItemTimeShare), max(minRunTime, measured.MedianLatency)-setup)
 	}
 	createRecord := func(ahead route.Set) routeRecord {
@@ -80,7 +80,7 @@ func (p *Planner) solveRoute(ahead route.Set, requestWork time.Duration, solutio
 	first := p.order.First(ahead)
 	stage, solution := p.stages[first], new(routeSolution)
 	var laterCosts gridCurve
-	if later := p.order.After(ahead, first); later == 0 {
+	if later := p.order.After(ahead, first) &^ stage.budget.LaterStages; later == 0 {
 		solution.laterFixedTime = p.outcomeDelays.findQuantile(baseDelayQuantile)
 		p.outcomeDelays.computeMissRisk(solution.laterFixedTime, &laterCosts)
 	} else {
@@ -89,13 +89,14 @@ func (p *Planner) solveRoute(ahead route.Set, requestWork time.Duration, solutio
 		delays.applyDelay(baseDelay, &next.costs, &laterCosts)
 		solution.laterFixedTime = next.fixedTime + baseDelay
 	}
-	setup, itemCost := stage.costs.SetupCost(), float64(max(stage.measured.MeanItemCost, 1))
+	costs := p.sumSpanCosts(first, stage.budget.LaterStages)
+	itemCost := float64(max(costs.itemCost, 1))
 	problem := budgetProblem{
-		setupCost: stage.getPrice() * float64(setup+estimateBatchOverhead(stage.measured.MedianLatency, stage.measured.MeanOverrun)) / float64(requestWork),
-		itemCost:  itemCost, minItemTime: float64(stage.budget.MinItemTime), fullItemTime: float64(stage.maxBatch-1) * itemCost,
+		setupCost: stage.getPrice() * float64(costs.batchCost) / float64(requestWork),
+		itemCost:  itemCost, minItemTime: float64(stage.budget.MinItemTime), fullItemTime: float64(costs.maxBatch-1) * itemCost,
 	}
 	problem.solve(&laterCosts, &solution.itemTimes, &solution.costs)
-	solution.fixedTime, solutions[ahead] = solution.laterFixedTime+setup, solution
+	solution.fixedTime, solutions[ahead] = solution.laterFixedTime+costs.setup, solution
 	return solution
 }
 
@@ -120,32 +121,48 @@ func (p *Planner) planUrgentBatches(primaryRoute route.Set, solutions routeSolut
 	for _, index := range indexes {
 		slack -= p.stages[index].measured.MeanItemCost
 	}
-	totalSlack := slack
+	totalSlack, queued := slack, p.findQueuedStages(primaryRoute)
 	for _, index := range indexes {
 		stage, itemTime := p.stages[index], time.Duration(solutions[p.order.From(primaryRoute, index)].itemTimes.evaluate(float64(slack)))
 		if budget := &stage.budget; stage.primaryRoute == primaryRoute {
-			budget.UrgentClass, budget.UrgentSlack, budget.UrgentRunTime = class, slack, stage.costs.SetupCost()+stage.measured.MeanItemCost+itemTime
+			costs := p.sumSpanCosts(index, budget.LaterStages)
+			budget.UrgentClass, budget.UrgentSlack, budget.UrgentRunTime = class, slack, costs.setup+costs.itemCost+itemTime
 		}
-		slack -= itemTime
+		if queued.Contains(index) {
+			slack -= itemTime
+		}
 	}
 	reserve := max(min(slack, totalSlack/maxReserveDivisor), 0)
-	efficientSlack := reserve
+	efficientSlacks := make([]time.Duration, len(p.stages))
 	for _, index := range slices.Backward(indexes) {
-		stage := p.stages[index]
-		budget, setup, itemCost := &stage.budget, stage.costs.SetupCost(), stage.measured.MeanItemCost
-		efficientSlack += min(efficientItemTimeShare*(setup+estimateBatchOverhead(stage.measured.MedianLatency, stage.measured.MeanOverrun)), time.Duration(stage.maxBatch-1)*itemCost)
-		if stage.primaryRoute == primaryRoute {
-			budget.Reserve, budget.EfficientSlack = reserve, efficientSlack
-			budget.MaxBlockingTime = max(min(budget.UrgentRunTime, totalSlack-reserve), setup+itemCost+budget.MinItemTime)
+		budget := &p.stages[index].budget
+		costs, laterSlack := p.sumSpanCosts(index, budget.LaterStages), reserve
+		if ahead := p.order.After(primaryRoute, index) &^ budget.LaterStages; ahead != 0 {
+			laterSlack = efficientSlacks[p.order.First(ahead)]
+		}
+		efficientSlacks[index] = laterSlack + min(efficientItemTimeShare*costs.batchCost, time.Duration(costs.maxBatch-1)*costs.itemCost)
+		if p.stages[index].primaryRoute == primaryRoute {
+			budget.Reserve, budget.EfficientSlack = reserve, efficientSlacks[index]
+			budget.MaxBlockingTime = max(min(budget.UrgentRunTime, totalSlack-reserve), costs.setup+costs.itemCost+budget.MinItemTime)
 		}
 	}
+}
+
+// findQueuedStages returns the stages at which a request with the route stages waits for a batch.
+func (p *Planner) findQueuedStages(stages route.Set) (queued route.Set) {
+	for stages != 0 {
+		first := p.order.First(stages)
+		queued |= 1 << first
+		stages &^= queued | p.stages[first].budget.LaterStages
+	}
+	return queued
 }
 
 // computeTailRisk returns the share of the tightest class that meets a delay
 // which only a large part of its slack would cover.
 func (p *Planner) computeTailRisk() (risk float64) {
 	slack, delays := p.entry.budget.UrgentSlack, p.outcomeDelays
-	for _, index := range slices.Backward(p.order.List(p.entry.primaryRoute)) {
+	for _, index := range slices.Backward(p.order.List(p.findQueuedStages(p.entry.primaryRoute))) {
 		base := delays.findQuantile(baseDelayQuantile)
 		risk += delays.computeShareBetween(base+slack/tailDivisor, base+slack)
 		delays = unpackHistogram(&p.stages[index].measured.Delays)

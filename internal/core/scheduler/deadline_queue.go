@@ -98,7 +98,7 @@ func (q *deadlineQueue) Push(now time.Duration, request *Request) (stageDeadline
 
 	request.budget, request.infeasibleAt = budget, request.Deadline-aloneTime+aloneTime/infeasibilityTolerance
 	// A request that kept more than a full batch takes would move to the late queue while it can still be on time.
-	fullItemTime := time.Duration(stage.maxBatch-1) * stage.meanItemCost.value()
+	fullItemTime := time.Duration(stage.maxBatch-1) * stage.sumMeanItemCosts()
 	request.keptItemTime = min(scaleDuration(undelayedItemTime, q.tuning.keptItemTime), fullItemTime)
 	request.deferral = q.assignDeferral(now, request)
 	if resultBase := now + stage.medianLatency.value(); request.class == plan.UrgentClass && request.infeasibleAt < resultBase {

@@ -136,7 +136,7 @@ func (s *Stage) sendBatch(now time.Duration, kind batchKind, account *failureAcc
 	batch.evidence = newAttemptEvidence(batch)
 	batch.isWorkerTest = kind == batchRegular || (kind == batchQuarantined && now >= account.failingUntil)
 	if kind == batchIsolated && !account.isRestricted {
-		s.totals.ExtraWork += batch.Predicted
+		s.addExtraWork(batch, batch.Predicted)
 	}
 	if account != nil {
 		account.runningBatches[kind]++
@@ -163,10 +163,11 @@ func (s *Stage) createBatch(now time.Duration, builder *BatchBuilder) *Batch {
 	}
 	s.lastBatchID++
 	batch := &Batch{
-		ID: s.lastBatchID, Stage: s.index, Worker: worker, Predicted: prediction.Mean, timeout: s.timeout,
+		ID: s.lastBatchID, Stage: s.index, Worker: worker, Predicted: prediction.Mean, timeout: s.timeout, firstPrediction: prediction,
 		Items:       slices.Grow(s.buffers.take(), len(builder.requests)),
 		isPredicted: worker.profile.IsWarm(), deviation: prediction.Deviation, sentAt: now, expectedAt: builder.resultBase + prediction.Mean,
 	}
+	s.addLaterMembers(now, batch, builder.requests)
 	for i, request := range builder.requests {
 		request.attempts++
 		request.liveAttempts++
@@ -176,7 +177,7 @@ func (s *Stage) createBatch(now time.Duration, builder *BatchBuilder) *Batch {
 			Budget: request.stageDeadline - request.enqueuedAt, QueueTime: now - request.enqueuedAt,
 		})
 	}
-	s.totals.ExtraWork += builder.predictPadding()
+	s.addExtraWork(batch, builder.predictPadding())
 	clear(builder.requests)
 	s.runningCount += len(batch.Items)
 	worker.batches = append(worker.batches, batch)
@@ -236,13 +237,16 @@ func (s *Stage) CompleteBatch(now time.Duration, batch *Batch, runTime, waitTime
 }
 
 func (s *Stage) learnFromBatch(now time.Duration, batch *Batch, runTime, waitTime time.Duration) {
-	worker := batch.Worker
+	worker, ownRunTime := batch.Worker, batch.getFirstRunTime(runTime)
+	if len(s.span.later)+len(batch.later) > 0 {
+		s.completeLaterMembers(now, batch)
+	}
 	if runTime > 0 && worker.failures.isHealthy() { // a broken worker answers too fast
 		s.documents = s.documents[:0]
 		for i := range batch.Items {
 			s.documents = append(s.documents, batch.Items[i].document)
 		}
-		if worker.testSpeed(now, s.documents, runTime) {
+		if worker.testSpeed(now, s.documents, ownRunTime) {
 			s.observeRunTime(now, batch, runTime)
 		}
 		latency := now - batch.sentAt - waitTime - runTime
@@ -255,17 +259,13 @@ func (s *Stage) learnFromBatch(now time.Duration, batch *Batch, runTime, waitTim
 		s.reviewWorkers(now)
 	}
 	worker.pool.earnHedgeCredit()
-	s.totals.recordBatch(batch, runTime)
+	s.totals.recordBatch(batch, ownRunTime)
 }
 
 // observeRunTime takes a batch whose documents are s.documents.
 func (s *Stage) observeRunTime(now time.Duration, batch *Batch, runTime time.Duration) {
 	worker := batch.Worker
-	if slices.ContainsFunc(batch.Items, func(item Item) bool { return !item.Superseded }) {
-		worker.profile.Observe(s.documents, &worker.replica, runTime)
-	} else {
-		worker.profile.ObserveSuperseded(s.documents, &worker.replica, runTime)
-	}
+	batch.observeProfile(worker.profile, s.documents, &worker.replica, batch.getFirstRunTime(runTime))
 	if batch.isPredicted && !worker.health.isStraggler {
 		s.overrun.add(now, runTime-batch.Predicted)
 	}

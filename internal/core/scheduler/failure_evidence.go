@@ -5,6 +5,8 @@ package scheduler
 //   - the worker has reported that the handler did not return, as the first of its machine, or
 //   - the batch was sent after an earlier loss, no other loss has been counted since, and no other slot of the machine ran a batch.
 //
+// In a batch with several members, only a report can tell which stage lost it.
+//
 // One fault of the platform thus uses no attempt, however many copies of a request it takes, and each further one at most one.
 
 // attemptEvidence is what is known of the first request of a batch.
@@ -14,6 +16,8 @@ type attemptEvidence struct {
 	hasStarted, hasTimedOut      bool
 	isServiceLost                bool
 	isExclusive, followsTimeout  bool
+	// timedOutMember goes with hasTimedOut.
+	timedOutMember int
 }
 
 func newAttemptEvidence(batch *Batch) attemptEvidence {
@@ -28,8 +32,10 @@ func (b *Batch) NeedsStartReport() bool { return len(b.Items) == 1 && b.evidence
 // MarkStarted reports that the worker has given the batch to its handler.
 func (b *Batch) MarkStarted() { b.evidence.hasStarted = true }
 
-// MarkTimedOut reports that the worker exits because the batch's handler has not returned.
-func (b *Batch) MarkTimedOut() { b.evidence.hasTimedOut = true }
+// MarkTimedOut reports that the worker exits because the handler of one of the batch's members has not returned.
+func (b *Batch) MarkTimedOut(member int) {
+	b.evidence.hasTimedOut, b.evidence.timedOutMember = true, member
+}
 
 // MarkEarlierTimeout reports that another handler of the worker's process had hung before, which can hang this one too.
 func (b *Batch) MarkEarlierTimeout() { b.evidence.followsTimeout = true }
@@ -46,10 +52,10 @@ func (b *Batch) isDoubtAttributable() bool {
 // isLossAttributable reports whether the loss of the batch counts against Stage.max_attempts.
 func (b *Batch) isLossAttributable() bool {
 	if b.evidence.hasTimedOut {
-		return len(b.Items) == 1 && !b.evidence.followsTimeout
+		return len(b.Items) == 1 && !b.evidence.followsTimeout && (b.evidence.timedOutMember == 0 || len(b.later) == 0)
 	}
 	isAlone := b.evidence.isExclusive || !b.Worker.Machine.isShared()
-	return isAlone && b.isRetryLost() && b.Items[0].Request.FailedAttempts == b.evidence.failedAttempts
+	return isAlone && len(b.later) == 0 && b.isRetryLost() && b.Items[0].Request.FailedAttempts == b.evidence.failedAttempts
 }
 
 // isRetryLost takes a batch that has no result, or whose service was lost.

@@ -283,7 +283,7 @@ func (c *testCell) handleEvent(worker *testWorker) {
 	case worker.isFatal:
 		worker.batches[0].MarkStarted()
 		if worker.endsAt-worker.startedAt == testTimeout {
-			worker.batches[0].MarkTimedOut()
+			worker.batches[0].MarkTimedOut(0)
 		}
 		c.kill(worker)
 	default:

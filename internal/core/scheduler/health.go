@@ -161,19 +161,19 @@ func (s *Stage) findVersion(profile *predictor.Profile) int {
 	return slices.IndexFunc(s.versions, func(version stageVersion) bool { return version.profile == profile })
 }
 
-func (s *Stage) addReplica(worker *Worker) {
-	index := s.findVersion(worker.profile)
+func (s *Stage) addReplica(profile *predictor.Profile, replica *predictor.Replica) {
+	index := s.findVersion(profile)
 	if index < 0 {
 		index = len(s.versions)
-		s.versions = append(s.versions, stageVersion{profile: worker.profile})
+		s.versions = append(s.versions, stageVersion{profile: profile})
 	}
-	s.versions[index].replicas = append(s.versions[index].replicas, &worker.replica)
+	s.versions[index].replicas = append(s.versions[index].replicas, replica)
 }
 
-func (s *Stage) removeReplica(worker *Worker) {
-	index := s.findVersion(worker.profile)
+func (s *Stage) removeReplica(profile *predictor.Profile, replica *predictor.Replica) {
+	index := s.findVersion(profile)
 	version := &s.versions[index]
-	version.replicas = slices.DeleteFunc(version.replicas, func(other *predictor.Replica) bool { return other == &worker.replica })
+	version.replicas = slices.DeleteFunc(version.replicas, func(other *predictor.Replica) bool { return other == replica })
 	if len(version.replicas) == 0 {
 		s.versions = slices.Delete(s.versions, index, index+1)
 	}

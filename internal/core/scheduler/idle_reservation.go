@@ -18,7 +18,7 @@ func (s *Stage) protectIdleReservation(measured *Measurements) {
 	if measured.UrgentClass == noClass {
 		return
 	}
-	fullBatchTime := s.plan.setup + time.Duration(s.maxBatch)*measured.MeanItemCost
+	fullBatchTime := s.plan.setup + time.Duration(s.maxBatch)*s.sumMeanItemCosts()
 	limit := min(measured.UrgentDeadline/idleDeadlineRatio, 2*fullBatchTime)
 	tightest := limit
 	for index, stream := range s.chain.GetStreams() {
@@ -38,8 +38,8 @@ func (s *Stage) canAffordShortBatches(deadline time.Duration, measured *Measurem
 	computeEfficiency := func(itemTime time.Duration) float64 {
 		return float64(itemTime) / float64(max(itemTime+s.plan.setup, 1))
 	}
-	fullItemTime := time.Duration(s.maxBatch) * measured.MeanItemCost
-	shortItemTime := min(max((deadline-s.plan.FixedTime)/2, measured.MeanItemCost), fullItemTime)
+	fullItemTime := time.Duration(s.maxBatch) * s.sumMeanItemCosts()
+	shortItemTime := min(max((deadline-s.plan.FixedTime)/2, s.sumMeanItemCosts()), fullItemTime)
 	// Both rates are in item time per unit of time.
 	fullRate := float64(s.usableWorkers) * computeEfficiency(fullItemTime)
 	lostRate := computeEfficiency(fullItemTime) - computeEfficiency(shortItemTime)

@@ -16,6 +16,8 @@ const maxSharedLosses = 6
 // Machine is one worker process. The caller gives the same one to all of its slots.
 type Machine struct {
 	SlotCount int
+	// Versions has the version of each hosted stage, by its index in the chain.
+	Versions map[int]string
 	// IsLost is set before the slots of a closed link are removed.
 	IsLost bool
 }

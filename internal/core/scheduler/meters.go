@@ -14,6 +14,8 @@ const (
 	utilizationInterval = 200 * time.Millisecond
 	// On a fleet without spare workers, about 1/fullLoadItemTimeDivisor of a deadline is item time.
 	fullLoadItemTimeDivisor = 3
+	// continuedShareGain is the weight of one request in stageMeters.continuedShare.
+	continuedShareGain = 1.0 / 64
 	// noClass is above every deadline class.
 	noClass = classCount
 )
@@ -44,14 +46,18 @@ func (t *stageTotals) recordBatch(batch *Batch, runTime time.Duration) {
 		if item := &batch.Items[i]; !item.isOmitted {
 			itemCount++
 			t.QueueTime += item.QueueTime
-			t.BudgetTime += item.Budget
+			t.BudgetTime += batch.getMemberBudget(item, 0)
 		}
 	}
+	t.recordRun(itemCount, runTime, batch.firstPrediction.Mean)
+}
+
+func (t *stageTotals) recordRun(itemCount int, runTime, predicted time.Duration) {
 	t.Batches++
 	t.Items += uint64(itemCount)
 	t.BusyTime += runTime
 	t.RunTime += runTime * time.Duration(itemCount)
-	percent := 100 * float64((runTime - batch.Predicted).Abs()) / float64(batch.Predicted)
+	percent := 100 * float64((runTime - predicted).Abs()) / float64(predicted)
 	t.PredictionErrors[int(min(percent, predictionErrorBuckets-1))]++
 }
 
@@ -118,6 +124,10 @@ type stageMeters struct {
 	workSum, deadlineWorkSum float64
 	streamWork               streamWork
 	classes                  [classCount]classActivity
+	// uncountedWork is the work of totals that other stages' workers run, less the work that this stage's run for later ones.
+	uncountedWork time.Duration
+	// continuedShare is the recent mean of Request.HasPassedStage.
+	continuedShare float64
 	// sizeSum covers the documents of totals.Requests.
 	sizeSum float64
 	// arrivedAt is the time of the last Enqueue. Classes expire by it, so a plan outlasts a time without traffic.
@@ -152,32 +162,46 @@ type classActivity struct {
 }
 
 func newStageMeters() stageMeters {
-	return stageMeters{firstSampledAt: Never}
+	return stageMeters{firstSampledAt: Never, continuedShare: 1}
 }
 
 func (s *Stage) measureArrival(now time.Duration, request *Request) {
-	s.meanItemCost.add(now, request.cost)
 	if request.History.ResultSlack != 0 {
 		s.entryDelay.addDelay(now, request.History.ResultSlack-(request.Deadline-now))
 	}
+	s.continuedShare *= 1 - continuedShareGain
+	if request.HasPassedStage {
+		s.continuedShare += continuedShareGain
+	}
+	need, laterSetup := computeNeed(request.cost, request.stageDeadline-now-s.plan.setup, s.maxBatch), time.Duration(0)
+	if len(s.span.later) > 0 {
+		laterSetup = s.plan.setup - s.profile().SetupCost()
+		s.uncountedWork -= request.cost - request.ownCost + scaleDuration(laterSetup, need)
+	}
+	request.need = float32(need)
+	s.measureWork(now, request, request.ownCost, scaleDuration(s.plan.batchCost-laterSetup, need))
+
+	routeTime := max(request.History.TotalTime, 0) * time.Duration(1+len(s.span.later))
+	leastNeed := computeNeed(request.cost, routeTime/time.Duration(fullLoadItemTimeDivisor*s.GetRoute(request.Stream).Len()), s.maxBatch)
+	s.streamWork.add(request.Stream, request.cost+scaleDuration(s.plan.batchCost, leastNeed))
+}
+
+// measureWork counts a request with its item cost and its share of a setup at this stage alone.
+func (s *Stage) measureWork(now time.Duration, request *Request, cost, setupWork time.Duration) {
+	s.meanItemCost.add(now, cost)
 	totalTime, class := max(request.History.TotalTime, 0), &s.classes[request.class]
 	class.activeAt, s.arrivedAt = now, now
 	class.deadline.add(now, totalTime)
-	s.workSum += float64(request.cost)
-	s.deadlineWorkSum += float64(request.cost) * float64(totalTime)
+	s.workSum += float64(cost)
+	s.deadlineWorkSum += float64(cost) * float64(totalTime)
 
-	need := computeNeed(request.cost, request.stageDeadline-now-s.plan.setup, s.maxBatch)
 	s.totals.Requests++
 	s.totals.InputBytes += uint64(request.Bytes)
-	s.totals.ItemWork += request.cost
-	setupWork := scaleDuration(s.plan.batchCost, need)
+	s.totals.ItemWork += cost
 	s.totals.SetupWork += setupWork
 	if request.looseDeadline != 0 {
-		s.totals.LooseWork[autoscale.FindClass(request.looseDeadline)] += request.cost + setupWork
+		s.totals.LooseWork[autoscale.FindClass(request.looseDeadline)] += cost + setupWork
 	}
-
-	leastNeed := computeNeed(request.cost, totalTime/time.Duration(fullLoadItemTimeDivisor*s.GetRoute(request.Stream).Len()), s.maxBatch)
-	s.streamWork.add(request.Stream, request.cost+scaleDuration(s.plan.batchCost, leastNeed))
 }
 
 // streamWork holds sums that decay alike: the work of each stream at full load, the requests of all, and the time that they cover.

@@ -27,6 +27,8 @@ type chainBudget struct {
 	IsComplete bool
 	// OverloadedStages is the argument of Planner.SetOverloadedStages.
 	OverloadedStages route.Set
+	// PassedStages are the later stages of all spans.
+	PassedStages route.Set
 	// RouteCount is the length of Plan.routes.
 	RouteCount uint16
 	// OutcomeDelay is the mean time from the last stage's result to the committed
@@ -47,6 +49,8 @@ type stageBudget struct {
 	// Primary is for the stage's primary route, which the other fields follow too.
 	Primary     routeRecord
 	MinItemTime time.Duration
+	// LaterStages are the rest of the stage's span, which the other fields cover too.
+	LaterStages route.Set
 	// FixedTime is the shortest time along the whole route, without item costs.
 	FixedTime time.Duration
 	// UrgentClass is the tightest class in use, or noClass.
@@ -108,7 +112,9 @@ type stagePlan struct {
 	// otherRoutes is indexed by the stages that are ahead.
 	otherRoutes map[route.Set]*routeBudget
 	skips       *predictor.SkipSnapshot
-	// setup follows the stage's own cost model. batchCost adds the overhead of a batch.
+	// laterStages lists LaterStages in order, also while the other budgets are ignored.
+	laterStages []int
+	// setup follows the cost models of the span. batchCost adds the overhead of a batch.
 	setup, batchCost time.Duration
 }
 
@@ -142,16 +148,15 @@ func (s *Stage) SetPlan(now time.Duration, plan *Plan) {
 		s.restoreMeasurements(now, &record.Measured)
 	}
 	s.updateBatchCost()
+	current.laterStages = nil
+	if later := record.Budget.LaterStages; later != 0 {
+		current.laterStages = s.order.List(later)
+	}
 	if current.source = plan; !plan.chain.IsComplete || record.Measured.MeanItemCost == 0 {
 		return
 	}
 	current.chain, current.stageBudget = plan.chain, record.Budget
 	s.setRouteBudgets(plan)
-}
-
-func (s *Stage) updateBatchCost() {
-	s.plan.setup = s.profile().SetupCost()
-	s.plan.batchCost = s.plan.setup + estimateBatchOverhead(s.medianLatency.value(), s.overrun.value())
 }
 
 // Plan returns the last one that SetPlan accepted, or nil.

@@ -38,6 +38,8 @@ type Planner struct {
 	skips          *predictor.SkipSnapshot
 	skipsUpdatedAt time.Duration
 
+	slotGroups []SlotGroup
+
 	budget         chainBudget
 	outcomeDelay   movingAverage
 	outcomeDelays  delayHistogram
@@ -77,6 +79,10 @@ type plannedStage struct {
 	refusedLooseWork autoscale.LooseTotals
 	refusedCount     float64
 
+	// No span may include the stage before suspectUntil.
+	suspectUntil time.Duration
+
+	slotShare
 	stageLoad
 	budget stageBudget
 }
@@ -107,7 +113,7 @@ func NewPlanner(chain *pb.Chain, policy Policy, saved []byte) (*Planner, error) 
 }
 
 func (p *Planner) addStage(costs *predictor.StageSnapshot) {
-	p.stages = append(p.stages, &plannedStage{costs: costs, measured: Measurements{UrgentClass: noClass}})
+	p.stages = append(p.stages, &plannedStage{costs: costs, measured: Measurements{UrgentClass: noClass}, suspectUntil: -Never, slotShare: slotShare{slotFraction: 1}})
 	p.replicas.Grow(len(p.stages))
 }
 
@@ -117,13 +123,17 @@ func (p *Planner) UpdateChain(chain *pb.Chain) {
 	for len(p.stages) < len(chain.GetStages()) {
 		p.addStage(predictor.NewModel().TakeSnapshot())
 	}
-	for _, stream := range chain.GetStreams() {
-		p.reservedRate += stream.GetReservedRate()
-	}
 	for index, stage := range p.stages {
 		stage.stageLimits = newStageLimits(chain.GetStages()[index])
+		stage.reservedRate = 0
 	}
 	p.streamRoutes = route.ListStreamRoutes(chain)
+	for position, stream := range chain.GetStreams() {
+		p.reservedRate += stream.GetReservedRate()
+		for index := range p.streamRoutes[position].All() {
+			p.stages[index].reservedRate += stream.GetReservedRate()
+		}
+	}
 	p.updateRoutes()
 }
 
@@ -171,6 +181,15 @@ func (p *Planner) Update(now time.Duration) *Plan {
 	p.budget.IsComplete = !slices.ContainsFunc(p.stages, func(stage *plannedStage) bool { return len(stage.shards) == 0 && !stage.isInactive })
 	for _, stage := range p.stages {
 		stage.mergeMeasurements()
+		stage.measureTraffic(elapsed)
+		if stage.queue.HasSuspectStream {
+			stage.suspectUntil = now + suspectTime
+		}
+	}
+	p.mergeSlotGroups()
+	p.divideSlots()
+	if p.planSpans(now) {
+		p.solvedAt = -Never
 	}
 	p.updatedAt = now
 	if p.budget.IsComplete {

@@ -41,7 +41,7 @@ func (p *Planner) updateReplicaEstimates(elapsed time.Duration) {
 			LooseWork: stage.totals.LooseWork, RefusedLooseWork: stage.refusedLooseWork,
 		}
 		if stage.workerCount > 0 {
-			samples[index].LateWork, samples[index].WorkerCount = max(stage.queue.LateWork-stage.queue.OverdueLooseWork, 0), stage.workerCount
+			samples[index].LateWork, samples[index].WorkerCount = max(stage.queue.LateWork-stage.queue.OverdueLooseWork, 0), stage.countWholeWorkers()
 		}
 	}
 	model := p.CostModel()

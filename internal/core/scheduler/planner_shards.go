@@ -24,6 +24,8 @@ type Shard struct {
 	Name string
 	// LinkedWorkers counts the stage's workers that could join the shard, and JoinedWorkers those that have.
 	LinkedWorkers, JoinedWorkers int
+	// SlotGroups has those of LinkedWorkers that host other stages too.
+	SlotGroups []SlotGroup
 }
 
 // observedSummary is the last Summary of one shard.
@@ -99,6 +101,7 @@ func (s *plannedStage) mergeQueues() {
 	s.workerCount = max(int(s.queue.Workers)+linkedCount-joinedCount, 0)
 	s.queue.Workers = uint32(s.workerCount)
 	s.workerCount = max(s.workerCount-int(math.Round(s.queue.LostCapacity)), min(s.workerCount, 1))
+	s.capacity = float64(s.workerCount) * s.slotFraction
 }
 
 // mergeMeasurements sums the rates of the shards, and weights their means by demand.

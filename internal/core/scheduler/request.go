@@ -29,6 +29,8 @@ type Request struct {
 	LostAttempts, FailedAttempts int
 	// WasPostponed means that a worker could not reach the object store for the request. A canary treats it as a retry.
 	WasPostponed bool
+	// HasPassedStage means that this is not the request's first stage.
+	HasPassedStage bool
 	// IsCancelled means that the request only waits for its running attempts, so no hedge of it starts.
 	IsCancelled bool
 	// BatchKey is equal for all requests of a batch.
@@ -69,9 +71,11 @@ type Request struct {
 	looseDeadline time.Duration
 
 	enqueuedAt time.Duration
-	// cost is the predicted run time that the request adds to a batch of its
-	// stage. sizeCost leaves out the document's type, and determines padding.
-	cost, sizeCost time.Duration
+	// cost is the predicted run time that the request adds to a batch of its stage's span, and ownCost
+	// the part at that stage. sizeCost leaves out the document's type, and determines padding.
+	cost, ownCost, sizeCost time.Duration
+	// need is the share of a batch that the request takes within its budget.
+	need float32
 	// costVariance and modeCost are those of predictor.ItemPrediction.
 	costVariance float64
 	modeCost     time.Duration
@@ -126,7 +130,7 @@ func (r *Request) StageDeadline() time.Duration { return r.stageDeadline }
 
 // Enqueue makes request ready for the stage.
 func (s *Stage) Enqueue(now time.Duration, request *Request) {
-	request.document = s.model.DescribeDocument(request.Stream, request.SizeBytes, request.Type).WithInput(request.Bytes)
+	request.document = s.describeDocument(request).WithInput(request.Bytes)
 	s.predictCost(request)
 	deadline := getNominalDeadline(s.chain, request.Stream, request.History.TotalTime)
 	request.class, request.looseDeadline = computeClassIndex(deadline), 0
@@ -145,8 +149,11 @@ func (s *Stage) Enqueue(now time.Duration, request *Request) {
 
 func (s *Stage) predictCost(request *Request) {
 	prediction := s.profile().PredictItem(request.document)
-	request.cost, request.sizeCost = prediction.Mean, prediction.SizeCost
+	request.cost, request.ownCost, request.sizeCost = prediction.Mean, prediction.Mean, prediction.SizeCost
 	request.costVariance, request.modeCost = prediction.Variance, prediction.ModeCost
+	if len(s.span.later) > 0 {
+		s.addLaterCosts(request)
+	}
 }
 
 // TakeQueued removes and returns every request that is in no batch.
@@ -162,7 +169,8 @@ func (s *Stage) TakeQueued(now time.Duration) []*Request {
 		request.visit = visitID{}
 		request.History.EarlierWait += now - request.enqueuedAt
 	}
-	s.queuedCount, s.queuedWork, s.queuedClasses, s.queuedDue, s.surplus = 0, 0, nil, nil, queuedSurplus{}
+	s.queuedCount, s.queuedWork, s.queuedOwnWork = 0, 0, 0
+	s.queuedClasses, s.queuedDue, s.surplus = nil, nil, queuedSurplus{}
 	return requests
 }
 
@@ -196,6 +204,7 @@ func (s *Stage) beginVisit(request *Request) {
 func (s *Stage) pushRequest(now time.Duration, request *Request) {
 	s.queuedCount++
 	s.queuedWork += request.cost
+	s.queuedOwnWork += request.ownCost
 	s.surplus.add(1, request)
 	s.queuedClasses.addRequest(1, request)
 	s.queuedDue.addRequest(1, request)

@@ -92,7 +92,7 @@ func (s *Stage) setRouteBudgets(plan *Plan) {
 
 func (s *Stage) unpackBudget(plan *Plan, record *routeRecord, budget *routeBudget) {
 	laterCosts := make([]*predictor.StageSnapshot, 0, pb.MaxStageCount)
-	for index := range s.order.After(record.Stages, s.index).All() {
+	for index := range (s.order.After(record.Stages, s.index) &^ s.plan.LaterStages).All() {
 		laterCosts = append(laterCosts, plan.costs[index])
 	}
 	budget.itemTimes, budget.laterFixedTime, budget.laterCosts = record.ItemTimes.unpack(), record.LaterFixedTime, s.model.SumRouteCosts(laterCosts)

@@ -11,6 +11,8 @@ import (
 const (
 	// needHorizon is the time over which EstimateNeededWorkers averages arrivals, and in which it clears the queue.
 	needHorizon = 100 * time.Millisecond
+	// Requests also wait to fill a batch, which is no reason to take slots from another stage. So EstimateSharedNeed clears the queue more slowly.
+	sharedNeedHorizon = 400 * time.Millisecond
 	// A request is at risk if its last batch leaves it less slack than riskRoundTrips to a worker.
 	riskRoundTrips = 20
 	// maxPlatformLoad bounds the price on a machine that other work keeps busy, where larger batches cure nothing.
@@ -29,10 +31,47 @@ type workRate struct {
 
 // EstimateNeededWorkers returns how many workers the recent arrivals and the queue would occupy.
 func (s *Stage) EstimateNeededWorkers(now time.Duration) float64 {
-	arrivals, work := &s.arrivals, s.totals.sumWork()
+	return s.estimateArrivalRate(now) + float64(s.getSharedWork())/float64(needHorizon)
+}
+
+func (s *Stage) estimateArrivalRate(now time.Duration) float64 {
+	arrivals, work := &s.arrivals, s.totals.sumWork()-s.uncountedWork
 	kept := math.Exp(-float64(max(now-arrivals.sampledAt, 0)) / float64(needHorizon))
 	*arrivals = workRate{kept*arrivals.rate + float64(work-arrivals.sampledWork)/float64(needHorizon), now, work}
-	return arrivals.rate + float64(s.getSharedWork())/float64(needHorizon)
+	return max(arrivals.rate, 0)
+}
+
+// GetContinuedShare returns the share of the recent requests that had passed an earlier stage.
+func (s *Stage) GetContinuedShare() float64 { return s.continuedShare }
+
+// IsHeld reports whether the chain keeps the stage from starting batches.
+func (s *Stage) IsHeld() bool { return s.isHeld }
+
+// EstimateSharedNeed is EstimateNeededWorkers for slots that other stages could use. If half of the present
+// workers stay idle whatever is queued, further ones would too.
+func (s *Stage) EstimateSharedNeed(now time.Duration) float64 {
+	if s.isHeld {
+		return 0
+	}
+	needed := s.estimateArrivalRate(now) + float64(s.getSharedWork())/float64(sharedNeedHorizon)
+	var workerCount, stoppedCount int
+	for _, pool := range s.pools {
+		for _, worker := range pool.workers {
+			workerCount++
+			if len(worker.batches) == 0 && (worker.isPaused(now) || now < worker.failures.suspendedUntil) {
+				stoppedCount++
+			}
+		}
+	}
+	if stoppedCount > 0 && 2*stoppedCount >= workerCount {
+		return min(needed, float64(workerCount-stoppedCount+1))
+	}
+	return needed
+}
+
+// IsPassed reports whether the last Plan lets batches of an earlier stage continue through this one.
+func (s *Stage) IsPassed() bool {
+	return s.plan.source != nil && s.plan.source.chain.PassedStages.Contains(s.index)
 }
 
 // SetPlatformLoad reports how busy the stage's host is, where 1 is its limit. A batch costs the host two
@@ -88,6 +127,7 @@ func (s *Stage) IsAtRisk(request *Request) bool {
 func (w *Worker) restoreHealth() {
 	if w.Previous != nil {
 		w.replica, w.excessLatency = w.Previous.replica, w.Previous.excessLatency
+		w.restoreLaterReplicas(w.Previous)
 		w.Previous = nil // or each epoch would keep all earlier ones in memory
 	}
 	if w.profile.IsWarm() {

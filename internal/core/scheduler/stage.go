@@ -25,6 +25,7 @@ type Stage struct {
 	policy Policy
 	model  *predictor.Model
 	plan   stagePlan
+	span   span
 
 	pools []*Pool
 	// poolOfStream covers the streams that existed at NewStage. Later ones use pool 0.
@@ -45,9 +46,10 @@ type Stage struct {
 	queuedCount   int
 	queuedWork    time.Duration
 	queuedClasses classLoads
-	// queuedDue covers the loose ones.
-	queuedDue    dueGroups
-	runningCount int
+	// queuedOwnWork is the part of queuedWork at this stage, and queuedDue covers the loose requests.
+	queuedOwnWork time.Duration
+	queuedDue     dueGroups
+	runningCount  int
 	// restrictedWork is the part of queuedWork that the last Summary left out.
 	restrictedWork time.Duration
 	surplus        queuedSurplus
@@ -99,15 +101,15 @@ func NewStage(chain *pb.Chain, index int, policy Policy) *Stage {
 	s.servingPools = s.computeServingPools()
 	s.UpdateChain(chain)
 	s.plan.initialize(1 + s.order.After(route.NewSet(chain, nil), index).Len())
-	s.updateBatchCost()
 	return s
 }
 
 // UpdateChain applies a later version of the chain. The stage's index and the
 // policy stay as they were at NewStage.
 func (s *Stage) UpdateChain(chain *pb.Chain) {
-	s.chain, s.routes, s.stageLimits = chain, route.ListStreamRoutes(chain), newStageLimits(chain.GetStages()[s.index])
-	s.order = route.NewOrder(chain)
+	s.chain, s.routes, s.order = chain, route.ListStreamRoutes(chain), route.NewOrder(chain)
+	s.updateLimits()
+	s.updateBatchCost()
 	s.updateCanary()
 }
 
@@ -134,9 +136,8 @@ func estimateBatchOverhead(medianLatency, meanOverrun time.Duration) time.Durati
 	return BatchOverhead + medianLatency/2 + max(meanOverrun, 0)
 }
 
-// computeMaxRunTime returns the longest batch to plan. Its items could take twice
-// as long as predicted before it exceeds the timeout.
-func (s *Stage) computeMaxRunTime() time.Duration { return (s.timeout + s.plan.setup) / 2 }
+// computeMaxRunTime returns the longest batch to plan.
+func (s *Stage) computeMaxRunTime() time.Duration { return s.span.maxRunTime }
 
 func (s *Stage) isAtMostOnce() bool { return s.effect == pb.EffectMode_EFFECT_MODE_AT_MOST_ONCE }
 
@@ -144,6 +145,7 @@ func (s *Stage) recordDequeue(requests ...*Request) {
 	s.queuedCount -= len(requests)
 	for _, request := range requests {
 		s.queuedWork -= request.cost
+		s.queuedOwnWork -= request.ownCost
 		s.surplus.add(-1, request)
 		s.queuedClasses.addRequest(-1, request)
 		s.queuedDue.addRequest(-1, request)

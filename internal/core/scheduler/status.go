@@ -54,7 +54,7 @@ func (p *Planner) Load(time.Duration) Load {
 	load := Load{Stages: make([]StageLoad, len(p.stages)), FixedTime: p.entry.budget.FixedTime}
 	for index, stage := range p.stages {
 		load.Stages[index] = StageLoad{
-			Workers: float64(stage.workerCount), Utilization: stage.measured.Utilization, PlatformLoad: stage.measured.PlatformLoad,
+			Workers: stage.capacity, Utilization: stage.measured.Utilization, PlatformLoad: stage.measured.PlatformLoad,
 			Queued: int(stage.queue.Count), Isolated: int(stage.queue.Isolated), QueuedWork: stage.queue.Work, LateWork: stage.queue.LateWork,
 			Running: int(stage.queue.Running), Classes: stage.classes, ShedWork: stage.queue.ShedWork,
 			BatchOverhead: estimateBatchOverhead(stage.measured.MedianLatency, stage.measured.MeanOverrun),
@@ -73,7 +73,7 @@ func (p *Planner) Stats() []*pb.StageStatus {
 		totals := &stage.totals
 		statuses[index] = &pb.StageStatus{
 			Name: p.chain.GetStages()[index].GetName(), Workers: stage.queue.Workers, Queued: stage.queue.Count, Running: stage.queue.Running,
-			Batches: totals.Batches, Items: totals.Items, BusyUs: totals.BusyTime.Microseconds(),
+			WorkerShare: stage.capacity, Batches: totals.Batches, Items: totals.Items, BusyUs: totals.BusyTime.Microseconds(),
 			PredictionErrorCounts: slices.Clone(totals.PredictionErrors[:]),
 			QueueUs:               totals.QueueTime.Microseconds(), RunUs: totals.RunTime.Microseconds(),
 			BudgetUs: totals.BudgetTime.Microseconds(), DesiredReplicas: uint32(p.replicas.EstimateReplicas(index)),

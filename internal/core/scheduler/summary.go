@@ -51,6 +51,8 @@ type queueState struct {
 	Work, LateWork, ShedWork time.Duration
 	// OverdueLooseWork is the part of Work in dueGroups that are past due.
 	OverdueLooseWork time.Duration
+	// HasSuspectStream is the result of hasSuspectStream.
+	HasSuspectStream bool
 	// The first BlockedCount elements of BlockedStreams are in use.
 	BlockedCount   uint8
 	BlockedStreams [maxBlockedStreams]uint32
@@ -66,6 +68,7 @@ func (q *queueState) add(other *queueState) {
 	q.LateWork += other.LateWork
 	q.ShedWork += other.ShedWork
 	q.OverdueLooseWork += other.OverdueLooseWork
+	q.HasSuspectStream = q.HasSuspectStream || other.HasSuspectStream
 	q.BlockedCount += uint8(copy(q.BlockedStreams[q.BlockedCount:], other.BlockedStreams[:min(other.BlockedCount, maxBlockedStreams)]))
 }
 
@@ -73,7 +76,7 @@ func (q *queueState) add(other *queueState) {
 func (s *Stage) Summarize(now time.Duration) *Summary {
 	s.updateRates(now)
 	queue := queueState{Workers: uint32(s.usableWorkers), Count: uint32(s.queuedCount), Running: uint32(s.runningCount), Work: s.queuedWork}
-	queue.LostCapacity = s.sumLostCapacity()
+	queue.LostCapacity, queue.HasSuspectStream = s.sumLostCapacity(), s.hasSuspectStream(now)
 	if s.canary != nil {
 		queue.Workers -= uint32(s.canary.countUnusedWorkers())
 	}
@@ -92,6 +95,7 @@ func (s *Stage) Summarize(now time.Duration) *Summary {
 	s.restrictedWork = s.queuedWork - queue.Work
 	due, overdueWork := s.queuedDue.summarize(now)
 	queue.OverdueLooseWork = overdueWork
+	s.convertToOwnWork(&queue, classes)
 	var replicas autoscale.State
 	if s.plan.source != nil {
 		replicas = s.plan.source.stages[s.index].Replicas

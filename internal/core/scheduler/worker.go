@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"example.com/vireo/internal/core/predictor"
+	"example.com/vireo/internal/core/route"
 )
 
 const (
@@ -24,6 +25,8 @@ type WorkerOptions struct {
 	Owner       any
 	// Machine may be nil for a worker with one slot.
 	Machine *Machine
+	// Stages are those through which the worker's batches may continue. They are among Machine.Versions.
+	Stages route.Set
 	// CompletedBatches counts the results that the worker gave other shards, and FailedBatches the last ones without a success.
 	CompletedBatches, FailedBatches int
 	// Previous is the same slot as it last served this host, or nil. Its measured speed is kept.
@@ -39,6 +42,9 @@ type Worker struct {
 	replica predictor.Replica
 	// versionFactor is the run time under profile over that under the stage's primary profile.
 	versionFactor float64
+	// laterReplicas has the later stages that its batches have entered. spanFactor is its slowdown in the span over that at its own stage.
+	laterReplicas []*laterReplica
+	spanFactor    float64
 	// excessLatency is the recent dispatch latency above the stage's median.
 	excessLatency time.Duration
 	health        workerHealth
@@ -84,20 +90,20 @@ func (w *Worker) IsUsable() bool { return w.isUsable }
 func (w *Worker) IsReady() bool { return w.set != nil }
 
 // slowdown returns the worker's run time over that of the stage's primary profile.
-func (w *Worker) slowdown() float64 { return w.replica.Slowdown() * w.versionFactor }
+func (w *Worker) slowdown() float64 { return w.replica.Slowdown() * w.versionFactor * w.spanFactor }
 
 // AddWorker makes a worker available for batches.
 func (s *Stage) AddWorker(now time.Duration, options WorkerOptions) *Worker {
 	options.Stage = s.index
 	pool := s.selectWorkerPool(options)
 	worker := &Worker{
-		WorkerOptions: options, pool: pool, timerIndex: -1, versionFactor: 1, pausedUntil: -Never,
+		WorkerOptions: options, pool: pool, timerIndex: -1, versionFactor: 1, spanFactor: 1, pausedUntil: -Never,
 		profile: s.model.ProfileOf(options.Version),
 	}
 	worker.health = newWorkerHealth(now, pool, worker.profile)
 	worker.restoreHealth()
 	pool.workers = append(pool.workers, worker)
-	s.addReplica(worker)
+	s.addReplica(worker.profile, &worker.replica)
 	s.updateWorker(now, worker)
 	return worker
 }
@@ -125,7 +131,10 @@ func (s *Stage) RemoveWorker(now time.Duration, worker *Worker) {
 	worker.batches = nil
 	pool := worker.pool
 	pool.workers = slices.DeleteFunc(pool.workers, func(other *Worker) bool { return other == worker })
-	s.removeReplica(worker)
+	s.removeReplica(worker.profile, &worker.replica)
+	for _, later := range worker.laterReplicas {
+		later.stage.removeReplica(later.profile, &later.replica)
+	}
 	s.updateWorker(now, worker)
 }
 

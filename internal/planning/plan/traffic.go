@@ -1,7 +1,7 @@
 package plan
 
 import (
-	"example.com/vireo/internal/core/dispatch"
+	"example.com/vireo/internal/core/route"
 	"example.com/vireo/internal/planning/workload"
 )
 
@@ -47,7 +47,7 @@ func computeTraffic(w *workload.Workload) traffic {
 			if !stream.UsesStage(stage.Name) {
 				continue
 			}
-			if previous >= 0 && dispatch.NeedsCheckpoint(stages[previous], stages[index]) {
+			if previous >= 0 && route.NeedsCheckpoint(stages[previous], stages[index]) {
 				addRecord(inputBytes, payloadBytes+inputBytes)
 			}
 			outputBytes := float64(w.GetOutputBytes(index))

@@ -114,7 +114,9 @@ func (w *worker) injectFault(fault workload.Fault, end time.Duration) {
 
 func (w *worker) slowDown(factor float64, end time.Duration) {
 	for _, slowed := range w.slots {
-		slowed.replica.Slowdown *= factor
-		w.cluster.schedule(end, func() { slowed.replica.Slowdown /= factor })
+		for _, replica := range slowed.replicas {
+			replica.Slowdown *= factor
+			w.cluster.schedule(end, func() { replica.Slowdown /= factor })
+		}
 	}
 }

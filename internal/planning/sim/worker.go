@@ -4,10 +4,10 @@ import (
 	"cmp"
 	"slices"
 	"strconv"
-	"time"
 
 	"example.com/vireo/internal/core/dispatch"
 	"example.com/vireo/internal/core/replica"
+	"example.com/vireo/internal/core/scheduler"
 	"example.com/vireo/internal/planning/workload"
 	"example.com/vireo/internal/protocol/wire"
 )
@@ -17,17 +17,21 @@ type worker struct {
 	machine
 	cluster   *cluster
 	placement workload.Placement
-	slots     []*slot
+	// stages has the indexes of those that it hosts.
+	stages []int
+	slots  []*slot
 	// session is nil while the process is down.
 	session *replica.Session[*workerLink]
 	links   []*workerLink
-	// predictions holds, by batch, the run times that the dispatchers expect.
-	predictions map[batchKey]time.Duration
+	// predictions holds, by batch, what the dispatchers expect.
+	predictions map[batchKey]*scheduler.Batch
 	// outageCount counts the faults that keep the process down.
 	outageCount int
 	// hasHungSlot means that the process exits once its other slots have finished.
 	hasHungSlot bool
-	documents   []workload.Document
+	// items are the indexes in a batch of documents.
+	documents []workload.Document
+	items     []int
 	// The next slowBatchCount batches take initialSlowdown times as long.
 	slowBatchCount  int
 	initialSlowdown float64
@@ -40,7 +44,8 @@ type batchKey struct {
 
 // slot is one replica.
 type slot struct {
-	replica *workload.Replica
+	// replicas has an element for each of the worker's stages.
+	replicas []*workload.Replica
 	// isRunning stays set while the handler hangs.
 	isRunning bool
 }
@@ -55,13 +60,24 @@ type workerLink struct {
 }
 
 func (c *cluster) addWorker(placement workload.Placement) {
-	added := &worker{cluster: c, placement: placement}
+	added := &worker{cluster: c, placement: placement, stages: c.listHostedStages(placement)}
 	for index := range placement.SlotCount {
-		added.slots = append(added.slots, &slot{replica: c.workload.NewReplica(placement.Stage, placement.Index+index)})
+		runner := &slot{}
+		for _, stage := range added.stages {
+			runner.replicas = append(runner.replicas, c.workload.NewSlotReplica(stage, placement.Stage, placement.Index+index))
+		}
+		added.slots = append(added.slots, runner)
 	}
 	added.contention = c.config.newContention(roleWorker, countSlots(c.workers)/workersPerMachine)
 	added.stoppedUntil, c.workers = c.now, append(c.workers, added)
 	added.start()
+}
+
+func (c *cluster) listHostedStages(placement workload.Placement) []int {
+	if placement.HostsAllStages {
+		return c.table.UnitOrder.ListAll()
+	}
+	return []int{placement.Stage}
 }
 
 func countSlots(workers []*worker) (count int) {
@@ -73,9 +89,12 @@ func countSlots(workers []*worker) (count int) {
 
 func (w *worker) start() {
 	c := w.cluster
-	hello := &wire.WorkerHello{Stage: c.table.Units[w.placement.Stage].Stage.Name, Pool: uint32(w.placement.Pool), SlotCount: uint32(len(w.slots))}
+	hello := &wire.WorkerHello{Pool: uint32(w.placement.Pool), SlotCount: uint32(len(w.slots))}
+	for _, stage := range w.stages {
+		hello.Stages = append(hello.Stages, &wire.HostedStage{Name: c.table.Chain.Stages[stage].Name})
+	}
 	hello.Name, hello.Incarnation = strconv.Itoa(w.placement.Index), uint64(c.drawLinkID())*goldenRatio
-	w.session, w.predictions = replica.NewSession[*workerLink](hello, nil, nil), map[batchKey]time.Duration{}
+	w.session, w.predictions = replica.NewSession[*workerLink](hello, nil, nil), map[batchKey]*scheduler.Batch{}
 	for _, n := range c.nodes {
 		if n.host != nil {
 			w.connect(n.host)
@@ -149,7 +168,7 @@ func (l *workerLink) sendToWorker(send dispatch.WorkerSend) {
 	l.toWorker.sendBytes(sizeBytes, func() {
 		w.post(l.session, func() {
 			if batch != nil {
-				w.predictions[batchKey{l, batch.Id}] = send.Predicted
+				w.predictions[batchKey{l, batch.Id}] = send.Scheduled
 			}
 			w.session.HandleMessage(w.cluster.now, l, send.Message)
 		})
@@ -205,77 +224,33 @@ func (w *worker) startNextBatch(slotIndex int) {
 	if runner.isRunning {
 		return
 	}
-	c, session, stage := w.cluster, w.session, w.placement.Stage
+	c, session := w.cluster, w.session
 	batch, found := session.StartBatch(slotIndex)
 	if !found {
 		return
 	}
-	result, worstPoison := w.prepareResult(runner.replica, batch.Batch)
-	cost := runner.replica.DrawBatchCost(c.now, w.documents)
 	key := batchKey{batch.GetLink(), batch.Id}
-	c.collector.RecordTrueCost(c.now, stage, w.predictions[key], cost)
-	c.collector.RecordBatchSize(c.now, stage, len(w.documents), len(w.documents))
+	startedAt, run := c.now, w.runBatch(runner, batch.Batch, w.predictions[key])
 	delete(w.predictions, key)
 	runner.isRunning = true
-
-	startedAt, runTime := c.now, cost.Total()+c.config.Platform.BatchOverhead
-	if w.slowBatchCount > 0 {
-		w.slowBatchCount--
-		runTime = time.Duration(float64(runTime) * w.initialSlowdown)
-	}
-	isFatal := true
-	switch {
-	case worstPoison == workload.PoisonCrash:
-		runTime = 0
-	case worstPoison == workload.PoisonHang || runTime > wire.FromMicroseconds(batch.TimeoutUs):
-		runTime = wire.FromMicroseconds(batch.TimeoutUs)
-	default:
-		isFatal = false
-	}
-	c.schedule(c.now+runTime, func() {
+	c.schedule(c.now+run.runTime, func() {
 		switch {
 		case w.session != session:
-		case worstPoison == workload.PoisonCrash:
+		case run.poison == workload.PoisonCrash:
 			w.crash()
-		case isFatal:
+		case run.poison == workload.PoisonHang:
 			w.hasHungSlot = true
 			w.post(session, func() {
-				session.ReportTimeout(batch)
+				session.ReportTimeout(batch, run.lastMember)
 				session.AbandonSlot(slotIndex)
 			})
 		default:
 			w.post(session, func() {
 				runner.isRunning = false
-				session.FinishBatch(c.now, startedAt, batch, result)
+				session.FinishBatch(c.now, startedAt, batch, run.result)
 			})
 		}
 	})
-}
-
-// prepareResult also sets w.documents. worstPoison is PoisonCrash, PoisonHang or PoisonNone.
-func (w *worker) prepareResult(runner *workload.Replica, batch *wire.Batch) (result *wire.BatchResult, worstPoison workload.PoisonMode) {
-	c, stage := w.cluster, w.placement.Stage
-	result, worstPoison, w.documents = wire.NewBatchResult(len(batch.Accepts)), workload.PoisonNone, w.documents[:0]
-	// In a loop of their own, the cache misses of these loads overlap.
-	for _, accept := range batch.Accepts {
-		w.documents = append(w.documents, c.requests.findDocument(accept))
-	}
-	for index, document := range w.documents {
-		result.Outputs[index] = zeros[:c.outputBytes[stage]]
-		switch item := runner.FindItemResult(document); {
-		case item.IsFinal:
-			result.Statuses[index] = wire.ItemStatus_ITEM_STATUS_FINAL
-		case item.PartCount > 0:
-			splitItem(result, index, item.PartCount, c.requests.findRequest(batch.Accepts[index]).SizeBytes)
-		case item.SkipTo != "":
-			result.SetSkipTarget(index, item.SkipTo)
-		case item.Poison == workload.PoisonError:
-			result.Statuses[index], result.Outputs[index] = wire.ItemStatus_ITEM_STATUS_FAILED, nil
-		case item.Poison != workload.PoisonNone && worstPoison != workload.PoisonCrash:
-			worstPoison = item.Poison
-		}
-	}
-	return result, worstPoison
 }
 
 func (w *worker) isRunning() bool {

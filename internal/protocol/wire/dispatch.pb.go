@@ -785,10 +785,11 @@ type ShardLoad struct {
 	WorkerRoundTripUs int64 `protobuf:"varint,5,opt,name=worker_round_trip_us,json=workerRoundTripUs,proto3" json:"worker_round_trip_us,omitempty"`
 	// Those of the workers that run the version of the stage's canary.
 	CanaryWorkers uint32 `protobuf:"varint,12,opt,name=canary_workers,json=canaryWorkers,proto3" json:"canary_workers,omitempty"`
-	// The next three are set only if some of the stage's workers host other stages too.
+	// The next four are set only if some of the stage's workers host other stages too.
 	// The slots that serve the stage at any shard, or are on their way to one.
 	AssignedWorkers uint32 `protobuf:"varint,20,opt,name=assigned_workers,json=assignedWorkers,proto3" json:"assigned_workers,omitempty"`
-	// The part of needed_workers for requests that have passed an earlier stage.
+	// The slots that the shard needs, for comparison with other stages, and the part of that for requests that have passed an earlier stage.
+	SharedNeed     float32 `protobuf:"fixed32,23,opt,name=shared_need,json=sharedNeed,proto3" json:"shared_need,omitempty"`
 	ContinuedShare float32 `protobuf:"fixed32,21,opt,name=continued_share,json=continuedShare,proto3" json:"continued_share,omitempty"`
 	// The shard has a queue and no worker.
 	IsStarved     bool `protobuf:"varint,22,opt,name=is_starved,json=isStarved,proto3" json:"is_starved,omitempty"`
@@ -871,6 +872,13 @@ func (x *ShardLoad) GetCanaryWorkers() uint32 {
 func (x *ShardLoad) GetAssignedWorkers() uint32 {
 	if x != nil {
 		return x.AssignedWorkers
+	}
+	return 0
+}
+
+func (x *ShardLoad) GetSharedNeed() float32 {
+	if x != nil {
+		return x.SharedNeed
 	}
 	return 0
 }
@@ -1692,7 +1700,7 @@ const file_internal_protocol_wire_dispatch_proto_rawDesc = "" +
 	"\x04rank\x18\x03 \x01(\rR\x04rank\"S\n" +
 	"\bHostLoad\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12-\n" +
-	"\x06shards\x18\x02 \x03(\v2\x15.vireo.wire.ShardLoadR\x06shards\"\xd2\x02\n" +
+	"\x06shards\x18\x02 \x03(\v2\x15.vireo.wire.ShardLoadR\x06shards\"\xf3\x02\n" +
 	"\tShardLoad\x12\x14\n" +
 	"\x05stage\x18\x01 \x01(\rR\x05stage\x12\x18\n" +
 	"\aworkers\x18\x02 \x01(\rR\aworkers\x12%\n" +
@@ -1700,7 +1708,9 @@ const file_internal_protocol_wire_dispatch_proto_rawDesc = "" +
 	"\rcongestion_us\x18\x04 \x01(\x03R\fcongestionUs\x12/\n" +
 	"\x14worker_round_trip_us\x18\x05 \x01(\x03R\x11workerRoundTripUs\x12%\n" +
 	"\x0ecanary_workers\x18\f \x01(\rR\rcanaryWorkers\x12)\n" +
-	"\x10assigned_workers\x18\x14 \x01(\rR\x0fassignedWorkers\x12'\n" +
+	"\x10assigned_workers\x18\x14 \x01(\rR\x0fassignedWorkers\x12\x1f\n" +
+	"\vshared_need\x18\x17 \x01(\x02R\n" +
+	"sharedNeed\x12'\n" +
 	"\x0fcontinued_share\x18\x15 \x01(\x02R\x0econtinuedShare\x12\x1d\n" +
 	"\n" +
 	"is_starved\x18\x16 \x01(\bR\tisStarved\"t\n" +

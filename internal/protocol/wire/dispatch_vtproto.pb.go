@@ -786,6 +786,14 @@ func (m *ShardLoad) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.SharedNeed != 0 {
+		i -= 4
+		binary.LittleEndian.PutUint32(dAtA[i:], uint32(math.Float32bits(float32(m.SharedNeed))))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xbd
+	}
 	if m.IsStarved {
 		i--
 		if m.IsStarved {
@@ -1894,6 +1902,9 @@ func (m *ShardLoad) SizeVT() (n int) {
 	}
 	if m.IsStarved {
 		n += 3
+	}
+	if m.SharedNeed != 0 {
+		n += 6
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4142,6 +4153,17 @@ func (m *ShardLoad) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.IsStarved = bool(v != 0)
+		case 23:
+			if wireType != 5 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SharedNeed", wireType)
+			}
+			var v uint32
+			if (iNdEx + 4) > l {
+				return io.ErrUnexpectedEOF
+			}
+			v = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
+			iNdEx += 4
+			m.SharedNeed = float32(math.Float32frombits(v))
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -22,16 +22,27 @@ func (r *BatchResult) FindForbiddenEffect(item int, isTransactional []bool) int 
 }
 
 // Advance moves i past the stages that it entered as the item of result at index. timing
-// is that of the whole unit.
-func (i *Item) Advance(result *BatchResult, index int, timing *pb.StageTiming, isTransactional []bool) {
+// is that of the whole batch, and itemCounts comes from CountMemberItems.
+func (i *Item) Advance(result *BatchResult, index int, timing *pb.StageTiming, isTransactional []bool, itemCounts []uint32) {
 	enteredCount := result.GetEnteredCount(index)
 	for member, id := range i.Route[:enteredCount] {
 		if effect := result.GetEffect(index, member); len(effect) > 0 && isTransactional[member] {
 			i.Effects = append(i.Effects, &StageEffect{Stage: id, Data: effect})
 		}
 	}
+	// The room for the rest of the route saves an allocation at each later stage.
 	lowerTimings := slices.Grow(resizeTimings(i.Timings, i.Route[0]), len(i.Route)*timingFieldCount)
-	i.Timings = appendHigherTimings(result.AppendItemTimings(lowerTimings, index, timing), i.Timings)
+	if itemCounts == nil {
+		i.Timings = appendHigherTimings(AppendTiming(lowerTimings, timing), i.Timings)
+	} else {
+		var memberTiming pb.StageTiming
+		result.computeMemberTiming(0, timing, itemCounts[0], &memberTiming)
+		i.Timings = appendHigherTimings(AppendTiming(lowerTimings, &memberTiming), i.Timings)
+		for member := 1; member < enteredCount; member++ {
+			result.computeMemberTiming(member, timing, itemCounts[member], &memberTiming)
+			i.Timings = SetTiming(i.Timings, i.Route[member], &memberTiming)
+		}
+	}
 	i.Input, i.Route, i.Step = result.Outputs[index], i.Route[enteredCount:], i.Step+uint32(enteredCount)
 }
 
@@ -50,15 +61,16 @@ func (b *Batch) TakeForwardings(result *BatchResult) []*Forwarding {
 func (b *Batch) Forward(forwarding *Forwarding, result *BatchResult) *Transfer {
 	transfer := &Transfer{Stage: forwarding.Transfer.Stage, Items: forwarding.Transfer.Items[:0]}
 	timing := pb.StageTiming{RunUs: uint32(result.RunUs), BatchSize: uint32(len(b.Accepts))}
-	memberCount := len(b.IsTransactional)
+	memberCount, itemCounts := len(b.IsTransactional), result.CountMemberItems()
 	for position, item := range forwarding.Transfer.Items {
 		index := int(forwarding.Indexes[position])
-		if result.Statuses[index] != ItemStatus_ITEM_STATUS_SUCCEEDED || result.FindForbiddenEffect(index, b.IsTransactional) >= 0 {
+		hasPassedAll := result.Statuses[index] == ItemStatus_ITEM_STATUS_SUCCEEDED && result.GetEnteredCount(index) == memberCount
+		if !hasPassedAll || result.FindForbiddenEffect(index, b.IsTransactional) >= 0 {
 			continue
 		}
 		timing.QueueUs, timing.Attempts = forwarding.QueueUs[position], b.Attempts[index]
 		timing.BudgetUs = uint32(max(b.BudgetsUs[index]+int64(timing.QueueUs), 0))
-		item.Advance(result, index, &timing, b.IsTransactional)
+		item.Advance(result, index, &timing, b.IsTransactional, itemCounts)
 		transfer.Items = append(transfer.Items, item)
 		if forwarding.IsToLeader {
 			item.Route = nil

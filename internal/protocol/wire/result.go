@@ -53,27 +53,30 @@ func (r *BatchResult) GetEffect(item, member int) []byte {
 	return r.Effects[item*r.GetMemberCount()+member]
 }
 
-// AppendItemTimings appends a timing for each member that item entered, given the
-// timing of the whole unit. The first member has the queue time, and the rest of
-// the budget is divided in proportion to the members' run times.
-func (r *BatchResult) AppendItemTimings(packed []uint32, item int, unit *pb.StageTiming) []uint32 {
+// CountMemberItems returns how many items entered each member, or nil for a single one.
+func (r *BatchResult) CountMemberItems() []uint32 {
 	if len(r.StageRunUs) == 0 {
-		return AppendTiming(packed, unit)
+		return nil
 	}
-	totalRunUs := 0.0
-	for _, runUs := range r.StageRunUs {
-		totalRunUs += float64(max(runUs, 1))
+	counts := make([]uint32, len(r.StageRunUs))
+	for _, enteredCount := range r.EnteredStages {
+		for member := range enteredCount {
+			counts[member]++
+		}
 	}
-	queueBudgetUs := min(unit.QueueUs, unit.BudgetUs)
-	budgetPerRunUs := float64(unit.BudgetUs-queueBudgetUs) / totalRunUs
-	timing := pb.StageTiming{BudgetUs: queueBudgetUs, QueueUs: unit.QueueUs, BatchSize: unit.BatchSize, Attempts: unit.Attempts}
-	for _, runUs := range r.StageRunUs[:r.EnteredStages[item]] {
-		timing.BudgetUs += uint32(budgetPerRunUs * float64(max(runUs, 1)))
-		timing.RunUs = uint32(min(max(runUs, 0), math.MaxUint32))
-		packed = AppendTiming(packed, &timing)
-		timing.BudgetUs, timing.QueueUs = 0, 0
+	return counts
+}
+
+// computeMemberTiming returns the timing of member, given that of the whole batch. The first member has the queue
+// time and the attempts, and the rest of the budget is divided in proportion to the members' run times.
+func (r *BatchResult) computeMemberTiming(member int, whole *pb.StageTiming, itemCount uint32, timing *pb.StageTiming) {
+	runUs, queueBudgetUs := uint32(min(max(r.StageRunUs[member], 0), math.MaxUint32)), min(whole.QueueUs, whole.BudgetUs)
+	share := min(float64(runUs)/float64(max(whole.RunUs, 1)), 1)
+	timing.BudgetUs, timing.QueueUs, timing.Attempts = uint32(share*float64(whole.BudgetUs-queueBudgetUs)), 0, 1
+	timing.RunUs, timing.BatchSize = runUs, itemCount
+	if member == 0 {
+		timing.BudgetUs, timing.QueueUs, timing.Attempts = timing.BudgetUs+queueBudgetUs, whole.QueueUs, whole.Attempts
 	}
-	return packed
 }
 
 // SetSkipTarget gives item ITEM_STATUS_SKIPPING.
@@ -99,6 +102,9 @@ func (r *BatchResult) HasItemInDoubt() bool {
 
 // HasOnlyLostAttempts reports whether the handler gave no item a result or a permanent error.
 func (r *BatchResult) HasOnlyLostAttempts() bool {
+	if slices.ContainsFunc(r.EnteredStages, func(count uint32) bool { return count > 1 }) {
+		return false // the first member has succeeded
+	}
 	return !slices.ContainsFunc(r.Statuses, func(status ItemStatus) bool {
 		return status != ItemStatus_ITEM_STATUS_RETRYABLE && status != ItemStatus_ITEM_STATUS_IN_DOUBT && status != ItemStatus_ITEM_STATUS_DEFERRED
 	})
@@ -106,10 +112,18 @@ func (r *BatchResult) HasOnlyLostAttempts() bool {
 
 // IsComplete reports whether the handler ran every item to its end, so that the run time is the batch's cost.
 func (r *BatchResult) IsComplete() bool {
-	return !slices.ContainsFunc(r.Statuses, func(status ItemStatus) bool {
-		return status == ItemStatus_ITEM_STATUS_IN_DOUBT || status == ItemStatus_ITEM_STATUS_UNSTARTED ||
-			status == ItemStatus_ITEM_STATUS_DEFERRED || status == ItemStatus_ITEM_STATUS_POSTPONED
-	})
+	return !slices.ContainsFunc(r.Statuses, func(status ItemStatus) bool { return !status.IsComplete() })
+}
+
+// IsComplete reports whether the handler ran the item to its end.
+func (s ItemStatus) IsComplete() bool {
+	return s != ItemStatus_ITEM_STATUS_IN_DOUBT && s != ItemStatus_ITEM_STATUS_UNSTARTED &&
+		s != ItemStatus_ITEM_STATUS_DEFERRED && s != ItemStatus_ITEM_STATUS_POSTPONED
+}
+
+// NeedsRetry reports whether the item has neither a result nor a permanent error.
+func (s ItemStatus) NeedsRetry() bool {
+	return !s.IsComplete() || s == ItemStatus_ITEM_STATUS_RETRYABLE
 }
 
 // GetItemError returns nil if the item at index succeeded.

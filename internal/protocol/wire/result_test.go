@@ -31,9 +31,11 @@ func TestHasShapeRefusesEveryInconsistentGroupResult(t *testing.T) {
 	}
 }
 
-func TestGroupTimingsAddUpToTheUnits(t *testing.T) {
-	result, unit := newTestGroupResult(), &pb.StageTiming{BudgetUs: 1650, QueueUs: 50, RunUs: 800, BatchSize: 2, Attempts: 1}
-	expected := []uint32{250, 50, 100, 2, 1, 600, 0, 300, 2, 1, 800, 0, 400, 2, 1}
-	require.Equal(t, expected, result.AppendItemTimings(nil, 0, unit))
-	require.Equal(t, expected[:2*timingFieldCount], result.AppendItemTimings(nil, 1, unit))
+func TestMemberTimingsAddUpToThoseOfTheBatch(t *testing.T) {
+	result, whole := newTestGroupResult(), &pb.StageTiming{BudgetUs: 1650, QueueUs: 50, RunUs: 800, BatchSize: 2, Attempts: 2}
+	// The route's IDs are neither adjacent nor ascending, and the second item leaves before the last member.
+	expected := []uint32{250, 50, 100, 2, 2, 0, 0, 0, 0, 0, 800, 0, 400, 1, 1, 600, 0, 300, 2, 1}
+	item := &Item{Route: []uint32{0, 3, 2}}
+	item.Advance(result, 0, whole, make([]bool, 3), result.CountMemberItems())
+	require.Equal(t, expected, item.Timings)
 }

@@ -98,7 +98,7 @@ func (s *session) hangSlot(batch replica.Batch[*endpoint]) {
 	}
 	s.post(hangTime, func() {
 		w.counters["crashes by a poison document"]++
-		s.core.ReportTimeout(batch)
+		s.core.ReportTimeout(batch, 0)
 		s.core.AbandonSlot(batch.Slot)
 	})
 }

@@ -1,0 +1,172 @@
+package scheduler
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"example.com/vireo/internal/core/route"
+)
+
+// This file divides the slots of the workers with several stages among those stages, so that prices, admission
+// and the desired replicas count each slot once. The shards move the real slots by themselves.
+
+const (
+	// minSpareShare of the fleet counts as spare even when it is saturated, so that a stage without traffic keeps some capacity.
+	minSpareShare = 0.02
+	// Every stage counts as having minPriorShare of the highest reserved rate.
+	minPriorShare = 0.05
+	// divisionRounds lets the shares converge where the workers' sets of stages overlap.
+	divisionRounds = 16
+)
+
+// SlotGroup counts the slots that host one set of several stages.
+type SlotGroup struct {
+	Stages    route.Set
+	SlotCount int
+}
+
+// slotShare is a stage's traffic, and the slots that follow from it.
+type slotShare struct {
+	// capacity is slotFraction times workerCount. That fraction is 1 if no other stage shares a slot.
+	capacity, slotFraction float64
+	linkedCount            int
+	// The rates are per second. meanRate is servedRate over a longer time.
+	reservedRate, servedRate, refusedRate, meanRate float64
+	// workSum and requestSum decay alike, and only with traffic.
+	workSum, requestSum float64
+	// The counters as they were at the last Update.
+	sampledWork                   time.Duration
+	sampledRequests, sampledItems uint64
+	sampledRefusals               float64
+}
+
+func (s *plannedStage) measureTraffic(elapsed time.Duration) {
+	servedRate := float64(s.totals.Items-s.sampledItems) / elapsed.Seconds()
+	s.servedRate = smooth(s.servedRate, servedRate, elapsed, priceFallTimeConstant)
+	s.meanRate = smooth(s.meanRate, servedRate, elapsed, trafficTimeConstant)
+	s.refusedRate = smooth(s.refusedRate, (s.refusedCount-s.sampledRefusals)/elapsed.Seconds(), elapsed, demandTimeConstant)
+	if requestCount := s.totals.Requests - s.sampledRequests; requestCount > 0 {
+		kept := smooth(1, 0, elapsed, priceFallTimeConstant)
+		s.workSum = kept*s.workSum + (s.totals.sumWork() - s.sampledWork).Seconds()
+		s.requestSum = kept*s.requestSum + float64(requestCount)
+	}
+	s.sampledWork, s.sampledRequests, s.sampledItems, s.sampledRefusals = s.totals.sumWork(), s.totals.Requests, s.totals.Items, s.refusedCount
+}
+
+// estimateRequestWork returns seconds.
+func (s *plannedStage) estimateRequestWork() float64 {
+	if s.requestSum > 0 && s.workSum > 0 {
+		return s.workSum / s.requestSum
+	}
+	return max(s.measured.MeanItemCost+s.costs.SetupCost()/time.Duration(s.maxBatch), time.Microsecond).Seconds()
+}
+
+// mergeSlotGroups takes each group from the shard that has links to most of its slots.
+func (p *Planner) mergeSlotGroups() {
+	p.slotGroups = p.slotGroups[:0]
+	for _, stage := range p.stages {
+		stage.linkedCount = 0
+		for _, shard := range stage.shards {
+			stage.linkedCount = max(stage.linkedCount, shard.Shard.LinkedWorkers)
+			for _, group := range shard.Shard.SlotGroups {
+				group.Stages &= route.NewFullSet(len(p.stages))
+				if index := slices.IndexFunc(p.slotGroups, func(other SlotGroup) bool { return other.Stages == group.Stages }); index >= 0 {
+					p.slotGroups[index].SlotCount = max(p.slotGroups[index].SlotCount, group.SlotCount)
+				} else {
+					p.slotGroups = append(p.slotGroups, group)
+				}
+			}
+		}
+	}
+}
+
+// countSlotsWith returns the shared slots that host all of stages.
+func (p *Planner) countSlotsWith(stages route.Set) (count int) {
+	for _, group := range p.slotGroups {
+		if group.Stages&stages == stages {
+			count += group.SlotCount
+		}
+	}
+	return count
+}
+
+// divideSlots sets each stage's capacity, so that stages which share slots are equally loaded as far as the groups allow.
+func (p *Planner) divideSlots() {
+	for _, stage := range p.stages {
+		stage.capacity, stage.slotFraction = float64(stage.workerCount), 1
+	}
+	if len(p.slotGroups) == 0 {
+		return
+	}
+	ownCounts, slotCount := make([]float64, len(p.stages)), float64(p.countSlotsWith(0))
+	for index, stage := range p.stages {
+		ownCounts[index] = float64(max(stage.linkedCount-p.countSlotsWith(1<<index), 0))
+		slotCount += ownCounts[index]
+	}
+	weights, counts := p.computeWeights(slotCount), slices.Clone(ownCounts)
+	shares := make([][]float64, len(p.slotGroups))
+	for round := range divisionRounds {
+		previous := counts
+		counts = slices.Clone(ownCounts)
+		for position, group := range p.slotGroups {
+			if round == 0 {
+				shares[position] = slices.Clone(weights)
+			}
+			var sum float64
+			for index := range group.Stages.All() {
+				if round > 0 {
+					shares[position][index] *= weights[index] / max(previous[index], minSlope)
+				}
+				sum += shares[position][index]
+			}
+			for index := range group.Stages.All() {
+				shares[position][index] /= max(sum, minSlope)
+				counts[index] += shares[position][index] * float64(group.SlotCount)
+			}
+		}
+	}
+	for index, stage := range p.stages {
+		if p.countSlotsWith(1<<index) > 0 && stage.workerCount > 0 {
+			stage.capacity = counts[index] * p.computeUsableShare(index)
+			stage.slotFraction = stage.capacity / float64(stage.workerCount)
+		}
+	}
+}
+
+// computeWeights gives each stage its present work, with the refused part of its reservations, and
+// divides the rest of slotCount as the reservations would use it.
+func (p *Planner) computeWeights(slotCount float64) []float64 {
+	weights, priors := make([]float64, len(p.stages)), make([]float64, len(p.stages))
+	highestRate, spareCount, priorSum := 1.0, slotCount, 0.0
+	for _, stage := range p.stages {
+		highestRate = max(highestRate, stage.reservedRate)
+	}
+	for index, stage := range p.stages {
+		rate := max(stage.servedRate, min(stage.servedRate+stage.refusedRate, stage.reservedRate))
+		weights[index] = rate * stage.estimateRequestWork()
+		priors[index] = max(stage.reservedRate, minPriorShare*highestRate) * stage.estimateRequestWork()
+		spareCount -= weights[index]
+		priorSum += priors[index]
+	}
+	for index := range weights {
+		weights[index] += max(spareCount, minSpareShare*slotCount) * priors[index] / priorSum
+	}
+	return weights
+}
+
+// computeUsableShare returns the part of the slots of the stage at index that is not stuck or slow, at whichever stage.
+func (p *Planner) computeUsableShare(index int) float64 {
+	own, lostCount := p.stages[index], 0.0
+	for other, stage := range p.stages {
+		sharedCount := p.countSlotsWith(1<<index | 1<<other)
+		if other == index {
+			sharedCount = stage.linkedCount
+		}
+		lostCount += float64(max(stage.linkedCount-stage.workerCount, 0)*sharedCount) / float64(max(stage.linkedCount, 1))
+	}
+	return max(float64(own.linkedCount)-lostCount, 1) / float64(max(own.linkedCount, 1))
+}
+
+// countWholeWorkers returns capacity, rounded up.
+func (s *slotShare) countWholeWorkers() int { return int(math.Ceil(s.capacity)) }
