@@ -35,6 +35,7 @@ type Result struct {
 
 // Collector accumulates a run. It is not safe for concurrent use.
 type Collector struct {
+	machineCount     int
 	workload         *workload.Workload
 	warmup, duration time.Duration
 	streams          []streamTotals
@@ -123,22 +124,21 @@ func (c *Counts) Record(verdict Verdict) {
 // replicas that were last reported stand in for it.
 func (c *Collector) BuildReport(policy string, fleet workload.Fleet) *Report {
 	report := &Report{
-		Workload:         c.workload.Name,
-		Seed:             c.workload.Seed,
-		Policy:           policy,
-		DurationSeconds:  c.workload.DurationSeconds,
-		Cells:            len(fleet),
-		ReplicasPerStage: fleet.CountPerStage(),
-		LowerBound:       c.workload.ComputeLowerBound(),
-		RefusalMs:        c.refusals.Summarize(),
-		Violations:       []Violation{},
+		Workload:        c.workload.Name,
+		Seed:            c.workload.Seed,
+		Policy:          policy,
+		DurationSeconds: c.workload.DurationSeconds,
+		Cells:           len(fleet),
+		Machines:        c.machineCount,
+		LowerBound:      c.workload.ComputeLowerBound(),
+		RefusalMs:       c.refusals.Summarize(),
+		Violations:      []Violation{},
 	}
-	if fleet == nil {
-		report.ReplicasPerStage = c.countReportedWorkers()
-	}
+	shares := c.listReplicaShares(fleet)
+	report.ReplicasPerStage = roundShares(shares)
 	for i, replicas := range report.ReplicasPerStage {
 		report.Replicas += replicas
-		report.Stages = append(report.Stages, c.stages[i].summarize(c.workload.Stages[i].Name, replicas, c.duration))
+		report.Stages = append(report.Stages, c.stages[i].summarize(c.workload.Stages[i].Name, shares[i], c.duration))
 	}
 	for i := range c.streams {
 		totals := &c.streams[i]

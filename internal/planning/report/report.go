@@ -32,6 +32,8 @@ type Report struct {
 	Replicas         int     `json:"replicas"`
 	ReplicasPerStage []int   `json:"replicas_per_stage"`
 	LowerBound       int     `json:"lower_bound"`
+	// Machines is set if the workers host all stages. ReplicasPerStage then follows the work of the stages.
+	Machines int `json:"machines,omitempty"`
 	// ReplicaHours exists only under an autoscaler, and includes the time to start. Replicas is then the mean, rounded up at each stage.
 	ReplicaHours float64 `json:"replica_hours,omitempty"`
 	// Holds is false for a run that is invalid or has violations.

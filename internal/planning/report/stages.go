@@ -1,6 +1,7 @@
 package report
 
 import (
+	"cmp"
 	"time"
 
 	pb "example.com/vireo/api/vireov1"
@@ -87,12 +88,22 @@ func (c *Collector) RecordTrueCost(at time.Duration, stage int, predicted time.D
 	}
 }
 
-func (c *Collector) countReportedWorkers() []int {
-	counts := make([]int, len(c.stages))
-	for stage, status := range c.samples.latest {
-		counts[stage] = int(status.GetWorkers())
+// listReplicaShares returns the replicas of each stage. Those that were last reported stand in for a nil fleet.
+func (c *Collector) listReplicaShares(fleet workload.Fleet) []float64 {
+	shares, isShared := make([]float64, len(c.stages)), c.machineCount > 0
+	for stage, count := range fleet.CountPerStage() {
+		shares[stage] = float64(count)
 	}
-	return counts
+	if fleet == nil {
+		for stage, status := range c.samples.latest {
+			shares[stage] = cmp.Or(status.GetWorkerShare(), float64(status.GetWorkers()))
+			isShared = isShared || shares[stage] != float64(status.GetWorkers())
+		}
+	}
+	if isShared {
+		return c.divideByWork(shares)
+	}
+	return shares
 }
 
 func (s *stageTotals) addProgress(previous, current *pb.StageStatus) {
@@ -119,10 +130,10 @@ func (s *stageTotals) addTrueCost(cost workload.BatchCost) {
 	s.trueCost.Stall += cost.Stall
 }
 
-func (s *stageTotals) summarize(name string, replicas int, duration time.Duration) Stage {
+func (s *stageTotals) summarize(name string, replicas float64, duration time.Duration) Stage {
 	stage := Stage{
 		Name:        name,
-		Utilization: computeMean(float64(s.busyMicros), float64(replicas)*float64(duration.Microseconds())),
+		Utilization: computeMean(float64(s.busyMicros), replicas*float64(duration.Microseconds())),
 		MeanBatch:   computeMean(float64(s.itemCount), float64(s.batchCount)),
 		MeanQueueMs: computeMean(float64(s.queueMicros)/1000, float64(s.itemCount)),
 		MeanRunMs:   computeMean(float64(s.runMicros)/1000, float64(s.itemCount)),
@@ -141,7 +152,7 @@ func (s *stageTotals) summarize(name string, replicas int, duration time.Duratio
 			Setup:   toReplicas(s.trueCost.Setup),
 			Padding: toReplicas(s.trueCost.Padding),
 			Stall:   toReplicas(s.trueCost.Stall),
-			Idle:    max(0, float64(replicas)-toReplicas(s.trueCost.Total())),
+			Idle:    max(0, replicas-toReplicas(s.trueCost.Total())),
 		}
 	}
 	return stage

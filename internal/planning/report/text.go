@@ -60,8 +60,12 @@ func (r *Report) formatTitle() string {
 		return fmt.Sprintf("Workload %s, seed %d, policy %s: %.2f replica-hours under an autoscaler (a mean of %.1f replicas, lower bound %d) for %g s",
 			r.Workload, r.Seed, r.Policy, r.ReplicaHours, r.ReplicaHours*3600/r.DurationSeconds, r.LowerBound, r.DurationSeconds)
 	}
-	return fmt.Sprintf("Workload %s, seed %d, policy %s: %d replicas (lower bound %d) for %g s",
-		r.Workload, r.Seed, r.Policy, r.Replicas, r.LowerBound, r.DurationSeconds)
+	fleet := fmt.Sprintf("%d replicas", r.Replicas)
+	if r.Machines > 0 {
+		fleet += fmt.Sprintf(" on %d machines", r.Machines)
+	}
+	return fmt.Sprintf("Workload %s, seed %d, policy %s: %s (lower bound %d) for %g s",
+		r.Workload, r.Seed, r.Policy, fleet, r.LowerBound, r.DurationSeconds)
 }
 
 // FormatTable aligns rows of cells in columns, to the right.

@@ -131,7 +131,9 @@ func Run(ctx context.Context, config Config) (*report.Report, error) {
 	if err := simulated.run(ctx); err != nil {
 		return nil, err
 	}
-	result := simulated.collector.BuildReport(config.Policy, simulated.computeMeanFleet())
+	fleet := simulated.computeMeanFleet()
+	simulated.collector.SetMachineCount(fleet.CountMachines(config.Layout))
+	result := simulated.collector.BuildReport(config.Policy, fleet)
 	result.Holds = result.Holds && !simulated.isStopped
 	result.ReplicaHours = simulated.sumReplicaTime().Hours()
 	warnOfUnreachedFaults(result, config.Workload)

@@ -40,10 +40,18 @@ func (f Fleet) ListPlacements(layout Layout) []Placement {
 	return placements
 }
 
+// CountMachines returns the number of workers that host all stages.
+func (f Fleet) CountMachines(layout Layout) int {
+	if !layout.HostsAllStages {
+		return 0
+	}
+	return len(f.ListPlacements(layout))
+}
+
 // Describe returns text such as "12 replicas [4 8]".
 func (f Fleet) Describe(layout Layout) string {
 	if layout.HostsAllStages {
-		return fmt.Sprintf("%d replicas on %d machines that host all stages", f.CountReplicas(), len(f.ListPlacements(layout)))
+		return fmt.Sprintf("%d replicas on %d machines that host all stages", f.CountReplicas(), f.CountMachines(layout))
 	}
 	return fmt.Sprintf("%d replicas %v", f.CountReplicas(), f.CountPerStage())
 }
