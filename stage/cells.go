@@ -7,7 +7,7 @@ import (
 	"example.com/vireo/internal/protocol/wire"
 )
 
-// AnyCell, as Options.Cell, spreads the workers over the partitions, so that few have to move.
+// AnyCell is an Options.Cell that spreads the workers over the partitions, so that few have to move.
 const AnyCell = -1
 
 func selectFirstCell(options Options, cells []config.Cell) int {

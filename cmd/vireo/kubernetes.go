@@ -7,6 +7,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	pb "example.com/vireo/api/vireov1"
 	"example.com/vireo/internal/ops/backup"
 	"example.com/vireo/internal/ops/config"
 	"example.com/vireo/internal/ops/kubernetes"
@@ -15,19 +16,20 @@ import (
 
 func newKubernetesCommand() *cobra.Command {
 	command := newGroupCommand("kubernetes", "Steps that the Helm chart runs in its pods")
-	command.AddCommand(newKubernetesInitCommand(), newPrepareVolumeCommand(), newWaitUntilSafeCommand(), newKubernetesRecoverCommand())
+	command.AddCommand(newKubernetesInitCommand(), newAddCellsCommand(), newPrepareVolumeCommand(), newWaitUntilSafeCommand(), newKubernetesRecoverCommand())
 	return command
 }
 
 func newKubernetesInitCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:     "init --config FILE --release NAME",
-		Short:   "Store a new cluster's credentials in Secrets, unless they exist",
+		Short:   "Store a new cluster's credentials in Secrets, or prepare the cells that an existing one lacks",
 		Example: "  vireo kubernetes init --config /etc/vireo/vireo.yaml --release vireo",
 		Args:    cobra.NoArgs,
 	}
 	configPath := command.Flags().String("config", "", "cluster `file` in YAML")
 	release := command.Flags().String("release", "", "`name` of the Helm release")
+	gatewayURL := command.Flags().String("url", "", "`URL` of the gateways, from which new cells get the configuration")
 	mustExist := command.Flags().Bool("must-exist", false, "fail instead of creating a cluster")
 	backupDirectory, parameters := addRestoreFlags(command)
 	requireFlags(command, "config", "release")
@@ -54,7 +56,11 @@ func newKubernetesInitCommand() *cobra.Command {
 			restore = &kubernetes.Restore{BackupID: source.GetID(), Parameters: *parameters}
 			options.ClusterID, options.AddedCellCount, options.HistoryID = source.ClusterID, source.AddedCellCount, parameters.HistoryID
 		}
-		if err := api.CheckCluster(command.Context(), *release, file.Cells, restore); *mustExist || !errors.Is(err, kubernetes.ErrNoCluster) {
+		err = api.CheckCluster(command.Context(), *release, file.Cells, restore)
+		if err == nil {
+			fetchChain := func() (*pb.Chain, error) { return fetchReleaseChain(command.Context(), api, *release, *gatewayURL) }
+			return api.PrepareCells(command.Context(), *release, file.Cells, fetchChain)
+		} else if *mustExist || !errors.Is(err, kubernetes.ErrNoCluster) {
 			return err
 		}
 		if source != nil {

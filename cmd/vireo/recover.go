@@ -98,7 +98,7 @@ func newKubernetesRecoverCommand() *cobra.Command {
 	requireFlags(command, "release")
 	var api *kubernetes.API
 	var topology config.Topology
-	// The chart cannot add a cell, so its Secrets list them all.
+	// The Secrets list a cell before the chart adds it.
 	prepare := func() (err error) {
 		api, err = kubernetes.LoadAPI()
 		if err == nil {

@@ -283,6 +283,14 @@ check_new_cluster_has_two_cells_and_fused_stages() {
   stop_load
 }
 
+check_partition_is_added_under_load() {
+  start_load 4
+  deploy_chart --wait --reuse-values --set log.cells=3,log.cellsPerPartition=2,dispatcher.replicas=1 || fail "helm upgrade: $(cat "$state/logs/helm.log")"
+  sleep 5
+  stop_load
+  kubectl get deployment vireo-dispatcher-1 >/dev/null || fail "the new partition has no dispatchers"
+}
+
 save_cluster_state() { kubectl get pods,pvc,hpa,pdb,events -o wide >"$state/logs/objects.log" 2>&1; }
 
 # run_checks installs the chart and runs the named checks, or all of them.
@@ -292,7 +300,7 @@ run_checks() {
   (($# > 0)) || set -- upgrade_replaces_every_pod_under_load dispatchers_join_restart_and_leave_under_load \
     second_member_waits_while_one_is_down member_with_an_empty_volume_rejoins workers_follow_desired_replicas \
     change_of_cells_is_refused reinstall_keeps_the_data cell_is_recovered_from_one_volume backup_is_restored \
-    empty_volumes_start_no_second_cluster new_cluster_has_two_cells_and_fused_stages
+    empty_volumes_start_no_second_cluster new_cluster_has_two_cells_and_fused_stages partition_is_added_under_load
   for check in one_install_serves_requests "$@"; do
     echo "=== $check"
     start=$SECONDS

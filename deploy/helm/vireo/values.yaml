@@ -32,8 +32,10 @@ restore:
 #   podLabels, podAnnotations  further metadata of its pods
 
 log:
-  # cells and members cannot change after the first install.
+  # `helm upgrade` adds cells under load. They cannot be removed, and the other two cannot change.
   cells: 1
+  # Each partition has its own dispatchers and workers, and should have about 400 slots or more; see docs/partitions.md.
+  cellsPerPartition: 4
   members: 5
   # Turn this off only for a trial: a cell's majority can then fail with one node.
   requireSeparateNodes: true
@@ -72,7 +74,7 @@ gateway:
   podAnnotations: {}
 
 dispatcher:
-  # With 0, the log nodes dispatch the stages. At high load, run one for each stage and a spare, or on shared hosts at least two for each.
+  # For each partition. With 0, the log nodes dispatch the stages. At high load, run one for each stage and a spare, or on shared hosts at least two for each.
   replicas: 0
   resources:
     requests: {cpu: "2", memory: 2Gi}
@@ -83,7 +85,7 @@ dispatcher:
   podLabels: {}
   podAnnotations: {}
 
-# The jobs "init" and "apply".
+# The jobs "init", "apply" and "cells".
 hooks:
   resources:
     requests: {cpu: 50m, memory: 64Mi}

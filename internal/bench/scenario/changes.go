@@ -88,8 +88,18 @@ func replaceMember(ctx context.Context, operator *operator) error {
 	})
 }
 
-func addCell(ctx context.Context, operator *operator) error {
-	startNodes := func() error { return operator.cluster.StartNewCell(ctx) }
+func addCell(ctx context.Context, operator *operator) error { return addCellTo(ctx, operator, nil) }
+
+func addPartition(ctx context.Context, operator *operator) error {
+	partitionCount := 0
+	for _, node := range operator.cluster.ListNodes(localcluster.RoleLog) {
+		partitionCount = max(partitionCount, node.Partition+1)
+	}
+	return addCellTo(ctx, operator, &partitionCount)
+}
+
+func addCellTo(ctx context.Context, operator *operator, partition *int) error {
+	startNodes := func() error { return operator.cluster.StartNewCellIn(ctx, partition) }
 	if err := operator.perform(ctx, scheduleStep(operator.workload, 0, 4), "start the log nodes of a new cell", startNodes); err != nil {
 		return err
 	}

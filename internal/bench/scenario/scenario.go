@@ -47,6 +47,7 @@ func List() []Scenario {
 		{Name: "remove-stage", Summary: "remove the middle stage, and then its workers", prepare: checkStagesCanChange, operate: removeMiddleStage},
 		{Name: "reorder-stages", Summary: "swap the first two adjacent stages that have no effect", prepare: checkStagesCanSwap, operate: swapStages},
 		{Name: "add-cell", Summary: "start three more log nodes, and move a share of the keys to their cell", operate: addCell},
+		{Name: "add-partition", Summary: "do the same with a cell that begins a new partition, to which workers move", operate: addPartition},
 		{Name: "ramp", Summary: "raise the load from 20% to 100%, with the fleet following desired_replicas", prepare: rampLoad, operate: followDesiredReplicas},
 	}
 }

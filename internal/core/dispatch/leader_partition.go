@@ -46,6 +46,7 @@ type balancing struct {
 // SetCells changes the number of cells that share the stages, and their part in the cluster. UpdateChain must follow.
 func (l *Leader) SetCells(cellCount int, config PartitionConfig) {
 	l.config.CellCount, l.config.Partition = cellCount, config
+	l.balancing.roundAt = l.tickedAt
 	l.admission.SetCellCount(l.countClusterCells())
 	l.planner.SetCellCount(cellCount)
 }
@@ -73,7 +74,9 @@ func (l *Leader) SumOtherPartitions(now time.Duration, unitIndex int) (slotCount
 
 // ObservePartitionLoads takes a gateway's answer to LeaderOutput.PartitionLoad.
 func (l *Leader) ObservePartitionLoads(now time.Duration, loads []*wire.PartitionLoad) {
-	l.balancing.ObserveLoads(now, loads)
+	if l.balancing.ObserveLoads(now, loads) {
+		l.balancing.roundAt = now
+	}
 }
 
 func (l *Leader) balanceWorkers(now time.Duration) {

@@ -16,6 +16,8 @@ const (
 	settleTime, maxSlotChange = 2 * time.Second, 0.05
 	// moveTime is how long workers take to connect to their new partition and to appear in its load.
 	moveTime = time.Second
+	// needWindow is the time for which the desired replicas hold a peak.
+	needWindow = 30 * time.Second
 )
 
 // Kind is the comparable form of wire.WorkerKind.
@@ -41,6 +43,8 @@ type Balancer struct {
 	// cellCounts has the last of each partition that has ever had a load.
 	cellCounts map[uint32]uint32
 	timers     map[Kind]kindTimers
+	// updatedAt is the time of the last Update, and the own need is reliable from needKnownAt.
+	updatedAt, needKnownAt time.Duration
 }
 
 type kindTimers struct {
@@ -50,11 +54,15 @@ type kindTimers struct {
 	movableAt    time.Duration
 }
 
-// ObserveLoads takes a Relay's answer.
-func (b *Balancer) ObserveLoads(now time.Duration, loads []*wire.PartitionLoad) {
+// ObserveLoads takes a Relay's answer. It reports whether keys have moved, so that Update should not wait for its Interval.
+func (b *Balancer) ObserveLoads(now time.Duration, loads []*wire.PartitionLoad) (isUrgent bool) {
 	for _, load := range loads {
 		b.loads.store(now, load)
 	}
+	return slices.ContainsFunc(b.loads.listRecent(now), func(load timedLoad) bool {
+		previous, isKnown := b.cellCounts[load.Seeds.GetPartition()]
+		return isKnown && previous != load.CellCount
+	})
 }
 
 // SumOthers returns the slots that run a unit, and its desired replicas, in all partitions but own. One that is
@@ -71,10 +79,16 @@ func (b *Balancer) SumOthers(now time.Duration, own uint32, unit int) (slotCount
 }
 
 // Update returns an order for each kind of which own has workers, or none while it hears of no other partition.
+// It sets own.IsNeedUncertain.
 func (b *Balancer) Update(now time.Duration, own *wire.PartitionLoad) (orders []*wire.GroupOrder) {
 	b.loads.store(now, own)
 	loads := loadTable(b.loads.listRecent(now))
+	isNew := b.cellCounts == nil || now-b.updatedAt >= loadLifetime
 	haveKeysMoved := b.updateCellCounts(loads)
+	if isNew || haveKeysMoved {
+		b.needKnownAt = now + needWindow
+	}
+	b.updatedAt, own.IsNeedUncertain = now, now < b.needKnownAt
 	previousTimers := b.timers
 	b.timers = map[Kind]kindTimers{}
 	ownIndex := slices.IndexFunc(loads, func(load timedLoad) bool { return load.PartitionLoad == own })
@@ -189,6 +203,6 @@ func (t loadTable) listShares(kind Kind) []share {
 			}
 		}
 	}
-	setTargets(shares)
+	setTargets(shares, !slices.ContainsFunc(t, func(load timedLoad) bool { return load.IsNeedUncertain }))
 	return shares
 }

@@ -26,14 +26,18 @@ func (s *share) getExcess() float64 { return s.slots - s.target }
 
 // setTargets gives each partition its share of the keys, which is that of its cells. One that needs more borrows only
 // what others do not need, so its backlog or fault takes no worker that they use. A partition that is being added
-// borrows up to its future share, and all of their surplus, since their need is about to fall.
-func setTargets(shares []share) {
+// borrows up to its future share, and all of their surplus, since their need is about to fall. Otherwise
+// nothing is lent unless areNeedsKnown.
+func setTargets(shares []share, areNeedsKnown bool) {
 	var slots, cellCount, surplus, shortage float64
 	for _, s := range shares {
 		slots += s.slots
 		cellCount += float64(s.cellCount)
 	}
-	lendable := lentShare
+	var lendable float64
+	if areNeedsKnown {
+		lendable = lentShare
+	}
 	for index := range shares {
 		s := &shares[index]
 		s.target = slots * float64(s.cellCount) / max(cellCount, 1)

@@ -79,6 +79,7 @@ func (h *Host) serveLogNode(ctx context.Context, cell int, members *transport.Me
 		case leadership.Leading:
 			// A cell that is not registered yet neither gets hosts nor provides any. The coordinator would find fault with those that do not hear it.
 			isRegistered := max(cell, h.options.OwnCell) < h.countOriginalCells()+len(leadership.AddedCells)
+			h.awaitsAddition.Store(!isRegistered)
 			if isRegistered && leadership.Term != greetedTerm {
 				greetedTerm = leadership.Term
 				_ = link.Send(&wire.DispatchMessage{Term: leadership.Term, Hello: hello}) // an error closes the link

@@ -55,6 +55,8 @@ type Host struct {
 	loop       *eventLoop
 	peers      *transport.PeerSet
 	lastLinkID atomic.Uint64
+	// awaitsAddition means that the last leader that announced itself is of a cell that the cluster has not registered yet.
+	awaitsAddition atomic.Bool
 	// announcedCells passes the leaders' lists of added cells to connectCells.
 	announcedCells chan []*pb.AddedCell
 }
@@ -99,12 +101,16 @@ func (h *Host) Drain(ctx context.Context) {
 	h.waitUntil(ctx, drainTimeout, func(now time.Duration, core *dispatch.Dispatcher) bool { return core.IsDrained(now) })
 }
 
-// CheckReadiness reports ready while the host hears the leader of some cell.
+// CheckReadiness reports ready while the host hears the leader of some cell, or its partition is being added.
 func (h *Host) CheckReadiness() (state string, isReady bool) {
-	if !h.waitUntil(context.Background(), 10*pollInterval, func(now time.Duration, core *dispatch.Dispatcher) bool { return core.HasLeader(now) }) {
-		return "no_leader", false
+	if h.waitUntil(context.Background(), 10*pollInterval, func(now time.Duration, core *dispatch.Dispatcher) bool { return core.HasLeader(now) }) {
+		return "serving", true
 	}
-	return "serving", true
+	// Helm waits for the new pods before it adds their cells.
+	if h.awaitsAddition.Load() {
+		return "waiting_for_cell", true
+	}
+	return "no_leader", false
 }
 
 // WaitForReservedRate returns the sum of the streams' reserved rates, once a leader has

@@ -27,7 +27,10 @@ const (
 	apiTimeout              = 30 * time.Second
 )
 
-var errNotFound = errors.New("not found")
+var (
+	errNotFound = errors.New("not found")
+	errExists   = errors.New("it exists already")
+)
 
 // API calls the API server, for the objects of one namespace. It needs four kinds of call,
 // which does not justify linking client-go into every node; see journal/kubernetes.md.
@@ -86,6 +89,8 @@ func (api *API) call(ctx context.Context, method, path string, body []byte) ([]b
 	switch {
 	case response.StatusCode == http.StatusNotFound:
 		return nil, fmt.Errorf("%s %s: %w", method, path, errNotFound)
+	case response.StatusCode == http.StatusConflict && method == http.MethodPost:
+		return nil, fmt.Errorf("%s %s: %w: %s", method, path, errExists, bytes.TrimSpace(content))
 	case response.StatusCode >= http.StatusMultipleChoices:
 		return nil, fmt.Errorf("%s %s: %s: %s", method, path, response.Status, bytes.TrimSpace(content))
 	}

@@ -7,7 +7,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
-	"reflect"
+	"slices"
 
 	"google.golang.org/protobuf/proto"
 
@@ -30,7 +30,7 @@ func formatSecretName(release string, role pki.Role) string { return release + "
 
 func formatPermitName(memberName string) string { return memberName + "-bootstrap" }
 
-// CheckCluster returns nil if the credentials of release exist and list cells. restore is nil unless one is requested.
+// CheckCluster returns nil if the credentials of release exist, and list cells or the first of them. restore is nil unless one is requested.
 func (api *API) CheckCluster(ctx context.Context, release string, cells []config.Cell, restore *Restore) error {
 	name := formatSecretName(release, pki.RoleLog)
 	secret, err := api.readSecret(ctx, name)
@@ -43,10 +43,26 @@ func (api *API) CheckCluster(ctx context.Context, release string, cells []config
 	if err != nil {
 		return fmt.Errorf("%s in the Secret %s: %w", config.TopologyFileName, name, err)
 	}
-	if !reflect.DeepEqual(topology.Cells, cells) {
-		return fmt.Errorf("the cells and their members cannot change: the cluster has %v, and the values give %v", topology.Cells, cells)
+	if err := checkCells(topology.Cells, cells); err != nil {
+		return err
 	}
 	return checkRestore(release, secret, restore)
+}
+
+func checkCells(existing, cells []config.Cell) error {
+	if len(cells) < len(existing) {
+		return fmt.Errorf("log.cells is %d, but the cluster has %d cells, and that cannot change except by adding some", len(cells), len(existing))
+	}
+	for index, cell := range existing {
+		if !slices.Equal(cell.Members, cells[index].Members) {
+			return fmt.Errorf("the members of cell %d cannot change: the cluster has %v, and the values give %v", index, cell.Members, cells[index].Members)
+		}
+		if cell.GetPartition() != cells[index].GetPartition() {
+			return fmt.Errorf("the partition of cell %d cannot change from %d to %d; set log.cellsPerPartition to the %d cells of the first partition",
+				index, cell.GetPartition(), cells[index].GetPartition(), len(slices.DeleteFunc(config.ListPartitions(existing), func(partition int) bool { return partition > 0 })))
+		}
+	}
+	return nil
 }
 
 // CreateCluster stores a new cluster's permits and credentials. The log nodes' Secret

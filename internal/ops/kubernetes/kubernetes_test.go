@@ -7,6 +7,7 @@ import (
 	"net/http/httptest"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -136,7 +137,10 @@ func TestFailedPreparationKeepsThePermitAndWritesNoLog(t *testing.T) {
 func TestExistingClusterGetsNoNewCredentialsOrPermits(t *testing.T) {
 	f := createFixture(t, nil)
 	require.NoError(t, f.CheckCluster(t.Context(), "docs", f.options.Cells, nil))
-	require.ErrorContains(t, f.CheckCluster(t.Context(), "docs", append(f.options.Cells, f.options.Cells...), nil), "cannot change")
+	first := f.options.Cells[0]
+	for _, cells := range [][]config.Cell{nil, {{Members: first.Members[1:]}}, {{Members: first.Members, Partition: new(1)}}} {
+		require.ErrorContains(t, f.CheckCluster(t.Context(), "docs", append(cells, f.options.Cells[1:]...), nil), "cannot change")
+	}
 	maps.DeleteFunc(f.server.objects, func(path string, _ object) bool {
 		return strings.HasPrefix(path, "configmaps/") || path == "secrets/docs-log"
 	})
@@ -180,4 +184,34 @@ func TestRecoveredHistoryReachesTheSecretOfEveryRole(t *testing.T) {
 		require.Contains(t, files, config.CredentialsFileName)
 	}
 	require.NoError(t, f.CheckCluster(t.Context(), "docs", f.options.Cells, nil), "an upgrade of the release must accept the topology")
+}
+
+func TestAddedCellIsBootstrappedOnceFromTheCurrentChain(t *testing.T) {
+	f := createFixture(t, &Restore{BackupID: "the added cell is in no backup"})
+	added := config.Cell{Partition: new(1), Members: []config.Member{{Name: "new-1", Address: "a:1"}, {Name: "new-2", Address: "b:1"}, {Name: "new-3", Address: "c:1"}}}
+	cells, fetchCount := slices.Concat(f.options.Cells, []config.Cell{added}), 0
+	prepareCells := func() {
+		require.NoError(t, f.CheckCluster(t.Context(), "docs", cells, nil))
+		require.NoError(t, f.PrepareCells(t.Context(), "docs", cells, func() (*pb.Chain, error) {
+			fetchCount++
+			return f.options.Chain, nil
+		}))
+	}
+	f.server.objects["configmaps/new-2-bootstrap"] = object{} // from an interrupted call
+	prepareCells()
+	for name, content := range f.server.objects["secrets/docs-log"].Data {
+		require.NoError(t, os.WriteFile(filepath.Join(f.clusterDirectory, name), content, 0o600))
+	}
+	topology, err := config.ParseTopology(f.server.objects["secrets/docs-dispatcher"].Data[config.TopologyFileName])
+	require.NoError(t, err)
+	require.Equal(t, cells, topology.Cells)
+	require.Equal(t, 1, topology.AddedCellCount)
+
+	for _, expected := range []bool{true, false} {
+		isBootstrapped, err := f.prepareVolume(t, "new-1", filepath.Join(t.TempDir(), "data"), "")
+		require.NoError(t, err)
+		require.Equal(t, expected, isBootstrapped)
+		prepareCells()
+	}
+	require.Equal(t, 1, fetchCount)
 }

@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"net/http"
+	"slices"
 
 	"example.com/vireo/internal/ops/config"
 	"example.com/vireo/internal/protocol/pki"
@@ -25,15 +26,23 @@ func (api *API) WriteTopology(ctx context.Context, release string, topology conf
 	if err != nil {
 		return err
 	}
-	patch, err := json.Marshal(map[string]any{"data": map[string][]byte{config.TopologyFileName: content}})
+	// PrepareCells needs the log nodes' Secret to be last.
+	for _, role := range slices.Backward(pki.ListRoles()) {
+		if err := api.patchSecret(ctx, formatSecretName(release, role), map[string][]byte{config.TopologyFileName: content}); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// patchSecret keeps the other files.
+func (api *API) patchSecret(ctx context.Context, name string, files map[string][]byte) error {
+	patch, err := json.Marshal(map[string]any{"data": files})
 	if err != nil {
 		return err
 	}
-	for _, role := range pki.ListRoles() {
-		name := formatSecretName(release, role)
-		if _, err := api.call(ctx, http.MethodPatch, "secrets/"+name, patch); err != nil {
-			return fmt.Errorf("update the Secret %s: %w", name, err)
-		}
+	if _, err := api.call(ctx, http.MethodPatch, "secrets/"+name, patch); err != nil {
+		return fmt.Errorf("update the Secret %s: %w", name, err)
 	}
 	return nil
 }

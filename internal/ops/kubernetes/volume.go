@@ -72,16 +72,21 @@ func (v Volume) writeFirstData(ctx context.Context, directory string) error {
 	if err != nil {
 		return err
 	}
-	content, err := os.ReadFile(filepath.Join(v.ClusterDirectory, firstChainFileName))
+	_, cell, _ := node.FindMember(v.MemberName)
+	content, err := os.ReadFile(filepath.Join(v.ClusterDirectory, formatChainFileName(cell)))
+	isAdded := !errors.Is(err, fs.ErrNotExist)
+	if !isAdded {
+		content, err = os.ReadFile(filepath.Join(v.ClusterDirectory, firstChainFileName))
+	}
 	if err != nil {
 		return err
 	}
 	chain := new(pb.Chain)
 	if err := proto.Unmarshal(content, chain); err != nil {
-		return fmt.Errorf("%s: %w", firstChainFileName, err)
+		return fmt.Errorf("the first chain of cell %d: %w", cell, err)
 	}
 	encodedRestore, err := os.ReadFile(filepath.Join(v.ClusterDirectory, restoreFileName))
-	if errors.Is(err, fs.ErrNotExist) {
+	if isAdded || errors.Is(err, fs.ErrNotExist) {
 		return provision.BootstrapMember(directory, node.Topology, v.MemberName, chain)
 	} else if err != nil {
 		return err

@@ -472,9 +472,11 @@ type PartitionLoad struct {
 	// By unit.
 	DesiredReplicas []uint32 `protobuf:"varint,4,rep,packed,name=desired_replicas,json=desiredReplicas,proto3" json:"desired_replicas,omitempty"`
 	// From a gateway: the time since it received the load.
-	AgeUs         int64 `protobuf:"varint,5,opt,name=age_us,json=ageUs,proto3" json:"age_us,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	AgeUs int64 `protobuf:"varint,5,opt,name=age_us,json=ageUs,proto3" json:"age_us,omitempty"`
+	// desired_replicas does not reflect the recent peaks, because the coordinator is new or keys have moved.
+	IsNeedUncertain bool `protobuf:"varint,6,opt,name=is_need_uncertain,json=isNeedUncertain,proto3" json:"is_need_uncertain,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *PartitionLoad) Reset() {
@@ -542,6 +544,13 @@ func (x *PartitionLoad) GetAgeUs() int64 {
 	return 0
 }
 
+func (x *PartitionLoad) GetIsNeedUncertain() bool {
+	if x != nil {
+		return x.IsNeedUncertain
+	}
+	return false
+}
+
 var File_internal_protocol_wire_partition_proto protoreflect.FileDescriptor
 
 const file_internal_protocol_wire_partition_proto_rawDesc = "" +
@@ -581,14 +590,15 @@ const file_internal_protocol_wire_partition_proto_rawDesc = "" +
 	"WorkerMove\x12<\n" +
 	"\vdestination\x18\x01 \x01(\v2\x1a.vireo.wire.PartitionSeedsR\vdestination\x12\x1d\n" +
 	"\n" +
-	"slot_count\x18\x02 \x01(\rR\tslotCount\"\xd3\x01\n" +
+	"slot_count\x18\x02 \x01(\rR\tslotCount\"\xff\x01\n" +
 	"\rPartitionLoad\x120\n" +
 	"\x05seeds\x18\x01 \x01(\v2\x1a.vireo.wire.PartitionSeedsR\x05seeds\x12\x1d\n" +
 	"\n" +
 	"cell_count\x18\x02 \x01(\rR\tcellCount\x12/\n" +
 	"\x06groups\x18\x03 \x03(\v2\x17.vireo.wire.WorkerGroupR\x06groups\x12)\n" +
 	"\x10desired_replicas\x18\x04 \x03(\rR\x0fdesiredReplicas\x12\x15\n" +
-	"\x06age_us\x18\x05 \x01(\x03R\x05ageUsB*Z(example.com/vireo/internal/protocol/wireb\x06proto3"
+	"\x06age_us\x18\x05 \x01(\x03R\x05ageUs\x12*\n" +
+	"\x11is_need_uncertain\x18\x06 \x01(\bR\x0fisNeedUncertainB*Z(example.com/vireo/internal/protocol/wireb\x06proto3"
 
 var (
 	file_internal_protocol_wire_partition_proto_rawDescOnce sync.Once

@@ -455,6 +455,16 @@ func (m *PartitionLoad) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsNeedUncertain {
+		i--
+		if m.IsNeedUncertain {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x30
+	}
 	if m.AgeUs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AgeUs))
 		i--
@@ -688,6 +698,9 @@ func (m *PartitionLoad) SizeVT() (n int) {
 	}
 	if m.AgeUs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.AgeUs))
+	}
+	if m.IsNeedUncertain {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1783,6 +1796,26 @@ func (m *PartitionLoad) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsNeedUncertain", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsNeedUncertain = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -132,6 +132,12 @@ roleRef: {apiGroup: rbac.authorization.k8s.io, kind: Role, name: {{ $name }}}
 subjects: [{kind: ServiceAccount, name: {{ $name }}, namespace: {{ (index . 0).Release.Namespace | quote }}}]
 {{- end }}
 
+{{/* The partition of a cell. The values of an earlier chart have only one. Takes ($ CELL). */}}
+{{- define "vireo.partition" -}}
+{{- $log := (index . 0).Values.log }}
+{{- $log.cellsPerPartition | default $log.cells | div (index . 1) }}
+{{- end }}
+
 {{/* The cluster file. Takes $. */}}
 {{- define "vireo.clusterFile" -}}
 {{- $name := .Release.Name }}
@@ -143,7 +149,8 @@ object_store: {{- toYaml . | nindent 2 }}
 {{- end }}
 cells:
 {{- range $cell := until (int .Values.log.cells) }}
-  - members:
+  - partition: {{ include "vireo.partition" (list $ $cell) }}
+    members:
   {{- range until (int $.Values.log.members) }}
       - {name: {{ $name }}-log-{{ $cell }}-{{ . }}, address: "{{ $name }}-log-{{ $cell }}-{{ . }}.{{ $domain }}:7400"}
   {{- end }}
