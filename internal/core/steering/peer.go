@@ -7,9 +7,11 @@ import (
 )
 
 const (
-	// A peer that shares a stage's traffic with others is pinged every fastPingInterval while it gets batches,
-	// so that a pause diverts that traffic before it is late. Any other is pinged every slowPingInterval.
+	// A peer that shares a stage's traffic with others is pinged every fastPingInterval while it gets tight batches,
+	// so that a pause diverts that traffic before it is late. Looser ones stretch that to slowPingInterval, which any other peer has.
 	fastPingInterval, slowPingInterval = 4 * time.Millisecond, 25 * time.Millisecond
+	// Siblings that have many workers exchange their loads every siblingPingInterval, in each direction.
+	siblingPingInterval = 3 * fastPingInterval
 	// A peer is silent once a ping has waited for silentIntervals and silentRoundTrips.
 	silentIntervals, silentRoundTrips = 4, 3
 	// These are the weights of one answer in Peer.roundTrip and Peer.usualRoundTrip.
@@ -29,10 +31,10 @@ type Peer struct {
 	loads                     []*wire.ShardLoad
 	roundTrip, usualRoundTrip time.Duration
 	pingInterval              time.Duration
-	// isUsed means that the peer has been given work since the last ping, and isWatched that it could have been.
-	isUsed, isWatched bool
-	// hasNewWork means that RequestPing was called since the last poll. A ping then shares the write of that work.
-	hasNewWork bool
+	// isRequested means that the next ping is due requestedInterval after the last. It waits up to fastPingInterval
+	// for a poll that follows work for the peer, which sets hasNewWork, so as to share its write.
+	isRequested, hasNewWork bool
+	requestedInterval       time.Duration
 	// isAwaited means that the ping of pingedAt has no answer. waitTime advances by one interval
 	// at each checkAt, so a sender that has itself been paused does not take its peers for silent.
 	isAwaited                   bool
@@ -41,7 +43,7 @@ type Peer struct {
 
 // SetLink reports a new link, or with 0 the end of one.
 func (p *Peer) SetLink(link uint64) {
-	*p = Peer{Address: p.Address, Link: link, pingInterval: p.pingInterval}
+	*p = Peer{Address: p.Address, Link: link, pingInterval: p.pingInterval, pingedAt: -never}
 }
 
 // IsResponsive reports whether the peer has a link and answers on it.
@@ -49,12 +51,19 @@ func (p *Peer) IsResponsive() bool {
 	return p.Link != 0 && p.waitTime <= silentIntervals*p.pingInterval+silentRoundTrips*p.usualRoundTrip
 }
 
-// RequestPing makes Table.Poll ping the peer with its first work after its interval, or fastPingInterval later,
-// or at once if isUrgent is set.
+// RequestPing follows a transfer. It makes Table.Poll ping the peer within slowPingInterval, or at once if isUrgent is set.
 func (p *Peer) RequestPing(isUrgent bool) {
-	p.isUsed, p.hasNewWork = true, true
-	if isUrgent && !p.isAwaited {
-		p.checkAt = p.pingedAt
+	p.requestPingWithin(slowPingInterval)
+	p.hasNewWork = true
+	if isUrgent {
+		p.requestedInterval = 0
+	}
+}
+
+func (p *Peer) requestPingWithin(interval time.Duration) {
+	interval = min(max(interval, p.pingInterval), slowPingInterval)
+	if !p.isRequested || interval < p.requestedInterval {
+		p.isRequested, p.requestedInterval = true, interval
 	}
 }
 
@@ -88,7 +97,7 @@ func (p *Peer) GetLoad(stage uint32) *wire.ShardLoad {
 
 // poll reports whether a ping is due, or whether the peer has just become silent.
 func (p *Peer) poll(now time.Duration) (isPingDue, hasFallenSilent bool) {
-	isDue := now >= p.getWakeTime() || p.hasNewWork && now >= p.checkAt && p.IsResponsive()
+	isDue := now >= p.getWakeTime() || p.hasNewWork && !p.isAwaited && now >= p.pingedAt+p.requestedInterval && p.IsResponsive()
 	p.hasNewWork = false
 	if !isDue {
 		return false, false
@@ -98,7 +107,7 @@ func (p *Peer) poll(now time.Duration) (isPingDue, hasFallenSilent bool) {
 		p.waitTime += p.pingInterval
 		return false, !p.IsResponsive()
 	}
-	p.isUsed, p.isWatched, p.isAwaited, p.pingedAt = false, false, true, now
+	p.isRequested, p.isAwaited, p.pingedAt = false, true, now
 	return true, false
 }
 
@@ -107,10 +116,8 @@ func (p *Peer) getWakeTime() time.Duration {
 	case !p.IsResponsive():
 	case p.isAwaited:
 		return p.checkAt
-	case p.isUsed:
-		return p.checkAt + fastPingInterval
-	case p.isWatched:
-		return p.pingedAt + slowPingInterval
+	case p.isRequested:
+		return p.pingedAt + min(p.requestedInterval+fastPingInterval, slowPingInterval)
 	}
 	return never
 }

@@ -173,6 +173,7 @@ func (t *Table) Select(stageID uint32, deadline time.Duration) *Peer {
 	peer := t.selectPeer(stageID, deadline)
 	if peer != nil {
 		peer.RequestPing(false)
+		peer.requestPingWithin(deadline / toleranceDivisor)
 	}
 	return peer
 }
@@ -182,9 +183,9 @@ func (t *Table) Select(stageID uint32, deadline time.Duration) *Peer {
 func (t *Table) PingSiblings(stage uint32, ownWorkerCount int) {
 	for _, shard := range t.ListShards(stage) {
 		if minorShardDivisor*int(shard.GetLoad(stage).GetWorkers()+1) >= ownWorkerCount {
-			shard.RequestPing(false)
+			shard.requestPingWithin(siblingPingInterval - fastPingInterval)
 		} else {
-			shard.isWatched = true
+			shard.requestPingWithin(slowPingInterval)
 		}
 	}
 }
@@ -197,7 +198,7 @@ func (t *Table) selectPeer(stageID uint32, deadline time.Duration) *Peer {
 	}
 	end := first
 	for ; end < len(stage.shards) && stage.shards[end].Rank == stage.shards[first].Rank; end++ {
-		stage.shards[end].isWatched = true
+		stage.shards[end].requestPingWithin(slowPingInterval)
 	}
 	candidates := stage.shards[first:end]
 	if len(candidates) == 1 {

@@ -117,4 +117,7 @@ func TestPingsFollowTheTraffic(t *testing.T) {
 	require.InDelta(t, int(time.Second/fastPingInterval), s.pingCounts["a"], 5)
 	require.InDelta(t, int(time.Second/slowPingInterval), s.pingCounts["b"], 5)
 	require.Zero(t, s.pingCounts["c"])
+	clear(s.pingCounts)
+	s.send(1000, loose)
+	require.InDelta(t, int(time.Second/slowPingInterval), s.pingCounts["a"], 5)
 }
