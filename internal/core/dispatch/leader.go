@@ -259,7 +259,7 @@ func (l *Leader) tick(now time.Duration) {
 	}
 	l.tickAt, l.tickedAt = now+l.selectTickInterval(now), now
 	l.detectSilentHosts(now)
-	l.detectFaults(now)
+	hasCommonDefect := l.detectFaults(now)
 	l.updateRoster(now)
 	l.planner.SetPartTable(l.partCosts)
 	plan := l.planner.Update(now)
@@ -268,7 +268,7 @@ func (l *Leader) tick(now time.Duration) {
 	if isCoordinator && now >= l.joinedAt {
 		encodedPlan, _ = plan.MarshalBinary() // without one, the stages keep the last
 	}
-	if isCoordinator && l.knowsShards(now) {
+	if isCoordinator && l.knowsShards(now) && (!hasCommonDefect || l.hasUnplacedStage()) {
 		l.pending.Events = append(l.pending.Events, l.coordinator.assignRoles(l.table, l.hosts)...)
 	} else {
 		clear(l.coordinator.hosts)

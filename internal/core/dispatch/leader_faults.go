@@ -15,12 +15,13 @@ const (
 	// replacing it only restores the redundancy. It is a last resort for faultMemory afterwards.
 	faultDelay  = 1500 * time.Millisecond
 	faultMemory = 20 * time.Second
-	// Defects of over a third of the hosts, and of at least minCommonDefectCount, probably have a common cause, such as
-	// a lack of CPU. The handshakes that follow a move would add to that, so such defects count after commonFaultDelay.
-	minCommonDefectCount = 3
-	commonFaultDelay     = 5 * time.Second
-	// The hosts greet a new leader at different times, so one that lacks a cell keeps its rank for missingCellDelay.
-	missingCellDelay = 250 * time.Millisecond
+	// If over a third of the hosts, and at least minCommonDefectCount, have had a lasting defect within commonDefectWindow, those
+	// probably have a common cause, such as a lack of CPU. The handshakes that follow a move would add to that.
+	// So a defect then counts after commonFaultDelay, and roles move only for a stage that has lost all its shards.
+	minCommonDefectCount                 = 3
+	commonDefectWindow, commonFaultDelay = 3 * time.Second, 5 * time.Second
+	// The hosts greet a new leader at different times, so a defect is lasting only after lastingDefectTime.
+	lastingDefectTime = 250 * time.Millisecond
 	// The log nodes leave the reserve once no dedicated host has heard every cell for reserveDelay. They may reach the
 	// missing one, and a forced recovery of it learns from their dials which cells are running.
 	reserveDelay = 500 * time.Millisecond
@@ -28,19 +29,20 @@ const (
 	linkingTime = 500 * time.Millisecond
 )
 
-// hostHealth has the last times at which a host had no defect, was faulty, and gained a worker.
+// hostHealth has the last times at which a host had no defect, had a lasting one, was faulty, and gained a worker.
 type hostHealth struct {
-	soundAt, faultyAt, gainedWorkerAt time.Duration
+	soundAt, impairedAt, faultyAt, gainedWorkerAt time.Duration
 	// The host last heard as many cells as any other at heardAllCellsAt, and every cell of the partition at heardPartitionAt.
 	heardAllCellsAt, heardPartitionAt time.Duration
 }
 
 func newHostHealth(now time.Duration) hostHealth {
-	return hostHealth{soundAt: now, faultyAt: -Never, gainedWorkerAt: -Never, heardAllCellsAt: now, heardPartitionAt: now}
+	return hostHealth{soundAt: now, impairedAt: -Never, faultyAt: -Never, gainedWorkerAt: -Never, heardAllCellsAt: now, heardPartitionAt: now}
 }
 
 // detectFaults sets IsFaulty and WasFaulty of the hosts that have answered, and hasDedicatedHosts.
-func (l *Leader) detectFaults(now time.Duration) {
+// It reports whether their defects seem to have a common cause.
+func (l *Leader) detectFaults(now time.Duration) (hasCommonDefect bool) {
 	hosts := slices.DeleteFunc(slices.Clone(l.hosts), func(h *host) bool { return h.status == nil })
 	responsive := describeResponsiveHosts(hosts)
 	var cellCount uint32
@@ -49,10 +51,8 @@ func (l *Leader) detectFaults(now time.Duration) {
 			cellCount = max(cellCount, h.status.CellCount)
 		}
 	}
-	defectCount := 0
 	for _, h := range hosts {
-		isReserve := l.hasDedicatedHosts && !h.IsDedicated && !h.hasRole() // it has no links to other cells
-		if h.status.CellCount >= cellCount || isReserve {
+		if h.status.CellCount >= cellCount || l.isReserve(h) {
 			h.heardAllCellsAt = now
 		}
 		if int(h.status.CellCount) >= l.config.CellCount {
@@ -60,12 +60,19 @@ func (l *Leader) detectFaults(now time.Duration) {
 		}
 		if h.isResponsive() && h.heardAllCellsAt == now && !h.lacksWorkerLinks(now, responsive) {
 			h.soundAt = now
-		} else {
+		} else if now-h.soundAt >= lastingDefectTime {
+			h.impairedAt = now
+		}
+	}
+	defectCount := 0
+	for _, h := range hosts {
+		if now-h.impairedAt < commonDefectWindow {
 			defectCount++
 		}
 	}
+	hasCommonDefect = defectCount >= minCommonDefectCount && 3*defectCount > len(hosts)
 	delay := faultDelay
-	if defectCount >= minCommonDefectCount && 3*defectCount > len(hosts) {
+	if hasCommonDefect {
 		delay = commonFaultDelay
 	}
 	var candidates []*placement.Host
@@ -82,6 +89,21 @@ func (l *Leader) detectFaults(now time.Duration) {
 	hearsPartition := func(h *host) bool { return h.IsDedicated && now-h.heardPartitionAt < reserveDelay }
 	l.hasDedicatedHosts = slices.ContainsFunc(hosts, hearsPartition) &&
 		placement.HasEnoughDedicatedHosts(candidates, len(listPlacedUnits(l.table, candidates)))
+	return hasCommonDefect
+}
+
+// isReserve reports whether h is a log node that has no links to other cells.
+func (l *Leader) isReserve(h *host) bool {
+	return l.hasDedicatedHosts && !h.IsDedicated && !h.hasRole()
+}
+
+// hasUnplacedStage reports whether some stage has only shards that are faulty or stopping.
+func (l *Leader) hasUnplacedStage() bool {
+	return slices.ContainsFunc(listPlacedUnits(l.table, describeResponsiveHosts(l.hosts)), func(index int) bool {
+		return !slices.ContainsFunc(l.hosts, func(h *host) bool {
+			return h.getRoleRank(index) > 0 && !h.reported.IsFaulty && !h.status.IsLeaving
+		})
+	})
 }
 
 func (h *host) hasRole() bool {

@@ -148,9 +148,9 @@ func (l *Leader) ListServingHosts() (hosts []*wire.HostHello) {
 	return hosts
 }
 
-// IsCoordinator reports whether no host hears the leader of a lower cell.
+// IsCoordinator reports whether no host hears the leader of a lower cell. A host in reserve would not know.
 func (l *Leader) IsCoordinator() bool {
-	return slices.ContainsFunc(l.hosts, (*host).isResponsive) &&
+	return slices.ContainsFunc(l.hosts, func(h *host) bool { return h.isResponsive() && !l.isReserve(h) }) &&
 		!slices.ContainsFunc(l.hosts, func(h *host) bool { return h.isResponsive() && int(h.status.LowestCell) < l.config.Cell })
 }
 

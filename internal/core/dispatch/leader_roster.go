@@ -93,7 +93,7 @@ func (l *Leader) rankShards(now time.Duration, unitIndex int, responsive []*plac
 			continue
 		}
 		shard.Rank = rank
-		if now-h.heardAllCellsAt < missingCellDelay {
+		if now-h.heardAllCellsAt < lastingDefectTime {
 			shard.Rank += rankHearsAllCells
 		}
 		if isWellLinked(h) {

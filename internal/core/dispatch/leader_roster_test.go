@@ -63,13 +63,29 @@ func TestNewCoordinatorWaitsForTheHostsOfTheRoster(t *testing.T) {
 
 func TestDefectsOfManyHostsMoveRolesLater(t *testing.T) {
 	l := startLeader("v", "w", "x", "y", "z")
-	for _, name := range []string{"v", "w", "x"} {
+	for _, name := range []string{"v", "x", "y"} { // the shards of the first stage
 		l.scripted[name].isSilent = true
 	}
 	l.runFor(commonFaultDelay - time.Second)
 	require.Empty(t, l.events)
 	l.runFor(2 * time.Second)
 	require.NotEmpty(t, l.events)
+}
+
+func TestHostsThatFallSilentInTurnKeepTheirRoles(t *testing.T) {
+	l := startLeader("v", "w", "x", "y", "z")
+	for _, name := range []string{"w", "x", "y"} {
+		l.scripted[name].isSilent = true
+	}
+	l.runFor(time.Second)
+	for _, name := range []string{"w", "x", "y"} {
+		l.scripted[name].isSilent = false
+	}
+	l.scripted["v"].isSilent = true
+	l.runFor(faultDelay + time.Second)
+	require.Empty(t, l.events)
+	l.runFor(commonDefectWindow)
+	require.NotEmpty(t, l.events, "v is now the only host with a defect")
 }
 
 func TestShardKeepsItsRoleWhileItsWorkersConnect(t *testing.T) {
@@ -93,7 +109,7 @@ func TestStageWithoutAShardGetsTwoFallbackHosts(t *testing.T) {
 func TestShardThatDoesNotHearSomeCellLosesItsTraffic(t *testing.T) {
 	l := startLeader("x", "y", "z")
 	l.scripted["y"].status.CellCount, l.scripted["z"].status.CellCount = 2, 2
-	l.runFor(2 * missingCellDelay)
+	l.runFor(2 * lastingDefectTime)
 	shards := l.router.shards.ListShards(0)
 	require.Equal(t, "z", shards[0].Address)
 	require.Greater(t, shards[0].Rank, shards[1].Rank)
