@@ -31,6 +31,8 @@ func (o *outcomeCounts) record(lateness, queueTime, platformDelay time.Duration)
 type platformQuota struct {
 	resource quota.Resource
 	limit    quota.Limit
+	// isBusy means that a dispatcher is short of CPU.
+	isBusy bool
 	// byteRate is the throughput that limit.Shares divide: the best one before the shortage.
 	byteRate float64
 }
@@ -38,7 +40,7 @@ type platformQuota struct {
 // updateQuotas gives the streams' outcomes to the resources on their routes.
 func (c *Controller) updateQuotas(elapsed time.Duration) {
 	// A wait outside the stages may be a slow host's, which less traffic does not shorten.
-	isPlatformBusy := slices.ContainsFunc(c.queues, func(queue stageQueue) bool { return queue.load.PlatformLoad >= 1 })
+	c.platformQuota.isBusy = slices.ContainsFunc(c.queues, func(queue stageQueue) bool { return queue.load.PlatformLoad >= 1 })
 	for index, settings := range c.chain.Streams {
 		stream, deadline := &c.streams[index], wire.FromMicroseconds(settings.DeadlineUs)
 		for tier, counts := range stream.outcomes {
@@ -46,7 +48,7 @@ func (c *Controller) updateQuotas(elapsed time.Duration) {
 				continue
 			}
 			c.recordStageOutcomes(stream.route, quota.Tier(tier), deadline, counts)
-			if !isPlatformBusy {
+			if !c.platformQuota.isBusy {
 				counts.platformMisses = 0
 			}
 			c.platformQuota.resource.Record(quota.Tier(tier), deadline, quota.Outcomes{Requests: counts.requests, Misses: counts.platformMisses})
@@ -85,7 +87,9 @@ func (c *Controller) canShedFor(index int) bool {
 			return true
 		}
 	}
-	return c.platformQuota.resource.CanShedFor(deadline)
+	// The first requests of an overload are overdue long before their outcomes show its cause.
+	isLimited := c.listPlatformRates()[quota.TierReserved] > 0 && c.platformQuota.limit.Shares[quota.TierReserved] > quota.MinUsableShare
+	return c.platformQuota.isBusy && isLimited || c.platformQuota.resource.CanShedFor(deadline)
 }
 
 // listPlatformRates returns the bytes per second for each tier and those before it, or 0 for no limit.

@@ -77,7 +77,7 @@ func TestSheddingEndsAtTheMinimumShareAndIsReleased(t *testing.T) {
 	var resource Resource
 	runResource(&resource, time.Second, TierReserved, missAll)
 	require.True(t, resource.CanShedFor(testDeadline))
-	require.InDelta(t, minUsableShare, runResource(&resource, 3*time.Second, TierReserved, missAll).Shares[TierReserved], 0)
+	require.InDelta(t, MinUsableShare, runResource(&resource, 3*time.Second, TierReserved, missAll).Shares[TierReserved], 0)
 	require.False(t, resource.CanShedFor(testDeadline))
 	require.Zero(t, runResource(&resource, 10*time.Second, TierReserved, missNone).MaxWait)
 }

@@ -12,7 +12,8 @@ const (
 	missBudget = 0.6
 	// Of a rise, lastingShare remains. The rest only drains the backlog, and decays within drainUnits.
 	lastingShare, drainUnits = 0.25, 2.0
-	minUsableShare           = 0.2
+	// MinUsableShare is the lowest share of a Limit.
+	MinUsableShare = 0.2
 	// The level falls ever faster once quietMisses were expected and none came, which is taken to need from drainUnits to maxQuietUnits.
 	quietMisses, maxQuietUnits = 3.0, 10.0
 	// priorRequests keeps a few misses from moving the level far.
@@ -48,17 +49,17 @@ func (s *shortage) update(elapsedUnits float64) {
 	quietUnits := min(max(quietMisses/targetMissShare/(s.recentRequests+1), drainUnits), maxQuietUnits)
 	quietRatio := s.unitsSinceMiss / quietUnits
 	fall := missGain * targetMissShare * elapsedUnits * (1 + quietRatio*quietRatio)
-	s.level = min(max(s.level+rise-fall, 0), missBudget-math.Log(minUsableShare)/lastingShare)
+	s.level = min(max(s.level+rise-fall, 0), missBudget-math.Log(MinUsableShare)/lastingShare)
 }
 
 func (s *shortage) getUsableShare() float64 {
 	if s.level <= missBudget {
 		return 1
 	}
-	return max(math.Exp(-lastingShare*(s.level-missBudget)-s.drain), minUsableShare)
+	return max(math.Exp(-lastingShare*(s.level-missBudget)-s.drain), MinUsableShare)
 }
 
 // canRise reports whether the misses continue, and the share has yet to reach its minimum.
 func (s *shortage) canRise() bool {
-	return s.unitsSinceMiss < 1 && s.level > missBudget/2 && s.getUsableShare() > minUsableShare
+	return s.unitsSinceMiss < 1 && s.level > missBudget/2 && s.getUsableShare() > MinUsableShare
 }
