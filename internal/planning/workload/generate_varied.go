@@ -38,8 +38,8 @@ func GenerateVaried(seed uint64) *Workload {
 		w.Stages = append(w.Stages, stage)
 	}
 	g.addVariedStreams(w)
-	// The second draw has no effect. Without it, every seed with a recorded result would give another workload.
-	for _, addFeature := range []func(*Workload){g.addRoutes, func(*Workload) {}, g.addSkip, g.addCostMode} {
+	// The second feature has no effect. Without its draws, every seed with a recorded result would give another workload.
+	for _, addFeature := range []func(*Workload){g.addRoutes, func(*Workload) { g.IntN(3) }, g.addSkip, g.addCostMode} {
 		if g.isDrawn(0.3) {
 			addFeature(w)
 		}
