@@ -110,7 +110,7 @@ func (o *simOptions) run(ctx context.Context, output, progress io.Writer) error 
 
 func (o *simOptions) buildSearch(w *workload.Workload, progress io.Writer) (search plan.Search, err error) {
 	search = plan.Search{
-		Config:    sim.Config{Workload: w, Policy: o.policy, Platform: *o.delays.platform, AdmitAll: o.admitAll},
+		Config:    sim.Config{Workload: w, Policy: o.policy, Platform: *o.delays.platform, AdmitAll: o.admitAll, PartitionCount: o.partitionCount},
 		CellCount: o.cellCount, Tolerance: defaultTolerance, TunesBaseline: o.tunesBaseline,
 		OnTrial: func(trial plan.Trial) { fmt.Fprintln(progress, trial) },
 	}

@@ -190,7 +190,13 @@ func (a *analysis) recordStatus(sample *history.StatusSample) {
 		for _, index := range slices.Sorted(maps.Keys(a.lastSamples)) {
 			cells = append(cells, a.lastSamples[index].Status)
 		}
-		a.collector.RecordStatus(at, a.matchStages(timeline.MergeStages(cells)))
+		partitions := make([][]*pb.StageStatus, max(len(cells), int(status.CellCount)+1))
+		for _, coordinator := range timeline.ListCoordinators(cells) {
+			if int(coordinator.Partition) < len(partitions) {
+				partitions[coordinator.Partition] = a.matchStages(coordinator.Stages)
+			}
+		}
+		a.collector.RecordStatus(at, partitions...)
 	}
 }
 

@@ -4,7 +4,6 @@ import (
 	"slices"
 
 	"example.com/vireo/internal/core/partition"
-	"example.com/vireo/internal/core/scheduler"
 	"example.com/vireo/internal/protocol/wire"
 )
 
@@ -35,13 +34,13 @@ func (d *Dispatcher) groupWorkers() (groups []*workerGroup) {
 	var workers []*workerLink
 	kinds := map[*workerLink]partition.Kind{}
 	for index, pool := range d.pools {
-		canary := d.table.Units[index].Stage.Canary
+		limitedVersion := d.findLimitedVersion(pool)
 		for _, worker := range pool.links {
 			kind, isListed := kinds[worker]
 			if !isListed {
 				workers = append(workers, worker)
 			}
-			isLimited := canary != nil && !scheduler.SelectsEveryRequest(canary) && worker.hello.Version == canary.Version
+			isLimited := limitedVersion != noVersion && worker.getVersion(pool) == limitedVersion
 			kinds[worker] = partition.Kind{Units: kind.Units | 1<<index, Pool: worker.hello.Pool, IsCanary: kind.IsCanary || isLimited}
 		}
 	}

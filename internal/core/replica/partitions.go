@@ -49,6 +49,19 @@ func (s *Session[Link]) CheckPartitions(cells []*wire.PartitionSeeds) {
 	}
 }
 
+// ListPartitions returns those in which the worker needs links, or none before its first directory. It can repeat one.
+func (s *Session[Link]) ListPartitions() (partitions []uint32) {
+	for _, seeds := range slices.Concat(s.partitions.served, s.partitions.target) {
+		partitions = append(partitions, seeds.Partition)
+	}
+	for _, h := range s.hosts {
+		if s.isForeign(h) && s.isServing(h) {
+			partitions = append(partitions, h.directory.Partition)
+		}
+	}
+	return partitions
+}
+
 // selectSearchedCell skips the partitions that the worker has just failed to reach, unless there is no other.
 func (s *Session[Link]) selectSearchedCell(cells []*wire.PartitionSeeds) *wire.PartitionSeeds {
 	p := &s.partitions

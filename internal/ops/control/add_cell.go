@@ -69,11 +69,11 @@ func listPartitions(cells []*pb.CellStatus, registered []*pb.AddedCell) (partiti
 	if len(registered) > 0 {
 		return append(partitions, int(registered[0].Partition))
 	}
-	slotCount := 0
+	var slots float64
 	for _, stage := range timeline.MergeStages(cells) {
-		slotCount += int(stage.Workers)
+		slots += stage.WorkerShare
 	}
-	return append(partitions, partition.ChooseForNewCell(partitions, slotCount))
+	return append(partitions, partition.ChooseForNewCell(partitions, int(slots)))
 }
 
 // fetchListedCells fails unless cells match the cluster, because they go into the topology of every machine.

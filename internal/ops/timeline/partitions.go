@@ -31,7 +31,11 @@ func MergeStages(cells []*pb.CellStatus) (sums []*pb.StageStatus) {
 		}
 	}
 	for _, sum := range sums {
-		sum.Workers, sum.GuestWorkers = sum.Workers-min(sum.GuestWorkers, sum.Workers), 0
+		if guestCount := min(sum.GuestWorkers, sum.Workers); guestCount > 0 {
+			sum.WorkerShare *= 1 - float64(guestCount)/float64(sum.Workers)
+			sum.Workers -= guestCount
+		}
+		sum.GuestWorkers = 0
 	}
 	return sums
 }
@@ -39,6 +43,7 @@ func MergeStages(cells []*pb.CellStatus) (sums []*pb.StageStatus) {
 func addStageStatus(sum, stage *pb.StageStatus) {
 	sum.Workers += stage.Workers
 	sum.GuestWorkers += stage.GuestWorkers
+	sum.WorkerShare += stage.WorkerShare
 	sum.DesiredReplicas += stage.DesiredReplicas
 	sum.Queued += stage.Queued
 	sum.Running += stage.Running

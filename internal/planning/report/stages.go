@@ -14,7 +14,7 @@ const maxBatchSamples = 256
 
 // statusSamples is what remains of the samples of the stages' status.
 type statusSamples struct {
-	latest []*pb.StageStatus
+	latest [][]*pb.StageStatus
 	// queues is indexed by timeline step and stage; nil marks a step without a sample.
 	queues [][]queueSample
 }
@@ -39,26 +39,33 @@ type stageTotals struct {
 // RecordStatus takes a sample of the stages, which the caller must not
 // modify afterwards. Call it about once per TimelineStep, warm-up included.
 // Counters that restart under a new leader are handled.
-func (c *Collector) RecordStatus(at time.Duration, stages []*pb.StageStatus) {
-	if len(stages) != len(c.stages) {
-		return
-	}
-	samples := &c.samples
-	if samples.latest == nil {
-		samples.latest = stages
-	}
-	if c.IsMeasured(at) {
+// partitions has the stages of each, or nil for one that has not answered.
+func (c *Collector) RecordStatus(at time.Duration, partitions ...[]*pb.StageStatus) {
+	samples, queuedCounts := &c.samples, make([]int, len(c.stages))
+	samples.latest = append(samples.latest, make([][]*pb.StageStatus, max(len(partitions)-len(samples.latest), 0))...)
+	for partition, stages := range partitions {
+		if len(stages) != len(c.stages) {
+			continue
+		}
+		previous := samples.latest[partition]
+		samples.latest[partition] = stages
+		if previous == nil {
+			previous = stages
+		}
+		if !c.IsMeasured(at) {
+			continue
+		}
 		step := (at - c.warmup) / TimelineStep
 		if samples.queues[step] == nil {
 			samples.queues[step] = make([]queueSample, len(stages))
 		}
 		for i, status := range stages {
 			queue, earlierMicros := &samples.queues[step][i], c.stages[i].queueMicros
-			c.stages[i].addProgress(samples.latest[i], status)
-			queue.length, queue.waitMicros = int(status.GetQueued()), queue.waitMicros+c.stages[i].queueMicros-earlierMicros
+			c.stages[i].addProgress(previous[i], status)
+			queuedCounts[i] += int(status.GetQueued())
+			queue.length, queue.waitMicros = queuedCounts[i], queue.waitMicros+c.stages[i].queueMicros-earlierMicros
 		}
 	}
-	samples.latest = stages
 }
 
 // RecordBatchSize counts requestCount requests that ran at a stage in a batch of batchSize.
@@ -95,9 +102,12 @@ func (c *Collector) listReplicaShares(fleet workload.Fleet) []float64 {
 		shares[stage] = float64(count)
 	}
 	if fleet == nil {
-		for stage, status := range c.samples.latest {
-			shares[stage] = cmp.Or(status.GetWorkerShare(), float64(status.GetWorkers()))
-			isShared = isShared || shares[stage] != float64(status.GetWorkers())
+		for _, stages := range c.samples.latest {
+			for stage, status := range stages {
+				share := cmp.Or(status.GetWorkerShare(), float64(status.GetWorkers()))
+				shares[stage] += share
+				isShared = isShared || share != float64(status.GetWorkers())
+			}
 		}
 	}
 	if isShared {

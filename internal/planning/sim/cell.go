@@ -92,8 +92,9 @@ func (c *cell) electLeader() {
 	now := cluster.getNodeTime()
 	l := &leader{cell: c, node: elected, connections: map[dispatch.LinkID]*connection{}, log: c.newLog(elected)}
 	l.eventLoop, c.leader = cluster.newEventLoop(&elected.machine, l.carryOut), l
+	cellCount, partition := cluster.describePartition(elected.partition)
 	l.core = dispatch.NewLeader(now, dispatch.LeaderConfig{
-		Name: elected.name, Cell: c.index, CellCount: len(cluster.cells), Term: c.term, Chain: cluster.table.Chain, Model: c.model,
+		Name: elected.name, Cell: c.index, CellCount: cellCount, Partition: partition, Term: c.term, Chain: cluster.table.Chain, Model: c.model,
 		ParsePolicy: baseline.ParsePolicy, NewPart: cluster.newPart,
 	})
 	parts := map[dispatch.RequestID]dispatch.LoggedState{}
@@ -107,7 +108,7 @@ func (c *cell) electLeader() {
 	}
 	l.core.RecoverParts(now, parts)
 	for _, n := range cluster.nodes {
-		if n.host != nil {
+		if n.host != nil && n.partition == elected.partition {
 			l.connect(n.host)
 		}
 	}
@@ -153,6 +154,7 @@ func (l *leader) handleClose(id dispatch.LinkID) {
 
 func (l *leader) carryOut() (wakeAt time.Duration) {
 	output := l.core.TakeOutput(l.cluster.getNodeTime())
+	l.publishLoad(output.PartitionLoad)
 	for _, send := range output.Sends {
 		if end := l.connections[send.Link]; end != nil {
 			end.send(send.Message)

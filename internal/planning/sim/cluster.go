@@ -6,9 +6,9 @@ import (
 	"math/rand/v2"
 	"time"
 
-	pb "example.com/vireo/api/vireov1"
 	"example.com/vireo/internal/core/admission"
 	"example.com/vireo/internal/core/dispatch"
+	"example.com/vireo/internal/core/partition"
 	"example.com/vireo/internal/core/route"
 	"example.com/vireo/internal/planning/report"
 	"example.com/vireo/internal/planning/workload"
@@ -32,7 +32,10 @@ type cluster struct {
 	// table has a stage for each unit, since groups differ from stages only in their costs here.
 	table       *route.Table
 	outputBytes []int
-	collector   *report.Collector
+	// partitions has that of each cell, and relays an element for each gateway.
+	partitions []int
+	relays     []partition.Relay
+	collector  *report.Collector
 
 	oneWayDelay, commitDelay delay
 	cells                    []*cell
@@ -54,6 +57,7 @@ type cluster struct {
 }
 
 func newCluster(config *Config) *cluster {
+	partitions, _ := config.divideCells() // Run has checked the error
 	w, platform := config.Workload, config.Platform
 	chain := w.Chain(config.Policy)
 	for _, name := range config.UnreservedStreams {
@@ -63,6 +67,7 @@ func newCluster(config *Config) *cluster {
 		clock:  clock{now: -startupTime, congestion: congestion{until: -startupTime}},
 		config: config, workload: w, table: route.NewTable(route.FuseChain(chain)), collector: report.NewCollector(w),
 		gatewaysDownUntil: make([]time.Duration, platform.GatewayCount), gateSets: make([]admission.GateSet, platform.GatewayCount),
+		partitions: partitions, relays: make([]partition.Relay, platform.GatewayCount),
 	}
 	for _, unit := range w.ListUnits() {
 		c.outputBytes = append(c.outputBytes, w.GetOutputBytes(unit.First+len(unit.Stages)-1))
@@ -80,7 +85,8 @@ func newCluster(config *Config) *cluster {
 		c.addCell(index)
 	}
 	for index := range platform.DispatcherCount {
-		c.addNode(fmt.Sprintf("dispatcher-%d", index+1), nil, c.config.newContention(roleDispatcher, index))
+		// Each partition gets dispatchers in proportion to its cells.
+		c.addNode(fmt.Sprintf("dispatcher-%d", index+1), nil, partitions[index*len(partitions)/platform.DispatcherCount], c.config.newContention(roleDispatcher, index))
 	}
 	for _, placement := range config.Fleet.ListPlacements(config.Layout) {
 		c.addWorker(placement)
@@ -92,15 +98,15 @@ func (c *cluster) addCell(index int) {
 	added := &cell{cluster: c, index: index}
 	c.cells = append(c.cells, added)
 	for member, contention := range c.config.listMemberContentions(index) {
-		added.members = append(added.members, c.addNode(fmt.Sprintf("log-%d-%d", index, member+1), added, contention))
+		added.members = append(added.members, c.addNode(fmt.Sprintf("log-%d-%d", index, member+1), added, c.partitions[index], contention))
 	}
 	for id := range c.config.Platform.GatewayCount {
 		added.gateways = append(added.gateways, newGateway(added, id))
 	}
 }
 
-func (c *cluster) addNode(name string, owner *cell, contention *contention) *node {
-	added := &node{name: name, cell: owner, machine: machine{stoppedUntil: c.now, throttledUntil: c.now, contention: contention}}
+func (c *cluster) addNode(name string, owner *cell, partition int, contention *contention) *node {
+	added := &node{name: name, cell: owner, partition: partition, machine: machine{stoppedUntil: c.now, throttledUntil: c.now, contention: contention}}
 	c.nodes = append(c.nodes, added)
 	c.startHost(added)
 	return added
@@ -120,14 +126,6 @@ func (c *cluster) drawLinkID() dispatch.LinkID {
 	return c.lastLinkID
 }
 
-// listStageStatus returns the view of the first cell's leader, or nil if it has none.
-func (c *cluster) listStageStatus() []*pb.StageStatus {
-	if l := c.cells[0].leader; l != nil {
-		return l.core.ListStageStatus()
-	}
-	return nil
-}
-
 // getNodeTime returns the monotonic clock of a node, which is never negative.
 func (c *cluster) getNodeTime() time.Duration { return c.now + startupTime }
 
@@ -137,6 +135,9 @@ func (c *cluster) run(ctx context.Context) error {
 	}
 	c.scheduleFaults()
 	c.scheduleDisturbances()
+	if c.hasPartitions() {
+		c.startPartitionChecks()
+	}
 	if c.config.Autoscaler.Interval > 0 {
 		c.startAutoscaler()
 	}
@@ -144,7 +145,7 @@ func (c *cluster) run(ctx context.Context) error {
 		if err := ctx.Err(); err != nil {
 			c.err = err
 		}
-		c.collector.RecordStatus(c.now, c.listStageStatus())
+		c.collector.RecordStatus(c.now, c.listPartitionStages()...)
 	})
 	arrivals := c.workload.NewArrivals(0, 1)
 	for arrival, ok := arrivals.Next(); ok && c.isRunning(); arrival, ok = arrivals.Next() {

@@ -65,8 +65,8 @@ func (c *cluster) listNodes(role, stageName string) []*node {
 		case n.host == nil:
 			return true
 		case role == workload.TargetDispatcher:
-			statuses := c.listStageStatus()
-			return statuses == nil || statuses[c.workload.FindStage(stageName)].Dispatcher != n.name
+			first := c.cells[slices.Index(c.partitions, n.partition)].leader
+			return first == nil || first.core.ListStageStatus()[c.workload.FindStage(stageName)].Dispatcher != n.name
 		}
 		return n.cell == nil || n.isLeader() != (role == workload.TargetLeader)
 	})

@@ -18,13 +18,14 @@ type node struct {
 	machine
 	name string
 	// cell is nil for a dedicated dispatcher.
-	cell *cell
+	cell      *cell
+	partition int
 	// host is nil while the process is down.
 	host *host
 }
 
 // host runs one process's dispatch.Dispatcher. It has a link to every leader, every other
-// host and every worker; a real one has only those that it may need.
+// host and every worker of its partition; a real one has only those that it may need.
 type host struct {
 	eventLoop
 	node        *node
@@ -37,17 +38,17 @@ func (c *cluster) startHost(n *node) {
 	h := &host{node: n, connections: map[dispatch.LinkID]*connection{}, workerLinks: map[dispatch.LinkID]*workerLink{}}
 	h.eventLoop, n.host = c.newEventLoop(&n.machine, h.carryOut), h
 	h.core = dispatch.NewDispatcher(dispatch.DispatcherConfig{
-		Name: n.name, Address: n.name, ParsePolicy: baseline.ParsePolicy, FirstNonce: uint64(c.drawLinkID()) << 32,
+		Name: n.name, Address: n.name, Partition: n.partition, ParsePolicy: baseline.ParsePolicy, FirstNonce: uint64(c.drawLinkID()) << 32,
 	})
 	for _, other := range c.nodes {
-		if other != n && other.host != nil {
+		if other != n && other.host != nil && other.partition == n.partition {
 			local, remote := c.connect(h, other.host)
 			h.addPeer(local, other.name)
 			other.host.addPeer(remote, n.name)
 		}
 	}
 	for _, cell := range c.cells {
-		if cell.leader != nil {
+		if cell.leader != nil && c.partitions[cell.index] == n.partition {
 			cell.leader.connect(h)
 		}
 	}

@@ -101,7 +101,9 @@ type Config struct {
 	Policy   string
 	Fleet    workload.Fleet
 	Layout   workload.Layout
-	Platform Platform
+	// PartitionCount is chosen from Fleet if it is 0.
+	PartitionCount int
+	Platform       Platform
 	Disturbances
 	Autoscaler Autoscaler
 	// AdmitAll disables admission control, to measure a scheduling policy by itself.
@@ -125,6 +127,9 @@ func Run(ctx context.Context, config Config) (*report.Report, error) {
 		return nil, err
 	}
 	if _, err := baseline.ParsePolicy(config.Policy); err != nil {
+		return nil, err
+	}
+	if _, err := config.divideCells(); err != nil {
 		return nil, err
 	}
 	simulated := newCluster(&config)

@@ -25,6 +25,8 @@ type worker struct {
 	links   []*workerLink
 	// predictions holds, by batch, what the dispatchers expect.
 	predictions map[batchKey]*scheduler.Batch
+	// partitions are those whose hosts the worker connects to.
+	partitions []uint32
 	// outageCount counts the faults that keep the process down.
 	outageCount int
 	// hasHungSlot means that the process exits once its other slots have finished.
@@ -95,15 +97,12 @@ func (w *worker) start() {
 	}
 	hello.Name, hello.Incarnation = strconv.Itoa(w.placement.Index), uint64(c.drawLinkID())*goldenRatio
 	w.session, w.predictions = replica.NewSession[*workerLink](hello, nil, nil), map[batchKey]*scheduler.Batch{}
-	for _, n := range c.nodes {
-		if n.host != nil {
-			w.connect(n.host)
-		}
-	}
+	w.partitions = []uint32{uint32(c.partitions[w.placement.Cell])}
+	w.connectHosts()
 }
 
 func (w *worker) connect(h *host) {
-	if c := w.cluster; w.session != nil {
+	if c := w.cluster; w.session != nil && slices.Contains(w.partitions, uint32(h.node.partition)) {
 		added := &workerLink{id: c.drawLinkID(), worker: w, session: w.session, host: h}
 		added.toWorker, added.toHost = c.newLinks(h.node.contention, w.contention)
 		w.links, h.workerLinks[added.id] = append(w.links, added), added
@@ -148,6 +147,7 @@ func (w *worker) post(session *replica.Session[*workerLink], handle func()) {
 			}
 		}
 		w.carryOut()
+		w.followPartitions()
 		if w.hasHungSlot && session.HasLeft() {
 			w.crash()
 		}
