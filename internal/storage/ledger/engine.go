@@ -56,8 +56,6 @@ type engine struct {
 	writer     writer
 	tasks      chan task
 	queueBytes *semaphore.Weighted
-	// urgentSignals ends the writer's pause.
-	urgentSignals chan struct{}
 
 	persistRequests chan persistRequest
 	// persistCount is the number of requests that the persister has not finished.
@@ -106,7 +104,6 @@ func openEngine(directory string, options Options, progress *progress) (*engine,
 		writer:          writer{state: state, encoder: newEncoder(), capturedClockUS: state.clockUS},
 		tasks:           make(chan task, maxQueuedTasks),
 		queueBytes:      semaphore.NewWeighted(maxQueuedBytes),
-		urgentSignals:   make(chan struct{}, 1),
 		persistRequests: make(chan persistRequest, 1),
 		mergeSignals:    make(chan struct{}, 1),
 	}
@@ -185,8 +182,8 @@ func (e *engine) submit(work task) {
 	// Acquire fails only if its context ends, and the writer always releases.
 	_ = e.queueBytes.Acquire(context.Background(), work.getQueueWeight())
 	e.tasks <- work
-	if work.inspect != nil || work.afterFlush != nil {
-		sendSignal(e.urgentSignals)
+	if work.inspect != nil || work.afterFlush != nil || work.byteCount >= maxBatchBytes {
+		sendSignal(e.progress.urgentSignals)
 	}
 }
 

@@ -119,6 +119,7 @@ func (p position) advance(index, term uint64, entry *wire.LogEntry) position {
 func Open(directory string, options Options) (*Ledger, error) {
 	l := &Ledger{directory: directory, options: options.withDefaults()}
 	l.progress.failure, l.progress.fail = context.WithCancelCause(context.Background())
+	l.progress.urgentSignals = make(chan struct{}, 1)
 	var err error
 	if l.lock, err = lockDirectory(l.options.FS, directory); err != nil {
 		return nil, fmt.Errorf("lock the ledger in %s, which another process may be using: %w", directory, err)
@@ -267,6 +268,9 @@ func (l *Ledger) StoredIndex() uint64 {
 
 // WaitUntilStored blocks until StoredIndex is at least index.
 func (l *Ledger) WaitUntilStored(ctx context.Context, index uint64) error {
+	if l.StoredIndex() < index {
+		sendSignal(l.progress.urgentSignals)
+	}
 	return l.progress.waitUntil(ctx, func(v *view) bool { return v.index >= index })
 }
 

@@ -38,6 +38,8 @@ type progress struct {
 	keptSpace       atomic.Pointer[KeptSpace]
 	// indexMemoryRatioBits holds a float64.
 	indexMemoryRatioBits atomic.Uint64
+	// urgentSignals ends the writer's pause.
+	urgentSignals chan struct{}
 	// failure is cancelled with the first storage error, or with ErrClosed.
 	failure context.Context
 	fail    context.CancelCauseFunc

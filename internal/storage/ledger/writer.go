@@ -13,7 +13,7 @@ import (
 )
 
 // writerPause lets entries accumulate, which makes system calls and wake-ups rare.
-const writerPause = 4 * time.Millisecond
+const writerPause = 16 * time.Millisecond
 
 // maxBatchBytes bounds how long the writer groups queued tasks before readers
 // see them. Pebble reuses the buffers of batches up to 1 MiB.
@@ -46,19 +46,20 @@ type writer struct {
 // runWriter pauses whenever it has emptied the queue, unless a caller waits for it.
 func (e *engine) runWriter() {
 	defer close(e.persistRequests)
-	pause := time.NewTimer(writerPause)
-	defer pause.Stop()
+	var resumeAt time.Time
 	for work := range e.tasks {
+		if pause := time.Until(resumeAt); pause > 0 {
+			select {
+			case <-time.After(pause):
+			case <-e.progress.urgentSignals:
+			}
+		}
 		isLast := len(e.tasks) == 0
 		e.runTask(work, isLast)
 		e.queueBytes.Release(work.getQueueWeight())
-		// After a large task, Apply may have been waiting for room.
-		if isLast && work.byteCount < maxBatchBytes {
-			pause.Reset(writerPause)
-			select {
-			case <-pause.C:
-			case <-e.urgentSignals:
-			}
+		resumeAt = time.Time{}
+		if isLast {
+			resumeAt = time.Now().Add(writerPause)
 		}
 	}
 }

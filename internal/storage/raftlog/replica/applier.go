@@ -3,7 +3,16 @@ package replica
 import (
 	"fmt"
 
+	"go.etcd.io/raft/v3"
+
 	"example.com/vireo/internal/storage/raftlog/logpb"
+)
+
+// No reply waits for a follower, so it applies one batch per lazyApplyTicks, or one per tick
+// from lazyApplyBytes on. That bounds what a new leader has left to apply.
+const (
+	lazyApplyTicks = 3
+	lazyApplyBytes = 256 << 10
 )
 
 type applierState struct {
@@ -12,9 +21,9 @@ type applierState struct {
 	// that has reached the older one counts as caught up.
 	commitSamples [2]uint64
 	isRunning     bool
-	// nextTick is when a node that does not lead applies entries again. No reply
-	// waits for it, so once it has caught up it applies one batch per tick.
-	nextTick int64
+	// The last task that caught up set nextTick and nextLazyTick. committedBytes have committed since.
+	nextTick, nextLazyTick int64
+	committedBytes         int
 	// notices are in log order.
 	notices []leadershipNotice
 	// restore is the snapshot that is waiting or being installed, if any.
@@ -83,14 +92,27 @@ func (r *Replica) selectApplyTask() Task {
 		a.restore.isObsolete = a.restore.position.Index <= a.appliedIndex
 		return a.restore
 	}
-	if lastIndex <= a.appliedIndex || r.leadership == nil && len(a.notices) == 0 && r.ticks < a.nextTick {
+	if lastIndex <= a.appliedIndex || r.isApplyDeferred() {
 		return nil
 	}
 	task := r.buildApplyTask(a.appliedIndex+1, lastIndex)
 	if uint64(len(task.entries)) == lastIndex-a.appliedIndex {
-		a.nextTick, task.isUrgent = r.ticks+1, r.leadership != nil
+		a.nextTick, a.nextLazyTick, a.committedBytes = r.ticks+1, r.ticks+lazyApplyTicks, 0
+		task.isUrgent = r.leadership != nil
 	}
 	return task
+}
+
+func (r *Replica) isApplyDeferred() bool {
+	a := &r.applier
+	switch {
+	case r.leadership != nil || len(a.notices) > 0:
+		return false
+	case r.leaderID == raft.None || a.committedBytes >= lazyApplyBytes:
+		return r.ticks < a.nextTick
+	default:
+		return r.ticks < a.nextLazyTick
+	}
 }
 
 // findMembershipEntry returns the first membership change from index on that is

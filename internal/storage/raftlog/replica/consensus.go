@@ -158,6 +158,7 @@ func (r *Replica) appendEntries(request *raftpb.Message) {
 func (r *Replica) commitEntries(request *raftpb.Message) {
 	for _, raftEntry := range request.Entries {
 		r.commit = raftEntry.GetIndex()
+		r.applier.committedBytes += len(raftEntry.Data)
 		if raftEntry.GetType() == raftpb.EntryConfChangeV2 {
 			r.commitMembership(raftEntry.Data)
 		}
@@ -193,7 +194,7 @@ func (r *Replica) deliverMessage(message *raftpb.Message) {
 	if message.GetTo() == r.id {
 		// Step fails only if this node has been removed meanwhile.
 		_ = r.raft.Step(message)
-	} else if member := findMemberByID(r.membership, message.GetTo()); member != nil && !r.throttleEmptyAppend(message) {
+	} else if member := findMemberByID(r.membership, message.GetTo()); member != nil && !r.throttleMessage(message) {
 		r.environment.Send(member.Name, &logpb.Envelope{Raft: r.buildRaftMessage(message)})
 	}
 }

@@ -69,8 +69,7 @@ type followerState struct {
 	// pinnedIndex is 0 except from a snapshot's last round until the follower has
 	// caught up. It needs the entries after this one.
 	pinnedIndex uint64
-	// emptyAppendTick is the earliest time of the next MsgApp without entries.
-	emptyAppendTick int64
+	traffic     followerTraffic
 }
 
 func (r *Replica) beginLeadership() {
@@ -147,29 +146,12 @@ func (r *Replica) observeFollower(message *logpb.RaftMessage) {
 		l.followers[message.From] = follower
 	}
 	follower.contactTick = r.ticks
+	if raftpb.MessageType(message.Type) == raftpb.MsgAppResp && !message.Reject && message.Index >= r.applier.commitSamples[0] {
+		follower.traffic.quietUntilTick = r.ticks + heartbeatTicks
+	}
 	// These fall if the ID has passed to a new process.
 	follower.appliedIndex, follower.storedIndex = message.Applied, message.Stored
 	follower.health, follower.isPrepared = cmp.Or(message.Health, follower.health), message.IsPrepared
-}
-
-// throttleEmptyAppend reports whether message is to be dropped. Raft announces each
-// commit with an empty MsgApp, which doubles the messages under load, although the
-// next entry or heartbeat carries the commit index too. One for each heartbeat
-// passes, since it also detects a lost MsgApp, and so does the one that announces
-// a new term's first entry or a membership.
-func (r *Replica) throttleEmptyAppend(message *raftpb.Message) bool {
-	if message.GetType() != raftpb.MsgApp || len(message.Entries) > 0 || !r.canChangeMembership() {
-		return false
-	}
-	follower := r.leadership.followers[message.GetTo()]
-	if follower == nil {
-		return false
-	}
-	if r.ticks < follower.emptyAppendTick {
-		return true
-	}
-	follower.emptyAppendTick = r.ticks + heartbeatTicks
-	return false
 }
 
 // markInactive holds until the member's next response.

@@ -96,7 +96,9 @@ func TestEntryIsLiveOnlyIfItsOwnLeaderSentItBeforeItsCommit(t *testing.T) {
 	h.receive(raftpb.MsgApp, &logpb.RaftMessage{From: secondID, Term: 3, Index: 1, LogTerm: 1, Commit: 1, Entries: []*logpb.Entry{{Index: 2, Term: 2}}})
 	h.receive(raftpb.MsgApp, &logpb.RaftMessage{From: secondID, Term: 3, Index: 2, LogTerm: 2, Commit: 3, Entries: []*logpb.Entry{{Index: 3, Term: 3}, {Index: 4, Term: 3}}})
 	h.receive(raftpb.MsgHeartbeat, &logpb.RaftMessage{From: secondID, Term: 3, Commit: 4})
-	h.tick()
+	for range lazyApplyTicks {
+		h.tick()
+	}
 	require.Equal(t, []Entry{{Index: 2, Term: 2}, {Index: 3, Term: 3}, {Index: 4, Term: 3, Live: true}}, h.state.entries)
 }
 

@@ -13,8 +13,8 @@ const (
 	// every worker and gateway has had time to reconnect to it.
 	warmUpTicks = 200
 	// lagToleranceTicks covers how much two healthy followers' reports differ, since
-	// each applies entries and samples its stored index once per tick.
-	lagToleranceTicks = 3
+	// each applies entries lazily and samples its stored index once per tick.
+	lagToleranceTicks = lazyApplyTicks + 1
 )
 
 // listPossibleSuccessors returns the other active voters that are not being replaced.

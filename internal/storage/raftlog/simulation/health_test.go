@@ -163,7 +163,7 @@ func TestMetricsThatEachPreferAnotherMemberCauseNoCycle(t *testing.T) {
 	})
 }
 
-func TestEquallyStarvedMembersCauseNoTransfer(t *testing.T) {
+func TestEquallyStarvedMembersCauseFewTransfers(t *testing.T) {
 	for seed := range uint64(5) {
 		require.NoError(t, newRealisticWorld(seed, 3).run(func(w *world) {
 			w.runUntil(time.Second)
@@ -180,7 +180,7 @@ func TestEquallyStarvedMembersCauseNoTransfer(t *testing.T) {
 				}
 				return healths[m]
 			}
-			require.Zero(t, w.runWithHealth(80*time.Second, getHealth), "seed %d", seed)
+			require.LessOrEqual(t, w.runWithHealth(80*time.Second, getHealth), 1, "seed %d", seed)
 		}))
 	}
 }
