@@ -69,6 +69,7 @@ func (e *entryEncoder) addRecord(entry *wire.LogEntry, r *request, record dispat
 		completion.Id, completion.Outcome, completion.Effects = &r.id, outcome, item.Effects
 		completion.FailureRetention = r.failureRetention
 		r.outcome = outcome.Encode()
+		r.omitRepetitions(completion)
 	case dispatch.RecordRetry:
 		entry.Retries = append(entry.Retries, &wire.Retry{
 			Id: &r.id, Step: item.Retry.Step, LostAttempts: item.Retry.LostAttempts, FailedAttempts: item.Retry.FailedAttempts,
@@ -82,6 +83,9 @@ func (e *entryEncoder) addCheckpoint(r *request, record dispatch.Record) {
 	checkpoint, item := e.checkpoints.add(), record.Item
 	checkpoint.Id, checkpoint.Step, checkpoint.Effects, checkpoint.Timings = &r.id, item.Step, item.Effects, item.Timings
 	checkpoint.SetInput(item.Input)
+	if r.isPayload(checkpoint.Input) {
+		checkpoint.Input, checkpoint.RepeatsPayload = nil, true
+	}
 	checkpoint.PartCounts = record.PartCounts.Encode()
 }
 

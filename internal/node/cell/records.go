@@ -23,6 +23,7 @@ func (l *leader) logRecord(record dispatch.Record) {
 		r := getRequest(record.Request)
 		r.isLate, sizeBytes = r.mayBeLate(l.now), dispatch.CountOutputBytes(record.Item)
 		r.failureRetention = l.buildFailureRetention(r, record.Item)
+		r.overlap = r.findCheckpointOverlap(record.Item)
 	case dispatch.RecordCheckpoint:
 		sizeBytes = dispatch.CountOutputBytes(record.Item)
 	}

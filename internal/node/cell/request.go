@@ -37,6 +37,8 @@ type request struct {
 	// encoded wire.PackedOutcome, which the event loop reads from stateFinished on.
 	isLate  bool
 	outcome []byte
+	// overlap is set with isLate.
+	overlap checkpointOverlap
 	// failureRetention is set with isLate if the outcome is a failure to keep.
 	failureRetention *wire.FailureRetention
 

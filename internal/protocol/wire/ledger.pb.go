@@ -1091,6 +1091,8 @@ type Checkpoint struct {
 	Effects []*StageEffect `protobuf:"bytes,4,rep,name=effects,proto3" json:"effects,omitempty"`
 	// The timings of all earlier stages, from PackTimings.
 	Timings []uint32 `protobuf:"varint,5,rep,packed,name=timings,proto3" json:"timings,omitempty"`
+	// Only in a log entry: input is omitted, and equals the accept's payload.
+	RepeatsPayload bool `protobuf:"varint,6,opt,name=repeats_payload,json=repeatsPayload,proto3" json:"repeats_payload,omitempty"`
 	// Replaces input.
 	InputObject *vireov1.Object `protobuf:"bytes,15,opt,name=input_object,json=inputObject,proto3" json:"input_object,omitempty"`
 	// An encoded PartList, which replaces input. That of a failed part lists only its failure.
@@ -1164,6 +1166,13 @@ func (x *Checkpoint) GetTimings() []uint32 {
 		return x.Timings
 	}
 	return nil
+}
+
+func (x *Checkpoint) GetRepeatsPayload() bool {
+	if x != nil {
+		return x.RepeatsPayload
+	}
+	return false
 }
 
 func (x *Checkpoint) GetInputObject() *vireov1.Object {
@@ -1400,6 +1409,11 @@ type Completion struct {
 	Outcome *PackedOutcome         `protobuf:"bytes,2,opt,name=outcome,proto3" json:"outcome,omitempty"`
 	// The effects since the last checkpoint.
 	Effects []*StageEffect `protobuf:"bytes,3,rep,name=effects,proto3" json:"effects,omitempty"`
+	// The outcome's timings omit those of the last checkpoint, with which they begin.
+	RepeatsTimings bool `protobuf:"varint,4,opt,name=repeats_timings,json=repeatsTimings,proto3" json:"repeats_timings,omitempty"`
+	// The outcome omits its result, which equals the last checkpoint's input or the accept's payload.
+	RepeatsInput   bool `protobuf:"varint,5,opt,name=repeats_input,json=repeatsInput,proto3" json:"repeats_input,omitempty"`
+	RepeatsPayload bool `protobuf:"varint,6,opt,name=repeats_payload,json=repeatsPayload,proto3" json:"repeats_payload,omitempty"`
 	// Set if the outcome is a failure that can be listed and retried.
 	FailureRetention *FailureRetention `protobuf:"bytes,20,opt,name=failure_retention,json=failureRetention,proto3" json:"failure_retention,omitempty"`
 	unknownFields    protoimpl.UnknownFields
@@ -1455,6 +1469,27 @@ func (x *Completion) GetEffects() []*StageEffect {
 		return x.Effects
 	}
 	return nil
+}
+
+func (x *Completion) GetRepeatsTimings() bool {
+	if x != nil {
+		return x.RepeatsTimings
+	}
+	return false
+}
+
+func (x *Completion) GetRepeatsInput() bool {
+	if x != nil {
+		return x.RepeatsInput
+	}
+	return false
+}
+
+func (x *Completion) GetRepeatsPayload() bool {
+	if x != nil {
+		return x.RepeatsPayload
+	}
+	return false
 }
 
 func (x *Completion) GetFailureRetention() *FailureRetention {
@@ -1754,14 +1789,15 @@ const file_internal_protocol_wire_ledger_proto_rawDesc = "" +
 	"durationUs\x12$\n" +
 	"\x0efailed_unix_ms\x18\x02 \x01(\x03R\ffailedUnixMs\x129\n" +
 	"\fresume_point\x18\x03 \x01(\v2\x16.vireo.wire.CheckpointR\vresumePoint\x12#\n" +
-	"\romits_content\x18\x04 \x01(\bR\fomitsContent\"\xb1\x02\n" +
+	"\romits_content\x18\x04 \x01(\bR\fomitsContent\"\xda\x02\n" +
 	"\n" +
 	"Checkpoint\x12#\n" +
 	"\x02id\x18\x01 \x01(\v2\x13.vireo.v1.RequestIDR\x02id\x12\x12\n" +
 	"\x04step\x18\x02 \x01(\rR\x04step\x12\x14\n" +
 	"\x05input\x18\x03 \x01(\fR\x05input\x121\n" +
 	"\aeffects\x18\x04 \x03(\v2\x17.vireo.wire.StageEffectR\aeffects\x12\x18\n" +
-	"\atimings\x18\x05 \x03(\rR\atimings\x123\n" +
+	"\atimings\x18\x05 \x03(\rR\atimings\x12'\n" +
+	"\x0frepeats_payload\x18\x06 \x01(\bR\x0erepeatsPayload\x123\n" +
 	"\finput_object\x18\x0f \x01(\v2\x10.vireo.v1.ObjectR\vinputObject\x12\x1b\n" +
 	"\tpart_list\x18F \x01(\fR\bpartList\x125\n" +
 	"\vpart_counts\x18G \x01(\v2\x14.vireo.v1.PartCountsR\n" +
@@ -1779,12 +1815,15 @@ const file_internal_protocol_wire_ledger_proto_rawDesc = "" +
 	"\x04step\x18\x02 \x01(\rR\x04step\x12#\n" +
 	"\rlost_attempts\x18\x03 \x01(\rR\flostAttempts\x12'\n" +
 	"\x0ffailed_attempts\x18\x04 \x01(\rR\x0efailedAttempts\x12#\n" +
-	"\rwas_postponed\x18\x0f \x01(\bR\fwasPostponed\"\xe4\x01\n" +
+	"\rwas_postponed\x18\x0f \x01(\bR\fwasPostponed\"\xdb\x02\n" +
 	"\n" +
 	"Completion\x12#\n" +
 	"\x02id\x18\x01 \x01(\v2\x13.vireo.v1.RequestIDR\x02id\x123\n" +
 	"\aoutcome\x18\x02 \x01(\v2\x19.vireo.wire.PackedOutcomeR\aoutcome\x121\n" +
-	"\aeffects\x18\x03 \x03(\v2\x17.vireo.wire.StageEffectR\aeffects\x12I\n" +
+	"\aeffects\x18\x03 \x03(\v2\x17.vireo.wire.StageEffectR\aeffects\x12'\n" +
+	"\x0frepeats_timings\x18\x04 \x01(\bR\x0erepeatsTimings\x12#\n" +
+	"\rrepeats_input\x18\x05 \x01(\bR\frepeatsInput\x12'\n" +
+	"\x0frepeats_payload\x18\x06 \x01(\bR\x0erepeatsPayload\x12I\n" +
 	"\x11failure_retention\x18\x14 \x01(\v2\x1c.vireo.wire.FailureRetentionR\x10failureRetention\"\x9e\x02\n" +
 	"\rPackedOutcome\x12\x16\n" +
 	"\x06result\x18\x01 \x01(\fR\x06result\x12%\n" +

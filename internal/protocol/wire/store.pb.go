@@ -1350,17 +1350,18 @@ func (x *RawEntry) GetNodeList() []byte {
 }
 
 type RawCheckpoint struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Id            *vireov1.RequestID     `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
-	Step          uint32                 `protobuf:"varint,2,opt,name=step,proto3" json:"step,omitempty"`
-	Input         []byte                 `protobuf:"bytes,3,opt,name=input,proto3" json:"input,omitempty"`
-	Effects       [][]byte               `protobuf:"bytes,4,rep,name=effects,proto3" json:"effects,omitempty"`
-	Timings       []byte                 `protobuf:"bytes,5,opt,name=timings,proto3" json:"timings,omitempty"`
-	InputObject   []byte                 `protobuf:"bytes,15,opt,name=input_object,json=inputObject,proto3" json:"input_object,omitempty"`
-	PartList      []byte                 `protobuf:"bytes,70,opt,name=part_list,json=partList,proto3" json:"part_list,omitempty"`
-	PartCounts    []byte                 `protobuf:"bytes,71,opt,name=part_counts,json=partCounts,proto3" json:"part_counts,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	Id             *vireov1.RequestID     `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	Step           uint32                 `protobuf:"varint,2,opt,name=step,proto3" json:"step,omitempty"`
+	Input          []byte                 `protobuf:"bytes,3,opt,name=input,proto3" json:"input,omitempty"`
+	Effects        [][]byte               `protobuf:"bytes,4,rep,name=effects,proto3" json:"effects,omitempty"`
+	Timings        []byte                 `protobuf:"bytes,5,opt,name=timings,proto3" json:"timings,omitempty"`
+	RepeatsPayload bool                   `protobuf:"varint,6,opt,name=repeats_payload,json=repeatsPayload,proto3" json:"repeats_payload,omitempty"`
+	InputObject    []byte                 `protobuf:"bytes,15,opt,name=input_object,json=inputObject,proto3" json:"input_object,omitempty"`
+	PartList       []byte                 `protobuf:"bytes,70,opt,name=part_list,json=partList,proto3" json:"part_list,omitempty"`
+	PartCounts     []byte                 `protobuf:"bytes,71,opt,name=part_counts,json=partCounts,proto3" json:"part_counts,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *RawCheckpoint) Reset() {
@@ -1428,6 +1429,13 @@ func (x *RawCheckpoint) GetTimings() []byte {
 	return nil
 }
 
+func (x *RawCheckpoint) GetRepeatsPayload() bool {
+	if x != nil {
+		return x.RepeatsPayload
+	}
+	return false
+}
+
 func (x *RawCheckpoint) GetInputObject() []byte {
 	if x != nil {
 		return x.InputObject
@@ -1454,6 +1462,9 @@ type RawCompletion struct {
 	Id               *vireov1.RequestID     `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
 	Outcome          []byte                 `protobuf:"bytes,2,opt,name=outcome,proto3" json:"outcome,omitempty"`
 	Effects          [][]byte               `protobuf:"bytes,3,rep,name=effects,proto3" json:"effects,omitempty"`
+	RepeatsTimings   bool                   `protobuf:"varint,4,opt,name=repeats_timings,json=repeatsTimings,proto3" json:"repeats_timings,omitempty"`
+	RepeatsInput     bool                   `protobuf:"varint,5,opt,name=repeats_input,json=repeatsInput,proto3" json:"repeats_input,omitempty"`
+	RepeatsPayload   bool                   `protobuf:"varint,6,opt,name=repeats_payload,json=repeatsPayload,proto3" json:"repeats_payload,omitempty"`
 	FailureRetention *FailureRetention      `protobuf:"bytes,20,opt,name=failure_retention,json=failureRetention,proto3" json:"failure_retention,omitempty"`
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
@@ -1508,6 +1519,27 @@ func (x *RawCompletion) GetEffects() [][]byte {
 		return x.Effects
 	}
 	return nil
+}
+
+func (x *RawCompletion) GetRepeatsTimings() bool {
+	if x != nil {
+		return x.RepeatsTimings
+	}
+	return false
+}
+
+func (x *RawCompletion) GetRepeatsInput() bool {
+	if x != nil {
+		return x.RepeatsInput
+	}
+	return false
+}
+
+func (x *RawCompletion) GetRepeatsPayload() bool {
+	if x != nil {
+		return x.RepeatsPayload
+	}
+	return false
 }
 
 func (x *RawCompletion) GetFailureRetention() *FailureRetention {
@@ -1660,21 +1692,25 @@ const file_internal_protocol_wire_store_proto_rawDesc = "" +
 	"clock_lags\x18* \x03(\fR\tclockLags\x12\x1f\n" +
 	"\vdisk_format\x187 \x01(\rR\n" +
 	"diskFormat\x12\x1b\n" +
-	"\tnode_list\x18< \x01(\fR\bnodeListJ\x04\b\f\x10\r\"\xf3\x01\n" +
+	"\tnode_list\x18< \x01(\fR\bnodeListJ\x04\b\f\x10\r\"\x9c\x02\n" +
 	"\rRawCheckpoint\x12#\n" +
 	"\x02id\x18\x01 \x01(\v2\x13.vireo.v1.RequestIDR\x02id\x12\x12\n" +
 	"\x04step\x18\x02 \x01(\rR\x04step\x12\x14\n" +
 	"\x05input\x18\x03 \x01(\fR\x05input\x12\x18\n" +
 	"\aeffects\x18\x04 \x03(\fR\aeffects\x12\x18\n" +
-	"\atimings\x18\x05 \x01(\fR\atimings\x12!\n" +
+	"\atimings\x18\x05 \x01(\fR\atimings\x12'\n" +
+	"\x0frepeats_payload\x18\x06 \x01(\bR\x0erepeatsPayload\x12!\n" +
 	"\finput_object\x18\x0f \x01(\fR\vinputObject\x12\x1b\n" +
 	"\tpart_list\x18F \x01(\fR\bpartList\x12\x1f\n" +
 	"\vpart_counts\x18G \x01(\fR\n" +
-	"partCounts\"\xb3\x01\n" +
+	"partCounts\"\xaa\x02\n" +
 	"\rRawCompletion\x12#\n" +
 	"\x02id\x18\x01 \x01(\v2\x13.vireo.v1.RequestIDR\x02id\x12\x18\n" +
 	"\aoutcome\x18\x02 \x01(\fR\aoutcome\x12\x18\n" +
-	"\aeffects\x18\x03 \x03(\fR\aeffects\x12I\n" +
+	"\aeffects\x18\x03 \x03(\fR\aeffects\x12'\n" +
+	"\x0frepeats_timings\x18\x04 \x01(\bR\x0erepeatsTimings\x12#\n" +
+	"\rrepeats_input\x18\x05 \x01(\bR\frepeatsInput\x12'\n" +
+	"\x0frepeats_payload\x18\x06 \x01(\bR\x0erepeatsPayload\x12I\n" +
 	"\x11failure_retention\x18\x14 \x01(\v2\x1c.vireo.wire.FailureRetentionR\x10failureRetentionB*Z(example.com/vireo/internal/protocol/wireb\x06proto3"
 
 var (

@@ -55,7 +55,8 @@ type state struct {
 	// minAddedCellCount is described at GetMinAddedCellCount.
 	minAddedCellCount uint32
 	// streams holds the chain's streams by name.
-	streams map[string]*pb.Stream
+	streams  map[string]*pb.Stream
+	expander expander
 }
 
 func newState(saved *wire.LedgerState) (*state, error) {
@@ -140,6 +141,7 @@ func (s *state) apply(after position, entry *decodedEntry, out *output) {
 		s.setChain(after.chain)
 	}
 	s.position = after
+	s.expander.reset()
 	if entry.raw.MinFeedOffset > 0 {
 		s.beginHistory(&entry.raw)
 	}
@@ -209,8 +211,9 @@ func (s *state) applyCheckpoint(checkpoint *decodedCheckpoint, out *output) {
 	for index := range checkpoint.effects {
 		r.effectBytes += int64(len(checkpoint.effects[index].Data))
 	}
-	s.unfinishedBytes += len(checkpoint.data) - len(r.checkpoint)
-	r.checkpoint, r.checkpointStep, ref.page.age = checkpoint.data, checkpoint.message.Step, 0
+	data := s.expander.expandCheckpoint(checkpoint, r)
+	s.unfinishedBytes += len(data) - len(r.checkpoint)
+	r.checkpoint, r.checkpointStep, ref.page.age = data, checkpoint.message.Step, 0
 	r.intent = intent{}
 	// A copy that was lost may have used up attempts at this step or a later one.
 	if r.retry.GetStep() < r.checkpointStep {
@@ -238,6 +241,7 @@ func (s *state) applyCompletion(completion *decodedCompletion, out *output) {
 		return
 	}
 	s.removeParts(r)
+	completion.message.Outcome = s.expander.expandOutcome(&completion.message, r)
 	s.emitEffects(&completion.id, r, completion.effects, out)
 	s.emitOutcome(&completion.message, r, out)
 	out.finished = append(out.finished, finishedRequest{
