@@ -16,8 +16,6 @@ const (
 	blockedTimeout = 250 * time.Millisecond
 	// A stopping host exits once no item has arrived for closingTime.
 	closingTime = 60 * time.Millisecond
-	// Above these, each further message delays the others by more than a smaller batch gains.
-	maxLoopUtilization, maxMachineUtilization = 0.7, 0.75
 )
 
 // DispatcherConfig describes one process that can dispatch stages.
@@ -89,6 +87,8 @@ type Dispatcher struct {
 	receivedAt time.Duration
 	// inventoryAt is when a leader last asked for an inventory.
 	inventoryAt time.Duration
+
+	load hostLoad
 
 	lastBatchID, lastNonce uint64
 	// leaveAt is Never unless the host is stopping.
@@ -178,13 +178,6 @@ func (d *Dispatcher) Leave(now time.Duration) {
 		}
 	}
 	d.updateView(now)
-}
-
-// SetUtilization reports the recent share of time that the caller's event loop, and the CPUs of its machine, were busy.
-func (d *Dispatcher) SetUtilization(loop, machine float64) {
-	for _, stage := range d.stages {
-		stage.scheduler.SetPlatformLoad(max(loop/maxLoopUtilization, machine/maxMachineUtilization))
-	}
 }
 
 // HasLeader reports whether the host hears the leader of some cell.

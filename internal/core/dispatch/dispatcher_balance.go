@@ -49,7 +49,9 @@ func (d *Dispatcher) describeLoad(now time.Duration) *wire.HostLoad {
 	load := &wire.HostLoad{Address: d.config.Address}
 	for _, pool := range d.pools {
 		if stage := pool.stage; stage != nil && !pool.isMostlySilent() { // the siblings claim the workers of a shard without a load
-			load.Shards = append(load.Shards, stage.describeLoad(now))
+			shard := stage.describeLoad(now)
+			shard.CongestionUs += d.load.delay.Microseconds()
+			load.Shards = append(load.Shards, shard)
 		}
 	}
 	return load

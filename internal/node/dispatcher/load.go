@@ -9,14 +9,13 @@ import (
 )
 
 const (
-	loadInterval = 200 * time.Millisecond
 	// Below minLoopUtilization the host's batches are too few to matter to its machine.
 	minLoopUtilization = 0.05
 )
 
 // measureLoad tells the core how busy the loop and the machine are, until ctx ends.
 func (e *eventLoop) measureLoad(ctx context.Context) {
-	ticker := time.NewTicker(loadInterval)
+	ticker := time.NewTicker(dispatch.LoadInterval)
 	defer ticker.Stop()
 	var machine stall.UtilizationMeter
 	for sampledAt := time.Now(); ; sampledAt = time.Now() {

@@ -1,0 +1,34 @@
+package dispatch
+
+import "time"
+
+// This file keeps a host below about half of its limits, if its stages have other shards.
+
+// LoadInterval is the time between the calls of SetUtilization.
+const LoadInterval = 200 * time.Millisecond
+
+const (
+	// Above these, each further message delays the others by more than a smaller batch gains.
+	maxLoopUtilization, maxMachineUtilization = 0.7, 0.75
+	// maxBytesPerSecond is the limit of a host's items, which it receives once and sends once. It is that of a link of 1 Gbit/s.
+	maxBytesPerSecond = 125e6
+	// Senders count fullLoadDelay * (load - sharedLoad) as delay, where 1 is the limit of the loop or of the bytes. Their penalties
+	// integrate that, so the traffic above sharedLoad goes to a sibling unless that is slower by as much. A steeper slope oscillates.
+	sharedLoad, fullLoadDelay = 0.35, 16 * time.Millisecond
+)
+
+// hostLoad is how near the host is to its limits.
+type hostLoad struct {
+	// enqueuedByteCount covers the items since the last call of SetUtilization.
+	enqueuedByteCount int
+	delay             time.Duration
+}
+
+// SetUtilization reports the recent share of time that the caller's event loop, and the CPUs of its machine, were busy.
+func (d *Dispatcher) SetUtilization(loop, machine float64) {
+	for _, stage := range d.stages {
+		stage.scheduler.SetPlatformLoad(max(loop/maxLoopUtilization, machine/maxMachineUtilization))
+	}
+	load := max(loop, float64(d.load.enqueuedByteCount)/LoadInterval.Seconds()/maxBytesPerSecond)
+	d.load = hostLoad{delay: time.Duration(max(min(load, 1)-sharedLoad, 0) * float64(fullLoadDelay))}
+}

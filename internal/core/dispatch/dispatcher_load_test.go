@@ -1,0 +1,29 @@
+package dispatch
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	pb "example.com/vireo/api/vireov1"
+)
+
+func TestHostNearHalfOfALimitReportsADelay(t *testing.T) {
+	halfOfTheBytes := int(maxBytesPerSecond / 2 * LoadInterval.Seconds())
+	for name, test := range map[string]struct {
+		loopUtilization float64
+		byteCount       int
+		isDelayed       bool
+	}{
+		"a third of both":   {0.33, halfOfTheBytes * 2 / 3, false},
+		"half of the loop":  {0.5, 0, true},
+		"half of the bytes": {0, halfOfTheBytes, true},
+	} {
+		d := startDispatcher(t, pb.EffectMode_EFFECT_MODE_NONE, nil)
+		d.load.enqueuedByteCount = test.byteCount
+		d.SetUtilization(test.loopUtilization, 0)
+		congestion := time.Duration(d.describeLoad(d.now).Shards[0].CongestionUs) * time.Microsecond
+		require.Equal(t, test.isDelayed, congestion > 2*time.Millisecond, "%s: %v", name, congestion)
+	}
+}
