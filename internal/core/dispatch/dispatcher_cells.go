@@ -128,7 +128,7 @@ func (d *Dispatcher) followLeader(now time.Duration, link LinkID, term uint64, p
 		cell.setLink(link)
 		cell.term, cell.clockOffset, cell.windowOffset, cell.windowStart = term, offset, offset, now
 	}
-	d.isViewStale = d.isViewStale || !cell.hasLease || probe.LeaderAddress != cell.leaderAddress
+	d.isViewStale = d.isViewStale || !cell.hasLease
 	cell.heardAt, cell.hasLease, cell.roundTrip = now, true, wire.FromMicroseconds(probe.MinRoundTripUs)
 	cell.hasDedicatedHosts, cell.leaderAddress = probe.HasDedicatedHosts, probe.LeaderAddress
 	cell.queueByteLimit = probe.MaxQueueBytes
@@ -285,7 +285,7 @@ func (d *Dispatcher) getLeaseEnd() time.Duration {
 
 func (d *Dispatcher) answerProbe(now time.Duration, cell *cellSession, probe *wire.Probe) {
 	status := &wire.HostStatus{
-		ClockUs: probe.ClockUs, CellCount: d.countHeardCells(now), IsLeaving: d.leaveAt != Never, Stages: d.reportStages(now),
+		ClockUs: probe.ClockUs, CellCount: d.countHeardCells(now), IsLeaving: d.leaveAt != Never, Stages: d.reportStages(now, probe.OmitsCosts),
 		LowestCell: d.findLowestCell(now), HostClockUs: now.Microseconds(),
 		RosterVersion: d.roster.GetVersion(), RosterHostCount: uint32(d.router.shards.CountListedHosts()),
 	}
@@ -314,13 +314,16 @@ func (d *Dispatcher) answerProbe(now time.Duration, cell *cellSession, probe *wi
 	d.send(cell.link, &wire.DispatchMessage{Term: cell.term, Status: status})
 }
 
-func (d *Dispatcher) reportStages(now time.Duration) []*wire.StageReport {
+func (d *Dispatcher) reportStages(now time.Duration, omitsCosts bool) []*wire.StageReport {
 	reports := make([]*wire.StageReport, len(d.pools))
 	for index, pool := range d.pools {
 		report := &wire.StageReport{Stage: pool.stageID, Role: pool.role, LinkedWorkers: uint32(len(pool.slots) - pool.silentCount)}
 		report.LimitedWorkers = min(uint32(d.countLimitedWorkers(pool)), report.LinkedWorkers)
 		if stage := pool.stage; stage != nil {
 			report.JoinedWorkers, report.Summary = uint32(stage.joinedCount), stage.getSummary(now)
+			if omitsCosts {
+				report.Summary = scheduler.OmitCosts(report.Summary)
+			}
 			pool.reportSlotGroups(report)
 			report.Canary = stage.scheduler.DescribeCanary()
 		}

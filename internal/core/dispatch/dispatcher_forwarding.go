@@ -34,10 +34,10 @@ func (d *Dispatcher) findDestination(unitIndex int, ahead []uint32) destination 
 	return destination{kind: wire.ItemKind_ITEM_KIND_WORK, stage: ahead[0]}
 }
 
-// listForwardingAddresses returns the shards and the leaders that the outputs of a unit go to, on any stream's route.
-func (d *Dispatcher) listForwardingAddresses(unitIndex int) (shards, leaders []string) {
+// listForwardingAddresses returns the shards that the outputs of a unit go to, on any stream's route.
+func (d *Dispatcher) listForwardingAddresses(unitIndex int) (shards []string) {
 	if d.table.Units[unitIndex].Stage.Effect == pb.EffectMode_EFFECT_MODE_AT_MOST_ONCE {
-		return nil, nil
+		return nil
 	}
 	for _, units := range d.table.UnitRoutes {
 		if !units.Contains(unitIndex) {
@@ -49,15 +49,9 @@ func (d *Dispatcher) listForwardingAddresses(unitIndex int) (shards, leaders []s
 		}
 		if next := d.findDestination(unitIndex, ahead); next.kind == wire.ItemKind_ITEM_KIND_WORK {
 			shards = append(shards, d.listShardAddresses(next.stage)...)
-			continue
-		}
-		for _, cell := range d.cells {
-			if cell.hasLease && cell.leaderAddress != "" {
-				leaders = append(leaders, cell.leaderAddress)
-			}
 		}
 	}
-	return shards, leaders
+	return shards
 }
 
 func (d *Dispatcher) listShardAddresses(stage uint32) (addresses []string) {

@@ -211,8 +211,7 @@ func (d *Dispatcher) updateDirectory(pool *workerPool, isCellMissing bool) {
 	if directory.IsClosing {
 		directory.Role = wire.ShardRole_SHARD_ROLE_NONE
 	}
-	shards, _ := d.listForwardingAddresses(pool.unitIndex)
-	directory.Addresses = slices.Concat(shards, d.listShardAddresses(pool.stageID))
+	directory.Addresses = slices.Concat(d.listForwardingAddresses(pool.unitIndex), d.listShardAddresses(pool.stageID))
 	slices.Sort(directory.Addresses)
 	directory.Addresses = slices.Compact(directory.Addresses)
 	if proto.Equal(directory, pool.directory) {

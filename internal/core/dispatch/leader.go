@@ -262,9 +262,10 @@ func (l *Leader) tick(now time.Duration) {
 	hasCommonDefect := l.detectFaults(now)
 	l.updateRoster(now)
 	l.planner.SetPartTable(l.partCosts)
+	isCoordinator := l.IsCoordinator()
+	l.planner.SetStandby(!isCoordinator)
 	plan := l.planner.Update(now)
 	var encodedPlan []byte
-	isCoordinator := l.IsCoordinator()
 	if isCoordinator && now >= l.joinedAt {
 		encodedPlan, _ = plan.MarshalBinary() // without one, the stages keep the last
 	}

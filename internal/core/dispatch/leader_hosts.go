@@ -14,9 +14,11 @@ import (
 // This file holds a Leader's side of its links to the hosts of dispatchers.
 
 const (
-	// A host is probed at every tick, or once per idleProbeInterval unless it has a backlog or 1/busyWorkerDivisor of a stage's workers.
+	// A host is probed at every tick, or once per idleProbeInterval unless it has a backlog or 1/busyWorkerDivisor of the workers that serve a stage.
 	idleProbeInterval = 4 * scheduler.ExchangeInterval
 	busyWorkerDivisor = 8
+	// Cost models change slowly, and are most of a summary. A leader that sends no plans requests them once per costInterval.
+	costInterval = 8 * scheduler.ExchangeInterval
 	// Without requests or without a queue, a host needs a plan only to start a queue warm, and gets one per idlePlanInterval.
 	idlePlanInterval = time.Second
 	// A host is silent after minSilentProbes without an answer. Probes are counted, not time, so
@@ -58,10 +60,10 @@ type host struct {
 	roundTrips    delayRecord
 	hostHealth
 
-	// probedAt is the time of the last probe, and planSentAt that of the last with a plan.
-	probedAt, planSentAt time.Duration
-	unansweredProbes     int
-	isSilent             bool
+	// probedAt is the time of the last probe, and the others that of the last with a plan or a request for costs.
+	probedAt, planSentAt, costsRequestedAt time.Duration
+	unansweredProbes                       int
+	isSilent                               bool
 	// silenceBackoff is the exponent of minSilentProbes, and last changed at silenceBackoffAt.
 	silenceBackoff   int
 	silenceBackoffAt time.Duration
@@ -114,7 +116,7 @@ func (l *Leader) addHost(now time.Duration, link LinkID, hello *wire.HostHello) 
 	}
 	unitCount := len(l.table.Units)
 	added := &host{
-		HostHello: hello, link: link, probedAt: -Never, planSentAt: -Never,
+		HostHello: hello, link: link, probedAt: -Never, planSentAt: -Never, costsRequestedAt: -Never,
 		minRoundTrip: maxRoundTrip, joinedWorkers: make([]int, unitCount), hostHealth: newHostHealth(now),
 		reported: placement.Host{IsDedicated: hello.IsDedicated, LinkedWorkers: make([]int, unitCount), Roles: make([]wire.ShardRole, unitCount)},
 	}
@@ -179,6 +181,10 @@ func (l *Leader) probeHost(now time.Duration, h *host, plan []byte) {
 	probe := &wire.Probe{
 		Cell: uint32(l.config.Cell), LeaderAddress: l.ownAddress, ClockUs: (now + l.config.ClockOffset).Microseconds(), Assignment: assignment,
 		HasDedicatedHosts: l.hasDedicatedHosts || now < l.joinedAt+shardJoinTime,
+	}
+	probe.OmitsCosts = plan == nil && now < h.costsRequestedAt+costInterval && now >= l.joinedAt
+	if !probe.OmitsCosts {
+		h.costsRequestedAt = now
 	}
 	probe.MaxQueueBytes = l.memory.computeQueueLimit(l.countFreeMemoryBytes()) * int64(l.config.CellCount)
 	if !h.isSilent {
@@ -258,6 +264,15 @@ func (l *Leader) handleStageReport(now time.Duration, h *host, report *wire.Stag
 		summary.Shard = shard
 		summary.Shard.SlotGroups = listSlotGroups(report)
 		l.planner.ObserveSummary(now, summary)
-		h.isBusy = h.isBusy || busyWorkerDivisor*shard.JoinedWorkers >= shard.LinkedWorkers || summary.CountQueued() > shard.JoinedWorkers
+		h.isBusy = h.isBusy || busyWorkerDivisor*shard.JoinedWorkers >= l.countJoinedWorkers(index) || summary.CountQueued() > shard.JoinedWorkers
 	}
+}
+
+func (l *Leader) countJoinedWorkers(unitIndex int) (count int) {
+	for _, h := range l.hosts {
+		if h.isResponsive() {
+			count += h.joinedWorkers[unitIndex]
+		}
+	}
+	return count
 }

@@ -58,6 +58,20 @@ func TestSummaryAndPlanSurviveEncoding(t *testing.T) {
 	require.ErrorContains(t, decodedPlan.UnmarshalBinary([]byte{99}), "encoding version")
 }
 
+func TestSummaryWithoutCostsKeepsTheLastModel(t *testing.T) {
+	c := newBusyCell(t)
+	encoded := encode(t, c.scheduler.stages[0].Summarize(c.now))
+	require.Less(t, len(OmitCosts(encoded)), len(encoded))
+	planner, err := NewPlanner(c.scheduler.chain, nil, nil)
+	require.NoError(t, err)
+	for _, data := range [][]byte{OmitCosts(encoded), encoded, OmitCosts(encoded)} {
+		summary := &Summary{}
+		require.NoError(t, summary.UnmarshalBinary(data))
+		planner.ObserveSummary(c.now, summary)
+	}
+	require.InEpsilon(t, 8*ms, planner.CostModel().SetupCost(0), 0.1)
+}
+
 func FuzzDecodedValuesAreUsable(f *testing.F) {
 	c := newBusyCell(f)
 	chain := c.scheduler.chain

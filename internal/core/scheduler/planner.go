@@ -56,6 +56,7 @@ type Planner struct {
 	updatedAt, solvedAt time.Duration
 	// newRequestCount counts the requests that the stages have queued since solvedAt.
 	newRequestCount uint64
+	isStandby       bool
 }
 
 // plannedStage is what a Planner knows of one stage, over all its shards.
@@ -140,6 +141,9 @@ func (p *Planner) UpdateChain(chain *pb.Chain) {
 // SetCellCount sets the number of cells that share the stages. It is 1 at first.
 func (p *Planner) SetCellCount(cellCount int) { p.cellCount = max(cellCount, 1) }
 
+// SetStandby reports that no stage gets the plans. The budgets are then solved only by their age.
+func (p *Planner) SetStandby(isStandby bool) { p.isStandby = isStandby }
+
 // RecordOffers reports requests that were offered to the cell.
 func (p *Planner) RecordOffers(requestCount int) { p.limit.offerCount += requestCount }
 
@@ -210,7 +214,7 @@ func (p *Planner) Update(now time.Duration) *Plan {
 
 func (p *Planner) solveIfDue(now time.Duration) {
 	urgentClass, _ := p.findUrgentClass(p.entry.primaryRoute)
-	if p.newRequestCount < solveRequestCount && now-p.solvedAt < maxBudgetAge && urgentClass == p.entry.budget.UrgentClass {
+	if (p.isStandby || p.newRequestCount < solveRequestCount) && now-p.solvedAt < maxBudgetAge && urgentClass == p.entry.budget.UrgentClass {
 		return
 	}
 	p.solvedAt, p.newRequestCount = now, 0

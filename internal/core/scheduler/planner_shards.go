@@ -55,6 +55,9 @@ func (p *Planner) ObserveSummary(now time.Duration, summary *Summary) {
 	p.newRequestCount += record.Totals.Requests - previous.Requests
 	p.limit.release(record.Totals.DelayedBatches - previous.DelayedBatches)
 	stage.mergeQueues()
+	if summary.costs == nil {
+		return
+	}
 	if summary.costs.IsWarm() && stage.findBusiestShard() == summary || !stage.costs.IsWarm() {
 		stage.costs = summary.costs
 	}

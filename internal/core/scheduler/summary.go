@@ -1,6 +1,7 @@
 package scheduler
 
 import (
+	"encoding/binary"
 	"fmt"
 	"slices"
 	"time"
@@ -22,7 +23,8 @@ type Summary struct {
 	record  summaryRecord
 	classes classLoads
 	due     dueGroups
-	costs   *predictor.StageSnapshot
+	// costs is nil after OmitCosts.
+	costs *predictor.StageSnapshot
 }
 
 // summaryRecord has exported fields for encoding/binary.
@@ -116,20 +118,38 @@ func (w *Worker) isExpectedBack(now time.Duration) bool {
 // CountQueued returns the number of requests that wait for a batch.
 func (s *Summary) CountQueued() int { return int(s.record.Queue.Count) }
 
-// MarshalBinary encodes a version byte, a fixed-size record, the classes, the due groups and the cost model.
+// summaryHeaderBytes covers the version byte and the offset of the cost model.
+const summaryHeaderBytes = 1 + 4
+
+// MarshalBinary encodes a header, a fixed-size record, the classes, the due groups and the cost model.
 func (s *Summary) MarshalBinary() ([]byte, error) {
-	data := appendRecord(append(make([]byte, 0, typicalStageBytes), encodingVersion), getFields(&s.record))
-	return s.costs.AppendBinary(s.due.appendBinary(s.classes.appendBinary(data)))
+	data := make([]byte, summaryHeaderBytes, typicalStageBytes)
+	data = s.due.appendBinary(s.classes.appendBinary(appendRecord(data, getFields(&s.record))))
+	data[0] = encodingVersion
+	binary.LittleEndian.PutUint32(data[1:], uint32(len(data)))
+	return s.costs.AppendBinary(data)
+}
+
+// OmitCosts returns a result of MarshalBinary without the cost model. A Planner then keeps the last one.
+func OmitCosts(encoded []byte) []byte {
+	if len(encoded) == 0 {
+		return nil
+	}
+	return encoded[:binary.LittleEndian.Uint32(encoded[1:])]
 }
 
 // UnmarshalBinary replaces s by the decoded data, or leaves it unchanged on an error.
 func (s *Summary) UnmarshalBinary(data []byte) error {
 	var decoded Summary
 	input := newDecoder(data)
+	input.readRecord(getFields(&struct{ CostsOffset uint32 }{}))
 	input.readRecord(getFields(&decoded.record))
 	decoded.classes = input.readClassLoads()
 	decoded.due = input.readDueGroups()
-	decoded.Stage, decoded.costs = int(decoded.record.Stage), input.readCosts()
+	decoded.Stage = int(decoded.record.Stage)
+	if len(input.rest) > 0 {
+		decoded.costs = input.readCosts()
+	}
 	if err := input.finish(); err != nil {
 		return fmt.Errorf("decode a stage summary: %w", err)
 	}

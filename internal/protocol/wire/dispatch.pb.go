@@ -1334,10 +1334,8 @@ type StageReport struct {
 	// Those of linked_workers that host other stages too: for each set of stages, as a bit mask of IDs, the number of slots.
 	SharedStageSets  []uint32 `protobuf:"varint,20,rep,packed,name=shared_stage_sets,json=sharedStageSets,proto3" json:"shared_stage_sets,omitempty"`
 	SharedSlotCounts []uint32 `protobuf:"varint,21,rep,packed,name=shared_slot_counts,json=sharedSlotCounts,proto3" json:"shared_slot_counts,omitempty"`
-	// The part of the host's capacity that the stage's queue takes, averaged over some seconds.
-	HostLoad      float32 `protobuf:"fixed32,70,opt,name=host_load,json=hostLoad,proto3" json:"host_load,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *StageReport) Reset() {
@@ -1431,13 +1429,6 @@ func (x *StageReport) GetSharedSlotCounts() []uint32 {
 		return x.SharedSlotCounts
 	}
 	return nil
-}
-
-func (x *StageReport) GetHostLoad() float32 {
-	if x != nil {
-		return x.HostLoad
-	}
-	return 0
 }
 
 // Inventory has one element per item in each of terms, sequences and bases.
@@ -1759,7 +1750,7 @@ const file_internal_protocol_wire_dispatch_proto_rawDesc = "" +
 	"\x06events\x18\n" +
 	" \x03(\v2\x15.vireo.wire.HostEventR\x06events\x12%\n" +
 	"\x0eroster_version\x18F \x01(\x06R\rrosterVersion\x12*\n" +
-	"\x11roster_host_count\x18G \x01(\rR\x0frosterHostCount\"\x86\x03\n" +
+	"\x11roster_host_count\x18G \x01(\rR\x0frosterHostCount\"\xe9\x02\n" +
 	"\vStageReport\x12\x14\n" +
 	"\x05stage\x18\x01 \x01(\rR\x05stage\x12%\n" +
 	"\x0elinked_workers\x18\x02 \x01(\rR\rlinkedWorkers\x12%\n" +
@@ -1769,8 +1760,7 @@ const file_internal_protocol_wire_dispatch_proto_rawDesc = "" +
 	"\x06canary\x18\f \x01(\v2\x16.vireo.v1.CanaryStatusR\x06canary\x12'\n" +
 	"\x0flimited_workers\x18\r \x01(\rR\x0elimitedWorkers\x12*\n" +
 	"\x11shared_stage_sets\x18\x14 \x03(\rR\x0fsharedStageSets\x12,\n" +
-	"\x12shared_slot_counts\x18\x15 \x03(\rR\x10sharedSlotCounts\x12\x1b\n" +
-	"\thost_load\x18F \x01(\x02R\bhostLoad\"\xbf\x01\n" +
+	"\x12shared_slot_counts\x18\x15 \x03(\rR\x10sharedSlotCounts\"\xbf\x01\n" +
 	"\tInventory\x12\x14\n" +
 	"\x05round\x18\x01 \x01(\x04R\x05round\x12\x14\n" +
 	"\x05terms\x18\x02 \x03(\x04R\x05terms\x12\x1c\n" +

@@ -1274,14 +1274,6 @@ func (m *StageReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.HostLoad != 0 {
-		i -= 4
-		binary.LittleEndian.PutUint32(dAtA[i:], uint32(math.Float32bits(float32(m.HostLoad))))
-		i--
-		dAtA[i] = 0x4
-		i--
-		dAtA[i] = 0xb5
-	}
 	if len(m.SharedSlotCounts) > 0 {
 		var pksize2 int
 		for _, num := range m.SharedSlotCounts {
@@ -2111,9 +2103,6 @@ func (m *StageReport) SizeVT() (n int) {
 			l += protohelpers.SizeOfVarint(uint64(e))
 		}
 		n += 2 + protohelpers.SizeOfVarint(uint64(l)) + l
-	}
-	if m.HostLoad != 0 {
-		n += 6
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5556,17 +5545,6 @@ func (m *StageReport) UnmarshalVTUnsafe(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field SharedSlotCounts", wireType)
 			}
-		case 70:
-			if wireType != 5 {
-				return fmt.Errorf("proto: wrong wireType = %d for field HostLoad", wireType)
-			}
-			var v uint32
-			if (iNdEx + 4) > l {
-				return io.ErrUnexpectedEOF
-			}
-			v = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
-			iNdEx += 4
-			m.HostLoad = float32(math.Float32frombits(v))
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -886,10 +886,8 @@ func (x *Claim) GetStage() uint32 {
 // Directory is what one host tells the workers of one stage.
 type Directory struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// The hosts to keep links to: the shards of the stage, and wherever its outputs go.
+	// The hosts to keep links to: the shards of the stage, and those that its outputs go to.
 	Addresses []string `protobuf:"bytes,2,rep,name=addresses,proto3" json:"addresses,omitempty"`
-	// Those of addresses that only get copies of reports, which the worker can do without.
-	OptionalAddresses []string `protobuf:"bytes,7,rep,name=optional_addresses,json=optionalAddresses,proto3" json:"optional_addresses,omitempty"`
 	// The host has lost a cell, whose leader may use other shards. The worker asks its log nodes too.
 	IsCellMissing bool      `protobuf:"varint,4,opt,name=is_cell_missing,json=isCellMissing,proto3" json:"is_cell_missing,omitempty"`
 	Role          ShardRole `protobuf:"varint,5,opt,name=role,proto3,enum=vireo.wire.ShardRole" json:"role,omitempty"`
@@ -936,13 +934,6 @@ func (*Directory) Descriptor() ([]byte, []int) {
 func (x *Directory) GetAddresses() []string {
 	if x != nil {
 		return x.Addresses
-	}
-	return nil
-}
-
-func (x *Directory) GetOptionalAddresses() []string {
-	if x != nil {
-		return x.OptionalAddresses
 	}
 	return nil
 }
@@ -1648,16 +1639,15 @@ const file_internal_protocol_wire_worker_proto_rawDesc = "" +
 	"\x05Claim\x12)\n" +
 	"\x10exempt_addresses\x18\x01 \x03(\tR\x0fexemptAddresses\x12\x12\n" +
 	"\x04slot\x18\x02 \x01(\rR\x04slot\x12\x14\n" +
-	"\x05stage\x18\x03 \x01(\rR\x05stage\"\xfe\x01\n" +
+	"\x05stage\x18\x03 \x01(\rR\x05stage\"\xd5\x01\n" +
 	"\tDirectory\x12\x1c\n" +
-	"\taddresses\x18\x02 \x03(\tR\taddresses\x12-\n" +
-	"\x12optional_addresses\x18\a \x03(\tR\x11optionalAddresses\x12&\n" +
+	"\taddresses\x18\x02 \x03(\tR\taddresses\x12&\n" +
 	"\x0fis_cell_missing\x18\x04 \x01(\bR\risCellMissing\x12)\n" +
 	"\x04role\x18\x05 \x01(\x0e2\x15.vireo.wire.ShardRoleR\x04role\x12\x1d\n" +
 	"\n" +
 	"is_closing\x18\x06 \x01(\bR\tisClosing\x12\x14\n" +
 	"\x05stage\x18\b \x01(\rR\x05stage\x12\x1c\n" +
-	"\tpartition\x18d \x01(\rR\tpartition\"\xa2\x05\n" +
+	"\tpartition\x18d \x01(\rR\tpartitionJ\x04\b\a\x10\b\"\xa2\x05\n" +
 	"\x05Batch\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x04R\x02id\x12\x1d\n" +

@@ -781,15 +781,6 @@ func (m *Directory) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x40
 	}
-	if len(m.OptionalAddresses) > 0 {
-		for iNdEx := len(m.OptionalAddresses) - 1; iNdEx >= 0; iNdEx-- {
-			i -= len(m.OptionalAddresses[iNdEx])
-			copy(dAtA[i:], m.OptionalAddresses[iNdEx])
-			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.OptionalAddresses[iNdEx])))
-			i--
-			dAtA[i] = 0x3a
-		}
-	}
 	if m.IsClosing {
 		i--
 		if m.IsClosing {
@@ -1848,12 +1839,6 @@ func (m *Directory) SizeVT() (n int) {
 	}
 	if m.IsClosing {
 		n += 2
-	}
-	if len(m.OptionalAddresses) > 0 {
-		for _, s := range m.OptionalAddresses {
-			l = len(s)
-			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
-		}
 	}
 	if m.Stage != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Stage))
@@ -4190,42 +4175,6 @@ func (m *Directory) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.IsClosing = bool(v != 0)
-		case 7:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field OptionalAddresses", wireType)
-			}
-			var stringLen uint64
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				stringLen |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			intStringLen := int(stringLen)
-			if intStringLen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + intStringLen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			var stringValue string
-			if intStringLen > 0 {
-				stringValue = unsafe.String(&dAtA[iNdEx], intStringLen)
-			}
-			m.OptionalAddresses = append(m.OptionalAddresses, stringValue)
-			iNdEx = postIndex
 		case 8:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Stage", wireType)
