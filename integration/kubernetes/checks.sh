@@ -285,7 +285,8 @@ check_new_cluster_has_two_cells_and_fused_stages() {
 
 check_partition_is_added_under_load() {
   start_load 4
-  deploy_chart --wait --reuse-values --set log.cells=3,log.cellsPerPartition=2,dispatcher.replicas=1 || fail "helm upgrade: $(cat "$state/logs/helm.log")"
+  helm upgrade vireo deploy/helm/vireo --wait --timeout 5m --reuse-values --set log.cells=4,log.cellsPerPartition=2,dispatcher.replicas=1 \
+    >"$state/logs/helm.log" 2>&1 || fail "helm upgrade: $(cat "$state/logs/helm.log")"
   sleep 5
   stop_load
   kubectl get deployment vireo-dispatcher-1 >/dev/null || fail "the new partition has no dispatchers"
