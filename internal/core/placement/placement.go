@@ -18,7 +18,7 @@ const (
 
 	// The costs of a host's other work. An idle dedicated host costs 0.
 	followerCost, leaderCost, activeCost, standbyCost = 2, 9, 2, 0.01
-	// A faulty host has a role only if no other can take it. One that has recovered may still have the fault's cause.
+	// A faulty host has a role only if no other can take it. One that has recovered may still have the fault's cause, so it gets no new one.
 	faultyCost, recoveredCost = 1000, 100
 	// A log node is the last resort of those that work while there are enough dedicated hosts, so that it needs no links.
 	reserveCost = 200
@@ -116,7 +116,7 @@ func (h *Host) computeCost(stage int) (cost float64) {
 	switch {
 	case h.IsFaulty:
 		cost = faultyCost
-	case h.WasFaulty:
+	case h.WasFaulty && h.Roles[stage] != active:
 		cost = recoveredCost
 	case h.IsLeader:
 		cost = leaderCost

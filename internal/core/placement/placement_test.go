@@ -77,3 +77,10 @@ func TestFormerShardStaysUntilTheWorkersReachItsSuccessor(t *testing.T) {
 	Assign(hosts, MinShardWorkers)
 	require.Equal(t, parseHosts("L:- F:s D:A", 4), hosts)
 }
+
+func TestRecoveredHostKeepsItsStageAndGetsNoOther(t *testing.T) {
+	hosts := parseHosts("D:A--- D:sAAA D:-sss", 4)
+	hosts[0].WasFaulty, hosts[2].WasFaulty = true, true
+	Assign(hosts, MinShardWorkers)
+	require.Equal(t, "A--- sAAA -sss ", formatRoles(hosts))
+}
