@@ -35,19 +35,23 @@ func (b *backoff) observeBatch(batch *wire.Batch) {
 }
 
 // resumeForItems restarts a backoff that has ended early if the stream of one of items is still delayed.
-// It returns the batch indexes of those items, which it takes from indexes.
-func (b *backoff) resumeForItems(items []Item, indexes []int) (delayed []uint32) {
-	if len(b.endOfStream) == 0 || b.isActive() {
+// It returns the indexes of those items.
+func (b *backoff) resumeForItems(items []Item) (delayed []uint32) {
+	if b.isActive() || !b.delaysAnyStream() {
 		return nil
 	}
-	now := time.Now()
-	maps.DeleteFunc(b.endOfStream, func(_ string, endTime time.Time) bool { return !now.Before(endTime) })
-	for position, index := range indexes {
-		if endTime, isDelayed := b.endOfStream[items[position].Stream]; isDelayed {
+	for index := range items {
+		if endTime, isDelayed := b.endOfStream[items[index].Stream]; isDelayed {
 			b.endTime, delayed = selectLater(b.endTime, endTime), append(delayed, uint32(index))
 		}
 	}
 	return delayed
+}
+
+// delaysAnyStream also forgets the delays that have passed.
+func (b *backoff) delaysAnyStream() bool {
+	maps.DeleteFunc(b.endOfStream, func(_ string, endTime time.Time) bool { return time.Until(endTime) <= 0 })
+	return len(b.endOfStream) > 0
 }
 
 func (b *backoff) isActive() bool { return !b.endTime.IsZero() && time.Now().Before(b.endTime) }

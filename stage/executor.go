@@ -13,117 +13,96 @@ import (
 	"example.com/vireo/internal/protocol/wire"
 )
 
-var errDeadlinePassed = errors.New("the deadline had passed, and the stream has fail_late")
-
-// member is one stage of what a replica runs.
-type member struct {
+// hostedStage is one stage in one slot.
+type hostedStage struct {
 	name    string
 	handler Handler
+	backoff backoff
 }
 
-// executor adapts the handlers of a stage or a group to the worker runtime, and
-// enforces their contract.
+// executor adapts the handlers of one slot to the worker runtime, and enforces their contract.
 type executor struct {
-	members   []member
+	// stages are in the order of the worker's hello.
+	stages    []*hostedStage
 	clusterID string
 	logger    *slog.Logger
-	accepts   wire.AcceptDecoder
-	backoff   backoff
 	objects   *worker.ObjectClient
-	// missing lists the large content of the items that were decoded last.
+	accepts   wire.AcceptDecoder
+	// decoded holds the items of a batch of several members, as they were before the first handler got them.
+	decoded []Item
+	// payloads holds, by item, each large payload of the batch.
+	payloads map[int]*largePayload
+	// missing lists the large content of the items that were built last.
 	missing []itemObjects
-	// skipping lists the items that decodeItems has omitted, because they are retries that resume at a later member.
-	skipping []int
 	// inlineLimits holds, for each item of the batch that is a part, the size above which its output goes to the object store.
 	inlineLimits map[int]int
 }
 
 func (e *executor) CheckReadiness(ctx context.Context) error {
-	for _, member := range e.members {
-		if checker, hasCheck := member.handler.(ReadinessChecker); hasCheck {
+	for _, stage := range e.stages {
+		if checker, hasCheck := stage.handler.(ReadinessChecker); hasCheck {
 			if err := checker.CheckReadiness(ctx); err != nil {
-				return fmt.Errorf("stage %q: %w", member.name, err)
+				return fmt.Errorf("stage %q: %w", stage.name, err)
 			}
 		}
 	}
 	return nil
 }
 
-// ExecuteBatch passes the batch through each member in turn. An item leaves it at the
-// first member that does not pass it on.
-//
-// If a later member is unavailable, its items are returned as if they had not started.
-// That is safe because every stage of a group may run twice.
+// ExecuteBatch passes the batch through each of its members in turn. An item leaves it at the first one that does not pass it on.
 func (e *executor) ExecuteBatch(execution *worker.Execution) (*wire.BatchResult, error) {
-	batch, ctx := execution.Batch, execution.StartMember(0, time.Now())
+	batch, startTime := execution.Batch, time.Now()
 	if !batch.HasEqualColumns() {
 		return nil, fmt.Errorf("the columns of batch %d differ in length", batch.Id)
 	}
 	if batch.Store != nil {
 		e.objects.ApplySettings(batch.Store)
 	}
-	encoded := wire.NewGroupResult(len(batch.Accepts), len(e.members))
-	// Until an item has left, its output is the next member's input.
-	copy(encoded.Outputs, batch.Inputs)
-	remaining := make([]int, len(batch.Accepts))
-	for index := range remaining {
-		remaining[index] = index
+	defer e.releaseBatch()
+	ctx, first := execution.StartMember(0, startTime), e.stages[batch.Stage]
+	items, err := e.decodeItems(execution, first)
+	if err != nil {
+		return nil, err
 	}
-	var replicaError error
-	e.backoff.observeBatch(batch)
-	wasPaused := e.backoff.isActive()
-	for index := 0; index < len(e.members) && len(remaining) > 0; index++ {
-		startTime := time.Now()
-		if index > 0 {
-			if remaining = e.failExpiredItems(batch, encoded, index, remaining, startTime.Sub(execution.ClockOrigin)); len(remaining) == 0 {
-				break
-			}
-		}
-		items, err := e.decodeItems(batch, execution, index, remaining, encoded.Outputs)
-		if err != nil {
-			return nil, err
-		}
-		entering := e.passSkippingItems(encoded, index, remaining)
-		if len(entering) == 0 {
-			continue
-		}
-		if index == 0 {
-			encoded.DelayingItems = e.backoff.resumeForItems(items, entering)
-			wasPaused = wasPaused || len(encoded.DelayingItems) > 0
-		}
-		results, err := e.runMemberWithObjects(ctx, batch, e.members[index], items)
-		replicaError = errors.Join(replicaError, cmp.Or(e.observeErrors(items, results), err))
-		if index < len(e.members)-1 {
-			e.failOversizeOutputs(results)
-		}
-		for position, item := range entering {
-			if index > 0 && items[position].hasExpired() && (errors.Is(results[position].Err, errPostponed) || !wasStarted(results[position])) {
-				e.failExpiredItems(batch, encoded, index, []int{item}, time.Since(execution.ClockOrigin)) // keeps the effects of the earlier members
-				continue
-			}
-			e.encodeResult(encoded, item, index, &results[position])
-		}
-		remaining = slices.DeleteFunc(remaining, func(item int) bool { return encoded.Statuses[item] != wire.ItemStatus_ITEM_STATUS_SUCCEEDED })
-		if len(e.members) > 1 {
-			encoded.StageRunUs[index] = time.Since(startTime).Microseconds()
-		}
+	encoded := wire.NewGroupResult(len(items), batch.CountMembers())
+	first.backoff.observeBatch(batch)
+	wasPaused := first.backoff.isActive()
+	encoded.DelayingItems = first.backoff.resumeForItems(items)
+	wasPaused = wasPaused || len(encoded.DelayingItems) > 0
+	if batch.CountMembers() > 1 {
+		e.decoded = append(e.decoded, items...)
+	}
+	results, replicaError := e.runMember(ctx, batch, first, items)
+	for item := range results {
+		e.encodeResult(encoded, item, 0, &results[item])
 	}
 	hasStarted := func(status wire.ItemStatus) bool { return status != wire.ItemStatus_ITEM_STATUS_UNSTARTED }
 	if !slices.ContainsFunc(encoded.Statuses, hasStarted) {
-		encoded.IsDeclined = replicaError != nil || e.isDeclined(ctx, batch, execution, wasPaused)
+		encoded.IsDeclined = replicaError != nil || e.isDeclined(ctx, execution, wasPaused)
+	}
+	if batch.CountMembers() > 1 {
+		ctx, replicaError = e.runLaterMembers(ctx, execution, encoded, startTime, replicaError)
 	}
 	e.encodeOutputs(ctx, batch, encoded)
+	encoded.MemberInputs = slices.DeleteFunc(encoded.MemberInputs, func(input *wire.MemberInput) bool { return encoded.GetItemError(int(input.Item)) == nil })
 	if droppedCount := limitResultSize(encoded); droppedCount > 0 {
 		e.logger.Warn("results did not fit into one message and will be computed again; lower max_batch", "items", droppedCount, "limit_bytes", maxResultBytes)
 	}
-	if e.backoff.isActive() {
-		encoded.BackoffUs = time.Until(e.backoff.endTime).Microseconds()
+	if first.backoff.isActive() {
+		encoded.BackoffUs = time.Until(first.backoff.endTime).Microseconds()
 	}
 	return encoded, replicaError
 }
 
-// isDeclined reports whether the handler is the reason why no item of batch has started. wasPaused means that a backoff was active.
-func (e *executor) isDeclined(ctx context.Context, batch *wire.Batch, execution *worker.Execution, wasPaused bool) bool {
+// releaseBatch keeps an idle slot from holding the memory of its last batch.
+func (e *executor) releaseBatch() {
+	clear(e.decoded)
+	e.decoded, e.payloads, e.missing, e.inlineLimits = e.decoded[:0], nil, nil, nil
+}
+
+// isDeclined reports whether the handler is the reason why no item of the batch has started. wasPaused means that a backoff was active.
+func (e *executor) isDeclined(ctx context.Context, execution *worker.Execution, wasPaused bool) bool {
+	batch := execution.Batch
 	if slices.ContainsFunc(e.missing, func(objects itemObjects) bool { return errors.Is(objects.err, errDownloadTimeout) }) {
 		return true
 	}
@@ -132,25 +111,18 @@ func (e *executor) isDeclined(ctx context.Context, batch *wire.Batch, execution 
 	}
 	// A delay excuses the batch only while its items have time left, or one of them could be delayed for ever.
 	isOverBudget := slices.ContainsFunc(batch.BudgetsUs, func(budgetUs int64) bool { return budgetUs <= 0 })
-	return isOverBudget || e.backoff.endTime.Before(execution.ArrivalTime)
+	return isOverBudget || e.stages[batch.Stage].backoff.endTime.Before(execution.ArrivalTime)
 }
 
-// failExpiredItems fails those of items that fail_late keeps from entering member, and returns the others.
-func (e *executor) failExpiredItems(batch *wire.Batch, encoded *wire.BatchResult, member int, items []int, workerTime time.Duration) []int {
-	return slices.DeleteFunc(items, func(item int) bool {
-		if !batch.HasExpired(item, workerTime) {
-			return false
-		}
-		recordMemberInput(encoded, item, member)
-		encodeError(encoded, item, wire.ItemStatus_ITEM_STATUS_FAILED, fmt.Sprintf("stage %q: %v", e.members[member].name, errDeadlinePassed))
-		encoded.ExpiredItems = append(encoded.ExpiredItems, uint32(item))
-		return true
-	})
+// runMember returns a result for each item, and the error after which the replica must exit or check its readiness, or nil.
+func (e *executor) runMember(ctx context.Context, batch *wire.Batch, stage *hostedStage, items []Item) ([]Result, error) {
+	results, err := e.runHandlerWithObjects(ctx, batch, stage, items)
+	return results, cmp.Or(stage.observeErrors(items, results), err)
 }
 
 // observeErrors starts the backoff that results ask for. It returns an error of theirs after
 // which the replica must exit or check its readiness, or nil.
-func (e *executor) observeErrors(items []Item, results []Result) (replicaError error) {
+func (s *hostedStage) observeErrors(items []Item, results []Result) (replicaError error) {
 	for index := range results {
 		err := results[index].Err
 		switch {
@@ -161,19 +133,17 @@ func (e *executor) observeErrors(items []Item, results []Result) (replicaError e
 		case errors.Is(err, ErrUnavailable):
 			replicaError = err
 		}
-		e.backoff.observeError(err, &items[index])
+		s.backoff.observeError(err, &items[index])
 	}
 	return replicaError
 }
 
-// runMember returns a result for each item, and also an error if the handler could start none.
-func (e *executor) runMember(ctx context.Context, member member, items []Item) ([]Result, error) {
-	// A later member finishes the items that have come this far, unless another one has used up the timeout.
-	isFirst := member.name == e.members[0].name
-	if (isFirst && e.backoff.isActive()) || (!isFirst && ctx.Err() != nil) {
+// runHandler returns a result for each item, and also an error if the handler could start none.
+func (e *executor) runHandler(ctx context.Context, stage *hostedStage, items []Item) ([]Result, error) {
+	if stage.backoff.isActive() {
 		return slices.Repeat([]Result{{Err: ErrNotStarted}}, len(items)), nil
 	}
-	results, err := e.callHandler(ctx, member.handler, items)
+	results, err := e.callHandler(ctx, stage.handler, items)
 	hasTimedOut := func(result Result) bool {
 		return errors.Is(result.Err, ErrItemTimeout) || (!wasStarted(result) && errors.Is(result.Err, context.DeadlineExceeded))
 	}
@@ -191,7 +161,7 @@ func (e *executor) runMember(ctx context.Context, member member, items []Item) (
 		err = fmt.Errorf("handler returned %d results for %d items", len(results), len(items))
 	}
 	if err != nil {
-		e.logger.Warn("a batch is in doubt", "stage", member.name, "items", len(items), "error", err)
+		e.logger.Warn("a batch is in doubt", "stage", stage.name, "items", len(items), "error", err)
 		// The cause may quote one request, and a batch mixes streams.
 		if len(items) > 1 {
 			err = errors.New("handler failed for the whole batch; see the worker's log")

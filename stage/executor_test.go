@@ -51,7 +51,7 @@ func TestBadItemAffectsOnlyItself(t *testing.T) {
 	result := f.expectResult(0, 1)
 	report := *f.report.Load()
 	require.Positive(t, report.RunTime)
-	require.Equal(t, stage.BatchReport{Succeeded: 1, Failed: 4, Retryable: 1, InDoubt: 2, RunTime: report.RunTime}, report)
+	require.Equal(t, stage.BatchReport{Stage: "scan", Succeeded: 1, Failed: 4, Retryable: 1, InDoubt: 2, RunTime: report.RunTime}, report)
 	for index, name := range names {
 		message := result.GetItemError(index).GetMessage()
 		if actual, effect := result.Statuses[index], result.Effects[index]; actual != cases[name].expected || len(effect) > 0 {

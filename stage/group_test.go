@@ -28,6 +28,13 @@ func startGroup(t *testing.T, newHandler func(name string) stage.Handler) *fixtu
 	return startStages(t, memberNames, handlers)
 }
 
+// newGroupBatch is newBatch with the members a, b and c.
+func newGroupBatch(payloads ...string) *wire.ToWorker {
+	message := newBatch(1, 1, payloads...)
+	message.Batch.LaterStages, message.Batch.LaterTimeoutsUs = []uint32{1, 2}, []int64{message.Batch.TimeoutUs, message.Batch.TimeoutUs}
+	return message
+}
+
 // newAppender appends its name to the input, unless the payload scripts another end at this stage.
 func newAppender(name string) stage.Handler {
 	return stage.PerItem(1, func(_ context.Context, item stage.Item) stage.Result {
@@ -50,7 +57,7 @@ func newAppender(name string) stage.Handler {
 
 func TestGroupReportsEachItemAtTheMemberWhereItEnded(t *testing.T) {
 	f := startGroup(t, newAppender)
-	f.send(0, newBatch(1, 1, "fails at a", "sleeps at b", "final at b", "fails at c", "retries at b", "panics at c"))
+	f.send(0, newGroupBatch("fails at a", "sleeps at b", "final at b", "fails at c", "retries at b", "panics at c"))
 	result := f.expectResult(0, 1)
 	require.True(t, result.HasShape(6, 3))
 	var actual []string
@@ -62,12 +69,28 @@ func TestGroupReportsEachItemAtTheMemberWhereItEnded(t *testing.T) {
 		`1 FAILED "" cause (worker version "v2")`,
 		`3 SUCCEEDED ":a:b:c" abc`,
 		`2 FINAL ":a:b" ab`,
-		`3 FAILED ":a:b" cause (worker version "v2")`,
-		`2 RETRYABLE "" in stage "b": cause (worker version "v2")`,
-		`3 IN_DOUBT "" in stage "c": handler panicked: string (worker version "v2")`,
+		`3 FAILED ":a:b" cause (worker version "v3")`,
+		`2 RETRYABLE ":a" cause (worker version "v2")`,
+		`3 IN_DOUBT ":a:b" handler panicked: string (worker version "v3")`,
 	}, actual)
+	var inputs []string
+	for _, input := range result.MemberInputs {
+		inputs = append(inputs, fmt.Sprintf("%d %d %s", input.Item, input.Member, input.Input))
+	}
+	require.Equal(t, []string{"4 1 a", "3 2 ab", "5 2 ab"}, inputs)
+	report := *f.report.Load()
+	require.Equal(t, stage.BatchReport{Stage: "c", Succeeded: 1, Failed: 1, InDoubt: 1, RunTime: report.RunTime}, report)
 	require.GreaterOrEqual(t, result.StageRunUs[1], int64(20_000))
 	require.LessOrEqual(t, result.StageRunUs[0]+result.StageRunUs[1]+result.StageRunUs[2], result.RunUs)
+}
+
+func TestBatchRunsTheStagesThatItNames(t *testing.T) {
+	f := startGroup(t, newAppender)
+	message := newBatch(1, 1, "x")
+	message.Batch.Stage, message.Batch.LaterStages, message.Batch.LaterTimeoutsUs = 2, []uint32{0}, []int64{message.Batch.TimeoutUs}
+	f.send(0, message)
+	result := f.expectResult(0, 1)
+	require.Equal(t, "ca :c:a", fmt.Sprintf("%s %s", result.Outputs[0], slices.Concat(result.Effects...)))
 }
 
 func TestGroupSkipsMembersThatNoItemReaches(t *testing.T) {
@@ -79,20 +102,21 @@ func TestGroupSkipsMembersThatNoItemReaches(t *testing.T) {
 			return []stage.Result{{Final: true}}, nil
 		})
 	})
-	f.send(0, newBatch(1, 1, "x"))
+	f.send(0, newGroupBatch("x"))
 	require.True(t, f.expectResult(0, 1).HasShape(1, 3))
 }
 
-func TestUnavailableMemberReturnsTheWholeBatch(t *testing.T) {
+func TestUnavailableMemberHandsItsItemsBack(t *testing.T) {
 	f := startGroup(t, func(name string) stage.Handler {
 		if name != "c" {
 			return newAppender(name)
 		}
 		return &recoveringHandler{Handler: stage.HandlerFunc(refuseBatch)}
 	})
-	f.send(0, newBatch(1, 1, "x"))
+	f.send(0, newGroupBatch("x"))
 	f.expectDrain(0)
-	f.expectRevoked(0, 1)
+	result := f.expectResult(0, 1)
+	require.Equal(t, []any{succeeded, 2, "ab"}, []any{result.Statuses[0], result.GetEnteredCount(0), string(result.Outputs[0])})
 }
 
 func TestGroupNeedsAHandlerForEachMember(t *testing.T) {
@@ -100,8 +124,10 @@ func TestGroupNeedsAHandlerForEachMember(t *testing.T) {
 	t.Setenv("VIREO_NAME", "w")
 	t.Setenv("VIREO_STAGE", "parse")
 	t.Setenv("VIREO_MEMBERS", `a,"b,c"`)
+	t.Setenv("VIREO_MEMBER_VERSIONS", `"b,c=v=2"`)
 	options, err := stage.LoadOptions()
 	require.NoError(t, err)
+	require.Equal(t, []string{"", "v=2"}, []string{options.GetVersion("a"), options.GetVersion("b,c")})
 	require.ErrorContains(t, stage.Run(t.Context(), options, newAppender("a")), "call RunStages")
 	require.ErrorContains(t, stage.RunStages(t.Context(), options, map[string]stage.Handler{"a": newAppender("a")}), `stage "b,c" has no handler`)
 }
@@ -122,7 +148,7 @@ func TestGroupWithLargeEffectsIsDelivered(t *testing.T) {
 		handlers[name] = stage.PerItem(1, func(context.Context, stage.Item) stage.Result { return stage.Result{Output: data, Effect: data} })
 	}
 	f := startFixture(t, memberNames, handlers)
-	result := f.runLargeBatch(100)
+	result := f.runLargeMessage(newGroupBatch(make([]string, 100)...))
 	require.True(t, result.HasShape(100, 3))
 	require.Equal(t, []wire.ItemStatus{succeeded, inDoubt}, slices.Compact(result.Statuses))
 }
@@ -141,7 +167,7 @@ func TestOnlyTheFirstMemberCanStartARoute(t *testing.T) {
 			return stage.Result{Output: fmt.Appendf(item.Input, "%t ", item.IsFirstStage)}
 		})
 	})
-	message := newBatch(1, 1, "later", "first")
+	message := newGroupBatch("later", "first")
 	message.Batch.MarkFirstStage()
 	f.send(0, message)
 	require.Equal(t, [][]byte{[]byte("false false false "), []byte("true false false ")}, f.expectResult(0, 1).Outputs)
@@ -154,18 +180,18 @@ func TestExpiredItemEntersNoFurtherMember(t *testing.T) {
 			return newAppender(name).HandleBatch(ctx, items)
 		})
 	})
-	message := newBatch(1, 1, "without fail_late", "expires at a")
+	message := newGroupBatch("without fail_late", "expires at a")
 	message.Batch.SetExpiry(f.readClock() + 3*time.Second)
 	f.send(0, message)
 	result := f.expectResult(0, 1)
 	require.True(t, result.HasShape(2, 3))
 	require.Equal(t, "abc", string(result.Outputs[0]))
-	require.Equal(t, pb.CodeDeadlineExceeded, result.GetItemError(1).GetCode())
+	require.Equal(t, []any{succeeded, "a"}, []any{result.Statuses[1], string(result.Outputs[1])})
 	require.Equal(t, ":a", string(slices.Concat(result.Effects[3:]...)))
 	require.Equal(t, 1, result.GetEnteredCount(1))
 }
 
-func TestOutputLimitAppliesBetweenMembers(t *testing.T) {
+func TestLargeOutputLeavesItsBatch(t *testing.T) {
 	for name, expected := range map[string]wire.ItemStatus{"without a store": failed, "with a store": succeeded} {
 		t.Run(name, func(t *testing.T) {
 			f := startGroup(t, func(member string) stage.Handler {
@@ -176,12 +202,14 @@ func TestOutputLimitAppliesBetweenMembers(t *testing.T) {
 					return stage.Result{}
 				})
 			})
-			batch := newBatch(1, 1, "large", "small")
+			batch := newGroupBatch("large", "small")
 			if expected == succeeded {
 				batch.Batch.Store = &wire.StoreSettings{Url: f.createStore(t)}
 			}
 			f.send(0, batch)
-			require.Equal(t, []wire.ItemStatus{expected, succeeded}, f.expectResult(0, 1).Statuses)
+			result := f.expectResult(0, 1)
+			require.Equal(t, []wire.ItemStatus{expected, succeeded}, result.Statuses)
+			require.Equal(t, []uint32{1, 3}, result.EnteredStages)
 		})
 	}
 }

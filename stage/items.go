@@ -11,26 +11,21 @@ import (
 	"example.com/vireo/internal/protocol/wire"
 )
 
-// decodeItems returns the items of batch at indexes, as the member with index member sees them.
-func (e *executor) decodeItems(batch *wire.Batch, execution *worker.Execution, member int, indexes []int, inputs [][]byte) ([]Item, error) {
-	stageName := e.members[member].name
-	e.missing, e.skipping = nil, nil
-	items := make([]Item, 0, len(indexes))
+// decodeItems returns the items of the batch as its first member sees them.
+func (e *executor) decodeItems(execution *worker.Execution, stage *hostedStage) ([]Item, error) {
+	batch, stageName := execution.Batch, stage.name
+	items := make([]Item, 0, len(batch.Accepts))
 	// All keys of a batch share one allocation, which a Builder only appends to.
 	var keys strings.Builder
 	const typicalIDBytes = 32
-	keys.Grow(len(indexes) * (len(e.clusterID) + len(stageName) + typicalIDBytes))
+	keys.Grow(len(batch.Accepts) * (len(e.clusterID) + len(stageName) + typicalIDBytes))
 	var scratch [64]byte
-	for _, index := range indexes {
+	for index := range batch.Accepts {
 		source, err := e.accepts.Decode(batch.Accepts[index])
 		if err != nil {
 			return nil, fmt.Errorf("decode item %d of batch %d: %w", index, batch.Id, err)
 		}
-		if slices.Contains(source.Origin.GetSkippedStages(), stageName) {
-			e.skipping = append(e.skipping, index)
-			continue
-		}
-		firstID, position := source.GetFirstID(), len(items)
+		firstID := source.GetFirstID()
 		id := strconv.AppendUint(scratch[:0], uint64(firstID.GetCell()), 10)
 		id = strconv.AppendUint(append(id, '-'), firstID.GetTerm(), 10)
 		id = strconv.AppendUint(append(id, '-'), firstID.GetSequence(), 10)
@@ -45,21 +40,44 @@ func (e *executor) decodeItems(batch *wire.Batch, execution *worker.Execution, m
 			RequestID: key[len(e.clusterID)+1:][:len(id)], IdempotencyKey: key,
 			Stream: request.GetStream(), Key: request.GetKey(),
 			// The decoder leaves the following items in these slices' spare capacity.
-			Payload: slices.Clip(request.GetPayload()), Input: slices.Clip(inputs[index]),
-			SizeBytes: request.GetSizeBytes(), Type: request.GetType(), IsFirstStage: member == 0 && batch.StartsRoute(index),
+			Payload: slices.Clip(request.GetPayload()), Input: slices.Clip(batch.Inputs[index]),
+			SizeBytes: request.GetSizeBytes(), Type: request.GetType(), IsFirstStage: batch.StartsRoute(index),
 			Deadline: execution.ArrivalTime.Add(wire.FromMicroseconds(batch.BudgetsUs[index])), ExpiresAt: batch.GetExpiryTime(index, execution.ClockOrigin),
 			Attempt: int(batch.Attempts[index]), Traceparent: request.GetTraceparent(), Tracestate: request.GetTracestate(),
 			Options: pb.MergeOptions(source.StreamOptions, request.Options),
 		})
 		if source.Origin != nil {
-			items[position].RequestID = source.Id.Format()
+			items[index].RequestID = source.Id.Format()
 		}
 		if source.Part != nil {
-			e.describePart(&items[position], index, source, stageName)
+			e.describePart(&items[index], index, source, stageName)
 		}
-		if request.PayloadObject != nil || wire.HasOutputMarker(inputs[index]) {
-			e.noteObjects(&items[position], position, member, request.PayloadObject)
+		if request.PayloadObject != nil || wire.HasOutputMarker(batch.Inputs[index]) {
+			e.noteObjects(&items[index], index, stage, request.PayloadObject)
 		}
 	}
 	return items, nil
+}
+
+// continueItems returns the items at indexes as stage sees them, which is a later member of a batch that began at first.
+func (e *executor) continueItems(first, stage *hostedStage, indexes []int, inputs [][]byte) []Item {
+	e.missing = nil
+	items := make([]Item, len(indexes))
+	var keys strings.Builder
+	keys.Grow(len(indexes) * (len(e.decoded[indexes[0]].IdempotencyKey) + len(stage.name)))
+	for position, index := range indexes {
+		item := &items[position]
+		*item = e.decoded[index]
+		keyStart := keys.Len()
+		keys.WriteString(item.IdempotencyKey[:len(item.IdempotencyKey)-len(first.name)])
+		keys.WriteString(stage.name)
+		item.IdempotencyKey, item.Input = keys.String()[keyStart:], slices.Clip(inputs[index])
+		item.IsFirstStage, item.Parts, item.Attempt = false, nil, 1
+		if payload := e.payloads[index]; payload != nil && stage.usesPayload() {
+			if item.Payload = payload.content; payload.content == nil {
+				e.missing = append(e.missing, itemObjects{position: position, payload: payload})
+			}
+		}
+	}
+	return items
 }

@@ -44,42 +44,64 @@ type PayloadUser interface {
 	UsesPayload() bool
 }
 
-// itemObjects names what the item at position still lacks. Either reference may be nil.
-type itemObjects struct {
-	position       int
-	payload, input *pb.Object
-	parts          []partObject
-	err            error
+func (s *hostedStage) usesPayload() bool {
+	user, canTell := s.handler.(PayloadUser)
+	return !canTell || user.UsesPayload()
 }
 
-// noteObjects lists what item lacks for member. The input of a later member comes straight from a handler.
-func (e *executor) noteObjects(item *Item, position, member int, payload *pb.Object) {
-	var input *pb.Object
-	var parts []partObject
-	switch {
-	case member > 0 || item.Part != nil && item.IsFirstStage: // the input is plain content
-	case wire.IsPartList(item.Input):
-		input, parts = decodeParts(item, wire.DecodePartList(item.Input))
-	default:
-		item.Input, input = wire.DecodeOutput(item.Input)
+// largePayload is downloaded once for all members of a batch. content is nil until then.
+type largePayload struct {
+	object  *pb.Object
+	content []byte
+}
+
+func (p *largePayload) getObject() *pb.Object {
+	if p == nil {
+		return nil
 	}
-	if payload != nil && !item.IsFirstStage {
-		if user, canTell := e.members[member].handler.(PayloadUser); canTell && !user.UsesPayload() {
-			payload = nil
+	return p.object
+}
+
+// itemObjects names what the item at position still lacks. payload and input may be nil.
+type itemObjects struct {
+	position int
+	payload  *largePayload
+	input    *pb.Object
+	parts    []partObject
+	err      error
+}
+
+// noteObjects lists what the batch's item with that index lacks for stage, the first member.
+func (e *executor) noteObjects(item *Item, index int, stage *hostedStage, payload *pb.Object) {
+	objects := itemObjects{position: index}
+	switch {
+	case item.Part != nil && item.IsFirstStage: // the input is plain content
+	case wire.IsPartList(item.Input):
+		objects.input, objects.parts = decodeParts(item, wire.DecodePartList(item.Input))
+	default:
+		item.Input, objects.input = wire.DecodeOutput(item.Input)
+	}
+	if payload != nil {
+		if e.payloads == nil {
+			e.payloads = map[int]*largePayload{}
+		}
+		e.payloads[index] = &largePayload{object: payload}
+		if item.IsFirstStage || stage.usesPayload() {
+			objects.payload = e.payloads[index]
 		}
 	}
-	if payload != nil || input != nil || len(parts) > 0 {
-		e.missing = append(e.missing, itemObjects{position: position, payload: payload, input: input, parts: parts})
+	if objects.payload != nil || objects.input != nil || len(objects.parts) > 0 {
+		e.missing = append(e.missing, objects)
 	}
 }
 
-// runMemberWithObjects is runMember for items that may lack content or have expired.
-func (e *executor) runMemberWithObjects(ctx context.Context, batch *wire.Batch, member member, items []Item) ([]Result, error) {
+// runHandlerWithObjects is runHandler for items that may lack content or have expired.
+func (e *executor) runHandlerWithObjects(ctx context.Context, batch *wire.Batch, stage *hostedStage, items []Item) ([]Result, error) {
 	missing := e.missing
 	if len(missing) == 0 && len(batch.ExpiresAtUs) == 0 {
-		return e.runMember(ctx, member, items)
+		return e.runHandler(ctx, stage, items)
 	}
-	e.loadObjects(ctx, batch, items, missing)
+	e.loadObjects(ctx, items, missing)
 	isOutOfTime := ctx.Err() != nil
 	results := make([]Result, len(items))
 	for _, objects := range missing {
@@ -99,7 +121,7 @@ func (e *executor) runMemberWithObjects(ctx context.Context, batch *wire.Batch, 
 	if len(loaded) == 0 {
 		return results, nil
 	}
-	loadedResults, err := e.runMember(ctx, member, loaded)
+	loadedResults, err := e.runHandler(ctx, stage, loaded)
 	for index, result := range loadedResults {
 		results[positions[index]] = result
 	}
@@ -107,13 +129,13 @@ func (e *executor) runMemberWithObjects(ctx context.Context, batch *wire.Batch, 
 }
 
 // loadObjects completes items, or sets the errors in missing.
-func (e *executor) loadObjects(ctx context.Context, batch *wire.Batch, items []Item, missing []itemObjects) {
+func (e *executor) loadObjects(ctx context.Context, items []Item, missing []itemObjects) {
 	var loads errgroup.Group
 	loads.SetLimit(concurrentTransfers)
 	loadedBytes := int64(0)
 	for index := range missing {
 		objects := &missing[index]
-		sizeBytes := objects.payload.GetSizeBytes() + objects.input.GetSizeBytes()
+		sizeBytes := objects.payload.getObject().GetSizeBytes() + objects.input.GetSizeBytes()
 		for _, part := range objects.parts {
 			sizeBytes += part.object.SizeBytes
 		}
@@ -123,21 +145,22 @@ func (e *executor) loadObjects(ctx context.Context, batch *wire.Batch, items []I
 		}
 		loadedBytes += sizeBytes
 		loads.Go(func() error {
-			objects.err = e.classifyStoreError(ctx, e.loadItem(ctx, batch, &items[objects.position], objects))
+			objects.err = e.classifyStoreError(ctx, e.loadItem(ctx, &items[objects.position], objects))
 			return nil
 		})
 	}
 	_ = loads.Wait() // the loads return no error
 }
 
-func (e *executor) loadItem(ctx context.Context, batch *wire.Batch, item *Item, objects *itemObjects) (err error) {
-	stallTimeout := wire.FromMicroseconds(batch.TimeoutUs) / 4 // a stall is reported before the batch times out
+func (e *executor) loadItem(ctx context.Context, item *Item, objects *itemObjects) (err error) {
+	stallTimeout := worker.GetTimeout(ctx) / 4 // a stall is reported before the batch times out
 	if objects.payload != nil {
-		item.Payload, err = e.objects.ReadObject(ctx, stallTimeout, item.Stream, objects.payload, objects.input)
+		item.Payload, err = e.objects.ReadObject(ctx, stallTimeout, item.Stream, objects.payload.object, objects.input)
+		objects.payload.content = item.Payload
 		item.copyPartPayload()
 	}
 	if err == nil && objects.input != nil {
-		item.Input, err = e.objects.ReadObject(ctx, stallTimeout, item.Stream, objects.input, objects.payload)
+		item.Input, err = e.objects.ReadObject(ctx, stallTimeout, item.Stream, objects.input, objects.payload.getObject())
 	}
 	if err != nil {
 		return err
@@ -172,15 +195,6 @@ func (e *executor) classifyStoreError(ctx context.Context, err error) error {
 	return errPostponed
 }
 
-// failOversizeOutputs applies the limit of a cluster without an object store to outputs that may stay in a group.
-func (e *executor) failOversizeOutputs(results []Result) {
-	for index := range results {
-		if result := &results[index]; result.Err == nil && len(result.Output) > pb.MaxPayloadBytes && !e.objects.HasStore() {
-			result.Err = newOversizeError(result.Output)
-		}
-	}
-}
-
 func newOversizeError(output []byte) error {
 	return fmt.Errorf("output has %d bytes, limit is %d without object_store in the cluster file", len(output), pb.MaxPayloadBytes)
 }
@@ -205,7 +219,6 @@ func (e *executor) encodeOutputs(ctx context.Context, batch *wire.Batch, encoded
 			encoded.Outputs[item] = wire.EncodeOutput(output, nil)
 		}
 	}
-	e.inlineLimits = nil
 	if len(pending) == 0 {
 		return
 	}
@@ -263,7 +276,6 @@ func (e *executor) storeOutputs(ctx context.Context, batch *wire.Batch, encoded 
 
 func failOutputs(encoded *wire.BatchResult, err error, outputs ...largeOutput) {
 	for _, output := range outputs {
-		getEffects(encoded, output.item)[encoded.GetEnteredCount(output.item)-1] = nil
 		encodeError(encoded, output.item, classifyError(err), err.Error())
 	}
 }

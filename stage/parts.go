@@ -96,8 +96,6 @@ func (e *executor) encodeParts(result *Result) ([]byte, error) {
 	switch {
 	case result.Final || result.SkipTo != "":
 		return nil, errors.New("a result with parts cannot be final or have skip_to")
-	case len(e.members) > 1:
-		return nil, errors.New("a stage of a group cannot return parts")
 	case len(result.Parts) > pb.MaxPartCount:
 		return nil, fmt.Errorf("the result has %d parts, limit is %d", len(result.Parts), pb.MaxPartCount)
 	}

@@ -11,7 +11,7 @@ import (
 )
 
 func TestInvalidPartsFailTheirItem(t *testing.T) {
-	e := &executor{members: []member{{name: "split"}}, objects: &worker.ObjectClient{}}
+	e := &executor{objects: &worker.ObjectClient{}}
 	for message, result := range map[string]Result{
 		"cannot be final":           {Parts: []Part{{}}, Final: true},
 		"or have skip_to":           {Parts: []Part{{}}, SkipTo: "index"},

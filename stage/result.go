@@ -1,8 +1,10 @@
 package stage
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 
 	pb "example.com/vireo/api/vireov1"
@@ -26,7 +28,7 @@ const (
 
 // encodeResult stores what the member with index member returned for item.
 func (e *executor) encodeResult(encoded *wire.BatchResult, item, member int, result *Result) {
-	if len(e.members) > 1 {
+	if encoded.EnteredStages != nil {
 		encoded.EnteredStages[item]++
 	}
 	err := result.Err
@@ -37,6 +39,9 @@ func (e *executor) encodeResult(encoded *wire.BatchResult, item, member int, res
 	output := result.Output
 	if err == nil && len(result.Parts) > 0 {
 		output, err = e.encodeParts(result)
+	}
+	if member > 0 && (err != nil || mayNeedStore(output, e.inlineLimits[item], result)) {
+		encoded.MemberInputs = append(encoded.MemberInputs, &wire.MemberInput{Item: uint32(item), Member: uint32(member), Input: encoded.Outputs[item]})
 	}
 	if err == nil {
 		encoded.Outputs[item], getEffects(encoded, item)[member] = output, result.Effect
@@ -50,17 +55,15 @@ func (e *executor) encodeResult(encoded *wire.BatchResult, item, member int, res
 		return
 	}
 	encoded.IsServiceLost = encoded.IsServiceLost || errors.Is(err, worker.ErrServiceLost)
-	if _, hasDelay := errors.AsType[retryAfterError](err); hasDelay {
+	if _, hasDelay := errors.AsType[retryAfterError](err); hasDelay && member == 0 {
 		encoded.DelayingItems = append(encoded.DelayingItems, uint32(item))
 	}
-	status, message := classifyError(err), err.Error()
-	if status == wire.ItemStatus_ITEM_STATUS_FAILED {
-		recordMemberInput(encoded, item, member)
-	} else if len(e.members) > 1 {
-		// The cluster reports exhausted attempts under the group's name.
-		message = fmt.Sprintf("in stage %q: %s", e.members[member].name, message)
-	}
-	encodeError(encoded, item, status, message)
+	encodeError(encoded, item, classifyError(err), err.Error())
+}
+
+// mayNeedStore reports whether the object store can still turn result, whose encoded output is output, into an error.
+func mayNeedStore(output []byte, inlineLimit int, result *Result) bool {
+	return len(result.Parts) > 0 || len(output) > cmp.Or(inlineLimit, pb.MaxPayloadBytes)
 }
 
 func getEffects(encoded *wire.BatchResult, item int) [][]byte {
@@ -87,13 +90,11 @@ func classifyError(err error) wire.ItemStatus {
 	return wire.ItemStatus_ITEM_STATUS_FAILED
 }
 
-// encodeError keeps the effects of earlier members only if the failure is final.
+// encodeError drops the effect of the last member that item has entered, and keeps those of the earlier ones.
 func encodeError(encoded *wire.BatchResult, item int, status wire.ItemStatus, message string) {
 	encoded.Statuses[item] = status
 	encoded.Outputs[item] = []byte(strings.ToValidUTF8(message[:min(len(message), maxErrorBytes)], ""))
-	if status != wire.ItemStatus_ITEM_STATUS_FAILED {
-		clear(getEffects(encoded, item))
-	}
+	getEffects(encoded, item)[encoded.GetEnteredCount(item)-1] = nil
 }
 
 // limitResultSize makes encoded fit a frame, and returns the number of items whose results
@@ -112,9 +113,8 @@ func limitResultSize(encoded *wire.BatchResult) (droppedCount int) {
 			continue
 		}
 		encodeError(encoded, item, wire.ItemStatus_ITEM_STATUS_IN_DOUBT, oversizeMessage)
-		if memberInput != nil {
-			memberInput.Input = nil
-		}
+		clear(getEffects(encoded, item))
+		encoded.MemberInputs = slices.DeleteFunc(encoded.MemberInputs, func(other *wire.MemberInput) bool { return other == memberInput })
 		if droppedCount++; encoded.SkipTargets != nil {
 			encoded.SkipTargets[item] = ""
 		}

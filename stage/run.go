@@ -6,6 +6,7 @@ import (
 	"encoding/csv"
 	"errors"
 	"fmt"
+	"io"
 	"log/slog"
 	"maps"
 	"math/rand/v2"
@@ -47,9 +48,9 @@ type Options struct {
 	ClusterDirectory string
 	// Name identifies the replica in logs and in `vireo status`.
 	Name string
-	// Stage is the name in the chain of the stage, or of a group of fused stages.
+	// Stage is the name in the chain of the stage that the worker hosts. With Members, it only names their group.
 	Stage string
-	// Members names the stages of the group, in order. It is empty for a single stage.
+	// Members names the stages that the worker hosts, in any order, if there are several. Every slot can run each of them.
 	Members []string
 	// Slots is the number of batches that the worker runs at once, each as one replica. 0 means 1. More need RunSlots.
 	Slots int
@@ -58,6 +59,8 @@ type Options struct {
 	Cell int
 	// Version names the handler's code. The cluster learns a cost model for each, and error messages end with it.
 	Version string
+	// MemberVersions replaces Version for the stages that it names.
+	MemberVersions map[string]string
 	// Pool is the replica's partition under the policies that split the fleet.
 	Pool int
 	// DialProxy is the URL of a SOCKS5 proxy for reaching the log nodes.
@@ -70,7 +73,7 @@ type Options struct {
 	// OnStateChange, if set, lets a program answer its orchestrator's readiness
 	// probe. Calls never overlap, and must not block.
 	OnStateChange func(State)
-	// OnBatch, if set, is called after each batch, and must not block. The calls of different slots may overlap. Package stagemetrics sets it.
+	// OnBatch, if set, is called after a batch for each stage that it entered, and must not block. The calls of different slots may overlap. Package stagemetrics sets it.
 	OnBatch func(BatchReport)
 	// Logger defaults to slog.Default().
 	Logger *slog.Logger
@@ -86,7 +89,7 @@ func Run(ctx context.Context, options Options, handler Handler) error {
 	return RunStages(ctx, options, map[string]Handler{options.Stage: handler})
 }
 
-// ListStages returns the names of the stages that the replica runs, in order.
+// ListStages returns the names of the stages that the worker hosts.
 func (options Options) ListStages() []string {
 	if len(options.Members) > 0 {
 		return options.Members
@@ -94,11 +97,13 @@ func (options Options) ListStages() []string {
 	return []string{options.Stage}
 }
 
-// RunStages is Run for a stage or a group, with the handlers by stage name. It uses those
-// that options.ListStages names, so one program can serve a chain however it is fused.
-//
-// A group runs each batch through its handlers in turn. An item that is retryable or in
-// doubt at any of them runs the whole group again, and the effects of that attempt are dropped.
+// GetVersion returns the version of one of ListStages.
+func (options Options) GetVersion(stage string) string {
+	return cmp.Or(options.MemberVersions[stage], options.Version)
+}
+
+// RunStages is Run for one or several stages, with the handlers by stage name. It uses those
+// that options.ListStages names, so one program can serve a chain however its stages are grouped.
 func RunStages(ctx context.Context, options Options, handlers map[string]Handler) error {
 	if options.Slots > 1 {
 		return fmt.Errorf("the worker has %d slots, but the calls of one handler never overlap; call RunSlots with a handler for each slot", options.Slots)
@@ -122,7 +127,7 @@ func RunSlots(ctx context.Context, options Options, newHandler HandlerFactory) e
 	if options.ClusterDirectory == "" || options.Name == "" || options.Stage == "" {
 		return errors.New("ClusterDirectory, Name and Stage are required")
 	}
-	membersBySlot, err := createMembers(options, newHandler)
+	stagesBySlot, err := createStages(options, newHandler)
 	if err != nil {
 		return err
 	}
@@ -146,14 +151,11 @@ func RunSlots(ctx context.Context, options Options, newHandler HandlerFactory) e
 		Lifetime: lifetime, Opener: objectstore.NewOpener(node.ClusterID, node.Directory), Logger: logger,
 	}
 	var executors []worker.Executor
-	for _, members := range membersBySlot {
-		executors = append(executors, &executor{members: members, clusterID: node.ClusterID, objects: objects, logger: logger})
+	for _, stages := range stagesBySlot {
+		executors = append(executors, &executor{stages: stages, clusterID: node.ClusterID, objects: objects, logger: logger})
 	}
 	return worker.Run(worker.WithLargeOutputCheck(ctx, objects.HasStore), worker.Config{
-		Hello: &wire.WorkerHello{
-			Name: options.Name, Incarnation: rand.Uint64(), Stage: options.Stage, Members: options.Members, Version: options.Version,
-			Cell: uint32(options.Cell), Pool: uint32(options.Pool), SlotCount: uint32(len(executors)),
-		},
+		Hello:         options.newHello(),
 		Dialer:        dialer,
 		Addresses:     node.Cells[options.Cell].ListAddresses(),
 		LoadCells:     func() []*wire.PartitionSeeds { return listSeeds(node.ReloadCells()) },
@@ -165,13 +167,38 @@ func RunSlots(ctx context.Context, options Options, newHandler HandlerFactory) e
 	})
 }
 
-func createMembers(options Options, newHandler HandlerFactory) ([][]member, error) {
+func (options Options) newHello() *wire.WorkerHello {
+	hello := &wire.WorkerHello{
+		Name: options.Name, Incarnation: rand.Uint64(), Cell: uint32(options.Cell), Pool: uint32(options.Pool), SlotCount: uint32(max(options.Slots, 1)),
+	}
+	for _, name := range options.ListStages() {
+		hello.Stages = append(hello.Stages, &wire.HostedStage{Name: name, Version: options.GetVersion(name)})
+	}
+	return hello
+}
+
+func (options Options) checkMembers() error {
+	names := options.ListStages()
+	for index, name := range names {
+		if slices.Index(names, name) != index {
+			return fmt.Errorf("stage %q is a member twice", name)
+		}
+	}
+	for _, name := range slices.Sorted(maps.Keys(options.MemberVersions)) {
+		if !slices.Contains(names, name) {
+			return fmt.Errorf("stage %q has a version, but the worker hosts only %q", name, names)
+		}
+	}
+	return nil
+}
+
+func createStages(options Options, newHandler HandlerFactory) ([][]*hostedStage, error) {
 	slotCount := cmp.Or(options.Slots, 1)
-	if err := replica.CheckSlotCount(slotCount); err != nil {
+	if err := errors.Join(replica.CheckSlotCount(slotCount), options.checkMembers()); err != nil {
 		return nil, err
 	}
-	membersBySlot := make([][]member, slotCount)
-	for slot := range membersBySlot {
+	stagesBySlot := make([][]*hostedStage, slotCount)
+	for slot := range stagesBySlot {
 		for _, name := range options.ListStages() {
 			handler, err := newHandler(name, slot)
 			if err == nil && handler == nil {
@@ -180,16 +207,16 @@ func createMembers(options Options, newHandler HandlerFactory) ([][]member, erro
 			if err != nil {
 				return nil, fmt.Errorf("stage %q: %w", name, err)
 			}
-			membersBySlot[slot] = append(membersBySlot[slot], member{name: name, handler: handler})
+			stagesBySlot[slot] = append(stagesBySlot[slot], &hostedStage{name: name, handler: handler})
 		}
 	}
-	return membersBySlot, nil
+	return stagesBySlot, nil
 }
 
 // LoadOptions returns the options that `vireo up` passes to a stage's command in
 // VIREO_CLUSTER_DIR, VIREO_NAME, VIREO_STAGE, VIREO_MEMBERS, VIREO_CELL, VIREO_SLOTS,
-// VIREO_VERSION and VIREO_DIAL_PROXY. The first three are required. VIREO_MEMBERS
-// is comma-separated, with the quoting of CSV.
+// VIREO_VERSION and VIREO_DIAL_PROXY, and also reads VIREO_MEMBER_VERSIONS. The first three are required.
+// VIREO_MEMBERS lists names and VIREO_MEMBER_VERSIONS lists NAME=VERSION, comma-separated with the quoting of CSV.
 func LoadOptions() (Options, error) {
 	options := Options{
 		ClusterDirectory: os.Getenv("VIREO_CLUSTER_DIR"),
@@ -202,10 +229,11 @@ func LoadOptions() (Options, error) {
 		return options, errors.New("VIREO_CLUSTER_DIR, VIREO_NAME and VIREO_STAGE must be set")
 	}
 	var err error
-	if members := os.Getenv("VIREO_MEMBERS"); members != "" {
-		if options.Members, err = csv.NewReader(strings.NewReader(members)).Read(); err != nil {
-			return options, fmt.Errorf("VIREO_MEMBERS: %w", err)
-		}
+	if options.Members, err = readListVariable("VIREO_MEMBERS"); err != nil {
+		return options, err
+	}
+	if options.MemberVersions, err = readMemberVersions(); err != nil {
+		return options, err
 	}
 	if options.Cell, err = strconv.Atoi(cmp.Or(os.Getenv("VIREO_CELL"), strconv.Itoa(AnyCell))); err != nil {
 		return options, fmt.Errorf("VIREO_CELL: %w", err)
@@ -214,4 +242,28 @@ func LoadOptions() (Options, error) {
 		return options, fmt.Errorf("VIREO_SLOTS: %w", err)
 	}
 	return options, nil
+}
+
+func readListVariable(name string) ([]string, error) {
+	fields, err := csv.NewReader(strings.NewReader(os.Getenv(name))).Read()
+	if err != nil && !errors.Is(err, io.EOF) {
+		return nil, fmt.Errorf("%s: %w", name, err)
+	}
+	return fields, nil
+}
+
+func readMemberVersions() (map[string]string, error) {
+	fields, err := readListVariable("VIREO_MEMBER_VERSIONS")
+	if len(fields) == 0 {
+		return nil, err
+	}
+	versions := map[string]string{}
+	for _, field := range fields {
+		name, version, hasVersion := strings.Cut(field, "=")
+		if !hasVersion {
+			return nil, fmt.Errorf("VIREO_MEMBER_VERSIONS has %q, expected NAME=VERSION", field)
+		}
+		versions[name] = version
+	}
+	return versions, nil
 }

@@ -61,6 +61,9 @@ func startFixture(t *testing.T, members []string, handlers map[string]stage.Hand
 	ctx, drain := context.WithCancel(t.Context())
 	f := &fixture{T: t, cell: cell, drain: drain, exit: make(chan error, 1)}
 	options := stage.Options{ClusterDirectory: directory, Name: "w", Stage: "scan", Members: members, Version: "v2", Logger: logger}
+	if len(members) > 0 {
+		options.MemberVersions = map[string]string{members[len(members)-1]: "v3"}
+	}
 	options.OnBatch = func(report stage.BatchReport) { f.report.Store(&report) }
 	options.OnStateChange = func(state stage.State) { f.state.Store(state) }
 	go func() { f.exit <- stage.RunStages(ctx, options, handlers) }()
@@ -77,7 +80,7 @@ func (f *fixture) acceptLink(member int) {
 	ctx, cancel := context.WithTimeout(f.Context(), testTimeout)
 	defer cancel()
 	link, hello, err := f.cell.AcceptWorker(ctx, member)
-	if err != nil || hello.Stage != "scan" || hello.Version != "v2" {
+	if err != nil || hello.Stages[0].Version != "v2" {
 		f.Fatalf("hello = %v, error = %v", hello, err)
 	}
 	watchdog := time.AfterFunc(testTimeout, func() { _ = link.Close() })
@@ -89,10 +92,15 @@ func (f *fixture) acceptLink(member int) {
 // parallel: the race detector stalls the process on each result of 50 MB, which could fail the links of other tests.
 func (f *fixture) runLargeBatch(itemCount int) *wire.BatchResult {
 	f.Helper()
+	return f.runLargeMessage(newBatch(1, 1, make([]string, itemCount)...))
+}
+
+func (f *fixture) runLargeMessage(message *wire.ToWorker) *wire.BatchResult {
+	f.Helper()
 	if testing.Short() { // as in runs with the race detector, which needs several seconds of CPU time for the result
 		f.watchdogs[0].Reset(6 * testTimeout)
 	}
-	f.send(0, newBatch(1, 1, make([]string, itemCount)...))
+	f.send(0, message)
 	return f.expectResult(0, 1)
 }
 

@@ -1,8 +1,8 @@
 // Package stage turns a Go function into a worker of a Vireo stage, or several
-// functions into a worker of a group of fused stages.
+// functions into a worker that hosts several stages.
 //
-// A worker has one or more slots. Each is a replica, which receives batches from its
-// stage's dispatcher and runs them one at a time. What happens to an item depends on how its attempt ends:
+// A worker has one or more slots. Each is a replica, which receives batches from a
+// dispatcher and runs them one at a time. What happens to an item depends on how its attempt ends:
 //
 //   - A Result without Err passes its Output to the next stage.
 //   - A Result with Err fails that request, and only that one, with the code
@@ -20,7 +20,7 @@ import (
 	"time"
 )
 
-// Item is one request at this stage. Its slices must not be modified. They and
+// Item is one request at this stage. Its slices and Options must not be modified. They and
 // its strings share the memory of the whole batch, so copy what you retain.
 type Item struct {
 	// RequestID identifies the request in its cluster.
@@ -49,7 +49,7 @@ type Item struct {
 	Part *PartInfo
 	// Parts is set at a join if the request was split. Input then is the output of the stage that split it.
 	Parts []PartResult
-	// Deadline is the end of this stage's or its group's share of the request's deadline. It is
+	// Deadline is the end of the share of the request's deadline for the stages that its batch passes on this worker. It is
 	// advice: an item that is past it must still be processed.
 	Deadline time.Time
 	// ExpiresAt is zero unless the stream has fail_late. A handler that starts its items in turn should
@@ -76,7 +76,7 @@ type Result struct {
 	Effect []byte
 	// Final makes Output the request's result and skips the later stages.
 	Final bool
-	// SkipTo names a later stage or group of the chain. The request passes over the stages
+	// SkipTo names a later stage of the chain. The request passes over the stages
 	// before that one, and Output is the input of the next stage on its route, or its
 	// result if there is none. Final takes precedence.
 	SkipTo string
@@ -90,7 +90,7 @@ type Result struct {
 
 // Handler processes the batches of one slot, whose calls never overlap.
 type Handler interface {
-	// HandleBatch returns one result per item, in order. An error leaves every
+	// HandleBatch returns one result per item, in order, in a slice that its next call may reuse. An error leaves every
 	// item in doubt, unless it wraps ErrUnavailable. ctx ends at the stage's
 	// timeout, and not when the replica is asked to drain. ErrItemTimeout says
 	// what becomes of results that are returned after that.

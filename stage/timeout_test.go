@@ -47,13 +47,19 @@ func handleScriptedItem(ctx context.Context, item Item) Result {
 func newTestExecutor(handlers ...Handler) *executor {
 	e := &executor{logger: slog.New(slog.DiscardHandler)}
 	for index, handler := range handlers {
-		e.members = append(e.members, member{name: strconv.Itoa(index), handler: handler})
+		e.stages = append(e.stages, &hostedStage{name: strconv.Itoa(index), handler: handler})
 	}
 	return e
 }
 
 func newExecution(t *testing.T, batch *wire.Batch) *worker.Execution {
 	return worker.NewExecution(t.Context(), batch, time.Time{}, time.Now())
+}
+
+func addLaterMembers(batch *wire.Batch, count int) {
+	for index := range count {
+		batch.LaterStages, batch.LaterTimeoutsUs = append(batch.LaterStages, uint32(index+1)), append(batch.LaterTimeoutsUs, batch.TimeoutUs)
+	}
 }
 
 // batchOutcome has the items' statuses as words.
@@ -66,13 +72,18 @@ type batchOutcome struct {
 // executePayloads runs a batch with an item for each word of payloads.
 func executePayloads(t *testing.T, e *executor, budget time.Duration, payloads string) batchOutcome {
 	batch, startTime := wire.NewBatch(1, 1, stageTimeout, 0), time.Now()
+	addLaterMembers(batch, len(e.stages)-1)
 	for payload := range strings.FieldsSeq(payloads) {
 		batch.AddItem(wire.EncodeAccept(&wire.Accept{Request: &pb.Request{Payload: []byte(payload)}}), nil, budget, 2)
 	}
 	result, err := e.ExecuteBatch(newExecution(t, batch))
 	var statuses []string
-	for _, status := range result.GetStatuses() {
-		statuses = append(statuses, strings.ToLower(strings.TrimPrefix(status.String(), "ITEM_STATUS_")))
+	for item, status := range result.GetStatuses() {
+		word := strings.ToLower(strings.TrimPrefix(status.String(), "ITEM_STATUS_"))
+		if word == "succeeded" && result.GetEnteredCount(item) < len(e.stages) {
+			word = "handed_back"
+		}
+		statuses = append(statuses, word)
 	}
 	return batchOutcome{strings.Join(statuses, " "), time.Since(startTime), err}
 }
@@ -99,17 +110,18 @@ func TestTimeoutOrServiceErrorAffectsOnlyItsOwnItem(t *testing.T) {
 		"slow items": {perItem, "sleep:20s sleep:20s", batchOutcome{"succeeded unstarted", 20 * time.Second, nil}},
 		"concurrent items": {[]Handler{PerItem(2, handleScriptedItem)}, "wait ok ok",
 			batchOutcome{"in_doubt succeeded succeeded", stageTimeout, nil}},
-		"group":                    {[]Handler{perItem[0], perItem[0]}, "ok wait", batchOutcome{"unstarted in_doubt", stageTimeout, nil}},
-		"later member is down":     {[]Handler{doubtLast, refuseAll}, "ok lost", batchOutcome{"unstarted in_doubt", 0, ErrUnavailable}},
-		"later member declines":    {[]Handler{doubtLast, declineAll}, "ok lost", batchOutcome{"unstarted in_doubt", 0, nil}},
-		"timeout before the start": {perItem, "ok connect", batchOutcome{"succeeded unstarted", stageTimeout, nil}},
-		"delay without a start":    {perItem, "postpone:2s", batchOutcome{"unstarted", 0, nil}},
-		"interrupted batch":        {interrupted, "ok ok", batchOutcome{"in_doubt in_doubt", stageTimeout, ErrBatchTimeout}},
-		"service goes down":        {perItem, "ok refuse ok", batchOutcome{"succeeded unstarted unstarted", 0, ErrUnavailable}},
-		"service is down":          {perItem, "refuse ok", batchOutcome{"unstarted unstarted", 0, ErrUnavailable}},
-		"rate limit":               {perItem, "limit:2s ok", batchOutcome{"deferred unstarted", 0, nil}},
-		"long rate limit":          {perItem, "limit:1h", batchOutcome{"deferred", 0, nil}},
-		"result is not held":       {[]Handler{perItem[0], perItem[0]}, "ok limit:2s", batchOutcome{"succeeded deferred", 0, nil}},
+		"each member has its own timeout": {[]Handler{perItem[0], perItem[0]}, "sleep:20s", batchOutcome{"succeeded", 40 * time.Second, nil}},
+		"earlier member times out":        {[]Handler{perItem[0], perItem[0]}, "ok wait", batchOutcome{"succeeded in_doubt", stageTimeout, nil}},
+		"later member is down":            {[]Handler{doubtLast, refuseAll}, "ok lost", batchOutcome{"handed_back in_doubt", 0, ErrUnavailable}},
+		"later member declines":           {[]Handler{doubtLast, declineAll}, "ok lost", batchOutcome{"handed_back in_doubt", 0, nil}},
+		"timeout before the start":        {perItem, "ok connect", batchOutcome{"succeeded unstarted", stageTimeout, nil}},
+		"delay without a start":           {perItem, "postpone:2s", batchOutcome{"unstarted", 0, nil}},
+		"interrupted batch":               {interrupted, "ok ok", batchOutcome{"in_doubt in_doubt", stageTimeout, ErrBatchTimeout}},
+		"service goes down":               {perItem, "ok refuse ok", batchOutcome{"succeeded unstarted unstarted", 0, ErrUnavailable}},
+		"service is down":                 {perItem, "refuse ok", batchOutcome{"unstarted unstarted", 0, ErrUnavailable}},
+		"rate limit":                      {perItem, "limit:2s ok", batchOutcome{"deferred unstarted", 0, nil}},
+		"long rate limit":                 {perItem, "limit:1h", batchOutcome{"deferred", 0, nil}},
+		"result is not held":              {[]Handler{perItem[0], perItem[0]}, "ok limit:2s", batchOutcome{"succeeded deferred", 0, nil}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
@@ -133,7 +145,17 @@ func TestReplicaStartsNothingDuringItsBackoff(t *testing.T) {
 		require.Equal(t, "succeeded", executePayloads(t, e, time.Minute, "ok").statuses)
 		// The second attempt backs off for 200 ms, plus up to 100 ms of jitter.
 		executePayloads(t, e, time.Minute, "limit")
-		require.InDelta(t, 0.25, time.Until(e.backoff.endTime).Seconds(), 0.05)
+		require.InDelta(t, 0.25, time.Until(e.stages[0].backoff.endTime).Seconds(), 0.05)
+	})
+}
+
+func TestLaterMemberThatAsksForADelayGetsNoItemsAndDelaysNoOtherStage(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		e := newTestExecutor(PerItem(1, func(context.Context, Item) Result { return Result{} }), PerItem(1, handleScriptedItem))
+		require.Equal(t, "deferred handed_back", executePayloads(t, e, 0, "limit:3s ok").statuses)
+		require.Equal(t, "handed_back", executePayloads(t, e, time.Minute, "ok").statuses)
+		time.Sleep(3 * time.Second)
+		require.Equal(t, "succeeded", executePayloads(t, e, time.Minute, "ok").statuses)
 	})
 }
 
@@ -142,7 +164,7 @@ func TestBackoffEndsForOtherStreamsOnRequestOrWithItsEpoch(t *testing.T) {
 		batch.TimeoutUs = stageTimeout.Microseconds()
 		e := newTestExecutor(PerItem(1, handleScriptedItem))
 		executePayloads(t, e, 0, "limit:1h")
-		require.InDelta(t, maxBackoff, time.Until(e.backoff.endTime), float64(maxBackoff/2))
+		require.InDelta(t, maxBackoff, time.Until(e.stages[0].backoff.endTime), float64(maxBackoff/2))
 		batch.AddItem(wire.EncodeAccept(&wire.Accept{Request: &pb.Request{Stream: "other"}}), nil, time.Second, 1)
 		result, err := e.ExecuteBatch(newExecution(t, batch))
 		require.NoError(t, err)
@@ -247,7 +269,7 @@ func TestHandlerThatReturnsAtTheDeadlineIsInDoubtBeforeItsContextEnds(t *testing
 				ctx, cancel := context.WithTimeout(t.Context(), stageTimeout+time.Millisecond)
 				defer cancel()
 				e := newTestExecutor(handler)
-				results, err := e.runMember(earlyDeadlineContext{ctx, time.Now().Add(stageTimeout)}, e.members[0], make([]Item, 1))
+				results, err := e.runHandler(earlyDeadlineContext{ctx, time.Now().Add(stageTimeout)}, e.stages[0], make([]Item, 1))
 				require.NoError(t, err)
 				require.ErrorIs(t, results[0].Err, expected)
 			})

@@ -37,7 +37,7 @@ func addServiceFlags(command *cobra.Command) *serviceFlags {
 	addText := func(name, usage string, getField func(*httpstage.Options) *string) {
 		flags.Func(name, usage, func(value string) error { *getField(f.getCurrent()) = value; return nil })
 	}
-	flags.Func("member", "`name` of the next stage of the group; the service flags after it describe that stage", f.addMember)
+	flags.Func("member", "`name` of one of several stages to host; the service flags after it describe that stage", f.addMember)
 	addText("handler-url", "`URL` of the service", func(o *httpstage.Options) *string { return &o.HandlerURL })
 	addText("ready-url", "`URL` that answers 2xx when the service is ready (default: the model's, or a GET of --handler-url)",
 		func(o *httpstage.Options) *string { return &o.ReadyURL })
@@ -109,7 +109,7 @@ func (f *serviceFlags) runWorker(ctx context.Context, replica stage.Options) err
 	// net/http logs the bytes that follow a response, which may be part of a result.
 	slog.SetDefault(replica.Logger)
 	log.SetOutput(io.Discard)
-	replica.Members, replica.AsyncResults = f.members, true
+	replica.AsyncResults = true
 	var handlers []*httpstage.Handler
 	defer func() {
 		for _, handler := range handlers {

@@ -21,6 +21,9 @@ import (
 	"example.com/vireo/internal/planning/baseline"
 )
 
+// machineGroupName names the workers of a cluster file under --machine-cores.
+const machineGroupName = "machine"
+
 type upFlags struct {
 	workload      *workloadFlags
 	configPath    string
@@ -96,6 +99,10 @@ func (up *upFlags) buildFileOptions() (localcluster.Options, error) {
 	shared := up.workload
 	if shared.flags.Changed("policy") {
 		file.Policy = shared.policy
+	}
+	if shared.machineCoreCount > 0 {
+		file.MergeGroups(machineGroupName)
+		file.SetSlots(shared.machineCoreCount)
 	}
 	if shared.replicas != "" {
 		if err := overrideReplicas(file, shared.replicas); err != nil {

@@ -31,12 +31,12 @@ func newWorkerCommand() *cobra.Command {
 	var simulated simulatedStageFlags
 	command := &cobra.Command{
 		Use:   "worker --cluster-dir DIR --name NAME --stage STAGE --handler-url URL",
-		Short: "Run replicas of a stage",
+		Short: "Run replicas of one or several stages",
 		Long: `Run a stage by calling its HTTP service, as docs/stages.md describes. Each of --slots is
 one replica, and needs a service of its own (--ports) or one that takes several batches
 at a time (--shared-service).
-For a group of fused stages, give --stage the group's name, and --member before the
-service flags of each of its stages.
+To host several stages, give --stage a name for their group, and --member before the
+service flags of each. Every slot then runs whichever of them has work.
 
 SIGTERM finishes the batches that the worker holds and then exits. A call that
 exceeds the stage's timeout is cancelled, and leaves only its own items in doubt.`,
@@ -52,21 +52,28 @@ exceeds the stage's timeout is cancelled, and leaves only its own items in doubt
 		Args: cobra.NoArgs,
 	}
 	node, services, flags := addNodeFlags(command), addServiceFlags(command), command.Flags()
-	flags.StringVar(&replica.Stage, "stage", "", "`name` of the stage or group in the chain")
+	flags.Func("stage", "`name` of the stage in the chain, or with --member a name for the group", func(name string) error {
+		if replica.Stage != "" {
+			return errors.New("it is given twice; use --member for each of several stages")
+		}
+		replica.Stage = name
+		return nil
+	})
 	addSlotsFlag(flags, &replica.Slots, "`number` of batches to run at once")
 	flags.IntVar(&replica.Cell, "cell", stage.AnyCell, "`index` of the cell to ask first, or -1 for any; the cluster decides which partition the worker serves")
 	flags.IntVar(&replica.Pool, "pool", 0, "`index` of the partition, under the silo and tiers policies")
 	flags.StringVar(&replica.Version, "version", "", "`version` of the stage's code; each has its own cost model and metrics")
+	flags.Func("member-version", "replace --version for one member: `NAME=VERSION`; repeatable",
+		func(text string) error { return addAssignment(&replica.MemberVersions, text) })
 	simulated.register(command)
 	requireFlags(command, "stage")
 	command.MarkFlagsMutuallyExclusive("handler-url", "workload")
-	command.MarkFlagsMutuallyExclusive("member", "workload")
 	command.MarkFlagsRequiredTogether("workload", "index-address")
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		if simulated.workloadPath == "" && !flags.Changed("handler-url") {
 			return errors.New("--handler-url is required")
 		}
-		simulated.hasSeed = flags.Changed("seed")
+		simulated.hasSeed, replica.Members = flags.Changed("seed"), services.members
 		return node.runNode(command.Context(), pki.RoleWorker, func(environment nodeEnvironment) error {
 			replica.ClusterDirectory, replica.DialProxy = node.clusterDirectory, environment.Dialer.Proxy
 			replica.Name, replica.Logger = environment.Name, environment.Logger

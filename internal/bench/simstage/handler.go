@@ -8,24 +8,20 @@ import (
 
 	pb "example.com/vireo/api/vireov1"
 	"example.com/vireo/internal/planning/workload"
-	"example.com/vireo/internal/sys/rawio"
 	"example.com/vireo/stage"
 )
 
 var errPoison = errors.New("poison document")
 
-// handler is one replica of a simulated stage.
+// handler is a simulated stage in one slot.
 type handler struct {
+	*slotResources
 	workload     *workload.Workload
 	stageIndex   int
 	effectMode   pb.EffectMode
 	replica      *workload.Replica
-	timer        *rawio.Timer // nil in burn mode
 	subscription *subscription
-	index        *indexClient
 	crash        func()
-
-	documents []workload.Document // reused between batches
 }
 
 func (h *handler) CheckReadiness(ctx context.Context) error {
@@ -90,7 +86,8 @@ func (h *handler) drawBatchTime(now time.Time, items []stage.Item) time.Duration
 func (h *handler) executeItems(items []stage.Item) ([]stage.Result, workload.PoisonMode) {
 	stageCount, paddedBytes := len(h.workload.Stages), h.workload.GetOutputBytes(h.stageIndex)
 	maxItemBytes := countEffectBytes(stageCount-1) + countOutputBytes(stageCount-1, paddedBytes)
-	results, storage := make([]stage.Result, len(items)), make([]byte, len(items)*maxItemBytes)
+	h.results = append(h.results[:0], make([]stage.Result, len(items))...)
+	results, storage := h.results, make([]byte, len(items)*maxItemBytes)
 	batchPoison := workload.PoisonNone
 	h.index.beginWrites()
 	for index := range items {

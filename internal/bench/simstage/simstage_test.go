@@ -49,9 +49,10 @@ func startHandler(t *testing.T, stageName string, options WorkerOptions) *handle
 	var err error
 	options.Workload, err = workload.Parse([]byte(testWorkload))
 	require.NoError(t, err)
-	handlers, err := newHandlers(stageName, &subscription{endpoint: options.Index, workerName: "w"}, options)
+	resources, err := newSlotResources(options)
 	require.NoError(t, err)
-	h := handlers[0]
+	h := newHandler(stageName, stageName, 0, options)
+	h.slotResources, h.subscription = resources, &subscription{endpoint: options.Index, workerName: "w"}
 	t.Cleanup(func() { require.NoError(t, h.close()) })
 	go h.subscription.run(t.Context())
 	require.NoError(t, h.CheckReadiness(t.Context()))

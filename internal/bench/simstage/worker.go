@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 
 	"example.com/vireo/internal/planning/workload"
 	"example.com/vireo/internal/sys/rawio"
@@ -23,68 +22,72 @@ type WorkerOptions struct {
 	Crash func()
 }
 
-// RunWorker serves the stage or group that replica names, as stage.RunSlots does.
+// RunWorker serves the stages that replica names, as stage.RunSlots does. replica.Stage must be a stage of the workload, also with members.
 func RunWorker(ctx context.Context, replica stage.Options, options WorkerOptions) error {
-	conditions := &subscription{endpoint: options.Index, workerName: replica.Name}
-	slots := make([][]*handler, max(replica.Slots, 1))
-	for slot := range slots {
-		members, err := newHandlers(replica.Stage, conditions, options)
+	w, conditions := options.Workload, &subscription{endpoint: options.Index, workerName: replica.Name}
+	for _, name := range append([]string{replica.Stage}, replica.Members...) {
+		if w.FindStage(name) < 0 {
+			return fmt.Errorf("stage %q is not in workload %q", name, w.Name)
+		}
+	}
+	slots := make([]*slotResources, max(replica.Slots, 1))
+	for index := range slots {
+		resources, err := newSlotResources(options)
 		if err != nil {
 			return err
 		}
-		slots[slot] = members
-		options.ReplicaIndex++
-	}
-	if len(slots[0]) > 1 {
-		for _, h := range slots[0] {
-			replica.Members = append(replica.Members, options.Workload.Stages[h.stageIndex].Name)
-		}
+		slots[index] = resources
 	}
 	// The subscription outlives a drain, whose batches are reported too.
 	background, stop := context.WithCancel(context.WithoutCancel(ctx))
 	defer stop()
 	go conditions.run(background)
 	err := stage.RunSlots(ctx, replica, func(name string, slot int) (stage.Handler, error) {
-		return slots[slot][slices.Index(replica.ListStages(), name)], nil
+		h := newHandler(name, replica.Stage, slot, options)
+		h.slotResources, h.subscription = slots[slot], conditions
+		return h, nil
 	})
 	if err != nil {
 		return err // a handler may still be running
 	}
 	conditions.reportTimes(0)
-	for _, members := range slots {
-		err = errors.Join(err, members[0].close())
+	for _, resources := range slots {
+		err = errors.Join(err, resources.close())
 	}
 	return err
 }
 
-// newHandlers returns a handler for each stage of a unit, for one slot. They run one at a time, and share
-// the replica's speed, timer and connections.
-func newHandlers(unitName string, conditions *subscription, options WorkerOptions) (handlers []*handler, err error) {
+// newHandler returns a handler that lacks its slotResources and subscription.
+func newHandler(stageName, nominalStageName string, slot int, options WorkerOptions) *handler {
 	w := options.Workload
-	unitIndex := w.FindStage(unitName)
-	if unitIndex < 0 {
-		return nil, fmt.Errorf("stage %q is not in workload %q", unitName, w.Name)
+	stageIndex := w.FindStage(stageName)
+	return &handler{
+		workload: w, stageIndex: stageIndex, effectMode: w.Stages[stageIndex].EffectMode(), crash: options.Crash,
+		replica: w.NewSlotReplica(stageIndex, w.FindStage(nominalStageName), options.ReplicaIndex+slot),
 	}
-	shared := handler{
-		workload:     w,
-		replica:      w.NewReplica(unitIndex, options.ReplicaIndex),
-		subscription: conditions,
-		index:        &indexClient{endpoint: options.Index},
-		crash:        options.Crash,
-	}
-	if !options.BurnsCPU {
-		shared.timer, err = rawio.NewTimer()
-	}
-	shared.stageIndex, shared.effectMode = unitIndex, w.Stages[unitIndex].EffectMode()
-	handlers = append(handlers, &shared)
-	return handlers, err
 }
 
-// close releases what the handlers of a unit share.
-func (h *handler) close() error {
-	h.index.disconnect()
-	if h.timer == nil {
+// slotResources is what the handlers of one slot share, since they run one at a time.
+type slotResources struct {
+	timer *rawio.Timer // nil in burn mode
+	index *indexClient
+	// documents and results are reused between batches.
+	documents []workload.Document
+	results   []stage.Result
+}
+
+func newSlotResources(options WorkerOptions) (_ *slotResources, err error) {
+	resources := &slotResources{index: &indexClient{endpoint: options.Index}}
+	if !options.BurnsCPU {
+		resources.timer, err = rawio.NewTimer()
+	}
+	return resources, err
+}
+
+func (r *slotResources) close() error {
+	r.index.disconnect()
+	if r.timer == nil {
 		return nil
 	}
-	return h.timer.Close()
+	return r.timer.Close()
 }

@@ -146,6 +146,9 @@ func GetContextError(ctx context.Context) error {
 	return ctx.Err()
 }
 
+// GetTimeout returns that of the member whose context is ctx.
+func GetTimeout(ctx context.Context) time.Duration { return findCall(ctx).getTimeout() }
+
 // IsAtMostOnce reports whether the batch of ctx is of such a stage.
 func IsAtMostOnce(ctx context.Context) bool {
 	call := findCall(ctx)

@@ -6,40 +6,63 @@ import (
 	"example.com/vireo/internal/protocol/wire"
 )
 
-// BatchReport counts how the attempts of one batch ended. Items that were not started or were postponed are not counted.
+// BatchReport counts how the attempts of one batch ended at one stage. Items that were not started or were postponed are not counted.
 type BatchReport struct {
+	Stage                                           string
 	Succeeded, Failed, Retryable, Deferred, InDoubt int
 	// RunTime is 0 if the batch was cut short, or may include a backoff.
 	RunTime time.Duration
 }
 
-func newBatchReport(result *wire.BatchResult, runTime time.Duration) BatchReport {
-	report := BatchReport{RunTime: runTime}
-	for _, status := range result.Statuses {
-		switch status {
-		case wire.ItemStatus_ITEM_STATUS_FAILED:
-			report.Failed++
-		case wire.ItemStatus_ITEM_STATUS_RETRYABLE:
-			report.Retryable++
-		case wire.ItemStatus_ITEM_STATUS_IN_DOUBT:
-			report.InDoubt++
-		case wire.ItemStatus_ITEM_STATUS_DEFERRED:
-			report.Deferred++
-			report.RunTime = 0
-		case wire.ItemStatus_ITEM_STATUS_UNSTARTED, wire.ItemStatus_ITEM_STATUS_POSTPONED:
-			report.RunTime = 0
-		default:
-			report.Succeeded++
+// reportBatch calls OnBatch for each member that an item has entered.
+func (s *session) reportBatch(batch *wire.Batch, result *wire.BatchResult, runTime time.Duration) {
+	for member := range batch.CountMembers() {
+		if batch.CountMembers() > 1 {
+			runTime = wire.FromMicroseconds(result.StageRunUs[member])
+		}
+		report := BatchReport{Stage: s.Hello.Stages[batch.GetMemberStage(member)].Name, RunTime: runTime}
+		hasEntered := false
+		for item, status := range result.Statuses {
+			switch lastMember := result.GetEnteredCount(item) - 1; {
+			case member < lastMember:
+				report.Succeeded++
+			case member == lastMember:
+				report.countAttempt(status)
+			default:
+				continue
+			}
+			hasEntered = true
+		}
+		if hasEntered {
+			s.OnBatch(report)
 		}
 	}
-	return report
 }
 
-// appendVersion names version in each error message of result.
-func appendVersion(result *wire.BatchResult, version string) {
-	for index := range result.Statuses {
-		if result.GetItemError(index) != nil {
-			result.Outputs[index] = []byte(wire.AppendWorkerVersion(string(result.Outputs[index]), version))
+func (report *BatchReport) countAttempt(status wire.ItemStatus) {
+	switch status {
+	case wire.ItemStatus_ITEM_STATUS_FAILED:
+		report.Failed++
+	case wire.ItemStatus_ITEM_STATUS_RETRYABLE:
+		report.Retryable++
+	case wire.ItemStatus_ITEM_STATUS_IN_DOUBT:
+		report.InDoubt++
+	case wire.ItemStatus_ITEM_STATUS_DEFERRED:
+		report.Deferred++
+		report.RunTime = 0
+	case wire.ItemStatus_ITEM_STATUS_UNSTARTED, wire.ItemStatus_ITEM_STATUS_POSTPONED:
+		report.RunTime = 0
+	default:
+		report.Succeeded++
+	}
+}
+
+// appendVersions names, in each error message of result, the version of the stage that it is from.
+func (s *session) appendVersions(batch *wire.Batch, result *wire.BatchResult) {
+	for item := range result.Statuses {
+		if result.GetItemError(item) != nil {
+			stage := s.Hello.Stages[batch.GetMemberStage(result.GetEnteredCount(item)-1)]
+			result.Outputs[item] = []byte(wire.AppendWorkerVersion(string(result.Outputs[item]), stage.Version))
 		}
 	}
 }

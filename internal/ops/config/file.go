@@ -46,7 +46,6 @@ type Stage struct {
 	MaxBatch       uint32        `yaml:"max_batch,positive"`
 	Timeout        time.Duration `yaml:"timeout,positive"`
 	MaxAttempts    uint32        `yaml:"max_attempts,positive"`
-	Group          string        `yaml:"group"`
 	Canary         *Canary       `yaml:"canary"`
 	Split          *Split        `yaml:"split"`
 	Join           *Join         `yaml:"join"`
@@ -54,6 +53,7 @@ type Stage struct {
 	IgnoresPayload bool          `yaml:"ignores_payload"`
 
 	// The remaining keys tell `vireo up` how to run the stage.
+	Group    string   `yaml:"group"`
 	Replicas int      `yaml:"replicas,positive"`
 	Slots    int      `yaml:"slots,positive"`
 	Command  []string `yaml:"command"`
@@ -145,7 +145,6 @@ func (file *File) Chain() *pb.Chain {
 			MaxBatch:       stage.MaxBatch,
 			TimeoutUs:      stage.Timeout.Microseconds(),
 			MaxAttempts:    stage.MaxAttempts,
-			Group:          stage.Group,
 			Canary:         stage.Canary.convert(),
 			Split:          stage.Split.convert(),
 			Join:           stage.Join.convert(),

@@ -84,16 +84,33 @@ func (file *File) SetSlots(slotCount int) {
 	}
 }
 
+// MergeGroups puts all stages into one group called name, which has the replicas of all present ones.
+func (file *File) MergeGroups(name string) {
+	replicaCount := 0
+	for _, group := range file.ListGroups() {
+		replicaCount += group.Replicas
+	}
+	for index := range file.Stages {
+		file.Stages[index].Group, file.Stages[index].Replicas = name, replicaCount
+	}
+}
+
 func getReplicas(stage Stage) int { return stage.Replicas }
 
 func getSlots(stage Stage) int { return stage.Slots }
 
 func (v *validator) validateWorkers(path string, file *File, stage Stage) {
+	if stage.Group != "" {
+		v.requireName(path+".group", stage.Group, map[string]bool{})
+		v.require(len(file.SelectStages([]string{stage.Group})) == 0, path+".group", "%q is the name of a stage", stage.Group)
+		hasOtherStage := slices.ContainsFunc(file.Stages, func(other Stage) bool { return other.Group == stage.Group && other.Name != stage.Name })
+		v.require(hasOtherStage, path+".group", "group %q has one stage, expected 2 or more", stage.Group)
+	}
 	replicaCount, slotCount := file.findGroupValue(stage.Group, getReplicas), file.findGroupValue(stage.Group, getSlots)
 	v.require(stage.Group == "" || stage.Replicas == replicaCount, path+".replicas",
-		"is %d, but another stage of group %q has %d; each replica runs all of them", stage.Replicas, stage.Group, replicaCount)
+		"is %d, but another stage of group %q has %d; they share their replicas", stage.Replicas, stage.Group, replicaCount)
 	v.require(stage.Group == "" || stage.Slots == slotCount, path+".slots",
-		"is %d, but another stage of group %q has %d; each slot runs all of them", stage.Slots, stage.Group, slotCount)
+		"is %d, but another stage of group %q has %d; they share their workers", stage.Slots, stage.Group, slotCount)
 	v.require(stage.Slots <= replica.MaxSlotCount, path+".slots", "is %d, expected at most %d", stage.Slots, replica.MaxSlotCount)
 }
 

@@ -21,17 +21,23 @@ func TestGroupSharesItsReplicasAndServicesGetThePreviousOutput(t *testing.T) {
 	require.Equal(t, []int{4, 4, 1}, []int{file.Stages[0].Replicas, file.Stages[1].Replicas, file.Stages[2].Replicas})
 	require.Equal(t, []string{SendAuto, SendInput}, []string{file.Stages[0].Send, file.Stages[2].Send})
 	require.Equal(t, map[string]string{"Accept": "text/plain"}, file.Stages[0].Headers)
+	require.Equal(t, []Group{{"parse", []string{"a", "b"}, 4, 1}, {"c", nil, 1, 1}, {"d", nil, 1, 1}}, file.ListGroups())
+}
 
-	unfused := file.Chain()
-	unfused.Stages[0].Group, unfused.Stages[1].Group = "", ""
-	require.ErrorContains(t, ValidateChainChange(file.Chain(), unfused), "effect and group are fixed")
+func TestAnyStagesCanShareWorkersAndRegroupLater(t *testing.T) {
+	before, err := Parse([]byte(groupedFile))
+	require.NoError(t, err)
+	after, err := Parse([]byte(strings.Replace(groupedFile, "at_most_once", "at_most_once, group: parse", 1)))
+	require.NoError(t, err)
+	require.Equal(t, []string{"a", "b", "d"}, after.ListGroups()[0].Members)
+	require.Empty(t, ListChainChanges(before.Chain(), after.Chain()))
+
+	before.MergeGroups("all")
+	require.Equal(t, []Group{{"all", []string{"a", "b", "c", "d"}, 6, 1}}, before.ListGroups())
 }
 
 func TestInvalidGroupsAndServicesNameTheLineAndTheCause(t *testing.T) {
 	for _, test := range []struct{ old, replacement, expected string }{
-		{"transactional", "idempotent", `line 4: stages[1].group: stage "b" has an external effect, so it can only be first`},
-		{"idempotent", "at_most_once", `line 3: stages[0].group: stage "a" is at_most_once`},
-		{"at_most_once", "none, group: parse", `line 6: stages[3].group: the stages of group "parse" are not adjacent`},
 		{"group: parse, replicas", "group: prase, replicas", `line 3: stages[0].group: group "parse" has one stage`},
 		{"name: c", "name: parse", `line 3: stages[0].group: "parse" is the name of a stage`},
 		{"name: a,", "name: a, replicas: 2,", `line 4: stages[1].replicas: is 4, but another stage of group "parse" has 2`},
