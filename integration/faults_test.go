@@ -47,8 +47,13 @@ func skipIfShort(t *testing.T) {
 
 func runLocal(t *testing.T, w *workload.Workload) *bench.Report {
 	t.Helper()
+	return runLayout(t, w, workload.Layout{})
+}
+
+func runLayout(t *testing.T, w *workload.Workload, layout workload.Layout) *bench.Report {
+	t.Helper()
 	// On a busy machine, a fault or the recovery from it can come after the workload's end.
-	local := bench.Local{Fleet: newFleet(w, 1), Binary: clustertest.BuildBinary(t), MaxOvertime: time.Minute}
+	local := bench.Local{Fleet: newFleet(w, 1), Layout: layout, Binary: clustertest.BuildBinary(t), MaxOvertime: time.Minute}
 	result, err := bench.RunLocal(t.Context(), bench.Options{Workload: w}, local)
 	require.NoError(t, err)
 	if len(result.Faults) != len(w.Faults) {

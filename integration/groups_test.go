@@ -17,16 +17,16 @@ import (
 	"example.com/vireo/internal/planning/workload"
 )
 
-func TestFusedStagesKeepThePromisesUnderFaults(t *testing.T) {
+func TestMachinesKeepThePromisesUnderFaults(t *testing.T) {
 	t.Parallel()
 	throttle := newFault(workload.FaultThrottle, "dispatcher:scan", 0.2, 0.5)
 	throttle.Factor = 0.5
 	w := loadWorkload(t, 4, throttle, newFault(workload.FaultKill, "worker:scan", 1, 0.5),
 		newFault(workload.FaultKill, "leader", 1.5, 0), newFault(workload.FaultKill, "worker:index", 2.5, 0))
-	// The poison stage follows an external effect in its group.
+	// The poison stage follows an external effect on its machine.
 	w.Stages[2].Effect, w.Stages[3].Effect, w.Streams[1].Poison.Stage = "idempotent", "transactional", "index"
 	w.Stages[0].OutputBytes, w.Stages[3].OutputBytes = new(4096), new(0)
-	result := runLocal(t, w)
+	result := runLayout(t, w, workload.Layout{SlotCount: 2, HostsAllStages: true})
 	requirePromisesKept(t, result)
 	require.Positive(t, result.FailureCodes["stage_error"])
 }

@@ -43,7 +43,7 @@ type failureFlags struct {
 func addFailureFlags(command *cobra.Command, connection *clientFlags, generationUsage string) *failureFlags {
 	selection, flags := &failureFlags{connection: connection}, command.Flags()
 	flags.StringVar(&selection.filter.Stream, "stream", "", "`name` of a stream with keep_failed")
-	flags.StringVar(&selection.filter.Stage, "stage", "", "only failures at the stage or group with this `name`")
+	flags.StringVar(&selection.filter.Stage, "stage", "", "only failures at the stage with this `name`")
 	flags.StringVar(&selection.filter.ErrorCode, "error-code", "", "only failures with this `code`, such as stage_error")
 	flags.StringVar(&selection.filter.WorkerVersion, "worker-version", "", "only failures at workers of this `version`")
 	flags.StringVar(&selection.since, "since", "", "only failures from this `time` on: a duration before now (30m), a local time of today (18:20) or RFC 3339")

@@ -15,12 +15,12 @@ func newStageCommand() *cobra.Command {
 	command := newGroupCommand("stage", "Hold a stage, so that requests wait before it, or release it")
 	connection := addClientFlags(command, true)
 	hold := newStageHoldCommand(connection, (*client.Client).HoldStage, "Stage %q is held. Its running batches finish, and no other starts.\n")
-	hold.Use, hold.Short = "hold STAGE", "Make requests wait before a stage or a group"
-	hold.Long = "Make requests wait before a stage or a group, as while its workers are replaced. The hold lasts until\n" +
+	hold.Use, hold.Short = "hold STAGE", "Make requests wait before a stage"
+	hold.Long = "Make requests wait before a stage, as while its workers are replaced. The hold lasts until\n" +
 		"\"vireo stage release\". Deadlines keep running, and new requests are refused once the wait would exceed theirs."
 	hold.Example = "  vireo stage hold classify --cluster ./data"
 	release := newStageHoldCommand(connection, (*client.Client).ReleaseStage, "Stage %q is released.\n")
-	release.Use, release.Short = "release STAGE", "Let a held stage or group run again"
+	release.Use, release.Short = "release STAGE", "Let a held stage run again"
 	release.Example = "  vireo stage release classify --cluster ./data"
 	command.AddCommand(hold, release)
 	return command

@@ -2,7 +2,7 @@
 stages:
   - name: extract
     effect: none
-    # One worker runs both stages, so the extracted text never crosses the network.
+    # One worker runs both stages, so a batch passes from one to the other without a network trip.
     group: clean
     replicas: 4
     # Each document starts a process, so a batch saves little.

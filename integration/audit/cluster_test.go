@@ -73,7 +73,7 @@ type setup struct {
 	hasAborts bool
 	// keepsFailures gives each stream keep_failed and an outcome feed.
 	keepsFailures bool
-	// groupSize is the number of stages, from the first on, that are fused as groupName.
+	// groupSize is the number of stages, from the first on, that share their workers as groupName.
 	groupSize int
 	// binary is the path of vireo, or "" for a build of the current source.
 	binary string

@@ -21,7 +21,7 @@ import (
 )
 
 const (
-	groupName = "fused"
+	groupName = "shared"
 	// repeatPrefix begins the keys that are retried with repeat_at_most_once.
 	repeatPrefix = "repeat/"
 	// maxRetriedGeneration is the last generation that the operators retry.
@@ -167,7 +167,7 @@ func runOperator(ctx context.Context, random *rand.Rand, retry func(*pb.RetryFai
 
 // holdStages ends with every stage released.
 func (h *harness) holdStages(ctx context.Context, admin *client.Client, random *rand.Rand) {
-	names := append(formatStageNames(listIndexes(chainLength)[h.setup.groupSize:]), groupName)
+	names := formatStageNames(listIndexes(chainLength))
 	for ; ctx.Err() == nil; time.Sleep(2 * minFaultTime) {
 		name := drawElement(random, names...)
 		err := admin.HoldStage(h.newTimeoutContext(), name)

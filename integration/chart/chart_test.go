@@ -64,6 +64,22 @@ func TestOnlyALocalBatchServiceGetsTheHandlerToken(t *testing.T) {
 	require.Contains(t, objects["Deployment/vireo-worker-redact"], "key: node.pem", "a Go stage gets only some keys of the Secret")
 }
 
+func TestOnePodHostsTheServicesOfAGroup(t *testing.T) {
+	objects := renderObjects(t, `
+stages: [{name: a, effect: none, group: all}, {name: b, effect: none, group: all}, {name: c, effect: none, group: all}]
+workers:
+  all:
+    {slots: 2, maxReplicas: 9, handlerURL: "http://127.0.0.1:$PORT/$MEMBER", container: {image: common},
+     members: {b: {container: {image: other}, protocol: document, version: v7}}}`)
+	deployment := objects["Deployment/vireo-worker-all"]
+	require.Regexp(t, `(?s)--member=a\s+- --handler-url=\S+/a\s+- --ports=8000,8001\s+- --handler-token-file\S+\s+`+
+		`- --member=b\s+- --member-version=b=v7\s+- --handler-url=\S+/b\s+- --ports=8004,8005\s+- --protocol=document.*--member=c.*--ports=8000,8001`, deployment)
+	require.Equal(t, []int{2, 2, 2}, []int{
+		strings.Count(deployment, "image: common"), strings.Count(deployment, "image: other"), strings.Count(deployment, "VIREO_HANDLER_TOKEN_FILE"),
+	})
+	require.Regexp(t, `operator: In\s+values:\s+- a\s+- b\s+- c`, objects["HorizontalPodAutoscaler/vireo-worker-all"])
+}
+
 // relabelRule is a rule of Prometheus or of its operator.
 type relabelRule struct {
 	SourceLabels         []string `yaml:"source_labels"`
@@ -143,6 +159,7 @@ func TestValuesThatCannotWorkAreRefused(t *testing.T) {
 	for values, expected := range map[string]string{
 		"gateway: {podLabels: {app.kubernetes.io/name: x}}":                                      "podLabels cannot set",
 		"workers: {redact: {protocol: document}}":                                                "need a handlerURL",
+		"workers: {uppercase: {members: {x: {}}}}":                                               "x, which is not a stage with group uppercase",
 		"workers: {uppercase: {send: input}}":                                                    "needs the protocol document or inference",
 		"workers: {x: {handlerURL: 'http://localhost:1/'}}":                                      "container.image is required",
 		"{streams: [{name: s, route: [uppercase]}], workers: {uppercase: {protocol: document}}}": "send: payload",

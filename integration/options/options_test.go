@@ -15,6 +15,7 @@ import (
 
 	pb "example.com/vireo/api/vireov1"
 	"example.com/vireo/client"
+	"example.com/vireo/internal/ops/localcluster"
 	"example.com/vireo/internal/protocol/optionheader"
 	"example.com/vireo/internal/sys/testwait"
 )
@@ -187,7 +188,7 @@ streams:
 `
 	const requestCount = 240
 	c := startCluster(t, fmt.Sprintf(file, ""))
-	_, err := c.AddWorker(0, 0, 0, "v2")
+	_, err := c.StartWorker(localcluster.Worker{SlotCount: 1, Stage: "both", Members: []string{"first", "second"}}, "v2")
 	require.NoError(t, err)
 	testwait.Until(t, "the canary has a worker", func() bool {
 		status, err := c.admin.Admin().GetStatus(c.newContext(), &pb.GetStatusRequest{})
@@ -198,14 +199,14 @@ streams:
 		c.submit(client.Request{Stream: "plain"})
 	}
 	warmUpCount := len(c.listBatches("second"))
-	require.NoError(t, c.admin.HoldStage(c.newContext(), "both"))
+	require.NoError(t, c.admin.HoldStage(c.newContext(), "first"))
 	streams := []string{"mail", "plain"}
 	for index := range requestCount {
 		given := []options{{"language": "deu"}, {"language": "eng"}, {"other": strconv.Itoa(index)}}[index%3]
 		c.accept(client.Request{Stream: streams[index%2], Key: strconv.Itoa(index), Options: given})
 	}
 	c.runCommand(c.AdminToken, 0, "config", "apply", c.writeFile(fmt.Sprintf(file, "language")))
-	require.NoError(t, c.admin.ReleaseStage(c.newContext(), "both"))
+	require.NoError(t, c.admin.ReleaseStage(c.newContext(), "first"))
 	for index := range requestCount {
 		require.Equal(t, client.StatusSucceeded, c.waitForOutcome(streams[index%2], strconv.Itoa(index)).Status)
 	}

@@ -1,4 +1,4 @@
-"""Several Python stages in one process, as a fused group."""
+"""Several Python stages in one process, as a group."""
 
 import asyncio
 import json

@@ -107,6 +107,8 @@ workers: {}
 workerDefaults:
   # The stage or group. Empty means the entry's key.
   stage: ""
+  # In a group, by stage: its own version, container, handlerURL, protocol, send, headers, sharedService or args.
+  members: {}
   # Each version has its own cost model. Empty means the image and a hash of the container.
   version: ""
   # The team's container, as in a pod spec, without a name. Required unless handlerURL is outside the pod.

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"log"
 	"net/http"
+	"regexp"
 	"strings"
 	"time"
 
@@ -16,6 +17,9 @@ import (
 )
 
 const groupVersion = "external.metrics.k8s.io/v1beta1"
+
+// requirementPattern matches "name=value" and "name in (value,value)".
+var requirementPattern = regexp.MustCompile(`(\w+)(?:=([^,]*)| in \(([^)]*)\))`)
 
 type adapter struct{ prometheus.API }
 
@@ -27,11 +31,11 @@ func serveDiscovery(writer http.ResponseWriter, _ *http.Request) {
 
 func (a adapter) serveMetric(writer http.ResponseWriter, request *http.Request) {
 	matchers := []string{fmt.Sprintf("namespace=%q", request.PathValue("namespace"))}
-	for requirement := range strings.SplitSeq(request.FormValue("labelSelector"), ",") {
-		name, value, _ := strings.Cut(requirement, "=")
-		matchers = append(matchers, fmt.Sprintf("%s=%q", name, value))
+	for _, requirement := range requirementPattern.FindAllStringSubmatch(request.FormValue("labelSelector"), -1) {
+		matchers = append(matchers, fmt.Sprintf("%s=~%q", requirement[1], requirement[2]+strings.ReplaceAll(requirement[3], ",", "|")))
 	}
-	result, _, _, err := a.Query(request.Context(), fmt.Sprintf("max(%s{%s})", request.PathValue("metric"), strings.Join(matchers, ",")), time.Now())
+	query := fmt.Sprintf("sum(max by (stage) (%s{%s}))", request.PathValue("metric"), strings.Join(matchers, ","))
+	result, _, _, err := a.Query(request.Context(), query, time.Now())
 	samples, _ := result.(model.Vector)
 	if len(samples) != 1 {
 		http.Error(writer, fmt.Sprintf("%d samples, expected 1; error: %v", len(samples), err), http.StatusNotFound)

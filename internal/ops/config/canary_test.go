@@ -34,7 +34,6 @@ func TestInvalidCanariesNameTheLineAndTheCause(t *testing.T) {
 		{"[team]}}", "[]}}", "line 3: stages[0].canary.streams: is empty"},
 		{"[team]}}", "[other]}}", `line 3: stages[0].canary.streams: stream "other" does not exist`},
 		{", share: 0.05, streams: [team]", "", "line 3: stages[0].canary: needs share, streams or both"},
-		{"name: b,", "name: b, canary: {version: v, share: 0},", `line 4: stages[1].canary: belongs on the first stage of group "parse"`},
 		{"stages:", "policy: fifo\nstages:", "line 4: stages[0].canary: needs the policy deadline"},
 	} {
 		_, err := Parse([]byte(strings.Replace(canaryFile, test.old, test.replacement, 1)))

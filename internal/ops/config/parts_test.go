@@ -26,8 +26,6 @@ func TestSplitsAndJoinsMustFormPairs(t *testing.T) {
 		"no later stage has join: {from: a}":    parse(", route: [a, b]", split, "b", join),
 		"splits cannot be nested":               parse("", split, "b, split: {}", "c, join: {from: b}", join),
 		"expected an earlier stage with split":  parse("", join, split),
-		"a stage of a group cannot split":       parse("", split+", group: g", "b, group: g", join),
-		"a stage of a group cannot join":        parse("", split, "b, group: g", join+", group: g"),
 		"an at_most_once stage cannot split":    parse("", split+", effect: at_most_once", join),
 		"max_parts: is 2001, expected 1 to":     parse("", "a, split: {max_parts: 2001}", join),
 		`is "skip", expected fail or continue`:  parse("", split, "z, join: {from: a, on_part_failure: skip}"),

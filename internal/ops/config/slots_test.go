@@ -15,7 +15,7 @@ func TestSlotsApplyToAWholeGroupAndGiveTheDefaultReplicas(t *testing.T) {
 	require.Equal(t, []int{4, 4}, []int{file.Stages[0].Slots, file.Stages[0].Replicas})
 
 	_, err = parse(", slots: 2", ", slots: 4")
-	require.ErrorContains(t, err, "each slot runs all of them")
+	require.ErrorContains(t, err, "they share their workers")
 	_, err = parse(", slots: 257", "")
 	require.ErrorContains(t, err, "expected at most 256")
 }

@@ -171,7 +171,9 @@ func (cluster *Cluster) checkCell(cell int, status *pb.CellStatus, otherPartitio
 	}
 	expectedCounts := map[string]uint32{}
 	for _, node := range cluster.listExpectedNodes(RoleWorker) {
-		expectedCounts[node.Stage] += uint32(node.SlotCount)
+		for _, name := range node.listStages() {
+			expectedCounts[name] += uint32(node.SlotCount)
+		}
 	}
 	for index, stage := range timeline.MergeStages(append([]*pb.CellStatus{status}, otherPartitions...)) {
 		expected := expectedCounts[stage.GetName()]

@@ -107,7 +107,7 @@ class AsyncClient:
         return report
 
     async def hold_stage(self, stage: str) -> None:
-        """Make requests wait before a stage or a group. It needs an admin token."""
+        """Make requests wait before a stage. It needs an admin token."""
         await self._run_call(create_hold_call(self._gateways, stage, is_held=True))
 
     async def release_stage(self, stage: str) -> None:

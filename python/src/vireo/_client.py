@@ -89,7 +89,7 @@ class Client:
         return report
 
     def hold_stage(self, stage: str) -> None:
-        """Make requests wait before a stage or a group. It needs an admin token."""
+        """Make requests wait before a stage. It needs an admin token."""
         self._run_call(create_hold_call(self._gateways, stage, is_held=True))
 
     def release_stage(self, stage: str) -> None:

@@ -98,7 +98,7 @@ class Result(msgspec.Struct, frozen=True):
     final: bool = False
     """Make output the request's result, and skip the later stages."""
     skip_to: str = ""
-    """A later stage or group; the request passes over the stages before it."""
+    """A later stage; the request passes over the stages before it."""
     parts: Sequence[Part] = ()
     """Split the request into these, unless there are none. The join gets output as its input."""
 
@@ -408,7 +408,7 @@ def create_app(
 ) -> web.Application:
     """Return an application that answers batches and readiness checks.
 
-    One handler answers on every path. A mapping serves several stages, such as a fused group,
+    One handler answers on every path. A mapping serves the several stages of one worker,
     each on the path /NAME.
 
     A plain function runs in a thread, so readiness checks are answered meanwhile. The process

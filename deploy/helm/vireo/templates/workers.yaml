@@ -1,36 +1,36 @@
 {{- range $key, $overrides := .Values.workers }}
 {{- $worker := mergeOverwrite (deepCopy $.Values.workerDefaults) $overrides }}
 {{- $_ := set $worker "stage" ($worker.stage | default $key) }}
-{{- $isRemote := and $worker.handlerURL (not (regexMatch `^https?://([^/?#@]*@)?(localhost|127(\.\d+){3}|\[::1\])(:(\d+|\$PORT))?(/|$)` $worker.handlerURL)) }}
-{{- $version := printf "url-%s" (sha256sum $worker.handlerURL | trunc 8) }}
-{{- if or $worker.container (not $isRemote) }}
-{{- $image := required (printf "workers.%s.container.image is required" $key) $worker.container.image }}
-{{- $version = printf "%s-%s" (base $image | trunc 50) (toJson $worker.container | sha256sum | trunc 8) }}
-{{- end }}
-{{- if and (not $worker.handlerURL) (or $worker.protocol $worker.send $worker.headers) }}
-{{- fail (printf "workers.%s has protocol, send or headers, which need a handlerURL" $key) }}
-{{- end }}
-{{- $_ := set $worker "ports" list }}
-{{- if contains "$PORT" $worker.handlerURL }}
-{{- if $isRemote }}
-{{- fail (printf "workers.%s.handlerURL uses $PORT, which needs a loopback host" $key) }}
-{{- end }}
-{{- $_ := untilStep 8000 (add 8000 $worker.slots | int) 1 | set $worker "ports" }}
-{{- else if $isRemote }}
-{{- $_ := set $worker "sharedService" true }}
-{{- else if and $worker.handlerURL (gt (int $worker.slots) 1) (not $worker.sharedService) }}
-{{- fail (printf "workers.%s has several slots and one container; put $PORT in handlerURL for a container per slot, or set sharedService" $key) }}
-{{- end }}
-{{- /* The handler token opens every stage, so only a service in this pod that speaks the batch protocol gets it. */}}
-{{- $isBatch := printf "--protocol=%s %s" $worker.protocol (join " " $worker.args) | regexMatch "--protocol[= ](document|inference)" | not }}
-{{- $_ := set $worker "usesToken" (and $worker.handlerURL $isBatch (not $isRemote)) }}
-{{- $_ := set $worker "version" ($worker.version | default $version) }}
-{{- $_ := set $worker "members" list }}
+{{- $_ := set $worker "memberNames" list }}
 {{- range $.Values.stages }}
 {{- if eq (.group | default "") $worker.stage }}
-{{- $_ := append $worker.members .name | set $worker "members" }}
+{{- $_ := append $worker.memberNames .name | set $worker "memberNames" }}
 {{- end }}
 {{- end }}
+{{- range $name, $_ := $worker.members }}
+{{- if not (has $name $worker.memberNames) }}
+{{- fail (printf "workers.%s.members has %s, which is not a stage with group %s" $key $name $worker.stage) }}
+{{- end }}
+{{- end }}
+{{- /* A service is the handler of one stage. The members without a container of their own share that of the worker. */}}
+{{- $services := list }}
+{{- range $index, $name := $worker.memberNames | default (list "") }}
+{{- $own := get ($worker.members | default dict) $name | default dict }}
+{{- $service := merge (deepCopy $own) (omit $worker "members" "container" "version" | deepCopy) }}
+{{- $_ := set $service "name" $name }}
+{{- $_ := set $service "path" (empty $own | ternary (printf "workers.%s" $key) (printf "workers.%s.members.%s" $key $name)) }}
+{{- $_ := set $service "container" ($own.container | default $worker.container | default dict) }}
+{{- $_ := set $service "containerName" (empty $own.container | ternary "stage" (printf "stage%d" $index)) }}
+{{- $_ := set $service "firstPort" (empty $own.container | ternary 0 (mul (add1 $index) $worker.slots) | add 8000) }}
+{{- $_ := set $service "version" ($own.version | default $worker.version) }}
+{{- if and $worker.members (not $service.handlerURL) }}
+{{- fail (printf "workers.%s has members, so stage %s needs a handlerURL" $key $name) }}
+{{- end }}
+{{- $_ := include "vireo.completeService" $service }}
+{{- $services = append $services $service }}
+{{- end }}
+{{- $_ := set $worker "services" $services }}
+{{- $_ := set $worker "version" (first $services).version }}
 {{- $name := printf "%s-worker-%s" $.Release.Name $key }}
 {{- $labels := printf "%s\nvireo/worker: %q" (include "vireo.labels" (list $ "worker")) $key }}
 ---
@@ -71,7 +71,13 @@ spec:
         metric:
           name: vireo_stage_desired_replicas
           selector:
+            {{- if $worker.memberNames }}
+            # The autoscaler adds the values of these stages.
+            matchLabels: {release: {{ quote $.Release.Name }}}
+            matchExpressions: [{key: stage, operator: In, values: {{ toJson $worker.memberNames }}}]
+            {{- else }}
             matchLabels: {release: {{ quote $.Release.Name }}, stage: {{ quote $worker.stage }}}
+            {{- end }}
         target: {type: AverageValue, averageValue: {{ quote $worker.slots }}}
   behavior:
     scaleUp:
@@ -85,33 +91,76 @@ spec:
 {{- end }}
 {{- end }}
 
+{{/* Checks a service, and sets its version, ports, sharedService and usesToken. */}}
+{{- define "vireo.completeService" }}
+{{- $isRemote := and .handlerURL (not (regexMatch `^https?://([^/?#@]*@)?(localhost|127(\.\d+){3}|\[::1\])(:(\d+|\$PORT))?(/|$)` .handlerURL)) }}
+{{- $version := printf "url-%s" (sha256sum .handlerURL | trunc 8) }}
+{{- if or .container (not $isRemote) }}
+{{- $image := required (printf "%s.container.image is required" .path) .container.image }}
+{{- $version = printf "%s-%s" (base $image | trunc 50) (toJson .container | sha256sum | trunc 8) }}
+{{- end }}
+{{- $_ := set . "version" (.version | default $version) }}
+{{- if and (not .handlerURL) (or .protocol .send .headers) }}
+{{- fail (printf "%s has protocol, send or headers, which need a handlerURL" .path) }}
+{{- end }}
+{{- $_ := set . "ports" list }}
+{{- if contains "$PORT" .handlerURL }}
+{{- if $isRemote }}
+{{- fail (printf "%s.handlerURL uses $PORT, which needs a loopback host" .path) }}
+{{- end }}
+{{- $_ := untilStep (int .firstPort) (add .firstPort .slots | int) 1 | set . "ports" }}
+{{- else if $isRemote }}
+{{- $_ := set . "sharedService" true }}
+{{- else if and .handlerURL (gt (int .slots) 1) (not .sharedService) }}
+{{- fail (printf "%s has several slots and one container; put $PORT in handlerURL for a container per slot, or set sharedService" .path) }}
+{{- end }}
+{{- /* The handler token opens every stage, so only a service in this pod that speaks the batch protocol gets it. */}}
+{{- $isBatch := printf "--protocol=%s %s" .protocol (join " " .args) | regexMatch "--protocol[= ](document|inference)" | not }}
+{{- $_ := set . "usesToken" (and .handlerURL $isBatch (not $isRemote) | empty | not) }}
+{{- end }}
+
+{{/* A team's container as JSON. Takes (SERVICE WIRING). */}}
+{{- define "vireo.teamContainer" }}
+{{- $service := index . 0 }}
+{{- $security := dict "allowPrivilegeEscalation" false "capabilities" (dict "drop" (list "ALL")) }}
+{{- $container := mergeOverwrite (dict "name" $service.containerName "securityContext" $security) (deepCopy $service.container) }}
+{{- range $field, $entries := index . 1 | fromYaml }}
+{{- $_ := get $container $field | default list | concat $entries | set $container $field }}
+{{- end }}
+{{- toJson $container }}
+{{- end }}
+
 {{- define "vireo.workerPod" }}
 {{- $worker := index . 1 }}
 {{- $labels := index . 2 }}
 {{- $ := index . 0 }}
-{{- $security := dict "allowPrivilegeEscalation" false "capabilities" (dict "drop" (list "ALL")) }}
-{{- $container := mergeOverwrite (dict "name" "stage" "securityContext" $security) (deepCopy $worker.container) }}
-{{- $wiring := dict }}
-{{- if not $worker.handlerURL }}
-{{- $wiring = include "vireo.goStageWiring" $worker | fromYaml }}
-{{- else if $worker.usesToken }}
-{{- $wiring = include "vireo.handlerWiring" $worker | fromYaml }}
+{{- $isGoStage := empty (first $worker.services).handlerURL }}
+{{- $usesToken := false }}
+{{- $isShared := false }}
+{{- /* One service stands for each container: one that uses the token, if any does. */}}
+{{- $sidecars := dict }}
+{{- range $worker.services }}
+{{- $usesToken = or $usesToken .usesToken }}
+{{- $isShared = or $isShared .sharedService }}
+{{- if and .container (or .usesToken (not (hasKey $sidecars .containerName))) }}
+{{- $_ := set $sidecars .containerName . }}
 {{- end }}
-{{- range $field, $entries := $wiring }}
-{{- $_ := get $container $field | default list | concat $entries | set $container $field }}
-{{- end }}
+{{- end -}}
 terminationGracePeriodSeconds: {{ $worker.terminationGracePeriodSeconds }}
 {{ include "vireo.spread" $labels }}
-{{- if $worker.handlerURL }}
-{{- if $worker.container }}
+{{- if not $isGoStage }}
+{{- if $sidecars }}
 # A sidecar is stopped after the other containers, so the worker drains first.
 initContainers:
+  {{- range $service := $sidecars }}
+  {{- $container := list $service ($service.usesToken | ternary (include "vireo.handlerWiring" $service) "{}") | include "vireo.teamContainer" | fromJson }}
   {{- $_ := set $container "restartPolicy" "Always" }}
-  {{- range $slot, $port := $worker.ports }}
+  {{- range $slot, $port := $service.ports }}
   {{- $copy := set (deepCopy $container) "name" (printf "%s-%d" $container.name $slot) }}
   - {{ $copy.env | default list | concat (list (dict "name" "PORT" "value" (toString $port))) | set $copy "env" | toJson }}
   {{- else }}
   - {{ toJson $container }}
+  {{- end }}
   {{- end }}
 {{- end }}
 containers:
@@ -122,30 +171,33 @@ containers:
       - {{ printf "--stage=%s" $worker.stage | quote }}
       - {{ printf "--version=%s" $worker.version | quote }}
       - --slots={{ $worker.slots }}
-      {{- if $worker.sharedService }}
+      {{- if $isShared }}
       - --shared-service
       {{- end }}
-      {{- range $member := $worker.members | default (list "") }}
-      {{- with $member }}
+      {{- range $service := $worker.services }}
+      {{- with .name }}
       - {{ printf "--member=%s" . | quote }}
       {{- end }}
-      - {{ replace "$MEMBER" $member $worker.handlerURL | printf "--handler-url=%s" | quote }}
-      {{- with $worker.ports }}
+      {{- if ne .version $worker.version }}
+      - {{ printf "--member-version=%s=%s" .name .version | quote }}
+      {{- end }}
+      - {{ replace "$MEMBER" .name .handlerURL | printf "--handler-url=%s" | quote }}
+      {{- with .ports }}
       - --ports={{ join "," . }}
       {{- end }}
-      {{- if $worker.usesToken }}
+      {{- if .usesToken }}
       - --handler-token-file=/etc/vireo/worker/handler.token
       {{- end }}
-      {{- if has $worker.protocol (list "document" "inference") }}
-      - --protocol={{ $worker.protocol }}
-      - --send={{ include "vireo.send" (list $ ($member | default $worker.stage) $worker.send) }}
-      {{- else if $worker.send }}
-      {{- fail (printf "the workers of %s have send, which needs the protocol document or inference" $worker.stage) }}
+      {{- if has .protocol (list "document" "inference") }}
+      - --protocol={{ .protocol }}
+      - --send={{ include "vireo.send" (list $ (.name | default $worker.stage) .send) }}
+      {{- else if .send }}
+      {{- fail (printf "the workers of %s have send, which needs the protocol document or inference" (.name | default $worker.stage)) }}
       {{- end }}
-      {{- range $name, $value := $worker.headers }}
+      {{- range $name, $value := .headers }}
       - {{ printf "--header=%s: %s" $name $value | quote }}
       {{- end }}
-      {{- range $worker.args }}
+      {{- range .args }}
       - {{ quote . }}
       {{- end }}
       {{- end }}
@@ -154,18 +206,18 @@ containers:
     resources: {{ toJson $worker.resources }}
     volumeMounts: [{name: worker-credentials, mountPath: /etc/vireo/worker}]
 {{- else }}
-containers: [{{ toJson $container }}]
+containers: [{{ include "vireo.teamContainer" (list (first $worker.services) (include "vireo.goStageWiring" $worker)) }}]
 {{- end }}
 volumes:
   - name: worker-credentials
     secret:
       secretName: {{ $.Release.Name }}-worker
       defaultMode: 0440
-      {{- if not $worker.handlerURL }}
+      {{- if $isGoStage }}
       # A team's program gets neither the handler token nor the metrics token.
       items: [{key: node.pem, path: node.pem}, {key: topology.json, path: topology.json}]
       {{- end }}
-  {{- if $worker.usesToken }}
+  {{- if $usesToken }}
   - name: handler-token
     secret:
       secretName: {{ $.Release.Name }}-worker
@@ -194,7 +246,7 @@ env:
   - {name: VIREO_CLUSTER_DIR, value: /etc/vireo/worker}
   - {name: VIREO_NAME, valueFrom: {fieldRef: {fieldPath: metadata.name}}}
   - {name: VIREO_STAGE, value: {{ quote .stage }}}
-  - {name: VIREO_MEMBERS, value: {{ join "," .members | quote }}}
+  - {name: VIREO_MEMBERS, value: {{ join "," .memberNames | quote }}}
   - {name: VIREO_SLOTS, value: {{ quote .slots }}}
   - {name: VIREO_VERSION, value: {{ quote .version }}}
   {{- range .env }}
