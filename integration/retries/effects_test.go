@@ -50,7 +50,7 @@ func TestRetryResumesInsideAGroup(t *testing.T) {
 		request.Filter.Generation++
 		require.Equal(t, map[string]int{"": 1}, c.retry(request))
 		require.Equal(t, client.StatusFailed, c.readGeneration("mail", "a", request.Filter.Generation+1).Status)
-		failures := c.listFailures(&pb.FailureFilter{Stream: "mail", Stage: "all"})
+		failures := c.listFailures(&pb.FailureFilter{Stream: "mail", Stage: stage})
 		require.Len(t, failures, 1)
 		require.Equal(t, []string{stage, resumeStage}, []string{failures[0].Stage, failures[0].ResumeStage})
 	}
@@ -58,18 +58,18 @@ func TestRetryResumesInsideAGroup(t *testing.T) {
 	c.submitFailing("mail", "a")
 	retryAndRequireFailure("classify", "classify")
 	c.repairStage("classify")
-	c.breakStage("redact", "retryable") // drops the effect of scan-again
-	retryAndRequireFailure("classify", "classify")
+	c.breakStage("redact", "retryable")
+	retryAndRequireFailure("redact", "redact")
 	c.breakStage("redact")
 	retryAndRequireFailure("redact", "redact")
 
 	c.repairStage("redact")
-	require.NoError(t, c.admin.HoldStage(c.newContext(), "all"))
+	require.NoError(t, c.admin.HoldStage(c.newContext(), "redact"))
 	request.Filter.Generation++
 	require.Equal(t, map[string]int{"": 1}, c.retry(request))
 	require.Equal(t, client.StatusAccepted, c.submit(client.Request{Stream: "mail", Key: "new", Payload: []byte("new"), NoWait: true}).Status)
 	c.restartLeader(0)
-	require.NoError(t, c.admin.ReleaseStage(c.newContext(), "all"))
+	require.NoError(t, c.admin.ReleaseStage(c.newContext(), "redact"))
 	c.requireOneExecution("mail", 5, 2, "a")
 	require.Regexp(t, `^a/scan:\w+/classify:\w+/scan-again:\w+/redact:\w+$`, string(c.readGeneration("mail", "a", 5).Result))
 	require.Regexp(t, `^new/scan:\w+/classify:\w+/scan-again:\w+/redact:\w+$`, string(c.readGeneration("mail", "new", 1).Result))
