@@ -25,11 +25,7 @@ func (r *BatchResult) FindForbiddenEffect(item int, isTransactional []bool) int 
 // is that of the whole batch, and itemCounts comes from CountMemberItems.
 func (i *Item) Advance(result *BatchResult, index int, timing *pb.StageTiming, isTransactional []bool, itemCounts []uint32) {
 	enteredCount := result.GetEnteredCount(index)
-	for member, id := range i.Route[:enteredCount] {
-		if effect := result.GetEffect(index, member); len(effect) > 0 && isTransactional[member] {
-			i.Effects = append(i.Effects, &StageEffect{Stage: id, Data: effect})
-		}
-	}
+	i.appendEffects(result, index, isTransactional[:enteredCount])
 	// The room for the rest of the route saves an allocation at each later stage.
 	lowerTimings := slices.Grow(resizeTimings(i.Timings, i.Route[0]), len(i.Route)*timingFieldCount)
 	if itemCounts == nil {
@@ -44,6 +40,24 @@ func (i *Item) Advance(result *BatchResult, index int, timing *pb.StageTiming, i
 		}
 	}
 	i.Input, i.Route, i.Step = result.Outputs[index], i.Route[enteredCount:], i.Step+uint32(enteredCount)
+}
+
+// appendEffects takes two allocations for the effects of all members.
+func (i *Item) appendEffects(result *BatchResult, index int, isTransactional []bool) {
+	count := 0
+	for member, mayHaveEffect := range isTransactional {
+		if mayHaveEffect && len(result.GetEffect(index, member)) > 0 {
+			count++
+		}
+	}
+	added := make([]StageEffect, count)
+	i.Effects = slices.Grow(i.Effects, count)
+	for member, mayHaveEffect := range isTransactional {
+		if data := result.GetEffect(index, member); mayHaveEffect && len(data) > 0 {
+			added[0].Stage, added[0].Data = i.Route[member], data
+			i.Effects, added = append(i.Effects, &added[0]), added[1:]
+		}
+	}
 }
 
 // TakeForwardings removes the forwardings from b. It returns none if result cannot be forwarded.
