@@ -269,7 +269,7 @@ func (d *Dispatcher) deliver(now time.Duration, item *wire.Item) {
 }
 
 func (d *Dispatcher) flushOutboxes(now time.Duration) (wakeAt time.Duration) {
-	interval := computeTransferInterval(d.findLeastRoundTrip(now))
+	interval := computeTransferInterval(d.findLeastRoundTrip(now), max(int(d.countHeardCells(now)), 1))
 	wakeAt, local := d.router.flush(now, interval, d)
 	for _, box := range local {
 		if d.isCutOffFromWorkers(d.findPool(box.stage)) {
@@ -283,6 +283,7 @@ func (d *Dispatcher) flushOutboxes(now time.Duration) (wakeAt time.Duration) {
 		wakeAt = min(wakeAt, d.returnBlockedItems(now, box))
 	}
 	for _, cell := range d.cells {
+		cell.reports.joinMessages(d.pending.Sends)
 		selectLink := func([]*wire.Item) LinkID { return cell.link }
 		wakeAt = min(wakeAt, cell.reports.flush(now, interval, selectLink, func(link LinkID, transfer *wire.Transfer) {
 			d.send(link, &wire.DispatchMessage{Term: cell.term, Transfer: transfer})

@@ -47,6 +47,9 @@ func (d *Dispatcher) startBatch(now time.Duration, stage *hostedStage, scheduled
 	session := getSession(scheduled.Worker)
 	started := &batch{id: d.lastBatchID, session: session, scheduled: scheduled}
 	scheduled.Owner, session.batches = started, append(session.batches, started)
+	for index := range scheduled.Items {
+		getItem(scheduled.Items[index].Request).batchCount++
+	}
 	if d.mayAbortVisits() {
 		d.abortBatchVisits(now, started)
 	}
@@ -198,6 +201,7 @@ func (d *Dispatcher) handleResult(now time.Duration, b *batch, result *wire.Batc
 	if result.BackoffUs > 0 {
 		stage.scheduler.PauseWorker(now, b.scheduled, wire.FromMicroseconds(result.BackoffUs), b.listDeferredRequests(result))
 	}
+	stage.releaseVisits(b, result)
 }
 
 // copyWork makes target a work item like source, and returns it. The caller may modify

@@ -57,6 +57,8 @@ type hostedStage struct {
 	// items holds the queued and running requests, and outputBytes sums their CountOutputBytes.
 	items       hashindex.Index[itemKey, item]
 	outputBytes int
+	// spareVisits are zero. They are freed when the stage has no item.
+	spareVisits []*item
 	// outputQueues is the Dispatcher's.
 	outputQueues queueSizes
 	// awaitingIntent holds the at_most_once batches that have not been sent, oldest first.
@@ -83,6 +85,8 @@ type item struct {
 	entry       hashindex.Entry[itemKey, item]
 	// lastError is the most recent retryable error.
 	lastError *pb.Error
+	// batchCount counts the batches that the visit has been in.
+	batchCount int32
 	// isCopied means that another shard was sent a copy.
 	isCopied bool
 	// wasUnstarted means that a worker has returned it without a result.
@@ -187,7 +191,8 @@ func (d *Dispatcher) enqueue(now time.Duration, stage *hostedStage, message *wir
 		message = cloneWork(message)
 	}
 	removeUnreadPayload(d.table, message)
-	added := &item{id: cellRequestID{key.RequestID, key.cell}, message: message, outputBytes: outputBytes}
+	added := stage.allocateVisit()
+	added.id, added.message, added.outputBytes = cellRequestID{key.RequestID, key.cell}, message, outputBytes
 	stage.items.Insert(key.computeHash(), key, added, &added.entry)
 	stage.outputBytes += added.outputBytes
 	stage.outputQueues.add(getItemQueueKey(message), 1, outputBytes)
@@ -239,6 +244,9 @@ func (d *Dispatcher) runStage(now time.Duration, stage *hostedStage) (wakeAt tim
 		d.linkLaterStages(now, stage)
 	}
 	d.releaseBatches(now, stage)
+	if stage.items.Len() == 0 {
+		stage.spareVisits = nil
+	}
 	decisions := stage.scheduler.Schedule(now)
 	wakeAt = decisions.WakeAt
 	for _, scheduled := range decisions.Batches {

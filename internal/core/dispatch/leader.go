@@ -246,7 +246,7 @@ func (l *Leader) TakeOutput(now time.Duration) *LeaderOutput {
 			h.verdicts = nil
 		}
 	}
-	wakeAt, _ := l.router.flush(now, computeTransferInterval(l.minRoundTrip), l)
+	wakeAt, _ := l.router.flush(now, computeTransferInterval(l.minRoundTrip, l.config.CellCount), l)
 	l.pending.WakeAt = min(wakeAt, l.tickAt, l.runProgressRounds(now))
 	l.returned.reset()
 	l.pending, l.returned = l.returned, l.pending

@@ -201,9 +201,10 @@ func (o *outbox) listItems() iter.Seq[*wire.Item] {
 	}
 }
 
-// computeTransferInterval coalesces more on a slow network, where a message also costs
-// more. It takes the shortest round trip: with the mean, a busy machine would add waits.
-func computeTransferInterval(minRoundTrip time.Duration) time.Duration {
-	const minInterval, maxInterval = 200 * time.Microsecond, time.Millisecond
-	return min(max(minRoundTrip/2, minInterval), maxInterval)
+// computeTransferInterval coalesces more on a slow network, where a message also costs more, and with more
+// cells, over whose links the items of each batch scatter. It takes the shortest round trip: with the
+// mean, a busy machine would add waits.
+func computeTransferInterval(minRoundTrip time.Duration, cellCount int) time.Duration {
+	const intervalPerCell, maxInterval = 200 * time.Microsecond, time.Millisecond
+	return min(max(minRoundTrip/2, time.Duration(cellCount)*intervalPerCell), maxInterval)
 }
