@@ -244,7 +244,7 @@ func (c *Controller) Release(now, stageTime, queueTime time.Duration, ticket Tic
 		}
 	}
 	if ticket.isTrialSample {
-		stream.lateness.recordOutcome(ticket.addedAt, ticket.dueAt-now, wire.FromMicroseconds(c.chain.Streams[ticket.stream].DeadlineUs))
+		stream.lateness.recordOutcome(ticket.addedAt, ticket.dueAt-now)
 	}
 	if ticket.addedClass != nil {
 		ticket.addedClass.unfinishedCount--
@@ -329,7 +329,6 @@ func (c *Controller) updateStreams(now time.Duration) {
 		stream.lateness.isDeferred = stream.lateness.excessLateCount > 0 && c.canShedFor(index)
 		if stream.lateness.update(now); stream.lateness.rate > 0 {
 			limitedStages |= stream.route
-			stream.lateness.observeWorkers(c.sumWorkers(stream.route))
 		}
 		for tier := range stream.corrections {
 			stream.corrections[tier].update(elapsed/timeUnit, stream.lateness.rate > 0)
@@ -345,13 +344,6 @@ func (c *Controller) updateStreams(now time.Duration) {
 	for index := range c.streams {
 		c.publishStream(now, index)
 	}
-}
-
-func (c *Controller) sumWorkers(stages route.Set) (workers float64) {
-	for stage := range stages.All() {
-		workers += c.queues[stage].workers
-	}
-	return workers
 }
 
 // grantBacklogs fills the tables of grant, and sets the fill of the queues.

@@ -9,7 +9,7 @@ const (
 	// A trial samples the requests that are admitted during trialDuration, and fails if most of them are late.
 	// A limit on a stream that is mostly on time would refuse more requests than it could save.
 	trialDuration = 250 * time.Millisecond
-	// A trial ignores a negligibleShare of unfinished or delayed requests.
+	// A trial ignores a negligibleShare of unfinished requests.
 	negligibleShare = 0.05
 	// A limit starts once trials have failed for minLateDuration, with maxExcessLateCount more late requests than on-time ones.
 	minLateDuration    = time.Second
@@ -20,18 +20,11 @@ const (
 	// minLatenessRate, per second, keeps the trials going.
 	// However many gateways share it, each admits minGatewayLatenessRate, which is one request within latenessIdleTimeout.
 	minLatenessRate, minGatewayLatenessRate = 2.0, 0.25
-	// Any other trial multiplies it by recoveryFactor, up to a ceiling that grows e-fold in its first growth time, and then ever faster.
-	// That time is growthTimeFactor times the interval between the last two relapses, so a lasting limit is exceeded rarely.
-	recoveryFactor               = 8
-	growthTimeFactor             = 3
-	minGrowthTime, maxGrowthTime = 10 * time.Second, 30 * time.Second
-	// The ceiling also grows by ceilingIncrement requests/s per growth time, which matters only at the rate of probes.
-	ceilingIncrement = 10
-	// A request is delayed if it uses over delayedSpareShare of the time that the stream's fastest one left.
-	// A trial without delayed requests multiplies the rate by undelayedFactor even above the ceiling. Any other restores the ceiling.
-	delayedSpareShare, undelayedFactor = 0.2, 1.4
-	// The ceiling ends once a trial's requests leave recoveredDeadlineShare of the deadline more than those that passed before it did.
-	recoveredDeadlineShare = 0.15
+	// A trial that passes multiplies it by recoveryFactor up to the ceiling, and from there by up to probingFactor.
+	// That falls to 1 if the trial has delayedShare less spare time than the best one, which shows a queue.
+	recoveryFactor, probingFactor, delayedShare = 8, 1.4, 0.2
+	// The best spare time falls by bestSpareDecay per trial, since a lasting delay may be no queue.
+	bestSpareDecay = 0.02
 	// A stream that has had no trial for latenessIdleTimeout starts without a limit.
 	latenessIdleTimeout = 5 * time.Second
 )
@@ -45,21 +38,15 @@ type latenessLimit struct {
 	// excessLateCount sums the late requests less the on-time ones, since the trial that began at lateSince.
 	excessLateCount float64
 	lateSince       time.Duration
-	// ceiling is below the rate at which lateness returned at relapsedAt. It is 0 until then, so the limit that a pause causes ends quickly.
-	ceiling                             float64
-	relapsedAt, growthTime, evaluatedAt time.Duration
+	// ceiling is below the rate at which lateness has returned. It is 0 until then, so the limit that a pause causes ends quickly.
+	ceiling     float64
+	evaluatedAt time.Duration
 	// Lateness that starts before relapseUntil counts as returning under the limit that has just ended.
 	relapseUntil time.Duration
 	// passedCount is the samples of the last trial, or 0 if it failed. passedShare of them were on time.
 	passedCount, passedShare float64
-	// passedRate is the admitted rate of the last trial that passed without delays, or else of the first that passed.
-	passedRate float64
-	// maxSpareTime is the most time that a sample has left unused.
-	maxSpareTime time.Duration
-	// passedSpareTime is the highest mean, in deadlines, that the samples of a passed trial have left unused under the limit.
-	passedSpareTime float64
-	// workers is the last value of observeWorkers.
-	workers float64
+	// undelayedRate is the admitted rate of the last trial that had nearly the bestSpareTime of those under the limit.
+	undelayedRate, bestSpareTime float64
 	// isStarted means that the stream has had a limit in this term.
 	isStarted bool
 	// isDeferred means that no limit starts, because less of the other traffic may still cure the lateness.
@@ -71,8 +58,8 @@ type latenessTrial struct {
 	// startedAt identifies the trial. All of its samples are due by dueAt.
 	startedAt, dueAt time.Duration
 	// admittedCount includes the requests that are no samples.
-	admittedCount, sampleCount, onTimeCount, lateCount, delayedCount float64
-	// spareTime sums what the on-time samples have left unused, in deadlines.
+	admittedCount, sampleCount, onTimeCount, lateCount float64
+	// spareTime sums what the on-time samples have left unused, in seconds.
 	spareTime float64
 }
 
@@ -97,17 +84,14 @@ func (l *latenessLimit) recordAdmission(now, dueAt, streamDeadline time.Duration
 }
 
 // recordOutcome takes the outcome of a sample that was admitted at addedAt, and has ended spareTime before it was due.
-func (l *latenessLimit) recordOutcome(addedAt, spareTime, streamDeadline time.Duration) {
-	l.maxSpareTime = max(l.maxSpareTime, spareTime)
+func (l *latenessLimit) recordOutcome(addedAt, spareTime time.Duration) {
 	switch trial := &l.trial; {
 	case trial.admittedCount == 0 || addedAt < trial.startedAt:
 	case spareTime < 0:
 		trial.lateCount++
 	default:
-		trial.spareTime += float64(spareTime) / float64(max(streamDeadline, 1))
-		if trial.onTimeCount++; float64(spareTime) < (1-delayedSpareShare)*float64(l.maxSpareTime) {
-			trial.delayedCount++
-		}
+		trial.onTimeCount++
+		trial.spareTime += spareTime.Seconds() + minimumWork
 	}
 }
 
@@ -120,8 +104,7 @@ func (l *latenessLimit) update(now time.Duration) {
 		}
 		return
 	}
-	negligibleCount := negligibleShare * trial.sampleCount
-	isAwaited := now <= trial.dueAt && trial.sampleCount-trial.onTimeCount-trial.lateCount > negligibleCount
+	isAwaited := now <= trial.dueAt && trial.sampleCount-trial.onTimeCount-trial.lateCount > negligibleShare*trial.sampleCount
 	if now-trial.startedAt < trialDuration || isAwaited {
 		return
 	}
@@ -139,10 +122,9 @@ func (l *latenessLimit) update(now time.Duration) {
 	switch {
 	case hasFailed && (l.rate > 0 || isPersistent && !l.isDeferred):
 		// A queue that grows slowly makes requests late only after the limit has ended.
-		l.lowerRate(now, admittedRate, onTimeShare, hasReturned || l.rate == 0 && l.lateSince < l.relapseUntil)
+		l.lowerRate(admittedRate, onTimeShare, hasReturned || l.rate == 0 && l.lateSince < l.relapseUntil)
 	case l.rate > 0:
-		l.observePassedTrial(trial)
-		l.raiseRate(now, admittedRate, trial.delayedCount+trial.lateCount > negligibleCount)
+		l.raiseRate(now, admittedRate, trial.spareTime/trial.onTimeCount)
 	}
 	l.trial, l.evaluatedAt, l.passedCount = latenessTrial{}, now, 0
 	if !hasFailed {
@@ -150,54 +132,36 @@ func (l *latenessLimit) update(now time.Duration) {
 	}
 }
 
-func (l *latenessLimit) lowerRate(now time.Duration, admittedRate, onTimeShare float64, isRelapse bool) {
+func (l *latenessLimit) lowerRate(admittedRate, onTimeShare float64, isRelapse bool) {
 	if l.rate > 0 {
 		admittedRate = min(admittedRate, l.rate)
 	} else if !isRelapse {
-		l.passedRate, l.passedSpareTime = 0, 0
+		l.bestSpareTime = 0
 	}
 	if isRelapse {
-		if l.growthTime = minGrowthTime; l.ceiling > 0 {
-			l.growthTime = min(max(growthTimeFactor*(now-l.relapsedAt), minGrowthTime), maxGrowthTime)
-		}
-		l.ceiling, l.relapsedAt = min(backoffFactor*admittedRate, math.Sqrt(admittedRate*l.passedRate)), now
+		l.ceiling = min(backoffFactor*admittedRate, math.Sqrt(admittedRate*l.undelayedRate))
 	}
 	l.rate, l.isStarted = max(backoffFactor*admittedRate*max(onTimeShare, minOnTimeShare), minLatenessRate), true
 }
 
-// observePassedTrial ends a ceiling whose cause has gone. A lower rate cannot explain a latency below that of all earlier passed trials.
-func (l *latenessLimit) observePassedTrial(trial latenessTrial) {
-	spareTime := trial.spareTime / max(trial.onTimeCount, 1)
-	if spareTime > l.passedSpareTime+recoveredDeadlineShare {
+// raiseRate takes the mean spareTime of a trial that has passed. It ends a limit that is already far above the stream's traffic.
+func (l *latenessLimit) raiseRate(now time.Duration, admittedRate, spareTime float64) {
+	if spareTime > probingFactor*l.bestSpareTime { // a lower rate did not give that much before, so the cause has gone
 		l.ceiling = 0
 	}
-	l.passedSpareTime = max(l.passedSpareTime, spareTime)
-}
-
-// observeWorkers takes the workers on the stream's route. A ceiling ends once they have increased.
-func (l *latenessLimit) observeWorkers(workers float64) {
-	if workers > l.workers {
-		l.ceiling = 0
+	l.bestSpareTime = max((1-bestSpareDecay)*l.bestSpareTime, spareTime)
+	factor := max(probingFactor-(probingFactor-1)*(1-spareTime/l.bestSpareTime)/delayedShare, backoffFactor)
+	if factor > 1 {
+		l.undelayedRate = admittedRate
 	}
-	l.workers = workers
-}
-
-// raiseRate ends a limit that is already far above the stream's traffic.
-func (l *latenessLimit) raiseRate(now time.Duration, admittedRate float64, isDelayed bool) {
-	if !isDelayed || l.passedRate == 0 {
-		l.passedRate = admittedRate
-	}
-	if l.rate > recoveryFactor*admittedRate/2 {
+	switch {
+	case l.rate > recoveryFactor*admittedRate/2:
 		l.rate, l.ceiling, l.relapseUntil = 0, 0, now+minLateDuration
-		return
+	case l.ceiling == 0:
+		l.rate *= recoveryFactor
+	case factor > 1:
+		l.rate = max(min(recoveryFactor*l.rate, l.ceiling), factor*l.rate)
+	default:
+		l.rate = max(factor*l.rate, minLatenessRate)
 	}
-	rate := recoveryFactor * l.rate
-	if l.ceiling > 0 {
-		age := float64(now-l.relapsedAt) / float64(l.growthTime)
-		rate = min(rate, (l.ceiling+age*ceilingIncrement)*math.Exp(age*age))
-	}
-	if !isDelayed {
-		rate = max(rate, undelayedFactor*l.rate)
-	}
-	l.rate = max(rate, minLatenessRate)
 }

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"example.com/vireo/internal/protocol/wire"
@@ -111,8 +112,8 @@ func TestStreamSettlesBelowTheRateThatMakesItLate(t *testing.T) {
 			c.hiddenDelay = time.Duration(min(backlog/capacity, 2) * float64(time.Second))
 			backlog = min(backlog, 2*capacity)
 		}
-		require.Greater(t, float64(c.onTimeCounts[0]), 90*capacity*0.8, "capacity %v", capacity)
-		require.Less(t, c.lateCounts[0], c.onTimeCounts[0]/20, "capacity %v", capacity)
+		assert.Greater(t, float64(c.onTimeCounts[0]), 90*capacity*0.8, "capacity %v", capacity)
+		assert.Less(t, c.lateCounts[0], c.onTimeCounts[0]/20, "capacity %v", capacity)
 	}
 }
 
@@ -176,6 +177,27 @@ func TestLimitEndsWithinTwoSecondsOfAVaryingDelay(t *testing.T) {
 	c.resetCounts()
 	c.run(3*time.Second, rates)
 	require.Zero(t, c.refusedCounts[0])
+}
+
+// The delays vary as on busy hosts, and do not depend on the rate.
+func TestCeilingEndsOnNoisyHosts(t *testing.T) {
+	for seed := range uint64(10) {
+		c, rates := newTightCell()
+		for _, delayMs := range []time.Duration{600, 600, 600, 600, 600, 400, 400, 600, 600} {
+			c.hiddenDelay = delayMs * time.Millisecond
+			c.run(700*time.Millisecond, rates)
+		}
+		require.Positive(t, c.controller.streams[0].lateness.ceiling)
+		random := rand.New(rand.NewPCG(seed, 2))
+		for step := range 300 {
+			if step == 70 {
+				c.resetCounts()
+			}
+			c.hiddenDelay = time.Duration(50+random.IntN(300)) * time.Millisecond
+			c.run(30*time.Millisecond, rates)
+		}
+		assert.Zero(t, c.refusedCounts[0], "after 2 s, seed %d", seed)
+	}
 }
 
 func TestNewRequestsDoNotUseUpTheLatenessLimitOfResends(t *testing.T) {
