@@ -23,8 +23,6 @@ type demandMark struct {
 
 // IsDemandDue reports whether the caller, which asks every DemandInterval, should send NextDemand.
 func (g *Gate) IsDemandDue(now time.Duration) bool {
-	g.set.mutex.Lock()
-	defer g.set.mutex.Unlock()
 	if g.needsCompleteGrant || g.needsByteCredit || g.grant.RefusalCode != "" {
 		return true
 	}
@@ -36,8 +34,6 @@ func (g *Gate) IsDemandDue(now time.Duration) bool {
 
 // NextDemand reports the traffic offered since its previous call.
 func (g *Gate) NextDemand(now time.Duration) *wire.Demand {
-	g.set.mutex.Lock()
-	defer g.set.mutex.Unlock()
 	demand := g.next
 	// Any cell's first grant may be the only one of its partition.
 	demand.NeedsCompleteGrant, demand.NeedsTables = g.needsCompleteGrant, g.needsCompleteGrant
@@ -61,8 +57,6 @@ func (g *Gate) NextDemand(now time.Duration) *wire.Demand {
 // Install replaces the current grant, and takes ownership of grant. It ignores one that does not fit the chain or
 // extends a grant that was not installed, or whose Demand belongs to an earlier term or is older than the current grant's.
 func (g *Gate) Install(now time.Duration, grant *wire.Grant) {
-	g.set.mutex.Lock()
-	defer g.set.mutex.Unlock()
 	mark, installedSequence := g.marks[grant.GetSequence()%demandHistory], g.grantBase.demand.GetSequence()
 	if mark.demand.GetSequence() != grant.GetSequence() || grant.GetSequence() <= installedSequence {
 		return
@@ -113,7 +107,7 @@ func (g *Gate) recordRoundTrip(now time.Duration, mark demandMark) {
 		g.roundTrips[mark.demand.Sequence%roundTripCount] = now - mark.createdAt
 		sorted := g.roundTrips
 		slices.Sort(sorted[:])
-		g.roundTrip.Store(int64(sorted[roundTripCount*3/4]))
+		g.roundTrip = sorted[roundTripCount*3/4]
 	}
 	g.installedAt = now
 }

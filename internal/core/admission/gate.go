@@ -3,7 +3,6 @@ package admission
 import (
 	"cmp"
 	"slices"
-	"sync/atomic"
 	"time"
 
 	pb "example.com/vireo/api/vireov1"
@@ -29,7 +28,7 @@ type Request struct {
 }
 
 // Gate admits or refuses one gateway's requests for one cell. It holds what is specific to that cell, and
-// shares the rest with the other Gates of its partition. The Gates of one GateSet may be used concurrently.
+// shares the rest with the other Gates of its partition.
 type Gate struct {
 	set  *GateSet
 	cell int
@@ -58,7 +57,7 @@ type Gate struct {
 	needsByteCredit bool
 
 	roundTrips  [roundTripCount]time.Duration // by sequence, modulo the length
-	roundTrip   atomic.Int64
+	roundTrip   time.Duration
 	installedAt time.Duration // of the current grant
 }
 
@@ -71,26 +70,19 @@ type usage struct {
 // Reset drops all credit, because it is bound to the term that has ended.
 func (g *Gate) Reset(chain *pb.Chain) {
 	g.UpdateChain(chain)
-	g.set.mutex.Lock()
-	defer g.set.mutex.Unlock()
 	g.grant, g.next, g.needsCompleteGrant = nil, &wire.Demand{Sequence: g.next.Sequence + 1}, true
 	g.marks = [demandHistory]demandMark{}
 }
 
 // FollowSuccessor replaces Reset after a planned change of the leader. The last grant holds until it expires.
 func (g *Gate) FollowSuccessor() {
-	g.set.mutex.Lock()
-	defer g.set.mutex.Unlock()
 	g.needsCompleteGrant = true
 }
 
 // UpdateChain adopts a new version of the chain.
 func (g *Gate) UpdateChain(chain *pb.Chain) {
-	routes := route.ListStreamRoutes(chain)
-	g.set.mutex.Lock()
-	defer g.set.mutex.Unlock()
-	g.chain, g.routes = chain, routes
-	g.streams = extendSlice(g.streams, len(routes))
+	g.chain, g.routes = chain, route.ListStreamRoutes(chain)
+	g.streams = extendSlice(g.streams, len(g.routes))
 }
 
 // extendSlice appends zero values until values has at least length elements.
@@ -131,18 +123,14 @@ func (g *Gate) computeSetupWork(stage int) float64 {
 
 // HasUnavailableRoute reports whether grant refuses some stream for lack of workers.
 func (g *Gate) HasUnavailableRoute(grant *wire.Grant) bool {
-	g.set.mutex.Lock()
-	defer g.set.mutex.Unlock()
 	return slices.ContainsFunc(g.routes, func(stages route.Set) bool { return stages&route.Set(grant.UnavailableStages) != 0 })
 }
 
-// RoundTrip returns the 75th percentile of recent times from Demand to Grant.
-func (g *Gate) RoundTrip() time.Duration { return time.Duration(g.roundTrip.Load()) }
+// RoundTrip returns the 75th percentile of recent times from Demand to Grant. Only this Gate's Install changes it.
+func (g *Gate) RoundTrip() time.Duration { return g.roundTrip }
 
 // Admit charges the request to the gate's credit and returns its kind, or refuses it.
 func (g *Gate) Admit(now time.Duration, request Request) (kind wire.AdmissionKind, refusal Refusal) {
-	g.set.mutex.Lock()
-	defer g.set.mutex.Unlock()
 	if code := g.checkAvailability(now, request.Stream); code != "" {
 		return 0, Refusal{Code: code}
 	}

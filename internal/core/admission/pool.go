@@ -3,7 +3,6 @@ package admission
 import (
 	"cmp"
 	"slices"
-	"sync"
 	"time"
 
 	pb "example.com/vireo/api/vireov1"
@@ -16,10 +15,8 @@ import (
 // That leaves the other one half of their lifetime to answer.
 const sourceTimeout = grantLifetime / 2
 
-// GateSet is one gateway's admission. The zero value has no Gates.
+// GateSet is one gateway's admission. The zero value has no Gates. No two of them may be used concurrently.
 type GateSet struct {
-	// mutex guards the set and its Gates.
-	mutex sync.Mutex
 	// pools is ordered by partition.
 	pools []*pool
 }

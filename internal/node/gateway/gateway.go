@@ -31,7 +31,6 @@ import (
 	"google.golang.org/grpc/keepalive"
 
 	pb "example.com/vireo/api/vireov1"
-	"example.com/vireo/internal/core/admission"
 	"example.com/vireo/internal/ops/config"
 	"example.com/vireo/internal/ops/tracing"
 	"example.com/vireo/internal/protocol/grpccodec"
@@ -108,7 +107,7 @@ type Gateway struct {
 	// getTime returns the gateway's monotonic clock.
 	getTime   func() time.Duration
 	cells     cellStore
-	gates     admission.GateSet
+	gates     gateSet
 	metrics   *gatewayMetrics
 	catalogs  *catalogStore
 	snapshots snapshotCache

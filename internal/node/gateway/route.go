@@ -47,7 +47,7 @@ type route struct {
 
 	// The holder of mutex may lock that of a higher cell.
 	mutex  sync.Mutex
-	gate   *admission.Gate
+	gate   lockedGate
 	term   uint64         // the highest that any member has led
 	leader *leaderSession // nil without a leader
 	// isTransferringLeadership is set from a planned end of a term until the successor grants
@@ -91,7 +91,7 @@ type waitingLookup struct {
 
 func newRoute(gateway *Gateway, cell int, seeds config.Cell) *route {
 	return &route{
-		gateway: gateway, cell: cell, seeds: seeds, gate: gateway.gates.NewGate(cell), open: make(map[uint64]*call),
+		gateway: gateway, cell: cell, seeds: seeds, gate: gateway.gates.newGate(cell), open: make(map[uint64]*call),
 		duplicates:  duplicateIndex{originals: map[uint64]*call{}, hotKeys: map[uint64]time.Duration{}},
 		acceptTimes: gateway.metrics.acceptTimes.WithLabelValues(strconv.Itoa(cell)),
 	}
