@@ -292,7 +292,9 @@ type SlotStatus struct {
 	// The slots whose handlers are not ready. They do not count as replicas.
 	UnavailableSlots []uint32 `protobuf:"varint,1,rep,packed,name=unavailable_slots,json=unavailableSlots,proto3" json:"unavailable_slots,omitempty"`
 	// For each slot, the stage that it serves or joins next, as an index in WorkerHello.stages. Empty means 0 for all.
-	Stages        []uint32 `protobuf:"varint,2,rep,packed,name=stages,proto3" json:"stages,omitempty"`
+	Stages []uint32 `protobuf:"varint,2,rep,packed,name=stages,proto3" json:"stages,omitempty"`
+	// Empty, or for each available slot the stages whose handlers are not ready, as a bit mask of indexes in WorkerHello.stages.
+	UnreadyStages []uint32 `protobuf:"varint,10,rep,packed,name=unready_stages,json=unreadyStages,proto3" json:"unready_stages,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -337,6 +339,13 @@ func (x *SlotStatus) GetUnavailableSlots() []uint32 {
 func (x *SlotStatus) GetStages() []uint32 {
 	if x != nil {
 		return x.Stages
+	}
+	return nil
+}
+
+func (x *SlotStatus) GetUnreadyStages() []uint32 {
+	if x != nil {
+		return x.UnreadyStages
 	}
 	return nil
 }
@@ -1591,11 +1600,13 @@ const file_internal_protocol_wire_worker_proto_rawDesc = "" +
 	"\rstoring_batch\x18\x17 \x01(\x04R\fstoringBatch\x12?\n" +
 	"\n" +
 	"partitions\x18d \x01(\v2\x1f.vireo.wire.PartitionAssignmentR\n" +
-	"partitions\"Q\n" +
+	"partitions\"x\n" +
 	"\n" +
 	"SlotStatus\x12+\n" +
 	"\x11unavailable_slots\x18\x01 \x03(\rR\x10unavailableSlots\x12\x16\n" +
-	"\x06stages\x18\x02 \x03(\rR\x06stages\"\x9a\x01\n" +
+	"\x06stages\x18\x02 \x03(\rR\x06stages\x12%\n" +
+	"\x0eunready_stages\x18\n" +
+	" \x03(\rR\runreadyStages\"\x9a\x01\n" +
 	"\x04Join\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x12\n" +
 	"\x04slot\x18\x04 \x01(\rR\x04slot\x12\x14\n" +
