@@ -40,7 +40,7 @@ Each is `reserved` in its .proto file. Whoever builds the feature replaces that 
 | `Batch` in worker.proto | 14, 15 | the first stage ID; the IDs of the stages through which the batch continues |
 | `NodeInfo` in handshake.proto | 70, 71 | zone (empty means unknown); partition |
 | `ServerGreeting` in handshake.proto | 70, 71 | the same, of the server |
-| `Roster` in dispatch.proto | 70 | roster version, so that it is sent only on change |
+| `Roster` in dispatch.proto | 70 | a hash of the roster, so that it is sent only on change |
 | `Accept` in ledger.proto | 70 | the request's class when it was accepted; 0 means interactive |
 | `LogEntry` in ledger.proto | 71 | background requests that start |
 | `LedgerState` in store.proto | 70 | start and end of each background queue |

@@ -42,7 +42,11 @@ type operator struct {
 }
 
 func startOperator(t *testing.T) *operator {
-	cluster := clustertest.Start(t, clustertest.NewSimulationOptions(t, []byte(testWorkload), 1))
+	return startOperatorWithOptions(t, clustertest.NewSimulationOptions(t, []byte(testWorkload), 1))
+}
+
+func startOperatorWithOptions(t *testing.T, options localcluster.Options) *operator {
+	cluster := clustertest.Start(t, options)
 	sdk, err := client.Dial(t.Context(), cluster.NewClientConfig(cluster.Token))
 	require.NoError(t, err)
 	t.Cleanup(sdk.Close)

@@ -13,7 +13,7 @@ const (
 	// maxBytesPerSecond is the limit of a host's items, which it receives once and sends once. It is that of a link of 1 Gbit/s.
 	maxBytesPerSecond = 125e6
 	// Senders count fullLoadDelay * (load - sharedLoad) as delay, where 1 is the limit of the loop or of the bytes. Their penalties
-	// integrate that, so the traffic above sharedLoad goes to a sibling unless that is slower by as much. A steeper slope oscillates.
+	// integrate that, so the traffic above sharedLoad goes to a sibling unless that is slower by as much. Half of this slope leaves a loop at 0.66.
 	sharedLoad, fullLoadDelay = 0.35, 16 * time.Millisecond
 )
 

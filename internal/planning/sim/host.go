@@ -10,9 +10,6 @@ import (
 	"example.com/vireo/internal/protocol/wire"
 )
 
-// loadInterval is how often a host measures the utilization of its event loop.
-const loadInterval = 200 * time.Millisecond
-
 // node is a log node or a dedicated dispatcher.
 type node struct {
 	machine
@@ -55,13 +52,11 @@ func (c *cluster) startHost(n *node) {
 	for _, w := range c.workers {
 		w.connect(h)
 	}
-	if platform := &c.config.Platform; platform.MessageCost+platform.ItemCost > 0 {
-		c.repeat(loadInterval, h.measureLoad)
-	}
+	c.repeat(dispatch.LoadInterval, h.measureLoad)
 }
 
 func (h *host) measureLoad() {
-	h.core.SetUtilization(float64(h.busyTime)/float64(loadInterval), 0)
+	h.core.SetUtilization(float64(h.busyTime)/float64(dispatch.LoadInterval), 0)
 	h.busyTime = 0
 }
 
