@@ -76,6 +76,35 @@ Transfers in the Raft simulation. The starved members draw all three metrics ane
 A plain maximum over 10 s was not built, because it would also hold back a host whose long spell of steal has just ended. The cost that remains: a slow leader
 stays for up to 10 s if both followers have just had a peak. The weights only keep the metrics' order; neither they nor the gain were measured on real machines.
 
+## One slowness value
+
+On 81 shared VMs, 6f4d295 still changed leaders 5 to 9 times in each 30 s run without a fault. We measured both sides on one machine: `reference` at a fifth of its rate, 170 replicas,
+6 s with about 19,700 requests of 150 ms, on eight cores beside other work. One run each, except where two figures are given.
+
+| case | missed 150 ms requests, if the leader stays | if it moves |
+| --- | --- | --- |
+| no fault; a transfer is forced every 2 s | 422, 87 | 110, 159 |
+| the leader is stopped for 10% of every 20 ms | 3,212 | not detected |
+| 20% | 7,286 | not detected |
+| 35% | 10,790 | not detected then; its stall ratio is about 0.07, computed |
+| 50% | 16,412 | 1,046 |
+
+A second run at 35% with the leader in place missed 2,398, so these figures are rough.
+
+**We expected to delete the mechanism, and the numbers say otherwise.** A transfer costs at most a few dozen requests here, and 1 to 4% of 0.6 s [on VMs](layouts-on-shared-vms.md).
+A slow leader costs thousands in seconds. So a move pays whenever the successor really is faster, and the old threshold for stalls was too high. What did not pay were moves between
+members that are all noisy, where a follower only looks better for a moment, or because it carries no load.
+
+| option | verdict |
+| --- | --- |
+| no transfers for slowness | Rejected by the table |
+| none for steal | Rejected. The only pairs on VMs gained from it, and one machine cannot give its members different steal |
+| absolute limits for "slow" and "healthy" | Not built. Members in different regions would never count as healthy |
+| **one weighted sum; the leader's must be 3 times a follower's recent peak, plus 6** | Chosen. It is transitive, so the order of the metrics, their three thresholds, the test of the sum and the peaks per metric are deleted |
+
+Equally starved members in the Raft simulation now cause at most one transfer in 80 s, against 2 to 7. The cost is the one for which a plain maximum was rejected above: a host whose steal has just ended
+is no successor for 5 to 10 s. A leader also stays at a steal of 0.3 against 0.1. **The number of transfers on VMs has not been measured again.**
+
 ## Spreading the leaders of several cells
 
 Member `CELL mod N` campaigns first. That alone did not work at a cell's start: the members adopt the restart up to 50 ms apart, which is more than
