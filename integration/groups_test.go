@@ -6,15 +6,18 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"strings"
+	"sync/atomic"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
+	pb "example.com/vireo/api/vireov1"
 	"example.com/vireo/client"
 	"example.com/vireo/internal/bench/clustertest"
 	"example.com/vireo/internal/ops/config"
 	"example.com/vireo/internal/ops/localcluster"
 	"example.com/vireo/internal/planning/workload"
+	"example.com/vireo/internal/sys/testwait"
 )
 
 func TestMachinesKeepThePromisesUnderFaults(t *testing.T) {
@@ -79,4 +82,49 @@ stages:
 	require.Equal(t, client.StatusFailed, answer.Status)
 	require.Contains(t, answer.Error.Message, "status 422: no text")
 	require.Len(t, answer.Stages, 1)
+}
+
+func TestMachineServesItsOtherStagesWhileOneIsNotReady(t *testing.T) {
+	t.Parallel()
+	var downPath atomic.Value
+	downPath.Store("")
+	server := httptest.NewServer(http.HandlerFunc(func(response http.ResponseWriter, r *http.Request) {
+		if r.URL.Path == downPath.Load() {
+			response.WriteHeader(http.StatusServiceUnavailable)
+		}
+	}))
+	t.Cleanup(server.Close)
+	file, err := config.Parse(fmt.Appendf(nil, `
+streams: [{name: a, deadline: 1m, route: [a]}, {name: b, deadline: 1m, route: [b]}, {name: both, deadline: 1m}]
+stages:
+  - {name: a, effect: none, group: all, slots: 2, handler_url: "%[1]s/a", protocol: document}
+  - {name: b, effect: none, group: all, handler_url: "%[1]s/b", protocol: document, send: auto}
+`, server.URL))
+	require.NoError(t, err)
+	options, err := localcluster.NewFileOptions(file, 1)
+	require.NoError(t, err)
+	cluster := clustertest.Start(t, options)
+	sdk, err := client.Dial(t.Context(), cluster.NewClientConfig(cluster.Token))
+	require.NoError(t, err)
+	defer sdk.Close()
+	submit := func(request client.Request) client.Status {
+		answer, _ := sdk.Submit(t.Context(), request)
+		return answer.Status
+	}
+	for downIndex, names := range [][2]string{{"a", "b"}, {"b", "a"}} {
+		down, other := names[0], names[1]
+		testwait.Until(t, "both stages serve", func() bool { return submit(client.Request{Stream: "both"}) == client.StatusSucceeded })
+		downPath.Store("/" + down)
+		waiting := client.Request{Stream: "both", Key: down, NoWait: true}
+		require.Equal(t, client.StatusAccepted, submit(waiting))
+		testwait.Until(t, "only the other stage has replicas", func() bool {
+			status, err := cluster.Admin.GetStatus(t.Context(), &pb.GetStatusRequest{})
+			return err == nil && status.Stages[downIndex].Workers == 0 && status.Stages[1-downIndex].Workers == 2
+		})
+		require.Equal(t, client.StatusSucceeded, submit(client.Request{Stream: other}))
+		downPath.Store("")
+		waiting.NoWait = false
+		answer, err := sdk.Get(t.Context(), waiting)
+		require.NoError(t, err, answer.Error)
+	}
 }

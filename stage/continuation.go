@@ -30,7 +30,7 @@ func (e *executor) runLaterMembers(
 		remaining = slices.DeleteFunc(remaining, func(item int) bool {
 			return !canContinue(encoded, item, member) || batch.IsHandedBack(item, member, elapsed, workerTime)
 		})
-		if len(remaining) == 0 || stage.backoff.delaysAnyStream() {
+		if len(remaining) == 0 || !execution.ReadyStages.Contains(batch.GetMemberStage(member)) || stage.backoff.delaysAnyStream() {
 			break
 		}
 		ctx = execution.StartMember(member, now)

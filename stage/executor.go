@@ -38,12 +38,11 @@ type executor struct {
 	inlineLimits map[int]int
 }
 
-func (e *executor) CheckReadiness(ctx context.Context) error {
-	for _, stage := range e.stages {
-		if checker, hasCheck := stage.handler.(ReadinessChecker); hasCheck {
-			if err := checker.CheckReadiness(ctx); err != nil {
-				return fmt.Errorf("stage %q: %w", stage.name, err)
-			}
+func (e *executor) CheckReadiness(ctx context.Context, stageIndex int) error {
+	stage := e.stages[stageIndex]
+	if checker, hasCheck := stage.handler.(ReadinessChecker); hasCheck {
+		if err := checker.CheckReadiness(ctx); err != nil {
+			return fmt.Errorf("stage %q: %w", stage.name, err)
 		}
 	}
 	return nil

@@ -114,7 +114,9 @@ func TestUnavailableMemberHandsItsItemsBack(t *testing.T) {
 		return &recoveringHandler{Handler: stage.HandlerFunc(refuseBatch)}
 	})
 	f.send(0, newGroupBatch("x"))
-	f.expectDrain(0)
+	require.False(t, f.receive(0).Leave.IsFinal, "the slot still serves the other stages")
+	require.Equal(t, []uint32{1 << 2}, f.receive(0).SlotStatus.GetUnreadyStages())
+	require.Equal(t, stage.StateHandlerUnavailable, f.state.Load())
 	result := f.expectResult(0, 1)
 	require.Equal(t, []any{succeeded, 2, "ab"}, []any{result.Statuses[0], result.GetEnteredCount(0), string(result.Outputs[0])})
 }

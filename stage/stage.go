@@ -107,13 +107,14 @@ func (f HandlerFunc) HandleBatch(ctx context.Context, items []Item) ([]Result, e
 
 // ReadinessChecker is implemented by a Handler that depends on something that
 // can be down. It is asked at start, after ErrUnavailable or an attempt in doubt, and every 5 s
-// without a batch. The replica takes no batches until it returns nil.
+// without a batch. The replica takes no batches of that stage until it returns nil. A check can
+// overlap with any call of the handlers of other stages.
 type ReadinessChecker interface {
 	CheckReadiness(ctx context.Context) error
 }
 
 // ErrUnavailable in the error of HandleBatch promises that no item was started. If CheckReadiness then
-// fails, the replica leaves until it is ready, and the batch goes to another one. Otherwise, and for a
+// fails, the replica leaves the stage until it is ready, and the batch goes to another one. Otherwise, and for a
 // handler that is no ReadinessChecker, it counts as ErrNotStarted for each item.
 // In an item's error it only causes that check.
 var ErrUnavailable = errors.New("handler is unavailable")

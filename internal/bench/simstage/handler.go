@@ -21,6 +21,7 @@ type handler struct {
 	effectMode   pb.EffectMode
 	replica      *workload.Replica
 	subscription *subscription
+	index        *indexClient
 	crash        func()
 }
 

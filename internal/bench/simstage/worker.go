@@ -45,6 +45,7 @@ func RunWorker(ctx context.Context, replica stage.Options, options WorkerOptions
 	err := stage.RunSlots(ctx, replica, func(name string, slot int) (stage.Handler, error) {
 		h := newHandler(name, replica.Stage, slot, options)
 		h.slotResources, h.subscription = slots[slot], conditions
+		h.indexes = append(h.indexes, h.index)
 		return h, nil
 	})
 	if err != nil {
@@ -62,7 +63,7 @@ func newHandler(stageName, nominalStageName string, slot int, options WorkerOpti
 	w := options.Workload
 	stageIndex := w.FindStage(stageName)
 	return &handler{
-		workload: w, stageIndex: stageIndex, effectMode: w.Stages[stageIndex].EffectMode(), crash: options.Crash,
+		workload: w, stageIndex: stageIndex, effectMode: w.Stages[stageIndex].EffectMode(), crash: options.Crash, index: &indexClient{endpoint: options.Index},
 		replica: w.NewSlotReplica(stageIndex, w.FindStage(nominalStageName), options.ReplicaIndex+slot),
 	}
 }
@@ -70,14 +71,15 @@ func newHandler(stageName, nominalStageName string, slot int, options WorkerOpti
 // slotResources is what the handlers of one slot share, since they run one at a time.
 type slotResources struct {
 	timer *rawio.Timer // nil in burn mode
-	index *indexClient
+	// indexes has a client for each handler, since a readiness check can overlap with another stage's batch.
+	indexes []*indexClient
 	// documents and results are reused between batches.
 	documents []workload.Document
 	results   []stage.Result
 }
 
 func newSlotResources(options WorkerOptions) (_ *slotResources, err error) {
-	resources := &slotResources{index: &indexClient{endpoint: options.Index}}
+	resources := &slotResources{}
 	if !options.BurnsCPU {
 		resources.timer, err = rawio.NewTimer()
 	}
@@ -85,7 +87,9 @@ func newSlotResources(options WorkerOptions) (_ *slotResources, err error) {
 }
 
 func (r *slotResources) close() error {
-	r.index.disconnect()
+	for _, index := range r.indexes {
+		index.disconnect()
+	}
 	if r.timer == nil {
 		return nil
 	}

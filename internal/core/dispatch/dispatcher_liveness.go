@@ -42,7 +42,7 @@ func (d *Dispatcher) pingWorkers(now time.Duration, stage *hostedStage) (wakeAt 
 func (d *Dispatcher) markSilent(now time.Duration, worker *workerLink) {
 	worker.isSilent, worker.wasJoined = true, worker.hasJoinedSlot()
 	for _, pool := range worker.pools {
-		pool.silentCount += worker.countAvailableSlots()
+		pool.silentCount += worker.countSlotsOf(pool)
 	}
 	for _, slot := range worker.slots {
 		if slot.joined != nil && len(slot.sessions) > 1 {
@@ -76,7 +76,7 @@ func (d *Dispatcher) handleProgress(now time.Duration, worker *workerLink, messa
 func (w *workerLink) clearPing() {
 	if w.isSilent {
 		for _, pool := range w.pools {
-			pool.silentCount -= w.countAvailableSlots()
+			pool.silentCount -= w.countSlotsOf(pool)
 		}
 	}
 	w.isPinged, w.isSilent = false, false

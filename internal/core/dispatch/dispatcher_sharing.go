@@ -192,8 +192,8 @@ func (d *Dispatcher) findSharedWorker(now time.Duration, stage *hostedStage, tar
 	}
 	limitedVersion, keepsCanary := d.findLimitedVersion(target.pool), d.countMissingCanarySlots(stage.pool, float64(stage.pool.assignedCount)) >= 0
 	return stage.scheduler.FindSpareWorker(func(worker *scheduler.Worker) bool {
-		version, isHosted := worker.Machine.Versions[target.pool.unitIndex]
-		if !isHosted || !getSession(worker).isMovable(now) || worker.IsCanary() && keepsCanary && !target.isStarved {
+		version := worker.Machine.Versions[target.pool.unitIndex]
+		if !getSession(worker).slot.canRun(target.pool) || !getSession(worker).isMovable(now) || worker.IsCanary() && keepsCanary && !target.isStarved {
 			return false
 		}
 		if version == limitedVersion {
@@ -251,7 +251,7 @@ func (p *workerPool) updateSlotGroups() {
 		if slot.pool == p {
 			p.assignedCount++
 		}
-		stages := slot.worker.stages
+		stages := slot.stages
 		if stages.Len() == 1 {
 			continue
 		}

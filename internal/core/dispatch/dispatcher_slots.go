@@ -5,6 +5,7 @@ import (
 	"time"
 
 	pb "example.com/vireo/api/vireov1"
+	"example.com/vireo/internal/core/route"
 	"example.com/vireo/internal/core/scheduler"
 	"example.com/vireo/internal/protocol/wire"
 )
@@ -19,6 +20,8 @@ type workerSlot struct {
 	pool *workerPool
 	// isUnavailable means that the slot's handler is not ready, or has hung.
 	isUnavailable bool
+	// stages has the indexes of the worker's stages whose handlers are ready in this slot.
+	stages route.Set
 	// sessions holds the epochs that may have batches, and joined the one that takes more, or nil.
 	sessions  []*workerSession
 	joined    *workerSession
@@ -59,15 +62,16 @@ func (w *workerLink) hasJoinedSlot() bool {
 }
 
 func (d *Dispatcher) handleSlotStatus(now time.Duration, worker *workerLink, status *wire.SlotStatus) {
-	worker.slotStages = status.Stages
+	worker.slotStages, worker.unreadyStages = status.Stages, status.UnreadyStages
 	isChanged := false
 	for index, slot := range worker.slots {
 		if worker.pools != nil {
 			d.setSlotPool(now, slot, worker.getSlotPool(index))
 		}
 		isUnavailable := slices.Contains(status.UnavailableSlots, uint32(index))
-		isChanged = isChanged || isUnavailable != slot.isUnavailable
-		slot.isUnavailable = isUnavailable
+		stages := worker.getSlotStages(index)
+		isChanged = isChanged || isUnavailable != slot.isUnavailable || stages != slot.stages
+		slot.isUnavailable, slot.stages = isUnavailable, stages
 	}
 	if isChanged {
 		worker.updatePools()
@@ -80,6 +84,20 @@ func (w *workerLink) getSlotPool(index int) *workerPool {
 		return w.pools[w.slotStages[index]]
 	}
 	return w.pools[0]
+}
+
+// getSlotStages returns workerSlot.stages for the slot at index, by the last SlotStatus.
+func (w *workerLink) getSlotStages(index int) (stages route.Set) {
+	for position, pool := range w.pools {
+		if index >= len(w.unreadyStages) || !route.Set(w.unreadyStages[index]).Contains(position) {
+			stages |= 1 << pool.unitIndex
+		}
+	}
+	return stages
+}
+
+func (s *workerSlot) canRun(pool *workerPool) bool {
+	return !s.isUnavailable && s.stages.Contains(pool.unitIndex)
 }
 
 func (w *workerLink) updatePools() {
@@ -104,15 +122,24 @@ func (p *workerPool) updateSlots() {
 	p.workersVersion++
 	for _, worker := range p.links {
 		for _, slot := range worker.slots {
-			if !slot.isUnavailable {
+			if slot.canRun(p) {
 				p.slots = append(p.slots, slot)
 			}
 		}
 		if worker.isSilent {
-			p.silentCount += worker.countAvailableSlots()
+			p.silentCount += worker.countSlotsOf(p)
 		}
 	}
 	p.updateSlotGroups()
+}
+
+func (w *workerLink) countSlotsOf(pool *workerPool) (count int) {
+	for _, slot := range w.slots {
+		if slot.canRun(pool) {
+			count++
+		}
+	}
+	return count
 }
 
 func (w *workerLink) countAvailableSlots() (count int) {
@@ -141,7 +168,7 @@ func (d *Dispatcher) joinSlot(now time.Duration, slot *workerSlot, join *wire.Jo
 	}
 	session := &workerSession{slot: slot, stage: stage, epoch: join.Epoch}
 	options := worker.getOptions(slot.pool)
-	options.Owner, options.Previous, options.Machine, options.Stages = session, slot.lastScheduled[join.Stage], &worker.machine, worker.stages
+	options.Owner, options.Previous, options.Machine, options.Stages = session, slot.lastScheduled[join.Stage], &worker.machine, slot.stages
 	options.CompletedBatches, options.FailedBatches = int(join.CompletedBatches), int(join.FailedBatches)
 	session.scheduled = stage.scheduler.AddWorker(now, options)
 	slot.joined, slot.sessions, slot.claimableAt = session, append(slot.sessions, session), now

@@ -49,13 +49,12 @@ type workerLink struct {
 	link  LinkID
 	hello *wire.WorkerHello
 	clock clockBound
-	// pools has the stages of the hello, in its order, once they have matched the chain. stages has their indexes.
-	pools  []*workerPool
-	stages route.Set
-	// slotStages is from the last SlotStatus.
-	slotStages []uint32
-	isRejected bool
-	slots      []*workerSlot
+	// pools has the stages of the hello, in its order, once they have matched the chain.
+	pools []*workerPool
+	// These are from the last SlotStatus.
+	slotStages, unreadyStages []uint32
+	isRejected                bool
+	slots                     []*workerSlot
 	// machine is what the slots have in common, for the scheduler.
 	machine scheduler.Machine
 	// isPinged means that a ping has no answer, and isSilent that it has had none for workerPingInterval.
@@ -156,11 +155,10 @@ func (d *Dispatcher) findWorkerPools(hello *wire.WorkerHello) (pools []*workerPo
 func (d *Dispatcher) linkWorker(worker *workerLink, pools []*workerPool) {
 	worker.pools, worker.machine.Versions = pools, map[int]string{}
 	for index, hosted := range worker.hello.ListStages() {
-		worker.stages |= 1 << pools[index].unitIndex
 		worker.machine.Versions[pools[index].unitIndex] = hosted.GetVersion()
 	}
 	for index, slot := range worker.slots {
-		slot.pool = worker.getSlotPool(index)
+		slot.pool, slot.stages = worker.getSlotPool(index), worker.getSlotStages(index)
 		slot.lastScheduled = make([]*scheduler.Worker, len(pools))
 	}
 	for _, pool := range pools {

@@ -20,8 +20,8 @@ type host[Link comparable] struct {
 	// epochs has that of each slot's last join, until the host releases it. Closing the link before
 	// that would put the host's batches in doubt.
 	epochs []uint64
-	// unavailableSlots and slotStages are what the host was last told.
-	unavailableSlots, slotStages []uint32
+	// slotStatus is what the host was last told, or nil.
+	slotStatus *wire.SlotStatus
 	// directory is nil until the host has sent one. It merges stageDirectories.
 	directory        *wire.Directory
 	stageDirectories []*wire.Directory
@@ -137,7 +137,9 @@ func (s *Session[Link]) handleMembership(h *host[Link], message *wire.ToWorker) 
 	case message.Redirect != nil:
 		s.followRedirect(h, message.Redirect)
 	case message.Claim != nil && int(message.Claim.Slot) < len(s.slots):
-		if l := s.slots[message.Claim.Slot]; l.shard == nil || !slices.Contains(message.Claim.ExemptAddresses, l.shard.address) {
+		l := s.slots[message.Claim.Slot]
+		isExempt := l.shard != nil && slices.Contains(message.Claim.ExemptAddresses, l.shard.address)
+		if !isExempt && !l.unreadyStages.Contains(int(message.Claim.Stage)) {
 			s.changeShard(l, h)
 			s.changeStage(l, int(message.Claim.Stage))
 		}
@@ -155,7 +157,8 @@ func (s *Session[Link]) followRedirect(h *host[Link], redirect *wire.Redirect) {
 		return
 	}
 	l.hasJoined = false
-	if target := s.findHost(redirect.Address); target != nil && target.directory != nil && !target.directory.IsClosing {
+	target := s.findHost(redirect.Address)
+	if target != nil && target.directory != nil && !target.directory.IsClosing && !l.unreadyStages.Contains(int(redirect.Stage)) {
 		l.shard = target
 		s.changeStage(l, int(redirect.Stage))
 	}

@@ -83,7 +83,7 @@ func NewSession[Link comparable](hello *wire.WorkerHello, seeds, knownAddresses 
 	return s
 }
 
-// GetState describes the worker. It serves while any slot does.
+// GetState describes the worker. It serves while any slot does, and each stage is ready in some slot.
 func (s *Session[Link]) GetState() State {
 	state := StateHandlerUnavailable
 	for _, l := range s.slots {
@@ -91,6 +91,7 @@ func (s *Session[Link]) GetState() State {
 		case l.isUnavailable:
 		case s.isDraining:
 			return StateDraining
+		case s.lacksStage():
 		case l.shard != nil && l.epoch > 0:
 			return StateServing
 		default:
@@ -135,7 +136,7 @@ func (s *Session[Link]) queueBatch(now time.Duration, h *host[Link], batch *wire
 	l := s.findJoinedSlot(h, batch.Epoch)
 	// A draining slot keeps its epoch, so it can be sent a batch after another slot's exclusive one.
 	isReserved := func(other *slot[Link]) bool { return other != l && other.hasExclusiveBatch() }
-	if l == nil || l.isUnavailable || len(l.queue) == maxQueuedBatches || !batch.HasValidMembers(s.hello.CountStages()) ||
+	if l == nil || !l.canRun(batch) || len(l.queue) == maxQueuedBatches || !batch.HasValidMembers(s.hello.CountStages()) ||
 		(s.isDraining && slices.ContainsFunc(s.slots, isReserved)) {
 		s.send(h, &wire.FromWorker{RevokedBatch: batch.Id})
 		return

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 
+	"example.com/vireo/internal/core/route"
 	"example.com/vireo/internal/protocol/wire"
 )
 
@@ -48,6 +49,7 @@ type slot[Link comparable] struct {
 	completedBatches, failedBatches uint32
 	// isLeaving is set with Session.isDraining or isUnavailable. An unavailable slot returns its batches instead of running them.
 	isLeaving, isUnavailable bool
+	unreadyStages            route.Set
 	// A retired slot stays unavailable. delaysDrain means that the running batch began before another slot was retired.
 	isRetired, delaysDrain bool
 }
@@ -92,9 +94,6 @@ func (s *Session[Link]) isRunning() bool {
 	return slices.ContainsFunc(s.slots, func(l *slot[Link]) bool { return l.running != nil })
 }
 
-// IsAvailable is false from MarkUnavailable to MarkAvailable.
-func (s *Session[Link]) IsAvailable(slotIndex int) bool { return !s.slots[slotIndex].isUnavailable }
-
 // MarkUnavailable takes a slot from its shard and returns its batches, beginning with those
 // that StartBatch returned but that provably did not start.
 func (s *Session[Link]) MarkUnavailable(slotIndex int, unstarted ...Batch[Link]) {
@@ -121,7 +120,7 @@ func (s *Session[Link]) MarkAvailable(slotIndex int) {
 	}
 }
 
-// announceSlots tells hosts of a change of the unavailable slots or of the slots' stages. A worker without an available slot closes its links instead.
+// announceSlots tells hosts of a change of the slots' readiness or stages. A worker without an available slot closes its links instead.
 func (s *Session[Link]) announceSlots(hosts ...*host[Link]) {
 	var unavailable []uint32
 	for _, l := range s.slots {
@@ -129,11 +128,15 @@ func (s *Session[Link]) announceSlots(hosts ...*host[Link]) {
 			unavailable = append(unavailable, uint32(l.index))
 		}
 	}
-	stages := s.listSlotStages()
+	if len(unavailable) == len(s.slots) {
+		return
+	}
+	status := &wire.SlotStatus{UnavailableSlots: unavailable, Stages: s.listSlotStages(), UnreadyStages: s.listUnreadyStages()}
 	for _, h := range hosts {
-		if len(unavailable) < len(s.slots) && (!slices.Equal(unavailable, h.unavailableSlots) || !slices.Equal(stages, h.slotStages)) {
-			h.unavailableSlots, h.slotStages = unavailable, stages
-			s.send(h, &wire.FromWorker{SlotStatus: &wire.SlotStatus{UnavailableSlots: unavailable, Stages: stages}})
+		if !slices.Equal(status.UnavailableSlots, h.slotStatus.GetUnavailableSlots()) || !slices.Equal(status.Stages, h.slotStatus.GetStages()) ||
+			!slices.Equal(status.UnreadyStages, h.slotStatus.GetUnreadyStages()) {
+			h.slotStatus = status
+			s.send(h, &wire.FromWorker{SlotStatus: status})
 		}
 	}
 }

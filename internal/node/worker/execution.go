@@ -5,6 +5,7 @@ import (
 	"sync"
 	"time"
 
+	"example.com/vireo/internal/core/route"
 	"example.com/vireo/internal/protocol/wire"
 )
 
@@ -16,6 +17,8 @@ type Execution struct {
 	Batch *wire.Batch
 	// The expiries count from ClockOrigin, and the budgets from ArrivalTime.
 	ClockOrigin, ArrivalTime time.Time
+	// ReadyStages has the indexes in the hello of the stages whose handlers may be called.
+	ReadyStages route.Set
 
 	// ctx is that of the session.
 	ctx context.Context
@@ -30,7 +33,7 @@ type Execution struct {
 
 // NewExecution returns an execution whose handlers get contexts that derive from ctx.
 func NewExecution(ctx context.Context, batch *wire.Batch, clockOrigin, arrivalTime time.Time) *Execution {
-	return &Execution{Batch: batch, ClockOrigin: clockOrigin, ArrivalTime: arrivalTime, ctx: ctx}
+	return &Execution{Batch: batch, ClockOrigin: clockOrigin, ArrivalTime: arrivalTime, ReadyStages: ^route.Set(0), ctx: ctx}
 }
 
 // StartMember begins the timeout of the batch's member with that index, and returns the context for its handler.

@@ -43,18 +43,18 @@ type session struct {
 
 // newSession takes the result of each slot's readiness check. hasRejoined means that the
 // worker has left an earlier session because its handlers were unavailable.
-func newSession(config Config, knownAddresses []string, readinessErrors []error, hasRejoined bool) *session {
+func newSession(config Config, knownAddresses []string, reports []outageReport, hasRejoined bool) *session {
 	s := &session{
 		Config: config, startTime: time.Now(), links: map[*transport.Link]struct{}{}, hasLeft: make(chan struct{}),
 		core: replica.NewSession[*transport.Link](config.Hello, config.Addresses, knownAddresses),
 	}
 	s.peers = transport.NewPeerSet(config.Dialer, transport.ChannelWorker, nil, s.serveLink, config.Logger)
 	s.peers.IsOptional = s.isOptional
-	for index, err := range readinessErrors {
+	for index, report := range reports {
 		s.slots = append(s.slots, newSlot(s, index, hasRejoined))
-		if err != nil {
-			s.Logger.Warn("waiting for the handler to become ready", "slot", index, "error", err)
-			s.core.MarkUnavailable(index)
+		if report.err != nil {
+			s.Logger.Warn("waiting for the handler to become ready", "slot", index, "error", report.err)
+			s.core.MarkStagesUnready(index, report.stages)
 		}
 	}
 	s.carryOutLocked()
@@ -67,9 +67,12 @@ func (s *session) run(drainContext context.Context) error {
 	s.stop = stop
 	defer context.AfterFunc(drainContext, func() { s.update(s.core.Leave) })()
 	// The slots are not awaited, because a handler that hangs cannot be stopped.
-	for _, l := range s.slots {
-		go l.runBatches(ctx)
-	}
+	s.update(func() {
+		for _, l := range s.slots {
+			l.startRecovery(ctx, s.getAllStages()&^s.core.GetReadyStages(l.index))
+			go l.runBatches(ctx)
+		}
+	})
 	go s.stopAfterLeaving(ctx)
 	go s.wakeIdleSlots(ctx)
 	go s.reloadSeeds(ctx)

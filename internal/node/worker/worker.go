@@ -8,8 +8,6 @@ import (
 	"context"
 	"errors"
 	"log/slog"
-	"slices"
-	"sync"
 	"time"
 
 	"example.com/vireo/internal/core/replica"
@@ -17,12 +15,7 @@ import (
 	"example.com/vireo/internal/protocol/wire"
 )
 
-const (
-	minReadinessInterval  = 50 * time.Millisecond
-	maxReadinessInterval  = time.Second
-	idleReadinessInterval = 5 * time.Second
-	readinessTimeout      = 5 * time.Second
-)
+const seedReloadInterval = time.Second
 
 // The errors with which Run ends the worker.
 var (
@@ -39,9 +32,9 @@ type Executor interface {
 	// ExecuteBatch returns the columns of the result, or an error if it cannot read the batch. With
 	// both, the worker leaves for good after ErrBatchTimeout, and otherwise if CheckReadiness fails.
 	ExecuteBatch(execution *Execution) (*wire.BatchResult, error)
-	// CheckReadiness returns nil if the executor can take a batch. It is never
-	// called during ExecuteBatch.
-	CheckReadiness(ctx context.Context) error
+	// CheckReadiness returns nil if the stage with that index in the hello can take a batch. It
+	// overlaps with ExecuteBatch only for a stage that is not in Execution.ReadyStages.
+	CheckReadiness(ctx context.Context, stage int) error
 }
 
 // Config describes one worker.
@@ -74,11 +67,11 @@ func Run(ctx context.Context, config Config) error {
 	}
 	config.OnStateChange(replica.StateHandlerUnavailable)
 	for hasRejoined := false; ctx.Err() == nil; hasRejoined = true {
-		readinessErrors := waitUntilReady(ctx, config)
-		if readinessErrors == nil {
+		reports := waitUntilReady(ctx, config)
+		if reports == nil {
 			break
 		}
-		s := newSession(config, knownAddresses, readinessErrors, hasRejoined)
+		s := newSession(config, knownAddresses, reports, hasRejoined)
 		if err := s.run(ctx); err != nil {
 			return err
 		}
@@ -91,45 +84,4 @@ func Run(ctx context.Context, config Config) error {
 		}
 	}
 	return nil
-}
-
-// waitUntilReady returns the result of each slot's readiness check once one has passed, or nil once ctx is cancelled.
-func waitUntilReady(ctx context.Context, config Config) []error {
-	var lastCause string
-	for interval := minReadinessInterval; ctx.Err() == nil; interval = min(2*interval, maxReadinessInterval) {
-		readinessErrors := make([]error, len(config.Executors))
-		var checks sync.WaitGroup
-		for index, executor := range config.Executors {
-			checks.Go(func() { readinessErrors[index] = checkReadiness(ctx, executor) })
-		}
-		checks.Wait()
-		if slices.Contains(readinessErrors, nil) {
-			return readinessErrors
-		}
-		err := readinessErrors[0]
-		// A service that has finished starting may then refuse the token.
-		if cause := describeCause(err); cause != lastCause {
-			lastCause = cause
-			config.Logger.Warn("waiting for the handler to become ready", "error", err)
-		}
-		select {
-		case <-ctx.Done():
-		case <-time.After(interval):
-		}
-	}
-	return nil
-}
-
-// describeCause returns the innermost error, which names no ephemeral port.
-func describeCause(err error) string {
-	for errors.Unwrap(err) != nil {
-		err = errors.Unwrap(err)
-	}
-	return err.Error()
-}
-
-func checkReadiness(ctx context.Context, executor Executor) error {
-	ctx, cancel := context.WithTimeout(ctx, readinessTimeout)
-	defer cancel()
-	return executor.CheckReadiness(ctx)
 }
