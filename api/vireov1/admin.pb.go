@@ -74,7 +74,7 @@ func (x NodeStatus_State) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use NodeStatus_State.Descriptor instead.
 func (NodeStatus_State) EnumDescriptor() ([]byte, []int) {
-	return file_api_vireov1_admin_proto_rawDescGZIP(), []int{8, 0}
+	return file_api_vireov1_admin_proto_rawDescGZIP(), []int{9, 0}
 }
 
 type ForgetNodeRequest struct {
@@ -355,7 +355,9 @@ type CellStatus struct {
 	Nodes                []*NodeStatus          `protobuf:"bytes,80,rep,name=nodes,proto3" json:"nodes,omitempty"`
 	LaggingSinkInstances []*LaggingSinkInstance `protobuf:"bytes,95,rep,name=lagging_sink_instances,json=laggingSinkInstances,proto3" json:"lagging_sink_instances,omitempty"`
 	// The cells of one partition share the workers that stages describes, and the dispatchers in nodes.
-	Partition     uint32 `protobuf:"varint,100,opt,name=partition,proto3" json:"partition,omitempty"`
+	Partition uint32 `protobuf:"varint,100,opt,name=partition,proto3" json:"partition,omitempty"`
+	// The partition's workers that host several stages.
+	Machines      []*MachineGroup `protobuf:"bytes,110,rep,name=machines,proto3" json:"machines,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -544,6 +546,74 @@ func (x *CellStatus) GetPartition() uint32 {
 	return 0
 }
 
+func (x *CellStatus) GetMachines() []*MachineGroup {
+	if x != nil {
+		return x.Machines
+	}
+	return nil
+}
+
+// MachineGroup counts the workers that are ready for one set of stages.
+type MachineGroup struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Stages        []string               `protobuf:"bytes,1,rep,name=stages,proto3" json:"stages,omitempty"`
+	Machines      uint32                 `protobuf:"varint,2,opt,name=machines,proto3" json:"machines,omitempty"`
+	Slots         uint32                 `protobuf:"varint,3,opt,name=slots,proto3" json:"slots,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *MachineGroup) Reset() {
+	*x = MachineGroup{}
+	mi := &file_api_vireov1_admin_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *MachineGroup) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*MachineGroup) ProtoMessage() {}
+
+func (x *MachineGroup) ProtoReflect() protoreflect.Message {
+	mi := &file_api_vireov1_admin_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use MachineGroup.ProtoReflect.Descriptor instead.
+func (*MachineGroup) Descriptor() ([]byte, []int) {
+	return file_api_vireov1_admin_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *MachineGroup) GetStages() []string {
+	if x != nil {
+		return x.Stages
+	}
+	return nil
+}
+
+func (x *MachineGroup) GetMachines() uint32 {
+	if x != nil {
+		return x.Machines
+	}
+	return 0
+}
+
+func (x *MachineGroup) GetSlots() uint32 {
+	if x != nil {
+		return x.Slots
+	}
+	return 0
+}
+
 // LaggingSinkInstance is a SinkInstance for which a feed keeps records that another instance of its sink has acknowledged.
 type LaggingSinkInstance struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -559,7 +629,7 @@ type LaggingSinkInstance struct {
 
 func (x *LaggingSinkInstance) Reset() {
 	*x = LaggingSinkInstance{}
-	mi := &file_api_vireov1_admin_proto_msgTypes[6]
+	mi := &file_api_vireov1_admin_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -571,7 +641,7 @@ func (x *LaggingSinkInstance) String() string {
 func (*LaggingSinkInstance) ProtoMessage() {}
 
 func (x *LaggingSinkInstance) ProtoReflect() protoreflect.Message {
-	mi := &file_api_vireov1_admin_proto_msgTypes[6]
+	mi := &file_api_vireov1_admin_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -584,7 +654,7 @@ func (x *LaggingSinkInstance) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LaggingSinkInstance.ProtoReflect.Descriptor instead.
 func (*LaggingSinkInstance) Descriptor() ([]byte, []int) {
-	return file_api_vireov1_admin_proto_rawDescGZIP(), []int{6}
+	return file_api_vireov1_admin_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *LaggingSinkInstance) GetStream() string {
@@ -634,7 +704,7 @@ type NodeList struct {
 
 func (x *NodeList) Reset() {
 	*x = NodeList{}
-	mi := &file_api_vireov1_admin_proto_msgTypes[7]
+	mi := &file_api_vireov1_admin_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -646,7 +716,7 @@ func (x *NodeList) String() string {
 func (*NodeList) ProtoMessage() {}
 
 func (x *NodeList) ProtoReflect() protoreflect.Message {
-	mi := &file_api_vireov1_admin_proto_msgTypes[7]
+	mi := &file_api_vireov1_admin_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -659,7 +729,7 @@ func (x *NodeList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeList.ProtoReflect.Descriptor instead.
 func (*NodeList) Descriptor() ([]byte, []int) {
-	return file_api_vireov1_admin_proto_rawDescGZIP(), []int{7}
+	return file_api_vireov1_admin_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *NodeList) GetNodes() []*NodeStatus {
@@ -685,7 +755,7 @@ type NodeStatus struct {
 
 func (x *NodeStatus) Reset() {
 	*x = NodeStatus{}
-	mi := &file_api_vireov1_admin_proto_msgTypes[8]
+	mi := &file_api_vireov1_admin_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -697,7 +767,7 @@ func (x *NodeStatus) String() string {
 func (*NodeStatus) ProtoMessage() {}
 
 func (x *NodeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_vireov1_admin_proto_msgTypes[8]
+	mi := &file_api_vireov1_admin_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -710,7 +780,7 @@ func (x *NodeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStatus.ProtoReflect.Descriptor instead.
 func (*NodeStatus) Descriptor() ([]byte, []int) {
-	return file_api_vireov1_admin_proto_rawDescGZIP(), []int{8}
+	return file_api_vireov1_admin_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *NodeStatus) GetName() string {
@@ -764,7 +834,7 @@ type DelayQuantiles struct {
 
 func (x *DelayQuantiles) Reset() {
 	*x = DelayQuantiles{}
-	mi := &file_api_vireov1_admin_proto_msgTypes[9]
+	mi := &file_api_vireov1_admin_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -776,7 +846,7 @@ func (x *DelayQuantiles) String() string {
 func (*DelayQuantiles) ProtoMessage() {}
 
 func (x *DelayQuantiles) ProtoReflect() protoreflect.Message {
-	mi := &file_api_vireov1_admin_proto_msgTypes[9]
+	mi := &file_api_vireov1_admin_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -789,7 +859,7 @@ func (x *DelayQuantiles) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DelayQuantiles.ProtoReflect.Descriptor instead.
 func (*DelayQuantiles) Descriptor() ([]byte, []int) {
-	return file_api_vireov1_admin_proto_rawDescGZIP(), []int{9}
+	return file_api_vireov1_admin_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *DelayQuantiles) GetPeer() string {
@@ -847,7 +917,7 @@ type MemberStatus struct {
 
 func (x *MemberStatus) Reset() {
 	*x = MemberStatus{}
-	mi := &file_api_vireov1_admin_proto_msgTypes[10]
+	mi := &file_api_vireov1_admin_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -859,7 +929,7 @@ func (x *MemberStatus) String() string {
 func (*MemberStatus) ProtoMessage() {}
 
 func (x *MemberStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_vireov1_admin_proto_msgTypes[10]
+	mi := &file_api_vireov1_admin_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -872,7 +942,7 @@ func (x *MemberStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MemberStatus.ProtoReflect.Descriptor instead.
 func (*MemberStatus) Descriptor() ([]byte, []int) {
-	return file_api_vireov1_admin_proto_rawDescGZIP(), []int{10}
+	return file_api_vireov1_admin_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *MemberStatus) GetName() string {
@@ -951,7 +1021,7 @@ type StageStatus struct {
 
 func (x *StageStatus) Reset() {
 	*x = StageStatus{}
-	mi := &file_api_vireov1_admin_proto_msgTypes[11]
+	mi := &file_api_vireov1_admin_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -963,7 +1033,7 @@ func (x *StageStatus) String() string {
 func (*StageStatus) ProtoMessage() {}
 
 func (x *StageStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_vireov1_admin_proto_msgTypes[11]
+	mi := &file_api_vireov1_admin_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -976,7 +1046,7 @@ func (x *StageStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StageStatus.ProtoReflect.Descriptor instead.
 func (*StageStatus) Descriptor() ([]byte, []int) {
-	return file_api_vireov1_admin_proto_rawDescGZIP(), []int{11}
+	return file_api_vireov1_admin_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *StageStatus) GetName() string {
@@ -1142,7 +1212,7 @@ type ShardStatus struct {
 
 func (x *ShardStatus) Reset() {
 	*x = ShardStatus{}
-	mi := &file_api_vireov1_admin_proto_msgTypes[12]
+	mi := &file_api_vireov1_admin_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1154,7 +1224,7 @@ func (x *ShardStatus) String() string {
 func (*ShardStatus) ProtoMessage() {}
 
 func (x *ShardStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_vireov1_admin_proto_msgTypes[12]
+	mi := &file_api_vireov1_admin_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1167,7 +1237,7 @@ func (x *ShardStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardStatus.ProtoReflect.Descriptor instead.
 func (*ShardStatus) Descriptor() ([]byte, []int) {
-	return file_api_vireov1_admin_proto_rawDescGZIP(), []int{12}
+	return file_api_vireov1_admin_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ShardStatus) GetName() string {
@@ -1223,7 +1293,7 @@ type CanaryStatus struct {
 
 func (x *CanaryStatus) Reset() {
 	*x = CanaryStatus{}
-	mi := &file_api_vireov1_admin_proto_msgTypes[13]
+	mi := &file_api_vireov1_admin_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1235,7 +1305,7 @@ func (x *CanaryStatus) String() string {
 func (*CanaryStatus) ProtoMessage() {}
 
 func (x *CanaryStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_vireov1_admin_proto_msgTypes[13]
+	mi := &file_api_vireov1_admin_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1248,7 +1318,7 @@ func (x *CanaryStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CanaryStatus.ProtoReflect.Descriptor instead.
 func (*CanaryStatus) Descriptor() ([]byte, []int) {
-	return file_api_vireov1_admin_proto_rawDescGZIP(), []int{13}
+	return file_api_vireov1_admin_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *CanaryStatus) GetVersion() string {
@@ -1307,7 +1377,7 @@ type StreamStatus struct {
 
 func (x *StreamStatus) Reset() {
 	*x = StreamStatus{}
-	mi := &file_api_vireov1_admin_proto_msgTypes[14]
+	mi := &file_api_vireov1_admin_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1319,7 +1389,7 @@ func (x *StreamStatus) String() string {
 func (*StreamStatus) ProtoMessage() {}
 
 func (x *StreamStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_vireov1_admin_proto_msgTypes[14]
+	mi := &file_api_vireov1_admin_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1332,7 +1402,7 @@ func (x *StreamStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamStatus.ProtoReflect.Descriptor instead.
 func (*StreamStatus) Descriptor() ([]byte, []int) {
-	return file_api_vireov1_admin_proto_rawDescGZIP(), []int{14}
+	return file_api_vireov1_admin_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *StreamStatus) GetName() string {
@@ -1394,7 +1464,7 @@ const file_api_vireov1_admin_proto_rawDesc = "" +
 	"\x04cell\x18\x01 \x01(\rR\x04cell\x12%\n" +
 	"\x05chain\x18\x02 \x01(\v2\x0f.vireo.v1.ChainR\x05chain\x12\x17\n" +
 	"\adry_run\x18\x03 \x01(\bR\x06dryRun\x12\x17\n" +
-	"\ais_copy\x18\x04 \x01(\bR\x06isCopy\"\x87\a\n" +
+	"\ais_copy\x18\x04 \x01(\bR\x06isCopy\"\xbb\a\n" +
 	"\n" +
 	"CellStatus\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\rR\x04cell\x12\x1d\n" +
@@ -1421,7 +1491,12 @@ const file_api_vireov1_admin_proto_rawDesc = "" +
 	"\x10holds_moved_keys\x18< \x01(\bR\x0eholdsMovedKeys\x12*\n" +
 	"\x05nodes\x18P \x03(\v2\x14.vireo.v1.NodeStatusR\x05nodes\x12S\n" +
 	"\x16lagging_sink_instances\x18_ \x03(\v2\x1d.vireo.v1.LaggingSinkInstanceR\x14laggingSinkInstances\x12\x1c\n" +
-	"\tpartition\x18d \x01(\rR\tpartitionJ\x04\b)\x10*\"\x97\x01\n" +
+	"\tpartition\x18d \x01(\rR\tpartition\x122\n" +
+	"\bmachines\x18n \x03(\v2\x16.vireo.v1.MachineGroupR\bmachinesJ\x04\b)\x10*\"X\n" +
+	"\fMachineGroup\x12\x16\n" +
+	"\x06stages\x18\x01 \x03(\tR\x06stages\x12\x1a\n" +
+	"\bmachines\x18\x02 \x01(\rR\bmachines\x12\x14\n" +
+	"\x05slots\x18\x03 \x01(\rR\x05slots\"\x97\x01\n" +
 	"\x13LaggingSinkInstance\x12\x16\n" +
 	"\x06stream\x18\x01 \x01(\tR\x06stream\x12\x12\n" +
 	"\x04sink\x18\x02 \x01(\tR\x04sink\x12\x0e\n" +
@@ -1525,7 +1600,7 @@ func file_api_vireov1_admin_proto_rawDescGZIP() []byte {
 }
 
 var file_api_vireov1_admin_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_api_vireov1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
+var file_api_vireov1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
 var file_api_vireov1_admin_proto_goTypes = []any{
 	(NodeStatus_State)(0),       // 0: vireo.v1.NodeStatus.State
 	(*ForgetNodeRequest)(nil),   // 1: vireo.v1.ForgetNodeRequest
@@ -1534,43 +1609,45 @@ var file_api_vireov1_admin_proto_goTypes = []any{
 	(*GetChainRequest)(nil),     // 4: vireo.v1.GetChainRequest
 	(*ApplyChainRequest)(nil),   // 5: vireo.v1.ApplyChainRequest
 	(*CellStatus)(nil),          // 6: vireo.v1.CellStatus
-	(*LaggingSinkInstance)(nil), // 7: vireo.v1.LaggingSinkInstance
-	(*NodeList)(nil),            // 8: vireo.v1.NodeList
-	(*NodeStatus)(nil),          // 9: vireo.v1.NodeStatus
-	(*DelayQuantiles)(nil),      // 10: vireo.v1.DelayQuantiles
-	(*MemberStatus)(nil),        // 11: vireo.v1.MemberStatus
-	(*StageStatus)(nil),         // 12: vireo.v1.StageStatus
-	(*ShardStatus)(nil),         // 13: vireo.v1.ShardStatus
-	(*CanaryStatus)(nil),        // 14: vireo.v1.CanaryStatus
-	(*StreamStatus)(nil),        // 15: vireo.v1.StreamStatus
-	(*Chain)(nil),               // 16: vireo.v1.Chain
+	(*MachineGroup)(nil),        // 7: vireo.v1.MachineGroup
+	(*LaggingSinkInstance)(nil), // 8: vireo.v1.LaggingSinkInstance
+	(*NodeList)(nil),            // 9: vireo.v1.NodeList
+	(*NodeStatus)(nil),          // 10: vireo.v1.NodeStatus
+	(*DelayQuantiles)(nil),      // 11: vireo.v1.DelayQuantiles
+	(*MemberStatus)(nil),        // 12: vireo.v1.MemberStatus
+	(*StageStatus)(nil),         // 13: vireo.v1.StageStatus
+	(*ShardStatus)(nil),         // 14: vireo.v1.ShardStatus
+	(*CanaryStatus)(nil),        // 15: vireo.v1.CanaryStatus
+	(*StreamStatus)(nil),        // 16: vireo.v1.StreamStatus
+	(*Chain)(nil),               // 17: vireo.v1.Chain
 }
 var file_api_vireov1_admin_proto_depIdxs = []int32{
-	16, // 0: vireo.v1.ApplyChainRequest.chain:type_name -> vireo.v1.Chain
-	11, // 1: vireo.v1.CellStatus.members:type_name -> vireo.v1.MemberStatus
-	12, // 2: vireo.v1.CellStatus.stages:type_name -> vireo.v1.StageStatus
-	15, // 3: vireo.v1.CellStatus.streams:type_name -> vireo.v1.StreamStatus
-	10, // 4: vireo.v1.CellStatus.commit_delay:type_name -> vireo.v1.DelayQuantiles
-	10, // 5: vireo.v1.CellStatus.round_trips:type_name -> vireo.v1.DelayQuantiles
-	9,  // 6: vireo.v1.CellStatus.nodes:type_name -> vireo.v1.NodeStatus
-	7,  // 7: vireo.v1.CellStatus.lagging_sink_instances:type_name -> vireo.v1.LaggingSinkInstance
-	9,  // 8: vireo.v1.NodeList.nodes:type_name -> vireo.v1.NodeStatus
-	0,  // 9: vireo.v1.NodeStatus.state:type_name -> vireo.v1.NodeStatus.State
-	13, // 10: vireo.v1.StageStatus.shards:type_name -> vireo.v1.ShardStatus
-	14, // 11: vireo.v1.ShardStatus.canary:type_name -> vireo.v1.CanaryStatus
-	3,  // 12: vireo.v1.Admin.GetStatus:input_type -> vireo.v1.GetStatusRequest
-	4,  // 13: vireo.v1.Admin.GetChain:input_type -> vireo.v1.GetChainRequest
-	5,  // 14: vireo.v1.Admin.ApplyChain:input_type -> vireo.v1.ApplyChainRequest
-	1,  // 15: vireo.v1.Admin.ForgetNode:input_type -> vireo.v1.ForgetNodeRequest
-	6,  // 16: vireo.v1.Admin.GetStatus:output_type -> vireo.v1.CellStatus
-	16, // 17: vireo.v1.Admin.GetChain:output_type -> vireo.v1.Chain
-	16, // 18: vireo.v1.Admin.ApplyChain:output_type -> vireo.v1.Chain
-	2,  // 19: vireo.v1.Admin.ForgetNode:output_type -> vireo.v1.ForgetNodeResponse
-	16, // [16:20] is the sub-list for method output_type
-	12, // [12:16] is the sub-list for method input_type
-	12, // [12:12] is the sub-list for extension type_name
-	12, // [12:12] is the sub-list for extension extendee
-	0,  // [0:12] is the sub-list for field type_name
+	17, // 0: vireo.v1.ApplyChainRequest.chain:type_name -> vireo.v1.Chain
+	12, // 1: vireo.v1.CellStatus.members:type_name -> vireo.v1.MemberStatus
+	13, // 2: vireo.v1.CellStatus.stages:type_name -> vireo.v1.StageStatus
+	16, // 3: vireo.v1.CellStatus.streams:type_name -> vireo.v1.StreamStatus
+	11, // 4: vireo.v1.CellStatus.commit_delay:type_name -> vireo.v1.DelayQuantiles
+	11, // 5: vireo.v1.CellStatus.round_trips:type_name -> vireo.v1.DelayQuantiles
+	10, // 6: vireo.v1.CellStatus.nodes:type_name -> vireo.v1.NodeStatus
+	8,  // 7: vireo.v1.CellStatus.lagging_sink_instances:type_name -> vireo.v1.LaggingSinkInstance
+	7,  // 8: vireo.v1.CellStatus.machines:type_name -> vireo.v1.MachineGroup
+	10, // 9: vireo.v1.NodeList.nodes:type_name -> vireo.v1.NodeStatus
+	0,  // 10: vireo.v1.NodeStatus.state:type_name -> vireo.v1.NodeStatus.State
+	14, // 11: vireo.v1.StageStatus.shards:type_name -> vireo.v1.ShardStatus
+	15, // 12: vireo.v1.ShardStatus.canary:type_name -> vireo.v1.CanaryStatus
+	3,  // 13: vireo.v1.Admin.GetStatus:input_type -> vireo.v1.GetStatusRequest
+	4,  // 14: vireo.v1.Admin.GetChain:input_type -> vireo.v1.GetChainRequest
+	5,  // 15: vireo.v1.Admin.ApplyChain:input_type -> vireo.v1.ApplyChainRequest
+	1,  // 16: vireo.v1.Admin.ForgetNode:input_type -> vireo.v1.ForgetNodeRequest
+	6,  // 17: vireo.v1.Admin.GetStatus:output_type -> vireo.v1.CellStatus
+	17, // 18: vireo.v1.Admin.GetChain:output_type -> vireo.v1.Chain
+	17, // 19: vireo.v1.Admin.ApplyChain:output_type -> vireo.v1.Chain
+	2,  // 20: vireo.v1.Admin.ForgetNode:output_type -> vireo.v1.ForgetNodeResponse
+	17, // [17:21] is the sub-list for method output_type
+	13, // [13:17] is the sub-list for method input_type
+	13, // [13:13] is the sub-list for extension type_name
+	13, // [13:13] is the sub-list for extension extendee
+	0,  // [0:13] is the sub-list for field type_name
 }
 
 func init() { file_api_vireov1_admin_proto_init() }
@@ -1585,7 +1662,7 @@ func file_api_vireov1_admin_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_vireov1_admin_proto_rawDesc), len(file_api_vireov1_admin_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   15,
+			NumMessages:   16,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

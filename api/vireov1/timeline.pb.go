@@ -594,7 +594,8 @@ type StageInterval struct {
 	RunUs    uint64 `protobuf:"varint,9,opt,name=run_us,json=runUs,proto3" json:"run_us,omitempty"`
 	BudgetUs uint64 `protobuf:"varint,10,opt,name=budget_us,json=budgetUs,proto3" json:"budget_us,omitempty"`
 	// As in StageStatus.
-	GuestWorkers  uint64 `protobuf:"varint,100,opt,name=guest_workers,json=guestWorkers,proto3" json:"guest_workers,omitempty"`
+	GuestWorkers  uint64  `protobuf:"varint,100,opt,name=guest_workers,json=guestWorkers,proto3" json:"guest_workers,omitempty"`
+	WorkerShare   float64 `protobuf:"fixed64,12,opt,name=worker_share,json=workerShare,proto3" json:"worker_share,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -713,6 +714,13 @@ func (x *StageInterval) GetGuestWorkers() uint64 {
 	return 0
 }
 
+func (x *StageInterval) GetWorkerShare() float64 {
+	if x != nil {
+		return x.WorkerShare
+	}
+	return 0
+}
+
 type Event struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Kind    EventKind              `protobuf:"varint,1,opt,name=kind,proto3,enum=vireo.v1.EventKind" json:"kind,omitempty"`
@@ -821,7 +829,7 @@ const file_api_vireov1_timeline_proto_rawDesc = "" +
 	"latency_us\x18\x03 \x01(\x04R\tlatencyUs\x12\x18\n" +
 	"\aretries\x18\x04 \x01(\x04R\aretries\x12\x19\n" +
 	"\bqueue_us\x18\x05 \x03(\x04R\aqueueUs\x12\x15\n" +
-	"\x06run_us\x18\x06 \x03(\x04R\x05runUs\"\xfd\x02\n" +
+	"\x06run_us\x18\x06 \x03(\x04R\x05runUs\"\xa0\x03\n" +
 	"\rStageInterval\x12\x18\n" +
 	"\aworkers\x18\x01 \x01(\x04R\aworkers\x12)\n" +
 	"\x10desired_replicas\x18\x02 \x01(\x04R\x0fdesiredReplicas\x12\x16\n" +
@@ -835,7 +843,8 @@ const file_api_vireov1_timeline_proto_rawDesc = "" +
 	"\x06run_us\x18\t \x01(\x04R\x05runUs\x12\x1b\n" +
 	"\tbudget_us\x18\n" +
 	" \x01(\x04R\bbudgetUs\x12#\n" +
-	"\rguest_workers\x18d \x01(\x04R\fguestWorkers\"`\n" +
+	"\rguest_workers\x18d \x01(\x04R\fguestWorkers\x12!\n" +
+	"\fworker_share\x18\f \x01(\x01R\vworkerShare\"`\n" +
 	"\x05Event\x12'\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x13.vireo.v1.EventKindR\x04kind\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12\x14\n" +

@@ -1331,11 +1331,12 @@ type StageReport struct {
 	Canary  *vireov1.CanaryStatus `protobuf:"bytes,12,opt,name=canary,proto3" json:"canary,omitempty"`
 	// Those of linked_workers that the canary keeps from some requests.
 	LimitedWorkers uint32 `protobuf:"varint,13,opt,name=limited_workers,json=limitedWorkers,proto3" json:"limited_workers,omitempty"`
-	// Those of linked_workers that host other stages too: for each set of stages, as a bit mask of IDs, the number of slots.
-	SharedStageSets  []uint32 `protobuf:"varint,20,rep,packed,name=shared_stage_sets,json=sharedStageSets,proto3" json:"shared_stage_sets,omitempty"`
-	SharedSlotCounts []uint32 `protobuf:"varint,21,rep,packed,name=shared_slot_counts,json=sharedSlotCounts,proto3" json:"shared_slot_counts,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// Those of linked_workers that host other stages too: for each set of stages, as a bit mask of IDs, the number of slots and of workers.
+	SharedStageSets    []uint32 `protobuf:"varint,20,rep,packed,name=shared_stage_sets,json=sharedStageSets,proto3" json:"shared_stage_sets,omitempty"`
+	SharedSlotCounts   []uint32 `protobuf:"varint,21,rep,packed,name=shared_slot_counts,json=sharedSlotCounts,proto3" json:"shared_slot_counts,omitempty"`
+	SharedWorkerCounts []uint32 `protobuf:"varint,22,rep,packed,name=shared_worker_counts,json=sharedWorkerCounts,proto3" json:"shared_worker_counts,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *StageReport) Reset() {
@@ -1427,6 +1428,13 @@ func (x *StageReport) GetSharedStageSets() []uint32 {
 func (x *StageReport) GetSharedSlotCounts() []uint32 {
 	if x != nil {
 		return x.SharedSlotCounts
+	}
+	return nil
+}
+
+func (x *StageReport) GetSharedWorkerCounts() []uint32 {
+	if x != nil {
+		return x.SharedWorkerCounts
 	}
 	return nil
 }
@@ -1750,7 +1758,7 @@ const file_internal_protocol_wire_dispatch_proto_rawDesc = "" +
 	"\x06events\x18\n" +
 	" \x03(\v2\x15.vireo.wire.HostEventR\x06events\x12%\n" +
 	"\x0eroster_version\x18F \x01(\x06R\rrosterVersion\x12*\n" +
-	"\x11roster_host_count\x18G \x01(\rR\x0frosterHostCount\"\xe9\x02\n" +
+	"\x11roster_host_count\x18G \x01(\rR\x0frosterHostCount\"\x9b\x03\n" +
 	"\vStageReport\x12\x14\n" +
 	"\x05stage\x18\x01 \x01(\rR\x05stage\x12%\n" +
 	"\x0elinked_workers\x18\x02 \x01(\rR\rlinkedWorkers\x12%\n" +
@@ -1760,7 +1768,8 @@ const file_internal_protocol_wire_dispatch_proto_rawDesc = "" +
 	"\x06canary\x18\f \x01(\v2\x16.vireo.v1.CanaryStatusR\x06canary\x12'\n" +
 	"\x0flimited_workers\x18\r \x01(\rR\x0elimitedWorkers\x12*\n" +
 	"\x11shared_stage_sets\x18\x14 \x03(\rR\x0fsharedStageSets\x12,\n" +
-	"\x12shared_slot_counts\x18\x15 \x03(\rR\x10sharedSlotCounts\"\xbf\x01\n" +
+	"\x12shared_slot_counts\x18\x15 \x03(\rR\x10sharedSlotCounts\x120\n" +
+	"\x14shared_worker_counts\x18\x16 \x03(\rR\x12sharedWorkerCounts\"\xbf\x01\n" +
 	"\tInventory\x12\x14\n" +
 	"\x05round\x18\x01 \x01(\x04R\x05round\x12\x14\n" +
 	"\x05terms\x18\x02 \x03(\x04R\x05terms\x12\x1c\n" +
