@@ -304,7 +304,7 @@ paths:
       summary: Make requests wait before a stage
       description: Running batches finish. It needs an admin token.
       parameters:
-        - {name: stage, in: path, required: true, description: A stage or a group., schema: {type: string}}
+        - {name: stage, in: path, required: true, description: The name of a stage., schema: {type: string}}
       responses:
         "200": {$ref: "#/components/responses/Hold"}
         "400": {$ref: "#/components/responses/Error"}
@@ -317,7 +317,7 @@ paths:
       summary: End a hold
       description: The waiting requests run. It needs an admin token.
       parameters:
-        - {name: stage, in: path, required: true, description: A stage or a group., schema: {type: string}}
+        - {name: stage, in: path, required: true, description: The name of a stage., schema: {type: string}}
       responses:
         "200": {$ref: "#/components/responses/Hold"}
         "400": {$ref: "#/components/responses/Error"}
@@ -414,7 +414,7 @@ components:
       required: true
       schema: {type: string}
     generation: {name: generation, in: query, description: "1 is the submitted request, 2 its first retry, and so on.", schema: {type: integer, minimum: 1, default: 1}}
-    failureStage: {name: stage, in: query, description: The stage or group at which the request failed., schema: {type: string}}
+    failureStage: {name: stage, in: query, description: The stage at which the request failed., schema: {type: string}}
     failureErrorCode: {name: error_code, in: query, schema: {type: string}}
     failureWorkerVersion: {name: worker_version, in: query, schema: {type: string}}
     failureSince: {name: since, in: query, description: The earliest failed_at., schema: {type: string, format: date-time}}

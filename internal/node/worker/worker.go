@@ -15,8 +15,6 @@ import (
 	"example.com/vireo/internal/protocol/wire"
 )
 
-const seedReloadInterval = time.Second
-
 // The errors with which Run ends the worker.
 var (
 	ErrBatchTimeout = errors.New("batch exceeded the stage timeout")
