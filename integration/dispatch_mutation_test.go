@@ -22,7 +22,7 @@ var dispatchMutants = map[string]dispatchMutant{
 	"reports count after the outcome":   {edit{"dispatch/leader_requests.go", "r.state = stateEnded", ""}, "second_outcome"},
 	"an external first stage starts before its accept commits": {
 		edit{"dispatch/leader_requests.go", "if l.startsEarly(r) {", "if true {"}, "uncommitted_input"},
-	"an external stage needs no checkpoint": {edit{"dispatch/dispatcher_forwarding.go", "next.GetEffect().IsExternal() || ", ""}, "uncommitted_input"},
+	"an external stage needs no checkpoint": {edit{"route/span.go", "next.GetEffect().IsExternal() || ", ""}, "uncommitted_input"},
 	"every nonce gets an intent":            {edit{"dispatch/leader_requests.go", " && (!r.HasIntent || r.IntentNonce == report.Nonce)", ""}, "effect_twice"},
 	"any nonce revokes an intent":           {edit{"dispatch/leader_requests.go", " && report.Nonce == r.IntentNonce", ""}, "no_intent"},
 	"a cancellation does not wait": {
@@ -75,7 +75,13 @@ var dispatchMutants = map[string]dispatchMutant{
 	"an exclusive batch does not wait":   {edit{"replica/slots.go", " || !s.isRunning()", " || true"}, "shared_exclusive_batch"},
 	"other slots join during an exclusive batch": {
 		edit{"replica/slots.go", " && !slices.ContainsFunc(s.slots, (*slot[Link]).hasExclusiveBatch)", ""}, "shared_exclusive_batch"},
-	"a hung slot ends the others": {edit{"replica/session.go", "func (s *Session[Link]) HasLeft() bool {", "func (s *Session[Link]) HasLeft() bool {\nif s.hasAbandonedSlot {\nreturn true\n}"}, "doubt_of_another_slot"},
+	"a batch continues past a checkpoint": {edit{"route/span.go", "if NeedsCheckpoint(previous, next) || ", "if "}, "uncommitted_input"},
+	"a batch continues off its items' routes": {
+		edit{"dispatch/dispatcher_spans.go", "if source.Route[member] != uint32(", "if false && source.Route[member] != uint32("}, "wrong_stage"},
+	"a later member's retry has no input":     {edit{"dispatch/dispatcher_spans.go", "ITEM_STATUS_SUCCEEDED, failed.Input", "ITEM_STATUS_SUCCEEDED, nil"}, "wrong_input"},
+	"a handed-back item is forwarded":         {edit{"../protocol/wire/forward.go", " && result.GetEnteredCount(index) == memberCount", ""}, "no_outcome"},
+	"a crash counts against the first member": {edit{"scheduler/span.go", " || slices.ContainsFunc(requests, (*Request).RunsStageByStage)", ""}, "no_outcome"},
+	"a hung slot ends the others":             {edit{"replica/session.go", "func (s *Session[Link]) HasLeft() bool {", "func (s *Session[Link]) HasLeft() bool {\nif s.hasAbandonedSlot {\nreturn true\n}"}, "doubt_of_another_slot"},
 	"an available slot is not announced": {
 		edit{"replica/slots.go", "\t\ts.announceSlots(s.hosts...)\n\t\ts.followDirectories()", "s.followDirectories()"}, "unsettled_placement"},
 }

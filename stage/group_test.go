@@ -159,7 +159,7 @@ func TestAtMostOnceBatchNeverLosesAResult(t *testing.T) {
 	chain := &pb.Chain{Stages: []*pb.Stage{{Effect: pb.EffectMode_EFFECT_MODE_AT_MOST_ONCE, MaxBatch: 1000}}}
 	output := make([]byte, pb.MaxPayloadBytes)
 	f := startSerialReplica(t, stage.PerItem(1, func(context.Context, stage.Item) stage.Result { return stage.Result{Output: output} }))
-	result := f.runLargeBatch(int(route.FuseChain(chain).Stages[0].MaxBatch))
+	result := f.runLargeBatch(route.GetMaxBatch(chain.Stages[0]))
 	require.Equal(t, []wire.ItemStatus{succeeded}, slices.Compact(result.Statuses))
 }
 

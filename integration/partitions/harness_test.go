@@ -38,7 +38,7 @@ func loadWorkload(t *testing.T) *workload.Workload {
 // newFleet has, for each cell, the replicas of every stage that first connect to it.
 func newFleet(w *workload.Workload, replicaCounts ...int) (fleet workload.Fleet) {
 	for _, count := range replicaCounts {
-		fleet = append(fleet, [][]int{slices.Repeat([]int{count}, len(w.ListUnits()))})
+		fleet = append(fleet, [][]int{slices.Repeat([]int{count}, len(w.Stages))})
 	}
 	return fleet
 }

@@ -286,7 +286,7 @@ func expectRefusals(t *testing.T, o original) {
 	expectRefusal("expected a directory from `vireo backup`", t.TempDir(), o.clusterFile)
 	expectRefusal("the backup has 2", o.backupDirectory, writeClusterFile(t, reserveAddresses(t, 3)))
 	for expectedText, edit := range map[string][2]string{
-		"name, effect and group are fixed":      {"idempotent", "none"},
+		"name and effect are fixed":             {"idempotent", "none"},
 		"is in the cluster but not in the file": {"name: " + streamName, "name: other"},
 	} {
 		expectRefusal(expectedText, o.backupDirectory, editClusterFile(t, o.clusterFile, edit[0], edit[1]))

@@ -135,7 +135,7 @@ def test_stage_can_skip_to_a_later_stage_only(client: vireo.Client) -> None:
     error = client.submit("team", b"first skip back").error
     assert error is not None
     assert error.code == "stage_error"
-    assert error.message.startswith('skip_to is "first", expected a stage or group after "first"')
+    assert error.message.startswith('skip_to is "first", expected a stage after "first"')
 
 
 def test_cancel_returns_the_outcome(config: vireo.Config, client: vireo.Client) -> None:

@@ -47,8 +47,8 @@ func (c *requestCheck) checkExhaustion() {
 func (c *requestCheck) listFailureStages() (stages []*pb.Stage) {
 	reached := c.header.Stages[:min(int(c.outcome.StagesReached), len(c.header.Stages))]
 	for index, stage := range reached {
-		// A group fails as a whole, and a changed chain need not have the order of the header.
-		canBeLast := index == len(reached)-1 || stage.Group != "" && stage.Group == reached[len(reached)-1].Group || len(c.stageLists) > 1
+		// A changed chain need not have the order of the header.
+		canBeLast := index == len(reached)-1 || len(c.stageLists) > 1
 		isExternal := stage.Effect == pb.EffectMode_EFFECT_MODE_IDEMPOTENT || stage.Effect == pb.EffectMode_EFFECT_MODE_AT_MOST_ONCE
 		if canBeLast && isExternal == (c.outcome.Code == pb.CodeEffectUnknown) {
 			stages = append(stages, stage)

@@ -75,7 +75,7 @@ func newCapacityModel(chain *pb.Chain, addedDeadlinesUs []int64) capacityModel {
 			successors = m.order.After(m.activeStages, index)
 		}
 		m.stages = append(m.stages, stageCosts{
-			maxBatch: float64(max(stage.MaxBatch, 1)), successors: successors, itemWork: make([]float64, classCount),
+			maxBatch: float64(route.GetMaxBatch(stage)), successors: successors, itemWork: make([]float64, classCount),
 			setupWork: make([]float64, classCount), runTimes: make([]float64, classCount), slacks: make([]float64, classCount),
 		})
 	}

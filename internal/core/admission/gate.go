@@ -118,7 +118,7 @@ func (g *Gate) predictCost(cost *prediction, request *Request, usual *usualWork)
 
 // computeSetupWork returns a request's part of the setup of a full batch, in seconds.
 func (g *Gate) computeSetupWork(stage int) float64 {
-	return g.pool.model.SetupCost(stage).Seconds() / float64(max(g.chain.Stages[stage].MaxBatch, 1))
+	return g.pool.model.SetupCost(stage).Seconds() / float64(route.GetMaxBatch(g.chain.Stages[stage]))
 }
 
 // HasUnavailableRoute reports whether grant refuses some stream for lack of workers.

@@ -32,7 +32,7 @@ func (c *coordinator) assignRoles(table *route.Table, hosts []*host) (events []E
 			clear(state.Roles)
 		}
 	}
-	placement.AssignStages(candidates, listPlacedUnits(table, candidates), c.minShardWorkers)
+	placement.AssignStages(candidates, listPlacedStages(table, candidates), c.minShardWorkers)
 	for index, shards := range c.listActiveShards(table) {
 		var names []string
 		for _, h := range shards {
@@ -41,7 +41,7 @@ func (c *coordinator) assignRoles(table *route.Table, hosts []*host) (events []E
 		for _, h := range previousShards[index] {
 			if len(shards) > 0 && !slices.Contains(shards, h) {
 				events = append(events, Event{pb.EventKind_EVENT_KIND_MOVE, fmt.Sprintf(
-					"stage %s moved from %s to %s: %s", table.Units[index].Stage.Name, h.Name, strings.Join(names, " and "), c.explainMove(h))})
+					"stage %s moved from %s to %s: %s", table.Chain.Stages[index].Name, h.Name, strings.Join(names, " and "), c.explainMove(h))})
 			}
 		}
 	}
@@ -78,9 +78,9 @@ func (c *coordinator) updateHosts(hosts []*host) (candidates []*placement.Host) 
 	return candidates
 }
 
-// listActiveShards returns them by unit, ordered by their links.
+// listActiveShards returns them by stage, ordered by their links.
 func (c *coordinator) listActiveShards(table *route.Table) [][]*host {
-	shards := make([][]*host, len(table.Units))
+	shards := make([][]*host, len(table.Chain.Stages))
 	for _, h := range slices.SortedFunc(maps.Keys(c.hosts), func(a, b *host) int { return cmp.Compare(a.link, b.link) }) {
 		for index, role := range c.hosts[h].Roles {
 			if role == wire.ShardRole_SHARD_ROLE_ACTIVE {
@@ -101,9 +101,9 @@ func (c *coordinator) getAssignment(table *route.Table, h *host) *wire.Assignmen
 	for index, role := range state.Roles {
 		switch role {
 		case wire.ShardRole_SHARD_ROLE_ACTIVE:
-			assignment.ActiveStages = append(assignment.ActiveStages, table.GetUnitID(index))
+			assignment.ActiveStages = append(assignment.ActiveStages, uint32(index))
 		case wire.ShardRole_SHARD_ROLE_STANDBY:
-			assignment.StandbyStages = append(assignment.StandbyStages, table.GetUnitID(index))
+			assignment.StandbyStages = append(assignment.StandbyStages, uint32(index))
 		case wire.ShardRole_SHARD_ROLE_NONE:
 		}
 	}

@@ -74,7 +74,7 @@ type Dispatcher struct {
 	isViewStale bool
 	router      router
 
-	// pools is indexed by unit.
+	// pools is indexed by stage.
 	pools             []*workerPool
 	workerByLink      map[LinkID]*workerLink
 	unresolvedWorkers []*workerLink
@@ -231,7 +231,7 @@ func (d *Dispatcher) TakeOutput(now time.Duration) *DispatcherOutput {
 	return d.returned
 }
 
-// findPool returns nil if no unit has stageID, or the chain is not known yet.
+// findPool returns nil if no stage has stageID, or the chain is not known yet.
 func (d *Dispatcher) findPool(stageID uint32) *workerPool {
 	for _, pool := range d.pools {
 		if pool.stageID == stageID {

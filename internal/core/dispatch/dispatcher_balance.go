@@ -112,7 +112,7 @@ func (d *Dispatcher) redirectExcessWorkers(now time.Duration, stage *hostedStage
 // claimWorkers returns the time of the next call. A shard without a usable worker takes one
 // even from a sibling that answers, so every queue makes progress whatever the shards know of each other.
 func (d *Dispatcher) claimWorkers(now time.Duration, stage *hostedStage) (wakeAt time.Duration) {
-	if !stage.hasOnlyQueue() {
+	if !stage.scheduler.LacksWorker() {
 		stage.unservedAt = Never
 	} else if stage.unservedAt == Never {
 		stage.unservedAt = now
@@ -139,7 +139,7 @@ func (d *Dispatcher) claimWorkers(now time.Duration, stage *hostedStage) (wakeAt
 // at_most_once stage that includes a commit, or two shards could take a worker from each other for ever.
 func (d *Dispatcher) computeClaimDelay(pool *workerPool) time.Duration {
 	var commitDelay time.Duration
-	if d.table.Units[pool.unitIndex].Stage.Effect == pb.EffectMode_EFFECT_MODE_AT_MOST_ONCE {
+	if d.table.Chain.Stages[pool.index].Effect == pb.EffectMode_EFFECT_MODE_AT_MOST_ONCE {
 		for _, cell := range d.cells {
 			commitDelay = max(commitDelay, cell.reports.acknowledgementDelay)
 		}
@@ -167,7 +167,7 @@ func (d *Dispatcher) planClaims(now time.Duration, stage *hostedStage) (exemptAd
 // sendClaims takes the slots in turn, so that one that does not answer holds nothing up. It takes one from
 // another stage only if the shard has had no worker for sharedClaimDelay, since that stage's shards choose better.
 func (d *Dispatcher) sendClaims(now time.Duration, stage *hostedStage, exemptAddresses []string, count int) {
-	slots, takesAny := stage.pool.slots, now-stage.unservedAt >= sharedClaimDelay
+	slots, takesAny, limitedVersion := stage.pool.slots, now-stage.unservedAt >= sharedClaimDelay, d.findLimitedVersion(stage.pool)
 	for index := 0; index < len(slots) && count > 0; index++ {
 		if now < slots[index].claimableAt && slots[index].pool == stage.pool {
 			count--
@@ -178,7 +178,7 @@ func (d *Dispatcher) sendClaims(now time.Duration, stage *hostedStage, exemptAdd
 		slot := slots[stage.claimIndex]
 		isClaimable := slot.joined == nil && now >= slot.claimableAt
 		if slot.pool != stage.pool {
-			isClaimable = takesAny && now >= slot.reclaimableAt
+			isClaimable = takesAny && now >= slot.reclaimableAt && (stage.joinedCount == 0 || slot.worker.getVersion(stage.pool) != limitedVersion)
 		}
 		if isClaimable {
 			slot.claimableAt = now + moveInterval

@@ -68,7 +68,7 @@ func (d *Dispatcher) startBatch(now time.Duration, stage *hostedStage, scheduled
 func (d *Dispatcher) sendBatch(now time.Duration, b *batch) {
 	stage := b.session.stage
 	prefetchMessages(b.scheduled.Items)
-	message := wire.NewBatch(b.session.epoch, b.id, wire.FromMicroseconds(d.getUnit(stage).Stage.TimeoutUs), len(b.scheduled.Items))
+	message := wire.NewBatch(b.session.epoch, b.id, wire.FromMicroseconds(d.getConfig(stage).TimeoutUs), len(b.scheduled.Items))
 	for index := range b.scheduled.Items {
 		if scheduled := &b.scheduled.Items[index]; !b.isOmitted(index) {
 			visit, budget := getItem(scheduled.Request), scheduled.Budget-scheduled.QueueTime
@@ -192,8 +192,6 @@ func (d *Dispatcher) handleResult(now time.Duration, b *batch, result *wire.Batc
 			stage.scheduler.Defer(now, scheduled.Request)
 		case status == wire.ItemStatus_ITEM_STATUS_UNSTARTED || status == wire.ItemStatus_ITEM_STATUS_POSTPONED:
 			d.handleUnstartedItem(now, b, visit, result, resultIndex)
-		case slices.Contains(result.ExpiredItems, uint32(resultIndex)) && now <= d.computeFailLateTime(visit):
-			stage.scheduler.Requeue(now, scheduled.Request) // every stage of a group may run twice
 		default:
 			d.advance(now, b, visit, result, resultIndex, &timing, nil)
 		}
@@ -234,7 +232,7 @@ func (d *Dispatcher) advance(now time.Duration, b *batch, visit *item, result *w
 			result.EnteredStages[index] = uint32(member + 1) // the later members' effects must not commit
 		}
 	}
-	lastIndex, _ := d.table.FindUnit(next.Route[result.GetEnteredCount(index)-1])
+	lastIndex := int(next.Route[result.GetEnteredCount(index)-1])
 	var skippedCount int
 	if result.Statuses[index] == wire.ItemStatus_ITEM_STATUS_SKIPPING && next.Failure == nil {
 		skippedCount, next.Failure = d.resolveSkip(lastIndex, next, result, index)
@@ -252,9 +250,6 @@ func (d *Dispatcher) advance(now time.Duration, b *batch, visit *item, result *w
 		next.ResumePoint = d.buildResultResumePoint(next, result, index)
 	}
 	next.Advance(result, index, timing, b.isTransactional, b.itemCounts)
-	if next.Failure.GetCode() == pb.CodeDeadlineExceeded && len(next.Route) > 0 {
-		next.Timings = wire.SetTiming(next.Timings, next.Route[0], &pb.StageTiming{Attempts: 1}) // the member that it did not enter
-	}
 	next.Route, next.Step = next.Route[skippedCount:], next.Step+uint32(skippedCount)
 	next.Kind = d.findDestination(lastIndex, next.Route).kind
 	if next.Failure != nil || result.Statuses[index] == wire.ItemStatus_ITEM_STATUS_FINAL {
@@ -310,7 +305,7 @@ func (d *Dispatcher) failItem(now time.Duration, stage *hostedStage, failure sch
 		cause = visit.lastError.Message
 	}
 	failed := copyWork(&wire.Item{}, stage.removeItem(visit), scheduler.History{})
-	failed.Failure = &pb.Error{Code: failure.Code, Message: fmt.Sprintf("stage %q: %s", d.getUnit(stage).Stage.Name, cause)}
+	failed.Failure = &pb.Error{Code: failure.Code, Message: fmt.Sprintf("stage %q: %s", d.getConfig(stage).Name, cause)}
 	attemptCount := max(visit.scheduled.LostAttempts, visit.scheduled.FailedAttempts)
 	timing := &pb.StageTiming{Attempts: uint32(max(attemptCount, 1))}
 	if failure.Code == pb.CodeDeadlineExceeded {

@@ -235,13 +235,13 @@ func (d *Dispatcher) updateChain(now time.Duration, cell *cellSession, encoded [
 	}
 	d.table, d.isViewStale = route.NewTable(chain), true
 	d.pending.FeatureLevel = chain.FeatureLevel
-	for index := len(d.pools); index < len(d.table.Units); index++ {
-		d.pools = append(d.pools, &workerPool{stageID: d.table.GetUnitID(index), unitIndex: index})
+	for index := len(d.pools); index < len(d.table.Chain.Stages); index++ {
+		d.pools = append(d.pools, &workerPool{stageID: uint32(index), index: index})
 	}
 	for _, stage := range d.stages {
-		stage.scheduler.UpdateChain(d.table.Fused)
+		stage.scheduler.UpdateChain(d.table.Chain)
 		if chain.Policy != previous.Chain.Policy || restoresPayload(previous.Chain, chain) ||
-			!slices.Equal(d.getUnit(stage).Stage.BatchBy, previous.Units[stage.pool.unitIndex].Stage.BatchBy) {
+			!slices.Equal(d.getConfig(stage).BatchBy, previous.Chain.Stages[stage.pool.index].BatchBy) {
 			d.retireStage(now, stage.pool) // its items and workers open it again, with the new policy and batch keys
 		}
 	}

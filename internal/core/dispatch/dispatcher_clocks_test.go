@@ -36,12 +36,11 @@ func TestExpiryIsOnTheClockOfTheWorkerAlsoAfterALongIdleTime(t *testing.T) {
 }
 
 func TestItemThatAWorkerReturnsBeforeItsExpiryRunsAgain(t *testing.T) {
-	d := startGroupDispatcher(t, 0, true)
-	result := wire.NewGroupResult(1, 2)
-	result.Epoch, result.Id = 1, d.batches[0].Id
-	result.Statuses[0], result.EnteredStages[0], result.ExpiredItems = wire.ItemStatus_ITEM_STATUS_FAILED, 1, []uint32{0}
-	d.HandleWorkerMessage(d.now, testWorkerLink, &wire.FromWorker{Result: result})
-	d.runFor(10 * time.Millisecond)
+	chain := newTestChain(pb.EffectMode_EFFECT_MODE_NONE)
+	chain.Streams[0].FailLate = true
+	d := startIdleDispatcher(t, chain, &wire.WorkerHello{Stage: "a"})
+	d.sendItem(t, &wire.Item{Route: []uint32{0}})
+	d.receiveResult(testWorkerLink, wire.ItemStatus_ITEM_STATUS_UNSTARTED)
 	require.Empty(t, d.reports)
 	require.Len(t, d.batches, 2)
 }

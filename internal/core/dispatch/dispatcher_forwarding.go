@@ -23,31 +23,31 @@ type destination struct {
 	stage uint32
 }
 
-// findDestination decides the destination of an item that has succeeded at a unit, with the stages ahead before it.
-func (d *Dispatcher) findDestination(unitIndex int, ahead []uint32) destination {
+// findDestination decides the destination of an item that has succeeded at a stage, with the stages ahead before it.
+func (d *Dispatcher) findDestination(stageIndex int, ahead []uint32) destination {
 	switch {
 	case len(ahead) == 0:
 		return destination{kind: wire.ItemKind_ITEM_KIND_COMPLETION}
-	case route.NeedsCheckpoint(d.table.Units[unitIndex].Stage, d.table.GetStage(ahead[0])):
+	case route.NeedsCheckpoint(d.table.Chain.Stages[stageIndex], d.table.GetStage(ahead[0])):
 		return destination{kind: wire.ItemKind_ITEM_KIND_CHECKPOINT}
 	}
 	return destination{kind: wire.ItemKind_ITEM_KIND_WORK, stage: ahead[0]}
 }
 
-// listForwardingAddresses returns the shards that the outputs of a unit go to, on any stream's route.
-func (d *Dispatcher) listForwardingAddresses(unitIndex int) (shards []string) {
-	if d.table.Units[unitIndex].Stage.Effect == pb.EffectMode_EFFECT_MODE_AT_MOST_ONCE {
+// listForwardingAddresses returns the shards that the outputs of a stage go to, on any stream's route.
+func (d *Dispatcher) listForwardingAddresses(stageIndex int) (shards []string) {
+	if d.table.Chain.Stages[stageIndex].Effect == pb.EffectMode_EFFECT_MODE_AT_MOST_ONCE {
 		return nil
 	}
-	for _, units := range d.table.UnitRoutes {
-		if !units.Contains(unitIndex) {
+	for _, stages := range d.table.Routes {
+		if !stages.Contains(stageIndex) {
 			continue
 		}
 		var ahead []uint32
-		if later := d.table.UnitOrder.After(units, unitIndex); later != 0 {
-			ahead = []uint32{d.table.GetUnitID(d.table.UnitOrder.First(later))}
+		if later := d.table.Order.After(stages, stageIndex); later != 0 {
+			ahead = []uint32{uint32(d.table.Order.First(later))}
 		}
-		if next := d.findDestination(unitIndex, ahead); next.kind == wire.ItemKind_ITEM_KIND_WORK {
+		if next := d.findDestination(stageIndex, ahead); next.kind == wire.ItemKind_ITEM_KIND_WORK {
 			shards = append(shards, d.listShardAddresses(next.stage)...)
 		}
 	}
@@ -124,11 +124,10 @@ func (d *Dispatcher) createForwarding(next destination, items []scheduler.Item) 
 
 // receiveForwarded takes a worker's outputs. It drops those that a worker of its stages may not send.
 func (d *Dispatcher) receiveForwarded(now time.Duration, worker *workerLink, transfer *wire.Transfer) {
-	target, found := d.table.FindUnit(transfer.Stage)
 	isSource := func(source *workerPool) bool {
-		return source.unitIndex != target && d.findDestination(source.unitIndex, []uint32{transfer.Stage}).kind == wire.ItemKind_ITEM_KIND_WORK
+		return source.stageID != transfer.Stage && d.findDestination(source.index, []uint32{transfer.Stage}).kind == wire.ItemKind_ITEM_KIND_WORK
 	}
-	if found && slices.ContainsFunc(worker.pools, isSource) {
+	if d.table.GetStage(transfer.Stage) != nil && slices.ContainsFunc(worker.pools, isSource) {
 		d.receive(now, transfer.Stage, transfer.Items)
 	}
 }

@@ -78,7 +78,10 @@ func TestReportsForACellWithoutALeaderDoNotCountForOtherCells(t *testing.T) {
 }
 
 func TestDroppedResultForACellWithoutALeaderKeepsTheEffectsOfFailLate(t *testing.T) {
-	d := startGroupDispatcher(t, 0, true)
+	chain := newSpanChain()
+	chain.Streams[0].FailLate = true
+	d := startSpanDispatcher(t, chain, newMachineHello())
+	d.sendItem(t, &wire.Item{Step: 0, Route: []uint32{0, 1}})
 	d.cells[0].hasLease, d.cells[0].reports.outputBytes = false, maxLeaderlessReportBytes
 	result := wire.NewGroupResult(1, 2)
 	result.Epoch, result.Id, result.EnteredStages[0] = 1, d.batches[0].Id, 2

@@ -53,7 +53,7 @@ func (d *Dispatcher) answerProgressQuery(now time.Duration, cell *cellSession, q
 	answer := &wire.ProgressAnswer{Round: query.Round}
 	for _, stage := range d.stages {
 		if query.NeedsBusyWorkers {
-			answer.Stages = append(answer.Stages, &wire.StageWorkers{Stage: d.getUnit(stage).Stage.Name, Streams: d.countBusyWorkers(now, stage)})
+			answer.Stages = append(answer.Stages, &wire.StageWorkers{Stage: d.getConfig(stage).Name, Streams: d.countBusyWorkers(now, stage)})
 		}
 		var visits []*item
 		first := len(answer.Items)
@@ -96,7 +96,7 @@ func (b *batch) getRunTime(now time.Duration) time.Duration {
 }
 
 func (d *Dispatcher) inspectStage(now time.Duration, stage *hostedStage, visits []*item) *stageInspection {
-	inspection := &stageInspection{stage: stage, table: d.table, config: d.getUnit(stage).Stage, now: now, batches: map[*scheduler.Request]*batch{}}
+	inspection := &stageInspection{stage: stage, table: d.table, config: d.getConfig(stage), now: now, batches: map[*scheduler.Request]*batch{}}
 	inspection.freeAt, inspection.isPredicted = stage.scheduler.EstimateFreeTime(now)
 	for _, visit := range visits {
 		inspection.batches[&visit.scheduled] = nil

@@ -13,7 +13,7 @@ import (
 	"example.com/vireo/internal/protocol/wire"
 )
 
-// startIdleDispatcher hosts the first unit of chain. Its workers have the links from testWorkerLink on.
+// startIdleDispatcher hosts the first stage of chain. Its workers have the links from testWorkerLink on.
 func startIdleDispatcher(t *testing.T, chain *pb.Chain, hellos ...*wire.WorkerHello) *testDispatcher {
 	encoded, err := proto.Marshal(chain)
 	require.NoError(t, err)
@@ -127,11 +127,9 @@ func TestShardThatLosesTheActiveRolePassesItsQueueOn(t *testing.T) {
 	require.Equal(t, wire.ItemKind_ITEM_KIND_WORK, d.reports[0].Kind)
 }
 
-func TestCancellationWaitsForTheSupersededAttemptOfAGroup(t *testing.T) {
-	chain := newTestChain(pb.EffectMode_EFFECT_MODE_NONE, pb.EffectMode_EFFECT_MODE_NONE)
-	chain.Stages[0].Group, chain.Stages[1].Group = "group", "group"
-	hello := &wire.WorkerHello{Stage: "group", Members: []string{"a", "b"}}
-	d := startIdleDispatcher(t, chain, hello, hello, hello)
+func TestCancellationWaitsForTheSupersededAttemptThatContinues(t *testing.T) {
+	hello := newMachineHello()
+	d := startSpanDispatcher(t, newSpanChain(), hello, hello, hello)
 	d.receive(d.now, 0, []*wire.Item{{Route: []uint32{0, 1}}})
 	d.runWithProbes(20 * time.Second)
 	require.Len(t, d.batches, 2, "the batch is hedged")

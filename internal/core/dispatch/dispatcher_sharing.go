@@ -66,13 +66,8 @@ func (s *stageDemand) computePressure(slotChange float64) float64 {
 
 // describeSharing completes the load of a stage that shares slots with others.
 func (s *hostedStage) describeSharing(now time.Duration, load *wire.ShardLoad) {
-	load.AssignedWorkers, load.IsStarved = uint32(s.pool.assignedCount), s.hasOnlyQueue()
+	load.AssignedWorkers, load.IsStarved = uint32(s.pool.assignedCount), s.scheduler.LacksWorker()
 	load.SharedNeed, load.ContinuedShare = float32(s.scheduler.EstimateSharedNeed(now)), float32(s.scheduler.GetContinuedShare())
-}
-
-// hasOnlyQueue reports whether requests could run, but no slot has joined.
-func (s *hostedStage) hasOnlyQueue() bool {
-	return s.joinedCount == 0 && s.scheduler.HasQueued() && !s.scheduler.IsHeld()
 }
 
 func (d *Dispatcher) sumDemand(now time.Duration, pool *workerPool) *stageDemand {
@@ -91,7 +86,7 @@ func (d *Dispatcher) sumDemand(now time.Duration, pool *workerPool) *stageDemand
 // shareSlots exchanges loads with the stages that share slots with stage, and gives them those that they need more.
 func (d *Dispatcher) shareSlots(now time.Duration, stage *hostedStage) (wakeAt time.Duration) {
 	pool := stage.pool
-	if stage.hasOnlyQueue() && pool.assignedCount == 0 {
+	if stage.scheduler.LacksWorker() && pool.assignedCount == 0 {
 		return d.requestSlot(now, stage)
 	}
 	if now < stage.shareAt || stage.joinedCount == 0 {
@@ -169,7 +164,7 @@ func (d *Dispatcher) giveSlots(now time.Duration, stage *hostedStage, source, ta
 		d.router.shards.GetPeer(target.address).RequestPing(false)
 		target.pool.settledAt = now + minSettleTime + settleRoundTrips*stage.workerRoundTrip
 		stage.shareAt = max(stage.shareAt, target.pool.settledAt)
-		if spare.Machine.Versions[target.pool.unitIndex] == d.findLimitedVersion(target.pool) {
+		if spare.Machine.Versions[target.pool.index] == d.findLimitedVersion(target.pool) {
 			return
 		}
 	}
@@ -192,7 +187,7 @@ func (d *Dispatcher) findSharedWorker(now time.Duration, stage *hostedStage, tar
 	}
 	limitedVersion, keepsCanary := d.findLimitedVersion(target.pool), d.countMissingCanarySlots(stage.pool, float64(stage.pool.assignedCount)) >= 0
 	return stage.scheduler.FindSpareWorker(func(worker *scheduler.Worker) bool {
-		version := worker.Machine.Versions[target.pool.unitIndex]
+		version := worker.Machine.Versions[target.pool.index]
 		if !getSession(worker).slot.canRun(target.pool) || !getSession(worker).isMovable(now) || worker.IsCanary() && keepsCanary && !target.isStarved {
 			return false
 		}
@@ -208,7 +203,7 @@ const noVersion = "\xff"
 
 // findLimitedVersion returns the version of pool's canary if that may run only some requests, and otherwise noVersion.
 func (d *Dispatcher) findLimitedVersion(pool *workerPool) string {
-	if canary := d.table.Units[pool.unitIndex].Stage.Canary; canary != nil && !scheduler.SelectsEveryRequest(canary) {
+	if canary := d.table.Chain.Stages[pool.index].Canary; canary != nil && !scheduler.SelectsEveryRequest(canary) {
 		return canary.Version
 	}
 	return noVersion
@@ -216,7 +211,7 @@ func (d *Dispatcher) findLimitedVersion(pool *workerPool) string {
 
 // countMissingCanarySlots is negative if pool has more slots of its canary than the canary's share of slotCount.
 func (d *Dispatcher) countMissingCanarySlots(pool *workerPool, slotCount float64) int {
-	canary := d.table.Units[pool.unitIndex].Stage.Canary
+	canary := d.table.Chain.Stages[pool.index].Canary
 	if canary == nil {
 		return 0
 	}
@@ -255,7 +250,7 @@ func (p *workerPool) updateSlotGroups() {
 		if stages.Len() == 1 {
 			continue
 		}
-		p.sharingStages |= stages &^ (1 << p.unitIndex)
+		p.sharingStages |= stages &^ (1 << p.index)
 		index := slices.IndexFunc(p.slotGroups, func(group scheduler.SlotGroup) bool { return group.Stages == stages })
 		if index < 0 {
 			index, p.slotGroups = len(p.slotGroups), append(p.slotGroups, scheduler.SlotGroup{Stages: stages})

@@ -90,14 +90,14 @@ func (w *workerLink) getSlotPool(index int) *workerPool {
 func (w *workerLink) getSlotStages(index int) (stages route.Set) {
 	for position, pool := range w.pools {
 		if index >= len(w.unreadyStages) || !route.Set(w.unreadyStages[index]).Contains(position) {
-			stages |= 1 << pool.unitIndex
+			stages |= 1 << pool.index
 		}
 	}
 	return stages
 }
 
 func (s *workerSlot) canRun(pool *workerPool) bool {
-	return !s.isUnavailable && s.stages.Contains(pool.unitIndex)
+	return !s.isUnavailable && s.stages.Contains(pool.index)
 }
 
 func (w *workerLink) updatePools() {

@@ -17,10 +17,10 @@ import (
 // linkLaterStages opens the planned later stages on this host, as far as the chain still allows, since they learn from the batches.
 func (d *Dispatcher) linkLaterStages(now time.Duration, stage *hostedStage) {
 	var buffer [pb.MaxStageCount]*scheduler.Stage
-	later, first := buffer[:0], d.getUnit(stage).Stage
+	later, first := buffer[:0], d.getConfig(stage)
 	previous := first
 	for _, index := range stage.scheduler.ListPlannedStages() {
-		next := d.table.Units[index].Stage
+		next := d.table.Chain.Stages[index]
 		if d.isClosing() || !route.CanContinue(first, previous, next) {
 			break
 		}
@@ -45,7 +45,7 @@ func (d *Dispatcher) countCommonMembers(b *batch) int {
 		}
 		count = min(count, len(source.Route))
 		for member := 1; member < count; member++ {
-			if source.Route[member] != d.table.GetUnitID(b.scheduled.GetMemberStage(member)) {
+			if source.Route[member] != uint32(b.scheduled.GetMemberStage(member)) {
 				count = member
 			}
 		}
@@ -143,8 +143,7 @@ func (d *Dispatcher) carryAttempts(now time.Duration, stage *hostedStage, visit 
 		}
 		return
 	}
-	nextIndex, _ := d.table.FindUnit(work.Route[0])
-	if count := stage.scheduler.CountCarriedAttempts(&visit.scheduled, nextIndex); count > 0 {
+	if count := stage.scheduler.CountCarriedAttempts(&visit.scheduled, int(work.Route[0])); count > 0 {
 		work.Retry = mergeRetries(work.Retry, &wire.Retry{Step: work.Step, LostAttempts: uint32(count)})
 	}
 }
@@ -152,7 +151,7 @@ func (d *Dispatcher) carryAttempts(now time.Duration, stage *hostedStage, visit 
 // listLaterStageNames returns the stages through which b continues.
 func (b *batch) listLaterStageNames(table *route.Table) (names []string) {
 	for member := 1; member < b.scheduled.CountMembers(); member++ {
-		names = append(names, table.Units[b.scheduled.GetMemberStage(member)].Stage.Name)
+		names = append(names, table.Chain.Stages[b.scheduled.GetMemberStage(member)].Name)
 	}
 	return names
 }
@@ -163,4 +162,4 @@ func (w *workerLink) findStageIndex(pool *workerPool) uint32 {
 }
 
 // getVersion returns the version that the worker has of the stage of pool.
-func (w *workerLink) getVersion(pool *workerPool) string { return w.machine.Versions[pool.unitIndex] }
+func (w *workerLink) getVersion(pool *workerPool) string { return w.machine.Versions[pool.index] }

@@ -7,7 +7,6 @@ import (
 	pb "example.com/vireo/api/vireov1"
 	"example.com/vireo/internal/core/hashindex"
 	"example.com/vireo/internal/core/quota"
-	"example.com/vireo/internal/core/route"
 	"example.com/vireo/internal/core/scheduler"
 	"example.com/vireo/internal/protocol/wire"
 )
@@ -26,7 +25,7 @@ const (
 	summaryLifetime = scheduler.ExchangeInterval * 3 / 4
 )
 
-// hostedStage is this host's queue for a stage or a group.
+// hostedStage is this host's queue for a stage.
 type hostedStage struct {
 	pool      *workerPool
 	scheduler *scheduler.Stage
@@ -41,7 +40,7 @@ type hostedStage struct {
 	claimIndex int
 	// The next comparison with the stages that share slots is at shareAt. Without any slot, the next request for one is at requestAt.
 	shareAt, requestAt time.Duration
-	// unservedAt is the time since which hasOnlyQueue has held, or Never.
+	// unservedAt is the time since which LacksWorker has held, or Never.
 	unservedAt time.Duration
 	// No worker of the canary is redirected before canaryMovableAt.
 	canaryMovableAt time.Duration
@@ -51,7 +50,7 @@ type hostedStage struct {
 	cutOffAt time.Duration
 	// usedAt is when the stage last had items or workers, or was active.
 	usedAt time.Duration
-	// isTransactional has an element for each stage of the unit.
+	// isTransactional is that of a batch with this stage as its only member.
 	isTransactional []bool
 
 	// items holds the queued and running requests, and outputBytes sums their CountOutputBytes.
@@ -110,12 +109,12 @@ func getItem(scheduled *scheduler.Request) *item {
 	return scheduled.Owner.(*item) // enqueue sets every owner
 }
 
-func (d *Dispatcher) getUnit(stage *hostedStage) route.Unit {
-	return d.table.Units[stage.pool.unitIndex]
+func (d *Dispatcher) getConfig(stage *hostedStage) *pb.Stage {
+	return d.table.Chain.Stages[stage.pool.index]
 }
 
 func (d *Dispatcher) isAtMostOnce(stage *hostedStage) bool {
-	return d.getUnit(stage).Stage.Effect == pb.EffectMode_EFFECT_MODE_AT_MOST_ONCE
+	return d.getConfig(stage).Effect == pb.EffectMode_EFFECT_MODE_AT_MOST_ONCE
 }
 
 // openStage returns the stage of pool, which it creates if needed, or nil if pool is nil or the host is closing.
@@ -129,11 +128,9 @@ func (d *Dispatcher) openStage(now time.Duration, pool *workerPool) *hostedStage
 	stage := &hostedStage{
 		pool: pool, usedAt: now, claimAt: now, canaryMovableAt: now, handoverAt: Never, cutOffAt: Never, unservedAt: Never,
 		outputQueues: d.outputQueues,
-		scheduler:    scheduler.NewStage(d.table.Fused, pool.unitIndex, selectPolicy(d.config.ParsePolicy, d.table.Chain)),
+		scheduler:    scheduler.NewStage(d.table.Chain, pool.index, selectPolicy(d.config.ParsePolicy, d.table.Chain)),
 	}
-	for _, member := range d.table.ListMembers(pool.unitIndex) {
-		stage.isTransactional = append(stage.isTransactional, member.Effect == pb.EffectMode_EFFECT_MODE_TRANSACTIONAL)
-	}
+	stage.isTransactional = []bool{d.getConfig(stage).Effect == pb.EffectMode_EFFECT_MODE_TRANSACTIONAL}
 	pool.stage, d.stages = stage, append(d.stages, stage)
 	d.applyPlan(now, stage)
 	return stage
@@ -166,7 +163,7 @@ func (d *Dispatcher) retireStage(now time.Duration, pool *workerPool) {
 
 // enqueue drops an item whose route does not lead through stage, and a second copy.
 func (d *Dispatcher) enqueue(now time.Duration, stage *hostedStage, message *wire.Item) {
-	if message.Cell >= maxCellCount || len(message.Route) < d.getUnit(stage).Count || message.Route[0] != stage.pool.stageID {
+	if message.Cell >= maxCellCount || len(message.Route) == 0 || message.Route[0] != stage.pool.stageID {
 		return
 	}
 	if d.table.GetStage(slices.Max(message.Route)) == nil {
@@ -202,7 +199,7 @@ func (d *Dispatcher) enqueue(now time.Duration, stage *hostedStage, message *wir
 	request.Bytes, request.Tier = len(message.Accept)+len(message.Input), quota.NewTier(message.Tier)
 	d.load.enqueuedByteCount += request.Bytes
 	request.Hash, request.WasPostponed, request.HasPassedStage = key.computeSampleHash(), message.Retry.GetWasPostponed(), message.Step > 0
-	if names := d.getUnit(stage).Stage.BatchBy; len(names) > 0 {
+	if names := d.getConfig(stage).BatchBy; len(names) > 0 {
 		request.BatchKey = computeBatchKey(names, message.Accept)
 		request.Tier = stage.reservedKeys.limitTier(now, message.Stream, request)
 	}

@@ -89,7 +89,7 @@ func (d *testDispatcher) receiveResult(link LinkID, status wire.ItemStatus) {
 
 // encodeModel returns the costs that a leader would learn from the dispatcher.
 func (d *testDispatcher) encodeModel(t *testing.T) []byte {
-	planner, err := scheduler.NewPlanner(d.table.Fused, nil, nil)
+	planner, err := scheduler.NewPlanner(d.table.Chain, nil, nil)
 	require.NoError(t, err)
 	planner.ObserveSummary(d.now, d.stages[0].scheduler.Summarize(d.now))
 	planner.Update(d.now)

@@ -55,7 +55,7 @@ func (d *Dispatcher) postponeItem(now time.Duration, stage *hostedStage, visit *
 
 // chargeDeclinedAttempt fails the request of visit and returns false if it has no attempt left.
 func (d *Dispatcher) chargeDeclinedAttempt(now time.Duration, stage *hostedStage, visit *item, cause *pb.Error) (hasAttempts bool) {
-	request, config := &visit.scheduled, d.getUnit(stage).Stage
+	request, config := &visit.scheduled, d.getConfig(stage)
 	request.FailedAttempts++
 	if request.FailedAttempts < int(config.MaxAttempts) {
 		d.report(now, wire.ItemKind_ITEM_KIND_RETRY, visit.message).Retry = countAttempts(visit)

@@ -18,12 +18,12 @@ import (
 
 // This file holds a Dispatcher's side of its links to workers.
 
-// workerPool holds the workers of one unit that have a link to this host, whichever shard they serve.
+// workerPool holds the workers of one stage that have a link to this host, whichever shard they serve.
 type workerPool struct {
-	stageID   uint32
-	unitIndex int
-	role      wire.ShardRole
-	links     []*workerLink
+	stageID uint32
+	index   int
+	role    wire.ShardRole
+	links   []*workerLink
 	// slots holds the available slots of links, which can all run the stage. assignedCount counts those that serve it.
 	slots         []*workerSlot
 	assignedCount int
@@ -35,7 +35,7 @@ type workerPool struct {
 	// workersVersion rises with each change of slots.
 	workersVersion uint64
 	directory      *wire.Directory
-	// stage takes the unit's items and workers. It is nil while the host has no queue for them.
+	// stage takes the stage's items and workers. It is nil while the host has no queue for them.
 	stage *hostedStage
 	// pingAt is when the workers are next pinged, unless one sends a result. silentCount counts the elements of slots whose worker has isSilent.
 	pingAt      time.Duration
@@ -140,9 +140,9 @@ func (d *Dispatcher) resolveWorkers() {
 // findWorkerPools returns the stages of hello, or the reason to reject it.
 func (d *Dispatcher) findWorkerPools(hello *wire.WorkerHello) (pools []*workerPool, err error) {
 	for _, hosted := range hello.ListStages() {
-		index, err := route.FindWorkerUnit(d.table.Chain, hosted.GetName(), hello.GetMembers())
-		if err != nil {
-			return nil, err
+		index := d.table.FindStage(hosted.GetName())
+		if index < 0 {
+			return nil, fmt.Errorf("stage %q is not in the chain %q", hosted.GetName(), d.table.ListStageNames())
 		}
 		if slices.Contains(pools, d.pools[index]) {
 			return nil, fmt.Errorf("the worker lists stage %q twice", hosted.GetName())
@@ -155,7 +155,7 @@ func (d *Dispatcher) findWorkerPools(hello *wire.WorkerHello) (pools []*workerPo
 func (d *Dispatcher) linkWorker(worker *workerLink, pools []*workerPool) {
 	worker.pools, worker.machine.Versions = pools, map[int]string{}
 	for index, hosted := range worker.hello.ListStages() {
-		worker.machine.Versions[pools[index].unitIndex] = hosted.GetVersion()
+		worker.machine.Versions[pools[index].index] = hosted.GetVersion()
 	}
 	for index, slot := range worker.slots {
 		slot.pool, slot.stages = worker.getSlotPool(index), worker.getSlotStages(index)
@@ -209,7 +209,7 @@ func (d *Dispatcher) updateDirectory(pool *workerPool, isCellMissing bool) {
 	if directory.IsClosing {
 		directory.Role = wire.ShardRole_SHARD_ROLE_NONE
 	}
-	directory.Addresses = slices.Concat(d.listForwardingAddresses(pool.unitIndex), d.listShardAddresses(pool.stageID))
+	directory.Addresses = slices.Concat(d.listForwardingAddresses(pool.index), d.listShardAddresses(pool.stageID))
 	slices.Sort(directory.Addresses)
 	directory.Addresses = slices.Compact(directory.Addresses)
 	if proto.Equal(directory, pool.directory) {

@@ -94,7 +94,7 @@ type Leader struct {
 	hosts        []*host
 	ownAddress   string
 	minRoundTrip time.Duration
-	// roster is nil until a host has had a role. servedAt is, by unit, when that last had a usable shard.
+	// roster is nil until a host has had a role. servedAt is, by stage, when that last had a usable shard.
 	roster      *wire.Roster
 	servedAt    []time.Duration
 	coordinator coordinator
@@ -127,7 +127,7 @@ func NewLeader(now time.Duration, config LeaderConfig) *Leader {
 	}
 	l.memory = memoryBudget{byteLimit: admission.State{}.ComputeBudgetBytes(), checkpoints: queueSizes{}}
 	l.setChain(config.Chain)
-	l.admission = admission.NewController(l.table.Fused, l.countClusterCells())
+	l.admission = admission.NewController(l.table.Chain, l.countClusterCells())
 	l.startPlanner(config.Model)
 	l.restorePartCosts(config.Model)
 	return l
@@ -137,15 +137,15 @@ func NewLeader(now time.Duration, config LeaderConfig) *Leader {
 func (l *Leader) startPlanner(model []byte) {
 	policy := selectPolicy(l.config.ParsePolicy, l.table.Chain)
 	var err error
-	if l.planner, err = scheduler.NewPlanner(l.scaleReservations(l.table.Fused), policy, model); err != nil {
-		l.planner, _ = scheduler.NewPlanner(l.scaleReservations(l.table.Fused), policy, nil) // only a model can be invalid
+	if l.planner, err = scheduler.NewPlanner(l.scaleReservations(l.table.Chain), policy, model); err != nil {
+		l.planner, _ = scheduler.NewPlanner(l.scaleReservations(l.table.Chain), policy, nil) // only a model can be invalid
 	}
 	l.planner.SetCellCount(l.config.CellCount)
 }
 
 func (l *Leader) setChain(chain *pb.Chain) {
 	l.table = route.NewTable(chain)
-	l.addUnits()
+	l.addStages()
 	l.encodedChain, _ = proto.Marshal(&pb.Chain{ // a chain that was logged can be encoded
 		Version: chain.Version, Stages: chain.Stages, Streams: l.scaleReservations(chain).Streams, Policy: chain.Policy, FeatureLevel: chain.FeatureLevel,
 		// An empty URL says that there is no store.
@@ -158,9 +158,9 @@ func (l *Leader) UpdateChain(chain *pb.Chain) {
 	previousPolicy := l.table.Chain.Policy
 	l.setChain(chain)
 	l.tickAt = l.tickedAt // the hosts need the chain before its first requests
-	l.admission.UpdateChain(l.table.Fused)
+	l.admission.UpdateChain(l.table.Chain)
 	if chain.Policy == previousPolicy {
-		l.planner.UpdateChain(l.scaleReservations(l.table.Fused))
+		l.planner.UpdateChain(l.scaleReservations(l.table.Chain))
 	} else {
 		l.startPlanner(l.planner.EncodeModel())
 	}
@@ -168,7 +168,7 @@ func (l *Leader) UpdateChain(chain *pb.Chain) {
 
 // CheckReservations returns an error if the fleet cannot honour the reservations of chain.
 func (l *Leader) CheckReservations(chain *pb.Chain) error {
-	return l.admission.CheckReservations(route.FuseChain(chain))
+	return l.admission.CheckReservations(chain)
 }
 
 // GrantCredit answers a gateway's demand. The caller sets the fields of state that

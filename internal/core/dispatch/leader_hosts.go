@@ -48,7 +48,7 @@ const (
 type host struct {
 	*wire.HostHello
 	link LinkID
-	// status is the last answer, or nil. reported and joinedWorkers have its content by unit.
+	// status is the last answer, or nil. reported and joinedWorkers have its content by stage.
 	status        *wire.HostStatus
 	reported      placement.Host
 	joinedWorkers []int
@@ -114,11 +114,11 @@ func (l *Leader) addHost(now time.Duration, link LinkID, hello *wire.HostHello) 
 	} else if previous != nil {
 		l.CloseLink(now, previous.link)
 	}
-	unitCount := len(l.table.Units)
+	stageCount := len(l.table.Chain.Stages)
 	added := &host{
 		HostHello: hello, link: link, probedAt: -Never, planSentAt: -Never, costsRequestedAt: -Never,
-		minRoundTrip: maxRoundTrip, joinedWorkers: make([]int, unitCount), hostHealth: newHostHealth(now),
-		reported: placement.Host{IsDedicated: hello.IsDedicated, LinkedWorkers: make([]int, unitCount), Roles: make([]wire.ShardRole, unitCount)},
+		minRoundTrip: maxRoundTrip, joinedWorkers: make([]int, stageCount), hostHealth: newHostHealth(now),
+		reported: placement.Host{IsDedicated: hello.IsDedicated, LinkedWorkers: make([]int, stageCount), Roles: make([]wire.ShardRole, stageCount)},
 	}
 	if hello.Name == l.config.Name {
 		l.ownAddress = hello.Address
@@ -245,8 +245,8 @@ func (l *Leader) handleStatus(now time.Duration, h *host, status *wire.HostStatu
 }
 
 func (l *Leader) handleStageReport(now time.Duration, h *host, report *wire.StageReport) {
-	index, found := l.table.FindUnit(report.Stage)
-	if !found {
+	index := int(report.Stage)
+	if l.table.GetStage(report.Stage) == nil {
 		return
 	}
 	shard := scheduler.Shard{Name: h.Address, LinkedWorkers: int(report.LinkedWorkers), JoinedWorkers: int(report.JoinedWorkers)}
@@ -268,10 +268,10 @@ func (l *Leader) handleStageReport(now time.Duration, h *host, report *wire.Stag
 	}
 }
 
-func (l *Leader) countJoinedWorkers(unitIndex int) (count int) {
+func (l *Leader) countJoinedWorkers(stageIndex int) (count int) {
 	for _, h := range l.hosts {
 		if h.isResponsive() {
-			count += h.joinedWorkers[unitIndex]
+			count += h.joinedWorkers[stageIndex]
 		}
 	}
 	return count

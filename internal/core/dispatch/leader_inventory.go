@@ -157,8 +157,7 @@ func (l *Leader) isInLastRetry(r *Request) bool {
 	if r.Retry.GetFailedAttempts() == 0 || int(r.Retry.Step) >= len(r.Route) {
 		return false
 	}
-	index, isUnit := l.table.FindUnit(r.Route[r.Retry.Step])
-	return isUnit && r.Retry.FailedAttempts+1 >= l.table.Units[index].Stage.MaxAttempts
+	return r.Retry.FailedAttempts+1 >= l.table.GetStage(r.Route[r.Retry.Step]).GetMaxAttempts()
 }
 
 // computeIntentLossDelay adds the stage's timeout if a host that may have the intent of r fell silent or has no link in this term, and had

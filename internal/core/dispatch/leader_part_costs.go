@@ -40,15 +40,14 @@ func (l *Leader) observeWholeRequest(r *Request, timings []uint32) {
 func (l *Leader) observePartClass(r *Request, stageIDs []uint32, class predictor.PartClass) {
 	class.Stream, class.Type = r.Stream, r.Type
 	for _, id := range stageIDs {
-		index, _ := l.table.FindUnit(id)
-		class.Stages |= route.Set(1) << index
+		class.Stages |= route.Set(1) << id
 	}
 	if class.Stages != 0 {
 		l.partCosts.Observe(l.tickedAt, class)
 	}
 }
 
-// GetCostModel returns the predictions for each unit.
+// GetCostModel returns the predictions for each stage.
 func (l *Leader) GetCostModel() predictor.Snapshot {
 	model := l.planner.CostModel()
 	model.Parts = slices.Clone(l.partCosts)

@@ -67,9 +67,9 @@ func (l *Leader) scaleReservations(chain *pb.Chain) *pb.Chain {
 	return chain
 }
 
-// SumOtherPartitions returns their part of the workers and of the desired replicas of a unit, as a coordinator knows it.
-func (l *Leader) SumOtherPartitions(now time.Duration, unitIndex int) (slotCount, desiredCount uint32) {
-	return l.balancing.SumOthers(now, uint32(l.config.Partition.Index), unitIndex)
+// SumOtherPartitions returns their part of the workers and of the desired replicas of a stage, as a coordinator knows it.
+func (l *Leader) SumOtherPartitions(now time.Duration, stageIndex int) (slotCount, desiredCount uint32) {
+	return l.balancing.SumOthers(now, uint32(l.config.Partition.Index), stageIndex)
 }
 
 // ObservePartitionLoads takes a gateway's answer to LeaderOutput.PartitionLoad.
@@ -150,9 +150,9 @@ func (l *Leader) describePartition() *wire.PartitionLoad {
 	return load
 }
 
-func (l *Leader) countGuestSlots(unitIndex int) (count uint32) {
+func (l *Leader) countGuestSlots(stageIndex int) (count uint32) {
 	for _, group := range l.balancing.groups {
-		if group.Kind.GetUnits()>>unitIndex&1 != 0 {
+		if group.Kind.GetUnits()>>stageIndex&1 != 0 {
 			count += group.GuestSlotCount
 		}
 	}

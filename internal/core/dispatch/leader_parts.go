@@ -201,8 +201,7 @@ func (l *Leader) buildPart(s *split, accept *wire.Accept, index int) *Request {
 	request.Payload, request.PayloadObject, request.SizeBytes, request.Type = listed.Content, listed.Object, listed.SizeBytes, listed.Type
 	if point := listed.ResumePoint; point != nil {
 		accept.Origin = &wire.RetryOrigin{ResumeStep: point.Step}
-		part.Step, accept.Origin.SkippedStages = l.table.FindResumeUnit(part.Route, point.Step)
-		part.Input = point.EncodeInput()
+		part.Step, part.Input = point.Step, point.EncodeInput()
 	}
 	if part.Accept == nil {
 		part.Accept = wire.EncodeAccept(accept)

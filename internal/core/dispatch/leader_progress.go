@@ -281,8 +281,7 @@ func (l *Leader) describeUnlisted(now time.Duration, r *Request) *pb.Progress {
 func (l *Leader) newProgress(r *Request, step uint32, state pb.ProgressState, detail string) *pb.Progress {
 	progress := &pb.Progress{State: state, Detail: detail}
 	if int(step) < len(r.Route) {
-		index, _ := l.table.FindUnit(r.Route[step])
-		progress.Stage = l.table.Units[index].Stage.Name
+		progress.Stage = l.table.GetStage(r.Route[step]).GetName()
 	}
 	return progress
 }
@@ -295,13 +294,10 @@ func (l *Leader) addLaterStages(r *Request, step uint32, remaining time.Duration
 	}
 	model := l.planner.CostModel()
 	for _, id := range r.Route[step+1:] {
-		index, isUnit := l.table.FindUnit(id)
-		if !isUnit {
-			continue
-		}
+		index := int(id)
 		probability := model.VisitProbability(index, r.Stream, r.Type)
-		hasWorker := slices.ContainsFunc(l.hosts, func(h *host) bool { return h.joinedWorkers[index] > 0 })
-		if probability >= 0.5 && (!hasWorker || l.table.Units[index].Stage.Held) {
+		hasWorker := slices.ContainsFunc(l.hosts, func(h *host) bool { return h.reported.LinkedWorkers[index] > 0 })
+		if probability >= 0.5 && (!hasWorker || l.table.Chain.Stages[index].Held) {
 			return 0
 		}
 		remaining += time.Duration(probability * float64(model.SetupCost(index)+model.ItemCost(index, r.Stream, r.SizeBytes, r.Type)))

@@ -38,6 +38,8 @@ type Request struct {
 	IsDelayed bool
 	// IsRetry means that the accept has an origin.
 	IsRetry bool
+	// ResumeStep is that of the origin. Earlier releases logged the checkpoint of a retry inside a group at the group's first stage.
+	ResumeStep uint32
 	// Capability is that of the accept.
 	Capability uint64
 	// Deadline is the time by which the outcome should commit. The client's deadline is Transit later.
@@ -218,12 +220,7 @@ func (l *Leader) dispatch(now time.Duration, r *Request, history scheduler.Histo
 		return
 	}
 	step, input, effects, timings := l.findResumePoint(now, r)
-	// An older dispatcher reports a checkpoint inside a group, which no worker can resume.
-	if unitIndex, isUnit := l.table.FindUnit(r.Route[step]); !isUnit {
-		l.complete(r, &wire.Item{Timings: r.Timings, Failure: &pb.Error{Code: pb.CodeStageError, Message: fmt.Sprintf(
-			"skip_to names the stage's own group %q, expected a later stage or group", l.table.Units[unitIndex].Stage.Name)}})
-		return
-	}
+	step = max(step, r.ResumeStep)
 	work := &wire.Item{
 		Cell: uint32(l.config.Cell), Term: r.ID.Term, Sequence: r.ID.Sequence, Base: r.Step, Step: step, Input: input, Effects: effects, Timings: timings,
 		Route: r.Route[step:], Accept: r.Accept[:len(r.Accept)-r.UnreadAcceptBytes], Stream: uint32(r.Stream), SizeBytes: r.SizeBytes, Type: r.Type,
@@ -400,16 +397,14 @@ func (l *Leader) observeVisits(now time.Duration, r *Request, outcome *wire.Item
 	if outcome.Failure != nil || r.IsRetry {
 		return
 	}
-	var units, visited route.Set
+	var stages, visited route.Set
 	for _, id := range r.Route {
-		if index, isUnit := l.table.FindUnit(id); isUnit {
-			units |= 1 << index
-			if wire.HasTiming(outcome.Timings, id) {
-				visited |= 1 << index
-			}
+		stages |= 1 << id
+		if wire.HasTiming(outcome.Timings, id) {
+			visited |= 1 << id
 		}
 	}
-	l.planner.ObserveVisits(now, r.Stream, r.Type, units, visited)
+	l.planner.ObserveVisits(now, r.Stream, r.Type, stages, visited)
 	if l.table.HasSplit && r.PartCounts.Total == 0 {
 		l.observeWholeRequest(r, outcome.Timings)
 	}

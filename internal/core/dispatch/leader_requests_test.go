@@ -35,13 +35,14 @@ func (l *testLeader) runWithEmptyInventories(duration time.Duration) string {
 	return ""
 }
 
-func TestRequestWithACheckpointInsideAGroupFails(t *testing.T) {
+// An earlier release logged the input of a retry inside a group at the group's first stage.
+func TestStoredRetryResumesInsideItsGroup(t *testing.T) {
 	l := startLeader("x")
-	l.editChain(func(chain *pb.Chain) {
-		chain.Stages = append(chain.Stages, &pb.Stage{Name: "c", Group: "group"}, &pb.Stage{Name: "d", Group: "group"})
-	})
-	l.Recover(l.now, &Request{Route: []uint32{2, 3}, LoggedState: LoggedState{Step: 1}})
-	require.Equal(t, pb.CodeStageError, l.runWithEmptyInventories(2*time.Second))
+	l.Recover(l.now, &Request{Route: []uint32{0, 1}, IsRetry: true, ResumeStep: 1, LoggedState: LoggedState{Input: []byte("output of a")}})
+	l.runWithEmptyInventories(time.Second)
+	sent := l.scripted["x"].items[0]
+	require.Equal(t, []uint32{0, 1, 1}, append([]uint32{sent.Base, sent.Step}, sent.Route...))
+	require.Equal(t, "output of a", string(sent.Input))
 }
 
 func TestRequestForAStageWithoutAShardCanBeAborted(t *testing.T) {

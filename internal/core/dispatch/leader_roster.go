@@ -51,7 +51,7 @@ func (l *Leader) needsRoster(now time.Duration, h *host) bool {
 
 func (l *Leader) updateRoster(now time.Duration) {
 	roster, responsive := &wire.Roster{}, describeResponsiveHosts(l.hosts)
-	for index := range l.table.Units {
+	for index := range l.table.Chain.Stages {
 		roster.Shards = append(roster.Shards, l.rankShards(now, index, responsive)...)
 	}
 	if slices.EqualFunc(roster.Shards, l.roster.GetShards(), isSameShard) {
@@ -66,28 +66,28 @@ func (l *Leader) updateRoster(now time.Duration) {
 	}
 }
 
-// rankShards adds hosts that the workers reach if the unit has had no usable shard for faultDelay.
+// rankShards adds hosts that the workers reach if the stage has had no usable shard for faultDelay.
 // The coordinator may not see what keeps the shards from this cell.
-func (l *Leader) rankShards(now time.Duration, unitIndex int, responsive []*placement.Host) (shards []*wire.Shard) {
-	workerCount := placement.CountWorkers(responsive, unitIndex)
+func (l *Leader) rankShards(now time.Duration, stageIndex int, responsive []*placement.Host) (shards []*wire.Shard) {
+	workerCount := placement.CountWorkers(responsive, stageIndex)
 	isUsable := func(h *host) bool { return h.isResponsive() && !h.status.IsLeaving }
-	isWellLinked := func(h *host) bool { return isUsable(h) && h.reported.HasMostWorkers(unitIndex, workerCount) }
+	isWellLinked := func(h *host) bool { return isUsable(h) && h.reported.HasMostWorkers(stageIndex, workerCount) }
 	isServing := func(h *host) bool {
-		return h.getRoleRank(unitIndex) > 0 && (isWellLinked(h) || isUsable(h) && now < h.gainedWorkerAt+linkingTime)
+		return h.getRoleRank(stageIndex) > 0 && (isWellLinked(h) || isUsable(h) && now < h.gainedWorkerAt+linkingTime)
 	}
 	if slices.ContainsFunc(l.hosts, isServing) {
-		l.servedAt[unitIndex] = now
+		l.servedAt[stageIndex] = now
 	}
 	fallbackCount := 0
 	for _, h := range l.hosts {
-		rank := h.getRoleRank(unitIndex)
+		rank := h.getRoleRank(stageIndex)
 		if rank == 0 {
-			if now-l.servedAt[unitIndex] < faultDelay || fallbackCount == maxFallbackHosts || !isWellLinked(h) {
+			if now-l.servedAt[stageIndex] < faultDelay || fallbackCount == maxFallbackHosts || !isWellLinked(h) {
 				continue
 			}
 			fallbackCount++
 		}
-		shard := &wire.Shard{Stage: l.table.GetUnitID(unitIndex), Address: h.Address}
+		shard := &wire.Shard{Stage: uint32(stageIndex), Address: h.Address}
 		shards = append(shards, shard)
 		if !isUsable(h) || rank < rankServingStandby && now < l.joinedAt {
 			continue
@@ -116,13 +116,13 @@ func isSameShard(a, b *wire.Shard) bool {
 	return a.Stage == b.Stage && a.Address == b.Address && a.Rank == b.Rank
 }
 
-func (h *host) getRoleRank(unitIndex int) uint32 {
-	switch role := h.reported.Roles[unitIndex]; {
+func (h *host) getRoleRank(stageIndex int) uint32 {
+	switch role := h.reported.Roles[stageIndex]; {
 	case role == wire.ShardRole_SHARD_ROLE_NONE:
 		return 0
 	case role == wire.ShardRole_SHARD_ROLE_ACTIVE:
 		return rankActive
-	case h.joinedWorkers[unitIndex] > 0:
+	case h.joinedWorkers[stageIndex] > 0:
 		return rankServingStandby
 	}
 	return rankIdleStandby
@@ -142,9 +142,9 @@ func (l *Leader) ListStageStatus() []*pb.StageStatus {
 	statuses := l.planner.Stats()
 	for index, status := range statuses {
 		status.ReservationShortfall = l.admission.GetReservationShortfall(index)
-		unit := l.table.Units[index]
-		status.Position, status.Inactive, status.UnfinishedRequests = unit.Stage.Position, unit.Stage.Inactive, uint64(l.routedCounts[unit.First])
-		status.Held, status.GuestWorkers = unit.Stage.Held, l.countGuestSlots(index)
+		stage := l.table.Chain.Stages[index]
+		status.Position, status.Inactive, status.UnfinishedRequests = stage.Position, stage.Inactive, uint64(l.routedCounts[index])
+		status.Held, status.GuestWorkers = stage.Held, l.countGuestSlots(index)
 		var bestKey []uint32
 		for _, h := range l.hosts {
 			workerCount, rank := uint32(h.joinedWorkers[index]), h.getRoleRank(index)
@@ -152,7 +152,7 @@ func (l *Leader) ListStageStatus() []*pb.StageStatus {
 				continue
 			}
 			shard := &pb.ShardStatus{Name: h.Name, IsActive: rank == rankActive, IsResponsive: h.isResponsive(), Workers: workerCount}
-			shard.Canary = findCanaryStatus(h.status.GetStages(), l.table.GetUnitID(index))
+			shard.Canary = findCanaryStatus(h.status.GetStages(), uint32(index))
 			status.Shards = append(status.Shards, shard)
 			if key := []uint32{workerCount, rank}; shard.IsResponsive && slices.Compare(key, bestKey) > 0 {
 				status.Dispatcher, bestKey = h.Name, key

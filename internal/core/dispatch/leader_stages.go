@@ -12,9 +12,9 @@ import (
 
 // This file follows the stages that are added to a running cluster, or removed from it.
 
-// addUnits extends the state that is indexed by unit to the length of the table.
-func (l *Leader) addUnits() {
-	for len(l.servedAt) < len(l.table.Units) {
+// addStages extends the state that is indexed by stage to the length of the table.
+func (l *Leader) addStages() {
+	for len(l.servedAt) < len(l.table.Chain.Stages) {
 		l.servedAt = append(l.servedAt, l.tickedAt)
 		for _, h := range l.hosts {
 			h.joinedWorkers = append(h.joinedWorkers, 0)
@@ -33,23 +33,23 @@ func (l *Leader) countRoute(r *Request, difference int) {
 	}
 }
 
-// listPlacedUnits returns the units that need shards, in chain order. An inactive one needs them while it has workers.
-func listPlacedUnits(table *route.Table, hosts []*placement.Host) []int {
-	return slices.DeleteFunc(table.UnitOrder.ListAll(), func(index int) bool {
-		return table.Units[index].Stage.Inactive && !hasWorkers(hosts, index)
+// listPlacedStages returns the stages that need shards, in chain order. An inactive one needs them while it has workers.
+func listPlacedStages(table *route.Table, hosts []*placement.Host) []int {
+	return slices.DeleteFunc(table.Order.ListAll(), func(index int) bool {
+		return table.Chain.Stages[index].Inactive && !hasWorkers(hosts, index)
 	})
 }
 
-func hasWorkers(hosts []*placement.Host, unitIndex int) bool {
-	return slices.ContainsFunc(hosts, func(h *placement.Host) bool { return h.LinkedWorkers[unitIndex] > 0 })
+func hasWorkers(hosts []*placement.Host, stageIndex int) bool {
+	return slices.ContainsFunc(hosts, func(h *placement.Host) bool { return h.LinkedWorkers[stageIndex] > 0 })
 }
 
 // CheckWorkers returns an error if next puts a stage that has no workers on a route.
 func (l *Leader) CheckWorkers(next *pb.Chain) error {
-	fused, hosts := route.FuseChain(next), describeResponsiveHosts(l.hosts)
-	for index := range route.FindNewlyRoutedStages(l.table.Fused, fused).All() {
-		if index >= len(l.table.Units) || !hasWorkers(hosts, index) {
-			return fmt.Errorf("stage %q has no workers, so it cannot be put on a route; start them, and repeat the change", fused.Stages[index].Name)
+	hosts := describeResponsiveHosts(l.hosts)
+	for index := range route.FindNewlyRoutedStages(l.table.Chain, next).All() {
+		if index >= len(l.table.Chain.Stages) || !hasWorkers(hosts, index) {
+			return fmt.Errorf("stage %q has no workers, so it cannot be put on a route; start them, and repeat the change", next.Stages[index].Name)
 		}
 	}
 	return nil

@@ -24,7 +24,7 @@ func (l *Leader) logResumedAccept(r *Request) {
 	l.log(record)
 }
 
-// buildResumePoint takes work that has not advanced past the unit at which it fails. It returns
+// buildResumePoint takes work that has not advanced past the stage at which it fails. It returns
 // nil if the stream keeps no failures, or if the log has that input already.
 func (d *Dispatcher) buildResumePoint(work *wire.Item) *wire.Checkpoint {
 	if !d.keepsFailures(work) || work.Step == work.Base {

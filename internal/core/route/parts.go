@@ -23,13 +23,6 @@ func (t *Table) CountPartStages(splitID uint32, ahead []uint32, partCount int) (
 	return count, nil
 }
 
-// FindResumeUnit returns the step at which the unit of stageIDs[step] begins, and the names of its members before step.
-func (t *Table) FindResumeUnit(stageIDs []uint32, step uint32) (unitStep uint32, skippedStages []string) {
-	index, _ := t.FindUnit(stageIDs[step])
-	skippedCount := stageIDs[step] - t.GetUnitID(index)
-	return step - skippedCount, t.Units[index].ListMemberNames(t.Chain)[:skippedCount]
-}
-
 // FindPartStages returns the stages of a route that lie between a split and its join.
 func FindPartStages(chain *pb.Chain, stages Set) (partStages Set) {
 	isSplit := false

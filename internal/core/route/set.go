@@ -106,11 +106,5 @@ func CheckRoute(chain *pb.Chain, names []string) error {
 		}
 		previous = index
 	}
-	set := NewSet(chain, names)
-	for _, unit := range ListUnits(chain) {
-		if members := NewFullSet(unit.Count) << unit.First; set&members != 0 && set&members != members {
-			return fmt.Errorf("has a part of group %q, expected all of %q or none", unit.Stage.Name, unit.ListMemberNames(chain))
-		}
-	}
 	return nil
 }

@@ -11,29 +11,29 @@ import (
 
 func newRoutedChain(names ...string) *pb.Chain {
 	return &pb.Chain{
-		Stages:  []*pb.Stage{{Name: "a"}, {Name: "b", Group: "pair"}, {Name: "c", Group: "pair"}, {Name: "d"}},
+		Stages:  []*pb.Stage{{Name: "a"}, {Name: "b"}, {Name: "c"}, {Name: "d"}},
 		Streams: []*pb.Stream{{Name: "default"}, {Name: "listed", Route: names}},
 	}
 }
 
-func TestRouteIsASubsequenceOfWholeUnits(t *testing.T) {
+func TestRouteIsASubsequenceOfTheStages(t *testing.T) {
 	chain := newRoutedChain()
-	for _, names := range [][]string{nil, {"d"}, {"a", "d"}, {"b", "c"}} {
+	for _, names := range [][]string{nil, {"d"}, {"a", "d"}, {"a", "c"}} {
 		require.NoError(t, CheckRoute(chain, names))
 	}
 	for expected, names := range map[string][]string{
-		`"pair" is not a stage`: {"pair"}, `"a" is listed twice`: {"a", "a"}, `"a" follows "d"`: {"d", "a"}, `a part of group "pair"`: {"a", "c"},
+		`"pair" is not a stage`: {"pair"}, `"a" is listed twice`: {"a", "a"}, `"a" follows "d"`: {"d", "a"},
 	} {
 		require.ErrorContains(t, CheckRoute(chain, names), expected)
 	}
 }
 
-func TestRoutesResolveToStagesAndToUnits(t *testing.T) {
+func TestRoutesResolveToStages(t *testing.T) {
 	chain := newRoutedChain("b", "c", "d")
 	table := NewTable(chain)
 	require.Equal(t, []uint32{0, 1, 2, 3}, table.GetRoute("default"))
 	require.Equal(t, []uint32{1, 2, 3}, table.GetRoute("listed"))
-	require.Equal(t, []Set{0b111, 0b110}, ListStreamRoutes(table.Fused))
+	require.Equal(t, []Set{0b1111, 0b1110}, ListStreamRoutes(chain))
 	require.Equal(t, []string{"b", "c", "d"}, chain.Streams[1].Route)
 }
 
@@ -60,6 +60,6 @@ func TestSkipFollowsTheOrderOfTheRequestsRoute(t *testing.T) {
 	}
 	for _, target := range []string{"a", "c", "absent"} {
 		_, err := table.CountSkippedStages(0, []uint32{3, 1}, target)
-		require.ErrorContains(t, err, `expected a stage or group after "a"`)
+		require.ErrorContains(t, err, `expected a stage after "a"`)
 	}
 }

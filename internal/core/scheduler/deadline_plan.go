@@ -53,6 +53,9 @@ func (p *Planner) planItemTimes() routeSolutions {
 		stage.budget.Primary = createRecord(p.order.From(stage.primaryRoute, index))
 		first := p.stages[p.order.First(stage.primaryRoute)]
 		stage.budget.FixedTime = p.solveRoute(stage.primaryRoute, requestWork, solutions).fixedTime + first.measured.MedianLatency
+		for member := range stage.primaryRoute.All() {
+			p.solveRoute(p.order.From(stage.primaryRoute, member), requestWork, solutions) // planUrgentBatches also needs those inside a span
+		}
 		planned := []route.Set{stage.budget.Primary.Stages}
 		for _, stages := range p.routes {
 			if ahead := p.order.From(stages, index); stages.Contains(index) && !slices.Contains(planned, ahead) {

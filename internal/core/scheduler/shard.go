@@ -44,8 +44,12 @@ func (s *Stage) estimateArrivalRate(now time.Duration) float64 {
 // GetContinuedShare returns the share of the recent requests that had passed an earlier stage.
 func (s *Stage) GetContinuedShare() float64 { return s.continuedShare }
 
-// IsHeld reports whether the chain keeps the stage from starting batches.
-func (s *Stage) IsHeld() bool { return s.isHeld }
+// LacksWorker reports whether some request could run, but its pool has no worker in any state.
+func (s *Stage) LacksWorker() bool {
+	return !s.isHeld && slices.ContainsFunc(s.pools, func(pool *Pool) bool {
+		return !slices.ContainsFunc(pool.workers, func(worker *Worker) bool { return !worker.isDraining }) && pool.hasQueued()
+	})
+}
 
 // EstimateSharedNeed is EstimateNeededWorkers for slots that other stages could use. If half of the present
 // workers stay idle whatever is queued, further ones would too.
@@ -67,11 +71,6 @@ func (s *Stage) EstimateSharedNeed(now time.Duration) float64 {
 		return min(needed, float64(workerCount-stoppedCount+1))
 	}
 	return needed
-}
-
-// IsPassed reports whether the last Plan lets batches of an earlier stage continue through this one.
-func (s *Stage) IsPassed() bool {
-	return s.plan.source != nil && s.plan.source.chain.PassedStages.Contains(s.index)
 }
 
 // SetPlatformLoad reports how busy the stage's host is, where 1 is its limit. A batch costs the host two

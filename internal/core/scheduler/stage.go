@@ -80,7 +80,7 @@ type stageLimits struct {
 }
 
 func newStageLimits(config *pb.Stage) stageLimits {
-	limits := stageLimits{config.GetEffect(), max(int(config.GetMaxBatch()), 1), defaultMaxAttempts, defaultBatchTimeout, config.GetInactive(), config.GetHeld()}
+	limits := stageLimits{config.GetEffect(), route.GetMaxBatch(config), defaultMaxAttempts, defaultBatchTimeout, config.GetInactive(), config.GetHeld()}
 	if attempts := config.GetMaxAttempts(); attempts > 0 {
 		limits.maxAttempts = int(attempts)
 	}

@@ -58,7 +58,7 @@ func newRequest(accept *wire.Accept, encoded []byte, route []uint32) *request {
 	r.digest, r.deadline = slot.Hash(content.Stream, content.Key), wire.FromMicroseconds(accept.DeadlineUs)
 	r.Capability, r.AdmissionKind = accept.Capability, accept.AdmissionKind
 	r.startError = wire.FromMicroseconds(accept.StartErrorUs)
-	r.IsRetry, r.generation = accept.Origin != nil, accept.GetRetryGeneration()
+	r.IsRetry, r.ResumeStep, r.generation = accept.Origin != nil, accept.Origin.GetResumeStep(), accept.GetRetryGeneration()
 	r.waiters = r.waiterStorage[:0]
 	return r
 }

@@ -136,10 +136,6 @@ func (l *leader) buildRetry(candidate *retryCandidate, failed *ledger.Record) *r
 	table, point := l.publishedTable.Load(), candidate.content.ResumePoint
 	stageIDs, origin := ledger.GetRoute(candidate.content.Accept, table.Chain), failed.BuildOrigin()
 	origin.ResumeStep = point.Step
-	// A worker runs a whole group, so the members before the resume point pass its input on.
-	unitIndex, _ := table.FindUnit(stageIDs[point.Step])
-	skippedCount := stageIDs[point.Step] - table.GetUnitID(unitIndex)
-	origin.SkippedStages = table.Units[unitIndex].ListMemberNames(table.Chain)[:skippedCount]
 
 	var capability [8]byte
 	_, _ = rand.Read(capability[:]) // it never fails
@@ -152,7 +148,7 @@ func (l *leader) buildRetry(candidate *retryCandidate, failed *ledger.Record) *r
 		Capability: binary.LittleEndian.Uint64(capability[:]), AdmissionKind: candidate.AdmissionKind,
 	}
 	r := newRequest(accept, wire.EncodeAccept(accept), stageIDs)
-	r.dueAt, r.LoggedState = dueAt, dispatch.LoggedState{Step: point.Step - skippedCount, Input: point.EncodeInput()}
+	r.dueAt, r.LoggedState = dueAt, dispatch.LoggedState{Step: point.Step, Input: point.EncodeInput()}
 	return r
 }
 

@@ -46,7 +46,7 @@ func (l *leader) recordTimeline() {
 			chain, members, gateways = l.chain, nextMembers, nextGateways
 			interval := l.timeline.CloseInterval(second.Unix(), l.core.ListStageStatus())
 			interval.CellCount, interval.Partition = uint32(l.node.identity.countCells(l.chain)), uint32(l.node.identity.getPartition())
-			l.timeline.SetCostModel(l.chain, l.core.GetCostModel())
+			l.timeline.SetCostModel(l.core.GetCostModel())
 			if !l.core.IsCoordinator() {
 				interval.Stages = nil // the cells of a partition share the stages
 			}

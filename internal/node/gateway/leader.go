@@ -10,7 +10,6 @@ import (
 
 	pb "example.com/vireo/api/vireov1"
 	"example.com/vireo/internal/core/admission"
-	units "example.com/vireo/internal/core/route"
 	"example.com/vireo/internal/ops/control"
 	"example.com/vireo/internal/protocol/transport"
 	"example.com/vireo/internal/protocol/wire"
@@ -168,7 +167,7 @@ func (r *route) handleMessage(address string, link *transport.Link, message *wir
 		return nil
 	}
 	if message.Chain != nil {
-		r.gate.UpdateChain(units.FuseChain(message.Chain))
+		r.gate.UpdateChain(message.Chain)
 		if r.cell < len(r.gateway.listActiveRoutes()) { // an inactive cell misses changes, such as revocations
 			r.gateway.catalogs.install(r.cell, message.Chain, r.gateway.hasLiveCell)
 		}
@@ -232,7 +231,7 @@ func (r *route) adoptLeaderLocked(address string, link *transport.Link, term uin
 	if r.isTransferringLeadership {
 		r.gate.FollowSuccessor()
 	} else {
-		r.gate.Reset(units.FuseChain(chain))
+		r.gate.Reset(chain)
 	}
 	r.sendDemandLocked(now)
 	r.resendCallsLocked(now)

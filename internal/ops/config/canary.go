@@ -49,8 +49,6 @@ func (v *validator) validateCanaries(chain *pb.Chain, streamNames map[string]boo
 			v.require(streamNames[name], path+".streams", "stream %q does not exist", name)
 			v.require(slices.Index(canary.Streams, name) == position, path+".streams", "%q is used twice", name)
 		}
-		v.require(stage.Group == "" || index == 0 || chain.Stages[index-1].GetGroup() != stage.Group, path,
-			"belongs on the first stage of group %q, whose workers have one version", stage.Group)
 		v.require(scheduler.IsDeadlinePolicy(chain.GetPolicy()), path, "needs the policy %s", pb.DefaultPolicy)
 	}
 }

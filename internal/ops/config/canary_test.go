@@ -6,7 +6,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"example.com/vireo/internal/core/route"
 	"example.com/vireo/internal/protocol/feature"
 )
 
@@ -22,7 +21,7 @@ func TestCanaryAppliesToItsGroupAndRaisesTheFeatureLevel(t *testing.T) {
 	before, after := file.Chain(), file.Chain()
 	before.Stages[0].Canary = nil
 	require.Equal(t, []string{`~ stage "a": canary none -> {version: "1.10", share: 0.05, streams: [team]}`}, ListChainChanges(before, after))
-	require.Equal(t, "1.10", route.FuseChain(after).Stages[0].Canary.Version)
+	require.Equal(t, "1.10", after.Stages[0].Canary.Version)
 	require.Equal(t, feature.Canaries, feature.ComputeLevel(before, after))
 }
 

@@ -94,7 +94,6 @@ func ValidateChain(chain *pb.Chain) error {
 	for index, stage := range chain.GetStages() {
 		v.validateStage(fmt.Sprintf("stages[%d]", index), stage, stageNames)
 	}
-	v.validateGroups(chain)
 	v.validateAddedCells(chain.GetAddedCells())
 	v.validateObjectStore(chain.GetObjectStore())
 	v.require(len(chain.GetStreams()) > 0, "streams", "needs at least one entry")

@@ -121,9 +121,6 @@ func listStageSettings(stage *pb.Stage) []setting {
 		{"ignores_payload", stage.GetIgnoresPayload()},
 		{"canary", formatCanary(stage.GetCanary())},
 	}
-	if stage.GetGroup() != "" {
-		settings = append(settings, setting{"group", stage.GetGroup()})
-	}
 	return settings
 }
 

@@ -123,7 +123,7 @@ func TestValidateChainChange(t *testing.T) {
 		{func(chain *pb.Chain) { chain.Streams[0].Paused, chain.Stages[0].MaxBatch = true, 2 }, ""},
 		{func(chain *pb.Chain) { chain.Streams = []*pb.Stream{added, chain.Streams[0]} }, "only be appended"},
 		{func(chain *pb.Chain) { chain.Stages = chain.Stages[:1] }, "a removed stage keeps its entry"},
-		{func(chain *pb.Chain) { chain.Stages[1].Effect = pb.EffectMode_EFFECT_MODE_NONE }, "effect and group are fixed"},
+		{func(chain *pb.Chain) { chain.Stages[1].Effect = pb.EffectMode_EFFECT_MODE_NONE }, "name and effect are fixed"},
 		{func(chain *pb.Chain) { chain.Stages[1].Added = true }, "added: is true, expected false"},
 		{func(chain *pb.Chain) { chain.Tokens = nil }, "last admin token"},
 		{func(chain *pb.Chain) {

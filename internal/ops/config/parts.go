@@ -67,14 +67,12 @@ func (v *validator) validateSplits(chain *pb.Chain) {
 		if split := stage.GetSplit(); split != nil {
 			v.requireKnownFields(path+".split", split)
 			v.require(split.MaxParts >= 1 && split.MaxParts <= pb.MaxPartCount, path+".split.max_parts", "is %d, expected 1 to %d", split.MaxParts, pb.MaxPartCount)
-			v.require(stage.Group == "", path+".split", "is set, but a stage of a group cannot split")
 			v.require(stage.Effect != pb.EffectMode_EFFECT_MODE_AT_MOST_ONCE, path+".split",
 				"is set, but an at_most_once stage cannot split: it runs again if its parts cannot be stored")
 		}
 		if join := stage.GetJoin(); join != nil {
 			source := slices.IndexFunc(chain.Stages, func(other *pb.Stage) bool { return other.GetName() == join.From })
 			v.requireKnownFields(path+".join", join)
-			v.require(stage.Group == "", path+".join", "is set, but a stage of a group cannot join")
 			v.require(stage.Inactive || source >= 0 && order.Precedes(source, index) && chain.Stages[source].Split != nil, path+".join.from",
 				"is %q, expected an earlier stage with split", join.From)
 		}

@@ -16,7 +16,7 @@ import (
 
 // MergeStages returns the stages that give the chain of a cluster those of file. Stages are matched by name. New
 // ones get the next IDs, and those that file lacks become inactive. Neither argument is modified.
-func MergeStages(chain, file *pb.Chain) ([]*pb.Stage, error) {
+func MergeStages(chain, file *pb.Chain) []*pb.Stage {
 	merged := &pb.Chain{}
 	for _, stage := range chain.GetStages() {
 		stage = proto.CloneOf(stage)
@@ -26,61 +26,43 @@ func MergeStages(chain, file *pb.Chain) ([]*pb.Stage, error) {
 		}
 		merged.Stages = append(merged.Stages, stage)
 	}
-	var unitOrder []int
-	for _, unit := range route.ListUnits(file) {
-		index, err := mergeUnit(merged, file, unit)
-		if err != nil {
-			return nil, err
-		}
-		unitOrder = append(unitOrder, index)
+	var order []int
+	for _, stage := range file.GetStages() {
+		order = append(order, mergeStage(merged, proto.CloneOf(stage)))
 	}
-	unitOrder = insertInactiveUnits(unitOrder, route.FuseChain(chain))
-	for id, index := range route.IndexUnits(route.ListUnits(merged)) {
-		merged.Stages[id].Position = 0
-		if !slices.IsSorted(unitOrder) {
-			merged.Stages[id].Position = uint32(slices.Index(unitOrder, index))
+	order = insertInactiveStages(order, chain)
+	for id, stage := range merged.Stages {
+		stage.Position = 0
+		if !slices.IsSorted(order) {
+			stage.Position = uint32(slices.Index(order, id))
 		}
 	}
-	return merged.Stages, nil
+	return merged.Stages
 }
 
-// mergeUnit copies a unit of file to merged, and returns its index there.
-func mergeUnit(merged, file *pb.Chain, unit route.Unit) (index int, err error) {
-	units, names := route.ListUnits(merged), unit.ListMemberNames(file)
-	index = slices.IndexFunc(units, func(other route.Unit) bool {
-		return other.Stage.Name == unit.Stage.Name ||
-			slices.ContainsFunc(other.ListMemberNames(merged), func(name string) bool { return slices.Contains(names, name) })
-	})
-	members := proto.CloneOf(&pb.Chain{Stages: file.Stages[unit.First:][:unit.Count]}).Stages
-	if index < 0 {
-		for _, stage := range members {
-			stage.Added = true
-		}
-		merged.Stages = append(merged.Stages, members...)
-		return len(units), nil
+// mergeStage puts stage into merged, and returns its ID.
+func mergeStage(merged *pb.Chain, stage *pb.Stage) (id int) {
+	id = slices.IndexFunc(merged.Stages, func(known *pb.Stage) bool { return known.Name == stage.Name })
+	if id < 0 {
+		stage.Added = true
+		merged.Stages = append(merged.Stages, stage)
+		return len(merged.Stages) - 1
 	}
-	known := units[index]
-	if knownNames := known.ListMemberNames(merged); known.Stage.Name != unit.Stage.Name || !slices.Equal(names, knownNames) {
-		return 0, fmt.Errorf("%q has the stages %q, but in the cluster %q has %q; groups are fixed, so use new names",
-			unit.Stage.Name, names, known.Stage.Name, knownNames)
-	}
-	for member, stage := range members {
-		stage.Added, stage.Held = merged.Stages[known.First+member].Added, merged.Stages[known.First+member].Held
-		merged.Stages[known.First+member] = stage
-	}
-	return index, nil
+	stage.Added, stage.Held = merged.Stages[id].Added, merged.Stages[id].Held
+	merged.Stages[id] = stage
+	return id
 }
 
-// insertInactiveUnits puts each unit that unitOrder lacks behind its predecessor in fused, so that a skip to it keeps its meaning.
-func insertInactiveUnits(unitOrder []int, fused *pb.Chain) []int {
+// insertInactiveStages puts each stage that order lacks behind its predecessor in chain, so that a skip to it keeps its meaning.
+func insertInactiveStages(order []int, chain *pb.Chain) []int {
 	position := 0
-	for _, index := range route.NewOrder(fused).ListAll() {
-		if !slices.Contains(unitOrder, index) {
-			unitOrder = slices.Insert(unitOrder, position, index)
+	for _, id := range route.NewOrder(chain).ListAll() {
+		if !slices.Contains(order, id) {
+			order = slices.Insert(order, position, id)
 		}
-		position = slices.Index(unitOrder, index) + 1
+		position = slices.Index(order, id) + 1
 	}
-	return unitOrder
+	return order
 }
 
 // ListNewStages returns the stages of merged, a result of MergeStages, that chain lacks. They are inactive and last in
@@ -108,12 +90,8 @@ func (v *validator) validateStageChange(current, next *pb.Chain) {
 	v.require(len(next.GetStages()) >= knownCount, "stages",
 		"has %d entries but the cluster has %d; a removed stage keeps its entry, with inactive set", len(next.GetStages()), knownCount)
 	if id := route.FindConflict(current, next); id >= 0 {
-		v.require(false, fmt.Sprintf("stages[%d]", id), "is %s but the cluster has %s; a stage's name, effect and group are fixed, so use a new name",
+		v.require(false, fmt.Sprintf("stages[%d]", id), "is %s but the cluster has %s; a stage's name and effect are fixed, so use a new name",
 			describeIdentity(next.Stages[id]), describeIdentity(current.Stages[id]))
-	}
-	for _, unit := range route.ListUnits(next) {
-		v.require(unit.First >= knownCount || unit.First+unit.Count <= knownCount, fmt.Sprintf("stages[%d].group", knownCount),
-			"group %q exists, and groups are fixed", unit.Stage.GetName())
 	}
 	for id, stage := range next.GetStages() {
 		expected := id >= knownCount || current.Stages[id].GetAdded()
@@ -122,9 +100,5 @@ func (v *validator) validateStageChange(current, next *pb.Chain) {
 }
 
 func describeIdentity(stage *pb.Stage) string {
-	description := fmt.Sprintf("%q (%s)", stage.GetName(), FormatEffect(stage.GetEffect()))
-	if stage.GetGroup() != "" {
-		description += fmt.Sprintf(" in group %q", stage.GetGroup())
-	}
-	return description
+	return fmt.Sprintf("%q (%s)", stage.GetName(), FormatEffect(stage.GetEffect()))
 }

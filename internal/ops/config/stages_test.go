@@ -13,7 +13,7 @@ import (
 	"example.com/vireo/internal/protocol/feature"
 )
 
-// newFileChain takes stages such as "a pair/b pair/c", in which pair is a group.
+// newFileChain takes stages such as "a pair/b pair/c", in which pair is a group of an earlier release.
 func newFileChain(stages string) *pb.Chain {
 	chain := &pb.Chain{Streams: []*pb.Stream{{Name: "all", DeadlineUs: 1e6, MinDeadlineUs: 1e6, RetentionUs: 1e6}}}
 	for field := range strings.FieldsSeq(stages) {
@@ -28,10 +28,7 @@ func newFileChain(stages string) *pb.Chain {
 
 func applyStages(chain *pb.Chain, stages string) (next *pb.Chain, err error) {
 	next = proto.CloneOf(chain)
-	next.Stages, err = MergeStages(chain, newFileChain(stages))
-	if err != nil {
-		return nil, err
-	}
+	next.Stages = MergeStages(chain, newFileChain(stages))
 	return next, ValidateChainChange(chain, next)
 }
 
@@ -66,14 +63,10 @@ func TestUnchangedStagesNeedNoFeatureLevel(t *testing.T) {
 	require.Equal(t, feature.Base, feature.ComputeLevel(nil, chain))
 }
 
-func TestGroupsChangeOnlyAsAWhole(t *testing.T) {
-	for _, stages := range []string{"a b c", "a pair/c pair/b", "a pair/b pair/c pair/d", "a other/b other/c", "pair/x pair/y", "a pair", "g/a g/x"} {
-		_, err := applyStages(newFileChain("a pair/b pair/c"), stages)
-		require.ErrorContains(t, err, "groups are fixed", stages)
-	}
-	extended := newFileChain("a pair/b pair/c pair/d")
-	extended.Stages[3].Added = true
-	require.ErrorContains(t, ValidateChainChange(newFileChain("a pair/b pair/c"), extended), "groups are fixed")
+func TestStagesOfAStoredGroupChangeOneByOne(t *testing.T) {
+	chain, err := applyStages(newFileChain("a pair/b pair/c"), "c a d")
+	require.NoError(t, err)
+	require.Equal(t, []uint32{2, 0, 3}, route.NewTable(chain).GetRoute("all"))
 }
 
 func TestStageIDsAreLimited(t *testing.T) {

@@ -27,10 +27,7 @@ func ApplyFile(file *pb.Chain) Edit {
 				chain.Streams = append(chain.Streams, stream)
 			}
 		}
-		stages, err := config.MergeStages(chain, file)
-		if err != nil {
-			return err
-		}
+		stages := config.MergeStages(chain, file)
 		chain.Stages, chain.ObjectStore = stages, file.GetObjectStore()
 		if cmp.Or(chain.GetPolicy(), pb.DefaultPolicy) != cmp.Or(file.GetPolicy(), pb.DefaultPolicy) {
 			chain.Policy = file.GetPolicy()

@@ -44,7 +44,7 @@ func WaitForWorkers(ctx context.Context, admin pb.AdminClient, file *pb.Chain, d
 	if err != nil {
 		return err
 	}
-	needed := route.FindNewlyRoutedStages(route.FuseChain(current), route.FuseChain(next))
+	needed := route.FindNewlyRoutedStages(current, next)
 	return waitForStages(ctx, admin, current.Version, deadline, func(index int, stage *pb.StageStatus) error {
 		if needed.Contains(index) && stage.Workers == 0 {
 			return fmt.Errorf("stage %q has no workers", stage.Name)

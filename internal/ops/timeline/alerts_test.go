@@ -101,7 +101,7 @@ func TestSharedBatchIsChargedByPredictedWork(t *testing.T) {
 		model.Primary().Observe([]predictor.Document{small, large}, &replica, (smallBytes+largeBytes)*costPerByte)
 	}
 	var recorder Recorder
-	recorder.SetCostModel(newRoutedChain(), predictor.NewSnapshot(model.TakeSnapshot()))
+	recorder.SetCostModel(predictor.NewSnapshot(model.TakeSnapshot()))
 	for stream, sizeBytes := range []int64{smallBytes, largeBytes} {
 		recorder.RecordCompletion(Completion{Stream: stream, SizeBytes: sizeBytes, Timings: []pb.StageTiming{{RunUs: 202_000, BatchSize: 2}}})
 	}

@@ -170,15 +170,6 @@ func listRoute(chain *pb.Chain, stream int) []int {
 	return route.ListRouteStages(chain, chain.Streams[stream].Route)
 }
 
-// listRouteUnits returns the indexes in windowStages of the stream's route.
-func (d diagnosis) listRouteUnits(stream int) (units []int) {
-	unitIndexes := route.IndexUnits(route.ListUnits(d.chain))
-	for _, stage := range listRoute(d.chain, stream) {
-		units = append(units, unitIndexes[stage])
-	}
-	return slices.Compact(units)
-}
-
 // findRefusalCause infers the stage from the stages' records, since a gateway refuses from a
 // credit that names none.
 func (d diagnosis) findRefusalCause(stream int, code string) (stage, reason string) {
@@ -190,7 +181,7 @@ func (d diagnosis) findRefusalCause(stream int, code string) (stage, reason stri
 		return "", "cell " + d.findLongestOutage().describe()
 	}
 	dependsOnStages := code == pb.CodeOverloaded || code == pb.CodeUnavailable || code == pb.CodeDeadlineInfeasible
-	for _, index := range d.listRouteUnits(stream) {
+	for _, index := range listRoute(d.chain, stream) {
 		if name, seconds := d.windowStages[index].Name, d.stalls[index].longestSeconds; dependsOnStages && seconds > 0 {
 			return name, fmt.Sprintf("stage %s completed no batch for %d s, so its handler hangs or fails", name, seconds)
 		}
@@ -199,7 +190,7 @@ func (d diagnosis) findRefusalCause(stream int, code string) (stage, reason stri
 	case pb.CodeOverloaded:
 		return d.findOverloadCause(stream)
 	case pb.CodeUnavailable:
-		for _, index := range d.listRouteUnits(stream) {
+		for _, index := range listRoute(d.chain, stream) {
 			if name := d.windowStages[index].Name; d.window.hadNoWorker[index] {
 				return name, fmt.Sprintf("stage %s had no worker", name)
 			}
@@ -207,7 +198,7 @@ func (d diagnosis) findRefusalCause(stream int, code string) (stage, reason stri
 		return "", "a gateway had no live leader or was stopping, or a stage briefly had no worker"
 	case pb.CodeDeadlineInfeasible:
 		reason = "the document's predicted time exceeded the time left"
-		for _, index := range d.listRouteUnits(stream) {
+		for _, index := range listRoute(d.chain, stream) {
 			if summary := d.windowStages[index]; isSlower(summary, d.baselineStages[index]) {
 				return summary.Name, fmt.Sprintf("%s, and stage %s was slower", reason, summary.Name)
 			}
@@ -225,17 +216,17 @@ func (d diagnosis) findRefusalCause(stream int, code string) (stage, reason stri
 // findOverloadCause names one stage, although refused requests raise the desired replicas of all.
 func (d diagnosis) findOverloadCause(stream int) (stage, reason string) {
 	reason = fmt.Sprintf("the stream offered %.0f requests/s with %.0f reserved", d.window.getOfferedRate(stream), d.chain.Streams[stream].ReservedRate)
-	units, maxUtilization := d.listRouteUnits(stream), 0.0
-	for _, unit := range units {
-		maxUtilization = max(maxUtilization, d.windowStages[unit].Utilization)
+	ids, maxUtilization := listRoute(d.chain, stream), 0.0
+	for _, id := range ids {
+		maxUtilization = max(maxUtilization, d.windowStages[id].Utilization)
 	}
-	getShortage := func(unit int) float64 {
-		if d.windowStages[unit].Utilization < maxUtilization/2 {
+	getShortage := func(id int) float64 {
+		if d.windowStages[id].Utilization < maxUtilization/2 {
 			return 0 // desired replicas keep their peak after an overload has ended
 		}
-		return d.windowStages[unit].DesiredReplicas / max(d.windowStages[unit].Workers, 0.5)
+		return d.windowStages[id].DesiredReplicas / max(d.windowStages[id].Workers, 0.5)
 	}
-	index := slices.MaxFunc(units, func(a, b int) int { return cmp.Compare(getShortage(a), getShortage(b)) })
+	index := slices.MaxFunc(ids, func(a, b int) int { return cmp.Compare(getShortage(a), getShortage(b)) })
 	if getShortage(index) <= 1 {
 		return "", reason + ", and no stage was short of replicas"
 	}
@@ -250,15 +241,15 @@ func (d diagnosis) listFailureCauses(sum *pb.StreamInterval) (causes []Cause) {
 		pb.CodeEffectUnknown:     "an attempt at stage %s was lost and may have had its effect",
 		pb.CodeDeadlineExceeded:  "their deadline had passed at stage %s, and the stream has fail_late",
 	}
-	unitIndexes, remainingCount := route.IndexUnits(route.ListUnits(d.chain)), sum.Failed
+	remainingCount := sum.Failed
 	var cancelledCount uint64
 	for _, failures := range sum.Failures {
 		if stage := int(failures.Stage); failures.Code == pb.CodeCancelled {
 			cancelledCount += failures.Count
-		} else if stage < len(unitIndexes) {
+		} else if stage < len(d.chain.Stages) {
 			remainingCount -= failures.Count
 			causes = append(causes, Cause{
-				Answer: "failed", Code: failures.Code, Count: failures.Count, Stage: d.windowStages[unitIndexes[stage]].Name,
+				Answer: "failed", Code: failures.Code, Count: failures.Count, Stage: d.windowStages[stage].Name,
 				Reason: fmt.Sprintf(cmp.Or(formats[failures.Code], "stage %s ended them"), d.chain.Stages[stage].Name),
 			})
 		}

@@ -3,9 +3,7 @@ package timeline
 import (
 	"math"
 
-	pb "example.com/vireo/api/vireov1"
 	"example.com/vireo/internal/core/predictor"
-	"example.com/vireo/internal/core/route"
 )
 
 // sharedWork is the time that one interval's requests spent in batches of several at one stage.
@@ -16,9 +14,9 @@ type sharedWork struct {
 	predictedUs []float64
 }
 
-// SetCostModel gives the predictions by which later completions share their batches. model has a stage for each unit of chain.
-func (r *Recorder) SetCostModel(chain *pb.Chain, model predictor.Snapshot) {
-	r.model, r.unitIndexes = model, route.IndexUnits(route.ListUnits(chain))
+// SetCostModel gives the predictions by which later completions share their batches.
+func (r *Recorder) SetCostModel(model predictor.Snapshot) {
+	r.model = model
 }
 
 func (r *Recorder) recordWork(completion *Completion) {
@@ -31,10 +29,9 @@ func (r *Recorder) recordWork(completion *Completion) {
 		}
 		equalShareUs := float64(timing.RunUs) / float64(timing.BatchSize)
 		predictedUs := equalShareUs
-		if stage < len(r.unitIndexes) {
-			unit := r.unitIndexes[stage]
-			itemCost := r.model.ItemCost(unit, completion.Stream, completion.SizeBytes, completion.Type)
-			predictedUs = max((float64(itemCost)+float64(r.model.SetupCost(unit))/float64(timing.BatchSize))/1000, 1)
+		if stage < r.model.StageCount() {
+			itemCost := r.model.ItemCost(stage, completion.Stream, completion.SizeBytes, completion.Type)
+			predictedUs = max((float64(itemCost)+float64(r.model.SetupCost(stage))/float64(timing.BatchSize))/1000, 1)
 		}
 		shared.measuredUs += equalShareUs
 		shared.predictedUs = grow(shared.predictedUs, completion.Stream+1)

@@ -95,7 +95,7 @@ func (h History) Explain(stream int, fromSecond, toSecond int64) Explanation {
 	affected, normal := sumIntervals(chain, affectedIntervals), sumIntervals(chain, normalIntervals)
 	late, onTime := d.selectRequests(stream)
 	e.Stages, e.OutsideStages = compareStages(late, onTime, affected.summarizeStages(chain), normal.summarizeStages(chain))
-	e.Stages = selectUnits(e.Stages, listShownUnits(chain, func(unit int) bool { return affected.stages[unit].Items+affected.stages[unit].Queued > 0 }))
+	e.Stages = selectStages(e.Stages, listShownStages(chain, func(id int) bool { return affected.stages[id].Items+affected.stages[id].Queued > 0 }))
 	e.Competitors = h.findCompetitors(stream, affected, normal)
 	for _, cause := range e.Causes {
 		e.addFinding("%s.", cause.describe())

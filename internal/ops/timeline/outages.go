@@ -84,10 +84,10 @@ func (h History) listOutages(d diagnosis, stream int, hasMisses bool) []string {
 	if hasMisses {
 		return sentences
 	}
-	for _, unit := range d.listRouteUnits(stream) {
-		if name, seconds := d.windowStages[unit].Name, d.stalls[unit].longestSeconds; seconds > 0 {
+	for _, id := range listRoute(d.chain, stream) {
+		if name, seconds := d.windowStages[id].Name, d.stalls[id].longestSeconds; seconds > 0 {
 			sentences = append(sentences, fmt.Sprintf("Stage %s completed no batch for %d s.", name, seconds))
-		} else if d.window.hadNoWorker[unit] {
+		} else if d.window.hadNoWorker[id] {
 			sentences = append(sentences, fmt.Sprintf("Stage %s had no worker for some of this time.", name))
 		}
 	}

@@ -58,9 +58,8 @@ type Recorder struct {
 	previousStages []*pb.StageStatus
 
 	model predictor.Snapshot
-	// unitIndexes and sharedWork are by stage.
-	unitIndexes []int
-	sharedWork  []sharedWork
+	// sharedWork is by stage.
+	sharedWork []sharedWork
 }
 
 func (r *Recorder) getStream(index int) *pb.StreamInterval {

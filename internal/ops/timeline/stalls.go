@@ -20,46 +20,46 @@ type stall struct {
 	longestSeconds, currentSeconds int
 }
 
-// findStalls returns each unit's stalls that last into the window that starts at fromSecond. intervals include the baseline.
+// findStalls returns each stage's stalls that last into the window that starts at fromSecond. intervals include the baseline.
 func (d diagnosis) findStalls(intervals []*pb.Interval, fromSecond int64) []stall {
-	unitCount := len(d.windowStages)
-	stalls, idleSeconds, limits := make([]stall, unitCount), map[uint32][]int{}, d.listStallLimits()
+	stageCount := len(d.windowStages)
+	stalls, idleSeconds, limits := make([]stall, stageCount), map[uint32][]int{}, d.listStallLimits()
 	for _, second := range groupBySecond(intervals) {
 		// A stage is stalled if it is so in any partition.
 		var longestSeconds []int
-		for partition, stages := range readPartitionStages(second, unitCount) {
-			idle := grow(idleSeconds[partition], unitCount)
+		for partition, stages := range readPartitionStages(second, stageCount) {
+			idle := grow(idleSeconds[partition], stageCount)
 			idleSeconds[partition], longestSeconds = idle, grow(longestSeconds, len(stages))
-			for unit, stage := range stages {
-				idle[unit]++
+			for id, stage := range stages {
+				idle[id]++
 				// A batch that times out adds no busy time. Overdue workers are not counted, but their requests are.
 				if stage.BusyUs > 0 || stage.Running == 0 && (stage.Queued == 0 || stage.Workers == 0) {
-					idle[unit] = 0
+					idle[id] = 0
 				}
-				longestSeconds[unit] = max(longestSeconds[unit], idle[unit])
+				longestSeconds[id] = max(longestSeconds[id], idle[id])
 			}
 		}
-		for unit, seconds := range longestSeconds {
-			stalls[unit].currentSeconds = 0
-			if second[0].UnixS >= fromSecond && float64(seconds) >= limits[unit] {
-				stalls[unit] = stall{max(stalls[unit].longestSeconds, seconds), seconds}
+		for id, seconds := range longestSeconds {
+			stalls[id].currentSeconds = 0
+			if second[0].UnixS >= fromSecond && float64(seconds) >= limits[id] {
+				stalls[id] = stall{max(stalls[id].longestSeconds, seconds), seconds}
 			}
 		}
 	}
 	return stalls
 }
 
-// listStallLimits returns seconds by unit. Without a recent batch, the limit is the tightest deadline of the unit's streams.
+// listStallLimits returns seconds by stage. Without a recent batch, the limit is the tightest deadline of the id's streams.
 func (d diagnosis) listStallLimits() []float64 {
 	limits := make([]float64, len(d.windowStages))
 	for index, stream := range d.chain.Streams {
-		for _, unit := range d.listRouteUnits(index) {
-			limits[unit] = min(cmp.Or(limits[unit], math.Inf(1)), float64(stream.DeadlineUs)/1e6, BaselineSeconds)
+		for _, id := range listRoute(d.chain, index) {
+			limits[id] = min(cmp.Or(limits[id], math.Inf(1)), float64(stream.DeadlineUs)/1e6, BaselineSeconds)
 		}
 	}
-	for unit, deadlineSeconds := range limits {
-		runSeconds := max(d.windowStages[unit].RunMs, d.baselineStages[unit].RunMs) / 1000
-		limits[unit] = max(cmp.Or(stallRunTimes*runSeconds, deadlineSeconds), minStallSeconds)
+	for id, deadlineSeconds := range limits {
+		runSeconds := max(d.windowStages[id].RunMs, d.baselineStages[id].RunMs) / 1000
+		limits[id] = max(cmp.Or(stallRunTimes*runSeconds, deadlineSeconds), minStallSeconds)
 	}
 	return limits
 }

@@ -9,7 +9,7 @@ import (
 )
 
 // total is the sum of some seconds, with an entry for every stream of a chain, and for
-// every stage or group of fused stages.
+// every stage.
 type total struct {
 	secondCount int
 	// sampleCount counts the seconds that have stage records.
@@ -22,8 +22,7 @@ type total struct {
 
 // sumIntervals adds intervals, which are in order of time.
 func sumIntervals(chain *pb.Chain, intervals []*pb.Interval) total {
-	units := route.ListUnits(chain)
-	sum := total{stages: newStageSums(len(units)), hadNoWorker: make([]bool, len(units))}
+	sum := total{stages: newStageSums(len(chain.Stages)), hadNoWorker: make([]bool, len(chain.Stages))}
 	for range chain.Streams {
 		sum.streams = append(sum.streams, &pb.StreamInterval{})
 	}
@@ -36,7 +35,7 @@ func sumIntervals(chain *pb.Chain, intervals []*pb.Interval) total {
 				}
 			}
 		}
-		stages := readStages(second, len(units))
+		stages := readStages(second, len(chain.Stages))
 		for index, stage := range stages {
 			addStage(sum.stages[index], stage)
 			sum.hadNoWorker[index] = sum.hadNoWorker[index] || stage.Workers == 0
@@ -48,15 +47,15 @@ func sumIntervals(chain *pb.Chain, intervals []*pb.Interval) total {
 	for _, stream := range sum.streams {
 		for _, requests := range []*pb.RequestSums{stream.OnTime, stream.Late} {
 			if requests != nil {
-				requests.QueueUs, requests.RunUs = sumByUnit(units, requests.QueueUs), sumByUnit(units, requests.RunUs)
+				requests.QueueUs, requests.RunUs = grow(requests.QueueUs, len(chain.Stages))[:len(chain.Stages)], grow(requests.RunUs, len(chain.Stages))[:len(chain.Stages)]
 			}
 		}
 	}
 	return sum
 }
 
-func newStageSums(unitCount int) []*pb.StageInterval {
-	sums := make([]*pb.StageInterval, unitCount)
+func newStageSums(stageCount int) []*pb.StageInterval {
+	sums := make([]*pb.StageInterval, stageCount)
 	for index := range sums {
 		sums[index] = &pb.StageInterval{}
 	}
@@ -64,8 +63,8 @@ func newStageSums(unitCount int) []*pb.StageInterval {
 }
 
 // readStages returns the stages in the intervals of one second, summed over the partitions, or nil if none has them.
-func readStages(second []*pb.Interval, unitCount int) (sums []*pb.StageInterval) {
-	for _, stages := range readPartitionStages(second, unitCount) {
+func readStages(second []*pb.Interval, stageCount int) (sums []*pb.StageInterval) {
+	for _, stages := range readPartitionStages(second, stageCount) {
 		sums = addStages(sums, stages)
 	}
 	return sums
@@ -73,10 +72,10 @@ func readStages(second []*pb.Interval, unitCount int) (sums []*pb.StageInterval)
 
 // readPartitionStages returns the stages in the intervals of one second, by partition. While a coordinator
 // changes, two cells can describe the same pool. A record lacks the stages that were added later.
-func readPartitionStages(second []*pb.Interval, unitCount int) map[uint32][]*pb.StageInterval {
+func readPartitionStages(second []*pb.Interval, stageCount int) map[uint32][]*pb.StageInterval {
 	partitions, isClosed := map[uint32][]*pb.StageInterval{}, map[uint32]bool{}
 	for _, interval := range second {
-		stages := interval.Stages[:min(len(interval.Stages), unitCount)]
+		stages := interval.Stages[:min(len(interval.Stages), stageCount)]
 		switch {
 		case len(stages) == 0 || isClosed[interval.Partition]:
 		case interval.Closed:
@@ -115,30 +114,18 @@ func isComplete(second []*pb.Interval, cellCount int) bool {
 	return len(cells) == cellCount
 }
 
-// sumByUnit adds up the requests' times, which are recorded by stage.
-func sumByUnit(units []route.Unit, stageTimes []uint64) []uint64 {
-	sums := make([]uint64, len(units))
-	for stage, unit := range route.IndexUnits(units) {
-		if stage < len(stageTimes) {
-			sums[unit] += stageTimes[stage]
-		}
-	}
-	return sums
+// listShownStages returns the stages of chain that are active or still in use, in chain order.
+func listShownStages(chain *pb.Chain, isInUse func(id int) bool) []int {
+	return slices.DeleteFunc(route.NewOrder(chain).ListAll(), func(id int) bool { return chain.Stages[id].Inactive && !isInUse(id) })
 }
 
-// listShownUnits returns the units of chain that are active or still in use, in chain order.
-func listShownUnits(chain *pb.Chain, isInUse func(unit int) bool) []int {
-	fused := route.FuseChain(chain)
-	return slices.DeleteFunc(route.NewOrder(fused).ListAll(), func(unit int) bool { return fused.Stages[unit].Inactive && !isInUse(unit) })
-}
-
-// selectUnits returns the element of each of units, with zeros for those that are newer than values, or nil if values is empty.
-func selectUnits[T any](values []T, units []int) (selected []T) {
+// selectStages returns the element of each of stages, with zeros for those that are newer than values, or nil if values is empty.
+func selectStages[T any](values []T, ids []int) (selected []T) {
 	if len(values) == 0 {
 		return nil
 	}
-	for _, unit := range units {
-		selected = append(selected, grow(values, unit+1)[unit])
+	for _, id := range ids {
+		selected = append(selected, grow(values, id+1)[id])
 	}
 	return selected
 }
@@ -274,10 +261,10 @@ type StageSummary struct {
 
 func (t total) summarizeStages(chain *pb.Chain) []StageSummary {
 	summaries := make([]StageSummary, len(t.stages))
-	sampleCount, units := uint64(t.sampleCount), route.ListUnits(chain)
+	sampleCount := uint64(t.sampleCount)
 	for index, stage := range t.stages {
 		summaries[index] = StageSummary{
-			Name:    units[index].Stage.Name,
+			Name:    chain.Stages[index].Name,
 			Workers: divide(stage.Workers, sampleCount), DesiredReplicas: divide(stage.DesiredReplicas, sampleCount),
 			Queued: divide(stage.Queued, sampleCount), Utilization: min(divide(stage.BusyUs, stage.Workers)/1e6, 1),
 			BatchSize: divide(stage.Items, stage.Batches), QueueMs: divide(stage.QueueUs, stage.Items) / 1000,

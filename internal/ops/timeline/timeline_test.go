@@ -290,17 +290,6 @@ func TestParseWindow(t *testing.T) {
 	}
 }
 
-func TestRequestTimesAreSummedOverEachGroup(t *testing.T) {
-	chain := newTestChain()
-	chain.Stages = []*pb.Stage{{Name: "decode", Group: "parse"}, {Name: "extract", Group: "parse"}, {Name: "index"}}
-	sum := sumIntervals(chain, []*pb.Interval{{
-		Streams: []*pb.StreamInterval{{Late: &pb.RequestSums{RunUs: []uint64{1, 2, 4}}}},
-		Stages:  []*pb.StageInterval{{Workers: 5}, {Workers: 7}},
-	}})
-	require.Equal(t, []uint64{3, 4}, sum.streams[0].Late.RunUs)
-	require.Equal(t, []StageSummary{{Name: "parse", Workers: 5}, {Name: "index", Workers: 7}}, sum.summarizeStages(chain))
-}
-
 func TestIntervalCountsFromZeroAfterAResetOfTheStageCounters(t *testing.T) {
 	for _, batchCount := range []uint64{2, 20} {
 		var recorder Recorder

@@ -5,7 +5,6 @@ import (
 	"slices"
 
 	pb "example.com/vireo/api/vireov1"
-	"example.com/vireo/internal/core/route"
 )
 
 const (
@@ -86,10 +85,9 @@ type StreamSummary struct {
 	StreamFigures
 }
 
-// StageView is the row of a stage or a group of fused stages.
+// StageView is the row of a stage.
 type StageView struct {
-	Name    string   `json:"name"`
-	Members []string `json:"members"`
+	Name string `json:"name"`
 	// Live is nil if no leader answers, and Recent if no coordinator has a recent record.
 	Live   *StageState   `json:"live,omitempty"`
 	Recent *StageSummary `json:"recent,omitempty"`
@@ -132,20 +130,20 @@ func NewView(chain *pb.Chain, token *pb.Token, cells []CellReading, toSecond int
 	view.Series = h.listSeconds(intervals, len(d.windowStages))
 
 	var isCurrent bool
-	stageAlerts, outageUnits := h.listStageAlerts(d, stages)
+	stageAlerts, outageStages := h.listStageAlerts(d, stages)
 	view.Alerts, isCurrent = listAlerts(chain, cells, stageAlerts, toSecond)
 	view.Streams = h.listStreams(d, isCurrent && d.window.secondCount > 0)
 	if len(view.Streams) > 0 && view.Streams[0].IsBelowTarget {
 		view.Overruns = h.listOverruns(d.window)
 	}
 	view.Stages = d.listStages(stages, view.Streams)
-	for _, unit := range outageUnits {
-		view.Stages[unit].HasOutage = true
+	for _, id := range outageStages {
+		view.Stages[id].HasOutage = true
 	}
-	units := listShownUnits(chain, func(unit int) bool { return unit < len(stages) && !stages[unit].IsUnused() })
-	view.Stages = selectUnits(view.Stages, units)
+	ids := listShownStages(chain, func(id int) bool { return id < len(stages) && !stages[id].IsUnused() })
+	view.Stages = selectStages(view.Stages, ids)
 	for index := range view.Series {
-		view.Series[index].Queued = selectUnits(view.Series[index].Queued, units)
+		view.Series[index].Queued = selectStages(view.Series[index].Queued, ids)
 	}
 
 	events := h.listEvents(intervals)
@@ -165,24 +163,24 @@ func listStatuses(cells []CellReading) (statuses []*pb.CellStatus) {
 }
 
 // listStageAlerts omits, for a team's token, the stages outside its streams' routes.
-func (h History) listStageAlerts(d diagnosis, stages []*pb.StageStatus) (alerts []Alert, outageUnits []int) {
+func (h History) listStageAlerts(d diagnosis, stages []*pb.StageStatus) (alerts []Alert, outageStages []int) {
 	isUsed := make([]bool, len(d.stalls))
 	for stream := range h.Chain.Streams {
-		for _, unit := range d.listRouteUnits(stream) {
-			isUsed[unit] = isUsed[unit] || h.IsVisible(stream)
+		for _, id := range listRoute(d.chain, stream) {
+			isUsed[id] = isUsed[id] || h.IsVisible(stream)
 		}
 	}
-	for unit, stage := range stages[:min(len(stages), len(isUsed))] {
-		alert := findStageAlert(stage, d.stalls[unit].currentSeconds)
-		if alert == nil || !isUsed[unit] && !h.isEveryStreamVisible() {
+	for id, stage := range stages[:min(len(stages), len(isUsed))] {
+		alert := findStageAlert(stage, d.stalls[id].currentSeconds)
+		if alert == nil || !isUsed[id] && !h.isEveryStreamVisible() {
 			continue
 		}
 		alerts = append(alerts, *alert)
 		if alert.Severity == "outage" {
-			outageUnits = append(outageUnits, unit)
+			outageStages = append(outageStages, id)
 		}
 	}
-	return alerts, outageUnits
+	return alerts, outageStages
 }
 
 // DescribeShards returns the name and the state of each of the stage's shards.
@@ -210,11 +208,11 @@ func selectNewestEvents(events []Event, isIncluded func(Event) bool) []Event {
 	return selected
 }
 
-func (h History) listSeconds(intervals []*pb.Interval, unitCount int) []ViewSecond {
+func (h History) listSeconds(intervals []*pb.Interval, stageCount int) []ViewSecond {
 	series := []ViewSecond{}
 	for _, second := range groupBySecond(intervals) {
 		entry := ViewSecond{UnixSecond: second[0].UnixS, IsComplete: isComplete(second, h.CellCount), Counts: countAnswers(second, h.IsVisible)}
-		for _, stage := range readStages(second, unitCount) {
+		for _, stage := range readStages(second, stageCount) {
 			entry.Queued = append(entry.Queued, stage.Queued)
 		}
 		series = append(series, entry)
@@ -255,8 +253,8 @@ func (d diagnosis) listStages(statuses []*pb.StageStatus, streams []StreamView) 
 			isCause[cause.Stage] = true
 		}
 	}
-	for index, unit := range route.ListUnits(d.chain) {
-		stage := StageView{Name: unit.Stage.Name, Members: unit.ListMemberNames(d.chain)}
+	for index, config := range d.chain.Stages {
+		stage := StageView{Name: config.Name}
 		if index < len(statuses) {
 			status := statuses[index]
 			stage.Live = &StageState{status.Dispatcher, DescribeShards(status), status.Workers, status.DesiredReplicas, status.Queued}

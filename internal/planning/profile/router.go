@@ -64,7 +64,7 @@ func (r *router) forwardResult(stageIndex int, d *document, result stage.Result)
 	if result.Final {
 		next = len(r.queues)
 	} else if result.SkipTo != "" {
-		id, err := r.table.FindSkipTarget(route.IndexUnits(r.table.Units)[stageIndex], result.SkipTo)
+		id, err := r.table.FindSkipTarget(stageIndex, result.SkipTo)
 		if err != nil {
 			return err
 		}

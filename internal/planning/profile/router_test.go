@@ -53,7 +53,7 @@ func measureBranchingCluster(t *testing.T, samples ...Sample) (*Profile, error) 
 }
 
 func TestSamplesFollowRoutesAndSkips(t *testing.T) {
-	text := Sample{Type: "pdf", Payload: []byte("finish")}
+	text := Sample{Type: "pdf", Payload: []byte("redact")}
 	measured, err := measureBranchingCluster(t, text, text, text, Sample{Type: "pdf"}, Sample{Type: "png"})
 	require.NoError(t, err)
 	var sampleCounts []int
@@ -76,6 +76,6 @@ func TestSamplesFollowRoutesAndSkips(t *testing.T) {
 }
 
 func TestInvalidSkipTargetNamesItsSample(t *testing.T) {
-	_, err := measureBranchingCluster(t, Sample{Name: "a.pdf", Payload: []byte("index")})
-	require.ErrorContains(t, err, `stage "sniff": a.pdf: skip_to is "index"`)
+	_, err := measureBranchingCluster(t, Sample{Name: "a.pdf", Payload: []byte("finish")})
+	require.ErrorContains(t, err, `stage "sniff": a.pdf: skip_to is "finish"`)
 }

@@ -43,7 +43,7 @@ type scaledStage struct {
 }
 
 func (c *cluster) startAutoscaler() {
-	c.scaledStages = make([]scaledStage, len(c.table.Units))
+	c.scaledStages = make([]scaledStage, len(c.table.Chain.Stages))
 	c.repeat(c.config.Autoscaler.Interval, c.followDesiredReplicas)
 	c.repeat(drainCheckInterval, func() {
 		if c.now < c.workload.Warmup() || !c.isMeasuringReplicas() {

@@ -27,9 +27,8 @@ const (
 // cluster is the whole simulated deployment, on one clock.
 type cluster struct {
 	clock
-	config   *Config
-	workload *workload.Workload
-	// table has a stage for each unit, since groups differ from stages only in their costs here.
+	config      *Config
+	workload    *workload.Workload
 	table       *route.Table
 	outputBytes []int
 	// partitions has that of each cell, and relays an element for each gateway.
@@ -65,12 +64,12 @@ func newCluster(config *Config) *cluster {
 	}
 	c := &cluster{
 		clock:  clock{now: -startupTime, congestion: congestion{until: -startupTime}},
-		config: config, workload: w, table: route.NewTable(route.FuseChain(chain)), collector: report.NewCollector(w),
+		config: config, workload: w, table: route.NewTable(chain), collector: report.NewCollector(w),
 		gatewaysDownUntil: make([]time.Duration, platform.GatewayCount), gateSets: make([]admission.GateSet, platform.GatewayCount),
 		partitions: partitions, relays: make([]partition.Relay, platform.GatewayCount),
 	}
-	for _, unit := range w.ListUnits() {
-		c.outputBytes = append(c.outputBytes, w.GetOutputBytes(unit.First+len(unit.Stages)-1))
+	for stage := range w.Stages {
+		c.outputBytes = append(c.outputBytes, w.GetOutputBytes(stage))
 	}
 	// With a generator each, two policies meet nearly the same slow commits and pauses.
 	seeds := rand.New(rand.NewPCG(w.Seed, 0))

@@ -39,7 +39,7 @@ func newGateway(owner *cell, id int) *gateway {
 func (g *gateway) followLeader() {
 	g.submissions = nil
 	g.toLeader, g.fromLeader = g.cell.cluster.newLinks(g.contention, g.cell.leader.node.contention)
-	g.gate.Reset(g.cell.cluster.table.Fused)
+	g.gate.Reset(g.cell.cluster.table.Chain)
 	g.requestCredit()
 }
 

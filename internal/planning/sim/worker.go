@@ -77,7 +77,7 @@ func (c *cluster) addWorker(placement workload.Placement) {
 
 func (c *cluster) listHostedStages(placement workload.Placement) []int {
 	if placement.HostsAllStages {
-		return c.table.UnitOrder.ListAll()
+		return c.table.Order.ListAll()
 	}
 	return []int{placement.Stage}
 }

@@ -11,7 +11,7 @@ import (
 // NewBatchResult returns a single stage's result of itemCount items that succeeded without output.
 func NewBatchResult(itemCount int) *BatchResult { return NewGroupResult(itemCount, 1) }
 
-// NewGroupResult is NewBatchResult for a unit of memberCount stages. In a group of
+// NewGroupResult is NewBatchResult for a batch of memberCount members. With
 // several, no item has entered a member yet.
 func NewGroupResult(itemCount, memberCount int) *BatchResult {
 	columns := make([][]byte, itemCount*(1+memberCount))
@@ -22,8 +22,8 @@ func NewGroupResult(itemCount, memberCount int) *BatchResult {
 	return result
 }
 
-// HasShape reports whether r is a valid result of itemCount items from a unit of
-// memberCount stages. The other methods require that.
+// HasShape reports whether r is a valid result of itemCount items from a batch of
+// memberCount members. The other methods require that.
 func (r *BatchResult) HasShape(itemCount, memberCount int) bool {
 	if len(r.GetStatuses()) != itemCount || len(r.GetOutputs()) != itemCount || len(r.GetEffects()) != itemCount*memberCount {
 		return false
@@ -37,7 +37,7 @@ func (r *BatchResult) HasShape(itemCount, memberCount int) bool {
 	return !slices.ContainsFunc(r.EnteredStages, func(count uint32) bool { return count < 1 || int(count) > memberCount })
 }
 
-// GetMemberCount returns the number of stages in the unit that ran the batch.
+// GetMemberCount returns the number of members of the batch.
 func (r *BatchResult) GetMemberCount() int { return max(len(r.StageRunUs), 1) }
 
 // GetEnteredCount returns how many members item entered. All but the last succeeded.
@@ -133,11 +133,7 @@ func (r *BatchResult) GetItemError(index int) *pb.Error {
 		ItemStatus_ITEM_STATUS_SPLIT:
 		return nil
 	default:
-		code := pb.CodeStageError
-		if slices.Contains(r.ExpiredItems, uint32(index)) {
-			code = pb.CodeDeadlineExceeded
-		}
-		return &pb.Error{Code: code, Message: string(r.Outputs[index])}
+		return &pb.Error{Code: pb.CodeStageError, Message: string(r.Outputs[index])}
 	}
 }
 

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
-	"slices"
 	"strings"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -56,7 +55,7 @@ func (e *engine) readListedFailure(iterator *pebble.Iterator, filter *pb.Failure
 	if err == nil {
 		err = stored.UnmarshalVTUnsafe(bytes.Clone(value))
 	}
-	if err != nil || !matchesFilter(stored.Failure, filter, chain) {
+	if err != nil || !matchesFilter(stored.Failure, filter) {
 		return stored, false, err
 	}
 	digest := slot.Hash(stored.Failure.Stream, stored.Failure.Key)
@@ -68,16 +67,14 @@ func (e *engine) readListedFailure(iterator *pebble.Iterator, filter *pb.Failure
 	return stored, err == nil && record.RefersTo(stored), err
 }
 
-// matchesFilter also takes the name of a group for each of its stages.
-func matchesFilter(failure *pb.Failure, filter *pb.FailureFilter, chain *pb.Chain) bool {
+func matchesFilter(failure *pb.Failure, filter *pb.FailureFilter) bool {
 	matchesText := func(expected, actual string) bool { return expected == "" || expected == actual }
-	isInGroup := func(stage *pb.Stage) bool { return stage.Name == failure.Stage && stage.Group == filter.Stage }
 	return matchesText(filter.Key, failure.Key) && strings.HasPrefix(failure.Key, filter.KeyPrefix) &&
 		matchesText(filter.ErrorCode, failure.Error.GetCode()) &&
 		(filter.WorkerVersion == "" || wire.AbbreviateWorkerVersion(filter.WorkerVersion) == failure.WorkerVersion) &&
 		failure.FailedUnixMs >= filter.SinceUnixMs && (filter.UntilUnixMs == 0 || failure.FailedUnixMs < filter.UntilUnixMs) &&
 		(filter.Generation == 0 || filter.Generation == failure.Generation) &&
-		(matchesText(filter.Stage, failure.Stage) || slices.ContainsFunc(chain.GetStages(), isInGroup))
+		matchesText(filter.Stage, failure.Stage)
 }
 
 // FailureContent is what a retry starts from.

@@ -24,8 +24,8 @@ type sentBatchKey struct {
 type singleItemBatch struct {
 	sentAt time.Duration
 	// request is nil until the handler has started.
-	request   *request
-	unitIndex int
+	request    *request
+	stageIndex int
 }
 
 // observeBatch accepts a nil link and a nil batch.
@@ -50,7 +50,7 @@ func (w *world) isInUnansweredBatch(r *request, sender *machine) bool {
 
 func (w *world) observeStart(s *session, started *wire.Batch) {
 	if batch := w.singleItemBatches[batchKey{s.process, started.Epoch, started.Id}]; batch != nil {
-		batch.request, batch.unitIndex = w.findRequest(started.Accepts[0]), s.worker.unitIndex
+		batch.request, batch.stageIndex = w.findRequest(started.Accepts[0]), s.worker.stages[started.Stage]
 	}
 }
 
@@ -66,31 +66,31 @@ func (w *world) observeAnswer(link *endpoint, received *wire.FromWorker) {
 
 // checkExhaustedAttempts takes a request that a shard will not attempt again. Each attempt that its handler
 // did not fail must have been lost while the handler ran the request alone, and each to another fault.
-func (w *world) checkExhaustedAttempts(r *request, unitIndex int, failure *pb.Error) {
-	stage := w.table.Units[unitIndex].Stage
-	missingCount := int(stage.MaxAttempts) - r.failedCounts[unitIndex]
-	if missingCount <= 0 || (isAtMostOnce(stage) && r.failedCounts[unitIndex] > 0) {
+func (w *world) checkExhaustedAttempts(r *request, stageIndex int, failure *pb.Error) {
+	stage := w.table.Chain.Stages[stageIndex]
+	missingCount := int(stage.MaxAttempts) - r.failedCounts[stageIndex]
+	if missingCount <= 0 || (isAtMostOnce(stage) && r.failedCounts[stageIndex] > 0) {
 		return
 	}
 	w.counters["failures by a lost worker"]++
 	var lostRunCount int
 	for _, batch := range w.singleItemBatches {
-		if batch.request == r && batch.unitIndex == unitIndex {
+		if batch.request == r && batch.stageIndex == stageIndex {
 			lostRunCount++
 		}
 	}
 	faultCount := w.faultCount + w.counters["crashes by a poison document"]
 	switch {
-	case !w.hasOutageSince(r.submittedAt, unitIndex):
+	case !w.hasOutageSince(r.submittedAt, stageIndex):
 		w.reportViolation("failure_without_cause", "%s fails although no worker was lost: %v", r.name, failure)
 	case !isAtMostOnce(stage) && min(lostRunCount, faultCount) < missingCount:
 		w.reportViolation("attempts_without_runs", "%s has used %d attempts, with %d failed runs, %d lost runs and %d faults: %v",
-			r.name, stage.MaxAttempts, r.failedCounts[unitIndex], lostRunCount, faultCount, failure)
+			r.name, stage.MaxAttempts, r.failedCounts[stageIndex], lostRunCount, faultCount, failure)
 	}
 }
 
-// hasOutageSince covers the hosts and the workers of one unit.
-func (w *world) hasOutageSince(start time.Duration, unitIndex int) bool {
-	return slices.ContainsFunc(w.workers, func(k *worker) bool { return k.unitIndex == unitIndex && k.sumOutages(start) > 0 }) ||
+// hasOutageSince covers the hosts and the workers of one stage.
+func (w *world) hasOutageSince(start time.Duration, stageIndex int) bool {
+	return slices.ContainsFunc(w.workers, func(k *worker) bool { return slices.Contains(k.stages, stageIndex) && k.sumOutages(start) > 0 }) ||
 		slices.ContainsFunc(w.nodes, func(n *node) bool { return n.sumOutages(start) >= stageTimeout })
 }

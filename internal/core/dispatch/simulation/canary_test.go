@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -33,10 +34,10 @@ func runWithCanaries(t *testing.T, hasPoolPolicies bool) {
 	require.NotZero(t, executionCount)
 }
 
-// addCanaries leaves each unit a stable worker.
+// addCanaries leaves each stage a stable worker.
 func (w *world) addCanaries() {
 	for index, k := range w.workers {
-		if index > 0 && w.workers[index-1].unitIndex == k.unitIndex && w.drawChance(0.6) {
+		if index > 0 && slices.Equal(w.workers[index-1].stages, k.stages) && w.drawChance(0.6) {
 			k.version = canaryVersion
 		}
 	}
@@ -47,8 +48,8 @@ func (w *world) addCanaries() {
 
 func (w *world) drawCanaries(chain *pb.Chain) {
 	chain.Policy = ""
-	for _, unit := range w.table.Units {
-		chain.Stages[unit.First].Canary = &pb.Canary{
+	for _, stage := range chain.Stages {
+		stage.Canary = &pb.Canary{
 			Version: canaryVersion, Share: drawElement(w, []float64{0, 0.3, 1, 1}), Streams: []string{chain.Streams[canaryStream].Name},
 		}
 	}

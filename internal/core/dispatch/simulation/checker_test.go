@@ -33,26 +33,26 @@ func (w *world) checkExecution(r *request, step int, input string) {
 	if isAtMostOnce(stage) && (!r.logged.HasIntent || int(r.logged.Step) != step) {
 		w.reportViolation("no_intent", "at_most_once %s runs %s without a committed intent", stage.Name, r.name)
 	}
-	unitIndex := w.findUnitIndex(r, step)
-	if r.runCounts[step] > r.failedCounts[unitIndex] {
+	stageIndex := r.getStageIndex(step)
+	if r.runCounts[step] > r.failedCounts[stageIndex] {
 		if w.counters["repeated executions"]++; w.level != levelAll {
 			w.reportViolation("repeated_execution", "%s runs %s again", stage.Name, r.name)
 		}
 	}
-	if limit := w.computeRunLimit(r, unitIndex); r.runCounts[step] >= limit {
+	if limit := w.computeRunLimit(r, stageIndex); r.runCounts[step] >= limit {
 		w.reportViolation("attempt_limit", "%s runs %s more than %d times", stage.Name, r.name, limit)
 	}
 }
 
-// computeRunLimit returns how often a unit may run one request. Attempts in doubt in batches of
+// computeRunLimit returns how often a stage may run one request. Attempts in doubt in batches of
 // several, and the first one on a worker in doubt, do not count against max_attempts. Each
 // fault can make another copy, and each fault of a worker another attempt.
-func (w *world) computeRunLimit(r *request, unitIndex int) int {
+func (w *world) computeRunLimit(r *request, stageIndex int) int {
 	uncountedAttempts := 6
 	if w.level != levelAll && r.behavior == behaviorFixed && r.oddStatus == wire.ItemStatus_ITEM_STATUS_RETRYABLE {
 		uncountedAttempts = 1
 	}
-	limit := int(w.table.Units[unitIndex].Stage.MaxAttempts) + uncountedAttempts
+	limit := int(w.table.Chain.Stages[stageIndex].MaxAttempts) + uncountedAttempts
 	if w.level == levelAll {
 		limit *= 1 + w.faultCount + w.counters["crashes by a poison document"]
 	}
@@ -118,7 +118,7 @@ func (w *world) checkOutcome(r *request, outcome *wire.Item) {
 			w.reportViolation("failure_without_cause", "%s fails although its dispatcher was not lost: %v", r.name, outcome.Failure)
 		}
 	default:
-		w.checkExhaustedAttempts(r, w.findUnitIndex(r, step), outcome.Failure)
+		w.checkExhaustedAttempts(r, r.getStageIndex(step), outcome.Failure)
 	}
 }
 

@@ -74,15 +74,17 @@ func (w *world) findUnsettledPlacement() string {
 	if w.now < w.movedAt+settleTime {
 		return fmt.Sprintf("a stage moved at %v", w.movedAt)
 	}
-	workerCounts := make([]uint32, len(w.table.Units))
+	workerCounts := make([]uint32, len(w.table.Chain.Stages))
 	for _, k := range w.workers {
-		workerCounts[k.unitIndex] += uint32(k.slotCount)
+		for _, index := range k.stages {
+			workerCounts[index] += uint32(k.slotCount)
+		}
 		if k.session == nil || k.session.core.GetState() != replica.StateServing {
 			return k.name + " does not serve"
 		}
 	}
 	for _, c := range w.cells {
-		for unitIndex, status := range c.leader.core.ListStageStatus() {
+		for stageIndex, status := range c.leader.core.ListStageStatus() {
 			if len(status.Shards) < 2 || !slices.ContainsFunc(status.Shards, (*pb.ShardStatus).GetIsActive) {
 				return fmt.Sprintf("cell %d sees the shards %v of %s", c.index, status.Shards, status.Name)
 			}
@@ -90,9 +92,9 @@ func (w *world) findUnsettledPlacement() string {
 				return fmt.Sprintf("workers of %s wait at a standby: %v", status.Name, status.Shards)
 			}
 			// A canary's workers count only as far as its selection uses them.
-			if workerCounts[unitIndex]-status.Workers > countCanaryWorkers(status) || status.Queued+status.Running > 0 {
+			if workerCounts[stageIndex]-status.Workers > countCanaryWorkers(status) || status.Queued+status.Running > 0 {
 				return fmt.Sprintf("cell %d sees %d workers of %d, %d queued and %d running requests at %s",
-					c.index, status.Workers, workerCounts[unitIndex], status.Queued, status.Running, status.Name)
+					c.index, status.Workers, workerCounts[stageIndex], status.Queued, status.Running, status.Name)
 			}
 		}
 	}

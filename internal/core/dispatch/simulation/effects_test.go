@@ -26,9 +26,9 @@ func TestFailLateKeepsUncommittedEffects(t *testing.T) {
 	}, map[string]uint64{"dropped outputs": 30, "postponed items": 30, "items returned for their expiry": 30, "expiries with reported progress": 30})
 }
 
-// postponeItem reports whether the unit lacks an object of r, and then sets the item of result at index.
-func (w *world) postponeItem(r *request, unitIndex int, result *wire.BatchResult, index int) bool {
-	if w.now >= r.unreadableUntil || w.findUnitIndex(r, r.oddStep) != unitIndex {
+// postponeItem reports whether the stage lacks an object of r, and then sets the item of result at index.
+func (w *world) postponeItem(r *request, stageIndex int, result *wire.BatchResult, index int) bool {
+	if w.now >= r.unreadableUntil || r.getStageIndex(r.oddStep) != stageIndex {
 		return false
 	}
 	w.counters["postponed items"]++

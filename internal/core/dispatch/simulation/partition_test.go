@@ -65,7 +65,7 @@ func runOnDedicatedHosts(t *testing.T, run func(*world) error) {
 	const minDedicatedHosts = 4
 	for seed, runCount := uint64(1), 0; runCount < 10; seed++ {
 		w := newWorld(seed)
-		if w.level != levelAll || len(w.nodes)-len(w.logNodes) < minDedicatedHosts || len(w.table.Units) < 3 {
+		if w.level != levelAll || len(w.nodes)-len(w.logNodes) < minDedicatedHosts || len(listGroups(w.table.Chain)) < 3 {
 			continue
 		}
 		runCount++
@@ -105,7 +105,7 @@ func TestHostWithoutWorkers(t *testing.T) {
 
 // The host may still reach the workers of the next stage, so the outputs that are forwarded to it are lost.
 func TestHostWithoutTheWorkersOfTheFirstStage(t *testing.T) {
-	runWithoutWorkers(t, func(k *worker) bool { return k.unitIndex == 0 })
+	runWithoutWorkers(t, func(k *worker) bool { return k.stages[0] == 0 })
 }
 
 func runWithoutWorkers(t *testing.T, matches func(*worker) bool) {

@@ -54,13 +54,12 @@ func (w *world) checkRecoveryWithPostponements() {
 // addSplit makes the first stage that can split do so, and the last one join, if the chain has both.
 func (w *world) addSplit() {
 	chain := w.table.Chain
-	single := slices.DeleteFunc(slices.Clone(chain.Stages), func(stage *pb.Stage) bool { return stage.Group != "" })
-	first := slices.IndexFunc(single, func(stage *pb.Stage) bool { return !isAtMostOnce(stage) })
-	if first < 0 || first == len(single)-1 {
+	first := slices.IndexFunc(chain.Stages, func(stage *pb.Stage) bool { return !isAtMostOnce(stage) })
+	if first < 0 || first == len(chain.Stages)-1 {
 		return
 	}
-	single[first].Split = &pb.Split{MaxParts: 8}
-	single[len(single)-1].Join = &pb.Join{From: single[first].Name, ContinuesOnPartFailure: w.drawChance(0.5)}
+	chain.Stages[first].Split = &pb.Split{MaxParts: 8}
+	chain.Stages[len(chain.Stages)-1].Join = &pb.Join{From: chain.Stages[first].Name, ContinuesOnPartFailure: w.drawChance(0.5)}
 	for _, stream := range chain.Streams {
 		stream.Route = nil
 	}

@@ -25,7 +25,7 @@ const (
 	behaviorCrash
 	// behaviorSkip skips to skipTarget at oddStep, every time.
 	behaviorSkip
-	// behaviorDeclined never starts at the unit of oddStep. behaviorDelayed does once it has paused three workers.
+	// behaviorDeclined never starts at the stage of oddStep. behaviorDelayed does once it has paused three workers.
 	behaviorDeclined
 	behaviorDelayed
 	// behaviorHang never returns at oddStep.
@@ -54,10 +54,10 @@ type request struct {
 	// skipTarget is empty, or the name that leads to resumeStep.
 	skipTarget string
 	resumeStep int
-	// The unit of oddStep postpones the request until unreadableUntil.
+	// The stage of oddStep postpones the request until unreadableUntil.
 	unreadableUntil time.Duration
 
-	// runCounts is indexed by step, and failedCounts, which counts retryable and in-doubt attempts, by unit.
+	// runCounts is indexed by step, and failedCounts, which counts retryable and in-doubt attempts, by stage.
 	runCounts, failedCounts []int
 	outputs                 map[string]bool
 	// intentSenders holds the sender of each nonce.
@@ -88,9 +88,7 @@ type request struct {
 	outcome   *wire.Item
 }
 
-func (w *world) findUnitIndex(r *request, step int) int {
-	return route.IndexUnits(w.table.Units)[r.route[step]]
-}
+func (r *request) getStageIndex(step int) int { return int(r.route[step]) }
 
 func (w *world) getStage(r *request, step int) *pb.Stage { return w.table.GetStage(r.route[step]) }
 
@@ -189,7 +187,7 @@ func (w *world) newRequest(c *cell, id dispatch.RequestID, stream int, stages []
 	r := &request{
 		name: fmt.Sprint("request", len(w.requests)), cell: c, id: id, stream: stream, route: stages,
 		behavior: b, oddStep: w.random.IntN(len(stages)), oddStatus: drawElement(w, oddStatuses), submittedAt: w.now,
-		runCounts: make([]int, len(stages)), failedCounts: make([]int, len(w.table.Units)), outputs: map[string]bool{}, checkpoints: map[uint32]string{},
+		runCounts: make([]int, len(stages)), failedCounts: make([]int, len(w.table.Chain.Stages)), outputs: map[string]bool{}, checkpoints: map[uint32]string{},
 		intentSenders: map[uint64]*machine{}, capability: w.random.Uint64(),
 	}
 	r.lineage, r.accept = r.name, wire.EncodeAccept(&wire.Accept{Request: &pb.Request{SizeBytes: int64(len(w.requests))}})
@@ -200,8 +198,7 @@ func (w *world) newRequest(c *cell, id dispatch.RequestID, stream int, stages []
 // drawSkip selects a target outside the route of r only if its position cannot change.
 func (w *world) drawSkip(r *request) {
 	var laterIDs []uint32
-	for _, unit := range w.table.Units {
-		id := uint32(unit.First)
+	for id := range uint32(len(w.table.Chain.Stages)) {
 		if slices.Index(r.route, id) > r.oddStep || !w.reordersStages && id > r.route[r.oddStep] {
 			laterIDs = append(laterIDs, id)
 		}

@@ -47,12 +47,14 @@ func TestSlotsUnderFaults(t *testing.T) {
 }
 
 func TestPoisonDocumentsUseNoAttemptOfOtherSlots(t *testing.T) {
-	runSeeds(t, *seedCount/3+1, func(w *world) error {
-		w.addSlots(8)
-		w.level, w.backlogTime = levelAll, time.Minute
-		w.poison, w.hasSharedLock = drawElement(w, []behavior{behaviorCrash, behaviorHang}), w.drawChance(0.5)
-		return w.runScenario(w.submitPoisonDocuments)
-	}, map[string]uint64{"exclusive batches": 30, "hung handlers": 30, "handlers that wait for a hung one": 100})
+	runSeeds(t, *seedCount/3+1, (*world).runWithPoisonDocuments, map[string]uint64{"exclusive batches": 30, "hung handlers": 30, "handlers that wait for a hung one": 100})
+}
+
+func (w *world) runWithPoisonDocuments() error {
+	w.addSlots(8)
+	w.level, w.backlogTime = levelAll, time.Minute
+	w.poison, w.hasSharedLock = drawElement(w, []behavior{behaviorCrash, behaviorHang}), w.drawChance(0.5)
+	return w.runScenario(w.submitPoisonDocuments)
 }
 
 func (w *world) submitPoisonDocuments() {
@@ -88,7 +90,7 @@ func (s *session) checkExclusion(batch *wire.Batch) {
 }
 
 // hangSlot does what the watchdog of node/worker does.
-func (s *session) hangSlot(batch replica.Batch[*endpoint]) {
+func (s *session) hangSlot(batch replica.Batch[*endpoint], member int) {
 	w := s.world
 	w.counters["hung handlers"]++
 	s.holdsLock = w.hasSharedLock
@@ -98,7 +100,7 @@ func (s *session) hangSlot(batch replica.Batch[*endpoint]) {
 	}
 	s.post(hangTime, func() {
 		w.counters["crashes by a poison document"]++
-		s.core.ReportTimeout(batch, 0)
+		s.core.ReportTimeout(batch, member)
 		s.core.AbandonSlot(batch.Slot)
 	})
 }

@@ -45,7 +45,7 @@ func TestHostsWithAnOldChain(t *testing.T) {
 // addStageBeforeHostsHear appends an external stage to every route, while the leaders' messages to the last stage's shards are delayed.
 func (w *world) addStageBeforeHostsHear() {
 	w.faultCount++
-	lastStage := w.cells[0].leader.core.ListStageStatus()[len(w.table.Units)-1]
+	lastStage := w.cells[0].leader.core.ListStageStatus()[len(w.table.Chain.Stages)-1]
 	for _, n := range w.nodes[len(w.logNodes):] {
 		if !slices.ContainsFunc(lastStage.Shards, func(shard *pb.ShardStatus) bool { return shard.Name == n.name }) {
 			continue
@@ -102,8 +102,11 @@ func (w *world) changeStages() {
 }
 
 func (w *world) startNewWorkers() {
-	for unitIndex := w.workers[len(w.workers)-1].unitIndex + 1; unitIndex < len(w.table.Units); unitIndex++ {
-		for _, k := range w.drawWorkers(unitIndex) {
+	for _, stages := range listGroups(w.table.Chain) {
+		if stages[0] <= w.workers[len(w.workers)-1].stages[0] {
+			continue
+		}
+		for _, k := range w.drawWorkers(stages) {
 			w.workers = append(w.workers, k)
 			k.start()
 		}
@@ -111,43 +114,40 @@ func (w *world) startNewWorkers() {
 }
 
 func (w *world) mergeStages(file *pb.Chain) []*pb.Stage {
-	stages, err := config.MergeStages(w.table.Chain, file)
-	if err != nil {
-		panic(err)
-	}
-	return stages
+	return config.MergeStages(w.table.Chain, file)
 }
 
-// drawFile returns the chain of a cluster file in which some units are added, removed or moved.
+// drawFile returns the chain of a cluster file in which some groups are added, removed or moved.
 func (w *world) drawFile() *pb.Chain {
-	var units [][]*pb.Stage
-	for _, index := range w.table.UnitOrder.ListAll() {
-		members := w.table.ListMembers(index)
+	var groups [][]*pb.Stage
+	order := w.table.Order.ListAll()
+	for _, group := range slices.SortedFunc(slices.Values(listGroups(w.table.Chain)), func(a, b []int) int { return slices.Index(order, a[0]) - slices.Index(order, b[0]) }) {
+		members := w.table.Chain.Stages[group[0]:][:len(group)]
 		if isToggled := w.drawChance(0.2); isToggled != members[0].Inactive {
 			continue
 		}
 		if members[0].Inactive {
 			w.counters["stages that became active again"]++
 		}
-		units = append(units, members)
+		groups = append(groups, members)
 	}
-	if len(units) == 0 || len(w.table.Chain.Stages) < pb.MaxStageCount && w.drawChance(0.6) {
-		units = slices.Insert(units, w.random.IntN(len(units)+1), w.drawNewUnit())
+	if len(groups) == 0 || len(w.table.Chain.Stages) < pb.MaxStageCount && w.drawChance(0.6) {
+		groups = slices.Insert(groups, w.random.IntN(len(groups)+1), w.drawNewGroup())
 	}
 	if w.drawChance(0.5) {
-		w.random.Shuffle(len(units), func(i, j int) { units[i], units[j] = units[j], units[i] })
+		w.random.Shuffle(len(groups), func(i, j int) { groups[i], groups[j] = groups[j], groups[i] })
 	}
-	file := proto.CloneOf(&pb.Chain{Stages: slices.Concat(units...), Streams: w.table.Chain.Streams})
+	file := proto.CloneOf(&pb.Chain{Stages: slices.Concat(groups...), Streams: w.table.Chain.Streams})
 	for _, stage := range file.Stages {
 		stage.Position, stage.Inactive, stage.Added = 0, false, false
 	}
 	return file
 }
 
-func (w *world) drawNewUnit() []*pb.Stage {
+func (w *world) drawNewGroup() []*pb.Stage {
 	id := len(w.table.Chain.Stages)
 	first, second := w.drawStage(id), w.drawStage(id+1)
-	if route.CheckMember(first, 0) != nil || route.CheckMember(second, 1) != nil {
+	if route.NeedsCheckpoint(first, second) {
 		w.counters["added stages"]++
 		return []*pb.Stage{first}
 	}

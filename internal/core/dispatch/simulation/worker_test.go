@@ -15,10 +15,10 @@ import (
 
 const forgedOutput = "forged"
 
-// worker is a machine that runs one unit of the chain.
+// worker is a machine that runs some stages of the chain.
 type worker struct {
 	*machine
-	unitIndex int
+	stages    []int
 	version   string
 	slotCount int
 	// session is nil while the process is down.
@@ -36,14 +36,14 @@ type session struct {
 	holdsLock, isExiting bool
 	// revokedBatches holds the IDs that the worker has reported as revoked on each link.
 	revokedBatches map[*endpoint][]uint64
+	slotStatus     *wire.SlotStatus
 }
 
 func (k *worker) start() {
 	w := k.world
-	unit := w.table.Units[k.unitIndex]
-	hello := &wire.WorkerHello{Name: k.name, Incarnation: w.random.Uint64(), Stage: unit.Stage.Name, Version: k.version, SlotCount: uint32(k.slotCount)}
-	if unit.Count > 1 {
-		hello.Members = unit.ListMemberNames(w.table.Chain)
+	hello := &wire.WorkerHello{Name: k.name, Incarnation: w.random.Uint64(), SlotCount: uint32(k.slotCount)}
+	for _, index := range k.stages {
+		hello.Stages = append(hello.Stages, &wire.HostedStage{Name: w.table.Chain.Stages[index].Name, Version: k.version})
 	}
 	s := &session{worker: k, revokedBatches: map[*endpoint][]uint64{}, core: replica.NewSession[*endpoint](hello, w.listLogAddresses(), nil)}
 	s.slots = make([]simulatedSlot, k.slotCount)
@@ -65,7 +65,7 @@ func (k *worker) start() {
 func (s *session) handleRejection(reason string) {
 	w := s.world
 	w.counters["rejections by a host with an old chain"]++
-	if !w.table.ListMembers(s.worker.unitIndex)[0].Added {
+	if !w.table.Chain.Stages[slices.Max(s.worker.stages)].Added {
 		w.reportViolation("rejected_worker", "%s: %s", s.name, reason)
 	}
 	s.post(replica.RejectionDelay, func() {
@@ -139,6 +139,10 @@ func (s *session) sendMessages() {
 		w := s.world
 		w.counters["forwarded items"] += len(send.Message.Transfer.GetItems())
 		w.counters["reports from workers"] += len(send.Message.Reports.GetItems())
+		if status := send.Message.SlotStatus; status != nil {
+			w.countStageChange(s.slotStatus, status)
+			s.slotStatus = status
+		}
 		send.Message.ClockUs = s.getTime().Microseconds()
 		send.Link.send(send.Message)
 		if id := send.Message.RevokedBatch; id != 0 {
@@ -159,11 +163,19 @@ func (s *session) forgeReport(link *endpoint, given *wire.Item) {
 	}}}})
 }
 
+// batchRun is what the handlers have done with one batch.
+type batchRun struct {
+	result  *wire.BatchResult
+	runTime time.Duration
+	// fatalBehavior is behaviorSuccess unless a document crashes or hangs the handler of fatalMember.
+	fatalBehavior behavior
+	fatalMember   int
+}
+
 func (s *session) runBatch(batch replica.Batch[*endpoint]) {
-	w, unit, startedAt := s.world, s.world.table.Units[s.worker.unitIndex], s.getTime()
-	result := wire.NewGroupResult(len(batch.Accepts), unit.Count)
-	runTime := w.drawDuration(2000*time.Microsecond, 2200*time.Microsecond) + time.Duration(len(batch.Accepts))*500*time.Microsecond
-	fatalBehavior := behaviorSuccess
+	w, stage, startedAt := s.world, s.worker.stages[batch.Stage], s.getTime()
+	result := wire.NewGroupResult(len(batch.Accepts), batch.CountMembers())
+	run := &batchRun{result: result, runTime: w.drawRunTime(len(batch.Accepts))}
 	s.checkExclusion(batch.Batch)
 	w.observeStart(s, batch.Batch)
 	if slices.Contains(s.revokedBatches[batch.GetLink()], batch.Id) {
@@ -180,75 +192,105 @@ func (s *session) runBatch(batch replica.Batch[*endpoint]) {
 		w.checkLateStart(r)
 		w.trace("%s runs attempt %d of %s on %q", s.name, batch.Attempts[index], r.name, data)
 		w.checkCanaryExecution(s.worker, r)
-		if w.declineItem(r, s.worker.unitIndex, result, index) || w.postponeItem(r, s.worker.unitIndex, result, index) {
-			continue
+		if !w.declineItem(r, stage, result, index) && !w.postponeItem(r, stage, result, index) {
+			s.runItem(batch.Batch, run, index, data)
 		}
-		for member := range unit.Count {
-			step := slices.Index(r.route, uint32(unit.First+member))
-			if step < 0 || r.isSkipped(step) {
-				w.reportViolation("wrong_stage", "%s runs %s, whose route is %v", unit.Stage.Name, r.name, r.route)
-				return
-			}
-			if unit.Count > 1 {
-				result.EnteredStages[index]++
-			}
-			if result.Statuses[index], data = w.runHandler(r, step, data); w.getStage(r, step).Effect == pb.EffectMode_EFFECT_MODE_TRANSACTIONAL &&
-				result.GetItemError(index) == nil {
-				result.Effects[index*unit.Count+member] = []byte(data)
-			}
-			if step == r.oddStep && r.skipTarget != "" {
-				w.counters["skips"]++
-				result.SetSkipTarget(index, r.skipTarget)
-			}
-			if step == r.oddStep && r.behavior == behaviorSlow {
-				runTime += w.drawDuration(0, 200*time.Millisecond)
-			}
-			if step == r.oddStep && (r.behavior == behaviorCrash || r.behavior == behaviorHang) {
-				fatalBehavior = r.behavior
-			}
-			if result.Statuses[index] != wire.ItemStatus_ITEM_STATUS_SUCCEEDED {
-				break
-			}
+	}
+	for member, itemCount := range result.CountMemberItems() {
+		if member == 0 {
+			result.StageRunUs[0] = run.runTime.Microseconds()
+		} else if itemCount > 0 {
+			runTime := w.drawRunTime(int(itemCount))
+			result.StageRunUs[member], run.runTime = runTime.Microseconds(), run.runTime+runTime
 		}
-		result.Outputs[index] = []byte(data)
-		w.splitItem(r, unit.Stage, result, index)
 	}
 	hasStarted := func(status wire.ItemStatus) bool { return status != wire.ItemStatus_ITEM_STATUS_UNSTARTED }
 	result.IsDeclined = result.BackoffUs == 0 && !batch.HasExpiredItem(startedAt) && !slices.ContainsFunc(result.Statuses, hasStarted)
-	s.endBatchAfter(runTime, batch, result, fatalBehavior)
+	s.endBatch(batch, run)
 }
 
-// endBatchAfter takes behaviorSuccess as fatalBehavior unless a document of batch crashes or hangs its handler.
-func (s *session) endBatchAfter(runTime time.Duration, batch replica.Batch[*endpoint], result *wire.BatchResult, fatalBehavior behavior) {
+func (w *world) drawRunTime(itemCount int) time.Duration {
+	return w.drawDuration(2000*time.Microsecond, 2200*time.Microsecond) + time.Duration(itemCount)*500*time.Microsecond
+}
+
+// runItem passes the item at index through the members of batch, beginning with the input data.
+func (s *session) runItem(batch *wire.Batch, run *batchRun, index int, data string) {
+	w, r, result := s.world, s.world.findRequest(batch.Accepts[index]), run.result
+	var config *pb.Stage
+	for member := 0; member < batch.CountMembers() && result.Statuses[index] == wire.ItemStatus_ITEM_STATUS_SUCCEEDED; member++ {
+		stage := s.worker.stages[batch.GetMemberStage(member)]
+		if member > 0 && !s.entersLaterMember(batch, index, member, r, stage) {
+			break
+		}
+		step, input := slices.Index(r.route, uint32(stage)), data
+		config = w.table.Chain.Stages[stage]
+		if step < 0 || r.isSkipped(step) {
+			w.reportViolation("wrong_stage", "%s runs %s, whose route is %v", config.Name, r.name, r.route)
+			return
+		}
+		if member == 0 || !w.postponeItem(r, stage, result, index) {
+			result.Statuses[index], data = w.runHandler(r, step, data)
+			w.applyBehavior(r, step, run, index, member)
+		}
+		if batch.CountMembers() > 1 {
+			result.EnteredStages[index] = uint32(member + 1)
+		}
+		switch {
+		case result.GetItemError(index) == nil && config.Effect == pb.EffectMode_EFFECT_MODE_TRANSACTIONAL:
+			result.Effects[index*batch.CountMembers()+member] = []byte(data)
+		case result.GetItemError(index) != nil && member > 0:
+			w.counters["retries at a later member"]++
+			result.MemberInputs = append(result.MemberInputs, &wire.MemberInput{Item: uint32(index), Member: uint32(member), Input: []byte(input)})
+		}
+	}
+	result.Outputs[index] = []byte(data)
+	w.splitItem(r, config, result, index)
+}
+
+// applyBehavior follows the handler of step, which is member of the batch in which r is the item at index.
+func (w *world) applyBehavior(r *request, step int, run *batchRun, index, member int) {
+	switch {
+	case step != r.oddStep:
+	case r.skipTarget != "":
+		w.counters["skips"]++
+		run.result.SetSkipTarget(index, r.skipTarget)
+	case r.behavior == behaviorSlow:
+		run.runTime += w.drawDuration(0, 200*time.Millisecond)
+	case r.behavior == behaviorCrash || r.behavior == behaviorHang:
+		run.fatalBehavior, run.fatalMember = r.behavior, member
+	}
+}
+
+func (s *session) endBatch(batch replica.Batch[*endpoint], run *batchRun) {
 	w, slot, startedAt := s.world, &s.slots[batch.Slot], s.getTime()
 	slot.running = batch.Batch
 	if s.holdsLock {
 		w.counters["handlers that wait for a hung one"]++
 	}
-	if s.holdsLock || fatalBehavior == behaviorHang {
-		s.hangSlot(batch)
+	if s.holdsLock || run.fatalBehavior == behaviorHang {
+		s.hangSlot(batch, run.fatalMember)
 		return
 	}
-	s.post(runTime, func() {
-		if slot.running = nil; fatalBehavior == behaviorCrash {
+	s.post(run.runTime, func() {
+		if slot.running = nil; run.fatalBehavior == behaviorCrash {
 			w.counters["crashes by a poison document"]++
 			s.outages = append(s.outages, interval{w.now, w.now + 100*time.Millisecond})
 			s.stop(0, 10*time.Millisecond)
 			return
 		}
-		s.core.FinishBatch(s.getTime(), startedAt, batch, result)
+		s.core.FinishBatch(s.getTime(), startedAt, batch, run.result)
 		s.sendMessages()
 	})
 }
 
-// declineItem reports whether the unit does not start r, and then sets the item of result at index.
-func (w *world) declineItem(r *request, unitIndex int, result *wire.BatchResult, index int) bool {
-	isDelayed := r.behavior == behaviorDelayed && r.failedCounts[unitIndex] < 3
-	if (r.behavior != behaviorDeclined && !isDelayed) || w.findUnitIndex(r, r.oddStep) != unitIndex {
+// declineItem reports whether the stage does not start r, and then sets the item of result at index.
+func (w *world) declineItem(r *request, stageIndex int, result *wire.BatchResult, index int) bool {
+	isDelayed := r.behavior == behaviorDelayed && r.failedCounts[stageIndex] < 3
+	if (r.behavior != behaviorDeclined && !isDelayed) || r.getStageIndex(r.oddStep) != stageIndex {
 		return false
 	}
 	w.counters["declined items"]++
-	r.failedCounts[unitIndex]++
+	r.failedCounts[stageIndex]++
 	returnItem(result, index, wire.ItemStatus_ITEM_STATUS_UNSTARTED)
 	if isDelayed {
 		result.BackoffUs = w.drawDuration(time.Millisecond, 100*time.Millisecond).Microseconds()
@@ -276,7 +318,7 @@ func (w *world) runHandler(r *request, step int, input string) (status wire.Item
 	status, output = w.drawStatus(r, step), fmt.Sprintf("%s/%d.%d", input, step, r.runCounts[step])
 	switch {
 	case status == wire.ItemStatus_ITEM_STATUS_RETRYABLE || status == wire.ItemStatus_ITEM_STATUS_IN_DOUBT:
-		r.failedCounts[w.findUnitIndex(r, step)]++
+		r.failedCounts[r.getStageIndex(step)]++
 	case w.getStage(r, step).Effect == pb.EffectMode_EFFECT_MODE_IDEMPOTENT:
 		output = input + fmt.Sprintf("/%d.first", step) // the outside system keeps the first write
 	}

@@ -132,16 +132,16 @@ func newWorld(seed uint64) *world {
 	for index := range 1 + w.random.IntN(3) {
 		w.cells = append(w.cells, &cell{world: w, index: index, chain: w.table.Chain, unfinished: map[dispatch.RequestID]*request{}, parts: map[dispatch.RequestID]*request{}})
 	}
-	for unitIndex := range w.table.Units {
-		w.workers = append(w.workers, w.drawWorkers(unitIndex)...)
+	for _, stages := range listGroups(w.table.Chain) {
+		w.workers = append(w.workers, w.drawWorkers(stages)...)
 	}
 	return w
 }
 
-func (w *world) drawWorkers(unitIndex int) (workers []*worker) {
+func (w *world) drawWorkers(stages []int) (workers []*worker) {
 	for index := range 1 + w.random.IntN(4) {
-		name := fmt.Sprint(w.table.Units[unitIndex].Stage.Name, "-worker-", index)
-		workers = append(workers, &worker{machine: w.newMachine(name), unitIndex: unitIndex, slotCount: w.drawSlotCount()})
+		name := fmt.Sprint(w.table.Chain.Stages[stages[0]].Name, "-worker-", index)
+		workers = append(workers, &worker{machine: w.newMachine(name), stages: slices.Clone(stages), slotCount: w.drawSlotCount()})
 	}
 	return workers
 }
@@ -153,8 +153,7 @@ func (w *world) drawStage(id int) *pb.Stage {
 	}
 }
 
-// drawChain returns a valid chain: in a group, only the first stage has an external
-// effect, and that is not at_most_once.
+// drawChain puts only such stages in a group as a batch can continue through.
 func (w *world) drawChain() *pb.Chain {
 	chain := &pb.Chain{Version: 1, Streams: []*pb.Stream{{Name: "urgent", DeadlineUs: 150_000}, {Name: "bulk", DeadlineUs: 1_000_000}}}
 	for index := range 1 + w.random.IntN(5) {
@@ -172,14 +171,17 @@ func (w *world) drawChain() *pb.Chain {
 	return chain
 }
 
-// drawRoutes gives each stream of chain every stage, or some of the units.
+// drawRoutes gives each stream of chain every stage, or some of the groups.
 func (w *world) drawRoutes(chain *pb.Chain) {
 	for _, stream := range chain.Streams {
 		stream.Route = nil
 		omittedShare := drawElement(w, []float64{0, 0.4})
-		for _, unit := range route.ListUnits(chain) {
-			if !w.drawChance(omittedShare) && !unit.Stage.Inactive {
-				stream.Route = append(stream.Route, unit.ListMemberNames(chain)...)
+		for _, group := range listGroups(chain) {
+			if w.drawChance(omittedShare) || chain.Stages[group[0]].Inactive {
+				continue
+			}
+			for _, index := range group {
+				stream.Route = append(stream.Route, chain.Stages[index].Name)
 			}
 		}
 	}

@@ -125,8 +125,7 @@ function createStageRows(view, stage, index) {
   // A mean over no batch is not 0.
   const createMeanCell = (format) => createCell(formatKnown(recent, () => recent.batch_size > 0 ? format() : "–"));
   return createRows("stages", stage.name, [
-    createElement("td", streamNames.length > 0 || stage.outage ? "name bad" : "name", createName(stage.name),
-      stage.members.length > 1 ? createElement("small", "", ` (${stage.members.join(", ")})`) : ""),
+    createElement("td", streamNames.length > 0 || stage.outage ? "name bad" : "name", createName(stage.name)),
     live?.shards ? createElement("td", "name shards", ...listUnbroken(live.shards, ", ")) : createCell(formatKnown(live, () => "none"), "name"),
     createCell(formatKnown(live, () => formatNumber(live.workers)), stage.outage && live.workers === 0 ? "bad" : ""),
     createCell(formatKnown(live, () => formatNumber(live.desired_replicas))),

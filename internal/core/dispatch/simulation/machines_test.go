@@ -1,0 +1,87 @@
+package simulation
+
+import (
+	"slices"
+	"testing"
+
+	pb "example.com/vireo/api/vireov1"
+	"example.com/vireo/internal/core/route"
+	"example.com/vireo/internal/protocol/wire"
+)
+
+// This file has the runs and the rules for workers with several stages. In every run, the stages of a group share their workers.
+
+// listGroups returns the stages of each group, and each stage without one. A group's stages are adjacent.
+func listGroups(chain *pb.Chain) (groups [][]int) {
+	for index, stage := range chain.Stages {
+		if index == 0 || stage.Group == "" || stage.Group != chain.Stages[index-1].Group {
+			groups = append(groups, nil)
+		}
+		groups[len(groups)-1] = append(groups[len(groups)-1], index)
+	}
+	return groups
+}
+
+// mixStages makes some workers host every stage, and some a few more, in any order. It may remove all others.
+func (w *world) mixStages() {
+	stageCount, allShare := len(w.table.Chain.Stages), drawElement(w, []float64{0.2, 0.6, 1})
+	for _, k := range w.workers {
+		addedShare := drawElement(w, []float64{0, 0.4})
+		if w.drawChance(allShare) {
+			addedShare = 1
+		}
+		for _, stage := range w.random.Perm(stageCount) {
+			if !slices.Contains(k.stages, stage) && w.drawChance(addedShare) {
+				k.stages = slices.Insert(k.stages, w.random.IntN(len(k.stages)+1), stage)
+			}
+		}
+	}
+	if allShare == 1 {
+		w.workers = w.workers[:1+w.random.IntN(len(w.workers))]
+	}
+	// Most batches can then continue.
+	for _, stage := range w.table.Chain.Stages {
+		if w.drawChance(0.6) {
+			stage.Effect = drawElement(w, []pb.EffectMode{pb.EffectMode_EFFECT_MODE_NONE, pb.EffectMode_EFFECT_MODE_TRANSACTIONAL})
+		}
+	}
+	w.table = route.NewTable(w.table.Chain)
+}
+
+func TestMachinesUnderFaults(t *testing.T) {
+	runSeeds(t, *seedCount/2+1, func(w *world) error {
+		w.addSlots(4)
+		w.mixStages()
+		if w.drawChance(0.3) {
+			w.addSplit()
+		}
+		return w.run()
+	}, map[string]uint64{
+		"executions in a later member": 10, "items that were handed back": 30, "retries at a later member": 30, "slots that changed their stage": 10,
+	})
+}
+
+func TestPoisonDocumentsOnMachines(t *testing.T) {
+	runSeeds(t, *seedCount/5+1, func(w *world) error {
+		w.mixStages()
+		return w.runWithPoisonDocuments()
+	}, map[string]uint64{"exclusive batches": 30, "hung handlers": 30, "executions in a later member": 10})
+}
+
+// entersLaterMember reports whether r, which has passed the previous member of batch, enters stage.
+func (s *session) entersLaterMember(batch *wire.Batch, index, member int, r *request, stage int) bool {
+	w := s.world
+	isDeclined := (r.behavior == behaviorDeclined || r.behavior == behaviorDelayed) && r.getStageIndex(r.oddStep) == stage
+	if isDeclined || batch.IsHandedBack(index, member, 0, s.getTime()) || w.drawChance(0.03) {
+		w.counters["items that were handed back"]++
+		return false
+	}
+	w.counters["executions in a later member"]++
+	return true
+}
+
+func (w *world) countStageChange(previous, next *wire.SlotStatus) {
+	if !slices.Equal(previous.GetStages(), next.Stages) {
+		w.counters["slots that changed their stage"]++
+	}
+}
