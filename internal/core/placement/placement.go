@@ -147,6 +147,10 @@ func findCheapest(hosts []*Host, stage int, role wire.ShardRole) (cheapest *Host
 		if h.Roles[stage] == standby {
 			cost -= minGain / 2.0
 		}
+		// A worker links to the standbys of its own stage and of the next, so a spare host that has both saves it a link.
+		if role == standby && h.IsDedicated && stage > 0 && h.Roles[stage-1] == standby && !slices.Contains(h.Roles, active) {
+			cost -= standbyCost * float64(len(h.Roles))
+		}
 		if h.Roles[stage] < role && cost < leastCost {
 			cheapest, leastCost = h, cost
 		}

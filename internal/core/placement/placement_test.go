@@ -47,7 +47,7 @@ func TestAssignmentReachesAFixedPoint(t *testing.T) {
 		"dedicated hosts relieve followers": {4, "F:As F:sA D:-- D:--", "F:-- F:-- D:As D:sA"},
 		"too few of them do not":            {4, "F:----- D:----- D:-----", "F:As-s- D:sAA-s D:--sAA"},
 		"spare hosts become shards":         {100, "D:-- D:-- D:-- D:--", "D:A- D:-A D:A- D:-A"},
-		"a small pool is not split":         {40, "D:-- D:-- D:-- D:--", "D:A- D:-A D:s- D:-s"},
+		"a small pool is not split":         {40, "D:-- D:-- D:-- D:--", "D:A- D:-A D:ss D:--"},
 		"a pool that shrinks stays split":   {40, "D:A- D:-A D:A- D:-A", "D:A- D:-A D:A- D:-A"},
 		"until it is half as large":         {20, "D:A- D:-A D:A- D:-A", "D:A- D:-A D:s- D:-s"},
 		"the roles of two partitions merge": {4, "D:A D:s D:A D:s", "D:A D:s D:- D:-"},
