@@ -43,6 +43,9 @@ type leadership struct {
 	// membershipIndex is the entry of the last proposed membership.
 	membershipIndex uint64
 	followers       map[uint64]*followerState
+	// skipsHeartbeat describes the present tick, and heartbeatTick is the last in which all followers got one.
+	skipsHeartbeat bool
+	heartbeatTick  int64
 	// overtakenTicks is how long the quorum has been ahead of a stalled write.
 	overtakenTicks int
 	// stalledTicks is how long the commit index has been watchedCommit, with later entries waiting.
@@ -69,7 +72,10 @@ type followerState struct {
 	// pinnedIndex is 0 except from a snapshot's last round until the follower has
 	// caught up. It needs the entries after this one.
 	pinnedIndex uint64
-	traffic     followerTraffic
+	// quietUntilTick follows the last acknowledgement of a recent entry by a heartbeat's period.
+	quietUntilTick int64
+	// hasEmptyAppend means that a MsgApp without entries has followed the last heartbeat.
+	hasEmptyAppend bool
 }
 
 func (r *Replica) beginLeadership() {
@@ -147,7 +153,7 @@ func (r *Replica) observeFollower(message *logpb.RaftMessage) {
 	}
 	follower.contactTick = r.ticks
 	if raftpb.MessageType(message.Type) == raftpb.MsgAppResp && !message.Reject && message.Index >= r.applier.commitSamples[0] {
-		follower.traffic.quietUntilTick = r.ticks + heartbeatTicks
+		follower.quietUntilTick = r.ticks + heartbeatTicks
 	}
 	// These fall if the ID has passed to a new process.
 	follower.appliedIndex, follower.storedIndex = message.Applied, message.Stored
@@ -203,7 +209,7 @@ func (r *Replica) findSlowestMatch() (match, activeMatch uint64) {
 
 func (r *Replica) tickLeader() {
 	l := r.leadership
-	r.election.contactTick = r.ticks
+	r.election.contactTick, l.skipsHeartbeat = r.ticks, r.canSkipHeartbeat()
 	r.raft.Tick()
 	status := r.raft.BasicStatus()
 	if status.RaftState != raft.StateLeader {

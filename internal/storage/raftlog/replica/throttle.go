@@ -1,40 +1,50 @@
 package replica
 
-import "go.etcd.io/raft/v3/raftpb"
+import (
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+)
+
+// This file drops the messages that followers do not need while entries flow.
 
 // maxHeartbeatTicks is the period of heartbeats under load. Their responses carry the followers' health.
 const maxHeartbeatTicks = 6
 
-// followerTraffic selects the messages that a follower does not need while entries flow.
-type followerTraffic struct {
-	// Until quietUntilTick, the acknowledgement of a recent entry shows that both sides hear each other.
-	quietUntilTick int64
-	heartbeatTick  int64
-	// hasEmptyAppend means that a MsgApp without entries has followed the heartbeat of heartbeatTick.
-	hasEmptyAppend bool
+// canSkipHeartbeat reports whether acknowledgements of recent entries show that every active follower hears this
+// leader. It decides for all together: their campaigns are staggered from the same last contact.
+func (r *Replica) canSkipHeartbeat() bool {
+	l := r.leadership
+	for id, follower := range l.followers {
+		if r.isActive(id) && r.ticks >= follower.quietUntilTick {
+			return false
+		}
+	}
+	return l.successorID == raft.None && r.ticks < l.heartbeatTick+maxHeartbeatTicks
 }
 
 // throttleMessage reports whether message is to be dropped.
 func (r *Replica) throttleMessage(message *raftpb.Message) bool {
-	if r.leadership == nil || r.leadership.followers[message.GetTo()] == nil {
+	l := r.leadership
+	if l == nil || l.followers[message.GetTo()] == nil {
 		return false
 	}
-	traffic := &r.leadership.followers[message.GetTo()].traffic
+	follower := l.followers[message.GetTo()]
 	switch {
 	case message.GetType() == raftpb.MsgHeartbeat:
-		// One with a context confirms a read.
-		if len(message.Context) == 0 && r.ticks < min(traffic.quietUntilTick, traffic.heartbeatTick+maxHeartbeatTicks) {
+		if !l.skipsHeartbeat {
+			l.heartbeatTick = r.ticks
+		} else if len(message.Context) == 0 && r.isActive(message.GetTo()) { // one with a context confirms a read
 			return true
 		}
-		traffic.heartbeatTick, traffic.hasEmptyAppend = r.ticks, false
+		follower.hasEmptyAppend = false
 	case message.GetType() == raftpb.MsgApp && len(message.Entries) == 0 && r.canChangeMembership():
 		// Raft announces each commit with one, although the next entry or heartbeat carries the commit index too.
 		// One for each heartbeat passes, since it also detects a lost MsgApp, and so does the one that announces
 		// a new term's first entry or a membership.
-		if traffic.hasEmptyAppend {
+		if follower.hasEmptyAppend {
 			return true
 		}
-		traffic.hasEmptyAppend = true
+		follower.hasEmptyAppend = true
 	}
 	return false
 }
