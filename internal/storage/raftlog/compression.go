@@ -19,27 +19,41 @@ const (
 	compressionProbeCount = 300
 )
 
-// compressedEnvelope is encoded with compressed entries. The goroutine that writes the link
-// does that, so it is not done under the node's mutex.
+// entryCompressor compresses an entry once for all followers, whose messages are queued one after the other.
+type entryCompressor struct {
+	lastIndex, lastTerm uint64
+	compressLast        func() []byte
+}
+
+// wrapEnvelope does not compress yet. The goroutine that writes a link does, so it is not done under the node's mutex.
+func (c *entryCompressor) wrapEnvelope(envelope *logpb.Envelope) *compressedEnvelope {
+	wrapped := &compressedEnvelope{Envelope: envelope}
+	for _, entry := range envelope.Raft.Entries {
+		if data := entry.Data; entry.Index != c.lastIndex || entry.Term != c.lastTerm {
+			*c = entryCompressor{entry.Index, entry.Term, sync.OnceValue(func() []byte { return s2.Encode(nil, data) })}
+		}
+		wrapped.compressors = append(wrapped.compressors, c.compressLast)
+	}
+	return wrapped
+}
+
+// compressedEnvelope is encoded with compressed entries.
 type compressedEnvelope struct {
 	*logpb.Envelope
-	once sync.Once
+	// compressors has one element per entry.
+	compressors []func() []byte
 }
 
 func (e *compressedEnvelope) EstimateSize() int { return e.Envelope.SizeVT() }
 func (e *compressedEnvelope) Prefetch()         {}
 
+// SizeVT modifies the entries of the envelope, but not the data that they share with the log.
 func (e *compressedEnvelope) SizeVT() int {
-	e.once.Do(func() { compressEntries(e.Raft) })
-	return e.Envelope.SizeVT()
-}
-
-// compressEntries modifies the entries of message, but not the data that they share with the log.
-func compressEntries(message *logpb.RaftMessage) {
-	message.IsCompressed = true
-	for _, entry := range message.Entries {
-		entry.Data = s2.Encode(nil, entry.Data)
+	e.Raft.IsCompressed = true
+	for index, compress := range e.compressors {
+		e.Raft.Entries[index].Data = compress()
 	}
+	return e.Envelope.SizeVT()
 }
 
 // decompressEntries accepts a nil message.

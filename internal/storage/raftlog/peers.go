@@ -26,7 +26,8 @@ type peerLinks struct {
 	mutex sync.Mutex
 	// links are ordered by age. The newest is used, because an older one may
 	// lead to a machine that lost power.
-	links map[route][]*peerLink
+	links      map[route][]*peerLink
+	compressor entryCompressor
 }
 
 type peerLink struct {
@@ -83,7 +84,7 @@ func (p *peerLinks) queueEnvelope(name string, envelope *logpb.Envelope) *transp
 	}
 	link, message := links[len(links)-1], transport.Message(envelope)
 	if len(envelope.Raft.GetEntries()) > 0 && link.compressedProbeCount > 0 {
-		message = &compressedEnvelope{Envelope: envelope}
+		message = p.compressor.wrapEnvelope(envelope)
 	}
 	if link.Queue(message) != nil {
 		return nil
