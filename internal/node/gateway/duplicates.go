@@ -48,7 +48,7 @@ func (c *call) hashContent(seed maphash.Seed) {
 		key     string
 		content ledger.ContentHash
 	}
-	c.contentHash = ledger.HashContent(c.request)
+	c.contentHash, c.fingerprint = ledger.HashContent(c.request), 0
 	// An upload's object must be accepted or deleted, and a moved key may be stored in its previous cell.
 	if c.canBeRefused() && c.request.PayloadObject == nil && c.previousOwner == nil && c.firstSentProblem == "" && !c.isTighterThanAllowed() {
 		c.fingerprint = maphash.Comparable(seed, identity{c.stream.index, c.key, c.contentHash})

@@ -105,3 +105,8 @@ func TestFinishedHotKeyNeedsNoCreditUntilItHasExpired(t *testing.T) {
 	cell.update(func() { clear(cell.requests) })
 	require.False(t, *g.post("", "hot", "content").expect(t, http.StatusOK, "succeeded").Duplicate)
 }
+
+func TestDuplicateWithAQuotedKeyNeedsNoCredit(t *testing.T) {
+	g, _, _ := startHotKey(t)
+	g.post("wait=accept", `"hot"`, "content").expect(t, http.StatusAccepted, "accepted")
+}

@@ -202,9 +202,14 @@ func (r *route) admitLocked(c *call, now time.Duration) (refusalCode string) {
 
 // admitAhead takes the one decision on a submission that starts only after a lookup, so that its refusal does not wait.
 func (r *route) admitAhead(c *call) (refusalCode string) {
+	c.hashContent(r.gateway.hashSeed)
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	c.refusalCode = r.admitLocked(c, r.gateway.getTime())
+	now := r.gateway.getTime()
+	if r.isLive.Load() && (r.duplicates.originals[c.fingerprint] != nil || r.duplicates.hotKeys[c.fingerprint] > now) {
+		return "" // it will most likely need no credit
+	}
+	c.refusalCode = r.admitLocked(c, now)
 	return c.refusalCode
 }
 
