@@ -257,6 +257,9 @@ func (l *Leader) tick(now time.Duration) {
 	if now-l.tickedAt > leaseTimeout {
 		l.joinedAt = now + redialTime
 	}
+	if now-l.tickedAt > idleProbeInterval+lastingDefectTime {
+		l.discardDefects(now)
+	}
 	l.tickAt, l.tickedAt = now+l.selectTickInterval(now), now
 	l.detectSilentHosts(now)
 	hasCommonDefect := l.detectFaults(now)

@@ -92,6 +92,21 @@ func (l *Leader) detectFaults(now time.Duration) (hasCommonDefect bool) {
 	return hasCommonDefect
 }
 
+// discardDefects follows a stall of this leader, whose reports are then old. The cause of that stall may be common to the hosts.
+func (l *Leader) discardDefects(now time.Duration) {
+	for _, h := range l.hosts {
+		h.impairedAt = now
+		if !h.reported.IsFaulty {
+			h.soundAt = now
+		}
+	}
+	for index, servedAt := range l.servedAt {
+		if l.tickedAt-servedAt < faultDelay {
+			l.servedAt[index] = now
+		}
+	}
+}
+
 // isReserve reports whether h is a log node that has no links to other cells.
 func (l *Leader) isReserve(h *host) bool {
 	return l.hasDedicatedHosts && !h.IsDedicated && !h.hasRole()

@@ -88,6 +88,16 @@ func TestHostsThatFallSilentInTurnKeepTheirRoles(t *testing.T) {
 	require.NotEmpty(t, l.events, "v is now the only host with a defect")
 }
 
+func TestStallsOfTheLeaderDoNotCountAsADefectOfAHost(t *testing.T) {
+	l := startLeader("x", "y")
+	l.scripted["x"].status.Stages[0].LinkedWorkers = 10
+	for range 10 {
+		l.runFor(200 * time.Millisecond)
+		l.now += time.Second
+	}
+	require.Empty(t, l.events)
+}
+
 func TestShardKeepsItsRoleWhileItsWorkersConnect(t *testing.T) {
 	l := startLeader("x", "y")
 	for linkedCount := range uint32(40) {
