@@ -38,16 +38,15 @@ Each is `reserved` in its .proto file. Whoever builds the feature replaces that 
 | --- | --- | --- |
 | `WorkerHello` in worker.proto | 71 | the stages that the machine hosts, each with its version. Empty means `stage` and `members` |
 | `Batch` in worker.proto | 14, 15 | the first stage ID; the IDs of the stages through which the batch continues |
-| `NodeInfo` in handshake.proto | 70, 71 | zone (empty means unknown); partition |
-| `ServerGreeting` in handshake.proto | 70, 71 | the same, of the server |
+| `NodeInfo` in handshake.proto | 70 | zone (empty means unknown) |
+| `ServerGreeting` in handshake.proto | 70 | the same, of the server |
 | `Roster` in dispatch.proto | 70 | a hash of the roster, so that it is sent only on change |
 | `Accept` in ledger.proto | 70 | the request's class when it was accepted; 0 means interactive |
 | `LogEntry` in ledger.proto | 71 | background requests that start |
 | `LedgerState` in store.proto | 70 | start and end of each background queue |
-| `Chain` in chain.proto | 70, 71 | the partitions and their cells (empty means one); the time after which a spare replaces a member (0 means never) |
-| `AddedCell` in chain.proto | 70 | partition; 0 is the first |
+| `Chain` in chain.proto | 71 | the time after which a spare replaces a member (0 means never) |
 | `Stream` in chain.proto | 70, 71 | `class`; `autoscale` |
 | `MemberState` in members.proto | 70, 71 | zone; is a spare |
 | `Member` in log.proto | 70 | zone |
 
-`topology.json` keeps the keys `zone` in a member, `partition` in a cell, and `spares` at the top for the same features. Without them a cluster is one partition in one zone.
+`topology.json` keeps the keys `zone` in a member and `spares` at the top for the same features. Without them a cluster is in one zone.
