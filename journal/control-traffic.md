@@ -27,10 +27,16 @@ One run each; the time is that of the first status from which every cell counted
 | one roster, paced handshakes, and a delay of 5 s while a third of the hosts have a defect | 1,000 | 2.9 s | 3 | under 0.1 s, no move |
 | the same | 3,300 | not in 40 s | 71 | |
 | defects count for 3 s, and no role moves meanwhile | 3,300 | 13.0 s, and 15.5 s after one dip | 2 | 0.45 s with 3 moves, and under 0.1 s |
+| the same, on a busier machine | 3,300 | 38.7 s | 25 | 5.8 s with 7 moves, and under 0.1 s |
+| also no defect across a stall of the leader; other work took a third of the cores | 3,300 | 39.9 s | 11 | 1.2 s with 4 moves, and under 0.1 s |
 
 **Wrong guess:** that starved hosts look faulty at the same time. They fall silent in turn, so a count of the present defects stayed below a third. The second run also
 showed a cost of the reserve: a leader whose dedicated hosts were silent heard only its own log nodes, which hear no lower cell, and took itself for the coordinator.
 After the third, a recovered host was still drained of its stages, and got them back 20 s later. It now keeps them.
+
+In the slow runs hardly a worker served for 25 s, and 14,600 handshakes timed out after 5 s, which wastes their work. The platform's processes compete with 3,300 runnable ones
+there. Untried: a longer timeout for workers' handshakes, which would delay the redial after a network partition. The first new coordinator also forgets which hosts were faulty,
+and so undoes the earlier moves at once.
 
 TLS resumption was not tried: a mass start has no earlier session, and a restarted host has lost its ticket key.
 
@@ -49,6 +55,12 @@ dedicated hosts, and one per two stages. It ends while a cell is missing, becaus
 | cost models five times a second, **for every leader** | Not kept: two simulator tests of one cell failed, by 7 refusals of 674 and by 96.3% on time against 97%. Only leaders other than the coordinator take them that rarely |
 | summaries only to the coordinator | Not built. Every leader admits from the queues' state, which would reach it one or two intervals later through the plan |
 | a chain's version first; directories from fewer hosts | Not built. Both are sent only at a change of leaders or roles, which no longer feeds itself |
+
+`vireo sim --workload reference --replicas 680 --cells 8 --dispatchers 18 --delays shared` sends 7,600 probes and statuses a second, and 4,700 pings and answers. An earlier count at 6f4d295,
+with 8 cells and 18 dispatchers too, was 15,900 and 37,400.
+
+**The cost:** with 720 replicas, 4 cells and 18 dispatchers, the worst stream had 99.30, 99.73, 99.08 and 99.35% on time (seeds 81 to 84), against 99.54, 99.61, 99.23 and 99.52% with pings, probes and cost models
+at their former rates. The simulator charged nothing for a message there.
 
 ## Steering
 
