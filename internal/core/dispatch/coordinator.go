@@ -22,7 +22,7 @@ type coordinator struct {
 }
 
 // assignRoles returns an event for each stage that an active shard has left.
-func (c *coordinator) assignRoles(table *route.Table, hosts []*host) (events []Event) {
+func (c *coordinator) assignRoles(table *route.Table, hosts []*host, listStages func([]*placement.Host) []placement.Stage) (events []Event) {
 	candidates := c.updateHosts(hosts)
 	previousShards := c.listActiveShards(table)
 	for h, state := range c.hosts {
@@ -32,7 +32,7 @@ func (c *coordinator) assignRoles(table *route.Table, hosts []*host) (events []E
 			clear(state.Roles)
 		}
 	}
-	placement.AssignStages(candidates, listPlacedStages(table, candidates), c.minShardWorkers)
+	placement.AssignStages(candidates, listStages(candidates), c.minShardWorkers)
 	for index, shards := range c.listActiveShards(table) {
 		var names []string
 		for _, h := range shards {

@@ -88,7 +88,7 @@ func (l *Leader) detectFaults(now time.Duration) (hasCommonDefect bool) {
 	}
 	hearsPartition := func(h *host) bool { return h.IsDedicated && now-h.heardPartitionAt < reserveDelay }
 	l.hasDedicatedHosts = slices.ContainsFunc(hosts, hearsPartition) &&
-		placement.HasEnoughDedicatedHosts(candidates, len(listPlacedStages(l.table, candidates)))
+		placement.HasEnoughDedicatedHosts(candidates, len(l.listPlacedStages(candidates)))
 	return hasCommonDefect
 }
 
@@ -114,9 +114,9 @@ func (l *Leader) isReserve(h *host) bool {
 
 // hasUnplacedStage reports whether some stage has only shards that are faulty or stopping.
 func (l *Leader) hasUnplacedStage() bool {
-	return slices.ContainsFunc(listPlacedStages(l.table, describeResponsiveHosts(l.hosts)), func(index int) bool {
+	return slices.ContainsFunc(l.listPlacedStages(describeResponsiveHosts(l.hosts)), func(stage placement.Stage) bool {
 		return !slices.ContainsFunc(l.hosts, func(h *host) bool {
-			return h.getRoleRank(index) > 0 && !h.reported.IsFaulty && !h.status.IsLeaving
+			return h.getRoleRank(stage.Index) > 0 && !h.reported.IsFaulty && !h.status.IsLeaving
 		})
 	})
 }

@@ -264,7 +264,9 @@ func (l *Leader) handleStageReport(now time.Duration, h *host, report *wire.Stag
 		summary.Shard = shard
 		summary.Shard.SlotGroups = listSlotGroups(report)
 		l.planner.ObserveSummary(now, summary)
-		h.isBusy = h.isBusy || busyWorkerDivisor*shard.JoinedWorkers >= l.countJoinedWorkers(index) || summary.CountQueued() > shard.JoinedWorkers
+		// A stage that shares its slots may have none at any shard.
+		hasWorkerShare := busyWorkerDivisor*shard.JoinedWorkers >= max(l.countJoinedWorkers(index), len(report.SharedStageSets))
+		h.isBusy = h.isBusy || hasWorkerShare || summary.CountQueued() > shard.JoinedWorkers
 	}
 }
 

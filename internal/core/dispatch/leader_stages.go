@@ -33,11 +33,24 @@ func (l *Leader) countRoute(r *Request, difference int) {
 	}
 }
 
-// listPlacedStages returns the stages that need shards, in chain order. An inactive one needs them while it has workers.
-func listPlacedStages(table *route.Table, hosts []*placement.Host) []int {
-	return slices.DeleteFunc(table.Order.ListAll(), func(index int) bool {
-		return table.Chain.Stages[index].Inactive && !hasWorkers(hosts, index)
-	})
+// listPlacedStages returns the stages that need shards, in chain order. An inactive one needs them while it has workers. One
+// that batches can continue into gets those of its predecessor, so its few requests find slots on the same host.
+func (l *Leader) listPlacedStages(hosts []*placement.Host) (stages []placement.Stage) {
+	positions := make([]int, len(l.table.Chain.Stages))
+	for _, index := range l.table.Order.ListAll() {
+		switch previous, isFollower := l.planner.FindSharingPredecessor(index); {
+		case l.table.Chain.Stages[index].Inactive && !hasWorkers(hosts, index):
+			continue
+		case isFollower:
+			positions[index] = positions[previous]
+			stages[positions[index]].Followers = append(stages[positions[index]].Followers, index)
+		default:
+			positions[index], stages = len(stages), append(stages, placement.Stage{Index: index})
+		}
+		stage := &stages[positions[index]]
+		stage.SlotFraction = min(stage.SlotFraction+l.planner.GetSlotFraction(index), 1)
+	}
+	return stages
 }
 
 func hasWorkers(hosts []*placement.Host, stageIndex int) bool {

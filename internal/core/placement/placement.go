@@ -26,7 +26,7 @@ const (
 	minGain = 1
 )
 
-// MinShardWorkers is the argument of Assign for a real fleet. Fewer workers per queue would make requests wait longer for a free one.
+// MinShardWorkers is the argument of AssignStages for a real fleet. Fewer workers per queue would make requests wait longer for a free one.
 const MinShardWorkers = 32
 
 // Host is a process that can be a shard. Its slices have an element for each stage.
@@ -37,13 +37,12 @@ type Host struct {
 	IsFaulty, WasFaulty bool
 	LinkedWorkers       []int
 	Roles               []wire.ShardRole
-	// isReserve is set by Assign.
+	// isReserve is set by assign.
 	isReserve bool
 }
 
-// Assign updates the Roles of hosts. The order of hosts breaks ties. A further active shard is added if
-// each then has minShardWorkers, and kept down to half of that.
-func Assign(hosts []*Host, minShardWorkers int) {
+// assign takes hosts whose slices have an element for each of stages.
+func assign(hosts []*Host, stages []Stage, minShardWorkers int) {
 	if len(hosts) == 0 {
 		return
 	}
@@ -52,7 +51,7 @@ func Assign(hosts []*Host, minShardWorkers int) {
 		h.isReserve = hasDedicatedHosts && !h.IsDedicated
 	}
 	placeNewStages(hosts)
-	activeCounts := planActiveCounts(hosts, minShardWorkers)
+	activeCounts := planActiveCounts(hosts, stages, minShardWorkers)
 	for stage, count := range activeCounts {
 		resize(hosts, stage, active, count)
 	}
@@ -186,7 +185,7 @@ func placeNewStages(hosts []*Host) {
 
 // planActiveCounts gives the spare hosts to the stages with the fewest shards. Among equals it prefers
 // one that already has the further shard, and then the one with the most workers.
-func planActiveCounts(hosts []*Host, minShardWorkers int) []int {
+func planActiveCounts(hosts []*Host, stages []Stage, minShardWorkers int) []int {
 	counts := slices.Repeat([]int{1}, len(hosts[0].Roles))
 	spareCount := -len(counts)
 	for _, h := range hosts {
@@ -197,7 +196,7 @@ func planActiveCounts(hosts []*Host, minShardWorkers int) []int {
 	for range spareCount {
 		bestStage, bestKey := -1, []int(nil)
 		for stage, count := range counts {
-			workerCount, presentCount := CountWorkers(hosts, stage), 0
+			workerCount, presentCount := int(float64(CountWorkers(hosts, stage))*stages[stage].SlotFraction), 0
 			if countRole(hosts, stage, active) > count {
 				presentCount = 1
 			}

@@ -57,10 +57,10 @@ func TestAssignmentReachesAFixedPoint(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			hosts, expected := parseHosts(test.initial, test.workerCount), parseHosts(test.expected, test.workerCount)
 			for range 5 {
-				Assign(hosts, MinShardWorkers)
+				assignAll(hosts)
 			}
 			require.Equal(t, formatRoles(expected), formatRoles(hosts))
-			Assign(hosts, MinShardWorkers)
+			assignAll(hosts)
 			require.Equal(t, formatRoles(expected), formatRoles(hosts))
 		})
 	}
@@ -70,17 +70,34 @@ func TestFormerShardStaysUntilTheWorkersReachItsSuccessor(t *testing.T) {
 	hosts := parseHosts("L:A F:s D:-", 4)
 	hosts[2].LinkedWorkers[0] = 0
 	for range 5 {
-		Assign(hosts, MinShardWorkers)
+		assignAll(hosts)
 	}
 	require.Equal(t, []wire.ShardRole{standby, active}, []wire.ShardRole{hosts[0].Roles[0], hosts[2].Roles[0]})
 	hosts[2].LinkedWorkers[0] = 4
-	Assign(hosts, MinShardWorkers)
+	assignAll(hosts)
 	require.Equal(t, parseHosts("L:- F:s D:A", 4), hosts)
 }
 
 func TestRecoveredHostKeepsItsStageAndGetsNoOther(t *testing.T) {
 	hosts := parseHosts("D:A--- D:sAAA D:-sss", 4)
 	hosts[0].WasFaulty, hosts[2].WasFaulty = true, true
-	Assign(hosts, MinShardWorkers)
+	assignAll(hosts)
 	require.Equal(t, "A--- sAAA -sss ", formatRoles(hosts))
+}
+
+// assignAll gives every stage shards and workers of its own.
+func assignAll(hosts []*Host) {
+	var stages []Stage
+	for index := range hosts[0].Roles {
+		stages = append(stages, Stage{Index: index, SlotFraction: 1})
+	}
+	AssignStages(hosts, stages, MinShardWorkers)
+}
+
+func TestSpareHostsGoToTheStageWhereBatchesStart(t *testing.T) {
+	hosts := parseHosts("D:A-- D:-A- D:--A D:sss", 200)
+	for range 5 {
+		AssignStages(hosts, []Stage{{Index: 0, Followers: []int{1}, SlotFraction: 0.9}, {Index: 2, SlotFraction: 0.1}}, MinShardWorkers)
+	}
+	require.Equal(t, parseHosts("D:AA- D:AA- D:--A D:AAs", 200), hosts)
 }

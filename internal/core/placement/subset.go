@@ -1,26 +1,39 @@
 package placement
 
-// AssignStages is Assign for the listed stages, which are in chain order. Every other stage loses its shards.
-func AssignStages(hosts []*Host, stages []int, minShardWorkers int) {
+// Stage is one that gets shards of its own.
+type Stage struct {
+	Index int
+	// Followers are the stages that get the same shards, because its batches continue through them.
+	Followers []int
+	// SlotFraction is the part of its linked workers that it and its followers use. It is below 1 if other stages share those.
+	SlotFraction float64
+}
+
+// AssignStages updates the Roles of hosts for stages, which are in chain order. Every other stage loses its shards. The
+// order of hosts breaks ties. A further active shard is added if each then has minShardWorkers, and kept down to half of that.
+func AssignStages(hosts []*Host, stages []Stage, minShardWorkers int) {
 	projections := make([]*Host, len(hosts))
 	for index, h := range hosts {
 		projection := *h
 		projection.LinkedWorkers, projection.Roles = selectElements(h.LinkedWorkers, stages), selectElements(h.Roles, stages)
 		projections[index] = &projection
 	}
-	Assign(projections, minShardWorkers)
+	assign(projections, stages, minShardWorkers)
 	for index, h := range hosts {
 		clear(h.Roles)
 		for position, stage := range stages {
-			h.Roles[stage] = projections[index].Roles[position]
+			h.Roles[stage.Index] = projections[index].Roles[position]
+			for _, follower := range stage.Followers {
+				h.Roles[follower] = h.Roles[stage.Index]
+			}
 		}
 	}
 }
 
-func selectElements[T any](values []T, indexes []int) []T {
-	selected := make([]T, len(indexes))
-	for position, index := range indexes {
-		selected[position] = values[index]
+func selectElements[T any](values []T, stages []Stage) []T {
+	selected := make([]T, len(stages))
+	for position, stage := range stages {
+		selected[position] = values[stage.Index]
 	}
 	return selected
 }

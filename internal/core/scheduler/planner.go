@@ -29,8 +29,10 @@ type Planner struct {
 	reservedRate float64
 	stages       []*plannedStage
 	// routes has each route once, and routeRecords what Plan.routes is to be.
-	routes       []route.Set
-	routeRecords []routeRecord
+	routes []route.Set
+	// declaredRoutes is the part of routes that does not follow the skips.
+	declaredRoutes []route.Set
+	routeRecords   []routeRecord
 	// entry is the first stage of the tightest stream.
 	entry *plannedStage
 	// skips was taken from skipTable at skipsUpdatedAt.

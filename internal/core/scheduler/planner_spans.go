@@ -106,6 +106,30 @@ func (p *Planner) findCommonSuccessor(first, previous int) (next int, isCommon b
 	return next, isCommon
 }
 
+// FindSharingPredecessor returns the stage from which all requests reach that at index, if no checkpoint lies between the two
+// and most workers of each host both. Unlike a span, that does not follow the costs or the failures.
+func (p *Planner) FindSharingPredecessor(index int) (previous int, isFound bool) {
+	if len(p.slotGroups) == 0 {
+		return 0, false
+	}
+	for _, stages := range p.declaredRoutes {
+		if !stages.Contains(index) {
+			continue
+		}
+		earlier := p.order.List(stages &^ p.order.From(stages, index))
+		if len(earlier) == 0 || isFound && earlier[len(earlier)-1] != previous {
+			return 0, false
+		}
+		previous, isFound = earlier[len(earlier)-1], true
+	}
+	sharedCount, configs := p.countSlotsWith(1<<previous|1<<index), p.chain.GetStages()
+	isShared := 2*sharedCount > max(p.stages[previous].linkedCount, p.stages[index].linkedCount)
+	return previous, isFound && isShared && !route.NeedsCheckpoint(configs[previous], configs[index])
+}
+
+// GetSlotFraction returns the part of its workers that the stage at index counts as its own.
+func (p *Planner) GetSlotFraction(index int) float64 { return p.stages[index].slotFraction }
+
 // estimateTimePrices returns the work that one unit of item time saves a request with the tightest deadline, and one with the mean
 // deadline. It is nil until the costs are known. With item time x at a stage, a request's share of the setup is setup × item cost / x.
 func (p *Planner) estimateTimePrices() []float64 {

@@ -27,7 +27,8 @@ func (p *Planner) ObserveVisits(now time.Duration, stream int, documentType stri
 // updateRoutes selects the routes to solve, and each stage's primary route among the stages that the streams really use.
 func (p *Planner) updateRoutes() {
 	usedRoutes := route.ListStreamRoutes(p.chain)
-	p.routes = route.ListDistinctRoutes(p.chain)
+	p.declaredRoutes = route.ListDistinctRoutes(p.chain)
+	p.routes = slices.Clone(p.declaredRoutes)
 	for stream, declared := range usedRoutes {
 		var used route.Set
 		for _, documentType := range p.skipTable.ListTypes(stream) {
