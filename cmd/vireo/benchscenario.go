@@ -40,6 +40,7 @@ Scenarios:`,
 			return err
 		}
 		local.Policy, local.DispatcherCount = workloadFlags.policy, workloadFlags.selectDispatcherCount(options.Workload)
+		workloadFlags.prefersStageWorkers = change.ScalesStages
 		if local.Fleet, local.Layout, err = workloadFlags.buildFleet(options.Workload); err != nil {
 			return err
 		}

@@ -50,7 +50,8 @@ func runDemo(ctx context.Context, files *reportFiles, output, progress io.Writer
 		return err
 	}
 	fmt.Fprintf(progress, "%d teams send %.0f requests/s through one shared chain of %d stages.\n", len(w.Streams), w.ComputeTotalRate(), len(w.Stages))
-	result, err := bench.RunLocal(ctx, bench.Options{Workload: w, Progress: progress}, bench.Local{Policy: pb.DefaultPolicy, Fleet: fleet})
+	layout := plan.ChooseLayout(fleet, pb.DefaultPolicy, 0)
+	result, err := bench.RunLocal(ctx, bench.Options{Workload: w, Progress: progress}, bench.Local{Policy: pb.DefaultPolicy, Fleet: fleet, Layout: layout})
 	if err != nil {
 		return err
 	}

@@ -123,6 +123,7 @@ func (o *simOptions) buildSearch(w *workload.Workload, progress io.Writer) (sear
 	if search.Seeds, err = plan.ListSeeds(w.Seed, o.runCount); err != nil {
 		return search, err
 	}
+	o.prefersStageWorkers = o.isAutoscaled
 	search.Config.Fleet, search.Config.Layout, err = o.buildFleet(w)
 	if o.replicas != "" {
 		search.Start = search.Config.Fleet.CountReplicas()

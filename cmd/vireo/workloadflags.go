@@ -1,10 +1,12 @@
 package main
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
 	"runtime"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -32,16 +34,19 @@ type workloadFlags struct {
 	policy           string
 	seed             uint64
 	warmup, duration time.Duration
+	// prefersStageWorkers is for a run that starts and stops the workers of single stages.
+	prefersStageWorkers bool
 	// trace is nil for a command that takes no trace.
 	trace *traceFlags
 }
 
-// addWorkloadFlags adds every flag but those of the fleet; see addReplicasFlag.
+// addWorkloadFlags adds every flag but --replicas and --slots; see addReplicasFlag.
 func addWorkloadFlags(command *cobra.Command) *workloadFlags {
 	f := &workloadFlags{command: command, flags: command.Flags()}
 	f.flags.StringVar(&f.path, "workload", "", "workload `file`, or the name of a built-in one such as demo or reference")
 	f.flags.IntVar(&f.cellCount, "cells", 1, "number of cells")
 	f.flags.StringVar(&f.policy, "policy", pb.DefaultPolicy, "scheduling `policy`: deadline, slack, tiers, priority, fifo or silo, optionally followed by :key=value,...")
+	f.flags.Var((*slotCountValue)(&f.machineCoreCount), "machine-cores", "run the replicas as machines with up to this `number` of slots, each of which hosts every stage")
 	f.flags.Uint64Var(&f.seed, "seed", 0, "random seed (default: the workload's)")
 	f.flags.DurationVar(&f.warmup, "warmup", 0, "time before measurement starts (default: the workload's)")
 	f.flags.DurationVar(&f.duration, "duration", 0, "measured time (default: the workload's)")
@@ -49,10 +54,10 @@ func addWorkloadFlags(command *cobra.Command) *workloadFlags {
 }
 
 func (f *workloadFlags) addReplicasFlag() *workloadFlags {
-	f.flags.StringVar(&f.replicas, "replicas", "", "fleet size as a total `N`, or N1,N2,... per stage or group (default: an estimate with room to spare)")
+	f.flags.StringVar(&f.replicas, "replicas", "", "fleet size as a total `N`, or N1,N2,... per stage or group; a total of 80 or more runs on machines that host every stage "+
+		"(default: an estimate with room to spare)")
 	addPartitionsFlag(f.flags, &f.partitionCount)
-	addSlotsFlag(f.flags, &f.slotCount, "largest `number` of a stage's replicas in one worker process")
-	f.flags.Var((*slotCountValue)(&f.machineCoreCount), "machine-cores", "run the replicas as machines with this `number` of slots, each of which hosts every stage")
+	addSlotsFlag(f.flags, &f.slotCount, "run the replicas as workers of one stage, with up to this `number` of slots")
 	f.command.MarkFlagsMutuallyExclusive("slots", "machine-cores")
 	return f
 }
@@ -119,10 +124,15 @@ func (f *workloadFlags) applyOverrides(w *workload.Workload) error {
 	return nil
 }
 
+// buildFleet chooses the layout itself, unless a flag or a count per stage implies one.
 func (f *workloadFlags) buildFleet(w *workload.Workload) (workload.Fleet, workload.Layout, error) {
 	fleet, err := plan.ParseFleet(w, f.policy, f.replicas, f.cellCount)
-	if f.machineCoreCount > 0 {
-		return fleet, workload.Layout{SlotCount: f.machineCoreCount, HostsAllStages: true}, err
+	if f.machineCoreCount > 0 || f.flags.Changed("slots") || strings.Contains(f.replicas, ",") || f.prefersStageWorkers {
+		return fleet, f.getLayout(), err
 	}
-	return fleet, workload.Layout{SlotCount: f.slotCount}, err
+	return fleet, plan.ChooseLayout(fleet, f.policy, f.partitionCount), err
+}
+
+func (f *workloadFlags) getLayout() workload.Layout {
+	return workload.Layout{SlotCount: cmp.Or(f.machineCoreCount, f.slotCount), HostsAllStages: f.machineCoreCount > 0}
 }

@@ -31,6 +31,8 @@ const (
 // Scenario is one planned change.
 type Scenario struct {
 	Name, Summary string
+	// ScalesStages means that the scenario starts or stops the workers of single stages.
+	ScalesStages bool
 	// prepare, if set, adjusts a private copy of the workload and the cluster.
 	prepare func(*workload.Workload, *bench.Local) error
 	operate func(context.Context, *operator) error
@@ -43,12 +45,12 @@ func List() []Scenario {
 		{Name: "restart-nodes", Summary: "restart every log node and gateway in turn", operate: restartNodes},
 		{Name: "replace-member", Summary: "replace the leader of cell 0 by an empty log node", operate: replaceMember},
 		{Name: "add-stream", Summary: "add the workload's last stream, which then starts to send", prepare: omitLastStream, operate: addLastStream},
-		{Name: "add-stage", Summary: "add the workload's middle stage, and start its workers", prepare: omitMiddleStage, operate: addMiddleStage},
-		{Name: "remove-stage", Summary: "remove the middle stage, and then its workers", prepare: checkStagesCanChange, operate: removeMiddleStage},
+		{Name: "add-stage", Summary: "add the workload's middle stage, and start its workers", ScalesStages: true, prepare: omitMiddleStage, operate: addMiddleStage},
+		{Name: "remove-stage", Summary: "remove the middle stage, and then its workers", ScalesStages: true, prepare: checkStageCanStop, operate: removeMiddleStage},
 		{Name: "reorder-stages", Summary: "swap the first two adjacent stages that have no effect", prepare: checkStagesCanSwap, operate: swapStages},
 		{Name: "add-cell", Summary: "start three more log nodes, and move a share of the keys to their cell", operate: addCell},
 		{Name: "add-partition", Summary: "do the same with a cell that begins a new partition, to which workers move", operate: addPartition},
-		{Name: "ramp", Summary: "raise the load from 20% to 100%, with the fleet following desired_replicas", prepare: rampLoad, operate: followDesiredReplicas},
+		{Name: "ramp", Summary: "raise the load from 20% to 100%, with the fleet following desired_replicas", ScalesStages: true, prepare: rampLoad, operate: followDesiredReplicas},
 	}
 }
 

@@ -33,6 +33,13 @@ func checkStagesCanChange(simulated *workload.Workload, _ *bench.Local) error {
 	return nil
 }
 
+func checkStageCanStop(simulated *workload.Workload, local *bench.Local) error {
+	if local.Layout.HostsAllStages {
+		return errors.New("the workers host all stages, expected workers of one stage; omit --machine-cores")
+	}
+	return checkStagesCanChange(simulated, local)
+}
+
 func splitMiddleStage(simulated *workload.Workload) (middle workload.Stage, remaining []workload.Stage) {
 	selected := slices.Clone(simulated.Stages)
 	middle = selected[len(selected)/2]
@@ -91,7 +98,7 @@ func (operator *operator) changeStages(ctx context.Context, description string, 
 func omitMiddleStage(simulated *workload.Workload, local *bench.Local) error {
 	_, remaining := splitMiddleStage(simulated)
 	local.Chain = buildChain(simulated, local.Policy, remaining)
-	return checkStagesCanChange(simulated, local)
+	return checkStageCanStop(simulated, local)
 }
 
 func addMiddleStage(ctx context.Context, operator *operator) error {

@@ -106,6 +106,9 @@ func (p *Plan) listConditions() (lines []string) {
 
 func (p *Plan) formatUsage() string {
 	usage := "Use this fleet with --replicas " + strings.Join(formatCounts(p.ReplicasPerStage), ",")
+	if p.MachineCores > 0 {
+		usage = fmt.Sprintf("Use this fleet with --replicas %d --machine-cores %d", p.Replicas, p.MachineCores)
+	}
 	if p.Cells > 1 {
 		usage += " --cells " + strconv.Itoa(p.Cells)
 	}

@@ -29,6 +29,8 @@ type Options struct {
 	// CellCount, and the dispatchers and gateways of Platform, are minima.
 	CellCount int
 	Platform  sim.Platform
+	// Layout is that of the first policy. The others have one worker per replica.
+	Layout workload.Layout
 	// MachineBytesPerSecond is what one machine of the platform can send.
 	MachineBytesPerSecond float64
 	// AdmitAll is as in sim.Config.
@@ -64,9 +66,11 @@ type Plan struct {
 	Workload   string   `json:"workload"`
 	StageNames []string `json:"stage_names"`
 	Cells      int      `json:"cells"`
-	LowerBound int      `json:"lower_bound"`
-	Drift      float64  `json:"drift"`
-	Spare      float64  `json:"spare"`
+	// MachineCores is set if the workers are machines with that many slots, which host all stages.
+	MachineCores int     `json:"machine_cores,omitempty"`
+	LowerBound   int     `json:"lower_bound"`
+	Drift        float64 `json:"drift"`
+	Spare        float64 `json:"spare"`
 	Sizing
 	Baselines []Sizing  `json:"baselines"`
 	Resources Resources `json:"platform"`
@@ -121,6 +125,9 @@ func Build(ctx context.Context, w *workload.Workload, options Options) (*Plan, e
 	for i, policy := range options.Policies {
 		policySizer := sizer{search: search, options: &options, runSeconds: runSeconds, isFirstPolicy: i == 0}
 		policySizer.search.Config.Policy = policy
+		if i == 0 {
+			policySizer.search.Config.Layout = options.Layout
+		}
 		group.Go(func() (err error) {
 			sizings[i], err = policySizer.sizeFleet(ctx)
 			if i > 0 && errors.Is(err, ErrInfeasible) {
@@ -137,6 +144,9 @@ func Build(ctx context.Context, w *workload.Workload, options Options) (*Plan, e
 		Workload: w.Name, Cells: resources.Cells, LowerBound: w.ComputeLowerBound(), Drift: options.Drift, Spare: options.Spare,
 		Sizing: sizings[0], Baselines: sizings[1:], IsTuned: options.TunesBaseline, Resources: resources,
 		MinGroupRequests: search.Config.MinGroupRequests,
+	}
+	if options.Layout.HostsAllStages {
+		plan.MachineCores = options.Layout.SlotCount
 	}
 	if w.IsRecorded() && runSeconds < w.DurationSeconds {
 		plan.SearchedTraceSeconds = runSeconds

@@ -120,7 +120,10 @@ func (c *cluster) resizeStage(index, replicaCount int) {
 	c.schedule(readyAt, func() {
 		for len(stage.readyTimes) > 0 && stage.readyTimes[0] <= c.now {
 			stage.readyTimes = stage.readyTimes[1:]
-			c.addWorker(workload.Placement{Cell: len(c.workers) % len(c.cells), Stage: index, Index: countSlots(c.listStageWorkers(index)), SlotCount: c.getSlotCount()})
+			c.addWorker(workload.Placement{
+				Cell: len(c.workers) % len(c.cells), Stage: index, Index: countSlots(c.listStageWorkers(index)),
+				SlotCount: c.getSlotCount(), HostsAllStages: c.config.Layout.HostsAllStages,
+			})
 		}
 	})
 	for _, removed := range workers[keptCount:] {
