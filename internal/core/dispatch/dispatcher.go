@@ -264,8 +264,13 @@ func (d *Dispatcher) deliver(now time.Duration, item *wire.Item) {
 	if pool != nil && pool.role == wire.ShardRole_SHARD_ROLE_ACTIVE && d.reachesWorkers(pool) && !d.isClosing() {
 		d.enqueue(now, d.openStage(now, pool), item)
 	} else {
-		d.router.add(now, item.Route[0], item)
+		d.router.getOutbox(item.Route[0]).addLingering(now, item, d.computeTimeLeft(now, item))
 	}
+}
+
+// computeTimeLeft returns the time until work is due.
+func (d *Dispatcher) computeTimeLeft(now time.Duration, work *wire.Item) time.Duration {
+	return wire.FromMicroseconds(work.DueClockUs) - d.getCell(work.Cell).clockOffset - now
 }
 
 func (d *Dispatcher) flushOutboxes(now time.Duration) (wakeAt time.Duration) {

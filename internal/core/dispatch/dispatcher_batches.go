@@ -279,13 +279,12 @@ func (d *Dispatcher) resolveSkip(lastIndex int, source *wire.Item, result *wire.
 
 // reportProgress queues a checkpoint or a completion, to which nothing else refers.
 func (d *Dispatcher) reportProgress(now time.Duration, progress *wire.Item) {
-	cell := d.getCell(progress.Cell)
-	timeLeft := wire.FromMicroseconds(progress.DueClockUs) - cell.clockOffset - now
+	timeLeft := d.computeTimeLeft(now, progress)
 	clearWorkFields(progress)
 	if progress.Route = nil; progress.Failure != nil {
 		progress.Input = nil
 	}
-	cell.reports.addLingering(now, progress, timeLeft)
+	d.getCell(progress.Cell).reports.addLingering(now, progress, timeLeft)
 }
 
 // clearWorkFields removes what a leader does not need, except for the route.

@@ -28,7 +28,7 @@ func (d *Dispatcher) pingWorkers(now time.Duration, stage *hostedStage) (wakeAt 
 	pool.pingAt = now + workerPingInterval
 	for _, worker := range pool.links {
 		switch {
-		case worker.isSilent, worker.isPinged && now-worker.pingedAt < workerPingInterval: // for another of its stages
+		case worker.isSilent, worker.pingedAt != 0 && now-worker.pingedAt < workerPingInterval: // for another of its stages
 		case worker.isPinged:
 			d.markSilent(now, worker)
 		default:
