@@ -92,7 +92,7 @@ func (c *coordinator) listActiveShards(table *route.Table) [][]*host {
 }
 
 // getAssignment returns nil if h has the roles that it should have.
-func (c *coordinator) getAssignment(table *route.Table, h *host) *wire.Assignment {
+func (c *coordinator) getAssignment(h *host) *wire.Assignment {
 	state := c.hosts[h]
 	if state == nil || slices.Equal(state.Roles, h.reported.Roles) {
 		return nil

@@ -170,7 +170,7 @@ func (l *Leader) detectSilentHosts(now time.Duration) {
 
 // probeHost sends a probe unless the host is idle and has had one lately. plan may be nil.
 func (l *Leader) probeHost(now time.Duration, h *host, plan []byte) {
-	assignment := l.coordinator.getAssignment(l.table, h)
+	assignment := l.coordinator.getAssignment(h)
 	needsRoster := l.needsRoster(now, h)
 	isBusy := h.isBusy || h.unansweredProbes > 0 || h.committedSequence != 0 || h.inventoryState == inventoryDue ||
 		h.chainVersion != l.table.Chain.Version
