@@ -38,6 +38,7 @@ A connection loop of our own would save perhaps another 20%. It would be a secon
 | run, one each | gateways, old and new, µs | load generator, cores |
 | --- | --- | --- |
 | `throughput` at 45,000 requests/s; the old run had two elections and refused 22% | 18.7, 12.8 | 0.78, 0.62 |
+| `reference` at 30,000 requests/s; the old run refused 11%. Another new run refused 38%, and took 24 µs | 25, 17 | 0.63, 0.60 |
 | `reference` at 15,000 requests/s | 35, 31 | 0.63, 0.58 |
 | `reference` at 9,000 requests/s | 49, 33 | |
 
