@@ -49,7 +49,8 @@ groups:
       - alert: VireoStageShortOfReplicas
         expr: |
           max by (job, cluster, namespace, release, stage) (vireo_stage_desired_replicas)
-            > 1.1 * max by (job, cluster, namespace, release, stage) (vireo_stage_workers)
+            > 1.1 * ceil(sum by (job, cluster, namespace, release, stage) (
+              max by (job, cluster, namespace, release, stage, partition) (vireo_stage_worker_share)))
         for: 10m
         labels: {severity: ticket}
         annotations:

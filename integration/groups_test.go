@@ -16,6 +16,7 @@ import (
 	"example.com/vireo/internal/bench/clustertest"
 	"example.com/vireo/internal/ops/config"
 	"example.com/vireo/internal/ops/localcluster"
+	"example.com/vireo/internal/ops/timeline"
 	"example.com/vireo/internal/planning/workload"
 	"example.com/vireo/internal/sys/testwait"
 )
@@ -111,6 +112,9 @@ stages:
 		answer, _ := sdk.Submit(t.Context(), request)
 		return answer.Status
 	}
+	status, err := cluster.Admin.GetStatus(t.Context(), &pb.GetStatusRequest{})
+	require.NoError(t, err)
+	require.Equal(t, []string{"Machines that host a, b: 1, with 2 slots."}, timeline.DescribeMachines([]*pb.CellStatus{status}))
 	for downIndex, names := range [][2]string{{"a", "b"}, {"b", "a"}} {
 		down, other := names[0], names[1]
 		testwait.Until(t, "both stages serve", func() bool { return submit(client.Request{Stream: "both"}) == client.StatusSucceeded })

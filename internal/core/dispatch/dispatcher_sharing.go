@@ -242,6 +242,7 @@ func (d *Dispatcher) setSlotPool(now time.Duration, slot *workerSlot, pool *work
 // updateSlotGroups follows a change of p.slots.
 func (p *workerPool) updateSlotGroups() {
 	p.assignedCount, p.sharingStages, p.slotGroups = 0, 0, nil
+	var lastWorkers []*workerLink // by group; the slots of a worker are adjacent
 	for _, slot := range p.slots {
 		if slot.pool == p {
 			p.assignedCount++
@@ -254,6 +255,11 @@ func (p *workerPool) updateSlotGroups() {
 		index := slices.IndexFunc(p.slotGroups, func(group scheduler.SlotGroup) bool { return group.Stages == stages })
 		if index < 0 {
 			index, p.slotGroups = len(p.slotGroups), append(p.slotGroups, scheduler.SlotGroup{Stages: stages})
+			lastWorkers = append(lastWorkers, nil)
+		}
+		if lastWorkers[index] != slot.worker {
+			lastWorkers[index] = slot.worker
+			p.slotGroups[index].WorkerCount++
 		}
 		p.slotGroups[index].SlotCount++
 	}
@@ -263,12 +269,15 @@ func (p *workerPool) reportSlotGroups(report *wire.StageReport) {
 	for _, group := range p.slotGroups {
 		report.SharedStageSets = append(report.SharedStageSets, uint32(group.Stages))
 		report.SharedSlotCounts = append(report.SharedSlotCounts, uint32(group.SlotCount))
+		report.SharedWorkerCounts = append(report.SharedWorkerCounts, uint32(group.WorkerCount))
 	}
 }
 
 func listSlotGroups(report *wire.StageReport) (groups []scheduler.SlotGroup) {
-	for index := range min(len(report.SharedStageSets), len(report.SharedSlotCounts)) {
-		groups = append(groups, scheduler.SlotGroup{Stages: route.Set(report.SharedStageSets[index]), SlotCount: int(report.SharedSlotCounts[index])})
+	for index := range min(len(report.SharedStageSets), len(report.SharedSlotCounts), len(report.SharedWorkerCounts)) {
+		groups = append(groups, scheduler.SlotGroup{
+			Stages: route.Set(report.SharedStageSets[index]), SlotCount: int(report.SharedSlotCounts[index]), WorkerCount: int(report.SharedWorkerCounts[index]),
+		})
 	}
 	return groups
 }

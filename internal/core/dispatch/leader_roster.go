@@ -137,6 +137,9 @@ func describeResponsiveHosts(hosts []*host) (responsive []*placement.Host) {
 	return responsive
 }
 
+// ListMachines describes the workers with several stages.
+func (l *Leader) ListMachines() []*pb.MachineGroup { return l.planner.ListMachines() }
+
 // ListStageStatus describes the stages, which all cells share. The counters start with the term.
 func (l *Leader) ListStageStatus() []*pb.StageStatus {
 	statuses := l.planner.Stats()

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	pb "example.com/vireo/api/vireov1"
 	"example.com/vireo/internal/core/route"
 )
 
@@ -22,8 +23,8 @@ const (
 
 // SlotGroup counts the slots that host one set of several stages.
 type SlotGroup struct {
-	Stages    route.Set
-	SlotCount int
+	Stages                 route.Set
+	SlotCount, WorkerCount int
 }
 
 // slotShare is a stage's traffic, and the slots that follow from it.
@@ -73,12 +74,25 @@ func (p *Planner) mergeSlotGroups() {
 				group.Stages &= route.NewFullSet(len(p.stages))
 				if index := slices.IndexFunc(p.slotGroups, func(other SlotGroup) bool { return other.Stages == group.Stages }); index >= 0 {
 					p.slotGroups[index].SlotCount = max(p.slotGroups[index].SlotCount, group.SlotCount)
+					p.slotGroups[index].WorkerCount = max(p.slotGroups[index].WorkerCount, group.WorkerCount)
 				} else {
 					p.slotGroups = append(p.slotGroups, group)
 				}
 			}
 		}
 	}
+}
+
+// ListMachines describes the workers with several stages.
+func (p *Planner) ListMachines() (machines []*pb.MachineGroup) {
+	for _, group := range p.slotGroups {
+		described := &pb.MachineGroup{Machines: uint32(group.WorkerCount), Slots: uint32(group.SlotCount)}
+		for index := range group.Stages.All() {
+			described.Stages = append(described.Stages, p.chain.GetStages()[index].GetName())
+		}
+		machines = append(machines, described)
+	}
+	return machines
 }
 
 // countSlotsWith returns the shared slots that host all of stages.

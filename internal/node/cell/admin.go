@@ -53,7 +53,7 @@ func (l *leader) buildStatus() *pb.CellStatus {
 		ChainVersion: l.chain.Version, Policy: l.chain.Policy, UptimeUs: (l.now - l.startedAt).Microseconds(),
 		UnfinishedRequests: uint64(l.core.CountUnfinishedRequests()), UnfinishedBytes: uint64(l.core.CountUnfinishedBytes()),
 		Stages: l.core.ListStageStatus(), FeatureLevel: l.chain.FeatureLevel, HoldsMovedKeys: l.holdsMovedKeys(),
-		Partition: uint32(l.node.identity.getPartition()),
+		Partition: uint32(l.node.identity.getPartition()), Machines: l.core.ListMachines(),
 	}
 	cellStatus.CommitDelay, cellStatus.RoundTrips = l.core.DescribeDelays()
 	cellStatus.Nodes = l.nodes.ListExpected()

@@ -210,6 +210,7 @@ func (w metricWriter) writeStage(stage *pb.StageStatus, partitionIndex uint32, f
 	}
 	partition := w.withLabel("partition", strconv.Itoa(int(partitionIndex)))
 	partition.writeGauge("vireo_partition_workers", "Workers that accept the partition's batches.", float64(stage.Workers))
+	partition.writeGauge("vireo_stage_worker_share", "The partition's slots, each divided among its stages by their work.", timeline.GetHomeShare(stage))
 	partition.writeGauge("vireo_stage_shards", "Shards that answer, standbys included.", float64(len(shardWorkers)))
 	w.writeGauge("vireo_stage_workers", "Workers that accept batches, in all partitions.", float64(fleet.workerCount))
 	w.writeGauge("vireo_stage_desired_replicas", "The replicas that the offered load needs; the signal for an autoscaler.", float64(fleet.desiredCount))

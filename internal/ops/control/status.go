@@ -39,16 +39,17 @@ func ReadCells(ctx context.Context, admin pb.AdminClient, cellCount int) ([]*pb.
 	return slices.DeleteFunc(cells, func(cell *pb.CellStatus) bool { return cell == nil }), errors.Join(failures...)
 }
 
-// WriteStatusJSON writes {"cells": [...], "stages": [...]} in the protobuf JSON mapping. The stages are those of the whole cluster.
+// WriteStatusJSON writes {"cells": [...], "stages": [...], "machines": [...]} in the protobuf JSON mapping. The last two are those of the whole cluster.
 func WriteStatusJSON(output io.Writer, cells []*pb.CellStatus) error {
 	encodedCells, cellError := encodeMessages(cells)
 	encodedStages, stageError := encodeMessages(timeline.MergeStages(cells))
-	if err := errors.Join(cellError, stageError); err != nil {
+	encodedMachines, machineError := encodeMessages(timeline.MergeMachines(cells))
+	if err := errors.Join(cellError, stageError, machineError); err != nil {
 		return err
 	}
 	encoder := json.NewEncoder(output)
 	encoder.SetIndent("", "  ")
-	return encoder.Encode(map[string]any{"cells": encodedCells, "stages": encodedStages})
+	return encoder.Encode(map[string]any{"cells": encodedCells, "stages": encodedStages, "machines": encodedMachines})
 }
 
 func encodeMessages[Message proto.Message](messages []Message) (documents []json.RawMessage, err error) {
@@ -138,13 +139,24 @@ func writeStages(table io.Writer, cells []*pb.CellStatus) {
 			continue
 		}
 		itemCount := float64(max(stage.Items, 1))
-		fmt.Fprintf(table, "%s\t%s\t%d\t%d\t%d\t%d\t%.1f\t%.1f\t%.1f\t%.1f\t%s\n",
-			description, cmp.Or(stage.Dispatcher, "-"), stage.Workers, stage.DesiredReplicas, stage.Queued, stage.Running,
+		fmt.Fprintf(table, "%s\t%s\t%s\t%d\t%d\t%d\t%.1f\t%.1f\t%.1f\t%.1f\t%s\n",
+			description, cmp.Or(stage.Dispatcher, "-"), formatWorkers(stage), stage.DesiredReplicas, stage.Queued, stage.Running,
 			float64(stage.Items)/float64(max(stage.Batches, 1)),
 			float64(stage.QueueUs)/itemCount/1000, float64(stage.RunUs)/itemCount/1000, float64(stage.BudgetUs)/itemCount/1000,
 			strings.Join(timeline.DescribeShards(stage), ", "))
 	}
+	for _, sentence := range timeline.DescribeMachines(cells) {
+		fmt.Fprintln(table, sentence)
+	}
 	writeCanaries(table, stages)
+}
+
+// formatWorkers returns text such as "12.5 of 64" for a stage that shares its slots with others.
+func formatWorkers(stage *pb.StageStatus) string {
+	if stage.WorkerShare == float64(stage.Workers) {
+		return fmt.Sprint(stage.Workers)
+	}
+	return fmt.Sprintf("%.1f of %d", stage.WorkerShare, stage.Workers)
 }
 
 // writePartitions writes nothing if all cells are in the first one.

@@ -17,6 +17,19 @@ func TestStatusShowsEachStageOnceWithItsDispatcher(t *testing.T) {
 	require.Regexp(t, `STAGE +DISPATCHER +WORKERS.*\ndecode +log-1-2 +7 `, text.String())
 }
 
+func TestStatusAddsTheMachinesAndSharesOfAllPartitions(t *testing.T) {
+	var cells []*pb.CellStatus
+	for partition := range uint32(2) {
+		cells = append(cells, &pb.CellStatus{
+			Cell: partition, Partition: partition, Machines: []*pb.MachineGroup{{Stages: []string{"a", "b"}, Machines: 2, Slots: 8}},
+			Stages: []*pb.StageStatus{{Name: "a", Workers: 8, WorkerShare: 2.25}, {Name: "b", Workers: 8, WorkerShare: 5.75}},
+		})
+	}
+	var text strings.Builder
+	require.NoError(t, WriteStatusText(&text, cells))
+	require.Regexp(t, `\na +- +4.5 of 16 .*\nb +- +11.5 of 16 .*\nMachines that host a, b: 4, with 16 slots.\n`, text.String())
+}
+
 func TestStatusListsTheWorstStreamFirstAndNamesMissingNodes(t *testing.T) {
 	var text strings.Builder
 	require.NoError(t, WriteStatusText(&text, []*pb.CellStatus{{

@@ -224,14 +224,14 @@ func (d diagnosis) findOverloadCause(stream int) (stage, reason string) {
 		if d.windowStages[id].Utilization < maxUtilization/2 {
 			return 0 // desired replicas keep their peak after an overload has ended
 		}
-		return d.windowStages[id].DesiredReplicas / max(d.windowStages[id].Workers, 0.5)
+		return d.windowStages[id].DesiredReplicas / max(d.windowStages[id].WorkerShare, 0.5)
 	}
 	index := slices.MaxFunc(ids, func(a, b int) int { return cmp.Compare(getShortage(a), getShortage(b)) })
 	if getShortage(index) <= 1 {
 		return "", reason + ", and no stage was short of replicas"
 	}
 	fullest := d.windowStages[index]
-	return fullest.Name, fmt.Sprintf("%s, and stage %s was furthest from its desired replicas (%.0f of %.0f)", reason, fullest.Name, fullest.Workers, fullest.DesiredReplicas)
+	return fullest.Name, fmt.Sprintf("%s, and stage %s was furthest from its desired replicas (%.0f of %.0f)", reason, fullest.Name, fullest.WorkerShare, fullest.DesiredReplicas)
 }
 
 func (d diagnosis) listFailureCauses(sum *pb.StreamInterval) (causes []Cause) {
@@ -277,9 +277,9 @@ func listStageChanges(affected, normal StageSummary) (changes []string) {
 	if isSlower(affected, normal) {
 		changes = append(changes, fmt.Sprintf("was slower: %.2f ms of work per request, up from %.2f ms", affected.WorkMs, normal.WorkMs))
 	}
-	hasBacklog := affected.Queued > 2*normal.Queued+affected.Workers*affected.BatchSize
-	if hasBacklog && affected.DesiredReplicas >= affected.Workers*significantRatio {
-		changes = append(changes, fmt.Sprintf("needed about %.0f replicas and had %.0f", affected.DesiredReplicas, affected.Workers))
+	hasBacklog := affected.Queued > 2*normal.Queued+affected.WorkerShare*affected.BatchSize
+	if hasBacklog && affected.DesiredReplicas >= affected.WorkerShare*significantRatio {
+		changes = append(changes, fmt.Sprintf("needed about %.0f replicas and had %.0f", affected.DesiredReplicas, affected.WorkerShare))
 	}
 	return changes
 }

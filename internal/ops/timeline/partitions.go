@@ -31,10 +31,8 @@ func MergeStages(cells []*pb.CellStatus) (sums []*pb.StageStatus) {
 		}
 	}
 	for _, sum := range sums {
-		if guestCount := min(sum.GuestWorkers, sum.Workers); guestCount > 0 {
-			sum.WorkerShare *= 1 - float64(guestCount)/float64(sum.Workers)
-			sum.Workers -= guestCount
-		}
+		sum.WorkerShare = GetHomeShare(sum)
+		sum.Workers -= min(sum.GuestWorkers, sum.Workers)
 		sum.GuestWorkers = 0
 	}
 	return sums

@@ -148,6 +148,7 @@ func (r *Recorder) CloseInterval(unixSecond int64, stages []*pb.StageStatus) *pb
 			QueueUs: uint64(max(stage.QueueUs-previous.GetQueueUs(), 0)), RunUs: uint64(max(stage.RunUs-previous.GetRunUs(), 0)),
 			BudgetUs:               uint64(max(stage.BudgetUs-previous.GetBudgetUs(), 0)),
 			PredictionErrorPercent: SumPredictionErrors(stage) - SumPredictionErrors(previous), GuestWorkers: uint64(stage.GuestWorkers),
+			WorkerShare: stage.WorkerShare,
 		})
 	}
 	clear(r.streams)

@@ -190,6 +190,7 @@ func addElements(sums, values []uint64) []uint64 {
 
 func addStage(sum, stage *pb.StageInterval) {
 	sum.Workers += stage.Workers - min(stage.GuestWorkers, stage.Workers)
+	sum.WorkerShare += computeHomeShare(stage.WorkerShare, stage.Workers, stage.GuestWorkers)
 	sum.DesiredReplicas += stage.DesiredReplicas
 	sum.Queued += stage.Queued
 	sum.Running += stage.Running
@@ -244,8 +245,10 @@ func (t total) getOfferedRate(stream int) float64 {
 
 // StageSummary describes a stage over some seconds. Its values are means.
 type StageSummary struct {
-	Name            string  `json:"name"`
-	Workers         float64 `json:"workers"`
+	Name    string  `json:"name"`
+	Workers float64 `json:"workers"`
+	// WorkerShare divides each of Workers among the stages that it hosts.
+	WorkerShare     float64 `json:"worker_share"`
 	DesiredReplicas float64 `json:"desired_replicas"`
 	Queued          float64 `json:"queued"`
 	Utilization     float64 `json:"utilization"`
@@ -264,9 +267,10 @@ func (t total) summarizeStages(chain *pb.Chain) []StageSummary {
 	sampleCount := uint64(t.sampleCount)
 	for index, stage := range t.stages {
 		summaries[index] = StageSummary{
-			Name:    chain.Stages[index].Name,
-			Workers: divide(stage.Workers, sampleCount), DesiredReplicas: divide(stage.DesiredReplicas, sampleCount),
-			Queued: divide(stage.Queued, sampleCount), Utilization: min(divide(stage.BusyUs, stage.Workers)/1e6, 1),
+			Name:        chain.Stages[index].Name,
+			WorkerShare: stage.WorkerShare / float64(max(sampleCount, 1)),
+			Workers:     divide(stage.Workers, sampleCount), DesiredReplicas: divide(stage.DesiredReplicas, sampleCount),
+			Queued: divide(stage.Queued, sampleCount), Utilization: computeUtilization(stage),
 			BatchSize: divide(stage.Items, stage.Batches), QueueMs: divide(stage.QueueUs, stage.Items) / 1000,
 			RunMs: divide(stage.RunUs, stage.Items) / 1000, BudgetMs: divide(stage.BudgetUs, stage.Items) / 1000,
 			WorkMs: divide(stage.BusyUs, stage.Items) / 1000, PredictionError: divide(stage.PredictionErrorPercent, stage.Batches) / 100,

@@ -35,6 +35,8 @@ type View struct {
 	// Overruns is empty unless a stream is below its target.
 	Overruns []Overrun   `json:"overruns"`
 	Stages   []StageView `json:"stages"`
+	// Machines has a sentence for each set of stages that share workers.
+	Machines []string `json:"machines,omitempty"`
 	// Moves and Events have the newest first.
 	Moves  []Event `json:"moves"`
 	Events []Event `json:"events"`
@@ -102,6 +104,7 @@ type StageState struct {
 	Dispatcher      string   `json:"dispatcher"`
 	Shards          []string `json:"shards,omitempty"`
 	Workers         uint32   `json:"workers"`
+	WorkerShare     float64  `json:"worker_share"`
 	DesiredReplicas uint32   `json:"desired_replicas"`
 	Queued          uint32   `json:"queued"`
 }
@@ -136,7 +139,7 @@ func NewView(chain *pb.Chain, token *pb.Token, cells []CellReading, toSecond int
 	if len(view.Streams) > 0 && view.Streams[0].IsBelowTarget {
 		view.Overruns = h.listOverruns(d.window)
 	}
-	view.Stages = d.listStages(stages, view.Streams)
+	view.Stages, view.Machines = d.listStages(stages, view.Streams), DescribeMachines(listStatuses(cells))
 	for _, id := range outageStages {
 		view.Stages[id].HasOutage = true
 	}
@@ -257,7 +260,7 @@ func (d diagnosis) listStages(statuses []*pb.StageStatus, streams []StreamView) 
 		stage := StageView{Name: config.Name}
 		if index < len(statuses) {
 			status := statuses[index]
-			stage.Live = &StageState{status.Dispatcher, DescribeShards(status), status.Workers, status.DesiredReplicas, status.Queued}
+			stage.Live = &StageState{status.Dispatcher, DescribeShards(status), status.Workers, status.WorkerShare, status.DesiredReplicas, status.Queued}
 			if d.window.sampleCount > 0 {
 				stage.Recent = &d.windowStages[index]
 			}

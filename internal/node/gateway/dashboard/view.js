@@ -66,7 +66,7 @@ function renderTotals(view) {
   const sumStreams = (field) => sumValues(view.streams.map((stream) => stream.recent[field]));
   const totals = view.streams.every((stream) => stream.recent) && Object.fromEntries([...ANSWER_KINDS, "offered_rate"].map((field) => [field, sumStreams(field)]));
   const formatTotal = (field) => formatKnown(totals, () => formatNumber(totals[field]));
-  const workers = formatKnown(view.stages.every((stage) => stage.live), () => formatNumber(sumValues(view.stages.map((stage) => stage.live.workers))));
+  const workers = formatKnown(view.stages.every((stage) => stage.live), () => formatNumber(sumValues(view.stages.map((stage) => stage.live.worker_share))));
   const period = `${view.summary_s} s`;
   const tiles = [
     [`On time, ${period}`, formatKnown(totals, formatOnTimeShare), listStreamsBelowTarget(view).length > 0],
@@ -118,6 +118,11 @@ function renderStreams(view) {
 }
 
 // A stage is marked only if it has an outage, or is the cause of a stream's misses.
+function formatWorkers(live) {
+  const total = formatNumber(live.workers);
+  return live.worker_share === live.workers ? total : `${formatNumber(live.worker_share, 1)} of ${total}`;
+}
+
 function createStageRows(view, stage, index) {
   const { live, recent } = stage;
   const streamNames = view.streams.filter((stream) => stream.causes?.some((cause) => cause.stage === stage.name)).map((stream) => stream.name);
@@ -127,7 +132,7 @@ function createStageRows(view, stage, index) {
   return createRows("stages", stage.name, [
     createElement("td", streamNames.length > 0 || stage.outage ? "name bad" : "name", createName(stage.name)),
     live?.shards ? createElement("td", "name shards", ...listUnbroken(live.shards, ", ")) : createCell(formatKnown(live, () => "none"), "name"),
-    createCell(formatKnown(live, () => formatNumber(live.workers)), stage.outage && live.workers === 0 ? "bad" : ""),
+    createCell(formatKnown(live, formatWorkers), stage.outage && live.workers === 0 ? "bad" : ""),
     createCell(formatKnown(live, () => formatNumber(live.desired_replicas))),
     createCell(formatKnown(live, () => formatNumber(live.queued))),
     createCell(createQueueSparkline(view, index)),
@@ -172,6 +177,7 @@ export function renderView(view) {
   renderTotals(view);
   renderAnswerChart(view);
   renderStreams(view);
+  renderChildren("machines", ...(view.machines ?? []).map((sentence) => createElement("p", "muted", sentence)));
   renderChildren("stages", ...view.stages.flatMap((stage, index) => createStageRows(view, stage, index)));
   renderEvents("moves", view.moves);
   renderEvents("events", view.events);
