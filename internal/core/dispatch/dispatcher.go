@@ -134,7 +134,7 @@ func (d *Dispatcher) HandleMessage(now time.Duration, link LinkID, message *wire
 	}
 	d.handleVerdicts(now, cell, message.Verdicts)
 	if message.BalanceOrder != nil {
-		d.followBalanceOrder(cell, message.BalanceOrder)
+		d.followBalanceOrder(now, cell, message.BalanceOrder)
 	}
 	if message.ProgressQuery != nil {
 		d.answerProgressQuery(now, cell, message.ProgressQuery)

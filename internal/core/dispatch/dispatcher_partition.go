@@ -1,13 +1,18 @@
 package dispatch
 
 import (
+	"cmp"
 	"slices"
+	"time"
 
 	"example.com/vireo/internal/core/partition"
 	"example.com/vireo/internal/protocol/wire"
 )
 
 // This file counts a host's workers for its coordinator, and passes that one's orders on to them.
+
+// partitionMoveTimeout is the time that a worker gets to reach another partition before others are sent instead.
+const partitionMoveTimeout = 3 * time.Second
 
 // workerGroup holds the linked workers of one kind.
 type workerGroup struct {
@@ -16,13 +21,13 @@ type workerGroup struct {
 	members []*workerLink
 }
 
-func (d *Dispatcher) followBalanceOrder(cell *cellSession, order *wire.BalanceOrder) {
+func (d *Dispatcher) followBalanceOrder(now time.Duration, cell *cellSession, order *wire.BalanceOrder) {
 	census := &wire.WorkerCensus{}
 	for _, group := range d.groupWorkers() {
 		census.Groups = append(census.Groups, group.WorkerGroup)
 		for _, groupOrder := range order.Groups {
 			if partition.DecodeKind(groupOrder.Kind) == partition.DecodeKind(group.Kind) {
-				d.assignWorkers(group.members, groupOrder)
+				d.assignWorkers(now, group.members, groupOrder)
 			}
 		}
 	}
@@ -81,13 +86,25 @@ func listPartitions(assignment *wire.PartitionAssignment) (partitions []uint32) 
 	return partitions
 }
 
-// assignWorkers takes the workers in a fixed order, so a repeated move selects those that have not completed it.
-func (d *Dispatcher) assignWorkers(workers []*workerLink, order *wire.GroupOrder) {
+// rankForMove is highest for a worker that is on its way, so that a repeated move sends no others. It is lowest
+// for the one that has last failed to leave, which may not reach the destination.
+func (w *workerLink) rankForMove(now time.Duration) time.Duration {
+	if now < w.moveFailsAt {
+		return 1
+	}
+	return -w.moveFailsAt
+}
+
+func (d *Dispatcher) assignWorkers(now time.Duration, workers []*workerLink, order *wire.GroupOrder) {
+	slices.SortStableFunc(workers, func(a, b *workerLink) int { return cmp.Compare(a.rankForMove(now), b.rankForMove(now)) })
 	for _, move := range order.Moves {
 		assignment, remainingSlots := &wire.PartitionAssignment{Partitions: []*wire.PartitionSeeds{move.Destination}}, int(move.SlotCount)
 		for index := len(workers) - 1; index >= 0 && len(workers) > 1; index-- {
 			if worker := workers[index]; !worker.isSilent && worker.countAvailableSlots() <= remainingSlots {
 				remainingSlots -= worker.countAvailableSlots()
+				if now >= worker.moveFailsAt {
+					worker.moveFailsAt = now + partitionMoveTimeout
+				}
 				d.sendToWorker(worker, &wire.ToWorker{Partitions: assignment})
 				workers = slices.Delete(workers, index, index+1)
 			}

@@ -64,6 +64,8 @@ type workerLink struct {
 	wasJoined bool
 	// partitions is nil until the worker has announced any.
 	partitions *wire.PartitionAssignment
+	// moveFailsAt is 0, or the time by which the worker should have left for another partition.
+	moveFailsAt time.Duration
 }
 
 // HandleWorkerMessage takes a message from a worker. The first on a link is its hello.
