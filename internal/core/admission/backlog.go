@@ -22,7 +22,8 @@ type backlogTable struct {
 	// traffic holds the requests since the last takeTraffic, by class and then by tier.
 	traffic []*wire.ClassDemand
 	// servedAt holds a table for each tier, of the times, in seconds, at which each backlog will have been served.
-	servedAt [quota.TierCount][]float64
+	// waitPerWork holds the seconds that a second of the gateway's work adds to them.
+	servedAt, waitPerWork [quota.TierCount][]float64
 	// By stage: the recent offered work of bursts and surplus, the same weighted by rank, and the part of the bursts.
 	recentWork, rankedWork, burstWork [pb.MaxStageIDCount]float64
 }
@@ -77,9 +78,10 @@ func (b *backlogTable) reset(grant *wire.Grant, demandAt time.Duration) {
 	b.share = cmp.Or(float64(grant.Share), 1)
 	b.traffic = extendSlice(b.traffic[:0], quota.TierCount*len(grant.ClassDeadlinesUs))
 	for tier, tables := range grant.Accounts {
-		b.servedAt[tier] = b.servedAt[tier][:0]
-		for _, backlog := range tables.Backlogs {
+		b.servedAt[tier], b.waitPerWork[tier] = b.servedAt[tier][:0], b.waitPerWork[tier][:0]
+		for index, backlog := range tables.Backlogs {
 			b.servedAt[tier] = append(b.servedAt[tier], demandAt.Seconds()+float64(backlog))
+			b.waitPerWork[tier] = append(b.waitPerWork[tier], 1/(b.share*float64(tables.Workers[index])))
 		}
 	}
 }
@@ -97,9 +99,12 @@ func (b *backlogTable) addUnreportedWork(traffic []*wire.ClassDemand) {
 // addWork adds work, which cannot start before seconds, to the backlog at index first, and to those of the looser classes and later tiers.
 func (b *backlogTable) addWork(tier quota.Tier, first int, work, seconds float64) {
 	for ; int(tier) < quota.TierCount; tier++ {
-		servedAt, workers := b.servedAt[tier], b.grant.Accounts[tier].Workers
+		servedAt, waitPerWork := b.servedAt[tier], b.waitPerWork[tier]
 		for index := first; index < len(servedAt); index += b.stageCount {
-			servedAt[index] = max(servedAt[index], seconds) + work/(b.share*float64(workers[index]))
+			if servedAt[index] < seconds { // max is slower, since it handles NaN
+				servedAt[index] = seconds
+			}
+			servedAt[index] += work * waitPerWork[index]
 		}
 	}
 }

@@ -51,14 +51,15 @@ func (u *usualWork) computeAmount(cost *prediction) float64 {
 // add limits the recent mean instead of each request, which would underestimate a heavy tail.
 func (u *usualWork) add(cost *prediction, reservedRate float64) {
 	u.count = min(u.count+1, max(reservedRate, 1)*usualWorkSeconds)
-	totalWork := floats.Sum(u.usual[:])
+	totalWork := floats.Sum(u.usual[:cost.route.Last()+1])
+	usualGain, recentGain, secondsPerRequest := 1/u.count, 1/min(u.count, meanSampleCount), 1/max(reservedRate, 1)
 	for stage := range cost.route.All() {
-		u.floors[stage] = negligibleWorkerShare * min(cost.workers[stage]/max(reservedRate, 1), totalWork)
-		u.recent[stage] += (cost.ownWork[stage] - u.recent[stage]) / min(u.count, meanSampleCount)
+		u.floors[stage] = negligibleWorkerShare * min(cost.workers[stage]*secondsPerRequest, totalWork)
+		u.recent[stage] += (cost.ownWork[stage] - u.recent[stage]) * recentGain
 		if u.count <= meanSampleCount {
 			u.usual[stage] = u.recent[stage]
 		}
-		u.usual[stage] += (min(u.recent[stage], maxUsualRatio*u.getReference(stage)) - u.usual[stage]) / u.count
+		u.usual[stage] += (min(u.recent[stage], maxUsualRatio*u.getReference(stage)) - u.usual[stage]) * usualGain
 		u.ratios[stage] += (min(cost.ownWork[stage]/u.getReference(stage), maxSampleRatio) - u.ratios[stage]) / meanSampleCount
 		if u.ratios[stage] > u.ratios[u.highestStage] {
 			u.highestStage = stage
