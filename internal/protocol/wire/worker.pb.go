@@ -139,6 +139,9 @@ type FromWorker struct {
 	// The ID of a batch whose handler has returned, and whose outputs are still on their way to the
 	// object store. It is repeated until the result, and each one postpones the batch's timeout.
 	StoringBatch uint64 `protobuf:"varint,23,opt,name=storing_batch,json=storingBatch,proto3" json:"storing_batch,omitempty"`
+	// The ID of a batch whose downloads for one member have ended after download_us. That member's timeout begins again.
+	DownloadedBatch uint64 `protobuf:"varint,40,opt,name=downloaded_batch,json=downloadedBatch,proto3" json:"downloaded_batch,omitempty"`
+	DownloadUs      int64  `protobuf:"varint,41,opt,name=download_us,json=downloadUs,proto3" json:"download_us,omitempty"`
 	// To every host, after each change: the partitions that the worker serves. Until then, it serves only the receiver's.
 	Partitions    *PartitionAssignment `protobuf:"bytes,100,opt,name=partitions,proto3" json:"partitions,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -276,6 +279,20 @@ func (x *FromWorker) GetIsPingAnswer() bool {
 func (x *FromWorker) GetStoringBatch() uint64 {
 	if x != nil {
 		return x.StoringBatch
+	}
+	return 0
+}
+
+func (x *FromWorker) GetDownloadedBatch() uint64 {
+	if x != nil {
+		return x.DownloadedBatch
+	}
+	return 0
+}
+
+func (x *FromWorker) GetDownloadUs() int64 {
+	if x != nil {
+		return x.DownloadUs
 	}
 	return 0
 }
@@ -1578,7 +1595,7 @@ var File_internal_protocol_wire_worker_proto protoreflect.FileDescriptor
 const file_internal_protocol_wire_worker_proto_rawDesc = "" +
 	"\n" +
 	"#internal/protocol/wire/worker.proto\x12\n" +
-	"vireo.wire\x1a%internal/protocol/wire/dispatch.proto\x1a&internal/protocol/wire/partition.proto\x1a%internal/protocol/wire/transfer.proto\"\xc2\x05\n" +
+	"vireo.wire\x1a%internal/protocol/wire/dispatch.proto\x1a&internal/protocol/wire/partition.proto\x1a%internal/protocol/wire/transfer.proto\"\x8e\x06\n" +
 	"\n" +
 	"FromWorker\x12-\n" +
 	"\x05hello\x18\x01 \x01(\v2\x17.vireo.wire.WorkerHelloR\x05hello\x12\x19\n" +
@@ -1597,7 +1614,10 @@ const file_internal_protocol_wire_worker_proto_rawDesc = "" +
 	"\vslot_status\x18\x19 \x01(\v2\x16.vireo.wire.SlotStatusR\n" +
 	"slotStatus\x12$\n" +
 	"\x0eis_ping_answer\x18\x16 \x01(\bR\fisPingAnswer\x12#\n" +
-	"\rstoring_batch\x18\x17 \x01(\x04R\fstoringBatch\x12?\n" +
+	"\rstoring_batch\x18\x17 \x01(\x04R\fstoringBatch\x12)\n" +
+	"\x10downloaded_batch\x18( \x01(\x04R\x0fdownloadedBatch\x12\x1f\n" +
+	"\vdownload_us\x18) \x01(\x03R\n" +
+	"downloadUs\x12?\n" +
 	"\n" +
 	"partitions\x18d \x01(\v2\x1f.vireo.wire.PartitionAssignmentR\n" +
 	"partitions\"x\n" +

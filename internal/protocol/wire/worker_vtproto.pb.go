@@ -61,6 +61,20 @@ func (m *FromWorker) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xa2
 	}
+	if m.DownloadUs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DownloadUs))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xc8
+	}
+	if m.DownloadedBatch != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DownloadedBatch))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xc0
+	}
 	if m.TimedOutMember != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TimedOutMember))
 		i--
@@ -1617,6 +1631,12 @@ func (m *FromWorker) SizeVT() (n int) {
 	if m.TimedOutMember != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.TimedOutMember))
 	}
+	if m.DownloadedBatch != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.DownloadedBatch))
+	}
+	if m.DownloadUs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.DownloadUs))
+	}
 	if m.Partitions != nil {
 		l = m.Partitions.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
@@ -2574,6 +2594,44 @@ func (m *FromWorker) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.TimedOutMember |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 40:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DownloadedBatch", wireType)
+			}
+			m.DownloadedBatch = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.DownloadedBatch |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 41:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DownloadUs", wireType)
+			}
+			m.DownloadUs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.DownloadUs |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
