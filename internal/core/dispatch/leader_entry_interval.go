@@ -35,7 +35,7 @@ func (record *Record) ComputeEntryInterval(now time.Duration) time.Duration {
 	}
 	timeLeft := r.Deadline - now
 	interval := min(r.totalTime/totalTimeDivisor, (r.totalTime-timeLeft)/ageDivisor, maxEntryInterval)
-	if timeLeft > 0 { // no haste saves a request that is late
+	if timeLeft > -r.Transit { // otherwise the client's deadline has passed
 		interval = min(interval, timeLeft/timeLeftDivisor)
 	}
 	return max(interval, 0)

@@ -18,12 +18,13 @@ func TestRecordWaitsForASmallShareOfItsRequestsTime(t *testing.T) {
 		"a loose checkpoint":                {RecordCheckpoint, stateCommitting, 2000 * ms, 1000 * ms, maxEntryInterval},
 		"fast stages, a distant deadline":   {RecordCompletion, stateEnded, time.Minute, 16 * ms, ms},
 		"an outcome near its deadline":      {RecordCompletion, stateEnded, 2000 * ms, 1996 * ms, ms},
-		"a late outcome":                    {RecordCompletion, stateEnded, 160 * ms, 161 * ms, 5 * ms},
+		"a late outcome":                    {RecordCompletion, stateEnded, 160 * ms, 163 * ms, 5 * ms},
+		"an outcome that is not late yet":   {RecordCompletion, stateEnded, 160 * ms, 161 * ms, 0},
 		"an accept whose stages have begun": {RecordAccept, stateDispatched, 160 * ms, 0, maxEntryInterval},
 		"an accept that a stage waits for":  {RecordAccept, stateCommitting, 2000 * ms, 0, 0},
 		"an intent":                         {RecordIntent, stateDispatched, 2000 * ms, 1000 * ms, 0},
 	} {
-		r := &Request{state: test.state, totalTime: test.totalTime, Deadline: now - test.age + test.totalTime}
+		r := &Request{state: test.state, totalTime: test.totalTime, Transit: 2 * ms, Deadline: now - test.age + test.totalTime}
 		record := Record{Kind: test.kind, Request: r}
 		require.Equal(t, test.expected, record.ComputeEntryInterval(now), name)
 	}

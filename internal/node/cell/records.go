@@ -27,6 +27,9 @@ func (l *leader) logRecord(record dispatch.Record) {
 	case dispatch.RecordCheckpoint:
 		sizeBytes = dispatch.CountOutputBytes(record.Item)
 	}
+	if l.isTransferring.Load() {
+		interval = 0 // the successor would have to get the record again
+	}
 	open := l.proposals.openWithin(l.now, sizeBytes, interval)
 	open.records = append(open.records, record)
 }
