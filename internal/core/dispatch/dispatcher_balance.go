@@ -138,13 +138,18 @@ func (d *Dispatcher) claimWorkers(now time.Duration, stage *hostedStage) (wakeAt
 // computeClaimDelay returns the time that another shard needs to give a worker of pool its first batch. At an
 // at_most_once stage that includes a commit, or two shards could take a worker from each other for ever.
 func (d *Dispatcher) computeClaimDelay(pool *workerPool) time.Duration {
+	return moveInterval + d.computeIntentDelay(pool)
+}
+
+// computeIntentDelay is 0 unless the stage is at_most_once.
+func (d *Dispatcher) computeIntentDelay(pool *workerPool) time.Duration {
 	var commitDelay time.Duration
 	if d.table.Chain.Stages[pool.index].Effect == pb.EffectMode_EFFECT_MODE_AT_MOST_ONCE {
 		for _, cell := range d.cells {
 			commitDelay = max(commitDelay, cell.reports.acknowledgementDelay)
 		}
 	}
-	return moveInterval + min(intentDelayFactor*commitDelay, maxClaimDelay)
+	return min(intentDelayFactor*commitDelay, maxClaimDelay)
 }
 
 // planClaims returns how many of the workers that have not joined stage should have an open claim.
@@ -181,7 +186,7 @@ func (d *Dispatcher) sendClaims(now time.Duration, stage *hostedStage, exemptAdd
 			isClaimable = takesAny && now >= slot.reclaimableAt && (stage.joinedCount == 0 || slot.worker.getVersion(stage.pool) != limitedVersion)
 		}
 		if isClaimable {
-			slot.claimableAt = now + moveInterval
+			slot.claimableAt = now + slot.computeMoveInterval()
 			if slot.pool != stage.pool {
 				slot.reclaimableAt, stage.unservedAt = slot.claimableAt, slot.claimableAt-sharedClaimDelay
 			}

@@ -117,3 +117,13 @@ func (d *Dispatcher) assignWorkers(now time.Duration, workers []*workerLink, ord
 		}
 	}
 }
+
+// computeMoveInterval is shorter for a worker that serves several partitions, since their requests wait for each
+// of its moves. It still covers a join and a batch's trip, or they would take the worker from each other for ever.
+func (s *workerSlot) computeMoveInterval() time.Duration {
+	const minInterval, roundTripCount = moveInterval / 5, 4
+	if len(s.worker.partitions.GetPartitions()) < 2 || s.pool.stage == nil || s.pool.stage.workerRoundTrip == 0 {
+		return moveInterval
+	}
+	return min(max(roundTripCount*s.pool.stage.workerRoundTrip, minInterval), moveInterval)
+}

@@ -179,7 +179,7 @@ func (d *Dispatcher) joinSlot(now time.Duration, slot *workerSlot, join *wire.Jo
 }
 
 func (d *Dispatcher) handleLeave(now time.Duration, slot *workerSlot, leave *wire.Leave) {
-	slot.claimableAt = now + d.computeClaimDelay(slot.pool)
+	slot.claimableAt = now + slot.computeMoveInterval() + d.computeIntentDelay(slot.pool)
 	d.endSession(now, slot)
 	if leave.IsFinal && !slot.worker.hasJoinedSlot() {
 		d.recordWorkerEvent(slot.worker, pb.EventKind_EVENT_KIND_DEPLOY, "drained")

@@ -139,7 +139,7 @@ func (s *Session[Link]) handleMembership(h *host[Link], message *wire.ToWorker) 
 	case message.Claim != nil && int(message.Claim.Slot) < len(s.slots):
 		l := s.slots[message.Claim.Slot]
 		isExempt := l.shard != nil && slices.Contains(message.Claim.ExemptAddresses, l.shard.address)
-		if !isExempt && !l.unreadyStages.Contains(int(message.Claim.Stage)) {
+		if !isExempt && !l.isPromisedToOtherPartition(h) && !l.unreadyStages.Contains(int(message.Claim.Stage)) {
 			s.changeShard(l, h)
 			s.changeStage(l, int(message.Claim.Stage))
 		}

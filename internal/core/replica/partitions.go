@@ -129,3 +129,8 @@ func (s *Session[Link]) listPartitionSeeds() (addresses []string) {
 	}
 	return addresses
 }
+
+// isPromisedToOtherPartition lets the first of the claims during a batch win, so that the partitions take turns.
+func (l *slot[Link]) isPromisedToOtherPartition(claimant *host[Link]) bool {
+	return l.shard != nil && !l.hasJoined && l.shard.directory.GetPartition() != claimant.directory.GetPartition()
+}

@@ -53,6 +53,18 @@ func TestOneWorkerServesThreePartitions(t *testing.T) {
 	require.Equal(t, result.Offered, result.OnTime)
 }
 
+func TestSharedWorkersMeetTightDeadlinesAtLowLoad(t *testing.T) {
+	t.Parallel()
+	config := newPartitionedConfig(t, 4, 4, 4)
+	config.Fleet[2][0][3], config.Fleet[1][0][3], config.Fleet[0][0][3] = 0, 1, 1
+	config.Workload.WarmupSeconds = 4
+	for index := range config.Workload.Streams {
+		config.Workload.Streams[index].Rate /= 8
+	}
+	result := runAndCheck(t, config)
+	require.Greater(t, float64(result.OnTime), 0.99*float64(result.Offered))
+}
+
 func TestWorkersServeOnWithoutTheBalancer(t *testing.T) {
 	t.Parallel()
 	config := newPartitionedConfig(t, 1, 0)
