@@ -1,7 +1,6 @@
 package stage
 
 import (
-	"context"
 	"errors"
 	"slices"
 	"time"
@@ -15,10 +14,8 @@ import (
 // succeeded at the member before, and continues in the queue of its next stage. So the rules for an item that cannot
 // start, such as fail_late, backoffs and outages of the store, apply at first members only.
 
-// runLaterMembers takes the context and the error of the first member, and returns those of the last one that it has started.
-func (e *executor) runLaterMembers(
-	ctx context.Context, execution *worker.Execution, encoded *wire.BatchResult, startTime time.Time, replicaError error,
-) (context.Context, error) {
+// runLaterMembers takes the error of the first member, and returns that of the last one that it has started.
+func (e *executor) runLaterMembers(execution *worker.Execution, encoded *wire.BatchResult, startTime time.Time, replicaError error) error {
 	batch, now := execution.Batch, time.Now()
 	encoded.StageRunUs[0] = now.Sub(startTime).Microseconds()
 	remaining := make([]int, len(encoded.Statuses))
@@ -33,9 +30,9 @@ func (e *executor) runLaterMembers(
 		if len(remaining) == 0 || !execution.ReadyStages.Contains(batch.GetMemberStage(member)) || stage.backoff.delaysAnyStream() {
 			break
 		}
-		ctx = execution.StartMember(member, now)
+		execution.StartMember(member, now)
 		var results []Result
-		results, replicaError = e.runMember(ctx, batch, stage, e.continueItems(e.stages[batch.Stage], stage, remaining, encoded.Outputs))
+		results, replicaError = e.runMember(execution, stage, e.continueItems(e.stages[batch.Stage], stage, remaining, encoded.Outputs))
 		hasEntered := false
 		for position, item := range remaining {
 			if result := &results[position]; wasStarted(*result) && !errors.Is(result.Err, errPostponed) {
@@ -49,7 +46,7 @@ func (e *executor) runLaterMembers(
 			encoded.StageRunUs[member] = now.Sub(memberStartTime).Microseconds()
 		}
 	}
-	return ctx, replicaError
+	return replicaError
 }
 
 // canContinue reports whether item has passed the member before member. A large output goes to the object store first, so that a retry has its input.

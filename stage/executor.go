@@ -58,7 +58,8 @@ func (e *executor) ExecuteBatch(execution *worker.Execution) (*wire.BatchResult,
 		e.objects.ApplySettings(batch.Store)
 	}
 	defer e.releaseBatch()
-	ctx, first := execution.StartMember(0, startTime), e.stages[batch.Stage]
+	execution.StartMember(0, startTime)
+	first := e.stages[batch.Stage]
 	items, err := e.decodeItems(execution, first)
 	if err != nil {
 		return nil, err
@@ -71,18 +72,18 @@ func (e *executor) ExecuteBatch(execution *worker.Execution) (*wire.BatchResult,
 	if batch.CountMembers() > 1 {
 		e.decoded = append(e.decoded, items...)
 	}
-	results, replicaError := e.runMember(ctx, batch, first, items)
+	results, replicaError := e.runMember(execution, first, items)
 	for item := range results {
 		e.encodeResult(encoded, item, 0, &results[item])
 	}
 	hasStarted := func(status wire.ItemStatus) bool { return status != wire.ItemStatus_ITEM_STATUS_UNSTARTED }
 	if !slices.ContainsFunc(encoded.Statuses, hasStarted) {
-		encoded.IsDeclined = replicaError != nil || e.isDeclined(ctx, execution, wasPaused)
+		encoded.IsDeclined = replicaError != nil || e.isDeclined(execution, wasPaused)
 	}
 	if batch.CountMembers() > 1 {
-		ctx, replicaError = e.runLaterMembers(ctx, execution, encoded, startTime, replicaError)
+		replicaError = e.runLaterMembers(execution, encoded, startTime, replicaError)
 	}
-	e.encodeOutputs(ctx, batch, encoded)
+	e.encodeOutputs(execution.GetContext(), batch, encoded)
 	encoded.MemberInputs = slices.DeleteFunc(encoded.MemberInputs, func(input *wire.MemberInput) bool { return encoded.GetItemError(int(input.Item)) == nil })
 	if droppedCount := limitResultSize(encoded); droppedCount > 0 {
 		e.logger.Warn("results did not fit into one message and will be computed again; lower max_batch", "items", droppedCount, "limit_bytes", maxResultBytes)
@@ -100,12 +101,12 @@ func (e *executor) releaseBatch() {
 }
 
 // isDeclined reports whether the handler is the reason why no item of the batch has started. wasPaused means that a backoff was active.
-func (e *executor) isDeclined(ctx context.Context, execution *worker.Execution, wasPaused bool) bool {
+func (e *executor) isDeclined(execution *worker.Execution, wasPaused bool) bool {
 	batch := execution.Batch
 	if slices.ContainsFunc(e.missing, func(objects itemObjects) bool { return errors.Is(objects.err, errDownloadTimeout) }) {
 		return true
 	}
-	if ctx.Err() != nil || wasPaused || batch.HasExpiredItem(time.Since(execution.ClockOrigin)) {
+	if execution.GetContext().Err() != nil || wasPaused || batch.HasExpiredItem(time.Since(execution.ClockOrigin)) {
 		return false
 	}
 	// A delay excuses the batch only while its items have time left, or one of them could be delayed for ever.
@@ -114,8 +115,8 @@ func (e *executor) isDeclined(ctx context.Context, execution *worker.Execution, 
 }
 
 // runMember returns a result for each item, and the error after which the replica must exit or check its readiness, or nil.
-func (e *executor) runMember(ctx context.Context, batch *wire.Batch, stage *hostedStage, items []Item) ([]Result, error) {
-	results, err := e.runHandlerWithObjects(ctx, batch, stage, items)
+func (e *executor) runMember(execution *worker.Execution, stage *hostedStage, items []Item) ([]Result, error) {
+	results, err := e.runHandlerWithObjects(execution, stage, items)
 	return results, cmp.Or(stage.observeErrors(items, results), err)
 }
 

@@ -95,10 +95,11 @@ func (e *executor) noteObjects(item *Item, index int, stage *hostedStage, payloa
 	}
 }
 
-// runHandlerWithObjects is runHandler for items that may lack content or have expired.
-func (e *executor) runHandlerWithObjects(ctx context.Context, batch *wire.Batch, stage *hostedStage, items []Item) ([]Result, error) {
-	missing := e.missing
-	if len(missing) == 0 && len(batch.ExpiresAtUs) == 0 {
+// runHandlerWithObjects is runHandler for items that may lack content or have expired. The downloads
+// and the handler each have the stage's timeout.
+func (e *executor) runHandlerWithObjects(execution *worker.Execution, stage *hostedStage, items []Item) ([]Result, error) {
+	ctx, missing := execution.GetContext(), e.missing
+	if len(missing) == 0 && len(execution.Batch.ExpiresAtUs) == 0 {
 		return e.runHandler(ctx, stage, items)
 	}
 	e.loadObjects(ctx, items, missing)
@@ -121,7 +122,10 @@ func (e *executor) runHandlerWithObjects(ctx context.Context, batch *wire.Batch,
 	if len(loaded) == 0 {
 		return results, nil
 	}
-	loadedResults, err := e.runHandler(ctx, stage, loaded)
+	if len(missing) > 0 {
+		execution.FinishDownloads()
+	}
+	loadedResults, err := e.runHandler(execution.GetContext(), stage, loaded)
 	for index, result := range loadedResults {
 		results[positions[index]] = result
 	}

@@ -20,8 +20,6 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	pb "example.com/vireo/api/vireov1"
-	"example.com/vireo/internal/node/httpstage"
-	"example.com/vireo/internal/ops/config"
 	"example.com/vireo/internal/protocol/objectname"
 	"example.com/vireo/internal/protocol/wire"
 	"example.com/vireo/internal/storage/objectstore"
@@ -286,15 +284,6 @@ func TestItemThatExpiresBehindOthersDoesNotStart(t *testing.T) {
 	require.False(t, result.IsDeclined, "the handler is not the cause")
 }
 
-func TestAtMostOnceBatchIsDeclinedIfItsDownloadsTakeHalfOfTheTimeout(t *testing.T) {
-	handler := stage.PerItem(1, func(context.Context, stage.Item) stage.Result { return stage.Result{} })
-	f, message := startWithPayloadObject(t, handler, func(response http.ResponseWriter, content []byte) { sendSlowly(response, content, 4*time.Second) })
-	message.Batch.TimeoutUs = 8 * time.Second.Microseconds()
-	message.Batch.AddItem(newBatch(1, 3, "small").Batch.Accepts[0], nil, 0, 1)
-	f.send(0, message)
-	require.True(t, f.expectResult(0, 2).IsDeclined)
-}
-
 func TestBatchHandlerRunsAfterDownloadsThatTakeHalfOfTheTimeout(t *testing.T) {
 	const partCount = 10
 	handler := stage.HandlerFunc(func(_ context.Context, items []stage.Item) ([]stage.Result, error) {
@@ -314,64 +303,27 @@ func TestBatchHandlerRunsAfterDownloadsThatTakeHalfOfTheTimeout(t *testing.T) {
 	require.Equal(t, []wire.ItemStatus{succeeded, succeeded}, f.expectResult(0, 2).Statuses)
 }
 
-func TestDownloadsCountTowardTheFirstHalfOfTheTimeout(t *testing.T) {
-	const timeout = 8 * time.Second
-	handler := stage.PerItem(1, func(ctx context.Context, _ stage.Item) stage.Result {
-		deadline, _ := ctx.Deadline()
-		time.Sleep(time.Until(deadline) - timeout/2)
-		return stage.Result{}
-	})
-	f, message := startWithPayloadObject(t, handler, func(response http.ResponseWriter, content []byte) {
-		time.Sleep(200 * time.Millisecond)
-		_, _ = response.Write(content)
-	})
-	message.Batch.TimeoutUs = timeout.Microseconds()
-	message.Batch.AddItem(newBatch(1, 3, "small").Batch.Accepts[0], nil, 0, 1)
-	f.send(0, message)
-	require.Equal(t, []wire.ItemStatus{succeeded, wire.ItemStatus_ITEM_STATUS_UNSTARTED}, f.expectResult(0, 2).Statuses)
-}
-
-func TestServiceIsToldWhatDownloadsHaveLeftOfTheFirstHalfOfTheTimeout(t *testing.T) {
+func TestHandlerHasItsWholeTimeoutAfterTheDownloads(t *testing.T) {
 	const timeout, downloadTime = time.Hour, 200 * time.Millisecond
-	headers := make(chan string, 1)
-	service := httptest.NewServer(http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
-		headers <- request.Header.Get("Vireo-Start-Timeout-Ms")
-		_, _ = io.WriteString(response, `{"results": [{"output": ""}, {"output": ""}]}`)
-	}))
-	t.Cleanup(service.Close)
-	handler, err := httpstage.NewHandler(httpstage.Options{Service: config.Service{HandlerURL: service.URL}})
-	require.NoError(t, err)
-	t.Cleanup(handler.Close)
+	downloadedAt := make(chan time.Time, 1)
+	handler := stage.HandlerFunc(func(ctx context.Context, items []stage.Item) ([]stage.Result, error) {
+		deadline, _ := ctx.Deadline()
+		if remaining := deadline.Sub(<-downloadedAt); remaining < timeout {
+			t.Errorf("the handler has %v after the download, expected %v", remaining, timeout)
+		}
+		return make([]stage.Result, len(items)), nil
+	})
 	f, message := startWithPayloadObject(t, handler, func(response http.ResponseWriter, content []byte) {
 		time.Sleep(downloadTime)
+		downloadedAt <- time.Now()
 		_, _ = response.Write(content)
 	})
 	message.Batch.TimeoutUs = timeout.Microseconds()
-	message.Batch.AddItem(newBatch(1, 3, "small").Batch.Accepts[0], nil, 0, 1)
 	f.send(0, message)
-	require.Equal(t, []wire.ItemStatus{succeeded, succeeded}, f.expectResult(0, 2).Statuses)
-	startTimeout, err := time.ParseDuration(<-headers + "ms")
-	require.NoError(t, err)
-	require.Positive(t, startTimeout)
-	require.LessOrEqual(t, startTimeout, timeout/2-downloadTime)
-}
-
-func TestShorterContextLimitsTheStartsOfAnAtMostOnceBatch(t *testing.T) {
-	perItem := stage.PerItem(1, func(ctx context.Context, _ stage.Item) stage.Result {
-		deadline, _ := ctx.Deadline()
-		time.Sleep(time.Until(deadline) - 2*time.Second)
-		return stage.Result{}
-	})
-	handler := stage.HandlerFunc(func(ctx context.Context, items []stage.Item) ([]stage.Result, error) {
-		ctx, cancel := context.WithTimeout(ctx, 6*time.Second)
-		defer cancel()
-		return perItem.HandleBatch(ctx, items)
-	})
-	f, message := startWithPayloadObject(t, handler, func(response http.ResponseWriter, content []byte) { _, _ = response.Write(content) })
-	message.Batch.TimeoutUs = time.Minute.Microseconds()
-	message.Batch.AddItem(newBatch(1, 3, "small").Batch.Accepts[0], nil, 0, 1)
-	f.send(0, message)
-	require.Equal(t, []wire.ItemStatus{succeeded, wire.ItemStatus_ITEM_STATUS_UNSTARTED}, f.expectResult(0, 2).Statuses)
+	report := f.receive(0)
+	require.Equal(t, message.Batch.Id, report.DownloadedBatch)
+	require.GreaterOrEqual(t, report.DownloadUs, downloadTime.Microseconds())
+	require.Equal(t, []wire.ItemStatus{succeeded}, f.expectResult(0, 2).Statuses)
 }
 
 // createStore returns the URL of a directory that a leader has prepared.

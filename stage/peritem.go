@@ -41,9 +41,6 @@ func PerItem(concurrency int, handleItem func(ctx context.Context, item Item) Re
 		results := slices.Repeat([]Result{{Err: ErrNotStarted}}, len(items))
 		finished := make(chan indexedResult, len(items))
 		startedCount, mayStart := 0, true
-		if startDeadline, isLimited := worker.GetStartDeadline(ctx); isLimited && (!hasDeadline || startDeadline.Before(lastStartTime)) {
-			lastStartTime, mayStart = startDeadline, time.Now().Before(startDeadline)
-		}
 		for finishedCount := 0; ; {
 			for ; mayStart && startedCount < min(len(items), finishedCount+min(max(concurrency, 1), len(items))); startedCount++ {
 				index := startedCount

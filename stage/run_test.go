@@ -140,7 +140,7 @@ func (f *fixture) readClock() time.Duration {
 func (f *fixture) expectResult(member int, id uint64) *wire.BatchResult {
 	f.Helper()
 	message := f.receive(member)
-	for message.StoringBatch != 0 {
+	for message.StoringBatch != 0 || message.DownloadedBatch != 0 {
 		message = f.receive(member)
 	}
 	if message.Result.GetId() != id {

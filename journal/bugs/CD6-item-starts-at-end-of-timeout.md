@@ -11,3 +11,11 @@
 - **Open:** A lone item gets whatever its own download leaves (`storage/lone_item_starts_after_slow_download.py`). The other effect modes halve the time after the downloads, and retry such an item.
   Declining a lone item and keeping its content was rejected untried: in a pool of three it can be declined three times before it returns, which uses attempts after its deadline.
 - **Tests:** `TestAtMostOnceBatchIsDeclinedIfItsDownloadsTakeHalfOfTheTimeout`, `TestDownloadsCountTowardTheFirstHalfOfTheTimeout`.
+
+## Fixed: the handler's timeout begins after the downloads
+
+Downloads keep their limit of one timeout, which prevents TC1 and TC5. The worker then begins the timeout again, and reports the download's time once. The dispatcher adds that to the
+batch's timeout, so it keeps its whole grace, which the repeated short extensions of e3492e9 did not (TC2). The start deadline and its header were deleted.
+
+- **Cost:** A batch can hold its slot for two timeouts.
+- **Tests:** `TestHandlerHasItsWholeTimeoutAfterTheDownloads`, in `stage` and in `dispatch`. They replace the scripts, which passed, and the tests of the start deadline.

@@ -310,29 +310,6 @@ def test_timeout_includes_the_transfer_of_the_request() -> None:
     assert asyncio.run(post())["results"][0]["error"]["not_started"]
 
 
-@pytest.mark.parametrize(
-    ("is_per_item", "start_timeout_ms", "expected_count"),
-    [(True, -1, 0), (True, 2000, 1), (False, -1, 2)],
-)
-def test_per_item_obeys_the_start_timeout(
-    is_per_item: bool, start_timeout_ms: int, expected_count: int
-) -> None:
-    def handle_item(_: stage.Item) -> bytes:
-        time.sleep(max(start_timeout_ms, 0) / 1000)
-        return b""
-
-    async def post(handler: stage.Handler) -> Any:
-        server = TestServer(stage.create_app(handler, token="t"))
-        headers = {"Vireo-Handler-Token": "t", "Vireo-Start-Timeout-Ms": str(start_timeout_ms)}
-        async with TestClient(server, headers=headers) as client:
-            return await (await client.post("/", json={"items": [{"payload": ""}] * 2})).json()
-
-    handler = stage.per_item(handle_item) if is_per_item else lambda _: [b""] * 2
-    response = asyncio.run(post(handler))
-    assert response["results"][:expected_count] == [{"output": ""}] * expected_count
-    assert all(result["error"]["not_started"] for result in response["results"][expected_count:])
-
-
 def test_answer_leaves_time_to_send_large_outputs(monkeypatch: pytest.MonkeyPatch) -> None:
     monkeypatch.setattr(stage, "_exit_on_timeout", lambda: None)
     monkeypatch.setattr(stage, "RESPONSE_BYTES_PER_S", 1)

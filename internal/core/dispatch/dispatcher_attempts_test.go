@@ -34,6 +34,21 @@ func TestBatchOutlastsItsTimeoutWhileItsOutputsAreStored(t *testing.T) {
 	require.Equal(t, pb.CodeEffectUnknown, d.findCompletion().GetFailure().GetCode(), "the reports have stopped")
 }
 
+func TestHandlerHasItsWholeTimeoutAfterTheDownloads(t *testing.T) {
+	chain := newTestChain(pb.EffectMode_EFFECT_MODE_AT_MOST_ONCE)
+	chain.Stages[0].TimeoutUs = 10 * time.Second.Microseconds()
+	d := startIdleDispatcher(t, chain, &wire.WorkerHello{Stage: "a"})
+	d.receive(d.now, 0, []*wire.Item{{Route: []uint32{0}}})
+	d.runFor(10 * time.Millisecond)
+	d.grantIntents()
+	d.runWithProbes(9 * time.Second)
+	d.HandleWorkerMessage(d.now, testWorkerLink, &wire.FromWorker{DownloadedBatch: d.batches[0].Id, DownloadUs: 9e6})
+	d.runWithProbes(11 * time.Second)
+	require.Nil(t, d.findCompletion())
+	d.runWithProbes(2 * time.Second)
+	require.Equal(t, pb.CodeEffectUnknown, d.findCompletion().GetFailure().GetCode())
+}
+
 func TestOnlyTheFirstLossOfAServiceUsesNoAttempt(t *testing.T) {
 	for isServiceLost, expectedRunCount := range map[bool]int{false: 1, true: 2} {
 		chain := newTestChain(pb.EffectMode_EFFECT_MODE_NONE)

@@ -59,13 +59,15 @@ func (d *Dispatcher) handleProgress(now time.Duration, worker *workerLink, messa
 			session.scheduled.MarkResponsive()
 		}
 	}
-	switch reported := worker.findBatch(max(message.StartedBatch, message.StoringBatch, message.TimedOutBatch)); {
+	switch reported := worker.findBatch(max(message.StartedBatch, message.StoringBatch, message.DownloadedBatch, message.TimedOutBatch)); {
 	case reported == nil:
 	case message.StartedBatch != 0:
 		reported.scheduled.MarkStarted()
 		if reported.scheduled.IsExclusive() {
 			reported.session.stage.scheduler.RestartTimeout(now, reported.scheduled)
 		}
+	case message.DownloadedBatch != 0:
+		reported.session.stage.scheduler.ExcludeDownload(now, reported.scheduled, wire.FromMicroseconds(message.DownloadUs))
 	case message.StoringBatch != 0:
 		reported.session.stage.scheduler.ExtendTimeout(now, reported.scheduled)
 	default:

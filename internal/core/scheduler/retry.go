@@ -69,6 +69,12 @@ func (s *Stage) ExtendTimeout(now time.Duration, batch *Batch) {
 	s.updateWorker(now, batch.Worker)
 }
 
+// ExcludeDownload reports that a member of batch has spent downloadTime before its handler began, which has its whole timeout.
+func (s *Stage) ExcludeDownload(now time.Duration, batch *Batch, downloadTime time.Duration) {
+	batch.timeout += min(max(downloadTime, 0), batch.timeout)
+	s.updateWorker(now, batch.Worker)
+}
+
 // abandonBatches handles the batches of a worker that closed its connection or
 // exceeded the batch timeout.
 func (s *Stage) abandonBatches(now time.Duration, worker *Worker) {

@@ -11,7 +11,6 @@ import (
 	"strings"
 	"time"
 
-	"example.com/vireo/internal/node/worker"
 	"example.com/vireo/stage"
 )
 
@@ -72,9 +71,6 @@ const maxResponseTime = 250 * time.Millisecond
 // timeoutHeader repeats timeout_ms as of the end of encoding, which takes long for large items.
 const timeoutHeader = "Vireo-Timeout-Ms"
 
-// startTimeoutHeader has the time until worker.GetStartDeadline, which may be negative.
-const startTimeoutHeader = "Vireo-Start-Timeout-Ms"
-
 // workerIDHeader lets a service tell the concurrent calls of one worker from those of its successor.
 const workerIDHeader = "Vireo-Worker-Id"
 
@@ -114,9 +110,6 @@ func (p *batchProtocol) encodeCalls(ctx context.Context, items []stage.Item, res
 	header := http.Header{"Content-Type": {string(p.encoding)}}
 	if request.TimeoutMs != 0 {
 		header.Set(timeoutHeader, strconv.FormatFloat(getTimeoutMs(ctx), 'f', -1, 64))
-	}
-	if startDeadline, isLimited := worker.GetStartDeadline(ctx); isLimited {
-		header.Set(startTimeoutHeader, strconv.FormatInt(time.Until(startDeadline).Milliseconds(), 10))
 	}
 	return []call{{header: header, body: body, results: listPointers(results)}}, nil
 }

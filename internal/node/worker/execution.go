@@ -25,7 +25,7 @@ type Execution struct {
 	// queued and watchdog are zero outside a session.
 	queued   queuedBatch
 	watchdog *watchdog
-	// call is the result of the last StartMember, or nil.
+	// call is that of the last StartMember, or nil.
 	call *callContext
 	// finish is that of FinishInBackground, or nil.
 	finish func(context.Context)
@@ -36,16 +36,26 @@ func NewExecution(ctx context.Context, batch *wire.Batch, clockOrigin, arrivalTi
 	return &Execution{Batch: batch, ClockOrigin: clockOrigin, ArrivalTime: arrivalTime, ReadyStages: ^route.Set(0), ctx: ctx}
 }
 
-// StartMember begins the timeout of the batch's member with that index, and returns the context for its handler.
-// That ends at the timeout, at the next StartMember, and when the executor returns.
-func (e *Execution) StartMember(member int, now time.Time) context.Context {
+// StartMember begins the timeout of the batch's member with that index.
+func (e *Execution) StartMember(member int, now time.Time) {
 	e.endCall()
 	e.call = &callContext{execution: e, member: member, startedAt: now, deadline: now.Add(e.Batch.GetMemberTimeout(member))}
 	if e.watchdog != nil {
 		e.watchdog.watch(e.call)
 	}
-	return e.call
 }
+
+// FinishDownloads begins the timeout of the running member again, here and at the dispatcher, so that its handler has all of it.
+func (e *Execution) FinishDownloads() {
+	now := time.Now()
+	if e.watchdog != nil {
+		_ = e.queued.GetLink().Send(&wire.FromWorker{DownloadedBatch: e.Batch.Id, DownloadUs: now.Sub(e.call.startedAt).Microseconds()})
+	}
+	e.StartMember(e.call.member, now)
+}
+
+// GetContext returns a context that ends at the running timeout, when the next one begins, and when the executor returns.
+func (e *Execution) GetContext() context.Context { return e.call }
 
 func (e *Execution) endCall() {
 	if e.call != nil {
@@ -81,7 +91,7 @@ type callContext struct {
 
 type callKey struct{}
 
-// findCall returns nil unless ctx derives from the result of StartMember.
+// findCall returns nil unless ctx derives from the result of GetContext.
 func findCall(ctx context.Context) *callContext {
 	call, _ := ctx.Value(callKey{}).(*callContext)
 	return call
@@ -156,16 +166,6 @@ func GetTimeout(ctx context.Context) time.Duration { return findCall(ctx).getTim
 func IsAtMostOnce(ctx context.Context) bool {
 	call := findCall(ctx)
 	return call != nil && call.execution.Batch.Store.GetIsAtMostOnce()
-}
-
-// GetStartDeadline returns the middle of the timeout, downloads included, if the batch of ctx is at_most_once and has several items.
-// An item that starts later risks effect_unknown, and a smaller batch would leave it more time.
-func GetStartDeadline(ctx context.Context) (_ time.Time, isLimited bool) {
-	call := findCall(ctx)
-	if !IsAtMostOnce(ctx) || len(call.execution.Batch.Accepts) == 1 {
-		return time.Time{}, false
-	}
-	return call.startedAt.Add(call.getTimeout() / 2), true
 }
 
 // RunTransfer calls transfer with a context that outlasts ctx, and keeps the worker and its dispatcher waiting for the batch

@@ -32,7 +32,7 @@ type download struct {
 	err     error
 }
 
-// takeContent ends the suspension with ctx if it has the content, since each member of a group reads the payload.
+// takeContent ends the suspension with ctx if it has the content, since the items of a batch may read several of its objects.
 func (s *suspension) takeContent(ctx context.Context, name string) ([]byte, error) {
 	s.idleTimer.Reset(readCheckPeriod)
 	prefetched := s.prefetched.Load()

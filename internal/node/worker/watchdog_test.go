@@ -23,10 +23,12 @@ func newWatchedExecution(t *testing.T) (*Execution, chan int) {
 func TestEachMemberHasItsOwnTimeout(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		execution, expired := newWatchedExecution(t)
-		first := execution.StartMember(0, time.Now())
+		execution.StartMember(0, time.Now())
+		first := execution.GetContext()
 		time.Sleep(10 * time.Millisecond)
 		startTime := time.Now()
-		second := execution.StartMember(1, startTime)
+		execution.StartMember(1, startTime)
+		second := execution.GetContext()
 		require.ErrorIs(t, first.Err(), context.Canceled)
 		require.NoError(t, second.Err())
 		derived, cancel := context.WithCancel(second)

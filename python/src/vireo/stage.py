@@ -292,8 +292,6 @@ class _Caller(msgspec.Struct, frozen=True, eq=False):
     connection: asyncio.BaseTransport | None
     timeout_at: float
     """The batch's timeout on the clock of time.monotonic, or infinity."""
-    start_deadline: float
-    """The time on that clock from which `per_item` starts no item, or infinity."""
 
     def is_connected(self) -> bool:
         return self.connection is not None and not self.connection.is_closing()
@@ -332,8 +330,6 @@ class _BatchRunner:
         is_awaited = caller.is_connected() and time.monotonic() < caller.timeout_at
         if self.find_refusal(caller.worker_id) or not is_awaited or not items:
             return [_NOT_STARTED] * len(items)
-        if isinstance(handler, _ItemHandler) and time.monotonic() >= caller.start_deadline:
-            return [_NOT_STARTED] * len(items)
         self._running[caller] = asyncio.create_task(self._supervise_batch(handler, items, caller))
         # A server may cancel a call whose connection has closed, which stops no thread.
         return await asyncio.shield(self._running[caller])
@@ -350,8 +346,6 @@ class _BatchRunner:
             return caller.timeout_at - time.monotonic() - min(response_s, timeout_s / 4)
 
         def may_start() -> bool:
-            if time.monotonic() >= caller.start_deadline:
-                return False
             # The first quarter needs no count, which takes time for each item.
             is_early = caller.timeout_at - time.monotonic() >= timeout_s * 3 / 4
             return caller.is_connected() and (is_early or get_remaining_s() >= timeout_s / 2)
@@ -437,9 +431,8 @@ def create_app(
             raise web.HTTPBadRequest(text=str(error)) from None
         timeout_ms = float(request.headers.get("Vireo-Timeout-Ms", batch.timeout_ms or math.inf))
         worker_id = request.headers.get(_WORKER_ID_HEADER)
-        start_timeout_s = float(request.headers.get("Vireo-Start-Timeout-Ms", math.inf)) / 1000
         timeout_at = arrived_at + timeout_ms / 1000
-        caller = _Caller(worker_id, request.transport, timeout_at, arrived_at + start_timeout_s)
+        caller = _Caller(worker_id, request.transport, timeout_at)
         results = await runner.run_batch(find_handler(request), batch.items, caller)
         response = {"results": [_encode_result(result) for result in results]}
         body = encode_response(response, enc_hook=_convert_subclass)
