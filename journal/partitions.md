@@ -47,7 +47,8 @@ A worker connects to its new partition before it leaves the old one. With the op
 | 0.15, `--delays shared` | 1, 3 | 99.9% | 75.7% | 78.5% | 75.5% |
 
 The last two rows are a miss, and their 99th percentile got worse with short turns: from 2 to 4 s, and from 1.4 to 16 s. Each partition counts the whole worker, so it admits
-too much and forms batches that are too small. Counting a shared slot by the partition's share is the next step.
+too much and forms batches that are too small. I tried counting a shared slot in admission by the partition's share of the keys. At load 0.6 with 2 workers, 99.4% of the
+accepted requests were then on time instead of 92%, but only 55% of all instead of 80%, and in the last row 61% instead of 76%. It was not kept: the dispatcher's batch sizes have to know of the sharing too.
 
 ## Dispatchers and the chart
 
