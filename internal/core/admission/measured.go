@@ -65,3 +65,9 @@ func (q accountQueue) sumMeasured() (work float64) {
 	}
 	return work
 }
+
+// GetBacklog returns the worker seconds of the admitted work that has yet to start at stage.
+func (c *Controller) GetBacklog(stage int) float64 {
+	classes := c.queues[stage].accounts[quota.TierSurplus]
+	return classes[len(classes)-1].backlog
+}

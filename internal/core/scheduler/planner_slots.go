@@ -15,8 +15,12 @@ import (
 const (
 	// minSpareShare of the fleet counts as spare even when it is saturated, so that a stage without traffic keeps some capacity.
 	minSpareShare = 0.02
-	// Every stage counts as having minPriorShare of the highest reserved rate.
-	minPriorShare = 0.05
+	// Without a backlog, evenSpareShare of the spare slots is divided evenly, and the rest as the reservations would use it.
+	evenSpareShare = 0.2
+	// Backlogs that take the whole fleet priorTime get half of the spare slots. They are smoothed over backlogTimeConstant.
+	priorTime, backlogTimeConstant = 20 * time.Millisecond, 100 * time.Millisecond
+	// Within its reservations, a stage gets reservedHeadroom times its present work even from a saturated fleet.
+	reservedHeadroom = 1.25
 	// divisionRounds lets the shares converge where the workers' sets of stages overlap.
 	divisionRounds = 16
 )
@@ -34,6 +38,8 @@ type slotShare struct {
 	linkedCount            int
 	// The rates are per second. meanRate is servedRate over a longer time.
 	reservedRate, servedRate, refusedRate, meanRate float64
+	// admittedWork is from SetAdmittedWork, and meanBacklog is that smoothed.
+	admittedWork, meanBacklog float64
 	// workSum and requestSum decay alike, and only with traffic.
 	workSum, requestSum float64
 	// The counters as they were at the last Update.
@@ -47,12 +53,20 @@ func (s *plannedStage) measureTraffic(elapsed time.Duration) {
 	s.servedRate = smooth(s.servedRate, servedRate, elapsed, priceFallTimeConstant)
 	s.meanRate = smooth(s.meanRate, servedRate, elapsed, trafficTimeConstant)
 	s.refusedRate = smooth(s.refusedRate, (s.refusedCount-s.sampledRefusals)/elapsed.Seconds(), elapsed, demandTimeConstant)
+	s.meanBacklog = smooth(s.meanBacklog, s.admittedWork, elapsed, backlogTimeConstant)
 	if requestCount := s.totals.Requests - s.sampledRequests; requestCount > 0 {
 		kept := smooth(1, 0, elapsed, priceFallTimeConstant)
 		s.workSum = kept*s.workSum + (s.totals.sumWork() - s.sampledWork).Seconds()
 		s.requestSum = kept*s.requestSum + float64(requestCount)
 	}
 	s.sampledWork, s.sampledRequests, s.sampledItems, s.sampledRefusals = s.totals.sumWork(), s.totals.Requests, s.totals.Items, s.refusedCount
+}
+
+// SetAdmittedWork takes, for each stage, the worker seconds of admitted work that has yet to start there, wherever it is.
+func (p *Planner) SetAdmittedWork(getWork func(stage int) float64) {
+	for index, stage := range p.stages {
+		stage.admittedWork = getWork(index)
+	}
 }
 
 // estimateRequestWork returns seconds.
@@ -148,23 +162,23 @@ func (p *Planner) divideSlots() {
 	}
 }
 
-// computeWeights gives each stage its present work, with the refused part of its reservations, and
-// divides the rest of slotCount as the reservations would use it.
+// computeWeights gives each stage its present work, and room to grow within its reservations. The rest of slotCount goes where
+// admitted work waits. A backlog gets no more than that, or one route's flood would take the capacity of the others.
 func (p *Planner) computeWeights(slotCount float64) []float64 {
-	weights, priors := make([]float64, len(p.stages)), make([]float64, len(p.stages))
-	highestRate, spareCount, priorSum := 1.0, slotCount, 0.0
-	for _, stage := range p.stages {
-		highestRate = max(highestRate, stage.reservedRate)
-	}
+	weights, spareCount := make([]float64, len(p.stages)), slotCount
+	reservedSum, backlogSum := minSlope, 0.0
 	for index, stage := range p.stages {
-		rate := max(stage.servedRate, min(stage.servedRate+stage.refusedRate, stage.reservedRate))
+		rate := max(stage.servedRate, min(reservedHeadroom*stage.servedRate+stage.refusedRate, stage.reservedRate))
 		weights[index] = rate * stage.estimateRequestWork()
-		priors[index] = max(stage.reservedRate, minPriorShare*highestRate) * stage.estimateRequestWork()
 		spareCount -= weights[index]
-		priorSum += priors[index]
+		reservedSum += (stage.reservedRate + stage.meanRate) * stage.estimateRequestWork()
+		backlogSum += stage.meanBacklog
 	}
-	for index := range weights {
-		weights[index] += max(spareCount, minSpareShare*slotCount) * priors[index] / priorSum
+	priorWork := priorTime.Seconds() * max(slotCount, 1)
+	for index, stage := range p.stages {
+		reservedShare := (stage.reservedRate + stage.meanRate) * stage.estimateRequestWork() / reservedSum
+		priorShare := evenSpareShare/float64(len(p.stages)) + (1-evenSpareShare)*reservedShare
+		weights[index] += max(spareCount, minSpareShare*slotCount) * (priorShare*priorWork + stage.meanBacklog) / (priorWork + backlogSum)
 	}
 	return weights
 }
