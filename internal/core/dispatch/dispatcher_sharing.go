@@ -17,6 +17,8 @@ import (
 const (
 	// shareInterval spaces a shard's comparisons, unless another stage is starved.
 	shareInterval = 10 * time.Millisecond
+	// A slot moves only if it is expected to be free within leadRoundTrips to a worker, which is before its next batch is prefetched.
+	leadRoundTrips = 2
 	// A move shows in the loads after settleRoundTrips to a worker and minSettleTime.
 	settleRoundTrips, minSettleTime = 3, time.Millisecond
 	// A stage gets slots from a pressure of minPressure on, if that exceeds the other stage's by pressureMargin.
@@ -86,6 +88,9 @@ func (d *Dispatcher) sumDemand(now time.Duration, pool *workerPool) *stageDemand
 // shareSlots exchanges loads with the stages that share slots with stage, and gives them those that they need more.
 func (d *Dispatcher) shareSlots(now time.Duration, stage *hostedStage) (wakeAt time.Duration) {
 	pool := stage.pool
+	if pool.sharingStages == 0 || stage.isRetired {
+		return Never
+	}
 	if stage.scheduler.LacksWorker() && pool.assignedCount == 0 {
 		return d.requestSlot(now, stage)
 	}
@@ -156,6 +161,9 @@ func (d *Dispatcher) giveSlots(now time.Duration, stage *hostedStage, source, ta
 		spare := d.findSharedWorker(now, stage, target, isDue)
 		if spare == nil {
 			source.slots -= moved
+			if isDue && moved == 0 {
+				stage.shareAt = now // so that it gets the next slot to finish
+			}
 			return
 		}
 		slot := getSession(spare).slot
@@ -187,6 +195,10 @@ func (d *Dispatcher) findSharedWorker(now time.Duration, stage *hostedStage, tar
 	}
 	limitedVersion, keepsCanary := d.findLimitedVersion(target.pool), d.countMissingCanarySlots(stage.pool, float64(stage.pool.assignedCount)) >= 0
 	return stage.scheduler.FindSpareWorker(func(worker *scheduler.Worker) bool {
+		// A slot that left during a long batch would look like a loss to its scheduler, and the need may have passed by its end.
+		if !worker.IsFreeBy(now + leadRoundTrips*stage.workerRoundTrip) {
+			return false
+		}
 		version := worker.Machine.Versions[target.pool.index]
 		if !getSession(worker).slot.canRun(target.pool) || !getSession(worker).isMovable(now) || worker.IsCanary() && keepsCanary && !target.isStarved {
 			return false

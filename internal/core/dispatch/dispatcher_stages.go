@@ -244,8 +244,9 @@ func (d *Dispatcher) runStage(now time.Duration, stage *hostedStage) (wakeAt tim
 	if stage.items.Len() == 0 {
 		stage.spareVisits = nil
 	}
+	wakeAt = d.shareSlots(now, stage)
 	decisions := stage.scheduler.Schedule(now)
-	wakeAt = decisions.WakeAt
+	wakeAt = min(wakeAt, decisions.WakeAt)
 	for _, scheduled := range decisions.Batches {
 		if !d.startBatch(now, stage, scheduled) {
 			wakeAt = now
@@ -288,9 +289,6 @@ func (d *Dispatcher) runStage(now time.Duration, stage *hostedStage) (wakeAt tim
 		stage.cutOffAt = Never
 	}
 	wakeAt = min(wakeAt, d.handOverQueue(now, stage))
-	if stage.pool.sharingStages != 0 {
-		wakeAt = min(wakeAt, d.shareSlots(now, stage))
-	}
 	return min(wakeAt, d.claimWorkers(now, stage), d.pingWorkers(now, stage))
 }
 

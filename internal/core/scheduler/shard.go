@@ -134,3 +134,8 @@ func (w *Worker) restoreHealth() {
 	}
 	w.failures.streak, w.failures.hasFailed = w.FailedBatches, w.FailedBatches > 0
 }
+
+// IsFreeBy reports whether the worker is expected to have no batch at the time at.
+func (w *Worker) IsFreeBy(at time.Duration) bool {
+	return len(w.batches) == 0 || w.lastBatch().expectedAt <= at && w.batches[0].escalation == escalationNone
+}
