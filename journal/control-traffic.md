@@ -29,6 +29,7 @@ One run each; the time is that of the first status from which every cell counted
 | defects count for 3 s, and no role moves meanwhile | 3,300 | 13.0 s, and 15.5 s after one dip | 2 | 0.45 s with 3 moves, and under 0.1 s |
 | the same, on a busier machine | 3,300 | 38.7 s | 25 | 5.8 s with 7 moves, and under 0.1 s |
 | also no defect across a stall of the leader; other work took a third of the cores | 3,300 | 39.9 s | 11 | 1.2 s with 4 moves, and under 0.1 s |
+| the same, with no other work on those cores | 3,300 | 9.1 s | 0 | under 0.1 s twice, no move |
 
 **Wrong guess:** that starved hosts look faulty at the same time. They fall silent in turn, so a count of the present defects stayed below a third. The second run also
 showed a cost of the reserve: a leader whose dedicated hosts were silent heard only its own log nodes, which hear no lower cell, and took itself for the coordinator.
@@ -61,6 +62,15 @@ with 8 cells and 18 dispatchers too, was 15,900 and 37,400.
 
 **The cost:** with 720 replicas, 4 cells and 18 dispatchers, the worst stream had 99.30, 99.73, 99.08 and 99.35% on time (seeds 81 to 84), against 99.54, 99.61, 99.23 and 99.52% with pings, probes and cost models
 at their former rates. The simulator charged nothing for a message there.
+
+An idle cluster of 10 cells in three partitions, with 30 dispatchers and 1,000 replicas, has 4.8 times the platform CPU and 6.1 times the connections (2,457) of one with 2, 6 and 200.
+At half of `reference` on 16 cores, with machines that host all stages, 8 cells and 18 dispatchers took 289 µs per request against 98 for one cell and 4 dispatchers (one run). That is 2.9 times, where the
+goal is 1.5. The links between leaders and hosts carried 1.46 messages per request instead of 0.17, and those between hosts 0.53 instead of 0.04: both stages at which batches start
+have many shards, and every leader uses all of them.
+
+**Not kept:** a bias of 1.5 ms against the shards after the third, with pings every 100 ms for those. In the simulator (660 replicas on machines, 4 cells, 18 dispatchers, shared delays) the worst stream
+fell from 99.58, 98.40 and 99.56% to 99.32, 97.36 and 99.04%. Its one real run collapsed, so its gain in CPU is unknown. In that run a stage went from nine shards to one within a tick, as traffic started
+on a saturated machine, and 2 requests had no answer 80 s later; their cause was not found. A stage now shrinks only after 5 s with too few workers.
 
 ## Steering
 

@@ -6,6 +6,7 @@ import (
 	"maps"
 	"slices"
 	"strings"
+	"time"
 
 	pb "example.com/vireo/api/vireov1"
 	"example.com/vireo/internal/core/placement"
@@ -13,16 +14,25 @@ import (
 	"example.com/vireo/internal/protocol/wire"
 )
 
+// A stage gives up shards once it has had too few workers for shrinkDelay. Its count of them also
+// drops while they answer late, and its part of shared slots does when traffic starts.
+const shrinkDelay = 5 * time.Second
+
 // coordinator gives the hosts their roles. It is not on any request's path. The hosts report
 // their roles, so it needs no state of its predecessor, and two coordinators cost only efficiency.
 type coordinator struct {
 	minShardWorkers int
 	// hosts has the roles that each host is to have. It is empty while another leader coordinates.
 	hosts map[*host]*placement.Host
+	// justifiedAt is, by stage, when it last had enough workers for its shards, or this leader began to coordinate.
+	justifiedAt map[int]time.Duration
 }
 
 // assignRoles returns an event for each stage that an active shard has left.
-func (c *coordinator) assignRoles(table *route.Table, hosts []*host, listStages func([]*placement.Host) []placement.Stage) (events []Event) {
+func (c *coordinator) assignRoles(now time.Duration, table *route.Table, hosts []*host, listStages func([]*placement.Host) []placement.Stage) (events []Event) {
+	if len(c.hosts) == 0 {
+		c.justifiedAt = map[int]time.Duration{}
+	}
 	candidates := c.updateHosts(hosts)
 	previousShards := c.listActiveShards(table)
 	for h, state := range c.hosts {
@@ -32,7 +42,7 @@ func (c *coordinator) assignRoles(table *route.Table, hosts []*host, listStages 
 			clear(state.Roles)
 		}
 	}
-	placement.AssignStages(candidates, listStages(candidates), c.minShardWorkers)
+	placement.AssignStages(candidates, c.delayShrinking(now, candidates, listStages(candidates)), c.minShardWorkers)
 	for index, shards := range c.listActiveShards(table) {
 		var names []string
 		for _, h := range shards {
@@ -46,6 +56,17 @@ func (c *coordinator) assignRoles(table *route.Table, hosts []*host, listStages 
 		}
 	}
 	return events
+}
+
+// delayShrinking sets KeepsShards of stages, and returns them.
+func (c *coordinator) delayShrinking(now time.Duration, hosts []*placement.Host, stages []placement.Stage) []placement.Stage {
+	for position, stage := range stages {
+		if _, isKnown := c.justifiedAt[stage.Index]; !isKnown || !stage.HasTooManyShards(hosts, c.minShardWorkers) {
+			c.justifiedAt[stage.Index] = now
+		}
+		stages[position].KeepsShards = now < c.justifiedAt[stage.Index]+shrinkDelay
+	}
+	return stages
 }
 
 func (c *coordinator) explainMove(source *host) string {

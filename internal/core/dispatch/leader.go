@@ -274,7 +274,7 @@ func (l *Leader) tick(now time.Duration) {
 		encodedPlan, _ = plan.MarshalBinary() // without one, the stages keep the last
 	}
 	if isCoordinator && l.knowsShards(now) && (!hasCommonDefect || l.hasUnplacedStage()) {
-		l.pending.Events = append(l.pending.Events, l.coordinator.assignRoles(l.table, l.hosts, l.listPlacedStages)...)
+		l.pending.Events = append(l.pending.Events, l.coordinator.assignRoles(now, l.table, l.hosts, l.listPlacedStages)...)
 	} else {
 		clear(l.coordinator.hosts)
 	}

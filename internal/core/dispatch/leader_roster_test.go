@@ -134,3 +134,14 @@ func TestLogNodesLeaveTheReserveWhileACellIsMissing(t *testing.T) {
 		require.Equal(t, cellCount == 2, x.probes[len(x.probes)-1].HasDedicatedHosts)
 	}
 }
+
+func TestStageLosesAShardOnlyAfterALastingLackOfWorkers(t *testing.T) {
+	l := startLeader("x", "y", "z")
+	for _, h := range l.scripted {
+		h.status.Stages[0].LinkedWorkers = 4
+	}
+	l.runFor(shrinkDelay - time.Second)
+	require.Equal(t, []string{"xz", "y"}, l.listActiveShards())
+	l.runFor(2 * time.Second)
+	require.Len(t, l.listActiveShards()[0], 1)
+}

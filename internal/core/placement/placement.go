@@ -196,12 +196,13 @@ func planActiveCounts(hosts []*Host, stages []Stage, minShardWorkers int) []int 
 	for range spareCount {
 		bestStage, bestKey := -1, []int(nil)
 		for stage, count := range counts {
-			workerCount, presentCount := int(float64(CountWorkers(hosts, stage))*stages[stage].SlotFraction), 0
+			workerCount, presentCount := stages[stage].countUsedWorkers(hosts, stage), 0
 			if countRole(hosts, stage, active) > count {
 				presentCount = 1
 			}
 			key := []int{-count, presentCount, workerCount}
-			if workerCount*(1+presentCount) >= (count+1)*minShardWorkers && slices.Compare(key, bestKey) > 0 {
+			hasWorkers := workerCount*(1+presentCount) >= (count+1)*minShardWorkers || presentCount == 1 && stages[stage].KeepsShards
+			if hasWorkers && slices.Compare(key, bestKey) > 0 {
 				bestStage, bestKey = stage, key
 			}
 		}

@@ -7,6 +7,18 @@ type Stage struct {
 	Followers []int
 	// SlotFraction is the part of its linked workers that it and its followers use. It is below 1 if other stages share those.
 	SlotFraction float64
+	// KeepsShards means that it loses no active shard for having too few workers.
+	KeepsShards bool
+}
+
+func (s Stage) countUsedWorkers(hosts []*Host, index int) int {
+	return int(float64(CountWorkers(hosts, index)) * s.SlotFraction)
+}
+
+// HasTooManyShards reports whether the active shards of s have under half of minShardWorkers each.
+func (s Stage) HasTooManyShards(hosts []*Host, minShardWorkers int) bool {
+	count := countRole(hosts, s.Index, active)
+	return count > 1 && 2*s.countUsedWorkers(hosts, s.Index) < count*minShardWorkers
 }
 
 // AssignStages updates the Roles of hosts for stages, which are in chain order. Every other stage loses its shards. The
