@@ -69,7 +69,7 @@ func (o *planOptions) run(ctx context.Context, output, progress io.Writer) error
 	}
 	o.search.Policies = append([]string{o.policy}, slices.DeleteFunc(o.baselines, func(name string) bool { return name == o.policy })...)
 	o.search.CellCount, o.search.MeasuresCurves = o.cellCount, o.files.htmlPath != ""
-	o.search.Layout = o.getLayout()
+	o.search.Layout, o.search.Fuse = o.getLayout(w), o.groups
 	logger := log.New(progress, "", 0)
 	o.search.OnProgress = func(line string) { logger.Print(line) }
 	if len(o.search.Policies) > 1 {

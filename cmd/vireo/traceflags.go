@@ -31,7 +31,7 @@ func addTraceFlags(command *cobra.Command) *traceFlags {
 	f := &traceFlags{flags: pflag.NewFlagSet("trace", pflag.ContinueOnError)}
 	command.Flags().StringVar(&f.path, "trace", "", "CSV or JSON Lines `file` with one request per line: time and, optionally, stream, size_bytes, type and deadline_ms")
 	f.flags.StringVar(&f.profilePath, "profile", "", "with --trace: `file` with the stages' cost curves, as written by vireo profile")
-	f.flags.StringVar(&f.configPath, "config", "", "with --trace: cluster `file` whose routes, deadlines and limits replace the profile's")
+	f.flags.StringVar(&f.configPath, "config", "", "with --trace: cluster `file` whose routes, groups, deadlines and limits replace the profile's")
 	f.flags.DurationVar(&f.options.Deadline, "deadline", 0, "with --trace: deadline of the requests that state none (default: their stream's)")
 	f.flags.DurationVar(&f.resolution, "time-resolution", 0, "with --trace: interval to which the times were rounded, or 0s for exact times (default: detected)")
 	f.flags.StringToStringVar(&f.options.TypeMap, "type-map", nil,
@@ -60,7 +60,7 @@ func (f *traceFlags) loadProfile() (*workload.Profile, error) {
 	if err != nil {
 		return nil, err
 	}
-	if err := profile.ApplyChain(file.Chain()); err != nil {
+	if err := profile.ApplyFile(file); err != nil {
 		return nil, fmt.Errorf("%s with profile %s: %w", f.configPath, f.profilePath, err)
 	}
 	return profile, nil

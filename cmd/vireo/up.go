@@ -66,7 +66,7 @@ the URL and the tokens. Running it again on the same DIR reopens the data.`,
 	flags.TextVar(&up.logLevel, "log-level", slog.LevelInfo, "lowest `level` that the nodes log: debug, info, warn or error")
 	requireFlags(command, "data-dir")
 	command.MarkFlagsOneRequired("config", "workload")
-	for _, name := range []string{"workload", "seed", "work", "warmup", "duration"} {
+	for _, name := range []string{"workload", "seed", "work", "warmup", "duration", "fuse"} {
 		command.MarkFlagsMutuallyExclusive("config", name)
 	}
 	return command

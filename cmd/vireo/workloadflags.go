@@ -34,6 +34,7 @@ type workloadFlags struct {
 	policy           string
 	seed             uint64
 	warmup, duration time.Duration
+	groups           string
 	// prefersStageWorkers is for a run that starts and stops the workers of single stages.
 	prefersStageWorkers bool
 	// trace is nil for a command that takes no trace.
@@ -47,6 +48,8 @@ func addWorkloadFlags(command *cobra.Command) *workloadFlags {
 	f.flags.IntVar(&f.cellCount, "cells", 1, "number of cells")
 	f.flags.StringVar(&f.policy, "policy", pb.DefaultPolicy, "scheduling `policy`: deadline, slack, tiers, priority, fifo or silo, optionally followed by :key=value,...")
 	f.flags.Var((*slotCountValue)(&f.machineCoreCount), "machine-cores", "run the replicas as machines with up to this `number` of slots, each of which hosts every stage")
+	f.flags.StringVar(&f.groups, "fuse", "", "let these `groups` of stages share their workers: FIRST..LAST,..., max for the longest that a batch can pass, or none (default: the workload's)")
+	command.MarkFlagsMutuallyExclusive("fuse", "machine-cores")
 	f.flags.Uint64Var(&f.seed, "seed", 0, "random seed (default: the workload's)")
 	f.flags.DurationVar(&f.warmup, "warmup", 0, "time before measurement starts (default: the workload's)")
 	f.flags.DurationVar(&f.duration, "duration", 0, "measured time (default: the workload's)")
@@ -57,7 +60,7 @@ func (f *workloadFlags) addReplicasFlag() *workloadFlags {
 	f.flags.StringVar(&f.replicas, "replicas", "", "fleet size as a total `N`, or N1,N2,... per stage or group; a total of 80 or more runs on machines that host every stage "+
 		"(default: an estimate with room to spare)")
 	addPartitionsFlag(f.flags, &f.partitionCount)
-	addSlotsFlag(f.flags, &f.slotCount, "run the replicas as workers of one stage, with up to this `number` of slots")
+	addSlotsFlag(f.flags, &f.slotCount, "run the replicas as workers of one stage or group, with up to this `number` of slots")
 	f.command.MarkFlagsMutuallyExclusive("slots", "machine-cores")
 	return f
 }
@@ -121,18 +124,24 @@ func (f *workloadFlags) applyOverrides(w *workload.Workload) error {
 	if err := w.Validate(); err != nil {
 		return fmt.Errorf("--warmup or --duration: %w", err)
 	}
+	if f.flags.Changed("fuse") {
+		if err := w.Fuse(f.groups); err != nil {
+			return fmt.Errorf("--fuse: %w", err)
+		}
+	}
 	return nil
 }
 
-// buildFleet chooses the layout itself, unless a flag or a count per stage implies one.
+// buildFleet chooses the layout itself, unless a flag, a group or a count per stage implies one.
 func (f *workloadFlags) buildFleet(w *workload.Workload) (workload.Fleet, workload.Layout, error) {
 	fleet, err := plan.ParseFleet(w, f.policy, f.replicas, f.cellCount)
-	if f.machineCoreCount > 0 || f.flags.Changed("slots") || strings.Contains(f.replicas, ",") || f.prefersStageWorkers {
-		return fleet, f.getLayout(), err
+	hasGroups := f.flags.Changed("fuse") || len(w.ListGroups()) < len(w.Stages)
+	if hasGroups || f.machineCoreCount > 0 || f.flags.Changed("slots") || strings.Contains(f.replicas, ",") || f.prefersStageWorkers {
+		return fleet, f.getLayout(w), err
 	}
 	return fleet, plan.ChooseLayout(fleet, f.policy, f.partitionCount), err
 }
 
-func (f *workloadFlags) getLayout() workload.Layout {
-	return workload.Layout{SlotCount: cmp.Or(f.machineCoreCount, f.slotCount), HostsAllStages: f.machineCoreCount > 0}
+func (f *workloadFlags) getLayout(w *workload.Workload) workload.Layout {
+	return workload.Layout{SlotCount: cmp.Or(f.machineCoreCount, f.slotCount), HostsAllStages: f.machineCoreCount > 0, Groups: w.ListGroups()}
 }

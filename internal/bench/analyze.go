@@ -88,7 +88,7 @@ func mergeMeasurements(readers []*history.Reader) (*measurements, error) {
 			return nil, fmt.Errorf("%s: measurements: %w", reader.Name, err)
 		}
 		if part.Fleet != nil {
-			total.MachineCount = part.MachineCount
+			total.Layout = part.Layout
 			total.Fleet, total.Usage, total.Traffic, total.Overtime = part.Fleet, part.Usage, part.Traffic, part.Overtime
 		}
 		total.GeneratorCPU += part.GeneratorCPU
@@ -254,7 +254,7 @@ func (a *analysis) recordBatchSizes(at time.Duration, batchSizes []uint32) {
 
 func (a *analysis) buildReport(verdict *checker.Result) *Report {
 	r, measured := a.result, a.measured
-	a.collector.SetMachineCount(measured.MachineCount)
+	a.collector.SetLayout(measured.Layout)
 	r.Report = a.collector.BuildReport(a.policy, measured.Fleet)
 	r.Cells = max(r.Cells, len(a.lastSamples))
 	for _, violation := range verdict.Violations {

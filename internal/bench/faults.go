@@ -201,9 +201,7 @@ func (f *faultInjector) listCandidates(ctx context.Context, fault *workload.Faul
 	case workload.TargetDispatcher:
 		return f.listDispatchers(ctx, stage)
 	case workload.TargetWorker:
-		return f.listNodes(func(node *localcluster.Node) bool {
-			return node.Role == localcluster.RoleWorker && (stage == workload.AnyTarget || stage == node.Stage)
-		})
+		return f.listWorkers(stage)
 	case workload.TargetGateway:
 		return f.cluster.ListNodes(localcluster.RoleGateway)
 	}
@@ -218,6 +216,17 @@ func (f *faultInjector) listCandidates(ctx context.Context, fault *workload.Faul
 	return f.listNodes(func(node *localcluster.Node) bool {
 		return node.Role == localcluster.RoleLog && slices.Contains(leaders, node) == (role == workload.TargetLeader)
 	})
+}
+
+// listWorkers returns those that are named after the stage, or else those that host it.
+func (f *faultInjector) listWorkers(stage string) []*localcluster.Node {
+	named := f.listNodes(func(node *localcluster.Node) bool {
+		return node.Role == localcluster.RoleWorker && (stage == workload.AnyTarget || stage == node.Stage)
+	})
+	if len(named) > 0 {
+		return named
+	}
+	return f.listNodes(func(node *localcluster.Node) bool { return slices.Contains(node.Members, stage) })
 }
 
 // listDispatchers returns the nodes that the cells name as the dispatcher of a stage.

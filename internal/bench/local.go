@@ -165,7 +165,7 @@ func (r *loadRun) executeOnCluster(ctx context.Context, cluster *localCluster, l
 		return err
 	}
 	r.measurements.Fleet, r.measurements.Overtime = local.Fleet, max(0, r.endOfOvertime.end-r.workload.End())
-	r.measurements.MachineCount = local.Fleet.CountMachines(local.Layout)
+	r.measurements.Layout = local.Layout
 	r.measurements.Exits = listExits(cluster.Cluster, r.getMeasurementStart())
 	if local.ListStageChanges != nil {
 		r.stageLists = r.convertStageChanges(cmp.Or(local.Chain, r.workload.Chain("")), local.ListStageChanges())

@@ -21,7 +21,7 @@ const statusTimeout = 3 * report.TimelineStep
 // apart from those that mutex guards.
 type measurements struct {
 	Fleet            workload.Fleet       `json:"fleet,omitempty"`
-	MachineCount     int                  `json:"machines,omitempty"`
+	Layout           workload.Layout      `json:"layout,omitzero"`
 	Usage            map[string]RoleUsage `json:"usage,omitempty"`
 	Traffic          map[string]Traffic   `json:"traffic,omitempty"`
 	GeneratorCPU     time.Duration        `json:"generator_cpu_ns"`

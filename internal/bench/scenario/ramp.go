@@ -74,7 +74,7 @@ func (operator *operator) scaleStage(ctx context.Context, cell, stage, count int
 		count -= workers[keptCount].SlotCount
 	}
 	for _, slotCount := range replica.DivideSlots(max(count, 0), operator.layout.SlotCount) {
-		placement := workload.Placement{Cell: cell, Stage: stage, SlotCount: slotCount, HostsAllStages: operator.layout.HostsAllStages}
+		placement := workload.Placement{Cell: cell, Stage: stage, SlotCount: slotCount, Group: operator.layout.FindGroup(stage, len(operator.workload.Stages))}
 		if _, err := operator.cluster.StartWorker(testbed.DescribeWorker(operator.workload, placement), ""); err != nil {
 			return err
 		}

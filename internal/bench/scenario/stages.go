@@ -34,8 +34,8 @@ func checkStagesCanChange(simulated *workload.Workload, _ *bench.Local) error {
 }
 
 func checkStageCanStop(simulated *workload.Workload, local *bench.Local) error {
-	if local.Layout.HostsAllStages {
-		return errors.New("the workers host all stages, expected workers of one stage; omit --machine-cores")
+	if count := len(simulated.Stages); local.Layout.FindGroup(count/2, count) != 0 {
+		return errors.New("the middle stage shares its workers, expected workers of its own; omit --machine-cores or --fuse")
 	}
 	return checkStagesCanChange(simulated, local)
 }

@@ -58,10 +58,8 @@ func NewOptions(w *workload.Workload, policy string, fleet workload.Fleet, layou
 // DescribeWorker returns the worker that placement stands for.
 func DescribeWorker(w *workload.Workload, placement workload.Placement) localcluster.Worker {
 	worker := localcluster.Worker{Cell: placement.Cell, Pool: placement.Pool, SlotCount: placement.SlotCount, Stage: w.Stages[placement.Stage].Name}
-	if placement.HostsAllStages {
-		for _, stage := range w.Stages {
-			worker.Members = append(worker.Members, stage.Name)
-		}
+	for stage := range placement.Group.All() {
+		worker.Members = append(worker.Members, w.Stages[stage].Name)
 	}
 	return worker
 }

@@ -109,6 +109,9 @@ func (p *Plan) formatUsage() string {
 	if p.MachineCores > 0 {
 		usage = fmt.Sprintf("Use this fleet with --replicas %d --machine-cores %d", p.Replicas, p.MachineCores)
 	}
+	if p.Fuse != "" {
+		usage += " --fuse " + p.Fuse
+	}
 	if p.Cells > 1 {
 		usage += " --cells " + strconv.Itoa(p.Cells)
 	}

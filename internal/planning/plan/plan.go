@@ -31,6 +31,8 @@ type Options struct {
 	Platform  sim.Platform
 	// Layout is that of the first policy. The others have one worker per replica.
 	Layout workload.Layout
+	// Fuse is the value of --fuse that Layout follows, or "".
+	Fuse string
 	// MachineBytesPerSecond is what one machine of the platform can send.
 	MachineBytesPerSecond float64
 	// AdmitAll is as in sim.Config.
@@ -68,6 +70,7 @@ type Plan struct {
 	Cells      int      `json:"cells"`
 	// MachineCores is set if the workers are machines with that many slots, which host all stages.
 	MachineCores int     `json:"machine_cores,omitempty"`
+	Fuse         string  `json:"fuse,omitempty"`
 	LowerBound   int     `json:"lower_bound"`
 	Drift        float64 `json:"drift"`
 	Spare        float64 `json:"spare"`
@@ -141,7 +144,7 @@ func Build(ctx context.Context, w *workload.Workload, options Options) (*Plan, e
 		return nil, err
 	}
 	plan := &Plan{
-		Workload: w.Name, Cells: resources.Cells, LowerBound: w.ComputeLowerBound(), Drift: options.Drift, Spare: options.Spare,
+		Workload: w.Name, Cells: resources.Cells, LowerBound: w.ComputeLowerBound(), Drift: options.Drift, Spare: options.Spare, Fuse: options.Fuse,
 		Sizing: sizings[0], Baselines: sizings[1:], IsTuned: options.TunesBaseline, Resources: resources,
 		MinGroupRequests: search.Config.MinGroupRequests,
 	}

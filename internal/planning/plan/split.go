@@ -96,6 +96,9 @@ func SplitStages(w *workload.Workload, policy string, replicasPerStage []int, ce
 		for i, pool := range pools {
 			minima[i], weights[i] = pool.listMinimumReplicas()[stage], demands[i][stage]
 		}
+		if w.Stages[stage].Group != "" && len(pools) == 1 {
+			clear(minima) // it can use the replicas of the others
+		}
 		if minimum := sumCounts(minima); replicas < minimum {
 			return nil, fmt.Errorf("stage %q has %d replicas, but needs at least %d, one in each pool", w.Stages[stage].Name, replicas, minimum)
 		}

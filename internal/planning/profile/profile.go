@@ -92,5 +92,5 @@ func Measure(ctx context.Context, options Options) (*Profile, error) {
 		profile.Stages[index].Skips = router.listSkips(index)
 	}
 	profile.Drift = assumedDrift
-	return profile, profile.ApplyChain(options.Chain())
+	return profile, profile.ApplyFile(&options.File)
 }

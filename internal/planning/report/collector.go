@@ -35,7 +35,7 @@ type Result struct {
 
 // Collector accumulates a run. It is not safe for concurrent use.
 type Collector struct {
-	machineCount     int
+	layout           workload.Layout
 	workload         *workload.Workload
 	warmup, duration time.Duration
 	streams          []streamTotals
@@ -129,7 +129,7 @@ func (c *Collector) BuildReport(policy string, fleet workload.Fleet) *Report {
 		Policy:          policy,
 		DurationSeconds: c.workload.DurationSeconds,
 		Cells:           len(fleet),
-		Machines:        c.machineCount,
+		Machines:        fleet.CountMachines(c.layout),
 		LowerBound:      c.workload.ComputeLowerBound(),
 		RefusalMs:       c.refusals.Summarize(),
 		Violations:      []Violation{},

@@ -4,24 +4,27 @@ import (
 	"math"
 
 	"gonum.org/v1/gonum/floats"
+
+	"example.com/vireo/internal/core/route"
+	"example.com/vireo/internal/planning/workload"
 )
 
-// SetMachineCount says that the fleet is that many machines, which host all stages. 0 means workers of one stage.
-func (c *Collector) SetMachineCount(count int) { c.machineCount = count }
+// SetLayout says which stages of the fleet share their workers.
+func (c *Collector) SetLayout(layout workload.Layout) { c.layout = layout }
 
-// divideByWork returns the replicas of each stage if all stages share their sum: a part in proportion to its busy time.
-// It returns replicas if no stage was busy.
-func (c *Collector) divideByWork(replicas []float64) []float64 {
-	shares := make([]float64, len(c.stages))
-	for stage := range shares {
-		shares[stage] = float64(c.stages[stage].busyMicros)
+// divideByWork gives each stage of group a part of their replicas in proportion to its busy time, unless none was busy.
+func (c *Collector) divideByWork(replicas []float64, group route.Set) {
+	var totalMicros, totalReplicas float64
+	for stage := range group.All() {
+		totalMicros += float64(c.stages[stage].busyMicros)
+		totalReplicas += replicas[stage]
 	}
-	totalMicros := floats.Sum(shares)
 	if totalMicros == 0 {
-		return replicas
+		return
 	}
-	floats.Scale(floats.Sum(replicas)/totalMicros, shares)
-	return shares
+	for stage := range group.All() {
+		replicas[stage] = totalReplicas * float64(c.stages[stage].busyMicros) / totalMicros
+	}
 }
 
 // roundShares keeps the sum of shares, if that is a whole number.

@@ -12,7 +12,7 @@ func TestStagesDivideTheSlotsOfMachinesByTheirWork(t *testing.T) {
 	w, err := workload.LoadBuiltin("demo")
 	require.NoError(t, err)
 	collector := NewCollector(w)
-	collector.SetMachineCount(3)
+	collector.SetLayout(workload.Layout{SlotCount: 4, HostsAllStages: true})
 	for stage, busySlots := range []int64{1, 1, 4, 0, 0, 0} {
 		collector.stages[stage].busyMicros = busySlots * w.Duration().Microseconds()
 	}

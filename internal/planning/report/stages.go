@@ -6,6 +6,7 @@ import (
 
 	pb "example.com/vireo/api/vireov1"
 	"example.com/vireo/internal/core/histogram"
+	"example.com/vireo/internal/core/route"
 	"example.com/vireo/internal/planning/workload"
 )
 
@@ -97,7 +98,7 @@ func (c *Collector) RecordTrueCost(at time.Duration, stage int, predicted time.D
 
 // listReplicaShares returns the replicas of each stage. Those that were last reported stand in for a nil fleet.
 func (c *Collector) listReplicaShares(fleet workload.Fleet) []float64 {
-	shares, isShared := make([]float64, len(c.stages)), c.machineCount > 0
+	shares, reportedGroup := make([]float64, len(c.stages)), route.Set(0)
 	for stage, count := range fleet.CountPerStage() {
 		shares[stage] = float64(count)
 	}
@@ -106,12 +107,14 @@ func (c *Collector) listReplicaShares(fleet workload.Fleet) []float64 {
 			for stage, status := range stages {
 				share := cmp.Or(status.GetWorkerShare(), float64(status.GetWorkers()))
 				shares[stage] += share
-				isShared = isShared || share != float64(status.GetWorkers())
+				if share != float64(status.GetWorkers()) {
+					reportedGroup |= 1 << stage
+				}
 			}
 		}
 	}
-	if isShared {
-		return c.divideByWork(shares)
+	for _, group := range append(c.layout.ListSharedSets(len(shares)), reportedGroup) {
+		c.divideByWork(shares, group)
 	}
 	return shares
 }

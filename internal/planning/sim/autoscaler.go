@@ -122,7 +122,7 @@ func (c *cluster) resizeStage(index, replicaCount int) {
 			stage.readyTimes = stage.readyTimes[1:]
 			c.addWorker(workload.Placement{
 				Cell: len(c.workers) % len(c.cells), Stage: index, Index: countSlots(c.listStageWorkers(index)),
-				SlotCount: c.getSlotCount(), HostsAllStages: c.config.Layout.HostsAllStages,
+				SlotCount: c.getSlotCount(), Group: c.config.Layout.FindGroup(index, len(c.workload.Stages)),
 			})
 		}
 	})

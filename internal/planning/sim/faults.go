@@ -52,10 +52,14 @@ func (c *cluster) drawWorkers(faultIndex int, stageName string) (targets []*work
 	return targets
 }
 
+// listWorkers returns those that are named after the stage, or else those that host it.
 func (c *cluster) listWorkers(stageName string) []*worker {
-	return slices.DeleteFunc(slices.Clone(c.workers), func(w *worker) bool {
-		return stageName != workload.AnyTarget && w.placement.Stage != c.workload.FindStage(stageName)
-	})
+	stage := c.workload.FindStage(stageName)
+	named := slices.DeleteFunc(slices.Clone(c.workers), func(w *worker) bool { return stageName != workload.AnyTarget && w.placement.Stage != stage })
+	if len(named) > 0 || stage < 0 {
+		return named
+	}
+	return slices.DeleteFunc(slices.Clone(c.workers), func(w *worker) bool { return !w.placement.Group.Contains(stage) })
 }
 
 // listNodes returns the running nodes that have role at present.

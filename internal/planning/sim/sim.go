@@ -136,9 +136,8 @@ func Run(ctx context.Context, config Config) (*report.Report, error) {
 	if err := simulated.run(ctx); err != nil {
 		return nil, err
 	}
-	fleet := simulated.computeMeanFleet()
-	simulated.collector.SetMachineCount(fleet.CountMachines(config.Layout))
-	result := simulated.collector.BuildReport(config.Policy, fleet)
+	simulated.collector.SetLayout(config.Layout)
+	result := simulated.collector.BuildReport(config.Policy, simulated.computeMeanFleet())
 	result.Holds = result.Holds && !simulated.isStopped
 	result.ReplicaHours = simulated.sumReplicaTime().Hours()
 	warnOfUnreachedFaults(result, config.Workload)

@@ -76,8 +76,8 @@ func (c *cluster) addWorker(placement workload.Placement) {
 }
 
 func (c *cluster) listHostedStages(placement workload.Placement) []int {
-	if placement.HostsAllStages {
-		return c.table.Order.ListAll()
+	if placement.Group != 0 {
+		return slices.Collect(placement.Group.All())
 	}
 	return []int{placement.Stage}
 }

@@ -7,7 +7,6 @@ import (
 	"slices"
 	"time"
 
-	pb "example.com/vireo/api/vireov1"
 	"example.com/vireo/internal/ops/config"
 )
 
@@ -60,17 +59,18 @@ func LoadProfile(path string) (*Profile, error) {
 	return profile, nil
 }
 
-// ApplyChain takes the streams, and the stages with their settings, from a cluster's chain.
+// ApplyFile takes the streams, and the stages with their settings and groups, from a cluster file.
 // It keeps what was measured.
-func (p *Profile) ApplyChain(chain *pb.Chain) error {
+func (p *Profile) ApplyFile(file *config.File) error {
+	chain := file.Chain()
 	var stages []Stage
-	for _, settings := range chain.Stages {
+	for position, settings := range chain.Stages {
 		index := slices.IndexFunc(p.Stages, func(stage Stage) bool { return stage.Name == settings.Name })
 		if index < 0 {
 			return fmt.Errorf("stage %q is not in the profile; run vireo profile again", settings.Name)
 		}
 		stage := p.Stages[index]
-		stage.Effect = config.FormatEffect(settings.Effect)
+		stage.Effect, stage.Group = config.FormatEffect(settings.Effect), file.Stages[position].Group
 		stage.MaxBatch, stage.TimeoutMs = int(settings.MaxBatch), float64(settings.TimeoutUs)/1000
 		stages = append(stages, stage)
 	}

@@ -53,6 +53,8 @@ type Stage struct {
 	TimeoutMs float64 `json:"timeout_ms,omitempty"`
 	// OutputBytes, if not nil, is the size of the stage's output in place of PayloadBytes.
 	OutputBytes *int `json:"output_bytes,omitempty"`
+	// Group makes the stage share its workers with the others that have the same value.
+	Group string `json:"group,omitempty"`
 	// Skips sends some documents past later stages.
 	Skips []Skip `json:"skips,omitempty"`
 	Split *Split `json:"split,omitempty"`
