@@ -4,12 +4,13 @@ import (
 	"time"
 
 	"example.com/vireo/internal/core/admission"
+	"example.com/vireo/internal/core/linger"
 	"example.com/vireo/internal/planning/report"
 	"example.com/vireo/internal/planning/workload"
 	"example.com/vireo/internal/protocol/wire"
 )
 
-// submissionInterval is how long a gateway collects submissions into one message.
+// submissionInterval is the least time for which a gateway collects submissions into one message.
 const submissionInterval = 200 * time.Microsecond
 
 // gateway is one gateway's part for one cell: it admits requests and forwards them to the leader.
@@ -21,6 +22,9 @@ type gateway struct {
 	toLeader, fromLeader link
 	// submissions is the message that is being collected.
 	submissions []*request
+	window      linger.Window
+	// sendAt is when that message is sent, if it has a submission.
+	sendAt time.Duration
 }
 
 func newGateway(owner *cell, id int) *gateway {
@@ -37,7 +41,7 @@ func newGateway(owner *cell, id int) *gateway {
 // followLeader starts a term. The new leader has already recovered every live
 // request, which stands for the resends of the unanswered ones.
 func (g *gateway) followLeader() {
-	g.submissions = nil
+	g.submissions, g.window = nil, linger.Window{}
 	g.toLeader, g.fromLeader = g.cell.cluster.newLinks(g.contention, g.cell.leader.node.contention)
 	g.gate.Reset(g.cell.cluster.table.Chain)
 	g.requestCredit()
@@ -75,8 +79,11 @@ func (g *gateway) trySubmit(arrival workload.Arrival, isResend bool) bool {
 	// The client's round trip is taken to equal the gateway's.
 	r.gateway, r.arrival, r.transit, r.admissionKind = g, arrival, 2*g.gate.RoundTrip(), kind
 	r.isResend = isResend
-	if g.submissions = append(g.submissions, r); len(g.submissions) == 1 {
-		c.schedule(c.now+submissionInterval, g.sendSubmissions)
+	g.submissions = append(g.submissions, r)
+	g.window.Add(c.workload.Streams[arrival.Stream].Deadline())
+	if sendAt := max(g.window.GetDueTime(0), c.now+submissionInterval); len(g.submissions) == 1 || sendAt < g.sendAt {
+		g.sendAt = sendAt
+		c.schedule(sendAt, g.sendSubmissions)
 	}
 	return true
 }
@@ -97,7 +104,11 @@ func (g *gateway) admit(arrival workload.Arrival, isResend bool) (kind wire.Admi
 }
 
 func (g *gateway) sendSubmissions() {
-	l, submissions := g.cell.leader, g.submissions
+	l, submissions, now := g.cell.leader, g.submissions, g.cell.cluster.now
+	if len(submissions) == 0 || now < g.sendAt {
+		return // a tighter submission has moved the message ahead of this event
+	}
+	g.window.MarkSent(now)
 	g.submissions = make([]*request, 0, len(submissions)*2)
 	if l == nil {
 		return
