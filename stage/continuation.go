@@ -23,9 +23,9 @@ func (e *executor) runLaterMembers(execution *worker.Execution, encoded *wire.Ba
 		remaining[item] = item
 	}
 	for member := 1; member < batch.CountMembers() && replicaError == nil; member++ {
-		stage, elapsed, workerTime := e.stages[batch.GetMemberStage(member)], now.Sub(startTime), now.Sub(execution.ClockOrigin)
+		stage, workerTime := e.stages[batch.GetMemberStage(member)], now.Sub(execution.ClockOrigin)
 		remaining = slices.DeleteFunc(remaining, func(item int) bool {
-			return !canContinue(encoded, item, member) || batch.IsHandedBack(item, member, elapsed, workerTime)
+			return !canContinue(encoded, item, member) || batch.HasExpired(item, workerTime)
 		})
 		if len(remaining) == 0 || !execution.ReadyStages.Contains(batch.GetMemberStage(member)) || stage.backoff.delaysAnyStream() {
 			break

@@ -980,7 +980,7 @@ func (x *MemberStatus) GetLagEntries() uint64 {
 	return 0
 }
 
-// StageStatus describes a stage, or a group of fused stages under the group's name.
+// StageStatus describes a stage.
 type StageStatus struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`

@@ -79,7 +79,7 @@ func (EffectMode) EnumDescriptor() ([]byte, []int) {
 }
 
 // Chain is versioned in each cell's log. Stages and streams are only appended, so the index of
-// each is its ID. A stage keeps its name, effect and group. Stage.position gives the chain order.
+// each is its ID. A stage keeps its name and effect. Stage.position gives the chain order.
 type Chain struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Version uint64                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
@@ -330,22 +330,19 @@ type Stage struct {
 	// A worker gives up a batch that runs longer than this.
 	TimeoutUs   int64  `protobuf:"varint,4,opt,name=timeout_us,json=timeoutUs,proto3" json:"timeout_us,omitempty"`
 	MaxAttempts uint32 `protobuf:"varint,5,opt,name=max_attempts,json=maxAttempts,proto3" json:"max_attempts,omitempty"`
-	// Adjacent stages with the same non-empty group are scheduled as one unit, which
-	// one worker runs in one hop. Only the first may have an external effect, and none
-	// may be at_most_once.
-	Group string `protobuf:"bytes,6,opt,name=group,proto3" json:"group,omitempty"`
-	// In a group, only the first stage may have one.
+	// Only in the chain of an earlier release, whose stored cost model has one entry for the adjacent stages with the same value.
+	Group  string  `protobuf:"bytes,6,opt,name=group,proto3" json:"group,omitempty"`
 	Canary *Canary `protobuf:"bytes,12,opt,name=canary,proto3" json:"canary,omitempty"`
-	// The chain order is that of the positions, and of the IDs among equal ones. A group has one position.
+	// The chain order is that of the positions, and of the IDs among equal ones.
 	Position uint32 `protobuf:"varint,20,opt,name=position,proto3" json:"position,omitempty"`
 	// The stage is on no stream's route: it has been removed, or it waits for its first workers.
 	// Requests that were accepted with it still pass it.
 	Inactive bool `protobuf:"varint,21,opt,name=inactive,proto3" json:"inactive,omitempty"`
 	// The cluster was created without the stage.
 	Added bool `protobuf:"varint,22,opt,name=added,proto3" json:"added,omitempty"`
-	// Requests wait in the stage's queue, and no batch starts. In a group, that of the first stage counts.
+	// Requests wait in the stage's queue, and no batch starts.
 	Held bool `protobuf:"varint,25,opt,name=held,proto3" json:"held,omitempty"`
-	// The names of the options in which all requests of a batch are equal. A group has those of all its stages.
+	// The names of the options in which all requests of a batch are equal.
 	BatchBy []string `protobuf:"bytes,35,rep,name=batch_by,json=batchBy,proto3" json:"batch_by,omitempty"`
 	// The stage reads the request's payload only as the first of a route, so it may not be sent otherwise.
 	IgnoresPayload bool `protobuf:"varint,36,opt,name=ignores_payload,json=ignoresPayload,proto3" json:"ignores_payload,omitempty"`

@@ -638,7 +638,7 @@ func (x *RetryResult) GetSkipReason() *Error {
 
 type SetStageHoldRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// The name of a stage, or of a group of fused stages.
+	// The name of a stage.
 	Stage         string `protobuf:"bytes,1,opt,name=stage,proto3" json:"stage,omitempty"`
 	Held          bool   `protobuf:"varint,2,opt,name=held,proto3" json:"held,omitempty"`
 	unknownFields protoimpl.UnknownFields

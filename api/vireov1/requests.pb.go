@@ -1132,7 +1132,7 @@ func (x *Reply) GetProgress() *Progress {
 type Progress struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	State ProgressState          `protobuf:"varint,1,opt,name=state,proto3,enum=vireo.v1.ProgressState" json:"state,omitempty"`
-	// The name of the stage or group. It is empty if the state is unknown or in transit, or the outcome is committing.
+	// The name of the stage. It is empty if the state is unknown or in transit, or the outcome is committing.
 	Stage string `protobuf:"bytes,2,opt,name=stage,proto3" json:"stage,omitempty"`
 	// What the request waits for, or why the state is unknown. The wording may change.
 	Detail string `protobuf:"bytes,3,opt,name=detail,proto3" json:"detail,omitempty"`

@@ -213,7 +213,7 @@ type Interval struct {
 	UnixS int64                  `protobuf:"varint,1,opt,name=unix_s,json=unixS,proto3" json:"unix_s,omitempty"`
 	// Only the streams that had traffic.
 	Streams []*StreamInterval `protobuf:"bytes,2,rep,name=streams,proto3" json:"streams,omitempty"`
-	// Every stage or group of fused stages if the leader is the coordinator, and otherwise none.
+	// Every stage if the leader is the coordinator, and otherwise none.
 	Stages []*StageInterval `protobuf:"bytes,3,rep,name=stages,proto3" json:"stages,omitempty"`
 	Events []*Event         `protobuf:"bytes,4,rep,name=events,proto3" json:"events,omitempty"`
 	// A leader closed this interval at the end of its second, and stages describes the

@@ -21,7 +21,7 @@ func (d *testDispatcher) findCompletion() *wire.Item {
 func TestBatchOutlastsItsTimeoutWhileItsOutputsAreStored(t *testing.T) {
 	chain := newTestChain(pb.EffectMode_EFFECT_MODE_AT_MOST_ONCE)
 	chain.Stages[0].TimeoutUs = time.Second.Microseconds()
-	d := startIdleDispatcher(t, chain, &wire.WorkerHello{Stage: "a"})
+	d := startIdleDispatcher(t, chain, newHello("a", ""))
 	d.receive(d.now, 0, []*wire.Item{{Route: []uint32{0}}})
 	d.runFor(10 * time.Millisecond)
 	d.grantIntents()
@@ -37,7 +37,7 @@ func TestBatchOutlastsItsTimeoutWhileItsOutputsAreStored(t *testing.T) {
 func TestHandlerHasItsWholeTimeoutAfterTheDownloads(t *testing.T) {
 	chain := newTestChain(pb.EffectMode_EFFECT_MODE_AT_MOST_ONCE)
 	chain.Stages[0].TimeoutUs = 10 * time.Second.Microseconds()
-	d := startIdleDispatcher(t, chain, &wire.WorkerHello{Stage: "a"})
+	d := startIdleDispatcher(t, chain, newHello("a", ""))
 	d.receive(d.now, 0, []*wire.Item{{Route: []uint32{0}}})
 	d.runFor(10 * time.Millisecond)
 	d.grantIntents()
@@ -53,7 +53,7 @@ func TestOnlyTheFirstLossOfAServiceUsesNoAttempt(t *testing.T) {
 	for isServiceLost, expectedRunCount := range map[bool]int{false: 1, true: 2} {
 		chain := newTestChain(pb.EffectMode_EFFECT_MODE_NONE)
 		chain.Stages[0].MaxAttempts = 1
-		d := startIdleDispatcher(t, chain, &wire.WorkerHello{Stage: "a"})
+		d := startIdleDispatcher(t, chain, newHello("a", ""))
 		d.receive(d.now, 0, []*wire.Item{{Route: []uint32{0}}})
 		d.runFor(10 * time.Millisecond)
 		for index := range expectedRunCount {
@@ -70,7 +70,7 @@ func TestOnlyTheFirstLossOfAServiceUsesNoAttempt(t *testing.T) {
 
 func TestInventoryListsASupersededAttempt(t *testing.T) {
 	for _, nextAddress := range []string{"x", "y"} {
-		hello := &wire.WorkerHello{Stage: "a"}
+		hello := newHello("a", "")
 		d := startIdleDispatcher(t, newTestChain(pb.EffectMode_EFFECT_MODE_NONE, pb.EffectMode_EFFECT_MODE_NONE), hello, hello, hello)
 		roster := newTestRoster("x")
 		roster.Shards = append(roster.Shards, &wire.Shard{Stage: 1, Address: nextAddress, Rank: rankActive})
@@ -88,7 +88,7 @@ func TestInventoryListsASupersededAttempt(t *testing.T) {
 }
 
 func TestQueuedHedgeOfACancelledRequestDoesNotStart(t *testing.T) {
-	hello := &wire.WorkerHello{Stage: "a"}
+	hello := newHello("a", "")
 	d := startIdleDispatcher(t, newTestChain(pb.EffectMode_EFFECT_MODE_NONE), hello, hello, hello)
 	d.receive(d.now, 0, []*wire.Item{{Route: []uint32{0}}})
 	d.runWithProbes(time.Millisecond)
@@ -98,7 +98,7 @@ func TestQueuedHedgeOfACancelledRequestDoesNotStart(t *testing.T) {
 }
 
 func TestBatchOutlastsTheNextJoinOfItsWorker(t *testing.T) {
-	d := startIdleDispatcher(t, newTestChain(pb.EffectMode_EFFECT_MODE_AT_MOST_ONCE), &wire.WorkerHello{Stage: "a"})
+	d := startIdleDispatcher(t, newTestChain(pb.EffectMode_EFFECT_MODE_AT_MOST_ONCE), newHello("a", ""))
 	for sequence := range uint64(2) {
 		d.receive(d.now, 0, []*wire.Item{{Sequence: sequence, Route: []uint32{0}}})
 		d.runFor(10 * time.Millisecond)
@@ -118,7 +118,7 @@ func TestBatchOutlastsTheNextJoinOfItsWorker(t *testing.T) {
 }
 
 func TestSilentWorkerMayJoinAgainWhileAnEarlierEpochHasABatch(t *testing.T) {
-	d := startIdleDispatcher(t, newTestChain(pb.EffectMode_EFFECT_MODE_AT_MOST_ONCE), &wire.WorkerHello{Stage: "a"})
+	d := startIdleDispatcher(t, newTestChain(pb.EffectMode_EFFECT_MODE_AT_MOST_ONCE), newHello("a", ""))
 	d.receive(d.now, 0, []*wire.Item{{Route: []uint32{0}}})
 	d.runFor(10 * time.Millisecond)
 	d.grantIntents()

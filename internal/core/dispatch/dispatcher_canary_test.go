@@ -22,7 +22,7 @@ func (d *testDispatcher) addCanary(t *testing.T, canary *pb.Canary, workerCount 
 	d.updateChain(d.now, d.getCell(0), encoded)
 	for index := range workerCount {
 		link := firstCanaryLink + LinkID(index)
-		d.HandleWorkerMessage(d.now, link, &wire.FromWorker{Hello: &wire.WorkerHello{Stage: "a", Version: "new", Incarnation: uint64(link)}})
+		d.HandleWorkerMessage(d.now, link, &wire.FromWorker{Hello: &wire.WorkerHello{Stages: listHosted("a", "new"), Incarnation: uint64(link)}})
 		d.HandleWorkerMessage(d.now, link, &wire.FromWorker{Join: &wire.Join{Epoch: 1}})
 	}
 }

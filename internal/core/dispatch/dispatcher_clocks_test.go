@@ -25,7 +25,7 @@ func TestExpiryIsOnTheClockOfTheWorkerAlsoAfterALongIdleTime(t *testing.T) {
 	const offset, idleTime = time.Hour, time.Minute
 	chain := newTestChain(pb.EffectMode_EFFECT_MODE_NONE)
 	chain.Streams[0].FailLate = true
-	d := startIdleDispatcher(t, chain, &wire.WorkerHello{Stage: "a"})
+	d := startIdleDispatcher(t, chain, newHello("a", ""))
 	d.workerClockOffset = offset
 	d.runWithProbes(idleTime)
 	deadline := d.now + time.Second
@@ -38,7 +38,7 @@ func TestExpiryIsOnTheClockOfTheWorkerAlsoAfterALongIdleTime(t *testing.T) {
 func TestItemThatAWorkerReturnsBeforeItsExpiryRunsAgain(t *testing.T) {
 	chain := newTestChain(pb.EffectMode_EFFECT_MODE_NONE)
 	chain.Streams[0].FailLate = true
-	d := startIdleDispatcher(t, chain, &wire.WorkerHello{Stage: "a"})
+	d := startIdleDispatcher(t, chain, newHello("a", ""))
 	d.sendItem(t, &wire.Item{Route: []uint32{0}})
 	d.receiveResult(testWorkerLink, wire.ItemStatus_ITEM_STATUS_UNSTARTED)
 	require.Empty(t, d.reports)
@@ -48,7 +48,7 @@ func TestItemThatAWorkerReturnsBeforeItsExpiryRunsAgain(t *testing.T) {
 func TestDelayedProbeOfANewLeaderDoesNotPostponeAnExpiry(t *testing.T) {
 	chain := newTestChain(pb.EffectMode_EFFECT_MODE_NONE)
 	chain.Streams[0].FailLate = true
-	d := startIdleDispatcher(t, chain, &wire.WorkerHello{Stage: "a"})
+	d := startIdleDispatcher(t, chain, newHello("a", ""))
 	d.runWithProbes(time.Second)
 	d.HandleMessage(d.now, testLeaderLink, &wire.DispatchMessage{Term: 2, Probe: &wire.Probe{ClockUs: 100_000}})
 	d.receive(d.now, 0, []*wire.Item{{Route: []uint32{0}, DueClockUs: 500_000}})

@@ -12,7 +12,7 @@ import (
 
 func TestStoppingHostRepeatsABatchOnlyIfItsWorkerIsSilent(t *testing.T) {
 	for _, answersPings := range []bool{true, false} {
-		d := startIdleDispatcher(t, newTestChain(pb.EffectMode_EFFECT_MODE_NONE), &wire.WorkerHello{Stage: "a"})
+		d := startIdleDispatcher(t, newTestChain(pb.EffectMode_EFFECT_MODE_NONE), newHello("a", ""))
 		d.receive(d.now, 0, []*wire.Item{{Route: []uint32{0}}})
 		d.runFor(10 * time.Millisecond)
 		d.areWorkersSilent = !answersPings
@@ -45,7 +45,7 @@ func TestShortSilenceOfAWorkerCausesNoCopyOfARequestWithAFailedAttempt(t *testin
 	} {
 		for failedAttempts := range uint32(2) {
 			const peerLink LinkID = 9
-			d := startIdleDispatcher(t, newTestChain(pb.EffectMode_EFFECT_MODE_NONE), &wire.WorkerHello{Stage: "a"})
+			d := startIdleDispatcher(t, newTestChain(pb.EffectMode_EFFECT_MODE_NONE), newHello("a", ""))
 			d.receive(d.now, 0, []*wire.Item{{Route: []uint32{0}, Retry: &wire.Retry{FailedAttempts: failedAttempts}}})
 			d.areWorkersSilent = true
 			d.AddPeerLink(peerLink, "y")

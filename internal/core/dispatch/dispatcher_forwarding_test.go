@@ -31,7 +31,7 @@ func TestWorkerMayForwardOnlyToAnotherStageThatNeedsNoCheckpoint(t *testing.T) {
 		d.updateChain(d.now, d.getCell(0), encoded)
 		target := d.openStage(d.now, d.findPool(test.target))
 		previousCount := target.items.Len()
-		hello := &wire.WorkerHello{Stage: chain.Stages[test.source].Name, Incarnation: 1}
+		hello := &wire.WorkerHello{Stages: listHosted(chain.Stages[test.source].Name, ""), Incarnation: 1}
 		d.HandleWorkerMessage(d.now, testWorkerLink+1, &wire.FromWorker{Hello: hello})
 		d.HandleWorkerMessage(d.now, testWorkerLink+1, &wire.FromWorker{Transfer: &wire.Transfer{
 			Stage: test.target, Items: []*wire.Item{{Term: 1, Sequence: 2, Step: 1, Route: []uint32{test.target}}},

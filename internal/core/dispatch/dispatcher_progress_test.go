@@ -56,7 +56,7 @@ func TestStreamRunsWhateverThePoolOfTheWorkers(t *testing.T) {
 			for stream := range uint32(2) {
 				chain := newTestChain(pb.EffectMode_EFFECT_MODE_NONE)
 				chain.Policy, chain.Streams = policy, append(chain.Streams, &pb.Stream{Name: "bulk", DeadlineUs: time.Hour.Microseconds()})
-				d := startIdleDispatcher(t, chain, &wire.WorkerHello{Stage: "a", Pool: poolIndex})
+				d := startIdleDispatcher(t, chain, &wire.WorkerHello{Stages: listHosted("a", ""), Pool: poolIndex})
 				d.receive(d.now, 0, []*wire.Item{{Route: []uint32{0}, Stream: stream}})
 				d.runFor(time.Second)
 				require.Len(t, d.batches, 1, "policy %s, pool %d, stream %d", policy, poolIndex, stream)
@@ -66,7 +66,7 @@ func TestStreamRunsWhateverThePoolOfTheWorkers(t *testing.T) {
 }
 
 func TestIntentTimeoutFollowsSlowCommits(t *testing.T) {
-	d := startIdleDispatcher(t, newTestChain(pb.EffectMode_EFFECT_MODE_AT_MOST_ONCE), &wire.WorkerHello{Stage: "a"})
+	d := startIdleDispatcher(t, newTestChain(pb.EffectMode_EFFECT_MODE_AT_MOST_ONCE), newHello("a", ""))
 	for range 2 {
 		d.receive(d.now, 0, []*wire.Item{{Route: []uint32{0}}})
 		d.runWithProbes(4 * intentTimeout)
@@ -77,7 +77,7 @@ func TestIntentTimeoutFollowsSlowCommits(t *testing.T) {
 }
 
 func TestIntentTimeoutOutlastsOneFastAcknowledgement(t *testing.T) {
-	d := startIdleDispatcher(t, newTestChain(pb.EffectMode_EFFECT_MODE_AT_MOST_ONCE), &wire.WorkerHello{Stage: "a"})
+	d := startIdleDispatcher(t, newTestChain(pb.EffectMode_EFFECT_MODE_AT_MOST_ONCE), newHello("a", ""))
 	for _, delay := range []time.Duration{4 * intentTimeout, time.Millisecond} {
 		d.report(d.now, wire.ItemKind_ITEM_KIND_POSTPONEMENT, &wire.Item{})
 		d.runWithProbes(delay)
@@ -91,7 +91,7 @@ func TestIntentTimeoutOutlastsOneFastAcknowledgement(t *testing.T) {
 }
 
 func TestWorkerHasOneAtMostOnceBatchAtATime(t *testing.T) {
-	d := startIdleDispatcher(t, newTestChain(pb.EffectMode_EFFECT_MODE_AT_MOST_ONCE), &wire.WorkerHello{Stage: "a"})
+	d := startIdleDispatcher(t, newTestChain(pb.EffectMode_EFFECT_MODE_AT_MOST_ONCE), newHello("a", ""))
 	for sequence := range uint64(200) {
 		d.receive(d.now, 0, []*wire.Item{{Sequence: sequence, Route: []uint32{0}}})
 	}
@@ -115,7 +115,7 @@ func TestWorkerHasOneAtMostOnceBatchAtATime(t *testing.T) {
 
 func TestShardThatLosesTheActiveRolePassesItsQueueOn(t *testing.T) {
 	const peerLink LinkID = 9
-	d := startIdleDispatcher(t, newTestChain(pb.EffectMode_EFFECT_MODE_NONE), &wire.WorkerHello{Stage: "a"})
+	d := startIdleDispatcher(t, newTestChain(pb.EffectMode_EFFECT_MODE_NONE), newHello("a", ""))
 	d.receive(d.now, 0, []*wire.Item{{Sequence: 1, Route: []uint32{0}}, {Sequence: 2, Route: []uint32{0}}})
 	d.AddPeerLink(peerLink, "y")
 	d.receiveProbe(&wire.Probe{Assignment: &wire.Assignment{StandbyStages: []uint32{0}}, Roster: newTestRoster("y")})
@@ -158,7 +158,7 @@ func TestSlowDocumentGetsNeitherTheLastWorkerNorAThird(t *testing.T) {
 		sizeBytes        int64
 		expectedRunCount int
 	}{{2, 1e6, 1}, {2, 1000, 2}, {12, 1e6, 2}} {
-		hellos := slices.Repeat([]*wire.WorkerHello{{Stage: "a"}}, test.workerCount)
+		hellos := slices.Repeat([]*wire.WorkerHello{newHello("a", "")}, test.workerCount)
 		d := startIdleDispatcher(t, newTestChain(pb.EffectMode_EFFECT_MODE_NONE), hellos...)
 		const warmUpCount = 100
 		for sequence := range uint64(warmUpCount) {
@@ -184,7 +184,7 @@ func TestPostponedRequestLeavesTheCanary(t *testing.T) {
 	chain := newTestChain(pb.EffectMode_EFFECT_MODE_NONE)
 	chain.Stages[0].Canary = &pb.Canary{Version: "new", Share: 1}
 	for index, sent := range l.scripted["x"].items[:2] {
-		d := startIdleDispatcher(t, chain, &wire.WorkerHello{Stage: "a", Version: "new"}, &wire.WorkerHello{Stage: "a"})
+		d := startIdleDispatcher(t, chain, newHello("a", "new"), newHello("a", ""))
 		d.receive(d.now, 0, []*wire.Item{sent})
 		d.runFor(10 * time.Millisecond)
 		require.Len(t, d.workerByLink[testWorkerLink+LinkID(index)].slots[0].joined.batches, 1, "copy %d", index)
@@ -194,7 +194,7 @@ func TestPostponedRequestLeavesTheCanary(t *testing.T) {
 func TestFailLateAppliesAfterASlowIntent(t *testing.T) {
 	chain := newTestChain(pb.EffectMode_EFFECT_MODE_AT_MOST_ONCE)
 	chain.Streams[0].FailLate = true
-	d := startIdleDispatcher(t, chain, &wire.WorkerHello{Stage: "a"})
+	d := startIdleDispatcher(t, chain, newHello("a", ""))
 	d.receive(d.now, 0, []*wire.Item{{Route: []uint32{0}, DueClockUs: (intentTimeout / 4).Microseconds()}})
 	d.runWithProbes(intentTimeout / 2)
 	d.grantIntents()
@@ -205,7 +205,7 @@ func TestFailLateAppliesAfterASlowIntent(t *testing.T) {
 }
 
 func TestCancellationAppliesAfterASlowIntent(t *testing.T) {
-	d := startIdleDispatcher(t, newTestChain(pb.EffectMode_EFFECT_MODE_AT_MOST_ONCE), &wire.WorkerHello{Stage: "a"})
+	d := startIdleDispatcher(t, newTestChain(pb.EffectMode_EFFECT_MODE_AT_MOST_ONCE), newHello("a", ""))
 	d.receive(d.now, 0, []*wire.Item{{Route: []uint32{0}, DueClockUs: time.Minute.Microseconds()}})
 	d.runWithProbes(intentTimeout / 2)
 	d.cancellations.update(d.now, 0, &wire.Cancellations{Terms: []uint64{0}, Sequences: []uint64{0}})

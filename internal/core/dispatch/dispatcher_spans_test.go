@@ -19,6 +19,15 @@ func newSpanChain() *pb.Chain {
 	return chain
 }
 
+// newHello is that of a worker with one stage.
+func newHello(stage, version string) *wire.WorkerHello {
+	return &wire.WorkerHello{Stages: listHosted(stage, version)}
+}
+
+func listHosted(stage, version string) []*wire.HostedStage {
+	return []*wire.HostedStage{{Name: stage, Version: version}}
+}
+
 // newMachineHello lists the stages in another order than the chain.
 func newMachineHello() *wire.WorkerHello {
 	return &wire.WorkerHello{Stages: []*wire.HostedStage{{Name: "a", Version: "v1"}, {Name: "c", Version: "v3"}, {Name: "b", Version: "v2"}}}
@@ -191,7 +200,7 @@ func TestWorkerLearnsWhenAnItemFailsLate(t *testing.T) {
 		d := startSpanDispatcher(t, chain, newMachineHello())
 		batch := d.sendItem(t, &wire.Item{Route: []uint32{0, 1, 2}})
 		require.False(t, batch.HasExpired(0, time.Second-d.now))
-		require.Equal(t, failLate, batch.IsHandedBack(0, 1, 0, time.Second+time.Millisecond))
+		require.Equal(t, failLate, batch.HasExpired(0, time.Second+time.Millisecond))
 	}
 }
 
@@ -209,4 +218,17 @@ func TestMemberThatAnExpiredItemDidNotEnterHasNoBatchSize(t *testing.T) {
 	timings := (&wire.PackedOutcome{Timings: completion.Timings}).Unpack().Stages
 	require.Len(t, timings, 2)
 	require.Equal(t, []uint32{1, 0, 1}, []uint32{timings[0].BatchSize, timings[1].BatchSize, timings[1].Attempts})
+}
+
+func TestHelloWithAnInvalidListOfStagesIsRejected(t *testing.T) {
+	for expected, names := range map[string][]string{
+		"lists no stage": nil, `stage "d" is not in the chain ["a" "b" "c"]`: {"a", "d"}, `lists stage "a" twice`: {"a", "b", "a"},
+	} {
+		hello := &wire.WorkerHello{}
+		for _, name := range names {
+			hello.Stages = append(hello.Stages, &wire.HostedStage{Name: name})
+		}
+		d := startIdleDispatcher(t, newSpanChain(), hello)
+		require.Contains(t, d.TakeOutput(0).WorkerSends[0].Message.Rejection, expected)
+	}
 }

@@ -49,7 +49,7 @@ func startDispatcher(t *testing.T, effect pb.EffectMode, retry *wire.Retry) *tes
 	d.HandleMessage(0, testLeaderLink, &wire.DispatchMessage{Term: 1, Probe: &wire.Probe{
 		Chain: chain, Assignment: &wire.Assignment{ActiveStages: []uint32{0}}, Roster: newTestRoster("x"),
 	}})
-	d.HandleWorkerMessage(0, testWorkerLink, &wire.FromWorker{Hello: &wire.WorkerHello{Stage: "a"}})
+	d.HandleWorkerMessage(0, testWorkerLink, &wire.FromWorker{Hello: newHello("a", "")})
 	d.HandleWorkerMessage(0, testWorkerLink, &wire.FromWorker{Join: &wire.Join{Epoch: 1}})
 	d.HandleMessage(0, testLeaderLink, &wire.DispatchMessage{Term: 1, Transfer: &wire.Transfer{Sequence: 1, Items: []*wire.Item{
 		{Term: 1, Sequence: 1, Route: []uint32{0}, Retry: retry, DueClockUs: time.Second.Microseconds(), TotalTimeUs: time.Second.Microseconds()},
@@ -135,7 +135,7 @@ func TestUnstartedAndDeferredItemsKeepTheirLastAttempt(t *testing.T) {
 func TestResultCountsOnlyOnTheLinkOfItsBatch(t *testing.T) {
 	const otherLink = testWorkerLink + 1
 	d := startDispatcher(t, pb.EffectMode_EFFECT_MODE_NONE, nil)
-	d.HandleWorkerMessage(d.now, otherLink, &wire.FromWorker{Hello: &wire.WorkerHello{Stage: "a"}})
+	d.HandleWorkerMessage(d.now, otherLink, &wire.FromWorker{Hello: newHello("a", "")})
 	d.HandleWorkerMessage(d.now, otherLink, &wire.FromWorker{Join: &wire.Join{Epoch: 1}})
 	d.receiveResult(otherLink, wire.ItemStatus_ITEM_STATUS_SUCCEEDED)
 	require.Empty(t, d.reports)

@@ -41,7 +41,7 @@ func TestDeclinedItemIsPostponedAndUsesAttemptsAfterItsDeadline(t *testing.T) {
 	for _, effect := range []pb.EffectMode{pb.EffectMode_EFFECT_MODE_NONE, pb.EffectMode_EFFECT_MODE_AT_MOST_ONCE} {
 		chain := newTestChain(effect)
 		chain.Stages[0].MaxAttempts = 2
-		d := startIdleDispatcher(t, chain, &wire.WorkerHello{Stage: "a"})
+		d := startIdleDispatcher(t, chain, newHello("a", ""))
 		declineUntilItemLeaves := func(deadline time.Duration, retry *wire.Retry) {
 			d.batches = nil
 			d.receive(d.now, 0, []*wire.Item{{Route: []uint32{0}, DueClockUs: deadline.Microseconds(), Retry: retry}})
@@ -68,7 +68,7 @@ func TestDeclinedItemIsPostponedAndUsesAttemptsAfterItsDeadline(t *testing.T) {
 }
 
 func TestPostponedHedgeLeavesTheFirstAttemptCurrent(t *testing.T) {
-	d := startIdleDispatcher(t, newTestChain(pb.EffectMode_EFFECT_MODE_NONE), slices.Repeat([]*wire.WorkerHello{{Stage: "a"}}, 3)...)
+	d := startIdleDispatcher(t, newTestChain(pb.EffectMode_EFFECT_MODE_NONE), slices.Repeat([]*wire.WorkerHello{newHello("a", "")}, 3)...)
 	d.receive(d.now, 0, []*wire.Item{{Route: []uint32{0}}})
 	d.runWithProbes(20 * time.Second)
 	d.sendResult(d.batches[1], wire.ItemStatus_ITEM_STATUS_POSTPONED, nil)
@@ -82,7 +82,7 @@ func TestDeferredDocumentsPauseOnlyTheShareOfTheirStream(t *testing.T) {
 	for _, documentCount := range []uint64{1, 20} {
 		chain := newTestChain(pb.EffectMode_EFFECT_MODE_NONE)
 		chain.Streams = append(chain.Streams, &pb.Stream{Name: "other", DeadlineUs: 1e6, ReservedRate: 1000})
-		d := startIdleDispatcher(t, chain, slices.Repeat([]*wire.WorkerHello{{Stage: "a"}}, workerCount)...)
+		d := startIdleDispatcher(t, chain, slices.Repeat([]*wire.WorkerHello{newHello("a", "")}, workerCount)...)
 		answeredCount := 0
 		deferBatches := func(duration time.Duration) {
 			for end := d.now + duration; d.now < end; d.runWithProbes(time.Millisecond) {
@@ -110,7 +110,7 @@ func TestDeferredDocumentsPauseOnlyTheShareOfTheirStream(t *testing.T) {
 func TestSuccessOfADeferredRequestTakesItsPausesBack(t *testing.T) {
 	chain := newTestChain(pb.EffectMode_EFFECT_MODE_NONE)
 	chain.Streams = append(chain.Streams, &pb.Stream{Name: "other", DeadlineUs: 1e6, ReservedRate: 1000})
-	d := startIdleDispatcher(t, chain, slices.Repeat([]*wire.WorkerHello{{Stage: "a"}}, 8)...)
+	d := startIdleDispatcher(t, chain, slices.Repeat([]*wire.WorkerHello{newHello("a", "")}, 8)...)
 	d.receive(d.now, 0, []*wire.Item{{Route: []uint32{0}, DueClockUs: time.Hour.Microseconds()}})
 	for index := range 2 {
 		d.runWithProbes(10 * time.Millisecond)
@@ -127,7 +127,7 @@ func TestSuccessOfADeferredRequestTakesItsPausesBack(t *testing.T) {
 }
 
 func TestDeclinedItemsSuspendAnAtMostOnceWorkerForASecondAtMost(t *testing.T) {
-	d := startIdleDispatcher(t, newTestChain(pb.EffectMode_EFFECT_MODE_AT_MOST_ONCE), &wire.WorkerHello{Stage: "a"})
+	d := startIdleDispatcher(t, newTestChain(pb.EffectMode_EFFECT_MODE_AT_MOST_ONCE), newHello("a", ""))
 	for sequence := range uint64(30) {
 		d.receive(d.now, 0, []*wire.Item{{Sequence: sequence, Route: []uint32{0}, DueClockUs: time.Hour.Microseconds()}})
 		for end := d.now + 1100*time.Millisecond; len(d.batches) == 0; d.runWithProbes(10 * time.Millisecond) {
@@ -143,7 +143,7 @@ func TestNeighboursOfADeclinedDocumentUseNoAttempt(t *testing.T) {
 	const requestCount, declinedSequence = 400, 300
 	chain := newTestChain(pb.EffectMode_EFFECT_MODE_NONE)
 	chain.Stages[0].MaxAttempts, chain.Stages[0].MaxBatch = 1, 256
-	d := startIdleDispatcher(t, chain, &wire.WorkerHello{Stage: "a"})
+	d := startIdleDispatcher(t, chain, newHello("a", ""))
 	for sequence := range uint64(requestCount) {
 		work := &wire.Item{Sequence: sequence, Route: []uint32{0}}
 		if sequence == declinedSequence {
@@ -180,7 +180,7 @@ func TestNeighboursOfADeclinedDocumentUseNoAttempt(t *testing.T) {
 func TestHedgesThatEndWithoutAnAttemptBackOff(t *testing.T) {
 	for _, status := range []wire.ItemStatus{wire.ItemStatus_ITEM_STATUS_POSTPONED, wire.ItemStatus_ITEM_STATUS_UNSTARTED} {
 		chain := newTestChain(pb.EffectMode_EFFECT_MODE_NONE)
-		d := startIdleDispatcher(t, chain, slices.Repeat([]*wire.WorkerHello{{Stage: "a"}}, 50)...)
+		d := startIdleDispatcher(t, chain, slices.Repeat([]*wire.WorkerHello{newHello("a", "")}, 50)...)
 		d.receive(d.now, 0, []*wire.Item{{Route: []uint32{0}}})
 		for answeredCount := 1; d.now < 25*time.Second; d.runWithProbes(10 * time.Millisecond) {
 			for ; answeredCount < len(d.batches); answeredCount++ {
@@ -194,7 +194,7 @@ func TestHedgesThatEndWithoutAnAttemptBackOff(t *testing.T) {
 func TestItemThatExpiresAtItsWorkerKeepsItsEarlierEffects(t *testing.T) {
 	chain := newTestChain(pb.EffectMode_EFFECT_MODE_NONE)
 	chain.Streams[0].FailLate = true
-	d := startIdleDispatcher(t, chain, &wire.WorkerHello{Stage: "a"})
+	d := startIdleDispatcher(t, chain, newHello("a", ""))
 	d.receive(d.now, 0, []*wire.Item{{Route: []uint32{0}, DueClockUs: time.Second.Microseconds(), Effects: []*wire.StageEffect{{}}}})
 	d.runWithProbes(2 * time.Second)
 	d.sendResult(d.batches[0], wire.ItemStatus_ITEM_STATUS_POSTPONED, nil)
@@ -205,7 +205,7 @@ func TestItemThatExpiresAtItsWorkerKeepsItsEarlierEffects(t *testing.T) {
 }
 
 func TestLateItemHasNoBudgetOnceItWasNotStarted(t *testing.T) {
-	d := startIdleDispatcher(t, newTestChain(pb.EffectMode_EFFECT_MODE_NONE), &wire.WorkerHello{Stage: "a"})
+	d := startIdleDispatcher(t, newTestChain(pb.EffectMode_EFFECT_MODE_NONE), newHello("a", ""))
 	d.receive(d.now, 0, []*wire.Item{{Route: []uint32{0}, DueClockUs: time.Second.Microseconds()}})
 	d.runWithProbes(2 * time.Second)
 	d.sendResult(d.batches[0], wire.ItemStatus_ITEM_STATUS_UNSTARTED, nil)
@@ -216,7 +216,7 @@ func TestLateItemHasNoBudgetOnceItWasNotStarted(t *testing.T) {
 func TestIntentOfAnExpiredItemIsRevokedBeforeItFails(t *testing.T) {
 	chain := newTestChain(pb.EffectMode_EFFECT_MODE_AT_MOST_ONCE)
 	chain.Streams[0].FailLate = true
-	d := startIdleDispatcher(t, chain, &wire.WorkerHello{Stage: "a"})
+	d := startIdleDispatcher(t, chain, newHello("a", ""))
 	d.receive(d.now, 0, []*wire.Item{{Route: []uint32{0}, DueClockUs: time.Second.Microseconds()}})
 	d.runFor(10 * time.Millisecond)
 	d.grantIntents()
@@ -232,7 +232,7 @@ func TestPostponedItemReportsItsProgressWithoutACheckpoint(t *testing.T) {
 	for _, status := range []wire.ItemStatus{wire.ItemStatus_ITEM_STATUS_POSTPONED, wire.ItemStatus_ITEM_STATUS_UNSTARTED} {
 		chain := newTestChain(pb.EffectMode_EFFECT_MODE_NONE)
 		chain.Streams[0].FailLate = true
-		d := startIdleDispatcher(t, chain, &wire.WorkerHello{Stage: "a"})
+		d := startIdleDispatcher(t, chain, newHello("a", ""))
 		d.receive(d.now, 0, []*wire.Item{{Route: []uint32{0}, Step: 1, Input: []byte("input"), DueClockUs: time.Hour.Microseconds(), Effects: []*wire.StageEffect{{}}}})
 		for d.runWithProbes(10 * time.Millisecond); len(d.reports) == 0; d.runWithProbes(10 * time.Millisecond) {
 			require.Less(t, d.now, time.Minute)
@@ -265,7 +265,7 @@ func (d *testDispatcher) runWithDeferredInputs(duration time.Duration) (deferred
 func startWithDeferredDocument(t *testing.T, workerCount int) *testDispatcher {
 	chain := newTestChain(pb.EffectMode_EFFECT_MODE_NONE)
 	chain.Streams = append(chain.Streams, &pb.Stream{Name: "other", DeadlineUs: 1e6, ReservedRate: 1000})
-	d := startIdleDispatcher(t, chain, slices.Repeat([]*wire.WorkerHello{{Stage: "a"}}, workerCount)...)
+	d := startIdleDispatcher(t, chain, slices.Repeat([]*wire.WorkerHello{newHello("a", "")}, workerCount)...)
 	d.receive(d.now, 0, []*wire.Item{{Route: []uint32{0}, Input: []byte("deferred"), DueClockUs: time.Hour.Microseconds()}})
 	deferredCount, _ := d.runWithDeferredInputs(time.Second)
 	require.Equal(t, min(workerCount, 2), deferredCount)

@@ -2,6 +2,7 @@ package dispatch
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -141,7 +142,10 @@ func (d *Dispatcher) resolveWorkers() {
 
 // findWorkerPools returns the stages of hello, or the reason to reject it.
 func (d *Dispatcher) findWorkerPools(hello *wire.WorkerHello) (pools []*workerPool, err error) {
-	for _, hosted := range hello.ListStages() {
+	if len(hello.GetStages()) == 0 {
+		return nil, errors.New("the worker lists no stage")
+	}
+	for _, hosted := range hello.GetStages() {
 		index := d.table.FindStage(hosted.GetName())
 		if index < 0 {
 			return nil, fmt.Errorf("stage %q is not in the chain %q", hosted.GetName(), d.table.ListStageNames())
@@ -156,7 +160,7 @@ func (d *Dispatcher) findWorkerPools(hello *wire.WorkerHello) (pools []*workerPo
 
 func (d *Dispatcher) linkWorker(worker *workerLink, pools []*workerPool) {
 	worker.pools, worker.machine.Versions = pools, map[int]string{}
-	for index, hosted := range worker.hello.ListStages() {
+	for index, hosted := range worker.hello.GetStages() {
 		worker.machine.Versions[pools[index].index] = hosted.GetVersion()
 	}
 	for index, slot := range worker.slots {
@@ -265,7 +269,7 @@ func (d *Dispatcher) removeWorker(now time.Duration, worker *workerLink) {
 
 func (d *Dispatcher) recordWorkerEvent(worker *workerLink, kind pb.EventKind, action string) {
 	var names, versions []string
-	for _, hosted := range worker.hello.ListStages() {
+	for _, hosted := range worker.hello.GetStages() {
 		names, versions = append(names, hosted.GetName()), append(versions, hosted.GetVersion())
 	}
 	message := fmt.Sprintf("a worker of stage %s %s", strings.Join(names, "+"), action)

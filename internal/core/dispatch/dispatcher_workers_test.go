@@ -47,7 +47,7 @@ func TestWorkerThatReconnectsIsNoLongerChargedToAStream(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			d := startSharedDispatcher(t)
 			for link := 100 - test.drainedCount; link < 100; link++ {
-				d.HandleWorkerMessage(d.now, link, &wire.FromWorker{Hello: &wire.WorkerHello{Stage: "a", Incarnation: uint64(link)}})
+				d.HandleWorkerMessage(d.now, link, &wire.FromWorker{Hello: &wire.WorkerHello{Stages: listHosted("a", ""), Incarnation: uint64(link)}})
 			}
 			for link := 100 - test.drainedCount; link < 100; link++ {
 				d.CloseLink(d.now, link)
@@ -56,7 +56,7 @@ func TestWorkerThatReconnectsIsNoLongerChargedToAStream(t *testing.T) {
 				if !test.isOldLinkHalfOpen {
 					d.CloseLink(d.now, link)
 				}
-				d.HandleWorkerMessage(d.now, link+1, &wire.FromWorker{Hello: &wire.WorkerHello{Stage: "a"}})
+				d.HandleWorkerMessage(d.now, link+1, &wire.FromWorker{Hello: newHello("a", "")})
 				if test.isOldLinkHalfOpen {
 					d.CloseLink(d.now, link)
 				}
@@ -71,7 +71,7 @@ func TestWorkerThatReconnectsIsNoLongerChargedToAStream(t *testing.T) {
 func TestWorkerWhoseLinkTimesOutIsChargedToNoStream(t *testing.T) {
 	d := startSharedDispatcher(t)
 	for link := testWorkerLink + 1; link <= testWorkerLink+attemptCount; link++ {
-		d.HandleWorkerMessage(d.now, link, &wire.FromWorker{Hello: &wire.WorkerHello{Stage: "a", Incarnation: uint64(link)}})
+		d.HandleWorkerMessage(d.now, link, &wire.FromWorker{Hello: &wire.WorkerHello{Stages: listHosted("a", ""), Incarnation: uint64(link)}})
 	}
 	for link := testWorkerLink; link < testWorkerLink+attemptCount; link++ {
 		d.MarkLinkSilent(link)
@@ -87,7 +87,7 @@ func TestWorkerThatAnswersNoPingGetsNoBatch(t *testing.T) {
 	for isAnswering, expectedCount := range map[bool]int{true: 2, false: 1} {
 		d := startDispatcher(t, pb.EffectMode_EFFECT_MODE_NONE, nil)
 		d.areWorkersSilent = true
-		d.HandleWorkerMessage(d.now, idleLink, &wire.FromWorker{Hello: &wire.WorkerHello{Stage: "a", Incarnation: 1}})
+		d.HandleWorkerMessage(d.now, idleLink, &wire.FromWorker{Hello: &wire.WorkerHello{Stages: listHosted("a", ""), Incarnation: 1}})
 		d.HandleWorkerMessage(d.now, idleLink, &wire.FromWorker{Join: &wire.Join{Epoch: 1}})
 		for range 3 {
 			d.runFor(workerPingInterval)

@@ -212,7 +212,7 @@ func (c *testCell) connectWorker(stage string) *testWorker {
 }
 
 func (c *testCell) dialWorker(stage string, incarnation uint64) *testWorker {
-	hello := &wire.FromWorker{Hello: &wire.WorkerHello{Name: "worker", Stage: stage, Incarnation: incarnation}}
+	hello := &wire.FromWorker{Hello: &wire.WorkerHello{Name: "worker", Stages: []*wire.HostedStage{{Name: stage}}, Incarnation: incarnation}}
 	return &testWorker{t: c.t, link: c.dial(pki.RoleWorker, transport.ChannelWorker, hello), stage: stage, incarnation: incarnation}
 }
 

@@ -49,7 +49,7 @@ func (w *worker) runBatch(runner *slot, batch *wire.Batch, scheduled *scheduler.
 		run.runTime += runTime
 		if batch.CountMembers() > 1 {
 			run.result.StageRunUs[member] = runTime.Microseconds()
-			w.dropEndedItems(batch, member, &run)
+			w.dropEndedItems(run.result)
 		}
 	}
 	return run
@@ -76,13 +76,12 @@ func (w *worker) setResults(replica *workload.Replica, stage int, batch *wire.Ba
 	return worstPoison
 }
 
-// dropEndedItems counts member for w.items, and keeps those that enter the next one.
-func (w *worker) dropEndedItems(batch *wire.Batch, member int, run *batchRun) {
+// dropEndedItems counts a member for w.items, and keeps those that enter the next one.
+func (w *worker) dropEndedItems(result *wire.BatchResult) {
 	keptCount := 0
 	for position, index := range w.items {
-		run.result.EnteredStages[index]++
-		// A simulated worker has no clock of its own, and no simulated stream has fail_late.
-		if run.result.Statuses[index] == wire.ItemStatus_ITEM_STATUS_SUCCEEDED && !batch.IsHandedBack(index, member+1, run.runTime, 0) {
+		result.EnteredStages[index]++
+		if result.Statuses[index] == wire.ItemStatus_ITEM_STATUS_SUCCEEDED {
 			w.items[keptCount], w.documents[keptCount] = index, w.documents[position]
 			keptCount++
 		}

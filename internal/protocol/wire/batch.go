@@ -97,13 +97,5 @@ func (d *AcceptDecoder) Decode(encoded []byte) (*Accept, error) {
 // CountSlots returns 1 or more, also for a nil hello.
 func (h *WorkerHello) CountSlots() int { return max(int(h.GetSlotCount()), 1) }
 
-// ListStages returns the hosted stages.
-func (h *WorkerHello) ListStages() []*HostedStage {
-	if len(h.GetStages()) == 0 {
-		return []*HostedStage{{Name: h.GetStage(), Version: h.GetVersion()}}
-	}
-	return h.Stages
-}
-
 // CountStages returns 1 or more.
 func (h *WorkerHello) CountStages() int { return max(len(h.GetStages()), 1) }

@@ -366,7 +366,7 @@ func (x *ProgressAnswer) GetStages() []*StageWorkers {
 
 type StageWorkers struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// The name of the stage or group.
+	// The name of the stage.
 	Stage         string                   `protobuf:"bytes,1,opt,name=stage,proto3" json:"stage,omitempty"`
 	Streams       []*vireov1.StreamWorkers `protobuf:"bytes,2,rep,name=streams,proto3" json:"streams,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -660,7 +660,7 @@ func (x *Roster) GetVersion() uint64 {
 
 type Shard struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// The ID of the stage, or of the first stage of a group.
+	// The ID of the stage.
 	Stage   uint32 `protobuf:"varint,1,opt,name=stage,proto3" json:"stage,omitempty"`
 	Address string `protobuf:"bytes,2,opt,name=address,proto3" json:"address,omitempty"`
 	// Items go to the reachable shards of the highest rank, and never to one of rank 0.

@@ -872,8 +872,8 @@ type RetryOrigin struct {
 	Generations []*Generation `protobuf:"bytes,1,rep,name=generations,proto3" json:"generations,omitempty"`
 	// The log clock until which the last of them is retained. The retry's outcome is retained longer.
 	ExpiryClockUs int64 `protobuf:"varint,2,opt,name=expiry_clock_us,json=expiryClockUs,proto3" json:"expiry_clock_us,omitempty"`
-	// The step of the first stage that runs. Inside a group, the checkpoint is at the group's first
-	// stage, and the members in skipped_stages pass its input on unchanged.
+	// The step of the first stage that runs. Inside a group, earlier releases logged the checkpoint at the
+	// group's first stage, and listed the stages from there to this one in skipped_stages.
 	ResumeStep    uint32   `protobuf:"varint,3,opt,name=resume_step,json=resumeStep,proto3" json:"resume_step,omitempty"`
 	SkippedStages []string `protobuf:"bytes,4,rep,name=skipped_stages,json=skippedStages,proto3" json:"skipped_stages,omitempty"`
 	unknownFields protoimpl.UnknownFields

@@ -35,12 +35,3 @@ func (b *Batch) HasValidMembers(stageCount int) bool {
 	}
 	return true
 }
-
-// IsHandedBack reports whether an item that has succeeded at the member before member leaves the batch there. elapsed
-// is the time since the start of the batch, and workerTime is on the clock of FromWorker.ClockUs.
-func (b *Batch) IsHandedBack(item, member int, elapsed, workerTime time.Duration) bool {
-	if b.HasExpired(item, workerTime) {
-		return true
-	}
-	return member <= len(b.OverrunTimesUs) && elapsed.Microseconds() > b.OverrunTimesUs[member-1]
-}

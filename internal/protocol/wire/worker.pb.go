@@ -508,15 +508,10 @@ type WorkerHello struct {
 	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	// Random for each process start.
 	Incarnation uint64 `protobuf:"varint,2,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
-	// The name of the stage, or of the group of fused stages.
-	Stage   string `protobuf:"bytes,3,opt,name=stage,proto3" json:"stage,omitempty"`
-	Version string `protobuf:"bytes,4,opt,name=version,proto3" json:"version,omitempty"`
 	// The cell whose log nodes the worker first asks for its dispatcher.
 	Cell uint32 `protobuf:"varint,5,opt,name=cell,proto3" json:"cell,omitempty"`
 	// The scheduling partition, for the baselines that split the fleet.
 	Pool uint32 `protobuf:"varint,6,opt,name=pool,proto3" json:"pool,omitempty"`
-	// The stages of the group that the worker runs, in order; empty for a single stage.
-	Members []string `protobuf:"bytes,7,rep,name=members,proto3" json:"members,omitempty"`
 	// The number of batches that the worker runs at once. 0 means 1.
 	SlotCount uint32 `protobuf:"varint,70,opt,name=slot_count,json=slotCount,proto3" json:"slot_count,omitempty"`
 	// The stages that every slot can run, in any order. Later messages of the link name a stage by its index here.
@@ -569,20 +564,6 @@ func (x *WorkerHello) GetIncarnation() uint64 {
 	return 0
 }
 
-func (x *WorkerHello) GetStage() string {
-	if x != nil {
-		return x.Stage
-	}
-	return ""
-}
-
-func (x *WorkerHello) GetVersion() string {
-	if x != nil {
-		return x.Version
-	}
-	return ""
-}
-
 func (x *WorkerHello) GetCell() uint32 {
 	if x != nil {
 		return x.Cell
@@ -595,13 +576,6 @@ func (x *WorkerHello) GetPool() uint32 {
 		return x.Pool
 	}
 	return 0
-}
-
-func (x *WorkerHello) GetMembers() []string {
-	if x != nil {
-		return x.Members
-	}
-	return nil
 }
 
 func (x *WorkerHello) GetSlotCount() uint32 {
@@ -1023,7 +997,7 @@ type Batch struct {
 	NeedsStartReport bool `protobuf:"varint,20,opt,name=needs_start_report,json=needsStartReport,proto3" json:"needs_start_report,omitempty"`
 	// Whether the item's route starts at this stage. This column and the next omit trailing zeros.
 	IsFirstStage []bool `protobuf:"varint,21,rep,packed,name=is_first_stage,json=isFirstStage,proto3" json:"is_first_stage,omitempty"`
-	// The value of FromWorker.clock_us from which the item starts no stage or member of a group, because
+	// The value of FromWorker.clock_us from which the item enters no member, because
 	// its stream has fail_late. 0 means never. It can precede the deadline, so only the shard fails the item.
 	ExpiresAtUs []int64 `protobuf:"varint,24,rep,packed,name=expires_at_us,json=expiresAtUs,proto3" json:"expires_at_us,omitempty"`
 	// No other slot runs a batch meanwhile, so that a crash of the worker is evidence against this one.
@@ -1037,10 +1011,8 @@ type Batch struct {
 	LaterStages []uint32 `protobuf:"varint,15,rep,packed,name=later_stages,json=laterStages,proto3" json:"later_stages,omitempty"`
 	// For each of later_stages, its timeout.
 	LaterTimeoutsUs []int64 `protobuf:"varint,11,rep,packed,name=later_timeouts_us,json=laterTimeoutsUs,proto3" json:"later_timeouts_us,omitempty"`
-	// Empty, or for each of later_stages the time from the start of the batch after which it has overrun, for IsHandedBack.
-	OverrunTimesUs []int64 `protobuf:"varint,12,rep,packed,name=overrun_times_us,json=overrunTimesUs,proto3" json:"overrun_times_us,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Batch) Reset() {
@@ -1195,13 +1167,6 @@ func (x *Batch) GetLaterStages() []uint32 {
 func (x *Batch) GetLaterTimeoutsUs() []int64 {
 	if x != nil {
 		return x.LaterTimeoutsUs
-	}
-	return nil
-}
-
-func (x *Batch) GetOverrunTimesUs() []int64 {
-	if x != nil {
-		return x.OverrunTimesUs
 	}
 	return nil
 }
@@ -1370,8 +1335,6 @@ type BatchResult struct {
 	EnteredStages []uint32 `protobuf:"varint,9,rep,packed,name=entered_stages,json=enteredStages,proto3" json:"entered_stages,omitempty"`
 	// Empty, or by item the name of a stage, for ITEM_STATUS_SKIPPING.
 	SkipTargets []string `protobuf:"bytes,15,rep,name=skip_targets,json=skipTargets,proto3" json:"skip_targets,omitempty"`
-	// The indexes of the items that Batch.expires_at_us kept from a later member. Their status is ITEM_STATUS_FAILED.
-	ExpiredItems []uint32 `protobuf:"varint,16,rep,packed,name=expired_items,json=expiredItems,proto3" json:"expired_items,omitempty"`
 	// An item is in doubt because the connection to the handler's service broke, as in a crash, or the worker was paused.
 	IsServiceLost bool `protobuf:"varint,17,opt,name=is_service_lost,json=isServiceLost,proto3" json:"is_service_lost,omitempty"`
 	// The handler was called and started no item, although it is ready. It asked for no delay, or some item's budget had passed.
@@ -1483,13 +1446,6 @@ func (x *BatchResult) GetEnteredStages() []uint32 {
 func (x *BatchResult) GetSkipTargets() []string {
 	if x != nil {
 		return x.SkipTargets
-	}
-	return nil
-}
-
-func (x *BatchResult) GetExpiredItems() []uint32 {
-	if x != nil {
-		return x.ExpiredItems
 	}
 	return nil
 }
@@ -1635,18 +1591,15 @@ const file_internal_protocol_wire_worker_proto_rawDesc = "" +
 	"\x0efailed_batches\x18\x03 \x01(\rR\rfailedBatches\"6\n" +
 	"\x05Leave\x12\x19\n" +
 	"\bis_final\x18\x01 \x01(\bR\aisFinal\x12\x12\n" +
-	"\x04slot\x18\x02 \x01(\rR\x04slot\"\x8b\x02\n" +
+	"\x04slot\x18\x02 \x01(\rR\x04slot\"\xd3\x01\n" +
 	"\vWorkerHello\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12 \n" +
-	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\x12\x14\n" +
-	"\x05stage\x18\x03 \x01(\tR\x05stage\x12\x18\n" +
-	"\aversion\x18\x04 \x01(\tR\aversion\x12\x12\n" +
+	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\x12\x12\n" +
 	"\x04cell\x18\x05 \x01(\rR\x04cell\x12\x12\n" +
-	"\x04pool\x18\x06 \x01(\rR\x04pool\x12\x18\n" +
-	"\amembers\x18\a \x03(\tR\amembers\x12\x1d\n" +
+	"\x04pool\x18\x06 \x01(\rR\x04pool\x12\x1d\n" +
 	"\n" +
 	"slot_count\x18F \x01(\rR\tslotCount\x12/\n" +
-	"\x06stages\x18G \x03(\v2\x17.vireo.wire.HostedStageR\x06stagesJ\x04\b\x14\x10\x15\";\n" +
+	"\x06stages\x18G \x03(\v2\x17.vireo.wire.HostedStageR\x06stagesJ\x04\b\x03\x10\x04J\x04\b\x04\x10\x05J\x04\b\a\x10\bJ\x04\b\x14\x10\x15\";\n" +
 	"\vHostedStage\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\tR\aversion\"\x85\x03\n" +
@@ -1678,7 +1631,7 @@ const file_internal_protocol_wire_worker_proto_rawDesc = "" +
 	"\n" +
 	"is_closing\x18\x06 \x01(\bR\tisClosing\x12\x14\n" +
 	"\x05stage\x18\b \x01(\rR\x05stage\x12\x1c\n" +
-	"\tpartition\x18d \x01(\rR\tpartitionJ\x04\b\a\x10\b\"\xa2\x05\n" +
+	"\tpartition\x18d \x01(\rR\tpartitionJ\x04\b\a\x10\b\"\xf8\x04\n" +
 	"\x05Batch\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x04R\x02id\x12\x1d\n" +
@@ -1700,8 +1653,7 @@ const file_internal_protocol_wire_worker_proto_rawDesc = "" +
 	"\x05store\x18\x17 \x01(\v2\x19.vireo.wire.StoreSettingsR\x05store\x12\x14\n" +
 	"\x05stage\x18\x0e \x01(\rR\x05stage\x12!\n" +
 	"\flater_stages\x18\x0f \x03(\rR\vlaterStages\x12*\n" +
-	"\x11later_timeouts_us\x18\v \x03(\x03R\x0flaterTimeoutsUs\x12(\n" +
-	"\x10overrun_times_us\x18\f \x03(\x03R\x0eoverrunTimesUsJ\x04\b\x16\x10\x17\"m\n" +
+	"\x11later_timeouts_us\x18\v \x03(\x03R\x0flaterTimeoutsUsJ\x04\b\x16\x10\x17\"m\n" +
 	"\rStoreSettings\x12\x10\n" +
 	"\x03url\x18\x01 \x01(\tR\x03url\x12\x1d\n" +
 	"\n" +
@@ -1714,7 +1666,7 @@ const file_internal_protocol_wire_worker_proto_rawDesc = "" +
 	"\fis_to_leader\x18\x03 \x01(\bR\n" +
 	"isToLeader\x12\x18\n" +
 	"\aindexes\x18\x04 \x03(\rR\aindexes\x12\x19\n" +
-	"\bqueue_us\x18\x06 \x03(\rR\aqueueUs\"\xa9\x04\n" +
+	"\bqueue_us\x18\x06 \x03(\rR\aqueueUs\"\x8a\x04\n" +
 	"\vBatchResult\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x04R\x02id\x12\x15\n" +
@@ -1726,15 +1678,14 @@ const file_internal_protocol_wire_worker_proto_rawDesc = "" +
 	"\fstage_run_us\x18\b \x03(\x03R\n" +
 	"stageRunUs\x12%\n" +
 	"\x0eentered_stages\x18\t \x03(\rR\renteredStages\x12!\n" +
-	"\fskip_targets\x18\x0f \x03(\tR\vskipTargets\x12#\n" +
-	"\rexpired_items\x18\x10 \x03(\rR\fexpiredItems\x12&\n" +
+	"\fskip_targets\x18\x0f \x03(\tR\vskipTargets\x12&\n" +
 	"\x0fis_service_lost\x18\x11 \x01(\bR\risServiceLost\x12\x1f\n" +
 	"\vis_declined\x18\x12 \x01(\bR\n" +
 	"isDeclined\x12\x1d\n" +
 	"\n" +
 	"backoff_us\x18\x13 \x01(\x03R\tbackoffUs\x12%\n" +
 	"\x0edelaying_items\x18# \x03(\rR\rdelayingItems\x12<\n" +
-	"\rmember_inputs\x18\x1e \x03(\v2\x17.vireo.wire.MemberInputR\fmemberInputs\"O\n" +
+	"\rmember_inputs\x18\x1e \x03(\v2\x17.vireo.wire.MemberInputR\fmemberInputsJ\x04\b\x10\x10\x11\"O\n" +
 	"\vMemberInput\x12\x12\n" +
 	"\x04item\x18\x01 \x01(\rR\x04item\x12\x16\n" +
 	"\x06member\x18\x02 \x01(\rR\x06member\x12\x14\n" +

@@ -69,10 +69,10 @@ func TestPoisonDocumentsOnMachines(t *testing.T) {
 }
 
 // entersLaterMember reports whether r, which has passed the previous member of batch, enters stage.
-func (s *session) entersLaterMember(batch *wire.Batch, index, member int, r *request, stage int) bool {
+func (s *session) entersLaterMember(batch *wire.Batch, index int, r *request, stage int) bool {
 	w := s.world
 	isDeclined := (r.behavior == behaviorDeclined || r.behavior == behaviorDelayed) && r.getStageIndex(r.oddStep) == stage
-	if isDeclined || batch.IsHandedBack(index, member, 0, s.getTime()) || w.drawChance(0.03) {
+	if isDeclined || batch.HasExpired(index, s.getTime()) || w.drawChance(0.03) {
 		w.counters["items that were handed back"]++
 		return false
 	}

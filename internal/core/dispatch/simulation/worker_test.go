@@ -219,7 +219,7 @@ func (s *session) runItem(batch *wire.Batch, run *batchRun, index int, data stri
 	var config *pb.Stage
 	for member := 0; member < batch.CountMembers() && result.Statuses[index] == wire.ItemStatus_ITEM_STATUS_SUCCEEDED; member++ {
 		stage := s.worker.stages[batch.GetMemberStage(member)]
-		if member > 0 && !s.entersLaterMember(batch, index, member, r, stage) {
+		if member > 0 && !s.entersLaterMember(batch, index, r, stage) {
 			break
 		}
 		step, input := slices.Index(r.route, uint32(stage)), data
