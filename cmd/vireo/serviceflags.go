@@ -57,6 +57,7 @@ func addServiceFlags(command *cobra.Command) *serviceFlags {
 	flags.Func("option-parameter", "send an option as a parameter of the query, or of an inference request: `OPTION=PARAMETER`; repeatable",
 		func(text string) error { return addAssignment(&f.getCurrent().OptionParameters, text) })
 	flags.Func("concurrency", "`number` of calls at a time; above 1, each item has a call of its own (default 1)", f.setConcurrency)
+	flags.Func("not-started-statuses", "comma-separated HTTP `statuses` that the service sends only before it has started any item of a call", f.addNotStartedStatuses)
 	flags.Func("ports", "comma-separated `numbers` that replace $PORT in the URLs, one for each slot's own service", f.setPorts)
 	flags.BoolVar(&f.isShared, "shared-service", false, "let all slots call each service without --ports, which must run that many batches at a time")
 	flags.BoolVar(&f.allowPlaintext, "allow-plaintext", false, "allow an http URL whose host is not loopback")
@@ -97,6 +98,18 @@ func (f *serviceFlags) setConcurrency(text string) error {
 		return errors.New("expected a whole number, 1 or more")
 	}
 	f.getCurrent().Concurrency = concurrency
+	return nil
+}
+
+func (f *serviceFlags) addNotStartedStatuses(text string) error {
+	service := f.getCurrent()
+	for field := range strings.SplitSeq(text, ",") {
+		status, err := strconv.Atoi(strings.TrimSpace(field))
+		if err != nil {
+			return errors.New("expected numbers such as 429,503")
+		}
+		service.NotStartedStatuses = append(service.NotStartedStatuses, status)
+	}
 	return nil
 }
 

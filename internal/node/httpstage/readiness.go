@@ -62,6 +62,9 @@ func (h *Handler) checkProbeStatus(status int) error {
 // not them. Otherwise it returns nil, and the protocol decodes the response.
 func (h *Handler) findServiceError(ctx context.Context, received *response) error {
 	status := received.status
+	if slices.Contains(h.options.NotStartedStatuses, status) {
+		return stage.RetryAfter(fmt.Errorf("%w: the service answered status %d", stage.ErrNotStarted, status), retryafter.Parse(received.header))
+	}
 	if status == http.StatusTooManyRequests || (status == http.StatusServiceUnavailable && received.header.Get("Retry-After") != "") {
 		return stage.RetryAfter(fmt.Errorf("the service answered status %d", status), retryafter.Parse(received.header))
 	}

@@ -48,6 +48,8 @@ type Service struct {
 	// That suits an HTTP/1.0 server. It is off because a crash of the service then yields a
 	// truncated output; see journal/http-stages.md.
 	AllowCloseDelimited bool `yaml:"allow_close_delimited"`
+	// NotStartedStatuses are those that the service sends only before it has started any item of a call.
+	NotStartedStatuses []int `yaml:"not_started_statuses"`
 	// ModelMetadata is a JSON object that declares the inputs, outputs or parameters of a model in place of its server.
 	ModelMetadata string `yaml:"model_metadata"`
 }
@@ -89,6 +91,9 @@ func (v *validator) validateService(prefix string, service *Service) {
 		"must end with /v2/models/NAME/infer or /v2/models/NAME/versions/VERSION/infer under the protocol inference")
 	v.require(!service.AllowCloseDelimited || service.Protocol == ProtocolDocument, prefix+"allow_close_delimited",
 		"applies only to the protocol document")
+	for _, status := range service.NotStartedStatuses {
+		v.require(status >= 400 && status <= 599, prefix+"not_started_statuses", "has %d, expected 400 to 599", status)
+	}
 	if service.ModelMetadata != "" {
 		v.require(service.Protocol == ProtocolInference, prefix+"model_metadata", "applies only to the protocol inference")
 		v.require(json.Valid([]byte(service.ModelMetadata)), prefix+"model_metadata", "is not valid JSON")

@@ -123,6 +123,9 @@ func formatServiceFlags(service config.Service) (flags []string) {
 	if service.AllowCloseDelimited {
 		flags = append(flags, "--allow-close-delimited")
 	}
+	for _, status := range service.NotStartedStatuses {
+		flags = append(flags, "--not-started-statuses", strconv.Itoa(status))
+	}
 	if service.Concurrency > 0 {
 		flags = append(flags, "--concurrency", strconv.Itoa(service.Concurrency))
 	}
