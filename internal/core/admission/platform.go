@@ -17,8 +17,9 @@ const (
 	minDrainShare     = 0.5
 	drainShare        = 0.9
 	throughputWindows = 20
-	// Without that delay it grows by rateGrowth a window, and ends at twice that throughput.
-	rateGrowth = 1.02
+	// Without that delay it grows by rateGrowth a window, and ends at twice that throughput. After standingWindows
+	// the growth accelerates, since a throughput that was measured in a stall or an outage is far too low.
+	rateGrowth = 0.02
 	// A limit has trialWindows to change the delay.
 	trialWindows = 10
 	// A request older than maxSampleAge does not show the present delay. It may have waited in the queue of a dispatcher that has gone.
@@ -75,8 +76,9 @@ type platformLimit struct {
 	delays      [standingWindows]time.Duration
 	throughputs [throughputWindows]float64
 	// limitedWindows counts the windows of the present trial, which began at a standingDelay of limitedDelay.
-	limitedWindows int
-	limitedDelay   time.Duration
+	limitedWindows   int
+	limitedDelay     time.Duration
+	undelayedWindows float64
 }
 
 func newPlatformLimit() platformLimit { return platformLimit{baseDelay: noDelay} }
@@ -105,13 +107,15 @@ func (p *platformLimit) getBestThroughput() float64 { return slices.Max(p.throug
 func (p *platformLimit) updateRate(toleratedDelay time.Duration) {
 	bestThroughput := p.getBestThroughput()
 	if p.standingDelay <= toleratedDelay {
-		p.byteRate, p.limitedWindows = rateGrowth*p.byteRate, 0
+		p.undelayedWindows++
+		p.byteRate, p.limitedWindows = p.byteRate*(1+rateGrowth*max(p.undelayedWindows/standingWindows, 1)), 0
 		if p.byteRate > 2*bestThroughput {
 			p.byteRate = 0
 		}
 		return
 	}
 	p.byteRate = bestThroughput * min(max(1-p.standingDelay.Seconds(), minDrainShare), drainShare)
+	p.undelayedWindows = 0
 	if p.limitedWindows == 0 {
 		p.limitedDelay = p.standingDelay
 	}

@@ -72,3 +72,13 @@ func TestNewLeaderIsNotLimitedByItsFirstWindows(t *testing.T) {
 	m.limit.baseDelay, m.latency = 0, 60*time.Millisecond
 	require.GreaterOrEqual(t, m.offerBytes(1e6, 3*platformWindow), math.Inf(1))
 }
+
+func TestLimitFromAStallEndsWithinSeconds(t *testing.T) {
+	m := newPlatformModel()
+	m.throughput = 10e6
+	m.offerBytes(11e6, 3*time.Second)
+	require.Less(t, m.offerBytes(11e6, time.Second), 11e6)
+	m.throughput = 200e6
+	m.offerBytes(100e6, 4*time.Second)
+	require.Greater(t, m.offerBytes(100e6, time.Second), 100e6)
+}
