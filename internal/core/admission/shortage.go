@@ -9,8 +9,13 @@ import (
 	"example.com/vireo/internal/protocol/wire"
 )
 
-// A stage shares in the misses of a route if its queue has at least minWaitShare of the longest wait on that route.
-const minWaitShare = 0.25
+const (
+	// A stage shares in the misses of a route if its queue has at least minWaitShare of the longest wait on that route.
+	minWaitShare = 0.25
+	// A quota settles at these shares of misses. Less traffic shortens the delays of busy hosts only a little,
+	// so the platform gets no quota while it keeps the promise of 99%.
+	stageMissShare, platformMissShare = 0.003, 0.009
+)
 
 // outcomeCounts holds a stream's outcomes since the last update, and those that a wait for a stage or for the platform has made late.
 type outcomeCounts struct{ requests, stageMisses, platformMisses float64 }
@@ -33,7 +38,7 @@ type platformQuota struct {
 	limit    quota.Limit
 	// isBusy means that a dispatcher is short of CPU.
 	isBusy bool
-	// byteRate is the throughput that limit.Shares divide: the best one before the shortage.
+	// byteRate is the throughput that limit.Shares divide: the best one just before the shortage or since.
 	byteRate float64
 }
 
@@ -56,12 +61,14 @@ func (c *Controller) updateQuotas(elapsed time.Duration) {
 		clear(stream.outcomes[:])
 	}
 	for stage := range c.queues {
-		c.queues[stage].limit = c.queues[stage].resource.Update(elapsed)
+		c.queues[stage].limit = c.queues[stage].resource.Update(elapsed, stageMissShare)
 	}
 	if c.platformQuota.limit.MaxWait == 0 {
-		c.platformQuota.byteRate = c.platform.getBestThroughput()
+		c.platformQuota.byteRate = 0
 	}
-	c.platformQuota.limit = c.platformQuota.resource.Update(elapsed)
+	// A shortage that starts with a stall shows the real throughput only when its backlog drains.
+	c.platformQuota.byteRate = max(c.platformQuota.byteRate, c.platform.getBestThroughput())
+	c.platformQuota.limit = c.platformQuota.resource.Update(elapsed, platformMissShare)
 }
 
 // recordStageOutcomes spares the stages with short queues, or a bottleneck would get the other routes through them refused.

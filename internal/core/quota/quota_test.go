@@ -8,16 +8,17 @@ import (
 )
 
 const (
-	testInterval = 100 * time.Millisecond
-	testDeadline = 150 * time.Millisecond
+	testInterval  = 100 * time.Millisecond
+	testDeadline  = 150 * time.Millisecond
+	testMissShare = 0.003
 )
 
 // runResource gives resource 100 requests of tier per interval, of which computeMissShare miss, and returns the last limit.
 func runResource(resource *Resource, duration time.Duration, tier Tier, computeMissShare func(usableShare float64) float64) Limit {
-	limit := resource.Update(0)
+	limit := resource.Update(0, testMissShare)
 	for range duration / testInterval {
 		resource.Record(tier, testDeadline, Outcomes{Requests: 100, Misses: 100 * computeMissShare(limit.Shares[tier])})
-		limit = resource.Update(testInterval)
+		limit = resource.Update(testInterval, testMissShare)
 	}
 	return limit
 }
@@ -67,7 +68,7 @@ func TestOnlyUnevenRefusalsLowerTheShare(t *testing.T) {
 		for range 50 {
 			resource.Record(TierReserved, testDeadline, Outcomes{Requests: 100, Refusals: 30})
 			resource.Record(TierReserved, 2*time.Second, Outcomes{Requests: 200, Refusals: looseRefusals})
-			limit = resource.Update(testInterval)
+			limit = resource.Update(testInterval, testMissShare)
 		}
 		require.Equal(t, isLimited, limit.MaxWait > 0)
 	}

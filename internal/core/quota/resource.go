@@ -59,14 +59,14 @@ func (r *Resource) Record(tier Tier, deadline time.Duration, outcomes Outcomes) 
 	r.getClass(deadline).tiers[tier].outcomes.add(outcomes)
 }
 
-// Update folds in the outcomes of the last elapsed time. Misses limit their own tier and the later ones only.
-func (r *Resource) Update(elapsed time.Duration) (limit Limit) {
+// Update folds in the outcomes of the last elapsed time. Misses above targetMissShare limit their own tier and the later ones only.
+func (r *Resource) Update(elapsed time.Duration, targetMissShare float64) (limit Limit) {
 	share := 1.0
 	for tier := range limit.Shares {
 		r.countUnevenRefusals(tier)
 		for index := range r.classes {
 			class := &r.classes[index]
-			class.tiers[tier].update(float64(elapsed) / float64(ComputeFeedbackTime(class.deadline)))
+			class.tiers[tier].update(float64(elapsed)/float64(ComputeFeedbackTime(class.deadline)), targetMissShare)
 			if usable := class.tiers[tier].getUsableShare(); usable < share {
 				share, limit.MaxWait = usable, class.deadline/2
 			}

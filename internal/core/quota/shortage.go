@@ -6,8 +6,8 @@ import (
 
 // The unit of time is that of feedbackDeadlines. journal/quotas.md has the effect of each value.
 const (
-	// Per unit, a shortage's level rises by missGain times the miss share above targetMissShare, and by at most maxRise.
-	targetMissShare, missGain, maxRise = 0.003, 4.0, 0.5
+	// Per unit, a shortage's level rises by missGain times the miss share above its target, and by at most maxRise.
+	missGain, maxRise = 4.0, 0.5
 	// A level up to missBudget limits nothing, so a pause or a peak that barely fits causes no refusal.
 	missBudget = 0.6
 	// Of a rise, lastingShare remains. The rest only drains the backlog, and decays within drainUnits.
@@ -31,7 +31,7 @@ type shortage struct {
 	unitsSinceMiss float64
 }
 
-func (s *shortage) update(elapsedUnits float64) {
+func (s *shortage) update(elapsedUnits, targetMissShare float64) {
 	s.recentRequests = s.recentRequests/(1+elapsedUnits) + s.outcomes.Requests
 	s.unitsSinceMiss += elapsedUnits
 	if s.outcomes.Misses > 0 {
