@@ -44,20 +44,11 @@ const (
 	// An overload is complete once the refused work reaches overloadShare of what
 	// the workers serve in a class's slack. It decays within overloadSlacks of that slack.
 	overloadShare  = 0.3
-	overloadSlacks = 30.0
-	// It also decays within idleOverloadSlacks at an idle stage, weighted by the idle share to the power of idleDecayExponent.
-	idleOverloadSlacks = 0.5
-	idleDecayExponent  = 8
-	// After its first overloadStartSlacks, it also decays within unneededOverloadSlacks while under targetLateShare of the
-	// outcomes are slow, which means that they have used over slowOutcomeShare of their time.
-	// From staleOutcomeShare on, an outcome tells nothing about the present backlog.
+	overloadSlacks = 2.0
+	// Its margin is withdrawn within reliefSlacks while under targetLateShare of the outcomes are slow, which means that they have
+	// used over slowOutcomeShare of their time. From staleOutcomeShare on, an outcome tells nothing about the present backlog.
+	reliefSlacks                        = 12.0
 	slowOutcomeShare, staleOutcomeShare = 0.6, 2.0
-	overloadStartSlacks                 = 3.0
-	unneededOverloadSlacks              = 10.0
-	// While more are slow, it takes neededOverloadSlacks to rise from 0 to 1.
-	neededOverloadSlacks = 6.0
-	// The stages defer bursts by an overload that decays within currentOverloadSlacks. A later peak that fits is then not deferred.
-	currentOverloadSlacks = 2.0
 	// Up to overloadThreshold, an overload has no margin and changes no order. A peak that nearly fits stays below it.
 	overloadThreshold = 0.3
 	// In a complete overload, the backlog counts 1 + overloadMargin * exposure times.

@@ -165,17 +165,13 @@ func (q *stageQueue) getStallTime(now time.Duration, runTime float64) float64 {
 // updateRates finds the workers that each class can count on: all, less those that still run looser batches.
 func (q accountQueue) updateRates(elapsed float64, tier quota.Tier, stage *stageQueue, costs *stageCosts) {
 	workers, reserved := stage.workers, stage.accounts[quota.TierReserved]
-	var idleShare float64
-	if float64(stage.load.Queued) <= max(stage.load.Workers, 1) && !stage.hasLimitedStream { // a queue overrules the model
-		idleShare = max(1-stage.recentWork/rateSeconds/max(workers, minimumWork), 0)
-	}
 	hasSlowOutcomes := stage.hasLimitedStream || stage.recentSlowCount > targetLateShare*floats.Sum(stage.classVisits)
 	for index := range q {
 		class, slack := &q[index], costs.slacks[index]
 		timeConstant := max(slack, rateSeconds)
 		class.workRate = computeDecay(elapsed, timeConstant) * (class.workRate + class.addedWork/timeConstant)
 		rise, elapsedSlacks := class.blockedWork/(overloadShare*slack*max(workers, minimumWork)), elapsed/max(slack, minOverloadSeconds)
-		class.update(elapsedSlacks, rise, idleShare, hasSlowOutcomes)
+		class.update(elapsedSlacks, rise, hasSlowOutcomes)
 		class.blockedWork = 0
 	}
 	var ownRate float64
