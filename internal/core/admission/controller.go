@@ -317,7 +317,6 @@ func (c *Controller) advanceQueues(now time.Duration, state State) {
 func (c *Controller) updateStreams(now time.Duration) {
 	elapsed := (now - c.streamsUpdatedAt).Seconds()
 	c.streamsUpdatedAt = now
-	var limitedStages route.Set
 	c.tightestDeadline = scheduler.Never
 	for index, settings := range c.chain.Streams {
 		stream := &c.streams[index]
@@ -327,16 +326,11 @@ func (c *Controller) updateStreams(now time.Duration) {
 			c.tightestDeadline = min(c.tightestDeadline, wire.FromMicroseconds(settings.DeadlineUs))
 		}
 		stream.lateness.isDeferred = stream.lateness.excessLateCount > 0 && c.canShedFor(index)
-		if stream.lateness.update(now); stream.lateness.rate > 0 {
-			limitedStages |= stream.route
-		}
+		stream.lateness.update(now)
 		for tier := range stream.corrections {
-			stream.corrections[tier].update(elapsed/timeUnit, stream.lateness.rate > 0)
+			stream.corrections[tier].update(elapsed / timeUnit)
 			stream.corrections[tier].level = max(stream.corrections[tier].level, stream.corrections[max(tier-1, 0)].level)
 		}
-	}
-	for stage := range c.queues {
-		c.queues[stage].hasLimitedStream = limitedStages.Contains(stage)
 	}
 	c.updateQuotas(time.Duration(elapsed * float64(time.Second)))
 	c.updateShortfalls()

@@ -31,14 +31,12 @@ func (c *correction) recordOutcome(sample correctionSample, isLate bool) {
 	}
 }
 
-// update folds in the outcomes of the last elapsedUnits. isRateLimited means that a latenessLimit keeps the backlogs short.
-func (c *correction) update(elapsedUnits float64, isRateLimited bool) {
+// update folds in the outcomes of the last elapsedUnits.
+func (c *correction) update(elapsedUnits float64) {
 	c.recentOutcomes = c.recentOutcomes/(1+elapsedUnits) + c.outcomeCount
 	c.recentWeight /= 1 + elapsedUnits
 	// The level is released only while no outcomes test it.
-	if !isRateLimited {
-		c.level /= 1 + correctionRelease*elapsedUnits/(1+c.recentWeight)
-	}
+	c.level /= 1 + correctionRelease*elapsedUnits/(1+c.recentWeight)
 	gain := correctionGain / (c.recentOutcomes + priorOutcomes)
 	// The logarithm applies the discount of recordOutcome within this step too.
 	rise := discountLevel * math.Log1p(gain*c.lateWeight/discountLevel)

@@ -73,7 +73,7 @@ func TestLatenessRaisesACorrectionOnlyBehindABacklog(t *testing.T) {
 		var c correction
 		for range 100 {
 			c.recordOutcome(c.takeSample(fill), true)
-			c.update(0.1, false)
+			c.update(0.1)
 		}
 		return c.level
 	}

@@ -56,8 +56,6 @@ type stageQueue struct {
 	recentSlowCount float64
 
 	accounts [quota.TierCount]accountQueue
-	// hasLimitedStream means that a latenessLimit holds traffic back from the stage.
-	hasLimitedStream bool
 	// shortfall is the share by which the reservations in use exceed the workers.
 	shortfall float64
 	// limit is the last result of resource.
@@ -165,7 +163,7 @@ func (q *stageQueue) getStallTime(now time.Duration, runTime float64) float64 {
 // updateRates finds the workers that each class can count on: all, less those that still run looser batches.
 func (q accountQueue) updateRates(elapsed float64, tier quota.Tier, stage *stageQueue, costs *stageCosts) {
 	workers, reserved := stage.workers, stage.accounts[quota.TierReserved]
-	hasSlowOutcomes := stage.hasLimitedStream || stage.recentSlowCount > targetLateShare*floats.Sum(stage.classVisits)
+	hasSlowOutcomes := stage.recentSlowCount > targetLateShare*floats.Sum(stage.classVisits)
 	for index := range q {
 		class, slack := &q[index], costs.slacks[index]
 		timeConstant := max(slack, rateSeconds)
