@@ -9,8 +9,6 @@ const (
 	maxKeptSetups = 5.0
 	// minSlackShare of its deadline is the slack of a class that a mean request barely fits.
 	minSlackShare = 0.1
-	// The tighter classes' recent rate is expected to continue. In an overload it lags behind, and counts overloadRateShare times.
-	overloadRateShare = 1.3
 	// A backlog may fill maxLimitShare of the time that a class can wait, less one batch, errorLags times loadLag and the utilization
 	// by other classes, and at least minLimitShare. Queues are ordered by deadline, so a class that runs out of time makes all tighter ones late with it.
 	minLimitShare, maxLimitShare = 0.7, 0.95

@@ -239,11 +239,10 @@ func (q accountQueue) fillColumn(grant *wire.AccountGrant, stage int, slacks, us
 	stageCount, fill := len(grant.Backlogs)/len(q), 0.0
 	for last := len(q) - 1; last >= 0; last-- {
 		class, index := &q[last], last*stageCount+stage
-		lastingShare := 1 + class.overload*(overloadRateShare-1)
 		var limit, previousSlack, tighterRate float64
 		for tighter, slack := range slacks[:last+1] {
 			slack = max(min(slack, slacks[last]), previousSlack)
-			limit += usableShares[last] * (slack - previousSlack) * max(1-lastingShare*tighterRate/workers[last], 0)
+			limit += usableShares[last] * (slack - previousSlack) * max(1-tighterRate/workers[last], 0)
 			previousSlack, tighterRate = slack, tighterRate+q[tighter].workRate
 		}
 		wait := class.backlog/class.workers + stallTime
