@@ -72,6 +72,8 @@ The lines include other features of the same days. Gone are the reconstruction o
 
 ## What to do first
 
+[accounts.md](accounts.md) has the results of steps 1 to 3.
+
 1. **Let a lateness limit end if it does not help.** With `--delays shared`, the tight streams of `demo` miss 28% with it, and 6% with `--admit-all`. The late share does not depend on their rate.
    `TestHeavyTailedDelaysDoNotOverloadTheFleet` and `TestNoisyHostsDoNotStarveLooseStreams` require the limit, so decide the promise first.
 2. **Test a request against the queue's real slack.** A class's backlog ignores how long its work has waited, so the limits predict overtaking instead, and refuse at 0.2 to 0.5 of the deadline.
