@@ -20,7 +20,7 @@ Each payload must be durable before its reply or its effect, so no encoding can 
 | **S2, entry by entry** | 973 | 1.8 µs | Chosen. It needs no new disk format, and also shrinks payloads that are not random |
 | S2's better mode | 955 | 8.1 µs | |
 | zstd's fastest level | 951 | 22.6 µs | |
-| short request IDs, and timings only since the checkpoint | about 1,050 | | Not built. It changes the format for half of that gain |
+| short request IDs, and timings only since the checkpoint | about 1,050 | | The timings came with [disk format 3](entry-intervals.md#other-changes). Short IDs were not built |
 | several connections | the same | | Not built. Raft needs entries in order, so each would wait for the slowest connection. And the [earlier runs](separate-machines.md) point to a limit per host, not per connection |
 | one follower relays to the other | half of the leader's | | Not built. The quorum would no longer hide a slow follower |
 
