@@ -13,8 +13,8 @@ const (
 	// A stage shares in the misses of a route if its queue has at least minWaitShare of the longest wait on that route.
 	minWaitShare = 0.25
 	// A quota settles at these shares of misses. Less traffic shortens the delays of busy hosts only a little,
-	// so the platform gets no quota while it keeps the promise of 99%.
-	stageMissShare, platformMissShare = 0.003, 0.009
+	// so the platform gets no quota while even the worst stream of a deadline is likely to be 99% on time.
+	stageMissShare, platformMissShare = 0.003, 0.006
 )
 
 // outcomeCounts holds a stream's outcomes since the last update, and those that a wait for a stage or for the platform has made late.

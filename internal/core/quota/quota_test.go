@@ -125,3 +125,10 @@ func TestRefusedBurstsRaiseTheRankOfAFlood(t *testing.T) {
 	}
 	require.Greater(t, flood.ComputeRank(terms, TierBurst), peak.ComputeRank(terms, TierBurst))
 }
+
+func TestQuotaEndsThoughAFewMissesRemain(t *testing.T) {
+	var resource Resource
+	require.Less(t, runResource(&resource, 3*time.Second, TierReserved, missAll).Shares[TierReserved], 0.5)
+	limit := runResource(&resource, 12*time.Second, TierReserved, func(float64) float64 { return testMissShare / 2 })
+	require.EqualValues(t, 1, limit.Shares[TierReserved])
+}

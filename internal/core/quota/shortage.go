@@ -14,7 +14,7 @@ const (
 	lastingShare, drainUnits = 0.25, 2.0
 	// MinUsableShare is the lowest share of a Limit.
 	MinUsableShare = 0.2
-	// The level falls ever faster once quietMisses were expected and none came, which is taken to need from drainUnits to maxQuietUnits.
+	// The level falls ever faster once quietMisses were expected and fewer came, which is taken to need from drainUnits to maxQuietUnits.
 	quietMisses, maxQuietUnits = 3.0, 10.0
 	// priorRequests keeps a few misses from moving the level far.
 	priorRequests = 50.0
@@ -34,7 +34,7 @@ type shortage struct {
 func (s *shortage) update(elapsedUnits, targetMissShare float64) {
 	s.recentRequests = s.recentRequests/(1+elapsedUnits) + s.outcomes.Requests
 	s.unitsSinceMiss += elapsedUnits
-	if s.outcomes.Misses > 0 {
+	if s.outcomes.Misses > targetMissShare*s.outcomes.Requests { // a large stream always has some
 		s.unitsSinceMiss = 0
 	}
 	s.pendingRise += missGain * s.outcomes.Misses / (s.recentRequests + priorRequests)
