@@ -22,3 +22,12 @@ func CanContinue(first, previous, next *pb.Stage) bool {
 	hasOtherKey := slices.ContainsFunc(next.GetBatchBy(), func(name string) bool { return !slices.Contains(first.GetBatchBy(), name) })
 	return !hasOtherKey && previous.GetCanary() == nil && next.GetCanary() == nil
 }
+
+// LimitSpan returns those of later, the stages through which batches of first continue, that a request with the route stages passes in them.
+func (o Order) LimitSpan(stages Set, first int, later Set) Set {
+	difference := o.After(stages, first) ^ later
+	if later == 0 || difference == 0 {
+		return later
+	}
+	return later &^ o.From(later, o.First(difference))
+}

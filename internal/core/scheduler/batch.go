@@ -115,23 +115,28 @@ type batchShape struct {
 	count, bytes                          int
 	itemSum, sizeCostSum, largestSizeCost time.Duration
 	batchKey                              string
+	laterCount                            uint8
 }
 
 // HasRoomFor reports whether request fits the count and byte limits, and has the key of the batch. An empty
 // batch has room for any request.
 func (s *batchShape) HasRoomFor(request *Request) bool {
-	return s.count == 0 || (s.count < s.maxCount && s.bytes+request.Bytes <= maxBatchBytes && s.batchKey == request.BatchKey)
+	return s.count == 0 || (s.count < s.maxCount && s.bytes+request.Bytes <= maxBatchBytes && s.hasKeyOf(request))
+}
+
+func (s *batchShape) hasKeyOf(request *Request) bool {
+	return s.laterCount == request.laterCount && s.batchKey == request.BatchKey
 }
 
 // excludesByKey reports whether the batch could take more requests, but none with the key of request.
 func (s *batchShape) excludesByKey(request *Request) bool {
-	return s.batchKey != request.BatchKey && s.count > 0 && s.count < s.maxCount
+	return !s.hasKeyOf(request) && s.count > 0 && s.count < s.maxCount
 }
 
 // PredictWith returns the run time of the batch if request were included.
 func (s *batchShape) PredictWith(request *Request) time.Duration {
 	padded := max(s.largestSizeCost, request.sizeCost)*time.Duration(s.count+1) - s.sizeCostSum - request.sizeCost
-	return time.Duration((float64(s.setup+s.itemSum+request.cost) + float64(padded)*s.padding) * s.slowdown)
+	return time.Duration((float64(max(s.setup-request.unusedSetup, 0)+s.itemSum+request.cost) + float64(padded)*s.padding) * s.slowdown)
 }
 
 // predictPadding returns the part of the run time that is padding.
@@ -141,7 +146,7 @@ func (s *batchShape) predictPadding() time.Duration {
 
 func (s *batchShape) include(request *Request) {
 	if s.count == 0 {
-		s.batchKey = request.BatchKey
+		s.batchKey, s.laterCount = request.BatchKey, request.laterCount
 	}
 	s.count++
 	s.bytes += request.Bytes

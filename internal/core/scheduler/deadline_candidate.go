@@ -91,7 +91,7 @@ func (c *candidate) clear() {
 	plan, anchor := c.queue.plan, &c.queue.waiting.window[c.anchor]
 	slack, itemTime := anchor.key-c.builder.resultBase, c.allotItemTime(c.anchor)
 	c.groupItemTime = scaleDuration(itemTime, anchorStep)
-	c.topUpLimit = plan.setup + anchor.cost + max(c.getRequest(c.anchor).budget.allotItemTime(slack), min(c.drainItemTime, slack/2))
+	c.topUpLimit = plan.getSetup(c.getRequest(c.anchor)) + anchor.cost + max(c.getRequest(c.anchor).budget.allotItemTime(slack), min(c.drainItemTime, slack/2))
 	c.leftSlack, c.maxAllowance = float64(max(slack-itemTime, 0)), itemTime-max(plan.MinItemTime, min(c.drainItemTime, slack/2), c.getRequest(c.anchor).keptItemTime)
 	c.indexes, c.shape = c.indexes[:0], c.builder.batchShape
 	c.runTime, c.limit, c.score, c.costVariance = 0, c.maxRunTime, 0, 0
@@ -121,7 +121,7 @@ func (c *candidate) findFirstAnchor() int {
 // isSoonerOnStraggler reports whether the request at index can afford the builder's worker, and has waited for a faster one in vain.
 func (c *candidate) isSoonerOnStraggler(index int) bool {
 	request := c.getRequest(index)
-	delay := scaleDuration(c.queue.plan.setup+request.cost, c.builder.slowdown-1)
+	delay := scaleDuration(c.queue.plan.getSetup(request)+request.cost, c.builder.slowdown-1)
 	return delay < c.queue.waiting.window[index].key-c.queue.plan.getReserve(request)-c.builder.resultBase && c.now-request.enqueuedAt > delay/2
 }
 
@@ -135,6 +135,9 @@ func (c *candidate) build(anchor int) (nextAnchor int) {
 	for index, skips := anchor, 0; index < len(window); index++ {
 		if c.shape.excludesByKey(c.getRequest(index)) {
 			nextAnchor = min(nextAnchor, index)
+			if c.getRequest(index).BatchKey == c.shape.batchKey {
+				continue // the routes form few classes, which all fill their batches
+			}
 			excludedCount++
 			if excludedCount == c.shape.maxCount {
 				c.score++ // with a full batch of other keys behind it, waiting for its own only adds to the queue
@@ -168,7 +171,7 @@ func (c *candidate) build(anchor int) (nextAnchor int) {
 func (c *candidate) tryAdd(index int, itemTime time.Duration) bool {
 	plan, request := c.queue.plan, c.getRequest(index)
 	runTime := c.shape.PredictWith(request)
-	ownLimit := min(plan.setup+request.cost+itemTime, c.maxRunTime)
+	ownLimit := min(plan.getSetup(request)+request.cost+itemTime, c.maxRunTime)
 	costVariance := c.costVariance + request.costVariance
 	allowance := c.computeAllowance(runTime, costVariance)
 	limit := min(c.limit, ownLimit)
@@ -187,7 +190,7 @@ func (c *candidate) tryAdd(index int, itemTime time.Duration) bool {
 	c.indexes = append(c.indexes, index)
 	c.runTime, c.limit, c.costVariance = runTime, limit, costVariance
 
-	ownItemTime := max(ownLimit-plan.setup-allowance, request.cost)
+	ownItemTime := max(ownLimit-plan.getSetup(request)-allowance, request.cost)
 	need := computeNeed(scaleDuration(request.cost, c.shape.slowdown), ownItemTime, c.shape.maxCount)
 	c.score += need * (1 + waitWeight*float64(c.now+c.workerGap-request.enqueuedAt)/float64(ownItemTime))
 	return true
@@ -233,7 +236,7 @@ func (c *candidate) regroupBySize() {
 	anchorCost, meanCost := c.getRequest(c.anchor).sizeCost, q.pool.stage.sumMeanItemCosts()
 	c.ranking = c.ranking[:0]
 	for index := c.anchor + 1; index < len(window); index++ {
-		if c.getRequest(index).BatchKey != c.shape.batchKey {
+		if !c.shape.hasKeyOf(c.getRequest(index)) {
 			continue
 		}
 		difference := float64(anchorCost - c.getRequest(index).sizeCost)

@@ -41,7 +41,7 @@ func (p *Planner) planItemTimes() routeSolutions {
 	solutions, requestWork := routeSolutions{}, p.estimateRequestWork()
 	for index, stage := range p.stages {
 		// One prefetched batch cannot hide a latency that exceeds its run time.
-		setup, measured := p.sumSpanCosts(index, stage.budget.LaterStages).setup, &stage.measured
+		setup, measured := p.sumSpanCosts(index, p.findSpan(stage.primaryRoute, index)).setup, &stage.measured
 		stage.budget.MinItemTime = max(scaleDuration(setup, minItemTimeShare), max(minRunTime, measured.MedianLatency)-setup)
 	}
 	createRecord := func(ahead route.Set) routeRecord {
@@ -83,7 +83,7 @@ func (p *Planner) solveRoute(ahead route.Set, requestWork time.Duration, solutio
 	first := p.order.First(ahead)
 	stage, solution := p.stages[first], new(routeSolution)
 	var laterCosts gridCurve
-	if later := p.order.After(ahead, first) &^ stage.budget.LaterStages; later == 0 {
+	if later := p.order.After(ahead, first) &^ p.findSpan(ahead, first); later == 0 {
 		solution.laterFixedTime = p.outcomeDelays.findQuantile(baseDelayQuantile)
 		p.outcomeDelays.computeMissRisk(solution.laterFixedTime, &laterCosts)
 	} else {
@@ -92,7 +92,7 @@ func (p *Planner) solveRoute(ahead route.Set, requestWork time.Duration, solutio
 		delays.applyDelay(baseDelay, &next.costs, &laterCosts)
 		solution.laterFixedTime = next.fixedTime + baseDelay
 	}
-	costs := p.sumSpanCosts(first, stage.budget.LaterStages)
+	costs := p.sumSpanCosts(first, p.findSpan(ahead, first))
 	itemCost := float64(max(costs.itemCost, 1))
 	problem := budgetProblem{
 		setupCost: stage.getPrice() * float64(costs.batchCost) / float64(requestWork),
@@ -128,7 +128,7 @@ func (p *Planner) planUrgentBatches(primaryRoute route.Set, solutions routeSolut
 	for _, index := range indexes {
 		stage, itemTime := p.stages[index], time.Duration(solutions[p.order.From(primaryRoute, index)].itemTimes.evaluate(float64(slack)))
 		if budget := &stage.budget; stage.primaryRoute == primaryRoute {
-			costs := p.sumSpanCosts(index, budget.LaterStages)
+			costs := p.sumSpanCosts(index, p.findSpan(primaryRoute, index))
 			budget.UrgentClass, budget.UrgentSlack, budget.UrgentRunTime = class, slack, costs.setup+costs.itemCost+itemTime
 		}
 		if queued.Contains(index) {
@@ -139,8 +139,8 @@ func (p *Planner) planUrgentBatches(primaryRoute route.Set, solutions routeSolut
 	efficientSlacks := make([]time.Duration, len(p.stages))
 	for _, index := range slices.Backward(indexes) {
 		budget := &p.stages[index].budget
-		costs, laterSlack := p.sumSpanCosts(index, budget.LaterStages), reserve
-		if ahead := p.order.After(primaryRoute, index) &^ budget.LaterStages; ahead != 0 {
+		costs, laterSlack := p.sumSpanCosts(index, p.findSpan(primaryRoute, index)), reserve
+		if ahead := p.order.After(primaryRoute, index) &^ p.findSpan(primaryRoute, index); ahead != 0 {
 			laterSlack = efficientSlacks[p.order.First(ahead)]
 		}
 		efficientSlacks[index] = laterSlack + min(efficientItemTimeShare*costs.batchCost, time.Duration(costs.maxBatch-1)*costs.itemCost)
@@ -156,7 +156,7 @@ func (p *Planner) findQueuedStages(stages route.Set) (queued route.Set) {
 	for stages != 0 {
 		first := p.order.First(stages)
 		queued |= 1 << first
-		stages &^= queued | p.stages[first].budget.LaterStages
+		stages &^= queued | p.findSpan(stages, first)
 	}
 	return queued
 }

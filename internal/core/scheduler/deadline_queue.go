@@ -91,7 +91,7 @@ func (q *deadlineQueue) DeleteFunc(matches func(*Request) bool) {
 func (q *deadlineQueue) Push(now time.Duration, request *Request) (stageDeadline time.Duration) {
 	stage, plan := q.pool.stage, q.plan
 	budget := stage.selectBudget(request)
-	aloneTime := plan.setup + request.cost + budget.laterFixedTime + budget.laterCosts.ItemCost(request.document)
+	aloneTime := plan.getSetup(request) + request.cost + budget.laterFixedTime + budget.laterCosts.ItemCost(request.document)
 	latestStart := request.Deadline - aloneTime
 	itemTime := budget.allotItemTime(latestStart - now)
 	undelayedItemTime := min(budget.allotItemTime(latestStart-now+request.History.EarlierWait), maxKeptItemTimeShare*plan.batchCost)
@@ -105,7 +105,7 @@ func (q *deadlineQueue) Push(now time.Duration, request *Request) (stageDeadline
 		// It gets no planned batch. Without its delay, looser classes would keep no reserve for one as long.
 		stage.delays.addSincePlan(request.Deadline-resultBase, request.History)
 	}
-	stageDeadline = now + plan.setup + request.cost + itemTime
+	stageDeadline = now + plan.getSetup(request) + request.cost + itemTime
 	request.isUnmeasured = q.isUnmeasured(now, request)
 	if request.isUnmeasured || q.isLong(request) {
 		q.long.requests.Push(latestStart+request.deferral, request)

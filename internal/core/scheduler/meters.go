@@ -173,17 +173,17 @@ func (s *Stage) measureArrival(now time.Duration, request *Request) {
 	if request.HasPassedStage {
 		s.continuedShare += continuedShareGain
 	}
-	need, laterSetup := computeNeed(request.cost, request.stageDeadline-now-s.plan.setup, s.maxBatch), time.Duration(0)
+	need, laterSetup := computeNeed(request.cost, request.stageDeadline-now-s.plan.getSetup(request), s.maxBatch), time.Duration(0)
 	if len(s.span.later) > 0 {
 		laterSetup = s.plan.setup - s.profile().SetupCost()
-		s.uncountedWork -= request.cost - request.ownCost + scaleDuration(laterSetup, need)
+		s.uncountedWork -= request.cost - request.ownCost + scaleDuration(laterSetup-request.unusedSetup, need)
 	}
 	request.need = float32(need)
 	s.measureWork(now, request, request.ownCost, scaleDuration(s.plan.batchCost-laterSetup, need))
 
-	routeTime := max(request.History.TotalTime, 0) * time.Duration(1+len(s.span.later))
+	routeTime := max(request.History.TotalTime, 0) * time.Duration(1+request.laterCount)
 	leastNeed := computeNeed(request.cost, routeTime/time.Duration(fullLoadItemTimeDivisor*s.GetRoute(request.Stream).Len()), s.maxBatch)
-	s.streamWork.add(request.Stream, request.cost+scaleDuration(s.plan.batchCost, leastNeed))
+	s.streamWork.add(request.Stream, request.cost+scaleDuration(s.plan.batchCost-request.unusedSetup, leastNeed))
 }
 
 // measureWork counts a request with its item cost and its share of a setup at this stage alone.

@@ -27,8 +27,6 @@ type chainBudget struct {
 	IsComplete bool
 	// OverloadedStages is the argument of Planner.SetOverloadedStages.
 	OverloadedStages route.Set
-	// PassedStages are the later stages of all spans.
-	PassedStages route.Set
 	// RouteCount is the length of Plan.routes.
 	RouteCount uint16
 	// OutcomeDelay is the mean time from the last stage's result to the committed

@@ -41,6 +41,9 @@ type Planner struct {
 	skipsUpdatedAt time.Duration
 
 	slotGroups []SlotGroup
+	// The spans were chosen at spansPlannedAt, for spanGroupCount groups.
+	spansPlannedAt time.Duration
+	spanGroupCount int
 
 	budget         chainBudget
 	outcomeDelay   movingAverage
@@ -84,6 +87,8 @@ type plannedStage struct {
 
 	// No span may include the stage before suspectUntil.
 	suspectUntil time.Duration
+	// skipShare is the recent share of the requests that have the stage on their route, but succeed without it.
+	skipShare float64
 
 	slotShare
 	stageLoad
@@ -134,7 +139,7 @@ func (p *Planner) UpdateChain(chain *pb.Chain) {
 		stage.stageLimits = newStageLimits(chain.GetStages()[index])
 		stage.reservedRate = 0
 	}
-	p.streamRoutes = route.ListStreamRoutes(chain)
+	p.streamRoutes, p.spansPlannedAt = route.ListStreamRoutes(chain), -Never
 	for position, stream := range chain.GetStreams() {
 		p.reservedRate += stream.GetReservedRate()
 		for index := range p.streamRoutes[position].All() {
@@ -193,6 +198,9 @@ func (p *Planner) Update(now time.Duration) *Plan {
 		stage.mergeMeasurements()
 		stage.measureTraffic(elapsed)
 		if stage.queue.HasSuspectStream {
+			if now >= stage.suspectUntil {
+				p.spansPlannedAt = -Never
+			}
 			stage.suspectUntil = now + suspectTime
 		}
 	}

@@ -5,6 +5,8 @@ import (
 	"slices"
 	"time"
 
+	"gonum.org/v1/gonum/floats"
+
 	"example.com/vireo/internal/core/route"
 )
 
@@ -20,6 +22,12 @@ const (
 	minSpanGain = 0.02
 	// No batch continues into a stage for suspectTime after it has had a suspect stream, which only its own queue can isolate.
 	suspectTime = 10 * time.Second
+	// Requests whose routes leave a span at different stages share no batch. That needs minClassSlots for each such class.
+	minClassSlots = 24
+	// spanInterval is how often the spans follow the costs.
+	spanInterval = 200 * time.Millisecond
+	// skipShareGain is the weight of one request in plannedStage.skipShare.
+	skipShareGain = 1.0 / 512
 )
 
 // spanCosts sums the stages of a span.
@@ -43,67 +51,121 @@ func (p *Planner) sumSpanCosts(first int, later route.Set) spanCosts {
 	return costs
 }
 
+// findSpan returns the later stages that a request with the route stages passes in a batch of first.
+func (p *Planner) findSpan(stages route.Set, first int) route.Set {
+	return p.order.LimitSpan(stages, first, p.stages[first].budget.LaterStages)
+}
+
+func (p *Planner) observeSkips(stages, visited route.Set) {
+	for index := range stages.All() {
+		stage := p.stages[index]
+		stage.skipShare *= 1 - skipShareGain
+		if !visited.Contains(index) {
+			stage.skipShare += skipShareGain
+		}
+	}
+}
+
 // planSpans reports whether any span has changed.
 func (p *Planner) planSpans(now time.Duration) (isChanged bool) {
-	if len(p.slotGroups) == 0 && p.budget.PassedStages == 0 {
+	if len(p.slotGroups) == p.spanGroupCount && (len(p.slotGroups) == 0 || now-p.spansPlannedAt < spanInterval) {
 		return false
 	}
+	p.spansPlannedAt, p.spanGroupCount = now, len(p.slotGroups)
 	prices := p.estimateTimePrices()
-	// laterWork holds, by stage, the least work of a request from there to the end of the stage's primary route.
-	laterWork := make([]float64, len(p.stages))
-	p.budget.PassedStages = 0
-	for _, first := range slices.Backward(p.order.ListAll()) {
-		stage, best, bestScore := p.stages[first], route.Set(0), math.Inf(1)
-		options := p.listSpans(now, first)
-		for index, later := range options {
-			work := p.estimateSpanWork(first, later, prices, laterWork)
+	for first, stage := range p.stages {
+		later := p.chooseSpan(now, p.findMainPath(first), prices)
+		isChanged = isChanged || later != stage.budget.LaterStages
+		stage.budget.LaterStages = later
+	}
+	return isChanged
+}
+
+// findMainPath returns first and the stages after it, each of which is next for the highest reserved rate.
+func (p *Planner) findMainPath(first int) []int {
+	path, later := []int{first}, route.Set(0)
+	for {
+		// The element after the stages is for the routes that end.
+		rates := make([]float64, len(p.stages)+1)
+		for stream, stages := range p.streamRoutes {
+			if !stages.Contains(first) || p.order.LimitSpan(stages, first, later) != later {
+				continue
+			}
+			next := len(p.stages)
+			if ahead := p.order.After(stages, first) &^ later; ahead != 0 {
+				next = p.order.First(ahead)
+			}
+			rates[next] += p.chain.GetStreams()[stream].GetReservedRate() + 1
+		}
+		next := floats.MaxIdx(rates[:len(p.stages)])
+		if rates[next] == 0 {
+			return path
+		}
+		path, later = append(path, next), later|1<<next
+	}
+}
+
+// chooseSpan divides path into spans at the least work, and returns the later stages of the first.
+func (p *Planner) chooseSpan(now time.Duration, path []int, prices []float64) (best route.Set) {
+	// works holds the least work of a request from each stage of path to the end.
+	works := make([]float64, len(path)+1)
+	for start, first := range slices.Backward(path) {
+		stage, bestScore := p.stages[first], math.Inf(1)
+		options := p.listSpans(now, path[start:])
+		for count, later := range options {
+			work := p.estimateSpanWork(first, later, prices)
+			if end := start + count + 1; end < len(path) {
+				// The items that leave a span early shrink its batches, whereas a later queue fills them again.
+				work += works[end] * min((1-p.stages[path[end]].skipShare)/max(1-stage.skipShare, minSlope), 1)
+			}
 			score := work
-			if index == len(options)-1 {
+			if count == len(options)-1 {
 				score -= minSpanGain * work
 			}
 			if later == stage.budget.LaterStages {
 				score -= minSpanGain / 2 * work
 			}
 			if score <= bestScore {
-				best, bestScore, laterWork[first] = later, score, work
+				best, bestScore, works[start] = later, score, work
 			}
 		}
-		isChanged = isChanged || best != stage.budget.LaterStages
-		stage.budget.LaterStages = best
-		p.budget.PassedStages |= best
 	}
-	return isChanged
+	return best
 }
 
-// listSpans returns the possible later stages of first, beginning with none.
-func (p *Planner) listSpans(now time.Duration, first int) []route.Set {
-	spans, configs := []route.Set{0}, p.chain.GetStages()
-	for previous := first; ; {
-		next, isCommon := p.findCommonSuccessor(first, previous)
-		if !isCommon || !route.CanContinue(configs[first], configs[previous], configs[next]) || now < p.stages[next].suspectUntil {
-			return spans
+// listSpans returns the possible later stages of path[0], beginning with none.
+func (p *Planner) listSpans(now time.Duration, path []int) []route.Set {
+	spans, configs, first := []route.Set{0}, p.chain.GetStages(), path[0]
+	for position, next := range path[1:] {
+		later := spans[position] | 1<<next
+		slotCount := p.countSlotsWith(later | 1<<first)
+		if slotCount == 0 || 2*slotCount < p.stages[first].linkedCount || now < p.stages[next].suspectUntil {
+			break
 		}
-		later := spans[len(spans)-1] | 1<<next
-		if count := p.countSlotsWith(later | 1<<first); count == 0 || 2*count < p.stages[first].linkedCount {
-			return spans
+		if !route.CanContinue(configs[first], configs[path[position]], configs[next]) || !p.canFillClasses(first, later) {
+			break
 		}
-		spans, previous = append(spans, later), next
+		spans = append(spans, later)
 	}
+	return spans
 }
 
-// findCommonSuccessor returns the stage that follows previous on every route through first.
-func (p *Planner) findCommonSuccessor(first, previous int) (next int, isCommon bool) {
+// canFillClasses reports whether the routes through first agree on later, or have enough traffic for separate batches.
+func (p *Planner) canFillClasses(first int, later route.Set) bool {
+	var laterCounts route.Set
 	for _, stages := range p.routes {
-		if !stages.Contains(first) {
-			continue
+		if stages.Contains(first) {
+			laterCounts |= 1 << p.order.LimitSpan(stages, first, later).Len()
 		}
-		ahead := p.order.After(stages, previous)
-		if ahead == 0 || isCommon && p.order.First(ahead) != next {
-			return 0, false
-		}
-		next, isCommon = p.order.First(ahead), true
 	}
-	return next, isCommon
+	var slots float64
+	for index := range (later | 1<<first).All() {
+		slots += p.stages[index].capacity
+	}
+	if later&^p.stages[first].budget.LaterStages == 0 {
+		slots *= 2 // so that a fleet near the limit keeps its spans
+	}
+	return laterCounts.Len() == 1 || slots >= float64(minClassSlots*laterCounts.Len())
 }
 
 // FindSharingPredecessor returns the stage from which all requests reach that at index, if no checkpoint lies between the two
@@ -151,20 +213,14 @@ func (p *Planner) estimateTimePrices() []float64 {
 	return prices
 }
 
-// estimateSpanWork returns the work of a request from first on, with its delays converted to work, if first has the later stages.
-func (p *Planner) estimateSpanWork(first int, later route.Set, prices, laterWork []float64) (work float64) {
-	stage, costs := p.stages[first], p.sumSpanCosts(first, later)
+// estimateSpanWork returns the work of a request at first and the later stages, with its delays converted to work.
+func (p *Planner) estimateSpanWork(first int, later route.Set, prices []float64) (work float64) {
+	costs := p.sumSpanCosts(first, later)
 	batchCost, itemCost := float64(costs.batchCost), float64(max(costs.itemCost, 1))
 	hopDelay := float64(hopRoundTrips*p.entry.measured.MedianLatency + hopWait)
 	for _, price := range prices {
 		itemCount := clamp(math.Sqrt(batchCost/(price*itemCost)), 1, float64(costs.maxBatch))
 		work += (float64(hopWork) + itemCost + batchCost/itemCount + price*(itemCount*itemCost+hopDelay)) / float64(len(prices))
-	}
-	if ahead := p.order.After(stage.primaryRoute, first) &^ later; ahead != 0 {
-		next := p.order.First(ahead)
-		// The items that leave a span early shrink its batches, whereas a later queue fills them again.
-		visitShare := min((p.stages[next].meanRate+1)/(stage.meanRate+1), 1)
-		work += visitShare * laterWork[next]
 	}
 	return work
 }

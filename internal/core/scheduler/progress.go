@@ -35,5 +35,5 @@ func (s *Stage) EstimateFreeTime(now time.Duration) (freeAt time.Duration, isPre
 
 // EstimateServiceTime returns the time from EstimateFreeTime, which must be predicted, to the result of a request that is queued behind ahead.
 func (s *Stage) EstimateServiceTime(request *Request, ahead TierLoad) time.Duration {
-	return s.estimateWork(ahead)/time.Duration(s.usableWorkers) + s.plan.setup + request.cost
+	return s.estimateWork(ahead)/time.Duration(s.usableWorkers) + s.plan.getSetup(request) + request.cost
 }

@@ -74,6 +74,10 @@ type Request struct {
 	// cost is the predicted run time that the request adds to a batch of its stage's span, and ownCost
 	// the part at that stage. sizeCost leaves out the document's type, and determines padding.
 	cost, ownCost, sizeCost time.Duration
+	// laterCount is the number of later stages of the span that are next on its route. It shares batches only with
+	// requests that have as many. unusedSetup is the setup cost of the others.
+	laterCount  uint8
+	unusedSetup time.Duration
 	// need is the share of a batch that the request takes within its budget.
 	need float32
 	// costVariance and modeCost are those of predictor.ItemPrediction.
@@ -151,6 +155,7 @@ func (s *Stage) predictCost(request *Request) {
 	prediction := s.profile().PredictItem(request.document)
 	request.cost, request.ownCost, request.sizeCost = prediction.Mean, prediction.Mean, prediction.SizeCost
 	request.costVariance, request.modeCost = prediction.Variance, prediction.ModeCost
+	request.laterCount, request.unusedSetup = 0, 0
 	if len(s.span.later) > 0 {
 		s.addLaterCosts(request)
 	}

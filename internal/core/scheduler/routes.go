@@ -63,18 +63,22 @@ func (s *Stage) GetRemainingRoute(stream int) route.Set {
 // IsUsedBy reports whether new requests of stream pass this stage.
 func (s *Stage) IsUsedBy(stream int) bool { return s.routes[stream].Contains(s.index) }
 
+// findUsualRoute returns GetRemainingRoute without the stages that the request's type nearly always skips.
+func (s *Stage) findUsualRoute(request *Request) route.Set {
+	return s.GetRemainingRoute(request.Stream) &^ s.plan.skips.FindUsualSkips(request.Stream, request.Type)
+}
+
 // selectBudget returns the budget of the request's usual route, or else of its stream's route, or else of the primary route.
 func (s *Stage) selectBudget(request *Request) *routeBudget {
 	plan := &s.plan
 	if len(plan.otherRoutes) == 0 {
 		return &plan.routeBudget
 	}
-	ahead := s.GetRemainingRoute(request.Stream)
-	usual := ahead &^ plan.skips.FindUsualSkips(request.Stream, request.Type)
+	usual := s.findUsualRoute(request)
 	if usual == plan.Primary.Stages {
 		return &plan.routeBudget
 	}
-	return cmp.Or(plan.otherRoutes[usual], plan.otherRoutes[ahead], &plan.routeBudget)
+	return cmp.Or(plan.otherRoutes[usual], plan.otherRoutes[s.GetRemainingRoute(request.Stream)], &plan.routeBudget)
 }
 
 // setRouteBudgets leaves the queued requests of other routes with the budgets that they have.
@@ -92,7 +96,7 @@ func (s *Stage) setRouteBudgets(plan *Plan) {
 
 func (s *Stage) unpackBudget(plan *Plan, record *routeRecord, budget *routeBudget) {
 	laterCosts := make([]*predictor.StageSnapshot, 0, pb.MaxStageCount)
-	for index := range (s.order.After(record.Stages, s.index) &^ s.plan.LaterStages).All() {
+	for index := range (s.order.After(record.Stages, s.index) &^ s.order.LimitSpan(record.Stages, s.index, s.plan.LaterStages)).All() {
 		laterCosts = append(laterCosts, plan.costs[index])
 	}
 	budget.itemTimes, budget.laterFixedTime, budget.laterCosts = record.ItemTimes.unpack(), record.LaterFixedTime, s.model.SumRouteCosts(laterCosts)

@@ -15,6 +15,9 @@ const skipUpdateInterval = 500 * time.Millisecond
 // ObserveVisits reports that a request has succeeded on the route stages, and ran at the visited ones.
 func (p *Planner) ObserveVisits(now time.Duration, stream int, documentType string, stages, visited route.Set) {
 	p.skipTable.Observe(stream, documentType, stages, visited)
+	if len(p.slotGroups) > 0 {
+		p.observeSkips(stages, visited)
+	}
 	if now-p.skipsUpdatedAt < skipUpdateInterval {
 		return
 	}

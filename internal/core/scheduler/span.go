@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"example.com/vireo/internal/core/predictor"
+	"example.com/vireo/internal/core/route"
 )
 
 // A stage's span is the stage itself and the later stages through which its batches continue on their worker. The
@@ -16,6 +17,8 @@ import (
 // span has the derived values of a Stage and its later stages.
 type span struct {
 	later []*Stage
+	// laterSet has their indexes.
+	laterSet route.Set
 	// shares has each member's part of a typical batch, beginning with the first stage. They sum to 1.
 	shares []float64
 	// batchVariance is predictor.Profile.BatchVariance for all members together.
@@ -31,7 +34,10 @@ func (s *Stage) SetLaterStages(now time.Duration, later []*Stage) {
 	if slices.Equal(later, s.span.later) {
 		return
 	}
-	s.span.later = slices.Clone(later)
+	s.span.later, s.span.laterSet = slices.Clone(later), 0
+	for _, stage := range later {
+		s.span.laterSet |= 1 << stage.index
+	}
 	s.updateLimits()
 	s.updateBatchCost()
 	var queued []*Request
@@ -104,13 +110,22 @@ func (s *Stage) describeDocument(request *Request) predictor.Document {
 // addLaterCosts extends the prediction of request to the span. Its sizeCost then includes each member's padding share.
 func (s *Stage) addLaterCosts(request *Request) {
 	request.sizeCost = scaleDuration(request.sizeCost, s.profile().Padding())
-	for _, later := range s.span.later {
+	request.laterCount = uint8(s.order.LimitSpan(s.findUsualRoute(request), s.index, s.span.laterSet).Len())
+	for _, later := range s.span.later[request.laterCount:] {
+		request.unusedSetup += later.profile().SetupCost()
+	}
+	for _, later := range s.span.later[:request.laterCount] {
 		prediction := later.profile().PredictItem(later.describeDocument(request))
 		request.cost += prediction.Mean
 		request.sizeCost += scaleDuration(prediction.SizeCost, later.profile().Padding())
 		request.costVariance += prediction.Variance
 		request.modeCost = max(request.modeCost, prediction.ModeCost)
 	}
+}
+
+// getSetup returns the setup cost of a batch with request.
+func (p *stagePlan) getSetup(request *Request) time.Duration {
+	return max(p.setup-request.unusedSetup, 0)
 }
 
 // getPadding returns the factor on differences in Request.sizeCost.
@@ -204,12 +219,14 @@ func (s *Stage) CountCarriedAttempts(request *Request, next int) int {
 
 // addLaterMembers decides how far batch continues. Its Items are not set yet.
 func (s *Stage) addLaterMembers(now time.Duration, batch *Batch, requests []*Request) {
-	if len(s.span.later) == 0 || slices.ContainsFunc(requests, (*Request).RunsStageByStage) {
+	// A request that was queued before the span changed can have more.
+	stages := s.span.later[:min(int(requests[0].laterCount), len(s.span.later))]
+	if len(stages) == 0 || slices.ContainsFunc(requests, (*Request).RunsStageByStage) {
 		return
 	}
-	documents := make([]predictor.Document, 0, len(s.span.later)*len(requests))
-	batch.later = make([]laterMember, 0, len(s.span.later))
-	for _, stage := range s.span.later {
+	documents := make([]predictor.Document, 0, len(stages)*len(requests))
+	batch.later = make([]laterMember, 0, len(stages))
+	for _, stage := range stages {
 		known := batch.Worker.getLaterReplica(stage)
 		if known == nil || now < known.suspendedUntil {
 			break

@@ -4,6 +4,8 @@ import (
 	"slices"
 	"time"
 
+	"gonum.org/v1/gonum/floats"
+
 	"example.com/vireo/internal/core/predictor"
 )
 
@@ -108,19 +110,18 @@ func (b *Batch) observeProfile(profile *predictor.Profile, documents []predictor
 
 // refundLaterWork takes the stages that an item has not entered out of the need for workers. Its next queue counts them.
 func (s *Stage) refundLaterWork(batch *Batch) {
-	shares := s.span.shares[1:]
 	for position := range batch.Items {
 		item := &batch.Items[position]
-		if item.Superseded || item.LaterCount >= len(shares) {
+		if item.Superseded {
 			continue
 		}
-		var missedShare float64
-		for _, share := range shares[item.LaterCount:] {
-			missedShare += share
-		}
 		request := item.Request
-		laterWork := request.cost - request.ownCost + scaleDuration(s.plan.setup-s.profile().SetupCost(), float64(request.need))
-		s.uncountedWork += scaleDuration(laterWork, missedShare/(1-s.span.shares[0]))
+		shares := s.span.shares[1:][:min(int(request.laterCount), len(s.span.later))]
+		if item.LaterCount >= len(shares) {
+			continue
+		}
+		laterWork := request.cost - request.ownCost + scaleDuration(s.plan.getSetup(request)-s.profile().SetupCost(), float64(request.need))
+		s.uncountedWork += scaleDuration(laterWork, floats.Sum(shares[item.LaterCount:])/floats.Sum(shares))
 	}
 }
 
