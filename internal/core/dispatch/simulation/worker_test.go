@@ -110,6 +110,11 @@ func (s *session) startBatches(index int) {
 		switch {
 		case !found:
 			return
+		case !s.core.GetReadyStages(index).Contains(int(batch.Stage)):
+			s.world.reportViolation("unready_stage", "%s starts batch %d at a stage that is not ready", s.name, batch.Id)
+			return
+		case slot.refusesBatch && len(s.worker.stages) > 1 && batch.Id%2 == 0:
+			s.disableStage(batch)
 		case slot.refusesBatch:
 			s.disableSlot(batch)
 		default:
@@ -130,6 +135,20 @@ func (s *session) disableSlot(unstarted replica.Batch[*endpoint]) {
 		if s.slots[unstarted.Slot].refusesBatch = false; !s.isExiting {
 			s.world.counters["slots that became available again"]++
 			s.core.MarkAvailable(unstarted.Slot)
+		}
+	})
+}
+
+// disableStage is disableSlot for only the stage of unstarted.
+func (s *session) disableStage(unstarted replica.Batch[*endpoint]) {
+	s.slots[unstarted.Slot].refusesBatch = false
+	s.core.MarkStagesUnready(unstarted.Slot, 1<<unstarted.Stage, unstarted)
+	downtime := s.world.drawFaultTime()
+	s.recordOutage(downtime)
+	s.post(downtime, func() {
+		if !s.isExiting {
+			s.world.counters["stages that became ready again"]++
+			s.core.MarkStageReady(unstarted.Slot, int(unstarted.Stage))
 		}
 	})
 }
