@@ -100,7 +100,9 @@ type streamState struct {
 	isModelPessimistic bool
 	unfinished         heldBytes
 	trackedAt          time.Duration
-	account            sharedAccount
+	// blockedAt is the last time at which a stage restricted the stream for its failures, or 0.
+	blockedAt time.Duration
+	account   sharedAccount
 	// published is nil while all of its values are 0. It was set at publishedVersion, and is never modified.
 	published        *wire.StreamGrant
 	publishedVersion uint64
@@ -231,7 +233,8 @@ func (c *Controller) Release(now, stageTime, queueTime time.Duration, ticket Tic
 	case c.pausedAt > 0 && ticket.addedAt <= c.pausedAt+grantLifetime:
 		// The backlog that a pause leaves does not show that the model is wrong.
 	case !ticket.isRecovered && !ticket.isDelayed && ticket.dueAt > ticket.addedAt:
-		if stageTime != UnknownStageTime {
+		// A restricted stream waits for its own few workers, so less of the other traffic would not have helped it.
+		if stageTime != UnknownStageTime && (stream.blockedAt == 0 || ticket.addedAt > stream.blockedAt+grantLifetime) {
 			stream.outcomes[SelectTier(ticket.kind)].record(now-ticket.dueAt, queueTime, platformDelay)
 		}
 		// A shorter backlog at the stages would not have shortened platformDelay.
@@ -297,6 +300,7 @@ func (c *Controller) advanceQueues(now time.Duration, state State) {
 		if stage < len(state.Load.Stages) {
 			queue.observeLoad(now, state.Load.Stages[stage])
 			queue.updateEfficiency(elapsed, costs)
+			c.markBlockedStreams(now, queue.load.BlockedStreams)
 		}
 		queue.recentWork, queue.recentItemWork = kept*queue.recentWork, kept*queue.recentItemWork
 		queue.recentSlowCount *= kept
@@ -310,6 +314,14 @@ func (c *Controller) advanceQueues(now time.Duration, state State) {
 		for tier, classes := range queue.accounts {
 			classes.updateRates(elapsed, quota.Tier(tier), queue, costs)
 			classes.advance(elapsed, possible[tier], lag, costs, float64(queue.load.Running) >= queue.load.Workers)
+		}
+	}
+}
+
+func (c *Controller) markBlockedStreams(now time.Duration, indexes []int) {
+	for _, index := range indexes {
+		if index < len(c.streams) {
+			c.streams[index].blockedAt = now
 		}
 	}
 }

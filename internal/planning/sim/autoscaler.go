@@ -90,16 +90,26 @@ func (c *cluster) followDesiredReplicas() {
 		return
 	}
 	options := c.config.Autoscaler
-	for index, status := range c.listStageStatus() {
+	statuses := c.listStageStatus()
+	counts := make([]int, len(statuses))
+	for index, status := range statuses {
+		counts[c.findScaledStage(index)] += int(status.DesiredReplicas)
+	}
+	for index, count := range counts {
 		stage := &c.scaledStages[index]
 		expiredCount := max(len(stage.desiredCounts)-int(options.StabilizationWindow/options.Interval), 0)
-		stage.desiredCounts = append(stage.desiredCounts[expiredCount:], int(status.DesiredReplicas))
+		stage.desiredCounts = append(stage.desiredCounts[expiredCount:], count)
 		c.resizeStage(index, slices.Max(stage.desiredCounts))
 	}
 }
 
+// findScaledStage returns the first of the stages that share their workers with the one at index. They are scaled together.
+func (c *cluster) findScaledStage(index int) int {
+	return (c.config.Layout.FindGroup(index, len(c.workload.Stages)) | 1<<index).First()
+}
+
 func (c *cluster) listStageWorkers(index int) []*worker {
-	return slices.DeleteFunc(slices.Clone(c.workers), func(w *worker) bool { return w.placement.Stage != index })
+	return slices.DeleteFunc(slices.Clone(c.workers), func(w *worker) bool { return c.findScaledStage(w.placement.Stage) != index })
 }
 
 func (c *cluster) getSlotCount() int { return max(c.config.Layout.SlotCount, 1) }
