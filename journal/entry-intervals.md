@@ -67,6 +67,7 @@ its leader, which reads 3,900 times a second for 740 requests; at most a seventh
 | --- | --- |
 | three threads instead of ten on a shared machine | 38 µs on the leader and 25 on the followers, as without. Not kept |
 | releasing the Go scheduler's processor before the log's write and sync, through `runtime.entersyscallblock`. The runtime's monitor thread was 16% of a light follower | Followers: 72 and 65 µs against 73 and 61. The leader switched more often. Not kept |
+| no compression of Pebble's flushed tables | `BenchmarkStore`, one pair: 3.6 and 4.9 µs against 4.5 and 4.3, for a tenth more bytes written. Not kept |
 | a follower's reader writes the entry itself | Not built. A stuck disk would then stop the link's probes |
 | entries for one follower only, and lazily for the other | Not built. The quorum would no longer hide a slow one |
 
