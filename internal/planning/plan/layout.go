@@ -9,7 +9,7 @@ import (
 const (
 	// A machine fails as a whole, and one poison document can crash three. Of minMachineCount in a partition, those are 7.5%.
 	minMachineCount = 40
-	// Larger machines save no more CPU, and one slot saves none; see journal/machines.md.
+	// Larger machines save no more CPU, and one slot saves none; see journal/hosting-stages.md.
 	minMachineSlots, maxMachineSlots = 2, 16
 )
 
