@@ -79,7 +79,7 @@ var dispatchMutants = map[string]dispatchMutant{
 	"a batch continues off its items' routes": {
 		edit{"dispatch/dispatcher_spans.go", "if source.Route[member] != uint32(", "if false && source.Route[member] != uint32("}, "wrong_stage"},
 	"a later member's retry has no input":     {edit{"dispatch/dispatcher_spans.go", "ITEM_STATUS_SUCCEEDED, failed.Input", "ITEM_STATUS_SUCCEEDED, nil"}, "wrong_input"},
-	"a handed-back item is forwarded":         {edit{"../protocol/wire/forward.go", " && result.GetEnteredCount(index) == memberCount", ""}, "no_outcome"},
+	"a handed-back item is forwarded":         {edit{"../protocol/wire/forward.go", " && result.GetEnteredCount(index) == memberCount", ""}, "repeated_execution"},
 	"a crash counts against the first member": {edit{"scheduler/span.go", " || slices.ContainsFunc(requests, (*Request).RunsStageByStage)", ""}, "no_outcome"},
 	"a hung slot ends the others":             {edit{"replica/session.go", "func (s *Session[Link]) HasLeft() bool {", "func (s *Session[Link]) HasLeft() bool {\nif s.hasAbandonedSlot {\nreturn true\n}"}, "doubt_of_another_slot"},
 	"an available slot is not announced": {
@@ -103,6 +103,11 @@ var partMutants = map[string]dispatchMutant{
 
 // directedTests names the test for each mutant that random faults rarely reach.
 var directedTests = map[string]string{
+	"a batch continues past a checkpoint":                    "TestMachinesUnderFaults",
+	"a batch continues off its items' routes":                "TestMachinesUnderFaults",
+	"a handed-back item is forwarded":                        "TestMachinesUnderFaults",
+	"a later member's retry has no input":                    "TestMachinesUnderFaults",
+	"a crash counts against the first member":                "TestPoisonDocumentsOnMachines",
 	"items wait for an unreachable shard":                    "TestHostsWithoutPeers",
 	"a host runs a route with a stage that it does not know": "TestHostsWithAnOldChain",
 	"a resend follows the stream's new route":                "TestStageChanges",
