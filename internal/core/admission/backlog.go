@@ -50,6 +50,8 @@ type claim struct {
 	rank, correction float64
 	// amount is the request's work in multiples of that of its stream's usual request.
 	amount float64
+	// isRareProbe exempts the request from quotas. They admit no surplus, so a stream would stay infeasible until they end.
+	isRareProbe bool
 	// fitsBucket means that the request fits its stream's reserved bucket.
 	fitsBucket bool
 	// guaranteedWait is the stream's deadline if fitsBucket holds and the fleet can serve all reservations on its

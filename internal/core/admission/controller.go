@@ -237,8 +237,9 @@ func (c *Controller) Release(now, stageTime, queueTime time.Duration, ticket Tic
 		if stageTime != UnknownStageTime && (stream.blockedAt == 0 || ticket.addedAt > stream.blockedAt+grantLifetime) {
 			stream.outcomes[SelectTier(ticket.kind)].record(now-ticket.dueAt, queueTime, platformDelay)
 		}
+		hasWaitedLong := float64(queueTime) > slowOutcomeShare*float64(ticket.dueAt-ticket.addedAt)
 		// A shorter backlog at the stages would not have shortened platformDelay.
-		stream.corrections[SelectTier(ticket.kind)].recordOutcome(ticket.sample, now-platformDelay > ticket.dueAt)
+		stream.corrections[SelectTier(ticket.kind)].recordOutcome(ticket.sample, now-platformDelay > ticket.dueAt, hasWaitedLong)
 	}
 	usedShare := float64(now-ticket.addedAt) / float64(max(ticket.dueAt-ticket.addedAt, 1))
 	if !ticket.isDelayed && usedShare > slowOutcomeShare && usedShare < staleOutcomeShare {

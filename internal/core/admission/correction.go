@@ -8,8 +8,10 @@ type correction struct {
 	level float64
 	// outcomeCount and lateWeight cover the time since the last update. recentOutcomes decays with the stream's time unit.
 	outcomeCount, lateWeight, recentOutcomes float64
-	// recentWeight sums the weights of recentOutcomes.
-	recentWeight float64
+	// slowCount of outcomeCount were late or waited long, and none was admitted at a level above testedLevel.
+	slowCount, testedLevel float64
+	// unitsSinceSlow is the time since over targetLateShare of an update's outcomes were slow.
+	unitsSinceSlow float64
 }
 
 // correctionSample holds the level at a request's admission, and how much the request counts if it is late.
@@ -23,9 +25,12 @@ func (c *correction) takeSample(fill float64) correctionSample {
 
 // recordOutcome discounts a late request that was admitted at a lower level. It does not show
 // that the present level is too low, and would otherwise raise it for the length of a deadline.
-func (c *correction) recordOutcome(sample correctionSample, isLate bool) {
+func (c *correction) recordOutcome(sample correctionSample, isLate, hasWaitedLong bool) {
 	c.outcomeCount++
-	c.recentWeight += float64(sample.weight)
+	c.testedLevel = max(c.testedLevel, float64(sample.level))
+	if isLate || hasWaitedLong {
+		c.slowCount += float64(sample.weight)
+	}
 	if isLate {
 		c.lateWeight += float64(sample.weight) * computeDecay(max(c.level-float64(sample.level), 0), discountLevel)
 	}
@@ -34,12 +39,19 @@ func (c *correction) recordOutcome(sample correctionSample, isLate bool) {
 // update folds in the outcomes of the last elapsedUnits.
 func (c *correction) update(elapsedUnits float64) {
 	c.recentOutcomes = c.recentOutcomes/(1+elapsedUnits) + c.outcomeCount
-	c.recentWeight /= 1 + elapsedUnits
-	// The level is released only while no outcomes test it.
-	c.level /= 1 + correctionRelease*elapsedUnits/(1+c.recentWeight)
+	c.unitsSinceSlow += elapsedUnits
+	switch {
+	case c.slowCount > targetLateShare*c.outcomeCount:
+		c.unitsSinceSlow = 0
+	case c.unitsSinceSlow < quietUnits:
+	case c.outcomeCount > 0: // those requests would have been on time behind a somewhat longer backlog too
+		c.level = min(c.level, c.testedLevel-discountLevel)
+	default:
+		c.level /= 1 + correctionRelease*elapsedUnits
+	}
 	gain := correctionGain / (c.recentOutcomes + priorOutcomes)
 	// The logarithm applies the discount of recordOutcome within this step too.
 	rise := discountLevel * math.Log1p(gain*c.lateWeight/discountLevel)
 	c.level = min(max(c.level+rise-gain*targetLateShare*c.outcomeCount, 0), maxCorrection)
-	c.outcomeCount, c.lateWeight = 0, 0
+	c.outcomeCount, c.lateWeight, c.slowCount, c.testedLevel = 0, 0, 0, 0
 }

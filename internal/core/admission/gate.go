@@ -142,7 +142,8 @@ func (g *Gate) Admit(now time.Duration, request Request) (kind wire.AdmissionKin
 	account, terms := g.pool.openAccount(now, request.Stream, stream)
 	account.followRoute(g.routes[request.Stream])
 	isProbe := g.predictCost(&cost, &request, &account.usualWork) > max(request.Remaining, 0)
-	if isProbe && !inCell.grant.GetIsModelPessimistic() && !inCell.isProbeDue(now) {
+	isRareProbe := isProbe && !inCell.grant.GetIsModelPessimistic()
+	if isRareProbe && !inCell.isProbeDue(now) {
 		return 0, Refusal{Code: pb.CodeDeadlineInfeasible}
 	}
 	g.next.CellRequests++
@@ -168,6 +169,7 @@ func (g *Gate) Admit(now time.Duration, request Request) (kind wire.AdmissionKin
 		kind = account.selectKind(terms, amount)
 	}
 	claim := account.describeClaim(terms, SelectTier(kind), amount)
+	claim.isRareProbe = isRareProbe
 	needsPriority := request.IsResend && g.pool.backlogs.findFullBacklog(now.Seconds(), &cost, claim) >= 0
 	if request.IsResend && g.pool.resends.hasCredit(&cost, terms) { // it cannot be refused, so new requests must not keep it in doubt
 		claim.correction /= resendBacklogFactor

@@ -188,6 +188,20 @@ func TestResendJoinsALongerBacklogThanANewRequest(t *testing.T) {
 	require.InEpsilon(t, newCount, countAdmitted(gate, 0, request), 0.5)
 }
 
+func TestProbeIsAdmittedUnderAQuota(t *testing.T) {
+	gate, probeCount := newTestGate(), 0
+	for now := time.Duration(0); now < 3500*time.Millisecond; now += DemandInterval {
+		installGrant(gate, now, func(grant *wire.Grant) {
+			grant.PlatformQuota = &wire.QuotaGrant{Rates: []float32{1e6, 1e6, 1e6}, MaxWait: 0.02}
+		})
+		require.Less(t, countAdmitted(gate, now, Request{SizeBytes: 1000, Remaining: time.Second}), 20)
+		if kind, _ := gate.Admit(now, Request{SizeBytes: 10e6, Remaining: 300 * time.Millisecond}); kind == wire.AdmissionKind_ADMISSION_KIND_PROBE {
+			probeCount++
+		}
+	}
+	require.Equal(t, 3, probeCount)
+}
+
 func TestColdModelReportsRefusedRequestsWithoutTheirWork(t *testing.T) {
 	chain, gate := newTestChain(0), newSingleGate()
 	gate.Reset(chain)

@@ -72,7 +72,7 @@ func TestLatenessRaisesACorrectionOnlyBehindABacklog(t *testing.T) {
 	computeLevel := func(fill float64) float64 {
 		var c correction
 		for range 100 {
-			c.recordOutcome(c.takeSample(fill), true)
+			c.recordOutcome(c.takeSample(fill), true, false)
 			c.update(0.1)
 		}
 		return c.level

@@ -1,6 +1,7 @@
 package admission
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -15,6 +16,8 @@ const (
 	// A quota settles at these shares of misses. Less traffic shortens the delays of busy hosts only a little,
 	// so the platform gets no quota while even the worst stream of a deadline is likely to be 99% on time.
 	stageMissShare, platformMissShare = 0.003, 0.006
+	// Nor is much refused to save little: the platform's share rises by shedMissShare times the square of what its quota sheds.
+	shedMissShare = 0.15
 )
 
 // outcomeCounts holds a stream's outcomes since the last update, and those that a wait for a stage or for the platform has made late.
@@ -68,7 +71,8 @@ func (c *Controller) updateQuotas(elapsed time.Duration) {
 	}
 	// A shortage that starts with a stall shows the real throughput only when its backlog drains.
 	c.platformQuota.byteRate = max(c.platformQuota.byteRate, c.platform.getBestThroughput())
-	c.platformQuota.limit = c.platformQuota.resource.Update(elapsed, platformMissShare)
+	shedShare := 1 - cmp.Or(c.platformQuota.limit.Shares[quota.TierSurplus], 1)
+	c.platformQuota.limit = c.platformQuota.resource.Update(elapsed, platformMissShare+shedMissShare*shedShare*shedShare)
 }
 
 // recordStageOutcomes spares the stages with short queues, or a bottleneck would get the other routes through them refused.
@@ -138,6 +142,9 @@ func (c *Controller) grantPlatformQuota(share float64, grant *wire.Grant) {
 
 // checkQuotas refuses a request whose tier has used up its share of a resource.
 func (g *Gate) checkQuotas(seconds float64, cost *prediction, claim claim) Refusal {
+	if claim.isRareProbe {
+		return Refusal{}
+	}
 	if granted := g.grant.PlatformQuota; granted != nil && g.platformMeter.GetWait(seconds, claim.tier) > float64(granted.MaxWait) {
 		return newOverloadRefusal(CausePlatform)
 	}

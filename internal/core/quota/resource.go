@@ -66,7 +66,7 @@ func (r *Resource) Update(elapsed time.Duration, targetMissShare float64) (limit
 		r.countUnevenRefusals(tier)
 		for index := range r.classes {
 			class := &r.classes[index]
-			class.tiers[tier].update(float64(elapsed)/float64(ComputeFeedbackTime(class.deadline)), targetMissShare)
+			class.tiers[tier].update(elapsed, ComputeFeedbackTime(class.deadline), targetMissShare)
 			if usable := class.tiers[tier].getUsableShare(); usable < share {
 				share, limit.MaxWait = usable, class.deadline/2
 			}

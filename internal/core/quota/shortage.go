@@ -2,6 +2,7 @@ package quota
 
 import (
 	"math"
+	"time"
 )
 
 // The unit of time is that of feedbackDeadlines. journal/quotas.md has the effect of each value.
@@ -31,9 +32,15 @@ type shortage struct {
 	unitsSinceMiss float64
 }
 
-func (s *shortage) update(elapsedUnits, targetMissShare float64) {
+func (s *shortage) update(elapsed, unit time.Duration, targetMissShare float64) {
+	elapsedUnits := float64(elapsed) / float64(unit)
 	s.recentRequests = s.recentRequests/(1+elapsedUnits) + s.outcomes.Requests
-	s.unitsSinceMiss += elapsedUnits
+	// Once a deadline has passed without misses, a long deadline no longer delays the evidence.
+	releaseUnits := elapsedUnits
+	if s.unitsSinceMiss*feedbackDeadlines > 1 {
+		releaseUnits = float64(elapsed) / float64(minFeedbackTime)
+	}
+	s.unitsSinceMiss += releaseUnits
 	if s.outcomes.Misses > targetMissShare*s.outcomes.Requests { // a large stream always has some
 		s.unitsSinceMiss = 0
 	}
@@ -42,13 +49,13 @@ func (s *shortage) update(elapsedUnits, targetMissShare float64) {
 	s.pendingRise = min(s.pendingRise-rise, lastingShare*maxRise)
 	s.outcomes = Outcomes{}
 
-	s.drain /= 1 + elapsedUnits/drainUnits
+	s.drain /= 1 + releaseUnits/drainUnits
 	if s.level > missBudget {
 		s.drain += (1 - lastingShare) * rise
 	}
 	quietUnits := min(max(quietMisses/targetMissShare/(s.recentRequests+1), drainUnits), maxQuietUnits)
 	quietRatio := s.unitsSinceMiss / quietUnits
-	fall := missGain * targetMissShare * elapsedUnits * (1 + quietRatio*quietRatio)
+	fall := missGain * targetMissShare * releaseUnits * (1 + quietRatio*quietRatio)
 	s.level = min(max(s.level+rise-fall, 0), missBudget-math.Log(MinUsableShare)/lastingShare)
 }
 
