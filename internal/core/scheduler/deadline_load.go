@@ -30,6 +30,9 @@ const (
 	// chainWeight is the part of a price that follows the whole chain. The first
 	// stage holds the backlog of a burst, and hides it from the others.
 	chainWeight = 0.5
+	// sharedSlotDiscount scales the price of a stage whose slots run other stages too. The price was tuned for a stage that
+	// absorbs its bursts alone. At the full price, shared slots wait for large batches while others are idle.
+	sharedSlotDiscount = 0.35
 
 	// Under heavy-tailed delays a reserve is worth so much to the tightest class that its small batches would
 	// starve the others. So the price also rises with the tailRisk above normalTailRisk, to the power
@@ -83,7 +86,13 @@ func (l *stageLoad) adjustPrice(elapsed time.Duration, target float64) {
 	l.logPrice = smooth(l.logPrice, target, elapsed, timeConstant)
 }
 
-func (l *stageLoad) getPrice() float64 { return saturatedPrice * math.Exp(l.logPrice) }
+func (s *plannedStage) getPrice() float64 {
+	price := saturatedPrice * math.Exp(s.logPrice)
+	if s.slotFraction < 1 {
+		price *= sharedSlotDiscount
+	}
+	return price
+}
 
 // observeWait looks for signs of a backlog in the wait of a batch's anchor.
 func (s *Stage) observeWait(now time.Duration, anchor *Request, latestStart time.Duration) {
