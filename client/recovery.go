@@ -51,7 +51,7 @@ func (c *Client) RetryFailures(ctx context.Context, request *pb.RetryFailuresReq
 	}
 }
 
-// HoldStage makes requests wait before a stage or a group until ReleaseStage. It needs an admin token.
+// HoldStage makes requests wait before a stage until ReleaseStage. It needs an admin token.
 func (c *Client) HoldStage(ctx context.Context, stage string) error {
 	return c.setStageHold(ctx, stage, true)
 }

@@ -27,7 +27,7 @@ A snapshot is a state file and its store, and moves only between nodes of one wi
 The ID check before a cancel, `WorkerHello.reports_progress`, the guess of `--send auto`, disk space for unmeasured voters, repeated clock lags,
 a backup without `HoldObjects`, and the channel on which a worker asked the log nodes for the object store. Every batch names the store.
 
-Stored data still needs `namedNonceBit`, `findClockLagTerm`, `narrowShareCount`, the test for a checkpoint inside a group in `Leader.dispatch`,
+Stored data still needs `namedNonceBit`, `findClockLagTerm`, `narrowShareCount`, `Request.ResumeStep` for a retry inside a group,
 `readAddedCellCount`, the earlier path of the local store, and the optional metrics token.
 
 ## Reserved fields
@@ -36,8 +36,6 @@ Each is `reserved` in its .proto file. Whoever builds the feature replaces that 
 
 | message | numbers | meaning |
 | --- | --- | --- |
-| `WorkerHello` in worker.proto | 71 | the stages that the machine hosts, each with its version. Empty means `stage` and `members` |
-| `Batch` in worker.proto | 14, 15 | the first stage ID; the IDs of the stages through which the batch continues |
 | `NodeInfo` in handshake.proto | 70 | zone (empty means unknown) |
 | `ServerGreeting` in handshake.proto | 70 | the same, of the server |
 | `Roster` in dispatch.proto | 70 | a hash of the roster, so that it is sent only on change |

@@ -1,5 +1,7 @@
 # Fused stages
 
+Superseded by [spans](machines.md#several-stages-on-one-machine), which have replaced this code. The measurements are those of fused groups.
+
 ## Problem
 
 On separate machines a hop costs about 2.6 ms, with a long tail. Six of them take much of a 150 ms deadline's slack, so batches

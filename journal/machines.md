@@ -57,7 +57,7 @@ probability. The figures are the on-time share of the other streams, whose misse
 
 One slot gives 100% (100) and 94.7% (75). With documents that hang, the chosen rule gives 99.9, 100, 96.7 and 70.4%, against 100 and 99.1% with one slot.
 **Machines of a sixth of a stage do not isolate streams.** A stream may lose three machines before its losses count as no coincidence. The first rule looked safest, and was worse at
-low rates: the restricted stream was late for longer, and admission then refused the others. I did not find which signal carries that.
+low rates: the restricted stream was late for longer, and admission then refused the others. Its late outcomes lowered the stage's quota. They no longer count: with crashes at 2e-3 on machines of all stages, the others rose from 84.8% to 99.99%, and to between 97.7 and 100% with 16 slots.
 
 ## Measurements
 
@@ -84,28 +84,68 @@ The rest needs thin messages, pooled frames and fewer batches.
   which had hidden this in pools of four. Ten single workers would do the same. A slot that awaits an intent now stays.
 - Open, once in 8,000 seeds: both shards of a stage were cut off from its workers, the stage moved after 1.5 s, and the old shard's queue was left to an inventory. That took longer than the 2 s of the rule `no_progress`. No slot had a link to that shard.
 
-## Next: several stages on one machine
+## Several stages on one machine
 
-Not built. The types above were shaped for it.
+**Problem.** A fixed split between stages wastes the idle slots of each, and every hop costs CPU and slack. Fused groups saved the hops, but the operator had to choose them, and a group had one
+cost model, timeout, version and attempt count. [Scheduling](../docs/scheduling.md#spans) and [dispatch](../docs/dispatch.md#between-stages) describe the result.
 
-1. **Hello.** `WorkerHello` 71 lists the hosted stages, each with its version. `workerLink.pool` becomes a set, and the link is in `links` of each of those pools. `Directory` gets a
-   stage ID, and `host.directory` becomes a map. `stage.HandlerFactory` already takes a stage and a slot; an executor needs its members by stage ID.
-2. **A slot joins one stage at one shard.** Add `stage` to `Join`, `Claim` and `Redirect`. Epochs, releases and revocations then work unchanged, and `workerSession` already has its stage.
-   Slots follow the work by the present balancing, with the siblings extended from the shards of one stage to those of all hosted stages, weighted by `EstimateNeededWorkers`. A slot that
-   joins two queues at once would need revocation races; a move costs one round trip, so prefer moves. `lastScheduled` and the health counts must be kept per stage.
-3. **Capacity must be counted once.** `pool.slots` feeds `LinkedWorkers`, `SetLinkedWorkers` and the supply in `listSiblings`. A shared slot would count in every stage. Admission and `desired_replicas`
-   need a pool of stages that share slots. This is the largest part, and it touches the planner.
-4. **A batch continues.** `Batch` 14 and 15 name its first stage and those that follow, which the dispatcher decides per batch in `findDestination`: never past a checkpoint, a hold, a canary's selection, a split, or a
-   `batch_by` in which the items differ. The executor already runs members in turn, and the result has `entered_stages`, `stage_run_us` and effects per member. What is fixed per unit today must become
-   per batch: `HasShape`'s count, `isTransactional`, `source.Route[len(...):]` in `prepareForwardings`, and the summed timeout. The watchdog needs a timeout per stage, and `Retry.step` the stage that failed.
-5. **Costs.** The first stage's scheduler must predict the whole run, from the profiles in the coordinator's plan, and pass the later stages' samples and arrivals to their shards. Otherwise those stages
-   look idle, and their models go cold. The worker hands an item back by ending it at a member as `SUCCEEDED`, and `advance` routes it as any other.
-6. Then delete `route.Unit`, `Stage.group` and `members`. Stored checkpoints inside a group must still resume.
+| decision | alternative, and why not |
+| --- | --- |
+| A slot joins one stage at one shard, and moves | A slot in two queues needs revocation races. A move costs one round trip, which the prefetch hides, and reuses the epochs |
+| The planner chooses each stage's span, and a batch can only end sooner | A free choice per batch needs a budget table for each length, and requests of unlike lengths share no batch anyway |
+| A later stage's costs stay in its own `scheduler.Stage`, on the same host | Samples would need a new message to other shards. So such a stage follows its predecessor's placement |
+| The planner divides the shared slots into fractional capacities | One pooled resource in admission is exact, but changes every formula there. Prices, quotas and autoscaling needed no change this way |
+| A crash in a span uses no attempt, and the third attempt runs stage by stage | The shard does not know which stage crashed. Telling it would cost a message per stage |
+| Shards move slots without a coordinator | The plan's 25 ms and two trips are too slow for a deadline of 150 ms |
+
+### Measurements
+
+Simulated `reference` at 640 slots with `--delays shared`, 10 s, machines of 16 slots, two cells. The figures are the worst stream's on-time share, in percent, before the lower price below.
+
+| layout | seed 1 | 2 | 3 | 4 | 5 | 6 |
+| --- | --- | --- | --- | --- | --- | --- |
+| machines, four dispatchers | 99.3 | 94.1 | 99.5 | 95.5 | 97.6 | 99.4 |
+| the same at 760 slots | over 99.8 | 95.6 | over 99.8 | 98.7 | over 99.8 | over 99.8 |
+| machines, no dispatchers | 98.4 | 87.0 | 99.5 | 84.3 | | |
+| fused groups, no dispatchers | 97.6 | 76.8 | 99.5 | 90.9 | | |
+
+**640 holds on half of the seeds.** Seeds 2 and 4 have slow periods of the platform, which slots do not cure. On real processes of one idle 32-core machine, f5f609b6 gave 99.29, 98.93, 99.40 and 99.41%,
+with 97 to 104 µs per request for the platform and 37 to 40 µs for the workers. The goals of 80 and 35 µs are missed.
+
+Small workloads near their minimum, as the mean on-time share of all requests over two to four seeds, with machines of four slots:
+
+| | `demo`, 20 | `random-16`, 100 | `random-30`, 67 | `random-65`, 19 | `varied-3`, 76 | `varied-4`, 21 |
+| --- | --- | --- | --- | --- | --- | --- |
+| workers of one stage | 66.5 | 76.9 | 94.6 | 83.2 | 96.5 | 92.5 |
+| a slot is redirected during its batch | 97.9 | 90.4 | 98.5 | 97.8 | 95.8 | 99.7 |
+| **only when its batch is about to end** | 98.6 | 96.4 | 98.1 | 99.1 | 95.2 | 98.4 |
+
+### Attempts
+
+| attempt | result |
+| --- | --- |
+| spare slots divided by the reservations alone | `varied-6` needed 145 slots against 111 for workers of one stage, because admission refused bursts that were heavy at one stage. **Following the admitted backlog** holds it at 115 |
+| spans only where all routes agree | `routes` at 560, seeds 1, 2, 3 and 5: 99.06, 89.1, 99.28, 97.6. **Along the main route:** 99.48, 91.0, 99.60, 99.16 |
+| routes as a `batch_by` key | 98.2 on seed 1, and setups took 137 slots instead of 114. Its rule for other keys split the batches further |
+| the worker hands items back after an overrun | Seeds 1, 3, 5 and 6: 99.37, 99.61, 97.51, 98.98 against 99.28, 99.54, 97.63, 99.44. Without any stall they are 99.80, 99.76, 96.72, 99.30, so there is little to gain. Deleted |
+| **0.35 times the price on shared slots** | 6 s on seeds 1 and 3: `reference` 97.3, 99.4 to 98.4, 99.6; `wide` at 680 98.2, 99.8 to 99.3, 99.95; `routes` 96.2, 99.4 to 97.0, 99.65. No small workload lost. Setups, and so batches, rise by 7% |
+| a pooling allowance from 0.1 to 1.2, more prefetch, a longer horizon of the need | no effect |
+
+### What the simulations found
+
+- The planner panicked when a route ended inside a span.
+- A stage whose slots all belonged to a canary with a selection starved its other requests. A stage now gets only the canary's share of such slots.
+- A stream that crashed machines got the others refused, as described [above](#what-a-poison-stream-costs-the-others).
+
+### Next
+
+- Pool shared slots exactly in admission. `varied-3` and `varied-6` gain nothing from machines yet.
+- Let a span continue under a canary whose selection is the same at every stage.
+- Report the member that a running batch has reached, if progress needs it. That costs a message per stage.
 
 What to know about the code:
 
-- A crash loses the batches of every stage on the machine. `scheduler.Machine` is already shared between stages, but `Pool.losses` is not, and an exclusive batch then stops slots of other stages.
+- `scheduler.Machine` is shared between stages, and an exclusive batch stops the slots of all of them.
 - `replica.Session` has no clock and no goroutine. Each slot's goroutine calls `StartBatch`, and `carryOutLocked` wakes those for which `CanStart` holds. Both simulators call it twice per event for the same reason.
 - A result is written outside the session's lock, and its slot counts as running until the next `StartBatch`. `HasLeft` relies on that.
 - A worker that owns its `at_most_once` attempts can keep them by nonce in the session, which outlives epochs and links. It does not outlive the loss of all handlers, when `worker.Run` starts a new session.
-- Downloads before a slot is taken fit between `queueBatch` and `CanStart`. `ObjectClient` is already per machine.

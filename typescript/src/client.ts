@@ -49,7 +49,7 @@ export class Client {
     return recovery.retryFailures(this.#gateways, stream, options);
   }
 
-  /** Makes requests wait before a stage or a group. It needs an admin token. */
+  /** Makes requests wait before a stage. It needs an admin token. */
   holdStage(stage: string, options: { signal?: AbortSignal | undefined } = {}): Promise<void> {
     return recovery.setStageHold(this.#gateways, stage, true, options.signal);
   }
