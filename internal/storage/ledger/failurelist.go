@@ -31,7 +31,7 @@ func (l *Ledger) ListFailures(filter *pb.FailureFilter, position []byte, maxCoun
 				nextPosition = position
 				break
 			}
-			stored, isListed, err := e.readListedFailure(iterator, filter, e.progress.stored.Load().chain)
+			stored, isListed, err := e.readListedFailure(iterator, filter)
 			if err != nil {
 				return errors.Join(err, iterator.Close())
 			}
@@ -49,7 +49,7 @@ func (l *Ledger) ListFailures(filter *pb.FailureFilter, position []byte, maxCoun
 	return failures, nextPosition, nil
 }
 
-func (e *engine) readListedFailure(iterator *pebble.Iterator, filter *pb.FailureFilter, chain *pb.Chain) (_ *wire.StoredFailure, isListed bool, _ error) {
+func (e *engine) readListedFailure(iterator *pebble.Iterator, filter *pb.FailureFilter) (_ *wire.StoredFailure, isListed bool, _ error) {
 	stored := &wire.StoredFailure{}
 	value, err := iterator.ValueAndErr()
 	if err == nil {
