@@ -71,6 +71,13 @@ func TestTwoSplitsAndTheirRetriesUnderFaults(t *testing.T) {
 	}
 	stopLoad()
 	clients.Wait()
+	// On a busy machine every request above can be late.
+	for ctx, isOnTime := c.newContext(), false; !isOnTime && ctx.Err() == nil; {
+		audited := c.sendAndRetry(fmt.Sprintf("doc-0-%d", len(recorded[0])))
+		recorded[0] = append(recorded[0], audited)
+		first := audited.outcomes[0]
+		isOnTime = audited.isAcceptedAtFirstCall && first.Status == client.StatusSucceeded && !first.CompletedLate
+	}
 
 	c.admin = c.dial(c.AdminToken) // it must know the added cell
 	effects, counts := c.readEffects(), map[string]int{}
