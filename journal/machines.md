@@ -100,11 +100,12 @@ cost model, timeout, version and attempt count. [Scheduling](../docs/scheduling.
 
 ### Measurements
 
-Simulated `reference` at 640 slots with `--delays shared`, 10 s, machines of 16 slots, two cells. The figures are the worst stream's on-time share, in percent, before the lower price below.
+Simulated `reference` at 640 slots with `--delays shared`, 10 s, machines of 16 slots, two cells. The figures are the worst stream's on-time share, in percent. Only the first row has the lower price below.
 
 | layout | seed 1 | 2 | 3 | 4 | 5 | 6 |
 | --- | --- | --- | --- | --- | --- | --- |
-| machines, four dispatchers | 99.3 | 94.1 | 99.5 | 95.5 | 97.6 | 99.4 |
+| **machines, four dispatchers, at d28a09fa** | 99.5 | 93.7 | 99.7 | 97.2 | 98.1 | 99.5 |
+| the same, earlier | 99.3 | 94.1 | 99.5 | 95.5 | 97.6 | 99.4 |
 | the same at 760 slots | over 99.8 | 95.6 | over 99.8 | 98.7 | over 99.8 | over 99.8 |
 | machines, no dispatchers | 98.4 | 87.0 | 99.5 | 84.3 | | |
 | fused groups, no dispatchers | 97.6 | 76.8 | 99.5 | 90.9 | | |
