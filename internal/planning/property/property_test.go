@@ -113,7 +113,7 @@ func TestSmallFleetsRefuseSpikesInTime(t *testing.T) {
 	if testing.Short() {
 		t.Skip("takes about 20 s of CPU")
 	}
-	for seed, replicas := range map[uint64]int{5: 14, 9: 31, 15: 14} {
+	for seed, replicas := range map[uint64]int{5: 14, 9: 31, 15: 15} {
 		t.Run(fmt.Sprint("varied-", seed), func(t *testing.T) {
 			t.Parallel()
 			result := newSubject(t, workload.GenerateVaried(seed)).getReport(replicas)

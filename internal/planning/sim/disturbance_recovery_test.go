@@ -31,7 +31,7 @@ func TestRefusalsEndSoonAfterADisturbance(t *testing.T) {
 			var disturbed, later report.Counts
 			for _, stream := range runAndCheck(t, config).Streams {
 				for second, offered := range stream.OfferedBySecond[:int(w.DurationSeconds)] {
-					counts := report.Counts{Offered: int64(offered), OnTime: int64(stream.OnTimeBySecond[second])}
+					counts := report.Counts{Offered: offered, OnTime: stream.OnTimeBySecond[second]}
 					if second < disturbedSeconds {
 						disturbed.Add(counts)
 					} else if second >= disturbedSeconds+recoverySeconds {
