@@ -14,6 +14,8 @@ const (
 	maxTransferBytes = 512 << 10
 	// maxUnacknowledgedBytes bounds how long a probe waits behind items on their link.
 	maxUnacknowledgedBytes = 4 << 20
+	// A queue that cannot be sent is searched for copies from minCopySearchLength items on, and then whenever it has doubled.
+	minCopySearchLength = 64
 	// itemOverheadBytes is an upper estimate of an encoded item without its payloads.
 	itemOverheadBytes = 256
 )
@@ -28,6 +30,8 @@ type outbox struct {
 	stage uint32
 
 	queue []*wire.Item
+	// distinctCount is the length of queue after the last removeCopies, or 0 once it has been empty.
+	distinctCount int
 	// window decides when queue is sent. addedBytes is the size of the items that it covers.
 	window     linger.Window
 	addedBytes int
@@ -65,7 +69,7 @@ func (o *outbox) addLingering(now time.Duration, item *wire.Item, timeLeft time.
 		o.progressAt = now
 	}
 	if len(o.queue) == 0 {
-		o.addedBytes = 0
+		o.addedBytes, o.distinctCount = 0, 0
 	}
 	o.queue = append(o.queue, item)
 	outputBytes := CountOutputBytes(item)
@@ -180,8 +184,30 @@ func (o *outbox) flush(now, minInterval time.Duration, selectLink func([]*wire.I
 	}
 	if len(o.queue) == 0 {
 		o.window.MarkSent(now)
+	} else if len(o.queue) > max(2*o.distinctCount, minCopySearchLength) {
+		o.removeCopies()
 	}
 	return Never
+}
+
+// removeCopies keeps the first of the queued copies of each visit. Every transfer that is repeated to
+// another shard adds copies, and shards that pass their queues on would otherwise multiply them without limit.
+func (o *outbox) removeCopies() {
+	type visitKey struct {
+		itemKey
+		step, lostAttempts, failedAttempts uint32
+	}
+	isQueued := map[visitKey]bool{}
+	o.deleteQueued(func(item *wire.Item) bool {
+		if item.Kind != wire.ItemKind_ITEM_KIND_WORK {
+			return false
+		}
+		key := visitKey{getItemKey(item), item.Step, item.Retry.GetLostAttempts(), item.Retry.GetFailedAttempts()}
+		isCopy := isQueued[key]
+		isQueued[key] = true
+		return isCopy
+	})
+	o.distinctCount = len(o.queue)
 }
 
 func (o *outbox) listItems() iter.Seq[*wire.Item] {
