@@ -17,11 +17,12 @@ import (
 // Any change of timing can move it by 1%, so compare other seeds before blaming a commit.
 const guardedReplicaCount = 601
 
+// simulateShortReference leaves out the platform's CPU costs, so that a new calibration moves no result.
 func simulateShortReference(t *testing.T, replicaCount int, flags ...string) (result report.Report, output string) {
 	t.Helper()
 	path := filepath.Join(t.TempDir(), "report.json")
 	output, err := runVireo(t, t.TempDir(), append([]string{"sim", "--workload", "reference", "--warmup", "5s", "--duration", "8s",
-		"--replicas", strconv.Itoa(replicaCount), "--json", path}, flags...)...)
+		"--replicas", strconv.Itoa(replicaCount), "--cost-factor", "0", "--json", path}, flags...)...)
 	require.NoError(t, err, output)
 	content, err := os.ReadFile(path)
 	require.NoError(t, err)

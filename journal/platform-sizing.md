@@ -1,5 +1,7 @@
 # Sizing the platform
 
+The formulas below were replaced by [simulated costs](platform-costs.md).
+
 ## Problem
 
 `vireo plan` estimated cores from a fit to the leader that also scheduled, on one machine. It advised no number of cells, knew no

@@ -25,13 +25,13 @@ type planOptions struct {
 func newPlanCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "plan (--workload FILE | --trace FILE --profile FILE)",
-		Short: "Find the fewest replicas per stage that hold a workload",
+		Short: "Find the fewest replicas and machines that hold a workload",
 		Long: "Searches by simulation for the smallest fleet that holds the workload, beside the fleets that the baselines need.\n" +
-			"It also sizes the cells, dispatchers and gateways for separate machines; their flags are minima.\n" +
+			"It also sizes the partitions, cells, dispatchers and gateways for separate machines; their flags are minima.\n" +
 			"The planner uses seeds of its own, and ignores the workload's events and faults.",
 		Example: "  vireo plan --workload demo\n" +
 			"  vireo plan --trace arrivals.csv --profile profile.json --deadline 500ms\n" +
-			"  vireo plan --workload reference --drift 0.1 --spare 0.05 --delays shared --html plan.html",
+			"  vireo plan --workload reference --machine-cores 16 --drift 0.1 --spare 0.05 --delays shared --html plan.html",
 		Args: cobra.NoArgs,
 	}
 	options := &planOptions{workloadFlags: addWorkloadFlags(command), search: plan.NewOptions(), files: addReportFileFlags(command)}
@@ -46,7 +46,9 @@ func newPlanCommand() *cobra.Command {
 	flags.Float64Var(&search.Drift, "drift", 0,
 		"plan for stages that are slower than their cost curves by this `share` (default: 0.2 with a measured profile, otherwise 0)")
 	flags.Float64Var(&search.Spare, "spare", 0, "add this `share` of replicas to each stage, such as 0.05, rounded up")
-	flags.Float64Var(&search.MachineBytesPerSecond, "machine-bytes-per-second", search.MachineBytesPerSecond, "what one machine can send, for the numbers of cells, dispatchers and gateways")
+	flags.Float64Var(&search.MachineBytesPerSecond, "machine-bytes-per-second", search.MachineBytesPerSecond,
+		"what one machine can send, for the numbers of cells, dispatchers and gateways; 6e7 with --delays shared")
+	flags.Lookup("machine-cores").Usage = "answer in worker machines with this `number` of cores, and in total cores"
 	options.trace = addTraceFlags(command)
 	command.MarkFlagsMutuallyExclusive("trace", "duration")
 	command.RunE = func(command *cobra.Command, _ []string) error {
@@ -57,7 +59,7 @@ func newPlanCommand() *cobra.Command {
 
 func (o *planOptions) run(ctx context.Context, output, progress io.Writer) error {
 	goruntime.Tune(runtime.GOMAXPROCS(0), simulatorHeapBytes)
-	if err := o.delays.applyDelays(output); err != nil {
+	if err := o.delays.apply(output); err != nil {
 		return err
 	}
 	w, warnings, err := o.loadInput(output)
@@ -69,7 +71,10 @@ func (o *planOptions) run(ctx context.Context, output, progress io.Writer) error
 	}
 	o.search.Policies = append([]string{o.policy}, slices.DeleteFunc(o.baselines, func(name string) bool { return name == o.policy })...)
 	o.search.CellCount, o.search.MeasuresCurves = o.cellCount, o.files.htmlPath != ""
-	o.search.Layout, o.search.Fuse = o.getLayout(w), o.groups
+	o.search.MachineCores, o.search.Fuse = o.machineCoreCount, o.groups
+	if o.delays.source == sharedDelays && !o.flags.Changed("machine-bytes-per-second") {
+		o.search.MachineBytesPerSecond = plan.SharedMachineBytesPerSecond
+	}
 	logger := log.New(progress, "", 0)
 	o.search.OnProgress = func(line string) { logger.Print(line) }
 	if len(o.search.Policies) > 1 {

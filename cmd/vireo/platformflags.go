@@ -12,13 +12,17 @@ import (
 	"example.com/vireo/internal/planning/sim"
 )
 
-const localDelays, sharedDelays = "local", "shared"
+const localDelays, sharedDelays, measuredCosts = "local", "shared", "measured"
+
+const maxCostFactor = 100
 
 // platformFlags fills a sim.Platform.
 type platformFlags struct {
-	flags    *pflag.FlagSet
-	platform *sim.Platform
-	source   string
+	flags       *pflag.FlagSet
+	platform    *sim.Platform
+	source      string
+	costsSource string
+	costFactor  float64
 }
 
 func addPlatformFlags(flags *pflag.FlagSet, platform *sim.Platform) *platformFlags {
@@ -33,8 +37,10 @@ func addPlatformFlags(flags *pflag.FlagSet, platform *sim.Platform) *platformFla
 	flags.Float64Var(&platform.SlowShare, "slow-share", platform.SlowShare,
 		"`share` of the time that each machine spends in slow periods of 50 to 500ms")
 	flags.DurationVar(&platform.BatchOverhead, "batch-overhead", platform.BatchOverhead, "a worker's own time per batch")
-	flags.DurationVar(&platform.MessageCost, "message-cost", platform.MessageCost, "a leader's or a dispatcher's time per message")
-	flags.DurationVar(&platform.ItemCost, "item-cost", platform.ItemCost, "a leader's or a dispatcher's time per request in a message")
+	flags.StringVar(&f.costsSource, "costs", measuredCosts,
+		"`source` of the platform's CPU costs: measured for the built-in ones, or a file from \"vireo bench calibrate\"")
+	flags.Float64Var(&f.costFactor, "cost-factor", 1,
+		fmt.Sprintf("`factor` on those costs, 0 for a free platform; %g with --delays shared and the built-in costs", sim.SharedCostFactor))
 	flags.Float64Var(&platform.LinkBytesPerSecond, "link-bytes-per-second", platform.LinkBytesPerSecond,
 		"limit of each connection of a dispatcher; 0 for none")
 	flags.IntVar(&platform.DispatcherCount, "dispatchers", 0, dispatchersUsage)
@@ -46,6 +52,31 @@ func addPlatformFlags(flags *pflag.FlagSet, platform *sim.Platform) *platformFla
 	flags.DurationVar(&platform.InterferenceInterval, "interference-interval", platform.InterferenceInterval,
 		"mean time between pauses, and between periods of congestion")
 	return f
+}
+
+// apply completes the platform, and writes the delays on output unless they are the default.
+func (f *platformFlags) apply(output io.Writer) (err error) {
+	costs := sim.NewMeasuredCosts()
+	if f.costsSource != measuredCosts {
+		if costs, err = loadCosts(f.costsSource); err != nil {
+			return fmt.Errorf(`--costs is %q, expected measured or a file from "vireo bench calibrate": %w`, f.costsSource, err)
+		}
+	} else if f.source == sharedDelays && !f.flags.Changed("cost-factor") {
+		f.costFactor = sim.SharedCostFactor
+	}
+	if !(f.costFactor >= 0 && f.costFactor <= maxCostFactor) {
+		return fmt.Errorf("--cost-factor is %g, expected between 0 and %d", f.costFactor, maxCostFactor)
+	}
+	f.platform.Costs = costs.Scale(f.costFactor)
+	return f.applyDelays(output)
+}
+
+func loadCosts(path string) (sim.Costs, error) {
+	encoded, err := os.ReadFile(path)
+	if err != nil {
+		return sim.Costs{}, err
+	}
+	return sim.ParseCosts(encoded)
 }
 
 // applyDelays lets --delays fill the flags that are not set, and writes the result on output.

@@ -68,7 +68,7 @@ func newSimCommand() *cobra.Command {
 
 func (o *simOptions) run(ctx context.Context, output, progress io.Writer) error {
 	goruntime.Tune(runtime.GOMAXPROCS(0), simulatorHeapBytes)
-	if err := o.delays.applyDelays(output); err != nil {
+	if err := o.delays.apply(output); err != nil {
 		return err
 	}
 	w, warnings, err := o.loadInput(output)

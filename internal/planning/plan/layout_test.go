@@ -18,14 +18,3 @@ func TestChosenMachinesAreASmallShareOfTheirPartition(t *testing.T) {
 		require.Equal(t, expected, ChooseLayout(workload.Fleet{{{test.replicaCount - 1, 1}}}, test.policy, test.partitionCount), "%+v", test)
 	}
 }
-
-func TestPlanSizesMachinesThatHostAllStages(t *testing.T) {
-	t.Parallel()
-	w, options := loadWorkload(t, "demo"), NewOptions()
-	options.Policies, options.RunCount, options.RequestsPerRun = options.Policies[:1], 1, 5000
-	options.Layout = workload.Layout{SlotCount: 2, HostsAllStages: true}
-	plan, err := Build(t.Context(), w, options)
-	require.NoError(t, err)
-	require.Equal(t, (plan.Replicas+1)/2, plan.worstRun.Machines)
-	require.Regexp(t, `--replicas \d+ --machine-cores 2$`, plan.formatUsage())
-}

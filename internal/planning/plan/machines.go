@@ -10,7 +10,7 @@ import (
 const (
 	// coreHeadroom is a machine's cores over those in use. With 1.4, a leader's hops took 2.5 times as long as
 	// with 2.1, because its threads waited for a core; see journal/separate-machines.md.
-	coreHeadroom = 2.5
+	coreHeadroom = 2.1
 	// A log node's index takes indexBytesPerOutcome and indexMergeBytes, and causes a warning
 	// above indexMemoryShare of the memory; see docs/storage.md.
 	indexBytesPerOutcome, indexMergeBytes, indexMemoryShare = 2, 2 << 30, 0.8 * 2 / 3
@@ -31,24 +31,29 @@ func newMachines(role string, count int, usedCores, memoryBytes float64) Machine
 	return Machines{Role: role, Count: count, Cores: roundUp(coreHeadroom * usedCores), MemoryGiB: roundUp(memoryBytes / (1 << 30))}
 }
 
-// sizeMachines lets any log node lead, and any dispatcher carry a shard of the busiest stage after the loss of another.
-func (r *Resources) sizeMachines(peak *traffic, meanRate float64, shardCount int) []Machines {
-	cellCount := float64(r.Cells)
-	leaderCores := estimateCores(peak.requests/cellCount, leaderBaseCores, leaderMicrosPerRequest)
-	indexBytes := meanRate/cellCount*workload.Retention.Seconds()*indexBytesPerOutcome + indexMergeBytes
-	logBytes := max(indexBytes/indexMemoryShare, goruntime.NewLogProfile().ComputeNeededMemory(meanRate/cellCount))
-	machines := []Machines{newMachines("log", r.Cells*(1+followersPerCell), leaderCores, logBytes)}
-	if r.Dispatchers > 0 {
-		shardRate := 0.0
-		for _, stage := range peak.stages {
-			shardRate = max(shardRate, stage.items/float64(max(shardCount-1, 1)))
+// sizeMachines makes each machine as large as the busiest one of its role needs, since any log node can lead.
+func (p *probe) sizeMachines(meanRate float64) []Machines {
+	costs := &p.options.Platform.Costs
+	var logCores, dispatcherCores float64
+	for _, node := range p.usage.Nodes {
+		cores := node.ComputeCores(costs) * p.getExtrapolation(node)
+		if node.IsDedicated {
+			dispatcherCores = max(dispatcherCores, cores)
+		} else {
+			logCores = max(logCores, cores)
 		}
-		shardCores := estimateCores(shardRate, hostBaseCores, dispatcherMicrosPerItem)
-		shardBytes := goruntime.NewDispatcherProfile().ComputeNeededMemory(meanRate)
-		machines = append(machines, newMachines("dispatcher", r.Dispatchers, shardCores, shardBytes))
 	}
-	gatewayBytes := goruntime.NewGatewayProfile().ComputeNeededMemory(meanRate)
-	return append(machines, newMachines("gateway", r.Gateways, r.GatewayCores/float64(r.Gateways), gatewayBytes))
+	cellCount := p.partitions * p.cells
+	cellRate := meanRate / float64(cellCount)
+	indexBytes := cellRate*workload.Retention.Seconds()*indexBytesPerOutcome + indexMergeBytes
+	logBytes := max(indexBytes/indexMemoryShare, goruntime.NewLogProfile().ComputeNeededMemory(cellRate))
+	machines := []Machines{newMachines("log", cellCount*(1+followersPerCell), logCores, logBytes)}
+	if p.dispatchers > 0 {
+		dispatcherBytes := goruntime.NewDispatcherProfile().ComputeNeededMemory(meanRate)
+		machines = append(machines, newMachines("dispatcher", p.partitions*p.dispatchers, dispatcherCores, dispatcherBytes))
+	}
+	gatewayCores := costs.Gateway.ComputeCores(p.sumGatewayActivity()) / float64(p.gateways)
+	return append(machines, newMachines("gateway", p.gateways, gatewayCores, goruntime.NewGatewayProfile().ComputeNeededMemory(meanRate)))
 }
 
 func (r *Resources) listMachineRows() [][]string {

@@ -11,7 +11,10 @@ import (
 
 	pb "example.com/vireo/api/vireov1"
 	"example.com/vireo/internal/planning/report"
+	"example.com/vireo/internal/planning/workload"
 )
+
+const singleStageLayout = "one stage per slot"
 
 // policyDescriptions names each policy for a reader who does not know it.
 var policyDescriptions = map[string]string{
@@ -30,15 +33,34 @@ func describePolicy(policy string) string {
 
 // WriteText writes the plan for a terminal.
 func (p *Plan) WriteText(output io.Writer) error {
-	lines := slices.Concat(p.listSavings(), p.listConditions(), report.FormatWarnings(p.Warnings))
-	lines = append(lines, p.formatDeployment())
+	table := report.FormatTable(p.listPolicyRows())
+	if p.MachineCores > 0 {
+		table = p.formatHeadline() + "\n\n" + report.FormatTable(p.listTotalRows())
+	}
+	lines := slices.Concat(p.listSavings(), p.listConditions(), report.FormatWarnings(p.Warnings), p.Resources.listLines(),
+		[]string{"", report.FormatTable(p.Resources.listMachineRows())}, p.listUsages())
 	_, err := fmt.Fprintf(output, "Fewest replicas that hold workload %s, by simulation (lower bound %d)\n\n%s\n%s\n",
-		p.Workload, p.LowerBound, report.FormatTable(p.listPolicyRows()), strings.Join(lines, "\n"))
+		p.Workload, p.LowerBound, table, strings.Join(lines, "\n"))
 	return err
 }
 
-func (p *Plan) formatDeployment() string {
-	return fmt.Sprintf("%s\n\n%s\n%s", strings.Join(p.Resources.listLines(), "\n"), report.FormatTable(p.Resources.listMachineRows()), p.formatUsage())
+// listTotalRows is for a plan with MachineCores.
+func (p *Plan) listTotalRows() [][]string {
+	rows := [][]string{{"policy", "layout", "replicas", "worker machines", "platform machines", "platform cores", "total cores"}}
+	for _, sizing := range slices.Insert(p.listSizings(), 1, *p.SingleStage) {
+		layout, platformMachineCount := singleStageLayout, 0
+		if sizing.Layout.HostsAllStages {
+			layout = "all stages per machine"
+		}
+		for _, machines := range sizing.Resources.Machines {
+			platformMachineCount += machines.Count
+		}
+		if sizing.Problem == "" {
+			counts := []int{sizing.Replicas, sizing.Machines, platformMachineCount, sizing.Resources.Cores, sizing.TotalCores}
+			rows = append(rows, append([]string{sizing.Policy, layout}, formatCounts(counts)...))
+		}
+	}
+	return rows
 }
 
 func (p *Plan) listPolicyRows() [][]string {
@@ -61,20 +83,30 @@ func formatCounts(counts []int) (texts []string) {
 // listSavings compares the fleet with that of each baseline.
 func (p *Plan) listSavings() (lines []string) {
 	for _, baseline := range p.Baselines {
-		other, difference := describePolicy(baseline.Policy), baseline.Replicas-p.Replicas
-		percent := 100 * math.Abs(float64(difference)) / float64(baseline.Replicas)
+		other := describePolicy(baseline.Policy)
 		switch {
 		case baseline.Problem != "":
 			lines = append(lines, fmt.Sprintf("There is no comparison with %s: %s.", other, baseline.Problem))
-		case difference > 0:
-			lines = append(lines, fmt.Sprintf("%d replicas are %.0f%% fewer than the %d for %s.", p.Replicas, percent, baseline.Replicas, other))
-		case difference < 0:
-			lines = append(lines, fmt.Sprintf("%d replicas are %.0f%% more than the %d for %s.", p.Replicas, percent, baseline.Replicas, other))
+		case p.MachineCores > 0:
+			lines = append(lines, fmt.Sprintf("%d cores are %s for %s, and %s of its workers alone.", p.TotalCores,
+				formatDifference(p.TotalCores, baseline.TotalCores), other, formatDifference(p.TotalCores, baseline.Machines*p.MachineCores)))
 		default:
-			lines = append(lines, fmt.Sprintf("%d replicas are as many as for %s.", p.Replicas, other))
+			lines = append(lines, fmt.Sprintf("%d replicas are %s for %s.", p.Replicas, formatDifference(p.Replicas, baseline.Replicas), other))
 		}
 	}
 	return lines
+}
+
+// formatDifference returns text such as "25% fewer than the 8".
+func formatDifference(count, baselineCount int) string {
+	percent := 100 * math.Abs(float64(count-baselineCount)) / float64(baselineCount)
+	switch {
+	case count < baselineCount:
+		return fmt.Sprintf("%.0f%% fewer than the %d", percent, baselineCount)
+	case count > baselineCount:
+		return fmt.Sprintf("%.0f%% more than the %d", percent, baselineCount)
+	}
+	return fmt.Sprintf("as many as the %d", baselineCount)
 }
 
 // listConditions states what the counts include, and how they were found.
@@ -104,21 +136,41 @@ func (p *Plan) listConditions() (lines []string) {
 	return lines
 }
 
-func (p *Plan) formatUsage() string {
-	usage := "Use this fleet with --replicas " + strings.Join(formatCounts(p.ReplicasPerStage), ",")
-	if p.MachineCores > 0 {
-		usage = fmt.Sprintf("Use this fleet with --replicas %d --machine-cores %d", p.Replicas, p.MachineCores)
+// formatFlags takes the value of --fuse, and the workload.
+func (s *Sizing) formatFlags(fuse string, w *workload.Workload) string {
+	flags := "--replicas " + strings.Join(formatCounts(s.ReplicasPerStage), ",")
+	switch {
+	case s.Layout.HostsAllStages:
+		flags = fmt.Sprintf("--replicas %d --machine-cores %d", s.Replicas, s.Layout.SlotCount)
+	case s.Layout.SlotCount > 1:
+		flags += fmt.Sprintf(" --slots %d", s.Layout.SlotCount)
 	}
-	if p.Fuse != "" {
-		usage += " --fuse " + p.Fuse
+	if s.Layout.Groups == nil && !s.Layout.HostsAllStages && len(w.ListGroups()) < len(w.Stages) {
+		fuse = "none"
 	}
-	if p.Cells > 1 {
-		usage += " --cells " + strconv.Itoa(p.Cells)
+	if fuse != "" {
+		flags += " --fuse " + fuse
 	}
-	if tuned := slices.Compact(slices.Clone(p.PoolPolicies)); len(tuned) > 1 {
-		usage += fmt.Sprintf(", for chains with the policies %q", p.PoolPolicies)
-	} else if tuned[0] != p.Policy {
-		usage += " --policy " + tuned[0]
+	if s.Resources.Cells > 1 {
+		flags += fmt.Sprintf(" --cells %d --partitions %d", s.Resources.Cells, s.Resources.Partitions)
 	}
-	return usage
+	if tuned := slices.Compact(slices.Clone(s.PoolPolicies)); len(tuned) == 1 && tuned[0] != pb.DefaultPolicy {
+		flags += " --policy " + tuned[0]
+	} else if len(tuned) > 1 {
+		flags += " --policy " + s.Policy
+	}
+	return flags
+}
+
+func (p *Plan) listUsages() []string {
+	lines := []string{"Use this fleet with " + p.Flags}
+	if len(slices.Compact(slices.Clone(p.PoolPolicies))) > 1 {
+		lines[0] += fmt.Sprintf(", for chains with the policies %q", p.PoolPolicies)
+	}
+	if other := p.SingleStage; other != nil && other.Problem != "" {
+		lines = append(lines, fmt.Sprintf("There is no fleet with %s: %s.", singleStageLayout, other.Problem))
+	} else if other != nil {
+		lines = append(lines, fmt.Sprintf("With %s, the platform has %s. Use %s", singleStageLayout, other.Resources.formatCounts(), other.Flags))
+	}
+	return lines
 }

@@ -16,25 +16,30 @@ func (p *Plan) BuildPage() report.Page {
 	fleet := report.Section{
 		Heading: "The fleet",
 		Paragraphs: slices.Concat([]string{fmt.Sprintf(
-			"A replica is one worker process of one stage. With this fleet and %s, at least %.0f%% of each stream's requests met their deadline in simulation.",
-			describePolicy(p.Policy), 100*report.RequiredOnTime)}, p.listConditions(), p.Resources.listLines(), []string{p.formatUsage()}),
+			"A replica runs one batch at a time, on one core. With this fleet and %s, at least %.0f%% of each stream's requests met their deadline in simulation.",
+			describePolicy(p.Policy), 100*report.RequiredOnTime)}, p.listConditions(), p.Resources.listLines(), p.listUsages()),
 		Tables: []report.Table{
 			{Caption: "Replicas to run, by stage.", Rows: p.listStageRows()},
 			{Caption: "The platform's machines.", Rows: p.Resources.listMachineRows()},
 		},
+	}
+	if p.MachineCores > 0 {
+		fleet.Tables[0] = report.Table{Caption: fmt.Sprintf("Machines and cores. A worker machine has %d cores.", p.MachineCores), Rows: p.listTotalRows()}
 	}
 	comparison := report.Section{
 		Heading:    "Other fleets",
 		Paragraphs: []string{fmt.Sprintf("The lower bound for any scheduler, with full batches and an even load, is %d.", p.LowerBound)},
 		Charts:     []report.Chart{PlotCurves(p.listSizings()...)},
 	}
-	if len(p.Baselines) > 0 {
+	if len(p.Baselines) > 0 && p.MachineCores == 0 {
 		comparison.Tables = []report.Table{{Caption: "Replicas to run under each policy" + p.describeSpares(", spares included") + ".", Rows: p.listPolicyRows()}}
 	}
 	run := p.worstRun.BuildPage()
 	subject := fmt.Sprintf("the %d replicas", p.worstRun.Replicas)
 	if len(p.PoolPolicies) > 1 {
 		subject += " of the first chain"
+	} else if p.Resources.Partitions > 1 {
+		subject += " of one partition"
 	}
 	introduction := report.Section{
 		Heading:    "Simulation of " + subject + p.describeSpares(" without spares"),
@@ -67,6 +72,9 @@ func (p *Plan) countSpares() (spareCount int) {
 }
 
 func (p *Plan) formatHeadline() string {
+	if p.MachineCores > 0 {
+		return fmt.Sprintf("Run %d worker machines (%d cores). With the platform, that is %d cores.", p.Machines, p.Machines*p.MachineCores, p.TotalCores)
+	}
 	return fmt.Sprintf("Run %d replicas%s.", p.Replicas, p.describeSpares(fmt.Sprintf(": %d needed and %d spare", p.Replicas-p.countSpares(), p.countSpares())))
 }
 

@@ -9,6 +9,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"example.com/vireo/internal/core/scheduler"
 	"example.com/vireo/internal/planning/sim"
 	"example.com/vireo/internal/planning/workload"
 )
@@ -29,9 +30,10 @@ type Options struct {
 	// CellCount, and the dispatchers and gateways of Platform, are minima.
 	CellCount int
 	Platform  sim.Platform
-	// Layout is that of the first policy. The others have one worker per replica.
-	Layout workload.Layout
-	// Fuse is the value of --fuse that Layout follows, or "".
+	// MachineCores is the size of the workers' machines, or 0 if it is unknown. If it is set, the first policy is
+	// sized on machines that host all stages, and with one stage per slot. Otherwise it has the workload's groups.
+	MachineCores int
+	// Fuse is the value of --fuse that gave the workload its groups, or "".
 	Fuse string
 	// MachineBytesPerSecond is what one machine of the platform can send.
 	MachineBytesPerSecond float64
@@ -57,8 +59,10 @@ type Options struct {
 
 // NewOptions returns the default options.
 func NewOptions() Options {
+	platform := sim.NewLocalPlatform()
+	platform.Costs = sim.NewMeasuredCosts()
 	return Options{
-		Policies: []string{"deadline", "tiers", "silo"}, CellCount: 1, Platform: sim.NewLocalPlatform(), MachineBytesPerSecond: defaultMachineBytesPerSecond,
+		Policies: []string{"deadline", "tiers", "silo"}, CellCount: 1, Platform: platform, MachineBytesPerSecond: defaultMachineBytesPerSecond,
 		RunCount: 3, RequestsPerRun: 1e6, Tolerance: 0.01, TunesBaseline: true,
 	}
 }
@@ -68,16 +72,17 @@ type Plan struct {
 	Workload   string   `json:"workload"`
 	StageNames []string `json:"stage_names"`
 	Cells      int      `json:"cells"`
-	// MachineCores is set if the workers are machines with that many slots, which host all stages.
+	// MachineCores is as in Options.
 	MachineCores int     `json:"machine_cores,omitempty"`
 	Fuse         string  `json:"fuse,omitempty"`
 	LowerBound   int     `json:"lower_bound"`
 	Drift        float64 `json:"drift"`
 	Spare        float64 `json:"spare"`
 	Sizing
-	Baselines []Sizing  `json:"baselines"`
-	Resources Resources `json:"platform"`
-	IsTuned   bool      `json:"tuned"`
+	// SingleStage is the same policy with one stage per slot. It is nil without MachineCores.
+	SingleStage *Sizing  `json:"single_stage,omitempty"`
+	Baselines   []Sizing `json:"baselines"`
+	IsTuned     bool     `json:"tuned"`
 	// SearchedTraceSeconds is the part of a trace that the fleets were sized for, or 0 for all of it.
 	SearchedTraceSeconds float64 `json:"searched_trace_s,omitempty"`
 	// MinGroupRequests is as in sim.Config.
@@ -96,12 +101,24 @@ func Compare(ctx context.Context, w *workload.Workload) (*Plan, error) {
 
 // Build searches for the fewest replicas under each policy, in parallel. It
 // ignores the workload's seed, events and faults.
+//
+// If the trips between stages leave no fleet that holds, it plans for one-core machines that host all stages.
 func Build(ctx context.Context, w *workload.Workload, options Options) (*Plan, error) {
-	if !(options.Drift >= 0 && options.Drift <= 10 && options.Spare >= 0 && options.Spare <= 10) {
-		return nil, fmt.Errorf("drift %g and spare %g must each be a share between 0 and 10, such as 0.1 for 10%%", options.Drift, options.Spare)
+	plan, err := buildPlan(ctx, w, options)
+	if !errors.Is(err, ErrInfeasible) || options.MachineCores > 0 || options.Fuse != "" || len(w.ListGroups()) == 1 || !scheduler.IsDeadlinePolicy(options.Policies[0]) {
+		return plan, err
 	}
-	if !(options.MachineBytesPerSecond >= 1e6 && options.MachineBytesPerSecond <= 1e12) {
-		return nil, fmt.Errorf("machine bytes per second is %g, expected between 1e6 and 1e12", options.MachineBytesPerSecond)
+	options.MachineCores = 1
+	plan, machinesErr := buildPlan(ctx, w, options)
+	if errors.Is(machinesErr, ErrInfeasible) {
+		return nil, err
+	}
+	return plan, machinesErr
+}
+
+func buildPlan(ctx context.Context, w *workload.Workload, options Options) (*Plan, error) {
+	if err := options.validate(); err != nil {
+		return nil, err
 	}
 	samplingDrift, err := computeSamplingDrift(w, &options)
 	if err != nil {
@@ -109,33 +126,20 @@ func Build(ctx context.Context, w *workload.Workload, options Options) (*Plan, e
 	}
 	planned := w.ScaleCosts(1 + options.Drift + samplingDrift)
 	planned.Events, planned.Faults = nil, nil
-	runSeconds := chooseRunSeconds(planned, options.RequestsPerRun)
-	resources := estimateResources(w, &options)
-	platform, cellCount := resources.buildSimulatedPlatform(&options)
-	seeds, err := selectSeeds(sim.Config{Workload: selectPeak(planned, runSeconds), Platform: platform}, cellCount, options.RunCount)
+	sizers, err := listSizers(ctx, planned, &options)
 	if err != nil {
 		return nil, err
 	}
-	search := Search{
-		Config:    sim.Config{Workload: planned, AdmitAll: options.AdmitAll},
-		CellCount: cellCount, Seeds: seeds, Tolerance: options.Tolerance, TunesBaseline: options.TunesBaseline,
-	}
-	if len(w.Streams) > maxUngroupedStreams {
-		search.Config.MinGroupRequests = minGroupRequests
-	}
-	sizings := make([]Sizing, len(options.Policies))
+	sizings := make([]Sizing, len(sizers))
 	group, ctx := errgroup.WithContext(ctx)
-	for i, policy := range options.Policies {
-		policySizer := sizer{search: search, options: &options, runSeconds: runSeconds, isFirstPolicy: i == 0}
-		policySizer.search.Config.Policy = policy
-		if i == 0 {
-			policySizer.search.Config.Layout = options.Layout
-		}
+	for i, fleetSizer := range sizers {
 		group.Go(func() (err error) {
-			sizings[i], err = policySizer.sizeFleet(ctx)
+			sizings[i], err = fleetSizer.sizeFleet(ctx)
 			if i > 0 && errors.Is(err, ErrInfeasible) {
 				sizings[i].Problem = err.Error()
 				return nil
+			} else if err == nil {
+				fleetSizer.addMachines(&sizings[i], w)
 			}
 			return err
 		})
@@ -144,20 +148,85 @@ func Build(ctx context.Context, w *workload.Workload, options Options) (*Plan, e
 		return nil, err
 	}
 	plan := &Plan{
-		Workload: w.Name, Cells: resources.Cells, LowerBound: w.ComputeLowerBound(), Drift: options.Drift, Spare: options.Spare, Fuse: options.Fuse,
-		Sizing: sizings[0], Baselines: sizings[1:], IsTuned: options.TunesBaseline, Resources: resources,
-		MinGroupRequests: search.Config.MinGroupRequests,
+		Workload: w.Name, Cells: sizings[0].Resources.Cells, LowerBound: w.ComputeLowerBound(), Drift: options.Drift, Spare: options.Spare,
+		MachineCores: options.MachineCores, Fuse: options.Fuse, Sizing: sizings[0], Baselines: sizings[1:], IsTuned: options.TunesBaseline,
+		MinGroupRequests: sizers[0].search.Config.MinGroupRequests,
 	}
-	if options.Layout.HostsAllStages {
-		plan.MachineCores = options.Layout.SlotCount
+	if options.MachineCores > 0 {
+		plan.SingleStage, plan.Baselines = &sizings[1], sizings[2:]
 	}
-	if w.IsRecorded() && runSeconds < w.DurationSeconds {
+	if runSeconds := sizers[0].runSeconds; w.IsRecorded() && runSeconds < w.DurationSeconds {
 		plan.SearchedTraceSeconds = runSeconds
 	}
 	for _, stage := range w.Stages {
 		plan.StageNames = append(plan.StageNames, stage.Name)
 	}
 	return plan, nil
+}
+
+func (o *Options) validate() error {
+	if !(o.Drift >= 0 && o.Drift <= 10 && o.Spare >= 0 && o.Spare <= 10) {
+		return fmt.Errorf("drift %g and spare %g must each be a share between 0 and 10, such as 0.1 for 10%%", o.Drift, o.Spare)
+	}
+	if !(o.MachineBytesPerSecond >= 1e6 && o.MachineBytesPerSecond <= 1e12) {
+		return fmt.Errorf("machine bytes per second is %g, expected between 1e6 and 1e12", o.MachineBytesPerSecond)
+	}
+	return errors.Join(o.Platform.Validate(), validateRunCount(o.RunCount))
+}
+
+// listSizers returns one sizer for each layout of the first policy, and then one for each baseline.
+func listSizers(ctx context.Context, w *workload.Workload, options *Options) ([]sizer, error) {
+	// The baselines get workers of one stage, and the platform that those need under the default policy.
+	stageLayout := workload.Layout{SlotCount: options.MachineCores}
+	layouts := []workload.Layout{{SlotCount: options.MachineCores, HostsAllStages: true}, stageLayout}
+	if options.MachineCores == 0 {
+		layouts[0] = workload.Layout{Groups: w.ListGroups()}
+	}
+	if len(layouts[0].ListSharedSets(len(w.Stages))) == 0 {
+		layouts = layouts[1:]
+	}
+	probes := make([]*probe, len(layouts))
+	group, groupContext := errgroup.WithContext(ctx)
+	for i, layout := range layouts {
+		group.Go(func() (err error) {
+			probes[i], err = sizePlatform(groupContext, w, layout, options)
+			return err
+		})
+	}
+	if err := group.Wait(); err != nil {
+		return nil, err
+	}
+	first, err := newFirstSizer(w, options, layouts[0], probes[0])
+	if err != nil {
+		return nil, err
+	}
+	sizers, other := []sizer{first}, first
+	other.search.Config.Layout, other.platform = stageLayout, probes[len(probes)-1]
+	if options.MachineCores > 0 {
+		sizers = append(sizers, other)
+	}
+	other.isFirstPolicy = false
+	for _, other.search.Config.Policy = range options.Policies[1:] {
+		sizers = append(sizers, other)
+	}
+	return sizers, nil
+}
+
+// newFirstSizer chooses the seeds and the length of the runs, which all sizers share.
+func newFirstSizer(w *workload.Workload, options *Options, layout workload.Layout, platform *probe) (first sizer, err error) {
+	share := w.DivideRates(platform.partitions)
+	first = sizer{options: options, platform: platform, runSeconds: chooseRunSeconds(share, options.RequestsPerRun), isFirstPolicy: true}
+	first.search = Search{
+		Config:    sim.Config{Workload: w, Policy: options.Policies[0], Layout: layout, AdmitAll: options.AdmitAll},
+		Tolerance: options.Tolerance, TunesBaseline: options.TunesBaseline,
+	}
+	if len(w.Streams) > maxUngroupedStreams {
+		first.search.Config.MinGroupRequests = minGroupRequests
+	}
+	peak := sim.Config{Workload: selectPeak(share, first.runSeconds)}
+	first.search.CellCount = platform.applyTo(&peak, options)
+	first.search.Seeds, err = selectSeeds(peak, first.search.CellCount, options.RunCount)
+	return first, err
 }
 
 func computeSamplingDrift(w *workload.Workload, options *Options) (float64, error) {

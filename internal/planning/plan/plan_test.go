@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -149,4 +150,17 @@ func TestSmallFleetsGetALargerSamplingDrift(t *testing.T) {
 	require.NoError(t, err)
 	require.Greater(t, small, 3*minSamplingDrift)
 	require.InDelta(t, minSamplingDrift, large, 1e-9)
+}
+
+func TestPlanHostsAllStagesIfTheirTripsExceedADeadline(t *testing.T) {
+	t.Parallel()
+	w, options := loadWorkload(t, "demo"), NewOptions()
+	w.Stages, w.Streams, w.WarmupSeconds, w.DurationSeconds = w.Stages[:5], w.Streams[1:2], 2, 3
+	w.Streams[0].Rate, w.Streams[0].DeadlineMs = 20, 200
+	options.Policies, options.RunCount = options.Policies[:1], 1
+	options.Platform.RoundTrip, options.Platform.Jitter = 24*time.Millisecond, 0
+	plan, err := Build(t.Context(), w, options)
+	require.NoError(t, err)
+	require.True(t, plan.Layout.HostsAllStages)
+	require.Contains(t, plan.SingleStage.Problem, ErrInfeasible.Error())
 }

@@ -2,52 +2,41 @@ package plan
 
 import (
 	"fmt"
-	"math"
 
 	"example.com/vireo/internal/planning/sim"
 	"example.com/vireo/internal/planning/workload"
 )
 
-// The platform's CPU, fitted to the reference on shared VMs with round trips of 2 ms, their
-// network's own CPU included. A process's base is per log entry and per message, and their
-// rate stops rising at busyRate. See journal/platform-sizing.md.
 const (
-	leaderBaseCores, leaderMicrosPerRequest = 1.8, 80
-	followerCores                           = 1
-	hostBaseCores                           = 0.5
-	dispatcherMicrosPerItem                 = 27
-	gatewayMicrosPerRequest                 = 85
-	// busyRate is in requests/s per process.
-	busyRate = 1500
-)
-
-const (
-	// defaultMachineBytesPerSecond is two thirds of what leaders on those VMs failed at.
-	defaultMachineBytesPerSecond = 60e6
-	// sizingSeconds is the busiest period of a trace or a rate series that the platform is sized for.
-	sizingSeconds = 10
+	// defaultMachineBytesPerSecond is half of a link of 10 Gbit/s.
+	defaultMachineBytesPerSecond = 600e6
+	// SharedMachineBytesPerSecond is two thirds of what leaders on the VMs of sim.NewSharedPlatform failed at.
+	SharedMachineBytesPerSecond = 60e6
 	// retainedOverheadBytes is the size of a retained outcome without its result.
 	retainedOverheadBytes, retainedBytesPerStage = 72, 12
 )
 
-// Resources is the platform on separate machines.
+// Resources is the platform on separate machines. Its counts are for all partitions together.
 type Resources struct {
+	Partitions int `json:"partitions"`
 	// Cells have three log nodes each, and are no fewer than Options.CellCount. With five each, CellsOfFive are needed.
 	Cells       int `json:"cells"`
 	CellsOfFive int `json:"cells_of_five"`
 	// Dispatchers counts the `vireo dispatcher` machines. It is 0 if the followers are enough.
 	Dispatchers int `json:"dispatchers"`
 	Gateways    int `json:"gateways"`
-	// Machines has an element for each role that needs any.
+	// Machines has an element for each role that needs any, and Cores is their sum.
 	Machines []Machines `json:"machines"`
+	Cores    int        `json:"cores"`
 
-	// The cores are those in use. DispatcherCores are the followers' if Dispatchers is 0.
+	// These cores are those in use. DispatcherCores are the followers' if Dispatchers is 0, and WorkerCores are a part of the slots' time.
 	LogCores        float64 `json:"log_cores"`
 	DispatcherCores float64 `json:"dispatcher_cores"`
 	GatewayCores    float64 `json:"gateway_cores"`
+	WorkerCores     float64 `json:"worker_overhead_cores"`
 
 	// MachineBytesPerSecond is as in Options. LeaderBytesPerSecond is what one leader
-	// sends, and DispatcherBytesPerSecond the most that one shard does.
+	// sends, and DispatcherBytesPerSecond the most that one dispatcher does.
 	MachineBytesPerSecond    float64 `json:"machine_bytes_per_second"`
 	LeaderBytesPerSecond     float64 `json:"leader_bytes_per_second"`
 	DispatcherBytesPerSecond float64 `json:"dispatcher_bytes_per_second"`
@@ -58,52 +47,42 @@ type Resources struct {
 	RetentionHours float64 `json:"retention_hours"`
 }
 
-func estimateResources(w *workload.Workload, options *Options) Resources {
-	minCellCount, machineBytes := options.CellCount, options.MachineBytesPerSecond
-	peak := computeTraffic(selectPeak(w, sizingSeconds))
+// buildResources takes the whole workload that p was sized for.
+func (p *probe) buildResources(w *workload.Workload) Resources {
+	costs, partitionCount := &p.options.Platform.Costs, float64(p.partitions)
+	roles := p.usage.SumRoles()
 	r := Resources{
-		Cells: max(peak.countCells(3, machineBytes), minCellCount), CellsOfFive: max(peak.countCells(5, machineBytes), minCellCount),
-		Gateways: max(peak.countGateways(machineBytes), options.Platform.GatewayCount), GatewayCores: peak.requests * gatewayMicrosPerRequest / 1e6,
-		MachineBytesPerSecond: machineBytes, RetentionHours: workload.Retention.Hours(),
+		Partitions: p.partitions, Cells: p.partitions * p.cells, Dispatchers: p.partitions * p.dispatchers, Gateways: p.gateways,
+		LogCores:              partitionCount * (costs.Leader.ComputeCores(roles.Leader) + costs.Follower.ComputeCores(roles.Follower)),
+		DispatcherCores:       partitionCount * costs.Dispatcher.ComputeCores(roles.Dispatcher),
+		GatewayCores:          costs.Gateway.ComputeCores(p.sumGatewayActivity()),
+		WorkerCores:           partitionCount * costs.Worker.ComputeCores(p.usage.Workers),
+		MachineBytesPerSecond: p.options.MachineBytesPerSecond, LeaderBytesPerSecond: roles.Leader.SentBytes / float64(p.cells),
+		RetentionHours: workload.Retention.Hours(),
 		LogDiskBytes: w.ComputeTotalRate() * workload.Retention.Seconds() *
 			float64(retainedOverheadBytes+retainedBytesPerStage*len(w.Stages)+w.GetOutputBytes(len(w.Stages)-1)),
 	}
-	r.LeaderBytesPerSecond = peak.sumLeaderBytes(3) / float64(r.Cells)
-	r.LogCores = float64(r.Cells) * estimateCores(peak.requests/float64(r.Cells), leaderBaseCores+followersPerCell*followerCores, leaderMicrosPerRequest)
-	r.Dispatchers = options.Platform.DispatcherCount
-	if peak.needsDedicatedHosts(r.Cells, machineBytes) {
-		r.Dispatchers = max(r.Dispatchers, len(peak.stages)*peak.countShards(machineBytes))
+	// Two more followers get what two get now.
+	leaderOfFive := roles.Leader
+	leaderOfFive.Add(sim.Activity{SentBytes: roles.Follower.Bytes - roles.Follower.SentBytes}, 1)
+	r.CellsOfFive = p.partitions * max(p.cells, countNodes(leaderOfFive.SentBytes/r.MachineBytesPerSecond))
+	for _, node := range p.usage.Nodes {
+		r.DispatcherBytesPerSecond = max(r.DispatcherBytesPerSecond, node.Dispatcher.SentBytes*p.getExtrapolation(node))
 	}
-	shardCount := max(r.Dispatchers/len(peak.stages), 1)
-	for _, stage := range peak.stages {
-		r.DispatcherBytesPerSecond = max(r.DispatcherBytesPerSecond, stage.dispatchedBytes/float64(shardCount))
-		r.DispatcherCores += float64(shardCount) * estimateCores(stage.items/float64(shardCount), hostBaseCores, dispatcherMicrosPerItem)
+	r.Machines = p.sizeMachines(w.ComputeTotalRate())
+	for _, machines := range r.Machines {
+		r.Cores += machines.Count * machines.Cores
 	}
-	// Further shards make no machine smaller, since traffic gathers at the fastest ones.
-	r.Machines = r.sizeMachines(&peak, w.ComputeTotalRate(), min(shardCount, peak.countShards(machineBytes)))
 	return r
 }
 
-// countShards returns the shards per stage with which the busiest stage can lose one.
-func (t *traffic) countShards(machineBytes float64) (count int) {
-	for _, stage := range t.stages {
-		count = max(count, 1+int(math.Ceil(max(stage.dispatchedBytes/machineBytes, stage.items/maxStageRate))))
+// getExtrapolation returns the load of a real node over that of the simulated one.
+func (p *probe) getExtrapolation(node sim.NodeUsage) float64 {
+	simulated := p.limitToSimulation(p.options)
+	if node.IsDedicated {
+		return float64(simulated.dispatchers) / float64(p.dispatchers)
 	}
-	return count
-}
-
-func estimateCores(rate, baseCores, microsPerRequest float64) float64 {
-	return min(rate/busyRate, 1)*baseCores + rate*microsPerRequest/1e6
-}
-
-// buildSimulatedPlatform returns the delays of options with the nodes of r. Beyond the
-// limits, which options can raise, further nodes would mostly slow the simulator.
-func (r *Resources) buildSimulatedPlatform(options *Options) (platform sim.Platform, cellCount int) {
-	const maxCells, maxDispatchers, maxGateways = 16, 48, 16
-	platform = options.Platform
-	platform.DispatcherCount = max(min(r.Dispatchers, maxDispatchers), platform.DispatcherCount)
-	platform.GatewayCount = max(min(r.Gateways, maxGateways), platform.GatewayCount)
-	return platform, max(min(r.Cells, maxCells), options.CellCount)
+	return float64(simulated.cells) / float64(p.cells)
 }
 
 func (r *Resources) formatCounts() string {
@@ -118,14 +97,23 @@ func (r *Resources) formatCounts() string {
 	if r.Dispatchers > 0 {
 		dispatchers = fmt.Sprintf("%d dispatchers", r.Dispatchers)
 	}
+	if r.Partitions > 1 {
+		dispatchers += fmt.Sprintf(" in %d partitions,", r.Partitions)
+	}
 	return fmt.Sprintf("%s, %s and %d gateways", cells, dispatchers, r.Gateways)
 }
 
 // listLines describes r for the text and the page.
 func (r *Resources) listLines() []string {
-	return []string{
+	lines := []string{
 		fmt.Sprintf("Platform, on separate machines that can send %.4g MB/s each: %s.", r.MachineBytesPerSecond/1e6, r.formatCounts()),
 		fmt.Sprintf("It uses about %.1f cores for the log, %.1f for dispatching and %.1f for gateways, and %.1f GB of disk per log node for %g h of outcomes.",
 			r.LogCores, r.DispatcherCores, r.GatewayCores, r.LogDiskBytes/float64(r.Cells)/1e9, r.RetentionHours),
+		fmt.Sprintf("The workers use %.1f cores beside their handlers. The replicas include that time.", r.WorkerCores),
 	}
+	if r.DispatcherBytesPerSecond > r.MachineBytesPerSecond {
+		lines = append(lines, fmt.Sprintf("The busiest dispatcher sends %.0f MB/s, and more dispatchers do not lower that. Give them a faster network.",
+			r.DispatcherBytesPerSecond/1e6))
+	}
+	return lines
 }

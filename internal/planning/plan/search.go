@@ -56,7 +56,8 @@ type Search struct {
 // searchState is a Search in progress.
 type searchState struct {
 	Search
-	splitter *splitter
+	splitter    *splitter
+	stepsAtOnce int
 	// best is the smallest trial that held, with bestCounts, or else the first of the largest size.
 	best       Trial
 	bestCounts [][]int
@@ -69,11 +70,18 @@ func (s Search) FindMinimum(ctx context.Context) (Trial, error) {
 		return nil, err
 	}
 	if s.screened != nil {
-		splitter.minima[0], s.Start = listFixedMinima(s.screened[0].ReplicasPerStage), s.screened[0].Replicas
+		s.Start = s.screened[0].Replicas
+		s.Floor = max(s.Floor, s.Start)
+	}
+	if s.screened != nil && s.dependsOnSplit() {
+		splitter.minima[0] = listFixedMinima(s.screened[0].ReplicasPerStage)
 	}
 	s.Config.StopsAtFailure = true
 	s.Floor, s.trials = max(s.Floor, splitter.sumMinima(0)), cmp.Or(s.trials, new(trialRunner))
-	state := &searchState{Search: s, splitter: splitter}
+	state := &searchState{Search: s, splitter: splitter, stepsAtOnce: 1}
+	if w := s.Config.Workload; w.ComputeTotalRate()*w.DurationSeconds >= minLookaheadRequests {
+		state.stepsAtOnce = lookaheadDepth
+	}
 	for _, state.Config.Policy = range s.listPolicies() {
 		if err := state.searchPolicy(ctx); err != nil {
 			return nil, err
@@ -82,11 +90,14 @@ func (s Search) FindMinimum(ctx context.Context) (Trial, error) {
 	if !state.best.Holds() {
 		return nil, describeInfeasible(state.best)
 	}
-	if s.screened == nil {
+	if s.screened == nil && s.dependsOnSplit() {
 		err = state.tryOtherSplits(ctx)
 	}
 	return state.best, err
 }
+
+// dependsOnSplit is false if any slot runs any stage.
+func (s Search) dependsOnSplit() bool { return !s.Config.Layout.HostsAllStages }
 
 // listPolicies returns the parameter sets to try.
 func (s Search) listPolicies() []string {
@@ -160,24 +171,24 @@ func (s *searchState) searchBelowBest(ctx context.Context) error {
 
 func (s *searchState) bisect(ctx context.Context, sizes bracket) error {
 	for {
-		holds, err := s.trySize(ctx, sizes.current)
-		if err != nil || sizes.advance(holds, s.Tolerance) {
+		isClosed, err := s.runSteps(ctx, &sizes, s.stepsAtOnce)
+		if isClosed {
 			return err
 		}
 	}
 }
 
-// trySize takes a size below the sum of the minima to fail.
-func (s *searchState) trySize(ctx context.Context, replicas int) (holds bool, _ error) {
-	if replicas < s.splitter.sumMinima(replicas) {
+// tryCandidate takes a size below the sum of the minima to fail.
+func (s *searchState) tryCandidate(fleet candidate) (holds bool, _ error) {
+	counts := fleet.counts
+	if counts == nil {
 		return false, nil
 	}
-	counts := s.splitter.divide(replicas)
-	s.Config.Fleet = spreadOverCells(counts, s.CellCount)
-	trial, err := s.trials.runTrial(ctx, s.Config, s.Seeds)
+	trial, err := fleet.getTrial()
 	if err != nil {
 		return false, err
 	}
+	s.trials.record(trial, spreadOverCells(counts, s.CellCount))
 	if s.OnTrial != nil {
 		s.OnTrial(trial)
 	}
@@ -185,10 +196,12 @@ func (s *searchState) trySize(ctx context.Context, replicas int) (holds bool, _ 
 		s.best, s.bestCounts = trial, counts
 		return true, nil
 	}
-	if s.best == nil || (!s.best.Holds() && replicas > s.best[0].Replicas) {
+	if s.best == nil || (!s.best.Holds() && trial[0].Replicas > s.best[0].Replicas) {
 		s.best = trial
 	}
-	s.splitter.relieveBottleneck(trial.FindWorst(), counts)
+	if s.dependsOnSplit() {
+		s.splitter.relieveBottleneck(trial.FindWorst(), counts)
+	}
 	return false, nil
 }
 

@@ -28,6 +28,15 @@ type Sizing struct {
 	PoolPolicies []string     `json:"pool_policies,omitempty"`
 	Problem      string       `json:"problem,omitempty"`
 	Curve        []CurvePoint `json:"curve,omitempty"`
+	// Layout is that of the workers. Machines counts theirs, and is 0 without Options.MachineCores.
+	Layout   workload.Layout `json:"layout"`
+	Machines int             `json:"machines,omitempty"`
+	// Resources is one platform for all pools.
+	Resources Resources `json:"platform"`
+	// TotalCores has those of the workers' machines, or else one per replica, and those of the platform's machines.
+	TotalCores int `json:"total_cores"`
+	// Flags selects this fleet in sim, bench, bench init and up.
+	Flags string `json:"flags,omitempty"`
 
 	// worstRun is that of the first pool, without spares.
 	worstRun *report.Report
@@ -38,9 +47,11 @@ type sizer struct {
 	// search holds the uncut workload.
 	search  Search
 	options *Options
+	// platform is that of the whole workload with the search's layout.
+	platform *probe
 	// runSeconds is the measured time to which the search cuts the workload.
 	runSeconds float64
-	// isFirstPolicy marks the fleet that the plan recommends, which must hold all of a trace that was cut.
+	// isFirstPolicy marks a fleet that the plan recommends, which must hold all of a trace that was cut.
 	isFirstPolicy bool
 }
 
@@ -83,7 +94,7 @@ func (s sizer) sizePools(ctx context.Context) (Sizing, error) {
 	group.SetLimit(runtime.GOMAXPROCS(0))
 	for i, stratum := range strata {
 		group.Go(func() error {
-			measured, err := s.sizePool(ctx, getRepresentative(stratum).extractWorkload())
+			measured, err := s.sizePool(ctx, getRepresentative(stratum).extractWorkload(), len(pools) == 1)
 			if err != nil {
 				return err
 			}
@@ -116,17 +127,69 @@ func (s sizer) sizePools(ctx context.Context) (Sizing, error) {
 	return sizing, nil
 }
 
+// addMachines completes a sizing of w. Where any slot runs any stage, it fills every partition's last machine.
+func (s sizer) addMachines(sizing *Sizing, w *workload.Workload) {
+	sizing.Layout, sizing.Resources = s.search.Config.Layout, s.platform.buildResources(w)
+	coreCount := max(s.options.MachineCores, 1)
+	machineCount := divideUp(sizing.Replicas, coreCount)
+	if sizing.Layout.HostsAllStages {
+		machineCount = divideUp(machineCount, s.platform.partitions) * s.platform.partitions
+		sizing.Replicas = machineCount * coreCount
+		sizing.ReplicasPerStage = resizeCounts(sizing.ReplicasPerStage, sizing.Replicas)
+	}
+	if s.options.MachineCores > 0 {
+		sizing.Machines = machineCount
+	}
+	sizing.TotalCores = machineCount*coreCount + sizing.Resources.Cores
+	sizing.Flags = sizing.formatFlags(s.options.Fuse, w)
+}
+
+// resizeCounts returns counts in the same proportions whose sum is total.
+func resizeCounts(counts []int, total int) []int {
+	if sumCounts(counts) == total {
+		return slices.Clone(counts)
+	}
+	weights := make([]float64, len(counts))
+	for index, count := range counts {
+		weights[index] = float64(count)
+	}
+	return apportion(total, make([]int, len(counts)), weights)
+}
+
 func (s sizer) newProgress(poolCount int) *progress {
 	p := &progress{subject: s.search.Config.Policy, report: s.options.OnProgress, poolCount: poolCount, reportedAt: time.Now()}
-	p.listsTrials = s.isFirstPolicy
+	p.listsTrials = s.isFirstPolicy && s.search.Config.Layout.HostsAllStages == (s.options.MachineCores > 0)
+	if s.isFirstPolicy && !p.listsTrials {
+		p.subject += ", " + singleStageLayout
+	}
 	return p
 }
 
-// sizePool searches with the first seed on the pool's peak, and then adds
+// sizePool sizes one partition of pool, since keys spread each stream evenly over all of them.
+func (s sizer) sizePool(ctx context.Context, pool *workload.Workload, isOnlyPool bool) (sizing Sizing, err error) {
+	platform := s.platform
+	if !isOnlyPool {
+		if platform, err = sizePlatform(ctx, pool, s.search.Config.Layout, s.options); err != nil {
+			return sizing, err
+		}
+	}
+	s.search.CellCount = platform.applyTo(&s.search.Config, s.options)
+	if sizing, err = s.sizeWorkers(ctx, pool.DivideRates(platform.partitions)); err != nil {
+		return sizing, err
+	}
+	for stage := range sizing.ReplicasPerStage {
+		sizing.ReplicasPerStage[stage] *= platform.partitions
+	}
+	for index := range sizing.Curve {
+		sizing.Curve[index].Replicas *= platform.partitions
+	}
+	return sizing, nil
+}
+
+// sizeWorkers searches with the first seed on the peak of pool, and then adds
 // replicas until the fleet holds on every seed and, if required, the whole trace.
-func (s sizer) sizePool(ctx context.Context, pool *workload.Workload) (Sizing, error) {
-	screening, resources := s.search, estimateResources(pool, s.options)
-	screening.Config.Platform, screening.CellCount = resources.buildSimulatedPlatform(s.options)
+func (s sizer) sizeWorkers(ctx context.Context, pool *workload.Workload) (Sizing, error) {
+	screening := s.search
 	screening.Config.Workload, screening.Seeds = selectPeak(pool, s.runSeconds), s.search.Seeds[:1]
 	// A run that is short beside its deadlines can hold with less than the mean load needs.
 	screening.Floor = max(pool.ComputeLowerBound(), screening.Config.Workload.ComputeLowerBound())
@@ -155,7 +218,7 @@ func (s sizer) sizePool(ctx context.Context, pool *workload.Workload) (Sizing, e
 	if err != nil {
 		return Sizing{}, err
 	}
-	sizing := Sizing{Policy: trial[0].Policy, ReplicasPerStage: slices.Clone(trial[0].ReplicasPerStage), worstRun: trial.FindWorst()}
+	sizing := Sizing{Policy: trial[0].Policy, ReplicasPerStage: resizeCounts(trial[0].ReplicasPerStage, trial[0].Replicas), worstRun: trial.FindWorst()}
 	if s.options.MeasuresCurves {
 		sizing.Curve, err = screening.MeasureCurve(ctx, trial)
 	}

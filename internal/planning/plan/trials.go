@@ -69,15 +69,15 @@ func (r *trialRunner) runTrial(ctx context.Context, config sim.Config, seeds []u
 		others, err = RunTrial(ctx, config, slices.DeleteFunc(slices.Clone(seeds), trial.hasSeed))
 		trial = slices.Concat(trial, others)
 	}
-	switch {
-	case err != nil:
-		return nil, err
-	case trial.Holds():
-		r.held, r.heldFleet = trial, config.Fleet
-	default:
+	return trial, err
+}
+
+func (r *trialRunner) record(trial Trial, fleet workload.Fleet) {
+	if trial.Holds() {
+		r.held, r.heldFleet = trial, fleet
+	} else {
 		r.hardestSeed = new(trial.FindWorst().Seed)
 	}
-	return trial, nil
 }
 
 func (t Trial) hasSeed(seed uint64) bool {

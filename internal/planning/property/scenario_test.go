@@ -66,7 +66,7 @@ func listScenarios() []scenario {
 	return slices.Concat(listShortageScenarios(), listPlatformScenarios(), listJoinScenarios(), listDocumentScenarios())
 }
 
-// The demo workload needs 25 replicas, and the event loops of 40 carry it up to an ItemCost of about 55 µs.
+// The demo workload needs 25 replicas, and the event loops of 40 carry it up to about 55 µs per item.
 func listShortageScenarios() []scenario {
 	return []scenario{
 		{name: "small-fleet-20", source: "demo", replicas: 20, criteria: shortageCriteria},
@@ -75,7 +75,8 @@ func listShortageScenarios() []scenario {
 			config.Workload.WarmupSeconds, config.Workload.DurationSeconds = 5, 8
 		}},
 		{name: "platform-cpu", source: "demo", replicas: 40, criteria: shortageCriteria, configure: func(config *sim.Config) {
-			config.Platform.ItemCost = 70 * time.Microsecond
+			cost := sim.Cost{ItemMicros: 70, LoopShare: 1}
+			config.Platform.Costs = sim.Costs{Leader: cost, Dispatcher: cost}
 		}},
 	}
 }

@@ -30,7 +30,7 @@ func (w *worker) runBatch(runner *slot, batch *wire.Batch, scheduled *scheduler.
 	for index, accept := range batch.Accepts {
 		w.documents, w.items = append(w.documents, c.requests.findDocument(accept)), append(w.items, index)
 	}
-	overhead := c.config.Platform.BatchOverhead
+	overhead := c.computeBatchOverhead(batch)
 	for member := 0; member < batch.CountMembers() && len(w.items) > 0; member++ {
 		hosted := batch.GetMemberStage(member)
 		replica, stage, startAt := runner.replicas[hosted], w.stages[hosted], c.now+run.runTime
@@ -38,6 +38,10 @@ func (w *worker) runBatch(runner *slot, batch *wire.Batch, scheduled *scheduler.
 		c.collector.RecordTrueCost(startAt, stage, scheduled.PredictMember(member), cost)
 		c.collector.RecordBatchSize(startAt, stage, len(w.items), len(w.items))
 		runTime := time.Duration(float64(cost.Total()+overhead) * slowdown)
+		if member > 0 && c.collector.IsMeasured(startAt) {
+			// Passing a batch to the next stage costs about as much as a message.
+			c.workerActivity.Add(Activity{Messages: 1, Items: float64(len(w.items))}, 1)
+		}
 		overhead, run.lastMember, run.poison = 0, member, w.setResults(replica, stage, batch, run.result)
 		switch timeout := batch.GetMemberTimeout(member); {
 		case run.poison == workload.PoisonCrash:
@@ -53,6 +57,14 @@ func (w *worker) runBatch(runner *slot, batch *wire.Batch, scheduled *scheduler.
 		}
 	}
 	return run
+}
+
+// computeBatchOverhead returns the worker's own time on a slot. It takes the result to be as large as the batch, and every item to enter every member.
+func (c *cluster) computeBatchOverhead(batch *wire.Batch) time.Duration {
+	platform := &c.config.Platform
+	activity, passCount := measureBatch(batch).getActivity(received), float64(batch.CountMembers()+1)
+	activity = Activity{Messages: passCount, Items: passCount * activity.Items, Bytes: 2 * activity.Bytes}
+	return max(platform.BatchOverhead, convertMicros(platform.Costs.Worker.sumMicros(activity)))
 }
 
 // setResults applies one stage to w.items. worstPoison is PoisonCrash, PoisonHang or PoisonNone.

@@ -91,7 +91,7 @@ func (c *cell) electLeader() {
 	}
 	now := cluster.getNodeTime()
 	l := &leader{cell: c, node: elected, connections: map[dispatch.LinkID]*connection{}, log: c.newLog(elected)}
-	l.eventLoop, c.leader = cluster.newEventLoop(&elected.machine, l.carryOut), l
+	l.eventLoop, c.leader = cluster.newEventLoop(&elected.machine, &cluster.config.Platform.Costs.Leader, &elected.usage.Leader, l.carryOut), l
 	cellCount, partition := cluster.describePartition(elected.partition)
 	l.core = dispatch.NewLeader(now, dispatch.LeaderConfig{
 		Name: elected.name, Cell: c.index, CellCount: cellCount, Partition: partition, Term: c.term, Chain: cluster.table.Chain, Model: c.model,
@@ -199,14 +199,46 @@ func (l *leader) proposeEntry(entry *logEntry) {
 	if entry == l.openEntry {
 		l.openEntry = nil
 		l.entryWindow.MarkSent(l.cluster.now)
+		l.countReplication(measureRecords(entry.records))
 		l.log.send(func() { l.post(l.commitEntry) })
+	}
+}
+
+// countReplication counts an entry and its acknowledgement for each follower. The leader's items count at the commit.
+func (l *leader) countReplication(size messageSize) {
+	for _, member := range l.cell.members {
+		if member != l.node {
+			l.charge(messageSize{byteCount: size.byteCount}, sent)
+			l.cluster.countMessage(&member.usage.Follower, size, received)
+			l.cluster.countMessage(&member.usage.Follower, messageSize{}, sent)
+		}
+	}
+}
+
+// countReplies counts one message to each gateway for which records have accepts or outcomes.
+func (l *leader) countReplies(records []dispatch.Record) {
+	for index := range records {
+		if record := &records[index]; record.Kind == dispatch.RecordAccept || record.Kind == dispatch.RecordCompletion {
+			if g := getRequest(record.Request).gateway; !record.Request.IsPart() {
+				g.replies.itemCount++
+				g.replies.byteCount += len(record.Item.GetInput()) + gatewayItemBytes/2
+			}
+		}
+	}
+	for _, g := range l.cell.gateways {
+		if g.replies.itemCount > 0 {
+			l.charge(messageSize{byteCount: g.replies.byteCount}, sent)
+			l.cluster.countGatewayMessage(g.replies, received)
+			g.replies = messageSize{}
+		}
 	}
 }
 
 func (l *leader) commitEntry() {
 	c, entry := l.cluster, l.uncommitted[0]
 	l.uncommitted = l.uncommitted[1:]
-	l.charge(len(entry.records))
+	l.charge(messageSize{itemCount: len(entry.records)}, received)
+	l.countReplies(entry.records)
 	l.core.RecordCommitDelay(c.getNodeTime(), c.now-entry.dueAt)
 	l.core.CommitRecords(c.getNodeTime(), entry.records)
 	toGateway, toClient := c.oneWayDelay.draw(), c.oneWayDelay.draw()

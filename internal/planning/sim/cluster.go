@@ -46,6 +46,8 @@ type cluster struct {
 	lastLinkID               dispatch.LinkID
 	// pendingResendCount counts the requests whose clients have yet to resend them.
 	pendingResendCount int
+	// gatewayActivity and workerActivity are sums over the measured interval.
+	gatewayActivity, workerActivity Activity
 	// scaledStages is nil without an Autoscaler.
 	scaledStages []scaledStage
 

@@ -2,7 +2,6 @@ package sim
 
 import (
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -27,7 +26,8 @@ func TestRefusalsEndSoonAfterADisturbance(t *testing.T) {
 				w.Events = append(w.Events, workload.Event{Kind: workload.EventCost, Target: stage.Name, Window: window, Factor: test.costFactor})
 			}
 			config := Config{Workload: w, Fleet: workload.Fleet{{{22, 28, 39, 27, 27, 23}}}, Platform: NewLocalPlatform()}
-			config.Platform.ItemCost, config.SlowNetwork = 5*time.Microsecond, SlowNetwork{Window: window, Factor: test.delayFactor}
+			cost := Cost{ItemMicros: 5, LoopShare: 1}
+			config.Platform.Costs, config.SlowNetwork = Costs{Leader: cost, Dispatcher: cost}, SlowNetwork{Window: window, Factor: test.delayFactor}
 			var disturbed, later report.Counts
 			for _, stream := range runAndCheck(t, config).Streams {
 				for second, offered := range stream.OfferedBySecond[:int(w.DurationSeconds)] {

@@ -70,7 +70,7 @@ func FitPlatform(cells []*pb.CellStatus) (Platform, error) {
 	roundTripUs := 2 * leaderRoundTripUs / (1 + math.Exp(-leaderDeviations*platform.HostSpread))
 	commitUs := math.Exp(stat.Mean(commitMedians, nil)) + roundTripUs - leaderRoundTripUs
 	platform.RoundTrip, platform.Commit = time.Duration(roundTripUs)*time.Microsecond, time.Duration(commitUs)*time.Microsecond
-	return platform, platform.validate()
+	return platform, platform.Validate()
 }
 
 func roundToPercent(value float64) float64 { return math.Round(100*value) / 100 }

@@ -25,6 +25,8 @@ type gateway struct {
 	window      linger.Window
 	// sendAt is when that message is sent, if it has a submission.
 	sendAt time.Duration
+	// replies is empty except while the leader counts those of an entry.
+	replies messageSize
 }
 
 func newGateway(owner *cell, id int) *gateway {
@@ -113,13 +115,21 @@ func (g *gateway) sendSubmissions() {
 	if l == nil {
 		return
 	}
+	size := messageSize{len(submissions), len(submissions) * (l.cluster.workload.PayloadBytes + gatewayItemBytes)}
+	l.cluster.countGatewayMessage(size, sent)
 	g.sendToLeader(l, func() {
-		l.charge(len(submissions))
+		l.charge(size, received)
 		for _, r := range submissions {
 			l.cluster.describeRequest(r)
 			l.core.Accept(l.cluster.getNodeTime(), &r.Request)
 		}
 	})
+}
+
+// countGatewayMessage counts a message to or from a leader. Its bytes also pass between the gateway and clients, the other way.
+func (c *cluster) countGatewayMessage(size messageSize, way direction) {
+	c.countMessage(&c.gatewayActivity, size, way)
+	c.countMessage(&c.gatewayActivity, messageSize{byteCount: size.byteCount}, !way)
 }
 
 // sumDeliveryDelays returns the time that an outcome takes from the leader to the client, given both nominal delays.

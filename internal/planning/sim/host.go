@@ -19,6 +19,8 @@ type node struct {
 	partition int
 	// host is nil while the process is down.
 	host *host
+	// usage has sums over the measured interval.
+	usage NodeUsage
 }
 
 // host runs one process's dispatch.Dispatcher. It has a link to every leader, every other
@@ -33,7 +35,7 @@ type host struct {
 
 func (c *cluster) startHost(n *node) {
 	h := &host{node: n, connections: map[dispatch.LinkID]*connection{}, workerLinks: map[dispatch.LinkID]*workerLink{}}
-	h.eventLoop, n.host = c.newEventLoop(&n.machine, h.carryOut), h
+	h.eventLoop, n.host = c.newEventLoop(&n.machine, &c.config.Platform.Costs.Dispatcher, &n.usage.Dispatcher, h.carryOut), h
 	h.core = dispatch.NewDispatcher(dispatch.DispatcherConfig{
 		Name: n.name, Address: n.name, Partition: n.partition, ParsePolicy: baseline.ParsePolicy, FirstNonce: uint64(c.drawLinkID()) << 32,
 	})

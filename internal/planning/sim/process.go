@@ -12,6 +12,9 @@ import (
 type eventLoop struct {
 	cluster *cluster
 	machine *machine
+	// cost and activity are those of the loop's role.
+	cost     *Cost
+	activity *Activity
 	// finishPass returns the time of the next call, on the node's clock.
 	finishPass func() time.Duration
 	isEnded    bool
@@ -22,8 +25,8 @@ type eventLoop struct {
 	busyTime time.Duration
 }
 
-func (c *cluster) newEventLoop(m *machine, finishPass func() time.Duration) eventLoop {
-	return eventLoop{cluster: c, machine: m, finishPass: finishPass, busyUntil: c.now, wakeAt: dispatch.Never}
+func (c *cluster) newEventLoop(m *machine, cost *Cost, activity *Activity, finishPass func() time.Duration) eventLoop {
+	return eventLoop{cluster: c, machine: m, cost: cost, activity: activity, finishPass: finishPass, busyUntil: c.now, wakeAt: dispatch.Never}
 }
 
 func (e *eventLoop) post(handle func()) {
@@ -72,9 +75,9 @@ func (e *eventLoop) wake() {
 }
 
 // charge keeps the loop busy for the time that it takes to send or receive one message.
-func (e *eventLoop) charge(itemCount int) {
-	platform := &e.cluster.config.Platform
-	cost := platform.MessageCost + time.Duration(itemCount)*platform.ItemCost
+func (e *eventLoop) charge(size messageSize, way direction) {
+	e.cluster.countMessage(e.activity, size, way)
+	cost := convertMicros(e.cost.LoopShare * e.cost.sumMicros(size.getActivity(way)))
 	e.busyUntil, e.busyTime = max(e.busyUntil, e.cluster.now)+cost, e.busyTime+cost
 }
 
@@ -100,11 +103,11 @@ func (c *cluster) connect(a, b endpoint) (*connection, *connection) {
 }
 
 func (c *connection) send(message *wire.DispatchMessage) {
-	items, peerLoop := message.Transfer.GetItems(), c.peer.getLoop()
-	c.local.getLoop().charge(len(items))
-	c.outbound.sendBytes(peerLoop.cluster.countItemBytes(items), func() {
+	size, peerLoop := measureItems(message.Transfer.GetItems()), c.peer.getLoop()
+	c.local.getLoop().charge(size, sent)
+	c.outbound.sendBytes(size.byteCount, func() {
 		peerLoop.post(func() {
-			peerLoop.charge(len(items))
+			peerLoop.charge(size, received)
 			c.peer.handleMessage(c.id, message)
 		})
 	})
@@ -113,17 +116,4 @@ func (c *connection) send(message *wire.DispatchMessage) {
 // close lets the peer see the end of the connection, after the messages in flight.
 func (c *connection) close() {
 	c.outbound.send(func() { c.peer.getLoop().post(func() { c.peer.handleClose(c.id) }) })
-}
-
-// itemOverheadBytes is about the size of an encoded item without its payloads.
-const itemOverheadBytes = 170
-
-// countItemBytes returns 0 if the links have no bandwidth limit.
-func (c *cluster) countItemBytes(items []*wire.Item) (sizeBytes int) {
-	if c.config.Platform.LinkBytesPerSecond > 0 {
-		for _, item := range items {
-			sizeBytes += len(item.Accept) + len(item.Input) + itemOverheadBytes
-		}
-	}
-	return sizeBytes
 }

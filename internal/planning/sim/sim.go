@@ -33,9 +33,8 @@ type Platform struct {
 	SlowShare float64
 	// BatchOverhead is the time that a worker spends on a batch beyond its modelled cost.
 	BatchOverhead time.Duration
-	// MessageCost and ItemCost are the time that the event loop of a leader or a dispatcher
-	// spends on each message that it sends or receives, and on each request in it.
-	MessageCost, ItemCost time.Duration
+	// Costs occupy the event loops of leaders and dispatchers, and a slot where they exceed BatchOverhead.
+	Costs Costs
 	// LinkBytesPerSecond, if positive, limits each connection of a dispatcher.
 	LinkBytesPerSecond float64
 	// DispatcherCount is the number of dedicated dispatchers. Without any, the log nodes dispatch.
@@ -60,6 +59,10 @@ func NewLocalPlatform() Platform {
 	}
 }
 
+// SharedCostFactor is the CPU time on the VMs of NewSharedPlatform, whose network takes
+// their own cores, over that of NewMeasuredCosts; see journal/platform-costs.md.
+const SharedCostFactor = 1.7
+
 // NewSharedPlatform returns the delays that were traced on separate VMs of shared hosts, at 60,000 requests/s.
 func NewSharedPlatform() Platform {
 	platform := NewLocalPlatform()
@@ -68,7 +71,8 @@ func NewSharedPlatform() Platform {
 	return platform
 }
 
-func (p Platform) validate() error {
+// Validate returns an error that names a value outside its range.
+func (p Platform) Validate() error {
 	if min(p.RoundTrip, p.Commit, p.BatchOverhead, p.Failover) < 0 || max(p.RoundTrip, p.Commit, p.BatchOverhead, p.Failover) > time.Minute {
 		return fmt.Errorf("round trip %v, commit delay %v, batch overhead %v and failover %v must each be between 0 and 1m",
 			p.RoundTrip, p.Commit, p.BatchOverhead, p.Failover)
@@ -79,8 +83,8 @@ func (p Platform) validate() error {
 	if (p.MaxPause > 0 || p.Congestion > 0) && p.InterferenceInterval < 100*time.Millisecond {
 		return fmt.Errorf("interference interval must be at least 100ms, got %v", p.InterferenceInterval)
 	}
-	if min(p.MessageCost, p.ItemCost) < 0 || max(p.MessageCost, p.ItemCost) > time.Second || !(p.LinkBytesPerSecond >= 0) {
-		return fmt.Errorf("message cost %v and item cost %v must each be between 0 and 1s, and the link rate %g at least 0", p.MessageCost, p.ItemCost, p.LinkBytesPerSecond)
+	if !(p.LinkBytesPerSecond >= 0) {
+		return fmt.Errorf("the link rate is %g bytes/s, expected at least 0", p.LinkBytesPerSecond)
 	}
 	if p.DispatcherCount < 0 || p.GatewayCount < 1 || max(p.DispatcherCount, p.GatewayCount) > maxNodeCount {
 		return fmt.Errorf("got %d dispatchers and %d gateways, expected at most %d of each and at least 1 gateway",
@@ -92,7 +96,7 @@ func (p Platform) validate() error {
 	if !(p.Jitter >= 0 && p.Jitter <= 2) {
 		return fmt.Errorf("jitter must be between 0 and 2, got %g", p.Jitter)
 	}
-	return nil
+	return p.Costs.validate()
 }
 
 // Config describes one run.
@@ -120,21 +124,27 @@ type Config struct {
 
 // Run simulates the workload and returns its report.
 func Run(ctx context.Context, config Config) (*report.Report, error) {
-	if err := config.Platform.validate(); err != nil {
-		return nil, err
+	result, _, err := Measure(ctx, config)
+	return result, err
+}
+
+// Measure is Run that also returns the platform's activity.
+func Measure(ctx context.Context, config Config) (*report.Report, *Usage, error) {
+	if err := config.Platform.Validate(); err != nil {
+		return nil, nil, err
 	}
 	if err := config.Autoscaler.validate(config.Fleet); err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	if _, err := baseline.ParsePolicy(config.Policy); err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	if _, err := config.divideCells(); err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	simulated := newCluster(&config)
 	if err := simulated.run(ctx); err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	simulated.collector.SetLayout(config.Layout)
 	result := simulated.collector.BuildReport(config.Policy, simulated.computeMeanFleet())
@@ -144,5 +154,9 @@ func Run(ctx context.Context, config Config) (*report.Report, error) {
 	if simulated.groups != nil {
 		result.Streams = simulated.groups.listFirstStreams(result.Streams)
 	}
-	return result, nil
+	usage := simulated.buildUsage()
+	if costs := &config.Platform.Costs; *costs != (Costs{}) && result.Offered > 0 && !simulated.isStopped {
+		result.CPUMicrosPerRequest = usage.computeMicrosPerRequest(costs, float64(result.Offered)/config.Workload.DurationSeconds)
+	}
+	return result, usage, nil
 }

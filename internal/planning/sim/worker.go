@@ -160,12 +160,11 @@ func (w *worker) crash() {
 }
 
 func (l *workerLink) sendToWorker(send dispatch.WorkerSend) {
-	w, batch, sizeBytes := l.worker, send.Message.Batch, 0
-	l.host.charge(len(batch.GetAccepts()))
-	if batch != nil {
-		sizeBytes = len(batch.Accepts) * (len(batch.Accepts[0]) + len(batch.Inputs[0]) + itemOverheadBytes)
-	}
-	l.toWorker.sendBytes(sizeBytes, func() {
+	w, batch := l.worker, send.Message.Batch
+	size := measureBatch(batch)
+	l.host.charge(size, sent)
+	w.cluster.countMessage(&w.cluster.workerActivity, size, received)
+	l.toWorker.sendBytes(size.byteCount, func() {
 		w.post(l.session, func() {
 			if batch != nil {
 				w.predictions[batchKey{l, batch.Id}] = send.Scheduled
@@ -191,14 +190,17 @@ func (w *worker) carryOut() {
 		if id := send.Message.RevokedBatch; id != 0 {
 			delete(w.predictions, batchKey{l, id})
 		}
-		itemCount := len(items) + len(send.Message.Result.GetStatuses())
-		l.toHost.sendBytes(w.cluster.countItemBytes(items), func() {
+		size, resultSize := measureItems(items), measureResult(send.Message.Result)
+		size.itemCount += resultSize.itemCount
+		size.byteCount += resultSize.byteCount
+		w.cluster.countMessage(&w.cluster.workerActivity, size, sent)
+		l.toHost.sendBytes(size.byteCount, func() {
 			if send.Message.Reports != nil {
 				h.node.receiveReports(items)
 				return
 			}
 			h.post(func() {
-				h.charge(itemCount)
+				h.charge(size, received)
 				if h.workerLinks[l.id] != nil {
 					h.core.HandleWorkerMessage(w.cluster.getNodeTime(), l.id, send.Message)
 				}
@@ -214,7 +216,7 @@ func (n *node) receiveReports(reports []*wire.Item) {
 	}
 	l := n.cell.leader
 	l.post(func() {
-		l.charge(len(reports))
+		l.charge(measureItems(reports), received)
 		l.core.HandleWorkerReports(l.cluster.getNodeTime(), reports)
 	})
 }

@@ -30,3 +30,21 @@ func (w *Workload) RampUp(initialFactor float64) error {
 	}
 	return nil
 }
+
+// DivideRates returns a copy with one of every divisor requests of each stream, which is what one of divisor partitions gets.
+func (w *Workload) DivideRates(divisor int) *Workload {
+	divided := w.Clone()
+	for index := range divided.Streams {
+		stream := &divided.Streams[index]
+		stream.Rate /= float64(divisor)
+		if stream.Recorded == nil {
+			continue
+		}
+		kept := make([]RecordedRequest, 0, len(stream.Recorded)/divisor+1)
+		for position := 0; position < len(stream.Recorded); position += divisor {
+			kept = append(kept, stream.Recorded[position])
+		}
+		stream.Recorded = kept
+	}
+	return divided
+}

@@ -17,6 +17,6 @@ def run_command(*arguments: str) -> dict:
 
 fleet_flags = ["--replicas", "48"]
 if "--plan" in sys.argv:
-    plan = run_command("plan", "--compare=")
-    fleet_flags = ["--replicas", ",".join(map(str, plan["replicas_per_stage"]))]
+    plan = run_command("plan", "--fuse", "decode..redact", "--compare=")
+    fleet_flags = plan["flags"].split()
 sys.exit(not run_command("sim", *fleet_flags, "--runs", "10")["holds"])
