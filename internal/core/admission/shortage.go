@@ -17,7 +17,7 @@ const (
 	// so the platform gets no quota while even the worst stream of a deadline is likely to be 99% on time.
 	stageMissShare, platformMissShare = 0.003, 0.006
 	// Nor is much refused to save little: the platform's share rises by shedMissShare times the square of what its quota sheds.
-	shedMissShare = 0.15
+	shedMissShare = 0.07
 )
 
 // outcomeCounts holds a stream's outcomes since the last update, and those that a wait for a stage or for the platform has made late.
