@@ -15,6 +15,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	pb "example.com/vireo/api/vireov1"
 	"example.com/vireo/internal/bench/clustertest"
 	"example.com/vireo/internal/ops/config"
 	"example.com/vireo/internal/ops/provision"
@@ -200,4 +201,60 @@ func (c *cluster) fetchReadStatus(token string) int {
 
 func (c *cluster) waitForReadStatus(token string, expected int) {
 	testwait.Until(c.t, fmt.Sprint("a read has the status ", expected), func() bool { return c.fetchReadStatus(token) == expected })
+}
+
+// No log node of another partition dials the survivor.
+func TestRecoverRefusesACellCountThatOmitsARunningPartition(t *testing.T) {
+	t.Parallel()
+	c, grownFile := startGrowingCluster(t, "24h")
+	grownFile = editClusterFile(t, grownFile, "  - members:\n      - {name: log-0-1", "  - partition: 0\n    members:\n      - {name: log-0-1")
+	grownFile = editClusterFile(t, grownFile, "  - members:\n      - {name: log-1-1", "  - partition: 1\n    members:\n      - {name: log-1-1")
+	c, rollBack := c.saveFirstCell()
+	for _, stage := range stageNames {
+		c.startNode(pki.RoleWorker, stage+"-second", c.processes[stage+"-0"].Args[6:]...)
+	}
+	c.addCell(grownFile)
+	key := findMovingKey("new")
+	expected := c.submit(key, true)
+	c.stop("log-0-")
+	rollBack()
+
+	expectFailure(t, `gateway "gateway" knows of 2 cells`, c.binary, c.listRecoverArguments(survivorName, writeClusterFile(t, nil), 1)...)
+	c.kill()
+	c = c.recoverFirstCell(grownFile, 2)
+	c.repeatAdminCommand("cell", "add", "--config", grownFile)
+	require.Equal(t, expected, c.submit(key, true))
+	status, err := c.admin.Admin().GetStatus(c.newContext(), &pb.GetStatusRequest{Cell: 1})
+	require.NoError(t, err)
+	require.EqualValues(t, 1, status.Partition)
+}
+
+// With enough dispatchers the log nodes are in reserve, and dial no other cell until it is missing.
+func TestRecoverRefusesACellCountThatOmitsACellInReserve(t *testing.T) {
+	t.Parallel()
+	c, grownFile := startGrowingCluster(t, "24h")
+	c, rollBack := c.saveFirstCell()
+	for index, address := range reserveAddresses(t, 3) {
+		c.startNode(pki.RoleDispatcher, fmt.Sprint("dispatcher-", index), "--advertise", address)
+	}
+	c.addCell(grownFile)
+	testwait.Until(t, "only dispatchers have shards", func() bool {
+		status, err := c.admin.Admin().GetStatus(c.newContext(), &pb.GetStatusRequest{Cell: 1})
+		return err == nil && !slices.ContainsFunc(status.Stages, func(stage *pb.StageStatus) bool {
+			return slices.ContainsFunc(stage.Shards, func(shard *pb.ShardStatus) bool { return strings.HasPrefix(shard.Name, "log-") })
+		})
+	})
+	key := findMovingKey("new")
+	expected := c.submit(key, true)
+	c.stop("gateway")
+	c.stop("log-0-")
+	rollBack()
+
+	expectFailure(t, `log node "log-1-`, c.binary, c.listRecoverArguments(survivorName, writeClusterFile(t, nil), 1)...)
+	runCommand(t, c.binary, c.listRecoverArguments(survivorName, grownFile, 2)...)
+	c.startLogNodes(survivorName)
+	c.startGateway()
+	c.repeatAdminCommand("cell", "add", "--config", grownFile)
+	require.Equal(t, expected, c.submit(key, true))
+	c.submitAll(listKeys("recovered", 1, 2))
 }

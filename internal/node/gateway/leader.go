@@ -39,6 +39,7 @@ type leaderSession struct {
 // run keeps a link to every member of the cell until ctx is cancelled.
 func (r *route) run(ctx context.Context) {
 	options := r.gateway.options
+	options.Dialer.CountActiveCells = func() int { return len(r.gateway.listActiveRoutes()) }
 	var members *transport.MemberSet
 	var historyID uint64
 	members = transport.NewMemberSet(options.Dialer, transport.ChannelGateway, r.cell, r.seeds.ListAddresses(),

@@ -10,6 +10,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"example.com/vireo/internal/core/partition"
 	"example.com/vireo/internal/node/cell"
 	"example.com/vireo/internal/ops/config"
 	"example.com/vireo/internal/protocol/pki"
@@ -58,11 +59,19 @@ func fetchIdentities(ctx context.Context, dialer transport.Dialer, members []con
 }
 
 // FetchPartitions returns cells with the partitions that their running members name, for those from firstCell on that name none.
+// Without a running member, it fails unless "vireo cell init" can only have chosen partition 0.
 func FetchPartitions(ctx context.Context, credentials *pki.Credentials, cells []config.Cell, firstCell int) ([]config.Cell, error) {
-	partitions := make([]int, len(cells))
+	partitions := config.ListPartitions(cells)
 	for index := firstCell; index < len(cells); index++ {
-		for _, identity := range fetchIdentities(ctx, transport.Dialer{Credentials: credentials}, cells[index].Members) {
-			partitions[index] = int(identity.Partition)
+		if cells[index].Partition != nil {
+			continue
+		}
+		identities := fetchIdentities(ctx, transport.Dialer{Credentials: credentials}, cells[index].Members)
+		if len(identities) > 0 {
+			partitions[index] = int(identities[0].Partition)
+		} else if index >= partition.MaxCellCount || slices.Max(partitions[:index+1]) > 0 {
+			return nil, fmt.Errorf("cells[%d].partition is missing from the cluster file, and no log node of that cell answers. "+
+				"Use the %s of such a node, or copy the partitions from it", index, config.TopologyFileName)
 		}
 	}
 	return config.FillPartitions(cells, partitions)
@@ -79,7 +88,7 @@ func checkHistory(ctx context.Context, dialer transport.Dialer, topology config.
 }
 
 // checkCallers listens in place of the survivor until ctx ends. Log nodes dial those of other cells in their partition,
-// so a caller that topology lacks belongs to a cell that the survivor's files may predate.
+// and gateways those of all cells, so they can prove that the survivor's files predate the addition of a cell.
 func (s *Survivor) checkCallers(ctx context.Context, topology config.Topology, credentials *pki.Credentials) error {
 	member, _, isListed := topology.FindMember(s.Name)
 	if !isListed {
@@ -90,24 +99,37 @@ func (s *Survivor) checkCallers(ctx context.Context, topology config.Topology, c
 		return nil //nolint:nilerr // the disk is in another machine, which no node dials
 	}
 	defer mux.Close()
-	listener := mux.Listener(transport.ChannelDispatch)
-	context.AfterFunc(ctx, func() { _ = listener.Close() })
-	knownNames := slices.Clone(s.MemberNames)
-	for _, listed := range topology.Cells {
-		for _, member := range listed.Members {
-			knownNames = append(knownNames, member.Name)
-		}
+	checks, ctx := errgroup.WithContext(ctx)
+	for _, channel := range []transport.Channel{transport.ChannelDispatch, transport.ChannelGateway} {
+		listener := mux.Listener(channel)
+		context.AfterFunc(ctx, func() { _ = listener.Close() })
+		checks.Go(func() error {
+			for {
+				connection, err := listener.Accept()
+				if err != nil {
+					return nil //nolint:nilerr // ctx has ended
+				}
+				caller := mux.IdentifyCaller(connection)
+				_ = connection.Close()
+				if err := s.checkCaller(caller, topology); err != nil {
+					return err
+				}
+			}
+		})
 	}
-	for {
-		connection, err := listener.Accept()
-		if err != nil {
-			return nil //nolint:nilerr // ctx has ended
-		}
-		caller := mux.IdentifyCaller(connection)
-		_ = connection.Close()
-		if caller.GetLogNode() != nil && !slices.Contains(knownNames, caller.GetName()) {
-			return fmt.Errorf("log node %q is running, and is in none of the %d cells of %s. Use the current file and cluster file, and count its cell in --cell-count. "+
-				`Stop that node instead only if it was replaced, or "vireo cell add" was never run for its cell`, caller.GetName(), len(topology.Cells), config.TopologyFileName)
-		}
+	return checks.Wait()
+}
+
+// checkCaller accepts nil.
+func (s *Survivor) checkCaller(caller *wire.NodeInfo, topology config.Topology) error {
+	_, _, isListed := topology.FindMember(caller.GetName())
+	switch {
+	case int(caller.GetActiveCellCount()) > len(topology.Cells):
+		return fmt.Errorf("gateway %q knows of %d cells, and %s has %d. Use the current file and cluster file, and count every cell in --cell-count",
+			caller.Name, caller.ActiveCellCount, config.TopologyFileName, len(topology.Cells))
+	case caller.GetLogNode() != nil && !isListed && !slices.Contains(s.MemberNames, caller.Name):
+		return fmt.Errorf("log node %q is running, and is in none of the %d cells of %s. Use the current file and cluster file, and count its cell in --cell-count. "+
+			`Stop that node instead only if it was replaced, or "vireo cell add" was never run for its cell`, caller.Name, len(topology.Cells), config.TopologyFileName)
 	}
+	return nil
 }

@@ -48,6 +48,8 @@ type Dialer struct {
 	LoadAddresses func(cell int) []string
 	// LoadHistoryID, if set, returns the history that the topology now has for cell. The log nodes of any other history are refused.
 	LoadHistoryID func(cell int) uint64
+	// CountActiveCells is set for a gateway, so that a recovery can detect a cell that its files lack.
+	CountActiveCells func() int
 	// cell is nil unless RestrictToCell has set it.
 	cell *uint32
 }
@@ -101,6 +103,9 @@ func (dialer Dialer) openChannel(ctx context.Context, address string, channel Ch
 	})
 	stopClosing := context.AfterFunc(ctx, func() { _ = connection.Close() })
 	self := &wire.NodeInfo{Name: dialer.Name, Address: dialer.Address, LogNode: dialer.LogNode, FeatureLevel: cmp.Or(dialer.FeatureLevel, feature.Supported)}
+	if dialer.CountActiveCells != nil {
+		self.ActiveCellCount = uint32(dialer.CountActiveCells())
+	}
 	// The first read runs the TLS handshake.
 	greeting, err := greetServer(secure, self)
 	if !stopClosing() {

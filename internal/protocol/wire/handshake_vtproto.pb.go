@@ -172,6 +172,11 @@ func (m *NodeInfo) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ActiveCellCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ActiveCellCount))
+		i--
+		dAtA[i] = 0x28
+	}
 	if m.LogNode != nil {
 		size, err := m.LogNode.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -271,6 +276,9 @@ func (m *NodeInfo) SizeVT() (n int) {
 	if m.LogNode != nil {
 		l = m.LogNode.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.ActiveCellCount != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ActiveCellCount))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -738,6 +746,25 @@ func (m *NodeInfo) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ActiveCellCount", wireType)
+			}
+			m.ActiveCellCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ActiveCellCount |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
