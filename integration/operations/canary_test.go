@@ -46,8 +46,11 @@ func TestBadCanaryFailsOnlyItsSelection(t *testing.T) {
 	t.Cleanup(service.Close)
 	startProcess(t, append(slices.Clone(d.findNode(localcluster.RoleWorker).Command),
 		"--name", "canary", "--version", "v2", "--handler-url", service.URL, "--protocol", "document", "--send", "payload", "--metrics-listen", "")...)
-	testwait.Until(t, "the status lists the canary's worker", func() bool {
-		return regexp.MustCompile(`upper +v2 +\S+ +1 `).MatchString(d.run(0, "", "status"))
+	// A worker that reaches the standby first joins that until it has a link to the active shard.
+	testwait.Until(t, "the status lists the canary's worker at the stage's dispatcher", func() bool {
+		status := d.run(0, "", "status")
+		dispatcher := regexp.MustCompile(`(?m)^upper +(log-\S+)`).FindStringSubmatch(status)
+		return dispatcher != nil && regexp.MustCompile(`upper +v2 +`+dispatcher[1]+` +1 `).MatchString(status)
 	})
 	// A move of the shard diverts requests, so only the upper bounds are exact.
 	require.NotZero(t, d.countCanaryFailures("beta", 20))

@@ -49,7 +49,7 @@ func newSession(config Config, knownAddresses []string, reports []outageReport, 
 		core: replica.NewSession[*transport.Link](config.Hello, config.Addresses, knownAddresses),
 	}
 	s.peers = transport.NewPeerSet(config.Dialer, transport.ChannelWorker, nil, s.serveLink, config.Logger)
-	s.peers.IsOptional = s.isOptional
+	s.peers.IsOptional, s.peers.IsShard = s.isOptional, s.isShard
 	for index, report := range reports {
 		s.slots = append(s.slots, newSlot(s, index, hasRejoined))
 		if report.err != nil {
@@ -169,6 +169,12 @@ func (s *session) isOptional(address string) bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	return s.core.IsOptional(address)
+}
+
+func (s *session) isShard(address string) bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return slices.Contains(s.core.ListKnownAddresses(), address)
 }
 
 // update calls change, which uses the core, and carries out what follows.

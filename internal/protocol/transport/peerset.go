@@ -32,6 +32,8 @@ type ServeFunc func(ctx context.Context, address string, link *Link) error
 type PeerSet struct {
 	// IsOptional may be set before Run. It reports whether the link to an added address can wait.
 	IsOptional func(address string) bool
+	// IsShard may be set before Run. It reports whether one of the first addresses has turned out to dispatch, which ends the wait for its turn.
+	IsShard func(address string) bool
 
 	dialer  Dialer
 	channel Channel
@@ -105,7 +107,7 @@ func (set *PeerSet) Run(ctx context.Context) {
 				case isAddition:
 					set.waitBeforeFirstDial(peerContext, address)
 				default:
-					set.waitForSeedTurn(peerContext, order)
+					set.waitForSeedTurn(peerContext, address, order)
 				}
 				set.maintainLink(peerContext, address)
 			})
@@ -138,11 +140,19 @@ func (set *PeerSet) waitBeforeFirstDial(ctx context.Context, address string) {
 	}
 }
 
-func (set *PeerSet) waitForSeedTurn(ctx context.Context, order int) {
-	select {
-	case <-ctx.Done():
-	case <-set.failed:
-	case <-time.After(time.Duration(min(order, maxSeedIntervals)) * seedInterval):
+func (set *PeerSet) waitForSeedTurn(ctx context.Context, address string, order int) {
+	turn := time.After(time.Duration(min(order, maxSeedIntervals)) * seedInterval)
+	for step := rand.N(maxAdditionDelay); ; step = maxAdditionDelay {
+		select {
+		case <-ctx.Done():
+		case <-set.failed:
+		case <-turn:
+		case <-time.After(step):
+			if set.IsShard == nil || !set.IsShard(address) {
+				continue
+			}
+		}
+		return
 	}
 }
 

@@ -41,6 +41,27 @@ func TestWorkerDialsItsSeedsInTurnUntilOneFails(t *testing.T) {
 	})
 }
 
+func TestWorkerDialsASeedBeforeItsTurnOnceThatIsAShard(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var dialCount atomic.Int32
+		var hasDirectory atomic.Bool
+		dial := func(ctx context.Context, _, _ string) (net.Conn, error) {
+			dialCount.Add(1)
+			<-ctx.Done()
+			return nil, ctx.Err()
+		}
+		set := NewPeerSet(Dialer{DialSocket: dial}, ChannelWorker, []string{"a", "b", "c"}, nil, slog.New(slog.DiscardHandler))
+		set.IsShard = func(string) bool { return hasDirectory.Load() }
+		go set.Run(t.Context())
+		time.Sleep(seedInterval / 2)
+		require.EqualValues(t, 1, dialCount.Load())
+		hasDirectory.Store(true)
+		time.Sleep(maxAdditionDelay)
+		synctest.Wait()
+		require.EqualValues(t, 3, dialCount.Load())
+	})
+}
+
 func TestOnlyHandshakesOfWorkersAreLimited(t *testing.T) {
 	authority := mustSucceed(pki.NewAuthority())
 	mux := startMux(t, authority, "127.0.0.1:0")
