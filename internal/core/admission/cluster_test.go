@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	pb "example.com/vireo/api/vireov1"
@@ -26,6 +27,8 @@ type testCluster struct {
 	// deliveries is due in the next step.
 	deliveries                []func()
 	messageCount, messageSize int
+	// isCut is nil, or selects the links that lose their messages.
+	isCut func(gateway, cell int) bool
 }
 
 func newTestCluster(chain *pb.Chain, cellCount, gatewayCount, workers int) *testCluster {
@@ -70,7 +73,7 @@ func (c *testCluster) sendDemand(gateway, cell int) {
 	gate := c.gates[gateway][cell]
 	demand := gate.NextDemand(c.now)
 	c.deliveries = append(c.deliveries, func() {
-		if c.controllers[cell] == nil {
+		if c.controllers[cell] == nil || c.isCut != nil && c.isCut(gateway, cell) {
 			return
 		}
 		c.state.Partition = uint32(cell / cellsPerPartition)
@@ -204,6 +207,35 @@ func TestLostLeaderAffectsOnlyItsOwnCell(t *testing.T) {
 			c.run(2*time.Second, offerRequests)
 			require.InEpsilon(t, 200, limitedCount, 0.2, "the next cell continues the bucket of max_rate")
 		})
+	}
+}
+
+func TestLimitsAndReservationsHoldWhileAGatewayIsCutOffFromSomeLeaders(t *testing.T) {
+	const rate, seconds = 100, 4
+	for _, cutCellCount := range []int{1, cellsPerPartition - 1, cellsPerPartition} {
+		chain := newTestChain(0, 0, rate)
+		chain.Streams[0].MaxRate, chain.Streams[1].MaxRate, chain.Streams[2].DeadlineUs = rate, rate, 150_000
+		c, grantedCounts := newTestCluster(chain, 2*cellsPerPartition, 3, 1000), make([]float64, len(chain.Streams))
+		offerRequests := func() {
+			for stream := range chain.Streams {
+				for range c.drawArrivals(30 * rate) {
+					kind, refusal := c.submit(c.random.IntN(3), stream)
+					if refusal.Code == "" && (chain.Streams[stream].MaxRate > 0 || kind == wire.AdmissionKind_ADMISSION_KIND_RESERVED) {
+						grantedCounts[stream]++
+					}
+				}
+			}
+		}
+		c.run(2*time.Second, offerRequests)
+		for _, isCut := range []bool{true, false} {
+			c.isCut = func(gateway, cell int) bool { return isCut && gateway == 0 && cell < cutCellCount }
+			c.run(time.Second, offerRequests)
+			clear(grantedCounts)
+			c.run(seconds*time.Second, offerRequests)
+			for stream, count := range grantedCounts {
+				assert.InEpsilon(t, rate*seconds, count, 0.1, "stream %d, %d cells, isCut %v", stream, cutCellCount, isCut)
+			}
+		}
 	}
 }
 

@@ -78,6 +78,9 @@ func (g *Gate) Install(now time.Duration, grant *wire.Grant) {
 	if g.pool == nil || g.pool.partition != grant.Partition {
 		g.set.joinPool(g, grant.Partition)
 	}
+	if g.set.updateGatewayCount(now, grant.GatewayCount) {
+		g.hadAllGatewaysAt = now
+	}
 	if len(grant.Model) > 0 {
 		g.model = grant.Model
 	}

@@ -59,6 +59,8 @@ type Gate struct {
 	roundTrips  [roundTripCount]time.Duration // by sequence, modulo the length
 	roundTrip   time.Duration
 	installedAt time.Duration // of the current grant
+	// hadAllGatewaysAt is the last Install at which no other cell's leader counted more gateways.
+	hadAllGatewaysAt time.Duration
 }
 
 // usage holds totals that only grow; a grant limits their growth since its Demand.

@@ -19,7 +19,23 @@ const sourceTimeout = grantLifetime / 2
 type GateSet struct {
 	// pools is ordered by partition.
 	pools []*pool
+	// gatewayCount is the highest of the recent grants. One last had it at gatewaysCountedAt.
+	gatewayCount      uint32
+	gatewaysCountedAt time.Duration
 }
+
+// updateGatewayCount takes the count of a grant, and reports whether no recent one is higher.
+func (s *GateSet) updateGatewayCount(now time.Duration, count uint32) bool {
+	if count < s.gatewayCount && now-s.gatewaysCountedAt <= sourceTimeout {
+		return false
+	}
+	s.gatewayCount, s.gatewaysCountedAt = count, now
+	return true
+}
+
+// hasAllGateways is false for a leader that a gateway is cut off from, so that all gateways move their accounts
+// to one that it reaches. The delay exceeds that by which the leaders' counts differ when a gateway starts or stops.
+func (g *Gate) hasAllGateways(now time.Duration) bool { return now-g.hadAllGatewaysAt <= grantLifetime }
 
 // NewGate returns the Gate for cell, which refuses everything until Reset and Install.
 func (s *GateSet) NewGate(cell int) *Gate {
@@ -40,14 +56,18 @@ func (s *GateSet) joinPool(gate *Gate, partition uint32) {
 	slices.SortFunc(gate.pool.gates, func(a, b *Gate) int { return cmp.Compare(a.cell, b.cell) })
 }
 
-// findLimitPool returns the pool that keeps the max_rate bucket of stream. All gateways that reach the same partitions agree on it.
+// findLimitPool returns the pool that keeps the max_rate bucket of stream. All gateways agree on it if they all reach one.
 func (s *GateSet) findLimitPool(now time.Duration, stream int, fallback *pool) *pool {
+	var first *pool
 	for offset := range s.pools {
 		if candidate := s.pools[(stream+offset)%len(s.pools)]; candidate.hasTables(now) {
-			return candidate
+			if candidate.source.hasAllGateways(now) {
+				return candidate
+			}
+			first = cmp.Or(first, candidate)
 		}
 	}
-	return fallback
+	return cmp.Or(first, fallback)
 }
 
 // pool is a gateway's copy of one partition's backlogs and stream accounts.
@@ -81,11 +101,18 @@ func (p *pool) selectSource(now time.Duration) *Gate {
 	var best *Gate
 	for _, gate := range p.gates {
 		isResponsive := gate.grant != nil && now-gate.grantBase.createdAt <= sourceTimeout
-		if isResponsive && (best == nil || gate.grant.TablePriority > best.grant.TablePriority) {
+		if isResponsive && (best == nil || gate.isBetterSource(now, best)) {
 			best = gate
 		}
 	}
 	return cmp.Or(best, p.source)
+}
+
+func (g *Gate) isBetterSource(now time.Duration, other *Gate) bool {
+	if g.grant.TablePriority != other.grant.TablePriority {
+		return g.grant.TablePriority > other.grant.TablePriority
+	}
+	return g.hasAllGateways(now) && !other.hasAllGateways(now)
 }
 
 // getTerms returns the terms of the stream at index, for its account.
