@@ -26,9 +26,12 @@ type retryCandidate struct {
 	// Either request or skipReason is set once the store has been read.
 	request    *request
 	skipReason *pb.Error
+	// successorID is set if another call has retried the failure.
+	successorID *pb.RequestID
 }
 
 // StartRetries answers only after a commit, also for a retry that another call has proposed.
+// The result for such a retry has both its ID and a skip reason.
 func (s *failuresService) StartRetries(ctx context.Context, request *wire.StartRetriesRequest) (*wire.StartRetriesResponse, error) {
 	l := s.node.leader.Load()
 	if l == nil {
@@ -50,7 +53,7 @@ func (s *failuresService) StartRetries(ctx context.Context, request *wire.StartR
 	}
 	response := &wire.StartRetriesResponse{}
 	for _, candidate := range candidates {
-		result := &pb.RetryResult{SkipReason: candidate.skipReason}
+		result := &pb.RetryResult{SkipReason: candidate.skipReason, RequestId: candidate.successorID}
 		if candidate.skipReason == nil {
 			result.RequestId = &candidate.request.id
 		}
@@ -110,12 +113,12 @@ func (l *leader) prepareRetries(candidates []retryCandidate) error {
 	}
 	for index, record := range records {
 		candidate := &candidates[index]
-		candidate.request, candidate.skipReason = nil, nil
+		candidate.request, candidate.skipReason, candidate.successorID = nil, nil, nil
 		switch {
 		case record == nil || candidate.content.Accept == nil:
 			candidate.skipReason = newExpiredFailureError()
 		case !record.RefersTo(candidate.Stored):
-			candidate.skipReason = newAlreadyRetriedError()
+			candidate.skipReason, candidate.successorID = newAlreadyRetriedError(), record.ID
 		default:
 			candidate.request = l.buildRetry(candidate, record)
 		}
@@ -156,7 +159,7 @@ func (l *leader) acceptRetry(candidate *retryCandidate) {
 	switch r := candidate.request; {
 	case r == nil:
 	case l.index.find(r.digest) != nil:
-		candidate.skipReason = newAlreadyRetriedError()
+		candidate.skipReason, candidate.successorID = newAlreadyRetriedError(), &l.index.find(r.digest).id
 	case l.now+l.clockOffset >= wire.FromMicroseconds(candidate.Stored.ExpiryClockUs): // a sweep may be removing its objects
 		candidate.skipReason = newExpiredFailureError()
 	default:

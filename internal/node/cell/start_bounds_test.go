@@ -22,7 +22,7 @@ func TestOnlyTheLateFlagCountsFromTheEarliestStart(t *testing.T) {
 			if hasFailover {
 				members, leader = without(members, leader), handOver(members, leader)
 			}
-			waitForDispatcher(members, nil).connectWorker("stage-0").runBatch("k", "result")
+			waitForDispatcher(members, leader).connectWorker("stage-0").runBatch("k", "result")
 			reply := leader.connectGateway().call(modeGet, "k", "")
 			requireResult(t, "result", reply)
 			require.True(t, reply.Outcome.CompletedLate, "the earliest deadline has passed")

@@ -79,7 +79,11 @@ func checkRetryOptions(request *pb.RetryFailuresRequest, stream *pb.Stream) *pb.
 func (p *retryPage) retryNextFailures(ctx context.Context) *pb.Error {
 	handled := *p.cursor
 	p.cell, p.availableCount = handled.cell, 0
-	failures, cause := p.readFailures(ctx)
+	var failures []*wire.StoredFailure
+	cause := p.repeatCall(ctx, func(ctx context.Context) (cause *pb.Error) {
+		failures, cause = p.readFailures(ctx)
+		return cause
+	})
 	if cause != nil {
 		return cause
 	}
@@ -225,13 +229,41 @@ func (p *retryPage) startPending(ctx context.Context) *pb.Error {
 
 // callLeader starts the pending retries, if there are any, and updates availableCount.
 func (p *retryPage) callLeader(ctx context.Context) *pb.Error {
-	started, cause := callCell(ctx, p.gateway, p.cell, func(ctx context.Context, cell wire.CellFailuresClient) (*wire.StartRetriesResponse, error) {
-		return cell.StartRetries(ctx, &wire.StartRetriesRequest{Stream: p.stream.Name, Retries: p.pending})
+	var started *wire.StartRetriesResponse
+	attemptCount := 0
+	cause := p.repeatCall(ctx, func(ctx context.Context) (cause *pb.Error) {
+		attemptCount++
+		started, cause = callCell(ctx, p.gateway, p.cell, func(ctx context.Context, cell wire.CellFailuresClient) (*wire.StartRetriesResponse, error) {
+			return cell.StartRetries(ctx, &wire.StartRetriesRequest{Stream: p.stream.Name, Retries: p.pending})
+		})
+		return cause
 	})
 	for index, result := range started.GetResults() {
 		result.Failure = p.pending[index].Stored.Failure
+		if attemptCount > 1 && result.RequestId != nil {
+			result.SkipReason = nil // the attempt whose reply was lost has started it
+		} else if result.SkipReason != nil {
+			result.RequestId = nil
+		}
 		p.response.Results = append(p.response.Results, result)
 	}
 	p.pending, p.pendingBytes, p.availableCount = nil, 0, int(started.GetAvailableCount())
 	return cause
+}
+
+// repeatCall outlasts a failover if the page has retries to report, since its repetition by the client would not list them again.
+func (p *retryPage) repeatCall(ctx context.Context, call func(context.Context) *pb.Error) *pb.Error {
+	ctx, cancel := context.WithTimeout(ctx, cellCallTimeout)
+	defer cancel()
+	for {
+		cause := call(ctx)
+		if cause == nil || len(p.pending)+len(p.response.Results) == 0 {
+			return cause
+		}
+		select {
+		case <-time.After(refusalPause):
+		case <-ctx.Done():
+			return cause
+		}
+	}
 }
