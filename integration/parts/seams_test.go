@@ -37,7 +37,7 @@ func TestRetryRunsOnlyTheFailedPartsFromTheirStage(t *testing.T) {
 			request := selectStream("mail")
 			request.Filter.Stage = "ocr"
 			require.Empty(t, c.retry(request))
-			c.requireFailure(c.readOutcome("mail", "scan", 2), pb.CodeStageError, "1 of 5 parts failed; part 3")
+			c.requireFailure(c.readOutcome("mail", "scan", 2), pb.CodeStageError, `1 of 5 parts failed; part 3 ("page 3"): bad page`)
 
 			c.setIntercept(nil)
 			c.restartLeader(0)
@@ -45,7 +45,7 @@ func TestRetryRunsOnlyTheFailedPartsFromTheirStage(t *testing.T) {
 			require.Empty(t, c.retry(request))
 			require.Equal(t, 5*100_000, c.requireSuccess("scan", 5, c.readOutcome("mail", "scan", 3)).PaddingBytes)
 			for stage, count := range map[string]int{"split": 1, "scan": 5, "ocr": 5, "send": 5} {
-				require.Len(t, c.listExecutions(stage, "scan"), count, stage)
+				require.Len(t, c.listVisits(stage, "scan"), count, stage)
 			}
 		})
 	}
@@ -107,19 +107,16 @@ func TestFinishedPartsSurviveARestartOfEveryLogNode(t *testing.T) {
 	for _, node := range c.ListNodes(localcluster.RoleLog) {
 		require.NoError(t, node.Kill())
 	}
+	earlierCount := len(c.listExecutions("scan", "scan")) // over 4 if a stalled host has caused a resend
 	for _, node := range c.ListNodes(localcluster.RoleLog) {
 		require.NoError(t, node.Start())
 	}
 	c.waitForProgress("scan", 4, 6)
 	release()
 	require.Equal(t, 6*300_000, c.requireSuccess("scan", 6, c.readOutcome("mail", "scan", 1)).PaddingBytes)
-	earlyCount := 0
-	for _, run := range c.listExecutions("scan", "scan") {
-		if run.Part.Index < 4 {
-			earlyCount++
-		}
+	for _, run := range c.listExecutions("scan", "scan")[earlierCount:] {
+		require.GreaterOrEqual(t, run.Part.Index, 4, "a finished part has run after the restart")
 	}
-	require.Equal(t, 4, earlyCount)
 }
 
 func TestRestoreContinuesThePartsOfABackup(t *testing.T) {

@@ -88,6 +88,15 @@ func (s *service) listExecutions(stage, key string) []execution {
 	return slices.Clone(s.executions[stage+"/"+key])
 }
 
+// listVisits returns each part of each generation once, however often a stalled host has made stage run it.
+func (s *service) listVisits(stage, key string) (visits []string) {
+	for _, run := range s.listExecutions(stage, key) {
+		visits = append(visits, fmt.Sprint(run.RequestID, run.Part))
+	}
+	slices.Sort(visits)
+	return slices.Compact(visits)
+}
+
 func (s *service) ServeHTTP(response http.ResponseWriter, request *http.Request) {
 	var batch struct{ Items []stageItem }
 	_ = json.NewDecoder(request.Body).Decode(&batch) // a readiness probe has no body
