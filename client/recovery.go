@@ -38,7 +38,7 @@ func (c *Client) ListFailures(ctx context.Context, filter *pb.FailureFilter) ite
 // RetryFailures starts the next generation of each failure that request selects, and yields a page about
 // once a second. It retries only while it is iterated, and waits while admission refuses. It stops after an error.
 //
-// Repeating it retries nothing twice. A retry whose reply is lost in a failover is in no page.
+// Repeating it retries nothing twice. If a gateway fails or a cell has no leader for 4 s, some retries may be in no page.
 func (c *Client) RetryFailures(ctx context.Context, request *pb.RetryFailuresRequest) iter.Seq2[*pb.RetryFailuresResponse, error] {
 	return func(yield func(*pb.RetryFailuresResponse, error) bool) {
 		for next := proto.CloneOf(request); ; {
