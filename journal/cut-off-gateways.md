@@ -12,5 +12,5 @@ until the cut healed. In the unit test, limits doubled and reservations rose by 
 
 The same rule selects the partition that keeps a stream's `max_rate`.
 
-A move passes on the levels only of the streams that have a request in the first Demand, and none between partitions. So about one
-change of the leader in four admitted one more second of `max_rate`. That was left as it is.
+A move passes on the levels only of the streams that have a request in the first Demand, and none between partitions. So some
+changes of the leader admitted one more second of `max_rate`. That was left as it is.
