@@ -14,17 +14,17 @@ import (
 	"example.com/vireo/internal/protocol/wire"
 )
 
-// A stage gives up shards once it has had too few workers for shrinkDelay. Its count of them also
+// A stage gives up shards once it has had too few workers or too little load for shrinkDelay. Its count of workers also
 // drops while they answer late, and its part of shared slots does when traffic starts.
 const shrinkDelay = 5 * time.Second
 
 // coordinator gives the hosts their roles. It is not on any request's path. The hosts report
 // their roles, so it needs no state of its predecessor, and two coordinators cost only efficiency.
 type coordinator struct {
-	minShardWorkers int
+	limits placement.Limits
 	// hosts has the roles that each host is to have. It is empty while another leader coordinates.
 	hosts map[*host]*placement.Host
-	// justifiedAt is, by stage, when it last had enough workers for its shards, or this leader began to coordinate.
+	// justifiedAt is, by stage, when it last had enough workers and load for its shards, or this leader began to coordinate.
 	justifiedAt map[int]time.Duration
 }
 
@@ -42,7 +42,7 @@ func (c *coordinator) assignRoles(now time.Duration, table *route.Table, hosts [
 			clear(state.Roles)
 		}
 	}
-	placement.AssignStages(candidates, c.delayShrinking(now, candidates, listStages(candidates)), c.minShardWorkers)
+	placement.AssignStages(candidates, c.delayShrinking(now, candidates, listStages(candidates)), c.limits)
 	for index, shards := range c.listActiveShards(table) {
 		var names []string
 		for _, h := range shards {
@@ -61,7 +61,7 @@ func (c *coordinator) assignRoles(now time.Duration, table *route.Table, hosts [
 // delayShrinking sets KeepsShards of stages, and returns them.
 func (c *coordinator) delayShrinking(now time.Duration, hosts []*placement.Host, stages []placement.Stage) []placement.Stage {
 	for position, stage := range stages {
-		if _, isKnown := c.justifiedAt[stage.Index]; !isKnown || !stage.HasTooManyShards(hosts, c.minShardWorkers) {
+		if _, isKnown := c.justifiedAt[stage.Index]; !isKnown || !stage.HasTooManyShards(hosts, c.limits) {
 			c.justifiedAt[stage.Index] = now
 		}
 		stages[position].KeepsShards = now < c.justifiedAt[stage.Index]+shrinkDelay

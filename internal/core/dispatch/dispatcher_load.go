@@ -21,7 +21,9 @@ const (
 type hostLoad struct {
 	// enqueuedByteCount covers the items since the last call of SetUtilization.
 	enqueuedByteCount int
-	delay             time.Duration
+	// share is 1 at the limit of the loop or of the bytes.
+	share float64
+	delay time.Duration
 }
 
 // SetUtilization reports the recent share of time that the caller's event loop, and the CPUs of its machine, were busy.
@@ -30,5 +32,5 @@ func (d *Dispatcher) SetUtilization(loop, machine float64) {
 		stage.scheduler.SetPlatformLoad(max(loop/maxLoopUtilization, machine/maxMachineUtilization))
 	}
 	load := max(loop, float64(d.load.enqueuedByteCount)/LoadInterval.Seconds()/maxBytesPerSecond)
-	d.load = hostLoad{delay: time.Duration(max(min(load, 1)-sharedLoad, 0) * float64(fullLoadDelay))}
+	d.load = hostLoad{share: load, delay: time.Duration(max(min(load, 1)-sharedLoad, 0) * float64(fullLoadDelay))}
 }

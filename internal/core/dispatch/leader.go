@@ -31,8 +31,8 @@ type LeaderConfig struct {
 	ParsePolicy scheduler.PolicyParser
 	// ClockOffset converts `now` to the log clock.
 	ClockOffset time.Duration
-	// MinShardWorkers defaults to placement.MinShardWorkers.
-	MinShardWorkers int
+	// ShardLimits defaults to placement.GetDefaultLimits.
+	ShardLimits placement.Limits
 	// NewPart allocates the part of parent at index. It sets Owner, and a Capability that is the same in every term.
 	// A caller whose accepts are not encoded sets Accept too.
 	NewPart func(parent *Request, id RequestID, index int) *Request
@@ -122,7 +122,7 @@ func NewLeader(now time.Duration, config LeaderConfig) *Leader {
 	l := &Leader{
 		config: config, tickAt: now, tickedAt: now, joinedAt: now + joinTime, inventory: inventory{startAt: now, quickRoundCount: quickRoundsAfterLoss},
 		router: router{shards: steering.NewTable("")}, minRoundTrip: maxRoundTrip, requestedAt: now,
-		coordinator: coordinator{minShardWorkers: cmp.Or(config.MinShardWorkers, placement.MinShardWorkers), hosts: map[*host]*placement.Host{}},
+		coordinator: coordinator{limits: cmp.Or(config.ShardLimits, placement.GetDefaultLimits()), hosts: map[*host]*placement.Host{}},
 		pending:     &LeaderOutput{}, returned: &LeaderOutput{},
 	}
 	l.memory = memoryBudget{byteLimit: admission.State{}.ComputeBudgetBytes(), checkpoints: queueSizes{}}

@@ -230,6 +230,7 @@ func (l *Leader) handleStatus(now time.Duration, h *host, status *wire.HostStatu
 	}
 	isFirst := h.status == nil
 	h.status, h.hasQueue, h.isBusy, h.reported.IsLeader = status, false, false, status.IsLeader
+	h.reported.Load = float64(status.Load)
 	for _, report := range status.Stages {
 		l.handleStageReport(now, h, report)
 	}

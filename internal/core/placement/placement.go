@@ -2,8 +2,8 @@
 // hosts and their present roles, so a new coordinator continues where the last one stopped. It knows
 // nothing of delays: senders avoid a slow shard by themselves.
 //
-// Every stage has one active shard. Each dedicated host beyond one per stage becomes a further one,
-// where that leaves the shards enough workers. A stage with a single active shard also has a standby.
+// Every stage has one active shard. A dedicated host beyond one per stage becomes a further one,
+// within Limits. A stage with a single active shard also has a standby.
 package placement
 
 import (
@@ -26,23 +26,22 @@ const (
 	minGain = 1
 )
 
-// MinShardWorkers is the argument of AssignStages for a real fleet. Fewer workers per queue would make requests wait longer for a free one.
-const MinShardWorkers = 32
-
 // Host is a process that can be a shard. Its slices have an element for each stage.
 type Host struct {
 	// IsDedicated means that the process is not a log node, and IsLeader that it leads a cell.
 	IsDedicated, IsLeader bool
 	// IsFaulty means that it is silent or cut off from some nodes, and WasFaulty that it was so recently.
 	IsFaulty, WasFaulty bool
-	LinkedWorkers       []int
-	Roles               []wire.ShardRole
+	// Load is 1 at the limit of the host.
+	Load          float64
+	LinkedWorkers []int
+	Roles         []wire.ShardRole
 	// isReserve is set by assign.
 	isReserve bool
 }
 
 // assign takes hosts whose slices have an element for each of stages.
-func assign(hosts []*Host, stages []Stage, minShardWorkers int) {
+func assign(hosts []*Host, stages []Stage, limits Limits) {
 	if len(hosts) == 0 {
 		return
 	}
@@ -51,7 +50,7 @@ func assign(hosts []*Host, stages []Stage, minShardWorkers int) {
 		h.isReserve = hasDedicatedHosts && !h.IsDedicated
 	}
 	placeNewStages(hosts)
-	activeCounts := planActiveCounts(hosts, stages, minShardWorkers)
+	activeCounts := planActiveCounts(hosts, stages, limits)
 	for stage, count := range activeCounts {
 		resize(hosts, stage, active, count)
 	}
@@ -185,7 +184,7 @@ func placeNewStages(hosts []*Host) {
 
 // planActiveCounts gives the spare hosts to the stages with the fewest shards. Among equals it prefers
 // one that already has the further shard, and then the one with the most workers.
-func planActiveCounts(hosts []*Host, stages []Stage, minShardWorkers int) []int {
+func planActiveCounts(hosts []*Host, stages []Stage, limits Limits) []int {
 	counts := slices.Repeat([]int{1}, len(hosts[0].Roles))
 	spareCount := -len(counts)
 	for _, h := range hosts {
@@ -201,8 +200,8 @@ func planActiveCounts(hosts []*Host, stages []Stage, minShardWorkers int) []int 
 				presentCount = 1
 			}
 			key := []int{-count, presentCount, workerCount}
-			hasWorkers := workerCount*(1+presentCount) >= (count+1)*minShardWorkers || presentCount == 1 && stages[stage].KeepsShards
-			if hasWorkers && slices.Compare(key, bestKey) > 0 {
+			isJustified := limits.allowsShards(count+1, workerCount, sumActiveLoad(hosts, stage), presentCount == 1)
+			if (isJustified || presentCount == 1 && stages[stage].KeepsShards) && slices.Compare(key, bestKey) > 0 {
 				bestStage, bestKey = stage, key
 			}
 		}

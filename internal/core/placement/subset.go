@@ -7,7 +7,7 @@ type Stage struct {
 	Followers []int
 	// SlotFraction is the part of its linked workers that it and its followers use. It is below 1 if other stages share those.
 	SlotFraction float64
-	// KeepsShards means that it loses no active shard for having too few workers.
+	// KeepsShards means that it loses no active shard for being outside its Limits.
 	KeepsShards bool
 }
 
@@ -15,22 +15,22 @@ func (s Stage) countUsedWorkers(hosts []*Host, index int) int {
 	return int(float64(CountWorkers(hosts, index)) * s.SlotFraction)
 }
 
-// HasTooManyShards reports whether the active shards of s have under half of minShardWorkers each.
-func (s Stage) HasTooManyShards(hosts []*Host, minShardWorkers int) bool {
+// HasTooManyShards reports whether the workers or the load of s are too little to keep its active shards.
+func (s Stage) HasTooManyShards(hosts []*Host, limits Limits) bool {
 	count := countRole(hosts, s.Index, active)
-	return count > 1 && 2*s.countUsedWorkers(hosts, s.Index) < count*minShardWorkers
+	return count > 1 && !limits.allowsShards(count, s.countUsedWorkers(hosts, s.Index), sumActiveLoad(hosts, s.Index), true)
 }
 
 // AssignStages updates the Roles of hosts for stages, which are in chain order. Every other stage loses its shards. The
-// order of hosts breaks ties. A further active shard is added if each then has minShardWorkers, and kept down to half of that.
-func AssignStages(hosts []*Host, stages []Stage, minShardWorkers int) {
+// order of hosts breaks ties.
+func AssignStages(hosts []*Host, stages []Stage, limits Limits) {
 	projections := make([]*Host, len(hosts))
 	for index, h := range hosts {
 		projection := *h
 		projection.LinkedWorkers, projection.Roles = selectElements(h.LinkedWorkers, stages), selectElements(h.Roles, stages)
 		projections[index] = &projection
 	}
-	assign(projections, stages, minShardWorkers)
+	assign(projections, stages, limits)
 	for index, h := range hosts {
 		clear(h.Roles)
 		for position, stage := range stages {

@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -9,6 +10,7 @@ import (
 	pb "example.com/vireo/api/vireov1"
 	"example.com/vireo/internal/core/admission"
 	"example.com/vireo/internal/core/dispatch"
+	"example.com/vireo/internal/core/placement"
 	"example.com/vireo/internal/planning/baseline"
 	"example.com/vireo/internal/protocol/wire"
 )
@@ -100,7 +102,8 @@ func (c *cell) elect(n *node) {
 	l := &leader{member: h.members[c.index], term: c.term, recoveredRetries: map[dispatch.RequestID]*wire.Retry{}}
 	l.core = dispatch.NewLeader(h.getTime(), dispatch.LeaderConfig{
 		Name: n.name, Cell: c.index, CellCount: len(w.cells), Term: c.term, Chain: c.chain, ParsePolicy: baseline.ParsePolicy,
-		ClockOffset: time.Duration(c.index)*time.Hour - h.clockOffset, MinShardWorkers: 1, NewPart: l.newPart,
+		ClockOffset: time.Duration(c.index)*time.Hour - h.clockOffset, NewPart: l.newPart,
+		ShardLimits: placement.Limits{MinShardWorkers: 1, IdleShardCount: math.MaxInt},
 	})
 	c.leader, l.leader, l.dispatched = l, l, map[*request]*dispatch.Request{}
 	l.chain, l.progress = c.chain, map[*request]reportedProgress{}
