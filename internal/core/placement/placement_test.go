@@ -66,6 +66,22 @@ func TestAssignmentReachesAFixedPoint(t *testing.T) {
 	}
 }
 
+func TestShardCountFollowsTheLoad(t *testing.T) {
+	hosts := parseHosts("D:- D:- D:- D:- D:- D:-", 1000)
+	for _, step := range []struct {
+		totalLoad     float64
+		expectedCount int
+	}{{0, 2}, {0.8, 2}, {1, 3}, {0.7, 3}, {2, 5}, {1, 4}, {0.5, 2}, {0, 2}} {
+		for range 5 {
+			for _, h := range hosts {
+				h.Load = step.totalLoad / float64(max(countRole(hosts, 0, active), 1))
+			}
+			assignAll(hosts)
+		}
+		require.Equal(t, step.expectedCount, countRole(hosts, 0, active), "total load %v", step.totalLoad)
+	}
+}
+
 func TestFormerShardStaysUntilTheWorkersReachItsSuccessor(t *testing.T) {
 	hosts := parseHosts("L:A F:s D:-", 4)
 	hosts[2].LinkedWorkers[0] = 0
@@ -91,13 +107,14 @@ func assignAll(hosts []*Host) {
 	for index := range hosts[0].Roles {
 		stages = append(stages, Stage{Index: index, SlotFraction: 1})
 	}
-	AssignStages(hosts, stages, MinShardWorkers)
+	AssignStages(hosts, stages, GetDefaultLimits())
 }
 
 func TestSpareHostsGoToTheStageWhereBatchesStart(t *testing.T) {
 	hosts := parseHosts("D:A-- D:-A- D:--A D:sss", 200)
+	hosts[0].Load = 1
 	for range 5 {
-		AssignStages(hosts, []Stage{{Index: 0, Followers: []int{1}, SlotFraction: 0.9}, {Index: 2, SlotFraction: 0.1}}, MinShardWorkers)
+		AssignStages(hosts, []Stage{{Index: 0, Followers: []int{1}, SlotFraction: 0.9}, {Index: 2, SlotFraction: 0.1}}, GetDefaultLimits())
 	}
-	require.Equal(t, parseHosts("D:AA- D:AA- D:--A D:AAs", 200), hosts)
+	require.Equal(t, "AA- AA- --A AAs ", formatRoles(hosts))
 }
