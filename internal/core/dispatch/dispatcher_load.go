@@ -21,9 +21,9 @@ const (
 type hostLoad struct {
 	// enqueuedByteCount covers the items since the last call of SetUtilization.
 	enqueuedByteCount int
-	// share is 1 at the limit of the loop or of the bytes.
-	share float64
-	delay time.Duration
+	// loop and bytes are 1 at their limits.
+	loop, bytes float64
+	delay       time.Duration
 }
 
 // SetUtilization reports the recent share of time that the caller's event loop, and the CPUs of its machine, were busy.
@@ -31,6 +31,10 @@ func (d *Dispatcher) SetUtilization(loop, machine float64) {
 	for _, stage := range d.stages {
 		stage.scheduler.SetPlatformLoad(max(loop/maxLoopUtilization, machine/maxMachineUtilization))
 	}
-	load := max(loop, float64(d.load.enqueuedByteCount)/LoadInterval.Seconds()/maxBytesPerSecond)
-	d.load = hostLoad{share: load, delay: time.Duration(max(min(load, 1)-sharedLoad, 0) * float64(fullLoadDelay))}
+	bytes := float64(d.load.enqueuedByteCount) / LoadInterval.Seconds() / maxBytesPerSecond
+	d.load = hostLoad{loop: loop, bytes: bytes, delay: time.Duration(max(min(max(loop, bytes), 1)-sharedLoad, 0) * float64(fullLoadDelay))}
 }
+
+// LimitLoad follows SetUtilization with the cores that the process has used meanwhile. A loop that
+// waits for a CPU seems busy, and further shards on its machine would make it wait longer.
+func (d *Dispatcher) LimitLoad(processCores float64) { d.load.loop = min(d.load.loop, processCores) }

@@ -183,6 +183,7 @@ func (s *Session[Link]) followDirectories() {
 		s.knownAddresses = slices.Compact(addresses)
 	}
 	s.hasNewAddresses = true
+	s.announceStages() // a leader may have become a shard
 	for stage := range s.hello.CountStages() {
 		best := s.findBestShard(stage)
 		for _, l := range s.slots {

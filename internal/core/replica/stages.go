@@ -33,13 +33,19 @@ func (h *host[Link]) getRole(stage int) wire.ShardRole { return h.stageDirectori
 
 func (s *Session[Link]) hasStage(stage uint32) bool { return int(stage) < s.hello.CountStages() }
 
-// changeStage makes a slot join stage next, and tells every host.
+// changeStage makes a slot join stage next, and tells the hosts.
 func (s *Session[Link]) changeStage(l *slot[Link], stage int) {
 	if stage != l.stage && !l.isLeaving {
 		s.EndEpoch(l.index)
 		l.stage = stage
-		s.announceSlots(s.hosts...)
+		s.announceStages()
 	}
+}
+
+// announceStages omits the leaders that only get copies of reports, since slots change stages thousands of times a second in a fleet.
+func (s *Session[Link]) announceStages() {
+	isOmitted := func(h *host[Link]) bool { return s.IsOptional(h.address) && !s.isServing(h) }
+	s.announceSlots(slices.DeleteFunc(slices.Clone(s.hosts), isOmitted)...)
 }
 
 // listSlotStages returns nil while all slots are at the first stage.

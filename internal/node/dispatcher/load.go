@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"example.com/vireo/internal/core/dispatch"
+	"example.com/vireo/internal/sys/goruntime"
 	"example.com/vireo/internal/sys/stall"
 )
 
@@ -19,17 +20,20 @@ func (e *eventLoop) measureLoad(ctx context.Context) {
 	defer ticker.Stop()
 	var machine stall.UtilizationMeter
 	for sampledAt := time.Now(); ; sampledAt = time.Now() {
+		initialCPUTime := goruntime.ReadCPUTime()
 		select {
 		case <-ctx.Done():
 			return
 		case <-ticker.C:
 		}
 		loopUtilization, machineUtilization := float64(e.busyTime.Swap(0))/float64(time.Since(sampledAt)), 0.0
+		processCores := float64(goruntime.ReadCPUTime()-initialCPUTime) / float64(time.Since(sampledAt))
 		if loopUtilization >= minLoopUtilization {
 			machineUtilization = machine.Sample(ctx)
 		}
 		e.post(event{inspect: func(_ time.Duration, core *dispatch.Dispatcher) {
 			core.SetUtilization(loopUtilization, machineUtilization)
+			core.LimitLoad(processCores)
 		}})
 	}
 }
