@@ -6,6 +6,7 @@ import (
 	"time"
 
 	pb "example.com/vireo/api/vireov1"
+	"example.com/vireo/internal/core/linger"
 	"example.com/vireo/internal/core/scheduler"
 	"example.com/vireo/internal/protocol/wire"
 )
@@ -89,7 +90,7 @@ func (d *Dispatcher) sendBatch(now time.Duration, b *batch) {
 		message.Store = &wire.StoreSettings{Url: chain.ObjectStore.Url, RestoreId: chain.RestoreId, IsAtMostOnce: d.isAtMostOnce(stage)}
 	}
 	d.describeMembers(now, b, message)
-	message.Forwardings = d.prepareForwardings(b)
+	message.Forwardings = d.prepareForwardings(now, b)
 	message.NeedsStartReport, message.EndsBackoff = b.scheduled.NeedsStartReport(), b.scheduled.EndsBackoff
 	message.IsExclusive = b.scheduled.IsExclusive()
 	b.isSent, b.sentAt, b.sentCount = true, now, len(message.Accepts)
@@ -279,7 +280,9 @@ func (d *Dispatcher) resolveSkip(lastIndex int, source *wire.Item, result *wire.
 
 // reportProgress queues a checkpoint or a completion, to which nothing else refers.
 func (d *Dispatcher) reportProgress(now time.Duration, progress *wire.Item) {
-	timeLeft := d.computeTimeLeft(now, progress)
+	// The reports of a batch scatter over all cells, so their links are the sparsest, and are stretched twice.
+	cellCount := int(d.countHeardCells(now))
+	timeLeft := linger.Stretch(linger.Stretch(d.computeTimeLeft(now, progress), cellCount), cellCount)
 	clearWorkFields(progress)
 	if progress.Route = nil; progress.Failure != nil {
 		progress.Input = nil

@@ -62,19 +62,20 @@ func (d *Dispatcher) listShardAddresses(stage uint32) (addresses []string) {
 }
 
 // prepareForwardings leaves out the outputs that should only come back here.
-func (d *Dispatcher) prepareForwardings(b *batch) (forwardings []*wire.Forwarding) {
+func (d *Dispatcher) prepareForwardings(now time.Duration, b *batch) (forwardings []*wire.Forwarding) {
 	if b.verdicts != nil {
 		return nil
 	}
 	stage, items, carriedBytes := b.session.stage, b.scheduled.Items, 0
 	lastIndex := b.scheduled.GetMemberStage(b.scheduled.CountMembers() - 1)
+	cellCount := max(int(d.countHeardCells(now)), 1)
 	var states []wire.Item
 	for index := range items {
 		request := items[index].Request
 		source := getItem(request).message
 		next := d.findDestination(lastIndex, source.Route[len(b.isTransactional):])
 		isToLeader := next.kind != wire.ItemKind_ITEM_KIND_WORK
-		if source.IsResent || request.RunsStageByStage() && stage.pool.sharingStages != 0 || (isToLeader && !stage.scheduler.IsAtRisk(request)) {
+		if source.IsResent || request.RunsStageByStage() && stage.pool.sharingStages != 0 || (isToLeader && !stage.scheduler.IsAtRisk(request, cellCount)) {
 			continue
 		}
 		position := slices.IndexFunc(forwardings, func(other *wire.Forwarding) bool {

@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	pb "example.com/vireo/api/vireov1"
+	"example.com/vireo/internal/protocol/wire"
 )
 
 func TestHostNearHalfOfALimitReportsADelay(t *testing.T) {
@@ -26,4 +27,12 @@ func TestHostNearHalfOfALimitReportsADelay(t *testing.T) {
 		congestion := time.Duration(d.describeLoad(d.now).Shards[0].CongestionUs) * time.Microsecond
 		require.Equal(t, test.isDelayed, congestion > 2*time.Millisecond, "%s: %v", name, congestion)
 	}
+}
+
+func TestLoopThatWaitsForACPUReportsOnlyItsCPUTimeAsLoad(t *testing.T) {
+	d := startDispatcher(t, pb.EffectMode_EFFECT_MODE_NONE, nil)
+	d.SetUtilization(0.9, 0)
+	d.LimitLoad(0.25)
+	d.answerProbe(d.now, d.getCell(0), &wire.Probe{})
+	require.InDelta(t, 0.25, d.pending.Sends[len(d.pending.Sends)-1].Message.Status.Load, 0.001)
 }

@@ -1,6 +1,10 @@
 package dispatch
 
-import "time"
+import (
+	"time"
+
+	"example.com/vireo/internal/core/linger"
+)
 
 // A log entry costs three synced writes and four messages, which is as much CPU as about 150 of its
 // records. Records therefore wait for each other in a linger.Window; see journal/entry-intervals.md.
@@ -11,7 +15,7 @@ const (
 
 	// A record on a request's critical path waits at most these fractions of the request's whole time, of its
 	// age and of its time left. A 150 ms request that is 100 ms old waits min(4.7, 6.3, 12.5) ms. The age
-	// keeps a request with a distant deadline and fast stages as fast as its stages allow.
+	// keeps a request with a distant deadline and fast stages as fast as its stages allow. Several cells stretch the first two.
 	totalTimeDivisor = 32
 	ageDivisor       = 16
 	timeLeftDivisor  = 4
@@ -34,7 +38,7 @@ func (record *Record) ComputeEntryInterval(now time.Duration) time.Duration {
 	case RecordCheckpoint, RecordCompletion, RecordRetry:
 	}
 	timeLeft := r.Deadline - now
-	interval := min(r.totalTime/totalTimeDivisor, (r.totalTime-timeLeft)/ageDivisor, maxEntryInterval)
+	interval := min(linger.Stretch(min(r.totalTime/totalTimeDivisor, (r.totalTime-timeLeft)/ageDivisor), record.cellCount), maxEntryInterval)
 	if timeLeft > -r.Transit { // otherwise the client's deadline has passed
 		interval = min(interval, timeLeft/timeLeftDivisor)
 	}

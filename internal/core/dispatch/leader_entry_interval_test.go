@@ -29,3 +29,11 @@ func TestRecordWaitsForASmallShareOfItsRequestsTime(t *testing.T) {
 		require.Equal(t, test.expected, record.ComputeEntryInterval(now), name)
 	}
 }
+
+func TestSeveralCellsLengthenOnlyTheWaitOfARecordWithTimeLeft(t *testing.T) {
+	const now, ms = time.Hour, time.Millisecond
+	for timeLeft, expected := range map[time.Duration]time.Duration{48 * ms: 8 * ms, 8 * ms: 2 * ms} {
+		record := Record{Kind: RecordCompletion, Request: &Request{totalTime: 128 * ms, Deadline: now + timeLeft}, cellCount: 4}
+		require.Equal(t, expected, record.ComputeEntryInterval(now))
+	}
+}

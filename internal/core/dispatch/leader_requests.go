@@ -9,6 +9,7 @@ import (
 	pb "example.com/vireo/api/vireov1"
 	"example.com/vireo/internal/core/admission"
 	"example.com/vireo/internal/core/hashindex"
+	"example.com/vireo/internal/core/linger"
 	"example.com/vireo/internal/core/route"
 	"example.com/vireo/internal/core/scheduler"
 	"example.com/vireo/internal/protocol/wire"
@@ -156,6 +157,8 @@ type Record struct {
 	link                 LinkID
 	sequence             uint64
 	needsAcknowledgement bool
+	// cellCount is that of the partition.
+	cellCount int
 }
 
 func (l *Leader) log(record Record) {
@@ -165,6 +168,7 @@ func (l *Leader) log(record Record) {
 		record.Request.Apply(record)
 		l.disk.countIntent(record.Request, 1)
 	}
+	record.cellCount = l.config.CellCount
 	l.pending.Records = append(l.pending.Records, record)
 }
 
@@ -235,7 +239,7 @@ func (l *Leader) dispatch(now time.Duration, r *Request, history scheduler.Histo
 	if l.table.Chain.Streams[r.Stream].FailLate {
 		work.TransitUs = r.Transit.Microseconds()
 	}
-	l.router.getOutbox(work.Route[0]).addLingering(now, work, r.Deadline-now)
+	l.router.getOutbox(work.Route[0]).addLingering(now, work, linger.Stretch(r.Deadline-now, l.config.CellCount))
 }
 
 // resend replaces a copy of r that no host holds. If that copy had an intent, or r must not run, r fails instead.

@@ -203,6 +203,27 @@ func TestLeaderIsDialledOnlyWhileItGetsReports(t *testing.T) {
 	require.Equal(t, []string{"a"}, s.takeSortedAddresses())
 }
 
+func TestLeaderIsToldOfStagesOnlyOnceItIsAShard(t *testing.T) {
+	s := testSession{NewSession[string](&wire.WorkerHello{Stages: []*wire.HostedStage{{Name: "first"}, {Name: "second"}}}, nil, nil)}
+	takeToldLinks := func() (links []string) {
+		for _, send := range s.TakeSends() {
+			if send.Message.SlotStatus != nil {
+				links = append(links, send.Link)
+			}
+		}
+		return links
+	}
+	s.AddLink("a", "a")
+	s.receiveDirectory("a", active, "a")
+	s.markLeaderUsed(0, "leader")
+	s.AddLink("leader", "leader")
+	s.TakeSends()
+	s.HandleMessage(0, "a", &wire.ToWorker{Claim: &wire.Claim{Stage: 1}})
+	require.Equal(t, []string{"a"}, takeToldLinks())
+	s.receiveDirectory("a", active, "a", "leader")
+	require.Equal(t, []string{"leader"}, takeToldLinks())
+}
+
 func TestRecoveredHandlerDoesNotEndADrain(t *testing.T) {
 	for isDraining, expectedLink := range map[bool]string{false: "a", true: ""} {
 		s := newTestSession("a")

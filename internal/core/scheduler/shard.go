@@ -116,10 +116,12 @@ func (s *Stage) FindSpareWorker(matches func(*Worker) bool) (spare *Worker) {
 	return spare
 }
 
-// IsAtRisk reports whether one trip may decide whether request, which is in a batch, is on time.
-func (s *Stage) IsAtRisk(request *Request) bool {
+// IsAtRisk reports whether one trip may decide whether request, which is in a batch, is on time. The
+// range of slack is divided by cellCount, since each cell of a batch takes a message of its own to save that trip.
+func (s *Stage) IsAtRisk(request *Request, cellCount int) bool {
 	slack, roundTrip := request.History.ResultSlack-s.selectBudget(request).laterFixedTime, s.medianLatency.value()
-	return -riskRoundTrips*roundTrip/4 < slack && slack < riskRoundTrips*roundTrip
+	maxSlack := riskRoundTrips * roundTrip / time.Duration(cellCount)
+	return -maxSlack/4 < slack && slack < maxSlack
 }
 
 // restoreHealth continues from what other shards, and this one earlier, have seen of w.
