@@ -103,7 +103,8 @@ func (d *Dispatcher) evacuateStage(now time.Duration, stage *hostedStage) {
 	if stage.scheduler.HasQueued() {
 		d.passOnQueue(now, stage)
 	}
-	if d.isAtMostOnce(stage) {
+	// A host that reaches only a canary's workers still gets their results.
+	if d.isAtMostOnce(stage) || len(stage.pool.slots) > 0 && stage.pool.silentCount == 0 {
 		return
 	}
 	for visit := range stage.items.All() {
