@@ -286,7 +286,7 @@ func (d *Dispatcher) getLeaseEnd() time.Duration {
 func (d *Dispatcher) answerProbe(now time.Duration, cell *cellSession, probe *wire.Probe) {
 	status := &wire.HostStatus{
 		ClockUs: probe.ClockUs, CellCount: d.countHeardCells(now), IsLeaving: d.leaveAt != Never, Stages: d.reportStages(now, probe.OmitsCosts),
-		LowestCell: d.findLowestCell(now), HostClockUs: now.Microseconds(), Load: float32(max(d.load.loop, d.load.bytes)),
+		LowestCell: d.findLowestCell(now), HostClockUs: now.Microseconds(), Load: float32(d.load.computeMean()),
 		RosterVersion: d.roster.GetVersion(), RosterHostCount: uint32(d.router.shards.CountListedHosts()),
 	}
 	for _, other := range d.cells {

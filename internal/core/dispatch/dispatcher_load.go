@@ -23,7 +23,15 @@ type hostLoad struct {
 	enqueuedByteCount int
 	// loop and bytes are 1 at their limits.
 	loop, bytes float64
-	delay       time.Duration
+	// previousMean is the result of computeMean before those were sampled.
+	previousMean float64
+	delay        time.Duration
+}
+
+// computeMean returns the load over about a second, so that one collection adds no shard.
+func (l *hostLoad) computeMean() float64 {
+	const sampleGain = 0.25
+	return l.previousMean + sampleGain*(min(max(l.loop, l.bytes), 1)-l.previousMean)
 }
 
 // SetUtilization reports the recent share of time that the caller's event loop, and the CPUs of its machine, were busy.
@@ -32,7 +40,10 @@ func (d *Dispatcher) SetUtilization(loop, machine float64) {
 		stage.scheduler.SetPlatformLoad(max(loop/maxLoopUtilization, machine/maxMachineUtilization))
 	}
 	bytes := float64(d.load.enqueuedByteCount) / LoadInterval.Seconds() / maxBytesPerSecond
-	d.load = hostLoad{loop: loop, bytes: bytes, delay: time.Duration(max(min(max(loop, bytes), 1)-sharedLoad, 0) * float64(fullLoadDelay))}
+	d.load = hostLoad{
+		loop: loop, bytes: bytes, previousMean: d.load.computeMean(),
+		delay: time.Duration(max(min(max(loop, bytes), 1)-sharedLoad, 0) * float64(fullLoadDelay)),
+	}
 }
 
 // LimitLoad follows SetUtilization with the cores that the process has used meanwhile. A loop that
