@@ -22,6 +22,8 @@ type host[Link comparable] struct {
 	epochs []uint64
 	// slotStatus is what the host was last told, or nil.
 	slotStatus *wire.SlotStatus
+	// hasStaleStages means that announceStages has omitted the host since a slot changed its stage.
+	hasStaleStages bool
 	// directory is nil until the host has sent one. It merges stageDirectories.
 	directory        *wire.Directory
 	stageDirectories []*wire.Directory

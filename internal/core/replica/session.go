@@ -182,9 +182,7 @@ func (s *Session[Link]) StartBatch(slotIndex int) (batch Batch[Link], found bool
 }
 
 func (s *Session[Link]) joinShard(l *slot[Link]) {
-	if s.IsOptional(l.shard.address) {
-		s.announceSlots(l.shard)
-	}
+	s.announceStages()
 	s.lastEpoch++
 	l.hasJoined, l.epoch, l.shard.epochs[l.index] = true, s.lastEpoch, s.lastEpoch
 	s.send(l.shard, &wire.FromWorker{Join: &wire.Join{

@@ -38,14 +38,24 @@ func (s *Session[Link]) changeStage(l *slot[Link], stage int) {
 	if stage != l.stage && !l.isLeaving {
 		s.EndEpoch(l.index)
 		l.stage = stage
+		for _, h := range s.hosts {
+			h.hasStaleStages = true
+		}
 		s.announceStages()
 	}
 }
 
 // announceStages omits the leaders that only get copies of reports, since slots change stages thousands of times a second in a fleet.
 func (s *Session[Link]) announceStages() {
-	isOmitted := func(h *host[Link]) bool { return s.IsOptional(h.address) && !s.isServing(h) }
-	s.announceSlots(slices.DeleteFunc(slices.Clone(s.hosts), isOmitted)...)
+	var staleHosts []*host[Link]
+	for _, h := range s.hosts {
+		if h.hasStaleStages && (!s.IsOptional(h.address) || s.isServing(h)) {
+			h.hasStaleStages, staleHosts = false, append(staleHosts, h)
+		}
+	}
+	if len(staleHosts) > 0 {
+		s.announceSlots(staleHosts...)
+	}
 }
 
 // listSlotStages returns nil while all slots are at the first stage.
