@@ -160,6 +160,13 @@ groups:
           summary: "Log node {{ $labels.member }} is unreachable or still catching up"
           runbook: docs/monitoring.md#vireomemberunhealthy
 
+      - alert: VireoSpareUsed
+        expr: sum by (job, cluster, namespace, release, cell) (increase(vireo_spare_replacements_total[1h])) > 0
+        labels: {severity: ticket}
+        annotations:
+          summary: "Cell {{ $labels.cell }} has lost a member, and has taken a spare"
+          runbook: docs/monitoring.md#vireospareused
+
       - alert: VireoCommitsSlow
         expr: quantile_over_time(0.5, vireo_raft_commit_delay_seconds[3m]) > 0.03
         for: 2m

@@ -47,4 +47,4 @@ Each is `reserved` in its .proto file. Whoever builds the feature replaces that 
 | `MemberState` in members.proto | 70, 71 | zone; is a spare |
 | `Member` in log.proto | 70 | zone |
 
-`topology.json` keeps the keys `zone` in a member and `spares` at the top for the same features. Without them a cluster is in one zone.
+[Spares and zones](spares-and-zones.md) use only `NodeInfo` 70 of these, and the keys `zone` and `spares` in `topology.json`.

@@ -63,6 +63,8 @@ type Options struct {
 	MemberVersions map[string]string
 	// Pool is the replica's partition under the policies that split the fleet.
 	Pool int
+	// Zone names the worker's failure domain. It is optional.
+	Zone string
 	// DialProxy is the URL of a SOCKS5 proxy for reaching the log nodes.
 	DialProxy string
 	// AsyncResults starts the next batch before the previous result is sent,
@@ -144,7 +146,7 @@ func RunSlots(ctx context.Context, options Options, newHandler HandlerFactory) e
 	}
 	options.Cell = selectFirstCell(options, node.Cells)
 	logger := cmp.Or(options.Logger, slog.Default())
-	dialer := transport.Dialer{Credentials: node.Credentials, Name: options.Name, Proxy: options.DialProxy, LoadHistoryID: node.NewHistoryLoader()}
+	dialer := transport.Dialer{Credentials: node.Credentials, Name: options.Name, Zone: options.Zone, Proxy: options.DialProxy, LoadHistoryID: node.NewHistoryLoader()}
 	lifetime, endLifetime := context.WithCancel(context.WithoutCancel(ctx))
 	defer endLifetime()
 	objects := &worker.ObjectClient{
@@ -158,7 +160,7 @@ func RunSlots(ctx context.Context, options Options, newHandler HandlerFactory) e
 		Hello:         options.newHello(),
 		Dialer:        dialer,
 		Addresses:     node.Cells[options.Cell].ListAddresses(),
-		LoadCells:     func() []*wire.PartitionSeeds { return listSeeds(node.ReloadCells()) },
+		LoadCells:     func() []*wire.PartitionSeeds { return listSeeds(node.ReloadSeeds()) },
 		Executors:     executors,
 		AsyncResults:  options.AsyncResults,
 		OnStateChange: options.OnStateChange,
@@ -215,7 +217,7 @@ func createStages(options Options, newHandler HandlerFactory) ([][]*hostedStage,
 
 // LoadOptions returns the options that `vireo up` passes to a stage's command in
 // VIREO_CLUSTER_DIR, VIREO_NAME, VIREO_STAGE, VIREO_MEMBERS, VIREO_CELL, VIREO_SLOTS,
-// VIREO_VERSION and VIREO_DIAL_PROXY, and also reads VIREO_MEMBER_VERSIONS. The first three are required.
+// VIREO_VERSION, VIREO_ZONE and VIREO_DIAL_PROXY, and also reads VIREO_MEMBER_VERSIONS. The first three are required.
 // VIREO_MEMBERS lists names and VIREO_MEMBER_VERSIONS lists NAME=VERSION, comma-separated with the quoting of CSV.
 func LoadOptions() (Options, error) {
 	options := Options{
@@ -223,6 +225,7 @@ func LoadOptions() (Options, error) {
 		Name:             os.Getenv("VIREO_NAME"),
 		Stage:            os.Getenv("VIREO_STAGE"),
 		Version:          os.Getenv("VIREO_VERSION"),
+		Zone:             os.Getenv("VIREO_ZONE"),
 		DialProxy:        os.Getenv("VIREO_DIAL_PROXY"),
 	}
 	if options.ClusterDirectory == "" || options.Name == "" || options.Stage == "" {

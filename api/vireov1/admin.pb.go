@@ -74,7 +74,7 @@ func (x NodeStatus_State) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use NodeStatus_State.Descriptor instead.
 func (NodeStatus_State) EnumDescriptor() ([]byte, []int) {
-	return file_api_vireov1_admin_proto_rawDescGZIP(), []int{9, 0}
+	return file_api_vireov1_admin_proto_rawDescGZIP(), []int{10, 0}
 }
 
 type ForgetNodeRequest struct {
@@ -357,7 +357,11 @@ type CellStatus struct {
 	// The cells of one partition share the workers that stages describes, and the dispatchers in nodes.
 	Partition uint32 `protobuf:"varint,100,opt,name=partition,proto3" json:"partition,omitempty"`
 	// The partition's workers that host several stages.
-	Machines      []*MachineGroup `protobuf:"bytes,110,rep,name=machines,proto3" json:"machines,omitempty"`
+	Machines []*MachineGroup `protobuf:"bytes,110,rep,name=machines,proto3" json:"machines,omitempty"`
+	// The spares that could replace a member of this cell.
+	Spares []*SpareStatus `protobuf:"bytes,120,rep,name=spares,proto3" json:"spares,omitempty"`
+	// The zone of each of nodes and gateways that has a known one, by name.
+	Zones         map[string]string `protobuf:"bytes,121,rep,name=zones,proto3" json:"zones,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -553,6 +557,90 @@ func (x *CellStatus) GetMachines() []*MachineGroup {
 	return nil
 }
 
+func (x *CellStatus) GetSpares() []*SpareStatus {
+	if x != nil {
+		return x.Spares
+	}
+	return nil
+}
+
+func (x *CellStatus) GetZones() map[string]string {
+	if x != nil {
+		return x.Zones
+	}
+	return nil
+}
+
+// SpareStatus describes a running spare that is no member.
+type SpareStatus struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Name    string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Address string                 `protobuf:"bytes,2,opt,name=address,proto3" json:"address,omitempty"`
+	Zone    string                 `protobuf:"bytes,3,opt,name=zone,proto3" json:"zone,omitempty"`
+	// How long a member must have been silent before this spare replaces it.
+	ReplaceAfterUs int64 `protobuf:"varint,4,opt,name=replace_after_us,json=replaceAfterUs,proto3" json:"replace_after_us,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *SpareStatus) Reset() {
+	*x = SpareStatus{}
+	mi := &file_api_vireov1_admin_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SpareStatus) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SpareStatus) ProtoMessage() {}
+
+func (x *SpareStatus) ProtoReflect() protoreflect.Message {
+	mi := &file_api_vireov1_admin_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SpareStatus.ProtoReflect.Descriptor instead.
+func (*SpareStatus) Descriptor() ([]byte, []int) {
+	return file_api_vireov1_admin_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *SpareStatus) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *SpareStatus) GetAddress() string {
+	if x != nil {
+		return x.Address
+	}
+	return ""
+}
+
+func (x *SpareStatus) GetZone() string {
+	if x != nil {
+		return x.Zone
+	}
+	return ""
+}
+
+func (x *SpareStatus) GetReplaceAfterUs() int64 {
+	if x != nil {
+		return x.ReplaceAfterUs
+	}
+	return 0
+}
+
 // MachineGroup counts the workers that are ready for one set of stages.
 type MachineGroup struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -565,7 +653,7 @@ type MachineGroup struct {
 
 func (x *MachineGroup) Reset() {
 	*x = MachineGroup{}
-	mi := &file_api_vireov1_admin_proto_msgTypes[6]
+	mi := &file_api_vireov1_admin_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -577,7 +665,7 @@ func (x *MachineGroup) String() string {
 func (*MachineGroup) ProtoMessage() {}
 
 func (x *MachineGroup) ProtoReflect() protoreflect.Message {
-	mi := &file_api_vireov1_admin_proto_msgTypes[6]
+	mi := &file_api_vireov1_admin_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -590,7 +678,7 @@ func (x *MachineGroup) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MachineGroup.ProtoReflect.Descriptor instead.
 func (*MachineGroup) Descriptor() ([]byte, []int) {
-	return file_api_vireov1_admin_proto_rawDescGZIP(), []int{6}
+	return file_api_vireov1_admin_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *MachineGroup) GetStages() []string {
@@ -629,7 +717,7 @@ type LaggingSinkInstance struct {
 
 func (x *LaggingSinkInstance) Reset() {
 	*x = LaggingSinkInstance{}
-	mi := &file_api_vireov1_admin_proto_msgTypes[7]
+	mi := &file_api_vireov1_admin_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -641,7 +729,7 @@ func (x *LaggingSinkInstance) String() string {
 func (*LaggingSinkInstance) ProtoMessage() {}
 
 func (x *LaggingSinkInstance) ProtoReflect() protoreflect.Message {
-	mi := &file_api_vireov1_admin_proto_msgTypes[7]
+	mi := &file_api_vireov1_admin_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -654,7 +742,7 @@ func (x *LaggingSinkInstance) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LaggingSinkInstance.ProtoReflect.Descriptor instead.
 func (*LaggingSinkInstance) Descriptor() ([]byte, []int) {
-	return file_api_vireov1_admin_proto_rawDescGZIP(), []int{7}
+	return file_api_vireov1_admin_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *LaggingSinkInstance) GetStream() string {
@@ -704,7 +792,7 @@ type NodeList struct {
 
 func (x *NodeList) Reset() {
 	*x = NodeList{}
-	mi := &file_api_vireov1_admin_proto_msgTypes[8]
+	mi := &file_api_vireov1_admin_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -716,7 +804,7 @@ func (x *NodeList) String() string {
 func (*NodeList) ProtoMessage() {}
 
 func (x *NodeList) ProtoReflect() protoreflect.Message {
-	mi := &file_api_vireov1_admin_proto_msgTypes[8]
+	mi := &file_api_vireov1_admin_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -729,7 +817,7 @@ func (x *NodeList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeList.ProtoReflect.Descriptor instead.
 func (*NodeList) Descriptor() ([]byte, []int) {
-	return file_api_vireov1_admin_proto_rawDescGZIP(), []int{8}
+	return file_api_vireov1_admin_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *NodeList) GetNodes() []*NodeStatus {
@@ -755,7 +843,7 @@ type NodeStatus struct {
 
 func (x *NodeStatus) Reset() {
 	*x = NodeStatus{}
-	mi := &file_api_vireov1_admin_proto_msgTypes[9]
+	mi := &file_api_vireov1_admin_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -767,7 +855,7 @@ func (x *NodeStatus) String() string {
 func (*NodeStatus) ProtoMessage() {}
 
 func (x *NodeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_vireov1_admin_proto_msgTypes[9]
+	mi := &file_api_vireov1_admin_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -780,7 +868,7 @@ func (x *NodeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStatus.ProtoReflect.Descriptor instead.
 func (*NodeStatus) Descriptor() ([]byte, []int) {
-	return file_api_vireov1_admin_proto_rawDescGZIP(), []int{9}
+	return file_api_vireov1_admin_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *NodeStatus) GetName() string {
@@ -834,7 +922,7 @@ type DelayQuantiles struct {
 
 func (x *DelayQuantiles) Reset() {
 	*x = DelayQuantiles{}
-	mi := &file_api_vireov1_admin_proto_msgTypes[10]
+	mi := &file_api_vireov1_admin_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -846,7 +934,7 @@ func (x *DelayQuantiles) String() string {
 func (*DelayQuantiles) ProtoMessage() {}
 
 func (x *DelayQuantiles) ProtoReflect() protoreflect.Message {
-	mi := &file_api_vireov1_admin_proto_msgTypes[10]
+	mi := &file_api_vireov1_admin_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -859,7 +947,7 @@ func (x *DelayQuantiles) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DelayQuantiles.ProtoReflect.Descriptor instead.
 func (*DelayQuantiles) Descriptor() ([]byte, []int) {
-	return file_api_vireov1_admin_proto_rawDescGZIP(), []int{10}
+	return file_api_vireov1_admin_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *DelayQuantiles) GetPeer() string {
@@ -905,19 +993,25 @@ func (x *DelayQuantiles) GetP99Us() uint32 {
 }
 
 type MemberStatus struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
-	Address       string                 `protobuf:"bytes,2,opt,name=address,proto3" json:"address,omitempty"`
-	Voter         bool                   `protobuf:"varint,3,opt,name=voter,proto3" json:"voter,omitempty"`
-	Active        bool                   `protobuf:"varint,4,opt,name=active,proto3" json:"active,omitempty"`
-	LagEntries    uint64                 `protobuf:"varint,5,opt,name=lag_entries,json=lagEntries,proto3" json:"lag_entries,omitempty"`
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Name       string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Address    string                 `protobuf:"bytes,2,opt,name=address,proto3" json:"address,omitempty"`
+	Voter      bool                   `protobuf:"varint,3,opt,name=voter,proto3" json:"voter,omitempty"`
+	Active     bool                   `protobuf:"varint,4,opt,name=active,proto3" json:"active,omitempty"`
+	LagEntries uint64                 `protobuf:"varint,5,opt,name=lag_entries,json=lagEntries,proto3" json:"lag_entries,omitempty"`
+	// Empty if it is unknown.
+	Zone string `protobuf:"bytes,6,opt,name=zone,proto3" json:"zone,omitempty"`
+	// The member that leaves once this one has caught up.
+	Replaces string `protobuf:"bytes,7,opt,name=replaces,proto3" json:"replaces,omitempty"`
+	// It was added as a spare.
+	IsSpare       bool `protobuf:"varint,8,opt,name=is_spare,json=isSpare,proto3" json:"is_spare,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *MemberStatus) Reset() {
 	*x = MemberStatus{}
-	mi := &file_api_vireov1_admin_proto_msgTypes[11]
+	mi := &file_api_vireov1_admin_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -929,7 +1023,7 @@ func (x *MemberStatus) String() string {
 func (*MemberStatus) ProtoMessage() {}
 
 func (x *MemberStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_vireov1_admin_proto_msgTypes[11]
+	mi := &file_api_vireov1_admin_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -942,7 +1036,7 @@ func (x *MemberStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MemberStatus.ProtoReflect.Descriptor instead.
 func (*MemberStatus) Descriptor() ([]byte, []int) {
-	return file_api_vireov1_admin_proto_rawDescGZIP(), []int{11}
+	return file_api_vireov1_admin_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *MemberStatus) GetName() string {
@@ -978,6 +1072,27 @@ func (x *MemberStatus) GetLagEntries() uint64 {
 		return x.LagEntries
 	}
 	return 0
+}
+
+func (x *MemberStatus) GetZone() string {
+	if x != nil {
+		return x.Zone
+	}
+	return ""
+}
+
+func (x *MemberStatus) GetReplaces() string {
+	if x != nil {
+		return x.Replaces
+	}
+	return ""
+}
+
+func (x *MemberStatus) GetIsSpare() bool {
+	if x != nil {
+		return x.IsSpare
+	}
+	return false
 }
 
 // StageStatus describes a stage.
@@ -1021,7 +1136,7 @@ type StageStatus struct {
 
 func (x *StageStatus) Reset() {
 	*x = StageStatus{}
-	mi := &file_api_vireov1_admin_proto_msgTypes[12]
+	mi := &file_api_vireov1_admin_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1033,7 +1148,7 @@ func (x *StageStatus) String() string {
 func (*StageStatus) ProtoMessage() {}
 
 func (x *StageStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_vireov1_admin_proto_msgTypes[12]
+	mi := &file_api_vireov1_admin_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1046,7 +1161,7 @@ func (x *StageStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StageStatus.ProtoReflect.Descriptor instead.
 func (*StageStatus) Descriptor() ([]byte, []int) {
-	return file_api_vireov1_admin_proto_rawDescGZIP(), []int{12}
+	return file_api_vireov1_admin_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *StageStatus) GetName() string {
@@ -1212,7 +1327,7 @@ type ShardStatus struct {
 
 func (x *ShardStatus) Reset() {
 	*x = ShardStatus{}
-	mi := &file_api_vireov1_admin_proto_msgTypes[13]
+	mi := &file_api_vireov1_admin_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1224,7 +1339,7 @@ func (x *ShardStatus) String() string {
 func (*ShardStatus) ProtoMessage() {}
 
 func (x *ShardStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_vireov1_admin_proto_msgTypes[13]
+	mi := &file_api_vireov1_admin_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1237,7 +1352,7 @@ func (x *ShardStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardStatus.ProtoReflect.Descriptor instead.
 func (*ShardStatus) Descriptor() ([]byte, []int) {
-	return file_api_vireov1_admin_proto_rawDescGZIP(), []int{13}
+	return file_api_vireov1_admin_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ShardStatus) GetName() string {
@@ -1293,7 +1408,7 @@ type CanaryStatus struct {
 
 func (x *CanaryStatus) Reset() {
 	*x = CanaryStatus{}
-	mi := &file_api_vireov1_admin_proto_msgTypes[14]
+	mi := &file_api_vireov1_admin_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1305,7 +1420,7 @@ func (x *CanaryStatus) String() string {
 func (*CanaryStatus) ProtoMessage() {}
 
 func (x *CanaryStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_vireov1_admin_proto_msgTypes[14]
+	mi := &file_api_vireov1_admin_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1318,7 +1433,7 @@ func (x *CanaryStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CanaryStatus.ProtoReflect.Descriptor instead.
 func (*CanaryStatus) Descriptor() ([]byte, []int) {
-	return file_api_vireov1_admin_proto_rawDescGZIP(), []int{14}
+	return file_api_vireov1_admin_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *CanaryStatus) GetVersion() string {
@@ -1377,7 +1492,7 @@ type StreamStatus struct {
 
 func (x *StreamStatus) Reset() {
 	*x = StreamStatus{}
-	mi := &file_api_vireov1_admin_proto_msgTypes[15]
+	mi := &file_api_vireov1_admin_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1389,7 +1504,7 @@ func (x *StreamStatus) String() string {
 func (*StreamStatus) ProtoMessage() {}
 
 func (x *StreamStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_vireov1_admin_proto_msgTypes[15]
+	mi := &file_api_vireov1_admin_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1402,7 +1517,7 @@ func (x *StreamStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamStatus.ProtoReflect.Descriptor instead.
 func (*StreamStatus) Descriptor() ([]byte, []int) {
-	return file_api_vireov1_admin_proto_rawDescGZIP(), []int{15}
+	return file_api_vireov1_admin_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *StreamStatus) GetName() string {
@@ -1464,7 +1579,7 @@ const file_api_vireov1_admin_proto_rawDesc = "" +
 	"\x04cell\x18\x01 \x01(\rR\x04cell\x12%\n" +
 	"\x05chain\x18\x02 \x01(\v2\x0f.vireo.v1.ChainR\x05chain\x12\x17\n" +
 	"\adry_run\x18\x03 \x01(\bR\x06dryRun\x12\x17\n" +
-	"\ais_copy\x18\x04 \x01(\bR\x06isCopy\"\xbb\a\n" +
+	"\ais_copy\x18\x04 \x01(\bR\x06isCopy\"\xdb\b\n" +
 	"\n" +
 	"CellStatus\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\rR\x04cell\x12\x1d\n" +
@@ -1492,7 +1607,18 @@ const file_api_vireov1_admin_proto_rawDesc = "" +
 	"\x05nodes\x18P \x03(\v2\x14.vireo.v1.NodeStatusR\x05nodes\x12S\n" +
 	"\x16lagging_sink_instances\x18_ \x03(\v2\x1d.vireo.v1.LaggingSinkInstanceR\x14laggingSinkInstances\x12\x1c\n" +
 	"\tpartition\x18d \x01(\rR\tpartition\x122\n" +
-	"\bmachines\x18n \x03(\v2\x16.vireo.v1.MachineGroupR\bmachinesJ\x04\b)\x10*\"X\n" +
+	"\bmachines\x18n \x03(\v2\x16.vireo.v1.MachineGroupR\bmachines\x12-\n" +
+	"\x06spares\x18x \x03(\v2\x15.vireo.v1.SpareStatusR\x06spares\x125\n" +
+	"\x05zones\x18y \x03(\v2\x1f.vireo.v1.CellStatus.ZonesEntryR\x05zones\x1a8\n" +
+	"\n" +
+	"ZonesEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01J\x04\b)\x10*\"y\n" +
+	"\vSpareStatus\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
+	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x12\n" +
+	"\x04zone\x18\x03 \x01(\tR\x04zone\x12(\n" +
+	"\x10replace_after_us\x18\x04 \x01(\x03R\x0ereplaceAfterUs\"X\n" +
 	"\fMachineGroup\x12\x16\n" +
 	"\x06stages\x18\x01 \x03(\tR\x06stages\x12\x1a\n" +
 	"\bmachines\x18\x02 \x01(\rR\bmachines\x12\x14\n" +
@@ -1524,14 +1650,17 @@ const file_api_vireov1_admin_proto_rawDesc = "" +
 	"\x06p10_us\x18\x03 \x01(\rR\x05p10Us\x12\x15\n" +
 	"\x06p50_us\x18\x04 \x01(\rR\x05p50Us\x12\x15\n" +
 	"\x06p90_us\x18\x05 \x01(\rR\x05p90Us\x12\x15\n" +
-	"\x06p99_us\x18\x06 \x01(\rR\x05p99Us\"\x8b\x01\n" +
+	"\x06p99_us\x18\x06 \x01(\rR\x05p99Us\"\xd6\x01\n" +
 	"\fMemberStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x14\n" +
 	"\x05voter\x18\x03 \x01(\bR\x05voter\x12\x16\n" +
 	"\x06active\x18\x04 \x01(\bR\x06active\x12\x1f\n" +
 	"\vlag_entries\x18\x05 \x01(\x04R\n" +
-	"lagEntries\"\xb1\x05\n" +
+	"lagEntries\x12\x12\n" +
+	"\x04zone\x18\x06 \x01(\tR\x04zone\x12\x1a\n" +
+	"\breplaces\x18\a \x01(\tR\breplaces\x12\x19\n" +
+	"\bis_spare\x18\b \x01(\bR\aisSpare\"\xb1\x05\n" +
 	"\vStageStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aworkers\x18\x02 \x01(\rR\aworkers\x12!\n" +
@@ -1600,7 +1729,7 @@ func file_api_vireov1_admin_proto_rawDescGZIP() []byte {
 }
 
 var file_api_vireov1_admin_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_api_vireov1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
+var file_api_vireov1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
 var file_api_vireov1_admin_proto_goTypes = []any{
 	(NodeStatus_State)(0),       // 0: vireo.v1.NodeStatus.State
 	(*ForgetNodeRequest)(nil),   // 1: vireo.v1.ForgetNodeRequest
@@ -1609,45 +1738,49 @@ var file_api_vireov1_admin_proto_goTypes = []any{
 	(*GetChainRequest)(nil),     // 4: vireo.v1.GetChainRequest
 	(*ApplyChainRequest)(nil),   // 5: vireo.v1.ApplyChainRequest
 	(*CellStatus)(nil),          // 6: vireo.v1.CellStatus
-	(*MachineGroup)(nil),        // 7: vireo.v1.MachineGroup
-	(*LaggingSinkInstance)(nil), // 8: vireo.v1.LaggingSinkInstance
-	(*NodeList)(nil),            // 9: vireo.v1.NodeList
-	(*NodeStatus)(nil),          // 10: vireo.v1.NodeStatus
-	(*DelayQuantiles)(nil),      // 11: vireo.v1.DelayQuantiles
-	(*MemberStatus)(nil),        // 12: vireo.v1.MemberStatus
-	(*StageStatus)(nil),         // 13: vireo.v1.StageStatus
-	(*ShardStatus)(nil),         // 14: vireo.v1.ShardStatus
-	(*CanaryStatus)(nil),        // 15: vireo.v1.CanaryStatus
-	(*StreamStatus)(nil),        // 16: vireo.v1.StreamStatus
-	(*Chain)(nil),               // 17: vireo.v1.Chain
+	(*SpareStatus)(nil),         // 7: vireo.v1.SpareStatus
+	(*MachineGroup)(nil),        // 8: vireo.v1.MachineGroup
+	(*LaggingSinkInstance)(nil), // 9: vireo.v1.LaggingSinkInstance
+	(*NodeList)(nil),            // 10: vireo.v1.NodeList
+	(*NodeStatus)(nil),          // 11: vireo.v1.NodeStatus
+	(*DelayQuantiles)(nil),      // 12: vireo.v1.DelayQuantiles
+	(*MemberStatus)(nil),        // 13: vireo.v1.MemberStatus
+	(*StageStatus)(nil),         // 14: vireo.v1.StageStatus
+	(*ShardStatus)(nil),         // 15: vireo.v1.ShardStatus
+	(*CanaryStatus)(nil),        // 16: vireo.v1.CanaryStatus
+	(*StreamStatus)(nil),        // 17: vireo.v1.StreamStatus
+	nil,                         // 18: vireo.v1.CellStatus.ZonesEntry
+	(*Chain)(nil),               // 19: vireo.v1.Chain
 }
 var file_api_vireov1_admin_proto_depIdxs = []int32{
-	17, // 0: vireo.v1.ApplyChainRequest.chain:type_name -> vireo.v1.Chain
-	12, // 1: vireo.v1.CellStatus.members:type_name -> vireo.v1.MemberStatus
-	13, // 2: vireo.v1.CellStatus.stages:type_name -> vireo.v1.StageStatus
-	16, // 3: vireo.v1.CellStatus.streams:type_name -> vireo.v1.StreamStatus
-	11, // 4: vireo.v1.CellStatus.commit_delay:type_name -> vireo.v1.DelayQuantiles
-	11, // 5: vireo.v1.CellStatus.round_trips:type_name -> vireo.v1.DelayQuantiles
-	10, // 6: vireo.v1.CellStatus.nodes:type_name -> vireo.v1.NodeStatus
-	8,  // 7: vireo.v1.CellStatus.lagging_sink_instances:type_name -> vireo.v1.LaggingSinkInstance
-	7,  // 8: vireo.v1.CellStatus.machines:type_name -> vireo.v1.MachineGroup
-	10, // 9: vireo.v1.NodeList.nodes:type_name -> vireo.v1.NodeStatus
-	0,  // 10: vireo.v1.NodeStatus.state:type_name -> vireo.v1.NodeStatus.State
-	14, // 11: vireo.v1.StageStatus.shards:type_name -> vireo.v1.ShardStatus
-	15, // 12: vireo.v1.ShardStatus.canary:type_name -> vireo.v1.CanaryStatus
-	3,  // 13: vireo.v1.Admin.GetStatus:input_type -> vireo.v1.GetStatusRequest
-	4,  // 14: vireo.v1.Admin.GetChain:input_type -> vireo.v1.GetChainRequest
-	5,  // 15: vireo.v1.Admin.ApplyChain:input_type -> vireo.v1.ApplyChainRequest
-	1,  // 16: vireo.v1.Admin.ForgetNode:input_type -> vireo.v1.ForgetNodeRequest
-	6,  // 17: vireo.v1.Admin.GetStatus:output_type -> vireo.v1.CellStatus
-	17, // 18: vireo.v1.Admin.GetChain:output_type -> vireo.v1.Chain
-	17, // 19: vireo.v1.Admin.ApplyChain:output_type -> vireo.v1.Chain
-	2,  // 20: vireo.v1.Admin.ForgetNode:output_type -> vireo.v1.ForgetNodeResponse
-	17, // [17:21] is the sub-list for method output_type
-	13, // [13:17] is the sub-list for method input_type
-	13, // [13:13] is the sub-list for extension type_name
-	13, // [13:13] is the sub-list for extension extendee
-	0,  // [0:13] is the sub-list for field type_name
+	19, // 0: vireo.v1.ApplyChainRequest.chain:type_name -> vireo.v1.Chain
+	13, // 1: vireo.v1.CellStatus.members:type_name -> vireo.v1.MemberStatus
+	14, // 2: vireo.v1.CellStatus.stages:type_name -> vireo.v1.StageStatus
+	17, // 3: vireo.v1.CellStatus.streams:type_name -> vireo.v1.StreamStatus
+	12, // 4: vireo.v1.CellStatus.commit_delay:type_name -> vireo.v1.DelayQuantiles
+	12, // 5: vireo.v1.CellStatus.round_trips:type_name -> vireo.v1.DelayQuantiles
+	11, // 6: vireo.v1.CellStatus.nodes:type_name -> vireo.v1.NodeStatus
+	9,  // 7: vireo.v1.CellStatus.lagging_sink_instances:type_name -> vireo.v1.LaggingSinkInstance
+	8,  // 8: vireo.v1.CellStatus.machines:type_name -> vireo.v1.MachineGroup
+	7,  // 9: vireo.v1.CellStatus.spares:type_name -> vireo.v1.SpareStatus
+	18, // 10: vireo.v1.CellStatus.zones:type_name -> vireo.v1.CellStatus.ZonesEntry
+	11, // 11: vireo.v1.NodeList.nodes:type_name -> vireo.v1.NodeStatus
+	0,  // 12: vireo.v1.NodeStatus.state:type_name -> vireo.v1.NodeStatus.State
+	15, // 13: vireo.v1.StageStatus.shards:type_name -> vireo.v1.ShardStatus
+	16, // 14: vireo.v1.ShardStatus.canary:type_name -> vireo.v1.CanaryStatus
+	3,  // 15: vireo.v1.Admin.GetStatus:input_type -> vireo.v1.GetStatusRequest
+	4,  // 16: vireo.v1.Admin.GetChain:input_type -> vireo.v1.GetChainRequest
+	5,  // 17: vireo.v1.Admin.ApplyChain:input_type -> vireo.v1.ApplyChainRequest
+	1,  // 18: vireo.v1.Admin.ForgetNode:input_type -> vireo.v1.ForgetNodeRequest
+	6,  // 19: vireo.v1.Admin.GetStatus:output_type -> vireo.v1.CellStatus
+	19, // 20: vireo.v1.Admin.GetChain:output_type -> vireo.v1.Chain
+	19, // 21: vireo.v1.Admin.ApplyChain:output_type -> vireo.v1.Chain
+	2,  // 22: vireo.v1.Admin.ForgetNode:output_type -> vireo.v1.ForgetNodeResponse
+	19, // [19:23] is the sub-list for method output_type
+	15, // [15:19] is the sub-list for method input_type
+	15, // [15:15] is the sub-list for extension type_name
+	15, // [15:15] is the sub-list for extension extendee
+	0,  // [0:15] is the sub-list for field type_name
 }
 
 func init() { file_api_vireov1_admin_proto_init() }
@@ -1662,7 +1795,7 @@ func file_api_vireov1_admin_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_vireov1_admin_proto_rawDesc), len(file_api_vireov1_admin_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   16,
+			NumMessages:   18,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

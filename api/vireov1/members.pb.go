@@ -315,9 +315,11 @@ func (x *CancellationProgress) GetDone() bool {
 }
 
 type CheckSafeToStopRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Cell          uint32                 `protobuf:"varint,1,opt,name=cell,proto3" json:"cell,omitempty"`
-	Name          string                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Cell  uint32                 `protobuf:"varint,1,opt,name=cell,proto3" json:"cell,omitempty"`
+	Name  string                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
+	// If set, every member in this zone stops too, and so does each one without a zone.
+	Zone          string `protobuf:"bytes,3,opt,name=zone,proto3" json:"zone,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -362,6 +364,13 @@ func (x *CheckSafeToStopRequest) GetCell() uint32 {
 func (x *CheckSafeToStopRequest) GetName() string {
 	if x != nil {
 		return x.Name
+	}
+	return ""
+}
+
+func (x *CheckSafeToStopRequest) GetZone() string {
+	if x != nil {
+		return x.Zone
 	}
 	return ""
 }
@@ -677,10 +686,11 @@ const file_api_vireov1_members_proto_rawDesc = "" +
 	"\x04cell\x18\x01 \x01(\rR\x04cell\x12\x19\n" +
 	"\bnew_name\x18\x02 \x01(\tR\anewName\"*\n" +
 	"\x14CancellationProgress\x12\x12\n" +
-	"\x04done\x18\x01 \x01(\bR\x04done\"@\n" +
+	"\x04done\x18\x01 \x01(\bR\x04done\"T\n" +
 	"\x16CheckSafeToStopRequest\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\rR\x04cell\x12\x12\n" +
-	"\x04name\x18\x02 \x01(\tR\x04name\"8\n" +
+	"\x04name\x18\x02 \x01(\tR\x04name\x12\x12\n" +
+	"\x04zone\x18\x03 \x01(\tR\x04zone\"8\n" +
 	"\n" +
 	"StopSafety\x12\x12\n" +
 	"\x04safe\x18\x01 \x01(\bR\x04safe\x12\x16\n" +

@@ -102,7 +102,7 @@ Those with a remaining stage that has an effect therefore fail with effect_unkno
 		if err != nil {
 			return err
 		}
-		options := provision.Options{Chain: file.Chain(), Cells: file.Cells, GatewayHosts: file.Gateways.Hosts}
+		options := provision.Options{Chain: file.Chain(), Cells: file.Cells, Spares: file.Spares, GatewayHosts: file.Gateways.Hosts}
 		if len(options.Cells) == 0 {
 			var ports localcluster.PortSet
 			defer ports.ReleaseAll()

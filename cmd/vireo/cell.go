@@ -81,6 +81,11 @@ and the new topology.json, and then run "vireo cell add".`,
 			if err != nil {
 				return err
 			}
+			file, err := config.Load(*configPath)
+			if err != nil {
+				return err
+			}
+			topology.Spares = file.Spares
 			if err := provision.CreateCell(provision.Layout(*outputDirectory), topology, chain); err != nil {
 				return err
 			}

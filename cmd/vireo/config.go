@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -64,10 +65,15 @@ func newConfigCheckCommand() *cobra.Command {
 		Args:    cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
 			chain, err := loadChain(arguments[0])
-			if err == nil {
-				printLines(command.OutOrStdout(), append(config.DescribeChain(chain), config.ListWarnings(nil, chain)...))
+			if err != nil {
+				return err
 			}
-			return err
+			file, err := config.Load(arguments[0])
+			if err != nil {
+				return err
+			}
+			printLines(command.OutOrStdout(), slices.Concat(config.DescribeChain(chain), config.ListWarnings(nil, chain), config.ListZoneWarnings(file.Cells)))
+			return nil
 		},
 	}
 }

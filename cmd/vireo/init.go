@@ -46,10 +46,14 @@ cluster file that lists its cells. It never overwrites an existing cluster.`,
 		if err != nil {
 			return err
 		}
-		if err := provision.Create(layout, provision.Options{Chain: file.Chain(), Cells: cells, GatewayHosts: file.Gateways.Hosts}); err != nil {
+		if err := provision.Create(layout, provision.Options{Chain: file.Chain(), Cells: cells, Spares: file.Spares, GatewayHosts: file.Gateways.Hosts}); err != nil {
 			return err
 		}
 		fmt.Fprintf(command.OutOrStdout(), initSummary, layout)
+		if len(file.Spares) > 0 {
+			fmt.Fprintln(command.OutOrStdout(), "A spare needs only log/, an empty --data-dir and the flag --spare.")
+		}
+		printLines(command.OutOrStdout(), config.ListZoneWarnings(cells))
 		if count := config.CountPartitions(cells); count > 1 {
 			fmt.Fprintf(command.OutOrStdout(), "\nThe cluster has %d partitions. Those of its cells are %v.\n", count, config.ListPartitions(cells))
 		}

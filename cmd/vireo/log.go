@@ -1,6 +1,7 @@
 package main
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"os"
@@ -24,11 +25,13 @@ func newLogCommand() *cobra.Command {
 		Long: `Run one log node. It replicates its cell's log and dispatches the stages that
 are placed on it. SIGTERM moves those and the leadership before the node stops.
 
-It never creates a cluster: with an empty data directory it rejoins the others.`,
+It never creates a cluster: with an empty data directory it rejoins the others.
+With --spare it belongs to no cell until one has lost a member, which it replaces.`,
 		Example: "  vireo log --cluster-dir /etc/vireo/log --name log-0-1 --data-dir /var/lib/vireo",
 		Args:    cobra.NoArgs,
 	}
 	node, heap := addNodeFlags(command), addHeapFlag(command)
+	spare := addSpareFlags(command)
 	command.Flags().StringVar(&options.DataDirectory, "data-dir", "", "`directory` for the log and the retained outcomes")
 	command.Flags().StringVar(&options.ListenAddress, "listen", "", "`address` to listen on (default: this node's address in the cluster directory)")
 	command.Flags().StringVar(&options.WitnessDirectory, "witness-dir", raftlog.DefaultWitnessDirectory,
@@ -44,6 +47,11 @@ It never creates a cluster: with an empty data directory it rejoins the others.`
 				return fmt.Errorf("read the memory limit: %w", err)
 			}
 			if err := datadir.FinishDiscard(options.DataDirectory); err != nil {
+				return err
+			}
+			if err := spare.waitForCell(command.Context(), environment, &options); errors.Is(err, context.Canceled) {
+				return nil
+			} else if err != nil {
 				return err
 			}
 			logNode, err := cell.Open(options)

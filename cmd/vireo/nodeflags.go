@@ -27,6 +27,7 @@ import (
 type nodeFlags struct {
 	clusterDirectory string
 	name             string
+	zone             string
 	dialProxy        string
 	metrics          metrics.Options
 	metricsTokenPath string
@@ -49,6 +50,7 @@ func addNodeFlags(command *cobra.Command) *nodeFlags {
 	flags := command.Flags()
 	flags.StringVar(&node.clusterDirectory, "cluster-dir", "", "`directory` that \"vireo init\" wrote for this role")
 	flags.StringVar(&node.name, "name", "", "`name` of this node, unique in the cluster")
+	flags.StringVar(&node.zone, "zone", "", "`name` of this node's failure domain (default: $VIREO_ZONE, or a log node's zone in the topology)")
 	flags.StringVar(&node.dialProxy, "dial-proxy", "", "SOCKS5 proxy `URL` for connections to other nodes ($VIREO_DIAL_PROXY)")
 	flags.StringVar(&node.metrics.Address, "metrics-listen", "", "`address` for /metrics, /healthz, /readyz and /debug/pprof/ (default: none)")
 	flags.BoolVar(&node.metrics.AllowRemote, "metrics-allow-remote", false, "allow --metrics-listen on a non-loopback address, without TLS")
@@ -82,6 +84,10 @@ func (node *nodeFlags) runNode(ctx context.Context, role pki.Role, run func(node
 		Logger:    slog.New(slog.NewTextHandler(logOutput, &slog.HandlerOptions{Level: node.logLevel})).With("node", node.name),
 		Registry:  prometheus.NewRegistry(),
 		Readiness: new(metrics.Readiness),
+	}
+	environment.Dialer.Zone = cmp.Or(node.zone, os.Getenv("VIREO_ZONE"), loaded.FindZone(node.name))
+	if err := config.CheckZone(environment.Dialer.Zone); err != nil {
+		return fmt.Errorf("--zone: %w", err)
 	}
 	environment.Dialer.LoadAddresses = loaded.ReloadAddresses
 	environment.Dialer.LoadHistoryID = loaded.NewHistoryLoader()

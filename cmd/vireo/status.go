@@ -24,7 +24,7 @@ func newStatusCommand() *cobra.Command {
 	}
 	connection := addClientFlags(command, true)
 	isJSON := command.Flags().Bool("json", false, "print JSON")
-	nodeToStop := command.Flags().String("safe-to-stop", "", "only check whether the log node or gateway with this `name` can be stopped; exit with 1 if not")
+	nodeToStop := command.Flags().String("safe-to-stop", "", "only check whether the log node or gateway with this `name`, or all those of zone:NAME, can be stopped; exit with 1 if not")
 	command.MarkFlagsMutuallyExclusive("json", "safe-to-stop")
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		cluster, err := connection.dial(command.Context())

@@ -12,6 +12,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -31,6 +32,8 @@ type upFlags struct {
 	listenAddress string
 	work          string
 	noRestart     bool
+	spareCount    int
+	replaceAfter  time.Duration
 	logLevel      slog.Level
 }
 
@@ -51,6 +54,10 @@ the URL and the tokens. Running it again on the same DIR reopens the data.`,
 				return err
 			}
 			options.DataDirectory, options.ListenAddress, options.NoRestart = up.dataDirectory, up.listenAddress, up.noRestart
+			if err := checkReplaceAfter(up.replaceAfter); err != nil {
+				return err
+			}
+			options.SpareCount, options.ReplaceAfter = cmp.Or(up.spareCount, options.SpareCount), up.replaceAfter
 			options.PartitionCount = cmp.Or(up.workload.partitionCount, options.PartitionCount)
 			options.LogLevel, options.Logger = up.logLevel, slog.New(slog.NewTextHandler(command.ErrOrStderr(), nil))
 			return runCluster(command.Context(), options, command.OutOrStdout())
@@ -61,6 +68,8 @@ the URL and the tokens. Running it again on the same DIR reopens the data.`,
 	flags.StringVar(&up.configPath, "config", "", "cluster `file` in YAML, with a handler_url or a command for each stage")
 	flags.StringVar(&up.dataDirectory, "data-dir", "", "`directory` for the cluster's data, credentials and logs")
 	flags.StringVar(&up.listenAddress, "listen", "", "`address` of the first gateway; uses TLS unless it is loopback (default: a free loopback port)")
+	flags.IntVar(&up.spareCount, "spares", 0, "`number` of spare log nodes (default: as many as the cluster file lists)")
+	addReplaceAfterFlag(command, &up.replaceAfter)
 	addWorkFlag(command, &up.work)
 	flags.BoolVar(&up.noRestart, "no-restart", false, "leave a dead node down instead of restarting it after 1s")
 	flags.TextVar(&up.logLevel, "log-level", slog.LevelInfo, "lowest `level` that the nodes log: debug, info, warn or error")

@@ -75,7 +75,7 @@ exceeds the stage's timeout is cancelled, and leaves only its own items in doubt
 		}
 		simulated.hasSeed, replica.Members = flags.Changed("seed"), services.members
 		return node.runNode(command.Context(), pki.RoleWorker, func(environment nodeEnvironment) error {
-			replica.ClusterDirectory, replica.DialProxy = node.clusterDirectory, environment.Dialer.Proxy
+			replica.ClusterDirectory, replica.DialProxy, replica.Zone = node.clusterDirectory, environment.Dialer.Proxy, environment.Dialer.Zone
 			replica.Name, replica.Logger = environment.Name, environment.Logger
 			replica.OnStateChange = func(state stage.State) {
 				environment.Readiness.SetCheck(func() (string, bool) { return string(state), state == stage.StateServing })

@@ -41,6 +41,8 @@ type Local struct {
 	Binary string
 	// Chain, if set, replaces the workload's chain at bootstrap. The stages that it lacks get no workers.
 	Chain *pb.Chain
+	// Configure, if set, changes the cluster's options before its start.
+	Configure func(*localcluster.Options)
 	// Operate, if set, runs beside the load, until its context ends at the latest.
 	Operate func(ctx context.Context, cluster *localcluster.Cluster, measurementStart time.Time)
 	// ListStageChanges must be set if Operate changes the stages. It is called after that has returned.
@@ -110,6 +112,9 @@ func startCluster(ctx context.Context, w *workload.Workload, local Local) (*loca
 	}
 	options.Binary, options.DataDirectory, options.InitialChain = local.Binary, local.DataDirectory, local.Chain
 	options.DispatcherCount, options.PartitionCount = local.DispatcherCount, local.PartitionCount
+	if local.Configure != nil {
+		local.Configure(&options)
+	}
 	cluster := &localCluster{simulation: simulation}
 	if hasFault(w, workload.FaultPartition) {
 		if cluster.relay, err = fault.StartRelay(); err != nil {

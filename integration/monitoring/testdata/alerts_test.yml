@@ -17,6 +17,8 @@ tests:
       - {series: 'vireo_outcomes_total{job="vireo", cluster="a", stream="s", outcome="late"}', values: 0+10x10}
       - {series: 'vireo_outcomes_total{job="vireo", cluster="b", stream="s", outcome="on_time"}', values: 0+100000x10}
       - {series: 'vireo_stage_reservation_shortfall_ratio{job="vireo", cluster="a", stage="scan"}', values: 0.5+0x10}
+      - {series: 'vireo_spare_replacements_total{job="vireo", cluster="a", cell="0"}', values: 0+0x4 1+0x5}
+      - {series: 'vireo_spare_replacements_total{job="vireo", cluster="b", cell="0"}', values: 1+0x10}
     promql_expr_test:
       - expr: count by (alertname, cluster) (ALERTS{alertstate="firing"})
         eval_time: 10m
@@ -25,6 +27,7 @@ tests:
           - {labels: '{alertname="VireoStageWithoutWorkers", cluster="a"}', value: 1}
           - {labels: '{alertname="VireoStageWithoutDispatcher", cluster="a"}', value: 1}
           - {labels: '{alertname="VireoNodeMissing", cluster="a"}', value: 1}
+          - {labels: '{alertname="VireoSpareUsed", cluster="a"}', value: 1}
           - {labels: '{alertname="VireoNoGateway", cluster="a"}', value: 1}
           - {labels: '{alertname="VireoReservationsExceedCapacity", cluster="a"}', value: 1}
   # Cluster a has had a failover of its database. In b, two servers acknowledge in turn.

@@ -118,7 +118,7 @@ func (l *Leader) addHost(now time.Duration, link LinkID, hello *wire.HostHello) 
 	added := &host{
 		HostHello: hello, link: link, probedAt: -Never, planSentAt: -Never, costsRequestedAt: -Never,
 		minRoundTrip: maxRoundTrip, joinedWorkers: make([]int, stageCount), hostHealth: newHostHealth(now),
-		reported: placement.Host{IsDedicated: hello.IsDedicated, LinkedWorkers: make([]int, stageCount), Roles: make([]wire.ShardRole, stageCount)},
+		reported: placement.Host{IsDedicated: hello.IsDedicated, Zone: hello.Zone, LinkedWorkers: make([]int, stageCount), Roles: make([]wire.ShardRole, stageCount)},
 	}
 	if hello.Name == l.config.Name {
 		l.ownAddress = hello.Address

@@ -3,7 +3,8 @@
 // nothing of delays: senders avoid a slow shard by themselves.
 //
 // Every stage has one active shard. A dedicated host beyond one per stage becomes a further one,
-// within Limits. A stage with a single active shard also has a standby.
+// within Limits. A stage with a single active shard also has a standby,
+// and so does one whose active shards share a zone.
 package placement
 
 import (
@@ -32,6 +33,8 @@ type Host struct {
 	IsDedicated, IsLeader bool
 	// IsFaulty means that it is silent or cut off from some nodes, and WasFaulty that it was so recently.
 	IsFaulty, WasFaulty bool
+	// Zone is empty if it is unknown.
+	Zone string
 	// Load is 1 at the limit of the host.
 	Load          float64
 	LinkedWorkers []int
@@ -59,6 +62,9 @@ func assign(hosts []*Host, stages []Stage, limits Limits) {
 			improve(hosts, stage, standby)
 		}
 		standbyCount := max(2-count, 0)
+		if needsStandbyZone(hosts, stage) {
+			standbyCount = 1
+		}
 		if !isLinked(hosts, stage) {
 			standbyCount = max(standbyCount, countRole(hosts, stage, standby))
 		}
@@ -137,11 +143,14 @@ func (h *Host) computeCost(stage int) (cost float64) {
 }
 
 // findCheapest returns the best host for role among those that have a lower one, or nil. A standby
-// is preferred, since the workers have links to it.
-func findCheapest(hosts []*Host, stage int, role wire.ShardRole) (cheapest *Host) {
+// is preferred, since the workers have links to it. leaving is nil, or the host that would give the role up.
+func findCheapest(hosts []*Host, stage int, role wire.ShardRole, leaving *Host) (cheapest *Host) {
 	leastCost := math.Inf(1)
 	for _, h := range hosts {
-		cost := h.computeCost(stage)
+		if h.Roles[stage] >= role {
+			continue
+		}
+		cost := h.computeRoleCost(hosts, stage, role, leaving)
 		if h.Roles[stage] == standby {
 			cost -= minGain / 2.0
 		}
@@ -149,7 +158,7 @@ func findCheapest(hosts []*Host, stage int, role wire.ShardRole) (cheapest *Host
 		if role == standby && h.IsDedicated && stage > 0 && h.Roles[stage-1] == standby && !slices.Contains(h.Roles, active) {
 			cost -= standbyCost * float64(len(h.Roles))
 		}
-		if h.Roles[stage] < role && cost < leastCost {
+		if cost < leastCost {
 			cheapest, leastCost = h, cost
 		}
 	}
@@ -159,7 +168,7 @@ func findCheapest(hosts []*Host, stage int, role wire.ShardRole) (cheapest *Host
 // findCostliest returns nil if no host has role.
 func findCostliest(hosts []*Host, stage int, role wire.ShardRole) (costliest *Host) {
 	for _, h := range hosts {
-		if h.Roles[stage] == role && (costliest == nil || h.computeCost(stage) >= costliest.computeCost(stage)) {
+		if h.Roles[stage] == role && (costliest == nil || h.computeRoleCost(hosts, stage, role, nil) >= costliest.computeRoleCost(hosts, stage, role, nil)) {
 			costliest = h
 		}
 	}
@@ -171,7 +180,7 @@ func placeNewStages(hosts []*Host) {
 	var stages, hostIndexes []int
 	for stage := range hosts[0].Roles {
 		if countRole(hosts, stage, none) == len(hosts) {
-			cheapest := findCheapest(hosts, stage, active)
+			cheapest := findCheapest(hosts, stage, active, nil)
 			cheapest.Roles[stage] = active
 			stages, hostIndexes = append(stages, stage), append(hostIndexes, slices.Index(hosts, cheapest))
 		}
@@ -220,7 +229,7 @@ func resize(hosts []*Host, stage int, role wire.ShardRole, count int) {
 		findCostliest(hosts, stage, role).Roles[stage] = role - 1
 	}
 	for ; present < count; present++ {
-		if cheapest := findCheapest(hosts, stage, role); cheapest != nil {
+		if cheapest := findCheapest(hosts, stage, role, nil); cheapest != nil {
 			cheapest.Roles[stage] = role
 		}
 	}
@@ -229,8 +238,9 @@ func resize(hosts []*Host, stage int, role wire.ShardRole, count int) {
 // improve gives role to a host with less other work, and reports whether there was one. A former
 // active shard becomes the standby, and so serves the stage until the workers have reached the new one.
 func improve(hosts []*Host, stage int, role wire.ShardRole) bool {
-	source, target := findCostliest(hosts, stage, role), findCheapest(hosts, stage, role)
-	if source == nil || target == nil || source.computeCost(stage)-target.computeCost(stage) < minGain {
+	source := findCostliest(hosts, stage, role)
+	target := findCheapest(hosts, stage, role, source)
+	if source == nil || target == nil || source.computeRoleCost(hosts, stage, role, nil)-target.computeRoleCost(hosts, stage, role, source) < minGain {
 		return false
 	}
 	source.Roles[stage], target.Roles[stage] = role-1, role

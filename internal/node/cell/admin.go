@@ -39,11 +39,7 @@ func (s *adminService) GetStatus(ctx context.Context, _ *pb.GetStatusRequest) (*
 	cellStatus.Gateways = s.node.peers.listServingGateways()
 	cellStatus.SilentGateways = s.node.peers.selectSilentGateways(cellStatus.Gateways, s.node.getTime())
 	cellStatus.LaggingSinkInstances = s.node.listLaggingInstances()
-	for _, member := range s.node.log.Status().Members {
-		cellStatus.Members = append(cellStatus.Members, &pb.MemberStatus{
-			Name: member.Name, Address: member.Address, Voter: member.Voter, Active: member.Active, LagEntries: member.LagEntries,
-		})
-	}
+	s.node.addMemberStatuses(cellStatus)
 	return cellStatus, nil
 }
 

@@ -16,7 +16,7 @@ type identity struct {
 	Cell      int
 	// OriginalCellCount is the number of cells that the cluster was created with.
 	OriginalCellCount int
-	Members           []config.Member
+	Members, Spares   []config.Member
 	// HistoryID is the cell's in the topology at the node's start.
 	HistoryID uint64
 	// Partitions has that of each cell in the same topology.
@@ -35,18 +35,23 @@ func findIdentity(cluster *config.Node, name string) (identity, config.Member, e
 func newIdentity(cluster *config.Node, cell int) identity {
 	return identity{
 		ClusterID: cluster.ClusterID, Cell: cell, OriginalCellCount: cluster.CountOriginalCells(),
-		Members: cluster.Cells[cell].Members, HistoryID: cluster.HistoryIDs[cell], Partitions: config.ListPartitions(cluster.Cells),
+		Members: cluster.Cells[cell].Members, Spares: cluster.Spares,
+		HistoryID: cluster.HistoryIDs[cell], Partitions: config.ListPartitions(cluster.Cells),
 	}
 }
 
 // loadIdentity is findIdentity that also knows a member that is being replaced. The topology
 // no longer lists it, but its cell may need its vote until the replacement has finished.
-func loadIdentity(cluster *config.Node, name, dataDirectory string) (identity, config.Member, error) {
+func loadIdentity(options Options) (identity, config.Member, error) {
+	cluster, name := options.Cluster, options.Name
+	if spare := options.Spare; spare != nil {
+		return newIdentity(cluster, spare.Cell), spare.Member, nil
+	}
 	id, member, unlistedError := findIdentity(cluster, name)
 	if unlistedError == nil {
 		return id, member, nil
 	}
-	stored, err := raftlog.InspectLog(datadir.GetLogDirectory(dataDirectory), nil)
+	stored, err := raftlog.InspectLog(datadir.GetLogDirectory(options.DataDirectory), nil)
 	cell, isFound := FindCellOfLog(cluster.Topology, stored)
 	if err != nil || !isFound || stored.Name != name || stored.Address == "" {
 		return identity{}, member, unlistedError
@@ -86,6 +91,11 @@ func (i identity) listRaftMembers() []raftlog.Member {
 		members[index] = raftlog.Member{Name: member.Name, Address: member.Address}
 	}
 	return members
+}
+
+// listRaftSeeds includes the spares, from which a returning member learns that all others have been replaced.
+func (i identity) listRaftSeeds() []raftlog.Member {
+	return append(i.listRaftMembers(), identity{Members: i.Spares}.listRaftMembers()...)
 }
 
 // BootstrapOptions describes one founding member of a cell.

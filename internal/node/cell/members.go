@@ -154,7 +154,8 @@ func (s *membersService) CheckSafeToStop(ctx context.Context, request *pb.CheckS
 	if err := s.node.confirmLeadership(ctx); err != nil {
 		return nil, err
 	}
-	if err := s.node.log.CheckSafeToStop(request.Name, s.node.listStoppingMembers(ctx)...); errors.Is(err, raftlog.ErrNotLeader) {
+	stoppingNames := append(s.node.listStoppingMembers(ctx), s.node.listZoneMembers(request.Zone)...)
+	if err := s.node.log.CheckSafeToStop(request.Name, stoppingNames...); errors.Is(err, raftlog.ErrNotLeader) {
 		return nil, status.Error(codes.Unavailable, err.Error())
 	} else if err != nil {
 		return &pb.StopSafety{Reason: err.Error()}, nil // the error is the answer

@@ -54,6 +54,7 @@ func (c collector) Collect(metrics chan<- prometheus.Metric) {
 	cell.writeGauge("vireo_raft_applied_index", "The highest log index that the node has applied.", float64(raft.AppliedIndex))
 	cell.withLabel("state", string(raft.State)).writeGauge("vireo_raft_state", "1 for the node's current Raft state.", 1)
 	cell.writeGauge("vireo_index_memory_ratio", "The memory of the retained outcomes' index over its limit.", n.ledger.GetIndexMemoryRatio())
+	cell.writeCounter("vireo_spare_replacements_total", "Replacements of a member by a spare that this process has started.", float64(n.spares.replacementCount.Load()))
 
 	ctx, cancel := context.WithTimeout(context.Background(), scrapeTimeout)
 	defer cancel()
@@ -71,6 +72,7 @@ func (c collector) Collect(metrics chan<- prometheus.Metric) {
 	cell.writeGauge("vireo_unfinished_bytes", "The payloads, inputs and effects of unfinished requests.", float64(status.UnfinishedBytes))
 	cell.writeCounter("vireo_lost_requests_total", "Requests that no dispatcher held, and that were sent again or failed.", float64(sample.resentCount))
 	cell.writeCounter("vireo_stage_moves_total", "Active shards that this leader replaced as the coordinator.", float64(sample.moveCount))
+	cell.writeGauge("vireo_spares", "Running spares that could replace a member of the cell.", float64(len(n.listSpares(raft.Members))))
 	for _, member := range raft.Members {
 		writer := cell.withLabel("member", member.Name)
 		writer.writeGauge("vireo_raft_member_healthy", "1 if the member is a voter that the leader hears from.", toGaugeValue(member.Voter && member.Active))

@@ -48,6 +48,8 @@ type Options struct {
 	WitnessDirectory string
 	Dialer           transport.Dialer
 	Logger           *slog.Logger
+	// Spare is nil unless the node is one, and has been through WaitForCell.
+	Spare *SpareOptions
 	// ParsePolicy defaults to scheduler.ParsePolicy.
 	ParsePolicy scheduler.PolicyParser
 	// ReadWallClock defaults to wallclock.Read.
@@ -71,6 +73,9 @@ type Node struct {
 	ledger *ledger.Ledger
 	peers  peerRegistry
 	host   *dispatcher.Host
+	spares spareOffers
+	// offerAsSpare is nil unless the node is a spare. Its cell may cancel the replacement, or replace it in turn.
+	offerAsSpare func(context.Context)
 	// objects is opened when a leader first needs it.
 	objects *objectstore.Opener
 	// objectsHeldUntil is the time on the node's clock before which a backup may need any object.
@@ -92,13 +97,19 @@ type Node struct {
 
 // Open opens the node's data and its listener. The caller must call Run.
 func Open(options Options) (*Node, error) {
-	id, member, err := loadIdentity(options.Cluster, options.Name, options.DataDirectory)
+	id, member, err := loadIdentity(options)
 	if err != nil {
 		return nil, err
 	}
 	n := &Node{
 		name: options.Name, identity: id, logger: options.Logger, parsePolicy: options.ParsePolicy, memoryLimitBytes: options.MemoryLimitBytes, openedAt: time.Now(),
 		peers: peerRegistry{peers: map[int]*peer{}, leadership: &wire.Leadership{}, partition: id.getPartition()}, dialer: options.Dialer,
+	}
+	n.spares.byLink = map[*transport.Link]receivedOffer{}
+	if options.Spare != nil {
+		n.offerAsSpare = func(ctx context.Context) {
+			sendOffers(ctx, options, id.Cell, func() bool { return true }, func(*wire.SpareReply) {})
+		}
 	}
 	n.objects = objectstore.NewOpener(options.Cluster.ClusterID, options.Cluster.Directory)
 	if n.parsePolicy == nil {
@@ -124,7 +135,7 @@ func Open(options Options) (*Node, error) {
 	}
 	n.loadAnchor(options.DataDirectory)
 	n.log, err = raftlog.Open(raftlog.Options{
-		Directory: datadir.GetLogDirectory(options.DataDirectory), ClusterID: id.getGroupID(), Name: n.name, Members: id.listRaftMembers(),
+		Directory: datadir.GetLogDirectory(options.DataDirectory), ClusterID: id.getGroupID(), Name: n.name, Members: id.listRaftSeeds(),
 		HistoryID: id.HistoryID, Mux: n.mux, Dialer: options.Dialer, StateMachine: n.ledger, Observer: termObserver{n}, Clocks: &n.clocks, Logger: n.logger,
 		WitnessDirectory: options.WitnessDirectory, StateDirectory: datadir.GetLedgerDirectory(options.DataDirectory),
 		FirstCandidate: id.Cell, GetDiskSpace: n.ledger.GetDiskSpace, CountClients: func() int { return len(n.peers.listGateways()) },
@@ -154,6 +165,10 @@ func (n *Node) Run(ctx context.Context) error {
 	n.tasks.Go(func() {
 		stop(n.mux.ServeHostLinks(running, transport.ChannelDispatch, n.dialer.LoadHistoryID, n.serveDispatcher))
 	})
+	n.tasks.Go(func() { stop(n.mux.ServeLinks(running, transport.ChannelSpare, n.serveSpare)) })
+	if n.offerAsSpare != nil {
+		n.tasks.Go(func() { n.offerAsSpare(running) })
+	}
 	n.tasks.Go(func() { stop(n.host.Run(running)) })
 	n.tasks.Go(func() { n.announceMembers(running) })
 	n.tasks.Go(func() { n.saveAnchors(running) })

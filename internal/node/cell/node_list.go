@@ -18,10 +18,11 @@ import (
 // nodeUpdateInterval makes a node missing after 3 s without an answer.
 const nodeUpdateInterval = 500 * time.Millisecond
 
-// trackNodes keeps the logged pb.NodeList current until the term ends.
+// trackNodes keeps the logged pb.NodeList current, and replaces lost members, until the term ends.
 func (l *leader) trackNodes() {
 	for err := error(nil); err == nil; err = l.sleep(nodeUpdateInterval) {
 		members := l.node.log.Status().Members
+		l.node.replaceLostMember(members)
 		// Waiting keeps a stalled loop from running several updates at once.
 		_, _ = call(l.ctx, l, func(finish func(struct{}, error)) { // it fails only when the term ends
 			l.updateNodes(members)

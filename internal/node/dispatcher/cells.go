@@ -61,7 +61,9 @@ func (h *Host) connectCell(ctx context.Context, cell int, addresses []string) {
 func (h *Host) serveLogNode(ctx context.Context, cell int, members *transport.MemberSet, address string, link *transport.Link) error {
 	id, closeLink := h.openLink(link, "")
 	defer closeLink()
-	hello := &wire.HostHello{Name: h.options.Name, Address: h.options.Address, IsDedicated: h.options.IsDedicated, HasGeneratedName: h.options.HasGeneratedName}
+	hello := &wire.HostHello{
+		Name: h.options.Name, Address: h.options.Address, Zone: h.options.Dialer.Zone, IsDedicated: h.options.IsDedicated, HasGeneratedName: h.options.HasGeneratedName,
+	}
 	var greetedTerm uint64
 	for {
 		message := &wire.DispatchMessage{}

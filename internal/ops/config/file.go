@@ -31,6 +31,7 @@ type File struct {
 	Stages   []Stage  `yaml:"stages"`
 	Streams  []Stream `yaml:"streams"`
 	Cells    []Cell   `yaml:"cells"`
+	Spares   []Member `yaml:"spares"`
 	Gateways Gateways `yaml:"gateways"`
 
 	ObjectStore *ObjectStore `yaml:"object_store"`
@@ -190,7 +191,7 @@ func (file *File) validate() error {
 				"starts at stage %q, which is sent the previous stage's output; give that stage send: payload", stage.Name)
 		}
 	}
-	v.validateCells(file.Cells)
+	v.validateLogNodes(file.Cells, file.Spares)
 	for index, host := range file.Gateways.Hosts {
 		v.require(net.ParseIP(host) != nil || hostPattern.MatchString(host), fmt.Sprintf("gateways.hosts[%d]", index),
 			"%q is not a DNS name or an IP address", host)
@@ -231,18 +232,24 @@ var (
 	memberNamePattern = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._-]*$`)
 )
 
-func (v *validator) validateCells(cells []Cell) {
+func (v *validator) validateLogNodes(cells []Cell, spares []Member) {
 	names, addresses := map[string]bool{}, map[string]bool{}
+	validateMembers := func(path string, members []Member) {
+		for index, member := range members {
+			path := fmt.Sprintf("%s[%d]", path, index)
+			v.requireName(path+".name", member.Name, names)
+			v.require(memberNamePattern.MatchString(member.Name), path+".name", "%q may hold only letters, digits, '.', '_' and '-'", member.Name)
+			v.requireAddress(path+".address", member.Address, addresses)
+			err := CheckZone(member.Zone)
+			v.require(err == nil, path+".zone", "%v", err)
+		}
+	}
 	for cellIndex, cell := range cells {
 		path := fmt.Sprintf("cells[%d].members", cellIndex)
 		v.require(len(cell.Members) == 3 || len(cell.Members) == 5, path, "has %d entries, expected 3 or 5", len(cell.Members))
 		v.require(cell.GetPartition() >= 0 && cell.GetPartition() <= cellIndex, fmt.Sprintf("cells[%d].partition", cellIndex),
 			"is %d, expected 0 to %d: partitions are numbered in the order of their first cells", cell.GetPartition(), cellIndex)
-		for index, member := range cell.Members {
-			path := fmt.Sprintf("%s[%d]", path, index)
-			v.requireName(path+".name", member.Name, names)
-			v.require(memberNamePattern.MatchString(member.Name), path+".name", "%q may hold only letters, digits, '.', '_' and '-'", member.Name)
-			v.requireAddress(path+".address", member.Address, addresses)
-		}
+		validateMembers(path, cell.Members)
 	}
+	validateMembers("spares", spares)
 }

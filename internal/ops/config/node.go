@@ -35,6 +35,8 @@ const historyReloadInterval = 500 * time.Millisecond
 type Member struct {
 	Name    string `json:"name" yaml:"name,required"`
 	Address string `json:"address" yaml:"address,required"`
+	// Zone is the default of the node's --zone.
+	Zone string `json:"zone,omitempty" yaml:"zone"`
 }
 
 // Cell is one Raft group.
@@ -58,6 +60,8 @@ func (cell Cell) ListAddresses() []string {
 type Topology struct {
 	ClusterID string `json:"cluster_id"`
 	Cells     []Cell `json:"cells"`
+	// Spares are the log nodes that any cell may have taken in place of a member.
+	Spares []Member `json:"spares,omitempty"`
 	// AddedCellCount is the number of Cells, at their end, that the cluster was not created with.
 	AddedCellCount int `json:"added_cell_count,omitempty"`
 	// HistoryIDs holds, by cell, the ID that its last forced recovery or restore drew. Nodes talk to no other history of that cell.
@@ -146,13 +150,25 @@ func (node *Node) ReloadCells() []Cell {
 	return topology.Cells
 }
 
-// ReloadAddresses returns the addresses of one of ReloadCells, or nil.
+// ReloadAddresses returns the result of ReloadSeeds for one cell, or nil.
 func (node *Node) ReloadAddresses(cellIndex int) []string {
-	cells := node.ReloadCells()
+	cells := node.ReloadSeeds()
 	if cellIndex >= len(cells) {
 		return nil
 	}
 	return cells[cellIndex].ListAddresses()
+}
+
+// ReloadSeeds is ReloadCells with the spares after each cell's members, all of which they may have replaced.
+func (node *Node) ReloadSeeds() []Cell {
+	topology, isUsable := node.reloadTopology()
+	if !isUsable {
+		return nil
+	}
+	for index := range topology.Cells {
+		topology.Cells[index].Members = append(topology.Cells[index].Members, topology.Spares...)
+	}
+	return topology.Cells
 }
 
 // NewHistoryLoader returns a function that gives a cell's history ID in the last usable topology file, so that a forced

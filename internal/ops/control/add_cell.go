@@ -87,7 +87,8 @@ func fetchListedCells(ctx context.Context, admin pb.AdminClient, cells []config.
 			return nil, fmt.Errorf("cells[%d].partition is %d, but the cell is in partition %d", index, *listed.Partition, existing.Partition)
 		}
 		for _, member := range existing.Members {
-			if !slices.Contains(listed.Members, config.Member{Name: member.Name, Address: member.Address}) {
+			isSame := func(other config.Member) bool { return other.Name == member.Name && other.Address == member.Address }
+			if !member.IsSpare && !slices.ContainsFunc(listed.Members, isSame) {
 				return nil, fmt.Errorf("cells[%d].members lacks the cell's log node %q at %s; list the members that \"vireo status\" shows", index, member.Name, member.Address)
 			}
 		}

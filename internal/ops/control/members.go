@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"google.golang.org/grpc/codes"
@@ -113,22 +114,21 @@ func describeProgress(request *pb.ReplaceMemberRequest, progress *pb.Replacement
 	}
 }
 
-// CheckSafeToStop returns nil if the named log node or gateway can be stopped
+// CheckSafeToStop returns nil if the named log node, gateway or "zone:NAME" can be stopped
 // without an outage, and otherwise the reason. Any doubt counts as unsafe.
 // cells must hold every cell. A log node and a gateway can share a name, and both are checked then.
 func CheckSafeToStop(ctx context.Context, client pb.MembersClient, cells []*pb.CellStatus, name string) error {
+	if zone, isZone := strings.CutPrefix(name, ZonePrefix); isZone {
+		return checkZoneSafeToStop(ctx, client, cells, zone)
+	}
 	cell, isMember := FindCell(cells, name)
 	if isMember {
-		safety, err := client.CheckSafeToStop(ctx, &pb.CheckSafeToStopRequest{Cell: cell, Name: name})
-		if err != nil {
-			return fmt.Errorf("cell %d did not answer: %s", cell, status.Convert(err).Message())
-		}
-		if !safety.Safe {
-			return fmt.Errorf("cell %d: %s", cell, safety.Reason)
+		if err := checkQuorum(ctx, client, &pb.CheckSafeToStopRequest{Cell: cell, Name: name}); err != nil {
+			return err
 		}
 	}
 	if !slices.ContainsFunc(cells, func(cell *pb.CellStatus) bool { return slices.Contains(cell.Gateways, name) }) {
-		if isMember {
+		if isMember || isSpare(cells, name) {
 			return nil
 		}
 		return errors.New("no log node or connected gateway has that name; a worker needs no check, since SIGTERM drains it")
@@ -139,4 +139,21 @@ func CheckSafeToStop(ctx context.Context, client pb.MembersClient, cells []*pb.C
 		}
 	}
 	return nil
+}
+
+func checkQuorum(ctx context.Context, client pb.MembersClient, request *pb.CheckSafeToStopRequest) error {
+	safety, err := client.CheckSafeToStop(ctx, request)
+	if err != nil {
+		return fmt.Errorf("cell %d did not answer: %s", request.Cell, status.Convert(err).Message())
+	}
+	if !safety.Safe {
+		return fmt.Errorf("cell %d: %s", request.Cell, safety.Reason)
+	}
+	return nil
+}
+
+func isSpare(cells []*pb.CellStatus, name string) bool {
+	return slices.ContainsFunc(cells, func(cell *pb.CellStatus) bool {
+		return slices.ContainsFunc(cell.Spares, func(spare *pb.SpareStatus) bool { return spare.Name == name })
+	})
 }

@@ -84,6 +84,7 @@ func ParseStatusJSON(encoded []byte) ([]*pb.CellStatus, error) {
 // WriteStatusText writes the members and streams of each cell, and then the stages and the nodes of the whole cluster.
 func WriteStatusText(output io.Writer, cells []*pb.CellStatus) error {
 	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
+	hasZones := len(listZones(cells)) > 0
 	for _, cell := range cells {
 		fmt.Fprintf(table, "Cell %d of %d: leader %s for %v (term %d), policy %s, chain version %d, feature level %d, %d unfinished requests\n",
 			cell.Cell, cell.CellCount, cell.Leader, (time.Duration(cell.UptimeUs) * time.Microsecond).Round(time.Second),
@@ -93,14 +94,16 @@ func WriteStatusText(output io.Writer, cells []*pb.CellStatus) error {
 			fmt.Fprintln(table, "It holds keys that have moved to an added cell, whose calls visit it first until those expire.")
 		}
 		writeLaggingInstances(table, cell.LaggingSinkInstances)
-		writeMembers(table, cell)
+		writeMembers(table, cell, hasZones)
+		writeMemberNotes(table, cell)
 		writeStreams(table, cell.Streams)
 		fmt.Fprintln(table)
 	}
 	if len(cells) > 0 {
 		writeStages(table, cells)
 		writePartitions(table, cells)
-		writeNodes(table, timeline.ListExpectedNodes(cells))
+		writeNodes(table, cells, hasZones)
+		writeSpares(table, cells)
 	}
 	return table.Flush()
 }
@@ -116,8 +119,8 @@ func writeLaggingInstances(table io.Writer, instances []*pb.LaggingSinkInstance)
 	}
 }
 
-func writeMembers(table io.Writer, cell *pb.CellStatus) {
-	fmt.Fprintln(table, "\nMEMBER\tADDRESS\tROLE\tREACHABLE\tLAG (ENTRIES)")
+func writeMembers(table io.Writer, cell *pb.CellStatus, hasZones bool) {
+	fmt.Fprintln(table, "\nMEMBER\tADDRESS\tROLE\tREACHABLE\tLAG (ENTRIES)"+formatZoneColumn(hasZones, "ZONE"))
 	for _, member := range cell.Members {
 		role := "learner"
 		if member.Name == cell.Leader {
@@ -125,7 +128,7 @@ func writeMembers(table io.Writer, cell *pb.CellStatus) {
 		} else if member.Voter {
 			role = "follower"
 		}
-		fmt.Fprintf(table, "%s\t%s\t%s\t%t\t%d\n", member.Name, member.Address, role, member.Active, member.LagEntries)
+		fmt.Fprintf(table, "%s\t%s\t%s\t%t\t%d%s\n", member.Name, member.Address, role, member.Active, member.LagEntries, formatZoneColumn(hasZones, member.Zone))
 	}
 }
 
@@ -206,16 +209,17 @@ func writeStreams(table io.Writer, streams []*pb.StreamStatus) {
 }
 
 // writeNodes omits the log nodes that answer, which their cell's table has.
-func writeNodes(table io.Writer, nodes []*pb.NodeStatus) {
-	header := "\nNODE\tROLE\tSTATE\tSTAGES\n"
-	for _, node := range nodes {
+func writeNodes(table io.Writer, cells []*pb.CellStatus, hasZones bool) {
+	header := "\nNODE\tROLE\tSTATE\tSTAGES" + formatZoneColumn(hasZones, "ZONE") + "\n"
+	for _, node := range timeline.ListExpectedNodes(cells) {
 		state := "present"
 		if node.State == pb.NodeStatus_STATE_MISSING {
 			state = "MISSING since " + time.Unix(node.SinceUnixS, 0).Format(time.DateTime)
 		} else if node.Role == nodelist.RoleLog {
 			continue
 		}
-		fmt.Fprintf(table, "%s%s\t%s\t%s\t%s\n", header, node.Name, node.Role, state, cmp.Or(strings.Join(node.Stages, ", "), "-"))
+		fmt.Fprintf(table, "%s%s\t%s\t%s\t%s%s\n", header, node.Name, node.Role, state, cmp.Or(strings.Join(node.Stages, ", "), "-"),
+			formatZoneColumn(hasZones, findZone(cells, node.Name)))
 		header = ""
 	}
 }

@@ -76,6 +76,7 @@ func (cluster *Cluster) bootstrapNewCell(ctx context.Context, partition *int) er
 			return err
 		}
 	}
+	topology.Spares = cluster.topology.Spares
 	if err := provision.BootstrapLastCell(cluster.Layout, topology, chain); err != nil {
 		return err
 	}

@@ -155,7 +155,7 @@ func (cluster *Cluster) stopNodes(workerTimeout time.Duration) {
 			node.disableRestart()
 			_ = node.Resume() // a node that stays paused is killed below
 		}
-		for _, role := range []Role{RoleGateway, RoleWorker, RoleDispatcher, RoleLog, RoleService} {
+		for _, role := range []Role{RoleGateway, RoleWorker, RoleDispatcher, RoleLog, RoleSpare, RoleService} {
 			timeout := stopTimeout
 			if role == RoleWorker {
 				timeout = workerTimeout

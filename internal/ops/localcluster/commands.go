@@ -24,7 +24,9 @@ func (cluster *Cluster) startPlatform(context.Context) error {
 	// inherits the socket that probes another's port.
 	var nodes []*Node
 	describeServices := func() ([]*Node, error) { return cluster.options.Stages.DescribeServices(cluster) }
-	for _, describe := range []func() ([]*Node, error){cluster.describeLogNodes, cluster.describeDispatchers, cluster.describeFirstGateways, describeServices} {
+	for _, describe := range []func() ([]*Node, error){
+		cluster.describeLogNodes, cluster.describeSpares, cluster.describeDispatchers, cluster.describeFirstGateways, describeServices,
+	} {
 		described, err := describe()
 		if err != nil {
 			return err
@@ -52,6 +54,9 @@ func (cluster *Cluster) addNode(node *Node) error {
 	}
 	// The URL holds a password, and other users can read a process's arguments.
 	node.Environment = append(node.Environment, "VIREO_DIAL_PROXY="+proxyURL, goruntime.SharedMachineVariable+"=1")
+	if getZone := cluster.options.GetZone; getZone != nil {
+		node.Environment = append(node.Environment, "VIREO_ZONE="+getZone(node.Name))
+	}
 	if err := node.Start(); err != nil {
 		return err
 	}

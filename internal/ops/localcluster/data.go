@@ -126,6 +126,7 @@ func (cluster *Cluster) waitForPreviousRun(ctx context.Context) {
 	for _, cell := range cluster.topology.Cells {
 		addresses = append(addresses, cell.ListAddresses()...)
 	}
+	addresses = append(addresses, config.Cell{Members: cluster.topology.Spares}.ListAddresses()...)
 	for _, address := range addresses {
 		_ = cluster.poll(ctx, func(context.Context) error { return cluster.ports.hold(address) })
 	}

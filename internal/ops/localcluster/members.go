@@ -23,7 +23,7 @@ func (cluster *Cluster) ReplaceLogNode(ctx context.Context, old *Node, name stri
 		return nil, err
 	}
 	members := cluster.topology.Cells[old.Cell].Members
-	members[slices.Index(members, config.Member{Name: old.Name, Address: old.Address})] = config.Member{Name: name, Address: address}
+	members[slices.IndexFunc(members, func(member config.Member) bool { return member.Name == old.Name })] = config.Member{Name: name, Address: address}
 	if err := cluster.Layout.WriteTopology(cluster.topology); err != nil {
 		return nil, err
 	}

@@ -29,7 +29,9 @@ const (
 	RoleDispatcher Role = "dispatcher"
 	RoleGateway    Role = "gateway"
 	RoleWorker     Role = "worker"
-	RoleService    Role = "service"
+	// RoleSpare stays that of a spare that has become a member. Its Cell means nothing.
+	RoleSpare   Role = "spare"
+	RoleService Role = "service"
 )
 
 // Node is one supervised process. Its fields are immutable.

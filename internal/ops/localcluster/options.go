@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"time"
 
 	pb "example.com/vireo/api/vireov1"
 	"example.com/vireo/internal/core/replica"
@@ -27,6 +28,11 @@ type Options struct {
 	Stages         Stages
 	// DispatcherCount is the number of `vireo dispatcher` processes. Without any, the log nodes dispatch.
 	DispatcherCount int
+	// SpareCount is the least number of spare log nodes, and ReplaceAfter their --replace-after, or 0 for its default.
+	SpareCount   int
+	ReplaceAfter time.Duration
+	// GetZone, if set, returns the --zone of the node called name.
+	GetZone func(name string) string
 	// GatewayHosts are added to the gateways' certificate.
 	GatewayHosts []string
 	// ListenAddress is the first gateway's; "" selects a loopback port.
@@ -46,6 +52,7 @@ type Options struct {
 func NewFileOptions(file *config.File, cellCount int) (Options, error) {
 	return Options{
 		Chain: file.Chain(), CellCount: cellCount, Workers: ListFileWorkers(file, cellCount, 1), Stages: fileStages{file}, GatewayHosts: file.Gateways.Hosts,
+		SpareCount: len(file.Spares),
 	}, checkRunnable(file)
 }
 
@@ -79,6 +86,9 @@ func (options *Options) normalize() (err error) {
 	}
 	if options.CellCount < 1 {
 		return fmt.Errorf("the cell count is %d, expected 1 or more", options.CellCount)
+	}
+	if options.SpareCount < 0 {
+		return fmt.Errorf("the spare count is %d, expected 0 or more", options.SpareCount)
 	}
 	options.Logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
 	if options.Binary == "" {

@@ -162,8 +162,10 @@ func (cluster *Cluster) checkServing(ctx context.Context) error {
 }
 
 func (cluster *Cluster) checkCell(cell int, status *pb.CellStatus, otherPartitions []*pb.CellStatus) error {
+	hasSpare := slices.ContainsFunc(status.GetMembers(), (*pb.MemberStatus).GetIsSpare)
 	for _, node := range cluster.listExpectedNodes(RoleLog) {
-		if node.Cell == cell && !slices.ContainsFunc(status.GetMembers(), func(member *pb.MemberStatus) bool {
+		_, isMember := control.FindCell([]*pb.CellStatus{status}, node.Name)
+		if node.Cell == cell && (isMember || !hasSpare) && !slices.ContainsFunc(status.GetMembers(), func(member *pb.MemberStatus) bool {
 			return member.GetName() == node.Name && member.GetVoter() && member.GetActive()
 		}) {
 			return fmt.Errorf("%s is not an active voter", node.Name)
@@ -234,7 +236,7 @@ func (cluster *Cluster) FindLeader(ctx context.Context, cell int) (leader *Node,
 		if err != nil {
 			return err
 		}
-		for _, node := range cluster.ListNodes(RoleLog) {
+		for _, node := range cluster.ListNodes(RoleLog, RoleSpare) {
 			if node.Name == status.GetLeader() {
 				leader = node
 				return nil

@@ -90,6 +90,8 @@ func WriteTopologyFile(directory string, topology config.Topology) error {
 type Options struct {
 	Chain *pb.Chain
 	Cells []config.Cell
+	// Spares get no data directory.
+	Spares []config.Member
 	// GatewayHosts are added to loopback in the gateways' certificate.
 	GatewayHosts []string
 	// ClusterID is set only by a restore. A new cluster draws its own.
@@ -114,7 +116,7 @@ func CreateWithData(layout Layout, options Options, writeData DataWriter) error 
 		return err
 	}
 	topology := config.Topology{ClusterID: cmp.Or(options.ClusterID, strings.ToLower(rand.Text()[:16])), Cells: options.Cells}
-	topology.AddedCellCount = options.AddedCellCount
+	topology.AddedCellCount, topology.Spares = options.AddedCellCount, options.Spares
 	if options.HistoryID != 0 {
 		topology.HistoryIDs = map[int]uint64{}
 		for cellIndex := range options.Cells {

@@ -92,6 +92,9 @@ func checkHistory(ctx context.Context, dialer transport.Dialer, topology config.
 func (s *Survivor) checkCallers(ctx context.Context, topology config.Topology, credentials *pki.Credentials) error {
 	member, _, isListed := topology.FindMember(s.Name)
 	if !isListed {
+		member, isListed = topology.FindSpare(s.Name)
+	}
+	if !isListed {
 		return nil // no node dials it
 	}
 	mux, err := transport.Listen(transport.ChooseListenAddress(member.Address), credentials, slog.New(slog.DiscardHandler))
@@ -123,11 +126,12 @@ func (s *Survivor) checkCallers(ctx context.Context, topology config.Topology, c
 // checkCaller accepts nil.
 func (s *Survivor) checkCaller(caller *wire.NodeInfo, topology config.Topology) error {
 	_, _, isListed := topology.FindMember(caller.GetName())
+	_, isSpare := topology.FindSpare(caller.GetName())
 	switch {
 	case int(caller.GetActiveCellCount()) > len(topology.Cells):
 		return fmt.Errorf("gateway %q knows of %d cells, and %s has %d. Use the current file and cluster file, and count every cell in --cell-count",
 			caller.Name, caller.ActiveCellCount, config.TopologyFileName, len(topology.Cells))
-	case caller.GetLogNode() != nil && !isListed && !slices.Contains(s.MemberNames, caller.Name):
+	case caller.GetLogNode() != nil && !isListed && !isSpare && !slices.Contains(s.MemberNames, caller.Name):
 		return fmt.Errorf("log node %q is running, and is in none of the %d cells of %s. Use the current file and cluster file, and count its cell in --cell-count. "+
 			`Stop that node instead only if it was replaced, or "vireo cell add" was never run for its cell`, caller.Name, len(topology.Cells), config.TopologyFileName)
 	}

@@ -33,10 +33,12 @@ const (
 	// ChannelDispatch leads from a dispatcher to a log node, and ChannelTransfer to another dispatcher.
 	ChannelDispatch Channel = "dispatch"
 	ChannelTransfer Channel = "transfer"
+	// ChannelSpare leads from a spare to a log node.
+	ChannelSpare Channel = "spare"
 )
 
 func listChannels() []Channel {
-	return []Channel{ChannelRaft, ChannelSnapshot, ChannelGateway, ChannelControl, ChannelWorker, ChannelDispatch, ChannelTransfer}
+	return []Channel{ChannelRaft, ChannelSnapshot, ChannelGateway, ChannelControl, ChannelWorker, ChannelDispatch, ChannelTransfer, ChannelSpare}
 }
 
 // formatProtocol returns the channel's ALPN identifier.

@@ -34,8 +34,8 @@ func (dial SocketDialFunc) Dial(network, address string) (net.Conn, error) {
 // Dialer opens connections to log nodes and dispatchers.
 type Dialer struct {
 	Credentials *pki.Credentials
-	// Name and Address describe the caller to the server, as in wire.NodeInfo.
-	Name, Address string
+	// Name, Address and Zone describe the caller to the server, as in wire.NodeInfo.
+	Name, Address, Zone string
 	// LogNode is set for the host in a log node, so that a server can refuse a member that a recovery has given up.
 	LogNode *wire.LogNodeIdentity
 	// FeatureLevel defaults to feature.Supported. A test lowers it to act as an older build.
@@ -102,7 +102,7 @@ func (dialer Dialer) openChannel(ctx context.Context, address string, channel Ch
 		DynamicRecordSizingDisabled: true,
 	})
 	stopClosing := context.AfterFunc(ctx, func() { _ = connection.Close() })
-	self := &wire.NodeInfo{Name: dialer.Name, Address: dialer.Address, LogNode: dialer.LogNode, FeatureLevel: cmp.Or(dialer.FeatureLevel, feature.Supported)}
+	self := &wire.NodeInfo{Name: dialer.Name, Address: dialer.Address, Zone: dialer.Zone, LogNode: dialer.LogNode, FeatureLevel: cmp.Or(dialer.FeatureLevel, feature.Supported)}
 	if dialer.CountActiveCells != nil {
 		self.ActiveCellCount = uint32(dialer.CountActiveCells())
 	}

@@ -42,7 +42,7 @@ func TestOnlyTheChannelsRoleMayOpenIt(t *testing.T) {
 	authority := mustSucceed(pki.NewAuthority())
 	mux := startMux(t, authority, "127.0.0.1:0")
 	allowedChannels := map[pki.Role][]Channel{
-		pki.RoleLog:        {ChannelRaft, ChannelSnapshot, ChannelDispatch, ChannelTransfer},
+		pki.RoleLog:        {ChannelRaft, ChannelSnapshot, ChannelDispatch, ChannelTransfer, ChannelSpare},
 		pki.RoleGateway:    {ChannelGateway, ChannelControl},
 		pki.RoleWorker:     {ChannelWorker},
 		pki.RoleDispatcher: {ChannelDispatch, ChannelTransfer},

@@ -487,6 +487,8 @@ type HostHello struct {
 	Address string `protobuf:"bytes,2,opt,name=address,proto3" json:"address,omitempty"`
 	// The process is not a log node.
 	IsDedicated bool `protobuf:"varint,3,opt,name=is_dedicated,json=isDedicated,proto3" json:"is_dedicated,omitempty"`
+	// Empty if it is unknown.
+	Zone string `protobuf:"bytes,70,opt,name=zone,proto3" json:"zone,omitempty"`
 	// The name differs in each replacement of the node, so a new one stands for a node that has left.
 	HasGeneratedName bool `protobuf:"varint,21,opt,name=has_generated_name,json=hasGeneratedName,proto3" json:"has_generated_name,omitempty"`
 	unknownFields    protoimpl.UnknownFields
@@ -542,6 +544,13 @@ func (x *HostHello) GetIsDedicated() bool {
 		return x.IsDedicated
 	}
 	return false
+}
+
+func (x *HostHello) GetZone() string {
+	if x != nil {
+		return x.Zone
+	}
+	return ""
 }
 
 func (x *HostHello) GetHasGeneratedName() bool {
@@ -1689,11 +1698,12 @@ const file_internal_protocol_wire_dispatch_proto_rawDesc = "" +
 	"\fItemProgress\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\rR\x05index\x12\x12\n" +
 	"\x04step\x18\x02 \x01(\rR\x04step\x12.\n" +
-	"\bprogress\x18\x03 \x01(\v2\x12.vireo.v1.ProgressR\bprogress\"\x8a\x01\n" +
+	"\bprogress\x18\x03 \x01(\v2\x12.vireo.v1.ProgressR\bprogress\"\x9e\x01\n" +
 	"\tHostHello\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12!\n" +
-	"\fis_dedicated\x18\x03 \x01(\bR\visDedicated\x12,\n" +
+	"\fis_dedicated\x18\x03 \x01(\bR\visDedicated\x12\x12\n" +
+	"\x04zone\x18F \x01(\tR\x04zone\x12,\n" +
 	"\x12has_generated_name\x18\x15 \x01(\bR\x10hasGeneratedName\"X\n" +
 	"\n" +
 	"Assignment\x12#\n" +

@@ -177,8 +177,10 @@ type NodeInfo struct {
 	LogNode *LogNodeIdentity `protobuf:"bytes,4,opt,name=log_node,json=logNode,proto3" json:"log_node,omitempty"`
 	// Set by a gateway: the number of cells that it knows to own keys.
 	ActiveCellCount uint32 `protobuf:"varint,5,opt,name=active_cell_count,json=activeCellCount,proto3" json:"active_cell_count,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// Empty if it is unknown.
+	Zone          string `protobuf:"bytes,70,opt,name=zone,proto3" json:"zone,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *NodeInfo) Reset() {
@@ -246,6 +248,13 @@ func (x *NodeInfo) GetActiveCellCount() uint32 {
 	return 0
 }
 
+func (x *NodeInfo) GetZone() string {
+	if x != nil {
+		return x.Zone
+	}
+	return ""
+}
+
 var File_internal_protocol_wire_handshake_proto protoreflect.FileDescriptor
 
 const file_internal_protocol_wire_handshake_proto_rawDesc = "" +
@@ -264,13 +273,14 @@ const file_internal_protocol_wire_handshake_proto_rawDesc = "" +
 	"\x04cell\x18\x02 \x01(\rR\x04cell\x12\x1d\n" +
 	"\n" +
 	"history_id\x18\x03 \x01(\x04R\thistoryId\x12\x1c\n" +
-	"\tpartition\x18\x04 \x01(\rR\tpartition\"\xc7\x01\n" +
+	"\tpartition\x18\x04 \x01(\rR\tpartition\"\xd5\x01\n" +
 	"\bNodeInfo\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12#\n" +
 	"\rfeature_level\x18\x02 \x01(\rR\ffeatureLevel\x12\x18\n" +
 	"\aaddress\x18\x03 \x01(\tR\aaddress\x126\n" +
 	"\blog_node\x18\x04 \x01(\v2\x1b.vireo.wire.LogNodeIdentityR\alogNode\x12*\n" +
-	"\x11active_cell_count\x18\x05 \x01(\rR\x0factiveCellCountJ\x04\bF\x10GB*Z(example.com/vireo/internal/protocol/wireb\x06proto3"
+	"\x11active_cell_count\x18\x05 \x01(\rR\x0factiveCellCount\x12\x12\n" +
+	"\x04zone\x18F \x01(\tR\x04zoneB*Z(example.com/vireo/internal/protocol/wireb\x06proto3"
 
 var (
 	file_internal_protocol_wire_handshake_proto_rawDescOnce sync.Once

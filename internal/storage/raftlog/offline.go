@@ -12,6 +12,9 @@ import (
 	"example.com/vireo/internal/storage/raftlog/wal"
 )
 
+// ErrNoLog describes a directory in which no node has stored its state.
+var ErrNoLog = errors.New("holds no log")
+
 // Bootstrap creates the log of one member of a new cell. Every member must get
 // the same members and firstEntry, which is committed and applied like any other.
 func Bootstrap(directory, clusterID, name string, members []Member, firstEntry []byte) error {
@@ -124,7 +127,7 @@ func useExistingLog(directory string, use func(*wal.Log, *wal.Contents) error) e
 	}
 	return useStoppedLog(directory, func(log *wal.Log, contents *wal.Contents) error {
 		if contents.State == nil {
-			return fmt.Errorf("%s holds no log", directory)
+			return fmt.Errorf("%s %w", directory, ErrNoLog)
 		}
 		return use(log, contents)
 	})

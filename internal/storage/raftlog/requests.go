@@ -84,6 +84,12 @@ func (n *Node) ReplaceMember(oldName string, replacement Member) (err error) {
 	return err
 }
 
+// ReplaceLostMember is described at replica.Replica.ReplaceLostMember.
+func (n *Node) ReplaceLostMember(spares []Spare, zones map[string]string) (oldName, newName string) {
+	n.withReplica(func(r *replica.Replica) { oldName, newName = r.ReplaceLostMember(spares, zones) })
+	return oldName, newName
+}
+
 // CancelReplacement removes newName, a replacement that has no vote yet. Repeat
 // the call while it returns ErrChangeInProgress.
 func (n *Node) CancelReplacement(newName string) (err error) {

@@ -25,6 +25,8 @@ type (
 	Observer = replica.Observer
 	// Member identifies a log node.
 	Member = replica.Member
+	// Spare is a log node that offers to replace a member.
+	Spare = replica.Spare
 	// State is a node's role in its cell.
 	State = replica.State
 	// Status is a node's view of its cell.

@@ -245,6 +245,7 @@ volumes:
 env:
   - {name: VIREO_CLUSTER_DIR, value: /etc/vireo/worker}
   - {name: VIREO_NAME, valueFrom: {fieldRef: {fieldPath: metadata.name}}}
+  - {name: VIREO_ZONE, valueFrom: {fieldRef: {fieldPath: "metadata.labels['topology.kubernetes.io/zone']"}}}
   - {name: VIREO_STAGE, value: {{ quote .stage }}}
   - {name: VIREO_MEMBERS, value: {{ join "," .memberNames | quote }}}
   - {name: VIREO_SLOTS, value: {{ quote .slots }}}

@@ -155,7 +155,9 @@ type Member struct {
 	OutgoingId uint64 `protobuf:"varint,4,opt,name=outgoing_id,json=outgoingId,proto3" json:"outgoing_id,omitempty"`
 	LearnerId  uint64 `protobuf:"varint,5,opt,name=learner_id,json=learnerId,proto3" json:"learner_id,omitempty"`
 	// The name of the member that leaves when this one becomes a voter.
-	Replaces      string `protobuf:"bytes,6,opt,name=replaces,proto3" json:"replaces,omitempty"`
+	Replaces string `protobuf:"bytes,6,opt,name=replaces,proto3" json:"replaces,omitempty"`
+	// The member was added as a spare, and not by an operator.
+	IsSpare       bool `protobuf:"varint,71,opt,name=is_spare,json=isSpare,proto3" json:"is_spare,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -230,6 +232,13 @@ func (x *Member) GetReplaces() string {
 		return x.Replaces
 	}
 	return ""
+}
+
+func (x *Member) GetIsSpare() bool {
+	if x != nil {
+		return x.IsSpare
+	}
+	return false
 }
 
 // Membership values are ordered by (generation, epoch, index).
@@ -1542,7 +1551,7 @@ const file_internal_storage_raftlog_logpb_log_proto_rawDesc = "" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12#\n" +
 	"\ris_membership\x18\x03 \x01(\bR\fisMembership\x12\x12\n" +
-	"\x04data\x18\x04 \x01(\fR\x04data\"\xb3\x01\n" +
+	"\x04data\x18\x04 \x01(\fR\x04data\"\xce\x01\n" +
 	"\x06Member\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x19\n" +
@@ -1551,7 +1560,8 @@ const file_internal_storage_raftlog_logpb_log_proto_rawDesc = "" +
 	"outgoingId\x12\x1d\n" +
 	"\n" +
 	"learner_id\x18\x05 \x01(\x04R\tlearnerId\x12\x1a\n" +
-	"\breplaces\x18\x06 \x01(\tR\breplacesJ\x04\bF\x10G\"\xd7\x01\n" +
+	"\breplaces\x18\x06 \x01(\tR\breplaces\x12\x19\n" +
+	"\bis_spare\x18G \x01(\bR\aisSpareJ\x04\bF\x10G\"\xd7\x01\n" +
 	"\n" +
 	"Membership\x12\x1e\n" +
 	"\n" +

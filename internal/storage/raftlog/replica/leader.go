@@ -43,6 +43,8 @@ type leadership struct {
 	// membershipIndex is the entry of the last proposed membership.
 	membershipIndex uint64
 	followers       map[uint64]*followerState
+	// spareAddedTick is when this leader last proposed a spare as a replacement.
+	spareAddedTick int64
 	// skipsHeartbeat describes the present tick, and heartbeatTick is the last in which all followers got one.
 	skipsHeartbeat bool
 	heartbeatTick  int64

@@ -20,7 +20,7 @@ func (r *Replica) GetStatus() Status {
 			// A delayed report added a learner that no longer exists.
 			id = member.VoterId
 		}
-		memberStatus := MemberStatus{Name: member.Name, Address: member.Address, Voter: isVoter(r.membership, id), Replaces: member.Replaces}
+		memberStatus := MemberStatus{Name: member.Name, Address: member.Address, Voter: isVoter(r.membership, id), Replaces: member.Replaces, IsSpare: member.IsSpare}
 		if r.leadership != nil {
 			memberStatus.Active, memberStatus.LagEntries = r.isActive(id), r.commit-min(r.findAppliedIndex(id), r.commit)
 			if r.isStuck(id) {

@@ -103,6 +103,8 @@ type Status struct {
 // and how far it has caught up. A member that is rejoining is not a Voter.
 // A voter that answers but stores no entries is not Active.
 type MemberStatus struct {
+	// IsSpare means that ReplaceLostMember has added it.
+	IsSpare       bool
 	Name, Address string
 	Voter, Active bool
 	// LagEntries counts committed entries that the member has not applied.

@@ -1,0 +1,148 @@
+package cell
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	pb "example.com/vireo/api/vireov1"
+	"example.com/vireo/internal/protocol/transport"
+	"example.com/vireo/internal/protocol/wire"
+	"example.com/vireo/internal/storage/raftlog"
+)
+
+// offerLifetime ends the offer of a spare whose link is silent.
+const offerLifetime = 8 * offerInterval
+
+// spareOffers holds the last offer on each spare's link.
+type spareOffers struct {
+	// replacementCount counts the replacements by spares that this process has proposed.
+	replacementCount atomic.Uint64
+
+	mutex  sync.Mutex
+	byLink map[*transport.Link]receivedOffer
+}
+
+type receivedOffer struct {
+	raftlog.Spare
+	receivedAt time.Time
+}
+
+func (o *spareOffers) record(link *transport.Link, offer *wire.SpareOffer) {
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	if !offer.GetIsAvailable() {
+		delete(o.byLink, link)
+		return
+	}
+	member := raftlog.Member{Name: strings.Clone(offer.Name), Address: strings.Clone(offer.Address)}
+	o.byLink[link] = receivedOffer{raftlog.Spare{Member: member, ReplaceAfter: time.Duration(offer.ReplaceAfterUs) * time.Microsecond}, time.Now()}
+}
+
+func (n *Node) serveSpare(link *transport.Link) error {
+	defer n.spares.record(link, nil)
+	for {
+		offer := &wire.SpareOffer{}
+		if err := link.Receive(offer); err != nil {
+			return err
+		}
+		n.spares.record(link, offer)
+		leadership := n.peers.getLeadership()
+		reply := &wire.SpareReply{Term: leadership.Term, IsLeading: leadership.Leading, MemberAddresses: leadership.MemberAddresses}
+		for _, member := range n.log.Status().Members {
+			if member.Name == offer.Name {
+				reply.IsMember = member.Voter || member.Replaces == ""
+				reply.IsReplacement = !reply.IsMember
+			}
+		}
+		if err := link.Write(reply); err != nil {
+			return err
+		}
+	}
+}
+
+// listSpares returns the available spares that are not among members, by name. The order is rotated
+// by the cell's index, so that cells which lose a member together tend to choose different spares.
+func (n *Node) listSpares(members []raftlog.MemberStatus) []raftlog.Spare {
+	byName := map[string]raftlog.Spare{}
+	n.spares.mutex.Lock()
+	for _, offer := range n.spares.byLink {
+		if time.Since(offer.receivedAt) < offerLifetime {
+			byName[offer.Name] = offer.Spare
+		}
+	}
+	n.spares.mutex.Unlock()
+	for _, member := range members {
+		delete(byName, member.Name)
+	}
+	spares := slices.SortedFunc(maps.Values(byName), func(a, b raftlog.Spare) int { return cmp.Compare(a.Name, b.Name) })
+	firstIndex := n.identity.Cell % max(len(spares), 1)
+	return slices.Concat(spares[firstIndex:], spares[:firstIndex])
+}
+
+// replaceLostMember does nothing in a cell whose members all answer.
+func (n *Node) replaceLostMember(members []raftlog.MemberStatus) {
+	if !slices.ContainsFunc(members, func(member raftlog.MemberStatus) bool { return !member.Active }) {
+		return
+	}
+	if _, newName := n.log.ReplaceLostMember(n.listSpares(members), n.listZones()); newName != "" {
+		n.spares.replacementCount.Add(1)
+	}
+}
+
+// listZones returns the zone of each connected node that has one, by name. The topology has those of the other log nodes.
+func (n *Node) listZones() map[string]string {
+	zones := map[string]string{}
+	for _, member := range slices.Concat(n.identity.Members, n.identity.Spares) {
+		zones[member.Name] = member.Zone
+	}
+	for _, caller := range n.mux.ListCallers() {
+		zones[caller.Name] = cmp.Or(caller.Zone, zones[caller.Name])
+	}
+	zones[n.name] = n.dialer.Zone
+	return zones
+}
+
+// addMemberStatuses adds the members, the spares and the zones to cellStatus.
+func (n *Node) addMemberStatuses(cellStatus *pb.CellStatus) {
+	members, zones := n.log.Status().Members, n.listZones()
+	for _, member := range members {
+		cellStatus.Members = append(cellStatus.Members, &pb.MemberStatus{
+			Name: member.Name, Address: member.Address, Voter: member.Voter, Active: member.Active, LagEntries: member.LagEntries,
+			Zone: zones[member.Name], Replaces: member.Replaces, IsSpare: member.IsSpare,
+		})
+	}
+	for _, spare := range n.listSpares(members) {
+		cellStatus.Spares = append(cellStatus.Spares, &pb.SpareStatus{
+			Name: spare.Name, Address: spare.Address, Zone: zones[spare.Name], ReplaceAfterUs: spare.ReplaceAfter.Microseconds(),
+		})
+	}
+	cellStatus.Zones = map[string]string{}
+	names := slices.Clone(cellStatus.Gateways)
+	for _, node := range cellStatus.Nodes {
+		names = append(names, node.Name)
+	}
+	for _, name := range names {
+		if zones[name] != "" {
+			cellStatus.Zones[name] = zones[name]
+		}
+	}
+}
+
+// listZoneMembers returns the members that may be in zone, which includes those whose zone is unknown. It returns nil for "".
+func (n *Node) listZoneMembers(zone string) (names []string) {
+	if zone == "" {
+		return nil
+	}
+	zones := n.listZones()
+	for _, member := range n.log.Status().Members {
+		if cmp.Or(zones[member.Name], zone) == zone {
+			names = append(names, member.Name)
+		}
+	}
+	return names
+}

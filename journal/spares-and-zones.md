@@ -1,0 +1,37 @@
+# Spares and zones
+
+**Problem.** A log node that died stayed missing until a person replaced it, and the next failure stopped its cell. No node knew its failure domain.
+
+## Who finds whom
+
+| option | verdict |
+| --- | --- |
+| Leaders probe the spares of the topology | An idle spare would need a listener that refuses every other channel, and each leader a reloaded file |
+| The spare reserves itself for a cell, which then adds it | A leader that dies between the two steps strands the spare |
+| **The spare offers itself on a link to each log node, and joins the first cell that lists it** | Chosen. The existing replacement does the rest, and a cluster without spares sends nothing |
+
+Two cells can list one spare. It joins one, and the other cancels after 5 s of silence. The spare's own log is its durable choice: a recovering node
+stores its group before it sends a report. A spare without data may be a member that lost its disk, so it is available only after every cell's leader has answered.
+The price is that a spare which starts while some cell has no leader serves no cell until that one is back.
+
+The timeout is the spare's flag, and travels in its offer. A field of the chain would have needed a change of every cell to set. `Chain` 71, `MemberState` 70 and 71,
+`Member` 70 and `ServerGreeting` 70 stay unused. Silence is counted from the start of a term at the earliest, so it needs no logged state, and frequent elections postpone a replacement.
+
+No file is rewritten after a replacement. The topology lists the spares, and a node without a link tries them as seeds of every cell.
+A returned old member would be such a link, so it asks the spares too, and announces the members that it learns of.
+
+If the only spare makes one zone hold a majority, it is still taken: before, the loss of any one node would stop the cell. `vireo status` warns.
+
+## Shards
+
+A zone cost for active shards that outweighed `activeCost` would put several stages on the few hosts of a small zone and leave others idle. So active shards
+spread only between equally loaded hosts, and a stage whose active shards share a zone gets a standby in another. Log nodes in reserve are not used for that.
+
+## Not built
+
+- **Slow zones, and hops within a zone.** `HostHello.zone` reaches the leaders; the roster would have to carry it to the senders.
+- **Bytes across zones.** Every caller's `NodeInfo` has its zone, workers included, so the server's `Mux` can count them. A caller needs `ServerGreeting` 70.
+- **Zone faults in workloads, and `plan --zones`.** `localcluster.Options.GetZone` gives real nodes their zones. The simulator's hosts have none.
+- `--safe-to-stop zone:NAME` ignores the workers' capacity. Active shards are never exchanged between two stages to improve the spread.
+- A member whose disk is stuck still answers, so no spare replaces it.
+- No test covers a forced recovery or a restore of a cell in which a spare is a member.
