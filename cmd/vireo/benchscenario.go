@@ -39,8 +39,8 @@ Scenarios:`,
 		if options.Workload, err = workloadFlags.loadWorkload(); err != nil {
 			return err
 		}
-		local.Policy, local.DispatcherCount = workloadFlags.policy, workloadFlags.selectDispatcherCount(options.Workload)
 		workloadFlags.prefersStageWorkers = change.ScalesStages
+		local.Policy, local.DispatcherCount = workloadFlags.policy, workloadFlags.selectDispatcherCount(options.Workload)
 		if local.Fleet, local.Layout, err = workloadFlags.buildFleet(options.Workload); err != nil {
 			return err
 		}

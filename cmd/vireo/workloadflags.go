@@ -80,7 +80,12 @@ func (f *workloadFlags) selectDispatcherCount(w *workload.Workload) int {
 	if f.flags.Changed("dispatchers") {
 		return f.dispatcherCount
 	}
-	return plan.ChooseLocalDispatcherCount(w, f.cellCount, runtime.GOMAXPROCS(0))
+	count := plan.ChooseLocalDispatcherCount(w, f.cellCount, runtime.GOMAXPROCS(0))
+	_, layout, err := f.buildFleet(w)
+	if err != nil || !layout.HostsAllStages { // every caller reports the error of buildFleet
+		return count
+	}
+	return min(count, plan.CountDispatchersForMachines(w))
 }
 
 // loadWorkload reads the workload and applies the flags that override it.

@@ -57,6 +57,13 @@ func (w *Workload) Fuse(groups string) error {
 	return nil
 }
 
+// ListContinuingStages returns the longest ranges of stages through which a batch can continue.
+func (w *Workload) ListContinuingStages() []route.Set {
+	fused := w.Clone()
+	_ = fused.Fuse(fuseMax) // fails only on an explicit range
+	return fused.ListGroups()
+}
+
 func (w *Workload) groupContinuingStages() {
 	stages, first := w.listChainStages(), 0
 	for index := range stages {

@@ -33,11 +33,10 @@ type budget struct {
 // NewLogProfile returns the profile of a log node. Its heap holds 30 s of a leader's garbage, or 3 s on a shared
 // machine. Its fewest threads leave most cores to the kernel's network work, and its heap most memory to the index.
 func NewLogProfile() Profile {
-	const maxThreads = 10
 	return Profile{
-		maxThreads: maxThreads, hugePageBytes: 3 << 30,
+		maxThreads: 10, hugePageBytes: 3 << 30,
 		dedicated: budget{minThreads: max(runtime.NumCPU()*3/8, 3), heapBytesPerRate: 256 << 10, maxHeapBytes: 4 << 30, memoryDivisor: 6},
-		shared:    budget{minThreads: maxThreads, heapBytesPerRate: 24 << 10, maxHeapBytes: 2 << 30, memoryDivisor: 16},
+		shared:    budget{minThreads: 4, heapBytesPerRate: 24 << 10, maxHeapBytes: 2 << 30, memoryDivisor: 16},
 	}
 }
 
@@ -56,7 +55,7 @@ func NewGatewayProfile() Profile {
 	return Profile{
 		maxThreads: 6,
 		dedicated:  budget{minThreads: 1, heapBytesPerRate: 32 << 10, maxHeapBytes: 2 << 30, memoryDivisor: 4},
-		shared:     budget{minThreads: 1, memoryDivisor: 16},
+		shared:     budget{minThreads: 1, heapBytesPerRate: 4 << 10, maxHeapBytes: 512 << 20, memoryDivisor: 16},
 	}
 }
 

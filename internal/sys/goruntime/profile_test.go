@@ -27,7 +27,7 @@ func TestDefaultHeapFollowsTheRateAndTheMachine(t *testing.T) {
 		{"a small machine", "", NewLogProfile(), 15_000, small, 256},
 		{"unknown memory", "", NewLogProfile(), 15_000, memoryStatus{}, 0},
 		{"a pod with a limit", "KUBERNETES_SERVICE_HOST", NewGatewayProfile(), 60_000, container, 256},
-		{"a pod without a limit", "KUBERNETES_SERVICE_HOST", NewGatewayProfile(), 60_000, large, 0},
+		{"a pod without a limit", "KUBERNETES_SERVICE_HOST", NewGatewayProfile(), 60_000, large, 234},
 		{"a local cluster", SharedMachineVariable, NewLogProfile(), 15_000, large, 351},
 	} {
 		t.Run(test.name, func(t *testing.T) {
