@@ -326,7 +326,10 @@ func (r *route) attachCallsLocked(now time.Duration) {
 }
 
 func (r *route) handleRepliesLocked(replies []*pb.Reply, now time.Duration) {
-	for _, reply := range replies {
+	for index, reply := range replies {
+		if index%prefetchChunkSize == 0 {
+			r.prefetchRepliedCallsLocked(replies[index:min(index+prefetchChunkSize, len(replies))])
+		}
 		c := r.open[reply.Tag]
 		if c == nil {
 			if reply.Status == pb.Status_STATUS_ACCEPTED { // the call ended before the leader had made it a waiter
