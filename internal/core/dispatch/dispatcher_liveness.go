@@ -10,7 +10,7 @@ import (
 // gets no result pings its workers. Those that do not answer no longer count as linked, which makes the
 // leaders rank another shard higher. A running batch is never given up for that, so a wrong suspicion costs only work.
 
-// workerPingInterval is the time without a result before a ping, and then the time for its answer.
+// workerPingInterval is the time without a result before a ping, and then the least time for its answer.
 const workerPingInterval = 200 * time.Millisecond
 
 // pingWorkers returns the time of the next call.
@@ -27,10 +27,13 @@ func (d *Dispatcher) pingWorkers(now time.Duration, stage *hostedStage) (wakeAt 
 	}
 	pool.pingAt = now + workerPingInterval
 	for _, worker := range pool.links {
+		worker.backoff.applyDecay(now)
 		switch {
 		case worker.isSilent, worker.pingedAt != 0 && now-worker.pingedAt < workerPingInterval: // for another of its stages
 		case worker.isPinged:
-			d.markSilent(now, worker)
+			if now-worker.pingedAt >= worker.getPingTimeout() {
+				d.markSilent(now, worker)
+			}
 		default:
 			worker.isPinged, worker.pingedAt = true, now
 			d.sendToWorker(worker, &wire.ToWorker{IsPing: true})
@@ -38,6 +41,8 @@ func (d *Dispatcher) pingWorkers(now time.Duration, stage *hostedStage) (wakeAt 
 	}
 	return pool.pingAt
 }
+
+func (w *workerLink) getPingTimeout() time.Duration { return workerPingInterval << w.backoff.exponent }
 
 func (d *Dispatcher) markSilent(now time.Duration, worker *workerLink) {
 	worker.isSilent, worker.wasJoined = true, worker.hasJoinedSlot()
@@ -54,7 +59,7 @@ func (d *Dispatcher) markSilent(now time.Duration, worker *workerLink) {
 
 func (d *Dispatcher) handleProgress(now time.Duration, worker *workerLink, message *wire.FromWorker) {
 	if message.IsPingAnswer {
-		worker.clearPing()
+		worker.clearPing(now)
 		for session := range worker.listSessions {
 			session.scheduled.MarkResponsive()
 		}
@@ -75,8 +80,9 @@ func (d *Dispatcher) handleProgress(now time.Duration, worker *workerLink, messa
 	}
 }
 
-func (w *workerLink) clearPing() {
+func (w *workerLink) clearPing(now time.Duration) {
 	if w.isSilent {
+		w.backoff.recordFalseAlarm(now)
 		for _, pool := range w.pools {
 			pool.silentCount -= w.countSlotsOf(pool)
 		}
@@ -107,8 +113,12 @@ func (d *Dispatcher) evacuateStage(now time.Duration, stage *hostedStage) {
 	if d.isAtMostOnce(stage) || len(stage.pool.slots) > 0 && stage.pool.silentCount == 0 {
 		return
 	}
+	pingTimeout := workerPingInterval
+	for _, worker := range stage.pool.links {
+		pingTimeout = max(pingTimeout, worker.getPingTimeout())
+	}
 	for visit := range stage.items.All() {
-		if !visit.isCopied && (visit.scheduled.FailedAttempts == 0 || now-stage.cutOffAt >= 2*workerPingInterval) {
+		if !visit.isCopied && (visit.scheduled.FailedAttempts == 0 || now-stage.cutOffAt >= workerPingInterval+pingTimeout) {
 			visit.isCopied = true
 			d.router.add(now, stage.pool.stageID, copyVisit(visit))
 		}

@@ -58,9 +58,10 @@ type workerLink struct {
 	slots                     []*workerSlot
 	// machine is what the slots have in common, for the scheduler.
 	machine scheduler.Machine
-	// isPinged means that a ping has no answer, and isSilent that it has had none for workerPingInterval.
+	// isPinged means that a ping has no answer, and isSilent that it has had none for getPingTimeout.
 	isPinged, isSilent bool
 	pingedAt           time.Duration
+	backoff            silenceBackoff
 	// wasJoined means that a slot served this shard when the worker last fell silent.
 	wasJoined bool
 	// partitions is nil until the worker has announced any.
