@@ -83,11 +83,11 @@ func (h *harness) blockExecution(g *gate, payload string, blockedNumber int64) b
 	return false
 }
 
-// findDispatchingFollower waits until a log node that does not lead cell 0 dispatches stage, with at most maxRunningCount running requests.
+// findDispatchingFollower waits until a host that does not lead cell 0 dispatches stage, with at most maxRunningCount running requests.
 func (h *harness) findDispatchingFollower(stage int, maxRunningCount uint32) (found *localcluster.Node, status *pb.CellStatus) {
 	h.waitUntil("a follower dispatches the stage", func() bool {
 		status, _ = h.cluster.Admin.GetStatus(h.newTimeoutContext(), &pb.GetStatusRequest{}) // nil after an error
-		for _, node := range h.cluster.ListNodes(localcluster.RoleLog) {
+		for _, node := range h.cluster.ListNodes(localcluster.RoleLog, localcluster.RoleDispatcher) {
 			if status != nil && node.Name == status.Stages[stage].Dispatcher && node.Name != status.Leader && status.Stages[stage].Running <= maxRunningCount {
 				found = node
 			}

@@ -63,6 +63,13 @@ type testCluster struct {
 
 // startCluster takes a "NAME, SETTINGS" for each stage.
 func startCluster(tb testing.TB, cellCount int, stages ...string) *testCluster {
+	c := newCluster(tb, cellCount, stages...)
+	c.start()
+	return c
+}
+
+// newCluster is startCluster without the start.
+func newCluster(tb testing.TB, cellCount int, stages ...string) *testCluster {
 	c := &testCluster{tb: tb, stageErrors: map[string]map[string]any{}, items: map[string][]stageItem{}}
 	service := httptest.NewServer(http.HandlerFunc(c.serveStage))
 	tb.Cleanup(service.Close)
@@ -71,7 +78,6 @@ func startCluster(tb testing.TB, cellCount int, stages ...string) *testCluster {
 	c.options, err = localcluster.NewFileOptions(c.parseFile(stages...), cellCount)
 	require.NoError(tb, err)
 	c.options.DataDirectory = tb.TempDir()
-	c.start()
 	return c
 }
 
