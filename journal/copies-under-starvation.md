@@ -16,4 +16,4 @@ mostly with copies in outboxes, and their inventories, which list every copy, to
 | the leader answers an inventory with the items that are obsolete | Not built. Copies of finished requests still run to their next checkpoint |
 
 **Evidence.** Before, one of three such runs collapsed. With both changes none of 14 did, and the slowest ended 21 s after its last arrival. The machine's other load was not controlled, and
-was lower then (about 200), so this is no proof. The changes were not run singly. `TestWorkerThatAnswersLateGetsLongerToAnswer` and `TestBlockedOutboxKeepsFewCopiesOfARequest` check each rule.
+was lower then (about 200), so this is no proof. With 8 cells and 18 dispatchers, an earlier build collapsed in its only run, and the present one in none of four, at a load of 150 to 210. The changes were not run singly. `TestWorkerThatAnswersLateGetsLongerToAnswer` and `TestBlockedOutboxKeepsFewCopiesOfARequest` check each rule.

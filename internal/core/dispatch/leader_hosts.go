@@ -24,10 +24,6 @@ const (
 	// A host is silent after minSilentProbes without an answer. Probes are counted, not time, so
 	// that a leader that has stalled does not take the hosts for silent.
 	minSilentProbes = 6
-	// What a silent host holds is sent again, which adds to the load that may have delayed it. So its count
-	// doubles whenever it answers after all, and halves after silenceBackoffTime without that.
-	maxSilenceBackoff  = 4
-	silenceBackoffTime = 10 * time.Second
 	// joinTime is how long the hosts take to greet a new leader.
 	joinTime = 100 * time.Millisecond
 	// After a long pause a leader's links have timed out, and it has probably been replaced. The hosts get redialTime.
@@ -64,9 +60,7 @@ type host struct {
 	probedAt, planSentAt, costsRequestedAt time.Duration
 	unansweredProbes                       int
 	isSilent                               bool
-	// silenceBackoff is the exponent of minSilentProbes, and last changed at silenceBackoffAt.
-	silenceBackoff   int
-	silenceBackoffAt time.Duration
+	backoff                                silenceBackoff
 
 	// chainVersion is the last that the host was sent.
 	chainVersion uint64
@@ -158,10 +152,8 @@ func (l *Leader) IsCoordinator() bool {
 
 func (l *Leader) detectSilentHosts(now time.Duration) {
 	for _, h := range l.hosts {
-		if h.silenceBackoff > 0 && now-h.silenceBackoffAt >= silenceBackoffTime {
-			h.silenceBackoff, h.silenceBackoffAt = h.silenceBackoff-1, now
-		}
-		if !h.isSilent && h.unansweredProbes >= minSilentProbes<<h.silenceBackoff {
+		h.backoff.applyDecay(now)
+		if !h.isSilent && h.unansweredProbes >= minSilentProbes<<h.backoff.exponent {
 			h.isSilent = true
 			l.restartInventory(now)
 		}
@@ -215,7 +207,7 @@ func (l *Leader) probeHost(now time.Duration, h *host, plan []byte) {
 // markAlive follows any message: a host with a backlog answers probes late, but keeps reporting.
 func (h *host) markAlive(now time.Duration) {
 	if h.isSilent {
-		h.silenceBackoff, h.silenceBackoffAt = min(h.silenceBackoff+1, maxSilenceBackoff), now
+		h.backoff.recordFalseAlarm(now)
 	}
 	h.unansweredProbes, h.isSilent = 0, false
 }

@@ -2,6 +2,8 @@ package dispatch
 
 import "time"
 
+const maxSilenceBackoff, silenceBackoffTime = 4, 10 * time.Second
+
 // What a silent peer holds is sent again, which adds to the load that may have delayed it. So its timeout doubles
 // whenever it answers after all, up to maxSilenceBackoff times, and halves after silenceBackoffTime without that.
 type silenceBackoff struct {
