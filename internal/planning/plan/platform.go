@@ -94,11 +94,11 @@ func sizePartition(ctx context.Context, w *workload.Workload, layout workload.La
 		if _, p.usage, err = sim.Measure(ctx, config); err != nil {
 			return nil, err
 		}
-		simulated := p.limitToSimulation(options)
-		for p.addNodes(len(w.Stages)) && p.limitToSimulation(options) == simulated {
-		}
-		if p.limitToSimulation(options) == simulated {
-			return p, nil
+		// Nodes beyond the limits of the simulation need no new probe.
+		for simulated := p.limitToSimulation(options); p.limitToSimulation(options) == simulated; {
+			if !p.addNodes(len(w.Stages)) {
+				return p, nil
+			}
 		}
 	}
 }
@@ -119,7 +119,7 @@ func (p *probe) addNodes(stageCount int) bool {
 		p.dispatchers = hostCount + spareHostCount
 	// Stages do not spread evenly. With one host for each beside the others, further ones would not help.
 	case hosts.highest > 1 && p.dispatchers < min(hostCount+stageCount, maxSimulatedDispatchers):
-		p.dispatchers = min(countNodes(hosts.highest*float64(p.dispatchers))+1, hostCount+stageCount)
+		p.dispatchers = min(p.dispatchers+max(p.dispatchers/4, 1), hostCount+stageCount)
 	}
 	return p.topology != previous
 }
