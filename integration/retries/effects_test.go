@@ -82,10 +82,13 @@ func TestHeldStageQueuesRequestsThroughAFailover(t *testing.T) {
 	require.Contains(t, c.runCommand(c.AdminToken, 1, "stage", "hold", "other"), "not in the chain")
 	c.runCommand(c.AdminToken, 0, "stage", "hold", "classify")
 	c.breakStage("classify")
+	// The tight request comes first, since it would be refused behind a queue that has not moved for its deadline.
+	require.NotNil(t, c.submit(client.Request{Stream: "strict", Key: "expired", Payload: []byte("expired"), NoWait: true}).RequestID)
 	for _, key := range append(keys, "cancelled") {
 		require.Equal(t, client.StatusAccepted, c.submit(client.Request{Stream: "mail", Key: key, Payload: []byte(key), NoWait: true}).Status)
 	}
-	expired := c.submit(client.Request{Stream: "strict", Key: "expired", Payload: []byte("expired")})
+	expired := c.readGeneration("strict", "expired", 1)
+	require.Equal(t, client.StatusFailed, expired.Status)
 	require.Equal(t, pb.CodeDeadlineExceeded, expired.Error.Code)
 	cancelled, _ := c.client.Cancel(c.newContext(), client.Request{Stream: "mail", Key: "cancelled"})
 	require.Equal(t, pb.CodeCancelled, cancelled.Error.Code)
