@@ -6,12 +6,14 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
+	pb "example.com/vireo/api/vireov1"
 	"example.com/vireo/internal/bench/clustertest"
 	"example.com/vireo/internal/ops/localcluster"
 	"example.com/vireo/internal/sys/testwait"
@@ -77,4 +79,12 @@ func TestKilledClusterWithFusedGroupsFinishesItsRequests(t *testing.T) {
 	}
 	c.waitForContinuation("team", "decode", "scan")
 	c.runCommand("config", "apply", c.writeFile(fusedFile))
+	// The chain lost its groups, so the start used a temporary gateway.
+	testwait.Until(t, "the cluster expects only the nodes that run", func() bool {
+		status, err := c.Admin.GetStatus(c.newContext(), &pb.GetStatusRequest{})
+		isExpected := func(node *pb.NodeStatus) bool {
+			return node.Name == "gateway-startup" && node.State != pb.NodeStatus_STATE_DRAINED
+		}
+		return err == nil && !slices.ContainsFunc(status.Nodes, isExpected)
+	})
 }

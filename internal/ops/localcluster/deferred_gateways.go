@@ -2,7 +2,6 @@ package localcluster
 
 import (
 	"context"
-	"errors"
 
 	"google.golang.org/protobuf/proto"
 
@@ -31,8 +30,8 @@ func (cluster *Cluster) startDeferredGateways(ctx context.Context) error {
 		return nil
 	}
 	cluster.adminClient.Close()
-	temporary := cluster.ListNodes(RoleGateway)[0]
-	if err := errors.Join(temporary.Kill(), cluster.RemoveNode(ctx, temporary)); err != nil {
+	// It drains, since the cells would report a killed one as missing.
+	if err := cluster.RemoveNode(ctx, cluster.ListNodes(RoleGateway)[0]); err != nil {
 		return err
 	}
 	for _, node := range cluster.deferredGateways {
