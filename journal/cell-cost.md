@@ -42,6 +42,21 @@ The second column counts per offered request, of which 40% were refused.
 | Direct reports need 20 round trips of slack divided by the cell count | They were 6,700 messages a second on a saturated machine, and 400 afterwards. On separate VMs they saved 1.6 ms, so **those layouts may lose that** |
 | A leader that only gets direct reports is not told of each slot that changes its stage | 3,400 messages a second on a saturated machine |
 
+## Together
+
+The same machine, 15 s after 10 s, alternating with 7ec9741c. Each run has the platform's µs per accepted request, the share accepted, the worst stream, and the steal.
+
+| seed | eight cells, before | eight cells, after | one cell, after | ratio |
+| --- | --- | --- | --- | --- |
+| 73110 | 354, 84.7%, 66.5%, 15 s | 283, 83.8%, 66.7%, 104 s | 113, 100%, 99.07%, 1 s | 2.5 |
+| 73111 | 428, 64.5%, 48.1%, 99 s | 232, 100%, 99.92%, 1 s | 106, 100%, 99.63%, 0 s | 2.2 |
+| 73112 | 370, 77.9%, 57.1%, 43 s | 257, 98.0%, 76.6%, 54 s | 119, 100%, 99.19%, 18 s | 2.2 |
+
+Eight cells held the workload only in the one run without steal. Four cells with 12 dispatchers, seed 73112, had 220, 100%, 99.57% and 18 s before, and 202, 97.3%, 79.7% and 123 s after,
+so **no run shows that four cells still hold it.** No history had a violation.
+
+An idle cluster of 10 cells, 30 dispatchers and 1,000 replicas has 1,326 connections, which is 4.4 times those of one with 2, 6 and 200.
+
 ## The waits of one request
 
 The longest intervals for a deadline of 150 ms, with 50 ms left at the checkpoint and 20 ms at the outcome. The mean wait is about half.
