@@ -7,14 +7,15 @@ Its handlers recorded every call, and its clients every answer. [integration/mac
 
 | promise | check | result |
 | --- | --- | --- |
-| One outcome; no `at_most_once` call twice; one input and key at an `idempotent` stage; effects and result from one execution | Workers for all stages, two and one. Kills, pauses, partitions and drains of workers, dispatchers and log nodes, with skips, cancels and `fail_late`. Three runs of 60 s had 40,000 accepted requests | held |
+| One outcome; no `at_most_once` call twice; one input and key at an `idempotent` stage; effects and result from one execution | Workers for all stages, two and one. Kills, pauses, partitions and drains of workers, dispatchers and log nodes, with skips, cancels and `fail_late`. Six runs of 60 s had 63,000 accepted requests | held |
 | Each stage keeps its `max_batch`, `batch_by` and `timeout` | every call of those runs | held |
 | A poison document fails alone, at its own stage | crashes, hangs and exceptions at the third stage, in Go, Python and HTTP, after stages with `max_attempts: 1` | held |
 | A hold, a canary and an expiry stop a batch before a later stage | each by itself | held |
-| A request keeps its route | stages removed, added again and reordered under load | held |
+| A request keeps its route | stages inserted, removed, added again and reordered under load | held |
 | Parts, retries of failures, uploads and large outputs | with continuing batches; parts under worker kills | held |
 | A slot serves other stages during a delay or beside a backlog | one slot and four | held. With one slot, a request with two checkpoints took 0.3 s beside the backlog |
 | Removing `ignores_payload` loses nothing | eight changes under load, with kills and pauses | held; the slowest request took 1 s |
+| Waiting items keep no finished payloads in memory | 288 requests at a held stage, among 860 MB that finished | held; the dispatchers stayed below 80 MB |
 | Fused groups of 6f4d295 open | after a kill, after a stop, and from a backup, with unfinished requests | held |
 
 ## Faults found

@@ -38,7 +38,7 @@ func (c *testCluster) requireStages(answer client.Answer, expected ...string) {
 
 func TestHoldStopsBatchesBeforeLaterStage(t *testing.T) {
 	c := startCluster(t, formatFile(oneStream, 2, "a", "b", "c"))
-	c.waitForContinuation("team", "a", "c")
+	c.waitForContinuation("team", "b")
 	c.runCommand("stage", "hold", "b")
 	c.accept("team", "held", "")
 	testwait.Until(t, "the request is held", func() bool {
@@ -49,7 +49,7 @@ func TestHoldStopsBatchesBeforeLaterStage(t *testing.T) {
 	require.Empty(t, c.service.listCalls("b", "held"))
 	c.runCommand("stage", "release", "b")
 	c.requireStages(c.waitForOutcome("team", "held"), "a", "b", "c")
-	c.waitForContinuation("team", "a", "c")
+	c.waitForContinuation("team", "b")
 }
 
 func TestOnlySlotServesOtherStagesDuringADelay(t *testing.T) {
@@ -71,7 +71,7 @@ func TestRequestsKeepTheirRoutesThroughChainChanges(t *testing.T) {
 	for _, order := range orders {
 		stages := strings.Fields(order)
 		c.runCommand("config", "apply", c.writeFile(formatFile(oneStream, 2, stages...)), "--wait", "1m")
-		c.waitForContinuation("team", stages[0], stages[len(stages)-1])
+		c.waitForContinuation("team", stages[1:]...)
 		if order == "a c d" { // the worker still hosts the removed stage
 			c.injectFault("kill", c.ListNodes(localcluster.RoleWorker)[0], 0)
 		}
@@ -97,7 +97,7 @@ func (c *testCluster) requireEffectsOfResult(answer client.Answer, effects map[c
 func TestCanaryOfALaterStageRunsNoUnselectedRequest(t *testing.T) {
 	const streams = oneStream + ", {name: beta, deadline: 1m}"
 	c := startCluster(t, formatFile(streams, 2, "a", "b", "c"))
-	c.waitForContinuation("team", "a", "c")
+	c.waitForContinuation("team", "b")
 	c.runCommand("config", "apply", c.writeFile(formatFile(streams, 2, "a", "b, canary: {version: v2, streams: [beta]}", "c")))
 	_, err := c.StartWorker(c.ListNodes(localcluster.RoleWorker)[0].DescribeWorker(), "v2")
 	require.NoError(t, err)

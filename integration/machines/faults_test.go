@@ -202,7 +202,7 @@ func addMixedWorkers(_ *testCluster, options *localcluster.Options) {
 
 func TestMixedWorkersKeepEffectsUnderFaults(t *testing.T) {
 	c := startCluster(t, faultFile, addMixedWorkers)
-	c.waitForContinuation("full", "store", "note")
+	c.waitForContinuation("full", "scan", "extract", "note")
 	var records sync.Map
 	stop := c.startClients(24, func(key string) { records.Store(key, c.sendRandomRequest(key)) })
 	defer stop()
@@ -218,6 +218,6 @@ func TestMixedWorkersKeepEffectsUnderFaults(t *testing.T) {
 	}
 	stop()
 	c.checkRecords(&records)
-	c.waitForContinuation("full", "store", "note")
+	c.waitForContinuation("full", "scan", "extract", "note")
 	require.Empty(t, c.ListUnexpectedExits())
 }

@@ -8,6 +8,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -122,8 +123,8 @@ func (c *testCluster) startClients(clientCount int, send func(key string)) (stop
 	}
 }
 
-// hasContinued blocks a request at stage later, and reports whether its progress names stage first, at which its batch then began.
-func (c *testCluster) hasContinued(stream, first, later string) bool {
+// hasContinued blocks a request at stage later, and reports whether its progress names another stage, at which its batch then began.
+func (c *testCluster) hasContinued(stream, later string) bool {
 	key := rand.Text()
 	c.accept(stream, key, later+":block-once")
 	c.waitForCall(later, key)
@@ -133,11 +134,14 @@ func (c *testCluster) hasContinued(stream, first, later string) bool {
 	case <-time.After(time.Second): // the worker has cancelled its call
 	}
 	c.waitForOutcome(stream, key)
-	return answer.Progress.GetState() == pb.ProgressState_PROGRESS_STATE_RUNNING && answer.Progress.GetStage() == first
+	return answer.Progress.GetState() == pb.ProgressState_PROGRESS_STATE_RUNNING && answer.Progress.GetStage() != later
 }
 
-func (c *testCluster) waitForContinuation(stream, first, later string) {
-	testwait.Until(c.t, fmt.Sprintf("a batch continues from %q to %q", first, later), func() bool { return c.hasContinued(stream, first, later) })
+// waitForContinuation returns once a batch has continued into any of stages. Which spans pay depends on the measured costs.
+func (c *testCluster) waitForContinuation(stream string, stages ...string) {
+	testwait.Until(c.t, fmt.Sprintf("a batch continues into one of %q", stages), func() bool {
+		return slices.ContainsFunc(stages, func(later string) bool { return c.hasContinued(stream, later) })
+	})
 }
 
 func (c *testCluster) waitForCall(stage, key string) {

@@ -77,7 +77,7 @@ func TestKilledClusterWithFusedGroupsFinishesItsRequests(t *testing.T) {
 			require.Equal(t, []any{calls[0].IdempotencyKey, calls[0].Input}, []any{one.IdempotencyKey, one.Input})
 		}
 	}
-	c.waitForContinuation("team", "decode", "scan")
+	c.waitForContinuation("team", "scan", "note")
 	c.runCommand("config", "apply", c.writeFile(fusedFile))
 	// The chain lost its groups, so the start used a temporary gateway.
 	testwait.Until(t, "the cluster expects only the nodes that run", func() bool {
