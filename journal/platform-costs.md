@@ -57,3 +57,8 @@ The old default of 60 MB/s per machine was a property of tunnelled VMs, and alon
 
 One run of a fifth of `large` takes 21 s of CPU on machines and 36 s with single stages, and a search has about a dozen in sequence. So the bisection now simulates the next three steps of both branches on idle cores.
 It splits those fleets before it knows the results, whatever the number of cores, which keeps a plan repeatable. Simulating a smaller partition was rejected: it pools less, and would add replicas.
+
+**Five minutes for `large` on 32 cores are not shown.** Its plan took 24 minutes, and 39 of CPU time, at a load average of 130 to 230 on 16 cores. The search of machines had about five runs in sequence, which would be two minutes
+on idle cores. That of single stages tried 14 or more fleets in about nine rounds, or five to six minutes, mostly to improve the split. The baselines were not run. The next step would be to try several splits at once.
+
+The busiest log node of the reference uses about one core in the model, which is the step from machines of two cores to four. So the advice can differ by 12 cores a partition between plans that are nearly equal.
