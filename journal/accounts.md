@@ -25,7 +25,9 @@ Lateness, transit times and probes stay per cell, or one slow leader would get a
 | worst error of five limits over 10 s | 4% | 3% | 2% |
 | worst error of five reservations | 9% | 1% | 9% |
 
-Idle, that cluster exchanges 8,500 messages and 0.2 MB a second, instead of 25,600 and about 42 MB. With traffic it is 12,800 messages.
+Real processes at that size admitted 26 of a burst of 1,912 in 1.6 s, where the limit allows 26. With uneven traffic they admitted 91 in 8 s, of 90, and at 7 a second they refused none.
+
+Idle, the test's cluster exchanges 8,500 messages and 0.2 MB a second, instead of 25,600 and about 42 MB. With traffic it is 12,800 messages.
 The rest is the heartbeat that lets a credit expire in 300 ms. `BenchmarkGate` took 0.86 to 0.94 µs a request with one cell and 0.87 to 0.99 with four,
 and takes 0.84 to 0.91 and 0.82 to 0.90. The first version was 10% slower, until its divisions were precomputed.
 
@@ -63,6 +65,27 @@ The first requests of such an overload are overdue long before their outcomes na
 Two further causes made a cluster that held half of `reference` on 8 cores refuse over half of it, in two runs of four.
 The quota was a share of the throughput before the shortage, which at a start is tiny. And the limit for a standing delay grew by only 2% per 100 ms from the throughput of an outage.
 
+## Refusals that outlasted their cause
+
+After a few seconds of stolen CPU, a cluster refused a quarter to a half of its requests for the rest of a run, with nothing late. `TestRefusalsEndSoonAfterADisturbance` reproduces it: 87.5% were on time 8 s later.
+The guess that small batches had made the cost model pessimistic was wrong. Counting refusals by cause, beside each loop's state, showed four others:
+
+- Quotas and corrections fell in units of twice their deadline. A correction of 3 on a 2 s stream lost 0.01 a second, and its own refusals kept it from the faster release.
+- A quota fell fast only without any miss, which a large stream on real hosts never has.
+- Quotas refused probes, which are surplus. So tight streams stayed `deadline_infeasible` for 6 s more.
+- On noisy hosts the platform's misses barely depend on the load, so a fixed target is never reached.
+
+Real processes, half of `reference` on 340 replicas and 8 cores, with 16 busy loops for the first 6 s. Other work stalled those cores at times, differently in each run.
+
+| the platform's target | accepted and on time, from 8 s after the loops | simulated platform that is 20% too small: late in the worst stream |
+| --- | --- | --- |
+| 0.3%, before these changes | 48% | 0.6% |
+| 0.6%, with the first two | 54% | 1.7% |
+| and with probes, plus 15% × shed² | 97%, 74% | 4.6% |
+| **plus 7% × shed²** | 100%, 100% | 2.6% |
+
+That is a trade: a real shortage now leaves more requests late.
+
 ## Removing mechanisms
 
 Counts are of 53 tuning workloads, and any change of timing moves them by 2. Rows marked * ran on the 35 fastest, with the first row's results for the others.
@@ -79,5 +102,10 @@ Counts are of 53 tuning workloads, and any change of timing moves them by 2. Row
 **The test by due time replaced nothing.** The leader derived due times from its history of admitted work, taking each class's queue to be its latest work; dispatchers reported nothing new.
 It counted aged work of looser classes, and dropped the prediction of overtaking within a tier. But earlier tiers are never tested against later ones, so their arrivals must still be predicted.
 The guess in [quotas.md](quotas.md) was wrong: `free` is lost to the margin and the reserve, and not to overtaking.
+
+On 43 new seeds (40001 to 40056, less ten slow and three infeasible ones), the shorter memory and the removed factor changed the five counts from 26, 41, 37, 29 and 38 to 29, 40, 37, 29 and 39.
+The mean loss of `free` fell from 4.5% to 2.8%, and the mean late share rose from 0.26% to 0.38%.
+
+`isolated` of `varied-30053` fell from 0.02 to 0.72. During the flood the scheduler blocks a stream for hanging documents, and the victim's reserved requests are refused for 20 s. I did not look further.
 
 Without efficiency, the discount for shared costs or the variance term, unit tests of promises fail, so they stay.
