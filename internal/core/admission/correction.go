@@ -8,6 +8,8 @@ type correction struct {
 	level float64
 	// outcomeCount and lateWeight cover the time since the last update. recentOutcomes decays with the stream's time unit.
 	outcomeCount, lateWeight, recentOutcomes float64
+	// recentWeight sums the weights of recentOutcomes.
+	recentWeight float64
 	// slowCount of outcomeCount were late or waited long, and none was admitted at a level above testedLevel.
 	slowCount, testedLevel float64
 	// unitsSinceSlow is the time since over targetLateShare of an update's outcomes were slow.
@@ -27,6 +29,7 @@ func (c *correction) takeSample(fill float64) correctionSample {
 // that the present level is too low, and would otherwise raise it for the length of a deadline.
 func (c *correction) recordOutcome(sample correctionSample, isLate, hasWaitedLong bool) {
 	c.outcomeCount++
+	c.recentWeight += float64(sample.weight)
 	c.testedLevel = max(c.testedLevel, float64(sample.level))
 	if isLate || hasWaitedLong {
 		c.slowCount += float64(sample.weight)
@@ -39,15 +42,15 @@ func (c *correction) recordOutcome(sample correctionSample, isLate, hasWaitedLon
 // update folds in the outcomes of the last elapsedUnits.
 func (c *correction) update(elapsedUnits float64) {
 	c.recentOutcomes = c.recentOutcomes/(1+elapsedUnits) + c.outcomeCount
+	c.recentWeight /= 1 + elapsedUnits
+	// The level is released while no outcomes test it.
+	c.level /= 1 + correctionRelease*elapsedUnits/(1+c.recentWeight)
 	c.unitsSinceSlow += elapsedUnits
-	switch {
-	case c.slowCount > targetLateShare*c.outcomeCount:
+	if c.slowCount > targetLateShare*c.outcomeCount {
 		c.unitsSinceSlow = 0
-	case c.unitsSinceSlow < quietUnits:
-	case c.outcomeCount > 0: // those requests would have been on time behind a somewhat longer backlog too
-		c.level = min(c.level, c.testedLevel-discountLevel)
-	default:
-		c.level /= 1 + correctionRelease*elapsedUnits
+	}
+	if c.unitsSinceSlow >= quietUnits && c.outcomeCount > 0 { // those requests would have been on time behind a somewhat longer backlog too
+		c.level = min(c.level, max(c.testedLevel-discountLevel, maxLastingCorrection))
 	}
 	gain := correctionGain / (c.recentOutcomes + priorOutcomes)
 	// The logarithm applies the discount of recordOutcome within this step too.

@@ -64,10 +64,11 @@ const (
 	correctionGain = 20.0
 	// A late request counts 1/e as much for each discountLevel that the level has risen since its admission.
 	discountLevel = 1.0 / 3
-	// correctionRelease is the share of the level that is lost per time unit without outcomes.
+	// correctionRelease is the share of the level that is lost per time unit without a backlog.
 	correctionRelease = 0.1
 	// After quietUnits without slow outcomes, the level falls to discountLevel below that at which the latest ones were admitted.
-	quietUnits = 0.5
+	// It stops at maxLastingCorrection, which an ordinary overload needs.
+	quietUnits, maxLastingCorrection = 0.5, 1.0
 	// priorOutcomes keeps a few late requests from moving the level far.
 	priorOutcomes = 50.0
 )
