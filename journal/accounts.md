@@ -106,6 +106,17 @@ The guess in [quotas.md](quotas.md) was wrong: `free` is lost to the margin and 
 On 43 new seeds (40001 to 40056, less ten slow and three infeasible ones), the shorter memory and the removed factor changed the five counts from 26, 41, 37, 29 and 38 to 29, 40, 37, 29 and 39.
 The mean loss of `free` fell from 4.5% to 2.8%, and the mean late share rose from 0.26% to 0.38%.
 
-`isolated` of `varied-30053` fell from 0.02 to 0.72. During the flood the scheduler blocks a stream for hanging documents, and the victim's reserved requests are refused for 20 s. I did not look further.
+**`on-time` has declined.** These are the counts before the last step below. Other work changed the scheduler and the simulator meanwhile.
+
+| | free | on-time | isolated | proportional | ample |
+| --- | --- | --- | --- | --- | --- |
+| 74 earlier held-out seeds: recorded; after | 55; 51 | 68; 60 | 69; 65 | 45; 52 | 66; 65 |
+| 43 new seeds: with shared accounts; after | 26; 29 | 41; 34 | 37; 38 | 29; 33 | 38; 40 |
+
+I debugged seven of those seeds: 30009, 30070, 30096, 30104, 30108, 40010 and 40028. The fast release of corrections made an ordinary overload cycle, so it now stops at 1.
+That took 40010 and 40028 from 2.5% and 4.4% late to 0.4% and 0.9%, and 30096 from 4.2% to 2.1%. The rest is partly the margin's short memory: 10 slacks halve the late share of 30009 and 30108.
+But from 4 slacks on, an idle stage refuses a fitting burst after an overload. **Try first:** a long memory with the idle rule alone. Neither explains 30070 or 30104.
+
+`isolated` of `varied-30053` has varied from 0.02 to 0.72. During the flood the scheduler blocks a stream for hanging documents, and the victim's reserved requests are refused for 20 s. I did not look further.
 
 Without efficiency, the discount for shared costs or the variance term, unit tests of promises fail, so they stay.
