@@ -114,7 +114,8 @@ The mean loss of `free` fell from 4.5% to 2.8%, and the mean late share rose fro
 | 43 new seeds: with shared accounts; after | 26; 29 | 41; 34 | 37; 38 | 29; 33 | 38; 40 |
 
 I debugged seven of those seeds: 30009, 30070, 30096, 30104, 30108, 40010 and 40028. The fast release of corrections made an ordinary overload cycle, so it now stops at 1.
-That took 40010 and 40028 from 2.5% and 4.4% late to 0.4% and 0.9%, and 30096 from 4.2% to 2.1%. The rest is partly the margin's short memory: 10 slacks halve the late share of 30009 and 30108.
+That took 40010 and 40028 from 2.5% and 4.4% late to 0.4% and 0.9%, and 30096 from 4.2% to 2.1%. Of the 39 held-out seeds that were over 0.5% late, 13 now exceed 1%, instead of 23. `held_out.csv` and its counts in the docs are from before this step.
+The rest is partly the margin's short memory: 10 slacks halve the late share of 30009 and 30108.
 But from 4 slacks on, an idle stage refuses a fitting burst after an overload. **Try first:** a long memory with the idle rule alone. Neither explains 30070 or 30104.
 
 `isolated` of `varied-30053` has varied from 0.02 to 0.72. During the flood the scheduler blocks a stream for hanging documents, and the victim's reserved requests are refused for 20 s. I did not look further.
