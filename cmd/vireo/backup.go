@@ -106,6 +106,7 @@ Those with a remaining stage that has an effect therefore fail with effect_unkno
 		if len(options.Cells) == 0 {
 			var ports localcluster.PortSet
 			defer ports.ReleaseAll()
+			options.Spares = nil // "vireo up" adds local ones
 			options.Cells, err = ports.ReserveCells(len(source.Cells))
 			if err != nil {
 				return err

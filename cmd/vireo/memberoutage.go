@@ -72,7 +72,7 @@ func runForEachCell(command *cobra.Command, connection *clientFlags, run func(co
 		}
 		dialer := transport.Dialer{Credentials: node.Credentials, Proxy: os.Getenv("VIREO_DIAL_PROXY"), LoadHistoryID: node.NewHistoryLoader()}
 		return runAll(func(ctx context.Context, request *pb.GetMemberStatesRequest) (*pb.MemberStates, error) {
-			return control.AskMembers(ctx, dialer, node.Cells[request.Cell].Members, request), nil
+			return control.AskMembers(ctx, dialer, node.Cells[request.Cell].Members, request, node.Spares...), nil
 		}, len(node.Cells))
 	}
 	return command

@@ -234,6 +234,8 @@ func TestUpStartsARestoredClusterWhichFinishesRequestsWithoutEffects(t *testing.
 
 	// The request keeps the route that it was accepted with.
 	clusterFile := writeClusterFile(t, nil, "outcome_feed: true")
+	// "vireo up" chooses the address of a spare, as it does those of the members.
+	clusterFile = editClusterFile(t, clusterFile, "stages:", "spares: [{name: listed-spare, address: '127.0.0.1:1'}]\nstages:")
 	for _, stage := range stageNames {
 		clusterFile = editClusterFile(t, clusterFile, "name: "+stage, fmt.Sprintf("name: %s, handler_url: %q", stage, stages.URL+"/"+stage))
 	}
@@ -242,6 +244,9 @@ func TestUpStartsARestoredClusterWhichFinishesRequestsWithoutEffects(t *testing.
 		dataDirectory = t.TempDir()
 		output := runCommand(t, binary, "restore", "--backup", backupDirectory, "--config", clusterFile, "--output-dir", dataDirectory)
 		require.Contains(t, output, "outcome_feed")
+		topology, err := os.ReadFile(filepath.Join(provision.Layout(dataDirectory).GetRoleDirectory(pki.RoleLog), config.TopologyFileName))
+		require.NoError(t, err)
+		require.NotContains(t, string(topology), "listed-spare")
 		return pinRestoredAddresses(t, provision.Layout(dataDirectory))
 	})
 	c.startProcess("up", "up", "--config", clusterFile, "--data-dir", dataDirectory)

@@ -37,19 +37,23 @@ func NewLogNodeConn(dialer transport.Dialer, address string) (*grpc.ClientConn, 
 }
 
 // AskMembers sends request to each of members, and merges their answers and errors. Unless one of them leads,
-// it adds the answers of the further members that they name, since a topology omits a member that is being replaced.
-func AskMembers(ctx context.Context, dialer transport.Dialer, members []config.Member, request *pb.GetMemberStatesRequest) *pb.MemberStates {
+// it adds the answers of the further members that they name, since a topology omits a member that is being replaced,
+// and those of the spares that have joined the cell.
+func AskMembers(ctx context.Context, dialer transport.Dialer, members []config.Member, request *pb.GetMemberStatesRequest, spares ...config.Member) *pb.MemberStates {
 	states := askListedMembers(ctx, dialer, members, request)
 	if !slices.ContainsFunc(states, func(state *pb.MemberState) bool { return state.State == "leader" }) {
-		further := askListedMembers(ctx, dialer, listOmittedMembers(states), request)
+		further := askListedMembers(ctx, dialer, listOmittedMembers(states, spares), request)
 		states = append(states, slices.DeleteFunc(further, func(state *pb.MemberState) bool { return state.Error != "" })...)
 	}
 	return &pb.MemberStates{Members: states}
 }
 
-// listOmittedMembers returns the members that states name, and that share neither name nor address with one of states.
-func listOmittedMembers(states []*pb.MemberState) (omitted []config.Member) {
+// listOmittedMembers returns the spares and the members that states name, unless they share a name or an address with one of states.
+func listOmittedMembers(states []*pb.MemberState, spares []config.Member) (omitted []config.Member) {
 	addresses := map[string]string{}
+	for _, spare := range spares {
+		addresses[spare.Name] = spare.Address
+	}
 	for _, state := range states {
 		maps.Copy(addresses, state.MemberAddresses)
 	}

@@ -59,7 +59,7 @@ func BuildForcedState(state *logpb.State) (*logpb.State, error) {
 		return member.Name == self.Replaces || member.Replaces != "" && member.Name != self.Name
 	})
 	for i, member := range membership.Members {
-		membership.Members[i] = &logpb.Member{Name: member.Name, Address: member.Address}
+		membership.Members[i] = &logpb.Member{Name: member.Name, Address: member.Address, IsSpare: member.IsSpare}
 	}
 	findMemberByName(membership, self.Name).VoterId = getPlaceholderID(0)
 	return &logpb.State{
