@@ -34,4 +34,13 @@ spread only between equally loaded hosts, and a stage whose active shards share 
 - **Zone faults in workloads, and `plan --zones`.** `localcluster.Options.GetZone` gives real nodes their zones. The simulator's hosts have none.
 - `--safe-to-stop zone:NAME` ignores the workers' capacity. Active shards are never exchanged between two stages to improve the spread.
 - A member whose disk is stuck still answers, so no spare replaces it.
-- No test covers a forced recovery or a restore of a cell in which a spare is a member.
+- `vireo recover` compares the histories of other cells only with their members in the topology, so a cell of spares alone is no evidence.
+
+## Audit
+
+An independent test killed, paused and cut off the spare, the leader and the third member during a replacement, under load and with the history checker.
+It also covered wiped and reused spares, two cells, returning members, restarts of the whole cluster and a manual replacement. No history had a violation. Three commands were wrong:
+
+- `member status` and `member resume` did not ask the spares, so a majority of spares could not be resumed after a power loss.
+- A forced recovery cleared `IsSpare`, which `vireo cell add` reads.
+- A restore for `vireo up` kept the addresses of the file's spares.

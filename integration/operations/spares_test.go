@@ -6,7 +6,6 @@ import (
 	"slices"
 	"strings"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -31,15 +30,19 @@ func (o *operator) waitForSpareVoters(expectedCount int) {
 func TestMajorityOfSparesIsResumedAndRecovered(t *testing.T) {
 	t.Parallel()
 	options := clustertest.NewSimulationOptions(t, []byte(testWorkload), 1)
-	options.SpareCount, options.ReplaceAfter = 2, 3*time.Second
+	options.SpareCount = 2
 	o := startOperatorWithOptions(t, options)
 	founders, spares := o.ListNodes(localcluster.RoleLog), o.ListNodes(localcluster.RoleSpare)
-	for index := range spares {
-		require.NoError(t, founders[index].Kill())
+	for index, spare := range spares {
+		// With a short timeout from the start, a spare could replace a member that a busy machine has delayed.
+		require.NoError(t, errors.Join(founders[index].Kill(), spare.Kill()))
+		spare.Command = append(spare.Command, "--replace-after", "1s")
+		require.NoError(t, spare.Start())
 		o.waitForSpareVoters(index + 1)
+		o.submit("after the replacement by " + spare.Name)
 	}
 	require.NoError(t, founders[2].Kill())
-	o.submit("before")
+	o.submit("with a bare majority")
 
 	// After this power loss, none of the members in the topology runs.
 	for _, node := range spares {
