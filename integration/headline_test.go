@@ -51,6 +51,7 @@ func TestNoisyHostsDoNotStarveLooseStreams(t *testing.T) {
 	skipIfShort(t)
 	t.Parallel()
 	flags := []string{"--seed", "903", "--cells", "4", "--dispatchers", "12", "--round-trip", "3.2ms", "--jitter", "0.75", "--commit-delay", "3.5ms"}
+	flags = append(flags, "--slots", "1") // machines that host every stage save the trips that make requests late
 	result, output := simulateShortReference(t, 800, flags...)
 	control, _ := simulateShortReference(t, 800, append(flags, "--admit-all")...)
 	require.Greater(t, result.OnTimeShare(), 0.95, output)
@@ -60,10 +61,12 @@ func TestNoisyHostsDoNotStarveLooseStreams(t *testing.T) {
 		if control.Streams[index].OnTimeShare() < 0.96 && stream.DeadlineMs <= 150 {
 			tightest.Add(stream.Counts)
 			tightestControl.Add(control.Streams[index].Counts)
+			require.Greater(t, stream.OnTimeShare(), 0.85, "%s:\n%s", stream.Name, output)
 		} else {
 			loose.Add(stream.Counts)
 		}
 	}
+	require.Positive(t, tightest.Offered, "requests of the streams that the delays make late:\n%s", output)
 	require.Greater(t, loose.OnTimeShare(), report.RequiredOnTime, output)
 	require.Greater(t, tightest.OnTimeShare(), tightestControl.OnTimeShare()-0.01, output)
 }

@@ -214,10 +214,11 @@ func TestSlowDocumentsLimitTheirStreamOnlyIfTheyAreTheMajority(t *testing.T) {
 		slowOfTen, queuedCount int
 		isLimitExpected        bool
 	}{
-		"none":           {0, 0, false},
-		"minority":       {2, 0, false},
-		"majority":       {7, 0, true},
-		"behind a queue": {7, 1, true},
+		"none":                    {0, 0, false},
+		"minority":                {2, 0, false},
+		"majority":                {7, 0, true},
+		"minority behind a queue": {2, 1, false},
+		"majority behind a queue": {7, 1, true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			const deadline, slowTime = 500 * time.Millisecond, 600 * time.Millisecond

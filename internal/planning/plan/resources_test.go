@@ -91,7 +91,8 @@ func TestPlatformIsSizedForThePeakAndTheDiskForTheMean(t *testing.T) {
 		peaked.Streams[index].RateSeries = &workload.RateSeries{StepSeconds: 100, Factors: []float64{0.5, 0.5, 2.5, 0.5}}
 	}
 	expected, actual := sizeResources(t, steady, workload.Layout{}, NewOptions()), sizeResources(t, peaked, workload.Layout{}, NewOptions())
-	require.InEpsilon(t, 2.5*expected.LeaderBytesPerSecond, actual.LeaderBytesPerSecond, 0.15)
+	require.InEpsilon(t, 2.5*expected.LeaderBytesPerSecond, actual.LeaderBytesPerSecond, 0.05)
+	require.InEpsilon(t, 2.5*expected.DispatcherBytesPerSecond, actual.DispatcherBytesPerSecond, 0.05)
 	require.InEpsilon(t, expected.LogDiskBytes, actual.LogDiskBytes, 0.01)
 }
 

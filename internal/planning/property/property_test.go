@@ -113,12 +113,16 @@ func TestSmallFleetsRefuseSpikesInTime(t *testing.T) {
 	if testing.Short() {
 		t.Skip("takes about 20 s of CPU")
 	}
-	for seed, replicas := range map[uint64]int{5: 14, 9: 31, 15: 15} {
-		t.Run(fmt.Sprint("varied-", seed), func(t *testing.T) {
+	for _, test := range []struct {
+		seed           uint64
+		replicaCount   int
+		minOnTimeShare float64
+	}{{5, 14, 0.85}, {9, 31, 0.85}, {15, 15, 0.85}, {15, 14, 0.78}} {
+		t.Run(fmt.Sprintf("varied-%d-on-%d", test.seed, test.replicaCount), func(t *testing.T) {
 			t.Parallel()
-			result := newSubject(t, workload.GenerateVaried(seed)).getReport(replicas)
+			result := newSubject(t, workload.GenerateVaried(test.seed)).getReport(test.replicaCount)
 			require.LessOrEqual(t, result.Late, result.Accepted/100)
-			require.Greater(t, result.OnTimeShare(), 0.85)
+			require.Greater(t, result.OnTimeShare(), test.minOnTimeShare)
 		})
 	}
 }

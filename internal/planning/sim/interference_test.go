@@ -51,10 +51,11 @@ func TestHeavyTailedDelaysDoNotOverloadTheFleet(t *testing.T) {
 	}
 	config.AdmitAll = true
 	control := runAndCheck(t, config)
-	require.LessOrEqual(t, loose.Refused, loose.Offered/100, "refusals of the streams that can be on time")
-	require.LessOrEqual(t, tightest.Refused, tightest.Offered/100, "refusals that cannot cure the delays")
+	require.LessOrEqual(t, loose.Refused, loose.Offered/1000, "refusals of the streams that can be on time")
+	require.LessOrEqual(t, tightest.Refused, tightest.Offered/500, "refusals that cannot cure the delays")
 	require.LessOrEqual(t, result.Late, control.Late*11/10, "late requests, against a run without admission")
 	require.Greater(t, result.OnTimeShare(), 0.95)
+	require.Greater(t, loose.OnTimeShare(), report.RequiredOnTime)
 	require.Greater(t, tightest.OnTimeShare(), 0.8, "on-time share of the streams that the delays make late")
 }
 
