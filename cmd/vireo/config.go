@@ -45,16 +45,17 @@ func newConfigCommand() *cobra.Command {
 	return command
 }
 
-func loadChain(path string) (*pb.Chain, error) {
+// loadChain reads path once, since it can be a pipe.
+func loadChain(path string) (*config.File, *pb.Chain, error) {
 	file, err := config.Load(path)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	chain := file.Chain()
 	if _, err := baseline.ParsePolicy(chain.Policy); err != nil {
-		return nil, fmt.Errorf("%s: %w", path, err)
+		return nil, nil, fmt.Errorf("%s: %w", path, err)
 	}
-	return chain, nil
+	return file, chain, nil
 }
 
 func newConfigCheckCommand() *cobra.Command {
@@ -64,11 +65,7 @@ func newConfigCheckCommand() *cobra.Command {
 		Example: "  vireo config check vireo.yaml",
 		Args:    cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
-			chain, err := loadChain(arguments[0])
-			if err != nil {
-				return err
-			}
-			file, err := config.Load(arguments[0])
+			file, chain, err := loadChain(arguments[0])
 			if err != nil {
 				return err
 			}
@@ -105,7 +102,7 @@ their old route, so a removed stage needs its workers until it has drained.`,
 		} else if path == "" {
 			path = arguments[0]
 		}
-		chain, err := loadChain(path)
+		_, chain, err := loadChain(path)
 		if err != nil {
 			return err
 		}
