@@ -85,8 +85,9 @@ func scrapeTraffic(ctx context.Context, url string) map[string]Traffic {
 // divideTraffic returns the traffic per request of each channel that had any, and of totalChannel.
 func divideTraffic(traffic map[string]Traffic, requestCount float64) map[string]Traffic {
 	shares := map[string]Traffic{}
-	for channel, counts := range traffic {
-		if counts.Bytes > 0 {
+	// The rounding of the total depends on the order, and a history must always give the same report.
+	for _, channel := range slices.Sorted(maps.Keys(traffic)) {
+		if counts := traffic[channel]; counts.Bytes > 0 {
 			share, total := Traffic{counts.Bytes / requestCount, counts.Messages / requestCount}, shares[totalChannel]
 			shares[channel], shares[totalChannel] = share, Traffic{total.Bytes + share.Bytes, total.Messages + share.Messages}
 		}
