@@ -54,7 +54,9 @@ func (c *testCluster) sendDuplicates(key *duplicatedKey) {
 // requireOneRequest returns the error code of the key's outcome, or of its absence.
 func (c *testCluster) requireOneRequest(key *duplicatedKey) (code string) {
 	final, name := c.readGeneration(key.request.Stream, key.request.Key, 1), key.request.Key
-	describe := func(answer client.Answer) string { return fmt.Sprint(answer.Status, string(answer.Result), answer.Error) }
+	describe := func(answer client.Answer) string {
+		return fmt.Sprint(answer.Status, string(answer.Result), answer.Error)
+	}
 	createdCount := 0
 	for _, answer := range key.answers {
 		if answer.RequestID != nil {
