@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/rand"
 	"encoding/binary"
+	"fmt"
 	"slices"
 
 	"google.golang.org/grpc/codes"
@@ -22,16 +23,16 @@ import (
 // retryCandidate is a retry on its way to the event loop.
 type retryCandidate struct {
 	*wire.AdmittedRetry
+	callID  uint64
 	content ledger.FailureContent
 	// Either request or skipReason is set once the store has been read.
 	request    *request
 	skipReason *pb.Error
-	// successorID is set if another call has retried the failure.
-	successorID *pb.RequestID
+	// retryID is set if this call has started the retry, in this attempt or an earlier one. It overrides skipReason.
+	retryID *pb.RequestID
 }
 
 // StartRetries answers only after a commit, also for a retry that another call has proposed.
-// The result for such a retry has both its ID and a skip reason.
 func (s *failuresService) StartRetries(ctx context.Context, request *wire.StartRetriesRequest) (*wire.StartRetriesResponse, error) {
 	l := s.node.leader.Load()
 	if l == nil {
@@ -44,7 +45,7 @@ func (s *failuresService) StartRetries(ctx context.Context, request *wire.StartR
 			s.node.stop(err)
 			return nil, status.Error(codes.Unavailable, err.Error())
 		}
-		candidates[index] = retryCandidate{AdmittedRetry: retry, content: content}
+		candidates[index] = retryCandidate{AdmittedRetry: retry, callID: request.CallId, content: content}
 	}
 	if len(candidates) > 0 {
 		if err := l.commitRetries(ctx, candidates); err != nil {
@@ -53,9 +54,9 @@ func (s *failuresService) StartRetries(ctx context.Context, request *wire.StartR
 	}
 	response := &wire.StartRetriesResponse{}
 	for _, candidate := range candidates {
-		result := &pb.RetryResult{SkipReason: candidate.skipReason, RequestId: candidate.successorID}
-		if candidate.skipReason == nil {
-			result.RequestId = &candidate.request.id
+		result := &pb.RetryResult{RequestId: candidate.retryID}
+		if candidate.retryID == nil {
+			result.SkipReason = candidate.skipReason
 		}
 		response.Results = append(response.Results, result)
 	}
@@ -113,12 +114,12 @@ func (l *leader) prepareRetries(candidates []retryCandidate) error {
 	}
 	for index, record := range records {
 		candidate := &candidates[index]
-		candidate.request, candidate.skipReason, candidate.successorID = nil, nil, nil
+		candidate.request, candidate.skipReason, candidate.retryID = nil, nil, nil
 		switch {
 		case record == nil || candidate.content.Accept == nil:
 			candidate.skipReason = newExpiredFailureError()
 		case !record.RefersTo(candidate.Stored):
-			candidate.skipReason, candidate.successorID = newAlreadyRetriedError(), record.ID
+			candidate.skipReason, candidate.retryID = newAlreadyRetriedError(), record.FindRetryID(candidate.callID)
 		default:
 			candidate.request = l.buildRetry(candidate, record)
 		}
@@ -137,7 +138,7 @@ func newAlreadyRetriedError() *pb.Error {
 // buildRetry returns the generation after failed. Its deadline begins now.
 func (l *leader) buildRetry(candidate *retryCandidate, failed *ledger.Record) *request {
 	table, point := l.publishedTable.Load(), candidate.content.ResumePoint
-	stageIDs, origin := ledger.GetRoute(candidate.content.Accept, table.Chain), failed.BuildOrigin()
+	stageIDs, origin := ledger.GetRoute(candidate.content.Accept, table.Chain), failed.BuildOrigin(candidate.callID)
 	origin.ResumeStep = point.Step
 
 	var capability [8]byte
@@ -159,7 +160,7 @@ func (l *leader) acceptRetry(candidate *retryCandidate) {
 	switch r := candidate.request; {
 	case r == nil:
 	case l.index.find(r.digest) != nil:
-		candidate.skipReason, candidate.successorID = newAlreadyRetriedError(), &l.index.find(r.digest).id
+		candidate.skipReason, candidate.retryID = newAlreadyRetriedError(), l.findRetryID(l.index.find(r.digest), candidate.callID)
 	case l.now+l.clockOffset >= wire.FromMicroseconds(candidate.Stored.ExpiryClockUs): // a sweep may be removing its objects
 		candidate.skipReason = newExpiredFailureError()
 	default:
@@ -170,7 +171,18 @@ func (l *leader) acceptRetry(candidate *retryCandidate) {
 		l.getRetryWindow(r.Stream).unfinishedCount++
 		l.index.insert(r)
 		l.core.AcceptRetry(l.now, &r.Request)
+		candidate.retryID = &r.id
 	}
+}
+
+// findRetryID returns the ID of the generation that the call callID has started for the key of newest, or nil.
+func (l *leader) findRetryID(newest *request, callID uint64) *pb.RequestID {
+	accept, err := new(wire.AcceptDecoder).Decode(newest.Accept)
+	if err != nil {
+		l.node.stop(fmt.Errorf("decode the accept of request %s: %w", newest.id.Format(), err))
+		return nil
+	}
+	return ledger.FindRetryID(accept, callID)
 }
 
 // reopenMovedKeys precedes the retry of a key that an added cell has taken. The retry stays in

@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"math"
+	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -230,21 +231,15 @@ func (p *retryPage) startPending(ctx context.Context) *pb.Error {
 // callLeader starts the pending retries, if there are any, and updates availableCount.
 func (p *retryPage) callLeader(ctx context.Context) *pb.Error {
 	var started *wire.StartRetriesResponse
-	attemptCount := 0
+	request := &wire.StartRetriesRequest{Stream: p.stream.Name, Retries: p.pending, CallId: max(rand.Uint64(), 1)}
 	cause := p.repeatCall(ctx, func(ctx context.Context) (cause *pb.Error) {
-		attemptCount++
 		started, cause = callCell(ctx, p.gateway, p.cell, func(ctx context.Context, cell wire.CellFailuresClient) (*wire.StartRetriesResponse, error) {
-			return cell.StartRetries(ctx, &wire.StartRetriesRequest{Stream: p.stream.Name, Retries: p.pending})
+			return cell.StartRetries(ctx, request)
 		})
 		return cause
 	})
 	for index, result := range started.GetResults() {
 		result.Failure = p.pending[index].Stored.Failure
-		if attemptCount > 1 && result.RequestId != nil {
-			result.SkipReason = nil // the attempt whose reply was lost has started it
-		} else if result.SkipReason != nil {
-			result.RequestId = nil
-		}
 		p.response.Results = append(p.response.Results, result)
 	}
 	p.pending, p.pendingBytes, p.availableCount = nil, 0, int(started.GetAvailableCount())

@@ -278,7 +278,9 @@ type StartRetriesRequest struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Retries []*AdmittedRetry       `protobuf:"bytes,1,rep,name=retries,proto3" json:"retries,omitempty"`
 	// The stream of all retries, of which there may be none.
-	Stream        string `protobuf:"bytes,2,opt,name=stream,proto3" json:"stream,omitempty"`
+	Stream string `protobuf:"bytes,2,opt,name=stream,proto3" json:"stream,omitempty"`
+	// A random number other than 0. A repetition has the same, and gets the IDs of the retries that an earlier attempt started.
+	CallId        uint64 `protobuf:"fixed64,3,opt,name=call_id,json=callId,proto3" json:"call_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -325,6 +327,13 @@ func (x *StartRetriesRequest) GetStream() string {
 		return x.Stream
 	}
 	return ""
+}
+
+func (x *StartRetriesRequest) GetCallId() uint64 {
+	if x != nil {
+		return x.CallId
+	}
+	return 0
 }
 
 type AdmittedRetry struct {
@@ -462,10 +471,11 @@ const file_internal_protocol_wire_failures_proto_rawDesc = "" +
 	"\tmax_count\x18\x03 \x01(\rR\bmaxCount\"v\n" +
 	"\x18ListCellFailuresResponse\x125\n" +
 	"\bfailures\x18\x01 \x03(\v2\x19.vireo.wire.StoredFailureR\bfailures\x12#\n" +
-	"\rnext_position\x18\x02 \x01(\fR\fnextPosition\"b\n" +
+	"\rnext_position\x18\x02 \x01(\fR\fnextPosition\"{\n" +
 	"\x13StartRetriesRequest\x123\n" +
 	"\aretries\x18\x01 \x03(\v2\x19.vireo.wire.AdmittedRetryR\aretries\x12\x16\n" +
-	"\x06stream\x18\x02 \x01(\tR\x06stream\"\xa5\x01\n" +
+	"\x06stream\x18\x02 \x01(\tR\x06stream\x12\x17\n" +
+	"\acall_id\x18\x03 \x01(\x06R\x06callId\"\xa5\x01\n" +
 	"\rAdmittedRetry\x121\n" +
 	"\x06stored\x18\x01 \x01(\v2\x19.vireo.wire.StoredFailureR\x06stored\x12@\n" +
 	"\x0eadmission_kind\x18\x02 \x01(\x0e2\x19.vireo.wire.AdmissionKindR\radmissionKind\x12\x1f\n" +

@@ -5,6 +5,7 @@
 package wire
 
 import (
+	binary "encoding/binary"
 	vireov1 "example.com/vireo/api/vireov1"
 	fmt "fmt"
 	protohelpers "github.com/planetscale/vtprotobuf/protohelpers"
@@ -312,6 +313,12 @@ func (m *StartRetriesRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.CallId != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.CallId))
+		i--
+		dAtA[i] = 0x19
+	}
 	if len(m.Stream) > 0 {
 		i -= len(m.Stream)
 		copy(dAtA[i:], m.Stream)
@@ -565,6 +572,9 @@ func (m *StartRetriesRequest) SizeVT() (n int) {
 	l = len(m.Stream)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.CallId != 0 {
+		n += 9
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1317,6 +1327,16 @@ func (m *StartRetriesRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.Stream = stringValue
 			iNdEx = postIndex
+		case 3:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CallId", wireType)
+			}
+			m.CallId = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.CallId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

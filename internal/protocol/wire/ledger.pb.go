@@ -940,11 +940,13 @@ func (x *RetryOrigin) GetSkippedStages() []string {
 
 // Generation is a finished request whose key has been retried since.
 type Generation struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Id            *vireov1.RequestID     `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
-	Outcome       *PackedOutcome         `protobuf:"bytes,2,opt,name=outcome,proto3" json:"outcome,omitempty"`
-	DeadlineUs    int64                  `protobuf:"varint,3,opt,name=deadline_us,json=deadlineUs,proto3" json:"deadline_us,omitempty"`
-	DueClockUs    int64                  `protobuf:"zigzag64,4,opt,name=due_clock_us,json=dueClockUs,proto3" json:"due_clock_us,omitempty"`
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Id         *vireov1.RequestID     `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	Outcome    *PackedOutcome         `protobuf:"bytes,2,opt,name=outcome,proto3" json:"outcome,omitempty"`
+	DeadlineUs int64                  `protobuf:"varint,3,opt,name=deadline_us,json=deadlineUs,proto3" json:"deadline_us,omitempty"`
+	DueClockUs int64                  `protobuf:"zigzag64,4,opt,name=due_clock_us,json=dueClockUs,proto3" json:"due_clock_us,omitempty"`
+	// StartRetriesRequest.call_id of the call that retried it. It is 0 in older logs.
+	RetryCallId   uint64 `protobuf:"fixed64,5,opt,name=retry_call_id,json=retryCallId,proto3" json:"retry_call_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1003,6 +1005,13 @@ func (x *Generation) GetDeadlineUs() int64 {
 func (x *Generation) GetDueClockUs() int64 {
 	if x != nil {
 		return x.DueClockUs
+	}
+	return 0
+}
+
+func (x *Generation) GetRetryCallId() uint64 {
+	if x != nil {
+		return x.RetryCallId
 	}
 	return 0
 }
@@ -1775,7 +1784,7 @@ const file_internal_protocol_wire_ledger_proto_rawDesc = "" +
 	"\x0fexpiry_clock_us\x18\x02 \x01(\x03R\rexpiryClockUs\x12\x1f\n" +
 	"\vresume_step\x18\x03 \x01(\rR\n" +
 	"resumeStep\x12%\n" +
-	"\x0eskipped_stages\x18\x04 \x03(\tR\rskippedStages\"\xa9\x01\n" +
+	"\x0eskipped_stages\x18\x04 \x03(\tR\rskippedStages\"\xcd\x01\n" +
 	"\n" +
 	"Generation\x12#\n" +
 	"\x02id\x18\x01 \x01(\v2\x13.vireo.v1.RequestIDR\x02id\x123\n" +
@@ -1783,7 +1792,8 @@ const file_internal_protocol_wire_ledger_proto_rawDesc = "" +
 	"\vdeadline_us\x18\x03 \x01(\x03R\n" +
 	"deadlineUs\x12 \n" +
 	"\fdue_clock_us\x18\x04 \x01(\x12R\n" +
-	"dueClockUs\"\xb9\x01\n" +
+	"dueClockUs\x12\"\n" +
+	"\rretry_call_id\x18\x05 \x01(\x06R\vretryCallId\"\xb9\x01\n" +
 	"\x10FailureRetention\x12\x1f\n" +
 	"\vduration_us\x18\x01 \x01(\x03R\n" +
 	"durationUs\x12$\n" +

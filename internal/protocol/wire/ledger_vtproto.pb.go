@@ -955,6 +955,12 @@ func (m *Generation) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.RetryCallId != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.RetryCallId))
+		i--
+		dAtA[i] = 0x29
+	}
 	if m.DueClockUs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64((uint64(m.DueClockUs)<<1)^uint64((m.DueClockUs>>63))))
 		i--
@@ -2219,6 +2225,9 @@ func (m *Generation) SizeVT() (n int) {
 	}
 	if m.DueClockUs != 0 {
 		n += 1 + protohelpers.SizeOfZigzag(uint64(m.DueClockUs))
+	}
+	if m.RetryCallId != 0 {
+		n += 9
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4900,6 +4909,16 @@ func (m *Generation) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			v = (v >> 1) ^ uint64((int64(v&1)<<63)>>63)
 			m.DueClockUs = int64(v)
+		case 5:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RetryCallId", wireType)
+			}
+			m.RetryCallId = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.RetryCallId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

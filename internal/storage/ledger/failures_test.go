@@ -108,7 +108,7 @@ func TestRetryWithAShorterRetentionOutlastsTheFailureThatItHides(t *testing.T) {
 	f.commit(f.buildFailure("a"))
 	f.advanceClock(2 * time.Minute) // past the retention
 	retry := f.buildFailure("a")
-	retry.Accepts[0].Origin = f.findRecord("a").BuildOrigin()
+	retry.Accepts[0].Origin = f.findRecord("a").BuildOrigin(1)
 	retry.Completions[0] = &wire.Completion{Id: retry.Accepts[0].Id, Outcome: &wire.PackedOutcome{Result: []byte("result")}}
 	f.commit(retry)
 

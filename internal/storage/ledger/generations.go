@@ -35,9 +35,33 @@ func selectEarlierGeneration(earlier []*wire.Generation, generation uint32, cont
 }
 
 // BuildOrigin returns the origin of the generation after r, which is a result of Lookup, without its resume point.
-func (r *Record) BuildOrigin() *wire.RetryOrigin {
-	last := &wire.Generation{Id: r.ID, Outcome: wire.PackOutcome(r.Outcome), DeadlineUs: r.Deadline.Microseconds(), DueClockUs: r.DueClock.Microseconds()}
+// callID identifies the call that starts that generation.
+func (r *Record) BuildOrigin(callID uint64) *wire.RetryOrigin {
+	last := &wire.Generation{
+		Id: r.ID, Outcome: wire.PackOutcome(r.Outcome), DeadlineUs: r.Deadline.Microseconds(), DueClockUs: r.DueClock.Microseconds(), RetryCallId: callID,
+	}
 	return &wire.RetryOrigin{Generations: append(slices.Clip(r.earlierGenerations), last), ExpiryClockUs: r.expiryClockUS}
+}
+
+// FindRetryID returns the ID of the generation of r's key that the call callID has started, or nil. r is a result of Lookup.
+func (r *Record) FindRetryID(callID uint64) *pb.RequestID {
+	return findRetryID(r.earlierGenerations, r.ID, callID)
+}
+
+// FindRetryID is Record.FindRetryID for a key whose newest generation is accept.
+func FindRetryID(accept *wire.Accept, callID uint64) *pb.RequestID {
+	return findRetryID(accept.Origin.GetGenerations(), accept.Id, callID)
+}
+
+func findRetryID(earlier []*wire.Generation, newestID *pb.RequestID, callID uint64) *pb.RequestID {
+	retryID := newestID
+	for _, generation := range slices.Backward(earlier) {
+		if generation.RetryCallId == callID {
+			return retryID
+		}
+		retryID = generation.Id
+	}
+	return nil
 }
 
 // listGenerationIDs returns id and those of earlier. A retry reads outputs that were stored under any of them.
