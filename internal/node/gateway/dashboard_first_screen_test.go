@@ -92,7 +92,7 @@ func checkSortAndFilter(p *dashboardPage) {
 	require.Equal(p.t, []string{"team-31", "team-310"}, listNames()[:2])
 	p.runActions(chromedp.SendKeys(chromedp.CSS("#stream-filter"), "x"))
 	p.waitForText("#no-streams", "No stream matches")
-	require.Contains(p.t, p.readText("#worst-stream"), "team-317")
+	p.waitForText("#worst-stream", "team-317")
 }
 
 func checkSteadyStatusLine(p *dashboardPage) {

@@ -55,6 +55,10 @@ func newRequestSums(count, indexQueueMs uint64) *pb.RequestSums {
 	}
 }
 
+// maxEarlierStreamCount limits the streams with traffic before the last 10 seconds. Under the race detector
+// on a busy machine, 120 seconds of 400 streams take longer to encode and decode than cellReadTimeout.
+const maxEarlierStreamCount = 2
+
 // ReadTimeline reports 100 requests a second for each stream.
 func (c *fakeCell) ReadTimeline(ctx context.Context, request *pb.ReadTimelineRequest) (*pb.TimelinePage, error) {
 	current, chain, err := c.readIncident(ctx)
@@ -66,12 +70,17 @@ func (c *fakeCell) ReadTimeline(ctx context.Context, request *pb.ReadTimelineReq
 				Workers: 4, DesiredReplicas: 4, Queued: 7, Batches: 10, Items: 130, BusyUs: 2e6, QueueUs: 130_000, RunUs: 650_000,
 			})
 		}
-		for index := range chain.Streams {
+		isRecent := second >= request.ToUnixS-10
+		streamCount := len(chain.Streams)
+		if !isRecent {
+			streamCount = min(streamCount, maxEarlierStreamCount)
+		}
+		for index := range streamCount {
 			interval.Streams = append(interval.Streams, &pb.StreamInterval{
 				Stream: uint32(index), Accepted: 100, OnTime: newRequestSums(100, 1), DeadlineUseCounts: []uint64{0, 100},
 			})
 		}
-		if current.changeInterval != nil && second >= request.ToUnixS-10 {
+		if current.changeInterval != nil && isRecent {
 			current.changeInterval(interval)
 		}
 		page.Intervals = append(page.Intervals, interval)
