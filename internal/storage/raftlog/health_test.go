@@ -12,6 +12,7 @@ import (
 
 	"example.com/vireo/internal/protocol/transport"
 	"example.com/vireo/internal/storage/raftlog"
+	"example.com/vireo/internal/storage/raftlog/replica"
 	"example.com/vireo/internal/sys/testwait"
 )
 
@@ -50,6 +51,8 @@ func TestLeaderWithSlowLinksNeedsATransfer(t *testing.T) {
 			node := slowNode.Load()
 			return node != nil && (node.Name == options.Name || node.Address == address)
 		})
+		// The nodes share one machine, and stalls that affect all of them rightly outweigh the links' delay.
+		options.AdjustHealth = func(health *replica.Health) { health.StallRatio, health.StealRatio = 0, 0 }
 	}
 	c.start(c.nodes...)
 	testwait.Until(t, "the leader needs a transfer", func() bool {

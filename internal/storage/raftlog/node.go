@@ -64,6 +64,8 @@ type Options struct {
 	FS vfs.FS
 	// Limits bounds the log's memory and disk space; zero selects the defaults.
 	Limits replica.Limits
+	// AdjustHealth, if set, changes each measurement before its use. Tests remove the load of their machine with it.
+	AdjustHealth func(*replica.Health)
 }
 
 // Node is one member of a cell's Raft group. It is safe for concurrent use.
@@ -290,6 +292,9 @@ func (n *Node) measureHealth(roundTrips map[string]time.Duration) replica.Health
 	}
 	if n.options.CountClients != nil {
 		health.ClientCount = n.options.CountClients()
+	}
+	if n.options.AdjustHealth != nil {
+		n.options.AdjustHealth(&health)
 	}
 	return health
 }
