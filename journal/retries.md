@@ -21,6 +21,8 @@ forgets to report the input therefore gives `effect_committed`, never a second e
 
 The accept and the checkpoint of a retry are one record. As two, an entry boundary and a failover between them would have run the retry from its first stage.
 
+A gateway repeats a call to a leader through a failover. The first version took every existing retry for that of its own lost attempt, and the audit found two calls that reported one retry as started. So `Generation.retry_call_id` stores the random ID of the call, and only that call gets the retry's ID.
+
 Any started `at_most_once` stage needs the flag, not only `effect_unknown`: an invalid `skip_to` or an oversize output is a `stage_error` after the handler has had its effect.
 
 ## Generations
