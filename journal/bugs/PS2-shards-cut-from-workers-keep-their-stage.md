@@ -1,10 +1,20 @@
-# PS2: shards that are all cut off from the workers keep their stage for 6 s (open)
+# PS2: shards that were all cut off from the workers kept their stage for 6 s (fixed)
 
-**Found.** By a fault test that cuts the active shard and the standby off from the workers. The next result took 2.2 s at 6f4d295, and takes 6.3 s now. With only the active shard cut off it takes 0.4 s.
+**Found.** By a fault test that cuts the active shard and the standby off from the workers. The next result took 2.2 s at 6f4d295, and 6.3 s before the fix.
 
-**Probable cause,** from reading the code. A host lacks workers if it has under half of those of the best host (`placement.IsWellLinked`). Workers used to keep a link to the leader, whose host was then the best.
-Since they [dial leaders on demand](../control-traffic.md), no third host has a link, so neither shard counts as faulty. The workers dial their seeds only after their links have timed out.
+**Cause.** A host lacks workers if it has under half of those of the best host (`placement.IsWellLinked`). Workers used to keep a link to the leader, whose host was then the best.
+Once they [dialled leaders on demand](../control-traffic.md), those of a last stage had no third link. So neither shard counted as faulty, and no directory could reach the workers
+until their links timed out.
 
-**Not tried.** A worker could keep one link to a seed, at one more connection each. Or it could dial its seeds once all of its shards have been silent for about 1 s, which needs traffic on idle links.
+**Fix.** A worker that has links only to its own shards keeps one to a seed (`replica.selectBackupSeed`), normally the one that it asked at its start, which costs no handshake.
+If that link closes, it dials one seed, within 3 s like a leader. Three runs each, side by side on a loaded machine: 6.4, 6.8 and 6.8 s before; 2.2, 2.3 and 2.3 s after.
 
-**Test.** The expected failure `known/shards_cut_from_workers_keep_their_stage.py`. It passes with `--control`, and with 6f4d295.
+| other option | why not |
+| --- | --- |
+| every worker keeps a link to a seed | the links to a following stage already have that effect, and the log nodes would get the whole fleet's keepalives |
+| dial the seeds after 1 s of silence | it needs more traffic on idle links, and starved shards would set off the fleet's handshakes |
+
+**Limits,** from reading the code. A worker still waits for the links' timeout if the following stage's shards are cut off from it too, or if its backup seed is down: it does not try another.
+The coordinator does not see links to another cell's log nodes in reserve, so some of the stage's workers must have its cell as their `--cell`.
+
+**Test.** `internal/core/replica/backup_seed_test.go`.

@@ -47,7 +47,7 @@ func (s *Session[Link]) SetSeeds(seeds []string) {
 }
 
 // TakeAddresses returns the hosts to keep links to, or nil if they have not changed. It
-// leaves out the seeds while a shard that hears every cell serves the worker, since the
+// leaves out all but the backup seed while a shard that hears every cell serves the worker, since the
 // keepalives of a whole fleet would be a load on the log nodes.
 func (s *Session[Link]) TakeAddresses() []string {
 	if !s.hasNewAddresses {
@@ -57,6 +57,9 @@ func (s *Session[Link]) TakeAddresses() []string {
 	addresses := slices.Concat(s.knownAddresses, s.listPartitionSeeds())
 	if s.needsSeeds() {
 		addresses = append(addresses, s.seeds...)
+	}
+	if seed := s.selectBackupSeed(); seed != "" {
+		addresses = append(addresses, seed)
 	}
 	for _, h := range s.hosts {
 		if s.isServing(h) {
@@ -72,7 +75,7 @@ func (s *Session[Link]) TakeAddresses() []string {
 // needsLink is false for a host that TakeAddresses omits. Its link is about to close, which loses what has not been written.
 func (s *Session[Link]) needsLink(h *host[Link]) bool {
 	return slices.Contains(s.knownAddresses, h.address) || s.findLeader(h.address) >= 0 || s.isServing(h) ||
-		slices.Contains(s.seeds, h.address) && s.needsSeeds()
+		slices.Contains(s.seeds, h.address) && (s.needsSeeds() || h.address == s.selectBackupSeed())
 }
 
 func (s *Session[Link]) isServing(h *host[Link]) bool {

@@ -35,7 +35,7 @@ func (s *Session[Link]) expireLeaders(now time.Duration) {
 	s.hasNewAddresses = s.hasNewAddresses || len(s.leaders) < count
 }
 
-// IsOptional reports whether a link to address would only carry copies of reports.
+// IsOptional reports whether a link to address would only carry copies of reports, or be that of the backup seed.
 func (s *Session[Link]) IsOptional(address string) bool {
-	return s.findLeader(address) >= 0 && !slices.Contains(s.knownAddresses, address) && !s.needsSeeds()
+	return !slices.Contains(s.knownAddresses, address) && !s.needsSeeds() && (s.findLeader(address) >= 0 || address == s.selectBackupSeed())
 }

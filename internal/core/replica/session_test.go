@@ -145,19 +145,20 @@ func TestLinkToAFormerShardStaysUntilItsRelease(t *testing.T) {
 	s.receiveClaim("old")
 	s.takeJoin()
 	s.receiveDirectory("new", active, "new")
-	require.Equal(t, []string{"new", "old"}, s.takeSortedAddresses(), "the old host may still send batches")
+	require.Equal(t, []string{"new", "old", "seed"}, s.takeSortedAddresses(), "the old host may still send batches")
 	s.HandleMessage(0, "old", &wire.ToWorker{ReleasedEpoch: 1})
-	require.Equal(t, []string{"new"}, s.takeSortedAddresses())
+	require.Equal(t, []string{"new", "seed"}, s.takeSortedAddresses())
 }
 
 func TestWorkerAsksTheSeedsUnlessAShardHearsEveryCell(t *testing.T) {
 	s := newTestSession("a")
+	s.SetSeeds([]string{"backup", "seed"})
 	s.HandleMessage(0, "a", &wire.ToWorker{Directory: &wire.Directory{Role: active, Addresses: []string{"a"}, IsCellMissing: true}})
-	require.Equal(t, []string{"a", "seed"}, s.takeSortedAddresses())
+	require.Equal(t, []string{"a", "backup", "seed"}, s.takeSortedAddresses())
 	s.receiveDirectory("a", active, "a")
-	require.Equal(t, []string{"a"}, s.takeSortedAddresses())
+	require.Equal(t, []string{"a", "backup"}, s.takeSortedAddresses())
 	s.CloseLink("a")
-	require.Equal(t, []string{"a", "seed"}, s.takeSortedAddresses())
+	require.Equal(t, []string{"a", "backup", "seed"}, s.takeSortedAddresses())
 }
 
 // A host that is cut off must not hide the shards that the others use.
@@ -189,18 +190,18 @@ func TestLeaderIsDialledOnlyWhileItGetsReports(t *testing.T) {
 	s := newTestSession("a")
 	s.receiveDirectory("a", active, "a")
 	s.takeJoin()
-	require.Equal(t, []string{"a"}, s.takeSortedAddresses())
+	require.Equal(t, []string{"a", "seed"}, s.takeSortedAddresses())
 	finishBatch := func(now time.Duration, forwardings ...*wire.Forwarding) {
 		s.HandleMessage(now, "a", &wire.ToWorker{Batch: &wire.Batch{Epoch: 1, Id: 1, Forwardings: forwardings}})
 		batch, _ := s.StartBatch(0)
 		s.FinishBatch(now, now, batch, &wire.BatchResult{})
 	}
 	finishBatch(0, &wire.Forwarding{Address: "leader", IsToLeader: true})
-	require.Equal(t, []string{"a", "leader"}, s.takeSortedAddresses())
+	require.Equal(t, []string{"a", "leader", "seed"}, s.takeSortedAddresses())
 	require.True(t, s.IsOptional("leader"))
 	require.False(t, s.IsOptional("a"))
 	finishBatch(leaderLinkTime + time.Second)
-	require.Equal(t, []string{"a"}, s.takeSortedAddresses())
+	require.Equal(t, []string{"a", "seed"}, s.takeSortedAddresses())
 }
 
 func TestLeaderIsToldOfStagesOnlyOnceItIsAShard(t *testing.T) {
