@@ -114,10 +114,26 @@ The mean loss of `free` fell from 4.5% to 2.8%, and the mean late share rose fro
 | 43 new seeds: with shared accounts; after | 26; 29 | 41; 34 | 37; 38 | 29; 33 | 38; 40 |
 
 I debugged seven of those seeds: 30009, 30070, 30096, 30104, 30108, 40010 and 40028. The fast release of corrections made an ordinary overload cycle, so it now stops at 1.
-That took 40010 and 40028 from 2.5% and 4.4% late to 0.4% and 0.9%, and 30096 from 4.2% to 2.1%. Of the 39 held-out seeds that were over 0.5% late, 13 now exceed 1%, instead of 23. `held_out.csv` and its counts in the docs are from before this step.
+That took 40010 and 40028 from 2.5% and 4.4% late to 0.4% and 0.9%, and 30096 from 4.2% to 2.1%. Of the 39 held-out seeds that were over 0.5% late, 13 now exceed 1%, instead of 23.
 The rest is partly the margin's short memory: 10 slacks halve the late share of 30009 and 30108.
 But from 4 slacks on, an idle stage refuses a fitting burst after an overload. **Try first:** a long memory with the idle rule alone. Neither explains 30070 or 30104.
 
 `isolated` of `varied-30053` has varied from 0.02 to 0.72. During the flood the scheduler blocks a stream for hanging documents, and the victim's reserved requests are refused for 20 s. I did not look further.
 
 Without efficiency, the discount for shared costs or the variance term, unit tests of promises fail, so they stay.
+
+## The held-out record after the last step
+
+One full run at 21869a08, which took 59 minutes of CPU time. `held_out.csv` and the table in the docs are this run.
+
+| of 117 | free | on-time | isolated | proportional | ample | mean late share |
+| --- | --- | --- | --- | --- | --- | --- |
+| the first figures of the table above, summed | 81 | 109 | 106 | 74 | 104 | |
+| before the last step, the previous record | 80 | 94 | 103 | 85 | 105 | 0.73% |
+| **after it** | **80** | **103** | **103** | **85** | **105** | 0.54% |
+| its 74 earlier seeds | 51 | 63 | 65 | 52 | 65 | 0.64% |
+| its 43 new seeds | 29 | 40 | 38 | 33 | 40 | 0.37% |
+| its 110 seeds that were not debugged | 77 | 101 | 98 | 79 | 100 | 0.39% |
+
+Running only the 39 worst seeds again had suggested 104. So `on-time` has lost six workloads and `isolated` three, and `proportional` has gained eleven. The worst workload has 6.5% late.
+The last step was chosen on this set, so its gain may be overstated; draw new seeds for the next figures.
