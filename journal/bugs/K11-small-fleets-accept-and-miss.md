@@ -29,3 +29,8 @@ Seeds 9001 to 9190 were traced. On the 80 of them that were quickest or had fail
 - **Remains.** Requests in flight when the only worker is lost (9142, 9158). Commit delays against a deadline of 35 ms, without a queue (9113). A spike that is the first use of a stage (9044). Spikes within a deadline of 150 ms (7046).
 - **Tests.** `efficiency_test.go`.
 - **Unseen seeds.** On 12001 to 12207, `on-time` holds on 188 of 200, `isolated` on 174, `goodput` on 49 of 51 and `free` on 33. The earlier code was not run on these.
+
+## A decline with shared accounts
+
+`varied-188` went from 0.5% to 3.4% late, and is now a second expected failure. A simulated overload of three times the capacity went from 0.18% to 0.27% late,
+which is inside the promise and so has no script. [accounts.md](../accounts.md) has the held-out counts and what to try first.
