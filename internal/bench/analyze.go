@@ -95,6 +95,7 @@ func mergeMeasurements(readers []*history.Reader) (*measurements, error) {
 		total.ServiceTimeRatio = cmp.Or(total.ServiceTimeRatio, part.ServiceTimeRatio)
 		total.TraceLowerBound = cmp.Or(total.TraceLowerBound, part.TraceLowerBound)
 		total.Exits = append(total.Exits, part.Exits...)
+		total.KillSeconds = append(total.KillSeconds, part.KillSeconds...)
 		total.Faults = append(total.Faults, part.Faults...)
 		total.Warnings = append(total.Warnings, part.Warnings...)
 		for cell, limits := range part.IDRanges {
@@ -152,7 +153,7 @@ func analyzeHistories(readers []*history.Reader) (*Report, error) {
 	return a.buildReport(verdict), nil
 }
 
-// listLosses returns the faults that can have lost a batch, and the exits, which poison documents cause.
+// listLosses returns the faults and kills that can have lost a batch, and the exits, which poison documents cause.
 func (a *analysis) listLosses() (losses []checker.Loss) {
 	toTime := func(seconds float64) time.Duration {
 		return a.workload.Warmup() + time.Duration(seconds*float64(time.Second))
@@ -168,6 +169,9 @@ func (a *analysis) listLosses() (losses []checker.Loss) {
 	}
 	for _, exit := range a.measured.Exits {
 		losses = append(losses, checker.Loss{Start: toTime(exit.Seconds), End: toTime(exit.Seconds)})
+	}
+	for _, seconds := range a.measured.KillSeconds {
+		losses = append(losses, checker.Loss{Start: toTime(seconds), End: toTime(seconds)})
 	}
 	return losses
 }

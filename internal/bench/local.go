@@ -172,10 +172,22 @@ func (r *loadRun) executeOnCluster(ctx context.Context, cluster *localCluster, l
 	r.measurements.Fleet, r.measurements.Overtime = local.Fleet, max(0, r.endOfOvertime.end-r.workload.End())
 	r.measurements.Layout = local.Layout
 	r.measurements.Exits = listExits(cluster.Cluster, r.getMeasurementStart())
+	if len(r.workload.Faults) == 0 { // otherwise the faults' kills would count twice
+		r.measurements.KillSeconds = listKillSeconds(cluster.Cluster, r.getMeasurementStart())
+	}
 	if local.ListStageChanges != nil {
 		r.stageLists = r.convertStageChanges(cmp.Or(local.Chain, r.workload.Chain("")), local.ListStageChanges())
 	}
 	return nil
+}
+
+func listKillSeconds(cluster *localcluster.Cluster, origin time.Time) (seconds []float64) {
+	for _, node := range cluster.ListNodes(localcluster.RoleWorker, localcluster.RoleDispatcher, localcluster.RoleLog, localcluster.RoleSpare) {
+		for _, killTime := range node.ListKillTimes() {
+			seconds = append(seconds, killTime.Sub(origin).Seconds())
+		}
+	}
+	return seconds
 }
 
 // listExits quotes each exit's cause from its node's log, because the log is

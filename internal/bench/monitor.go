@@ -28,6 +28,8 @@ type measurements struct {
 	ServiceTimeRatio *float64             `json:"service_time_ratio,omitempty"`
 	Exits            []Exit               `json:"exits,omitempty"`
 	IDRanges         idRanges             `json:"id_ranges"`
+	// KillSeconds has the time of each kill by Local.Operate of a node that can hold batches.
+	KillSeconds []float64 `json:"kill_s,omitempty"`
 	// TraceLowerBound is set for a trace, whose requests the history's workload lacks.
 	TraceLowerBound *int `json:"trace_lower_bound,omitempty"`
 	// Overtime is how long the load continued beyond the workload's duration.

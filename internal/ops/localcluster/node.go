@@ -64,6 +64,7 @@ type Node struct {
 	process *process // nil while the node is down
 	// isSupervised is false once an exit is expected.
 	isSupervised bool
+	killTimes    []time.Time
 }
 
 // process is one run of a node's command.
@@ -194,9 +195,19 @@ func (node *Node) disableRestart() *process {
 	return node.process
 }
 
+// ListKillTimes returns the times at which Kill has ended a process of the node.
+func (node *Node) ListKillTimes() []time.Time {
+	node.mutex.Lock()
+	defer node.mutex.Unlock()
+	return slices.Clone(node.killTimes)
+}
+
 // Kill sends SIGKILL and waits for the exit. The node stays down until Start.
 func (node *Node) Kill() error {
 	if process := node.disableRestart(); process != nil {
+		node.mutex.Lock()
+		node.killTimes = append(node.killTimes, time.Now())
+		node.mutex.Unlock()
 		if err := process.command.Process.Kill(); err != nil && !errors.Is(err, os.ErrProcessDone) {
 			return fmt.Errorf("kill %s: %w", node.Name, err)
 		}
