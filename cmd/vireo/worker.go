@@ -61,7 +61,7 @@ exceeds the stage's timeout is cancelled, and leaves only its own items in doubt
 	})
 	addSlotsFlag(flags, &replica.Slots, "`number` of batches to run at once")
 	flags.IntVar(&replica.Cell, "cell", stage.AnyCell, "`index` of the cell to ask first, or -1 for any; the cluster decides which partition the worker serves")
-	flags.IntVar(&replica.Pool, "pool", 0, "`index` of the partition, under the silo and tiers policies")
+	flags.IntVar(&replica.Pool, "pool", 0, "`index` of the pool, under the silo and tiers policies")
 	flags.StringVar(&replica.Version, "version", "", "`version` of the stage's code; each has its own cost model and metrics")
 	flags.Func("member-version", "replace --version for one member: `NAME=VERSION`; repeatable",
 		func(text string) error { return addAssignment(&replica.MemberVersions, text) })

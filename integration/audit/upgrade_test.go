@@ -28,7 +28,18 @@ func TestPromisesHoldDuringAnUpgrade(t *testing.T) {
 	clustertest.RunForEachRelease(t, func(t *testing.T, release string) { auditUpgrade(t, clustertest.BuildPreviousRelease(t, release)) })
 }
 
+// removePartitionFlag returns a program that runs binary without the dispatchers' --partition, which earlier releases lack.
+func removePartitionFlag(t *testing.T, binary string) string {
+	path := filepath.Join(t.TempDir(), "vireo")
+	script := "#!/bin/bash\nif [[ ${*: -2:1} == --partition ]]; then set -- \"${@:1:$#-2}\"; fi\nexec '" + binary + "' \"$@\"\n"
+	require.NoError(t, os.WriteFile(path, []byte(script), 0o700))
+	return path
+}
+
 func auditUpgrade(t *testing.T, installedBinary string) {
+	if *dispatcherCount > 0 && !hasCurrentWireVersion(t, installedBinary) {
+		installedBinary = removePartitionFlag(t, installedBinary)
+	}
 	runForEachSeed(t, func(t *testing.T, random *rand.Rand) {
 		u := &upgrade{link: filepath.Join(t.TempDir(), "vireo"), installed: installedBinary, next: clustertest.BuildBinary(t)}
 		u.selectBinary(t, u.installed)
