@@ -1,6 +1,38 @@
 # Comparisons with the previous release
 
-Each series ran two commits alternately on one 32-core virtual machine that did nothing else. No run violated a safety promise.
+Unless stated, each series ran two commits alternately on one 32-core virtual machine that did nothing else. No run violated a safety promise.
+
+## Machines against 6f4d295
+
+[Performance](../docs/performance.md#one-machine) has the measured runs of 21869a08. Its warm-up runs of `reference`, seed 84300, gave 46.6% for 6f4d295 (208 and 137 µs, 5 s of steal) and 99.91% for 21869a08 (91 and 38 µs, no steal).
+**Two misses had no steal to explain them, and were not traced:** four cells at 93.6% and eight cells at 77.2%, both with under 0.5% refused.
+
+An earlier series at f5f609b6 had no baseline and no warm-up. It found the refusals that outlasted their cause ([accounts](accounts.md)), and the [cost of cells](cell-cost.md). No run had a violation.
+
+| run | seed | worst stream | accepted | platform, µs | workers, µs | steal, s |
+| --- | --- | --- | --- | --- | --- | --- |
+| `reference`, 640 | 71100, 71101, 71102 | 64.81, 99.29, 98.93% | 74, 100, 100% | 158, 104, 99 | 64, 40, 39 | 7, 1, 0 |
+| on 16 cores | 71100, 71101 | 99.40, 99.41% | 100% | 97, 98 | 37, 37 | 0, 0 |
+| `wide`, 680 | 71100, 71101 | 99.65, 99.62% | 100% | 112, 109 | 69, 68 | 3, 1 |
+| eight cells | 71100, 71102 | 63.48, 81.14% | 75, 92% | 388, 329 | 70, 60 | 53, 11 |
+| `throughput`, 96 | 71100, 71102 | 100% | 100% | 80, 80 | 14, 14 | 13, 6 |
+
+## bb1ebb6 against 6f4d295
+
+Commit bb1ebb6 and the previous release, 6f4d295, ran alternately on the seeds 62200 to 62202, at 800 replicas for 20 s and at 640 for 15 s.
+**800 replicas hold the reference; 640 leave no margin, and no fleet holds it under heavy steal.**
+
+```sh
+vireo bench --workload reference --replicas 640 --duration 15s --seed 62200 --slots 8
+```
+
+| `reference` | commit | worst stream on time | platform CPU, µs | workers' CPU, µs | steal, s |
+| --- | --- | --- | --- | --- | --- |
+| 800 | bb1ebb6 | 99.97, 99.89, 99.88% | | | at most 5, 3, 9 |
+| | 6f4d295 | **90.13**, 99.97, 99.95% of the accepted | | | at most 33, 2, 40 |
+| 640 | bb1ebb6 | 99.63, 99.69, 99.36% | 171, 175, 181 | 99, 101, 105 | 1, 2, 2 |
+| | 6f4d295 | 99.72, 99.24, 99.60% | 168, 165, 178 | 99, 97, 104 | 7, 1, 10 |
+| 640, with 8 [slots](../docs/stages.md#slots) per worker | bb1ebb6 | 99.75, 99.62, 99.01% | 156, 159, 166 | 67, 69, 72 | 0, 1, 1 |
 
 ## 8f2c289 against 6f4d295
 
