@@ -1,0 +1,6 @@
+# Machines that host all stages, on separate VMs
+
+## Questions, written before each set of VMs was borrowed
+
+1. Loopback hides the cost and the delay of a packet, and machines that host all stages have never run on VMs. Does `reference` hold with about 700 slots and 100 cores of platform machines,
+   with how many cells and dispatchers, and where does a 150 ms request spend its time? Sleeping workers suffice: 73 VMs, 212 cores.
