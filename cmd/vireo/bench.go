@@ -53,7 +53,7 @@ func newBenchCommand() *cobra.Command {
 	for _, name := range []string{"replicas", "slots", "machine-cores", "cells", "partitions", "dispatchers", "policy", "work", "data-dir", "cpu-profile"} {
 		command.MarkFlagsMutuallyExclusive("target", name)
 	}
-	command.AddCommand(newBenchInitCommand(), newBenchScenarioCommand(), newBenchCalibrateCommand())
+	command.AddCommand(newBenchInitCommand(), newBenchScenarioCommand(), newBenchCalibrateCommand(), newBenchTraceCommand())
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		var err error
 		if o.run.Workload, o.run.Warnings, err = o.loadInput(command.OutOrStdout()); err != nil {

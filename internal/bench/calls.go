@@ -8,6 +8,7 @@ import (
 	pb "example.com/vireo/api/vireov1"
 	"example.com/vireo/client"
 	"example.com/vireo/internal/bench/history"
+	"example.com/vireo/internal/ops/pathtrace"
 	"example.com/vireo/internal/planning/workload"
 )
 
@@ -101,6 +102,7 @@ func (s *submission) HandleAnswer(answer client.Answer) {
 		}
 		return
 	case client.StatusSucceeded:
+		s.tracePath(answer.RequestID.GetSequence(), receivedAt)
 		if receivedAt-s.arrival.At <= g.workload.Streams[s.arrival.Stream].Deadline() {
 			g.counters.onTime.Add(1)
 		} else {
@@ -116,6 +118,14 @@ func (s *submission) HandleAnswer(answer client.Answer) {
 		s.startProbe(history.CallKind_CALL_KIND_DUPLICATE, nil)
 	}
 	g.openRequests.Add(-1)
+}
+
+func (s *submission) tracePath(sequence uint64, receivedAt time.Duration) {
+	if pathtrace.IsSampled(sequence) {
+		now, deadline := s.generator.getElapsed(), s.generator.workload.Streams[s.arrival.Stream].Deadline()
+		pathtrace.RecordEarlier(now-s.arrival.At, pathtrace.Event{Sequence: sequence, Kind: pathtrace.ClientSend})
+		pathtrace.RecordEarlier(now-receivedAt, pathtrace.Event{Sequence: sequence, Kind: pathtrace.ClientReceive, Key: uint64(deadline)})
+	}
 }
 
 func (s *submission) repeat(isAccepted bool) {

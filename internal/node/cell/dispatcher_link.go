@@ -2,6 +2,7 @@ package cell
 
 import (
 	"example.com/vireo/internal/core/dispatch"
+	"example.com/vireo/internal/ops/pathtrace"
 	"example.com/vireo/internal/protocol/transport"
 	"example.com/vireo/internal/protocol/wire"
 )
@@ -29,6 +30,7 @@ func (n *Node) serveDispatcher(link *transport.Link) error {
 		if l == nil || l.term != message.Term {
 			continue
 		}
+		pathtrace.RecordItems(pathtrace.ReportReceive, message.Transfer.GetItems())
 		if l != joined {
 			joined = l
 			l.post(func() { l.hostLinks[id] = host })
@@ -40,6 +42,7 @@ func (n *Node) serveDispatcher(link *transport.Link) error {
 // handleWorkerReports drops them unless the node leads. Their shard reports them too.
 func (n *Node) handleWorkerReports(reports []*wire.Item) {
 	if l := n.leader.Load(); l != nil {
+		pathtrace.RecordItems(pathtrace.ReportReceive, reports)
 		l.post(func() { l.core.HandleWorkerReports(l.now, reports) })
 	}
 }

@@ -11,6 +11,7 @@ import (
 	"example.com/vireo/internal/core/dispatch"
 	"example.com/vireo/internal/core/nodelist"
 	"example.com/vireo/internal/core/route"
+	"example.com/vireo/internal/ops/pathtrace"
 	"example.com/vireo/internal/ops/timeline"
 	"example.com/vireo/internal/protocol/wire"
 	"example.com/vireo/internal/storage/diskformat"
@@ -150,6 +151,7 @@ func (l *leader) carryOut(output *dispatch.LeaderOutput) (wakeAt time.Duration) 
 	l.publishPartitionLoad(output.PartitionLoad)
 	for _, send := range output.Sends {
 		if host := l.hostLinks[send.Link]; host != nil {
+			pathtrace.RecordSend(send.Message.Transfer)
 			l.send(host, send.Message)
 		}
 	}

@@ -16,6 +16,7 @@ import (
 	"example.com/vireo/internal/core/scheduler"
 	"example.com/vireo/internal/node/dispatcher"
 	"example.com/vireo/internal/ops/config"
+	"example.com/vireo/internal/ops/pathtrace"
 	"example.com/vireo/internal/protocol/grpccodec"
 	"example.com/vireo/internal/protocol/transport"
 	"example.com/vireo/internal/protocol/wire"
@@ -105,6 +106,7 @@ func Open(options Options) (*Node, error) {
 		name: options.Name, identity: id, logger: options.Logger, parsePolicy: options.ParsePolicy, memoryLimitBytes: options.MemoryLimitBytes, openedAt: time.Now(),
 		peers: peerRegistry{peers: map[int]*peer{}, leadership: &wire.Leadership{}, partition: id.getPartition()}, dialer: options.Dialer,
 	}
+	pathtrace.Record(pathtrace.Event{Kind: pathtrace.Membership, Key: uint64(id.Cell)})
 	n.spares.byLink = map[*transport.Link]receivedOffer{}
 	if options.Spare != nil {
 		n.offerAsSpare = func(ctx context.Context) {

@@ -32,6 +32,7 @@ func (l *leader) logRecord(record dispatch.Record) {
 	}
 	open := l.proposals.openWithin(l.now, sizeBytes, interval)
 	open.records = append(open.records, record)
+	l.traceRecord(record)
 }
 
 // handleCommit does the work that waited for the oldest proposal.
@@ -42,6 +43,7 @@ func (l *leader) handleCommit(index uint64) {
 	delay := l.now - committed.proposedAt
 	l.minCommitDelay = min(cmp.Or(l.minCommitDelay, delay), delay)
 	l.core.RecordCommitDelay(l.now, delay)
+	l.traceCommit(committed, index)
 	prefetchRecords(committed.records)
 	l.core.CommitRecords(l.now, committed.records)
 	for _, record := range committed.records {

@@ -107,6 +107,7 @@ func (l *leader) sendReplies() (wakeAt time.Duration) {
 }
 
 func (l *leader) flushReplies(g *gatewaySession) {
+	traceReplies(g.replies)
 	l.send(g.peer, &wire.ToGateway{Replies: g.replies})
 	g.replies, g.replyBytes = make([]*wire.Reply, 0, len(g.replies)), 0
 	g.window.MarkSent(l.now)

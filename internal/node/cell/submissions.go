@@ -167,6 +167,7 @@ func (l *leader) handleSubmissions(batch *submissionBatch) {
 			candidate.IsDelayed = admission.IsDelayed(submission)
 			candidate.assignStream(stream, batch.getDueTime(submission), batch.getTransit(submission))
 			l.index.insert(candidate)
+			l.traceAccept(candidate, batch)
 			l.core.Accept(l.now, &candidate.Request)
 		case !hasContent(submission):
 			reads = append(reads, unconfirmedRead{caller: caller})

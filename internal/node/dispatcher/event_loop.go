@@ -9,6 +9,7 @@ import (
 
 	"example.com/vireo/internal/core/dispatch"
 	"example.com/vireo/internal/core/replica"
+	"example.com/vireo/internal/ops/pathtrace"
 	"example.com/vireo/internal/protocol/transport"
 	"example.com/vireo/internal/protocol/wire"
 )
@@ -43,6 +44,7 @@ type eventLoop struct {
 	backlog chan struct{}
 	// busyTime sums the durations of the passes since measureLoad last read it.
 	busyTime atomic.Int64
+	tracer   pathTracer
 
 	core      *dispatch.Dispatcher
 	mux       *transport.Mux
@@ -66,6 +68,7 @@ func newEventLoop(mux *transport.Mux, peers *transport.PeerSet, logger *slog.Log
 }
 
 func (e *eventLoop) post(posted event) {
+	e.tracer.traceReceipt(&posted)
 	e.mutex.Lock()
 	wasOwned := e.isOwned
 	if e.isOwned = true; wasOwned {
@@ -121,11 +124,13 @@ func (e *eventLoop) runPass(events []event, written []*transport.Link, send func
 	}
 	output := e.core.TakeOutput(now)
 	for _, next := range output.WorkerSends {
+		e.tracer.traceBatch(next.Link, next.Message.Batch)
 		if link := e.links[next.Link]; link != nil && send(link, next.Message) == nil {
 			written = append(written, link)
 		}
 	}
 	for _, next := range output.Sends {
+		pathtrace.RecordSend(next.Message.Transfer)
 		if link := e.links[next.Link]; link != nil && send(link, next.Message) == nil {
 			written = append(written, link)
 		}
@@ -149,6 +154,7 @@ func (e *eventLoop) runPass(events []event, written []*transport.Link, send func
 }
 
 func (e *eventLoop) handleEvent(now time.Duration, next *event) {
+	pathtrace.RecordItems(pathtrace.WorkQueue, next.listItems())
 	switch {
 	case next.fromWorker != nil:
 		if hello := next.fromWorker.Hello; hello != nil {

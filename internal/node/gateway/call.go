@@ -83,6 +83,8 @@ type call struct {
 	hasHTTPVerdict bool
 	// trace is nil unless the call is a sampled submission.
 	trace *tracing.Submission
+	// flushedAt is when the call last left for a leader. Only the path trace sets it.
+	flushedAt time.Duration
 
 	// contentHash is set when a submission starts.
 	contentHash ledger.ContentHash

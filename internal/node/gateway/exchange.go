@@ -268,6 +268,7 @@ func (e *exchange) sendReplies(ctx context.Context) error {
 			batch.ClockId = e.gateway.clockID
 			batch.LeaderlessCells = e.gateway.listLeaderlessCells()
 		}
+		traceDeliveries(replies)
 		if len(replies) > 0 || batch.Pong != 0 {
 			err, sentNameCount, sentCellCount = e.sendBatch(batch, replies), len(stageNames), cellCount
 		}

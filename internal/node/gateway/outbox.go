@@ -126,6 +126,7 @@ func (r *route) queueOutboxLocked(now time.Duration) (isQueued bool) {
 			submission.MaxAgeUs += waitedUs
 		}
 	}
+	r.traceFlushLocked(now)
 	_ = r.leader.link.Queue(&wire.FromGateway{
 		Term: r.term, ClockUs: now.Microseconds(), MinLogClockUs: r.leader.getMinLogClock(now).Microseconds(),
 		Submissions: slices.Clone(o.submissions), AbandonedTags: o.abandonedTags,

@@ -399,6 +399,7 @@ func (r *route) finishLocked(c *call, reply *pb.Reply, now time.Duration) {
 		c.stream.metrics.recordAnswer(c, reply, now)
 	}
 	reply.Tag = c.clientTag
+	r.traceOutcome(c, reply)
 	if c.trace != nil {
 		r.gateway.exportTrace(c, reply, now)
 	}

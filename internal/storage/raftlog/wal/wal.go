@@ -30,9 +30,11 @@ import (
 	"slices"
 	"sort"
 	"sync"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"example.com/vireo/internal/ops/pathtrace"
 	"example.com/vireo/internal/storage/raftlog/logpb"
 	"example.com/vireo/internal/sys/pacedfs"
 )
@@ -97,6 +99,9 @@ type frameLocation struct {
 // Append writes frame and returns once it is durable. After an error the log
 // must be closed.
 func (l *Log) Append(frame *logpb.Frame) error {
+	if pathtrace.IsEnabled() && len(frame.Entries) > 0 {
+		defer pathtrace.RecordSync(frame.Previous.GetIndex()+uint64(len(frame.Entries)), time.Now())
+	}
 	var current segment
 	l.mutex.Lock()
 	if len(l.segments) > 0 {
