@@ -1479,13 +1479,15 @@ func (x *CanaryStatus) GetDivertedRequests() uint64 {
 }
 
 type StreamStatus struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
-	Accepted      uint64                 `protobuf:"varint,2,opt,name=accepted,proto3" json:"accepted,omitempty"`
-	OnTime        uint64                 `protobuf:"varint,3,opt,name=on_time,json=onTime,proto3" json:"on_time,omitempty"`
-	Late          uint64                 `protobuf:"varint,4,opt,name=late,proto3" json:"late,omitempty"`
-	Failed        uint64                 `protobuf:"varint,5,opt,name=failed,proto3" json:"failed,omitempty"`
-	Refused       uint64                 `protobuf:"varint,10,opt,name=refused,proto3" json:"refused,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Name     string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Accepted uint64                 `protobuf:"varint,2,opt,name=accepted,proto3" json:"accepted,omitempty"`
+	OnTime   uint64                 `protobuf:"varint,3,opt,name=on_time,json=onTime,proto3" json:"on_time,omitempty"`
+	Late     uint64                 `protobuf:"varint,4,opt,name=late,proto3" json:"late,omitempty"`
+	Failed   uint64                 `protobuf:"varint,5,opt,name=failed,proto3" json:"failed,omitempty"`
+	Refused  uint64                 `protobuf:"varint,10,opt,name=refused,proto3" json:"refused,omitempty"`
+	// Set for a background stream, and for one that still has requests of that class.
+	Backlog       *Backlog `protobuf:"bytes,11,opt,name=backlog,proto3" json:"backlog,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1558,6 +1560,93 @@ func (x *StreamStatus) GetFailed() uint64 {
 func (x *StreamStatus) GetRefused() uint64 {
 	if x != nil {
 		return x.Refused
+	}
+	return 0
+}
+
+func (x *StreamStatus) GetBacklog() *Backlog {
+	if x != nil {
+		return x.Backlog
+	}
+	return nil
+}
+
+// Backlog describes a stream's unfinished background requests in one cell.
+type Backlog struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Count uint64                 `protobuf:"varint,1,opt,name=count,proto3" json:"count,omitempty"`
+	// Those of count that wait on disk, and the size of their accepts.
+	WaitingCount uint64 `protobuf:"varint,2,opt,name=waiting_count,json=waitingCount,proto3" json:"waiting_count,omitempty"`
+	WaitingBytes uint64 `protobuf:"varint,3,opt,name=waiting_bytes,json=waitingBytes,proto3" json:"waiting_bytes,omitempty"`
+	// Outcomes per second, over about the last 10 s.
+	Rate float64 `protobuf:"fixed64,4,opt,name=rate,proto3" json:"rate,omitempty"`
+	// The time until the last outcome at that rate. It is 0 if count or rate is 0.
+	EstimatedRemainingUs int64 `protobuf:"varint,5,opt,name=estimated_remaining_us,json=estimatedRemainingUs,proto3" json:"estimated_remaining_us,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
+}
+
+func (x *Backlog) Reset() {
+	*x = Backlog{}
+	mi := &file_api_vireov1_admin_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Backlog) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Backlog) ProtoMessage() {}
+
+func (x *Backlog) ProtoReflect() protoreflect.Message {
+	mi := &file_api_vireov1_admin_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Backlog.ProtoReflect.Descriptor instead.
+func (*Backlog) Descriptor() ([]byte, []int) {
+	return file_api_vireov1_admin_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *Backlog) GetCount() uint64 {
+	if x != nil {
+		return x.Count
+	}
+	return 0
+}
+
+func (x *Backlog) GetWaitingCount() uint64 {
+	if x != nil {
+		return x.WaitingCount
+	}
+	return 0
+}
+
+func (x *Backlog) GetWaitingBytes() uint64 {
+	if x != nil {
+		return x.WaitingBytes
+	}
+	return 0
+}
+
+func (x *Backlog) GetRate() float64 {
+	if x != nil {
+		return x.Rate
+	}
+	return 0
+}
+
+func (x *Backlog) GetEstimatedRemainingUs() int64 {
+	if x != nil {
+		return x.EstimatedRemainingUs
 	}
 	return 0
 }
@@ -1699,7 +1788,7 @@ const file_api_vireov1_admin_proto_rawDesc = "" +
 	"\battempts\x18\x03 \x01(\x04R\battempts\x12'\n" +
 	"\x0ffailed_attempts\x18\x04 \x01(\x04R\x0efailedAttempts\x12#\n" +
 	"\rlost_attempts\x18\x05 \x01(\x04R\flostAttempts\x12+\n" +
-	"\x11diverted_requests\x18\x06 \x01(\x04R\x10divertedRequests\"\x9d\x01\n" +
+	"\x11diverted_requests\x18\x06 \x01(\x04R\x10divertedRequests\"\xca\x01\n" +
 	"\fStreamStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1a\n" +
 	"\baccepted\x18\x02 \x01(\x04R\baccepted\x12\x17\n" +
@@ -1707,7 +1796,14 @@ const file_api_vireov1_admin_proto_rawDesc = "" +
 	"\x04late\x18\x04 \x01(\x04R\x04late\x12\x16\n" +
 	"\x06failed\x18\x05 \x01(\x04R\x06failed\x12\x18\n" +
 	"\arefused\x18\n" +
-	" \x01(\x04R\arefused2\x83\x02\n" +
+	" \x01(\x04R\arefused\x12+\n" +
+	"\abacklog\x18\v \x01(\v2\x11.vireo.v1.BacklogR\abacklog\"\xb3\x01\n" +
+	"\aBacklog\x12\x14\n" +
+	"\x05count\x18\x01 \x01(\x04R\x05count\x12#\n" +
+	"\rwaiting_count\x18\x02 \x01(\x04R\fwaitingCount\x12#\n" +
+	"\rwaiting_bytes\x18\x03 \x01(\x04R\fwaitingBytes\x12\x12\n" +
+	"\x04rate\x18\x04 \x01(\x01R\x04rate\x124\n" +
+	"\x16estimated_remaining_us\x18\x05 \x01(\x03R\x14estimatedRemainingUs2\x83\x02\n" +
 	"\x05Admin\x12=\n" +
 	"\tGetStatus\x12\x1a.vireo.v1.GetStatusRequest\x1a\x14.vireo.v1.CellStatus\x126\n" +
 	"\bGetChain\x12\x19.vireo.v1.GetChainRequest\x1a\x0f.vireo.v1.Chain\x12:\n" +
@@ -1729,7 +1825,7 @@ func file_api_vireov1_admin_proto_rawDescGZIP() []byte {
 }
 
 var file_api_vireov1_admin_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_api_vireov1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
+var file_api_vireov1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
 var file_api_vireov1_admin_proto_goTypes = []any{
 	(NodeStatus_State)(0),       // 0: vireo.v1.NodeStatus.State
 	(*ForgetNodeRequest)(nil),   // 1: vireo.v1.ForgetNodeRequest
@@ -1749,11 +1845,12 @@ var file_api_vireov1_admin_proto_goTypes = []any{
 	(*ShardStatus)(nil),         // 15: vireo.v1.ShardStatus
 	(*CanaryStatus)(nil),        // 16: vireo.v1.CanaryStatus
 	(*StreamStatus)(nil),        // 17: vireo.v1.StreamStatus
-	nil,                         // 18: vireo.v1.CellStatus.ZonesEntry
-	(*Chain)(nil),               // 19: vireo.v1.Chain
+	(*Backlog)(nil),             // 18: vireo.v1.Backlog
+	nil,                         // 19: vireo.v1.CellStatus.ZonesEntry
+	(*Chain)(nil),               // 20: vireo.v1.Chain
 }
 var file_api_vireov1_admin_proto_depIdxs = []int32{
-	19, // 0: vireo.v1.ApplyChainRequest.chain:type_name -> vireo.v1.Chain
+	20, // 0: vireo.v1.ApplyChainRequest.chain:type_name -> vireo.v1.Chain
 	13, // 1: vireo.v1.CellStatus.members:type_name -> vireo.v1.MemberStatus
 	14, // 2: vireo.v1.CellStatus.stages:type_name -> vireo.v1.StageStatus
 	17, // 3: vireo.v1.CellStatus.streams:type_name -> vireo.v1.StreamStatus
@@ -1763,24 +1860,25 @@ var file_api_vireov1_admin_proto_depIdxs = []int32{
 	9,  // 7: vireo.v1.CellStatus.lagging_sink_instances:type_name -> vireo.v1.LaggingSinkInstance
 	8,  // 8: vireo.v1.CellStatus.machines:type_name -> vireo.v1.MachineGroup
 	7,  // 9: vireo.v1.CellStatus.spares:type_name -> vireo.v1.SpareStatus
-	18, // 10: vireo.v1.CellStatus.zones:type_name -> vireo.v1.CellStatus.ZonesEntry
+	19, // 10: vireo.v1.CellStatus.zones:type_name -> vireo.v1.CellStatus.ZonesEntry
 	11, // 11: vireo.v1.NodeList.nodes:type_name -> vireo.v1.NodeStatus
 	0,  // 12: vireo.v1.NodeStatus.state:type_name -> vireo.v1.NodeStatus.State
 	15, // 13: vireo.v1.StageStatus.shards:type_name -> vireo.v1.ShardStatus
 	16, // 14: vireo.v1.ShardStatus.canary:type_name -> vireo.v1.CanaryStatus
-	3,  // 15: vireo.v1.Admin.GetStatus:input_type -> vireo.v1.GetStatusRequest
-	4,  // 16: vireo.v1.Admin.GetChain:input_type -> vireo.v1.GetChainRequest
-	5,  // 17: vireo.v1.Admin.ApplyChain:input_type -> vireo.v1.ApplyChainRequest
-	1,  // 18: vireo.v1.Admin.ForgetNode:input_type -> vireo.v1.ForgetNodeRequest
-	6,  // 19: vireo.v1.Admin.GetStatus:output_type -> vireo.v1.CellStatus
-	19, // 20: vireo.v1.Admin.GetChain:output_type -> vireo.v1.Chain
-	19, // 21: vireo.v1.Admin.ApplyChain:output_type -> vireo.v1.Chain
-	2,  // 22: vireo.v1.Admin.ForgetNode:output_type -> vireo.v1.ForgetNodeResponse
-	19, // [19:23] is the sub-list for method output_type
-	15, // [15:19] is the sub-list for method input_type
-	15, // [15:15] is the sub-list for extension type_name
-	15, // [15:15] is the sub-list for extension extendee
-	0,  // [0:15] is the sub-list for field type_name
+	18, // 15: vireo.v1.StreamStatus.backlog:type_name -> vireo.v1.Backlog
+	3,  // 16: vireo.v1.Admin.GetStatus:input_type -> vireo.v1.GetStatusRequest
+	4,  // 17: vireo.v1.Admin.GetChain:input_type -> vireo.v1.GetChainRequest
+	5,  // 18: vireo.v1.Admin.ApplyChain:input_type -> vireo.v1.ApplyChainRequest
+	1,  // 19: vireo.v1.Admin.ForgetNode:input_type -> vireo.v1.ForgetNodeRequest
+	6,  // 20: vireo.v1.Admin.GetStatus:output_type -> vireo.v1.CellStatus
+	20, // 21: vireo.v1.Admin.GetChain:output_type -> vireo.v1.Chain
+	20, // 22: vireo.v1.Admin.ApplyChain:output_type -> vireo.v1.Chain
+	2,  // 23: vireo.v1.Admin.ForgetNode:output_type -> vireo.v1.ForgetNodeResponse
+	20, // [20:24] is the sub-list for method output_type
+	16, // [16:20] is the sub-list for method input_type
+	16, // [16:16] is the sub-list for extension type_name
+	16, // [16:16] is the sub-list for extension extendee
+	0,  // [0:16] is the sub-list for field type_name
 }
 
 func init() { file_api_vireov1_admin_proto_init() }
@@ -1795,7 +1893,7 @@ func file_api_vireov1_admin_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_vireov1_admin_proto_rawDesc), len(file_api_vireov1_admin_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   18,
+			NumMessages:   19,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -78,6 +78,101 @@ func (EffectMode) EnumDescriptor() ([]byte, []int) {
 	return file_api_vireov1_chain_proto_rawDescGZIP(), []int{0}
 }
 
+type StreamClass int32
+
+const (
+	StreamClass_STREAM_CLASS_INTERACTIVE StreamClass = 0
+	// Requests wait on disk, and run on capacity that nothing else needs. paused also holds them, and max_rate limits their starts.
+	StreamClass_STREAM_CLASS_BACKGROUND StreamClass = 1
+)
+
+// Enum value maps for StreamClass.
+var (
+	StreamClass_name = map[int32]string{
+		0: "STREAM_CLASS_INTERACTIVE",
+		1: "STREAM_CLASS_BACKGROUND",
+	}
+	StreamClass_value = map[string]int32{
+		"STREAM_CLASS_INTERACTIVE": 0,
+		"STREAM_CLASS_BACKGROUND":  1,
+	}
+)
+
+func (x StreamClass) Enum() *StreamClass {
+	p := new(StreamClass)
+	*p = x
+	return p
+}
+
+func (x StreamClass) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (StreamClass) Descriptor() protoreflect.EnumDescriptor {
+	return file_api_vireov1_chain_proto_enumTypes[1].Descriptor()
+}
+
+func (StreamClass) Type() protoreflect.EnumType {
+	return &file_api_vireov1_chain_proto_enumTypes[1]
+}
+
+func (x StreamClass) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use StreamClass.Descriptor instead.
+func (StreamClass) EnumDescriptor() ([]byte, []int) {
+	return file_api_vireov1_chain_proto_rawDescGZIP(), []int{1}
+}
+
+// Autoscale says whether a background stream's backlog raises the desired replicas.
+type Autoscale int32
+
+const (
+	Autoscale_AUTOSCALE_TO_MEET_DEADLINE Autoscale = 0
+	// No time is promised.
+	Autoscale_AUTOSCALE_NEVER Autoscale = 1
+)
+
+// Enum value maps for Autoscale.
+var (
+	Autoscale_name = map[int32]string{
+		0: "AUTOSCALE_TO_MEET_DEADLINE",
+		1: "AUTOSCALE_NEVER",
+	}
+	Autoscale_value = map[string]int32{
+		"AUTOSCALE_TO_MEET_DEADLINE": 0,
+		"AUTOSCALE_NEVER":            1,
+	}
+)
+
+func (x Autoscale) Enum() *Autoscale {
+	p := new(Autoscale)
+	*p = x
+	return p
+}
+
+func (x Autoscale) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (Autoscale) Descriptor() protoreflect.EnumDescriptor {
+	return file_api_vireov1_chain_proto_enumTypes[2].Descriptor()
+}
+
+func (Autoscale) Type() protoreflect.EnumType {
+	return &file_api_vireov1_chain_proto_enumTypes[2]
+}
+
+func (x Autoscale) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use Autoscale.Descriptor instead.
+func (Autoscale) EnumDescriptor() ([]byte, []int) {
+	return file_api_vireov1_chain_proto_rawDescGZIP(), []int{2}
+}
+
 // Chain is versioned in each cell's log. Stages and streams are only appended, so the index of
 // each is its ID. A stage keeps its name and effect. Stage.position gives the chain order.
 type Chain struct {
@@ -673,7 +768,13 @@ type Stream struct {
 	// How long a failed request can be listed and retried, counted from its outcome. 0 keeps none.
 	KeepFailedUs int64 `protobuf:"varint,20,opt,name=keep_failed_us,json=keepFailedUs,proto3" json:"keep_failed_us,omitempty"`
 	// The defaults of Request.options. A request keeps those that the stream had at its accept.
-	Options       []*Option `protobuf:"bytes,35,rep,name=options,proto3" json:"options,omitempty"`
+	Options []*Option `protobuf:"bytes,35,rep,name=options,proto3" json:"options,omitempty"`
+	// A request keeps the class that the stream had at its accept.
+	Class StreamClass `protobuf:"varint,70,opt,name=class,proto3,enum=vireo.v1.StreamClass" json:"class,omitempty"`
+	// Only with STREAM_CLASS_BACKGROUND.
+	Autoscale Autoscale `protobuf:"varint,71,opt,name=autoscale,proto3,enum=vireo.v1.Autoscale" json:"autoscale,omitempty"`
+	// Only with STREAM_CLASS_BACKGROUND: the most requests that may wait on disk, over all cells; 0 means no limit.
+	MaxBacklog    uint64 `protobuf:"varint,72,opt,name=max_backlog,json=maxBacklog,proto3" json:"max_backlog,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -790,6 +891,27 @@ func (x *Stream) GetOptions() []*Option {
 		return x.Options
 	}
 	return nil
+}
+
+func (x *Stream) GetClass() StreamClass {
+	if x != nil {
+		return x.Class
+	}
+	return StreamClass_STREAM_CLASS_INTERACTIVE
+}
+
+func (x *Stream) GetAutoscale() Autoscale {
+	if x != nil {
+		return x.Autoscale
+	}
+	return Autoscale_AUTOSCALE_TO_MEET_DEADLINE
+}
+
+func (x *Stream) GetMaxBacklog() uint64 {
+	if x != nil {
+		return x.MaxBacklog
+	}
+	return 0
 }
 
 type Token struct {
@@ -911,7 +1033,7 @@ const file_api_vireov1_chain_proto_rawDesc = "" +
 	"\x06Canary\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\tR\aversion\x12\x14\n" +
 	"\x05share\x18\x02 \x01(\x01R\x05share\x12\x18\n" +
-	"\astreams\x18\x03 \x03(\tR\astreams\"\x94\x03\n" +
+	"\astreams\x18\x03 \x03(\tR\astreams\"\x89\x04\n" +
 	"\x06Stream\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1f\n" +
 	"\vdeadline_us\x18\x02 \x01(\x03R\n" +
@@ -926,7 +1048,11 @@ const file_api_vireov1_chain_proto_rawDesc = "" +
 	"\tfail_late\x18\n" +
 	" \x01(\bR\bfailLate\x12$\n" +
 	"\x0ekeep_failed_us\x18\x14 \x01(\x03R\fkeepFailedUs\x12*\n" +
-	"\aoptions\x18# \x03(\v2\x10.vireo.v1.OptionR\aoptionsJ\x04\bF\x10GJ\x04\bG\x10H\"c\n" +
+	"\aoptions\x18# \x03(\v2\x10.vireo.v1.OptionR\aoptions\x12+\n" +
+	"\x05class\x18F \x01(\x0e2\x15.vireo.v1.StreamClassR\x05class\x121\n" +
+	"\tautoscale\x18G \x01(\x0e2\x13.vireo.v1.AutoscaleR\tautoscale\x12\x1f\n" +
+	"\vmax_backlog\x18H \x01(\x04R\n" +
+	"maxBacklog\"c\n" +
 	"\x05Token\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06sha256\x18\x02 \x01(\fR\x06sha256\x12\x18\n" +
@@ -938,7 +1064,13 @@ const file_api_vireov1_chain_proto_rawDesc = "" +
 	"\x10EFFECT_MODE_NONE\x10\x01\x12\x1d\n" +
 	"\x19EFFECT_MODE_TRANSACTIONAL\x10\x02\x12\x1a\n" +
 	"\x16EFFECT_MODE_IDEMPOTENT\x10\x03\x12\x1c\n" +
-	"\x18EFFECT_MODE_AT_MOST_ONCE\x10\x04B\x1fZ\x1dexample.com/vireo/api/vireov1b\x06proto3"
+	"\x18EFFECT_MODE_AT_MOST_ONCE\x10\x04*H\n" +
+	"\vStreamClass\x12\x1c\n" +
+	"\x18STREAM_CLASS_INTERACTIVE\x10\x00\x12\x1b\n" +
+	"\x17STREAM_CLASS_BACKGROUND\x10\x01*@\n" +
+	"\tAutoscale\x12\x1e\n" +
+	"\x1aAUTOSCALE_TO_MEET_DEADLINE\x10\x00\x12\x13\n" +
+	"\x0fAUTOSCALE_NEVER\x10\x01B\x1fZ\x1dexample.com/vireo/api/vireov1b\x06proto3"
 
 var (
 	file_api_vireov1_chain_proto_rawDescOnce sync.Once
@@ -952,37 +1084,41 @@ func file_api_vireov1_chain_proto_rawDescGZIP() []byte {
 	return file_api_vireov1_chain_proto_rawDescData
 }
 
-var file_api_vireov1_chain_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
+var file_api_vireov1_chain_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
 var file_api_vireov1_chain_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_api_vireov1_chain_proto_goTypes = []any{
 	(EffectMode)(0),     // 0: vireo.v1.EffectMode
-	(*Chain)(nil),       // 1: vireo.v1.Chain
-	(*AddedCell)(nil),   // 2: vireo.v1.AddedCell
-	(*ObjectStore)(nil), // 3: vireo.v1.ObjectStore
-	(*Stage)(nil),       // 4: vireo.v1.Stage
-	(*Split)(nil),       // 5: vireo.v1.Split
-	(*Join)(nil),        // 6: vireo.v1.Join
-	(*Canary)(nil),      // 7: vireo.v1.Canary
-	(*Stream)(nil),      // 8: vireo.v1.Stream
-	(*Token)(nil),       // 9: vireo.v1.Token
-	(*Option)(nil),      // 10: vireo.v1.Option
+	(StreamClass)(0),    // 1: vireo.v1.StreamClass
+	(Autoscale)(0),      // 2: vireo.v1.Autoscale
+	(*Chain)(nil),       // 3: vireo.v1.Chain
+	(*AddedCell)(nil),   // 4: vireo.v1.AddedCell
+	(*ObjectStore)(nil), // 5: vireo.v1.ObjectStore
+	(*Stage)(nil),       // 6: vireo.v1.Stage
+	(*Split)(nil),       // 7: vireo.v1.Split
+	(*Join)(nil),        // 8: vireo.v1.Join
+	(*Canary)(nil),      // 9: vireo.v1.Canary
+	(*Stream)(nil),      // 10: vireo.v1.Stream
+	(*Token)(nil),       // 11: vireo.v1.Token
+	(*Option)(nil),      // 12: vireo.v1.Option
 }
 var file_api_vireov1_chain_proto_depIdxs = []int32{
-	4,  // 0: vireo.v1.Chain.stages:type_name -> vireo.v1.Stage
-	8,  // 1: vireo.v1.Chain.streams:type_name -> vireo.v1.Stream
-	9,  // 2: vireo.v1.Chain.tokens:type_name -> vireo.v1.Token
-	3,  // 3: vireo.v1.Chain.object_store:type_name -> vireo.v1.ObjectStore
-	2,  // 4: vireo.v1.Chain.added_cells:type_name -> vireo.v1.AddedCell
+	6,  // 0: vireo.v1.Chain.stages:type_name -> vireo.v1.Stage
+	10, // 1: vireo.v1.Chain.streams:type_name -> vireo.v1.Stream
+	11, // 2: vireo.v1.Chain.tokens:type_name -> vireo.v1.Token
+	5,  // 3: vireo.v1.Chain.object_store:type_name -> vireo.v1.ObjectStore
+	4,  // 4: vireo.v1.Chain.added_cells:type_name -> vireo.v1.AddedCell
 	0,  // 5: vireo.v1.Stage.effect:type_name -> vireo.v1.EffectMode
-	7,  // 6: vireo.v1.Stage.canary:type_name -> vireo.v1.Canary
-	5,  // 7: vireo.v1.Stage.split:type_name -> vireo.v1.Split
-	6,  // 8: vireo.v1.Stage.join:type_name -> vireo.v1.Join
-	10, // 9: vireo.v1.Stream.options:type_name -> vireo.v1.Option
-	10, // [10:10] is the sub-list for method output_type
-	10, // [10:10] is the sub-list for method input_type
-	10, // [10:10] is the sub-list for extension type_name
-	10, // [10:10] is the sub-list for extension extendee
-	0,  // [0:10] is the sub-list for field type_name
+	9,  // 6: vireo.v1.Stage.canary:type_name -> vireo.v1.Canary
+	7,  // 7: vireo.v1.Stage.split:type_name -> vireo.v1.Split
+	8,  // 8: vireo.v1.Stage.join:type_name -> vireo.v1.Join
+	12, // 9: vireo.v1.Stream.options:type_name -> vireo.v1.Option
+	1,  // 10: vireo.v1.Stream.class:type_name -> vireo.v1.StreamClass
+	2,  // 11: vireo.v1.Stream.autoscale:type_name -> vireo.v1.Autoscale
+	12, // [12:12] is the sub-list for method output_type
+	12, // [12:12] is the sub-list for method input_type
+	12, // [12:12] is the sub-list for extension type_name
+	12, // [12:12] is the sub-list for extension extendee
+	0,  // [0:12] is the sub-list for field type_name
 }
 
 func init() { file_api_vireov1_chain_proto_init() }
@@ -996,7 +1132,7 @@ func file_api_vireov1_chain_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_vireov1_chain_proto_rawDesc), len(file_api_vireov1_chain_proto_rawDesc)),
-			NumEnums:      1,
+			NumEnums:      3,
 			NumMessages:   9,
 			NumExtensions: 0,
 			NumServices:   0,

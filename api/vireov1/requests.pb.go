@@ -158,6 +158,8 @@ const (
 	ProgressState_PROGRESS_STATE_COMMITTING ProgressState = 7
 	// No dispatcher has it: it is between two stages, or it was lost and will be sent again.
 	ProgressState_PROGRESS_STATE_IN_TRANSIT ProgressState = 8
+	// It is a background request that waits on disk.
+	ProgressState_PROGRESS_STATE_IN_BACKLOG ProgressState = 9
 )
 
 // Enum value maps for ProgressState.
@@ -172,6 +174,7 @@ var (
 		6: "PROGRESS_STATE_WAITING_FOR_SPACE",
 		7: "PROGRESS_STATE_COMMITTING",
 		8: "PROGRESS_STATE_IN_TRANSIT",
+		9: "PROGRESS_STATE_IN_BACKLOG",
 	}
 	ProgressState_value = map[string]int32{
 		"PROGRESS_STATE_UNKNOWN":           0,
@@ -183,6 +186,7 @@ var (
 		"PROGRESS_STATE_WAITING_FOR_SPACE": 6,
 		"PROGRESS_STATE_COMMITTING":        7,
 		"PROGRESS_STATE_IN_TRANSIT":        8,
+		"PROGRESS_STATE_IN_BACKLOG":        9,
 	}
 )
 
@@ -988,7 +992,9 @@ type Reply struct {
 	// Set with latest_generation: the generation that request_id names.
 	Generation uint32 `protobuf:"varint,21,opt,name=generation,proto3" json:"generation,omitempty"`
 	// With STATUS_ACCEPTED, if Call.progress is set.
-	Progress      *Progress `protobuf:"bytes,25,opt,name=progress,proto3" json:"progress,omitempty"`
+	Progress *Progress `protobuf:"bytes,25,opt,name=progress,proto3" json:"progress,omitempty"`
+	// With STATUS_ACCEPTED: the stream has AUTOSCALE_NEVER, so no time is promised. The deadline decides only late and fail_late.
+	BestEffort    bool `protobuf:"varint,30,opt,name=best_effort,json=bestEffort,proto3" json:"best_effort,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1126,6 +1132,13 @@ func (x *Reply) GetProgress() *Progress {
 		return x.Progress
 	}
 	return nil
+}
+
+func (x *Reply) GetBestEffort() bool {
+	if x != nil {
+		return x.BestEffort
+	}
+	return false
 }
 
 // Progress says where an unfinished request was while it was read. It is advisory: after a fault, a request can return to an earlier stage.
@@ -1750,7 +1763,7 @@ const file_api_vireov1_requests_proto_rawDesc = "" +
 	"\vstage_names\x18\x01 \x03(\tR\n" +
 	"stageNames\x12\x1d\n" +
 	"\n" +
-	"cell_count\x18\x02 \x01(\rR\tcellCount\"\xf7\x03\n" +
+	"cell_count\x18\x02 \x01(\rR\tcellCount\"\x98\x04\n" +
 	"\x05Reply\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x12(\n" +
 	"\x06status\x18\x02 \x01(\x0e2\x10.vireo.v1.StatusR\x06status\x122\n" +
@@ -1771,7 +1784,9 @@ const file_api_vireov1_requests_proto_rawDesc = "" +
 	"\n" +
 	"generation\x18\x15 \x01(\rR\n" +
 	"generation\x12.\n" +
-	"\bprogress\x18\x19 \x01(\v2\x12.vireo.v1.ProgressR\bprogress\"\x92\x03\n" +
+	"\bprogress\x18\x19 \x01(\v2\x12.vireo.v1.ProgressR\bprogress\x12\x1f\n" +
+	"\vbest_effort\x18\x1e \x01(\bR\n" +
+	"bestEffort\"\x92\x03\n" +
 	"\bProgress\x12-\n" +
 	"\x05state\x18\x01 \x01(\x0e2\x17.vireo.v1.ProgressStateR\x05state\x12\x14\n" +
 	"\x05stage\x18\x02 \x01(\tR\x05stage\x12\x16\n" +
@@ -1831,7 +1846,7 @@ const file_api_vireov1_requests_proto_rawDesc = "" +
 	"\x0fSTATUS_FINISHED\x10\x02\x12\x12\n" +
 	"\x0eSTATUS_REFUSED\x10\x03\x12\x12\n" +
 	"\x0eSTATUS_UNKNOWN\x10\x04\x12\x10\n" +
-	"\fSTATUS_ERROR\x10\x05*\xab\x02\n" +
+	"\fSTATUS_ERROR\x10\x05*\xca\x02\n" +
 	"\rProgressState\x12\x1a\n" +
 	"\x16PROGRESS_STATE_UNKNOWN\x10\x00\x12\x19\n" +
 	"\x15PROGRESS_STATE_QUEUED\x10\x01\x12\x1a\n" +
@@ -1841,7 +1856,8 @@ const file_api_vireov1_requests_proto_rawDesc = "" +
 	" PROGRESS_STATE_WAITING_FOR_STORE\x10\x05\x12$\n" +
 	" PROGRESS_STATE_WAITING_FOR_SPACE\x10\x06\x12\x1d\n" +
 	"\x19PROGRESS_STATE_COMMITTING\x10\a\x12\x1d\n" +
-	"\x19PROGRESS_STATE_IN_TRANSIT\x10\b2\x8e\x01\n" +
+	"\x19PROGRESS_STATE_IN_TRANSIT\x10\b\x12\x1d\n" +
+	"\x19PROGRESS_STATE_IN_BACKLOG\x10\t2\x8e\x01\n" +
 	"\bRequests\x129\n" +
 	"\bExchange\x12\x13.vireo.v1.CallBatch\x1a\x14.vireo.v1.ReplyBatch(\x010\x01\x12G\n" +
 	"\rWatchRefusals\x12\x1e.vireo.v1.WatchRefusalsRequest\x1a\x14.vireo.v1.ReplyBatch0\x01B\x1fZ\x1dexample.com/vireo/api/vireov1b\x06proto3"

@@ -138,7 +138,7 @@ func (v *validator) validateStage(path string, stage *pb.Stage, names map[string
 func (v *validator) validateStream(path string, stream *pb.Stream, names map[string]bool) {
 	v.requireKnownFields(path, stream)
 	v.requireName(path+".name", stream.GetName(), names)
-	v.requireDuration(path+".deadline", stream.GetDeadlineUs(), 0, maxDeadline)
+	v.requireDuration(path+".deadline", stream.GetDeadlineUs(), 0, v.validateClass(path, stream))
 	v.requireDuration(path+".min_deadline", stream.GetMinDeadlineUs(), 0, wire.FromMicroseconds(stream.GetDeadlineUs()))
 	v.requireDuration(path+".retention", stream.GetRetentionUs(), pb.MinRetention, maxRetention)
 	if stream.GetKeepFailedUs() != 0 {

@@ -3,6 +3,7 @@ package config
 import (
 	"cmp"
 	"fmt"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -36,10 +37,11 @@ func ListChainChanges(before, after *pb.Chain) []string {
 				previous = listStreamSettings(after, before.Streams[index])
 			}
 			changes = append(changes, compareSettings(subject, previous, settings)...)
+			changes = append(changes, compareSettings(subject, listClassSettings(before.Streams[index]), listClassSettings(stream))...)
 			changes = append(changes, listOptionChanges(subject, before.Streams[index], stream)...)
 			continue
 		}
-		changes = append(changes, "+ "+formatSettings(subject, settings))
+		changes = append(changes, "+ "+formatSettings(subject, append(settings, listBackgroundSettings(stream)...)))
 		changes = append(changes, listOptionChanges(subject, nil, stream)...)
 	}
 	return changes
@@ -74,7 +76,8 @@ func DescribeChain(chain *pb.Chain) []string {
 		lines = append(lines, formatStage(stage))
 	}
 	for _, stream := range chain.GetStreams() {
-		lines = append(lines, formatSettings(fmt.Sprintf("stream %q", stream.GetName()), append(listStreamSettings(chain, stream), listOptionSettings(stream)...)))
+		settings := slices.Concat(listStreamSettings(chain, stream), listBackgroundSettings(stream), listOptionSettings(stream))
+		lines = append(lines, formatSettings(fmt.Sprintf("stream %q", stream.GetName()), settings))
 	}
 	return lines
 }

@@ -75,6 +75,9 @@ type Stream struct {
 	FailLate     bool              `yaml:"fail_late"`
 	KeepFailed   time.Duration     `yaml:"keep_failed"`
 	Options      map[string]string `yaml:"options"`
+	Class        string            `yaml:"class"`
+	Autoscale    string            `yaml:"autoscale"`
+	MaxBacklog   uint64            `yaml:"max_backlog,limit"`
 }
 
 // Gateways describes how clients reach the cluster.
@@ -131,7 +134,7 @@ func (file *File) fillDefaults() {
 	}
 	for index := range file.Streams {
 		stream := &file.Streams[index]
-		stream.MinDeadline = cmp.Or(stream.MinDeadline, stream.Deadline)
+		stream.MinDeadline = cmp.Or(stream.MinDeadline, stream.getDefaultMinDeadline())
 		stream.Retention = cmp.Or(stream.Retention, DefaultRetention)
 	}
 }
@@ -167,6 +170,9 @@ func (file *File) Chain() *pb.Chain {
 			FailLate:      stream.FailLate,
 			KeepFailedUs:  stream.KeepFailed.Microseconds(),
 			Options:       pb.NewOptions(stream.Options),
+			Class:         ParseClass(stream.Class),
+			Autoscale:     ParseAutoscale(stream.Autoscale),
+			MaxBacklog:    stream.MaxBacklog,
 		})
 	}
 	return chain

@@ -36,6 +36,8 @@ const (
 	AdmissionKind_ADMISSION_KIND_SURPLUS AdmissionKind = 2
 	// Surplus that the cost model predicts to be late. Its outcome tests that prediction.
 	AdmissionKind_ADMISSION_KIND_PROBE AdmissionKind = 3
+	// Of a background stream. It is on no account.
+	AdmissionKind_ADMISSION_KIND_BACKGROUND AdmissionKind = 8
 )
 
 // Enum value maps for AdmissionKind.
@@ -45,12 +47,14 @@ var (
 		1: "ADMISSION_KIND_BURST",
 		2: "ADMISSION_KIND_SURPLUS",
 		3: "ADMISSION_KIND_PROBE",
+		8: "ADMISSION_KIND_BACKGROUND",
 	}
 	AdmissionKind_value = map[string]int32{
-		"ADMISSION_KIND_RESERVED": 0,
-		"ADMISSION_KIND_BURST":    1,
-		"ADMISSION_KIND_SURPLUS":  2,
-		"ADMISSION_KIND_PROBE":    3,
+		"ADMISSION_KIND_RESERVED":   0,
+		"ADMISSION_KIND_BURST":      1,
+		"ADMISSION_KIND_SURPLUS":    2,
+		"ADMISSION_KIND_PROBE":      3,
+		"ADMISSION_KIND_BACKGROUND": 8,
 	}
 )
 
@@ -574,8 +578,10 @@ type Grant struct {
 	// The quotas of the stages that are short of workers, and that of the platform if it is short.
 	StageQuotas   []*QuotaGrant `protobuf:"bytes,33,rep,name=stage_quotas,json=stageQuotas,proto3" json:"stage_quotas,omitempty"`
 	PlatformQuota *QuotaGrant   `protobuf:"bytes,34,opt,name=platform_quota,json=platformQuota,proto3" json:"platform_quota,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// The bytes of background requests that the gateway may send, counted from the Demand.
+	BackgroundBytes int64 `protobuf:"varint,70,opt,name=background_bytes,json=backgroundBytes,proto3" json:"background_bytes,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Grant) Reset() {
@@ -788,6 +794,13 @@ func (x *Grant) GetPlatformQuota() *QuotaGrant {
 		return x.PlatformQuota
 	}
 	return nil
+}
+
+func (x *Grant) GetBackgroundBytes() int64 {
+	if x != nil {
+		return x.BackgroundBytes
+	}
+	return 0
 }
 
 // QuotaGrant limits the rate at which a gateway admits the work for a stage, or the request bytes for the platform.
@@ -1062,7 +1075,7 @@ const file_internal_protocol_wire_admission_proto_rawDesc = "" +
 	"\x05burst\x18\x04 \x01(\x02R\x05burst\x12\x1a\n" +
 	"\badmitted\x18\x05 \x01(\x02R\badmitted\x12\x18\n" +
 	"\asurplus\x18\x06 \x01(\x02R\asurplus\x12\x14\n" +
-	"\x05limit\x18\a \x01(\x02R\x05limit\"\xd0\t\n" +
+	"\x05limit\x18\a \x01(\x02R\x05limit\"\xfb\t\n" +
 	"\x05Grant\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12#\n" +
 	"\rbase_sequence\x18\x03 \x01(\x04R\fbaseSequence\x12\x1c\n" +
@@ -1092,7 +1105,8 @@ const file_internal_protocol_wire_admission_proto_rawDesc = "" +
 	"\vstage_bytes\x18\x1f \x03(\x03R\n" +
 	"stageBytes\x129\n" +
 	"\fstage_quotas\x18! \x03(\v2\x16.vireo.wire.QuotaGrantR\vstageQuotas\x12=\n" +
-	"\x0eplatform_quota\x18\" \x01(\v2\x16.vireo.wire.QuotaGrantR\rplatformQuota\x1aI\n" +
+	"\x0eplatform_quota\x18\" \x01(\v2\x16.vireo.wire.QuotaGrantR\rplatformQuota\x12)\n" +
+	"\x10background_bytes\x18F \x01(\x03R\x0fbackgroundBytes\x1aI\n" +
 	"\x1bRouteLargePayloadBytesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"S\n" +
@@ -1112,12 +1126,13 @@ const file_internal_protocol_wire_admission_proto_rawDesc = "" +
 	"\vcorrections\x18\x04 \x03(\x02R\vcorrections\x120\n" +
 	"\x14is_model_pessimistic\x18\x05 \x01(\bR\x12isModelPessimistic\x12#\n" +
 	"\rlateness_rate\x18\x06 \x01(\x02R\flatenessRate\x12!\n" +
-	"\ftransit_time\x18\a \x01(\x02R\vtransitTime*|\n" +
+	"\ftransit_time\x18\a \x01(\x02R\vtransitTime*\x9b\x01\n" +
 	"\rAdmissionKind\x12\x1b\n" +
 	"\x17ADMISSION_KIND_RESERVED\x10\x00\x12\x18\n" +
 	"\x14ADMISSION_KIND_BURST\x10\x01\x12\x1a\n" +
 	"\x16ADMISSION_KIND_SURPLUS\x10\x02\x12\x18\n" +
-	"\x14ADMISSION_KIND_PROBE\x10\x03B*Z(example.com/vireo/internal/protocol/wireb\x06proto3"
+	"\x14ADMISSION_KIND_PROBE\x10\x03\x12\x1d\n" +
+	"\x19ADMISSION_KIND_BACKGROUND\x10\bB*Z(example.com/vireo/internal/protocol/wireb\x06proto3"
 
 var (
 	file_internal_protocol_wire_admission_proto_rawDescOnce sync.Once

@@ -451,6 +451,13 @@ func (m *Grant) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.BackgroundBytes != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.BackgroundBytes))
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xb0
+	}
 	if m.PlatformQuota != nil {
 		size, err := m.PlatformQuota.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -1201,6 +1208,9 @@ func (m *Grant) SizeVT() (n int) {
 	if m.PlatformQuota != nil {
 		l = m.PlatformQuota.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.BackgroundBytes != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.BackgroundBytes))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3349,6 +3359,25 @@ func (m *Grant) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 70:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BackgroundBytes", wireType)
+			}
+			m.BackgroundBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.BackgroundBytes |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -123,7 +123,13 @@ type LogEntry struct {
 	// with a format applies from the first such entry on, so that members agree wherever their replay starts.
 	DiskFormat uint32 `protobuf:"varint,55,opt,name=disk_format,json=diskFormat,proto3" json:"disk_format,omitempty"`
 	// If not empty, an encoded vireo.v1.NodeList that replaces the previous one.
-	NodeList      []byte `protobuf:"bytes,60,opt,name=node_list,json=nodeList,proto3" json:"node_list,omitempty"`
+	NodeList []byte `protobuf:"bytes,60,opt,name=node_list,json=nodeList,proto3" json:"node_list,omitempty"`
+	// These three apply before accepts, in this order. Encoded Accepts of background requests, which then wait on disk.
+	QueuedAccepts [][]byte `protobuf:"bytes,71,rep,name=queued_accepts,json=queuedAccepts,proto3" json:"queued_accepts,omitempty"`
+	// Each is a copy of one of those that waits. It leaves the disk, and then applies like one of accepts.
+	StartedAccepts [][]byte `protobuf:"bytes,72,rep,name=started_accepts,json=startedAccepts,proto3" json:"started_accepts,omitempty"`
+	// From a restore: the original may have applied the effects of the waiting requests of this term and earlier ones.
+	DoubtTerm     uint64 `protobuf:"varint,73,opt,name=doubt_term,json=doubtTerm,proto3" json:"doubt_term,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -289,6 +295,27 @@ func (x *LogEntry) GetNodeList() []byte {
 		return x.NodeList
 	}
 	return nil
+}
+
+func (x *LogEntry) GetQueuedAccepts() [][]byte {
+	if x != nil {
+		return x.QueuedAccepts
+	}
+	return nil
+}
+
+func (x *LogEntry) GetStartedAccepts() [][]byte {
+	if x != nil {
+		return x.StartedAccepts
+	}
+	return nil
+}
+
+func (x *LogEntry) GetDoubtTerm() uint64 {
+	if x != nil {
+		return x.DoubtTerm
+	}
+	return 0
 }
 
 // ClockLag says that the log clock is at least lag_us behind the clocks of max_term and of all earlier terms.
@@ -477,7 +504,7 @@ type Accept struct {
 	Route []uint32 `protobuf:"varint,5,rep,packed,name=route,proto3" json:"route,omitempty"`
 	// A random number, which only those learn who are given the request. It is 0 in older logs.
 	Capability uint64 `protobuf:"fixed64,15,opt,name=capability,proto3" json:"capability,omitempty"`
-	// Only a later leader reads it. An earlier release omits it, so its requests count as reserved.
+	// An earlier release omits it, so its requests count as reserved.
 	AdmissionKind AdmissionKind `protobuf:"varint,13,opt,name=admission_kind,json=admissionKind,proto3,enum=vireo.wire.AdmissionKind" json:"admission_kind,omitempty"`
 	// Set if the request is the retry of a failed one. Unless it resumes at step 0, its entry also has its Checkpoint.
 	Origin *RetryOrigin `protobuf:"bytes,20,opt,name=origin,proto3" json:"origin,omitempty"`
@@ -1700,7 +1727,7 @@ var File_internal_protocol_wire_ledger_proto protoreflect.FileDescriptor
 const file_internal_protocol_wire_ledger_proto_rawDesc = "" +
 	"\n" +
 	"#internal/protocol/wire/ledger.proto\x12\n" +
-	"vireo.wire\x1a\x17api/vireov1/chain.proto\x1a\x16api/vireov1/feed.proto\x1a\x1aapi/vireov1/requests.proto\x1a&internal/protocol/wire/admission.proto\"\xc5\x06\n" +
+	"vireo.wire\x1a\x17api/vireov1/chain.proto\x1a\x16api/vireov1/feed.proto\x1a\x1aapi/vireov1/requests.proto\x1a&internal/protocol/wire/admission.proto\"\xae\a\n" +
 	"\bLogEntry\x12\x19\n" +
 	"\bclock_us\x18\x01 \x01(\x03R\aclockUs\x12%\n" +
 	"\x05chain\x18\x02 \x01(\v2\x0f.vireo.v1.ChainR\x05chain\x12,\n" +
@@ -1726,7 +1753,11 @@ const file_internal_protocol_wire_ledger_proto_rawDesc = "" +
 	"clock_lags\x18* \x03(\v2\x14.vireo.wire.ClockLagR\tclockLags\x12\x1f\n" +
 	"\vdisk_format\x187 \x01(\rR\n" +
 	"diskFormat\x12\x1b\n" +
-	"\tnode_list\x18< \x01(\fR\bnodeListJ\x04\b\f\x10\rJ\x04\bG\x10H\"<\n" +
+	"\tnode_list\x18< \x01(\fR\bnodeList\x12%\n" +
+	"\x0equeued_accepts\x18G \x03(\fR\rqueuedAccepts\x12'\n" +
+	"\x0fstarted_accepts\x18H \x03(\fR\x0estartedAccepts\x12\x1d\n" +
+	"\n" +
+	"doubt_term\x18I \x01(\x04R\tdoubtTermJ\x04\b\f\x10\r\"<\n" +
 	"\bClockLag\x12\x19\n" +
 	"\bmax_term\x18\x01 \x01(\x04R\amaxTerm\x12\x15\n" +
 	"\x06lag_us\x18\x02 \x01(\x03R\x05lagUs\"\x91\x01\n" +
@@ -1737,7 +1768,7 @@ const file_internal_protocol_wire_ledger_proto_rawDesc = "" +
 	"\rHistoryRecord\x12\x1f\n" +
 	"\vunix_second\x18\x01 \x01(\x03R\n" +
 	"unixSecond\x12\x12\n" +
-	"\x04data\x18\x02 \x01(\fR\x04data\"\xaa\x04\n" +
+	"\x04data\x18\x02 \x01(\fR\x04data\"\xa4\x04\n" +
 	"\x06Accept\x12#\n" +
 	"\x02id\x18\x01 \x01(\v2\x13.vireo.v1.RequestIDR\x02id\x12+\n" +
 	"\arequest\x18\x02 \x01(\v2\x11.vireo.v1.RequestR\arequest\x12\x1f\n" +
@@ -1755,7 +1786,7 @@ const file_internal_protocol_wire_ledger_proto_rawDesc = "" +
 	"\x06origin\x18\x14 \x01(\v2\x17.vireo.wire.RetryOriginR\x06origin\x12*\n" +
 	"\x04part\x18\x1e \x01(\v2\x16.vireo.wire.PartOriginR\x04part\x12(\n" +
 	"\x10min_retention_us\x18\x15 \x01(\x03R\x0eminRetentionUs\x127\n" +
-	"\x0estream_options\x18# \x03(\v2\x10.vireo.v1.OptionR\rstreamOptionsJ\x04\bF\x10G\"\xae\x01\n" +
+	"\x0estream_options\x18# \x03(\v2\x10.vireo.v1.OptionR\rstreamOptions\"\xae\x01\n" +
 	"\n" +
 	"PartOrigin\x120\n" +
 	"\tparent_id\x18\x01 \x01(\v2\x13.vireo.v1.RequestIDR\bparentId\x12\x14\n" +

@@ -52,6 +52,35 @@ func (m *LogEntry) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.DoubtTerm != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DoubtTerm))
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xc8
+	}
+	if len(m.StartedAccepts) > 0 {
+		for iNdEx := len(m.StartedAccepts) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.StartedAccepts[iNdEx])
+			copy(dAtA[i:], m.StartedAccepts[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.StartedAccepts[iNdEx])))
+			i--
+			dAtA[i] = 0x4
+			i--
+			dAtA[i] = 0xc2
+		}
+	}
+	if len(m.QueuedAccepts) > 0 {
+		for iNdEx := len(m.QueuedAccepts) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.QueuedAccepts[iNdEx])
+			copy(dAtA[i:], m.QueuedAccepts[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.QueuedAccepts[iNdEx])))
+			i--
+			dAtA[i] = 0x4
+			i--
+			dAtA[i] = 0xba
+		}
+	}
 	if len(m.NodeList) > 0 {
 		i -= len(m.NodeList)
 		copy(dAtA[i:], m.NodeList)
@@ -1920,6 +1949,21 @@ func (m *LogEntry) SizeVT() (n int) {
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if len(m.QueuedAccepts) > 0 {
+		for _, b := range m.QueuedAccepts {
+			l = len(b)
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	if len(m.StartedAccepts) > 0 {
+		for _, b := range m.StartedAccepts {
+			l = len(b)
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	if m.DoubtTerm != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.DoubtTerm))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3134,6 +3178,87 @@ func (m *LogEntry) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.NodeList = dAtA[iNdEx:postIndex]
 			iNdEx = postIndex
+		case 71:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field QueuedAccepts", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.QueuedAccepts = append(m.QueuedAccepts, dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
+		case 72:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StartedAccepts", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.StartedAccepts = append(m.StartedAccepts, dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
+		case 73:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DoubtTerm", wireType)
+			}
+			m.DoubtTerm = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.DoubtTerm |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -62,8 +62,12 @@ type LedgerState struct {
 	// The term of the entry with clock_lags.
 	ClockLagTerm uint64 `protobuf:"varint,46,opt,name=clock_lag_term,json=clockLagTerm,proto3" json:"clock_lag_term,omitempty"`
 	// The highest LogEntry.disk_format.
-	DiskFormat    uint32 `protobuf:"varint,55,opt,name=disk_format,json=diskFormat,proto3" json:"disk_format,omitempty"`
-	NodeList      []byte `protobuf:"bytes,60,opt,name=node_list,json=nodeList,proto3" json:"node_list,omitempty"`
+	DiskFormat uint32 `protobuf:"varint,55,opt,name=disk_format,json=diskFormat,proto3" json:"disk_format,omitempty"`
+	NodeList   []byte `protobuf:"bytes,60,opt,name=node_list,json=nodeList,proto3" json:"node_list,omitempty"`
+	// Ordered by stream.
+	Queues []*QueueState `protobuf:"bytes,70,rep,name=queues,proto3" json:"queues,omitempty"`
+	// The highest LogEntry.doubt_term.
+	DoubtTerm     uint64 `protobuf:"varint,71,opt,name=doubt_term,json=doubtTerm,proto3" json:"doubt_term,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -273,6 +277,180 @@ func (x *LedgerState) GetNodeList() []byte {
 	return nil
 }
 
+func (x *LedgerState) GetQueues() []*QueueState {
+	if x != nil {
+		return x.Queues
+	}
+	return nil
+}
+
+func (x *LedgerState) GetDoubtTerm() uint64 {
+	if x != nil {
+		return x.DoubtTerm
+	}
+	return 0
+}
+
+// QueueState summarizes the background requests of a stream that wait on disk.
+type QueueState struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Stream string                 `protobuf:"bytes,1,opt,name=stream,proto3" json:"stream,omitempty"`
+	Count  int64                  `protobuf:"varint,2,opt,name=count,proto3" json:"count,omitempty"`
+	// The size of their accepts.
+	AcceptBytes int64 `protobuf:"varint,3,opt,name=accept_bytes,json=acceptBytes,proto3" json:"accept_bytes,omitempty"`
+	// Ordered by the first four fields.
+	Groups        []*QueueGroup `protobuf:"bytes,4,rep,name=groups,proto3" json:"groups,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *QueueState) Reset() {
+	*x = QueueState{}
+	mi := &file_internal_protocol_wire_store_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *QueueState) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*QueueState) ProtoMessage() {}
+
+func (x *QueueState) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_protocol_wire_store_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use QueueState.ProtoReflect.Descriptor instead.
+func (*QueueState) Descriptor() ([]byte, []int) {
+	return file_internal_protocol_wire_store_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *QueueState) GetStream() string {
+	if x != nil {
+		return x.Stream
+	}
+	return ""
+}
+
+func (x *QueueState) GetCount() int64 {
+	if x != nil {
+		return x.Count
+	}
+	return 0
+}
+
+func (x *QueueState) GetAcceptBytes() int64 {
+	if x != nil {
+		return x.AcceptBytes
+	}
+	return 0
+}
+
+func (x *QueueState) GetGroups() []*QueueGroup {
+	if x != nil {
+		return x.Groups
+	}
+	return nil
+}
+
+// QueueGroup counts waiting requests that are due together and have similar costs.
+type QueueGroup struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Accept.due_clock_us and Accept.deadline_us, both rounded down.
+	DueClockUs int64 `protobuf:"zigzag64,1,opt,name=due_clock_us,json=dueClockUs,proto3" json:"due_clock_us,omitempty"`
+	DeadlineUs int64 `protobuf:"varint,2,opt,name=deadline_us,json=deadlineUs,proto3" json:"deadline_us,omitempty"`
+	// Bit i is set if their route has stage i.
+	Stages uint32 `protobuf:"varint,3,opt,name=stages,proto3" json:"stages,omitempty"`
+	// Empty also for the requests that arrived while the queue had too many groups.
+	Type  string `protobuf:"bytes,4,opt,name=type,proto3" json:"type,omitempty"`
+	Count int64  `protobuf:"varint,5,opt,name=count,proto3" json:"count,omitempty"`
+	// The sum of Request.size_bytes.
+	SizeBytes     float64 `protobuf:"fixed64,6,opt,name=size_bytes,json=sizeBytes,proto3" json:"size_bytes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *QueueGroup) Reset() {
+	*x = QueueGroup{}
+	mi := &file_internal_protocol_wire_store_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *QueueGroup) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*QueueGroup) ProtoMessage() {}
+
+func (x *QueueGroup) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_protocol_wire_store_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use QueueGroup.ProtoReflect.Descriptor instead.
+func (*QueueGroup) Descriptor() ([]byte, []int) {
+	return file_internal_protocol_wire_store_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *QueueGroup) GetDueClockUs() int64 {
+	if x != nil {
+		return x.DueClockUs
+	}
+	return 0
+}
+
+func (x *QueueGroup) GetDeadlineUs() int64 {
+	if x != nil {
+		return x.DeadlineUs
+	}
+	return 0
+}
+
+func (x *QueueGroup) GetStages() uint32 {
+	if x != nil {
+		return x.Stages
+	}
+	return 0
+}
+
+func (x *QueueGroup) GetType() string {
+	if x != nil {
+		return x.Type
+	}
+	return ""
+}
+
+func (x *QueueGroup) GetCount() int64 {
+	if x != nil {
+		return x.Count
+	}
+	return 0
+}
+
+func (x *QueueGroup) GetSizeBytes() float64 {
+	if x != nil {
+		return x.SizeBytes
+	}
+	return 0
+}
+
 // OutputSizes sums the outputs and effects of a stream's recent requests.
 type OutputSizes struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -285,7 +463,7 @@ type OutputSizes struct {
 
 func (x *OutputSizes) Reset() {
 	*x = OutputSizes{}
-	mi := &file_internal_protocol_wire_store_proto_msgTypes[1]
+	mi := &file_internal_protocol_wire_store_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -297,7 +475,7 @@ func (x *OutputSizes) String() string {
 func (*OutputSizes) ProtoMessage() {}
 
 func (x *OutputSizes) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_wire_store_proto_msgTypes[1]
+	mi := &file_internal_protocol_wire_store_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -310,7 +488,7 @@ func (x *OutputSizes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OutputSizes.ProtoReflect.Descriptor instead.
 func (*OutputSizes) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_wire_store_proto_rawDescGZIP(), []int{1}
+	return file_internal_protocol_wire_store_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *OutputSizes) GetStream() string {
@@ -346,7 +524,7 @@ type RetentionIncrease struct {
 
 func (x *RetentionIncrease) Reset() {
 	*x = RetentionIncrease{}
-	mi := &file_internal_protocol_wire_store_proto_msgTypes[2]
+	mi := &file_internal_protocol_wire_store_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -358,7 +536,7 @@ func (x *RetentionIncrease) String() string {
 func (*RetentionIncrease) ProtoMessage() {}
 
 func (x *RetentionIncrease) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_wire_store_proto_msgTypes[2]
+	mi := &file_internal_protocol_wire_store_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -371,7 +549,7 @@ func (x *RetentionIncrease) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetentionIncrease.ProtoReflect.Descriptor instead.
 func (*RetentionIncrease) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_wire_store_proto_rawDescGZIP(), []int{2}
+	return file_internal_protocol_wire_store_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *RetentionIncrease) GetStream() string {
@@ -416,7 +594,7 @@ type OutcomeFeed struct {
 
 func (x *OutcomeFeed) Reset() {
 	*x = OutcomeFeed{}
-	mi := &file_internal_protocol_wire_store_proto_msgTypes[3]
+	mi := &file_internal_protocol_wire_store_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -428,7 +606,7 @@ func (x *OutcomeFeed) String() string {
 func (*OutcomeFeed) ProtoMessage() {}
 
 func (x *OutcomeFeed) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_wire_store_proto_msgTypes[3]
+	mi := &file_internal_protocol_wire_store_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -441,7 +619,7 @@ func (x *OutcomeFeed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OutcomeFeed.ProtoReflect.Descriptor instead.
 func (*OutcomeFeed) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_wire_store_proto_rawDescGZIP(), []int{3}
+	return file_internal_protocol_wire_store_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *OutcomeFeed) GetStream() string {
@@ -526,7 +704,7 @@ type EarlyExpiry struct {
 
 func (x *EarlyExpiry) Reset() {
 	*x = EarlyExpiry{}
-	mi := &file_internal_protocol_wire_store_proto_msgTypes[4]
+	mi := &file_internal_protocol_wire_store_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -538,7 +716,7 @@ func (x *EarlyExpiry) String() string {
 func (*EarlyExpiry) ProtoMessage() {}
 
 func (x *EarlyExpiry) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_wire_store_proto_msgTypes[4]
+	mi := &file_internal_protocol_wire_store_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -551,7 +729,7 @@ func (x *EarlyExpiry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EarlyExpiry.ProtoReflect.Descriptor instead.
 func (*EarlyExpiry) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_wire_store_proto_rawDescGZIP(), []int{4}
+	return file_internal_protocol_wire_store_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *EarlyExpiry) GetStartOffset() uint64 {
@@ -592,7 +770,7 @@ type UnfinishedRequest struct {
 
 func (x *UnfinishedRequest) Reset() {
 	*x = UnfinishedRequest{}
-	mi := &file_internal_protocol_wire_store_proto_msgTypes[5]
+	mi := &file_internal_protocol_wire_store_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -604,7 +782,7 @@ func (x *UnfinishedRequest) String() string {
 func (*UnfinishedRequest) ProtoMessage() {}
 
 func (x *UnfinishedRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_wire_store_proto_msgTypes[5]
+	mi := &file_internal_protocol_wire_store_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -617,7 +795,7 @@ func (x *UnfinishedRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UnfinishedRequest.ProtoReflect.Descriptor instead.
 func (*UnfinishedRequest) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_wire_store_proto_rawDescGZIP(), []int{5}
+	return file_internal_protocol_wire_store_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *UnfinishedRequest) GetAccept() []byte {
@@ -681,7 +859,7 @@ type FeedExpiry struct {
 
 func (x *FeedExpiry) Reset() {
 	*x = FeedExpiry{}
-	mi := &file_internal_protocol_wire_store_proto_msgTypes[6]
+	mi := &file_internal_protocol_wire_store_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -693,7 +871,7 @@ func (x *FeedExpiry) String() string {
 func (*FeedExpiry) ProtoMessage() {}
 
 func (x *FeedExpiry) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_wire_store_proto_msgTypes[6]
+	mi := &file_internal_protocol_wire_store_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -706,7 +884,7 @@ func (x *FeedExpiry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FeedExpiry.ProtoReflect.Descriptor instead.
 func (*FeedExpiry) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_wire_store_proto_rawDescGZIP(), []int{6}
+	return file_internal_protocol_wire_store_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *FeedExpiry) GetEndOffset() uint64 {
@@ -734,7 +912,7 @@ type RecordManifest struct {
 
 func (x *RecordManifest) Reset() {
 	*x = RecordManifest{}
-	mi := &file_internal_protocol_wire_store_proto_msgTypes[7]
+	mi := &file_internal_protocol_wire_store_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -746,7 +924,7 @@ func (x *RecordManifest) String() string {
 func (*RecordManifest) ProtoMessage() {}
 
 func (x *RecordManifest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_wire_store_proto_msgTypes[7]
+	mi := &file_internal_protocol_wire_store_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -759,7 +937,7 @@ func (x *RecordManifest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecordManifest.ProtoReflect.Descriptor instead.
 func (*RecordManifest) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_wire_store_proto_rawDescGZIP(), []int{7}
+	return file_internal_protocol_wire_store_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *RecordManifest) GetNextNumber() uint32 {
@@ -790,7 +968,7 @@ type RecordClass struct {
 
 func (x *RecordClass) Reset() {
 	*x = RecordClass{}
-	mi := &file_internal_protocol_wire_store_proto_msgTypes[8]
+	mi := &file_internal_protocol_wire_store_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -802,7 +980,7 @@ func (x *RecordClass) String() string {
 func (*RecordClass) ProtoMessage() {}
 
 func (x *RecordClass) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_wire_store_proto_msgTypes[8]
+	mi := &file_internal_protocol_wire_store_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -815,7 +993,7 @@ func (x *RecordClass) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecordClass.ProtoReflect.Descriptor instead.
 func (*RecordClass) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_wire_store_proto_rawDescGZIP(), []int{8}
+	return file_internal_protocol_wire_store_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *RecordClass) GetRetentionBits() uint32 {
@@ -860,7 +1038,7 @@ type RecordSegment struct {
 
 func (x *RecordSegment) Reset() {
 	*x = RecordSegment{}
-	mi := &file_internal_protocol_wire_store_proto_msgTypes[9]
+	mi := &file_internal_protocol_wire_store_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -872,7 +1050,7 @@ func (x *RecordSegment) String() string {
 func (*RecordSegment) ProtoMessage() {}
 
 func (x *RecordSegment) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_wire_store_proto_msgTypes[9]
+	mi := &file_internal_protocol_wire_store_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -885,7 +1063,7 @@ func (x *RecordSegment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecordSegment.ProtoReflect.Descriptor instead.
 func (*RecordSegment) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_wire_store_proto_rawDescGZIP(), []int{9}
+	return file_internal_protocol_wire_store_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *RecordSegment) GetNumber() uint32 {
@@ -928,7 +1106,7 @@ type IndexRun struct {
 
 func (x *IndexRun) Reset() {
 	*x = IndexRun{}
-	mi := &file_internal_protocol_wire_store_proto_msgTypes[10]
+	mi := &file_internal_protocol_wire_store_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -940,7 +1118,7 @@ func (x *IndexRun) String() string {
 func (*IndexRun) ProtoMessage() {}
 
 func (x *IndexRun) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_wire_store_proto_msgTypes[10]
+	mi := &file_internal_protocol_wire_store_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -953,7 +1131,7 @@ func (x *IndexRun) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IndexRun.ProtoReflect.Descriptor instead.
 func (*IndexRun) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_wire_store_proto_rawDescGZIP(), []int{10}
+	return file_internal_protocol_wire_store_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *IndexRun) GetNumber() uint32 {
@@ -1010,7 +1188,7 @@ type StoredRecord struct {
 
 func (x *StoredRecord) Reset() {
 	*x = StoredRecord{}
-	mi := &file_internal_protocol_wire_store_proto_msgTypes[11]
+	mi := &file_internal_protocol_wire_store_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1022,7 +1200,7 @@ func (x *StoredRecord) String() string {
 func (*StoredRecord) ProtoMessage() {}
 
 func (x *StoredRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_wire_store_proto_msgTypes[11]
+	mi := &file_internal_protocol_wire_store_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1035,7 +1213,7 @@ func (x *StoredRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredRecord.ProtoReflect.Descriptor instead.
 func (*StoredRecord) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_wire_store_proto_rawDescGZIP(), []int{11}
+	return file_internal_protocol_wire_store_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *StoredRecord) GetContentHash() []byte {
@@ -1126,7 +1304,7 @@ type FeedBlock struct {
 
 func (x *FeedBlock) Reset() {
 	*x = FeedBlock{}
-	mi := &file_internal_protocol_wire_store_proto_msgTypes[12]
+	mi := &file_internal_protocol_wire_store_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1138,7 +1316,7 @@ func (x *FeedBlock) String() string {
 func (*FeedBlock) ProtoMessage() {}
 
 func (x *FeedBlock) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_wire_store_proto_msgTypes[12]
+	mi := &file_internal_protocol_wire_store_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1151,7 +1329,7 @@ func (x *FeedBlock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FeedBlock.ProtoReflect.Descriptor instead.
 func (*FeedBlock) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_wire_store_proto_rawDescGZIP(), []int{12}
+	return file_internal_protocol_wire_store_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *FeedBlock) GetEffects() []*vireov1.Effect {
@@ -1182,13 +1360,16 @@ type RawEntry struct {
 	ClockLags         [][]byte               `protobuf:"bytes,42,rep,name=clock_lags,json=clockLags,proto3" json:"clock_lags,omitempty"`
 	DiskFormat        uint32                 `protobuf:"varint,55,opt,name=disk_format,json=diskFormat,proto3" json:"disk_format,omitempty"`
 	NodeList          []byte                 `protobuf:"bytes,60,opt,name=node_list,json=nodeList,proto3" json:"node_list,omitempty"`
+	QueuedAccepts     [][]byte               `protobuf:"bytes,71,rep,name=queued_accepts,json=queuedAccepts,proto3" json:"queued_accepts,omitempty"`
+	StartedAccepts    [][]byte               `protobuf:"bytes,72,rep,name=started_accepts,json=startedAccepts,proto3" json:"started_accepts,omitempty"`
+	DoubtTerm         uint64                 `protobuf:"varint,73,opt,name=doubt_term,json=doubtTerm,proto3" json:"doubt_term,omitempty"`
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
 }
 
 func (x *RawEntry) Reset() {
 	*x = RawEntry{}
-	mi := &file_internal_protocol_wire_store_proto_msgTypes[13]
+	mi := &file_internal_protocol_wire_store_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1200,7 +1381,7 @@ func (x *RawEntry) String() string {
 func (*RawEntry) ProtoMessage() {}
 
 func (x *RawEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_wire_store_proto_msgTypes[13]
+	mi := &file_internal_protocol_wire_store_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1213,7 +1394,7 @@ func (x *RawEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RawEntry.ProtoReflect.Descriptor instead.
 func (*RawEntry) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_wire_store_proto_rawDescGZIP(), []int{13}
+	return file_internal_protocol_wire_store_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *RawEntry) GetClockUs() int64 {
@@ -1349,6 +1530,27 @@ func (x *RawEntry) GetNodeList() []byte {
 	return nil
 }
 
+func (x *RawEntry) GetQueuedAccepts() [][]byte {
+	if x != nil {
+		return x.QueuedAccepts
+	}
+	return nil
+}
+
+func (x *RawEntry) GetStartedAccepts() [][]byte {
+	if x != nil {
+		return x.StartedAccepts
+	}
+	return nil
+}
+
+func (x *RawEntry) GetDoubtTerm() uint64 {
+	if x != nil {
+		return x.DoubtTerm
+	}
+	return 0
+}
+
 type RawCheckpoint struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
 	Id             *vireov1.RequestID     `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -1366,7 +1568,7 @@ type RawCheckpoint struct {
 
 func (x *RawCheckpoint) Reset() {
 	*x = RawCheckpoint{}
-	mi := &file_internal_protocol_wire_store_proto_msgTypes[14]
+	mi := &file_internal_protocol_wire_store_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1378,7 +1580,7 @@ func (x *RawCheckpoint) String() string {
 func (*RawCheckpoint) ProtoMessage() {}
 
 func (x *RawCheckpoint) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_wire_store_proto_msgTypes[14]
+	mi := &file_internal_protocol_wire_store_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1391,7 +1593,7 @@ func (x *RawCheckpoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RawCheckpoint.ProtoReflect.Descriptor instead.
 func (*RawCheckpoint) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_wire_store_proto_rawDescGZIP(), []int{14}
+	return file_internal_protocol_wire_store_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *RawCheckpoint) GetId() *vireov1.RequestID {
@@ -1472,7 +1674,7 @@ type RawCompletion struct {
 
 func (x *RawCompletion) Reset() {
 	*x = RawCompletion{}
-	mi := &file_internal_protocol_wire_store_proto_msgTypes[15]
+	mi := &file_internal_protocol_wire_store_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1484,7 +1686,7 @@ func (x *RawCompletion) String() string {
 func (*RawCompletion) ProtoMessage() {}
 
 func (x *RawCompletion) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_wire_store_proto_msgTypes[15]
+	mi := &file_internal_protocol_wire_store_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1497,7 +1699,7 @@ func (x *RawCompletion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RawCompletion.ProtoReflect.Descriptor instead.
 func (*RawCompletion) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_wire_store_proto_rawDescGZIP(), []int{15}
+	return file_internal_protocol_wire_store_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *RawCompletion) GetId() *vireov1.RequestID {
@@ -1554,7 +1756,7 @@ var File_internal_protocol_wire_store_proto protoreflect.FileDescriptor
 const file_internal_protocol_wire_store_proto_rawDesc = "" +
 	"\n" +
 	"\"internal/protocol/wire/store.proto\x12\n" +
-	"vireo.wire\x1a\x17api/vireov1/chain.proto\x1a\x16api/vireov1/feed.proto\x1a\x1aapi/vireov1/requests.proto\x1a#internal/protocol/wire/ledger.proto\"\xc0\b\n" +
+	"vireo.wire\x1a\x17api/vireov1/chain.proto\x1a\x16api/vireov1/feed.proto\x1a\x1aapi/vireov1/requests.proto\x1a#internal/protocol/wire/ledger.proto\"\x89\t\n" +
 	"\vLedgerState\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x19\n" +
 	"\bclock_us\x18\x02 \x01(\x03R\aclockUs\x12%\n" +
@@ -1587,7 +1789,27 @@ const file_internal_protocol_wire_store_proto_rawDesc = "" +
 	"\x0eclock_lag_term\x18. \x01(\x04R\fclockLagTerm\x12\x1f\n" +
 	"\vdisk_format\x187 \x01(\rR\n" +
 	"diskFormat\x12\x1b\n" +
-	"\tnode_list\x18< \x01(\fR\bnodeListJ\x04\bF\x10G\"k\n" +
+	"\tnode_list\x18< \x01(\fR\bnodeList\x12.\n" +
+	"\x06queues\x18F \x03(\v2\x16.vireo.wire.QueueStateR\x06queues\x12\x1d\n" +
+	"\n" +
+	"doubt_term\x18G \x01(\x04R\tdoubtTerm\"\x8d\x01\n" +
+	"\n" +
+	"QueueState\x12\x16\n" +
+	"\x06stream\x18\x01 \x01(\tR\x06stream\x12\x14\n" +
+	"\x05count\x18\x02 \x01(\x03R\x05count\x12!\n" +
+	"\faccept_bytes\x18\x03 \x01(\x03R\vacceptBytes\x12.\n" +
+	"\x06groups\x18\x04 \x03(\v2\x16.vireo.wire.QueueGroupR\x06groups\"\xb0\x01\n" +
+	"\n" +
+	"QueueGroup\x12 \n" +
+	"\fdue_clock_us\x18\x01 \x01(\x12R\n" +
+	"dueClockUs\x12\x1f\n" +
+	"\vdeadline_us\x18\x02 \x01(\x03R\n" +
+	"deadlineUs\x12\x16\n" +
+	"\x06stages\x18\x03 \x01(\rR\x06stages\x12\x12\n" +
+	"\x04type\x18\x04 \x01(\tR\x04type\x12\x14\n" +
+	"\x05count\x18\x05 \x01(\x03R\x05count\x12\x1d\n" +
+	"\n" +
+	"size_bytes\x18\x06 \x01(\x01R\tsizeBytes\"k\n" +
 	"\vOutputSizes\x12\x16\n" +
 	"\x06stream\x18\x01 \x01(\tR\x06stream\x12!\n" +
 	"\fsample_bytes\x18\x02 \x01(\x03R\vsampleBytes\x12!\n" +
@@ -1666,7 +1888,7 @@ const file_internal_protocol_wire_store_proto_rawDesc = "" +
 	"\x0fexpiry_clock_us\x18\x15 \x01(\x03R\rexpiryClockUs\x125\n" +
 	"\x17failure_expiry_clock_us\x18\x16 \x01(\x03R\x14failureExpiryClockUs\"7\n" +
 	"\tFeedBlock\x12*\n" +
-	"\aeffects\x18\x01 \x03(\v2\x10.vireo.v1.EffectR\aeffects\"\xbd\x05\n" +
+	"\aeffects\x18\x01 \x03(\v2\x10.vireo.v1.EffectR\aeffects\"\xac\x06\n" +
 	"\bRawEntry\x12\x19\n" +
 	"\bclock_us\x18\x01 \x01(\x03R\aclockUs\x12\x14\n" +
 	"\x05chain\x18\x02 \x01(\fR\x05chain\x12\x18\n" +
@@ -1692,7 +1914,11 @@ const file_internal_protocol_wire_store_proto_rawDesc = "" +
 	"clock_lags\x18* \x03(\fR\tclockLags\x12\x1f\n" +
 	"\vdisk_format\x187 \x01(\rR\n" +
 	"diskFormat\x12\x1b\n" +
-	"\tnode_list\x18< \x01(\fR\bnodeListJ\x04\b\f\x10\r\"\x9c\x02\n" +
+	"\tnode_list\x18< \x01(\fR\bnodeList\x12%\n" +
+	"\x0equeued_accepts\x18G \x03(\fR\rqueuedAccepts\x12'\n" +
+	"\x0fstarted_accepts\x18H \x03(\fR\x0estartedAccepts\x12\x1d\n" +
+	"\n" +
+	"doubt_term\x18I \x01(\x04R\tdoubtTermJ\x04\b\f\x10\r\"\x9c\x02\n" +
 	"\rRawCheckpoint\x12#\n" +
 	"\x02id\x18\x01 \x01(\v2\x13.vireo.v1.RequestIDR\x02id\x12\x12\n" +
 	"\x04step\x18\x02 \x01(\rR\x04step\x12\x14\n" +
@@ -1725,74 +1951,78 @@ func file_internal_protocol_wire_store_proto_rawDescGZIP() []byte {
 	return file_internal_protocol_wire_store_proto_rawDescData
 }
 
-var file_internal_protocol_wire_store_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
+var file_internal_protocol_wire_store_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
 var file_internal_protocol_wire_store_proto_goTypes = []any{
 	(*LedgerState)(nil),       // 0: vireo.wire.LedgerState
-	(*OutputSizes)(nil),       // 1: vireo.wire.OutputSizes
-	(*RetentionIncrease)(nil), // 2: vireo.wire.RetentionIncrease
-	(*OutcomeFeed)(nil),       // 3: vireo.wire.OutcomeFeed
-	(*EarlyExpiry)(nil),       // 4: vireo.wire.EarlyExpiry
-	(*UnfinishedRequest)(nil), // 5: vireo.wire.UnfinishedRequest
-	(*FeedExpiry)(nil),        // 6: vireo.wire.FeedExpiry
-	(*RecordManifest)(nil),    // 7: vireo.wire.RecordManifest
-	(*RecordClass)(nil),       // 8: vireo.wire.RecordClass
-	(*RecordSegment)(nil),     // 9: vireo.wire.RecordSegment
-	(*IndexRun)(nil),          // 10: vireo.wire.IndexRun
-	(*StoredRecord)(nil),      // 11: vireo.wire.StoredRecord
-	(*FeedBlock)(nil),         // 12: vireo.wire.FeedBlock
-	(*RawEntry)(nil),          // 13: vireo.wire.RawEntry
-	(*RawCheckpoint)(nil),     // 14: vireo.wire.RawCheckpoint
-	(*RawCompletion)(nil),     // 15: vireo.wire.RawCompletion
-	(*vireov1.Chain)(nil),     // 16: vireo.v1.Chain
-	(*vireov1.Sink)(nil),      // 17: vireo.v1.Sink
-	(*vireov1.FeedGap)(nil),   // 18: vireo.v1.FeedGap
-	(*MovedKeys)(nil),         // 19: vireo.wire.MovedKeys
-	(*ClockLag)(nil),          // 20: vireo.wire.ClockLag
-	(*Retry)(nil),             // 21: vireo.wire.Retry
-	(*Generation)(nil),        // 22: vireo.wire.Generation
-	(*vireov1.Effect)(nil),    // 23: vireo.v1.Effect
-	(*Intent)(nil),            // 24: vireo.wire.Intent
-	(*SinkChange)(nil),        // 25: vireo.wire.SinkChange
-	(*HistoryRecord)(nil),     // 26: vireo.wire.HistoryRecord
-	(*vireov1.RequestID)(nil), // 27: vireo.v1.RequestID
-	(*FailureRetention)(nil),  // 28: vireo.wire.FailureRetention
+	(*QueueState)(nil),        // 1: vireo.wire.QueueState
+	(*QueueGroup)(nil),        // 2: vireo.wire.QueueGroup
+	(*OutputSizes)(nil),       // 3: vireo.wire.OutputSizes
+	(*RetentionIncrease)(nil), // 4: vireo.wire.RetentionIncrease
+	(*OutcomeFeed)(nil),       // 5: vireo.wire.OutcomeFeed
+	(*EarlyExpiry)(nil),       // 6: vireo.wire.EarlyExpiry
+	(*UnfinishedRequest)(nil), // 7: vireo.wire.UnfinishedRequest
+	(*FeedExpiry)(nil),        // 8: vireo.wire.FeedExpiry
+	(*RecordManifest)(nil),    // 9: vireo.wire.RecordManifest
+	(*RecordClass)(nil),       // 10: vireo.wire.RecordClass
+	(*RecordSegment)(nil),     // 11: vireo.wire.RecordSegment
+	(*IndexRun)(nil),          // 12: vireo.wire.IndexRun
+	(*StoredRecord)(nil),      // 13: vireo.wire.StoredRecord
+	(*FeedBlock)(nil),         // 14: vireo.wire.FeedBlock
+	(*RawEntry)(nil),          // 15: vireo.wire.RawEntry
+	(*RawCheckpoint)(nil),     // 16: vireo.wire.RawCheckpoint
+	(*RawCompletion)(nil),     // 17: vireo.wire.RawCompletion
+	(*vireov1.Chain)(nil),     // 18: vireo.v1.Chain
+	(*vireov1.Sink)(nil),      // 19: vireo.v1.Sink
+	(*vireov1.FeedGap)(nil),   // 20: vireo.v1.FeedGap
+	(*MovedKeys)(nil),         // 21: vireo.wire.MovedKeys
+	(*ClockLag)(nil),          // 22: vireo.wire.ClockLag
+	(*Retry)(nil),             // 23: vireo.wire.Retry
+	(*Generation)(nil),        // 24: vireo.wire.Generation
+	(*vireov1.Effect)(nil),    // 25: vireo.v1.Effect
+	(*Intent)(nil),            // 26: vireo.wire.Intent
+	(*SinkChange)(nil),        // 27: vireo.wire.SinkChange
+	(*HistoryRecord)(nil),     // 28: vireo.wire.HistoryRecord
+	(*vireov1.RequestID)(nil), // 29: vireo.v1.RequestID
+	(*FailureRetention)(nil),  // 30: vireo.wire.FailureRetention
 }
 var file_internal_protocol_wire_store_proto_depIdxs = []int32{
-	16, // 0: vireo.wire.LedgerState.chain:type_name -> vireo.v1.Chain
-	5,  // 1: vireo.wire.LedgerState.unfinished:type_name -> vireo.wire.UnfinishedRequest
-	7,  // 2: vireo.wire.LedgerState.records:type_name -> vireo.wire.RecordManifest
-	6,  // 3: vireo.wire.LedgerState.feed_expiries:type_name -> vireo.wire.FeedExpiry
-	17, // 4: vireo.wire.LedgerState.sinks:type_name -> vireo.v1.Sink
-	3,  // 5: vireo.wire.LedgerState.outcome_feeds:type_name -> vireo.wire.OutcomeFeed
-	18, // 6: vireo.wire.LedgerState.feed_gaps:type_name -> vireo.v1.FeedGap
-	19, // 7: vireo.wire.LedgerState.moved_keys:type_name -> vireo.wire.MovedKeys
-	2,  // 8: vireo.wire.LedgerState.retention_increases:type_name -> vireo.wire.RetentionIncrease
-	20, // 9: vireo.wire.LedgerState.clock_lags:type_name -> vireo.wire.ClockLag
-	1,  // 10: vireo.wire.LedgerState.output_sizes:type_name -> vireo.wire.OutputSizes
-	6,  // 11: vireo.wire.OutcomeFeed.expiries:type_name -> vireo.wire.FeedExpiry
-	17, // 12: vireo.wire.OutcomeFeed.sinks:type_name -> vireo.v1.Sink
-	18, // 13: vireo.wire.OutcomeFeed.gaps:type_name -> vireo.v1.FeedGap
-	4,  // 14: vireo.wire.OutcomeFeed.early_expiries:type_name -> vireo.wire.EarlyExpiry
-	18, // 15: vireo.wire.OutcomeFeed.held_ranges:type_name -> vireo.v1.FeedGap
-	18, // 16: vireo.wire.OutcomeFeed.expired_ranges:type_name -> vireo.v1.FeedGap
-	21, // 17: vireo.wire.UnfinishedRequest.retry:type_name -> vireo.wire.Retry
-	8,  // 18: vireo.wire.RecordManifest.classes:type_name -> vireo.wire.RecordClass
-	9,  // 19: vireo.wire.RecordClass.segments:type_name -> vireo.wire.RecordSegment
-	10, // 20: vireo.wire.RecordClass.runs:type_name -> vireo.wire.IndexRun
-	22, // 21: vireo.wire.StoredRecord.earlier_generations:type_name -> vireo.wire.Generation
-	23, // 22: vireo.wire.FeedBlock.effects:type_name -> vireo.v1.Effect
-	24, // 23: vireo.wire.RawEntry.intents:type_name -> vireo.wire.Intent
-	21, // 24: vireo.wire.RawEntry.retries:type_name -> vireo.wire.Retry
-	25, // 25: vireo.wire.RawEntry.sink_changes:type_name -> vireo.wire.SinkChange
-	26, // 26: vireo.wire.RawEntry.history:type_name -> vireo.wire.HistoryRecord
-	27, // 27: vireo.wire.RawCheckpoint.id:type_name -> vireo.v1.RequestID
-	27, // 28: vireo.wire.RawCompletion.id:type_name -> vireo.v1.RequestID
-	28, // 29: vireo.wire.RawCompletion.failure_retention:type_name -> vireo.wire.FailureRetention
-	30, // [30:30] is the sub-list for method output_type
-	30, // [30:30] is the sub-list for method input_type
-	30, // [30:30] is the sub-list for extension type_name
-	30, // [30:30] is the sub-list for extension extendee
-	0,  // [0:30] is the sub-list for field type_name
+	18, // 0: vireo.wire.LedgerState.chain:type_name -> vireo.v1.Chain
+	7,  // 1: vireo.wire.LedgerState.unfinished:type_name -> vireo.wire.UnfinishedRequest
+	9,  // 2: vireo.wire.LedgerState.records:type_name -> vireo.wire.RecordManifest
+	8,  // 3: vireo.wire.LedgerState.feed_expiries:type_name -> vireo.wire.FeedExpiry
+	19, // 4: vireo.wire.LedgerState.sinks:type_name -> vireo.v1.Sink
+	5,  // 5: vireo.wire.LedgerState.outcome_feeds:type_name -> vireo.wire.OutcomeFeed
+	20, // 6: vireo.wire.LedgerState.feed_gaps:type_name -> vireo.v1.FeedGap
+	21, // 7: vireo.wire.LedgerState.moved_keys:type_name -> vireo.wire.MovedKeys
+	4,  // 8: vireo.wire.LedgerState.retention_increases:type_name -> vireo.wire.RetentionIncrease
+	22, // 9: vireo.wire.LedgerState.clock_lags:type_name -> vireo.wire.ClockLag
+	3,  // 10: vireo.wire.LedgerState.output_sizes:type_name -> vireo.wire.OutputSizes
+	1,  // 11: vireo.wire.LedgerState.queues:type_name -> vireo.wire.QueueState
+	2,  // 12: vireo.wire.QueueState.groups:type_name -> vireo.wire.QueueGroup
+	8,  // 13: vireo.wire.OutcomeFeed.expiries:type_name -> vireo.wire.FeedExpiry
+	19, // 14: vireo.wire.OutcomeFeed.sinks:type_name -> vireo.v1.Sink
+	20, // 15: vireo.wire.OutcomeFeed.gaps:type_name -> vireo.v1.FeedGap
+	6,  // 16: vireo.wire.OutcomeFeed.early_expiries:type_name -> vireo.wire.EarlyExpiry
+	20, // 17: vireo.wire.OutcomeFeed.held_ranges:type_name -> vireo.v1.FeedGap
+	20, // 18: vireo.wire.OutcomeFeed.expired_ranges:type_name -> vireo.v1.FeedGap
+	23, // 19: vireo.wire.UnfinishedRequest.retry:type_name -> vireo.wire.Retry
+	10, // 20: vireo.wire.RecordManifest.classes:type_name -> vireo.wire.RecordClass
+	11, // 21: vireo.wire.RecordClass.segments:type_name -> vireo.wire.RecordSegment
+	12, // 22: vireo.wire.RecordClass.runs:type_name -> vireo.wire.IndexRun
+	24, // 23: vireo.wire.StoredRecord.earlier_generations:type_name -> vireo.wire.Generation
+	25, // 24: vireo.wire.FeedBlock.effects:type_name -> vireo.v1.Effect
+	26, // 25: vireo.wire.RawEntry.intents:type_name -> vireo.wire.Intent
+	23, // 26: vireo.wire.RawEntry.retries:type_name -> vireo.wire.Retry
+	27, // 27: vireo.wire.RawEntry.sink_changes:type_name -> vireo.wire.SinkChange
+	28, // 28: vireo.wire.RawEntry.history:type_name -> vireo.wire.HistoryRecord
+	29, // 29: vireo.wire.RawCheckpoint.id:type_name -> vireo.v1.RequestID
+	29, // 30: vireo.wire.RawCompletion.id:type_name -> vireo.v1.RequestID
+	30, // 31: vireo.wire.RawCompletion.failure_retention:type_name -> vireo.wire.FailureRetention
+	32, // [32:32] is the sub-list for method output_type
+	32, // [32:32] is the sub-list for method input_type
+	32, // [32:32] is the sub-list for extension type_name
+	32, // [32:32] is the sub-list for extension extendee
+	0,  // [0:32] is the sub-list for field type_name
 }
 
 func init() { file_internal_protocol_wire_store_proto_init() }
@@ -1801,14 +2031,14 @@ func file_internal_protocol_wire_store_proto_init() {
 		return
 	}
 	file_internal_protocol_wire_ledger_proto_init()
-	file_internal_protocol_wire_store_proto_msgTypes[5].OneofWrappers = []any{}
+	file_internal_protocol_wire_store_proto_msgTypes[7].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_protocol_wire_store_proto_rawDesc), len(file_internal_protocol_wire_store_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   16,
+			NumMessages:   18,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
