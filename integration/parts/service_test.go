@@ -10,28 +10,36 @@ import (
 	"slices"
 	"strings"
 	"sync"
+
+	"github.com/vmihailenco/msgpack/v5"
 )
+
+const messagePackType = "application/msgpack"
 
 // stageItem is an item of the batch protocol.
 type stageItem struct {
-	RequestID      string `json:"request_id"`
-	IdempotencyKey string `json:"idempotency_key"`
-	Key            string `json:"key"`
-	Payload        []byte `json:"payload"`
-	Input          []byte `json:"input"`
-	Type           string `json:"type"`
-	Options        map[string]string
+	RequestID      string            `json:"request_id"`
+	IdempotencyKey string            `json:"idempotency_key"`
+	Key            string            `json:"key"`
+	Payload        []byte            `json:"payload"`
+	Input          []byte            `json:"input"`
+	Type           string            `json:"type"`
+	Options        map[string]string `json:"options"`
 	Part           *struct {
-		Index, Count int
-		Name         string
-	}
-	Parts []partResult
+		Index int    `json:"index"`
+		Count int    `json:"count"`
+		Name  string `json:"name"`
+	} `json:"part"`
+	Parts []partResult `json:"parts"`
 }
 
 type partResult struct {
-	Name   string
-	Output []byte
-	Error  *struct{ Code, Message string }
+	Name   string `json:"name"`
+	Output []byte `json:"output"`
+	Error  *struct {
+		Code    string `json:"code"`
+		Message string `json:"message"`
+	} `json:"error"`
 }
 
 // joinedResult is the output of the stage "join". The outputs in it have no padding.
@@ -54,6 +62,9 @@ type execution struct {
 //   - "join" returns a joinedResult.
 //   - Any other appends "/NAME:RANDOM" to its input. "scan" also returns that as its effect, and "write" keeps the first output of each idempotency key.
 type service struct {
+	// offersMessagePack is set before the cluster starts. Under the race detector, JSON takes about 1 s of CPU for each MB of parts.
+	offersMessagePack bool
+
 	mutex sync.Mutex
 	// intercept may block, and returns nil or the error object for an item.
 	intercept func(ctx context.Context, stage string, item stageItem) map[string]any
@@ -98,8 +109,17 @@ func (s *service) listVisits(stage, key string) (visits []string) {
 }
 
 func (s *service) ServeHTTP(response http.ResponseWriter, request *http.Request) {
-	var batch struct{ Items []stageItem }
-	_ = json.NewDecoder(request.Body).Decode(&batch) // a readiness probe has no body
+	var batch struct {
+		Items []stageItem `json:"items"`
+	}
+	decode, encode := json.NewDecoder(request.Body).Decode, json.NewEncoder(response).Encode
+	if s.offersMessagePack {
+		response.Header().Set("Accept-Post", messagePackType)
+		decoder := msgpack.NewDecoder(request.Body)
+		decoder.SetCustomStructTag("json")
+		decode, encode = decoder.Decode, msgpack.NewEncoder(response).Encode
+	}
+	_ = decode(&batch) // a readiness probe has no body
 	stage, results := request.URL.Path[1:], []map[string]any{}
 	for _, item := range batch.Items {
 		s.mutex.Lock()
@@ -115,7 +135,7 @@ func (s *service) ServeHTTP(response http.ResponseWriter, request *http.Request)
 			results = append(results, s.runItem(stage, item))
 		}
 	}
-	_ = json.NewEncoder(response).Encode(map[string]any{"results": results})
+	_ = encode(map[string]any{"results": results})
 }
 
 func (s *service) runItem(stage string, item stageItem) map[string]any {
