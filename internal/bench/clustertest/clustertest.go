@@ -24,7 +24,8 @@ import (
 var buildOnce = sync.OnceValues(buildBinary)
 
 // BuildBinary returns the path of vireo, built from the current source. Setting
-// GOFLAGS=-race makes the cluster's processes race-checked too.
+// GOFLAGS=-race makes the cluster's processes race-checked too. VIREO_TEST_BINARY
+// names an existing build, which the tests of several packages can share.
 func BuildBinary(tb testing.TB) string {
 	tb.Helper()
 	path, err := buildOnce()
@@ -38,6 +39,9 @@ func findModuleRoot() (string, error) {
 }
 
 func buildBinary() (string, error) {
+	if path := os.Getenv("VIREO_TEST_BINARY"); path != "" {
+		return path, nil
+	}
 	executable, err := os.Executable()
 	if err != nil {
 		return "", err
@@ -87,7 +91,7 @@ func AddRelay(tb testing.TB, options *localcluster.Options) *fault.Relay {
 
 // Start runs a cluster until the test ends. It fills in Binary and DataDirectory
 // if they are empty. A data race in a node fails the test, and a failed test prints
-// the end of each log.
+// the end of the logs.
 func Start(tb testing.TB, options localcluster.Options) *localcluster.Cluster {
 	tb.Helper()
 	if options.Binary == "" {
@@ -102,14 +106,17 @@ func Start(tb testing.TB, options localcluster.Options) *localcluster.Cluster {
 		PinAddresses(tb, node.Address, node.MetricsAddress)
 	}
 	tb.Cleanup(func() {
+		// The shutdown would fill the end of each log with closed links.
+		logs := readLogs(cluster)
 		cluster.Stop()
-		for _, node := range cluster.ListNodes() {
-			output, _ := os.ReadFile(node.GetLogPath())
-			if _, report, found := strings.Cut(string(output), "WARNING: DATA RACE"); found {
-				tb.Errorf("data race in %s:%s", node.Name, report)
-			} else if tb.Failed() && len(output) > 0 {
-				tb.Logf("log of %s:\n%s", node.Name, node.ReadLogTail(15))
+		for name, output := range readLogs(cluster) {
+			if _, report, found := strings.Cut(output, "WARNING: DATA RACE"); found {
+				report, _, _ = strings.Cut(report, "==================")
+				tb.Errorf("data race in %s:%s", name, report)
 			}
+		}
+		if tb.Failed() {
+			reportLogs(tb, logs)
 		}
 	})
 	return cluster
