@@ -41,6 +41,7 @@ func newBenchCommand() *cobra.Command {
 	flags.DurationVar(&o.run.DrainTimeout, "drain-timeout", bench.DefaultDrainTimeout, "longest wait for outcomes after the last arrival")
 	addWorkFlag(command, &o.local.Work)
 	flags.StringVar(&o.local.DataDirectory, "data-dir", "", "keep the cluster's data and logs in this new `directory` (default: a temporary one)")
+	flags.IntVar(&o.local.ZoneCount, "zones", 0, zonesUsage)
 	flags.BoolVar(&o.local.Profile, "cpu-profile", false, "write CPU profiles to the profiles directory of --data-dir")
 	flags.StringVar(&o.connection.urls, "target", "", "comma-separated gateway `addresses` of a running cluster")
 	flags.StringVar(&o.connection.token, "token", "", "with --target: a token for every stream (default: $VIREO_TOKEN)")
@@ -50,7 +51,7 @@ func newBenchCommand() *cobra.Command {
 	o.index.register(command, "--target")
 	flags.StringVar(&o.shard, "shard", "0/1", "with --target: send only part `I/N` of the arrivals, where I counts from 0")
 	flags.StringVar(&o.startAt, "start-at", "", "with --target: start `time` of warm-up, in Unix seconds or RFC 3339; all shards need the same")
-	for _, name := range []string{"replicas", "slots", "machine-cores", "cells", "partitions", "dispatchers", "policy", "work", "data-dir", "cpu-profile"} {
+	for _, name := range []string{"replicas", "slots", "machine-cores", "cells", "partitions", "dispatchers", "zones", "policy", "work", "data-dir", "cpu-profile"} {
 		command.MarkFlagsMutuallyExclusive("target", name)
 	}
 	command.AddCommand(newBenchInitCommand(), newBenchScenarioCommand(), newBenchCalibrateCommand(), newBenchTraceCommand())

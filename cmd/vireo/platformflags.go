@@ -10,11 +10,14 @@ import (
 
 	"example.com/vireo/internal/ops/control"
 	"example.com/vireo/internal/planning/sim"
+	"example.com/vireo/internal/planning/workload"
 )
 
 const localDelays, sharedDelays, measuredCosts = "local", "shared", "measured"
 
 const maxCostFactor = 100
+
+const zonesUsage = "spread the nodes of each role over this `number` of zones, named a, b, c and so on"
 
 // platformFlags fills a sim.Platform.
 type platformFlags struct {
@@ -45,6 +48,7 @@ func addPlatformFlags(flags *pflag.FlagSet, platform *sim.Platform) *platformFla
 		"limit of each connection of a dispatcher; 0 for none")
 	flags.IntVar(&platform.DispatcherCount, "dispatchers", 0, dispatchersUsage)
 	flags.IntVar(&platform.GatewayCount, "gateways", platform.GatewayCount, "`number` of gateways")
+	flags.IntVar(&platform.ZoneCount, "zones", 0, zonesUsage)
 	flags.DurationVar(&platform.Failover, "failover", platform.Failover, "time without a leader after one is lost")
 	flags.DurationVar(&platform.MaxPause, "max-pause", platform.MaxPause, "longest random pause of a log node or a dispatcher; 0 for none")
 	flags.Float64Var(&platform.Congestion, "congestion", platform.Congestion,
@@ -63,6 +67,9 @@ func (f *platformFlags) apply(output io.Writer) (err error) {
 		}
 	} else if f.source == sharedDelays && !f.flags.Changed("cost-factor") {
 		f.costFactor = sim.SharedCostFactor
+	}
+	if !f.flags.Changed("gateways") {
+		f.platform.GatewayCount = max(f.platform.GatewayCount, min(f.platform.ZoneCount, workload.MaxZoneCount))
 	}
 	if !(f.costFactor >= 0 && f.costFactor <= maxCostFactor) {
 		return fmt.Errorf("--cost-factor is %g, expected between 0 and %d", f.costFactor, maxCostFactor)

@@ -6,6 +6,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"example.com/vireo/internal/ops/localcluster"
+
 	"example.com/vireo/internal/bench/clustertest"
 )
 
@@ -13,7 +15,7 @@ func TestSafeToStopChecksAZone(t *testing.T) {
 	t.Parallel()
 	options := clustertest.NewSimulationOptions(t, []byte(testWorkload), 1)
 	zones := map[string]string{"log-0-1": "a", "log-0-2": "a", "log-0-3": "b", "gateway-1": "c", "gateway-2": "c", "spare-1": "d"}
-	options.SpareCount, options.GetZone = 1, func(name string) string { return zones[name] }
+	options.SpareCount, options.GetZone = 1, func(name string, _ localcluster.Role) string { return zones[name] }
 	o := startOperatorWithOptions(t, options)
 	for _, name := range []string{"zone:b", "spare-1"} {
 		o.retryUntilSuccess(func(context.Context) error { return o.buildCommand("status", "--safe-to-stop", name).Run() })

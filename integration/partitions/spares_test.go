@@ -20,7 +20,7 @@ import (
 const replaceAfter = 3 * time.Second
 
 // getZoneByNumber puts the nodes whose names end in the same digit in one zone.
-func getZoneByNumber(name string) string { return "z" + name[len(name)-1:] }
+func getZoneByNumber(name string, _ localcluster.Role) string { return "z" + name[len(name)-1:] }
 
 func findNodes(cluster *localcluster.Cluster, names ...string) []*localcluster.Node {
 	return slices.DeleteFunc(cluster.ListNodes(), func(node *localcluster.Node) bool { return !slices.Contains(names, node.Name) })

@@ -14,8 +14,22 @@ import (
 
 type nodeAction func(*localcluster.Node) error
 
-// newActions returns what one fault does to each of its nodes.
-func (f *faultInjector) newActions(ctx context.Context, injected *workload.Fault) (apply, undo nodeAction) {
+// newActions returns what one episode of a fault does to nodes.
+func (f *faultInjector) newActions(ctx context.Context, injected *workload.Fault, nodes []*localcluster.Node) (apply, undo func() error) {
+	relay := f.cluster.relay
+	heal := func() error { relay.Heal(nodes...); return nil }
+	if injected.Kind == workload.FaultDelay {
+		return func() error { relay.Delay(injected.GetDelay(), nodes...); return nil }, heal
+	}
+	if injected.Kind == workload.FaultPartition {
+		return func() error { relay.Partition(nodes...); return nil }, heal
+	}
+	applyToNode, undoOnNode := f.newNodeActions(ctx, injected)
+	return func() error { return applyToNodes(nodes, applyToNode) }, func() error { return applyToNodes(nodes, undoOnNode) }
+}
+
+// newNodeActions covers the faults that act on processes.
+func (f *faultInjector) newNodeActions(ctx context.Context, injected *workload.Fault) (apply, undo nodeAction) {
 	type node = localcluster.Node
 	setSlowdown := func(factor float64) nodeAction {
 		return func(n *node) error { return f.cluster.simulation.SetSlowdown(ctx, n, factor) }
@@ -23,14 +37,12 @@ func (f *faultInjector) newActions(ctx context.Context, injected *workload.Fault
 	if injected.Kind == workload.FaultThrottle {
 		return newThrottleActions(ctx, injected.Factor)
 	}
-	relay := f.cluster.relay
 	actions := map[workload.FaultKind][2]nodeAction{
-		workload.FaultKill:      {(*node).Kill, (*node).Start},
-		workload.FaultWipe:      {fault.Wipe, (*node).Start},
-		workload.FaultRollback:  {fault.Rollback, (*node).Start},
-		workload.FaultPause:     {(*node).Pause, (*node).Resume},
-		workload.FaultPartition: {func(n *node) error { relay.Partition(n); return nil }, func(n *node) error { relay.Heal(n); return nil }},
-		workload.FaultSlow:      {setSlowdown(injected.Factor), setSlowdown(1)},
+		workload.FaultKill:     {(*node).Kill, (*node).Start},
+		workload.FaultWipe:     {fault.Wipe, (*node).Start},
+		workload.FaultRollback: {fault.Rollback, (*node).Start},
+		workload.FaultPause:    {(*node).Pause, (*node).Resume},
+		workload.FaultSlow:     {setSlowdown(injected.Factor), setSlowdown(1)},
 	}[injected.Kind]
 	return actions[0], actions[1]
 }

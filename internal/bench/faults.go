@@ -74,7 +74,7 @@ func (f *faultInjector) injectFault(ctx context.Context, index int) error {
 	run, fault := f.run, &f.run.workload.Faults[index]
 	markBegun := sync.OnceFunc(f.pendingFaults.Done)
 	defer markBegun()
-	start, end := fault.Bounds(run.workload.Warmup())
+	start, _ := fault.Bounds(run.workload.Warmup())
 	if start >= run.workload.End() || !sleepUntil(ctx, run.start.Add(start)) {
 		return nil
 	}
@@ -83,31 +83,43 @@ func (f *faultInjector) injectFault(ctx context.Context, index int) error {
 		return err
 	}
 	defer f.releaseTargets(nodes)
-	apply, undo := f.newActions(ctx, fault)
 	appliedAt := run.getElapsed()
-	if err := applyToNodes(nodes, apply); err != nil {
-		return err
-	}
-	markBegun()
 	record := newFaultRecord(fault, nodes, appliedAt-run.workload.Warmup())
-	defer func() { run.measurements.addFault(record) }()
-	run.disturbances.add(appliedAt)
-	run.printProgress("Fault: %s %s: %s", fault.Kind, fault.Target, strings.Join(record.Nodes, " "))
-	if end == workload.Never {
-		<-ctx.Done()
-		return nil
+	hasBegun, undoAt := false, appliedAt
+	defer func() {
+		if hasBegun {
+			run.measurements.addFault(record)
+		}
+	}()
+	for episodeStart, episodeEnd := range fault.ListEpisodes {
+		apply, undo := f.newActions(ctx, fault, nodes)
+		if !sleepUntil(ctx, run.start.Add(appliedAt+episodeStart)) {
+			return nil
+		}
+		if err := apply(); err != nil {
+			return err
+		}
+		hasBegun = true
+		markBegun()
+		run.disturbances.add(appliedAt + episodeStart)
+		run.printProgress("Fault: %s %s: %s", fault.Kind, fault.Target, strings.Join(record.Nodes, " "))
+		if episodeEnd == workload.Never {
+			<-ctx.Done()
+			return nil
+		}
+		undoAt = appliedAt + episodeEnd
+		if !sleepUntil(ctx, run.start.Add(undoAt)) {
+			return nil
+		}
+		run.disturbances.add(undoAt)
+		run.printProgress("Undo: %s %s", fault.Kind, fault.Target)
+		if err := undo(); err != nil {
+			return err
+		}
 	}
-	undoAt := appliedAt + end - start
-	if !sleepUntil(ctx, run.start.Add(undoAt)) {
-		return nil
-	}
-	run.disturbances.add(undoAt)
-	run.printProgress("Undo: %s %s", fault.Kind, fault.Target)
-	if err := applyToNodes(nodes, undo); err != nil {
-		return err
-	}
+	logNodes := slices.DeleteFunc(slices.Clone(nodes), func(node *localcluster.Node) bool { return node.Role != localcluster.RoleLog })
 	// A log node that is still catching up counts toward the minority.
-	if nodes[0].Role == localcluster.RoleLog && waitUntil(ctx, func() bool { return f.haveRejoined(ctx, nodes) }) {
+	if len(logNodes) > 0 && waitUntil(ctx, func() bool { return f.haveRejoined(ctx, logNodes) }) {
 		record.RejoinMs = float64((run.getElapsed() - undoAt).Milliseconds())
 	}
 	return nil
@@ -147,7 +159,12 @@ func (f *faultInjector) waitForTargets(ctx context.Context, index int) ([]*local
 	defer cancel()
 	var targets []*localcluster.Node
 	if !waitUntil(ctx, func() bool {
-		targets = f.claimTargets(index, f.listCandidates(ctx, &f.run.workload.Faults[index]))
+		fault := &f.run.workload.Faults[index]
+		if role, zone := fault.SplitTarget(); role == workload.TargetZone {
+			targets = f.claimZone(zone)
+		} else {
+			targets = f.claimTargets(index, f.listCandidates(ctx, fault))
+		}
 		return len(targets) > 0
 	}) {
 		return nil, errors.New("until the traffic ended, every candidate was faulty or needed for a majority")
@@ -173,6 +190,20 @@ func (f *faultInjector) claimTargets(index int, candidates []*localcluster.Node)
 		}
 	}
 	return targets
+}
+
+// claimZone marks all nodes of zone as faulty, even a majority of a cell. It returns nil while any is under another fault.
+func (f *faultInjector) claimZone(zone string) []*localcluster.Node {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	nodes := f.listNodes(func(node *localcluster.Node) bool { return node.Zone == zone })
+	if slices.ContainsFunc(nodes, func(node *localcluster.Node) bool { return f.isFaulty[node] }) {
+		return nil
+	}
+	for _, node := range nodes {
+		f.isFaulty[node] = true
+	}
+	return nodes
 }
 
 func (f *faultInjector) releaseTargets(nodes []*localcluster.Node) {

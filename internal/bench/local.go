@@ -9,6 +9,7 @@ import (
 	"os"
 	"regexp"
 	"slices"
+	"sync"
 	"time"
 
 	pb "example.com/vireo/api/vireov1"
@@ -30,6 +31,8 @@ type Local struct {
 	Layout workload.Layout
 	// DispatcherCount and PartitionCount are those of localcluster.Options.
 	DispatcherCount, PartitionCount int
+	// ZoneCount is the number of zones over which the nodes of each role are spread, or 0. Each gets a gateway.
+	ZoneCount int
 	// Work is "sleep" or "burn".
 	Work string
 	// DataDirectory must be empty or absent, and is kept after the run. If it is
@@ -58,6 +61,9 @@ type Local struct {
 // RunLocal starts a cluster on this machine, runs the workload with its faults,
 // stops the cluster and reports.
 func RunLocal(ctx context.Context, options Options, local Local) (*Report, error) {
+	if err := options.Workload.CheckZones(local.ZoneCount); err != nil {
+		return nil, err
+	}
 	if local.DataDirectory == "" {
 		directory, err := os.MkdirTemp("", "vireo-bench-")
 		if err != nil {
@@ -101,7 +107,7 @@ func RunLocal(ctx context.Context, options Options, local Local) (*Report, error
 type localCluster struct {
 	*localcluster.Cluster
 	simulation *testbed.Simulation
-	// relay is nil unless the workload has a partition.
+	// relay is nil unless the workload has a partition or a delay.
 	relay *fault.Relay
 }
 
@@ -112,11 +118,14 @@ func startCluster(ctx context.Context, w *workload.Workload, local Local) (*loca
 	}
 	options.Binary, options.DataDirectory, options.InitialChain = local.Binary, local.DataDirectory, local.Chain
 	options.DispatcherCount, options.PartitionCount = local.DispatcherCount, local.PartitionCount
+	if local.ZoneCount > 0 {
+		options.GetZone, options.MinGatewayCount = newZoneAssigner(local.ZoneCount), local.ZoneCount
+	}
 	if local.Configure != nil {
 		local.Configure(&options)
 	}
 	cluster := &localCluster{simulation: simulation}
-	if hasFault(w, workload.FaultPartition) {
+	if hasFault(w, workload.FaultPartition) || hasFault(w, workload.FaultDelay) {
 		if cluster.relay, err = fault.StartRelay(); err != nil {
 			return nil, err
 		}
@@ -128,13 +137,23 @@ func startCluster(ctx context.Context, w *workload.Workload, local Local) (*loca
 	return cluster, err
 }
 
+// newZoneAssigner returns a localcluster.Options.GetZone that gives the nodes of each role the zones in turn.
+func newZoneAssigner(zoneCount int) func(string, localcluster.Role) string {
+	var mutex sync.Mutex
+	counts := map[localcluster.Role]int{}
+	return func(_ string, role localcluster.Role) string {
+		mutex.Lock()
+		defer mutex.Unlock()
+		counts[role]++
+		return workload.GetZoneName(counts[role]-1, zoneCount)
+	}
+}
+
 // stop heals every partition first, so that the nodes can drain.
 func (cluster *localCluster) stop() {
 	if cluster.relay != nil {
 		defer cluster.relay.Close()
-		for _, node := range cluster.ListNodes() {
-			cluster.relay.Heal(node)
-		}
+		cluster.relay.Heal(cluster.ListNodes()...)
 	}
 	cluster.Stop()
 }

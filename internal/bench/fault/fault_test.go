@@ -50,6 +50,48 @@ func TestRelayHoldsDataAndCloseUntilHealed(t *testing.T) {
 	}
 }
 
+func TestRelayAffectsOnlyRoutesThatLeaveTheGroup(t *testing.T) {
+	relay := &Relay{conditions: map[string]*condition{}}
+	first, second, other := &localcluster.Node{Name: "first"}, &localcluster.Node{Name: "second", Address: "second:1"}, &localcluster.Node{Name: "other", Address: "other:1"}
+	expectRoute := func(from, to *localcluster.Node, expectedDelay time.Duration, isIsolated bool) {
+		t.Helper()
+		delay, changed := relay.readRoute(socksRequest{from.Name, to.Address})
+		require.Equal(t, expectedDelay, delay)
+		require.Equal(t, isIsolated, changed != nil)
+	}
+	relay.Delay(time.Second, first, second)
+	expectRoute(first, second, 0, false)
+	expectRoute(first, other, time.Second, false)
+	expectRoute(other, second, time.Second, false)
+	relay.Partition(first, second)
+	expectRoute(first, second, 0, false)
+	expectRoute(other, second, 0, true)
+	relay.Heal(first, second)
+	expectRoute(other, second, 0, false)
+}
+
+func TestRelayDelaysDataInOrderWithoutLimitingItsRate(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		relay, node := &Relay{conditions: map[string]*condition{}}, &localcluster.Node{Name: "caller"}
+		caller, source := net.Pipe()
+		target, callee := net.Pipe()
+		go relay.forward(t.Context(), socksRequest{user: node.Name}, source, target)
+		relay.Delay(time.Second, node)
+		start := time.Now()
+		for _, text := range []string{"a", "b", "c"} {
+			_, err := caller.Write([]byte(text))
+			require.NoError(t, err)
+			synctest.Wait()
+			relay.Heal(node)
+		}
+		require.NoError(t, caller.Close())
+		data, err := io.ReadAll(callee)
+		require.NoError(t, err)
+		require.Equal(t, "abc", string(data))
+		require.Equal(t, time.Second, time.Since(start))
+	})
+}
+
 func readTree(t *testing.T, directory string) map[string]string {
 	files := map[string]string{}
 	require.NoError(t, fs.WalkDir(os.DirFS(directory), ".", func(path string, entry fs.DirEntry, err error) error {

@@ -5,15 +5,17 @@ import (
 	"errors"
 	"net"
 	"net/url"
+	"slices"
 	"sync"
+	"time"
 
 	"example.com/vireo/internal/ops/localcluster"
 	"example.com/vireo/internal/protocol/secret"
 )
 
-const relayBufferBytes = 16 << 10
+const relayBufferBytes, maxDelayedChunks = 16 << 10, 2048
 
-// Relay is a SOCKS5 proxy that can hold a node's traffic. A node names itself in
+// Relay is a SOCKS5 proxy that can hold or delay a node's traffic. A node names itself in
 // the SOCKS user name, presents the relay's password, and is recognized as a
 // destination by its address. While either end is isolated nothing passes: no
 // data, connect or close.
@@ -24,9 +26,16 @@ type Relay struct {
 	goroutines sync.WaitGroup
 
 	mutex sync.RWMutex
-	// isolated maps a node's name, and its address, to a channel that is closed
-	// when the node is reconnected.
-	isolated map[string]chan struct{}
+	// conditions is indexed by a node's name, and by its address.
+	conditions map[string]*condition
+}
+
+// condition applies between the nodes that share it and all others.
+type condition struct {
+	delay      time.Duration
+	isIsolated bool
+	// changed is closed and replaced when a node loses the condition.
+	changed chan struct{}
 }
 
 // StartRelay listens on loopback. Set localcluster.Options.FormatProxyURL to its FormatURL.
@@ -37,7 +46,7 @@ func StartRelay() (*Relay, error) {
 		return nil, err
 	}
 	ctx, cancel := context.WithCancel(context.Background())
-	relay := &Relay{listener: listener, password: secret.Generate(), cancel: cancel, isolated: make(map[string]chan struct{})}
+	relay := &Relay{listener: listener, password: secret.Generate(), cancel: cancel, conditions: map[string]*condition{}}
 	relay.goroutines.Go(func() {
 		for {
 			connection, err := listener.Accept()
@@ -63,47 +72,61 @@ func (relay *Relay) Close() {
 	relay.goroutines.Wait()
 }
 
-// Partition silently holds all traffic between node and the other nodes. Clients
+// Partition silently holds all traffic between nodes and the other nodes. Clients
 // still reach a partitioned gateway.
-func (relay *Relay) Partition(node *localcluster.Node) {
-	name, address := node.Name, node.Address
+func (relay *Relay) Partition(nodes ...*localcluster.Node) {
+	relay.setCondition(&condition{changed: make(chan struct{}), isIsolated: true}, nodes)
+}
+
+// Delay adds delay in each direction between nodes and the other nodes, but not to the traffic of clients.
+func (relay *Relay) Delay(delay time.Duration, nodes ...*localcluster.Node) {
+	relay.setCondition(&condition{changed: make(chan struct{}), delay: delay}, nodes)
+}
+
+// Heal undoes Partition and Delay. Held traffic is delivered, as TCP would retransmit it.
+func (relay *Relay) Heal(nodes ...*localcluster.Node) { relay.setCondition(nil, nodes) }
+
+func (relay *Relay) setCondition(added *condition, nodes []*localcluster.Node) {
 	relay.mutex.Lock()
 	defer relay.mutex.Unlock()
-	if relay.isolated[name] == nil {
-		reconnected := make(chan struct{})
-		relay.isolated[name] = reconnected
-		if address != "" {
-			relay.isolated[address] = reconnected
+	for _, node := range nodes {
+		if previous := relay.conditions[node.Name]; previous != nil {
+			close(previous.changed)
+			previous.changed = make(chan struct{})
+		}
+		relay.conditions[node.Name] = added
+		if node.Address != "" {
+			relay.conditions[node.Address] = added
 		}
 	}
 }
 
-// Heal undoes Partition. Held traffic is delivered, as TCP would retransmit it.
-func (relay *Relay) Heal(node *localcluster.Node) {
-	name, address := node.Name, node.Address
-	relay.mutex.Lock()
-	defer relay.mutex.Unlock()
-	if reconnected := relay.isolated[name]; reconnected != nil {
-		close(reconnected)
-		delete(relay.isolated, name)
-		delete(relay.isolated, address)
+// readRoute returns the delay of route. If route is isolated, it also returns a channel that is closed when that may have changed.
+func (relay *Relay) readRoute(route socksRequest) (delay time.Duration, changed <-chan struct{}) {
+	relay.mutex.RLock()
+	defer relay.mutex.RUnlock()
+	ends := [2]*condition{relay.conditions[route.user], relay.conditions[route.destination]}
+	for _, end := range ends {
+		if end == nil || ends[0] == ends[1] {
+			continue
+		}
+		delay += end.delay
+		if end.isIsolated {
+			changed = end.changed
+		}
 	}
+	return delay, changed
 }
 
-// waitForRoute blocks while either end of route is isolated.
-func (relay *Relay) waitForRoute(ctx context.Context, route socksRequest) {
-	for ctx.Err() == nil {
-		relay.mutex.RLock()
-		reconnected := relay.isolated[route.user]
-		if reconnected == nil {
-			reconnected = relay.isolated[route.destination]
-		}
-		relay.mutex.RUnlock()
-		if reconnected == nil {
-			return
+// waitForRoute blocks while route is isolated, and returns its delay.
+func (relay *Relay) waitForRoute(ctx context.Context, route socksRequest) time.Duration {
+	for {
+		delay, changed := relay.readRoute(route)
+		if changed == nil || ctx.Err() != nil {
+			return delay
 		}
 		select {
-		case <-reconnected:
+		case <-changed:
 		case <-ctx.Done():
 		}
 	}
@@ -134,16 +157,56 @@ func (relay *Relay) serveConnection(ctx context.Context, caller net.Conn) {
 // the other direction too.
 func (relay *Relay) forward(ctx context.Context, route socksRequest, source, target net.Conn) {
 	buffer := make([]byte, relayBufferBytes)
+	// line is nil until the route has had a delay. From then on it keeps the bytes in order.
+	var line *delayLine
 	for {
 		count, err := source.Read(buffer)
-		relay.waitForRoute(ctx, route)
-		if err != nil {
+		delay := relay.waitForRoute(ctx, route)
+		if delay > 0 && line == nil {
+			line = startDelayLine(target)
+		}
+		switch {
+		case err != nil:
+			line.drain()
 			_ = target.Close()
 			return
+		case line != nil:
+			line.chunks <- chunk{slices.Clone(buffer[:count]), time.Now().Add(delay)}
+		default:
+			// After a failed write, the other direction delivers what target had sent.
+			if _, err := target.Write(buffer[:count]); err != nil {
+				return
+			}
 		}
-		// After a failed write, the other direction delivers what target had sent.
-		if _, err := target.Write(buffer[:count]); err != nil {
-			return
+	}
+}
+
+type chunk struct {
+	bytes []byte
+	dueAt time.Time
+}
+
+// delayLine writes each chunk at its time.
+type delayLine struct {
+	chunks chan chunk
+	writer sync.WaitGroup
+}
+
+func startDelayLine(target net.Conn) *delayLine {
+	line := &delayLine{chunks: make(chan chunk, maxDelayedChunks)}
+	line.writer.Go(func() {
+		for next := range line.chunks {
+			time.Sleep(time.Until(next.dueAt))
+			_, _ = target.Write(next.bytes) // the other direction finds that target has closed
 		}
+	})
+	return line
+}
+
+// drain writes the remaining chunks. line may be nil.
+func (line *delayLine) drain() {
+	if line != nil {
+		close(line.chunks)
+		line.writer.Wait()
 	}
 }

@@ -54,8 +54,9 @@ func (cluster *Cluster) addNode(node *Node) error {
 	}
 	// The URL holds a password, and other users can read a process's arguments.
 	node.Environment = append(node.Environment, "VIREO_DIAL_PROXY="+proxyURL, goruntime.SharedMachineVariable+"=1")
-	if getZone := cluster.options.GetZone; getZone != nil {
-		node.Environment = append(node.Environment, "VIREO_ZONE="+getZone(node.Name))
+	if getZone := cluster.options.GetZone; getZone != nil && node.Role != RoleService {
+		node.Zone = getZone(node.Name, node.Role)
+		node.Environment = append(node.Environment, "VIREO_ZONE="+node.Zone)
 	}
 	if err := node.Start(); err != nil {
 		return err
@@ -123,7 +124,7 @@ func (cluster *Cluster) describeDispatchers() (nodes []*Node, err error) {
 }
 
 func (cluster *Cluster) describeGateways() (nodes []*Node, err error) {
-	for index := range gatewayCount {
+	for index := range max(gatewayCount, cluster.options.MinGatewayCount) {
 		node := &Node{Name: fmt.Sprintf("gateway-%d", index+1), Role: RoleGateway}
 		if index == 0 && cluster.options.ListenAddress != "" {
 			node.Address, err = cluster.resolveListenAddress()

@@ -38,6 +38,8 @@ const (
 type Node struct {
 	Name string
 	Role Role
+	// Zone is empty without Options.GetZone, and for a service.
+	Zone string
 	// Cell is set for log nodes and workers, and Pool, SlotCount, Stage and Members are those of a Worker.
 	Cell, Pool, SlotCount int
 	Stage                 string

@@ -31,8 +31,10 @@ type Options struct {
 	// SpareCount is the least number of spare log nodes, and ReplaceAfter their --replace-after, or 0 for its default.
 	SpareCount   int
 	ReplaceAfter time.Duration
-	// GetZone, if set, returns the --zone of the node called name.
-	GetZone func(name string) string
+	// GetZone, if set, returns the --zone of the node called name. It is called once for each node, possibly concurrently.
+	GetZone func(name string, role Role) string
+	// MinGatewayCount raises the number of gateways above 2.
+	MinGatewayCount int
 	// GatewayHosts are added to the gateways' certificate.
 	GatewayHosts []string
 	// ListenAddress is the first gateway's; "" selects a loopback port.

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"time"
@@ -59,16 +60,20 @@ func (c *cell) selectCandidate() (best *node) {
 	for offset := range c.members {
 		member := c.members[(int(c.term)-1+offset)%len(c.members)]
 		isRunning := member.host != nil && member.stoppedUntil <= c.cluster.now
-		if isRunning && (best == nil || compareBaseFactors(member.contention, best.contention) < 0) {
+		if isRunning && (best == nil || c.compareCandidates(member, best) < 0) {
 			best = member
 		}
 	}
 	return best
 }
 
+func (c *cell) compareCandidates(a, b *node) int {
+	return cmp.Or(cmp.Compare(c.computeQuorumDelay(a), c.computeQuorumDelay(b)), compareBaseFactors(a.contention, b.contention))
+}
+
 // newLog returns the link through which the entries of elected commit.
 func (c *cell) newLog(elected *node) link {
-	log := link{delay: c.cluster.commitDelay, sender: elected.contention, blockedUntil: c.cluster.now, sentAt: c.cluster.now}
+	log := link{delay: c.cluster.commitDelay, sender: elected.contention, isRoundTrip: true, blockedUntil: c.cluster.now, sentAt: c.cluster.now}
 	if platform := &c.cluster.config.Platform; platform.Commit > platform.RoundTrip {
 		log.diskShare = 1 - float64(platform.RoundTrip)/float64(platform.Commit)
 	}
@@ -119,7 +124,7 @@ func (c *cell) electLeader() {
 }
 
 // loseLeader drops everything that has not committed.
-func (c *cell) loseLeader() {
+func (c *cell) loseLeader(failover time.Duration) {
 	l := c.leader
 	if l == nil {
 		return
@@ -128,7 +133,7 @@ func (c *cell) loseLeader() {
 	for _, id := range slices.Sorted(maps.Keys(l.connections)) {
 		l.connections[id].close()
 	}
-	c.cluster.schedule(c.cluster.now+c.cluster.config.Platform.Failover, c.electLeader)
+	c.cluster.schedule(c.cluster.now+failover, c.electLeader)
 }
 
 func (l *leader) connect(h *host) {
@@ -137,7 +142,7 @@ func (l *leader) connect(h *host) {
 		local.outbound.median, remote.outbound.median = 0, 0
 	}
 	l.connections[local.id], h.connections[remote.id] = local, remote
-	hello := &wire.HostHello{Name: h.node.name, Address: h.node.name, IsDedicated: h.node.cell == nil}
+	hello := &wire.HostHello{Name: h.node.name, Address: h.node.name, IsDedicated: h.node.cell == nil, Zone: h.node.contention.zone}
 	h.post(func() { remote.send(&wire.DispatchMessage{Term: l.cell.term, Hello: hello}) })
 }
 

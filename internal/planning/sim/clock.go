@@ -99,6 +99,8 @@ type link struct {
 	sender    *contention
 	receivers []*contention
 	diskShare float64
+	// isRoundTrip is set for a log.
+	isRoundTrip bool
 	// blockedUntil is the earliest time of the next delivery.
 	blockedUntil      time.Duration
 	current, redrawAt time.Duration
@@ -111,7 +113,11 @@ func (l *link) addContention(nominal time.Duration) time.Duration {
 	now, receiveDelay := l.clock.now, workload.Never
 	half := time.Duration((1 - l.diskShare) * float64(nominal) / 2)
 	for _, receiver := range l.receivers {
-		receiveDelay = min(receiveDelay, receiver.scaleDelay(now, half))
+		injected := computeInjectedDelay(l.sender, receiver)
+		if l.isRoundTrip {
+			injected *= 2
+		}
+		receiveDelay = min(receiveDelay, receiver.scaleDelay(now, half)+injected)
 	}
 	return nominal - 2*half + l.sender.scaleDelay(now, half) + receiveDelay
 }

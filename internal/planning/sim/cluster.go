@@ -40,6 +40,7 @@ type cluster struct {
 	cells                    []*cell
 	nodes                    []*node
 	workers                  []*worker
+	gatewayMachines          []*contention
 	gatewaysDownUntil        []time.Duration
 	gateSets                 []admission.GateSet
 	requests                 requestPool
@@ -81,6 +82,9 @@ func newCluster(config *Config) *cluster {
 	c.scheduleInterference(newGenerator())
 	if config.StopsAtFailure || config.MinGroupRequests > 0 {
 		c.groups = newStreamGroups(w.Streams, w.CountMeasuredRequests(), config.MinGroupRequests)
+	}
+	for id := range platform.GatewayCount {
+		c.gatewayMachines = append(c.gatewayMachines, config.newContention(roleGateway, id))
 	}
 	for index := range config.Fleet {
 		c.addCell(index)

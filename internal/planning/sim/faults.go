@@ -10,28 +10,74 @@ import (
 // silenceTimeout is how long a host waits before it closes a silent connection.
 const silenceTimeout = 5 * time.Second
 
+// faultTargets are the processes that one fault hits.
+type faultTargets struct {
+	workers    []*worker
+	nodes      []*node
+	gatewayIDs []int
+}
+
 // scheduleFaults arranges the workload's faults. A partition acts as a pause, and the
 // loss of a minority of followers delays no commit.
 func (c *cluster) scheduleFaults() {
 	for index, fault := range c.workload.Faults {
-		start, end := fault.Bounds(c.workload.Warmup())
-		c.schedule(start, func() {
-			switch role, stageName := fault.SplitTarget(); role {
-			case workload.TargetWorker:
-				for _, w := range c.drawWorkers(index, stageName) {
-					w.injectFault(fault, end)
+		faultStart, _ := fault.Bounds(c.workload.Warmup())
+		c.schedule(faultStart, func() {
+			targets := c.selectTargets(index)
+			for start, end := range fault.ListEpisodes {
+				if end != workload.Never {
+					end += faultStart
 				}
-			case workload.TargetGateway:
-				// Clients move to another gateway at once, and resend what was in flight.
-				for _, id := range c.workload.DrawFaultTargets(index, c.config.Platform.GatewayCount) {
-					c.gatewaysDownUntil[id] = max(c.gatewaysDownUntil[id], end)
-				}
-			default:
-				for _, n := range drawTargets(c, index, c.listNodes(role, stageName)) {
-					c.injectNodeFault(n, fault, end)
+				if start == 0 {
+					c.injectFault(targets, fault, end)
+				} else if faultStart+start < c.workload.End() {
+					c.schedule(faultStart+start, func() { c.injectFault(targets, fault, end) })
 				}
 			}
 		})
+	}
+}
+
+func (c *cluster) selectTargets(faultIndex int) faultTargets {
+	switch role, name := c.workload.Faults[faultIndex].SplitTarget(); role {
+	case workload.TargetWorker:
+		return faultTargets{workers: c.drawWorkers(faultIndex, name)}
+	case workload.TargetGateway:
+		return faultTargets{gatewayIDs: c.workload.DrawFaultTargets(faultIndex, c.config.Platform.GatewayCount)}
+	case workload.TargetZone:
+		return c.listZoneTargets(name)
+	default:
+		return faultTargets{nodes: drawTargets(c, faultIndex, c.listNodes(role, name))}
+	}
+}
+
+func (c *cluster) listZoneTargets(zone string) faultTargets {
+	targets := faultTargets{
+		workers: slices.DeleteFunc(slices.Clone(c.workers), func(w *worker) bool { return w.contention.zone != zone }),
+		nodes:   slices.DeleteFunc(slices.Clone(c.nodes), func(n *node) bool { return n.contention.zone != zone }),
+	}
+	for id, machine := range c.gatewayMachines {
+		if machine.zone == zone {
+			targets.gatewayIDs = append(targets.gatewayIDs, id)
+		}
+	}
+	return targets
+}
+
+func (c *cluster) injectFault(targets faultTargets, fault workload.Fault, end time.Duration) {
+	if fault.Kind == workload.FaultDelay {
+		c.injectDelay(targets, fault, end)
+		return
+	}
+	for _, w := range targets.workers {
+		w.injectFault(fault, end)
+	}
+	for _, n := range targets.nodes {
+		c.injectNodeFault(n, fault, end)
+	}
+	// Clients move to another gateway at once, and resend what was in flight.
+	for _, id := range targets.gatewayIDs {
+		c.gatewaysDownUntil[id] = max(c.gatewaysDownUntil[id], end)
 	}
 }
 
@@ -82,7 +128,7 @@ func (n *node) isLeader() bool {
 
 func (c *cluster) injectNodeFault(n *node, fault workload.Fault, end time.Duration) {
 	switch fault.Kind {
-	case workload.FaultSlow:
+	case workload.FaultSlow, workload.FaultDelay:
 		return
 	case workload.FaultThrottle:
 		n.throttledUntil, n.throttleFactor = end, fault.Factor
@@ -90,16 +136,20 @@ func (c *cluster) injectNodeFault(n *node, fault workload.Fault, end time.Durati
 	case workload.FaultPause, workload.FaultPartition:
 		n.stoppedUntil = max(n.stoppedUntil, end)
 	case workload.FaultKill, workload.FaultWipe, workload.FaultRollback:
+		if n.host == nil {
+			return // another fault has ended the process
+		}
 		n.host.exit()
 		c.schedule(end, func() { c.startHost(n) })
 	}
 	if n.isLeader() {
-		n.cell.loseLeader()
+		n.cell.loseLeader(c.config.Platform.Failover)
 	}
 }
 
 func (w *worker) injectFault(fault workload.Fault, end time.Duration) {
 	switch c := w.cluster; fault.Kind {
+	case workload.FaultDelay:
 	case workload.FaultSlow:
 		w.slowDown(fault.Factor, end)
 	case workload.FaultThrottle:

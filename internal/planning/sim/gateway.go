@@ -31,7 +31,7 @@ type gateway struct {
 
 func newGateway(owner *cell, id int) *gateway {
 	c := owner.cluster
-	g := &gateway{cell: owner, id: id, gate: c.gateSets[id].NewGate(owner.index), contention: c.config.newContention(roleGateway, id)}
+	g := &gateway{cell: owner, id: id, gate: c.gateSets[id].NewGate(owner.index), contention: c.gatewayMachines[id]}
 	c.repeat(admission.DemandInterval, func() {
 		if g.gate.IsDemandDue(c.getNodeTime()) {
 			g.requestCredit()

@@ -44,6 +44,9 @@ type contention struct {
 	slowdown            float64
 	slowFrom, slowUntil time.Duration
 	meanGap             float64
+	// zone is empty without Platform.ZoneCount. delayFault is nil unless the machine is the target of one.
+	zone       string
+	delayFault *delayFault
 	// random belongs to this machine, so that its periods do not depend on the traffic.
 	random *rand.Rand
 }
@@ -64,6 +67,7 @@ func (c *Config) newContention(role machineRole, index int) *contention {
 	random := rand.New(rand.NewPCG(c.Workload.Seed, key*goldenRatio))
 	added := &contention{baseFactor: math.Exp(platform.HostSpread * random.NormFloat64()), random: random}
 	added.slowFrom, added.slowUntil = workload.Never, workload.Never
+	added.zone = workload.GetZoneName(index, platform.ZoneCount)
 	if share := platform.SlowShare; share > 0 {
 		meanPeriod := float64(minSlowPeriod) * 9 / math.Ln10
 		added.slowUntil, added.meanGap = -startupTime, meanPeriod*(1-share)/share

@@ -40,6 +40,8 @@ type Platform struct {
 	// DispatcherCount is the number of dedicated dispatchers. Without any, the log nodes dispatch.
 	DispatcherCount int
 	GatewayCount    int
+	// ZoneCount is the number of zones over which the nodes of each role are spread, or 0.
+	ZoneCount int
 	// Failover is the time from the loss of a leader to the start of its successor.
 	Failover time.Duration
 	// MaxPause, if positive, is the longest pause of a log node or a dispatcher. Pauses
@@ -137,6 +139,9 @@ func Measure(ctx context.Context, config Config) (*report.Report, *Usage, error)
 		return nil, nil, err
 	}
 	if _, err := baseline.ParsePolicy(config.Policy); err != nil {
+		return nil, nil, err
+	}
+	if err := config.Workload.CheckZones(config.Platform.ZoneCount); err != nil {
 		return nil, nil, err
 	}
 	if _, err := config.divideCells(); err != nil {

@@ -71,6 +71,7 @@ func (c *cluster) addWorker(placement workload.Placement) {
 		added.slots = append(added.slots, runner)
 	}
 	added.contention = c.config.newContention(roleWorker, countSlots(c.workers)/workersPerMachine)
+	added.contention.zone = workload.GetZoneName(len(c.workers), c.config.Platform.ZoneCount)
 	added.stoppedUntil, c.workers = c.now, append(c.workers, added)
 	added.start()
 }

@@ -59,6 +59,7 @@ const (
 	FaultPartition FaultKind = "partition"
 	FaultThrottle  FaultKind = "throttle"
 	FaultSlow      FaultKind = "slow"
+	FaultDelay     FaultKind = "delay"
 )
 
 // ThrottlePeriod is the interval of which a throttled process is stopped for Fault.Factor.
@@ -71,6 +72,7 @@ const (
 	TargetLeader     = "leader"
 	TargetFollower   = "follower"
 	TargetGateway    = "gateway"
+	TargetZone       = "zone"
 )
 
 // Fault breaks some nodes for an interval.
@@ -83,10 +85,37 @@ type Fault struct {
 	// Factor multiplies a worker's batch time under FaultSlow. Under FaultThrottle it is
 	// the share of each ThrottlePeriod for which the process is stopped.
 	Factor float64 `json:"factor,omitempty"`
+	// DelayMs is what FaultDelay adds, in each direction, between the targets and all other nodes.
+	DelayMs float64 `json:"delay_ms,omitempty"`
+	// Flap, if set, undoes and repeats the fault within its Window, on the same nodes.
+	Flap *Flap `json:"flap,omitempty"`
+}
+
+// Flap is one cycle of an intermittent fault.
+type Flap struct {
+	OnSeconds  float64 `json:"on_s"`
+	OffSeconds float64 `json:"off_s"`
+}
+
+// GetDelay returns DelayMs.
+func (f *Fault) GetDelay() time.Duration { return fromSeconds(f.DelayMs / 1000) }
+
+// ListEpisodes yields the start and the end of each interval in which the fault applies, relative to its own start. The end may be Never.
+func (f *Fault) ListEpisodes(yield func(start, end time.Duration) bool) {
+	_, length := Window{ForSeconds: f.ForSeconds}.Bounds(0)
+	if f.Flap == nil {
+		yield(0, length)
+		return
+	}
+	for start := time.Duration(0); start < length; start += fromSeconds(f.Flap.OnSeconds + f.Flap.OffSeconds) {
+		if !yield(start, min(start+fromSeconds(f.Flap.OnSeconds), length)) {
+			return
+		}
+	}
 }
 
 // SplitTarget returns the fault's role and, for workers and dispatchers, a name for
-// Workload.FindStage or AnyTarget.
+// Workload.FindStage or AnyTarget. For a zone it returns the zone's name.
 func (f *Fault) SplitTarget() (role, stage string) {
 	role, stage, _ = strings.Cut(f.Target, ":")
 	return role, stage

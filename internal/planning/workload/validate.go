@@ -165,6 +165,8 @@ func (v *validator) checkEvent(event *Event) {
 	v.require(event.Factor != 0 || event.Kind == EventRate, "factor is required and must be above 0")
 }
 
+const maxFaultDelayMs, minFlapSeconds, maxFlapSeconds = 1000, 0.05, 3600
+
 func (v *validator) checkFault(fault *Fault) {
 	v.checkWindow(fault.Window)
 	v.require(fault.Count >= 0, "count must not be negative, got %d", fault.Count)
@@ -174,9 +176,13 @@ func (v *validator) checkFault(fault *Fault) {
 		v.require(stage == AnyTarget || v.workload.FindStage(stage) >= 0, "target %q must be worker:* or name a stage, as worker:STAGE", fault.Target)
 	case TargetDispatcher:
 		v.require(v.workload.FindStage(stage) >= 0, "target %q must name a stage, as dispatcher:STAGE", fault.Target)
+	case TargetZone:
+		v.require(slices.Contains(listZoneNames(MaxZoneCount), stage), "target %q must name a zone from zone:a to zone:z", fault.Target)
+		v.require(fault.Count <= 1, "count must be 1 for a zone, got %d", fault.Count)
+		v.require(fault.Kind != FaultWipe && fault.Kind != FaultRollback, "kind %s does not apply to a zone, which may hold a majority of a cell", fault.Kind)
 	default:
 		v.require(slices.Contains([]string{TargetLeader, TargetFollower, TargetGateway}, fault.Target),
-			"target must be worker:STAGE, worker:*, dispatcher:STAGE, leader, follower or gateway, got %q", fault.Target)
+			"target must be worker:STAGE, worker:*, dispatcher:STAGE, zone:NAME, leader, follower or gateway, got %q", fault.Target)
 	}
 	switch fault.Kind {
 	case FaultKill, FaultWipe, FaultRollback, FaultPause, FaultPartition:
@@ -185,7 +191,16 @@ func (v *validator) checkFault(fault *Fault) {
 		v.checkPositive("factor", fault.Factor, maxFactor)
 	case FaultThrottle:
 		v.require(fault.Factor > 0 && fault.Factor < 1, "factor of a throttle must be above 0 and below 1, got %.12g", fault.Factor)
+	case FaultDelay:
+		v.checkPositive("delay_ms", fault.DelayMs, maxFaultDelayMs)
 	default:
-		v.require(false, "kind must be kill, wipe, rollback, pause, partition, throttle or slow, got %q", fault.Kind)
+		v.require(false, "kind must be kill, wipe, rollback, pause, partition, delay, throttle or slow, got %q", fault.Kind)
+	}
+	v.require(fault.DelayMs == 0 || fault.Kind == FaultDelay, "delay_ms applies only to kind delay, got kind %q", fault.Kind)
+	if flap := fault.Flap; flap != nil {
+		v.require(fault.ForSeconds > 0, "a fault with flap needs for_s")
+		v.require(fault.Kind != FaultWipe && fault.Kind != FaultRollback, "flap does not apply to kind %s", fault.Kind)
+		v.require(min(flap.OnSeconds, flap.OffSeconds) >= minFlapSeconds && max(flap.OnSeconds, flap.OffSeconds) <= maxFlapSeconds,
+			"flap.on_s is %g and flap.off_s is %g, expected each between %g and %d", flap.OnSeconds, flap.OffSeconds, minFlapSeconds, maxFlapSeconds)
 	}
 }
