@@ -52,6 +52,9 @@ func listNamedRequests(entries [][]byte) (ids []*pb.RequestID, _ error) {
 		for index := range entry.accepts {
 			addID(entry.accepts[index].message.Id)
 		}
+		for index := range entry.started {
+			addID(entry.started[index].message.Id)
+		}
 		for index := range entry.checkpoints {
 			addID(&entry.checkpoints[index].id)
 		}

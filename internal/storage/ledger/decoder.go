@@ -11,10 +11,11 @@ import (
 // reuses its memory, so the frequent records allocate nothing. What outlives the
 // entry is kept in encoded form, as a slice of the entry's data.
 type decodedEntry struct {
-	raw         wire.RawEntry
-	accepts     []decodedAccept
-	checkpoints []decodedCheckpoint
-	completions []decodedCompletion
+	raw             wire.RawEntry
+	accepts         []decodedAccept
+	checkpoints     []decodedCheckpoint
+	completions     []decodedCompletion
+	queued, started []decodedAccept
 }
 
 type decodedAccept struct {
@@ -58,6 +59,8 @@ func (e *decodedEntry) decode(data []byte) error {
 		decodeAll(&e.accepts, e.raw.Accepts, (*decodedAccept).decode),
 		decodeAll(&e.checkpoints, e.raw.Checkpoints, (*decodedCheckpoint).decode),
 		decodeAll(&e.completions, e.raw.Completions, (*decodedCompletion).decode),
+		decodeAll(&e.queued, e.raw.QueuedAccepts, (*decodedAccept).decode),
+		decodeAll(&e.started, e.raw.StartedAccepts, (*decodedAccept).decode),
 	)
 }
 

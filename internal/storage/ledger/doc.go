@@ -1,5 +1,5 @@
 // Package ledger is the replicated state machine of a cell: the chain, the
-// unfinished requests, the retained outcomes and the feeds.
+// unfinished requests, the queues of background requests, the retained outcomes and the feeds.
 //
 // Work is divided by what it may delay. Apply only reports an entry and queues
 // it. The writer goroutine decodes it, updates the in-memory state, and writes
@@ -17,7 +17,7 @@
 //     up to the file's index, which DurablePosition reports.
 //   - After a crash, the record store returns to the state file's manifest.
 //     Pebble may be ahead of it. Replay then writes the same keys and values
-//     again, and until it has, feed reads ignore them.
+//     again, and until it has, feed reads ignore them. The queues are rolled back instead.
 //   - Only data that the state file or an expiry marker already counts as expired
 //     is deleted, so no restart can need it.
 //   - After a storage error every call that needs a store fails.

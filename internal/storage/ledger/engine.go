@@ -52,6 +52,7 @@ type engine struct {
 	progress  *progress
 	db        *pebble.DB
 	records   *recordstore.Store
+	queues    queueStore
 
 	writer     writer
 	tasks      chan task
@@ -116,6 +117,10 @@ func openEngine(directory string, options Options, progress *progress) (*engine,
 	e.maxUnflushedBytes = maxMemTables * int64(dbOptions.MemTableSize)
 	if e.db, err = openDB(directory, saved.Index, dbOptions); err != nil {
 		return nil, position{}, err
+	}
+	e.queues.init(saved)
+	if err := e.queues.rollBack(e.db, saved.Index); err != nil {
+		return nil, position{}, errors.Join(fmt.Errorf("roll the queues back to log index %d: %w", saved.Index, err), e.db.Close())
 	}
 	e.writer.batch = e.db.NewBatch()
 	e.manifest.Store(saved.Records)

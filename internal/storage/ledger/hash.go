@@ -25,7 +25,7 @@ func (l *Ledger) HashState() (sum [sha256.Size]byte, err error) {
 			return err
 		}
 		hasher.Write(content)
-		return errors.Join(e.hashRecords(hasher), e.hashEffects(hasher))
+		return errors.Join(e.hashRecords(hasher), e.hashEffects(hasher), e.hashQueues(hasher))
 	})
 	return [sha256.Size]byte(hasher.Sum(nil)), err
 }

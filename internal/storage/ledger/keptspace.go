@@ -30,6 +30,14 @@ func (s *KeptSpace) HasRoom(stream string, freeBytes int64, isRetry bool) bool {
 	return s.totalBytes <= spareBytes/2 && s.streamBytes[stream] <= spareBytes/4
 }
 
+// CountSpareBytes returns the part of freeBytes that the reserve leaves, and the size of that reserve.
+func (s *KeptSpace) CountSpareBytes(freeBytes int64) (spareBytes, reservedBytes int64) {
+	if s == nil {
+		return freeBytes, 0
+	}
+	return freeBytes - s.reservedBytes, s.reservedBytes
+}
+
 // measureKeptSpace measures each stream only if the total has changed.
 func (e *engine) measureKeptSpace(chain *pb.Chain, reservedBytes uint64) {
 	next := &KeptSpace{totalBytes: e.estimateKeptBytes(nil), reservedBytes: int64(reservedBytes)}

@@ -5,23 +5,29 @@ import "encoding/binary"
 // Pebble's keys. Integers are big-endian.
 //
 //	'c' stream, 0, expiry (8) term (8) sequence (8)  -> wire.FailureContent
+//	'd' digest of a waiting request's key (16)       -> its 'q' key
 //	'f' offset of the last effect (8)                -> wire.FeedBlock
 //	'h' Unix second (8) log index (8) position (4)   -> wire.HistoryRecord.data
 //	'k' stream, 0, expiry (8) term (8) sequence (8)  -> wire.StoredFailure
 //	'o' stream, 0, offset of the last outcome (8)    -> wire.FeedBlock
 //	'p'                                              -> log index of the last batch (8)
+//	'q' stream, 0, due clock (8) term (8) sequence (8) -> the wire.Accept of a waiting request
 //	'r' stream, 0, offset of an outcome (8)          -> the name of its result's object
+//	'u' log index (8)                                -> a batch that undoes the entry's changes of 'd' and 'q'
 //
-// Within a prefix, keys arrive in order and expire in order, so compaction rarely
+// Within a prefix other than 'd', keys arrive in order and expire in order, so compaction rarely
 // rewrites a value and one range deletion removes many.
 const (
 	contentPrefix  = 'c'
+	digestPrefix   = 'd'
 	feedPrefix     = 'f'
 	historyPrefix  = 'h'
 	failurePrefix  = 'k'
 	outcomePrefix  = 'o'
 	progressPrefix = 'p'
+	queuePrefix    = 'q'
 	resultPrefix   = 'r'
+	undoPrefix     = 'u'
 )
 
 // makeFeedPrefix relies on a stream's name having no control character.

@@ -13,6 +13,9 @@ func (l *Ledger) GetMovedKeys() *wire.MovedKeys { return l.head.movedKeys }
 // FindExpiry returns a log clock at which no request that fence excludes is retained, among those applied
 // before the call. isKnown is false while one of them is unfinished.
 func (l *Ledger) FindExpiry(fence slot.Fence) (expiry time.Duration, isKnown bool, _ error) {
+	if isWaiting, err := l.isAnyQueuedExcluded(fence); isWaiting || err != nil {
+		return 0, false, err
+	}
 	unfinished, err := l.ListUnfinished()
 	if err != nil {
 		return 0, false, err

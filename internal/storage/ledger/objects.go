@@ -24,12 +24,12 @@ func hashObjectName(name string) uint64 {
 	return xxh3.HashString(name)
 }
 
-// FilterUnreferenced returns those of names that belong to no unfinished request, no retained
+// FilterUnreferenced returns those of names that belong to no waiting or unfinished request, no retained
 // outcome and no record of an outcome feed. It sees every entry up to the StoredIndex at the
 // time of the call.
 func (l *Ledger) FilterUnreferenced(names []objectname.Name) ([]objectname.Name, error) {
 	// Meanwhile a retained failure can be retried, and an unfinished request can finish. This order misses neither.
-	for _, filter := range []func([]objectname.Name) ([]objectname.Name, error){l.FilterUnretained, l.filterFinished, l.FilterUnretained} {
+	for _, filter := range []func([]objectname.Name) ([]objectname.Name, error){l.filterUnqueued, l.FilterUnretained, l.filterFinished, l.FilterUnretained} {
 		var err error
 		if names, err = filter(names); err != nil {
 			return nil, err

@@ -51,6 +51,7 @@ func (e *engine) runPersister() {
 func (e *engine) runMerger(ctx, dbFailure context.Context) {
 	eraser := feedEraser{engine: e, dbFailure: dbFailure, erased: map[string]offsetRanges{}}
 	failures := failureEraser{isCompacted: map[string]bool{}}
+	var queues queueEraser
 	for {
 		select {
 		case <-e.mergeSignals:
@@ -60,6 +61,9 @@ func (e *engine) runMerger(ctx, dbFailure context.Context) {
 			}
 			if err == nil {
 				err = failures.eraseExpired(dbFailure, e)
+			}
+			if err == nil {
+				err = queues.eraseStarted(dbFailure, e)
 			}
 			if ctx.Err() == nil {
 				e.report("merge the index and compact the feed", err)
@@ -104,7 +108,7 @@ func (e *engine) writeState(request persistRequest) error {
 	e.postponedOverheadBytes.Store(0)
 	e.stateFileBytes.Store(stateBytes)
 	e.progress.durable.Store(&view{index: state.Index, term: state.Term})
-	return errors.Join(e.expiryMarkers.removeAll(), e.records.RemoveObsolete(obsoleteNames), e.deleteRemovedRecords(state))
+	return errors.Join(e.expiryMarkers.removeAll(), e.records.RemoveObsolete(obsoleteNames), e.deleteRemovedRecords(state), e.queues.deleteUndoRecords(e.db, state.Index))
 }
 
 // replaceStateFile keeps the previous file if it returns ErrNoDiskSpace.

@@ -5,6 +5,7 @@ import (
 	"sync/atomic"
 
 	pb "example.com/vireo/api/vireov1"
+	"example.com/vireo/internal/protocol/wire"
 	"example.com/vireo/internal/storage/raftlog/logpb"
 )
 
@@ -24,6 +25,8 @@ type view struct {
 	backlogBytes, guessedBytes uint64
 	// unfinishedBytes is about the size that a state file would have.
 	unfinishedBytes int64
+	queues          []*wire.QueueState
+	doubtTerm       uint64
 	// superseded is closed when a newer view replaces this one as progress.stored.
 	superseded chan struct{}
 }

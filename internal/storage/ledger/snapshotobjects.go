@@ -62,15 +62,25 @@ func ListSnapshotObjects(ctx context.Context, directory string, state *wire.Ledg
 		return cmp.Or(err, ctx.Err())
 	})
 	if err == nil {
+		err = ScanSnapshotQueues(directory, state, func(accept *wire.Accept) error {
+			objects.add(accept.Request.PayloadObject)
+			return ctx.Err()
+		})
+	}
+	if err == nil {
 		err = objects.addDatabase(directory, state, failurePositions)
 	}
 	return slices.SortedFunc(maps.Values(objects), func(a, b *pb.Object) int { return cmp.Compare(a.Name, b.Name) }), err
 }
 
-func (s objectSet) addDatabase(directory string, state *wire.LedgerState, failurePositions map[string]bool) error {
+func openSnapshotDB(directory string, state *wire.LedgerState) (*pebble.DB, error) {
 	options := newPebbleOptions(Options{FS: unlockedFS{vfs.Default}}.withDefaults(), func(error) {})
 	options.ReadOnly = true
-	db, err := openDB(directory, state.Index, options)
+	return openDB(directory, state.Index, options)
+}
+
+func (s objectSet) addDatabase(directory string, state *wire.LedgerState, failurePositions map[string]bool) error {
+	db, err := openSnapshotDB(directory, state)
 	if err != nil {
 		return err
 	}

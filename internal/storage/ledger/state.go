@@ -49,6 +49,8 @@ type state struct {
 	// unfinishedBytes is the size of the accepts and checkpoints in unfinished.
 	unfinishedBytes int
 	backlogs        streamBacklogs
+	queues          queueStates
+	doubtTerm       uint64
 	feed            feedState
 	// outcomeFeeds holds a feed for each stream that has ever had OutcomeFeed, and for each sink that has ever parked a record.
 	outcomeFeeds map[string]*feedState
@@ -76,6 +78,7 @@ func newState(saved *wire.LedgerState) (*state, error) {
 	}
 	s.retentionIncreases = saved.RetentionIncreases
 	s.minAddedCellCount = saved.MinAddedCellCount
+	s.queues, s.doubtTerm = loadQueues(saved.Queues), saved.DoubtTerm
 	s.loadOutcomeFeeds(saved.OutcomeFeeds)
 	s.setChain(saved.Chain)
 	var accept decodedAccept
@@ -103,7 +106,7 @@ func (s *state) capture() *wire.LedgerState {
 		MinAddedCellCount: s.minAddedCellCount,
 		OutcomeFeeds:      s.saveOutcomeFeeds(), FeedGaps: s.feed.gaps, MovedKeys: s.movedKeys, RetentionIncreases: s.retentionIncreases,
 		ClockLags: s.clockLags, ClockLagTerm: s.clockLagTerm, ClockDeficitUs: s.clockDeficitUS, OutputSizes: s.backlogs.saveSizes(),
-		NodeList: s.nodeList, DiskFormat: s.diskFormat,
+		NodeList: s.nodeList, DiskFormat: s.diskFormat, Queues: s.queues.save(), DoubtTerm: s.doubtTerm,
 	}
 }
 
@@ -117,6 +120,7 @@ func (s *state) getView() *view {
 	return &view{
 		index: s.index, term: s.term, clockUS: s.clockUS, chain: s.chain, feeds: feeds, minAddedCellCount: s.minAddedCellCount,
 		backlogBytes: uint64(backlogBytes), guessedBytes: uint64(guessedBytes), unfinishedBytes: int64(s.unfinishedBytes),
+		queues: s.queues.save(), doubtTerm: s.doubtTerm,
 	}
 }
 
@@ -146,6 +150,7 @@ func (s *state) apply(after position, entry *decodedEntry, out *output) {
 		s.beginHistory(&entry.raw)
 	}
 	*out = output{finished: out.finished[:0], firstOffset: s.feed.end, effects: out.effects[:0], outcomes: out.outcomes[:0]}
+	s.applyQueueChanges(entry)
 	for index := range entry.accepts {
 		s.addRequest(&entry.accepts[index])
 	}

@@ -102,6 +102,7 @@ func (e *engine) storeEntry(c change) error {
 		w.encoder.encodeRecords(e.records, &w.output, c.position.clockUS),
 		w.encoder.encodeEffects(w.batch, &w.output),
 		w.encoder.encodeOutcomes(w.batch, w.output.outcomes, c.position.clockUS),
+		e.queues.encodeChanges(w.batch, c.position.index, &w.entry),
 		w.encoder.encodeHistory(w.batch, c.position.index, w.entry.raw.History),
 	)
 }
@@ -121,6 +122,7 @@ func (e *engine) commitBatch() {
 		e.report("write a batch", err)
 		return
 	}
+	e.queues.lowerHeads()
 	e.progress.publishStored(w.state.getView())
 }
 

@@ -1,0 +1,228 @@
+package ledger
+
+import (
+	"bytes"
+	"context"
+	"encoding/binary"
+	"errors"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"example.com/vireo/internal/protocol/slot"
+	"example.com/vireo/internal/protocol/wire"
+)
+
+// This file writes the queues of background requests to Pebble.
+//
+// Pebble can be ahead of the state file, and stays so in a restored copy. So each entry that changes a queue
+// also writes the batch that undoes it, and openEngine applies those that the state file does not cover.
+
+// queueStore is the engine's data about the queues.
+type queueStore struct {
+	// lastUndoIndex is that of the last entry with an undo record. deletedUndoIndex belongs to the persister.
+	lastUndoIndex    atomic.Uint64
+	deletedUndoIndex uint64
+	// addedKeys belongs to the writer. It has, by stream, the lowest key that the open batch adds.
+	addedKeys map[string][]byte
+	// mutex guards the remaining fields, which are indexed by stream.
+	mutex sync.Mutex
+	// heads has keys below which the queue is empty. They spare a read the tombstones of the started requests.
+	heads map[string][]byte
+	// hasStarted has the queues whose started requests may still be in Pebble's files.
+	hasStarted map[string]bool
+}
+
+func (q *queueStore) init(saved *wire.LedgerState) {
+	q.addedKeys, q.heads, q.hasStarted = map[string][]byte{}, map[string][]byte{}, map[string]bool{}
+	for _, stream := range saved.Chain.GetStreams() {
+		if stream.IsBackground() {
+			q.hasStarted[stream.Name] = true
+		}
+	}
+}
+
+func makeQueuePrefix(stream string) []byte {
+	return append(append(append(make([]byte, 0, len(stream)+26), queuePrefix), stream...), 0)
+}
+
+// makeQueueEnd returns a key above those of the queue of stream.
+func makeQueueEnd(stream string) []byte { return append(makeQueuePrefix(stream), 0xff) }
+
+func makeQueueKey(accept *wire.Accept) []byte {
+	key := binary.BigEndian.AppendUint64(makeQueuePrefix(accept.Request.Stream), uint64(max(accept.DueClockUs, 0)))
+	return binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(key, accept.Id.Term), accept.Id.Sequence)
+}
+
+func makeDigestKey(digest slot.Digest) []byte { return append([]byte{digestPrefix}, digest[:]...) }
+
+func makeUndoKey(index uint64) []byte {
+	return binary.BigEndian.AppendUint64([]byte{undoPrefix}, index)
+}
+
+// writeQueueChange adds accept to its queue in adding, and deletes it in deleting. It returns its key.
+func writeQueueChange(adding, deleting *pebble.Batch, accept *decodedAccept) ([]byte, error) {
+	key, digestKey := makeQueueKey(accept.message), makeDigestKey(slot.Hash(accept.message.Request.Stream, accept.message.Request.Key))
+	return key, errors.Join(
+		adding.Set(key, accept.data, nil), adding.Set(digestKey, key, nil),
+		deleting.DeleteSized(key, uint32(len(accept.data)), nil), deleting.DeleteSized(digestKey, uint32(len(key)), nil),
+	)
+}
+
+// encodeChanges writes what the entry at index does to the queues.
+func (q *queueStore) encodeChanges(batch *pebble.Batch, index uint64, entry *decodedEntry) error {
+	if len(entry.queued)+len(entry.started) == 0 {
+		return nil
+	}
+	var undoQueued, undo pebble.Batch
+	for position := range entry.queued {
+		key, err := writeQueueChange(batch, &undoQueued, &entry.queued[position])
+		if err != nil {
+			return err
+		}
+		stream := entry.queued[position].message.Request.Stream
+		if lowest, isSet := q.addedKeys[stream]; !isSet || bytes.Compare(key, lowest) < 0 {
+			q.addedKeys[stream] = key
+		}
+	}
+	for position := range entry.started {
+		if _, err := writeQueueChange(&undo, batch, &entry.started[position]); err != nil {
+			return err
+		}
+	}
+	q.markStarted(entry.started)
+	q.lastUndoIndex.Store(index)
+	// A request may have been queued and started by this entry, so the starts are undone first.
+	if err := undo.Apply(&undoQueued, nil); err != nil {
+		return err
+	}
+	return batch.Set(makeUndoKey(index), undo.Repr(), nil)
+}
+
+func (q *queueStore) markStarted(started []decodedAccept) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	for index := range started {
+		if stream := started[index].message.Request.Stream; !q.hasStarted[stream] {
+			q.hasStarted[strings.Clone(stream)] = true // stream aliases the entry
+		}
+	}
+}
+
+// lowerHeads follows the commit of a batch.
+func (q *queueStore) lowerHeads() {
+	if len(q.addedKeys) == 0 {
+		return
+	}
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	for stream, key := range q.addedKeys {
+		if bytes.Compare(key, q.heads[stream]) < 0 {
+			q.heads[strings.Clone(stream)] = key
+		}
+	}
+	clear(q.addedKeys)
+}
+
+// seekHead returns an iterator over the queue of stream, at its first request if it has one, and a key below which the queue is empty.
+func (q *queueStore) seekHead(db *pebble.DB, stream string) (_ *pebble.Iterator, head []byte, _ error) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	head = makeQueueEnd(stream)
+	iterator, err := db.NewIter(&pebble.IterOptions{LowerBound: makeQueuePrefix(stream), UpperBound: head})
+	if err != nil {
+		return nil, nil, err
+	}
+	if iterator.SeekGE(q.heads[stream]) {
+		head = bytes.Clone(iterator.Key())
+	} else if iterator.Error() != nil {
+		return nil, nil, iterator.Close()
+	}
+	q.heads[stream] = head
+	return iterator, head, nil
+}
+
+// visitUndoBatches passes the undo records of the entries after index, from the last.
+func visitUndoBatches(db *pebble.DB, index uint64, visit func(key []byte, undo *pebble.Batch) error) error {
+	iterator, err := db.NewIter(&pebble.IterOptions{LowerBound: makeUndoKey(index + 1), UpperBound: []byte{undoPrefix + 1}})
+	if err != nil {
+		return err
+	}
+	for iterator.Last(); iterator.Valid() && err == nil; iterator.Prev() {
+		undo := db.NewBatch()
+		value, readError := iterator.ValueAndErr()
+		if err = errors.Join(readError, undo.SetRepr(bytes.Clone(value))); err == nil {
+			err = visit(iterator.Key(), undo)
+		}
+		err = errors.Join(err, undo.Close())
+	}
+	return errors.Join(err, iterator.Close())
+}
+
+// rollBack returns the queues to the entry at index. Each step removes its own record, so a crash may interrupt it.
+func (q *queueStore) rollBack(db *pebble.DB, index uint64) error {
+	q.lastUndoIndex.Store(index) // the previous process may not have deleted the earlier records
+	return visitUndoBatches(db, index, func(key []byte, undo *pebble.Batch) error {
+		if err := undo.Delete(key, nil); err != nil {
+			return err
+		}
+		return undo.Commit(pebble.NoSync)
+	})
+}
+
+// deleteUndoRecords follows a durable state file at index.
+func (q *queueStore) deleteUndoRecords(db *pebble.DB, index uint64) error {
+	if q.lastUndoIndex.Load() <= q.deletedUndoIndex {
+		return nil
+	}
+	q.deletedUndoIndex = index
+	return db.DeleteRange(makeUndoKey(0), makeUndoKey(index+1), pebble.NoSync)
+}
+
+// queueEraser removes the payloads of started requests from Pebble's files. It belongs to the merger.
+type queueEraser struct {
+	erasedAt time.Time
+	// undoIndex is the last entry whose undo record has left the files.
+	undoIndex uint64
+}
+
+// eraseStarted compacts at most once per feedErasureInterval. Only a failure of Pebble may end dbFailure.
+func (r *queueEraser) eraseStarted(dbFailure context.Context, e *engine) error {
+	if time.Since(r.erasedAt) < feedErasureInterval {
+		return nil
+	}
+	r.erasedAt = time.Now()
+	q, durableIndex := &e.queues, e.progress.durable.Load().index
+	q.mutex.Lock()
+	streams := q.hasStarted
+	q.hasStarted = map[string]bool{}
+	q.mutex.Unlock()
+	var err error
+	for stream := range streams {
+		iterator, head, seekError := q.seekHead(e.db, stream)
+		if seekError != nil {
+			return seekError
+		}
+		if err = errors.Join(iterator.Close(), e.db.Compact(dbFailure, makeQueuePrefix(stream), head, false)); err != nil {
+			break
+		}
+		delete(streams, stream)
+	}
+	if err == nil && q.lastUndoIndex.Load() > r.undoIndex {
+		if err = e.db.Compact(dbFailure, makeUndoKey(0), makeUndoKey(durableIndex+1), false); err == nil {
+			r.undoIndex = durableIndex
+		}
+	}
+	if !errors.Is(err, errCompactionPostponed) {
+		return err
+	}
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	for stream := range streams {
+		q.hasStarted[stream] = true
+	}
+	return nil
+}
