@@ -62,8 +62,8 @@ paths:
           schema: {type: integer, minimum: 1, maximum: 2000}
         - name: deadline_ms
           in: query
-          description: The default is the stream's deadline. A value below the stream's minimum is refused as deadline_infeasible.
-          schema: {type: number, minimum: 0.001, maximum: 86400000}
+          description: The default is the stream's deadline. A value below the stream's minimum is refused as deadline_infeasible. Above 24 h it needs a background stream.
+          schema: {type: number, minimum: 0.001, maximum: 604800000}
         - name: wait
           in: query
           schema: {type: string, enum: [accept, outcome], default: outcome}
@@ -269,7 +269,7 @@ paths:
           in: query
           description: Also run an at_most_once stage that has started, whose effect may then be applied twice.
           schema: {type: boolean, default: false}
-        - {name: deadline_ms, in: query, description: The default is that of the failed request., schema: {type: number, minimum: 0.001, maximum: 86400000}}
+        - {name: deadline_ms, in: query, description: The default is that of the failed request., schema: {type: number, minimum: 0.001, maximum: 604800000}}
       responses:
         "200":
           description: The retries of this page are durably accepted.
@@ -577,6 +577,7 @@ components:
         request_id: {type: string}
         status: {type: string, enum: [accepted]}
         progress: {$ref: "#/components/schemas/Progress"}
+        best_effort: {type: boolean, description: "Only with status accepted, in a background stream with autoscale never. No time is promised."}
         generation: {type: integer, description: That of this request. Present only if the key has been retried.}
         latest_generation: {type: integer, description: The key's newest generation. Present with generation.}
         duplicate: {type: boolean, description: "As in Outcome. Only with Vireo-Wait-Ms, or for a payload above 262,144 bytes."}
@@ -587,7 +588,7 @@ components:
       additionalProperties: false
       required: [state]
       properties:
-        state: {type: string, enum: [unknown, queued, running, held, waiting_for_retry, waiting_for_store, waiting_for_space, committing, in_transit]}
+        state: {type: string, enum: [unknown, queued, running, held, waiting_for_retry, waiting_for_store, waiting_for_space, committing, in_transit, in_backlog]}
         stage: {type: string}
         detail: {type: string, description: "For people, and may change."}
         since: {type: string, format: date-time, description: "By the gateway's clock, state_ms ago."}

@@ -92,6 +92,8 @@ type Answer struct {
 	Created bool
 	// Duplicate is set if the key was accepted before the attempt that was answered.
 	Duplicate bool
+	// BestEffort is set with StatusAccepted if no time is promised: the stream has class background and autoscale never.
+	BestEffort bool
 	// Stages has one entry per name of Client.ListStageNames, up to the last one reached. IsSkipped
 	// holds for those that the request did not enter.
 	Stages []*pb.StageTiming

@@ -344,7 +344,7 @@ func (s *session) handleReply(call *call, reply *pb.Reply) {
 		isLast := !call.waitsForOutcome()
 		call.recordAccepted(reply)
 		if call.request.NoWait {
-			call.finish(Answer{Status: StatusAccepted, Duplicate: reply.Duplicate, Progress: copyProgress(reply.Progress)})
+			call.finish(Answer{Status: StatusAccepted, Duplicate: reply.Duplicate, BestEffort: reply.BestEffort, Progress: copyProgress(reply.Progress)})
 		} else if isLast {
 			s.client.dispatch(call)
 		}

@@ -189,7 +189,7 @@ func printDocument(output io.Writer, document *answerjson.Document, answer clien
 }
 
 func convertAnswer(stream string, answer client.Answer, stageNames []string) *answerjson.Document {
-	reply := &pb.Reply{RequestId: answer.RequestID, DeadlineUs: answer.Deadline.Microseconds(), Duplicate: answer.Duplicate}
+	reply := &pb.Reply{RequestId: answer.RequestID, DeadlineUs: answer.Deadline.Microseconds(), Duplicate: answer.Duplicate, BestEffort: answer.BestEffort}
 	if answer.Error != nil {
 		reply.Error = &pb.Error{Code: answer.Error.Code, Message: answer.Error.Message}
 	}

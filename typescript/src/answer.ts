@@ -29,7 +29,8 @@ export interface Progress {
     | "waiting_for_store"
     | "waiting_for_space"
     | "committing"
-    | "in_transit";
+    | "in_transit"
+    | "in_backlog";
   stage?: string;
   detail?: string;
   /** When `state` began, which was `stateMs` ago. */
@@ -89,6 +90,8 @@ export interface Accepted extends AnswerFields {
   error?: Cause;
   /** Only from `get` with `wait: "accept"`. */
   progress?: Progress;
+  /** The stream has `autoscale: never`, so no time is promised. */
+  bestEffort?: true;
 }
 
 /** The call added nothing. */

@@ -34,6 +34,7 @@ export interface Document {
   }[];
   parts?: { total: number; failed: number };
   progress?: object;
+  best_effort?: boolean;
   cursor?: string;
 }
 

@@ -67,6 +67,7 @@ type Gate struct {
 type usage struct {
 	bytes             int64
 	largePayloadBytes int64
+	backgroundBytes   int64
 }
 
 // Reset drops all credit, because it is bound to the term that has ended.
@@ -133,6 +134,9 @@ func (g *Gate) RoundTrip() time.Duration { return g.roundTrip }
 
 // Admit charges the request to the gate's credit and returns its kind, or refuses it.
 func (g *Gate) Admit(now time.Duration, request Request) (kind wire.AdmissionKind, refusal Refusal) {
+	if request.Stream < len(g.routes) && g.chain.Streams[request.Stream].IsBackground() {
+		return g.admitBackground(now, &request)
+	}
 	if code := g.checkAvailability(now, request.Stream); code != "" {
 		return 0, Refusal{Code: code}
 	}
@@ -229,12 +233,12 @@ func (g *Gate) checkAvailability(now time.Duration, stream int) (refusalCode str
 
 // checkByteCredit returns the limit that request exceeds, or "".
 func (g *Gate) checkByteCredit(request *Request, claim claim) Cause {
-	allowed := usage{g.grant.Bytes, g.grant.LargePayloadBytes}
+	allowed := usage{bytes: g.grant.Bytes, largePayloadBytes: g.grant.LargePayloadBytes}
 	if credit, isListed := g.grant.RouteLargePayloadBytes[uint32(g.routes[request.Stream])]; isListed {
 		allowed.largePayloadBytes = credit
 	}
 	if _, isOverShare := slices.BinarySearch(g.grant.StreamsOverByteShare, uint32(request.Stream)); claim.tier == quota.TierReserved && !isOverShare {
-		allowed = usage{max(allowed.bytes, g.grant.ReservedBytes), max(allowed.largePayloadBytes, g.grant.ReservedLargePayloadBytes)}
+		allowed = usage{bytes: max(allowed.bytes, g.grant.ReservedBytes), largePayloadBytes: max(allowed.largePayloadBytes, g.grant.ReservedLargePayloadBytes)}
 	}
 	if request.IsResend {
 		allowed.largePayloadBytes += resendOverdraftBytes

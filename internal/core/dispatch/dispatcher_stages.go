@@ -197,6 +197,7 @@ func (d *Dispatcher) enqueue(now time.Duration, stage *hostedStage, message *wir
 	request := &added.scheduled
 	request.Owner, request.SizeBytes, request.Type, request.History = added, message.SizeBytes, message.Type, readHistory(message)
 	request.Bytes, request.Tier = len(message.Accept)+len(message.Input), quota.NewTier(message.Tier)
+	request.IsBackground = message.Tier == backgroundTier
 	d.load.enqueuedByteCount += request.Bytes
 	request.Hash, request.WasPostponed, request.HasPassedStage = key.computeSampleHash(), message.Retry.GetWasPostponed(), message.Step > 0
 	if names := d.getConfig(stage).BatchBy; len(names) > 0 {

@@ -109,6 +109,7 @@ type Leader struct {
 	commitDelays delayRecord
 	disk         diskBudget
 	memory       memoryBudget
+	backlogs     backlogs
 
 	planner   *scheduler.Planner
 	partCosts predictor.PartTable
@@ -266,6 +267,7 @@ func (l *Leader) tick(now time.Duration) {
 	hasCommonDefect := l.detectFaults(now)
 	l.updateRoster(now)
 	l.planner.SetPartTable(l.partCosts)
+	l.reportWaitingWork(now)
 	isCoordinator := l.IsCoordinator()
 	l.planner.SetStandby(!isCoordinator)
 	plan := l.planner.Update(now)

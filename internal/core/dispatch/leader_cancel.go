@@ -42,7 +42,12 @@ func (l *Leader) updateCancellations() {
 }
 
 func (l *Leader) completeCancelled(r *Request) {
-	l.complete(r, &wire.Item{Timings: r.Timings, Failure: &pb.Error{Code: pb.CodeCancelled, Message: "a client cancelled the request"}})
+	l.complete(r, &wire.Item{Timings: r.Timings, Failure: NewCancelledError()})
+}
+
+// NewCancelledError returns the failure of a cancelled request.
+func NewCancelledError() *pb.Error {
+	return &pb.Error{Code: pb.CodeCancelled, Message: "a client cancelled the request"}
 }
 
 func (l *Leader) mustFailLate(now time.Duration, r *Request) bool {

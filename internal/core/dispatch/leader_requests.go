@@ -206,6 +206,10 @@ func (l *Leader) track(now time.Duration, r *Request) {
 	l.memory.countCheckpoint(r, 1)
 	l.disk.countIntent(r, 1)
 	l.requestedAt, l.tickAt = now, min(l.tickAt, l.tickedAt+scheduler.ExchangeInterval)
+	if r.IsBackground() {
+		l.trackBackground(now, r)
+		return
+	}
 	trackRequest := l.admission.Track
 	if r.IsDelayed {
 		trackRequest = l.admission.TrackDelayed
@@ -229,7 +233,7 @@ func (l *Leader) dispatch(now time.Duration, r *Request, history scheduler.Histo
 		Cell: uint32(l.config.Cell), Term: r.ID.Term, Sequence: r.ID.Sequence, Base: r.Step, Step: step, Input: input, Effects: effects, Timings: timings,
 		Route: r.Route[step:], Accept: r.Accept[:len(r.Accept)-r.UnreadAcceptBytes], Stream: uint32(r.Stream), SizeBytes: r.SizeBytes, Type: r.Type,
 		DueClockUs: (r.Deadline + l.config.ClockOffset).Microseconds(), Retry: r.Retry, Capability: r.Capability,
-		Tier: uint32(admission.SelectTier(r.AdmissionKind)), IsResent: r.isResent,
+		Tier: r.encodeTier(), IsResent: r.isResent,
 	}
 	writeHistory(work, history)
 	removeUnreadPayload(l.table, work)
@@ -424,6 +428,11 @@ func (l *Leader) finish(now time.Duration, r *Request, outcome *wire.Item) {
 		l.memory.waitingStreams = nil // no inventory follows
 	}
 	l.disk.countIntent(r, -1)
+	if r.IsBackground() {
+		l.finishBackground(now, r, outcome)
+		r.LoggedState = LoggedState{}
+		return
+	}
 	stageTime := wire.FromMicroseconds(wire.SumStageMicroseconds(outcome.Timings))
 	if outcome.Failure != nil || r.Retry != nil || r.postponedCount > 0 || r.hasWaited {
 		stageTime = admission.UnknownStageTime

@@ -20,6 +20,7 @@ import (
 //   - deadline_spare.go leaves the fastest workers, and some ready ones, to the tightest class.
 //   - deadline_late.go moves requests that would only delay others out of the way.
 //   - deadline_surplus.go lets reserved requests overtake those beyond a reservation.
+//   - deadline_background.go gives background requests the workers that are left.
 //   - deadline_long.go keeps workers free of requests that alone outlast a tight deadline.
 type deadlinePolicy struct {
 	tuning Tuning

@@ -58,6 +58,9 @@ func (q *deadlineQueue) hasWorkerForLong() bool {
 			demand += class.reservedWork / float64(trafficTimeConstant)
 		}
 	}
+	if request.IsBackground {
+		demand = max(demand, stage.estimateForegroundDemand())
+	}
 	return len(q.long.running) == 0 || float64(len(q.long.running)+1) <= float64(stage.usableWorkers)-demand-math.Sqrt(demand)
 }
 
@@ -68,6 +71,9 @@ func (q *deadlineQueue) tryFillLongBatch(now time.Duration, builder *BatchBuilde
 	}
 	first, window := q.long.requests[0], q.waiting.window
 	if builder.worker.health.isStraggler && now+2*builder.PredictWith(first.request) > first.request.infeasibleAt {
+		return false
+	}
+	if first.request.IsBackground && (len(window) > 0 || q.late.requests.length() > 0) && len(q.pool.idle) <= 1 {
 		return false
 	}
 	isMostUrgent := len(window) == 0 || first.key <= window[0].order

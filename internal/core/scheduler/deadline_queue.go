@@ -41,13 +41,14 @@ const (
 // every batch short. Instead the front is passed over until it fills a batch or
 // has waited for about as long as that is worth.
 type deadlineQueue struct {
-	tuning    Tuning
-	pool      *Pool
-	plan      *stagePlan
-	waiting   orderedQueue
-	late      lateQueue
-	long      longQueue
-	measuring measuringBudget
+	tuning     Tuning
+	pool       *Pool
+	plan       *stagePlan
+	waiting    orderedQueue
+	late       lateQueue
+	long       longQueue
+	background RequestHeap
+	measuring  measuringBudget
 	// isOverloaded means that the deferrals in waiting are those of an overload.
 	isOverloaded bool
 	// deferralBases holds, by stream and tier, the last result of assignDeferral plus half of its time.
@@ -63,7 +64,7 @@ type deadlineQueue struct {
 }
 
 func (q *deadlineQueue) Len() int {
-	return q.waiting.length() + q.late.requests.length() + len(q.long.requests)
+	return q.waiting.length() + q.late.requests.length() + len(q.long.requests) + len(q.background)
 }
 
 func (q *deadlineQueue) windowSize() int {
@@ -76,12 +77,13 @@ func (q *deadlineQueue) SumLateWork(now time.Duration) (late, shed time.Duration
 
 func (q *deadlineQueue) TakeAll() []*Request {
 	q.late.work = 0
-	return slices.Concat(q.waiting.takeAll(), q.late.requests.takeAll(), q.long.requests.TakeAll())
+	return slices.Concat(q.waiting.takeAll(), q.late.requests.takeAll(), q.long.requests.TakeAll(), q.background.TakeAll())
 }
 
 func (q *deadlineQueue) DeleteFunc(matches func(*Request) bool) {
 	q.waiting.deleteFunc(matches)
 	q.long.requests.DeleteFunc(matches)
+	q.background.DeleteFunc(matches)
 	q.late.requests.deleteFunc(matches)
 	q.late.work = q.late.requests.sumCostBefore(Never)
 }
@@ -89,6 +91,9 @@ func (q *deadlineQueue) DeleteFunc(matches func(*Request) bool) {
 // Push divides what is left of the deadline anew, so time saved or lost at one
 // stage is spread over all later ones.
 func (q *deadlineQueue) Push(now time.Duration, request *Request) (stageDeadline time.Duration) {
+	if request.IsBackground {
+		return q.pushBackground(now, request)
+	}
 	stage, plan := q.pool.stage, q.plan
 	budget := stage.selectBudget(request)
 	aloneTime := plan.getSetup(request) + request.cost + budget.laterFixedTime + budget.laterCosts.ItemCost(request.document)
@@ -126,7 +131,7 @@ func (q *deadlineQueue) Push(now time.Duration, request *Request) (stageDeadline
 
 func (q *deadlineQueue) FillBatch(now time.Duration, builder *BatchBuilder) (retryAt time.Duration) {
 	if now < q.heldUntil && q.missingNeed > 0 {
-		return q.heldUntil
+		return min(q.heldUntil, q.fillBackgroundBatch(now, builder))
 	}
 	q.heldUntil = 0
 	q.followOverload(now)
@@ -152,10 +157,20 @@ func (q *deadlineQueue) FillBatch(now time.Duration, builder *BatchBuilder) (ret
 			return q.fillSpareBatch(now, isLateReady)
 		}
 		q.commitCandidate(now)
-	case isLateReady || (isIdle && len(q.waiting.window) == 0):
+	case isLateReady || (isIdle && len(q.waiting.window) == 0 && q.late.requests.length() > 0):
 		q.late.fillBatch(builder, q.limitBlocking(builder))
-	case isIdle && !builder.isStraggler:
-		return q.fillPartialBatch(now, bestScore)
+	case isIdle && !builder.isStraggler && len(q.waiting.window) > 0:
+		if XO > 0 {
+			if retryAt = q.fillBackgroundBatch(now, builder); builder.count > 0 {
+				return Never
+			}
+		}
+		if retryAt = q.fillPartialBatch(now, bestScore); builder.count == 0 {
+			retryAt = min(retryAt, q.fillBackgroundBatch(now, builder))
+		}
+		return retryAt
+	default:
+		return q.fillBackgroundBatch(now, builder)
 	}
 	return Never
 }

@@ -178,6 +178,9 @@ func (s *Stage) createBatch(now time.Duration, builder *BatchBuilder) *Batch {
 		})
 	}
 	s.addExtraWork(batch, builder.predictPadding())
+	if builder.requests[0].IsBackground {
+		s.background.totalWork += batch.Predicted
+	}
 	clear(builder.requests)
 	s.runningCount += len(batch.Items)
 	worker.batches = append(worker.batches, batch)

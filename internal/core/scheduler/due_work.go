@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"example.com/vireo/internal/core/autoscale"
+	"example.com/vireo/internal/core/route"
 )
 
 const (
@@ -27,8 +28,10 @@ type dueGroup struct {
 	documentType             string
 
 	count, sizeBytes int64
-	// cost sums Request.cost, and is not encoded.
+	// cost sums Request.cost without the background requests, and is not encoded.
 	cost time.Duration
+	// waitingRoute is 0 unless the requests wait on disk.
+	waitingRoute route.Set
 }
 
 // dueGroups is ordered by compareGroups.
@@ -57,7 +60,9 @@ func (g *dueGroups) addRequest(sign int64, request *Request) {
 	group := &(*g)[index]
 	group.count += sign
 	group.sizeBytes += sign * request.SizeBytes
-	group.cost += time.Duration(sign) * request.cost
+	if !request.IsBackground {
+		group.cost += time.Duration(sign) * request.cost
+	}
 }
 
 // summarize deletes the empty groups. It returns the others for a Summary, and the cost of those that are past due.

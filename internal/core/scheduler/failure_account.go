@@ -245,6 +245,9 @@ func (a *failureAccount) summarizeAccount(now time.Duration, queue *queueState, 
 	var queued TierLoad
 	lastDeadline := now
 	countRequest := func(request *Request) bool {
+		if request.IsBackground {
+			return false
+		}
 		queued.add(1, TierLoad{1, request.cost})
 		classes.addRequest(-1, request)
 		lastDeadline = max(lastDeadline, request.Deadline)

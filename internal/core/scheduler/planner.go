@@ -53,10 +53,11 @@ type Planner struct {
 	limit          priceLimit
 
 	// replicas got its last samples sinceSampled ago.
-	replicas     *autoscale.Estimator
-	sinceSampled time.Duration
-	streamRoutes []route.Set
-	parts        predictor.PartTable
+	replicas      *autoscale.Estimator
+	sinceSampled  time.Duration
+	streamRoutes  []route.Set
+	parts         predictor.PartTable
+	waitingGroups []WaitingGroup
 
 	updatedAt, solvedAt time.Duration
 	// newRequestCount counts the requests that the stages have queued since solvedAt.

@@ -52,6 +52,11 @@ func (p *Planner) updateReplicaEstimates(elapsed time.Duration) {
 			}
 		}
 	}
+	for index := range p.waitingGroups {
+		if waiting := &p.waitingGroups[index]; waiting.Stages != 0 && waiting.Stages.From(len(p.stages)) == 0 {
+			p.addDueWork(samples, &model, p.order.First(waiting.Stages), new(waiting.describeDueWork()))
+		}
+	}
 	p.replicas.Update(p.sinceSampled, samples, p.entry.budget.UrgentSlack)
 	p.sinceSampled = 0
 }
@@ -59,8 +64,8 @@ func (p *Planner) updateReplicaEstimates(elapsed time.Duration) {
 // addDueWork adds a group that waits at the stage source to the samples of that stage and of the rest of its
 // route. No replica can serve work at or behind a held stage, so the route ends there.
 func (p *Planner) addDueWork(samples []autoscale.Sample, model *predictor.Snapshot, source int, group *dueGroup) {
-	ahead := route.Set(1) << source
-	if group.stream < len(p.streamRoutes) {
+	ahead := route.Set(1)<<source | group.waitingRoute
+	if group.waitingRoute == 0 && group.stream < len(p.streamRoutes) {
 		ahead |= p.order.From(p.streamRoutes[group.stream], source)
 	}
 	requestCount := float64(group.count)
@@ -92,7 +97,7 @@ func (p *Planner) addDueWork(samples []autoscale.Sample, model *predictor.Snapsh
 
 		sample := &samples[index]
 		sample.Due = append(sample.Due, autoscale.DueWork{Class: group.class, Count: count, Work: work})
-		if index != source {
+		if index != source && group.waitingRoute == 0 { // a backlog on disk predicts no further arrivals
 			sample.UpstreamWork[group.class] += work
 		}
 		runTime += setup + itemCost

@@ -33,6 +33,8 @@ type Request struct {
 	HasPassedStage bool
 	// IsCancelled means that the request only waits for its running attempts, so no hedge of it starts.
 	IsCancelled bool
+	// IsBackground means that the request runs only on workers that no other needs.
+	IsBackground bool
 	// BatchKey is equal for all requests of a batch.
 	BatchKey string
 	// History comes from the previous stage, and is ready for the next one once the request is in a batch.
@@ -141,6 +143,9 @@ func (s *Stage) Enqueue(now time.Duration, request *Request) {
 	if deadline >= autoscale.MinLooseDeadline {
 		request.looseDeadline = deadline
 	}
+	if request.IsBackground {
+		s.classifyBackground(request)
+	}
 	request.attempts = int32(max(request.LostAttempts, request.FailedAttempts))
 	request.enqueuedAt, request.stageDeadline, request.declinedCount = now, request.Deadline, 0
 	request.isUnmeasured = false
@@ -148,7 +153,9 @@ func (s *Stage) Enqueue(now time.Duration, request *Request) {
 	s.classifySize(request)
 	s.beginVisit(request)
 	s.pushRequest(now, request)
-	s.measureArrival(now, request)
+	if !request.IsBackground {
+		s.measureArrival(now, request)
+	}
 }
 
 func (s *Stage) predictCost(request *Request) {
@@ -176,6 +183,7 @@ func (s *Stage) TakeQueued(now time.Duration) []*Request {
 	}
 	s.queuedCount, s.queuedWork, s.queuedOwnWork = 0, 0, 0
 	s.queuedClasses, s.queuedDue, s.surplus = nil, nil, queuedSurplus{}
+	s.background.queuedCount, s.background.queuedWork = 0, 0
 	return requests
 }
 
@@ -207,12 +215,7 @@ func (s *Stage) beginVisit(request *Request) {
 }
 
 func (s *Stage) pushRequest(now time.Duration, request *Request) {
-	s.queuedCount++
-	s.queuedWork += request.cost
-	s.queuedOwnWork += request.ownCost
-	s.surplus.add(1, request)
-	s.queuedClasses.addRequest(1, request)
-	s.queuedDue.addRequest(1, request)
+	s.countQueued(1, request)
 	s.assignPool(now, request).push(now, request)
 }
 

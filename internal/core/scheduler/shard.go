@@ -31,14 +31,18 @@ type workRate struct {
 
 // EstimateNeededWorkers returns how many workers the recent arrivals and the queue would occupy.
 func (s *Stage) EstimateNeededWorkers(now time.Duration) float64 {
-	return s.estimateArrivalRate(now) + float64(s.getSharedWork())/float64(needHorizon)
+	return s.addBackgroundNeed(now, s.estimateArrivalRate(now)+float64(s.getSharedWork())/float64(needHorizon))
 }
 
 func (s *Stage) estimateArrivalRate(now time.Duration) float64 {
-	arrivals, work := &s.arrivals, s.totals.sumWork()-s.uncountedWork
-	kept := math.Exp(-float64(max(now-arrivals.sampledAt, 0)) / float64(needHorizon))
-	*arrivals = workRate{kept*arrivals.rate + float64(work-arrivals.sampledWork)/float64(needHorizon), now, work}
-	return max(arrivals.rate, 0)
+	return s.arrivals.update(now, s.totals.sumWork()-s.uncountedWork)
+}
+
+// update takes the running total of the work, and returns the rate.
+func (r *workRate) update(now, work time.Duration) float64 {
+	kept := math.Exp(-float64(max(now-r.sampledAt, 0)) / float64(needHorizon))
+	*r = workRate{kept*r.rate + float64(work-r.sampledWork)/float64(needHorizon), now, work}
+	return max(r.rate, 0)
 }
 
 // GetContinuedShare returns the share of the recent requests that had passed an earlier stage.
@@ -57,7 +61,7 @@ func (s *Stage) EstimateSharedNeed(now time.Duration) float64 {
 	if s.isHeld {
 		return 0
 	}
-	needed := s.estimateArrivalRate(now) + float64(s.getSharedWork())/float64(sharedNeedHorizon)
+	needed := s.addBackgroundNeed(now, s.estimateArrivalRate(now)+float64(s.getSharedWork())/float64(sharedNeedHorizon))
 	var workerCount, stoppedCount int
 	for _, pool := range s.pools {
 		for _, worker := range pool.workers {

@@ -68,7 +68,7 @@ func (s *Stage) completeLaterMembers(now time.Duration, batch *Batch) {
 func (s *Stage) measurePassage(now time.Duration, batch *Batch, position, member int) {
 	item := &batch.Items[position]
 	s.totals.BudgetTime += batch.getMemberBudget(item, member)
-	if item.Superseded {
+	if item.Superseded || item.Request.IsBackground {
 		return
 	}
 	cost := s.profile().PredictItem(batch.later[member-1].documents[position]).Mean
@@ -112,7 +112,7 @@ func (b *Batch) observeProfile(profile *predictor.Profile, documents []predictor
 func (s *Stage) refundLaterWork(batch *Batch) {
 	for position := range batch.Items {
 		item := &batch.Items[position]
-		if item.Superseded {
+		if item.Superseded || item.Request.IsBackground {
 			continue
 		}
 		request := item.Request
@@ -127,6 +127,9 @@ func (s *Stage) refundLaterWork(batch *Batch) {
 
 // addExtraWork divides work among the members of batch.
 func (s *Stage) addExtraWork(batch *Batch, work time.Duration) {
+	if batch.Items[0].Request.IsBackground {
+		return
+	}
 	ownWork := work
 	for _, member := range batch.later {
 		part := scaleDuration(work, float64(member.prediction.Mean)/float64(batch.Predicted))

@@ -42,7 +42,7 @@ type Stage struct {
 	reviewedAt    time.Duration
 	timers        workerTimers
 
-	// queuedCount, queuedWork and queuedClasses cover every request that waits for a batch.
+	// queuedCount, queuedWork and queuedClasses cover every request that waits for a batch, except those of background.
 	queuedCount   int
 	queuedWork    time.Duration
 	queuedClasses classLoads
@@ -53,6 +53,7 @@ type Stage struct {
 	// restrictedWork is the part of queuedWork that the last Summary left out.
 	restrictedWork time.Duration
 	surplus        queuedSurplus
+	background     backgroundLoad
 	// remeasuredStreams have completed a request with isUnmeasured since predictedAgainAt.
 	remeasuredStreams []int
 	predictedAgainAt  time.Duration
@@ -111,6 +112,7 @@ func (s *Stage) UpdateChain(chain *pb.Chain) {
 	s.updateLimits()
 	s.updateBatchCost()
 	s.updateCanary()
+	s.updateTightestDeadline()
 }
 
 // Chain returns the argument of the last UpdateChain.
@@ -142,13 +144,8 @@ func (s *Stage) computeMaxRunTime() time.Duration { return s.span.maxRunTime }
 func (s *Stage) isAtMostOnce() bool { return s.effect == pb.EffectMode_EFFECT_MODE_AT_MOST_ONCE }
 
 func (s *Stage) recordDequeue(requests ...*Request) {
-	s.queuedCount -= len(requests)
 	for _, request := range requests {
-		s.queuedWork -= request.cost
-		s.queuedOwnWork -= request.ownCost
-		s.surplus.add(-1, request)
-		s.queuedClasses.addRequest(-1, request)
-		s.queuedDue.addRequest(-1, request)
+		s.countQueued(-1, request)
 	}
 }
 

@@ -72,7 +72,7 @@ func (p *Planner) Stats() []*pb.StageStatus {
 	for index, stage := range p.stages {
 		totals := &stage.totals
 		statuses[index] = &pb.StageStatus{
-			Name: p.chain.GetStages()[index].GetName(), Workers: stage.queue.Workers, Queued: stage.queue.Count, Running: stage.queue.Running,
+			Name: p.chain.GetStages()[index].GetName(), Workers: stage.queue.Workers, Queued: stage.queue.Count + stage.queue.BackgroundCount, Running: stage.queue.Running,
 			WorkerShare: stage.capacity, Batches: totals.Batches, Items: totals.Items, BusyUs: totals.BusyTime.Microseconds(),
 			PredictionErrorCounts: slices.Clone(totals.PredictionErrors[:]),
 			QueueUs:               totals.QueueTime.Microseconds(), RunUs: totals.RunTime.Microseconds(),
@@ -84,5 +84,7 @@ func (p *Planner) Stats() []*pb.StageStatus {
 
 // HasRequests reports whether any stage had a request at its last Summary.
 func (p *Planner) HasRequests() bool {
-	return slices.ContainsFunc(p.stages, func(stage *plannedStage) bool { return stage.queue.Count+stage.queue.Running > 0 })
+	return slices.ContainsFunc(p.stages, func(stage *plannedStage) bool {
+		return stage.queue.Count+stage.queue.BackgroundCount+stage.queue.Running > 0
+	})
 }

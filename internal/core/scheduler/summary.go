@@ -48,6 +48,8 @@ type summaryRecord struct {
 // queueState is explained at StageLoad.
 type queueState struct {
 	Workers, Count, Isolated, Running uint32
+	// BackgroundCount requests wait besides those of Count.
+	BackgroundCount uint32
 	// LostCapacity is the result of sumLostCapacity.
 	LostCapacity             float64
 	Work, LateWork, ShedWork time.Duration
@@ -64,6 +66,7 @@ func (q *queueState) add(other *queueState) {
 	q.Workers += other.Workers
 	q.LostCapacity += other.LostCapacity
 	q.Count += other.Count
+	q.BackgroundCount += other.BackgroundCount
 	q.Isolated += other.Isolated
 	q.Running += other.Running
 	q.Work += other.Work
@@ -78,6 +81,7 @@ func (q *queueState) add(other *queueState) {
 func (s *Stage) Summarize(now time.Duration) *Summary {
 	s.updateRates(now)
 	queue := queueState{Workers: uint32(s.usableWorkers), Count: uint32(s.queuedCount), Running: uint32(s.runningCount), Work: s.queuedWork}
+	queue.BackgroundCount = uint32(s.background.queuedCount)
 	queue.LostCapacity, queue.HasSuspectStream = s.sumLostCapacity(), s.hasSuspectStream(now)
 	if s.canary != nil {
 		queue.Workers -= uint32(s.canary.countUnusedWorkers())
@@ -116,7 +120,9 @@ func (w *Worker) isExpectedBack(now time.Duration) bool {
 }
 
 // CountQueued returns the number of requests that wait for a batch.
-func (s *Summary) CountQueued() int { return int(s.record.Queue.Count) }
+func (s *Summary) CountQueued() int {
+	return int(s.record.Queue.Count + s.record.Queue.BackgroundCount)
+}
 
 // summaryHeaderBytes covers the version byte and the offset of the cost model.
 const summaryHeaderBytes = 1 + 4

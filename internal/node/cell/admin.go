@@ -51,12 +51,15 @@ func (l *leader) buildStatus() *pb.CellStatus {
 		Stages: l.core.ListStageStatus(), FeatureLevel: l.chain.FeatureLevel, HoldsMovedKeys: l.holdsMovedKeys(),
 		Partition: uint32(l.node.identity.getPartition()), Machines: l.core.ListMachines(),
 	}
+	waitingCount, _ := l.core.CountWaiting()
+	cellStatus.UnfinishedRequests += uint64(waitingCount)
 	cellStatus.CommitDelay, cellStatus.RoundTrips = l.core.DescribeDelays()
 	cellStatus.Nodes = l.nodes.ListExpected()
 	cellStatus.Dispatchers = countPresentDispatchers(cellStatus.Nodes)
-	for _, stream := range l.streamStatus {
+	for index, stream := range l.streamStatus {
 		cellStatus.Streams = append(cellStatus.Streams, &pb.StreamStatus{
 			Name: stream.Name, Accepted: stream.Accepted, OnTime: stream.OnTime, Late: stream.Late, Failed: stream.Failed, Refused: stream.Refused,
+			Backlog: l.core.DescribeBacklog(l.now, index),
 		})
 	}
 	return cellStatus

@@ -52,6 +52,10 @@ func (e *entryEncoder) encode(proposed *proposal) ([]byte, error) {
 func (e *entryEncoder) addRecord(entry *wire.LogEntry, r *request, record dispatch.Record) {
 	switch item := record.Item; record.Kind {
 	case dispatch.RecordAccept:
+		if r.wasQueued {
+			entry.StartedAccepts = append(entry.StartedAccepts, r.Accept)
+			return
+		}
 		e.accepts = append(e.accepts, r.Accept)
 		if item != nil { // in one entry, or a failover could run a retry from its first stage
 			e.addCheckpoint(r, record)

@@ -24,7 +24,7 @@ type failuresService struct {
 
 // buildFailureRetention returns nil unless outcome is a failure to keep. Whoever cancels a request does not want it retried.
 func (l *leader) buildFailureRetention(r *request, outcome *wire.Item) *wire.FailureRetention {
-	if outcome.Failure == nil || outcome.Failure.Code == pb.CodeCancelled || l.chain.Streams[r.Stream].KeepFailedUs == 0 {
+	if outcome.Failure == nil || outcome.Failure.Code == pb.CodeCancelled || l.chain.Streams[r.Stream].KeepFailedUs == 0 || l.isInDoubt(r) {
 		return nil
 	}
 	stream := l.chain.Streams[r.Stream]

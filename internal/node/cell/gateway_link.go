@@ -2,6 +2,7 @@ package cell
 
 import (
 	"fmt"
+	"slices"
 
 	"example.com/vireo/internal/core/admission"
 	"example.com/vireo/internal/core/linger"
@@ -100,6 +101,9 @@ func (n *Node) serveGateway(link *transport.Link) error {
 			batch := &submissionBatch{gateway: session, sentAt: receivedAt - delay, delay: delay, submissions: message.Submissions}
 			// The gateway sends nothing to a term before this link has announced it.
 			batch.minSentClock = max(wire.FromMicroseconds(message.MinLogClockUs), max(connectedAt, l.startedAt)+l.clockOffset)
+			if background := l.splitBackground(batch); background != nil {
+				lookups <- background
+			}
 			if len(batch.submissions) <= maxDirectSubmissions && l.lookUpKeysInMemory(batch) {
 				l.receiveSubmissions(batch)
 			} else {
@@ -121,7 +125,7 @@ func (l *leader) lookUpKeysInMemory(batch *submissionBatch) (isComplete bool) {
 		digests = append(digests, slot.Hash(submission.Request.GetStream(), submission.Request.GetKey()))
 	}
 	storedIndex := l.node.ledger.StoredIndex()
-	if !l.node.ledger.AreKeysAbsent(digests) {
+	if !l.node.ledger.AreKeysAbsent(digests) || slices.ContainsFunc(batch.submissions, l.hasQueue) {
 		return false
 	}
 	batch.storedIndex, batch.records = storedIndex, make([]*ledger.Record, len(digests))
@@ -130,8 +134,10 @@ func (l *leader) lookUpKeysInMemory(batch *submissionBatch) (isComplete bool) {
 
 func (l *leader) grantCredit(gateway *peer, demand *wire.Demand) {
 	state := admission.State{CommitDelay: l.proposals.getCommitDelay(l.now), StorageFull: l.isStorageFull(), MemoryBytes: l.node.memoryLimitBytes}
+	grant := l.core.GrantCredit(l.now, gateway.id, demand, state)
+	grant.BackgroundBytes = l.computeBackgroundCredit(grant.GatewayCount, state.CommitDelay)
 	l.send(gateway, &wire.ToGateway{
-		Grant: l.core.GrantCredit(l.now, gateway.id, demand, state), LogClockUs: (l.now + l.clockOffset).Microseconds(),
+		Grant: grant, LogClockUs: (l.now + l.clockOffset).Microseconds(),
 		CommittedIndex: l.node.ledger.StoredIndex(), ExpiredCellCount: l.movedKeys.Load().GetExpiredCellCount(),
 	})
 }

@@ -73,12 +73,13 @@ type leader struct {
 	// isResigning stops further proposals.
 	isResigning bool
 
-	proposals proposals
-	disk      diskAccount
-	index     requestIndex
-	timeline  timeline.Recorder
-	nodes     *nodelist.Tracker
-	moveCount uint64
+	proposals  proposals
+	disk       diskAccount
+	index      requestIndex
+	background backgroundState
+	timeline   timeline.Recorder
+	nodes      *nodelist.Tracker
+	moveCount  uint64
 	// retryWindows is indexed by stream, as far as it reaches.
 	retryWindows []retryWindow
 	// timings is the buffer of recordCompletion.
@@ -138,12 +139,12 @@ func (l *leader) getTime() time.Duration { return l.node.getTime() }
 func (l *leader) finishPass() (wakeAt time.Duration) {
 	wakeAt = l.carryOut(l.core.TakeOutput(l.now))
 	l.updateDiskBudget()
-	wakeAt = min(wakeAt, l.propose())
+	wakeAt = min(wakeAt, l.beginStarts(), l.propose())
 	wakeAt = min(wakeAt, l.sendReplies())
 	if l.now-l.modelLoggedAt >= modelInterval {
 		l.logModel()
 	}
-	l.index.evict(l.now, l.node.ledger.StoredIndex)
+	l.index.evict(l.now, l.node.ledger.StoredIndex, l.unloadQueued)
 	return min(wakeAt, l.now+evictionDelay)
 }
 

@@ -179,6 +179,12 @@ func (w metricWriter) writeStream(stream *pb.StreamStatus, totals *timeline.Stre
 		w.withLabel("stage", stage.Name).writeCounter("vireo_replica_seconds_total",
 			"The finished requests' share of their batches' run time.", float64(totals.WorkUs[index])/1e6)
 	}
+	if backlog := stream.Backlog; backlog != nil {
+		w.writeGauge("vireo_backlog_requests", "Unfinished background requests.", float64(backlog.Count))
+		w.writeGauge("vireo_backlog_bytes", "The size of those that wait on disk.", float64(backlog.WaitingBytes))
+		w.writeGauge("vireo_backlog_rate", "Their outcomes per second.", backlog.Rate)
+		w.writeGauge("vireo_backlog_remaining_seconds", "The time until the last outcome at that rate, or 0 without an estimate.", float64(backlog.EstimatedRemainingUs)/1e6)
+	}
 	count, buckets := totals.CountLatencies()
 	w.writeHistogram("vireo_request_duration_seconds", "From a request's first attempt to the commit of its success.", count, totals.LatencySeconds, buckets)
 }

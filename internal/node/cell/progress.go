@@ -14,6 +14,9 @@ func (l *leader) continueRead(caller waiter, submission *wire.Submission, r *req
 	case r.state == stateAccepting:
 		caller.progress = &pb.Progress{State: pb.ProgressState_PROGRESS_STATE_COMMITTING, Detail: "the log has just committed its accept"}
 		l.addWaiter(caller, r)
+	case r.isQueued:
+		caller.progress = l.describeQueued(r)
+		l.addWaiter(caller, r)
 	default:
 		l.core.ReadProgress(&dispatch.ProgressRead{Owner: caller, Request: &r.Request, NeedsBusyWorkers: submission.NeedsBusyWorkers})
 	}

@@ -33,6 +33,8 @@ type proposal struct {
 
 	records  []dispatch.Record
 	onCommit []func()
+	// queued holds the requests of entry.QueuedAccepts.
+	queued []*request
 }
 
 // proposals queues a term's entries. They commit in order and without gaps, so

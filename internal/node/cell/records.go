@@ -45,12 +45,13 @@ func (l *leader) handleCommit(index uint64) {
 	l.core.RecordCommitDelay(l.now, delay)
 	l.traceCommit(committed, index)
 	prefetchRecords(committed.records)
+	l.confirmQueued(committed.queued, index)
 	l.core.CommitRecords(l.now, committed.records)
 	for _, record := range committed.records {
 		switch record.Kind {
 		case dispatch.RecordAccept:
-			if !record.Request.IsPart() {
-				l.confirmAccept(getRequest(record.Request))
+			if r := getRequest(record.Request); !r.IsPart() && !r.wasQueued {
+				l.confirmAccept(r)
 			}
 		case dispatch.RecordCompletion:
 			l.finish(getRequest(record.Request), record.Item, index)
@@ -75,7 +76,7 @@ func (l *leader) finish(r *request, outcome *wire.Item, commitIndex uint64) {
 	l.answerWaiters(r)
 	l.recordCompletion(r, outcome)
 	if r.IsRetry && r.ID.Term == l.term {
-		l.getRetryWindow(r.Stream).recordOutcome(l.now, r.deadline, outcome.Failure == nil)
+		l.getRetryWindow(r.Stream).recordOutcome(l.now, r.getRetryHorizon(), outcome.Failure == nil)
 	}
 	l.index.finished = append(l.index.finished, finishedKey{request: r, commitIndex: commitIndex})
 	switch status := l.streamStatus[r.Stream]; {

@@ -135,6 +135,13 @@ func (c *recovery) rebuildRequests(saved []*wire.UnfinishedRequest, requests []*
 	return nil
 }
 
+// convertDueTime takes a request from the ledger, whose dueAt is on the log clock of its own term.
+func (l *leader) convertDueTime(r *request, stream int) {
+	// The outage before clockLostTerm may have been of any length, so the request is not provably on time.
+	r.isLate = r.ID.Term < l.clockLostTerm
+	r.assignStream(stream, r.dueAt-l.clockOffset-l.clockLags.find(r.ID.Term), r.startError)
+}
+
 // recoverRequests gives the leader the unfinished requests of earlier terms. It runs on
 // the apply goroutine, before the event loop starts.
 func (l *leader) recoverRequests(recovered *recovery) error {
@@ -155,12 +162,11 @@ func (l *leader) recoverRequests(recovered *recovery) error {
 			parts[r.ID] = r.LoggedState
 			continue
 		}
-		// The outage before clockLostTerm may have been of any length, so the request is not provably on time.
-		r.isLate = r.ID.Term < l.clockLostTerm
-		r.assignStream(r.Stream, r.dueAt-l.clockOffset-l.clockLags.find(r.ID.Term), r.startError)
+		l.convertDueTime(r, r.Stream)
 		l.core.Recover(now, &r.Request)
 	}
 	l.core.RecoverParts(now, parts)
+	l.recoverQueues()
 	l.node.logger.Info("leading the cell", "term", l.term,
 		"unfinished_requests", l.core.CountUnfinishedRequests(), "rebuild_time", l.node.getTime()-l.startedAt)
 	return nil

@@ -19,7 +19,7 @@ func (l *leader) answerWaiters(r *request) {
 	for _, caller := range r.waiters {
 		if l.answerWaiter(caller, r) {
 			remaining = append(remaining, caller)
-		} else if caller.isDuplicate {
+		} else if caller.isDuplicate || r.IsBackground() {
 			delete(caller.gateway.joinedRequests, caller.tag)
 		}
 	}

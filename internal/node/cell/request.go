@@ -30,6 +30,10 @@ type request struct {
 	// dueAt is the latest time, on the node's clock, at which deadline can end. It can end up to startError earlier.
 	deadline, dueAt, startError time.Duration
 	state                       requestState
+	// isQueued means that the request waits on disk, or will once it has committed. wasQueued is set when it starts.
+	isQueued, wasQueued bool
+	// While it is queued, readCount reads await a quorum, and residentBytes is its part of backgroundState.residentBytes.
+	readCount, residentBytes int32
 	// generation is 0 unless the request is a retry.
 	generation uint32
 

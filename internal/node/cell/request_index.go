@@ -32,6 +32,8 @@ type finishedKey struct {
 	request *request
 	// commitIndex is the log index of the completion.
 	commitIndex uint64
+	// isQueued means that the store holds the request in a queue from commitIndex on, and not its outcome.
+	isQueued bool
 }
 
 func (x *requestIndex) computeHash(digest slot.Digest) uint64 {
@@ -49,7 +51,7 @@ func (x *requestIndex) insert(r *request) {
 
 // evict drops a bounded number of the requests that have been in the store for
 // evictionDelay, so that one call never stalls the event loop.
-func (x *requestIndex) evict(now time.Duration, getStoredIndex func() uint64) {
+func (x *requestIndex) evict(now time.Duration, getStoredIndex func() uint64, unloadQueued func(*request)) {
 	const maxEvictions = 256
 	if now-x.sampledAt < evictionDelay {
 		return
@@ -63,6 +65,10 @@ func (x *requestIndex) evict(now time.Duration, getStoredIndex func() uint64) {
 		oldest := x.finished[0]
 		x.finished[0], x.finished = finishedKey{}, x.finished[1:]
 		x.floor = oldest.commitIndex
-		x.byDigest.Remove(&oldest.request.indexEntry)
+		if oldest.isQueued {
+			unloadQueued(oldest.request)
+		} else {
+			x.byDigest.Remove(&oldest.request.indexEntry)
+		}
 	}
 }

@@ -34,6 +34,14 @@ func (w *retryWindow) recordOutcome(now, deadline time.Duration, isSuccess bool)
 	}
 }
 
+// getRetryHorizon returns the deadline by which a retryWindow counts r. A background retry waits in memory, so it gets only seconds.
+func (r *request) getRetryHorizon() time.Duration {
+	if r.IsBackground() {
+		return min(r.deadline, 2*time.Second)
+	}
+	return r.deadline
+}
+
 // getRetryWindow returns a window that covers the retries of this term.
 func (l *leader) getRetryWindow(stream int) *retryWindow {
 	if len(l.retryWindows) <= stream {

@@ -31,6 +31,8 @@ type submissionBatch struct {
 	// records holds, by submission, what a store at storedIndex or later held.
 	records     []*ledger.Record
 	storedIndex uint64
+	// queued is empty, or holds by submission what waited in a queue of such a store.
+	queued []*request
 }
 
 // waiter is a submission that has not had its last reply.
@@ -64,6 +66,10 @@ func (l *leader) receiveSubmissions(batch *submissionBatch) {
 			accept.DueClockUs = (batch.getDueTime(submission) + l.clockOffset).Microseconds()
 			accept.StartErrorUs, accept.MinRetentionUs = submission.StartErrorUs, submission.MinRetentionUs
 			accept.MinDueClockUs, accept.AdmissionKind = submission.MinDueClockUs, submission.AdmissionKind
+			accept.QueueClockUs = 0
+			if accept.AdmissionKind == wire.AdmissionKind_ADMISSION_KIND_BACKGROUND {
+				accept.QueueClockUs = accept.DueClockUs + l.clockLags.find(0).Microseconds()
+			}
 			batch.candidates[index] = newRequest(accept, wire.EncodeAccept(accept), accept.Route)
 		}
 	}
@@ -106,8 +112,11 @@ func (l *leader) lookUpKeys(batch *submissionBatch, floor uint64) {
 	for index, submission := range batch.submissions {
 		contents[index] = submission.Request
 	}
-	var err error
-	if batch.records, err = l.node.ledger.Lookup(contents); err != nil {
+	err := l.lookUpQueued(batch, contents)
+	if err == nil {
+		batch.records, err = l.node.ledger.Lookup(contents)
+	}
+	if err != nil {
 		l.node.stop(fmt.Errorf("look up keys: %w", err))
 		return
 	}
@@ -142,12 +151,13 @@ func (l *leader) handleSubmissions(batch *submissionBatch) {
 		stream, isKnown := l.streamIndexes[submission.Request.Stream]
 		objectRefusal := l.checkPayloadObject(submission.Request.PayloadObject)
 		digest := batch.getDigest(index)
-		original, record := l.selectGeneration(submission, l.index.find(digest), batch.records[index])
+		original, record := l.selectGeneration(submission, l.findNewest(batch, index, stream), batch.records[index])
 		switch {
 		case !isKnown:
 			l.replyError(caller, pb.Status_STATUS_ERROR, pb.CodeUnknownStream, fmt.Sprintf("stream %q does not exist", submission.Request.Stream))
 		case original != nil && original.state != stateFinished && submission.Mode == wire.SubmissionMode_SUBMISSION_MODE_GET && submission.RequestId == nil:
 			caller.isDuplicate = true
+			original.readCount++
 			reads = append(reads, unconfirmedRead{caller, original, submission})
 		case original != nil:
 			l.attachDuplicate(caller, submission, original)
@@ -163,9 +173,13 @@ func (l *leader) handleSubmissions(batch *submissionBatch) {
 		case submission.Mode == wire.SubmissionMode_SUBMISSION_MODE_ACCEPT && objectRefusal != "":
 			l.replyError(caller, pb.Status_STATUS_REFUSED, pb.CodeUnavailable, objectRefusal)
 		case submission.Mode == wire.SubmissionMode_SUBMISSION_MODE_ACCEPT:
+			candidate.assignStream(stream, batch.getDueTime(submission), batch.getTransit(submission))
+			if candidate.IsBackground() {
+				l.queueRequest(caller, candidate)
+				continue
+			}
 			candidate.waiters = append(candidate.waiters, caller)
 			candidate.IsDelayed = admission.IsDelayed(submission)
-			candidate.assignStream(stream, batch.getDueTime(submission), batch.getTransit(submission))
 			l.index.insert(candidate)
 			l.traceAccept(candidate, batch)
 			l.core.Accept(l.now, &candidate.Request)
@@ -186,7 +200,7 @@ func (l *leader) handleSubmissions(batch *submissionBatch) {
 func (l *leader) attachDuplicate(caller waiter, submission *wire.Submission, original *request) {
 	caller.isDuplicate = true
 	if submission.Mode == wire.SubmissionMode_SUBMISSION_MODE_CANCEL && (submission.RequestId == nil || submission.RequestId.IsSame(&original.id)) {
-		l.core.Cancel(&original.Request)
+		l.cancelRequest(original)
 	}
 	if hasContent(submission) { // a new leader gets one of these per open call
 		accept, err := new(wire.AcceptDecoder).Decode(original.Accept)
@@ -228,6 +242,8 @@ func (l *leader) confirmReads(reads []unconfirmedRead) {
 		for _, read := range reads {
 			if read.unfinished != nil {
 				l.continueRead(read.caller, read.submission, read.unfinished)
+				read.unfinished.readCount--
+				l.index.dropUnused(read.unfinished)
 			} else {
 				l.replyError(read.caller, pb.Status_STATUS_ERROR, pb.CodeNotFound, "no request has this key and generation, or its retention period has ended")
 			}

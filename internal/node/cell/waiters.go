@@ -28,6 +28,7 @@ func (g *gatewaySession) removeWaiters(tags ...uint64) {
 		if r := g.joinedRequests[tag]; r != nil {
 			r.waiters = slices.DeleteFunc(r.waiters, func(caller waiter) bool { return caller.gateway == g && caller.tag == tag })
 			delete(g.joinedRequests, tag)
+			g.leader.index.dropUnused(r)
 		}
 	}
 }

@@ -123,7 +123,7 @@ func (g *Gateway) newCall(token *pb.Token, message *pb.Call, receivedAt time.Dur
 	if cause != nil {
 		return nil, cause
 	}
-	if cause := checkRanges(message); cause != nil {
+	if cause := checkRanges(message, getMaxDeadline(stream.Stream)); cause != nil {
 		return nil, cause
 	}
 	if message.Cancel {
@@ -165,7 +165,14 @@ func (g *Gateway) newCall(token *pb.Token, message *pb.Call, receivedAt time.Dur
 	return c, nil
 }
 
-func checkRanges(message *pb.Call) *pb.Error {
+func getMaxDeadline(stream *pb.Stream) time.Duration {
+	if stream.IsBackground() {
+		return pb.MaxBackgroundDeadline
+	}
+	return maxDeadline
+}
+
+func checkRanges(message *pb.Call, deadlineLimit time.Duration) *pb.Error {
 	switch {
 	case message.Request.PayloadObject != nil:
 		return newInvalidError("payload_object is set; send the content with Objects.Upload")
@@ -175,8 +182,8 @@ func checkRanges(message *pb.Call) *pb.Error {
 		return newInvalidError("part_count is %d; expected at most %d", message.PartCount, pb.MaxPartCount)
 	case message.Request.SizeBytes < 0 || message.Request.SizeBytes > maxSizeBytes:
 		return newInvalidError("size_bytes is %d; expected 0 to %d", message.Request.SizeBytes, int64(maxSizeBytes))
-	case message.DeadlineUs < 0 || message.DeadlineUs > maxDeadline.Microseconds():
-		return newInvalidError("the deadline is %d ms; expected at most %d ms", message.DeadlineUs/1000, maxDeadline.Milliseconds())
+	case message.DeadlineUs < 0 || message.DeadlineUs > deadlineLimit.Microseconds():
+		return newInvalidError("the deadline is %d ms; expected at most %d ms", message.DeadlineUs/1000, deadlineLimit.Milliseconds())
 	case message.ElapsedUs < 0 || message.ElapsedUs > pb.MaxElapsed.Microseconds():
 		return newInvalidError("the elapsed time is %d ms; expected 0 to %d ms", message.ElapsedUs/1000, pb.MaxElapsed.Milliseconds())
 	case message.MarginUs < 0 || message.MarginUs > maxDeadline.Microseconds():

@@ -105,7 +105,7 @@ func newRevokedReply(c *call, latest *pb.Reply, cause *pb.Error) *pb.Reply {
 	case !c.isSubmission:
 		return newLocalReply(&pb.Call{Get: true}, cause)
 	case latest.RequestId != nil:
-		return &pb.Reply{Status: pb.Status_STATUS_ACCEPTED, RequestId: latest.RequestId, Duplicate: latest.Duplicate, Stream: latest.Stream, Key: latest.Key}
+		return &pb.Reply{Status: pb.Status_STATUS_ACCEPTED, RequestId: latest.RequestId, Duplicate: latest.Duplicate, Stream: latest.Stream, Key: latest.Key, BestEffort: latest.BestEffort}
 	default:
 		return &pb.Reply{Status: pb.Status_STATUS_UNKNOWN, Error: &pb.Error{Code: pb.CodeUnavailable, Message: cause.Message}}
 	}

@@ -70,8 +70,8 @@ func checkRetryOptions(request *pb.RetryFailuresRequest, stream *pb.Stream) *pb.
 	switch {
 	case request.Rate != 0 && (request.Rate < minRetryRate || math.IsNaN(request.Rate)):
 		return newInvalidError("rate is %v; expected at least %v retries per second, or 0 for no limit", request.Rate, minRetryRate)
-	case request.DeadlineUs != 0 && (request.DeadlineUs < stream.MinDeadlineUs || request.DeadlineUs > maxDeadline.Microseconds()):
-		return newInvalidError("the deadline is %d ms; expected %d to %d ms", request.DeadlineUs/1000, stream.MinDeadlineUs/1000, maxDeadline.Milliseconds())
+	case request.DeadlineUs != 0 && (request.DeadlineUs < stream.MinDeadlineUs || request.DeadlineUs > getMaxDeadline(stream).Microseconds()):
+		return newInvalidError("the deadline is %d ms; expected %d to %d ms", request.DeadlineUs/1000, stream.MinDeadlineUs/1000, getMaxDeadline(stream).Milliseconds())
 	}
 	return nil
 }

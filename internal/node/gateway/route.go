@@ -381,6 +381,7 @@ func (r *route) handleReplyLocked(c *call, reply *pb.Reply, now time.Duration) {
 	}
 	if reply.RequestId != nil {
 		reply.Stream, reply.Key = c.stream.Name, c.key
+		reply.BestEffort = reply.Status == pb.Status_STATUS_ACCEPTED && c.stream.IsBestEffort()
 	}
 	if reply.Status != pb.Status_STATUS_ACCEPTED || !c.waitForOutcome {
 		r.finishLocked(c, reply, now)
@@ -454,7 +455,7 @@ func (r *route) endWait(c *call) {
 	defer r.mutex.Unlock()
 	if !c.isFinished {
 		r.outbox.abandonedTags = append(r.outbox.abandonedTags, c.tag)
-		reply := &pb.Reply{Status: pb.Status_STATUS_ACCEPTED, RequestId: c.acceptedID, Duplicate: true, Stream: c.stream.Name, Key: c.key}
+		reply := &pb.Reply{Status: pb.Status_STATUS_ACCEPTED, RequestId: c.acceptedID, Duplicate: true, Stream: c.stream.Name, Key: c.key, BestEffort: c.stream.IsBestEffort()}
 		r.finishLocked(c, reply, r.gateway.getTime())
 	}
 }

@@ -51,6 +51,8 @@ type CellPlan struct {
 	// inDoubt holds the unfinished requests for which the original may have applied an effect.
 	inDoubt []unfinishedRequest
 	log     raftlog.RestoredLog
+	// state is that of the backup.
+	state *wire.LedgerState
 	// clock is the highest log clock in the backup.
 	clock time.Duration
 }
@@ -135,14 +137,18 @@ func (p *CellPlan) buildLog(state *wire.LedgerState, shared, settings *pb.Chain,
 	if err != nil {
 		return err
 	}
+	waitingCount, waitingInDoubtCount := countWaitingRequests(state)
 	entries := buildChainEntries(state.Chain.GetVersion(), chain)
 	entries[0].MinFeedOffset = ledger.NewDataLossEntry(parameters.Time).MinFeedOffset
 	entries[0].HistoryId = parameters.HistoryID
 	if !parameters.RerunsUnfinished {
 		entries = append(entries, buildFailureEntries(p.inDoubt)...)
-		p.FailedCount = len(p.inDoubt)
+		p.FailedCount = len(p.inDoubt) + waitingInDoubtCount
+		if waitingInDoubtCount > 0 {
+			entries[0].DoubtTerm = state.Term // they may be millions, so each fails when it would start
+		}
 	}
-	p.RerunCount = len(state.Unfinished) - partCount - p.FailedCount
+	p.state, p.RerunCount = state, len(state.Unfinished)+waitingCount-partCount-p.FailedCount
 	p.clock = wire.FromMicroseconds(state.ClockUs)
 	p.log = raftlog.RestoredLog{Index: state.Index, Term: state.Term, Time: parameters.Time, HistoryID: parameters.HistoryID}
 	for _, entry := range entries {
@@ -186,7 +192,6 @@ func applySettings(stored, shared, settings *pb.Chain, parameters Parameters) (*
 // A split request stands for its parts, which it only counts.
 func listRequestsInDoubt(state *wire.LedgerState) (requests []unfinishedRequest, partCount int, err error) {
 	originalRoute := route.ListOriginalStages(state.Chain)
-	hasEffect := func(stageID uint32) bool { return state.Chain.Stages[stageID].Effect != pb.EffectMode_EFFECT_MODE_NONE }
 	var decoder ledger.UnfinishedDecoder
 	for _, encoded := range state.Unfinished {
 		request, err := decoder.Decode(encoded)
@@ -201,17 +206,32 @@ func listRequestsInDoubt(state *wire.LedgerState) (requests []unfinishedRequest,
 		if len(stageIDs) == 0 {
 			stageIDs = originalRoute
 		}
-		if slices.ContainsFunc(stageIDs[request.Checkpoint.GetStep():], hasEffect) {
+		if ledger.HasEffect(state.Chain, stageIDs[request.Checkpoint.GetStep():]) {
 			requests = append(requests, unfinishedRequest{proto.CloneOf(accept.Id), accept.Request.GetStream(), accept.Request.GetKey()})
 		}
 	}
 	return requests, partCount, nil
 }
 
+// countWaitingRequests counts the background requests on disk, and those of them with an effect on their route.
+func countWaitingRequests(state *wire.LedgerState) (count, inDoubtCount int) {
+	for _, queue := range state.Queues {
+		count += int(queue.Count)
+		for _, group := range queue.Groups {
+			var stageIDs []uint32
+			for id := range route.Set(group.Stages).All() {
+				stageIDs = append(stageIDs, uint32(id))
+			}
+			if ledger.HasEffect(state.Chain, stageIDs) {
+				inDoubtCount += int(group.Count)
+			}
+		}
+	}
+	return count, inDoubtCount
+}
+
 func buildFailureEntries(requests []unfinishedRequest) (entries []*wire.LogEntry) {
-	outcome := &wire.PackedOutcome{CompletedLate: true, Error: &pb.Error{
-		Code: pb.CodeEffectUnknown, Message: "the cluster was restored from a backup in which this request was unfinished",
-	}}
+	outcome := &wire.PackedOutcome{CompletedLate: true, Error: ledger.NewRestoreError()}
 	for chunk := range slices.Chunk(requests, completionsPerEntry) {
 		entry := &wire.LogEntry{}
 		for _, request := range chunk {
@@ -224,11 +244,22 @@ func buildFailureEntries(requests []unfinishedRequest) (entries []*wire.LogEntry
 
 // WriteRequestsInDoubt writes, as CSV, the unfinished requests for which the original may have applied an effect.
 func WriteRequestsInDoubt(output io.Writer, plans ...*CellPlan) error {
-	rows := [][]string{{"request_id", "stream", "key"}}
+	rows := csv.NewWriter(output)
+	_ = rows.Write([]string{"request_id", "stream", "key"}) // Error returns the first error
 	for _, plan := range plans {
 		for _, request := range plan.inDoubt {
-			rows = append(rows, []string{request.id.Format(), request.stream, request.key})
+			_ = rows.Write([]string{request.id.Format(), request.stream, request.key})
+		}
+		err := ledger.ScanSnapshotQueues(plan.directory, plan.state, func(accept *wire.Accept) error {
+			if !ledger.HasEffect(plan.state.Chain, accept.Route) {
+				return nil
+			}
+			return rows.Write([]string{accept.Id.Format(), accept.Request.Stream, accept.Request.Key})
+		})
+		if err != nil {
+			return fmt.Errorf("%s: %w", plan.directory, err)
 		}
 	}
-	return csv.NewWriter(output).WriteAll(rows)
+	rows.Flush()
+	return rows.Error()
 }

@@ -1,7 +1,6 @@
 package backup
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -58,11 +57,11 @@ func restoreCells(ctx context.Context, layout provision.Layout, topology config.
 			}
 		}
 	}
-	var content bytes.Buffer
-	if err := WriteRequestsInDoubt(&content, plans...); err != nil {
+	file, err := os.OpenFile(filepath.Join(string(layout), UnfinishedFileName), os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
+	if err != nil {
 		return err
 	}
-	return os.WriteFile(filepath.Join(string(layout), UnfinishedFileName), content.Bytes(), 0o600)
+	return errors.Join(WriteRequestsInDoubt(file, plans...), file.Close())
 }
 
 // RestoreMember writes the data directory of the cell's member called name. It must be

@@ -100,6 +100,7 @@ func WriteStatusText(output io.Writer, cells []*pb.CellStatus) error {
 		fmt.Fprintln(table)
 	}
 	if len(cells) > 0 {
+		writeBacklogs(table, cells)
 		writeStages(table, cells)
 		writePartitions(table, cells)
 		writeNodes(table, cells, hasZones)

@@ -19,6 +19,8 @@ type Document struct {
 	KeyChecked *bool `json:"key_checked,omitempty"`
 	// Progress is set in a read of an unfinished request that does not wait.
 	Progress *Progress `json:"progress,omitempty"`
+	// BestEffort is pb.Reply.BestEffort.
+	BestEffort bool `json:"best_effort,omitempty"`
 	*Outcome
 	// Duplicate is set with an outcome, and with the accept of a large payload.
 	Duplicate *bool  `json:"duplicate,omitempty"`
@@ -71,7 +73,7 @@ func NewDocument(stream, key string, reply *pb.Reply, stageNames []string) *Docu
 	cause := reply.Error
 	switch reply.Status {
 	case pb.Status_STATUS_ACCEPTED:
-		document.Status, document.Progress = "accepted", newProgress(reply.Progress)
+		document.Status, document.Progress, document.BestEffort = "accepted", newProgress(reply.Progress), reply.BestEffort
 	case pb.Status_STATUS_FINISHED:
 		document.Status, document.Outcome = "succeeded", newOutcome(reply.Outcome, stageNames)
 		document.DeadlineMs, document.Duplicate = float64(reply.DeadlineUs)/1000, new(reply.Duplicate)

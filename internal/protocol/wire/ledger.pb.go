@@ -515,6 +515,8 @@ type Accept struct {
 	MinRetentionUs int64 `protobuf:"varint,21,opt,name=min_retention_us,json=minRetentionUs,proto3" json:"min_retention_us,omitempty"`
 	// The stream's options at the first accept of the key. They are not part of the content that a resend must match.
 	StreamOptions []*vireov1.Option `protobuf:"bytes,35,rep,name=stream_options,json=streamOptions,proto3" json:"stream_options,omitempty"`
+	// Only if it waits on disk: due_clock_us on the clock of the first term, which omits no known outage. It orders the queue.
+	QueueClockUs  int64 `protobuf:"varint,70,opt,name=queue_clock_us,json=queueClockUs,proto3" json:"queue_clock_us,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -638,6 +640,13 @@ func (x *Accept) GetStreamOptions() []*vireov1.Option {
 		return x.StreamOptions
 	}
 	return nil
+}
+
+func (x *Accept) GetQueueClockUs() int64 {
+	if x != nil {
+		return x.QueueClockUs
+	}
+	return 0
 }
 
 // PartOrigin links a part to the request that was split.
@@ -1768,7 +1777,7 @@ const file_internal_protocol_wire_ledger_proto_rawDesc = "" +
 	"\rHistoryRecord\x12\x1f\n" +
 	"\vunix_second\x18\x01 \x01(\x03R\n" +
 	"unixSecond\x12\x12\n" +
-	"\x04data\x18\x02 \x01(\fR\x04data\"\xa4\x04\n" +
+	"\x04data\x18\x02 \x01(\fR\x04data\"\xca\x04\n" +
 	"\x06Accept\x12#\n" +
 	"\x02id\x18\x01 \x01(\v2\x13.vireo.v1.RequestIDR\x02id\x12+\n" +
 	"\arequest\x18\x02 \x01(\v2\x11.vireo.v1.RequestR\arequest\x12\x1f\n" +
@@ -1786,7 +1795,8 @@ const file_internal_protocol_wire_ledger_proto_rawDesc = "" +
 	"\x06origin\x18\x14 \x01(\v2\x17.vireo.wire.RetryOriginR\x06origin\x12*\n" +
 	"\x04part\x18\x1e \x01(\v2\x16.vireo.wire.PartOriginR\x04part\x12(\n" +
 	"\x10min_retention_us\x18\x15 \x01(\x03R\x0eminRetentionUs\x127\n" +
-	"\x0estream_options\x18# \x03(\v2\x10.vireo.v1.OptionR\rstreamOptions\"\xae\x01\n" +
+	"\x0estream_options\x18# \x03(\v2\x10.vireo.v1.OptionR\rstreamOptions\x12$\n" +
+	"\x0equeue_clock_us\x18F \x01(\x03R\fqueueClockUs\"\xae\x01\n" +
 	"\n" +
 	"PartOrigin\x120\n" +
 	"\tparent_id\x18\x01 \x01(\v2\x13.vireo.v1.RequestIDR\bparentId\x12\x14\n" +

@@ -448,6 +448,13 @@ func (m *Accept) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.QueueClockUs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.QueueClockUs))
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xb0
+	}
 	if len(m.StreamOptions) > 0 {
 		for iNdEx := len(m.StreamOptions) - 1; iNdEx >= 0; iNdEx-- {
 			if vtmsg, ok := interface{}(m.StreamOptions[iNdEx]).(interface {
@@ -2093,6 +2100,9 @@ func (m *Accept) SizeVT() (n int) {
 			}
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.QueueClockUs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.QueueClockUs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4014,6 +4024,25 @@ func (m *Accept) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			iNdEx = postIndex
+		case 70:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field QueueClockUs", wireType)
+			}
+			m.QueueClockUs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.QueueClockUs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -365,7 +365,7 @@ func (x *QueueState) GetGroups() []*QueueGroup {
 // QueueGroup counts waiting requests that are due together and have similar costs.
 type QueueGroup struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Accept.due_clock_us and Accept.deadline_us, both rounded down.
+	// Accept.queue_clock_us and Accept.deadline_us, both rounded down.
 	DueClockUs int64 `protobuf:"zigzag64,1,opt,name=due_clock_us,json=dueClockUs,proto3" json:"due_clock_us,omitempty"`
 	DeadlineUs int64 `protobuf:"varint,2,opt,name=deadline_us,json=deadlineUs,proto3" json:"deadline_us,omitempty"`
 	// Bit i is set if their route has stage i.

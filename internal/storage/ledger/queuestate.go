@@ -91,7 +91,7 @@ func listGroupKeys(accept *wire.Accept) [3]groupKey {
 	for _, id := range accept.Route {
 		stages |= 1 << id
 	}
-	fine := groupKey{dueClockUS: accept.DueClockUs &^ (stepUS - 1), deadlineUS: deadlineUS, stages: uint32(stages)}
+	fine := groupKey{dueClockUS: accept.QueueClockUs &^ (stepUS - 1), deadlineUS: deadlineUS, stages: uint32(stages)}
 	typed, coarse := fine, fine
 	typed.documentType = accept.Request.Type
 	coarse.dueClockUS &^= minCoarseStepUS - 1

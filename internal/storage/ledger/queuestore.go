@@ -53,7 +53,7 @@ func makeQueuePrefix(stream string) []byte {
 func makeQueueEnd(stream string) []byte { return append(makeQueuePrefix(stream), 0xff) }
 
 func makeQueueKey(accept *wire.Accept) []byte {
-	key := binary.BigEndian.AppendUint64(makeQueuePrefix(accept.Request.Stream), uint64(max(accept.DueClockUs, 0)))
+	key := binary.BigEndian.AppendUint64(makeQueuePrefix(accept.Request.Stream), uint64(max(accept.QueueClockUs, 0)))
 	return binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(key, accept.Id.Term), accept.Id.Sequence)
 }
 
@@ -164,7 +164,13 @@ func visitUndoBatches(db *pebble.DB, index uint64, visit func(key []byte, undo *
 
 // rollBack returns the queues to the entry at index. Each step removes its own record, so a crash may interrupt it.
 func (q *queueStore) rollBack(db *pebble.DB, index uint64) error {
-	q.lastUndoIndex.Store(index) // the previous process may not have deleted the earlier records
+	err := scanPrefix(db, undoPrefix, func(_, _ []byte) bool {
+		q.lastUndoIndex.Store(index) // the previous process has not deleted them
+		return false
+	})
+	if err != nil {
+		return err
+	}
 	return visitUndoBatches(db, index, func(key []byte, undo *pebble.Batch) error {
 		if err := undo.Delete(key, nil); err != nil {
 			return err

@@ -92,6 +92,8 @@ class Answer:
     """With the outcome of a request that was split."""
     progress: Progress | None = None
     """Set if `get` with `wait="accept"` finds the request unfinished."""
+    best_effort: bool = False
+    """With "accepted": the stream has `autoscale: never`, so no time is promised."""
 
 
 class RequestError(Exception):

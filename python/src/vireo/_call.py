@@ -93,6 +93,7 @@ class _Document(msgspec.Struct):
     generation: int = 1
     latest_generation: int = 1
     progress: Progress | None = None
+    best_effort: bool = False
     parts: PartCounts | None = None
 
 
@@ -322,7 +323,8 @@ class Call:
         self._record_origin(document)
         self._request_id, self._is_in_doubt, self._failure_count = document.request_id, True, 0
         if self._options.get("wait") == "accept" or time.monotonic() >= self._ends_at:
-            return replace(self._create_answer("accepted", None), progress=document.progress)
+            answer = self._create_answer("accepted", None)
+            return replace(answer, progress=document.progress, best_effort=document.best_effort)
         return 0.0 if is_submission else MIN_BACKOFF_S
 
     def _handle_request_error(self, error: Error) -> Answer:

@@ -1,0 +1,32 @@
+package admission
+
+import (
+	"time"
+
+	pb "example.com/vireo/api/vireov1"
+	"example.com/vireo/internal/protocol/wire"
+)
+
+// BackgroundOverheadBytes is charged for each background request besides its payload.
+const BackgroundOverheadBytes = 1024
+
+// CauseIngestion refuses background requests that arrive faster than the cell may write them.
+const CauseIngestion Cause = "background requests arrive faster than the log nodes store them; send fewer at a time"
+
+// admitBackground needs neither workers nor time. The leader checks the space on disk.
+func (g *Gate) admitBackground(now time.Duration, request *Request) (wire.AdmissionKind, Refusal) {
+	switch {
+	case g.grant == nil || now-g.grantBase.createdAt > grantLifetime:
+		return 0, Refusal{Code: pb.CodeUnavailable}
+	case g.grant.RefusalCode == pb.CodeStorageFull:
+		return 0, Refusal{Code: pb.CodeStorageFull}
+	case g.chain.Streams[request.Stream].Paused:
+		return 0, Refusal{Code: pb.CodeStreamPaused}
+	}
+	g.needsByteCredit = true
+	if g.usage.backgroundBytes-g.grantBase.usage.backgroundBytes >= g.grant.BackgroundBytes {
+		return 0, newOverloadRefusal(CauseIngestion)
+	}
+	g.usage.backgroundBytes += int64(request.PayloadBytes) + BackgroundOverheadBytes
+	return wire.AdmissionKind_ADMISSION_KIND_BACKGROUND, Refusal{}
+}

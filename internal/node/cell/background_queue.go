@@ -1,0 +1,245 @@
+package cell
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	pb "example.com/vireo/api/vireov1"
+	"example.com/vireo/internal/core/admission"
+	"example.com/vireo/internal/core/dispatch"
+	"example.com/vireo/internal/protocol/wire"
+	"example.com/vireo/internal/storage/ledger"
+	"example.com/vireo/internal/storage/raftlog/logpb"
+)
+
+// This file accepts background requests into the ledger's queues, and answers the calls that find them there.
+//
+// A queued request is in the leader's index until the store holds it, again for evictionDelay after a call has found
+// it, and without its accept while calls wait for it. A start therefore meets all its waiters.
+
+const (
+	// maxResidentBytes bounds the queued requests in the index, and with it the rate at which they arrive.
+	maxResidentBytes = 32 << 20
+	// Beside interactive requests, a grant allows maxSharedCreditBytes, or less if a commit takes over sharedCommitDelay.
+	maxSharedCreditBytes = 1 << 20
+	sharedCommitDelay    = 10 * time.Millisecond
+)
+
+// backgroundState belongs to the event loop.
+type backgroundState struct {
+	// residentBytes counts the queued requests that have their accept in the index.
+	residentBytes int64
+	// doubtTerm is that of the ledger.
+	doubtTerm uint64
+	// spareDiskBytes is the free space beyond the reserve. isDiskShort means that it is under a quarter of that.
+	spareDiskBytes int64
+	isDiskShort    bool
+	measureAt      time.Duration
+	// No round of starts begins before startAt. The last one committed at startedIndex.
+	startAt      time.Duration
+	startedIndex uint64
+}
+
+// recoverQueues precedes the event loop, with a current store.
+func (l *leader) recoverQueues() {
+	l.background.doubtTerm = l.node.ledger.GetDoubtTerm()
+	for _, queue := range l.node.ledger.ListQueues() {
+		l.core.AddWaiting(l.now, l.streamIndexes[queue.Stream], queue.Count, queue.AcceptBytes)
+	}
+	l.updateWaitingGroups()
+}
+
+func (l *leader) updateWaitingGroups() {
+	for _, queue := range l.node.ledger.ListQueues() {
+		l.core.SetWaitingGroups(l.streamIndexes[queue.Stream], queue.Groups)
+	}
+}
+
+// measureSpareDisk counts the Raft log as free space, because a nearly full node truncates it.
+func (l *leader) measureSpareDisk() {
+	b := &l.background
+	if l.now < b.measureAt {
+		return
+	}
+	freeBytes := l.node.ledger.GetDiskSpace().GetFreeBytes()
+	if spaces := l.node.log.ListDiskSpaces().Active; len(spaces) > 0 {
+		freeBytes = findLowerMedian(spaces, func(space *logpb.DiskSpace) int64 { return space.FreeBytes + space.ReclaimableBytes })
+	}
+	spareBytes, reservedBytes := l.node.ledger.GetKeptSpace().CountSpareBytes(freeBytes)
+	b.spareDiskBytes, b.isDiskShort, b.measureAt = spareBytes, spareBytes < reservedBytes/4, l.now+diskUpdateInterval
+}
+
+// computeBackgroundCredit returns the wire.Grant.BackgroundBytes of one of gatewayCount gateways.
+func (l *leader) computeBackgroundCredit(gatewayCount uint32, commitDelay time.Duration) int64 {
+	creditBytes := maxResidentBytes - l.background.residentBytes
+	if l.core.HasInteractiveRequests() {
+		creditBytes = min(creditBytes, maxSharedCreditBytes*int64(sharedCommitDelay)/int64(max(commitDelay, sharedCommitDelay)))
+	}
+	return creditBytes / int64(max(gatewayCount, 1))
+}
+
+// checkQueueSpace returns nil if stream may queue another request. The queues may take half of the space that
+// neither the reserve nor other data takes, which leaves the rest to their outcomes and to the other streams.
+func (l *leader) checkQueueSpace(stream int) *pb.Error {
+	l.measureSpareDisk()
+	if _, waitingBytes := l.core.CountWaiting(); waitingBytes >= l.background.spareDiskBytes || l.background.isDiskShort {
+		return &pb.Error{Code: pb.CodeStorageFull, Message: "background requests have used up their half of the log nodes' free disk space"}
+	}
+	if l.core.IsBacklogFull(stream) {
+		return &pb.Error{Code: pb.CodeOverloaded, Message: fmt.Sprintf("the stream's backlog has reached its max_backlog of %d", l.chain.Streams[stream].MaxBacklog)}
+	}
+	return nil
+}
+
+// queueRequest proposes r, which is new and has its stream, or refuses it.
+func (l *leader) queueRequest(caller waiter, r *request) {
+	if cause := l.checkQueueSpace(r.Stream); cause != nil {
+		l.streamStatus[r.Stream].Refused++
+		l.replyError(caller, pb.Status_STATUS_REFUSED, cause.Code, cause.Message)
+		return
+	}
+	r.isQueued = true
+	l.index.insert(r)
+	l.addWaiter(caller, r)
+	l.countResident(r)
+	l.core.AddWaiting(l.now, r.Stream, 1, int64(len(r.Accept)))
+	open := l.proposals.open(l.now, len(r.Accept))
+	open.entry.QueuedAccepts, open.queued = append(open.entry.QueuedAccepts, r.Accept), append(open.queued, r)
+}
+
+func (l *leader) countResident(r *request) {
+	r.residentBytes = int32(len(r.Accept) + admission.BackgroundOverheadBytes)
+	l.background.residentBytes += int64(r.residentBytes)
+}
+
+// confirmQueued precedes the records of the same entry, which may have cancelled the requests.
+func (l *leader) confirmQueued(requests []*request, commitIndex uint64) {
+	for _, r := range requests {
+		l.confirmAccept(r)
+		l.index.finished = append(l.index.finished, finishedKey{request: r, commitIndex: commitIndex, isQueued: true})
+	}
+}
+
+// unloadQueued follows the eviction of a finishedKey with isQueued.
+func (l *leader) unloadQueued(r *request) {
+	l.background.residentBytes -= int64(r.residentBytes)
+	if r.isQueued {
+		r.Accept = nil
+		l.index.dropUnused(r)
+	}
+}
+
+// dropUnused removes r if it is queued, and only its calls have kept it.
+func (x *requestIndex) dropUnused(r *request) {
+	if r.isQueued && r.Accept == nil && len(r.waiters) == 0 && r.readCount == 0 {
+		x.byDigest.Remove(&r.indexEntry)
+	}
+}
+
+// buildQueued returns the request of an accept from a queue. Any goroutine may call it. Its stream is not set.
+func buildQueued(decoder *wire.AcceptDecoder, encoded []byte) (*request, error) {
+	accept, err := decoder.Decode(encoded)
+	if err != nil {
+		return nil, fmt.Errorf("decode a queued request: %w", err)
+	}
+	r := newRequest(accept, encoded, slices.Clone(accept.Route))
+	r.state, r.isQueued, r.dueAt = stateAccepted, true, wire.FromMicroseconds(accept.DueClockUs)
+	return r, nil
+}
+
+// adoptQueued takes a result of buildQueued, from a store at or after the index's floor. It
+// returns the index's request of that key, which may have started since.
+func (l *leader) adoptQueued(stored *request, stream int) *request {
+	r := l.index.find(stored.digest)
+	if r == nil {
+		l.convertDueTime(stored, stream)
+		l.index.insert(stored)
+		return stored
+	}
+	if r.isQueued && r.Accept == nil {
+		r.Accept = stored.Accept
+	}
+	return r
+}
+
+// lookUpQueued sets the queued requests of batch. It runs beside the event loop.
+func (l *leader) lookUpQueued(batch *submissionBatch, contents []*pb.Request) error {
+	accepts, err := l.node.ledger.LookupQueued(contents)
+	batch.queued = make([]*request, len(accepts))
+	var decoder wire.AcceptDecoder
+	for index := 0; err == nil && index < len(accepts); index++ {
+		if accepts[index] != nil {
+			batch.queued[index], err = buildQueued(&decoder, accepts[index])
+		}
+	}
+	return err
+}
+
+// findNewest returns the unfinished or recently finished request with the key of the submission at index, or nil.
+func (l *leader) findNewest(batch *submissionBatch, index, stream int) *request {
+	r := l.index.find(batch.getDigest(index))
+	if index >= len(batch.queued) || batch.queued[index] == nil || r != nil && r.Accept != nil {
+		return r
+	}
+	r = l.adoptQueued(batch.queued[index], stream)
+	l.countResident(r)
+	l.index.finished = append(l.index.finished, finishedKey{request: r, commitIndex: max(l.proposals.committedIndex, l.index.floor), isQueued: true})
+	return r
+}
+
+func (l *leader) hasQueue(submission *wire.Submission) bool {
+	return l.node.ledger.HasQueue(submission.Request.GetStream())
+}
+
+// splitBackground moves the submissions of the streams that have a queue to a batch of their own, so that no other waits for their lookups.
+func (l *leader) splitBackground(batch *submissionBatch) (background *submissionBatch) {
+	if len(l.node.ledger.ListQueues()) == 0 || !slices.ContainsFunc(batch.submissions, l.hasQueue) {
+		return nil
+	}
+	background = new(*batch)
+	submissions := batch.submissions
+	batch.submissions, background.submissions = nil, nil
+	for _, submission := range submissions {
+		if l.hasQueue(submission) {
+			background.submissions = append(background.submissions, submission)
+		} else {
+			batch.submissions = append(batch.submissions, submission)
+		}
+	}
+	return background
+}
+
+// describeQueued returns the progress of a queued request.
+func (l *leader) describeQueued(r *request) *pb.Progress {
+	progress := &pb.Progress{
+		State: pb.ProgressState_PROGRESS_STATE_IN_BACKLOG, StateAgeUs: max(l.now-r.dueAt+r.deadline, 0).Microseconds(),
+		Detail: fmt.Sprintf("it waits on disk for spare capacity, in a backlog of %d requests in its cell", l.core.DescribeBacklog(l.now, r.Stream).GetCount()),
+	}
+	if l.chain.Streams[r.Stream].Paused {
+		progress.Detail = "it waits on disk, and its stream is paused"
+	}
+	return progress
+}
+
+// isInDoubt reports whether r waited on disk in a backup, after which the original cluster may have applied its effects.
+func (l *leader) isInDoubt(r *request) bool {
+	return r.wasQueued && r.ID.Term <= l.background.doubtTerm && ledger.HasEffect(l.chain, r.Route)
+}
+
+// startQueued makes r, which is queued and has its accept, an unfinished request like any other. With a failure, it ends at once.
+func (l *leader) startQueued(r *request, failure *pb.Error) {
+	r.isQueued, r.wasQueued = false, true
+	if l.isInDoubt(r) {
+		failure = ledger.NewRestoreError()
+	}
+	l.core.Start(l.now, &r.Request, failure)
+}
+
+func (l *leader) cancelRequest(r *request) {
+	if r.isQueued {
+		l.startQueued(r, dispatch.NewCancelledError())
+	} else {
+		l.core.Cancel(&r.Request)
+	}
+}
