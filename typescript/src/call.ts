@@ -232,6 +232,7 @@ export class Call implements Operation<Answer> {
       return { delayMs: this.#isSubmitting ? 0 : MIN_BACKOFF_MS, gateway: "same" };
     }
     const answer: Accepted = { status: "accepted", requestId: this.#requestId ?? "", ...this.#getAnswerFields() };
+    if (document.best_effort) answer.bestEffort = true;
     if (document.progress)
       answer.progress = convertFields(document.progress, ["since", "estimated_finish"]) as Progress;
     return { value: answer };

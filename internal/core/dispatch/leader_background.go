@@ -128,6 +128,12 @@ func (l *Leader) IsBacklogFull(stream int) bool {
 	return limit > 0 && uint64(l.backlogs.getStream(stream).waitingCount)*uint64(l.countClusterCells()) >= limit
 }
 
+// ClaimQueueSpace reports whether the disk has room to queue r or to start it, and deducts that if so. A start
+// copies the accept, and frees its space only after a compaction.
+func (l *Leader) ClaimQueueSpace(r *Request) bool {
+	return l.ClaimLogSpace(len(r.Accept), l.disk.marginBytes)
+}
+
 // SetWaitingGroups takes the ledger's summary of the queue of stream.
 func (l *Leader) SetWaitingGroups(stream int, groups []*wire.QueueGroup) {
 	l.backlogs.getStream(stream).groups, l.backlogs.hasGroups = groups, true
@@ -158,7 +164,7 @@ func (l *Leader) ListStartLimits(now time.Duration, isDiskShort bool) (limits []
 		}
 		count := min(window-b.startedCount, int(b.waitingCount))
 		if interval := l.computeStartInterval(stream); interval > 0 {
-			b.nextStartAt = max(b.nextStartAt, now-refillTime)
+			b.nextStartAt = min(max(b.nextStartAt, now-refillTime), now+interval) // the rate may have been raised
 			count = min(count, int((now-b.nextStartAt+interval)/interval))
 		}
 		if count > 0 {

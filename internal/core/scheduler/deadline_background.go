@@ -1,8 +1,6 @@
 package scheduler
 
-import (
-	"time"
-)
+import "time"
 
 const (
 	// A background batch lasts at most 1/backgroundRunDivisor of the tightest deadline, unless its setup alone takes half of that.
@@ -30,10 +28,10 @@ func (q *deadlineQueue) pushBackground(now time.Duration, request *Request) (sta
 // fillBackgroundBatch takes a worker for which no other batch is ready, unless urgent batches may need it within a round trip.
 func (q *deadlineQueue) fillBackgroundBatch(now time.Duration, builder *BatchBuilder) (retryAt time.Duration) {
 	pool, stage := q.pool, q.pool.stage
-	if len(q.background) == 0 || float64(len(pool.idle)+len(pool.prefetchable)+len(pool.stragglers)) < XR*q.computeMinReadyWorkers() {
+	if len(q.background) == 0 || float64(len(pool.idle)+len(pool.prefetchable)+len(pool.stragglers)) < q.computeMinReadyWorkers() {
 		return Never
 	}
-	maxRunTime := min(q.limitBlocking(builder), max(time.Duration(float64(stage.background.tightestDeadline)/XD), time.Duration(XS*float64(q.plan.batchCost))))
+	maxRunTime := min(q.limitBlocking(builder), max(stage.background.tightestDeadline/backgroundRunDivisor, 2*q.plan.batchCost))
 	first := q.background.Peek()
 	isFull := len(q.background) >= builder.maxCount || q.plan.setup+stage.background.queuedWork >= maxRunTime
 	if readyAt := first.enqueuedAt + backgroundLinger; !isFull && now < readyAt {

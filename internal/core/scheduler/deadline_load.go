@@ -74,9 +74,6 @@ func (p *Planner) sumRouteLoad(stages route.Set) (busiest, backlog float64) {
 func (s *plannedStage) measureLoad(meanSlack float64) {
 	workerCount, demand := cmp.Or(s.capacity, 1), s.measured.Demand
 	utilization := (demand + queueingAllowance*math.Sqrt(demand)) / workerCount
-	if s.queue.BackgroundCount > 0 {
-		utilization = max(utilization, XP)
-	}
 	drainTime := float64(s.queue.Work-s.queue.LateWork)/workerCount + max(utilization-saturatedUtilization, 0)*float64(burstHorizon)
 	s.utilization, s.backlog = max(min(utilization, 1), s.measured.PlatformLoad), drainTime/meanSlack
 }

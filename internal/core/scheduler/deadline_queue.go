@@ -160,11 +160,6 @@ func (q *deadlineQueue) FillBatch(now time.Duration, builder *BatchBuilder) (ret
 	case isLateReady || (isIdle && len(q.waiting.window) == 0 && q.late.requests.length() > 0):
 		q.late.fillBatch(builder, q.limitBlocking(builder))
 	case isIdle && !builder.isStraggler && len(q.waiting.window) > 0:
-		if XO > 0 {
-			if retryAt = q.fillBackgroundBatch(now, builder); builder.count > 0 {
-				return Never
-			}
-		}
 		if retryAt = q.fillPartialBatch(now, bestScore); builder.count == 0 {
 			retryAt = min(retryAt, q.fillBackgroundBatch(now, builder))
 		}

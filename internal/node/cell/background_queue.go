@@ -79,22 +79,22 @@ func (l *leader) computeBackgroundCredit(gatewayCount uint32, commitDelay time.D
 	return creditBytes / int64(max(gatewayCount, 1))
 }
 
-// checkQueueSpace returns nil if stream may queue another request. The queues may take half of the space that
+// checkQueueSpace returns nil if r may be queued. The queues may take half of the space that
 // neither the reserve nor other data takes, which leaves the rest to their outcomes and to the other streams.
-func (l *leader) checkQueueSpace(stream int) *pb.Error {
+func (l *leader) checkQueueSpace(r *request) *pb.Error {
 	l.measureSpareDisk()
-	if _, waitingBytes := l.core.CountWaiting(); waitingBytes >= l.background.spareDiskBytes || l.background.isDiskShort {
-		return &pb.Error{Code: pb.CodeStorageFull, Message: "background requests have used up their half of the log nodes' free disk space"}
+	if l.core.IsBacklogFull(r.Stream) {
+		return &pb.Error{Code: pb.CodeOverloaded, Message: fmt.Sprintf("the stream's backlog has reached its max_backlog of %d", l.chain.Streams[r.Stream].MaxBacklog)}
 	}
-	if l.core.IsBacklogFull(stream) {
-		return &pb.Error{Code: pb.CodeOverloaded, Message: fmt.Sprintf("the stream's backlog has reached its max_backlog of %d", l.chain.Streams[stream].MaxBacklog)}
+	if _, waitingBytes := l.core.CountWaiting(); waitingBytes >= l.background.spareDiskBytes || l.background.isDiskShort || !l.core.ClaimQueueSpace(&r.Request) {
+		return &pb.Error{Code: pb.CodeStorageFull, Message: "background requests have used up their half of the log nodes' free disk space"}
 	}
 	return nil
 }
 
 // queueRequest proposes r, which is new and has its stream, or refuses it.
 func (l *leader) queueRequest(caller waiter, r *request) {
-	if cause := l.checkQueueSpace(r.Stream); cause != nil {
+	if cause := l.checkQueueSpace(r); cause != nil {
 		l.streamStatus[r.Stream].Refused++
 		l.replyError(caller, pb.Status_STATUS_REFUSED, cause.Code, cause.Message)
 		return
@@ -148,18 +148,22 @@ func buildQueued(decoder *wire.AcceptDecoder, encoded []byte) (*request, error) 
 	return r, nil
 }
 
-// adoptQueued takes a result of buildQueued, from a store at or after the index's floor. It
-// returns the index's request of that key, which may have started since.
-func (l *leader) adoptQueued(stored *request, stream int) *request {
+// loadQueued takes a result of buildQueued, from a store at or after the index's floor. It
+// returns the index's request of that key, which has its accept and may have started since.
+func (l *leader) loadQueued(stored *request, stream int) *request {
 	r := l.index.find(stored.digest)
-	if r == nil {
-		l.convertDueTime(stored, stream)
-		l.index.insert(stored)
-		return stored
-	}
-	if r.isQueued && r.Accept == nil {
+	switch {
+	case r == nil:
+		r = stored
+		l.convertDueTime(r, stream)
+		l.index.insert(r)
+	case r.Accept == nil:
 		r.Accept = stored.Accept
+	default:
+		return r
 	}
+	l.countResident(r)
+	l.index.finished = append(l.index.finished, finishedKey{request: r, commitIndex: max(l.proposals.committedIndex, l.index.floor), isQueued: true})
 	return r
 }
 
@@ -178,14 +182,10 @@ func (l *leader) lookUpQueued(batch *submissionBatch, contents []*pb.Request) er
 
 // findNewest returns the unfinished or recently finished request with the key of the submission at index, or nil.
 func (l *leader) findNewest(batch *submissionBatch, index, stream int) *request {
-	r := l.index.find(batch.getDigest(index))
-	if index >= len(batch.queued) || batch.queued[index] == nil || r != nil && r.Accept != nil {
-		return r
+	if index < len(batch.queued) && batch.queued[index] != nil {
+		return l.loadQueued(batch.queued[index], stream)
 	}
-	r = l.adoptQueued(batch.queued[index], stream)
-	l.countResident(r)
-	l.index.finished = append(l.index.finished, finishedKey{request: r, commitIndex: max(l.proposals.committedIndex, l.index.floor), isQueued: true})
-	return r
+	return l.index.find(batch.getDigest(index))
 }
 
 func (l *leader) hasQueue(submission *wire.Submission) bool {
@@ -227,19 +227,25 @@ func (l *leader) isInDoubt(r *request) bool {
 	return r.wasQueued && r.ID.Term <= l.background.doubtTerm && ledger.HasEffect(l.chain, r.Route)
 }
 
-// startQueued makes r, which is queued and has its accept, an unfinished request like any other. With a failure, it ends at once.
-func (l *leader) startQueued(r *request, failure *pb.Error) {
+// startQueued makes r, which is queued and has its accept, an unfinished request like any other. With a failure, it ends
+// at once. It stays queued if the disk has no room.
+func (l *leader) startQueued(r *request, failure *pb.Error) (isStarted bool) {
+	if !l.core.ClaimQueueSpace(&r.Request) {
+		return false
+	}
 	r.isQueued, r.wasQueued = false, true
 	if l.isInDoubt(r) {
 		failure = ledger.NewRestoreError()
 	}
 	l.core.Start(l.now, &r.Request, failure)
+	return true
 }
 
-func (l *leader) cancelRequest(r *request) {
+// cancelRequest returns false if the disk has no room to take r out of its queue.
+func (l *leader) cancelRequest(r *request) bool {
 	if r.isQueued {
-		l.startQueued(r, dispatch.NewCancelledError())
-	} else {
-		l.core.Cancel(&r.Request)
+		return l.startQueued(r, dispatch.NewCancelledError())
 	}
+	l.core.Cancel(&r.Request)
+	return true
 }

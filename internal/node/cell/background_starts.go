@@ -78,8 +78,9 @@ func (l *leader) finishStarts(round startRound, nextAt time.Duration) {
 		if l.chain.Streams[stored.Stream].Paused {
 			continue
 		}
-		if r := l.adoptQueued(stored, stored.Stream); r.isQueued {
-			l.startQueued(r, nil)
+		if r := l.loadQueued(stored, stored.Stream); r.isQueued && !l.startQueued(r, nil) {
+			nextAt = l.now + evictionDelay
+			break
 		}
 	}
 	l.carryOut(l.core.TakeOutput(l.now)) // puts the starts before the awaited entry

@@ -200,7 +200,10 @@ func (l *leader) handleSubmissions(batch *submissionBatch) {
 func (l *leader) attachDuplicate(caller waiter, submission *wire.Submission, original *request) {
 	caller.isDuplicate = true
 	if submission.Mode == wire.SubmissionMode_SUBMISSION_MODE_CANCEL && (submission.RequestId == nil || submission.RequestId.IsSame(&original.id)) {
-		l.cancelRequest(original)
+		if !l.cancelRequest(original) {
+			l.replyError(caller, pb.Status_STATUS_UNKNOWN, pb.CodeStorageFull, "the log nodes must first free disk space; repeat the cancellation")
+			return
+		}
 	}
 	if hasContent(submission) { // a new leader gets one of these per open call
 		accept, err := new(wire.AcceptDecoder).Decode(original.Accept)

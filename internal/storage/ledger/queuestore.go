@@ -2,13 +2,11 @@ package ledger
 
 import (
 	"bytes"
-	"context"
 	"encoding/binary"
 	"errors"
 	"strings"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -32,15 +30,15 @@ type queueStore struct {
 	mutex sync.Mutex
 	// heads has keys below which the queue is empty. They spare a read the tombstones of the started requests.
 	heads map[string][]byte
-	// hasStarted has the queues whose started requests may still be in Pebble's files.
-	hasStarted map[string]bool
+	// started has the queues whose started requests may still be in Pebble's files.
+	started map[string]startedRange
 }
 
 func (q *queueStore) init(saved *wire.LedgerState) {
-	q.addedKeys, q.heads, q.hasStarted = map[string][]byte{}, map[string][]byte{}, map[string]bool{}
+	q.addedKeys, q.heads, q.started = map[string][]byte{}, map[string][]byte{}, map[string]startedRange{}
 	for _, stream := range saved.Chain.GetStreams() {
 		if stream.IsBackground() {
-			q.hasStarted[stream.Name] = true
+			q.started[stream.Name] = startedRange{}
 		}
 	}
 }
@@ -89,27 +87,19 @@ func (q *queueStore) encodeChanges(batch *pebble.Batch, index uint64, entry *dec
 		}
 	}
 	for position := range entry.started {
-		if _, err := writeQueueChange(&undo, batch, &entry.started[position]); err != nil {
+		accept := &entry.started[position]
+		key, err := writeQueueChange(&undo, batch, accept)
+		if err != nil {
 			return err
 		}
+		q.markStarted(accept.message.Request.Stream, startedRange{lastKey: key, sizeBytes: int64(len(accept.data))})
 	}
-	q.markStarted(entry.started)
 	q.lastUndoIndex.Store(index)
 	// A request may have been queued and started by this entry, so the starts are undone first.
 	if err := undo.Apply(&undoQueued, nil); err != nil {
 		return err
 	}
 	return batch.Set(makeUndoKey(index), undo.Repr(), nil)
-}
-
-func (q *queueStore) markStarted(started []decodedAccept) {
-	q.mutex.Lock()
-	defer q.mutex.Unlock()
-	for index := range started {
-		if stream := started[index].message.Request.Stream; !q.hasStarted[stream] {
-			q.hasStarted[strings.Clone(stream)] = true // stream aliases the entry
-		}
-	}
 }
 
 // lowerHeads follows the commit of a batch.
@@ -186,49 +176,4 @@ func (q *queueStore) deleteUndoRecords(db *pebble.DB, index uint64) error {
 	}
 	q.deletedUndoIndex = index
 	return db.DeleteRange(makeUndoKey(0), makeUndoKey(index+1), pebble.NoSync)
-}
-
-// queueEraser removes the payloads of started requests from Pebble's files. It belongs to the merger.
-type queueEraser struct {
-	erasedAt time.Time
-	// undoIndex is the last entry whose undo record has left the files.
-	undoIndex uint64
-}
-
-// eraseStarted compacts at most once per feedErasureInterval. Only a failure of Pebble may end dbFailure.
-func (r *queueEraser) eraseStarted(dbFailure context.Context, e *engine) error {
-	if time.Since(r.erasedAt) < feedErasureInterval {
-		return nil
-	}
-	r.erasedAt = time.Now()
-	q, durableIndex := &e.queues, e.progress.durable.Load().index
-	q.mutex.Lock()
-	streams := q.hasStarted
-	q.hasStarted = map[string]bool{}
-	q.mutex.Unlock()
-	var err error
-	for stream := range streams {
-		iterator, head, seekError := q.seekHead(e.db, stream)
-		if seekError != nil {
-			return seekError
-		}
-		if err = errors.Join(iterator.Close(), e.db.Compact(dbFailure, makeQueuePrefix(stream), head, false)); err != nil {
-			break
-		}
-		delete(streams, stream)
-	}
-	if err == nil && q.lastUndoIndex.Load() > r.undoIndex {
-		if err = e.db.Compact(dbFailure, makeUndoKey(0), makeUndoKey(durableIndex+1), false); err == nil {
-			r.undoIndex = durableIndex
-		}
-	}
-	if !errors.Is(err, errCompactionPostponed) {
-		return err
-	}
-	q.mutex.Lock()
-	defer q.mutex.Unlock()
-	for stream := range streams {
-		q.hasStarted[stream] = true
-	}
-	return nil
 }
