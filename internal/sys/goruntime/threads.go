@@ -53,8 +53,8 @@ func (r *threadRequest) send() {
 // journal/guards-and-generated-code.md has the measurements. On one thread, the process must make no blocking
 // system calls on its critical path. GOMAXPROCS in the environment turns this off.
 //
-// On one thread a collection delays other work by several milliseconds. isUrgent
-// is called every 20 ms, and reports whether the present work cannot afford that.
+// On one thread a collection delays other work by several milliseconds, so that of a large heap gets all threads. isUrgent
+// is called every 20 ms, and reports whether the present work cannot afford even a small one.
 func followLoad(ctx context.Context, minThreads int, isUrgent func() bool, request *threadRequest) {
 	if os.Getenv("GOMAXPROCS") != "" || minThreads >= runtime.GOMAXPROCS(0) {
 		return
@@ -62,7 +62,11 @@ func followLoad(ctx context.Context, minThreads int, isUrgent func() bool, reque
 	maxThreads, startedAt := runtime.GOMAXPROCS(0), time.Now()
 	defer runtime.GOMAXPROCS(maxThreads)
 	governor := newGovernor(minThreads, ReadCPUTime())
-	queue := []metrics.Sample{{Name: "/sched/goroutines/runnable:goroutines"}}
+	var collections collectionPredictor
+	values := []metrics.Sample{
+		{Name: "/sched/goroutines/runnable:goroutines"},
+		{Name: "/memory/classes/heap/objects:bytes"}, {Name: "/memory/classes/heap/unused:bytes"}, {Name: "/gc/heap/goal:bytes"},
+	}
 	ticker := time.NewTicker(sampleInterval)
 	defer ticker.Stop()
 	for {
@@ -72,16 +76,42 @@ func followLoad(ctx context.Context, minThreads int, isUrgent func() bool, reque
 		case <-ticker.C:
 		case <-request.wake:
 		}
-		metrics.Read(queue)
-		if !governor.observe(sample{time.Since(startedAt), ReadCPUTime(), queue[0].Value.Uint64(), request.isPending.Swap(false) || isUrgent()}) {
-			continue
-		}
-		if request.isReduced.Store(governor.isReduced); governor.isReduced {
-			runtime.GOMAXPROCS(minThreads)
+		metrics.Read(values)
+		isCollecting := collections.observe(int64(values[1].Value.Uint64()+values[2].Value.Uint64()), int64(values[3].Value.Uint64()))
+		current := sample{time.Since(startedAt), ReadCPUTime(), values[0].Value.Uint64(), request.isPending.Swap(false) || isUrgent()}
+		if isCollecting && governor.isReduced && !current.isUrgent {
+			governor.restartWindow(current) // a collection on several threads would look like saturation
 		} else {
+			governor.observe(current)
+		}
+		switch isReduced := governor.isReduced && !isCollecting; {
+		case request.isReduced.Swap(isReduced) == isReduced:
+		case isReduced:
+			runtime.GOMAXPROCS(minThreads)
+		default:
 			runtime.GOMAXPROCS(maxThreads)
 		}
 	}
+}
+
+// collectionPredictor tells when a large heap is about to be collected, or is being marked or swept. On one thread, the runtime
+// polls the network only while neither the marking nor the sweeping is runnable, so links went unread for 30 to 100 ms at a time.
+type collectionPredictor struct {
+	// heapBytes and growthBytes are the last sample, and a decaying maximum of its increases.
+	heapBytes, growthBytes int64
+}
+
+// observe takes the size of the heap's spans in use, including those that are dead but not swept, once per sampleInterval.
+func (p *collectionPredictor) observe(heapBytes, goalBytes int64) (isCollecting bool) {
+	const (
+		minGoalBytes = 64 << 20
+		// The runtime starts a collection at least 4 MiB before its goal, and earlier if the heap grows fast.
+		minLeadBytes, leadSampleCount = 12 << 20, 6
+	)
+	increaseBytes := heapBytes - p.heapBytes
+	p.heapBytes, p.growthBytes = heapBytes, max(increaseBytes, p.growthBytes-p.growthBytes/8)
+	isSweeping := increaseBytes < 0
+	return goalBytes >= minGoalBytes && (isSweeping || heapBytes+minLeadBytes+leadSampleCount*p.growthBytes >= goalBytes)
 }
 
 // ReadCPUTime returns the CPU time that the process has used.
@@ -135,8 +165,12 @@ func (g *governor) observe(current sample) (hasSwitched bool) {
 	if hasSwitched {
 		g.isReduced, g.switchedAt = !g.isReduced, now
 	}
-	g.windowStart, g.windowCPUTime = now, cpuTime
+	g.restartWindow(current)
 	return hasSwitched
+}
+
+func (g *governor) restartWindow(current sample) {
+	g.windowStart, g.windowCPUTime = current.now, current.cpuTime
 }
 
 // getWindowLength returns how long the present state must seem wrong before it changes.

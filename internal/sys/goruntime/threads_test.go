@@ -95,3 +95,23 @@ func TestFollowLoadSetsTheThreadCount(t *testing.T) {
 	request.send()
 	testwait.Until(t, "a request restores both", func() bool { return runtime.GOMAXPROCS(0) == 2 })
 }
+
+func TestCollectionOfALargeHeapIsPredictedUntilItsSweepEnds(t *testing.T) {
+	const mebibyte, goalBytes, triggerBytes = 1 << 20, 468 << 20, 464 << 20
+	for _, growthBytes := range []int64{mebibyte / 4, mebibyte, 10 * mebibyte} {
+		predictor := collectionPredictor{heapBytes: 20 * mebibyte}
+		var sampleCount, predictedCount int
+		for heapBytes := predictor.heapBytes; heapBytes < triggerBytes; heapBytes += growthBytes {
+			if sampleCount++; predictor.observe(heapBytes, goalBytes) {
+				predictedCount++
+			}
+		}
+		require.GreaterOrEqual(t, predictedCount, 3, "growthBytes %d", growthBytes)
+		require.Less(t, predictedCount, sampleCount/5, "growthBytes %d", growthBytes)
+		for _, heapBytes := range []int64{goalBytes, 300 * mebibyte, 30 * mebibyte} {
+			require.True(t, predictor.observe(heapBytes, goalBytes), "heapBytes %d", heapBytes)
+		}
+		require.False(t, predictor.observe(30*mebibyte+growthBytes, goalBytes))
+	}
+	require.False(t, new(collectionPredictor).observe(15*mebibyte, 16*mebibyte), "a small heap is collected too often")
+}
