@@ -143,8 +143,9 @@ func newGovernor(minThreads int, cpuTime time.Duration) *governor {
 	return &governor{minThreads: minThreads, trialDelay: minTrialDelay, windowCPUTime: cpuTime}
 }
 
-// observe reports whether isReduced changed.
-func (g *governor) observe(current sample) (hasSwitched bool) {
+// observe updates isReduced.
+func (g *governor) observe(current sample) {
+	var hasSwitched bool
 	now, cpuTime := current.now, current.cpuTime
 	elapsed := now - g.windowStart
 	cores := float64(cpuTime-g.windowCPUTime) / float64(elapsed) / float64(g.minThreads)
@@ -153,7 +154,7 @@ func (g *governor) observe(current sample) (hasSwitched bool) {
 		hasSwitched = g.isReduced
 	case g.isReduced && cores < saturatedCores:
 	case elapsed < g.getWindowLength(current.runnableCount):
-		return false
+		return
 	case g.isReduced:
 		if g.trialDelay = min(2*g.trialDelay, maxTrialDelay); now-g.switchedAt > g.trialDelay {
 			g.trialDelay = minTrialDelay
@@ -166,7 +167,6 @@ func (g *governor) observe(current sample) (hasSwitched bool) {
 		g.isReduced, g.switchedAt = !g.isReduced, now
 	}
 	g.restartWindow(current)
-	return hasSwitched
 }
 
 func (g *governor) restartWindow(current sample) {
