@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"maps"
 	"slices"
-	"strconv"
 	"sync"
 
 	"github.com/prometheus/common/expfmt"
@@ -19,6 +18,12 @@ import (
 type Traffic struct {
 	Bytes    float64 `json:"bytes"`
 	Messages float64 `json:"messages"`
+	Segments float64 `json:"segments,omitempty"`
+}
+
+// addScaled returns t plus factor times other.
+func (t Traffic) addScaled(factor float64, other Traffic) Traffic {
+	return Traffic{t.Bytes + factor*other.Bytes, t.Messages + factor*other.Messages, t.Segments + factor*other.Segments}
 }
 
 // totalChannel is the key of the sum in Report.TrafficPerRequest.
@@ -49,8 +54,7 @@ func (r *loadRun) measureTraffic(ctx context.Context, cluster *localcluster.Clus
 			mutex.Lock()
 			defer mutex.Unlock()
 			for channel, counts := range last {
-				sum := traffic[channel]
-				traffic[channel] = Traffic{sum.Bytes + counts.Bytes - first[channel].Bytes, sum.Messages + counts.Messages - first[channel].Messages}
+				traffic[channel] = traffic[channel].addScaled(1, counts).addScaled(-1, first[channel])
 			}
 		})
 	}
@@ -72,12 +76,11 @@ func scrapeTraffic(ctx context.Context, url string) map[string]Traffic {
 		return nil
 	}
 	traffic := map[string]Traffic{}
-	for _, metric := range families["vireo_link_bytes_total"].GetMetric() {
-		traffic[metric.GetLabel()[0].GetValue()] = Traffic{Bytes: metric.GetCounter().GetValue()}
-	}
-	for _, metric := range families["vireo_link_messages_total"].GetMetric() {
-		channel := metric.GetLabel()[0].GetValue()
-		traffic[channel] = Traffic{traffic[channel].Bytes, metric.GetCounter().GetValue()}
+	for name, unit := range map[string]Traffic{"bytes": {Bytes: 1}, "messages": {Messages: 1}, "segments": {Segments: 1}} {
+		for _, metric := range families["vireo_link_"+name+"_total"].GetMetric() {
+			channel := metric.GetLabel()[0].GetValue()
+			traffic[channel] = traffic[channel].addScaled(metric.GetCounter().GetValue(), unit)
+		}
 	}
 	return traffic
 }
@@ -88,18 +91,18 @@ func divideTraffic(traffic map[string]Traffic, requestCount float64) map[string]
 	// The rounding of the total depends on the order, and a history must always give the same report.
 	for _, channel := range slices.Sorted(maps.Keys(traffic)) {
 		if counts := traffic[channel]; counts.Bytes > 0 {
-			share, total := Traffic{counts.Bytes / requestCount, counts.Messages / requestCount}, shares[totalChannel]
-			shares[channel], shares[totalChannel] = share, Traffic{total.Bytes + share.Bytes, total.Messages + share.Messages}
+			share := Traffic{counts.Bytes / requestCount, counts.Messages / requestCount, counts.Segments / requestCount}
+			shares[channel], shares[totalChannel] = share, shares[totalChannel].addScaled(1, share)
 		}
 	}
 	return shares
 }
 
 func (r *Report) listTrafficRows() [][]string {
-	rows := [][]string{{"channel", "bytes/request", "messages/request"}}
+	rows := [][]string{{"channel", "bytes/request", "messages/request", "TCP segments/request"}}
 	for _, channel := range slices.Sorted(maps.Keys(r.TrafficPerRequest)) {
 		traffic := r.TrafficPerRequest[channel]
-		row := []string{channel, strconv.FormatFloat(traffic.Bytes, 'f', 0, 64), strconv.FormatFloat(traffic.Messages, 'f', 3, 64)}
+		row := []string{channel, fmt.Sprintf("%.0f", traffic.Bytes), fmt.Sprintf("%.3f", traffic.Messages), fmt.Sprintf("%.3f", traffic.Segments)}
 		if channel == totalChannel {
 			rows = slices.Insert(rows, 1, row)
 		} else {

@@ -13,6 +13,7 @@ import (
 	"example.com/vireo/internal/core/replica"
 	"example.com/vireo/internal/protocol/transport"
 	"example.com/vireo/internal/protocol/wire"
+	"example.com/vireo/internal/sys/tick"
 )
 
 var errSessionEnded = errors.New("session ended")
@@ -104,7 +105,7 @@ func (s *session) wakeIdleSlots(ctx context.Context) {
 	for ctx.Err() == nil {
 		select {
 		case <-ctx.Done():
-		case <-time.After(maxReadinessInterval):
+		case <-time.After(tick.ComputeDelay()):
 		}
 		s.mutex.Lock()
 		for _, l := range s.slots {
@@ -129,7 +130,7 @@ func (s *session) reloadSeeds(ctx context.Context) {
 		select {
 		case <-ctx.Done():
 			return
-		case <-time.After(replica.PartitionCheckInterval):
+		case <-time.After(replica.PartitionCheckInterval - tick.Interval + tick.ComputeDelay()):
 		}
 	}
 }

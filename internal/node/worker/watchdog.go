@@ -3,6 +3,8 @@ package worker
 import (
 	"sync"
 	"time"
+
+	"example.com/vireo/internal/sys/tick"
 )
 
 const (
@@ -11,7 +13,7 @@ const (
 	// The clock is sampled at this interval. A sample that is minPauseTime late means that the process was stopped or starved.
 	pauseSampleInterval, minPauseTime = 100 * time.Millisecond, 200 * time.Millisecond
 	// Sampling starts once a call has used 1/unsampledTimeoutDivisor of its timeout, so that ordinary batches cause no wake-up.
-	unsampledTimeoutDivisor = 32
+	unsampledTimeoutDivisor = 16
 )
 
 // watchdog notices that the handler of one slot does not return after its timeout, and whether a pause may be the cause.
@@ -42,8 +44,12 @@ func (w *watchdog) watch(call *callContext) {
 	}
 }
 
+// scheduleSampleLocked prefers the last tick before the sample, since the call has usually ended by then.
 func (w *watchdog) scheduleSampleLocked() {
 	w.firesAt = w.nextSampleAt
+	if lastTick := tick.FindNext(w.firesAt.Add(-tick.Interval)); time.Until(lastTick) > pauseSampleInterval {
+		w.firesAt = lastTick
+	}
 	if w.timer == nil {
 		w.timer = time.AfterFunc(time.Until(w.firesAt), w.handleTimer)
 	} else {

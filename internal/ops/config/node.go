@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync/atomic"
 	"time"
 	"unicode/utf8"
@@ -30,6 +31,9 @@ const (
 )
 
 const historyReloadInterval = 500 * time.Millisecond
+
+// minCachedFileAge exceeds the resolution of modification times, within which a second edit would not show.
+const minCachedFileAge = 2 * time.Second
 
 // Member is one log node of a cell.
 type Member struct {
@@ -106,6 +110,14 @@ type Node struct {
 	Credentials *pki.Credentials
 	// Directory is the one that LoadNode read.
 	Directory string
+
+	reloaded atomic.Pointer[reloadedTopology]
+}
+
+// reloadedTopology is a usable topology file, which was read over minCachedFileAge after its modification.
+type reloadedTopology struct {
+	topology Topology
+	file     os.FileInfo
 }
 
 // LoadNode reads the directory that `vireo init` wrote for a role.
@@ -135,13 +147,27 @@ func LoadNode(directory string) (*Node, error) {
 }
 
 // reloadTopology fails if the file is invalid, as it can be during an edit, or belongs to another cluster.
+// Callers share the result. Every worker calls it twice a second, so it decodes only a file that may have changed.
 func (node *Node) reloadTopology() (_ Topology, isUsable bool) {
-	content, readError := os.ReadFile(filepath.Join(node.Directory, TopologyFileName))
+	path, now := filepath.Join(node.Directory, TopologyFileName), time.Now()
+	file, err := os.Stat(path)
+	if err != nil {
+		return Topology{}, false
+	}
+	last := node.reloaded.Load()
+	if last != nil && os.SameFile(file, last.file) && file.ModTime().Equal(last.file.ModTime()) && file.Size() == last.file.Size() {
+		return last.topology, true
+	}
+	content, readError := os.ReadFile(path)
 	topology, parseError := ParseTopology(content)
-	return topology, readError == nil && parseError == nil && topology.ClusterID == node.ClusterID
+	isUsable = readError == nil && parseError == nil && topology.ClusterID == node.ClusterID
+	if isUsable && now.Sub(file.ModTime()) > minCachedFileAge {
+		node.reloaded.Store(&reloadedTopology{topology, file})
+	}
+	return topology, isUsable
 }
 
-// ReloadCells returns the cells that the topology file now lists, or nil if the file is unusable.
+// ReloadCells returns the cells that the topology file now lists, or nil if the file is unusable. The caller must not modify them.
 func (node *Node) ReloadCells() []Cell {
 	topology, isUsable := node.reloadTopology()
 	if !isUsable {
@@ -165,10 +191,11 @@ func (node *Node) ReloadSeeds() []Cell {
 	if !isUsable {
 		return nil
 	}
-	for index := range topology.Cells {
-		topology.Cells[index].Members = append(topology.Cells[index].Members, topology.Spares...)
+	cells := slices.Clone(topology.Cells)
+	for index := range cells {
+		cells[index].Members = slices.Concat(cells[index].Members, topology.Spares)
 	}
-	return topology.Cells
+	return cells
 }
 
 // NewHistoryLoader returns a function that gives a cell's history ID in the last usable topology file, so that a forced

@@ -4,6 +4,7 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 )
@@ -32,5 +33,22 @@ func TestReloadAddressesIgnoresAnUnusableTopology(t *testing.T) {
 	} {
 		require.NoError(t, os.WriteFile(filepath.Join(node.Directory, TopologyFileName), []byte(content), 0o600))
 		require.Equal(t, expected, node.ReloadAddresses(0), content)
+	}
+}
+
+func TestReloadAddressesFollowsEditsOfTheSameSize(t *testing.T) {
+	node := &Node{Topology: Topology{ClusterID: "own"}, Directory: t.TempDir()}
+	path, now := filepath.Join(node.Directory, TopologyFileName), time.Now()
+	// The last two edits share a modification time that is not old enough for the cache.
+	for _, edit := range []struct {
+		address string
+		age     time.Duration
+	}{{"a:1", 2 * time.Hour}, {"a:2", time.Hour}, {"a:3", -time.Hour}, {"a:4", -time.Hour}} {
+		content := `{"cluster_id": "own", "spares": [{"address": "s:1"}], "cells": [{"members": [{"address": "` + edit.address + `"}]}]}`
+		require.NoError(t, os.WriteFile(path, []byte(content), 0o600))
+		require.NoError(t, os.Chtimes(path, now, now.Add(-edit.age)))
+		for range 2 {
+			require.Equal(t, []string{edit.address, "s:1"}, node.ReloadAddresses(0))
+		}
 	}
 }

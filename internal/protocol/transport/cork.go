@@ -4,6 +4,7 @@ import (
 	"net"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"syscall"
 
 	"example.com/vireo/internal/sys/rawio"
@@ -33,6 +34,18 @@ type corkedConnection struct {
 	// onClose and traffic are nil for a dialed connection.
 	onClose func(socket net.Conn)
 	traffic *Traffic
+	// segmentCount is the socket's counter at the last countSegments.
+	segmentCount atomic.Uint32
+}
+
+// countSegments adds the TCP segments since its last call to traffic.
+func (c *corkedConnection) countSegments() {
+	if c.traffic == nil {
+		return
+	}
+	if state, isKnown := rawio.ReadTCPState(c.Conn); isKnown {
+		c.traffic.Segments.Add(int64(state.TotalSegmentCount - c.segmentCount.Swap(state.TotalSegmentCount)))
+	}
 }
 
 func (c *corkedConnection) Close() error {

@@ -4,12 +4,10 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"time"
 
 	"example.com/vireo/internal/protocol/wire"
+	"example.com/vireo/internal/sys/tick"
 )
-
-const historyCheckInterval = time.Second
 
 // ErrOtherHistory reports a log node from before or after a forced recovery that the caller's topology names.
 var ErrOtherHistory = errors.New("another history of the cell")
@@ -38,7 +36,7 @@ func (dialer Dialer) watchHistory(ctx context.Context, node *wire.LogNodeIdentit
 	ctx, cancel := context.WithCancel(ctx)
 	if node != nil && dialer.LoadHistoryID != nil {
 		go func() {
-			for sleepUnlessCancelled(ctx, historyCheckInterval) {
+			for sleepUnlessCancelled(ctx, tick.ComputeDelay()) {
 				if dialer.checkLogNode(node) != nil {
 					cancel()
 				}

@@ -203,6 +203,9 @@ func (set *PeerSet) serveLink(ctx context.Context, address string) (isConnected 
 	}
 	link := NewLink(connection)
 	defer link.Close()
+	if set.channel == ChannelWorker {
+		link.shareTicks()
+	}
 	ctx, cancel := set.dialer.watchHistory(ctx, greeting.LogNode)
 	defer cancel()
 	defer context.AfterFunc(ctx, func() { _ = link.Close() })()

@@ -9,6 +9,8 @@ import (
 type Traffic struct {
 	// Bytes includes TLS's overhead. Messages leaves out keepalives and the calls of ChannelControl.
 	Bytes, Messages atomic.Int64
+	// Segments counts TCP's, with acknowledgements. Each link adds its own once per tick, on Linux only.
+	Segments atomic.Int64
 }
 
 // The methods below do nothing for the nil Traffic of a dialed connection.

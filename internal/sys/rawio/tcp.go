@@ -16,6 +16,8 @@ type TCPState struct {
 	UnackedSegmentCount int
 	// ReceivedSegmentCount counts the segments with data.
 	ReceivedSegmentCount uint32
+	// TotalSegmentCount counts all segments in both directions, and wraps around.
+	TotalSegmentCount uint32
 	// ReceivedBytes counts the bytes that have arrived in order, read or not, and 1 for a FIN.
 	ReceivedBytes int64
 	// RoundTrip is the smoothed estimate.

@@ -40,5 +40,6 @@ func ReadTCPState(connection net.Conn) (_ TCPState, isKnown bool) {
 		AckedBytes: int64(info.Bytes_acked), UnsentBytes: int(info.Notsent_bytes), UnackedSegmentCount: int(info.Unacked),
 		RoundTrip: time.Duration(info.Rtt) * time.Microsecond, ReceivedBytes: int64(info.Bytes_received),
 		ReceivedSegmentCount: info.Data_segs_in, IsEstablished: info.State == unix.BPF_TCP_ESTABLISHED, IsClosed: info.State == unix.BPF_TCP_CLOSE,
+		TotalSegmentCount: info.Segs_in + info.Segs_out,
 	}, true
 }
