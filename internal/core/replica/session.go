@@ -41,12 +41,17 @@ type Send[Link comparable] struct {
 	Message *wire.FromWorker
 }
 
+// Releaser is the buffer that a batch aliases. A Session only passes it on, and keeps none of its bytes after FinishBatch.
+type Releaser interface{ Release() }
+
 // Batch is a batch that has arrived.
 type Batch[Link comparable] struct {
 	*wire.Batch
 	ArrivedAt time.Duration
 	Slot      int
-	host      *host[Link]
+	// Memory is that of HandleBatch, or nil.
+	Memory Releaser
+	host   *host[Link]
 }
 
 // GetLink returns the link on which the batch arrived.
@@ -114,13 +119,10 @@ func (s *Session[Link]) send(h *host[Link], message *wire.FromWorker) {
 
 // HandleMessage takes any message but a rejection.
 func (s *Session[Link]) HandleMessage(now time.Duration, link Link, message *wire.ToWorker) {
-	index := slices.IndexFunc(s.hosts, func(h *host[Link]) bool { return h.link == link })
-	if index < 0 {
-		return
-	}
-	switch h := s.hosts[index]; {
+	switch h := s.findHostByLink(link); {
+	case h == nil:
 	case message.Batch != nil:
-		s.queueBatch(now, h, message.Batch)
+		s.HandleBatch(now, link, message.Batch, nil)
 	case message.RevokeBatch != 0:
 		for _, l := range s.slots {
 			s.revokeBatches(l, func(batch Batch[Link]) bool { return batch.host == h && batch.Id == message.RevokeBatch })
@@ -132,7 +134,18 @@ func (s *Session[Link]) HandleMessage(now time.Duration, link Link, message *wir
 	}
 }
 
-func (s *Session[Link]) queueBatch(now time.Duration, h *host[Link], batch *wire.Batch) {
+func (s *Session[Link]) findHostByLink(link Link) *host[Link] {
+	for _, h := range s.hosts {
+		if h.link == link {
+			return h
+		}
+	}
+	return nil
+}
+
+// HandleBatch is HandleMessage for a batch from an open link. memory may be nil.
+func (s *Session[Link]) HandleBatch(now time.Duration, link Link, batch *wire.Batch, memory Releaser) {
+	h := s.findHostByLink(link)
 	l := s.findJoinedSlot(h, batch.Epoch)
 	// A draining slot keeps its epoch, so it can be sent a batch after another slot's exclusive one.
 	isReserved := func(other *slot[Link]) bool { return other != l && other.hasExclusiveBatch() }
@@ -141,7 +154,7 @@ func (s *Session[Link]) queueBatch(now time.Duration, h *host[Link], batch *wire
 		s.send(h, &wire.FromWorker{RevokedBatch: batch.Id})
 		return
 	}
-	l.queue = append(l.queue, Batch[Link]{batch, now, l.index, h})
+	l.queue = append(l.queue, Batch[Link]{batch, now, l.index, memory, h})
 	if batch.IsExclusive {
 		s.reserveMachine(l)
 	}

@@ -13,7 +13,7 @@ const (
 	// The clock is sampled at this interval. A sample that is minPauseTime late means that the process was stopped or starved.
 	pauseSampleInterval, minPauseTime = 100 * time.Millisecond, 200 * time.Millisecond
 	// Sampling starts once a call has used 1/unsampledTimeoutDivisor of its timeout, so that ordinary batches cause no wake-up.
-	unsampledTimeoutDivisor = 16
+	unsampledTimeoutDivisor = 32
 )
 
 // watchdog notices that the handler of one slot does not return after its timeout, and whether a pause may be the cause.
@@ -38,7 +38,11 @@ func (w *watchdog) watch(call *callContext) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	w.call, w.deadline, w.resumedAt = call, call.deadline, time.Time{}
-	w.nextSampleAt = call.startedAt.Add(max(pauseSampleInterval, call.getTimeout()/unsampledTimeoutDivisor))
+	unsampledTime := max(pauseSampleInterval, call.getTimeout()/unsampledTimeoutDivisor)
+	if unsampledTime > tick.Interval/2 {
+		unsampledTime += tick.Interval // so that the timer can fire on a tick
+	}
+	w.nextSampleAt = call.startedAt.Add(unsampledTime)
 	if w.firesAt.IsZero() || w.nextSampleAt.Before(w.firesAt) {
 		w.scheduleSampleLocked()
 	}

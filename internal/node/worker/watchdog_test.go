@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"example.com/vireo/internal/protocol/wire"
+	"example.com/vireo/internal/sys/tick"
 )
 
 // newWatchedExecution returns a batch of two members, with timeouts of 30 s and 2 s, and the members that expire.
@@ -69,4 +70,18 @@ func TestTimeoutAfterALateSampleCountsAsAPause(t *testing.T) {
 			require.Equal(t, expected, hasTimedOutAfterPause)
 		})
 	}
+}
+
+func TestWatchdogOfShortBatchesFiresOnlyOnTicks(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		execution, _ := newWatchedExecution(t)
+		first, w := tick.FindNext(time.Now()), execution.watchdog
+		for range 200 {
+			execution.StartMember(0, time.Now())
+			time.Sleep(47 * time.Millisecond)
+			synctest.Wait()
+			w.stop(time.Now())
+			require.Zero(t, w.firesAt.Sub(first)%tick.Interval)
+		}
+	})
 }
