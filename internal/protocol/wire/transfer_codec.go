@@ -147,10 +147,10 @@ func (t *Transfer) SizeVT() (sizeBytes int) {
 	return sizeBytes
 }
 
-// MarshalToSizedBufferVT encodes t at the end of buffer, as the generated encoders do, and returns its size.
+// MarshalToSizedBufferVT encodes t at the end of buffer, as the generated encoders do, and returns its size. Those fill
+// buffer from its end, so its start is free. Encoding there and moving the result is cheaper than computing the size again.
 func (t *Transfer) MarshalToSizedBufferVT(buffer []byte) (int, error) {
-	sizeBytes := t.SizeVT()
-	encoded := buffer[len(buffer)-sizeBytes:][:0]
+	encoded := buffer[:0:len(buffer)]
 	for _, value := range t.listHeader() {
 		encoded = binary.AppendUvarint(encoded, value)
 	}
@@ -166,7 +166,7 @@ func (t *Transfer) MarshalToSizedBufferVT(buffer []byte) (int, error) {
 		encoded = appendItemContent(encoded, item)
 		current, previous = previous, current
 	}
-	return sizeBytes, nil
+	return copy(buffer[len(buffer)-len(encoded):], encoded), nil
 }
 
 func appendItemContent(encoded []byte, item *Item) []byte {

@@ -214,7 +214,7 @@ func (connection *rawConnection) estimateTime(getAgeMs func(*unix.TCPInfo) uint3
 	now := time.Now() // a pause after this line makes the result earlier
 	var tick unix.Timespec
 	if info, err := connection.readTCPInfo(); err == nil && unix.ClockGetres(unix.CLOCK_MONOTONIC_COARSE, &tick) == nil {
-		return now.Add(-time.Duration(getAgeMs(info))*time.Millisecond - time.Duration(tick.Nano()))
+		return now.Add(-time.Duration(getAgeMs(&info))*time.Millisecond - time.Duration(tick.Nano()))
 	}
 	return now
 }

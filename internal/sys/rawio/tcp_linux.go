@@ -2,6 +2,7 @@ package rawio
 
 import (
 	"net"
+	"sync"
 	"syscall"
 	"time"
 	"unsafe"
@@ -9,21 +10,32 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-func (connection *rawConnection) readTCPInfo() (*unix.TCPInfo, error) {
-	var call struct {
-		info      unix.TCPInfo
-		sizeBytes uint32
-		errno     syscall.Errno
-	}
-	call.sizeBytes = unix.SizeofTCPInfo
-	err := connection.raw.Control(func(descriptor uintptr) {
+// tcpInfoCall is pooled like systemCall, since a gateway makes one for each HTTP request.
+type tcpInfoCall struct {
+	info      unix.TCPInfo
+	sizeBytes uint32
+	errno     syscall.Errno
+	control   func(descriptor uintptr)
+}
+
+var tcpInfoCalls = sync.Pool{New: func() any {
+	call := &tcpInfoCall{}
+	call.control = func(descriptor uintptr) {
 		_, _, call.errno = unix.RawSyscall6(unix.SYS_GETSOCKOPT, descriptor, unix.IPPROTO_TCP, unix.TCP_INFO,
 			uintptr(unsafe.Pointer(&call.info)), uintptr(unsafe.Pointer(&call.sizeBytes)), 0)
-	})
-	if call.errno != 0 {
-		return nil, call.errno
 	}
-	return &call.info, err
+	return call
+}}
+
+func (connection *rawConnection) readTCPInfo() (unix.TCPInfo, error) {
+	call := tcpInfoCalls.Get().(*tcpInfoCall) // the pool holds one type
+	defer tcpInfoCalls.Put(call)
+	call.info, call.sizeBytes, call.errno = unix.TCPInfo{}, unix.SizeofTCPInfo, 0
+	err := connection.raw.Control(call.control)
+	if call.errno != 0 {
+		err = call.errno
+	}
+	return call.info, err
 }
 
 // ReadTCPState needs an open connection from Wrap that has received data.
