@@ -6,6 +6,7 @@ import (
 
 	pb "example.com/vireo/api/vireov1"
 	"example.com/vireo/internal/core/admission"
+	"example.com/vireo/internal/core/hashindex"
 	"example.com/vireo/internal/ops/tracing"
 	"example.com/vireo/internal/protocol/wire"
 	"example.com/vireo/internal/storage/ledger"
@@ -90,7 +91,8 @@ type call struct {
 	contentHash ledger.ContentHash
 	duplicateState
 
-	tag uint64
+	tag       uint64
+	openEntry hashindex.Entry[uint64, call]
 	// isAdmitted means that the call has been charged to the admission gate.
 	isAdmitted    bool
 	admissionKind wire.AdmissionKind

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	pb "example.com/vireo/api/vireov1"
+	"example.com/vireo/internal/core/hashindex"
 	"example.com/vireo/internal/storage/ledger"
 )
 
@@ -21,9 +22,9 @@ const (
 	hotKeyLifetime = 2 * time.Second
 )
 
-// duplicateIndex belongs to one route. Its maps are keyed by call.fingerprint.
+// duplicateIndex belongs to one route. It is keyed by call.fingerprint.
 type duplicateIndex struct {
-	originals map[uint64]*call
+	originals hashindex.Index[uint64, call]
 	// hotKeys holds the time until which the content is taken to be stored.
 	hotKeys map[uint64]time.Duration
 }
@@ -31,7 +32,8 @@ type duplicateIndex struct {
 // duplicateState is the part of a call that concerns its duplicates.
 type duplicateState struct {
 	// fingerprint is a hash of the stream, the key and the content, or 0 if the call takes no part.
-	fingerprint uint64
+	fingerprint   uint64
+	originalEntry hashindex.Entry[uint64, call]
 	// original is the open call that this one has joined, and joinedCalls are those that have joined this one.
 	original    *call
 	joinedCalls map[*call]struct{}
@@ -60,7 +62,7 @@ func (r *route) startDuplicateLocked(c *call, now time.Duration) (isStarted bool
 	if c.fingerprint == 0 || !r.isLive.Load() {
 		return false
 	}
-	original := r.duplicates.originals[c.fingerprint]
+	original := r.duplicates.findOriginal(c)
 	switch {
 	case original != nil && original.canBeJoinedBy(c):
 		r.openLocked(c, now)
@@ -121,8 +123,8 @@ func (r *route) restartKnownDuplicateLocked(c *call) {
 func (r *route) detachDuplicatesLocked(c *call) {
 	if c.original != nil {
 		delete(c.original.joinedCalls, c)
-	} else if c.fingerprint != 0 && r.duplicates.originals[c.fingerprint] == c {
-		delete(r.duplicates.originals, c.fingerprint)
+	} else {
+		r.duplicates.originals.Remove(&c.originalEntry)
 	}
 	for joined := range c.joinedCalls {
 		joined.original = nil
@@ -136,9 +138,18 @@ func (d *duplicateIndex) addOriginal(c *call) {
 	if c.fingerprint == 0 {
 		return
 	}
-	if earlier := d.originals[c.fingerprint]; earlier == nil || c.waitForOutcome && !earlier.waitForOutcome {
-		d.originals[c.fingerprint] = c
+	if earlier := d.findOriginal(c); earlier != nil {
+		if earlier.waitForOutcome || !c.waitForOutcome {
+			return
+		}
+		d.originals.Remove(&earlier.originalEntry)
 	}
+	d.originals.Insert(c.fingerprint, c.fingerprint, c, &c.originalEntry)
+}
+
+// findOriginal returns the call that c may be able to join, or nil.
+func (d *duplicateIndex) findOriginal(c *call) *call {
+	return d.originals.Find(c.fingerprint, c.fingerprint)
 }
 
 func (d *duplicateIndex) addHotKey(fingerprint uint64, now time.Duration) {

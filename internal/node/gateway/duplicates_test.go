@@ -52,7 +52,7 @@ func TestDuplicatesJoinTheirOriginalWithoutCreditUpToTheLimit(t *testing.T) {
 	}
 	require.Equal(t, 1, cell.countSubmissions())
 	g.waitForOpenCalls(0)
-	require.Empty(t, g.listRoutes()[0].duplicates.originals)
+	require.Zero(t, g.listRoutes()[0].duplicates.originals.Len())
 }
 
 func TestOtherContentDoesNotJoin(t *testing.T) {

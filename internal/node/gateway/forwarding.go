@@ -3,6 +3,7 @@ package gateway
 import (
 	"time"
 
+	"example.com/vireo/internal/core/hashindex"
 	"example.com/vireo/internal/protocol/slot"
 )
 
@@ -33,7 +34,7 @@ func (r *route) isLeaderSilentLocked(now time.Duration) bool {
 func (r *route) forwardCallsLocked(movedTags []uint64) {
 	var forwarded callsByCell
 	for _, tag := range movedTags {
-		c := r.open[tag]
+		c := r.findCallLocked(tag)
 		if c == nil {
 			continue
 		}
@@ -62,6 +63,7 @@ func (c *call) copyForRoute(next, owner *route) *call {
 	copied.isResend = c.isResend || c.isResent
 	// An accepted call continues as a read.
 	copied.isSubmission = c.request != nil
+	copied.openEntry = hashindex.Entry[uint64, call]{}
 	copied.tag, copied.isSent, copied.isResent, copied.holdsLookupSlot = 0, false, false, false
 	return &copied
 }

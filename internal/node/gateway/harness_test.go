@@ -151,7 +151,7 @@ func (g *testGateway) waitForAcceptedCalls(count int) {
 		route.mutex.Lock()
 		defer route.mutex.Unlock()
 		acceptedCount := 0
-		for _, c := range route.open {
+		for c := range route.open.All() {
 			if c.isAccepted {
 				acceptedCount++
 			}

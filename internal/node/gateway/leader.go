@@ -236,7 +236,7 @@ func (r *route) adoptLeaderLocked(address string, link *transport.Link, term uin
 	}
 	r.sendDemandLocked(now)
 	r.resendCallsLocked(now)
-	r.gateway.options.Logger.Info("following a leader", "cell", r.cell, "term", term, "address", address, "open_calls", len(r.open))
+	r.gateway.options.Logger.Info("following a leader", "cell", r.cell, "term", term, "address", address, "open_calls", r.open.Len())
 	return nil
 }
 

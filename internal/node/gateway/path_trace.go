@@ -13,7 +13,7 @@ func (r *route) traceFlushLocked(now time.Duration) {
 		return
 	}
 	for _, submission := range r.outbox.submissions {
-		if c := r.open[submission.Tag]; c != nil {
+		if c := r.findCallLocked(submission.Tag); c != nil {
 			c.flushedAt = now
 		}
 	}

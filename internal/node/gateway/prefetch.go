@@ -10,16 +10,20 @@ const prefetchChunkSize = 64
 
 // prefetchRepliedCallsLocked overlaps the cache misses of the calls that replies answer, which have been idle since they were sent.
 func (r *route) prefetchRepliedCallsLocked(replies []*pb.Reply) {
+	for _, reply := range replies {
+		r.open.PrefetchBucket(reply.Tag)
+	}
+	for _, reply := range replies {
+		r.open.PrefetchEntry(reply.Tag)
+	}
 	calls := make([]*call, 0, prefetchChunkSize)
 	for _, reply := range replies {
-		if c := r.open[reply.Tag]; c != nil {
+		if c := r.findCallLocked(reply.Tag); c != nil {
+			prefetch.Object(c)
 			calls = append(calls, c)
 		}
 	}
 	for _, c := range calls {
-		prefetch.Object(c)
-	}
-	for _, c := range calls {
-		_ = r.duplicates.originals[c.fingerprint] // an outcome removes the call from this map
+		r.duplicates.originals.PrefetchBucket(c.fingerprint) // an outcome removes the call from this index
 	}
 }

@@ -14,6 +14,7 @@ import (
 
 	pb "example.com/vireo/api/vireov1"
 	"example.com/vireo/internal/core/admission"
+	"example.com/vireo/internal/core/hashindex"
 	"example.com/vireo/internal/ops/config"
 	"example.com/vireo/internal/protocol/wire"
 )
@@ -55,7 +56,7 @@ type route struct {
 	// is spent until it expires, and the successor gets those submissions.
 	isTransferringLeadership bool
 	// open holds every call that has not had its last reply, by tag.
-	open    map[uint64]*call
+	open    hashindex.Index[uint64, call]
 	lastTag uint64
 	// timeouts lists calls in order of arrival, until their first reply.
 	timeouts []callTimeout
@@ -91,8 +92,8 @@ type waitingLookup struct {
 
 func newRoute(gateway *Gateway, cell int, seeds config.Cell) *route {
 	return &route{
-		gateway: gateway, cell: cell, seeds: seeds, gate: gateway.gates.newGate(cell), open: make(map[uint64]*call),
-		duplicates:  duplicateIndex{originals: map[uint64]*call{}, hotKeys: map[uint64]time.Duration{}},
+		gateway: gateway, cell: cell, seeds: seeds, gate: gateway.gates.newGate(cell),
+		duplicates:  duplicateIndex{hotKeys: map[uint64]time.Duration{}},
 		acceptTimes: gateway.metrics.acceptTimes.WithLabelValues(strconv.Itoa(cell)),
 	}
 }
@@ -114,12 +115,15 @@ func (r *route) enterCalls(calls []*call, isClosing bool) (redirected callsByCel
 	defer r.mutex.Unlock()
 	now := r.gateway.getTime()
 	for _, c := range calls {
+		r.duplicates.originals.PrefetchBucket(c.fingerprint)
+	}
+	for _, c := range calls {
 		switch {
 		case isClosing && c.request.GetPayloadObject() == nil: // a stored upload began before that
 			r.declineLocked(c, pb.CodeUnavailable, now)
 		case c.isSubmission && c.isTokenRevoked(): // since its authentication
 			r.declineLocked(c, pb.CodeUnavailable, now)
-		case len(r.open) >= maxOpenCalls:
+		case r.open.Len() >= maxOpenCalls:
 			r.declineLocked(c, pb.CodeOverloaded, now)
 		default:
 			r.startLocked(c, now, &redirected)
@@ -164,10 +168,13 @@ func (r *route) startLocked(c *call, now time.Duration, redirected *callsByCell)
 	}
 }
 
+// findCallLocked returns nil unless the call with tag is open.
+func (r *route) findCallLocked(tag uint64) *call { return r.open.Find(tag, tag) }
+
 func (r *route) openLocked(c *call, now time.Duration) {
 	r.lastTag++
 	c.tag = r.lastTag
-	r.open[c.tag] = c
+	r.open.Insert(c.tag, c.tag, c, &c.openEntry)
 	r.startTimeoutLocked(c, now)
 }
 
@@ -206,7 +213,7 @@ func (r *route) admitAhead(c *call) (refusalCode string) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	now := r.gateway.getTime()
-	if r.isLive.Load() && (r.duplicates.originals[c.fingerprint] != nil || r.duplicates.hotKeys[c.fingerprint] > now) {
+	if r.isLive.Load() && (r.duplicates.findOriginal(c) != nil || r.duplicates.hotKeys[c.fingerprint] > now) {
 		return "" // it will most likely need no credit
 	}
 	c.refusalCode = r.admitLocked(c, now)
@@ -298,8 +305,8 @@ func (r *route) releaseLookupSlotLocked(c *call) {
 // The accepted calls would keep the leader from new ones for tens of milliseconds,
 // so they take the lookup window: the most urgent first, and the late ones last.
 func (r *route) resendCallsLocked(now time.Duration) {
-	r.detachedCalls = make([]detachedCall, 0, len(r.open))
-	for _, c := range r.open {
+	r.detachedCalls = make([]detachedCall, 0, r.open.Len())
+	for c := range r.open.All() {
 		switch timeLeft := c.startedAt + c.deadline - now; {
 		case !c.isSent:
 		case !c.isAccepted || c.holdsLookupSlot:
@@ -330,7 +337,7 @@ func (r *route) handleRepliesLocked(replies []*pb.Reply, now time.Duration) {
 		if index%prefetchChunkSize == 0 {
 			r.prefetchRepliedCallsLocked(replies[index:min(index+prefetchChunkSize, len(replies))])
 		}
-		c := r.open[reply.Tag]
+		c := r.findCallLocked(reply.Tag)
 		if c == nil {
 			if reply.Status == pb.Status_STATUS_ACCEPTED { // the call ended before the leader had made it a waiter
 				r.outbox.abandonedTags = append(r.outbox.abandonedTags, reply.Tag)
@@ -409,7 +416,7 @@ func (r *route) finishLocked(c *call, reply *pb.Reply, now time.Duration) {
 
 func (r *route) removeLocked(c *call) {
 	r.releaseLookupSlotLocked(c)
-	delete(r.open, c.tag)
+	r.open.Remove(&c.openEntry)
 	c.isFinished, c.request = true, nil
 	r.detachDuplicatesLocked(c)
 }
@@ -464,7 +471,7 @@ func (r *route) endWait(c *call) {
 func (r *route) abandonCalls(client responder) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	for _, c := range r.open {
+	for _, c := range slices.Collect(r.open.All()) {
 		if c.responder == client {
 			r.abandonLocked(c)
 		}
@@ -474,5 +481,5 @@ func (r *route) abandonCalls(client responder) {
 func (r *route) countOpenCalls() int {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	return len(r.open)
+	return r.open.Len()
 }
