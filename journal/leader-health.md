@@ -110,3 +110,23 @@ is no successor for 5 to 10 s. A leader also stays at a steal of 0.3 against 0.1
 Member `CELL mod N` campaigns first. That alone did not work at a cell's start: the members adopt the restart up to 50 ms apart, which is more than
 the 30 ms between their campaigns, so the others now wait one report interval more. Nothing moves a leader back later. That would cost a transfer
 after every restart, and would fight the preference for the member that started last.
+
+## The present steal, squared
+
+On VMs with machines that host all stages, [most misses](machines-on-vms.md) came in seconds when one leader's host was busy. In one run a leader had a steal ratio above 0.5 for 6 s, and 80% of its tight requests
+were late, while a follower had none. That follower was no successor, because it had had a ratio of 0.6 eight seconds before. So the last section's guess, that a peak predicts better than the present value, was wrong for steal.
+
+We replayed the steal of 123 log nodes from eleven runs, sampled twice a second, in random cells of three. Its autocorrelation is 0.87 after 0.5 s, 0.73 after 2 s and 0.55 after 8 s.
+A leader was taken to miss `11 × ratio⁴` of its tight requests, at most 85%, which fits three episodes. Followers' ratios overstate what they would be as leaders, so compare the rows only with each other.
+
+| rule | missed | transfers per cell and minute |
+| --- | --- | --- |
+| the leader stays | 20.6% | 0 |
+| 40 × ratio, over 2.5 s, against the follower's peak | 11.2% | 0.7 |
+| the same against the follower's last second | 7.1% | 1.5 |
+| both over 1 s | 6.4% | 1.7 |
+| and a factor of 1.5 and a margin of 4 for all terms | 3.5% | 3.3 |
+| **200 × ratio², both over 1 s, with the old factor and margin** | 3.7% | 2.8 |
+| 500 × ratio² | 3.4% | 4.0 |
+
+The square keeps one rule for all three terms: the factor of 3 stays for stalls and round trips, which follow the load, and becomes 1.7 for steal. What remains is mostly cells whose three hosts are all busy.

@@ -8,10 +8,10 @@ import (
 )
 
 const (
-	stealWindowDuration = 500 * time.Millisecond
+	stealWindowDuration = 200 * time.Millisecond
 	// minDemandSeconds keeps the ratio of an idle machine from following the kernel's
 	// rounding, which counts in steps of 10 ms.
-	minDemandSeconds = 0.2
+	minDemandSeconds = 0.1
 )
 
 // StealMonitor samples the time for which a virtual machine's CPUs wait for its host. That
@@ -22,7 +22,7 @@ type StealMonitor struct {
 	previous *cpu.TimesStat
 }
 
-// GetRatio returns steal / (steal + busy time) in the last 2.5 s. Dividing by the demand
+// GetRatio returns steal / (steal + busy time) in the last second. Dividing by the demand
 // makes machines with different loads comparable. It is 0 where steal is not reported.
 func (m *StealMonitor) GetRatio() float64 { return m.ratio.getMedian() }
 

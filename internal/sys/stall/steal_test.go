@@ -15,8 +15,8 @@ func TestStealRatio(t *testing.T) {
 	}{
 		"a leader's load":      {1.2, []float64{0.4, 0.4, 0.4}, 0.25},
 		"a follower's load":    {0.3, []float64{0.1, 0.1, 0.1}, 0.25},
-		"rounding when idle":   {0.01, []float64{0.01, 0.01, 0.01}, 0.05},
-		"a burst of 1 s":       {1.2, []float64{0, 0, 0, 2, 2}, 0},
+		"rounding when idle":   {0.01, []float64{0.01, 0.01, 0.01}, 0.1},
+		"a burst of 0.4 s":     {1.2, []float64{0, 0, 0, 2, 2}, 0},
 		"steal that has ended": {1.2, []float64{1, 1, 1, 1, 1, 0, 0, 0}, 0},
 	} {
 		t.Run(name, func(t *testing.T) {

@@ -35,7 +35,7 @@ type healthState struct {
 // SetHealth replaces the node's measurements.
 func (r *Replica) SetHealth(measured Health) {
 	r.health.measured = measured
-	r.health.history.recordSlowness(r.ticks, r.computeSlowness())
+	r.health.history.recordDelay(r.ticks, r.computeDelayTerm())
 }
 
 func (r *Replica) buildHealth() *logpb.Health {
@@ -45,7 +45,7 @@ func (r *Replica) buildHealth() *logpb.Health {
 		Slowness: r.computeSlowness(), HasRoundTrip: r.computeQuorumRoundTrip() > 0,
 	}
 	if r.leadership == nil {
-		health.Slowness = max(health.Slowness, r.health.history.getPeak(r.ticks))
+		health.Slowness = r.predictSlowness()
 	}
 	return health
 }

@@ -9,7 +9,8 @@ import (
 // a request if it leads. The numbers are from journal/leader-health.md.
 const (
 	stallWeight = 100
-	stealWeight = 40
+	// stealWeight applies to the square of the ratio: short waits for a CPU are harmless until they build a queue.
+	stealWeight = 200
 	// Only a leader's round trip includes a backlog of entries, which would follow the leadership.
 	roundTripWeight = 0.5
 	// A transfer pays only if the leader's slowness is at least slownessFactor times the follower's, plus slownessMargin.
@@ -18,14 +19,15 @@ const (
 	slownessMargin = 6
 
 	ticksPerSecond = int64(time.Second / TickInterval)
-	// A follower reports its highest slowness of the present and the previous window.
+	// A follower reports its highest stalls and round trip of the present and the previous window.
+	// Steal counts with its present value, which predicts the next seconds better than a peak.
 	peakWindowTicks = 5 * ticksPerSecond
 	minPenaltyTicks = 60 * ticksPerSecond
 	// Steal depends less on the load of leading, and changes by the minute.
 	minStealPenaltyTicks = 10 * ticksPerSecond
 	maxPenaltyTicks      = 32 * minPenaltyTicks
 	// baselineTicks into a term, the slowness reflects the load of leading.
-	baselineTicks = 5 * ticksPerSecond
+	baselineTicks = 2 * ticksPerSecond
 	// An idle cell commits two entries a second.
 	minLoadedEntriesPerSecond = 8
 )
@@ -42,31 +44,39 @@ type slownessHistory struct {
 	penaltyStartTick, penaltyTicks int64
 }
 
-func (h *slownessHistory) recordSlowness(tick int64, slowness float32) {
+func (h *slownessHistory) recordDelay(tick int64, delay float32) {
 	if tick >= h.windowEndTick {
 		h.peaks, h.windowEndTick = [2]float32{0, h.peaks[0]}, tick+peakWindowTicks
 	}
 	if tick >= warmUpTicks {
-		h.peaks[0] = max(h.peaks[0], slowness)
+		h.peaks[0] = max(h.peaks[0], delay)
 	}
 }
 
-func (h *slownessHistory) getPeak(tick int64) float32 {
-	if tick < h.penaltyStartTick+h.penaltyTicks {
-		return max(h.peaks[0], h.peaks[1], h.penalty)
+// predictSlowness returns the slowness that this follower would have as the leader.
+func (r *Replica) predictSlowness() float32 {
+	h := &r.health.history
+	slowness := max(r.computeDelayTerm(), h.peaks[0], h.peaks[1]) + r.computeStealTerm()
+	if r.ticks < h.penaltyStartTick+h.penaltyTicks {
+		return max(slowness, h.penalty)
 	}
-	return max(h.peaks[0], h.peaks[1])
+	return slowness
 }
 
 // computeSlowness uses the last measurements only.
-func (r *Replica) computeSlowness() float32 {
-	measured := &r.health.measured
-	slowness := stallWeight*measured.StallRatio + roundTripWeight*float64(r.computeQuorumRoundTrip())/float64(time.Millisecond)
+func (r *Replica) computeSlowness() float32 { return r.computeDelayTerm() + r.computeStealTerm() }
+
+func (r *Replica) computeDelayTerm() float32 {
+	return float32(stallWeight*r.health.measured.StallRatio + roundTripWeight*float64(r.computeQuorumRoundTrip())/float64(time.Millisecond))
+}
+
+func (r *Replica) computeStealTerm() float32 {
 	// An idle machine's steal is the delay of a few wake-ups, and changes by the second.
-	if r.leadership == nil || r.leadership.isLoaded {
-		slowness += stealWeight * measured.StealRatio
+	if r.leadership != nil && !r.leadership.isLoaded {
+		return 0
 	}
-	return float32(slowness)
+	ratio := r.health.measured.StealRatio
+	return float32(stealWeight * ratio * ratio)
 }
 
 // penalizeSlowness starts a penalty that lasts twice as long as the previous one. There is none
@@ -81,7 +91,7 @@ func (r *Replica) penalizeSlowness() {
 		h.penaltyTicks = 0
 	}
 	minTicks := minPenaltyTicks
-	if 2*stealWeight*float32(r.health.measured.StealRatio) > slowness {
+	if 2*r.computeStealTerm() > slowness {
 		minTicks = minStealPenaltyTicks
 	}
 	h.penalty, h.penaltyStartTick = slowness, r.ticks

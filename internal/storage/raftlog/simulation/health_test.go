@@ -43,7 +43,8 @@ func TestLeadershipMovesOnlyToAMeasurablyHealthierMember(t *testing.T) {
 		"all slow":                  {health{StallRatio: 0.5}, health{StallRatio: 0.2}, health{StallRatio: 0.3}, false},
 		"slightly slow":             {health{StallRatio: 0.05}, health{}, health{}, false},
 		"steal":                     {health{StealRatio: 0.3}, health{StealRatio: 0.02}, health{StealRatio: 0.3}, true},
-		"some steal elsewhere":      {health{StealRatio: 0.3}, health{StealRatio: 0.1}, health{StealRatio: 0.3}, false},
+		"some steal elsewhere":      {health{StealRatio: 0.3}, health{StealRatio: 0.15}, health{StealRatio: 0.3}, false},
+		"much more steal here":      {health{StealRatio: 0.5}, health{StealRatio: 0.25}, health{StealRatio: 0.5}, true},
 		"stopped for a third":       {health{StallRatio: 0.07}, health{}, health{StallRatio: 0.07}, true},
 		"steal, and two are better": {health{StealRatio: 0.5}, health{StealRatio: 0.05}, health{StealRatio: 0.1}, true},
 		"steal, and one stalls":     {health{StealRatio: 0.5}, health{StealRatio: 0.1}, health{StallRatio: 0.3}, true},
@@ -120,9 +121,10 @@ func TestLeadershipKeepsFollowingTheHostWithoutSteal(t *testing.T) {
 				}
 				return health
 			}
-			transferCount := w.runWithHealth(4*time.Second, getHealth)
-			require.True(t, period == 0 || transferCount == 0, "the steal of period %d has only just ended", period-1)
-			require.LessOrEqual(t, w.runWithHealth(7*time.Second, getHealth), 1)
+			if period == 0 {
+				w.runWithHealth(11*time.Second, getHealth) // the start, and the penalty of the first leader
+			}
+			require.LessOrEqual(t, w.runWithHealth(time.Second, getHealth), 1)
 			require.NotZero(t, fastest.process.leadingTerm, "period %d", period)
 			require.Zero(t, w.runWithHealth(4*time.Second, getHealth))
 		}
