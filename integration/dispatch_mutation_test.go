@@ -24,7 +24,7 @@ var dispatchMutants = map[string]dispatchMutant{
 		edit{"dispatch/leader_requests.go", "if l.startsEarly(r) {", "if true {"}, "uncommitted_input"},
 	"an external stage needs no checkpoint": {edit{"route/span.go", "next.GetEffect().IsExternal() || ", ""}, "uncommitted_input"},
 	"every nonce gets an intent":            {edit{"dispatch/leader_requests.go", " && (!r.HasIntent || r.IntentNonce == report.Nonce)", ""}, "effect_twice"},
-	"any nonce revokes an intent":           {edit{"dispatch/leader_requests.go", " && report.Nonce == r.IntentNonce", ""}, "no_intent"},
+	"any nonce revokes an intent":           {edit{"dispatch/leader_requests.go", "r.HasIntent && report.Nonce == r.IntentNonce", "r.HasIntent"}, "no_intent"},
 	"a cancellation does not wait": {
 		edit{"dispatch/leader_cancel.go", "r.isCancelled, l.cancelled = true, append(l.cancelled, r)", "l.completeCancelled(r)"}, "run_after_abort"},
 	"a lost intent is ignored":          {edit{"dispatch/leader_requests.go", "if !r.HasIntent {", "if r.HasIntent = false; true {"}, "effect_twice"},
@@ -37,8 +37,9 @@ var dispatchMutants = map[string]dispatchMutant{
 	"reports are acknowledged before they commit": {
 		edit{"dispatch/leader.go", "l.log(Record{Kind: RecordBarrier,", "h.committedSequence = transfer.Sequence\nl.log(Record{Kind: RecordBarrier,"},
 		"failure_without_cause"},
-	"intents are not revoked": {
-		edit{"dispatch/dispatcher_batches.go", "return v != verdictOmitted", "return false"}, "failure_without_cause"},
+	"the owner of an intent is not asked": {edit{"dispatch/leader_inventory.go", "l.queryIntentOwners(queried)", ""}, "needless_doubt"},
+	"a running batch counts as unstarted": {edit{"replica/intents.go", "State = wire.IntentState_INTENT_STATE_RUNNING", "State = wire.IntentState_INTENT_STATE_UNSTARTED"}, "effect_twice"},
+	"an unstarted nonce is not fenced":    {edit{"replica/session.go", " || l.isFenced(batch)", ""}, "no_intent"},
 	"a stopping host does not wait for its batches": {
 		edit{"dispatch/dispatcher.go", "now-d.receivedAt >= closingTime && (!hasLease || !hasItems)", "(hasLease || hasItems)"}, "repeated_execution"},
 	"a resend forgets its attempts":           {edit{"dispatch/leader_requests.go", ", Retry: r.Retry,", ","}, "attempts_forgotten"},

@@ -116,17 +116,14 @@ func TestAtMostOnceStageIsNotRepeatedAfterAFailover(t *testing.T) {
 	runForEachFailover(t, func(t *testing.T, failOver func(*harness, *gate) bool) {
 		modes := []string{modeTransactional, modeAtMostOnce}
 		h, g := startGatedCluster(t, modes, streamBulk, document{}.encode(), 1)
-		expectedCode := "effect_unknown"
-		if keepsDispatcher := failOver(h, g); keepsDispatcher {
-			expectedCode = ""
-			g.release()
-		}
-		outcome := h.readOutcome(g.name)
+		// The worker keeps the result for the successor of a dispatcher that is lost.
+		failOver(h, g)
 		g.release()
+		outcome := h.readOutcome(g.name)
 		// The stage has one worker, so this request passes after any repeat of the first.
 		h.submitUntilAccepted(keyName{streamBulk, "next"}, document{}.encode(), "")
-		if count := g.executionCount.Load(); outcome.Error.Code != expectedCode || count != 1 {
-			t.Errorf("got %+v after %d executions, expected the code %q after 1", outcome.response, count, expectedCode)
+		if count := g.executionCount.Load(); outcome.Status != "succeeded" || count != 1 {
+			t.Errorf("got %+v after %d executions, expected a success after 1", outcome.response, count)
 		}
 		h.readFinalFeed(h.dialSDK(h.cluster.AdminToken), 0)
 		h.reportViolations(h.getRecord(), modes)

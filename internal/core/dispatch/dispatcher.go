@@ -133,6 +133,9 @@ func (d *Dispatcher) HandleMessage(now time.Duration, link LinkID, message *wire
 		d.answerProbe(now, cell, message.Probe)
 	}
 	d.handleVerdicts(now, cell, message.Verdicts)
+	for _, query := range message.IntentQueries {
+		d.forwardIntentQuery(cell, query)
+	}
 	if message.BalanceOrder != nil {
 		d.followBalanceOrder(now, cell, message.BalanceOrder)
 	}

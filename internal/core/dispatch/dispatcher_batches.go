@@ -26,15 +26,21 @@ type batch struct {
 	// sentCount is the number of items that the worker was sent. They are all of them,
 	// unless verdicts is set.
 	sentCount int
-	// isTransactional has an element for each member, and itemCounts is from the result's CountMemberItems.
-	isTransactional []bool
-	itemCounts      []uint32
+	batchMembers
 
 	// verdicts has an element per item at an at_most_once stage, and wherever an item is omitted.
 	verdicts []verdict
 	// The remaining fields are for at_most_once stages.
 	nonce     uint64
 	expiresAt time.Duration
+	// intent is nil until the batch is sent.
+	intent *wire.BatchIntent
+}
+
+type batchMembers struct {
+	// isTransactional has an element for each member, and itemCounts is from the result's CountMemberItems.
+	isTransactional []bool
+	itemCounts      []uint32
 }
 
 // isOmitted reports whether the worker was not sent the item at index.
@@ -88,6 +94,9 @@ func (d *Dispatcher) sendBatch(now time.Duration, b *batch) {
 	}
 	if chain := d.table.Chain; chain.ObjectStore != nil {
 		message.Store = &wire.StoreSettings{Url: chain.ObjectStore.Url, RestoreId: chain.RestoreId, IsAtMostOnce: d.isAtMostOnce(stage)}
+	}
+	if d.isAtMostOnce(stage) {
+		b.describeIntent(message)
 	}
 	d.describeMembers(now, b, message)
 	message.Forwardings = d.prepareForwardings(now, b)
@@ -200,6 +209,9 @@ func (d *Dispatcher) handleResult(now time.Duration, b *batch, result *wire.Batc
 	if result.BackoffUs > 0 {
 		stage.scheduler.PauseWorker(now, b.scheduled, wire.FromMicroseconds(result.BackoffUs), b.listDeferredRequests(result))
 	}
+	if b.intent != nil {
+		d.trackResult(b)
+	}
 	stage.releaseVisits(b, result)
 }
 
@@ -226,7 +238,19 @@ func (d *Dispatcher) advance(now time.Duration, b *batch, visit *item, result *w
 	stage := b.session.stage
 	next := stage.removeItem(visit)
 	writeHistory(next, visit.scheduled.History)
-	if member := result.FindForbiddenEffect(index, b.isTransactional); member >= 0 {
+	d.applyResult(&b.batchMembers, b.session.slot.worker, next, result, index, timing)
+	if next.Kind == wire.ItemKind_ITEM_KIND_WORK {
+		removeUnreadPayload(d.table, next)
+		d.carryAttempts(now, stage, visit, next, used)
+		d.deliver(now, next)
+	} else if !d.dropExcessReport(now, stage, next) {
+		d.reportProgress(now, next)
+	}
+}
+
+// applyResult moves next, the item of result at index, past its members, and sets its kind.
+func (d *Dispatcher) applyResult(members *batchMembers, worker *workerLink, next *wire.Item, result *wire.BatchResult, index int, timing *pb.StageTiming) {
+	if member := result.FindForbiddenEffect(index, members.isTransactional); member >= 0 {
 		next.Failure = &pb.Error{Code: pb.CodeStageError, Message: fmt.Sprintf(
 			"stage %q returned an effect, but its effect mode is not transactional", d.table.GetStage(next.Route[member]).GetName())}
 		if len(result.EnteredStages) > 0 {
@@ -243,27 +267,20 @@ func (d *Dispatcher) advance(now time.Duration, b *batch, visit *item, result *w
 		next.Failure = d.checkSplit(next, result, index)
 	}
 	if next.Failure != nil {
-		next.Failure.Message = wire.AppendWorkerVersion(next.Failure.Message, b.session.slot.worker.getVersion(d.pools[lastIndex]))
+		next.Failure.Message = wire.AppendWorkerVersion(next.Failure.Message, worker.getVersion(d.pools[lastIndex]))
 	} else {
 		next.Failure = result.GetItemError(index)
 	}
 	if next.Failure != nil {
 		next.ResumePoint = d.buildResultResumePoint(next, result, index)
 	}
-	next.Advance(result, index, timing, b.isTransactional, b.itemCounts)
+	next.Advance(result, index, timing, members.isTransactional, members.itemCounts)
 	next.Route, next.Step = next.Route[skippedCount:], next.Step+uint32(skippedCount)
 	next.Kind = d.findDestination(lastIndex, next.Route).kind
 	if next.Failure != nil || result.Statuses[index] == wire.ItemStatus_ITEM_STATUS_FINAL {
 		next.Kind = wire.ItemKind_ITEM_KIND_COMPLETION
 	} else if isSplit {
 		next.Kind = wire.ItemKind_ITEM_KIND_CHECKPOINT
-	}
-	if next.Kind == wire.ItemKind_ITEM_KIND_WORK {
-		removeUnreadPayload(d.table, next)
-		d.carryAttempts(now, stage, visit, next, used)
-		d.deliver(now, next)
-	} else if !d.dropExcessReport(now, stage, next) {
-		d.reportProgress(now, next)
 	}
 }
 
@@ -312,6 +329,8 @@ func (d *Dispatcher) failItem(now time.Duration, stage *hostedStage, failure sch
 	timing := &pb.StageTiming{Attempts: uint32(max(attemptCount, 1))}
 	if failure.Code == pb.CodeDeadlineExceeded {
 		timing.QueueUs = toMicroseconds(now - visit.scheduled.EnqueuedAt())
+	} else {
+		failed.Nonce = visit.nonce // its worker may have revoked the intent, and another may be open
 	}
 	failed.Timings = wire.SetTiming(failed.Timings, stage.pool.stageID, timing)
 	failed.Kind, failed.ResumePoint = wire.ItemKind_ITEM_KIND_COMPLETION, d.buildResumePoint(failed)

@@ -47,6 +47,7 @@ func (d *Dispatcher) requestIntents(now time.Duration, b *batch) bool {
 	b.nonce, b.verdicts, b.expiresAt = d.lastNonce, make([]verdict, len(b.scheduled.Items)), now+intentTimeout
 	b.session.stage.awaitingIntent = append(b.session.stage.awaitingIntent, b)
 	b.session.stage.scheduler.HoldBatch(now, b.scheduled)
+	owner := &wire.IntentOwner{Incarnation: b.session.slot.worker.hello.Incarnation, Epoch: b.session.epoch}
 	// A leader grants a nonce any number of times, but a stage has one copy of a request at most.
 	for index := range b.scheduled.Items {
 		message := getItem(b.scheduled.Items[index].Request).message
@@ -54,7 +55,8 @@ func (d *Dispatcher) requestIntents(now time.Duration, b *batch) bool {
 			b.verdicts[index] = verdictOmitted
 			continue
 		}
-		d.report(now, wire.ItemKind_ITEM_KIND_INTENT, message).Nonce = b.nonce
+		intent := d.report(now, wire.ItemKind_ITEM_KIND_INTENT, message)
+		intent.Nonce, intent.IntentOwner = b.nonce, owner
 		b.expiresAt = max(b.expiresAt, now+intentTimeout+intentDelayFactor*d.getCell(message.Cell).reports.acknowledgementDelay)
 	}
 	return slices.Contains(b.verdicts, verdictPending) || d.releaseBatch(now, b)
@@ -128,6 +130,18 @@ func (d *Dispatcher) releaseBatch(now time.Duration, b *batch) bool {
 	stage.scheduler.ResumeBatch(now, b.scheduled)
 	d.sendBatch(now, b)
 	return true
+}
+
+// describeIntent sets what the worker needs to own b, which is being sent as message.
+func (b *batch) describeIntent(message *wire.Batch) {
+	b.intent = &wire.BatchIntent{Nonce: b.nonce}
+	for index := range b.scheduled.Items {
+		if visit := getItem(b.scheduled.Items[index].Request); !b.isOmitted(index) {
+			visit.nonce = b.nonce
+			b.intent.AddItem(visit.message)
+		}
+	}
+	message.Intent, message.CommittedNonces = b.intent, b.session.slot.worker.takeCommittedNonces()
 }
 
 // revokeIntents tells the leaders that the matching items of b will not run under its nonce.

@@ -84,6 +84,8 @@ type item struct {
 	entry       hashindex.Entry[itemKey, item]
 	// lastError is the most recent retryable error.
 	lastError *pb.Error
+	// nonce is 0, or that of the last at_most_once batch in which the visit was sent.
+	nonce uint64
 	// batchCount counts the batches that the visit has been in.
 	batchCount int32
 	// isCopied means that another shard was sent a copy.

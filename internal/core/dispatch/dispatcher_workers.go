@@ -68,6 +68,9 @@ type workerLink struct {
 	partitions *wire.PartitionAssignment
 	// moveFailsAt is 0, or the time by which the worker should have left for another partition.
 	moveFailsAt time.Duration
+	// intentQueries has the items of the unanswered queries, by nonce and cell.
+	intentQueries      map[uint64]map[uint32][]*wire.Item
+	uncommittedResults []uncommittedResult
 }
 
 // HandleWorkerMessage takes a message from a worker. The first on a link is its hello.
@@ -96,6 +99,8 @@ func (d *Dispatcher) HandleWorkerMessage(now time.Duration, link LinkID, message
 			d.handleResult(now, finished, message.Result)
 			d.closeEndedSessions(now, finished.session.slot)
 		}
+	case message.IntentAnswer != nil:
+		d.handleIntentAnswer(now, worker, message.IntentAnswer)
 	case message.Transfer != nil:
 		d.receiveForwarded(now, worker, message.Transfer)
 	case message.RevokedBatch != 0:
@@ -114,6 +119,7 @@ func (d *Dispatcher) HandleWorkerMessage(now time.Duration, link LinkID, message
 
 func newWorkerLink(link LinkID, hello *wire.WorkerHello, clock clockBound) *workerLink {
 	worker := &workerLink{link: link, hello: hello, clock: clock, machine: scheduler.Machine{SlotCount: hello.CountSlots()}}
+	worker.intentQueries = map[uint64]map[uint32][]*wire.Item{}
 	for index := range min(hello.CountSlots(), replica.MaxSlotCount) {
 		worker.slots = append(worker.slots, &workerSlot{worker: worker, index: uint32(index)})
 	}

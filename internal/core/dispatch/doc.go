@@ -20,7 +20,7 @@
 //     an accept, that has committed.
 //   - An at_most_once stage runs a request only under a committed intent. A request
 //     has one open intent at most, which only its nonce revokes, and is not sent
-//     again while it has one.
+//     again while it has one. The batch goes only to the worker that the intent names.
 //   - A report is acknowledged only after the records that it caused, and all earlier
 //     ones, have committed. Until then its dispatcher repeats it to each new leader.
 //   - A cancelled request gets no new intent, and ends only when it is at the Leader

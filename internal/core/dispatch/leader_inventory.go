@@ -20,12 +20,9 @@ const (
 	inventoryTimePerRequest = 20 * time.Microsecond
 	// The hosts answer at different times, so an item in transit can escape one inventory.
 	// A request is lost once they have missed it for lossDelay. One with an intent cannot
-	// be sent again, so a paused host gets intentLossDelay to deliver its result.
+	// be sent again, so its worker or a paused host gets intentLossDelay to answer.
 	lossDelay       = 40 * time.Millisecond
 	intentLossDelay = 2 * time.Second
-	// A copy would repeat a request's last attempt, so that request waits up to
-	// retriedLossDelay for a host that had no part in the inventories.
-	retriedLossDelay = time.Second
 	// The first inventory after a loss still lists what workers are about to forward to the lost host.
 	quickRoundsAfterLoss = 2
 
@@ -111,8 +108,7 @@ func (l *Leader) finishInventory(now time.Duration) {
 	if l.inventory.quickRoundCount > 0 {
 		l.inventory.startAt, l.inventory.quickRoundCount = now+lossDelay, l.inventory.quickRoundCount-1
 	}
-	lacksAnswer := slices.ContainsFunc(l.hosts, func(h *host) bool { return h.answeredRound != l.inventory.round })
-	var lost []*Request
+	var lost, queried []*Request
 	freeBytes, memory := l.countFreeDiskBytes(), l.startMemoryForecast()
 	for r := range l.requests.All() {
 		if r.state != stateDispatched || r.seenRound == l.inventory.round {
@@ -127,16 +123,16 @@ func (l *Leader) finishInventory(now time.Duration) {
 		case r.isCancelled || l.mustFailLate(now, r):
 		case r.isPostponed:
 			delay = r.computePostponementDelay(now)
-		case l.isInLastRetry(r) && (lacksAnswer || r.seenRound == 0): // its host may not have greeted this leader yet
-			delay = retriedLossDelay
 		}
 		if r.missingAt = min(r.missingAt, now); now >= r.missingAt+delay {
 			lost = append(lost, r)
+		} else if r.IntentOwner != nil {
+			queried = append(queried, r)
 		}
 	}
-	slices.SortFunc(lost, func(a, b *Request) int {
-		return cmp.Or(cmp.Compare(a.Deadline, b.Deadline), cmp.Compare(a.ID.Sequence, b.ID.Sequence), cmp.Compare(a.ID.Term, b.ID.Term))
-	})
+	slices.SortFunc(queried, compareRequests)
+	l.queryIntentOwners(queried)
+	slices.SortFunc(lost, compareRequests)
 	for _, r := range lost {
 		if !r.HasIntent && !r.isCancelled && !l.mustFailLate(now, r) {
 			if !l.checkDiskClaim(r.deniedClaim, freeBytes) || !memory.checkClaim(r.droppedOutput) {
@@ -152,12 +148,8 @@ func (l *Leader) finishInventory(now time.Duration) {
 	}
 }
 
-// isInLastRetry reports whether failures have left r one attempt at some stage.
-func (l *Leader) isInLastRetry(r *Request) bool {
-	if r.Retry.GetFailedAttempts() == 0 || int(r.Retry.Step) >= len(r.Route) {
-		return false
-	}
-	return r.Retry.FailedAttempts+1 >= l.table.GetStage(r.Route[r.Retry.Step]).GetMaxAttempts()
+func compareRequests(a, b *Request) int {
+	return cmp.Or(cmp.Compare(a.Deadline, b.Deadline), cmp.Compare(a.ID.Sequence, b.ID.Sequence), cmp.Compare(a.ID.Term, b.ID.Term))
 }
 
 // computeIntentLossDelay adds the stage's timeout if a host that may have the intent of r fell silent or has no link in this term, and had

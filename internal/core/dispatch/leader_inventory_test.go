@@ -35,30 +35,15 @@ func TestOnlyPostponementsDelayAResend(t *testing.T) {
 	require.Equal(t, 20, countResends(20*time.Second), "a loss after the outage")
 }
 
-func TestRequestWithAFailedAttemptOutlastsAStallOfAHost(t *testing.T) {
-	silenceHost := func(l *testLeader) { l.scripted["x"].isSilent = true }
-	for name, test := range map[string]struct {
-		wasListed      bool
-		failedAttempts uint32
-		injectFault    func(*testLeader)
-		isDelayed      bool
-	}{
-		"a silent host":                 {true, 2, silenceHost, true},
-		"a host that may yet greet":     {false, 2, func(*testLeader) {}, true},
-		"a host that has exited":        {true, 2, func(l *testLeader) { l.CloseLink(l.now, l.scripted["x"].link) }, false},
-		"a request with attempts left":  {false, 1, silenceHost, false},
-		"a request that has not failed": {false, 0, silenceHost, false},
-	} {
+func TestRequestInItsLastRetryIsResentAsPromptlyAsAnyOther(t *testing.T) {
+	for failedAttempts := range uint32(3) {
 		l := startLeader("x", "y")
 		l.editChain(func(chain *pb.Chain) { chain.Stages[0].MaxAttempts = 3 })
-		l.Recover(l.now, &Request{Route: []uint32{0}, LoggedState: LoggedState{Retry: &wire.Retry{LostAttempts: 1, FailedAttempts: test.failedAttempts}}})
-		if l.runFor(idleProbeInterval); test.wasListed {
-			l.markHeld(RequestID{}, 0, 0)
-		}
-		test.injectFault(l)
-		l.runWithEmptyInventories(time.Second)
-		require.Equal(t, test.isDelayed, l.CountResentRequests() == 0, name)
-		l.runWithEmptyInventories(inventoryInterval)
-		require.NotZero(t, l.CountResentRequests(), name)
+		l.Recover(l.now, &Request{Route: []uint32{0}, LoggedState: LoggedState{Retry: &wire.Retry{LostAttempts: 1, FailedAttempts: failedAttempts}}})
+		l.runFor(idleProbeInterval)
+		l.markHeld(RequestID{}, 0, 0)
+		l.scripted["x"].isSilent = true
+		l.runWithEmptyInventories(400 * time.Millisecond)
+		require.NotZero(t, l.CountResentRequests(), "%d failed attempts", failedAttempts)
 	}
 }

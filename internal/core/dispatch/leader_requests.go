@@ -53,7 +53,7 @@ type Request struct {
 	ticket    admission.Ticket
 	// intentHost was granted the last intent of this term, or is nil.
 	intentHost *host
-	// isContended means that a copy was dropped because another had the intent.
+	// isContended means that a revocation may leave no copy: one was dropped because another had the intent, or no host lists any.
 	isContended bool
 	isCancelled bool
 	// isResent means that a copy was lost in this term.
@@ -89,6 +89,8 @@ type LoggedState struct {
 	Retry       *wire.Retry
 	HasIntent   bool
 	IntentNonce uint64
+	// IntentOwner is nil for an intent of an earlier release.
+	IntentOwner *wire.IntentOwner
 	// PartCounts is logged with the next checkpoint or completion.
 	PartCounts PartCounts
 }
@@ -105,9 +107,9 @@ func (s *LoggedState) Apply(record Record) {
 	case RecordRetry:
 		s.Retry = item.Retry
 	case RecordIntent:
-		s.HasIntent, s.IntentNonce = true, item.Nonce
+		s.HasIntent, s.IntentNonce, s.IntentOwner = true, item.Nonce, item.IntentOwner
 	case RecordRevocation:
-		s.HasIntent, s.IntentNonce = false, 0
+		s.HasIntent, s.IntentNonce, s.IntentOwner = false, 0, nil
 	case RecordAccept, RecordCompletion, RecordBarrier:
 	}
 }
@@ -228,14 +230,8 @@ func (l *Leader) dispatch(now time.Duration, r *Request, history scheduler.Histo
 		return
 	}
 	step, input, effects, timings := l.findResumePoint(now, r)
-	step = max(step, r.ResumeStep)
-	work := &wire.Item{
-		Cell: uint32(l.config.Cell), Term: r.ID.Term, Sequence: r.ID.Sequence, Base: r.Step, Step: step, Input: input, Effects: effects, Timings: timings,
-		Route: r.Route[step:], Accept: r.Accept[:len(r.Accept)-r.UnreadAcceptBytes], Stream: uint32(r.Stream), SizeBytes: r.SizeBytes, Type: r.Type,
-		DueClockUs: (r.Deadline + l.config.ClockOffset).Microseconds(), Retry: r.Retry, Capability: r.Capability,
-		Tier: r.encodeTier(), IsResent: r.isResent,
-	}
-	writeHistory(work, history)
+	work := l.buildWork(r, max(step, r.ResumeStep), history)
+	work.Input, work.Effects, work.Timings, work.Accept = input, effects, timings, r.Accept[:len(r.Accept)-r.UnreadAcceptBytes]
 	removeUnreadPayload(l.table, work)
 	if r.postponedCount > 0 {
 		work.Retry = &wire.Retry{Step: r.Retry.GetStep(), LostAttempts: r.Retry.GetLostAttempts(), FailedAttempts: r.Retry.GetFailedAttempts(), WasPostponed: true}
@@ -244,6 +240,18 @@ func (l *Leader) dispatch(now time.Duration, r *Request, history scheduler.Histo
 		work.TransitUs = r.Transit.Microseconds()
 	}
 	l.router.getOutbox(work.Route[0]).addLingering(now, work, linger.Stretch(r.Deadline-now, l.config.CellCount))
+}
+
+// buildWork returns a copy of r at step, without its accept and what its stages have produced.
+func (l *Leader) buildWork(r *Request, step uint32, history scheduler.History) *wire.Item {
+	work := &wire.Item{
+		Cell: uint32(l.config.Cell), Term: r.ID.Term, Sequence: r.ID.Sequence, Base: r.Step, Step: step,
+		Route: r.Route[step:], Stream: uint32(r.Stream), SizeBytes: r.SizeBytes, Type: r.Type,
+		DueClockUs: (r.Deadline + l.config.ClockOffset).Microseconds(), Retry: r.Retry, Capability: r.Capability,
+		Tier: r.encodeTier(), IsResent: r.isResent,
+	}
+	writeHistory(work, history)
+	return work
 }
 
 // resend replaces a copy of r that no host holds. If that copy had an intent, or r must not run, r fails instead.
@@ -260,7 +268,7 @@ func (l *Leader) resend(now time.Duration, r *Request) {
 		}
 		return
 	}
-	l.failAtCheckpoint(r, pb.CodeEffectUnknown, "the dispatcher of at_most_once stage %q was lost while the stage may have been running")
+	l.failAtCheckpoint(r, pb.CodeEffectUnknown, "the dispatcher of at_most_once stage %q was lost while the stage may have been running, and its worker has no result or is unreachable")
 }
 
 // failAtCheckpoint fails r at the stage of its last checkpoint. format takes the name of that stage.
@@ -306,6 +314,9 @@ func (l *Leader) handleReport(now time.Duration, h *host, report *wire.Item) {
 	case report.Kind == wire.ItemKind_ITEM_KIND_INTENT:
 		l.handleIntent(h, r, report, isCurrent)
 	case !isCurrent:
+	case report.Failure != nil && report.Nonce != 0 && report.Nonce != r.IntentNonce: // its intent has been revoked
+	case report.Kind == wire.ItemKind_ITEM_KIND_RUNNING && report.Nonce == r.IntentNonce:
+		r.missingAt = Never
 	case r.HasIntent && report.Failure.GetCode() == pb.CodeDeadlineExceeded:
 		r.isContended = true // another copy may be running
 	case now <= r.Deadline+r.Transit && report.Failure.GetCode() == pb.CodeDeadlineExceeded:

@@ -47,6 +47,8 @@ type outbox struct {
 	acknowledgementDelay time.Duration
 	// outputBytes sums CountOutputBytes over all items.
 	outputBytes int
+	// addedCount and acknowledgedCount count items. A leader acknowledges them in order.
+	addedCount, acknowledgedCount uint64
 }
 
 type sentTransfer struct {
@@ -72,6 +74,7 @@ func (o *outbox) addLingering(now time.Duration, item *wire.Item, timeLeft time.
 		o.addedBytes, o.distinctCount = 0, 0
 	}
 	o.queue = append(o.queue, item)
+	o.addedCount++
 	outputBytes := CountOutputBytes(item)
 	o.outputBytes += outputBytes
 	o.addedBytes += outputBytes + len(item.Accept) + itemOverheadBytes
@@ -121,6 +124,7 @@ func (o *outbox) acknowledge(now time.Duration, matches func(sentTransfer) bool)
 			return false
 		}
 		o.sentBytes, o.outputBytes, o.progressAt = o.sentBytes-transfer.sizeBytes, o.outputBytes-transfer.outputBytes, now
+		o.acknowledgedCount += uint64(len(transfer.Items))
 		return true
 	})
 }

@@ -24,9 +24,7 @@ func (s *Session[Link]) MarkStagesUnready(slotIndex int, stages route.Set, unsta
 		return
 	}
 	s.followReadiness(l)
-	for _, batch := range unstarted {
-		s.send(batch.host, &wire.FromWorker{RevokedBatch: batch.Id})
-	}
+	s.returnUnstarted(unstarted)
 	s.revokeBatches(l, func(batch Batch[Link]) bool { return !l.canRun(batch.Batch) })
 }
 

@@ -11,6 +11,7 @@
 //   - A batch leaves the queue once: it runs, or is reported as revoked. It is never both.
 //   - A slot joins a shard while it has no batch to run, so the shard's view of it is complete.
 //   - No other batch runs beside an exclusive one.
+//   - A nonce that was answered as unstarted never starts.
 package replica
 
 import (
@@ -74,6 +75,7 @@ type Session[Link comparable] struct {
 	// lastEpoch is that of the last join of any slot.
 	lastEpoch                    uint64
 	isDraining, hasAbandonedSlot bool
+	intents                      intentState
 
 	sends []Send[Link]
 }
@@ -129,6 +131,8 @@ func (s *Session[Link]) HandleMessage(now time.Duration, link Link, message *wir
 		}
 	case message.IsPing:
 		s.send(h, &wire.FromWorker{IsPingAnswer: true})
+	case message.IntentQuery != nil:
+		s.send(h, &wire.FromWorker{IntentAnswer: s.answerIntentQuery(message.IntentQuery)})
 	default:
 		s.handleMembership(h, message)
 	}
@@ -146,10 +150,11 @@ func (s *Session[Link]) findHostByLink(link Link) *host[Link] {
 // HandleBatch is HandleMessage for a batch from an open link. memory may be nil.
 func (s *Session[Link]) HandleBatch(now time.Duration, link Link, batch *wire.Batch, memory Releaser) {
 	h := s.findHostByLink(link)
+	s.intents.releaseBatches(batch.CommittedNonces...)
 	l := s.findJoinedSlot(h, batch.Epoch)
 	// A draining slot keeps its epoch, so it can be sent a batch after another slot's exclusive one.
 	isReserved := func(other *slot[Link]) bool { return other != l && other.hasExclusiveBatch() }
-	if l == nil || !l.canRun(batch) || len(l.queue) == maxQueuedBatches || !batch.HasValidMembers(s.hello.CountStages()) ||
+	if l == nil || !l.canRun(batch) || l.isFenced(batch) || len(l.queue) == maxQueuedBatches || !batch.HasValidMembers(s.hello.CountStages()) ||
 		(s.isDraining && slices.ContainsFunc(s.slots, isReserved)) {
 		s.send(h, &wire.FromWorker{RevokedBatch: batch.Id})
 		return
@@ -188,6 +193,7 @@ func (s *Session[Link]) StartBatch(slotIndex int) (batch Batch[Link], found bool
 	}
 	batch = l.queue[0]
 	l.running, l.queue = batch.Batch, slices.Delete(l.queue, 0, 1)
+	s.intents.recordStart(batch.Batch)
 	if batch.NeedsStartReport {
 		s.send(batch.host, &wire.FromWorker{StartedBatch: batch.Id})
 	}
@@ -197,6 +203,7 @@ func (s *Session[Link]) StartBatch(slotIndex int) (batch Batch[Link], found bool
 func (s *Session[Link]) joinShard(l *slot[Link]) {
 	s.announceStages()
 	s.lastEpoch++
+	l.fencedNonce = 0
 	l.hasJoined, l.epoch, l.shard.epochs[l.index] = true, s.lastEpoch, s.lastEpoch
 	s.send(l.shard, &wire.FromWorker{Join: &wire.Join{
 		Epoch: l.epoch, Slot: uint32(l.index), Stage: uint32(l.stage), CompletedBatches: l.completedBatches, FailedBatches: l.failedBatches,
@@ -208,6 +215,7 @@ func (s *Session[Link]) joinShard(l *slot[Link]) {
 func (s *Session[Link]) FinishBatch(now, startedAt time.Duration, batch Batch[Link], result *wire.BatchResult) {
 	result.Epoch, result.Id = batch.Epoch, batch.Id
 	result.RunUs, result.WaitUs = (now - startedAt).Microseconds(), (startedAt - batch.ArrivedAt).Microseconds()
+	s.intents.recordResult(batch.Batch, result)
 	l := s.slots[batch.Slot]
 	l.completedBatches++
 	l.failedBatches++

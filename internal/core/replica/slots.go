@@ -42,7 +42,9 @@ type slot[Link comparable] struct {
 	stage int
 	// epoch is that of the slot's last join.
 	epoch uint64
-	queue []Batch[Link]
+	// No batch with a nonce up to fencedNonce is queued in epoch.
+	fencedNonce uint64
+	queue       []Batch[Link]
 	// running is the result of the last StartBatch, or nil.
 	running *wire.Batch
 	// completedBatches counts all results, and failedBatches the last ones that had only lost attempts.
@@ -105,9 +107,7 @@ func (s *Session[Link]) disableSlot(l *slot[Link], unstarted ...Batch[Link]) {
 	l.isUnavailable = true
 	// The leave goes first, or the shard would send the batches straight back.
 	s.leaveShard(l)
-	for _, batch := range unstarted {
-		s.send(batch.host, &wire.FromWorker{RevokedBatch: batch.Id})
-	}
+	s.returnUnstarted(unstarted)
 	s.revokeBatches(l, func(Batch[Link]) bool { return true })
 }
 
@@ -149,6 +149,9 @@ func (s *Session[Link]) ReportTimeout(batch Batch[Link], member int) {
 // AbandonSlot is called instead of FinishBatch if a handler does not return. It retires the slot, and awaits no release of it.
 func (s *Session[Link]) AbandonSlot(slotIndex int) {
 	abandoned := s.slots[slotIndex]
+	if intent := abandoned.running.GetIntent(); intent != nil {
+		s.intents.releaseBatches(intent.Nonce)
+	}
 	abandoned.isLeaving, abandoned.hasJoined, abandoned.running, abandoned.queue = true, false, nil, nil
 	for _, h := range s.hosts {
 		h.epochs[slotIndex] = 0

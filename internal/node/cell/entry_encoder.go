@@ -97,7 +97,7 @@ func (e *entryEncoder) addCheckpoint(r *request, record dispatch.Record) {
 func addIntent(entry *wire.LogEntry, id *pb.RequestID, item *wire.Item, isRevoked bool) {
 	last := len(entry.Intents) - 1
 	if last < 0 || entry.Intents[last].Nonce != item.Nonce || entry.Intents[last].Step != item.Step || entry.Intents[last].Revoked != isRevoked {
-		entry.Intents, last = append(entry.Intents, &wire.Intent{Step: item.Step, Nonce: item.Nonce, Revoked: isRevoked}), last+1
+		entry.Intents, last = append(entry.Intents, &wire.Intent{Step: item.Step, Nonce: item.Nonce, Owner: item.IntentOwner, Revoked: isRevoked}), last+1
 	}
 	entry.Intents[last].Ids = append(entry.Intents[last].Ids, id)
 }

@@ -61,21 +61,21 @@ type Config struct {
 // no executor is ready, the worker is disconnected from the cluster. After
 // ErrBatchTimeout an executor may still be running, so the process must exit.
 func Run(ctx context.Context, config Config) error {
-	var knownAddresses []string
+	var previous *session
 	if config.OnStateChange == nil {
 		config.OnStateChange = func(replica.State) {}
 	}
 	config.OnStateChange(replica.StateHandlerUnavailable)
-	for hasRejoined := false; ctx.Err() == nil; hasRejoined = true {
+	for ctx.Err() == nil {
 		reports := waitUntilReady(ctx, config)
 		if reports == nil {
 			break
 		}
-		s := newSession(config, knownAddresses, reports, hasRejoined)
+		s := newSession(config, previous, reports)
 		if err := s.run(ctx); err != nil {
 			return err
 		}
-		s.update(func() { knownAddresses = s.core.ListKnownAddresses() })
+		previous = s
 		// An executor whose check passes only between its batches must not
 		// cause a tight loop of handshakes.
 		select {

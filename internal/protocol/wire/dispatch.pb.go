@@ -94,6 +94,8 @@ type DispatchMessage struct {
 	Probe    *Probe           `protobuf:"bytes,7,opt,name=probe,proto3" json:"probe,omitempty"`
 	Status   *HostStatus      `protobuf:"bytes,8,opt,name=status,proto3" json:"status,omitempty"`
 	Verdicts []*IntentVerdict `protobuf:"bytes,9,rep,name=verdicts,proto3" json:"verdicts,omitempty"`
+	// From a leader. A host that reaches the owner answers with reports.
+	IntentQueries []*IntentQuery `protobuf:"bytes,31,rep,name=intent_queries,json=intentQueries,proto3" json:"intent_queries,omitempty"`
 	// From a host that has begun to drain, to each leader. An idle one can exit before the next probe.
 	IsDraining bool `protobuf:"varint,30,opt,name=is_draining,json=isDraining,proto3" json:"is_draining,omitempty"`
 	// From a leader, and the answer, which a host sends at once.
@@ -202,6 +204,13 @@ func (x *DispatchMessage) GetStatus() *HostStatus {
 func (x *DispatchMessage) GetVerdicts() []*IntentVerdict {
 	if x != nil {
 		return x.Verdicts
+	}
+	return nil
+}
+
+func (x *DispatchMessage) GetIntentQueries() []*IntentQuery {
+	if x != nil {
+		return x.IntentQueries
 	}
 	return nil
 }
@@ -975,6 +984,68 @@ func (x *IntentVerdict) GetIsGranted() bool {
 	return false
 }
 
+// IntentQuery asks the owner of an intent about its batch.
+type IntentQuery struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Nonce uint64                 `protobuf:"fixed64,1,opt,name=nonce,proto3" json:"nonce,omitempty"`
+	Owner *IntentOwner           `protobuf:"bytes,2,opt,name=owner,proto3" json:"owner,omitempty"`
+	// Only to a host: the requests with that intent, as work without accept and input.
+	Items         []*Item `protobuf:"bytes,3,rep,name=items,proto3" json:"items,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *IntentQuery) Reset() {
+	*x = IntentQuery{}
+	mi := &file_internal_protocol_wire_dispatch_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *IntentQuery) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*IntentQuery) ProtoMessage() {}
+
+func (x *IntentQuery) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_protocol_wire_dispatch_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use IntentQuery.ProtoReflect.Descriptor instead.
+func (*IntentQuery) Descriptor() ([]byte, []int) {
+	return file_internal_protocol_wire_dispatch_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *IntentQuery) GetNonce() uint64 {
+	if x != nil {
+		return x.Nonce
+	}
+	return 0
+}
+
+func (x *IntentQuery) GetOwner() *IntentOwner {
+	if x != nil {
+		return x.Owner
+	}
+	return nil
+}
+
+func (x *IntentQuery) GetItems() []*Item {
+	if x != nil {
+		return x.Items
+	}
+	return nil
+}
+
 // Probe is a leader's heartbeat to a host, which answers with HostStatus at once.
 type Probe struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1009,7 +1080,7 @@ type Probe struct {
 
 func (x *Probe) Reset() {
 	*x = Probe{}
-	mi := &file_internal_protocol_wire_dispatch_proto_msgTypes[12]
+	mi := &file_internal_protocol_wire_dispatch_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1021,7 +1092,7 @@ func (x *Probe) String() string {
 func (*Probe) ProtoMessage() {}
 
 func (x *Probe) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_wire_dispatch_proto_msgTypes[12]
+	mi := &file_internal_protocol_wire_dispatch_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1034,7 +1105,7 @@ func (x *Probe) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Probe.ProtoReflect.Descriptor instead.
 func (*Probe) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_wire_dispatch_proto_rawDescGZIP(), []int{12}
+	return file_internal_protocol_wire_dispatch_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Probe) GetCell() uint32 {
@@ -1146,7 +1217,7 @@ type Cancellations struct {
 
 func (x *Cancellations) Reset() {
 	*x = Cancellations{}
-	mi := &file_internal_protocol_wire_dispatch_proto_msgTypes[13]
+	mi := &file_internal_protocol_wire_dispatch_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1158,7 +1229,7 @@ func (x *Cancellations) String() string {
 func (*Cancellations) ProtoMessage() {}
 
 func (x *Cancellations) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_wire_dispatch_proto_msgTypes[13]
+	mi := &file_internal_protocol_wire_dispatch_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1171,7 +1242,7 @@ func (x *Cancellations) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Cancellations.ProtoReflect.Descriptor instead.
 func (*Cancellations) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_wire_dispatch_proto_rawDescGZIP(), []int{13}
+	return file_internal_protocol_wire_dispatch_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Cancellations) GetTerms() []uint64 {
@@ -1218,7 +1289,7 @@ type HostStatus struct {
 
 func (x *HostStatus) Reset() {
 	*x = HostStatus{}
-	mi := &file_internal_protocol_wire_dispatch_proto_msgTypes[14]
+	mi := &file_internal_protocol_wire_dispatch_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1230,7 +1301,7 @@ func (x *HostStatus) String() string {
 func (*HostStatus) ProtoMessage() {}
 
 func (x *HostStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_wire_dispatch_proto_msgTypes[14]
+	mi := &file_internal_protocol_wire_dispatch_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1243,7 +1314,7 @@ func (x *HostStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HostStatus.ProtoReflect.Descriptor instead.
 func (*HostStatus) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_wire_dispatch_proto_rawDescGZIP(), []int{14}
+	return file_internal_protocol_wire_dispatch_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *HostStatus) GetClockUs() int64 {
@@ -1359,7 +1430,7 @@ type StageReport struct {
 
 func (x *StageReport) Reset() {
 	*x = StageReport{}
-	mi := &file_internal_protocol_wire_dispatch_proto_msgTypes[15]
+	mi := &file_internal_protocol_wire_dispatch_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1371,7 +1442,7 @@ func (x *StageReport) String() string {
 func (*StageReport) ProtoMessage() {}
 
 func (x *StageReport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_wire_dispatch_proto_msgTypes[15]
+	mi := &file_internal_protocol_wire_dispatch_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1384,7 +1455,7 @@ func (x *StageReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StageReport.ProtoReflect.Descriptor instead.
 func (*StageReport) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_wire_dispatch_proto_rawDescGZIP(), []int{15}
+	return file_internal_protocol_wire_dispatch_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *StageReport) GetStage() uint32 {
@@ -1473,7 +1544,7 @@ type Inventory struct {
 
 func (x *Inventory) Reset() {
 	*x = Inventory{}
-	mi := &file_internal_protocol_wire_dispatch_proto_msgTypes[16]
+	mi := &file_internal_protocol_wire_dispatch_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1485,7 +1556,7 @@ func (x *Inventory) String() string {
 func (*Inventory) ProtoMessage() {}
 
 func (x *Inventory) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_wire_dispatch_proto_msgTypes[16]
+	mi := &file_internal_protocol_wire_dispatch_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1498,7 +1569,7 @@ func (x *Inventory) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Inventory.ProtoReflect.Descriptor instead.
 func (*Inventory) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_wire_dispatch_proto_rawDescGZIP(), []int{16}
+	return file_internal_protocol_wire_dispatch_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Inventory) GetRound() uint64 {
@@ -1555,7 +1626,7 @@ type OutputQueue struct {
 
 func (x *OutputQueue) Reset() {
 	*x = OutputQueue{}
-	mi := &file_internal_protocol_wire_dispatch_proto_msgTypes[17]
+	mi := &file_internal_protocol_wire_dispatch_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1567,7 +1638,7 @@ func (x *OutputQueue) String() string {
 func (*OutputQueue) ProtoMessage() {}
 
 func (x *OutputQueue) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_wire_dispatch_proto_msgTypes[17]
+	mi := &file_internal_protocol_wire_dispatch_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1580,7 +1651,7 @@ func (x *OutputQueue) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OutputQueue.ProtoReflect.Descriptor instead.
 func (*OutputQueue) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_wire_dispatch_proto_rawDescGZIP(), []int{17}
+	return file_internal_protocol_wire_dispatch_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *OutputQueue) GetStream() uint32 {
@@ -1616,7 +1687,7 @@ type HostEvent struct {
 
 func (x *HostEvent) Reset() {
 	*x = HostEvent{}
-	mi := &file_internal_protocol_wire_dispatch_proto_msgTypes[18]
+	mi := &file_internal_protocol_wire_dispatch_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1628,7 +1699,7 @@ func (x *HostEvent) String() string {
 func (*HostEvent) ProtoMessage() {}
 
 func (x *HostEvent) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_wire_dispatch_proto_msgTypes[18]
+	mi := &file_internal_protocol_wire_dispatch_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1641,7 +1712,7 @@ func (x *HostEvent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HostEvent.ProtoReflect.Descriptor instead.
 func (*HostEvent) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_wire_dispatch_proto_rawDescGZIP(), []int{18}
+	return file_internal_protocol_wire_dispatch_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *HostEvent) GetKind() int32 {
@@ -1663,7 +1734,7 @@ var File_internal_protocol_wire_dispatch_proto protoreflect.FileDescriptor
 const file_internal_protocol_wire_dispatch_proto_rawDesc = "" +
 	"\n" +
 	"%internal/protocol/wire/dispatch.proto\x12\n" +
-	"vireo.wire\x1a\x17api/vireov1/admin.proto\x1a\x1aapi/vireov1/requests.proto\x1a!internal/protocol/wire/item.proto\x1a'internal/protocol/wire/leadership.proto\x1a&internal/protocol/wire/partition.proto\x1a%internal/protocol/wire/transfer.proto\"\xec\x05\n" +
+	"vireo.wire\x1a\x17api/vireov1/admin.proto\x1a\x1aapi/vireov1/requests.proto\x1a!internal/protocol/wire/item.proto\x1a'internal/protocol/wire/leadership.proto\x1a#internal/protocol/wire/ledger.proto\x1a&internal/protocol/wire/partition.proto\x1a%internal/protocol/wire/transfer.proto\"\xac\x06\n" +
 	"\x0fDispatchMessage\x126\n" +
 	"\n" +
 	"leadership\x18\x01 \x01(\v2\x16.vireo.wire.LeadershipR\n" +
@@ -1677,7 +1748,8 @@ const file_internal_protocol_wire_dispatch_proto_rawDesc = "" +
 	"\x06answer\x18\f \x01(\v2\x14.vireo.wire.HostLoadR\x06answer\x12'\n" +
 	"\x05probe\x18\a \x01(\v2\x11.vireo.wire.ProbeR\x05probe\x12.\n" +
 	"\x06status\x18\b \x01(\v2\x16.vireo.wire.HostStatusR\x06status\x125\n" +
-	"\bverdicts\x18\t \x03(\v2\x19.vireo.wire.IntentVerdictR\bverdicts\x12\x1f\n" +
+	"\bverdicts\x18\t \x03(\v2\x19.vireo.wire.IntentVerdictR\bverdicts\x12>\n" +
+	"\x0eintent_queries\x18\x1f \x03(\v2\x17.vireo.wire.IntentQueryR\rintentQueries\x12\x1f\n" +
 	"\vis_draining\x18\x1e \x01(\bR\n" +
 	"isDraining\x12@\n" +
 	"\x0eprogress_query\x18# \x01(\v2\x19.vireo.wire.ProgressQueryR\rprogressQuery\x12C\n" +
@@ -1737,7 +1809,11 @@ const file_internal_protocol_wire_dispatch_proto_rawDesc = "" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x1a\n" +
 	"\bsequence\x18\x03 \x01(\x06R\bsequence\x12\x1d\n" +
 	"\n" +
-	"is_granted\x18\x04 \x01(\bR\tisGranted\"\xa9\x04\n" +
+	"is_granted\x18\x04 \x01(\bR\tisGranted\"z\n" +
+	"\vIntentQuery\x12\x14\n" +
+	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12-\n" +
+	"\x05owner\x18\x02 \x01(\v2\x17.vireo.wire.IntentOwnerR\x05owner\x12&\n" +
+	"\x05items\x18\x03 \x03(\v2\x10.vireo.wire.ItemR\x05items\"\xa9\x04\n" +
 	"\x05Probe\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\rR\x04cell\x12%\n" +
 	"\x0eleader_address\x18\x02 \x01(\tR\rleaderAddress\x12\x19\n" +
@@ -1824,7 +1900,7 @@ func file_internal_protocol_wire_dispatch_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_protocol_wire_dispatch_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_protocol_wire_dispatch_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
+var file_internal_protocol_wire_dispatch_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
 var file_internal_protocol_wire_dispatch_proto_goTypes = []any{
 	(ShardRole)(0),                // 0: vireo.wire.ShardRole
 	(*DispatchMessage)(nil),       // 1: vireo.wire.DispatchMessage
@@ -1839,56 +1915,61 @@ var file_internal_protocol_wire_dispatch_proto_goTypes = []any{
 	(*HostLoad)(nil),              // 10: vireo.wire.HostLoad
 	(*ShardLoad)(nil),             // 11: vireo.wire.ShardLoad
 	(*IntentVerdict)(nil),         // 12: vireo.wire.IntentVerdict
-	(*Probe)(nil),                 // 13: vireo.wire.Probe
-	(*Cancellations)(nil),         // 14: vireo.wire.Cancellations
-	(*HostStatus)(nil),            // 15: vireo.wire.HostStatus
-	(*StageReport)(nil),           // 16: vireo.wire.StageReport
-	(*Inventory)(nil),             // 17: vireo.wire.Inventory
-	(*OutputQueue)(nil),           // 18: vireo.wire.OutputQueue
-	(*HostEvent)(nil),             // 19: vireo.wire.HostEvent
-	(*Leadership)(nil),            // 20: vireo.wire.Leadership
-	(*Transfer)(nil),              // 21: vireo.wire.Transfer
-	(*BalanceOrder)(nil),          // 22: vireo.wire.BalanceOrder
-	(*WorkerCensus)(nil),          // 23: vireo.wire.WorkerCensus
-	(*Item)(nil),                  // 24: vireo.wire.Item
-	(*vireov1.StreamWorkers)(nil), // 25: vireo.v1.StreamWorkers
-	(*vireov1.Progress)(nil),      // 26: vireo.v1.Progress
-	(*vireov1.CanaryStatus)(nil),  // 27: vireo.v1.CanaryStatus
+	(*IntentQuery)(nil),           // 13: vireo.wire.IntentQuery
+	(*Probe)(nil),                 // 14: vireo.wire.Probe
+	(*Cancellations)(nil),         // 15: vireo.wire.Cancellations
+	(*HostStatus)(nil),            // 16: vireo.wire.HostStatus
+	(*StageReport)(nil),           // 17: vireo.wire.StageReport
+	(*Inventory)(nil),             // 18: vireo.wire.Inventory
+	(*OutputQueue)(nil),           // 19: vireo.wire.OutputQueue
+	(*HostEvent)(nil),             // 20: vireo.wire.HostEvent
+	(*Leadership)(nil),            // 21: vireo.wire.Leadership
+	(*Transfer)(nil),              // 22: vireo.wire.Transfer
+	(*BalanceOrder)(nil),          // 23: vireo.wire.BalanceOrder
+	(*WorkerCensus)(nil),          // 24: vireo.wire.WorkerCensus
+	(*Item)(nil),                  // 25: vireo.wire.Item
+	(*vireov1.StreamWorkers)(nil), // 26: vireo.v1.StreamWorkers
+	(*vireov1.Progress)(nil),      // 27: vireo.v1.Progress
+	(*IntentOwner)(nil),           // 28: vireo.wire.IntentOwner
+	(*vireov1.CanaryStatus)(nil),  // 29: vireo.v1.CanaryStatus
 }
 var file_internal_protocol_wire_dispatch_proto_depIdxs = []int32{
-	20, // 0: vireo.wire.DispatchMessage.leadership:type_name -> vireo.wire.Leadership
+	21, // 0: vireo.wire.DispatchMessage.leadership:type_name -> vireo.wire.Leadership
 	6,  // 1: vireo.wire.DispatchMessage.hello:type_name -> vireo.wire.HostHello
-	21, // 2: vireo.wire.DispatchMessage.transfer:type_name -> vireo.wire.Transfer
+	22, // 2: vireo.wire.DispatchMessage.transfer:type_name -> vireo.wire.Transfer
 	10, // 3: vireo.wire.DispatchMessage.ping:type_name -> vireo.wire.HostLoad
 	10, // 4: vireo.wire.DispatchMessage.answer:type_name -> vireo.wire.HostLoad
-	13, // 5: vireo.wire.DispatchMessage.probe:type_name -> vireo.wire.Probe
-	15, // 6: vireo.wire.DispatchMessage.status:type_name -> vireo.wire.HostStatus
+	14, // 5: vireo.wire.DispatchMessage.probe:type_name -> vireo.wire.Probe
+	16, // 6: vireo.wire.DispatchMessage.status:type_name -> vireo.wire.HostStatus
 	12, // 7: vireo.wire.DispatchMessage.verdicts:type_name -> vireo.wire.IntentVerdict
-	2,  // 8: vireo.wire.DispatchMessage.progress_query:type_name -> vireo.wire.ProgressQuery
-	3,  // 9: vireo.wire.DispatchMessage.progress_answer:type_name -> vireo.wire.ProgressAnswer
-	22, // 10: vireo.wire.DispatchMessage.balance_order:type_name -> vireo.wire.BalanceOrder
-	23, // 11: vireo.wire.DispatchMessage.census:type_name -> vireo.wire.WorkerCensus
-	24, // 12: vireo.wire.ProgressQuery.items:type_name -> vireo.wire.Item
-	5,  // 13: vireo.wire.ProgressAnswer.items:type_name -> vireo.wire.ItemProgress
-	4,  // 14: vireo.wire.ProgressAnswer.stages:type_name -> vireo.wire.StageWorkers
-	25, // 15: vireo.wire.StageWorkers.streams:type_name -> vireo.v1.StreamWorkers
-	26, // 16: vireo.wire.ItemProgress.progress:type_name -> vireo.v1.Progress
-	9,  // 17: vireo.wire.Roster.shards:type_name -> vireo.wire.Shard
-	11, // 18: vireo.wire.HostLoad.shards:type_name -> vireo.wire.ShardLoad
-	14, // 19: vireo.wire.Probe.cancellations:type_name -> vireo.wire.Cancellations
-	8,  // 20: vireo.wire.Probe.roster:type_name -> vireo.wire.Roster
-	7,  // 21: vireo.wire.Probe.assignment:type_name -> vireo.wire.Assignment
-	16, // 22: vireo.wire.HostStatus.stages:type_name -> vireo.wire.StageReport
-	17, // 23: vireo.wire.HostStatus.inventory:type_name -> vireo.wire.Inventory
-	19, // 24: vireo.wire.HostStatus.events:type_name -> vireo.wire.HostEvent
-	0,  // 25: vireo.wire.StageReport.role:type_name -> vireo.wire.ShardRole
-	27, // 26: vireo.wire.StageReport.canary:type_name -> vireo.v1.CanaryStatus
-	18, // 27: vireo.wire.Inventory.output_queues:type_name -> vireo.wire.OutputQueue
-	28, // [28:28] is the sub-list for method output_type
-	28, // [28:28] is the sub-list for method input_type
-	28, // [28:28] is the sub-list for extension type_name
-	28, // [28:28] is the sub-list for extension extendee
-	0,  // [0:28] is the sub-list for field type_name
+	13, // 8: vireo.wire.DispatchMessage.intent_queries:type_name -> vireo.wire.IntentQuery
+	2,  // 9: vireo.wire.DispatchMessage.progress_query:type_name -> vireo.wire.ProgressQuery
+	3,  // 10: vireo.wire.DispatchMessage.progress_answer:type_name -> vireo.wire.ProgressAnswer
+	23, // 11: vireo.wire.DispatchMessage.balance_order:type_name -> vireo.wire.BalanceOrder
+	24, // 12: vireo.wire.DispatchMessage.census:type_name -> vireo.wire.WorkerCensus
+	25, // 13: vireo.wire.ProgressQuery.items:type_name -> vireo.wire.Item
+	5,  // 14: vireo.wire.ProgressAnswer.items:type_name -> vireo.wire.ItemProgress
+	4,  // 15: vireo.wire.ProgressAnswer.stages:type_name -> vireo.wire.StageWorkers
+	26, // 16: vireo.wire.StageWorkers.streams:type_name -> vireo.v1.StreamWorkers
+	27, // 17: vireo.wire.ItemProgress.progress:type_name -> vireo.v1.Progress
+	9,  // 18: vireo.wire.Roster.shards:type_name -> vireo.wire.Shard
+	11, // 19: vireo.wire.HostLoad.shards:type_name -> vireo.wire.ShardLoad
+	28, // 20: vireo.wire.IntentQuery.owner:type_name -> vireo.wire.IntentOwner
+	25, // 21: vireo.wire.IntentQuery.items:type_name -> vireo.wire.Item
+	15, // 22: vireo.wire.Probe.cancellations:type_name -> vireo.wire.Cancellations
+	8,  // 23: vireo.wire.Probe.roster:type_name -> vireo.wire.Roster
+	7,  // 24: vireo.wire.Probe.assignment:type_name -> vireo.wire.Assignment
+	17, // 25: vireo.wire.HostStatus.stages:type_name -> vireo.wire.StageReport
+	18, // 26: vireo.wire.HostStatus.inventory:type_name -> vireo.wire.Inventory
+	20, // 27: vireo.wire.HostStatus.events:type_name -> vireo.wire.HostEvent
+	0,  // 28: vireo.wire.StageReport.role:type_name -> vireo.wire.ShardRole
+	29, // 29: vireo.wire.StageReport.canary:type_name -> vireo.v1.CanaryStatus
+	19, // 30: vireo.wire.Inventory.output_queues:type_name -> vireo.wire.OutputQueue
+	31, // [31:31] is the sub-list for method output_type
+	31, // [31:31] is the sub-list for method input_type
+	31, // [31:31] is the sub-list for extension type_name
+	31, // [31:31] is the sub-list for extension extendee
+	0,  // [0:31] is the sub-list for field type_name
 }
 
 func init() { file_internal_protocol_wire_dispatch_proto_init() }
@@ -1898,6 +1979,7 @@ func file_internal_protocol_wire_dispatch_proto_init() {
 	}
 	file_internal_protocol_wire_item_proto_init()
 	file_internal_protocol_wire_leadership_proto_init()
+	file_internal_protocol_wire_ledger_proto_init()
 	file_internal_protocol_wire_partition_proto_init()
 	file_internal_protocol_wire_transfer_proto_init()
 	type x struct{}
@@ -1906,7 +1988,7 @@ func file_internal_protocol_wire_dispatch_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_protocol_wire_dispatch_proto_rawDesc), len(file_internal_protocol_wire_dispatch_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   19,
+			NumMessages:   20,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

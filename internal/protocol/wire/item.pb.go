@@ -42,6 +42,8 @@ const (
 	// The host has dropped the item, which needs the unavailable object store. With size_bytes, outputs of that size did not fit in the queue at step.
 	// With timings, it also has the input and the effects, from which the leader may resume it at step.
 	ItemKind_ITEM_KIND_POSTPONEMENT ItemKind = 6
+	// The owner of the intent with nonce has its batch, and no result yet.
+	ItemKind_ITEM_KIND_RUNNING ItemKind = 7
 )
 
 // Enum value maps for ItemKind.
@@ -54,6 +56,7 @@ var (
 		4: "ITEM_KIND_INTENT",
 		5: "ITEM_KIND_REVOCATION",
 		6: "ITEM_KIND_POSTPONEMENT",
+		7: "ITEM_KIND_RUNNING",
 	}
 	ItemKind_value = map[string]int32{
 		"ITEM_KIND_WORK":         0,
@@ -63,6 +66,7 @@ var (
 		"ITEM_KIND_INTENT":       4,
 		"ITEM_KIND_REVOCATION":   5,
 		"ITEM_KIND_POSTPONEMENT": 6,
+		"ITEM_KIND_RUNNING":      7,
 	}
 )
 
@@ -131,7 +135,10 @@ type Item struct {
 	// The attempts that earlier copies used up. Its id is not set.
 	Retry   *Retry         `protobuf:"bytes,20,opt,name=retry,proto3" json:"retry,omitempty"`
 	Failure *vireov1.Error `protobuf:"bytes,21,opt,name=failure,proto3" json:"failure,omitempty"`
-	Nonce   uint64         `protobuf:"fixed64,22,opt,name=nonce,proto3" json:"nonce,omitempty"`
+	// A completion has one if its failure holds only under that intent.
+	Nonce uint64 `protobuf:"fixed64,22,opt,name=nonce,proto3" json:"nonce,omitempty"`
+	// Only for an intent.
+	IntentOwner *IntentOwner `protobuf:"bytes,25,opt,name=intent_owner,json=intentOwner,proto3" json:"intent_owner,omitempty"`
 	// That of the Accept. A leader drops a report with another.
 	Capability uint64 `protobuf:"fixed64,23,opt,name=capability,proto3" json:"capability,omitempty"`
 	// Only in a stream with fail_late: how long after due_clock_us the deadline passes.
@@ -337,6 +344,13 @@ func (x *Item) GetNonce() uint64 {
 	return 0
 }
 
+func (x *Item) GetIntentOwner() *IntentOwner {
+	if x != nil {
+		return x.IntentOwner
+	}
+	return nil
+}
+
 func (x *Item) GetCapability() uint64 {
 	if x != nil {
 		return x.Capability
@@ -377,7 +391,7 @@ var File_internal_protocol_wire_item_proto protoreflect.FileDescriptor
 const file_internal_protocol_wire_item_proto_rawDesc = "" +
 	"\n" +
 	"!internal/protocol/wire/item.proto\x12\n" +
-	"vireo.wire\x1a\x1aapi/vireov1/requests.proto\x1a#internal/protocol/wire/ledger.proto\"\xf2\x06\n" +
+	"vireo.wire\x1a\x1aapi/vireov1/requests.proto\x1a#internal/protocol/wire/ledger.proto\"\xae\a\n" +
 	"\x04Item\x12(\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x14.vireo.wire.ItemKindR\x04kind\x12\x12\n" +
 	"\x04cell\x18\x02 \x01(\rR\x04cell\x12\x12\n" +
@@ -404,7 +418,8 @@ const file_internal_protocol_wire_item_proto_rawDesc = "" +
 	"\x04tier\x18( \x01(\rR\x04tier\x12'\n" +
 	"\x05retry\x18\x14 \x01(\v2\x11.vireo.wire.RetryR\x05retry\x12)\n" +
 	"\afailure\x18\x15 \x01(\v2\x0f.vireo.v1.ErrorR\afailure\x12\x14\n" +
-	"\x05nonce\x18\x16 \x01(\x06R\x05nonce\x12\x1e\n" +
+	"\x05nonce\x18\x16 \x01(\x06R\x05nonce\x12:\n" +
+	"\fintent_owner\x18\x19 \x01(\v2\x17.vireo.wire.IntentOwnerR\vintentOwner\x12\x1e\n" +
 	"\n" +
 	"capability\x18\x17 \x01(\x06R\n" +
 	"capability\x12\x1d\n" +
@@ -412,7 +427,7 @@ const file_internal_protocol_wire_item_proto_rawDesc = "" +
 	"transit_us\x18\x18 \x01(\x03R\ttransitUs\x12\x1b\n" +
 	"\tis_resent\x18) \x01(\bR\bisResent\x12#\n" +
 	"\rlacks_payload\x18* \x01(\bR\flacksPayload\x129\n" +
-	"\fresume_point\x182 \x01(\v2\x16.vireo.wire.CheckpointR\vresumePoint*\xb3\x01\n" +
+	"\fresume_point\x182 \x01(\v2\x16.vireo.wire.CheckpointR\vresumePoint*\xca\x01\n" +
 	"\bItemKind\x12\x12\n" +
 	"\x0eITEM_KIND_WORK\x10\x00\x12\x18\n" +
 	"\x14ITEM_KIND_CHECKPOINT\x10\x01\x12\x18\n" +
@@ -420,7 +435,8 @@ const file_internal_protocol_wire_item_proto_rawDesc = "" +
 	"\x0fITEM_KIND_RETRY\x10\x03\x12\x14\n" +
 	"\x10ITEM_KIND_INTENT\x10\x04\x12\x18\n" +
 	"\x14ITEM_KIND_REVOCATION\x10\x05\x12\x1a\n" +
-	"\x16ITEM_KIND_POSTPONEMENT\x10\x06B*Z(example.com/vireo/internal/protocol/wireb\x06proto3"
+	"\x16ITEM_KIND_POSTPONEMENT\x10\x06\x12\x15\n" +
+	"\x11ITEM_KIND_RUNNING\x10\aB*Z(example.com/vireo/internal/protocol/wireb\x06proto3"
 
 var (
 	file_internal_protocol_wire_item_proto_rawDescOnce sync.Once
@@ -442,19 +458,21 @@ var file_internal_protocol_wire_item_proto_goTypes = []any{
 	(*StageEffect)(nil),   // 2: vireo.wire.StageEffect
 	(*Retry)(nil),         // 3: vireo.wire.Retry
 	(*vireov1.Error)(nil), // 4: vireo.v1.Error
-	(*Checkpoint)(nil),    // 5: vireo.wire.Checkpoint
+	(*IntentOwner)(nil),   // 5: vireo.wire.IntentOwner
+	(*Checkpoint)(nil),    // 6: vireo.wire.Checkpoint
 }
 var file_internal_protocol_wire_item_proto_depIdxs = []int32{
 	0, // 0: vireo.wire.Item.kind:type_name -> vireo.wire.ItemKind
 	2, // 1: vireo.wire.Item.effects:type_name -> vireo.wire.StageEffect
 	3, // 2: vireo.wire.Item.retry:type_name -> vireo.wire.Retry
 	4, // 3: vireo.wire.Item.failure:type_name -> vireo.v1.Error
-	5, // 4: vireo.wire.Item.resume_point:type_name -> vireo.wire.Checkpoint
-	5, // [5:5] is the sub-list for method output_type
-	5, // [5:5] is the sub-list for method input_type
-	5, // [5:5] is the sub-list for extension type_name
-	5, // [5:5] is the sub-list for extension extendee
-	0, // [0:5] is the sub-list for field type_name
+	5, // 4: vireo.wire.Item.intent_owner:type_name -> vireo.wire.IntentOwner
+	6, // 5: vireo.wire.Item.resume_point:type_name -> vireo.wire.Checkpoint
+	6, // [6:6] is the sub-list for method output_type
+	6, // [6:6] is the sub-list for method input_type
+	6, // [6:6] is the sub-list for extension type_name
+	6, // [6:6] is the sub-list for extension extendee
+	0, // [0:6] is the sub-list for field type_name
 }
 
 func init() { file_internal_protocol_wire_item_proto_init() }

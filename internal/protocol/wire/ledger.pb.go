@@ -84,7 +84,7 @@ func (x SinkChange_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use SinkChange_Kind.Descriptor instead.
 func (SinkChange_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_internal_protocol_wire_ledger_proto_rawDescGZIP(), []int{17, 0}
+	return file_internal_protocol_wire_ledger_proto_rawDescGZIP(), []int{18, 0}
 }
 
 // LogEntry is applied field by field, in the order of the field numbers.
@@ -1302,7 +1302,9 @@ type Intent struct {
 	// The batch provably never ran, so its earlier intent is void.
 	Revoked bool `protobuf:"varint,4,opt,name=revoked,proto3" json:"revoked,omitempty"`
 	// Names the one batch that may run the requests. In disk format 1 it is 0.
-	Nonce         uint64 `protobuf:"fixed64,5,opt,name=nonce,proto3" json:"nonce,omitempty"`
+	Nonce uint64 `protobuf:"fixed64,5,opt,name=nonce,proto3" json:"nonce,omitempty"`
+	// Absent in a revocation, and in the entries of earlier releases.
+	Owner         *IntentOwner `protobuf:"bytes,6,opt,name=owner,proto3" json:"owner,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1365,6 +1367,66 @@ func (x *Intent) GetNonce() uint64 {
 	return 0
 }
 
+func (x *Intent) GetOwner() *IntentOwner {
+	if x != nil {
+		return x.Owner
+	}
+	return nil
+}
+
+// IntentOwner is the only worker process and epoch to which the batch of an intent may be sent.
+type IntentOwner struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Incarnation   uint64                 `protobuf:"fixed64,1,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	Epoch         uint64                 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *IntentOwner) Reset() {
+	*x = IntentOwner{}
+	mi := &file_internal_protocol_wire_ledger_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *IntentOwner) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*IntentOwner) ProtoMessage() {}
+
+func (x *IntentOwner) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_protocol_wire_ledger_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use IntentOwner.ProtoReflect.Descriptor instead.
+func (*IntentOwner) Descriptor() ([]byte, []int) {
+	return file_internal_protocol_wire_ledger_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *IntentOwner) GetIncarnation() uint64 {
+	if x != nil {
+		return x.Incarnation
+	}
+	return 0
+}
+
+func (x *IntentOwner) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
 // Retry records a request's failed attempts, so that the limit survives a
 // failover. It replaces the request's previous Retry, unless that is at a later
 // step, which the request will reach again.
@@ -1384,7 +1446,7 @@ type Retry struct {
 
 func (x *Retry) Reset() {
 	*x = Retry{}
-	mi := &file_internal_protocol_wire_ledger_proto_msgTypes[14]
+	mi := &file_internal_protocol_wire_ledger_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1396,7 +1458,7 @@ func (x *Retry) String() string {
 func (*Retry) ProtoMessage() {}
 
 func (x *Retry) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_wire_ledger_proto_msgTypes[14]
+	mi := &file_internal_protocol_wire_ledger_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1409,7 +1471,7 @@ func (x *Retry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Retry.ProtoReflect.Descriptor instead.
 func (*Retry) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_wire_ledger_proto_rawDescGZIP(), []int{14}
+	return file_internal_protocol_wire_ledger_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Retry) GetId() *vireov1.RequestID {
@@ -1467,7 +1529,7 @@ type Completion struct {
 
 func (x *Completion) Reset() {
 	*x = Completion{}
-	mi := &file_internal_protocol_wire_ledger_proto_msgTypes[15]
+	mi := &file_internal_protocol_wire_ledger_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1479,7 +1541,7 @@ func (x *Completion) String() string {
 func (*Completion) ProtoMessage() {}
 
 func (x *Completion) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_wire_ledger_proto_msgTypes[15]
+	mi := &file_internal_protocol_wire_ledger_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1492,7 +1554,7 @@ func (x *Completion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Completion.ProtoReflect.Descriptor instead.
 func (*Completion) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_wire_ledger_proto_rawDescGZIP(), []int{15}
+	return file_internal_protocol_wire_ledger_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Completion) GetId() *vireov1.RequestID {
@@ -1560,7 +1622,7 @@ type PackedOutcome struct {
 
 func (x *PackedOutcome) Reset() {
 	*x = PackedOutcome{}
-	mi := &file_internal_protocol_wire_ledger_proto_msgTypes[16]
+	mi := &file_internal_protocol_wire_ledger_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1572,7 +1634,7 @@ func (x *PackedOutcome) String() string {
 func (*PackedOutcome) ProtoMessage() {}
 
 func (x *PackedOutcome) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_wire_ledger_proto_msgTypes[16]
+	mi := &file_internal_protocol_wire_ledger_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1585,7 +1647,7 @@ func (x *PackedOutcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PackedOutcome.ProtoReflect.Descriptor instead.
 func (*PackedOutcome) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_wire_ledger_proto_rawDescGZIP(), []int{16}
+	return file_internal_protocol_wire_ledger_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *PackedOutcome) GetResult() []byte {
@@ -1654,7 +1716,7 @@ type SinkChange struct {
 
 func (x *SinkChange) Reset() {
 	*x = SinkChange{}
-	mi := &file_internal_protocol_wire_ledger_proto_msgTypes[17]
+	mi := &file_internal_protocol_wire_ledger_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1666,7 +1728,7 @@ func (x *SinkChange) String() string {
 func (*SinkChange) ProtoMessage() {}
 
 func (x *SinkChange) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_wire_ledger_proto_msgTypes[17]
+	mi := &file_internal_protocol_wire_ledger_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1679,7 +1741,7 @@ func (x *SinkChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SinkChange.ProtoReflect.Descriptor instead.
 func (*SinkChange) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_wire_ledger_proto_rawDescGZIP(), []int{17}
+	return file_internal_protocol_wire_ledger_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *SinkChange) GetKind() SinkChange_Kind {
@@ -1855,12 +1917,16 @@ const file_internal_protocol_wire_ledger_proto_rawDesc = "" +
 	"partCounts\"7\n" +
 	"\vStageEffect\x12\x14\n" +
 	"\x05stage\x18\x01 \x01(\rR\x05stage\x12\x12\n" +
-	"\x04data\x18\x02 \x01(\fR\x04data\"y\n" +
+	"\x04data\x18\x02 \x01(\fR\x04data\"\xa8\x01\n" +
 	"\x06Intent\x12\x12\n" +
 	"\x04step\x18\x01 \x01(\rR\x04step\x12%\n" +
 	"\x03ids\x18\x03 \x03(\v2\x13.vireo.v1.RequestIDR\x03ids\x12\x18\n" +
 	"\arevoked\x18\x04 \x01(\bR\arevoked\x12\x14\n" +
-	"\x05nonce\x18\x05 \x01(\x06R\x05nonceJ\x04\b\x02\x10\x03\"\xb3\x01\n" +
+	"\x05nonce\x18\x05 \x01(\x06R\x05nonce\x12-\n" +
+	"\x05owner\x18\x06 \x01(\v2\x17.vireo.wire.IntentOwnerR\x05ownerJ\x04\b\x02\x10\x03\"E\n" +
+	"\vIntentOwner\x12 \n" +
+	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x14\n" +
+	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\"\xb3\x01\n" +
 	"\x05Retry\x12#\n" +
 	"\x02id\x18\x01 \x01(\v2\x13.vireo.v1.RequestIDR\x02id\x12\x12\n" +
 	"\x04step\x18\x02 \x01(\rR\x04step\x12#\n" +
@@ -1916,7 +1982,7 @@ func file_internal_protocol_wire_ledger_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_protocol_wire_ledger_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_protocol_wire_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
+var file_internal_protocol_wire_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
 var file_internal_protocol_wire_ledger_proto_goTypes = []any{
 	(SinkChange_Kind)(0),         // 0: vireo.wire.SinkChange.Kind
 	(*LogEntry)(nil),             // 1: vireo.wire.LogEntry
@@ -1933,70 +1999,72 @@ var file_internal_protocol_wire_ledger_proto_goTypes = []any{
 	(*Checkpoint)(nil),           // 12: vireo.wire.Checkpoint
 	(*StageEffect)(nil),          // 13: vireo.wire.StageEffect
 	(*Intent)(nil),               // 14: vireo.wire.Intent
-	(*Retry)(nil),                // 15: vireo.wire.Retry
-	(*Completion)(nil),           // 16: vireo.wire.Completion
-	(*PackedOutcome)(nil),        // 17: vireo.wire.PackedOutcome
-	(*SinkChange)(nil),           // 18: vireo.wire.SinkChange
-	(*vireov1.Chain)(nil),        // 19: vireo.v1.Chain
-	(*vireov1.RequestID)(nil),    // 20: vireo.v1.RequestID
-	(*vireov1.Request)(nil),      // 21: vireo.v1.Request
-	(AdmissionKind)(0),           // 22: vireo.wire.AdmissionKind
-	(*vireov1.Option)(nil),       // 23: vireo.v1.Option
-	(*vireov1.Object)(nil),       // 24: vireo.v1.Object
-	(*vireov1.Error)(nil),        // 25: vireo.v1.Error
-	(*vireov1.PartCounts)(nil),   // 26: vireo.v1.PartCounts
-	(*vireov1.Effect)(nil),       // 27: vireo.v1.Effect
-	(*vireov1.SinkInstance)(nil), // 28: vireo.v1.SinkInstance
+	(*IntentOwner)(nil),          // 15: vireo.wire.IntentOwner
+	(*Retry)(nil),                // 16: vireo.wire.Retry
+	(*Completion)(nil),           // 17: vireo.wire.Completion
+	(*PackedOutcome)(nil),        // 18: vireo.wire.PackedOutcome
+	(*SinkChange)(nil),           // 19: vireo.wire.SinkChange
+	(*vireov1.Chain)(nil),        // 20: vireo.v1.Chain
+	(*vireov1.RequestID)(nil),    // 21: vireo.v1.RequestID
+	(*vireov1.Request)(nil),      // 22: vireo.v1.Request
+	(AdmissionKind)(0),           // 23: vireo.wire.AdmissionKind
+	(*vireov1.Option)(nil),       // 24: vireo.v1.Option
+	(*vireov1.Object)(nil),       // 25: vireo.v1.Object
+	(*vireov1.Error)(nil),        // 26: vireo.v1.Error
+	(*vireov1.PartCounts)(nil),   // 27: vireo.v1.PartCounts
+	(*vireov1.Effect)(nil),       // 28: vireo.v1.Effect
+	(*vireov1.SinkInstance)(nil), // 29: vireo.v1.SinkInstance
 }
 var file_internal_protocol_wire_ledger_proto_depIdxs = []int32{
-	19, // 0: vireo.wire.LogEntry.chain:type_name -> vireo.v1.Chain
+	20, // 0: vireo.wire.LogEntry.chain:type_name -> vireo.v1.Chain
 	5,  // 1: vireo.wire.LogEntry.accepts:type_name -> vireo.wire.Accept
 	12, // 2: vireo.wire.LogEntry.checkpoints:type_name -> vireo.wire.Checkpoint
 	14, // 3: vireo.wire.LogEntry.intents:type_name -> vireo.wire.Intent
-	15, // 4: vireo.wire.LogEntry.retries:type_name -> vireo.wire.Retry
-	16, // 5: vireo.wire.LogEntry.completions:type_name -> vireo.wire.Completion
-	18, // 6: vireo.wire.LogEntry.sink_changes:type_name -> vireo.wire.SinkChange
+	16, // 4: vireo.wire.LogEntry.retries:type_name -> vireo.wire.Retry
+	17, // 5: vireo.wire.LogEntry.completions:type_name -> vireo.wire.Completion
+	19, // 6: vireo.wire.LogEntry.sink_changes:type_name -> vireo.wire.SinkChange
 	4,  // 7: vireo.wire.LogEntry.history:type_name -> vireo.wire.HistoryRecord
 	3,  // 8: vireo.wire.LogEntry.moved_keys:type_name -> vireo.wire.MovedKeys
 	2,  // 9: vireo.wire.LogEntry.clock_lags:type_name -> vireo.wire.ClockLag
-	20, // 10: vireo.wire.Accept.id:type_name -> vireo.v1.RequestID
-	21, // 11: vireo.wire.Accept.request:type_name -> vireo.v1.Request
-	22, // 12: vireo.wire.Accept.admission_kind:type_name -> vireo.wire.AdmissionKind
+	21, // 10: vireo.wire.Accept.id:type_name -> vireo.v1.RequestID
+	22, // 11: vireo.wire.Accept.request:type_name -> vireo.v1.Request
+	23, // 12: vireo.wire.Accept.admission_kind:type_name -> vireo.wire.AdmissionKind
 	9,  // 13: vireo.wire.Accept.origin:type_name -> vireo.wire.RetryOrigin
 	6,  // 14: vireo.wire.Accept.part:type_name -> vireo.wire.PartOrigin
-	23, // 15: vireo.wire.Accept.stream_options:type_name -> vireo.v1.Option
-	20, // 16: vireo.wire.PartOrigin.parent_id:type_name -> vireo.v1.RequestID
-	20, // 17: vireo.wire.PartOrigin.first_id:type_name -> vireo.v1.RequestID
+	24, // 15: vireo.wire.Accept.stream_options:type_name -> vireo.v1.Option
+	21, // 16: vireo.wire.PartOrigin.parent_id:type_name -> vireo.v1.RequestID
+	21, // 17: vireo.wire.PartOrigin.first_id:type_name -> vireo.v1.RequestID
 	8,  // 18: vireo.wire.PartList.parts:type_name -> vireo.wire.Part
 	8,  // 19: vireo.wire.PartList.remainder:type_name -> vireo.wire.Part
-	24, // 20: vireo.wire.Part.object:type_name -> vireo.v1.Object
-	25, // 21: vireo.wire.Part.error:type_name -> vireo.v1.Error
+	25, // 20: vireo.wire.Part.object:type_name -> vireo.v1.Object
+	26, // 21: vireo.wire.Part.error:type_name -> vireo.v1.Error
 	12, // 22: vireo.wire.Part.resume_point:type_name -> vireo.wire.Checkpoint
 	10, // 23: vireo.wire.RetryOrigin.generations:type_name -> vireo.wire.Generation
-	20, // 24: vireo.wire.Generation.id:type_name -> vireo.v1.RequestID
-	17, // 25: vireo.wire.Generation.outcome:type_name -> vireo.wire.PackedOutcome
+	21, // 24: vireo.wire.Generation.id:type_name -> vireo.v1.RequestID
+	18, // 25: vireo.wire.Generation.outcome:type_name -> vireo.wire.PackedOutcome
 	12, // 26: vireo.wire.FailureRetention.resume_point:type_name -> vireo.wire.Checkpoint
-	20, // 27: vireo.wire.Checkpoint.id:type_name -> vireo.v1.RequestID
+	21, // 27: vireo.wire.Checkpoint.id:type_name -> vireo.v1.RequestID
 	13, // 28: vireo.wire.Checkpoint.effects:type_name -> vireo.wire.StageEffect
-	24, // 29: vireo.wire.Checkpoint.input_object:type_name -> vireo.v1.Object
-	26, // 30: vireo.wire.Checkpoint.part_counts:type_name -> vireo.v1.PartCounts
-	20, // 31: vireo.wire.Intent.ids:type_name -> vireo.v1.RequestID
-	20, // 32: vireo.wire.Retry.id:type_name -> vireo.v1.RequestID
-	20, // 33: vireo.wire.Completion.id:type_name -> vireo.v1.RequestID
-	17, // 34: vireo.wire.Completion.outcome:type_name -> vireo.wire.PackedOutcome
-	13, // 35: vireo.wire.Completion.effects:type_name -> vireo.wire.StageEffect
-	11, // 36: vireo.wire.Completion.failure_retention:type_name -> vireo.wire.FailureRetention
-	25, // 37: vireo.wire.PackedOutcome.error:type_name -> vireo.v1.Error
-	24, // 38: vireo.wire.PackedOutcome.result_object:type_name -> vireo.v1.Object
-	26, // 39: vireo.wire.PackedOutcome.part_counts:type_name -> vireo.v1.PartCounts
-	0,  // 40: vireo.wire.SinkChange.kind:type_name -> vireo.wire.SinkChange.Kind
-	27, // 41: vireo.wire.SinkChange.parked:type_name -> vireo.v1.Effect
-	28, // 42: vireo.wire.SinkChange.instance:type_name -> vireo.v1.SinkInstance
-	43, // [43:43] is the sub-list for method output_type
-	43, // [43:43] is the sub-list for method input_type
-	43, // [43:43] is the sub-list for extension type_name
-	43, // [43:43] is the sub-list for extension extendee
-	0,  // [0:43] is the sub-list for field type_name
+	25, // 29: vireo.wire.Checkpoint.input_object:type_name -> vireo.v1.Object
+	27, // 30: vireo.wire.Checkpoint.part_counts:type_name -> vireo.v1.PartCounts
+	21, // 31: vireo.wire.Intent.ids:type_name -> vireo.v1.RequestID
+	15, // 32: vireo.wire.Intent.owner:type_name -> vireo.wire.IntentOwner
+	21, // 33: vireo.wire.Retry.id:type_name -> vireo.v1.RequestID
+	21, // 34: vireo.wire.Completion.id:type_name -> vireo.v1.RequestID
+	18, // 35: vireo.wire.Completion.outcome:type_name -> vireo.wire.PackedOutcome
+	13, // 36: vireo.wire.Completion.effects:type_name -> vireo.wire.StageEffect
+	11, // 37: vireo.wire.Completion.failure_retention:type_name -> vireo.wire.FailureRetention
+	26, // 38: vireo.wire.PackedOutcome.error:type_name -> vireo.v1.Error
+	25, // 39: vireo.wire.PackedOutcome.result_object:type_name -> vireo.v1.Object
+	27, // 40: vireo.wire.PackedOutcome.part_counts:type_name -> vireo.v1.PartCounts
+	0,  // 41: vireo.wire.SinkChange.kind:type_name -> vireo.wire.SinkChange.Kind
+	28, // 42: vireo.wire.SinkChange.parked:type_name -> vireo.v1.Effect
+	29, // 43: vireo.wire.SinkChange.instance:type_name -> vireo.v1.SinkInstance
+	44, // [44:44] is the sub-list for method output_type
+	44, // [44:44] is the sub-list for method input_type
+	44, // [44:44] is the sub-list for extension type_name
+	44, // [44:44] is the sub-list for extension extendee
+	0,  // [0:44] is the sub-list for field type_name
 }
 
 func init() { file_internal_protocol_wire_ledger_proto_init() }
@@ -2011,7 +2079,7 @@ func file_internal_protocol_wire_ledger_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_protocol_wire_ledger_proto_rawDesc), len(file_internal_protocol_wire_ledger_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   18,
+			NumMessages:   19,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

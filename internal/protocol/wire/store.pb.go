@@ -756,12 +756,13 @@ func (x *EarlyExpiry) GetClockUs() int64 {
 type UnfinishedRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// An encoded Accept and Checkpoint, as they were logged.
-	Accept      []byte `protobuf:"bytes,1,opt,name=accept,proto3" json:"accept,omitempty"`
-	Checkpoint  []byte `protobuf:"bytes,2,opt,name=checkpoint,proto3,oneof" json:"checkpoint,omitempty"`
-	HasIntent   bool   `protobuf:"varint,3,opt,name=has_intent,json=hasIntent,proto3" json:"has_intent,omitempty"`
-	IntentStep  uint32 `protobuf:"varint,4,opt,name=intent_step,json=intentStep,proto3" json:"intent_step,omitempty"`
-	Retry       *Retry `protobuf:"bytes,5,opt,name=retry,proto3" json:"retry,omitempty"`
-	IntentNonce uint64 `protobuf:"fixed64,6,opt,name=intent_nonce,json=intentNonce,proto3" json:"intent_nonce,omitempty"`
+	Accept      []byte       `protobuf:"bytes,1,opt,name=accept,proto3" json:"accept,omitempty"`
+	Checkpoint  []byte       `protobuf:"bytes,2,opt,name=checkpoint,proto3,oneof" json:"checkpoint,omitempty"`
+	HasIntent   bool         `protobuf:"varint,3,opt,name=has_intent,json=hasIntent,proto3" json:"has_intent,omitempty"`
+	IntentStep  uint32       `protobuf:"varint,4,opt,name=intent_step,json=intentStep,proto3" json:"intent_step,omitempty"`
+	Retry       *Retry       `protobuf:"bytes,5,opt,name=retry,proto3" json:"retry,omitempty"`
+	IntentNonce uint64       `protobuf:"fixed64,6,opt,name=intent_nonce,json=intentNonce,proto3" json:"intent_nonce,omitempty"`
+	IntentOwner *IntentOwner `protobuf:"bytes,20,opt,name=intent_owner,json=intentOwner,proto3" json:"intent_owner,omitempty"`
 	// The size of the effects of all its checkpoints.
 	EffectBytes   int64 `protobuf:"varint,7,opt,name=effect_bytes,json=effectBytes,proto3" json:"effect_bytes,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -838,6 +839,13 @@ func (x *UnfinishedRequest) GetIntentNonce() uint64 {
 		return x.IntentNonce
 	}
 	return 0
+}
+
+func (x *UnfinishedRequest) GetIntentOwner() *IntentOwner {
+	if x != nil {
+		return x.IntentOwner
+	}
+	return nil
 }
 
 func (x *UnfinishedRequest) GetEffectBytes() int64 {
@@ -1834,7 +1842,7 @@ const file_internal_protocol_wire_store_proto_rawDesc = "" +
 	"\fstart_offset\x18\x01 \x01(\x04R\vstartOffset\x12\x1d\n" +
 	"\n" +
 	"end_offset\x18\x02 \x01(\x04R\tendOffset\x12\x19\n" +
-	"\bclock_us\x18\x03 \x01(\x03R\aclockUs\"\x8e\x02\n" +
+	"\bclock_us\x18\x03 \x01(\x03R\aclockUs\"\xca\x02\n" +
 	"\x11UnfinishedRequest\x12\x16\n" +
 	"\x06accept\x18\x01 \x01(\fR\x06accept\x12#\n" +
 	"\n" +
@@ -1845,7 +1853,8 @@ const file_internal_protocol_wire_store_proto_rawDesc = "" +
 	"\vintent_step\x18\x04 \x01(\rR\n" +
 	"intentStep\x12'\n" +
 	"\x05retry\x18\x05 \x01(\v2\x11.vireo.wire.RetryR\x05retry\x12!\n" +
-	"\fintent_nonce\x18\x06 \x01(\x06R\vintentNonce\x12!\n" +
+	"\fintent_nonce\x18\x06 \x01(\x06R\vintentNonce\x12:\n" +
+	"\fintent_owner\x18\x14 \x01(\v2\x17.vireo.wire.IntentOwnerR\vintentOwner\x12!\n" +
 	"\feffect_bytes\x18\a \x01(\x03R\veffectBytesB\r\n" +
 	"\v_checkpoint\"F\n" +
 	"\n" +
@@ -1977,13 +1986,14 @@ var file_internal_protocol_wire_store_proto_goTypes = []any{
 	(*MovedKeys)(nil),         // 21: vireo.wire.MovedKeys
 	(*ClockLag)(nil),          // 22: vireo.wire.ClockLag
 	(*Retry)(nil),             // 23: vireo.wire.Retry
-	(*Generation)(nil),        // 24: vireo.wire.Generation
-	(*vireov1.Effect)(nil),    // 25: vireo.v1.Effect
-	(*Intent)(nil),            // 26: vireo.wire.Intent
-	(*SinkChange)(nil),        // 27: vireo.wire.SinkChange
-	(*HistoryRecord)(nil),     // 28: vireo.wire.HistoryRecord
-	(*vireov1.RequestID)(nil), // 29: vireo.v1.RequestID
-	(*FailureRetention)(nil),  // 30: vireo.wire.FailureRetention
+	(*IntentOwner)(nil),       // 24: vireo.wire.IntentOwner
+	(*Generation)(nil),        // 25: vireo.wire.Generation
+	(*vireov1.Effect)(nil),    // 26: vireo.v1.Effect
+	(*Intent)(nil),            // 27: vireo.wire.Intent
+	(*SinkChange)(nil),        // 28: vireo.wire.SinkChange
+	(*HistoryRecord)(nil),     // 29: vireo.wire.HistoryRecord
+	(*vireov1.RequestID)(nil), // 30: vireo.v1.RequestID
+	(*FailureRetention)(nil),  // 31: vireo.wire.FailureRetention
 }
 var file_internal_protocol_wire_store_proto_depIdxs = []int32{
 	18, // 0: vireo.wire.LedgerState.chain:type_name -> vireo.v1.Chain
@@ -2006,23 +2016,24 @@ var file_internal_protocol_wire_store_proto_depIdxs = []int32{
 	20, // 17: vireo.wire.OutcomeFeed.held_ranges:type_name -> vireo.v1.FeedGap
 	20, // 18: vireo.wire.OutcomeFeed.expired_ranges:type_name -> vireo.v1.FeedGap
 	23, // 19: vireo.wire.UnfinishedRequest.retry:type_name -> vireo.wire.Retry
-	10, // 20: vireo.wire.RecordManifest.classes:type_name -> vireo.wire.RecordClass
-	11, // 21: vireo.wire.RecordClass.segments:type_name -> vireo.wire.RecordSegment
-	12, // 22: vireo.wire.RecordClass.runs:type_name -> vireo.wire.IndexRun
-	24, // 23: vireo.wire.StoredRecord.earlier_generations:type_name -> vireo.wire.Generation
-	25, // 24: vireo.wire.FeedBlock.effects:type_name -> vireo.v1.Effect
-	26, // 25: vireo.wire.RawEntry.intents:type_name -> vireo.wire.Intent
-	23, // 26: vireo.wire.RawEntry.retries:type_name -> vireo.wire.Retry
-	27, // 27: vireo.wire.RawEntry.sink_changes:type_name -> vireo.wire.SinkChange
-	28, // 28: vireo.wire.RawEntry.history:type_name -> vireo.wire.HistoryRecord
-	29, // 29: vireo.wire.RawCheckpoint.id:type_name -> vireo.v1.RequestID
-	29, // 30: vireo.wire.RawCompletion.id:type_name -> vireo.v1.RequestID
-	30, // 31: vireo.wire.RawCompletion.failure_retention:type_name -> vireo.wire.FailureRetention
-	32, // [32:32] is the sub-list for method output_type
-	32, // [32:32] is the sub-list for method input_type
-	32, // [32:32] is the sub-list for extension type_name
-	32, // [32:32] is the sub-list for extension extendee
-	0,  // [0:32] is the sub-list for field type_name
+	24, // 20: vireo.wire.UnfinishedRequest.intent_owner:type_name -> vireo.wire.IntentOwner
+	10, // 21: vireo.wire.RecordManifest.classes:type_name -> vireo.wire.RecordClass
+	11, // 22: vireo.wire.RecordClass.segments:type_name -> vireo.wire.RecordSegment
+	12, // 23: vireo.wire.RecordClass.runs:type_name -> vireo.wire.IndexRun
+	25, // 24: vireo.wire.StoredRecord.earlier_generations:type_name -> vireo.wire.Generation
+	26, // 25: vireo.wire.FeedBlock.effects:type_name -> vireo.v1.Effect
+	27, // 26: vireo.wire.RawEntry.intents:type_name -> vireo.wire.Intent
+	23, // 27: vireo.wire.RawEntry.retries:type_name -> vireo.wire.Retry
+	28, // 28: vireo.wire.RawEntry.sink_changes:type_name -> vireo.wire.SinkChange
+	29, // 29: vireo.wire.RawEntry.history:type_name -> vireo.wire.HistoryRecord
+	30, // 30: vireo.wire.RawCheckpoint.id:type_name -> vireo.v1.RequestID
+	30, // 31: vireo.wire.RawCompletion.id:type_name -> vireo.v1.RequestID
+	31, // 32: vireo.wire.RawCompletion.failure_retention:type_name -> vireo.wire.FailureRetention
+	33, // [33:33] is the sub-list for method output_type
+	33, // [33:33] is the sub-list for method input_type
+	33, // [33:33] is the sub-list for extension type_name
+	33, // [33:33] is the sub-list for extension extendee
+	0,  // [0:33] is the sub-list for field type_name
 }
 
 func init() { file_internal_protocol_wire_store_proto_init() }

@@ -90,10 +90,10 @@ func (s *itemScalars) findDifferences(previous *itemScalars) (mask uint64) {
 
 // selectRareFields returns nil for the usual item, which has none.
 func (i *Item) selectRareFields() *Item {
-	if i.Retry == nil && i.Failure == nil && i.ResumePoint == nil {
+	if i.Retry == nil && i.Failure == nil && i.ResumePoint == nil && i.IntentOwner == nil {
 		return nil
 	}
-	return &Item{Retry: i.Retry, Failure: i.Failure, ResumePoint: i.ResumePoint}
+	return &Item{Retry: i.Retry, Failure: i.Failure, ResumePoint: i.ResumePoint, IntentOwner: i.IntentOwner}
 }
 
 func encodeBool(value bool) int64 {

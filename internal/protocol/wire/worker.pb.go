@@ -23,6 +23,61 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+type IntentState int32
+
+const (
+	// The batch may have started, and the worker has no result and expects none.
+	IntentState_INTENT_STATE_UNKNOWN IntentState = 0
+	// The batch runs or is queued.
+	IntentState_INTENT_STATE_RUNNING  IntentState = 1
+	IntentState_INTENT_STATE_FINISHED IntentState = 2
+	// The batch has not started and never will.
+	IntentState_INTENT_STATE_UNSTARTED IntentState = 3
+)
+
+// Enum value maps for IntentState.
+var (
+	IntentState_name = map[int32]string{
+		0: "INTENT_STATE_UNKNOWN",
+		1: "INTENT_STATE_RUNNING",
+		2: "INTENT_STATE_FINISHED",
+		3: "INTENT_STATE_UNSTARTED",
+	}
+	IntentState_value = map[string]int32{
+		"INTENT_STATE_UNKNOWN":   0,
+		"INTENT_STATE_RUNNING":   1,
+		"INTENT_STATE_FINISHED":  2,
+		"INTENT_STATE_UNSTARTED": 3,
+	}
+)
+
+func (x IntentState) Enum() *IntentState {
+	p := new(IntentState)
+	*p = x
+	return p
+}
+
+func (x IntentState) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (IntentState) Descriptor() protoreflect.EnumDescriptor {
+	return file_internal_protocol_wire_worker_proto_enumTypes[0].Descriptor()
+}
+
+func (IntentState) Type() protoreflect.EnumType {
+	return &file_internal_protocol_wire_worker_proto_enumTypes[0]
+}
+
+func (x IntentState) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use IntentState.Descriptor instead.
+func (IntentState) EnumDescriptor() ([]byte, []int) {
+	return file_internal_protocol_wire_worker_proto_rawDescGZIP(), []int{0}
+}
+
 type ItemStatus int32
 
 const (
@@ -92,11 +147,11 @@ func (x ItemStatus) String() string {
 }
 
 func (ItemStatus) Descriptor() protoreflect.EnumDescriptor {
-	return file_internal_protocol_wire_worker_proto_enumTypes[0].Descriptor()
+	return file_internal_protocol_wire_worker_proto_enumTypes[1].Descriptor()
 }
 
 func (ItemStatus) Type() protoreflect.EnumType {
-	return &file_internal_protocol_wire_worker_proto_enumTypes[0]
+	return &file_internal_protocol_wire_worker_proto_enumTypes[1]
 }
 
 func (x ItemStatus) Number() protoreflect.EnumNumber {
@@ -105,7 +160,7 @@ func (x ItemStatus) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use ItemStatus.Descriptor instead.
 func (ItemStatus) EnumDescriptor() ([]byte, []int) {
-	return file_internal_protocol_wire_worker_proto_rawDescGZIP(), []int{0}
+	return file_internal_protocol_wire_worker_proto_rawDescGZIP(), []int{1}
 }
 
 // FromWorker has clock_us, and exactly one other field set. The first message is hello.
@@ -134,8 +189,9 @@ type FromWorker struct {
 	// Beside timed_out_batch: another slot's handler has hung before, and may be the cause.
 	FollowsTimeout bool `protobuf:"varint,24,opt,name=follows_timeout,json=followsTimeout,proto3" json:"follows_timeout,omitempty"`
 	// To every host, after each change.
-	SlotStatus   *SlotStatus `protobuf:"bytes,25,opt,name=slot_status,json=slotStatus,proto3" json:"slot_status,omitempty"`
-	IsPingAnswer bool        `protobuf:"varint,22,opt,name=is_ping_answer,json=isPingAnswer,proto3" json:"is_ping_answer,omitempty"`
+	SlotStatus   *SlotStatus   `protobuf:"bytes,25,opt,name=slot_status,json=slotStatus,proto3" json:"slot_status,omitempty"`
+	IsPingAnswer bool          `protobuf:"varint,22,opt,name=is_ping_answer,json=isPingAnswer,proto3" json:"is_ping_answer,omitempty"`
+	IntentAnswer *IntentAnswer `protobuf:"bytes,50,opt,name=intent_answer,json=intentAnswer,proto3" json:"intent_answer,omitempty"`
 	// The ID of a batch whose handler has returned, and whose outputs are still on their way to the
 	// object store. It is repeated until the result, and each one postpones the batch's timeout.
 	StoringBatch uint64 `protobuf:"varint,23,opt,name=storing_batch,json=storingBatch,proto3" json:"storing_batch,omitempty"`
@@ -274,6 +330,13 @@ func (x *FromWorker) GetIsPingAnswer() bool {
 		return x.IsPingAnswer
 	}
 	return false
+}
+
+func (x *FromWorker) GetIntentAnswer() *IntentAnswer {
+	if x != nil {
+		return x.IntentAnswer
+	}
+	return nil
 }
 
 func (x *FromWorker) GetStoringBatch() uint64 {
@@ -660,6 +723,8 @@ type ToWorker struct {
 	ReleasedEpoch uint64 `protobuf:"varint,10,opt,name=released_epoch,json=releasedEpoch,proto3" json:"released_epoch,omitempty"`
 	// The worker answers at once, also during a batch.
 	IsPing bool `protobuf:"varint,20,opt,name=is_ping,json=isPing,proto3" json:"is_ping,omitempty"`
+	// Likewise.
+	IntentQuery *IntentQuery `protobuf:"bytes,50,opt,name=intent_query,json=intentQuery,proto3" json:"intent_query,omitempty"`
 	// The worker serves these partitions instead, once it has reached a shard of the first.
 	Partitions    *PartitionAssignment `protobuf:"bytes,100,opt,name=partitions,proto3" json:"partitions,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -750,6 +815,13 @@ func (x *ToWorker) GetIsPing() bool {
 		return x.IsPing
 	}
 	return false
+}
+
+func (x *ToWorker) GetIntentQuery() *IntentQuery {
+	if x != nil {
+		return x.IntentQuery
+	}
+	return nil
 }
 
 func (x *ToWorker) GetPartitions() *PartitionAssignment {
@@ -1011,6 +1083,9 @@ type Batch struct {
 	LaterStages []uint32 `protobuf:"varint,15,rep,packed,name=later_stages,json=laterStages,proto3" json:"later_stages,omitempty"`
 	// For each of later_stages, its timeout.
 	LaterTimeoutsUs []int64 `protobuf:"varint,11,rep,packed,name=later_timeouts_us,json=laterTimeoutsUs,proto3" json:"later_timeouts_us,omitempty"`
+	// Only at an at_most_once stage. The worker keeps the result until a later batch has the nonce in committed_nonces.
+	Intent          *BatchIntent `protobuf:"bytes,50,opt,name=intent,proto3" json:"intent,omitempty"`
+	CommittedNonces []uint64     `protobuf:"fixed64,51,rep,packed,name=committed_nonces,json=committedNonces,proto3" json:"committed_nonces,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -1171,6 +1246,150 @@ func (x *Batch) GetLaterTimeoutsUs() []int64 {
 	return nil
 }
 
+func (x *Batch) GetIntent() *BatchIntent {
+	if x != nil {
+		return x.Intent
+	}
+	return nil
+}
+
+func (x *Batch) GetCommittedNonces() []uint64 {
+	if x != nil {
+		return x.CommittedNonces
+	}
+	return nil
+}
+
+// BatchIntent has the nonce of a batch, and the ID of each item.
+type BatchIntent struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Nonce         uint64                 `protobuf:"fixed64,1,opt,name=nonce,proto3" json:"nonce,omitempty"`
+	Cells         []uint32               `protobuf:"varint,2,rep,packed,name=cells,proto3" json:"cells,omitempty"`
+	Terms         []uint64               `protobuf:"varint,3,rep,packed,name=terms,proto3" json:"terms,omitempty"`
+	Sequences     []uint64               `protobuf:"fixed64,4,rep,packed,name=sequences,proto3" json:"sequences,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *BatchIntent) Reset() {
+	*x = BatchIntent{}
+	mi := &file_internal_protocol_wire_worker_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BatchIntent) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BatchIntent) ProtoMessage() {}
+
+func (x *BatchIntent) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_protocol_wire_worker_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BatchIntent.ProtoReflect.Descriptor instead.
+func (*BatchIntent) Descriptor() ([]byte, []int) {
+	return file_internal_protocol_wire_worker_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *BatchIntent) GetNonce() uint64 {
+	if x != nil {
+		return x.Nonce
+	}
+	return 0
+}
+
+func (x *BatchIntent) GetCells() []uint32 {
+	if x != nil {
+		return x.Cells
+	}
+	return nil
+}
+
+func (x *BatchIntent) GetTerms() []uint64 {
+	if x != nil {
+		return x.Terms
+	}
+	return nil
+}
+
+func (x *BatchIntent) GetSequences() []uint64 {
+	if x != nil {
+		return x.Sequences
+	}
+	return nil
+}
+
+type IntentAnswer struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	State IntentState            `protobuf:"varint,1,opt,name=state,proto3,enum=vireo.wire.IntentState" json:"state,omitempty"`
+	// Unless the batch has finished, intent has only the nonce, and result is absent.
+	Intent        *BatchIntent `protobuf:"bytes,2,opt,name=intent,proto3" json:"intent,omitempty"`
+	Result        *BatchResult `protobuf:"bytes,3,opt,name=result,proto3" json:"result,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *IntentAnswer) Reset() {
+	*x = IntentAnswer{}
+	mi := &file_internal_protocol_wire_worker_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *IntentAnswer) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*IntentAnswer) ProtoMessage() {}
+
+func (x *IntentAnswer) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_protocol_wire_worker_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use IntentAnswer.ProtoReflect.Descriptor instead.
+func (*IntentAnswer) Descriptor() ([]byte, []int) {
+	return file_internal_protocol_wire_worker_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *IntentAnswer) GetState() IntentState {
+	if x != nil {
+		return x.State
+	}
+	return IntentState_INTENT_STATE_UNKNOWN
+}
+
+func (x *IntentAnswer) GetIntent() *BatchIntent {
+	if x != nil {
+		return x.Intent
+	}
+	return nil
+}
+
+func (x *IntentAnswer) GetResult() *BatchResult {
+	if x != nil {
+		return x.Result
+	}
+	return nil
+}
+
 // StoreSettings is what a worker needs of the dispatcher's chain to use the object store.
 type StoreSettings struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1184,7 +1403,7 @@ type StoreSettings struct {
 
 func (x *StoreSettings) Reset() {
 	*x = StoreSettings{}
-	mi := &file_internal_protocol_wire_worker_proto_msgTypes[11]
+	mi := &file_internal_protocol_wire_worker_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1196,7 +1415,7 @@ func (x *StoreSettings) String() string {
 func (*StoreSettings) ProtoMessage() {}
 
 func (x *StoreSettings) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_wire_worker_proto_msgTypes[11]
+	mi := &file_internal_protocol_wire_worker_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1209,7 +1428,7 @@ func (x *StoreSettings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreSettings.ProtoReflect.Descriptor instead.
 func (*StoreSettings) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_wire_worker_proto_rawDescGZIP(), []int{11}
+	return file_internal_protocol_wire_worker_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *StoreSettings) GetUrl() string {
@@ -1249,7 +1468,7 @@ type Forwarding struct {
 
 func (x *Forwarding) Reset() {
 	*x = Forwarding{}
-	mi := &file_internal_protocol_wire_worker_proto_msgTypes[12]
+	mi := &file_internal_protocol_wire_worker_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1261,7 +1480,7 @@ func (x *Forwarding) String() string {
 func (*Forwarding) ProtoMessage() {}
 
 func (x *Forwarding) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_wire_worker_proto_msgTypes[12]
+	mi := &file_internal_protocol_wire_worker_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1274,7 +1493,7 @@ func (x *Forwarding) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Forwarding.ProtoReflect.Descriptor instead.
 func (*Forwarding) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_wire_worker_proto_rawDescGZIP(), []int{12}
+	return file_internal_protocol_wire_worker_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Forwarding) GetAddress() string {
@@ -1352,7 +1571,7 @@ type BatchResult struct {
 
 func (x *BatchResult) Reset() {
 	*x = BatchResult{}
-	mi := &file_internal_protocol_wire_worker_proto_msgTypes[13]
+	mi := &file_internal_protocol_wire_worker_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1364,7 +1583,7 @@ func (x *BatchResult) String() string {
 func (*BatchResult) ProtoMessage() {}
 
 func (x *BatchResult) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_wire_worker_proto_msgTypes[13]
+	mi := &file_internal_protocol_wire_worker_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1377,7 +1596,7 @@ func (x *BatchResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BatchResult.ProtoReflect.Descriptor instead.
 func (*BatchResult) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_wire_worker_proto_rawDescGZIP(), []int{13}
+	return file_internal_protocol_wire_worker_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *BatchResult) GetEpoch() uint64 {
@@ -1497,7 +1716,7 @@ type MemberInput struct {
 
 func (x *MemberInput) Reset() {
 	*x = MemberInput{}
-	mi := &file_internal_protocol_wire_worker_proto_msgTypes[14]
+	mi := &file_internal_protocol_wire_worker_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1509,7 +1728,7 @@ func (x *MemberInput) String() string {
 func (*MemberInput) ProtoMessage() {}
 
 func (x *MemberInput) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_wire_worker_proto_msgTypes[14]
+	mi := &file_internal_protocol_wire_worker_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1522,7 +1741,7 @@ func (x *MemberInput) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MemberInput.ProtoReflect.Descriptor instead.
 func (*MemberInput) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_wire_worker_proto_rawDescGZIP(), []int{14}
+	return file_internal_protocol_wire_worker_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *MemberInput) GetItem() uint32 {
@@ -1551,7 +1770,7 @@ var File_internal_protocol_wire_worker_proto protoreflect.FileDescriptor
 const file_internal_protocol_wire_worker_proto_rawDesc = "" +
 	"\n" +
 	"#internal/protocol/wire/worker.proto\x12\n" +
-	"vireo.wire\x1a%internal/protocol/wire/dispatch.proto\x1a&internal/protocol/wire/partition.proto\x1a%internal/protocol/wire/transfer.proto\"\x8e\x06\n" +
+	"vireo.wire\x1a%internal/protocol/wire/dispatch.proto\x1a&internal/protocol/wire/partition.proto\x1a%internal/protocol/wire/transfer.proto\"\xcd\x06\n" +
 	"\n" +
 	"FromWorker\x12-\n" +
 	"\x05hello\x18\x01 \x01(\v2\x17.vireo.wire.WorkerHelloR\x05hello\x12\x19\n" +
@@ -1569,7 +1788,8 @@ const file_internal_protocol_wire_worker_proto_rawDesc = "" +
 	"\x0ffollows_timeout\x18\x18 \x01(\bR\x0efollowsTimeout\x127\n" +
 	"\vslot_status\x18\x19 \x01(\v2\x16.vireo.wire.SlotStatusR\n" +
 	"slotStatus\x12$\n" +
-	"\x0eis_ping_answer\x18\x16 \x01(\bR\fisPingAnswer\x12#\n" +
+	"\x0eis_ping_answer\x18\x16 \x01(\bR\fisPingAnswer\x12=\n" +
+	"\rintent_answer\x182 \x01(\v2\x18.vireo.wire.IntentAnswerR\fintentAnswer\x12#\n" +
 	"\rstoring_batch\x18\x17 \x01(\x04R\fstoringBatch\x12)\n" +
 	"\x10downloaded_batch\x18( \x01(\x04R\x0fdownloadedBatch\x12\x1f\n" +
 	"\vdownload_us\x18) \x01(\x03R\n" +
@@ -1602,7 +1822,7 @@ const file_internal_protocol_wire_worker_proto_rawDesc = "" +
 	"\x06stages\x18G \x03(\v2\x17.vireo.wire.HostedStageR\x06stagesJ\x04\b\x03\x10\x04J\x04\b\x04\x10\x05J\x04\b\a\x10\bJ\x04\b\x14\x10\x15\";\n" +
 	"\vHostedStage\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
-	"\aversion\x18\x02 \x01(\tR\aversion\"\x85\x03\n" +
+	"\aversion\x18\x02 \x01(\tR\aversion\"\xc1\x03\n" +
 	"\bToWorker\x12'\n" +
 	"\x05batch\x18\x02 \x01(\v2\x11.vireo.wire.BatchR\x05batch\x12!\n" +
 	"\frevoke_batch\x18\x03 \x01(\x04R\vrevokeBatch\x12\x1c\n" +
@@ -1612,7 +1832,8 @@ const file_internal_protocol_wire_worker_proto_rawDesc = "" +
 	"\x05claim\x18\t \x01(\v2\x11.vireo.wire.ClaimR\x05claim\x12%\n" +
 	"\x0ereleased_epoch\x18\n" +
 	" \x01(\x04R\rreleasedEpoch\x12\x17\n" +
-	"\ais_ping\x18\x14 \x01(\bR\x06isPing\x12?\n" +
+	"\ais_ping\x18\x14 \x01(\bR\x06isPing\x12:\n" +
+	"\fintent_query\x182 \x01(\v2\x17.vireo.wire.IntentQueryR\vintentQuery\x12?\n" +
 	"\n" +
 	"partitions\x18d \x01(\v2\x1f.vireo.wire.PartitionAssignmentR\n" +
 	"partitions\"P\n" +
@@ -1631,7 +1852,7 @@ const file_internal_protocol_wire_worker_proto_rawDesc = "" +
 	"\n" +
 	"is_closing\x18\x06 \x01(\bR\tisClosing\x12\x14\n" +
 	"\x05stage\x18\b \x01(\rR\x05stage\x12\x1c\n" +
-	"\tpartition\x18d \x01(\rR\tpartitionJ\x04\b\a\x10\b\"\xf8\x04\n" +
+	"\tpartition\x18d \x01(\rR\tpartitionJ\x04\b\a\x10\b\"\xd4\x05\n" +
 	"\x05Batch\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x04R\x02id\x12\x1d\n" +
@@ -1653,7 +1874,18 @@ const file_internal_protocol_wire_worker_proto_rawDesc = "" +
 	"\x05store\x18\x17 \x01(\v2\x19.vireo.wire.StoreSettingsR\x05store\x12\x14\n" +
 	"\x05stage\x18\x0e \x01(\rR\x05stage\x12!\n" +
 	"\flater_stages\x18\x0f \x03(\rR\vlaterStages\x12*\n" +
-	"\x11later_timeouts_us\x18\v \x03(\x03R\x0flaterTimeoutsUsJ\x04\b\x16\x10\x17\"m\n" +
+	"\x11later_timeouts_us\x18\v \x03(\x03R\x0flaterTimeoutsUs\x12/\n" +
+	"\x06intent\x182 \x01(\v2\x17.vireo.wire.BatchIntentR\x06intent\x12)\n" +
+	"\x10committed_nonces\x183 \x03(\x06R\x0fcommittedNoncesJ\x04\b\x16\x10\x17\"m\n" +
+	"\vBatchIntent\x12\x14\n" +
+	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12\x14\n" +
+	"\x05cells\x18\x02 \x03(\rR\x05cells\x12\x14\n" +
+	"\x05terms\x18\x03 \x03(\x04R\x05terms\x12\x1c\n" +
+	"\tsequences\x18\x04 \x03(\x06R\tsequences\"\x9f\x01\n" +
+	"\fIntentAnswer\x12-\n" +
+	"\x05state\x18\x01 \x01(\x0e2\x17.vireo.wire.IntentStateR\x05state\x12/\n" +
+	"\x06intent\x18\x02 \x01(\v2\x17.vireo.wire.BatchIntentR\x06intent\x12/\n" +
+	"\x06result\x18\x03 \x01(\v2\x17.vireo.wire.BatchResultR\x06result\"m\n" +
 	"\rStoreSettings\x12\x10\n" +
 	"\x03url\x18\x01 \x01(\tR\x03url\x12\x1d\n" +
 	"\n" +
@@ -1689,7 +1921,12 @@ const file_internal_protocol_wire_worker_proto_rawDesc = "" +
 	"\vMemberInput\x12\x12\n" +
 	"\x04item\x18\x01 \x01(\rR\x04item\x12\x16\n" +
 	"\x06member\x18\x02 \x01(\rR\x06member\x12\x14\n" +
-	"\x05input\x18\x03 \x01(\fR\x05input*\xa7\x02\n" +
+	"\x05input\x18\x03 \x01(\fR\x05input*x\n" +
+	"\vIntentState\x12\x18\n" +
+	"\x14INTENT_STATE_UNKNOWN\x10\x00\x12\x18\n" +
+	"\x14INTENT_STATE_RUNNING\x10\x01\x12\x19\n" +
+	"\x15INTENT_STATE_FINISHED\x10\x02\x12\x1a\n" +
+	"\x16INTENT_STATE_UNSTARTED\x10\x03*\xa7\x02\n" +
 	"\n" +
 	"ItemStatus\x12\x19\n" +
 	"\x15ITEM_STATUS_SUCCEEDED\x10\x00\x12\x15\n" +
@@ -1717,55 +1954,65 @@ func file_internal_protocol_wire_worker_proto_rawDescGZIP() []byte {
 	return file_internal_protocol_wire_worker_proto_rawDescData
 }
 
-var file_internal_protocol_wire_worker_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_protocol_wire_worker_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
+var file_internal_protocol_wire_worker_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
+var file_internal_protocol_wire_worker_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
 var file_internal_protocol_wire_worker_proto_goTypes = []any{
-	(ItemStatus)(0),             // 0: vireo.wire.ItemStatus
-	(*FromWorker)(nil),          // 1: vireo.wire.FromWorker
-	(*SlotStatus)(nil),          // 2: vireo.wire.SlotStatus
-	(*Join)(nil),                // 3: vireo.wire.Join
-	(*Leave)(nil),               // 4: vireo.wire.Leave
-	(*WorkerHello)(nil),         // 5: vireo.wire.WorkerHello
-	(*HostedStage)(nil),         // 6: vireo.wire.HostedStage
-	(*ToWorker)(nil),            // 7: vireo.wire.ToWorker
-	(*Redirect)(nil),            // 8: vireo.wire.Redirect
-	(*Claim)(nil),               // 9: vireo.wire.Claim
-	(*Directory)(nil),           // 10: vireo.wire.Directory
-	(*Batch)(nil),               // 11: vireo.wire.Batch
-	(*StoreSettings)(nil),       // 12: vireo.wire.StoreSettings
-	(*Forwarding)(nil),          // 13: vireo.wire.Forwarding
-	(*BatchResult)(nil),         // 14: vireo.wire.BatchResult
-	(*MemberInput)(nil),         // 15: vireo.wire.MemberInput
-	(*Transfer)(nil),            // 16: vireo.wire.Transfer
-	(*PartitionAssignment)(nil), // 17: vireo.wire.PartitionAssignment
-	(ShardRole)(0),              // 18: vireo.wire.ShardRole
+	(IntentState)(0),            // 0: vireo.wire.IntentState
+	(ItemStatus)(0),             // 1: vireo.wire.ItemStatus
+	(*FromWorker)(nil),          // 2: vireo.wire.FromWorker
+	(*SlotStatus)(nil),          // 3: vireo.wire.SlotStatus
+	(*Join)(nil),                // 4: vireo.wire.Join
+	(*Leave)(nil),               // 5: vireo.wire.Leave
+	(*WorkerHello)(nil),         // 6: vireo.wire.WorkerHello
+	(*HostedStage)(nil),         // 7: vireo.wire.HostedStage
+	(*ToWorker)(nil),            // 8: vireo.wire.ToWorker
+	(*Redirect)(nil),            // 9: vireo.wire.Redirect
+	(*Claim)(nil),               // 10: vireo.wire.Claim
+	(*Directory)(nil),           // 11: vireo.wire.Directory
+	(*Batch)(nil),               // 12: vireo.wire.Batch
+	(*BatchIntent)(nil),         // 13: vireo.wire.BatchIntent
+	(*IntentAnswer)(nil),        // 14: vireo.wire.IntentAnswer
+	(*StoreSettings)(nil),       // 15: vireo.wire.StoreSettings
+	(*Forwarding)(nil),          // 16: vireo.wire.Forwarding
+	(*BatchResult)(nil),         // 17: vireo.wire.BatchResult
+	(*MemberInput)(nil),         // 18: vireo.wire.MemberInput
+	(*Transfer)(nil),            // 19: vireo.wire.Transfer
+	(*PartitionAssignment)(nil), // 20: vireo.wire.PartitionAssignment
+	(*IntentQuery)(nil),         // 21: vireo.wire.IntentQuery
+	(ShardRole)(0),              // 22: vireo.wire.ShardRole
 }
 var file_internal_protocol_wire_worker_proto_depIdxs = []int32{
-	5,  // 0: vireo.wire.FromWorker.hello:type_name -> vireo.wire.WorkerHello
-	3,  // 1: vireo.wire.FromWorker.join:type_name -> vireo.wire.Join
-	4,  // 2: vireo.wire.FromWorker.leave:type_name -> vireo.wire.Leave
-	14, // 3: vireo.wire.FromWorker.result:type_name -> vireo.wire.BatchResult
-	16, // 4: vireo.wire.FromWorker.transfer:type_name -> vireo.wire.Transfer
-	16, // 5: vireo.wire.FromWorker.reports:type_name -> vireo.wire.Transfer
-	2,  // 6: vireo.wire.FromWorker.slot_status:type_name -> vireo.wire.SlotStatus
-	17, // 7: vireo.wire.FromWorker.partitions:type_name -> vireo.wire.PartitionAssignment
-	6,  // 8: vireo.wire.WorkerHello.stages:type_name -> vireo.wire.HostedStage
-	11, // 9: vireo.wire.ToWorker.batch:type_name -> vireo.wire.Batch
-	10, // 10: vireo.wire.ToWorker.directory:type_name -> vireo.wire.Directory
-	8,  // 11: vireo.wire.ToWorker.redirect:type_name -> vireo.wire.Redirect
-	9,  // 12: vireo.wire.ToWorker.claim:type_name -> vireo.wire.Claim
-	17, // 13: vireo.wire.ToWorker.partitions:type_name -> vireo.wire.PartitionAssignment
-	18, // 14: vireo.wire.Directory.role:type_name -> vireo.wire.ShardRole
-	13, // 15: vireo.wire.Batch.forwardings:type_name -> vireo.wire.Forwarding
-	12, // 16: vireo.wire.Batch.store:type_name -> vireo.wire.StoreSettings
-	16, // 17: vireo.wire.Forwarding.transfer:type_name -> vireo.wire.Transfer
-	0,  // 18: vireo.wire.BatchResult.statuses:type_name -> vireo.wire.ItemStatus
-	15, // 19: vireo.wire.BatchResult.member_inputs:type_name -> vireo.wire.MemberInput
-	20, // [20:20] is the sub-list for method output_type
-	20, // [20:20] is the sub-list for method input_type
-	20, // [20:20] is the sub-list for extension type_name
-	20, // [20:20] is the sub-list for extension extendee
-	0,  // [0:20] is the sub-list for field type_name
+	6,  // 0: vireo.wire.FromWorker.hello:type_name -> vireo.wire.WorkerHello
+	4,  // 1: vireo.wire.FromWorker.join:type_name -> vireo.wire.Join
+	5,  // 2: vireo.wire.FromWorker.leave:type_name -> vireo.wire.Leave
+	17, // 3: vireo.wire.FromWorker.result:type_name -> vireo.wire.BatchResult
+	19, // 4: vireo.wire.FromWorker.transfer:type_name -> vireo.wire.Transfer
+	19, // 5: vireo.wire.FromWorker.reports:type_name -> vireo.wire.Transfer
+	3,  // 6: vireo.wire.FromWorker.slot_status:type_name -> vireo.wire.SlotStatus
+	14, // 7: vireo.wire.FromWorker.intent_answer:type_name -> vireo.wire.IntentAnswer
+	20, // 8: vireo.wire.FromWorker.partitions:type_name -> vireo.wire.PartitionAssignment
+	7,  // 9: vireo.wire.WorkerHello.stages:type_name -> vireo.wire.HostedStage
+	12, // 10: vireo.wire.ToWorker.batch:type_name -> vireo.wire.Batch
+	11, // 11: vireo.wire.ToWorker.directory:type_name -> vireo.wire.Directory
+	9,  // 12: vireo.wire.ToWorker.redirect:type_name -> vireo.wire.Redirect
+	10, // 13: vireo.wire.ToWorker.claim:type_name -> vireo.wire.Claim
+	21, // 14: vireo.wire.ToWorker.intent_query:type_name -> vireo.wire.IntentQuery
+	20, // 15: vireo.wire.ToWorker.partitions:type_name -> vireo.wire.PartitionAssignment
+	22, // 16: vireo.wire.Directory.role:type_name -> vireo.wire.ShardRole
+	16, // 17: vireo.wire.Batch.forwardings:type_name -> vireo.wire.Forwarding
+	15, // 18: vireo.wire.Batch.store:type_name -> vireo.wire.StoreSettings
+	13, // 19: vireo.wire.Batch.intent:type_name -> vireo.wire.BatchIntent
+	0,  // 20: vireo.wire.IntentAnswer.state:type_name -> vireo.wire.IntentState
+	13, // 21: vireo.wire.IntentAnswer.intent:type_name -> vireo.wire.BatchIntent
+	17, // 22: vireo.wire.IntentAnswer.result:type_name -> vireo.wire.BatchResult
+	19, // 23: vireo.wire.Forwarding.transfer:type_name -> vireo.wire.Transfer
+	1,  // 24: vireo.wire.BatchResult.statuses:type_name -> vireo.wire.ItemStatus
+	18, // 25: vireo.wire.BatchResult.member_inputs:type_name -> vireo.wire.MemberInput
+	26, // [26:26] is the sub-list for method output_type
+	26, // [26:26] is the sub-list for method input_type
+	26, // [26:26] is the sub-list for extension type_name
+	26, // [26:26] is the sub-list for extension extendee
+	0,  // [0:26] is the sub-list for field type_name
 }
 
 func init() { file_internal_protocol_wire_worker_proto_init() }
@@ -1781,8 +2028,8 @@ func file_internal_protocol_wire_worker_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_protocol_wire_worker_proto_rawDesc), len(file_internal_protocol_wire_worker_proto_rawDesc)),
-			NumEnums:      1,
-			NumMessages:   15,
+			NumEnums:      2,
+			NumMessages:   17,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

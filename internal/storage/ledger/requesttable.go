@@ -47,12 +47,13 @@ type intent struct {
 	isOpen bool
 	step   uint32
 	nonce  uint64
+	owner  *wire.IntentOwner
 }
 
 func (r *request) save(saved *wire.UnfinishedRequest) {
 	saved.Accept, saved.Checkpoint, saved.Retry = r.accept, r.checkpoint, r.retry
 	saved.EffectBytes = r.effectBytes
-	saved.HasIntent, saved.IntentStep, saved.IntentNonce = r.intent.isOpen, r.intent.step, r.intent.nonce
+	saved.HasIntent, saved.IntentStep, saved.IntentNonce, saved.IntentOwner = r.intent.isOpen, r.intent.step, r.intent.nonce, r.intent.owner
 }
 
 // detach copies what the request shares with log entries.

@@ -91,7 +91,7 @@ func newState(saved *wire.LedgerState) (*state, error) {
 			s.unfinishedBytes += len(logged.Checkpoint)
 			r.checkpoint, r.checkpointStep, r.retry = logged.Checkpoint, checkpoint.message.Step, logged.Retry
 			r.effectBytes = logged.EffectBytes
-			r.intent = intent{logged.HasIntent, logged.IntentStep, logged.IntentNonce}
+			r.intent = intent{logged.HasIntent, logged.IntentStep, logged.IntentNonce, logged.IntentOwner}
 		}
 	}
 	return s, nil
@@ -232,7 +232,7 @@ func (s *state) applyIntent(logged *wire.Intent) {
 		switch r := s.unfinished.find(id).get(); {
 		case r == nil || logged.Step < r.checkpointStep:
 		case !logged.Revoked:
-			r.intent = intent{true, logged.Step, logged.Nonce}
+			r.intent = intent{true, logged.Step, logged.Nonce, logged.Owner}
 		case r.intent.step == logged.Step:
 			r.intent = intent{}
 		}

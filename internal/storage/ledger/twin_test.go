@@ -70,7 +70,7 @@ func (w *twin) apply(entry *wire.LogEntry) {
 	for _, checkpoint := range entry.Checkpoints {
 		if request := w.unfinished[checkpoint.Id.Sequence]; request != nil && (request.Checkpoint == nil || checkpoint.Step > request.Checkpoint.Step) {
 			w.emit(request.Accept, checkpoint.Effects)
-			request.Checkpoint, request.HasIntent, request.IntentStep, request.IntentNonce = proto.CloneOf(checkpoint), false, 0, 0
+			request.Checkpoint, request.HasIntent, request.IntentStep, request.IntentNonce, request.IntentOwner = proto.CloneOf(checkpoint), false, 0, 0, nil
 			if request.Retry.GetStep() < checkpoint.Step {
 				request.Retry = nil
 			}
@@ -80,10 +80,10 @@ func (w *twin) apply(entry *wire.LogEntry) {
 	for _, intent := range entry.Intents {
 		request := w.unfinished[intent.Ids[0].Sequence]
 		if request != nil && !intent.Revoked && intent.Step >= request.Checkpoint.GetStep() {
-			request.HasIntent, request.IntentStep, request.IntentNonce = true, intent.Step, intent.Nonce
+			request.HasIntent, request.IntentStep, request.IntentNonce, request.IntentOwner = true, intent.Step, intent.Nonce, intent.Owner
 		}
 		if request != nil && intent.Revoked && request.IntentStep == intent.Step {
-			request.HasIntent, request.IntentStep, request.IntentNonce = false, 0, 0
+			request.HasIntent, request.IntentStep, request.IntentNonce, request.IntentOwner = false, 0, 0, nil
 		}
 	}
 	for _, retry := range entry.Retries {
@@ -149,7 +149,7 @@ func (w *twin) compare(t failer, ledger *Ledger) {
 	for index, sequence := range slices.Sorted(maps.Keys(w.unfinished)) {
 		a, b := unfinished[index], w.unfinished[sequence]
 		if !proto.Equal(a.Accept, b.Accept) || !proto.Equal(a.Checkpoint, b.Checkpoint) || !proto.Equal(a.Retry, b.Retry) ||
-			a.HasIntent != b.HasIntent || a.IntentStep != b.IntentStep || a.IntentNonce != b.IntentNonce {
+			a.HasIntent != b.HasIntent || a.IntentStep != b.IntentStep || a.IntentNonce != b.IntentNonce || !proto.Equal(a.IntentOwner, b.IntentOwner) {
 			t.Fatalf("unfinished request %d = %.2000s, expected %.2000s", sequence, fmt.Sprint(a), fmt.Sprint(*b))
 		}
 	}
@@ -282,7 +282,10 @@ func (l *leader) drawEntry(t *rapid.T) *wire.LogEntry {
 		return &wire.Checkpoint{Id: l.drawID(t), Step: drawStage(t), Input: drawBytes(t), Effects: drawEffects(t), Timings: wire.PackTimings(drawOutcome(t).Stages)}
 	})
 	entry.Intents = drawSome(t, 2, func() *wire.Intent {
-		return &wire.Intent{Ids: []*pb.RequestID{l.drawID(t)}, Step: drawStage(t), Nonce: rapid.Uint64().Draw(t, "nonce"), Revoked: rapid.Bool().Draw(t, "revoked")}
+		return &wire.Intent{
+			Ids: []*pb.RequestID{l.drawID(t)}, Step: drawStage(t), Nonce: rapid.Uint64().Draw(t, "nonce"), Revoked: rapid.Bool().Draw(t, "revoked"),
+			Owner: &wire.IntentOwner{Incarnation: rapid.Uint64().Draw(t, "incarnation"), Epoch: 1},
+		}
 	})
 	entry.Retries = drawSome(t, 1, func() *wire.Retry { return &wire.Retry{Id: l.drawID(t), Step: drawStage(t), LostAttempts: 1} })
 	entry.Completions = drawSome(t, 4, func() *wire.Completion {

@@ -16,6 +16,7 @@ type Unfinished struct {
 	HasIntent   bool
 	IntentStep  uint32
 	IntentNonce uint64
+	IntentOwner *wire.IntentOwner
 	// Retry is nil or the last one at the furthest stage, which is not before the checkpoint.
 	Retry *wire.Retry
 }
@@ -42,7 +43,7 @@ type UnfinishedDecoder struct {
 
 // Decode returns messages that the next call overwrites.
 func (d *UnfinishedDecoder) Decode(saved *wire.UnfinishedRequest) (decoded Unfinished, err error) {
-	decoded = Unfinished{HasIntent: saved.HasIntent, IntentStep: saved.IntentStep, IntentNonce: saved.IntentNonce, Retry: saved.Retry}
+	decoded = Unfinished{HasIntent: saved.HasIntent, IntentStep: saved.IntentStep, IntentNonce: saved.IntentNonce, IntentOwner: saved.IntentOwner, Retry: saved.Retry}
 	decoded.Accept, err = d.accept.Decode(saved.Accept)
 	if saved.Checkpoint != nil {
 		d.checkpointID = pb.RequestID{}

@@ -231,7 +231,7 @@ func (c *cell) applyRecord(r *request, kind dispatch.RecordKind, item *wire.Item
 		progress := w.checkPartList(r, item)
 		w.checkProgress(r, progress)
 		r.checkpoints[item.Step] = string(progress.Input)
-		logged.Step, logged.Input, logged.Timings, logged.HasIntent, logged.IntentNonce = item.Step, item.Input, item.Timings, false, 0
+		logged.Step, logged.Input, logged.Timings, logged.HasIntent, logged.IntentNonce, logged.IntentOwner = item.Step, item.Input, item.Timings, false, 0, nil
 		if logged.Retry.GetStep() < item.Step {
 			logged.Retry = nil
 		}
@@ -243,9 +243,9 @@ func (c *cell) applyRecord(r *request, kind dispatch.RecordKind, item *wire.Item
 			logged.Retry = item.Retry
 		}
 	case dispatch.RecordIntent:
-		logged.HasIntent, logged.IntentNonce = true, item.Nonce
+		logged.HasIntent, logged.IntentNonce, logged.IntentOwner = true, item.Nonce, item.IntentOwner
 	case dispatch.RecordRevocation:
-		logged.HasIntent, logged.IntentNonce = false, 0
+		logged.HasIntent, logged.IntentNonce, logged.IntentOwner = false, 0, nil
 		w.counters["revocations"]++
 	case dispatch.RecordCompletion:
 		if r.partList.IsOpenAt(logged.Step) {

@@ -117,6 +117,9 @@ func (w *world) checkOutcome(r *request, outcome *wire.Item) {
 		if r.intentSenders[r.logged.IntentNonce].sumOutages(r.submittedAt)+halfOpenTime < minIntentOutage {
 			w.reportViolation("failure_without_cause", "%s fails although its dispatcher was not lost: %v", r.name, outcome.Failure)
 		}
+		if owner := w.sessionByIncarnation[r.logged.IntentOwner.Incarnation]; owner.worker.session == owner && owner.sumOutages(r.submittedAt) == 0 {
+			w.reportViolation("needless_doubt", "%s fails although its worker was not lost: %v", r.name, outcome.Failure)
+		}
 	default:
 		w.checkExhaustedAttempts(r, r.getStageIndex(step), outcome.Failure)
 	}

@@ -47,6 +47,7 @@ func (k *worker) start() {
 	}
 	s := &session{worker: k, revokedBatches: map[*endpoint][]uint64{}, core: replica.NewSession[*endpoint](hello, w.listLogAddresses(), nil)}
 	s.slots = make([]simulatedSlot, k.slotCount)
+	w.sessionByIncarnation[hello.Incarnation] = s
 	s.process, k.session = k.newProcess(s.takeOutput), s
 	s.peers = &peerSet{process: s.process, serve: func(target *node, local, remote *endpoint) {
 		target.host.serveWorker(remote)
@@ -158,6 +159,9 @@ func (s *session) sendMessages() {
 		w := s.world
 		w.counters["forwarded items"] += len(send.Message.Transfer.GetItems())
 		w.counters["reports from workers"] += len(send.Message.Reports.GetItems())
+		if answer := send.Message.IntentAnswer; answer != nil {
+			w.counters["answer: "+answer.State.String()]++
+		}
 		if status := send.Message.SlotStatus; status != nil {
 			w.countStageChange(s.slotStatus, status)
 			s.slotStatus = status

@@ -93,9 +93,10 @@ type world struct {
 	cells    []*cell
 	workers  []*worker
 	// connections holds the dialling end of each connection that may be open at either end.
-	connections       []*endpoint
-	requests          []*request
-	singleItemBatches map[batchKey]*singleItemBatch
+	connections          []*endpoint
+	requests             []*request
+	singleItemBatches    map[batchKey]*singleItemBatch
+	sessionByIncarnation map[uint64]*session
 	// unansweredBatches holds the accepts of each batch.
 	unansweredBatches map[sentBatchKey][][]byte
 
@@ -119,7 +120,7 @@ type world struct {
 
 func newWorld(seed uint64) *world {
 	w := &world{random: rand.New(rand.NewPCG(seed, 0)), counters: map[string]int{}, singleItemBatches: map[batchKey]*singleItemBatch{}}
-	w.unansweredBatches = map[sentBatchKey][][]byte{}
+	w.unansweredBatches, w.sessionByIncarnation = map[sentBatchKey][][]byte{}, map[uint64]*session{}
 	w.level = drawElement(w, []faultLevel{levelNone, levelPlanned, levelPlanned, levelAll, levelAll, levelAll, levelAll, levelAll})
 	w.networkDelay, w.commitDelay = w.drawDuration(50*time.Microsecond, 1500*time.Microsecond), w.drawDuration(time.Millisecond, 8*time.Millisecond)
 	chain := w.drawChain()
