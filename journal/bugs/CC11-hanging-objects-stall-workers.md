@@ -13,4 +13,7 @@
 - **Its cost:** In that period, a download with a gap of 0.5 s is repeated, and each hanging object still holds each worker once for that long.
 - **Test:** `TestHangingObjectDoesNotHoldAWorkerAfterAFailedRead`, `TestReadCheckAdaptsToTheLatencyOfTheStore`,
   `TestObjectThatFailsAfterItsFirstByteIsRetriedInTheBackground`.
-- **Open:** The second fix caused [TD1](TD1-short-pause-stops-large-inputs.md), and was reverted. `storage/hanging_downloads_delay_small_requests.py` shows what remains.
+- **Reverted:** The second fix caused [TD1](TD1-short-pause-stops-large-inputs.md), because its limit was fixed, and prefetches did not serve inputs.
+- **Third fix:** Inputs are served since [TD2](TD2-slow-store-strands-large-input.md). The limit is now 0.25 s plus twice the longest pause of a download that has succeeded in the background, so a store that only pauses
+  gets its time back after one object, and one that hangs never does. A flow of hanging objects made 0 of 50 small requests miss. `TestObjectsThatHangAfterTheirFirstByteHoldNoBatchAfterAFailedRead`, and TD1's test, pass.
+- **Not built:** Downloads before the handler's slot is taken. A batch would have to wait outside its slot and run again, with the small items that share it. So the first stall in 5 min still holds each worker for up to 10 s.

@@ -52,11 +52,18 @@ func (c *ObjectClient) ReadObject(ctx context.Context, stallTimeout time.Duratio
 	if companion != nil {
 		objects = append(objects, cloneObject(companion))
 	}
+	var isDeferred bool
 	read := func(ctx context.Context, store *objectstore.Store) (err error) {
-		if content, err = store.LimitStallTimeout(c.readChecker.addLatency(ctx, stallTimeout)).ReadAll(ctx, stream, object); isOutage(err) && ctx.Err() == nil {
-			c.readChecker.observeError(err)
-			c.suspendReads(stallTimeout, stream, objects...)
+		limitedTimeout := c.readChecker.limitStallTimeout(stallTimeout)
+		content, err = store.LimitStallTimeout(c.readChecker.addLatency(ctx, limitedTimeout)).ReadAll(ctx, stream, object)
+		if !isOutage(err) || ctx.Err() != nil {
+			return err
 		}
+		c.suspendReads(limitedTimeout, stream, objects...)
+		if isDeferred = limitedTimeout < min(stallTimeout, objectstore.MaxStallTimeout); isDeferred {
+			return nil // a short pause is no outage
+		}
+		c.readChecker.observeError(err)
 		return err
 	}
 	probe := newReadProbe(stream, object, 1, io.Discard)
@@ -67,6 +74,9 @@ func (c *ObjectClient) ReadObject(ctx context.Context, stallTimeout time.Duratio
 		return nil, err
 	}
 	err = c.runTransfer(ctx, &c.readOutage, read, probe)
+	if isDeferred {
+		return nil, errStoreUnavailable
+	}
 	return content, err
 }
 

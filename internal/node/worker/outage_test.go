@@ -30,9 +30,9 @@ type mockStore struct {
 	// deniedCalls is the prefix of "METHOD NAME" in the calls that fail, of which there have been deniedCount.
 	deniedCalls atomic.Value
 	deniedCount atomic.Int64
-	// isSilent makes those calls hang, and isTruncating makes all reads end after their first byte.
-	isSilent, isTruncating atomic.Bool
-	readLatency, readPause atomic.Int64
+	// isSilent makes those calls hang, and isTruncating and isHanging make all reads end or hang after their first byte.
+	isSilent, isTruncating, isHanging atomic.Bool
+	readLatency, readPause            atomic.Int64
 }
 
 func startMockStore(t *testing.T) *mockStore {
@@ -70,6 +70,9 @@ func (s *mockStore) ServeHTTP(response http.ResponseWriter, request *http.Reques
 		}
 		_, _ = response.Write(content.([]byte)[:1])
 		_ = http.NewResponseController(response).Flush()
+		if s.isHanging.Load() {
+			<-s.Lifetime.Done()
+		}
 		time.Sleep(time.Duration(s.readPause.Load()))
 		_, _ = response.Write(content.([]byte)[1:])
 	}
@@ -260,4 +263,19 @@ func TestDownloadMayPauseAfterAFailedRead(t *testing.T) {
 		object, err := s.writeObject()
 		return err == nil && s.readObject(object) == nil
 	})
+}
+
+func TestObjectsThatHangAfterTheirFirstByteHoldNoBatchAfterAFailedRead(t *testing.T) {
+	s := startMockStore(t)
+	s.readChecker.observeError(io.ErrUnexpectedEOF)
+	s.isHanging.Store(true)
+	for range 3 {
+		object, err := s.writeObject()
+		require.NoError(t, err)
+		require.ErrorIs(t, s.readObject(object), errStoreUnavailable, "any other error takes MaxStallTimeout")
+	}
+	s.isHanging.Store(false)
+	object, err := s.writeObject()
+	require.NoError(t, err)
+	testwait.Until(t, "another object is read", func() bool { return s.readObject(object) == nil })
 }

@@ -9,7 +9,8 @@ import (
 )
 
 // In a store that has partly failed, a readable object ends each outage, and the next one that hangs would hold the
-// worker again. So for readCheckPeriod after a failed read, each object must first pass a probe that the worker does not wait long for.
+// worker again. So for readCheckPeriod after a failed read, each object must first pass a probe that the worker does not wait long for,
+// and its download may pause for no longer either. The longer waits happen in the background, and extend those limits if they succeed.
 const readCheckPeriod, readCheckTimeout = 5 * time.Minute, 250 * time.Millisecond
 
 var errCheckTimeout = fmt.Errorf("%w: the first byte of an object is overdue", errStoreUnavailable)
@@ -17,16 +18,37 @@ var errCheckTimeout = fmt.Errorf("%w: the first byte of an object is overdue", e
 type readChecker struct {
 	mutex    sync.Mutex
 	failedAt time.Time
-	// maxLatency is the longest time of a successful probe since failedAt.
-	maxLatency time.Duration
+	// Since the last observeError, maxLatency is the longest time of a successful probe, and maxGap the longest pause of a whole download.
+	maxLatency, maxGap time.Duration
 }
 
 func (c *readChecker) observeError(err error) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if isOutage(err) && !errors.Is(err, errStoreUnavailable) {
-		c.failedAt, c.maxLatency = time.Now(), 0
+		c.failedAt, c.maxLatency, c.maxGap = time.Now(), 0, 0
 	}
+}
+
+// observeDownload takes one that ran in the background.
+func (c *readChecker) observeDownload(maxGap time.Duration, err error) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if isOutage(err) {
+		c.failedAt = time.Now()
+	} else {
+		c.maxGap = max(c.maxGap, maxGap)
+	}
+}
+
+// limitStallTimeout returns the longest pause of a download that a batch waits for.
+func (c *readChecker) limitStallTimeout(stallTimeout time.Duration) time.Duration {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if time.Since(c.failedAt) >= readCheckPeriod {
+		return stallTimeout
+	}
+	return min(stallTimeout, readCheckTimeout+2*c.maxGap)
 }
 
 // addLatency extends timeout to at most 3/4 of the time that ctx has left, so that a stall is reported before the batch times out.

@@ -55,8 +55,11 @@ func (c *ObjectClient) suspendReads(stallTimeout time.Duration, stream string, o
 		var meter gapMeter
 		c.probeUntilRecovery(ctx, c.chain.Load(), maxObjectProbeInterval, func(ctx context.Context, store *objectstore.Store) error {
 			meter = gapMeter{progressAt: time.Now()}
-			defer meter.recordProgress()
-			return newReadProbe(stream, objects[0], objects[0].SizeBytes, &meter)(ctx, store)
+			err := newReadProbe(stream, objects[0], objects[0].SizeBytes, &meter)(ctx, store)
+			if meter.recordProgress(); ctx.Err() == nil {
+				c.readChecker.observeDownload(meter.maxGap, err)
+			}
+			return err
 		})
 		if meter.maxGap >= stallTimeout {
 			c.prefetchObjects(ctx, s, stream, objects)
