@@ -34,7 +34,6 @@ spread only between equally loaded hosts, and a stage whose active shards share 
 - **Zone faults in workloads, and `plan --zones`.** `localcluster.Options.GetZone` gives real nodes their zones. The simulator's hosts have none.
 - `--safe-to-stop zone:NAME` ignores the workers' capacity. Active shards are never exchanged between two stages to improve the spread.
 - A member whose disk is stuck still answers, so no spare replaces it.
-- `vireo recover` compares the histories of other cells only with their members in the topology, so a cell of spares alone is no evidence.
 
 ## Audit
 

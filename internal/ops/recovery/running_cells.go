@@ -77,9 +77,10 @@ func FetchPartitions(ctx context.Context, credentials *pki.Credentials, cells []
 	return config.FillPartitions(cells, partitions)
 }
 
-// checkHistory fails if members of the cell answer, and none of them has the history that topology names.
+// checkHistory fails if members of the cell answer, and none of them has the history that topology names. dialer refuses the spares that have joined other cells.
 func checkHistory(ctx context.Context, dialer transport.Dialer, topology config.Topology, cellIndex int) error {
-	expected, identities := topology.HistoryIDs[cellIndex], fetchIdentities(ctx, dialer, topology.Cells[cellIndex].Members)
+	expected := topology.HistoryIDs[cellIndex]
+	identities := fetchIdentities(ctx, dialer, slices.Concat(topology.Cells[cellIndex].Members, topology.Spares))
 	if len(identities) == 0 || slices.ContainsFunc(identities, func(identity *wire.LogNodeIdentity) bool { return identity.HistoryId == expected }) {
 		return nil
 	}
