@@ -66,6 +66,11 @@ func TestBackupIncludesACellWhoseAdditionARecoveryHasLost(t *testing.T) {
 	c.startGateway()
 	c.waitUntilKeyIsHeldBack(key)
 	expectFailure(t, `run "vireo cell add" first`, c.binary, c.addAdminFlags("backup", "--output-dir", t.TempDir())...)
+	testwait.Until(t, "a list of failures that would omit the added cell is refused", func() bool {
+		_, err := pb.NewRecoveryClient(c.admin.Conn()).ListFailures(c.newContext(), &pb.ListFailuresRequest{Filter: &pb.FailureFilter{Stream: streamName}})
+		require.Error(t, err)
+		return strings.Contains(err.Error(), "cell 0 knows of 2 cells")
+	})
 	c.installTopology(c.layout.GetRoleDirectory(pki.RoleLog), pki.RoleGateway)
 	c.stop("gateway")
 	c.startGateway()

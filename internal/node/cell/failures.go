@@ -69,7 +69,9 @@ func (s *failuresService) ListCellFailures(ctx context.Context, request *wire.Li
 		return nil, status.Error(codes.Unavailable, err.Error())
 	}
 	return callLeader(ctx, s.node, func(l *leader, finish func(*wire.ListCellFailuresResponse, error)) {
-		finish(&wire.ListCellFailuresResponse{Failures: slices.DeleteFunc(failures, l.hasRetry), NextPosition: nextPosition}, nil)
+		finish(&wire.ListCellFailuresResponse{
+			Failures: slices.DeleteFunc(failures, l.hasRetry), NextPosition: nextPosition, CellCount: uint32(l.getPossibleFence().CellCount),
+		}, nil)
 	})
 }
 

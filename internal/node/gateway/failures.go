@@ -112,12 +112,15 @@ func (s *failureScan) readFailures(ctx context.Context) ([]*wire.StoredFailure, 
 	page, cause := callCell(ctx, s.gateway, s.cursor.cell, func(ctx context.Context, cell wire.CellFailuresClient) (*wire.ListCellFailuresResponse, error) {
 		return cell.ListCellFailures(ctx, request)
 	})
-	switch {
+	switch cellCount := len(s.gateway.listActiveRoutes()); {
 	case cause != nil:
 		return nil, cause
+	case int(page.CellCount) > cellCount:
+		return nil, &pb.Error{Code: pb.CodeUnavailable, Message: fmt.Sprintf(
+			"cell %d knows of %d cells and this gateway of %d, so the list could be incomplete; repeat the call", s.cursor.cell, page.CellCount, cellCount)}
 	case len(page.NextPosition) > 0:
 		s.cursor = &failureCursor{cell: s.cursor.cell, position: page.NextPosition}
-	case s.cursor.cell+1 < len(s.gateway.listActiveRoutes()):
+	case s.cursor.cell+1 < cellCount:
 		s.cursor = &failureCursor{cell: s.cursor.cell + 1}
 	default:
 		s.cursor = nil

@@ -225,7 +225,9 @@ type ListCellFailuresResponse struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Failures []*StoredFailure       `protobuf:"bytes,1,rep,name=failures,proto3" json:"failures,omitempty"`
 	// Empty at the end.
-	NextPosition  []byte `protobuf:"bytes,2,opt,name=next_position,json=nextPosition,proto3" json:"next_position,omitempty"`
+	NextPosition []byte `protobuf:"bytes,2,opt,name=next_position,json=nextPosition,proto3" json:"next_position,omitempty"`
+	// The number of cells that may own keys, as far as this one knows.
+	CellCount     uint32 `protobuf:"varint,3,opt,name=cell_count,json=cellCount,proto3" json:"cell_count,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -272,6 +274,13 @@ func (x *ListCellFailuresResponse) GetNextPosition() []byte {
 		return x.NextPosition
 	}
 	return nil
+}
+
+func (x *ListCellFailuresResponse) GetCellCount() uint32 {
+	if x != nil {
+		return x.CellCount
+	}
+	return 0
 }
 
 type StartRetriesRequest struct {
@@ -468,10 +477,12 @@ const file_internal_protocol_wire_failures_proto_rawDesc = "" +
 	"\x17ListCellFailuresRequest\x12/\n" +
 	"\x06filter\x18\x01 \x01(\v2\x17.vireo.v1.FailureFilterR\x06filter\x12\x1a\n" +
 	"\bposition\x18\x02 \x01(\fR\bposition\x12\x1b\n" +
-	"\tmax_count\x18\x03 \x01(\rR\bmaxCount\"v\n" +
+	"\tmax_count\x18\x03 \x01(\rR\bmaxCount\"\x95\x01\n" +
 	"\x18ListCellFailuresResponse\x125\n" +
 	"\bfailures\x18\x01 \x03(\v2\x19.vireo.wire.StoredFailureR\bfailures\x12#\n" +
-	"\rnext_position\x18\x02 \x01(\fR\fnextPosition\"{\n" +
+	"\rnext_position\x18\x02 \x01(\fR\fnextPosition\x12\x1d\n" +
+	"\n" +
+	"cell_count\x18\x03 \x01(\rR\tcellCount\"{\n" +
 	"\x13StartRetriesRequest\x123\n" +
 	"\aretries\x18\x01 \x03(\v2\x19.vireo.wire.AdmittedRetryR\aretries\x12\x16\n" +
 	"\x06stream\x18\x02 \x01(\tR\x06stream\x12\x17\n" +

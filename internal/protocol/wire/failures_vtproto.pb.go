@@ -261,6 +261,11 @@ func (m *ListCellFailuresResponse) MarshalToSizedBufferVT(dAtA []byte) (int, err
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.CellCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CellCount))
+		i--
+		dAtA[i] = 0x18
+	}
 	if len(m.NextPosition) > 0 {
 		i -= len(m.NextPosition)
 		copy(dAtA[i:], m.NextPosition)
@@ -552,6 +557,9 @@ func (m *ListCellFailuresResponse) SizeVT() (n int) {
 	l = len(m.NextPosition)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.CellCount != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.CellCount))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1206,6 +1214,25 @@ func (m *ListCellFailuresResponse) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.NextPosition = dAtA[iNdEx:postIndex]
 			iNdEx = postIndex
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CellCount", wireType)
+			}
+			m.CellCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.CellCount |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
