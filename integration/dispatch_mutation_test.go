@@ -104,6 +104,9 @@ var partMutants = map[string]dispatchMutant{
 
 // directedTests names the test for each mutant that random faults rarely reach.
 var directedTests = map[string]string{
+	"the owner of an intent is not asked":                    "TestHostsThatHoldIntentsFail",
+	"a running batch counts as unstarted":                    "TestHostsThatHoldIntentsFail",
+	"an unstarted nonce is not fenced":                       "TestHostsThatHoldIntentsFail",
 	"a batch continues past a checkpoint":                    "TestMachinesUnderFaults",
 	"a batch continues off its items' routes":                "TestMachinesUnderFaults",
 	"a handed-back item is forwarded":                        "TestMachinesUnderFaults",

@@ -426,8 +426,8 @@ func TestDeadHandlerReturnsUnstartedBatchesAndRejoins(t *testing.T) {
 
 			h.isDown.Store(false)
 			f.acceptLink(0)
-			require.NoError(t, stubcell.ClaimWorker(f.links[0], 1))
-			f.send(0, newBatch(1, 4, "recovered"))
+			require.NoError(t, stubcell.ClaimWorker(f.links[0], 2))
+			f.send(0, newBatch(2, 4, "recovered"))
 			f.expectResult(0, 4)
 			h.expectStart(t, "recovered")
 		})

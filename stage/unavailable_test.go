@@ -57,8 +57,8 @@ func TestHandlerThatIsUnavailableAgainAfterItsRecoveryDeclinesItsBatch(t *testin
 	f.send(0, &wire.ToWorker{ReleasedEpoch: 1})
 
 	f.acceptLink(0)
-	require.NoError(t, stubcell.ClaimWorker(f.links[0], 1))
-	f.send(0, newBatch(1, 2, "x"))
+	require.NoError(t, stubcell.ClaimWorker(f.links[0], 2))
+	f.send(0, newBatch(2, 2, "x"))
 	f.expectDrain(0)
 	require.True(t, f.expectResult(0, 2).IsDeclined, "a revocation never uses an attempt, so the request would not end")
 }

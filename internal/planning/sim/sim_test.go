@@ -133,7 +133,7 @@ func TestEveryFaultIsSurvived(t *testing.T) {
 	}
 }
 
-func TestFailoverFailsOnlyAtMostOnceAttemptsInDoubt(t *testing.T) {
+func TestFailoverFailsNoAtMostOnceAttempt(t *testing.T) {
 	config := newDemoConfig(t)
 	config.Workload.Stages[4].Effect = "at_most_once"
 	config.Workload.Faults = []workload.Fault{{Kind: workload.FaultKill, Target: "leader", Window: workload.Window{AtSeconds: 1}}}
@@ -141,8 +141,8 @@ func TestFailoverFailsOnlyAtMostOnceAttemptsInDoubt(t *testing.T) {
 		t.Errorf("leader killed: counts %+v, expected no failure, and refusals during the outage", result.Counts)
 	}
 	config.Workload.Faults[0].Target = "dispatcher:" + config.Workload.Stages[4].Name
-	if result := runAndCheck(t, config); result.Failed == 0 || result.Failed > 200 {
-		t.Errorf("dispatcher killed: counts %+v, expected a few failures", result.Counts)
+	if result := runAndCheck(t, config); result.Failed > 0 {
+		t.Errorf("dispatcher killed: counts %+v, expected no failure", result.Counts)
 	}
 }
 

@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"cmp"
 	"slices"
 	"strings"
 	"time"
@@ -30,7 +31,7 @@ func (w *world) checkExecution(r *request, step int, input string) {
 	if isAtMostOnce(stage) && r.runCounts[step] > 0 {
 		w.reportViolation("effect_twice", "at_most_once %s runs %s again", stage.Name, r.name)
 	}
-	if isAtMostOnce(stage) && (!r.logged.HasIntent || int(r.logged.Step) != step) {
+	if logged := cmp.Or(r.loggedInDoubt, &r.logged); isAtMostOnce(stage) && (!logged.HasIntent || int(logged.Step) != step) {
 		w.reportViolation("no_intent", "at_most_once %s runs %s without a committed intent", stage.Name, r.name)
 	}
 	stageIndex := r.getStageIndex(step)

@@ -149,6 +149,9 @@ func (c *cell) endPart(r *request, item *wire.Item) {
 	}
 	r.isCancelRequested = r.parent.isCancelRequested
 	c.world.checkOutcome(r, outcome)
+	if outcome.Failure.GetCode() == pb.CodeEffectUnknown {
+		r.loggedInDoubt = new(r.logged)
+	}
 	r.outcome, r.logged = outcome, dispatch.LoggedState{Step: item.Step, Input: item.Input, Timings: item.Timings}
 	delete(c.unfinished, r.id)
 }

@@ -86,6 +86,8 @@ type request struct {
 	parent    *request
 	partIndex int
 	outcome   *wire.Item
+	// loggedInDoubt is nil, or what was logged before effect_unknown. A paused worker may still run under its intent, as for a whole request.
+	loggedInDoubt *dispatch.LoggedState
 }
 
 func (r *request) getStageIndex(step int) int { return int(r.route[step]) }

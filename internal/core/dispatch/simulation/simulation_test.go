@@ -28,7 +28,6 @@ var rarePaths = map[string]uint64{
 	"attempts resent in a later term": 2000, "crashes by a poison document": 300, "denied intents": 300,
 	"failures by a lost worker": 300, "forwarded items": 300, "intents lost with their dispatcher": 3000,
 	"changes of the active shards": 300, "claims with exemptions": 300, "claims without exemptions": 300, "redirected workers": 300,
-	"answer: INTENT_STATE_FINISHED": 300, "answer: INTENT_STATE_RUNNING": 1000, "answer: INTENT_STATE_UNSTARTED": 300,
 	"forged reports": 300, "lasting partitions": 300, "reports from workers": 300,
 	"nodes lost for good": 300, "outcome: attempts_exhausted": 300, "records lost with their term": 300, "records that survived their leader": 300,
 	"skips": 300, "outcome: cancelled": 300, "outcome: deadline_exceeded": 300,
