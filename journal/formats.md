@@ -30,6 +30,11 @@ a backup without `HoldObjects`, and the channel on which a worker asked the log 
 Stored data still needs `namedNonceBit`, `findClockLagTerm`, `narrowShareCount`, `Request.ResumeStep` for a retry inside a group,
 `readAddedCellCount`, the earlier path of the local store, and the optional metrics token.
 
+## Added for intents and batch sizes
+
+`Intent.owner` (6) and `UnfinishedRequest.intent_owner` (20) are stored; without them nobody is asked, as before. The cost model's encoding 4 adds the largest measured batch, which is 0 in earlier ones.
+On the wire: `Item.intent_owner`, `ITEM_KIND_RUNNING`, `IntentQuery`, `IntentAnswer`, `Batch.intent` and `Batch.committed_nonces`.
+
 ## Reserved fields
 
 Each is `reserved` in its .proto file. Whoever builds the feature replaces that line, and may choose other meanings: nothing has stored them.

@@ -1,4 +1,4 @@
-# HF9: a burst after lone requests times out, or is late (open)
+# HF9: a burst after lone requests times out, or is late (open for admission)
 
 - **Found by** the core tester.
 - **Symptom:** After light traffic of documents of 0.4 s, 128 of 150 `at_most_once` requests ended as `effect_unknown`. With a deadline of 3 s and no effect, the burst was accepted and 90% late.
@@ -17,4 +17,21 @@
 - **SF2 and SF6** (same tester; open, no fix tried): one fast document lifts its stream's limit for good, and documents of over half the timeout run in pairs.
 - **Why it was undone:** It protected only a single stream with uniform documents (SF2, SF6, YF1), and got three quarters of a steady reserved stream refused for good where it stayed at two items (ZF1).
   A fix needs admission and the scheduler to share one limit, and a model that knows how uncertain its setup is.
-- **Tests:** `storage/burst_after_lone_requests_times_out.py`, also with `--late` and `--neighbour`, is an expected failure.
+
+## The fix of the timeouts
+
+Each stream has a measured batch size and time per item. The times of a batch's items must sum to at most 75% of the timeout, or 90% with one item more than was measured.
+
+| earlier failure | what prevents it |
+| --- | --- |
+| several streams (YF1) | their times add up |
+| one cheap document (SF2) | a costlier measurement replaces a cheaper one at once |
+| pairs of long documents (SF6), and batches that stay at two (ZF1) | the 90% for one more item: 1.1 s of 2 s never pairs, and 0.8 s of 1.5 s grows. Above 45% for a lone item the two cases cannot be told apart, and safety wins |
+| a new dispatcher (SF3) | the cost model carries its largest measured batch, and is trusted up to that size |
+
+The four scripts with timeouts went from up to 128 of 150 `effect_unknown` to none.
+
+**A wrong guess.** With a setup of 1.5 s, the bound first left 73.6% of a burst on time, in batches that stayed at 11. Reopening the filter's uncertainty about the setup changed nothing. The queued requests still had
+the costs of their arrival. They are now predicted again after each largest batch, and the sizes go 2, 4, 7, 15, 29, with all on time.
+
+**Open.** Admission still believes the model: `storage/burst_after_lone_requests_is_late.py`. Those requests succeed, and are flagged late.

@@ -22,4 +22,5 @@ Reviewed again for a 429 to a call with one item, and for one with `Retry-After`
 since the leader waits for the stage's `timeout` of 30 s before it gives `effect_unknown`. So its `persistent` scenarios report an outage, which they do not for 05b570c.
 
 **A service can now say it by status.** `not_started_statuses` makes the listed statuses count as `not_started` with a delay (`TestListedStatusRepeatsAnAtMostOnceCall`). It cannot be the default, for the reason above.
-The worker's ownership of an attempt, which a crashed dispatcher needs, is still not built.
+
+**Closed.** [The worker now owns the batch](../intent-owners.md). Status 429 is an exact limit in the guarantees.

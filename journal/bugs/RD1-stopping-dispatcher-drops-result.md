@@ -6,5 +6,5 @@
 - **Cause:** `IsDrained` ignored the reports for a cell whose lease had ended.
 - **Fix:** A host that has requested any intent waits for the whole `drainTimeout` of 15 s.
 - **Cost:** Such a host takes up to 15 s to stop if it has unacknowledged reports and no leader, as when a whole cell stops under load.
-- **Still open:** A longer outage (`stopping_dispatcher_drops_result.py`). A dispatcher has no disk, and without a limit the last nodes of a cell that stops would never exit.
+- **A longer outage** still lost the result, since a dispatcher has no disk. [The worker now keeps it](../intent-owners.md).
 - **Test:** `TestStoppingHostKeepsAnAtMostOnceResultThroughAStallOfTheLeader`.

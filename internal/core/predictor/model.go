@@ -118,7 +118,7 @@ func (m *Model) RecenterClasses() {
 
 // TakeSnapshot copies the primary profile.
 func (m *Model) TakeSnapshot() *StageSnapshot {
-	return &StageSnapshot{m.types.names, profileRecord{m.primary.curve, m.primary.noise, m.primary.observations}, m.classes.listRecords()}
+	return &StageSnapshot{m.types.names, profileRecord{m.primary.curve, m.primary.noise, m.primary.observations, m.primary.maxItemCount}, m.classes.listRecords()}
 }
 
 // RouteCosts holds the item cost of a document at several other stages together.

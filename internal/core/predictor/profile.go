@@ -43,6 +43,8 @@ type Profile struct {
 	noise        noise
 	classes      *classTable
 	observations uint64
+	// maxItemCount is the size of the largest batch that was observed.
+	maxItemCount uint32
 	// outlierRun counts consecutive outliers; it is negative for fast ones.
 	outlierRun int8
 	// The profile is fitted again when fitCount reaches refitAt, unless that is 0.
@@ -82,7 +84,7 @@ func newProfile(start curve, classes *classTable, observations uint64) *Profile 
 func (p *Profile) restore(record *profileRecord) {
 	version := p.version
 	*p = *newProfile(record.Curve, p.classes, record.Observations)
-	p.version, p.noise = version, record.Noise
+	p.version, p.noise, p.maxItemCount = version, record.Noise, record.MaxItemCount
 }
 
 // IsWarm reports whether the profile has enough observations to be trusted.
@@ -90,6 +92,9 @@ func (p *Profile) IsWarm() bool { return p.observations >= warmObservations }
 
 // SetupCost returns the run time that a batch takes regardless of its items.
 func (p *Profile) SetupCost() time.Duration { return time.Duration(p.curve.Setup) }
+
+// GetMaxItemCount returns the size of the largest batch that was observed. Beyond it, SetupCost is a guess.
+func (p *Profile) GetMaxItemCount() int { return int(p.maxItemCount) }
 
 // ItemPrediction is the distribution of the run time that one document adds to a batch, without padding.
 type ItemPrediction struct {
@@ -158,6 +163,7 @@ func (p *Profile) observeBatch(documents []Document, replica *Replica, runTime t
 		update.excessTime = 0
 	}
 	replica.recentItems += float64(len(documents))
+	p.maxItemCount = max(p.maxItemCount, uint32(len(documents)))
 	if p.IsWarm() {
 		p.classes.observe(&update)
 	}

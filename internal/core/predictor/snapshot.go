@@ -12,10 +12,11 @@ import (
 )
 
 // Logs hold every version of the encoding. In the first, one list of type names precedes
-// all records. The first two have no skips, type slopes or classes.
+// all records. The first two have no skips, type slopes or classes, and the first three no MaxItemCount.
 const (
 	sharedNamesVersion = 1
-	encodingVersion    = 3
+	classesVersion     = 3
+	encodingVersion    = 4
 	// partsMarker and a PartTable precede the version, if any request has been on a route with a split.
 	partsMarker = 255
 )
@@ -35,6 +36,7 @@ type profileRecord struct {
 	Curve        curve
 	Noise        noise
 	Observations uint64
+	MaxItemCount uint32
 }
 
 // IsWarm reports whether the profile has enough observations to be trusted.
@@ -73,8 +75,11 @@ func (s *StageSnapshot) AppendBinary(data []byte) ([]byte, error) {
 // listFields returns references to what version of the encoding holds, in its order.
 func (r *profileRecord) listFields(version byte) []any {
 	fields := []any{&r.Curve.baseCurve, &r.Noise, &r.Observations}
-	if version == encodingVersion {
+	if version >= classesVersion {
 		fields = append(fields, r.Curve.TypeSlope[:])
+	}
+	if version == encodingVersion {
+		fields = append(fields, &r.MaxItemCount)
 	}
 	return fields
 }
@@ -111,7 +116,7 @@ func (n *typeNames) decode(data []byte) (rest []byte, err error) {
 func (s *StageSnapshot) decodeRecords(data []byte, version byte) (rest []byte, err error) {
 	var classCount uint8
 	fields := s.record.listFields(version)
-	if version == encodingVersion {
+	if version >= classesVersion {
 		fields = append(fields, &classCount)
 	}
 	s.classes = nil
@@ -233,7 +238,7 @@ func (s *Snapshot) UnmarshalBinary(data []byte) (err error) {
 	}
 	version, data := data[0], data[1:]
 	var skips *SkipSnapshot
-	if version == encodingVersion {
+	if version >= classesVersion {
 		skips, data, err = DecodeSkipSnapshot(data)
 		if err != nil {
 			return err

@@ -116,12 +116,17 @@ type batchShape struct {
 	itemSum, sizeCostSum, largestSizeCost time.Duration
 	batchKey                              string
 	laterCount                            uint8
+
+	// boundedStage is nil, or the at_most_once stage whose timeout limits runTimeBound.
+	boundedStage *Stage
+	runTimeBound time.Duration
 }
 
-// HasRoomFor reports whether request fits the count and byte limits, and has the key of the batch. An empty
+// HasRoomFor reports whether request fits the count, byte and time limits, and has the key of the batch. An empty
 // batch has room for any request.
 func (s *batchShape) HasRoomFor(request *Request) bool {
-	return s.count == 0 || (s.count < s.maxCount && s.bytes+request.Bytes <= maxBatchBytes && s.hasKeyOf(request))
+	return s.count == 0 || (s.count < s.maxCount && s.bytes+request.Bytes <= maxBatchBytes && s.hasKeyOf(request) &&
+		(s.boundedStage == nil || s.boundedStage.fitsTimeout(request, s.count, s.runTimeBound)))
 }
 
 func (s *batchShape) hasKeyOf(request *Request) bool {
@@ -147,6 +152,9 @@ func (s *batchShape) predictPadding() time.Duration {
 func (s *batchShape) include(request *Request) {
 	if s.count == 0 {
 		s.batchKey, s.laterCount = request.BatchKey, request.laterCount
+	}
+	if s.boundedStage != nil {
+		s.runTimeBound += s.boundedStage.getMeasuredBatch(request).itemTime
 	}
 	s.count++
 	s.bytes += request.Bytes
@@ -174,6 +182,9 @@ func (b *BatchBuilder) Begin(now time.Duration, worker *Worker) {
 	b.batchShape = batchShape{
 		maxCount: worker.health.limitBatchSize(stage.maxBatch),
 		setup:    stage.plan.setup, padding: stage.getPadding(), slowdown: worker.slowdown(),
+	}
+	if stage.isAtMostOnce() {
+		b.boundedStage = stage
 	}
 	b.worker, b.requests = worker, b.requests[:0]
 	b.isStraggler = worker.set == &worker.pool.stragglers

@@ -146,7 +146,7 @@ func (c *candidate) build(anchor int) (nextAnchor int) {
 		}
 		if !c.shape.HasRoomFor(c.getRequest(index)) {
 			if c.shape.count < c.shape.maxCount {
-				c.score = max(c.score, 1) // full by bytes, which the needs do not count
+				c.score = max(c.score, 1) // full by bytes or by the timeout, which the needs do not count
 			}
 			return min(nextAnchor, index)
 		}

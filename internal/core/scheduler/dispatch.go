@@ -75,6 +75,9 @@ func (p *Pool) selectIsolated(now time.Duration) (selected *failureAccount, entr
 			continue
 		}
 		candidate := &account.isolation.ranks[rank]
+		if rank == rankAwaitsRestart && p.awaitsRestart((*candidate)[0].request) {
+			continue
+		}
 		if (rank < selectedRank || (*candidate)[0].deadline < (*entries)[0].deadline) && account.canStartBatch(now, batchIsolated) {
 			selected, selectedRank, entries = account, rank, candidate
 		}
@@ -248,6 +251,9 @@ func (s *Stage) learnFromBatch(now time.Duration, batch *Batch, runTime, waitTim
 		s.documents = s.documents[:0]
 		for i := range batch.Items {
 			s.documents = append(s.documents, batch.Items[i].document)
+		}
+		if s.isAtMostOnce() {
+			s.measureBatch(batch, ownRunTime)
 		}
 		if worker.testSpeed(now, s.documents, ownRunTime) {
 			s.observeRunTime(now, batch, runTime)

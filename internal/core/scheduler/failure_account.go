@@ -186,7 +186,7 @@ func (a *failureAccount) isTrialDue(now time.Duration, kind batchKind) bool {
 	pool := a.pool
 	lostCount := pool.countMatchingLosses(func(loss *workerLoss) bool { return loss.account == a }) // a machine is one exit here
 	chargedCount := pool.countMatchingLosses(func(loss *workerLoss) bool { return loss.account != nil })
-	isSuspect := kind == batchIsolated && a.isolation.findFirstRank() == rankFailedAlone
+	isSuspect := kind == batchIsolated && a.isolation.findFirstRank() >= rankFailedAlone
 	if isSuspect && lostCount > toleratedLosses && (len(pool.workers) <= 1 || a.quarantine.Len() > 0) {
 		return false // it may crash another worker, so the stream's other requests go first
 	}

@@ -23,6 +23,8 @@ const (
 	// rankQuarantinedStream: another document of the stream has failed its batch.
 	rankQuarantinedStream
 	rankFailedAlone
+	// rankAwaitsRestart: the request runs only while awaitsRestart is false, and so must be behind all others.
+	rankAwaitsRestart
 	rankCount
 )
 
@@ -57,7 +59,9 @@ func (e *isolatedRequest) computeRetryAt() time.Duration {
 
 func (p *Pool) isolate(now time.Duration, request *Request, isHedge bool) {
 	account, rank := p.getAccount(request.Stream), rankNeighbour
-	if request.FailedAttempts > 0 {
+	if p.awaitsRestart(request) {
+		rank = rankAwaitsRestart
+	} else if request.FailedAttempts > 0 {
 		rank = rankFailedAlone
 	} else if account.isRestricted || account.isFailing(now) {
 		rank = rankQuarantinedStream

@@ -7,11 +7,15 @@ import (
 
 // A Worker is one slot, and has its own speed and health. The slots of a Machine crash and stall together, so
 //   - a crash is evidence against a document only if no other slot ran a batch meanwhile,
-//   - a hedge or a retry prefers another machine, and
+//   - a hedge or a retry prefers another machine,
+//   - one document has at most maxCrashedMachines down at a time, and
 //   - a crash is one loss, and costs a stream that is known to cause them all slots of the machine.
 
 // maxSharedLosses is the number of uncounted losses from which a request runs exclusively, also at a shard that has seen none of them.
 const maxSharedLosses = 6
+
+// maxCrashedMachines is what it takes to single out one document of a full batch, so its neighbours never wait for a restart.
+const maxCrashedMachines = 3
 
 // Machine is one worker process. The caller gives the same one to all of its slots.
 type Machine struct {
@@ -37,6 +41,13 @@ func (w *Worker) isOnMachine(machine *Machine) bool { return machine != nil && w
 // needsExclusiveRun reports whether the next batch of the request must have its machine to itself.
 func (r *Request) needsExclusiveRun() bool {
 	return r.isCrashSuspect || r.LostAttempts-r.FailedAttempts >= maxSharedLosses
+}
+
+// awaitsRestart reports whether request has been running on maxCrashedMachines that have exited within maxRestartTime, and have no replacement.
+func (p *Pool) awaitsRestart(request *Request) bool {
+	return request.isCrashSuspect && maxCrashedMachines <= p.countMatchingLosses(func(loss *workerLoss) bool {
+		return loss.exitedAt != Never && slices.Contains(loss.suspects, request.visit)
+	})
 }
 
 // IsExclusive reports whether the worker must run no other batch beside this one.

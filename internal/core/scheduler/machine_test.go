@@ -102,6 +102,38 @@ func TestCrashUsesAnAttemptOnlyInAnExclusiveBatch(t *testing.T) {
 	require.Equal(t, 8, p.pools[0].getAccount(0).countSlotsAtRisk())
 }
 
+func TestOneDocumentHasAtMostThreeMachinesDownAtATime(t *testing.T) {
+	p := newMachinePool()
+	slotsByMachine := map[*Machine][]*Worker{}
+	addMachine := func() {
+		machine, slots := p.addMachine(8)
+		slotsByMachine[machine] = slots
+	}
+	for range 12 {
+		addMachine()
+	}
+	poisoned := p.enqueueRequest()
+	countCrashes := func(timeout time.Duration) (count int) {
+		for batch := p.waitForBatch(timeout); batch != nil; batch = p.waitForBatch(timeout) {
+			batch.MarkStarted()
+			p.crash(batch.Worker.Machine, slotsByMachine[batch.Worker.Machine])
+			count++
+		}
+		return count
+	}
+	require.Equal(t, 3, countCrashes(10*time.Second))
+
+	other := p.enqueueRequest()
+	batch := p.waitForBatch(time.Second)
+	require.Same(t, other, batch.Items[0].Request, "its stream continues")
+	p.CompleteBatch(p.now, batch, ms, 0)
+
+	addMachine()
+	require.Equal(t, 1, countCrashes(10*time.Second), "a restart allows one more attempt")
+	require.Equal(t, 1, countCrashes(maxRestartTime), "the last one needs no restart")
+	require.Equal(t, 3, poisoned.FailedAttempts)
+}
+
 func TestMachineThatNeverReturnsDelaysItsStreamLikeOneExit(t *testing.T) {
 	p := newMachinePool()
 	p.Enqueue(p.now, &Request{Deadline: time.Second, LostAttempts: maxSharedLosses + 2, FailedAttempts: 2})

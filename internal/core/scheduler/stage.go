@@ -57,6 +57,10 @@ type Stage struct {
 	// remeasuredStreams have completed a request with isUnmeasured since predictedAgainAt.
 	remeasuredStreams []int
 	predictedAgainAt  time.Duration
+	// measuredBatches is by stream, and empty unless the stage is at_most_once.
+	measuredBatches map[int]measuredBatch
+	// hasStaleCosts means that such a stage has measured its largest batch so far since predictedAgainAt.
+	hasStaleCosts bool
 	stageMeters
 	arrivals     workRate
 	platformLoad float64
@@ -96,7 +100,7 @@ func newStageLimits(config *pb.Stage) stageLimits {
 func NewStage(chain *pb.Chain, index int, policy Policy) *Stage {
 	s := &Stage{
 		index: index, policy: applyDefaultPolicy(policy), model: predictor.NewModel(), stageMeters: newStageMeters(),
-		pending: &Decisions{WakeAt: Never}, returned: &Decisions{WakeAt: Never},
+		pending: &Decisions{WakeAt: Never}, returned: &Decisions{WakeAt: Never}, measuredBatches: map[int]measuredBatch{},
 	}
 	s.poolOfStream = s.policy.AssignPools(chain)
 	s.servingPools = s.computeServingPools()

@@ -70,14 +70,16 @@ func (b *measuringBudget) tryStart(now time.Duration, request *Request) bool {
 	return true
 }
 
-// predictQueuedAgain updates the costs of the queued requests of remeasuredStreams, at most once per ExchangeInterval.
+// predictQueuedAgain updates the costs of the queued requests of remeasuredStreams, or of all with hasStaleCosts, at most once per ExchangeInterval.
 func (s *Stage) predictQueuedAgain(now time.Duration) {
-	if len(s.remeasuredStreams) == 0 || now-s.predictedAgainAt < ExchangeInterval {
+	if len(s.remeasuredStreams) == 0 && !s.hasStaleCosts || now-s.predictedAgainAt < ExchangeInterval {
 		return
 	}
 	var requests []*Request
 	for _, pool := range s.pools {
-		if queue, isDeadlineQueue := pool.queue.(*deadlineQueue); isDeadlineQueue {
+		if s.hasStaleCosts {
+			requests = append(requests, pool.queue.TakeAll()...)
+		} else if queue, isDeadlineQueue := pool.queue.(*deadlineQueue); isDeadlineQueue {
 			queue.long.requests.DeleteFunc(func(request *Request) bool {
 				matches := request.isUnmeasured && slices.Contains(s.remeasuredStreams, request.Stream)
 				if matches {
@@ -87,7 +89,7 @@ func (s *Stage) predictQueuedAgain(now time.Duration) {
 			})
 		}
 	}
-	s.remeasuredStreams, s.predictedAgainAt = nil, now
+	s.remeasuredStreams, s.hasStaleCosts, s.predictedAgainAt = nil, false, now
 	for _, request := range requests {
 		s.recordDequeue(request)
 		s.predictCost(request)
