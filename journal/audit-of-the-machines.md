@@ -29,7 +29,7 @@ Its handlers recorded every call, and its clients every answer. [integration/mac
 - Where a stage's only worker had two slots, a document that crashed it did so nine times with `max_attempts: 3`, against four with one slot. That is the fallback of six uncounted losses. It was the same with a worker of one stage.
 - Two stages that each kept two of four shared slots busy asked for four replicas each. Headroom and rounding are per stage.
 - `TestHostWithoutWorkers` reports `no_progress` at seeds 214 and 222, which CI does not run. In both, the only worker of an `at_most_once` stage with `max_batch: 1` has a backlog of seconds.
-  Its longest pause was under 0.1 s at seed 222, and 0.46 s for the failover at seed 214. The stage progresses at its capacity, so the test's limit of 2 s measures the queue there. The test is unchanged.
+  Its longest pause was under 0.1 s at seed 222, and 0.46 s for the failover at seed 214. The stage progresses at its capacity, so the test's limit of 2 s measures the queue there. The test now waits on, for at most 2 s, while such a stage starts a request every 0.1 s.
 
 ## Wrong guesses
 

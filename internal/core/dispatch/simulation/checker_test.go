@@ -28,6 +28,9 @@ func (w *world) checkExecution(r *request, step int, input string) {
 	if committed, isLogged := r.checkpoints[uint32(step)]; stage.Effect.IsExternal() && (!r.isAccepted || (step > 0 && (!isLogged || committed != input))) {
 		w.reportViolation("uncommitted_input", "external %s runs %s on %q, but %q has committed", stage.Name, r.name, input, committed)
 	}
+	if isAtMostOnce(stage) {
+		w.atMostOnceRunAt = w.now
+	}
 	if isAtMostOnce(stage) && r.runCounts[step] > 0 {
 		w.reportViolation("effect_twice", "at_most_once %s runs %s again", stage.Name, r.name)
 	}

@@ -13,7 +13,9 @@ const (
 	linkTimeout = 5 * time.Second
 	// maxPartitionLatency bounds the time that a request takes once the cluster has adapted to a partition.
 	maxPartitionLatency = 2 * time.Second
-	partitionTime       = loadTime + linkTimeout + maxRecoveryTime + 3*maxPartitionLatency
+	// maxBacklogPause is the longest time between two runs of a backlog.
+	maxBacklogPause = 100 * time.Millisecond
+	partitionTime   = loadTime + linkTimeout + maxRecoveryTime + 3*maxPartitionLatency
 )
 
 // checkProgressInPartition cuts any of the links of some nodes, in either direction, and requires
@@ -88,7 +90,10 @@ func (w *world) checkProgressWithoutWorkers(matches func(*worker) bool) {
 			w.blockLinks(isolated.machine, k.machine, direction, partitionTime)
 		}
 	}
+	timeoutAt := w.now + linkTimeout - time.Second
 	w.runUntil(w.now + maxPartitionLatency)
+	// An at_most_once stage commits between its batches, so a small one can still be working off a backlog of seconds.
+	w.waitUntil(timeoutAt, func() bool { return w.now > w.atMostOnceRunAt+maxBacklogPause })
 	// Only the answer to a batch shows whether it has started, which an intent and a cancellation wait for.
 	isOverdue := func(r *request) bool {
 		return isUnfinished(r) && (!w.isInUnansweredBatch(r, isolated.machine) || (!r.logged.HasIntent && !r.isCancelRequested))

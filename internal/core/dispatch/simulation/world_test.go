@@ -93,9 +93,11 @@ type world struct {
 	cells    []*cell
 	workers  []*worker
 	// connections holds the dialling end of each connection that may be open at either end.
-	connections          []*endpoint
-	requests             []*request
-	singleItemBatches    map[batchKey]*singleItemBatch
+	connections       []*endpoint
+	requests          []*request
+	singleItemBatches map[batchKey]*singleItemBatch
+	// atMostOnceRunAt is the time of the last execution at such a stage.
+	atMostOnceRunAt      time.Duration
 	sessionByIncarnation map[uint64]*session
 	// unansweredBatches holds the accepts of each batch.
 	unansweredBatches map[sentBatchKey][][]byte
