@@ -2,6 +2,7 @@ package replica
 
 import (
 	"slices"
+	"strings"
 
 	"google.golang.org/protobuf/proto"
 
@@ -57,11 +58,14 @@ func (i *intentState) recordStart(batch *wire.Batch) {
 	i.addBytes(ownedOverheadBytes)
 }
 
-// recordResult copies result, whose buffers the handler may reuse.
+// recordResult copies result, whose bytes and strings may alias a buffer that is reused.
 func (i *intentState) recordResult(batch *wire.Batch, result *wire.BatchResult) {
 	if owned := i.findBatch(batch.Intent); owned != nil {
 		sizeBytes := result.SizeVT()
 		owned.result, owned.sizeBytes = proto.CloneOf(result), owned.sizeBytes+sizeBytes
+		for index, target := range result.SkipTargets {
+			owned.result.SkipTargets[index] = strings.Clone(target)
+		}
 		i.addBytes(sizeBytes)
 	}
 }
