@@ -21,6 +21,7 @@ import (
 	pb "example.com/vireo/api/vireov1"
 	"example.com/vireo/internal/protocol/grpccodec"
 	"example.com/vireo/internal/protocol/protofield"
+	"example.com/vireo/internal/sys/prefetch"
 )
 
 // A proxy takes a stream for one request, and resets it at its limit for a body, which is
@@ -59,7 +60,7 @@ type exchange struct {
 	// A proxy can connect each stream to another gateway.
 	gatewayClock gatewayClock
 	// sent holds the calls that the gateway may have received.
-	sent map[uint64]*call
+	sent callTable
 	// joinedTags lists the calls that wait for another call's request and can be abandoned. Some may have ended.
 	joinedTags []uint64
 	sweptAt    time.Time
@@ -76,7 +77,7 @@ func (s *session) openExchange(ctx context.Context) (*exchange, error) {
 		cancel()
 		return nil, err
 	}
-	e := &exchange{id: id, stream: stream, cancel: cancel, openedAt: s.openedAt, sent: make(map[uint64]*call), leaderlessSince: map[uint32]time.Time{}}
+	e := &exchange{id: id, stream: stream, cancel: cancel, openedAt: s.openedAt, leaderlessSince: map[uint32]time.Time{}}
 	isReady := make(chan struct{})
 	e.signalReady = sync.OnceFunc(func() { close(isReady) })
 	s.tasks.Go(func() { s.serveExchange(ctx, e) })
@@ -106,7 +107,7 @@ func (e *exchange) addCalls(calls []*call, batch *pb.CallBatch, roundTripUs, max
 	messages := batch.Calls
 	for index, call := range calls {
 		e.lastTag++
-		e.sent[e.lastTag] = call
+		e.sent.add(e.lastTag, call)
 		call.attemptCount++
 		call.encode(messages[index], now)
 		messages[index].Tag, messages[index].TransitUs = e.lastTag, roundTripUs
@@ -123,11 +124,11 @@ func (e *exchange) takeAbandonedTags() (tags []uint64) {
 	}
 	e.sweptAt = time.Now()
 	e.joinedTags = slices.DeleteFunc(e.joinedTags, func(tag uint64) bool {
-		if call := e.sent[tag]; call != nil && call.isAbandoned.Load() {
+		if call := e.sent.find(tag); call != nil && call.isAbandoned.Load() {
 			tags = append(tags, tag)
-			delete(e.sent, tag)
+			e.sent.remove(tag)
 		}
-		return e.sent[tag] == nil
+		return e.sent.find(tag) == nil
 	})
 	return tags
 }
@@ -158,7 +159,7 @@ func (e *exchange) countOpenCalls() int {
 	if e.isEnded {
 		return 0
 	}
-	return len(e.sent)
+	return e.sent.count
 }
 
 // serveExchange receives replies until the stream ends, and then passes its open calls on.
@@ -181,7 +182,7 @@ func (s *session) serveExchange(ctx context.Context, e *exchange) {
 		s.gateway.maxStreamBytes.Store(max(sentBytes/2, minStreamBytes))
 	}
 	cause := s.gateway.describeFailure(cmp.Or(context.Cause(s.ctx), err))
-	for _, call := range open {
+	for _, call := range open.listCalls() {
 		call.isInDoubt = true
 		if errors.Is(context.Cause(s.ctx), errSilent) {
 			call.silenceCount++
@@ -253,9 +254,9 @@ func (e *exchange) takeStalledCalls(leaderlessCells []uint32, timeout time.Durat
 		if time.Since(e.leaderlessSince[cell]) < timeout {
 			continue
 		}
-		for tag, call := range e.sent {
+		for tag, call := range e.sent.listCalls() {
 			if id := call.acceptedID.Load(); id != nil && id.Cell == cell {
-				delete(e.sent, tag)
+				e.sent.remove(tag)
 				stalled = append(stalled, call)
 			}
 		}
@@ -273,13 +274,31 @@ func (e *exchange) observePong(batch *pb.ReplyBatch) gatewayClock {
 
 var errWrongAnswer = errors.New("an answer names another stream or key than its call")
 
+// prefetchCallsLocked overlaps the cache misses on the calls of replies.
+func (e *exchange) prefetchCallsLocked(replies []*pb.Reply) {
+	for _, reply := range replies {
+		if call := e.sent.find(reply.Tag); call != nil {
+			prefetch.Object(call)
+		}
+	}
+	for _, reply := range replies {
+		if call := e.sent.find(reply.Tag); call != nil {
+			prefetch.String(call.request.Key)
+			if id := call.acceptedID.Load(); id != nil {
+				prefetch.Object(id)
+			}
+		}
+	}
+}
+
 // matchReplies appends each reply's call, or nil, and releases those that end. It stops at
 // a reply that names another request than its call, since the stream cannot be trusted then.
 func (e *exchange) matchReplies(replies []*pb.Reply, calls []*call) ([]*call, error) {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
+	e.prefetchCallsLocked(replies)
 	for _, reply := range replies {
-		call := e.sent[reply.Tag]
+		call := e.sent.find(reply.Tag)
 		if call != nil && !call.matchesReply(reply) {
 			return calls, errWrongAnswer
 		}
@@ -287,7 +306,7 @@ func (e *exchange) matchReplies(replies []*pb.Reply, calls []*call) ([]*call, er
 			reply.Status, reply.Error = pb.Status_STATUS_ERROR, pb.NewKeyReusedError()
 		}
 		if call != nil && (reply.Status != pb.Status_STATUS_ACCEPTED || !call.waitsForOutcome()) {
-			delete(e.sent, reply.Tag)
+			e.sent.remove(reply.Tag)
 		} else if call != nil && call.canBeAbandoned && reply.Duplicate {
 			e.joinedTags = append(e.joinedTags, reply.Tag)
 		}

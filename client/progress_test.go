@@ -102,7 +102,8 @@ func TestOverdueOutcomeIsLateWhateverTheStartTime(t *testing.T) {
 func TestReplyForAReusedKeyReleasesItsCall(t *testing.T) {
 	open := newCall(Request{Stream: "s", Key: "k"}, true, nil)
 	open.acceptedID.Store(&pb.RequestID{Term: 1})
-	e := &exchange{sent: map[uint64]*call{1: open}}
+	e := &exchange{}
+	e.sent.add(1, open)
 	laterID := &pb.RequestID{Term: 2}
 	calls, err := e.matchReplies([]*pb.Reply{
 		{Tag: 1, Status: pb.Status_STATUS_ACCEPTED, RequestId: laterID}, {Tag: 1, Status: pb.Status_STATUS_FINISHED, RequestId: laterID},

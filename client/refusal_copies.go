@@ -67,7 +67,7 @@ func (e *exchange) takeCall(tag uint64) *call {
 	if e.isEnded {
 		return nil
 	}
-	call := e.sent[tag]
-	delete(e.sent, tag)
+	call := e.sent.find(tag)
+	e.sent.remove(tag)
 	return call
 }
