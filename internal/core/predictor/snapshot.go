@@ -1,7 +1,6 @@
 package predictor
 
 import (
-	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -51,11 +50,19 @@ func (s *StageSnapshot) GetVariances() (batch, item float64) {
 }
 
 func (s *StageSnapshot) findClass(stream int, typeSlot uint8) classRecord {
-	compareKey := func(record classRecord, key classKey) int { return cmp.Compare(record.Key, key) }
-	if index, found := slices.BinarySearchFunc(s.classes, newClassKey(stream, typeSlot), compareKey); found && stream != AnyStream {
-		return s.classes[index]
+	if stream == AnyStream || len(s.classes) == 0 {
+		return classRecord{Factor: 1}
 	}
-	return classRecord{Factor: 1}
+	// This search has no branch that depends on the key. Leaders and gateways run it for each request and stage.
+	key, first := newClassKey(stream, typeSlot), 0
+	for count := len(s.classes); count > 1; count -= count / 2 {
+		isAtMost := int((int64(s.classes[first+count/2].Key) - int64(key) - 1) >> 63)
+		first += count / 2 & isAtMost
+	}
+	if s.classes[first].Key != key {
+		return classRecord{Factor: 1}
+	}
+	return s.classes[first]
 }
 
 // AppendBinary appends the type names, with one length byte each, the profile's record, a
