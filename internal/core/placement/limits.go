@@ -7,11 +7,14 @@ const (
 	maxMeanLoad = 0.45
 	// It keeps its last shard while the mean load of the others would exceed minMeanLoad without it.
 	minMeanLoad = 0.3
+	// minLoadedShardWorkers replaces Limits.MinShardWorkers for a shard that the load justifies. If few workers
+	// keep a host that busy, their batches are short, and requests wait for the host, not for them.
+	minLoadedShardWorkers = 2
 )
 
 // Limits bounds the active shards of a stage.
 type Limits struct {
-	// A shard is added only if each then has MinShardWorkers, and kept down to half of that.
+	// Without load, a shard is added only if each then has MinShardWorkers, and kept down to half of that.
 	// Fewer workers per queue would make requests wait longer for a free one.
 	MinShardWorkers int
 	// IdleShardCount shards need no load. With two, senders avoid a paused host within milliseconds.
@@ -27,8 +30,10 @@ func (l Limits) allowsShards(shardCount, workerCount int, load float64, isPresen
 	if isPresent {
 		workerCount, meanLoad = 2*workerCount, minMeanLoad
 	}
-	hasLoad := shardCount <= l.IdleShardCount || load > float64(shardCount-1)*meanLoad
-	return hasLoad && workerCount >= shardCount*l.MinShardWorkers
+	if load > float64(shardCount-1)*meanLoad {
+		return workerCount >= shardCount*min(l.MinShardWorkers, minLoadedShardWorkers)
+	}
+	return shardCount <= l.IdleShardCount && workerCount >= shardCount*l.MinShardWorkers
 }
 
 // sumActiveLoad sums the loads of the hosts that are active shards of stage.

@@ -82,6 +82,19 @@ func TestShardCountFollowsTheLoad(t *testing.T) {
 	}
 }
 
+func TestABusyHostGetsSiblingsForAStageWithFewWorkers(t *testing.T) {
+	for load, expectedCount := range map[float64]int{0.2: 1, 0.6: 3} {
+		hosts := parseHosts("D:- D:- D:- D:- D:- D:-", 7)
+		for range 5 {
+			for _, h := range hosts {
+				h.Load = load
+			}
+			assignAll(hosts)
+		}
+		require.Equal(t, expectedCount, countRole(hosts, 0, active), "load %v", load)
+	}
+}
+
 func TestFormerShardStaysUntilTheWorkersReachItsSuccessor(t *testing.T) {
 	hosts := parseHosts("L:A F:s D:-", 4)
 	hosts[2].LinkedWorkers[0] = 0
