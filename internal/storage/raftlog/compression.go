@@ -3,6 +3,7 @@ package raftlog
 import (
 	"fmt"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/klauspost/compress/s2"
@@ -17,20 +18,41 @@ const (
 	minCompressedRoundTrip = 5 * time.Millisecond
 	// Compression may be what removed the backlog, so it continues for 30 s.
 	compressionProbeCount = 300
+	// An entry of minSampleBytes or more that keeps over maxCompressedShare of its size exempts the next exemptEntryCount.
+	// A node that is short of CPU has long round trips too, and compressing random payloads would add a tenth to its work.
+	minSampleBytes     = 16 << 10
+	maxCompressedShare = 0.75
+	exemptEntryCount   = 64
 )
 
 // entryCompressor compresses an entry once for all followers, whose messages are queued one after the other.
 type entryCompressor struct {
 	lastIndex, lastTerm uint64
 	compressLast        func() []byte
+	// lastExemptIndex is set by the goroutines that compress.
+	lastExemptIndex atomic.Uint64
+}
+
+// isExempt reports whether entries follow closely on one that hardly shrank.
+func (c *entryCompressor) isExempt(entries []*logpb.Entry) bool {
+	return c.lastExemptIndex.Load()-entries[0].Index < exemptEntryCount
+}
+
+func (c *entryCompressor) compressEntry(index uint64, data []byte) []byte {
+	compressed := s2.Encode(nil, data)
+	if len(data) >= minSampleBytes && float64(len(compressed)) > maxCompressedShare*float64(len(data)) {
+		c.lastExemptIndex.Store(index + exemptEntryCount)
+	}
+	return compressed
 }
 
 // wrapEnvelope does not compress yet. The goroutine that writes a link does, so it is not done under the node's mutex.
 func (c *entryCompressor) wrapEnvelope(envelope *logpb.Envelope) *compressedEnvelope {
 	wrapped := &compressedEnvelope{Envelope: envelope}
 	for _, entry := range envelope.Raft.Entries {
-		if data := entry.Data; entry.Index != c.lastIndex || entry.Term != c.lastTerm {
-			*c = entryCompressor{entry.Index, entry.Term, sync.OnceValue(func() []byte { return s2.Encode(nil, data) })}
+		if index, data := entry.Index, entry.Data; index != c.lastIndex || entry.Term != c.lastTerm {
+			c.lastIndex, c.lastTerm = index, entry.Term
+			c.compressLast = sync.OnceValue(func() []byte { return c.compressEntry(index, data) })
 		}
 		wrapped.compressors = append(wrapped.compressors, c.compressLast)
 	}

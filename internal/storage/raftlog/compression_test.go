@@ -1,6 +1,7 @@
 package raftlog
 
 import (
+	"crypto/rand"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -21,4 +22,22 @@ func TestFollowersShareTheCompressionOfTheSameEntryOnly(t *testing.T) {
 		require.NoError(t, decompressEntries(message))
 		require.Equal(t, expected, string(message.Entries[0].Data))
 	}
+}
+
+func TestAnIncompressibleEntryExemptsTheNextOnes(t *testing.T) {
+	var compressor entryCompressor
+	compress := func(index uint64, data []byte) {
+		compressor.wrapEnvelope(&logpb.Envelope{Raft: &logpb.RaftMessage{Entries: []*logpb.Entry{{Index: index, Data: data}}}}).SizeVT()
+	}
+	isExempt := func(index uint64) bool { return compressor.isExempt([]*logpb.Entry{{Index: index}}) }
+	data := make([]byte, minSampleBytes)
+	compress(1, data)
+	require.False(t, isExempt(2), "zeros shrink")
+	_, _ = rand.Read(data)
+	compress(2, data[:100])
+	require.False(t, isExempt(3), "a small entry is no sample")
+	compress(3, data)
+	require.True(t, isExempt(4))
+	require.True(t, isExempt(3+exemptEntryCount))
+	require.False(t, isExempt(4+exemptEntryCount))
 }

@@ -83,7 +83,7 @@ func (p *peerLinks) queueEnvelope(name string, envelope *logpb.Envelope) *transp
 		return nil
 	}
 	link, message := links[len(links)-1], transport.Message(envelope)
-	if len(envelope.Raft.GetEntries()) > 0 && link.compressedProbeCount > 0 {
+	if entries := envelope.Raft.GetEntries(); len(entries) > 0 && link.compressedProbeCount > 0 && !p.compressor.isExempt(entries) {
 		message = p.compressor.wrapEnvelope(envelope)
 	}
 	if link.Queue(message) != nil {
