@@ -5,9 +5,15 @@ import (
 	"math/bits"
 	"math/rand/v2"
 	"slices"
+
+	"example.com/vireo/internal/sys/prefetch"
 )
 
-const minHashIndexSlots = 64
+const (
+	minHashIndexSlots = 64
+	// entriesPerBucket is the most that a bucket of sortEntries has on average.
+	entriesPerBucket = 4
+)
 
 // hashIndex is the index of the records that are not in a run yet. It is a
 // multimap with linear probing, at most half full. Unlike a Go map, it lets the
@@ -48,6 +54,9 @@ func (h *hashIndex) getHomeSlot(key uint64) int {
 	return int(index)
 }
 
+// prefetchSlot loads the slot at which a search for key starts.
+func (h *hashIndex) prefetchSlot(key uint64) { prefetch.Object(&h.slots[h.getHomeSlot(key)]) }
+
 // reserve returns an index with the entries of h and room for extraCount more.
 // It does not modify h, so lookups can continue while it copies.
 func (h *hashIndex) reserve(extraCount int) *hashIndex {
@@ -85,17 +94,36 @@ func (h *hashIndex) visitLocations(key uint64, visit func(location)) {
 
 // sortEntries returns the entries by key, and by age among equal keys.
 func (h *hashIndex) sortEntries() []indexEntry {
-	entries := make([]indexEntry, 0, h.entryCount)
+	// Keys are uniform, so their first bits divide them into buckets of a few entries.
+	shift := 64 - bits.Len(uint(h.entryCount/entriesPerBucket))
+	ends := make([]uint32, 1<<(64-shift))
 	for _, entry := range h.slots {
 		if entry.at.segment != 0 {
-			entries = append(entries, entry)
+			ends[entry.key>>shift]++
 		}
 	}
-	slices.SortFunc(entries, func(a, b indexEntry) int {
-		if a.key != b.key {
-			return cmp.Compare(a.key, b.key)
+	var start uint32
+	for bucket, count := range ends {
+		ends[bucket], start = start, start+count
+	}
+	entries := make([]indexEntry, h.entryCount)
+	for _, entry := range h.slots {
+		if entry.at.segment != 0 {
+			entries[ends[entry.key>>shift]] = entry
+			ends[entry.key>>shift]++
 		}
-		return cmp.Or(cmp.Compare(a.at.segment, b.at.segment), cmp.Compare(a.at.offset, b.at.offset))
-	})
+	}
+	start = 0
+	for _, end := range ends {
+		slices.SortFunc(entries[start:end], compareEntries)
+		start = end
+	}
 	return entries
+}
+
+func compareEntries(a, b indexEntry) int {
+	if a.key != b.key {
+		return cmp.Compare(a.key, b.key)
+	}
+	return cmp.Or(cmp.Compare(a.at.segment, b.at.segment), cmp.Compare(a.at.offset, b.at.offset))
 }

@@ -57,6 +57,9 @@ func (s *Store) findCandidatesLocked(digests []slot.Digest) (candidates []candid
 	}
 	for _, c := range s.classes {
 		for _, recent := range c.hashIndexes {
+			for _, digest := range digests {
+				recent.prefetchSlot(getKey(digest))
+			}
 			for index, digest := range digests {
 				recent.visitLocations(getKey(digest), func(at location) { candidates = append(candidates, candidate{digestIndex: index, at: at}) })
 			}

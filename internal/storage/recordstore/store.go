@@ -215,6 +215,9 @@ func (s *Store) commitClass(c *class) error {
 		return err
 	}
 	c.newest = c.newest.reserve(len(c.pendingEntries))
+	for _, entry := range c.pendingEntries { // lookups do not wait for these cache misses
+		c.newest.prefetchSlot(entry.key)
+	}
 	s.mutex.Lock()
 	c.hashIndexes[len(c.hashIndexes)-1] = c.newest
 	for _, entry := range c.pendingEntries {
