@@ -114,6 +114,7 @@ func openEngine(directory string, options Options, progress *progress) (*engine,
 		failDB(err)
 	})
 	e.limitCompactions(dbOptions)
+	mover := newTableMover(dbOptions)
 	e.maxUnflushedBytes = maxMemTables * int64(dbOptions.MemTableSize)
 	if e.db, err = openDB(directory, saved.Index, dbOptions); err != nil {
 		return nil, position{}, err
@@ -137,6 +138,7 @@ func openEngine(directory string, options Options, progress *progress) (*engine,
 		e.goroutines.Go(e.runWriter)
 		e.goroutines.Go(e.runPersister)
 		e.goroutines.Go(func() { e.runMerger(ctx, dbFailure) })
+		e.goroutines.Go(func() { mover.run(ctx, dbFailure, e) })
 		e.goroutines.Go(func() { e.runScrubber(ctx) })
 		e.goroutines.Go(func() { e.runSpaceTicker(ctx) })
 	}
