@@ -106,6 +106,8 @@ type LogEntry struct {
 	// Set in the first entry of a leader that could not tell how much time had passed
 	// since the last one. Every request of an earlier term then completes late.
 	ClockLost bool `protobuf:"varint,11,opt,name=clock_lost,json=clockLost,proto3" json:"clock_lost,omitempty"`
+	// Only as the first field of the encoding: the size of the accepts, checkpoints and completions that follow it directly.
+	LeadingRecordBytes uint32 `protobuf:"fixed32,13,opt,name=leading_record_bytes,json=leadingRecordBytes,proto3" json:"leading_record_bytes,omitempty"`
 	// If not 0, the Unix time in microseconds at which the cell lost the end of its log. Each
 	// feed skips at least to this offset, after chain and before the other fields.
 	MinFeedOffset uint64 `protobuf:"varint,20,opt,name=min_feed_offset,json=minFeedOffset,proto3" json:"min_feed_offset,omitempty"`
@@ -239,6 +241,13 @@ func (x *LogEntry) GetClockLost() bool {
 		return x.ClockLost
 	}
 	return false
+}
+
+func (x *LogEntry) GetLeadingRecordBytes() uint32 {
+	if x != nil {
+		return x.LeadingRecordBytes
+	}
+	return 0
 }
 
 func (x *LogEntry) GetMinFeedOffset() uint64 {
@@ -1798,7 +1807,7 @@ var File_internal_protocol_wire_ledger_proto protoreflect.FileDescriptor
 const file_internal_protocol_wire_ledger_proto_rawDesc = "" +
 	"\n" +
 	"#internal/protocol/wire/ledger.proto\x12\n" +
-	"vireo.wire\x1a\x17api/vireov1/chain.proto\x1a\x16api/vireov1/feed.proto\x1a\x1aapi/vireov1/requests.proto\x1a&internal/protocol/wire/admission.proto\"\xae\a\n" +
+	"vireo.wire\x1a\x17api/vireov1/chain.proto\x1a\x16api/vireov1/feed.proto\x1a\x1aapi/vireov1/requests.proto\x1a&internal/protocol/wire/admission.proto\"\xe0\a\n" +
 	"\bLogEntry\x12\x19\n" +
 	"\bclock_us\x18\x01 \x01(\x03R\aclockUs\x12%\n" +
 	"\x05chain\x18\x02 \x01(\v2\x0f.vireo.v1.ChainR\x05chain\x12,\n" +
@@ -1812,7 +1821,8 @@ const file_internal_protocol_wire_ledger_proto_rawDesc = "" +
 	"\ahistory\x18\n" +
 	" \x03(\v2\x19.vireo.wire.HistoryRecordR\ahistory\x12\x1d\n" +
 	"\n" +
-	"clock_lost\x18\v \x01(\bR\tclockLost\x12&\n" +
+	"clock_lost\x18\v \x01(\bR\tclockLost\x120\n" +
+	"\x14leading_record_bytes\x18\r \x01(\aR\x12leadingRecordBytes\x12&\n" +
 	"\x0fmin_feed_offset\x18\x14 \x01(\x04R\rminFeedOffset\x12\x1d\n" +
 	"\n" +
 	"history_id\x18\x15 \x01(\x04R\thistoryId\x12/\n" +

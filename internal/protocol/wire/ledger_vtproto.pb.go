@@ -151,6 +151,12 @@ func (m *LogEntry) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xa0
 	}
+	if m.LeadingRecordBytes != 0 {
+		i -= 4
+		binary.LittleEndian.PutUint32(dAtA[i:], uint32(m.LeadingRecordBytes))
+		i--
+		dAtA[i] = 0x6d
+	}
 	if m.ClockLost {
 		i--
 		if m.ClockLost {
@@ -1981,6 +1987,9 @@ func (m *LogEntry) SizeVT() (n int) {
 	if m.ClockLost {
 		n += 2
 	}
+	if m.LeadingRecordBytes != 0 {
+		n += 5
+	}
 	if m.MinFeedOffset != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.MinFeedOffset))
 	}
@@ -3066,6 +3075,16 @@ func (m *LogEntry) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.ClockLost = bool(v != 0)
+		case 13:
+			if wireType != 5 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LeadingRecordBytes", wireType)
+			}
+			m.LeadingRecordBytes = 0
+			if (iNdEx + 4) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.LeadingRecordBytes = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
+			iNdEx += 4
 		case 20:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field MinFeedOffset", wireType)

@@ -1348,31 +1348,32 @@ func (x *FeedBlock) GetEffects() []*vireov1.Effect {
 }
 
 type RawEntry struct {
-	state             protoimpl.MessageState `protogen:"open.v1"`
-	ClockUs           int64                  `protobuf:"varint,1,opt,name=clock_us,json=clockUs,proto3" json:"clock_us,omitempty"`
-	Chain             []byte                 `protobuf:"bytes,2,opt,name=chain,proto3" json:"chain,omitempty"`
-	Accepts           [][]byte               `protobuf:"bytes,3,rep,name=accepts,proto3" json:"accepts,omitempty"`
-	Checkpoints       [][]byte               `protobuf:"bytes,4,rep,name=checkpoints,proto3" json:"checkpoints,omitempty"`
-	Intents           []*Intent              `protobuf:"bytes,5,rep,name=intents,proto3" json:"intents,omitempty"`
-	Retries           []*Retry               `protobuf:"bytes,6,rep,name=retries,proto3" json:"retries,omitempty"`
-	Completions       [][]byte               `protobuf:"bytes,7,rep,name=completions,proto3" json:"completions,omitempty"`
-	Model             []byte                 `protobuf:"bytes,8,opt,name=model,proto3" json:"model,omitempty"`
-	SinkChanges       []*SinkChange          `protobuf:"bytes,9,rep,name=sink_changes,json=sinkChanges,proto3" json:"sink_changes,omitempty"`
-	History           []*HistoryRecord       `protobuf:"bytes,10,rep,name=history,proto3" json:"history,omitempty"`
-	ClockLost         bool                   `protobuf:"varint,11,opt,name=clock_lost,json=clockLost,proto3" json:"clock_lost,omitempty"`
-	MinFeedOffset     uint64                 `protobuf:"varint,20,opt,name=min_feed_offset,json=minFeedOffset,proto3" json:"min_feed_offset,omitempty"`
-	HistoryId         uint64                 `protobuf:"varint,21,opt,name=history_id,json=historyId,proto3" json:"history_id,omitempty"`
-	MinAddedCellCount uint32                 `protobuf:"varint,22,opt,name=min_added_cell_count,json=minAddedCellCount,proto3" json:"min_added_cell_count,omitempty"`
-	MinUploadIndex    uint64                 `protobuf:"varint,40,opt,name=min_upload_index,json=minUploadIndex,proto3" json:"min_upload_index,omitempty"`
-	MovedKeys         []byte                 `protobuf:"bytes,41,opt,name=moved_keys,json=movedKeys,proto3" json:"moved_keys,omitempty"`
-	ClockLags         [][]byte               `protobuf:"bytes,42,rep,name=clock_lags,json=clockLags,proto3" json:"clock_lags,omitempty"`
-	DiskFormat        uint32                 `protobuf:"varint,55,opt,name=disk_format,json=diskFormat,proto3" json:"disk_format,omitempty"`
-	NodeList          []byte                 `protobuf:"bytes,60,opt,name=node_list,json=nodeList,proto3" json:"node_list,omitempty"`
-	QueuedAccepts     [][]byte               `protobuf:"bytes,71,rep,name=queued_accepts,json=queuedAccepts,proto3" json:"queued_accepts,omitempty"`
-	StartedAccepts    [][]byte               `protobuf:"bytes,72,rep,name=started_accepts,json=startedAccepts,proto3" json:"started_accepts,omitempty"`
-	DoubtTerm         uint64                 `protobuf:"varint,73,opt,name=doubt_term,json=doubtTerm,proto3" json:"doubt_term,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	state              protoimpl.MessageState `protogen:"open.v1"`
+	ClockUs            int64                  `protobuf:"varint,1,opt,name=clock_us,json=clockUs,proto3" json:"clock_us,omitempty"`
+	Chain              []byte                 `protobuf:"bytes,2,opt,name=chain,proto3" json:"chain,omitempty"`
+	Accepts            [][]byte               `protobuf:"bytes,3,rep,name=accepts,proto3" json:"accepts,omitempty"`
+	Checkpoints        [][]byte               `protobuf:"bytes,4,rep,name=checkpoints,proto3" json:"checkpoints,omitempty"`
+	Intents            []*Intent              `protobuf:"bytes,5,rep,name=intents,proto3" json:"intents,omitempty"`
+	Retries            []*Retry               `protobuf:"bytes,6,rep,name=retries,proto3" json:"retries,omitempty"`
+	Completions        [][]byte               `protobuf:"bytes,7,rep,name=completions,proto3" json:"completions,omitempty"`
+	Model              []byte                 `protobuf:"bytes,8,opt,name=model,proto3" json:"model,omitempty"`
+	SinkChanges        []*SinkChange          `protobuf:"bytes,9,rep,name=sink_changes,json=sinkChanges,proto3" json:"sink_changes,omitempty"`
+	History            []*HistoryRecord       `protobuf:"bytes,10,rep,name=history,proto3" json:"history,omitempty"`
+	ClockLost          bool                   `protobuf:"varint,11,opt,name=clock_lost,json=clockLost,proto3" json:"clock_lost,omitempty"`
+	LeadingRecordBytes uint32                 `protobuf:"fixed32,13,opt,name=leading_record_bytes,json=leadingRecordBytes,proto3" json:"leading_record_bytes,omitempty"`
+	MinFeedOffset      uint64                 `protobuf:"varint,20,opt,name=min_feed_offset,json=minFeedOffset,proto3" json:"min_feed_offset,omitempty"`
+	HistoryId          uint64                 `protobuf:"varint,21,opt,name=history_id,json=historyId,proto3" json:"history_id,omitempty"`
+	MinAddedCellCount  uint32                 `protobuf:"varint,22,opt,name=min_added_cell_count,json=minAddedCellCount,proto3" json:"min_added_cell_count,omitempty"`
+	MinUploadIndex     uint64                 `protobuf:"varint,40,opt,name=min_upload_index,json=minUploadIndex,proto3" json:"min_upload_index,omitempty"`
+	MovedKeys          []byte                 `protobuf:"bytes,41,opt,name=moved_keys,json=movedKeys,proto3" json:"moved_keys,omitempty"`
+	ClockLags          [][]byte               `protobuf:"bytes,42,rep,name=clock_lags,json=clockLags,proto3" json:"clock_lags,omitempty"`
+	DiskFormat         uint32                 `protobuf:"varint,55,opt,name=disk_format,json=diskFormat,proto3" json:"disk_format,omitempty"`
+	NodeList           []byte                 `protobuf:"bytes,60,opt,name=node_list,json=nodeList,proto3" json:"node_list,omitempty"`
+	QueuedAccepts      [][]byte               `protobuf:"bytes,71,rep,name=queued_accepts,json=queuedAccepts,proto3" json:"queued_accepts,omitempty"`
+	StartedAccepts     [][]byte               `protobuf:"bytes,72,rep,name=started_accepts,json=startedAccepts,proto3" json:"started_accepts,omitempty"`
+	DoubtTerm          uint64                 `protobuf:"varint,73,opt,name=doubt_term,json=doubtTerm,proto3" json:"doubt_term,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *RawEntry) Reset() {
@@ -1480,6 +1481,13 @@ func (x *RawEntry) GetClockLost() bool {
 		return x.ClockLost
 	}
 	return false
+}
+
+func (x *RawEntry) GetLeadingRecordBytes() uint32 {
+	if x != nil {
+		return x.LeadingRecordBytes
+	}
+	return 0
 }
 
 func (x *RawEntry) GetMinFeedOffset() uint64 {
@@ -1897,7 +1905,7 @@ const file_internal_protocol_wire_store_proto_rawDesc = "" +
 	"\x0fexpiry_clock_us\x18\x15 \x01(\x03R\rexpiryClockUs\x125\n" +
 	"\x17failure_expiry_clock_us\x18\x16 \x01(\x03R\x14failureExpiryClockUs\"7\n" +
 	"\tFeedBlock\x12*\n" +
-	"\aeffects\x18\x01 \x03(\v2\x10.vireo.v1.EffectR\aeffects\"\xac\x06\n" +
+	"\aeffects\x18\x01 \x03(\v2\x10.vireo.v1.EffectR\aeffects\"\xde\x06\n" +
 	"\bRawEntry\x12\x19\n" +
 	"\bclock_us\x18\x01 \x01(\x03R\aclockUs\x12\x14\n" +
 	"\x05chain\x18\x02 \x01(\fR\x05chain\x12\x18\n" +
@@ -1911,7 +1919,8 @@ const file_internal_protocol_wire_store_proto_rawDesc = "" +
 	"\ahistory\x18\n" +
 	" \x03(\v2\x19.vireo.wire.HistoryRecordR\ahistory\x12\x1d\n" +
 	"\n" +
-	"clock_lost\x18\v \x01(\bR\tclockLost\x12&\n" +
+	"clock_lost\x18\v \x01(\bR\tclockLost\x120\n" +
+	"\x14leading_record_bytes\x18\r \x01(\aR\x12leadingRecordBytes\x12&\n" +
 	"\x0fmin_feed_offset\x18\x14 \x01(\x04R\rminFeedOffset\x12\x1d\n" +
 	"\n" +
 	"history_id\x18\x15 \x01(\x04R\thistoryId\x12/\n" +

@@ -22,10 +22,13 @@ const (
 	nodeListField       = 60
 )
 
-// decodeHeader decodes the fields of an entry that a position depends on. Skipping
-// its records takes a hundredth of the time of decoding them, and replies wait
-// for this step.
+// decodeHeader decodes the fields of an entry that a position depends on. It skips the
+// records, since replies wait for this step.
 func decodeHeader(data []byte) (*wire.LogEntry, error) {
+	data, err := wire.SkipLeadingRecords(data)
+	if err != nil {
+		return nil, err
+	}
 	header := &wire.LogEntry{}
 	for len(data) > 0 {
 		number, _, length := protowire.ConsumeField(data)

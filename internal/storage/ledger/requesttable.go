@@ -13,7 +13,10 @@ import (
 	"example.com/vireo/internal/protocol/wire"
 )
 
-const requestsPerPage = 16
+const (
+	requestsPerPage = 16
+	maxSparePages   = 256
+)
 
 // request is an unfinished request. What it points to is immutable, so that a
 // capture can share it.
@@ -65,7 +68,11 @@ func (r *request) detach() {
 // requestTable maps request IDs to unfinished requests. A leader numbers its
 // requests consecutively, so pages of neighbours keep the map small enough for
 // the CPU cache, and listing them in order needs little sorting.
-type requestTable map[pageID]*requestPage
+type requestTable struct {
+	pages map[pageID]*requestPage
+	// spares are empty pages. The last one is probably still in the CPU cache.
+	spares []*requestPage
+}
 
 type pageID struct {
 	term, number uint64
@@ -91,9 +98,9 @@ type requestRef struct {
 	index uint64
 }
 
-func (t requestTable) find(id *pb.RequestID) requestRef {
+func (t *requestTable) find(id *pb.RequestID) requestRef {
 	key, index := locateRequest(id)
-	return requestRef{key: key, page: t[key], index: index}
+	return requestRef{key: key, page: t.pages[key], index: index}
 }
 
 // get returns nil unless the request is unfinished.
@@ -105,32 +112,49 @@ func (r requestRef) get() *request {
 }
 
 // add returns the element of id, which the caller fills in if it is new.
-func (t requestTable) add(id *pb.RequestID) (ref requestRef, isNew bool) {
+func (t *requestTable) add(id *pb.RequestID) (ref requestRef, isNew bool) {
 	if ref = t.find(id); ref.get() != nil {
 		return ref, false
 	}
 	if ref.page == nil {
-		ref.page = &requestPage{}
-		t[ref.key] = ref.page
+		ref.page = t.addPage(ref.key)
 	}
 	ref.page.requestCount++
 	ref.page.age = 0
 	return ref, true
 }
 
+func (t *requestTable) addPage(key pageID) (page *requestPage) {
+	if last := len(t.spares) - 1; last >= 0 {
+		page, t.spares = t.spares[last], t.spares[:last]
+	} else {
+		page = &requestPage{}
+	}
+	if t.pages == nil {
+		t.pages = map[pageID]*requestPage{}
+	}
+	t.pages[key] = page
+	return page
+}
+
 // remove needs the request to be unfinished.
-func (t requestTable) remove(ref requestRef) {
+func (t *requestTable) remove(ref requestRef) {
 	ref.page.requests[ref.index] = request{}
-	if ref.page.requestCount--; ref.page.requestCount == 0 {
-		delete(t, ref.key)
+	ref.page.requestCount--
+	if ref.page.requestCount > 0 {
+		return
+	}
+	delete(t.pages, ref.key)
+	if len(t.spares) < maxSparePages {
+		t.spares = append(t.spares, ref.page)
 	}
 }
 
 // detachOldRequests copies the requests that were already there at its previous
 // call. A request aliases its log entry, so a few slow requests would
 // otherwise keep most of the log in memory.
-func (t requestTable) detachOldRequests() {
-	for _, page := range t {
+func (t *requestTable) detachOldRequests() {
+	for _, page := range t.pages {
 		if page.age++; page.age != 2 {
 			continue
 		}
@@ -141,16 +165,16 @@ func (t requestTable) detachOldRequests() {
 }
 
 // listRequests returns the unfinished requests in the order of their IDs.
-func (t requestTable) listRequests() []requestRef {
+func (t *requestTable) listRequests() []requestRef {
 	requestCount := 0
-	for _, page := range t {
+	for _, page := range t.pages {
 		requestCount += page.requestCount
 	}
 	refs := make([]requestRef, 0, requestCount)
-	for _, key := range slices.SortedFunc(maps.Keys(t), func(a, b pageID) int {
+	for _, key := range slices.SortedFunc(maps.Keys(t.pages), func(a, b pageID) int {
 		return cmp.Or(cmp.Compare(a.cell, b.cell), cmp.Compare(a.term, b.term), cmp.Compare(a.number, b.number))
 	}) {
-		page := t[key]
+		page := t.pages[key]
 		for index := range page.requests {
 			if page.requests[index].accept != nil {
 				refs = append(refs, requestRef{key: key, page: page, index: uint64(index)})
@@ -161,7 +185,7 @@ func (t requestTable) listRequests() []requestRef {
 }
 
 // saveRequests returns the unfinished requests in the order of their IDs.
-func (t requestTable) saveRequests() []*wire.UnfinishedRequest {
+func (t *requestTable) saveRequests() []*wire.UnfinishedRequest {
 	refs := t.listRequests()
 	storage, requests := make([]wire.UnfinishedRequest, len(refs)), make([]*wire.UnfinishedRequest, len(refs))
 	for index, ref := range refs {

@@ -10,6 +10,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"example.com/vireo/internal/protocol/wire"
+	"example.com/vireo/internal/sys/prefetch"
 )
 
 // writerPause lets entries accumulate, which makes system calls and wake-ups rare.
@@ -35,6 +36,8 @@ type writer struct {
 	output  output
 	encoder *encoder
 	batch   *pebble.Batch
+	// prefetched is the buffer of prefetchRequests.
+	prefetched []*request
 	// capturedClockUS and uncapturedBytes describe the last capture for the persister.
 	capturedClockUS int64
 	uncapturedBytes int64
@@ -93,9 +96,11 @@ func (e *engine) runTask(work task, isLast bool) {
 
 func (e *engine) storeEntry(c change) error {
 	w := &e.writer
+	prefetch.Bytes(c.data)
 	if err := w.entry.decode(c.data); err != nil {
 		return fmt.Errorf("decode log entry %d: %w", c.position.index, err)
 	}
+	w.prefetchRequests()
 	w.state.apply(c.position, &w.entry, &w.output)
 	return errors.Join(
 		encodeFailures(w.batch, &w.output, c.position.chain, c.position.clockUS),

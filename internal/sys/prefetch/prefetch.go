@@ -26,6 +26,11 @@ func Slice[T any](values []T) byte {
 	return loadLines(unsafe.Pointer(unsafe.SliceData(values)), size)
 }
 
+// Bytes is Object for all of data. It precedes a pass that skips from one length prefix to the next, which the hardware does not predict.
+func Bytes(data []byte) byte {
+	return loadLines(unsafe.Pointer(unsafe.SliceData(data)), uintptr(len(data)))
+}
+
 // String is Object for the bytes of text.
 func String(text string) byte {
 	return loadLines(unsafe.Pointer(unsafe.StringData(text)), uintptr(len(text)))
