@@ -9,7 +9,11 @@ import (
 
 	"example.com/vireo/internal/bench/simstage"
 	"example.com/vireo/internal/protocol/secret"
+	"example.com/vireo/internal/sys/goruntime"
 )
+
+// One lock covers the index service's work, most of which is cache misses in a table of all keys.
+const indexServiceThreadCount, indexServiceHugePageBytes = 2, 1 << 30
 
 func newIndexServiceCommand() *cobra.Command {
 	var address, tokenPath, recordPath string
@@ -28,6 +32,7 @@ func newIndexServiceCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
+			goruntime.Tune(indexServiceThreadCount, indexServiceHugePageBytes)
 			return simstage.ServeIndex(command.Context(), listener, token, recordPath, slog.Default())
 		},
 	}

@@ -25,7 +25,7 @@ import (
 const (
 	// senderRate is the mean rate for one sender goroutine and its SDK client. It
 	// leaves each of them idle for most of the time, so that bursts cause no lag.
-	senderRate = 60_000
+	senderRate = 100_000
 	// minSleep bounds a sender's wake-ups. It is half of the SDK's batch interval.
 	minSleep = 250 * time.Microsecond
 	// maxSleep bounds how long a sender takes to notice cancellation.

@@ -15,7 +15,6 @@ import (
 	"fmt"
 	"io"
 	"os"
-	"runtime/debug"
 	"strconv"
 	"sync"
 	"time"
@@ -38,8 +37,6 @@ const (
 	DefaultDrainTimeout = 2 * time.Minute
 	// startDelay lets the run's goroutines start before the first arrival.
 	startDelay = 100 * time.Millisecond
-	// loadGCPercent trades memory for fewer collections while sending.
-	loadGCPercent = 400
 )
 
 // Options applies to every run.
@@ -87,6 +84,8 @@ type loadRun struct {
 	sources         []history.Source
 	measurements    measurements
 	stageLists      []*history.StageList
+	// restoreRuntime may be called more than once.
+	restoreRuntime func()
 }
 
 // RunTarget sends the workload to a running cluster and reports on this shard.
@@ -120,6 +119,7 @@ func startLoadRun(ctx context.Context, options Options, target Target, isPoisonK
 	if r.clients, err = dialClients(ctx, target.Client, w, target.Shard); err != nil {
 		return nil, err
 	}
+	r.restoreRuntime = sync.OnceFunc(tuneRuntime(w, target.Shard))
 	if err = r.connectAdmin(ctx); err == nil {
 		err = r.createHistory(isPoisonKnown)
 	}
@@ -220,7 +220,6 @@ func createUnlinkedFile() (*os.File, error) {
 // execute sends the load and gathers the evidence. Each of tasks runs beside
 // it, with a context that ends when every request has its final answer.
 func (r *loadRun) execute(ctx context.Context, tasks ...func(context.Context)) error {
-	defer debug.SetGCPercent(debug.SetGCPercent(loadGCPercent))
 	if index := r.target.Index; index.Address != "" && r.shard.Index == 0 {
 		if err := simstage.SetConditions(ctx, index, simstage.Conditions{MeasurementStart: r.getMeasurementStart()}); err != nil {
 			return fmt.Errorf("index service: %w", err)
@@ -238,6 +237,7 @@ func (r *loadRun) execute(ctx context.Context, tasks ...func(context.Context)) e
 	}
 	stopTasks()
 	running.Wait()
+	r.restoreRuntime()
 	if err == nil && ctx.Err() == nil {
 		r.gatherEvidence(ctx)
 	}
@@ -322,6 +322,7 @@ func (r *loadRun) closeHistory() error {
 // release frees the run's resources. It leaves no history of an unfinished run,
 // whose open requests would read as violations.
 func (r *loadRun) release() {
+	r.restoreRuntime()
 	r.close()
 	if r.admin != nil {
 		r.admin.Close()

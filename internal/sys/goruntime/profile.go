@@ -101,6 +101,17 @@ func (p Profile) Apply(ctx context.Context, heapBytes *int) *Tuner {
 	return &Tuner{budget: p.selectBudget(readMemoryStatus(ctx)), hasFixedHeap: heapBytes != nil, request: newThreadRequest()}
 }
 
+// TuneTemporarily limits the threads and reserves heapBytes in huge pages, for one phase of a process that is no node.
+func TuneTemporarily(maxThreads, heapBytes int) (restore func()) {
+	ctx, cancel := context.WithCancel(context.Background())
+	threadCount := runtime.GOMAXPROCS(0)
+	Profile{maxThreads: maxThreads, hugePageBytes: 2 * heapBytes}.Apply(ctx, &heapBytes)
+	return func() {
+		cancel()
+		runtime.GOMAXPROCS(threadCount)
+	}
+}
+
 // Run reserves the default heap once the reserved rate is known, and sets the thread count until
 // ctx ends. isUrgent is as in followLoad, and may be nil.
 func (t *Tuner) Run(ctx context.Context, waitForReservedRate func(context.Context) float64, isUrgent func() bool) {
