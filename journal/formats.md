@@ -53,3 +53,5 @@ Each is `reserved` in its .proto file. Whoever builds the feature replaces that 
 | `Member` in log.proto | 70 | zone |
 
 [Spares and zones](spares-and-zones.md) use only `NodeInfo` 70 of these, and the keys `zone` and `spares` in `topology.json`.
+
+`LogEntry` 13, `leading_record_bytes`, lets `Apply` [skip an entry's records](throughput.md#changes). Without it, they are skipped one by one.
