@@ -70,7 +70,7 @@ have many shards, and every leader uses all of them.
 
 **Not kept:** a bias of 1.5 ms against the shards after the third, with pings every 100 ms for those. In the simulator (660 replicas on machines, 4 cells, 18 dispatchers, shared delays) the worst stream
 fell from 99.58, 98.40 and 99.56% to 99.32, 97.36 and 99.04%. Its one real run collapsed, so its gain in CPU is unknown. In that run a stage went from nine shards to one within a tick, as traffic started
-on a saturated machine, and 2 requests had no answer 80 s later; their cause was not found. A stage now shrinks only after 5 s with too few workers.
+on a saturated machine, and 2 requests had no answer 80 s later; their cause was not found. Three later runs of that layout on 6 cores (seeds 901 to 903, 2.2 million requests, of which about 1% or fewer were accepted) left no accepted request without an outcome. A stage now shrinks only after 5 s with too few workers.
 
 ## Steering
 

@@ -46,14 +46,13 @@ func TestAttemptLimitSurvivesFailover(t *testing.T) {
 		if code := h.readOutcome(g.name).Error.Code; code != "attempts_exhausted" {
 			t.Errorf("the outcome's code is %q, expected attempts_exhausted", code)
 		}
-		// The running attempt is lost with its dispatcher. Otherwise it counts.
-		expected := int64(maxAttempts + 1)
+		// The running attempt is lost with its dispatcher. A stall of any host can copy it too, but no copy has a further attempt.
+		minCount := int64(maxAttempts + 1)
 		if keepsDispatcher {
-			expected = maxAttempts
+			minCount = maxAttempts
 		}
-		if count := g.executionCount.Load(); count != expected {
-			t.Errorf("the stage ran %d times, expected %d", count, expected)
-		}
+		require.GreaterOrEqual(t, g.executionCount.Load(), minCount)
+		require.Zero(t, g.wrongAttempt.Load(), "every run after the failover must be attempt %d", maxAttempts)
 	})
 }
 

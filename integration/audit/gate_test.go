@@ -21,8 +21,10 @@ type gate struct {
 	// dispatcher holds the blocked batch. It was a follower when the gate was set up.
 	dispatcher     *localcluster.Node
 	executionCount atomic.Int64
-	released       chan struct{}
-	release        func()
+	// wrongAttempt is 0, or the attempt number of an execution from the blocked one on that differs from the number of that one.
+	wrongAttempt atomic.Int64
+	released     chan struct{}
+	release      func()
 }
 
 // startGatedCluster returns once the gate blocks execution number blockedNumber,
@@ -30,7 +32,15 @@ type gate struct {
 func startGatedCluster(t *testing.T, modes []string, stream, payload string, blockedNumber int64) (*harness, *gate) {
 	var current atomic.Pointer[gate]
 	h := startHarness(t, setup{modes: modes, cellCount: 1, replicasPerCell: 1, stageTimeout: 10 * time.Minute, intercept: func(stage int, running item) {
-		if g := current.Load(); g != nil && stage == gatedStage && running.Key == g.name.key && g.executionCount.Add(1) == blockedNumber {
+		g := current.Load()
+		if g == nil || stage != gatedStage || running.Key != g.name.key {
+			return
+		}
+		number := g.executionCount.Add(1)
+		if number >= blockedNumber && int64(running.Attempt) != blockedNumber {
+			g.wrongAttempt.Store(int64(running.Attempt))
+		}
+		if number == blockedNumber {
 			<-g.released
 		}
 	}})

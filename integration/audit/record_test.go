@@ -81,6 +81,7 @@ type item struct {
 	Payload        []byte `json:"payload"`
 	Input          []byte `json:"input"`
 	Traceparent    string `json:"traceparent"`
+	Attempt        int    `json:"attempt"`
 }
 
 // execution is one run of one stage's handler on one item.

@@ -28,3 +28,4 @@ It still gives a fourth run, as `storage/stall_repeats_last_attempt.py` shows. A
 [SD2](SD2-last-retry-is-resent-late.md) worse; 5 s was tried above. The script is marked `race`, since on a busy machine the stage may not be on the paused dispatcher.
 
 **Closed as a limit.** The wait of 1 s is removed, which fixes SD2. `max_attempts` counts failures, as its reference always said, and a stall of over 150 ms can add a run at a stage that may run twice anyway.
+`TestAttemptLimitSurvivesFailover` therefore checks the attempt number of each run, and no longer an exact number of runs.
