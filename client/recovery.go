@@ -38,11 +38,11 @@ func (c *Client) ListFailures(ctx context.Context, filter *pb.FailureFilter) ite
 // RetryFailures starts the next generation of each failure that request selects, and yields a page about
 // once a second. It retries only while it is iterated, and waits while admission refuses. It stops after an error.
 //
-// Repeating it retries nothing twice. If a gateway fails or a cell has no leader for 4 s, some retries may be in no page.
+// Repeating it retries nothing twice. If a gateway fails or a cell has no leader for 20 s, some retries may be in no page.
 func (c *Client) RetryFailures(ctx context.Context, request *pb.RetryFailuresRequest) iter.Seq2[*pb.RetryFailuresResponse, error] {
 	return func(yield func(*pb.RetryFailuresResponse, error) bool) {
 		for next := proto.CloneOf(request); ; {
-			page, err := callLeader(ctx, Feed{client: c}, 0, pb.NewRecoveryClient(c.Conn()).RetryFailures, next)
+			page, err := callLeader(ctx, Feed{client: c}, pb.MaxRetryPageTime, pb.NewRecoveryClient(c.Conn()).RetryFailures, next)
 			if !yield(page, err) || page.GetNextPageToken() == "" {
 				return
 			}

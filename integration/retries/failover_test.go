@@ -1,16 +1,37 @@
 package retries
 
 import (
+	"errors"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
+	"example.com/vireo/internal/ops/localcluster"
 	"example.com/vireo/internal/sys/testwait"
 )
 
 func TestRetryReportsEveryFailureThroughAFailover(t *testing.T) {
+	requireCompleteReport(t, func(_ *testCluster, leader *localcluster.Node) error { return leader.Kill() })
+}
+
+// The pause outlasts the timeouts of a gateway's call to the cell, and of the client's other calls.
+func TestRetryReportsEveryFailureThroughAPauseOfTheCell(t *testing.T) {
+	requireCompleteReport(t, func(c *testCluster, _ *localcluster.Node) (err error) {
+		for _, node := range c.ListNodes(localcluster.RoleLog) {
+			err = errors.Join(err, node.Pause())
+		}
+		time.Sleep(6 * time.Second)
+		for _, node := range c.ListNodes(localcluster.RoleLog) {
+			err = errors.Join(err, node.Resume())
+		}
+		return err
+	})
+}
+
+func requireCompleteReport(t *testing.T, injectFault func(c *testCluster, leader *localcluster.Node) error) {
 	t.Parallel()
 	c, keys := startCluster(t, 1, "classify, effect: none"), listKeys(100)
 	c.breakStage("classify")
@@ -20,12 +41,12 @@ func TestRetryReportsEveryFailureThroughAFailover(t *testing.T) {
 	require.NoError(t, err)
 	request := selectStream("mail")
 	request.Rate = 100
-	var killer errgroup.Group
-	killer.Go(func() error {
+	var injector errgroup.Group
+	injector.Go(func() error {
 		testwait.Until(t, "a part of the page has started", func() bool { return len(c.listFailures(request.Filter)) < len(keys)-10 })
-		return leader.Kill()
+		return injectFault(c, leader)
 	})
 	assert.Equal(t, map[string]int{"": len(keys)}, c.retry(request))
-	require.NoError(t, killer.Wait())
+	require.NoError(t, injector.Wait())
 	c.requireOneExecution("mail", 2, 0, keys...)
 }

@@ -5,8 +5,10 @@ import type { Gateways } from "./gateways.js";
 import { createObjectReader, repeatCall } from "./repeated.js";
 import { convertFields, encodeSegment, formatQuery, formatStreamPath } from "./wire.js";
 
-/** A gateway fills a page for about a second, and waits up to two for a retry at the lowest rate. */
+/** A gateway fills a page for about a second. */
 const PAGE_WAIT_MS = 3000;
+/** It holds a page with retries this long while their cell has no leader. */
+const RETRY_PAGE_WAIT_MS = 20_000;
 
 /** A failure must match every filter. One that is `undefined` is an error, since it would select everything. */
 export interface FailureFilter {
@@ -122,10 +124,11 @@ async function* readPages<Page extends { next_page_token?: string }>(
   signal: AbortSignal | undefined,
 ): AsyncIterable<Page> {
   const readValue = createObjectReader<Page>(field);
+  const waitMs = field === "results" ? RETRY_PAGE_WAIT_MS : PAGE_WAIT_MS;
   let pageToken: string | undefined;
   do {
     const formatTarget = () => `${target}&${formatQuery({ pageToken })}`;
-    const page = await repeatCall(gateways, { method, formatTarget, waitMs: PAGE_WAIT_MS, signal, readValue });
+    const page = await repeatCall(gateways, { method, formatTarget, waitMs, signal, readValue });
     yield page;
     pageToken = page.next_page_token;
   } while (pageToken);

@@ -57,6 +57,8 @@ func (g *Gateway) retryFailures(ctx context.Context, authorization string, reque
 		scan.remainingCount = int(min(float64(scan.remainingCount), math.Ceil(request.Rate*failurePageTime.Seconds())))
 	}
 	page := &retryPage{failureScan: scan, request: request, response: &pb.RetryFailuresResponse{}, startAt: g.getTime()}
+	ctx, cancel := context.WithTimeout(ctx, pb.MaxRetryPageTime)
+	defer cancel()
 	for !page.isPageComplete() {
 		if cause := page.retryNextFailures(ctx); cause != nil {
 			return nil, cause
@@ -248,8 +250,6 @@ func (p *retryPage) callLeader(ctx context.Context) *pb.Error {
 
 // repeatCall outlasts a failover if the page has retries to report, since its repetition by the client would not list them again.
 func (p *retryPage) repeatCall(ctx context.Context, call func(context.Context) *pb.Error) *pb.Error {
-	ctx, cancel := context.WithTimeout(ctx, cellCallTimeout)
-	defer cancel()
 	for {
 		cause := call(ctx)
 		if cause == nil || len(p.pending)+len(p.response.Results) == 0 {

@@ -13,8 +13,10 @@ from vireo._answer import Error
 from vireo._call import Gateways, quote_segment
 from vireo._repeated import RepeatedCall
 
-# A gateway fills a page for about a second, and waits up to two for a retry at the lowest rate.
+# A gateway fills a page for about a second.
 PAGE_WAIT_S = 3.0
+# It holds a page with retries this long while their cell has no leader.
+RETRY_PAGE_WAIT_S = 20.0
 
 
 class FailureFilter(TypedDict, total=False):
@@ -115,8 +117,15 @@ Document = TypeVar("Document", bound=msgspec.Struct)
 class _DocumentCall(RepeatedCall, Generic[Document]):
     """A call whose answer is one JSON document."""
 
-    def __init__(self, gateways: Gateways, method: str, target: str, kind: type[Document]) -> None:
-        super().__init__(gateways, method, target, PAGE_WAIT_S)
+    def __init__(
+        self,
+        gateways: Gateways,
+        method: str,
+        target: str,
+        kind: type[Document],
+        wait_s: float = PAGE_WAIT_S,
+    ) -> None:
+        super().__init__(gateways, method, target, wait_s)
         self._kind = kind
 
     def handle_response(self, status_code: int, body: bytes) -> Document | float:
@@ -159,7 +168,7 @@ def create_retry_call(
 ) -> _DocumentCall[_RetryPage]:
     """Return the call that retries one page."""
     target = _format_target(stream, "retries", options, page_token)
-    return _DocumentCall(gateways, "POST", target, _RetryPage)
+    return _DocumentCall(gateways, "POST", target, _RetryPage, RETRY_PAGE_WAIT_S)
 
 
 def create_hold_call(gateways: Gateways, stage: str, *, is_held: bool) -> _DocumentCall[_Hold]:
