@@ -2,7 +2,6 @@ package parts
 
 import (
 	"crypto/rand"
-	"encoding/json"
 	"fmt"
 	mathrand "math/rand/v2"
 	"net/http"
@@ -15,6 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	pb "example.com/vireo/api/vireov1"
+	"example.com/vireo/internal/bench/clustertest"
 	"example.com/vireo/internal/ops/localcluster"
 )
 
@@ -45,7 +45,7 @@ func newTwoSplitCluster(t *testing.T, cellCount int) (*testCluster, *recordingSe
 	c := &testCluster{t: t, serviceURL: server.URL}
 	var stages []string
 	for _, stage := range twoSplitStages {
-		// No handler may time out. Under the race detector, the 3 MB of JSON of one split take seconds of CPU.
+		// No handler may time out, even during a stall of the machine.
 		stages = append(stages, stage+", replicas: 4, slots: 4, timeout: 1m, max_attempts: 10")
 	}
 	var err error
@@ -56,13 +56,7 @@ func newTwoSplitCluster(t *testing.T, cellCount int) (*testCluster, *recordingSe
 }
 
 func (s *recordingService) ServeHTTP(response http.ResponseWriter, request *http.Request) {
-	var batch struct{ Items []stageItem }
-	_ = json.NewDecoder(request.Body).Decode(&batch) // a readiness probe has no body
-	results := []map[string]any{}
-	for _, item := range batch.Items {
-		results = append(results, s.runItem(request.URL.Path[1:], item))
-	}
-	_ = json.NewEncoder(response).Encode(map[string]any{"results": results})
+	clustertest.ServeBatch(response, request, func(item stageItem) map[string]any { return s.runItem(request.URL.Path[1:], item) })
 }
 
 func (s *recordingService) runItem(stage string, item stageItem) map[string]any {

@@ -31,7 +31,7 @@ func TestPartsUnderFaults(t *testing.T) {
 		stages[index] += ", replicas: 2, timeout: 3s, max_attempts: 10"
 	}
 	c := newCluster(t, 2, localStore, stages...)
-	c.options.DispatcherCount, c.offersMessagePack = 2, true
+	c.options.DispatcherCount = 2
 	c.start()
 	c.setIntercept(func(_ context.Context, stage string, item stageItem) map[string]any {
 		time.Sleep(rand.N(2 * time.Millisecond))

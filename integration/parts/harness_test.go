@@ -55,6 +55,14 @@ func startCluster(t *testing.T, header string, stages ...string) *testCluster {
 	return c
 }
 
+// startJSONCluster is startCluster with a service that does not offer MessagePack.
+func startJSONCluster(t *testing.T, header string, stages ...string) *testCluster {
+	c := newCluster(t, 1, header, stages...)
+	c.usesJSON = true
+	c.start()
+	return c
+}
+
 func newCluster(t *testing.T, cellCount int, header string, stages ...string) *testCluster {
 	c := &testCluster{t: t, service: &service{executions: map[string][]execution{}, written: map[string]string{}}}
 	server := httptest.NewServer(c.service)

@@ -15,7 +15,7 @@ import (
 
 func TestPartsPassEveryEffectMode(t *testing.T) {
 	t.Parallel()
-	c := startCluster(t, "", listAllModes(joinStage)...)
+	c := startJSONCluster(t, "", listAllModes(joinStage)...)
 	answer := c.submit(client.Request{Stream: "mail", Key: "scan", Payload: []byte("5"), Type: "tiff", PartCount: 5})
 	joined := c.requireSuccess("scan", 5, answer)
 	require.Regexp(t, `^\w+\.4/scan:\w+/ocr:\w+/write:\w+/send:\w+$`, string(joined.Parts[4].Output))
@@ -65,7 +65,7 @@ func TestPartsRunAtOnceOnIdleWorkers(t *testing.T) {
 
 func TestJoinDecidesAboutFailedParts(t *testing.T) {
 	t.Parallel()
-	c := startCluster(t, "", listAllModes(continuingStage)...)
+	c := startJSONCluster(t, "", listAllModes(continuingStage)...)
 	c.failParts("ocr", []int{1}, "retryable")
 	joined := c.requireSuccess("exhausted", 3, c.submitMail("exhausted", "3"))
 	require.Equal(t, pb.CodeAttemptsExhausted, joined.Parts[1].Error.Code)
@@ -78,7 +78,7 @@ func TestJoinDecidesAboutFailedParts(t *testing.T) {
 
 func TestLimitsOfASplit(t *testing.T) {
 	t.Parallel()
-	c := startCluster(t, "", "split, effect: transactional, split: {max_parts: 1500}", "scan, effect: transactional", joinStage)
+	c := startJSONCluster(t, "", "split, effect: transactional, split: {max_parts: 1500}", "scan, effect: transactional", joinStage)
 	c.requireFailure(c.submitMail("many", "1501"), pb.CodeStageError, "1501 parts, expected 1 to its max_parts of 1500")
 	c.requireFailure(c.submitMail("large", "3 100000"), pb.CodeStageError, "with object_store in the cluster file")
 	require.Empty(t, c.readEffects(), "a stage that fails has no effect")

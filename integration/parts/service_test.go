@@ -11,10 +11,8 @@ import (
 	"strings"
 	"sync"
 
-	"github.com/vmihailenco/msgpack/v5"
+	"example.com/vireo/internal/bench/clustertest"
 )
-
-const messagePackType = "application/msgpack"
 
 // stageItem is an item of the batch protocol.
 type stageItem struct {
@@ -62,8 +60,8 @@ type execution struct {
 //   - "join" returns a joinedResult.
 //   - Any other appends "/NAME:RANDOM" to its input. "scan" also returns that as its effect, and "write" keeps the first output of each idempotency key.
 type service struct {
-	// offersMessagePack is set before the cluster starts. Under the race detector, JSON takes about 1 s of CPU for each MB of parts.
-	offersMessagePack bool
+	// usesJSON is set before the cluster starts. The default is MessagePack.
+	usesJSON bool
 
 	mutex sync.Mutex
 	// intercept may block, and returns nil or the error object for an item.
@@ -109,33 +107,32 @@ func (s *service) listVisits(stage, key string) (visits []string) {
 }
 
 func (s *service) ServeHTTP(response http.ResponseWriter, request *http.Request) {
-	var batch struct {
-		Items []stageItem `json:"items"`
+	handleItem := func(item stageItem) map[string]any {
+		return s.handleItem(request.Context(), request.URL.Path[1:], item)
 	}
-	decode, encode := json.NewDecoder(request.Body).Decode, json.NewEncoder(response).Encode
-	if s.offersMessagePack {
-		response.Header().Set("Accept-Post", messagePackType)
-		decoder := msgpack.NewDecoder(request.Body)
-		decoder.SetCustomStructTag("json")
-		decode, encode = decoder.Decode, msgpack.NewEncoder(response).Encode
+	if !s.usesJSON {
+		clustertest.ServeBatch(response, request, handleItem)
+		return
 	}
-	_ = decode(&batch) // a readiness probe has no body
-	stage, results := request.URL.Path[1:], []map[string]any{}
+	var batch struct{ Items []stageItem }
+	_ = json.NewDecoder(request.Body).Decode(&batch) // a readiness probe has no body
+	var results []map[string]any
 	for _, item := range batch.Items {
-		s.mutex.Lock()
-		intercept := s.intercept
-		s.mutex.Unlock()
-		var cause map[string]any
-		if intercept != nil {
-			cause = intercept(request.Context(), stage, item)
-		}
-		if cause != nil {
-			results = append(results, map[string]any{"error": cause})
-		} else {
-			results = append(results, s.runItem(stage, item))
+		results = append(results, handleItem(item))
+	}
+	_ = json.NewEncoder(response).Encode(map[string]any{"results": results})
+}
+
+func (s *service) handleItem(ctx context.Context, stage string, item stageItem) map[string]any {
+	s.mutex.Lock()
+	intercept := s.intercept
+	s.mutex.Unlock()
+	if intercept != nil {
+		if cause := intercept(ctx, stage, item); cause != nil {
+			return map[string]any{"error": cause}
 		}
 	}
-	_ = encode(map[string]any{"results": results})
+	return s.runItem(stage, item)
 }
 
 func (s *service) runItem(stage string, item stageItem) map[string]any {

@@ -26,7 +26,9 @@ func TestBacklogWithMorePartsThanTheDiskHoldsDrains(t *testing.T) {
 			c.acceptMail(keys[index], "2000")
 		}
 		require.NoError(t, c.admin.ReleaseStage(c.newContext(), "split"))
-		testwait.Until(t, "the split of the last request has run", func() bool { return len(c.listExecutions("split", keys[len(keys)-1])) > 0 })
+		for _, key := range keys {
+			testwait.Until(t, "the split of the next request has run", func() bool { return len(c.listExecutions("split", key)) > 0 })
+		}
 		require.NoError(t, c.admin.ReleaseStage(c.newContext(), "ocr"))
 		for _, key := range keys {
 			answer := c.readOutcome("mail", key, 1)

@@ -31,7 +31,7 @@ const callTimeout = 2 * time.Minute
 const streams = `
 streams:
   - {name: mail, deadline: 10m, min_deadline: 1s, keep_failed: 7d, outcome_feed: true}
-  - {name: brief, deadline: 10m, retention: 3s, keep_failed: 12s}
+  - {name: brief, deadline: 10m, retention: 3s, keep_failed: 24s}
   - {name: strict, deadline: 1s, keep_failed: 1h, fail_late: true}
   - {name: plain, deadline: 10m}
 `
@@ -111,28 +111,26 @@ func (c *testCluster) newContext() context.Context {
 }
 
 func (c *testCluster) serveStage(response http.ResponseWriter, request *http.Request) {
-	var batch struct{ Items []stageItem }
-	_ = json.NewDecoder(request.Body).Decode(&batch) // a readiness probe has no body
-	stage, results := request.URL.Path[1:], []map[string]any{}
+	clustertest.ServeBatch(response, request, func(item stageItem) map[string]any { return c.runItem(request.URL.Path[1:], item) })
+}
+
+func (c *testCluster) runItem(stage string, item stageItem) map[string]any {
 	c.mutex.Lock()
-	for _, item := range batch.Items {
-		c.items[stage+"/"+item.Key] = append(c.items[stage+"/"+item.Key], item)
-		suffix, input := "/"+stage+":"+rand.Text()[:8], item.Input
-		if len(input) == 0 {
-			input = item.Payload
-		}
-		result := map[string]any{"output": slices.Concat(input, []byte(suffix))}
-		if cause := c.stageErrors[stage]; cause != nil {
-			result = map[string]any{"error": cause}
-		} else if strings.HasPrefix(stage, "scan") {
-			result["effect"] = []byte(suffix)
-		} else if stage == "summarize" {
-			result["output"] = []byte(suffix)
-		}
-		results = append(results, result)
+	defer c.mutex.Unlock()
+	c.items[stage+"/"+item.Key] = append(c.items[stage+"/"+item.Key], item)
+	suffix, input := "/"+stage+":"+rand.Text()[:8], item.Input
+	if len(input) == 0 {
+		input = item.Payload
 	}
-	c.mutex.Unlock()
-	_ = json.NewEncoder(response).Encode(map[string]any{"results": results})
+	result := map[string]any{"output": slices.Concat(input, []byte(suffix))}
+	if cause := c.stageErrors[stage]; cause != nil {
+		result = map[string]any{"error": cause}
+	} else if strings.HasPrefix(stage, "scan") {
+		result["effect"] = []byte(suffix)
+	} else if stage == "summarize" {
+		result["output"] = []byte(suffix)
+	}
+	return result
 }
 
 // breakStage sets the given flags of the error, such as "retryable".

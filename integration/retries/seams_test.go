@@ -63,7 +63,7 @@ func TestObjectsAndTheKeyLastUntilTheNewestGenerationExpires(t *testing.T) {
 	failedAt := time.Now()
 
 	testwait.Until(t, "the objects of the later failure are removed", func() bool { return c.countObjects("brief", "abandoned") == 0 })
-	require.Greater(t, time.Since(failedAt), 6*time.Second, "keep_failed outlasts the retention")
+	require.Greater(t, time.Since(failedAt), 12*time.Second, "keep_failed outlasts the retention")
 	require.Empty(t, c.listFailures(&pb.FailureFilter{Stream: "brief"}))
 	require.Equal(t, pb.CodeNotFound, c.readGeneration("brief", "abandoned", 1).Error.Code)
 	require.Equal(t, client.StatusFailed, c.submitLarge("brief", "retried").Status, "the unfinished retry holds the key")
@@ -121,7 +121,7 @@ func TestRetryOfAMovedKeyStaysReadableAfterTheOtherMovedKeysExpire(t *testing.T)
 	time.Sleep(1500 * time.Millisecond) // the old cell logs when its moved keys expire
 	require.Equal(t, map[string]int{"": 2}, c.retry(selectStream("brief")))
 
-	time.Sleep(12 * time.Second) // that time passes
+	time.Sleep(24 * time.Second) // that time passes
 	for _, key := range keys[:2] {
 		require.Equal(t, client.StatusFailed, c.submit(client.Request{Stream: "brief", Key: key, Payload: []byte(key), NoWait: true}).Status)
 	}
