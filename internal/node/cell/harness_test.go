@@ -222,16 +222,25 @@ func (w *testWorker) receiveUntil(isExpected func(*wire.ToWorker) bool) *wire.To
 	for {
 		message := new(wire.ToWorker)
 		require.NoError(w.t, w.link.Receive(message))
+		if message.IsPing {
+			w.send(&wire.FromWorker{IsPingAnswer: true})
+		}
 		if isExpected(message) {
 			return message
 		}
 	}
 }
 
-// receiveBatch requires the next batch to hold only the request called key.
+// receiveBatch requires the next batch to hold only the request called key. A worker answers pings only while
+// the test waits for it, so the host may have released it as silent. It then joins again, as a real one does.
 func (w *testWorker) receiveBatch(key string) *wire.Batch {
 	w.t.Helper()
-	batch := w.receiveUntil(func(message *wire.ToWorker) bool { return message.Batch != nil }).Batch
+	batch := w.receiveUntil(func(message *wire.ToWorker) bool {
+		if message.ReleasedEpoch != 0 {
+			w.send(&wire.FromWorker{Join: &wire.Join{Epoch: message.ReleasedEpoch + 1}})
+		}
+		return message.Batch != nil
+	}).Batch
 	require.Len(w.t, batch.Accepts, 1)
 	accept, err := new(wire.AcceptDecoder).Decode(batch.Accepts[0])
 	require.NoError(w.t, err)
