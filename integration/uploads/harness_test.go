@@ -20,6 +20,7 @@ import (
 	"gocloud.dev/blob"
 	"gocloud.dev/blob/fileblob"
 
+	pb "example.com/vireo/api/vireov1"
 	"example.com/vireo/client"
 	"example.com/vireo/internal/bench/clustertest"
 	"example.com/vireo/internal/ops/config"
@@ -46,8 +47,9 @@ streams:
   - {name: brief, deadline: 10m, retention: 1s, outcome_feed: true}
   - {name: paused, deadline: 10m, paused: true}
 `
-	discardPrefix = "discard"
-	localStore    = "{url: local, max_payload_mib: 32, sweep_interval: 500ms}"
+	briefRetention = time.Second
+	discardPrefix  = "discard"
+	localStore     = "{url: local, max_payload_mib: 32, sweep_interval: 500ms}"
 )
 
 // settings holds parts of a cluster file.
@@ -155,12 +157,15 @@ func isResultOf(document, result []byte) bool {
 	return bytes.Equal(slices.Concat(document, []byte(suffix)), result)
 }
 
-// submit repeats a refused request, as after a stall that exceeds the short sweep_interval.
+// submit repeats a refused request, as after a stall that exceeds the short sweep_interval. It also repeats one
+// that was too old for the retention of the stream "brief", if the call did take that long. Neither has run.
 func (c *testCluster) submit(request client.Request) (answer client.Answer) {
 	c.tb.Helper()
 	testwait.Until(c.tb, "the request is not refused", func() bool {
+		startedAt := time.Now()
 		answer, _ = c.client.Submit(c.newContext(), request)
-		return answer.Status != client.StatusRefused
+		isTooOld := request.Stream == "brief" && answer.Error != nil && answer.Error.Code == pb.CodeClockSkew && time.Since(startedAt) > briefRetention/2
+		return answer.Status != client.StatusRefused && !isTooOld
 	})
 	return answer
 }

@@ -5,8 +5,10 @@ import time
 from collections.abc import Callable, Iterator, Sequence
 from contextlib import contextmanager
 from pathlib import Path
+from typing import Unpack
 
 import vireo
+from vireo._call import SubmitOptions
 
 REPOSITORY = Path(__file__).resolve().parents[2]
 TIMEOUT_S = 60
@@ -17,6 +19,17 @@ def wait_until(is_done: Callable[[], object]) -> None:
     while not is_done():
         assert time.monotonic() < deadline, f"the condition did not hold within {TIMEOUT_S} s"
         time.sleep(0.02)
+
+
+def submit_until_admitted(
+    client: vireo.Client, stream: str, payload: bytes, **options: Unpack[SubmitOptions]
+) -> vireo.Answer:
+    """Repeat a refused submission, which a stall of the machine can cause at any time."""
+    deadline = time.monotonic() + TIMEOUT_S
+    while (answer := client.submit(stream, payload, **options)).status == "refused":
+        assert time.monotonic() < deadline, answer
+        time.sleep(0.02)
+    return answer
 
 
 @contextmanager

@@ -9,7 +9,7 @@ from collections.abc import Callable, Iterator
 from pathlib import Path
 
 import pytest
-from cluster import run_cluster, wait_until
+from cluster import run_cluster, submit_until_admitted, wait_until
 
 import vireo
 
@@ -56,7 +56,7 @@ def list_outcomes(config: vireo.Config, client_kind: str) -> ListOutcomes:
 
 def mark_end(client: vireo.Client, stream: str) -> str:
     """Add an outcome, and return the cursor after it."""
-    key = client.submit(stream, b"").key
+    key = submit_until_admitted(client, stream, b"").key
     return next(outcome.cursor for outcome in client.outcomes(stream) if outcome.key == key)
 
 
@@ -65,7 +65,7 @@ def test_small_and_large_results_arrive_once_after_a_cursor(
 ) -> None:
     cursor = mark_end(client, "team")
     payloads = [b"ab", random.Random(1).randbytes(3 << 20), b"", b"x" * 10_000]
-    keys = [client.submit("team", payload).key for payload in payloads]
+    keys = [submit_until_admitted(client, "team", payload).key for payload in payloads]
     outcomes = list_outcomes("team", cursor)
     assert [outcome.key for outcome in outcomes] == keys
     assert [outcome.result[::-1] for outcome in outcomes] == payloads
@@ -75,7 +75,7 @@ def test_small_and_large_results_arrive_once_after_a_cursor(
 def test_lateness_is_judged_when_an_outcome_is_yielded(client: vireo.Client) -> None:
     outcomes = client.outcomes("team", cursor=mark_end(client, "team"))
     for _ in range(2):
-        client.submit("team", b"x" * 10_000, deadline_ms=5000)
+        submit_until_admitted(client, "team", b"x" * 10_000, deadline_ms=5000)
     assert not next(outcomes).late
     time.sleep(5)
     assert next(outcomes).late
@@ -85,11 +85,11 @@ def test_expired_outcomes_raise_an_error_whose_cursor_continues(
     client: vireo.Client, list_outcomes: ListOutcomes
 ) -> None:
     cursor = mark_end(client, "brief")
-    client.submit("brief", b"")
+    submit_until_admitted(client, "brief", b"")
     wait_until(lambda: not list_outcomes("brief", None))
     with pytest.raises(vireo.FeedError, match="outcomes_expired") as raised:
         list_outcomes("brief", cursor)
-    key = client.submit("brief", b"").key
+    key = submit_until_admitted(client, "brief", b"").key
     assert [outcome.key for outcome in list_outcomes("brief", raised.value.cursor)] == [key]
 
 
@@ -98,11 +98,11 @@ def test_lost_result_raises_an_error_whose_cursor_continues(
 ) -> None:
     stream = f"lost-{client_kind}"
     known_paths = set(data_directory.rglob("*"))
-    client.submit(stream, b"x" * 300_001)
+    submit_until_admitted(client, stream, b"x" * 300_001)
     for path in set(data_directory.rglob("*")) - known_paths:
         if "objects" in path.parts and path.is_file():
             path.unlink()
-    key = client.submit(stream, b"").key
+    key = submit_until_admitted(client, stream, b"").key
     with pytest.raises(vireo.FeedError, match="result_lost") as raised:
         list_outcomes(stream, None)
     assert [outcome.key for outcome in list_outcomes(stream, raised.value.cursor)] == [key]
@@ -112,7 +112,7 @@ def test_reader_passes_a_dead_gateway_and_gives_up_without_a_live_one(
     config: vireo.Config, client: vireo.Client
 ) -> None:
     cursor = mark_end(client, "team")
-    key = client.submit("team", b"").key
+    key = submit_until_admitted(client, "team", b"").key
     with socket.socket() as unused:
         unused.bind(("127.0.0.1", 0))
         dead_url = f"http://127.0.0.1:{unused.getsockname()[1]}"
