@@ -1,14 +1,16 @@
-package integration
+package sim
 
 import (
 	"encoding/json"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"strconv"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
+	"example.com/vireo/internal/bench/clustertest"
 	"example.com/vireo/internal/planning/report"
 )
 
@@ -20,18 +22,21 @@ const guardedReplicaCount = 601
 // simulateShortReference leaves out the platform's CPU costs, so that a new calibration moves no result.
 func simulateShortReference(t *testing.T, replicaCount int, flags ...string) (result report.Report, output string) {
 	t.Helper()
+	if testing.Short() {
+		t.Skip("takes about 20 s of CPU")
+	}
 	path := filepath.Join(t.TempDir(), "report.json")
-	output, err := runVireo(t, t.TempDir(), append([]string{"sim", "--workload", "reference", "--warmup", "5s", "--duration", "8s",
-		"--replicas", strconv.Itoa(replicaCount), "--cost-factor", "0", "--json", path}, flags...)...)
-	require.NoError(t, err, output)
+	printed, err := exec.CommandContext(t.Context(), clustertest.BuildBinary(t), append([]string{"sim", "--workload", "reference", "--warmup", "5s", "--duration", "8s",
+		"--replicas", strconv.Itoa(replicaCount), "--cost-factor", "0", "--json", path}, flags...)...).CombinedOutput()
+	require.NoError(t, err, "%s", printed)
 	content, err := os.ReadFile(path)
 	require.NoError(t, err)
 	require.NoError(t, json.Unmarshal(content, &result))
-	return result, output
+	return result, string(printed)
 }
 
 func TestReferenceHoldsNearItsMinimum(t *testing.T) {
-	skipIfShort(t)
+	t.Parallel()
 	t.Run("the guarded fleet holds", func(t *testing.T) {
 		t.Parallel()
 		result, output := simulateShortReference(t, guardedReplicaCount)
@@ -48,7 +53,6 @@ func TestReferenceHoldsNearItsMinimum(t *testing.T) {
 // These delays make over 4% of the tightest requests late, whatever their batches. Less traffic does not shorten
 // them, so no stream may be refused, or have fewer requests on time than in a run without admission.
 func TestNoisyHostsDoNotStarveLooseStreams(t *testing.T) {
-	skipIfShort(t)
 	t.Parallel()
 	flags := []string{"--seed", "903", "--cells", "4", "--dispatchers", "12", "--round-trip", "3.2ms", "--jitter", "0.75", "--commit-delay", "3.5ms"}
 	flags = append(flags, "--slots", "1") // machines that host every stage save the trips that make requests late
