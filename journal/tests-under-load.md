@@ -29,3 +29,24 @@ beside other work took about 15 and 12 minutes.
 | The expected failure of K12 passed on seed 7024 | Quotas cured that workload, but not others | It uses seed 131 |
 | The expected failure of HF1 passed in one run of three | Not traced. Whether the backlog fills the byte budget depends on timing | It is marked `race`, as are BK1 and FG5, whose verdicts are shares of requests on time |
 | The backup test found a copy from the leader, 90 ms after the first election | No follower had caught up yet, and the leader is then the documented source | The set-up waits for a follower that has caught up. The assertion is unchanged |
+
+## Why CI refused two commits that passed elsewhere
+
+Both times a handler exceeded a timeout of 3 s under the race detector. The second time it was the split of `TestPartsUnderFaults`, in 13 attempts out of 13.
+The first guess was quadratic work on large parts. It is linear: twelve parts of 300 KB are 4.8 MB of JSON, which take 0.2 s to encode and decode, and about 4 s with the race detector on a busy machine.
+The worker's decoding counts toward the timeout. One request in 50 is padded, and one in 12 of those has twelve parts, so a run needed both such a request and a slow minute.
+The services of `integration/parts` and `integration/retries` now answer in MessagePack, with the same workloads and limits. Three tests of parts keep JSON.
+
+The tests then ran at load averages of 200 to 600.
+
+| failure | cause | change |
+| --- | --- | --- |
+| A retry reported 88 of 100, 186 of 300, or nothing (six tests) | The gateway gave up a page after 4 s without a leader, and the Go SDK after 5 s. The repeated page no longer lists what has been retried | Both wait 20 s, as do the other SDKs. With the old limits, `TestRetryReportsEveryFailureThroughAPauseOfTheCell` gets 86 of 100. The cost is that a paused gateway delays a retry by 25 s instead of 5 |
+| Tests of `internal/node/cell` waited a minute for a batch | Their worker answered no ping, so the host released it 0.4 s after it had joined | It answers, and joins again. The tests pass with a sleep of 1 s after each join |
+| `TestPausedWorkerAddsNoSecondEffectOrResult` saw three runs | No stall is needed. A replacement that starts after the paused worker's link has timed out gets both the copy and the resent original, as a sleep of 10 s shows | Two or three runs. The audit's rules still check the effects and the result |
+| `clock_skew` in tests of uploads | The upload took over half of a retention of 1 s | The set-up repeats it, only if it did take that long |
+| A kept failure had expired before its retry | Adding a cell took over 12 s | `keep_failed` is 24 s, and the waits doubled with it |
+| The last of 60 splits had not run after a minute | One timeout covered 120,000 parts | Each split has its own |
+| A Python test missed one outcome | It did not check its submissions, and the large one was probably refused | It repeats a refusal |
+
+Not changed, and seen only above a load average of 200: `TestPlannedChangesCostNoRequest` with a load generator that was 0.3 to 11 s late, and commands or single calls that met an unplanned election or their own timeout of 10 to 60 s.
