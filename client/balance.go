@@ -62,7 +62,7 @@ func (b *balance) drawCall() bool {
 func (c *Client) pickSession() *session {
 	for range c.gateways {
 		session := c.gateways[c.nextIndex.Add(1)%uint64(len(c.gateways))].session.Load()
-		if session != nil && session.isServing() && session.balance.drawCall() {
+		if session != nil && session.isServing() && !session.isImpaired() && session.balance.drawCall() {
 			return session
 		}
 	}
@@ -78,11 +78,19 @@ func (c *Client) pickSession() *session {
 	return nil
 }
 
+// isFasterThan ranks the sessions of impaired gateways last.
+func (s *session) isFasterThan(other *session) bool {
+	if isImpaired := s.isImpaired(); isImpaired != other.isImpaired() {
+		return !isImpaired
+	}
+	return s.balance.delay.Load() < other.balance.delay.Load()
+}
+
 // findFastestSession returns the serving session with the least delay apart from except, or nil.
 func (c *Client) findFastestSession(except *session) (fastest *session) {
 	for _, gateway := range c.gateways {
 		session := gateway.session.Load()
-		if session != nil && session != except && session.isServing() && (fastest == nil || session.balance.delay.Load() < fastest.balance.delay.Load()) {
+		if session != nil && session != except && session.isServing() && (fastest == nil || session.isFasterThan(fastest)) {
 			fastest = session
 		}
 	}

@@ -94,6 +94,9 @@ func Dial(ctx context.Context, config Config) (*Client, error) {
 	for _, gateway := range c.gateways {
 		c.tasks.Go(func() { gateway.run(runContext, c) })
 	}
+	if len(c.gateways) > 1 {
+		c.tasks.Go(func() { c.monitorGateways(runContext) })
+	}
 	c.tasks.Go(func() { c.resends.run(runContext, c.dispatch) })
 	if err := c.waitForGateway(ctx); err != nil {
 		c.Close()

@@ -44,6 +44,7 @@ type gateway struct {
 	lastFailure atomic.Pointer[Error]
 	// maxStreamBytes is how much one stream may carry; 0 until a proxy has reset one.
 	maxStreamBytes atomic.Int64
+	health         gatewayHealth
 }
 
 func newGateway(address string, config Config) (*gateway, error) {

@@ -201,10 +201,13 @@ func (s *session) monitorGateway(ctx context.Context) error {
 		}
 		silentTicks := s.silentTicks.Add(1)
 		other, otherDelay := s.client.findFastestSession(s), time.Duration(0)
-		if other != nil {
+		if other != nil && !other.isImpaired() {
 			otherDelay = time.Duration(other.balance.delay.Load())
 		}
 		s.balance.updateWeight(otherDelay)
+		if s.isImpaired() {
+			s.balance.penalty.Store(maxWeight) // so that its calls return gradually
+		}
 		canMove := s.isPublished.Load() && other != nil
 		isUnusual := silence.observe(silentTicks)
 		if s.graceTicks.Load() > 0 {
@@ -295,6 +298,7 @@ func (s *session) observeBatch(batch *pb.ReplyBatch) {
 	roundTrip := time.Since(s.openedAt) - time.Duration(batch.Pong-1)
 	s.recordRoundTrip(roundTrip)
 	s.balance.recordRoundTrip(roundTrip)
+	s.gateway.health.recordRoundTrip(roundTrip + time.Duration(batch.LeaderRoundTripUs)*time.Microsecond)
 	if batch.State == pb.GatewayState_GATEWAY_STATE_NO_LEADER {
 		s.leaderlessPong.Store(batch.Pong)
 	}

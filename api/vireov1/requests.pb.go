@@ -826,8 +826,10 @@ type ReplyBatch struct {
 	ClockId uint64 `protobuf:"fixed64,15,opt,name=clock_id,json=clockId,proto3" json:"clock_id,omitempty"`
 	// The cells whose leader the gateway cannot reach.
 	LeaderlessCells []uint32 `protobuf:"varint,5,rep,packed,name=leaderless_cells,json=leaderlessCells,proto3" json:"leaderless_cells,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// Set with pong: the mean of the gateway's recent round trips to the leaders. A client adds its own to compare gateways.
+	LeaderRoundTripUs int64 `protobuf:"varint,6,opt,name=leader_round_trip_us,json=leaderRoundTripUs,proto3" json:"leader_round_trip_us,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *ReplyBatch) Reset() {
@@ -907,6 +909,13 @@ func (x *ReplyBatch) GetLeaderlessCells() []uint32 {
 		return x.LeaderlessCells
 	}
 	return nil
+}
+
+func (x *ReplyBatch) GetLeaderRoundTripUs() int64 {
+	if x != nil {
+		return x.LeaderRoundTripUs
+	}
+	return 0
 }
 
 // ClusterLayout changes only by further stage names.
@@ -1749,7 +1758,7 @@ const file_api_vireov1_requests_proto_rawDesc = "" +
 	"generation\x12\x1d\n" +
 	"\n" +
 	"part_count\x18\x1e \x01(\rR\tpartCount\x12\x1a\n" +
-	"\bprogress\x18\x19 \x01(\bR\bprogress\"\x8b\x02\n" +
+	"\bprogress\x18\x19 \x01(\bR\bprogress\"\xbc\x02\n" +
 	"\n" +
 	"ReplyBatch\x12)\n" +
 	"\areplies\x18\x01 \x03(\v2\x0f.vireo.v1.ReplyR\areplies\x12\x12\n" +
@@ -1758,7 +1767,8 @@ const file_api_vireov1_requests_proto_rawDesc = "" +
 	"\x06layout\x18\x04 \x01(\v2\x17.vireo.v1.ClusterLayoutR\x06layout\x12\x19\n" +
 	"\bclock_us\x18\x0e \x01(\x03R\aclockUs\x12\x19\n" +
 	"\bclock_id\x18\x0f \x01(\x06R\aclockId\x12)\n" +
-	"\x10leaderless_cells\x18\x05 \x03(\rR\x0fleaderlessCells\"O\n" +
+	"\x10leaderless_cells\x18\x05 \x03(\rR\x0fleaderlessCells\x12/\n" +
+	"\x14leader_round_trip_us\x18\x06 \x01(\x03R\x11leaderRoundTripUs\"O\n" +
 	"\rClusterLayout\x12\x1f\n" +
 	"\vstage_names\x18\x01 \x03(\tR\n" +
 	"stageNames\x12\x1d\n" +

@@ -588,6 +588,11 @@ func (m *ReplyBatch) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x70
 	}
+	if m.LeaderRoundTripUs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LeaderRoundTripUs))
+		i--
+		dAtA[i] = 0x30
+	}
 	if len(m.LeaderlessCells) > 0 {
 		var pksize2 int
 		for _, num := range m.LeaderlessCells {
@@ -1567,6 +1572,9 @@ func (m *ReplyBatch) SizeVT() (n int) {
 			l += protohelpers.SizeOfVarint(uint64(e))
 		}
 		n += 1 + protohelpers.SizeOfVarint(uint64(l)) + l
+	}
+	if m.LeaderRoundTripUs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.LeaderRoundTripUs))
 	}
 	if m.ClockUs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ClockUs))
@@ -3465,6 +3473,25 @@ func (m *ReplyBatch) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field LeaderlessCells", wireType)
+			}
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LeaderRoundTripUs", wireType)
+			}
+			m.LeaderRoundTripUs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LeaderRoundTripUs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
 			}
 		case 14:
 			if wireType != 0 {

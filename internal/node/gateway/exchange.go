@@ -267,6 +267,7 @@ func (e *exchange) sendReplies(ctx context.Context) error {
 			batch.ClockUs = e.gateway.getTime().Microseconds()
 			batch.ClockId = e.gateway.clockID
 			batch.LeaderlessCells = e.gateway.listLeaderlessCells()
+			batch.LeaderRoundTripUs = e.gateway.computeLeaderRoundTrip().Microseconds()
 		}
 		traceDeliveries(replies)
 		if len(replies) > 0 || batch.Pong != 0 {

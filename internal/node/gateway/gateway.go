@@ -249,6 +249,17 @@ func (g *Gateway) getState() pb.GatewayState {
 	return pb.GatewayState_GATEWAY_STATE_SERVING
 }
 
+// computeLeaderRoundTrip returns the mean over the cells.
+func (g *Gateway) computeLeaderRoundTrip() (mean time.Duration) {
+	routes := g.listActiveRoutes()
+	for _, route := range routes {
+		route.mutex.Lock()
+		mean += route.gate.RoundTrip() / time.Duration(len(routes))
+		route.mutex.Unlock()
+	}
+	return mean
+}
+
 func (g *Gateway) isClosing() bool { return isClosed(g.closing) }
 
 func isClosed(channel <-chan struct{}) bool {
