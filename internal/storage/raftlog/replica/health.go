@@ -10,7 +10,7 @@ import (
 // Followers report their health with each heartbeat's response. A leader asks for a
 // transfer while a follower is measurably better; see journal/leader-health.md.
 
-// inferiorTicks is how long one follower must have been better without a break.
+// inferiorTicks is how long one follower must have been better without a break. A tick of a leader with far longer stalls and round trips counts several times.
 const inferiorTicks = 30
 
 // Health is what a node measures about itself.
@@ -87,6 +87,9 @@ func (r *Replica) watchHealth() {
 	for id, follower := range r.leadership.followers {
 		follower.advantage = findDeficit(own, follower.health)
 		follower.advantageTicks++
+		if follower.advantage == reasonSlow {
+			follower.advantageTicks += countExcessMultiples(r.computeDelayTerm(), follower.health.Slowness)
+		}
 		if follower.advantage == "" || !slices.Contains(ids, id) || !r.isCaughtUp(id) {
 			follower.advantageTicks = 0
 		}

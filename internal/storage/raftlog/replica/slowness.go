@@ -34,6 +34,11 @@ const (
 
 func isMuchSlower(own, other float32) bool { return own >= slownessFactor*other+slownessMargin }
 
+// countExcessMultiples returns how many further times own holds the threshold of isMuchSlower.
+func countExcessMultiples(own, other float32) int64 {
+	return max(int64(own/(slownessFactor*other+slownessMargin))-1, 0)
+}
+
 // slownessHistory keeps a follower from looking better than it would be as the leader.
 type slownessHistory struct {
 	// peaks has the maximum of the window that ends at windowEndTick, and that of the one before.
