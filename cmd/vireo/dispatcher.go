@@ -49,7 +49,8 @@ away before it stops.`,
 				return fmt.Errorf("--partition is %d, expected 0 to %d, the partitions in %s", *partitionIndex, partitionCount-1, config.TopologyFileName)
 			}
 			tuner := goruntime.NewDispatcherProfile().Apply(ctx, heap.getBytes())
-			mux, err := transport.Listen(cmp.Or(*listenAddress, transport.ChooseListenAddress(*address)), environment.Credentials, environment.Logger)
+			mux, err := transport.ListenAsNode(nil, environment.Dialer.Zone, cmp.Or(*listenAddress, transport.ChooseListenAddress(*address)),
+				environment.Credentials, environment.Logger)
 			if err != nil {
 				return fmt.Errorf("--listen: %w", err)
 			}

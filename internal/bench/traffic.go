@@ -19,11 +19,13 @@ type Traffic struct {
 	Bytes    float64 `json:"bytes"`
 	Messages float64 `json:"messages"`
 	Segments float64 `json:"segments,omitempty"`
+	// CrossZoneBytes is a part of Bytes.
+	CrossZoneBytes float64 `json:"cross_zone_bytes,omitempty"`
 }
 
 // addScaled returns t plus factor times other.
 func (t Traffic) addScaled(factor float64, other Traffic) Traffic {
-	return Traffic{t.Bytes + factor*other.Bytes, t.Messages + factor*other.Messages, t.Segments + factor*other.Segments}
+	return Traffic{t.Bytes + factor*other.Bytes, t.Messages + factor*other.Messages, t.Segments + factor*other.Segments, t.CrossZoneBytes + factor*other.CrossZoneBytes}
 }
 
 // totalChannel is the key of the sum in Report.TrafficPerRequest.
@@ -76,7 +78,7 @@ func scrapeTraffic(ctx context.Context, url string) map[string]Traffic {
 		return nil
 	}
 	traffic := map[string]Traffic{}
-	for name, unit := range map[string]Traffic{"bytes": {Bytes: 1}, "messages": {Messages: 1}, "segments": {Segments: 1}} {
+	for name, unit := range map[string]Traffic{"bytes": {Bytes: 1}, "messages": {Messages: 1}, "segments": {Segments: 1}, "cross_zone_bytes": {CrossZoneBytes: 1}} {
 		for _, metric := range families["vireo_link_"+name+"_total"].GetMetric() {
 			channel := metric.GetLabel()[0].GetValue()
 			traffic[channel] = traffic[channel].addScaled(metric.GetCounter().GetValue(), unit)
@@ -91,7 +93,7 @@ func divideTraffic(traffic map[string]Traffic, requestCount float64) map[string]
 	// The rounding of the total depends on the order, and a history must always give the same report.
 	for _, channel := range slices.Sorted(maps.Keys(traffic)) {
 		if counts := traffic[channel]; counts.Bytes > 0 {
-			share := Traffic{counts.Bytes / requestCount, counts.Messages / requestCount, counts.Segments / requestCount}
+			share := Traffic{counts.Bytes / requestCount, counts.Messages / requestCount, counts.Segments / requestCount, counts.CrossZoneBytes / requestCount}
 			shares[channel], shares[totalChannel] = share, shares[totalChannel].addScaled(1, share)
 		}
 	}
@@ -100,9 +102,16 @@ func divideTraffic(traffic map[string]Traffic, requestCount float64) map[string]
 
 func (r *Report) listTrafficRows() [][]string {
 	rows := [][]string{{"channel", "bytes/request", "messages/request", "TCP segments/request"}}
+	hasZones := r.TrafficPerRequest[totalChannel].CrossZoneBytes > 0
+	if hasZones {
+		rows[0] = append(rows[0], "bytes across zones")
+	}
 	for _, channel := range slices.Sorted(maps.Keys(r.TrafficPerRequest)) {
 		traffic := r.TrafficPerRequest[channel]
 		row := []string{channel, fmt.Sprintf("%.0f", traffic.Bytes), fmt.Sprintf("%.3f", traffic.Messages), fmt.Sprintf("%.3f", traffic.Segments)}
+		if hasZones {
+			row = append(row, fmt.Sprintf("%.0f", traffic.CrossZoneBytes))
+		}
 		if channel == totalChannel {
 			rows = slices.Insert(rows, 1, row)
 		} else {

@@ -119,7 +119,7 @@ func Open(options Options) (*Node, error) {
 	}
 	address := cmp.Or(options.ListenAddress, transport.ChooseListenAddress(member.Address))
 	announced := &wire.LogNodeIdentity{Name: n.name, Cell: uint32(id.Cell), HistoryId: id.HistoryID, Partition: uint32(id.getPartition())}
-	n.mux, err = transport.ListenAsLogNode(announced, address, options.Cluster.Credentials, n.logger)
+	n.mux, err = transport.ListenAsNode(announced, n.dialer.Zone, address, options.Cluster.Credentials, n.logger)
 	if err != nil {
 		return nil, err
 	}

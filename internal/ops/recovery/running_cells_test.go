@@ -42,7 +42,7 @@ func TestFormerSpareIsEvidenceOfTheHistoryOfItsCell(t *testing.T) {
 	credentials, err := authority.Issue(pki.RoleLog)
 	require.NoError(t, err)
 	identity := &wire.LogNodeIdentity{Name: "spare", Cell: 1, HistoryId: 7}
-	mux, err := transport.ListenAsLogNode(identity, "127.0.0.1:0", credentials, slog.New(slog.DiscardHandler))
+	mux, err := transport.ListenAsNode(identity, "", "127.0.0.1:0", credentials, slog.New(slog.DiscardHandler))
 	require.NoError(t, err)
 	defer mux.Close()
 	mux.Listener(transport.ChannelTransfer)

@@ -32,8 +32,9 @@ type corkedConnection struct {
 	// pending is nil unless the connection is corked.
 	pending *[]byte
 	// onClose and traffic are nil for a dialed connection.
-	onClose func(socket net.Conn)
-	traffic *Traffic
+	onClose     func(socket net.Conn)
+	traffic     *Traffic
+	isCrossZone bool
 	// segmentCount is the socket's counter at the last countSegments.
 	segmentCount atomic.Uint32
 }
@@ -57,12 +58,12 @@ func (c *corkedConnection) Close() error {
 
 func (c *corkedConnection) Read(buffer []byte) (int, error) {
 	count, err := c.Conn.Read(buffer)
-	c.traffic.addBytes(count)
+	c.traffic.addBytes(count, c.isCrossZone)
 	return count, err
 }
 
 func (c *corkedConnection) Write(data []byte) (int, error) {
-	c.traffic.addBytes(len(data))
+	c.traffic.addBytes(len(data), c.isCrossZone)
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if c.pending == nil {

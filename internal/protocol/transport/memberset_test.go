@@ -27,7 +27,7 @@ func TestOnlyTheNewestLeaderRemovesAnAddress(t *testing.T) {
 
 func TestSecondAddressOfALogNodeGetsNoLink(t *testing.T) {
 	authority, logger := mustSucceed(pki.NewAuthority()), slog.New(slog.DiscardHandler)
-	mux := mustSucceed(ListenAsLogNode(&wire.LogNodeIdentity{Name: "log"}, "127.0.0.1:0", mustSucceed(authority.Issue(pki.RoleLog)), logger))
+	mux := mustSucceed(ListenAsNode(&wire.LogNodeIdentity{Name: "log"}, "", "127.0.0.1:0", mustSucceed(authority.Issue(pki.RoleLog)), logger))
 	defer mux.Close()
 	address, dialer := mux.Addr().String(), Dialer{Credentials: mustSucceed(authority.Issue(pki.RoleGateway))}
 	var aliasError error
@@ -44,7 +44,7 @@ func TestSecondAddressOfALogNodeGetsNoLink(t *testing.T) {
 
 func TestMemberSetWithoutALinkDialsTheReloadedAddresses(t *testing.T) {
 	authority, logger := mustSucceed(pki.NewAuthority()), slog.New(slog.DiscardHandler)
-	mux := mustSucceed(ListenAsLogNode(&wire.LogNodeIdentity{Name: "log", Cell: 1}, "127.0.0.1:0", mustSucceed(authority.Issue(pki.RoleLog)), logger))
+	mux := mustSucceed(ListenAsNode(&wire.LogNodeIdentity{Name: "log", Cell: 1}, "", "127.0.0.1:0", mustSucceed(authority.Issue(pki.RoleLog)), logger))
 	defer mux.Close()
 	addresses := map[int][]string{1: {mux.Addr().String()}}
 	dialer := Dialer{Credentials: mustSucceed(authority.Issue(pki.RoleGateway)), LoadAddresses: func(cell int) []string { return addresses[cell] }}

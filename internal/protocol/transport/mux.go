@@ -46,6 +46,7 @@ type Mux struct {
 	callers   callerTable
 	// logNode is nil in a dedicated dispatcher.
 	logNode    *wire.LogNodeIdentity
+	zone       string
 	isStopping atomic.Bool
 	// warnings keeps a misconfigured fleet from flooding the log.
 	warnings         rate.Sometimes
@@ -56,11 +57,11 @@ type Mux struct {
 
 // Listen starts to accept connections at address.
 func Listen(address string, credentials *pki.Credentials, logger *slog.Logger) (*Mux, error) {
-	return ListenAsLogNode(nil, address, credentials, logger)
+	return ListenAsNode(nil, "", address, credentials, logger)
 }
 
-// ListenAsLogNode is Listen for a node that tells each caller its identity.
-func ListenAsLogNode(identity *wire.LogNodeIdentity, address string, credentials *pki.Credentials, logger *slog.Logger) (*Mux, error) {
+// ListenAsNode is Listen for a node that may have a zone. A log node tells each caller its identity, which is otherwise nil.
+func ListenAsNode(identity *wire.LogNodeIdentity, zone, address string, credentials *pki.Credentials, logger *slog.Logger) (*Mux, error) {
 	ctx, cancel := context.WithCancel(context.Background())
 	listener, err := new(net.ListenConfig).Listen(ctx, "tcp", address)
 	if err != nil {
@@ -71,6 +72,7 @@ func ListenAsLogNode(identity *wire.LogNodeIdentity, address string, credentials
 		listener:  listener,
 		logger:    logger,
 		logNode:   identity,
+		zone:      zone,
 		listeners: make(map[string]channelListener),
 		callers:   callerTable{callers: make(map[net.Conn]*wire.NodeInfo)},
 		warnings:  rate.Sometimes{Interval: time.Second},
@@ -197,7 +199,7 @@ func (mux *Mux) routeConnection(ctx context.Context, connection net.Conn) error 
 		return err
 	}
 	listener := mux.listeners[secure.ConnectionState().NegotiatedProtocol]
-	socket.traffic = listener.traffic
+	socket.traffic, socket.isCrossZone = listener.traffic, wire.AreZonesDifferent(mux.zone, mux.IdentifyCaller(secure).GetZone())
 	if !listener.Offer(ctx, secure) {
 		mux.callers.removeCaller(connection)
 		return fmt.Errorf("channel %q is not accepting connections", listener.channel)

@@ -9,15 +9,21 @@ import (
 type Traffic struct {
 	// Bytes includes TLS's overhead. Messages leaves out keepalives and the calls of ChannelControl.
 	Bytes, Messages atomic.Int64
+	// CrossZoneBytes is the part of Bytes between two nodes that name different zones.
+	CrossZoneBytes atomic.Int64
 	// Segments counts TCP's, with acknowledgements. Each link adds its own once per tick, on Linux only.
 	Segments atomic.Int64
 }
 
 // The methods below do nothing for the nil Traffic of a dialed connection.
 
-func (t *Traffic) addBytes(count int) {
-	if t != nil {
-		t.Bytes.Add(int64(count))
+func (t *Traffic) addBytes(count int, isCrossZone bool) {
+	if t == nil {
+		return
+	}
+	t.Bytes.Add(int64(count))
+	if isCrossZone {
+		t.CrossZoneBytes.Add(int64(count))
 	}
 }
 
