@@ -55,7 +55,9 @@ func (d *Dispatcher) startBatch(now time.Duration, stage *hostedStage, scheduled
 	started := &batch{id: d.lastBatchID, session: session, scheduled: scheduled}
 	scheduled.Owner, session.batches = started, append(session.batches, started)
 	for index := range scheduled.Items {
-		getItem(scheduled.Items[index].Request).batchCount++
+		visit := getItem(scheduled.Items[index].Request)
+		visit.lastBatch = started
+		visit.batchCount++
 	}
 	if d.mayAbortVisits() {
 		d.abortBatchVisits(now, started)

@@ -14,7 +14,7 @@ import (
 	"example.com/vireo/internal/protocol/wire"
 )
 
-// This file answers a leader's ProgressQuery. Nothing is recorded for it on the path of a request.
+// This file answers a leader's ProgressQuery.
 
 const (
 	// A backlogSample has about maxBacklogSamples requests, and is taken anew after backlogSampleLifetime, or as seldom as an inventory.
@@ -89,6 +89,19 @@ func (s *hostedStage) listLiveBatches() (batches []*batch) {
 	return batches
 }
 
+// listLiveBatchesOf returns at least the live batches that have any of visits. A search of all would load every running item.
+func (s *hostedStage) listLiveBatchesOf(visits []*item) (batches []*batch) {
+	for _, visit := range visits {
+		switch last := visit.lastBatch; {
+		case visit.batchCount > 1:
+			return s.listLiveBatches()
+		case last != nil && last.scheduled.IsLive() && slices.Contains(last.session.batches, last) && !slices.Contains(batches, last):
+			batches = append(batches, last)
+		}
+	}
+	return batches
+}
+
 func (b *batch) isRunning() bool { return b.isSent && b.session.batches[0] == b }
 
 func (b *batch) getRunTime(now time.Duration) time.Duration {
@@ -101,7 +114,7 @@ func (d *Dispatcher) inspectStage(now time.Duration, stage *hostedStage, visits 
 	for _, visit := range visits {
 		inspection.batches[&visit.scheduled] = nil
 	}
-	for _, open := range stage.listLiveBatches() {
+	for _, open := range stage.listLiveBatchesOf(visits) {
 		for index := range open.scheduled.Items {
 			request := open.scheduled.Items[index].Request
 			// Of a hedged request's batches, the newest says the most.

@@ -86,7 +86,8 @@ type item struct {
 	lastError *pb.Error
 	// nonce is 0, or that of the last at_most_once batch in which the visit was sent.
 	nonce uint64
-	// batchCount counts the batches that the visit has been in.
+	// lastBatch is the last of the batchCount batches that the visit has been in.
+	lastBatch  *batch
 	batchCount int32
 	// isCopied means that another shard was sent a copy.
 	isCopied bool

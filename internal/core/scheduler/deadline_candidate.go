@@ -4,6 +4,8 @@ import (
 	"math"
 	"slices"
 	"time"
+
+	"example.com/vireo/internal/sys/prefetch"
 )
 
 const (
@@ -234,6 +236,11 @@ func (c *candidate) regroupBySize() {
 		return
 	}
 	anchorCost, meanCost := c.getRequest(c.anchor).sizeCost, q.pool.stage.sumMeanItemCosts()
+	for index := c.anchor + 1; index < len(window); index++ {
+		request := c.getRequest(index)
+		prefetch.Object(&request.BatchKey)
+		prefetch.Object(&request.sizeCost)
+	}
 	c.ranking = c.ranking[:0]
 	for index := c.anchor + 1; index < len(window); index++ {
 		if !c.shape.hasKeyOf(c.getRequest(index)) {
