@@ -37,6 +37,8 @@ type workloadFlags struct {
 	groups           string
 	// prefersStageWorkers is for a run that starts and stops the workers of single stages.
 	prefersStageWorkers bool
+	// isLocal means that the command starts a cluster on this machine.
+	isLocal bool
 	// trace is nil for a command that takes no trace.
 	trace *traceFlags
 }
@@ -73,14 +75,24 @@ func addPartitionsFlag(flags *pflag.FlagSet, partitionCount *int) {
 // addDispatchersFlag is for the commands that start a cluster on this machine.
 func (f *workloadFlags) addDispatchersFlag() *workloadFlags {
 	f.flags.IntVar(&f.dispatcherCount, "dispatchers", 0, dispatchersUsage+" (default: as many as the workload needs)")
+	cells := f.flags.Lookup("cells")
+	cells.Usage, cells.DefValue = "`number` of cells (default: one for every 160,000 requests/s of the workload)", "0"
+	f.isLocal = true
 	return f
+}
+
+func (f *workloadFlags) selectCellCount(w *workload.Workload) int {
+	if !f.isLocal || f.flags.Changed("cells") {
+		return f.cellCount
+	}
+	return plan.ChooseLocalCellCount(w)
 }
 
 func (f *workloadFlags) selectDispatcherCount(w *workload.Workload) int {
 	if f.flags.Changed("dispatchers") {
 		return f.dispatcherCount
 	}
-	count := plan.ChooseLocalDispatcherCount(w, f.cellCount, runtime.GOMAXPROCS(0))
+	count := plan.ChooseLocalDispatcherCount(w, f.selectCellCount(w), runtime.GOMAXPROCS(0))
 	_, layout, err := f.buildFleet(w)
 	if err != nil || !layout.HostsAllStages { // every caller reports the error of buildFleet
 		return count
@@ -139,7 +151,7 @@ func (f *workloadFlags) applyOverrides(w *workload.Workload) error {
 
 // buildFleet chooses the layout itself, unless a flag, a group or a count per stage implies one.
 func (f *workloadFlags) buildFleet(w *workload.Workload) (workload.Fleet, workload.Layout, error) {
-	fleet, err := plan.ParseFleet(w, f.policy, f.replicas, f.cellCount)
+	fleet, err := plan.ParseFleet(w, f.policy, f.replicas, f.selectCellCount(w))
 	hasGroups := f.flags.Changed("fuse") || len(w.ListGroups()) < len(w.Stages)
 	if hasGroups || f.machineCoreCount > 0 || f.flags.Changed("slots") || strings.Contains(f.replicas, ",") || f.prefersStageWorkers {
 		return fleet, f.getLayout(w), err

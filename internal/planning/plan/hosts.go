@@ -1,6 +1,10 @@
 package plan
 
-import "example.com/vireo/internal/planning/workload"
+import (
+	"math"
+
+	"example.com/vireo/internal/planning/workload"
+)
 
 const (
 	// A follower dispatches at most maxVisitsPerSecond, which keeps its event loop below about
@@ -13,7 +17,14 @@ const (
 	spareHostCount = 1
 	// Stages that share a host need no message between them, which saves CPU where the workers take most of it.
 	coresPerLocalDispatcher = 8
+	// maxRatePerLocalCell keeps a leader's event loop below about 85% of a core; see journal/throughput.md.
+	maxRatePerLocalCell = 160_000
 )
+
+// ChooseLocalCellCount returns how many cells w needs on one machine.
+func ChooseLocalCellCount(w *workload.Workload) int {
+	return max(int(math.Ceil(w.ComputeTotalRate()/maxRatePerLocalCell)), 1)
+}
 
 // ChooseLocalDispatcherCount returns how many `vireo dispatcher` processes w needs on one
 // machine: none if the followers of cellCount cells are enough, and otherwise one for each
