@@ -21,6 +21,8 @@ evicted. Whatever it has forgotten is unknown, never unstarted. Epochs therefore
 | --- | --- | --- |
 | `TestAtMostOnceStageIsNotRepeatedAfterAFailover`, with the dispatcher or the whole cell killed | `effect_unknown` | succeeds, with one run |
 | RD1's script: the log is down until the stopping dispatcher has exited | `effect_unknown` | succeeds |
+| `demo` with `redact` as `at_most_once`, its dispatcher killed three times and then cut off for 18 s; seeds 5, 6, 7 | 157, 143, 235 `effect_unknown` | 0, 0, 0 |
+| on time in those runs, on a machine with a load average above 100 | 51, 59, 52% | 41, 58, 58% |
 | 1,500 seeds of `TestRandomFaults` | | 132 answers with a result, 179 unstarted, 18 running, 10 unknown; 6 intents lost |
 
 **Not done.** A dispatcher whose link to a live worker breaks still fails the batch at once. Leaving that to the leader would delay every real crash of a worker by 2 s.

@@ -1,4 +1,4 @@
-# TC7: one deferred document can pause a pool of three (open as A13)
+# TC7: one deferred document can pause a pool of three (closed with A13)
 
 **Found.** By the tester of the stage fixes, in 4 of 9 runs.
 

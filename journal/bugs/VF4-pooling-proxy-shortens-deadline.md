@@ -1,4 +1,4 @@
-# VF4: `fail_late` fails early behind a pooling proxy (open, part of ZD4)
+# VF4: `fail_late` fails early behind a pooling proxy (closed with ZD4)
 
 - **Found by** the tester of the fix of [ZD4](ZD4-pooled-tls-connection-shortens-deadline.md).
 - **Symptom:** After a gateway's pause, 11 of 12 requests failed after about half of their deadline.

@@ -1,4 +1,4 @@
-# WC4: a leader of 05b570c does not count an earlier loss of the quorum (open)
+# WC4: a leader of 05b570c does not count an earlier loss of the quorum
 
 **Found by** the tester of [OC3](OC3-mixed-versions-fail-before-deadline.md)'s fix: after 8 s without a quorum, such a leader started a `fail_late` request's
 stage 3 s after the deadline.
