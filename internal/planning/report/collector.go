@@ -51,6 +51,8 @@ type streamTotals struct {
 	sizes                           sizeRanks
 	latencies                       Latencies
 	offeredBySecond, onTimeBySecond histogram.Counts
+	// resultCount counts the results that arrived in the measured interval.
+	resultCount int64
 }
 
 // NewCollector returns an empty collector for one run of w.
@@ -76,6 +78,9 @@ func (c *Collector) IsMeasured(at time.Duration) bool {
 
 // Record counts a request, unless it was scheduled during warm-up.
 func (c *Collector) Record(result Result) {
+	if result.Verdict <= Late && c.IsMeasured(result.At+result.Latency) {
+		c.streams[result.Stream].resultCount++
+	}
 	if !c.IsMeasured(result.At) {
 		return
 	}
@@ -151,7 +156,11 @@ func (c *Collector) BuildReport(policy string, fleet workload.Fleet) *Report {
 			LatencyMs:            totals.latencies.Summarize(),
 			OfferedBySecond:      c.listSeconds(totals.offeredBySecond),
 			OnTimeBySecond:       c.listSeconds(totals.onTimeBySecond),
+			BestEffort:           c.workload.Streams[i].IsBestEffort(),
 		})
+		if c.workload.Streams[i].IsBackground() {
+			report.Streams[i].ResultRate = new(float64(totals.resultCount) / c.duration.Seconds())
+		}
 	}
 	for decile := range report.OnTimeBySizeDecile {
 		report.OnTimeBySizeDecile[decile] = c.computeOnTimeShareBetween(float64(decile)/10, float64(decile+1)/10)
@@ -174,6 +183,9 @@ func (c *Collector) listSeconds(counts histogram.Counts) []int64 {
 func (c *Collector) computeOnTimeShareBetween(lowQuantile, highQuantile float64) float64 {
 	var onTimeSum, offeredSum float64
 	for i := range c.streams {
+		if c.workload.Streams[i].IsBestEffort() {
+			continue
+		}
 		onTime, offered := c.streams[i].sizes.countBetween(lowQuantile, highQuantile)
 		onTimeSum += onTime
 		offeredSum += offered

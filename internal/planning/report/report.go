@@ -87,6 +87,10 @@ type Stream struct {
 	// OfferedBySecond and OnTimeBySecond count from the end of warm-up.
 	OfferedBySecond []int64 `json:"offered_by_second"`
 	OnTimeBySecond  []int64 `json:"on_time_by_second"`
+	// BestEffort means that no time is promised, so the stream is not judged.
+	BestEffort bool `json:"best_effort,omitempty"`
+	// ResultRate is set for a background stream: its results per second while the measured traffic ran.
+	ResultRate *float64 `json:"result_rate,omitempty"`
 }
 
 // Stage is one stage's part of a report.
@@ -184,11 +188,11 @@ func (c *Counts) Add(other Counts) {
 // IsValid reports whether the simulated stages took at least their modelled time.
 func (r *Report) IsValid() bool { return r.ServiceTimeRatio == nil || *r.ServiceTimeRatio >= 1 }
 
-// FindWorstStream returns the stream with the lowest on-time share.
+// FindWorstStream returns the stream with the lowest on-time share, among those with a promised time if there are any.
 func (r *Report) FindWorstStream() *Stream {
 	worst := &r.Streams[0]
 	for i := range r.Streams {
-		if compareStreams(r.Streams[i], *worst) < 0 {
+		if !r.Streams[i].BestEffort && (worst.BestEffort || compareStreams(r.Streams[i], *worst) < 0) {
 			worst = &r.Streams[i]
 		}
 	}

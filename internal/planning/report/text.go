@@ -138,6 +138,12 @@ func (r *Report) listMeasurements() []string {
 		lines = append(lines, fmt.Sprintf("Replica time: %.1f items, %.1f setup, %.1f padding, %.1f stalls, %.1f idle.",
 			total.Items, total.Setup, total.Padding, total.Stall, total.Idle))
 	}
+	for _, stream := range r.Streams {
+		if stream.ResultRate != nil {
+			lines = append(lines, fmt.Sprintf("Background stream %s: %.0f results/s beside the traffic, of %.0f offered.",
+				stream.Name, *stream.ResultRate, float64(stream.Offered)/r.DurationSeconds))
+		}
+	}
 	if r.Refused > 0 {
 		lines = append(lines, fmt.Sprintf("Refusal latency: p50 %.2f ms, p99 %.2f ms, p99.9 %.2f ms, max %.2f ms.",
 			r.RefusalMs.P50, r.RefusalMs.P99, r.RefusalMs.P999, r.RefusalMs.Max))

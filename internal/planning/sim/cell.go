@@ -46,6 +46,7 @@ type leader struct {
 	entryWindow   linger.Window
 	uncommitted   []*logEntry
 	modelLoggedAt time.Duration
+	queues        queues
 }
 
 type logEntry struct {
@@ -106,12 +107,16 @@ func (c *cell) electLeader() {
 	for r := range cluster.requests.listLive {
 		if r.gateway.cell == c {
 			cluster.describeRequest(r)
+			if l.queueIfBackground(r) {
+				continue
+			}
 			r.LoggedState = r.logged
 			l.core.Recover(now, &r.Request)
 			r.listLoggedParts(parts)
 		}
 	}
 	l.core.RecoverParts(now, parts)
+	l.sortQueues()
 	for _, n := range cluster.nodes {
 		if n.host != nil && n.partition == elected.partition {
 			l.connect(n.host)
@@ -158,6 +163,7 @@ func (l *leader) handleClose(id dispatch.LinkID) {
 }
 
 func (l *leader) carryOut() (wakeAt time.Duration) {
+	wakeAt = l.startQueued()
 	output := l.core.TakeOutput(l.cluster.getNodeTime())
 	l.publishLoad(output.PartitionLoad)
 	for _, send := range output.Sends {
@@ -168,7 +174,7 @@ func (l *leader) carryOut() (wakeAt time.Duration) {
 	if len(output.Records) > 0 {
 		l.logRecords(output.Records)
 	}
-	return output.WakeAt
+	return min(wakeAt, output.WakeAt)
 }
 
 func (l *leader) grantCredit(gatewayID int, demand *wire.Demand) *wire.Grant {
@@ -179,7 +185,9 @@ func (l *leader) grantCredit(gatewayID int, demand *wire.Demand) *wire.Grant {
 	if c.now-l.modelLoggedAt >= modelInterval {
 		l.modelLoggedAt, l.cell.model = c.now, l.core.EncodeModel()
 	}
-	return l.core.GrantCredit(c.getNodeTime(), gatewayID, demand, state)
+	grant := l.core.GrantCredit(c.getNodeTime(), gatewayID, demand, state)
+	grant.BackgroundBytes = backgroundCreditBytes / int64(c.config.Platform.GatewayCount)
+	return grant
 }
 
 // logRecords adds records to the open entry, and schedules its proposal.

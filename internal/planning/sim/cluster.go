@@ -211,7 +211,7 @@ func (c *cluster) recordResult(arrival workload.Arrival, verdict report.Verdict,
 	if c.config.ObserveMiss != nil {
 		c.config.ObserveMiss(result)
 	}
-	if c.config.StopsAtFailure {
+	if c.config.StopsAtFailure && !c.table.Chain.Streams[arrival.Stream].IsBestEffort() {
 		c.groups.allowedMisses[arrival.Stream]--
 		c.isStopped = c.isStopped || c.groups.allowedMisses[arrival.Stream] < 0
 	}

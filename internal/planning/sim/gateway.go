@@ -99,7 +99,7 @@ func (g *gateway) admit(arrival workload.Arrival, isResend bool) (kind wire.Admi
 		Stream: arrival.Stream, SizeBytes: arrival.SizeBytes, Type: arrival.Type,
 		PayloadBytes: c.workload.PayloadBytes, Remaining: c.workload.Streams[arrival.Stream].Deadline(), IsResend: isResend,
 	})
-	if c.config.AdmitAll {
+	if c.config.AdmitAll && !c.table.Chain.Streams[arrival.Stream].IsBackground() {
 		return wire.AdmissionKind_ADMISSION_KIND_RESERVED, true
 	}
 	return kind, refusal.Code == ""
@@ -121,7 +121,9 @@ func (g *gateway) sendSubmissions() {
 		l.charge(size, received)
 		for _, r := range submissions {
 			l.cluster.describeRequest(r)
-			l.core.Accept(l.cluster.getNodeTime(), &r.Request)
+			if !l.queueIfBackground(r) {
+				l.core.Accept(l.cluster.getNodeTime(), &r.Request)
+			}
 		}
 	})
 }

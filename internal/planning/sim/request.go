@@ -26,6 +26,8 @@ type request struct {
 	// logged is the committed state, from which a new leader resumes.
 	logged           dispatch.LoggedState
 	isLive, isResend bool
+	// isStarted means that a background request has left its queue.
+	isStarted bool
 	// parts is set once a leader has started them. A part is never live, and isAccepted once its accept has committed.
 	parts      []*request
 	isAccepted bool

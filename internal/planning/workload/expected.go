@@ -105,6 +105,9 @@ func (w *Workload) ComputeLowerBound() int {
 	replicas := 0.0
 	for index := range w.Streams {
 		stream := &w.Streams[index]
+		if stream.IsBestEffort() {
+			continue
+		}
 		for stage, load := range w.ComputeStageLoads(stream) {
 			replicas += stream.ComputeMeanRate() * w.Stages[stage].computeMinimumMs(load) / 1000
 		}

@@ -110,7 +110,7 @@ func (v *validator) checkStage(stage *Stage) {
 
 func (v *validator) checkStream(stream *Stream) {
 	v.checkPositive("rate", stream.Rate, maxRate)
-	v.checkRange("deadline_ms", stream.DeadlineMs, 1, maxMilliseconds)
+	v.checkRange("deadline_ms", stream.DeadlineMs, 1, v.checkClass(stream))
 	if len(v.workload.Documents) == 0 {
 		v.checkPositive("size_kib.median", stream.SizeKiB.Median, maxSizeKiB)
 	}

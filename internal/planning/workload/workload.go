@@ -85,6 +85,9 @@ type Stream struct {
 	Poison     *Poison            `json:"poison,omitempty"`
 	// Route names the stages that the stream uses, in chain order. Empty means all.
 	Route []string `json:"route,omitempty"`
+	// Class and Autoscale are as in a cluster file.
+	Class     string `json:"class,omitempty"`
+	Autoscale string `json:"autoscale,omitempty"`
 	// Recorded, if not nil, is replayed in place of random arrivals, in order.
 	// The fields above then only summarize it.
 	Recorded []RecordedRequest `json:"-"`
@@ -225,9 +228,11 @@ func (w *Workload) Chain(policy string) *pb.Chain {
 			Name:          stream.Name,
 			DeadlineUs:    stream.Deadline().Microseconds(),
 			MinDeadlineUs: stream.Deadline().Microseconds(),
-			ReservedRate:  stream.Rate,
+			ReservedRate:  stream.getReservedRate(),
 			RetentionUs:   Retention.Microseconds(),
 			Route:         stream.Route,
+			Class:         config.ParseClass(stream.Class),
+			Autoscale:     config.ParseAutoscale(stream.Autoscale),
 		})
 	}
 	return chain
