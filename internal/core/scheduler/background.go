@@ -9,8 +9,8 @@ import (
 	"example.com/vireo/internal/core/route"
 )
 
-// This file keeps background requests out of a stage's demand and backlog, so that prices, admission and
-// the desired replicas are those of the other requests. deadline_background.go decides when they run.
+// This file keeps background requests out of a stage's demand and backlog, so that admission and the
+// headroom of the desired replicas are those of the other requests. deadline_background.go decides when they run.
 
 const (
 	// Background work raises a stage's need for slots up to backgroundSlotShare of those that it has. It then takes
@@ -26,15 +26,17 @@ type backgroundLoad struct {
 	// queuedWork and totalWork include the later stages of the span. totalWork only grows, and includes the setups of the batches.
 	queuedWork, totalWork time.Duration
 	served                workRate
-	// tightestDeadline is that of the interactive streams whose route has the stage, or Never.
-	tightestDeadline time.Duration
+	// tightestDeadline is that of the interactive streams whose route has the stage, or Never. That route has tightestStageCount stages.
+	tightestDeadline   time.Duration
+	tightestStageCount int
 }
 
 func (s *Stage) updateTightestDeadline() {
 	s.background.tightestDeadline = Never
 	for index, stream := range s.chain.GetStreams() {
-		if !stream.IsBackground() && !stream.Paused && s.IsUsedBy(index) {
-			s.background.tightestDeadline = min(s.background.tightestDeadline, time.Duration(stream.DeadlineUs)*time.Microsecond)
+		deadline := time.Duration(stream.DeadlineUs) * time.Microsecond
+		if deadline < s.background.tightestDeadline && !stream.IsBackground() && !stream.Paused && s.IsUsedBy(index) {
+			s.background.tightestDeadline, s.background.tightestStageCount = deadline, s.GetRoute(index).Len()
 		}
 	}
 }

@@ -1,10 +1,17 @@
 package scheduler
 
-import "time"
+import (
+	"math"
+	"slices"
+	"time"
+)
 
 const (
-	// A background batch lasts at most 1/backgroundRunDivisor of the tightest deadline, unless its setup alone takes half of that.
-	backgroundRunDivisor = 3
+	// At the full allowance, a background batch that blocks the tightest stream lasts at most backgroundBatchCosts times its fixed cost,
+	// and maxBlockedDeadlines times that stream's deadline.
+	backgroundBatchCosts, maxBlockedDeadlines = 20, 5
+	// Without an allowance, spareRoots square roots of the pool stay ready.
+	spareRoots = 1.5
 	// backgroundLinger is how long a background request waits for others to share a batch with.
 	backgroundLinger = 40 * time.Millisecond
 	// maxSkippedKeys requests with other batch keys end the search for further members.
@@ -28,10 +35,10 @@ func (q *deadlineQueue) pushBackground(now time.Duration, request *Request) (sta
 // fillBackgroundBatch takes a worker for which no other batch is ready, unless urgent batches may need it within a round trip.
 func (q *deadlineQueue) fillBackgroundBatch(now time.Duration, builder *BatchBuilder) (retryAt time.Duration) {
 	pool, stage := q.pool, q.pool.stage
-	if len(q.background) == 0 || float64(len(pool.idle)+len(pool.prefetchable)+len(pool.stragglers)) < q.computeMinReadyWorkers() {
+	if len(q.background) == 0 || float64(len(pool.idle)+len(pool.prefetchable)+len(pool.stragglers)) < q.computeSpareWorkers() {
 		return Never
 	}
-	maxRunTime := min(q.limitBlocking(builder), max(stage.background.tightestDeadline/backgroundRunDivisor, 2*q.plan.batchCost))
+	maxRunTime := min(q.limitBlocking(builder), q.limitBackgroundRunTime(builder))
 	first := q.background.Peek()
 	isFull := len(q.background) >= builder.maxCount || q.plan.setup+stage.background.queuedWork >= maxRunTime
 	if readyAt := first.enqueuedAt + backgroundLinger; !isFull && now < readyAt {
@@ -54,6 +61,33 @@ func (q *deadlineQueue) fillBackgroundBatch(now time.Duration, builder *BatchBui
 		q.background.Push(entry.key, entry.request)
 	}
 	return Never
+}
+
+// computeSpareWorkers returns the ready workers that a background batch needs, including its own.
+func (q *deadlineQueue) computeSpareWorkers() float64 {
+	if q.pool.stage.background.tightestDeadline == Never {
+		return 0
+	}
+	restraint, workerCount := 1-q.plan.chain.BackgroundAllowance, float64(q.pool.healthyWorkers)
+	return min(q.computeMinReadyWorkers()+spareRoots*restraint*restraint*math.Sqrt(workerCount), workerCount)
+}
+
+// limitBackgroundRunTime protects the streams that are idle, of which limitBlocking knows nothing. Some worker is always
+// free within a short batch, and a sudden load gets all of them within a few of its deadlines.
+func (q *deadlineQueue) limitBackgroundRunTime(builder *BatchBuilder) time.Duration {
+	deadline := q.pool.stage.background.tightestDeadline
+	if deadline == Never {
+		return Never
+	}
+	// A request can wait for such a batch at each stage.
+	shortTime := max(deadline/time.Duration(blockingDivisor*q.pool.stage.background.tightestStageCount), q.plan.batchCost+q.plan.MinItemTime)
+	if !slices.ContainsFunc(q.pool.workers, func(worker *Worker) bool {
+		return worker != builder.worker && worker.isUsable && worker.freeAt <= builder.resultBase+shortTime
+	}) {
+		return shortTime
+	}
+	longTime := min(backgroundBatchCosts*q.plan.batchCost, maxBlockedDeadlines*deadline)
+	return max(scaleDuration(longTime, (1+3*q.plan.chain.BackgroundAllowance)/4), shortTime)
 }
 
 // estimateForegroundDemand returns the workers that long background requests must leave. It is positive if another stream may come.

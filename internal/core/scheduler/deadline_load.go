@@ -52,8 +52,12 @@ func (p *Planner) updatePrices(elapsed time.Duration) {
 	// The work-weighted mean slack of requests is the backlog that the traffic can absorb.
 	meanSlack := float64(max(p.entry.measured.MeanDeadline-p.entry.budget.FixedTime, time.Millisecond))
 	p.limit.measureSurge(elapsed, p.reservedRate/float64(p.cellCount))
+	backgroundUtilization := p.updateAllowance(elapsed)
 	for _, stage := range p.stages {
 		stage.measureLoad(meanSlack)
+		if stage.queue.BackgroundCount > 0 {
+			stage.utilization = max(stage.utilization, backgroundUtilization)
+		}
 	}
 	tailPenalty := tailRiskExponent * math.Log(max(p.tailRisk/normalTailRisk, 1))
 	for _, stage := range p.stages {

@@ -20,9 +20,10 @@ type longQueue struct {
 }
 
 type longBatch struct {
-	worker *Worker
-	id     uint64
-	stream int
+	worker       *Worker
+	id           uint64
+	stream       int
+	isBackground bool
 }
 
 func (b longBatch) hasEnded() bool {
@@ -51,6 +52,9 @@ func (q *deadlineQueue) hasWorkerForLong() bool {
 	stage, request, demand := q.pool.stage, q.long.requests.Peek(), 0.0
 	if request.isUnmeasured && request.Tier != quota.TierSurplus && !q.long.isRunning(request.Stream) {
 		return true // it is probably short, and must not wait for the long requests of other streams
+	}
+	if request.isUnmeasured && !request.IsBackground && !slices.ContainsFunc(q.long.running, func(batch longBatch) bool { return !batch.isBackground }) {
+		return true
 	}
 	for index := range stage.classes {
 		class := &stage.classes[index]
@@ -84,6 +88,6 @@ func (q *deadlineQueue) tryFillLongBatch(now time.Duration, builder *BatchBuilde
 	request.History.EarlierWait += now - request.enqueuedAt
 	request.History.PlannedSlack = 0
 	builder.Add(request)
-	q.long.running = append(q.long.running, longBatch{builder.worker, q.pool.stage.lastBatchID + 1, request.Stream})
+	q.long.running = append(q.long.running, longBatch{builder.worker, q.pool.stage.lastBatchID + 1, request.Stream, request.IsBackground})
 	return true
 }

@@ -159,13 +159,13 @@ func (q *deadlineQueue) FillBatch(now time.Duration, builder *BatchBuilder) (ret
 		q.commitCandidate(now)
 	case isLateReady || (isIdle && len(q.waiting.window) == 0 && q.late.requests.length() > 0):
 		q.late.fillBatch(builder, q.limitBlocking(builder))
-	case isIdle && !builder.isStraggler && len(q.waiting.window) > 0:
-		if retryAt = q.fillPartialBatch(now, bestScore); builder.count == 0 {
-			retryAt = min(retryAt, q.fillBackgroundBatch(now, builder))
+	default:
+		// A partial batch can wait, and only uses a worker that would be idle.
+		retryAt = q.fillBackgroundBatch(now, builder)
+		if builder.count == 0 && isIdle && !builder.isStraggler && len(q.waiting.window) > 0 {
+			retryAt = min(retryAt, q.fillPartialBatch(now, bestScore))
 		}
 		return retryAt
-	default:
-		return q.fillBackgroundBatch(now, builder)
 	}
 	return Never
 }

@@ -23,6 +23,8 @@ type Plan struct {
 // chainBudget is the part of a Plan that all stages share. The fields of the
 // records are exported for encoding/binary.
 type chainBudget struct {
+	// BackgroundAllowance is backgroundAllowance.share.
+	BackgroundAllowance float64
 	// IsComplete means that the planner has had a Summary of every stage.
 	IsComplete bool
 	// OverloadedStages is the argument of Planner.SetOverloadedStages.

@@ -51,6 +51,7 @@ type Planner struct {
 	tailRisk       float64
 	urgentOutcomes outcomeCounter
 	limit          priceLimit
+	allowance      backgroundAllowance
 
 	// replicas got its last samples sinceSampled ago.
 	replicas      *autoscale.Estimator
@@ -115,7 +116,7 @@ func NewPlanner(chain *pb.Chain, policy Policy, saved []byte) (*Planner, error) 
 	}
 	p := &Planner{
 		tuning: applyDefaultPolicy(policy).GetTuning(), cellCount: 1, replicas: autoscale.NewEstimator(stageCount),
-		updatedAt: -Never, solvedAt: -Never,
+		updatedAt: -Never, solvedAt: -Never, allowance: backgroundAllowance{share: initialAllowance},
 	}
 	for index := range model.StageCount() {
 		p.addStage(model.Stage(index))
@@ -182,6 +183,7 @@ func (p *Planner) ObserveOutcome(now time.Duration, stream int, deadline time.Du
 	}
 	if elapsed := now - counter.startedAt; elapsed >= feedbackInterval {
 		p.limit.observeOutcomes(elapsed, counter.outcomes, counter.misses, p.tuning.limitGain)
+		p.allowance.observeOutcomes(elapsed, counter.outcomes, counter.misses)
 		p.replicas.ObserveOutcomes(elapsed, counter.outcomes, counter.misses)
 		*counter = outcomeCounter{startedAt: now}
 	}

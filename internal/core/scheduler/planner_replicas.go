@@ -1,6 +1,7 @@
 package scheduler
 
 import (
+	"slices"
 	"time"
 
 	"example.com/vireo/internal/core/autoscale"
@@ -13,6 +14,9 @@ import (
 // RecordRefusals reports requests with deadline that the partition refused for lack of capacity, which count toward the desired replicas.
 // visits is their number by stage. work, in seconds, may be empty.
 func (p *Planner) RecordRefusals(deadline time.Duration, work, visits []float32) {
+	if len(visits) > 0 {
+		p.allowance.refusedCount += float64(slices.Max(visits)) / float64(p.cellCount)
+	}
 	for index, count := range visits[:min(len(visits), len(p.stages))] {
 		p.stages[index].refusedCount += float64(count)
 	}

@@ -100,10 +100,11 @@ func Compare(ctx context.Context, w *workload.Workload) (*Plan, error) {
 }
 
 // Build searches for the fewest replicas under each policy, in parallel. It
-// ignores the workload's seed, events and faults.
+// ignores the workload's seed, events and faults, and its streams without a promised time.
 //
 // If the trips between stages leave no fleet that holds, it plans for one-core machines that host all stages.
 func Build(ctx context.Context, w *workload.Workload, options Options) (*Plan, error) {
+	w = w.OmitBestEffort()
 	plan, err := buildPlan(ctx, w, options)
 	if !errors.Is(err, ErrInfeasible) || options.MachineCores > 0 || options.Fuse != "" || len(w.ListGroups()) == 1 || !scheduler.IsDeadlinePolicy(options.Policies[0]) {
 		return plan, err
