@@ -60,7 +60,10 @@ With --spare it belongs to no cell until one has lost a member, which it replace
 			}
 			environment.Registry.MustRegister(logNode.NewCollector())
 			environment.Readiness.SetCheck(logNode.CheckReadiness)
-			go tuner.Run(command.Context(), logNode.WaitForReservedRate, nil)
+			go func() {
+				tuner.Run(command.Context(), logNode.WaitForReservedRate, nil)
+				tuner.DiscountBuffers(command.Context(), logNode.CountQueueBufferBytes)
+			}()
 			if err = logNode.Run(command.Context()); errors.Is(err, raftlog.ErrDataInTheWay) && command.Context().Err() == nil {
 				environment.Logger.Warn("emptying the data directory and restarting; a quorum of other members holds all of it", "reason", err)
 				return restartWithoutData(options.DataDirectory)

@@ -249,3 +249,6 @@ func (l *leader) cancelRequest(r *request) bool {
 	l.core.Cancel(&r.Request)
 	return true
 }
+
+// CountQueueBufferBytes returns 0, or the memory of the store's buffers while background requests wait in it.
+func (n *Node) CountQueueBufferBytes() int64 { return n.ledger.CountQueueBufferBytes() }

@@ -69,6 +69,18 @@ func (l *Ledger) ReadQueue(stream string, maxCount, maxBytes int) (accepts [][]b
 	return accepts, nil
 }
 
+// CountQueueBufferBytes returns the size of Pebble's memtables and cache while there is a queue, which fills them, and otherwise 0.
+func (l *Ledger) CountQueueBufferBytes() (sizeBytes int64) {
+	if len(l.ListQueues()) > 0 {
+		_ = l.read(func(e *engine) error { // a failed ledger stops the node
+			metrics := e.db.Metrics()
+			sizeBytes = metrics.BlockCache.Size + int64(metrics.MemTable.Size+metrics.MemTable.ZombieSize)
+			return nil
+		})
+	}
+	return sizeBytes
+}
+
 // scanPrefix visits the keys that begin with prefix, until visit returns false.
 func scanPrefix(reader pebble.Reader, prefix byte, visit func(key, value []byte) bool) error {
 	iterator, err := reader.NewIter(&pebble.IterOptions{LowerBound: []byte{prefix}, UpperBound: []byte{prefix + 1}})

@@ -5,6 +5,7 @@ import (
 	"os"
 	"runtime"
 	"sync/atomic"
+	"time"
 
 	"github.com/KimMachineGun/automemlimit/memlimit"
 	"github.com/shirou/gopsutil/v4/mem"
@@ -86,6 +87,29 @@ type Tuner struct {
 	budget       budget
 	hasFixedHeap bool
 	request      *threadRequest
+	// isAdjusted means that reserveHeap has run. bufferBytes is the last result of the argument of DiscountBuffers.
+	isAdjusted  bool
+	bufferBytes atomic.Int64
+}
+
+// DiscountBuffers follows Run, and returns when ctx ends. getBufferBytes tells the part of the heap that is
+// long-lived and has no pointers. It costs a collection nothing, so it gets no room for garbage.
+func (t *Tuner) DiscountBuffers(ctx context.Context, getBufferBytes func() int64) {
+	for ticker := time.Tick(time.Second); ctx.Err() == nil; {
+		t.bufferBytes.Store(getBufferBytes())
+		if t.bufferBytes.Load() > 0 && !t.isAdjusted {
+			t.reserveHeap(ctx, 0, nil)
+		}
+		select {
+		case <-ctx.Done():
+		case <-ticker:
+		}
+	}
+}
+
+func (t *Tuner) reserveHeap(ctx context.Context, sizeBytes int, canGrow func() bool) {
+	t.isAdjusted = true
+	reserveHeap(ctx, sizeBytes, canGrow, &t.bufferBytes)
 }
 
 // RequestThreads precedes work that does not block, which on one thread delays all other work by up to 20 ms.
@@ -95,10 +119,11 @@ func (t *Tuner) RequestThreads() { t.request.send() }
 // Apply is called before the node serves. It reserves heapBytes at once, or leaves the default heap to Run if that is nil.
 func (p Profile) Apply(ctx context.Context, heapBytes *int) *Tuner {
 	Tune(p.maxThreads, p.hugePageBytes)
+	tuner := &Tuner{budget: p.selectBudget(readMemoryStatus(ctx)), hasFixedHeap: heapBytes != nil, request: newThreadRequest()}
 	if heapBytes != nil && *heapBytes > 0 {
-		reserveHeap(ctx, *heapBytes, func() bool { return true })
+		tuner.reserveHeap(ctx, *heapBytes, func() bool { return true })
 	}
-	return &Tuner{budget: p.selectBudget(readMemoryStatus(ctx)), hasFixedHeap: heapBytes != nil, request: newThreadRequest()}
+	return tuner
 }
 
 // TuneTemporarily limits the threads and reserves heapBytes in huge pages, for one phase of a process that is no node.
@@ -126,7 +151,7 @@ func (t *Tuner) Run(ctx context.Context, waitForReservedRate func(context.Contex
 	if heapBytes := t.budget.computeHeapBytes(reservedRate, memory); heapBytes > 0 {
 		isReserving.Store(true)
 		// Nodes that start together on one machine have all seen the same available memory.
-		reserveHeap(ctx, heapBytes, func() bool { return readMemoryStatus(ctx).availableBytes > memory.availableBytes/2 })
+		t.reserveHeap(ctx, heapBytes, func() bool { return readMemoryStatus(ctx).availableBytes > memory.availableBytes/2 })
 		isReserving.Store(false)
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"runtime"
 	"runtime/debug"
 	"runtime/metrics"
+	"sync/atomic"
 	"time"
 )
 
@@ -15,6 +16,8 @@ const (
 	// minScannedBytes is the least heap to which the runtime applies its percentage.
 	minScannedBytes = 4 << 20
 	touchChunkBytes = 4 << 20
+	// minCollectedBytes keeps the collections of a heap of mostly buffers as rare as those of a heap of that size.
+	minCollectedBytes = 64 << 20
 )
 
 // reserveHeap makes reservedBytes of heap resident, and until ctx ends collects
@@ -24,12 +27,12 @@ const (
 // A growing heap stalls its process, by about 8 ms per huge page on a virtual
 // machine whose memory is backed on first use, and so does each collection. The
 // measurements are in journal/separate-machines.md.
-func reserveHeap(ctx context.Context, reservedBytes int, canGrow func() bool) {
+func reserveHeap(ctx context.Context, reservedBytes int, canGrow func() bool, bufferBytes *atomic.Int64) {
 	minPercent := debug.SetGCPercent(-1)
 	reservedBytes = touchHeap(reservedBytes, canGrow)
 	if minPercent >= 0 {
-		debug.SetGCPercent(computeGCPercent(reservedBytes, minPercent))
-		go adjustGCPercent(ctx, reservedBytes, minPercent)
+		debug.SetGCPercent(computeGCPercent(reservedBytes, minPercent, 0))
+		go adjustGCPercent(ctx, reservedBytes, minPercent, bufferBytes)
 	}
 }
 
@@ -55,7 +58,7 @@ func touchHeap(sizeBytes int, canGrow func() bool) (reachedBytes int) {
 
 // adjustGCPercent follows the live heap. A memory limit would need no adjustment,
 // but near one the runtime keeps returning pages to the kernel.
-func adjustGCPercent(ctx context.Context, reservedBytes, minPercent int) {
+func adjustGCPercent(ctx context.Context, reservedBytes, minPercent int, bufferBytes *atomic.Int64) {
 	defer debug.SetGCPercent(minPercent)
 	ticker := time.NewTicker(adjustInterval)
 	defer ticker.Stop()
@@ -66,15 +69,16 @@ func adjustGCPercent(ctx context.Context, reservedBytes, minPercent int) {
 		case <-ticker.C:
 		}
 		// Setting the percentage stops the world, even if it does not change.
-		if percent := computeGCPercent(reservedBytes, minPercent); percent != current {
+		if percent := computeGCPercent(reservedBytes, minPercent, int(bufferBytes.Load())); percent != current {
 			debug.SetGCPercent(percent)
 			current = percent
 		}
 	}
 }
 
-// computeGCPercent returns the percentage that puts the heap's goal at goalBytes.
-func computeGCPercent(goalBytes, minPercent int) int {
+// computeGCPercent returns the percentage that puts the heap's goal at goalBytes. It is at least minPercent, which
+// does not apply to the bufferBytes of a heap beyond minCollectedBytes.
+func computeGCPercent(goalBytes, minPercent, bufferBytes int) int {
 	samples := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/gc/scan/stack:bytes"}, {Name: "/gc/scan/globals:bytes"}}
 	metrics.Read(samples)
 	scannedBytes := 0
@@ -82,5 +86,8 @@ func computeGCPercent(goalBytes, minPercent int) int {
 		scannedBytes += int(sample.Value.Uint64())
 	}
 	liveBytes := int(samples[0].Value.Uint64())
+	if liveBytes > minCollectedBytes {
+		minPercent = minPercent * max(liveBytes-bufferBytes, minCollectedBytes) / liveBytes
+	}
 	return max(100*(goalBytes-liveBytes)/max(scannedBytes, minScannedBytes), minPercent)
 }

@@ -29,7 +29,7 @@ func reserveTestHeapWhile(t *testing.T, canGrow func() bool) {
 	t.Helper()
 	initialPercent := readMetric("/gc/gogc:percent")
 	ctx, cancel := context.WithCancel(t.Context())
-	reserveHeap(ctx, testReservedBytes, canGrow)
+	new(Tuner).reserveHeap(ctx, testReservedBytes, canGrow)
 	t.Cleanup(func() {
 		cancel()
 		testwait.Until(t, "the percentage is restored", func() bool { return readMetric("/gc/gogc:percent") == initialPercent })
@@ -80,4 +80,13 @@ func TestLiveHeapBeyondTheReservationGetsTheUsualRoom(t *testing.T) {
 	growthFactor := 1 + readMetric("/gc/gogc:percent")/100
 	reserveTestHeap(t)
 	waitForHeapGoal(t, 2*testReservedBytes, growthFactor*2*testReservedBytes)
+}
+
+func TestBuffersGetNoRoomForGarbage(t *testing.T) {
+	const bufferBytes = 4 * minCollectedBytes
+	buffer := make([]byte, bufferBytes)
+	runtime.GC()
+	require.Equal(t, 200, computeGCPercent(0, 200, 0))
+	require.InDelta(t, 50, computeGCPercent(0, 200, bufferBytes), 10)
+	runtime.KeepAlive(buffer)
 }
