@@ -44,13 +44,12 @@ Each is `reserved` in its .proto file. Whoever builds the feature replaces that 
 | `NodeInfo` in handshake.proto | 70 | zone (empty means unknown) |
 | `ServerGreeting` in handshake.proto | 70 | the same, of the server |
 | `Roster` in dispatch.proto | 70 | a hash of the roster, so that it is sent only on change |
-| `Accept` in ledger.proto | 70 | the request's class when it was accepted; 0 means interactive |
-| `LogEntry` in ledger.proto | 71 | background requests that start |
-| `LedgerState` in store.proto | 70 | start and end of each background queue |
 | `Chain` in chain.proto | 71 | the time after which a spare replaces a member (0 means never) |
-| `Stream` in chain.proto | 70, 71 | `class`; `autoscale` |
 | `MemberState` in members.proto | 70, 71 | zone; is a spare |
 | `Member` in log.proto | 70 | zone |
+
+[Background streams](background.md) added `Stream` 70 to 72, `Accept` 70, `LogEntry` 71 to 73, `LedgerState` 70 and 71, `Grant` 70, `Reply` 30 of the API,
+`StreamStatus` 11, `ADMISSION_KIND_BACKGROUND`, and Pebble's prefixes `d`, `q` and `u`. Pebble's new tables have Bloom filters.
 
 [Spares and zones](spares-and-zones.md) use only `NodeInfo` 70 of these, and the keys `zone` and `spares` in `topology.json`.
 

@@ -11,7 +11,7 @@ const (
 	// and maxBlockedDeadlines times that stream's deadline.
 	backgroundBatchCosts, maxBlockedDeadlines = 20, 5
 	// Without an allowance, spareRoots square roots of the pool stay ready.
-	spareRoots = 1.5
+	spareRoots = 1.0
 	// backgroundLinger is how long a background request waits for others to share a batch with.
 	backgroundLinger = 40 * time.Millisecond
 	// maxSkippedKeys requests with other batch keys end the search for further members.

@@ -23,7 +23,7 @@ type Plan struct {
 // chainBudget is the part of a Plan that all stages share. The fields of the
 // records are exported for encoding/binary.
 type chainBudget struct {
-	// BackgroundAllowance is backgroundAllowance.share.
+	// BackgroundAllowance is backgroundAllowance.share, without a debt.
 	BackgroundAllowance float64
 	// IsComplete means that the planner has had a Summary of every stage.
 	IsComplete bool
