@@ -49,7 +49,7 @@ Each is `reserved` in its .proto file. Whoever builds the feature replaces that 
 | `Member` in log.proto | 70 | zone |
 
 [Background streams](background.md) added `Stream` 70 to 72, `Accept` 70, `LogEntry` 71 to 73, `LedgerState` 70 and 71, `Grant` 70, `Reply` 30 of the API,
-`StreamStatus` 11, `ADMISSION_KIND_BACKGROUND`, and Pebble's prefixes `d`, `q` and `u`. Pebble's new tables have Bloom filters.
+`StreamStatus` 11, `ADMISSION_KIND_BACKGROUND`, and Pebble's prefixes `d`, `q` and `u`.
 
 [Spares and zones](spares-and-zones.md) use only `NodeInfo` 70 of these, and the keys `zone` and `spares` in `topology.json`.
 

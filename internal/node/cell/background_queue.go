@@ -3,7 +3,10 @@ package cell
 import (
 	"fmt"
 	"slices"
+	"sync/atomic"
 	"time"
+
+	"golang.org/x/sync/semaphore"
 
 	pb "example.com/vireo/api/vireov1"
 	"example.com/vireo/internal/core/admission"
@@ -21,10 +24,18 @@ import (
 const (
 	// maxResidentBytes bounds the queued requests in the index, and with it the rate at which they arrive.
 	maxResidentBytes = 32 << 20
+	// maxLookupBytes bounds the submissions that wait for a lookup in the queues.
+	maxLookupBytes = 8 << 20
 	// Beside interactive requests, a grant allows maxSharedCreditBytes, or less if a commit takes over sharedCommitDelay.
 	maxSharedCreditBytes = 1 << 20
 	sharedCommitDelay    = 10 * time.Millisecond
 )
+
+// queueLookups limits the lookups in the queues, which read the disk for every key.
+type queueLookups struct {
+	slots        *semaphore.Weighted
+	waitingBytes atomic.Int64
+}
 
 // backgroundState belongs to the event loop.
 type backgroundState struct {
@@ -72,7 +83,7 @@ func (l *leader) measureSpareDisk() {
 
 // computeBackgroundCredit returns the wire.Grant.BackgroundBytes of one of gatewayCount gateways.
 func (l *leader) computeBackgroundCredit(gatewayCount uint32, commitDelay time.Duration) int64 {
-	creditBytes := maxResidentBytes - l.background.residentBytes
+	creditBytes := min(maxResidentBytes-l.background.residentBytes, maxLookupBytes-l.queueLookups.waitingBytes.Load())
 	if l.core.HasInteractiveRequests() {
 		creditBytes = min(creditBytes, maxSharedCreditBytes*int64(sharedCommitDelay)/int64(max(commitDelay, sharedCommitDelay)))
 	}
@@ -192,22 +203,30 @@ func (l *leader) hasQueue(submission *wire.Submission) bool {
 	return l.node.ledger.HasQueue(submission.Request.GetStream())
 }
 
-// splitBackground moves the submissions of the streams that have a queue to a batch of their own, so that no other waits for their lookups.
-func (l *leader) splitBackground(batch *submissionBatch) (background *submissionBatch) {
+// divertBackground takes the submissions of the streams that have a queue out of batch, so that no other waits for their lookups.
+// It never blocks the link. Their credit and the gateway's window of lookups bound those that wait.
+func (l *leader) divertBackground(batch *submissionBatch) {
 	if len(l.node.ledger.ListQueues()) == 0 || !slices.ContainsFunc(batch.submissions, l.hasQueue) {
-		return nil
+		return
 	}
-	background = new(*batch)
-	submissions := batch.submissions
+	background, submissions, sizeBytes := new(*batch), batch.submissions, int64(0)
 	batch.submissions, background.submissions = nil, nil
 	for _, submission := range submissions {
 		if l.hasQueue(submission) {
 			background.submissions = append(background.submissions, submission)
+			sizeBytes += int64(len(submission.Request.Payload) + admission.BackgroundOverheadBytes)
 		} else {
 			batch.submissions = append(batch.submissions, submission)
 		}
 	}
-	return background
+	l.queueLookups.waitingBytes.Add(sizeBytes)
+	l.node.tasks.Go(func() {
+		defer l.queueLookups.waitingBytes.Add(-sizeBytes)
+		if l.queueLookups.slots.Acquire(l.ctx, 1) == nil {
+			defer l.queueLookups.slots.Release(1)
+			l.receiveSubmissions(background)
+		}
+	})
 }
 
 // describeQueued returns the progress of a queued request.

@@ -101,9 +101,7 @@ func (n *Node) serveGateway(link *transport.Link) error {
 			batch := &submissionBatch{gateway: session, sentAt: receivedAt - delay, delay: delay, submissions: message.Submissions}
 			// The gateway sends nothing to a term before this link has announced it.
 			batch.minSentClock = max(wire.FromMicroseconds(message.MinLogClockUs), max(connectedAt, l.startedAt)+l.clockOffset)
-			if background := l.splitBackground(batch); background != nil {
-				lookups <- background
-			}
+			l.divertBackground(batch)
 			if len(batch.submissions) <= maxDirectSubmissions && l.lookUpKeysInMemory(batch) {
 				l.receiveSubmissions(batch)
 			} else {

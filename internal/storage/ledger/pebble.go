@@ -6,7 +6,6 @@ import (
 	"log/slog"
 
 	"github.com/cockroachdb/pebble/v2"
-	"github.com/cockroachdb/pebble/v2/bloom"
 
 	"example.com/vireo/internal/sys/pacedfs"
 )
@@ -19,8 +18,6 @@ const (
 	// A compaction rewrites about ten tables, which should fit in the reserve of a small disk.
 	minTablesPerDisk = 256
 	minTableBytes    = 2 << 20
-	// With filterBitsPerKey, 1% of the lookups of a new background key read a block of a table.
-	filterBitsPerKey = 10
 )
 
 // newPebbleOptions passes corruption and background errors to fail.
@@ -59,7 +56,6 @@ func newPebbleOptions(options Options, fail func(error)) *pebble.Options {
 	for level := range result.TargetFileSizes {
 		result.TargetFileSizes[level] = 2 * memTableBytes
 	}
-	result.Levels[0].FilterPolicy = bloom.FilterPolicy(filterBitsPerKey) // the other levels inherit it
 	result.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionFastest })
 	// Ending a table where the key prefix changes keeps the tables of successive
 	// flushes from overlapping, so that compaction moves them without rewriting.

@@ -33,9 +33,10 @@ func (l *Ledger) LookupQueued(requests []*pb.Request) (accepts [][]byte, err err
 }
 
 // findQueued visits the accepts of those of digests that wait. Each is valid only during its visit.
+// The tables have no Bloom filters, which at millions of keys leave the cache and take 2 MB per read.
 func (l *Ledger) findQueued(digests []slot.Digest, visit func(index int, accept []byte)) error {
 	return l.read(func(e *engine) error {
-		iterator, err := e.db.NewIter(&pebble.IterOptions{UseL6Filters: true})
+		iterator, err := e.db.NewIter(nil)
 		if err != nil {
 			return err
 		}
