@@ -31,14 +31,10 @@ const (
 	sharedCommitDelay    = 10 * time.Millisecond
 )
 
-// queueLookups limits the lookups in the queues, which read the disk for every key.
-type queueLookups struct {
-	slots        *semaphore.Weighted
-	waitingBytes atomic.Int64
-}
-
 // backgroundState belongs to the event loop.
 type backgroundState struct {
+	// lookupBytes, which any goroutine may use, counts the submissions that wait for a lookup in the queues.
+	lookupBytes atomic.Int64
 	// residentBytes counts the queued requests that have their accept in the index.
 	residentBytes int64
 	// doubtTerm is that of the ledger.
@@ -83,7 +79,7 @@ func (l *leader) measureSpareDisk() {
 
 // computeBackgroundCredit returns the wire.Grant.BackgroundBytes of one of gatewayCount gateways.
 func (l *leader) computeBackgroundCredit(gatewayCount uint32, commitDelay time.Duration) int64 {
-	creditBytes := min(maxResidentBytes-l.background.residentBytes, maxLookupBytes-l.queueLookups.waitingBytes.Load())
+	creditBytes := min(maxResidentBytes-l.background.residentBytes, maxLookupBytes-l.background.lookupBytes.Load())
 	if l.core.HasInteractiveRequests() {
 		creditBytes = min(creditBytes, maxSharedCreditBytes*int64(sharedCommitDelay)/int64(max(commitDelay, sharedCommitDelay)))
 	}
@@ -205,7 +201,7 @@ func (l *leader) hasQueue(submission *wire.Submission) bool {
 
 // divertBackground takes the submissions of the streams that have a queue out of batch, so that no other waits for their lookups.
 // It never blocks the link. Their credit and the gateway's window of lookups bound those that wait.
-func (l *leader) divertBackground(batch *submissionBatch) {
+func (l *leader) divertBackground(batch *submissionBatch, lookupSlots *semaphore.Weighted) {
 	if len(l.node.ledger.ListQueues()) == 0 || !slices.ContainsFunc(batch.submissions, l.hasQueue) {
 		return
 	}
@@ -219,11 +215,11 @@ func (l *leader) divertBackground(batch *submissionBatch) {
 			batch.submissions = append(batch.submissions, submission)
 		}
 	}
-	l.queueLookups.waitingBytes.Add(sizeBytes)
+	l.background.lookupBytes.Add(sizeBytes)
 	l.node.tasks.Go(func() {
-		defer l.queueLookups.waitingBytes.Add(-sizeBytes)
-		if l.queueLookups.slots.Acquire(l.ctx, 1) == nil {
-			defer l.queueLookups.slots.Release(1)
+		defer l.background.lookupBytes.Add(-sizeBytes)
+		if lookupSlots.Acquire(l.ctx, 1) == nil {
+			defer lookupSlots.Release(1)
 			l.receiveSubmissions(background)
 		}
 	})

@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"slices"
 
+	"golang.org/x/sync/semaphore"
+
 	"example.com/vireo/internal/core/admission"
 	"example.com/vireo/internal/core/linger"
 	"example.com/vireo/internal/core/nodelist"
@@ -62,6 +64,7 @@ func (n *Node) serveGateway(link *transport.Link) error {
 			}
 		})
 	}
+	backgroundSlots := semaphore.NewWeighted(lookupGoroutines)
 	session := &gatewaySession{}
 	defer func() { session.close() }()
 	var gatewayClock delayEstimator
@@ -101,7 +104,7 @@ func (n *Node) serveGateway(link *transport.Link) error {
 			batch := &submissionBatch{gateway: session, sentAt: receivedAt - delay, delay: delay, submissions: message.Submissions}
 			// The gateway sends nothing to a term before this link has announced it.
 			batch.minSentClock = max(wire.FromMicroseconds(message.MinLogClockUs), max(connectedAt, l.startedAt)+l.clockOffset)
-			l.divertBackground(batch)
+			l.divertBackground(batch, backgroundSlots)
 			if len(batch.submissions) <= maxDirectSubmissions && l.lookUpKeysInMemory(batch) {
 				l.receiveSubmissions(batch)
 			} else {

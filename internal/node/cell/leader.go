@@ -7,8 +7,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/sync/semaphore"
-
 	pb "example.com/vireo/api/vireov1"
 	"example.com/vireo/internal/core/dispatch"
 	"example.com/vireo/internal/core/nodelist"
@@ -55,7 +53,6 @@ type leader struct {
 	clockLags   clockLags
 	// clockLostTerm is the last term that began after an outage of unknown length, or 0.
 	clockLostTerm uint64
-	queueLookups  queueLookups
 
 	// The remaining fields belong to the event loop.
 	eventLoop
@@ -104,7 +101,6 @@ func newLeader(node *Node, term uint64) *leader {
 		hostLinks: map[dispatch.LinkID]*peer{}, index: requestIndex{seed: maphash.MakeSeed()},
 		proposals: newProposals(), storeIsCurrent: make(chan struct{}),
 	}
-	l.queueLookups.slots = semaphore.NewWeighted(lookupGoroutines)
 	l.lastSequence.Store(ledger.DrawFirstSequence())
 	l.minUploadIndex = node.ledger.MinUploadIndex()
 	l.movedKeys.Store(node.ledger.GetMovedKeys())
