@@ -52,7 +52,7 @@ The simulator runs the same outboxes. Worst stream of the reference, 15 s, seeds
 
 ## Not built
 
-- **Reusing received frames.** A handler's strings and slices alias its batch's frame, and handlers keep them, as map keys for example. Reuse would change them without an error.
+- **Reusing received frames.** A handler's strings and slices alias its batch's frame, and handlers keep them, as map keys for example. Reuse would change them without an error, so a handler now [has to declare it](worker-wakeups.md#reusing-frames).
   A dispatcher's frames are aliased by queues, outboxes and links that encode later. Clearing new frames takes 12 of the 206 µs that dispatchers and workers spend on `wide` with one stage per worker.
 - **Relays that do not decode.** A dispatcher reads most of an item's numbers, and a worker that forwards appends to its timings and effects. Both already copy the accept and the input without decoding them.
 - **Sending a forwarded item's state straight to the next shard.** It saves one crossing of about 150 B, for a further message per batch and a join of two messages that can each be lost.
