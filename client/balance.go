@@ -57,12 +57,17 @@ func (b *balance) drawCall() bool {
 	return penalty == 0 || rand.N[int32](maxWeight) >= penalty
 }
 
+// takesCall draws by the weight of s, which may be nil.
+func (s *session) takesCall() bool {
+	return s != nil && s.isServing() && !s.isImpaired() && s.balance.drawCall()
+}
+
 // pickSession rotates over the serving gateways, and skips each by its weight. If all are
 // skipped it returns the fastest. Without a serving one it returns any open session, or nil.
 func (c *Client) pickSession() *session {
 	for range c.gateways {
 		session := c.gateways[c.nextIndex.Add(1)%uint64(len(c.gateways))].session.Load()
-		if session != nil && session.isServing() && !session.isImpaired() && session.balance.drawCall() {
+		if session.takesCall() {
 			return session
 		}
 	}

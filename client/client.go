@@ -62,9 +62,11 @@ type Config struct {
 
 // Client is safe for concurrent use.
 type Client struct {
-	gateways  []*gateway
-	resends   *resendQueue
-	nextIndex atomic.Uint64
+	gateways []*gateway
+	// homeGateways has the same elements, in the order of their ranges of key slots.
+	homeGateways []*gateway
+	resends      *resendQueue
+	nextIndex    atomic.Uint64
 	// transferTimeout is how long an upload or a download may make no progress.
 	transferTimeout time.Duration
 	layout          atomic.Pointer[pb.ClusterLayout]
@@ -89,6 +91,7 @@ func Dial(ctx context.Context, config Config) (*Client, error) {
 		}
 		c.gateways = append(c.gateways, gateway)
 	}
+	c.homeGateways = sortByAddress(c.gateways)
 	var runContext context.Context
 	runContext, c.cancel = context.WithCancelCause(context.WithoutCancel(ctx))
 	for _, gateway := range c.gateways {
@@ -218,7 +221,7 @@ func (c *Client) start(call *call) {
 // dispatch passes call to a session, or handles the lack of one.
 func (c *Client) dispatch(call *call) {
 	for {
-		session := c.pickSession()
+		session := c.pickSessionFor(call)
 		if session == nil {
 			c.handleUndeliverable(call, c.describeOutage())
 			return

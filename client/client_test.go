@@ -389,7 +389,7 @@ func TestBusyGatewayMayBeSilentForLongerThanAnIdleOne(t *testing.T) {
 }
 
 func TestSlowSendQueueRefusesLargeCallsSooner(t *testing.T) {
-	s := newSession(nil, nil, nil)
+	s := newSession(&Client{}, nil, nil)
 	newLargeCall := func() *call { return newCall(Request{Payload: make([]byte, 256<<10)}, false, nil) }
 	first := newLargeCall()
 	s.add(first)

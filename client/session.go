@@ -16,7 +16,6 @@ import (
 )
 
 const (
-	batchInterval = 500 * time.Microsecond
 	// The gateway answers only whole batches, so on a slow uplink a large one looks like silence.
 	maxBatchBytes = 128 << 10
 	pingInterval  = 40 * time.Millisecond
@@ -84,7 +83,7 @@ type session struct {
 
 func newSession(client *Client, gateway *gateway, conn *countedConn) *session {
 	return &session{
-		client: client, gateway: gateway, conn: conn, openedAt: time.Now(), queue: coalesce.NewQueue[*call](batchInterval),
+		client: client, gateway: gateway, conn: conn, openedAt: time.Now(), queue: coalesce.NewQueue[*call](client.getBatchInterval()),
 		transfers: transferPool{gateway: gateway},
 	}
 }

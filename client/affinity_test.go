@@ -1,0 +1,48 @@
+package client
+
+import (
+	"strconv"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"example.com/vireo/internal/protocol/slot"
+)
+
+func newClientWithSessions(targets ...string) *Client {
+	c := &Client{}
+	for _, target := range targets {
+		g := &gateway{target: target}
+		g.session.Store(newSession(c, g, nil))
+		c.gateways = append(c.gateways, g)
+	}
+	c.homeGateways = sortByAddress(c.gateways)
+	return c
+}
+
+// listTargetsByCell returns the gateways that get calls for each of four cells.
+func listTargetsByCell(c *Client, attemptCount int) (targets [4]map[string]bool) {
+	for index := range 400 {
+		call := newCall(Request{Stream: "mail", Key: strconv.Itoa(index)}, false, nil)
+		for range attemptCount {
+			call.attemptCount++
+		}
+		cell := slot.Hash("mail", call.request.Key).FindCell(len(targets))
+		if targets[cell] == nil {
+			targets[cell] = map[string]bool{}
+		}
+		targets[cell][c.pickSessionFor(call).gateway.target] = true
+	}
+	return targets
+}
+
+func TestFirstAttemptsOfACellGoToOneGateway(t *testing.T) {
+	c := newClientWithSessions("c", "a", "d", "b")
+	require.Equal(t, [4]map[string]bool{{"a": true}, {"b": true}, {"c": true}, {"d": true}}, listTargetsByCell(c, 0))
+	require.Len(t, listTargetsByCell(c, 1)[0], 4, "later attempts rotate")
+
+	c.homeGateways[0].session.Load().balance.penalty.Store(maxWeight)
+	c.homeGateways[1].session.Store(nil)
+	others := map[string]bool{"c": true, "d": true}
+	require.Equal(t, [4]map[string]bool{others, others, {"c": true}, {"d": true}}, listTargetsByCell(c, 0), "a slow gateway and a lost one")
+}
