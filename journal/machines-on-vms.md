@@ -7,3 +7,4 @@
 2. The first set gave 92 to 96% with 43 ms outside handlers. Which legs hold that time, and what do 32 more slots, more cells or gateways on the clients' machines buy? The same size, traced.
 3. Partitions have only run on one machine, which cannot carry `large`. Does the cost per request stay constant with two and with five of them, does `large` hold, and is the history clean after a tenth of the machines is lost?
    Sleeping workers: about 250 VMs, 740 cores. More VMs would only divide the same worker processes further.
+4. What do shorter lingers, gateways by hash range and the avoidance of slow hosts each gain on `reference`? The second set's size, in alternating runs.
