@@ -25,3 +25,20 @@ The builds differ only in whether the weights are used, and ran in turn on a sha
 The throttled gateway no longer shows at p99. The target of 10 ms at p99.9 was missed, on a machine that barely met it without the fault.
 What is left probably comes from the half second before the weight has fallen. Two earlier pairs, at load averages of 76 to 181, gave 19.2 and 29.7 ms
 against 15.7 and 10.5 ms. Late results did not improve measurably: 1,395 to 1,993 against 1,597 to 2,931, and 1,267 to 2,226 without the fault.
+
+## Gateways by hash range
+
+At 300,000 requests/s on VMs, 16 gateways and 15 leaders all talked to each other, in messages of six requests. A gateway handled 25,000 packets a second, and the legs to and from it took 22 ms at the median instead of 5.
+Partitions had removed every other all-pairs term.
+
+| option | verdict |
+| --- | --- |
+| Longer lingers between gateways and leaders | They come out of the tight deadlines |
+| Each client keeps to two gateways | Fewer packets for the client, and none fewer for the leaders |
+| Gateways announce the slot map and a home for each partition | Exact after a cell is added, but needs a new message and an assignment that all gateways agree on |
+| **The client sorts its addresses, and gives each an equal range of slots** | Chosen. No message changes, and a client with another list costs only efficiency. Added cells have several ranges, and so reach more gateways |
+
+The weights still apply, and a skipped call or a later attempt rotates as before. A client's sessions together also send at most 12,000 batches a second, which matters above six gateways.
+
+On `reference` with four cells and four gateways, in two pairs of runs on the same VMs, the log nodes' packets fell from 92,000 and 86,000 a second to 72,000 and 67,000, and the gateways' from 63,000 and 67,000 to 60,000 and 53,000.
+One cell had only busy hosts in those runs, so their deadlines show nothing. The Python and TypeScript clients use HTTP, and do not choose.
