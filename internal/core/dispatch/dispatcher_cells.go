@@ -308,7 +308,6 @@ func (d *Dispatcher) answerProbe(now time.Duration, cell *cellSession, probe *wi
 	if probe.InventoryRound != 0 {
 		d.inventoryAt = now
 		d.abortQueuedVisits(now)
-		d.detachWaitingItems()
 		status.Inventory = d.takeInventory(cell, probe.InventoryRound)
 	}
 	d.send(cell.link, &wire.DispatchMessage{Term: cell.term, Status: status})
@@ -347,8 +346,13 @@ func (d *Dispatcher) takeInventory(cell *cellSession, round uint64) *wire.Invent
 			addID(id, supersededBase, 0)
 		}
 	}
+	var copiedBytes int
 	for _, stage := range d.stages {
 		for visit := range stage.items.All() {
+			if visit.id.cell != cell.index {
+				continue
+			}
+			copiedBytes += d.detachWaitingItem(visit, copiedBytes)
 			if visit.isCopied && !d.cancellations.contains(visit.message) {
 				continue // its batch may never return, and the copy may be lost
 			}

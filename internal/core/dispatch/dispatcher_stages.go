@@ -93,7 +93,7 @@ type item struct {
 	isCopied bool
 	// wasUnstarted means that a worker has returned it without a result.
 	wasUnstarted bool
-	// wasInventoried and isDetached belong to detachWaitingItems.
+	// wasInventoried and isDetached belong to detachWaitingItem.
 	wasInventoried, isDetached bool
 }
 

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"example.com/vireo/internal/core/scheduler"
 	"example.com/vireo/internal/protocol/wire"
 )
 
@@ -102,8 +103,14 @@ func (l *Leader) handleInventory(now time.Duration, h *host, held *wire.Inventor
 	}
 }
 
+// getInventoryInterval differs between the cells of a partition. An inventory occupies a busy host for about 1 ms, and those waits would add up.
+func (l *Leader) getInventoryInterval() time.Duration {
+	const phaseCount = 4
+	return inventoryInterval - time.Duration(l.config.Cell%phaseCount)*scheduler.ExchangeInterval
+}
+
 func (l *Leader) finishInventory(now time.Duration) {
-	l.inventory.isOpen, l.inventory.startAt = false, now+max(inventoryInterval, time.Duration(l.requests.Len())*inventoryTimePerRequest)
+	l.inventory.isOpen, l.inventory.startAt = false, now+max(l.getInventoryInterval(), time.Duration(l.requests.Len())*inventoryTimePerRequest)
 	l.inventory.finishedAt = now
 	if l.inventory.quickRoundCount > 0 {
 		l.inventory.startAt, l.inventory.quickRoundCount = now+lossDelay, l.inventory.quickRoundCount-1

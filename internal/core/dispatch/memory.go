@@ -194,22 +194,19 @@ func (d *Dispatcher) dropExcessReport(now time.Duration, stage *hostedStage, pro
 	return true
 }
 
-// detachWaitingItems copies the bytes of the items that the previous call has seen too. They
-// alias the frames that they arrived in, which also hold the bytes of requests that have finished.
-func (d *Dispatcher) detachWaitingItems() {
-	if !d.config.OwnsMessages {
-		return // they were not decoded from frames, and the simulator identifies a request by the capacity of its accept
+// detachWaitingItem copies the bytes of visit if the previous inventory of its cell has seen it too, and returns an upper bound of those.
+// They alias the frame that they arrived in, which also holds the bytes of requests that have finished. copiedBytes sums the earlier results of this inventory.
+func (d *Dispatcher) detachWaitingItem(visit *item, copiedBytes int) (sizeBytes int) {
+	wasInventoried := visit.wasInventoried
+	visit.wasInventoried = true
+	// Without OwnsMessages they were not decoded from frames, and the simulator identifies a request by the capacity of its accept.
+	if !d.config.OwnsMessages || !wasInventoried || visit.isDetached {
+		return 0
 	}
-	var copiedBytes int
-	for _, stage := range d.stages {
-		for visit := range stage.items.All() {
-			isSmall := max(len(visit.message.Accept), visit.outputBytes) <= smallOutputBytes
-			if visit.wasInventoried && !visit.isDetached && (isSmall || copiedBytes < maxDetachedBytes) {
-				copiedBytes += visit.detachMessage(d.getCell(visit.id.cell).leaderAddress == d.config.Address)
-			}
-			visit.wasInventoried = true
-		}
+	if copiedBytes >= maxDetachedBytes && max(len(visit.message.Accept), visit.outputBytes) > smallOutputBytes {
+		return 0
 	}
+	return visit.detachMessage(d.getCell(visit.id.cell).leaderAddress == d.config.Address)
 }
 
 // detachMessage returns an upper bound of the bytes that it copies. If isLeaderLocal, a large accept or checkpoint stays shared with the leader.
