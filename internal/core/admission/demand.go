@@ -110,7 +110,7 @@ func (g *Gate) recordRoundTrip(now time.Duration, mark demandMark) {
 		g.roundTrips[mark.demand.Sequence%roundTripCount] = now - mark.createdAt
 		sorted := g.roundTrips
 		slices.Sort(sorted[:])
-		g.roundTrip = sorted[roundTripCount*3/4]
+		g.minRoundTrip, g.roundTrip = sorted[0], sorted[roundTripCount*3/4]
 	}
 	g.installedAt = now
 }

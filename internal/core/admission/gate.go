@@ -56,9 +56,9 @@ type Gate struct {
 	// needsByteCredit means that the requests since the last Demand may soon lack it.
 	needsByteCredit bool
 
-	roundTrips  [roundTripCount]time.Duration // by sequence, modulo the length
-	roundTrip   time.Duration
-	installedAt time.Duration // of the current grant
+	roundTrips              [roundTripCount]time.Duration // by sequence, modulo the length
+	roundTrip, minRoundTrip time.Duration
+	installedAt             time.Duration // of the current grant
 	// hadAllGatewaysAt is the last Install at which no other cell's leader counted more gateways.
 	hadAllGatewaysAt time.Duration
 }
@@ -131,6 +131,9 @@ func (g *Gate) HasUnavailableRoute(grant *wire.Grant) bool {
 
 // RoundTrip returns the 75th percentile of recent times from Demand to Grant. Only this Gate's Install changes it.
 func (g *Gate) RoundTrip() time.Duration { return g.roundTrip }
+
+// MinRoundTrip is RoundTrip for the shortest of those times.
+func (g *Gate) MinRoundTrip() time.Duration { return g.minRoundTrip }
 
 // Admit charges the request to the gate's credit and returns its kind, or refuses it.
 func (g *Gate) Admit(now time.Duration, request Request) (kind wire.AdmissionKind, refusal Refusal) {

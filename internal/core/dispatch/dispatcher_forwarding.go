@@ -68,14 +68,14 @@ func (d *Dispatcher) prepareForwardings(now time.Duration, b *batch) (forwarding
 	}
 	stage, items, carriedBytes := b.session.stage, b.scheduled.Items, 0
 	lastIndex := b.scheduled.GetMemberStage(b.scheduled.CountMembers() - 1)
-	cellCount := max(int(d.countHeardCells(now)), 1)
+	cellCount, minRoundTrip := max(int(d.countHeardCells(now)), 1), d.findLeastRoundTrip(now)
 	var states []wire.Item
 	for index := range items {
 		request := items[index].Request
 		source := getItem(request).message
 		next := d.findDestination(lastIndex, source.Route[len(b.isTransactional):])
 		isToLeader := next.kind != wire.ItemKind_ITEM_KIND_WORK
-		if source.IsResent || request.RunsStageByStage() && stage.pool.sharingStages != 0 || (isToLeader && !stage.scheduler.IsAtRisk(request, cellCount)) {
+		if source.IsResent || request.RunsStageByStage() && stage.pool.sharingStages != 0 || (isToLeader && !stage.scheduler.IsAtRisk(request, cellCount, minRoundTrip)) {
 			continue
 		}
 		position := slices.IndexFunc(forwardings, func(other *wire.Forwarding) bool {

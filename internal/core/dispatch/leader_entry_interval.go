@@ -15,7 +15,8 @@ const (
 
 	// A record on a request's critical path waits at most these fractions of the request's whole time, of its
 	// age and of its time left. A 150 ms request that is 100 ms old waits min(4.7, 6.3, 12.5) ms. The age
-	// keeps a request with a distant deadline and fast stages as fast as its stages allow. Several cells stretch the first two.
+	// keeps a request with a distant deadline and fast stages as fast as its stages allow. Several cells stretch the first two,
+	// and a slow network shortens the first.
 	totalTimeDivisor = 32
 	ageDivisor       = 16
 	timeLeftDivisor  = 4
@@ -38,9 +39,18 @@ func (record *Record) ComputeEntryInterval(now time.Duration) time.Duration {
 	case RecordCheckpoint, RecordCompletion, RecordRetry:
 	}
 	timeLeft := r.Deadline - now
-	interval := min(linger.Stretch(min(r.totalTime/totalTimeDivisor, (r.totalTime-timeLeft)/ageDivisor), record.cellCount), maxEntryInterval)
+	interval := min(linger.Shorten(r.totalTime, record.minRoundTrip)/totalTimeDivisor, (r.totalTime-timeLeft)/ageDivisor)
+	interval = min(linger.Stretch(interval, record.cellCount), maxEntryInterval)
 	if timeLeft > -r.Transit { // otherwise the client's deadline has passed
 		interval = min(interval, timeLeft/timeLeftDivisor)
 	}
 	return max(interval, 0)
+}
+
+// getKnownRoundTrip returns the shortest round trip to another process, or 0 if none has answered within maxRoundTrip.
+func (l *Leader) getKnownRoundTrip() time.Duration {
+	if l.minRoundTrip == maxRoundTrip {
+		return 0
+	}
+	return l.minRoundTrip
 }

@@ -159,8 +159,9 @@ type Record struct {
 	link                 LinkID
 	sequence             uint64
 	needsAcknowledgement bool
-	// cellCount is that of the partition.
-	cellCount int
+	// cellCount is that of the partition, and minRoundTrip that of getKnownRoundTrip.
+	cellCount    int
+	minRoundTrip time.Duration
 }
 
 func (l *Leader) log(record Record) {
@@ -170,7 +171,7 @@ func (l *Leader) log(record Record) {
 		record.Request.Apply(record)
 		l.disk.countIntent(record.Request, 1)
 	}
-	record.cellCount = l.config.CellCount
+	record.cellCount, record.minRoundTrip = l.config.CellCount, l.getKnownRoundTrip()
 	l.pending.Records = append(l.pending.Records, record)
 }
 
@@ -239,7 +240,8 @@ func (l *Leader) dispatch(now time.Duration, r *Request, history scheduler.Histo
 	if l.table.Chain.Streams[r.Stream].FailLate {
 		work.TransitUs = r.Transit.Microseconds()
 	}
-	l.router.getOutbox(work.Route[0]).addLingering(now, work, linger.Stretch(r.Deadline-now, l.config.CellCount))
+	timeLeft := linger.Stretch(linger.Shorten(r.Deadline-now, l.getKnownRoundTrip()), l.config.CellCount)
+	l.router.getOutbox(work.Route[0]).addLingering(now, work, timeLeft)
 }
 
 // buildWork returns a copy of r at step, without its accept and what its stages have produced.

@@ -122,9 +122,10 @@ func (s *Stage) FindSpareWorker(matches func(*Worker) bool) (spare *Worker) {
 
 // IsAtRisk reports whether one trip may decide whether request, which is in a batch, is on time. The
 // range of slack is divided by cellCount, since each cell of a batch takes a message of its own to save that trip.
-func (s *Stage) IsAtRisk(request *Request, cellCount int) bool {
+// That stops at two minRoundTrip: a trip that is long because of the network, and not because of a busy machine, is worth its messages.
+func (s *Stage) IsAtRisk(request *Request, cellCount int, minRoundTrip time.Duration) bool {
 	slack, roundTrip := request.History.ResultSlack-s.selectBudget(request).laterFixedTime, s.medianLatency.value()
-	maxSlack := riskRoundTrips * roundTrip / time.Duration(cellCount)
+	maxSlack := riskRoundTrips * max(roundTrip/time.Duration(cellCount), min(roundTrip, 2*minRoundTrip))
 	return -maxSlack/4 < slack && slack < maxSlack
 }
 

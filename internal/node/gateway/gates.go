@@ -27,6 +27,8 @@ type lockedGate struct {
 
 func (g lockedGate) RoundTrip() time.Duration { return g.gate.RoundTrip() }
 
+func (g lockedGate) MinRoundTrip() time.Duration { return g.gate.MinRoundTrip() }
+
 func (g lockedGate) Reset(chain *pb.Chain) {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
