@@ -9,15 +9,20 @@ import (
 
 const (
 	// clockWindow is short enough that a drift of 50 ppm adds only 0.2 ms.
-	clockWindow       = 4 * time.Second
-	solverRoundCount  = 200
-	minRoundTripFloor = 100 * time.Microsecond
+	clockWindow      = 4 * time.Second
+	solverRoundCount = 200
 )
 
 type machinePair struct{ from, to string }
 
-// minDelays holds the shortest apparent delay of a message between two machines. That includes the difference of their clocks.
-type minDelays map[machinePair]time.Duration
+// messageDelays holds the apparent delays of the messages between two machines. They include the difference of their clocks.
+type messageDelays map[machinePair][]time.Duration
+
+// findShortDelay omits the shortest tenth, because the receipt of a repeated message may be paired with a later send.
+func (d messageDelays) findShortDelay(pair machinePair) time.Duration {
+	slices.Sort(d[pair])
+	return d[pair][len(d[pair])/10]
+}
 
 // alignClocks moves the events of each request to one machine's clock, and sorts them. It returns the largest correction.
 func (t *Trace) alignClocks() (maxOffset time.Duration) {
@@ -27,7 +32,7 @@ func (t *Trace) alignClocks() (maxOffset time.Duration) {
 		windows[window] = append(windows[window], events)
 	}
 	for _, requests := range windows {
-		delays := minDelays{}
+		delays := messageDelays{}
 		for _, events := range requests {
 			delays.addMessages(events)
 		}
@@ -46,21 +51,21 @@ func (t *Trace) alignClocks() (maxOffset time.Duration) {
 func compareTimes(a, b *event) int { return cmp.Compare(a.UnixNanos, b.UnixNanos) }
 
 // addMessages omits the messages that have several possible senders.
-func (d minDelays) addMessages(events []*event) {
+func (d messageDelays) addMessages(events []*event) {
 	for _, receipt := range events {
 		if !rules[receipt.Kind].isMessage() {
 			continue
 		}
 		if sends := listCauses(events, receipt); len(sends) == 1 && sends[0].process.machine != receipt.process.machine {
 			pair, delay := machinePair{sends[0].process.machine, receipt.process.machine}, receipt.getTime()-sends[0].getTime()
-			d[pair] = min(cmp.Or(d[pair], delay), delay)
+			d[pair] = append(d[pair], delay)
 		}
 	}
 }
 
-// solveOffsets assumes that the fastest trip between two machines takes equally long in both directions. It
-// returns the least-squares offsets, in which a pair counts with the inverse square of its shortest round trip.
-func (d minDelays) solveOffsets() map[string]time.Duration {
+// solveOffsets assumes that the fast trips between two machines take equally long in both directions. It
+// returns the least-squares offsets, in which a pair counts with its messages over the square of its round trip.
+func (d messageDelays) solveOffsets() map[string]time.Duration {
 	type neighbor struct {
 		machine string
 		// lead is by how much the other machine's clock is ahead of the neighbor's.
@@ -68,10 +73,15 @@ func (d minDelays) solveOffsets() map[string]time.Duration {
 		weight float64
 	}
 	neighbors := map[string][]neighbor{}
-	for pair, delay := range d {
-		if returnDelay, hasReturn := d[machinePair{pair.to, pair.from}]; hasReturn {
-			roundTrip := max(delay+returnDelay, minRoundTripFloor).Seconds()
-			neighbors[pair.to] = append(neighbors[pair.to], neighbor{pair.from, (delay - returnDelay) / 2, 1 / (roundTrip * roundTrip)})
+	for pair := range d {
+		reverse := machinePair{pair.to, pair.from}
+		if len(d[reverse]) == 0 {
+			continue
+		}
+		delay, returnDelay := d.findShortDelay(pair), d.findShortDelay(reverse)
+		if roundTrip := (delay + returnDelay).Seconds(); roundTrip > 0 {
+			weight := float64(min(len(d[pair]), len(d[reverse]))) / (roundTrip * roundTrip)
+			neighbors[pair.to] = append(neighbors[pair.to], neighbor{pair.from, (delay - returnDelay) / 2, weight})
 		}
 	}
 	machines := slices.Sorted(maps.Keys(neighbors))
