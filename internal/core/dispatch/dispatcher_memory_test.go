@@ -93,3 +93,14 @@ func TestDroppedResultForACellWithoutALeaderKeepsTheEffectsOfFailLate(t *testing
 	require.Equal(t, len("effect"), CountOutputBytes(report))
 	require.True(t, wire.HasTiming(report.Timings, 1))
 }
+
+func TestInventoriesOfDifferentCellsCopyNoItem(t *testing.T) {
+	d := startDispatcher(t, pb.EffectMode_EFFECT_MODE_NONE, nil)
+	d.config.OwnsMessages = true
+	for cell := range uint32(4) {
+		require.Equal(t, cell == 0, len(d.takeInventory(d.getCell(cell), 1).Sequences) == 1)
+	}
+	for visit := range d.stages[0].items.All() {
+		require.False(t, visit.isDetached)
+	}
+}

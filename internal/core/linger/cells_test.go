@@ -14,3 +14,12 @@ func TestStretchGrowsWithTheRootOfTheCellCountUpToAPartition(t *testing.T) {
 		require.Positive(t, Stretch(Never, cellCount))
 	}
 }
+
+func TestSlowNetworkShortensOnlyTightDurationsMuch(t *testing.T) {
+	const ms = time.Millisecond
+	for _, test := range []struct{ duration, minRoundTrip, expected time.Duration }{
+		{150 * ms, 0, 150 * ms}, {150 * ms, ms / 8, 134 * ms}, {150 * ms, ms, 25 * ms}, {150 * ms, 20 * ms, 25 * ms}, {2000 * ms, ms, 1872 * ms}, {-150 * ms, ms, -150 * ms},
+	} {
+		require.Equal(t, test.expected, Shorten(test.duration, test.minRoundTrip), "%+v", test)
+	}
+}
