@@ -40,7 +40,7 @@ func TestSeveralCellsLengthenOnlyTheWaitOfARecordWithTimeLeft(t *testing.T) {
 
 func TestSlowNetworkShortensOnlyTheWaitOfATightRecord(t *testing.T) {
 	const now, ms = time.Hour, time.Millisecond
-	for totalTime, expected := range map[time.Duration]time.Duration{144 * ms: 1500 * time.Microsecond, 2000 * ms: maxEntryInterval} {
+	for totalTime, expected := range map[time.Duration]time.Duration{160 * ms: 2500 * time.Microsecond, 2000 * ms: maxEntryInterval} {
 		record := Record{Kind: RecordCheckpoint, Request: &Request{totalTime: totalTime, Deadline: now + totalTime/2}, cellCount: 4, minRoundTrip: ms}
 		require.Equal(t, expected, record.ComputeEntryInterval(now))
 	}

@@ -15,11 +15,24 @@ func TestStretchGrowsWithTheRootOfTheCellCountUpToAPartition(t *testing.T) {
 	}
 }
 
-func TestSlowNetworkShortensOnlyTightDurationsMuch(t *testing.T) {
+func TestSlowNetworkShortensOnlyTightDurations(t *testing.T) {
 	const ms = time.Millisecond
 	for _, test := range []struct{ duration, minRoundTrip, expected time.Duration }{
-		{150 * ms, 0, 150 * ms}, {150 * ms, ms / 8, 134 * ms}, {150 * ms, ms, 25 * ms}, {150 * ms, 20 * ms, 25 * ms}, {2000 * ms, ms, 1872 * ms}, {-150 * ms, ms, -150 * ms},
+		{150 * ms, 0, 150 * ms}, {150 * ms, ms / 5, 150 * ms}, {160 * ms, ms, 40 * ms}, {150 * ms, 20 * ms, 25 * ms}, {2000 * ms, ms, 2000 * ms}, {-150 * ms, ms, -150 * ms},
 	} {
 		require.Equal(t, test.expected, Shorten(test.duration, test.minRoundTrip), "%+v", test)
+	}
+}
+
+func TestFanOutLengthensAnIntervalWithinTheTimeLeft(t *testing.T) {
+	const ms = time.Millisecond
+	for _, test := range []struct {
+		timeLeft  time.Duration
+		linkCount int
+		expected  time.Duration
+	}{{150 * ms, 4, ms}, {150 * ms, 12, 3 * ms}, {150 * ms, 100, maxInterval}, {2 * ms, 100, ms / 2}, {0, 100, 0}} {
+		window := Window{hasSent: true, lingerCount: 1}
+		window.Add(ComputeFanOutFloor(test.timeLeft, test.linkCount))
+		require.Equal(t, test.expected, window.GetDueTime(0), "%+v", test)
 	}
 }

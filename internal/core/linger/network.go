@@ -4,21 +4,34 @@ import "time"
 
 const (
 	// A request makes about 20 trips, each of which typically takes as long as the shortest round trip. The
-	// platform should take a sixth of the request's time, so each trip displaces six times its length.
-	roundTripWeight = 128
-	// maxShortening keeps the number of messages bounded.
-	maxShortening = 6
+	// lingers should take an eighth of the request's time, so each trip displaces eight times its length.
+	roundTripWeight = 160
+	// The trips get 1/tripShareDivisor of a duration before they displace anything.
+	tripShareDivisor = 4
+	maxShortening    = 6
+
+	// intervalPerLink bounds the messages that a process sends over all links of one kind at 4,000 per second.
+	intervalPerLink = 250 * time.Microsecond
+	// That bound takes at most 1/minTimeLeftDivisor of an item's time left.
+	minTimeLeftDivisor = 4
 )
 
 // Shorten reduces a duration from which an interval is derived, so that trips and lingers share one budget:
 //
-//	max(duration - 128 * minRoundTrip, duration / 6)
+//	1.25 * duration - 160 * minRoundTrip, from duration / 6 to duration
 //
-// With 0.1 ms, 150 ms become 137. With 1 ms they become 25, and 2 s become 1.87. Pass the shortest round trip: a busy machine
-// lengthens the others, and further messages would make it busier. The measurements are in journal/path-trace.md.
+// So 150 ms stay up to a round trip of 0.23 ms, and become 27.5 at 1 ms, where 2 s still stay. Pass the shortest round
+// trip: a busy machine lengthens the others, and further messages would make it busier. See journal/path-trace.md.
 func Shorten(duration, minRoundTrip time.Duration) time.Duration {
 	if duration <= 0 {
 		return duration
 	}
-	return max(duration-roundTripWeight*minRoundTrip, duration/maxShortening)
+	excess := max(roundTripWeight*minRoundTrip-duration/tripShareDivisor, 0)
+	return max(duration-excess, duration/maxShortening)
+}
+
+// ComputeFanOutFloor returns the least argument of Window.Add for a sender that spreads its items over linkCount
+// links. Every gateway has a link to every leader, so their packets would otherwise grow with the square of the cluster.
+func ComputeFanOutFloor(timeLeft time.Duration, linkCount int) time.Duration {
+	return timeLeftDivisor * min(time.Duration(linkCount)*intervalPerLink, timeLeft.Abs()/minTimeLeftDivisor)
 }

@@ -91,6 +91,8 @@ type leader struct {
 
 	// repliedGateways have replies that wait for their message.
 	repliedGateways []*gatewaySession
+	// gatewayCount is updated once per modelInterval.
+	gatewayCount int
 }
 
 // newLeader returns a leader that queues its events until start is called. Both
@@ -143,6 +145,7 @@ func (l *leader) finishPass() (wakeAt time.Duration) {
 	wakeAt = min(wakeAt, l.sendReplies())
 	if l.now-l.modelLoggedAt >= modelInterval {
 		l.logModel()
+		l.gatewayCount = len(l.node.peers.listGateways())
 	}
 	l.index.evict(l.now, l.node.ledger.StoredIndex, l.unloadQueued)
 	return min(wakeAt, l.now+evictionDelay)

@@ -85,7 +85,7 @@ func (l *leader) queueReply(caller waiter, reply *wire.Reply, timeLeft time.Dura
 	reply.Tag, reply.Duplicate = caller.tag, caller.isDuplicate
 	gateway.replies = append(gateway.replies, reply)
 	gateway.replyBytes += len(reply.Outcome) + recordOverheadBytes
-	gateway.window.Add(timeLeft)
+	gateway.window.Add(max(timeLeft.Abs(), linger.ComputeFanOutFloor(timeLeft, l.gatewayCount)))
 	if gateway.replyBytes >= linger.FullMessageBytes {
 		l.flushReplies(gateway)
 	}

@@ -42,7 +42,8 @@ func (r *route) sendLocked(c *call, now time.Duration) {
 	c.isResent, c.isSent = c.isSent && !c.isKnownDuplicate, true
 	o := &r.outbox
 	o.submissions, o.queuedAt = append(o.submissions, submission), append(o.queuedAt, now)
-	o.window.Add(linger.Stretch(linger.Shorten(timeLeft, r.gate.MinRoundTrip()), len(r.gateway.listActiveRoutes())))
+	cellCount := len(r.gateway.listActiveRoutes())
+	o.window.Add(max(linger.Stretch(linger.Shorten(timeLeft, r.gate.MinRoundTrip()), cellCount), linger.ComputeFanOutFloor(timeLeft, cellCount)))
 	o.sizeBytes += submissionOverheadSize + countContentBytes(submission.Request)
 	if o.sizeBytes >= linger.FullMessageBytes {
 		r.flushNowLocked(now)
