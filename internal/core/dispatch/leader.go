@@ -94,6 +94,8 @@ type Leader struct {
 	hosts        []*host
 	ownAddress   string
 	minRoundTrip time.Duration
+	// roundTripCount is the number of samples of minRoundTrip.
+	roundTripCount int
 	// roster is nil until a host has had a role. servedAt is, by stage, when that last had a usable shard.
 	roster      *wire.Roster
 	servedAt    []time.Duration

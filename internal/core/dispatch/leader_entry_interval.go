@@ -39,7 +39,7 @@ func (record *Record) ComputeEntryInterval(now time.Duration) time.Duration {
 	case RecordCheckpoint, RecordCompletion, RecordRetry:
 	}
 	timeLeft := r.Deadline - now
-	interval := min(linger.Shorten(r.totalTime, record.minRoundTrip)/totalTimeDivisor, (r.totalTime-timeLeft)/ageDivisor)
+	interval := min(linger.Shorten(r.totalTime, r.totalTime, record.minRoundTrip)/totalTimeDivisor, (r.totalTime-timeLeft)/ageDivisor)
 	interval = min(linger.Stretch(interval, record.cellCount), maxEntryInterval)
 	if timeLeft > -r.Transit { // otherwise the client's deadline has passed
 		interval = min(interval, timeLeft/timeLeftDivisor)
@@ -47,9 +47,10 @@ func (record *Record) ComputeEntryInterval(now time.Duration) time.Duration {
 	return max(interval, 0)
 }
 
-// getKnownRoundTrip returns the shortest round trip to another process, or 0 if none has answered within maxRoundTrip.
+// getKnownRoundTrip returns the shortest round trip to another process, or 0 while the samples are too few to tell a slow network from jitter.
 func (l *Leader) getKnownRoundTrip() time.Duration {
-	if l.minRoundTrip == maxRoundTrip {
+	const minSampleCount = 32
+	if l.roundTripCount < minSampleCount {
 		return 0
 	}
 	return l.minRoundTrip

@@ -218,6 +218,7 @@ func (l *Leader) handleStatus(now time.Duration, h *host, status *wire.HostStatu
 	h.clock.observeSample(now, wire.FromMicroseconds(status.HostClockUs))
 	if h.Address != l.ownAddress {
 		l.minRoundTrip = min(l.minRoundTrip, h.minRoundTrip)
+		l.roundTripCount++
 		l.recordDelay(now, &h.roundTrips, roundTrip)
 	}
 	isFirst := h.status == nil

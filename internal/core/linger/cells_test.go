@@ -20,7 +20,7 @@ func TestSlowNetworkShortensOnlyTightDurations(t *testing.T) {
 	for _, test := range []struct{ duration, minRoundTrip, expected time.Duration }{
 		{150 * ms, 0, 150 * ms}, {150 * ms, ms / 5, 150 * ms}, {160 * ms, ms, 40 * ms}, {150 * ms, 20 * ms, 25 * ms}, {2000 * ms, ms, 2000 * ms}, {-150 * ms, ms, -150 * ms},
 	} {
-		require.Equal(t, test.expected, Shorten(test.duration, test.minRoundTrip), "%+v", test)
+		require.InDelta(t, test.expected/2, Shorten(test.duration/2, test.duration, test.minRoundTrip), 1, "%+v", test)
 	}
 }
 

@@ -6,7 +6,7 @@ const (
 	// A request makes about 20 trips, each of which typically takes as long as the shortest round trip. The
 	// lingers should take an eighth of the request's time, so each trip displaces eight times its length.
 	roundTripWeight = 160
-	// The trips get 1/tripShareDivisor of a duration before they displace anything.
+	// The trips get 1/tripShareDivisor of a deadline before they displace anything.
 	tripShareDivisor = 4
 	maxShortening    = 6
 
@@ -16,18 +16,18 @@ const (
 	minTimeLeftDivisor = 4
 )
 
-// Shorten reduces a duration from which an interval is derived, so that trips and lingers share one budget:
+// Shorten scales a duration from which an interval is derived, so that a request's trips and lingers share one budget:
 //
-//	1.25 * duration - 160 * minRoundTrip, from duration / 6 to duration
+//	1.25 - 160 * minRoundTrip / deadline, from 1/6 to 1
 //
-// So 150 ms stay up to a round trip of 0.23 ms, and become 27.5 at 1 ms, where 2 s still stay. Pass the shortest round
-// trip: a busy machine lengthens the others, and further messages would make it busier. See journal/path-trace.md.
-func Shorten(duration, minRoundTrip time.Duration) time.Duration {
-	if duration <= 0 {
+// For a deadline of 150 ms that is 1 up to a round trip of 0.23 ms, and 0.18 at 1 ms. Pass the shortest round trip:
+// a busy machine lengthens the others, and further messages would make it busier. See journal/path-trace.md.
+func Shorten(duration, deadline, minRoundTrip time.Duration) time.Duration {
+	excess := roundTripWeight*minRoundTrip - deadline/tripShareDivisor
+	if excess <= 0 || duration <= 0 || deadline <= 0 {
 		return duration
 	}
-	excess := max(roundTripWeight*minRoundTrip-duration/tripShareDivisor, 0)
-	return max(duration-excess, duration/maxShortening)
+	return time.Duration(float64(duration) * max(1-float64(excess)/float64(deadline), 1.0/maxShortening))
 }
 
 // ComputeFanOutFloor returns the least argument of Window.Add for a sender that spreads its items over linkCount

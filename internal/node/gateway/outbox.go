@@ -43,7 +43,7 @@ func (r *route) sendLocked(c *call, now time.Duration) {
 	o := &r.outbox
 	o.submissions, o.queuedAt = append(o.submissions, submission), append(o.queuedAt, now)
 	cellCount := len(r.gateway.listActiveRoutes())
-	o.window.Add(max(linger.Stretch(linger.Shorten(timeLeft, r.gate.MinRoundTrip()), cellCount), linger.ComputeFanOutFloor(timeLeft, cellCount)))
+	o.window.Add(max(linger.Stretch(linger.Shorten(timeLeft, c.deadline, r.gate.MinRoundTrip()), cellCount), linger.ComputeFanOutFloor(timeLeft, cellCount)))
 	o.sizeBytes += submissionOverheadSize + countContentBytes(submission.Request)
 	if o.sizeBytes >= linger.FullMessageBytes {
 		r.flushNowLocked(now)
