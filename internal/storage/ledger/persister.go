@@ -55,7 +55,7 @@ func (e *engine) runMerger(ctx, dbFailure context.Context) {
 	for {
 		select {
 		case <-e.mergeSignals:
-			err := e.records.Merge(ctx)
+			err := errors.Join(e.updateFilter(ctx), e.records.Merge(ctx))
 			if err == nil {
 				err = eraser.eraseDeletedRecords(ctx)
 			}

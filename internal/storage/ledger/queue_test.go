@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"maps"
 	"math/rand/v2"
@@ -80,7 +81,7 @@ func TestQueueMatchesItsTwinAcrossRestarts(t *testing.T) {
 		f.changeQueue(random, twin, max(200-12*step, 0), 20+5*step)
 		switch step % 4 {
 		case 1:
-			require.NoError(t, f.Flush())
+			require.NoError(t, errors.Join(f.Flush(), f.engine.updateFilter(t.Context())))
 		case 3:
 			require.NoError(t, f.engine.db.Flush()) // Pebble is then ahead of the state file
 			f.restart()

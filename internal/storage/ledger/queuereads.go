@@ -33,15 +33,15 @@ func (l *Ledger) LookupQueued(requests []*pb.Request) (accepts [][]byte, err err
 }
 
 // findQueued visits the accepts of those of digests that wait. Each is valid only during its visit.
-// The tables have no Bloom filters, which at millions of keys leave the cache and take 2 MB per read.
 func (l *Ledger) findQueued(digests []slot.Digest, visit func(index int, accept []byte)) error {
 	return l.read(func(e *engine) error {
 		iterator, err := e.db.NewIter(nil)
 		if err != nil {
 			return err
 		}
+		filter := e.queues.filter.Load()
 		for index := 0; index < len(digests) && iterator.Error() == nil; index++ {
-			if iterator.SeekPrefixGE(makeDigestKey(digests[index])) && iterator.SeekPrefixGE(bytes.Clone(iterator.Value())) {
+			if filter.mayContain(digests[index]) && iterator.SeekPrefixGE(makeDigestKey(digests[index])) && iterator.SeekPrefixGE(bytes.Clone(iterator.Value())) {
 				visit(index, iterator.Value())
 			}
 		}

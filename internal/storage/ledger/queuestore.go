@@ -24,8 +24,11 @@ type queueStore struct {
 	// lastUndoIndex is that of the last entry with an undo record. deletedUndoIndex belongs to the persister.
 	lastUndoIndex    atomic.Uint64
 	deletedUndoIndex uint64
-	// addedKeys belongs to the writer. It has, by stream, the lowest key that the open batch adds.
-	addedKeys map[string][]byte
+	// These belong to the writer: by stream, the lowest key that the open batch adds, and all of its digests.
+	addedKeys    map[string][]byte
+	addedDigests []slot.Digest
+	// filter is nil until the merger has built one, and nextFilter unless it is building one.
+	filter, nextFilter atomic.Pointer[digestFilter]
 	// mutex guards the remaining fields, which are indexed by stream.
 	mutex sync.Mutex
 	// heads has keys below which the queue is empty. They spare a read the tombstones of the started requests.
@@ -82,6 +85,7 @@ func (q *queueStore) encodeChanges(batch *pebble.Batch, index uint64, entry *dec
 			return err
 		}
 		stream := entry.queued[position].message.Request.Stream
+		q.addedDigests = append(q.addedDigests, slot.Hash(stream, entry.queued[position].message.Request.Key))
 		if lowest, isSet := q.addedKeys[stream]; !isSet || bytes.Compare(key, lowest) < 0 {
 			q.addedKeys[stream] = key
 		}
@@ -102,11 +106,12 @@ func (q *queueStore) encodeChanges(batch *pebble.Batch, index uint64, entry *dec
 	return batch.Set(makeUndoKey(index), undo.Repr(), nil)
 }
 
-// lowerHeads follows the commit of a batch.
+// lowerHeads follows the commit of a batch, and also updates the filters.
 func (q *queueStore) lowerHeads() {
 	if len(q.addedKeys) == 0 {
 		return
 	}
+	q.filterAddedKeys()
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	for stream, key := range q.addedKeys {
