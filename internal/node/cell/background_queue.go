@@ -256,6 +256,21 @@ func (l *leader) startQueued(r *request, failure *pb.Error) (isStarted bool) {
 	return true
 }
 
+// appendToStart adds a completion to the open entry, even if that is full, if its last record is the request's start.
+// A failover between the two would run a request that has to fail.
+func (p *proposals) appendToStart(completion dispatch.Record) (isAppended bool) {
+	if len(p.uncommitted) == p.proposedCount {
+		return false
+	}
+	open := p.uncommitted[len(p.uncommitted)-1]
+	last := len(open.records) - 1
+	if last < 0 || open.records[last].Kind != dispatch.RecordAccept || open.records[last].Request != completion.Request || completion.Item.Failure == nil {
+		return false
+	}
+	open.records = append(open.records, completion)
+	return true
+}
+
 // cancelRequest returns false if the disk has no room to take r out of its queue.
 func (l *leader) cancelRequest(r *request) bool {
 	if r.isQueued {

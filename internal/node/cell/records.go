@@ -24,6 +24,9 @@ func (l *leader) logRecord(record dispatch.Record) {
 		r.isLate, sizeBytes = r.mayBeLate(l.now), dispatch.CountOutputBytes(record.Item)
 		r.failureRetention = l.buildFailureRetention(r, record.Item)
 		r.overlap = r.findCheckpointOverlap(record.Item)
+		if r.wasQueued && l.proposals.appendToStart(record) {
+			return
+		}
 	case dispatch.RecordCheckpoint:
 		sizeBytes = dispatch.CountOutputBytes(record.Item)
 	}

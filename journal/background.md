@@ -1,0 +1,58 @@
+# Background streams
+
+## Problem
+
+Unfinished requests lived in the memory of every log node and in the state file, so of a million small ones 594,000 were refused. A bulk import
+also competed with interactive traffic as surplus. [The manual](../docs/background.md) describes the result.
+
+## Storage
+
+| question | choice | rejected, by reasoning |
+| --- | --- | --- |
+| where requests wait | Pebble, under stream and due time, with a second key by digest | the record store: its records need an expiry, and a request without a promised time has none. A queue by offset: a later import can be due first, and a cancel leaves a hole |
+| how one starts | a log record that repeats its accept. From there it is an unfinished request, so parts, intents, inventories and failovers needed no change | naming only its key: applying an entry would read the disk |
+| Pebble is ahead of the state file, for ever in a restored copy | each entry also stores the batch that undoes it, and opening applies those | validating each read against the state, as for kept failures: a removal cannot be validated that way |
+| the class in a record | a value of `admission_kind`, which parts, retries and items already carry | a field of its own |
+| calls that wait for a request on disk | its entry in the leader's index stays, without the payload | keeping such requests in memory: HTTP waits by default |
+| restore | one logged term. A waiting request of that term with an effect fails when it would start | a completion for each in the restored log, which would load millions into memory |
+
+The price is that a payload is written four times: twice to the log, to its queue, and to an undo record.
+
+**What failed.**
+
+- Cancelling 58 MiB of waiting requests filled a disk of 128 MiB and stopped the cell, because a start copies before it frees. Starts now claim their space, and compaction follows at once when the disk needs it.
+- Wrong guess: that Pebble's Bloom filters would do for new keys. At 8 million keys their blocks of 2 MB no longer stayed in the cache. Accepts fell from 56,000/s to 17/s, and the lookups blocked the gateway's link.
+  Without filters a lookup took about 80 µs, and accepts fell to 6,000/s at 5 million. A filter of our own takes at most 3 bytes per key.
+- Without cgo, Pebble's cache and memtables are Go heap, and got twice their size as room for garbage: 900 MB resident at 3 million requests. They now get none while a queue exists.
+
+## Scheduling
+
+The leader keeps a window per stream: one request per slot, plus twice those in progress by Little's law. It needs no message from the stages.
+At a stage, background requests have a queue of their own, and are in no demand or backlog.
+
+A quarter of the reference on 200 slots in machines, one seed of 12 s. Alone it leaves 25 slots idle, has 99.98% of its 150 ms requests on time, and holds on 155 slots.
+
+| longest batch, in fixed costs | priced at a utilization of at least | backlog, results/s | 150 ms requests on time |
+| --- | --- | --- | --- |
+| 5 | | 2,275 | 99.99% |
+| 12 | | 2,601 | 99.99% |
+| 12 | 0.9 | 3,224 | 99.96% |
+| 12 | 0.97 | 3,570 | 99.93% |
+| 12 | 1.05 | 3,771 | 99.91% |
+
+Letting a background batch go before a partial one gained 5% without a least price, and nothing with one. At full size, 20 fixed costs instead of 12 gained 11%.
+
+**Wrong guess:** that one least price would suit every fleet. With `--delays shared` at full size, 0.98 cost the tightest streams 1.5 points. So an *allowance* from 0 to 1 scales the price, the batch length and the
+workers that stay ready, and follows the misses of the tightest class. The same quarter with `--delays shared`, seeds 1 and 5; alone it has 99.85% and 99.65% to 99.76%:
+
+| allowance | results/s | 150 ms requests on time |
+| --- | --- | --- |
+| rises faster the higher the usual miss rate is | 3,075, 2,665 | 99.08%, 99.38% |
+| rises at a fixed speed | 1,837, 1,804 | 99.38%, 99.29% |
+| also remembers an episode of misses for up to 60 s; 1.5 √workers stay ready | 270, 286 | 99.82%, 99.79% |
+| **for up to 30 s, only while it explains them; √workers stay ready** | 1,118, 661 | 99.82%, 99.65% |
+
+On slow hosts the idle slots are the tight streams' reserve, so a backlog gets only about half of them.
+
+A backlog counts toward `desired_replicas` by the [rule for due work](autoscaling.md), from at most about 512 groups per stream that the ledger keeps. It predicts no arrivals.
+4,000 requests with 0.8 h of work and a deadline of 6 min raised a fleet from 0.53 to 1.65 replica-hours, with none late. With `never` it took 0.61.
