@@ -68,7 +68,7 @@ Series 2 had the heaps of log nodes and dispatchers doubled, and those of gatewa
 
 My guess was that the leader's loop limits the rate, and that more cells lift it. They do not: two, three and four cells all accept 135,000 to 160,000 requests/s, with leaders at 1.3 cores in the last case. So the default stays one cell.
 
-The cause is not established. The disk is the first suspect: the three replicas and the history write about 4.7 KB per request to one device, which was busy for 8.5 s of 12 at 150,000/s, and for 12 and 13 s of 14 above it.
+The cause was [found later](throughput.md). The disk is the first suspect: the three replicas and the history write about 4.7 KB per request to one device, which was busy for 8.5 s of 12 at 150,000/s, and for 12 and 13 s of 14 above it.
 The run in tmpfs that would have decided it was lost to steal. A second suspect is the busiest dispatcher, which took 0.9 to 1.2 cores in all five such runs; with two cells, accepts took 41 ms at the median, and the time outside stages was 348 ms.
 Without either limit, 300,000/s would need about 34 cores: 94 µs of platform and workers, and 21 µs of load generator.
 
