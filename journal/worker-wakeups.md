@@ -91,5 +91,7 @@ The host was noisy: the log nodes and dispatchers, which barely changed, took 81
 - **Machines show no gain, and miss 35 µs.** Their timers are a small part at the full rate. The simulated handler is 29% of their profile, and the waits, most of which are its sleeps, 28%.
 - **The HTTP goal of 80 µs is missed.** On 32 cores a call costs 140 to 160 µs; the earlier 91 was measured on 8.
 - Two new runs of `reference` missed 99%, and no old one did. No change here adds a wait, but three pairs cannot exclude a regression.
+  On the loaded machine, two further pairs at the full rate missed in both builds, with a higher p99 outside the stages in the new one.
+  Four pairs at a quarter of the rate on 168 replicas, seeds 94001 to 94004, gave 99.72, 100, 99.59 and 99.73% before, and 99.71, 99.97, 99.76 and 99.80% after. Workers took 69, 70, 79 and 72 µs, and then 67, 66, 70 and 65.
 
 A request on machines takes 0.34 to 0.36 messages and 0.45 to 0.48 segments, half of them with workers. With one slot it takes 0.85 to 0.89 and 1.21 to 1.25, over three quarters of them with workers.
