@@ -33,11 +33,9 @@ So the first two changes gain about 8%, and **reuse by itself shows no gain beyo
 | --- | --- |
 | For every handler | One that keeps `Item.Key` in a map would see it change, without an error |
 | Copy the strings, and reuse only the bytes | The same for a cached payload |
-| **For handlers that declare it, after a batch without a failed item, once its result is written** | Chosen. The simulated stages declare it; a Go handler that does not gets only the other two changes |
+| For handlers that declare it, after a batch without a failed item, once its result is written | Built as 8055863f, and reverted: it gained nothing measurable, added a public interface, and gave the benchmark's stages a path that users' handlers lack by default |
 | For HTTP stages | Their results are encoded later on another goroutine, and their own encoding allocates far more |
 | In dispatchers | Queues, outboxes and links alias those frames. Allocating them is 2% of a dispatcher |
-
-Under the race detector a released frame is overwritten, so every cluster test with simulated stages checks its lifetime through the checker's digests.
 
 ## Bytes and segments
 

@@ -30,9 +30,6 @@ type executor struct {
 	accepts   wire.AcceptDecoder
 	// decoded holds the items of a batch of several members, as they were before the first handler got them.
 	decoded []Item
-	// lendsItems means that every handler is an ItemBorrower. lent then is the longest slice of items that one got in this batch.
-	lendsItems bool
-	lent       []Item
 	// payloads holds, by item, each large payload of the batch.
 	payloads map[int]*largePayload
 	// missing lists the large content of the items that were built last.
@@ -100,8 +97,6 @@ func (e *executor) ExecuteBatch(execution *worker.Execution) (*wire.BatchResult,
 // releaseBatch keeps an idle slot from holding the memory of its last batch.
 func (e *executor) releaseBatch() {
 	clear(e.decoded)
-	clear(e.lent)
-	e.lent = e.lent[:0]
 	e.decoded, e.payloads, e.missing, e.inlineLimits = e.decoded[:0], nil, nil, nil
 }
 

@@ -14,7 +14,7 @@ import (
 // decodeItems returns the items of the batch as its first member sees them.
 func (e *executor) decodeItems(execution *worker.Execution, stage *hostedStage) ([]Item, error) {
 	batch, stageName := execution.Batch, stage.name
-	items := e.allocateItems(len(batch.Accepts))
+	items := make([]Item, 0, len(batch.Accepts))
 	// All keys of a batch share one allocation, which a Builder only appends to.
 	var keys strings.Builder
 	const typicalIDBytes = 32
@@ -62,7 +62,7 @@ func (e *executor) decodeItems(execution *worker.Execution, stage *hostedStage) 
 // continueItems returns the items at indexes as stage sees them, which is a later member of a batch that began at first.
 func (e *executor) continueItems(first, stage *hostedStage, indexes []int, inputs [][]byte) []Item {
 	e.missing = nil
-	items := e.allocateItems(len(indexes))[:len(indexes)]
+	items := make([]Item, len(indexes))
 	var keys strings.Builder
 	keys.Grow(len(indexes) * (len(e.decoded[indexes[0]].IdempotencyKey) + len(stage.name)))
 	for position, index := range indexes {

@@ -152,10 +152,9 @@ func RunSlots(ctx context.Context, options Options, newHandler HandlerFactory) e
 	objects := &worker.ObjectClient{
 		Lifetime: lifetime, Opener: objectstore.NewOpener(node.ClusterID, node.Directory), Logger: logger,
 	}
-	lendsItems := !slices.ContainsFunc(slices.Concat(stagesBySlot...), (*hostedStage).keepsItems)
 	var executors []worker.Executor
 	for _, stages := range stagesBySlot {
-		executors = append(executors, &executor{stages: stages, clusterID: node.ClusterID, objects: objects, logger: logger, lendsItems: lendsItems})
+		executors = append(executors, &executor{stages: stages, clusterID: node.ClusterID, objects: objects, logger: logger})
 	}
 	return worker.Run(worker.WithLargeOutputCheck(ctx, objects.HasStore), worker.Config{
 		Hello:         options.newHello(),
@@ -164,7 +163,6 @@ func RunSlots(ctx context.Context, options Options, newHandler HandlerFactory) e
 		LoadCells:     func() []*wire.PartitionSeeds { return listSeeds(node.ReloadSeeds()) },
 		Executors:     executors,
 		AsyncResults:  options.AsyncResults,
-		ReusesFrames:  lendsItems,
 		OnStateChange: options.OnStateChange,
 		OnBatch:       options.OnBatch,
 		Logger:        logger,

@@ -32,9 +32,6 @@ func (h *handler) CheckReadiness(ctx context.Context) error {
 	return h.index.connect(ctx)
 }
 
-// BorrowsItems implements stage.ItemBorrower.
-func (*handler) BorrowsItems() bool { return true }
-
 // HandleBatch does all of its real work first, inside the modelled time.
 func (h *handler) HandleBatch(ctx context.Context, items []stage.Item) ([]stage.Result, error) {
 	startTime := time.Now()

@@ -42,17 +42,12 @@ type Send[Link comparable] struct {
 	Message *wire.FromWorker
 }
 
-// Releaser is the buffer that a batch aliases. A Session only passes it on, and keeps none of its bytes after FinishBatch.
-type Releaser interface{ Release() }
-
 // Batch is a batch that has arrived.
 type Batch[Link comparable] struct {
 	*wire.Batch
 	ArrivedAt time.Duration
 	Slot      int
-	// Memory is that of HandleBatch, or nil.
-	Memory Releaser
-	host   *host[Link]
+	host      *host[Link]
 }
 
 // GetLink returns the link on which the batch arrived.
@@ -121,10 +116,13 @@ func (s *Session[Link]) send(h *host[Link], message *wire.FromWorker) {
 
 // HandleMessage takes any message but a rejection.
 func (s *Session[Link]) HandleMessage(now time.Duration, link Link, message *wire.ToWorker) {
-	switch h := s.findHostByLink(link); {
-	case h == nil:
+	index := slices.IndexFunc(s.hosts, func(h *host[Link]) bool { return h.link == link })
+	if index < 0 {
+		return
+	}
+	switch h := s.hosts[index]; {
 	case message.Batch != nil:
-		s.HandleBatch(now, link, message.Batch, nil)
+		s.queueBatch(now, h, message.Batch)
 	case message.RevokeBatch != 0:
 		for _, l := range s.slots {
 			s.revokeBatches(l, func(batch Batch[Link]) bool { return batch.host == h && batch.Id == message.RevokeBatch })
@@ -138,18 +136,7 @@ func (s *Session[Link]) HandleMessage(now time.Duration, link Link, message *wir
 	}
 }
 
-func (s *Session[Link]) findHostByLink(link Link) *host[Link] {
-	for _, h := range s.hosts {
-		if h.link == link {
-			return h
-		}
-	}
-	return nil
-}
-
-// HandleBatch is HandleMessage for a batch from an open link. memory may be nil.
-func (s *Session[Link]) HandleBatch(now time.Duration, link Link, batch *wire.Batch, memory Releaser) {
-	h := s.findHostByLink(link)
+func (s *Session[Link]) queueBatch(now time.Duration, h *host[Link], batch *wire.Batch) {
 	s.intents.releaseBatches(batch.CommittedNonces...)
 	l := s.findJoinedSlot(h, batch.Epoch)
 	// A draining slot keeps its epoch, so it can be sent a batch after another slot's exclusive one.
@@ -159,7 +146,7 @@ func (s *Session[Link]) HandleBatch(now time.Duration, link Link, batch *wire.Ba
 		s.send(h, &wire.FromWorker{RevokedBatch: batch.Id})
 		return
 	}
-	l.queue = append(l.queue, Batch[Link]{batch, now, l.index, memory, h})
+	l.queue = append(l.queue, Batch[Link]{batch, now, l.index, h})
 	if batch.IsExclusive {
 		s.reserveMachine(l)
 	}

@@ -152,13 +152,8 @@ func (s *session) serveLink(_ context.Context, address string, link *transport.L
 	})
 	for {
 		var message wire.ToWorker
-		frame, err := s.receiveMessage(link, &message)
-		if err != nil {
+		if err := link.Receive(&message); err != nil {
 			return err
-		}
-		if message.Batch != nil && frame != nil {
-			s.update(func() { s.core.HandleBatch(time.Since(s.startTime), link, message.Batch, frame) })
-			continue
 		}
 		if message.Rejection != "" {
 			rejection := fmt.Errorf("%w: %s", ErrRejected, message.Rejection)
@@ -166,14 +161,6 @@ func (s *session) serveLink(_ context.Context, address string, link *transport.L
 		}
 		s.update(func() { s.core.HandleMessage(time.Since(s.startTime), link, &message) })
 	}
-}
-
-// receiveMessage returns nil unless the message's buffer can be reused.
-func (s *session) receiveMessage(link *transport.Link, message *wire.ToWorker) (*transport.Frame, error) {
-	if s.ReusesFrames && !s.AsyncResults {
-		return link.ReceivePooled(message)
-	}
-	return nil, link.Receive(message)
 }
 
 func (s *session) stopIfRejected(rejection error) {

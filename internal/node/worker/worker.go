@@ -48,8 +48,6 @@ type Config struct {
 	Executors []Executor
 	// AsyncResults starts the next batch before the previous result is encoded.
 	AsyncResults bool
-	// ReusesFrames means that an executor keeps no bytes or strings of a batch whose items have all succeeded. AsyncResults turns it off.
-	ReusesFrames bool
 	// OnBatch may be nil. It is called before each result is sent, by the goroutine of its slot.
 	OnBatch func(BatchReport)
 	// OnStateChange may be nil. It is called under the session's lock.

@@ -100,16 +100,6 @@ func (r *BatchResult) HasItemInDoubt() bool {
 	return slices.Contains(r.Statuses, ItemStatus_ITEM_STATUS_IN_DOUBT)
 }
 
-// HasOnlySuccesses reports whether no item has an error, or was left unstarted.
-func (r *BatchResult) HasOnlySuccesses() bool {
-	return !slices.ContainsFunc(r.Statuses, func(status ItemStatus) bool { return !status.isSuccess() })
-}
-
-func (s ItemStatus) isSuccess() bool {
-	return s == ItemStatus_ITEM_STATUS_SUCCEEDED || s == ItemStatus_ITEM_STATUS_FINAL || s == ItemStatus_ITEM_STATUS_SKIPPING ||
-		s == ItemStatus_ITEM_STATUS_FORWARDED || s == ItemStatus_ITEM_STATUS_SPLIT
-}
-
 // HasOnlyLostAttempts reports whether the handler gave no item a result or a permanent error.
 func (r *BatchResult) HasOnlyLostAttempts() bool {
 	if slices.ContainsFunc(r.EnteredStages, func(count uint32) bool { return count > 1 }) {
@@ -138,10 +128,13 @@ func (s ItemStatus) NeedsRetry() bool {
 
 // GetItemError returns nil if the item at index succeeded.
 func (r *BatchResult) GetItemError(index int) *pb.Error {
-	if r.Statuses[index].isSuccess() {
+	switch r.Statuses[index] {
+	case ItemStatus_ITEM_STATUS_SUCCEEDED, ItemStatus_ITEM_STATUS_FINAL, ItemStatus_ITEM_STATUS_SKIPPING, ItemStatus_ITEM_STATUS_FORWARDED,
+		ItemStatus_ITEM_STATUS_SPLIT:
 		return nil
+	default:
+		return &pb.Error{Code: pb.CodeStageError, Message: string(r.Outputs[index])}
 	}
-	return &pb.Error{Code: pb.CodeStageError, Message: string(r.Outputs[index])}
 }
 
 // AppendWorkerVersion names version at the end of an error message. It names an empty one only if message itself ends like that.
