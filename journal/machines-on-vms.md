@@ -8,3 +8,4 @@
 3. Partitions have only run on one machine, which cannot carry `large`. Does the cost per request stay constant with two and with five of them, does `large` hold, and is the history clean after a tenth of the machines is lost?
    Sleeping workers: about 250 VMs, 740 cores. More VMs would only divide the same worker processes further.
 4. What do shorter lingers, gateways by hash range and the avoidance of slow hosts each gain on `reference`? The second set's size, in alternating runs.
+5. In the fourth set all three hosts of one cell were busy. With a cell's members on VMs that are not adjacent, does `reference` hold as the VMs come, and does it if the busiest quarter are returned? About 80 VMs, 250 cores.
