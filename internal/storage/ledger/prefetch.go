@@ -21,7 +21,7 @@ func (w *writer) prefetchRequests() {
 	}
 	for _, r := range requests {
 		prefetch.String(r.key)
-		prefetch.Slice(r.checkpoint)
+		prefetch.Slice(r.checkpointTimings)
 	}
 	clear(requests)
 	w.prefetched = requests

@@ -54,15 +54,15 @@ func (e *expander) expandOutcome(completion *wire.RawCompletion, r *request) []b
 	if !completion.RepeatsTimings && !completion.RepeatsInput && !completion.RepeatsPayload {
 		return completion.Outcome
 	}
-	_ = e.checkpoint.decode(r.checkpoint)
 	start := len(e.outcomes)
 	if completion.RepeatsInput {
+		_ = e.checkpoint.decode(r.checkpoint)
 		e.outcomes = appendBytesField(e.outcomes, outcomeResultField, e.checkpoint.message.Input)
 	} else if completion.RepeatsPayload {
 		e.outcomes = appendBytesField(e.outcomes, outcomeResultField, e.getPayload(r))
 	}
 	if completion.RepeatsTimings {
-		e.outcomes = appendBytesField(e.outcomes, outcomeTimingsField, e.checkpoint.message.Timings)
+		e.outcomes = appendBytesField(e.outcomes, outcomeTimingsField, r.checkpointTimings)
 	}
 	e.outcomes = append(e.outcomes, completion.Outcome...)
 	return e.outcomes[start:]

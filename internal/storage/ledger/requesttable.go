@@ -11,6 +11,7 @@ import (
 	pb "example.com/vireo/api/vireov1"
 	"example.com/vireo/internal/protocol/slot"
 	"example.com/vireo/internal/protocol/wire"
+	"example.com/vireo/internal/sys/prefetch"
 )
 
 const (
@@ -25,8 +26,9 @@ type request struct {
 	accept, checkpoint []byte
 	retry              *wire.Retry
 	intent             intent
-	// checkpointStep is the checkpoint's, or 0.
-	checkpointStep uint32
+	// checkpointStep and checkpointTimings are the checkpoint's, or zero.
+	checkpointTimings []byte
+	checkpointStep    uint32
 	// isRetry means that accept has an origin.
 	isRetry bool
 	// effectBytes is the size of the effects of all checkpoints.
@@ -53,6 +55,10 @@ type intent struct {
 	owner  *wire.IntentOwner
 }
 
+func (r *request) setCheckpoint(encoded []byte, decoded *wire.RawCheckpoint) {
+	r.checkpoint, r.checkpointStep, r.checkpointTimings = encoded, decoded.Step, decoded.Timings
+}
+
 func (r *request) save(saved *wire.UnfinishedRequest) {
 	saved.Accept, saved.Checkpoint, saved.Retry = r.accept, r.checkpoint, r.retry
 	saved.EffectBytes = r.effectBytes
@@ -61,7 +67,7 @@ func (r *request) save(saved *wire.UnfinishedRequest) {
 
 // detach copies what the request shares with log entries.
 func (r *request) detach() {
-	r.accept, r.checkpoint = bytes.Clone(r.accept), bytes.Clone(r.checkpoint)
+	r.accept, r.checkpoint, r.checkpointTimings = bytes.Clone(r.accept), bytes.Clone(r.checkpoint), bytes.Clone(r.checkpointTimings)
 	r.stream, r.key = strings.Clone(r.stream), strings.Clone(r.key)
 }
 
@@ -70,7 +76,7 @@ func (r *request) detach() {
 // the CPU cache, and listing them in order needs little sorting.
 type requestTable struct {
 	pages map[pageID]*requestPage
-	// spares are empty pages. The last one is probably still in the CPU cache.
+	// spares are empty pages.
 	spares []*requestPage
 }
 
@@ -127,6 +133,7 @@ func (t *requestTable) add(id *pb.RequestID) (ref requestRef, isNew bool) {
 func (t *requestTable) addPage(key pageID) (page *requestPage) {
 	if last := len(t.spares) - 1; last >= 0 {
 		page, t.spares = t.spares[last], t.spares[:last]
+		prefetch.Object(page)
 	} else {
 		page = &requestPage{}
 	}

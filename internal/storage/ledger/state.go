@@ -89,7 +89,8 @@ func newState(saved *wire.LedgerState) (*state, error) {
 		}
 		if r := s.addRequest(&accept); r != nil {
 			s.unfinishedBytes += len(logged.Checkpoint)
-			r.checkpoint, r.checkpointStep, r.retry = logged.Checkpoint, checkpoint.message.Step, logged.Retry
+			r.setCheckpoint(logged.Checkpoint, &checkpoint.message)
+			r.retry = logged.Retry
 			r.effectBytes = logged.EffectBytes
 			r.intent = intent{logged.HasIntent, logged.IntentStep, logged.IntentNonce, logged.IntentOwner}
 		}
@@ -218,7 +219,8 @@ func (s *state) applyCheckpoint(checkpoint *decodedCheckpoint, out *output) {
 	}
 	data := s.expander.expandCheckpoint(checkpoint, r)
 	s.unfinishedBytes += len(data) - len(r.checkpoint)
-	r.checkpoint, r.checkpointStep, ref.page.age = data, checkpoint.message.Step, 0
+	r.setCheckpoint(data, &checkpoint.message)
+	ref.page.age = 0
 	r.intent = intent{}
 	// A copy that was lost may have used up attempts at this step or a later one.
 	if r.retry.GetStep() < r.checkpointStep {
