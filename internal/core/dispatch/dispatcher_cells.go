@@ -7,6 +7,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	pb "example.com/vireo/api/vireov1"
+	"example.com/vireo/internal/core/linger"
 	"example.com/vireo/internal/core/route"
 	"example.com/vireo/internal/core/scheduler"
 	"example.com/vireo/internal/protocol/wire"
@@ -41,6 +42,8 @@ type cellSession struct {
 	hasDedicatedHosts bool
 	leaderAddress     string
 	roundTrip         time.Duration
+	// probeCount is that of link.
+	probeCount int
 	// queueByteLimit is that of the last probe.
 	queueByteLimit int64
 
@@ -58,7 +61,7 @@ func (c *cellSession) isHeard(now time.Duration) bool {
 // setLink repeats the reports that the previous link has not acknowledged.
 func (c *cellSession) setLink(link LinkID) {
 	c.reports.requeue(c.link)
-	c.link = link
+	c.link, c.probeCount = link, 0
 }
 
 func (c *cellSession) observeClock(now, offset time.Duration) {
@@ -132,6 +135,10 @@ func (d *Dispatcher) followLeader(now time.Duration, link LinkID, term uint64, p
 	cell.heardAt, cell.hasLease, cell.roundTrip = now, true, wire.FromMicroseconds(probe.MinRoundTripUs)
 	cell.hasDedicatedHosts, cell.leaderAddress = probe.HasDedicatedHosts, probe.LeaderAddress
 	cell.queueByteLimit = probe.MaxQueueBytes
+	cell.probeCount++
+	if cell.probeCount >= minRoundTripSamples {
+		cell.reports.minTimeLeft = linger.ComputeReportFloor(d.findLeastRoundTrip(now))
+	}
 	cell.observeClock(now, offset)
 	if probe.HostClockUs != 0 {
 		cell.hostClock = clockBound{wire.FromMicroseconds(probe.HostClockUs), wire.FromMicroseconds(probe.ClockUs)}

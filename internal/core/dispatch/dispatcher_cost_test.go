@@ -52,3 +52,19 @@ func TestVisitIsReusedOnlyIfItHasBeenInOneBatch(t *testing.T) {
 		})
 	}
 }
+
+func TestReportsLingerLongerOnlyOnASlowNetwork(t *testing.T) {
+	const ms = time.Millisecond
+	for roundTrip, expected := range map[time.Duration]time.Duration{ms / 10: ms / 4, ms: 4 * ms} {
+		d := startDispatcher(t, pb.EffectMode_EFFECT_MODE_NONE, nil)
+		for range minRoundTripSamples {
+			d.HandleMessage(d.now, testLeaderLink, &wire.DispatchMessage{Term: 1, Probe: &wire.Probe{MinRoundTripUs: roundTrip.Microseconds()}})
+		}
+		reports := &d.cells[0].reports
+		reports.addLingering(d.now, &wire.Item{}, 32*ms)
+		reports.addLingering(d.now, &wire.Item{}, 32*ms)
+		reports.window.MarkSent(d.now)
+		reports.addLingering(d.now, &wire.Item{}, 32*ms)
+		require.Equal(t, d.now+expected, reports.window.GetDueTime(0), "round trip %v", roundTrip)
+	}
+}

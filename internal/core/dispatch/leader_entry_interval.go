@@ -12,6 +12,8 @@ const (
 	// MinEntryInterval is the least time between entries that are not full.
 	MinEntryInterval = 750 * time.Microsecond
 	maxEntryInterval = 10 * time.Millisecond
+	// The shortest of fewer round trips does not tell a slow network from jitter.
+	minRoundTripSamples = 32
 
 	// A record on a request's critical path waits at most these fractions of the request's whole time, of its
 	// age and of its time left. A 150 ms request that is 100 ms old waits min(4.7, 6.3, 12.5) ms. The age
@@ -47,10 +49,9 @@ func (record *Record) ComputeEntryInterval(now time.Duration) time.Duration {
 	return max(interval, 0)
 }
 
-// getKnownRoundTrip returns the shortest round trip to another process, or 0 while the samples are too few to tell a slow network from jitter.
+// getKnownRoundTrip returns the shortest round trip to another process, or 0 before minRoundTripSamples.
 func (l *Leader) getKnownRoundTrip() time.Duration {
-	const minSampleCount = 32
-	if l.roundTripCount < minSampleCount {
+	if l.roundTripCount < minRoundTripSamples {
 		return 0
 	}
 	return l.minRoundTrip

@@ -35,6 +35,8 @@ type outbox struct {
 	// window decides when queue is sent. addedBytes is the size of the items that it covers.
 	window     linger.Window
 	addedBytes int
+	// minTimeLeft replaces a shorter time left of an item that may linger.
+	minTimeLeft time.Duration
 	// lastLink took the last transfer.
 	lastLink LinkID
 	// sent is ordered by sequence.
@@ -80,6 +82,8 @@ func (o *outbox) addLingering(now time.Duration, item *wire.Item, timeLeft time.
 	o.addedBytes += outputBytes + len(item.Accept) + itemOverheadBytes
 	if o.addedBytes >= linger.FullMessageBytes {
 		timeLeft = 0
+	} else if timeLeft != 0 {
+		timeLeft = max(timeLeft.Abs(), o.minTimeLeft)
 	}
 	o.window.Add(timeLeft)
 }

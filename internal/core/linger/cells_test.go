@@ -24,7 +24,7 @@ func TestSlowNetworkShortensOnlyTightDurations(t *testing.T) {
 	}
 }
 
-func TestFanOutLengthensAnIntervalWithinTheTimeLeft(t *testing.T) {
+func TestBusyLinksLengthenAnIntervalWithinTheTimeLeft(t *testing.T) {
 	const ms = time.Millisecond
 	for _, test := range []struct {
 		timeLeft  time.Duration
@@ -32,7 +32,16 @@ func TestFanOutLengthensAnIntervalWithinTheTimeLeft(t *testing.T) {
 		expected  time.Duration
 	}{{150 * ms, 4, ms}, {150 * ms, 12, 3 * ms}, {150 * ms, 100, maxInterval}, {2 * ms, 100, ms / 2}, {0, 100, 0}} {
 		window := Window{hasSent: true, lingerCount: 1}
-		window.Add(ComputeFanOutFloor(test.timeLeft, test.linkCount))
+		var fanOut FanOut
+		links := make([]LinkUse, test.linkCount+5)
+		for now := time.Duration(0); now <= countingPeriod; now += 5 * ms {
+			for index := range links {
+				if index < test.linkCount || now == 0 {
+					fanOut.CountMessage(now, &links[index])
+				}
+			}
+		}
+		window.Add(links[0].ComputeFloor(test.timeLeft))
 		require.Equal(t, test.expected, window.GetDueTime(0), "%+v", test)
 	}
 }

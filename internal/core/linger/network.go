@@ -10,10 +10,8 @@ const (
 	tripShareDivisor = 4
 	maxShortening    = 6
 
-	// intervalPerLink bounds the messages that a process sends over all links of one kind at 4,000 per second.
-	intervalPerLink = 250 * time.Microsecond
-	// That bound takes at most 1/minTimeLeftDivisor of an item's time left.
-	minTimeLeftDivisor = 4
+	// From slowRoundTrip on, reports are reportRoundTrips apart.
+	slowRoundTrip, reportRoundTrips = 500 * time.Microsecond, 4
 )
 
 // Shorten scales a duration from which an interval is derived, so that a request's trips and lingers share one budget:
@@ -30,8 +28,11 @@ func Shorten(duration, deadline, minRoundTrip time.Duration) time.Duration {
 	return time.Duration(float64(duration) * max(1-float64(excess)/float64(deadline), 1.0/maxShortening))
 }
 
-// ComputeFanOutFloor returns the least argument of Window.Add for a sender that spreads its items over linkCount
-// links. Every gateway has a link to every leader, so their packets would otherwise grow with the square of the cluster.
-func ComputeFanOutFloor(timeLeft time.Duration, linkCount int) time.Duration {
-	return timeLeftDivisor * min(time.Duration(linkCount)*intervalPerLink, timeLeft.Abs()/minTimeLeftDivisor)
+// ComputeReportFloor returns the least argument of Window.Add for a dispatcher's report. On a slow network, the worker sends
+// the leader a copy of each result with under 40 round trips of slack, so the report is never urgent.
+func ComputeReportFloor(minRoundTrip time.Duration) time.Duration {
+	if minRoundTrip < slowRoundTrip {
+		return 0
+	}
+	return timeLeftDivisor * reportRoundTrips * minRoundTrip
 }

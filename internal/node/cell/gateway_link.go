@@ -33,6 +33,7 @@ type gatewaySession struct {
 	replies    []*wire.Reply
 	replyBytes int
 	window     linger.Window
+	use        linger.LinkUse
 	// isReplied means that the session is in leader.repliedGateways.
 	isReplied bool
 	// joinedRequests holds, by tag, the request of each waiter that did not create it. It belongs

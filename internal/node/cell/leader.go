@@ -9,6 +9,7 @@ import (
 
 	pb "example.com/vireo/api/vireov1"
 	"example.com/vireo/internal/core/dispatch"
+	"example.com/vireo/internal/core/linger"
 	"example.com/vireo/internal/core/nodelist"
 	"example.com/vireo/internal/core/route"
 	"example.com/vireo/internal/ops/pathtrace"
@@ -91,8 +92,7 @@ type leader struct {
 
 	// repliedGateways have replies that wait for their message.
 	repliedGateways []*gatewaySession
-	// gatewayCount is updated once per modelInterval.
-	gatewayCount int
+	fanOut          linger.FanOut
 }
 
 // newLeader returns a leader that queues its events until start is called. Both
@@ -145,7 +145,6 @@ func (l *leader) finishPass() (wakeAt time.Duration) {
 	wakeAt = min(wakeAt, l.sendReplies())
 	if l.now-l.modelLoggedAt >= modelInterval {
 		l.logModel()
-		l.gatewayCount = len(l.node.peers.listGateways())
 	}
 	l.index.evict(l.now, l.node.ledger.StoredIndex, l.unloadQueued)
 	return min(wakeAt, l.now+evictionDelay)

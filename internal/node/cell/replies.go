@@ -85,7 +85,7 @@ func (l *leader) queueReply(caller waiter, reply *wire.Reply, timeLeft time.Dura
 	reply.Tag, reply.Duplicate = caller.tag, caller.isDuplicate
 	gateway.replies = append(gateway.replies, reply)
 	gateway.replyBytes += len(reply.Outcome) + recordOverheadBytes
-	gateway.window.Add(max(timeLeft.Abs(), linger.ComputeFanOutFloor(timeLeft, l.gatewayCount)))
+	gateway.window.Add(max(timeLeft.Abs(), gateway.use.ComputeFloor(timeLeft)))
 	if gateway.replyBytes >= linger.FullMessageBytes {
 		l.flushReplies(gateway)
 	}
@@ -111,4 +111,5 @@ func (l *leader) flushReplies(g *gatewaySession) {
 	l.send(g.peer, &wire.ToGateway{Replies: g.replies})
 	g.replies, g.replyBytes = make([]*wire.Reply, 0, len(g.replies)), 0
 	g.window.MarkSent(l.now)
+	l.fanOut.CountMessage(l.now, &g.use)
 }

@@ -31,6 +31,7 @@ import (
 	"google.golang.org/grpc/keepalive"
 
 	pb "example.com/vireo/api/vireov1"
+	"example.com/vireo/internal/core/linger"
 	"example.com/vireo/internal/ops/config"
 	"example.com/vireo/internal/ops/tracing"
 	"example.com/vireo/internal/protocol/grpccodec"
@@ -119,8 +120,11 @@ type Gateway struct {
 	bodyBuffers sync.Pool
 
 	bufferedBytes atomic.Int64
-	refusalCount  atomic.Int64
-	isDraining    atomic.Bool
+	// The holder of fanOutMutex locks no other.
+	fanOutMutex  sync.Mutex
+	fanOut       linger.FanOut
+	refusalCount atomic.Int64
+	isDraining   atomic.Bool
 	// hasRecentRequest is set by each HTTP request during a drain.
 	hasRecentRequest atomic.Bool
 	// closing is closed when the gateway stops taking new calls, and expired

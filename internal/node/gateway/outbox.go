@@ -18,6 +18,7 @@ type outbox struct {
 	// abandonedTags are the submissions whose callers no longer wait.
 	abandonedTags []uint64
 	window        linger.Window
+	use           linger.LinkUse
 	// timer sends the message at timerAt, if isTimerSet.
 	timer      *time.Timer
 	timerAt    time.Duration
@@ -42,8 +43,8 @@ func (r *route) sendLocked(c *call, now time.Duration) {
 	c.isResent, c.isSent = c.isSent && !c.isKnownDuplicate, true
 	o := &r.outbox
 	o.submissions, o.queuedAt = append(o.submissions, submission), append(o.queuedAt, now)
-	cellCount := len(r.gateway.listActiveRoutes())
-	o.window.Add(max(linger.Stretch(linger.Shorten(timeLeft, c.deadline, r.gate.MinRoundTrip()), cellCount), linger.ComputeFanOutFloor(timeLeft, cellCount)))
+	scaled := linger.Stretch(linger.Shorten(timeLeft, c.deadline, r.gate.MinRoundTrip()), len(r.gateway.listActiveRoutes()))
+	o.window.Add(max(scaled, o.use.ComputeFloor(timeLeft)))
 	o.sizeBytes += submissionOverheadSize + countContentBytes(submission.Request)
 	if o.sizeBytes >= linger.FullMessageBytes {
 		r.flushNowLocked(now)
@@ -135,6 +136,9 @@ func (r *route) queueOutboxLocked(now time.Duration) (isQueued bool) {
 	clear(o.submissions)
 	o.submissions, o.queuedAt, o.sizeBytes, o.abandonedTags = o.submissions[:0], o.queuedAt[:0], 0, nil
 	o.window.MarkSent(now)
+	r.gateway.fanOutMutex.Lock()
+	r.gateway.fanOut.CountMessage(now, &o.use)
+	r.gateway.fanOutMutex.Unlock()
 	if o.isTimerSet {
 		o.isTimerSet = false
 		o.timer.Stop()

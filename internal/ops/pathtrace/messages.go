@@ -3,6 +3,8 @@ package pathtrace
 import (
 	"time"
 
+	"google.golang.org/protobuf/encoding/protowire"
+
 	"example.com/vireo/internal/protocol/wire"
 )
 
@@ -35,7 +37,9 @@ func ListSampled(batch *wire.Batch) (sequences []uint64) {
 	}
 	var decoder wire.AcceptDecoder
 	for _, encoded := range batch.GetAccepts() {
-		if accept, err := decoder.Decode(encoded); err == nil && IsSampled(accept.Id.Sequence) {
+		// The ID is the first field, and the rest would take 5% of a dispatcher's loop.
+		_, _, idBytes := protowire.ConsumeField(encoded)
+		if accept, err := decoder.Decode(encoded[:max(idBytes, 0)]); err == nil && IsSampled(accept.Id.Sequence) {
 			sequences = append(sequences, accept.Id.Sequence)
 		}
 	}
