@@ -10,19 +10,21 @@ const (
 	tripShareDivisor = 4
 	maxShortening    = 6
 
-	// From slowRoundTrip on, reports are reportRoundTrips apart.
-	slowRoundTrip, reportRoundTrips = 500 * time.Microsecond, 4
+	// Below slowRoundTrip, the CPU that lingers save is worth more than their time.
+	slowRoundTrip = 500 * time.Microsecond
+	// On a slow network, reports are reportRoundTrips apart.
+	reportRoundTrips = 4
 )
 
 // Shorten scales a duration from which an interval is derived, so that a request's trips and lingers share one budget:
 //
 //	1.25 - 160 * minRoundTrip / deadline, from 1/6 to 1
 //
-// For a deadline of 150 ms that is 1 up to a round trip of 0.23 ms, and 0.18 at 1 ms. Pass the shortest round trip:
+// For a deadline of 150 ms that is 0.18 at a round trip of 1 ms. It is 1 below slowRoundTrip. Pass the shortest round trip:
 // a busy machine lengthens the others, and further messages would make it busier. See journal/path-trace.md.
 func Shorten(duration, deadline, minRoundTrip time.Duration) time.Duration {
 	excess := roundTripWeight*minRoundTrip - deadline/tripShareDivisor
-	if excess <= 0 || duration <= 0 || deadline <= 0 {
+	if minRoundTrip < slowRoundTrip || excess <= 0 || duration <= 0 || deadline <= 0 {
 		return duration
 	}
 	return time.Duration(float64(duration) * max(1-float64(excess)/float64(deadline), 1.0/maxShortening))
