@@ -77,6 +77,8 @@ func (c *coordinator) explainMove(source *host) string {
 		return "its link closed"
 	case source.isSilent:
 		return "it stopped answering"
+	case source.meter.IsImpaired():
+		return "its answers were slow or intermittent"
 	case state.WasFaulty:
 		return "a leader or most workers could not reach it"
 	}

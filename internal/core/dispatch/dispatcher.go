@@ -88,7 +88,8 @@ type Dispatcher struct {
 	// inventoryAt is when a leader last asked for an inventory.
 	inventoryAt time.Duration
 
-	load hostLoad
+	load        hostLoad
+	impairments workerImpairments
 
 	lastBatchID, lastNonce uint64
 	// leaveAt is Never unless the host is stopping.
@@ -223,6 +224,7 @@ func (d *Dispatcher) HasBatch() bool {
 // events and at DispatcherOutput.WakeAt.
 func (d *Dispatcher) TakeOutput(now time.Duration) *DispatcherOutput {
 	wakeAt := d.expireLeases(now)
+	d.reviewWorkerLinks(now)
 	// A stage may open another, which is then appended.
 	for index := 0; index < len(d.stages); index++ { //nolint:intrange // the length changes
 		wakeAt = min(wakeAt, d.runStage(now, d.stages[index]))
@@ -264,11 +266,16 @@ func (d *Dispatcher) receive(now time.Duration, stageID uint32, items []*wire.It
 // deliver sends an item to a shard of the first stage of its route. This host is the best one, if it is active.
 func (d *Dispatcher) deliver(now time.Duration, item *wire.Item) {
 	pool := d.findPool(item.Route[0])
-	if pool != nil && pool.role == wire.ShardRole_SHARD_ROLE_ACTIVE && d.reachesWorkers(pool) && !d.isClosing() {
+	if pool != nil && d.isServingShard(pool) && d.reachesWorkers(pool) && !d.isClosing() {
 		d.enqueue(now, d.openStage(now, pool), item)
 	} else {
 		d.router.getOutbox(item.Route[0]).addLingering(now, item, d.computeTimeLeft(now, item))
 	}
+}
+
+// isServingShard reports whether this host is an active shard of pool that the senders do not avoid.
+func (d *Dispatcher) isServingShard(pool *workerPool) bool {
+	return pool.role == wire.ShardRole_SHARD_ROLE_ACTIVE && !d.router.shards.IsAvoided(pool.stageID)
 }
 
 // computeTimeLeft returns the time until work is due.

@@ -36,10 +36,12 @@ const (
 
 // sibling is another shard of a stage that answers.
 type sibling struct {
-	address         string
-	workers, needed float64
-	canaryWorkers   float64
+	address                        string
+	workers, needed                float64
+	canaryWorkers, impairedWorkers float64
 }
+
+func (s sibling) computeUrgency() float64 { return s.needed / (s.workers - s.impairedWorkers + 1) }
 
 func (d *Dispatcher) pingSiblings(stage *hostedStage) {
 	d.router.shards.PingSiblings(stage.pool.stageID, stage.joinedCount)
@@ -61,7 +63,7 @@ func (s *hostedStage) describeLoad(now time.Duration) *wire.ShardLoad {
 	load := &wire.ShardLoad{
 		Stage: s.pool.stageID, Workers: uint32(s.joinedCount), NeededWorkers: float32(s.estimateNeed(now)),
 		CongestionUs: s.scheduler.EstimateCongestion().Microseconds(), WorkerRoundTripUs: s.workerRoundTrip.Microseconds(),
-		CanaryWorkers: uint32(len(s.listCanaryWorkers())),
+		CanaryWorkers: uint32(len(s.listCanaryWorkers())), ImpairedWorkers: float32(min(s.impairedWorkers, float64(s.joinedCount))),
 	}
 	if s.pool.sharingStages != 0 {
 		s.describeSharing(now, load)
@@ -80,14 +82,15 @@ func (s *hostedStage) estimateNeed(now time.Duration) float64 {
 
 // listSiblings also returns the workers that each shard is due per worker that it needs.
 func (d *Dispatcher) listSiblings(now time.Duration, stage *hostedStage) (siblings []sibling, supply float64) {
-	totalNeed := stage.estimateNeed(now)
+	totalNeed, workerCount := stage.estimateNeed(now), float64(stage.pool.assignedCount)-stage.impairedWorkers
 	for _, shard := range d.router.shards.ListShards(stage.pool.stageID) {
 		if load := shard.GetLoad(stage.pool.stageID); load != nil && d.router.shards.IsReachable(shard) {
-			siblings = append(siblings, sibling{shard.Address, float64(load.Workers), float64(load.NeededWorkers), float64(load.CanaryWorkers)})
+			siblings = append(siblings, sibling{shard.Address, float64(load.Workers), float64(load.NeededWorkers), float64(load.CanaryWorkers), float64(load.ImpairedWorkers)})
+			workerCount -= float64(load.ImpairedWorkers)
 			totalNeed += float64(load.NeededWorkers)
 		}
 	}
-	return siblings, float64(stage.pool.assignedCount) / max(totalNeed, 1)
+	return siblings, max(workerCount, 0) / max(totalNeed, 1)
 }
 
 // redirectExcessWorkers is called whenever a sibling's load has arrived.
@@ -95,9 +98,12 @@ func (d *Dispatcher) redirectExcessWorkers(now time.Duration, stage *hostedStage
 	siblings, supply := d.listSiblings(now, stage)
 	d.redirectCanaryWorker(now, stage, siblings)
 	keptCount := supply*stage.estimateNeed(now)*(1+excessShare) + minExcessWorkers
+	if stage.scheduler.EstimateNeededWorkers(now) >= minExcessWorkers {
+		keptCount += stage.impairedWorkers
+	}
 	isMovable := func(worker *scheduler.Worker) bool { return getSession(worker).isMovable(now) && !worker.IsCanary() }
 	for len(siblings) > 0 && float64(stage.joinedCount) > keptCount {
-		slices.SortStableFunc(siblings, func(a, b sibling) int { return cmp.Compare(b.needed/(b.workers+1), a.needed/(a.workers+1)) })
+		slices.SortStableFunc(siblings, func(a, b sibling) int { return cmp.Compare(b.computeUrgency(), a.computeUrgency()) })
 		neediest, spare := &siblings[0], stage.scheduler.FindSpareWorker(isMovable)
 		if neediest.needed < minExcessWorkers || spare == nil {
 			return
@@ -192,6 +198,7 @@ func (d *Dispatcher) sendClaims(now time.Duration, stage *hostedStage, exemptAdd
 			}
 			claim := &wire.Claim{Slot: slot.index, Stage: slot.worker.findStageIndex(stage.pool), ExemptAddresses: exemptAddresses}
 			d.sendToWorker(slot.worker, &wire.ToWorker{Claim: claim})
+			d.pingWorker(now, slot.worker) // a standby has no other measurement of the link
 			count--
 		}
 	}

@@ -166,8 +166,13 @@ func (d *Dispatcher) handleResult(now time.Duration, b *batch, result *wire.Batc
 		stage.scheduler.RecordCanaryResult(countStartedItems(result))
 	}
 	runTime := wire.FromMicroseconds(result.RunUs)
-	transitTime := min(now-b.sentAt-runTime-wire.FromMicroseconds(result.WaitUs), maxRoundTrip)
-	stage.workerRoundTrip += (transitTime - stage.workerRoundTrip) / workerRoundTripSamples
+	transitTime, meter := now-b.sentAt-runTime-wire.FromMicroseconds(result.WaitUs), &b.session.slot.worker.meter
+	if runTime > 0 {
+		meter.Record(transitTime)
+	}
+	if !meter.IsImpaired() {
+		stage.workerRoundTrip += (min(transitTime, maxRoundTrip) - stage.workerRoundTrip) / workerRoundTripSamples
+	}
 	costSample := max(runTime, 1)
 	if !b.recordMemberResults(result) || b.sentCount < len(b.scheduled.Items) {
 		costSample = 0 // the handler did not finish the batch that was predicted

@@ -35,8 +35,7 @@ func (d *Dispatcher) pingWorkers(now time.Duration, stage *hostedStage) (wakeAt 
 				d.markSilent(now, worker)
 			}
 		default:
-			worker.isPinged, worker.pingedAt = true, now
-			d.sendToWorker(worker, &wire.ToWorker{IsPing: true})
+			d.pingWorker(now, worker)
 		}
 	}
 	return pool.pingAt
@@ -81,6 +80,9 @@ func (d *Dispatcher) handleProgress(now time.Duration, worker *workerLink, messa
 }
 
 func (w *workerLink) clearPing(now time.Duration) {
+	if w.isPinged {
+		w.meter.Record(now - w.pingedAt)
+	}
 	if w.isSilent {
 		w.backoff.recordFalseAlarm(now)
 		for _, pool := range w.pools {

@@ -46,6 +46,8 @@ func (d *Dispatcher) SetUtilization(loop, machine float64) {
 	}
 }
 
-// LimitLoad follows SetUtilization with the cores that the process has used meanwhile. A loop that
-// waits for a CPU seems busy, and further shards on its machine would make it wait longer.
-func (d *Dispatcher) LimitLoad(processCores float64) { d.load.loop = min(d.load.loop, processCores) }
+// LimitLoad follows SetUtilization with the cores that the process has used meanwhile, and the share of the machine's demand that its hypervisor
+// withholds. A loop that waits for a CPU seems busy, but its traffic is not the cause.
+func (d *Dispatcher) LimitLoad(processCores, stealRatio float64) {
+	d.load.loop = min(d.load.loop*(1-stealRatio), processCores)
+}

@@ -33,7 +33,7 @@ func TestLoopThatWaitsForACPUReportsOnlyItsCPUTimeAsLoad(t *testing.T) {
 	d := startDispatcher(t, pb.EffectMode_EFFECT_MODE_NONE, nil)
 	for range 30 {
 		d.SetUtilization(0.9, 0)
-		d.LimitLoad(0.25)
+		d.LimitLoad(0.25, 0)
 	}
 	d.answerProbe(d.now, d.getCell(0), &wire.Probe{})
 	require.InDelta(t, 0.25, d.pending.Sends[len(d.pending.Sends)-1].Message.Status.Load, 0.001)

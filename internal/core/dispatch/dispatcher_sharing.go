@@ -34,7 +34,9 @@ const (
 type stageDemand struct {
 	pool                     *workerPool
 	needed, continued, slots float64
-	isStarved                bool
+	// impaired is the part of slots that impaired links waste.
+	impaired  float64
+	isStarved bool
 	// address is that of the shard that most needs a slot, and urgency its need for each one.
 	address string
 	urgency float64
@@ -44,8 +46,9 @@ func (s *stageDemand) addLoad(address string, load *wire.ShardLoad) {
 	s.needed += float64(load.SharedNeed)
 	s.continued += float64(load.SharedNeed * load.ContinuedShare)
 	s.slots = max(s.slots, float64(load.AssignedWorkers))
+	s.impaired += float64(load.ImpairedWorkers)
 	s.isStarved = s.isStarved || load.IsStarved
-	urgency := float64(load.NeededWorkers) / float64(load.Workers+1)
+	urgency := float64(load.NeededWorkers) / (float64(load.Workers+1) - float64(load.ImpairedWorkers))
 	if load.IsStarved {
 		urgency = math.Inf(1)
 	}
@@ -59,7 +62,7 @@ func (s *stageDemand) computePressure(slotChange float64) float64 {
 	if s.needed == 0 {
 		return 0
 	}
-	pressure := (s.needed + poolingAllowance*math.Sqrt(s.needed)) / max(s.slots+slotChange, 0.5)
+	pressure := (s.needed + poolingAllowance*math.Sqrt(s.needed)) / max(s.slots-s.impaired+slotChange, 0.5)
 	if limit := max(pressure*s.continued/s.needed, 1); pressure > limit {
 		return limit + backlogWeight*math.Log(pressure/limit)
 	}

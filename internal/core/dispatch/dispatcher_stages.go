@@ -31,6 +31,8 @@ type hostedStage struct {
 	scheduler *scheduler.Stage
 	// sessionCount counts the workers' sessions, and joinedCount those that take batches.
 	sessionCount, joinedCount int
+	// impairedWorkers is the result of FollowLinkDelays.
+	impairedWorkers float64
 	// workersVersion is that of pool when the scheduler was last told its workers.
 	workersVersion uint64
 	// workerRoundTrip is the recent time that a batch and its result spend in transit.
@@ -257,7 +259,7 @@ func (d *Dispatcher) runStage(now time.Duration, stage *hostedStage) (wakeAt tim
 		}
 	}
 	for _, overdue := range decisions.Overdue {
-		d.sendToWorker(getSession(overdue).slot.worker, &wire.ToWorker{IsPing: true})
+		d.pingWorker(now, getSession(overdue).slot.worker)
 	}
 	for _, retried := range decisions.Retried {
 		if message := getItem(retried).message; message != nil {
@@ -329,7 +331,7 @@ func (d *Dispatcher) drainStage(now time.Duration, stage *hostedStage) (wakeAt t
 func (d *Dispatcher) handOverQueue(now time.Duration, stage *hostedStage) (wakeAt time.Duration) {
 	shards, id := d.router.shards, stage.pool.stageID
 	switch {
-	case stage.pool.role == wire.ShardRole_SHARD_ROLE_ACTIVE, !stage.scheduler.HasQueued(), !shards.IsOutranked(id), !shards.IsReachable(shards.ListShards(id)[0]):
+	case !stage.scheduler.HasQueued(), d.isServingShard(stage.pool), !shards.IsOutranked(id), !shards.IsReachable(shards.ListShards(id)[0]):
 		stage.handoverAt = Never
 	case now >= stage.handoverAt:
 		stage.handoverAt = Never

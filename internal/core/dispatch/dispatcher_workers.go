@@ -11,6 +11,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	pb "example.com/vireo/api/vireov1"
+	"example.com/vireo/internal/core/impairment"
 	"example.com/vireo/internal/core/replica"
 	"example.com/vireo/internal/core/route"
 	"example.com/vireo/internal/core/scheduler"
@@ -62,6 +63,7 @@ type workerLink struct {
 	isPinged, isSilent bool
 	pingedAt           time.Duration
 	backoff            silenceBackoff
+	meter              impairment.Meter
 	// wasJoined means that a slot served this shard when the worker last fell silent.
 	wasJoined bool
 	// partitions is nil until the worker has announced any.

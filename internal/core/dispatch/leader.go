@@ -9,6 +9,7 @@ import (
 	pb "example.com/vireo/api/vireov1"
 	"example.com/vireo/internal/core/admission"
 	"example.com/vireo/internal/core/hashindex"
+	"example.com/vireo/internal/core/impairment"
 	"example.com/vireo/internal/core/placement"
 	"example.com/vireo/internal/core/predictor"
 	"example.com/vireo/internal/core/route"
@@ -100,6 +101,7 @@ type Leader struct {
 	roster      *wire.Roster
 	servedAt    []time.Duration
 	coordinator coordinator
+	impairments impairment.Group
 	balancing   balancing
 	// hasDedicatedHosts means that the log nodes need no roles.
 	hasDedicatedHosts bool
@@ -266,6 +268,7 @@ func (l *Leader) tick(now time.Duration) {
 	}
 	l.tickAt, l.tickedAt = now+l.selectTickInterval(now), now
 	l.detectSilentHosts(now)
+	l.reviewHostLinks(now)
 	hasCommonDefect := l.detectFaults(now)
 	l.updateRoster(now)
 	l.planner.SetPartTable(l.partCosts)

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"example.com/vireo/internal/core/impairment"
 	"example.com/vireo/internal/core/placement"
 	"example.com/vireo/internal/protocol/wire"
 )
@@ -38,6 +39,20 @@ type hostHealth struct {
 
 func newHostHealth(now time.Duration) hostHealth {
 	return hostHealth{soundAt: now, impairedAt: -Never, faultyAt: -Never, gainedWorkerAt: -Never, heardAllCellsAt: now, heardPartitionAt: now}
+}
+
+// reviewHostLinks finds the impaired hosts. The one in this process has no link to measure.
+func (l *Leader) reviewHostLinks(now time.Duration) {
+	meters := make([]*impairment.Meter, 0, len(l.hosts))
+	for _, h := range l.hosts {
+		if h.isSilent {
+			h.meter.RecordSilence(now - h.awaitedAt)
+		}
+		if h.Address != l.ownAddress {
+			meters = append(meters, &h.meter)
+		}
+	}
+	l.impairments.Review(now, meters)
 }
 
 // detectFaults sets IsFaulty and WasFaulty of the hosts that have answered, and hasDedicatedHosts.
@@ -77,11 +92,12 @@ func (l *Leader) detectFaults(now time.Duration) (hasCommonDefect bool) {
 	}
 	var candidates []*placement.Host
 	for _, h := range hosts {
-		h.reported.IsFaulty = now-h.soundAt >= delay || h.reported.IsFaulty && h.soundAt < now
+		h.reported.IsFaulty = now-h.soundAt >= delay || h.reported.IsFaulty && h.soundAt < now || h.isResponsive() && h.meter.GetSlowTime(now) >= faultDelay
 		if h.reported.IsFaulty {
 			h.faultyAt = now
 		}
 		h.reported.WasFaulty = now < h.faultyAt+faultMemory
+		h.reported.IsImpaired, h.reported.IsSuspect = h.meter.IsImpaired(), h.meter.IsSuspect()
 		if !h.status.IsLeaving {
 			candidates = append(candidates, &h.reported)
 		}

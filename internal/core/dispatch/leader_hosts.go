@@ -6,8 +6,10 @@ import (
 	"time"
 
 	pb "example.com/vireo/api/vireov1"
+	"example.com/vireo/internal/core/impairment"
 	"example.com/vireo/internal/core/placement"
 	"example.com/vireo/internal/core/scheduler"
+	"example.com/vireo/internal/core/steering"
 	"example.com/vireo/internal/protocol/wire"
 )
 
@@ -30,6 +32,10 @@ const (
 	redialTime = 1500 * time.Millisecond
 	// A round trip counts as at most maxRoundTrip, so that one pause does not look like a slow network.
 	maxRoundTrip = 20 * time.Millisecond
+	// A host with maxComparableLoad may be slow only because of its traffic, which would follow a move.
+	maxComparableLoad = 0.7
+	// A host that has had a roster and greets a leader late has been cut off, and may be flapping.
+	assumedOutage = time.Second
 )
 
 type inventoryState uint8
@@ -54,13 +60,16 @@ type host struct {
 	clock         clockBound
 	minRoundTrip  time.Duration
 	roundTrips    delayRecord
+	meter         impairment.Meter
 	hostHealth
 
 	// probedAt is the time of the last probe, and the others that of the last with a plan or a request for costs.
 	probedAt, planSentAt, costsRequestedAt time.Duration
-	unansweredProbes                       int
-	isSilent                               bool
-	backoff                                silenceBackoff
+	// unansweredProbes counts those from awaitedAt on.
+	unansweredProbes int
+	awaitedAt        time.Duration
+	isSilent         bool
+	backoff          silenceBackoff
 
 	// chainVersion is the last that the host was sent.
 	chainVersion uint64
@@ -75,6 +84,9 @@ type host struct {
 }
 
 func (h *host) isResponsive() bool { return h.status != nil && !h.isSilent }
+
+// isImpairedOrLost accepts a nil host.
+func (h *host) isImpairedOrLost() bool { return h == nil || h.meter.IsImpaired() }
 
 func (h *host) takeCommittedSequence() uint64 {
 	sequence := h.committedSequence
@@ -200,6 +212,9 @@ func (l *Leader) probeHost(now time.Duration, h *host, plan []byte) {
 		probe.InventoryRound, h.inventoryState = l.inventory.round, inventoryRequested
 	}
 	h.probedAt = now
+	if h.unansweredProbes == 0 {
+		h.awaitedAt = now
+	}
 	h.unansweredProbes++
 	l.send(h.link, &wire.DispatchMessage{Probe: probe, CommittedSequence: h.takeCommittedSequence()})
 }
@@ -221,11 +236,17 @@ func (l *Leader) handleStatus(now time.Duration, h *host, status *wire.HostStatu
 		l.roundTripCount++
 		l.recordDelay(now, &h.roundTrips, roundTrip)
 	}
+	if h.status == nil && status.RosterVersion != 0 && now >= l.joinedAt+shardJoinTime {
+		h.meter.RecordOutage(now, assumedOutage)
+	}
+	if status.Load < maxComparableLoad {
+		h.meter.Record(roundTrip)
+	}
 	isFirst := h.status == nil
 	h.status, h.hasQueue, h.isBusy, h.reported.IsLeader = status, false, false, status.IsLeader
 	h.reported.Load = float64(status.Load)
 	for _, report := range status.Stages {
-		l.handleStageReport(now, h, report)
+		l.handleStageReport(now, h, report, h.meter.IsImpaired() || isFirst && l.impairments.IsSlow(roundTrip))
 	}
 	if isFirst {
 		l.updateRoster(now)
@@ -238,7 +259,8 @@ func (l *Leader) handleStatus(now time.Duration, h *host, status *wire.HostStatu
 	}
 }
 
-func (l *Leader) handleStageReport(now time.Duration, h *host, report *wire.StageReport) {
+// handleStageReport ignores the summary of an impaired host that the stage does not depend on. Its delays and losses describe only its link.
+func (l *Leader) handleStageReport(now time.Duration, h *host, report *wire.StageReport, isImpaired bool) {
 	index := int(report.Stage)
 	if l.table.GetStage(report.Stage) == nil {
 		return
@@ -253,6 +275,11 @@ func (l *Leader) handleStageReport(now time.Duration, h *host, report *wire.Stag
 		return
 	}
 	h.hasQueue = true
+	if isImpaired && slices.ContainsFunc(l.router.shards.ListShards(report.Stage), func(other steering.Shard) bool {
+		return other.Address != h.Address && other.Rank >= rankWellLinked && !l.findHost(other.Address).isImpairedOrLost()
+	}) {
+		return
+	}
 	summary := new(scheduler.Summary)
 	if summary.UnmarshalBinary(report.Summary) == nil {
 		summary.Shard = shard

@@ -78,6 +78,10 @@ func (l *Leader) rankShards(now time.Duration, stageIndex int, responsive []*pla
 	if slices.ContainsFunc(l.hosts, isServing) {
 		l.servedAt[stageIndex] = now
 	}
+	// An impaired shard is like a lost one, unless no other can serve as well.
+	hasSoundShard := now >= l.joinedAt && slices.ContainsFunc(l.hosts, func(h *host) bool {
+		return h.getRoleRank(stageIndex) > 0 && isWellLinked(h) && !h.meter.IsImpaired() && now-h.heardAllCellsAt < lastingDefectTime
+	})
 	fallbackCount := 0
 	for _, h := range l.hosts {
 		rank := h.getRoleRank(stageIndex)
@@ -89,7 +93,7 @@ func (l *Leader) rankShards(now time.Duration, stageIndex int, responsive []*pla
 		}
 		shard := &wire.Shard{Stage: uint32(stageIndex), Address: h.Address}
 		shards = append(shards, shard)
-		if !isUsable(h) || rank < rankServingStandby && now < l.joinedAt {
+		if !isUsable(h) || hasSoundShard && h.meter.IsImpaired() || rank < rankServingStandby && now < l.joinedAt {
 			continue
 		}
 		shard.Rank = rank

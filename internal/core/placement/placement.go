@@ -1,6 +1,6 @@
 // Package placement decides which hosts are the shards of each stage. It is a pure function of the
-// hosts and their present roles, so a new coordinator continues where the last one stopped. It knows
-// nothing of delays: senders avoid a slow shard by themselves.
+// hosts and their present roles, so a new coordinator continues where the last one stopped. Senders
+// avoid a slow shard long before it loses its roles.
 //
 // Every stage has one active shard. A dedicated host beyond one per stage becomes a further one,
 // within Limits. A stage with a single active shard also has a standby,
@@ -33,6 +33,8 @@ type Host struct {
 	IsDedicated, IsLeader bool
 	// IsFaulty means that it is silent or cut off from some nodes, and WasFaulty that it was so recently.
 	IsFaulty, WasFaulty bool
+	// IsImpaired means that senders avoid it. IsSuspect also holds if it has just been slow, and makes it a last resort for a new role.
+	IsImpaired, IsSuspect bool
 	// Zone is empty if it is unknown.
 	Zone string
 	// Load is 1 at the limit of the host.
@@ -55,6 +57,7 @@ func assign(hosts []*Host, stages []Stage, limits Limits) {
 	placeNewStages(hosts)
 	activeCounts := planActiveCounts(hosts, stages, limits)
 	for stage, count := range activeCounts {
+		promoteStandby(hosts, stage)
 		resize(hosts, stage, active, count)
 	}
 	for stage, count := range activeCounts {
@@ -69,6 +72,17 @@ func assign(hosts []*Host, stages []Stage, limits Limits) {
 			standbyCount = max(standbyCount, countRole(hosts, stage, standby))
 		}
 		resize(hosts, stage, standby, standbyCount)
+	}
+}
+
+// promoteStandby exchanges the roles of an impaired shard and of the standby that has its traffic, which then need not move back.
+func promoteStandby(hosts []*Host, stage int) {
+	source := slices.IndexFunc(hosts, func(h *Host) bool { return h.Roles[stage] == active && h.IsImpaired })
+	target := slices.IndexFunc(hosts, func(h *Host) bool {
+		return h.Roles[stage] == standby && !h.IsImpaired && !h.IsFaulty && IsWellLinked(hosts, h, stage)
+	})
+	if source >= 0 && target >= 0 {
+		hosts[source].Roles[stage], hosts[target].Roles[stage] = standby, active
 	}
 }
 
@@ -153,6 +167,9 @@ func findCheapest(hosts []*Host, stage int, role wire.ShardRole, leaving *Host) 
 		cost := h.computeRoleCost(hosts, stage, role, leaving)
 		if h.Roles[stage] == standby {
 			cost -= minGain / 2.0
+		}
+		if h.IsSuspect {
+			cost += recoveredCost
 		}
 		// A worker links to the standbys of its own stage and of the next, so a spare host that has both saves it a link.
 		if role == standby && h.IsDedicated && stage > 0 && h.Roles[stage-1] == standby && !slices.Contains(h.Roles, active) {
@@ -240,7 +257,7 @@ func resize(hosts []*Host, stage int, role wire.ShardRole, count int) {
 func improve(hosts []*Host, stage int, role wire.ShardRole) bool {
 	source := findCostliest(hosts, stage, role)
 	target := findCheapest(hosts, stage, role, source)
-	if source == nil || target == nil || source.computeRoleCost(hosts, stage, role, nil)-target.computeRoleCost(hosts, stage, role, source) < minGain {
+	if source == nil || target == nil || target.IsSuspect && !source.IsFaulty || source.computeRoleCost(hosts, stage, role, nil)-target.computeRoleCost(hosts, stage, role, source) < minGain {
 		return false
 	}
 	source.Roles[stage], target.Roles[stage] = role-1, role

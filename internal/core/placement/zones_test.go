@@ -6,6 +6,17 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
+func TestImpairedHostExchangesRolesWithItsStandbyAndGetsNoOther(t *testing.T) {
+	for initial, expected := range map[string]string{"D:A D:s D:-": "D:s D:A D:-", "F:- L:A F:s": "F:- L:s F:A", "D:A X:s": "D:A X:s"} {
+		hosts := parseHosts(initial, 4)
+		hosts[0].IsImpaired, hosts[0].IsSuspect = true, true
+		for range 5 {
+			assignAll(hosts)
+		}
+		require.Equal(t, formatRoles(parseHosts(expected, 0)), formatRoles(hosts))
+	}
+}
+
 func TestShardsSpreadOverZones(t *testing.T) {
 	for name, test := range map[string]struct {
 		workerCount              int

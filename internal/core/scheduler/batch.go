@@ -187,11 +187,11 @@ func (b *BatchBuilder) Begin(now time.Duration, worker *Worker) {
 		b.boundedStage = stage
 	}
 	b.worker, b.requests = worker, b.requests[:0]
-	b.isStraggler = worker.set == &worker.pool.stragglers
+	b.isStraggler = worker.set == &worker.pool.stragglers || worker.isDistant()
 	if (worker.health.isStraggler && !b.isStraggler) || worker.failures.streak > 1 {
 		b.maxCount = 1 // a probe, which may be late
 	}
-	b.resultBase, b.startDeviation = now+stage.medianLatency.value(), worker.startDeviation()
+	b.resultBase, b.startDeviation = now+stage.medianLatency.value()+worker.linkDelay, worker.startDeviation()
 	if len(worker.batches) > 0 {
 		// The new batch starts later if the running one overruns, but not sooner if it ends early.
 		b.resultBase = max(b.resultBase, worker.lastBatch().expectedAt) + b.startDeviation/2

@@ -106,7 +106,7 @@ func (c *candidate) allotItemTime(index int) time.Duration {
 	return max(request.budget.allotItemTime(slack), min(c.drainItemTime, slack/2), request.keptItemTime)
 }
 
-// findFirstAnchor returns 0, except that a straggler passes over the requests
+// findFirstAnchor returns 0, except that a straggler or a distant worker passes over the requests
 // that it would delay too much.
 func (c *candidate) findFirstAnchor() int {
 	if !c.builder.isStraggler {
@@ -114,7 +114,10 @@ func (c *candidate) findFirstAnchor() int {
 	}
 	plan, index := c.queue.plan, 0
 	minRunTime := scaleDuration(plan.UrgentRunTime, c.builder.slowdown)
-	for index < len(c.queue.waiting.window) && plan.setup+c.allotItemTime(index) < minRunTime && !c.isSoonerOnStraggler(index) {
+	isTooSlow := func() bool {
+		return c.builder.worker.health.isStraggler && plan.setup+c.allotItemTime(index) < minRunTime && !c.isSoonerOnStraggler(index)
+	}
+	for index < len(c.queue.waiting.window) && (!c.canAffordLink(index) || isTooSlow()) {
 		index++
 	}
 	return index
@@ -169,8 +172,11 @@ func (c *candidate) build(anchor int) (nextAnchor int) {
 }
 
 // tryAdd adds the request at index unless the batch would become too long for
-// it or for a member, or if the costly mode of one could make another late. The first request is always added.
+// it or for a member, or if the costly mode of one could make another late. The first request is always added, if it can afford the link.
 func (c *candidate) tryAdd(index int, itemTime time.Duration) bool {
+	if !c.canAffordLink(index) {
+		return false
+	}
 	plan, request := c.queue.plan, c.getRequest(index)
 	runTime := c.shape.PredictWith(request)
 	ownLimit := min(plan.getSetup(request)+request.cost+itemTime, c.maxRunTime)

@@ -74,7 +74,7 @@ func (q *deadlineQueue) tryFillLongBatch(now time.Duration, builder *BatchBuilde
 		return false
 	}
 	first, window := q.long.requests[0], q.waiting.window
-	if builder.worker.health.isStraggler && now+2*builder.PredictWith(first.request) > first.request.infeasibleAt {
+	if (builder.worker.health.isStraggler || builder.worker.isDistant()) && now+2*(builder.PredictWith(first.request)+builder.worker.linkDelay) > first.request.infeasibleAt {
 		return false
 	}
 	if first.request.IsBackground && (len(window) > 0 || q.late.requests.length() > 0) && len(q.pool.idle) <= 1 {

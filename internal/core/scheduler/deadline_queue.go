@@ -135,7 +135,7 @@ func (q *deadlineQueue) FillBatch(now time.Duration, builder *BatchBuilder) (ret
 	}
 	q.heldUntil = 0
 	q.followOverload(now)
-	q.demoteInfeasible(now, builder.resultBase)
+	q.demoteInfeasible(now, builder.resultBase-builder.worker.linkDelay)
 	q.shedOverload(now)
 	q.candidate.begin(now, q, builder)
 
@@ -176,7 +176,7 @@ func (q *deadlineQueue) findReadyCandidate() (bestScore float64) {
 	c := &q.candidate
 	for anchor := c.findFirstAnchor(); anchor < len(q.waiting.window); {
 		anchor = c.build(anchor)
-		if c.score >= q.tuning.readyScore || c.mustDispatchNow() {
+		if c.score >= q.tuning.readyScore || len(c.indexes) > 0 && c.mustDispatchNow() {
 			return max(c.score, q.tuning.readyScore)
 		}
 		bestScore = max(bestScore, c.score)

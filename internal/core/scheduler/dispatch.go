@@ -12,7 +12,7 @@ func (s *Stage) dispatchPool(now time.Duration, pool *Pool) {
 		pool.reviewAccounts(now)
 	}
 	retryAt, awaitsWorker := s.dispatchIsolated(now, pool)
-	retryAt = min(retryAt, s.offerBatches(now, pool, &pool.idle))
+	retryAt = min(retryAt, s.offerBatches(now, pool, &pool.distant), s.offerBatches(now, pool, &pool.idle))
 	// An isolated request takes the next idle worker: prefetching would leave none.
 	if len(pool.idle) == 0 && !awaitsWorker {
 		retryAt = min(retryAt, s.offerBatches(now, pool, &pool.prefetchable))
@@ -24,7 +24,7 @@ func (s *Stage) dispatchPool(now time.Duration, pool *Pool) {
 		retryAt = min(retryAt, pool.accountsReviewedAt+ExchangeInterval)
 	}
 	// A queue may hold a request back until an event that wakes no pool, or another one, such as the result of a draining worker.
-	if retryAt == Never && len(pool.idle) > 0 && pool.hasQueued() {
+	if retryAt == Never && len(pool.idle)+len(pool.distant) > 0 && pool.hasQueued() {
 		retryAt = now + ExchangeInterval
 	}
 	pool.wakeAt = retryAt
@@ -258,9 +258,10 @@ func (s *Stage) learnFromBatch(now time.Duration, batch *Batch, runTime, waitTim
 		if worker.testSpeed(now, s.documents, ownRunTime) {
 			s.observeRunTime(now, batch, runTime)
 		}
-		latency := now - batch.sentAt - waitTime - runTime
-		s.observeLatency(now, latency)
-		worker.recordLatency(latency)
+		if latency := now - batch.sentAt - waitTime - runTime; !worker.isDistant() {
+			s.observeLatency(now, latency)
+			worker.recordLatency(latency)
+		}
 		s.updateBatchCost()
 	}
 	worker.health.observeResult(now, batch)

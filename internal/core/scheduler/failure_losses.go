@@ -185,6 +185,13 @@ func (p *Pool) countLosses(account *failureAccount) int {
 	return p.countMatchingLosses(matches)
 }
 
+// hasEvidence is false while only workers that do not answer are charged to the stream, since their links can be the cause.
+func (a *failureAccount) hasEvidence() bool {
+	return a.isConfirmed || a.failedAttempts > 0 || slices.ContainsFunc(a.pool.losses, func(loss workerLoss) bool {
+		return loss.account == a && (loss.batch == nil || loss.exitedAt != Never || loss.batch.isWorkerResponsive)
+	})
+}
+
 // countRunningHedges returns how many losses of account only repeat a request that the worker of an earlier one still runs.
 func (p *Pool) countRunningHedges(account *failureAccount) int {
 	var running []visitID

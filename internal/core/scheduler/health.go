@@ -89,15 +89,19 @@ func (w *Worker) testSpeed(now time.Duration, documents []predictor.Document, ru
 
 // isTrusted reports whether the worker is known to run at the speed of its pool.
 func (w *Worker) isTrusted() bool {
-	return w.isHealthy && !w.health.isStraggler && !w.health.isUntested
+	return w.isHealthy && !w.health.isStraggler && !w.health.isUntested && !w.isDistant()
 }
 
-// sumLostCapacity returns the workers that the stragglers lack to run at the speed of the stage.
+// sumLostCapacity returns the workers that the stragglers and the distant workers lack to run at the speed of the stage.
 func (s *Stage) sumLostCapacity() (workers float64) {
 	for _, pool := range s.pools {
 		for _, worker := range pool.workers {
-			if worker.isUsable && worker.health.isStraggler {
+			switch delay := worker.linkDelay; {
+			case !worker.isUsable:
+			case worker.health.isStraggler:
 				workers += max(1-1/worker.slowdown(), 0)
+			case delay > 0:
+				workers += float64(delay) / float64(delay+worker.health.lastPredicted)
 			}
 		}
 	}

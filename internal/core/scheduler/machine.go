@@ -24,6 +24,8 @@ type Machine struct {
 	Versions map[int]string
 	// IsLost is set before the slots of a closed link are removed.
 	IsLost bool
+	// LinkDelay is 0, or what an impaired link adds to a round trip. Stage.FollowLinkDelays follows a change.
+	LinkDelay time.Duration
 }
 
 // isShared accepts a nil machine, which has one slot.

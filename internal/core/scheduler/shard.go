@@ -106,7 +106,16 @@ func (p *Pool) hasQueued() bool {
 
 // FindSpareWorker returns the matching worker that will be free first, or nil. It leaves a
 // pool with a queue its last usable worker.
-func (s *Stage) FindSpareWorker(matches func(*Worker) bool) (spare *Worker) {
+// A distant worker is returned only once no other is left, since its move takes long and gains little.
+func (s *Stage) FindSpareWorker(matches func(*Worker) bool) *Worker {
+	isNear := func(worker *Worker) bool { return !worker.isDistant() && !worker.isDraining }
+	if slices.ContainsFunc(s.pools, func(pool *Pool) bool { return slices.ContainsFunc(pool.workers, isNear) }) {
+		return s.findFirstFreeWorker(func(worker *Worker) bool { return isNear(worker) && matches(worker) })
+	}
+	return s.findFirstFreeWorker(matches)
+}
+
+func (s *Stage) findFirstFreeWorker(matches func(*Worker) bool) (spare *Worker) {
 	for _, pool := range s.pools {
 		for _, worker := range pool.workers {
 			if worker.isDraining || spare != nil && worker.freeAt >= spare.freeAt || !matches(worker) {

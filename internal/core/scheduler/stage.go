@@ -171,7 +171,7 @@ type Pool struct {
 	healthyWorkers int
 	// idle workers have no batch, and each prefetchable worker has one that is
 	// about to end. stragglers are idle too, but get only what the others leave.
-	idle, prefetchable, stragglers workerSet
+	idle, prefetchable, stragglers, distant workerSet
 	// stragglerCount is that of the last review, and lastProbeAt the time of the last probe that is scheduled.
 	stragglerCount int
 	lastProbeAt    time.Duration

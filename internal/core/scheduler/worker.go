@@ -47,8 +47,10 @@ type Worker struct {
 	spanFactor    float64
 	// excessLatency is the recent dispatch latency above the stage's median.
 	excessLatency time.Duration
-	health        workerHealth
-	failures      workerFailures
+	// linkDelay is 0 unless the worker is distant.
+	linkDelay time.Duration
+	health    workerHealth
+	failures  workerFailures
 	// batches holds the dispatched batches without an answer, oldest first.
 	batches               []*Batch
 	isDraining, isRemoved bool
@@ -98,7 +100,7 @@ func (s *Stage) AddWorker(now time.Duration, options WorkerOptions) *Worker {
 	pool := s.selectWorkerPool(options)
 	worker := &Worker{
 		WorkerOptions: options, pool: pool, timerIndex: -1, versionFactor: 1, spanFactor: 1, pausedUntil: -Never,
-		profile: s.model.ProfileOf(options.Version),
+		profile: s.model.ProfileOf(options.Version), linkDelay: options.Machine.getLinkDelay(),
 	}
 	worker.health = newWorkerHealth(now, pool, worker.profile)
 	worker.restoreHealth()
@@ -166,7 +168,7 @@ func (w *Worker) updateAvailability(now time.Duration) {
 		w.pool.requestDispatch()
 	}
 	switch {
-	case !isUsable || w.health.isStraggler:
+	case !isUsable || w.health.isStraggler || w.isDistant():
 		w.freeAt = Never
 	case len(w.batches) > 0:
 		w.freeAt = w.lastBatch().expectedAt
@@ -201,6 +203,8 @@ func (w *Worker) selectSet(now time.Duration) (set *workerSet, changesAt time.Du
 		return nil, w.pausedUntil
 	case now < w.failures.suspendedUntil:
 		return nil, w.failures.suspendedUntil
+	case len(w.batches) == 0 && w.isDistant():
+		return &pool.distant, Never
 	case len(w.batches) == 0 && health.isStraggler && now < health.probeAt:
 		return &pool.stragglers, health.probeAt
 	case len(w.batches) == 0:
@@ -227,7 +231,7 @@ func (w *Worker) canPrefetch() bool {
 
 func (w *Worker) takesFullBatches() bool {
 	maxBatch := w.pool.stage.maxBatch
-	return w.isHealthy && !w.health.isStraggler && w.health.limitBatchSize(maxBatch) == maxBatch
+	return w.isHealthy && !w.health.isStraggler && !w.isDistant() && w.health.limitBatchSize(maxBatch) == maxBatch
 }
 
 func (w *Worker) lastBatch() *Batch { return w.batches[len(w.batches)-1] }

@@ -167,6 +167,12 @@ func (t *Table) IsOutranked(stage uint32) bool {
 	return len(shards) > 0 && shards[0].Rank > 0 && !slices.ContainsFunc(shards, isFirstSelf)
 }
 
+// IsAvoided reports whether the table's own host is a shard of stage with rank 0, and the best other one is reachable.
+func (t *Table) IsAvoided(stage uint32) bool {
+	shards := t.ListShards(stage)
+	return slices.ContainsFunc(shards, func(shard Shard) bool { return shard.Peer == t.self && shard.Rank == 0 }) && t.IsReachable(shards[0])
+}
+
 // Select returns the reachable shard for a batch whose tightest request has the whole
 // deadline given, or nil if there is none.
 func (t *Table) Select(stageID uint32, deadline time.Duration) *Peer {
@@ -229,7 +235,8 @@ func (t *Table) computeWeights(stage uint32, candidates []Shard, tolerance time.
 	}
 	least := slices.Min(t.weights)
 	for index, delay := range t.weights {
-		t.weights[index] = float64(candidates[index].GetLoad(stage).GetWorkers()+1) * math.Exp((least-delay)/float64(tolerance))
+		load := candidates[index].GetLoad(stage)
+		t.weights[index] = (float64(load.GetWorkers()+1) - float64(load.GetImpairedWorkers())) * math.Exp((least-delay)/float64(tolerance))
 		sum += t.weights[index]
 	}
 	return sum

@@ -2,6 +2,7 @@ package dispatcher
 
 import (
 	"context"
+	"sync"
 	"time"
 
 	"example.com/vireo/internal/core/dispatch"
@@ -19,6 +20,10 @@ func (e *eventLoop) measureLoad(ctx context.Context) {
 	ticker := time.NewTicker(dispatch.LoadInterval)
 	defer ticker.Stop()
 	var machine stall.UtilizationMeter
+	var steal stall.StealMonitor
+	var monitors sync.WaitGroup
+	defer monitors.Wait()
+	monitors.Go(func() { steal.Run(ctx) })
 	for sampledAt := time.Now(); ; sampledAt = time.Now() {
 		initialCPUTime := goruntime.ReadCPUTime()
 		select {
@@ -33,7 +38,7 @@ func (e *eventLoop) measureLoad(ctx context.Context) {
 		}
 		e.post(event{inspect: func(_ time.Duration, core *dispatch.Dispatcher) {
 			core.SetUtilization(loopUtilization, machineUtilization)
-			core.LimitLoad(processCores)
+			core.LimitLoad(processCores, steal.GetRatio())
 		}})
 	}
 }

@@ -42,6 +42,7 @@ type cluster struct {
 	workers                  []*worker
 	gatewayMachines          []*contention
 	gatewaysDownUntil        []time.Duration
+	gatewayChoice            gatewayChoice
 	gateSets                 []admission.GateSet
 	requests                 requestPool
 	lastLinkID               dispatch.LinkID
@@ -89,6 +90,7 @@ func newCluster(config *Config) *cluster {
 	for index := range config.Fleet {
 		c.addCell(index)
 	}
+	c.startGatewayChoice()
 	for index := range platform.DispatcherCount {
 		// Each partition gets dispatchers in proportion to its cells.
 		c.addNode(fmt.Sprintf("dispatcher-%d", index+1), nil, partitions[index*len(partitions)/platform.DispatcherCount], c.config.newContention(roleDispatcher, index))
@@ -183,19 +185,6 @@ func (c *cluster) drain() {
 			c.recordResult(r.arrival, report.Late, c.now)
 		}
 	}
-}
-
-// selectGateway spreads requests over the gateways that are up, if any is.
-func (c *cluster) selectGateway(documentID uint64) *gateway {
-	gatewayCount := c.config.Platform.GatewayCount
-	// A key's cell has nothing to do with the order of arrivals.
-	owner, first := c.cells[documentID*goldenRatio>>32%uint64(len(c.cells))], int(documentID%uint64(gatewayCount))
-	for offset := range gatewayCount {
-		if id := (first + offset) % gatewayCount; c.gatewaysDownUntil[id] <= c.now {
-			return owner.gateways[id]
-		}
-	}
-	return owner.gateways[first]
 }
 
 // recordResult counts a request whose answer reaches its client at the given instant.

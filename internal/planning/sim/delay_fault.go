@@ -7,10 +7,10 @@ import (
 )
 
 // A real leader whose round trip to a quorum exceeds a follower's by minTransferGain passes the leadership on after
-// slowLeaderTime. Commits then pause for transferTime and a trip to the successor. See docs/replication.md.
+// slowLeaderTime and three trips. Commits then pause for transferTime and a trip to the successor. See docs/replication.md.
 const (
 	minTransferGain = 12 * time.Millisecond
-	slowLeaderTime  = 900 * time.Millisecond
+	slowLeaderTime  = 650 * time.Millisecond
 	transferTime    = 10 * time.Millisecond
 )
 
@@ -51,7 +51,7 @@ func (c *cluster) injectDelay(targets faultTargets, fault workload.Fault, end ti
 		apply(c.gatewayMachines[id])
 	}
 	for _, cell := range c.cells {
-		c.schedule(c.now+slowLeaderTime+injected.delay, cell.replaceSlowLeader)
+		c.schedule(c.now+slowLeaderTime+3*injected.delay, cell.replaceSlowLeader)
 	}
 }
 

@@ -803,6 +803,8 @@ type ShardLoad struct {
 	WorkerRoundTripUs int64 `protobuf:"varint,5,opt,name=worker_round_trip_us,json=workerRoundTripUs,proto3" json:"worker_round_trip_us,omitempty"`
 	// Those of the workers that run the version of the stage's canary.
 	CanaryWorkers uint32 `protobuf:"varint,12,opt,name=canary_workers,json=canaryWorkers,proto3" json:"canary_workers,omitempty"`
+	// The part of workers that does no work because of impaired links.
+	ImpairedWorkers float32 `protobuf:"fixed32,13,opt,name=impaired_workers,json=impairedWorkers,proto3" json:"impaired_workers,omitempty"`
 	// The next four are set only if some of the stage's workers host other stages too.
 	// The slots that serve the stage at any shard, or are on their way to one.
 	AssignedWorkers uint32 `protobuf:"varint,20,opt,name=assigned_workers,json=assignedWorkers,proto3" json:"assigned_workers,omitempty"`
@@ -883,6 +885,13 @@ func (x *ShardLoad) GetWorkerRoundTripUs() int64 {
 func (x *ShardLoad) GetCanaryWorkers() uint32 {
 	if x != nil {
 		return x.CanaryWorkers
+	}
+	return 0
+}
+
+func (x *ShardLoad) GetImpairedWorkers() float32 {
+	if x != nil {
+		return x.ImpairedWorkers
 	}
 	return 0
 }
@@ -1790,7 +1799,7 @@ const file_internal_protocol_wire_dispatch_proto_rawDesc = "" +
 	"\x04rank\x18\x03 \x01(\rR\x04rank\"S\n" +
 	"\bHostLoad\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12-\n" +
-	"\x06shards\x18\x02 \x03(\v2\x15.vireo.wire.ShardLoadR\x06shards\"\xf3\x02\n" +
+	"\x06shards\x18\x02 \x03(\v2\x15.vireo.wire.ShardLoadR\x06shards\"\x9e\x03\n" +
 	"\tShardLoad\x12\x14\n" +
 	"\x05stage\x18\x01 \x01(\rR\x05stage\x12\x18\n" +
 	"\aworkers\x18\x02 \x01(\rR\aworkers\x12%\n" +
@@ -1798,6 +1807,7 @@ const file_internal_protocol_wire_dispatch_proto_rawDesc = "" +
 	"\rcongestion_us\x18\x04 \x01(\x03R\fcongestionUs\x12/\n" +
 	"\x14worker_round_trip_us\x18\x05 \x01(\x03R\x11workerRoundTripUs\x12%\n" +
 	"\x0ecanary_workers\x18\f \x01(\rR\rcanaryWorkers\x12)\n" +
+	"\x10impaired_workers\x18\r \x01(\x02R\x0fimpairedWorkers\x12)\n" +
 	"\x10assigned_workers\x18\x14 \x01(\rR\x0fassignedWorkers\x12\x1f\n" +
 	"\vshared_need\x18\x17 \x01(\x02R\n" +
 	"sharedNeed\x12'\n" +

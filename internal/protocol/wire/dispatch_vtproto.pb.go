@@ -844,6 +844,12 @@ func (m *ShardLoad) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xa0
 	}
+	if m.ImpairedWorkers != 0 {
+		i -= 4
+		binary.LittleEndian.PutUint32(dAtA[i:], uint32(math.Float32bits(float32(m.ImpairedWorkers))))
+		i--
+		dAtA[i] = 0x6d
+	}
 	if m.CanaryWorkers != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CanaryWorkers))
 		i--
@@ -2007,6 +2013,9 @@ func (m *ShardLoad) SizeVT() (n int) {
 	}
 	if m.CanaryWorkers != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.CanaryWorkers))
+	}
+	if m.ImpairedWorkers != 0 {
+		n += 5
 	}
 	if m.AssignedWorkers != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.AssignedWorkers))
@@ -4317,6 +4326,17 @@ func (m *ShardLoad) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 13:
+			if wireType != 5 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ImpairedWorkers", wireType)
+			}
+			var v uint32
+			if (iNdEx + 4) > l {
+				return io.ErrUnexpectedEOF
+			}
+			v = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
+			iNdEx += 4
+			m.ImpairedWorkers = float32(math.Float32frombits(v))
 		case 20:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field AssignedWorkers", wireType)

@@ -1,0 +1,65 @@
+package dispatch
+
+import (
+	"time"
+
+	"example.com/vireo/internal/core/impairment"
+	"example.com/vireo/internal/protocol/wire"
+)
+
+// This file finds the workers whose links are slow or flapping. Their round trips come from batches and pings.
+
+// suspectPingInterval spaces the pings that measure a suspect worker, which may get no batch.
+const suspectPingInterval = 100 * time.Millisecond
+
+// workerImpairments compares all workers that have a link to the host.
+type workerImpairments struct {
+	group    impairment.Group
+	reviewAt time.Duration
+	workers  []*workerLink
+	meters   []*impairment.Meter
+}
+
+// reviewWorkerLinks needs no timer, since the leaders' probes call it often enough.
+func (d *Dispatcher) reviewWorkerLinks(now time.Duration) {
+	state := &d.impairments
+	if now < state.reviewAt {
+		return
+	}
+	state.reviewAt, state.workers, state.meters = now+impairment.ReviewInterval, truncate(state.workers), truncate(state.meters)
+	for _, pool := range d.pools {
+		for _, worker := range pool.links {
+			if worker.pools[0] != pool {
+				continue
+			}
+			state.workers, state.meters = append(state.workers, worker), append(state.meters, &worker.meter)
+			if worker.isPinged {
+				worker.meter.RecordSilence(now - worker.pingedAt)
+			}
+		}
+	}
+	state.group.Review(now, state.meters)
+	for _, worker := range state.workers {
+		worker.machine.LinkDelay = worker.meter.GetExcess(now)
+		switch waitTime := now - worker.pingedAt; {
+		case !worker.meter.IsSuspect(), worker.isSilent:
+		case worker.hasJoinedSlot():
+			if waitTime >= suspectPingInterval {
+				d.pingWorker(now, worker)
+			}
+		case worker.isPinged && worker.meter.IsImpaired() && waitTime >= worker.getPingTimeout():
+			d.markSilent(now, worker) // it has ignored a claim, and admission must not count on it
+		}
+	}
+	for _, stage := range d.stages {
+		stage.impairedWorkers = stage.scheduler.FollowLinkDelays(now)
+	}
+}
+
+// pingWorker does nothing while a ping has no answer.
+func (d *Dispatcher) pingWorker(now time.Duration, worker *workerLink) {
+	if !worker.isPinged {
+		worker.isPinged, worker.pingedAt = true, now
+		d.sendToWorker(worker, &wire.ToWorker{IsPing: true})
+	}
+}
