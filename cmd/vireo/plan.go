@@ -30,6 +30,7 @@ func newPlanCommand() *cobra.Command {
 			"It also sizes the partitions, cells, dispatchers and gateways for separate machines; their flags are minima.\n" +
 			"The planner uses seeds of its own, and ignores the workload's events and faults.",
 		Example: "  vireo plan --workload demo\n" +
+			"  vireo plan --workload demo --zones 3 --survive-zone\n" +
 			"  vireo plan --trace arrivals.csv --profile profile.json --deadline 500ms\n" +
 			"  vireo plan --workload reference --machine-cores 16 --drift 0.1 --spare 0.05 --delays shared --html plan.html",
 		Args: cobra.NoArgs,
@@ -46,6 +47,7 @@ func newPlanCommand() *cobra.Command {
 	flags.Float64Var(&search.Drift, "drift", 0,
 		"plan for stages that are slower than their cost curves by this `share` (default: 0.2 with a measured profile, otherwise 0)")
 	flags.Float64Var(&search.Spare, "spare", 0, "add this `share` of replicas to each stage, such as 0.05, rounded up")
+	flags.BoolVar(&search.SurvivesZone, "survive-zone", false, "add the workers, dispatchers and gateways that hold the workload without any one of --zones")
 	flags.Float64Var(&search.MachineBytesPerSecond, "machine-bytes-per-second", search.MachineBytesPerSecond,
 		"what one machine can send, for the numbers of cells, dispatchers and gateways; 6e7 with --delays shared")
 	flags.Lookup("machine-cores").Usage = "answer in worker machines with this `number` of cores, and in total cores"

@@ -33,7 +33,7 @@ func newMachines(role string, count int, usedCores, memoryBytes float64) Machine
 
 // sizeMachines makes each machine as large as the busiest one of its role needs, since any log node can lead.
 func (p *probe) sizeMachines(meanRate float64) []Machines {
-	costs := &p.options.Platform.Costs
+	costs, loss := &p.options.Platform.Costs, p.options.getZoneLoss()
 	var logCores, dispatcherCores float64
 	for _, node := range p.usage.Nodes {
 		cores := node.ComputeCores(costs) * p.getExtrapolation(node)
@@ -50,10 +50,10 @@ func (p *probe) sizeMachines(meanRate float64) []Machines {
 	machines := []Machines{newMachines("log", cellCount*(1+followersPerCell), logCores, logBytes)}
 	if p.dispatchers > 0 {
 		dispatcherBytes := goruntime.NewDispatcherProfile().ComputeNeededMemory(meanRate)
-		machines = append(machines, newMachines("dispatcher", p.partitions*p.dispatchers, dispatcherCores, dispatcherBytes))
+		machines = append(machines, newMachines("dispatcher", p.partitions*loss.addSpares(p.dispatchers), dispatcherCores, dispatcherBytes))
 	}
 	gatewayCores := costs.Gateway.ComputeCores(p.sumGatewayActivity()) / float64(p.gateways)
-	return append(machines, newMachines("gateway", p.gateways, gatewayCores, goruntime.NewGatewayProfile().ComputeNeededMemory(meanRate)))
+	return append(machines, newMachines("gateway", loss.addSpares(p.gateways), gatewayCores, goruntime.NewGatewayProfile().ComputeNeededMemory(meanRate)))
 }
 
 func (r *Resources) listMachineRows() [][]string {

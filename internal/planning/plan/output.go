@@ -120,6 +120,10 @@ func (p *Plan) listConditions() (lines []string) {
 	if p.Spare > 0 {
 		lines = append(lines, fmt.Sprintf("The counts include %.4g%% spare replicas.", 100*p.Spare))
 	}
+	if p.SurvivableZones > 0 {
+		lines = append(lines, fmt.Sprintf("The counts hold the workload without any one of %d zones, which leaves %d replicas or more. Spread each role evenly, in every partition.",
+			p.SurvivableZones, p.SurvivingReplicas))
+	}
 	if len(p.Baselines) > 0 && !p.IsTuned {
 		lines = append(lines, "The other policies were not tuned, and may need fewer replicas.")
 	}

@@ -48,6 +48,8 @@ type Options struct {
 	Drift float64
 	// Spare is the share of replicas added to each stage after the search.
 	Spare float64
+	// SurvivesZone adds the workers, dispatchers and gateways with which the fleet holds without any one of Platform.ZoneCount zones.
+	SurvivesZone bool
 	// TunesBaseline is as in Search, and applies to each pool by itself.
 	TunesBaseline bool
 	// MeasuresCurves fills Sizing.Curve.
@@ -78,6 +80,8 @@ type Plan struct {
 	LowerBound   int     `json:"lower_bound"`
 	Drift        float64 `json:"drift"`
 	Spare        float64 `json:"spare"`
+	// SurvivableZones is the number of zones of which the fleet can lose any one, or 0.
+	SurvivableZones int `json:"survivable_zones,omitempty"`
 	Sizing
 	// SingleStage is the same policy with one stage per slot. It is nil without MachineCores.
 	SingleStage *Sizing  `json:"single_stage,omitempty"`
@@ -121,6 +125,9 @@ func buildPlan(ctx context.Context, w *workload.Workload, options Options) (*Pla
 	if err := options.validate(); err != nil {
 		return nil, err
 	}
+	// The search is for what is left after the loss.
+	loss, platform := options.getZoneLoss(), &options.Platform
+	platform.DispatcherCount, platform.GatewayCount = loss.countSurvivors(platform.DispatcherCount), max(loss.countSurvivors(platform.GatewayCount), 1)
 	samplingDrift, err := computeSamplingDrift(w, &options)
 	if err != nil {
 		return nil, err
@@ -151,7 +158,7 @@ func buildPlan(ctx context.Context, w *workload.Workload, options Options) (*Pla
 	plan := &Plan{
 		Workload: w.Name, Cells: sizings[0].Resources.Cells, LowerBound: w.ComputeLowerBound(), Drift: options.Drift, Spare: options.Spare,
 		MachineCores: options.MachineCores, Fuse: options.Fuse, Sizing: sizings[0], Baselines: sizings[1:], IsTuned: options.TunesBaseline,
-		MinGroupRequests: sizers[0].search.Config.MinGroupRequests,
+		MinGroupRequests: sizers[0].search.Config.MinGroupRequests, SurvivableZones: int(loss),
 	}
 	if options.MachineCores > 0 {
 		plan.SingleStage, plan.Baselines = &sizings[1], sizings[2:]
@@ -172,7 +179,7 @@ func (o *Options) validate() error {
 	if !(o.MachineBytesPerSecond >= 1e6 && o.MachineBytesPerSecond <= 1e12) {
 		return fmt.Errorf("machine bytes per second is %g, expected between 1e6 and 1e12", o.MachineBytesPerSecond)
 	}
-	return errors.Join(o.Platform.Validate(), validateRunCount(o.RunCount))
+	return errors.Join(o.Platform.Validate(), validateRunCount(o.RunCount), o.validateZones())
 }
 
 // listSizers returns one sizer for each layout of the first policy, and then one for each baseline.

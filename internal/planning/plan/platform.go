@@ -114,7 +114,7 @@ func (p *probe) addNodes(stageCount int) bool {
 	hostCount := countNodes(hosts.total)
 	switch {
 	case p.cells > previous.cells:
-	case p.dispatchers == 0 && hostCount <= followersPerCell*p.cells && hosts.highest <= 1:
+	case p.dispatchers == 0 && hostCount <= p.options.getZoneLoss().countFollowers()*p.cells && hosts.highest <= 1:
 	case p.dispatchers < hostCount+spareHostCount:
 		p.dispatchers = hostCount + spareHostCount
 	// Stages do not spread evenly. With one host for each beside the others, further ones would not help.

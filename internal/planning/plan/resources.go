@@ -50,9 +50,9 @@ type Resources struct {
 // buildResources takes the whole workload that p was sized for.
 func (p *probe) buildResources(w *workload.Workload) Resources {
 	costs, partitionCount := &p.options.Platform.Costs, float64(p.partitions)
-	roles := p.usage.SumRoles()
+	roles, loss := p.usage.SumRoles(), p.options.getZoneLoss()
 	r := Resources{
-		Partitions: p.partitions, Cells: p.partitions * p.cells, Dispatchers: p.partitions * p.dispatchers, Gateways: p.gateways,
+		Partitions: p.partitions, Cells: p.partitions * p.cells, Dispatchers: p.partitions * loss.addSpares(p.dispatchers), Gateways: loss.addSpares(p.gateways),
 		LogCores:              partitionCount * (costs.Leader.ComputeCores(roles.Leader) + costs.Follower.ComputeCores(roles.Follower)),
 		DispatcherCores:       partitionCount * costs.Dispatcher.ComputeCores(roles.Dispatcher),
 		GatewayCores:          costs.Gateway.ComputeCores(p.sumGatewayActivity()),

@@ -20,6 +20,8 @@ type Sizing struct {
 	// Replicas includes the spare ones. It is 0 if the search ended with Problem.
 	Replicas         int   `json:"replicas"`
 	ReplicasPerStage []int `json:"replicas_per_stage"`
+	// SurvivingReplicas is the least that the loss of a zone leaves. It is 0 without Options.SurvivesZone.
+	SurvivingReplicas int `json:"surviving_replicas,omitempty"`
 	// SparePerStage is the part of ReplicasPerStage that Options.Spare added.
 	SparePerStage []int `json:"spare_per_stage"`
 	// EstimatedPools counts the pools that were not simulated; see stratifyPools.
@@ -131,6 +133,7 @@ func (s sizer) sizePools(ctx context.Context) (Sizing, error) {
 func (s sizer) addMachines(sizing *Sizing, w *workload.Workload) {
 	sizing.Layout, sizing.Resources = s.search.Config.Layout, s.platform.buildResources(w)
 	coreCount := max(s.options.MachineCores, 1)
+	s.options.getZoneLoss().addSpareReplicas(sizing, coreCount, s.platform.partitions)
 	machineCount := divideUp(sizing.Replicas, coreCount)
 	if sizing.Layout.HostsAllStages {
 		machineCount = divideUp(machineCount, s.platform.partitions) * s.platform.partitions
