@@ -172,6 +172,7 @@ func RunSlots(ctx context.Context, options Options, newHandler HandlerFactory) e
 func (options Options) newHello() *wire.WorkerHello {
 	hello := &wire.WorkerHello{
 		Name: options.Name, Incarnation: rand.Uint64(), Cell: uint32(options.Cell), Pool: uint32(options.Pool), SlotCount: uint32(max(options.Slots, 1)),
+		Zone: options.Zone,
 	}
 	for _, name := range options.ListStages() {
 		hello.Stages = append(hello.Stages, &wire.HostedStage{Name: name, Version: options.GetVersion(name)})

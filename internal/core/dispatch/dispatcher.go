@@ -21,8 +21,10 @@ const (
 // DispatcherConfig describes one process that can dispatch stages.
 type DispatcherConfig struct {
 	Name, Address string
-	Partition     int
-	ParsePolicy   scheduler.PolicyParser
+	// Zone is empty if it is unknown.
+	Zone        string
+	Partition   int
+	ParsePolicy scheduler.PolicyParser
 	// FirstNonce comes from NewFirstNonce, so that no two processes use the same nonce.
 	FirstNonce uint64
 	// OwnsMessages means that nothing else refers to the items of a received message, as

@@ -104,7 +104,7 @@ func (d *Dispatcher) redirectExcessWorkers(now time.Duration, stage *hostedStage
 	isMovable := func(worker *scheduler.Worker) bool { return getSession(worker).isMovable(now) && !worker.IsCanary() }
 	for len(siblings) > 0 && float64(stage.joinedCount) > keptCount {
 		slices.SortStableFunc(siblings, func(a, b sibling) int { return cmp.Compare(b.computeUrgency(), a.computeUrgency()) })
-		neediest, spare := &siblings[0], stage.scheduler.FindSpareWorker(isMovable)
+		neediest, spare := &siblings[0], d.findMovableWorker(now, stage, stage.pool, siblings[0].address, isMovable)
 		if neediest.needed < minExcessWorkers || spare == nil {
 			return
 		}

@@ -197,7 +197,7 @@ func (d *Dispatcher) findSharedWorker(now time.Duration, stage *hostedStage, tar
 		return nil
 	}
 	limitedVersion, keepsCanary := d.findLimitedVersion(target.pool), d.countMissingCanarySlots(stage.pool, float64(stage.pool.assignedCount)) >= 0
-	return stage.scheduler.FindSpareWorker(func(worker *scheduler.Worker) bool {
+	return d.findMovableWorker(now, stage, target.pool, target.address, func(worker *scheduler.Worker) bool {
 		// A slot that left during a long batch would look like a loss to its scheduler, and the need may have passed by its end.
 		if !worker.IsFreeBy(now + leadRoundTrips*stage.workerRoundTrip) {
 			return false

@@ -80,6 +80,7 @@ func (d *Dispatcher) HandleWorkerMessage(now time.Duration, link LinkID, message
 	worker, workerTime := d.workerByLink[link], wire.FromMicroseconds(message.ClockUs)
 	if worker == nil {
 		worker = newWorkerLink(link, message.Hello, clockBound{workerTime, now})
+		worker.machine.IsInOtherZone = wire.AreZonesDifferent(message.Hello.GetZone(), d.config.Zone)
 		d.workerByLink[link], d.unresolvedWorkers = worker, append(d.unresolvedWorkers, worker)
 		d.resolveWorkers()
 		return

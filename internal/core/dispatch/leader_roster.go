@@ -91,7 +91,7 @@ func (l *Leader) rankShards(now time.Duration, stageIndex int, responsive []*pla
 			}
 			fallbackCount++
 		}
-		shard := &wire.Shard{Stage: uint32(stageIndex), Address: h.Address}
+		shard := &wire.Shard{Stage: uint32(stageIndex), Address: h.Address, Zone: h.Zone}
 		shards = append(shards, shard)
 		if !isUsable(h) || hasSoundShard && h.meter.IsImpaired() || rank < rankServingStandby && now < l.joinedAt {
 			continue
@@ -117,7 +117,7 @@ func (l *Leader) hasStrandedQueue(roster *wire.Roster) bool {
 }
 
 func isSameShard(a, b *wire.Shard) bool {
-	return a.Stage == b.Stage && a.Address == b.Address && a.Rank == b.Rank
+	return a.Stage == b.Stage && a.Address == b.Address && a.Rank == b.Rank && a.Zone == b.Zone
 }
 
 func (h *host) getRoleRank(stageIndex int) uint32 {

@@ -24,12 +24,16 @@ type Machine struct {
 	Versions map[int]string
 	// IsLost is set before the slots of a closed link are removed.
 	IsLost bool
+	// IsInOtherZone means that its batches cross zones.
+	IsInOtherZone bool
 	// LinkDelay is 0, or what an impaired link adds to a round trip. Stage.FollowLinkDelays follows a change.
 	LinkDelay time.Duration
 }
 
 // isShared accepts a nil machine, which has one slot.
 func (m *Machine) isShared() bool { return m != nil && m.SlotCount > 1 }
+
+func (m *Machine) isInOtherZone() bool { return m != nil && m.IsInOtherZone }
 
 func (m *Machine) countSlots() int {
 	if m == nil {

@@ -266,6 +266,9 @@ func (w *Worker) moveTo(now time.Duration, set *workerSet) {
 	if set != nil {
 		w.excessTime = w.estimateExcessTime()
 		w.rank = now/overtakeFactor + w.startDeviation() + w.excessTime
+		if w.Machine.isInOtherZone() {
+			w.rank += crossZoneCost
+		}
 		index := len(*set)
 		for index > 0 && (*set)[index-1].rank > w.rank {
 			index--

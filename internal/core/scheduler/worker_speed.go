@@ -12,6 +12,8 @@ const (
 	// A worker overtakes one that is slower by some time, unless that has been ready for
 	// overtakeFactor times as long. Every worker of an idle pool thus keeps being measured.
 	overtakeFactor = 32
+	// A worker in another zone counts as slower by crossZoneCost, since those bytes have a price.
+	crossZoneCost = 2 * time.Millisecond
 )
 
 // recordLatency takes the time that one batch and its result spent in transit.
@@ -32,7 +34,8 @@ func (p *Pool) findSlowestWorker(now time.Duration, selected *Worker, maxStartDe
 		for _, worker := range set {
 			// Its batch may have stalled. At an at_most_once stage, its loss would put the next one in doubt too.
 			isRisky := len(worker.batches) > 0 && (worker.freeAt <= now || p.stage.isAtMostOnce())
-			if worker.excessTime > selected.excessTime && !isRisky && worker.takesFullBatches() && worker.startDeviation() <= maxStartDeviation {
+			leavesZone := worker.Machine.isInOtherZone() && !selected.Machine.isInOtherZone()
+			if worker.excessTime > selected.excessTime && !leavesZone && !isRisky && worker.takesFullBatches() && worker.startDeviation() <= maxStartDeviation {
 				selected = worker
 			}
 		}

@@ -34,8 +34,9 @@ const (
 // Shard is one host's part in a stage.
 type Shard struct {
 	*Peer
-	// Rank is that of wire.Shard.
+	// Rank and Zone are those of wire.Shard.
 	Rank uint32
+	Zone string
 	// penalty is 0 for the preferred shard of a stage.
 	penalty time.Duration
 }
@@ -104,7 +105,7 @@ func (t *Table) SetRoster(roster *wire.Roster) {
 	for _, listed := range roster.GetShards() {
 		peer, stage := t.GetPeer(listed.Address), t.getStage(listed.Stage)
 		isListed[peer], peer.pingInterval = true, slowPingInterval
-		stage.shards = append(stage.shards, Shard{Peer: peer, Rank: listed.Rank})
+		stage.shards = append(stage.shards, Shard{Peer: peer, Rank: listed.Rank, Zone: listed.Zone})
 	}
 	t.listedCount = len(isListed)
 	t.peers = slices.DeleteFunc(t.peers, func(peer *Peer) bool { return peer.Link == 0 && !isListed[peer] })
@@ -154,6 +155,16 @@ func (t *Table) getStage(id uint32) *stageShards {
 
 // ListShards returns the shards of stage, by descending rank. The caller must not modify them.
 func (t *Table) ListShards(stage uint32) []Shard { return t.getStage(stage).shards }
+
+// FindZone returns "" unless stage has a shard at address whose zone is known.
+func (t *Table) FindZone(stage uint32, address string) string {
+	for _, shard := range t.ListShards(stage) {
+		if shard.Address == address {
+			return shard.Zone
+		}
+	}
+	return ""
+}
 
 // IsReachable reports whether items that are sent to shard now are expected to run there.
 func (t *Table) IsReachable(shard Shard) bool {

@@ -67,7 +67,7 @@ func New(options Options) *Host {
 	h.peers = transport.NewPeerSet(options.Dialer, transport.ChannelTransfer, nil, h.servePeer, options.Logger)
 	h.loop = newEventLoop(options.Mux, h.peers, options.Logger, dispatch.NewDispatcher(dispatch.DispatcherConfig{
 		Name: options.Name, Address: options.Address, Partition: options.Partition, ParsePolicy: options.ParsePolicy, OwnsMessages: true,
-		FirstNonce: dispatch.NewFirstNonce(options.Name, rand.Uint64()),
+		Zone: options.Dialer.Zone, FirstNonce: dispatch.NewFirstNonce(options.Name, rand.Uint64()),
 	}))
 	return h
 }

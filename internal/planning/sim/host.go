@@ -37,7 +37,7 @@ func (c *cluster) startHost(n *node) {
 	h := &host{node: n, connections: map[dispatch.LinkID]*connection{}, workerLinks: map[dispatch.LinkID]*workerLink{}}
 	h.eventLoop, n.host = c.newEventLoop(&n.machine, &c.config.Platform.Costs.Dispatcher, &n.usage.Dispatcher, h.carryOut), h
 	h.core = dispatch.NewDispatcher(dispatch.DispatcherConfig{
-		Name: n.name, Address: n.name, Partition: n.partition, ParsePolicy: baseline.ParsePolicy, FirstNonce: uint64(c.drawLinkID()) << 32,
+		Name: n.name, Address: n.name, Zone: n.contention.zone, Partition: n.partition, ParsePolicy: baseline.ParsePolicy, FirstNonce: uint64(c.drawLinkID()) << 32,
 	})
 	for _, other := range c.nodes {
 		if other != n && other.host != nil && other.partition == n.partition {

@@ -92,7 +92,7 @@ func countSlots(workers []*worker) (count int) {
 
 func (w *worker) start() {
 	c := w.cluster
-	hello := &wire.WorkerHello{Pool: uint32(w.placement.Pool), SlotCount: uint32(len(w.slots))}
+	hello := &wire.WorkerHello{Pool: uint32(w.placement.Pool), SlotCount: uint32(len(w.slots)), Zone: w.contention.zone}
 	for _, stage := range w.stages {
 		hello.Stages = append(hello.Stages, &wire.HostedStage{Name: c.table.Chain.Stages[stage].Name})
 	}

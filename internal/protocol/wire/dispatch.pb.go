@@ -683,6 +683,7 @@ type Shard struct {
 	Address string `protobuf:"bytes,2,opt,name=address,proto3" json:"address,omitempty"`
 	// Items go to the reachable shards of the highest rank, and never to one of rank 0.
 	Rank          uint32 `protobuf:"varint,3,opt,name=rank,proto3" json:"rank,omitempty"`
+	Zone          string `protobuf:"bytes,4,opt,name=zone,proto3" json:"zone,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -736,6 +737,13 @@ func (x *Shard) GetRank() uint32 {
 		return x.Rank
 	}
 	return 0
+}
+
+func (x *Shard) GetZone() string {
+	if x != nil {
+		return x.Zone
+	}
+	return ""
 }
 
 // HostLoad is empty in a leader's ping.
@@ -1792,11 +1800,12 @@ const file_internal_protocol_wire_dispatch_proto_rawDesc = "" +
 	"\x0estandby_stages\x18\x02 \x03(\rR\rstandbyStages\"M\n" +
 	"\x06Roster\x12)\n" +
 	"\x06shards\x18\x01 \x03(\v2\x11.vireo.wire.ShardR\x06shards\x12\x18\n" +
-	"\aversion\x18F \x01(\x06R\aversion\"K\n" +
+	"\aversion\x18F \x01(\x06R\aversion\"_\n" +
 	"\x05Shard\x12\x14\n" +
 	"\x05stage\x18\x01 \x01(\rR\x05stage\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x12\n" +
-	"\x04rank\x18\x03 \x01(\rR\x04rank\"S\n" +
+	"\x04rank\x18\x03 \x01(\rR\x04rank\x12\x12\n" +
+	"\x04zone\x18\x04 \x01(\tR\x04zone\"S\n" +
 	"\bHostLoad\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12-\n" +
 	"\x06shards\x18\x02 \x03(\v2\x15.vireo.wire.ShardLoadR\x06shards\"\x9e\x03\n" +

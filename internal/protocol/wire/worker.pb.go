@@ -578,7 +578,9 @@ type WorkerHello struct {
 	// The number of batches that the worker runs at once. 0 means 1.
 	SlotCount uint32 `protobuf:"varint,70,opt,name=slot_count,json=slotCount,proto3" json:"slot_count,omitempty"`
 	// The stages that every slot can run, in any order. Later messages of the link name a stage by its index here.
-	Stages        []*HostedStage `protobuf:"bytes,71,rep,name=stages,proto3" json:"stages,omitempty"`
+	Stages []*HostedStage `protobuf:"bytes,71,rep,name=stages,proto3" json:"stages,omitempty"`
+	// Empty if it is unknown.
+	Zone          string `protobuf:"bytes,8,opt,name=zone,proto3" json:"zone,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -653,6 +655,13 @@ func (x *WorkerHello) GetStages() []*HostedStage {
 		return x.Stages
 	}
 	return nil
+}
+
+func (x *WorkerHello) GetZone() string {
+	if x != nil {
+		return x.Zone
+	}
+	return ""
 }
 
 type HostedStage struct {
@@ -1811,7 +1820,7 @@ const file_internal_protocol_wire_worker_proto_rawDesc = "" +
 	"\x0efailed_batches\x18\x03 \x01(\rR\rfailedBatches\"6\n" +
 	"\x05Leave\x12\x19\n" +
 	"\bis_final\x18\x01 \x01(\bR\aisFinal\x12\x12\n" +
-	"\x04slot\x18\x02 \x01(\rR\x04slot\"\xd3\x01\n" +
+	"\x04slot\x18\x02 \x01(\rR\x04slot\"\xe7\x01\n" +
 	"\vWorkerHello\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\x12\x12\n" +
@@ -1819,7 +1828,8 @@ const file_internal_protocol_wire_worker_proto_rawDesc = "" +
 	"\x04pool\x18\x06 \x01(\rR\x04pool\x12\x1d\n" +
 	"\n" +
 	"slot_count\x18F \x01(\rR\tslotCount\x12/\n" +
-	"\x06stages\x18G \x03(\v2\x17.vireo.wire.HostedStageR\x06stagesJ\x04\b\x03\x10\x04J\x04\b\x04\x10\x05J\x04\b\a\x10\bJ\x04\b\x14\x10\x15\";\n" +
+	"\x06stages\x18G \x03(\v2\x17.vireo.wire.HostedStageR\x06stages\x12\x12\n" +
+	"\x04zone\x18\b \x01(\tR\x04zoneJ\x04\b\x03\x10\x04J\x04\b\x04\x10\x05J\x04\b\a\x10\bJ\x04\b\x14\x10\x15\";\n" +
 	"\vHostedStage\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\tR\aversion\"\xc1\x03\n" +
