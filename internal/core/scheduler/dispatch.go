@@ -258,7 +258,9 @@ func (s *Stage) learnFromBatch(now time.Duration, batch *Batch, runTime, waitTim
 		if worker.testSpeed(now, s.documents, ownRunTime) {
 			s.observeRunTime(now, batch, runTime)
 		}
-		if latency := now - batch.sentAt - waitTime - runTime; !worker.isDistant() {
+		latency := now - batch.sentAt - waitTime - runTime
+		worker.transitShare = float64(max(latency, 0)) / float64(max(latency, 0)+runTime)
+		if !worker.isDistant() {
 			s.observeLatency(now, latency)
 			worker.recordLatency(latency)
 		}

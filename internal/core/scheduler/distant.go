@@ -33,7 +33,7 @@ func (s *Stage) FollowLinkDelays(now time.Duration) (impairedWorkers float64) {
 			case len(worker.batches) == 0:
 				impairedWorkers++
 			default:
-				impairedWorkers += float64(delay) / float64(delay+worker.batches[0].Predicted)
+				impairedWorkers += worker.transitShare
 			}
 			if !hasNearWorker {
 				delay = 0

@@ -96,12 +96,12 @@ func (w *Worker) isTrusted() bool {
 func (s *Stage) sumLostCapacity() (workers float64) {
 	for _, pool := range s.pools {
 		for _, worker := range pool.workers {
-			switch delay := worker.linkDelay; {
+			switch {
 			case !worker.isUsable:
 			case worker.health.isStraggler:
 				workers += max(1-1/worker.slowdown(), 0)
-			case delay > 0:
-				workers += float64(delay) / float64(delay+worker.health.lastPredicted)
+			case worker.isDistant():
+				workers += worker.transitShare
 			}
 		}
 	}

@@ -47,10 +47,11 @@ type Worker struct {
 	spanFactor    float64
 	// excessLatency is the recent dispatch latency above the stage's median.
 	excessLatency time.Duration
-	// linkDelay is 0 unless the worker is distant.
-	linkDelay time.Duration
-	health    workerHealth
-	failures  workerFailures
+	// linkDelay is 0 unless the worker is distant. transitShare is the part of its last round trip that it spent in transit.
+	linkDelay    time.Duration
+	transitShare float64
+	health       workerHealth
+	failures     workerFailures
 	// batches holds the dispatched batches without an answer, oldest first.
 	batches               []*Batch
 	isDraining, isRemoved bool
