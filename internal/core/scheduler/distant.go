@@ -11,6 +11,13 @@ import (
 // A request that is not urgent can afford a delay of 1/distantSlackDivisor of its slack.
 const distantSlackDivisor = 3
 
+// A new process may be cold, so its first batch should have time to spare. It counts as distant by coldDelay, for up to maxColdWait.
+const coldDelay, maxColdWait = 100 * time.Millisecond, time.Second
+
+func (w *Worker) mayBeCold(now time.Duration) bool {
+	return w.health.isUntested && w.health.rampStep == 0 && now-w.health.joinedAt < maxColdWait
+}
+
 // getLinkDelay accepts a nil machine.
 func (m *Machine) getLinkDelay() time.Duration {
 	if m == nil {
@@ -25,7 +32,9 @@ func (w *Worker) isDistant() bool { return w.linkDelay > 0 }
 // to those delays: the idle ones, and the others' share of time in transit.
 func (s *Stage) FollowLinkDelays(now time.Duration) (impairedWorkers float64) {
 	for _, pool := range s.pools {
-		hasNearWorker := slices.ContainsFunc(pool.workers, func(worker *Worker) bool { return worker.isUsable && worker.Machine.getLinkDelay() == 0 })
+		hasNearWorker := slices.ContainsFunc(pool.workers, func(worker *Worker) bool {
+			return worker.isUsable && worker.Machine.getLinkDelay() == 0 && !worker.mayBeCold(now)
+		})
 		for _, worker := range pool.workers {
 			delay := worker.Machine.getLinkDelay()
 			switch {
@@ -37,6 +46,8 @@ func (s *Stage) FollowLinkDelays(now time.Duration) (impairedWorkers float64) {
 			}
 			if !hasNearWorker {
 				delay = 0
+			} else if worker.mayBeCold(now) {
+				delay = max(delay, coldDelay)
 			}
 			if delay != worker.linkDelay {
 				worker.linkDelay = delay

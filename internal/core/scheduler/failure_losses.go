@@ -185,10 +185,10 @@ func (p *Pool) countLosses(account *failureAccount) int {
 	return p.countMatchingLosses(matches)
 }
 
-// hasEvidence is false while only workers that do not answer are charged to the stream, since their links can be the cause.
-func (a *failureAccount) hasEvidence() bool {
+// hasEvidence is false while slow links can explain all losses of the stream: their workers do not answer, or are only briefly overdue.
+func (a *failureAccount) hasEvidence(now time.Duration) bool {
 	return a.isConfirmed || a.failedAttempts > 0 || slices.ContainsFunc(a.pool.losses, func(loss workerLoss) bool {
-		return loss.account == a && (loss.batch == nil || loss.exitedAt != Never || loss.batch.isWorkerResponsive)
+		return loss.account == a && (loss.batch == nil || loss.exitedAt != Never || loss.batch.isWorkerResponsive && now-loss.batch.overdueAt >= minSilentDelay)
 	})
 }
 

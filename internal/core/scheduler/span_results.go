@@ -162,7 +162,7 @@ func (s *Stage) convertToOwnWork(queue *queueState, classes classLoads) {
 func (s *Stage) hasSuspectStream(now time.Duration) bool {
 	return slices.ContainsFunc(s.pools, func(pool *Pool) bool {
 		return slices.ContainsFunc(pool.accounts, func(account *failureAccount) bool {
-			return account.isRestricted && account.hasEvidence() || now < account.failingUntil && account.failingUntil > 0
+			return account.isRestricted && account.hasEvidence(now) || now < account.failingUntil && account.failingUntil > 0
 		})
 	})
 }
