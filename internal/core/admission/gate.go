@@ -75,12 +75,17 @@ func (g *Gate) Reset(chain *pb.Chain) {
 	g.UpdateChain(chain)
 	g.grant, g.next, g.needsCompleteGrant = nil, &wire.Demand{Sequence: g.next.Sequence + 1}, true
 	g.marks = [demandHistory]demandMark{}
+	g.discardRoundTrips()
 }
 
 // FollowSuccessor replaces Reset after a planned change of the leader. The last grant holds until it expires.
 func (g *Gate) FollowSuccessor() {
 	g.needsCompleteGrant = true
+	g.discardRoundTrips()
 }
+
+// discardRoundTrips follows a change of the leader, which may have been replaced for being slow.
+func (g *Gate) discardRoundTrips() { g.roundTrips, g.roundTrip = [roundTripCount]time.Duration{}, 0 }
 
 // UpdateChain adopts a new version of the chain.
 func (g *Gate) UpdateChain(chain *pb.Chain) {
@@ -129,7 +134,7 @@ func (g *Gate) HasUnavailableRoute(grant *wire.Grant) bool {
 	return slices.ContainsFunc(g.routes, func(stages route.Set) bool { return stages&route.Set(grant.UnavailableStages) != 0 })
 }
 
-// RoundTrip returns the 75th percentile of recent times from Demand to Grant. Only this Gate's Install changes it.
+// RoundTrip returns the 75th percentile of recent times from Demand to Grant. Only this Gate's own methods change it.
 func (g *Gate) RoundTrip() time.Duration { return g.roundTrip }
 
 // MinRoundTrip is RoundTrip for the shortest of those times.
