@@ -16,6 +16,8 @@ const (
 	// replacing it only restores the redundancy. It is a last resort for faultMemory afterwards.
 	faultDelay  = 1500 * time.Millisecond
 	faultMemory = 20 * time.Second
+	// A host that answers is faulty too if senders would avoid it for another maxAvoidedTime.
+	maxAvoidedTime = 4500 * time.Millisecond
 	// If over a third of the hosts, and at least minCommonDefectCount, have had a lasting defect within commonDefectWindow, those
 	// probably have a common cause, such as a lack of CPU. The handshakes that follow a move would add to that.
 	// So a defect then counts after commonFaultDelay, and roles move only for a stage that has lost all its shards.
@@ -92,12 +94,12 @@ func (l *Leader) detectFaults(now time.Duration) (hasCommonDefect bool) {
 	}
 	var candidates []*placement.Host
 	for _, h := range hosts {
-		h.reported.IsFaulty = now-h.soundAt >= delay || h.reported.IsFaulty && h.soundAt < now || h.isResponsive() && h.meter.GetSlowTime(now) >= faultDelay
+		h.reported.IsFaulty = now-h.soundAt >= delay || h.reported.IsFaulty && h.soundAt < now || h.isResponsive() && h.meter.GetHoldTime(now) >= maxAvoidedTime
 		if h.reported.IsFaulty {
 			h.faultyAt = now
 		}
 		h.reported.WasFaulty = now < h.faultyAt+faultMemory
-		h.reported.IsImpaired, h.reported.IsSuspect = h.meter.IsImpaired(), h.meter.IsSuspect()
+		h.reported.IsSuspect = h.meter.IsSuspect()
 		if !h.status.IsLeaving {
 			candidates = append(candidates, &h.reported)
 		}

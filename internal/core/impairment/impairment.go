@@ -4,7 +4,7 @@
 // A round trip is slow from slowFactor times the median of the peers, plus slowMargin. Silence is a round trip
 // that has not ended. Each peer has a leaky bucket of slow time, which drains at 1/holdFactor of the rate of the
 // clock. The peer is impaired from minSlowTime in the bucket until that is empty. One outage of 1 s
-// thus counts for 7 s more, and a peer that is slow for over an eighth of the time stays impaired.
+// thus counts for 4 s more, and a peer that is slow for over a fifth of the time stays impaired.
 //
 // Most peers are never impaired: the observer is then the likely cause.
 package impairment
@@ -20,7 +20,7 @@ const ReviewInterval = 25 * time.Millisecond
 const (
 	slowFactor, slowMargin  = 3, 12 * time.Millisecond
 	minSlowTime             = 150 * time.Millisecond
-	holdFactor, maxHoldTime = 8, 20 * time.Second
+	holdFactor, maxHoldTime = 5, 20 * time.Second
 	// The time between two slow round trips counts as slow, up to maxSampleGap.
 	maxSampleGap = 500 * time.Millisecond
 )
@@ -58,10 +58,8 @@ func (m *Meter) IsImpaired() bool { return m.isImpaired }
 // IsSuspect reports whether the peer is impaired or its last round trip was slow, so that it needs further measurements.
 func (m *Meter) IsSuspect() bool { return m.isImpaired || m.wasSlow }
 
-// GetSlowTime returns the content of the bucket.
-func (m *Meter) GetSlowTime(now time.Duration) time.Duration {
-	return max(m.emptyAt-now, 0) / holdFactor
-}
+// GetHoldTime returns the time until the bucket is empty.
+func (m *Meter) GetHoldTime(now time.Duration) time.Duration { return max(m.emptyAt-now, 0) }
 
 // GetExcess returns the delay to expect beyond the median, which is 0 unless the peer is impaired.
 // It falls linearly from the recent peak, so a peer returns to loose work first.

@@ -70,7 +70,7 @@ func TestFlappingPeerStaysImpairedBetweenOutages(t *testing.T) {
 		o.cutOffFirstPeer(time.Second)
 		o.run(3*time.Second, fast, fast, fast)
 		require.Equal(t, []int{0}, o.listImpaired())
-		require.Greater(t, o.meters[0].GetExcess(o.now), 500*time.Millisecond)
+		require.Greater(t, o.meters[0].GetExcess(o.now), 200*time.Millisecond)
 	}
 }
 

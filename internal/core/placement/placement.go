@@ -33,8 +33,8 @@ type Host struct {
 	IsDedicated, IsLeader bool
 	// IsFaulty means that it is silent or cut off from some nodes, and WasFaulty that it was so recently.
 	IsFaulty, WasFaulty bool
-	// IsImpaired means that senders avoid it. IsSuspect also holds if it has just been slow, and makes it a last resort for a new role.
-	IsImpaired, IsSuspect bool
+	// IsSuspect means that its link is impaired, or has just been slow. It keeps its roles, but is a last resort for a new one.
+	IsSuspect bool
 	// Zone is empty if it is unknown.
 	Zone string
 	// Load is 1 at the limit of the host.
@@ -57,7 +57,6 @@ func assign(hosts []*Host, stages []Stage, limits Limits) {
 	placeNewStages(hosts)
 	activeCounts := planActiveCounts(hosts, stages, limits)
 	for stage, count := range activeCounts {
-		promoteStandby(hosts, stage)
 		resize(hosts, stage, active, count)
 	}
 	for stage, count := range activeCounts {
@@ -72,17 +71,6 @@ func assign(hosts []*Host, stages []Stage, limits Limits) {
 			standbyCount = max(standbyCount, countRole(hosts, stage, standby))
 		}
 		resize(hosts, stage, standby, standbyCount)
-	}
-}
-
-// promoteStandby exchanges the roles of an impaired shard and of the standby that has its traffic, which then need not move back.
-func promoteStandby(hosts []*Host, stage int) {
-	source := slices.IndexFunc(hosts, func(h *Host) bool { return h.Roles[stage] == active && h.IsImpaired })
-	target := slices.IndexFunc(hosts, func(h *Host) bool {
-		return h.Roles[stage] == standby && !h.IsImpaired && !h.IsFaulty && IsWellLinked(hosts, h, stage)
-	})
-	if source >= 0 && target >= 0 {
-		hosts[source].Roles[stage], hosts[target].Roles[stage] = standby, active
 	}
 }
 

@@ -6,10 +6,10 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-func TestImpairedHostExchangesRolesWithItsStandbyAndGetsNoOther(t *testing.T) {
-	for initial, expected := range map[string]string{"D:A D:s D:-": "D:s D:A D:-", "F:- L:A F:s": "F:- L:s F:A", "D:A X:s": "D:A X:s"} {
+func TestSuspectHostKeepsItsRoleAndGetsNoOther(t *testing.T) {
+	for initial, expected := range map[string]string{"D:A D:s D:-": "D:A D:s D:-", "F:- L:A F:s": "F:- L:s F:A", "D:- D:A X:s": "D:s D:A X:-"} {
 		hosts := parseHosts(initial, 4)
-		hosts[0].IsImpaired, hosts[0].IsSuspect = true, true
+		hosts[0].IsSuspect = true
 		for range 5 {
 			assignAll(hosts)
 		}
