@@ -29,9 +29,8 @@ spread only between equally loaded hosts, and a stage whose active shards share 
 
 ## Not built
 
-- **Slow zones, and hops within a zone.** `HostHello.zone` reaches the leaders; the roster would have to carry it to the senders.
-- **Bytes across zones.** Every caller's `NodeInfo` has its zone, workers included, so the server's `Mux` can count them. A caller needs `ServerGreeting` 70.
-- **Zone faults in workloads, and `plan --zones`.** `localcluster.Options.GetZone` gives real nodes their zones. The simulator's hosts have none.
+Slow zones, zone faults, `plan --zones` and bytes across zones came [later](slow-zones.md).
+
 - `--safe-to-stop zone:NAME` ignores the workers' capacity. Active shards are never exchanged between two stages to improve the spread.
 - A member whose disk is stuck still answers, so no spare replaces it.
 
