@@ -236,7 +236,7 @@ func (l *Leader) handleStatus(now time.Duration, h *host, status *wire.HostStatu
 		l.roundTripCount++
 		l.recordDelay(now, &h.roundTrips, roundTrip)
 	}
-	if h.status == nil && status.RosterVersion != 0 && now >= l.joinedAt+shardJoinTime {
+	if h.status == nil && h.Address != l.ownAddress && status.RosterVersion != 0 && now >= l.joinedAt+shardJoinTime {
 		h.meter.RecordOutage(now, assumedOutage)
 	}
 	if status.Load < maxComparableLoad {

@@ -112,11 +112,10 @@ func (g *Group) Review(now time.Duration, meters []*Meter) {
 			g.roundTrips = append(g.roundTrips, m.last)
 		}
 	}
-	if len(g.roundTrips) == 0 {
-		return
+	if len(g.roundTrips) > 0 {
+		slices.Sort(g.roundTrips)
+		g.median = g.roundTrips[(len(g.roundTrips)-1)/2]
 	}
-	slices.Sort(g.roundTrips)
-	g.median = g.roundTrips[(len(g.roundTrips)-1)/2]
 	impairedCount := 0
 	for _, m := range meters {
 		g.reviewMeter(now, m)

@@ -255,7 +255,8 @@ func (s *Stage) learnFromBatch(now time.Duration, batch *Batch, runTime, waitTim
 		if s.isAtMostOnce() {
 			s.measureBatch(batch, ownRunTime)
 		}
-		if worker.testSpeed(now, s.documents, ownRunTime) {
+		// The run time of an overdue batch on an impaired machine may include a pause.
+		if (batch.escalation == escalationNone || worker.Machine.getLinkDelay() == 0) && worker.testSpeed(now, s.documents, ownRunTime) {
 			s.observeRunTime(now, batch, runTime)
 		}
 		latency := now - batch.sentAt - waitTime - runTime
