@@ -1,0 +1,45 @@
+# Slow and flapping hosts and zones
+
+**Problem.** A zone that was 100 ms slow got 96% of a reserved tight stream refused, and a dead one 0.8%. On VMs, one follower with half of its CPU stolen
+kept five stages for 40 s. Only steering looked at delays, and only between two active shards.
+
+All figures without another source are from `vireo sim --zones 3` on `reference`: a quarter of its rate on 288 slots while iterating, and one seed each.
+
+## The rule
+
+Package `impairment` serves three observers. Each compares a peer with the median of its peers, and keeps a leaky bucket of slow time.
+
+| option | verdict |
+| --- | --- |
+| Compare with the fastest peer, as the SDK's weights do | An observer in the slow zone would move everything into it |
+| Decide by zone labels | Needs labels, and does nothing for one slow host, the usual case |
+| Slow from 2 × median + 6 ms | Same misses with `--delays shared` (4,712 against 4,674 without any rule, six runs). But it moved a host that added 10 ms or was throttled by 70%, for 317 and 854 misses against 57 and 36: a failover costs about 0.1 s of tight traffic |
+| **3 × median + 12 ms** | Chosen. It moved neither. It is also the leaders' threshold |
+| Hold for 7 times the slow time, and promote the standby at once | Best under flapping, but one pause of 1 s moved roles |
+| **Hold for 4 times, and move roles once the hold exceeds 4.5 s** | Chosen. A zone that fails less than a fifth of the time can hit tight requests each time |
+
+The special cases for silence and missing links in `leader_faults.go` stayed. They decide what no round trip shows, so the rule replaced none of them.
+
+## What else was needed
+
+| finding | change | effect |
+| --- | --- | --- |
+| Slow slots, moved in proportion between stages, spent their time moving | They stay, and the loads report them as `impaired_workers` | 100 ms, other zone: 99% again after 7.3 s, then 0.4 s |
+| A new leader gave stages to the slow zone's idle follower | A suspect host gets no new role. One that greets late counts as cut off for 1 s | second cut of a flapping zone: 90% of tight requests on time, then 100% |
+| Overdue hedges made streams suspect, which ended the spans for 10 s | That needs a worker that answers and is 0.5 s overdue. An impaired host's summaries are ignored | 100 ms, leader's zone: 6.0 s, then 2.5 s |
+| Gateways kept the slow leader's round trip for up to 1.4 s, and took it off each deadline | They discard it with the leader | 25 ms, leader's zone, two cells: 2.8 s, then 1.2 s |
+| A pause counted as run time, and the planner ended the spans for 2 s | Such batches teach nothing | return after a cut: 803 refusals, then 0 |
+| Capacity followed the assumed delay, not the measured one | It follows the last batch | real cluster, 12 s after a return: 55% of surplus refused, then 0 |
+
+We first blamed the refusals after a return on the stale queue of the returning shard, and dropped that queue. It gained nothing, and was removed.
+
+## Bytes across zones
+
+A real cluster, 10,000 requests/s on 192 slots, three zones. Of the workers' 1,553 bytes per request, 1,141 crossed zones before and 337 to 398 with the preference; of all
+6,347 bytes, 5,678 and 4,874 to 4,925. In three simulated pairs with `--delays shared`, misses were 1,921, 425 and 17 without it, and 870, 363 and 14 with it.
+One earlier real run with it had half of its tight requests on time, at a load average of 500, and did not repeat.
+The rest is the log, the leader's hop to the dispatchers, and the gateways' to the leader. Dispatchers in the leader's zone would save 1,900 bytes, but that zone's loss would take both.
+
+## Planning
+
+`--survive-zone` sizes what must be left, and adds whole machines. It keeps bursts too, so it exceeds what reservations alone need.
