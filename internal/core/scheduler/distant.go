@@ -12,7 +12,7 @@ import (
 const distantSlackDivisor = 3
 
 // A new process may be cold, so its first batch should have time to spare. It counts as distant by coldDelay, for up to maxColdWait.
-const coldDelay, maxColdWait = 100 * time.Millisecond, time.Second
+const coldDelay, maxColdWait = 10 * time.Millisecond, time.Second
 
 func (w *Worker) mayBeCold(now time.Duration) bool {
 	return w.health.isUntested && w.health.rampStep == 0 && now-w.health.joinedAt < maxColdWait
