@@ -171,9 +171,6 @@ func (d *Dispatcher) joinSlot(now time.Duration, slot *workerSlot, join *wire.Jo
 	options.Owner, options.Previous, options.Machine, options.Stages = session, slot.lastScheduled[join.Stage], &worker.machine, slot.stages
 	options.CompletedBatches, options.FailedBatches = int(join.CompletedBatches), int(join.FailedBatches)
 	session.scheduled = stage.scheduler.AddWorker(now, options)
-	if join.CompletedBatches == 0 {
-		stage.scheduler.FollowLinkDelays(now)
-	}
 	slot.joined, slot.sessions, slot.claimableAt = session, append(slot.sessions, session), now
 	slot.lastScheduled[join.Stage] = session.scheduled
 	stage.joinedCount++

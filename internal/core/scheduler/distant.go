@@ -11,13 +11,6 @@ import (
 // A request that is not urgent can afford a delay of 1/distantSlackDivisor of its slack.
 const distantSlackDivisor = 3
 
-// A new process may be cold, so its first batch should have time to spare. It counts as distant by coldDelay, for up to maxColdWait.
-const coldDelay, maxColdWait = 10 * time.Millisecond, time.Second
-
-func (w *Worker) mayBeCold(now time.Duration) bool {
-	return w.health.isUntested && w.health.rampStep == 0 && now-w.health.joinedAt < maxColdWait
-}
-
 // getLinkDelay accepts a nil machine.
 func (m *Machine) getLinkDelay() time.Duration {
 	if m == nil {
@@ -29,25 +22,17 @@ func (m *Machine) getLinkDelay() time.Duration {
 func (w *Worker) isDistant() bool { return w.linkDelay > 0 }
 
 // FollowLinkDelays adopts the LinkDelay of every Machine. It returns the workers that are lost
-// to those delays: the idle ones, and the others' share of time in transit.
+// to those delays: the idle ones, and those whose batch has had its run time.
 func (s *Stage) FollowLinkDelays(now time.Duration) (impairedWorkers float64) {
 	for _, pool := range s.pools {
-		hasNearWorker := slices.ContainsFunc(pool.workers, func(worker *Worker) bool {
-			return worker.isUsable && worker.Machine.getLinkDelay() == 0 && !worker.mayBeCold(now)
-		})
+		hasNearWorker := slices.ContainsFunc(pool.workers, func(worker *Worker) bool { return worker.isUsable && worker.Machine.getLinkDelay() == 0 })
 		for _, worker := range pool.workers {
 			delay := worker.Machine.getLinkDelay()
-			switch {
-			case delay == 0, worker.isDraining:
-			case len(worker.batches) == 0:
+			if delay > 0 && !worker.isDraining && (len(worker.batches) == 0 || now > worker.batches[0].sentAt+worker.batches[0].Predicted) {
 				impairedWorkers++
-			default:
-				impairedWorkers += worker.transitShare
 			}
 			if !hasNearWorker {
 				delay = 0
-			} else if worker.mayBeCold(now) {
-				delay = max(delay, coldDelay)
 			}
 			if delay != worker.linkDelay {
 				worker.linkDelay = delay
