@@ -13,6 +13,7 @@ import (
 	"example.com/vireo/internal/core/dispatch"
 	"example.com/vireo/internal/protocol/wire"
 	"example.com/vireo/internal/storage/ledger"
+	"example.com/vireo/internal/storage/raftlog"
 	"example.com/vireo/internal/storage/raftlog/logpb"
 )
 
@@ -280,5 +281,10 @@ func (l *leader) cancelRequest(r *request) bool {
 	return true
 }
 
-// CountQueueBufferBytes returns 0, or the memory of the store's buffers while background requests wait in it.
-func (n *Node) CountQueueBufferBytes() int64 { return n.ledger.CountQueueBufferBytes() }
+// CountQueueBufferBytes returns 0, or the memory of the buffers that background requests fill while they wait: the store's, and the log's tail.
+func (n *Node) CountQueueBufferBytes() int64 {
+	if sizeBytes := n.ledger.CountQueueBufferBytes(); sizeBytes > 0 {
+		return sizeBytes + raftlog.TailBytes
+	}
+	return 0
+}

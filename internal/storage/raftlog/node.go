@@ -32,6 +32,9 @@ import (
 
 const defaultSegmentBytes = 64 << 20
 
+// TailBytes is the size of the newest entries, which a node keeps in memory.
+const TailBytes = 64 << 20
+
 // Options configures a node.
 type Options struct {
 	Directory string
@@ -104,7 +107,7 @@ func Open(options Options) (*Node, error) {
 	options.Dialer.LoadHistoryID = nil // members of different histories must exchange reports, which stop the superseded ones
 	options.FS = cmp.Or[vfs.FS](options.FS, pacedfs.New())
 	options.Limits = cmp.Or(options.Limits, replica.Limits{
-		TailBytes: 64 << 20, ReadBytes: 4 << 20, SegmentBytes: defaultSegmentBytes,
+		TailBytes: TailBytes, ReadBytes: 4 << 20, SegmentBytes: defaultSegmentBytes,
 		MinLogBytes: 512 << 20, MaxLogBytes: 32 << 30, ExpiryPeriod: 20 * time.Minute,
 	})
 	log, contents, err := wal.Open(options.FS, options.Directory, options.Limits.SegmentBytes)
