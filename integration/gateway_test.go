@@ -115,7 +115,12 @@ func TestRequestThatWaitedInAPausedGatewayIsLate(t *testing.T) {
 
 func TestAlertRulesAndDocumentationNameOnlyExportedMetrics(t *testing.T) {
 	t.Parallel()
-	cluster, _ := startCluster(t, loadWorkload(t, 1), 1)
+	w := loadWorkload(t, 1)
+	// Only a background stream exports vireo_backlog_*.
+	background := w.Streams[0]
+	background.Name, background.Class, background.DeadlineMs = "import", "background", 3_600_000
+	w.Streams = append(w.Streams, background)
+	cluster, _ := startCluster(t, w, 1)
 	admin, err := client.Dial(t.Context(), cluster.NewClientConfig(cluster.AdminToken))
 	require.NoError(t, err)
 	defer admin.Close()

@@ -23,7 +23,8 @@ The price is that a payload is written four times: twice to the log, to its queu
 - Cancelling 58 MiB of waiting requests filled a disk of 128 MiB and stopped the cell, because a start copies before it frees. Starts now claim their space, and compaction follows at once when the disk needs it.
 - Wrong guess: that Pebble's Bloom filters would do for new keys. At 8 million keys their blocks of 2 MB no longer stayed in the cache. Accepts fell from 56,000/s to 17/s, and the lookups blocked the gateway's link.
   Without filters a lookup took about 80 µs, and accepts fell to 6,000/s at 5 million. A filter of our own takes at most 3 bytes per key.
-- Without cgo, Pebble's cache and memtables are Go heap, and got twice their size as room for garbage: 900 MB resident at 3 million requests. They now get none while a queue exists.
+- Without cgo, Pebble's cache and memtables are Go heap, and got twice their size as room for garbage: 900 MB resident at 3 million requests. They now get none while a queue exists, and neither does the Raft log's tail.
+  Leaving out the tail took ten million requests from 724 MB added to 543 MB, one run each.
 
 ## Scheduling
 
@@ -56,3 +57,13 @@ On slow hosts the idle slots are the tight streams' reserve, so a backlog gets o
 
 A backlog counts toward `desired_replicas` by the [rule for due work](autoscaling.md), from at most about 512 groups per stream that the ledger keeps. It predicts no arrivals.
 4,000 requests with 0.8 h of work and a deadline of 6 min raised a fleet from 0.53 to 1.65 replica-hours, with none late. With `never` it took 0.61.
+
+## Results
+
+[The manual](../docs/background.md#measurements) has the figures. The goals for failover and restore are met. Three are missed:
+
+- Ten million requests add 543 MB at rest and 668 MB while filling, against 500 MB. The live heap stays near 300 MB, mostly Pebble's buffers and the log's tail.
+- In the simulator, two of three seeds use just under 90% of the idle slots, and one costs a stream 0.22 points instead of 0.2.
+- A real cluster on a busy machine uses 63% to 92% of its idle slots.
+
+Not measured: the cost to a request of another class, which passes a few more branches.
