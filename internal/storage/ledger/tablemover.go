@@ -25,7 +25,10 @@ type tableMover struct {
 // newTableMover adds itself to options.
 func newTableMover(options *pebble.Options) *tableMover {
 	m := &tableMover{flushed: make(chan pebble.KeyRange, maxPendingMoves)}
-	options.L0CompactionThreshold, options.EventListener.FlushEnd = l0CompactionThreshold, m.observeFlush
+	options.EventListener.FlushEnd = m.observeFlush
+	if options.MemTableSize >= memTableBytes { // a small disk has no room for larger compactions
+		options.L0CompactionThreshold = l0CompactionThreshold
+	}
 	return m
 }
 
