@@ -35,6 +35,7 @@ var mutants = map[string]mutant{
 	}, []string{"no_outcome", "read_as_absent"}},
 	"lost requests are sent again despite their intents": {[]edit{
 		{"internal/core/dispatch/leader_requests.go", "if !r.HasIntent {", "if r.HasIntent = false; true {"},
+		{"internal/core/dispatch/leader_inventory.go", "l.queryIntentOwners(queried)", ""}, // the worker would return its result
 	}, []string{"effect_twice"}},
 	"new leader ignores checkpoints": {[]edit{
 		{"internal/node/cell/recovery.go", "r := newRequest(", "logged.Checkpoint, logged.HasIntent = nil, false\nr := newRequest("},

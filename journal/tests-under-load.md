@@ -50,3 +50,11 @@ The tests then ran at load averages of 200 to 600.
 | A Python test missed one outcome | It did not check its submissions, and the large one was probably refused | It repeats a refusal |
 
 Not changed, and seen only above a load average of 200: `TestPlannedChangesCostNoRequest` with a load generator that was 0.3 to 11 s late, and commands or single calls that met an unplanned election or their own timeout of 10 to 60 s.
+
+## The duration of CI
+
+On a quiet machine with 32 cores and a warm build cache, `.ci/run` took 847 s once the checks that need only Go overlapped, and 799 s with the packages that use no real time moved to the start.
+The tests of clusters do not only wait: for five minutes they keep 25 to 29 cores busy, and over a third of that is system time. More parallelism would therefore only add stalls.
+The race run takes 504 s and 7,000 s of CPU, of which `integration/audit` and `integration/storage` have 1,700 s each.
+
+A leader now asks the worker before it gives up an intent, so the mutant that ignores intents must remove that query too. On an overloaded machine it is still not always caught.

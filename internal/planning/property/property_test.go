@@ -39,6 +39,7 @@ func TestRecordedWorkloads(t *testing.T) {
 	if testing.Short() {
 		t.Skip("takes about 10 minutes of CPU")
 	}
+	t.Parallel()
 	expected, measured := readRecord(t, *recordPath), readRecord(t, *recordPath)
 	t.Cleanup(func() {
 		compareHeldCounts(t, expected[1:], measured[1:])
@@ -85,6 +86,7 @@ func TestPropertiesOnThreeWorkloads(t *testing.T) {
 	if testing.Short() {
 		t.Skip("takes about 30 s of CPU")
 	}
+	t.Parallel()
 	for _, seed := range []uint64{11, 16, 39} {
 		t.Run(fmt.Sprint("varied-", seed), func(t *testing.T) {
 			t.Parallel()
@@ -113,6 +115,7 @@ func TestSmallFleetsRefuseSpikesInTime(t *testing.T) {
 	if testing.Short() {
 		t.Skip("takes about 20 s of CPU")
 	}
+	t.Parallel()
 	for _, test := range []struct {
 		seed           uint64
 		replicaCount   int
@@ -132,6 +135,7 @@ func TestIsolationOnUntunedWorkloads(t *testing.T) {
 	if testing.Short() {
 		t.Skip("takes about a minute of CPU")
 	}
+	t.Parallel()
 	for _, seed := range []uint64{1001, 1003} {
 		t.Run(fmt.Sprint("varied-", seed), func(t *testing.T) {
 			t.Parallel()

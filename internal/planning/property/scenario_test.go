@@ -184,6 +184,7 @@ func TestRecordedScenarios(t *testing.T) {
 	if testing.Short() {
 		t.Skip("takes about 2 minutes of CPU")
 	}
+	t.Parallel()
 	recorded, rows := readRecord(t, scenarioRecordPath), map[string][]string{}
 	for _, row := range recorded[1:] {
 		rows[row[0]] = row
