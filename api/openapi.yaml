@@ -91,6 +91,55 @@ paths:
         "429": {$ref: "#/components/responses/Refused"}
         "503": {$ref: "#/components/responses/Refused"}
         "504": {$ref: "#/components/responses/Unknown"}
+  /v1/streams/{stream}/bulk:
+    post:
+      operationId: submitBulk
+      summary: Submit up to 1,000 requests, and wait for their accepts
+      description: >-
+        Each request is admitted, deduplicated and answered as by submitRequest. The headers Vireo-First-Sent, Vireo-Elapsed-Ms,
+        traceparent and tracestate apply to all of them. After any status but 200, this attempt has added nothing.
+      parameters:
+        - $ref: "#/components/parameters/stream"
+        - {name: Vireo-First-Sent, in: header, description: As for submitRequest., schema: {type: number, minimum: 1}}
+        - {name: Vireo-Elapsed-Ms, in: header, description: As for submitRequest., schema: {type: number, minimum: 0}}
+        - {name: elapsed_ms, in: query, description: The time since the first attempt. It marks every request as a resend., schema: {type: number, minimum: 0}}
+        - {name: wait, in: query, schema: {type: string, enum: [accept], default: accept}}
+      requestBody:
+        required: true
+        description: At most 8 MiB.
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              required: [requests]
+              properties:
+                requests: {type: array, maxItems: 1000, items: {$ref: "#/components/schemas/BulkRequest"}}
+      responses:
+        "200":
+          description: One answer for each request, in their order.
+          content:
+            application/json:
+              schema:
+                type: object
+                additionalProperties: false
+                required: [answers]
+                properties:
+                  answers:
+                    type: array
+                    items:
+                      oneOf:
+                        - $ref: "#/components/schemas/Accepted"
+                        - $ref: "#/components/schemas/Refused"
+                        - $ref: "#/components/schemas/Unknown"
+                        - $ref: "#/components/schemas/BulkError"
+        "400": {$ref: "#/components/responses/Error"}
+        "401": {$ref: "#/components/responses/Error"}
+        "403": {$ref: "#/components/responses/Error"}
+        "404": {$ref: "#/components/responses/Error"}
+        "413": {$ref: "#/components/responses/Error"}
+        "415": {$ref: "#/components/responses/Error"}
+        "503": {$ref: "#/components/responses/Error"}
   /v1/streams/{stream}/requests/{key}:
     get:
       operationId: getRequest
@@ -580,8 +629,32 @@ components:
         best_effort: {type: boolean, description: "Only with status accepted, in a background stream with autoscale never. No time is promised."}
         generation: {type: integer, description: That of this request. Present only if the key has been retried.}
         latest_generation: {type: integer, description: The key's newest generation. Present with generation.}
-        duplicate: {type: boolean, description: "As in Outcome. Only with Vireo-Wait-Ms, or for a payload above 262,144 bytes."}
+        duplicate: {type: boolean, description: "As in Outcome. Only in submitBulk, with Vireo-Wait-Ms, or for a payload above 262,144 bytes."}
         error: {type: object, nullable: true, description: Always null.}
+    BulkRequest:
+      type: object
+      description: It has either payload or text, of at most 262,144 bytes. The other fields are the parameters of submitRequest.
+      additionalProperties: false
+      required: [key]
+      properties:
+        key: {type: string, description: The idempotency key. Quotes are part of it.}
+        payload: {type: string, format: byte}
+        text: {type: string, description: The payload as UTF-8.}
+        size_bytes: {type: integer, format: int64, minimum: 0}
+        type: {type: string}
+        part_count: {type: integer, minimum: 1}
+        deadline_ms: {type: number, minimum: 0.001}
+        options: {type: object, additionalProperties: {type: string}}
+    BulkError:
+      type: object
+      description: The request is invalid, or its key has other content (conflict).
+      additionalProperties: false
+      required: [stream, key, status, error]
+      properties:
+        stream: {type: string}
+        key: {type: string}
+        status: {type: string, enum: [error]}
+        error: {$ref: "#/components/schemas/Error"}
     Progress:
       type: object
       description: Advisory, and only in a GET with wait=accept. What is not known is omitted. docs/progress.md describes the states.

@@ -43,6 +43,8 @@ type Request struct {
 	Resend bool
 	// NoWait ends the call at StatusAccepted instead of at the outcome.
 	NoWait bool
+	// NoDownload leaves Answer.Result empty if the result is in the object store.
+	NoDownload bool
 	// Generation selects a retry of the key in Get and Cancel. 0 means 1, the submitted request; 2 is its first retry.
 	Generation uint32
 }

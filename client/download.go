@@ -55,7 +55,7 @@ func (s *session) startDownload(call *call, reply *pb.Reply) {
 // downloadResult ends call with the outcome in reply. After a failure, the call reads the outcome again.
 func (s *session) downloadResult(call *call, reply *pb.Reply) {
 	var err error
-	if !call.isAbandoned.Load() {
+	if !call.isAbandoned.Load() && !call.request.NoDownload {
 		reply.Outcome.Result, err = s.downloadObject(s.transferContext, call, call.request.Stream, reply.Outcome.ResultObject)
 	}
 	switch status.Code(err) {

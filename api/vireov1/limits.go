@@ -16,6 +16,12 @@ const (
 	MaxStageIDCount = 32 // limits those that a cluster has ever had
 )
 
+// Limits on a bulk submission. MaxBulkBytes is that of its HTTP body.
+const (
+	MaxBulkCount = 1000
+	MaxBulkBytes = 8 << 20
+)
+
 // CheckRequestLimits returns the first limit that a request's fields exceed, or nil.
 func CheckRequestLimits(stream, key, documentType string, payloadBytes int) *Error {
 	var message string

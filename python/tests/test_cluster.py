@@ -258,3 +258,31 @@ def test_read_of_an_unfinished_request_has_its_progress(client: vireo.Client) ->
         return False
 
     wait_until(is_seen_running)
+
+
+def test_bulk_answers_each_request_in_both_clients(
+    config: vireo.Config, client: vireo.Client
+) -> None:
+    async def submit_async(requests: list[vireo.BulkRequest]) -> list[object]:
+        async with vireo.AsyncClient(config) as other:
+            return list(await other.submit_many("team", requests))
+
+    request: vireo.BulkRequest = {"key": '"bulk"', "payload": b"", "type": "pdf", "size_bytes": 7}
+    answers: list[vireo.Answer | vireo.RequestError] = []
+
+    def is_accepted() -> bool:
+        answers[:] = client.submit_many("team", [request])
+        return isinstance(answers[0], vireo.Answer) and answers[0].status == "accepted"
+
+    wait_until(is_accepted)
+    first = answers[0]
+    assert isinstance(first, vireo.Answer)
+    outcome = client.get("team", '"bulk"', started_at=first.started_at)
+    assert outcome.result == b"first:pdf:7:;second:pdf:7:;"
+
+    resend = request | {"started_at": first.started_at}
+    duplicate, conflict = asyncio.run(submit_async([resend, resend | {"payload": b"other"}]))
+    assert isinstance(duplicate, vireo.Answer)
+    assert (duplicate.status, duplicate.request_id) == ("accepted", first.request_id)
+    assert isinstance(conflict, vireo.RequestError)
+    assert conflict.code == "conflict"

@@ -44,13 +44,14 @@ class ScriptedGateway(ThreadingHTTPServer):
         self.steps: list[Step] = []
         self.requests: list[tuple[str, str | None, dict[str, list[str]]]] = []
         self.first_sent_times: list[str | None] = []
+        self.bodies: list[bytes] = []
 
 
 class ScriptedHandler(BaseHTTPRequestHandler):
     server: ScriptedGateway
 
     def do_POST(self) -> None:
-        self.rfile.read(int(self.headers.get("Content-Length", 0)))
+        self.server.bodies.append(self.rfile.read(int(self.headers.get("Content-Length", 0))))
         steps, requests = self.server.steps, self.server.requests
         status_code, body, delay_s = steps[min(len(requests), len(steps) - 1)]
         query = parse_qs(urlsplit(self.path).query)
@@ -397,3 +398,45 @@ def test_file_serves_one_call_at_a_time() -> None:
         Call(gateways, "other", file, {})
     first.close()
     Call(gateways, "other", file, {}).close()
+
+
+def create_bulk_step(**steps_by_key: Step) -> Step:
+    answers = [{"stream": "team", "key": key} | step[1] for key, step in steps_by_key.items()]
+    return (200, {"answers": answers}, 0)
+
+
+def test_bulk_resends_only_requests_in_doubt_and_never_reports_them_as_refused(
+    gateway: ScriptedGateway,
+) -> None:
+    gateway.steps = [
+        create_bulk_step(a=ACCEPTED, b=OVERLOADED, c=(504, {"status": "unknown"}, 0)),
+        DISCONNECT,
+        create_bulk_step(other=ACCEPTED),
+        create_bulk_step(c=OVERLOADED),
+        create_bulk_step(c=ACCEPTED),
+    ]
+    with vireo.Client(vireo.Config([gateway.url], "token")) as client:
+        answers = client.submit_many("team", [{"key": key, "payload": b"x"} for key in "abc"])
+    statuses = [answer.status for answer in answers if isinstance(answer, vireo.Answer)]
+    assert statuses == ["accepted", "refused", "accepted"]
+    sent = ["".join(r["key"] for r in json.loads(body)["requests"]) for body in gateway.bodies]
+    assert sent == ["abc", "c", "c", "c", "c"]
+    assert ["elapsed_ms" in query for _, _, query in gateway.requests] == [False] + [True] * 4
+    assert len(set(gateway.first_sent_times)) == 1
+
+
+def test_bulk_divides_a_large_body_and_refuses_what_exceeds_a_limit(
+    gateway: ScriptedGateway,
+) -> None:
+    gateway.steps = [REVOKED]
+    large: vireo.BulkRequest = {"payload": bytes(256 << 10)}
+    with vireo.Client(vireo.Config([gateway.url], "token", attempt_timeout_s=60)) as client:
+        assert client.submit_many("team", []) == []
+        with pytest.raises(vireo.RequestError, match="at most 1000"):
+            client.submit_many("team", [{"payload": b""}] * 1001)
+        with pytest.raises(vireo.RequestError, match="request 1 exceeds"):
+            client.submit_many("team", [large, {"payload": large["payload"] + b"x"}])
+        assert gateway.bodies == []
+        answers = client.submit_many("team", [large] * 30)
+    assert [type(answer) for answer in answers] == [vireo.RequestError] * 30
+    assert [len(json.loads(body)["requests"]) for body in gateway.bodies] == [11, 11, 8]

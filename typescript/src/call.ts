@@ -95,7 +95,13 @@ export class Call implements Operation<Answer> {
   #failureCount = 0;
   #uploadTimeoutMs: number;
 
-  constructor(gateways: Gateways, stream: string, action: Body | "get" | "cancel", options: SubmitOptions) {
+  constructor(
+    gateways: Gateways,
+    stream: string,
+    action: Body | "get" | "cancel",
+    options: SubmitOptions,
+    now = readClocks(),
+  ) {
     const {
       key,
       wait,
@@ -117,7 +123,7 @@ export class Call implements Operation<Answer> {
     this.#isCancel = action === "cancel";
     this.#options = { wait, startedAt, signal };
     this.#query = formatQuery(parameters);
-    this.#startedAt = startedAt ?? readClocks();
+    this.#startedAt = startedAt ?? now;
     this.#endsAtMs = readMonotonicMs() + gateways.callTimeoutMs;
     this.#hasCreated = key === undefined;
     this.#isTimed = startedAt === undefined ? this.#hasCreated : startedAt !== null;
@@ -132,6 +138,15 @@ export class Call implements Operation<Answer> {
     const optionsText = formatOptions(stageOptions ?? {});
     if (optionsText) this.#submissionHeaders["Vireo-Options"] = optionsText;
     this.#result = new ResultWriter(output, signal, gateways.closeSignal);
+  }
+
+  get key(): string {
+    return this.#key;
+  }
+
+  /** It is equal for submissions whose attempts state the same times. */
+  get attemptClass(): string {
+    return `${this.#startedAt.monotonicMs} ${this.#options.startedAt === null} ${this.#isInDoubt}`;
   }
 
   async run(): Promise<Answer> {
@@ -194,6 +209,10 @@ export class Call implements Operation<Answer> {
 
   async handleResponse(response: Response): Promise<Step<Answer>> {
     const document = await readAnswer(response, (head) => (this.#recordRequestId(head) ? this.#result : undefined));
+    return this.handleDocument(document, response.statusCode);
+  }
+
+  handleDocument(document: Document, statusCode: number): Step<Answer> {
     if (document.status !== undefined && !this.#recordRequestId(document)) {
       this.#isInDoubt = true;
       return this.#retry({ code: "unavailable", message: "an answer names another stream or key" });
@@ -205,11 +224,11 @@ export class Call implements Operation<Answer> {
     if (document.status === "succeeded" || document.status === "failed")
       return { value: this.#createOutcome(document) };
     if (document.status === "accepted") return this.#handleAccepted(document);
-    const cause = getCause(document, response.statusCode);
+    const cause = getCause(document, statusCode);
     if (document.status === "refused") {
       return cause.code === "unavailable" || this.#isInDoubt ? this.#retry(cause) : this.#giveUp(cause);
     }
-    if (!document.status && hasCause(document) && response.statusCode < 500) return this.#handleRequestError(cause);
+    if (!document.status && hasCause(document) && statusCode < 500) return this.#handleRequestError(cause);
     // This is "unknown", or the response of a proxy.
     this.#isInDoubt = true;
     return cause.code === "resend_expired" ? this.#giveUp(cause) : this.#retry(cause);

@@ -1,6 +1,7 @@
 import type { Writable } from "node:stream";
 
 import type { Answer } from "./answer.js";
+import { type BulkAnswer, BulkCall, type BulkRequest } from "./bulk.js";
 import { Call, type CancelOptions, type GetOptions, type SubmitOptions } from "./call.js";
 import type { Config } from "./config.js";
 import { Gateways } from "./gateways.js";
@@ -19,6 +20,15 @@ export class Client {
   /** Submits a request. It rejects with a RequestError if the call is invalid, unauthorized or conflicting. */
   async submit(stream: string, payload: Payload, options: SubmitOptions = {}): Promise<Answer> {
     return runCall(() => new Call(this.#gateways, stream, createBody(payload), options), options.output);
+  }
+
+  /** Submits up to 1,000 requests, and returns the accept, refusal or error of each in order. */
+  async submitMany(
+    stream: string,
+    requests: Iterable<BulkRequest>,
+    options: { signal?: AbortSignal | undefined } = {},
+  ): Promise<BulkAnswer[]> {
+    return new BulkCall(this.#gateways, stream, [...requests]).run(options.signal);
   }
 
   /** Reads an earlier request. An absent key rejects with the RequestError `not_found`. */

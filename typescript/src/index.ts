@@ -13,6 +13,7 @@ export type {
   Succeeded,
   Unknown,
 } from "./answer.js";
+export type { BulkAnswer, BulkRequest } from "./bulk.js";
 export type { CancelOptions, GetOptions, SubmitOptions } from "./call.js";
 export { Client } from "./client.js";
 export type { Timestamp } from "./clock.js";

@@ -284,3 +284,32 @@ test("a gateway with TLS is trusted only through its private authority", async (
   assertStatus(refusal, "refused");
   assert.match(refusal.error.message, /certificate/);
 });
+
+test("a bulk submission whose response is lost answers each request, and refuses none", async (context) => {
+  let dropCount = 0;
+  const url = await startLossyProxy(context, cluster.config.urls[0] ?? "", () => dropCount++ === 0);
+  const lossyClient = createClient(context, { ...cluster.config, urls: [url] });
+  const { key } = await client.submit("team", "first");
+  const requests = Array.from({ length: 20 }, (_, index) => ({ key: `bulk ${index}`, payload: `payload ${index}` }));
+  const answers = await lossyClient.submitMany("team", [...requests, { key, payload: "other" }]);
+  const summaries = answers.map((answer) => [
+    answer.key,
+    answer.status === "error" ? answer.error.code : answer.status,
+  ]);
+  assert.deepEqual(summaries, [...requests.map((request) => [request.key, "accepted"]), [key, "conflict"]]);
+  const outcome = await client.get("team", "bulk 12");
+  assertStatus(outcome, "succeeded");
+  assert.equal(outcome.result.toString(), "21 daolyap");
+});
+
+test("a bulk submission reports refusals, divides a large body, and has limits", async () => {
+  const large = { payload: Buffer.alloc(256 << 10) };
+  const answers = await client.submitMany("paused", Array<typeof large>(30).fill(large));
+  assert.deepEqual(
+    answers.map((answer) => answer.status),
+    Array<string>(30).fill("refused"),
+  );
+  await assert.rejects(client.submitMany("team", Array<typeof large>(1001).fill(large)), /at most 1000/);
+  await assert.rejects(client.submitMany("team", [large, { payload: DOCUMENT }]), /request 1 exceeds/);
+  assert.deepEqual(await client.submitMany("team", []), []);
+});

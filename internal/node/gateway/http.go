@@ -19,6 +19,7 @@ type httpRoute struct {
 func (g *Gateway) listHTTPRoutes() []httpRoute {
 	return []httpRoute{
 		{http.MethodPost, "/v1/streams/{stream}/requests", g.serveSubmit},
+		{http.MethodPost, "/v1/streams/{stream}/bulk", g.serveBulk},
 		{http.MethodGet, "/v1/streams/{stream}/requests/{key...}", g.serveGet},
 		{http.MethodDelete, "/v1/streams/{stream}/requests/{key...}", g.serveGet},
 		{http.MethodGet, "/v1/streams/{stream}/outcomes", newOutcomeService(g).serveOutcomes},

@@ -55,35 +55,43 @@ func parseHTTPCall(request *http.Request, isGet bool) (httpCall, *pb.Error) {
 	} else {
 		allowed = listSubmitParameters()
 		parsed.writtenKey = getHeader(request.Header, "Idempotency-Key")
-		message.Request.Traceparent = getHeader(request.Header, "Traceparent")
-		message.Request.Tracestate = strings.Join(request.Header["Tracestate"], ",")
 	}
 	message.Request.Key = unquoteKey(parsed.writtenKey)
 	if parsed.writtenKey == "" && !isGet {
 		return parsed, newInvalidError("header Idempotency-Key is missing; send a key that is unique in the stream and equal in every attempt, " +
 			`such as -H "Idempotency-Key: invoice-7" with curl`)
 	}
-	if cause := checkHeaders(request.Header); cause != nil && !isGet {
-		return parsed, cause
+	cause := parsed.parseParameters(request.Header, query, err, allowed)
+	return parsed, cause
+}
+
+// parseParameters reads every header but Idempotency-Key, and the query. query and queryError are the results of url.ParseQuery.
+func (c *httpCall) parseParameters(header http.Header, query url.Values, queryError error, allowed []string) *pb.Error {
+	if !c.message.Get {
+		c.message.Request.Traceparent = getHeader(header, "Traceparent")
+		c.message.Request.Tracestate = strings.Join(header["Tracestate"], ",")
+		if cause := checkHeaders(header); cause != nil {
+			return cause
+		}
 	}
-	if err != nil {
-		return parsed, newInvalidError("the query is malformed: %v", err)
+	if queryError != nil {
+		return newInvalidError("the query is malformed: %v", queryError)
 	}
-	if cause := parsed.parseVireoHeaders(request.Header); cause != nil {
-		return parsed, cause
+	if cause := c.parseVireoHeaders(header); cause != nil {
+		return cause
 	}
 	for name, values := range query {
 		if !slices.Contains(allowed, name) {
-			return parsed, newInvalidError("unknown query parameter %q; expected one of %s", name, strings.Join(allowed, ", "))
+			return newInvalidError("unknown query parameter %q; expected one of %s", name, strings.Join(allowed, ", "))
 		}
 		if len(values) > 1 {
-			return parsed, newInvalidError("query parameter %s is given %d times", name, len(values))
+			return newInvalidError("query parameter %s is given %d times", name, len(values))
 		}
-		if expected := setParameter(message, name, values[0]); expected != "" {
-			return parsed, newInvalidError("%s is %q; expected %s", name, values[0], expected)
+		if expected := setParameter(c.message, name, values[0]); expected != "" {
+			return newInvalidError("%s is %q; expected %s", name, values[0], expected)
 		}
 	}
-	return parsed, nil
+	return nil
 }
 
 // parseVireoHeaders reads the headers that start with "Vireo-".

@@ -276,6 +276,7 @@ func TestOpenAPIFileListsEveryOperationAndParameter(t *testing.T) {
 		served[route.method+" "+strings.ReplaceAll(route.path, "...", "")] = nil
 	}
 	served["POST /v1/streams/{stream}/requests"] = listSubmitParameters()
+	served["POST /v1/streams/{stream}/bulk"] = listBulkParameters()
 	served["GET /v1/streams/{stream}/requests/{key}"] = listGetParameters()
 	served["DELETE /v1/streams/{stream}/requests/{key}"] = listCancelParameters()
 	served["GET /v1/streams/{stream}/outcomes"] = listOutcomeParameters()

@@ -15,6 +15,7 @@ from vireo._answer import (
     StreamWorkers,
 )
 from vireo._async_client import AsyncClient
+from vireo._bulk import BulkRequest
 from vireo._client import Client
 from vireo._config import Config
 from vireo._outcomes import FeedError, Outcome
@@ -23,6 +24,7 @@ from vireo._recovery import Failure, RetryReport, RetryResult
 __all__ = [
     "Answer",
     "AsyncClient",
+    "BulkRequest",
     "Client",
     "Config",
     "Error",

@@ -3,7 +3,7 @@
 import asyncio
 import os
 import time
-from collections.abc import AsyncIterator
+from collections.abc import AsyncIterator, Iterable
 from contextlib import closing
 from typing import Any, Self, Unpack
 
@@ -11,6 +11,7 @@ import aiohttp
 from yarl import URL
 
 from vireo._answer import Answer, RequestError
+from vireo._bulk import BulkCall, BulkRequest
 from vireo._call import (
     Call,
     Gateways,
@@ -57,6 +58,13 @@ class AsyncClient:
     ) -> Answer:
         """Submit a request and return its answer, or raise RequestError."""
         return await self._run_call(Call(self._gateways, stream, payload, options))
+
+    async def submit_many(
+        self, stream: str, requests: Iterable[BulkRequest]
+    ) -> list[Answer | RequestError]:
+        """Submit up to 1,000 requests, and return the accept, refusal or error of each in order."""
+        call = BulkCall(self._gateways, stream, requests)
+        return [] if call.is_empty() else await self._run_call(call)
 
     async def get(self, stream: str, key: str, **options: Unpack[GetOptions]) -> Answer:
         """Read an earlier request. An absent key raises RequestError with code "not_found"."""

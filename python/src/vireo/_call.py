@@ -147,7 +147,7 @@ class _StartTime(float):
     unix_s: float
 
 
-def _convert_start_time(started_at: float) -> _StartTime:
+def convert_start_time(started_at: float) -> _StartTime:
     if isinstance(started_at, _StartTime):
         return started_at
     converted = _StartTime(started_at)
@@ -182,19 +182,24 @@ class Call:
     """
 
     def __init__(
-        self, gateways: Gateways, stream: str, payload: Payload | None, options: SubmitOptions
+        self,
+        gateways: Gateways,
+        stream: str,
+        payload: Payload | None,
+        options: SubmitOptions,
+        now: float | None = None,
     ) -> None:
         _validate_arguments(payload, options)
-        now = time.monotonic()
+        now = now or time.monotonic()
         self._gateways = gateways
         self._stream = stream
         self._path = f"/v1/streams/{quote_segment(stream)}/requests"
         self.is_cancel, self.generation = False, 1
         self._options = options
         self._options_header = _format_options(options.get("options", {}))
-        self._key = options["key"] if "key" in options else secrets.token_hex(16)
+        self.key = options["key"] if "key" in options else secrets.token_hex(16)
         self._is_start_unknown = math.isnan(options.get("started_at", now))
-        self._started_at = _convert_start_time(
+        self._started_at = convert_start_time(
             now if self._is_start_unknown else options.get("started_at", now)
         )
         self._ends_at = now + gateways.config.call_timeout_s
@@ -218,6 +223,10 @@ class Call:
         if isinstance(self._payload, LargePayload):
             self._payload.release()
 
+    def get_attempt_class(self) -> tuple[float, bool, bool]:
+        """Return a value that is equal for submissions whose attempts state the same times."""
+        return self._started_at, self._is_start_unknown, self._is_in_doubt
+
     def _is_read(self) -> bool:
         # An accepted request is not submitted again: its key could have expired.
         return self._payload is None or self._request_id is not None
@@ -233,7 +242,7 @@ class Call:
         elapsed_ms = f"{(now - self._started_at) * 1000:.3f}"
         if self._is_timed if self._is_read() else self._is_in_doubt:
             query["elapsed_ms"] = MAX_ELAPSED_MS if self._is_start_unknown else elapsed_ms
-        written_key = _escape_key(self._key)
+        written_key = _escape_key(self.key)
         if self._is_read():
             method, path, body = "GET", f"{self._path}/{quote_segment(written_key)}", None
             if self.is_cancel and self._request_id:
@@ -289,7 +298,7 @@ class Call:
         except msgspec.DecodeError:
             document = _Document()
         error = document.error or Error("unavailable", f"unexpected status {status_code}")
-        if document.status and (document.stream, document.key) != (self._stream, self._key):
+        if document.status and (document.stream, document.key) != (self._stream, self.key):
             self._is_in_doubt = True
             return self._retry(Error("unavailable", "an answer names another stream or key"))
         if self._request_id and document.request_id not in (None, self._request_id):
@@ -351,7 +360,7 @@ class Call:
         elapsed_s = time.monotonic() - self._started_at
         is_untimed = self._is_start_unknown or (self._is_read() and not self._is_timed)
         started_at = math.nan if is_untimed else self._started_at
-        return Answer(status, self._key, started_at, elapsed_s, self._request_id, error=error)
+        return Answer(status, self.key, started_at, elapsed_s, self._request_id, error=error)
 
     def _convert_outcome(self, status: Status, document: _Document) -> Answer:
         self._record_origin(document)
@@ -362,7 +371,7 @@ class Call:
         is_flagged = document.overdue if self._has_created else document.late
         return Answer(
             status,
-            self._key,
+            self.key,
             self._started_at if self._is_timed else math.nan,
             elapsed_s,
             request_id=document.request_id,

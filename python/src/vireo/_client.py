@@ -3,14 +3,15 @@
 import os
 import ssl
 import time
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from contextlib import closing
 from typing import Self, Unpack
 
 import urllib3
 from urllib3.exceptions import ClosedPoolError, ConnectTimeoutError, HTTPError
 
-from vireo._answer import Answer
+from vireo._answer import Answer, RequestError
+from vireo._bulk import BulkCall, BulkRequest
 from vireo._call import Call, Gateways, GetOptions, Operation, SubmitOptions, Value_co, create_read
 from vireo._config import Config
 from vireo._connection import TimedConnection, TimedTLSConnection
@@ -42,6 +43,13 @@ class Client:
     def submit(self, stream: str, payload: Payload, **options: Unpack[SubmitOptions]) -> Answer:
         """Submit a request and return its answer, or raise RequestError."""
         return self._run_call(Call(self._gateways, stream, payload, options))
+
+    def submit_many(
+        self, stream: str, requests: Iterable[BulkRequest]
+    ) -> list[Answer | RequestError]:
+        """Submit up to 1,000 requests, and return the accept, refusal or error of each in order."""
+        call = BulkCall(self._gateways, stream, requests)
+        return [] if call.is_empty() else self._run_call(call)
 
     def get(self, stream: str, key: str, **options: Unpack[GetOptions]) -> Answer:
         """Read an earlier request. An absent key raises RequestError with code "not_found"."""

@@ -1,0 +1,215 @@
+package gateway
+
+import (
+	"bytes"
+	"cmp"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"net/url"
+	"strings"
+	"sync"
+	"time"
+	"unicode/utf8"
+
+	pb "example.com/vireo/api/vireov1"
+	"example.com/vireo/internal/protocol/answerjson"
+)
+
+// bulkRequestOverheadBytes is what the call and the goroutine of one request count toward maxBufferedBytes.
+const bulkRequestOverheadBytes = 8 << 10
+
+// bulkRequest is the schema BulkRequest of api/openapi.yaml.
+type bulkRequest struct {
+	Key        string            `json:"key"`
+	Payload    *[]byte           `json:"payload"`
+	Text       *string           `json:"text"`
+	Type       string            `json:"type"`
+	Options    map[string]string `json:"options"`
+	SizeBytes  json.Number       `json:"size_bytes"`
+	PartCount  json.Number       `json:"part_count"`
+	DeadlineMs json.Number       `json:"deadline_ms"`
+}
+
+// serveBulk answers each request of the body as serveCall would under wait=accept. An error status means that none has started.
+func (g *Gateway) serveBulk(response http.ResponseWriter, request *http.Request) {
+	connection := getConnection(request)
+	arrived := connection.takeArrival(request)
+	requestArrival := connection.excludeHandshake(arrived)
+	authorization := request.Header.Get("Authorization")
+	token, cause := g.catalogs.authenticate(authorization)
+	shared, parseError := parseBulkParameters(request)
+	cause = cmp.Or(cause, parseError, g.checkAccess(authorization, shared.Request.Stream, false))
+	var bufferedBytes int64
+	defer func() { g.bufferedBytes.Add(-bufferedBytes) }()
+	var requests []bulkRequest
+	if cause == nil {
+		requests, cause = readBulkRequests(request, func(byteCount int64) bool {
+			bufferedBytes += byteCount
+			return g.bufferedBytes.Add(byteCount) <= maxBufferedBytes
+		})
+	}
+	if cause != nil {
+		g.writeEarlyReply(response, request, shared.Request, &pb.Reply{Status: pb.Status_STATUS_ERROR, Error: cause}, delivery{})
+		return
+	}
+	// A deadline that passed during the wait would cancel the request's context.
+	_ = http.NewResponseController(response).SetReadDeadline(time.Time{})
+	if !shared.Resend {
+		connection.sendResponsePrefix()
+	}
+	shared.TransitUs = (g.options.LateMargin + arrived.latest - arrived.earliest).Microseconds()
+
+	submit := func(item *bulkRequest) *pb.Reply {
+		message, cause := item.convert(shared)
+		var c *call
+		if cause == nil {
+			c, cause = g.newCall(token, message, requestArrival.latest)
+		}
+		if cause == nil {
+			c.applyArrival(arrived, requestArrival)
+			cause = c.applyFirstSent(message.FirstSentUnixUs, g.getTime(), time.Now())
+		}
+		if cause != nil {
+			return newLocalReply(shared, cause)
+		}
+		if reply := c.checkStartTime(connection, requestArrival, g.getTime()); reply != nil {
+			return reply
+		}
+		return g.waitForReply(request.Context(), c, authorization, 0)
+	}
+	answers := make([]*answerjson.Document, len(requests))
+	var calls sync.WaitGroup
+	for index := range requests {
+		calls.Go(func() {
+			answers[index] = newBulkAnswer(shared.Request.Stream, requests[index].Key, submit(&requests[index]))
+		})
+	}
+	calls.Wait()
+	g.writeBody(response, http.StatusOK, encodeJSON(map[string]any{"answers": answers}))
+}
+
+func listBulkParameters() []string { return []string{"wait", "elapsed_ms"} }
+
+// parseBulkParameters returns the fields that all requests share. The message has its stream even on an error.
+func parseBulkParameters(request *http.Request) (*pb.Call, *pb.Error) {
+	query, err := url.ParseQuery(request.URL.RawQuery)
+	shared := &pb.Call{Resend: query.Has("elapsed_ms"), Request: &pb.Request{Stream: request.PathValue("stream")}}
+	cause := (&httpCall{message: shared}).parseParameters(request.Header, query, err, listBulkParameters())
+	switch {
+	case cause != nil:
+	case shared.WaitForOutcome:
+		cause = newInvalidError(`wait is "outcome"; a bulk submission waits only for the accepts`)
+	case len(shared.Request.Options) > 0:
+		cause = newInvalidError(`header Vireo-Options is set; give each request its "options"`)
+	}
+	return shared, cause
+}
+
+// readBulkRequests calls reserveBytes before it takes memory.
+func readBulkRequests(request *http.Request, reserveBytes func(byteCount int64) bool) ([]bulkRequest, *pb.Error) {
+	tooLarge := &pb.Error{Code: pb.CodePayloadTooLarge, Message: fmt.Sprintf(
+		"a bulk submission may have %d requests and a body of %d bytes; divide it", pb.MaxBulkCount, pb.MaxBulkBytes)}
+	buffersFull := &pb.Error{Code: pb.CodeUnavailable, Message: "the gateway's buffers are full"}
+	maxBytes := request.ContentLength
+	if maxBytes > pb.MaxBulkBytes {
+		return nil, tooLarge
+	} else if maxBytes < 0 {
+		maxBytes = pb.MaxBulkBytes
+	}
+	if !reserveBytes(2 * maxBytes) { // the body, and its decoded payloads
+		return nil, buffersFull
+	}
+	body, err := readPayload(request, maxBytes)
+	switch {
+	case err != nil:
+		return nil, describeBodyError(err)
+	case len(body) > pb.MaxBulkBytes:
+		return nil, tooLarge
+	case !utf8.Valid(body): // the decoder would replace the bytes, and make different keys equal
+		return nil, newInvalidError("the body is not valid UTF-8")
+	}
+	requests, err := decodeBulkRequests(bytes.TrimPrefix(body, []byte("\uFEFF")))
+	switch {
+	case err != nil:
+		return nil, newInvalidError(`%v; expected a body such as {"requests": [{"key": "k1", "payload": "BASE64"}, {"key": "k2", "text": "s3://inbox/a.pdf"}]}`, err)
+	case len(requests) > pb.MaxBulkCount:
+		return nil, tooLarge
+	case !reserveBytes(int64(len(requests)) * bulkRequestOverheadBytes):
+		return nil, buffersFull
+	}
+	return requests, nil
+}
+
+// decodeBulkRequests stops after pb.MaxBulkCount+1 requests, because a body can hold millions of empty ones.
+func decodeBulkRequests(body []byte) (requests []bulkRequest, _ error) {
+	decoder := json.NewDecoder(bytes.NewReader(body))
+	decoder.DisallowUnknownFields()
+	skipTokens := func(tokens ...json.Token) error {
+		for _, expected := range tokens {
+			if token, err := decoder.Token(); token != expected || err != nil && !errors.Is(err, io.EOF) {
+				return fmt.Errorf("the body is malformed near byte %d", decoder.InputOffset())
+			}
+		}
+		return nil
+	}
+	if err := skipTokens(json.Delim('{'), "requests", json.Delim('[')); err != nil {
+		return nil, err
+	}
+	for index := 0; decoder.More(); index++ {
+		if requests = append(requests, bulkRequest{}); len(requests) > pb.MaxBulkCount {
+			return requests, nil
+		}
+		if err := decoder.Decode(&requests[index]); err != nil {
+			return nil, fmt.Errorf("requests[%d]: %w", index, err)
+		}
+	}
+	return requests, skipTokens(json.Delim(']'), json.Delim('}'), nil)
+}
+
+func (r *bulkRequest) convert(shared *pb.Call) (*pb.Call, *pb.Error) {
+	content := &pb.Request{
+		Stream: shared.Request.Stream, Key: r.Key, Type: r.Type, Options: pb.NewOptions(r.Options),
+		Traceparent: shared.Request.Traceparent, Tracestate: shared.Request.Tracestate,
+	}
+	switch {
+	case strings.ContainsRune(r.Key, utf8.RuneError): // different keys would become equal
+		return nil, newInvalidError("the key has an unpaired surrogate, or the U+FFFD that replaces one")
+	case (r.Payload == nil) == (r.Text == nil):
+		return nil, newInvalidError(`the request needs either "payload", in base64, or "text"`)
+	case r.Payload != nil:
+		content.Payload = *r.Payload
+	default:
+		content.Payload = []byte(*r.Text)
+	}
+	content.SizeBytes = int64(len(content.Payload))
+	if content.SizeBytes > pb.MaxPayloadBytes {
+		return nil, &pb.Error{Code: pb.CodePayloadTooLarge, Message: fmt.Sprintf(
+			"the payload has %d bytes; above %d, submit it by itself", content.SizeBytes, pb.MaxPayloadBytes)}
+	}
+	message := &pb.Call{Request: content, Resend: shared.Resend, ElapsedUs: shared.ElapsedUs, FirstSentUnixUs: shared.FirstSentUnixUs, TransitUs: shared.TransitUs}
+	for _, parameter := range [...][2]string{{"size_bytes", string(r.SizeBytes)}, {"part_count", string(r.PartCount)}, {"deadline_ms", string(r.DeadlineMs)}} {
+		if name, value := parameter[0], parameter[1]; value != "" {
+			if expected := setParameter(message, name, value); expected != "" {
+				return nil, newInvalidError("%s is %.40s; expected %s", name, value, expected)
+			}
+		}
+	}
+	return message, nil
+}
+
+// newBulkAnswer reports a finished request as accepted, so that the response has a bounded size and needs no verdict on lateness.
+func newBulkAnswer(stream, key string, reply *pb.Reply) *answerjson.Document {
+	switch reply.Status {
+	case pb.Status_STATUS_ERROR:
+		return &answerjson.Document{Stream: stream, Key: key, Status: "error", Error: &answerjson.Error{Code: reply.Error.GetCode(), Message: reply.Error.GetMessage()}}
+	case pb.Status_STATUS_ACCEPTED, pb.Status_STATUS_FINISHED:
+		document := answerjson.NewDocument(stream, key, &pb.Reply{Status: pb.Status_STATUS_ACCEPTED, RequestId: reply.RequestId, BestEffort: reply.BestEffort}, nil)
+		document.Duplicate = new(reply.Duplicate)
+		return document
+	default:
+		return answerjson.NewDocument(stream, key, reply, nil)
+	}
+}
