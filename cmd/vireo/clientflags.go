@@ -63,13 +63,21 @@ func (connection *clientFlags) dial(ctx context.Context) (*client.Client, error)
 	return client.Dial(ctx, config)
 }
 
-func (connection *clientFlags) buildConfig() (client.Config, error) {
+// resolveLocation applies the environment to the flags that locate a cluster.
+func (connection *clientFlags) resolveLocation() (clusterPath, urls, authorityPath string) {
 	urlVariable, authorityVariable := os.Getenv("VIREO_URL"), os.Getenv("VIREO_CA_FILE")
 	if connection.clusterPath != "" {
 		// A variable that is left over from another cluster must not redirect the command.
 		urlVariable, authorityVariable = "", ""
 	}
-	manifest, err := readClusterManifest(cmp.Or(connection.clusterPath, os.Getenv("VIREO_CLUSTER")))
+	return cmp.Or(connection.clusterPath, os.Getenv("VIREO_CLUSTER")), cmp.Or(connection.urls, urlVariable), cmp.Or(connection.authorityPath, authorityVariable)
+}
+
+func isURLSeparator(character rune) bool { return character == ',' || character == ' ' }
+
+func (connection *clientFlags) buildConfig() (client.Config, error) {
+	clusterPath, urls, authorityPath := connection.resolveLocation()
+	manifest, err := readClusterManifest(clusterPath)
 	if err != nil {
 		return client.Config{}, fmt.Errorf("--cluster: %w", err)
 	}
@@ -79,14 +87,13 @@ func (connection *clientFlags) buildConfig() (client.Config, error) {
 	}
 	// With its own URL and token, the command would ignore $VIREO_CLUSTER, and
 	// change a production cluster when the user meant the local one.
-	isOtherCluster := connection.urls == "" && urlVariable != "" && manifest.URL != "" && urlVariable != manifest.URL &&
-		!slices.Contains(manifest.GatewayURLs, urlVariable) && !slices.Contains([]string{manifest.Token, manifest.AdminToken}, strings.TrimSpace(token))
+	isOtherCluster := connection.urls == "" && urls != "" && manifest.URL != "" && urls != manifest.URL &&
+		!slices.Contains(manifest.GatewayURLs, urls) && !slices.Contains([]string{manifest.Token, manifest.AdminToken}, strings.TrimSpace(token))
 	if isOtherCluster {
-		return client.Config{}, fmt.Errorf("VIREO_CLUSTER selects %s, but VIREO_URL selects %s; unset one, or pass --cluster or --url", manifest.URL, urlVariable)
+		return client.Config{}, fmt.Errorf("VIREO_CLUSTER selects %s, but VIREO_URL selects %s; unset one, or pass --cluster or --url", manifest.URL, urls)
 	}
 	config := client.Config{Token: strings.TrimSpace(token), Addresses: strings.FieldsFunc(
-		cmp.Or(connection.urls, urlVariable, strings.Join(manifest.GatewayURLs, ","), manifest.URL),
-		func(character rune) bool { return character == ',' || character == ' ' })}
+		cmp.Or(urls, strings.Join(manifest.GatewayURLs, ","), manifest.URL), isURLSeparator)}
 	config.AllowPlaintext = connection.allowsPlaintext || os.Getenv("VIREO_ALLOW_PLAINTEXT_TOKEN") == "true"
 	switch {
 	case len(config.Addresses) == 0:
@@ -94,7 +101,7 @@ func (connection *clientFlags) buildConfig() (client.Config, error) {
 	case config.Token == "":
 		return config, errors.New("no token is set: pass --token or --cluster (or set VIREO_TOKEN, or VIREO_ADMIN_TOKEN for an admin command)")
 	}
-	if path := cmp.Or(connection.authorityPath, authorityVariable, manifest.AuthorityFile); path != "" {
+	if path := cmp.Or(authorityPath, manifest.AuthorityFile); path != "" {
 		certificates, err := os.ReadFile(path)
 		if err != nil {
 			return config, fmt.Errorf("--ca-file: %w", err)

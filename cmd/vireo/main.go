@@ -74,6 +74,7 @@ func newRootCommand() *cobra.Command {
 		newGetCommand(),
 		newCancelCommand(),
 		newRequestsCommand(),
+		newImportCommand(),
 	)
 	addCommandGroup(root, "Size and measure a fleet:",
 		newProfileCommand(),

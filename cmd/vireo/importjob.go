@@ -1,0 +1,219 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	pb "example.com/vireo/api/vireov1"
+	"example.com/vireo/internal/ops/control"
+	"example.com/vireo/internal/ops/importer"
+)
+
+const (
+	lockPollInterval = 100 * time.Millisecond
+	// maxLockWait outlasts a "vireo import status", which holds the lock while it measures.
+	maxLockWait = 2 * importSampleTime
+)
+
+// importFlags are shared by `vireo import` and its subcommands.
+type importFlags struct {
+	connection     *clientFlags
+	stateDirectory string
+}
+
+func (flags *importFlags) findStateDirectory() (string, error) {
+	if flags.stateDirectory != "" {
+		return flags.stateDirectory, nil
+	}
+	if directory := os.Getenv("XDG_STATE_HOME"); directory != "" {
+		return filepath.Join(directory, "vireo", "imports"), nil
+	}
+	home, err := os.UserHomeDir()
+	if err != nil {
+		return "", fmt.Errorf("%w; pass --state-dir", err)
+	}
+	return filepath.Join(home, ".local", "state", "vireo", "imports"), nil
+}
+
+// importJob is one command's view of one import.
+type importJob struct {
+	importer.Directory
+	id         string
+	command    *cobra.Command
+	connection clientFlags
+	// settings is zero for an import that is being created.
+	settings importer.Settings
+}
+
+func (flags *importFlags) newJob(command *cobra.Command, id string) (*importJob, error) {
+	root, err := flags.findStateDirectory()
+	return &importJob{Directory: importer.Directory(filepath.Join(root, id)), id: id, command: command, connection: *flags.connection}, err
+}
+
+// findJob selects the import's own cluster, unless a flag names another location.
+func (flags *importFlags) findJob(command *cobra.Command, id string) (*importJob, error) {
+	job, err := flags.newJob(command, id)
+	if err != nil {
+		return nil, err
+	}
+	if job.settings, err = job.ReadSettings(); errors.Is(err, os.ErrNotExist) {
+		return nil, fmt.Errorf("%s has no import %q; \"vireo import status\" lists them", filepath.Dir(string(job.Directory)), id)
+	}
+	if connection := &job.connection; connection.urls == "" && connection.clusterPath == "" {
+		connection.urls, connection.clusterPath = job.settings.URLs, job.settings.ClusterPath
+		connection.authorityPath = cmp.Or(connection.authorityPath, job.settings.AuthorityPath)
+	}
+	return job, err
+}
+
+// importRunFlags are shared by `vireo import` and `vireo import resume`.
+type importRunFlags struct {
+	wait              string
+	resubmittedStates []importer.State
+}
+
+func addImportRunFlags(command *cobra.Command) *importRunFlags {
+	run := &importRunFlags{}
+	command.Flags().Var(newChoiceValue(&run.wait, "outcome", "accept"), "wait", "what to wait for")
+	command.Flags().Func("resubmit", "submit the documents in the `state` unknown or expired as new ones, although they may have run; repeatable", func(text string) error {
+		for _, state := range []importer.State{importer.StateUnknown, importer.StateExpired} {
+			if text == state.String() {
+				run.resubmittedStates = append(run.resubmittedStates, state)
+				return nil
+			}
+		}
+		return errors.New("expected unknown or expired")
+	})
+	return run
+}
+
+// run ends any pause, and continues the import after update.
+func (job *importJob) run(flags *importRunFlags, update func(*importer.Store) error) error {
+	ctx := job.command.Context()
+	cluster, err := job.connection.dial(ctx)
+	if err != nil {
+		return err
+	}
+	defer cluster.Close()
+	lockContext, cancel := context.WithTimeout(ctx, maxLockWait)
+	defer cancel()
+	store, err := job.waitForStore(lockContext, func(*importer.Control) {})
+	if err != nil {
+		return fmt.Errorf("import %s: %w", job.id, err)
+	}
+	defer store.Close()
+	if control, err := job.ReadControl(); err != nil || control.IsCancelled {
+		return cmp.Or(err, fmt.Errorf("import %s is cancelled, and its keys keep that outcome; another --key-prefix imports every document anew", job.id))
+	}
+	if err := update(store); err != nil {
+		return err
+	}
+	job.settings = store.Settings
+	if err := job.endPause(); err != nil {
+		return err
+	}
+	for _, state := range flags.resubmittedStates {
+		store.ChangeStates(state, importer.StatePending)
+	}
+	fmt.Fprintf(job.command.ErrOrStderr(), "Import %s of %s to stream %q. Its state is in %s.\n", job.id, store.Settings.Source, store.Settings.Stream, job.Directory)
+	display := newImportDisplay(job.command.ErrOrStderr())
+	err = (&importer.Runner{Store: store, Cluster: cluster, Report: display.showProgress}).Run(ctx, flags.wait == "outcome")
+	display.clear()
+	return job.finishRun(store.GetCounts(), err)
+}
+
+func (job *importJob) finishRun(counts importer.Counts, runError error) error {
+	if err := job.printSummary(counts); err != nil {
+		return err
+	}
+	control, _ := job.ReadControl() // it selects only the wording
+	switch {
+	case errors.Is(runError, importer.ErrStopped) && control.IsCancelled:
+		return fmt.Errorf("import %s is cancelled", job.id)
+	case errors.Is(runError, importer.ErrStopped):
+		return fmt.Errorf("import %[1]s is paused; continue with \"vireo import resume %[1]s\"", job.id)
+	case runError == nil && counts.CountFailures()+counts[importer.StateCancelled] > 0:
+		return fmt.Errorf("%d of %d documents have not succeeded", counts.CountFailures()+counts[importer.StateCancelled], counts.CountAll())
+	}
+	return runError
+}
+
+// waitForStore applies edit to the Control, also if another command overwrites it, until the import's lock is free.
+func (job *importJob) waitForStore(ctx context.Context, edit func(*importer.Control)) (*importer.Store, error) {
+	for {
+		store, err := job.Open()
+		if err != nil && !errors.Is(err, importer.ErrLocked) {
+			return nil, err
+		}
+		if editError := job.editControl(edit); editError != nil {
+			if store != nil {
+				store.Close()
+			}
+			return nil, editError
+		}
+		if err == nil || ctx.Err() != nil {
+			return store, err
+		}
+		time.Sleep(lockPollInterval)
+	}
+}
+
+func (job *importJob) editControl(edit func(*importer.Control)) error {
+	previous, err := job.ReadControl()
+	next := previous
+	if edit(&next); err != nil || next == previous {
+		return err
+	}
+	return job.WriteControl(next)
+}
+
+func (job *importJob) endPause() error {
+	control, err := job.ReadControl()
+	if err == nil && control.HasPausedStream {
+		err = job.editStream(func(stream *pb.Stream) error { stream.Paused = false; return nil })
+	}
+	if err != nil {
+		return err
+	}
+	return job.editControl(func(control *importer.Control) { control.IsPaused, control.HasPausedStream = false, false })
+}
+
+// pauseStream records its intent first, so that a crash cannot leave the stream paused for good. It leaves an operator's pause to the operator.
+func (job *importJob) pauseStream() error {
+	return job.editStream(func(stream *pb.Stream) error {
+		if !stream.IsBackground() {
+			return errors.New("only a stream with class: background holds accepted requests")
+		} else if stream.Paused {
+			return nil
+		}
+		stream.Paused = true
+		return job.editControl(func(control *importer.Control) { control.HasPausedStream = true })
+	})
+}
+
+func (job *importJob) editStream(edit func(*pb.Stream) error) error {
+	connection := job.connection
+	connection.needsAdmin = true
+	err := callAdmin(job.command.Context(), &connection, func(ctx context.Context, admin pb.AdminClient) error {
+		_, err := control.UpdateChain(ctx, admin, false, func(chain *pb.Chain) error {
+			index := slices.IndexFunc(chain.Streams, func(stream *pb.Stream) bool { return stream.Name == job.settings.Stream })
+			if index < 0 {
+				return errors.New("it does not exist")
+			}
+			return edit(chain.Streams[index])
+		})
+		return err
+	})
+	if err != nil {
+		return fmt.Errorf("change the setting paused of stream %q: %w", job.settings.Stream, err)
+	}
+	return nil
+}
