@@ -13,9 +13,10 @@ import (
 
 type benchOptions struct {
 	*workloadFlags
-	run   bench.Options
-	local bench.Local
-	index indexFlags
+	run       bench.Options
+	local     bench.Local
+	index     indexFlags
+	autoscale autoscaleFlags
 
 	connection                 clientFlags
 	adminToken, shard, startAt string
@@ -39,6 +40,7 @@ func newBenchCommand() *cobra.Command {
 	flags := command.Flags()
 	flags.StringVar(&o.run.HistoryPath, "history", "", "keep the history in `file`, for \"vireo check\"")
 	flags.DurationVar(&o.run.DrainTimeout, "drain-timeout", bench.DefaultDrainTimeout, "longest wait for outcomes after the last arrival")
+	o.autoscale.register(flags)
 	addWorkFlag(command, &o.local.Work)
 	flags.StringVar(&o.local.DataDirectory, "data-dir", "", "keep the cluster's data and logs in this new `directory` (default: a temporary one)")
 	flags.IntVar(&o.local.ZoneCount, "zones", 0, zonesUsage)
@@ -51,7 +53,7 @@ func newBenchCommand() *cobra.Command {
 	o.index.register(command, "--target")
 	flags.StringVar(&o.shard, "shard", "0/1", "with --target: send only part `I/N` of the arrivals, where I counts from 0")
 	flags.StringVar(&o.startAt, "start-at", "", "with --target: start `time` of warm-up, in Unix seconds or RFC 3339; all shards need the same")
-	for _, name := range []string{"replicas", "slots", "machine-cores", "cells", "partitions", "dispatchers", "zones", "policy", "work", "data-dir", "cpu-profile"} {
+	for _, name := range []string{"replicas", "slots", "machine-cores", "cells", "partitions", "dispatchers", "zones", "policy", "work", "data-dir", "cpu-profile", "autoscale"} {
 		command.MarkFlagsMutuallyExclusive("target", name)
 	}
 	command.AddCommand(newBenchInitCommand(), newBenchScenarioCommand(), newBenchCalibrateCommand(), newBenchTraceCommand())
@@ -84,6 +86,10 @@ func (o *benchOptions) runLocal(command *cobra.Command) (*bench.Report, error) {
 		return nil, errors.New("--cpu-profile needs --data-dir")
 	}
 	var err error
+	if o.local.Autoscaler, err = o.autoscale.buildAutoscaler(); err != nil {
+		return nil, err
+	}
+	o.prefersStageWorkers = o.autoscale.isEnabled
 	o.local.PartitionCount = o.partitionCount
 	o.local.Policy, o.local.DispatcherCount = o.policy, o.selectDispatcherCount(o.run.Workload)
 	if o.local.Fleet, o.local.Layout, err = o.buildFleet(o.run.Workload); err != nil {

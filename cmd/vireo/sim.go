@@ -6,7 +6,6 @@ import (
 	"io"
 	"runtime"
 	"slices"
-	"time"
 
 	"github.com/spf13/cobra"
 
@@ -30,8 +29,7 @@ type simOptions struct {
 	findMinimum   bool
 	admitAll      bool
 	tunesBaseline bool
-	isAutoscaled  bool
-	autoscaler    sim.Autoscaler
+	autoscale     autoscaleFlags
 	files         *reportFiles
 }
 
@@ -55,10 +53,7 @@ func newSimCommand() *cobra.Command {
 	flags.BoolVar(&options.findMinimum, "find-minimum", false, "search for the fewest replicas that hold in every run, starting at --replicas")
 	flags.BoolVar(&options.tunesBaseline, "tune", true, "with --find-minimum, also search the parameters of a baseline")
 	flags.BoolVar(&options.admitAll, "admit-all", false, "disable admission control")
-	flags.BoolVar(&options.isAutoscaled, "autoscale", false, "after warm-up, resize the fleet to the desired replicas, and report replica-hours")
-	flags.DurationVar(&options.autoscaler.Interval, "scaling-interval", 15*time.Second, "with --autoscale, the time between two decisions")
-	flags.DurationVar(&options.autoscaler.StartDelay, "start-delay", time.Minute, "with --autoscale, the time that a new replica takes to start")
-	flags.DurationVar(&options.autoscaler.StabilizationWindow, "scale-down-window", time.Minute, "with --autoscale, how long the largest desired count is kept")
+	options.autoscale.register(flags)
 	command.MarkFlagsMutuallyExclusive("autoscale", "find-minimum")
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		return options.run(command.Context(), command.OutOrStdout(), command.ErrOrStderr())
@@ -114,16 +109,13 @@ func (o *simOptions) buildSearch(w *workload.Workload, progress io.Writer) (sear
 		CellCount: o.cellCount, Tolerance: defaultTolerance, TunesBaseline: o.tunesBaseline,
 		OnTrial: func(trial plan.Trial) { fmt.Fprintln(progress, trial) },
 	}
-	if o.isAutoscaled {
-		if o.autoscaler.Interval <= 0 {
-			return search, fmt.Errorf("--scaling-interval is %v, expected a positive duration", o.autoscaler.Interval)
-		}
-		search.Config.Autoscaler = o.autoscaler
+	if search.Config.Autoscaler, err = o.autoscale.buildAutoscaler(); err != nil {
+		return search, err
 	}
 	if search.Seeds, err = plan.ListSeeds(w.Seed, o.runCount); err != nil {
 		return search, err
 	}
-	o.prefersStageWorkers = o.isAutoscaled
+	o.prefersStageWorkers = o.autoscale.isEnabled
 	search.Config.Fleet, search.Config.Layout, err = o.buildFleet(w)
 	if o.replicas != "" {
 		search.Start = search.Config.Fleet.CountReplicas()

@@ -88,7 +88,7 @@ func mergeMeasurements(readers []*history.Reader) (*measurements, error) {
 			return nil, fmt.Errorf("%s: measurements: %w", reader.Name, err)
 		}
 		if part.Fleet != nil {
-			total.Layout = part.Layout
+			total.Layout, total.ReplicaHours = part.Layout, part.ReplicaHours
 			total.Fleet, total.Usage, total.Traffic, total.Overtime = part.Fleet, part.Usage, part.Traffic, part.Overtime
 		}
 		total.GeneratorCPU += part.GeneratorCPU
@@ -260,7 +260,7 @@ func (a *analysis) buildReport(verdict *checker.Result) *Report {
 	r, measured := a.result, a.measured
 	a.collector.SetLayout(measured.Layout)
 	r.Report = a.collector.BuildReport(a.policy, measured.Fleet)
-	r.Cells = max(r.Cells, len(a.lastSamples))
+	r.Cells, r.ReplicaHours = max(r.Cells, len(a.lastSamples)), measured.ReplicaHours
 	for _, violation := range verdict.Violations {
 		converted := report.Violation{Promise: violation.Promise, Description: violation.Name + ": " + violation.Description, Count: violation.Count}
 		for _, example := range violation.Examples {

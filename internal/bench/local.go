@@ -29,6 +29,8 @@ type Local struct {
 	Policy string
 	Fleet  workload.Fleet
 	Layout workload.Layout
+	// Autoscaler resizes Fleet, unless it is zero.
+	Autoscaler workload.Autoscaler
 	// DispatcherCount and PartitionCount are those of localcluster.Options.
 	DispatcherCount, PartitionCount int
 	// ZoneCount is the number of zones over which the nodes of each role are spread, or 0. Each gets a gateway.
@@ -61,7 +63,7 @@ type Local struct {
 // RunLocal starts a cluster on this machine, runs the workload with its faults,
 // stops the cluster and reports.
 func RunLocal(ctx context.Context, options Options, local Local) (*Report, error) {
-	if err := options.Workload.CheckZones(local.ZoneCount); err != nil {
+	if err := cmp.Or(options.Workload.CheckZones(local.ZoneCount), local.Autoscaler.Validate(local.Fleet)); err != nil {
 		return nil, err
 	}
 	if local.DataDirectory == "" {
@@ -185,11 +187,20 @@ func (r *loadRun) executeOnCluster(ctx context.Context, cluster *localCluster, l
 	if local.Profile {
 		tasks = append(tasks, func(ctx context.Context) { r.collectProfiles(ctx, cluster.Cluster, local.DataDirectory) })
 	}
+	var scaler *autoscaler
+	if local.Autoscaler.Interval > 0 {
+		scaler = newAutoscaler(r, cluster.Cluster, local)
+		tasks = append(tasks, scaler.scaleFleet)
+	}
 	if err := r.execute(ctx, tasks...); err != nil {
 		return err
 	}
 	r.measurements.Fleet, r.measurements.Overtime = local.Fleet, max(0, r.endOfOvertime.end-r.workload.End())
 	r.measurements.Layout = local.Layout
+	if scaler != nil {
+		r.measurements.Fleet = workload.ComputeMeanFleet(scaler.stages, len(local.Fleet), r.workload.Duration())
+		r.measurements.ReplicaHours = workload.SumReplicaHours(scaler.stages)
+	}
 	r.measurements.Exits = listExits(cluster.Cluster, r.getMeasurementStart())
 	if len(r.workload.Faults) == 0 { // otherwise the faults' kills would count twice
 		r.measurements.KillSeconds = listKillSeconds(cluster.Cluster, r.getMeasurementStart())

@@ -28,6 +28,8 @@ type measurements struct {
 	ServiceTimeRatio *float64             `json:"service_time_ratio,omitempty"`
 	Exits            []Exit               `json:"exits,omitempty"`
 	IDRanges         idRanges             `json:"id_ranges"`
+	// ReplicaHours is set under an autoscaler. Fleet is then the mean.
+	ReplicaHours float64 `json:"replica_hours,omitempty"`
 	// KillSeconds has the time of each kill by Local.Operate of a node that can hold batches.
 	KillSeconds []float64 `json:"kill_s,omitempty"`
 	// TraceLowerBound is set for a trace, whose requests the history's workload lacks.

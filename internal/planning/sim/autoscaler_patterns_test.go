@@ -135,7 +135,7 @@ func TestFleetThatFollowsDesiredReplicasMeetsLooseDeadlines(t *testing.T) {
 func checkPattern(t *testing.T, pattern *arrivalPattern, admitsAll bool) {
 	t.Helper()
 	config := pattern.newConfig(sizePatternFleet(4 * pattern.initialReplicas))
-	config.AdmitAll, config.Autoscaler = admitsAll, Autoscaler{Interval: 15 * time.Second, StartDelay: time.Minute, StabilizationWindow: time.Minute}
+	config.AdmitAll, config.Autoscaler = admitsAll, workload.Autoscaler{Interval: 15 * time.Second, StartDelay: time.Minute, StabilizationWindow: time.Minute}
 	simulated := newCluster(&config)
 	peakCount := 0
 	simulated.repeat(time.Second, func() {
@@ -148,14 +148,14 @@ func checkPattern(t *testing.T, pattern *arrivalPattern, admitsAll bool) {
 		worstShare = min(worstShare, float64(stream.OnTime)/float64(max(stream.Accepted, 1)))
 	}
 	t.Logf("%s: worst stream has %.2f%% of accepted on time; %d of %d refused; %.2f replica-hours; peak %d",
-		t.Name(), 100*worstShare, result.Refused, result.Offered, simulated.sumReplicaTime().Hours(), peakCount)
+		t.Name(), 100*worstShare, result.Refused, result.Offered, workload.SumReplicaHours(simulated.scaledStages), peakCount)
 	if *searchesFixedFleet && !admitsAll {
 		logSmallestFixedFleet(t, pattern)
 	}
 	require.GreaterOrEqual(t, worstShare, report.RequiredOnTime)
 	if pattern.maxReplicaHours > 0 {
 		require.Zero(t, result.Refused)
-		require.LessOrEqual(t, simulated.sumReplicaTime().Hours(), pattern.maxReplicaHours)
+		require.LessOrEqual(t, workload.SumReplicaHours(simulated.scaledStages), pattern.maxReplicaHours)
 	}
 }
 

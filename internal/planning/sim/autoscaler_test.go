@@ -64,7 +64,7 @@ func TestWaitsThatCauseMissesRaiseDesiredReplicas(t *testing.T) {
 			w := workload.Generate(308)
 			w.Seed, w.WarmupSeconds, w.DurationSeconds = w.Seed+offset, 16, 100
 			fleet := workload.Fleet{{{5, 4, 5, 8, 3, 20, 12, 34, 6, 24}}}
-			result := runAndCheck(t, Config{Workload: w, Fleet: fleet, Platform: NewLocalPlatform(), Autoscaler: Autoscaler{Interval: 2 * time.Second}})
+			result := runAndCheck(t, Config{Workload: w, Fleet: fleet, Platform: NewLocalPlatform(), Autoscaler: workload.Autoscaler{Interval: 2 * time.Second}})
 			if worst := result.FindWorstStream(); worst.OnTimeShare() < 0.97 {
 				t.Errorf("stream %s has %+v, expected 97%% on time", worst.Name, worst.Counts)
 			}

@@ -88,7 +88,7 @@ func TestBacklogRaisesTheFleetOnlyToMeetItsDeadline(t *testing.T) {
 	run := func(cellCount int, faults []workload.Fault, streams ...workload.Stream) *report.Report {
 		pattern := arrivalPattern{name: "background", durationSeconds: 420, cellCount: cellCount, faults: faults, streams: append(streams, interactive)}
 		config := pattern.newConfig(sizePatternFleet(4))
-		config.Autoscaler = Autoscaler{Interval: 15 * time.Second, StartDelay: time.Minute, StabilizationWindow: time.Minute}
+		config.Autoscaler = workload.Autoscaler{Interval: 15 * time.Second, StartDelay: time.Minute, StabilizationWindow: time.Minute}
 		result := runAndCheck(t, config)
 		t.Logf("%.2f replica-hours; first stream %+v", result.ReplicaHours, result.Streams[0].Counts)
 		require.Zero(t, result.Refused)

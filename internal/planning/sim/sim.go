@@ -111,7 +111,7 @@ type Config struct {
 	PartitionCount int
 	Platform       Platform
 	Disturbances
-	Autoscaler Autoscaler
+	Autoscaler workload.Autoscaler
 	// AdmitAll disables admission control, to measure a scheduling policy by itself.
 	AdmitAll bool
 	// StopsAtFailure ends the run once a stream has more misses than the whole run
@@ -135,7 +135,7 @@ func Measure(ctx context.Context, config Config) (*report.Report, *Usage, error)
 	if err := config.Platform.Validate(); err != nil {
 		return nil, nil, err
 	}
-	if err := config.Autoscaler.validate(config.Fleet); err != nil {
+	if err := config.Autoscaler.Validate(config.Fleet); err != nil {
 		return nil, nil, err
 	}
 	if _, err := baseline.ParsePolicy(config.Policy); err != nil {
@@ -154,7 +154,7 @@ func Measure(ctx context.Context, config Config) (*report.Report, *Usage, error)
 	simulated.collector.SetLayout(config.Layout)
 	result := simulated.collector.BuildReport(config.Policy, simulated.computeMeanFleet())
 	result.Holds = result.Holds && !simulated.isStopped
-	result.ReplicaHours = simulated.sumReplicaTime().Hours()
+	result.ReplicaHours = workload.SumReplicaHours(simulated.scaledStages)
 	warnOfUnreachedFaults(result, config.Workload)
 	if simulated.groups != nil {
 		result.Streams = simulated.groups.listFirstStreams(result.Streams)
