@@ -10,6 +10,8 @@ import (
 	"syscall"
 	"time"
 
+	"golang.org/x/text/unicode/norm"
+
 	pb "example.com/vireo/api/vireov1"
 )
 
@@ -26,7 +28,13 @@ type sourceFile struct {
 
 // openSourceFile follows a symbolic link to a file. Its errors omit the path.
 func openSourceFile(path string) (*sourceFile, error) {
-	file, err := os.OpenFile(path, os.O_RDONLY|syscall.O_NONBLOCK, 0) // a named pipe would block
+	const flags = os.O_RDONLY | syscall.O_NONBLOCK // a named pipe would block
+	file, err := os.OpenFile(path, flags, 0)
+	for _, form := range []norm.Form{norm.NFC, norm.NFD} { // macOS and other systems spell an accent differently
+		if errors.Is(err, fs.ErrNotExist) && !form.IsNormalString(path) {
+			file, err = os.OpenFile(form.String(path), flags, 0)
+		}
+	}
 	if err != nil {
 		return nil, describeOpenError(path, err)
 	}

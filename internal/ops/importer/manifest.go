@@ -33,6 +33,8 @@ const (
 
 var (
 	jsonStartPattern = regexp.MustCompile(`^\s*(\[\s*)?\{\s*"`)
+	// exponentPattern is how a spreadsheet saves a long number, without its last digits.
+	exponentPattern = regexp.MustCompile(`^\d[.,]\d+E\+\d\d$`)
 	// columnsByName has the spellings of each column, in lower case and without separators.
 	columnsByName = map[string]string{
 		"path": "path", "file": "path", "filename": "path", "filepath": "path", "payload": "payload",
@@ -57,6 +59,9 @@ func ParseManifest(fileName string, content []byte, keyPrefix string) (*Listing,
 	text, _, err := transform.Bytes(unicode.BOMOverride(transform.Nop), content)
 	if err != nil {
 		return nil, err
+	}
+	if !bytes.Contains(text, []byte("\n")) { // as in Excel's "CSV (Macintosh)"
+		text = bytes.ReplaceAll(text, []byte("\r"), []byte("\n"))
 	}
 	text = bytes.ReplaceAll(text, []byte("\n"+byteOrderMark), []byte("\n"))
 	if err := checkText(text); err != nil {
@@ -311,6 +316,8 @@ func convertRow(fields map[string]string, keyPrefix string) (Document, error) {
 		return document, errors.New("expected either a path or a payload")
 	case strings.Contains(document.Path, "://"):
 		return document, fmt.Errorf("the path %.80q is a URL; to submit the URL itself, put it in a column named payload", document.Path)
+	case exponentPattern.MatchString(fields["key"]):
+		return document, fmt.Errorf("the key %q is a number that a spreadsheet has rounded; format the column as text", fields["key"])
 	case document.Path != "":
 		document.Path = filepath.Clean(document.Path)
 	}
@@ -336,7 +343,12 @@ func convertRow(fields map[string]string, keyPrefix string) (Document, error) {
 
 // parseCount accepts the ".0" of data frames. "1.000" is refused, since it may mean a thousand.
 func parseCount(fields map[string]string, column string, limit uint64) (uint64, error) {
-	count, err := strconv.ParseUint(strings.TrimSuffix(cmp.Or(fields[column], "0"), ".0"), 10, 64)
+	text := strings.TrimSuffix(cmp.Or(fields[column], "0"), ".0")
+	if exponentPattern.MatchString(text) {
+		value, _ := strconv.ParseFloat(strings.Replace(text, ",", ".", 1), 64) // the pattern admits only numbers
+		text = strconv.FormatFloat(value, 'f', -1, 64)
+	}
+	count, err := strconv.ParseUint(text, 10, 64)
 	if err != nil || count > limit {
 		return 0, fmt.Errorf("%s is %.40q; expected a whole number of at most %d, without separators or a unit", column, fields[column], limit)
 	}

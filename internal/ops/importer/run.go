@@ -60,7 +60,7 @@ type wait struct {
 // Run submits each document that is not known to be accepted, and then waits for all outcomes if waitsForOutcomes is set.
 // It waits through refusals and outages. Once it is stopped, it still waits for the answers to the attempts in flight.
 func (r *Runner) Run(ctx context.Context, waitsForOutcomes bool) error {
-	r.openFiles, r.inlineBytes, r.uploads = semaphore.NewWeighted(maxOpenFiles), semaphore.NewWeighted(maxInlineBytes), semaphore.NewWeighted(maxUploadCount)
+	r.openFiles, r.inlineBytes, r.uploads = semaphore.NewWeighted(maxOpenFiles), semaphore.NewWeighted(maxInlineBytes), semaphore.NewWeighted(uploadSlotCount)
 	r.Store.ChangeStates(StateRejected, StatePending)
 	r.Store.ChangeStates(StateExpired, StateAccepted)
 	unsubmitted := r.Store.listIndexes(StatePending, StateSent, StateUnknown)

@@ -15,7 +15,8 @@ import (
 const (
 	maxOpenFiles   = 16
 	maxInlineBytes = 8 << 20
-	maxUploadCount = 4
+	// An upload takes a slot for each uploadSlotBytes, and at most maxSlotsPerUpload. Small ones mostly wait for the store's syncs.
+	uploadSlotCount, maxSlotsPerUpload, uploadSlotBytes = 32, 8, 2 << 20
 	// minDeadline is the default min_deadline of a background stream. A document gets it once Settings.FinishBy is closer.
 	minDeadline = time.Minute
 	// maxInfeasibleCount allows for the refusals that a queue causes. A later one is taken to be about the document.
@@ -119,41 +120,42 @@ func (r *Runner) loadPayload(ctx context.Context, document Document, request *cl
 	if err := r.openFiles.Acquire(ctx, 1); err != nil {
 		return nil, err
 	}
-	release, err := r.readSmallFile(ctx, path, request)
+	sizeBytes, release, err := r.readSmallFile(ctx, path, request)
 	r.openFiles.Release(1)
 	if release != nil || err != nil {
 		return release, err
 	}
-	if err := r.uploads.Acquire(ctx, 1); err != nil {
+	slotCount := min(1+sizeBytes/uploadSlotBytes, maxSlotsPerUpload)
+	if err := r.uploads.Acquire(ctx, slotCount); err != nil {
 		return nil, err
 	}
 	file, err := openSettledFile(ctx, path)
 	if err != nil {
-		r.uploads.Release(1)
+		r.uploads.Release(slotCount)
 		return nil, err
 	}
 	request.PayloadReader = io.NewSectionReader(file, 0, file.opened.Size())
-	return func() { _ = file.Close(); r.uploads.Release(1) }, nil
+	return func() { _ = file.Close(); r.uploads.Release(slotCount) }, nil
 }
 
-// readSmallFile returns neither value for a file that needs an upload.
-func (r *Runner) readSmallFile(ctx context.Context, path string, request *client.Request) (release func(), _ error) {
+// readSmallFile returns only sizeBytes for a file that needs an upload.
+func (r *Runner) readSmallFile(ctx context.Context, path string, request *client.Request) (sizeBytes int64, release func(), _ error) {
 	file, err := openSettledFile(ctx, path)
 	if err != nil {
-		return nil, err
+		return 0, nil, err
 	}
 	defer file.Close()
-	if file.opened.Size() > pb.MaxPayloadBytes {
-		return nil, nil
+	if sizeBytes = file.opened.Size(); sizeBytes > pb.MaxPayloadBytes {
+		return sizeBytes, nil, nil
 	}
-	if release, err = r.reserveInlineBytes(ctx, file.opened.Size()); err != nil {
-		return nil, err
+	if release, err = r.reserveInlineBytes(ctx, sizeBytes); err != nil {
+		return 0, nil, err
 	}
 	if request.Payload, err = file.readAll(); err != nil {
 		release()
-		return nil, err
+		return 0, nil, err
 	}
-	return release, nil
+	return sizeBytes, release, nil
 }
 
 func (r *Runner) reserveInlineBytes(ctx context.Context, sizeBytes int64) (release func(), _ error) {
