@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -93,12 +94,14 @@ func (r *Runner) Refresh(ctx context.Context, sampleTime time.Duration) error {
 	})
 }
 
-// Cancel cancels each document that may be accepted, and waits for its outcome. It starts with those that would run first.
+// Cancel cancels each document that may be accepted, and waits for its outcome. It starts with the last, because
+// a request on disk ends at once. At the head, each call waits for the dispatchers while the leader starts the next requests.
 func (r *Runner) Cancel(ctx context.Context) error {
 	return r.supervise(ctx, false, func(ctx context.Context) {
 		r.Store.ChangeStates(StatePending, StateCancelled)
-		queue := newClosedQueue(r.Store.listIndexes(StateSent, StateAccepted, StateUnknown))
-		consumeQueue(ctx, queue, func(index int) { r.resolveDocument(ctx, index, r.Cluster.Cancel) })
+		indexes := r.Store.listIndexes(StateSent, StateAccepted, StateUnknown)
+		slices.Reverse(indexes)
+		consumeQueue(ctx, newClosedQueue(indexes), func(index int) { r.resolveDocument(ctx, index, r.Cluster.Cancel) })
 	})
 }
 
