@@ -1,0 +1,49 @@
+# Imports and bulk submissions
+
+## Problem
+
+A backfill needed a submitter of the team's own. Keys make a restart safe only within the stream's `retention`, 24 h by default, while a background deadline can be seven days.
+Python sent 220 requests/s from one thread, since each call waits for a commit.
+
+## Bulk submissions
+
+| question | choice | rejected |
+| --- | --- | --- |
+| the times of an attempt | the headers and `elapsed_ms` of a single submission, for the whole call. The SDKs group requests whose times are equal | times for each request: a second parser, and the SDKs could not add the connect time to a body |
+| the SDKs' resends | one existing `Call` for each request, fed with its part of the response | a second state machine |
+| the gateway's wait | `waitForReply` in a goroutine for each request | a responder for many calls, which would repeat the logic of revocation and draining |
+| a finished key | `accepted`, with `duplicate` | its outcome: up to 256 MiB in one response, and a late verdict for each |
+
+## The state of an import
+
+It is on the client's disk: a list, and eight bytes for each document that are overwritten in place. A document's first-sent time is synced before its attempt, with one sync for all that wait.
+The rejected options were reasoned about, not measured:
+
+- Keys alone run a document again once its key has expired.
+- An append-only log grows for as long as a full or paused stream refuses, since each repetition needs a new first-sent time.
+- An import that the cluster knows would give pause and cancel by one record. It needs a new index in the store and a format change.
+- A window of unfinished documents would make a pause stop the work too. It hides the backlog from the autoscaler, and needs the command to stay alive.
+
+`unknown` and `expired` were one state at first. Resubmitting a few documents in doubt would then have repeated every accepted one whose outcome nobody had read.
+
+## Measured
+
+On a machine that others loaded too (load average 90 to 280 on 32 cores), with one cell and a directory as the object store.
+
+| change | before | after |
+| --- | --- | --- |
+| 1,000 files of 400 kB: up to 32 uploads at once by size, in place of 4 | 4.68, 3.81, 3.87 s | 1.90, 1.55, 1.50 s |
+| cancelling a backlog of a million from its tail, in place of its head (one run each) | 2,600/s | 9,000/s, and 18,000/s at best |
+
+**Wrong guess:** that a cancellation from the head would stay ahead of the workers. A started request takes 0.1 s and more to cancel, and the leader refills its window from the head as fast as it empties.
+
+A million references from a CSV file were accepted in 14.6 s, with 536 MB resident and 39 MB of state.
+An import of 100,000 files was killed ten times, all log nodes twice and both gateways once. Every document succeeded, and the stage saw each once.
+
+Of 108 variants of three manifests, three ordinary forms were rejected: lines that end in CR, decomposed accents in paths, and sizes with an exponent. They now work.
+
+## What is still wrong
+
+- A pause holds accepted documents only by pausing their whole stream.
+- A cancellation is one call for each document, so the head of a large backlog runs meanwhile.
+- A gateway does not know its cluster's ID, so an import tells clusters apart by their location.
