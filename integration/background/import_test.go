@@ -1,7 +1,9 @@
 package background
 
 import (
+	"bufio"
 	"bytes"
+	"errors"
 	"fmt"
 	"os"
 	"os/exec"
@@ -37,6 +39,20 @@ func TestImportSurvivesCrashesAndCanBePausedAndCancelled(t *testing.T) {
 		require.Equal(t, expectedStatus, command.ProcessState.ExitCode(), string(content))
 		return string(content)
 	}
+	// startCommand repeats such a command too. It returns once the command has connected and opened the import.
+	startCommand := func(arguments ...string) *exec.Cmd {
+		for {
+			command := newCommand(arguments...)
+			log, err := command.StderrPipe()
+			require.NoError(t, errors.Join(err, command.Start()))
+			line, _ := bufio.NewReader(log).ReadString('\n')
+			if !strings.Contains(line, "context deadline exceeded") {
+				require.Contains(t, line, "Its state is in")
+				return command
+			}
+			require.Error(t, command.Wait())
+		}
+	}
 	const fileCount = 300
 	require.NoError(t, os.Mkdir(source, 0o700))
 	keys := listKeys("scans/", fileCount)
@@ -49,8 +65,7 @@ func TestImportSurvivesCrashesAndCanBePausedAndCancelled(t *testing.T) {
 
 	c.stopStarts("import")
 	arguments := []string{"--stream", "import", "--directory", source}
-	crashed := newCommand(arguments...)
-	require.NoError(t, crashed.Start())
+	crashed := startCommand(arguments...)
 	testwait.Until(t, "a document is accepted", func() bool {
 		answer, _ := c.client.Get(c.newContext(), client.Request{Stream: "import", Key: keys[0], NoWait: true})
 		return answer.RequestID != nil
@@ -59,8 +74,7 @@ func TestImportSurvivesCrashesAndCanBePausedAndCancelled(t *testing.T) {
 	require.Error(t, crashed.Wait())
 	id := strings.Fields(runCommand(0, "status"))[0]
 
-	paused := newCommand("resume", id)
-	require.NoError(t, paused.Start())
+	paused := startCommand("resume", id)
 	c.restartLeader()
 	testwait.Until(t, "every document is accepted", func() bool {
 		progress, _ := importer.Directory(filepath.Join(stateDirectory, id)).ReadProgress()
