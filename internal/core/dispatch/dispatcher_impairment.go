@@ -52,8 +52,28 @@ func (d *Dispatcher) reviewWorkerLinks(now time.Duration) {
 		}
 	}
 	for _, stage := range d.stages {
-		stage.impairedWorkers = stage.scheduler.FollowLinkDelays(now)
+		stage.impairedWorkers, stage.unreachableCount = stage.scheduler.FollowLinkDelays(now), stage.pool.countUnreachableSlots(now)
 	}
+}
+
+// countUnreachableSlots covers those that are assigned to p and have not joined this host, and whose impaired worker owes an answer.
+func (p *workerPool) countUnreachableSlots(now time.Duration) (count int) {
+	for _, worker := range p.links {
+		if !worker.meter.IsImpaired() || !worker.isPinged || now-worker.pingedAt < suspectPingInterval {
+			continue
+		}
+		for _, slot := range worker.slots {
+			if slot.pool == p && slot.joined == nil && slot.canRun(p) {
+				count++
+			}
+		}
+	}
+	return count
+}
+
+// countAssignedSlots leaves out the unreachable ones, so that other stages replace them.
+func (s *hostedStage) countAssignedSlots() int {
+	return max(s.pool.assignedCount-s.unreachableCount, 0)
 }
 
 // pingWorker does nothing while a ping has no answer.

@@ -71,7 +71,7 @@ func (s *stageDemand) computePressure(slotChange float64) float64 {
 
 // describeSharing completes the load of a stage that shares slots with others.
 func (s *hostedStage) describeSharing(now time.Duration, load *wire.ShardLoad) {
-	load.AssignedWorkers, load.IsStarved = uint32(s.pool.assignedCount), s.scheduler.LacksWorker()
+	load.AssignedWorkers, load.IsStarved = uint32(s.countAssignedSlots()), s.scheduler.LacksWorker()
 	load.SharedNeed, load.ContinuedShare = float32(s.scheduler.EstimateSharedNeed(now)), float32(s.scheduler.GetContinuedShare())
 }
 
@@ -105,7 +105,7 @@ func (d *Dispatcher) shareSlots(now time.Duration, stage *hostedStage) (wakeAt t
 		d.pingSharingStages(pool, false)
 	}
 	source := d.sumDemand(now, pool)
-	source.slots = float64(pool.assignedCount)
+	source.slots = float64(stage.countAssignedSlots())
 	for index := range pool.sharingStages.All() {
 		if target := d.pools[index]; now >= target.settledAt {
 			d.giveSlots(now, stage, source, d.sumDemand(now, target))

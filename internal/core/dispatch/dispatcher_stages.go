@@ -31,8 +31,9 @@ type hostedStage struct {
 	scheduler *scheduler.Stage
 	// sessionCount counts the workers' sessions, and joinedCount those that take batches.
 	sessionCount, joinedCount int
-	// impairedWorkers is the result of FollowLinkDelays.
-	impairedWorkers float64
+	// impairedWorkers is the result of FollowLinkDelays, and unreachableCount that of countUnreachableSlots.
+	impairedWorkers  float64
+	unreachableCount int
 	// workersVersion is that of pool when the scheduler was last told its workers.
 	workersVersion uint64
 	// workerRoundTrip is the recent time that a batch and its result spend in transit.
