@@ -90,7 +90,7 @@ func (r *Replica) watchHealth() {
 		if follower.advantage == reasonSlow {
 			follower.advantageTicks += countExcessMultiples(r.computeDelayTerm(), follower.health.Slowness)
 		}
-		if follower.advantage == "" || !slices.Contains(ids, id) || !r.isCaughtUp(id) {
+		if follower.advantage == "" || !slices.Contains(ids, id) || !r.isWithinLinkLag(id) {
 			follower.advantageTicks = 0
 		}
 	}

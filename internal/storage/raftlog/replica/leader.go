@@ -29,6 +29,8 @@ type leadership struct {
 	// isLoaded describes the last full second of the term, which ended at sampledCommit.
 	isLoaded      bool
 	sampledCommit uint64
+	// earlierCommit was the commit index at the start of that second.
+	earlierCommit uint64
 	// isAnnounced is set once every entry of earlier terms is committed, unless the node
 	// passes the leadership on instead.
 	isAnnounced bool
@@ -81,7 +83,7 @@ type followerState struct {
 }
 
 func (r *Replica) beginLeadership() {
-	r.leadership = &leadership{term: r.term, startTick: r.ticks, sampledCommit: r.commit, followers: map[uint64]*followerState{}}
+	r.leadership = &leadership{term: r.term, startTick: r.ticks, sampledCommit: r.commit, earlierCommit: r.commit, followers: map[uint64]*followerState{}}
 	r.config.Logger.Info("elected leader", "term", r.term)
 }
 
@@ -184,6 +186,14 @@ func (r *Replica) isCaughtUp(id uint64) bool {
 	}
 	recentIndex := r.applier.commitSamples[0]
 	return r.isActive(id) && r.leadership.followers[id].appliedIndex >= recentIndex && r.findMatch(id) >= max(recentIndex, r.membership.Index)
+}
+
+// isWithinLinkLag also holds for a follower that seems to lag by under a second or two, if this
+// leader's round trips are so long that no report of a recent index can have returned.
+func (r *Replica) isWithinLinkLag(id uint64) bool {
+	isLinkSlow := r.computeQuorumRoundTrip() >= lagSampleTicks*TickInterval/2
+	return r.isCaughtUp(id) ||
+		isLinkSlow && r.isActive(id) && r.leadership.followers[id].appliedIndex >= r.leadership.earlierCommit && r.findMatch(id) >= r.membership.Index
 }
 
 // findMatch returns the last index that the node has made durable.

@@ -105,6 +105,7 @@ func (r *Replica) penalizeSlowness() {
 
 func (r *Replica) sampleLoad() {
 	if l := r.leadership; (r.ticks-l.startTick)%ticksPerSecond == 0 {
+		l.earlierCommit = l.sampledCommit
 		l.isLoaded, l.sampledCommit = r.commit >= l.sampledCommit+minLoadedEntriesPerSecond, r.commit
 	}
 }

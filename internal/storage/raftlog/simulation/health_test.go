@@ -80,6 +80,28 @@ func TestLoadThatSlowsEveryLeaderCausesFewTransfers(t *testing.T) {
 	})
 }
 
+// Every report of the followers is then older than the commits that it is compared with.
+func TestLoadedLeaderWithVeryLongRoundTripsIsReplaced(t *testing.T) {
+	const delay = 120 * time.Millisecond
+	runWithEachFollower(t, func(w *world, leader *process, first, second *machine) {
+		w.runUntil(3 * time.Second)
+		w.linkDelays = map[*machine]time.Duration{leader.machine: delay}
+		runUnderLoad(leader)
+		w.runUntil(w.now + time.Second)
+		getHealth := func(m *machine) replica.Health {
+			roundTrips := map[string]time.Duration{}
+			for _, other := range []*machine{leader.machine, first, second} {
+				if other != m {
+					roundTrips[other.Name] = time.Millisecond + 2*(w.linkDelays[m]+w.linkDelays[other])
+				}
+			}
+			return replica.Health{RoundTrips: roundTrips}
+		}
+		require.Equal(t, 1, w.runWithHealth(2*time.Second, getHealth))
+		require.Zero(t, leader.leadingTerm)
+	})
+}
+
 func TestLeadershipMovesToAMemberThatReachesAQuorumSooner(t *testing.T) {
 	const fast, slow = 3 * time.Millisecond, 300 * time.Millisecond
 	for name, test := range map[string]struct {

@@ -40,6 +40,8 @@ type settings struct {
 	persistBytes                int64
 	maxNetworkDelay             time.Duration
 	maxDiskDelay                time.Duration
+	// linkDelays has what each machine adds to every trip to or from it.
+	linkDelays map[*machine]time.Duration
 	// A round of a snapshot transfer takes between half and all of this.
 	maxRoundDelay        time.Duration
 	dropRate, replayRate float64
@@ -215,7 +217,7 @@ func (w *world) send(sender *machine, name string, envelope *logpb.Envelope) {
 			p.runOrDefer(func() { p.replica.Receive(decoded) })
 		}
 	}
-	w.schedule(w.drawDelay(w.maxNetworkDelay), deliver)
+	w.schedule(w.drawDelay(w.maxNetworkDelay)+w.linkDelays[sender]+w.linkDelays[receiver], deliver)
 	if w.hasFault(w.replayRate) {
 		w.schedule(w.drawDelay(3*time.Second), deliver)
 	}
