@@ -35,6 +35,39 @@ func (l *Leader) queryIntentOwners(requests []*Request) {
 	}
 }
 
+// runningIntent is one whose worker has answered that it runs the batch. Its host was lost, and fails the batch if it
+// returns without its link to that worker. So that failure is the outcome only if the worker stops answering too.
+type runningIntent struct {
+	nonce uint64
+	// failure is nil, or the host's report.
+	failure *wire.Item
+}
+
+// getRunningIntent returns nil unless the open intent of r has been answered as running in this term.
+func (r *Request) getRunningIntent() *runningIntent {
+	if r.running == nil || r.running.nonce != r.IntentNonce {
+		return nil
+	}
+	return r.running
+}
+
+func (r *Request) markIntentRunning() {
+	r.missingAt = Never
+	if r.getRunningIntent() == nil {
+		r.running = &runningIntent{nonce: r.IntentNonce}
+	}
+}
+
+// failLostIntent ends r, whose intent neither a host nor its worker has accounted for.
+func (l *Leader) failLostIntent(r *Request) {
+	if running := r.getRunningIntent(); running != nil && running.failure != nil {
+		l.complete(r, running.failure)
+		return
+	}
+	l.failAtCheckpoint(r, pb.CodeEffectUnknown,
+		"the dispatcher of at_most_once stage %q was lost while the stage may have been running, and its worker has no result or is unreachable")
+}
+
 // forwardIntentQuery keeps one query per cell and nonce open on each link of the owner.
 func (d *Dispatcher) forwardIntentQuery(cell *cellSession, query *wire.IntentQuery) {
 	isUnknown := func(work *wire.Item) bool { return len(work.Route) == 0 || d.findPool(slices.Max(work.Route)) == nil }

@@ -53,6 +53,8 @@ type Request struct {
 	ticket    admission.Ticket
 	// intentHost was granted the last intent of this term, or is nil.
 	intentHost *host
+	// running is read through getRunningIntent.
+	running *runningIntent
 	// isContended means that a revocation may leave no copy: one was dropped because another had the intent, or no host lists any.
 	isContended bool
 	isCancelled bool
@@ -269,7 +271,7 @@ func (l *Leader) resend(now time.Duration, r *Request) {
 		}
 		return
 	}
-	l.failAtCheckpoint(r, pb.CodeEffectUnknown, "the dispatcher of at_most_once stage %q was lost while the stage may have been running, and its worker has no result or is unreachable")
+	l.failLostIntent(r)
 }
 
 // failAtCheckpoint fails r at the stage of its last checkpoint. format takes the name of that stage.
@@ -317,7 +319,9 @@ func (l *Leader) handleReport(now time.Duration, h *host, report *wire.Item) {
 	case !isCurrent:
 	case report.Failure != nil && report.Nonce != 0 && report.Nonce != r.IntentNonce: // its intent has been revoked
 	case report.Kind == wire.ItemKind_ITEM_KIND_RUNNING && report.Nonce == r.IntentNonce:
-		r.missingAt = Never
+		r.markIntentRunning()
+	case report.Failure.GetCode() == pb.CodeEffectUnknown && report.Nonce != 0 && r.getRunningIntent() != nil:
+		r.running.failure = report
 	case r.HasIntent && report.Failure.GetCode() == pb.CodeDeadlineExceeded:
 		r.isContended = true // another copy may be running
 	case now <= r.Deadline+r.Transit && report.Failure.GetCode() == pb.CodeDeadlineExceeded:
