@@ -52,7 +52,9 @@ func TestAttemptLimitSurvivesFailover(t *testing.T) {
 			minCount = maxAttempts
 		}
 		require.GreaterOrEqual(t, g.executionCount.Load(), minCount)
-		require.Zero(t, g.wrongAttempt.Load(), "every run after the failover must be attempt %d", maxAttempts)
+		hostCount := int64(len(h.cluster.ListNodes(localcluster.RoleLog)))
+		require.Less(t, g.executionCount.Load(), minCount+hostCount, "a host has one copy at most")
+		require.Zero(t, g.wrongAttemptCount.Load(), "every run after the failover must be attempt %d", maxAttempts)
 	})
 }
 

@@ -21,10 +21,10 @@ type gate struct {
 	// dispatcher holds the blocked batch. It was a follower when the gate was set up.
 	dispatcher     *localcluster.Node
 	executionCount atomic.Int64
-	// wrongAttempt is 0, or the attempt number of an execution from the blocked one on that differs from the number of that one.
-	wrongAttempt atomic.Int64
-	released     chan struct{}
-	release      func()
+	// wrongAttemptCount counts the executions from the blocked one on whose attempt number is not the number of that one.
+	wrongAttemptCount atomic.Int64
+	released          chan struct{}
+	release           func()
 }
 
 // startGatedCluster returns once the gate blocks execution number blockedNumber,
@@ -38,7 +38,7 @@ func startGatedCluster(t *testing.T, modes []string, stream, payload string, blo
 		}
 		number := g.executionCount.Add(1)
 		if number >= blockedNumber && int64(running.Attempt) != blockedNumber {
-			g.wrongAttempt.Store(int64(running.Attempt))
+			g.wrongAttemptCount.Add(1)
 		}
 		if number == blockedNumber {
 			<-g.released

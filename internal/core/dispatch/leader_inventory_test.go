@@ -36,14 +36,29 @@ func TestOnlyPostponementsDelayAResend(t *testing.T) {
 }
 
 func TestRequestInItsLastRetryIsResentAsPromptlyAsAnyOther(t *testing.T) {
-	for failedAttempts := range uint32(3) {
-		l := startLeader("x", "y")
-		l.editChain(func(chain *pb.Chain) { chain.Stages[0].MaxAttempts = 3 })
-		l.Recover(l.now, &Request{Route: []uint32{0}, LoggedState: LoggedState{Retry: &wire.Retry{LostAttempts: 1, FailedAttempts: failedAttempts}}})
-		l.runFor(idleProbeInterval)
-		l.markHeld(RequestID{}, 0, 0)
-		l.scripted["x"].isSilent = true
-		l.runWithEmptyInventories(400 * time.Millisecond)
-		require.NotZero(t, l.CountResentRequests(), "%d failed attempts", failedAttempts)
+	// maxResendDelay is the documented 150 ms of silence and 0.1 s for the inventories.
+	const maxResendDelay = 250 * time.Millisecond
+	for name, injectFault := range map[string]func(*testLeader){
+		"a silent host":          func(l *testLeader) { l.scripted["x"].isSilent = true },
+		"a host that has exited": func(l *testLeader) { l.CloseLink(l.now, l.scripted["x"].link) },
+	} {
+		measureResendDelay := func(failedAttempts uint32, wasListed bool) time.Duration {
+			l := startLeader("x", "y")
+			l.editChain(func(chain *pb.Chain) { chain.Stages[0].MaxAttempts = 3 })
+			l.Recover(l.now, &Request{Route: []uint32{0}, LoggedState: LoggedState{Retry: &wire.Retry{LostAttempts: 1, FailedAttempts: failedAttempts}}})
+			if l.runFor(idleProbeInterval); wasListed {
+				l.markHeld(RequestID{}, 0, 0)
+			}
+			injectFault(l)
+			faultAt := l.now
+			for l.CountResentRequests() == 0 && l.now < faultAt+time.Minute {
+				l.runWithEmptyInventories(time.Millisecond)
+			}
+			return l.now - faultAt
+		}
+		for _, wasListed := range []bool{false, true} {
+			require.Equal(t, measureResendDelay(0, wasListed), measureResendDelay(2, wasListed), "%s, wasListed=%t", name, wasListed)
+			require.LessOrEqual(t, measureResendDelay(2, wasListed), maxResendDelay, "%s, wasListed=%t", name, wasListed)
+		}
 	}
 }

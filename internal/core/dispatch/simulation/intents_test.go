@@ -10,14 +10,42 @@ import (
 func TestHostsThatHoldIntentsFail(t *testing.T) {
 	run := func(w *world) error {
 		w.level = levelAll
-		return w.runScenario(w.disturbIntentHolders)
+		return w.runScenario(func() { w.disturbIntentHolders(func(*request) {}) })
 	}
 	runSeeds(t, (*seedCount+2)/3, run, map[string]uint64{
 		"answer: INTENT_STATE_FINISHED": 100, "answer: INTENT_STATE_RUNNING": 100, "answer: INTENT_STATE_UNSTARTED": 100,
 	})
 }
 
-func (w *world) disturbIntentHolders() {
+// TestRandomFaults loses an intent only once in hundreds of seeds.
+func TestWorkersFailWithTheHostsThatHoldTheirIntents(t *testing.T) {
+	run := func(w *world) error {
+		w.level = levelAll
+		return w.runScenario(func() { w.disturbIntentHolders(w.disturbIntentOwner) })
+	}
+	runSeeds(t, (*seedCount+5)/6, run, map[string]uint64{"intents lost with their dispatcher": 50})
+}
+
+// disturbIntentOwner crashes the worker that the intent of r names, cuts it off, or breaks its links.
+func (w *world) disturbIntentOwner(r *request) {
+	owner := w.sessionByIncarnation[r.logged.IntentOwner.Incarnation]
+	if owner.worker.session != owner {
+		return
+	}
+	w.faultCount++
+	switch duration := w.drawDuration(100*time.Millisecond, 4*time.Second); w.random.IntN(3) {
+	case 0:
+		owner.recordOutage(duration)
+		owner.stop(w.loseConnections(owner.process), duration)
+	case 1:
+		w.partitionNetwork(owner.worker.machine, duration)
+	default:
+		w.breakLinksOf(owner.worker.machine)
+	}
+}
+
+// disturbIntentHolders calls addFault with a request of each intent whose host it has just disturbed.
+func (w *world) disturbIntentHolders(addFault func(*request)) {
 	const faultInterval = 300 * time.Millisecond
 	for w.now < startTime+loadTime {
 		w.runUntil(w.now + w.drawDuration(100*time.Microsecond, 3*time.Millisecond))
@@ -33,6 +61,7 @@ func (w *world) disturbIntentHolders() {
 		} else {
 			w.partitionNetwork(holder.machine, w.drawDuration(faultInterval, time.Second))
 		}
+		addFault(w.requests[index])
 		w.runUntil(w.now + faultInterval)
 	}
 }

@@ -92,16 +92,24 @@ func (w *world) checkProgressWithoutWorkers(matches func(*worker) bool) {
 	}
 	timeoutAt := w.now + linkTimeout - time.Second
 	w.runUntil(w.now + maxPartitionLatency)
-	// An at_most_once stage commits between its batches, so a small one can still be working off a backlog of seconds.
-	w.waitUntil(timeoutAt, func() bool { return w.now > w.atMostOnceRunAt+maxBacklogPause })
 	// Only the answer to a batch shows whether it has started, which an intent and a cancellation wait for.
 	isOverdue := func(r *request) bool {
 		return isUnfinished(r) && (!w.isInUnansweredBatch(r, isolated.machine) || (!r.logged.HasIntent && !r.isCancelRequested))
 	}
+	// An at_most_once stage commits between its batches, so a small one can still have a backlog of seconds. Only the requests that have reached it get more time.
+	hasReachedBacklog := func(r *request) bool {
+		return slices.ContainsFunc(r.route[:r.logged.Step+1], func(id uint32) bool { return isAtMostOnce(w.table.GetStage(id)) })
+	}
+	w.reportOverdueRequest(func(r *request) bool { return isOverdue(r) && !hasReachedBacklog(r) })
+	w.waitUntil(timeoutAt, func() bool { return w.now > w.atMostOnceRunAt+maxBacklogPause })
+	w.reportOverdueRequest(isOverdue)
+	w.checkOutcomesBeforeHealing()
+}
+
+func (w *world) reportOverdueRequest(isOverdue func(*request) bool) {
 	if index := slices.IndexFunc(w.requests, isOverdue); index >= 0 {
 		w.reportViolation("no_progress", "%s is still at step %d", w.requests[index].name, w.requests[index].logged.Step)
 	}
-	w.checkOutcomesBeforeHealing()
 }
 
 func TestHostWithoutWorkers(t *testing.T) {
