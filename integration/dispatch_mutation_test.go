@@ -37,6 +37,9 @@ var dispatchMutants = map[string]dispatchMutant{
 	"reports are acknowledged before they commit": {
 		edit{"dispatch/leader.go", "l.log(Record{Kind: RecordBarrier,", "h.committedSequence = transfer.Sequence\nl.log(Record{Kind: RecordBarrier,"},
 		"failure_without_cause"},
+	"intents are not revoked": {
+		edit{"dispatch/dispatcher_batches.go", "return v != verdictOmitted", "return false"}, "failure_without_cause"},
+	"an intent names another epoch":       {edit{"dispatch/dispatcher_intents.go", "Epoch: b.session.epoch}", "Epoch: b.session.epoch + 1}"}, "effect_twice"},
 	"the owner of an intent is not asked": {edit{"dispatch/leader_inventory.go", "l.queryIntentOwners(queried)", ""}, "needless_doubt"},
 	"a running batch counts as unstarted": {edit{"replica/intents.go", "State = wire.IntentState_INTENT_STATE_RUNNING", "State = wire.IntentState_INTENT_STATE_UNSTARTED"}, "effect_twice"},
 	"an unstarted nonce is not fenced":    {edit{"replica/session.go", " || l.isFenced(batch)", ""}, "no_intent"},
@@ -104,6 +107,9 @@ var partMutants = map[string]dispatchMutant{
 
 // directedTests names the test for each mutant that random faults rarely reach.
 var directedTests = map[string]string{
+	"intents are not revoked":                                "TestWorkersFailWithTheHostsThatHoldTheirIntents",
+	"a lost intent is ignored":                               "TestWorkersFailWithTheHostsThatHoldTheirIntents",
+	"an intent names another epoch":                          "TestHostsThatHoldIntentsFail",
 	"the owner of an intent is not asked":                    "TestHostsThatHoldIntentsFail",
 	"a running batch counts as unstarted":                    "TestHostsThatHoldIntentsFail",
 	"an unstarted nonce is not fenced":                       "TestHostsThatHoldIntentsFail",
