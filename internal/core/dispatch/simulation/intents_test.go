@@ -10,7 +10,7 @@ import (
 func TestHostsThatHoldIntentsFail(t *testing.T) {
 	run := func(w *world) error {
 		w.level = levelAll
-		return w.runScenario(func() { w.disturbIntentHolders(func(*request) {}) })
+		return w.runScenario(func() { w.disturbIntentHolders(func(*session) {}) })
 	}
 	runSeeds(t, (*seedCount+2)/3, run, map[string]uint64{
 		"answer: INTENT_STATE_FINISHED": 100, "answer: INTENT_STATE_RUNNING": 100, "answer: INTENT_STATE_UNSTARTED": 100,
@@ -26,9 +26,8 @@ func TestWorkersFailWithTheHostsThatHoldTheirIntents(t *testing.T) {
 	runSeeds(t, (*seedCount+5)/6, run, map[string]uint64{"intents lost with their dispatcher": 50})
 }
 
-// disturbIntentOwner crashes the worker that the intent of r names, cuts it off, or breaks its links.
-func (w *world) disturbIntentOwner(r *request) {
-	owner := w.sessionByIncarnation[r.logged.IntentOwner.Incarnation]
+// disturbIntentOwner crashes owner, cuts it off, or breaks its links.
+func (w *world) disturbIntentOwner(owner *session) {
 	if owner.worker.session != owner {
 		return
 	}
@@ -44,8 +43,8 @@ func (w *world) disturbIntentOwner(r *request) {
 	}
 }
 
-// disturbIntentHolders calls addFault with a request of each intent whose host it has just disturbed.
-func (w *world) disturbIntentHolders(addFault func(*request)) {
+// disturbIntentHolders calls addFault with the worker of each intent whose host it has just disturbed.
+func (w *world) disturbIntentHolders(addFault func(*session)) {
 	const faultInterval = 300 * time.Millisecond
 	for w.now < startTime+loadTime {
 		w.runUntil(w.now + w.drawDuration(100*time.Microsecond, 3*time.Millisecond))
@@ -54,6 +53,7 @@ func (w *world) disturbIntentHolders(addFault func(*request)) {
 			continue
 		}
 		w.faultCount++
+		owner := w.sessionByIncarnation[w.requests[index].logged.IntentOwner.Incarnation]
 		holder := w.findNode(w.requests[index].intentSenders[w.requests[index].logged.IntentNonce].name)
 		if h := holder.host; h != nil && w.drawChance(0.5) {
 			h.recordOutage(lostOutage)
@@ -61,7 +61,7 @@ func (w *world) disturbIntentHolders(addFault func(*request)) {
 		} else {
 			w.partitionNetwork(holder.machine, w.drawDuration(faultInterval, time.Second))
 		}
-		addFault(w.requests[index])
+		addFault(owner)
 		w.runUntil(w.now + faultInterval)
 	}
 }
