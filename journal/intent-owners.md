@@ -27,3 +27,23 @@ evicted. Whatever it has forgotten is unknown, never unstarted. Epochs therefore
 
 **Not done.** A dispatcher whose link to a live worker breaks still fails the batch at once. Leaving that to the leader would delay every real crash of a worker by 2 s.
 The longer wait for a silent host stays too. It now applies only if the worker is unreachable as well, and covers a paused machine that has both.
+
+## An independent check
+
+Reading found no interleaving that repeats an effect. It found one that breaks "the loss of a dispatcher alone fails no request": a host that is paused or cut off for longer than
+a link's timeout returns without its link to the worker, and fails the running batch, although the leader is getting "running" from that worker. The simulation cannot show this, because its stages
+time out after 1 s, and its checker accepts a host's outage as the cause of a host's failure.
+
+| option | result |
+| --- | --- |
+| the host drops the item if it has no leader | Rejected unbuilt. After a pause it may read the leader's link first |
+| the leader ignores the failure | Rejected unbuilt. A real crash would lose its message and the worker's version |
+| **the leader keeps the failure, and uses it if the worker stops answering** | Chosen. Only intents that were answered as running wait the further 2 s |
+
+`TestDispatcherFaultsLeaveNoEffectInDoubt` with 12 faults: 3 needless `effect_unknown` among 5,828 requests before, and none among 11,054 in two runs after. Its first version passed without the fix, since no handler ran for over 4.3 s.
+
+Six of eight hand-made mutants passed every earlier test of intents: a returned batch that revokes nothing, results released before their commit or never, a failure under a revoked intent, "unknown" taken as "not started", and an
+unstarted item of a finished batch taken as a result. `intent_recovery_test.go` catches them.
+
+Two requests without an answer in [an overloaded run](control-traffic.md) were not reproduced. With 8 cells and 18 dispatchers on 6 busy cores (seed 8121), all 1,487,263 requests ended, the last about 40 s after the last
+was sent. Latencies reached 80 s there, so slowness alone could explain it.
