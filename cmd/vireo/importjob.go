@@ -139,7 +139,7 @@ func (job *importJob) finishRun(counts importer.Counts, runError error) error {
 	case errors.Is(runError, importer.ErrStopped) && control.IsCancelled:
 		return fmt.Errorf("import %s is cancelled", job.id)
 	case errors.Is(runError, importer.ErrStopped):
-		return fmt.Errorf("import %[1]s is paused; continue with \"vireo import resume %[1]s\"", job.id)
+		return fmt.Errorf("import %[1]s is stopped; continue with \"vireo import resume %[1]s\"", job.id)
 	case runError == nil && counts.CountFailures()+counts[importer.StateCancelled] > 0:
 		return fmt.Errorf("%d of %d documents have not succeeded", counts.CountFailures()+counts[importer.StateCancelled], counts.CountAll())
 	}

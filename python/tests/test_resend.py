@@ -436,6 +436,8 @@ def test_bulk_divides_a_large_body_and_refuses_what_exceeds_a_limit(
             client.submit_many("team", [{"payload": b""}] * 1001)
         with pytest.raises(vireo.RequestError, match="request 1 exceeds"):
             client.submit_many("team", [large, {"payload": large["payload"] + b"x"}])
+        with pytest.raises(ValueError, match="not finite"):
+            client.submit_many("team", [{"payload": b"", "deadline_ms": float("inf")}])
         assert gateway.bodies == []
         answers = client.submit_many("team", [large] * 30)
     assert [type(answer) for answer in answers] == [vireo.RequestError] * 30

@@ -9,7 +9,10 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/google/renameio/v2"
+
+	"example.com/vireo/internal/sys/pacedfs"
 )
 
 // The files of a Directory.
@@ -105,16 +108,7 @@ func (d Directory) writeJSON(name string, value any) error {
 	if err != nil {
 		return err
 	}
-	return syncDirectory(string(d))
-}
-
-func syncDirectory(path string) error {
-	directory, err := os.Open(path)
-	if err != nil {
-		return err
-	}
-	defer directory.Close()
-	return directory.Sync()
+	return pacedfs.SyncDirectory(vfs.Default, string(d))
 }
 
 // lock lasts until the file is closed, or the process ends.

@@ -14,7 +14,10 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/google/renameio/v2"
+
+	"example.com/vireo/internal/sys/pacedfs"
 )
 
 const (
@@ -175,7 +178,7 @@ func (s *Store) Update(settings Settings, documents []Document) error {
 	if err := s.writeDocuments(); err != nil {
 		return err
 	}
-	return cmp.Or(s.writeJSON(settingsFileName, settings), syncDirectory(filepath.Dir(string(s.Directory))))
+	return cmp.Or(s.writeJSON(settingsFileName, settings), pacedfs.SyncDirectory(vfs.Default, filepath.Dir(string(s.Directory))))
 }
 
 func (s *Store) mergeDocuments(documents []Document) {

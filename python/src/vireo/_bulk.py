@@ -1,5 +1,6 @@
 """A bulk submission, without I/O. Each of its requests follows the protocol of a single Call."""
 
+import math
 import time
 from collections.abc import Callable, Iterable, Mapping
 from dataclasses import replace
@@ -137,6 +138,9 @@ def _validate_request(index: int, request: BulkRequest) -> None:
         raise TypeError(f"request {index} has the unexpected fields {sorted(unknown_names)}")
     if not isinstance(request.get("payload"), bytes):
         raise TypeError(f"the payload of request {index} is not bytes")
+    # JSON would turn it into null, which selects the stream's deadline.
+    if not math.isfinite(request.get("deadline_ms", 0)):
+        raise ValueError(f"deadline_ms of request {index} is not finite")
     if len(request["payload"]) > MAX_INLINE_BYTES:
         message = f"the payload of request {index} exceeds {MAX_INLINE_BYTES} bytes; use submit"
         raise RequestError("payload_too_large", message)
