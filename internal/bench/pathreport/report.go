@@ -114,9 +114,13 @@ func (c *class) listLegKeys() []legKey {
 func (c *class) writeLegs(table io.Writer) {
 	fmt.Fprintf(table, "\nDeadline %v: %d requests, %.2f%% late. Milliseconds per request; \"slow\" is the mean of the slowest %d.\n",
 		c.paths[0].deadline, len(c.paths), 100*float64(countLate(c.paths))/float64(len(c.paths)), len(c.slowPaths))
-	fmt.Fprintln(table, "leg\tkind\ttimes\titems\tmedian\tmean\tp99\tslow")
-	for _, key := range c.listLegKeys() {
+	fmt.Fprintln(table, "leg\tkind\ttimes\titems\tmedian\tmean\tp90\tp99\tmax\tslow")
+	keys := c.listLegKeys()
+	for _, key := range keys {
 		c.writeRow(table, key.formatName(), key.category, func(l leg) bool { return l.legKey == key })
+	}
+	for phase := range keys[len(keys)-1].phase {
+		c.writeRow(table, fmt.Sprintf("end of [%d]", phase), "", func(l leg) bool { return l.phase <= phase })
 	}
 	for _, selected := range categories {
 		c.writeRow(table, "sum", selected, func(l leg) bool { return l.category == selected })
@@ -142,8 +146,9 @@ func (c *class) writeRow(table io.Writer, name string, kind category, isIncluded
 		items = fmt.Sprintf("%.1f", float64(itemCount)/float64(legCount))
 	}
 	slices.Sort(sums)
-	fmt.Fprintf(table, "%s\t%s\t%.2f\t%s\t%s\t%s\t%s\t%s\n", name, kind, float64(legCount)/float64(len(sums)), items,
-		formatMilliseconds(sums[len(sums)/2]), formatMilliseconds(computeMean(sums)), formatMilliseconds(sums[len(sums)*99/100]), formatMilliseconds(slowMean))
+	fmt.Fprintf(table, "%s\t%s\t%.2f\t%s\t%s\t%s\t%s\t%s\t%s\t%s\n", name, kind, float64(legCount)/float64(len(sums)), items,
+		formatMilliseconds(sums[len(sums)/2]), formatMilliseconds(computeMean(sums)), formatMilliseconds(sums[len(sums)*9/10]),
+		formatMilliseconds(sums[len(sums)*99/100]), formatMilliseconds(sums[len(sums)-1]), formatMilliseconds(slowMean))
 }
 
 // findWorstLeg returns the leg of p that exceeds its median by the most.

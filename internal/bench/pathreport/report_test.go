@@ -64,7 +64,7 @@ func TestReportCorrectsClocksAndNamesTheSlowLeg(t *testing.T) {
 	text := strings.Join(strings.Fields(output.String()), " ")
 	for _, expected := range []string{
 		"200 of 200 sampled requests", "Deadline 60ms: 200 requests, 0.50% late",
-		"client > gateway network 1.00 1.00 1.00 1.00", "dispatcher > worker network 1.00 1.00 1.00 1.00", "leader > gateway network 1.00 1.00 1.00 1.00",
+		"client > gateway network 1.00 1.00 1.00 1.00 1.00 1.00", "dispatcher > worker network 1.00 1.00 1.00 1.00", "leader > gateway network 1.00 1.00 1.00 1.00",
 		"commit: write, sync disk 1.00 0.40", "commit: replication network 1.00 0.60",
 		"1 x [0] dispatcher: until hedge at host.dispatcher.1 (50.00 ms)",
 	} {
