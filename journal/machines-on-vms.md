@@ -1,11 +1,99 @@
 # Machines that host all stages, on separate VMs
 
-## Questions, written before each set of VMs was borrowed
+**Problem.** Loopback hides the cost and the delay of a packet, and neither machines that host all stages nor partitions had run on VMs.
 
-1. Loopback hides the cost and the delay of a packet, and machines that host all stages have never run on VMs. Does `reference` hold with about 700 slots and 100 cores of platform machines,
-   with how many cells and dispatchers, and where does a 150 ms request spend its time? Sleeping workers suffice: 73 VMs, 212 cores.
-2. The first set gave 92 to 96% with 43 ms outside handlers. Which legs hold that time, and what do 32 more slots, more cells or gateways on the clients' machines buy? The same size, traced.
-3. Partitions have only run on one machine, which cannot carry `large`. Does the cost per request stay constant with two and with five of them, does `large` hold, and is the history clean after a tenth of the machines is lost?
-   Sleeping workers: about 250 VMs, 740 cores. More VMs would only divide the same worker processes further.
-4. What do shorter lingers, gateways by hash range and the avoidance of slow hosts each gain on `reference`? The second set's size, in alternating runs.
-5. In the fourth set all three hosts of one cell were busy. With a cell's members on VMs that are not adjacent, does `reference` hold as the VMs come, and does it if the busiest quarter are returned? About 80 VMs, 250 cores.
+**Method.** AMD EPYC VMs on shared hosts, whose traffic passes through a tunnel on their own cores. The shortest round trip is 1 ms, and the median about 2.6. Each set of VMs was new. Log nodes have 4 cores,
+and gateways and dispatchers 3, or 4 in the first set. There are four cells, four gateways and six dispatchers unless a row says otherwise, so 78 cores. Workers sleep, with two machines of 8 slots on each VM of 2 cores.
+Each run has 8 s of warm-up and 16 or 20 s of measurement, with default settings. Each question was written before its VMs were borrowed, and no run is left out.
+
+No run violated a safety rule. The last stage's effects were not checked, nor the effect feed from the third set on, except in the run with faults.
+The columns are the percentages on time of the worst stream, of the 150 ms streams and of all requests; the percentage refused; the 150 ms streams' median and p99 in ms; and the platform's cores in use and stolen, tunnels included.
+
+## 1. Does `reference` hold, and with which platform?
+
+6ff22a32, 704 slots, seed 91001.
+
+| run | worst | tight | all | refused | ms | cores | steal |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| four dispatchers | 92.35 | 94.30 | 98.14 | 0.0 | 134, 173 | 23 | 9 |
+| eight | 95.96 | 96.83 | 99.01 | 0.0 | 129, 161 | 22 | 6 |
+| four, machines of 16 slots | 91.06 | 93.66 | 96.78 | 1.7 | 135, 171 | 22 | 8 |
+| four, two cells | 50.39 | 73.47 | 90.56 | 1.0 | 138, 273 | 18 | 4 |
+| four, one cell | 8.16 | 12.47 | 62.68 | 22.4 | 211, 560 | 15 | 3 |
+| no dispatchers | 0.15 | 1.15 | 47.11 | 43.5 | 673, 1042 | 17 | 8 |
+| eight, workers of one stage with 8 slots | 69.59 | 70.21 | 89.52 | 7.5 | 137, 179 | 30 | 12 |
+
+A leader of more than 15,000 to 20,000 requests/s is too slow here, although it has idle cores: its tunnel carries 3.4 KB per request. Without dispatchers, five stages sat on one follower with 1.9 stolen cores, and never moved.
+An earlier count of 15 TCP segments per request was the tunnel's, at its own MTU of 1,400. The product sends 1.3 packets.
+
+## 2. Which legs hold the time?
+
+cfa81d7d, seed 91002.
+
+| run | worst | tight | all | refused | ms | cores | steal |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 720 slots, traced | 90.11 | 91.08 | 96.86 | 1.1 | 126, 265 | 20 | 6 |
+| 720; three of four load generators reported | 91.56 | 94.76 | 98.25 | 0.0 | 127, 259 | 19 | 5 |
+| 768, traced | 98.16 | 98.91 | 99.63 | 0.0 | 125, 153 | 20 | 10 |
+| 720, gateways on the clients' machines, which are not counted | 97.00 | 97.30 | 99.06 | 0.1 | 125, 167 | 15 | 5 |
+| 720, eight cells on the same twelve VMs | 92.51 | 93.75 | 98.02 | 0.0 | 131, 185 | 26 | 8 |
+| 736, three cells | 96.38 | 98.32 | 99.23 | 0.1 | 121, 164 | 15 | 3 |
+
+Good seconds had 99.3 to 99.9%. The bad ones came from [a leader that stayed on a busy host](leader-health.md#the-present-steal-squared). [The trace](path-trace.md) also led to shorter lingers.
+
+## 3. Do partitions scale?
+
+9b2df886, seed 91003, on 215 VMs of an older processor, which needed about a fifth more CPU per request. A partition has three cells, five dispatchers and 736 slots on machines of 16.
+
+| run | worst | tight | all | refused | ms | cores | steal |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| `reference`, one partition, 4 gateways | 65.50 | 77.69 | 93.46 | 4.6 | 130, 200 | 23 | 6 |
+| `large` at 120,000/s, two, 7 gateways | 81.03 | 86.35 | 94.38 | 1.7 | 135, 240 | 49 | 8 |
+| `large`, five, 16 gateways, traced | 39.85 | 45.68 | 78.59 | 12.9 | 143, 301 | 129 | 19 |
+| the same; 22 VMs' programs are killed or stopped after 6 s | 26.30 | 29.73 | 63.16 | 28.2 | 147, 580 | 117 | 19 |
+
+Cores per offered request grow by 1.07 and 1.13 times, but the gateways saturate: each talked to all 15 leaders. Clients now [choose them by hash range](gateway-choice.md#gateways-by-hash-range).
+After the loss of a tenth of the machines, with eight elections, none of 7.2 million requests failed or stayed unknown.
+
+## 4. What does each change gain?
+
+720 slots and five dispatchers. Each build adds to the one before; the runs went down the table with seed 91004, and up with 91005.
+
+| build | worst | tight | all | refused | ms | cores | steal |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 72261e5b | 59.75 | 68.17 | 81.02 | 15.3 | 137, 557 | 22 | 11 |
+|  | 46.08 | 49.00 | 82.97 | 8.6 | 141, 442 | 22 | 16 |
+| shorter lingers | 61.80 | 67.36 | 83.27 | 11.6 | 137, 411 | 26 | 13 |
+|  | 64.26 | 67.89 | 84.70 | 11.8 | 132, 251 | 26 | 16 |
+| gateways by hash range | 59.28 | 62.12 | 66.96 | 32.1 | 125, 191 | 23 | 14 |
+|  | 68.12 | 71.32 | 87.05 | 10.2 | 125, 237 | 24 | 14 |
+| slow hosts are avoided | 72.52 | 72.99 | 83.13 | 15.0 | 115, 189 | 24 | 12 |
+|  | 72.34 | 73.12 | 84.55 | 13.1 | 122, 200 | 24 | 13 |
+
+The three members of one cell were adjacent VMs, and from the fourth run on all had a steal ratio near 0.65. Its tight requests were refused, so 75% was the ceiling, and the last build reaches it in most seconds.
+**A cell is as good as its best host, and its keys cannot go elsewhere.** Later sets spread each cell's members over VMs that are not adjacent.
+
+## 5. Does it help to return the busiest VMs?
+
+720 slots. A probe of 10 s measured each VM's steal; *selected* leaves out the worst quarter of each role. *New* is fa343d4a with the pending changes of set 4, and *quotas* adds those to admission.
+
+| run | worst | tight | all | refused | ms | cores | steal |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| new, seed 91006 | 68.59 | 70.60 | 88.13 | 4.2 | 138, 296 | 26 | 12 |
+| new, selected, traced | 53.94 | 71.38 | 83.26 | 12.1 | 131, 586 | 25 | 11 |
+| quotas, selected | 74.43 | 81.10 | 87.50 | 9.4 | 127, 285 | 24 | 10 |
+| quotas, seed 91007 | 80.84 | 86.98 | 93.35 | 3.3 | 130, 241 | 25 | 11 |
+| new, traced | 81.43 | 89.74 | 93.66 | 3.9 | 125, 226 | 25 | 12 |
+| new, selected, profiled | 71.58 | 79.30 | 87.84 | 7.6 | 131, 290 | 24 | 12 |
+| new, selected, three cells and 736 slots | 76.68 | 80.44 | 92.93 | 0.7 | 132, 337 | 22 | 6 |
+| 6ff22a32, selected, seed 91008 | 82.28 | 89.99 | 93.42 | 4.7 | 133, 225 | 22 | 10 |
+| 9b2df886 | 72.96 | 79.20 | 91.28 | 2.6 | 138, 269 | 24 | 9 |
+| new | 82.91 | 88.18 | 95.29 | 1.3 | 131, 200 | 25 | 7 |
+| 6ff22a32 | 65.77 | 73.47 | 86.18 | 8.2 | 139, 404 | 22 | 14 |
+| 9b2df886 | 68.07 | 69.98 | 88.15 | 7.3 | 136, 285 | 21 | 11 |
+| new | 84.92 | 89.16 | 95.52 | 1.6 | 128, 196 | 25 | 8 |
+
+**Wrong guess:** selection does not help, since a host's steal changes within a minute. **Wrong guess:** that the fall since the second set was a regression. The old commit does as badly on these VMs, which were busier.
+The rule for leaders shows no gain by itself in its two pairs here, where the dispatchers were the worst leg.
+
+## 6. Does it hold with workers that burn their CPU, and if not, with how many more slots?
