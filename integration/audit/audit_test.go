@@ -32,6 +32,7 @@ var (
 	sessionRate       = flag.Int("rate", 100, "client sessions per second")
 	cellCount         = flag.Int("cells", 1, "number of cells")
 	dispatcherCount   = flag.Int("dispatchers", 0, "number of dedicated dispatchers")
+	backgroundRate    = flag.Int("background-rate", 0, "if not 0, the streams with a long deadline have class background and this max_rate")
 	maxExtraFaultTime = flag.Duration("extra-fault-time", 400*time.Millisecond, "the most by which a fault outlasts the minimum")
 )
 

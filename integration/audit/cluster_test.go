@@ -156,6 +156,9 @@ func (h *harness) formatFile(chain chainVersion) string {
 		if s.hasAborts && hasFailLate(stream) {
 			extra += ", fail_late: true"
 		}
+		if *backgroundRate > 0 && stream != streamUrgent && stream != streamCapped {
+			extra += fmt.Sprintf(", class: background, max_rate: %d", *backgroundRate)
+		}
 		if s.keepsFailures {
 			extra += ", keep_failed: 24h, outcome_feed: true"
 		}
