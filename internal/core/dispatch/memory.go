@@ -18,6 +18,8 @@ const (
 	queueBytesPerFreeByte = 8
 	// However full the budget is, all outputs may take 1/minOutputDivisor of it, and each queue 1/minQueueDivisor.
 	minOutputDivisor, minQueueDivisor = 4, 128
+	// A queue's limit is divided by backgroundQueueDivisor for a background request, so that it leaves two thirds of the budget.
+	backgroundQueueDivisor = 16
 	// maxLeaderlessReportBytes limits the outputs that a host keeps for a cell whose lease has ended.
 	maxLeaderlessReportBytes = 64 << 20
 	// maxDetachedBytes limits how long large items make one call of detachWaitingItems block the host.
@@ -43,9 +45,18 @@ func (s queueSizes) add(key queueKey, count int64, outputBytes int) (addedBytes 
 
 // memoryClaim is for an output of sizeBytes in queue, which is at step of the route. The zero claim always fits.
 type memoryClaim struct {
-	queue     queueKey
-	step      uint32
-	sizeBytes int
+	queue        queueKey
+	step         uint32
+	sizeBytes    int
+	isBackground bool
+}
+
+// scaleQueueLimit returns the size of a queue from which on it takes no output of the request.
+func scaleQueueLimit(limitBytes int64, isBackground bool) int64 {
+	if isBackground {
+		return max(limitBytes/backgroundQueueDivisor, 1)
+	}
+	return limitBytes
 }
 
 type memoryBudget struct {
@@ -57,7 +68,7 @@ type memoryBudget struct {
 	partBytes, partDiskBytes int64
 	// retainedBytes is the size of each Request.progress, which has its own limit.
 	retainedBytes int
-	// waitingStreams had a request that the last inventory did not send for lack of memory.
+	// waitingStreams had an interactive request that the last inventory did not send for lack of memory.
 	waitingStreams []uint32
 }
 
@@ -93,7 +104,7 @@ func (l *Leader) countFreeMemoryBytes() int64 {
 // checkMemory reports whether r may have a checkpoint with inputBytes at step. If not, r waits until it may.
 func (l *Leader) checkMemory(r *Request, step uint32, inputBytes int) bool {
 	if r.HasIntent || int(step) >= len(r.Route) || inputBytes <= max(len(r.Input), smallOutputBytes) ||
-		l.memory.checkpoints[r.getQueueKey(step)] < l.memory.computeQueueLimit(l.countFreeMemoryBytes()) {
+		l.memory.checkpoints[r.getQueueKey(step)] < scaleQueueLimit(l.memory.computeQueueLimit(l.countFreeMemoryBytes()), r.IsBackground()) {
 		return true
 	}
 	r.dropOutput(step, inputBytes)
@@ -101,7 +112,7 @@ func (l *Leader) checkMemory(r *Request, step uint32, inputBytes int) bool {
 }
 
 func (r *Request) dropOutput(step uint32, sizeBytes int) {
-	r.droppedOutput, r.hasWaited = memoryClaim{r.getQueueKey(step), step, sizeBytes}, true
+	r.droppedOutput, r.hasWaited = memoryClaim{r.getQueueKey(step), step, sizeBytes, r.IsBackground()}, true
 }
 
 // memoryForecast is the memory once the requests that were sent again have their outputs.
@@ -133,8 +144,8 @@ func (f *memoryForecast) addClaim(claim memoryClaim) {
 
 // checkClaim reports whether the queue of claim is below half of its limit, so that the output is rarely dropped again.
 func (f *memoryForecast) checkClaim(claim memoryClaim) bool {
-	fits := claim.sizeBytes == 0 || 2*f.queues[claim.queue] < f.budget.computeQueueLimit(f.freeBytes)
-	if !fits && !slices.Contains(f.budget.waitingStreams, claim.queue.stream) {
+	fits := claim.sizeBytes == 0 || 2*f.queues[claim.queue] < scaleQueueLimit(f.budget.computeQueueLimit(f.freeBytes), claim.isBackground)
+	if !fits && !claim.isBackground && !slices.Contains(f.budget.waitingStreams, claim.queue.stream) {
 		f.budget.waitingStreams = append(f.budget.waitingStreams, claim.queue.stream)
 	}
 	return fits
@@ -143,7 +154,8 @@ func (f *memoryForecast) checkClaim(claim memoryClaim) bool {
 // dropExcessOutput leaves message to its leader, and returns true, if its queue is full and the log does not hold its output.
 func (d *Dispatcher) dropExcessOutput(now time.Duration, message *wire.Item, outputBytes int) bool {
 	limit := d.getCell(message.Cell).queueByteLimit
-	if outputBytes <= smallOutputBytes || message.Step == message.Base || limit == 0 || d.outputQueues[getItemQueueKey(message)] < limit {
+	if outputBytes <= smallOutputBytes || message.Step == message.Base || limit == 0 ||
+		d.outputQueues[getItemQueueKey(message)] < scaleQueueLimit(limit, message.Tier == backgroundTier) {
 		return false
 	}
 	d.reportDroppedOutput(now, message, outputBytes)

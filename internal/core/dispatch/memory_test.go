@@ -123,3 +123,38 @@ func TestHostDropsOnlyLargeUnloggedOutputsOfAFullQueue(t *testing.T) {
 	}
 	require.Empty(t, d.listOutputQueues())
 }
+
+func TestOutputsOfBackgroundRequestsLeaveTheBudgetToOtherStreams(t *testing.T) {
+	l := startLeader("x")
+	var requests []*Request
+	for sequence := range uint64(100) {
+		r := &Request{ID: RequestID{1, sequence}, Route: []uint32{0, 1}, AdmissionKind: wire.AdmissionKind_ADMISSION_KIND_BACKGROUND}
+		l.Recover(l.now, r)
+		requests = append(requests, r)
+	}
+	l.grantWithSmallBudget()
+	for index, r := range requests {
+		require.Equal(t, index < 30, l.submitReport(r, wire.ItemKind_ITEM_KIND_CHECKPOINT, testOutputBytes), index)
+	}
+	l.runWithEmptyInventories(2 * time.Second)
+	require.False(t, slices.ContainsFunc(requests[30:], func(r *Request) bool { return r.isResent }))
+	require.Positive(t, l.grantWithSmallBudget().Bytes)
+
+	l.CommitRecords(l.now, l.records)
+	for _, r := range requests[:30] {
+		require.True(t, l.submitReport(r, wire.ItemKind_ITEM_KIND_COMPLETION, testOutputBytes))
+	}
+	l.CommitRecords(l.now, l.TakeOutput(l.now).Records)
+	l.runWithEmptyInventories(2 * time.Second)
+	require.True(t, slices.ContainsFunc(requests[30:], func(r *Request) bool { return r.isResent }))
+}
+
+func TestHostDropsOutputsOfBackgroundRequestsAtALowerLimit(t *testing.T) {
+	d := startDispatcher(t, pb.EffectMode_EFFECT_MODE_NONE, nil)
+	d.HandleMessage(d.now, testLeaderLink, &wire.DispatchMessage{Term: 1, Probe: &wire.Probe{MaxQueueBytes: 32 * testOutputBytes}})
+	itemCount := d.stages[0].items.Len()
+	for sequence := range uint64(5) {
+		d.receive(d.now, 0, []*wire.Item{{Term: 1, Sequence: 2 + sequence, Step: 1, Route: []uint32{0}, Input: make([]byte, testOutputBytes), Tier: backgroundTier}})
+	}
+	require.Equal(t, itemCount+2, d.stages[0].items.Len())
+}
