@@ -6,10 +6,11 @@ groups:
       - alert: VireoStreamLate
         # Only the leader sees the outcomes of clients that do not wait for them.
         expr: |
-          sum by (job, cluster, namespace, release, stream) (rate(vireo_gateway_answers_total{answer="late"}[2m]))
+          (sum by (job, cluster, namespace, release, stream) (rate(vireo_gateway_answers_total{answer="late"}[2m]))
             / sum by (job, cluster, namespace, release, stream) (rate(vireo_gateway_answers_total{answer=~"on_time|late"}[2m])) > 0.01
           or sum by (job, cluster, namespace, release, stream) (rate(vireo_outcomes_total{outcome="late"}[2m]))
-            / sum by (job, cluster, namespace, release, stream) (rate(vireo_outcomes_total{outcome=~"on_time|late"}[2m])) > 0.01
+            / sum by (job, cluster, namespace, release, stream) (rate(vireo_outcomes_total{outcome=~"on_time|late"}[2m])) > 0.01)
+          unless on (job, cluster, namespace, release, stream) vireo_backlog_best_effort == 1
         for: 2m
         labels: {severity: page}
         annotations:
@@ -17,10 +18,12 @@ groups:
           runbook: docs/monitoring.md#vireostreamlate
 
       - alert: VireoStreamRefused
+        # A background stream paces its submitters with overloaded.
         expr: |
           sum by (job, cluster, namespace, release, stream, reason) (rate(vireo_gateway_refusals_total{reason!~"rate_limited|stream_paused"}[2m]))
             > on (job, cluster, namespace, release, stream) group_left
               0.01 * sum by (job, cluster, namespace, release, stream) (rate(vireo_gateway_answers_total[2m]))
+          unless on (job, cluster, namespace, release, stream, reason) label_replace(vireo_backlog_best_effort, "reason", "overloaded", "", "")
         for: 2m
         labels: {severity: page}
         annotations:

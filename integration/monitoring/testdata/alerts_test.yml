@@ -40,3 +40,22 @@ tests:
         eval_time: 15m
         exp_samples:
           - {labels: '{alertname="VireoSinkInstanceHoldsFeed", cluster="a"}', value: 1}
+  # No time is promised to stream never, and overloaded is how a background stream paces its submitters.
+  - interval: 1m
+    input_series:
+      - {series: 'vireo_backlog_best_effort{job="vireo", cell="0", stream="never"}', values: 1+0x10}
+      - {series: 'vireo_backlog_best_effort{job="vireo", cell="0", stream="due"}', values: 0+0x10}
+      - {series: 'vireo_outcomes_total{job="vireo", stream="never", outcome="late"}', values: 0+10x10}
+      - {series: 'vireo_outcomes_total{job="vireo", stream="due", outcome="late"}', values: 0+10x10}
+      - {series: 'vireo_gateway_answers_total{job="vireo", stream="due", answer="accepted"}', values: 0+10x10}
+      - {series: 'vireo_gateway_answers_total{job="vireo", stream="interactive", answer="accepted"}', values: 0+10x10}
+      - {series: 'vireo_gateway_refusals_total{job="vireo", stream="due", reason="overloaded"}', values: 0+10x10}
+      - {series: 'vireo_gateway_refusals_total{job="vireo", stream="due", reason="storage_full"}', values: 0+10x10}
+      - {series: 'vireo_gateway_refusals_total{job="vireo", stream="interactive", reason="overloaded"}', values: 0+10x10}
+    promql_expr_test:
+      - expr: count by (alertname, stream, reason) (ALERTS{alertstate="firing", stream!=""})
+        eval_time: 10m
+        exp_samples:
+          - {labels: '{alertname="VireoStreamLate", stream="due"}', value: 1}
+          - {labels: '{alertname="VireoStreamRefused", stream="due", reason="storage_full"}', value: 1}
+          - {labels: '{alertname="VireoStreamRefused", stream="interactive", reason="overloaded"}', value: 1}

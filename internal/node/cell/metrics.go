@@ -82,7 +82,11 @@ func (c collector) Collect(metrics chan<- prometheus.Metric) {
 		cell.withLabel("role", node.Role).withLabel("name", node.Name).writeNode(node)
 	}
 	for index, stream := range status.Streams {
-		cell.withLabel("stream", stream.Name).writeStream(stream, &sample.totals[index], sample.stages)
+		writer := cell.withLabel("stream", stream.Name)
+		writer.writeStream(stream, &sample.totals[index], sample.chain.Stages)
+		if settings := sample.chain.Streams[index]; settings.IsBackground() {
+			writer.writeGauge("vireo_backlog_best_effort", "1 if the background stream has autoscale: never.", toGaugeValue(settings.IsBestEffort()))
+		}
 	}
 	for index, stage := range status.Stages {
 		if !stage.IsUnused() {
@@ -108,9 +112,9 @@ func (c collector) Collect(metrics chan<- prometheus.Metric) {
 // leaderSample is what a scrape copies from the leader's event loop.
 type leaderSample struct {
 	status *pb.CellStatus
-	// totals is by stream, and its work by the index in stages.
+	// totals is by stream, and its work by the index in chain.Stages.
 	totals                 []timeline.StreamTotals
-	stages                 []*pb.Stage
+	chain                  *pb.Chain
 	commitDelay            time.Duration
 	resentCount, moveCount uint64
 	isStorageFull          bool
@@ -123,7 +127,7 @@ type stageFleet struct{ workerCount, desiredCount uint32 }
 
 func (l *leader) takeSample() leaderSample {
 	sample := leaderSample{
-		status: l.buildStatus(), totals: l.timeline.CopyTotals(len(l.chain.Streams), len(l.chain.Stages)), stages: l.chain.Stages,
+		status: l.buildStatus(), totals: l.timeline.CopyTotals(len(l.chain.Streams), len(l.chain.Stages)), chain: l.chain,
 		commitDelay: l.proposals.getCommitDelay(l.now), resentCount: l.core.CountResentRequests(), moveCount: l.moveCount, isStorageFull: l.isStorageFull(),
 	}
 	if !l.core.IsCoordinator() {
