@@ -153,7 +153,7 @@ type Failure struct {
 	KeptUntilUnixMs int64 `protobuf:"varint,9,opt,name=kept_until_unix_ms,json=keptUntilUnixMs,proto3" json:"kept_until_unix_ms,omitempty"`
 	// The first stage that a retry runs. It is empty if every retry would repeat a transactional effect.
 	ResumeStage string `protobuf:"bytes,10,opt,name=resume_stage,json=resumeStage,proto3" json:"resume_stage,omitempty"`
-	// resume_stage is at_most_once and has started, so a retry needs repeat_at_most_once.
+	// resume_stage is at_most_once and has started, or a restore has left the effects in doubt. A retry needs repeat_at_most_once.
 	AtMostOnceStarted bool `protobuf:"varint,11,opt,name=at_most_once_started,json=atMostOnceStarted,proto3" json:"at_most_once_started,omitempty"`
 	// As in the Request, and its whole deadline.
 	SizeBytes     int64  `protobuf:"varint,12,opt,name=size_bytes,json=sizeBytes,proto3" json:"size_bytes,omitempty"`

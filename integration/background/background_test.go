@@ -151,7 +151,7 @@ func TestRestoreKeepsTheBacklogAndRepeatsNoEffect(t *testing.T) {
 
 	c.restore(taken, backup.Parameters{RerunsUnfinished: true})
 	c.requireResults("import", imported)
-	require.True(t, c.get("import", imported[0]).CompletedLate, "the length of the outage has no upper bound")
+	require.False(t, c.get("import", imported[0]).CompletedLate)
 }
 
 func TestBacklogLeavesHalfOfTheDiskToOtherStreams(t *testing.T) {

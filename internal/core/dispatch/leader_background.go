@@ -50,8 +50,8 @@ type backlog struct {
 	busyAt       time.Duration
 	// partCount is the smoothed number of parts per request, or 0 before the first outcome.
 	partCount float64
-	// nextStartAt enforces max_rate.
-	nextStartAt time.Duration
+	// nextStartAt enforces max_rate for all starts. Retries go first, since only nextRetryAt limits them.
+	nextStartAt, nextRetryAt time.Duration
 }
 
 // backlogs is indexed by stream, as far as it reaches.
@@ -164,8 +164,7 @@ func (l *Leader) ListStartLimits(now time.Duration, isDiskShort bool) (limits []
 		}
 		count := min(window-b.startedCount, int(b.waitingCount))
 		if interval := l.computeStartInterval(stream); interval > 0 {
-			b.nextStartAt = min(max(b.nextStartAt, now-refillTime), now+interval) // the rate may have been raised
-			count = min(count, int((now-b.nextStartAt+interval)/interval))
+			count = min(count, countAllowedStarts(now, &b.nextStartAt, interval))
 		}
 		if count > 0 {
 			limits = append(limits, StartLimit{Stream: stream, Count: count})
@@ -175,6 +174,26 @@ func (l *Leader) ListStartLimits(now time.Duration, isDiskShort bool) (limits []
 		limits[index].Bytes = maxRoundBytes/len(limits) + 1
 	}
 	return limits
+}
+
+// countAllowedStarts bounds the credit and the debt of nextAt. The rate may have been raised since it was set.
+func countAllowedStarts(now time.Duration, nextAt *time.Duration, interval time.Duration) int {
+	*nextAt = min(max(*nextAt, now-refillTime), now+interval+refillTime)
+	return max(int((now-*nextAt+interval)/interval), 0)
+}
+
+// CountAllowedRetries applies the max_rate of a background stream, for which admission does not.
+func (l *Leader) CountAllowedRetries(now time.Duration, stream int) int {
+	interval := l.computeStartInterval(stream)
+	if interval == 0 || !l.table.Chain.Streams[stream].IsBackground() {
+		return math.MaxInt32
+	}
+	return countAllowedStarts(now, &l.backlogs.getStream(stream).nextRetryAt, interval)
+}
+
+func (l *Leader) chargeBackgroundRetry(now time.Duration, stream int) {
+	b, interval := l.backlogs.getStream(stream), l.computeStartInterval(stream)
+	b.nextRetryAt, b.nextStartAt = b.nextRetryAt+interval, max(b.nextStartAt, now-refillTime)+interval
 }
 
 // computeStartInterval returns the time between this cell's starts at the max_rate of stream, or 0.

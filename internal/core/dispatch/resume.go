@@ -13,6 +13,9 @@ import (
 // starts only after the commit, because another leader may accept a retry of the same failure.
 func (l *Leader) AcceptRetry(now time.Duration, r *Request) {
 	l.track(now, r)
+	if r.IsBackground() {
+		l.chargeBackgroundRetry(now, r.Stream)
+	}
 	l.logResumedAccept(r)
 }
 

@@ -24,11 +24,12 @@ type failuresService struct {
 
 // buildFailureRetention returns nil unless outcome is a failure to keep. Whoever cancels a request does not want it retried.
 func (l *leader) buildFailureRetention(r *request, outcome *wire.Item) *wire.FailureRetention {
-	if outcome.Failure == nil || outcome.Failure.Code == pb.CodeCancelled || l.chain.Streams[r.Stream].KeepFailedUs == 0 || l.isInDoubt(r) {
+	if outcome.Failure == nil || outcome.Failure.Code == pb.CodeCancelled || l.chain.Streams[r.Stream].KeepFailedUs == 0 {
 		return nil
 	}
 	stream := l.chain.Streams[r.Stream]
 	retention := &wire.FailureRetention{DurationUs: stream.KeepFailedUs, FailedUnixMs: time.Now().UnixMilli(), ResumePoint: outcome.ResumePoint}
+	retention.IsInDoubt = l.isInDoubt(r)
 	if !l.hasRoomToKeep(stream.Name, r.IsRetry) { // it then takes about as much space as any outcome
 		retention.OmitsContent, retention.DurationUs = true, min(stream.KeepFailedUs, ledger.GetRetention(stream).Microseconds())
 		retention.ResumePoint = &wire.Checkpoint{Step: outcome.ResumePoint.GetStep()}

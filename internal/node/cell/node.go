@@ -82,6 +82,7 @@ type Node struct {
 	// objectsHeldUntil is the time on the node's clock before which a backup may need any object.
 	objectsHeldUntil atomic.Int64
 	clocks           clockExchange
+	clockReadings    clockReadingCache
 	// leader is nil unless this node leads. Only the apply goroutine sets it.
 	leader atomic.Pointer[leader]
 

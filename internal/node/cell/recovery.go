@@ -140,6 +140,9 @@ func (l *leader) convertDueTime(r *request, stream int) {
 	// The outage before clockLostTerm may have been of any length, so the request is not provably on time.
 	r.isLate = r.ID.Term < l.clockLostTerm
 	r.assignStream(stream, r.dueAt-l.clockOffset-l.clockLags.find(r.ID.Term), r.startError)
+	if r.isLate && r.IsBackground() {
+		l.applyDueBound(r)
+	}
 }
 
 // recoverRequests gives the leader the unfinished requests of earlier terms. It runs on

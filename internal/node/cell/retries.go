@@ -61,7 +61,8 @@ func (s *failuresService) StartRetries(ctx context.Context, request *wire.StartR
 		response.Results = append(response.Results, result)
 	}
 	return callLeader(ctx, s.node, func(l *leader, finish func(*wire.StartRetriesResponse, error)) {
-		response.AvailableCount = uint32(l.getRetryWindow(l.streamIndexes[request.Stream]).countAvailable(l.now))
+		stream := l.streamIndexes[request.Stream]
+		response.AvailableCount = uint32(min(l.getRetryWindow(stream).countAvailable(l.now), l.core.CountAllowedRetries(l.now, stream)))
 		finish(response, nil)
 	})
 }
@@ -150,6 +151,9 @@ func (l *leader) buildRetry(candidate *retryCandidate, failed *ledger.Record) *r
 		Request: candidate.content.Accept.Request, StreamOptions: candidate.content.Accept.StreamOptions, Route: stageIDs, Origin: origin,
 		DeadlineUs: candidate.DeadlineUs, DueClockUs: dueClockUS, MinDueClockUs: dueClockUS,
 		Capability: binary.LittleEndian.Uint64(capability[:]), AdmissionKind: candidate.AdmissionKind,
+	}
+	if accept.AdmissionKind == wire.AdmissionKind_ADMISSION_KIND_BACKGROUND {
+		accept.DueBound = l.node.readClocks().buildDueBound(dueAt)
 	}
 	r := newRequest(accept, wire.EncodeAccept(accept), stageIDs)
 	r.dueAt, r.LoggedState = dueAt, dispatch.LoggedState{Step: point.Step, Input: point.EncodeInput()}

@@ -66,9 +66,10 @@ func (l *leader) receiveSubmissions(batch *submissionBatch) {
 			accept.DueClockUs = (batch.getDueTime(submission) + l.clockOffset).Microseconds()
 			accept.StartErrorUs, accept.MinRetentionUs = submission.StartErrorUs, submission.MinRetentionUs
 			accept.MinDueClockUs, accept.AdmissionKind = submission.MinDueClockUs, submission.AdmissionKind
-			accept.QueueClockUs = 0
+			accept.QueueClockUs, accept.DueBound = 0, nil
 			if accept.AdmissionKind == wire.AdmissionKind_ADMISSION_KIND_BACKGROUND {
 				accept.QueueClockUs = accept.DueClockUs + l.clockLags.find(0).Microseconds()
+				accept.DueBound = l.node.readClocks().buildDueBound(batch.getDueTime(submission) - wire.FromMicroseconds(submission.StartErrorUs))
 			}
 			batch.candidates[index] = newRequest(accept, wire.EncodeAccept(accept), accept.Route)
 		}

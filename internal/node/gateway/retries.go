@@ -140,6 +140,8 @@ func findSkipReason(stored *wire.StoredFailure, chain *pb.Chain, repeatsAtMostOn
 	case removedIndex >= 0:
 		return &pb.Error{Code: pb.CodeStageRemoved, Message: fmt.Sprintf(
 			"the rest of its route has the removed stage %q; add that stage to the cluster file again", chain.Stages[stored.RemainingRoute[removedIndex]].Name)}
+	case failure.AtMostOnceStarted && !repeatsAtMostOnce && ledger.IsRestoreError(failure.Error):
+		return &pb.Error{Code: pb.CodeAtMostOnceStarted, Message: "the original cluster may have applied its effects after the backup; only repeat_at_most_once runs it"}
 	case failure.AtMostOnceStarted && !repeatsAtMostOnce:
 		return &pb.Error{Code: pb.CodeAtMostOnceStarted, Message: fmt.Sprintf(
 			"at_most_once stage %q has started and may have had its effect; only repeat_at_most_once runs it again", failure.ResumeStage)}
@@ -181,7 +183,7 @@ func (p *retryPage) admitRetry(ctx context.Context, retry *wire.AdmittedRetry) (
 // offerRetry returns nil if retry is admitted.
 func (p *retryPage) offerRetry(retry *wire.AdmittedRetry) *pb.Error {
 	if p.availableCount == 0 {
-		return &pb.Error{Code: pb.CodeOverloaded, Message: "the stream's earlier retries have not finished"}
+		return &pb.Error{Code: pb.CodeOverloaded, Message: "the stream's earlier retries have not finished, or have reached its max_rate"}
 	}
 	route := p.gateway.listRoutes()[p.cell]
 	refusal := route.admitRetry(p.stream, retry)

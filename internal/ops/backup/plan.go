@@ -142,7 +142,7 @@ func (p *CellPlan) buildLog(state *wire.LedgerState, shared, settings *pb.Chain,
 	entries[0].MinFeedOffset = ledger.NewDataLossEntry(parameters.Time).MinFeedOffset
 	entries[0].HistoryId = parameters.HistoryID
 	if !parameters.RerunsUnfinished {
-		entries = append(entries, buildFailureEntries(p.inDoubt)...)
+		entries = append(entries, buildFailureEntries(p.inDoubt, chain, parameters.Time)...)
 		p.FailedCount = len(p.inDoubt) + waitingInDoubtCount
 		if waitingInDoubtCount > 0 {
 			entries[0].DoubtTerm = state.Term // they may be millions, so each fails when it would start
@@ -230,12 +230,18 @@ func countWaitingRequests(state *wire.LedgerState) (count, inDoubtCount int) {
 	return count, inDoubtCount
 }
 
-func buildFailureEntries(requests []unfinishedRequest) (entries []*wire.LogEntry) {
+func buildFailureEntries(requests []unfinishedRequest, chain *pb.Chain, failedAt time.Time) (entries []*wire.LogEntry) {
+	retentions := map[string]*wire.FailureRetention{}
+	for _, stream := range chain.Streams {
+		if stream.KeepFailedUs > 0 {
+			retentions[stream.Name] = &wire.FailureRetention{DurationUs: stream.KeepFailedUs, FailedUnixMs: failedAt.UnixMilli(), IsInDoubt: true}
+		}
+	}
 	outcome := &wire.PackedOutcome{CompletedLate: true, Error: ledger.NewRestoreError()}
 	for chunk := range slices.Chunk(requests, completionsPerEntry) {
 		entry := &wire.LogEntry{}
 		for _, request := range chunk {
-			entry.Completions = append(entry.Completions, &wire.Completion{Id: request.id, Outcome: outcome})
+			entry.Completions = append(entry.Completions, &wire.Completion{Id: request.id, Outcome: outcome, FailureRetention: retentions[request.stream]})
 		}
 		entries = append(entries, entry)
 	}

@@ -84,7 +84,7 @@ func (x SinkChange_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use SinkChange_Kind.Descriptor instead.
 func (SinkChange_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_internal_protocol_wire_ledger_proto_rawDescGZIP(), []int{18, 0}
+	return file_internal_protocol_wire_ledger_proto_rawDescGZIP(), []int{19, 0}
 }
 
 // LogEntry is applied field by field, in the order of the field numbers.
@@ -104,7 +104,7 @@ type LogEntry struct {
 	SinkChanges []*SinkChange    `protobuf:"bytes,9,rep,name=sink_changes,json=sinkChanges,proto3" json:"sink_changes,omitempty"`
 	History     []*HistoryRecord `protobuf:"bytes,10,rep,name=history,proto3" json:"history,omitempty"`
 	// Set in the first entry of a leader that could not tell how much time had passed
-	// since the last one. Every request of an earlier term then completes late.
+	// since the last one. Every request of an earlier term then completes late, unless its due_bound shows otherwise.
 	ClockLost bool `protobuf:"varint,11,opt,name=clock_lost,json=clockLost,proto3" json:"clock_lost,omitempty"`
 	// Only as the first field of the encoding: the size of the accepts, checkpoints and completions that follow it directly.
 	LeadingRecordBytes uint32 `protobuf:"fixed32,13,opt,name=leading_record_bytes,json=leadingRecordBytes,proto3" json:"leading_record_bytes,omitempty"`
@@ -525,7 +525,9 @@ type Accept struct {
 	// The stream's options at the first accept of the key. They are not part of the content that a resend must match.
 	StreamOptions []*vireov1.Option `protobuf:"bytes,35,rep,name=stream_options,json=streamOptions,proto3" json:"stream_options,omitempty"`
 	// Only if it waits on disk: due_clock_us on the clock of the first term, which omits no known outage. It orders the queue.
-	QueueClockUs  int64 `protobuf:"varint,70,opt,name=queue_clock_us,json=queueClockUs,proto3" json:"queue_clock_us,omitempty"`
+	QueueClockUs int64 `protobuf:"varint,70,opt,name=queue_clock_us,json=queueClockUs,proto3" json:"queue_clock_us,omitempty"`
+	// Only of a background request, which would otherwise complete late after any outage of its cell.
+	DueBound      *DueBound `protobuf:"bytes,71,opt,name=due_bound,json=dueBound,proto3" json:"due_bound,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -658,6 +660,76 @@ func (x *Accept) GetQueueClockUs() int64 {
 	return 0
 }
 
+func (x *Accept) GetDueBound() *DueBound {
+	if x != nil {
+		return x.DueBound
+	}
+	return nil
+}
+
+// DueBound is the earliest time at which a deadline can pass, on clocks that count an outage.
+type DueBound struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Identifies the monotonic clock of the accepting leader's machine, until a reboot. 0 means unknown.
+	MachineClockId uint64 `protobuf:"fixed64,1,opt,name=machine_clock_id,json=machineClockId,proto3" json:"machine_clock_id,omitempty"`
+	MachineTimeMs  int64  `protobuf:"zigzag64,2,opt,name=machine_time_ms,json=machineTimeMs,proto3" json:"machine_time_ms,omitempty"`
+	// 0 unless that machine's wall clock was synchronized.
+	UnixMs        int64 `protobuf:"varint,3,opt,name=unix_ms,json=unixMs,proto3" json:"unix_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DueBound) Reset() {
+	*x = DueBound{}
+	mi := &file_internal_protocol_wire_ledger_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DueBound) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DueBound) ProtoMessage() {}
+
+func (x *DueBound) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_protocol_wire_ledger_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DueBound.ProtoReflect.Descriptor instead.
+func (*DueBound) Descriptor() ([]byte, []int) {
+	return file_internal_protocol_wire_ledger_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *DueBound) GetMachineClockId() uint64 {
+	if x != nil {
+		return x.MachineClockId
+	}
+	return 0
+}
+
+func (x *DueBound) GetMachineTimeMs() int64 {
+	if x != nil {
+		return x.MachineTimeMs
+	}
+	return 0
+}
+
+func (x *DueBound) GetUnixMs() int64 {
+	if x != nil {
+		return x.UnixMs
+	}
+	return 0
+}
+
 // PartOrigin links a part to the request that was split.
 type PartOrigin struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
@@ -673,7 +745,7 @@ type PartOrigin struct {
 
 func (x *PartOrigin) Reset() {
 	*x = PartOrigin{}
-	mi := &file_internal_protocol_wire_ledger_proto_msgTypes[5]
+	mi := &file_internal_protocol_wire_ledger_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -685,7 +757,7 @@ func (x *PartOrigin) String() string {
 func (*PartOrigin) ProtoMessage() {}
 
 func (x *PartOrigin) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_wire_ledger_proto_msgTypes[5]
+	mi := &file_internal_protocol_wire_ledger_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -698,7 +770,7 @@ func (x *PartOrigin) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PartOrigin.ProtoReflect.Descriptor instead.
 func (*PartOrigin) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_wire_ledger_proto_rawDescGZIP(), []int{5}
+	return file_internal_protocol_wire_ledger_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *PartOrigin) GetParentId() *vireov1.RequestID {
@@ -750,7 +822,7 @@ type PartList struct {
 
 func (x *PartList) Reset() {
 	*x = PartList{}
-	mi := &file_internal_protocol_wire_ledger_proto_msgTypes[6]
+	mi := &file_internal_protocol_wire_ledger_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -762,7 +834,7 @@ func (x *PartList) String() string {
 func (*PartList) ProtoMessage() {}
 
 func (x *PartList) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_wire_ledger_proto_msgTypes[6]
+	mi := &file_internal_protocol_wire_ledger_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -775,7 +847,7 @@ func (x *PartList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PartList.ProtoReflect.Descriptor instead.
 func (*PartList) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_wire_ledger_proto_rawDescGZIP(), []int{6}
+	return file_internal_protocol_wire_ledger_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *PartList) GetParts() []*Part {
@@ -819,7 +891,7 @@ type Part struct {
 
 func (x *Part) Reset() {
 	*x = Part{}
-	mi := &file_internal_protocol_wire_ledger_proto_msgTypes[7]
+	mi := &file_internal_protocol_wire_ledger_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -831,7 +903,7 @@ func (x *Part) String() string {
 func (*Part) ProtoMessage() {}
 
 func (x *Part) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_wire_ledger_proto_msgTypes[7]
+	mi := &file_internal_protocol_wire_ledger_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -844,7 +916,7 @@ func (x *Part) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Part.ProtoReflect.Descriptor instead.
 func (*Part) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_wire_ledger_proto_rawDescGZIP(), []int{7}
+	return file_internal_protocol_wire_ledger_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Part) GetName() string {
@@ -927,7 +999,7 @@ type RetryOrigin struct {
 
 func (x *RetryOrigin) Reset() {
 	*x = RetryOrigin{}
-	mi := &file_internal_protocol_wire_ledger_proto_msgTypes[8]
+	mi := &file_internal_protocol_wire_ledger_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -939,7 +1011,7 @@ func (x *RetryOrigin) String() string {
 func (*RetryOrigin) ProtoMessage() {}
 
 func (x *RetryOrigin) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_wire_ledger_proto_msgTypes[8]
+	mi := &file_internal_protocol_wire_ledger_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -952,7 +1024,7 @@ func (x *RetryOrigin) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetryOrigin.ProtoReflect.Descriptor instead.
 func (*RetryOrigin) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_wire_ledger_proto_rawDescGZIP(), []int{8}
+	return file_internal_protocol_wire_ledger_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *RetryOrigin) GetGenerations() []*Generation {
@@ -998,7 +1070,7 @@ type Generation struct {
 
 func (x *Generation) Reset() {
 	*x = Generation{}
-	mi := &file_internal_protocol_wire_ledger_proto_msgTypes[9]
+	mi := &file_internal_protocol_wire_ledger_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1010,7 +1082,7 @@ func (x *Generation) String() string {
 func (*Generation) ProtoMessage() {}
 
 func (x *Generation) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_wire_ledger_proto_msgTypes[9]
+	mi := &file_internal_protocol_wire_ledger_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1023,7 +1095,7 @@ func (x *Generation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Generation.ProtoReflect.Descriptor instead.
 func (*Generation) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_wire_ledger_proto_rawDescGZIP(), []int{9}
+	return file_internal_protocol_wire_ledger_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Generation) GetId() *vireov1.RequestID {
@@ -1070,14 +1142,16 @@ type FailureRetention struct {
 	// If set, its step and input replace those of the last checkpoint.
 	ResumePoint *Checkpoint `protobuf:"bytes,3,opt,name=resume_point,json=resumePoint,proto3" json:"resume_point,omitempty"`
 	// The disk has no room for the payload and the input, so the failure can only be listed.
-	OmitsContent  bool `protobuf:"varint,4,opt,name=omits_content,json=omitsContent,proto3" json:"omits_content,omitempty"`
+	OmitsContent bool `protobuf:"varint,4,opt,name=omits_content,json=omitsContent,proto3" json:"omits_content,omitempty"`
+	// The original of a restored cluster may have applied the request's effects, so a retry needs repeat_at_most_once.
+	IsInDoubt     bool `protobuf:"varint,5,opt,name=is_in_doubt,json=isInDoubt,proto3" json:"is_in_doubt,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *FailureRetention) Reset() {
 	*x = FailureRetention{}
-	mi := &file_internal_protocol_wire_ledger_proto_msgTypes[10]
+	mi := &file_internal_protocol_wire_ledger_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1089,7 +1163,7 @@ func (x *FailureRetention) String() string {
 func (*FailureRetention) ProtoMessage() {}
 
 func (x *FailureRetention) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_wire_ledger_proto_msgTypes[10]
+	mi := &file_internal_protocol_wire_ledger_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1102,7 +1176,7 @@ func (x *FailureRetention) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FailureRetention.ProtoReflect.Descriptor instead.
 func (*FailureRetention) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_wire_ledger_proto_rawDescGZIP(), []int{10}
+	return file_internal_protocol_wire_ledger_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *FailureRetention) GetDurationUs() int64 {
@@ -1133,6 +1207,13 @@ func (x *FailureRetention) GetOmitsContent() bool {
 	return false
 }
 
+func (x *FailureRetention) GetIsInDoubt() bool {
+	if x != nil {
+		return x.IsInDoubt
+	}
+	return false
+}
+
 // Checkpoint fixes the input of a stage with an external effect. It is ignored
 // unless step is beyond the request's last checkpoint. It clears the request's
 // intent, and its retry counts at earlier steps.
@@ -1159,7 +1240,7 @@ type Checkpoint struct {
 
 func (x *Checkpoint) Reset() {
 	*x = Checkpoint{}
-	mi := &file_internal_protocol_wire_ledger_proto_msgTypes[11]
+	mi := &file_internal_protocol_wire_ledger_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1171,7 +1252,7 @@ func (x *Checkpoint) String() string {
 func (*Checkpoint) ProtoMessage() {}
 
 func (x *Checkpoint) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_wire_ledger_proto_msgTypes[11]
+	mi := &file_internal_protocol_wire_ledger_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1184,7 +1265,7 @@ func (x *Checkpoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Checkpoint.ProtoReflect.Descriptor instead.
 func (*Checkpoint) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_wire_ledger_proto_rawDescGZIP(), []int{11}
+	return file_internal_protocol_wire_ledger_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Checkpoint) GetId() *vireov1.RequestID {
@@ -1261,7 +1342,7 @@ type StageEffect struct {
 
 func (x *StageEffect) Reset() {
 	*x = StageEffect{}
-	mi := &file_internal_protocol_wire_ledger_proto_msgTypes[12]
+	mi := &file_internal_protocol_wire_ledger_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1273,7 +1354,7 @@ func (x *StageEffect) String() string {
 func (*StageEffect) ProtoMessage() {}
 
 func (x *StageEffect) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_wire_ledger_proto_msgTypes[12]
+	mi := &file_internal_protocol_wire_ledger_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1286,7 +1367,7 @@ func (x *StageEffect) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StageEffect.ProtoReflect.Descriptor instead.
 func (*StageEffect) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_wire_ledger_proto_rawDescGZIP(), []int{12}
+	return file_internal_protocol_wire_ledger_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *StageEffect) GetStage() uint32 {
@@ -1320,7 +1401,7 @@ type Intent struct {
 
 func (x *Intent) Reset() {
 	*x = Intent{}
-	mi := &file_internal_protocol_wire_ledger_proto_msgTypes[13]
+	mi := &file_internal_protocol_wire_ledger_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1332,7 +1413,7 @@ func (x *Intent) String() string {
 func (*Intent) ProtoMessage() {}
 
 func (x *Intent) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_wire_ledger_proto_msgTypes[13]
+	mi := &file_internal_protocol_wire_ledger_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1345,7 +1426,7 @@ func (x *Intent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Intent.ProtoReflect.Descriptor instead.
 func (*Intent) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_wire_ledger_proto_rawDescGZIP(), []int{13}
+	return file_internal_protocol_wire_ledger_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Intent) GetStep() uint32 {
@@ -1394,7 +1475,7 @@ type IntentOwner struct {
 
 func (x *IntentOwner) Reset() {
 	*x = IntentOwner{}
-	mi := &file_internal_protocol_wire_ledger_proto_msgTypes[14]
+	mi := &file_internal_protocol_wire_ledger_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1406,7 +1487,7 @@ func (x *IntentOwner) String() string {
 func (*IntentOwner) ProtoMessage() {}
 
 func (x *IntentOwner) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_wire_ledger_proto_msgTypes[14]
+	mi := &file_internal_protocol_wire_ledger_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1419,7 +1500,7 @@ func (x *IntentOwner) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IntentOwner.ProtoReflect.Descriptor instead.
 func (*IntentOwner) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_wire_ledger_proto_rawDescGZIP(), []int{14}
+	return file_internal_protocol_wire_ledger_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *IntentOwner) GetIncarnation() uint64 {
@@ -1455,7 +1536,7 @@ type Retry struct {
 
 func (x *Retry) Reset() {
 	*x = Retry{}
-	mi := &file_internal_protocol_wire_ledger_proto_msgTypes[15]
+	mi := &file_internal_protocol_wire_ledger_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1467,7 +1548,7 @@ func (x *Retry) String() string {
 func (*Retry) ProtoMessage() {}
 
 func (x *Retry) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_wire_ledger_proto_msgTypes[15]
+	mi := &file_internal_protocol_wire_ledger_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1480,7 +1561,7 @@ func (x *Retry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Retry.ProtoReflect.Descriptor instead.
 func (*Retry) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_wire_ledger_proto_rawDescGZIP(), []int{15}
+	return file_internal_protocol_wire_ledger_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Retry) GetId() *vireov1.RequestID {
@@ -1538,7 +1619,7 @@ type Completion struct {
 
 func (x *Completion) Reset() {
 	*x = Completion{}
-	mi := &file_internal_protocol_wire_ledger_proto_msgTypes[16]
+	mi := &file_internal_protocol_wire_ledger_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1550,7 +1631,7 @@ func (x *Completion) String() string {
 func (*Completion) ProtoMessage() {}
 
 func (x *Completion) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_wire_ledger_proto_msgTypes[16]
+	mi := &file_internal_protocol_wire_ledger_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1563,7 +1644,7 @@ func (x *Completion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Completion.ProtoReflect.Descriptor instead.
 func (*Completion) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_wire_ledger_proto_rawDescGZIP(), []int{16}
+	return file_internal_protocol_wire_ledger_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Completion) GetId() *vireov1.RequestID {
@@ -1631,7 +1712,7 @@ type PackedOutcome struct {
 
 func (x *PackedOutcome) Reset() {
 	*x = PackedOutcome{}
-	mi := &file_internal_protocol_wire_ledger_proto_msgTypes[17]
+	mi := &file_internal_protocol_wire_ledger_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1643,7 +1724,7 @@ func (x *PackedOutcome) String() string {
 func (*PackedOutcome) ProtoMessage() {}
 
 func (x *PackedOutcome) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_wire_ledger_proto_msgTypes[17]
+	mi := &file_internal_protocol_wire_ledger_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1656,7 +1737,7 @@ func (x *PackedOutcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PackedOutcome.ProtoReflect.Descriptor instead.
 func (*PackedOutcome) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_wire_ledger_proto_rawDescGZIP(), []int{17}
+	return file_internal_protocol_wire_ledger_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *PackedOutcome) GetResult() []byte {
@@ -1725,7 +1806,7 @@ type SinkChange struct {
 
 func (x *SinkChange) Reset() {
 	*x = SinkChange{}
-	mi := &file_internal_protocol_wire_ledger_proto_msgTypes[18]
+	mi := &file_internal_protocol_wire_ledger_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1737,7 +1818,7 @@ func (x *SinkChange) String() string {
 func (*SinkChange) ProtoMessage() {}
 
 func (x *SinkChange) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_wire_ledger_proto_msgTypes[18]
+	mi := &file_internal_protocol_wire_ledger_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1750,7 +1831,7 @@ func (x *SinkChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SinkChange.ProtoReflect.Descriptor instead.
 func (*SinkChange) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_wire_ledger_proto_rawDescGZIP(), []int{18}
+	return file_internal_protocol_wire_ledger_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *SinkChange) GetKind() SinkChange_Kind {
@@ -1849,7 +1930,7 @@ const file_internal_protocol_wire_ledger_proto_rawDesc = "" +
 	"\rHistoryRecord\x12\x1f\n" +
 	"\vunix_second\x18\x01 \x01(\x03R\n" +
 	"unixSecond\x12\x12\n" +
-	"\x04data\x18\x02 \x01(\fR\x04data\"\xca\x04\n" +
+	"\x04data\x18\x02 \x01(\fR\x04data\"\xfd\x04\n" +
 	"\x06Accept\x12#\n" +
 	"\x02id\x18\x01 \x01(\v2\x13.vireo.v1.RequestIDR\x02id\x12+\n" +
 	"\arequest\x18\x02 \x01(\v2\x11.vireo.v1.RequestR\arequest\x12\x1f\n" +
@@ -1868,7 +1949,12 @@ const file_internal_protocol_wire_ledger_proto_rawDesc = "" +
 	"\x04part\x18\x1e \x01(\v2\x16.vireo.wire.PartOriginR\x04part\x12(\n" +
 	"\x10min_retention_us\x18\x15 \x01(\x03R\x0eminRetentionUs\x127\n" +
 	"\x0estream_options\x18# \x03(\v2\x10.vireo.v1.OptionR\rstreamOptions\x12$\n" +
-	"\x0equeue_clock_us\x18F \x01(\x03R\fqueueClockUs\"\xae\x01\n" +
+	"\x0equeue_clock_us\x18F \x01(\x03R\fqueueClockUs\x121\n" +
+	"\tdue_bound\x18G \x01(\v2\x14.vireo.wire.DueBoundR\bdueBound\"u\n" +
+	"\bDueBound\x12(\n" +
+	"\x10machine_clock_id\x18\x01 \x01(\x06R\x0emachineClockId\x12&\n" +
+	"\x0fmachine_time_ms\x18\x02 \x01(\x12R\rmachineTimeMs\x12\x17\n" +
+	"\aunix_ms\x18\x03 \x01(\x03R\x06unixMs\"\xae\x01\n" +
 	"\n" +
 	"PartOrigin\x120\n" +
 	"\tparent_id\x18\x01 \x01(\v2\x13.vireo.v1.RequestIDR\bparentId\x12\x14\n" +
@@ -1906,13 +1992,14 @@ const file_internal_protocol_wire_ledger_proto_rawDesc = "" +
 	"deadlineUs\x12 \n" +
 	"\fdue_clock_us\x18\x04 \x01(\x12R\n" +
 	"dueClockUs\x12\"\n" +
-	"\rretry_call_id\x18\x05 \x01(\x06R\vretryCallId\"\xb9\x01\n" +
+	"\rretry_call_id\x18\x05 \x01(\x06R\vretryCallId\"\xd9\x01\n" +
 	"\x10FailureRetention\x12\x1f\n" +
 	"\vduration_us\x18\x01 \x01(\x03R\n" +
 	"durationUs\x12$\n" +
 	"\x0efailed_unix_ms\x18\x02 \x01(\x03R\ffailedUnixMs\x129\n" +
 	"\fresume_point\x18\x03 \x01(\v2\x16.vireo.wire.CheckpointR\vresumePoint\x12#\n" +
-	"\romits_content\x18\x04 \x01(\bR\fomitsContent\"\xda\x02\n" +
+	"\romits_content\x18\x04 \x01(\bR\fomitsContent\x12\x1e\n" +
+	"\vis_in_doubt\x18\x05 \x01(\bR\tisInDoubt\"\xda\x02\n" +
 	"\n" +
 	"Checkpoint\x12#\n" +
 	"\x02id\x18\x01 \x01(\v2\x13.vireo.v1.RequestIDR\x02id\x12\x12\n" +
@@ -1992,7 +2079,7 @@ func file_internal_protocol_wire_ledger_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_protocol_wire_ledger_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_protocol_wire_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
+var file_internal_protocol_wire_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
 var file_internal_protocol_wire_ledger_proto_goTypes = []any{
 	(SinkChange_Kind)(0),         // 0: vireo.wire.SinkChange.Kind
 	(*LogEntry)(nil),             // 1: vireo.wire.LogEntry
@@ -2000,81 +2087,83 @@ var file_internal_protocol_wire_ledger_proto_goTypes = []any{
 	(*MovedKeys)(nil),            // 3: vireo.wire.MovedKeys
 	(*HistoryRecord)(nil),        // 4: vireo.wire.HistoryRecord
 	(*Accept)(nil),               // 5: vireo.wire.Accept
-	(*PartOrigin)(nil),           // 6: vireo.wire.PartOrigin
-	(*PartList)(nil),             // 7: vireo.wire.PartList
-	(*Part)(nil),                 // 8: vireo.wire.Part
-	(*RetryOrigin)(nil),          // 9: vireo.wire.RetryOrigin
-	(*Generation)(nil),           // 10: vireo.wire.Generation
-	(*FailureRetention)(nil),     // 11: vireo.wire.FailureRetention
-	(*Checkpoint)(nil),           // 12: vireo.wire.Checkpoint
-	(*StageEffect)(nil),          // 13: vireo.wire.StageEffect
-	(*Intent)(nil),               // 14: vireo.wire.Intent
-	(*IntentOwner)(nil),          // 15: vireo.wire.IntentOwner
-	(*Retry)(nil),                // 16: vireo.wire.Retry
-	(*Completion)(nil),           // 17: vireo.wire.Completion
-	(*PackedOutcome)(nil),        // 18: vireo.wire.PackedOutcome
-	(*SinkChange)(nil),           // 19: vireo.wire.SinkChange
-	(*vireov1.Chain)(nil),        // 20: vireo.v1.Chain
-	(*vireov1.RequestID)(nil),    // 21: vireo.v1.RequestID
-	(*vireov1.Request)(nil),      // 22: vireo.v1.Request
-	(AdmissionKind)(0),           // 23: vireo.wire.AdmissionKind
-	(*vireov1.Option)(nil),       // 24: vireo.v1.Option
-	(*vireov1.Object)(nil),       // 25: vireo.v1.Object
-	(*vireov1.Error)(nil),        // 26: vireo.v1.Error
-	(*vireov1.PartCounts)(nil),   // 27: vireo.v1.PartCounts
-	(*vireov1.Effect)(nil),       // 28: vireo.v1.Effect
-	(*vireov1.SinkInstance)(nil), // 29: vireo.v1.SinkInstance
+	(*DueBound)(nil),             // 6: vireo.wire.DueBound
+	(*PartOrigin)(nil),           // 7: vireo.wire.PartOrigin
+	(*PartList)(nil),             // 8: vireo.wire.PartList
+	(*Part)(nil),                 // 9: vireo.wire.Part
+	(*RetryOrigin)(nil),          // 10: vireo.wire.RetryOrigin
+	(*Generation)(nil),           // 11: vireo.wire.Generation
+	(*FailureRetention)(nil),     // 12: vireo.wire.FailureRetention
+	(*Checkpoint)(nil),           // 13: vireo.wire.Checkpoint
+	(*StageEffect)(nil),          // 14: vireo.wire.StageEffect
+	(*Intent)(nil),               // 15: vireo.wire.Intent
+	(*IntentOwner)(nil),          // 16: vireo.wire.IntentOwner
+	(*Retry)(nil),                // 17: vireo.wire.Retry
+	(*Completion)(nil),           // 18: vireo.wire.Completion
+	(*PackedOutcome)(nil),        // 19: vireo.wire.PackedOutcome
+	(*SinkChange)(nil),           // 20: vireo.wire.SinkChange
+	(*vireov1.Chain)(nil),        // 21: vireo.v1.Chain
+	(*vireov1.RequestID)(nil),    // 22: vireo.v1.RequestID
+	(*vireov1.Request)(nil),      // 23: vireo.v1.Request
+	(AdmissionKind)(0),           // 24: vireo.wire.AdmissionKind
+	(*vireov1.Option)(nil),       // 25: vireo.v1.Option
+	(*vireov1.Object)(nil),       // 26: vireo.v1.Object
+	(*vireov1.Error)(nil),        // 27: vireo.v1.Error
+	(*vireov1.PartCounts)(nil),   // 28: vireo.v1.PartCounts
+	(*vireov1.Effect)(nil),       // 29: vireo.v1.Effect
+	(*vireov1.SinkInstance)(nil), // 30: vireo.v1.SinkInstance
 }
 var file_internal_protocol_wire_ledger_proto_depIdxs = []int32{
-	20, // 0: vireo.wire.LogEntry.chain:type_name -> vireo.v1.Chain
+	21, // 0: vireo.wire.LogEntry.chain:type_name -> vireo.v1.Chain
 	5,  // 1: vireo.wire.LogEntry.accepts:type_name -> vireo.wire.Accept
-	12, // 2: vireo.wire.LogEntry.checkpoints:type_name -> vireo.wire.Checkpoint
-	14, // 3: vireo.wire.LogEntry.intents:type_name -> vireo.wire.Intent
-	16, // 4: vireo.wire.LogEntry.retries:type_name -> vireo.wire.Retry
-	17, // 5: vireo.wire.LogEntry.completions:type_name -> vireo.wire.Completion
-	19, // 6: vireo.wire.LogEntry.sink_changes:type_name -> vireo.wire.SinkChange
+	13, // 2: vireo.wire.LogEntry.checkpoints:type_name -> vireo.wire.Checkpoint
+	15, // 3: vireo.wire.LogEntry.intents:type_name -> vireo.wire.Intent
+	17, // 4: vireo.wire.LogEntry.retries:type_name -> vireo.wire.Retry
+	18, // 5: vireo.wire.LogEntry.completions:type_name -> vireo.wire.Completion
+	20, // 6: vireo.wire.LogEntry.sink_changes:type_name -> vireo.wire.SinkChange
 	4,  // 7: vireo.wire.LogEntry.history:type_name -> vireo.wire.HistoryRecord
 	3,  // 8: vireo.wire.LogEntry.moved_keys:type_name -> vireo.wire.MovedKeys
 	2,  // 9: vireo.wire.LogEntry.clock_lags:type_name -> vireo.wire.ClockLag
-	21, // 10: vireo.wire.Accept.id:type_name -> vireo.v1.RequestID
-	22, // 11: vireo.wire.Accept.request:type_name -> vireo.v1.Request
-	23, // 12: vireo.wire.Accept.admission_kind:type_name -> vireo.wire.AdmissionKind
-	9,  // 13: vireo.wire.Accept.origin:type_name -> vireo.wire.RetryOrigin
-	6,  // 14: vireo.wire.Accept.part:type_name -> vireo.wire.PartOrigin
-	24, // 15: vireo.wire.Accept.stream_options:type_name -> vireo.v1.Option
-	21, // 16: vireo.wire.PartOrigin.parent_id:type_name -> vireo.v1.RequestID
-	21, // 17: vireo.wire.PartOrigin.first_id:type_name -> vireo.v1.RequestID
-	8,  // 18: vireo.wire.PartList.parts:type_name -> vireo.wire.Part
-	8,  // 19: vireo.wire.PartList.remainder:type_name -> vireo.wire.Part
-	25, // 20: vireo.wire.Part.object:type_name -> vireo.v1.Object
-	26, // 21: vireo.wire.Part.error:type_name -> vireo.v1.Error
-	12, // 22: vireo.wire.Part.resume_point:type_name -> vireo.wire.Checkpoint
-	10, // 23: vireo.wire.RetryOrigin.generations:type_name -> vireo.wire.Generation
-	21, // 24: vireo.wire.Generation.id:type_name -> vireo.v1.RequestID
-	18, // 25: vireo.wire.Generation.outcome:type_name -> vireo.wire.PackedOutcome
-	12, // 26: vireo.wire.FailureRetention.resume_point:type_name -> vireo.wire.Checkpoint
-	21, // 27: vireo.wire.Checkpoint.id:type_name -> vireo.v1.RequestID
-	13, // 28: vireo.wire.Checkpoint.effects:type_name -> vireo.wire.StageEffect
-	25, // 29: vireo.wire.Checkpoint.input_object:type_name -> vireo.v1.Object
-	27, // 30: vireo.wire.Checkpoint.part_counts:type_name -> vireo.v1.PartCounts
-	21, // 31: vireo.wire.Intent.ids:type_name -> vireo.v1.RequestID
-	15, // 32: vireo.wire.Intent.owner:type_name -> vireo.wire.IntentOwner
-	21, // 33: vireo.wire.Retry.id:type_name -> vireo.v1.RequestID
-	21, // 34: vireo.wire.Completion.id:type_name -> vireo.v1.RequestID
-	18, // 35: vireo.wire.Completion.outcome:type_name -> vireo.wire.PackedOutcome
-	13, // 36: vireo.wire.Completion.effects:type_name -> vireo.wire.StageEffect
-	11, // 37: vireo.wire.Completion.failure_retention:type_name -> vireo.wire.FailureRetention
-	26, // 38: vireo.wire.PackedOutcome.error:type_name -> vireo.v1.Error
-	25, // 39: vireo.wire.PackedOutcome.result_object:type_name -> vireo.v1.Object
-	27, // 40: vireo.wire.PackedOutcome.part_counts:type_name -> vireo.v1.PartCounts
-	0,  // 41: vireo.wire.SinkChange.kind:type_name -> vireo.wire.SinkChange.Kind
-	28, // 42: vireo.wire.SinkChange.parked:type_name -> vireo.v1.Effect
-	29, // 43: vireo.wire.SinkChange.instance:type_name -> vireo.v1.SinkInstance
-	44, // [44:44] is the sub-list for method output_type
-	44, // [44:44] is the sub-list for method input_type
-	44, // [44:44] is the sub-list for extension type_name
-	44, // [44:44] is the sub-list for extension extendee
-	0,  // [0:44] is the sub-list for field type_name
+	22, // 10: vireo.wire.Accept.id:type_name -> vireo.v1.RequestID
+	23, // 11: vireo.wire.Accept.request:type_name -> vireo.v1.Request
+	24, // 12: vireo.wire.Accept.admission_kind:type_name -> vireo.wire.AdmissionKind
+	10, // 13: vireo.wire.Accept.origin:type_name -> vireo.wire.RetryOrigin
+	7,  // 14: vireo.wire.Accept.part:type_name -> vireo.wire.PartOrigin
+	25, // 15: vireo.wire.Accept.stream_options:type_name -> vireo.v1.Option
+	6,  // 16: vireo.wire.Accept.due_bound:type_name -> vireo.wire.DueBound
+	22, // 17: vireo.wire.PartOrigin.parent_id:type_name -> vireo.v1.RequestID
+	22, // 18: vireo.wire.PartOrigin.first_id:type_name -> vireo.v1.RequestID
+	9,  // 19: vireo.wire.PartList.parts:type_name -> vireo.wire.Part
+	9,  // 20: vireo.wire.PartList.remainder:type_name -> vireo.wire.Part
+	26, // 21: vireo.wire.Part.object:type_name -> vireo.v1.Object
+	27, // 22: vireo.wire.Part.error:type_name -> vireo.v1.Error
+	13, // 23: vireo.wire.Part.resume_point:type_name -> vireo.wire.Checkpoint
+	11, // 24: vireo.wire.RetryOrigin.generations:type_name -> vireo.wire.Generation
+	22, // 25: vireo.wire.Generation.id:type_name -> vireo.v1.RequestID
+	19, // 26: vireo.wire.Generation.outcome:type_name -> vireo.wire.PackedOutcome
+	13, // 27: vireo.wire.FailureRetention.resume_point:type_name -> vireo.wire.Checkpoint
+	22, // 28: vireo.wire.Checkpoint.id:type_name -> vireo.v1.RequestID
+	14, // 29: vireo.wire.Checkpoint.effects:type_name -> vireo.wire.StageEffect
+	26, // 30: vireo.wire.Checkpoint.input_object:type_name -> vireo.v1.Object
+	28, // 31: vireo.wire.Checkpoint.part_counts:type_name -> vireo.v1.PartCounts
+	22, // 32: vireo.wire.Intent.ids:type_name -> vireo.v1.RequestID
+	16, // 33: vireo.wire.Intent.owner:type_name -> vireo.wire.IntentOwner
+	22, // 34: vireo.wire.Retry.id:type_name -> vireo.v1.RequestID
+	22, // 35: vireo.wire.Completion.id:type_name -> vireo.v1.RequestID
+	19, // 36: vireo.wire.Completion.outcome:type_name -> vireo.wire.PackedOutcome
+	14, // 37: vireo.wire.Completion.effects:type_name -> vireo.wire.StageEffect
+	12, // 38: vireo.wire.Completion.failure_retention:type_name -> vireo.wire.FailureRetention
+	27, // 39: vireo.wire.PackedOutcome.error:type_name -> vireo.v1.Error
+	26, // 40: vireo.wire.PackedOutcome.result_object:type_name -> vireo.v1.Object
+	28, // 41: vireo.wire.PackedOutcome.part_counts:type_name -> vireo.v1.PartCounts
+	0,  // 42: vireo.wire.SinkChange.kind:type_name -> vireo.wire.SinkChange.Kind
+	29, // 43: vireo.wire.SinkChange.parked:type_name -> vireo.v1.Effect
+	30, // 44: vireo.wire.SinkChange.instance:type_name -> vireo.v1.SinkInstance
+	45, // [45:45] is the sub-list for method output_type
+	45, // [45:45] is the sub-list for method input_type
+	45, // [45:45] is the sub-list for extension type_name
+	45, // [45:45] is the sub-list for extension extendee
+	0,  // [0:45] is the sub-list for field type_name
 }
 
 func init() { file_internal_protocol_wire_ledger_proto_init() }
@@ -2089,7 +2178,7 @@ func file_internal_protocol_wire_ledger_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_protocol_wire_ledger_proto_rawDesc), len(file_internal_protocol_wire_ledger_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   19,
+			NumMessages:   20,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

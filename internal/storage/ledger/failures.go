@@ -110,7 +110,8 @@ func writeFailure(batch *pebble.Batch, finished *finishedRequest, accept *wire.A
 		Stream: request.Stream, Key: request.Key, RequestId: accept.Id, Generation: accept.GetGeneration(), Error: outcome.Error,
 		WorkerVersion: wire.ParseWorkerVersion(outcome.Error.GetMessage()),
 		FailedUnixMs:  retention.FailedUnixMs, KeptUntilUnixMs: retention.FailedUnixMs + retention.DurationUs/1000,
-		AtMostOnceStarted: finished.details.hasIntent || hasPartIntent, SizeBytes: request.SizeBytes, Type: request.Type, DeadlineUs: accept.DeadlineUs,
+		AtMostOnceStarted: finished.details.hasIntent || hasPartIntent || retention.IsInDoubt,
+		SizeBytes:         request.SizeBytes, Type: request.Type, DeadlineUs: accept.DeadlineUs,
 	}
 	for index, id := range remainingRoute {
 		if index == 0 || wire.HasTiming(outcome.Timings, id) {

@@ -3,6 +3,8 @@ package ledger
 import (
 	"slices"
 
+	"google.golang.org/protobuf/proto"
+
 	pb "example.com/vireo/api/vireov1"
 )
 
@@ -15,3 +17,6 @@ func HasEffect(chain *pb.Chain, stageIDs []uint32) bool {
 func NewRestoreError() *pb.Error {
 	return &pb.Error{Code: pb.CodeEffectUnknown, Message: "the cluster was restored from a backup in which this request was unfinished"}
 }
+
+// IsRestoreError reports whether cause comes from NewRestoreError.
+func IsRestoreError(cause *pb.Error) bool { return proto.Equal(cause, NewRestoreError()) }
