@@ -45,7 +45,8 @@ type Runner struct {
 	// Report is called every controlInterval, and once at the end.
 	Report func(Progress)
 
-	stop context.CancelCauseFunc
+	stop      context.CancelCauseFunc
+	startedAt time.Time
 	// openFiles, inlineBytes and uploads bound the descriptors, the memory and the transfers.
 	openFiles, inlineBytes, uploads *semaphore.Weighted
 	lastWait                        atomic.Pointer[wait]
@@ -62,6 +63,7 @@ type wait struct {
 // It waits through refusals and outages. Once it is stopped, it still waits for the answers to the attempts in flight.
 func (r *Runner) Run(ctx context.Context, waitsForOutcomes bool) error {
 	r.openFiles, r.inlineBytes, r.uploads = semaphore.NewWeighted(maxOpenFiles), semaphore.NewWeighted(maxInlineBytes), semaphore.NewWeighted(uploadSlotCount)
+	r.startedAt = time.Now()
 	r.Store.ChangeStates(StateRejected, StatePending)
 	r.Store.ChangeStates(StateExpired, StateAccepted)
 	unsubmitted := r.Store.listIndexes(StatePending, StateSent, StateUnknown)

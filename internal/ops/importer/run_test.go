@@ -197,3 +197,23 @@ func TestEstimateFollowsTheRateOfTheLastMinute(t *testing.T) {
 	}
 	require.Equal(t, 100*time.Second, progress.Remaining)
 }
+
+// A backlog runs by due time. With equal ones, the delays of the submissions would order it, and the reads would wait at its end.
+func TestDocumentsWithAFinishTimeAreDueInTheirOrder(t *testing.T) {
+	documents, cluster, finishBy := listPayloads(100), newFakeCluster(), time.Now().Add(10*time.Hour)
+	dueTimes := map[string]time.Time{}
+	cluster.intercept = func(request client.Request, submit func() client.Answer) client.Answer {
+		dueTimes[request.Key] = request.StartedAt.Add(request.Deadline)
+		return submit()
+	}
+	store, err := Directory(t.TempDir()).Open()
+	require.NoError(t, err)
+	defer store.Close()
+	require.NoError(t, store.Update(Settings{Stream: "import", FinishBy: finishBy}, documents))
+	require.NoError(t, (&Runner{Store: store, Cluster: cluster, Report: func(Progress) {}}).Run(t.Context(), false))
+	for index, document := range documents[1:] {
+		require.Greater(t, dueTimes[document.Key].Sub(dueTimes[documents[index].Key]), time.Second)
+	}
+	require.WithinRange(t, dueTimes["k0"], finishBy.Add(-6*time.Minute), finishBy)
+	require.True(t, dueTimes["k99"].Equal(finishBy))
+}

@@ -19,6 +19,8 @@ const (
 	uploadSlotCount, maxSlotsPerUpload, uploadSlotBytes = 32, 8, 2 << 20
 	// minDeadline is the default min_deadline of a background stream. A document gets it once Settings.FinishBy is closer.
 	minDeadline = time.Minute
+	// The due times cover 1/dueSpreadDivisor of the time up to Settings.FinishBy.
+	dueSpreadDivisor = 100
 	// maxInfeasibleCount allows for the refusals that a queue causes. A later one is taken to be about the document.
 	maxInfeasibleCount = 6
 	codeUnreadable     = "unreadable"
@@ -88,7 +90,7 @@ func (r *Runner) sendAttempt(ctx context.Context, index int) (client.Answer, err
 		}
 	}
 	if finishBy := r.Store.Settings.FinishBy; !finishBy.IsZero() {
-		request.Deadline = max(finishBy.Sub(cmp.Or(request.StartedAt, time.Now())), minDeadline)
+		request.Deadline = max(finishBy.Sub(cmp.Or(request.StartedAt, time.Now()))-r.computeDueAdvance(index), minDeadline)
 	}
 	// An attempt that a pause abandoned would be in doubt, and unknown for good after half of the retention.
 	answer, _ := r.Cluster.Submit(context.WithoutCancel(ctx), request)
@@ -96,6 +98,13 @@ func (r *Runner) sendAttempt(ctx context.Context, index int) (client.Answer, err
 		r.Store.setRecord(index, record(StatePending))
 	}
 	return answer, nil
+}
+
+// computeDueAdvance returns how long before Settings.FinishBy the document at index is due. A backlog runs by due time,
+// and the reads of the outcomes expect the order of the documents.
+func (r *Runner) computeDueAdvance(index int) time.Duration {
+	count := time.Duration(len(r.Store.documents))
+	return max(r.Store.Settings.FinishBy.Sub(r.startedAt), 0) / dueSpreadDivisor / count * (count - 1 - time.Duration(index))
 }
 
 func (r *Runner) newSubmission(index int) client.Request {
