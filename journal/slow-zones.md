@@ -30,8 +30,11 @@ The special cases for silence and missing links in `leader_faults.go` stayed. Th
 | Gateways kept the slow leader's round trip for up to 1.4 s, and took it off each deadline | They discard it with the leader | 25 ms, leader's zone, two cells: 2.8 s, then 1.2 s |
 | A pause counted as run time, and the planner ended the spans for 2 s | Such batches teach nothing | return after a cut: 803 refusals, then 0 |
 | Capacity followed the assumed delay, not the measured one | It follows the last batch | real cluster, 12 s after a return: 55% of surplus refused, then 0 |
+| Slots of a silent worker still counted for their stage, and the preference for a zone had gathered them in one | They count as impaired, or not as assigned | second cut: 83% of tight requests on time, then 100% |
+| On a real cluster the leader never moved at 100 ms, since no follower's report could seem caught up. The simulator models the transfer, and hid that | Such a leader accepts a lag of 1 to 2 s | never, then 2.4 s |
 
 We first blamed the refusals after a return on the stale queue of the returning shard, and dropped that queue. It gained nothing, and was removed.
+So was a rule that gave a new worker's first batch a loose request: a rolling restart cost the reserved tight stream 0.8% with and without it, and it tripled the late results of `varied-176`.
 
 ## Bytes across zones
 
@@ -43,3 +46,19 @@ The rest is the log, the leader's hop to the dispatchers, and the gateways' to t
 ## Planning
 
 `--survive-zone` sizes what must be left, and adds whole machines. It keeps bursts too, so it exceeds what reservations alone need.
+
+## Results
+
+docs/zones.md has the last runs. Before, at a quarter of the rate, a zone that was 25 or 100 ms slow never recovered while the fault lasted.
+
+| goal | result |
+| --- | --- |
+| 1 s after a kill or a cut | Met without a leader in the zone. With all leaders: 0.7 to 1.8 s over five seeds, of which 0.4 s is the election and the rest its backlog, on a fleet with 10% to spare |
+| 2 s after 25 ms, or flapping | Met. A later cut took one second of tight requests to 96% in one of the last six runs |
+| 2 s after 100 ms | Met without a leader in the zone. With: 1.9 to 2.4 s. The slow leader first draws the workers to its zone's dispatcher, and its transfer takes three trips |
+| a return under 1% | Mostly 0.1%. One run refused 2.7% of the tight requests for a second; not traced |
+| cold rolling restart under 1% | In network namespaces, at 700 requests/s: 0.8% of the reserved tight stream, but 2.7% of the `at_most_once` one, whose first batch on a cold worker cannot be hedged. At 1,000 requests/s: 1.4 to 2.7% and 1.6 to 2.0% |
+| half of the workers preempted | There, 67 to 70% of the surplus and 0 to 7% of the reserved tight stream were refused. Simulated `reference` on the remaining 576 slots refused 20 to 30% of the 150 ms streams, and 5 to 9% of all |
+
+With `--delays shared`, 800 replicas and four cells, four fresh seeds had 177, 1,858, 106 and 35 misses before, and 49, 1,477, 54 and 12 after; the builds also differ by other work.
+Six earlier pairs had 4,674 against 5,266. Those delays seldom reach the threshold, so we take both for noise. A real cluster at 30,000 requests/s did not hold on the busy machine, with or without the rule.
