@@ -1,6 +1,7 @@
 package dispatch
 
 import (
+	"cmp"
 	"time"
 
 	"example.com/vireo/internal/core/impairment"
@@ -35,6 +36,9 @@ func (d *Dispatcher) reviewWorkerLinks(now time.Duration) {
 			state.workers, state.meters = append(state.workers, worker), append(state.meters, &worker.meter)
 			if worker.isPinged {
 				worker.meter.RecordSilence(now - worker.pingedAt)
+			}
+			if worker.overduePingAt != 0 {
+				worker.meter.RecordSilence(now - worker.overduePingAt)
 			}
 		}
 	}
@@ -74,6 +78,12 @@ func (p *workerPool) countUnreachableSlots(now time.Duration) (count int) {
 // countAssignedSlots leaves out the unreachable ones, so that other stages replace them.
 func (s *hostedStage) countAssignedSlots() int {
 	return max(s.pool.assignedCount-s.unreachableCount, 0)
+}
+
+// pingOverdueWorker leaves the pings of pingWorkers, and their timeout, as they are.
+func (d *Dispatcher) pingOverdueWorker(now time.Duration, worker *workerLink) {
+	worker.overduePingAt = cmp.Or(worker.overduePingAt, now)
+	d.sendToWorker(worker, &wire.ToWorker{IsPing: true})
 }
 
 // pingWorker does nothing while a ping has no answer.

@@ -89,7 +89,7 @@ func (w *workerLink) clearPing(now time.Duration) {
 			pool.silentCount -= w.countSlotsOf(pool)
 		}
 	}
-	w.isPinged, w.isSilent = false, false
+	w.isPinged, w.isSilent, w.overduePingAt = false, false, 0
 }
 
 func (p *workerPool) isMostlySilent() bool { return 2*p.silentCount > len(p.slots) }

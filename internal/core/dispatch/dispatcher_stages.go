@@ -260,7 +260,7 @@ func (d *Dispatcher) runStage(now time.Duration, stage *hostedStage) (wakeAt tim
 		}
 	}
 	for _, overdue := range decisions.Overdue {
-		d.pingWorker(now, getSession(overdue).slot.worker)
+		d.pingOverdueWorker(now, getSession(overdue).slot.worker)
 	}
 	for _, retried := range decisions.Retried {
 		if message := getItem(retried).message; message != nil {

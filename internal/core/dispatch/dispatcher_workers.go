@@ -63,7 +63,9 @@ type workerLink struct {
 	isPinged, isSilent bool
 	pingedAt           time.Duration
 	backoff            silenceBackoff
-	meter              impairment.Meter
+	// overduePingAt is 0, or the time of the first unanswered ping for an overdue batch.
+	overduePingAt time.Duration
+	meter         impairment.Meter
 	// wasJoined means that a slot served this shard when the worker last fell silent.
 	wasJoined bool
 	// partitions is nil until the worker has announced any.
