@@ -54,7 +54,7 @@ docs/zones.md has the last runs. Before, at a quarter of the rate, a zone that w
 | goal | result |
 | --- | --- |
 | 1 s after a kill or a cut | Met without a leader in the zone. With all leaders: 0.7 to 1.8 s over five seeds, of which 0.4 s is the election and the rest its backlog, on a fleet with 10% to spare |
-| 2 s after 25 ms, or flapping | Met. A later cut took one second of tight requests to 96% in one of the last six runs |
+| 2 s after 25 ms, or flapping | Met for 25 ms and the first cut. A later cut took one second of tight requests to 96 or 97% in two of the last eight runs, and a third refused 1,500 requests |
 | 2 s after 100 ms | Met without a leader in the zone. With: 1.9 to 2.4 s. The slow leader first draws the workers to its zone's dispatcher, and its transfer takes three trips |
 | a return under 1% | Mostly 0.1%. One run refused 2.7% of the tight requests for a second; not traced |
 | cold rolling restart under 1% | In network namespaces, at 700 requests/s: 0.8% of the reserved tight stream, but 2.7% of the `at_most_once` one, whose first batch on a cold worker cannot be hedged. At 1,000 requests/s: 1.4 to 2.7% and 1.6 to 2.0% |
