@@ -52,7 +52,29 @@ The built-in workload `day`, with `--autoscale --replicas 3,8,4`:
 | fixed at 43 | 42.6 | 99.99% |
 | fixed at 36 | 35.7 | 93.10% |
 
-The batches themselves took 26.7 replica-hours. The best fixed fleet for each period was not searched.
+The batches themselves took 26.7 replica-hours.
+
+### Against the best fixed fleet for each period
+
+The goal was 99% on time in every stream, within 15% of that fleet. It is missed: the autoscaler takes 18% more.
+The day was cut into six periods of 600 s, and `sim --find-minimum` searched each with one seed. That favours the fixed fleets: they pay for no start-up,
+queues may drain after their period, and the import is spread evenly until its last deadline.
+
+| fleet | mean replicas | worst stream, of offered |
+| --- | --- | --- |
+| best fixed for each period: 13, 28, 40, 40, 33, 17 | 28.5 | 99.49% |
+| autoscaler, import with `class: background`, seeds 1 to 3 | 33.6, 33.8, 33.7 | 99.99% |
+| autoscaler, import as an ordinary stream | 33.9, 34.0, 33.9 | **98.31%**, 99.99%, 99.99% |
+| background import; decisions each second, start delay and window of 2.5 s | 31.8 | 99.99% |
+| background import; the day in four hours | 33.0 | 99.99% |
+| a chain per team, best for each period: 19, 36, 50, 46, 37, 19 | 34.5 | 99.00% |
+| fixed all day: shared, and a chain per team (both searches were stopped early) | 40, and 66 | 99.99%, 99.62% |
+| `bench`, the day in half an hour, background import | 35.4 | 99.87% |
+| the same, import as an ordinary stream | 35.1 | **86.12%** |
+
+The delays explain 7 of the 18 points. In a day of one hour, a start of 60 s stands for 24 minutes. The rest was not traced; the signal's headroom for tight requests is the likely cause.
+An ordinary import is refused while the night's fleet grows, since admission counts only the workers that run.
+Each `bench` row is one run, on a machine with a load average of 100 to 500. Neither violated a rule of the checker.
 
 On a real cluster of two stages, 40,000 requests with deadlines of eight hours left each stage at one desired replica. Eight workers under an autoscaler
 finished 2,000 requests of 0.5 s with a deadline of 180 s, none late.
