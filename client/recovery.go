@@ -4,6 +4,7 @@ import (
 	"context"
 	"iter"
 
+	"google.golang.org/grpc"
 	"google.golang.org/protobuf/proto"
 
 	pb "example.com/vireo/api/vireov1"
@@ -42,13 +43,28 @@ func (c *Client) ListFailures(ctx context.Context, filter *pb.FailureFilter) ite
 func (c *Client) RetryFailures(ctx context.Context, request *pb.RetryFailuresRequest) iter.Seq2[*pb.RetryFailuresResponse, error] {
 	return func(yield func(*pb.RetryFailuresResponse, error) bool) {
 		for next := proto.CloneOf(request); ; {
-			page, err := callLeader(ctx, Feed{client: c}, pb.MaxRetryPageTime, pb.NewRecoveryClient(c.Conn()).RetryFailures, next)
+			page, err := callLeader(ctx, Feed{client: c}, pb.MaxRetryPageTime, c.retryPage, next)
 			if !yield(page, err) || page.GetNextPageToken() == "" {
 				return
 			}
 			next.PageToken = page.NextPageToken
 		}
 	}
+}
+
+// retryPage uses a connection of its own. That of a session closes after a silence of failoverTicks, which would lose the page's report.
+func (c *Client) retryPage(ctx context.Context, request *pb.RetryFailuresRequest, options ...grpc.CallOption) (*pb.RetryFailuresResponse, error) {
+	session := c.pickSession()
+	if session == nil {
+		return nil, c.newOutageError()
+	}
+	conn, err := session.gateway.newConn(callWindowBytes)
+	if err != nil {
+		return nil, err
+	}
+	defer func() { _ = conn.Close() }()
+	page, err := pb.NewRecoveryClient(conn).RetryFailures(ctx, request, options...)
+	return page, convertCallError(ctx, err)
 }
 
 // HoldStage makes requests wait before a stage until ReleaseStage. It needs an admin token.

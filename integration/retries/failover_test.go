@@ -31,6 +31,19 @@ func TestRetryReportsEveryFailureThroughAPauseOfTheCell(t *testing.T) {
 	})
 }
 
+// Each pause outlasts the silence after which the client moves its submissions to the other gateway.
+func TestRetryReportsEveryFailureThroughAPauseOfItsGateway(t *testing.T) {
+	requireCompleteReport(t, func(c *testCluster, _ *localcluster.Node) (err error) {
+		for _, node := range c.ListNodes(localcluster.RoleGateway) {
+			err = errors.Join(err, node.Pause())
+			time.Sleep(500 * time.Millisecond)
+			err = errors.Join(err, node.Resume())
+			time.Sleep(100 * time.Millisecond)
+		}
+		return err
+	})
+}
+
 func requireCompleteReport(t *testing.T, injectFault func(c *testCluster, leader *localcluster.Node) error) {
 	t.Parallel()
 	c, keys := startCluster(t, 1, "classify, effect: none"), listKeys(100)
