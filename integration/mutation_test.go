@@ -33,9 +33,10 @@ var mutants = map[string]mutant{
 	"new leader forgets requests": {[]edit{
 		{"internal/node/cell/recovery.go", "chain := store.Chain()", "saved = saved[:len(saved)/2]\nchain := store.Chain()"},
 	}, []string{"no_outcome", "read_as_absent"}},
-	"lost requests are sent again despite their intents": {[]edit{
-		{"internal/core/dispatch/leader_requests.go", "if !r.HasIntent {", "if r.HasIntent = false; true {"},
-		{"internal/core/dispatch/leader_inventory.go", "l.queryIntentOwners(queried)", ""}, // the worker would return its result
+	// The mutants of intents need a crash during a batch, so they are among dispatchMutants.
+	"a worker runs at_most_once batches twice": {[]edit{
+		{"internal/node/worker/runner.go", "result, err := l.executor.ExecuteBatch(execution)",
+			"if batch.Intent != nil { _, _ = l.executor.ExecuteBatch(execution) }\nresult, err := l.executor.ExecuteBatch(execution)"},
 	}, []string{"effect_twice"}},
 	"new leader ignores checkpoints": {[]edit{
 		{"internal/node/cell/recovery.go", "r := newRequest(", "logged.Checkpoint, logged.HasIntent = nil, false\nr := newRequest("},
