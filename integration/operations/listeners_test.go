@@ -151,7 +151,7 @@ func (table *listenerTable) loadToken(name string, pathElements ...string) {
 
 func (table *listenerTable) addGateway(node *localcluster.Node) {
 	for request, accepted := range map[string][]string{
-		"POST /v1/streams/any/requests": {"client"}, "DELETE /v1/streams/any/requests/k1": {"client"},
+		"POST /v1/streams/any/requests": {"client"}, "DELETE /v1/streams/any/requests/k1": {"client"}, "POST /v1/streams/any/bulk": {"client"},
 		"GET /v1/streams/any/requests/k1": {"client", "admin"}, "GET /v1/overview": {"client", "admin"},
 		"GET /v1/explanation?stream=any": {"client", "admin"}, "GET /v1/streams/any/outcomes?wait_ms=0": {"client", "admin"},
 		"GET /v1/streams/any/results/r1": {"client", "admin"}, "GET /v1/streams/any/failures": {"client", "admin"},

@@ -38,7 +38,7 @@ var (
 )
 
 // classifyUnavailability returns errUnavailable for the message of a gateway without a leader.
-// Any other 503 means that the call has passed the check of its credential.
+// Any other 503 or 504 means that the call has passed the check of its credential.
 func classifyUnavailability(message string) error {
 	if strings.Contains(message, errUnavailable.Error()) {
 		return errUnavailable
@@ -75,7 +75,7 @@ func fetchStatus(ctx context.Context, request, address string, header http.Heade
 	return code, err
 }
 
-// fetchResponse sends request, such as "GET /", with an empty batch as its body. It reads only the body of a 503.
+// fetchResponse sends request, such as "GET /", with an empty batch as its body. It reads only the body of a 503 or 504.
 func fetchResponse(ctx context.Context, request, address string, header http.Header) (code int, body []byte, _ error) {
 	method, path, _ := strings.Cut(request, " ")
 	call, err := http.NewRequestWithContext(ctx, method, "http://"+address+path, strings.NewReader(`{"items": []}`))
@@ -88,7 +88,7 @@ func fetchResponse(ctx context.Context, request, address string, header http.Hea
 	if err != nil {
 		return 0, nil, err
 	}
-	if response.StatusCode == http.StatusServiceUnavailable {
+	if response.StatusCode == http.StatusServiceUnavailable || response.StatusCode == http.StatusGatewayTimeout {
 		body, err = io.ReadAll(response.Body)
 	}
 	return response.StatusCode, body, errors.Join(err, response.Body.Close())
@@ -104,7 +104,7 @@ func probeHTTP(request, headerName, prefix string) probeFunc {
 			switch code, body, err := fetchResponse(ctx, request, address, header); code {
 			case http.StatusUnauthorized, http.StatusForbidden:
 				return errRefused
-			case http.StatusServiceUnavailable:
+			case http.StatusServiceUnavailable, http.StatusGatewayTimeout: // without a leader, a read or a cancellation gets 504
 				return errors.Join(err, classifyUnavailability(string(body)))
 			default:
 				return err

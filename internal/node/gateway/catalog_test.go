@@ -45,7 +45,10 @@ func TestGatewayWithoutALeaderDeniesNothingThatItMayHaveMissed(t *testing.T) {
 	cluster.cell.electLeader(-1)
 	g.waitForState(pb.GatewayState_GATEWAY_STATE_NO_LEADER)
 	for _, token := range []string{"new-token", everyStreamToken} {
-		require.Equal(t, "unknown", g.send(http.MethodGet, "/v1/streams/new/requests/key", token, "", nil).Status)
+		for _, method := range []string{http.MethodGet, http.MethodDelete} {
+			answer := g.send(method, "/v1/streams/new/requests/key", token, "", nil).expect(t, http.StatusGatewayTimeout, "unknown")
+			require.Contains(t, answer.body, staleCatalogMessage, "the call must end at the check of its token and stream")
+		}
 	}
 	require.Equal(t, "refused", g.post("", "key", strings.Repeat("x", pb.MaxPayloadBytes+1)).Status)
 	answer, _ := sdk.Submit(t.Context(), client.Request{Stream: "new"})
