@@ -65,8 +65,7 @@ func TestExtremeValidChainsStopNoLogNodeOrGateway(t *testing.T) {
 	admin, err := client.Dial(t.Context(), cluster.NewClientConfig(cluster.AdminToken))
 	require.NoError(t, err)
 	defer admin.Close()
-	original, err := admin.Admin().GetChain(t.Context(), &pb.GetChainRequest{})
-	require.NoError(t, err)
+	original := clustertest.GetChain(t, admin.Admin())
 	chain := proto.CloneOf(original)
 	addStream := func(stream *pb.Stream) {
 		stream.Name = fmt.Sprint("added-", len(chain.Streams))
@@ -79,8 +78,7 @@ func TestExtremeValidChainsStopNoLogNodeOrGateway(t *testing.T) {
 			proto.Merge(stage, limits)
 		}
 		chain.Version++
-		_, err = admin.Admin().ApplyChain(t.Context(), &pb.ApplyChainRequest{Chain: chain})
-		require.NoError(t, err)
+		clustertest.ApplyChain(t, admin.Admin(), chain)
 		startedAt := time.Now()
 		testwait.Until(t, "a request succeeds", func() bool {
 			for _, stream := range chain.Streams[len(original.Streams):] {

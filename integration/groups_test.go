@@ -5,6 +5,7 @@ import (
 	"io"
 	"net/http"
 	"net/http/httptest"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -112,9 +113,10 @@ stages:
 		answer, _ := sdk.Submit(t.Context(), request)
 		return answer.Status
 	}
-	status, err := cluster.Admin.GetStatus(t.Context(), &pb.GetStatusRequest{})
-	require.NoError(t, err)
-	require.Equal(t, []string{"Machines that host a, b: 1, with 2 slots."}, timeline.DescribeMachines([]*pb.CellStatus{status}))
+	testwait.Until(t, "the status lists one machine with two slots", func() bool {
+		machines := timeline.DescribeMachines([]*pb.CellStatus{clustertest.GetStatus(t, cluster.Admin, 0)})
+		return slices.Equal([]string{"Machines that host a, b: 1, with 2 slots."}, machines)
+	})
 	for downIndex, names := range [][2]string{{"a", "b"}, {"b", "a"}} {
 		down, other := names[0], names[1]
 		testwait.Until(t, "both stages serve", func() bool { return submit(client.Request{Stream: "both"}) == client.StatusSucceeded })

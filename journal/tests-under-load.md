@@ -48,13 +48,16 @@ The tests then ran at load averages of 200 to 600.
 | A kept failure had expired before its retry | Adding a cell took over 12 s | `keep_failed` is 24 s, and the waits doubled with it |
 | The last of 60 splits had not run after a minute | One timeout covered 120,000 parts | Each split has its own |
 | A Python test missed one outcome | It did not check its submissions, and the large one was probably refused | It repeats a refusal |
+| `TestKeptFailuresLeaveDiskSpace...` counted 639 of 655 failures | The first guess was a threshold of Pebble. In fact one page of 16 retries was lost. The Go SDK closes a session's connection after 160 ms of silence, and with it a page in progress; a pause of 0.5 s gives 23 to 51 of 100 | Each page has its own connection |
+| `TestPromisesHoldThroughRetries` timed out in its last retry | The first guess was the wait of 20 s above. The backlog of failures grows with the duration of the faults, a slow machine retries about 5 per second, and one timeout of 90 s covered all | The timeout restarts with each page that has a result |
+| A wrong token was "accepted" on a GET | The probe was wrong. A gateway without a leader cannot tell a wrong token from a new one, and answers a read with 504 `unknown` before it routes it. The probe knew only the 503 of a submission | It waits for a verdict after either |
+| The mutant that resends despite an intent was caught once in three runs | It needs the crash to hit a running batch, and a starved host has often lost the stage by then | The simulator catches the same edit. The real cluster's mutant runs `at_most_once` batches twice, which needs no fault |
+| Late results and refusals in `TestPlannedChangesCostNoRequest`, and refusals in the surviving partition | The load generator was 0.3 to 11 s late too, so the machine had stalled | Refusals are excused within 1 s of a lag above 100 ms, and in the first test late results within 1 s of a lag above 1 s |
 
-Not changed, and seen only above a load average of 200: `TestPlannedChangesCostNoRequest` with a load generator that was 0.3 to 11 s late, and commands or single calls that met an unplanned election or their own timeout of 10 to 60 s.
+Not changed, and seen only above a load average of 200: commands that met an unplanned election or their own timeout of 10 to 60 s, and audits whose cluster did not serve within 90 s of a fault.
 
 ## The duration of CI
 
 On a quiet machine with 32 cores and a warm build cache, `.ci/run` took 847 s once the checks that need only Go overlapped, and 799 s with the packages that use no real time moved to the start.
 The tests of clusters do not only wait: for five minutes they keep 25 to 29 cores busy, and over a third of that is system time. More parallelism would therefore only add stalls.
 The race run takes 504 s and 7,000 s of CPU, of which `integration/audit` and `integration/storage` have 1,700 s each.
-
-A leader now asks the worker before it gives up an intent, so the mutant that ignores intents must remove that query too. On an overloaded machine it is still not always caught.

@@ -78,7 +78,7 @@ func (h *harness) recordRetries(random *rand.Rand, injectRound func(*harness, *r
 		func(random *rand.Rand) { h.runFailingTraffic(ctx, sdk, random) },
 		func(random *rand.Rand) { runOperator(ctx, random, h.retryHTTP) },
 		func(random *rand.Rand) {
-			runOperator(ctx, random, func(request *pb.RetryFailuresRequest) { _ = h.retrySDK(ctx, sdk, request) }) // it fails when ctx ends
+			runOperator(ctx, random, func(request *pb.RetryFailuresRequest) { h.retrySDK(ctx, sdk, request) })
 		},
 		func(random *rand.Rand) { h.holdStages(ctx, admin, random) },
 	} {
@@ -90,9 +90,12 @@ func (h *harness) recordRetries(random *rand.Rand, injectRound func(*harness, *r
 	}
 	cancel()
 	load.Wait()
+	// checkGenerationRulesCanFail needs such a failure, and a slow machine admits too little of the traffic to be sure of one.
+	lastFailure := document{Behaviour: behaviourPermanent, Stage: chainLength - 1, FailureCount: 1}
+	h.submitUntilAccepted(keyName{streamBulk, "last-stage"}, lastFailure.encode(), "")
 	for _, retriedStreams := range [][]string{nil, listRetriedStreams()} {
 		for _, stream := range retriedStreams {
-			require.NoError(h.t, h.retrySDK(h.newTimeoutContext(), sdk, &pb.RetryFailuresRequest{Filter: &pb.FailureFilter{Stream: stream}}))
+			h.retryEveryFailure(sdk, stream)
 		}
 		for cell := range admin.CountCells() {
 			h.waitUntilIdle(cell)
@@ -178,16 +181,35 @@ func (h *harness) holdStages(ctx context.Context, admin *client.Client, random *
 	}
 }
 
-func (h *harness) retrySDK(ctx context.Context, sdk *client.Client, request *pb.RetryFailuresRequest) error {
+// retryEveryFailure fails if no page has a result for progressTimeout. The whole call has no timeout:
+// on a slow machine the faults last longer and leave more failures, which admission then accepts more slowly.
+func (h *harness) retryEveryFailure(sdk *client.Client, stream string) {
+	ctx, cancel := context.WithCancel(h.t.Context())
+	defer cancel()
+	timeout := time.AfterFunc(progressTimeout, cancel)
+	defer timeout.Stop()
+	var refusal *pb.Error
+	sentAt := h.getTime()
+	for page, err := range sdk.RetryFailures(ctx, &pb.RetryFailuresRequest{Filter: &pb.FailureFilter{Stream: stream}}) {
+		require.NoError(h.t, err, "the last refusal in stream %s is %v", stream, refusal)
+		if len(page.Results) > 0 {
+			timeout.Reset(progressTimeout)
+		}
+		h.recordRetryPage(answerjson.NewRetryPage(page), sentAt)
+		sentAt, refusal = h.getTime(), page.Refusal
+	}
+}
+
+// retrySDK ignores errors, as it gets one when ctx ends.
+func (h *harness) retrySDK(ctx context.Context, sdk *client.Client, request *pb.RetryFailuresRequest) {
 	sentAt := h.getTime()
 	for page, err := range sdk.RetryFailures(ctx, request) {
 		if err != nil {
-			return err
+			return
 		}
 		h.recordRetryPage(answerjson.NewRetryPage(page), sentAt)
 		sentAt = h.getTime()
 	}
-	return nil
 }
 
 // retryHTTP asks for the first page only, and records nothing if its gateway or a leader is unavailable.

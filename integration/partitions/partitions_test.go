@@ -40,7 +40,7 @@ func TestLossOfAPartitionLeavesTheOtherOnTime(t *testing.T) {
 	w := loadWorkload(t)
 	var before, after *pb.CellStatus
 	local := bench.Local{Fleet: newFleet(w, 2, 2), PartitionCount: 2, DispatcherCount: 2}
-	runUnderLoad(t, w, local, func(ctx context.Context, cluster *localcluster.Cluster) error {
+	result := runUnderLoad(t, w, local, func(ctx context.Context, cluster *localcluster.Cluster) error {
 		// Partition 0 is lost, since its first cell has special duties.
 		lost := listHosts(cluster, 0)
 		readSurvivor := func(status **pb.CellStatus) (err error) {
@@ -67,7 +67,13 @@ func TestLossOfAPartitionLeavesTheOtherOnTime(t *testing.T) {
 	if before.Term != after.Term {
 		before.Streams[0] = &pb.StreamStatus{} // a busy machine can cause an election, which resets the counts
 	} else {
-		require.Equal(t, before.Streams[0].Refused, after.Streams[0].Refused, "refusals in the surviving partition")
+		var stalledCount uint64
+		for _, entry := range result.Timeline {
+			if clustertest.IsNearLag(entry, result.Generator.LaggedSteps, clustertest.MaxStall) {
+				stalledCount += uint64(entry.Refused)
+			}
+		}
+		require.LessOrEqual(t, after.Streams[0].Refused-before.Streams[0].Refused, stalledCount, "refusals in the surviving partition, besides those near a stall")
 	}
 	require.Equal(t, before.Streams[0].Late, after.Streams[0].Late, "late results in the surviving partition")
 	require.Zero(t, after.Streams[0].Failed)

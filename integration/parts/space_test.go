@@ -7,7 +7,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	pb "example.com/vireo/api/vireov1"
 	"example.com/vireo/client"
 	"example.com/vireo/internal/bench/clustertest"
 	"example.com/vireo/internal/sys/testwait"
@@ -41,11 +40,7 @@ func TestBacklogWithMorePartsThanTheDiskHoldsDrains(t *testing.T) {
 func TestOpenPartsCountTowardTheByteBudget(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, "", splitStage, "ocr, effect: none", joinStage)
-	getUnfinishedBytes := func() uint64 {
-		status, err := c.Admin.GetStatus(c.newContext(), &pb.GetStatusRequest{})
-		require.NoError(t, err)
-		return status.UnfinishedBytes
-	}
+	getUnfinishedBytes := func() uint64 { return clustertest.GetStatus(t, c.Admin, 0).UnfinishedBytes }
 	require.NoError(t, c.admin.HoldStage(c.newContext(), "ocr"))
 	c.acceptMail("scan", "2000")
 	c.waitForProgress("scan", 0, 2000)

@@ -59,11 +59,11 @@ func TestObjectsAndTheKeyLastUntilTheNewestGenerationExpires(t *testing.T) {
 	require.Equal(t, map[string]int{"": 1}, c.retry(selectStream("brief")))
 	require.NoError(t, c.admin.HoldStage(c.newContext(), "index"))
 	c.breakStage("scan")
+	submittedAt := time.Now()
 	require.Equal(t, client.StatusFailed, c.submitLarge("brief", "abandoned").Status)
-	failedAt := time.Now()
 
 	testwait.Until(t, "the objects of the later failure are removed", func() bool { return c.countObjects("brief", "abandoned") == 0 })
-	require.Greater(t, time.Since(failedAt), 12*time.Second, "keep_failed outlasts the retention")
+	require.Greater(t, time.Since(submittedAt), 23*time.Second, "the objects last for keep_failed, not for the retention")
 	require.Empty(t, c.listFailures(&pb.FailureFilter{Stream: "brief"}))
 	require.Equal(t, pb.CodeNotFound, c.readGeneration("brief", "abandoned", 1).Error.Code)
 	require.Equal(t, client.StatusFailed, c.submitLarge("brief", "retried").Status, "the unfinished retry holds the key")

@@ -229,9 +229,7 @@ func TestRecoverRefusesACellCountThatOmitsARunningPartition(t *testing.T) {
 	c = c.recoverFirstCell(grownFile, 2)
 	c.repeatAdminCommand("cell", "add", "--config", grownFile)
 	require.Equal(t, expected, c.submit(key, true))
-	status, err := c.admin.Admin().GetStatus(c.newContext(), &pb.GetStatusRequest{Cell: 1})
-	require.NoError(t, err)
-	require.EqualValues(t, 1, status.Partition)
+	require.EqualValues(t, 1, clustertest.GetStatus(t, c.admin.Admin(), 1).Partition)
 }
 
 // With enough dispatchers the log nodes are in reserve, and dial no other cell until it is missing.

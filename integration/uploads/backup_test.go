@@ -16,6 +16,7 @@ import (
 
 	pb "example.com/vireo/api/vireov1"
 	"example.com/vireo/client"
+	"example.com/vireo/internal/bench/clustertest"
 	"example.com/vireo/internal/ops/backup"
 	"example.com/vireo/internal/ops/config"
 	"example.com/vireo/internal/ops/provision"
@@ -139,8 +140,7 @@ func TestRestoreWithoutContentKeepsLaterObjectsInsideItsDirectory(t *testing.T) 
 	c.start()
 	c.requireResult("team", "later")
 
-	chain, err := c.dial(c.AdminToken).Admin().GetChain(c.newContext(), &pb.GetChainRequest{})
-	require.NoError(t, err)
+	chain := clustertest.GetChain(t, c.dial(c.AdminToken).Admin())
 	require.Greater(t, chain.FeatureLevel, feature.AddedCells, "an earlier release would look for the objects elsewhere")
 }
 
@@ -205,12 +205,10 @@ func TestRestoreByRootGivesTheObjectsToTheOwnerOfTheStore(t *testing.T) {
 func TestBackupHasTheObjectsOfACellWhoseChainLacksTheStore(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, settings{cellCount: 2})
-	chain, err := c.Admin.GetChain(c.newContext(), &pb.GetChainRequest{})
-	require.NoError(t, err)
+	chain := clustertest.GetChain(t, c.Admin)
 	chain.Version++
 	chain.ObjectStore = &pb.ObjectStore{Url: "file://" + t.TempDir(), MaxPayloadBytes: 1 << 20, SweepIntervalUs: time.Minute.Microseconds()}
-	_, err = c.Admin.ApplyChain(c.newContext(), &pb.ApplyChainRequest{Chain: chain})
-	require.NoError(t, err)
+	clustertest.ApplyChain(t, c.Admin, chain)
 	testwait.Until(t, "cell 1 has a large result", func() bool {
 		answer := c.submit(client.Request{Stream: "team", Payload: []byte("expand")})
 		return answer.Status == client.StatusSucceeded && answer.RequestID.Cell == 1

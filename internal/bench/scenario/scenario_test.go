@@ -16,10 +16,8 @@ import (
 )
 
 const (
-	// maxStall is half of the lifetime of a gateway's credit.
-	maxStall = 100 * time.Millisecond
-	// maxLagDistance is how far from a lag of the load generator the same stall of the machine can cost a request.
-	maxLagDistance = time.Second
+	// maxHarmlessStall is a third of the tightest deadline in testWorkload, so it makes no result late.
+	maxHarmlessStall = time.Second
 	// maxRefusalTime is half of the tightest deadline in testWorkload.
 	maxRefusalTime = 1500 * time.Millisecond
 )
@@ -69,10 +67,9 @@ func TestPlannedChangesCostNoRequest(t *testing.T) {
 			require.Empty(t, result.UnexpectedExits)
 			require.Zero(t, result.Unknown)
 			require.Positive(t, result.DuringChange.OnTime)
-			require.Zero(t, result.Late)
 			require.Zero(t, countUnexplainedFailures(result), result.Elections)
 			requireCompleteTimeline(t, result)
-			require.NoError(t, checkRefusalsAreBrief(result.Timeline))
+			require.NoError(t, checkTimeline(result.Timeline, result.Generator.LaggedSteps))
 			// The checks above hold at any speed. A pass also means no failure and 99% on time. A lag of
 			// the load generator, which no change causes, turns only the misses around it into a skip.
 			missed, share := countMissesWithoutLag(result), result.DuringChange.OnTimeShare()
@@ -85,25 +82,16 @@ func TestPlannedChangesCostNoRequest(t *testing.T) {
 	}
 }
 
-// listOverloadedSteps returns the timeline steps in which the load generator stalled for more than maxStall.
-// A shorter lag counts only if over 1% of the run's requests had one.
-func listOverloadedSteps(generator bench.Generator) (steps []time.Duration) {
-	for step, lag := range generator.LaggedSteps {
-		if lag > maxStall || generator.LagMs.P99 > bench.MaxLagMs {
-			steps = append(steps, step)
-		}
-	}
-	return steps
-}
-
-// countMissesWithoutLag returns the failures of the run and the on-time share of the change, as if
-// every request within maxLagDistance of an overloaded step had been on time.
+// countMissesWithoutLag returns the failures of the run and the on-time share of the change, as if every request
+// near a stall had been on time. A shorter lag than MaxStall counts only if over 1% of the run's requests had one.
 func countMissesWithoutLag(result *Result) report.Counts {
 	counts := report.Counts{Offered: result.DuringChange.Offered, OnTime: result.DuringChange.OnTime, Failed: result.Failed}
+	maxLag := clustertest.MaxStall
+	if result.Generator.LagMs.P99 > bench.MaxLagMs {
+		maxLag = 0
+	}
 	for _, entry := range result.Timeline {
-		if slices.ContainsFunc(listOverloadedSteps(result.Generator), func(step time.Duration) bool {
-			return overlaps(entry, (step - maxLagDistance).Seconds(), (step + report.TimelineStep + maxLagDistance).Seconds())
-		}) {
+		if clustertest.IsNearLag(entry, result.Generator.LaggedSteps, maxLag) {
 			counts.Failed -= entry.Failed
 			if result.isDuringChange(entry) {
 				counts.OnTime += entry.Offered - entry.OnTime
@@ -113,29 +101,53 @@ func countMissesWithoutLag(result *Result) report.Counts {
 	return counts
 }
 
+// checkTimeline allows no late result and only brief refusals, except near a stall that is long enough to cause them.
+func checkTimeline(timeline []report.TimelineEntry, laggedSteps map[time.Duration]time.Duration) error {
+	timeline = slices.Clone(timeline)
+	for index, entry := range timeline {
+		if entry.Late > 0 && !clustertest.IsNearLag(entry, laggedSteps, maxHarmlessStall) {
+			return fmt.Errorf("%d requests that were sent at %.1f s were late", entry.Late, entry.Seconds)
+		}
+		if clustertest.IsNearLag(entry, laggedSteps, clustertest.MaxStall) {
+			timeline[index].Refused = 0
+		}
+	}
+	return checkRefusalsAreBrief(timeline)
+}
+
+func TestOnlyALongStallNearbyExplainsLatenessAndRefusals(t *testing.T) {
+	for counts, maxLag := range map[report.Counts]time.Duration{{Late: 1}: maxHarmlessStall, {Refused: 1}: clustertest.MaxStall} {
+		timeline := []report.TimelineEntry{{Seconds: 2, Counts: counts}}
+		require.NoError(t, checkTimeline(timeline, map[time.Duration]time.Duration{3 * time.Second: maxLag + 1}))
+		require.Error(t, checkTimeline(timeline, map[time.Duration]time.Duration{3 * time.Second: maxLag}))
+		require.Error(t, checkTimeline(timeline, map[time.Duration]time.Duration{3*time.Second + report.TimelineStep: time.Minute}))
+	}
+}
+
 func TestLagExplainsOnlyTheMissesAroundIt(t *testing.T) {
 	missed := report.Counts{Offered: 10, OnTime: 4, Failed: 1}
 	result := &Result{Steps: []Step{{2, 3, "restart"}}, DuringChange: report.Counts{Offered: 100, OnTime: 88}, Report: &bench.Report{Report: &report.Report{}}}
 	result.Timeline = []report.TimelineEntry{{Seconds: 1, Counts: missed}, {Seconds: 2, Counts: missed}, {Seconds: 4, Counts: missed}}
 	const step = 1500 * time.Millisecond
-	result.Failed, result.Generator.LaggedSteps = 3, map[time.Duration]time.Duration{step: maxStall}
+	result.Failed, result.Generator.LaggedSteps = 3, map[time.Duration]time.Duration{step: clustertest.MaxStall}
 	require.Equal(t, report.Counts{Offered: 100, OnTime: 88, Failed: 3}, countMissesWithoutLag(result), "a rare, short lag")
 	expected := report.Counts{Offered: 100, OnTime: 94, Failed: 1}
 	result.Generator.LagMs.P99 = bench.MaxLagMs + 1
 	require.Equal(t, expected, countMissesWithoutLag(result), "frequent lags")
-	result.Generator.LagMs.P99, result.Generator.LaggedSteps[step] = 0, maxStall+time.Millisecond
+	result.Generator.LagMs.P99, result.Generator.LaggedSteps[step] = 0, clustertest.MaxStall+time.Millisecond
 	require.Equal(t, expected, countMissesWithoutLag(result), "one stall")
 }
 
-// requireCompleteTimeline keeps checkRefusalsAreBrief from passing on a timeline that omits requests.
+// requireCompleteTimeline keeps checkTimeline from passing on a timeline that omits requests.
 func requireCompleteTimeline(t *testing.T, result *Result) {
 	t.Helper()
-	var offeredCount, refusedCount int64
+	var offeredCount, refusedCount, lateCount int64
 	for _, entry := range result.Timeline {
-		offeredCount, refusedCount = offeredCount+entry.Offered, refusedCount+entry.Refused
+		offeredCount, refusedCount, lateCount = offeredCount+entry.Offered, refusedCount+entry.Refused, lateCount+entry.Late
 	}
 	require.Equal(t, result.Offered, offeredCount)
 	require.Equal(t, result.Refused, refusedCount)
+	require.Equal(t, result.Late, lateCount)
 }
 
 // checkRefusalsAreBrief judges refusals by when they occur, since their number depends
