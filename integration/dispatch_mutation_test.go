@@ -114,7 +114,7 @@ var directedTests = map[string]string{
 	"a running batch counts as unstarted":                    "TestHostsThatHoldIntentsFail",
 	"an unstarted nonce is not fenced":                       "TestHostsThatHoldIntentsFail",
 	"a batch continues past a checkpoint":                    "TestMachinesUnderFaults",
-	"a batch continues off its items' routes":                "TestMachinesUnderFaults",
+	"a batch continues off its items' routes":                "TestDivergingRoutesOnMachines",
 	"a handed-back item is forwarded":                        "TestMachinesUnderFaults",
 	"a later member's retry has no input":                    "TestMachinesUnderFaults",
 	"a crash counts against the first member":                "TestPoisonDocumentsOnMachines",

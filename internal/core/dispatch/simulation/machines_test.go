@@ -61,6 +61,23 @@ func TestMachinesUnderFaults(t *testing.T) {
 	})
 }
 
+// Every worker hosts three stages, and one stream omits the second, so a batch of the first has items that must leave it there.
+func TestDivergingRoutesOnMachines(t *testing.T) {
+	runSeeds(t, *seedCount/10+1, func(w *world) error {
+		chain := w.table.Chain
+		chain.Stages = []*pb.Stage{w.drawStage(0), w.drawStage(1), w.drawStage(2)}
+		for _, stage := range chain.Stages {
+			stage.Effect, stage.MaxBatch = drawElement(w, []pb.EffectMode{pb.EffectMode_EFFECT_MODE_NONE, pb.EffectMode_EFFECT_MODE_TRANSACTIONAL}), 16
+		}
+		for _, stream := range chain.Streams {
+			stream.Route = nil
+		}
+		drawElement(w, chain.Streams).Route = []string{chain.Stages[0].Name, chain.Stages[2].Name}
+		w.table, w.workers = route.NewTable(chain), w.drawWorkers([]int{0, 1, 2})
+		return w.run()
+	}, map[string]uint64{"executions in a later member": 10, "requests on a partial route": 10})
+}
+
 func TestPoisonDocumentsOnMachines(t *testing.T) {
 	runSeeds(t, *seedCount/5+1, func(w *world) error {
 		w.mixStages()
