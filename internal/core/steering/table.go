@@ -10,6 +10,7 @@
 // A shard that is 4 ms slower than its sibling thus gets a quarter of the batches with a
 // deadline of 150 ms, and nearly half of those with 2 s. The penalty integrates the difference in delay, so
 // tight batches gather at a shard that stays slightly faster, slowly enough for the workers to follow.
+// Delays vary more on a slow network, so there the divisor and the penalty's time grow with the round trip.
 package steering
 
 import (
@@ -29,6 +30,9 @@ const (
 	minorShardDivisor = 8
 	// In each penaltyTime, a shard's penalty grows by the amount by which its delay exceeds the preferred shard's, up to maxPenalty.
 	penaltyTime, maxPenalty = 250 * time.Millisecond, 14 * time.Millisecond
+	// The tolerance and penaltyTime are at least these multiples of the round trip. Otherwise its noise
+	// moves traffic several times faster than slots that run long batches can follow; see journal/path-trace.md.
+	toleranceRoundTrips, penaltyRoundTrips = 4, 250
 )
 
 // Shard is one host's part in a stage.
@@ -130,11 +134,11 @@ func (s *stageShards) copyPenalties(previous []Shard) {
 }
 
 // updatePenalties covers the shards of the highest rank.
-func (s *stageShards) updatePenalties(elapsed time.Duration) {
+func (s *stageShards) updatePenalties(elapsed, roundTrip time.Duration) {
 	least, count := never, 0
 	for ; count < len(s.shards) && s.shards[count].Rank == s.shards[0].Rank; count++ {
 		shard := &s.shards[count]
-		shard.penalty += time.Duration(float64(shard.estimateDelay(s.id)) * float64(elapsed) / float64(penaltyTime))
+		shard.penalty += time.Duration(float64(shard.estimateDelay(s.id)) * float64(elapsed) / float64(max(penaltyTime, penaltyRoundTrips*roundTrip)))
 		least = min(least, shard.penalty)
 	}
 	for index := range count {
@@ -224,7 +228,8 @@ func (t *Table) selectPeer(stageID uint32, deadline time.Duration) *Peer {
 	deadline = max(deadline, time.Millisecond)
 	phase := &stage.phases[bits.Len64(uint64(deadline))]
 	_, *phase = math.Modf(*phase + math.Phi)
-	position := *phase * t.computeWeights(stageID, candidates, deadline/toleranceDivisor)
+	tolerance := max(deadline/toleranceDivisor, toleranceRoundTrips*t.findLeastRoundTrip(candidates))
+	position := *phase * t.computeWeights(stageID, candidates, tolerance)
 	for index, weight := range t.weights {
 		if position < weight {
 			return candidates[index].Peer
@@ -232,6 +237,20 @@ func (t *Table) selectPeer(stageID uint32, deadline time.Duration) *Peer {
 		position -= weight
 	}
 	return candidates[0].Peer
+}
+
+// findLeastRoundTrip returns the shortest usual round trip of the reachable shards of the first one's rank, or 0.
+func (t *Table) findLeastRoundTrip(shards []Shard) time.Duration {
+	least := never
+	for _, shard := range shards {
+		if shard.Rank == shards[0].Rank && t.IsReachable(shard) {
+			least = min(least, shard.usualRoundTrip)
+		}
+	}
+	if least == never {
+		return 0
+	}
+	return least
 }
 
 // computeWeights sets t.weights, and returns their sum.
@@ -267,7 +286,7 @@ func (t *Table) Poll(now time.Duration, ping, divert func(*Peer)) (wakeAt time.D
 	if elapsed := now - t.penalizedAt; elapsed >= fastPingInterval {
 		t.penalizedAt = now
 		for _, stage := range t.stages {
-			stage.updatePenalties(min(elapsed, slowPingInterval))
+			stage.updatePenalties(min(elapsed, slowPingInterval), t.findLeastRoundTrip(stage.shards))
 		}
 	}
 	wakeAt = never

@@ -13,8 +13,8 @@ type UtilizationMeter struct {
 	busySeconds, totalSeconds float64
 }
 
-// Sample returns the share of their time since the last call that was used or stolen, or 0 if that
-// is unknown. Work of a lower priority delays nothing, and counts as idle.
+// Sample returns the share of their time since the last call that was used, or 0 if that is unknown. Stolen
+// time counts as neither used nor available. Work of a lower priority delays nothing, and counts as idle.
 func (m *UtilizationMeter) Sample(ctx context.Context) float64 {
 	processors, err := cpu.TimesWithContext(ctx, true)
 	if err != nil {
@@ -24,8 +24,8 @@ func (m *UtilizationMeter) Sample(ctx context.Context) float64 {
 	*m = UtilizationMeter{}
 	for _, times := range processors {
 		if index, err := strconv.Atoi(strings.TrimPrefix(times.CPU, "cpu")); err == nil && isAllowed(index) {
-			m.busySeconds += sumDemandSeconds(&times) - times.Nice
-			m.totalSeconds += sumDemandSeconds(&times) + times.Idle + times.Iowait
+			m.busySeconds += sumDemandSeconds(&times) - times.Nice - times.Steal
+			m.totalSeconds += sumDemandSeconds(&times) - times.Steal + times.Idle + times.Iowait
 		}
 	}
 	if previous.totalSeconds == 0 || m.totalSeconds <= previous.totalSeconds {
