@@ -37,9 +37,41 @@ The late share halves with each 5 ms of margin. Of 44 late requests, 18 met one 
 | --- | --- | --- |
 | A dispatcher on one thread stops reading its links during a collection | Marks took 25 to 137 ms, at the times of the bad half seconds. The runtime runs its marker and its sweeper before it polls the network | All threads from shortly before the collection of a large heap until its sweep ends. Marks take 10 to 44 ms, beside the work |
 | Each inventory copied all items of a dispatcher | The first stage's dispatchers stood still for 5 to 20 ms every 0.53 s on VMs. An item is copied once two inventories have seen it, and four cells ask at the same time | Only the asking cell's items, in one scan instead of two. The cells ask at different intervals |
-| Lingers were tuned for CPU on one machine, and doubled for four cells | Open entries took 5.9 ms, and outboxes 4.4 | They shrink as the shortest round trip grows: entries of tight requests are 1.7 ms apart on those VMs, not 9.4. Nothing changes up to 0.23 ms |
+| Lingers were tuned for CPU on one machine, and doubled for four cells | Open entries took 5.9 ms, and outboxes 4.4 | They shrink as the shortest round trip grows: entries of tight requests are 1.7 ms apart on those VMs, not 9.4. Nothing changes below 0.5 ms |
 | With four cells no result went straight to a leader | The limit of slack was divided by the cell count, to save messages on a saturated machine | That division stops at two shortest round trips |
 | Gateways and leaders exchange all-pairs traffic | `large` with 20 cells: a gateway received 14,000 packets a second, a message had 6 requests, and the four legs through it took 22 ms | At most about 4,000 messages a second from each gateway, and from each leader to the gateways |
+
+## On VMs, afterwards
+
+Other VMs, with more steal, and one run each. They also had other changes, so only the legs compare.
+
+| median, ms | before | entries, outboxes and direct reports | also the fewer packets below |
+| --- | --- | --- | --- |
+| lingers | 11.4, 10.9 | 3.3, 3.4 | 3.9, 4.1 |
+| trips per request, with commits | 14.0 | 12.5 | 12.3 |
+| network | 26.2, 21.2 | 28.7, 25.4 | 26.3, 26.5 |
+| outside handlers | 43.2, 39.2 | 38.9, 35.9 | 38.3, 38.1 |
+
+**We expected 33 ms.** A leader's packets rose from 4,700 to about 7,000 a second in each direction, and the trips lengthened. So transfers to a shard got their long interval back, which costs 0.7 ms,
+and a shard's reports are four round trips apart, since the urgent ones have a direct copy.
+
+## Steering on a slow network
+
+The worst leg was then a shard's queue: 40 to 90 ms for a quarter of the late requests. In most such episodes the shard's arrivals had just grown 2 to 10 times, while its slots ran batches of up to 400 ms.
+Simulated at 720 slots, with 4 cells, 9 dispatchers and `--round-trip 2.8ms --jitter 0.55 --slow-share 0.25`. The figures are the late shares of the 150 ms streams, in percent:
+
+| steering | seed 1 | 7 | 9 | 5 | first stage's waits over 10 ms, seeds 1 and 7 |
+| --- | --- | --- | --- | --- | --- |
+| as before | 2.09 | 3.91 | 5.09 | 5.59 | 3.8, 3.8 |
+| a tolerance of at least 4 round trips | 1.69 | 3.25 | 4.04 | | 1.5, 2.0 |
+| 8 round trips | 1.57 | 4.11 | 4.02 | | 1.2, 2.1 |
+| **4, and a penalty 4 times as slow**; kept as 250 round trips, about 3 times | 1.18 | 3.58 | 4.32 | | 0.7, 0.7 |
+| only a penalty 7 times as slow | 1.33 | 4.32 | | 4.77 | 1.0, 3.1 |
+| a weight of at least 0.67 up to 5 tolerances | 1.68 | 4.01 | | 5.21 | 1.1, 1.7 |
+| loose requests in transfers of their own | 1.99 | 3.71 | | 6.52 | 2.6, 4.2 |
+| a shard keeps every other slot that becomes free | 1.76 | 5.28 | | 6.43 | 2.5, 4.1 |
+
+A machine's load also counted steal as use, which raised the price and so the tight batches of every shard. It now counts neither as used nor as available. That is not measured by itself.
 
 ## What failed
 
@@ -50,8 +82,10 @@ The late share halves with each 5 ms of margin. Of 44 late requests, 18 met one 
 | shortening in proportion to any round trip | It moved runs on a fast network too. `TestHeavyTailedDelaysDoNotOverloadTheFleet` then had 575 refusals against its limit of 107. That test depends on its seed: without any change, seeds 2 to 5 have 122, 121, 958 and 1 refusals in all |
 | more ready workers for tight batches: `m + 2√m` instead of the `m` batches of one round trip | On VMs, 2 to 14% of tight requests wait over 10 ms at a shard, most at the smallest. Simulated late shares at 710 slots: 0.79, 0.17, 2.99, 3.59, 1.02, 0.83% against 0.94, 0.31, 3.26, 3.24, 0.98, 0.86%. At 660, one seed of three fell to 80% on time. Not kept |
 | no tight batches for a shard with under a quarter of the best weight | Waits of over 10 ms at the first stage fell from 3.5% to 0.7%, but rose at the last, and the late share from 0.45% to 0.85%. Not kept |
+| on one thread, all readable links post before the dispatcher's loop runs | On a starved machine, four pairs of five with several cells were better, at the same CPU. Two of three with one cell had over twice the time outside handlers. Not kept |
 
 ## Limits
 
 - A leader uses the shortest round trip of its term to any dispatcher. One on its own machine, or a network that slows down later, leaves the lingers long.
-- Packets between gateways and leaders are bounded, but each request then waits longer in a larger cluster. Clients that choose a gateway by the key's partition would remove that.
+- A dispatcher's loop takes about 12 µs per request at the first stage of a span, in a flat profile: results and learning 26%, batching 23%, arrivals 15%. On VMs it saturates near 38,000 requests/s.
+- The cost of eight cells on one machine is unchanged.

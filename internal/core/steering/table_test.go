@@ -121,3 +121,18 @@ func TestPingsFollowTheTraffic(t *testing.T) {
 	s.send(1000, loose)
 	require.InDelta(t, int(time.Second/slowPingInterval), s.pingCounts["a"], 5)
 }
+
+func TestBriefDelayMovesLessTrafficOnASlowNetwork(t *testing.T) {
+	const ms = time.Millisecond
+	measureShare := func(roundTrip, excess time.Duration, count int) float64 {
+		s := newTestSender()
+		s.roundTrips["a"], s.roundTrips["b"] = roundTrip, roundTrip
+		s.send(2000, tight)
+		s.roundTrips["a"] += excess
+		s.send(count, tight)
+		return s.send(100, tight)["a"]
+	}
+	require.Less(t, measureShare(ms, 8*ms, 100), 0.2)
+	require.Greater(t, measureShare(3*ms, 8*ms, 100), 0.35)
+	require.Less(t, measureShare(3*ms, 8*ms, 4000), 0.25, "a lasting delay")
+}
