@@ -41,6 +41,19 @@ The late share halves with each 5 ms of margin. Of 44 late requests, 18 met one 
 | With four cells no result went straight to a leader | The limit of slack was divided by the cell count, to save messages on a saturated machine | That division stops at two shortest round trips |
 | Gateways and leaders exchange all-pairs traffic | `large` with 20 cells: a gateway received 14,000 packets a second, a message had 6 requests, and the four legs through it took 22 ms | At most about 4,000 messages a second from each gateway, and from each leader to the gateways |
 
+## On one machine, afterwards
+
+`reference` at 680 on 32 cores that ran nothing else, 15 s, traced. The builds differ only in the threads of a collection. Each run has the worst stream, the platform's µs per request, and the steal.
+
+| layout, seed | collection on one thread | on all threads |
+| --- | --- | --- |
+| 4 cells and 12 dispatchers, 84302 | 94.87%, 175, 64 s | 64.94%, 175, 160 s |
+| 8 and 18, 84303, which had 77% | 95.85%, 188, 12 s | 99.82%, 184, 1 s |
+| 4 and 12, 84301, which had 93.6% | 99.67%, 146, 1 s | 99.80%, 142, 0 s |
+
+Both seeds that missed now hold, but **steal differs within two of the pairs, so the collection's own share is not shown.** Under heavy steal, four cells still miss, at the dispatchers of the last stage.
+On this fast network, lingers are still 17 of the 29 ms outside handlers.
+
 ## On VMs, afterwards
 
 Other VMs, with more steal, and one run each. They also had other changes, so only the legs compare.
@@ -88,4 +101,4 @@ A machine's load also counted steal as use, which raised the price and so the ti
 
 - A leader uses the shortest round trip of its term to any dispatcher. One on its own machine, or a network that slows down later, leaves the lingers long.
 - A dispatcher's loop takes about 12 µs per request at the first stage of a span, in a flat profile: results and learning 26%, batching 23%, arrivals 15%. On VMs it saturates near 38,000 requests/s.
-- The cost of eight cells on one machine is unchanged.
+- Eight cells cost 184 µs on one machine. That is about twice the 90 µs of [one cell](full-rate-profile.md), which was not run beside it, and the goal is 1.5 times. Syncs are not shared.
