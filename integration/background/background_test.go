@@ -35,8 +35,7 @@ func TestCallsFindRequestsThatWaitOnDisk(t *testing.T) {
 	c.enqueue(client.Request{Stream: "import", Key: "late", Deadline: 50 * time.Millisecond})
 	awaited := make(chan client.Answer, 1)
 	go func() {
-		answer, _ := c.client.Submit(c.newContext(), client.Request{Stream: "import", Key: "awaited", Payload: []byte("result")})
-		awaited <- answer
+		awaited <- c.submit(client.Request{Stream: "import", Key: "awaited", Payload: []byte("result")})
 	}()
 	time.Sleep(unloadTime)
 
@@ -47,8 +46,7 @@ func TestCallsFindRequestsThatWaitOnDisk(t *testing.T) {
 	require.Equal(t, pb.ProgressState_PROGRESS_STATE_IN_BACKLOG, read.Progress.GetState())
 	cancelled, _ := c.client.Cancel(c.newContext(), client.Request{Stream: "import", Key: keys[299]})
 	require.Equal(t, pb.CodeCancelled, cancelled.Error.Code)
-	preview, _ := c.client.Submit(c.newContext(), client.Request{Stream: "preview", Key: "preview"})
-	require.Equal(t, client.StatusSucceeded, preview.Status)
+	require.Equal(t, client.StatusSucceeded, c.submit(client.Request{Stream: "preview", Key: "preview"}).Status)
 
 	cells, text := c.readCells(), &strings.Builder{}
 	require.GreaterOrEqual(t, pb.SumBacklogs(cells, "import").WaitingCount, uint64(302))
@@ -57,8 +55,11 @@ func TestCallsFindRequestsThatWaitOnDisk(t *testing.T) {
 	require.Regexp(t, `BACKLOG OF.*\nimport +3\d\d +3\d\d `, text.String())
 
 	c.editStream("import", func(stream *pb.Stream) { stream.MaxBacklog = 300 })
-	refused, _ := c.client.Submit(c.newContext(), client.Request{Stream: "import", Key: "refused"})
-	require.Contains(t, refused.Error.Message, "max_backlog")
+	testwait.Until(t, "a refusal names max_backlog", func() bool {
+		answer, _ := c.client.Submit(c.newContext(), client.Request{Stream: "import", Key: "refused", NoWait: true})
+		require.Equal(t, client.StatusRefused, answer.Status)
+		return strings.Contains(answer.Error.Message, "max_backlog")
+	})
 	require.True(t, c.enqueue(client.Request{Stream: "import", Key: keys[2]}).Duplicate, "a full backlog still answers its keys")
 
 	c.editStream("import", func(stream *pb.Stream) { stream.Paused, stream.MaxRate = true, 0 })

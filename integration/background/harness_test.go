@@ -132,6 +132,15 @@ func (c *testCluster) enqueue(request client.Request) client.Answer {
 	}
 }
 
+// submit repeats request while it is refused, and waits for its outcome.
+func (c *testCluster) submit(request client.Request) client.Answer {
+	for ctx := c.newContext(); ; time.Sleep(10 * time.Millisecond) {
+		if answer, _ := c.client.Submit(ctx, request); answer.Status != client.StatusRefused || ctx.Err() != nil {
+			return answer
+		}
+	}
+}
+
 // forEachKey requires that no call of check fails.
 func (c *testCluster) forEachKey(keys []string, check func(key string) error) {
 	c.tb.Helper()
