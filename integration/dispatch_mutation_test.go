@@ -42,7 +42,7 @@ var dispatchMutants = map[string]dispatchMutant{
 	"an intent names another epoch":       {edit{"dispatch/dispatcher_intents.go", "Epoch: b.session.epoch}", "Epoch: b.session.epoch + 1}"}, "effect_twice"},
 	"the owner of an intent is not asked": {edit{"dispatch/leader_inventory.go", "l.queryIntentOwners(queried)", ""}, "needless_doubt"},
 	"a running batch counts as unstarted": {edit{"replica/intents.go", "State = wire.IntentState_INTENT_STATE_RUNNING", "State = wire.IntentState_INTENT_STATE_UNSTARTED"}, "effect_twice"},
-	"an unstarted nonce is not fenced":    {edit{"replica/session.go", " || l.isFenced(batch)", ""}, "no_intent"},
+	"an unstarted nonce is not fenced":    {edit{"replica/session.go", " || l.isFenced(batch)", ""}, "effect_twice"},
 	"a stopping host does not wait for its batches": {
 		edit{"dispatch/dispatcher.go", "now-d.receivedAt >= closingTime && (!hasLease || !hasItems)", "(hasLease || hasItems)"}, "repeated_execution"},
 	"a resend forgets its attempts":           {edit{"dispatch/leader_requests.go", ", Retry: r.Retry,", ","}, "attempts_forgotten"},

@@ -61,3 +61,8 @@ Not changed, and seen only above a load average of 200: commands that met an unp
 On a quiet machine with 32 cores and a warm build cache, `.ci/run` took 847 s once the checks that need only Go overlapped, and 799 s with the packages that use no real time moved to the start.
 The tests of clusters do not only wait: for five minutes they keep 25 to 29 cores busy, and over a third of that is system time. More parallelism would therefore only add stalls.
 The race run takes 504 s and 7,000 s of CPU, of which `integration/audit` and `integration/storage` have 1,700 s each.
+
+## Mutants that few seeds catch
+
+Every change of the protocol draws new runs, so a mutant that one seed in a thousand catches fails CI sooner or later. The unfenced nonce violated `no_intent` in 1 of 967 runs, and `effect_twice` in 17, so it now expects that rule.
+A batch that continues off its items' routes went unnoticed for about 680 seeds of `TestMachinesUnderFaults`. `TestDivergingRoutesOnMachines` catches it in 6 of 101.
