@@ -67,3 +67,19 @@ A backlog counts toward `desired_replicas` by the [rule for due work](autoscalin
 - A real cluster on a busy machine uses 63% to 92% of its idle slots.
 
 Not measured: the cost to a request of another class, which passes a few more branches.
+
+## What an independent test found
+
+Each fix has a test that failed before it.
+
+| symptom | cause | fix |
+| --- | --- | --- |
+| after a restart of the cell, a stall of 2 s or a restore, every waiting request was `completed_late` | the log clock bounds an outage only from below | the accept has its due time on the machine's monotonic clock and on a synchronized wall clock, about 30 bytes. An unsynchronized wall clock proves nothing, so it is not used |
+| a restore discarded the payloads of the requests that it failed | they were not kept, because a retry could repeat an effect | they are kept, and a retry needs `repeat_at_most_once`. `effect_unknown` stays: a backup cannot show what the original did later |
+| 40 retries started in 0.23 s at a `max_rate` of 20 | only starts from disk were paced | retries have a bucket of their own, and the backlog pays for them |
+| outputs behind a held stage could take 8/9 of the byte budget, and then stop all unreserved requests | one limit for all classes | a background queue stops at a third, and its dropped outputs limit no grant |
+| alerts paged for late results under `autoscale: never`, and for the refusals that pace an import | no metric named the class | `vireo_backlog_best_effort` |
+| `vireo import --finish-by` showed 18 of 60,000 outcomes after 21,901 had committed | with equal due times, transit delays ordered the queue, and the 2,048 documents that it read ran last | due times rise over the last 1% of the time. It then showed 12,040 of 12,257 |
+
+`go test ./integration/audit -background-rate 35` runs the audits with background streams, at a `max_rate` that keeps requests on disk. Six of them found no violation with seed 7.
+An import of 300,000 documents to two cells ran each once at an `at_most_once` stage, through a pause of all log nodes, a wiped member, and kills of a cell, a gateway, the command and all log nodes.

@@ -51,6 +51,8 @@ Each is `reserved` in its .proto file. Whoever builds the feature replaces that 
 [Background streams](background.md) added `Stream` 70 to 72, `Accept` 70, `LogEntry` 71 to 73, `LedgerState` 70 and 71, `Grant` 70, `Reply` 30 of the API,
 `StreamStatus` 11, `ADMISSION_KIND_BACKGROUND`, and Pebble's prefixes `d`, `q` and `u`.
 
+They also added `Accept.due_bound` (71) and `FailureRetention.is_in_doubt` (5).
+
 [Slow zones](slow-zones.md) add `WorkerHello.zone` (8), `Shard.zone` (4), `ShardLoad.impaired_workers` (13) and `ReplyBatch.leader_round_trip_us` (6). None is stored.
 
 [Spares and zones](spares-and-zones.md) use only `NodeInfo` 70 of these, and the keys `zone` and `spares` in `topology.json`.

@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	pb "example.com/vireo/api/vireov1"
+	"example.com/vireo/client"
 	"example.com/vireo/internal/bench/clustertest"
 	"example.com/vireo/internal/bench/fault"
 	"example.com/vireo/internal/ops/control"
@@ -78,5 +79,10 @@ func TestRestoreFailsASplitRequestWhosePartsHaveAnEffectAhead(t *testing.T) {
 	require.NoError(t, c.admin.ReleaseStage(c.newContext(), "ocr"))
 	c.requireFailure(c.readOutcome("mail", "scan", 1), pb.CodeEffectUnknown, "restored from a backup")
 	c.requireSuccess("after", 3, c.submitMail("after", "3"))
+	request := selectStream("mail")
+	request.RepeatAtMostOnce = true
+	require.Empty(t, c.retry(request))
+	retried, _ := c.client.Get(c.newContext(), client.Request{Stream: "mail", Key: "scan", Generation: 2, NoWait: true})
+	require.Nil(t, retried.RequestID, "a retry would repeat the effects that its parts have committed")
 	require.Empty(t, c.listExecutions("send", "scan"))
 }

@@ -60,6 +60,8 @@ type CellPlan struct {
 type unfinishedRequest struct {
 	id          *pb.RequestID
 	stream, key string
+	// isSplit rules out a retry, which would repeat the effects that the parts have committed.
+	isSplit bool
 }
 
 // PlanRestore returns a plan for each cell. settings holds the cluster file's chain and the new
@@ -207,7 +209,8 @@ func listRequestsInDoubt(state *wire.LedgerState) (requests []unfinishedRequest,
 			stageIDs = originalRoute
 		}
 		if ledger.HasEffect(state.Chain, stageIDs[request.Checkpoint.GetStep():]) {
-			requests = append(requests, unfinishedRequest{proto.CloneOf(accept.Id), accept.Request.GetStream(), accept.Request.GetKey()})
+			isSplit := len(request.Checkpoint.GetPartList()) > 0
+			requests = append(requests, unfinishedRequest{proto.CloneOf(accept.Id), accept.Request.GetStream(), accept.Request.GetKey(), isSplit})
 		}
 	}
 	return requests, partCount, nil
@@ -241,7 +244,11 @@ func buildFailureEntries(requests []unfinishedRequest, chain *pb.Chain, failedAt
 	for chunk := range slices.Chunk(requests, completionsPerEntry) {
 		entry := &wire.LogEntry{}
 		for _, request := range chunk {
-			entry.Completions = append(entry.Completions, &wire.Completion{Id: request.id, Outcome: outcome, FailureRetention: retentions[request.stream]})
+			completion := &wire.Completion{Id: request.id, Outcome: outcome}
+			if !request.isSplit {
+				completion.FailureRetention = retentions[request.stream]
+			}
+			entry.Completions = append(entry.Completions, completion)
 		}
 		entries = append(entries, entry)
 	}
