@@ -97,3 +97,27 @@ func TestOutageOfAHandlerWithoutAReadinessCheckFailsNoRequestWithTimeLeft(t *tes
 		require.NoError(t, err, answer.Error)
 	}
 }
+
+func TestDocumentsForWhichAHandlerIsAlwaysUnavailableDoNotStopABacklog(t *testing.T) {
+	t.Parallel()
+	const poisonCount, requestCount = 10, 30
+	c, _ := startGoStage(t, "class: background, deadline: 7d", "effect: none", func(_ context.Context, items []stage.Item) ([]stage.Result, error) {
+		if slices.ContainsFunc(items, func(item stage.Item) bool { return string(item.Payload) == "poison" }) {
+			return nil, stage.ErrUnavailable
+		}
+		return make([]stage.Result, len(items)), nil
+	})
+	for index := range requestCount {
+		request := client.Request{Stream: "team", Key: strconv.Itoa(index), NoWait: true}
+		if index < poisonCount {
+			request.Payload = []byte("poison")
+		}
+		c.submit(t, request)
+	}
+	for index := poisonCount; index < requestCount; index++ {
+		testwait.Until(t, "a later document succeeds", func() bool {
+			answer, _ := c.sdk.Get(t.Context(), client.Request{Stream: "team", Key: strconv.Itoa(index), NoWait: true})
+			return answer.Status == client.StatusSucceeded
+		})
+	}
+}

@@ -76,6 +76,7 @@ Each fix has a test that failed before it.
 | --- | --- | --- |
 | after a restart of the cell, a stall of 2 s or a restore, every waiting request was `completed_late` | the log clock bounds an outage only from below | the accept has its due time on the machine's monotonic clock and on a synchronized wall clock, about 30 bytes. An unsynchronized wall clock proves nothing, so it is not used |
 | a restore discarded the payloads of the requests that it failed | they were not kept, because a retry could repeat an effect | they are kept, and a retry needs `repeat_at_most_once`. `effect_unknown` stays: a backup cannot show what the original did later |
+| 20 documents that a handler always declined stopped a backlog, and would have for their 7 days | they filled the window | a postponed request no longer counts in it |
 | 40 retries started in 0.23 s at a `max_rate` of 20 | only starts from disk were paced | retries have a bucket of their own, and the backlog pays for them |
 | outputs behind a held stage could take 8/9 of the byte budget, and then stop all unreserved requests | one limit for all classes | a background queue stops at a third, and its dropped outputs limit no grant |
 | alerts paged for late results under `autoscale: never`, and for the refusals that pace an import | no metric named the class | `vireo_backlog_best_effort` |

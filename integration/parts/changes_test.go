@@ -7,7 +7,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	pb "example.com/vireo/api/vireov1"
-	"example.com/vireo/client"
 	"example.com/vireo/internal/bench/clustertest"
 	"example.com/vireo/internal/bench/fault"
 	"example.com/vireo/internal/ops/control"
@@ -79,10 +78,8 @@ func TestRestoreFailsASplitRequestWhosePartsHaveAnEffectAhead(t *testing.T) {
 	require.NoError(t, c.admin.ReleaseStage(c.newContext(), "ocr"))
 	c.requireFailure(c.readOutcome("mail", "scan", 1), pb.CodeEffectUnknown, "restored from a backup")
 	c.requireSuccess("after", 3, c.submitMail("after", "3"))
-	request := selectStream("mail")
-	request.RepeatAtMostOnce = true
-	require.Empty(t, c.retry(request))
-	retried, _ := c.client.Get(c.newContext(), client.Request{Stream: "mail", Key: "scan", Generation: 2, NoWait: true})
-	require.Nil(t, retried.RequestID, "a retry would repeat the effects that its parts have committed")
+	for failure, err := range c.client.ListFailures(c.newContext(), &pb.FailureFilter{Stream: "mail"}) {
+		require.Failf(t, "a retry would repeat the effects that the parts have committed", "the list has %v, with the error %v", failure, err)
+	}
 	require.Empty(t, c.listExecutions("send", "scan"))
 }

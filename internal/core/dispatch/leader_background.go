@@ -38,6 +38,8 @@ type backlog struct {
 	waitingCount, waitingBytes int64
 	startedCount               int
 	startedBytes               int64
+	// excludedCount of the started requests have isOutsideWindow.
+	excludedCount int
 	// groups lags waitingCount by the delay of the store.
 	groups []*wire.QueueGroup
 
@@ -158,11 +160,11 @@ func (l *Leader) ListStartLimits(now time.Duration, isDiskShort bool) (limits []
 		if settings.Paused {
 			continue
 		}
-		window := min(l.computeWindow(now, b), max(maxStartedCount/streamCount, 1))
+		countLimit := min(l.computeWindow(now, b)+b.excludedCount, max(maxStartedCount/streamCount, 1))
 		if isDiskShort || isMemoryShort || b.startedBytes >= l.memory.byteLimit/startedMemoryDivisor/int64(streamCount) {
-			window = 1
+			countLimit = 1
 		}
-		count := min(window-b.startedCount, int(b.waitingCount))
+		count := min(countLimit-b.startedCount, int(b.waitingCount))
 		if interval := l.computeStartInterval(stream); interval > 0 {
 			count = min(count, countAllowedStarts(now, &b.nextStartAt, interval))
 		}
@@ -257,13 +259,30 @@ func (l *Leader) trackBackground(now time.Duration, r *Request) {
 	r.totalTime = r.Deadline - now
 }
 
+// excludeFromWindow lets another request start in place of r, which is postponed and may stay so until its deadline, days later.
+func (l *Leader) excludeFromWindow(r *Request) {
+	if r.IsPart() {
+		r = r.split.parent
+	}
+	if r.IsBackground() && !r.isOutsideWindow {
+		r.isOutsideWindow = true
+		l.backlogs.getStream(r.Stream).excludedCount++
+	}
+}
+
 func (l *Leader) finishBackground(now time.Duration, r *Request, outcome *wire.Item) {
 	b := l.backlogs.getStream(r.Stream)
+	if r.isOutsideWindow {
+		b.excludedCount--
+	}
 	b.startedCount--
 	l.backlogs.startedCount--
 	b.startedBytes -= int64(r.PayloadBytes)
 	startedAt := r.Deadline - r.totalTime
 	serviceTime := max(now-startedAt-wire.FromMicroseconds(wire.SumQueueMicroseconds(outcome.Timings)), 0)
+	if r.isOutsideWindow { // its delays were not spent in a queue or in a batch
+		serviceTime = wire.FromMicroseconds(wire.SumStageMicroseconds(outcome.Timings))
+	}
 	kept := computeDecay(now-b.finishedAt, b.timeConstant)
 	b.timeConstant += (max(serviceTime, time.Second) - b.timeConstant) / 8
 	b.concurrency = kept*b.concurrency + float64(serviceTime)/float64(b.timeConstant)

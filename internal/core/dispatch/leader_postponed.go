@@ -35,6 +35,7 @@ func (l *Leader) handlePostponement(now time.Duration, r *Request, report *wire.
 	case report.SizeBytes == 0:
 		r.isPostponed, r.postponement = true, &postponement{step: report.Step, postponedAt: now, needsStore: report.Retry.GetWasPostponed()}
 		r.postponedCount++
+		l.excludeFromWindow(r)
 	case int(report.Step) < len(r.Route):
 		r.dropOutput(report.Step, int(report.SizeBytes))
 	}

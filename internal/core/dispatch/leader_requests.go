@@ -76,6 +76,8 @@ type Request struct {
 	droppedOutput memoryClaim
 	// hasWaited means that either has happened in this term.
 	hasWaited bool
+	// isOutsideWindow is set by excludeFromWindow.
+	isOutsideWindow bool
 	// split is set in stateSplit, and in a part, which has partIndex there.
 	partIndex int32
 	split     *split
