@@ -393,10 +393,17 @@ paths:
                   to_unix_s: {type: integer, format: int64}
                   summary_s: {type: integer}
                   series: {type: array, items: {type: object}}
-                  alerts: {type: array, items: {type: object}, description: "Missing nodes, outages and lost redundancy."}
+                  alerts: {type: array, items: {type: object}, description: "Missing nodes, outages, lost redundancy and slow nodes."}
                   streams: {type: array, items: {type: object}}
                   overruns: {type: array, items: {type: object}, description: The streams above their reservation.}
                   stages: {type: array, items: {type: object}}
+                  machines: {type: array, items: {type: string}}
+                  limits: {type: array, items: {type: object}, description: "The streams that admission limits, and why."}
+                  backlogs: {type: array, items: {type: object}}
+                  nodes: {type: array, items: {type: object}}
+                  nodes_incomplete: {type: boolean, description: Some cell has not answered.}
+                  zones: {type: array, items: {type: object}}
+                  partitions: {type: array, items: {type: object}}
                   moves: {type: array, items: {type: object}}
                   events: {type: array, items: {type: object}}
         "401": {$ref: "#/components/responses/Error"}

@@ -29,3 +29,23 @@ The list's roles are strings, so machines can join it once they announce names t
 
 Rendering replaced every element, which cleared a selection, so it paused while text was selected and left 100.00% on screen during an outage.
 Greying the page would have added a third state. Updating nodes in place removed the pause and the tracking of the pointer.
+
+## Workers
+
+Nothing named a worker: hosts reported only counts, so a dead machine left one event and, two minutes later, no trace.
+
+| option | verdict |
+| --- | --- |
+| names in each answer to a probe | rejected without a run: probes come many times a second, and a list of 1,000 machines has about 60 KB |
+| the gateway remembers names | rejected: gateways would disagree, and a restart would erase the warning, as a failover did above |
+| each leader polls its hosts twice a second with a hash of their last list, and logs the workers in its node list | chosen. An unchanged list costs a few bytes, and hosts with the same hash are merged once. The simulator does not poll, so its baselines do not move |
+
+`Leave.is_final` could not mark a drain: it also follows an unready handler, and a worker between two shards sends none. So a worker announces its drain to all hosts.
+They keep it for a minute, and likewise a move to another partition. A leader that polls no host in that minute takes the worker for missing.
+
+A new worker replaces no missing one, because the balancer answers a loss by moving a worker from another partition, which would erase the name.
+Since pods return under new names, a missing worker expires after an hour instead.
+
+One run with 400 streams, two partitions, three zones and 24 machines in a browser named the delayed zone, and a killed worker, dispatcher and leader. It found three errors that the fake cells had hidden:
+a missing node lost its zone, a silent cell halved the counts without a note, and a background stream was listed as above its reservation.
+With machines, the stage named for `overloaded` is still arbitrary among those that share the slots.

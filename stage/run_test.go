@@ -156,6 +156,12 @@ func (f *fixture) expectRevoked(member int, id uint64) {
 	}
 }
 
+// expectDrainAnnouncement precedes expectDrain if the worker's context has ended.
+func (f *fixture) expectDrainAnnouncement(member int) {
+	f.Helper()
+	require.True(f, f.receive(member).IsDraining)
+}
+
 func (f *fixture) expectDrain(member int) {
 	f.Helper()
 	if message := f.receive(member); !message.Leave.GetIsFinal() {
@@ -316,6 +322,7 @@ func TestDrainFinishesEveryDispatchedBatch(t *testing.T) {
 	f.send(0, newBatch(1, 1, "running"))
 	h.expectStart(t, "running")
 	f.drain()
+	f.expectDrainAnnouncement(0)
 	f.expectDrain(0)
 	f.send(0, newBatch(1, 2, "crossed the drain"))
 	f.send(0, &wire.ToWorker{ReleasedEpoch: 1})
@@ -331,6 +338,7 @@ func TestDrainFinishesEveryDispatchedBatch(t *testing.T) {
 func TestDrainEndsWhenTheDispatcherIsLost(t *testing.T) {
 	f := startReplica(t, newGatedHandler())
 	f.drain()
+	f.expectDrainAnnouncement(0)
 	f.expectDrain(0)
 	_ = f.links[0].Close()
 	require.NoError(t, <-f.exit)

@@ -63,6 +63,7 @@ func TestSlotsRunAtOnceAndDrainTogether(t *testing.T) {
 	first.expectStart(t, "a")
 	second.expectStart(t, "b")
 	f.drain()
+	f.expectDrainAnnouncement(0)
 	f.expectDrain(0)
 	f.expectDrain(0)
 	close(second.released)

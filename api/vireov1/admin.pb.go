@@ -74,7 +74,7 @@ func (x NodeStatus_State) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use NodeStatus_State.Descriptor instead.
 func (NodeStatus_State) EnumDescriptor() ([]byte, []int) {
-	return file_api_vireov1_admin_proto_rawDescGZIP(), []int{10, 0}
+	return file_api_vireov1_admin_proto_rawDescGZIP(), []int{11, 0}
 }
 
 type ForgetNodeRequest struct {
@@ -166,8 +166,10 @@ func (*ForgetNodeResponse) Descriptor() ([]byte, []int) {
 }
 
 type GetStatusRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Cell          uint32                 `protobuf:"varint,1,opt,name=cell,proto3" json:"cell,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Cell  uint32                 `protobuf:"varint,1,opt,name=cell,proto3" json:"cell,omitempty"`
+	// A coordinator then lists every worker in CellStatus.nodes, and not only the missing ones.
+	ListsWorkers  bool `protobuf:"varint,2,opt,name=lists_workers,json=listsWorkers,proto3" json:"lists_workers,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -207,6 +209,13 @@ func (x *GetStatusRequest) GetCell() uint32 {
 		return x.Cell
 	}
 	return 0
+}
+
+func (x *GetStatusRequest) GetListsWorkers() bool {
+	if x != nil {
+		return x.ListsWorkers
+	}
+	return false
 }
 
 type GetChainRequest struct {
@@ -361,7 +370,11 @@ type CellStatus struct {
 	// The spares that could replace a member of this cell.
 	Spares []*SpareStatus `protobuf:"bytes,120,rep,name=spares,proto3" json:"spares,omitempty"`
 	// The zone of each of nodes and gateways that has a known one, by name.
-	Zones         map[string]string `protobuf:"bytes,121,rep,name=zones,proto3" json:"zones,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	Zones map[string]string `protobuf:"bytes,121,rep,name=zones,proto3" json:"zones,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	// The names of the hosts and workers that get less work because their links are slow or flapping.
+	SlowNodes []string `protobuf:"bytes,130,rep,name=slow_nodes,json=slowNodes,proto3" json:"slow_nodes,omitempty"`
+	// The resources that are short, as this leader sees them.
+	Quotas        []*Quota `protobuf:"bytes,131,rep,name=quotas,proto3" json:"quotas,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -571,6 +584,75 @@ func (x *CellStatus) GetZones() map[string]string {
 	return nil
 }
 
+func (x *CellStatus) GetSlowNodes() []string {
+	if x != nil {
+		return x.SlowNodes
+	}
+	return nil
+}
+
+func (x *CellStatus) GetQuotas() []*Quota {
+	if x != nil {
+		return x.Quotas
+	}
+	return nil
+}
+
+// Quota is the part of a resource that admission hands out during a shortage.
+type Quota struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The stage whose workers are short. Empty for the log nodes, the dispatchers and their links.
+	Stage string `protobuf:"bytes,1,opt,name=stage,proto3" json:"stage,omitempty"`
+	// The share for the traffic of all tiers, which is below 1.
+	Share         float64 `protobuf:"fixed64,2,opt,name=share,proto3" json:"share,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Quota) Reset() {
+	*x = Quota{}
+	mi := &file_api_vireov1_admin_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Quota) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Quota) ProtoMessage() {}
+
+func (x *Quota) ProtoReflect() protoreflect.Message {
+	mi := &file_api_vireov1_admin_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Quota.ProtoReflect.Descriptor instead.
+func (*Quota) Descriptor() ([]byte, []int) {
+	return file_api_vireov1_admin_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *Quota) GetStage() string {
+	if x != nil {
+		return x.Stage
+	}
+	return ""
+}
+
+func (x *Quota) GetShare() float64 {
+	if x != nil {
+		return x.Share
+	}
+	return 0
+}
+
 // SpareStatus describes a running spare that is no member.
 type SpareStatus struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -585,7 +667,7 @@ type SpareStatus struct {
 
 func (x *SpareStatus) Reset() {
 	*x = SpareStatus{}
-	mi := &file_api_vireov1_admin_proto_msgTypes[6]
+	mi := &file_api_vireov1_admin_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -597,7 +679,7 @@ func (x *SpareStatus) String() string {
 func (*SpareStatus) ProtoMessage() {}
 
 func (x *SpareStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_vireov1_admin_proto_msgTypes[6]
+	mi := &file_api_vireov1_admin_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -610,7 +692,7 @@ func (x *SpareStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SpareStatus.ProtoReflect.Descriptor instead.
 func (*SpareStatus) Descriptor() ([]byte, []int) {
-	return file_api_vireov1_admin_proto_rawDescGZIP(), []int{6}
+	return file_api_vireov1_admin_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *SpareStatus) GetName() string {
@@ -653,7 +735,7 @@ type MachineGroup struct {
 
 func (x *MachineGroup) Reset() {
 	*x = MachineGroup{}
-	mi := &file_api_vireov1_admin_proto_msgTypes[7]
+	mi := &file_api_vireov1_admin_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -665,7 +747,7 @@ func (x *MachineGroup) String() string {
 func (*MachineGroup) ProtoMessage() {}
 
 func (x *MachineGroup) ProtoReflect() protoreflect.Message {
-	mi := &file_api_vireov1_admin_proto_msgTypes[7]
+	mi := &file_api_vireov1_admin_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -678,7 +760,7 @@ func (x *MachineGroup) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MachineGroup.ProtoReflect.Descriptor instead.
 func (*MachineGroup) Descriptor() ([]byte, []int) {
-	return file_api_vireov1_admin_proto_rawDescGZIP(), []int{7}
+	return file_api_vireov1_admin_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *MachineGroup) GetStages() []string {
@@ -717,7 +799,7 @@ type LaggingSinkInstance struct {
 
 func (x *LaggingSinkInstance) Reset() {
 	*x = LaggingSinkInstance{}
-	mi := &file_api_vireov1_admin_proto_msgTypes[8]
+	mi := &file_api_vireov1_admin_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -729,7 +811,7 @@ func (x *LaggingSinkInstance) String() string {
 func (*LaggingSinkInstance) ProtoMessage() {}
 
 func (x *LaggingSinkInstance) ProtoReflect() protoreflect.Message {
-	mi := &file_api_vireov1_admin_proto_msgTypes[8]
+	mi := &file_api_vireov1_admin_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -742,7 +824,7 @@ func (x *LaggingSinkInstance) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LaggingSinkInstance.ProtoReflect.Descriptor instead.
 func (*LaggingSinkInstance) Descriptor() ([]byte, []int) {
-	return file_api_vireov1_admin_proto_rawDescGZIP(), []int{8}
+	return file_api_vireov1_admin_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *LaggingSinkInstance) GetStream() string {
@@ -780,8 +862,8 @@ func (x *LaggingSinkInstance) GetHeldRecordCount() uint64 {
 	return 0
 }
 
-// NodeList holds the nodes that a cell expects: its own log nodes, and every dispatcher and gateway that has
-// connected to it. Its leader logs each change, so the list survives failovers and restarts.
+// NodeList holds the nodes that a cell expects: its own log nodes, every dispatcher and gateway that has
+// connected to it, and the workers of its partition. Its leader logs each change, so the list survives failovers and restarts.
 type NodeList struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Ordered by role and name.
@@ -792,7 +874,7 @@ type NodeList struct {
 
 func (x *NodeList) Reset() {
 	*x = NodeList{}
-	mi := &file_api_vireov1_admin_proto_msgTypes[9]
+	mi := &file_api_vireov1_admin_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -804,7 +886,7 @@ func (x *NodeList) String() string {
 func (*NodeList) ProtoMessage() {}
 
 func (x *NodeList) ProtoReflect() protoreflect.Message {
-	mi := &file_api_vireov1_admin_proto_msgTypes[9]
+	mi := &file_api_vireov1_admin_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -817,7 +899,7 @@ func (x *NodeList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeList.ProtoReflect.Descriptor instead.
 func (*NodeList) Descriptor() ([]byte, []int) {
-	return file_api_vireov1_admin_proto_rawDescGZIP(), []int{9}
+	return file_api_vireov1_admin_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *NodeList) GetNodes() []*NodeStatus {
@@ -830,20 +912,24 @@ func (x *NodeList) GetNodes() []*NodeStatus {
 type NodeStatus struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
-	// "log", "dispatcher" or "gateway".
+	// "log", "dispatcher", "gateway" or "worker".
 	Role  string           `protobuf:"bytes,2,opt,name=role,proto3" json:"role,omitempty"`
 	State NodeStatus_State `protobuf:"varint,3,opt,name=state,proto3,enum=vireo.v1.NodeStatus_State" json:"state,omitempty"`
 	// When the state began, by a leader's wall clock.
 	SinceUnixS int64 `protobuf:"varint,4,opt,name=since_unix_s,json=sinceUnixS,proto3" json:"since_unix_s,omitempty"`
-	// The stages that it dispatched when it last answered.
-	Stages        []string `protobuf:"bytes,5,rep,name=stages,proto3" json:"stages,omitempty"`
+	// The stages that it dispatched when it last answered, or that a worker hosts.
+	Stages []string `protobuf:"bytes,5,rep,name=stages,proto3" json:"stages,omitempty"`
+	// Its zone when it last answered, or empty.
+	Zone string `protobuf:"bytes,6,opt,name=zone,proto3" json:"zone,omitempty"`
+	// Only for a worker.
+	Slots         uint32 `protobuf:"varint,7,opt,name=slots,proto3" json:"slots,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *NodeStatus) Reset() {
 	*x = NodeStatus{}
-	mi := &file_api_vireov1_admin_proto_msgTypes[10]
+	mi := &file_api_vireov1_admin_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -855,7 +941,7 @@ func (x *NodeStatus) String() string {
 func (*NodeStatus) ProtoMessage() {}
 
 func (x *NodeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_vireov1_admin_proto_msgTypes[10]
+	mi := &file_api_vireov1_admin_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -868,7 +954,7 @@ func (x *NodeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStatus.ProtoReflect.Descriptor instead.
 func (*NodeStatus) Descriptor() ([]byte, []int) {
-	return file_api_vireov1_admin_proto_rawDescGZIP(), []int{10}
+	return file_api_vireov1_admin_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *NodeStatus) GetName() string {
@@ -906,6 +992,20 @@ func (x *NodeStatus) GetStages() []string {
 	return nil
 }
 
+func (x *NodeStatus) GetZone() string {
+	if x != nil {
+		return x.Zone
+	}
+	return ""
+}
+
+func (x *NodeStatus) GetSlots() uint32 {
+	if x != nil {
+		return x.Slots
+	}
+	return 0
+}
+
 // DelayQuantiles describes a delay in about the last minute in which the cell had requests.
 type DelayQuantiles struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -922,7 +1022,7 @@ type DelayQuantiles struct {
 
 func (x *DelayQuantiles) Reset() {
 	*x = DelayQuantiles{}
-	mi := &file_api_vireov1_admin_proto_msgTypes[11]
+	mi := &file_api_vireov1_admin_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -934,7 +1034,7 @@ func (x *DelayQuantiles) String() string {
 func (*DelayQuantiles) ProtoMessage() {}
 
 func (x *DelayQuantiles) ProtoReflect() protoreflect.Message {
-	mi := &file_api_vireov1_admin_proto_msgTypes[11]
+	mi := &file_api_vireov1_admin_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -947,7 +1047,7 @@ func (x *DelayQuantiles) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DelayQuantiles.ProtoReflect.Descriptor instead.
 func (*DelayQuantiles) Descriptor() ([]byte, []int) {
-	return file_api_vireov1_admin_proto_rawDescGZIP(), []int{11}
+	return file_api_vireov1_admin_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *DelayQuantiles) GetPeer() string {
@@ -1011,7 +1111,7 @@ type MemberStatus struct {
 
 func (x *MemberStatus) Reset() {
 	*x = MemberStatus{}
-	mi := &file_api_vireov1_admin_proto_msgTypes[12]
+	mi := &file_api_vireov1_admin_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1023,7 +1123,7 @@ func (x *MemberStatus) String() string {
 func (*MemberStatus) ProtoMessage() {}
 
 func (x *MemberStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_vireov1_admin_proto_msgTypes[12]
+	mi := &file_api_vireov1_admin_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1036,7 +1136,7 @@ func (x *MemberStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MemberStatus.ProtoReflect.Descriptor instead.
 func (*MemberStatus) Descriptor() ([]byte, []int) {
-	return file_api_vireov1_admin_proto_rawDescGZIP(), []int{12}
+	return file_api_vireov1_admin_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *MemberStatus) GetName() string {
@@ -1136,7 +1236,7 @@ type StageStatus struct {
 
 func (x *StageStatus) Reset() {
 	*x = StageStatus{}
-	mi := &file_api_vireov1_admin_proto_msgTypes[13]
+	mi := &file_api_vireov1_admin_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1148,7 +1248,7 @@ func (x *StageStatus) String() string {
 func (*StageStatus) ProtoMessage() {}
 
 func (x *StageStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_vireov1_admin_proto_msgTypes[13]
+	mi := &file_api_vireov1_admin_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1161,7 +1261,7 @@ func (x *StageStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StageStatus.ProtoReflect.Descriptor instead.
 func (*StageStatus) Descriptor() ([]byte, []int) {
-	return file_api_vireov1_admin_proto_rawDescGZIP(), []int{13}
+	return file_api_vireov1_admin_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *StageStatus) GetName() string {
@@ -1327,7 +1427,7 @@ type ShardStatus struct {
 
 func (x *ShardStatus) Reset() {
 	*x = ShardStatus{}
-	mi := &file_api_vireov1_admin_proto_msgTypes[14]
+	mi := &file_api_vireov1_admin_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1339,7 +1439,7 @@ func (x *ShardStatus) String() string {
 func (*ShardStatus) ProtoMessage() {}
 
 func (x *ShardStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_vireov1_admin_proto_msgTypes[14]
+	mi := &file_api_vireov1_admin_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1352,7 +1452,7 @@ func (x *ShardStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardStatus.ProtoReflect.Descriptor instead.
 func (*ShardStatus) Descriptor() ([]byte, []int) {
-	return file_api_vireov1_admin_proto_rawDescGZIP(), []int{14}
+	return file_api_vireov1_admin_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ShardStatus) GetName() string {
@@ -1408,7 +1508,7 @@ type CanaryStatus struct {
 
 func (x *CanaryStatus) Reset() {
 	*x = CanaryStatus{}
-	mi := &file_api_vireov1_admin_proto_msgTypes[15]
+	mi := &file_api_vireov1_admin_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1420,7 +1520,7 @@ func (x *CanaryStatus) String() string {
 func (*CanaryStatus) ProtoMessage() {}
 
 func (x *CanaryStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_vireov1_admin_proto_msgTypes[15]
+	mi := &file_api_vireov1_admin_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1433,7 +1533,7 @@ func (x *CanaryStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CanaryStatus.ProtoReflect.Descriptor instead.
 func (*CanaryStatus) Descriptor() ([]byte, []int) {
-	return file_api_vireov1_admin_proto_rawDescGZIP(), []int{15}
+	return file_api_vireov1_admin_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *CanaryStatus) GetVersion() string {
@@ -1487,14 +1587,16 @@ type StreamStatus struct {
 	Failed   uint64                 `protobuf:"varint,5,opt,name=failed,proto3" json:"failed,omitempty"`
 	Refused  uint64                 `protobuf:"varint,10,opt,name=refused,proto3" json:"refused,omitempty"`
 	// Set for a background stream, and for one that still has requests of that class.
-	Backlog       *Backlog `protobuf:"bytes,11,opt,name=backlog,proto3" json:"backlog,omitempty"`
+	Backlog *Backlog `protobuf:"bytes,11,opt,name=backlog,proto3" json:"backlog,omitempty"`
+	// Set while admission has a limit for this stream alone.
+	Limit         *StreamLimit `protobuf:"bytes,12,opt,name=limit,proto3" json:"limit,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *StreamStatus) Reset() {
 	*x = StreamStatus{}
-	mi := &file_api_vireov1_admin_proto_msgTypes[16]
+	mi := &file_api_vireov1_admin_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1506,7 +1608,7 @@ func (x *StreamStatus) String() string {
 func (*StreamStatus) ProtoMessage() {}
 
 func (x *StreamStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_vireov1_admin_proto_msgTypes[16]
+	mi := &file_api_vireov1_admin_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1519,7 +1621,7 @@ func (x *StreamStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamStatus.ProtoReflect.Descriptor instead.
 func (*StreamStatus) Descriptor() ([]byte, []int) {
-	return file_api_vireov1_admin_proto_rawDescGZIP(), []int{16}
+	return file_api_vireov1_admin_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *StreamStatus) GetName() string {
@@ -1571,6 +1673,77 @@ func (x *StreamStatus) GetBacklog() *Backlog {
 	return nil
 }
 
+func (x *StreamStatus) GetLimit() *StreamLimit {
+	if x != nil {
+		return x.Limit
+	}
+	return nil
+}
+
+// StreamLimit describes what lowers a stream's admitted rate, apart from its max_rate, the backlogs and the quotas.
+type StreamLimit struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The share by which its reservation has shrunk, because those in use exceed a resource.
+	ReservationShortfall float64 `protobuf:"fixed64,1,opt,name=reservation_shortfall,json=reservationShortfall,proto3" json:"reservation_shortfall,omitempty"`
+	// If not 0, the requests per second that the cell admits, because the accepted ones keep ending late.
+	LatenessRate float64 `protobuf:"fixed64,2,opt,name=lateness_rate,json=latenessRate,proto3" json:"lateness_rate,omitempty"`
+	// A stage at which its hanging or crashing documents have used up its share of the workers, or empty.
+	BlockedStage  string `protobuf:"bytes,3,opt,name=blocked_stage,json=blockedStage,proto3" json:"blocked_stage,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StreamLimit) Reset() {
+	*x = StreamLimit{}
+	mi := &file_api_vireov1_admin_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StreamLimit) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StreamLimit) ProtoMessage() {}
+
+func (x *StreamLimit) ProtoReflect() protoreflect.Message {
+	mi := &file_api_vireov1_admin_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StreamLimit.ProtoReflect.Descriptor instead.
+func (*StreamLimit) Descriptor() ([]byte, []int) {
+	return file_api_vireov1_admin_proto_rawDescGZIP(), []int{18}
+}
+
+func (x *StreamLimit) GetReservationShortfall() float64 {
+	if x != nil {
+		return x.ReservationShortfall
+	}
+	return 0
+}
+
+func (x *StreamLimit) GetLatenessRate() float64 {
+	if x != nil {
+		return x.LatenessRate
+	}
+	return 0
+}
+
+func (x *StreamLimit) GetBlockedStage() string {
+	if x != nil {
+		return x.BlockedStage
+	}
+	return ""
+}
+
 // Backlog describes a stream's unfinished background requests in one cell.
 type Backlog struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1588,7 +1761,7 @@ type Backlog struct {
 
 func (x *Backlog) Reset() {
 	*x = Backlog{}
-	mi := &file_api_vireov1_admin_proto_msgTypes[17]
+	mi := &file_api_vireov1_admin_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1600,7 +1773,7 @@ func (x *Backlog) String() string {
 func (*Backlog) ProtoMessage() {}
 
 func (x *Backlog) ProtoReflect() protoreflect.Message {
-	mi := &file_api_vireov1_admin_proto_msgTypes[17]
+	mi := &file_api_vireov1_admin_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1613,7 +1786,7 @@ func (x *Backlog) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Backlog.ProtoReflect.Descriptor instead.
 func (*Backlog) Descriptor() ([]byte, []int) {
-	return file_api_vireov1_admin_proto_rawDescGZIP(), []int{17}
+	return file_api_vireov1_admin_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Backlog) GetCount() uint64 {
@@ -1659,16 +1832,17 @@ const file_api_vireov1_admin_proto_rawDesc = "" +
 	"\x11ForgetNodeRequest\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\rR\x04cell\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\"\x14\n" +
-	"\x12ForgetNodeResponse\"&\n" +
+	"\x12ForgetNodeResponse\"K\n" +
 	"\x10GetStatusRequest\x12\x12\n" +
-	"\x04cell\x18\x01 \x01(\rR\x04cell\"%\n" +
+	"\x04cell\x18\x01 \x01(\rR\x04cell\x12#\n" +
+	"\rlists_workers\x18\x02 \x01(\bR\flistsWorkers\"%\n" +
 	"\x0fGetChainRequest\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\rR\x04cell\"\x80\x01\n" +
 	"\x11ApplyChainRequest\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\rR\x04cell\x12%\n" +
 	"\x05chain\x18\x02 \x01(\v2\x0f.vireo.v1.ChainR\x05chain\x12\x17\n" +
 	"\adry_run\x18\x03 \x01(\bR\x06dryRun\x12\x17\n" +
-	"\ais_copy\x18\x04 \x01(\bR\x06isCopy\"\xdb\b\n" +
+	"\ais_copy\x18\x04 \x01(\bR\x06isCopy\"\xa5\t\n" +
 	"\n" +
 	"CellStatus\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\rR\x04cell\x12\x1d\n" +
@@ -1698,11 +1872,17 @@ const file_api_vireov1_admin_proto_rawDesc = "" +
 	"\tpartition\x18d \x01(\rR\tpartition\x122\n" +
 	"\bmachines\x18n \x03(\v2\x16.vireo.v1.MachineGroupR\bmachines\x12-\n" +
 	"\x06spares\x18x \x03(\v2\x15.vireo.v1.SpareStatusR\x06spares\x125\n" +
-	"\x05zones\x18y \x03(\v2\x1f.vireo.v1.CellStatus.ZonesEntryR\x05zones\x1a8\n" +
+	"\x05zones\x18y \x03(\v2\x1f.vireo.v1.CellStatus.ZonesEntryR\x05zones\x12\x1e\n" +
+	"\n" +
+	"slow_nodes\x18\x82\x01 \x03(\tR\tslowNodes\x12(\n" +
+	"\x06quotas\x18\x83\x01 \x03(\v2\x0f.vireo.v1.QuotaR\x06quotas\x1a8\n" +
 	"\n" +
 	"ZonesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01J\x04\b)\x10*\"y\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01J\x04\b)\x10*\"3\n" +
+	"\x05Quota\x12\x14\n" +
+	"\x05stage\x18\x01 \x01(\tR\x05stage\x12\x14\n" +
+	"\x05share\x18\x02 \x01(\x01R\x05share\"y\n" +
 	"\vSpareStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x12\n" +
@@ -1719,7 +1899,7 @@ const file_api_vireov1_admin_proto_rawDesc = "" +
 	"\aaddress\x18\x04 \x01(\tR\aaddress\x12*\n" +
 	"\x11held_record_count\x18\x05 \x01(\x04R\x0fheldRecordCount\"6\n" +
 	"\bNodeList\x12*\n" +
-	"\x05nodes\x18\x01 \x03(\v2\x14.vireo.v1.NodeStatusR\x05nodes\"\xf9\x01\n" +
+	"\x05nodes\x18\x01 \x03(\v2\x14.vireo.v1.NodeStatusR\x05nodes\"\xa3\x02\n" +
 	"\n" +
 	"NodeStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
@@ -1727,7 +1907,9 @@ const file_api_vireov1_admin_proto_rawDesc = "" +
 	"\x05state\x18\x03 \x01(\x0e2\x1a.vireo.v1.NodeStatus.StateR\x05state\x12 \n" +
 	"\fsince_unix_s\x18\x04 \x01(\x03R\n" +
 	"sinceUnixS\x12\x16\n" +
-	"\x06stages\x18\x05 \x03(\tR\x06stages\"W\n" +
+	"\x06stages\x18\x05 \x03(\tR\x06stages\x12\x12\n" +
+	"\x04zone\x18\x06 \x01(\tR\x04zone\x12\x14\n" +
+	"\x05slots\x18\a \x01(\rR\x05slots\"W\n" +
 	"\x05State\x12\x15\n" +
 	"\x11STATE_UNSPECIFIED\x10\x00\x12\x11\n" +
 	"\rSTATE_PRESENT\x10\x01\x12\x11\n" +
@@ -1788,7 +1970,7 @@ const file_api_vireov1_admin_proto_rawDesc = "" +
 	"\battempts\x18\x03 \x01(\x04R\battempts\x12'\n" +
 	"\x0ffailed_attempts\x18\x04 \x01(\x04R\x0efailedAttempts\x12#\n" +
 	"\rlost_attempts\x18\x05 \x01(\x04R\flostAttempts\x12+\n" +
-	"\x11diverted_requests\x18\x06 \x01(\x04R\x10divertedRequests\"\xca\x01\n" +
+	"\x11diverted_requests\x18\x06 \x01(\x04R\x10divertedRequests\"\xf7\x01\n" +
 	"\fStreamStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1a\n" +
 	"\baccepted\x18\x02 \x01(\x04R\baccepted\x12\x17\n" +
@@ -1797,7 +1979,12 @@ const file_api_vireov1_admin_proto_rawDesc = "" +
 	"\x06failed\x18\x05 \x01(\x04R\x06failed\x12\x18\n" +
 	"\arefused\x18\n" +
 	" \x01(\x04R\arefused\x12+\n" +
-	"\abacklog\x18\v \x01(\v2\x11.vireo.v1.BacklogR\abacklog\"\xb3\x01\n" +
+	"\abacklog\x18\v \x01(\v2\x11.vireo.v1.BacklogR\abacklog\x12+\n" +
+	"\x05limit\x18\f \x01(\v2\x15.vireo.v1.StreamLimitR\x05limit\"\x8c\x01\n" +
+	"\vStreamLimit\x123\n" +
+	"\x15reservation_shortfall\x18\x01 \x01(\x01R\x14reservationShortfall\x12#\n" +
+	"\rlateness_rate\x18\x02 \x01(\x01R\flatenessRate\x12#\n" +
+	"\rblocked_stage\x18\x03 \x01(\tR\fblockedStage\"\xb3\x01\n" +
 	"\aBacklog\x12\x14\n" +
 	"\x05count\x18\x01 \x01(\x04R\x05count\x12#\n" +
 	"\rwaiting_count\x18\x02 \x01(\x04R\fwaitingCount\x12#\n" +
@@ -1825,7 +2012,7 @@ func file_api_vireov1_admin_proto_rawDescGZIP() []byte {
 }
 
 var file_api_vireov1_admin_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_api_vireov1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
+var file_api_vireov1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
 var file_api_vireov1_admin_proto_goTypes = []any{
 	(NodeStatus_State)(0),       // 0: vireo.v1.NodeStatus.State
 	(*ForgetNodeRequest)(nil),   // 1: vireo.v1.ForgetNodeRequest
@@ -1834,51 +2021,55 @@ var file_api_vireov1_admin_proto_goTypes = []any{
 	(*GetChainRequest)(nil),     // 4: vireo.v1.GetChainRequest
 	(*ApplyChainRequest)(nil),   // 5: vireo.v1.ApplyChainRequest
 	(*CellStatus)(nil),          // 6: vireo.v1.CellStatus
-	(*SpareStatus)(nil),         // 7: vireo.v1.SpareStatus
-	(*MachineGroup)(nil),        // 8: vireo.v1.MachineGroup
-	(*LaggingSinkInstance)(nil), // 9: vireo.v1.LaggingSinkInstance
-	(*NodeList)(nil),            // 10: vireo.v1.NodeList
-	(*NodeStatus)(nil),          // 11: vireo.v1.NodeStatus
-	(*DelayQuantiles)(nil),      // 12: vireo.v1.DelayQuantiles
-	(*MemberStatus)(nil),        // 13: vireo.v1.MemberStatus
-	(*StageStatus)(nil),         // 14: vireo.v1.StageStatus
-	(*ShardStatus)(nil),         // 15: vireo.v1.ShardStatus
-	(*CanaryStatus)(nil),        // 16: vireo.v1.CanaryStatus
-	(*StreamStatus)(nil),        // 17: vireo.v1.StreamStatus
-	(*Backlog)(nil),             // 18: vireo.v1.Backlog
-	nil,                         // 19: vireo.v1.CellStatus.ZonesEntry
-	(*Chain)(nil),               // 20: vireo.v1.Chain
+	(*Quota)(nil),               // 7: vireo.v1.Quota
+	(*SpareStatus)(nil),         // 8: vireo.v1.SpareStatus
+	(*MachineGroup)(nil),        // 9: vireo.v1.MachineGroup
+	(*LaggingSinkInstance)(nil), // 10: vireo.v1.LaggingSinkInstance
+	(*NodeList)(nil),            // 11: vireo.v1.NodeList
+	(*NodeStatus)(nil),          // 12: vireo.v1.NodeStatus
+	(*DelayQuantiles)(nil),      // 13: vireo.v1.DelayQuantiles
+	(*MemberStatus)(nil),        // 14: vireo.v1.MemberStatus
+	(*StageStatus)(nil),         // 15: vireo.v1.StageStatus
+	(*ShardStatus)(nil),         // 16: vireo.v1.ShardStatus
+	(*CanaryStatus)(nil),        // 17: vireo.v1.CanaryStatus
+	(*StreamStatus)(nil),        // 18: vireo.v1.StreamStatus
+	(*StreamLimit)(nil),         // 19: vireo.v1.StreamLimit
+	(*Backlog)(nil),             // 20: vireo.v1.Backlog
+	nil,                         // 21: vireo.v1.CellStatus.ZonesEntry
+	(*Chain)(nil),               // 22: vireo.v1.Chain
 }
 var file_api_vireov1_admin_proto_depIdxs = []int32{
-	20, // 0: vireo.v1.ApplyChainRequest.chain:type_name -> vireo.v1.Chain
-	13, // 1: vireo.v1.CellStatus.members:type_name -> vireo.v1.MemberStatus
-	14, // 2: vireo.v1.CellStatus.stages:type_name -> vireo.v1.StageStatus
-	17, // 3: vireo.v1.CellStatus.streams:type_name -> vireo.v1.StreamStatus
-	12, // 4: vireo.v1.CellStatus.commit_delay:type_name -> vireo.v1.DelayQuantiles
-	12, // 5: vireo.v1.CellStatus.round_trips:type_name -> vireo.v1.DelayQuantiles
-	11, // 6: vireo.v1.CellStatus.nodes:type_name -> vireo.v1.NodeStatus
-	9,  // 7: vireo.v1.CellStatus.lagging_sink_instances:type_name -> vireo.v1.LaggingSinkInstance
-	8,  // 8: vireo.v1.CellStatus.machines:type_name -> vireo.v1.MachineGroup
-	7,  // 9: vireo.v1.CellStatus.spares:type_name -> vireo.v1.SpareStatus
-	19, // 10: vireo.v1.CellStatus.zones:type_name -> vireo.v1.CellStatus.ZonesEntry
-	11, // 11: vireo.v1.NodeList.nodes:type_name -> vireo.v1.NodeStatus
-	0,  // 12: vireo.v1.NodeStatus.state:type_name -> vireo.v1.NodeStatus.State
-	15, // 13: vireo.v1.StageStatus.shards:type_name -> vireo.v1.ShardStatus
-	16, // 14: vireo.v1.ShardStatus.canary:type_name -> vireo.v1.CanaryStatus
-	18, // 15: vireo.v1.StreamStatus.backlog:type_name -> vireo.v1.Backlog
-	3,  // 16: vireo.v1.Admin.GetStatus:input_type -> vireo.v1.GetStatusRequest
-	4,  // 17: vireo.v1.Admin.GetChain:input_type -> vireo.v1.GetChainRequest
-	5,  // 18: vireo.v1.Admin.ApplyChain:input_type -> vireo.v1.ApplyChainRequest
-	1,  // 19: vireo.v1.Admin.ForgetNode:input_type -> vireo.v1.ForgetNodeRequest
-	6,  // 20: vireo.v1.Admin.GetStatus:output_type -> vireo.v1.CellStatus
-	20, // 21: vireo.v1.Admin.GetChain:output_type -> vireo.v1.Chain
-	20, // 22: vireo.v1.Admin.ApplyChain:output_type -> vireo.v1.Chain
-	2,  // 23: vireo.v1.Admin.ForgetNode:output_type -> vireo.v1.ForgetNodeResponse
-	20, // [20:24] is the sub-list for method output_type
-	16, // [16:20] is the sub-list for method input_type
-	16, // [16:16] is the sub-list for extension type_name
-	16, // [16:16] is the sub-list for extension extendee
-	0,  // [0:16] is the sub-list for field type_name
+	22, // 0: vireo.v1.ApplyChainRequest.chain:type_name -> vireo.v1.Chain
+	14, // 1: vireo.v1.CellStatus.members:type_name -> vireo.v1.MemberStatus
+	15, // 2: vireo.v1.CellStatus.stages:type_name -> vireo.v1.StageStatus
+	18, // 3: vireo.v1.CellStatus.streams:type_name -> vireo.v1.StreamStatus
+	13, // 4: vireo.v1.CellStatus.commit_delay:type_name -> vireo.v1.DelayQuantiles
+	13, // 5: vireo.v1.CellStatus.round_trips:type_name -> vireo.v1.DelayQuantiles
+	12, // 6: vireo.v1.CellStatus.nodes:type_name -> vireo.v1.NodeStatus
+	10, // 7: vireo.v1.CellStatus.lagging_sink_instances:type_name -> vireo.v1.LaggingSinkInstance
+	9,  // 8: vireo.v1.CellStatus.machines:type_name -> vireo.v1.MachineGroup
+	8,  // 9: vireo.v1.CellStatus.spares:type_name -> vireo.v1.SpareStatus
+	21, // 10: vireo.v1.CellStatus.zones:type_name -> vireo.v1.CellStatus.ZonesEntry
+	7,  // 11: vireo.v1.CellStatus.quotas:type_name -> vireo.v1.Quota
+	12, // 12: vireo.v1.NodeList.nodes:type_name -> vireo.v1.NodeStatus
+	0,  // 13: vireo.v1.NodeStatus.state:type_name -> vireo.v1.NodeStatus.State
+	16, // 14: vireo.v1.StageStatus.shards:type_name -> vireo.v1.ShardStatus
+	17, // 15: vireo.v1.ShardStatus.canary:type_name -> vireo.v1.CanaryStatus
+	20, // 16: vireo.v1.StreamStatus.backlog:type_name -> vireo.v1.Backlog
+	19, // 17: vireo.v1.StreamStatus.limit:type_name -> vireo.v1.StreamLimit
+	3,  // 18: vireo.v1.Admin.GetStatus:input_type -> vireo.v1.GetStatusRequest
+	4,  // 19: vireo.v1.Admin.GetChain:input_type -> vireo.v1.GetChainRequest
+	5,  // 20: vireo.v1.Admin.ApplyChain:input_type -> vireo.v1.ApplyChainRequest
+	1,  // 21: vireo.v1.Admin.ForgetNode:input_type -> vireo.v1.ForgetNodeRequest
+	6,  // 22: vireo.v1.Admin.GetStatus:output_type -> vireo.v1.CellStatus
+	22, // 23: vireo.v1.Admin.GetChain:output_type -> vireo.v1.Chain
+	22, // 24: vireo.v1.Admin.ApplyChain:output_type -> vireo.v1.Chain
+	2,  // 25: vireo.v1.Admin.ForgetNode:output_type -> vireo.v1.ForgetNodeResponse
+	22, // [22:26] is the sub-list for method output_type
+	18, // [18:22] is the sub-list for method input_type
+	18, // [18:18] is the sub-list for extension type_name
+	18, // [18:18] is the sub-list for extension extendee
+	0,  // [0:18] is the sub-list for field type_name
 }
 
 func init() { file_api_vireov1_admin_proto_init() }
@@ -1893,7 +2084,7 @@ func file_api_vireov1_admin_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_vireov1_admin_proto_rawDesc), len(file_api_vireov1_admin_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   19,
+			NumMessages:   21,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -14,7 +14,7 @@ import (
 const forgetTimeout = 30 * time.Second
 
 func newNodeCommand() *cobra.Command {
-	command := newGroupCommand("node", "Change which dispatchers and gateways the cluster expects")
+	command := newGroupCommand("node", "Change which dispatchers, gateways and workers the cluster expects")
 	command.AddCommand(newNodeForgetCommand(addClientFlags(command, true)))
 	return command
 }
@@ -22,8 +22,8 @@ func newNodeCommand() *cobra.Command {
 func newNodeForgetCommand(connection *clientFlags) *cobra.Command {
 	return &cobra.Command{
 		Use:   "forget NAME...",
-		Short: "Stop reporting a dispatcher or gateway that is gone for good",
-		Long: `Stop reporting a dispatcher or gateway that is gone for good. "vireo status" lists
+		Short: "Stop reporting a dispatcher, gateway or worker that is gone for good",
+		Long: `Stop reporting a dispatcher, gateway or worker that is gone for good. "vireo status" lists
 the missing ones. A node is expected again as soon as it connects.
 
 A node that stopped with SIGTERM, or that one with a new name has replaced, needs

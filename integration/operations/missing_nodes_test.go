@@ -2,6 +2,7 @@ package operations
 
 import (
 	"encoding/json"
+	"maps"
 	"net/http"
 	"regexp"
 	"slices"
@@ -133,4 +134,39 @@ func TestOnlyANodeWithAGeneratedNameReplacesAMissingOne(t *testing.T) {
 		o.expectOutput(1, "expects no node", "node", "forget", node.Name+"-added")
 		o.expectOutput(0, "no longer expects", "node", "forget", node.Name)
 	}
+}
+
+func TestKilledWorkerIsMissingAcrossALeaderChangeAndADrainedOneIsNot(t *testing.T) {
+	t.Parallel()
+	options := clustertest.NewSimulationOptions(t, []byte(testWorkload), 3)
+	options.NoRestart = true
+	o := &operator{Cluster: clustertest.Start(t, options), t: t}
+	waitForRows := func(expected map[string]string) {
+		testwait.Until(t, "the dashboard has the expected workers", func() bool {
+			var view timeline.View
+			require.NoError(t, json.Unmarshal([]byte(sendRequest(t, http.DefaultClient, http.MethodGet, o.URL+"/v1/overview", o.AdminToken, "", "").body), &view))
+			states := map[string]string{}
+			for _, node := range view.Nodes {
+				if node.Role == "worker" && node.Slots == 1 && slices.Equal(node.Stages, []string{"scan"}) {
+					states[node.Name] = strings.Replace(node.State, "slow", "present", 1) // a busy test machine can make a worker slow
+				}
+			}
+			return maps.Equal(states, expected)
+		})
+	}
+	workers := o.ListNodes(localcluster.RoleWorker)
+	dead, drained, running := workers[0], workers[1], workers[2]
+	waitForRows(map[string]string{dead.Name: "present", drained.Name: "present", running.Name: "present"})
+	require.NoError(t, drained.Terminate(t.Context()))
+	require.NoError(t, dead.Kill())
+	waitForRows(map[string]string{dead.Name: "missing", running.Name: "present"})
+
+	o.expectOutput(0, "no longer expects", "node", "forget", dead.Name)
+	require.NoError(t, running.Kill())
+	require.NoError(t, drained.Start())
+	waitForRows(map[string]string{drained.Name: "present", running.Name: "missing"})
+	leader, _ := o.findLogNodes()
+	require.NoError(t, leader.Kill())
+	o.waitForMissingNodes(leader.Name, running.Name)
+	waitForRows(map[string]string{drained.Name: "present", running.Name: "missing"})
 }

@@ -80,6 +80,8 @@ type Dispatcher struct {
 	pools             []*workerPool
 	workerByLink      map[LinkID]*workerLink
 	unresolvedWorkers []*workerLink
+	// departures has the workers that have recently drained or moved to another partition, oldest first.
+	departures []workerDeparture
 	// stages holds those of pools, and the retired ones that still have items.
 	stages []*hostedStage
 	// outputQueues covers the items of all stages.
@@ -141,6 +143,9 @@ func (d *Dispatcher) HandleMessage(now time.Duration, link LinkID, message *wire
 	}
 	if message.BalanceOrder != nil {
 		d.followBalanceOrder(now, cell, message.BalanceOrder)
+	}
+	if message.WorkerQuery != nil {
+		d.answerWorkerQuery(now, cell, message.WorkerQuery)
 	}
 	if message.ProgressQuery != nil {
 		d.answerProgressQuery(now, cell, message.ProgressQuery)

@@ -55,7 +55,7 @@ type workerLink struct {
 	pools []*workerPool
 	// These are from the last SlotStatus.
 	slotStages, unreadyStages []uint32
-	isRejected                bool
+	isRejected, isDraining    bool
 	slots                     []*workerSlot
 	// machine is what the slots have in common, for the scheduler.
 	machine scheduler.Machine
@@ -85,6 +85,7 @@ func (d *Dispatcher) HandleWorkerMessage(now time.Duration, link LinkID, message
 		worker.machine.IsInOtherZone = wire.AreZonesDifferent(message.Hello.GetZone(), d.config.Zone)
 		d.workerByLink[link], d.unresolvedWorkers = worker, append(d.unresolvedWorkers, worker)
 		d.resolveWorkers()
+		d.recordDeparture(now, worker)
 		return
 	}
 	worker.clock.observeSample(now, workerTime)
@@ -95,6 +96,10 @@ func (d *Dispatcher) HandleWorkerMessage(now time.Duration, link LinkID, message
 		d.handleSlotStatus(now, worker, message.SlotStatus)
 	case message.Partitions != nil:
 		worker.partitions = message.Partitions
+		d.recordDeparture(now, worker)
+	case message.IsDraining:
+		worker.isDraining = true
+		d.recordDeparture(now, worker)
 	case worker.pools == nil:
 	case message.Result != nil:
 		for _, pool := range worker.pools {

@@ -103,6 +103,7 @@ type Leader struct {
 	coordinator coordinator
 	impairments impairment.Group
 	balancing   balancing
+	workers     mergedWorkers
 	// hasDedicatedHosts means that the log nodes need no roles.
 	hasDedicatedHosts bool
 	// tickAt is the time of the next round of planning and probes, and tickedAt that of the last.
@@ -235,6 +236,7 @@ func (l *Leader) HandleMessage(now time.Duration, link LinkID, message *wire.Dis
 		l.progress.handleAnswer(h, message.ProgressAnswer)
 	}
 	l.handleCensus(now, h, message.Census)
+	h.updateWorkerList(message.WorkerList)
 	if message.Status != nil {
 		l.handleStatus(now, h, message.Status)
 	}

@@ -81,6 +81,8 @@ type host struct {
 	// answeredRound is the last inventory that the host has answered, with outputQueues.
 	answeredRound uint64
 	outputQueues  []*wire.OutputQueue
+	// workerList is nil until the host has answered a WorkerQuery.
+	workerList *wire.WorkerList
 }
 
 func (h *host) isResponsive() bool { return h.status != nil && !h.isSilent }

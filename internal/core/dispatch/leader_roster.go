@@ -144,6 +144,14 @@ func describeResponsiveHosts(hosts []*host) (responsive []*placement.Host) {
 // ListMachines describes the workers with several stages.
 func (l *Leader) ListMachines() []*pb.MachineGroup { return l.planner.ListMachines() }
 
+// ListQuotas describes the resources that are short.
+func (l *Leader) ListQuotas() []*pb.Quota { return l.admission.ListQuotas() }
+
+// DescribeStreamLimit returns nil if admission has no limit for the stream at index alone.
+func (l *Leader) DescribeStreamLimit(index int) *pb.StreamLimit {
+	return l.admission.DescribeStreamLimit(index)
+}
+
 // ListStageStatus describes the stages, which all cells share. The counters start with the term.
 func (l *Leader) ListStageStatus() []*pb.StageStatus {
 	statuses := l.planner.Stats()

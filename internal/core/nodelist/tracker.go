@@ -4,6 +4,7 @@
 // list lacks replaces the node of its role that left last, if any has left. So a pod that returns under
 // a new name leaves no entry behind, and a rolling restart does not hide a node that crashed before it.
 // Any other new name adds a node. Log nodes are never replaced here, because the cell's membership names them.
+// Nor are workers, which move between partitions and whose number follows the load. A missing one is listed for missingWorkerSeconds.
 package nodelist
 
 import (
@@ -23,14 +24,16 @@ const (
 	RoleLog        = "log"
 	RoleDispatcher = "dispatcher"
 	RoleGateway    = "gateway"
+	RoleWorker     = "worker"
 )
 
 const (
 	// A node is missing once minAbsentUpdates in a row have lacked it. Updates are counted, not time,
 	// so that a leader that has stalled does not take every node for missing.
 	minAbsentUpdates = 7
-	// Further nodes are not tracked while the list has maxNodeCount.
-	maxNodeCount = 1024
+	// Further workers are not tracked while the list has maxWorkerCount of them, nor other nodes while it has maxNodeCount of those.
+	maxNodeCount, maxWorkerCount = 1024, 4096
+	missingWorkerSeconds         = 60 * 60
 	// maxDrainedCount of the drained nodes are kept, from the newest.
 	maxDrainedCount = 64
 	maxNameBytes    = 253
@@ -45,6 +48,9 @@ type Observation struct {
 	// HasGeneratedName means that each replacement of the node has another name.
 	HasGeneratedName bool
 	Stages           []string
+	Zone             string
+	// Slots is set only for a worker.
+	Slots uint32
 }
 
 type entry struct {
@@ -77,6 +83,9 @@ func NewTracker(encoded []byte) *Tracker {
 // Update takes the names of the cell's members, and every node that answers now. Call it at a fixed interval.
 func (t *Tracker) Update(now int64, members []string, observations []Observation) {
 	t.removeEntries(func(e *entry) bool { return e.status.Role == RoleLog && !slices.Contains(members, e.status.Name) })
+	t.removeEntries(func(e *entry) bool {
+		return e.status.Role == RoleWorker && e.status.State == pb.NodeStatus_STATE_MISSING && now-e.status.SinceUnixS >= missingWorkerSeconds
+	})
 	for _, name := range members {
 		if t.findEntry(RoleLog, name) == nil {
 			t.addEntry(now, Observation{Role: RoleLog, Name: name})
@@ -91,7 +100,7 @@ func (t *Tracker) Update(now int64, members []string, observations []Observation
 	var newcomers []Observation
 	for _, observed := range observations {
 		if e := t.findEntry(observed.Role, observed.Name); e != nil {
-			t.markPresent(now, e, observed.Stages)
+			t.markPresent(now, e, observed)
 		} else if observed.Role != RoleLog {
 			newcomers = append(newcomers, observed)
 		}
@@ -114,6 +123,12 @@ func (t *Tracker) Update(now int64, members []string, observations []Observation
 
 // RecordDrain ends the expectation of a node that is stopping on purpose.
 func (t *Tracker) RecordDrain(now int64, role, name string) {
+	if role == RoleWorker {
+		if index, exists := t.searchEntries(role, name); exists {
+			t.entries, t.isChanged = slices.Delete(t.entries, index, index+1), true
+		}
+		return
+	}
 	if e := t.findEntry(role, name); e != nil && e.status.State != pb.NodeStatus_STATE_DRAINED {
 		t.setStatus(e, pb.NodeStatus_STATE_DRAINED, now, nil)
 	}
@@ -189,27 +204,36 @@ func (t *Tracker) removeLastDeparture(role string) {
 	}
 }
 
-func (t *Tracker) markPresent(now int64, e *entry, stages []string) {
+func (t *Tracker) markPresent(now int64, e *entry, observed Observation) {
 	e.absentUpdates = 0
+	since, zone := e.status.SinceUnixS, cleanName(observed.Zone)
 	if e.status.State != pb.NodeStatus_STATE_PRESENT {
-		t.setStatus(e, pb.NodeStatus_STATE_PRESENT, now, stages)
-	} else if !slices.Equal(e.status.Stages, stages) {
-		t.setStatus(e, pb.NodeStatus_STATE_PRESENT, e.status.SinceUnixS, stages)
+		since = now
+	} else if slices.Equal(e.status.Stages, observed.Stages) && e.status.Zone == zone && e.status.Slots == observed.Slots {
+		return
 	}
+	t.setStatus(e, pb.NodeStatus_STATE_PRESENT, since, observed.Stages)
+	e.status.Zone, e.status.Slots = strings.Clone(zone), observed.Slots
 }
 
 func (t *Tracker) setStatus(e *entry, state pb.NodeStatus_State, since int64, stages []string) {
-	e.status = &pb.NodeStatus{Role: e.status.Role, Name: e.status.Name, State: state, SinceUnixS: since, Stages: stages}
+	e.status = &pb.NodeStatus{Role: e.status.Role, Name: e.status.Name, State: state, SinceUnixS: since, Stages: stages, Zone: e.status.Zone, Slots: e.status.Slots}
 	t.isChanged = true
 }
 
 func (t *Tracker) addEntry(now int64, observed Observation) {
-	if len(t.entries) >= maxNodeCount && observed.Role != RoleLog {
+	// RoleWorker sorts after the other roles.
+	otherCount, _ := t.searchEntries(RoleWorker, "")
+	isFull := otherCount >= maxNodeCount && observed.Role != RoleLog
+	if observed.Role == RoleWorker {
+		isFull = len(t.entries)-otherCount >= maxWorkerCount
+	}
+	if isFull {
 		return
 	}
 	// A name from a link may alias a whole message.
 	added := &entry{status: &pb.NodeStatus{Role: observed.Role, Name: strings.Clone(cleanName(observed.Name))}}
-	t.markPresent(now, added, observed.Stages)
+	t.markPresent(now, added, observed)
 	index, _ := t.searchEntries(observed.Role, observed.Name)
 	t.entries = slices.Insert(t.entries, index, added)
 }

@@ -22,7 +22,7 @@ type testCell struct {
 func newTestCell() *testCell { return &testCell{Tracker: NewTracker(nil)} }
 
 func getRole(name string) string {
-	return map[byte]string{'d': RoleDispatcher, 'g': RoleGateway, 'l': RoleLog}[name[0]]
+	return map[byte]string{'d': RoleDispatcher, 'g': RoleGateway, 'l': RoleLog, 'w': RoleWorker}[name[0]]
 }
 
 func (c *testCell) observe(updateCount int, names string) {
@@ -142,4 +142,29 @@ func TestListIsBounded(t *testing.T) {
 		cell.RecordDrain(cell.now, RoleGateway, name)
 	}
 	require.Len(t, cell.entries, maxDrainedCount)
+}
+
+func TestWorkerIsMissingUntilItDrainsOrExpires(t *testing.T) {
+	c := newTestCell()
+	c.observe(1, "d1 w1 w2 w3")
+	c.RecordDrain(c.now, RoleWorker, "w2")
+	c.changeLeader()
+	c.observe(minAbsentUpdates, "w3 w4")
+	require.Equal(t, "d1 w1", c.listMissing())
+	c.changeLeader()
+	c.observe(missingWorkerSeconds-minAbsentUpdates, "w3 w4")
+	require.Equal(t, "d1 w1", c.listMissing())
+	c.observe(1, "w3 w4")
+	require.Equal(t, "d1", c.listMissing())
+}
+
+func TestWorkersDoNotDisplaceOtherNodes(t *testing.T) {
+	c := newTestCell()
+	var names strings.Builder
+	for index := range maxWorkerCount + 1 {
+		fmt.Fprintf(&names, "w%d ", index)
+	}
+	c.observe(1, names.String()+"g1")
+	require.Len(t, c.ListExpected(), maxWorkerCount+1)
+	require.Equal(t, "g1", c.ListExpected()[0].Name)
 }

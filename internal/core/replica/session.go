@@ -229,6 +229,13 @@ func (s *Session[Link]) FinishBatch(now, startedAt time.Duration, batch Batch[Li
 	s.send(batch.host, &wire.FromWorker{Result: result})
 }
 
+// AnnounceDrain precedes a Leave that an operator has requested.
+func (s *Session[Link]) AnnounceDrain() {
+	for _, h := range s.hosts {
+		s.send(h, &wire.FromWorker{IsDraining: true})
+	}
+}
+
 // Leave asks for no more batches. Those already dispatched still run.
 func (s *Session[Link]) Leave() {
 	s.isDraining = true

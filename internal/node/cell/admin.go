@@ -31,8 +31,14 @@ func callLeader[T any](ctx context.Context, node *Node, start func(l *leader, fi
 	return result, err
 }
 
-func (s *adminService) GetStatus(ctx context.Context, _ *pb.GetStatusRequest) (*pb.CellStatus, error) {
-	cellStatus, err := callLeader(ctx, s.node, func(l *leader, finish func(*pb.CellStatus, error)) { finish(l.buildStatus(), nil) })
+func (s *adminService) GetStatus(ctx context.Context, request *pb.GetStatusRequest) (*pb.CellStatus, error) {
+	cellStatus, err := callLeader(ctx, s.node, func(l *leader, finish func(*pb.CellStatus, error)) {
+		built := l.buildStatus()
+		if request.GetListsWorkers() {
+			built.Nodes = l.listNodes(true)
+		}
+		finish(built, nil)
+	})
 	if err != nil {
 		return nil, err
 	}
@@ -54,12 +60,12 @@ func (l *leader) buildStatus() *pb.CellStatus {
 	waitingCount, _ := l.core.CountWaiting()
 	cellStatus.UnfinishedRequests += uint64(waitingCount)
 	cellStatus.CommitDelay, cellStatus.RoundTrips = l.core.DescribeDelays()
-	cellStatus.Nodes = l.nodes.ListExpected()
+	cellStatus.Nodes, cellStatus.SlowNodes, cellStatus.Quotas = l.listNodes(false), l.core.ListSlowNodes(), l.core.ListQuotas()
 	cellStatus.Dispatchers = countPresentDispatchers(cellStatus.Nodes)
 	for index, stream := range l.streamStatus {
 		cellStatus.Streams = append(cellStatus.Streams, &pb.StreamStatus{
 			Name: stream.Name, Accepted: stream.Accepted, OnTime: stream.OnTime, Late: stream.Late, Failed: stream.Failed, Refused: stream.Refused,
-			Backlog: l.core.DescribeBacklog(l.now, index),
+			Backlog: l.core.DescribeBacklog(l.now, index), Limit: l.core.DescribeStreamLimit(index),
 		})
 	}
 	return cellStatus

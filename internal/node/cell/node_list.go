@@ -21,17 +21,17 @@ const nodeUpdateInterval = 500 * time.Millisecond
 // trackNodes keeps the logged pb.NodeList current, and replaces lost members, until the term ends.
 func (l *leader) trackNodes() {
 	for err := error(nil); err == nil; err = l.sleep(nodeUpdateInterval) {
-		members := l.node.log.Status().Members
+		members, zones := l.node.log.Status().Members, l.node.listZones()
 		l.node.replaceLostMember(members)
 		// Waiting keeps a stalled loop from running several updates at once.
 		_, _ = call(l.ctx, l, func(finish func(struct{}, error)) { // it fails only when the term ends
-			l.updateNodes(members)
+			l.updateNodes(members, zones)
 			finish(struct{}{}, nil)
 		})
 	}
 }
 
-func (l *leader) updateNodes(members []raftlog.MemberStatus) {
+func (l *leader) updateNodes(members []raftlog.MemberStatus, zones map[string]string) {
 	var memberNames []string
 	for _, member := range members {
 		memberNames = append(memberNames, member.Name)
@@ -40,12 +40,19 @@ func (l *leader) updateNodes(members []raftlog.MemberStatus) {
 	stages := l.core.ListStageStatus()
 	for _, host := range l.core.ListServingHosts() {
 		observations = append(observations, nodelist.Observation{
-			Role: getHostRole(host), Name: host.Name, HasGeneratedName: host.HasGeneratedName, Stages: listHostedStages(stages, host.Name),
+			Role: getHostRole(host), Name: host.Name, HasGeneratedName: host.HasGeneratedName, Stages: listHostedStages(stages, host.Name), Zone: host.Zone,
 		})
 	}
 	isServing := func(p *peer) bool { return p.isGateway && !p.isDraining.Load() && int64(l.now) < p.silentAt.Load() }
 	for _, gateway := range l.node.peers.selectPeers(isServing) {
-		observations = append(observations, nodelist.Observation{Role: nodelist.RoleGateway, Name: gateway.name, HasGeneratedName: gateway.hasGeneratedName})
+		observations = append(observations, nodelist.Observation{Role: nodelist.RoleGateway, Name: gateway.name, HasGeneratedName: gateway.hasGeneratedName, Zone: zones[gateway.name]})
+	}
+	for _, worker := range l.core.PollWorkers() {
+		if worker.State == pb.NodeStatus_STATE_DRAINED {
+			l.nodes.RecordDrain(time.Now().Unix(), nodelist.RoleWorker, worker.Name)
+			continue
+		}
+		observations = append(observations, nodelist.Observation{Role: nodelist.RoleWorker, Name: worker.Name, Stages: worker.Stages, Zone: worker.Zone, Slots: worker.Slots})
 	}
 	l.nodes.Update(time.Now().Unix(), memberNames, observations)
 	l.logNodes()
@@ -69,6 +76,16 @@ func listHostedStages(stages []*pb.StageStatus, hostName string) (names []string
 		}
 	}
 	return names
+}
+
+// listNodes omits the workers that are present, unless listsWorkers is set and this is the coordinator.
+func (l *leader) listNodes(listsWorkers bool) []*pb.NodeStatus {
+	if listsWorkers && l.core.IsCoordinator() {
+		return l.nodes.ListExpected()
+	}
+	return slices.DeleteFunc(l.nodes.ListExpected(), func(node *pb.NodeStatus) bool {
+		return node.Role == nodelist.RoleWorker && node.State == pb.NodeStatus_STATE_PRESENT
+	})
 }
 
 func countPresentDispatchers(nodes []*pb.NodeStatus) (count uint32) {

@@ -131,7 +131,7 @@ func (g *Gateway) readLeader(ctx context.Context, cell int, toSecond int64) (rea
 	if err != nil {
 		return reading, err
 	}
-	if reading.Status, err = pb.NewAdminClient(conn).GetStatus(ctx, &pb.GetStatusRequest{Cell: uint32(cell)}); err != nil {
+	if reading.Status, err = pb.NewAdminClient(conn).GetStatus(ctx, &pb.GetStatusRequest{Cell: uint32(cell), ListsWorkers: true}); err != nil {
 		return reading, err
 	}
 	reading.Intervals, err = timeline.ReadCell(ctx, pb.NewTimelineClient(conn), cell, toSecond-timeline.ViewSeconds, toSecond)

@@ -38,7 +38,7 @@ func TestDashboardInABrowser(t *testing.T) {
 		"invalid token": checkInvalidToken, "markup in names": checkMarkup, "routes": checkRoutes,
 		"click and selection": checkClickAndSelection, "slow stage": checkSlowStage, "400 streams and missing nodes": checkFirstScreen,
 		"sort and filter": checkSortAndFilter, "flapping stage": checkSteadyStatusLine, "low rate": checkLowRate,
-		"request look-up": checkRequestLookup,
+		"request look-up": checkRequestLookup, "1,000 machines": checkFleet, "limits and backlogs": checkLimitsAndBacklogs,
 	} {
 		t.Run(name, func(t *testing.T) {
 			page := &dashboardPage{t: t, browser: browser}

@@ -33,6 +33,7 @@ func checkFirstScreen(p *dashboardPage) {
 	nodes := []*pb.NodeStatus{
 		{Role: "dispatcher", Name: "dispatcher-2", Stages: []string{"decode", "index"}}, {Role: "dispatcher", Name: "dispatcher-5", Stages: []string{"index"}},
 		{Role: "gateway", Name: "vireo-gateway-7d9f8b6c4-x2k9p"}, {Role: "log", Name: "log-3"},
+		{Role: "worker", Name: "machine-17"}, {Role: "worker", Name: "machine-203"},
 	}
 	for _, node := range nodes {
 		node.State, node.SinceUnixS = pb.NodeStatus_STATE_MISSING, time.Now().Add(-3*time.Hour-time.Minute).Unix()
@@ -43,9 +44,9 @@ func checkFirstScreen(p *dashboardPage) {
 	p.openDashboard(cluster, adminToken)
 	p.waitForText("#worst-stream", "Worst stream team-317, 0.00% on time")
 	p.waitForText("#streams tr:first-child", "team-317 0.00%")
-	const missingCard = `#alerts [data-key="4 nodes are missing"]`
+	const missingCard = `#alerts [data-key="6 nodes are missing"]`
 	p.waitForText(missingCard, "dispatcher-2 for 3 h (it dispatched decode, index); dispatcher-5 for 3 h (it dispatched index); "+
-		"vireo-gateway-7d9f8b6c4-x2k9p for 3 h; log-3 for 3 h")
+		"vireo-gateway-7d9f8b6c4-x2k9p for 3 h; log-3 for 3 h; workers machine-17, machine-203.")
 	for _, size := range [][2]int64{{1366, 650}, {360, 560}} {
 		p.runActions(chromedp.EmulateViewport(size[0], size[1]))
 		p.saveScreenshot(fmt.Sprintf("first-screen-%d.png", size[0]), chromedp.CaptureScreenshot())

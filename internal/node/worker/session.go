@@ -71,7 +71,12 @@ func newSession(config Config, previous *session, reports []outageReport) *sessi
 func (s *session) run(drainContext context.Context) error {
 	ctx, stop := context.WithCancelCause(context.WithoutCancel(drainContext))
 	s.stop = stop
-	defer context.AfterFunc(drainContext, func() { s.update(s.core.Leave) })()
+	defer context.AfterFunc(drainContext, func() {
+		s.update(func() {
+			s.core.AnnounceDrain()
+			s.core.Leave()
+		})
+	})()
 	// The slots are not awaited, because a handler that hangs cannot be stopped.
 	s.update(func() {
 		for _, l := range s.slots {

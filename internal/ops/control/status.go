@@ -30,7 +30,7 @@ func ReadCells(ctx context.Context, admin pb.AdminClient, cellCount int) ([]*pb.
 	for cell := range cellCount {
 		calls.Go(func() {
 			var err error
-			if cells[cell], err = admin.GetStatus(ctx, &pb.GetStatusRequest{Cell: uint32(cell)}); err != nil {
+			if cells[cell], err = admin.GetStatus(ctx, &pb.GetStatusRequest{Cell: uint32(cell), ListsWorkers: true}); err != nil {
 				failures[cell] = fmt.Errorf("cell %d: %s", cell, status.Convert(err).Message())
 			}
 		})
@@ -209,18 +209,21 @@ func writeStreams(table io.Writer, streams []*pb.StreamStatus) {
 	}
 }
 
-// writeNodes omits the log nodes that answer, which their cell's table has.
+// writeNodes omits the log nodes that answer, which their cell's table has, and the workers that are neither missing nor slow.
 func writeNodes(table io.Writer, cells []*pb.CellStatus, hasZones bool) {
 	header := "\nNODE\tROLE\tSTATE\tSTAGES" + formatZoneColumn(hasZones, "ZONE") + "\n"
+	isSlow := timeline.FindSlowNodes(cells)
 	for _, node := range timeline.ListExpectedNodes(cells) {
 		state := "present"
 		if node.State == pb.NodeStatus_STATE_MISSING {
 			state = "MISSING since " + time.Unix(node.SinceUnixS, 0).Format(time.DateTime)
-		} else if node.Role == nodelist.RoleLog {
+		} else if isSlow[node.Name] {
+			state = "SLOW"
+		} else if node.Role == nodelist.RoleLog || node.Role == nodelist.RoleWorker {
 			continue
 		}
 		fmt.Fprintf(table, "%s%s\t%s\t%s\t%s%s\n", header, node.Name, node.Role, state, cmp.Or(strings.Join(node.Stages, ", "), "-"),
-			formatZoneColumn(hasZones, findZone(cells, node.Name)))
+			formatZoneColumn(hasZones, cmp.Or(node.Zone, findZone(cells, node.Name))))
 		header = ""
 	}
 }

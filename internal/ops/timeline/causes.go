@@ -62,6 +62,7 @@ func (h History) listOverruns(sum total) []Overrun {
 	overruns, hasHidden := []Overrun{}, false
 	for index, stream := range h.Chain.Streams {
 		switch rate := sum.getOfferedRate(index); {
+		case stream.IsBackground(): // it uses only capacity that no other stream needs
 		case rate <= stream.ReservedRate*significantRatio || rate-stream.ReservedRate < totalRate*minOverrunShare:
 		case h.IsVisible(index):
 			overruns = append(overruns, Overrun{stream.Name, rate, stream.ReservedRate})

@@ -9,21 +9,23 @@ import (
 	"example.com/vireo/internal/core/nodelist"
 )
 
-// maxTitleNames bounds the nodes that an alert's title names. Its detail names all.
-const maxTitleNames = 3
+// An alert's title names up to maxTitleNames nodes. Its detail names all, but at most maxDetailWorkers workers.
+const maxTitleNames, maxDetailWorkers = 3, 12
+
+type nodeKey struct{ role, name string }
 
 // ListExpectedNodes takes the cells that answer, in order. It returns each cell's log nodes, and the other nodes as the
 // coordinators see them. A gateway is in all partitions, and a dispatcher may have changed its own: one that is present in any counts as present.
 func ListExpectedNodes(cells []*pb.CellStatus) (nodes []*pb.NodeStatus) {
-	coordinators := ListCoordinators(cells)
+	coordinators, indexByNode := ListCoordinators(cells), map[nodeKey]int{}
 	for _, cell := range cells {
 		for _, node := range cell.Nodes {
 			if node.Role != nodelist.RoleLog && !slices.Contains(coordinators, cell) {
 				continue
 			}
-			index := slices.IndexFunc(nodes, func(other *pb.NodeStatus) bool { return other.Role == node.Role && other.Name == node.Name })
-			if index < 0 {
-				nodes = append(nodes, node)
+			key := nodeKey{node.Role, node.Name}
+			if index, exists := indexByNode[key]; !exists {
+				indexByNode[key], nodes = len(nodes), append(nodes, node)
 			} else if nodes[index].State == pb.NodeStatus_STATE_MISSING {
 				nodes[index] = node
 			}
@@ -50,21 +52,50 @@ func findMissingNodes(cells []CellReading, toSecond int64) *Alert {
 	if len(missing) == 0 {
 		return nil
 	}
-	var names, descriptions []string
+	var names, descriptions, workers []string
 	advice := ""
 	for _, node := range missing {
+		names = append(names, node.Name)
+		if node.Role != nodelist.RoleLog {
+			advice = " Restart each one, or run `vireo node forget NAME` if it is gone for good."
+		}
+		if node.Role == nodelist.RoleWorker {
+			workers = append(workers, node.Name)
+			continue
+		}
 		description := fmt.Sprintf("%s for %s", node.Name, formatAge(toSecond-node.SinceUnixS))
 		if len(node.Stages) > 0 {
 			description += fmt.Sprintf(" (it dispatched %s)", strings.Join(node.Stages, ", "))
 		}
-		names, descriptions = append(names, node.Name), append(descriptions, description)
-		if node.Role != nodelist.RoleLog {
-			advice = " Restart each one, or run `vireo node forget NAME` if it is gone for good."
-		}
+		descriptions = append(descriptions, description)
+	}
+	if len(workers) == 1 {
+		descriptions = append(descriptions, "worker "+workers[0])
+	} else if len(workers) > 1 {
+		descriptions = append(descriptions, "workers "+joinNames(workers, maxDetailWorkers))
 	}
 	title := "Missing: " + strings.Join(names, ", ")
 	if len(names) > maxTitleNames {
 		title = fmt.Sprintf("%d nodes are missing", len(names))
 	}
 	return &Alert{"warning", title, "No answer from " + strings.Join(descriptions, "; ") + "." + advice}
+}
+
+// joinNames counts the names after the first maxCount.
+func joinNames(names []string, maxCount int) string {
+	if len(names) <= maxCount {
+		return strings.Join(names, ", ")
+	}
+	return fmt.Sprintf("%s and %d more", strings.Join(names[:maxCount], ", "), len(names)-maxCount)
+}
+
+// FindSlowNodes returns the set of names that any of cells reports as slow or flapping.
+func FindSlowNodes(cells []*pb.CellStatus) map[string]bool {
+	isSlow := map[string]bool{}
+	for _, cell := range cells {
+		for _, name := range cell.SlowNodes {
+			isSlow[name] = true
+		}
+	}
+	return isSlow
 }

@@ -86,3 +86,13 @@ func TestStreamsAreOrderedByTheirShareOfMisses(t *testing.T) {
 	}
 	require.Equal(t, "542301", order)
 }
+
+func TestOnlyInteractiveStreamsAreAboveTheirReservation(t *testing.T) {
+	chain, reading := newRoutedChain(), newServingReading()
+	chain.Streams = []*pb.Stream{{Name: "flood", MaxRate: 5}, {Name: "import", Class: pb.StreamClass_STREAM_CLASS_BACKGROUND}}
+	reading.Intervals[69].Streams = []*pb.StreamInterval{{Accepted: 500, Refused: map[string]uint64{pb.CodeRateLimited: 900}}, {Stream: 1, Accepted: 5000}}
+	view := NewView(chain, &pb.Token{Admin: true}, []CellReading{reading}, 70)
+	require.Len(t, view.Overruns, 1)
+	require.Equal(t, "flood", view.Overruns[0].Name)
+	require.Equal(t, []LimitView{{"flood", 90, []string{"it is above its max_rate of 5/s"}}}, view.Limits)
+}

@@ -37,6 +37,10 @@ type View struct {
 	Stages   []StageView `json:"stages"`
 	// Machines has a sentence for each set of stages that share workers.
 	Machines []string `json:"machines,omitempty"`
+	// Limits has the most refusals first.
+	Limits   []LimitView   `json:"limits,omitempty"`
+	Backlogs []BacklogView `json:"backlogs,omitempty"`
+	Fleet
 	// Moves and Events have the newest first.
 	Moves  []Event `json:"moves"`
 	Events []Event `json:"events"`
@@ -136,6 +140,11 @@ func NewView(chain *pb.Chain, token *pb.Token, cells []CellReading, toSecond int
 	stageAlerts, outageStages := h.listStageAlerts(d, stages)
 	view.Alerts, isCurrent = listAlerts(chain, cells, stageAlerts, toSecond)
 	view.Streams = h.listStreams(d, isCurrent && d.window.secondCount > 0)
+	view.Fleet, view.Backlogs = newFleet(listStatuses(cells), len(cells)), h.listBacklogs(listStatuses(cells))
+	view.Alerts = append(view.Alerts, view.listSlowAlerts()...)
+	if isCurrent {
+		view.Limits = h.listLimits(d, listStatuses(cells))
+	}
 	if len(view.Streams) > 0 && view.Streams[0].IsBelowTarget {
 		view.Overruns = h.listOverruns(d.window)
 	}

@@ -102,8 +102,11 @@ type DispatchMessage struct {
 	ProgressQuery  *ProgressQuery  `protobuf:"bytes,35,opt,name=progress_query,json=progressQuery,proto3" json:"progress_query,omitempty"`
 	ProgressAnswer *ProgressAnswer `protobuf:"bytes,36,opt,name=progress_answer,json=progressAnswer,proto3" json:"progress_answer,omitempty"`
 	// From a coordinator, and the answer.
-	BalanceOrder  *BalanceOrder `protobuf:"bytes,100,opt,name=balance_order,json=balanceOrder,proto3" json:"balance_order,omitempty"`
-	Census        *WorkerCensus `protobuf:"bytes,101,opt,name=census,proto3" json:"census,omitempty"`
+	BalanceOrder *BalanceOrder `protobuf:"bytes,100,opt,name=balance_order,json=balanceOrder,proto3" json:"balance_order,omitempty"`
+	Census       *WorkerCensus `protobuf:"bytes,101,opt,name=census,proto3" json:"census,omitempty"`
+	// From a leader, and the answer, which a host sends at once.
+	WorkerQuery   *WorkerQuery `protobuf:"bytes,110,opt,name=worker_query,json=workerQuery,proto3" json:"worker_query,omitempty"`
+	WorkerList    *WorkerList  `protobuf:"bytes,111,opt,name=worker_list,json=workerList,proto3" json:"worker_list,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -250,6 +253,128 @@ func (x *DispatchMessage) GetCensus() *WorkerCensus {
 	return nil
 }
 
+func (x *DispatchMessage) GetWorkerQuery() *WorkerQuery {
+	if x != nil {
+		return x.WorkerQuery
+	}
+	return nil
+}
+
+func (x *DispatchMessage) GetWorkerList() *WorkerList {
+	if x != nil {
+		return x.WorkerList
+	}
+	return nil
+}
+
+// WorkerQuery asks a host for the names of its workers.
+type WorkerQuery struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// That of the host's last WorkerList, or 0.
+	Version       uint64 `protobuf:"fixed64,1,opt,name=version,proto3" json:"version,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *WorkerQuery) Reset() {
+	*x = WorkerQuery{}
+	mi := &file_internal_protocol_wire_dispatch_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *WorkerQuery) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*WorkerQuery) ProtoMessage() {}
+
+func (x *WorkerQuery) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_protocol_wire_dispatch_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use WorkerQuery.ProtoReflect.Descriptor instead.
+func (*WorkerQuery) Descriptor() ([]byte, []int) {
+	return file_internal_protocol_wire_dispatch_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *WorkerQuery) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+type WorkerList struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// A hash of workers, which is omitted if the query has the same one.
+	Version uint64 `protobuf:"fixed64,1,opt,name=version,proto3" json:"version,omitempty"`
+	// Those that answer, and as STATE_DRAINED those that have recently drained or moved to another partition.
+	Workers       []*vireov1.NodeStatus `protobuf:"bytes,2,rep,name=workers,proto3" json:"workers,omitempty"`
+	SlowNames     []string              `protobuf:"bytes,3,rep,name=slow_names,json=slowNames,proto3" json:"slow_names,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *WorkerList) Reset() {
+	*x = WorkerList{}
+	mi := &file_internal_protocol_wire_dispatch_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *WorkerList) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*WorkerList) ProtoMessage() {}
+
+func (x *WorkerList) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_protocol_wire_dispatch_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use WorkerList.ProtoReflect.Descriptor instead.
+func (*WorkerList) Descriptor() ([]byte, []int) {
+	return file_internal_protocol_wire_dispatch_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *WorkerList) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *WorkerList) GetWorkers() []*vireov1.NodeStatus {
+	if x != nil {
+		return x.Workers
+	}
+	return nil
+}
+
+func (x *WorkerList) GetSlowNames() []string {
+	if x != nil {
+		return x.SlowNames
+	}
+	return nil
+}
+
 // ProgressQuery asks a host where it has some requests.
 type ProgressQuery struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -263,7 +388,7 @@ type ProgressQuery struct {
 
 func (x *ProgressQuery) Reset() {
 	*x = ProgressQuery{}
-	mi := &file_internal_protocol_wire_dispatch_proto_msgTypes[1]
+	mi := &file_internal_protocol_wire_dispatch_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -275,7 +400,7 @@ func (x *ProgressQuery) String() string {
 func (*ProgressQuery) ProtoMessage() {}
 
 func (x *ProgressQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_wire_dispatch_proto_msgTypes[1]
+	mi := &file_internal_protocol_wire_dispatch_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -288,7 +413,7 @@ func (x *ProgressQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProgressQuery.ProtoReflect.Descriptor instead.
 func (*ProgressQuery) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_wire_dispatch_proto_rawDescGZIP(), []int{1}
+	return file_internal_protocol_wire_dispatch_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *ProgressQuery) GetRound() uint64 {
@@ -324,7 +449,7 @@ type ProgressAnswer struct {
 
 func (x *ProgressAnswer) Reset() {
 	*x = ProgressAnswer{}
-	mi := &file_internal_protocol_wire_dispatch_proto_msgTypes[2]
+	mi := &file_internal_protocol_wire_dispatch_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -336,7 +461,7 @@ func (x *ProgressAnswer) String() string {
 func (*ProgressAnswer) ProtoMessage() {}
 
 func (x *ProgressAnswer) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_wire_dispatch_proto_msgTypes[2]
+	mi := &file_internal_protocol_wire_dispatch_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -349,7 +474,7 @@ func (x *ProgressAnswer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProgressAnswer.ProtoReflect.Descriptor instead.
 func (*ProgressAnswer) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_wire_dispatch_proto_rawDescGZIP(), []int{2}
+	return file_internal_protocol_wire_dispatch_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *ProgressAnswer) GetRound() uint64 {
@@ -384,7 +509,7 @@ type StageWorkers struct {
 
 func (x *StageWorkers) Reset() {
 	*x = StageWorkers{}
-	mi := &file_internal_protocol_wire_dispatch_proto_msgTypes[3]
+	mi := &file_internal_protocol_wire_dispatch_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -396,7 +521,7 @@ func (x *StageWorkers) String() string {
 func (*StageWorkers) ProtoMessage() {}
 
 func (x *StageWorkers) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_wire_dispatch_proto_msgTypes[3]
+	mi := &file_internal_protocol_wire_dispatch_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -409,7 +534,7 @@ func (x *StageWorkers) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StageWorkers.ProtoReflect.Descriptor instead.
 func (*StageWorkers) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_wire_dispatch_proto_rawDescGZIP(), []int{3}
+	return file_internal_protocol_wire_dispatch_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *StageWorkers) GetStage() string {
@@ -440,7 +565,7 @@ type ItemProgress struct {
 
 func (x *ItemProgress) Reset() {
 	*x = ItemProgress{}
-	mi := &file_internal_protocol_wire_dispatch_proto_msgTypes[4]
+	mi := &file_internal_protocol_wire_dispatch_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -452,7 +577,7 @@ func (x *ItemProgress) String() string {
 func (*ItemProgress) ProtoMessage() {}
 
 func (x *ItemProgress) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_wire_dispatch_proto_msgTypes[4]
+	mi := &file_internal_protocol_wire_dispatch_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -465,7 +590,7 @@ func (x *ItemProgress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ItemProgress.ProtoReflect.Descriptor instead.
 func (*ItemProgress) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_wire_dispatch_proto_rawDescGZIP(), []int{4}
+	return file_internal_protocol_wire_dispatch_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *ItemProgress) GetIndex() uint32 {
@@ -506,7 +631,7 @@ type HostHello struct {
 
 func (x *HostHello) Reset() {
 	*x = HostHello{}
-	mi := &file_internal_protocol_wire_dispatch_proto_msgTypes[5]
+	mi := &file_internal_protocol_wire_dispatch_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -518,7 +643,7 @@ func (x *HostHello) String() string {
 func (*HostHello) ProtoMessage() {}
 
 func (x *HostHello) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_wire_dispatch_proto_msgTypes[5]
+	mi := &file_internal_protocol_wire_dispatch_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -531,7 +656,7 @@ func (x *HostHello) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HostHello.ProtoReflect.Descriptor instead.
 func (*HostHello) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_wire_dispatch_proto_rawDescGZIP(), []int{5}
+	return file_internal_protocol_wire_dispatch_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *HostHello) GetName() string {
@@ -580,7 +705,7 @@ type Assignment struct {
 
 func (x *Assignment) Reset() {
 	*x = Assignment{}
-	mi := &file_internal_protocol_wire_dispatch_proto_msgTypes[6]
+	mi := &file_internal_protocol_wire_dispatch_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -592,7 +717,7 @@ func (x *Assignment) String() string {
 func (*Assignment) ProtoMessage() {}
 
 func (x *Assignment) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_wire_dispatch_proto_msgTypes[6]
+	mi := &file_internal_protocol_wire_dispatch_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -605,7 +730,7 @@ func (x *Assignment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Assignment.ProtoReflect.Descriptor instead.
 func (*Assignment) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_wire_dispatch_proto_rawDescGZIP(), []int{6}
+	return file_internal_protocol_wire_dispatch_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Assignment) GetActiveStages() []uint32 {
@@ -634,7 +759,7 @@ type Roster struct {
 
 func (x *Roster) Reset() {
 	*x = Roster{}
-	mi := &file_internal_protocol_wire_dispatch_proto_msgTypes[7]
+	mi := &file_internal_protocol_wire_dispatch_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -646,7 +771,7 @@ func (x *Roster) String() string {
 func (*Roster) ProtoMessage() {}
 
 func (x *Roster) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_wire_dispatch_proto_msgTypes[7]
+	mi := &file_internal_protocol_wire_dispatch_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -659,7 +784,7 @@ func (x *Roster) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Roster.ProtoReflect.Descriptor instead.
 func (*Roster) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_wire_dispatch_proto_rawDescGZIP(), []int{7}
+	return file_internal_protocol_wire_dispatch_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Roster) GetShards() []*Shard {
@@ -690,7 +815,7 @@ type Shard struct {
 
 func (x *Shard) Reset() {
 	*x = Shard{}
-	mi := &file_internal_protocol_wire_dispatch_proto_msgTypes[8]
+	mi := &file_internal_protocol_wire_dispatch_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -702,7 +827,7 @@ func (x *Shard) String() string {
 func (*Shard) ProtoMessage() {}
 
 func (x *Shard) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_wire_dispatch_proto_msgTypes[8]
+	mi := &file_internal_protocol_wire_dispatch_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -715,7 +840,7 @@ func (x *Shard) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Shard.ProtoReflect.Descriptor instead.
 func (*Shard) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_wire_dispatch_proto_rawDescGZIP(), []int{8}
+	return file_internal_protocol_wire_dispatch_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Shard) GetStage() uint32 {
@@ -757,7 +882,7 @@ type HostLoad struct {
 
 func (x *HostLoad) Reset() {
 	*x = HostLoad{}
-	mi := &file_internal_protocol_wire_dispatch_proto_msgTypes[9]
+	mi := &file_internal_protocol_wire_dispatch_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -769,7 +894,7 @@ func (x *HostLoad) String() string {
 func (*HostLoad) ProtoMessage() {}
 
 func (x *HostLoad) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_wire_dispatch_proto_msgTypes[9]
+	mi := &file_internal_protocol_wire_dispatch_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -782,7 +907,7 @@ func (x *HostLoad) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HostLoad.ProtoReflect.Descriptor instead.
 func (*HostLoad) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_wire_dispatch_proto_rawDescGZIP(), []int{9}
+	return file_internal_protocol_wire_dispatch_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *HostLoad) GetAddress() string {
@@ -827,7 +952,7 @@ type ShardLoad struct {
 
 func (x *ShardLoad) Reset() {
 	*x = ShardLoad{}
-	mi := &file_internal_protocol_wire_dispatch_proto_msgTypes[10]
+	mi := &file_internal_protocol_wire_dispatch_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -839,7 +964,7 @@ func (x *ShardLoad) String() string {
 func (*ShardLoad) ProtoMessage() {}
 
 func (x *ShardLoad) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_wire_dispatch_proto_msgTypes[10]
+	mi := &file_internal_protocol_wire_dispatch_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -852,7 +977,7 @@ func (x *ShardLoad) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardLoad.ProtoReflect.Descriptor instead.
 func (*ShardLoad) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_wire_dispatch_proto_rawDescGZIP(), []int{10}
+	return file_internal_protocol_wire_dispatch_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ShardLoad) GetStage() uint32 {
@@ -945,7 +1070,7 @@ type IntentVerdict struct {
 
 func (x *IntentVerdict) Reset() {
 	*x = IntentVerdict{}
-	mi := &file_internal_protocol_wire_dispatch_proto_msgTypes[11]
+	mi := &file_internal_protocol_wire_dispatch_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -957,7 +1082,7 @@ func (x *IntentVerdict) String() string {
 func (*IntentVerdict) ProtoMessage() {}
 
 func (x *IntentVerdict) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_wire_dispatch_proto_msgTypes[11]
+	mi := &file_internal_protocol_wire_dispatch_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -970,7 +1095,7 @@ func (x *IntentVerdict) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IntentVerdict.ProtoReflect.Descriptor instead.
 func (*IntentVerdict) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_wire_dispatch_proto_rawDescGZIP(), []int{11}
+	return file_internal_protocol_wire_dispatch_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *IntentVerdict) GetNonce() uint64 {
@@ -1014,7 +1139,7 @@ type IntentQuery struct {
 
 func (x *IntentQuery) Reset() {
 	*x = IntentQuery{}
-	mi := &file_internal_protocol_wire_dispatch_proto_msgTypes[12]
+	mi := &file_internal_protocol_wire_dispatch_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1026,7 +1151,7 @@ func (x *IntentQuery) String() string {
 func (*IntentQuery) ProtoMessage() {}
 
 func (x *IntentQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_wire_dispatch_proto_msgTypes[12]
+	mi := &file_internal_protocol_wire_dispatch_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1039,7 +1164,7 @@ func (x *IntentQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IntentQuery.ProtoReflect.Descriptor instead.
 func (*IntentQuery) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_wire_dispatch_proto_rawDescGZIP(), []int{12}
+	return file_internal_protocol_wire_dispatch_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *IntentQuery) GetNonce() uint64 {
@@ -1097,7 +1222,7 @@ type Probe struct {
 
 func (x *Probe) Reset() {
 	*x = Probe{}
-	mi := &file_internal_protocol_wire_dispatch_proto_msgTypes[13]
+	mi := &file_internal_protocol_wire_dispatch_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1109,7 +1234,7 @@ func (x *Probe) String() string {
 func (*Probe) ProtoMessage() {}
 
 func (x *Probe) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_wire_dispatch_proto_msgTypes[13]
+	mi := &file_internal_protocol_wire_dispatch_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1122,7 +1247,7 @@ func (x *Probe) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Probe.ProtoReflect.Descriptor instead.
 func (*Probe) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_wire_dispatch_proto_rawDescGZIP(), []int{13}
+	return file_internal_protocol_wire_dispatch_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Probe) GetCell() uint32 {
@@ -1234,7 +1359,7 @@ type Cancellations struct {
 
 func (x *Cancellations) Reset() {
 	*x = Cancellations{}
-	mi := &file_internal_protocol_wire_dispatch_proto_msgTypes[14]
+	mi := &file_internal_protocol_wire_dispatch_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1246,7 +1371,7 @@ func (x *Cancellations) String() string {
 func (*Cancellations) ProtoMessage() {}
 
 func (x *Cancellations) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_wire_dispatch_proto_msgTypes[14]
+	mi := &file_internal_protocol_wire_dispatch_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1259,7 +1384,7 @@ func (x *Cancellations) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Cancellations.ProtoReflect.Descriptor instead.
 func (*Cancellations) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_wire_dispatch_proto_rawDescGZIP(), []int{14}
+	return file_internal_protocol_wire_dispatch_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Cancellations) GetTerms() []uint64 {
@@ -1306,7 +1431,7 @@ type HostStatus struct {
 
 func (x *HostStatus) Reset() {
 	*x = HostStatus{}
-	mi := &file_internal_protocol_wire_dispatch_proto_msgTypes[15]
+	mi := &file_internal_protocol_wire_dispatch_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1318,7 +1443,7 @@ func (x *HostStatus) String() string {
 func (*HostStatus) ProtoMessage() {}
 
 func (x *HostStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_wire_dispatch_proto_msgTypes[15]
+	mi := &file_internal_protocol_wire_dispatch_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1331,7 +1456,7 @@ func (x *HostStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HostStatus.ProtoReflect.Descriptor instead.
 func (*HostStatus) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_wire_dispatch_proto_rawDescGZIP(), []int{15}
+	return file_internal_protocol_wire_dispatch_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *HostStatus) GetClockUs() int64 {
@@ -1447,7 +1572,7 @@ type StageReport struct {
 
 func (x *StageReport) Reset() {
 	*x = StageReport{}
-	mi := &file_internal_protocol_wire_dispatch_proto_msgTypes[16]
+	mi := &file_internal_protocol_wire_dispatch_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1459,7 +1584,7 @@ func (x *StageReport) String() string {
 func (*StageReport) ProtoMessage() {}
 
 func (x *StageReport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_wire_dispatch_proto_msgTypes[16]
+	mi := &file_internal_protocol_wire_dispatch_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1472,7 +1597,7 @@ func (x *StageReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StageReport.ProtoReflect.Descriptor instead.
 func (*StageReport) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_wire_dispatch_proto_rawDescGZIP(), []int{16}
+	return file_internal_protocol_wire_dispatch_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *StageReport) GetStage() uint32 {
@@ -1561,7 +1686,7 @@ type Inventory struct {
 
 func (x *Inventory) Reset() {
 	*x = Inventory{}
-	mi := &file_internal_protocol_wire_dispatch_proto_msgTypes[17]
+	mi := &file_internal_protocol_wire_dispatch_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1573,7 +1698,7 @@ func (x *Inventory) String() string {
 func (*Inventory) ProtoMessage() {}
 
 func (x *Inventory) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_wire_dispatch_proto_msgTypes[17]
+	mi := &file_internal_protocol_wire_dispatch_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1586,7 +1711,7 @@ func (x *Inventory) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Inventory.ProtoReflect.Descriptor instead.
 func (*Inventory) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_wire_dispatch_proto_rawDescGZIP(), []int{17}
+	return file_internal_protocol_wire_dispatch_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Inventory) GetRound() uint64 {
@@ -1643,7 +1768,7 @@ type OutputQueue struct {
 
 func (x *OutputQueue) Reset() {
 	*x = OutputQueue{}
-	mi := &file_internal_protocol_wire_dispatch_proto_msgTypes[18]
+	mi := &file_internal_protocol_wire_dispatch_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1655,7 +1780,7 @@ func (x *OutputQueue) String() string {
 func (*OutputQueue) ProtoMessage() {}
 
 func (x *OutputQueue) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_wire_dispatch_proto_msgTypes[18]
+	mi := &file_internal_protocol_wire_dispatch_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1668,7 +1793,7 @@ func (x *OutputQueue) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OutputQueue.ProtoReflect.Descriptor instead.
 func (*OutputQueue) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_wire_dispatch_proto_rawDescGZIP(), []int{18}
+	return file_internal_protocol_wire_dispatch_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *OutputQueue) GetStream() uint32 {
@@ -1704,7 +1829,7 @@ type HostEvent struct {
 
 func (x *HostEvent) Reset() {
 	*x = HostEvent{}
-	mi := &file_internal_protocol_wire_dispatch_proto_msgTypes[19]
+	mi := &file_internal_protocol_wire_dispatch_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1716,7 +1841,7 @@ func (x *HostEvent) String() string {
 func (*HostEvent) ProtoMessage() {}
 
 func (x *HostEvent) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_wire_dispatch_proto_msgTypes[19]
+	mi := &file_internal_protocol_wire_dispatch_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1729,7 +1854,7 @@ func (x *HostEvent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HostEvent.ProtoReflect.Descriptor instead.
 func (*HostEvent) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_wire_dispatch_proto_rawDescGZIP(), []int{19}
+	return file_internal_protocol_wire_dispatch_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *HostEvent) GetKind() int32 {
@@ -1751,7 +1876,7 @@ var File_internal_protocol_wire_dispatch_proto protoreflect.FileDescriptor
 const file_internal_protocol_wire_dispatch_proto_rawDesc = "" +
 	"\n" +
 	"%internal/protocol/wire/dispatch.proto\x12\n" +
-	"vireo.wire\x1a\x17api/vireov1/admin.proto\x1a\x1aapi/vireov1/requests.proto\x1a!internal/protocol/wire/item.proto\x1a'internal/protocol/wire/leadership.proto\x1a#internal/protocol/wire/ledger.proto\x1a&internal/protocol/wire/partition.proto\x1a%internal/protocol/wire/transfer.proto\"\xac\x06\n" +
+	"vireo.wire\x1a\x17api/vireov1/admin.proto\x1a\x1aapi/vireov1/requests.proto\x1a!internal/protocol/wire/item.proto\x1a'internal/protocol/wire/leadership.proto\x1a#internal/protocol/wire/ledger.proto\x1a&internal/protocol/wire/partition.proto\x1a%internal/protocol/wire/transfer.proto\"\xa1\a\n" +
 	"\x0fDispatchMessage\x126\n" +
 	"\n" +
 	"leadership\x18\x01 \x01(\v2\x16.vireo.wire.LeadershipR\n" +
@@ -1772,7 +1897,18 @@ const file_internal_protocol_wire_dispatch_proto_rawDesc = "" +
 	"\x0eprogress_query\x18# \x01(\v2\x19.vireo.wire.ProgressQueryR\rprogressQuery\x12C\n" +
 	"\x0fprogress_answer\x18$ \x01(\v2\x1a.vireo.wire.ProgressAnswerR\x0eprogressAnswer\x12=\n" +
 	"\rbalance_order\x18d \x01(\v2\x18.vireo.wire.BalanceOrderR\fbalanceOrder\x120\n" +
-	"\x06census\x18e \x01(\v2\x18.vireo.wire.WorkerCensusR\x06census\"{\n" +
+	"\x06census\x18e \x01(\v2\x18.vireo.wire.WorkerCensusR\x06census\x12:\n" +
+	"\fworker_query\x18n \x01(\v2\x17.vireo.wire.WorkerQueryR\vworkerQuery\x127\n" +
+	"\vworker_list\x18o \x01(\v2\x16.vireo.wire.WorkerListR\n" +
+	"workerList\"'\n" +
+	"\vWorkerQuery\x12\x18\n" +
+	"\aversion\x18\x01 \x01(\x06R\aversion\"u\n" +
+	"\n" +
+	"WorkerList\x12\x18\n" +
+	"\aversion\x18\x01 \x01(\x06R\aversion\x12.\n" +
+	"\aworkers\x18\x02 \x03(\v2\x14.vireo.v1.NodeStatusR\aworkers\x12\x1d\n" +
+	"\n" +
+	"slow_names\x18\x03 \x03(\tR\tslowNames\"{\n" +
 	"\rProgressQuery\x12\x14\n" +
 	"\x05round\x18\x01 \x01(\x04R\x05round\x12&\n" +
 	"\x05items\x18\x02 \x03(\v2\x10.vireo.wire.ItemR\x05items\x12,\n" +
@@ -1919,76 +2055,82 @@ func file_internal_protocol_wire_dispatch_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_protocol_wire_dispatch_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_protocol_wire_dispatch_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
+var file_internal_protocol_wire_dispatch_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
 var file_internal_protocol_wire_dispatch_proto_goTypes = []any{
 	(ShardRole)(0),                // 0: vireo.wire.ShardRole
 	(*DispatchMessage)(nil),       // 1: vireo.wire.DispatchMessage
-	(*ProgressQuery)(nil),         // 2: vireo.wire.ProgressQuery
-	(*ProgressAnswer)(nil),        // 3: vireo.wire.ProgressAnswer
-	(*StageWorkers)(nil),          // 4: vireo.wire.StageWorkers
-	(*ItemProgress)(nil),          // 5: vireo.wire.ItemProgress
-	(*HostHello)(nil),             // 6: vireo.wire.HostHello
-	(*Assignment)(nil),            // 7: vireo.wire.Assignment
-	(*Roster)(nil),                // 8: vireo.wire.Roster
-	(*Shard)(nil),                 // 9: vireo.wire.Shard
-	(*HostLoad)(nil),              // 10: vireo.wire.HostLoad
-	(*ShardLoad)(nil),             // 11: vireo.wire.ShardLoad
-	(*IntentVerdict)(nil),         // 12: vireo.wire.IntentVerdict
-	(*IntentQuery)(nil),           // 13: vireo.wire.IntentQuery
-	(*Probe)(nil),                 // 14: vireo.wire.Probe
-	(*Cancellations)(nil),         // 15: vireo.wire.Cancellations
-	(*HostStatus)(nil),            // 16: vireo.wire.HostStatus
-	(*StageReport)(nil),           // 17: vireo.wire.StageReport
-	(*Inventory)(nil),             // 18: vireo.wire.Inventory
-	(*OutputQueue)(nil),           // 19: vireo.wire.OutputQueue
-	(*HostEvent)(nil),             // 20: vireo.wire.HostEvent
-	(*Leadership)(nil),            // 21: vireo.wire.Leadership
-	(*Transfer)(nil),              // 22: vireo.wire.Transfer
-	(*BalanceOrder)(nil),          // 23: vireo.wire.BalanceOrder
-	(*WorkerCensus)(nil),          // 24: vireo.wire.WorkerCensus
-	(*Item)(nil),                  // 25: vireo.wire.Item
-	(*vireov1.StreamWorkers)(nil), // 26: vireo.v1.StreamWorkers
-	(*vireov1.Progress)(nil),      // 27: vireo.v1.Progress
-	(*IntentOwner)(nil),           // 28: vireo.wire.IntentOwner
-	(*vireov1.CanaryStatus)(nil),  // 29: vireo.v1.CanaryStatus
+	(*WorkerQuery)(nil),           // 2: vireo.wire.WorkerQuery
+	(*WorkerList)(nil),            // 3: vireo.wire.WorkerList
+	(*ProgressQuery)(nil),         // 4: vireo.wire.ProgressQuery
+	(*ProgressAnswer)(nil),        // 5: vireo.wire.ProgressAnswer
+	(*StageWorkers)(nil),          // 6: vireo.wire.StageWorkers
+	(*ItemProgress)(nil),          // 7: vireo.wire.ItemProgress
+	(*HostHello)(nil),             // 8: vireo.wire.HostHello
+	(*Assignment)(nil),            // 9: vireo.wire.Assignment
+	(*Roster)(nil),                // 10: vireo.wire.Roster
+	(*Shard)(nil),                 // 11: vireo.wire.Shard
+	(*HostLoad)(nil),              // 12: vireo.wire.HostLoad
+	(*ShardLoad)(nil),             // 13: vireo.wire.ShardLoad
+	(*IntentVerdict)(nil),         // 14: vireo.wire.IntentVerdict
+	(*IntentQuery)(nil),           // 15: vireo.wire.IntentQuery
+	(*Probe)(nil),                 // 16: vireo.wire.Probe
+	(*Cancellations)(nil),         // 17: vireo.wire.Cancellations
+	(*HostStatus)(nil),            // 18: vireo.wire.HostStatus
+	(*StageReport)(nil),           // 19: vireo.wire.StageReport
+	(*Inventory)(nil),             // 20: vireo.wire.Inventory
+	(*OutputQueue)(nil),           // 21: vireo.wire.OutputQueue
+	(*HostEvent)(nil),             // 22: vireo.wire.HostEvent
+	(*Leadership)(nil),            // 23: vireo.wire.Leadership
+	(*Transfer)(nil),              // 24: vireo.wire.Transfer
+	(*BalanceOrder)(nil),          // 25: vireo.wire.BalanceOrder
+	(*WorkerCensus)(nil),          // 26: vireo.wire.WorkerCensus
+	(*vireov1.NodeStatus)(nil),    // 27: vireo.v1.NodeStatus
+	(*Item)(nil),                  // 28: vireo.wire.Item
+	(*vireov1.StreamWorkers)(nil), // 29: vireo.v1.StreamWorkers
+	(*vireov1.Progress)(nil),      // 30: vireo.v1.Progress
+	(*IntentOwner)(nil),           // 31: vireo.wire.IntentOwner
+	(*vireov1.CanaryStatus)(nil),  // 32: vireo.v1.CanaryStatus
 }
 var file_internal_protocol_wire_dispatch_proto_depIdxs = []int32{
-	21, // 0: vireo.wire.DispatchMessage.leadership:type_name -> vireo.wire.Leadership
-	6,  // 1: vireo.wire.DispatchMessage.hello:type_name -> vireo.wire.HostHello
-	22, // 2: vireo.wire.DispatchMessage.transfer:type_name -> vireo.wire.Transfer
-	10, // 3: vireo.wire.DispatchMessage.ping:type_name -> vireo.wire.HostLoad
-	10, // 4: vireo.wire.DispatchMessage.answer:type_name -> vireo.wire.HostLoad
-	14, // 5: vireo.wire.DispatchMessage.probe:type_name -> vireo.wire.Probe
-	16, // 6: vireo.wire.DispatchMessage.status:type_name -> vireo.wire.HostStatus
-	12, // 7: vireo.wire.DispatchMessage.verdicts:type_name -> vireo.wire.IntentVerdict
-	13, // 8: vireo.wire.DispatchMessage.intent_queries:type_name -> vireo.wire.IntentQuery
-	2,  // 9: vireo.wire.DispatchMessage.progress_query:type_name -> vireo.wire.ProgressQuery
-	3,  // 10: vireo.wire.DispatchMessage.progress_answer:type_name -> vireo.wire.ProgressAnswer
-	23, // 11: vireo.wire.DispatchMessage.balance_order:type_name -> vireo.wire.BalanceOrder
-	24, // 12: vireo.wire.DispatchMessage.census:type_name -> vireo.wire.WorkerCensus
-	25, // 13: vireo.wire.ProgressQuery.items:type_name -> vireo.wire.Item
-	5,  // 14: vireo.wire.ProgressAnswer.items:type_name -> vireo.wire.ItemProgress
-	4,  // 15: vireo.wire.ProgressAnswer.stages:type_name -> vireo.wire.StageWorkers
-	26, // 16: vireo.wire.StageWorkers.streams:type_name -> vireo.v1.StreamWorkers
-	27, // 17: vireo.wire.ItemProgress.progress:type_name -> vireo.v1.Progress
-	9,  // 18: vireo.wire.Roster.shards:type_name -> vireo.wire.Shard
-	11, // 19: vireo.wire.HostLoad.shards:type_name -> vireo.wire.ShardLoad
-	28, // 20: vireo.wire.IntentQuery.owner:type_name -> vireo.wire.IntentOwner
-	25, // 21: vireo.wire.IntentQuery.items:type_name -> vireo.wire.Item
-	15, // 22: vireo.wire.Probe.cancellations:type_name -> vireo.wire.Cancellations
-	8,  // 23: vireo.wire.Probe.roster:type_name -> vireo.wire.Roster
-	7,  // 24: vireo.wire.Probe.assignment:type_name -> vireo.wire.Assignment
-	17, // 25: vireo.wire.HostStatus.stages:type_name -> vireo.wire.StageReport
-	18, // 26: vireo.wire.HostStatus.inventory:type_name -> vireo.wire.Inventory
-	20, // 27: vireo.wire.HostStatus.events:type_name -> vireo.wire.HostEvent
-	0,  // 28: vireo.wire.StageReport.role:type_name -> vireo.wire.ShardRole
-	29, // 29: vireo.wire.StageReport.canary:type_name -> vireo.v1.CanaryStatus
-	19, // 30: vireo.wire.Inventory.output_queues:type_name -> vireo.wire.OutputQueue
-	31, // [31:31] is the sub-list for method output_type
-	31, // [31:31] is the sub-list for method input_type
-	31, // [31:31] is the sub-list for extension type_name
-	31, // [31:31] is the sub-list for extension extendee
-	0,  // [0:31] is the sub-list for field type_name
+	23, // 0: vireo.wire.DispatchMessage.leadership:type_name -> vireo.wire.Leadership
+	8,  // 1: vireo.wire.DispatchMessage.hello:type_name -> vireo.wire.HostHello
+	24, // 2: vireo.wire.DispatchMessage.transfer:type_name -> vireo.wire.Transfer
+	12, // 3: vireo.wire.DispatchMessage.ping:type_name -> vireo.wire.HostLoad
+	12, // 4: vireo.wire.DispatchMessage.answer:type_name -> vireo.wire.HostLoad
+	16, // 5: vireo.wire.DispatchMessage.probe:type_name -> vireo.wire.Probe
+	18, // 6: vireo.wire.DispatchMessage.status:type_name -> vireo.wire.HostStatus
+	14, // 7: vireo.wire.DispatchMessage.verdicts:type_name -> vireo.wire.IntentVerdict
+	15, // 8: vireo.wire.DispatchMessage.intent_queries:type_name -> vireo.wire.IntentQuery
+	4,  // 9: vireo.wire.DispatchMessage.progress_query:type_name -> vireo.wire.ProgressQuery
+	5,  // 10: vireo.wire.DispatchMessage.progress_answer:type_name -> vireo.wire.ProgressAnswer
+	25, // 11: vireo.wire.DispatchMessage.balance_order:type_name -> vireo.wire.BalanceOrder
+	26, // 12: vireo.wire.DispatchMessage.census:type_name -> vireo.wire.WorkerCensus
+	2,  // 13: vireo.wire.DispatchMessage.worker_query:type_name -> vireo.wire.WorkerQuery
+	3,  // 14: vireo.wire.DispatchMessage.worker_list:type_name -> vireo.wire.WorkerList
+	27, // 15: vireo.wire.WorkerList.workers:type_name -> vireo.v1.NodeStatus
+	28, // 16: vireo.wire.ProgressQuery.items:type_name -> vireo.wire.Item
+	7,  // 17: vireo.wire.ProgressAnswer.items:type_name -> vireo.wire.ItemProgress
+	6,  // 18: vireo.wire.ProgressAnswer.stages:type_name -> vireo.wire.StageWorkers
+	29, // 19: vireo.wire.StageWorkers.streams:type_name -> vireo.v1.StreamWorkers
+	30, // 20: vireo.wire.ItemProgress.progress:type_name -> vireo.v1.Progress
+	11, // 21: vireo.wire.Roster.shards:type_name -> vireo.wire.Shard
+	13, // 22: vireo.wire.HostLoad.shards:type_name -> vireo.wire.ShardLoad
+	31, // 23: vireo.wire.IntentQuery.owner:type_name -> vireo.wire.IntentOwner
+	28, // 24: vireo.wire.IntentQuery.items:type_name -> vireo.wire.Item
+	17, // 25: vireo.wire.Probe.cancellations:type_name -> vireo.wire.Cancellations
+	10, // 26: vireo.wire.Probe.roster:type_name -> vireo.wire.Roster
+	9,  // 27: vireo.wire.Probe.assignment:type_name -> vireo.wire.Assignment
+	19, // 28: vireo.wire.HostStatus.stages:type_name -> vireo.wire.StageReport
+	20, // 29: vireo.wire.HostStatus.inventory:type_name -> vireo.wire.Inventory
+	22, // 30: vireo.wire.HostStatus.events:type_name -> vireo.wire.HostEvent
+	0,  // 31: vireo.wire.StageReport.role:type_name -> vireo.wire.ShardRole
+	32, // 32: vireo.wire.StageReport.canary:type_name -> vireo.v1.CanaryStatus
+	21, // 33: vireo.wire.Inventory.output_queues:type_name -> vireo.wire.OutputQueue
+	34, // [34:34] is the sub-list for method output_type
+	34, // [34:34] is the sub-list for method input_type
+	34, // [34:34] is the sub-list for extension type_name
+	34, // [34:34] is the sub-list for extension extendee
+	0,  // [0:34] is the sub-list for field type_name
 }
 
 func init() { file_internal_protocol_wire_dispatch_proto_init() }
@@ -2007,7 +2149,7 @@ func file_internal_protocol_wire_dispatch_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_protocol_wire_dispatch_proto_rawDesc), len(file_internal_protocol_wire_dispatch_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   20,
+			NumMessages:   22,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -189,8 +189,10 @@ type FromWorker struct {
 	// Beside timed_out_batch: another slot's handler has hung before, and may be the cause.
 	FollowsTimeout bool `protobuf:"varint,24,opt,name=follows_timeout,json=followsTimeout,proto3" json:"follows_timeout,omitempty"`
 	// To every host, after each change.
-	SlotStatus   *SlotStatus   `protobuf:"bytes,25,opt,name=slot_status,json=slotStatus,proto3" json:"slot_status,omitempty"`
-	IsPingAnswer bool          `protobuf:"varint,22,opt,name=is_ping_answer,json=isPingAnswer,proto3" json:"is_ping_answer,omitempty"`
+	SlotStatus   *SlotStatus `protobuf:"bytes,25,opt,name=slot_status,json=slotStatus,proto3" json:"slot_status,omitempty"`
+	IsPingAnswer bool        `protobuf:"varint,22,opt,name=is_ping_answer,json=isPingAnswer,proto3" json:"is_ping_answer,omitempty"`
+	// To every host: the worker is stopping on purpose, and is not to be reported as missing.
+	IsDraining   bool          `protobuf:"varint,60,opt,name=is_draining,json=isDraining,proto3" json:"is_draining,omitempty"`
 	IntentAnswer *IntentAnswer `protobuf:"bytes,50,opt,name=intent_answer,json=intentAnswer,proto3" json:"intent_answer,omitempty"`
 	// The ID of a batch whose handler has returned, and whose outputs are still on their way to the
 	// object store. It is repeated until the result, and each one postpones the batch's timeout.
@@ -328,6 +330,13 @@ func (x *FromWorker) GetSlotStatus() *SlotStatus {
 func (x *FromWorker) GetIsPingAnswer() bool {
 	if x != nil {
 		return x.IsPingAnswer
+	}
+	return false
+}
+
+func (x *FromWorker) GetIsDraining() bool {
+	if x != nil {
+		return x.IsDraining
 	}
 	return false
 }
@@ -1779,7 +1788,7 @@ var File_internal_protocol_wire_worker_proto protoreflect.FileDescriptor
 const file_internal_protocol_wire_worker_proto_rawDesc = "" +
 	"\n" +
 	"#internal/protocol/wire/worker.proto\x12\n" +
-	"vireo.wire\x1a%internal/protocol/wire/dispatch.proto\x1a&internal/protocol/wire/partition.proto\x1a%internal/protocol/wire/transfer.proto\"\xcd\x06\n" +
+	"vireo.wire\x1a%internal/protocol/wire/dispatch.proto\x1a&internal/protocol/wire/partition.proto\x1a%internal/protocol/wire/transfer.proto\"\xee\x06\n" +
 	"\n" +
 	"FromWorker\x12-\n" +
 	"\x05hello\x18\x01 \x01(\v2\x17.vireo.wire.WorkerHelloR\x05hello\x12\x19\n" +
@@ -1797,7 +1806,9 @@ const file_internal_protocol_wire_worker_proto_rawDesc = "" +
 	"\x0ffollows_timeout\x18\x18 \x01(\bR\x0efollowsTimeout\x127\n" +
 	"\vslot_status\x18\x19 \x01(\v2\x16.vireo.wire.SlotStatusR\n" +
 	"slotStatus\x12$\n" +
-	"\x0eis_ping_answer\x18\x16 \x01(\bR\fisPingAnswer\x12=\n" +
+	"\x0eis_ping_answer\x18\x16 \x01(\bR\fisPingAnswer\x12\x1f\n" +
+	"\vis_draining\x18< \x01(\bR\n" +
+	"isDraining\x12=\n" +
 	"\rintent_answer\x182 \x01(\v2\x18.vireo.wire.IntentAnswerR\fintentAnswer\x12#\n" +
 	"\rstoring_batch\x18\x17 \x01(\x04R\fstoringBatch\x12)\n" +
 	"\x10downloaded_batch\x18( \x01(\x04R\x0fdownloadedBatch\x12\x1f\n" +

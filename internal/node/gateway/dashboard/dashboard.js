@@ -147,11 +147,13 @@ getElement("sign-in").addEventListener("submit", (event) => {
   refreshView();
 });
 getElement("sign-out").addEventListener("click", () => storeToken(""));
-getElement("toggle-streams").addEventListener("click", ({ currentTarget: toggle }) => {
-  toggle.ariaExpanded = String(toggle.ariaExpanded !== "true");
-  renderView(lastView);
-});
-getElement("stream-controls").addEventListener("input", () => renderView(lastView));
+for (const toggle of document.querySelectorAll("button[aria-expanded]")) {
+  toggle.addEventListener("click", () => {
+    toggle.ariaExpanded = String(toggle.ariaExpanded !== "true");
+    renderView(lastView);
+  });
+}
+getElement("overview").addEventListener("input", () => renderView(lastView));
 for (const heading of document.querySelectorAll("th[data-order]")) {
   heading.addEventListener("click", () => {
     getElement("stream-order").value = heading.dataset.order;

@@ -67,3 +67,17 @@ function updateNode(node, model) {
 }
 
 export const renderChildren = (id, ...children) => updateChildren(getElement(id), children);
+
+export const createName = (name) => createElement("bdi", "", name);
+// A line breaks between the texts, and inside one only if it is wider than its parent.
+export const listUnbroken = (texts, separator) => texts.flatMap((text, index) => [index > 0 ? separator : "", createElement("span", "unbroken", text)]);
+
+// Returns a row, and a full-width row for each of notes. A narrow window shows the cells' labels.
+export function createRows(bodyId, key, cells, notes) {
+  const headings = getElement(bodyId).parentElement.tHead.rows[0].cells;
+  cells.forEach((cell, index) => { cell.dataset.label = headings[index].dataset.label ?? headings[index].textContent; });
+  const rows = [createElement("tr", "", ...cells), ...notes.map((note) =>
+    createElement("tr", "cause", Object.assign(createElement("td", "", ...note), { colSpan: cells.length })))];
+  rows.forEach((row, index) => { row.dataset.key = `${index} ${key}`; });
+  return rows;
+}

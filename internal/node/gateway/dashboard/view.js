@@ -1,15 +1,13 @@
 // Renders the answer of /v1/overview. The gateway makes every judgement, and omits what it does not know.
 
 import { createDeadlineBar, createQueueSparkline, renderAnswerChart } from "./charts.js";
-import { ANSWER_KINDS, countAnswers, createElement, formatNumber, formatPercent, formatRate, formatTime, getElement, renderChildren, sumValues, updateChildren } from "./elements.js";
+import { ANSWER_KINDS, countAnswers, createElement, createName, createRows, formatNumber, formatPercent, formatRate, formatTime, getElement, listUnbroken, renderChildren, sumValues, updateChildren } from "./elements.js";
+import { renderTables } from "./tables.js";
 
 const UNKNOWN = "unknown";
 const COLLAPSED_STREAM_COUNT = 8;
 const MAX_LISTED_NAMES = 3;
 
-const createName = (name) => createElement("bdi", "", name);
-// A line breaks between the texts, and inside one only if it is wider than its parent.
-const listUnbroken = (texts, separator) => texts.flatMap((text, index) => [index > 0 ? separator : "", createElement("span", "unbroken", text)]);
 // Node names have hyphens, at which a line must not break.
 const listWords = (text) => text.split(/(\S+-\S+)/).map((part, index) => index % 2 ? createElement("span", "unbroken", part) : part);
 const createCell = (content, className = "") => createElement("td", content === UNKNOWN ? "muted" : className, content);
@@ -39,16 +37,6 @@ function formatNames(names, separator = ", ") {
   return names.slice(0, MAX_LISTED_NAMES).join(separator) + (remainingCount > 0 ? ` and ${remainingCount} more` : "");
 }
 
-// Returns a row, and a full-width row for each of notes. A narrow window shows the cells' labels.
-function createRows(bodyId, key, cells, notes) {
-  const headings = getElement(bodyId).parentElement.tHead.rows[0].cells;
-  cells.forEach((cell, index) => { cell.dataset.label = headings[index].dataset.label ?? headings[index].textContent; });
-  const rows = [createElement("tr", "", ...cells), ...notes.map((note) =>
-    createElement("tr", "cause", Object.assign(createElement("td", "", ...note), { colSpan: cells.length })))];
-  rows.forEach((row, index) => { row.dataset.key = `${index} ${key}`; });
-  return rows;
-}
-
 // Returns the class and the text of the page's one-line status.
 export function summarizeStatus(view) {
   const outages = view.alerts.filter((alert) => alert.severity === "outage");
@@ -71,7 +59,7 @@ function renderTotals(view) {
   const tiles = [
     [`On time, ${period}`, formatKnown(totals, formatOnTimeShare), listStreamsBelowTarget(view).length > 0],
     ["Offered/s", formatKnown(totals, () => formatRate(totals.offered_rate))],
-    ["Workers", workers, view.stages.some((stage) => stage.outage && stage.live.workers === 0)],
+    ["Worker slots", workers, view.stages.some((stage) => stage.outage && stage.live.workers === 0)],
     [`Late, ${period}`, formatTotal("late")],
     [`Failed, ${period}`, formatTotal("failed")],
     [`Refused, ${period}`, formatTotal("refused")],
@@ -179,6 +167,7 @@ export function renderView(view) {
   renderStreams(view);
   renderChildren("machines", ...(view.machines ?? []).map((sentence) => createElement("p", "muted", sentence)));
   renderChildren("stages", ...view.stages.flatMap((stage, index) => createStageRows(view, stage, index)));
+  renderTables(view);
   renderEvents("moves", view.moves);
   renderEvents("events", view.events);
   for (const element of document.querySelectorAll(".period")) updateChildren(element, [`last ${view.summary_s} s`]);
