@@ -58,3 +58,6 @@ They also added `Accept.due_bound` (71) and `FailureRetention.is_in_doubt` (5).
 [Spares and zones](spares-and-zones.md) use only `NodeInfo` 70 of these, and the keys `zone` and `spares` in `topology.json`.
 
 `LogEntry` 13, `leading_record_bytes`, lets `Apply` [skip an entry's records](throughput.md#changes). Without it, they are skipped one by one.
+
+[Workers in the node list](missing-nodes.md#workers) add the role `worker` and `NodeStatus` 6 and 7, which are stored. On the wire: `DispatchMessage` 110 and 111, `FromWorker` 60,
+`GetStatusRequest` 2, `CellStatus` 130 and 131, and `StreamStatus` 12.
