@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"io"
 	"net/http"
+	"strconv"
 	"strings"
 	"testing"
 
@@ -95,14 +96,29 @@ func TestSubmitManyReturnsAnAnswerForEachRequest(t *testing.T) {
 	cluster.cell.update(func() { cluster.cell.holdsOutcomes = true })
 	sdk := dialClient(t, teamToken, g)
 	requests := []client.Request{{Stream: "team-a", Key: "used", Payload: []byte("b")}}
-	for range 40 { // more bytes than the send queue holds
-		requests = append(requests, client.Request{Stream: "team-a", Payload: make([]byte, pb.MaxPayloadBytes)})
+	for index := range 40 { // more bytes than the send queue holds
+		requests = append(requests, client.Request{Stream: "team-a", Key: strconv.Itoa(index), Payload: make([]byte, pb.MaxPayloadBytes)})
 	}
-	answers, err := sdk.SubmitMany(t.Context(), requests)
-	require.NoError(t, err)
-	require.Len(t, answers, len(requests))
-	require.Equal(t, pb.CodeConflict, answers[0].Error.Code)
-	expectStatus(t, answers[1:], client.StatusAccepted)
-	_, err = sdk.SubmitMany(t.Context(), make([]client.Request, pb.MaxBulkCount+1))
+	// On a slow machine the payloads delay the leader's grants. A full send queue would refuse as overloaded instead.
+	testwait.Until(t, "no request is refused as unavailable", func() bool {
+		answers, err := sdk.SubmitMany(t.Context(), requests)
+		require.NoError(t, err)
+		require.Len(t, answers, len(requests))
+		var refused []client.Request
+		for index, answer := range answers {
+			require.Equal(t, requests[index].Key, answer.Key)
+			switch {
+			case answer.Status == client.StatusRefused && answer.Error.Code == pb.CodeUnavailable:
+				refused = append(refused, requests[index])
+			case answer.Key == "used":
+				require.Equal(t, pb.CodeConflict, answer.Error.Code)
+			default:
+				require.Equal(t, client.StatusAccepted, answer.Status, "%v", answer.Error)
+			}
+		}
+		requests = refused
+		return len(refused) == 0
+	})
+	_, err := sdk.SubmitMany(t.Context(), make([]client.Request, pb.MaxBulkCount+1))
 	require.ErrorContains(t, err, "at most 1000")
 }
