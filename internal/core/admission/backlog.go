@@ -54,9 +54,9 @@ type claim struct {
 	isRareProbe bool
 	// fitsBucket means that the request fits its stream's reserved bucket.
 	fitsBucket bool
-	// guaranteedWait is the stream's deadline if fitsBucket holds and the fleet can serve all reservations on its
-	// route, and otherwise 0. Unless a stage is saturated, only a longer backlog there refuses the request.
-	guaranteedWait float64
+	// isGuaranteed means that fitsBucket holds and the fleet can serve all reservations on the
+	// stream's route. Unless a stage is saturated, only the plain backlog of its own class refuses the request.
+	isGuaranteed bool
 }
 
 // hasValidTables reports whether a grant's tables fit a chain of stageCount stages.
@@ -231,25 +231,23 @@ func (b *backlogTable) recordRank(cost *prediction, claim claim) {
 func (b *backlogTable) findFullBacklog(seconds float64, cost *prediction, claim claim) int {
 	servedAt, tables := b.servedAt[claim.tier], b.grant.Accounts[claim.tier]
 	for stage := range cost.route.All() {
-		if claim.guaranteedWait > 0 && !cost.likelyStages.Contains(stage) {
+		if claim.isGuaranteed && !cost.likelyStages.Contains(stage) {
 			continue // if reserved requests overload the stage, their reservations shrink
 		}
-		weight := min(cost.visits[stage]/rareProbability, 1)
-		if claim.guaranteedWait > 0 && !route.Set(b.grant.SaturatedStages).Contains(stage) {
-			index := cost.class*b.stageCount + stage
-			if weight*(servedAt[index]-seconds) > max(float64(tables.BacklogLimits[index])+cost.extraSlack, claim.guaranteedWait) {
-				return index
+		first, weight := cost.class*b.stageCount+stage, min(cost.visits[stage]/rareProbability, 1)
+		exceedsLimit := func(index int, factor float64) bool {
+			return weight*factor*(servedAt[index]-seconds) > float64(tables.BacklogLimits[index])+cost.extraSlack
+		}
+		if claim.isGuaranteed && !route.Set(b.grant.SaturatedStages).Contains(stage) {
+			if exceedsLimit(first, 1) {
+				return first
 			}
 			continue
 		}
-		margin, factor := overloadMargin*b.computeExposure(stage, claim), 1.0
-		for index := cost.class*b.stageCount + stage; index < len(servedAt); index += b.stageCount {
-			if level := tables.Overloads[index]; level >= overloadThreshold {
-				// The last term keeps the proportions between floods once the margin has ended.
-				factor = max(factor, 1+margin*(float64(level)-overloadThreshold)/(1-overloadThreshold), (1+margin)/(1+overloadMargin))
-			}
-			wait := weight * max(servedAt[index]-seconds, 0) * claim.correction * factor
-			if wait > float64(tables.BacklogLimits[index])+cost.extraSlack {
+		exposure, level := b.computeExposure(stage, claim), 0.0
+		for index := first; index < len(servedAt); index += b.stageCount {
+			level = max(level, float64(tables.Overloads[index]))
+			if exceedsLimit(index, claim.correction*computeBacklogFactor(level, exposure)) {
 				return index
 			}
 		}

@@ -1,7 +1,6 @@
 package admission
 
 import (
-	"math"
 	"slices"
 	"time"
 
@@ -74,8 +73,8 @@ type classQueue struct {
 	// workRate is the recent admitted work of this class per second.
 	workRate float64
 	overloadLevel
-	// fill is the highest ratio of a backlog to its limit, over this class and the looser ones.
-	fill float64
+	// ownFill is the ratio of the backlog to its limit. fill is the highest such ratio or overload, over this class and the looser ones.
+	ownFill, fill float64
 	// Since the last call of advance, addedWork was admitted, and blockedWork refused because of this backlog.
 	addedWork, blockedWork float64
 }
@@ -136,7 +135,7 @@ func (q *stageQueue) observeLoad(now time.Duration, load scheduler.StageLoad) {
 }
 
 func (q *stageQueue) isOverloaded() bool {
-	return slices.ContainsFunc(q.accounts[quota.TierSurplus], func(class classQueue) bool { return class.currentOverload > overloadThreshold })
+	return slices.ContainsFunc(q.accounts[quota.TierSurplus], func(class classQueue) bool { return class.current > overloadThreshold })
 }
 
 // isSaturated reports whether even the loosest class in use has a backlog of half its limit, or many refusals.
@@ -160,30 +159,17 @@ func (q *stageQueue) getStallTime(now time.Duration, runTime float64) float64 {
 	return max((now-q.progressedAt-grantLifetime).Seconds()-runTime, outageTime)
 }
 
-// updateRates finds the workers that each class can count on: all, less those that still run looser batches.
+// updateRates folds in the admitted and the refused work of the last elapsed seconds.
 func (q accountQueue) updateRates(elapsed float64, tier quota.Tier, stage *stageQueue, costs *stageCosts) {
-	workers, reserved := stage.workers, stage.accounts[quota.TierReserved]
 	hasSlowOutcomes := stage.recentSlowCount > targetLateShare*floats.Sum(stage.classVisits)
-	for index := range q {
-		class, slack := &q[index], costs.slacks[index]
-		timeConstant := max(slack, rateSeconds)
-		class.workRate = computeDecay(elapsed, timeConstant) * (class.workRate + class.addedWork/timeConstant)
-		rise, elapsedSlacks := class.blockedWork/(overloadShare*slack*max(workers, minimumWork)), elapsed/max(slack, minOverloadSeconds)
-		class.update(elapsedSlacks, rise, hasSlowOutcomes)
-		class.blockedWork = 0
-	}
-	var ownRate float64
 	for index, slack := range costs.slacks {
-		ownRate += reserved[index].workRate
-		var looserRate, blockingRate float64
-		for looser := index + 1; looser < len(q); looser++ {
-			yieldTime := yieldBatches * costs.runTimes[looser]
-			looserRate += q[looser].workRate
-			blockingRate += q[looser].workRate * yieldTime / (yieldTime + slack)
-		}
-		effective := stage.getEffectiveWorkers(tier, index, slack)
-		blockedShare := blockingRate / max(looserRate, effective, minimumWork)
-		q[index].workers = min(max(effective*(1-blockedShare), ownRate+effective*minWorkerShare), effective)
+		class, timeConstant := &q[index], max(slack, rateSeconds)
+		class.workers = stage.getEffectiveWorkers(tier, index, slack)
+		class.workRate = computeDecay(elapsed, timeConstant) * (class.workRate + class.addedWork/timeConstant)
+		rise := class.blockedWork / (overloadShare * slack * max(stage.workers, minimumWork))
+		isIdle := class.ownFill < idleShare && stage.recentWork/rateSeconds < idleShare*stage.workers
+		class.update(elapsed/max(slack, minOverloadSeconds), rise, hasSlowOutcomes || class.ownFill >= fullShare, isIdle)
+		class.blockedWork = 0
 	}
 }
 
@@ -219,36 +205,38 @@ func (q accountQueue) advance(elapsed, possible, lag float64, costs *stageCosts,
 	}
 }
 
-// computeUsableShare returns the share of a class's slack that its backlog may take. The rest covers the errors of the model.
-func (q *stageQueue) computeUsableShare(costs *stageCosts, class int) float64 {
-	classes := q.accounts[quota.TierSurplus]
-	otherRate := -classes[class].workRate
-	for index := range classes {
-		otherRate += classes[index].workRate
+// computeLimit returns the longest wait that the class at index can afford in the account of tier. No request is tested against
+// a later tier, so the earlier tiers keep arriving. Those with less slack overtake the class, and all of them overtake surplus.
+func (q *stageQueue) computeLimit(tier quota.Tier, index int, slacks []float64) float64 {
+	arrivals, workers := q.accounts[max(tier, 1)-1], q.accounts[tier][index].workers
+	var limit, previousSlack, rate float64
+	for class, slack := range slacks {
+		if class <= index {
+			slack = max(min(slack, slacks[index]), previousSlack)
+			limit += (slack - previousSlack) * max(1-rate/workers, 0)
+			previousSlack = slack
+		}
+		rate += arrivals[class].workRate
 	}
-	errorTime := errorLags*loadLag.Seconds() + costs.runTimes[class]
-	share := max(maxLimitShare-otherRate/q.workers-errorTime/costs.slacks[class], minLimitShare)
-	// This is the squared coefficient of variation of the time that the pool needs for a backlog of one slack.
-	variance := (costs.itemVariance*costs.itemWork[class] + costs.batchVariance*costs.runTimes[class]) / (costs.slacks[class] * max(q.load.Workers, 1))
-	return max(1-math.Hypot(1-share, errorDeviations*math.Sqrt(variance)), minNoisyLimitShare)
+	if tier == quota.TierSurplus {
+		return min(limit, slacks[index]*max(1-rate/workers, minSurplusShare))
+	}
+	return limit
 }
 
-// fillColumn sets the column of stage in grant.
-// A backlog may take its usableShares of the time that its class can wait. Once a class's slack exceeds that of a tighter one, the arrivals of that class overtake it.
-func (q accountQueue) fillColumn(grant *wire.AccountGrant, stage int, slacks, usableShares, workers []float64, stallTime float64) {
-	stageCount, fill := len(grant.Backlogs)/len(q), 0.0
-	for last := len(q) - 1; last >= 0; last-- {
-		class, index := &q[last], last*stageCount+stage
-		var limit, previousSlack, tighterRate float64
-		for tighter, slack := range slacks[:last+1] {
-			slack = max(min(slack, slacks[last]), previousSlack)
-			limit += usableShares[last] * (slack - previousSlack) * max(1-tighterRate/workers[last], 0)
-			previousSlack, tighterRate = slack, tighterRate+q[tighter].workRate
+// fillColumn sets the column of stage in the tables of tier. Guessed costs justify no reserve, so that needs isWarm.
+func (q *stageQueue) fillColumn(tables *wire.AccountGrant, tier quota.Tier, stage int, costs *stageCosts, isWarm bool, stallTime float64) {
+	classes := q.accounts[tier]
+	stageCount, fill := len(tables.Backlogs)/len(classes), 0.0
+	for index := range slices.Backward(classes) {
+		class, position := &classes[index], index*stageCount+stage
+		wait, limit := class.backlog/class.workers+stallTime, q.computeLimit(tier, index, costs.slacks)
+		if isWarm {
+			limit *= max(maxLimitShare-(costs.runTimes[index]+jitterSeconds)/costs.slacks[index], minLimitShare)
 		}
-		wait := class.backlog/class.workers + stallTime
-		grant.Backlogs[index], grant.BacklogLimits[index] = float32(wait), float32(limit)
-		grant.Workers[index], grant.Overloads[index] = float32(class.workers), float32(class.overload)
-		fill = max(fill, wait/limit, class.overload)
-		class.fill = fill
+		tables.Backlogs[position], tables.BacklogLimits[position] = float32(wait), float32(limit)
+		tables.Workers[position], tables.Overloads[position] = float32(class.workers), float32(class.getMarginLevel())
+		fill = max(fill, wait/limit*computeBacklogFactor(class.remembered, 1), class.current)
+		class.ownFill, class.fill = wait/limit, fill
 	}
 }
