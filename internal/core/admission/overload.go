@@ -11,6 +11,8 @@ const (
 	fullShare, idleShare = 0.7, 0.1
 	// In a complete overload, the backlog counts 1 + overloadMargin * exposure times.
 	overloadMargin, maxExposure = 3.0, 2.0
+	// It counts minBacklogFactor times without exposure, so that the stream which has filled it is refused first.
+	minBacklogFactor = 0.75
 	// rankOffset gives streams with ranks near 0 the same exposure.
 	rankOffset = 0.1
 )
@@ -41,10 +43,11 @@ func (l *overloadLevel) getMarginLevel() float64 {
 
 // computeBacklogFactor returns how many times a backlog with level counts for a request with exposure.
 func computeBacklogFactor(level, exposure float64) float64 {
+	factor := min(minBacklogFactor+(1-minBacklogFactor)*exposure, 1)
 	if level < overloadThreshold {
-		return 1
+		return factor
 	}
-	return max(1+overloadMargin*exposure*(level-overloadThreshold)/(1-overloadThreshold), compareExposure(exposure))
+	return max(factor+overloadMargin*exposure*(level-overloadThreshold)/(1-overloadThreshold), compareExposure(exposure))
 }
 
 // compareExposure returns the factor on the waits of a request with exposure, relative to a mean request.

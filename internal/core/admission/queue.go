@@ -161,7 +161,8 @@ func (q *stageQueue) getStallTime(now time.Duration, runTime float64) float64 {
 
 // updateRates folds in the admitted and the refused work of the last elapsed seconds.
 func (q accountQueue) updateRates(elapsed float64, tier quota.Tier, stage *stageQueue, costs *stageCosts) {
-	hasSlowOutcomes := stage.recentSlowCount > targetLateShare*floats.Sum(stage.classVisits)
+	// Large batches make outcomes slow too, which is no reason to refuse reserved requests.
+	hasSlowOutcomes := tier != quota.TierReserved && stage.recentSlowCount > targetLateShare*floats.Sum(stage.classVisits)
 	for index, slack := range costs.slacks {
 		class, timeConstant := &q[index], max(slack, rateSeconds)
 		class.workers = stage.getEffectiveWorkers(tier, index, slack)
@@ -207,19 +208,22 @@ func (q accountQueue) advance(elapsed, possible, lag float64, costs *stageCosts,
 
 // computeLimit returns the longest wait that the class at index can afford in the account of tier. No request is tested against
 // a later tier, so the earlier tiers keep arriving. Those with less slack overtake the class, and all of them overtake surplus.
-func (q *stageQueue) computeLimit(tier quota.Tier, index int, slacks []float64) float64 {
-	arrivals, workers := q.accounts[max(tier, 1)-1], q.accounts[tier][index].workers
-	var limit, previousSlack, rate float64
-	for class, slack := range slacks {
+func (q *stageQueue) computeLimit(tier quota.Tier, index int, costs *stageCosts) float64 {
+	arrivals, workers, ownSlack := q.accounts[max(tier, 1)-1], q.accounts[tier][index].workers, costs.slacks[index]
+	var limit, blockedTime, previousSlack, rate float64
+	for class, slack := range costs.slacks {
 		if class <= index {
-			slack = max(min(slack, slacks[index]), previousSlack)
+			slack = max(min(slack, ownSlack), previousSlack)
 			limit += (slack - previousSlack) * max(1-rate/workers, 0)
 			previousSlack = slack
+		} else if tier != quota.TierReserved { // batches are not preempted
+			blockedTime += min(costs.runTimes[class], ownSlack) * arrivals[class].workRate / workers
 		}
 		rate += arrivals[class].workRate
 	}
+	limit = max(limit-blockedTime, minSlackShare*limit)
 	if tier == quota.TierSurplus {
-		return min(limit, slacks[index]*max(1-rate/workers, minSurplusShare))
+		limit = min(limit, ownSlack*max(1-rate/workers, minSurplusShare))
 	}
 	return limit
 }
@@ -230,7 +234,7 @@ func (q *stageQueue) fillColumn(tables *wire.AccountGrant, tier quota.Tier, stag
 	stageCount, fill := len(tables.Backlogs)/len(classes), 0.0
 	for index := range slices.Backward(classes) {
 		class, position := &classes[index], index*stageCount+stage
-		wait, limit := class.backlog/class.workers+stallTime, q.computeLimit(tier, index, costs.slacks)
+		wait, limit := class.backlog/class.workers+stallTime, q.computeLimit(tier, index, costs)
 		if isWarm {
 			limit *= max(maxLimitShare-(costs.runTimes[index]+jitterSeconds)/costs.slacks[index], minLimitShare)
 		}
