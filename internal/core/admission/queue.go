@@ -166,12 +166,23 @@ func (q accountQueue) updateRates(elapsed float64, tier quota.Tier, stage *stage
 	for index, slack := range costs.slacks {
 		class, timeConstant := &q[index], max(slack, rateSeconds)
 		class.workers = stage.getEffectiveWorkers(tier, index, slack)
+		if tier != quota.TierReserved {
+			class.workers = max(class.workers-stage.countBlockedWorkers(index, costs), minWorkerShare*class.workers)
+		}
 		class.workRate = computeDecay(elapsed, timeConstant) * (class.workRate + class.addedWork/timeConstant)
 		rise := class.blockedWork / (overloadShare * slack * max(stage.workers, minimumWork))
 		isIdle := class.ownFill < idleShare && stage.recentWork/rateSeconds < idleShare*stage.workers
 		class.update(elapsed/max(slack, minOverloadSeconds), rise, hasSlowOutcomes || class.ownFill >= fullShare, isIdle)
 		class.blockedWork = 0
 	}
+}
+
+// countBlockedWorkers returns the workers that the reserved batches of looser classes keep from the class at index. Batches are not preempted.
+func (q *stageQueue) countBlockedWorkers(index int, costs *stageCosts) (count float64) {
+	for looser := index + 1; looser < len(costs.slacks); looser++ {
+		count += q.accounts[quota.TierReserved][looser].workRate * min(costs.runTimes[looser]/costs.slacks[index], 1)
+	}
+	return count
 }
 
 // findLoosestClass returns the last class with recent traffic or queued work in the account of tier, or the last of all.
@@ -209,19 +220,16 @@ func (q accountQueue) advance(elapsed, possible, lag float64, costs *stageCosts,
 // computeLimit returns the longest wait that the class at index can afford in the account of tier. No request is tested against
 // a later tier, so the earlier tiers keep arriving. Those with less slack overtake the class, and all of them overtake surplus.
 func (q *stageQueue) computeLimit(tier quota.Tier, index int, costs *stageCosts) float64 {
-	arrivals, workers, ownSlack := q.accounts[max(tier, 1)-1], q.accounts[tier][index].workers, costs.slacks[index]
-	var limit, blockedTime, previousSlack, rate float64
+	arrivals, workers, ownSlack := q.accounts[max(tier, 1)-1], q.getEffectiveWorkers(tier, index, costs.slacks[index]), costs.slacks[index]
+	var limit, previousSlack, rate float64
 	for class, slack := range costs.slacks {
 		if class <= index {
 			slack = max(min(slack, ownSlack), previousSlack)
 			limit += (slack - previousSlack) * max(1-rate/workers, 0)
 			previousSlack = slack
-		} else if tier != quota.TierReserved { // batches are not preempted
-			blockedTime += min(costs.runTimes[class], ownSlack) * arrivals[class].workRate / workers
 		}
 		rate += arrivals[class].workRate
 	}
-	limit = max(limit-blockedTime, minSlackShare*limit)
 	if tier == quota.TierSurplus {
 		limit = min(limit, ownSlack*max(1-rate/workers, minSurplusShare))
 	}
