@@ -178,12 +178,12 @@ func (b *backlogTable) classify(cost *prediction, deadlineUs int64) {
 func (b *backlogTable) tryAdd(now time.Duration, cost *prediction, claim claim) (fullStage int, isAdded bool) {
 	b.recordRank(cost, claim)
 	seconds := now.Seconds()
-	if index := b.findFullBacklog(seconds, cost, claim); index >= 0 {
-		fullStage = index % b.stageCount
+	if fullStage = b.findFullStage(seconds, cost, claim); fullStage >= 0 {
 		if cost.isWarm { // refusals under a cold model say nothing about the fleet
-			b.addAtStage(&b.getTraffic(index/b.stageCount, claim.tier).BlockedWork, fullStage, cost.work[fullStage])
+			row := b.getTraffic(cost.class, claim.tier)
+			b.addAtStage(&row.BlockedWork, fullStage, cost.work[fullStage])
 			if claim.fitsBucket {
-				b.addAtStage(&b.getTraffic(cost.class, claim.tier).RefusedReserved, fullStage, 1)
+				b.addAtStage(&row.RefusedReserved, fullStage, 1)
 			}
 		}
 		b.recordRefusedWork(cost)
@@ -225,30 +225,24 @@ func (b *backlogTable) recordRank(cost *prediction, claim claim) {
 	}
 }
 
-// findFullBacklog returns the table index of a backlog that is too long for the request, or -1. It tests the request's
+// findFullStage returns a stage whose backlog is too long for the request, or -1. It tests the request's
 // class and, unless the request is guaranteed, all looser ones, whose work it would delay. The
 // request's own work does not count, so that large documents are refused no more often than small ones.
-func (b *backlogTable) findFullBacklog(seconds float64, cost *prediction, claim claim) int {
+func (b *backlogTable) findFullStage(seconds float64, cost *prediction, claim claim) int {
 	servedAt, tables := b.servedAt[claim.tier], b.grant.Accounts[claim.tier]
 	for stage := range cost.route.All() {
 		if claim.isGuaranteed && !cost.likelyStages.Contains(stage) {
 			continue // if reserved requests overload the stage, their reservations shrink
 		}
-		first, weight := cost.class*b.stageCount+stage, min(cost.visits[stage]/rareProbability, 1)
-		exceedsLimit := func(index int, factor float64) bool {
-			return weight*factor*(servedAt[index]-seconds) > float64(tables.BacklogLimits[index])+cost.extraSlack
+		first, factor := cost.class*b.stageCount+stage, min(cost.visits[stage]/rareProbability, 1)
+		end := first + 1
+		if !claim.isGuaranteed || route.Set(b.grant.SaturatedStages).Contains(stage) {
+			end = len(servedAt)
+			factor *= claim.correction * computeBacklogFactor(float64(tables.Overloads[first]), b.computeExposure(stage, claim))
 		}
-		if claim.isGuaranteed && !route.Set(b.grant.SaturatedStages).Contains(stage) {
-			if exceedsLimit(first, 1) {
-				return first
-			}
-			continue
-		}
-		exposure, level := b.computeExposure(stage, claim), 0.0
-		for index := first; index < len(servedAt); index += b.stageCount {
-			level = max(level, float64(tables.Overloads[index]))
-			if exceedsLimit(index, claim.correction*computeBacklogFactor(level, exposure)) {
-				return index
+		for index := first; index < end; index += b.stageCount {
+			if factor*(servedAt[index]-seconds) > float64(tables.BacklogLimits[index])+cost.extraSlack {
+				return stage
 			}
 		}
 	}

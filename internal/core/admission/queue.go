@@ -73,9 +73,9 @@ type classQueue struct {
 	// workRate is the recent admitted work of this class per second.
 	workRate float64
 	overloadLevel
-	// ownFill is the ratio of the backlog to its limit. fill is the highest such ratio or overload, over this class and the looser ones.
-	ownFill, fill float64
-	// Since the last call of advance, addedWork was admitted, and blockedWork refused because of this backlog.
+	// limitRatio is the highest ratio of a backlog to its limit, over this class and the looser ones. fill includes the overload.
+	limitRatio, fill float64
+	// Since the last call of advance, addedWork was admitted, and blockedWork refused at this stage.
 	addedWork, blockedWork float64
 }
 
@@ -171,8 +171,8 @@ func (q accountQueue) updateRates(elapsed float64, tier quota.Tier, stage *stage
 		}
 		class.workRate = computeDecay(elapsed, timeConstant) * (class.workRate + class.addedWork/timeConstant)
 		rise := class.blockedWork / (overloadShare * slack * max(stage.workers, minimumWork))
-		isIdle := class.ownFill < idleShare && stage.recentWork/rateSeconds < idleShare*stage.workers
-		class.update(elapsed/max(slack, minOverloadSeconds), rise, hasSlowOutcomes || class.ownFill >= fullShare, isIdle)
+		isIdle := class.limitRatio < idleShare && stage.recentWork/rateSeconds < idleShare*stage.workers
+		class.update(elapsed/max(slack, minOverloadSeconds), rise, hasSlowOutcomes || class.limitRatio >= fullShare, isIdle)
 		class.blockedWork = 0
 	}
 }
@@ -239,7 +239,7 @@ func (q *stageQueue) computeLimit(tier quota.Tier, index int, costs *stageCosts)
 // fillColumn sets the column of stage in the tables of tier. Guessed costs justify no reserve, so that needs isWarm.
 func (q *stageQueue) fillColumn(tables *wire.AccountGrant, tier quota.Tier, stage int, costs *stageCosts, isWarm bool, stallTime float64) {
 	classes := q.accounts[tier]
-	stageCount, fill := len(tables.Backlogs)/len(classes), 0.0
+	stageCount, ratio := len(tables.Backlogs)/len(classes), 0.0
 	for index := range slices.Backward(classes) {
 		class, position := &classes[index], index*stageCount+stage
 		wait, limit := class.backlog/class.workers+stallTime, q.computeLimit(tier, index, costs)
@@ -248,7 +248,7 @@ func (q *stageQueue) fillColumn(tables *wire.AccountGrant, tier quota.Tier, stag
 		}
 		tables.Backlogs[position], tables.BacklogLimits[position] = float32(wait), float32(limit)
 		tables.Workers[position], tables.Overloads[position] = float32(class.workers), float32(class.getMarginLevel())
-		fill = max(fill, wait/limit*computeBacklogFactor(class.remembered, 1), class.current)
-		class.ownFill, class.fill = wait/limit, fill
+		ratio = max(ratio, wait/limit)
+		class.limitRatio, class.fill = ratio, max(ratio*computeBacklogFactor(class.remembered, 1), class.current)
 	}
 }
