@@ -40,8 +40,6 @@ type stageCosts struct {
 	setup, overhead, extraWork, meanItemWork float64
 	// By class, for a mean request: its item cost, its share of setup and extraWork, the length of its batch, and the time that it can wait.
 	itemWork, setupWork, runTimes, slacks []float64
-	// leadTimes holds the time that a request of each class needs from its start here to its outcome.
-	leadTimes []float64
 }
 
 // newCapacityModel has the classes of the chain's streams, and one for each of addedDeadlinesUs, which any route may use.
@@ -76,7 +74,7 @@ func newCapacityModel(chain *pb.Chain, addedDeadlinesUs []int64) capacityModel {
 		}
 		m.stages = append(m.stages, stageCosts{
 			maxBatch: float64(route.GetMaxBatch(stage)), successors: successors, itemWork: make([]float64, classCount),
-			setupWork: make([]float64, classCount), runTimes: make([]float64, classCount), slacks: make([]float64, classCount), leadTimes: make([]float64, classCount),
+			setupWork: make([]float64, classCount), runTimes: make([]float64, classCount), slacks: make([]float64, classCount),
 		})
 	}
 	for index, stages := range route.ListStreamRoutes(chain) {
@@ -157,20 +155,15 @@ func (m *capacityModel) updateRoute(class int, stages route.Set, fixedTime float
 	}
 	spareTime := max(deadline-setupSum-itemSum, 0)
 	slack := spareTime
-	var batchingTimes, keptTimes [pb.MaxStageIDCount]float64
+	var batchingTimes [pb.MaxStageIDCount]float64
 	for stage := range stages.All() {
 		costs := &m.stages[stage]
 		batchingTimes[stage] = min(batchingShare*spareTime*math.Sqrt(costs.setup*costs.itemWork[class])/weightSum, (costs.maxBatch-1)*costs.itemWork[class])
-		keptTimes[stage] = min(batchingShare*batchingTimes[stage], maxKeptSetups*costs.setup)
-		slack -= keptTimes[stage]
+		slack -= min(batchingShare*batchingTimes[stage], maxKeptSetups*costs.setup)
 	}
 	slack = max(slack, minSlackShare*deadline)
 	for stage := range stages.All() {
 		if costs := &m.stages[stage]; slack > costs.slacks[class] {
-			costs.leadTimes[class] = 0
-			for later := range (m.order.After(stages, stage) | 1<<stage).All() {
-				costs.leadTimes[class] += m.stages[later].setup + m.stages[later].itemWork[class] + keptTimes[later]
-			}
 			extraWork := costs.extraWork * min(costs.itemWork[class]/costs.meanItemWork, 1)
 			costs.setupWork[class] = (costs.setup+costs.overhead)/(1+batchingTimes[stage]/costs.itemWork[class]) + extraWork
 			costs.runTimes[class], costs.slacks[class] = costs.setup+costs.itemWork[class]+batchingTimes[stage], slack

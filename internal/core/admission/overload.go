@@ -2,7 +2,7 @@ package admission
 
 const (
 	// An overload is complete once the refused work reaches overloadShare of what the workers serve in a class's slack.
-	overloadShare = 0.25
+	overloadShare = 0.15
 	// Up to overloadThreshold, an overload has no margin and changes no order. A peak that nearly fits stays below it.
 	overloadThreshold = 0.3
 	// Refusals are forgotten within currentSlacks, and those that set the margin within marginSlacks.
@@ -10,7 +10,7 @@ const (
 	// A backlog is full from fullShare of its limit. It is idle below idleShare of that and of the workers.
 	fullShare, idleShare = 0.7, 0.1
 	// In a complete overload, the backlog counts 1 + overloadMargin * exposure times.
-	overloadMargin, maxExposure = 2.5, 2.0
+	overloadMargin, maxExposure = 2.0, 2.0
 	// It counts minBacklogFactor times without exposure, so that the stream which has filled it is refused first.
 	minBacklogFactor = 0.75
 	// rankOffset gives streams with ranks near 0 the same exposure.

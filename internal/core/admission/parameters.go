@@ -10,7 +10,7 @@ const (
 	// minSlackShare of its deadline is the slack of a class that a mean request barely fits.
 	minSlackShare = 0.1
 	// A backlog may fill maxLimitShare of the time that a class can wait, less one batch and jitterSeconds, and at least minLimitShare.
-	minLimitShare, maxLimitShare = 0.55, 0.92
+	minLimitShare, maxLimitShare = 0.6, 0.92
 	jitterSeconds                = 0.015
 	// Surplus waits for all earlier tiers, but only for a part of its deadline. So it keeps minSurplusShare of its limit.
 	minSurplusShare = 0.6

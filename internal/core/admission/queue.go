@@ -70,7 +70,6 @@ type classQueue struct {
 	backlog, workers float64
 	// measured is the work of this class alone that the dispatchers report.
 	measured float64
-	dueWork  []dueWork
 	// workRate is the recent admitted work of this class per second.
 	workRate float64
 	overloadLevel
@@ -218,24 +217,23 @@ func (q accountQueue) advance(elapsed, possible, lag float64, costs *stageCosts,
 	}
 }
 
-// computeLimit returns the longest wait that the class at index can afford in the account of tier, and the workers that it and
-// the tighter classes leave. No request is tested against a later tier, so the earlier tiers, and reserved requests, keep
-// arriving. Those with less slack overtake the class, and all of them overtake surplus.
-func (q *stageQueue) computeLimit(tier quota.Tier, index int, slacks []float64) (limit, spareWorkers float64) {
-	arrivals, workers := q.accounts[max(tier, 1)-1], q.getEffectiveWorkers(tier, index, slacks[index])
-	var previousSlack, rate float64
-	for class, slack := range slacks {
+// computeLimit returns the longest wait that the class at index can afford in the account of tier. No request is tested against
+// a later tier, so the earlier tiers keep arriving. Those with less slack overtake the class, and all of them overtake surplus.
+func (q *stageQueue) computeLimit(tier quota.Tier, index int, costs *stageCosts) float64 {
+	arrivals, workers, ownSlack := q.accounts[max(tier, 1)-1], q.getEffectiveWorkers(tier, index, costs.slacks[index]), costs.slacks[index]
+	var limit, previousSlack, rate float64
+	for class, slack := range costs.slacks {
 		if class <= index {
-			slack = max(min(slack, slacks[index]), previousSlack)
+			slack = max(min(slack, ownSlack), previousSlack)
 			limit += (slack - previousSlack) * max(1-rate/workers, 0)
-			previousSlack, spareWorkers = slack, max(workers-rate-arrivals[class].workRate, 0)
+			previousSlack = slack
 		}
 		rate += arrivals[class].workRate
 	}
 	if tier == quota.TierSurplus {
-		limit = min(limit, slacks[index]*max(1-rate/workers, minSurplusShare))
+		limit = min(limit, ownSlack*max(1-rate/workers, minSurplusShare))
 	}
-	return limit, spareWorkers
+	return limit
 }
 
 // fillColumn sets the column of stage in the tables of tier. Guessed costs justify no reserve, so that needs isWarm.
@@ -243,13 +241,11 @@ func (q *stageQueue) fillColumn(tables *wire.AccountGrant, tier quota.Tier, stag
 	classes := q.accounts[tier]
 	stageCount, ratio := len(tables.Backlogs)/len(classes), 0.0
 	for index := range slices.Backward(classes) {
-		class, position, usableShare := &classes[index], index*stageCount+stage, 1.0
+		class, position := &classes[index], index*stageCount+stage
+		wait, limit := class.backlog/class.workers+stallTime, q.computeLimit(tier, index, costs)
 		if isWarm {
-			usableShare = max(maxLimitShare-(costs.runTimes[index]+jitterSeconds)/costs.slacks[index], minLimitShare)
+			limit *= max(maxLimitShare-(costs.runTimes[index]+jitterSeconds)/costs.slacks[index], minLimitShare)
 		}
-		limit, spareWorkers := q.computeLimit(tier, index, costs.slacks)
-		limit *= usableShare
-		wait := (class.backlog+classes.sumUrgentWork(index, costs.slacks, usableShare*spareWorkers))/class.workers + stallTime
 		tables.Backlogs[position], tables.BacklogLimits[position] = float32(wait), float32(limit)
 		tables.Workers[position], tables.Overloads[position] = float32(class.workers), float32(class.getMarginLevel())
 		ratio = max(ratio, wait/limit)

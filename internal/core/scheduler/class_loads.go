@@ -5,7 +5,6 @@ import (
 	"encoding/binary"
 	"math/bits"
 	"slices"
-	"sort"
 	"time"
 
 	"example.com/vireo/internal/core/quota"
@@ -17,12 +16,10 @@ const loadClassBits = 3
 // ClassLoad describes the queued requests whose deadlines are up to an eighth below MaxDeadline.
 type ClassLoad struct {
 	MaxDeadline time.Duration
-	// DueIn is the time that they have left, to about an eighth of MaxDeadline. Inside a Stage it is a time on its clock.
-	DueIn time.Duration
-	Tiers [quota.TierCount]TierLoad
+	Tiers       [quota.TierCount]TierLoad
 }
 
-// classLoads is ordered by MaxDeadline, and then by DueIn.
+// classLoads is ordered by MaxDeadline.
 type classLoads []ClassLoad
 
 // computeMaxDeadline returns the MaxDeadline of a request's class. Its stream's deadline
@@ -36,26 +33,22 @@ func (s *Stage) computeMaxDeadline(request *Request) time.Duration {
 }
 
 // getTiers adds the class if it is missing.
-func (l *classLoads) getTiers(maxDeadline, dueIn time.Duration) *[quota.TierCount]TierLoad {
-	index, isFound := sort.Find(len(*l), func(index int) int {
-		return int(cmp.Or(maxDeadline-(*l)[index].MaxDeadline, dueIn-(*l)[index].DueIn))
-	})
+func (l *classLoads) getTiers(maxDeadline time.Duration) *[quota.TierCount]TierLoad {
+	index, isFound := slices.BinarySearchFunc(*l, maxDeadline, func(class ClassLoad, deadline time.Duration) int { return cmp.Compare(class.MaxDeadline, deadline) })
 	if !isFound {
-		*l = slices.Insert(*l, index, ClassLoad{MaxDeadline: maxDeadline, DueIn: dueIn})
+		*l = slices.Insert(*l, index, ClassLoad{MaxDeadline: maxDeadline})
 	}
 	return &(*l)[index].Tiers
 }
 
 // addRequest takes a sign of 1 for a request that enters a queue, and -1 for one that leaves it.
 func (l *classLoads) addRequest(sign int64, request *Request) {
-	step := time.Duration(1) << (bits.Len64(uint64(request.maxDeadline)) - 1 - loadClassBits)
-	l.getTiers(request.maxDeadline, request.Deadline&^(step-1)+step/2)[request.Tier].add(sign, TierLoad{1, request.cost})
+	l.getTiers(request.maxDeadline)[request.Tier].add(sign, TierLoad{1, request.cost})
 }
 
-// addAll adds others as they are after elapsed.
-func (l *classLoads) addAll(others classLoads, elapsed time.Duration) {
+func (l *classLoads) addAll(others classLoads) {
 	for _, other := range others {
-		tiers := l.getTiers(other.MaxDeadline, max(other.DueIn-elapsed, 0))
+		tiers := l.getTiers(other.MaxDeadline)
 		for tier, load := range other.Tiers {
 			tiers[tier].add(1, load)
 		}
@@ -70,7 +63,6 @@ func (l classLoads) appendBinary(data []byte) []byte {
 	data = binary.AppendUvarint(data, uint64(len(l)))
 	for _, class := range l {
 		data = binary.AppendUvarint(data, uint64(class.MaxDeadline))
-		data = binary.AppendUvarint(data, uint64(class.DueIn))
 		for _, load := range class.Tiers {
 			data = binary.AppendUvarint(data, uint64(max(load.Count, 0)))
 			data = binary.AppendUvarint(data, uint64(max(load.Work, 0)))
@@ -81,7 +73,7 @@ func (l classLoads) appendBinary(data []byte) []byte {
 
 func (d *decoder) readClassLoads() (loads classLoads) {
 	for count := d.readNumber(); count > 0 && d.err == nil; count-- {
-		tiers := loads.getTiers(time.Duration(d.readNumber()), time.Duration(d.readNumber()))
+		tiers := loads.getTiers(time.Duration(d.readNumber()))
 		for tier := range tiers {
 			tiers[tier] = TierLoad{d.readNumber(), time.Duration(d.readNumber())}
 		}

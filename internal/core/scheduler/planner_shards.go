@@ -98,7 +98,7 @@ func (s *plannedStage) mergeQueues() {
 	var linkedCount, joinedCount int
 	for _, shard := range s.shards {
 		s.queue.add(&shard.record.Queue)
-		s.classes.addAll(shard.classes, 0)
+		s.classes.addAll(shard.classes)
 		linkedCount, joinedCount = max(linkedCount, shard.Shard.LinkedWorkers), joinedCount+shard.Shard.JoinedWorkers
 	}
 	s.workerCount = max(int(s.queue.Workers)+linkedCount-joinedCount, 0)

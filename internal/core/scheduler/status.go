@@ -30,7 +30,7 @@ type StageLoad struct {
 	Isolated int
 	// QueuedWork is the predicted item cost of the queued requests, without setup.
 	QueuedWork time.Duration
-	// Classes divides Queued and QueuedWork by deadline, time left and tier.
+	// Classes divides Queued and QueuedWork by deadline and tier.
 	Classes []ClassLoad
 	// BatchOverhead is the worker time that a batch costs beyond its predicted run time.
 	BatchOverhead time.Duration

@@ -101,14 +101,12 @@ func (s *Stage) Summarize(now time.Duration) *Summary {
 	s.restrictedWork = s.queuedWork - queue.Work
 	due, overdueWork := s.queuedDue.summarize(now)
 	queue.OverdueLooseWork = overdueWork
-	var reported classLoads
-	reported.addAll(classes, now)
-	s.convertToOwnWork(&queue, reported)
+	s.convertToOwnWork(&queue, classes)
 	var replicas autoscale.State
 	if s.plan.source != nil {
 		replicas = s.plan.source.stages[s.index].Replicas
 	}
-	return &Summary{Stage: s.index, classes: reported, due: due, costs: s.model.TakeSnapshot(), record: summaryRecord{
+	return &Summary{Stage: s.index, classes: classes, due: due, costs: s.model.TakeSnapshot(), record: summaryRecord{
 		Stage: uint32(s.index), InstanceID: uint64(s.firstSampledAt), Age: now - s.firstSampledAt, HasPlan: s.plan.source != nil,
 		Measured: s.takeMeasurements(), Queue: queue, Totals: s.totals,
 		LogPrice: s.plan.LogPrice, OutcomeDelays: s.plan.chain.OutcomeDelays, Replicas: replicas,
