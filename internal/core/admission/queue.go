@@ -12,8 +12,8 @@ import (
 )
 
 const (
-	// An overload decays as if the slack were at least minOverloadSeconds.
-	minOverloadSeconds = 0.2
+	// Rates and overloads decay as if the slack were at least minSlackSeconds.
+	minSlackSeconds = 0.2
 	// A stage is paused once it has completed nothing for pauseBatchGaps times the mean gap between two results.
 	pauseBatchGaps = 10
 	// A stage without workers is expected to stay so for outageFactor times as long as it has been. Lost workers seldom return sooner.
@@ -164,7 +164,7 @@ func (q accountQueue) updateRates(elapsed float64, tier quota.Tier, stage *stage
 	// Large batches make outcomes slow too, which is no reason to refuse reserved requests.
 	hasSlowOutcomes := tier != quota.TierReserved && stage.recentSlowCount > targetLateShare*floats.Sum(stage.classVisits)
 	for index, slack := range costs.slacks {
-		class, timeConstant := &q[index], max(slack, rateSeconds)
+		class, timeConstant := &q[index], max(slack, minSlackSeconds)
 		class.workers = stage.getEffectiveWorkers(tier, index, slack)
 		if tier != quota.TierReserved {
 			class.workers = max(class.workers-stage.countBlockedWorkers(index, costs), minWorkerShare*class.workers)
@@ -172,7 +172,7 @@ func (q accountQueue) updateRates(elapsed float64, tier quota.Tier, stage *stage
 		class.workRate = computeDecay(elapsed, timeConstant) * (class.workRate + class.addedWork/timeConstant)
 		rise := class.blockedWork / (overloadShare * slack * max(stage.workers, minimumWork))
 		isIdle := class.limitRatio < idleShare && stage.recentWork/rateSeconds < idleShare*stage.workers
-		class.update(elapsed/max(slack, minOverloadSeconds), rise, hasSlowOutcomes || class.limitRatio >= fullShare, isIdle)
+		class.update(elapsed/timeConstant, rise, hasSlowOutcomes || class.limitRatio >= fullShare, isIdle)
 		class.blockedWork = 0
 	}
 }
