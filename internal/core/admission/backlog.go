@@ -54,9 +54,9 @@ type claim struct {
 	isRareProbe bool
 	// fitsBucket means that the request fits its stream's reserved bucket.
 	fitsBucket bool
-	// isGuaranteed means that fitsBucket holds and the fleet can serve all reservations on the
-	// stream's route. Unless a stage is saturated, only the plain backlog of its own class refuses the request.
-	isGuaranteed bool
+	// guaranteedWait is the stream's deadline if fitsBucket holds and the fleet can serve all reservations on its
+	// route, and otherwise 0. Unless a stage is saturated, only a longer backlog there refuses the request.
+	guaranteedWait float64
 }
 
 // hasValidTables reports whether a grant's tables fit a chain of stageCount stages.
@@ -178,12 +178,12 @@ func (b *backlogTable) classify(cost *prediction, deadlineUs int64) {
 func (b *backlogTable) tryAdd(now time.Duration, cost *prediction, claim claim) (fullStage int, isAdded bool) {
 	b.recordRank(cost, claim)
 	seconds := now.Seconds()
-	if fullStage = b.findFullStage(seconds, cost, claim); fullStage >= 0 {
+	if index := b.findFullBacklog(seconds, cost, claim); index >= 0 {
+		fullStage = index % b.stageCount
 		if cost.isWarm { // refusals under a cold model say nothing about the fleet
-			row := b.getTraffic(cost.class, claim.tier)
-			b.addAtStage(&row.BlockedWork, fullStage, cost.work[fullStage])
+			b.addAtStage(&b.getTraffic(index/b.stageCount, claim.tier).BlockedWork, fullStage, cost.work[fullStage])
 			if claim.fitsBucket {
-				b.addAtStage(&row.RefusedReserved, fullStage, 1)
+				b.addAtStage(&b.getTraffic(cost.class, claim.tier).RefusedReserved, fullStage, 1)
 			}
 		}
 		b.recordRefusedWork(cost)
@@ -225,24 +225,32 @@ func (b *backlogTable) recordRank(cost *prediction, claim claim) {
 	}
 }
 
-// findFullStage returns a stage whose backlog is too long for the request, or -1. It tests the request's
+// findFullBacklog returns the table index of a backlog that is too long for the request, or -1. It tests the request's
 // class and, unless the request is guaranteed, all looser ones, whose work it would delay. The
 // request's own work does not count, so that large documents are refused no more often than small ones.
-func (b *backlogTable) findFullStage(seconds float64, cost *prediction, claim claim) int {
+func (b *backlogTable) findFullBacklog(seconds float64, cost *prediction, claim claim) int {
 	servedAt, tables := b.servedAt[claim.tier], b.grant.Accounts[claim.tier]
 	for stage := range cost.route.All() {
-		if claim.isGuaranteed && !cost.likelyStages.Contains(stage) {
+		if claim.guaranteedWait > 0 && !cost.likelyStages.Contains(stage) {
 			continue // if reserved requests overload the stage, their reservations shrink
 		}
-		first, factor := cost.class*b.stageCount+stage, min(cost.visits[stage]/rareProbability, 1)
-		end := first + 1
-		if !claim.isGuaranteed || route.Set(b.grant.SaturatedStages).Contains(stage) {
-			end = len(servedAt)
-			factor *= claim.correction * computeBacklogFactor(float64(tables.Overloads[first]), b.computeExposure(stage, claim))
+		weight := min(cost.visits[stage]/rareProbability, 1)
+		if claim.guaranteedWait > 0 && !route.Set(b.grant.SaturatedStages).Contains(stage) {
+			index := cost.class*b.stageCount + stage
+			if weight*(servedAt[index]-seconds) > max(float64(tables.BacklogLimits[index])+cost.extraSlack, claim.guaranteedWait) {
+				return index
+			}
+			continue
 		}
-		for index := first; index < end; index += b.stageCount {
-			if factor*(servedAt[index]-seconds) > float64(tables.BacklogLimits[index])+cost.extraSlack {
-				return stage
+		margin, factor := overloadMargin*b.computeExposure(stage, claim), 1.0
+		for index := cost.class*b.stageCount + stage; index < len(servedAt); index += b.stageCount {
+			if level := tables.Overloads[index]; level >= overloadThreshold {
+				// The last term keeps the proportions between floods once the margin has ended.
+				factor = max(factor, 1+margin*(float64(level)-overloadThreshold)/(1-overloadThreshold), (1+margin)/(1+overloadMargin))
+			}
+			wait := weight * max(servedAt[index]-seconds, 0) * claim.correction * factor
+			if wait > float64(tables.BacklogLimits[index])+cost.extraSlack {
+				return index
 			}
 		}
 	}

@@ -362,6 +362,7 @@ func (c *Controller) grantBacklogs(now time.Duration, grant *wire.Grant) {
 		tables := &wire.AccountGrant{Backlogs: newTable(), BacklogLimits: newTable(), Workers: newTable(), Overloads: newTable()}
 		grant.Accounts = append(grant.Accounts, tables)
 	}
+	usableShares, workers := make([]float64, len(c.capacity.deadlinesUs)), make([]float64, len(c.capacity.deadlinesUs))
 	for stage := range (route.NewFullSet(stageCount) &^ c.listUnavailableStages(now)).All() {
 		queue, costs := &c.queues[stage], &c.capacity.stages[stage]
 		for class, work := range costs.setupWork {
@@ -370,9 +371,18 @@ func (c *Controller) grantBacklogs(now time.Duration, grant *wire.Grant) {
 		if queue.isSaturated() {
 			grant.SaturatedStages |= 1 << stage
 		}
+		for class := range usableShares {
+			usableShares[class] = 1
+			if c.model.IsWarmOn(1 << stage) { // guessed costs justify no further refusals
+				usableShares[class] = queue.computeUsableShare(costs, class)
+			}
+		}
 		stallTime := queue.getStallTime(now, slices.Max(costs.runTimes))
-		for tier, tables := range grant.Accounts {
-			queue.fillColumn(tables, quota.Tier(tier), stage, costs, c.model.IsWarmOn(1<<stage), stallTime)
+		for tier, classes := range queue.accounts {
+			for class, slack := range costs.slacks {
+				workers[class] = queue.getEffectiveWorkers(quota.Tier(tier), class, slack)
+			}
+			classes.fillColumn(grant.Accounts[tier], stage, costs.slacks, usableShares, workers, stallTime)
 		}
 	}
 }

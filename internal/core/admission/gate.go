@@ -184,7 +184,7 @@ func (g *Gate) Admit(now time.Duration, request Request) (kind wire.AdmissionKin
 	}
 	claim := account.describeClaim(terms, SelectTier(kind), amount)
 	claim.isRareProbe = isRareProbe
-	needsPriority := request.IsResend && g.pool.backlogs.findFullStage(now.Seconds(), &cost, claim) >= 0
+	needsPriority := request.IsResend && g.pool.backlogs.findFullBacklog(now.Seconds(), &cost, claim) >= 0
 	if request.IsResend && g.pool.resends.hasCredit(&cost, terms) { // it cannot be refused, so new requests must not keep it in doubt
 		claim.correction /= resendBacklogFactor
 	}

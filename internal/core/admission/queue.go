@@ -1,6 +1,7 @@
 package admission
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -12,8 +13,8 @@ import (
 )
 
 const (
-	// Rates and overloads decay as if the slack were at least minSlackSeconds.
-	minSlackSeconds = 0.2
+	// An overload decays as if the slack were at least minOverloadSeconds.
+	minOverloadSeconds = 0.2
 	// A stage is paused once it has completed nothing for pauseBatchGaps times the mean gap between two results.
 	pauseBatchGaps = 10
 	// A stage without workers is expected to stay so for outageFactor times as long as it has been. Lost workers seldom return sooner.
@@ -73,9 +74,9 @@ type classQueue struct {
 	// workRate is the recent admitted work of this class per second.
 	workRate float64
 	overloadLevel
-	// limitRatio is the highest ratio of a backlog to its limit, over this class and the looser ones. fill includes the overload.
-	limitRatio, fill float64
-	// Since the last call of advance, addedWork was admitted, and blockedWork refused at this stage.
+	// fill is the highest ratio of a backlog to its limit, over this class and the looser ones.
+	fill float64
+	// Since the last call of advance, addedWork was admitted, and blockedWork refused because of this backlog.
 	addedWork, blockedWork float64
 }
 
@@ -135,7 +136,7 @@ func (q *stageQueue) observeLoad(now time.Duration, load scheduler.StageLoad) {
 }
 
 func (q *stageQueue) isOverloaded() bool {
-	return slices.ContainsFunc(q.accounts[quota.TierSurplus], func(class classQueue) bool { return class.current > overloadThreshold })
+	return slices.ContainsFunc(q.accounts[quota.TierSurplus], func(class classQueue) bool { return class.currentOverload > overloadThreshold })
 }
 
 // isSaturated reports whether even the loosest class in use has a backlog of half its limit, or many refusals.
@@ -159,30 +160,31 @@ func (q *stageQueue) getStallTime(now time.Duration, runTime float64) float64 {
 	return max((now-q.progressedAt-grantLifetime).Seconds()-runTime, outageTime)
 }
 
-// updateRates folds in the admitted and the refused work of the last elapsed seconds.
+// updateRates finds the workers that each class can count on: all, less those that still run looser batches.
 func (q accountQueue) updateRates(elapsed float64, tier quota.Tier, stage *stageQueue, costs *stageCosts) {
-	// Large batches make outcomes slow too, which is no reason to refuse reserved requests.
-	hasSlowOutcomes := tier != quota.TierReserved && stage.recentSlowCount > targetLateShare*floats.Sum(stage.classVisits)
-	for index, slack := range costs.slacks {
-		class, timeConstant := &q[index], max(slack, minSlackSeconds)
-		class.workers = stage.getEffectiveWorkers(tier, index, slack)
-		if tier != quota.TierReserved {
-			class.workers = max(class.workers-stage.countBlockedWorkers(index, costs), minWorkerShare*class.workers)
-		}
+	workers, reserved := stage.workers, stage.accounts[quota.TierReserved]
+	hasSlowOutcomes := stage.recentSlowCount > targetLateShare*floats.Sum(stage.classVisits)
+	for index := range q {
+		class, slack := &q[index], costs.slacks[index]
+		timeConstant := max(slack, rateSeconds)
 		class.workRate = computeDecay(elapsed, timeConstant) * (class.workRate + class.addedWork/timeConstant)
-		rise := class.blockedWork / (overloadShare * slack * max(stage.workers, minimumWork))
-		isIdle := class.limitRatio < idleShare && stage.recentWork/rateSeconds < idleShare*stage.workers
-		class.update(elapsed/timeConstant, rise, hasSlowOutcomes || class.limitRatio >= fullShare, isIdle)
+		rise, elapsedSlacks := class.blockedWork/(overloadShare*slack*max(workers, minimumWork)), elapsed/max(slack, minOverloadSeconds)
+		class.update(elapsedSlacks, rise, hasSlowOutcomes)
 		class.blockedWork = 0
 	}
-}
-
-// countBlockedWorkers returns the workers that the reserved batches of looser classes keep from the class at index. Batches are not preempted.
-func (q *stageQueue) countBlockedWorkers(index int, costs *stageCosts) (count float64) {
-	for looser := index + 1; looser < len(costs.slacks); looser++ {
-		count += q.accounts[quota.TierReserved][looser].workRate * min(costs.runTimes[looser]/costs.slacks[index], 1)
+	var ownRate float64
+	for index, slack := range costs.slacks {
+		ownRate += reserved[index].workRate
+		var looserRate, blockingRate float64
+		for looser := index + 1; looser < len(q); looser++ {
+			yieldTime := yieldBatches * costs.runTimes[looser]
+			looserRate += q[looser].workRate
+			blockingRate += q[looser].workRate * yieldTime / (yieldTime + slack)
+		}
+		effective := stage.getEffectiveWorkers(tier, index, slack)
+		blockedShare := blockingRate / max(looserRate, effective, minimumWork)
+		q[index].workers = min(max(effective*(1-blockedShare), ownRate+effective*minWorkerShare), effective)
 	}
-	return count
 }
 
 // findLoosestClass returns the last class with recent traffic or queued work in the account of tier, or the last of all.
@@ -217,38 +219,36 @@ func (q accountQueue) advance(elapsed, possible, lag float64, costs *stageCosts,
 	}
 }
 
-// computeLimit returns the longest wait that the class at index can afford in the account of tier. No request is tested against
-// a later tier, so the earlier tiers keep arriving. Those with less slack overtake the class, and all of them overtake surplus.
-func (q *stageQueue) computeLimit(tier quota.Tier, index int, costs *stageCosts) float64 {
-	arrivals, workers, ownSlack := q.accounts[max(tier, 1)-1], q.getEffectiveWorkers(tier, index, costs.slacks[index]), costs.slacks[index]
-	var limit, previousSlack, rate float64
-	for class, slack := range costs.slacks {
-		if class <= index {
-			slack = max(min(slack, ownSlack), previousSlack)
-			limit += (slack - previousSlack) * max(1-rate/workers, 0)
-			previousSlack = slack
-		}
-		rate += arrivals[class].workRate
+// computeUsableShare returns the share of a class's slack that its backlog may take. The rest covers the errors of the model.
+func (q *stageQueue) computeUsableShare(costs *stageCosts, class int) float64 {
+	classes := q.accounts[quota.TierSurplus]
+	otherRate := -classes[class].workRate
+	for index := range classes {
+		otherRate += classes[index].workRate
 	}
-	if tier == quota.TierSurplus {
-		limit = min(limit, ownSlack*max(1-rate/workers, minSurplusShare))
-	}
-	return limit
+	errorTime := errorLags*loadLag.Seconds() + costs.runTimes[class]
+	share := max(maxLimitShare-otherRate/q.workers-errorTime/costs.slacks[class], minLimitShare)
+	// This is the squared coefficient of variation of the time that the pool needs for a backlog of one slack.
+	variance := (costs.itemVariance*costs.itemWork[class] + costs.batchVariance*costs.runTimes[class]) / (costs.slacks[class] * max(q.load.Workers, 1))
+	return max(1-math.Hypot(1-share, errorDeviations*math.Sqrt(variance)), minNoisyLimitShare)
 }
 
-// fillColumn sets the column of stage in the tables of tier. Guessed costs justify no reserve, so that needs isWarm.
-func (q *stageQueue) fillColumn(tables *wire.AccountGrant, tier quota.Tier, stage int, costs *stageCosts, isWarm bool, stallTime float64) {
-	classes := q.accounts[tier]
-	stageCount, ratio := len(tables.Backlogs)/len(classes), 0.0
-	for index := range slices.Backward(classes) {
-		class, position := &classes[index], index*stageCount+stage
-		wait, limit := class.backlog/class.workers+stallTime, q.computeLimit(tier, index, costs)
-		if isWarm {
-			limit *= max(maxLimitShare-(costs.runTimes[index]+jitterSeconds)/costs.slacks[index], minLimitShare)
+// fillColumn sets the column of stage in grant.
+// A backlog may take its usableShares of the time that its class can wait. Once a class's slack exceeds that of a tighter one, the arrivals of that class overtake it.
+func (q accountQueue) fillColumn(grant *wire.AccountGrant, stage int, slacks, usableShares, workers []float64, stallTime float64) {
+	stageCount, fill := len(grant.Backlogs)/len(q), 0.0
+	for last := len(q) - 1; last >= 0; last-- {
+		class, index := &q[last], last*stageCount+stage
+		var limit, previousSlack, tighterRate float64
+		for tighter, slack := range slacks[:last+1] {
+			slack = max(min(slack, slacks[last]), previousSlack)
+			limit += usableShares[last] * (slack - previousSlack) * max(1-tighterRate/workers[last], 0)
+			previousSlack, tighterRate = slack, tighterRate+q[tighter].workRate
 		}
-		tables.Backlogs[position], tables.BacklogLimits[position] = float32(wait), float32(limit)
-		tables.Workers[position], tables.Overloads[position] = float32(class.workers), float32(class.getMarginLevel())
-		ratio = max(ratio, wait/limit)
-		class.limitRatio, class.fill = ratio, max(ratio*computeBacklogFactor(class.remembered, 1), class.current)
+		wait := class.backlog/class.workers + stallTime
+		grant.Backlogs[index], grant.BacklogLimits[index] = float32(wait), float32(limit)
+		grant.Workers[index], grant.Overloads[index] = float32(class.workers), float32(class.overload)
+		fill = max(fill, wait/limit, class.overload)
+		class.fill = fill
 	}
 }

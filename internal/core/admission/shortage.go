@@ -154,7 +154,7 @@ func (g *Gate) checkQuotas(seconds float64, cost *prediction, claim claim) Refus
 			continue
 		}
 		// As behind a backlog, competing floods get surpluses in proportion to their reservations.
-		factor := compareExposure(g.pool.backlogs.computeExposure(stage, claim))
+		factor := (1 + overloadMargin*g.pool.backlogs.computeExposure(stage, claim)) / (1 + overloadMargin)
 		if g.pool.stageMeters[stage].GetWait(seconds, claim.tier)*factor > float64(granted.MaxWait) {
 			g.pool.backlogs.recordRank(cost, claim)
 			g.pool.backlogs.recordRefusedWork(cost)

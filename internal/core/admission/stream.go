@@ -145,12 +145,17 @@ func (a *streamAccount) selectKind(terms streamTerms, amount float64) wire.Admis
 func (a *streamAccount) describeClaim(terms streamTerms, tier quota.Tier, amount float64) claim {
 	described := claim{tier: tier, amount: amount, correction: 1}
 	described.fitsBucket = tier == quota.TierReserved && a.FitsBucket(terms.Terms, amount)
-	described.isGuaranteed = described.fitsBucket && terms.grant.GetReservationShortfall() == 0
+	if described.fitsBucket && terms.grant.GetReservationShortfall() == 0 {
+		described.guaranteedWait = terms.Deadline
+	}
 	if levels := terms.grant.GetCorrections(); int(tier) < len(levels) {
 		described.correction = math.Exp(float64(levels[tier]))
 	}
 	if tier != quota.TierReserved {
 		described.rank = a.ComputeRank(terms.Terms, tier)
+		if a.usualWork.isUnusual() {
+			described.correction *= unusualWaitFactor
+		}
 	}
 	return described
 }
