@@ -58,16 +58,15 @@ func TestLossOfSomeWorkersCountsAtOnceForShortDeadlinesOnly(t *testing.T) {
 	}
 }
 
-func TestRandomCostsShortenTheBacklogOfASmallPoolOnly(t *testing.T) {
-	computeShare := func(workers int, itemVariance float64) float64 {
-		controller := newTestCell(newTestChain(0), workers).controller
-		costs := &controller.capacity.stages[0]
-		costs.itemVariance, costs.itemWork[0] = itemVariance, 0.1
-		return controller.queues[0].computeUsableShare(costs, 0)
+func TestEarlierTiersShortenTheBacklogOfSurplusOnly(t *testing.T) {
+	c := newTestCell(newTestChain(500), testWorkers)
+	computeShare := func(tier quota.Tier) float64 {
+		return c.controller.queues[0].computeUsableShare(&c.controller.capacity.stages[0], tier, 0)
 	}
-	require.Greater(t, computeShare(2, 0), 0.85)
-	require.Less(t, computeShare(2, 1), 0.75, "the sum of 100 exponential costs has a standard deviation of 10%")
-	require.Greater(t, computeShare(200, 1), 0.85)
+	require.Equal(t, computeShare(quota.TierBurst), computeShare(quota.TierSurplus))
+	c.run(10*time.Second, []float64{500})
+	require.Greater(t, computeShare(quota.TierBurst), 0.85)
+	require.Less(t, computeShare(quota.TierSurplus), 0.7)
 }
 
 func TestEfficiencyDoesNotShrinkTheReservedAccount(t *testing.T) {
