@@ -155,6 +155,15 @@ func (d *Dispatcher) withdrawUnsentBatches(now time.Duration, session *workerSes
 	}
 }
 
+func hasOnlyErrors(result *wire.BatchResult) bool {
+	for index := range result.Statuses {
+		if result.GetItemError(index) == nil {
+			return false
+		}
+	}
+	return true
+}
+
 func (d *Dispatcher) handleResult(now time.Duration, b *batch, result *wire.BatchResult) {
 	stage := b.session.stage
 	if !result.HasShape(b.sentCount, len(b.isTransactional)) {
@@ -176,6 +185,9 @@ func (d *Dispatcher) handleResult(now time.Duration, b *batch, result *wire.Batc
 	costSample := max(runTime, 1)
 	if !b.recordMemberResults(result) || b.sentCount < len(b.scheduled.Items) {
 		costSample = 0 // the handler did not finish the batch that was predicted
+	}
+	if hasOnlyErrors(result) {
+		b.scheduled.MarkOnlyErrors()
 	}
 	if result.IsServiceLost {
 		b.scheduled.MarkServiceLost()

@@ -51,6 +51,8 @@ type Batch struct {
 	isRevoked  bool
 	// isPredicted means that Predicted comes from a warm profile.
 	isPredicted bool
+	// hasOnlyErrors is set by MarkOnlyErrors.
+	hasOnlyErrors bool
 	kind        batchKind
 	// isWorkerTest means that nothing suggests that the documents fail their batch.
 	isWorkerTest bool

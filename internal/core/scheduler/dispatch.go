@@ -202,6 +202,9 @@ func (s *Stage) ResumeBatch(now time.Duration, batch *Batch) {
 	s.updateWorker(now, batch.Worker)
 }
 
+// MarkOnlyErrors reports, before CompleteBatch, that no item has succeeded. A short run time then does not lower the predicted costs.
+func (b *Batch) MarkOnlyErrors() { b.hasOnlyErrors = true }
+
 // CompleteBatch reports the result of batch, also if it was hedged or given up.
 // runTime is the time in the handler, or 0 if the handler did not finish, and
 // waitTime the time at the worker before that. For each item that is not
@@ -247,7 +250,8 @@ func (s *Stage) learnFromBatch(now time.Duration, batch *Batch, runTime, waitTim
 	if len(s.span.later)+len(batch.later) > 0 {
 		s.completeLaterMembers(now, batch)
 	}
-	if runTime > 0 && worker.failures.isHealthy() { // a broken worker answers too fast
+	hasFailedEarly := batch.hasOnlyErrors && runTime < batch.Predicted/2
+	if runTime > 0 && worker.failures.isHealthy() && !hasFailedEarly { // a broken worker or handler answers too fast
 		s.documents = s.documents[:0]
 		for i := range batch.Items {
 			s.documents = append(s.documents, batch.Items[i].document)

@@ -94,6 +94,8 @@ type testCell struct {
 	requests     []*testRequest
 	// tier is that of new requests.
 	tier quota.Tier
+	// failsAtOnce makes the workers report a hundredth of the run time, and an error for every item.
+	failsAtOnce bool
 }
 
 func newTestChain(policy string, stages []testStage) *pb.Chain {
@@ -304,6 +306,10 @@ func (c *testCell) completeBatch(worker *testWorker) {
 	isInDoubt := worker.isInDoubt
 	if worker.isBroken || isInDoubt {
 		runTime = 0
+	}
+	if c.failsAtOnce {
+		runTime /= 100
+		batch.MarkOnlyErrors()
 	}
 	c.scheduler.Stage(batch.Stage).CompleteBatch(c.now, batch, runTime, max(worker.startedAt-batch.sentAt-c.latency, 0))
 	if worker.batches, worker.endsAt = worker.batches[1:], Never; len(worker.batches) > 0 {
