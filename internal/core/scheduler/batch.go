@@ -53,7 +53,7 @@ type Batch struct {
 	isPredicted bool
 	// hasOnlyErrors is set by MarkOnlyErrors.
 	hasOnlyErrors bool
-	kind        batchKind
+	kind          batchKind
 	// isWorkerTest means that nothing suggests that the documents fail their batch.
 	isWorkerTest bool
 	// account counts the batch in its runningBatches, or is nil.
