@@ -371,13 +371,16 @@ func (c *Controller) grantBacklogs(now time.Duration, grant *wire.Grant) {
 		if queue.isSaturated() {
 			grant.SaturatedStages |= 1 << stage
 		}
+		for class := range usableShares {
+			usableShares[class] = 1
+			if c.model.IsWarmOn(1 << stage) { // guessed costs justify no further refusals
+				usableShares[class] = queue.computeUsableShare(costs, class)
+			}
+		}
 		stallTime := queue.getStallTime(now, slices.Max(costs.runTimes))
 		for tier, classes := range queue.accounts {
 			for class, slack := range costs.slacks {
-				usableShares[class], workers[class] = 1, queue.getEffectiveWorkers(quota.Tier(tier), class, slack)
-				if c.model.IsWarmOn(1 << stage) { // guessed costs justify no further refusals
-					usableShares[class] = queue.computeUsableShare(costs, quota.Tier(tier), class)
-				}
+				workers[class] = queue.getEffectiveWorkers(quota.Tier(tier), class, slack)
 			}
 			classes.fillColumn(grant.Accounts[tier], stage, costs.slacks, usableShares, workers, stallTime)
 		}

@@ -58,17 +58,6 @@ func TestLossOfSomeWorkersCountsAtOnceForShortDeadlinesOnly(t *testing.T) {
 	}
 }
 
-func TestEarlierTiersShortenTheBacklogOfSurplusOnly(t *testing.T) {
-	c := newTestCell(newTestChain(500), testWorkers)
-	computeShare := func(tier quota.Tier) float64 {
-		return c.controller.queues[0].computeUsableShare(&c.controller.capacity.stages[0], tier, 0)
-	}
-	require.Equal(t, computeShare(quota.TierBurst), computeShare(quota.TierSurplus))
-	c.run(10*time.Second, []float64{500})
-	require.Greater(t, computeShare(quota.TierBurst), 0.85)
-	require.Less(t, computeShare(quota.TierSurplus), 0.7)
-}
-
 func TestEfficiencyDoesNotShrinkTheReservedAccount(t *testing.T) {
 	getWorkers := func(lostShare float64, tier quota.Tier) float64 {
 		c := newTestCell(newTestChain(100), testWorkers)

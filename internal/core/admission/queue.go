@@ -218,20 +218,15 @@ func (q accountQueue) advance(elapsed, possible, lag float64, costs *stageCosts,
 	}
 }
 
-// computeUsableShare returns the share of a class's slack that its backlog in the account of tier may take. The rest covers the errors of the model.
-func (q *stageQueue) computeUsableShare(costs *stageCosts, tier quota.Tier, class int) float64 {
+// computeUsableShare returns the share of a class's slack that its backlog may take. The rest covers the errors of the model.
+func (q *stageQueue) computeUsableShare(costs *stageCosts, class int) float64 {
 	classes := q.accounts[quota.TierSurplus]
-	otherRate, earlierRate := -classes[class].workRate, 0.0
+	otherRate := -classes[class].workRate
 	for index := range classes {
 		otherRate += classes[index].workRate
-		earlierRate += q.accounts[quota.TierBurst][index].workRate
 	}
 	errorTime := errorLags*loadLag.Seconds() + costs.runTimes[class]
-	share := max(maxLimitShare-otherRate/q.workers-errorTime/costs.slacks[class], minLimitShare)
-	if tier == quota.TierSurplus { // it is deferred, so the earlier tiers overtake it whatever their class
-		share *= max(1-earlierRate/q.workers, minLimitShare)
-	}
-	return share
+	return max(maxLimitShare-otherRate/q.workers-errorTime/costs.slacks[class], minLimitShare)
 }
 
 // fillColumn sets the column of stage in grant.
