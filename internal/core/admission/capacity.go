@@ -38,6 +38,8 @@ type stageCosts struct {
 	successors, possibleSuccessors route.Set
 	// setup and overhead are those of a batch, and extraWork the padding and retries of a request with meanItemWork.
 	setup, overhead, extraWork, meanItemWork float64
+	// batchVariance and itemVariance are squared coefficients of variation.
+	batchVariance, itemVariance float64
 	// By class, for a mean request: its item cost, its share of setup and extraWork, the length of its batch, and the time that it can wait.
 	itemWork, setupWork, runTimes, slacks []float64
 }
@@ -113,6 +115,9 @@ func (m *capacityModel) update(model predictor.Snapshot, fixedTime time.Duration
 		costs.setup, costs.extraWork = max(model.SetupCost(stage).Seconds(), minimumWork), queues[stage].extraWork.getValue(0)
 		costs.meanItemWork = max(queues[stage].queuedItemWork.getValue(0), minimumWork)
 		costs.overhead = queues[stage].load.BatchOverhead.Seconds()
+		if stage < model.StageCount() {
+			costs.batchVariance, costs.itemVariance = model.Stage(stage).GetVariances()
+		}
 		clear(costs.slacks)
 	}
 	for class, routes := range m.classRoutes {

@@ -1,6 +1,8 @@
 package admission
 
 import (
+	"math"
+
 	"example.com/vireo/internal/core/quota"
 	"example.com/vireo/internal/core/scheduler"
 )
@@ -29,9 +31,9 @@ type efficiencyMeter struct {
 // efficiencySample is the share of the predicted throughput that a stage has lost, which may be negative, and its weight in seconds.
 type efficiencySample struct{ lostShare, weight float64 }
 
-// takeSample takes the load of the whole pool, and the setupWork and the whole meanWork of a request.
+// takeSample takes the load of the whole pool, the setupWork of a mean request, and the minWork that a running one is sure to take.
 // The weight is 0 until a queue has changed.
-func (m *efficiencyMeter) takeSample(elapsed float64, load scheduler.StageLoad, maxBatch int, setupWork, meanWork float64) efficiencySample {
+func (m *efficiencyMeter) takeSample(elapsed float64, load scheduler.StageLoad, maxBatch int, setupWork, minWork float64) efficiencySample {
 	previous := m.load
 	m.elapsed += elapsed
 	if m.elapsed == 0 || load.Queued > 0 && load.Queued == previous.Queued && load.Requests == previous.Requests && load.Workers == previous.Workers {
@@ -45,7 +47,7 @@ func (m *efficiencyMeter) takeSample(elapsed float64, load scheduler.StageLoad, 
 	servedWork := (load.ItemWork - previous.ItemWork + previous.QueuedWork - load.QueuedWork).Seconds() + float64(servedCount)*setupWork
 	// Work is credited while it runs. Workers that start their batches together would otherwise show a loss until the next round.
 	startedWork, workerTime := m.runningWork+max(servedWork, 0), previous.Workers*elapsed
-	m.runningWork = min(max(startedWork-workerTime, 0), float64(load.Running)*meanWork)
+	m.runningWork = min(max(startedWork-workerTime, 0), float64(load.Running)*minWork)
 	if !hasQueue(previous) {
 		return efficiencySample{weight: unqueuedWeight * elapsed}
 	}
@@ -59,7 +61,8 @@ func (m *efficiencyMeter) takeSample(elapsed float64, load scheduler.StageLoad, 
 // updateEfficiency follows observeLoad.
 func (q *stageQueue) updateEfficiency(elapsed float64, costs *stageCosts) {
 	setupWork := q.setupWork.getValue(costs.setupWork[0])
-	sample := q.efficiency.takeSample(elapsed, q.load, int(costs.maxBatch), setupWork, costs.meanItemWork+setupWork)
+	minWork := (costs.meanItemWork + setupWork) * max(1-errorDeviations*math.Sqrt(costs.itemVariance+costs.batchVariance), 0)
+	sample := q.efficiency.takeSample(elapsed, q.load, int(costs.maxBatch), setupWork, minWork)
 	rounds := max(efficiencyRounds, efficiencyBatches/max(q.load.Workers, 1))
 	minSeconds := max(efficiencySeconds, rounds*costs.runTimes[q.findLoosestClass(quota.TierSurplus)])
 	for class, slack := range costs.slacks {

@@ -58,6 +58,18 @@ func TestLossOfSomeWorkersCountsAtOnceForShortDeadlinesOnly(t *testing.T) {
 	}
 }
 
+func TestRandomCostsShortenTheBacklogOfASmallPoolOnly(t *testing.T) {
+	computeShare := func(workers int, itemVariance float64) float64 {
+		controller := newTestCell(newTestChain(0), workers).controller
+		costs := &controller.capacity.stages[0]
+		costs.itemVariance, costs.itemWork[0] = itemVariance, 0.1
+		return controller.queues[0].computeUsableShare(costs, 0)
+	}
+	require.Greater(t, computeShare(2, 0), 0.85)
+	require.Less(t, computeShare(2, 1), 0.75, "the sum of 100 exponential costs has a standard deviation of 10%")
+	require.Greater(t, computeShare(200, 1), 0.85)
+}
+
 func TestEfficiencyDoesNotShrinkTheReservedAccount(t *testing.T) {
 	getWorkers := func(lostShare float64, tier quota.Tier) float64 {
 		c := newTestCell(newTestChain(100), testWorkers)

@@ -122,11 +122,7 @@ func (s *sentState) omitUnchangedTables(grant *wire.Grant) {
 	tables := listTables(grant)
 	s.tables = extendSlice(s.tables, len(tables))
 	for index, table := range tables {
-		floor := float32(changeTolerance)
-		if table == &grant.SetupWork { // a request's share of a setup may be microseconds
-			floor = 0
-		}
-		if slices.EqualFunc(*table, s.tables[index], func(a, b float32) bool { return isSimilar(a, b, floor) }) {
+		if slices.EqualFunc(*table, s.tables[index], func(a, b float32) bool { return isSimilar(a, b, changeTolerance) }) {
 			*table = nil
 		} else {
 			s.tables[index] = *table

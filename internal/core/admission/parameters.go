@@ -13,6 +13,8 @@ const (
 	// by other classes, and at least minLimitShare. Queues are ordered by deadline, so a class that runs out of time makes all tighter ones late with it.
 	minLimitShare, maxLimitShare = 0.7, 0.95
 	errorLags                    = 3.0
+	// errorDeviations of the backlog's random run time add to that reserve in quadrature, down to minNoisyLimitShare.
+	errorDeviations, minNoisyLimitShare = 2.33, 0.5
 	// rateSeconds is the shortest time over which rates are averaged.
 	rateSeconds = 1.0
 
@@ -27,8 +29,13 @@ const (
 	rareProbability = 0.02
 )
 
-// Reservations shrink only at a stage whose queues hold shortfallDeadlineShare of the longest deadline in use.
-const shortfallDeadlineShare = 0.05
+// The parameters of a reservation.
+const (
+	// The surplus of a stream with unusual requests meets unusualWaitFactor times the backlog. The mean request of its class does not describe it.
+	unusualWaitFactor = 2.5
+	// Reservations shrink only at a stage whose queues hold shortfallDeadlineShare of the longest deadline in use.
+	shortfallDeadlineShare = 0.05
+)
 
 // The parameters that shorten a backlog once requests are refused anyway.
 const (

@@ -1,6 +1,7 @@
 package admission
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -226,7 +227,10 @@ func (q *stageQueue) computeUsableShare(costs *stageCosts, class int) float64 {
 		otherRate += classes[index].workRate
 	}
 	errorTime := errorLags*loadLag.Seconds() + costs.runTimes[class]
-	return max(maxLimitShare-otherRate/q.workers-errorTime/costs.slacks[class], minLimitShare)
+	share := max(maxLimitShare-otherRate/q.workers-errorTime/costs.slacks[class], minLimitShare)
+	// This is the squared coefficient of variation of the time that the pool needs for a backlog of one slack.
+	variance := (costs.itemVariance*costs.itemWork[class] + costs.batchVariance*costs.runTimes[class]) / (costs.slacks[class] * max(q.load.Workers, 1))
+	return max(1-math.Hypot(1-share, errorDeviations*math.Sqrt(variance)), minNoisyLimitShare)
 }
 
 // fillColumn sets the column of stage in grant.

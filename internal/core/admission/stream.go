@@ -153,6 +153,9 @@ func (a *streamAccount) describeClaim(terms streamTerms, tier quota.Tier, amount
 	}
 	if tier != quota.TierReserved {
 		described.rank = a.ComputeRank(terms.Terms, tier)
+		if a.usualWork.isUnusual() {
+			described.correction *= unusualWaitFactor
+		}
 	}
 	return described
 }

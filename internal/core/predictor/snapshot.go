@@ -44,6 +44,11 @@ func (s *StageSnapshot) IsWarm() bool { return s.record.Observations >= warmObse
 // SetupCost returns the run time that a batch takes regardless of its items.
 func (s *StageSnapshot) SetupCost() time.Duration { return time.Duration(s.record.Curve.Setup) }
 
+// GetVariances returns the squared coefficients of variation of a batch's run time and of an item's cost.
+func (s *StageSnapshot) GetVariances() (batch, item float64) {
+	return s.record.Noise.Batch, s.record.Noise.Item
+}
+
 func (s *StageSnapshot) findClass(stream int, typeSlot uint8) classRecord {
 	if stream == AnyStream || len(s.classes) == 0 {
 		return classRecord{Factor: 1}
