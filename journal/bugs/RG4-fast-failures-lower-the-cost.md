@@ -6,6 +6,6 @@
 
 **Cause.** `Stage.learnFromBatch` skipped only the batches of an unhealthy worker, and learned from those whose items have all failed permanently. Retries are protected by their window; new requests are not.
 
-**Fix.** A batch without a successful item is no sample if it took under half of its predicted time. Documents that fail slowly still have their cost. The same burst then had 27 accepted and none late.
+**Fix.** A batch without a successful item is no sample if it took under a tenth of its predicted time. Documents that fail slowly still have their cost. With a threshold of a half, the same burst had 27 accepted and none late.
 
 **Test.** `TestItemsThatFailAtOnceKeepThePredictedCost`.

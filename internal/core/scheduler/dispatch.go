@@ -250,7 +250,7 @@ func (s *Stage) learnFromBatch(now time.Duration, batch *Batch, runTime, waitTim
 	if len(s.span.later)+len(batch.later) > 0 {
 		s.completeLaterMembers(now, batch)
 	}
-	hasFailedEarly := batch.hasOnlyErrors && runTime < batch.Predicted/2
+	hasFailedEarly := batch.hasOnlyErrors && runTime < batch.Predicted/10
 	if runTime > 0 && worker.failures.isHealthy() && !hasFailedEarly { // a broken worker or handler answers too fast
 		s.documents = s.documents[:0]
 		for i := range batch.Items {
