@@ -24,7 +24,10 @@ var dispatchMutants = map[string]dispatchMutant{
 		edit{"dispatch/leader_requests.go", "if l.startsEarly(r) {", "if true {"}, "uncommitted_input"},
 	"an external stage needs no checkpoint": {edit{"route/span.go", "next.GetEffect().IsExternal() || ", ""}, "uncommitted_input"},
 	"every nonce gets an intent":            {edit{"dispatch/leader_requests.go", " && (!r.HasIntent || r.IntentNonce == report.Nonce)", ""}, "effect_twice"},
-	"any nonce revokes an intent":           {edit{"dispatch/leader_requests.go", "r.HasIntent && report.Nonce == r.IntentNonce", "r.HasIntent"}, "no_intent"},
+	"any nonce revokes an intent":           {edit{"dispatch/leader_requests.go", "r.HasIntent && report.Nonce == r.IntentNonce", "r.HasIntent"}, "effect_twice"},
+	"a host requests no intents": {
+		edit{"dispatch/dispatcher_stages.go", "return d.getConfig(stage).Effect == pb.EffectMode_EFFECT_MODE_AT_MOST_ONCE", "return d.getConfig(stage).Effect == pb.EffectMode(-1)"},
+		"no_intent"},
 	"a cancellation does not wait": {
 		edit{"dispatch/leader_cancel.go", "r.isCancelled, l.cancelled = true, append(l.cancelled, r)", "l.completeCancelled(r)"}, "run_after_abort"},
 	"a lost intent is ignored":          {edit{"dispatch/leader_requests.go", "if !r.HasIntent {", "if r.HasIntent = false; true {"}, "effect_twice"},
@@ -109,6 +112,8 @@ var partMutants = map[string]dispatchMutant{
 var directedTests = map[string]string{
 	"intents are not revoked":                                "TestWorkersFailWithTheHostsThatHoldTheirIntents",
 	"a lost intent is ignored":                               "TestWorkersFailWithTheHostsThatHoldTheirIntents",
+	"every nonce gets an intent":                             "TestHostsThatHoldIntentsFail",
+	"any nonce revokes an intent":                            "TestHostsThatHoldIntentsFail",
 	"an intent names another epoch":                          "TestHostsThatHoldIntentsFail",
 	"the owner of an intent is not asked":                    "TestHostsThatHoldIntentsFail",
 	"a running batch counts as unstarted":                    "TestHostsThatHoldIntentsFail",

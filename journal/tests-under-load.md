@@ -68,3 +68,4 @@ The race run takes 504 s and 7,000 s of CPU, of which `integration/audit` and `i
 
 Every change of the protocol draws new runs, so a mutant that one seed in a thousand catches fails CI sooner or later. The unfenced nonce violated `no_intent` in 1 of 967 runs, and `effect_twice` in 17, so it now expects that rule.
 A batch that continues off its items' routes went unnoticed for about 680 seeds of `TestMachinesUnderFaults`. `TestDivergingRoutesOnMachines` catches it in 6 of 101.
+The two mutants of nonces were first caught at seeds 216 and 441 of `TestRandomFaults`. `TestHostsThatHoldIntentsFail` finds `effect_twice` in 45 and 41 of 300 runs, and a new mutant that requests no intents covers `no_intent`.
