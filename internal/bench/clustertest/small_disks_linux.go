@@ -23,6 +23,7 @@ func RunInMountNamespace(t *testing.T, test func()) {
 		return
 	}
 	command := exec.CommandContext(t.Context(), "unshare", "--map-root-user", "--mount", os.Args[0], "-test.v", "-test.run=^"+t.Name()+"$")
+	command.Args = append(command.Args, fmt.Sprint("-test.short=", testing.Short()))
 	command.Env = append(os.Environ(), namespaceVariable+"=1")
 	output, err := command.CombinedOutput()
 	t.Logf("%s", output)
