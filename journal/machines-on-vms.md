@@ -97,3 +97,5 @@ The three members of one cell were adjacent VMs, and from the fourth run on all 
 The rule for leaders shows no gain by itself in its two pairs here, where the dispatchers were the worst leg.
 
 ## 6. Does it hold with workers that burn their CPU, and if not, with how many more slots?
+
+## 7. With gateways by hash range, does `large` hold, and at what cost per request?
