@@ -61,3 +61,39 @@ That link only carries copies, so they now take up to 3 s. Near transfers, the l
 - Single links between two VMs stall for 100 to 350 ms, about every other second among the traced requests, with all of their connections at once. That is about a tenth of the misses. A worker gets no acknowledgement for what it forwards, so it cannot send it another way.
 - A leader leaves a host 3 to 4 s after its steal rises, and at times all three members have steal.
 - The simulator has no leadership transfers, so it could not have shown the handshakes.
+
+## The published figures of the fifth release
+
+**On busy shared VMs, 800 replicas hold the reference on one seed of three.** The worst stream has 96.0, 98.9 and 99.2% on time, and 4fdd9d6 96.1, 88.7 and 96.3%.
+Every stream of 300 ms or more held in all six runs at c67a71f. No run violated a safety promise; the last stage's effects were not checked.
+
+*Fused* is a layout of earlier releases, in which five stages ran as one; [machines](../docs/stages.md#machines) have replaced it.
+The machines are AMD EPYC VMs on shared hosts, with a round trip of about 2 ms. Their traffic passes through a tunnel on their own cores. They
+were taken as they came, and the runs follow the [recipe](../docs/benchmarking.md#separate-machines).
+
+| role | machines | settings |
+| --- | --- | --- |
+| log nodes | 24 of 8 cores, in eight cells. 4fdd9d6 had four cells | `--reserve-heap-mib 2000` |
+| dispatchers | 18 of 8 cores, or 8 if fused. 4fdd9d6 had 16, with `GOMAXPROCS=2` | `--reserve-heap-mib 2000` |
+| gateways | 6 of 8 cores | `--reserve-heap-mib 2000` |
+| workers, `--work burn` | 202 of 5 cores | each pinned to a core; they took 1.02 times the modelled time |
+| load generators | 6 of 6 cores | `GOGC=1000` |
+
+Each cell below gives the seeds 7001, 7002 and 7003. The configurations ran in turn for 30 s each, at commit c67a71f with one request in 32 traced. The splits are not
+those of `vireo plan`: they follow the utilization in earlier runs. **Steal** is the number of cores that the platform's machines waited for. It and the cores in use lack one machine's record.
+
+| configuration | worst stream on time | all requests | refused | median and p99.9 of the 150 ms streams | platform cores in use | steal |
+| --- | --- | --- | --- | --- | --- | --- |
+| 4fdd9d6, `100,140,180,144,123,113` | 96.13, 88.71, 96.33% | 99.17, 96.77, 98.96% | 0; 337; 1 | 119 to 127, 279 to 557 ms | 42 | 19, 21, 20 |
+| 800: `103,137,176,143,124,117` | 95.97, 98.85, **99.16%** | 99.46, 99.70, 99.80% | 1,043; 0; 0 | 116 to 120, 200 to 318 ms | 68 to 70 | 29, 29, 29 |
+| 750: `632,118 --fuse decode..redact` | 95.72, 97.52, 97.52% | 99.07, 99.30, 99.41% | 0 | 109 to 114, 264 to 360 ms | 53 to 59 | 28, 19, 22 |
+
+Most misses of the fused runs came when 750 workers connected to a new leader at once, which they no longer do.
+
+The hosts decide the result. Other sets of VMs gave as little as 83% at 800 replicas; this file lists every run. These are single runs with sleeping workers at commit 3ef7a5f, on such a set:
+
+| run | steal | result |
+| --- | --- | --- |
+| the [planned](../docs/performance.md#planned-deployments) 710 fused replicas in four cells, with six dispatchers and default settings, for ten minutes | 14 | **Misses:** the worst stream has 96.4%, in the reports of three of six load generators. Streams of 300 ms or more hold |
+| 800 replicas; every 5 s, another of the 18 dispatchers is paused for 200 ms | 28 | **Misses:** 98.66% |
+| `large` at half its rate, 150,000 requests/s, on 2,000 replicas, 12 cells and 24 dispatchers | 53 | **Misses:** 49%, and 86% of all requests |

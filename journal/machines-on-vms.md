@@ -1,6 +1,6 @@
 # Machines that host all stages, on separate VMs
 
-**Problem.** Loopback hides the cost and the delay of a packet, and neither machines that host all stages nor partitions had run on VMs.
+**Problem.** Loopback hides the cost and the delay of a packet, and neither machines that host all stages nor partitions had run on VMs. [The table of where the time goes](time-on-vms.md) comes from these runs.
 
 **Method.** AMD EPYC VMs on shared hosts, whose traffic passes through a tunnel on their own cores. The shortest round trip is 1 ms, and the median about 2.6. Each set of VMs was new. Log nodes have 4 cores,
 and gateways and dispatchers 3, or 4 in the first set. There are four cells, four gateways and six dispatchers unless a row says otherwise, so 78 cores. Workers sleep, with two machines of 8 slots on each VM of 2 cores.
@@ -98,4 +98,29 @@ The rule for leaders shows no gain by itself in its two pairs here, where the di
 
 ## 6. Does it hold with workers that burn their CPU, and if not, with how many more slots?
 
+147 VMs. Each worker VM has 8 cores and 7 slots, which are not pinned. The build is 282c66fc with bdc1d324. The rows are in the order of the runs. On machines, handlers took 1.05 to 1.06 times the modelled time, which is their steal.
+
+| run | worst | tight | all | refused | ms | cores | steal |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 721 slots, seed 92001, traced | 95.10 | 97.79 | 99.08 | 0.1 | 121, 165 | 22 | 10 |
+| 6f4d295, 840 | 46.26 | 56.00 | 87.00 | 10.1 | 133, 295 | 31 | 9 |
+| 721, seed 92002 | 97.49 | 97.67 | 98.80 | 0.0 | 124, 164 | 22 | 7 |
+| 840, traced | 98.66 | 98.94 | 99.51 | 0.0 | 111, 151 | 21 | 7 |
+| 721, seed 92003 | 90.10 | 92.93 | 96.85 | 0.2 | 127, 195 | 21 | 7 |
+| 840, one stage per slot | 50.62 | 66.48 | 87.56 | 7.5 | 137, 362 | 27 | 9 |
+| 840 | 97.76 | 98.50 | 99.35 | 0.0 | 112, 156 | 21 | 10 |
+
+No run holds. The platform sends 75,000 packets a second, against 158,000 at 6f4d295, and a request spends 32 ms outside its queues and handlers, against 58.
+
 ## 7. With gateways by hash range, does `large` hold, and at what cost per request?
+
+The same build on 241 VMs: five partitions with the platform of set 6 each, and 3,680 sleeping slots on machines of 16.
+
+| run | worst | tight | all | refused | ms | cores | steal |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| seed 92004, traced | 45.17 | 51.28 | 82.72 | 9.4 | 140, 622 | 146 | 60 |
+| seed 92005; 24 VMs' programs are killed or stopped after 6 s | 45.02 | 49.10 | 79.09 | 12.3 | 142, 526 | 141 | 51 |
+
+**It does not, and the hash ranges hardly helped.** A gateway still handled 23,000 packets a second, and a message to a leader had 11 requests instead of 6. Cores per offered request are 1.35 times those of set 6, on other and busier VMs.
+Twelve clients and twenty gateways are still all pairs. We also suspect a feedback: calls that skip a slow gateway rotate over all others, which gives each more leaders and makes it slow. It is not measured.
+The next trials are a skip to the neighbouring range only, and gateways on the clients' machines. With the faults and twelve elections, none of 7.2 million requests failed or stayed unknown.

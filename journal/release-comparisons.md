@@ -78,3 +78,8 @@ taskset -c 0-15 vireo bench --workload reference --replicas 800 --duration 20s -
 | | previous | **98.66, 98.78, 96.47%** | 666,000 to 700,000 | 7.4, 5.3, **11 ms** | 11, 6, 619 s |
 | `reference`, 640 | this | **82.34**, 99.75, 99.76% | 400,991; 0; 0 | **39 ms** | |
 | | previous | 99.79, 99.60, **64.50%** | 0; 0; 231,627 | **28 ms** | |
+
+## 2605d0a9 against 6f4d295
+
+A fresh 32-core machine, alternating, 15 s each. Seed 95300 warmed it: 99.85% and 92 µs for 2605d0a9 without steal, and 43.01% and 203 µs for 6f4d295 with 8 s. [The manual](../docs/performance.md#one-machine) has the seeds 95301 to 95303.
+The platform's cost is unchanged since 21869a0, which had 91, 91 and 89 µs on other seeds, with 99.36, 99.80 and 99.85% on time. Eight cells had 207, 205 and 192 µs there, with 99.15, 99.84 and 77.17%, and four cells 152, 149 and 144 µs, with 93.59, 99.67 and 99.60%.
