@@ -43,8 +43,8 @@ In `large` the gateways' machines are the busiest, and the four legs through the
 | obstacle | measurement |
 | --- | --- |
 | Hosts withhold CPU for seconds at a time, and a request needs three to five platform machines | 6ff22a32 gave the worst stream 66 to 96% on [two sets](machines-on-vms.md) with about the same layout. A cell whose three hosts were busy lost all its tight requests |
-| A packet costs about 50 µs outside the product, and a trip 1.3 ms where the wire needs 0.5 | The platform's machines spend 11 cores on 156,000 packets a second, sent and received, and 11 in the product |
-| The checkpoint before the last stage | 9 ms at the median, from the fifth stage's end to the sixth's queue and worker. P4 needs the commit, but the input could wait at the worker meanwhile |
+| A packet costs about 70 µs outside the product, and a trip 1.3 ms where the wire needs 0.5 | The platform's machines spend 11 cores on 156,000 packets a second, sent and received, and 11 in the product |
+| The checkpoint before the last stage | The medians of its legs add up to 10 ms. P4 needs the commit, but the input could wait at the worker meanwhile |
 | Clients and gateways are all pairs | 133,000 packets a second from twelve clients in `large` |
 
 [What limits one machine](throughput.md) has the same table for 300,000 requests/s there.
