@@ -84,6 +84,9 @@ Simulated at 720 slots, with 4 cells, 9 dispatchers and `--round-trip 2.8ms --ji
 | loose requests in transfers of their own | 1.99 | 3.71 | | 6.52 | 2.6, 4.2 |
 | a shard keeps every other slot that becomes free | 1.76 | 5.28 | | 6.43 | 2.5, 4.1 |
 
+**It applies only to stages that share their slots.** With 800 workers of one stage and round trips of 3.2 ms, it caused 82 and 1,076 refusals on seeds 903 and 904, against none, and gained nothing.
+There the shorter lingers and direct reports raise the worst stream from 88.8 and 88.3% to 90.7 and 90.8%.
+
 A machine's load also counted steal as use, which raised the price and so the tight batches of every shard. It now counts neither as used nor as available. That is not measured by itself.
 
 ## What failed

@@ -10,7 +10,7 @@
 // A shard that is 4 ms slower than its sibling thus gets a quarter of the batches with a
 // deadline of 150 ms, and nearly half of those with 2 s. The penalty integrates the difference in delay, so
 // tight batches gather at a shard that stays slightly faster, slowly enough for the workers to follow.
-// Delays vary more on a slow network, so there the divisor and the penalty's time grow with the round trip.
+// Delays vary more on a slow network, so for shared slots the divisor and the penalty's time grow with the round trip.
 package steering
 
 import (
@@ -228,7 +228,7 @@ func (t *Table) selectPeer(stageID uint32, deadline time.Duration) *Peer {
 	deadline = max(deadline, time.Millisecond)
 	phase := &stage.phases[bits.Len64(uint64(deadline))]
 	_, *phase = math.Modf(*phase + math.Phi)
-	tolerance := max(deadline/toleranceDivisor, toleranceRoundTrips*t.findLeastRoundTrip(candidates))
+	tolerance := max(deadline/toleranceDivisor, toleranceRoundTrips*t.findDampingRoundTrip(stageID, candidates))
 	position := *phase * t.computeWeights(stageID, candidates, tolerance)
 	for index, weight := range t.weights {
 		if position < weight {
@@ -239,15 +239,17 @@ func (t *Table) selectPeer(stageID uint32, deadline time.Duration) *Peer {
 	return candidates[0].Peer
 }
 
-// findLeastRoundTrip returns the shortest usual round trip of the reachable shards of the first one's rank, or 0.
-func (t *Table) findLeastRoundTrip(shards []Shard) time.Duration {
-	least := never
+// findDampingRoundTrip returns the shortest usual round trip of the reachable shards of the first one's rank. It is 0 unless
+// the stage shares its slots: workers of one stage run short batches, and follow the traffic at once.
+func (t *Table) findDampingRoundTrip(stage uint32, shards []Shard) time.Duration {
+	least, sharesSlots := never, false
 	for _, shard := range shards {
 		if shard.Rank == shards[0].Rank && t.IsReachable(shard) {
 			least = min(least, shard.usualRoundTrip)
+			sharesSlots = sharesSlots || shard.GetLoad(stage).GetAssignedWorkers() > 0
 		}
 	}
-	if least == never {
+	if !sharesSlots {
 		return 0
 	}
 	return least
@@ -286,7 +288,7 @@ func (t *Table) Poll(now time.Duration, ping, divert func(*Peer)) (wakeAt time.D
 	if elapsed := now - t.penalizedAt; elapsed >= fastPingInterval {
 		t.penalizedAt = now
 		for _, stage := range t.stages {
-			stage.updatePenalties(min(elapsed, slowPingInterval), t.findLeastRoundTrip(stage.shards))
+			stage.updatePenalties(min(elapsed, slowPingInterval), t.findDampingRoundTrip(stage.id, stage.shards))
 		}
 	}
 	wakeAt = never

@@ -126,6 +126,7 @@ func TestBriefDelayMovesLessTrafficOnASlowNetwork(t *testing.T) {
 	const ms = time.Millisecond
 	measureShare := func(roundTrip, excess time.Duration, count int) float64 {
 		s := newTestSender()
+		s.loads = map[string][]*wire.ShardLoad{"a": {{AssignedWorkers: 64}}, "b": {{AssignedWorkers: 64}}}
 		s.roundTrips["a"], s.roundTrips["b"] = roundTrip, roundTrip
 		s.send(2000, tight)
 		s.roundTrips["a"] += excess
