@@ -121,6 +121,14 @@ func (t *Tracker) Update(now int64, members []string, observations []Observation
 	}
 }
 
+// RemoveUnusedWorkers ends the expectation of each absent worker that hosts none of usedStages.
+func (t *Tracker) RemoveUnusedWorkers(usedStages []string) {
+	isUsed := func(stage string) bool { return slices.Contains(usedStages, stage) }
+	t.removeEntries(func(e *entry) bool {
+		return e.status.Role == RoleWorker && e.absentUpdates > 0 && !slices.ContainsFunc(e.status.Stages, isUsed)
+	})
+}
+
 // RecordDrain ends the expectation of a node that is stopping on purpose.
 func (t *Tracker) RecordDrain(now int64, role, name string) {
 	if role == RoleWorker {

@@ -168,3 +168,15 @@ func TestWorkersDoNotDisplaceOtherNodes(t *testing.T) {
 	require.Len(t, c.ListExpected(), maxWorkerCount+1)
 	require.Equal(t, "g1", c.ListExpected()[0].Name)
 }
+
+func TestAbsentWorkerOfRemovedStagesIsNotExpected(t *testing.T) {
+	c := newTestCell()
+	c.observe(1, "w1 w2 w3")
+	c.observe(minAbsentUpdates, "w3")
+	c.RemoveUnusedWorkers([]string{"stage-of-w1"})
+	var names []string
+	for _, node := range c.ListExpected() {
+		names = append(names, node.Name)
+	}
+	require.Equal(t, []string{"w1", "w3"}, names)
+}

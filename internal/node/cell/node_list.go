@@ -55,6 +55,13 @@ func (l *leader) updateNodes(members []raftlog.MemberStatus, zones map[string]st
 		observations = append(observations, nodelist.Observation{Role: nodelist.RoleWorker, Name: worker.Name, Stages: worker.Stages, Zone: worker.Zone, Slots: worker.Slots})
 	}
 	l.nodes.Update(time.Now().Unix(), memberNames, observations)
+	var usedStages []string
+	for _, stage := range stages {
+		if !stage.IsUnused() {
+			usedStages = append(usedStages, stage.Name)
+		}
+	}
+	l.nodes.RemoveUnusedWorkers(usedStages)
 	l.logNodes()
 }
 
