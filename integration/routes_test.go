@@ -143,10 +143,10 @@ func TestCancelledRequestStartsNoFurtherStage(t *testing.T) {
 func TestLateRequestFailsOnlyWithFailLate(t *testing.T) {
 	t.Parallel()
 	for failsLate, expected := range map[bool]client.Status{true: client.StatusFailed, false: client.StatusSucceeded} {
-		c := startLetterChain(t, fmt.Sprintf("[{name: team, deadline: 500ms, fail_late: %t}]", failsLate))
+		c := startLetterChain(t, fmt.Sprintf("[{name: team, deadline: 5s, fail_late: %t}]", failsLate)) // the handler must start within it
 		c.submit(t, client.Request{Stream: "team", Key: "late", Payload: []byte("block"), NoWait: true})
 		<-c.isBlocked
-		time.Sleep(time.Second)
+		time.Sleep(5500 * time.Millisecond)
 		close(c.isReleased)
 		answer, _ := c.sdk.Get(t.Context(), client.Request{Stream: "team", Key: "late"})
 		require.Equal(t, expected, answer.Status)
