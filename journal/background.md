@@ -60,7 +60,7 @@ A backlog counts toward `desired_replicas` by the [rule for due work](autoscalin
 
 ## Results
 
-[The manual](../docs/background.md#measurements) has the figures. The goals for failover and restore are met. Three are missed:
+The figures are [below](#the-measured-runs). The goals for failover and restore are met. Three are missed:
 
 - Ten million requests add 543 MB at rest and 668 MB while filling, against 500 MB. The live heap stays near 300 MB, mostly Pebble's buffers and the log's tail.
 - In the simulator, two of three seeds use just under 90% of the idle slots, and one costs a stream 0.22 points instead of 0.2.
@@ -84,3 +84,33 @@ Each fix has a test that failed before it.
 
 `go test ./integration/audit -background-rate 35` runs the audits with background streams, at a `max_rate` that keeps requests on disk. Six of them found no violation with seed 7.
 An import of 300,000 documents to two cells ran each once at an `at_most_once` stage, through a pause of all log nodes, a wiped member, and kills of a cell, a gateway, the command and all log nodes.
+
+## The resulting rules
+
+Each cell keeps a queue per stream in its store, ordered by due time. The leader starts requests from its head by a log record, and keeps about
+twice as many in progress as its workers run, at most 32,768. From then on they are ordinary unfinished requests.
+
+At a stage, a background batch takes a worker only if no other batch is ready. Admission does not count it. Since batches are not preempted, some workers stay on short batches,
+and a document that alone takes a third of the tightest deadline leaves the workers that the other streams need, and at least one of two or more.
+The other streams' batches grow to make room, until the tightest class misses 0.1 points more deadlines than without the backlog. Fewer requests start while the dispatchers are saturated.
+
+## The measured runs
+
+Ten million requests of 256 bytes in one cell of three processes, with their data in tmpfs, on a busy shared machine. One run of
+`CGO_ENABLED=0 go test ./integration/background -run xxx -bench Large -benchtime 1x`:
+
+| | result |
+| --- | --- |
+| memory added to a log node | 543 MB after filling, at most 668 MB while filling, 452 MB while draining, 275 MB after a restore |
+| from killing the leader to the next result, worst of three | 89 ms with the backlog, 254 ms while it drains, 161 ms without it |
+| accepts | about 50,000/s |
+| backup, restore | 35 s, 42 s |
+
+A backlog beside the reference workload, 30 s for each of three seeds:
+
+| | idle capacity that it uses | loss of the worst stream, in points on time |
+| --- | --- | --- |
+| `vireo sim`, full size, 800 slots in machines | 93%, 89.6%, 89.5% | 0.02, 0.05, 0.22 |
+| `vireo sim`, full size, a pool for each stage, one seed | 65% | 0.14 |
+| `vireo sim --delays shared`, a quarter of the size | about half | up to 0.22 |
+| `vireo bench`, 15% of the size, 140 slots | 77%, 63%, 92% | none, 0.08, 0.09 |

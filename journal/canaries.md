@@ -38,3 +38,15 @@ during collections 699, 605 and 649 against 535, 682 and 746.
 ## Not built
 
 A successful outcome does not name the versions that produced it. That would add a field per stage to every item and stored outcome.
+
+## Measured with faulty canaries
+
+Three stable workers and one faulty worker under `vireo up`, with 2,000 requests of four equal streams in 10 s and a deadline of 1 s. Two runs on a shared AMD EPYC machine:
+
+| fault | `canary` | failed or wrong | late or refused |
+| --- | --- | --- | --- |
+| permanent errors | none | 397 and 506 | 0 |
+| permanent errors | `share: 0.05` | 100 and 100 | 0 |
+| wrong outputs | `share: 0.05` | 101 and 99 | 0 |
+| permanent errors | one stream | all of that stream, and none of the others | 0 |
+| retryable errors, a hang, 40 times the run time, or a kill | one stream | 0 | 0 |

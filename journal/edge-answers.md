@@ -91,3 +91,25 @@ drain, and switches once the new connection reaches a gateway that serves.
 
 A fixed smaller page only moves the threshold. The sink learns a row limit for 5 s transactions, from one row upward by a factor of four, and
 starts again after any failure. A target of 1 s would have collapsed to one row behind a slow synchronous replica. The reported case, 14,000 effects and a 5 ms trigger, now takes 20 transactions and 77 s. PgBouncer needed only unnamed statements.
+
+## The resulting rules
+
+- Some HTTP libraries repeat a POST by themselves if a reused connection fails before the response. So a submission gets the first bytes of its response,
+  `HTTP/1.`, before it starts, and a connection that fails after them is reported as a malformed response. libcurl ignores those bytes, so
+  the gateway closes the connection after each response to a `User-Agent` that contains `curl/`, or to libcurl's default headers: `Accept: */*`
+  without `Accept-Encoding` or `Connection`. Another client with those headers keeps its connection by sending `Connection: keep-alive`.
+- A new HTTP connection costs a gateway about 130 µs, so when 2,000 open at once, the last refusals take 50 to 170 ms.
+- For `completed_late`, a queue between gateway and leader that stands for 0.5 s counts as network delay.
+- A gateway resends open calls to a new leader by itself. It answers `unknown` after `--commit-timeout` (2 s) without a reply, and at once where a
+  new request would be refused, at its limits, when the leader has lost its quorum, and while the object store is down.
+- A quoted key, in the header or the path, is a string with the escapes `\"` and `\\`. Unless it is refused, it costs one read more than
+  a bare key, because a request that is stored under the key with its quotes takes precedence.
+- Where the start is uncertain, the flags count from the earliest possible one, and `fail_late` from the latest. A request of several segments can count as 10 ms older than it is.
+- The TLS handshake before a connection's first request counts for admission and the flags, but not for `fail_late`, since it may be another call's.
+- A submission does not start if it may have waited for over 100 ms and 1% of its deadline unread, and its client has closed the connection.
+- In an on-time response above 3 KiB, `late` comes last, and is judged once the client has acknowledged the rest.
+- Over gRPC, `Reply.late` is the gateway's verdict at sending, and `Call.margin_us` its margin. It can be false only with `CallBatch.sent_at`. Each such reply ends a message, unless the caller
+  sends the metadata `vireo-judges-lateness` and ignores the flag, as the Go SDK does. With `vireo-accepts-packed-stages`, an outcome has the cheaper `packed_stages` in place of `stages`.
+- A gateway that has had no leader for 1 s closes an HTTP connection after a 503 or 504, so that a load balancer can give its client another.
+  A draining gateway ends each HTTP connection with a response. After `--drain-delay` it refuses new connections, and it closes the idle
+  ones once no request has come for as long again. gRPC clients may send keepalive pings, also without a stream, up to ten a second.

@@ -41,3 +41,8 @@ So only the call that created the request overrides the flag: it generated the k
 
 The monotonic clock stops in a suspended machine, which the cluster's flag used to cover. Both SDKs now also read the wall clock, and take the longer time.
 `CLOCK_BOOTTIME` would be exact, but exists only on Linux, and a `time.Time` does not carry it.
+
+## A change of the retention
+
+After a change of `retention`, the lower value applies to first attempts from before the change, and from half of the previous value after it.
+If it is lowered, an unfinished request whose first-sent time was over 250 ms ahead keeps the previous value. Below a `retention` of 4 s, send fractions of a second.

@@ -42,3 +42,23 @@ The weights still apply, and a skipped call or a later attempt rotates as before
 
 On `reference` with four cells and four gateways, in two pairs of runs on the same VMs, the log nodes' packets fell from 92,000 and 86,000 a second to 72,000 and 67,000, and the gateways' from 63,000 and 67,000 to 60,000 and 53,000.
 One cell had only busy hosts in those runs, so their deadlines show nothing. The Python and TypeScript clients use HTTP, and do not choose.
+
+## What the Go SDK does
+
+| Event | What the SDK does |
+| --- | --- |
+| A refusal | Returns it. Only `unavailable` is tried once more, if another gateway is serving or an upload gets a new connection |
+| Results queue on a connection | Opens another one for copies of its refusals, so that they do not wait |
+| An upload or download gets `unavailable` | Uses a new connection for the next one, at most once a second |
+| An unknown | Resends the key with jittered backoff. All resends share a budget of 20% of new calls plus 1,000 a second |
+| Several gateways are serving | Sends each key to the gateway of its hash range, so that a gateway talks to few cells. Give all clients the same addresses |
+| A gateway answers pings over 1.5 ms and a quarter slower than another | Moves new calls away from it within 0.3 s, and back over 2 s once it has recovered |
+| A gateway is slow or flapping, also toward the leaders | Sends it no new calls while another one serves |
+| A proxy resets the stream | Resends its open calls on a new stream at once. If the cause was a body limit, it replaces later streams before they reach it. Calls leave a replaced stream after 5 s of silence |
+| An answer names another stream or key | Drops the connection, and resends its open calls |
+| A gateway's connection closes | Moves its open calls to another at once |
+| A gateway is silent, or alone in having no leader | Moves them after about 200 ms, or up to 1 s of silence if that gateway has recently been slow |
+| A gateway has had no leader for 1 s | Connects to the same address each second, and moves once that reaches a gateway that is serving |
+| An upload or a download makes no progress for 12 s | Repeats it on a new connection. For five interruptions, the time in which it progressed does not count toward `ResendTimeout` |
+| A gateway drains | Sends it no new calls, and lets it finish the open ones and their transfers. It also connects to the same address again, which behind a load balancer reaches another gateway |
+| No progress, or no leader, for `Config.ResendTimeout` (30 s) | Returns `StatusAccepted` or `StatusUnknown`, never `StatusRefused`. Continue with `Get`, or with `Request.Resend` |

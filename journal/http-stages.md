@@ -107,3 +107,17 @@ them in doubt all the same. So the worker reports the status `UNSTARTED`, and th
 - **The form of a model's output** followed the response's shape, so one label was `a` and two were `["a","b"]`. It now follows the declared shape. For an undeclared
   output, always using arrays would silently change the common `[N, 1]`, so that stays text and any other length fails with the name of the setting.
 - **Undeclared inputs** could be guessed from the content, but a text model would then get the document `[1, 2]` as numbers. They are declared in the protocol's own metadata format.
+
+## The resulting rules
+
+- The worker joins the cluster once the service is ready. It checks again after a failed call, and every 5 s while it is idle, when three checks in a row must fail. If the service is
+  no longer ready, the worker returns its unstarted batches, leaves, and rejoins when the service is back.
+- `--ready-url`: By default, any answer to a GET of `--handler-url` counts, except 401, 502, 503 and 504. Once that GET has had 2xx, 405 or 501, any 4xx but 405 and 429 fails too.
+- After a 4xx status other than 429, a worker repeats its readiness check. If that fails with the same status, as behind a proxy that has lost
+  its route, the items are deferred and the replica leaves until the service is ready. If it fails with another status, they are in doubt.
+- At its timeout, a Python process sends the results that it has and exits, so run it under a supervisor. It answers 1 s earlier for each 50 MB of finished outputs, up to a quarter of the timeout. If the handler blocks the event loop or holds the interpreter lock, it exits 2 s after the timeout without an answer.
+- A timeout in a batch during which the worker was paused for 0.3 s or more counts like the loss of a worker.
+- Large outputs of finished items are stored also after the timeout, for as long as the object store makes progress. At an `at_most_once`
+  stage, a timeout during a download counts as a batch in which the handler started no item.
+- For a model server: A call has the `traceparent` and `tracestate` of its first sampled item, or else of its first item with a trace context.
+  An item that does not fit the metadata fails alone, without a call, once the worker has read the metadata again. Rows of different shapes go in separate calls.

@@ -47,3 +47,16 @@ Of 108 variants of three manifests, three ordinary forms were rejected: lines th
 - A pause holds accepted documents only by pausing their whole stream.
 - A cancellation is one call for each document, so the head of a large backlog runs meanwhile.
 - A gateway does not know its cluster's ID, so an import tells clusters apart by their location.
+
+## Rates
+
+These are the times until the last accept in three runs, on 16 busy cores that also ran the cluster: one cell, with a directory as its object store.
+
+| source | time | rate at the median |
+| --- | --- | --- |
+| 100,000 files of 2 kB | 3.2 to 5.2 s | 25,000 files/s |
+| 2,000 files of 200 kB | 3.8 to 4.7 s | 100 MB/s, each byte on three log nodes |
+| 1,000 files of 400 kB | 2.4 to 4.9 s | 160 MB/s |
+| 4 files of 200 MiB | 1.5 to 1.8 s | 490 MB/s |
+
+One Python thread submits about 11,000 requests/s in bulk, and 170 with single calls. An import has at most 2,048 documents in doubt at once.

@@ -150,3 +150,14 @@ What to know about the code:
 - `replica.Session` has no clock and no goroutine. Each slot's goroutine calls `StartBatch`, and `carryOutLocked` wakes those for which `CanStart` holds. Both simulators call it twice per event for the same reason.
 - A result is written outside the session's lock, and its slot counts as running until the next `StartBatch`. `HasLeft` relies on that.
 - A worker that owns its `at_most_once` attempts can keep them by nonce in the session, which outlives epochs and links. It does not outlive the loss of all handlers, when `worker.Run` starts a new session.
+
+## A fault in one slot
+
+| event in one slot | the other slots |
+| --- | --- |
+| its service is not ready, asks for a delay, or crashes | carry on. The worker is ready while any slot is |
+| an HTTP or Python handler times out | carry on |
+| a Go handler times out | finish the batches that were running then, and return the rest. The worker then exits. A handler that hangs after another uses up no attempt |
+| the worker's process or a shared service crashes | lose their batches, but no attempt. At an `at_most_once` stage, each slot's running batch ends as `effect_unknown` |
+
+To find the document that crashes a worker, the dispatcher runs a suspect while that worker's other slots wait. Only such a crash uses up an attempt.

@@ -56,3 +56,10 @@ parked messages itself, and a wrong guess costs only a copy.
 
 They shared an offset, and the slower lost 30 of 30 outcomes at its restart. Two PostgreSQL tables had the same fault, once the retention had passed. A default name
 derived from the URL would have orphaned existing sinks, and left explicit names unprotected. The cell binds a name to a destination instead.
+
+## The webhook sink's retries
+
+- After 429, or 503 with `Retry-After`, the sink pauses all messages for `Retry-After` (at most 1 h), or else for 0.2 s, doubling up to 30 s. It also halves its concurrency, which then grows back.
+- After another status or a timeout, it retries with a backoff from 0.2 s, and parks the message after 5 s. While the receiver confirms nothing, that time grows with the outage, up to 5 min. Other outcomes pass, until 4,096 or 64 MiB wait.
+- It retries parked outcomes at intervals from 1 s to 5 min, plus 20 ms for each one. While the disks have no room for a copy, the sink's offset waits at that outcome, which it sends again every 5 to 30 s.
+- After a kill, it resumes at the oldest outcome that was undelivered up to a second earlier.

@@ -32,3 +32,11 @@ With 40 requests before two workers and two stages of 200 ms, 12 estimates of 0.
 ## Access
 
 An admin token could read every feed but no key, so it could not explain one. It now reads requests, and still cannot submit or cancel. Nobody is shown the keys that hold the workers.
+
+## The limits of a read
+
+The cell's leader asks the dispatchers at each read, and keeps no answer. It asks for all waiting reads together, at most every 5 ms, and waits 50 ms for a dispatcher, so a read takes at most about 0.1 s longer.
+A cell has at most 256 such reads open, and 128 of one stream. A further one is answered at once, as `unknown`. Reads of finished requests, and calls that wait for the outcome, ask no dispatcher.
+
+`since` is the start of the batch or of the wait for the store, and otherwise the arrival in the stage's queue. `attempt` is the running or the next one.
+There is no estimate before the stage's cost is learned, once a batch exceeds its prediction, or while a stage ahead is held or has no worker.

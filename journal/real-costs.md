@@ -61,3 +61,18 @@ The share of the variance in item time that the best `a + b * size^c` explains, 
 - The first comparison was unfair. `slack` needed 151 with the planner's five other parameter sets. Of 24 more that I tried at one fleet size,
   four held at 120, and one of them is now in the planner's list. Shares below 0.58 for `fifo` and `priority` were worse.
 - With the admission control of 16da6b6, no fleet held: at 1,264 replicas it still refused 1.5% of one stream, with none late.
+
+## Four passes through the sizing guide
+
+Each pass had its own samples of 3 KB to 20 MB, profile and trace of about 2,900 requests. Every planned fleet held, with
+**53 to 62% fewer replicas than a chain per team** (`silo`). They ran on eight cores of a shared AMD EPYC machine, with Poppler 22.12 and Tesseract 5.3.
+
+| planned fleet | replicas | a chain per team | saving | mean time of `ocr` | worst stream on time |
+| --- | --- | --- | --- | --- | --- |
+| 1,4,1 | 6 | 16 | 62% | 1.4 s | 100% |
+| 2,4,1 | 7 | 17 | 59% | 1.4 s | 99.83% |
+| 2,6,1 | 9 | 20 | 55% | 1.6 s | 100% |
+| 2,6,1 | 9 | 19 | 53% | 1.7 s | 100% |
+
+Most of the saving is because each team would need a replica of each of its stages. At 20 times the rate the plan saves 11%: 81 replicas against 91.
+That rate, and the chains per team, are simulated only.

@@ -20,3 +20,13 @@ An offline copy has the ID of its original. The process's start time tells them 
 The sink reads the offset and the identity in one transaction. Remembering the offset from the last insert would credit a new server with what the old one stored.
 
 Sixteen instances bound the state. Refusing the next would stop the sink at a failover, and dropping one would release its effects, so the two lowest merge into one that only `unbind` moves.
+
+## What identifies a table and an instance
+
+A table is identified by its name, its database and the server's system identifier, which a failover keeps.
+
+| event | instance |
+| --- | --- |
+| an orderly restart, also at a new address; another pooler | the same |
+| a crash, after which the server returns at its address | the same |
+| a promoted standby; a base backup or disk snapshot at another address; a crash and a new address | a new one |

@@ -25,3 +25,11 @@ Each figure after the change is from one run. Those before are the thresholds at
 
 **What failed.** The first version kept a replica's backoff when it joined another shard. That shard did not know of the pause, saw another stream's batch come back with the
 delay, and paused that stream. A test on real processes waited the full minute for it. A backoff now ends with its epoch, at the cost of one further call.
+
+## The resulting rules
+
+- After a deferral, the replica starts nothing for the stated time, up to a minute. Without one, it waits from 0.1 to 3.2 s, doubling with each attempt, plus up to 50% of jitter.
+- The dispatcher gives the deferred items to another replica, and the paused one no batch.
+- Once one stream's items have paused two replicas, or the only one, those pauses apply to that stream alone, and count against its share of the pool.
+  A replica is paused for all streams if it defers several in one batch, or in two batches in a row.
+- Each replica learns of the delay from a call of its own, so a service that N replicas share gets up to 2N calls, times `concurrency`, in each delay. A replica that changes its dispatcher can make one more for another stream.

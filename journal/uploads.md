@@ -73,3 +73,41 @@ The demo, before and after in turn, at a load average of 30. CPU µs per request
 No difference shows, but this noise would hide a few percent. The executor alone allocates as before, and yet took 0.15 µs more per item, 0.76 instead of 0.61.
 The guess that the test for the prefix was the cause was wrong: inlining it changed nothing. With `GOGC=400` the difference is within the noise, so it
 is probably the collector scanning the driver's static data in a heap of 4 MiB.
+
+## The resulting rules
+
+1. The gateway checks the headers. It answers before reading the body if the token, the stream or a parameter is wrong, `Content-Length` is too large,
+   the stream is paused, the deadline is below its minimum, the cell has no leader, or too many uploads are open.
+2. It streams the body to the store, which makes it durable.
+3. It admits the request like any other, so `overloaded`, `rate_limited` and `deadline_infeasible` can follow a complete upload.
+4. The cell logs a reference, and the client hears `accepted`.
+
+- Each cell's leader lists the cell's objects, waits for `sweep_interval` (30 s), logs that no listed payload can be accepted any more, and deletes
+  what the log does not refer to. No clock decides whether that is safe. An object therefore outlasts its last use by one or two intervals.
+  With very many objects it is longer, because a leader spends at most a fifth of its time listing.
+- A response of S3 without an `ETag` confirms a write only if a read then finds the object.
+- While the store is down: Accepted requests are tried again at intervals of up to 11 s, and use up no attempt. Small requests continue, after one delay per worker of up to 10 s, or for a download a quarter of the stage's `timeout` if that is less. A store that only lists can delay it once for reads and once for writes. For 5 min after a failed read, a batch waits only 0.25 s for an object's next byte, plus twice the longest wait that has since succeeded in the background. An object whose read failed is probed at intervals of up to 8 s, until no batch has needed it for 5 min.
+- A worker whose `at_most_once` handler has returned a large output keeps trying to store it until the timeout. The rest of its batch waits with it. The worker runs further batches while at most four wait.
+- After a slow download: A worker holds up to 256 MiB and one item of such content until it is used: the first 128 MiB for at most 1 h, and the rest for 5 min. The request must return to that worker, which on a large idle pool can take over a minute.
+- An object is missing only if a listing of the bucket lacks it, or if the directory has the subdirectory `CLUSTER_ID` without it.
+- A proxy that buffers an upload hides its progress. So after a large write has stalled, and while S3 answers listings, the next one waits for its confirmation for 8 s per MiB that was sent, if that is over 10 s.
+- A backup's objects pass through a gateway, and a cell removes none until 15 s after its copy. `vireo restore` copies them to the store of its cluster file, so it needs write access to that, and removes them again if that fails. As root, it gives the copies in a directory
+  to the owner of `CLUSTER_ID`, or else of the directory. If that is root and others can write to the directory, create `CLUSTER_ID` for the nodes' user first.
+  In the Helm chart the job `init` copies them, with the
+  gateways' `env` and `envFrom`.
+
+## The cost of an upload
+
+Time until the store has confirmed a direct upload with the library's defaults, or until Vireo has accepted the request. The store is SeaweedFS 4.18
+on loopback, on a shared 32-core AMD EPYC machine at a load average of about 25. Each cell has the median and the worst of 21 alternating runs, or of 3 at 1 GiB.
+
+| payload | direct, ms | HTTP, ms | Go SDK, ms | the gateway's peak memory |
+| --- | --- | --- | --- | --- |
+| 100 KB, which stays in the log | 9.1 (11) | 3.7 (8.0) | 3.5 (5.2) | 60 MiB |
+| 300 KB | 11 (14) | 14 (30) | 15 (18) | 64 MiB |
+| 20 MB | 187 (293) | 211 (296) | 231 (304) | 214 MiB |
+| 1 GiB | 3,071 (3,873) | 3,654 (4,429) | 3,513 (4,371) | 254 MiB |
+
+```sh
+go test -run '^$' -bench Upload -benchtime 3x ./integration/uploads   # needs weed on PATH, and 10 GiB of disk
+```
