@@ -68,3 +68,15 @@ of time would cure it. It was wrong: while 1 GiB of files was deleted, a loop of
 syncs of over 10 ms when overwriting, and 133-156 ms when growing. Nothing was changed. That is also much less than the
 1.3 s dip, so deletion is the likely cause and not a proven one; separate machines would settle it. A shorter dip about 21 s
 after the start, in five of those six runs, is unexplained.
+
+## Measured again at wire version 4
+
+Time until a new leader has applied its first entry, in simulation
+with round trips of up to 13 ms and syncs of up to 5 ms:
+
+| the leader is | p50 | maximum of 200 |
+| --- | --- | --- |
+| killed | 44 ms | 59 ms |
+| paused or cut off | 272 ms | 294 ms |
+
+    go test ./internal/storage/raftlog/simulation -run TestFailover -seeds 200 -v

@@ -56,3 +56,8 @@ Grafana was not available here. The dashboard's queries run against Prometheus i
 Dividing a batch's time equally charged a stream of small documents 72% of a stage of which it used 10%. Carrying each request's share in its timings would be exact, but
 would enlarge every hop and every stored outcome. Charging the prediction itself would not add up to the workers' time. The leader therefore divides each second's
 measured time in proportion to the predictions. The same stream then used 9% and was charged 12%, from a cold model.
+
+## The cost of a trace
+
+A trace of six stages costs the gateway about 0.1 ms of CPU (`go test ./internal/ops/tracing -bench Trace -cpu 1`, AMD EPYC), so
+the default limit costs 0.1% of a core. `scripts/test-collector` tests the spans against an OpenTelemetry Collector.

@@ -110,3 +110,11 @@ filters, so the kernel would evict them first, and a new leader would start with
 - Keys are not ordered by slot. Moving a slot would scan the segments, where each record has its digest.
 - Results are not compressed, which Pebble did. Compressible results now take more disk.
 - The disk per outcome stays at 403 bytes. Of those, 256 are the result, which the benchmark makes incompressible.
+
+## Sizes at disk format 3
+
+| on each log node | for each | at 256-byte results and 6 stages |
+| --- | --- | --- |
+| disk | retained outcome | 408 bytes: the result, about 11 bytes a stage, and about 85 bytes more. Results are not compressed |
+| disk | effect | about 54 bytes for 44 bytes of data and a short key, after compression |
+| memory | retained outcome | 2 bytes of Bloom filter, outside the Go heap. A merge of index files needs up to 2 GiB more |

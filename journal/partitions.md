@@ -83,3 +83,17 @@ These runs have no message costs, so they show what smaller pools lose, and not 
 
 `bench scenario add-partition` on `demo` with 60 replicas had no refusal or failure, and 98.4% and 98.8% on time during the change, against 99.8% for `add-cell`.
 Only about 20 of the late requests fell in the move. Most came in a later burst, which two pools of 30 absorb less well than one of 60.
+
+## The cost at wire version 4
+
+On one 32-core machine, with idle clusters of `vireo up --workload reference`:
+
+| cells, dispatchers, workers | partitions | TCP connections | cores of log nodes, dispatchers and gateways |
+| --- | --- | --- | --- |
+| 2, 6, 200 | 1 | 300 | 0.6 |
+| 10, 30, 1,000 | 3 | 1,330 | 1.4 |
+
+Under the reference's load, eight cells with 18 dispatchers take about 2.2 times the platform CPU of one cell, so add cells only as the traffic needs them.
+
+`vireo sim --workload large --cells 16 --dispatchers 24 --gateways 16 --warmup 8s --duration 15s` runs 300,000 requests/s in four partitions. In one run each, the worst stream had
+99.88% on time with `--replicas 3600`, and 99.65% with `--replicas 4000 --delays shared`.

@@ -270,3 +270,15 @@ spends over a core whatever its load, so the log nodes' CPU per request falls as
 | 60,000 | 8 | 800 | 97.42% | 90.75% | 377 µs | 25 µs |
 | 150,000 | 15 | 1,980 | 97.75% | 89.52% | 293 µs | 39 µs |
 | 300,000 | 24 | 3,960 | 89.17% | 58.10% | 247 µs | 42 µs |
+
+## The choices that mattered
+
+| choice | reason |
+| --- | --- |
+| on shared hosts, a cell for each 15,000 requests/s with its members on different hosts, and a dispatcher for each 10,000 | a leader on a busy host delays its whole cell, and a stage can use only the best host that it has. Each further cell costs CPU |
+| machines of their own for log nodes and dispatchers, with two to three times the cores that they use | steal or a full run queue doubles every hop |
+| workers that host several stages | each stage through which a batch continues saves a round trip, and takes one host out of the path |
+| enough cells that a leader uses well under its network's capacity | it sends each payload, checkpoint and result to every follower, and once more to a dispatcher or a gateway |
+| enough memory for the default heaps | a growing heap stalls a node on VMs whose memory is backed on first use, and so does each collection |
+| a gateway on each busy client's machine | it saves a round trip, and refusals do not cross the network |
+| each CPU-bound worker pinned to a core | an unpinned one took 2 to 3% longer |

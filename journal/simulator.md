@@ -114,3 +114,8 @@ The rest of it comes from linking every worker to every host, which real workers
 
 **Scale.** [Ten times the reference](../docs/performance.md#planned-deployments) holds. So do 80,000 requests/s with a deadline of 150 ms, on 3,000 replicas that are 70% idle: 99.96% or more on four seeds of 2 s.
 With `--delays shared`, six cells and twelve dispatchers, three seeds of 4 s had 98.97%, 99.89% and 99.97%.
+
+## On very busy hosts
+
+The simulator is optimistic there, even with their measured delays. In two runs whose worst stream had 84% on time, it gave 93 to 98.7%, and medians that were about 10 ms too low.
+The default delays were measured on one otherwise idle 32-core machine at 60,000 requests/s. A loaded one is closer to `--round-trip 1ms --commit-delay 3ms`.

@@ -62,3 +62,18 @@ docs/zones.md has the last runs. Before, at a quarter of the rate, a zone that w
 
 With `--delays shared`, 800 replicas and four cells, four fresh seeds had 177, 1,858, 106 and 35 misses before, and 49, 1,477, 54 and 12 after; the builds also differ by other work.
 Six earlier pairs had 4,674 against 5,266. Those delays seldom reach the threshold, so we take both for noise. A real cluster at 30,000 requests/s did not hold on the busy machine, with or without the rule.
+
+## Recovery times
+
+| fault of one of three zones | 99% on time again, simulated | with the leaders in it | on a real cluster | with the leader in it |
+| --- | --- | --- | --- | --- |
+| `kill` | 0.6 s | 1.6 s | not measured | 0.3 s |
+| `partition` | 0.4 s | 1.5 s | not measured | 1.1 s |
+| `delay` of 25 ms | 0.4 s | 1.3 s | 0.4 s | 1.4 s |
+| `delay` of 100 ms | 1.0 s | 2.4 s | 0.6 s | 2.4 s |
+| `partition` for 1 s in every 4 | 0.4 s | 1.5 s | 1.1 s | not measured |
+
+Each is one run. The simulator ran `reference` with `--zones 3 --replicas 1152 --cells 2 --dispatchers 4`, and `vireo bench` a fifth of its rate with
+`--zones 3 --replicas 288` on a busy 32-core machine.
+
+In five simulated seeds of a kill or a cut with the leaders in the zone, recovery took 0.7 to 1.8 s. One later cut got 1,500 requests refused.

@@ -104,3 +104,10 @@ failed at every size up to 2,595 replicas, and first held at 3,425. I had expect
 
 That plan took 16 minutes with about two cores, and 30 minutes of CPU. With eight cores it had not ended after 10 minutes, because each bisection is serial. At a twentieth of the
 rate it takes 2 minutes, for 43 replicas. Simulating several sizes at once would be the next step.
+
+## The time of a search
+
+The search time follows the number of requests, not of streams. With 4,000 streams and the baselines, it takes 5.5 minutes of CPU time at 3,000 requests/s,
+and 30 or more at 60,000, on an AMD EPYC. A search of long runs uses idle cores to simulate its next fleets ahead, which does not change the result. `--compare=` and a lower `--requests-per-run` shorten it.
+
+A simulated hour takes about 17 s of CPU even at a low rate, and a plan needs about ten runs for each pool; `--compare=` plans only one.

@@ -1,5 +1,5 @@
 # A small cluster with two example stages. It fits on one node, so it survives
-# the loss of a pod but not that of the node. docs/operations.md sets the images.
+# the loss of a pod but not that of the node. docs/kubernetes.md sets the images.
 stages:
   - {name: redact, effect: transactional}
   - {name: uppercase, effect: none}

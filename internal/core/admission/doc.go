@@ -1,4 +1,4 @@
-// Package admission decides which requests enter the cluster. docs/admission.md gives the rules as formulas.
+// Package admission decides which requests enter the cluster. docs/admission.md states the invariants.
 //
 // A gateway's Gate gives each request a quota.Tier by its stream's reservation. Each tier has an
 // account: for each deadline class and stage, the backlog of that tier and those before it, and the wait
@@ -18,6 +18,19 @@
 //   - shortage.go finds the resource that has made a request late, and enforces the limits of package quota.
 //   - lateness.go limits the rate of a stream whose requests keep ending late, whatever the backlogs say.
 //   - bytes.go, payload_window.go and platform.go limit what the cost model cannot see.
+//
+// Deadlines within classRatio form a class. Its slack is its deadline less the time that a mean request needs in its batches. Its
+// backlog at a stage is the time that the workers need for the admitted work of that class and all tighter ones, wherever in the chain
+// that waits. At each stage of its route, for its own class and every looser one, a request needs
+//
+//	backlog * correction * margin <= limit
+//
+// limit is the slack, less what tighter classes will take of it, and less a reserve of 5% to 50%. correction, from 1 to 20, follows the
+// stream's late requests. margin is 1 until requests are refused anyway, and then up to 4. A request that fits its reserved bucket needs only
+// backlog <= max(limit, deadline) for its own class, unless the stage is saturated or its reservation has shrunk.
+//
+// In the example of docs/admission.md, the slack is 5,000 - 40 - 10 - 56 for the rest of its batch = 4,894 ms, and the limit
+// 0.95 * 4,894 - 120 for a batch - 135 for old reports = 4,394 ms. With the full margin, the backlog is 1,099 ms.
 //
 // Both types are pure: the caller passes the time, on its own monotonic clock.
 // The two clocks are never compared.

@@ -1,6 +1,6 @@
 package admission
 
-// The parameters of the capacity model. docs/admission.md has the formulas that use
+// The parameters of the capacity model. The package comment has the formulas that use
 // them, and journal/admission.md the effect of each.
 const (
 	// batchingShare of a class's spare time is assumed to go to the other items of its batches. A request that

@@ -30,6 +30,18 @@
 //
 // Progress rests on the Leader too: it takes inventories of what the dispatchers
 // hold, and sends again what none of them has.
+//
+// An item is a copy of a request on its way, with its input, its uncommitted effects and its base, the checkpoint that it started from.
+// A shard drops a second copy with the same base. Each transfer has its own way to survive a loss:
+//
+//	from                to                  acknowledged                  otherwise
+//	a leader or a host  a shard             by the answer to a ping       sent to another shard, or returned to its leader
+//	a host              a leader            once its records commit       repeated to each new leader
+//	a worker            a host or a leader  never                         found by an inventory
+//
+// The hosts' answers to a leader's probes carry their roles and their stages' summaries. From them each leader ranks the shards for
+// its own items. The coordinator's ranking is the roster, and a host follows that of the lowest cell that it hears. With enough dedicated
+// hosts the log nodes are in reserve: they have no roles, and connect only to their own cell.
 package dispatch
 
 import (

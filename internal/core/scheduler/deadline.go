@@ -6,7 +6,7 @@ import (
 	pb "example.com/vireo/api/vireov1"
 )
 
-// deadlinePolicy is the default policy. docs/scheduling.md explains it as a whole.
+// deadlinePolicy is the default policy. The package comment has its formulas.
 //
 // A request's slack is the time to its deadline minus what it would need if it
 // ran alone everywhere. Slack is spent on sharing batches, because that divides

@@ -1,5 +1,19 @@
 // Package baseline holds the scheduling policies that the deadline policy is measured
 // against. They replace only the order of a queue and the content of a batch.
+//
+// The parameters of slack are:
+//
+//	margin     the share of the deadline that no stage plans for
+//	floor      the shortest limit of a batch, in setup times
+//	reference  the batch size at which the stages' times are compared
+//	routed_ms  if positive, a queue per worker, routed by load reports of that age
+//
+// Those of fifo, priority, tiers and silo are:
+//
+//	share                the part of the tightest deadline that full batches take
+//	batch                one count for all stages, in place of share
+//	linger               the part of that deadline spent waiting for full batches
+//	tight_ms, medium_ms  the longest deadlines of the first two tiers
 package baseline
 
 import (

@@ -5,6 +5,10 @@
 // is the first two bytes of the digest, which every stored outcome carries. The cells
 // that a cluster is created with get contiguous ranges of slots, and each added
 // cell takes an equal share of the slots of every earlier one.
+//
+// An earlier cell logs a fence, after which it accepts no new key in those slots, and keeps the requests that it has. While it holds
+// moved keys, a gateway asks it first, without the payload, and the new owner only if the key is not there. That lasts until its last such request
+// has finished and every outcome that it had by then has expired. A retry of a moved key or a raised retention prolongs it.
 package slot
 
 import (

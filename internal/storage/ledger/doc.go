@@ -22,6 +22,14 @@
 //     is deleted, so no restart can need it.
 //   - After a storage error every call that needs a store fails.
 //
+// The files of a store are:
+//
+//	STATE      the log position and clock, the chain, the cost model, unfinished requests, sinks, and the record store's manifest
+//	records-N  outcomes in the order of completion, without payload or key
+//	index-N    the positions of outcomes, sorted by the digest of stream and key
+//	EXPIRED-*  empty; the name says which record files were deleted while no new STATE fitted
+//	others     Pebble's: the feeds, the kept failures, the queues of background requests and the per-second statistics
+//
 // keys.go describes Pebble's keys, statefile.go the state file and directory.go
 // the directory.
 package ledger

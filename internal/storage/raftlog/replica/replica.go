@@ -16,7 +16,12 @@
 //   - A membership takes effect when it is known to be committed, and is durable
 //     before the state machine passes its index.
 //
-// docs/replication.md describes the recovery protocol.
+// A recovering node leaves that state in one of two ways. If there is a leader, that adds the new ID as a learner, which keeps its log
+// and catches up, and one joint configuration then moves the vote from the old ID to the new one. Otherwise the cell restarts
+// as restart.go describes, if enough members are present in both halves of any membership change that may have committed:
+//   - all members, of which a majority is not empty: at once;
+//   - four of five, none of them known to be empty or old: after absenceTicks;
+//   - any other majority that is not known to be empty or old: once ConfirmDisk has been called on those.
 package replica
 
 import (
