@@ -88,3 +88,22 @@ func TestWorkerHelpOmitsTheBenchmarksFlags(t *testing.T) {
 	require.Contains(t, usage, "--handler-url")
 	require.NotRegexp(t, `--(workload|work|seed|replica|pool|index-)`, usage)
 }
+
+func TestOnlyHelpAllListsTheAdvancedFlags(t *testing.T) {
+	for command, advancedFlags := range map[string][]string{
+		"up":    {"--policy"},
+		"bench": {"--policy"},
+		"sim":   {"--policy", "--jitter", "--admit-all"},
+		"plan":  {"--policy", "--jitter", "--tune"},
+	} {
+		help, err := executeRoot(command, "--help")
+		require.NoError(t, err)
+		require.Contains(t, help, "--help-all")
+		completeHelp, err := executeRoot(command, "--help-all")
+		require.NoError(t, err)
+		for _, flag := range advancedFlags {
+			require.NotContains(t, help, flag, command)
+			require.Contains(t, completeHelp, flag, command)
+		}
+	}
+}

@@ -39,11 +39,12 @@ func newPlanCommand() *cobra.Command {
 	flags, search := command.Flags(), &options.search
 	options.delays = addPlatformFlags(flags, &search.Platform)
 	flags.Lookup("seed").Hidden = true
-	flags.StringSliceVar(&options.baselines, "compare", search.Policies[1:], "policies to compare with; empty for none")
+	flags.StringSliceVar(&options.baselines, "compare", search.Policies[1:], "baseline policies to compare with; empty for none, which is faster")
 	flags.IntVar(&search.RunCount, "runs", search.RunCount, "number of seeds that a fleet must hold")
 	flags.Float64Var(&search.RequestsPerRun, "requests-per-run", search.RequestsPerRun, "search on the busiest part of the workload with about this many requests")
 	flags.BoolVar(&search.TunesBaseline, "tune", search.TunesBaseline, "also search the parameters of the baselines")
 	flags.BoolVar(&search.AdmitAll, "admit-all", false, "disable admission control, to see what it costs")
+	markAdvancedFlags(flags, "tune", "admit-all")
 	flags.Float64Var(&search.Drift, "drift", 0,
 		"plan for stages that are slower than their cost curves by this `share` (default: 0.2 with a measured profile, otherwise 0)")
 	flags.Float64Var(&search.Spare, "spare", 0, "add this `share` of replicas to each stage, such as 0.05, rounded up")

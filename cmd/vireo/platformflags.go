@@ -55,6 +55,8 @@ func addPlatformFlags(flags *pflag.FlagSet, platform *sim.Platform) *platformFla
 		"share by which delays rise for 3s at a time, such as 1 for twice as long")
 	flags.DurationVar(&platform.InterferenceInterval, "interference-interval", platform.InterferenceInterval,
 		"mean time between pauses, and between periods of congestion")
+	markAdvancedFlags(flags, "round-trip", "commit-delay", "jitter", "host-spread", "slow-share", "batch-overhead", "cost-factor",
+		"link-bytes-per-second", "failover", "max-pause", "congestion", "interference-interval")
 	return f
 }
 

@@ -42,7 +42,7 @@ func newSimCommand() *cobra.Command {
 		Example: "  vireo sim --workload reference --replicas 700\n" +
 			"  vireo sim --trace arrivals.csv --profile profile.json --deadline 500ms --replicas 4,12\n" +
 			"  vireo sim --workload day --autoscale\n" +
-			"  vireo sim --workload demo --policy slack --runs 3 --find-minimum",
+			"  vireo sim --workload demo --runs 3 --find-minimum",
 		Args: cobra.NoArgs,
 	}
 	flags := command.Flags()
@@ -53,6 +53,7 @@ func newSimCommand() *cobra.Command {
 	flags.BoolVar(&options.findMinimum, "find-minimum", false, "search for the fewest replicas that hold in every run, starting at --replicas")
 	flags.BoolVar(&options.tunesBaseline, "tune", true, "with --find-minimum, also search the parameters of a baseline")
 	flags.BoolVar(&options.admitAll, "admit-all", false, "disable admission control")
+	markAdvancedFlags(flags, "tune", "admit-all")
 	options.autoscale.register(flags)
 	command.MarkFlagsMutuallyExclusive("autoscale", "find-minimum")
 	command.RunE = func(command *cobra.Command, _ []string) error {

@@ -49,6 +49,7 @@ func addWorkloadFlags(command *cobra.Command) *workloadFlags {
 	f.flags.StringVar(&f.path, "workload", "", "workload `file`, or the name of a built-in one such as demo or reference")
 	f.flags.IntVar(&f.cellCount, "cells", 1, "number of cells")
 	f.flags.StringVar(&f.policy, "policy", pb.DefaultPolicy, "scheduling `policy`: deadline, slack, tiers, priority, fifo or silo, optionally followed by :key=value,...")
+	markAdvancedFlags(f.flags, "policy")
 	f.flags.Var((*slotCountValue)(&f.machineCoreCount), "machine-cores", "run the replicas as machines with up to this `number` of slots, each of which hosts every stage")
 	f.flags.StringVar(&f.groups, "fuse", "", "let these `groups` of stages share their workers: FIRST..LAST,..., max for the longest that a batch can pass, or none (default: the workload's)")
 	command.MarkFlagsMutuallyExclusive("fuse", "machine-cores")

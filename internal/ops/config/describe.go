@@ -66,9 +66,12 @@ func listStageChanges(before, after *pb.Chain) (changes []string) {
 	return append(changes, compareSettings("chain", listOrder(before), listOrder(after))...)
 }
 
-// DescribeChain returns one line for the policy, and one for each stage and stream.
+// DescribeChain returns one line for each stage and stream, and one for a policy other than the default.
 func DescribeChain(chain *pb.Chain) []string {
-	lines := []string{formatSettings("chain", listChainSettings(chain))}
+	var lines []string
+	if cmp.Or(chain.GetPolicy(), pb.DefaultPolicy) != pb.DefaultPolicy {
+		lines = append(lines, formatSettings("chain", listChainSettings(chain)))
+	}
 	if chain.GetObjectStore() != nil {
 		lines = append(lines, formatSettings(objectStoreKey, listObjectStoreSettings(chain)))
 	}

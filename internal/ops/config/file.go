@@ -25,7 +25,7 @@ const (
 	defaultSlots       = 1
 )
 
-// File is a cluster file. docs/configuration.md describes each key.
+// File is a cluster file. docs/configuration.md describes its keys, and docs/planning.md the policy.
 type File struct {
 	Policy   string   `yaml:"policy"`
 	Stages   []Stage  `yaml:"stages"`
