@@ -10,3 +10,6 @@ Seed 39 must meet all five properties. Seed 55 must meet the other three, and ad
 **What remains.** The violations are not fixed (K11, K12, AB6). `free` held on seed 55 at 05b570c, so that one is a regression.
 
 **Tests.** `TestPropertiesOnThreeWorkloads`, `TestCostOfAdmissionIsBoundedForSpikesThatBarelyFit`, `TestPropertiesOnManyWorkloads`.
+
+**Lost again, and restored.** 02f6ed90 replaced the expected failures by recorded losses, but seed 55 is in no record, so nothing measured its `free` and `monotonic`.
+Its test now fails if their losses, 0.105 and 0.033, grow by the margin of the records. The other violations are rows of `testdata/tuning.csv` and expected failures of K11 and K12.

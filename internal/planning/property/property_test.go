@@ -96,6 +96,7 @@ func TestPropertiesOnThreeWorkloads(t *testing.T) {
 }
 
 // The spikes of this workload need over 70% of their slack, so admission costs it two replicas, and "free" allows one.
+// It violates "monotonic" too. Neither loss may grow.
 func TestCostOfAdmissionIsBoundedForSpikesThatBarelyFit(t *testing.T) {
 	if testing.Short() {
 		t.Skip("takes about 20 s of CPU")
@@ -107,6 +108,11 @@ func TestCostOfAdmissionIsBoundedForSpikesThatBarelyFit(t *testing.T) {
 	for _, name := range []string{"on-time", "goodput", "isolated"} {
 		p := findProperty(t, name)
 		assert.LessOrEqual(t, p.measure(s), p.limit, name)
+	}
+	for name, recorded := range map[string]float64{"free": 0.105, "monotonic": 0.033} {
+		p := findProperty(t, name)
+		loss := p.measure(s)
+		assert.False(t, hasDeclined(recorded, loss, p.limit), "the loss of %s is %.4f, expected about %.4f or less", name, loss, recorded)
 	}
 }
 
