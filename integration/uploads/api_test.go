@@ -55,19 +55,19 @@ func TestLargeContentThroughEveryInterface(t *testing.T) {
 	}
 }
 
-// requireOnTime requires that submit gets an answer that is not late. A gateway resends its open calls to a
-// new leader, and a duplicate is always late, so only in that case submit is called again with another key.
+// requireOnTime calls submit with further keys until an answer is on time and no duplicate, which a resend after a stall can be.
+// Only a duplicate may be late, and only if a gateway has resent its open calls to a new leader.
 func (c *testCluster) requireOnTime(key string, submit func(key string) (isDuplicate, isLate bool)) {
 	c.tb.Helper()
-	testwait.Until(c.tb, key+" meets no change of leader", func() bool {
+	testwait.Until(c.tb, key+" needs no resend", func() bool {
 		changeCount := c.countLeaderChanges()
 		isDuplicate, isLate := submit(key)
 		if isLate {
 			require.True(c.tb, isDuplicate, "%s is late", key)
 			testwait.Until(c.tb, "a change of leader explains why "+key+" is late", func() bool { return c.countLeaderChanges() > changeCount })
-			key += "+"
 		}
-		return !isLate
+		key += "+"
+		return !isDuplicate
 	})
 }
 
@@ -89,9 +89,11 @@ func checkSizes(t *testing.T, c *testCluster) {
 		reader := io.NewSectionReader(bytes.NewReader(document), 0, int64(sizeBytes))
 		for name, request := range map[string]client.Request{"bytes": {Payload: document}, "reader": {PayloadReader: reader}} {
 			c.requireOnTime(fmt.Sprint("size-", sizeBytes, name), func(key string) (isDuplicate, isLate bool) {
-				request.Stream, request.Key = "team", key
+				// Without StartedAt, the SDK's own resend to another gateway would be late.
+				request.Stream, request.Key, request.StartedAt = "team", key, time.Now()
 				answer := c.submit(request)
 				require.True(t, isResultOf(document, answer.Result), "%s: %v", key, answer.Error)
+				require.True(t, answer.Created || answer.Duplicate, "%s would be late without StartedAt", key)
 				if name == "bytes" {
 					require.Equal(t, sizeBytes+len(suffix) > limit, len(c.listObjects("team", key)) > 0, key)
 				}
