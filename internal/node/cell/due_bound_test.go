@@ -6,6 +6,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	pb "example.com/vireo/api/vireov1"
+	"example.com/vireo/internal/protocol/wire"
 	"example.com/vireo/internal/sys/wallclock"
 )
 
@@ -32,4 +34,26 @@ func TestDueBoundNeedsTheSameMachineClockOrSynchronizedWallClocks(t *testing.T) 
 	}
 	_, isKnown := otherMachine.convertDueBound(nil)
 	require.False(t, isKnown)
+}
+
+func TestBackgroundRequestIsOnTimeAfterAnUnmeasuredOutageOnlyIfItsDueBoundProvesIt(t *testing.T) {
+	const now, machineTime = time.Hour, 5 * time.Hour
+	n := &Node{openedAt: time.Now()}
+	n.clockReadings.reading = &clockReading{startedAt: now, machineClockID: 1, machineTime: machineTime}
+	l := &leader{node: n, clockLostTerm: 2}
+	for name, test := range map[string]struct {
+		bound          *wire.DueBound
+		isLateExpected bool
+	}{
+		"time left":       {&wire.DueBound{MachineClockId: 1, MachineTimeMs: (machineTime + time.Second).Milliseconds()}, false},
+		"overdue":         {&wire.DueBound{MachineClockId: 1, MachineTimeMs: (machineTime - time.Second).Milliseconds()}, true},
+		"another machine": {&wire.DueBound{MachineClockId: 2, MachineTimeMs: (machineTime + time.Second).Milliseconds()}, true},
+		"no bound":        {nil, true},
+	} {
+		accept := &wire.Accept{Id: &pb.RequestID{Term: 1}, Request: &pb.Request{}, AdmissionKind: wire.AdmissionKind_ADMISSION_KIND_BACKGROUND, DueBound: test.bound}
+		r := newRequest(accept, wire.EncodeAccept(accept), nil)
+		r.dueAt = now + time.Hour // the log clock omits the outage
+		l.convertDueTime(r, 0)
+		require.Equal(t, test.isLateExpected, r.mayBeLate(now), name)
+	}
 }

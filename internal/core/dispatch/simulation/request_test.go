@@ -56,6 +56,8 @@ type request struct {
 	resumeStep int
 	// The stage of oddStep postpones the request until unreadableUntil.
 	unreadableUntil time.Duration
+	// longRunNumber is 0, or the number of the run at oddStep that takes longRunTime.
+	longRunNumber int
 
 	// runCounts is indexed by step, and failedCounts, which counts retryable and in-doubt attempts, by stage.
 	runCounts, failedCounts []int

@@ -277,6 +277,8 @@ func (w *world) applyBehavior(r *request, step int, run *batchRun, index, member
 	case r.skipTarget != "":
 		w.counters["skips"]++
 		run.result.SetSkipTarget(index, r.skipTarget)
+	case r.longRunNumber > 0 && r.runCounts[step] == r.longRunNumber:
+		run.runTime += longRunTime
 	case r.behavior == behaviorSlow:
 		run.runTime += w.drawDuration(0, 200*time.Millisecond)
 	case r.behavior == behaviorCrash || r.behavior == behaviorHang:

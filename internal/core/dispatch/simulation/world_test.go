@@ -242,12 +242,8 @@ func (w *world) injectRandomFaults() {
 	}
 }
 
-func (w *world) runScenario(injectFaults func()) (err error) {
-	defer func() {
-		if cause := recover(); cause != nil {
-			err = errors.Join(w.violation, fmt.Errorf("panic: %v\n%s", cause, debug.Stack()))
-		}
-	}()
+// startProcesses runs the cluster without requests until startTime.
+func (w *world) startProcesses() {
 	w.trace("%s, %d nodes, %d cells, %v", w.level, len(w.nodes), len(w.cells), w.table.Chain.Stages)
 	for _, n := range w.nodes {
 		n.start()
@@ -259,6 +255,15 @@ func (w *world) runScenario(injectFaults func()) (err error) {
 		worker.start()
 	}
 	w.runUntil(startTime)
+}
+
+func (w *world) runScenario(injectFaults func()) (err error) {
+	defer func() {
+		if cause := recover(); cause != nil {
+			err = errors.Join(w.violation, fmt.Errorf("panic: %v\n%s", cause, debug.Stack()))
+		}
+	}()
+	w.startProcesses()
 	w.scheduleRequests(loadTime)
 	injectFaults()
 	w.runUntil(startTime + loadTime)

@@ -42,12 +42,12 @@ func TestLeadershipMovesOnlyToAMeasurablyHealthierMember(t *testing.T) {
 		"slow, and one is full":     {health{StallRatio: 0.3}, health{}, health{IsStorageFull: true}, true},
 		"all slow":                  {health{StallRatio: 0.5}, health{StallRatio: 0.2}, health{StallRatio: 0.3}, false},
 		"slightly slow":             {health{StallRatio: 0.05}, health{}, health{}, false},
-		"steal":                     {health{StealRatio: 0.3}, health{StealRatio: 0.02}, health{StealRatio: 0.3}, true},
+		"steal":                     {health{StealRatio: 0.3}, health{StealRatio: 0.1}, health{StealRatio: 0.3}, true},
 		"some steal elsewhere":      {health{StealRatio: 0.3}, health{StealRatio: 0.15}, health{StealRatio: 0.3}, false},
 		"much more steal here":      {health{StealRatio: 0.5}, health{StealRatio: 0.25}, health{StealRatio: 0.5}, true},
 		"stopped for a third":       {health{StallRatio: 0.07}, health{}, health{StallRatio: 0.07}, true},
-		"steal, and two are better": {health{StealRatio: 0.5}, health{StealRatio: 0.05}, health{StealRatio: 0.1}, true},
-		"steal, and one stalls":     {health{StealRatio: 0.5}, health{StealRatio: 0.1}, health{StallRatio: 0.3}, true},
+		"steal, and two are better": {health{StealRatio: 0.4}, health{StealRatio: 0.05}, health{StealRatio: 0.1}, true},
+		"steal, and one stalls":     {health{StealRatio: 0.4}, health{StealRatio: 0.1}, health{StallRatio: 0.3}, true},
 		"steal everywhere":          {health{StealRatio: 0.4}, health{StealRatio: 0.25}, health{StealRatio: 0.3}, false},
 		"little steal":              {health{StealRatio: 0.05}, health{}, health{}, false},
 		"slow, but alone reachable": {health{ClientCount: 2, StallRatio: 0.5}, health{ClientCount: 1}, health{}, false},
@@ -135,7 +135,7 @@ func TestLeadershipMovesToAMemberThatReachesAQuorumSooner(t *testing.T) {
 
 func TestLeadershipKeepsFollowingTheHostWithoutSteal(t *testing.T) {
 	runScenario(t, 3, func(w *world) {
-		for period := range 12 {
+		for period := range 24 {
 			fastest := w.machines[period%2]
 			getHealth := func(m *machine) (health replica.Health) {
 				if m != fastest {
@@ -143,12 +143,11 @@ func TestLeadershipKeepsFollowingTheHostWithoutSteal(t *testing.T) {
 				}
 				return health
 			}
-			if period == 0 {
-				w.runWithHealth(11*time.Second, getHealth) // the start, and the penalty of the first leader
-			}
 			require.LessOrEqual(t, w.runWithHealth(time.Second, getHealth), 1)
 			require.NotZero(t, fastest.process.leadingTerm, "period %d", period)
-			require.Zero(t, w.runWithHealth(4*time.Second, getHealth))
+			// The shorter periods end before a peak of steal would expire.
+			stableTime := []time.Duration{14 * time.Second, 4 * time.Second}[period/12]
+			require.Zero(t, w.runWithHealth(stableTime, getHealth))
 		}
 	})
 }
