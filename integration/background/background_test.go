@@ -5,7 +5,6 @@ import (
 	"crypto/rand"
 	"fmt"
 	"os"
-	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -179,19 +178,12 @@ func TestBacklogLeavesHalfOfTheDiskToOtherStreams(t *testing.T) {
 			answer, _ := c.client.Submit(c.newContext(), client.Request{Stream: "preview", Key: "preview"})
 			return answer.Status == client.StatusSucceeded
 		})
-		// Each cancellation reads and logs its payload. With the race detector, 50 MB of them at once cost the leader its term; see docs/known-issues.md.
-		concurrentCount := len(accepted)
-		if testing.Short() {
-			concurrentCount = 8
-		}
-		for keys := range slices.Chunk(accepted, concurrentCount) {
-			c.forEachKey(keys, func(key string) error {
-				if answer, _ := c.client.Cancel(c.newContext(), client.Request{Stream: "import", Key: key}); answer.Error.Code != pb.CodeCancelled {
-					return fmt.Errorf("key %q has the answer %+v", key, answer)
-				}
-				return nil
-			})
-		}
+		c.forEachKey(accepted, func(key string) error {
+			if answer, _ := c.client.Cancel(c.newContext(), client.Request{Stream: "import", Key: key}); answer.Error.Code != pb.CodeCancelled {
+				return fmt.Errorf("key %q has the answer %+v", key, answer)
+			}
+			return nil
+		})
 		c.resumeStarts("import")
 		testwait.Until(t, "the stream accepts again", func() bool {
 			return c.enqueue(client.Request{Stream: "import", Key: "again"}).Status != client.StatusRefused

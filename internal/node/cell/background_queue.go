@@ -203,14 +203,23 @@ func (l *leader) hasQueue(submission *wire.Submission) bool {
 // divertBackground takes the submissions of the streams that have a queue out of batch, so that no other waits for their lookups.
 // It never blocks the link. Their credit and the gateway's window of lookups bound those that wait.
 func (l *leader) divertBackground(batch *submissionBatch, lookupSlots *semaphore.Weighted) {
-	if len(l.node.ledger.ListQueues()) == 0 || !slices.ContainsFunc(batch.submissions, l.hasQueue) {
+	if len(l.node.ledger.ListQueues()) == 0 {
 		return
 	}
-	background, submissions, sizeBytes := new(*batch), batch.submissions, int64(0)
-	batch.submissions, background.submissions = nil, nil
+	l.divertSubmissions(batch, l.isQueueCancellation, l.cancellations.lookupSlots, l.receiveCancellations)
+	l.divertSubmissions(batch, l.hasQueue, lookupSlots, l.receiveSubmissions)
+}
+
+// divertSubmissions takes the selected submissions out of batch, and passes them to receive in a goroutine that holds one of slots.
+func (l *leader) divertSubmissions(batch *submissionBatch, isSelected func(*wire.Submission) bool, slots *semaphore.Weighted, receive func(*submissionBatch)) {
+	if !slices.ContainsFunc(batch.submissions, isSelected) {
+		return
+	}
+	diverted, submissions, sizeBytes := new(*batch), batch.submissions, int64(0)
+	batch.submissions, diverted.submissions = nil, nil
 	for _, submission := range submissions {
-		if l.hasQueue(submission) {
-			background.submissions = append(background.submissions, submission)
+		if isSelected(submission) {
+			diverted.submissions = append(diverted.submissions, submission)
 			sizeBytes += int64(len(submission.Request.Payload) + admission.BackgroundOverheadBytes)
 		} else {
 			batch.submissions = append(batch.submissions, submission)
@@ -219,9 +228,9 @@ func (l *leader) divertBackground(batch *submissionBatch, lookupSlots *semaphore
 	l.background.lookupBytes.Add(sizeBytes)
 	l.node.tasks.Go(func() {
 		defer l.background.lookupBytes.Add(-sizeBytes)
-		if lookupSlots.Acquire(l.ctx, 1) == nil {
-			defer lookupSlots.Release(1)
-			l.receiveSubmissions(background)
+		if slots.Acquire(l.ctx, 1) == nil {
+			defer slots.Release(1)
+			receive(diverted)
 		}
 	})
 }

@@ -41,6 +41,7 @@ type leader struct {
 	// publishedTable describes chain, for other goroutines.
 	publishedTable  atomic.Pointer[route.Table]
 	submissionSlots chan struct{}
+	cancellations   cancellationLimits
 	// storeIsCurrent is closed once the store holds every earlier term's outcomes.
 	storeIsCurrent chan struct{}
 	// isTransferring is set once Raft is asked to move the leadership.
@@ -101,7 +102,7 @@ func newLeader(node *Node, term uint64) *leader {
 	l := &leader{
 		node: node, term: term, submissionSlots: make(chan struct{}, maxQueuedSubmissions), startedAt: node.getTime(),
 		hostLinks: map[dispatch.LinkID]*peer{}, index: requestIndex{seed: maphash.MakeSeed()},
-		proposals: newProposals(), storeIsCurrent: make(chan struct{}),
+		proposals: newProposals(), storeIsCurrent: make(chan struct{}), cancellations: newCancellationLimits(),
 	}
 	l.lastSequence.Store(ledger.DrawFirstSequence())
 	l.minUploadIndex = node.ledger.MinUploadIndex()

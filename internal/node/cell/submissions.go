@@ -33,6 +33,8 @@ type submissionBatch struct {
 	storedIndex uint64
 	// queued is empty, or holds by submission what waited in a queue of such a store.
 	queued []*request
+	// cancellationBytes is what the batch holds of cancellationLimits.uncommittedBytes.
+	cancellationBytes int64
 }
 
 // waiter is a submission that has not had its last reply.
@@ -103,16 +105,21 @@ func (b *submissionBatch) getDigest(index int) slot.Digest {
 	return slot.Hash(b.submissions[index].Request.Stream, b.submissions[index].Request.Key)
 }
 
+func (b *submissionBatch) listContents() []*pb.Request {
+	contents := make([]*pb.Request, len(b.submissions))
+	for index, submission := range b.submissions {
+		contents[index] = submission.Request
+	}
+	return contents
+}
+
 // lookUpKeys reads the store once it has reached floor, and posts the batch.
 func (l *leader) lookUpKeys(batch *submissionBatch, floor uint64) {
 	if l.node.ledger.WaitUntilStored(l.ctx, floor) != nil {
 		return // the term or the node has ended
 	}
 	batch.storedIndex = l.node.ledger.StoredIndex()
-	contents := make([]*pb.Request, len(batch.submissions))
-	for index, submission := range batch.submissions {
-		contents[index] = submission.Request
-	}
+	contents := batch.listContents()
 	err := l.lookUpQueued(batch, contents)
 	if err == nil {
 		batch.records, err = l.node.ledger.Lookup(contents)
@@ -190,6 +197,7 @@ func (l *leader) handleSubmissions(batch *submissionBatch) {
 			l.replyError(caller, pb.Status_STATUS_UNKNOWN, pb.CodeOverloaded, "the key is not accepted yet and there is no room; resend it")
 		}
 	}
+	l.releaseCancellationBytes(batch.cancellationBytes)
 	if len(movedTags) > 0 {
 		l.send(batch.gateway.peer, &wire.ToGateway{MovedTags: movedTags})
 	}

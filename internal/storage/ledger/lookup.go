@@ -12,11 +12,15 @@ import (
 // nil where there is none. It sees every entry up to the StoredIndex at the
 // time of the call.
 func (l *Ledger) Lookup(requests []*pb.Request) ([]*Record, error) {
+	return l.lookUpDigests(hashKeys(requests))
+}
+
+func hashKeys(requests []*pb.Request) []slot.Digest {
 	digests := make([]slot.Digest, len(requests))
 	for index, request := range requests {
 		digests[index] = slot.Hash(request.GetStream(), request.GetKey())
 	}
-	return l.lookUpDigests(digests)
+	return digests
 }
 
 func (l *Ledger) lookUpDigests(digests []slot.Digest) ([]*Record, error) {

@@ -73,6 +73,16 @@ func (f *fixture) expectQueue(twin queueTwin) {
 	for index, name := range names {
 		require.Equal(f.t, twin[name.Key] != nil, index < len(found) && found[index] != nil, name.Key)
 	}
+	for _, maxBytes := range []int64{expectedBytes/2 + 1, expectedBytes + 1} {
+		expectedCount, prefixBytes := 0, int64(0)
+		for ; expectedCount < len(names) && prefixBytes < maxBytes; expectedCount++ {
+			prefixBytes += int64(twin[names[expectedCount].Key].SizeVT())
+		}
+		prefixCount, sizeBytes, err := f.MeasureQueued(names, maxBytes)
+		require.NoError(f.t, err)
+		require.Equal(f.t, expectedCount, prefixCount)
+		require.Equal(f.t, prefixBytes, sizeBytes)
+	}
 }
 
 func TestQueueMatchesItsTwinAcrossRestarts(t *testing.T) {

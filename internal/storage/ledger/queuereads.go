@@ -24,16 +24,28 @@ func (l *Ledger) LookupQueued(requests []*pb.Request) (accepts [][]byte, err err
 	if !slices.ContainsFunc(requests, func(request *pb.Request) bool { return l.HasQueue(request.GetStream()) }) {
 		return nil, nil
 	}
-	digests := make([]slot.Digest, len(requests))
-	for index, request := range requests {
-		digests[index] = slot.Hash(request.GetStream(), request.GetKey())
-	}
 	accepts = make([][]byte, len(requests))
-	return accepts, l.findQueued(digests, func(index int, accept []byte) { accepts[index] = bytes.Clone(accept) })
+	return accepts, l.findQueued(hashKeys(requests), func(index int, accept []byte) bool {
+		accepts[index] = bytes.Clone(accept)
+		return true
+	})
 }
 
-// findQueued visits the accepts of those of digests that wait. Each is valid only during its visit.
-func (l *Ledger) findQueued(digests []slot.Digest, visit func(index int, accept []byte)) error {
+// MeasureQueued returns the length of the shortest prefix of requests whose waiting accepts reach maxBytes,
+// or else that of requests, and the size of those accepts.
+func (l *Ledger) MeasureQueued(requests []*pb.Request, maxBytes int64) (count int, sizeBytes int64, err error) {
+	count = len(requests)
+	err = l.findQueued(hashKeys(requests), func(index int, accept []byte) bool {
+		if sizeBytes += int64(len(accept)); sizeBytes >= maxBytes {
+			count = index + 1
+		}
+		return sizeBytes < maxBytes
+	})
+	return count, sizeBytes, err
+}
+
+// findQueued visits the accepts of those of digests that wait, until visit returns false. Each is valid only during its visit.
+func (l *Ledger) findQueued(digests []slot.Digest, visit func(index int, accept []byte) bool) error {
 	return l.read(func(e *engine) error {
 		iterator, err := e.db.NewIter(nil)
 		if err != nil {
@@ -41,8 +53,9 @@ func (l *Ledger) findQueued(digests []slot.Digest, visit func(index int, accept 
 		}
 		filter := e.queues.filter.Load()
 		for index := 0; index < len(digests) && iterator.Error() == nil; index++ {
-			if filter.mayContain(digests[index]) && iterator.SeekPrefixGE(makeDigestKey(digests[index])) && iterator.SeekPrefixGE(bytes.Clone(iterator.Value())) {
-				visit(index, iterator.Value())
+			isQueued := filter.mayContain(digests[index]) && iterator.SeekPrefixGE(makeDigestKey(digests[index])) && iterator.SeekPrefixGE(bytes.Clone(iterator.Value()))
+			if isQueued && !visit(index, iterator.Value()) {
+				break
 			}
 		}
 		err = iterator.Close()
@@ -113,10 +126,11 @@ func (l *Ledger) filterUnqueued(names []objectname.Name) ([]objectname.Name, err
 	}
 	var decoder wire.AcceptDecoder
 	var decodeError error
-	err := l.findQueued(digests, func(_ int, encoded []byte) {
+	err := l.findQueued(digests, func(_ int, encoded []byte) bool {
 		accept, err := decoder.Decode(encoded)
 		decodeError = errors.Join(decodeError, err)
 		payloads[hashObjectName(accept.GetRequest().GetPayloadObject().GetName())] = true
+		return true
 	})
 	isQueued := func(name objectname.Name) bool { return payloads[hashObjectName(name.String())] }
 	return slices.DeleteFunc(slices.Clone(names), isQueued), errors.Join(err, decodeError)
