@@ -53,6 +53,9 @@ It holds results and effects, and is not encrypted.`,
 			fmt.Fprintf(command.OutOrStdout(), "Cell %d: copied %.1f MiB from %s, as of %s (log index %d).\n",
 				cell, float64(copied.CountBytes())/(1<<20), copied.Member, copied.StartedAt.Format(time.RFC3339), copied.Index)
 		}
+		options.OnRetry = func(cell int, cause error) {
+			fmt.Fprintf(command.ErrOrStderr(), "Cell %d: the copy was interrupted, and starts again: %v\n", cell, cause)
+		}
 		return backup.Take(command.Context(), pb.NewBackupsClient(cluster.Conn()), options)
 	}
 	return command

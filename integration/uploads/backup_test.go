@@ -5,6 +5,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"sync"
 	"testing"
@@ -19,6 +20,7 @@ import (
 	"example.com/vireo/internal/bench/clustertest"
 	"example.com/vireo/internal/ops/backup"
 	"example.com/vireo/internal/ops/config"
+	"example.com/vireo/internal/ops/localcluster"
 	"example.com/vireo/internal/ops/provision"
 	"example.com/vireo/internal/protocol/feature"
 	"example.com/vireo/internal/protocol/pki"
@@ -82,6 +84,78 @@ func TestBackupRestoresLargeContentWithoutTheOriginalStore(t *testing.T) {
 	copyCount := countCopies()
 	require.True(t, isResultOf(newDocument("in-feed", largeBytes), c.receiveWebhook("hook", "brief").Result))
 	testwait.Until(t, "the copy of the delivered result is removed", func() bool { return countCopies() == copyCount-1 })
+}
+
+// interruptedCopies runs one of faults in each copy, whose rate it lowers so that the copy cannot end first.
+type interruptedCopies struct {
+	pb.BackupsClient
+	pb.Backups_ReadBackupClient
+	faults []func(sourceName string)
+}
+
+func (i *interruptedCopies) ReadBackup(ctx context.Context, request *pb.ReadBackupRequest, _ ...grpc.CallOption) (_ pb.Backups_ReadBackupClient, err error) {
+	if len(i.faults) == 0 {
+		return i.BackupsClient.ReadBackup(ctx, request)
+	}
+	i.Backups_ReadBackupClient, err = i.BackupsClient.ReadBackup(ctx, &pb.ReadBackupRequest{Cell: request.Cell, MaxBytesPerSecond: 1})
+	return i, err
+}
+
+func (i *interruptedCopies) Recv() (*pb.BackupPart, error) {
+	part, err := i.Backups_ReadBackupClient.Recv()
+	if header := part.GetHeader(); header != nil {
+		i.faults[0](header.Member)
+		i.faults = i.faults[1:]
+	}
+	return part, err
+}
+
+func TestBackupOutlastsTheLossOfItsGatewayAndOfItsSource(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, settings{store: localStore})
+	// The results are in the ledger, and exceed the first chunk, which no rate delays.
+	const inlineCount, inlineBytes = 3, 200 << 10
+	for index := range inlineCount {
+		key := strconv.Itoa(index)
+		require.Nil(t, c.submit(client.Request{Stream: "team", Key: key, Payload: newDocument(key, inlineBytes)}).Error)
+	}
+	c.submitLarge("team", "large")
+	c.requireResult("team", "large")
+	restart := func(node *localcluster.Node, stop func() error) {
+		require.NoError(t, stop())
+		require.NoError(t, node.Start())
+	}
+	findLogNode := func(name string) *localcluster.Node {
+		nodes := c.ListNodes(localcluster.RoleLog)
+		return nodes[slices.IndexFunc(nodes, func(node *localcluster.Node) bool { return node.Name == name })]
+	}
+	conn, directory := c.dial(c.AdminToken).Conn(), t.TempDir()
+	copies := &interruptedCopies{BackupsClient: pb.NewBackupsClient(conn), faults: []func(string){
+		func(string) {
+			for _, gateway := range c.ListNodes(localcluster.RoleGateway) {
+				restart(gateway, gateway.Kill)
+			}
+		},
+		func(sourceName string) {
+			source := findLogNode(sourceName)
+			restart(source, func() error { return source.Terminate(c.newContext()) })
+		},
+		func(sourceName string) { require.NoError(t, findLogNode(sourceName).Kill()) },
+	}}
+	retryCount := 0
+	require.NoError(t, backup.Take(t.Context(), copies, backup.TakeOptions{
+		Directory: directory, CellCount: 1, MaxBytesPerSecond: 1 << 30, Objects: pb.NewObjectsClient(conn),
+		OnCell: func(int, backup.CellCopy) {}, OnRetry: func(int, error) { retryCount++ },
+	}))
+	require.GreaterOrEqual(t, retryCount, 3)
+
+	c.restoreElsewhere(directory)
+	c.requireResult("team", "large")
+	for index := range inlineCount {
+		answer, err := c.client.Get(c.newContext(), client.Request{Stream: "team", Key: strconv.Itoa(index)})
+		require.NoError(t, err)
+		require.True(t, isResultOf(newDocument(strconv.Itoa(index), inlineBytes), answer.Result), index)
+	}
 }
 
 // delayedDownloads calls wait before each download.

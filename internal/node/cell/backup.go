@@ -22,6 +22,9 @@ const backupCatchUpTimeout = 30 * time.Second
 // backupSpaceInterval is the time between two checks of the disk space that a backup keeps.
 const backupSpaceInterval = 100 * time.Millisecond
 
+// backupSendTimeout ends a backup whose gateway has stopped reading, so that the client can repeat it through another.
+const backupSendTimeout = 30 * time.Second
+
 // objectHoldDuration is that of one call of HoldObjects.
 const objectHoldDuration = 15 * time.Second
 
@@ -38,7 +41,7 @@ func (s *backupService) ReadBackup(request *pb.ReadBackupRequest, stream grpc.Se
 		return status.Errorf(codes.InvalidArgument, "max_bytes_per_second is %d, expected a positive number", request.MaxBytesPerSecond)
 	}
 	if !s.mutex.TryLock() {
-		return status.Errorf(codes.ResourceExhausted, "%s is already sending a backup", s.node.name)
+		return status.Errorf(codes.Aborted, "%s is already sending a backup", s.node.name)
 	}
 	defer s.mutex.Unlock()
 	ctx, cancel := context.WithTimeout(stream.Context(), backupCatchUpTimeout)
@@ -68,18 +71,18 @@ func (s *backupService) ReadBackup(request *pb.ReadBackupRequest, stream grpc.Se
 		spaceTicker := time.NewTicker(backupSpaceInterval)
 		defer spaceTicker.Stop()
 		return snapshot.ReadVerifiedChunks(stream.Context(), vfs.Default, directory, files, verify, func(chunk *logpb.SnapshotChunk) error {
-			sent := make(chan error, 1)
-			go func() { // only the return of ReadBackup interrupts Send
-				err := limiter.WaitN(stream.Context(), len(chunk.Data))
-				if err == nil {
-					err = stream.Send(&pb.BackupPart{Data: chunk.Data, Checksum: chunk.Checksum})
-				}
-				sent <- err
-			}()
-			for {
+			sent, delay := make(chan error, 1), limiter.ReserveN(time.Now(), len(chunk.Data)).Delay()
+			// Only the return of ReadBackup interrupts Send.
+			sender := time.AfterFunc(delay, func() { sent <- stream.Send(&pb.BackupPart{Data: chunk.Data, Checksum: chunk.Checksum}) })
+			defer sender.Stop()
+			for timeout := time.After(delay + backupSendTimeout); ; {
 				select {
 				case err := <-sent:
 					return err
+				case <-stream.Context().Done():
+					return stream.Context().Err()
+				case <-timeout:
+					return status.Errorf(codes.DeadlineExceeded, "%s could send nothing for %v", s.node.name, backupSendTimeout)
 				case <-spaceTicker.C:
 					if err := s.node.ledger.CheckSnapshotSpace(directory); err != nil {
 						return status.Errorf(codes.ResourceExhausted, "%s ends the backup: %v; raise --max-mib-per-second or enlarge the disk", s.node.name, err)

@@ -10,6 +10,7 @@ import (
 	"path/filepath"
 	"time"
 
+	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
 	pb "example.com/vireo/api/vireov1"
@@ -24,8 +25,15 @@ import (
 	"example.com/vireo/internal/sys/wallclock"
 )
 
-// leaderTimeout is how long a backup waits for a cell to have a leader.
-const leaderTimeout = 10 * time.Second
+const (
+	// leaderTimeout is how long a backup waits for a cell to have a leader.
+	leaderTimeout = 10 * time.Second
+	// reopenTimeout replaces leaderTimeout for a repeated copy. It covers the restart of
+	// the only gateway, and the time until the source has given up the previous copy.
+	reopenTimeout = time.Minute
+	// maxInterruptedAttempts covers a rolling restart of the gateways and the members.
+	maxInterruptedAttempts = 10
+)
 
 // TakeOptions configures Take.
 type TakeOptions struct {
@@ -37,6 +45,8 @@ type TakeOptions struct {
 	Objects pb.ObjectsClient
 	// OnCell is called when a cell has been copied.
 	OnCell func(cell int, copied CellCopy)
+	// OnRetry, which may be nil, is called before an interrupted copy of a cell starts again.
+	OnRetry func(cell int, cause error)
 }
 
 // errCellAdded means that a copy refers to a cell which had to be copied before it.
@@ -96,11 +106,8 @@ func copyCellWithObjects(
 			return copied, nil, err
 		}
 	}
-	request, directory := &pb.ReadBackupRequest{Cell: uint32(cell), MaxBytesPerSecond: options.MaxBytesPerSecond}, getCellDirectory(staging, cell)
-	err = runWithStallTimeout(ctx, func(ctx context.Context, reportProgress func()) (err error) {
-		copied, header, err = copyCell(ctx, client, request, directory, reportProgress)
-		return err
-	})
+	directory := getCellDirectory(staging, cell)
+	copied, header, err = copyCellWithRetries(ctx, client, options, directory, cell)
 	if err == nil {
 		err = ledger.VerifySnapshot(ctx, directory)
 	}
@@ -114,6 +121,34 @@ func copyCellWithObjects(
 	return copied, header, err
 }
 
+// copyCellWithRetries starts again if the gateway or the source stops during the copy. Each
+// attempt has its own snapshot, and replaces all files of the previous one.
+func copyCellWithRetries(
+	ctx context.Context, client pb.BackupsClient, options TakeOptions, directory string, cell int,
+) (copied CellCopy, header *pb.BackupHeader, err error) {
+	request, openTimeout := &pb.ReadBackupRequest{Cell: uint32(cell), MaxBytesPerSecond: options.MaxBytesPerSecond}, leaderTimeout
+	for attemptCount := 1; ; attemptCount++ {
+		err = runWithStallTimeout(ctx, func(ctx context.Context, reportProgress func()) (err error) {
+			startedAt := time.Now().UTC()
+			var stream pb.Backups_ReadBackupClient
+			stream, header, err = openStream(ctx, client, request, openTimeout, reportProgress)
+			openTimeout = reopenTimeout
+			if err == nil {
+				copied, err = receiveCell(stream, header, directory, reportProgress)
+				copied.StartedAt = startedAt
+			}
+			return err
+		})
+		isInterrupted := header != nil && status.Code(err) == codes.Unavailable
+		if !isInterrupted || attemptCount == maxInterruptedAttempts {
+			return copied, header, err
+		}
+		if options.OnRetry != nil {
+			options.OnRetry(cell, err)
+		}
+	}
+}
+
 // countAddedCells returns how many of cellCount cells were added, also if the sender of header knows fewer.
 func countAddedCells(header *pb.BackupHeader, cellCount int) int {
 	if header.GetOriginalCellCount() == 0 { // a release without added cells
@@ -122,13 +157,14 @@ func countAddedCells(header *pb.BackupHeader, cellCount int) int {
 	return cellCount - int(header.OriginalCellCount)
 }
 
-// openStream waits for an election to end.
+// openStream waits up to timeout for a gateway, a leader, and a source that sends no other backup. After an error, header is nil.
 func openStream(
-	ctx context.Context, client pb.BackupsClient, request *pb.ReadBackupRequest,
+	ctx context.Context, client pb.BackupsClient, request *pb.ReadBackupRequest, timeout time.Duration, reportProgress func(),
 ) (stream pb.Backups_ReadBackupClient, header *pb.BackupHeader, err error) {
-	retryContext, cancel := context.WithTimeout(ctx, leaderTimeout)
+	retryContext, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	err = control.RetryCall(retryContext, func() (err error) {
+		reportProgress()
 		stream, err = client.ReadBackup(ctx, request)
 		if err != nil {
 			return err
@@ -140,14 +176,8 @@ func openStream(
 	return stream, header, err
 }
 
-func copyCell(
-	ctx context.Context, client pb.BackupsClient, request *pb.ReadBackupRequest, directory string, reportProgress func(),
-) (copied CellCopy, _ *pb.BackupHeader, _ error) {
-	copied.StartedAt = time.Now().UTC()
-	stream, header, err := openStream(ctx, client, request)
-	if err != nil {
-		return copied, nil, err
-	}
+// receiveCell writes the files of header to directory, and removes any others.
+func receiveCell(stream pb.Backups_ReadBackupClient, header *pb.BackupHeader, directory string, reportProgress func()) (copied CellCopy, _ error) {
 	copied.Member, copied.Index, copied.Partition = header.GetMember(), header.GetIndex(), int(header.GetPartition())
 	var files []*logpb.SnapshotFile
 	for _, file := range header.GetFiles() {
@@ -156,7 +186,7 @@ func copyCell(
 	}
 	// WriteChunks verifies each checksum. A file's last one is that of the whole file.
 	fileIndex, receivedBytes := 0, int64(0)
-	err = snapshot.WriteChunks(pacedfs.New(), directory, files, func() (*logpb.SnapshotChunk, error) {
+	err := snapshot.WriteChunks(pacedfs.New(), directory, files, func() (*logpb.SnapshotChunk, error) {
 		part, err := stream.Recv()
 		if err != nil {
 			return nil, err
@@ -169,17 +199,17 @@ func copyCell(
 		return &logpb.SnapshotChunk{Data: part.Data, Checksum: part.Checksum}, nil
 	})
 	if err != nil {
-		return copied, nil, err
+		return copied, err
 	}
 	// The stream ends once the log node has removed its snapshot.
 	if _, err := stream.Recv(); !errors.Is(err, io.EOF) {
-		return copied, nil, errors.Join(errors.New("the stream did not end after the last file"), err)
+		return copied, errors.Join(errors.New("the stream did not end after the last file"), err)
 	}
 	if copiedAt, err := cell.ReadMachineClock(); err == nil {
 		copiedAt.LatestWallTime = confirmWallTime(wallclock.Read().Latest, time.Duration(header.LatestWallTimeUs)*time.Microsecond)
 		copied.CopiedAt = copiedAt
 	}
-	return copied, header, nil
+	return copied, nil
 }
 
 // confirmWallTime returns an upper bound of the time of a copy that holds if either bound does, or 0 if either clock is not synchronized.

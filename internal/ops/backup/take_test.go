@@ -3,6 +3,8 @@ package backup
 import (
 	"context"
 	"io"
+	"os"
+	"path/filepath"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -85,6 +87,57 @@ func TestBackupRepeatsACopyThatMakesNoProgress(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		require.NoError(t, Take(t.Context(), &frozenMember{}, TakeOptions{Directory: t.TempDir(), CellCount: 1, OnCell: func(int, CellCopy) {}}))
 	})
+}
+
+// lostGateway interrupts interruptionCount copies after their header, and is then unreachable for outage.
+type lostGateway struct {
+	electingCell
+	interruptionCount int
+	outage            time.Duration
+}
+
+func (g *lostGateway) ReadBackup(context.Context, *pb.ReadBackupRequest, ...grpc.CallOption) (pb.Backups_ReadBackupClient, error) {
+	g.hasSentHeader = false
+	return g, nil
+}
+
+func (g *lostGateway) Recv() (*pb.BackupPart, error) {
+	isInterrupted := g.hasSentHeader && g.interruptionCount > 0
+	if isInterrupted {
+		g.interruptionCount--
+		g.electedAt = time.Now().Add(g.outage)
+		return nil, status.Error(codes.Unavailable, "the connection was lost")
+	}
+	part, err := g.electingCell.Recv()
+	if err == nil && g.interruptionCount > 0 {
+		part.Header.Files = []*pb.BackupFile{{Name: "partial", SizeBytes: 1}}
+	}
+	return part, err
+}
+
+func TestInterruptedCopyIsRepeatedAndLeavesNoFile(t *testing.T) {
+	for name, test := range map[string]struct {
+		gateway       lostGateway
+		expectedError string
+	}{
+		"rolling restart":       {lostGateway{interruptionCount: 6, outage: 3 * leaderTimeout}, ""},
+		"endless interruptions": {lostGateway{interruptionCount: maxInterruptedAttempts}, "the connection was lost"},
+		"lasting outage":        {lostGateway{interruptionCount: 1, outage: time.Hour}, "no leader"},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			options := TakeOptions{Directory: t.TempDir(), CellCount: 1, OnCell: func(int, CellCopy) {}}
+			err := Take(t.Context(), &test.gateway, options)
+			if test.expectedError == "" {
+				require.NoError(t, err, name)
+				require.NoFileExists(t, filepath.Join(getCellDirectory(options.Directory, 0), "partial"))
+				return
+			}
+			require.ErrorContains(t, err, test.expectedError, name)
+			entries, err := os.ReadDir(options.Directory)
+			require.NoError(t, err)
+			require.Empty(t, entries, name)
+		})
+	}
 }
 
 func TestWallTimeOfACopyNeedsTwoSynchronizedClocks(t *testing.T) {
