@@ -54,7 +54,7 @@ The tests then ran at load averages of 200 to 600.
 | The mutant that resends despite an intent was caught once in three runs | It needs the crash to hit a running batch, and a starved host has often lost the stage by then | The simulator catches the same edit. The real cluster's mutant runs `at_most_once` batches twice, which needs no fault |
 | Late results and refusals in `TestPlannedChangesCostNoRequest`, and refusals in the surviving partition | The load generator was 0.3 to 11 s late too, so the machine had stalled | Refusals are excused within 1 s of a lag above 100 ms, and in the first test late results within 1 s of a lag above 1 s |
 | `TestSubmitManyReturnsAnAnswerForEachRequest` was refused in 6 of 8 runs with the race detector | Its 10 MB delay the leader's grants | It repeats what was refused as `unavailable`. A full send queue still fails it |
-| `TestBacklogLeavesHalfOfTheDiskToOtherStreams` caused 26 elections in a minute with the race detector, and left 1.6 MB free | An open bug. The elections begin with 256 concurrent cancellations, each of which reads and logs 200 KB, and no credit counts those bytes | None in the product. **Try first:** bound the bytes of the lookups, or log a cancellation without its accept. Under `-short` the test cancels 8 at a time |
+| `TestBacklogLeavesHalfOfTheDiskToOtherStreams` caused 26 elections in a minute with the race detector, and left 1.6 MB free | A bug. The elections begin with 256 concurrent cancellations, each of which reads and logs 200 KB, and no credit counts those bytes | [A bound on those bytes](bugs/mass-cancellation-causes-elections.md) |
 
 Not changed, and seen only above a load average of 200: commands that met an unplanned election or their own timeout of 10 to 60 s, and audits whose cluster did not serve within 90 s of a fault.
 
