@@ -124,3 +124,7 @@ The same build on 241 VMs: five partitions with the platform of set 6 each, and 
 **It does not, and the hash ranges hardly helped.** A gateway still handled 23,000 packets a second, and a message to a leader had 11 requests instead of 6. Cores per offered request are 1.35 times those of set 6, on other and busier VMs.
 Twelve clients and twenty gateways are still all pairs. We also suspect a feedback: calls that skip a slow gateway rotate over all others, which gives each more leaders and makes it slow. It is not measured.
 The next trials are a skip to the neighbouring range only, and gateways on the clients' machines. With the faults and twelve elections, none of 7.2 million requests failed or stayed unknown.
+
+## 8. Does a gateway on each client's machine remove the bad seconds, and how many slots does that layout need?
+
+In the traced run of set 6 with 840 slots, 27 of the 53 slowest requests had their worst leg at a gateway's machine or between it and a leader. One machine cannot show this, since all its processes stall together.
