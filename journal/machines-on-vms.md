@@ -128,3 +128,7 @@ The next trials are a skip to the neighbouring range only, and gateways on the c
 ## 8. Does a gateway on each client's machine remove the bad seconds, and how many slots does that layout need?
 
 In the traced run of set 6 with 840 slots, 27 of the 53 slowest requests had their worst leg at a gateway's machine or between it and a leader. One machine cannot show this, since all its processes stall together.
+
+## 9. Does it help to place shards by their machines' steal?
+
+In set 8, shards stayed on, and moved to, dispatchers with a steal ratio of 0.6 to 0.8 while others were idle. One machine cannot give its processes different steal.

@@ -82,7 +82,7 @@ func (c *coordinator) explainMove(source *host) string {
 	case state.WasFaulty:
 		return "a leader or most workers could not reach it"
 	}
-	return "the load of the hosts has changed"
+	return "the load or the CPU steal of the hosts has changed"
 }
 
 // updateHosts returns the hosts that can take roles.

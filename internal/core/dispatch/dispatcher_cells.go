@@ -293,7 +293,7 @@ func (d *Dispatcher) getLeaseEnd() time.Duration {
 func (d *Dispatcher) answerProbe(now time.Duration, cell *cellSession, probe *wire.Probe) {
 	status := &wire.HostStatus{
 		ClockUs: probe.ClockUs, CellCount: d.countHeardCells(now), IsLeaving: d.leaveAt != Never, Stages: d.reportStages(now, probe.OmitsCosts),
-		LowestCell: d.findLowestCell(now), HostClockUs: now.Microseconds(), Load: float32(d.load.computeMean()),
+		LowestCell: d.findLowestCell(now), HostClockUs: now.Microseconds(), Load: float32(d.load.computeMean()), StealRatio: float32(d.load.stealRatio),
 		RosterVersion: d.roster.GetVersion(), RosterHostCount: uint32(d.router.shards.CountListedHosts()),
 	}
 	for _, other := range d.cells {

@@ -15,6 +15,8 @@ const (
 	// Senders count fullLoadDelay * (load - sharedLoad) as delay, where 1 is the limit of the loop or of the bytes. Their penalties
 	// integrate that, so the traffic above sharedLoad goes to a sibling unless that is slower by as much. Half of this slope leaves a loop at 0.66.
 	sharedLoad, fullLoadDelay = 0.35, 16 * time.Millisecond
+	// sampleGain gives the means over about a second.
+	sampleGain = 0.25
 )
 
 // hostLoad is how near the host is to its limits.
@@ -26,11 +28,12 @@ type hostLoad struct {
 	// previousMean is the result of computeMean before those were sampled.
 	previousMean float64
 	delay        time.Duration
+	// stealRatio is the mean of those passed to LimitLoad.
+	stealRatio float64
 }
 
 // computeMean returns the load over about a second, so that one collection adds no shard.
 func (l *hostLoad) computeMean() float64 {
-	const sampleGain = 0.25
 	return l.previousMean + sampleGain*(min(max(l.loop, l.bytes), 1)-l.previousMean)
 }
 
@@ -41,7 +44,7 @@ func (d *Dispatcher) SetUtilization(loop, machine float64) {
 	}
 	bytes := float64(d.load.enqueuedByteCount) / LoadInterval.Seconds() / maxBytesPerSecond
 	d.load = hostLoad{
-		loop: loop, bytes: bytes, previousMean: d.load.computeMean(),
+		loop: loop, bytes: bytes, previousMean: d.load.computeMean(), stealRatio: d.load.stealRatio,
 		delay: time.Duration(max(min(max(loop, bytes), 1)-sharedLoad, 0) * float64(fullLoadDelay)),
 	}
 }
@@ -50,4 +53,5 @@ func (d *Dispatcher) SetUtilization(loop, machine float64) {
 // withholds. A loop that waits for a CPU seems busy, but its traffic is not the cause.
 func (d *Dispatcher) LimitLoad(processCores, stealRatio float64) {
 	d.load.loop = min(d.load.loop*(1-stealRatio), processCores)
+	d.load.stealRatio += sampleGain * (stealRatio - d.load.stealRatio)
 }

@@ -29,6 +29,20 @@ func TestHostNearHalfOfALimitReportsADelay(t *testing.T) {
 	}
 }
 
+func TestHostReportsItsLastingSteal(t *testing.T) {
+	d := startDispatcher(t, pb.EffectMode_EFFECT_MODE_NONE, nil)
+	reportSteal := func(sampleCount int) float32 {
+		for range sampleCount {
+			d.SetUtilization(0.2, 0)
+			d.LimitLoad(0.2, 0.6)
+		}
+		d.answerProbe(d.now, d.getCell(0), &wire.Probe{})
+		return d.pending.Sends[len(d.pending.Sends)-1].Message.Status.StealRatio
+	}
+	require.Less(t, reportSteal(1), float32(0.2))
+	require.InDelta(t, 0.6, reportSteal(30), 0.001)
+}
+
 func TestLoopThatWaitsForACPUReportsOnlyItsCPUTimeAsLoad(t *testing.T) {
 	d := startDispatcher(t, pb.EffectMode_EFFECT_MODE_NONE, nil)
 	for range 30 {

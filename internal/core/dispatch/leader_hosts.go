@@ -246,7 +246,7 @@ func (l *Leader) handleStatus(now time.Duration, h *host, status *wire.HostStatu
 	}
 	isFirst := h.status == nil
 	h.status, h.hasQueue, h.isBusy, h.reported.IsLeader = status, false, false, status.IsLeader
-	h.reported.Load = float64(status.Load)
+	h.reported.Load, h.reported.StealRatio = float64(status.Load), float64(status.StealRatio)
 	for _, report := range status.Stages {
 		l.handleStageReport(now, h, report, h.meter.IsImpaired() || isFirst && l.impairments.IsSlow(roundTrip))
 	}

@@ -38,11 +38,14 @@ type Host struct {
 	// Zone is empty if it is unknown.
 	Zone string
 	// Load is 1 at the limit of the host.
-	Load          float64
+	Load float64
+	// StealRatio is the share of its machine's CPU demand that the hypervisor withholds.
+	StealRatio    float64
 	LinkedWorkers []int
 	Roles         []wire.ShardRole
-	// isReserve is set by assign.
+	// isReserve and stealCost are set by assign.
 	isReserve bool
+	stealCost float64
 }
 
 // assign takes hosts whose slices have an element for each of stages.
@@ -54,6 +57,7 @@ func assign(hosts []*Host, stages []Stage, limits Limits) {
 	for _, h := range hosts {
 		h.isReserve = hasDedicatedHosts && !h.IsDedicated
 	}
+	setStealCosts(hosts)
 	placeNewStages(hosts)
 	activeCounts := planActiveCounts(hosts, stages, limits)
 	for stage, count := range activeCounts {
@@ -132,6 +136,7 @@ func (h *Host) computeCost(stage int) (cost float64) {
 	if h.isReserve {
 		cost += reserveCost
 	}
+	cost += h.computeStealCost(stage)
 	for other, role := range h.Roles {
 		switch {
 		case other == stage:

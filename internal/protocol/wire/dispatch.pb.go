@@ -1424,7 +1424,9 @@ type HostStatus struct {
 	RosterVersion   uint64 `protobuf:"fixed64,70,opt,name=roster_version,json=rosterVersion,proto3" json:"roster_version,omitempty"`
 	RosterHostCount uint32 `protobuf:"varint,71,opt,name=roster_host_count,json=rosterHostCount,proto3" json:"roster_host_count,omitempty"`
 	// The recent load, where 1 is the limit of the host's event loop or of its bytes.
-	Load          float32 `protobuf:"fixed32,11,opt,name=load,proto3" json:"load,omitempty"`
+	Load float32 `protobuf:"fixed32,11,opt,name=load,proto3" json:"load,omitempty"`
+	// The recent share of the machine's CPU demand that its hypervisor withholds.
+	StealRatio    float32 `protobuf:"fixed32,12,opt,name=steal_ratio,json=stealRatio,proto3" json:"steal_ratio,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1546,6 +1548,13 @@ func (x *HostStatus) GetRosterHostCount() uint32 {
 func (x *HostStatus) GetLoad() float32 {
 	if x != nil {
 		return x.Load
+	}
+	return 0
+}
+
+func (x *HostStatus) GetStealRatio() float32 {
+	if x != nil {
+		return x.StealRatio
 	}
 	return 0
 }
@@ -1989,7 +1998,7 @@ const file_internal_protocol_wire_dispatch_proto_rawDesc = "" +
 	"omitsCostsJ\x04\b\x1e\x10\x1fJ\x04\b\x1f\x10 \"C\n" +
 	"\rCancellations\x12\x14\n" +
 	"\x05terms\x18\x01 \x03(\x04R\x05terms\x12\x1c\n" +
-	"\tsequences\x18\x02 \x03(\x06R\tsequences\"\xe2\x03\n" +
+	"\tsequences\x18\x02 \x03(\x06R\tsequences\"\x83\x04\n" +
 	"\n" +
 	"HostStatus\x12\x19\n" +
 	"\bclock_us\x18\x01 \x01(\x03R\aclockUs\x12\"\n" +
@@ -2009,7 +2018,9 @@ const file_internal_protocol_wire_dispatch_proto_rawDesc = "" +
 	" \x03(\v2\x15.vireo.wire.HostEventR\x06events\x12%\n" +
 	"\x0eroster_version\x18F \x01(\x06R\rrosterVersion\x12*\n" +
 	"\x11roster_host_count\x18G \x01(\rR\x0frosterHostCount\x12\x12\n" +
-	"\x04load\x18\v \x01(\x02R\x04load\"\x9b\x03\n" +
+	"\x04load\x18\v \x01(\x02R\x04load\x12\x1f\n" +
+	"\vsteal_ratio\x18\f \x01(\x02R\n" +
+	"stealRatio\"\x9b\x03\n" +
 	"\vStageReport\x12\x14\n" +
 	"\x05stage\x18\x01 \x01(\rR\x05stage\x12%\n" +
 	"\x0elinked_workers\x18\x02 \x01(\rR\rlinkedWorkers\x12%\n" +

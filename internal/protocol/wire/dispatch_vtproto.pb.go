@@ -1399,6 +1399,12 @@ func (m *HostStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x70
 	}
+	if m.StealRatio != 0 {
+		i -= 4
+		binary.LittleEndian.PutUint32(dAtA[i:], uint32(math.Float32bits(float32(m.StealRatio))))
+		i--
+		dAtA[i] = 0x65
+	}
 	if m.Load != 0 {
 		i -= 4
 		binary.LittleEndian.PutUint32(dAtA[i:], uint32(math.Float32bits(float32(m.Load))))
@@ -2395,6 +2401,9 @@ func (m *HostStatus) SizeVT() (n int) {
 		}
 	}
 	if m.Load != 0 {
+		n += 5
+	}
+	if m.StealRatio != 0 {
 		n += 5
 	}
 	if m.HostClockUs != 0 {
@@ -6017,6 +6026,17 @@ func (m *HostStatus) UnmarshalVTUnsafe(dAtA []byte) error {
 			v = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
 			iNdEx += 4
 			m.Load = float32(math.Float32frombits(v))
+		case 12:
+			if wireType != 5 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StealRatio", wireType)
+			}
+			var v uint32
+			if (iNdEx + 4) > l {
+				return io.ErrUnexpectedEOF
+			}
+			v = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
+			iNdEx += 4
+			m.StealRatio = float32(math.Float32frombits(v))
 		case 14:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field HostClockUs", wireType)
