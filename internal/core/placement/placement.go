@@ -43,9 +43,8 @@ type Host struct {
 	StealRatio    float64
 	LinkedWorkers []int
 	Roles         []wire.ShardRole
-	// isReserve and stealCost are set by assign.
+	// isReserve is set by assign.
 	isReserve bool
-	stealCost float64
 }
 
 // assign takes hosts whose slices have an element for each of stages.
@@ -57,14 +56,13 @@ func assign(hosts []*Host, stages []Stage, limits Limits) {
 	for _, h := range hosts {
 		h.isReserve = hasDedicatedHosts && !h.IsDedicated
 	}
-	setStealCosts(hosts)
 	placeNewStages(hosts)
 	activeCounts := planActiveCounts(hosts, stages, limits)
 	for stage, count := range activeCounts {
 		resize(hosts, stage, active, count)
 	}
 	for stage, count := range activeCounts {
-		if isLinked(hosts, stage) && !improve(hosts, stage, active) {
+		if isLinked(hosts, stage) && !improve(hosts, stage, active) && !avoidSteal(hosts, stage) {
 			improve(hosts, stage, standby)
 		}
 		standbyCount := max(2-count, 0)
@@ -136,7 +134,6 @@ func (h *Host) computeCost(stage int) (cost float64) {
 	if h.isReserve {
 		cost += reserveCost
 	}
-	cost += h.computeStealCost(stage)
 	for other, role := range h.Roles {
 		switch {
 		case other == stage:

@@ -1,40 +1,39 @@
 package placement
 
-import "math"
-
 // This file moves shards off machines whose hypervisor withholds their CPUs. The numbers are from journal/shard-steal.md.
 
 const (
-	// stealWeight applies to the square of the ratio, since short waits are harmless until they build a queue. A shard leaves for
-	// an idle host without steal at a ratio of 0.32, and for one that has another stage at 0.55.
-	stealWeight = 10
-	// Only the excess over commonStealFactor times the least square counts, so hosts that share a machine are equal.
-	commonStealFactor = 2
-	// A host's steal counts newRoleStealFactor times for a stage in which it is not active, so that similar hosts exchange no roles.
-	newRoleStealFactor = 2
+	// Ratios count with their squares, since short waits are harmless until they build a queue. A move pays if the source's square
+	// is at least stealFactor times the target's, plus stealMargin. That takes a ratio of 0.32, and hosts on one machine are too similar.
+	stealFactor, stealMargin = 3, 0.1
 	// Below minStealLoad for all hosts together, steal is the delay of a few wake-ups, and changes by the second.
 	minStealLoad = 0.1
 )
 
-func setStealCosts(hosts []*Host) {
-	leastSquare, totalLoad := math.Inf(1), 0.0
+// avoidSteal moves the active shard of stage that has the most steal, and reports whether it has. The target
+// has no more other work than the source: two stages on one host delay requests more than the steal does.
+func avoidSteal(hosts []*Host, stage int) bool {
+	var source, target *Host
+	totalLoad := 0.0
 	for _, h := range hosts {
-		if !h.IsFaulty && !h.isReserve {
-			leastSquare = min(leastSquare, h.StealRatio*h.StealRatio)
-		}
 		totalLoad += h.Load
-	}
-	for _, h := range hosts {
-		h.stealCost = 0
-		if totalLoad >= minStealLoad {
-			h.stealCost = stealWeight * max(h.StealRatio*h.StealRatio-commonStealFactor*leastSquare, 0)
+		if h.Roles[stage] == active && (source == nil || h.StealRatio > source.StealRatio) {
+			source = h
 		}
 	}
-}
-
-func (h *Host) computeStealCost(stage int) float64 {
-	if h.Roles[stage] == active {
-		return h.stealCost
+	if source == nil || totalLoad < minStealLoad {
+		return false
 	}
-	return newRoleStealFactor * h.stealCost
+	maxCost := source.computeRoleCost(hosts, stage, active, nil) + minGain/2.0
+	for _, h := range hosts {
+		isEligible := h.Roles[stage] != active && !h.IsSuspect && h.computeRoleCost(hosts, stage, active, source) <= maxCost
+		if isEligible && (target == nil || h.StealRatio < target.StealRatio) {
+			target = h
+		}
+	}
+	if target == nil || source.StealRatio*source.StealRatio < stealFactor*target.StealRatio*target.StealRatio+stealMargin {
+		return false
+	}
+	source.Roles[stage], target.Roles[stage] = standby, active
+	return true
 }
