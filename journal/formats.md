@@ -53,7 +53,7 @@ Each is `reserved` in its .proto file. Whoever builds the feature replaces that 
 
 They also added `Accept.due_bound` (71) and `FailureRetention.is_in_doubt` (5).
 
-[Slow zones](slow-zones.md) add `WorkerHello.zone` (8), `Shard.zone` (4), `ShardLoad.impaired_workers` (13) and `ReplyBatch.leader_round_trip_us` (6). None is stored.
+[Slow zones](slow-zones.md) add `WorkerHello.zone` (8), `Shard.zone` (4), `ShardLoad.impaired_workers` (13) and `ReplyBatch.leader_round_trip_us` (6), and [steal](shard-steal.md) adds `HostStatus.steal_ratio` (12). None is stored.
 
 [Spares and zones](spares-and-zones.md) use only `NodeInfo` 70 of these, and the keys `zone` and `spares` in `topology.json`.
 

@@ -24,7 +24,7 @@ func avoidSteal(hosts []*Host, stage int) bool {
 	if source == nil || totalLoad < minStealLoad {
 		return false
 	}
-	maxCost := source.computeRoleCost(hosts, stage, active, nil) + minGain/2.0
+	maxCost := source.computeRoleCost(hosts, stage, active, nil) + minGain/4.0
 	for _, h := range hosts {
 		isEligible := h.Roles[stage] != active && !h.IsSuspect && h.computeRoleCost(hosts, stage, active, source) <= maxCost
 		if isEligible && (target == nil || h.StealRatio < target.StealRatio) {
