@@ -128,7 +128,45 @@ The next trials are a skip to the neighbouring range only, and gateways on the c
 ## 8. Does a gateway on each client's machine remove the bad seconds, and how many slots does that layout need?
 
 In the traced run of set 6 with 840 slots, 27 of the 53 slowest requests had their worst leg at a gateway's machine or between it and a leader. One machine cannot show this, since all its processes stall together.
+33aa53ff on 93 VMs, seed 97001 and then 97011 to 97014. *Own gateway* means that each client sent only to one on its machine, which the last two columns omit.
+
+| run | worst | tight | all | refused | ms | cores | steal |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 720 slots | 74.93 | 82.38 | 94.81 | 3.2 | 121, 182 | 24 | 13 |
+| 720, own gateway | 44.55 | 57.84 | 84.83 | 12.0 | 120, 284 | 19 | 15 |
+| 840 | 55.65 | 62.71 | 80.45 | 9.9 | 130, 1562 | 24 | 17 |
+| 840, own gateway | 69.21 | 73.34 | 90.45 | 4.1 | 124, 854 | 20 | 14 |
+| 1,040 | 89.53 | 92.30 | 97.77 | 1.1 | 110, 186 | 25 | 14 |
+| 1,040, own gateway | 81.68 | 88.75 | 94.16 | 2.5 | 118, 722 | 20 | 13 |
+| 840, traced | 87.50 | 93.02 | 98.03 | 1.6 | 112, 156 | 24 | 12 |
+| | 91.53 | 95.55 | 98.61 | 0.3 | 119, 170 | 24 | 12 |
+| | 75.06 | 80.90 | 93.21 | 1.8 | 125, 649 | 24 | 17 |
+| | 89.37 | 90.86 | 96.83 | 0.4 | 125, 208 | 24 | 17 |
+
+**Wrong guess:** a gateway of its own shows no gain, since a client on a busy host then cannot avoid it. These VMs were too busy for the rest of the question, and we stopped the second seed's runs.
+The traces name two causes: commits of 17 to 20 ms in a cell with two busy members, and [shards on busy hosts](shard-steal.md).
 
 ## 9. Does it help to place shards by their machines' steal?
 
 In set 8, shards stayed on, and moved to, dispatchers with a steal ratio of 0.6 to 0.8 while others were idle. One machine cannot give its processes different steal.
+840 slots on 80 VMs. *Old* is 33aa53ff and *new* d8943051, the first version, and they ran in the order of the rows, on the seeds 97101 to 97103 and 97201 to 97204.
+
+| run | worst | tight | all | refused | ms | cores | steal |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| old | 77.95 | 82.24 | 93.51 | 3.8 | 115, 296 | 27 | 16 |
+| new | 66.85 | 71.49 | 90.08 | 5.2 | 118, 287 | 26 | 15 |
+| new | 72.94 | 75.10 | 91.73 | 6.4 | 106, 205 | 25 | 14 |
+| old | 80.80 | 84.90 | 94.22 | 1.9 | 121, 296 | 26 | 13 |
+| old | 88.18 | 92.87 | 97.81 | 1.1 | 116, 226 | 27 | 14 |
+| new | 99.82 | 99.87 | 99.96 | 0.0 | 108, 135 | 26 | 9 |
+| old, regrouped | 94.49 | 95.53 | 98.60 | 0.1 | 115, 183 | 26 | 9 |
+| new | 86.95 | 89.48 | 95.67 | 1.5 | 117, 280 | 26 | 13 |
+| new | 99.25 | 99.56 | 99.87 | 0.0 | 111, 144 | 25 | 11 |
+| old | 76.49 | 79.50 | 93.12 | 0.3 | 129, 294 | 26 | 17 |
+| old | 48.84 | 55.87 | 79.80 | 13.5 | 131, 807 | 26 | 15 |
+| new | 82.00 | 91.22 | 97.50 | 1.9 | 113, 160 | 26 | 11 |
+| new | 40.01 | 48.00 | 71.85 | 22.5 | 126, 680 | 25 | 10 |
+| old | 87.36 | 88.80 | 96.22 | 0.0 | 123, 237 | 27 | 12 |
+
+In the first four runs, one cell had three busy members. From *regrouped* on, we chose the members so that each cell had one quiet host. Two runs hold, the first on VMs that do, but the first version
+wins only three pairs of seven. Its worst run was its own fault, and [led to the second](shard-steal.md).
