@@ -25,12 +25,36 @@ func sortByAddress(gateways []*gateway) []*gateway {
 // pickSessionFor prefers the key's home gateway for the first attempt of call. Later attempts rotate, since that gateway may be what failed.
 func (c *Client) pickSessionFor(call *call) *session {
 	if len(c.homeGateways) > 1 && call.attemptCount == 0 {
-		index := slot.Hash(call.request.Stream, call.request.Key).FindCell(len(c.homeGateways))
-		if session := c.homeGateways[index].session.Load(); session.takesCall() {
+		if session := c.pickHomeSession(slot.Hash(call.request.Stream, call.request.Key)); session != nil {
 			return session
 		}
 	}
 	return c.pickSession()
+}
+
+// pickHomeSession returns the session of the home gateway of digest, or of one adjacent gateway, or nil. Skipped
+// calls that rotated would give every gateway a few requests for every leader, each in a packet of its own.
+func (c *Client) pickHomeSession(digest slot.Digest) *session {
+	count := len(c.homeGateways)
+	home := c.homeGateways[digest.FindCell(count)].session.Load()
+	if home.takesCall() {
+		return home
+	}
+	// The lower half of a range moves to the previous gateway, and the upper half to the next.
+	halfIndex := digest.FindCell(2 * count)
+	adjacentIndex := (halfIndex/2 + halfIndex%2*2 - 1 + count) % count
+	if adjacent := c.homeGateways[adjacentIndex].session.Load(); adjacent.takesCall() {
+		return adjacent
+	}
+	// While one cell has no leader, no gateway is serving, but all still serve the other cells.
+	if home != nil && home.reachesMostLeaders() && c.findFastestSession(nil) == nil && home.balance.drawCall() {
+		return home
+	}
+	return nil
+}
+
+func (s *session) reachesMostLeaders() bool {
+	return s.isLeaderless() && s.silentTicks.Load() <= avoidTicks && 2*s.leaderlessCellCount.Load() < s.client.layout.Load().GetCellCount()
 }
 
 func (c *Client) getBatchInterval() time.Duration {

@@ -2,6 +2,7 @@ package client
 
 import (
 	"math/rand/v2"
+	"slices"
 	"sync/atomic"
 	"time"
 )
@@ -13,11 +14,13 @@ const (
 	// While calls are made, each gateway gets pings at random intervals with this
 	// mean. A fixed interval could miss a periodic stall every time.
 	probeInterval = 10 * time.Millisecond
+	// maxProbeRate limits those pings of all sessions together, per second.
+	maxProbeRate = 800
 	// The delay is a mean over about delaySampleCount round trips. One counts as at most
 	// maxDelayExcess above the mean, so that a single pause does not move the calls.
 	delaySampleCount = 16
 	maxDelayExcess   = 10 * time.Millisecond
-	// A weight falls while the delay exceeds that of the fastest other gateway by slowMargin and
+	// A weight falls while the delay exceeds that of the other gateways by slowMargin and
 	// a quarter, and rises while it is within fastMargin and an eighth. Between them it stays.
 	slowMargin = 1500 * time.Microsecond
 	fastMargin = 500 * time.Microsecond
@@ -42,7 +45,7 @@ func (b *balance) recordRoundTrip(sample time.Duration) {
 	b.delay.Store(int64(mean + min(sample-mean, maxDelayExcess)/delaySampleCount))
 }
 
-// updateWeight takes the least delay of the other serving gateways, or 0 if there is none.
+// updateWeight takes the result of computeOtherDelay.
 func (b *balance) updateWeight(otherDelay time.Duration) {
 	switch delay := time.Duration(b.delay.Load()); {
 	case otherDelay == 0 || delay < otherDelay+otherDelay/8+fastMargin:
@@ -50,6 +53,26 @@ func (b *balance) updateWeight(otherDelay time.Duration) {
 	case delay > otherDelay+otherDelay/4+slowMargin:
 		b.penalty.Store(min(b.penalty.Load()+weightDecrease, maxWeight))
 	}
+}
+
+// computeOtherDelay returns the 33rd percentile of the delays of the healthy sessions apart from except, or 0 if there is none.
+// Compared with the fastest of many gateways, most would be slow.
+func (c *Client) computeOtherDelay(except *session) time.Duration {
+	var delays []int64
+	for _, gateway := range c.gateways {
+		if session := gateway.session.Load(); session != nil && session != except && session.isServing() && !session.isImpaired() {
+			delays = append(delays, session.balance.delay.Load())
+		}
+	}
+	if len(delays) == 0 {
+		return 0
+	}
+	slices.Sort(delays)
+	return time.Duration(delays[len(delays)/3])
+}
+
+func (c *Client) getProbeInterval() time.Duration {
+	return max(probeInterval, time.Duration(len(c.gateways))*time.Second/maxProbeRate)
 }
 
 func (b *balance) drawCall() bool {

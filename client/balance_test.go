@@ -64,3 +64,17 @@ func TestSkippedCallsSpreadEvenlyAndAlwaysFindAGateway(t *testing.T) {
 	}
 	require.Equal(t, []int{0, 0, 300}, countPicks())
 }
+
+func TestOneFastGatewayDoesNotMakeTheOthersSlow(t *testing.T) {
+	c := newClientWithSessions("a", "b", "c", "d", "e", "f")
+	for index, delayMs := range []time.Duration{1, 4, 4, 5, 5, 9} {
+		c.gateways[index].session.Load().balance.delay.Store(int64(delayMs * time.Millisecond))
+	}
+	var penalties []int32
+	for _, g := range c.gateways {
+		session := g.session.Load()
+		session.balance.updateWeight(c.computeOtherDelay(session))
+		penalties = append(penalties, session.balance.penalty.Load())
+	}
+	require.Equal(t, []int32{0, 0, 0, 0, 0, weightDecrease}, penalties)
+}

@@ -74,6 +74,8 @@ type session struct {
 	isPublished atomic.Bool
 	// leaderlessPong is the last pong with the state NO_LEADER.
 	leaderlessPong atomic.Uint64
+	// leaderlessCellCount is that of the last pong.
+	leaderlessCellCount atomic.Uint32
 	// predecessorPing is createPing of the gateway's current session at the first pong of this one, or 0.
 	predecessorPing atomic.Uint64
 
@@ -199,15 +201,11 @@ func (s *session) monitorGateway(ctx context.Context) error {
 			s.silentTicks.Store(0)
 		}
 		silentTicks := s.silentTicks.Add(1)
-		other, otherDelay := s.client.findFastestSession(s), time.Duration(0)
-		if other != nil && !other.isImpaired() {
-			otherDelay = time.Duration(other.balance.delay.Load())
-		}
-		s.balance.updateWeight(otherDelay)
+		s.balance.updateWeight(s.client.computeOtherDelay(s))
 		if s.isImpaired() {
 			s.balance.penalty.Store(maxWeight) // so that its calls return gradually
 		}
-		canMove := s.isPublished.Load() && other != nil
+		canMove := s.isPublished.Load() && s.client.findFastestSession(s) != nil
 		isUnusual := silence.observe(silentTicks)
 		if s.graceTicks.Load() > 0 {
 			s.graceTicks.Add(-1)
@@ -231,7 +229,7 @@ func (s *session) probeUntil(ctx context.Context, ticks <-chan time.Time) error 
 		s.queue.Wake()
 		var nextProbe <-chan time.Time
 		if len(s.client.gateways) > 1 && s.client.resends.isActive.Load() {
-			nextProbe = time.After(rand.N(2 * probeInterval))
+			nextProbe = time.After(rand.N(2 * s.client.getProbeInterval()))
 		}
 		select {
 		case <-ctx.Done():
@@ -294,6 +292,7 @@ func (s *session) observeBatch(batch *pb.ReplyBatch) {
 	if batch.Pong == 0 {
 		return
 	}
+	s.leaderlessCellCount.Store(uint32(len(batch.LeaderlessCells)))
 	roundTrip := time.Since(s.openedAt) - time.Duration(batch.Pong-1)
 	s.recordRoundTrip(roundTrip)
 	s.balance.recordRoundTrip(roundTrip)
