@@ -27,6 +27,8 @@ type call struct {
 	options []*pb.Option
 	// upload is nil unless the payload is large. It does not change once the call has started.
 	upload *largePayload
+	// linger is that of the stream, or nil.
+	linger *streamLinger
 	// isDuplicate is what the gateway said of an upload; the read that follows is always one.
 	isDuplicate bool
 	// isCancel marks a read that also cancels the request.
@@ -183,7 +185,7 @@ func (c *call) getFirstAttemptTime() time.Time {
 	return c.firstAttemptAt
 }
 
-func (c *call) finishWithOutcome(reply *pb.Reply) {
+func (c *call) finishWithOutcome(reply *pb.Reply, lingers *lingerTable) {
 	answer := c.completeAnswer(convertOutcome(reply.Outcome))
 	answer.Duplicate = reply.Duplicate && (c.upload == nil || c.isDuplicate)
 	answer.LatestGeneration = reply.LatestGeneration
@@ -191,6 +193,7 @@ func (c *call) finishWithOutcome(reply *pb.Reply) {
 	answer.Created = c.hasCreated
 	// CompletedLate also means that the leader could not tell, which matters only if another call may have started the deadline.
 	answer.Late = reply.Overdue || !c.isTimed || answer.CompletedLate && !c.hasCreated || hasPassed(answer.Deadline, c.request.StartedAt, time.Now())
+	lingers.recordOutcome(c, &answer)
 	c.handler.HandleAnswer(answer)
 }
 

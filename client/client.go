@@ -67,6 +67,7 @@ type Client struct {
 	homeGateways []*gateway
 	resends      *resendQueue
 	nextIndex    atomic.Uint64
+	lingers      lingerTable
 	// transferTimeout is how long an upload or a download may make no progress.
 	transferTimeout time.Duration
 	layout          atomic.Pointer[pb.ClusterLayout]

@@ -60,7 +60,7 @@ func (s *session) downloadResult(call *call, reply *pb.Reply) {
 	}
 	switch status.Code(err) {
 	case codes.OK:
-		call.finishWithOutcome(reply)
+		call.finishWithOutcome(reply, &s.client.lingers)
 	case codes.DataLoss:
 		call.finish(Answer{Status: StatusError, Error: &Error{pb.CodeResultLost, status.Convert(err).Message()}})
 	default:

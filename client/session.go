@@ -12,6 +12,7 @@ import (
 	"time"
 
 	pb "example.com/vireo/api/vireov1"
+	"example.com/vireo/internal/core/linger"
 	"example.com/vireo/internal/sys/coalesce"
 )
 
@@ -136,7 +137,7 @@ func (s *session) add(call *call) bool {
 			graceTicks := min(failoverTicks*math.Pow(silenceFactor, float64(call.silenceCount)), maxGraceTicks)
 			s.graceTicks.Store(max(s.graceTicks.Load(), int32(graceTicks)))
 		}
-		s.queue.Push(call, call.getSizeBytes())
+		s.queue.PushLingering(call, call.getSizeBytes(), s.client.lingers.getInterval(call))
 	}
 	return !s.isClosed
 }
@@ -226,7 +227,7 @@ func (s *session) monitorGateway(ctx context.Context) error {
 func (s *session) probeUntil(ctx context.Context, ticks <-chan time.Time) error {
 	for {
 		s.isPingDue.Store(true)
-		s.queue.Wake()
+		s.queue.WakeLingering(linger.MaxClientInterval) // it is timed from the batch that carries it
 		var nextProbe <-chan time.Time
 		if len(s.client.gateways) > 1 && s.client.resends.isActive.Load() {
 			nextProbe = time.After(rand.N(2 * s.client.getProbeInterval()))
@@ -355,7 +356,7 @@ func (s *session) handleReply(call *call, reply *pb.Reply) {
 		if reply.Outcome.GetResultObject() != nil {
 			s.startDownload(call, reply)
 		} else {
-			call.finishWithOutcome(reply)
+			call.finishWithOutcome(reply, &s.client.lingers)
 		}
 	case pb.Status_STATUS_REFUSED:
 		s.handleRefusal(call, cause)
@@ -382,6 +383,7 @@ func (s *session) handleRefusal(call *call, cause *Error) {
 		call.isRedirected = true
 		s.client.dispatch(call)
 	default:
+		call.linger.recordRefusal()
 		call.finish(Answer{Status: StatusRefused, Error: cause})
 	}
 }

@@ -13,7 +13,9 @@ import (
 	"google.golang.org/grpc/status"
 
 	pb "example.com/vireo/api/vireov1"
+	"example.com/vireo/internal/core/linger"
 	"example.com/vireo/internal/protocol/protofield"
+	"example.com/vireo/internal/protocol/wire"
 	"example.com/vireo/internal/sys/coalesce"
 )
 
@@ -220,7 +222,7 @@ func (e *exchange) sendReply(reply *pb.Reply, dueAt time.Duration, isLast bool) 
 		unreadBytes = e.refusals.Push(queuedReply{reply, dueAt}, sizeBytes)
 		e.replies.Wake()
 	} else {
-		unreadBytes = e.replies.Push(queuedReply{reply, dueAt}, sizeBytes)
+		unreadBytes = e.replies.PushLingering(queuedReply{reply, dueAt}, sizeBytes, e.computeReplyInterval(reply, dueAt, isLast))
 	}
 	if unreadBytes > maxUnreadBytes || unreadBytes > minUnreadBytes && totalBytes > maxBufferedBytes {
 		e.cancel(status.Error(codes.ResourceExhausted, "the client is not reading its replies"))
@@ -228,6 +230,23 @@ func (e *exchange) sendReply(reply *pb.Reply, dueAt time.Duration, isLast bool) 
 	if isLast && e.openCount.Add(-1) == 0 && e.isEnding.Load() {
 		e.replies.Wake()
 	}
+}
+
+// computeReplyInterval lets the outcomes of new requests wait to share a message, and the accepts that precede them.
+func (e *exchange) computeReplyInterval(reply *pb.Reply, dueAt time.Duration, isLast bool) time.Duration {
+	switch {
+	case reply.Duplicate:
+		return 0
+	case !isLast:
+		return linger.MaxClientInterval
+	case reply.Outcome == nil || reply.DeadlineUs == 0:
+		return 0
+	case dueAt == 0: // it is late already
+		deadline := wire.FromMicroseconds(reply.DeadlineUs)
+		return linger.ComputeClientInterval(deadline, deadline)
+	}
+	timeLeft := dueAt - e.gateway.getTime()
+	return linger.ComputeClientInterval(wire.FromMicroseconds(reply.DeadlineUs)-timeLeft, timeLeft)
 }
 
 func (e *exchange) releaseReplies(replies []queuedReply) {
