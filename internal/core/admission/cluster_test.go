@@ -29,6 +29,8 @@ type testCluster struct {
 	messageCount, messageSize int
 	// isCut is nil, or selects the links that lose their messages.
 	isCut func(gateway, cell int) bool
+	// hasHashRanges gives each gateway the keys of the cell with its index, as the Go SDK does.
+	hasHashRanges bool
 }
 
 func newTestCluster(chain *pb.Chain, cellCount, gatewayCount, workers int) *testCluster {
@@ -83,9 +85,12 @@ func (c *testCluster) sendDemand(gateway, cell int) {
 	})
 }
 
-// submit sends a request to a random cell.
+// submit sends a request to a random cell, unless c.hasHashRanges.
 func (c *testCluster) submit(gateway, stream int) (wire.AdmissionKind, Refusal) {
 	gate := c.gates[gateway][c.random.IntN(len(c.controllers))]
+	if c.hasHashRanges {
+		gate = c.gates[gateway][gateway]
+	}
 	return gate.Admit(c.now, Request{Stream: stream, SizeBytes: 1000, Remaining: time.Second})
 }
 
@@ -100,6 +105,10 @@ func (c *testCluster) drawArrivals(rate float64) (count int) {
 // listGatewayChoices returns ways to divide traffic over 16 gateways.
 func listGatewayChoices() map[string]func(*testCluster) int {
 	return map[string]func(*testCluster) int{
+		"hash ranges": func(c *testCluster) int {
+			c.hasHashRanges = true
+			return c.random.IntN(16)
+		},
 		"even":   func(c *testCluster) int { return c.random.IntN(16) },
 		"uneven": func(c *testCluster) int { return min(int(c.random.ExpFloat64()*2), 15) },
 		"moving": func(c *testCluster) int { return int(c.now/(2*time.Second)) % 16 },
