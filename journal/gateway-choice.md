@@ -62,3 +62,45 @@ One cell had only busy hosts in those runs, so their deadlines show nothing. The
 | An upload or a download makes no progress for 12 s | Repeats it on a new connection. For five interruptions, the time in which it progressed does not count toward `ResendTimeout` |
 | A gateway drains | Sends it no new calls, and lets it finish the open ones and their transfers. It also connects to the same address again, which behind a load balancer reaches another gateway |
 | No progress, or no leader, for `Config.ResendTimeout` (30 s) | Returns `StatusAccepted` or `StatusUnknown`, never `StatusRefused`. Continue with `Get`, or with `Request.Resend` |
+
+## Packets of a gateway
+
+With hash ranges, a gateway of `large` still handled 23,000 packets a second [on VMs](machines-on-vms.md), at about 70 µs each.
+
+| cause | now |
+| --- | --- |
+| A weight fell against the *fastest* of 19 other gateways, so noise made most of them slow | Against the 33rd percentile. The median would stop a client from preferring its own zone of three |
+| Skipped calls rotated over all gateways. Each then had a few requests for every leader, and such a link sends each request, accept and outcome by itself | Each half of a range moves to the adjacent gateway. Only if that is slow too, the call rotates: a lost zone can be a run of adjacent addresses, which would all fall on two gateways |
+| While one cell has no leader, no gateway is serving, and all calls were spread at random | They stay at their home if it reaches most leaders. Found by reading, and not measured |
+| A client sent 1,640 batches a second to each of four gateways, each acknowledged by TCP every second time | Calls and outcomes linger for 1/56 of their latency, at most 4 ms |
+| 125 pings and pongs a second on each of 240 pairs | At most 800 probes a second per client |
+
+The linger follows the latency, and not the deadline as on other links. The SDK does not know a stream's deadline beforehand, and a closed loop with a loose deadline would lose up to 8 ms of a round of 10.
+A refusal stops its stream's lingering for 1 s, because it is due within 10 ms. So an overloaded cluster gets little of that gain.
+
+TCP segments per second and gateway, with acknowledgements, from the sockets' counters. A quiet 32-core machine, loopback without TLS or delay, data in memory, 6 to 8 s each, 33aa53ff and the new build in turn.
+*Thin* links have under 130 messages a second, mostly demands and grants. HTTP/2 window updates are in the counts; the windows are fixed, so there are no HTTP/2 pings.
+
+| `reference`: 4 clients, gateways and cells | from clients, to them, ACKs | leaders: busy, thin | all | per request | gateways' cores | tight p50, p99 |
+| --- | --- | --- | --- | --- | --- | --- |
+| old, seed 4211, the machine's first run: 87% refused | 5,004, 3,820, 1,137 | 479, 256 | 10,696 | 0.73 | 3.8 | 118, 291 |
+| old, 4212 | 6,562, 1,440, 2,800 | 939, 212 | 11,954 | 0.81 | 3.2 | 111.7, 128 |
+| old, 4213 | 6,561, 1,435, 2,807 | 932, 215 | 11,949 | 0.81 | 3.2 | 113.8, 129 |
+| new, 4211 | 1,842, 1,329, 652 | 896, 237 | 4,955 | 0.34 | 2.3 | 115.6, 130 |
+| new, 4212 | 1,871, 1,328, 672 | 900, 212 | 4,983 | 0.34 | 2.0 | 115.7, 131 |
+| new, 4213 | 1,887, 1,348, 673 | 895, 212 | 5,016 | 0.34 | 2.1 | 113.8, 129 |
+
+The tight median rose by 4.0 and 0.0 ms; the intervals predict about 1.2. **Wrong guess:** that the replies were as many as the calls. On loopback they already came in the leader's few messages, so their linger gains only 7% there.
+
+`large` at a quarter of its rate, with 12 clients, 20 gateways and 20 cells. Each gateway stalled for 30% of its periods of 1 to 3 s, for 2 to 12 ms in every 10 to 20. **That saturated the machine**, so the refusals say little. Seeds 4201 to 4203:
+
+| build | clients | leaders: busy | thin | per request | refused, % |
+| --- | --- | --- | --- | --- | --- |
+| old | 6,303, 7,014, 7,045 | 5,011, 5,396, 5,652 | 171, 245, 266 | 3.04, 3.45, 3.51 | 60, 30, 32 |
+| routing and probes only | 6,971, 7,415, 6,872 | 1,347, 1,498, 1,317 | 1,554, 1,492, 1,359 | 2.61, 2.83, 2.58 | 26, 4, 15 |
+| also lingering | 5,951, 6,637, 6,292 | 899, 1,130, 1,243 | 1,530, 1,414, 1,498 | 2.22, 2.50, 2.45 | 50, 16, 20 |
+
+The suspicion was right: nearly every link to a leader was busy. Lingering had more refusals than routing alone in all three runs, which is not explained.
+
+**Not built.** The heartbeats to cells that a gateway does not use, about 50 segments a second each, keep a credit that expires in 300 ms, so that it can take their calls at once.
+Clients and gateways remain all pairs. An operator can give each client one gateway per partition, which makes 60 and 80 pairs on the two legs instead of 240 and 20; the SDK cannot, since few clients would load the gateways unevenly.
