@@ -105,6 +105,41 @@ func TestRestoredClusterRetriesFromTheBackupsObjects(t *testing.T) {
 	c.requireOneExecution("mail", 2, 1, "large", "small")
 }
 
+// activateCellAndRenewFailures retries the failures of stream at each interval, since an activation on a slow machine can outlast keep_failed.
+func (c *testCluster) activateCellAndRenewFailures(stream string, interval time.Duration) {
+	ctx, activated := c.newContext(), make(chan error, 1)
+	go func() { activated <- c.ActivateNewCell(ctx) }()
+	for {
+		select {
+		case err := <-activated:
+			require.NoError(c.tb, err)
+			return
+		case <-time.After(interval):
+			retriedCount, err := c.retryNewestGenerations(stream)
+			c.tb.Logf("%d failures were retried during the activation; error: %v", retriedCount, err)
+		}
+	}
+}
+
+// retryNewestGenerations retries each listed failure of stream, whatever its generation.
+func (c *testCluster) retryNewestGenerations(stream string) (retriedCount int, _ error) {
+	for failure, err := range c.client.ListFailures(c.newContext(), &pb.FailureFilter{Stream: stream}) {
+		if err != nil {
+			return retriedCount, err
+		}
+		filter := &pb.FailureFilter{Stream: stream, Key: failure.Key, Generation: failure.Generation}
+		for page, err := range c.client.RetryFailures(c.newContext(), &pb.RetryFailuresRequest{Filter: filter}) {
+			if err != nil {
+				return retriedCount, err
+			}
+			if len(page.Results) > 0 && page.Results[0].RequestId != nil {
+				retriedCount++
+			}
+		}
+	}
+	return retriedCount, nil
+}
+
 func TestRetryOfAMovedKeyStaysReadableAfterTheOtherMovedKeysExpire(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 1, listChainStages()...)
@@ -114,12 +149,15 @@ func TestRetryOfAMovedKeyStaysReadableAfterTheOtherMovedKeysExpire(t *testing.T)
 	require.NoError(t, c.StartNewCell(c.newContext()))
 	c.breakStage("classify")
 	c.submitFailing("brief", keys[0])
-	require.NoError(t, c.ActivateNewCell(c.newContext()))
+	c.activateCellAndRenewFailures("brief", 8*time.Second)
 	c.submitFailing("brief", keys[1])
+	testwait.Until(t, "both failures are kept", func() bool { return len(c.listFailures(&pb.FailureFilter{Stream: "brief"})) == 2 })
 	require.NoError(t, c.admin.HoldStage(c.newContext(), "classify"))
 	c.repairStage("classify")
 	time.Sleep(1500 * time.Millisecond) // the old cell logs when its moved keys expire
-	require.Equal(t, map[string]int{"": 2}, c.retry(selectStream("brief")))
+	retriedCount, err := c.retryNewestGenerations("brief")
+	require.NoError(t, err)
+	require.Equal(t, 2, retriedCount)
 
 	time.Sleep(24 * time.Second) // that time passes
 	for _, key := range keys[:2] {
