@@ -76,3 +76,21 @@ Each pass had its own samples of 3 KB to 20 MB, profile and trace of about 2,900
 
 Most of the saving is because each team would need a replica of each of its stages. At 20 times the rate the plan saves 11%: 81 replicas against 91.
 That rate, and the chains per team, are simulated only.
+
+## The programs and documents of `recorded`
+
+The built-in workload `recorded` has 300 documents, measured by [scripts/record-documents](../scripts/record-documents) as CPU time on an AMD EPYC:
+
+| stage | program | setup ms | median item ms: HTML, PDF, PNG |
+| --- | --- | --- | --- |
+| `decode` | file 5.44 | 2.8 | 0.8, 0.4, 0.3 |
+| `scan` | ExifTool 12.57 | 116 | 3.3, 4.7, 14 |
+| `extract` | w3m 0.5.3, Poppler's pdftotext 22.12, Tesseract 5.3; one process per document | 0 | 11, 42, 355 |
+| `classify` | Hunspell 1.7.1 on the extracted text | 59 | 7.2, 13, 1.0 |
+| `redact` | GNU sed 4.9 | 2.5 | 0, 0.3, 0 |
+| `index` | SQLite 3.40 FTS5, in memory | 4.1 | 0.3, 0.4, 0 |
+
+The 120 HTML pages and 40 screenshots are from *The Debian Administrator's Handbook* by Raphaël Hertzog and Roland Mas (Debian package
+`debian-handbook` 11.20220922). The 140 PDF files are manuals by the LaTeX Project and other TeX Live authors (`texlive-latex-base-doc`
+2022.20230122-3). The file holds only their names, sizes and times. Real batches of 16 documents took 1.01 to 1.15 times the replayed
+sum, as the median of each stage. The streams, their deadlines and the noise between replicas and batches are invented.
