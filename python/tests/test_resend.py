@@ -442,3 +442,32 @@ def test_bulk_divides_a_large_body_and_refuses_what_exceeds_a_limit(
         answers = client.submit_many("team", [large] * 30)
     assert [type(answer) for answer in answers] == [vireo.RequestError] * 30
     assert [len(json.loads(body)["requests"]) for body in gateway.bodies] == [11, 11, 8]
+
+
+def test_bulk_sends_its_later_bodies_to_the_gateway_that_responds(gateway: ScriptedGateway) -> None:
+    gateway.steps = [(409, {"error": {"code": "conflict", "message": ""}}, 0)]
+    with ScriptedGateway() as failing:
+        failing.steps = [DISCONNECT]
+        threading.Thread(target=failing.serve_forever, args=[0.01]).start()
+        config = vireo.Config([failing.url, gateway.url], "token", attempt_timeout_s=60)
+        with vireo.Client(config) as client:
+            client._gateways.current_index = 0
+            client.submit_many("team", [{"payload": bytes(256 << 10)}] * 30)
+        failing.shutdown()
+    assert (len(failing.bodies), len(gateway.bodies)) == (1, 3)
+
+
+@pytest.mark.parametrize(
+    "field", [{"key": 5}, {"type": 5}, {"size_bytes": "1"}, {"options": {"psm": 6}}], ids=str
+)
+def test_bulk_names_a_field_of_the_wrong_type_before_it_sends(
+    gateway: ScriptedGateway, field: Any
+) -> None:
+    gateway.steps = [REVOKED]
+    invalid: Any = {"payload": b""} | field
+    with (
+        vireo.Client(vireo.Config([gateway.url], "token")) as client,
+        pytest.raises(TypeError, match=f"request 1 .*{next(iter(field))}"),
+    ):
+        client.submit_many("team", [{"payload": b""}, invalid])
+    assert gateway.bodies == []

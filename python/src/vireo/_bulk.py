@@ -32,6 +32,10 @@ class BulkRequest(TypedDict, total=False):
     started_at: float
 
 
+# msgspec caches the analysis of a type at its first use, which is not thread-safe.
+msgspec.convert({"payload": b""}, BulkRequest)
+
+
 class _Response(msgspec.Struct):
     answers: list[msgspec.Raw]
 
@@ -54,6 +58,8 @@ class BulkCall:
         # The call and the JSON of each unanswered request, by its index.
         self._pending: dict[int, tuple[Call, bytes]] = {}
         self._sent_indexes: list[int] = []
+        # All requests share the gateway, so that only one body waits for one that is silent.
+        self._gateway_index = gateways.current_index
         for index, request in enumerate(listed):
             _validate_request(index, request)
             options: SubmitOptions = {"wait": "accept"}
@@ -81,6 +87,7 @@ class BulkCall:
         for index, (call, encoded) in self._pending.items():
             is_alike = call.get_attempt_class() == first.get_attempt_class()
             if is_alike and (not parts or size_bytes + len(encoded) <= MAX_BODY_BYTES):
+                call.gateway_index = self._gateway_index
                 self._sent_indexes.append(index)
                 parts.append(encoded)
                 size_bytes += len(encoded)
@@ -130,6 +137,7 @@ class BulkCall:
                 del self._pending[index]
             else:
                 delay_s = delay_s or step
+                self._gateway_index = self._pending[index][0].gateway_index
         return delay_s if self._pending else [self._answers[i] for i in sorted(self._answers)]
 
 
@@ -138,6 +146,11 @@ def _validate_request(index: int, request: BulkRequest) -> None:
         raise TypeError(f"request {index} has the unexpected fields {sorted(unknown_names)}")
     if not isinstance(request.get("payload"), bytes):
         raise TypeError(f"the payload of request {index} is not bytes")
+    # A gateway would reject the whole body, and name an index within that.
+    try:
+        msgspec.convert({**request, "started_at": 0}, BulkRequest)
+    except msgspec.ValidationError as error:
+        raise TypeError(f"request {index} has a field of the wrong type: {error}") from None
     # JSON would turn it into null, which selects the stream's deadline.
     if not math.isfinite(request.get("deadline_ms", 0)):
         raise ValueError(f"deadline_ms of request {index} is not finite")

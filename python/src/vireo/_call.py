@@ -212,7 +212,7 @@ class Call:
         # Whether an attempt may have been accepted, which rules out a refusal.
         self._is_in_doubt = "started_at" in options or payload is None
         self._request_id: str | None = None
-        self._gateway_index = gateways.current_index
+        self.gateway_index = gateways.current_index
         self._attempt_count = 0
         self._failure_count = 0
         self._upload_timeout_s = gateways.config.attempt_timeout_s
@@ -266,7 +266,7 @@ class Call:
         timeout_s = max(min(timeout_s, self._ends_at - now), MIN_BACKOFF_S)
         headers["Vireo-Wait-Ms"] = f"{min(timeout_s * WAIT_SHARE, 86_400) * 1000:.0f}"
         target = f"{path}?{urlencode(query)}"
-        return Attempt(self._gateway_index, method, target, headers, body, timeout_s)
+        return Attempt(self.gateway_index, method, target, headers, body, timeout_s)
 
     def _add_submit_options(self, headers: dict[str, str], query: dict[str, object]) -> None:
         if isinstance(self._payload, LargePayload):
@@ -284,7 +284,7 @@ class Call:
 
     def handle_transport_error(self, error: Exception, *, was_sent: bool) -> Answer | float:
         """React to an attempt that got no response."""
-        self._gateways.is_unresponsive[self._gateway_index] = True
+        self._gateways.is_unresponsive[self.gateway_index] = True
         self._is_in_doubt |= was_sent
         if was_sent and isinstance(error, TimeoutError):
             self._upload_timeout_s *= UPLOAD_TIMEOUT_FACTOR
@@ -292,7 +292,7 @@ class Call:
 
     def handle_response(self, status_code: int, body: bytes) -> Answer | float:
         """React to a response, or raise RequestError."""
-        self._gateways.is_unresponsive[self._gateway_index] = False
+        self._gateways.is_unresponsive[self.gateway_index] = False
         try:
             document = _decoder.decode(body)
         except msgspec.DecodeError:
@@ -345,8 +345,8 @@ class Call:
 
     def _retry(self, error: Error) -> Answer | float:
         gateway_count = len(self._gateways.config.urls)
-        self._gateways.skip(self._gateway_index)
-        self._gateway_index = (self._gateway_index + 1) % gateway_count
+        self._gateways.skip(self.gateway_index)
+        self.gateway_index = (self.gateway_index + 1) % gateway_count
         self._failure_count += 1
         if not self._is_in_doubt:
             has_untried_gateway = self._failure_count < gateway_count
