@@ -73,7 +73,7 @@ A stall of a real machine can cause each tolerated case, so the exact assertions
 | --- | --- | --- |
 | `scenario_test.go` | The excuse above, for changes of stages, streams, members, cells and partitions, and for the ramp | The simulator has no such change with admission, except the ramp |
 | `property_test.go`, `varied-15` on 14 replicas | 78% on time instead of 85% | The product has declined, to 81.4%. It holds 85% on 15 replicas |
-| the same, seed 55 | `free` and `monotonic` are no expected failures | Both still fail, with losses of 10.5% and 3.3%. The bound of two more replicas remains |
+| `retries/full_disk_test.go` | It counts retries by their keys, so an unreported one passes | An interrupted page is documented to lose its count. The two tests `TestRetryReportsEveryFailure…` check the counts |
 | `simulation/partition_test.go` | A request that has reached an `at_most_once` stage gets up to 4 s instead of 2, while that stage keeps running | The limit measured that stage's backlog. 4 s is still below the link timeout |
 | `audit/retries_test.go` | The timeout of the last retry restarts with each page | It misses only a slow retry, and no rate is promised |
 | `admission/lateness_test.go`, `interference_test.go`, `headline_test.go` | Twice the probes, no limit for a minority of slow documents, and late shares relative to a run without admission | The product no longer refuses what refusals cannot cure. The bounds on refusals and on-time shares are tighter |
@@ -85,6 +85,9 @@ A stall of a real machine can cause each tolerated case, so the exact assertions
 | `http_bulk_test.go` | It repeats what is refused as `unavailable` | Both versions catch `SubmitMany` without its window in 4 of 10 runs |
 | `TestCallsFindRequestsThatWaitOnDisk` | It repeats refused submissions | A lasting refusal fails it. `TestBacklogUsesTheIdleSlotsAndCostsOtherStreamsLittle` allows no brief one |
 | `mutation_test.go` | The mutant that resends despite an intent left the real cluster | The simulation catches that edit, and so does `TestKilledClusterOfThePreviousReleaseOpensWhole` |
+| `TestBacklogLeavesHalfOfTheDiskToOtherStreams` | It cancelled 8 requests at a time under `-short` | 0e930a9f fixed the cause, and restored the test |
+| `property_test.go`, seed 55 | It lost two expected failures | 0f939123 [bounds both losses](bugs/Q5-property-tests-hide-violations.md) |
+| `uploads/versioning_test.go` | A retained object may have several versions | A version of any other object still fails it, and so does a second payload |
 | `routes_test.go` | A deadline of 5 s instead of 0.5 | The handler still returns 0.5 s after it |
 | `listeners_test.go`, `probes_test.go` | A 504 without a leader is repeated, and an admin token may read | That 504 used to count as an accepted token. The reads are documented |
 | `groups_test.go`, `deployment_test.go` | Admin calls wait for a leader | The expected values are the same |
@@ -96,7 +99,7 @@ A stall of a real machine can cause each tolerated case, so the exact assertions
 | Deleted tests of idle times, start timeouts, pause detection, learned added cells, fused groups, merged rosters, undone skips and wire version 3 | Their mechanisms are gone | `first_sent_test.go`, `dispatcher_clocks_test.go`, `stale_recovery_test.go`, `dispatcher_spans_test.go`, `leader_roster_test.go` and `pgsink/restore_test.go` test the successors |
 
 Of the nine tests of the first review, `headline_test.go` has its earlier bound again: each stream refuses at most 0.1%. It runs without the platform's CPU costs and on workers of one stage, as it did then.
-Between 16da6b6 and 05b570c the nine gained only rules for new features.
+Only three of the nine existed at 16da6b6: the two of the audit and `scenario_test.go`. They became no looser up to 05b570c.
 
 ## Two tests that were wrong
 

@@ -13,5 +13,3 @@ Seed 39 must meet all five properties. Seed 55 must meet the other three, and ad
 
 **Lost again, and restored.** 02f6ed90 replaced the expected failures by recorded losses, but seed 55 is in no record, so nothing measured its `free` and `monotonic`.
 Its test now fails if their losses, 0.105 and 0.033, grow by the margin of the records. The other violations are rows of `testdata/tuning.csv` and expected failures of K11 and K12.
-
-**Since then.** `TestRecordedWorkloads` fails on a decline of any recorded loss, and replaced these expected failures. Seed 55 [still violates two properties](../test-strictness.md#still-looser).
