@@ -141,10 +141,19 @@ func TestExpiredDocumentLeavesAVersionedBucket(t *testing.T) {
 	c.bucket = server.bucket
 	c.submitLarge("team", "retained")
 	c.requireResult("team", "retained")
-	retainedNames := c.listObjects("team", "retained")
+	c.submitLarge("team", "retained") // the payload of a duplicate has the key of the retained objects, and is removed
 	c.waitForSweep()
+	// A losing attempt can add an output at any time, and a repeated write a version.
 	testwait.Until(t, "only the retained objects have versions", func() bool {
-		return server.countVersions(retainedNames[0].ClusterID) == len(retainedNames)
+		names, payloadCount, versionCount := c.listObjects("team", "retained"), 0, 0
+		require.GreaterOrEqual(t, len(names), 3, "the payload and the outputs of both stages are retained")
+		for _, name := range names {
+			versionCount += server.countVersions(name.String())
+			if name.IsPayload() {
+				payloadCount++
+			}
+		}
+		return payloadCount == 1 && server.countVersions(names[0].ClusterID) == versionCount
 	})
 	c.requireResult("team", "retained")
 }
