@@ -31,3 +31,20 @@ def test_distribution_installs_vireo_and_declares_every_import(tmp_path: Path) -
     requirements = [line for line in distribution.requires or [] if "extra ==" not in line]
     declared = {re.split("[<>=]", line)[0] for line in requirements}
     assert declared == list_imported_packages(tmp_path / "vireo")
+
+
+def test_every_decoder_is_built_at_import() -> None:
+    """Two threads that first decode one Struct type at once crash the interpreter in msgspec."""
+    lazy_calls = {
+        f"msgspec.{module}.{name}"
+        for module in ("json", "msgpack")
+        for name in ("decode", "Decoder")
+    }
+    assert not [
+        f"{path.name}:{node.lineno}"
+        for path in (REPOSITORY / "python" / "src").rglob("*.py")
+        for function in ast.walk(ast.parse(path.read_bytes()))
+        if isinstance(function, ast.FunctionDef | ast.AsyncFunctionDef)
+        for node in ast.walk(function)
+        if isinstance(node, ast.Call) and ast.unparse(node.func) in lazy_calls
+    ]

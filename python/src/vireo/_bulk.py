@@ -46,6 +46,10 @@ class _AnswerHead(msgspec.Struct):
     error: Error | None = None
 
 
+_response_decoder = msgspec.json.Decoder(_Response)
+_head_decoder = msgspec.json.Decoder(_AnswerHead)
+
+
 class BulkCall:
     """An Operation. Each attempt carries the unanswered requests that state the same times."""
 
@@ -106,8 +110,8 @@ class BulkCall:
     def handle_response(self, status_code: int, body: bytes) -> list[Answer | RequestError] | float:
         """Give each request its answer, or else the response to the whole attempt."""
         try:
-            answers = msgspec.json.decode(body, type=_Response).answers
-            heads = [msgspec.json.decode(answer, type=_AnswerHead) for answer in answers]
+            answers = _response_decoder.decode(body).answers
+            heads = [_head_decoder.decode(answer) for answer in answers]
         except msgspec.DecodeError:
             return self._advance(lambda call, _: call.handle_response(status_code, body))
         if [head.key for head in heads] != [self._pending[i][0].key for i in self._sent_indexes]:

@@ -19,6 +19,9 @@ class _Manifest(msgspec.Struct):
     ca_file: str | None = None
 
 
+_manifest_decoder = msgspec.json.Decoder(_Manifest)
+
+
 @dataclass(frozen=True, slots=True)
 class Config:
     """The gateways of one cluster, and the limits of a call."""
@@ -55,7 +58,7 @@ class Config:
     def load(cls, path: str | os.PathLike[str]) -> Self:
         """Read the cluster.json that `vireo up` wrote, given it or its directory."""
         file = Path(path, "cluster.json") if Path(path).is_dir() else Path(path)
-        manifest = msgspec.json.decode(file.read_bytes(), type=_Manifest)
+        manifest = _manifest_decoder.decode(file.read_bytes())
         return cls(manifest.gateway_urls or [manifest.url], manifest.token, manifest.ca_file)
 
     def create_ssl_context(self) -> ssl.SSLContext:

@@ -68,9 +68,12 @@ class _Page(msgspec.Struct):
     error: Error | None = None
 
 
+_page_decoder = msgspec.json.Decoder(_Page)
+
+
 def _decode_page(body: bytes) -> _Page:
     try:
-        return msgspec.json.decode(body, type=_Page)
+        return _page_decoder.decode(body)
     except msgspec.DecodeError:  # the response of a proxy
         return _Page()
 

@@ -94,6 +94,12 @@ class _ErrorDocument(msgspec.Struct):
     error: Error
 
 
+_failure_page_decoder = msgspec.json.Decoder(_FailurePage)
+_retry_page_decoder = msgspec.json.Decoder(_RetryPage)
+_hold_decoder = msgspec.json.Decoder(_Hold)
+_error_decoder = msgspec.json.Decoder(_ErrorDocument)
+
+
 @dataclass(slots=True)
 class RetryReport:
     """The result of `retry_failures`. It omits a retry whose reply was lost in a failover."""
@@ -122,19 +128,19 @@ class _DocumentCall(RepeatedCall, Generic[Document]):
         gateways: Gateways,
         method: str,
         target: str,
-        kind: type[Document],
+        decoder: "msgspec.json.Decoder[Document]",
         wait_s: float = PAGE_WAIT_S,
     ) -> None:
         super().__init__(gateways, method, target, wait_s)
-        self._kind = kind
+        self._decoder = decoder
 
     def handle_response(self, status_code: int, body: bytes) -> Document | float:
         """Return the document, or raise RequestError."""
         self._gateways.is_unresponsive[self._gateway_index] = False
         try:
             if status_code == HTTPStatus.OK:
-                return msgspec.json.decode(body, type=self._kind)
-            error = msgspec.json.decode(body, type=_ErrorDocument).error
+                return self._decoder.decode(body)
+            error = _error_decoder.decode(body).error
         except msgspec.DecodeError:  # the response of a proxy
             error = None
         return self._handle_error(status_code, error)
@@ -160,7 +166,7 @@ def create_list_call(
 ) -> _DocumentCall[_FailurePage]:
     """Return the call that lists one page."""
     target = _format_target(stream, "failures", options, page_token)
-    return _DocumentCall(gateways, "GET", target, _FailurePage)
+    return _DocumentCall(gateways, "GET", target, _failure_page_decoder)
 
 
 def create_retry_call(
@@ -168,10 +174,10 @@ def create_retry_call(
 ) -> _DocumentCall[_RetryPage]:
     """Return the call that retries one page."""
     target = _format_target(stream, "retries", options, page_token)
-    return _DocumentCall(gateways, "POST", target, _RetryPage, RETRY_PAGE_WAIT_S)
+    return _DocumentCall(gateways, "POST", target, _retry_page_decoder, RETRY_PAGE_WAIT_S)
 
 
 def create_hold_call(gateways: Gateways, stage: str, *, is_held: bool) -> _DocumentCall[_Hold]:
     """Return the call that holds or releases stage."""
     target = f"/v1/stages/{quote_segment(stage)}/hold"
-    return _DocumentCall(gateways, "PUT" if is_held else "DELETE", target, _Hold)
+    return _DocumentCall(gateways, "PUT" if is_held else "DELETE", target, _hold_decoder)
