@@ -33,6 +33,7 @@ func TestMajorityOfSparesIsResumedAndRecovered(t *testing.T) {
 	options.SpareCount = 2
 	o := startOperatorWithOptions(t, options)
 	founders, spares := o.ListNodes(localcluster.RoleLog), o.ListNodes(localcluster.RoleSpare)
+	gatewayDirectory := o.Layout.GetRoleDirectory(pki.RoleGateway)
 	for index, spare := range spares {
 		// With a short timeout from the start, a spare could replace a member that a busy machine has delayed.
 		require.NoError(t, errors.Join(founders[index].Kill(), spare.Kill()))
@@ -40,6 +41,10 @@ func TestMajorityOfSparesIsResumedAndRecovered(t *testing.T) {
 		require.NoError(t, spare.Start())
 		o.waitForSpareVoters(index + 1)
 		o.submit("after the replacement by " + spare.Name)
+		testwait.Until(t, "the members' status lists "+spare.Name+" instead of "+founders[index].Name, func() bool {
+			output, _ := o.buildCommand("member", "status", "--gateway-dir", gatewayDirectory).CombinedOutput()
+			return strings.Contains(string(output), spare.Name+" at ") && !strings.Contains(string(output), founders[index].Name+" at ")
+		})
 	}
 	require.NoError(t, founders[2].Kill())
 	o.submit("with a bare majority")
@@ -51,7 +56,6 @@ func TestMajorityOfSparesIsResumedAndRecovered(t *testing.T) {
 	for _, node := range spares {
 		require.NoError(t, node.Start())
 	}
-	gatewayDirectory := o.Layout.GetRoleDirectory(pki.RoleGateway)
 	testwait.Until(t, "the status has both spares", func() bool {
 		output, _ := o.buildCommand("member", "status", "--gateway-dir", gatewayDirectory).CombinedOutput()
 		return strings.Count(string(output), "Absent: "+founders[2].Name) == len(spares)

@@ -36,33 +36,58 @@ func NewLogNodeConn(dialer transport.Dialer, address string) (*grpc.ClientConn, 
 		grpc.WithDefaultCallOptions(grpc.ForceCodecV2(grpccodec.Codec{}), grpc.MaxCallRecvMsgSize(maxControlMessageBytes)))
 }
 
-// AskMembers sends request to each of members, and merges their answers and errors. Unless one of them leads,
-// it adds the answers of the further members that they name, since a topology omits a member that is being replaced,
-// and those of the spares that have joined the cell.
+// AskMembers sends request to each of members and to the further members that they name, since a topology does not
+// follow replacements. Unless one of members leads, it also asks the spares. It merges the answers and the errors,
+// except the errors of nodes that are not members: a replaced member, or a spare that has not joined the cell.
 func AskMembers(ctx context.Context, dialer transport.Dialer, members []config.Member, request *pb.GetMemberStatesRequest, spares ...config.Member) *pb.MemberStates {
 	states := askListedMembers(ctx, dialer, members, request)
-	if !slices.ContainsFunc(states, func(state *pb.MemberState) bool { return state.State == "leader" }) {
-		further := askListedMembers(ctx, dialer, listOmittedMembers(states, spares), request)
-		states = append(states, slices.DeleteFunc(further, func(state *pb.MemberState) bool { return state.Error != "" })...)
+	if slices.ContainsFunc(states, isLeader) {
+		spares = nil
 	}
-	return &pb.MemberStates{Members: states}
+	states = append(states, askListedMembers(ctx, dialer, listOmittedMembers(states, spares), request)...)
+	current := listMembers(findMemberAddresses(states))
+	if len(current) == 0 {
+		current = members
+	}
+	return &pb.MemberStates{Members: slices.DeleteFunc(states, func(state *pb.MemberState) bool {
+		return state.Error != "" && !slices.ContainsFunc(current, func(member config.Member) bool { return isStateOf(state, member) })
+	})}
+}
+
+func isStateOf(state *pb.MemberState, member config.Member) bool {
+	return state.Name == member.Name || state.Address == member.Address
+}
+
+func isLeader(state *pb.MemberState) bool { return state.State == "leader" }
+
+// findMemberAddresses returns the address of each member, by name, that a leader among states names, or else that any of states names.
+func findMemberAddresses(states []*pb.MemberState) map[string]string {
+	addresses, hasLeader := map[string]string{}, slices.ContainsFunc(states, isLeader)
+	for _, state := range states {
+		if isLeader(state) || !hasLeader {
+			maps.Copy(addresses, state.MemberAddresses)
+		}
+	}
+	return addresses
 }
 
 // listOmittedMembers returns the spares and the members that states name, unless they share a name or an address with one of states.
-func listOmittedMembers(states []*pb.MemberState, spares []config.Member) (omitted []config.Member) {
+func listOmittedMembers(states []*pb.MemberState, spares []config.Member) []config.Member {
 	addresses := map[string]string{}
 	for _, spare := range spares {
 		addresses[spare.Name] = spare.Address
 	}
-	for _, state := range states {
-		maps.Copy(addresses, state.MemberAddresses)
-	}
+	maps.Copy(addresses, findMemberAddresses(states))
+	return slices.DeleteFunc(listMembers(addresses), func(member config.Member) bool {
+		return slices.ContainsFunc(states, func(state *pb.MemberState) bool { return isStateOf(state, member) })
+	})
+}
+
+func listMembers(addresses map[string]string) (members []config.Member) {
 	for _, name := range slices.Sorted(maps.Keys(addresses)) {
-		if !slices.ContainsFunc(states, func(state *pb.MemberState) bool { return state.Name == name || state.Address == addresses[name] }) {
-			omitted = append(omitted, config.Member{Name: name, Address: addresses[name]})
-		}
+		members = append(members, config.Member{Name: name, Address: addresses[name]})
 	}
-	return omitted
+	return members
 }
 
 func askListedMembers(ctx context.Context, dialer transport.Dialer, members []config.Member, request *pb.GetMemberStatesRequest) []*pb.MemberState {
