@@ -42,10 +42,15 @@ func (w *watchdog) watch(call *callContext) {
 	if unsampledTime > tick.Interval/2 {
 		unsampledTime += tick.Interval // so that the timer can fire on a tick
 	}
-	w.nextSampleAt = call.startedAt.Add(unsampledTime)
+	w.nextSampleAt = findNextSampleTime(call.startedAt.Add(unsampledTime - pauseSampleInterval))
 	if w.firesAt.IsZero() || w.nextSampleAt.Before(w.firesAt) {
 		w.scheduleSampleLocked()
 	}
+}
+
+// findNextSampleTime gives all slots the same sample times, so that their timers wake the process once.
+func findNextSampleTime(now time.Time) time.Time {
+	return tick.FindNextSubtick(now, pauseSampleInterval)
 }
 
 // scheduleSampleLocked prefers the last tick before the sample, since the call has usually ended by then.
@@ -88,8 +93,12 @@ func (w *watchdog) sampleLocked(now time.Time) {
 	if delay >= minPauseTime {
 		w.resumedAt = now
 	}
-	if delay >= 0 {
-		w.nextSampleAt = now.Add(pauseSampleInterval)
+	if delay < 0 {
+		return
+	}
+	w.nextSampleAt = findNextSampleTime(now)
+	if expiresAt := w.deadline.Add(executorGrace); expiresAt.After(now) && expiresAt.Before(w.nextSampleAt) {
+		w.nextSampleAt = expiresAt
 	}
 }
 

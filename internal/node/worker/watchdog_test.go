@@ -85,3 +85,28 @@ func TestWatchdogOfShortBatchesFiresOnlyOnTicks(t *testing.T) {
 		}
 	})
 }
+
+func TestWatchdogsOfAllSlotsFireTogether(t *testing.T) {
+	for _, timeout := range []time.Duration{time.Second, 10 * time.Second} {
+		synctest.Test(t, func(t *testing.T) {
+			watchdogs, phases := make([]watchdog, 16), map[time.Duration]bool{}
+			startTime := time.Now()
+			for step := range 1000 {
+				w := &watchdogs[step%len(watchdogs)]
+				w.stop(time.Now())
+				w.watch(&callContext{startedAt: time.Now(), deadline: time.Now().Add(timeout)})
+				w.mutex.Lock()
+				sampleDelay := time.Until(w.nextSampleAt)
+				phases[w.firesAt.Sub(startTime)%pauseSampleInterval] = true
+				w.mutex.Unlock()
+				require.LessOrEqual(t, sampleDelay, max(pauseSampleInterval, timeout/unsampledTimeoutDivisor))
+				time.Sleep(3 * time.Millisecond)
+				synctest.Wait()
+			}
+			require.Len(t, phases, 1)
+			for index := range watchdogs {
+				watchdogs[index].stop(time.Now())
+			}
+		})
+	}
+}

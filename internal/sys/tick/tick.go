@@ -14,8 +14,11 @@ const Interval = time.Second
 var phase = rand.N(Interval)
 
 // FindNext returns the first tick after now. A step of the system clock moves the later ones.
-func FindNext(now time.Time) time.Time {
-	return now.Add(Interval - (time.Duration(now.Nanosecond())+phase)%Interval)
+func FindNext(now time.Time) time.Time { return FindNextSubtick(now, Interval) }
+
+// FindNextSubtick is FindNext for timers with a shorter interval, which must divide Interval.
+func FindNextSubtick(now time.Time, interval time.Duration) time.Time {
+	return now.Add(interval - (time.Duration(now.Nanosecond())+phase)%interval)
 }
 
 // ComputeDelay returns the time until the tick that is nearest to Interval from now.
