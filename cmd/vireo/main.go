@@ -11,12 +11,15 @@ import (
 	"syscall"
 
 	"github.com/spf13/cobra"
+
+	"example.com/vireo/internal/sys/goruntime"
 )
 
 // The titles of the command groups that write a node's data.
 const deployGroup, operateGroup = "Deploy a cluster:", "Operate a cluster:"
 
 func main() {
+	goruntime.ReduceHeapSampling()
 	stopSignals := []os.Signal{os.Interrupt, syscall.SIGTERM}
 	if !signal.Ignored(syscall.SIGHUP) { // as under nohup
 		stopSignals = append(stopSignals, syscall.SIGHUP)

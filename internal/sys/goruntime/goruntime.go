@@ -14,7 +14,17 @@ const (
 	// The heap is advised in chunks, since one allocation larger than the
 	// machine's memory fails even if it is never touched.
 	heapChunkBytes = 128 << 20
+
+	defaultHeapSampleBytes, heapSampleBytes = 512 << 10, 8 << 20
 )
+
+// ReduceHeapSampling makes heap profiles coarser, unless GODEBUG sets memprofilerate. Each sample unwinds a stack,
+// which at the runtime's default rate takes 1% of a node's CPU; see journal/runtime-overhead.md.
+func ReduceHeapSampling() {
+	if runtime.MemProfileRate == defaultHeapSampleBytes {
+		runtime.MemProfileRate = heapSampleBytes
+	}
+}
 
 // Tune limits the process to maxThreads running threads, since further ones only
 // spin, makes collections rarer, and asks for huge pages for the first heapBytes
