@@ -17,6 +17,8 @@ import (
 const (
 	requestsPerPage = 16
 	maxSparePages   = 256
+	// recentPageCount pages hold the requests of one second at 65,000 requests/s.
+	recentPageCount = 4096
 )
 
 // request is an unfinished request. What it points to is immutable, so that a
@@ -76,8 +78,16 @@ func (r *request) detach() {
 // the CPU cache, and listing them in order needs little sorting.
 type requestTable struct {
 	pages map[pageID]*requestPage
+	// recent is a direct-mapped cache of pages, or nil. Its cache misses overlap, unlike those of the map.
+	recent *[recentPageCount]recentPage
 	// spares are empty pages.
 	spares []*requestPage
+}
+
+// recentPage equals the element of requestTable.pages with that key, unless page is nil.
+type recentPage struct {
+	key  pageID
+	page *requestPage
 }
 
 type pageID struct {
@@ -106,6 +116,11 @@ type requestRef struct {
 
 func (t *requestTable) find(id *pb.RequestID) requestRef {
 	key, index := locateRequest(id)
+	if t.recent != nil {
+		if recent := &t.recent[key.number%recentPageCount]; recent.key == key && recent.page != nil {
+			return requestRef{key: key, page: recent.page, index: index}
+		}
+	}
 	return requestRef{key: key, page: t.pages[key], index: index}
 }
 
@@ -138,9 +153,9 @@ func (t *requestTable) addPage(key pageID) (page *requestPage) {
 		page = &requestPage{}
 	}
 	if t.pages == nil {
-		t.pages = map[pageID]*requestPage{}
+		t.pages, t.recent = map[pageID]*requestPage{}, new([recentPageCount]recentPage)
 	}
-	t.pages[key] = page
+	t.pages[key], t.recent[key.number%recentPageCount] = page, recentPage{key, page}
 	return page
 }
 
@@ -152,6 +167,7 @@ func (t *requestTable) remove(ref requestRef) {
 		return
 	}
 	delete(t.pages, ref.key)
+	t.recent[ref.key.number%recentPageCount] = recentPage{}
 	if len(t.spares) < maxSparePages {
 		t.spares = append(t.spares, ref.page)
 	}
