@@ -170,3 +170,7 @@ In set 8, shards stayed on, and moved to, dispatchers with a steal ratio of 0.6 
 
 In the first four runs, one cell had three busy members. From *regrouped* on, we chose the members so that each cell had one quiet host. Two runs hold, the first on VMs that do, but the first version
 wins only three pairs of seven. Its worst run was its own fault, and [led to the second](shard-steal.md).
+
+## 10. Does `large` hold once calls skip only to an adjacent gateway, and with five gateways per client? Is the last stage's history clean after faults?
+
+One machine carries a quarter of that rate at most, and its packets cost a tenth as much.
