@@ -174,3 +174,17 @@ wins only three pairs of seven. Its worst run was its own fault, and [led to the
 ## 10. Does `large` hold once calls skip only to an adjacent gateway, and with five gateways per client? Is the last stage's history clean after faults?
 
 One machine carries a quarter of that rate at most, and its packets cost a tenth as much.
+258 VMs: the platform of set 7 with gateways of 4 cores, and 4,200 sleeping slots. *New* is a3b3240d, which also has the second rule for the shards' steal. The runs had 16 s, in the order of the rows.
+
+| run | worst | tight | all | refused | ms | cores | steal |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| new, five gateways per client, seed 97301 | 71.88 | 75.18 | 91.20 | 3.8 | 127, 383 | 137 | 82 |
+| 33aa53ff, all twenty | 68.59 | 72.19 | 88.00 | 7.0 | 128, 438 | 144 | 64 |
+| new, all twenty | 84.73 | 86.48 | 95.23 | 1.8 | 121, 265 | 138 | 63 |
+| new, five, seed 97302, traced | 77.82 | 80.04 | 93.15 | 2.6 | 124, 511 | 138 | 65 |
+| new, five, seed 97303; 25 VMs' programs are killed or stopped after 4 s of 12 | 45.95 | 53.26 | 83.57 | 6.7 | 141, 477 | 134 | 73 |
+
+**It does not hold.** The gateways' machines used 37 cores with the old build, 33 with the new one, and 29 with five per client. The default of all twenty did best, perhaps since a client then has more ways around a busy host, but each is one run.
+No role is saturated any more: the hosts withheld half as much CPU as the platform used, and up to 3.5 cores of an index service's machine.
+
+The history of the last run is clean, this time with the last stage's records: 6,007,397 requests, 595,363 reads, 570,344 duplicates and 16,871,367 effects, with 20 elections. None failed or stayed unknown.
