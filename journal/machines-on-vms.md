@@ -181,7 +181,7 @@ One machine carries a quarter of that rate at most, and its packets cost a tenth
 | new, five gateways per client, seed 97301 | 71.88 | 75.18 | 91.20 | 3.8 | 127, 383 | 137 | 82 |
 | 33aa53ff, all twenty | 68.59 | 72.19 | 88.00 | 7.0 | 128, 438 | 144 | 64 |
 | new, all twenty | 84.73 | 86.48 | 95.23 | 1.8 | 121, 265 | 138 | 63 |
-| new, five, seed 97302, traced | 77.82 | 80.04 | 93.15 | 2.6 | 124, 511 | 138 | 65 |
+| new, five, seed 97302, traced | 77.82 | 80.04 | 93.15 | 2.6 | 124, 511 | 138 | 64 |
 | new, five, seed 97303; 25 VMs' programs are killed or stopped after 4 s of 12 | 45.95 | 53.26 | 83.57 | 6.7 | 141, 477 | 134 | 73 |
 
 **It does not hold.** The gateways' machines used 37 cores with the old build, 33 with the new one, and 29 with five per client. The default of all twenty did best, perhaps since a client then has more ways around a busy host, but each is one run.
