@@ -76,7 +76,7 @@ A log's first 12 s are slower, because its files grow: a sync took 0.46 to 0.65 
 
 ## All changes together
 
-Three alternating runs of 10 s against 52fbae6 are in [performance.md](../docs/performance.md#outcome-store-and-effect-feed). The median fell by
+Three alternating runs of 10 s against 52fbae6 are in [performance.md](earlier-figures.md#outcome-store-and-effect-feed). The median fell by
 1.2, 0.6 and 0.04 ms, and the third pair had the worse p99 after the changes: 25 ms against 18.
 
 ## In a real cell

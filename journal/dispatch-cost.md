@@ -4,7 +4,7 @@
 reference at 620 had 76 to 81% in its worst stream.
 
 **Method.** 32 cores, and single runs of 6 to 21 s unless stated, so small differences mean nothing. The first run on a fresh VM mostly had the
-most steal, even after its memory had been written once. The final figures are in [performance](../docs/performance.md#one-machine).
+most steal, even after its memory had been written once. The final figures are in [performance](earlier-figures.md#one-machine).
 
 ## Roofline
 

@@ -5,7 +5,7 @@ there (round trip 2.6 ms, jitter 0.5, 4 ms commits), and 98.7% with 6 ms commits
 
 All runs below have 800 sleeping workers on 80 machines of one core, three load generators, three gateways on their own machines, four cells unless
 stated, and 10 to 15 measured seconds. **Each row is one run, and steal varied between runs by more than most changes gain.** Only the large differences mean anything.
-Most builds had histograms of each leg added. The final runs are in [performance.md](../docs/performance.md#separate-machines).
+Most builds had histograms of each leg added. The final runs are in [performance.md](earlier-figures.md#separate-machines).
 
 ## Roofline
 

@@ -7,7 +7,7 @@ All runs here traced one request in 32. A cell's members were a third of the pla
 
 ## Every run
 
-Each group of rows is one set of VMs. Shares are the worst stream's, or with an asterisk those of the traced 150 ms requests. [Performance](../docs/performance.md#separate-machines) has the nine runs of the fifth set, of 258 VMs.
+Each group of rows is one set of VMs. Shares are the worst stream's, or with an asterisk those of the traced 150 ms requests. [Performance](earlier-figures.md#separate-machines) has the nine runs of the fifth set, of 258 VMs.
 
 | VMs | commit | workers | cells, dispatchers | run | steal | on time |
 | --- | --- | --- | --- | --- | --- | --- |
@@ -94,6 +94,6 @@ The hosts decide the result. Other sets of VMs gave as little as 83% at 800 repl
 
 | run | steal | result |
 | --- | --- | --- |
-| the [planned](../docs/performance.md#planned-deployments) 710 fused replicas in four cells, with six dispatchers and default settings, for ten minutes | 14 | **Misses:** the worst stream has 96.4%, in the reports of three of six load generators. Streams of 300 ms or more hold |
+| the [planned](earlier-figures.md#planned-deployments) 710 fused replicas in four cells, with six dispatchers and default settings, for ten minutes | 14 | **Misses:** the worst stream has 96.4%, in the reports of three of six load generators. Streams of 300 ms or more hold |
 | 800 replicas; every 5 s, another of the 18 dispatchers is paused for 200 ms | 28 | **Misses:** 98.66% |
 | `large` at half its rate, 150,000 requests/s, on 2,000 replicas, 12 cells and 24 dispatchers | 53 | **Misses:** 49%, and 86% of all requests |

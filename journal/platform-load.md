@@ -26,7 +26,7 @@ simulator, 80,000 tight requests/s now hold on 3,000 replicas, with 99.98%.
 flat: most of it is the system calls and wake-ups of each batch. Stages that share a host save those between them. A tight request cannot use batches much larger than ten, so the price alone
 cannot close the gap.
 
-With the new admission control, the same runs refuse far less, and the tight streams fall to 1 to 21% on time; [performance](../docs/performance.md#one-machine) has the pairs.
+With the new admission control, the same runs refuse far less, and the tight streams fall to 1 to 21% on time; [performance](earlier-figures.md#one-machine) has the pairs.
 In one such run the median request spent 426 ms outside the stages, and refusals took up to 335 ms at p99, so part of the wait is before the gateway, where no leader sees it.
 Three seeds of 10 s each at 2f1aadf, as all requests on time, showed no cure:
 
@@ -51,6 +51,6 @@ turn, as all requests on time. The machine's memory had not been written before,
 | `reference`, 640 | 19.9, 99.93, 99.89% | 55.9, 99.95, 99.88% | 61.8, 99.94, 99.87% |
 | `throughput` | 52, 100, 100% | 67, 100, 100% | 100, 100, 100% |
 
-**That was no cure.** On a second machine, where a request took more CPU, the new default gave [35 to 50%](../docs/performance.md#one-machine) on 16 cores. It only moves the edge of the collapse. Beyond
+**That was no cure.** On a second machine, where a request took more CPU, the new default gave [35 to 50%](earlier-figures.md#one-machine) on 16 cores. It only moves the edge of the collapse. Beyond
 it, admission still refuses far too little: in one run 88% of the tight requests were late and only 12% refused. The platform limit judges by the least delay of each 100 ms, which probably stays small
 while most requests wait. A quantile in its place is untried.

@@ -52,7 +52,7 @@ its traffic needs. With the default delays the reference went from 653 to 662 re
 17 s about 0.9 points, and no replica cures it. The planner's seeds now come from the tenth of its candidates whose leaders and gateways are nearest to the mean, by the mean square of their slowdown. So a plan
 is for a rare peak on average hosts. Longer runs would avoid that measure, at many times the cost. A search that fails at twice its estimate now tries its limit at once.
 
-The [plans for shared hosts](../docs/performance.md#planned-deployments) then held on twelve of twelve further runs. They also have the shorter round trip of 2.1 ms, and commits whose disk time does not slow, so the gain of
+The [plans for shared hosts](earlier-figures.md#planned-deployments) then held on twelve of twelve further runs. They also have the shorter round trip of 2.1 ms, and commits whose disk time does not slow, so the gain of
 the choice of seeds by itself is not known.
 
 A machine's cores are 2.5 times those in use, which gives the sizes of the published runs. [Four cores were too few](separate-machines.md#7-the-leaders-cores) for a leader that used 2.8.

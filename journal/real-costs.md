@@ -54,7 +54,7 @@ The share of the variance in item time that the best `a + b * size^c` explains, 
 | PDF | 0.14 | 0.01 | 0.70 | 0.45 | 0.20 | 0.44 |
 | PNG | 0.22 | 0.57 | 0.23 | 0.14 | 0.32 | 0.03 |
 
-[Performance](../docs/performance.md#recorded-costs) has the fleets and the prediction error.
+[Performance](earlier-figures.md#recorded-costs) has the fleets and the prediction error.
 
 - `deadline` needs 8% fewer replicas than the best baseline, and 39% fewer than a chain per stream. The gain over `slack` is half of that on
   the reference: 86% of this fleet is the lower bound, and the largest stage gains nothing from batches.

@@ -4,7 +4,7 @@ Unless stated, each series ran two commits alternately on one 32-core virtual ma
 
 ## Machines against 6f4d295
 
-[Performance](../docs/performance.md#one-machine) has the measured runs of 21869a08. Its warm-up runs of `reference`, seed 84300, gave 46.6% for 6f4d295 (208 and 137 µs, 5 s of steal) and 99.91% for 21869a08 (91 and 38 µs, no steal).
+[Performance](earlier-figures.md#one-machine) has the measured runs of 21869a08. Its warm-up runs of `reference`, seed 84300, gave 46.6% for 6f4d295 (208 and 137 µs, 5 s of steal) and 99.91% for 21869a08 (91 and 38 µs, no steal).
 **Two misses had no steal to explain them, and were not traced:** four cells at 93.6% and eight cells at 77.2%, both with under 0.5% refused.
 
 An earlier series at f5f609b6 had no baseline and no warm-up. It found the refusals that outlasted their cause ([accounts](accounts.md)), and the [cost of cells](cell-cost.md). No run had a violation.
@@ -81,5 +81,5 @@ taskset -c 0-15 vireo bench --workload reference --replicas 800 --duration 20s -
 
 ## 2605d0a9 against 6f4d295
 
-A fresh 32-core machine, alternating, 15 s each. Seed 95300 warmed it: 99.85% and 92 µs for 2605d0a9 without steal, and 43.01% and 203 µs for 6f4d295 with 8 s. [The manual](../docs/performance.md#one-machine) has the seeds 95301 to 95303.
+A fresh 32-core machine, alternating, 15 s each. Seed 95300 warmed it: 99.85% and 92 µs for 2605d0a9 without steal, and 43.01% and 203 µs for 6f4d295 with 8 s. [The manual](earlier-figures.md#one-machine) has the seeds 95301 to 95303.
 The platform's cost is unchanged since 21869a0, which had 91, 91 and 89 µs on other seeds, with 99.36, 99.80 and 99.85% on time. Eight cells had 207, 205 and 192 µs there, with 99.15, 99.84 and 77.17%, and four cells 152, 149 and 144 µs, with 93.59, 99.67 and 99.60%.

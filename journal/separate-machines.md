@@ -3,7 +3,7 @@
 ## Problem
 
 On one machine a hop costs a fraction of a millisecond. The goal is to hold the reference at 800 replicas with a real
-network between all nodes. This entry describes the design before [the dispatchers](dispatchers.md). The current figures are in [docs/performance.md](../docs/performance.md#separate-machines);
+network between all nodes. This entry describes the design before [the dispatchers](dispatchers.md). The current figures are in [docs/performance.md](earlier-figures.md#separate-machines);
 this entry has the bottlenecks in the order in which they were found.
 
 Every stage's result returns to the leader before the next stage gets it. A request therefore pays six round trips between

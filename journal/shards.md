@@ -34,7 +34,7 @@ In the last run all three members of one cell had heavy steal, which no choice o
 | fused at 750 replicas | 99.54% |
 | one dispatcher paused for 200 ms every 5 s, in a noisier period | 96.91% |
 
-These single runs do not separate the settings from the hosts. [Performance](../docs/performance.md#separate-machines) has the runs with burning workers.
+These single runs do not separate the settings from the hosts. [Performance](earlier-figures.md#separate-machines) has the runs with burning workers.
 
 A third set of hosts, with burning workers, a steal of 9 to 10 and 20 s of seed 903:
 

@@ -56,7 +56,7 @@ a simulator that does not run the production scheduler once per request and stag
 
 ## Measured again with dispatchers
 
-The simulator, the scheduler and admission were all rewritten, so [the figures](../docs/performance.md#simulator) were measured again at 5df5b99.
+The simulator, the scheduler and admission were all rewritten, so [the figures](earlier-figures.md#simulator) were measured again at 5df5b99.
 The reference needs 606 replicas on fresh seeds, against 604 on others before: no gain. At 603, one run had a stream at 97.09% when it was stopped.
 A simulated second now takes about 1.5 s of CPU at a load average over 100; the figures under Speed predate the dispatchers.
 
@@ -112,7 +112,7 @@ that ended the previous term. The trips to workers and gateways are not measured
 **Speed.** The reference's profile is still flat. At ten times its rate, with 54 hosts, 39% of a short run went into merging each worker's directories. Merging equal ones once cut the start from 70 s to 44 s.
 The rest of it comes from linking every worker to every host, which real workers do not do.
 
-**Scale.** [Ten times the reference](../docs/performance.md#planned-deployments) holds. So do 80,000 requests/s with a deadline of 150 ms, on 3,000 replicas that are 70% idle: 99.96% or more on four seeds of 2 s.
+**Scale.** [Ten times the reference](earlier-figures.md#planned-deployments) holds. So do 80,000 requests/s with a deadline of 150 ms, on 3,000 replicas that are 70% idle: 99.96% or more on four seeds of 2 s.
 With `--delays shared`, six cells and twelve dispatchers, three seeds of 4 s had 98.97%, 99.89% and 99.97%.
 
 ## On very busy hosts
