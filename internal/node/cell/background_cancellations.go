@@ -35,7 +35,7 @@ func (l *leader) receiveCancellations(batch *submissionBatch) {
 		return
 	}
 	for remaining := batch.listContents(); len(remaining) > 0; {
-		// With half of the limit, one round is read while another commits.
+		// A full round takes at least half of the limit, so the next one is measured and then waits for that commit.
 		count, sizeBytes, err := l.node.ledger.MeasureQueued(remaining, maxCancellationBytes/2)
 		if err != nil {
 			l.node.stop(fmt.Errorf("look up cancelled requests: %w", err))
