@@ -130,6 +130,9 @@ func findStageAlert(stage *pb.StageStatus, stalledSeconds int) *Alert {
 	case stage.Dispatcher == "":
 		return &Alert{"outage", fmt.Sprintf("Stage %s has no dispatcher", stage.Name),
 			"None of its shards answers. Its requests wait until the coordinator has replaced them."}
+	case stage.Held && stage.Workers > 0:
+		return &Alert{"warning", fmt.Sprintf("Stage %s is held", stage.Name),
+			fmt.Sprintf("Its requests wait, and their deadlines run, until an operator runs `vireo stage release %s`.", stage.Name)}
 	case stalledSeconds > 0 && stage.Workers+stage.Running > 0:
 		return &Alert{"outage", fmt.Sprintf("Stage %s completes no batch", stage.Name), fmt.Sprintf(
 			"It has had workers and requests, but no result for at least %d s. Check its handler and what that depends on.", stalledSeconds)}

@@ -79,6 +79,25 @@ func TestHungStageIsNotReportedAsAnOverload(t *testing.T) {
 
 	_, alerts = viewReading(newReading(8*time.Second, hang), "images")
 	require.Empty(t, alerts, "10 s is a usual run time of this stage")
+
+	chain, reading := newRoutedChain(), newReading(time.Millisecond, hang)
+	chain.Stages[1].Held, reading.Status.Stages[1].Held = true, true
+	view = NewView(chain, &pb.Token{Admin: true}, []CellReading{reading}, 70)
+	require.Len(t, view.Alerts, 1)
+	require.Equal(t, "warning: Stage ocr is held", view.Alerts[0].Severity+": "+view.Alerts[0].Title)
+	require.Equal(t, "stage ocr completed no batch for 10 s, and is held", view.Streams[0].Causes[0].Reason)
+}
+
+func TestRefusalOfABackgroundRequestNamesNoStage(t *testing.T) {
+	chain := newRoutedChain()
+	chain.Streams[0].Class = pb.StreamClass_STREAM_CLASS_BACKGROUND
+	reading := newReading(time.Millisecond, func(interval *pb.Interval) {
+		interval.Stages[1].DesiredReplicas, interval.Stages[1].BusyUs = 4, 2e6
+		interval.Streams = []*pb.StreamInterval{{Refused: map[string]uint64{pb.CodeOverloaded: 50}}}
+	})
+	cause := NewView(chain, &pb.Token{Admin: true}, []CellReading{reading}, 70).Streams[0].Causes[0]
+	require.Empty(t, cause.Stage)
+	require.Contains(t, cause.Reason, "faster than the log nodes store them")
 }
 
 func TestOneLateRequestIsNoOutage(t *testing.T) {

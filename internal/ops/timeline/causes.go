@@ -181,9 +181,15 @@ func (d diagnosis) findRefusalCause(stream int, code string) (stage, reason stri
 		}
 		return "", "cell " + d.findLongestOutage().describe()
 	}
+	if code == pb.CodeOverloaded && d.chain.Streams[stream].IsBackground() {
+		return "", "its requests arrived faster than the log nodes store them, or exceeded its max_backlog"
+	}
 	dependsOnStages := code == pb.CodeOverloaded || code == pb.CodeUnavailable || code == pb.CodeDeadlineInfeasible
 	for _, index := range listRoute(d.chain, stream) {
 		if name, seconds := d.windowStages[index].Name, d.stalls[index].longestSeconds; dependsOnStages && seconds > 0 {
+			if d.chain.Stages[index].Held {
+				return name, fmt.Sprintf("stage %s completed no batch for %d s, and is held", name, seconds)
+			}
 			return name, fmt.Sprintf("stage %s completed no batch for %d s, so its handler hangs or fails", name, seconds)
 		}
 	}
