@@ -41,8 +41,13 @@ func (a *autoscaler) findScaledStage(name string) int {
 
 func (a *autoscaler) getSlotCount() int { return max(a.local.Layout.SlotCount, 1) }
 
-func (a *autoscaler) listSlotCounts(index int) (slotCounts []int, sum int) {
-	for _, worker := range a.workers[index] {
+// listLiveWorkers omits those that are down, which the autoscaler replaces and never removes.
+func (a *autoscaler) listLiveWorkers(index int) []*localcluster.Node {
+	return slices.DeleteFunc(slices.Clone(a.workers[index]), func(worker *localcluster.Node) bool { return worker.PID() == 0 })
+}
+
+func listSlotCounts(workers []*localcluster.Node) (slotCounts []int, sum int) {
+	for _, worker := range workers {
 		slotCounts, sum = append(slotCounts, worker.SlotCount), sum+worker.SlotCount
 	}
 	return slotCounts, sum
@@ -61,7 +66,7 @@ func (a *autoscaler) scaleFleet(ctx context.Context) {
 			for a.stages[index].TakeReadyWorker(now) {
 				a.startWorker(index)
 			}
-			if _, slotCount := a.listSlotCounts(index); now < w.End() {
+			if _, slotCount := listSlotCounts(a.listLiveWorkers(index)); now < w.End() {
 				a.stages[index].AddReplicaTime(workload.ScalingTick, slotCount, a.getSlotCount())
 			}
 		}
@@ -81,12 +86,13 @@ func (a *autoscaler) resizeStages(ctx context.Context, now time.Duration) {
 		desiredCounts[a.findScaledStage(status.Name)] += int(status.DesiredReplicas)
 	}
 	for index, desiredCount := range desiredCounts {
-		slotCounts, _ := a.listSlotCounts(index)
+		workers := a.listLiveWorkers(index)
+		slotCounts, _ := listSlotCounts(workers)
 		keptCount := a.stages[index].Decide(a.local.Autoscaler, now, desiredCount, slotCounts, a.getSlotCount())
-		for _, worker := range a.workers[index][keptCount:] {
+		for _, worker := range workers[keptCount:] {
+			a.workers[index] = slices.DeleteFunc(a.workers[index], func(other *localcluster.Node) bool { return other == worker })
 			a.drains.Go(func() { _ = a.cluster.RemoveNode(ctx, worker) }) // a worker that has not joined yet ends by the signal
 		}
-		a.workers[index] = a.workers[index][:keptCount]
 	}
 }
 

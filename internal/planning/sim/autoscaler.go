@@ -21,7 +21,9 @@ func (c *cluster) startAutoscaler() {
 		}
 		slotCounts := make([]int, len(c.scaledStages))
 		for _, running := range c.workers {
-			slotCounts[running.placement.Stage] += len(running.slots)
+			if !running.isDown() {
+				slotCounts[running.placement.Stage] += len(running.slots)
+			}
 		}
 		for index, slotCount := range slotCounts {
 			c.scaledStages[index].AddReplicaTime(workload.ScalingTick, slotCount, c.getSlotCount())
@@ -66,8 +68,11 @@ func (c *cluster) listStageWorkers(index int) []*worker {
 
 func (c *cluster) getSlotCount() int { return max(c.config.Layout.SlotCount, 1) }
 
+func (w *worker) isDown() bool { return w.outageCount > 0 }
+
+// resizeStage replaces the workers that are down, and never removes them.
 func (c *cluster) resizeStage(index, desiredCount int) {
-	stage, workers := &c.scaledStages[index], c.listStageWorkers(index)
+	stage, workers := &c.scaledStages[index], slices.DeleteFunc(c.listStageWorkers(index), (*worker).isDown)
 	var slotCounts []int
 	for _, running := range workers {
 		slotCounts = append(slotCounts, len(running.slots))

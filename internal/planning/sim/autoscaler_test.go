@@ -38,6 +38,23 @@ func TestRefusedRequestsRaiseDesiredReplicas(t *testing.T) {
 	}
 }
 
+func TestAutoscalerReplacesDeadWorkers(t *testing.T) {
+	t.Parallel()
+	config := newDemoConfig(t)
+	config.Fleet, config.Autoscaler.Interval = workload.Fleet{{{6, 6, 6, 6, 6, 6}}}, 2*time.Second
+	config.Workload.DurationSeconds = 12
+	for index := range config.Workload.Streams {
+		config.Workload.Streams[index].Rate /= 5
+	}
+	config.Workload.Faults = []workload.Fault{{Kind: workload.FaultKill, Target: "worker:extract", Count: 6, Window: workload.Window{AtSeconds: 0.5}}}
+	result := runAndCheck(t, config)
+	var lastSeconds report.Counts
+	for _, entry := range result.Timeline[len(result.Timeline)*2/3:] {
+		lastSeconds.Add(entry.Counts)
+	}
+	require.Greater(t, lastSeconds.OnTimeShare(), 0.9)
+}
+
 func TestDesiredReplicasOfASmallFleetStayNearWhatHolds(t *testing.T) {
 	t.Parallel()
 	const holdingReplicas = 25
