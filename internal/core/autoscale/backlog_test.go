@@ -54,6 +54,31 @@ func TestLooseBurstDoesNotRaiseTheEstimate(t *testing.T) {
 	}
 }
 
+// Tight requests keep 10 workers busy, or 20 for 5 s in every 20 s.
+func TestLooseWorkAddsOnlyToTheSustainedTightDemand(t *testing.T) {
+	estimate := func(looseWorkers, burstWorkers time.Duration, intervalCount int, isBackground bool) int {
+		estimator, sample := NewEstimator(1), Sample{IsWarm: true, WorkerCount: 10, MeanDeadline: time.Second, HasBackgroundWork: isBackground}
+		estimator.Update(demandInterval, []Sample{sample}, time.Second)
+		sample.Due = []DueWork{{Class: FindClass(time.Hour), TimeLeft: time.Hour, Count: 1e6, Work: looseWorkers * time.Hour}}
+		for interval := range intervalCount {
+			workers := time.Duration(10)
+			if interval%200 < 50 {
+				workers = burstWorkers
+			}
+			sample.Work += workers * demandInterval
+			sample.RequestCount += 1000
+			estimator.Update(demandInterval, []Sample{sample}, time.Second)
+		}
+		return estimator.EstimateReplicas(0)
+	}
+	const longCount, shortCount = 3 * demandIntervals, trendIntervals - 1
+	require.Equal(t, estimate(0, 10, longCount, false)+4, estimate(4, 10, longCount, false), "steady tight work leaves no capacity")
+	require.Equal(t, estimate(0, 20, longCount, false), estimate(4, 20, longCount, false), "the loose work fits between the bursts")
+	require.InDelta(t, estimate(0, 20, longCount, false)+7, estimate(12, 20, longCount, false), 1, "the busiest window has 15 workers")
+	require.Equal(t, estimate(0, 20, shortCount, false)+4, estimate(4, 20, shortCount, false), "a new estimator knows no sustained demand")
+	require.Equal(t, estimate(0, 20, longCount, false)+4, estimate(4, 20, longCount, true), "background work needs workers of its own")
+}
+
 func TestSteadyLooseArrivalsAreExpectedAndSurviveARestore(t *testing.T) {
 	estimator, sample := NewEstimator(1), Sample{IsWarm: true, WorkerCount: 10, MeanDeadline: time.Minute}
 	runFor := func(estimator *Estimator, duration time.Duration, rate time.Duration) int {

@@ -72,6 +72,8 @@ type Sample struct {
 	// Due lists the loose requests that wait. UpstreamWork sums those that wait at earlier stages.
 	Due          []DueWork
 	UpstreamWork [ClassCount]time.Duration
+	// HasBackgroundWork means that some of Due is of a background stream.
+	HasBackgroundWork bool
 	// RefusedWork is the running total of the refused tight requests. Without it, a fleet that is too small would ask only for what it has.
 	RefusedWork time.Duration
 	// RefusedCount is the running total of all refusals. It replaces RefusedWork until IsWarm.
@@ -138,8 +140,10 @@ type demandMeter struct {
 	hasRepeatedBatch bool
 	// history holds the smoothed demand of tight requests in the last intervals, in workers, newest first.
 	history [demandIntervals]float64
-	backlog backlogMeter
-	state   State
+	// intervalCount counts the intervals that history has received since the last one with background work.
+	intervalCount int
+	backlog       backlogMeter
+	state         State
 }
 
 func (m *demandMeter) closeInterval(elapsed time.Duration, sample Sample) {
@@ -159,6 +163,10 @@ func (m *demandMeter) closeInterval(elapsed time.Duration, sample Sample) {
 	work := float64(totalWork - (sample.LooseWork.Sum() - previous.LooseWork.Sum()))
 	refusedWork := min(float64(sample.RefusedWork-previous.RefusedWork), maxRefusedRatio*max(work, float64(elapsed)))
 	demand := (work+refusedWork)/float64(elapsed) + float64(sample.LateWork)/float64(backlogDrainTime)
+	m.intervalCount++
+	if sample.HasBackgroundWork {
+		m.intervalCount = 0
+	}
 	copy(m.history[1:], m.history[:])
 	if m.history[0] = smooth(m.history[0], demand, elapsed, m.selectSmoothingTime()); m.history[0] < idleDemand {
 		m.history[0] = 0
@@ -182,6 +190,18 @@ func (m *demandMeter) removeNoise(peak float64) float64 {
 	mean := floats.Sum(m.history[:trendIntervals]) / trendIntervals
 	deviation := mean / math.Sqrt(max(2*m.requestRate*m.selectSmoothingTime().Seconds(), 1))
 	return max(peak-noiseDeviations*deviation, mean)
+}
+
+// estimateSustainedDemand returns the highest mean of the history's windows, at most peak. It returns peak until
+// a window is full, and beside background work, which cannot use the workers that stay ready for a burst.
+func (m *demandMeter) estimateSustainedDemand(peak float64) (demand float64) {
+	if m.intervalCount < trendIntervals {
+		return peak
+	}
+	for window := range slices.Chunk(m.history[:], trendIntervals) {
+		demand = max(demand, floats.Sum(window)/trendIntervals)
+	}
+	return min(demand, peak)
 }
 
 // estimateGrowth returns the share by which the demand between bursts rises per
@@ -225,7 +245,8 @@ func (m *demandMeter) listDueWork() []DueWork {
 	return due
 }
 
-// estimateReplicas sizes the stage for the highest recent burst of tight requests, as it would be at the present load, and for the loose work that is due.
+// estimateReplicas sizes the stage for the highest recent burst of tight requests, as it would be at the present load,
+// or for their sustained demand and the loose work that is due, whichever is more.
 func (m *demandMeter) estimateReplicas() int {
 	peak, growth := 0.0, m.estimateGrowth()
 	for index, demand := range m.history {
@@ -233,13 +254,17 @@ func (m *demandMeter) estimateReplicas() int {
 		peak = max(peak, demand*(1+growthHeadroom*growth*(age+scalingDelay).Seconds()))
 	}
 	peak = m.removeNoise(peak)
-	coldDemand := m.estimateColdDemand()
-	demand := max(peak+float64(m.state.LoosePeak), coldDemand)
-	// A backlog keeps every worker busy, so only arrivals need headroom for random waits.
-	arrivalDemand := max(peak+m.backlog.sumExpectedRates(), coldDemand)
 	unbufferedShare := 1 - float64(m.estimateBufferTime())/float64(minBufferTime)
 	rootCount := poolingHeadroom + tightnessHeadroom*max(m.setupShare, unbufferedShare) + shortageHeadroom*m.shortage
-	return max(int(math.Ceil(demandHeadroom*demand+rootCount*math.Sqrt(arrivalDemand))), m.saturation.workerCount+1)
+	// A backlog keeps every worker busy, so only arrivals need headroom for random waits.
+	addHeadroom := func(demand, arrivalDemand float64) float64 {
+		return demandHeadroom*demand + rootCount*math.Sqrt(arrivalDemand)
+	}
+	// Loose work waits during a tight burst, and runs after it.
+	tightDemand, sustainedDemand := max(peak, m.estimateColdDemand()), m.estimateSustainedDemand(peak)
+	demand := max(addHeadroom(tightDemand, tightDemand),
+		addHeadroom(sustainedDemand+float64(m.state.LoosePeak), sustainedDemand+m.backlog.sumExpectedRates()))
+	return max(int(math.Ceil(demand)), m.saturation.workerCount+1)
 }
 
 func smooth(mean, sample float64, elapsed, timeConstant time.Duration) float64 {

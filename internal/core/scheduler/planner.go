@@ -59,6 +59,8 @@ type Planner struct {
 	streamRoutes  []route.Set
 	parts         predictor.PartTable
 	waitingGroups []WaitingGroup
+	// backgroundStreams holds indexes of the chain's streams.
+	backgroundStreams []int
 
 	updatedAt, solvedAt time.Duration
 	// newRequestCount counts the requests that the stages have queued since solvedAt.
@@ -142,7 +144,11 @@ func (p *Planner) UpdateChain(chain *pb.Chain) {
 		stage.reservedRate = 0
 	}
 	p.streamRoutes, p.spansPlannedAt = route.ListStreamRoutes(chain), -Never
+	p.backgroundStreams = nil
 	for position, stream := range chain.GetStreams() {
+		if stream.IsBackground() {
+			p.backgroundStreams = append(p.backgroundStreams, position)
+		}
 		p.reservedRate += stream.GetReservedRate()
 		for index := range p.streamRoutes[position].All() {
 			p.stages[index].reservedRate += stream.GetReservedRate()

@@ -101,6 +101,7 @@ func (p *Planner) addDueWork(samples []autoscale.Sample, model *predictor.Snapsh
 
 		sample := &samples[index]
 		sample.Due = append(sample.Due, autoscale.DueWork{Class: group.class, Count: count, Work: work})
+		sample.HasBackgroundWork = sample.HasBackgroundWork || slices.Contains(p.backgroundStreams, group.stream)
 		if index != source && group.waitingRoute == 0 { // a backlog on disk predicts no further arrivals
 			sample.UpstreamWork[group.class] += work
 		}
