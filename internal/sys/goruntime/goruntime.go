@@ -36,6 +36,10 @@ func Tune(maxThreads, heapBytes int) {
 	if os.Getenv("GOGC") == "" {
 		debug.SetGCPercent(gcPercent)
 	}
+	// The race detector scans the metadata of each freed byte, which takes a page fault per 8 KiB.
+	if hasRaceDetector {
+		return
+	}
 	// The runtime keeps the address range of freed objects mapped, with its
 	// advice, and fills it before it maps more. No page is touched here.
 	chunks := make([][]byte, heapBytes/heapChunkBytes)
