@@ -13,6 +13,7 @@ import (
 
 func TestFleetThatFollowsDesiredReplicasHoldsARamp(t *testing.T) {
 	skipIfShort(t)
+	t.Parallel()
 	config := newDemoConfig(t)
 	config.Workload.WarmupSeconds, config.Workload.DurationSeconds, config.Autoscaler.Interval = 10, 120, 2*time.Second
 	require.NoError(t, config.Workload.RampUp(0.2))
@@ -22,6 +23,7 @@ func TestFleetThatFollowsDesiredReplicasHoldsARamp(t *testing.T) {
 }
 
 func TestRefusedRequestsRaiseDesiredReplicas(t *testing.T) {
+	t.Parallel()
 	config := newDemoConfig(t)
 	config.Fleet, config.Autoscaler.Interval = workload.Fleet{{{1, 1, 1, 1, 1, 1}}}, 2*time.Second
 	config.Workload.DurationSeconds = 12

@@ -11,6 +11,7 @@ import (
 )
 
 func TestInterferenceCostsOnlyTightDeadlines(t *testing.T) {
+	t.Parallel()
 	calm := runAndCheck(t, newDemoConfig(t))
 	for name, interfere := range map[string]func(*Platform){
 		"pauses":     func(p *Platform) { p.MaxPause = 200 * time.Millisecond },
@@ -33,6 +34,7 @@ func TestInterferenceCostsOnlyTightDeadlines(t *testing.T) {
 
 func TestHeavyTailedDelaysDoNotOverloadTheFleet(t *testing.T) {
 	skipIfShort(t)
+	t.Parallel()
 	w := loadWorkload(t, "reference")
 	w.WarmupSeconds, w.DurationSeconds = 5, 10
 	for index := range w.Streams {
@@ -62,6 +64,7 @@ func TestHeavyTailedDelaysDoNotOverloadTheFleet(t *testing.T) {
 // Probes wait behind the items on a saturated link. Its host must not be taken for dead,
 // since each move would repeat the work in its queue.
 func TestSaturatedLinksCauseNoRepeatedWork(t *testing.T) {
+	t.Parallel()
 	config := newDemoConfig(t)
 	config.Workload.PayloadBytes, config.AdmitAll = 32<<10, true
 	config.Platform.DispatcherCount, config.Platform.LinkBytesPerSecond = 8, 20e6

@@ -56,6 +56,7 @@ func runAndCheck(t *testing.T, config Config) *report.Report {
 
 func TestEveryPolicyHoldsWithRoomToSpare(t *testing.T) {
 	skipIfShort(t)
+	t.Parallel()
 	for _, policy := range []string{"deadline", "slack", "slack:routed_ms=20", "fifo", "priority", "tiers", "silo"} {
 		config := newDemoConfig(t)
 		stages := []int{40, 40, 40, 40, 40, 40}
@@ -70,6 +71,7 @@ func TestEveryPolicyHoldsWithRoomToSpare(t *testing.T) {
 }
 
 func TestSeedReplaysARun(t *testing.T) {
+	t.Parallel()
 	config := newDemoConfig(t)
 	config.Fleet = append(config.Fleet, config.Fleet[0])
 	config.Workload.Faults = []workload.Fault{{Kind: workload.FaultKill, Target: "leader", Window: workload.Window{AtSeconds: 1}}}
@@ -109,6 +111,7 @@ func TestWaitingTimeMatchesQueueingTheory(t *testing.T) {
 
 func TestEveryFaultIsSurvived(t *testing.T) {
 	skipIfShort(t)
+	t.Parallel()
 	for _, fault := range []workload.Fault{
 		{Kind: workload.FaultKill, Target: "leader"},
 		{Kind: workload.FaultKill, Target: "gateway"},
@@ -148,6 +151,7 @@ func TestFailoverFailsNoAtMostOnceAttempt(t *testing.T) {
 
 func TestOnlyPoisonDocumentsFail(t *testing.T) {
 	skipIfShort(t)
+	t.Parallel()
 	for _, mode := range []workload.PoisonMode{workload.PoisonError, workload.PoisonCrash, workload.PoisonHang} {
 		config := newDemoConfig(t)
 		w := config.Workload
