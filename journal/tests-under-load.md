@@ -64,6 +64,25 @@ On a quiet machine with 32 cores and a warm build cache, `.ci/run` took 847 s on
 The tests of clusters do not only wait: for five minutes they keep 25 to 29 cores busy, and over a third of that is system time. More parallelism would therefore only add stalls.
 The race run takes 504 s and 7,000 s of CPU, of which `integration/audit` and `integration/storage` have 1,700 s each.
 
+With the later features a warm run took 1,213 s and 26,000 s of CPU, of which the race run had 11,550. The goal of 900 s is not met, and no whole run followed the changes below.
+The figures are seconds of CPU for samples of tests, at a load average of 130 to 300.
+
+| waste | change | before | after |
+| --- | --- | --- | --- |
+| A log node allocates and frees 3 GiB at its start, to advise huge pages. The race detector then scans the metadata of all of it | A build with the race detector omits the advice | `storage` 295, `parts` 67, `machines` 145 (about 6 of them for a build) | 203, 50, 115 |
+| The race detector remaps the shadow memory of each allocation above 64 KiB | `clear_shadow_mmap_threshold` is 2 MiB. 16 MiB gains a little more, but includes the chunks of a heap reservation | `parts` 52 and 67, `uploads` 34 and 43 | 48 and 54, 26 and 33 |
+| Both | | `parts` 88, 111 and 112, with 12.9 million page faults | 65, 65 and 79, with 2.1 million |
+| Nine tests of `internal/planning/sim` ran one after another, before any other could start | They are parallel | 92 s in sequence | 8 s; the same CPU time |
+
+| not changed | reason |
+| --- | --- |
+| Huge pages for the shadow memory | Fewer page faults, but no less CPU: 51 s against 50 |
+| Building the simulated mutants without DWARF, or on two threads | 1 s of the 20 s that each takes |
+| The simulations' collector | It takes 4 to 5% of their CPU. `integration/sim` and `internal/planning/property` have sequences of about 100 s on one core |
+| Test clusters leave about 2,200 witnesses in `/dev/shm` per run, and a log node examines all at its start | With 16,000 of them that took 6 to 28% of the CPU of a sample under the race detector, and up to 41% without it. A fresh machine has a fifteenth of them on average, so time CI on one |
+| More clusters at once, or the mutants beside the other tests | It would add stalls |
+| Threads of the nodes | A node already runs on 1 to 4 threads until those are saturated. `GOMAXPROCS` would turn that code off, and so leave it untested |
+
 ## Mutants that few seeds catch
 
 Every change of the protocol draws new runs, so a mutant that one seed in a thousand catches fails CI sooner or later. The unfenced nonce violated `no_intent` in 1 of 967 runs, and `effect_twice` in 17, so it now expects that rule.
