@@ -100,7 +100,8 @@ The tight median rose by 4.0 and 0.0 ms; the intervals predict about 1.2. **Wron
 | routing and probes only | 6,971, 7,415, 6,872 | 1,347, 1,498, 1,317 | 1,554, 1,492, 1,359 | 2.61, 2.83, 2.58 | 26, 4, 15 |
 | also lingering | 5,951, 6,637, 6,292 | 899, 1,130, 1,243 | 1,530, 1,414, 1,498 | 2.22, 2.50, 2.45 | 50, 16, 20 |
 
-The suspicion was right: nearly every link to a leader was busy. Lingering had more refusals than routing alone in all three runs, which is not explained.
+The suspicion was right: nearly every link to a leader was busy. Lingering had more refusals than routing alone in all three runs, but always ran before it. In one pair in the other order, with 5 cores of steal, they had 81 and 86%, so the order may be the cause.
+With five gateways per client, a third run of that seed had 2,685 segments on the clients' leg instead of 4,927, and 3,392 on the leaders' instead of 2,404. [On VMs](machines-on-vms.md) that layout used less CPU, and was later.
 
 **Not built.** The heartbeats to cells that a gateway does not use, about 50 segments a second each, keep a credit that expires in 300 ms, so that it can take their calls at once.
 Clients and gateways remain all pairs. An operator can give each client one gateway per partition, which makes 60 and 80 pairs on the two legs instead of 240 and 20; the SDK cannot, since few clients would load the gateways unevenly.

@@ -97,3 +97,43 @@ Under the reference's load, eight cells with 18 dispatchers take about 2.2 times
 
 `vireo sim --workload large --cells 16 --dispatchers 24 --gateways 16 --warmup 8s --duration 15s` runs 300,000 requests/s in four partitions. In one run each, the worst stream had
 99.88% on time with `--replicas 3600`, and 99.65% with `--replicas 4000 --delays shared`.
+
+## The goals on one machine, at 602d3f38
+
+The machine was shared, at load averages of 120 to 190, and the clusters had a raised priority. One run each unless stated.
+
+| idle: cells, dispatchers, replicas | connections | platform cores | five times the size: connections, cores |
+| --- | --- | --- | --- |
+| 2, 6, 200 and 10, 30, 1,000, on machines | 340, 1,447 | 0.70, 3.58 | 4.3, 5.1 times |
+| 4, 12, 400 and 20, 60, 2,000, on machines | 553, 2,762 | 1.27, 5.67 | 5.0, 4.5 times |
+| the first pair with a process per replica | 828, 4,622 | 1.08, 3.82 | 5.6, 3.6 times |
+
+The last row had 6.3 times before. Its large cluster has not improved; the small one had more connections in this run.
+
+3,300 worker processes, released at one moment on 32 cores, and then three coordinators killed in turn. The time is that from which every cell counted every worker for 2 s.
+
+| cells, partitions, dispatchers | steal, cores | all serve | elections, handshake timeouts | a killed coordinator settles |
+| --- | --- | --- | --- | --- |
+| 4, 1, 12 | 0 | 11.0 s | 0, 0 | 0.43, 0.11, 0.48 s |
+| 20, 5, 30 | 12.7 | **29.9 s** | 7, 1,911 | **6.0**, 1.3, 0.40 s |
+| 20, 5, 30 | 18.3 | **not in 50 s** | 20, 4,671 | |
+
+So the goals of 15 s and 2 s are met only with all 32 cores. Five partitions never ran without steal, so its part and theirs cannot be told apart.
+
+Limits with real processes: 20 cells in five partitions, 20 gateways, and the Go SDK's hash ranges. Results per second over 15 s, without a flood, with one that fits, and with one of which 75% is refused:
+
+| stream | offered | results |
+| --- | --- | --- |
+| `max_rate: 10` | 300 | 10.1, 10.0, 8.6 |
+| `max_rate: 10` | 5 to 7 | all, 99%, all |
+| `max_rate: 200` | 600 | 199.7, 199.7, 199.5 |
+| `reserved_rate` of 20, 150 and 150 | 200, 600, 130 | at least 99.8% of each in every run |
+
+The last row shows only that a reservation is a floor. `TestLimitsAndReservationsHoldOverSixteenCellsAndGateways` counts the reserved requests themselves, now also with hash ranges, and its worst error is 9%.
+
+`vireo sim --workload large --replicas 3200 --machine-cores 16 --cells 10 --partitions 5` holds for 20 s with the built-in costs: the worst stream has 99.80 and 99.85% on seeds 4401 and 4402.
+It has 99.89% for 12 s on seed 4403 with the [higher costs of a second machine](platform-costs.md#a-second-calibration).
+
+**`vireo plan --workload large --machine-cores 16 --compare=` misses five minutes** on a quiet 32-core machine. Its recommended layout was sized after 106 s, at 617 replicas per partition.
+The search with one stage per slot had simulated ten fleets after 241 s, and was stopped at 305 s and 27 CPU-minutes. Each of its splits depends on the previous failure, so it uses about five cores. A run's profile is flat, with 7% at most in one function.
+Dropping that layout under `--compare=` would meet the goal only by answering less, and was not done.

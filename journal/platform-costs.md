@@ -62,3 +62,18 @@ It splits those fleets before it knows the results, whatever the number of cores
 on idle cores. That of single stages tried 14 or more fleets in about nine rounds, or five to six minutes, mostly to improve the split. The baselines were not run. The next step would be to try several splits at once.
 
 The busiest log node of the reference uses about one core in the model, which is the step from machines of two cores to four. So the advice can differ by 12 cores a partition between plans that are nearly equal.
+
+## A second calibration
+
+At 602d3f38, `vireo bench calibrate` took 184 s on a quiet 32-core AMD EPYC VM, with all of its cores available. The cases that it left out had errors of 0 to +21% in total CPU, and `recorded` +45%.
+
+| role | cores per process | µs per message | per item | per KiB |
+| --- | --- | --- | --- | --- |
+| leader | 0.173 | 42.0 | 2.41 | 1.35 |
+| follower | 0.138 | 9.4 | 2.35 | 2.31 |
+| dispatcher | 0.004 | 57.5 | 0.52 | 1.12 |
+| gateway | 0.075 | 12.6 | 2.87 | 1.26 |
+| worker | 0.007 | 62.0 | 0 | 1.21 |
+
+**Not adopted.** It was meant to record the latest speed work, but every case took 9 to 84% more CPU than on the 8 Xeon cores, so it shows the other machine instead. The factor for shared VMs and the published plans refer to the built-in costs.
+The planner's tests pass with either set; the simulator's were not run with this one. On such a machine the built-in costs are thus too low by about a quarter.
