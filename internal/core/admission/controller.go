@@ -96,6 +96,8 @@ type streamState struct {
 	lateness    latenessLimit
 	outcomes    [quota.TierCount]outcomeCounts
 	transit     transitMinimum
+	// routeTransit is shared by the streams that have route.
+	routeTransit *routeTransit
 	// isModelPessimistic means that the stream's last probe was on time.
 	isModelPessimistic bool
 	unfinished         heldBytes
@@ -143,7 +145,7 @@ func (c *Controller) UpdateChain(chain *pb.Chain) {
 	addedCount := max(len(chain.Streams)-len(c.streams), 0)
 	c.streams = append(c.streams, make([]streamState, addedCount)...)
 	for index, stages := range route.ListStreamRoutes(chain) {
-		c.streams[index].route = stages
+		c.streams[index].route, c.streams[index].routeTransit = stages, c.transit.getRoute(stages)
 	}
 	for _, gateway := range c.gateways {
 		gateway.requests = append(gateway.requests, make([]float64, addedCount)...)
@@ -221,7 +223,7 @@ func (c *Controller) Release(now, stageTime, queueTime time.Duration, ticket Tic
 	if !ticket.isRecovered && stageTime != UnknownStageTime { // a part of a recovered request's stageTime lies before addedAt
 		age := now - ticket.addedAt
 		transitTime := max(age-stageTime, 0)
-		platformDelay = c.transit.observeRequest(age, transitTime)
+		platformDelay = c.transit.observeRequest(now, age, transitTime, stream.routeTransit)
 		if age <= maxSampleAge {
 			stream.transit.addSample(now, ticket.addedAt, transitTime)
 		}

@@ -46,7 +46,9 @@ func (c *Controller) Grant(now time.Duration, gatewayID int, demand *wire.Demand
 	if demand.NeedsTables || c.updatedAt < 0 || now-c.updatedAt >= DemandInterval {
 		c.advanceQueues(now, state)
 	}
-	c.platform.observe(now, max(state.CommitDelay, c.transit.updateStandingDelay(now)), c.tightestDeadline)
+	if c.platform.observe(now, max(state.CommitDelay, c.transit.updateStandingDelay(now)), c.tightestDeadline) {
+		c.transit.acceptRecentTimes(now)
+	}
 	c.grantAvailability(now, state, grant)
 	c.grantPlatformQuota(share, grant)
 	c.grantBytes(now, state, grant)

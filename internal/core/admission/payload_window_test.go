@@ -17,7 +17,7 @@ func floodWindow(deadline time.Duration, getRate func(now time.Duration) float64
 		}
 		finishedAt := now + DemandInterval
 		for credit += getRate(now) * DemandInterval.Seconds(); credit >= 1 && len(queue) > 0; credit, queue = credit-1, queue[1:] {
-			window.remove(transit.observeRequest(0, finishedAt-queue[0].addedAt), queue[0].payload)
+			window.remove(transit.observeRequest(finishedAt, 0, finishedAt-queue[0].addedAt, transit.getRoute(1)), queue[0].payload)
 			switch {
 			case now < 10*time.Second:
 			case finishedAt > queue[0].addedAt+deadline:

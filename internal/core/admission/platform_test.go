@@ -56,6 +56,37 @@ func TestHigherLatencyWithoutAQueueLowersTheCapacityOnlyBriefly(t *testing.T) {
 	require.Greater(t, m.offerBytes(100e6, 5*time.Second), 100e6)
 }
 
+func TestLatencyThatRisesInStepsIsAcceptedOneTrialAfterTheLast(t *testing.T) {
+	m := newPlatformModel()
+	for _, m.latency = range []time.Duration{80 * time.Millisecond, 160 * time.Millisecond} {
+		m.offerBytes(100e6, (standingWindows+2)*platformWindow)
+	}
+	m.offerBytes(100e6, (trialWindows-standingWindows)*platformWindow)
+	require.Equal(t, m.latency, m.limit.baseDelay)
+}
+
+func TestUsualTransitTimeOfARouteIsNoQueue(t *testing.T) {
+	meter, now := newTransitMeter(), time.Duration(0)
+	short, long, idle := meter.getRoute(0b1), meter.getRoute(0b11), meter.getRoute(0b111)
+	measureDelay := func(r *routeTransit, transitTime time.Duration) time.Duration {
+		meter.observeRequest(now, transitTime, transitTime, r)
+		now += platformWindow
+		return meter.updateStandingDelay(now).Round(10 * time.Millisecond)
+	}
+	measureDelay(short, 10*time.Millisecond)
+	measureDelay(idle, 900*time.Millisecond)
+	now += trialWindows * platformWindow
+	require.Equal(t, 200*time.Millisecond, measureDelay(short, 210*time.Millisecond))
+	require.Equal(t, 500*time.Millisecond, measureDelay(long, 510*time.Millisecond))
+	meter.acceptRecentTimes(now)
+	require.Zero(t, measureDelay(short, 210*time.Millisecond))
+	require.Zero(t, measureDelay(long, 510*time.Millisecond))
+	require.Equal(t, 90*time.Millisecond, measureDelay(long, 600*time.Millisecond))
+	require.Equal(t, 890*time.Millisecond, measureDelay(idle, 900*time.Millisecond), "its sample preceded the trial")
+	measureDelay(long, 20*time.Millisecond)
+	require.Equal(t, 490*time.Millisecond, measureDelay(long, 510*time.Millisecond), "the links were fast again")
+}
+
 func TestPausesOfTheLogDoNotLowerTheCapacity(t *testing.T) {
 	m := newPlatformModel()
 	for range 10 {

@@ -39,3 +39,24 @@ func TestDeadlinesHoldSoonAfterAZoneOrHostIsImpaired(t *testing.T) {
 		})
 	}
 }
+
+// The workers are idle, and the tight streams are infeasible on both routes, so only their probes still finish.
+func TestSlowLinksDoNotRefuseALooseStreamWithALongerRoute(t *testing.T) {
+	skipIfShort(t)
+	t.Parallel()
+	for _, delayMs := range []float64{10, 25} {
+		w, err := workload.Load("testdata/slow-links.json")
+		require.NoError(t, err)
+		for index := range w.Faults {
+			w.Faults[index].DelayMs = delayMs
+		}
+		config := Config{Workload: w, Fleet: workload.Fleet{{{24, 24, 16, 16, 16}}}, Platform: NewLocalPlatform()}
+		config.Layout, config.Platform.ZoneCount = workload.Layout{SlotCount: 8, HostsAllStages: true}, 3
+		loose := runAndCheck(t, config).Streams[w.FindStream("loose")]
+		var offeredCount, onTimeCount int64
+		for second := 6; second < 14; second++ {
+			offeredCount, onTimeCount = offeredCount+loose.OfferedBySecond[second], onTimeCount+loose.OnTimeBySecond[second]
+		}
+		require.GreaterOrEqual(t, float64(onTimeCount), report.RequiredOnTime*float64(offeredCount), "delay of %g ms", delayMs)
+	}
+}
