@@ -134,7 +134,16 @@ func listJoinScenarios() (scenarios []scenario) {
 			},
 		})
 	}
-	return scenarios
+	// As in a rolling restart, one worker after another starts cold. Its first batch cannot be hedged.
+	return append(scenarios, scenario{
+		name: "cold-at-most-once", source: "testdata/previews.json", replicas: 3, criteria: []criterion{limitMisses("missed", maxMissShare, 0)},
+		configure: func(config *sim.Config) {
+			config.Workload.Stages[0].Effect, config.Workload.DurationSeconds = "at_most_once", 8
+			for index := range 8 {
+				config.Joins = append(config.Joins, sim.Join{AtSeconds: float64(index), Count: 1, Slowdown: 10, SlowBatchCount: 1})
+			}
+		},
+	})
 }
 
 func listDocumentScenarios() []scenario {
