@@ -340,6 +340,9 @@ func (c *Controller) updateStreams(now time.Duration) {
 		if stream.unfinished.requestCount > 0 || stream.trackedAt > 0 && (now-stream.trackedAt).Seconds() < timeUnit {
 			c.tightestDeadline = min(c.tightestDeadline, wire.FromMicroseconds(settings.DeadlineUs))
 		}
+		if stream.lateness.rate > 0 && c.platformQuota.isSheddingReservations() {
+			stream.lateness.reset(now)
+		}
 		stream.lateness.isDeferred = stream.lateness.excessLateCount > 0 && c.canShedFor(index)
 		stream.lateness.update(now)
 		for tier := range stream.corrections {

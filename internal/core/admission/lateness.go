@@ -70,6 +70,11 @@ func (l *latenessLimit) restoreRate(now time.Duration, rate float64) {
 	}
 }
 
+// reset ends the limit, and discards its trials.
+func (l *latenessLimit) reset(now time.Duration) {
+	*l = latenessLimit{evaluatedAt: now, isStarted: l.isStarted}
+}
+
 // recordAdmission reports whether the request is a sample. One with more time than the stream's deadline is none, since it would delay the verdict.
 func (l *latenessLimit) recordAdmission(now, dueAt, streamDeadline time.Duration) (isSample bool) {
 	trial := &l.trial
@@ -100,7 +105,7 @@ func (l *latenessLimit) update(now time.Duration) {
 	trial := l.trial
 	if trial.admittedCount == 0 {
 		if now-l.evaluatedAt > latenessIdleTimeout {
-			*l = latenessLimit{evaluatedAt: now, isStarted: l.isStarted}
+			l.reset(now)
 		}
 		return
 	}

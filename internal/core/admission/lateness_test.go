@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"example.com/vireo/internal/core/quota"
 	"example.com/vireo/internal/protocol/wire"
 )
 
@@ -281,5 +282,25 @@ func TestProbeThatFailsEarlyDoesNotShowThatTheDeadlineIsFeasible(t *testing.T) {
 		ticket := c.controller.Track(c.now, 0, c.now+DemandInterval, 0, wire.AdmissionKind_ADMISSION_KIND_PROBE)
 		c.controller.Release(c.now+time.Millisecond, stageTime, 0, ticket)
 		require.Equal(t, expected, c.controller.streams[0].isModelPessimistic)
+	}
+}
+
+func TestQuotaOfThePlatformReplacesAnEarlierLatenessLimit(t *testing.T) {
+	const limitedRate = 20
+	for name, test := range map[string]struct {
+		reservedShare, expectedRate float64
+		isBusy                      bool
+	}{
+		"reservations are shed": {0.8, 0, true},
+		"only surplus is shed":  {1, limitedRate, true},
+		"the lowest share":      {quota.MinUsableShare, limitedRate, true},
+		"a slow host":           {0.8, limitedRate, false},
+	} {
+		c := NewController(newTestChain(100), 1)
+		c.streams[0].lateness.restoreRate(time.Second, limitedRate)
+		c.platformQuota.isBusy = test.isBusy
+		c.platformQuota.limit = quota.Limit{Shares: [quota.TierCount]float64{test.reservedShare, quota.MinUsableShare, quota.MinUsableShare}, MaxWait: time.Second}
+		c.updateStreams(time.Second + streamInterval)
+		assert.EqualValues(t, test.expectedRate, c.streams[0].published.GetLatenessRate(), name)
 	}
 }

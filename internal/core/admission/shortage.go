@@ -45,6 +45,13 @@ type platformQuota struct {
 	byteRate float64
 }
 
+// isSheddingReservations reports whether the quota limits all reservations in proportion, and can limit them further. A
+// latenessLimit from before that would leave the whole shortage to the tight streams, which were late first.
+func (q *platformQuota) isSheddingReservations() bool {
+	share := q.limit.Shares[quota.TierReserved]
+	return q.isBusy && q.limit.MaxWait > 0 && share < 1 && share > quota.MinUsableShare
+}
+
 // updateQuotas gives the streams' outcomes to the resources on their routes.
 func (c *Controller) updateQuotas(elapsed time.Duration) {
 	// A wait outside the stages may be a slow host's, which less traffic does not shorten.
