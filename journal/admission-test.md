@@ -72,6 +72,9 @@ A long margin is the one large gain for `on-time`, and it costs `proportional` a
 
 The commit "keep the limit of surplus" has the old test with exact setup work, and without the two reserves that had no effect above: 138 constants instead of 141.
 Its tuning counts are 35, 47, 46, 32 and 50, against 34, 47, 44, 34 and 50. But `isolated` of 114 and 30053 and `free` of 121 exceed their recorded losses, so it was reverted too.
-The decline of 30053 may have been that of another change, which has since been fixed. **Try first:** measure it, and then the fix of `omitUnchangedTables` alone.
+The decline of 30053 may have been that of another change, which has since been fixed.
+
+**The exact setup work alone is a trade too, and is not on main.** The late share of 30070 falls from 4.2% to 0.6%, of 30096 from 1.4% to 0, and of 188 from 3.4% to 1.2%.
+But the tuning counts go from 34, 47, 44, 34 and 50 to 35, 47, 45, 30 and 50: `proportional` fails on 136 (a loss of 37% instead of 24%), 160, 162 and 163, which `TestRecordedWorkloads` rejects.
 
 Real processes gave no usable figures: a quarter of the machine's CPU time was stolen, and the old and new code both refused over 70% of `demo` on 20 replicas.
