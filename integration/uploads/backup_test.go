@@ -140,14 +140,18 @@ func TestBackupOutlastsTheLossOfItsGatewayAndOfItsSource(t *testing.T) {
 			source := findLogNode(sourceName)
 			restart(source, func() error { return source.Terminate(c.newContext()) })
 		},
-		func(sourceName string) { require.NoError(t, findLogNode(sourceName).Kill()) },
+		func(sourceName string) {
+			source := findLogNode(sourceName)
+			restart(source, source.Kill)
+		},
 	}}
 	retryCount := 0
 	require.NoError(t, backup.Take(t.Context(), copies, backup.TakeOptions{
 		Directory: directory, CellCount: 1, MaxBytesPerSecond: 1 << 30, Objects: pb.NewObjectsClient(conn),
 		OnCell: func(int, backup.CellCopy) {}, OnRetry: func(int, error) { retryCount++ },
 	}))
-	require.GreaterOrEqual(t, retryCount, 3)
+	require.Empty(t, copies.faults)
+	require.Positive(t, retryCount)
 
 	c.restoreElsewhere(directory)
 	c.requireResult("team", "large")
