@@ -178,8 +178,15 @@ func TestBacklogLeavesHalfOfTheDiskToOtherStreams(t *testing.T) {
 			answer, _ := c.client.Submit(c.newContext(), client.Request{Stream: "preview", Key: "preview"})
 			return answer.Status == client.StatusSucceeded
 		})
+		clientConfig := c.NewClientConfig(c.Token)
+		if testing.Short() { // with the race detector, the log can need over the default 30 s for the payloads ahead of a cancellation
+			clientConfig.ResendTimeout = callTimeout
+		}
+		canceller, err := client.Dial(t.Context(), clientConfig)
+		require.NoError(t, err)
+		defer canceller.Close()
 		c.forEachKey(accepted, func(key string) error {
-			if answer, _ := c.client.Cancel(c.newContext(), client.Request{Stream: "import", Key: key}); answer.Error.Code != pb.CodeCancelled {
+			if answer, _ := canceller.Cancel(c.newContext(), client.Request{Stream: "import", Key: key}); answer.Error.Code != pb.CodeCancelled {
 				return fmt.Errorf("key %q has the answer %+v", key, answer)
 			}
 			return nil

@@ -27,6 +27,9 @@ import (
 	"example.com/vireo/internal/sys/testwait"
 )
 
+// callTimeout is reached only by a failing test.
+const callTimeout = 10 * time.Minute
+
 // clusterFile takes the URL of the stages' service.
 const clusterFile = `
 object_store: {url: local, sweep_interval: 200ms}
@@ -106,7 +109,7 @@ func (c *testCluster) countRuns(stage, key string) int {
 
 // newContext times out only in a failing test.
 func (c *testCluster) newContext() context.Context {
-	ctx, cancel := context.WithTimeout(c.tb.Context(), 3*time.Minute)
+	ctx, cancel := context.WithTimeout(c.tb.Context(), callTimeout)
 	c.tb.Cleanup(cancel)
 	return ctx
 }

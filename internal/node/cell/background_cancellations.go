@@ -11,8 +11,9 @@ import (
 // The cancellation of a queued request reads and logs its accept, whose size no gateway knows, so no credit covers it.
 // This file passes such cancellations to the event loop in rounds, at the rate at which the log commits them.
 
-// maxCancellationBytes bounds the accepts that cancellations have read and the log has not committed. One larger accept passes alone.
-const maxCancellationBytes = 2 << 20
+// maxCancellationBytes bounds the accepts that cancellations have read and the log has not committed. One larger accept
+// passes alone. Heartbeats and the entries of other requests wait behind them.
+const maxCancellationBytes = 512 << 10
 
 // cancellationLimits is shared by all gateways. Any goroutine may use it.
 type cancellationLimits struct {

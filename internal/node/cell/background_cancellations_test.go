@@ -13,7 +13,7 @@ import (
 
 // A cancellation is answered as accepted when its payload is proposed, and as finished when that has committed.
 func TestCancellationsOfQueuedRequestsBoundTheirUncommittedBytes(t *testing.T) {
-	const requestCount, payloadBytes, maxUncommittedBytes = 32, 200 << 10, 2 << 20
+	const requestCount, payloadBytes, maxUncommittedBytes = 32, 100 << 10, 512 << 10
 	c := startCell(t, "none")
 	c.changeStream(func(stream *pb.Stream) { stream.Class, stream.Paused = pb.StreamClass_STREAM_CLASS_BACKGROUND, true })
 	gateway := c.connectGateway()
