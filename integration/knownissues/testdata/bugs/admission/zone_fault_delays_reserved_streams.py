@@ -5,14 +5,15 @@ The argument names the fault. Its goal must hold on each of ten seeds, and the s
 """
 import json, os, pathlib, subprocess, sys, tempfile
 
-REPLICA_COUNT, SEED_COUNT = 144, 10
-TWO_CELLS = ["--cells", "2", "--dispatchers", "4"]
+SEED_COUNT = 10
+# 72 replicas hold the workload.
+TWO_CELLS, ONE_CELL = ["--replicas", "108", "--cells", "2", "--dispatchers", "4"], ["--replicas", "144"]
 # Each case has its fault, its flags, and the time after which 99% must be on time. The leaders are in zone a.
 CASES = {
     "lost-leaders": ({"kind": "kill", "target": "zone:a"}, TWO_CELLS, 1000),
     "slow-leaders": ({"kind": "delay", "target": "zone:a", "delay_ms": 100}, TWO_CELLS, 2000),
-    "flapping": ({"kind": "partition", "target": "zone:b", "for_s": 5, "flap": {"on_s": 0.5, "off_s": 4}}, [], 2000),
-    "preemption": ({"kind": "kill", "target": "worker:*", "count": REPLICA_COUNT // 2}, [], None),
+    "flapping": ({"kind": "partition", "target": "zone:b", "for_s": 5, "flap": {"on_s": 0.5, "off_s": 4}}, ONE_CELL, 2000),
+    "preemption": ({"kind": "kill", "target": "worker:*", "count": 72}, ONE_CELL, None),
 }
 
 
@@ -21,7 +22,7 @@ def simulate(seed: int) -> dict:
         workload_path, result_path = pathlib.Path(directory, "workload.json"), pathlib.Path(directory, "result.json")
         workload_path.write_text(json.dumps(workload))
         subprocess.run([os.environ["VIREO"], "sim", "--workload", workload_path, "--seed", str(seed), "--json", result_path, "--zones", "3", "--gateways", "3",
-                        "--replicas", str(REPLICA_COUNT), "--machine-cores", "4", *flags], check=True, stdout=subprocess.DEVNULL)
+                        "--machine-cores", "4", *flags], check=True, stdout=subprocess.DEVNULL)
         return json.loads(result_path.read_text())
 
 
