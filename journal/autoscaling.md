@@ -56,7 +56,7 @@ The batches themselves took 26.7 replica-hours.
 
 ### Against the best fixed fleet for each period
 
-The goal was 99% on time in every stream, within 15% of that fleet. It is missed: the autoscaler takes 18% more.
+The goal was 99% on time in every stream, within 15% of that fleet. The autoscaler took 18% more, until [loose work ran between the bursts](#loose-work-between-the-bursts).
 The day was cut into six periods of 600 s, and `sim --find-minimum` searched each with one seed. That favours the fixed fleets: they pay for no start-up,
 queues may drain after their period, and the import is spread evenly until its last deadline.
 
@@ -78,6 +78,40 @@ Each `bench` row is one run, on a machine with a load average of 100 to 500. Nei
 
 On a real cluster of two stages, 40,000 requests with deadlines of eight hours left each stage at one desired replica. Eight workers under an autoscaler
 finished 2,000 requests of 0.5 s with a deadline of 180 s, none late.
+
+### Loose work between the bursts
+
+The signal added the loose work to the *peak* of the tight arrivals, although loose work waits during a peak and runs after it. `vireo sim --workload day --autoscale`, whose import is now a background stream:
+
+| tight demand that loose work adds to | mean replicas, seeds 911 and 912 | above the fixed fleets' 28.5 |
+| --- | --- | --- |
+| the peak | 33.5, 33.8 | 18% |
+| the peak, with the larger of two headrooms in place of one for the sum | 33.0, 33.3 | 16% |
+| that, and the mean of 30 s | 29.9, 30.4 | 6% |
+| that, and the highest mean of three windows of 10 s, which follows a step sooner | 30.9, 31.3 | 9% |
+| **those windows with the old headroom, and the peak beside background work** (seeds 951 to 953) | 31.8, 31.7, 31.9 | 11 to 12% |
+
+Every stream had at least 99.94% on time. The fixed fleets were not searched again. Chains with only tight or only loose requests get the same signal as before.
+
+**Wrong guess:** that a backlog could use the same gaps. Workers stay ready for the tight streams, so on pools of about four workers, the fourth row cut a background stream from 93.9% on time to 76.2%. Hence the exception.
+Other workloads, with one seed each:
+
+| workload | replica-hours before | after | worst stream before | after |
+| --- | --- | --- | --- | --- |
+| threefold tight bursts beside a deadline of 20 s, with a failover | 7.07 | 5.54 | 99.97% | 99.97% |
+| a twofold tight step beside the same | 5.43 | 5.23 | 99.97% | 99.99% |
+| those bursts beside a background stream | 5.11 | 5.11 | 99.99% | 99.99% |
+| a third of `demo`, a loose stream, and a steady background one with a deadline of 200 s | 2.36 | 2.36 | 93.88% | 93.88% |
+
+The smaller fleet refuses more of a sudden loose load. `step` has 322 refusals instead of 207 in 26,997, for 3% fewer replica-hours, and `bursts` 2,775 instead of 2,285 in 9,566, for 11% fewer.
+Using the peak while loose work is refused gave 360 and 2,651, so it was dropped.
+
+**Open (BG1).** The last row is late by up to 9 s, and again 10 minutes later. The likely cause is that the signal counts the ready workers as the backlog's. Four simpler chains with the same deadlines had none late.
+
+### Dead workers
+
+The autoscaler of `sim` and `bench` counted dead workers as replicas, and a scale-down kept the oldest. After a kill of one worker per stage in `bench`, it removed the healthy ones, and nothing ran for the 8 s of the fault.
+It now replaces dead workers, and that outage lasted 3.9 s, with decisions and starts of 2 s each. A frozen worker still counts. With a killed leader, killed and frozen workers and three zones, neither run violated a rule.
 
 ## Options measured
 

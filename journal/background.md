@@ -114,3 +114,29 @@ A backlog beside the reference workload, 30 s for each of three seeds:
 | `vireo sim`, full size, a pool for each stage, one seed | 65% | 0.14 |
 | `vireo sim --delays shared`, a quarter of the size | about half | up to 0.22 |
 | `vireo bench`, 15% of the size, 140 slots | 77%, 63%, 92% | none, 0.08, 0.09 |
+
+## A second, independent measurement
+
+The machine had a load average of 150 to 240 on 32 cores. A heap profile of the leader at 9 million requests had 211 MB in Pebble, 71 MB in the log's tail and about 60 MB in the rest; a follower had 99 MB in Pebble.
+The cache had room for four memtables, of which only a slow flush needs more than two, and the leader's lookups filled that room with blocks. It now has room for two. One run each, of ten million requests:
+
+| | before | after |
+| --- | --- | --- |
+| MB added after filling | 503 | **461** |
+| at most while filling | 658 | 617 |
+| while draining, at 3,100 and 12,900 results/s | 445 | 479 |
+| accepts/s | 34,100 | 33,500 |
+| worst failover with the backlog | 446 ms | 138 ms |
+
+So the goal of 500 MB is met at rest, and missed while the queue fills at full speed.
+Two repetitions failed, at 5.8 and 3.5 million requests: the load average had passed 500, and a submission stayed `unknown` for 30 s. The old cache was not run at that load.
+The price of the change is that a slow flush now leaves the cache no blocks.
+
+The use of idle capacity has no small cause: the allowance trades it against the tightest streams' misses. It is unchanged. On fresh seeds, 30 s each:
+
+| | fall of the idle slots | added item time, over the idle time | loss of the worst stream, in points |
+| --- | --- | --- | --- |
+| `vireo sim`, 800 slots in machines, seeds 961 to 963 | 87%, 93%, 93% | 80%, 100%, 101% | 0.05, 0.10, 0.06 |
+| `vireo bench`, 15% of the size, 140 slots, seed 971 | 86% | | none |
+
+Four more seeds of `bench` ran at load averages of 130 to 900, and say nothing about the goal. Three of them had under 40% of a stream on time without any backlog, and the fourth went from 99.9% to 25% with one.

@@ -60,3 +60,18 @@ These are the times until the last accept in three runs, on 16 busy cores that a
 | 4 files of 200 MiB | 1.5 to 1.8 s | 490 MB/s |
 
 One Python thread submits about 11,000 requests/s in bulk, and 170 with single calls. An import has at most 2,048 documents in doubt at once.
+
+## An independent test of Python's bulk submissions
+
+600 requests of 100 kB take 20 bodies. The gateway failed 0.6 s into the call, once for each client. No request ran twice, and every accepted one ran.
+
+| gateway | before | after |
+| --- | --- | --- |
+| killed | all accepted, in 4.3 and 4.6 s | not repeated |
+| stopped with SIGSTOP | 135 and 228 `unknown`, after 60 s | all accepted, in 6.7 and 7.0 s |
+
+Each request had chosen its gateway when the call began, so every body waited 5 s for the silent one. They now share the choice, as in TypeScript.
+Of 28 odd inputs, a field of the wrong type, such as a number as an option's value, made the gateway reject the whole body, under an index within that body. It now raises before anything is sent.
+
+**Open (BU1).** With one other unfinished request in the cell, 739 of 1,000 background requests of 3 kB were refused, because a grant then allows 1 MiB and a call spends it at once.
+The gateway could wait for further grants, but would then refuse later than in 10 ms, and count refusals that no client sees. That was not tried.

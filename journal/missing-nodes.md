@@ -49,3 +49,11 @@ Since pods return under new names, a missing worker expires after an hour instea
 One run with 400 streams, two partitions, three zones and 24 machines in a browser named the delayed zone, and a killed worker, dispatcher and leader. It found three errors that the fake cells had hidden:
 a missing node lost its zone, a silent cell halved the counts without a note, and a background stream was listed as above its reservation.
 With machines, the stage named for `overloaded` is still arbitrary among those that share the slots.
+
+## An independent test in a browser
+
+Two partitions of a cell each, with Chromium open through killed, frozen and drained workers, the loss of each leader, restarts of the cluster, a cancellation and the removal of a stage.
+The lists of nodes, backlogs and partitions were right at each step. A removed stage's dead workers stay listed while it has a request or a worker, and then leave, also across a failover.
+
+Two explanations were wrong, and are fixed. A held stage was an "outage" whose "handler hangs or fails", and nothing said that it was held.
+A background stream's refusals were explained by its reservation and the stages' replicas, neither of which applies to it.

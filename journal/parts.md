@@ -48,3 +48,17 @@ I expected the two settings to be equal. Once the model knows the cost, the sche
 
 The first runs of the dispatch simulation failed only through its own new scenario: route changes that a cluster refuses, and objects that stayed unreadable for longer than a partition rule allows.
 It also gave a request that was postponed eight times 5 s to end, although its leader then waits for 10 s, with or without parts. Only postponed requests now get that time.
+
+## The goal with the real programs
+
+An independent run of `examples/ocr` with Poppler, Tesseract and 16 workers for `ocr`, at a raised priority on a machine of 32 cores with a load average of 120 to 180.
+Each scan has 16 JPEG pages, rendered from the manuals of libtasn1 (two scans) and shared-mime-info. Each got a new cluster, and five submissions in a row beside three reserved previews a second.
+
+| scan | slowest page without a cluster | all pages in turn | request | limit | previews on time |
+| --- | --- | --- | --- | --- | --- |
+| 200 dpi, 4.6 MB | 3.03 s | 33 s | 3.16 to 3.48 s | 4.51 to 4.95 s | 54 of 54 |
+| 150 dpi, 3.9 MB | 4.11 s | 44 s | 4.33 to 4.54 s | 6.28 to 6.57 s | 69 of 69 |
+| 300 dpi, 8.5 MB | 2.85 s | 33 s | 3.49 to 3.97 s | 4.93 to 5.51 s | 59 of 59 |
+
+The limit is 1.5 times the request's slowest page plus its split and join. A request took at most 0.13 s more than those three.
+An earlier set of three submissions each had slower pages: 4.2 to 6.3 s against limits of 5.9 to 8.8 s, and 119 of 119 previews on time. The goal is met in all 24.

@@ -91,3 +91,11 @@ They also confirmed that fast failures teach the cost model a zero cost ([RG4](b
 | --- | --- | --- | --- |
 | every item succeeded | 268 | 243 | 89 |
 | every item failed at once | 0 | 510 | 90 |
+
+## The goal, and every interface
+
+An independent run on two cells. The route was a `transactional` stage in Go, an `at_most_once` stage, the failing stage and another `at_most_once` stage, those three in Python.
+One `vireo requests retry` retried 500 failures, and a second retried none. Every first outcome stayed `failed` and every second succeeded. The feed and each of the two outside logs had exactly 500 effects.
+
+Listing, retrying, holding, releasing, progress, options with their conflict, and a split request then worked through plain HTTP, the Go SDK over gRPC, Python, the packed TypeScript client and the command line.
+Go and Python stages each split, read options and joined. No batch of 145 mixed two values of `batch_by`. The dashboard found a held request, and the feed was read over HTTP.

@@ -42,3 +42,17 @@ It also covered wiped and reused spares, two cells, returning members, restarts 
 - `member status` and `member resume` did not ask the spares, so a majority of spares could not be resumed after a power loss.
 - A forced recovery cleared `IsSpare`, which `vireo cell add` reads.
 - A restore for `vireo up` kept the addresses of the file's spares.
+
+## Does a plan survive a zone?
+
+`vireo plan --workload demo --survive-zone` advised 45 replicas for three zones, and four machines of 8 slots for four. Each zone was killed for good 2 s into a run, on fresh seeds.
+
+| run | worst stream over the whole run, by zone | all streams, from 5 s after the loss |
+| --- | --- | --- |
+| `sim`, 45 replicas, 40 s, two seeds | **97.27%, 98.26%**; 99.97%, 99.91%; 99.79%, 99.83% | at least 99.96% |
+| `sim`, four machines, 40 s | **98.63%**; 99.87%; 99.98%; 99.95% | at least 99.99% |
+| `bench`, 45 replicas, 25 s, load average about 195 | 99.87%; 99.85%; 99.75% | 100.00% |
+| the same earlier, load average about 240, beside a backlog of ten million | **96.18%; 86.01%; 28.34%** | 99.98%, 100.00%, **84.96%** |
+
+The remaining fleet holds. In the simulator, the first zone costs 0.5 to 1.2 s at its loss. In the last row the second and third run already refused a quarter of all requests before the fault,
+so they show the machine and not the plan. No run violated a rule of the checker.
