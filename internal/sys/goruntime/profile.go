@@ -25,8 +25,8 @@ type Profile struct {
 }
 
 type budget struct {
-	// threadCounts is as in followLoad.
-	threadCounts []int
+	// minThreads is as in followLoad.
+	minThreads int
 	// The heap is heapBytesPerRate for each reserved request/s, up to maxHeapBytes and 1/memoryDivisor of the available memory.
 	heapBytesPerRate, maxHeapBytes, memoryDivisor float64
 }
@@ -36,18 +36,17 @@ type budget struct {
 func NewLogProfile() Profile {
 	return Profile{
 		maxThreads: 10, hugePageBytes: 3 << 30,
-		dedicated: budget{threadCounts: []int{max(runtime.NumCPU()*3/8, 3)}, heapBytesPerRate: 256 << 10, maxHeapBytes: 4 << 30, memoryDivisor: 6},
-		shared:    budget{threadCounts: []int{4}, heapBytesPerRate: 24 << 10, maxHeapBytes: 2 << 30, memoryDivisor: 16},
+		dedicated: budget{minThreads: max(runtime.NumCPU()*3/8, 3), heapBytesPerRate: 256 << 10, maxHeapBytes: 4 << 30, memoryDivisor: 6},
+		shared:    budget{minThreads: 4, heapBytesPerRate: 24 << 10, maxHeapBytes: 2 << 30, memoryDivisor: 16},
 	}
 }
 
 // NewDispatcherProfile returns the profile of a dispatcher, which has one busy thread for its core and others for its links.
-// A load of about one core takes a tenth less CPU on two threads than on four; see journal/runtime-overhead.md.
 func NewDispatcherProfile() Profile {
 	return Profile{
 		maxThreads: 4, hugePageBytes: 512 << 20,
-		dedicated: budget{threadCounts: []int{2}, heapBytesPerRate: 64 << 10, maxHeapBytes: 4 << 30, memoryDivisor: 4},
-		shared:    budget{threadCounts: []int{1, 2}, heapBytesPerRate: 8 << 10, maxHeapBytes: 2 << 30, memoryDivisor: 16},
+		dedicated: budget{minThreads: 2, heapBytesPerRate: 64 << 10, maxHeapBytes: 4 << 30, memoryDivisor: 4},
+		shared:    budget{minThreads: 1, heapBytesPerRate: 8 << 10, maxHeapBytes: 2 << 30, memoryDivisor: 16},
 	}
 }
 
@@ -56,8 +55,8 @@ func NewDispatcherProfile() Profile {
 func NewGatewayProfile() Profile {
 	return Profile{
 		maxThreads: 6,
-		dedicated:  budget{threadCounts: []int{1}, heapBytesPerRate: 32 << 10, maxHeapBytes: 2 << 30, memoryDivisor: 4},
-		shared:     budget{threadCounts: []int{1}, heapBytesPerRate: 4 << 10, maxHeapBytes: 512 << 20, memoryDivisor: 16},
+		dedicated:  budget{minThreads: 1, heapBytesPerRate: 32 << 10, maxHeapBytes: 2 << 30, memoryDivisor: 4},
+		shared:     budget{minThreads: 1, heapBytesPerRate: 4 << 10, maxHeapBytes: 512 << 20, memoryDivisor: 16},
 	}
 }
 
@@ -143,7 +142,7 @@ func TuneTemporarily(maxThreads, heapBytes int) (restore func()) {
 func (t *Tuner) Run(ctx context.Context, waitForReservedRate func(context.Context) float64, isUrgent func() bool) {
 	// The page faults of a reservation occupy a thread for up to 4 s per GiB.
 	var isReserving atomic.Bool
-	go followLoad(ctx, t.budget.threadCounts, func() bool { return isUrgent != nil && isUrgent() || isReserving.Load() }, t.request)
+	go followLoad(ctx, t.budget.minThreads, func() bool { return isUrgent != nil && isUrgent() || isReserving.Load() }, t.request)
 	if t.hasFixedHeap {
 		return
 	}

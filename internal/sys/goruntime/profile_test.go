@@ -45,7 +45,7 @@ func TestTunerReservesTheDefaultHeapUnlessItIsFixed(t *testing.T) {
 	initialPercent := readMetric("/gc/gogc:percent")
 	ctx, cancel := context.WithCancel(t.Context())
 	getRate := func(context.Context) float64 { return testReservedBytes >> 10 }
-	tuner := Tuner{budget: budget{threadCounts: []int{1 << 20}, heapBytesPerRate: 1 << 10, maxHeapBytes: 1 << 30, memoryDivisor: 2}, hasFixedHeap: true}
+	tuner := Tuner{budget: budget{minThreads: 1 << 20, heapBytesPerRate: 1 << 10, maxHeapBytes: 1 << 30, memoryDivisor: 2}, hasFixedHeap: true}
 	tuner.Run(ctx, getRate, nil)
 	require.InDelta(t, initialPercent, readMetric("/gc/gogc:percent"), 0)
 

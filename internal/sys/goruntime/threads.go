@@ -5,7 +5,6 @@ import (
 	"os"
 	"runtime"
 	"runtime/metrics"
-	"slices"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -48,7 +47,7 @@ func (r *threadRequest) send() {
 	runtime.Gosched()
 }
 
-// followLoad runs the process on the fewest of threadCounts that are enough, and otherwise
+// followLoad runs the process on minThreads while those are enough, and otherwise
 // on as many as it has now, until ctx ends. With an idle thread, each hand-off
 // between goroutines wakes it, which costs as much as the work that is handed off;
 // journal/guards-and-generated-code.md has the measurements. On one thread, the process must make no blocking
@@ -56,13 +55,13 @@ func (r *threadRequest) send() {
 //
 // On one thread a collection delays other work by several milliseconds, so that of a large heap gets all threads. isUrgent
 // is called every 20 ms, and reports whether the present work cannot afford even a small one.
-func followLoad(ctx context.Context, threadCounts []int, isUrgent func() bool, request *threadRequest) {
-	if os.Getenv("GOMAXPROCS") != "" || slices.Min(threadCounts) >= runtime.GOMAXPROCS(0) {
+func followLoad(ctx context.Context, minThreads int, isUrgent func() bool, request *threadRequest) {
+	if os.Getenv("GOMAXPROCS") != "" || minThreads >= runtime.GOMAXPROCS(0) {
 		return
 	}
 	maxThreads, startedAt := runtime.GOMAXPROCS(0), time.Now()
 	defer runtime.GOMAXPROCS(maxThreads)
-	governors, threadCount := newGovernorChain(threadCounts, ReadCPUTime()), maxThreads
+	governor := newGovernor(minThreads, ReadCPUTime())
 	var collections collectionPredictor
 	values := []metrics.Sample{
 		{Name: "/sched/goroutines/runnable:goroutines"},
@@ -80,39 +79,19 @@ func followLoad(ctx context.Context, threadCounts []int, isUrgent func() bool, r
 		metrics.Read(values)
 		isCollecting := collections.observe(int64(values[1].Value.Uint64()+values[2].Value.Uint64()), int64(values[3].Value.Uint64()))
 		current := sample{time.Since(startedAt), ReadCPUTime(), values[0].Value.Uint64(), request.isPending.Swap(false) || isUrgent()}
-		selected := governors.selectThreadCount(current, isCollecting, maxThreads)
-		request.isReduced.Store(selected < maxThreads)
-		if selected != threadCount {
-			threadCount = selected
-			runtime.GOMAXPROCS(selected)
-		}
-	}
-}
-
-// governorChain has a governor for each reduced thread count.
-type governorChain []*governor
-
-func newGovernorChain(threadCounts []int, cpuTime time.Duration) (chain governorChain) {
-	for _, threadCount := range threadCounts {
-		chain = append(chain, newGovernor(threadCount, cpuTime))
-	}
-	return chain
-}
-
-// selectThreadCount returns the fewest threads that their governor finds enough after current.
-func (c governorChain) selectThreadCount(current sample, isCollecting bool, maxThreads int) int {
-	threadCount := maxThreads
-	for _, g := range c {
-		if isCollecting && g.isReduced && !current.isUrgent {
-			g.restartWindow(current) // a collection on several threads would look like saturation
+		if isCollecting && governor.isReduced && !current.isUrgent {
+			governor.restartWindow(current) // a collection on several threads would look like saturation
 		} else {
-			g.observe(current)
+			governor.observe(current)
 		}
-		if g.isReduced && !isCollecting {
-			threadCount = min(threadCount, g.minThreads)
+		switch isReduced := governor.isReduced && !isCollecting; {
+		case request.isReduced.Swap(isReduced) == isReduced:
+		case isReduced:
+			runtime.GOMAXPROCS(minThreads)
+		default:
+			runtime.GOMAXPROCS(maxThreads)
 		}
 	}
-	return threadCount
 }
 
 // collectionPredictor tells when a large heap is about to be collected, or is being marked or swept. On one thread, the runtime

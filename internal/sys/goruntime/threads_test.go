@@ -77,31 +77,6 @@ func TestThresholdsScaleWithTheFewestThreads(t *testing.T) {
 	require.Equal(t, saturationTime, p.run(time.Minute, 2.9, 6))
 }
 
-func TestThreadCountRisesThroughTwo(t *testing.T) {
-	const maxThreads = 6
-	chain, threadCount := newGovernorChain([]int{1, 2}, 0), maxThreads
-	var current sample
-	runLoad := func(duration time.Duration, neededCores float64) int {
-		for end := current.now + duration; current.now < end; threadCount = chain.selectThreadCount(current, false, maxThreads) {
-			current.now += sampleInterval
-			current.cpuTime += time.Duration(min(neededCores, float64(threadCount)) * float64(sampleInterval))
-		}
-		return threadCount
-	}
-	require.Equal(t, 1, runLoad(time.Minute, 0.5))
-	require.Equal(t, 2, runLoad(saturationTime, 1.2))
-	require.Equal(t, maxThreads, runLoad(saturationTime, 4))
-	require.Equal(t, maxThreads, runLoad(time.Minute, 4))
-	require.Equal(t, 2, runLoad(time.Minute, 1.55))
-	require.Equal(t, 1, runLoad(time.Minute, 0.5))
-	current.runnableCount = saturatedQueueLength
-	require.Equal(t, maxThreads, runLoad(2*sampleInterval, 4))
-	current.runnableCount = 0
-	require.Equal(t, 1, runLoad(time.Minute, 0.5))
-	current.isUrgent = true
-	require.Equal(t, maxThreads, runLoad(sampleInterval, 0.5))
-}
-
 func TestFollowLoadSetsTheThreadCount(t *testing.T) {
 	t.Setenv("GOMAXPROCS", "")
 	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(2))
@@ -111,7 +86,7 @@ func TestFollowLoadSetsTheThreadCount(t *testing.T) {
 	defer cancel()
 	var isUrgent atomic.Bool
 	request := newThreadRequest()
-	goroutines.Go(func() { followLoad(ctx, []int{1}, isUrgent.Load, request) })
+	goroutines.Go(func() { followLoad(ctx, 1, isUrgent.Load, request) })
 	testwait.Until(t, "the idle process has one thread", func() bool { return runtime.GOMAXPROCS(0) == 1 })
 	isUrgent.Store(true)
 	testwait.Until(t, "it has both again", func() bool { return runtime.GOMAXPROCS(0) == 2 })
