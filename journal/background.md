@@ -118,7 +118,7 @@ A backlog beside the reference workload, 30 s for each of three seeds:
 ## A second, independent measurement
 
 The machine had a load average of 150 to 240 on 32 cores. A heap profile of the leader at 9 million requests had 211 MB in Pebble, 71 MB in the log's tail and about 60 MB in the rest; a follower had 99 MB in Pebble.
-The cache had room for four memtables, of which only a slow flush needs more than two, and the leader's lookups filled that room with blocks. It now has room for two. One run each, of ten million requests:
+The cache had room for four memtables, of which only a slow flush needs more than two, and the leader's lookups filled that room with blocks. 32337407 gave it room for two. One run each, of ten million requests:
 
 | | before | after |
 | --- | --- | --- |
@@ -128,9 +128,9 @@ The cache had room for four memtables, of which only a slow flush needs more tha
 | accepts/s | 34,100 | 33,500 |
 | worst failover with the backlog | 446 ms | 138 ms |
 
-So the goal of 500 MB is met at rest, and missed while the queue fills at full speed.
+That meets the goal of 500 MB at rest, and misses it while the queue fills at full speed.
 Two repetitions failed, at 5.8 and 3.5 million requests: the load average had passed 500, and a submission stayed `unknown` for 30 s. The old cache was not run at that load.
-The price of the change is that a slow flush now leaves the cache no blocks.
+**The change is reverted.** With it a slow flush leaves the cache no blocks, so every lookup reads its filters again just when the disk is slow. 42 MB are not worth that.
 
 The use of idle capacity has no small cause: the allowance trades it against the tightest streams' misses. It is unchanged. On fresh seeds, 30 s each:
 

@@ -28,8 +28,8 @@ func newPebbleOptions(options Options, fail func(error)) *pebble.Options {
 		DisableWAL:         true,
 		ErrorIfNotExists:   true,
 		Logger:             pebbleLogger{options.Logger},
-		// Pebble charges memtables to the cache. It has two, unless a flush is slow.
-		CacheSize:                   cacheBytes + 2*memTableBytes,
+		// Pebble charges memtables to the cache.
+		CacheSize:                   cacheBytes + maxMemTables*memTableBytes,
 		MemTableSize:                memTableBytes,
 		MemTableStopWritesThreshold: maxMemTables,
 		// A write stall would stop the cell.
