@@ -42,7 +42,7 @@ external call, and require one run for each stage and part over all generations 
 | hold, batch, progress, import | A held stage runs no later request. `batch_by`, the larger `max_batch` and the canary's streams hold. Progress is well formed. The import reports each first outcome |
 | protocol, operations, recovery, no crash | No undocumented error. Repeated commands succeed within 150 s, and a cell is whole within 60 s. No process crashes |
 
-**Not checked:** P2's 10 ms, P5, reservations, rates and every other promise of speed, since the load average was 85 to over 300 on 32 cores, and about half of the submissions were refused. Also lost unsynced writes, clock jumps, packet loss,
+**Not checked:** P2's 10 ms, P5, reservations, rates and every other promise of speed, since the load average was 85 to 670 on 32 cores, and about half of the submissions were refused. Also lost unsynced writes, clock jumps, packet loss,
 full disks, cells of five, `vireo recover`, `member replace`, upgrades, security, erasure times, Kubernetes, the TypeScript client, Python stages, the protocols `document` and `inference`, `import cancel`, and the deadlines of retries.
 `effect_unknown` and `attempts_exhausted` are accepted without tracing each to a fault.
 
@@ -69,7 +69,9 @@ After each run, 28 corruptions of a sample of its record must each add a violati
 | 3b6ce37e | 13, 104, 108 | 100 | 9,292; 10,979; 16,848 | 46; 106; 151 | passed |
 | c3695d55 | 114 | 120 | 7,192 | 98 | passed |
 | | 19 | 120 | 3,823 | 46 | `config apply` timed out for 150 s, while the machine stalled the harness for about three quarters of the time. One corruption chose a key with a second submission, and was missed |
-LAST_RUNS
+| | 19 again, 21 | 120 | | | Commands timed out again, at a load average of up to 670 with 53% steal. The runs were stopped before their records were checked |
+
+The two seeds that timed out have not run on a quiet machine, so starvation is the likely cause, not a proven one.
 
 ## Findings
 
@@ -78,7 +80,8 @@ LAST_RUNS
 - **A split request that a restore fails is not in `requests list`,** so `requests retry` does not name it as skipped. That is deliberate, and `unfinished.csv` has it. The manual now says so.
 - A backup keeps a hold, so a restored cluster can start with a held stage. `vireo status` shows it.
 - Python's `submit` raises `not_found` if its accepted request finishes and expires during an outage. Go returns `StatusAccepted` with that code.
-- LATE_NOTE
+- The harness recorded about 50 of 100,000 on-time answers after their deadlines: by at most 26 ms without a measured stall of its own, and by 1 s during one of 2 s. It cannot tell its own delay
+  from a false flag there. `integration/audit` judges receipts more exactly.
 
 ## Two failures of tests on an overloaded machine
 
