@@ -33,5 +33,5 @@ Nine simulated pairs with costly platforms or slow hosts differ by no more than 
 | before the fix above | 36, 51, 63% | 5, 34, 43% | 30, 44, 55% |
 | after | 58, 67, 62% | 42, 40, 48% | 53, 56, 56% |
 
-The last two builds also had the [exact setup work](../admission-test.md#small-changes). One build varies by more than the suspected loss, partly with whether its tight streams are starved.
+The last two builds also had the [exact setup work](../admission-test.md). One build varies by more than the suspected loss, partly with whether its tight streams are starved.
 With two routes in three zones, the 2 s stream had 90 and 91% at 6ff22a32, and 80 and 95% before the fix. On one core both fell below 13%, with most accepted requests late (K10).
