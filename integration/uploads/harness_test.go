@@ -158,13 +158,14 @@ func isResultOf(document, result []byte) bool {
 }
 
 // submit repeats a refused request, as after a stall that exceeds the short sweep_interval. It also repeats one
-// that was too old for the retention of the stream "brief", if the call did take that long. Neither has run.
+// that was too old for the retention of the stream "brief", if the call did take that long. Neither is stored.
 func (c *testCluster) submit(request client.Request) (answer client.Answer) {
 	c.tb.Helper()
 	testwait.Until(c.tb, "the request is not refused", func() bool {
 		startedAt := time.Now()
 		answer, _ = c.client.Submit(c.newContext(), request)
-		isTooOld := request.Stream == "brief" && answer.Error != nil && answer.Error.Code == pb.CodeClockSkew && time.Since(startedAt) > briefRetention/2
+		hasAgeError := answer.Error != nil && (answer.Error.Code == pb.CodeClockSkew || answer.Error.Code == pb.CodeResendExpired)
+		isTooOld := request.Stream == "brief" && hasAgeError && time.Since(startedAt) > briefRetention/2
 		return answer.Status != client.StatusRefused && !isTooOld
 	})
 	return answer
