@@ -188,3 +188,5 @@ One machine carries a quarter of that rate at most, and its packets cost a tenth
 No role is saturated any more: the hosts withheld half as much CPU as the platform used, and up to 3.5 cores of an index service's machine.
 
 The history of the last run is clean, this time with the last stage's records: 6,007,397 requests, 595,363 reads, 570,344 duplicates and 16,871,367 effects, with 20 elections. None failed or stayed unknown.
+
+## 11. What does the second rule for the shards' steal gain by itself? Does the final build hold with burning workers, beside 6f4d295?
