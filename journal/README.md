@@ -30,4 +30,4 @@ Commit `9cc8ab0252a9`, tagged `baseline`, is the first that ran the main job fro
 | Security | [credentials at every listener](listener-credentials.md) |
 | Deployment | [the Helm chart](kubernetes.md) |
 | Monitoring | [the dashboard, traces and cost](monitoring.md), [missing nodes](missing-nodes.md), [the progress of a request](progress.md) |
-| Measurement | [generated code, CI's guards and FollowLoad](guards-and-generated-code.md), [the load generator](load-generator.md), [figures of earlier commits](earlier-figures.md), [the history checker](history-checker.md), [simulating the dispatch protocol](dispatch-simulation.md), [the local cluster](local-cluster.md), [the cost of dispatch](dispatch-cost.md), [one machine before the dispatchers](one-machine-before-dispatchers.md), [separate machines](separate-machines.md), [a skeleton of the dispatchers](dispatcher-skeleton.md), [the audit](audit.md), [which tests check the promises](promise-tests.md), [an audit of the dispatchers](audit-of-the-dispatchers.md), [an audit of the shards](audit-of-the-shards.md), [an audit of the live changes](audit-of-the-live-changes.md), [an audit of the machines](audit-of-the-machines.md), [an audit with every feature on](final-audit.md), [lasting partitions](lasting-partitions.md), [platform faults and attempts](platform-faults-and-attempts.md), [tests under load](tests-under-load.md), [the library review](library-review.md), [the design review](design-review.md), [which fault tests became looser](test-strictness.md) |
+| Measurement | [generated code, CI's guards and FollowLoad](guards-and-generated-code.md), [the load generator](load-generator.md), [figures of earlier commits](earlier-figures.md), [the history checker](history-checker.md), [simulating the dispatch protocol](dispatch-simulation.md), [the local cluster](local-cluster.md), [the cost of dispatch](dispatch-cost.md), [one machine before the dispatchers](one-machine-before-dispatchers.md), [separate machines](separate-machines.md), [a skeleton of the dispatchers](dispatcher-skeleton.md), [the audit](audit.md), [which tests check the promises](promise-tests.md), [an audit of the dispatchers](audit-of-the-dispatchers.md), [an audit of the shards](audit-of-the-shards.md), [an audit of the live changes](audit-of-the-live-changes.md), [an audit of the machines](audit-of-the-machines.md), [an audit with every feature on](final-audit.md), [lasting partitions](lasting-partitions.md), [platform faults and attempts](platform-faults-and-attempts.md), [tests under load](tests-under-load.md), [the library review](library-review.md), [the design review](design-review.md), [which fault tests became looser](test-strictness.md), [the four outside suites](regression-suites.md) |

@@ -23,4 +23,4 @@ since the leader waits for the stage's `timeout` of 30 s before it gives `effect
 
 **A service can now say it by status.** `not_started_statuses` makes the listed statuses count as `not_started` with a delay (`TestListedStatusRepeatsAnAtMostOnceCall`). It cannot be the default, for the reason above.
 
-**Closed.** [The worker now owns the batch](../intent-owners.md). Status 429 is an exact limit in the guarantees.
+**Closed.** [The worker now owns the batch](../intent-owners.md). Status 429 is an exact limit in the guarantees. The `persistent` scenarios [pass again](../regression-suites.md#the-earlier-open-points).
