@@ -113,7 +113,7 @@ Both failed under the race detector at a load average of 200.
 # Which fault tests changed after 33aa53ff
 
 Another model, which had written none of them, compared each with its version at 33aa53ff. It made no mutations.
-"Passed" means with `-race -short`, at a load average of 130 to over 500.
+"Passed" means with `-race -short`, at a load average of 75 to over 500.
 
 | test | commit | verdict | can it fail by chance? |
 | --- | --- | --- | --- |
@@ -122,11 +122,11 @@ Another model, which had written none of them, compared each with its version at
 | `scenario_test.go` | 43170ed3 | The same assertions. A run that needs the excuse is now a skip | No new way to fail; only read |
 | `TestRetryOfAMovedKeyStaysReadableAfterTheOtherMovedKeysExpire` | 4a3cdd9d | As strict for the moved key. It retries by key instead of by stream | Passed once. A stall of 16 s still expires the failure |
 | `uploads/versioning_test.go` | cc9a7da0 | Looser for a second version of a retained object, and stricter for a duplicate's payload | Passed once |
-| `retries/full_disk_test.go` | a3a9f592, 105f8ed7 | **Looser:** a retry that no page reports passes | Less than before; only read |
+| `retries/full_disk_test.go` | a3a9f592, 105f8ed7 | **Looser:** a retry that no page reports passes | Less than before. Passed once |
 | `TestMajorityOfSparesIsResumedAndRecovered` | 40670a4b | Stricter, by a condition that it waits for | Passed once |
 | `TestCancellationsOfQueuedRequestsBoundTheirUncommittedBytes` | 0e930a9f, bf801e5e | New. Its limit fell with the product's | It depends only on the order of replies. Passed six times, two of them with the lower limit |
-| `TestBacklogLeavesHalfOfTheDiskToOtherStreams` | 0e930a9f, bf801e5e | Stricter than the 8 cancellations at a time of `-short`. There its client now resends for 10 minutes instead of 30 s, so elections that only delay it pass. The package's calls get 10 minutes instead of 3 | Passed once, before bf801e5e |
-| `TestBackupOutlastsTheLossOfItsGatewayAndOfItsSource` | bad8a7e3, 408e2aa0 | New. Its second version is **looser** than its first: no source stays down, and two of the three copies may be repeated by the stall timeout. An error that ends the backup still fails it | The first version passed five times. It could lose its quorum while the restarted member did not vote yet |
+| `TestBacklogLeavesHalfOfTheDiskToOtherStreams` | 0e930a9f, bf801e5e | Stricter than the 8 cancellations at a time of `-short`. There its client now resends for 10 minutes instead of 30 s, so elections that only delay it pass. The package's calls get 10 minutes instead of 3 | Passed once before bf801e5e, and twice after it |
+| `TestBackupOutlastsTheLossOfItsGatewayAndOfItsSource` | bad8a7e3, 408e2aa0 | New. Its second version is **looser** than its first: no source stays down, and two of the three copies may be repeated by the stall timeout. An error that ends the backup still fails it | The second version passed twice, and the first five times. The first could lose its quorum while the restarted member did not vote yet |
 | `uploads/harness_test.go` | cb0a1407 | As strict: it repeats `resend_expired` only for the stream with a retention of 1 s, after a call of over 0.5 s | Less than before. That first attempt may have run, so a stall of over 1 s can still put a second outcome in the feed of `webhook_test.go` |
 | The scripts of SP1, ZL1 to ZL5, BG1 and BU1 | 777a5f14, 14aeb541 | Each reaches its assertion and fails | The first six are deterministic, and the other two are marked `race`. BG1 takes about 60 s of CPU |
 
