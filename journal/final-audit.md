@@ -69,15 +69,17 @@ After each run, 28 corruptions of a sample of its record must each add a violati
 | 3b6ce37e | 13, 104, 108 | 100 | 9,292; 10,979; 16,848 | 46; 106; 151 | passed |
 | c3695d55 | 114 | 120 | 7,192 | 98 | passed |
 | | 19 | 120 | 3,823 | 46 | `config apply` timed out for 150 s, while the machine stalled the harness for about three quarters of the time. One corruption chose a key with a second submission, and was missed |
-| | 19 again, 21 | 120 | | | Commands timed out again, at a load average of up to 670 with 53% steal. The runs were stopped before their records were checked |
+| | 19 again, 21 | 120 | 3,272; 3,168 | 47; 43 | Seven commands failed for 150 s, at a load average of up to 670 with 53% steal. No other rule was violated. One corruption chose a losing run, and was missed |
+| 6849efef | 23, 19 | 80; 120 | 17,021; 25,346 | 52; 82 | passed, with the harness stalled for 2% and 3% of the time |
 
-The two seeds that timed out have not run on a quiet machine, so starvation is the likely cause, not a proven one.
+Seed 19 ran a third time to test whether starvation had caused its timeouts. It passed with the same limits, which supports that but does not prove it. Both corruptions now choose an unambiguous target.
 
 ## Findings
 
 - **The Python SDK could crash its process.** msgspec analyses a type at its first use, and a second thread can meet the half-built result. Two threads that read their first feed pages at once got a segmentation fault;
   a script with eight did in 5 of 10 runs, and in none of 30 after 70d0a29a built every decoder at import. Bulk submissions, lists and retries had the same fault. No release had those calls.
 - **A split request that a restore fails is not in `requests list`,** so `requests retry` does not name it as skipped. That is deliberate, and `unfinished.csv` has it. The manual now says so.
+- One of those seven commands was a `config apply` that was refused because the unchanged reservation would need 271% of the fleet. The costs had been learned during the starvation, and the figure stayed for 44 attempts on the idle cluster.
 - A backup keeps a hold, so a restored cluster can start with a held stage. `vireo status` shows it.
 - Python's `submit` raises `not_found` if its accepted request finishes and expires during an outage. Go returns `StatusAccepted` with that code.
 - The harness recorded about 50 of 100,000 on-time answers after their deadlines: by at most 26 ms without a measured stall of its own, and by 1 s during one of 2 s. It cannot tell its own delay
