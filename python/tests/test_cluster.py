@@ -16,6 +16,7 @@ import pytest
 from cluster import REPOSITORY, run_cluster, wait_until
 
 import vireo
+from vireo._call import Call, _decoder
 
 TRACEPARENT = "00-0af7651916cd43dd8448eb211c80319c-b7ad6b7169203331-01"
 
@@ -80,8 +81,14 @@ def test_children_of_a_fork_get_their_own_answers(
                 time.sleep(0.02)  # the one replica may have no room for four callers
             assert name.encode() in answer.result
 
-    # A resend would hide that an attempt got another process's answer.
-    monkeypatch.delattr("vireo._call.Call._retry")
+    # A resend would hide that an attempt got another process's answer, a part of one, or none.
+    def require_own_response(call: Call, status_code: int, body: bytes) -> vireo.Answer | float:
+        assert _decoder.decode(body).key == call.key
+        return handle_response(call, status_code, body)
+
+    handle_response = Call.handle_response
+    monkeypatch.setattr(Call, "handle_response", require_own_response)
+    monkeypatch.delattr(Call, "handle_transport_error")
     client.submit("team", b"")  # leaves an idle connection
     context = multiprocessing.get_context("fork")
     children = [context.Process(target=submit_documents, args=[number]) for number in range(4)]
