@@ -145,7 +145,7 @@ func (w *world) drawBehavior() behavior {
 		return behaviorRandom
 	case isFaulty && w.drawChance(0.01):
 		return behaviorSlow
-	case isFaulty && !w.hasOnlySlowHandlers && w.drawChance(0.002):
+	case isFaulty && !w.hasOnlySlowHandlers && !w.hasNoWorkerCrashes && w.drawChance(0.002):
 		return behaviorCrash
 	}
 	return behaviorSuccess

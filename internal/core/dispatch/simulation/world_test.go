@@ -73,6 +73,8 @@ type world struct {
 	hasPoolPolicies bool
 	// hasOnlySlowHandlers means that the run has levelAll only because hedges repeat executions.
 	hasOnlySlowHandlers bool
+	// hasNoWorkerCrashes means that no request has behaviorCrash.
+	hasNoWorkerCrashes bool
 	// networkDelay and commitDelay are the least ones.
 	networkDelay, commitDelay time.Duration
 	// table is that of the latest chain, which the cells may not have yet.
