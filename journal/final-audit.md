@@ -80,8 +80,12 @@ Seed 19 ran a third time to test whether starvation had caused its timeouts. It 
   a script with eight did in 5 of 10 runs, and in none of 30 after 70d0a29a built every decoder at import. Bulk submissions, lists and retries had the same fault. No release had those calls.
 - **A split request that a restore fails is not in `requests list`,** so `requests retry` does not name it as skipped. That is deliberate, and `unfinished.csv` has it. The manual now says so.
 - One of those seven commands was a `config apply` that was refused because the unchanged reservation would need 271% of the fleet. The costs had been learned during the starvation, and the figure stayed for 44 attempts on the idle cluster.
+  That an idle cluster keeps its costs is intended, and the manual now says so. That traffic hardly corrects them is the known issue UW1: after 60 requests of 100 ms and 300 of 1 ms, a reservation for about a tenth of a worker needed 410 to 451%.
+  The check uses the stream's usual work, which a gateway averages over 600 s of reserved traffic. The leader's mean weights a request by its share of that work, so cheap ones hardly move it.
+  The change passed after 5,000 requests, or after a restart of the gateway and the leader; a new leader alone left 147%. No flag skips the check. The message names more workers and a lower `reserved_rate`, but not the restart.
 - A backup keeps a hold, so a restored cluster can start with a held stage. `vireo status` shows it.
 - Python's `submit` raises `not_found` if its accepted request finishes and expires during an outage. Go returns `StatusAccepted` with that code.
+  TypeScript does as Python, and each SDK has a test of its behaviour. The manual promised neither, and now states both.
 - The harness recorded about 50 of 100,000 on-time answers after their deadlines: by at most 26 ms without a measured stall of its own, and by 1 s during one of 2 s. It cannot tell its own delay
   from a false flag there. `integration/audit` judges receipts more exactly.
 

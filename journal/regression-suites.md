@@ -54,6 +54,15 @@ That fits the change that refuses a stream only while most of its requests are l
 - **Not traced:** in one of six faults of the scenario below, some earlier requests had no answer for 20 s. A leader changed 1 s after the dispatcher was cut off, and 96% of new requests were refused.
   Resends that stay `unknown` under overload would explain it, and so would an intent that waits for its stage's `timeout`. The next 12 faults, at a raised priority, took 0.3 to 0.6 s.
 
+### That pair of faults in the simulation
+
+**Not reproduced.** The simulation cut every link of a host with an intent, and replaced the leader 0, 0.02, 0.1, 0.3, 1, 2 or 4 s later. Stages timed out after 30 s, and links after 2 or 5 s.
+In 208 of 210 runs every earlier request ended within 2.6 s of the cut. The other two, of one seed, took 32.4 s and lost an intent, after a document had also crashed a worker. [That wait](../docs/dispatch.md#intents) is intended.
+`TestNewLeaderRecoversTheIntentsOfAnIsolatedHost` keeps the scenario, without crashes. It passed 1,000 seeds, 252 of them with the intent still open at the election, and fails 18 of 50 if the leader does not ask the worker.
+
+In the real run, each worker of the stage lost only its link to that dispatcher, and the stage had both workers at its next host. So nothing suggests an unreachable owner.
+Resends remain the likelier cause. The gateways had 123 open calls at the election, the Go SDK repeats a refused resend for 30 s, and the check counts such a call as unanswered. The logs name no request, so this is not proved.
+
 ## The earlier open points
 
 - **The `persistent` scenarios** pass. They choose their targets at random, so an added scenario cuts off or pauses the dispatcher of an `at_most_once` stage six times.
