@@ -133,7 +133,7 @@ Another model, which had written none of them, compared each with its version at
 Three further scenarios ran on real clusters, and found no lost request, wrong answer or repeated `at_most_once` run:
 
 - 800 cancellations of queued requests of 200 KiB, with kills of the leader and a gateway, a change of the stream, and the backlog's start. With the limit of 512 KiB the last 490 were answered together after 7.8 s, probably because a repeated cancellation waits behind all earlier ones.
-  At a load average of about 10, 5,000 of them took 7.6 s, so the SDK's 30 s would cover about 4 GB. With a `ResendTimeout` of 3 s, 3,209 calls ended as `accepted` with `unavailable`.
+  At a load average of about 20, 5,000 of them took 7.6 s, so the SDK's 30 s would cover about 4 GB. With a `ResendTimeout` of 3 s, 3,209 calls ended as `accepted` with `unavailable`.
   All had taken effect: repeating them took 31 ms, and each was `cancelled`. [The manual](../docs/background.md#limits) states that limit.
 - Backups of two cells during cancellations, while every log node and gateway was killed and restarted. Each was restored, and its 310 requests compared. A reader of 128 kbit/s does not reach the sender's timeout.
 - 12,000 lingering calls of clients that were closed under load, while gateways were killed or drained. Each call had one answer, and no refused one was stored.
