@@ -129,6 +129,8 @@ Another model, which had written none of them, compared each with its version at
 | `TestBackupOutlastsTheLossOfItsGatewayAndOfItsSource` | bad8a7e3, 408e2aa0 | New. Its second version is **looser** than its first: no source stays down, and two of the three copies may be repeated by the stall timeout. An error that ends the backup still fails it | The second version passed twice, and the first five times. The first could lose its quorum while the restarted member did not vote yet |
 | `uploads/harness_test.go` | cb0a1407 | As strict: it repeats `resend_expired` only for the stream with a retention of 1 s, after a call of over 0.5 s | Less than before. That first attempt may have run, so a stall of over 1 s can still put a second outcome in the feed of `webhook_test.go` |
 | The scripts of SP1, ZL1 to ZL5, BG1 and BU1 | 777a5f14, 14aeb541 | Each reaches its assertion and fails | The first six are deterministic, and the other two are marked `race`. BG1 takes about 60 s of CPU |
+| `uploads/added_cells_test.go` | 4cb2239b | As strict: the body still ends only after the activation, and no assertion changed. Without the leader's `isOwnedByAnotherCell` check, the upload succeeds and the test fails | Less than before: an activation had exceeded the 10 s read timeout, and the body now continues meanwhile. Passed once without `-race`. A stall of the test itself for 10 s still fails it |
+| Python's `test_children_of_a_fork_get_their_own_answers` | 61bc2ad8 | As strict about forks: it now permits a resend after a response with the call's own key, and fails on any other response or transport error. Pools that ignore the process ID failed 3 runs of 3 | Less than before: a gateway's `unavailable` had reached the deleted `_retry`. Passed twice. A gateway that stalls for the 5 s of `attempt_timeout_s` still fails it |
 
 Three further scenarios ran on real clusters, and found no lost request, wrong answer or repeated `at_most_once` run:
 
