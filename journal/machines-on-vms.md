@@ -190,3 +190,36 @@ No role is saturated any more: the hosts withheld half as much CPU as the platfo
 The history of the last run is clean, this time with the last stage's records: 6,007,397 requests, 595,363 reads, 570,344 duplicates and 16,871,367 effects, with 20 elections. None failed or stayed unknown.
 
 ## 11. What does the second rule for the shards' steal gain by itself? Does the final build hold with burning workers, beside 6f4d295?
+
+One set of platform VMs, the quietest so far, first with 840 sleeping slots. The build is 0d2c4ebb, and *off* disables the rule. Seeds 97401 to 97404.
+
+| run | worst | tight | all | refused | ms | cores | steal |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| off | 99.92 | 99.95 | 99.99 | 0.0 | 111, 135 | 22 | 5 |
+| on | 99.94 | 99.95 | 99.99 | 0.0 | 110, 133 | 22 | 6 |
+| on | 99.93 | 99.96 | 99.99 | 0.0 | 109, 132 | 22 | 6 |
+| off | 99.84 | 99.94 | 99.98 | 0.0 | 109, 130 | 21 | 7 |
+| off | 99.45 | 99.51 | 99.84 | 0.0 | 109, 139 | 22 | 8 |
+| on | 97.64 | 98.99 | 99.71 | 0.1 | 110, 146 | 22 | 7 |
+| on | 99.96 | 99.98 | 99.99 | 0.0 | 108, 130 | 21 | 8 |
+| off | 99.45 | 99.60 | 99.88 | 0.0 | 110, 141 | 22 | 10 |
+
+**The rule shows no gain here.** The dispatchers had too little steal: shards moved in only two of its runs, and one of those is the only miss.
+
+Then 120 VMs of 8 cores replaced the sleeping workers, with 7 burning slots each. The build is 25024aea, whose code is that of 0d2c4ebb.
+
+| run | worst | tight | all | refused | ms | cores | steal |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 721 slots, seed 98301 | 95.56 | 96.83 | 98.83 | 0.0 | 122, 170 | 25 | 7 |
+| 6f4d295, 840 | 10.31 | 14.06 | 76.46 | 22.4 | 131, 310 | 33 | 8 |
+| 840 | 91.22 | 93.17 | 97.50 | 0.2 | 118, 198 | 25 | 8 |
+| 721, seed 98302 | 76.61 | 87.49 | 92.29 | 5.7 | 124, 179 | 26 | 6 |
+| 6f4d295, 840 | 11.53 | 17.82 | 76.56 | 21.8 | 134, 307 | 33 | 6 |
+| 840 | 99.62 | 99.81 | 99.90 | 0.0 | 109, 139 | 23 | 6 |
+| 721, seed 98303 | 98.82 | 99.07 | 99.57 | 0.0 | 119, 150 | 23 | 4 |
+| 6f4d295, 840 | 36.21 | 48.43 | 85.14 | 12.9 | 128, 242 | 35 | 7 |
+| 840 | 99.43 | 99.56 | 99.81 | 0.0 | 109, 142 | 24 | 6 |
+| 840, one stage per slot and process, seed 98301 | 31.80 | 53.15 | 84.09 | 6.7 | 144, 454 | 30 | 8 |
+
+918 cores hold two seeds of three, and 799 none. **The second run at 721 is not explained.** Streams of every deadline were refused, also in its last six seconds, when few requests were late and the workers had room.
+That looks like the platform's quota recovering slowly, but the run had no trace. Six dispatchers are too few for one stage per slot, for which `plan` advises ten; that holds for 6f4d295 too.

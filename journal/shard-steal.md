@@ -14,3 +14,6 @@ Each host now reports its steal ratio, averaged over about a second.
 
 **Wrong guess:** that a shard at a ratio of 0.55 is worth less than half of a quiet host. Two groups of stages need more than a machine of three cores has, with its tunnel.
 An idle host's ratio overstates what it would be under load, which errs toward staying.
+
+**The chosen rule has no measured gain of its own.** Its four pairs in [set 11](machines-on-vms.md) met dispatchers with little steal: it won three by 0.02 to 0.5 points and lost one by 1.8. We keep it for the runs of sets 8 and 9
+in which a shard stayed on a starved host beside an idle quiet one, which had 56 to 89% of their tight requests on time.
