@@ -72,8 +72,12 @@ def test_key_names_one_request_in_both_clients(
 
 @pytest.mark.filterwarnings("ignore:.*fork:DeprecationWarning")
 def test_children_of_a_fork_get_their_own_answers(
-    client: vireo.Client, monkeypatch: pytest.MonkeyPatch
+    config: vireo.Config, monkeypatch: pytest.MonkeyPatch, request: pytest.FixtureRequest
 ) -> None:
+    # Any transport error fails the test, so a stalled gateway must not cause a timeout.
+    client = vireo.Client(dataclasses.replace(config, attempt_timeout_s=25))
+    request.addfinalizer(client.close)
+
     def submit_documents(number: int) -> None:
         for index in range(20):
             name = f"child-{number}-{index}"
