@@ -184,14 +184,18 @@ func (d *Dispatcher) sendClaims(now time.Duration, stage *hostedStage, exemptAdd
 			count--
 		}
 	}
+	claimIndex := &stage.claimIndex
+	if takesAny && stage.pool.sharingStages != 0 {
+		claimIndex = &stage.sharedClaimIndex
+	}
 	for remaining := len(slots); remaining > 0 && count > 0; remaining-- {
-		stage.claimIndex = (stage.claimIndex + 1) % len(slots)
-		slot := slots[stage.claimIndex]
+		*claimIndex = (*claimIndex + 1) % len(slots)
+		slot := slots[*claimIndex]
 		isClaimable := slot.joined == nil && now >= slot.claimableAt
 		if slot.pool != stage.pool {
 			isClaimable = takesAny && now >= slot.reclaimableAt && (stage.joinedCount == 0 || slot.worker.getVersion(stage.pool) != limitedVersion)
 		}
-		if isClaimable {
+		if isClaimable && slices.Contains(d.listServedPartitions(slot.worker), uint32(d.config.Partition)) {
 			slot.claimableAt = now + slot.computeMoveInterval()
 			if slot.pool != stage.pool {
 				slot.reclaimableAt, stage.unservedAt = slot.claimableAt, slot.claimableAt-sharedClaimDelay

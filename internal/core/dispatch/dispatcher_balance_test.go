@@ -62,3 +62,39 @@ func TestTwoShardsShareOneAtMostOnceWorkerWhileCommitsAreSlow(t *testing.T) {
 	}
 	require.Equal(t, len(shards), runCount)
 }
+
+// listClaimedLinks returns the links on which a shard without a worker sends claims within a second. Its two workers host
+// stages a and b, and answer no claim. Only one slot of the first, which has announced partitions, is assigned to a.
+func listClaimedLinks(t *testing.T, partitions *wire.PartitionAssignment) (links []LinkID) {
+	d := startIdleDispatcher(t, newTestChain(pb.EffectMode_EFFECT_MODE_NONE, pb.EffectMode_EFFECT_MODE_NONE))
+	for index, slotStages := range [][]uint32{{0, 1}, {1, 1}} {
+		link := testWorkerLink + LinkID(index)
+		d.HandleWorkerMessage(0, link, &wire.FromWorker{Hello: &wire.WorkerHello{Stages: []*wire.HostedStage{{Name: "a"}, {Name: "b"}}, SlotCount: 2}})
+		d.HandleWorkerMessage(0, link, &wire.FromWorker{SlotStatus: &wire.SlotStatus{Stages: slotStages}})
+	}
+	d.HandleWorkerMessage(0, testWorkerLink, &wire.FromWorker{Partitions: partitions})
+	d.receive(0, 0, []*wire.Item{{Sequence: 1, Route: []uint32{0}}})
+	for ; d.now < time.Second; d.now += time.Millisecond {
+		d.receiveProbe(&wire.Probe{})
+		for _, send := range d.TakeOutput(d.now).WorkerSends {
+			if send.Message.IsPing {
+				d.HandleWorkerMessage(d.now, send.Link, &wire.FromWorker{IsPingAnswer: true, ClockUs: d.now.Microseconds()})
+			}
+			if send.Message.Claim != nil {
+				links = append(links, send.Link)
+			}
+		}
+	}
+	return links
+}
+
+func TestWorkerThatIgnoresClaimsDoesNotPreventClaimsOnOtherWorkers(t *testing.T) {
+	require.Contains(t, listClaimedLinks(t, &wire.PartitionAssignment{Partitions: []*wire.PartitionSeeds{{Partition: 1}, {Partition: 0}}}), testWorkerLink+1)
+}
+
+// A worker keeps its link to a leader after it has moved to another partition.
+func TestWorkerOfAnotherPartitionIsNotClaimed(t *testing.T) {
+	links := listClaimedLinks(t, &wire.PartitionAssignment{Partitions: []*wire.PartitionSeeds{{Partition: 1}}})
+	require.Contains(t, links, testWorkerLink+1)
+	require.NotContains(t, links, testWorkerLink)
+}

@@ -38,9 +38,10 @@ type hostedStage struct {
 	workersVersion uint64
 	// workerRoundTrip is the recent time that a batch and its result spend in transit.
 	workerRoundTrip time.Duration
-	// The next search for workers is at claimAt, and starts after pool.slots[claimIndex].
-	claimAt    time.Duration
-	claimIndex int
+	// The next search for workers is at claimAt, and starts after pool.slots[claimIndex]. One that may take a slot from
+	// another stage starts after sharedClaimIndex, since the other searches move claimIndex past those slots without claiming them.
+	claimAt                      time.Duration
+	claimIndex, sharedClaimIndex int
 	// The next comparison with the stages that share slots is at shareAt. Without any slot, the next request for one is at requestAt.
 	shareAt, requestAt time.Duration
 	// unservedAt is the time since which LacksWorker has held, or Never.
