@@ -3,7 +3,7 @@
 An independent check of the promises of the brief and the documents at 33aa53ff. Most earlier bugs were at the seams between features, so one cluster ran all of them at once.
 The harness is a black box outside the repository, and shares no code with `integration/audit` or the history checker. It uses the command, the Go and Python SDKs, and HTTP.
 
-**No run lost an accepted request, changed an outcome, repeated an effect or was shown to have a false late flag.** It found one crash, in the Python SDK.
+**No run lost an accepted request, changed an outcome, repeated an effect or was shown to have a false late flag.** It found one crash, in the Python SDK, and [a queue that got no worker](#a-queue-that-got-no-worker).
 
 ## Method
 
@@ -71,6 +71,9 @@ After each run, 28 corruptions of a sample of its record must each add a violati
 | | 19 | 120 | 3,823 | 46 | `config apply` timed out for 150 s, while the machine stalled the harness for about three quarters of the time. One corruption chose a key with a second submission, and was missed |
 | | 19 again, 21 | 120 | 3,272; 3,168 | 47; 43 | Seven commands failed for 150 s, at a load average of up to 670 with 53% steal. No other rule was violated. One corruption chose a losing run, and was missed |
 | 6849efef | 23, 19 | 80; 120 | 17,021; 25,346 | 52; 82 | passed, with the harness stalled for 2% and 3% of the time |
+| 25024aea | 23 | | 19,353 | 69 | passed, and 28 of 28 corruptions were detected |
+| | 108 | 120 | | | **three accepted requests did not end within 90 s** |
+| with that fixed | 108 | 120 | 25,648 | 201 | passed, and 28 of 28 corruptions were detected |
 
 Seed 19 ran a third time to test whether starvation had caused its timeouts. It passed with the same limits, which supports that but does not prove it. Both corruptions now choose an unambiguous target.
 
@@ -88,6 +91,20 @@ Seed 19 ran a third time to test whether starvation had caused its timeouts. It 
   TypeScript does as Python, and each SDK has a test of its behaviour. The manual promised neither, and now states both.
 - The harness recorded about 50 of 100,000 on-time answers after their deadlines: by at most 26 ms without a measured stall of its own, and by 1 s during one of 2 s. It cannot tell its own delay
   from a false flag there. `integration/audit` judges receipts more exactly.
+
+## A queue that got no worker
+
+In seed 108 on 25024aea, three requests stayed queued at `split` for 90 s on an idle cluster without faults, which violates P1. Four others waited 20 s at `decode` on the same host. The three ran when the harness began to stop the processes.
+
+The shard was on a log node that had recently led its cell. It counted 24 slots, and the other hosts of its partition 16. The logs fit a machine that had moved to another partition and kept its link to that former leader. Such a worker ignores the shard's claims.
+That should only have delayed the queue, since a shard claims slots in turn. But it may claim another stage's slot only once in 100 ms, and its search for the stage's own slots in between moved the same index back.
+So it alternated between two slots of that machine, and never asked another. The other stages gave it none either, because it seemed to have one.
+
+Searches that include other stages' slots now have their own index, and a worker that has announced only other partitions is not claimed.
+`TestWorkerThatIgnoresClaimsDoesNotPreventClaimsOnOtherWorkers` and `TestWorkerOfAnotherPartitionIsNotClaimed` failed before, with all 19 claims of a second sent to one worker.
+They are the evidence for the fix. The record has no claims, and the seed had passed before, so its passing again proves little. No release had workers with several stages, or partitions.
+
+**Not changed:** a host still counts the slots of such a worker, so `vireo status` can show too many for a partition.
 
 ## Two failures of tests on an overloaded machine
 

@@ -54,6 +54,8 @@ That fits the change that refuses a stream only while most of its requests are l
 - **Not traced:** in one of six faults of the scenario below, some earlier requests had no answer for 20 s. A leader changed 1 s after the dispatcher was cut off, and 96% of new requests were refused.
   Resends that stay `unknown` under overload would explain it, and so would an intent that waits for its stage's `timeout`. The next 12 faults, at a raised priority, took 0.3 to 0.6 s.
 
+All 36 safety scripts and scenarios passed on 25024aea, in 374 s.
+
 ### That pair of faults in the simulation
 
 **Not reproduced.** The simulation cut every link of a host with an intent, and replaced the leader 0, 0.02, 0.1, 0.3, 1, 2 or 4 s later. Stages timed out after 30 s, and links after 2 or 5 s.
