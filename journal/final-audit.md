@@ -120,3 +120,7 @@ A reviewer who wrote neither change found the second as strict, and the first lo
 - Two runs did not drain. One had restored a hold. In the other, `config apply --wait` waited for a removed stage that a paused backlog needed.
 - A submission that ends as a conflict can have run at stages without an external effect: a deposed leader had started its uncommitted accept.
 - The position of a kept failure might have differed between members, so that a page token skipped some after a failover. It comes from the entry's clock, and is equal.
+
+## The last run
+
+On 93164a6b, which has the fix of the claims, the new seed 131 passed: 25,909 requests, 207 faults, and 28 of 28 corruptions detected.

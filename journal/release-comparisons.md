@@ -4,7 +4,7 @@ Unless stated, each series ran two commits alternately on one 32-core virtual ma
 
 ## The final commit
 
-The final commit is 25024aea. Each of the three series had a fresh 32-core virtual machine that did nothing else (AMD EPYC, with the highest CPU weight on a shared host).
+The final commit here is 25024aea; only the fix of the claims, 93cf8776, changed the product afterwards. Each of the three series had a fresh 32-core virtual machine that did nothing else (AMD EPYC, with the highest CPU weight on a shared host).
 Every run is listed, and none was repeated. Steal is the time that the machine's CPUs waited for the host during a run. Misses are bold.
 
 **The final commit missed `herd` in two runs of three, `wide` in one of three, and `reference` at 640 in both warm-up runs.** `throughput` missed at 150,000 and 200,000 requests/s, and held 180,000.
