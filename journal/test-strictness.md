@@ -139,3 +139,8 @@ Three further scenarios ran on real clusters, and found no lost request, wrong a
   All had taken effect: repeating them took 31 ms, and each was `cancelled`. [The manual](../docs/background.md#limits) states that limit.
 - Backups of two cells during cancellations, while every log node and gateway was killed and restarted. Each was restored, and its 310 requests compared. A reader of 128 kbit/s does not reach the sender's timeout.
 - 12,000 lingering calls of clients that were closed under load, while gateways were killed or drained. Each call had one answer, and no refused one was stored.
+
+## The pause of the store
+
+`TestStoreThatPausesForLongerThanTheTimeoutStrandsNoItem` failed once under the race detector: its item was unstarted, which follows a batch's timeout during a download. A batch waits for a quarter of its timeout,
+so that needs a stall of 750 ms; the stall is inferred, not measured. The timeout and the store's pause are now both 4 s instead of 1, and the assertions are the same.

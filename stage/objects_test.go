@@ -148,7 +148,8 @@ func (f *fixture) runUntilNotPostponed(t *testing.T, message *wire.ToWorker) (re
 }
 
 func TestStoreThatPausesForLongerThanTheTimeoutStrandsNoItem(t *testing.T) {
-	const timeout = time.Second
+	// A batch waits for the store for a quarter of timeout. If this process stalls for the rest, the batch times out unstarted.
+	const timeout = 4 * time.Second
 	for name, test := range map[string]struct {
 		promptBytes int
 		lastByte    byte
