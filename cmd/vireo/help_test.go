@@ -58,7 +58,7 @@ func TestMisspeltSubcommandIsAnError(t *testing.T) {
 
 func TestVersionAndCompletion(t *testing.T) {
 	for expected, arguments := range map[string][]string{
-		"wire version 4": {"--version"},
+		"wire version 5": {"--version"},
 		"__start_vireo":  {"completion", "bash"},
 		"restart-nodes":  {"__complete", "bench", "scenario", ""},
 	} {

@@ -18,7 +18,7 @@ import (
 	"example.com/vireo/internal/protocol/transport"
 )
 
-var previousBinary = flag.String("previous-binary", "", "absolute path of the vireo to upgrade from (default: each of the last three releases)")
+var previousBinary = flag.String("previous-binary", "", "absolute path of the vireo to upgrade from (default: each of the last four releases)")
 
 func TestPromisesHoldDuringAnUpgrade(t *testing.T) {
 	if *previousBinary != "" {

@@ -34,7 +34,7 @@ func runLastRelease(c *testCluster, options *localcluster.Options) {
 	t, directory := c.t, c.t.TempDir()
 	options.DataDirectory = directory
 	file := c.writeFile(fusedFile)
-	up := exec.CommandContext(t.Context(), clustertest.BuildPreviousRelease(t, clustertest.LastRelease), "up", "--config", file, "--data-dir", directory)
+	up := exec.CommandContext(t.Context(), clustertest.BuildPreviousRelease(t, clustertest.LastReleaseWithGroups), "up", "--config", file, "--data-dir", directory)
 	require.NoError(t, up.Start())
 	var manifest localcluster.Manifest
 	testwait.Until(t, "the last release serves", func() bool {

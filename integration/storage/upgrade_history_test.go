@@ -130,10 +130,14 @@ func TestPreviousReleaseRefusesWhatThisOneHasWritten(t *testing.T) {
 		c.stop("log-0-1")
 		c.kill()
 
-		expectFailure(t, "version is 3", binary, "restore", "--backup", backupDirectory, "--config", clusterFile, "--output-dir", t.TempDir())
+		backupRefusal, logRefusal := "version is 4", "the log has version 4"
+		if release == clustertest.LastRelease {
+			backupRefusal, logRefusal = "the backup has format version 4", "the log has format version 4"
+		}
+		expectFailure(t, backupRefusal, binary, "restore", "--backup", backupDirectory, "--config", clusterFile, "--output-dir", t.TempDir())
 		// After a kill, the log can be the only part that this build has written. After a snapshot, the ledger can.
 		for expectedText, getDirectory := range map[string]func(string) string{
-			"the log has version 3": datadir.GetLogDirectory, "the store has format version 3": datadir.GetLedgerDirectory,
+			logRefusal: datadir.GetLogDirectory, "the store has format version 4": datadir.GetLedgerDirectory,
 		} {
 			mixed := filepath.Join(t.TempDir(), "data")
 			require.NoError(t, os.CopyFS(mixed, os.DirFS(oldData)))

@@ -286,7 +286,7 @@ func checkBackupIsRestoredWhole(t *testing.T, release string) {
 	t.Parallel()
 	r, backupDirectory, outputDirectory := runPreviousRelease(t, release), t.TempDir(), t.TempDir()
 	runCommand(t, r.binary, "backup", "--output-dir", backupDirectory, "--url", r.url, "--token", r.adminToken)
-	if release == clustertest.LastRelease { // the backups of earlier ones have no objects
+	if release == clustertest.LastReleaseWithGroups || release == clustertest.LastRelease { // the backups of earlier ones have no objects
 		r.kill()
 		require.NoError(t, os.RemoveAll(r.history.storeDirectory))
 		require.NoError(t, os.Mkdir(r.history.storeDirectory, 0o700))

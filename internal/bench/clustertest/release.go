@@ -14,15 +14,17 @@ import (
 const (
 	// ReleaseWithoutObjects has disk format 1, and no objects, added cells or stage changes.
 	ReleaseWithoutObjects = "4fdd9d6"
-	// FirstReleaseWithObjects and LastRelease have disk format 2.
+	// FirstReleaseWithObjects and LastReleaseWithGroups have disk format 2.
 	FirstReleaseWithObjects = "05b570c"
-	LastRelease             = "6f4d295"
+	LastReleaseWithGroups   = "6f4d295"
+	// LastRelease has disk format 3.
+	LastRelease = "2752578e"
 )
 
 // RunForEachRelease runs test for each of those releases.
 func RunForEachRelease(t *testing.T, test func(t *testing.T, release string)) {
 	t.Parallel()
-	for _, release := range []string{ReleaseWithoutObjects, FirstReleaseWithObjects, LastRelease} {
+	for _, release := range []string{ReleaseWithoutObjects, FirstReleaseWithObjects, LastReleaseWithGroups, LastRelease} {
 		t.Run(release, func(t *testing.T) { test(t, release) })
 	}
 }

@@ -16,7 +16,7 @@ import (
 
 // WireVersion changes whenever nodes of two releases cannot talk to each other, which
 // costs users a full stop. Package feature introduces changes without one.
-const WireVersion = 4
+const WireVersion = 5
 
 const handshakeTimeout = 5 * time.Second
 

@@ -126,7 +126,7 @@ func TestDialNamesWhatIsWrongWithThePeer(t *testing.T) {
 		credentials        *pki.Credentials
 		protocol, expected string
 	}{
-		"other wire version": {mustSucceed(authority.Issue(pki.RoleLog)), "vireo/3/worker", "does not support wire version 4"},
+		"other wire version": {mustSucceed(authority.Issue(pki.RoleLog)), "vireo/3/worker", "does not support wire version 5"},
 		"not a log node":     {dialer.Credentials, "vireo/4/worker", "may not serve"},
 		"another cluster":    {mustSucceed(mustSucceed(pki.NewAuthority()).Issue(pki.RoleLog)), "vireo/4/worker", "unknown authority"},
 	}

@@ -11,7 +11,7 @@ import (
 )
 
 // Version changes whenever an earlier release could misread stored data. Every lower version stays readable.
-const Version = 3
+const Version = 4
 
 // ErrUnknown means that this build cannot read a file.
 var ErrUnknown = errors.New("unknown disk format")
