@@ -144,6 +144,10 @@ func (l *Leader) RecoverParts(now time.Duration, logged map[RequestID]LoggedStat
 // logged is nil except in a recovery.
 func (l *Leader) startParts(now time.Duration, r *Request, logged map[RequestID]LoggedState) bool {
 	list := wire.DecodePartList(r.Input)
+	if err := r.validatePartList(r.Step, list); err != nil {
+		l.failInvalidRequest(r, err)
+		return true
+	}
 	if !list.IsOpenAt(r.Step) {
 		r.PartCounts = countParts(list)
 		return false

@@ -315,6 +315,12 @@ func (l *Leader) HandleWorkerReports(now time.Duration, reports []*wire.Item) {
 func (l *Leader) handleReport(now time.Duration, h *host, report *wire.Item) {
 	r := l.findRequest(getRequestID(report))
 	isCurrent := r != nil && report.Capability == r.Capability && r.state == stateDispatched && report.Base == r.Step
+	if isCurrent {
+		if err := r.validateReport(report); err != nil {
+			l.failInvalidRequest(r, err)
+			isCurrent = false
+		}
+	}
 	switch {
 	case report.Kind == wire.ItemKind_ITEM_KIND_INTENT:
 		l.handleIntent(h, r, report, isCurrent)

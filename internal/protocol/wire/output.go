@@ -2,6 +2,7 @@ package wire
 
 import (
 	"bytes"
+	"errors"
 	"slices"
 
 	pb "example.com/vireo/api/vireov1"
@@ -50,4 +51,15 @@ func DecodeOutput(encoded []byte) (content []byte, object *pb.Object) {
 // HasOutputMarker is false for the bytes that EncodeOutput and DecodeOutput leave as they are.
 func HasOutputMarker(data []byte) bool {
 	return len(data) >= len(outputMarker) && string(data[:len(outputMarker)]) == outputMarker
+}
+
+// ValidateOutput returns an error unless encoded has the form of EncodeOutput or EncodePartList.
+func ValidateOutput(encoded []byte) error {
+	if !HasOutputMarker(encoded) || bytes.HasPrefix(encoded, []byte(outputMarker+literalTag)) {
+		return nil
+	}
+	if _, object := DecodeOutput(encoded); object == nil && DecodePartList(encoded) == nil {
+		return errors.New("the output is neither content, a reference to an object nor a list of parts")
+	}
+	return nil
 }
