@@ -47,6 +47,8 @@ type Request struct {
 	NoDownload bool
 	// Generation selects a retry of the key in Get and Cancel. 0 means 1, the submitted request; 2 is its first retry.
 	Generation uint32
+	// RequestID, if set, limits Get and Cancel to that request. Once the key names a later one, they end with the code "not_found".
+	RequestID *pb.RequestID
 }
 
 // Status is the kind of an Answer.

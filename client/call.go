@@ -79,6 +79,9 @@ func newCall(request Request, isGet bool, handler Handler) *call {
 	if c.isTimed || !isGet && !request.Resend {
 		c.firstAttemptAt = c.request.StartedAt
 	}
+	if isGet {
+		c.acceptedID.Store(request.RequestID)
+	}
 	if request.SizeBytes == 0 {
 		c.request.SizeBytes = int64(len(request.Payload))
 	}

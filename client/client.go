@@ -290,6 +290,9 @@ func (c *Client) ListStageNames() []string { return slices.Clone(c.layout.Load()
 // CountCells returns the number of cells, which control-plane requests name by index. It grows when a cell is added.
 func (c *Client) CountCells() int { return int(c.layout.Load().GetCellCount()) }
 
+// GetClusterID returns the ID that the cluster was created with. A restore keeps it.
+func (c *Client) GetClusterID() string { return c.layout.Load().GetClusterId() }
+
 // Admin returns the control-plane service, which needs an admin token.
 func (c *Client) Admin() pb.AdminClient { return pb.NewAdminClient(c.Conn()) }
 

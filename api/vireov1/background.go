@@ -8,6 +8,9 @@ const MaxBackgroundDeadline = 7 * 24 * time.Hour
 // IsBackground reports whether the stream's new requests wait on disk.
 func (x *Stream) IsBackground() bool { return x.GetClass() == StreamClass_STREAM_CLASS_BACKGROUND }
 
+// IsPaused reports whether the setting paused or a hold stops the stream.
+func (x *Stream) IsPaused() bool { return x.GetPaused() || len(x.GetHolds()) > 0 }
+
 // IsBestEffort reports whether no time is promised for the stream's requests.
 func (x *Stream) IsBestEffort() bool { return x.GetAutoscale() == Autoscale_AUTOSCALE_NEVER }
 

@@ -759,6 +759,8 @@ type Stream struct {
 	// How long an outcome is retained, counted from the outcome.
 	RetentionUs int64 `protobuf:"varint,6,opt,name=retention_us,json=retentionUs,proto3" json:"retention_us,omitempty"`
 	Paused      bool  `protobuf:"varint,7,opt,name=paused,proto3" json:"paused,omitempty"`
+	// The IDs of the imports that hold the stream. Each has the effect of paused. A cluster file does not change them.
+	Holds []string `protobuf:"bytes,73,rep,name=holds,proto3" json:"holds,omitempty"`
 	// Each cell appends the outcomes of this stream to a feed of their own.
 	OutcomeFeed bool `protobuf:"varint,8,opt,name=outcome_feed,json=outcomeFeed,proto3" json:"outcome_feed,omitempty"`
 	// The names of the stages that new requests pass, in chain order. Empty means all that are not inactive.
@@ -856,6 +858,13 @@ func (x *Stream) GetPaused() bool {
 		return x.Paused
 	}
 	return false
+}
+
+func (x *Stream) GetHolds() []string {
+	if x != nil {
+		return x.Holds
+	}
+	return nil
 }
 
 func (x *Stream) GetOutcomeFeed() bool {
@@ -1033,7 +1042,7 @@ const file_api_vireov1_chain_proto_rawDesc = "" +
 	"\x06Canary\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\tR\aversion\x12\x14\n" +
 	"\x05share\x18\x02 \x01(\x01R\x05share\x12\x18\n" +
-	"\astreams\x18\x03 \x03(\tR\astreams\"\x89\x04\n" +
+	"\astreams\x18\x03 \x03(\tR\astreams\"\x9f\x04\n" +
 	"\x06Stream\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1f\n" +
 	"\vdeadline_us\x18\x02 \x01(\x03R\n" +
@@ -1042,7 +1051,8 @@ const file_api_vireov1_chain_proto_rawDesc = "" +
 	"\rreserved_rate\x18\x04 \x01(\x01R\freservedRate\x12\x19\n" +
 	"\bmax_rate\x18\x05 \x01(\x01R\amaxRate\x12!\n" +
 	"\fretention_us\x18\x06 \x01(\x03R\vretentionUs\x12\x16\n" +
-	"\x06paused\x18\a \x01(\bR\x06paused\x12!\n" +
+	"\x06paused\x18\a \x01(\bR\x06paused\x12\x14\n" +
+	"\x05holds\x18I \x03(\tR\x05holds\x12!\n" +
 	"\foutcome_feed\x18\b \x01(\bR\voutcomeFeed\x12\x14\n" +
 	"\x05route\x18\t \x03(\tR\x05route\x12\x1b\n" +
 	"\tfail_late\x18\n" +

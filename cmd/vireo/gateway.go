@@ -81,7 +81,7 @@ func newGatewayCommand() *cobra.Command {
 				return err
 			}
 			options.Name, options.Cells, options.Dialer = environment.Name, environment.Cells, environment.Dialer
-			options.AddedCellCount = environment.AddedCellCount
+			options.ClusterID, options.AddedCellCount = environment.ClusterID, environment.AddedCellCount
 			options.Logger, options.Registerer = environment.Logger, environment.Registry
 			options.Objects = objectstore.NewOpener(environment.ClusterID, environment.Directory)
 			options.RequestThreads = tuner.RequestThreads

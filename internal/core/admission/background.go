@@ -20,7 +20,7 @@ func (g *Gate) admitBackground(now time.Duration, request *Request) (wire.Admiss
 		return 0, Refusal{Code: pb.CodeUnavailable}
 	case g.grant.RefusalCode == pb.CodeStorageFull:
 		return 0, Refusal{Code: pb.CodeStorageFull}
-	case g.chain.Streams[request.Stream].Paused:
+	case g.chain.Streams[request.Stream].IsPaused():
 		return 0, Refusal{Code: pb.CodeStreamPaused}
 	}
 	g.needsByteCredit = true

@@ -233,7 +233,7 @@ func (g *Gate) checkAvailability(now time.Duration, stream int) (refusalCode str
 		return pb.CodeUnavailable
 	case g.routes[stream]&route.Set(g.grant.UnavailableStages|g.pool.backlogs.grant.UnavailableStages) != 0:
 		return pb.CodeUnavailable
-	case g.chain.Streams[stream].Paused:
+	case g.chain.Streams[stream].IsPaused():
 		return pb.CodeStreamPaused
 	}
 	return ""

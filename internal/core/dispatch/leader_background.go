@@ -149,7 +149,7 @@ type StartLimit struct{ Stream, Count, Bytes int }
 func (l *Leader) ListStartLimits(now time.Duration, isDiskShort bool) (limits []StartLimit) {
 	streamCount := 0
 	for stream := range l.backlogs.listWaiting() {
-		if !l.table.Chain.Streams[stream].Paused {
+		if !l.table.Chain.Streams[stream].IsPaused() {
 			streamCount++
 		}
 	}
@@ -157,7 +157,7 @@ func (l *Leader) ListStartLimits(now time.Duration, isDiskShort bool) (limits []
 	isMemoryShort := l.CountUnfinishedBytes() > 2*l.memory.byteLimit/startedMemoryDivisor
 	for stream, b := range l.backlogs.listWaiting() {
 		settings := l.table.Chain.Streams[stream]
-		if settings.Paused {
+		if settings.IsPaused() {
 			continue
 		}
 		countLimit := min(l.computeWindow(now, b)+b.excludedCount, max(maxStartedCount/streamCount, 1))
@@ -302,7 +302,7 @@ func (l *Leader) reportWaitingWork(now time.Duration) {
 	var groups []scheduler.WaitingGroup
 	cellCount := int64(l.config.CellCount)
 	for stream, b := range l.backlogs.listWaiting() {
-		if settings := l.table.Chain.Streams[stream]; settings.Paused || settings.IsBestEffort() {
+		if settings := l.table.Chain.Streams[stream]; settings.IsPaused() || settings.IsBestEffort() {
 			continue
 		}
 		var earlierCount int64
@@ -345,7 +345,7 @@ func (l *Leader) DescribeBacklog(now time.Duration, stream int) *pb.Backlog {
 		coveredSeconds := rateTimeConstant.Seconds() * (1 - computeDecay(max(now-b.busyAt, refillTime), rateTimeConstant))
 		described.Rate = b.outcomeCount * computeDecay(sinceOutcome, rateTimeConstant) / coveredSeconds
 	}
-	if described.Rate > 0 && !l.table.Chain.Streams[stream].Paused {
+	if described.Rate > 0 && !l.table.Chain.Streams[stream].IsPaused() {
 		described.EstimatedRemainingUs = int64(math.Ceil(min(float64(described.Count)/described.Rate*1e6, 1<<53)))
 	}
 	return described

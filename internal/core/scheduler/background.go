@@ -35,7 +35,7 @@ func (s *Stage) updateTightestDeadline() {
 	s.background.tightestDeadline = Never
 	for index, stream := range s.chain.GetStreams() {
 		deadline := time.Duration(stream.DeadlineUs) * time.Microsecond
-		if deadline < s.background.tightestDeadline && !stream.IsBackground() && !stream.Paused && s.IsUsedBy(index) {
+		if deadline < s.background.tightestDeadline && !stream.IsBackground() && !stream.IsPaused() && s.IsUsedBy(index) {
 			s.background.tightestDeadline, s.background.tightestStageCount = deadline, s.GetRoute(index).Len()
 		}
 	}

@@ -241,7 +241,7 @@ func (l *leader) describeQueued(r *request) *pb.Progress {
 		State: pb.ProgressState_PROGRESS_STATE_IN_BACKLOG, StateAgeUs: max(l.now-r.dueAt+r.deadline, 0).Microseconds(),
 		Detail: fmt.Sprintf("it waits on disk for spare capacity, in a backlog of %d requests in its cell", l.core.DescribeBacklog(l.now, r.Stream).GetCount()),
 	}
-	if l.chain.Streams[r.Stream].Paused {
+	if l.chain.Streams[r.Stream].IsPaused() {
 		progress.Detail = "it waits on disk, and its stream is paused"
 	}
 	return progress

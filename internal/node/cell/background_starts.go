@@ -75,7 +75,7 @@ func (l *leader) finishStarts(round startRound, nextAt time.Duration) {
 		return
 	}
 	for _, stored := range round.requests {
-		if l.chain.Streams[stored.Stream].Paused {
+		if l.chain.Streams[stored.Stream].IsPaused() {
 			continue
 		}
 		if r := l.loadQueued(stored, stored.Stream); r.isQueued && !l.startQueued(r, nil) {

@@ -280,7 +280,7 @@ func (e *exchange) sendReplies(ctx context.Context) error {
 		batch := &pb.ReplyBatch{Replies: flagLateReplies(replies, e.gateway.getTime()+e.gateway.options.LateMargin), Pong: e.ping.Swap(0), State: e.gateway.getState()}
 		stageNames, cellCount := e.gateway.catalogs.current.Load().stageNames, len(e.gateway.listActiveRoutes())
 		if len(stageNames) != sentNameCount || cellCount != sentCellCount {
-			batch.Layout = &pb.ClusterLayout{StageNames: stageNames, CellCount: uint32(cellCount)}
+			batch.Layout = &pb.ClusterLayout{StageNames: stageNames, CellCount: uint32(cellCount), ClusterId: e.gateway.options.ClusterID}
 		}
 		if batch.Pong != 0 {
 			batch.ClockUs = e.gateway.getTime().Microseconds()

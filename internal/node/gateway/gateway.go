@@ -68,7 +68,8 @@ type Options struct {
 	Name string
 	// HasGeneratedName is that of wire.GatewayHello.
 	HasGeneratedName bool
-	// Cells and AddedCellCount are those of config.Topology.
+	// ClusterID, Cells and AddedCellCount are those of config.Topology.
+	ClusterID      string
 	Cells          []config.Cell
 	AddedCellCount int
 	Dialer         transport.Dialer

@@ -97,7 +97,7 @@ func (c *call) predictRefusal() string {
 		return ""
 	case c.isTighterThanAllowed():
 		return pb.CodeDeadlineInfeasible
-	case c.stream.Paused:
+	case c.stream.IsPaused():
 		return pb.CodeStreamPaused
 	case c.route.getControlConn() == nil:
 		return pb.CodeUnavailable

@@ -12,7 +12,7 @@ import (
 )
 
 // ApplyFile returns the edit that gives a chain the policy, object store, stages and streams
-// of a cluster file. Stages and streams are matched by name, and tokens are preserved.
+// of a cluster file. Stages and streams are matched by name, and tokens and holds are preserved.
 func ApplyFile(file *pb.Chain) Edit {
 	return func(chain *pb.Chain) error {
 		for _, stream := range chain.GetStreams() {
@@ -22,6 +22,8 @@ func ApplyFile(file *pb.Chain) Edit {
 		}
 		for _, stream := range file.GetStreams() {
 			if index := findByName(chain.GetStreams(), stream.GetName()); index >= 0 {
+				stream = proto.CloneOf(stream)
+				stream.Holds = chain.Streams[index].Holds
 				chain.Streams[index] = stream
 			} else {
 				chain.Streams = append(chain.Streams, stream)

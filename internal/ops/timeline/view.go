@@ -285,7 +285,7 @@ func (d diagnosis) listStages(statuses []*pb.StageStatus, streams []StreamView) 
 func (t total) summarizeStream(chain *pb.Chain, index int) StreamSummary {
 	stream := chain.Streams[index]
 	summary := StreamSummary{
-		StreamSettings{Name: stream.Name, DeadlineMs: float64(stream.DeadlineUs) / 1000, IsPaused: stream.Paused, ReservedRate: stream.ReservedRate},
+		StreamSettings{Name: stream.Name, DeadlineMs: float64(stream.DeadlineUs) / 1000, IsPaused: stream.IsPaused(), ReservedRate: stream.ReservedRate},
 		StreamFigures{
 			OfferedRate:    t.getOfferedRate(index),
 			DeadlineUseP50: estimateDeadlineUse(t.streams[index], 0.5), DeadlineUseP99: estimateDeadlineUse(t.streams[index], 0.99),
