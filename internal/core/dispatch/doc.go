@@ -89,9 +89,9 @@ func writeHistory(item *wire.Item, history scheduler.History) {
 	item.PlannedSlackUs, item.ResultSlackUs = history.PlannedSlack.Microseconds(), history.ResultSlack.Microseconds()
 }
 
-// CountOutputBytes returns the size of what stages have added to item.
+// CountOutputBytes returns the size of what stages have added to item. A nested message counts with its encoding, so that no field is omitted.
 func CountOutputBytes(item *wire.Item) int {
-	sizeBytes := len(item.Input) + len(item.Failure.GetMessage()) + len(item.ResumePoint.GetInput())
+	sizeBytes := len(item.Input) + item.Failure.SizeVT() + item.ResumePoint.SizeVT()
 	for _, effect := range item.Effects {
 		sizeBytes += len(effect.Data)
 	}

@@ -21,8 +21,9 @@ func (l *leader) logRecord(record dispatch.Record) {
 		}
 	case dispatch.RecordCompletion:
 		r := getRequest(record.Request)
-		r.isLate, sizeBytes = r.mayBeLate(l.now), dispatch.CountOutputBytes(record.Item)
-		r.failureRetention = l.buildFailureRetention(r, record.Item)
+		r.isLate, r.failureRetention = r.mayBeLate(l.now), l.buildFailureRetention(r, record.Item)
+		// The entry has the resume point only as far as the failure is kept.
+		sizeBytes = dispatch.CountOutputBytes(record.Item) - record.Item.ResumePoint.SizeVT() + r.failureRetention.SizeVT()
 		r.overlap = r.findCheckpointOverlap(record.Item)
 		if r.wasQueued && l.proposals.appendToStart(record) {
 			return
