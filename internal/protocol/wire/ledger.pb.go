@@ -1529,7 +1529,9 @@ type Retry struct {
 	// Attempts that count against Stage.max_attempts.
 	FailedAttempts uint32 `protobuf:"varint,4,opt,name=failed_attempts,json=failedAttempts,proto3" json:"failed_attempts,omitempty"`
 	// Only in a work item, and never logged: a worker has postponed the request in this term.
-	WasPostponed  bool `protobuf:"varint,15,opt,name=was_postponed,json=wasPostponed,proto3" json:"was_postponed,omitempty"`
+	WasPostponed bool `protobuf:"varint,15,opt,name=was_postponed,json=wasPostponed,proto3" json:"was_postponed,omitempty"`
+	// Likewise: 0, or 1 + the step whose handler deferred or declined the request before its last postponement.
+	DeclinedStep  uint32 `protobuf:"varint,16,opt,name=declined_step,json=declinedStep,proto3" json:"declined_step,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1597,6 +1599,13 @@ func (x *Retry) GetWasPostponed() bool {
 		return x.WasPostponed
 	}
 	return false
+}
+
+func (x *Retry) GetDeclinedStep() uint32 {
+	if x != nil {
+		return x.DeclinedStep
+	}
+	return 0
 }
 
 // Completion is ignored unless the request is unfinished.
@@ -2023,13 +2032,14 @@ const file_internal_protocol_wire_ledger_proto_rawDesc = "" +
 	"\x05owner\x18\x06 \x01(\v2\x17.vireo.wire.IntentOwnerR\x05ownerJ\x04\b\x02\x10\x03\"E\n" +
 	"\vIntentOwner\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x14\n" +
-	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\"\xb3\x01\n" +
+	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\"\xd8\x01\n" +
 	"\x05Retry\x12#\n" +
 	"\x02id\x18\x01 \x01(\v2\x13.vireo.v1.RequestIDR\x02id\x12\x12\n" +
 	"\x04step\x18\x02 \x01(\rR\x04step\x12#\n" +
 	"\rlost_attempts\x18\x03 \x01(\rR\flostAttempts\x12'\n" +
 	"\x0ffailed_attempts\x18\x04 \x01(\rR\x0efailedAttempts\x12#\n" +
-	"\rwas_postponed\x18\x0f \x01(\bR\fwasPostponed\"\xdb\x02\n" +
+	"\rwas_postponed\x18\x0f \x01(\bR\fwasPostponed\x12#\n" +
+	"\rdeclined_step\x18\x10 \x01(\rR\fdeclinedStep\"\xdb\x02\n" +
 	"\n" +
 	"Completion\x12#\n" +
 	"\x02id\x18\x01 \x01(\v2\x13.vireo.v1.RequestIDR\x02id\x123\n" +

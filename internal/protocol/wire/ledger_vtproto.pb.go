@@ -1553,6 +1553,13 @@ func (m *Retry) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.DeclinedStep != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DeclinedStep))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x80
+	}
 	if m.WasPostponed {
 		i--
 		if m.WasPostponed {
@@ -2632,6 +2639,9 @@ func (m *Retry) SizeVT() (n int) {
 	}
 	if m.WasPostponed {
 		n += 2
+	}
+	if m.DeclinedStep != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.DeclinedStep))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6490,6 +6500,25 @@ func (m *Retry) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.WasPostponed = bool(v != 0)
+		case 16:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DeclinedStep", wireType)
+			}
+			m.DeclinedStep = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.DeclinedStep |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -917,9 +917,11 @@ type Claim struct {
 	ExemptAddresses []string               `protobuf:"bytes,1,rep,name=exempt_addresses,json=exemptAddresses,proto3" json:"exempt_addresses,omitempty"`
 	Slot            uint32                 `protobuf:"varint,2,opt,name=slot,proto3" json:"slot,omitempty"`
 	// The stage to join, as an index in WorkerHello.stages.
-	Stage         uint32 `protobuf:"varint,3,opt,name=stage,proto3" json:"stage,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Stage uint32 `protobuf:"varint,3,opt,name=stage,proto3" json:"stage,omitempty"`
+	// If this is not empty, it replaces slot: the first of these slots that has no batch joins, or none.
+	CandidateSlots []uint32 `protobuf:"varint,4,rep,packed,name=candidate_slots,json=candidateSlots,proto3" json:"candidate_slots,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Claim) Reset() {
@@ -971,6 +973,13 @@ func (x *Claim) GetStage() uint32 {
 		return x.Stage
 	}
 	return 0
+}
+
+func (x *Claim) GetCandidateSlots() []uint32 {
+	if x != nil {
+		return x.CandidateSlots
+	}
+	return nil
 }
 
 // Directory is what one host tells the workers of one stage.
@@ -1093,8 +1102,10 @@ type Batch struct {
 	// No other slot runs a batch meanwhile, so that a crash of the worker is evidence against this one.
 	IsExclusive bool `protobuf:"varint,26,opt,name=is_exclusive,json=isExclusive,proto3" json:"is_exclusive,omitempty"`
 	// The delay of an earlier BatchResult.backoff_us applies only to streams that this batch lacks, so the worker ends it.
-	EndsBackoff bool           `protobuf:"varint,25,opt,name=ends_backoff,json=endsBackoff,proto3" json:"ends_backoff,omitempty"`
-	Store       *StoreSettings `protobuf:"bytes,23,opt,name=store,proto3" json:"store,omitempty"`
+	EndsBackoff bool `protobuf:"varint,25,opt,name=ends_backoff,json=endsBackoff,proto3" json:"ends_backoff,omitempty"`
+	// The items were deferred or declined before, so a further delay for them starts no backoff. The result still reports it.
+	IsDeferredRetry bool           `protobuf:"varint,27,opt,name=is_deferred_retry,json=isDeferredRetry,proto3" json:"is_deferred_retry,omitempty"`
+	Store           *StoreSettings `protobuf:"bytes,23,opt,name=store,proto3" json:"store,omitempty"`
 	// The members of a batch are the stages that it passes on its worker: stage, and then later_stages. They
 	// are indexes in WorkerHello.stages.
 	Stage       uint32   `protobuf:"varint,14,opt,name=stage,proto3" json:"stage,omitempty"`
@@ -1232,6 +1243,13 @@ func (x *Batch) GetIsExclusive() bool {
 func (x *Batch) GetEndsBackoff() bool {
 	if x != nil {
 		return x.EndsBackoff
+	}
+	return false
+}
+
+func (x *Batch) GetIsDeferredRetry() bool {
+	if x != nil {
+		return x.IsDeferredRetry
 	}
 	return false
 }
@@ -1861,11 +1879,12 @@ const file_internal_protocol_wire_worker_proto_rawDesc = "" +
 	"\bRedirect\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x14\n" +
-	"\x05stage\x18\x03 \x01(\rR\x05stage\"\\\n" +
+	"\x05stage\x18\x03 \x01(\rR\x05stage\"\x85\x01\n" +
 	"\x05Claim\x12)\n" +
 	"\x10exempt_addresses\x18\x01 \x03(\tR\x0fexemptAddresses\x12\x12\n" +
 	"\x04slot\x18\x02 \x01(\rR\x04slot\x12\x14\n" +
-	"\x05stage\x18\x03 \x01(\rR\x05stage\"\xd5\x01\n" +
+	"\x05stage\x18\x03 \x01(\rR\x05stage\x12'\n" +
+	"\x0fcandidate_slots\x18\x04 \x03(\rR\x0ecandidateSlots\"\xd5\x01\n" +
 	"\tDirectory\x12\x1c\n" +
 	"\taddresses\x18\x02 \x03(\tR\taddresses\x12&\n" +
 	"\x0fis_cell_missing\x18\x04 \x01(\bR\risCellMissing\x12)\n" +
@@ -1873,7 +1892,7 @@ const file_internal_protocol_wire_worker_proto_rawDesc = "" +
 	"\n" +
 	"is_closing\x18\x06 \x01(\bR\tisClosing\x12\x14\n" +
 	"\x05stage\x18\b \x01(\rR\x05stage\x12\x1c\n" +
-	"\tpartition\x18d \x01(\rR\tpartitionJ\x04\b\a\x10\b\"\xd4\x05\n" +
+	"\tpartition\x18d \x01(\rR\tpartitionJ\x04\b\a\x10\b\"\x80\x06\n" +
 	"\x05Batch\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x04R\x02id\x12\x1d\n" +
@@ -1891,7 +1910,8 @@ const file_internal_protocol_wire_worker_proto_rawDesc = "" +
 	"\x0eis_first_stage\x18\x15 \x03(\bR\fisFirstStage\x12\"\n" +
 	"\rexpires_at_us\x18\x18 \x03(\x03R\vexpiresAtUs\x12!\n" +
 	"\fis_exclusive\x18\x1a \x01(\bR\visExclusive\x12!\n" +
-	"\fends_backoff\x18\x19 \x01(\bR\vendsBackoff\x12/\n" +
+	"\fends_backoff\x18\x19 \x01(\bR\vendsBackoff\x12*\n" +
+	"\x11is_deferred_retry\x18\x1b \x01(\bR\x0fisDeferredRetry\x12/\n" +
 	"\x05store\x18\x17 \x01(\v2\x19.vireo.wire.StoreSettingsR\x05store\x12\x14\n" +
 	"\x05stage\x18\x0e \x01(\rR\x05stage\x12!\n" +
 	"\flater_stages\x18\x0f \x03(\rR\vlaterStages\x12*\n" +
