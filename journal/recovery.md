@@ -128,7 +128,15 @@ Each new rule was then removed in turn. Random faults again find little, and a s
 
 ## A stale member with no room for a snapshot
 
-A snapshot was received beside the old store, so a store above half of the disk could never be replaced. Reusing the member's files does not work,
-since record files differ between members. Keeping the log and dropping only the store would add a state that votes but can neither apply nor lead.
-The member now empties its directory and re-executes itself, which is the tested path of a wiped disk. It does so only if a later entry has committed
-without it, so that a quorum of others holds all that it held, and only while the leader has a quorum without it, which it needs to be readmitted.
+A snapshot is received beside the old store, so a store above half of the disk could never be replaced. Reusing the member's files does not work, since record files differ between members.
+
+The first fix emptied the data directory and re-executed the process, which was the tested path of a wiped disk. It rejected dropping only the store, because that "adds a state that votes
+but can neither apply nor lead". But a wiped disk is a fault, and a cell of three survives only one: see [DSK1](bugs/DSK1-member-erases-its-data.md) and [DSK2](bugs/DSK2-majority-without-room.md).
+
+The member now drops its store and its committed entries, and keeps its ID, vote, last position and uncommitted entries (`replica/discard.go`). The objection assumed that such a node may be needed to lead. It never is:
+
+- It discards only for a snapshot whose entry its log lacks. That entry is committed, so every quorum has a strictly more advanced log.
+- It appends nothing until it has installed a snapshot, so that stays true. It asks for the snapshot even of a leader whose log reaches back far enough.
+- The most advanced node of any quorum therefore has a store. Elections and restarts choose that node, by the same positions as before.
+
+The rule needs nothing from the leader's view of the other members, so it cannot be outdated when the header is read. What is lost is one candidate for `vireo recover`, when a majority of the disks is gone.

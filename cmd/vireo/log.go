@@ -4,8 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"os"
-	"syscall"
 
 	"github.com/spf13/cobra"
 
@@ -64,24 +62,8 @@ With --spare it belongs to no cell until one has lost a member, which it replace
 				tuner.Run(command.Context(), logNode.WaitForReservedRate, nil)
 				tuner.DiscountBuffers(command.Context(), logNode.CountQueueBufferBytes)
 			}()
-			if err = logNode.Run(command.Context()); errors.Is(err, raftlog.ErrDataInTheWay) && command.Context().Err() == nil {
-				environment.Logger.Warn("emptying the data directory and restarting; a quorum of other members holds all of it", "reason", err)
-				return restartWithoutData(options.DataDirectory)
-			}
-			return err
+			return logNode.Run(command.Context())
 		})
 	}
 	return command
-}
-
-// restartWithoutData replaces this process by a new one with the same arguments.
-func restartWithoutData(dataDirectory string) error {
-	executable, err := os.Executable()
-	if err != nil {
-		return err
-	}
-	if err := datadir.Discard(dataDirectory); err != nil {
-		return fmt.Errorf("empty %s: %w", dataDirectory, err)
-	}
-	return syscall.Exec(executable, os.Args, os.Environ())
 }

@@ -50,6 +50,9 @@ func (s *backupService) ReadBackup(request *pb.ReadBackupRequest, stream grpc.Se
 		return status.Errorf(codes.DeadlineExceeded, "%s has not stored log index %d: %v", s.node.name, request.MinIndex, err)
 	}
 	return s.node.log.UseSnapshot(func(directory string, index uint64) error {
+		if index < max(request.MinIndex, 1) {
+			return status.Errorf(codes.Unavailable, "%s has deleted its ledger to make room for a snapshot", s.node.name)
+		}
 		files, err := snapshot.ListFiles(vfs.Default, directory)
 		if err != nil {
 			return err

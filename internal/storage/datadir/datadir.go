@@ -23,16 +23,7 @@ func getDiscardedDirectory(dataDirectory string) string {
 	return GetLogDirectory(dataDirectory) + ".discarded"
 }
 
-// Discard empties the directory of a stopped node. After a crash, FinishDiscard
-// leaves either all of the data or none.
-func Discard(dataDirectory string) error {
-	if err := os.Rename(GetLogDirectory(dataDirectory), getDiscardedDirectory(dataDirectory)); err != nil {
-		return err
-	}
-	return FinishDiscard(dataDirectory)
-}
-
-// FinishDiscard completes an interrupted Discard, if there is one.
+// FinishDiscard empties a data directory that a node of disk format 3 had begun to empty, to make room for a snapshot.
 func FinishDiscard(dataDirectory string) error {
 	discarded := getDiscardedDirectory(dataDirectory)
 	if _, err := os.Lstat(discarded); errors.Is(err, fs.ErrNotExist) {

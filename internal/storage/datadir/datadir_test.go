@@ -14,7 +14,7 @@ func TestDiscardLeavesAllOfTheDataOrNone(t *testing.T) {
 	require.NoError(t, FinishDiscard(directory))
 	require.DirExists(t, GetLedgerDirectory(directory))
 
-	// This is what a crash after the first step of Discard leaves.
+	// This is what a node of disk format 3 left if it crashed while it emptied its directory.
 	require.NoError(t, os.Rename(GetLogDirectory(directory), getDiscardedDirectory(directory)))
 	require.NoError(t, FinishDiscard(directory))
 	entries, err := os.ReadDir(directory)

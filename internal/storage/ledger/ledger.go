@@ -21,7 +21,7 @@ var ErrClosed = errors.New("the ledger is closed")
 
 // Ledger implements raftlog.StateMachine.
 //
-// Apply, SetLeading, Restore, Clock, GetClockState, MinUploadIndex, GetMovedKeys, GetNodeList, Model,
+// Apply, SetLeading, Restore, Discard, Clock, GetClockState, MinUploadIndex, GetMovedKeys, GetNodeList, Model,
 // HashState and Close must be called by one goroutine at a time. The other methods
 // are safe for concurrent use.
 type Ledger struct {

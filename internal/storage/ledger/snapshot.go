@@ -54,11 +54,19 @@ func ReadSnapshotState(directory string) (*wire.LedgerState, error) {
 // delete afterwards. A crash leaves either state. An invalid snapshot gives an
 // error and leaves the ledger usable.
 func (l *Ledger) Restore(directory string) error {
+	return l.replaceStore("the snapshot in "+directory, func(staging string) error { return l.importSnapshot(directory, staging) })
+}
+
+// Discard replaces the state by the empty one. A crash leaves either state.
+func (l *Ledger) Discard() error { return l.replaceStore("an empty store", l.createEmptyStore) }
+
+// replaceStore installs the store that fill writes to a new directory.
+func (l *Ledger) replaceStore(description string, fill func(directory string) error) error {
 	if err := l.progress.getError(); err != nil {
 		return err
 	}
-	if err := l.stageStore(func(staging string) error { return l.importSnapshot(directory, staging) }); err != nil {
-		return fmt.Errorf("restore the ledger from %s: %w", directory, err)
+	if err := l.stageStore(fill); err != nil {
+		return fmt.Errorf("restore the ledger from %s: %w", description, err)
 	}
 	l.engineMutex.Lock()
 	defer l.engineMutex.Unlock()
@@ -70,7 +78,7 @@ func (l *Ledger) Restore(directory string) error {
 		err = l.startEngine()
 	}
 	if err != nil {
-		l.progress.fail(fmt.Errorf("install the snapshot from %s: %w", directory, err))
+		l.progress.fail(fmt.Errorf("install %s: %w", description, err))
 	}
 	return l.progress.getError()
 }

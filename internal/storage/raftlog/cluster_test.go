@@ -130,6 +130,13 @@ func (m *listMachine) Restore(directory string) error {
 	return errors.Join(os.Rename(filepath.Join(directory, "list"), m.path), m.load(m.path))
 }
 
+func (m *listMachine) Discard() error {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.current, m.durable = listState{}, listState{}
+	return m.durable.save(m.path)
+}
+
 func (m *listMachine) PrepareLeading(uint64) {}
 
 func (m *listMachine) BeginLeading(term uint64) {

@@ -52,7 +52,7 @@ type Options struct {
 	Logger       *slog.Logger
 	// WitnessDirectory is memory-backed, or "" for a node that recovers at each start.
 	WitnessDirectory string
-	// StateDirectory, if set, holds the state machine's files; see ErrDataInTheWay.
+	// StateDirectory, if set, holds the state machine's files, whose space a snapshot may take.
 	StateDirectory string
 	// FirstCandidate is described in replica.Config.
 	FirstCandidate int

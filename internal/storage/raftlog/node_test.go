@@ -201,17 +201,6 @@ func TestSnapshotOnASmallDiskNeedsNoRoomForAWholeSegment(t *testing.T) {
 	c.waitUntilHealthy()
 }
 
-func TestStaleMemberGivesWayToASnapshotThatOtherwiseDoesNotFit(t *testing.T) {
-	c := newCluster(t, 3)
-	stale := c.startWithStaleMember(t)
-	c.configure = func(options *raftlog.Options) {
-		useSmallLimits(options)
-		options.FS, options.StateDirectory = smallDisk{vfs.Default, uint64(options.Limits.SegmentBytes), 1 << 30}, stale.directory
-	}
-	c.start(stale)
-	require.ErrorIs(t, c.waitForExit(stale), raftlog.ErrDataInTheWay)
-}
-
 func TestQuietCellErasesOldEntries(t *testing.T) {
 	c := newCluster(t, 3)
 	c.configure = func(options *raftlog.Options) {

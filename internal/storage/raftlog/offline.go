@@ -75,6 +75,9 @@ type LogSummary struct {
 // InspectLog describes the log in directory without changing it. applied is nil or the state machine's DurablePosition.
 func InspectLog(directory string, applied *logpb.Position) (summary LogSummary, err error) {
 	err = useExistingLog(directory, func(_ *wal.Log, contents *wal.Contents) error {
+		if err := checkStateExists(contents, applied); err != nil {
+			return err
+		}
 		last := findLastPosition(contents, applied)
 		summary = LogSummary{
 			Name: contents.State.Name, ClusterID: contents.State.ClusterId, LastTerm: last.Term, LastIndex: last.Index,
@@ -91,6 +94,14 @@ func InspectLog(directory string, applied *logpb.Position) (summary LogSummary, 
 	return summary, err
 }
 
+// checkStateExists returns nil if applied is nil.
+func checkStateExists(contents *wal.Contents, applied *logpb.Position) error {
+	if applied != nil && contents.State.NeedsSnapshot && applied.Index < contents.Terms.GetBaseIndex() {
+		return fmt.Errorf("%w. Recover from another node, or restore a backup", replica.ErrStateDiscarded)
+	}
+	return nil
+}
+
 // findLastPosition returns the position after which the node would continue. Entries are applied without
 // waiting for the local disk, and a starting node discards a log that lacks the applied one.
 func findLastPosition(contents *wal.Contents, applied *logpb.Position) *logpb.Position {
@@ -105,6 +116,9 @@ func findLastPosition(contents *wal.Contents, applied *logpb.Position) *logpb.Po
 // are appended to the log. applied is as for InspectLog, and historyID becomes that of Options.
 func ForceRecovery(directory string, applied *logpb.Position, historyID uint64, entries ...[]byte) error {
 	return useExistingLog(directory, func(log *wal.Log, contents *wal.Contents) error {
+		if err := checkStateExists(contents, applied); err != nil {
+			return err
+		}
 		last := findLastPosition(contents, applied)
 		if last.Index == 0 {
 			return fmt.Errorf("the log in %s has no entries", directory)

@@ -241,15 +241,10 @@ func (n *Node) installSnapshot(link *transport.Link, header *logpb.SnapshotHeade
 }
 
 func (n *Node) receiveRound(link *transport.Link, header *logpb.SnapshotHeader, directory string) (err error) {
-	var isDispensable bool
-	n.withReplica(func(r *replica.Replica) {
-		err = r.CheckSnapshot(header)
-		isDispensable = err == nil && r.IsDispensable(header)
-	})
-	if err != nil {
+	if n.withReplica(func(r *replica.Replica) { err = r.CheckSnapshot(header) }); err != nil {
 		return err
 	}
-	if err := n.checkRoom(header, isDispensable); err != nil {
+	if err := n.makeRoom(header, directory); err != nil {
 		return err
 	}
 	if err := link.Write(&logpb.SnapshotReply{}); err != nil {

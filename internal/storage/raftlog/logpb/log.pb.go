@@ -350,8 +350,10 @@ type State struct {
 	RaftId uint64 `protobuf:"fixed64,8,opt,name=raft_id,json=raftId,proto3" json:"raft_id,omitempty"`
 	Vote   uint64 `protobuf:"fixed64,9,opt,name=vote,proto3" json:"vote,omitempty"`
 	// The replica.WriteID of this write.
-	WriteProcess  uint64 `protobuf:"fixed64,10,opt,name=write_process,json=writeProcess,proto3" json:"write_process,omitempty"`
-	WriteCount    uint64 `protobuf:"varint,11,opt,name=write_count,json=writeCount,proto3" json:"write_count,omitempty"`
+	WriteProcess uint64 `protobuf:"fixed64,10,opt,name=write_process,json=writeProcess,proto3" json:"write_process,omitempty"`
+	WriteCount   uint64 `protobuf:"varint,11,opt,name=write_count,json=writeCount,proto3" json:"write_count,omitempty"`
+	// Set from before the node discards its state machine until it has installed a snapshot.
+	NeedsSnapshot bool `protobuf:"varint,12,opt,name=needs_snapshot,json=needsSnapshot,proto3" json:"needs_snapshot,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -461,6 +463,13 @@ func (x *State) GetWriteCount() uint64 {
 		return x.WriteCount
 	}
 	return 0
+}
+
+func (x *State) GetNeedsSnapshot() bool {
+	if x != nil {
+		return x.NeedsSnapshot
+	}
+	return false
 }
 
 // Frame is one atomic write to the log. If the log contains previous, entries
@@ -818,7 +827,9 @@ type RaftMessage struct {
 	// To a leader: the sender has done so.
 	IsPrepared bool `protobuf:"varint,16,opt,name=is_prepared,json=isPrepared,proto3" json:"is_prepared,omitempty"`
 	// The data of each entry is an S2 block.
-	IsCompressed  bool `protobuf:"varint,17,opt,name=is_compressed,json=isCompressed,proto3" json:"is_compressed,omitempty"`
+	IsCompressed bool `protobuf:"varint,17,opt,name=is_compressed,json=isCompressed,proto3" json:"is_compressed,omitempty"`
+	// The sender's State.needs_snapshot. It appends no entries meanwhile.
+	NeedsSnapshot bool `protobuf:"varint,18,opt,name=needs_snapshot,json=needsSnapshot,proto3" json:"needs_snapshot,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -968,6 +979,13 @@ func (x *RaftMessage) GetIsPrepared() bool {
 func (x *RaftMessage) GetIsCompressed() bool {
 	if x != nil {
 		return x.IsCompressed
+	}
+	return false
+}
+
+func (x *RaftMessage) GetNeedsSnapshot() bool {
+	if x != nil {
+		return x.NeedsSnapshot
 	}
 	return false
 }
@@ -1286,11 +1304,9 @@ type SnapshotHeader struct {
 	// The sender's term.
 	Term uint64 `protobuf:"varint,6,opt,name=term,proto3" json:"term,omitempty"`
 	// The header of a newer snapshot follows the files, and replaces this one.
-	HasSuccessor bool `protobuf:"varint,7,opt,name=has_successor,json=hasSuccessor,proto3" json:"has_successor,omitempty"`
-	// The sender has a quorum of voters that have caught up, without the receiver.
-	HasQuorumWithoutReceiver bool `protobuf:"varint,8,opt,name=has_quorum_without_receiver,json=hasQuorumWithoutReceiver,proto3" json:"has_quorum_without_receiver,omitempty"`
-	unknownFields            protoimpl.UnknownFields
-	sizeCache                protoimpl.SizeCache
+	HasSuccessor  bool `protobuf:"varint,7,opt,name=has_successor,json=hasSuccessor,proto3" json:"has_successor,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SnapshotHeader) Reset() {
@@ -1368,13 +1384,6 @@ func (x *SnapshotHeader) GetTerm() uint64 {
 func (x *SnapshotHeader) GetHasSuccessor() bool {
 	if x != nil {
 		return x.HasSuccessor
-	}
-	return false
-}
-
-func (x *SnapshotHeader) GetHasQuorumWithoutReceiver() bool {
-	if x != nil {
-		return x.HasQuorumWithoutReceiver
 	}
 	return false
 }
@@ -1572,7 +1581,7 @@ const file_internal_storage_raftlog_logpb_log_proto_rawDesc = "" +
 	"\x05floor\x18\x04 \x01(\v2\x17.vireo.raftlog.PositionR\x05floor\x12/\n" +
 	"\amembers\x18\x05 \x03(\v2\x15.vireo.raftlog.MemberR\amembers\x12\x1d\n" +
 	"\n" +
-	"history_id\x18\x06 \x01(\x04R\thistoryId\"\xdf\x02\n" +
+	"history_id\x18\x06 \x01(\x04R\thistoryId\"\x86\x03\n" +
 	"\x05State\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12\x12\n" +
@@ -1589,7 +1598,8 @@ const file_internal_storage_raftlog_logpb_log_proto_rawDesc = "" +
 	"\rwrite_process\x18\n" +
 	" \x01(\x06R\fwriteProcess\x12\x1f\n" +
 	"\vwrite_count\x18\v \x01(\x04R\n" +
-	"writeCount\"\xce\x01\n" +
+	"writeCount\x12%\n" +
+	"\x0eneeds_snapshot\x18\f \x01(\bR\rneedsSnapshot\"\xce\x01\n" +
 	"\x05Frame\x12*\n" +
 	"\x05state\x18\x01 \x01(\v2\x14.vireo.raftlog.StateR\x05state\x123\n" +
 	"\bprevious\x18\x02 \x01(\v2\x17.vireo.raftlog.PositionR\bprevious\x12.\n" +
@@ -1613,7 +1623,7 @@ const file_internal_storage_raftlog_logpb_log_proto_rawDesc = "" +
 	"\asent_us\x18\x01 \x01(\x03R\x06sentUs\x12-\n" +
 	"\x10reverse_delay_us\x18\x02 \x01(\x12H\x00R\x0ereverseDelayUs\x88\x01\x01\x12\x18\n" +
 	"\apadding\x18\x03 \x01(\fR\apaddingB\x13\n" +
-	"\x11_reverse_delay_us\"\xef\x03\n" +
+	"\x11_reverse_delay_us\"\x96\x04\n" +
 	"\vRaftMessage\x12\x12\n" +
 	"\x04type\x18\x01 \x01(\x05R\x04type\x12\x0e\n" +
 	"\x02to\x18\x02 \x01(\x04R\x02to\x12\x12\n" +
@@ -1634,7 +1644,8 @@ const file_internal_storage_raftlog_logpb_log_proto_rawDesc = "" +
 	"\fis_successor\x18\x0f \x01(\bR\visSuccessor\x12\x1f\n" +
 	"\vis_prepared\x18\x10 \x01(\bR\n" +
 	"isPrepared\x12#\n" +
-	"\ris_compressed\x18\x11 \x01(\bR\fisCompressed\"\xf7\x01\n" +
+	"\ris_compressed\x18\x11 \x01(\bR\fisCompressed\x12%\n" +
+	"\x0eneeds_snapshot\x18\x12 \x01(\bR\rneedsSnapshot\"\xf7\x01\n" +
 	"\x06Health\x12!\n" +
 	"\fuptime_ticks\x18\x01 \x01(\x03R\vuptimeTicks\x12!\n" +
 	"\fclient_count\x18\x02 \x01(\rR\vclientCount\x12&\n" +
@@ -1665,7 +1676,7 @@ const file_internal_storage_raftlog_logpb_log_proto_rawDesc = "" +
 	"\x06commit\x18\t \x01(\v2\x17.vireo.raftlog.PositionR\x06commit\x12-\n" +
 	"\x04plan\x18\n" +
 	" \x01(\v2\x19.vireo.raftlog.MembershipR\x04plan\x12*\n" +
-	"\x11is_disk_confirmed\x18\v \x01(\bR\x0fisDiskConfirmed\"\xda\x02\n" +
+	"\x11is_disk_confirmed\x18\v \x01(\bR\x0fisDiskConfirmed\"\xa1\x02\n" +
 	"\x0eSnapshotHeader\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12\x0e\n" +
@@ -1676,8 +1687,7 @@ const file_internal_storage_raftlog_logpb_log_proto_rawDesc = "" +
 	"membership\x121\n" +
 	"\x05files\x18\x05 \x03(\v2\x1b.vireo.raftlog.SnapshotFileR\x05files\x12\x12\n" +
 	"\x04term\x18\x06 \x01(\x04R\x04term\x12#\n" +
-	"\rhas_successor\x18\a \x01(\bR\fhasSuccessor\x12=\n" +
-	"\x1bhas_quorum_without_receiver\x18\b \x01(\bR\x18hasQuorumWithoutReceiver\"Z\n" +
+	"\rhas_successor\x18\a \x01(\bR\fhasSuccessorJ\x04\b\b\x10\t\"Z\n" +
 	"\fSnapshotFile\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\tR\x04path\x12\x1d\n" +
 	"\n" +

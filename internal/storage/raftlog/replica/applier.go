@@ -28,6 +28,8 @@ type applierState struct {
 	notices []leadershipNotice
 	// restore is the snapshot that is waiting or being installed, if any.
 	restore *restoreTask
+	// discardWriteCount is 0, or the write after which the state machine is to be discarded.
+	discardWriteCount uint64
 }
 
 // leadershipNotice is an Observer call that is due once index is applied.
@@ -91,6 +93,9 @@ func (r *Replica) selectApplyTask() Task {
 	} else if a.restore != nil && len(a.notices) == 0 {
 		a.restore.isObsolete = a.restore.position.Index <= a.appliedIndex
 		return a.restore
+	}
+	if r.needsSnapshot && len(a.notices) == 0 {
+		return r.selectDiscardTask()
 	}
 	if lastIndex <= a.appliedIndex || r.isApplyDeferred() {
 		return nil

@@ -67,7 +67,7 @@ func (r *Replica) receiveRaftMessage(message *logpb.RaftMessage) {
 			r.startRecovery("the disk lacks entries that the Raft ID has acknowledged")
 			return
 		}
-		if messageType == raftpb.MsgApp && r.writer.unwrittenBytes > maxBacklogBytes {
+		if messageType == raftpb.MsgApp && (r.needsSnapshot || r.writer.unwrittenBytes > maxBacklogBytes) {
 			return
 		}
 		if message.IsSuccessor && message.Term == r.term {
@@ -202,7 +202,7 @@ func (r *Replica) deliverMessage(message *raftpb.Message) {
 // buildRaftMessage adds the fields that Raft does not know.
 func (r *Replica) buildRaftMessage(message *raftpb.Message) *logpb.RaftMessage {
 	built := convertMessageFromRaft(message)
-	built.Applied, built.Stored = r.applier.appliedIndex, r.applier.storedIndex
+	built.Applied, built.Stored, built.NeedsSnapshot = r.applier.appliedIndex, r.applier.storedIndex, r.needsSnapshot
 	built.IsSuccessor = r.leadership != nil && r.leadership.successorID == built.To
 	built.IsPrepared = r.isPreparedFor(r.term + 1)
 	if message.GetType() == raftpb.MsgHeartbeatResp {

@@ -88,7 +88,7 @@ func (r *Replica) tickElection() {
 		return
 	}
 	r.election.campaignTick = r.ticks + preVoteTicks + r.config.Random.Int64N(preVoteTicks)
-	if isVoter(r.membership, r.id) && !r.isBelowFloor(r.log.getLastPosition()) && !r.isDiskStalled() {
+	if isVoter(r.membership, r.id) && !r.isBelowFloor(r.log.getLastPosition()) && !r.isDiskStalled() && !r.needsSnapshot {
 		_ = r.raft.Campaign() // never fails
 	}
 }

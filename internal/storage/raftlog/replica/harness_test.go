@@ -117,6 +117,7 @@ func (h *harness) receive(messageType raftpb.MessageType, message *logpb.RaftMes
 type recordingStateMachine struct {
 	entries                           []Entry
 	snapshotPosition, durablePosition *logpb.Position
+	isDiscarded                       bool
 }
 
 func (s *recordingStateMachine) Apply(entries []Entry) error {
@@ -126,6 +127,11 @@ func (s *recordingStateMachine) Apply(entries []Entry) error {
 
 func (s *recordingStateMachine) Restore(string) error {
 	s.durablePosition = s.snapshotPosition
+	return nil
+}
+
+func (s *recordingStateMachine) Discard() error {
+	s.isDiscarded = true
 	return nil
 }
 

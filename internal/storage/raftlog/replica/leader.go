@@ -70,6 +70,7 @@ type followerState struct {
 	advantage           string
 	advantageTicks      int64
 	isReceivingSnapshot bool
+	needsSnapshot       bool
 	isPrepared          bool
 	// snapshotTick is the earliest start of the next transfer.
 	snapshotTick int64
@@ -160,7 +161,7 @@ func (r *Replica) observeFollower(message *logpb.RaftMessage) {
 		follower.quietUntilTick = r.ticks + heartbeatTicks
 	}
 	// These fall if the ID has passed to a new process.
-	follower.appliedIndex, follower.storedIndex = message.Applied, message.Stored
+	follower.appliedIndex, follower.storedIndex, follower.needsSnapshot = message.Applied, message.Stored, message.NeedsSnapshot
 	follower.health, follower.isPrepared = cmp.Or(message.Health, follower.health), message.IsPrepared
 }
 

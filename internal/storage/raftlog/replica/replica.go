@@ -15,6 +15,7 @@
 //   - Entries stay in memory until they are committed and written.
 //   - A membership takes effect when it is known to be committed, and is durable
 //     before the state machine passes its index.
+//   - A node that has discarded its state machine lacks a committed entry; see discard.go.
 //
 // A recovering node leaves that state in one of two ways. If there is a leader, that adds the new ID as a learner, which keeps its log
 // and catches up, and one joint configuration then moves the vote from the old ID to the new one. Otherwise the cell restarts
@@ -104,8 +105,8 @@ type Replica struct {
 	leaderID uint64
 	// membership is immutable, and nil until an empty node hears from a peer.
 	membership *logpb.Membership
-	// isIncomplete and isRolledBack are described in logpb.State.
-	isIncomplete, isRolledBack bool
+	// isIncomplete, isRolledBack and needsSnapshot are described in logpb.State.
+	isIncomplete, isRolledBack, needsSnapshot bool
 	// lastWrite is the write that was last started.
 	lastWrite WriteID
 	// confirmedUntilTick ends the last ConfirmDisk.
@@ -145,18 +146,22 @@ func New(config Config, environment Environment, contents *wal.Contents, applied
 			"move this node's data directory aside. To keep this log instead, give every node the topology.json of its history",
 			ErrOtherHistory, state.Membership.HistoryId, config.HistoryID)
 	}
-	if base := contents.Terms.GetBaseIndex(); applied.Index < base {
+	base := contents.Terms.GetBaseIndex()
+	if applied.Index < base && !state.NeedsSnapshot {
 		return nil, fmt.Errorf("%w: it starts after entry %d, but only entries up to %d were applied", wal.ErrCorrupt, base, applied.Index)
 	}
 	r := &Replica{
 		config: config, environment: environment, log: newMemoryLog(contents),
 		term: max(state.Term, applied.Term), commit: state.Commit,
-		membership: state.Membership, isIncomplete: state.IsIncomplete, isRolledBack: state.IsRolledBack,
+		membership: state.Membership, isIncomplete: state.IsIncomplete, isRolledBack: state.IsRolledBack, needsSnapshot: applied.Index < base,
 		writer:   writerState{nextIndex: contents.Terms.GetLastIndex() + 1, durable: state},
 		applier:  applierState{appliedIndex: applied.Index},
 		recovery: recoveryState{reports: map[string]receivedReport{}},
 	}
 	r.commitPosition(applied)
+	if r.needsSnapshot {
+		r.applier.discardWriteCount = state.WriteCount // the previous process may have ended before step 3 of discard.go
+	}
 	r.applier.commitSamples = [2]uint64{r.commit, r.commit}
 	r.startProcess(state)
 	return r, nil

@@ -161,9 +161,29 @@ func TestEntriesAreAppliedOnlyInADurableTerm(t *testing.T) {
 	require.Len(t, h.state.entries, 1)
 }
 
-func TestDataIsDispensableOnlyBehindTheSnapshotOfALeaderWithAQuorum(t *testing.T) {
+func TestStateIsDiscardedOnlyForAnEntryThatTheLogLacks(t *testing.T) {
 	h := newVoter(t, nil)
-	require.True(t, h.IsDispensable(&logpb.SnapshotHeader{Term: 1, Position: &logpb.Position{Index: 2}, HasQuorumWithoutReceiver: true}))
-	require.False(t, h.IsDispensable(&logpb.SnapshotHeader{Term: 1, Position: &logpb.Position{Index: 1}, HasQuorumWithoutReceiver: true}))
-	require.False(t, h.IsDispensable(&logpb.SnapshotHeader{Term: 1, Position: &logpb.Position{Index: 2}}))
+	h.receive(raftpb.MsgApp, &logpb.RaftMessage{From: secondID, Term: 2, Index: 1, LogTerm: 1, Entries: []*logpb.Entry{{Index: 2, Term: 2}}})
+	discardFor := func(index uint64) error {
+		return h.DiscardState(&logpb.SnapshotHeader{ClusterId: "cluster", To: h.id, Term: 3, Position: &logpb.Position{Index: index, Term: 2}})
+	}
+	require.Error(t, discardFor(2))
+	require.NoError(t, discardFor(3))
+	require.Len(t, h.tasks, 1)
+	require.Equal(t, LaneWrite, h.tasks[0].GetLane(), "NeedsSnapshot is durable first")
+	h.runTasks()
+	require.True(t, h.state.isDiscarded)
+	require.Error(t, discardFor(2))
+
+	require.Empty(t, h.receive(raftpb.MsgApp, &logpb.RaftMessage{From: secondID, Term: 3, Index: 2, LogTerm: 2, Entries: []*logpb.Entry{{Index: 3, Term: 2}}}))
+	for range 2 * electionTicks {
+		h.tick()
+	}
+	require.Empty(t, h.sent, "the node does not campaign")
+	for lastIndex := range uint64(2) {
+		responses := h.receive(raftpb.MsgVote, &logpb.RaftMessage{From: thirdID, Term: 4 + lastIndex, Index: 1 + lastIndex, LogTerm: 1 + lastIndex})
+		require.Len(t, responses, 1)
+		require.Equal(t, lastIndex == 0, responses[0].Reject, "the node votes by its last position")
+		require.True(t, responses[0].NeedsSnapshot)
+	}
 }

@@ -127,6 +127,9 @@ func (r *Replica) buildPlan() (plan *logpb.Membership, waitReason string) {
 		}
 		plan.Epoch = max(plan.Epoch, report.State.Term+1, report.State.Membership.GetEpoch()+1)
 	}
+	if r.needsSnapshot { // only if a majority of the disks is old or empty
+		return nil, ErrStateDiscarded.Error() + ", which no member has. Empty this node's data directory"
+	}
 	for index, member := range plan.Members {
 		id := cmp.Or(present.reports[member.Name].GetId(), getPlaceholderID(index))
 		if member.VoterId != 0 {

@@ -21,11 +21,14 @@ const (
 )
 
 // startSnapshots sends a snapshot to each live follower whose next entry has
-// been compacted.
+// been compacted, or that has discarded its state.
 func (r *Replica) startSnapshots() {
 	r.raft.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
 		follower := r.leadership.followers[id]
-		if progress.Next > r.log.terms.GetBaseIndex() || !r.isActive(id) || follower.isReceivingSnapshot || r.ticks < follower.snapshotTick {
+		if follower == nil || progress.Next > r.log.terms.GetBaseIndex() && !follower.needsSnapshot {
+			return
+		}
+		if !r.isActive(id) || follower.isReceivingSnapshot || r.ticks < follower.snapshotTick {
 			return
 		}
 		follower.isReceivingSnapshot = true
@@ -47,14 +50,7 @@ func (r *Replica) BeginSnapshotRound(id uint64, round snapshot.Round) (*logpb.Sn
 	return &logpb.SnapshotHeader{
 		ClusterId: r.config.ClusterID, To: id, Position: terms.GetPosition(round.Index), Term: r.term, Membership: r.membership,
 		Files: round.Files, HasSuccessor: round.HasSuccessor,
-		HasQuorumWithoutReceiver: r.CheckSafeToStop(findMemberByID(r.membership, id).GetName()) == nil,
 	}, nil
-}
-
-// IsDispensable reports whether the cell can do without this node's data: a later entry
-// has committed without it, so a quorum of others holds every entry that it holds.
-func (r *Replica) IsDispensable(header *logpb.SnapshotHeader) bool {
-	return header.HasQuorumWithoutReceiver && header.Term >= r.term && header.Position.Index > r.log.terms.GetLastIndex()
 }
 
 // updateLogPins returns the index after which entries stay despite MaxLogBytes, or
@@ -102,6 +98,8 @@ func (r *Replica) CheckSnapshot(header *logpb.SnapshotHeader) error {
 		return errors.New("the snapshot has no position")
 	case r.applier.restore != nil:
 		return errors.New("another snapshot is being installed")
+	case r.needsSnapshot && !r.lacksEntry(header.Position):
+		return fmt.Errorf("the snapshot's index %d is in the log that this node is discarding", header.Position.Index)
 	}
 	return nil
 }
@@ -112,17 +110,21 @@ func (r *Replica) InstallSnapshot(header *logpb.SnapshotHeader, directory string
 	if err := r.CheckSnapshot(header); err != nil {
 		return err
 	}
-	if header.Term > r.term {
-		// A leader of an earlier term may lack the snapshot's last entry, and would
-		// mistake an acknowledgement of that index for one of its own entry.
-		r.endLeadership()
-		r.raiseTerm(header.Term)
-		r.restartRaft()
-	}
+	r.adoptSnapshotTerm(header)
 	r.applier.restore = &restoreTask{position: header.Position, directory: directory, done: done}
 	r.adoptMembership(header.Membership)
 	r.advance()
 	return nil
+}
+
+// adoptSnapshotTerm is needed because a leader of an earlier term may lack the snapshot's last
+// entry, and would mistake an acknowledgement of that index for one of its own entry.
+func (r *Replica) adoptSnapshotTerm(header *logpb.SnapshotHeader) {
+	if header.Term > r.term {
+		r.endLeadership()
+		r.raiseTerm(header.Term)
+		r.restartRaft()
+	}
 }
 
 // restoreTask needs no record of its own to survive a crash: New restarts the
@@ -152,6 +154,7 @@ func (t *restoreTask) Run(storage Storage) error {
 
 func (t *restoreTask) finish(r *Replica) {
 	r.applier.isRunning, r.applier.restore = false, nil
+	r.needsSnapshot, r.applier.discardWriteCount = false, 0
 	r.applier.appliedIndex = max(r.applier.appliedIndex, t.position.Index)
 	if t.position.Index > r.commit {
 		r.endLeadership()

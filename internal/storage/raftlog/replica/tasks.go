@@ -93,14 +93,20 @@ type compactorState struct {
 }
 
 type compactTask struct {
-	retention      wal.Retention
-	startsPeriod   bool
-	compactedIndex uint64
+	retention           wal.Retention
+	startsPeriod        bool
+	ignoresStateMachine bool
+	compactedIndex      uint64
 }
 
 func (r *Replica) startCompaction() {
 	c, limits := &r.compactor, r.config.Limits
 	if c.isRunning || r.ticks%compactionTicks != 0 {
+		return
+	}
+	c.isRunning = true
+	if r.needsSnapshot && r.applier.discardWriteCount == 0 {
+		r.environment.StartTask(r.buildDiscardingCompaction())
 		return
 	}
 	neededIndex, replicatedIndex := r.findSlowestMatch()
@@ -111,7 +117,6 @@ func (r *Replica) startCompaction() {
 	if startsPeriod {
 		c.sampleTick, c.sampledIndex, c.expiredIndex = r.ticks, r.commit, c.sampledIndex
 	}
-	c.isRunning = true
 	r.environment.StartTask(&compactTask{startsPeriod: startsPeriod, retention: wal.Retention{
 		DurableIndex: r.writer.durable.Commit, NeededIndex: neededIndex, PinnedIndex: r.updateLogPins(), ExpiredIndex: c.expiredIndex,
 		MinBytes: limits.MinLogBytes, MaxBytes: limits.MaxLogBytes, DiskSpace: r.health.measured.DiskSpace, ReplicatedIndex: replicatedIndex,
@@ -126,8 +131,9 @@ func (t *compactTask) Run(storage Storage) (err error) {
 			return fmt.Errorf("seal the log: %w", err)
 		}
 	}
-	stateIndex, _ := storage.StateMachine.DurablePosition()
-	t.retention.DurableIndex = min(t.retention.DurableIndex, stateIndex)
+	if stateIndex, _ := storage.StateMachine.DurablePosition(); !t.ignoresStateMachine {
+		t.retention.DurableIndex = min(t.retention.DurableIndex, stateIndex)
+	}
 	if t.compactedIndex, err = storage.Log.Compact(t.retention); err != nil {
 		return fmt.Errorf("compact the log: %w", err)
 	}

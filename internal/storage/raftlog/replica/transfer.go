@@ -66,7 +66,7 @@ func (r *Replica) TransferLeadership() error {
 // prepareLeading runs on the successor for each message of its leader.
 func (r *Replica) prepareLeading() {
 	p := &r.preparation
-	if p.isPending {
+	if p.isPending || r.needsSnapshot {
 		return
 	}
 	if p.term != r.term+1 {
@@ -142,7 +142,7 @@ func (r *Replica) isTransferMessage(message *raftpb.Message) bool {
 // acceptTransfer starts the successor's campaign, unless it has begun. It reports whether
 // this node has the log that the sender's vote assumes.
 func (r *Replica) acceptTransfer(message *logpb.RaftMessage) bool {
-	if !r.log.terms.Contains(&logpb.Position{Index: message.Index, Term: message.LogTerm}) {
+	if r.needsSnapshot || !r.log.terms.Contains(&logpb.Position{Index: message.Index, Term: message.LogTerm}) {
 		return false
 	}
 	for _, messageType := range []raftpb.MessageType{raftpb.MsgHeartbeat, raftpb.MsgTimeoutNow} {

@@ -40,6 +40,8 @@ type StateMachine interface {
 	// Restore atomically and durably replaces the state by the snapshot in
 	// directory, whose files it may move. It never overlaps with Apply.
 	Restore(directory string) error
+	// Discard is Restore with the empty state, whose index is 0.
+	Discard() error
 }
 
 // Observer is told when this node gains and loses leadership. Its methods run

@@ -70,7 +70,7 @@ func mergeResponse(responses []*raftpb.Message, response *raftpb.Message) []*raf
 func (r *Replica) captureState() *logpb.State {
 	state := &logpb.State{
 		ClusterId: r.config.ClusterID, Name: r.config.Name, Term: r.term, Commit: r.commit,
-		Membership: r.membership, IsIncomplete: r.isIncomplete, IsRolledBack: r.isRolledBack,
+		Membership: r.membership, IsIncomplete: r.isIncomplete, IsRolledBack: r.isRolledBack, NeedsSnapshot: r.needsSnapshot,
 		WriteProcess: r.lastWrite.Process, WriteCount: r.lastWrite.Count,
 	}
 	if r.raft != nil {

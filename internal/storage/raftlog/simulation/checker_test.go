@@ -196,6 +196,15 @@ func (p *process) Restore(directory string) error {
 	return err
 }
 
+func (p *process) Discard() error {
+	if p.leadingTerm != 0 {
+		p.world.fail("leadership: %s discarded its state while leading", p.machine.Name)
+	}
+	p.world.counters["discarded the state"]++
+	p.appliedIndex = 0
+	return p.Ledger.Discard()
+}
+
 func (p *process) PrepareLeading(term uint64) {
 	if p.leadingTerm != 0 {
 		p.world.fail("leadership: %s prepared term %d while leading term %d", p.machine.Name, term, p.leadingTerm)

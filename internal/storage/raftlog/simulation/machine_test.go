@@ -123,7 +123,9 @@ func (m *machine) start() {
 	m.process = p
 	index, term := p.DurablePosition()
 	p.appliedIndex, p.hasReplayed = index, index > 0
-	if !contents.Terms.Contains(&logpb.Position{Index: index, Term: term}) {
+	if index < contents.Terms.GetBaseIndex() {
+		w.counters["started without a state"]++
+	} else if !contents.Terms.Contains(&logpb.Position{Index: index, Term: term}) {
 		w.counters["state ahead of the log"]++
 	}
 	p.replica, err = replica.New(replica.Config{

@@ -33,6 +33,14 @@ func getSeedCount() uint64 {
 }
 
 func TestRandomFaults(t *testing.T) {
+	runRandomFaults(t, func(*world) {},
+		"restored a snapshot", "kept a file of an earlier round", "read from disk", "crash inside a task", "rejoining as a learner",
+		"restarting the cell", "resuming the previous Raft ID", "the data directory is an old copy", "fault: wipe", "fault: rollback", "fault: decommission",
+		"began a term before its first entry")
+}
+
+// runRandomFaults requires that the runs together reach expectedPaths, which are keys of world.counters.
+func runRandomFaults(t *testing.T, configure func(*world), expectedPaths ...string) {
 	var group errgroup.Group
 	group.SetLimit(runtime.GOMAXPROCS(0))
 	var mutex sync.Mutex
@@ -40,6 +48,7 @@ func TestRandomFaults(t *testing.T) {
 	for seed := *firstSeed; seed < *firstSeed+getSeedCount(); seed++ {
 		group.Go(func() error {
 			w := newWorld(seed, defects{})
+			configure(w)
 			if *traceEvents {
 				w.logHandler = slog.NewTextHandler(t.Output(), nil)
 			}
@@ -60,11 +69,7 @@ func TestRandomFaults(t *testing.T) {
 	for _, name := range slices.Sorted(maps.Keys(totals)) {
 		t.Logf("%9d %s", totals[name], name)
 	}
-	for _, path := range []string{
-		"restored a snapshot", "kept a file of an earlier round", "read from disk", "crash inside a task", "rejoining as a learner",
-		"restarting the cell", "resuming the previous Raft ID", "the data directory is an old copy", "fault: wipe", "fault: rollback", "fault: decommission",
-		"began a term before its first entry",
-	} {
+	for _, path := range expectedPaths {
 		if totals[path] == 0 && getSeedCount() >= 20 {
 			t.Errorf("no run reached %q", path)
 		}

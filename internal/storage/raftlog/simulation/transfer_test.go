@@ -77,6 +77,11 @@ func (t *transfer) sendRound() {
 		chunks = append(chunks, proto.CloneOf(chunk))
 		return nil
 	}))
+	if w.lacksSnapshotRoom {
+		t.receiver.schedule(w.drawDelay(w.maxRoundDelay/2), func() {
+			_ = t.receiver.replica.DiscardState(header) // the log may have reached the snapshot meanwhile
+		})
+	}
 	t.receiver.schedule(w.maxRoundDelay/2+w.drawDelay(w.maxRoundDelay/2), func() { t.receiveRound(header, chunks) })
 }
 

@@ -49,6 +49,8 @@ type settings struct {
 	// powerLossRate is the share of crashes that also clear the memory.
 	powerLossRate  float64
 	lacksWitnesses bool
+	// lacksSnapshotRoom makes a node discard its state for each snapshot.
+	lacksSnapshotRoom bool
 }
 
 func drawSettings(random *rand.Rand) settings {

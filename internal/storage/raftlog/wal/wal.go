@@ -85,7 +85,7 @@ type Log struct {
 type segment struct {
 	sequence   uint64
 	validBytes int64
-	// maxIndex is the highest index ever written to the segment.
+	// maxIndex is the highest index of the segment that no later frame has replaced.
 	maxIndex uint64
 }
 
@@ -199,7 +199,10 @@ func (l *Log) indexFrame(frame *logpb.Frame, frameBytes int64) {
 	if len(frame.Entries) > 0 {
 		l.frames = append(l.frames, frameLocation{previousIndex + 1, current.sequence, current.validBytes})
 	}
-	current.maxIndex = max(current.maxIndex, previousIndex+uint64(len(frame.Entries)))
+	for index := len(l.segments) - 2; index >= 0 && l.segments[index].maxIndex > previousIndex; index-- {
+		l.segments[index].maxIndex = previousIndex // frame replaces the later entries
+	}
+	current.maxIndex = previousIndex + uint64(len(frame.Entries))
 	current.validBytes += frameBytes
 }
 
