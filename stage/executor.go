@@ -30,6 +30,8 @@ type executor struct {
 	accepts   wire.AcceptDecoder
 	// decoded holds the items of a batch of several members, as they were before the first handler got them.
 	decoded []Item
+	// values has an element for each item of the batch.
+	values []memberValues
 	// payloads holds, by item, each large payload of the batch.
 	payloads map[int]*largePayload
 	// missing lists the large content of the items that were built last.
@@ -73,8 +75,9 @@ func (e *executor) ExecuteBatch(execution *worker.Execution) (*wire.BatchResult,
 		e.decoded = append(e.decoded, items...)
 	}
 	results, replicaError := e.runMember(execution, first, items)
+	e.values = slices.Grow(e.values, len(items))[:len(items)]
 	for item := range results {
-		e.encodeResult(encoded, item, 0, &results[item])
+		e.recordResult(encoded, item, 0, &results[item])
 	}
 	hasStarted := func(status wire.ItemStatus) bool { return status != wire.ItemStatus_ITEM_STATUS_UNSTARTED }
 	if !slices.ContainsFunc(encoded.Statuses, hasStarted) {
@@ -84,7 +87,7 @@ func (e *executor) ExecuteBatch(execution *worker.Execution) (*wire.BatchResult,
 		replicaError = e.runLaterMembers(execution, encoded, startTime, replicaError)
 	}
 	e.encodeOutputs(execution.GetContext(), batch, encoded)
-	encoded.MemberInputs = slices.DeleteFunc(encoded.MemberInputs, func(input *wire.MemberInput) bool { return encoded.GetItemError(int(input.Item)) == nil })
+	e.encodeResumeInputs(execution.GetContext(), batch, encoded)
 	if droppedCount := limitResultSize(encoded); droppedCount > 0 {
 		e.logger.Warn("results did not fit into one message and will be computed again; lower max_batch", "items", droppedCount, "limit_bytes", maxResultBytes)
 	}
@@ -97,7 +100,8 @@ func (e *executor) ExecuteBatch(execution *worker.Execution) (*wire.BatchResult,
 // releaseBatch keeps an idle slot from holding the memory of its last batch.
 func (e *executor) releaseBatch() {
 	clear(e.decoded)
-	e.decoded, e.payloads, e.missing, e.inlineLimits = e.decoded[:0], nil, nil, nil
+	clear(e.values)
+	e.decoded, e.values, e.payloads, e.missing, e.inlineLimits = e.decoded[:0], e.values[:0], nil, nil, nil
 }
 
 // isDeclined reports whether the handler is the reason why no item of the batch has started. wasPaused means that a backoff was active.

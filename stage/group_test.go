@@ -32,6 +32,7 @@ func startGroup(t *testing.T, newHandler func(name string) stage.Handler) *fixtu
 func newGroupBatch(payloads ...string) *wire.ToWorker {
 	message := newBatch(1, 1, payloads...)
 	message.Batch.LaterStages, message.Batch.LaterTimeoutsUs = []uint32{1, 2}, []int64{message.Batch.TimeoutUs, message.Batch.TimeoutUs}
+	message.Batch.IsTransactional = []bool{true, true, true}
 	return message
 }
 
@@ -73,11 +74,7 @@ func TestGroupReportsEachItemAtTheMemberWhereItEnded(t *testing.T) {
 		`2 RETRYABLE ":a" cause (worker version "v2")`,
 		`3 IN_DOUBT ":a:b" handler panicked: string (worker version "v3")`,
 	}, actual)
-	var inputs []string
-	for _, input := range result.MemberInputs {
-		inputs = append(inputs, fmt.Sprintf("%d %d %s", input.Item, input.Member, input.Input))
-	}
-	require.Equal(t, []string{"4 1 a", "3 2 ab", "5 2 ab"}, inputs)
+	require.Equal(t, `["" "" "" "ab" "a" "ab"]`, fmt.Sprintf("%q", result.ResumeInputs))
 	report := *f.report.Load()
 	require.Equal(t, stage.BatchReport{Stage: "c", Succeeded: 1, Failed: 1, InDoubt: 1, RunTime: report.RunTime}, report)
 	require.GreaterOrEqual(t, result.StageRunUs[1], int64(20_000))
@@ -88,6 +85,7 @@ func TestBatchRunsTheStagesThatItNames(t *testing.T) {
 	f := startGroup(t, newAppender)
 	message := newBatch(1, 1, "x")
 	message.Batch.Stage, message.Batch.LaterStages, message.Batch.LaterTimeoutsUs = 2, []uint32{0}, []int64{message.Batch.TimeoutUs}
+	message.Batch.IsTransactional = []bool{true, true}
 	f.send(0, message)
 	result := f.expectResult(0, 1)
 	require.Equal(t, "ca :c:a", fmt.Sprintf("%s %s", result.Outputs[0], slices.Concat(result.Effects...)))
@@ -152,7 +150,7 @@ func TestGroupWithLargeEffectsIsDelivered(t *testing.T) {
 	f := startFixture(t, memberNames, handlers)
 	result := f.runLargeMessage(newGroupBatch(make([]string, 100)...))
 	require.True(t, result.HasShape(100, 3))
-	require.Equal(t, []wire.ItemStatus{succeeded, inDoubt}, slices.Compact(result.Statuses))
+	require.Equal(t, []wire.ItemStatus{succeeded, wire.ItemStatus_ITEM_STATUS_UNSTARTED}, slices.Compact(result.Statuses))
 }
 
 func TestAtMostOnceBatchNeverLosesAResult(t *testing.T) {

@@ -60,7 +60,7 @@ func (e *executor) decodeItems(execution *worker.Execution, stage *hostedStage) 
 }
 
 // continueItems returns the items at indexes as stage sees them, which is a later member of a batch that began at first.
-func (e *executor) continueItems(first, stage *hostedStage, indexes []int, inputs [][]byte) []Item {
+func (e *executor) continueItems(first, stage *hostedStage, indexes []int) []Item {
 	e.missing = nil
 	items := make([]Item, len(indexes))
 	var keys strings.Builder
@@ -71,7 +71,7 @@ func (e *executor) continueItems(first, stage *hostedStage, indexes []int, input
 		keyStart := keys.Len()
 		keys.WriteString(item.IdempotencyKey[:len(item.IdempotencyKey)-len(first.name)])
 		keys.WriteString(stage.name)
-		item.IdempotencyKey, item.Input = keys.String()[keyStart:], slices.Clip(inputs[index])
+		item.IdempotencyKey, item.Input = keys.String()[keyStart:], slices.Clip(e.values[index].output)
 		item.IsFirstStage, item.Parts, item.Attempt = false, nil, 1
 		if payload := e.payloads[index]; payload != nil && stage.usesPayload() {
 			if item.Payload = payload.content; payload.content == nil {

@@ -74,10 +74,10 @@ type itemObjects struct {
 // noteObjects lists what the batch's item with that index lacks for stage, the first member.
 func (e *executor) noteObjects(item *Item, index int, stage *hostedStage, payload *pb.Object) {
 	objects := itemObjects{position: index}
-	switch {
+	switch list := wire.DecodePartList(item.Input); {
 	case item.Part != nil && item.IsFirstStage: // the input is plain content
-	case wire.IsPartList(item.Input):
-		objects.input, objects.parts = decodeParts(item, wire.DecodePartList(item.Input))
+	case list != nil:
+		objects.input, objects.parts = decodeParts(item, list)
 	default:
 		item.Input, objects.input = wire.DecodeOutput(item.Input)
 	}
@@ -209,18 +209,23 @@ type largeOutput struct {
 	content []byte
 }
 
-// encodeOutputs gives the outputs of encoded the form in which they travel. Those that
+// getInlineLimit returns the size above which an output of item goes to the object store.
+func (e *executor) getInlineLimit(item int) int {
+	return cmp.Or(e.inlineLimits[item], pb.MaxPayloadBytes)
+}
+
+// encodeOutputs adds the outputs to encoded, in the form in which they travel. Those that
 // cannot be computed again wait for the object store until the stage's timeout.
 func (e *executor) encodeOutputs(ctx context.Context, batch *wire.Batch, encoded *wire.BatchResult) {
 	var pending []largeOutput
-	for item, output := range encoded.Outputs {
-		// An error message is short, and valid UTF-8, which the marker is not.
-		if encoded.Statuses[item] == wire.ItemStatus_ITEM_STATUS_SPLIT {
-			e.storeParts(ctx, batch, encoded, item)
-		} else if len(output) > cmp.Or(e.inlineLimits[item], pb.MaxPayloadBytes) {
-			pending, encoded.Outputs[item] = append(pending, largeOutput{item, output}), nil
-		} else if wire.HasOutputMarker(output) {
-			encoded.Outputs[item] = wire.EncodeOutput(output, nil)
+	for item := range e.values {
+		switch values := &e.values[item]; {
+		case values.parts != nil:
+			e.encodeParts(ctx, batch, encoded, item)
+		case len(values.output) > e.getInlineLimit(item):
+			pending = append(pending, largeOutput{item, values.output})
+		case values.output != nil:
+			encoded.Outputs[item] = wire.EncodeOutput(values.output, nil)
 		}
 	}
 	if len(pending) == 0 {

@@ -91,8 +91,8 @@ func decodeParts(item *Item, list *wire.PartList) (input *pb.Object, results []p
 	return list.Remainder.GetObject(), results
 }
 
-// encodeParts returns the output of a result with parts. storeParts later moves its large contents to the object store.
-func (e *executor) encodeParts(result *Result) ([]byte, error) {
+// buildPartList returns the output of a result with parts, or an error if they exceed a limit.
+func (e *executor) buildPartList(result *Result) (*wire.PartList, error) {
 	switch {
 	case result.Final || result.SkipTo != "":
 		return nil, errors.New("a result with parts cannot be final or have skip_to")
@@ -114,15 +114,16 @@ func (e *executor) encodeParts(result *Result) ([]byte, error) {
 		return nil, fmt.Errorf("the output and the parts have %d bytes, limit is %d, or %d with object_store in the cluster file",
 			totalBytes, pb.MaxPayloadBytes, pb.MaxObjectBytes)
 	}
-	return wire.EncodePartList(list), nil
+	return list, nil
 }
 
-// storeParts replaces the large contents of item, which has ITEM_STATUS_SPLIT, by references.
-func (e *executor) storeParts(ctx context.Context, batch *wire.Batch, encoded *wire.BatchResult, item int) {
+// encodeParts sets the output of item, which has ITEM_STATUS_SPLIT, after it has replaced the large contents by references.
+func (e *executor) encodeParts(ctx context.Context, batch *wire.Batch, encoded *wire.BatchResult, item int) {
+	list := e.values[item].parts
 	if !e.objects.HasStore() {
+		encoded.Outputs[item] = wire.EncodePartList(list)
 		return
 	}
-	list := wire.DecodePartList(encoded.Outputs[item])
 	var err error
 	worker.RunTransfer(ctx, func(ctx context.Context) {
 		var writes errgroup.Group

@@ -11,7 +11,7 @@ import (
 )
 
 func TestInvalidPartsFailTheirItem(t *testing.T) {
-	e := &executor{objects: &worker.ObjectClient{}}
+	e := &executor{objects: &worker.ObjectClient{}, values: make([]memberValues, 1)}
 	for message, result := range map[string]Result{
 		"cannot be final":           {Parts: []Part{{}}, Final: true},
 		"or have skip_to":           {Parts: []Part{{}}, SkipTo: "index"},
@@ -23,7 +23,7 @@ func TestInvalidPartsFailTheirItem(t *testing.T) {
 	} {
 		result.Effect = []byte("effect")
 		encoded := wire.NewBatchResult(1)
-		e.encodeResult(encoded, 0, 0, &result)
+		e.recordResult(encoded, 0, 0, &result)
 		require.Equal(t, wire.ItemStatus_ITEM_STATUS_FAILED, encoded.Statuses[0], message)
 		require.Contains(t, string(encoded.Outputs[0]), message)
 		require.Empty(t, encoded.Effects[0], message)

@@ -1,10 +1,8 @@
 package stage
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
-	"slices"
 	"strings"
 
 	pb "example.com/vireo/api/vireov1"
@@ -18,7 +16,7 @@ const (
 	maxErrorBytes = 1024
 	// maxSkipTargetBytes exceeds the length of any stage's name.
 	maxSkipTargetBytes = 129
-	// maxResultBytes limits a result's outputs, effects and error messages. The rest of a
+	// maxResultBytes limits a result's outputs, resume inputs, effects and error messages. The rest of a
 	// frame holds the field headers of the largest batch, and oversizeMessage for each item.
 	maxResultBytes  = transport.MaxFrameBytes / 4 * 3
 	oversizeMessage = "the batch's results are too large; lower max_batch"
@@ -26,8 +24,20 @@ const (
 	resultSlackBytes = 64 << 10
 )
 
-// encodeResult stores what the member with index member returned for item.
-func (e *executor) encodeResult(encoded *wire.BatchResult, item, member int, result *Result) {
+// memberValues is what the last member that an item has entered was given and has returned. These are handlers'
+// bytes, which reach a wire.BatchResult only through encodeOutputs.
+type memberValues struct {
+	// input is nil at the first member, whose input the dispatcher has.
+	input []byte
+	// At most one of output and parts is set, and neither after an error.
+	output []byte
+	parts  *wire.PartList
+}
+
+// recordResult stores what the member with index member returned for item, in e.values and the other columns of encoded.
+func (e *executor) recordResult(encoded *wire.BatchResult, item, member int, result *Result) {
+	values := &e.values[item]
+	*values = memberValues{input: values.output}
 	if encoded.EnteredStages != nil {
 		encoded.EnteredStages[item]++
 	}
@@ -36,18 +46,17 @@ func (e *executor) encodeResult(encoded *wire.BatchResult, item, member int, res
 		err = fmt.Errorf("output has %d bytes and effect has %d, limits are %d and %d",
 			len(result.Output), len(result.Effect), pb.MaxObjectBytes, pb.MaxPayloadBytes)
 	}
-	output := result.Output
 	if err == nil && len(result.Parts) > 0 {
-		output, err = e.encodeParts(result)
-	}
-	if member > 0 && (err != nil || mayNeedStore(output, e.inlineLimits[item], result)) {
-		encoded.MemberInputs = append(encoded.MemberInputs, &wire.MemberInput{Item: uint32(item), Member: uint32(member), Input: encoded.Outputs[item]})
+		values.parts, err = e.buildPartList(result)
 	}
 	if err == nil {
-		encoded.Outputs[item], getEffects(encoded, item)[member] = output, result.Effect
-		if len(result.Parts) > 0 {
+		getEffects(encoded, item)[member] = result.Effect
+		if values.parts != nil {
 			encoded.Statuses[item] = wire.ItemStatus_ITEM_STATUS_SPLIT
-		} else if result.Final {
+			return
+		}
+		values.output = result.Output
+		if result.Final {
 			encoded.Statuses[item] = wire.ItemStatus_ITEM_STATUS_FINAL
 		} else if result.SkipTo != "" {
 			encoded.SetSkipTarget(item, result.SkipTo[:min(len(result.SkipTo), maxSkipTargetBytes)])
@@ -59,11 +68,6 @@ func (e *executor) encodeResult(encoded *wire.BatchResult, item, member int, res
 		encoded.DelayingItems = append(encoded.DelayingItems, uint32(item))
 	}
 	encodeError(encoded, item, classifyError(err), err.Error())
-}
-
-// mayNeedStore reports whether the object store can still turn result, whose encoded output is output, into an error.
-func mayNeedStore(output []byte, inlineLimit int, result *Result) bool {
-	return len(result.Parts) > 0 || len(output) > cmp.Or(inlineLimit, pb.MaxPayloadBytes)
 }
 
 func getEffects(encoded *wire.BatchResult, item int) [][]byte {
@@ -97,14 +101,12 @@ func encodeError(encoded *wire.BatchResult, item int, status wire.ItemStatus, me
 	getEffects(encoded, item)[encoded.GetEnteredCount(item)-1] = nil
 }
 
-// limitResultSize makes encoded fit a frame, and returns the number of items whose results
-// it dropped. They are in doubt, so they run again in smaller batches. One item always fits,
-// and so does a batch of an at_most_once stage, which route.MaxAtMostOnceBatch limits.
+// limitResultSize makes encoded fit a frame, and returns the number of items whose results it dropped. One item
+// always fits, and so does a batch of an at_most_once stage, which route.MaxAtMostOnceBatch limits.
 func limitResultSize(encoded *wire.BatchResult) (droppedCount int) {
 	totalBytes := 0
 	for item, output := range encoded.Outputs {
-		memberInput := encoded.FindMemberInput(item)
-		sizeBytes := len(output) + len(encoded.GetSkipTarget(item)) + len(memberInput.GetInput())
+		sizeBytes := len(output) + len(encoded.GetSkipTarget(item)) + len(encoded.GetResumeInput(item))
 		for _, effect := range getEffects(encoded, item) {
 			sizeBytes += len(effect)
 		}
@@ -112,12 +114,25 @@ func limitResultSize(encoded *wire.BatchResult) (droppedCount int) {
 			totalBytes += sizeBytes
 			continue
 		}
-		encodeError(encoded, item, wire.ItemStatus_ITEM_STATUS_IN_DOUBT, oversizeMessage)
-		clear(getEffects(encoded, item))
-		encoded.MemberInputs = slices.DeleteFunc(encoded.MemberInputs, func(other *wire.MemberInput) bool { return other == memberInput })
-		if droppedCount++; encoded.SkipTargets != nil {
-			encoded.SkipTargets[item] = ""
-		}
+		dropResult(encoded, item)
+		droppedCount++
 	}
 	return droppedCount
+}
+
+// dropResult returns item to the first member, without anything that a member has produced. At a single stage it is in doubt,
+// so it runs again in a smaller batch. Several members have no external effect, and each one's results might have fitted, so it uses no attempt.
+func dropResult(encoded *wire.BatchResult, item int) {
+	status := wire.ItemStatus_ITEM_STATUS_IN_DOUBT
+	if encoded.EnteredStages != nil {
+		status, encoded.EnteredStages[item] = wire.ItemStatus_ITEM_STATUS_UNSTARTED, 1
+	}
+	encodeError(encoded, item, status, oversizeMessage)
+	clear(getEffects(encoded, item))
+	if encoded.ResumeInputs != nil {
+		encoded.ResumeInputs[item] = nil
+	}
+	if encoded.SkipTargets != nil {
+		encoded.SkipTargets[item] = ""
+	}
 }

@@ -57,6 +57,7 @@ func newExecution(t *testing.T, batch *wire.Batch) *worker.Execution {
 }
 
 func addLaterMembers(batch *wire.Batch, count int) {
+	batch.IsTransactional = slices.Repeat([]bool{true}, 1+count)
 	for index := range count {
 		batch.LaterStages, batch.LaterTimeoutsUs = append(batch.LaterStages, uint32(index+1)), append(batch.LaterTimeoutsUs, batch.TimeoutUs)
 	}

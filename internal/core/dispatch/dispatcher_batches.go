@@ -166,7 +166,7 @@ func hasOnlyErrors(result *wire.BatchResult) bool {
 
 func (d *Dispatcher) handleResult(now time.Duration, b *batch, result *wire.BatchResult) {
 	stage := b.session.stage
-	if !result.HasShape(b.sentCount, len(b.isTransactional)) {
+	if !result.HasShape(b.sentCount, len(b.isTransactional)) || !result.HasResumePoints(b.isTransactional) {
 		d.pending.FaultyLinks = append(d.pending.FaultyLinks, b.session.slot.worker.link)
 		return
 	}
@@ -207,7 +207,7 @@ func (d *Dispatcher) handleResult(now time.Duration, b *batch, result *wire.Batc
 		case scheduled.Superseded || visit.message == nil:
 		case status == wire.ItemStatus_ITEM_STATUS_FORWARDED:
 			stage.removeItem(visit)
-		case b.needsLaterRetry(result, resultIndex):
+		case status.NeedsRetry() && result.GetEnteredCount(resultIndex) > 1:
 			used := d.endAtLaterMember(b, visit, result, resultIndex)
 			d.advance(now, b, visit, result, resultIndex, &timing, used)
 		case status == wire.ItemStatus_ITEM_STATUS_IN_DOUBT:
@@ -272,9 +272,6 @@ func (d *Dispatcher) applyResult(members *batchMembers, worker *workerLink, next
 	if member := result.FindForbiddenEffect(index, members.isTransactional); member >= 0 {
 		next.Failure = &pb.Error{Code: pb.CodeStageError, Message: fmt.Sprintf(
 			"stage %q returned an effect, but its effect mode is not transactional", d.table.GetStage(next.Route[member]).GetName())}
-		if len(result.EnteredStages) > 0 {
-			result.EnteredStages[index] = uint32(member + 1) // the later members' effects must not commit
-		}
 	}
 	lastIndex := int(next.Route[result.GetEnteredCount(index)-1])
 	var skippedCount int

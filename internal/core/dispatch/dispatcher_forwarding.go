@@ -1,6 +1,7 @@
 package dispatch
 
 import (
+	"encoding/binary"
 	"slices"
 	"time"
 
@@ -98,7 +99,7 @@ func (d *Dispatcher) prepareForwardings(now time.Duration, b *batch) (forwarding
 		}
 		forwarding.Indexes, forwarding.Transfer.Items = append(forwarding.Indexes, uint32(index)), append(forwarding.Transfer.Items, state)
 		forwarding.QueueUs = append(forwarding.QueueUs, toMicroseconds(items[index].QueueTime))
-		carriedBytes += CountOutputBytes(source)
+		carriedBytes += CountOutputBytes(source) + itemOverheadBytes + binary.MaxVarintLen32*len(source.Timings)
 	}
 	if carriedBytes > wire.MaxForwardedBytes {
 		return nil

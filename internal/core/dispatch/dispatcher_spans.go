@@ -105,9 +105,8 @@ func (b *batch) recordMemberResults(result *wire.BatchResult) (isFirstComplete b
 // endAtLaterMember takes the item of result at index, which needs another attempt at a later member of b. It changes result so that
 // the item has been handed back before that member, and returns the attempts that it has used there. An item without a further attempt fails.
 func (d *Dispatcher) endAtLaterMember(b *batch, visit *item, result *wire.BatchResult, index int) (used *wire.Retry) {
-	failed, status := result.FindMemberInput(index), result.Statuses[index]
-	member := int(failed.Member)
-	used = &wire.Retry{Step: visit.message.Step + failed.Member, WasPostponed: status == wire.ItemStatus_ITEM_STATUS_POSTPONED}
+	member, status := result.GetEnteredCount(index)-1, result.Statuses[index]
+	used = &wire.Retry{Step: visit.message.Step + uint32(member), WasPostponed: status == wire.ItemStatus_ITEM_STATUS_POSTPONED}
 	switch {
 	case status == wire.ItemStatus_ITEM_STATUS_IN_DOUBT:
 		used.LostAttempts = 1
@@ -121,17 +120,9 @@ func (d *Dispatcher) endAtLaterMember(b *batch, visit *item, result *wire.BatchR
 		visit.message.Failure = &pb.Error{Code: pb.CodeAttemptsExhausted, Message: fmt.Sprintf("stage %q: %s", config.Name, result.Outputs[index])}
 		return nil
 	}
-	result.EnteredStages[index], result.Statuses[index], result.Outputs[index] = failed.Member, wire.ItemStatus_ITEM_STATUS_SUCCEEDED, failed.Input
+	result.EnteredStages[index], result.Statuses[index] = uint32(member), wire.ItemStatus_ITEM_STATUS_SUCCEEDED
+	result.Outputs[index] = result.GetResumeInput(index)
 	return used
-}
-
-// needsLaterRetry reports whether endAtLaterMember applies to the item of result at index.
-func (b *batch) needsLaterRetry(result *wire.BatchResult, index int) bool {
-	if !result.Statuses[index].NeedsRetry() || b.scheduled.CountMembers() == 1 {
-		return false
-	}
-	failed := result.FindMemberInput(index)
-	return failed.GetMember() > 0 && int(failed.Member) == result.GetEnteredCount(index)-1
 }
 
 // carryAttempts gives work, which has advanced from visit, the attempts that count at its next stage. used may be nil.

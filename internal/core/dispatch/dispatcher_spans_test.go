@@ -126,17 +126,30 @@ func TestBatchContinuesOnlyThroughTheStagesOfItsWorker(t *testing.T) {
 	require.Equal(t, []uint32{1}, d.sendItem(t, &wire.Item{Route: []uint32{0, 1, 2}}).LaterStages)
 }
 
-func TestMemberAfterAForbiddenEffectCommitsNothing(t *testing.T) {
+func TestForbiddenEffectFailsItsMember(t *testing.T) {
 	d := startSpanDispatcher(t, newSpanChain(), newMachineHello())
 	d.sendItem(t, &wire.Item{Route: []uint32{0, 1, 2}})
-	d.completeMembers(3, func(result *wire.BatchResult) { result.Effects = [][]byte{[]byte("forbidden"), []byte("later"), nil} })
+	d.completeMembers(1, func(result *wire.BatchResult) { result.Effects[0] = []byte("forbidden") })
 	require.Empty(t, d.reports[0].Effects)
 	require.Regexp(t, `^stage "a" returned an effect.*version "v1"`, d.reports[0].Failure.GetMessage())
 }
 
+func TestResultWithoutAResumePointCommitsNothing(t *testing.T) {
+	for name, edit := range map[string]func(*wire.BatchResult){
+		"a member after a forbidden effect": func(result *wire.BatchResult) { result.Effects = [][]byte{[]byte("forbidden"), []byte("later"), nil} },
+		"an error without its input":        func(result *wire.BatchResult) { result.Statuses[0] = wire.ItemStatus_ITEM_STATUS_FAILED },
+		"a skip without its input":          func(result *wire.BatchResult) { result.SetSkipTarget(0, "a") },
+	} {
+		d := startSpanDispatcher(t, newSpanChain(), newMachineHello())
+		d.sendItem(t, &wire.Item{Route: []uint32{0, 1, 2}})
+		d.completeMembers(3, edit)
+		require.Empty(t, d.reports, name)
+	}
+}
+
 func failLastMember(result *wire.BatchResult) {
 	result.Statuses[0], result.Outputs[0], result.Effects[1] = wire.ItemStatus_ITEM_STATUS_RETRYABLE, []byte("busy"), []byte("effect")
-	result.MemberInputs = []*wire.MemberInput{{Member: 2, Input: []byte("output of b")}}
+	result.SetResumeInput(0, []byte("output of b"))
 }
 
 func TestRetryStartsAtTheMemberThatFailed(t *testing.T) {

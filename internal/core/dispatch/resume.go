@@ -38,8 +38,8 @@ func (d *Dispatcher) buildResumePoint(work *wire.Item) *wire.Checkpoint {
 
 // buildResultResumePoint is buildResumePoint for work that has failed as the item of result at index.
 func (d *Dispatcher) buildResultResumePoint(work *wire.Item, result *wire.BatchResult, index int) *wire.Checkpoint {
-	if failed := result.FindMemberInput(index); failed != nil && d.keepsFailures(work) {
-		return &wire.Checkpoint{Step: work.Step + failed.Member, Input: failed.Input}
+	if member := result.GetEnteredCount(index) - 1; member > 0 && d.keepsFailures(work) {
+		return wire.NewResumePoint(work.Step+uint32(member), result.GetResumeInput(index))
 	}
 	return d.buildResumePoint(work)
 }

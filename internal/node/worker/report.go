@@ -3,6 +3,7 @@ package worker
 import (
 	"time"
 
+	"example.com/vireo/internal/protocol/transport"
 	"example.com/vireo/internal/protocol/wire"
 )
 
@@ -57,12 +58,23 @@ func (report *BatchReport) countAttempt(status wire.ItemStatus) {
 	}
 }
 
-// appendVersions names, in each error message of result, the version of the stage that it is from.
+// appendVersions names, in each error message of result, the version of the stage that it is from, as far as a frame has room.
 func (s *session) appendVersions(batch *wire.Batch, result *wire.BatchResult) {
+	const envelopeBytes = 1 << 20 // for the fields that are set later, and the longer lengths of the messages
+	sizeBytes := 0
 	for item := range result.Statuses {
-		if result.GetItemError(item) != nil {
-			stage := s.Hello.Stages[batch.GetMemberStage(result.GetEnteredCount(item)-1)]
-			result.Outputs[item] = []byte(wire.AppendWorkerVersion(string(result.Outputs[item]), stage.Version))
+		if result.GetItemError(item) == nil {
+			continue
 		}
+		if sizeBytes == 0 {
+			sizeBytes = result.SizeVT() + envelopeBytes
+		}
+		stage := s.Hello.Stages[batch.GetMemberStage(result.GetEnteredCount(item)-1)]
+		message := wire.AppendWorkerVersion(string(result.Outputs[item]), stage.Version)
+		sizeBytes += len(message) - len(result.Outputs[item])
+		if sizeBytes > transport.MaxFrameBytes {
+			return
+		}
+		result.Outputs[item] = []byte(message)
 	}
 }

@@ -53,7 +53,7 @@ func (w *worker) runBatch(runner *slot, batch *wire.Batch, scheduled *scheduler.
 		run.runTime += runTime
 		if batch.CountMembers() > 1 {
 			run.result.StageRunUs[member] = runTime.Microseconds()
-			w.dropEndedItems(run.result)
+			w.dropEndedItems(batch, run.result)
 		}
 	}
 	return run
@@ -89,13 +89,15 @@ func (w *worker) setResults(replica *workload.Replica, stage int, batch *wire.Ba
 }
 
 // dropEndedItems counts a member for w.items, and keeps those that enter the next one.
-func (w *worker) dropEndedItems(result *wire.BatchResult) {
+func (w *worker) dropEndedItems(batch *wire.Batch, result *wire.BatchResult) {
 	keptCount := 0
 	for position, index := range w.items {
 		result.EnteredStages[index]++
 		if result.Statuses[index] == wire.ItemStatus_ITEM_STATUS_SUCCEEDED {
 			w.items[keptCount], w.documents[keptCount] = index, w.documents[position]
 			keptCount++
+		} else if result.NeedsResumeInput(index, batch.IsTransactional) {
+			result.SetResumeInput(index, nil) // nothing reads it, and the workloads retry no failure
 		}
 	}
 	w.items, w.documents = w.items[:keptCount], w.documents[:keptCount]

@@ -74,10 +74,11 @@ func padColumn[T any](column []T, length int) []T {
 	return append(column, make([]T, length-len(column))...)
 }
 
-// HasEqualColumns reports whether every required column has an element per item.
+// HasEqualColumns reports whether every required column has an element per item or member.
 func (b *Batch) HasEqualColumns() bool {
 	itemCount := len(b.Accepts)
-	return len(b.Inputs) == itemCount && len(b.BudgetsUs) == itemCount && len(b.Attempts) == itemCount
+	return len(b.Inputs) == itemCount && len(b.BudgetsUs) == itemCount && len(b.Attempts) == itemCount &&
+		(b.CountMembers() == 1 || len(b.IsTransactional) == b.CountMembers())
 }
 
 // AcceptDecoder decodes one Accept after another without allocating.

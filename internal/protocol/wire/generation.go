@@ -40,16 +40,6 @@ func ParseWorkerVersion(message string) string {
 	return version
 }
 
-// FindMemberInput returns the input of the member at which item has failed, or nil.
-func (r *BatchResult) FindMemberInput(item int) *MemberInput {
-	for _, failed := range r.MemberInputs {
-		if int(failed.Item) == item && int(failed.Member) < r.GetMemberCount() {
-			return failed
-		}
-	}
-	return nil
-}
-
 // GetRetryGeneration is GetGeneration for a retry, and 0 for a submitted request, which keeps its messages short.
 func (a *Accept) GetRetryGeneration() uint32 {
 	if a.GetOrigin() == nil {

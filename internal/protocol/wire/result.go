@@ -28,6 +28,9 @@ func (r *BatchResult) HasShape(itemCount, memberCount int) bool {
 	if len(r.GetStatuses()) != itemCount || len(r.GetOutputs()) != itemCount || len(r.GetEffects()) != itemCount*memberCount {
 		return false
 	}
+	if count := len(r.GetResumeInputs()); count != 0 && count != itemCount {
+		return false
+	}
 	if memberCount == 1 {
 		return len(r.GetStageRunUs()) == 0 && len(r.GetEnteredStages()) == 0
 	}
@@ -35,6 +38,46 @@ func (r *BatchResult) HasShape(itemCount, memberCount int) bool {
 		return false
 	}
 	return !slices.ContainsFunc(r.EnteredStages, func(count uint32) bool { return count < 1 || int(count) > memberCount })
+}
+
+// HasResumePoints reports whether every item has ended at its first forbidden effect, and has the resume input that it needs.
+func (r *BatchResult) HasResumePoints(isTransactional []bool) bool {
+	for item, enteredCount := range r.EnteredStages {
+		member := r.FindForbiddenEffect(item, isTransactional)
+		if member >= 0 && member < int(enteredCount)-1 || len(r.ResumeInputs) == 0 && r.NeedsResumeInput(item, isTransactional) {
+			return false
+		}
+	}
+	return true
+}
+
+// NeedsResumeInput reports whether item has ended at a later member with an error, or with a result that its dispatcher may reject.
+func (r *BatchResult) NeedsResumeInput(item int, isTransactional []bool) bool {
+	if r.GetEnteredCount(item) == 1 {
+		return false
+	}
+	switch r.Statuses[item] {
+	case ItemStatus_ITEM_STATUS_SUCCEEDED, ItemStatus_ITEM_STATUS_FINAL, ItemStatus_ITEM_STATUS_FORWARDED:
+		return r.FindForbiddenEffect(item, isTransactional) >= 0
+	default:
+		return true
+	}
+}
+
+// SetResumeInput takes input in the form of EncodeOutput.
+func (r *BatchResult) SetResumeInput(item int, input []byte) {
+	if r.ResumeInputs == nil {
+		r.ResumeInputs = make([][]byte, len(r.Statuses))
+	}
+	r.ResumeInputs[item] = input
+}
+
+// GetResumeInput returns nil unless NeedsResumeInput holds for item.
+func (r *BatchResult) GetResumeInput(item int) []byte {
+	if len(r.ResumeInputs) == 0 {
+		return nil
+	}
+	return r.ResumeInputs[item]
 }
 
 // GetMemberCount returns the number of members of the batch.

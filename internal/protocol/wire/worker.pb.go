@@ -1090,7 +1090,7 @@ type Batch struct {
 	Attempts  []uint32 `protobuf:"varint,7,rep,packed,name=attempts,proto3" json:"attempts,omitempty"`
 	// Where the worker may send the items that succeed. Each item is in one at most.
 	Forwardings []*Forwarding `protobuf:"bytes,9,rep,name=forwardings,proto3" json:"forwardings,omitempty"`
-	// For each member, whether it may return an effect.
+	// For each member, whether it may return an effect. An item enters no member after one that returns a forbidden effect.
 	IsTransactional []bool `protobuf:"varint,10,rep,packed,name=is_transactional,json=isTransactional,proto3" json:"is_transactional,omitempty"`
 	// Asks for FromWorker.started_batch.
 	NeedsStartReport bool `protobuf:"varint,20,opt,name=needs_start_report,json=needsStartReport,proto3" json:"needs_start_report,omitempty"`
@@ -1577,7 +1577,7 @@ type BatchResult struct {
 	// The time from the batch's arrival to its start.
 	WaitUs   int64        `protobuf:"varint,4,opt,name=wait_us,json=waitUs,proto3" json:"wait_us,omitempty"`
 	Statuses []ItemStatus `protobuf:"varint,5,rep,packed,name=statuses,proto3,enum=vireo.wire.ItemStatus" json:"statuses,omitempty"`
-	// The output, or the error message of an item that did not succeed.
+	// The output from EncodeOutput, or the error message of an item that did not succeed.
 	Outputs [][]byte `protobuf:"bytes,6,rep,name=outputs,proto3" json:"outputs,omitempty"`
 	// The effect of a transactional stage; empty means none. There is an element per
 	// item and member, item-major.
@@ -1598,9 +1598,9 @@ type BatchResult struct {
 	BackoffUs int64 `protobuf:"varint,19,opt,name=backoff_us,json=backoffUs,proto3" json:"backoff_us,omitempty"`
 	// The indexes of the items that have asked for that delay, whether they started or not.
 	DelayingItems []uint32 `protobuf:"varint,35,rep,packed,name=delaying_items,json=delayingItems,proto3" json:"delaying_items,omitempty"`
-	// For the items that have entered a later member without success, whatever their status. They keep the effects of the
-	// earlier members, and a retry starts at that member. Without its input, a retry starts at the first member.
-	MemberInputs  []*MemberInput `protobuf:"bytes,30,rep,name=member_inputs,json=memberInputs,proto3" json:"member_inputs,omitempty"`
+	// Empty, or by item the input of the last member that it entered, from EncodeOutput. An item has one if NeedsResumeInput
+	// holds for it. A retry starts at that member, with this input and the effects of the earlier members.
+	ResumeInputs  [][]byte `protobuf:"bytes,31,rep,name=resume_inputs,json=resumeInputs,proto3" json:"resume_inputs,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1733,70 +1733,9 @@ func (x *BatchResult) GetDelayingItems() []uint32 {
 	return nil
 }
 
-func (x *BatchResult) GetMemberInputs() []*MemberInput {
+func (x *BatchResult) GetResumeInputs() [][]byte {
 	if x != nil {
-		return x.MemberInputs
-	}
-	return nil
-}
-
-// MemberInput is the content that a later member of a batch was given for an item.
-type MemberInput struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Item          uint32                 `protobuf:"varint,1,opt,name=item,proto3" json:"item,omitempty"`
-	Member        uint32                 `protobuf:"varint,2,opt,name=member,proto3" json:"member,omitempty"`
-	Input         []byte                 `protobuf:"bytes,3,opt,name=input,proto3" json:"input,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *MemberInput) Reset() {
-	*x = MemberInput{}
-	mi := &file_internal_protocol_wire_worker_proto_msgTypes[16]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *MemberInput) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*MemberInput) ProtoMessage() {}
-
-func (x *MemberInput) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_wire_worker_proto_msgTypes[16]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use MemberInput.ProtoReflect.Descriptor instead.
-func (*MemberInput) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_wire_worker_proto_rawDescGZIP(), []int{16}
-}
-
-func (x *MemberInput) GetItem() uint32 {
-	if x != nil {
-		return x.Item
-	}
-	return 0
-}
-
-func (x *MemberInput) GetMember() uint32 {
-	if x != nil {
-		return x.Member
-	}
-	return 0
-}
-
-func (x *MemberInput) GetInput() []byte {
-	if x != nil {
-		return x.Input
+		return x.ResumeInputs
 	}
 	return nil
 }
@@ -1939,7 +1878,7 @@ const file_internal_protocol_wire_worker_proto_rawDesc = "" +
 	"\fis_to_leader\x18\x03 \x01(\bR\n" +
 	"isToLeader\x12\x18\n" +
 	"\aindexes\x18\x04 \x03(\rR\aindexes\x12\x19\n" +
-	"\bqueue_us\x18\x06 \x03(\rR\aqueueUs\"\x8a\x04\n" +
+	"\bqueue_us\x18\x06 \x03(\rR\aqueueUs\"\xf7\x03\n" +
 	"\vBatchResult\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x04R\x02id\x12\x15\n" +
@@ -1957,12 +1896,8 @@ const file_internal_protocol_wire_worker_proto_rawDesc = "" +
 	"isDeclined\x12\x1d\n" +
 	"\n" +
 	"backoff_us\x18\x13 \x01(\x03R\tbackoffUs\x12%\n" +
-	"\x0edelaying_items\x18# \x03(\rR\rdelayingItems\x12<\n" +
-	"\rmember_inputs\x18\x1e \x03(\v2\x17.vireo.wire.MemberInputR\fmemberInputsJ\x04\b\x10\x10\x11\"O\n" +
-	"\vMemberInput\x12\x12\n" +
-	"\x04item\x18\x01 \x01(\rR\x04item\x12\x16\n" +
-	"\x06member\x18\x02 \x01(\rR\x06member\x12\x14\n" +
-	"\x05input\x18\x03 \x01(\fR\x05input*x\n" +
+	"\x0edelaying_items\x18# \x03(\rR\rdelayingItems\x12#\n" +
+	"\rresume_inputs\x18\x1f \x03(\fR\fresumeInputsJ\x04\b\x10\x10\x11J\x04\b\x1e\x10\x1f*x\n" +
 	"\vIntentState\x12\x18\n" +
 	"\x14INTENT_STATE_UNKNOWN\x10\x00\x12\x18\n" +
 	"\x14INTENT_STATE_RUNNING\x10\x01\x12\x19\n" +
@@ -1996,7 +1931,7 @@ func file_internal_protocol_wire_worker_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_protocol_wire_worker_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_internal_protocol_wire_worker_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
+var file_internal_protocol_wire_worker_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
 var file_internal_protocol_wire_worker_proto_goTypes = []any{
 	(IntentState)(0),            // 0: vireo.wire.IntentState
 	(ItemStatus)(0),             // 1: vireo.wire.ItemStatus
@@ -2016,44 +1951,42 @@ var file_internal_protocol_wire_worker_proto_goTypes = []any{
 	(*StoreSettings)(nil),       // 15: vireo.wire.StoreSettings
 	(*Forwarding)(nil),          // 16: vireo.wire.Forwarding
 	(*BatchResult)(nil),         // 17: vireo.wire.BatchResult
-	(*MemberInput)(nil),         // 18: vireo.wire.MemberInput
-	(*Transfer)(nil),            // 19: vireo.wire.Transfer
-	(*PartitionAssignment)(nil), // 20: vireo.wire.PartitionAssignment
-	(*IntentQuery)(nil),         // 21: vireo.wire.IntentQuery
-	(ShardRole)(0),              // 22: vireo.wire.ShardRole
+	(*Transfer)(nil),            // 18: vireo.wire.Transfer
+	(*PartitionAssignment)(nil), // 19: vireo.wire.PartitionAssignment
+	(*IntentQuery)(nil),         // 20: vireo.wire.IntentQuery
+	(ShardRole)(0),              // 21: vireo.wire.ShardRole
 }
 var file_internal_protocol_wire_worker_proto_depIdxs = []int32{
 	6,  // 0: vireo.wire.FromWorker.hello:type_name -> vireo.wire.WorkerHello
 	4,  // 1: vireo.wire.FromWorker.join:type_name -> vireo.wire.Join
 	5,  // 2: vireo.wire.FromWorker.leave:type_name -> vireo.wire.Leave
 	17, // 3: vireo.wire.FromWorker.result:type_name -> vireo.wire.BatchResult
-	19, // 4: vireo.wire.FromWorker.transfer:type_name -> vireo.wire.Transfer
-	19, // 5: vireo.wire.FromWorker.reports:type_name -> vireo.wire.Transfer
+	18, // 4: vireo.wire.FromWorker.transfer:type_name -> vireo.wire.Transfer
+	18, // 5: vireo.wire.FromWorker.reports:type_name -> vireo.wire.Transfer
 	3,  // 6: vireo.wire.FromWorker.slot_status:type_name -> vireo.wire.SlotStatus
 	14, // 7: vireo.wire.FromWorker.intent_answer:type_name -> vireo.wire.IntentAnswer
-	20, // 8: vireo.wire.FromWorker.partitions:type_name -> vireo.wire.PartitionAssignment
+	19, // 8: vireo.wire.FromWorker.partitions:type_name -> vireo.wire.PartitionAssignment
 	7,  // 9: vireo.wire.WorkerHello.stages:type_name -> vireo.wire.HostedStage
 	12, // 10: vireo.wire.ToWorker.batch:type_name -> vireo.wire.Batch
 	11, // 11: vireo.wire.ToWorker.directory:type_name -> vireo.wire.Directory
 	9,  // 12: vireo.wire.ToWorker.redirect:type_name -> vireo.wire.Redirect
 	10, // 13: vireo.wire.ToWorker.claim:type_name -> vireo.wire.Claim
-	21, // 14: vireo.wire.ToWorker.intent_query:type_name -> vireo.wire.IntentQuery
-	20, // 15: vireo.wire.ToWorker.partitions:type_name -> vireo.wire.PartitionAssignment
-	22, // 16: vireo.wire.Directory.role:type_name -> vireo.wire.ShardRole
+	20, // 14: vireo.wire.ToWorker.intent_query:type_name -> vireo.wire.IntentQuery
+	19, // 15: vireo.wire.ToWorker.partitions:type_name -> vireo.wire.PartitionAssignment
+	21, // 16: vireo.wire.Directory.role:type_name -> vireo.wire.ShardRole
 	16, // 17: vireo.wire.Batch.forwardings:type_name -> vireo.wire.Forwarding
 	15, // 18: vireo.wire.Batch.store:type_name -> vireo.wire.StoreSettings
 	13, // 19: vireo.wire.Batch.intent:type_name -> vireo.wire.BatchIntent
 	0,  // 20: vireo.wire.IntentAnswer.state:type_name -> vireo.wire.IntentState
 	13, // 21: vireo.wire.IntentAnswer.intent:type_name -> vireo.wire.BatchIntent
 	17, // 22: vireo.wire.IntentAnswer.result:type_name -> vireo.wire.BatchResult
-	19, // 23: vireo.wire.Forwarding.transfer:type_name -> vireo.wire.Transfer
+	18, // 23: vireo.wire.Forwarding.transfer:type_name -> vireo.wire.Transfer
 	1,  // 24: vireo.wire.BatchResult.statuses:type_name -> vireo.wire.ItemStatus
-	18, // 25: vireo.wire.BatchResult.member_inputs:type_name -> vireo.wire.MemberInput
-	26, // [26:26] is the sub-list for method output_type
-	26, // [26:26] is the sub-list for method input_type
-	26, // [26:26] is the sub-list for extension type_name
-	26, // [26:26] is the sub-list for extension extendee
-	0,  // [0:26] is the sub-list for field type_name
+	25, // [25:25] is the sub-list for method output_type
+	25, // [25:25] is the sub-list for method input_type
+	25, // [25:25] is the sub-list for extension type_name
+	25, // [25:25] is the sub-list for extension extendee
+	0,  // [0:25] is the sub-list for field type_name
 }
 
 func init() { file_internal_protocol_wire_worker_proto_init() }
@@ -2070,7 +2003,7 @@ func file_internal_protocol_wire_worker_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_protocol_wire_worker_proto_rawDesc), len(file_internal_protocol_wire_worker_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   17,
+			NumMessages:   16,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -240,13 +240,14 @@ func (w *world) drawRunTime(itemCount int) time.Duration {
 func (s *session) runItem(batch *wire.Batch, run *batchRun, index int, data string) {
 	w, r, result := s.world, s.world.findRequest(batch.Accepts[index]), run.result
 	var config *pb.Stage
+	var input string
 	for member := 0; member < batch.CountMembers() && result.Statuses[index] == wire.ItemStatus_ITEM_STATUS_SUCCEEDED; member++ {
 		stage := s.worker.stages[batch.GetMemberStage(member)]
 		if member > 0 && !s.entersLaterMember(batch, index, r, stage) {
 			break
 		}
-		step, input := slices.Index(r.route, uint32(stage)), data
-		config = w.table.Chain.Stages[stage]
+		step := slices.Index(r.route, uint32(stage))
+		config, input = w.table.Chain.Stages[stage], data
 		if step < 0 || r.isSkipped(step) {
 			w.reportViolation("wrong_stage", "%s runs %s, whose route is %v", config.Name, r.name, r.route)
 			return
@@ -263,11 +264,13 @@ func (s *session) runItem(batch *wire.Batch, run *batchRun, index int, data stri
 			result.Effects[index*batch.CountMembers()+member] = []byte(data)
 		case result.GetItemError(index) != nil && member > 0:
 			w.counters["retries at a later member"]++
-			result.MemberInputs = append(result.MemberInputs, &wire.MemberInput{Item: uint32(index), Member: uint32(member), Input: []byte(input)})
 		}
 	}
 	result.Outputs[index] = []byte(data)
 	w.splitItem(r, config, result, index)
+	if result.NeedsResumeInput(index, batch.IsTransactional) {
+		result.SetResumeInput(index, []byte(input))
+	}
 }
 
 // applyBehavior follows the handler of step, which is member of the batch in which r is the item at index.
