@@ -211,6 +211,10 @@ paths:
           in: query
           description: Where a call without a cursor starts. With now, it returns an empty page at once.
           schema: {type: string, enum: [oldest, now], default: oldest}
+        - name: rewind_ms
+          in: query
+          description: With the cursor that start=now has returned, starts at least this long before that response.
+          schema: {type: number, minimum: 0}
         - {name: limit, in: query, description: "The most outcomes in the page, which also ends at about 1 MiB of results.", schema: {type: integer, minimum: 1, maximum: 10000, default: 1000}}
         - {name: wait_ms, in: query, description: How long to wait for an outcome., schema: {type: number, minimum: 0, maximum: 60000, default: 20000}}
       responses:
@@ -239,7 +243,7 @@ paths:
                 required: [error, cursor]
                 properties:
                   error: {$ref: "#/components/schemas/Error"}
-                  cursor: {type: string, description: "Accepts the loss, and continues at the oldest outcome that the affected cell still has."}
+                  cursor: {type: string, description: "Accepts the loss that the error names, and continues after it."}
         "503": {$ref: "#/components/responses/Error"}
   /v1/streams/{stream}/results/{reference}:
     get:

@@ -315,6 +315,12 @@ type ReadFeedRequest struct {
 	Stream string `protobuf:"bytes,4,opt,name=stream,proto3" json:"stream,omitempty"`
 	// If offset has expired, read from the next record that has not, and set ReadFeedResponse.expired_range.
 	SkipExpired bool `protobuf:"varint,12,opt,name=skip_expired,json=skipExpired,proto3" json:"skip_expired,omitempty"`
+	// Unless it is 0, the page has at most this many effects.
+	MaxCount uint32 `protobuf:"varint,5,opt,name=max_count,json=maxCount,proto3" json:"max_count,omitempty"`
+	// Unless it is 0, the page ends soon after this size, if that is below 1 MiB.
+	MaxBytes uint32 `protobuf:"varint,6,opt,name=max_bytes,json=maxBytes,proto3" json:"max_bytes,omitempty"`
+	// Return no effects, but only end_offset, once that exceeds offset or wait_us has passed.
+	OmitEffects bool `protobuf:"varint,7,opt,name=omit_effects,json=omitEffects,proto3" json:"omit_effects,omitempty"`
 	// The feature level that the reader supports. The call fails with FAILED_PRECONDITION
 	// if the cell has a setting that changes the feed's records at a higher one.
 	FeatureLevel uint32 `protobuf:"varint,15,opt,name=feature_level,json=featureLevel,proto3" json:"feature_level,omitempty"`
@@ -385,6 +391,27 @@ func (x *ReadFeedRequest) GetStream() string {
 func (x *ReadFeedRequest) GetSkipExpired() bool {
 	if x != nil {
 		return x.SkipExpired
+	}
+	return false
+}
+
+func (x *ReadFeedRequest) GetMaxCount() uint32 {
+	if x != nil {
+		return x.MaxCount
+	}
+	return 0
+}
+
+func (x *ReadFeedRequest) GetMaxBytes() uint32 {
+	if x != nil {
+		return x.MaxBytes
+	}
+	return 0
+}
+
+func (x *ReadFeedRequest) GetOmitEffects() bool {
+	if x != nil {
+		return x.OmitEffects
 	}
 	return false
 }
@@ -936,6 +963,8 @@ type FeedStatus struct {
 	// In order. The outcomes that have expired before earlier ones, because the stream's retention was lowered.
 	// A reader loses these records, so they are not among the gaps. Every sink that was registered then had acknowledged them.
 	ExpiredRanges []*FeedGap `protobuf:"bytes,25,rep,name=expired_ranges,json=expiredRanges,proto3" json:"expired_ranges,omitempty"`
+	// The log clock during the call.
+	ClockUs       int64 `protobuf:"varint,26,opt,name=clock_us,json=clockUs,proto3" json:"clock_us,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1031,6 +1060,13 @@ func (x *FeedStatus) GetExpiredRanges() []*FeedGap {
 		return x.ExpiredRanges
 	}
 	return nil
+}
+
+func (x *FeedStatus) GetClockUs() int64 {
+	if x != nil {
+		return x.ClockUs
+	}
+	return 0
 }
 
 // FeedGap holds the offsets [start_offset, end_offset), some of which may have named
@@ -1161,7 +1197,9 @@ type Sink struct {
 	// The number of records in its parked feed.
 	ParkedCount uint64 `protobuf:"varint,4,opt,name=parked_count,json=parkedCount,proto3" json:"parked_count,omitempty"`
 	// The servers that have acknowledged records. If there are any, offset follows the lowest of theirs.
-	Instances     []*SinkInstance `protobuf:"bytes,10,rep,name=instances,proto3" json:"instances,omitempty"`
+	Instances []*SinkInstance `protobuf:"bytes,10,rep,name=instances,proto3" json:"instances,omitempty"`
+	// The feed's start_offset at the sink's registration; 0 if a release up to 2752578e registered it.
+	FirstOffset   uint64 `protobuf:"varint,11,opt,name=first_offset,json=firstOffset,proto3" json:"first_offset,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1229,6 +1267,13 @@ func (x *Sink) GetInstances() []*SinkInstance {
 		return x.Instances
 	}
 	return nil
+}
+
+func (x *Sink) GetFirstOffset() uint64 {
+	if x != nil {
+		return x.FirstOffset
+	}
+	return 0
 }
 
 // SinkInstance is one physical copy of a sink's destination, such as a primary, a promoted standby or a clone.
@@ -1343,13 +1388,16 @@ const file_api_vireov1_feed_proto_rawDesc = "" +
 	"\x10min_due_clock_us\x18\x0e \x01(\x12R\rminDueClockUs\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x14 \x01(\rR\n" +
-	"generation\"\xd5\x01\n" +
+	"generation\"\xb2\x02\n" +
 	"\x0fReadFeedRequest\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\rR\x04cell\x12\x16\n" +
 	"\x06offset\x18\x02 \x01(\x04R\x06offset\x12\x17\n" +
 	"\await_us\x18\x03 \x01(\x03R\x06waitUs\x12\x16\n" +
 	"\x06stream\x18\x04 \x01(\tR\x06stream\x12!\n" +
-	"\fskip_expired\x18\f \x01(\bR\vskipExpired\x12#\n" +
+	"\fskip_expired\x18\f \x01(\bR\vskipExpired\x12\x1b\n" +
+	"\tmax_count\x18\x05 \x01(\rR\bmaxCount\x12\x1b\n" +
+	"\tmax_bytes\x18\x06 \x01(\rR\bmaxBytes\x12!\n" +
+	"\fomit_effects\x18\a \x01(\bR\vomitEffects\x12#\n" +
 	"\rfeature_level\x18\x0f \x01(\rR\ffeatureLevel\x12\x1d\n" +
 	"\n" +
 	"history_id\x18\x10 \x01(\x04R\thistoryId\"\xe3\x01\n" +
@@ -1397,7 +1445,7 @@ const file_api_vireov1_feed_proto_rawDesc = "" +
 	"\x06stream\x18\x03 \x01(\tR\x06stream\"B\n" +
 	"\x14GetFeedStatusRequest\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\rR\x04cell\x12\x16\n" +
-	"\x06stream\x18\x02 \x01(\tR\x06stream\"\xd0\x02\n" +
+	"\x06stream\x18\x02 \x01(\tR\x06stream\"\xeb\x02\n" +
 	"\n" +
 	"FeedStatus\x12\x1d\n" +
 	"\n" +
@@ -1411,7 +1459,8 @@ const file_api_vireov1_feed_proto_rawDesc = "" +
 	"\x05sinks\x18\x06 \x03(\v2\x0e.vireo.v1.SinkR\x05sinks\x12'\n" +
 	"\x0foutcome_streams\x18\x0f \x03(\tR\x0eoutcomeStreams\x12%\n" +
 	"\x04gaps\x18\x10 \x03(\v2\x11.vireo.v1.FeedGapR\x04gaps\x128\n" +
-	"\x0eexpired_ranges\x18\x19 \x03(\v2\x11.vireo.v1.FeedGapR\rexpiredRanges\"j\n" +
+	"\x0eexpired_ranges\x18\x19 \x03(\v2\x11.vireo.v1.FeedGapR\rexpiredRanges\x12\x19\n" +
+	"\bclock_us\x18\x1a \x01(\x03R\aclockUs\"j\n" +
 	"\aFeedGap\x12!\n" +
 	"\fstart_offset\x18\x01 \x01(\x04R\vstartOffset\x12\x1d\n" +
 	"\n" +
@@ -1420,14 +1469,15 @@ const file_api_vireov1_feed_proto_rawDesc = "" +
 	"history_id\x18\x03 \x01(\x04R\thistoryId\"M\n" +
 	"\x0eFeedDivergence\x12\x16\n" +
 	"\x06offset\x18\x01 \x01(\x04R\x06offset\x12#\n" +
-	"\x03gap\x18\x02 \x01(\v2\x11.vireo.v1.FeedGapR\x03gap\"\xad\x01\n" +
+	"\x03gap\x18\x02 \x01(\v2\x11.vireo.v1.FeedGapR\x03gap\"\xd0\x01\n" +
 	"\x04Sink\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06offset\x18\x02 \x01(\x04R\x06offset\x12 \n" +
 	"\vdestination\x18\x03 \x01(\tR\vdestination\x12!\n" +
 	"\fparked_count\x18\x04 \x01(\x04R\vparkedCount\x124\n" +
 	"\tinstances\x18\n" +
-	" \x03(\v2\x16.vireo.v1.SinkInstanceR\tinstances\"x\n" +
+	" \x03(\v2\x16.vireo.v1.SinkInstanceR\tinstances\x12!\n" +
+	"\ffirst_offset\x18\v \x01(\x04R\vfirstOffset\"x\n" +
 	"\fSinkInstance\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12&\n" +

@@ -1,6 +1,7 @@
 package outcomes
 
 import (
+	"fmt"
 	"net/http"
 	"testing"
 	"time"
@@ -135,4 +136,61 @@ func TestWaitingCallEndsWhenItsTokenLosesTheStream(t *testing.T) {
 	})
 	require.Equal(t, http.StatusForbidden, <-statusCodes)
 	require.Equal(t, http.StatusOK, s.sendCall(s.cluster.AdminToken, "team", "wait_ms=0").statusCode)
+}
+
+func (s *system) waitForStartOffset(offset uint64) {
+	testwait.Until(s.t, "the outcomes have expired", func() bool {
+		feed, _ := s.admin.OutcomeFeed(0, "team").GetStatus(s.t.Context())
+		return feed.GetStartOffset() >= offset
+	})
+}
+
+func TestCursorOfALossReportsTheNextLoss(t *testing.T) {
+	s := startSystem(t)
+	s.setRetention(2 * time.Second)
+	cursor := s.readPage("", "start=now").Cursor
+	for offset := range uint64(3) {
+		s.finishRequests(1, 0)
+		s.waitForStartOffset(offset + 1)
+		loss := s.readPage(cursor, "wait_ms=0")
+		require.Contains(t, loss.Error.Message, fmt.Sprintf("[%d, %d)", offset, offset+1))
+		cursor = loss.Cursor
+	}
+}
+
+func TestSlowReaderOfAnExpiringFeedGetsAPageAndEveryLoss(t *testing.T) {
+	s := startSystem(t)
+	cursor := s.readPage("", "start=now").Cursor
+	s.setRetention(2 * time.Second)
+	feed := s.admin.OutcomeFeed(0, "team")
+	registered, err := feed.RegisterSink(t.Context(), "holder")
+	require.NoError(t, err)
+	s.finishRequests(5, 0)
+	// The sink's offset decides which outcomes have left the feed.
+	readAfterExpiry := func(offset uint64) page {
+		_, err := feed.AcknowledgeSink(t.Context(), registered.ClusterId, "holder", offset)
+		require.NoError(t, err)
+		s.waitForStartOffset(offset)
+		received := s.readPage(cursor, "wait_ms=0")
+		cursor = received.Cursor
+		return received
+	}
+	require.Contains(t, readAfterExpiry(1).Error.Message, "[0, 1)")
+	require.Contains(t, readAfterExpiry(2).Error.Message, "[1, 2)")
+	require.Equal(t, []string{"3", "4"}, readAfterExpiry(3).listKeys())
+	require.Contains(t, readAfterExpiry(3).Error.Message, "[2, 3)")
+	require.Equal(t, http.StatusOK, readAfterExpiry(3).statusCode)
+}
+
+func TestRewoundCursorStartsBeforeTheOutcomesOfADelayedCall(t *testing.T) {
+	s := startSystem(t)
+	s.finishRequests(1, 0)
+	time.Sleep(time.Second)
+	startedAt := time.Now()
+	expected := s.finishRequests(3, 0)
+	cursor := s.readPage("", "start=now").Cursor
+	keys := s.readPage(cursor, fmt.Sprintf("wait_ms=0&rewind_ms=%d", time.Since(startedAt).Milliseconds()+1)).listKeys()
+	require.Subset(t, keys, expected)
+	require.Empty(t, s.readPage(cursor, "wait_ms=0&rewind_ms=0.001").Outcomes)
+	require.Contains(t, s.readPage("", "rewind_ms=1").Error.Message, "start=now")
 }

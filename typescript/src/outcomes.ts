@@ -51,8 +51,11 @@ export async function* readOutcomes(
   const { follow = true, openOutput, signal, ...position } = options;
   const path = formatStreamPath(stream, "outcomes");
   const waitMs = follow ? Math.min(gateways.attemptTimeoutMs, MAX_WAIT_MS) : 0;
+  const startedAt = readClocks();
+  /** The query that moves the cursor of start=now back to `startedAt`. */
+  let rewind: { cursor: string; rewindMs: number } | undefined;
   for (;;) {
-    const target = `${path}?${formatQuery({ ...position, cursor: position.cursor ?? "", waitMs })}`;
+    const target = `${path}?${formatQuery({ ...position, cursor: position.cursor ?? "", waitMs, ...rewind })}`;
     let sentAt = readClocks();
     const page = await repeatCall(gateways, {
       method: "GET",
@@ -65,6 +68,9 @@ export async function* readOutcomes(
       readValue: createObjectReader<Page>("outcomes"),
       createError: (cause, document) => new FeedError(cause, document.cursor ?? position.cursor),
     });
+    const needsRewind = position.start === "now" && !position.cursor && !rewind;
+    rewind = needsRewind ? { cursor: page.cursor, rewindMs: Math.ceil(measureElapsedMs(startedAt)) } : undefined;
+    if (rewind) continue;
     for (const record of page.outcomes) {
       gateways.throwIfAborted(signal);
       const output =

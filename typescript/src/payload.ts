@@ -81,7 +81,7 @@ export async function* readParts(source: Exclude<Body, Uint8Array>): AsyncIterab
       byteCount += part.length;
       if (byteCount > source.size) throw new Error(`it exceeds its size of ${source.size} bytes`);
       if (byteCount < source.size) yield part;
-      else if (part.length > 0) lastPart = part;
+      else if (part.length > 0) lastPart = Buffer.from(part); // the source may reuse its buffer before it ends
     }
     if (byteCount < source.size) throw new Error(`it ended after ${byteCount} of ${source.size} bytes`);
   } catch (error) {

@@ -38,14 +38,15 @@ const staySilent: Reply = () => undefined;
 /** Starts a gateway that gives `replies` in order, and then repeats the last one. */
 async function startGateway(context: TestContext, replies: Reply[], config: Partial<Config> = {}) {
   const attempts: { method: string | undefined; query: URLSearchParams; headers: IncomingHttpHeaders }[] = [];
+  const bodyParts: Buffer[] = [];
   const server = createServer((request, response) => {
     const reply = replies[attempts.length] ?? replies.at(-1);
     const query = new URL(request.url ?? "", "http://localhost").searchParams;
     attempts.push({ method: request.method, query, headers: request.headers });
-    request.resume().on("end", () => reply?.(response));
+    request.on("data", (part: Buffer) => bodyParts.push(part)).on("end", () => reply?.(response));
   });
   const url = `http://127.0.0.1:${await listen(context, server)}`;
-  return { url, attempts, client: createClient(context, { urls: [url], token: "t", ...config }) };
+  return { url, attempts, bodyParts, client: createClient(context, { urls: [url], token: "t", ...config }) };
 }
 
 const doubtfulReplies: Record<string, Reply> = {
@@ -314,4 +315,27 @@ test("the token is neither sent unencrypted outside loopback nor shown", () => {
   assert.throws(() => new Client({ urls: ["localhost:8080"], token: "t" }), /is not http:/);
   assert.throws(() => new Client({ urls: [], token: "t" }), /one or more URLs/);
   assert.throws(() => new Client({ urls: ["http://[::1]:8080"], token: "t\n" }), /line break/);
+});
+
+test("a source may overwrite its buffer after its last part", async (context) => {
+  const { client, bodyParts } = await startGateway(context, [createOutcome()]);
+  async function* stream() {
+    const buffer = Buffer.alloc(2);
+    for await (const text of Readable.from(["ab", "cd"])) yield buffer.fill(text as string);
+    buffer.fill(0);
+  }
+  await client.submit("s", { size: 4, stream }, { key: "k" });
+  assert.equal(Buffer.concat(bodyParts).toString(), "abcd");
+});
+
+test("the cursor of start=now is rewound by the time of all attempts", async (context) => {
+  const delayedFailure: Reply = (response) => void sleep(210).then(() => unknown(response));
+  const pages = ["now", "next"].map((cursor) => createReply(200, { outcomes: [], cursor }));
+  const { client, attempts } = await startGateway(context, [delayedFailure, ...pages]);
+  await collect(client.outcomes("s", { start: "now", follow: false }));
+  assert.deepEqual(
+    attempts.map(({ query }) => query.get("cursor")),
+    ["", "", "now"],
+  );
+  assert.ok(Number(attempts[2]?.query.get("rewind_ms")) >= 200);
 });

@@ -22,9 +22,10 @@ const (
 	feedPageBytes = 1 << 20
 )
 
-// feedService serves pb.Feed to gateways, which have checked the token.
+// feedService serves pb.Feed and wire.CellFeeds to gateways, which have checked the token.
 type feedService struct {
 	pb.UnimplementedFeedServer
+	wire.UnimplementedCellFeedsServer
 	node *Node
 }
 
@@ -98,6 +99,7 @@ func (s *feedService) GetFeedStatus(ctx context.Context, request *pb.GetFeedStat
 // commitChanges returns the status of stream's feed after an entry with changes has committed.
 // Without changes it is a linearizable read.
 func (s *feedService) commitChanges(ctx context.Context, stream string, changes ...*wire.SinkChange) (*pb.FeedStatus, error) {
+	var clockOffset time.Duration
 	index, err := callLeader(ctx, s.node, func(l *leader, finish func(uint64, error)) {
 		for _, change := range changes {
 			if !l.claimParkingSpace(change) {
@@ -106,6 +108,7 @@ func (s *feedService) commitChanges(ctx context.Context, stream string, changes 
 				return
 			}
 		}
+		clockOffset = l.clockOffset
 		entry := l.awaitCommit(func() { finish(l.proposals.committedIndex, nil) })
 		entry.SinkChanges = append(entry.SinkChanges, changes...)
 		for _, change := range changes {
@@ -129,6 +132,6 @@ func (s *feedService) commitChanges(ctx context.Context, stream string, changes 
 	return &pb.FeedStatus{
 		OutcomeStreams: outcomeStreams, ClusterId: id.ClusterID, Cell: uint32(id.Cell), CellCount: uint32(id.countCells(s.node.ledger.Chain())),
 		StartOffset: feed.StartOffset, EndOffset: feed.EndOffset, Sinks: s.node.listSinks(stream, feed), Gaps: feed.Gaps,
-		ExpiredRanges: feed.ExpiredRanges,
+		ExpiredRanges: feed.ExpiredRanges, ClockUs: (s.node.getTime() + clockOffset).Microseconds(),
 	}, nil
 }

@@ -7,6 +7,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	pb "example.com/vireo/api/vireov1"
+	"example.com/vireo/internal/protocol/wire"
 )
 
 // readBounds returns the offsets and the gaps of stream's feed, recent enough to judge the cursor by them.
@@ -18,6 +19,19 @@ func (s *feedService) readBounds(ctx context.Context, stream string, historyID, 
 	}
 	// A newer leader may have served the cursor, or this one may not have stored its gap yet. Only a commit rules that out.
 	return s.commitChanges(ctx, stream)
+}
+
+func (s *feedService) RewindPosition(ctx context.Context, request *wire.RewindPositionRequest) (*wire.FeedPosition, error) {
+	feed, err := s.commitChanges(ctx, request.Stream)
+	if err != nil {
+		return nil, err
+	}
+	offset, err := s.node.ledger.FindOutcomeOffset(request.Stream, request.ClockUs, request.EndOffset)
+	if err != nil {
+		s.node.stop(err)
+		return nil, status.Error(codes.Unavailable, err.Error())
+	}
+	return &wire.FeedPosition{HistoryId: feed.FindHistoryID(offset), Offset: offset}, nil
 }
 
 func newDivergenceError(historyID, offset uint64, divergence *pb.FeedDivergence) error {

@@ -154,7 +154,9 @@ func (n *Node) listSinks(stream string, feed ledger.FeedStatus) (sinks []*pb.Sin
 	for _, sink := range feed.Sinks {
 		parked := n.ledger.GetFeedStatus(pb.FormatParkedFeedName(stream, sink.Name))
 		parkedCount := parked.CountFrom(parked.StartOffset)
-		sinks = append(sinks, &pb.Sink{Name: sink.Name, Offset: sink.Offset, Destination: sink.Destination, ParkedCount: parkedCount, Instances: sink.Instances})
+		sinks = append(sinks, &pb.Sink{
+			Name: sink.Name, FirstOffset: sink.FirstOffset, Offset: sink.Offset, Destination: sink.Destination, ParkedCount: parkedCount, Instances: sink.Instances,
+		})
 	}
 	return sinks
 }

@@ -203,7 +203,9 @@ func (n *Node) Run(ctx context.Context) error {
 
 func (n *Node) newControlServer() *grpc.Server {
 	server := grpc.NewServer(grpc.WaitForHandlers(true), grpc.ForceServerCodecV2(grpccodec.Codec{}))
-	pb.RegisterFeedServer(server, &feedService{node: n})
+	feeds := &feedService{node: n}
+	pb.RegisterFeedServer(server, feeds)
+	wire.RegisterCellFeedsServer(server, feeds)
 	wire.RegisterCellFailuresServer(server, &failuresService{node: n})
 	pb.RegisterAdminServer(server, &adminService{node: n})
 	pb.RegisterTimelineServer(server, &timelineService{node: n})

@@ -31,7 +31,9 @@ const (
 	maxBacklogReads = 32
 )
 
-func listOutcomeParameters() []string { return []string{"cursor", "start", "limit", "wait_ms"} }
+func listOutcomeParameters() []string {
+	return []string{"cursor", "start", "rewind_ms", "limit", "wait_ms"}
+}
 
 // outcomeQuery is a parsed call of GET /v1/streams/{stream}/outcomes.
 type outcomeQuery struct {
@@ -39,9 +41,11 @@ type outcomeQuery struct {
 	// cursor is nil in a reader's first call.
 	cursor      *wire.OutcomeCursor
 	startsAtEnd bool
-	limit       int
-	wait        time.Duration
-	receivedAt  time.Duration
+	// rewind is how far to move a cursor of start=now back.
+	rewind     time.Duration
+	limit      int
+	wait       time.Duration
+	receivedAt time.Duration
 }
 
 // feedOutcome is one outcome of a page.
@@ -90,6 +94,10 @@ func parseOutcomeQuery(request *http.Request) (outcomeQuery, *pb.Error) {
 			return query, cause
 		}
 	}
+	hasClock := func(position *wire.FeedPosition) bool { return position.ClockUs != 0 }
+	if values.Has("rewind_ms") && !slices.ContainsFunc(query.cursor.GetPositions(), hasClock) {
+		return query, newInvalidError("rewind_ms needs the cursor that start=now has returned")
+	}
 	return query, nil
 }
 
@@ -103,6 +111,12 @@ func (q *outcomeQuery) setParameter(name, value string) (cause *pb.Error) {
 		q.startsAtEnd = value == "now"
 		if !q.startsAtEnd && value != "oldest" {
 			cause = newInvalidError(`start is %.64q; expected "oldest" or "now"`, value)
+		}
+	case "rewind_ms":
+		rewindUS, isValid := parseMilliseconds(value)
+		q.rewind = wire.FromMicroseconds(rewindUS)
+		if !isValid || rewindUS > pb.MaxElapsed.Microseconds() {
+			cause = newInvalidError("rewind_ms is %.64q; expected a number from 0 to %d", value, pb.MaxElapsed.Milliseconds())
 		}
 	case "limit":
 		q.limit, _ = strconv.Atoi(value) // an error gives a value out of range
@@ -139,13 +153,10 @@ func (s outcomeService) serveOutcomes(response http.ResponseWriter, request *htt
 		g.writeFeedError(response, cause)
 		return
 	}
-	for cell, page := range pages {
-		if page.isLoss() {
-			query.cursor.Positions[cell] = page.position
-			loss := lossDocument{answerjson.Error{Code: page.cause.Code, Message: page.cause.Message}, encodeCursor(query.stream, query.cursor)}
-			g.writeBody(response, http.StatusGone, encodeJSON(loss))
-			return
-		}
+	if loss := takeLoss(query.cursor, pages); loss != nil {
+		document := lossDocument{answerjson.Error{Code: loss.Code, Message: loss.Message}, encodeCursor(query.stream, query.cursor)}
+		g.writeBody(response, http.StatusGone, encodeJSON(document))
+		return
 	}
 	g.writeOutcomePage(response, getConnection(request), query, pages)
 }
@@ -170,12 +181,18 @@ func (s outcomeService) pollCells(ctx context.Context, query *outcomeQuery) (pag
 		if cause != nil || query.startsAtEnd {
 			return nil, cause
 		}
+		reader.skipsExpired = true
+	} else if query.rewind > 0 {
+		if cause := reader.rewindCursor(ctx, query.cursor, query.rewind); cause != nil {
+			return nil, cause
+		}
 	}
 	if s.backlogReads.Acquire(ctx, 1) != nil {
 		return nil, &pb.Error{Code: pb.CodeUnavailable, Message: "the client has closed the connection"}
 	}
 	pages = reader.readCells(ctx, query.cursor, 0)
 	s.backlogReads.Release(1)
+	reader.skipsExpired = false
 	for !slices.ContainsFunc(pages, cellPage.isFinal) && !g.isDraining.Load() && ctx.Err() == nil {
 		startedAt := g.getTime()
 		wait := min(query.receivedAt+query.wait-startedAt, feedPollInterval)

@@ -3,8 +3,10 @@ package gateway
 import (
 	"encoding/base64"
 	"encoding/binary"
+	"fmt"
 	"hash/crc32"
 	"slices"
+	"strings"
 
 	pb "example.com/vireo/api/vireov1"
 	"example.com/vireo/internal/protocol/wire"
@@ -33,22 +35,55 @@ func computeCursorChecksum(stream string, data []byte) uint32 {
 // newStartPosition returns the position of the oldest record of feed, or else that of its end.
 func newStartPosition(feed *pb.FeedStatus, isAtEnd bool) *wire.FeedPosition {
 	if isAtEnd {
-		return &wire.FeedPosition{HistoryId: feed.FindHistoryID(feed.EndOffset), Offset: feed.EndOffset}
+		return &wire.FeedPosition{HistoryId: feed.FindHistoryID(feed.EndOffset), Offset: feed.EndOffset, ClockUs: feed.ClockUs}
 	}
-	return &wire.FeedPosition{
-		HistoryId: feed.FindHistoryID(feed.StartOffset), Offset: feed.StartOffset, SkipsExpired: true, IgnoredRanges: feed.ExpiredRanges,
-	}
+	return &wire.FeedPosition{HistoryId: feed.FindHistoryID(feed.StartOffset), Offset: feed.StartOffset, IgnoredRanges: feed.ExpiredRanges}
 }
 
 // advancePosition returns a copy of position at a later offset.
 func advancePosition(position *wire.FeedPosition, historyID, offset uint64) *wire.FeedPosition {
 	isPassed := func(ignored *pb.FeedGap) bool { return ignored.EndOffset <= offset }
-	return &wire.FeedPosition{HistoryId: historyID, Offset: offset, IgnoredRanges: slices.DeleteFunc(slices.Clone(position.IgnoredRanges), isPassed)}
+	return &wire.FeedPosition{
+		HistoryId: historyID, Offset: offset, MissedRanges: position.MissedRanges,
+		IgnoredRanges: slices.DeleteFunc(slices.Clone(position.IgnoredRanges), isPassed),
+	}
 }
 
 // isUnexpected reports whether a reader at position must be told of expired, which may be nil.
 func isUnexpected(position *wire.FeedPosition, expired *pb.FeedGap) bool {
-	return expired != nil && !position.SkipsExpired && !slices.ContainsFunc(position.IgnoredRanges, func(ignored *pb.FeedGap) bool {
+	return expired != nil && !slices.ContainsFunc(position.IgnoredRanges, func(ignored *pb.FeedGap) bool {
 		return ignored.StartOffset <= expired.StartOffset && expired.EndOffset <= ignored.EndOffset
 	})
+}
+
+// takeLoss returns the error of a 410 if pages need one, and then moves cursor past the loss.
+//
+// The oldest records of a busy feed expire continually, so a reader that is slow to repeat its call would only ever get 410s.
+// From the second in a row, the cursor therefore permits one page before the 410 for the records that expire meanwhile.
+func takeLoss(cursor *wire.OutcomeCursor, pages []cellPage) *pb.Error {
+	followsLoss := cursor.FollowsLoss
+	cursor.FollowsLoss = true
+	for cell, page := range pages {
+		if page.isDiverged() {
+			cursor.Positions[cell] = page.position
+			return page.cause
+		}
+	}
+	cursor.FollowsLoss = slices.ContainsFunc(pages, func(page cellPage) bool { return page.hasLoss })
+	if !cursor.FollowsLoss {
+		return nil
+	}
+	var messages []string
+	for cell, page := range pages {
+		position := cursor.Positions[cell]
+		for _, missed := range position.MissedRanges {
+			messages = append(messages, fmt.Sprintf(
+				"outcomes of cell %d have expired before they were read, at the offsets [%d, %d)", cell, missed.StartOffset, missed.EndOffset))
+		}
+		if followsLoss {
+			position.DeferralEndOffset = page.page.GetEndOffset()
+		}
+		position.MissedRanges = nil
+	}
+	return &pb.Error{Code: pb.CodeOutcomesExpired, Message: strings.Join(messages, "; ")}
 }

@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
@@ -21,8 +22,10 @@ const feedReadTimeout = 3 * time.Second
 
 // cellPage is the result of one read of a cell's outcome feed.
 type cellPage struct {
-	// position precedes the records. After a loss, it is where the reader can continue.
+	// position precedes the records. After a divergence, it is where the reader can continue.
 	position *wire.FeedPosition
+	// hasLoss means that this response must report the MissedRanges of position.
+	hasLoss bool
 	// page is nil if the cell lacks the feed, and with cause.
 	page        *pb.ReadFeedResponse
 	requestedAt time.Duration
@@ -31,31 +34,27 @@ type cellPage struct {
 
 // isFinal reports whether a long poll ends with p.
 func (p cellPage) isFinal() bool {
-	return len(p.page.GetEffects()) > 0 || p.cause != nil && p.cause.Code != pb.CodeUnavailable
+	return p.hasLoss || len(p.page.GetEffects()) > 0 || p.cause != nil && p.cause.Code != pb.CodeUnavailable
 }
 
-func (p cellPage) isLoss() bool {
-	return p.cause.GetCode() == pb.CodeOutcomesExpired || p.cause.GetCode() == pb.CodeCursorDiverged
-}
+func (p cellPage) isDiverged() bool { return p.cause.GetCode() == pb.CodeCursorDiverged }
 
 // outcomeReader reads the outcome feeds of one stream in all cells.
 type outcomeReader struct {
 	stream     string
 	countCells func() int
-	dialCell   func(cell int) (pb.FeedClient, error)
+	dialCell   func(cell uint64) (*grpc.ClientConn, error)
 	getTime    func() time.Duration
 	// isLinearizable makes a read see every outcome that was reported before it, for a commit in each cell.
 	isLinearizable bool
+	// skipsExpired passes expired records without a loss, for the first read from the oldest outcome.
+	skipsExpired bool
 }
 
 func (g *Gateway) newOutcomeReader(stream string) outcomeReader {
 	return outcomeReader{
-		stream: stream, getTime: g.getTime,
+		stream: stream, getTime: g.getTime, dialCell: g.findControlConn,
 		countCells: func() int { return len(g.listActiveRoutes()) },
-		dialCell: func(cell int) (pb.FeedClient, error) {
-			conn, err := g.findControlConn(uint64(cell))
-			return pb.NewFeedClient(conn), err
-		},
 	}
 }
 
@@ -65,11 +64,12 @@ func (r outcomeReader) createCursor(ctx context.Context, isAtEnd bool) (*wire.Ou
 	defer cancel()
 	cursor := &wire.OutcomeCursor{Positions: make([]*wire.FeedPosition, r.countCells())}
 	causes := make([]*pb.Error, len(cursor.Positions))
+	repliedAt := make([]time.Duration, len(cursor.Positions))
 	var reads sync.WaitGroup
 	for cell := range cursor.Positions {
 		reads.Go(func() {
 			feed, err := r.readStatus(ctx, cell)
-			cursor.Positions[cell], causes[cell] = &wire.FeedPosition{}, describeFeedError(cell, err)
+			cursor.Positions[cell], causes[cell], repliedAt[cell] = &wire.FeedPosition{}, describeFeedError(cell, err), r.getTime()
 			if err == nil {
 				cursor.Positions[cell] = newStartPosition(feed, isAtEnd)
 			}
@@ -79,15 +79,45 @@ func (r outcomeReader) createCursor(ctx context.Context, isAtEnd bool) (*wire.Ou
 		})
 	}
 	reads.Wait()
+	for cell, position := range cursor.Positions {
+		if position.ClockUs != 0 {
+			position.ClockUs += (r.getTime() - repliedAt[cell]).Microseconds()
+		}
+	}
 	return cursor, cmp.Or(causes...)
 }
 
+// rewindCursor moves a cursor of start=now back, to before the outcomes of the last duration before its creation.
+func (r outcomeReader) rewindCursor(ctx context.Context, cursor *wire.OutcomeCursor, duration time.Duration) *pb.Error {
+	ctx, cancel := context.WithTimeout(ctx, feedReadTimeout)
+	defer cancel()
+	causes := make([]*pb.Error, len(cursor.Positions))
+	var calls sync.WaitGroup
+	for cell, position := range cursor.Positions {
+		if position.ClockUs == 0 { // the cell had no feed
+			continue
+		}
+		calls.Go(func() {
+			conn, err := r.dialCell(uint64(cell))
+			if err == nil {
+				request := &wire.RewindPositionRequest{Stream: r.stream, ClockUs: position.ClockUs - duration.Microseconds(), EndOffset: position.Offset}
+				cursor.Positions[cell], err = wire.NewCellFeedsClient(conn).RewindPosition(ctx, request)
+			}
+			if err != nil {
+				causes[cell] = &pb.Error{Code: pb.CodeUnavailable, Message: fmt.Sprintf("cell %d: %s", cell, status.Convert(err).Message())}
+			}
+		})
+	}
+	calls.Wait()
+	return cmp.Or(causes...)
+}
+
 func (r outcomeReader) readStatus(ctx context.Context, cell int) (*pb.FeedStatus, error) {
-	feeds, err := r.dialCell(cell)
+	conn, err := r.dialCell(uint64(cell))
 	if err != nil {
 		return nil, err
 	}
-	return feeds.GetFeedStatus(ctx, &pb.GetFeedStatusRequest{Cell: uint32(cell), Stream: r.stream})
+	return pb.NewFeedClient(conn).GetFeedStatus(ctx, &pb.GetFeedStatusRequest{Cell: uint32(cell), Stream: r.stream})
 }
 
 // describeFeedError returns nil if a cell after the first lacks the feed, since a change of the settings reaches it later.
@@ -105,7 +135,7 @@ func describeFeedError(cell int, err error) *pb.Error {
 	}
 }
 
-// readCells returns a page for each cell, also for an added one, and moves cursor to the start of each that is no loss.
+// readCells returns a page for each cell, also for an added one, and moves cursor to the start of each that has not diverged.
 // Without a wait it reads every cell, so that a busy one starves no other. Otherwise the first final page ends the other reads.
 func (r outcomeReader) readCells(ctx context.Context, cursor *wire.OutcomeCursor, wait time.Duration) []cellPage {
 	pages := make([]cellPage, r.countCells())
@@ -125,55 +155,57 @@ func (r outcomeReader) readCells(ctx context.Context, cursor *wire.OutcomeCursor
 	}
 	reads.Wait()
 	for cell, page := range pages {
-		if !page.isLoss() {
+		if !page.isDiverged() {
 			cursor.Positions[cell] = page.position
 		}
 	}
 	return pages
 }
 
-// readCell passes the gaps of restores, as client.Feed.ReadRange does.
+// readCell passes the gaps of restores, as client.Feed.ReadRange does, and the expired records.
 func (r outcomeReader) readCell(ctx context.Context, cursor *wire.OutcomeCursor, cell int, wait time.Duration) cellPage {
-	position := cursor.Positions[cell]
+	start := cursor.Positions[cell]
+	result := cellPage{position: start, hasLoss: len(start.MissedRanges) > 0}
 	for {
-		requestedAt := r.getTime()
+		position, requestedAt := result.position, r.getTime()
 		page, err := r.readPage(ctx, cell, position, wait)
 		divergence, expired := client.FindDivergence(err), page.GetExpiredRange()
 		switch gap := divergence.GetGap(); {
 		case gap != nil:
-			skipsExpired := position.SkipsExpired
-			position = advancePosition(position, gap.GetNextHistoryID(), gap.EndOffset)
-			position.SkipsExpired = skipsExpired
+			result.position = advancePosition(position, gap.GetNextHistoryID(), gap.EndOffset)
+			continue
 		case divergence != nil:
 			return r.describeDivergence(ctx, cursor, cell)
 		case err != nil:
-			return cellPage{position: position, cause: describeFeedError(cell, err)}
+			result.cause = describeFeedError(cell, err)
+			return result
 		case page.ClusterId != cursor.ClusterId:
 			return cellPage{position: position, cause: newForeignCursorError(cursor, page.ClusterId)}
-		case isUnexpected(position, expired):
-			position = advancePosition(position, expired.HistoryId, expired.EndOffset)
-			position.SkipsExpired = true
-			return cellPage{position: position, cause: &pb.Error{Code: pb.CodeOutcomesExpired, Message: fmt.Sprintf(
-				"outcomes of cell %d have expired before they were read, at the offsets [%d, %d)", cell, expired.StartOffset, expired.EndOffset)}}
 		case expired == nil:
-			return cellPage{position: advancePosition(position, position.HistoryId, position.Offset), page: page, requestedAt: requestedAt}
-		case len(page.Effects) > 0:
-			return cellPage{position: advancePosition(position, expired.HistoryId, expired.EndOffset), page: page, requestedAt: requestedAt}
-		default: // a gap may follow the expired range
-			position = advancePosition(position, expired.HistoryId, expired.EndOffset)
+			result.position = advancePosition(position, position.HistoryId, position.Offset)
+		default:
+			result.position = advancePosition(position, expired.HistoryId, expired.EndOffset)
+		}
+		if isUnexpected(position, expired) && !r.skipsExpired {
+			result.position.MissedRanges = append(result.position.MissedRanges, expired)
+			result.hasLoss = result.hasLoss || expired.EndOffset >= start.DeferralEndOffset || len(page.Effects) == 0
+		}
+		if expired == nil || len(page.Effects) > 0 { // otherwise a gap may follow the expired range
+			result.page, result.requestedAt = page, requestedAt
+			return result
 		}
 	}
 }
 
 func (r outcomeReader) readPage(ctx context.Context, cell int, position *wire.FeedPosition, wait time.Duration) (*pb.ReadFeedResponse, error) {
-	feeds, err := r.dialCell(cell)
+	conn, err := r.dialCell(uint64(cell))
 	if err == nil && r.isLinearizable {
 		_, err = r.readStatus(ctx, cell)
 	}
 	if err != nil {
 		return nil, err
 	}
-	return feeds.ReadFeed(ctx, &pb.ReadFeedRequest{
+	return pb.NewFeedClient(conn).ReadFeed(ctx, &pb.ReadFeedRequest{
 		Cell: uint32(cell), Stream: r.stream, HistoryId: position.HistoryId, Offset: position.Offset,
 		WaitUs: wait.Microseconds(), SkipExpired: true, FeatureLevel: feature.Supported,
 	})

@@ -99,7 +99,9 @@ func (c *cellCopier) run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	c.position, c.startOffset = position{clusterID: feed.ClusterId, cell: feed.Cell}, max(c.startOffset, feed.StartOffset)
+	c.position = position{clusterID: feed.ClusterId, cell: feed.Cell}
+	// A table without an offset lacks all that the sink has ever got, including the effects that have left the feed since.
+	c.startOffset = max(c.startOffset, feed.FindSink(c.name).GetFirstOffset())
 	c.status = feed
 	if err := c.loadOffset(ctx); err != nil {
 		return err

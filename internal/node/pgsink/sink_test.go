@@ -322,3 +322,30 @@ func TestUnboundSinkStoresTheOffsetsOfAllCellsOrOfNone(t *testing.T) {
 	})
 	require.Equal(t, effectsPerRequest*requestCount, s.database.countRows("audit"))
 }
+
+func TestSinkReportsAGapAfterARollbackToBeforeItsOffset(t *testing.T) {
+	t.Parallel()
+	s := startSystem(t, time.Second)
+	waitForExpiry := func() {
+		testwait.Until(t, "the feed is trimmed", func() bool {
+			bounds, err := s.admin.Feed(0).GetStatus(t.Context())
+			return err == nil && bounds.StartOffset == bounds.EndOffset
+		})
+	}
+	rollBack := func(sink *exec.Cmd) {
+		s.killSinkProcess(sink)
+		require.NoError(t, s.database.run(`DELETE FROM vireo_effects; DELETE FROM vireo_effects_offsets`))
+	}
+	s.submitRequest()
+	waitForExpiry()
+	sink := s.startSinkProcess()
+	testwait.Until(t, "the sink has started", sink.Stderr.(*sinkLog).hasStarted.Load)
+	rollBack(sink)
+
+	sink = s.startSinkProcess()
+	s.submitRequest()
+	testwait.Until(t, "the sink, which has lost nothing, copies", func() bool { return s.database.countRows("audit") == effectsPerRequest })
+	waitForExpiry()
+	rollBack(sink)
+	require.ErrorContains(t, s.runSinkUntilFailure(), "without a gap")
+}

@@ -28,7 +28,9 @@ type OutcomeCursor struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	ClusterId string                 `protobuf:"bytes,1,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
 	// By cell. A cell that was added later starts at the zero position.
-	Positions     []*FeedPosition `protobuf:"bytes,2,rep,name=positions,proto3" json:"positions,omitempty"`
+	Positions []*FeedPosition `protobuf:"bytes,2,rep,name=positions,proto3" json:"positions,omitempty"`
+	// Whether a 410 has returned the cursor.
+	FollowsLoss   bool `protobuf:"varint,3,opt,name=follows_loss,json=followsLoss,proto3" json:"follows_loss,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -77,15 +79,26 @@ func (x *OutcomeCursor) GetPositions() []*FeedPosition {
 	return nil
 }
 
+func (x *OutcomeCursor) GetFollowsLoss() bool {
+	if x != nil {
+		return x.FollowsLoss
+	}
+	return false
+}
+
 // FeedPosition is the next record to read in the outcome feed of one cell.
 type FeedPosition struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	HistoryId uint64                 `protobuf:"fixed64,1,opt,name=history_id,json=historyId,proto3" json:"history_id,omitempty"`
 	Offset    uint64                 `protobuf:"varint,2,opt,name=offset,proto3" json:"offset,omitempty"`
-	// The next read continues at the oldest record from offset on, without an error.
-	SkipsExpired bool `protobuf:"varint,3,opt,name=skips_expired,json=skipsExpired,proto3" json:"skips_expired,omitempty"`
 	// The expired ranges from before the reader's first call. It has not asked for their records.
 	IgnoredRanges []*vireov1.FeedGap `protobuf:"bytes,4,rep,name=ignored_ranges,json=ignoredRanges,proto3" json:"ignored_ranges,omitempty"`
+	// The expired ranges before offset that the next 410 reports.
+	MissedRanges []*vireov1.FeedGap `protobuf:"bytes,5,rep,name=missed_ranges,json=missedRanges,proto3" json:"missed_ranges,omitempty"`
+	// The end of the feed at the last of several consecutive 410s. A loss that ends before it is reported after the next page.
+	DeferralEndOffset uint64 `protobuf:"varint,6,opt,name=deferral_end_offset,json=deferralEndOffset,proto3" json:"deferral_end_offset,omitempty"`
+	// Only start=now sets it: a log clock that the cell had reached when the gateway returned the cursor.
+	ClockUs       int64 `protobuf:"varint,7,opt,name=clock_us,json=clockUs,proto3" json:"clock_us,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -134,13 +147,6 @@ func (x *FeedPosition) GetOffset() uint64 {
 	return 0
 }
 
-func (x *FeedPosition) GetSkipsExpired() bool {
-	if x != nil {
-		return x.SkipsExpired
-	}
-	return false
-}
-
 func (x *FeedPosition) GetIgnoredRanges() []*vireov1.FeedGap {
 	if x != nil {
 		return x.IgnoredRanges
@@ -148,22 +154,46 @@ func (x *FeedPosition) GetIgnoredRanges() []*vireov1.FeedGap {
 	return nil
 }
 
+func (x *FeedPosition) GetMissedRanges() []*vireov1.FeedGap {
+	if x != nil {
+		return x.MissedRanges
+	}
+	return nil
+}
+
+func (x *FeedPosition) GetDeferralEndOffset() uint64 {
+	if x != nil {
+		return x.DeferralEndOffset
+	}
+	return 0
+}
+
+func (x *FeedPosition) GetClockUs() int64 {
+	if x != nil {
+		return x.ClockUs
+	}
+	return 0
+}
+
 var File_internal_protocol_wire_outcome_cursor_proto protoreflect.FileDescriptor
 
 const file_internal_protocol_wire_outcome_cursor_proto_rawDesc = "" +
 	"\n" +
 	"+internal/protocol/wire/outcome_cursor.proto\x12\n" +
-	"vireo.wire\x1a\x16api/vireov1/feed.proto\"f\n" +
+	"vireo.wire\x1a\x16api/vireov1/feed.proto\"\x89\x01\n" +
 	"\rOutcomeCursor\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x126\n" +
-	"\tpositions\x18\x02 \x03(\v2\x18.vireo.wire.FeedPositionR\tpositions\"\xa4\x01\n" +
+	"\tpositions\x18\x02 \x03(\v2\x18.vireo.wire.FeedPositionR\tpositions\x12!\n" +
+	"\ffollows_loss\x18\x03 \x01(\bR\vfollowsLoss\"\x88\x02\n" +
 	"\fFeedPosition\x12\x1d\n" +
 	"\n" +
 	"history_id\x18\x01 \x01(\x06R\thistoryId\x12\x16\n" +
-	"\x06offset\x18\x02 \x01(\x04R\x06offset\x12#\n" +
-	"\rskips_expired\x18\x03 \x01(\bR\fskipsExpired\x128\n" +
-	"\x0eignored_ranges\x18\x04 \x03(\v2\x11.vireo.v1.FeedGapR\rignoredRangesB*Z(example.com/vireo/internal/protocol/wireb\x06proto3"
+	"\x06offset\x18\x02 \x01(\x04R\x06offset\x128\n" +
+	"\x0eignored_ranges\x18\x04 \x03(\v2\x11.vireo.v1.FeedGapR\rignoredRanges\x126\n" +
+	"\rmissed_ranges\x18\x05 \x03(\v2\x11.vireo.v1.FeedGapR\fmissedRanges\x12.\n" +
+	"\x13deferral_end_offset\x18\x06 \x01(\x04R\x11deferralEndOffset\x12\x19\n" +
+	"\bclock_us\x18\a \x01(\x03R\aclockUsJ\x04\b\x03\x10\x04B*Z(example.com/vireo/internal/protocol/wireb\x06proto3"
 
 var (
 	file_internal_protocol_wire_outcome_cursor_proto_rawDescOnce sync.Once
@@ -186,11 +216,12 @@ var file_internal_protocol_wire_outcome_cursor_proto_goTypes = []any{
 var file_internal_protocol_wire_outcome_cursor_proto_depIdxs = []int32{
 	1, // 0: vireo.wire.OutcomeCursor.positions:type_name -> vireo.wire.FeedPosition
 	2, // 1: vireo.wire.FeedPosition.ignored_ranges:type_name -> vireo.v1.FeedGap
-	2, // [2:2] is the sub-list for method output_type
-	2, // [2:2] is the sub-list for method input_type
-	2, // [2:2] is the sub-list for extension type_name
-	2, // [2:2] is the sub-list for extension extendee
-	0, // [0:2] is the sub-list for field type_name
+	2, // 2: vireo.wire.FeedPosition.missed_ranges:type_name -> vireo.v1.FeedGap
+	3, // [3:3] is the sub-list for method output_type
+	3, // [3:3] is the sub-list for method input_type
+	3, // [3:3] is the sub-list for extension type_name
+	3, // [3:3] is the sub-list for extension extendee
+	0, // [0:3] is the sub-list for field type_name
 }
 
 func init() { file_internal_protocol_wire_outcome_cursor_proto_init() }

@@ -76,7 +76,7 @@ func (f *feedState) changeSink(change *wire.SinkChange) {
 	name, destination := strings.Clone(change.Name), strings.Clone(change.Destination)
 	if !exists {
 		if change.Kind == wire.SinkChange_KIND_REGISTER && len(f.sinks) < MaxSinkCount {
-			f.sinks = slices.Insert(slices.Clone(f.sinks), index, &pb.Sink{Name: name, Offset: f.start, Destination: destination})
+			f.sinks = slices.Insert(slices.Clone(f.sinks), index, &pb.Sink{Name: name, FirstOffset: f.start, Offset: f.start, Destination: destination})
 		}
 		return
 	}
@@ -84,7 +84,8 @@ func (f *feedState) changeSink(change *wire.SinkChange) {
 	f.sinks = slices.Clone(f.sinks)
 	switch change.Kind {
 	case wire.SinkChange_KIND_REGISTER:
-		f.sinks[index] = &pb.Sink{Name: name, Offset: sink.Offset, Destination: cmp.Or(sink.Destination, destination), Instances: sink.Instances}
+		f.sinks[index] = withInstances(sink, sink.Instances)
+		f.sinks[index].Destination = cmp.Or(sink.Destination, destination)
 	case wire.SinkChange_KIND_ACKNOWLEDGE:
 		if sink.AllowsDestination(destination) && change.Offset <= f.end {
 			f.sinks[index] = acknowledgeOffset(sink, change.Instance, change.Offset)

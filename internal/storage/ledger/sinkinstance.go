@@ -20,7 +20,7 @@ const (
 // acknowledgeOffset returns a copy of sink. If reported is nil and the sink has instances, the caller counts as a further one.
 func acknowledgeOffset(sink *pb.Sink, reported *pb.SinkInstance, offset uint64) *pb.Sink {
 	if reported == nil && len(sink.Instances) == 0 {
-		return &pb.Sink{Name: sink.Name, Offset: max(sink.Offset, offset), Destination: sink.Destination}
+		return &pb.Sink{Name: sink.Name, FirstOffset: sink.FirstOffset, Offset: max(sink.Offset, offset), Destination: sink.Destination}
 	}
 	return withInstances(sink, acknowledgeInstance(sink, cmp.Or(reported, &pb.SinkInstance{Id: anonymousInstanceID}), offset))
 }
@@ -28,7 +28,7 @@ func acknowledgeOffset(sink *pb.Sink, reported *pb.SinkInstance, offset uint64) 
 // unbindSink returns a copy of sink without the instances that have the id of selected. If that is nil, it has no instance and no destination.
 func unbindSink(sink *pb.Sink, selected *pb.SinkInstance) *pb.Sink {
 	if selected == nil {
-		return &pb.Sink{Name: sink.Name, Offset: sink.Offset}
+		return &pb.Sink{Name: sink.Name, FirstOffset: sink.FirstOffset, Offset: sink.Offset}
 	}
 	isSelected := func(known *pb.SinkInstance) bool { return known.Id == selected.Id }
 	return withInstances(sink, slices.DeleteFunc(slices.Clone(sink.Instances), isSelected))
@@ -74,7 +74,7 @@ func findInstance(instances []*pb.SinkInstance, reported *pb.SinkInstance) int {
 
 // withInstances returns a copy of sink that has instances, and the lowest of their offsets.
 func withInstances(sink *pb.Sink, instances []*pb.SinkInstance) *pb.Sink {
-	next := &pb.Sink{Name: sink.Name, Offset: sink.Offset, Destination: sink.Destination, Instances: instances}
+	next := &pb.Sink{Name: sink.Name, FirstOffset: sink.FirstOffset, Offset: sink.Offset, Destination: sink.Destination, Instances: instances}
 	if len(instances) > 0 {
 		next.Offset = slices.MinFunc(instances, func(a, b *pb.SinkInstance) int { return cmp.Compare(a.Offset, b.Offset) }).Offset
 	}

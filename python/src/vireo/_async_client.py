@@ -89,7 +89,7 @@ class AsyncClient:
                 result_read = reader.create_result_read(record)
                 result = await self._run_call(result_read) if result_read else None
                 yield reader.take_record(record, page_read, result)
-            reader.finish_page(records, cursor)
+            reader.finish_page(records, page_read, cursor)
 
     async def list_failures(
         self, stream: str, **options: Unpack[FailureFilter]
@@ -168,7 +168,8 @@ class AsyncClient:
             return call.handle_transport_error(error, was_sent=was_sent)
         finally:
             transfer.has_ended = True
-        return call.handle_response(response.status, body)
+        is_proxy_page = attempt.is_proxy_page(response.status, response.headers.get("Content-Type"))
+        return call.handle_response(response.status, b"" if is_proxy_page else body)
 
 
 class _TimedConnector(aiohttp.TCPConnector):

@@ -113,6 +113,12 @@ class Attempt:
     headers: dict[str, str]
     body: bytes | LargePayload | None
     timeout_s: float
+    content_type: str | None = None
+    """If set, a response with status 200 and another Content-Type is a proxy's."""
+
+    def is_proxy_page(self, status_code: int, content_type: str | None) -> bool:
+        """Report whether the transport must pass the response on without its body."""
+        return status_code == HTTPStatus.OK and self.content_type not in {None, content_type}
 
 
 Value_co = TypeVar("Value_co", covariant=True)

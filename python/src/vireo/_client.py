@@ -74,7 +74,7 @@ class Client:
                 result_read = reader.create_result_read(record)
                 result = self._run_call(result_read) if result_read else None
                 yield reader.take_record(record, page_read, result)
-            reader.finish_page(records, cursor)
+            reader.finish_page(records, page_read, cursor)
 
     def list_failures(self, stream: str, **options: Unpack[FailureFilter]) -> Iterator[Failure]:
         """Yield the failures of a stream with keep_failed that have not been retried."""
@@ -165,4 +165,5 @@ class Client:
             # ConnectTimeoutError is the base class of every failure to connect.
             was_sent = not (isinstance(error, ConnectTimeoutError) or is_unverified)
             return call.handle_transport_error(error, was_sent=was_sent)
-        return call.handle_response(response.status, response.data)
+        is_proxy_page = attempt.is_proxy_page(response.status, response.headers.get("Content-Type"))
+        return call.handle_response(response.status, b"" if is_proxy_page else response.data)

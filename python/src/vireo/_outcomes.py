@@ -1,7 +1,7 @@
 """The protocol of an outcome feed's reader, without I/O, so that both clients share it."""
 
 import math
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from http import HTTPStatus
 from typing import Literal, TypedDict
 from urllib.parse import urlencode
@@ -9,7 +9,7 @@ from urllib.parse import urlencode
 import msgspec
 
 from vireo._answer import Answer, Error, PartCounts, RequestError, StageTiming
-from vireo._call import Gateways, quote_segment
+from vireo._call import Attempt, Gateways, quote_segment
 from vireo._repeated import RepeatedCall
 
 MAX_WAIT_S = 60.0
@@ -57,6 +57,7 @@ class Record(msgspec.Struct):
     result: bytes | None
     error: Error | None
     result_url: str | None = None
+    result_bytes: int | None = None
     due_in_ms: float = 0
     generation: int = 1
     parts: PartCounts | None = None
@@ -113,10 +114,14 @@ class ResultRead(_Read):
         super().__init__(gateways, url, cursor, 0)
         self._record = record
 
+    def create_attempt(self) -> Attempt:
+        """Return the next HTTP request."""
+        return replace(super().create_attempt(), content_type="application/octet-stream")
+
     def handle_response(self, status_code: int, body: bytes) -> bytes | float:
         """Return the result, or raise FeedError."""
         self._gateways.is_unresponsive[self._gateway_index] = False
-        if status_code == HTTPStatus.OK:
+        if status_code == HTTPStatus.OK and len(body) == self._record.result_bytes:
             return body
         page = _decode_page(body)
         if page.error:
@@ -135,13 +140,16 @@ class FeedReader:
         self._cursor = options.get("cursor")
         self._start = options.get("start", "oldest")
         self._follows = options.get("follow", True)
+        # The query that moves the cursor of start=now back to the time of the first iteration.
+        self._rewind_query: dict[str, str | int] = {}
         self.has_ended = False
 
     def create_page_read(self) -> PageRead:
         """Return the read of the next page."""
         wait_s = min(self._gateways.config.attempt_timeout_s, MAX_WAIT_S) if self._follows else 0
         query = {"cursor": self._cursor or "", "start": self._start, "wait_ms": int(wait_s * 1000)}
-        return PageRead(self._gateways, f"{self._path}?{urlencode(query)}", self._cursor, wait_s)
+        target = f"{self._path}?{urlencode(query | self._rewind_query)}"
+        return PageRead(self._gateways, target, self._cursor, wait_s)
 
     def create_result_read(self, record: Record) -> ResultRead | None:
         """Return the read of the next record's result, or None if the record holds it."""
@@ -170,7 +178,11 @@ class FeedReader:
             cursor=record.cursor,
         )
 
-    def finish_page(self, records: list[Record], cursor: str) -> None:
+    def finish_page(self, records: list[Record], source: PageRead, cursor: str) -> None:
         """Move past a page whose records have been taken."""
-        self._cursor = cursor
+        if self._start == "now" and not self._cursor and not self._rewind_query:
+            rewind_ms = math.ceil(source.measure_total_s() * 1000)
+            self._rewind_query = {"cursor": cursor, "rewind_ms": rewind_ms}
+            return
+        self._cursor, self._rewind_query = cursor, {}
         self.has_ended = not records and not self._follows

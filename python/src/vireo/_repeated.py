@@ -8,6 +8,11 @@ from vireo._answer import Error, RequestError
 from vireo._call import Attempt, Gateways, compute_backoff_s
 
 
+def _measure_interval_s(started_at: float, started_unix_s: float) -> float:
+    """The wall clock includes a suspension of the machine."""
+    return max(time.monotonic() - started_at, time.time() - started_unix_s)
+
+
 class RepeatedCall:
     """One call without a body, over all attempts. With handle_response it is an Operation."""
 
@@ -18,6 +23,7 @@ class RepeatedCall:
         self._ends_at = time.monotonic() + gateways.config.call_timeout_s
         self._failure_count = 0
         self._sent_at = self._sent_unix_s = math.nan
+        self._first_sent: tuple[float, float] | None = None
 
     def close(self) -> None:
         """Do nothing, since the call has no payload."""
@@ -25,13 +31,18 @@ class RepeatedCall:
     def create_attempt(self) -> Attempt:
         """Return the next HTTP request."""
         self._sent_at, self._sent_unix_s = time.monotonic(), time.time()
+        self._first_sent = self._first_sent or (self._sent_at, self._sent_unix_s)
         headers = {"Authorization": f"Bearer {self._gateways.config.token}"}
         index = self._gateway_index
         return Attempt(index, self._method, self._target, headers, None, self._timeout_s)
 
     def measure_elapsed_s(self) -> float:
-        """Return the time since the last attempt began, including a suspension of the machine."""
-        return max(time.monotonic() - self._sent_at, time.time() - self._sent_unix_s)
+        """Return the time since the last attempt began."""
+        return _measure_interval_s(self._sent_at, self._sent_unix_s)
+
+    def measure_total_s(self) -> float:
+        """Return the time since the first attempt began."""
+        return _measure_interval_s(*self._first_sent) if self._first_sent else 0
 
     def handle_transport_error(self, error: Exception, *, was_sent: bool) -> float:
         """React to an attempt that got no response."""
