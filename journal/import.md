@@ -16,7 +16,7 @@ Python sent 220 requests/s from one thread, since each call waits for a commit.
 
 ## The state of an import
 
-It is on the client's disk: a list, and eight bytes for each document that are overwritten in place. A document's first-sent time is synced before its attempt, with one sync for all that wait.
+It is on the client's disk: a list, and a record for each document (8 bytes at first, now 64) that are overwritten in place. A document's first-sent time is synced before its attempt, with one sync for all that wait.
 The rejected options were reasoned about, not measured:
 
 - Keys alone run a document again once its key has expired.
@@ -46,7 +46,7 @@ Of 108 variants of three manifests, three ordinary forms were rejected: lines th
 
 - A pause holds accepted documents only by pausing their whole stream.
 - A cancellation is one call for each document, so the head of a large backlog runs meanwhile.
-- A gateway does not know its cluster's ID, so an import tells clusters apart by their location.
+- See [import-identity.md](import-identity.md) for what an import cannot recognize.
 
 ## Rates
 

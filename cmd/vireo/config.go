@@ -152,7 +152,7 @@ func (c *fileChange) apply(ctx context.Context, admin pb.AdminClient) error {
 }
 
 func (c *fileChange) printUpdate(result control.ChainUpdate) {
-	printLines(c.output, append(describeChange(result.Before, result.After), summarizeUpdate(result, c.isDryRun)))
+	printLines(c.output, slices.Concat(describeChange(result.Before, result.After), listStreamHolds(result.After), []string{summarizeUpdate(result, c.isDryRun)}))
 }
 
 func (c *fileChange) printRemainingChanges(registered *pb.Chain) error {

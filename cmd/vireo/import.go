@@ -2,14 +2,11 @@ package main
 
 import (
 	"cmp"
-	"crypto/sha256"
 	"errors"
 	"fmt"
 	"io"
 	"os"
 	"path/filepath"
-	"slices"
-	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -71,11 +68,17 @@ with --wait accept, is accepted.`,
 		if err := saveConnection(shared.connection, &source.settings); err != nil {
 			return err
 		}
-		job, err := shared.newJob(command, source.formatID())
+		cluster, err := waitForCluster(command, shared.connection)
 		if err != nil {
 			return err
 		}
-		return job.run(run, func(store *importer.Store) error { return store.Update(source.settings, documents) })
+		defer cluster.Close()
+		source.settings.ClusterID = cluster.GetClusterID()
+		job, err := shared.selectJob(command, source.settings, documents)
+		if err != nil {
+			return err
+		}
+		return job.run(cluster, run, func(store *importer.Store) error { return store.Update(source.settings, documents) })
 	}
 	command.AddCommand(newImportStatusCommand(shared), newImportFailuresCommand(shared), newImportPauseCommand(shared),
 		newImportResumeCommand(shared), newImportCancelCommand(shared))
@@ -94,19 +97,19 @@ func (source *importSource) listDocuments(log io.Writer, hasKeyPrefix bool) (_ [
 	if settings.Deadline < 0 || settings.Deadline > pb.MaxBackgroundDeadline {
 		return nil, fmt.Errorf("--deadline is %v, expected at most %v", settings.Deadline, pb.MaxBackgroundDeadline)
 	}
-	settings.Source, err = filepath.Abs(cmp.Or(source.directory, source.manifest))
+	err = settings.SetSource(cmp.Or(source.directory, source.manifest), source.manifest == "")
 	if err := cmp.Or(err, pb.CheckOptions(pb.NewOptions(settings.Options))); err != nil {
 		return nil, err
 	}
 	var listing *importer.Listing
+	settings.KeyPrefix = &source.keyPrefix
 	if source.manifest != "" {
-		settings.BaseDirectory = filepath.Dir(settings.Source)
-		listing, err = readImportManifest(source.manifest, source.keyPrefix)
+		listing, err = readImportManifest(source.manifest, *settings)
 	} else {
-		if settings.BaseDirectory = settings.Source; !hasKeyPrefix {
+		if !hasKeyPrefix {
 			source.keyPrefix = filepath.Base(settings.Source) + "/"
 		}
-		listing, err = importer.ListDirectory(source.directory, source.keyPrefix, source.includesHidden)
+		listing, err = importer.ListDirectory(settings.BaseDirectory, source.keyPrefix, source.includesHidden)
 	}
 	if err != nil {
 		return nil, err
@@ -120,12 +123,12 @@ func (source *importSource) listDocuments(log io.Writer, hasKeyPrefix bool) (_ [
 	return listing.Documents, nil
 }
 
-func readImportManifest(path, keyPrefix string) (*importer.Listing, error) {
+func readImportManifest(path string, settings importer.Settings) (*importer.Listing, error) {
 	content, err := os.ReadFile(path)
 	if err != nil {
 		return nil, err
 	}
-	listing, err := importer.ParseManifest(path, content, keyPrefix)
+	listing, err := importer.ParseManifest(path, content, *settings.KeyPrefix, settings.HasFile)
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}
@@ -148,14 +151,6 @@ func parseFinishTime(text string, now time.Time) (time.Time, error) {
 		return time.Time{}, fmt.Errorf("--finish-by is %q, expected a local time (06:00), or an RFC 3339 time (2027-01-09T06:00:00Z) in the next 7 days", text)
 	}
 	return finishBy, nil
-}
-
-// formatID is equal for commands that submit the same keys from the same source to the same stream and cluster.
-func (source *importSource) formatID() string {
-	settings := source.settings
-	urls := slices.Sorted(slices.Values(strings.FieldsFunc(settings.URLs, isURLSeparator)))
-	hash := sha256.Sum256(fmt.Appendf(nil, "%q %q %q %q %q", settings.Stream, settings.Source, source.keyPrefix, settings.ClusterPath, urls))
-	return fmt.Sprintf("%x", hash[:5])
 }
 
 // saveConnection stores how connection locates its cluster, so that other commands need only the import's ID.

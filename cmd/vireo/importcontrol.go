@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -30,9 +31,28 @@ func newImportSubcommand(shared *importFlags, name, summary string, run func(*im
 
 func newImportResumeCommand(shared *importFlags) *cobra.Command {
 	var run *importRunFlags
-	command := newImportSubcommand(shared, "resume", "Continue an import after a pause or a crash, and try its rejected documents again", func(job *importJob) error {
-		return job.run(run, func(*importer.Store) error { return nil })
+	command := newImportSubcommand(shared, "resume", "Continue an import after a pause or a crash, and try its rejected and conflicting documents again", func(job *importJob) error {
+		cluster, err := waitForCluster(job.command, &job.connection)
+		if err != nil {
+			return err
+		}
+		defer cluster.Close()
+		if err := job.checkCluster(cluster); err != nil {
+			return err
+		}
+		return job.run(cluster, run, func(store *importer.Store) error {
+			store.Settings.ClusterID = cluster.GetClusterID()
+			return cmp.Or(saveConnection(&job.connection, &store.Settings), store.SaveSettings())
+		})
 	})
+	resume := command.RunE
+	command.RunE = func(command *cobra.Command, arguments []string) error {
+		err := resume(command, arguments)
+		if errors.Is(err, errNoImport) {
+			releaseLostImport(command, *shared.connection, arguments[0])
+		}
+		return err
+	}
 	run = addImportRunFlags(command)
 	return command
 }
@@ -46,12 +66,12 @@ func newImportPauseCommand(shared *importFlags) *cobra.Command {
 		}
 		defer store.Close()
 		if holdsBacklog {
-			if err := job.pauseStream(); err != nil {
+			if err := job.holdStream(); err != nil {
 				return fmt.Errorf("import %s submits nothing more, but its accepted documents still run: %w", job.id, err)
 			}
 		}
 		counts, output := store.GetCounts(), job.command.OutOrStdout()
-		fmt.Fprintf(output, "Import %s is paused: %s.\n", job.id, formatImportCounts(counts))
+		fmt.Fprintf(output, "Import %s is paused: %s.\n", job.id, formatImportCounts(store.GetProgress()))
 		if holdsBacklog {
 			fmt.Fprintf(output, "Stream %q is paused too, for all of its clients. Deadlines keep running.\n", job.settings.Stream)
 		} else if counts[importer.StateAccepted] > 0 {
@@ -71,7 +91,7 @@ func newImportCancelCommand(shared *importFlags) *cobra.Command {
 			return err
 		}
 		defer store.Close()
-		cluster, err := job.connection.dial(ctx)
+		cluster, err := job.dial(job.connection)
 		if err == nil {
 			defer cluster.Close()
 			display := newImportDisplay(job.command.ErrOrStderr())
@@ -84,7 +104,7 @@ func newImportCancelCommand(shared *importFlags) *cobra.Command {
 		if err != nil {
 			return fmt.Errorf("%w; repeat the command to complete the cancellation", err)
 		}
-		return job.printSummary(store.GetCounts())
+		return job.printSummary(store.GetProgress())
 	})
 }
 
@@ -145,7 +165,7 @@ func newImportStatusCommand(shared *importFlags) *cobra.Command {
 func (job *importJob) refresh(store *importer.Store) error {
 	runner := &importer.Runner{Store: store, Report: func(importer.Progress) {}}
 	if store.GetCounts()[importer.StateAccepted] > 0 { // otherwise it makes no call
-		cluster, err := job.connection.dial(job.command.Context())
+		cluster, err := job.dial(job.connection)
 		if err != nil {
 			return err
 		}
@@ -177,7 +197,7 @@ func (job *importJob) printStatus(isRunning, isRefreshed bool) error {
 		state = "submitted"
 	}
 	if !isRunning && (!isRefreshed || progress.Counts.CountUnsubmitted() > 0) {
-		progress = importer.Progress{Counts: progress.Counts}
+		progress = importer.Progress{Counts: progress.Counts, LateCount: progress.LateCount}
 	}
 	fmt.Fprintf(job.command.OutOrStdout(), "%s  %s  %s to stream %q\n  %s\n", job.id, state, job.settings.Source, job.settings.Stream, formatImportProgress(progress, time.Now()))
 	return nil

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"slices"
 	"strings"
 	"time"
 
@@ -71,31 +72,41 @@ func formatImportProgress(progress importer.Progress, now time.Time) string {
 		}
 		text += fmt.Sprintf(", %.1f/s, ends in %v (%s)", progress.Rate, progress.Remaining.Round(time.Second), now.Add(progress.Remaining).Format(layout))
 	}
-	text += "; " + formatImportCounts(counts)
+	text += "; " + formatImportCounts(progress)
 	if progress.WaitCause != "" {
 		text += "; repeating calls after " + progress.WaitCause
 	}
 	return text
 }
 
-func formatImportCounts(counts importer.Counts) string {
+func formatImportCounts(progress importer.Progress) string {
+	counts := progress.Counts
 	parts := []string{fmt.Sprintf("%d of %d succeeded", counts[importer.StateSucceeded], counts.CountAll())}
+	if progress.LateCount > 0 {
+		parts[0] += fmt.Sprintf(" (%d late)", progress.LateCount)
+	}
 	for index, count := range counts {
 		if state := importer.State(index); count > 0 && state != importer.StateSucceeded && state != importer.StateRemoved {
 			parts = append(parts, fmt.Sprint(count, " ", state))
 		}
 	}
+	if removedCount := counts[importer.StateRemoved]; removedCount > 0 {
+		parts = append(parts, fmt.Sprintf("and %d more left the source without running", removedCount))
+	}
 	return strings.Join(parts, ", ")
 }
 
-// printSummary prints counts, and the first failures.
-func (job *importJob) printSummary(counts importer.Counts) error {
+// printSummary prints the counts, and the first failures.
+func (job *importJob) printSummary(progress importer.Progress) error {
 	output := job.command.OutOrStdout()
-	fmt.Fprintf(output, "Import %s: %s.\n", job.id, formatImportCounts(counts))
-	if counts.CountFailures() == 0 {
+	fmt.Fprintf(output, "Import %s: %s.\n", job.id, formatImportCounts(progress))
+	if progress.Counts.CountFailures() == 0 {
 		return nil
 	}
 	failures, err := job.ListFailures()
+	failures = slices.DeleteFunc(failures, func(failure importer.Failure) bool {
+		return failure.State == importer.StateCancelled.String() || failure.State == importer.StateRemoved.String()
+	})
 	for _, failure := range failures[:min(len(failures), maxPrintedFailures)] {
 		fmt.Fprintf(output, "  %-8s %q: %s: %s\n", failure.State, failure.Key, failure.Code, failure.Message)
 	}

@@ -7,13 +7,11 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
-	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
 
-	pb "example.com/vireo/api/vireov1"
-	"example.com/vireo/internal/ops/control"
+	"example.com/vireo/client"
 	"example.com/vireo/internal/ops/importer"
 )
 
@@ -22,6 +20,8 @@ const (
 	// maxLockWait outlasts a "vireo import status", which holds the lock while it measures.
 	maxLockWait = 2 * importSampleTime
 )
+
+var errNoImport = errors.New("no import")
 
 // importFlags are shared by `vireo import` and its subcommands.
 type importFlags struct {
@@ -58,6 +58,19 @@ func (flags *importFlags) newJob(command *cobra.Command, id string) (*importJob,
 	return &importJob{Directory: importer.Directory(filepath.Join(root, id)), id: id, command: command, connection: *flags.connection}, err
 }
 
+// selectJob returns the import that settings continue, or a new one.
+func (flags *importFlags) selectJob(command *cobra.Command, settings importer.Settings, documents []importer.Document) (*importJob, error) {
+	root, err := flags.findStateDirectory()
+	if err != nil {
+		return nil, err
+	}
+	id, err := importer.FindID(root, settings, documents)
+	if err != nil {
+		return nil, err
+	}
+	return flags.newJob(command, id)
+}
+
 // findJob selects the import's own cluster, unless a flag names another location.
 func (flags *importFlags) findJob(command *cobra.Command, id string) (*importJob, error) {
 	job, err := flags.newJob(command, id)
@@ -65,7 +78,7 @@ func (flags *importFlags) findJob(command *cobra.Command, id string) (*importJob
 		return nil, err
 	}
 	if job.settings, err = job.ReadSettings(); errors.Is(err, os.ErrNotExist) {
-		return nil, fmt.Errorf("%s has no import %q; \"vireo import status\" lists them", filepath.Dir(string(job.Directory)), id)
+		return nil, fmt.Errorf("%s has %w %q; \"vireo import status\" lists them", filepath.Dir(string(job.Directory)), errNoImport, id)
 	}
 	if connection := &job.connection; connection.urls == "" && connection.clusterPath == "" {
 		connection.urls, connection.clusterPath = job.settings.URLs, job.settings.ClusterPath
@@ -83,26 +96,53 @@ type importRunFlags struct {
 func addImportRunFlags(command *cobra.Command) *importRunFlags {
 	run := &importRunFlags{}
 	command.Flags().Var(newChoiceValue(&run.wait, "outcome", "accept"), "wait", "what to wait for")
-	command.Flags().Func("resubmit", "submit the documents in the `state` unknown or expired as new ones, although they may have run; repeatable", func(text string) error {
-		for _, state := range []importer.State{importer.StateUnknown, importer.StateExpired} {
+	command.Flags().Func("resubmit", "submit the documents in the `state` unknown, expired or changed as new ones, although their keys may have run; repeatable", func(text string) error {
+		for _, state := range []importer.State{importer.StateUnknown, importer.StateExpired, importer.StateChanged} {
 			if text == state.String() {
 				run.resubmittedStates = append(run.resubmittedStates, state)
 				return nil
 			}
 		}
-		return errors.New("expected unknown or expired")
+		return errors.New("expected unknown, expired or changed")
 	})
 	return run
 }
 
-// run ends any pause, and continues the import after update.
-func (job *importJob) run(flags *importRunFlags, update func(*importer.Store) error) error {
-	ctx := job.command.Context()
-	cluster, err := job.connection.dial(ctx)
-	if err != nil {
-		return err
+// waitForCluster dials until a gateway answers, or rejects the token.
+func waitForCluster(command *cobra.Command, connection *clientFlags) (*client.Client, error) {
+	for {
+		cluster, err := connection.dial(command.Context())
+		if !errors.Is(err, context.DeadlineExceeded) || command.Context().Err() != nil {
+			return cluster, err
+		}
+		fmt.Fprintf(command.ErrOrStderr(), "Connecting again after %v\n", err)
 	}
-	defer cluster.Close()
+}
+
+// dial connects to the import's cluster. The caller closes the client.
+func (job *importJob) dial(connection clientFlags) (*client.Client, error) {
+	cluster, err := connection.dial(job.command.Context())
+	if err != nil {
+		return nil, err
+	}
+	if err := job.checkCluster(cluster); err != nil {
+		cluster.Close()
+		return nil, err
+	}
+	return cluster, nil
+}
+
+func (job *importJob) checkCluster(cluster *client.Client) error {
+	if job.settings.ClusterID != "" && job.settings.ClusterID != cluster.GetClusterID() {
+		return fmt.Errorf("import %s belongs to cluster %q, and this is cluster %q; select its cluster with --url or --cluster",
+			job.id, job.settings.ClusterID, cluster.GetClusterID())
+	}
+	return nil
+}
+
+// run ends any pause, and continues the import after update.
+func (job *importJob) run(cluster *client.Client, flags *importRunFlags, update func(*importer.Store) error) error {
+	ctx := job.command.Context()
 	lockContext, cancel := context.WithTimeout(ctx, maxLockWait)
 	defer cancel()
 	store, err := job.waitForStore(lockContext, func(*importer.Control) {})
@@ -127,13 +167,14 @@ func (job *importJob) run(flags *importRunFlags, update func(*importer.Store) er
 	display := newImportDisplay(job.command.ErrOrStderr())
 	err = (&importer.Runner{Store: store, Cluster: cluster, Report: display.showProgress}).Run(ctx, flags.wait == "outcome")
 	display.clear()
-	return job.finishRun(store.GetCounts(), err)
+	return job.finishRun(store.GetProgress(), err)
 }
 
-func (job *importJob) finishRun(counts importer.Counts, runError error) error {
-	if err := job.printSummary(counts); err != nil {
+func (job *importJob) finishRun(progress importer.Progress, runError error) error {
+	if err := job.printSummary(progress); err != nil {
 		return err
 	}
+	counts := progress.Counts
 	control, _ := job.ReadControl() // it selects only the wording
 	switch {
 	case errors.Is(runError, importer.ErrStopped) && control.IsCancelled:
@@ -173,47 +214,4 @@ func (job *importJob) editControl(edit func(*importer.Control)) error {
 		return err
 	}
 	return job.WriteControl(next)
-}
-
-func (job *importJob) endPause() error {
-	control, err := job.ReadControl()
-	if err == nil && control.HasPausedStream {
-		err = job.editStream(func(stream *pb.Stream) error { stream.Paused = false; return nil })
-	}
-	if err != nil {
-		return err
-	}
-	return job.editControl(func(control *importer.Control) { control.IsPaused, control.HasPausedStream = false, false })
-}
-
-// pauseStream records its intent first, so that a crash cannot leave the stream paused for good. It leaves an operator's pause to the operator.
-func (job *importJob) pauseStream() error {
-	return job.editStream(func(stream *pb.Stream) error {
-		if !stream.IsBackground() {
-			return errors.New("only a stream with class: background holds accepted requests")
-		} else if stream.Paused {
-			return nil
-		}
-		stream.Paused = true
-		return job.editControl(func(control *importer.Control) { control.HasPausedStream = true })
-	})
-}
-
-func (job *importJob) editStream(edit func(*pb.Stream) error) error {
-	connection := job.connection
-	connection.needsAdmin = true
-	err := callAdmin(job.command.Context(), &connection, func(ctx context.Context, admin pb.AdminClient) error {
-		_, err := control.UpdateChain(ctx, admin, false, func(chain *pb.Chain) error {
-			index := slices.IndexFunc(chain.Streams, func(stream *pb.Stream) bool { return stream.Name == job.settings.Stream })
-			if index < 0 {
-				return errors.New("it does not exist")
-			}
-			return edit(chain.Streams[index])
-		})
-		return err
-	})
-	if err != nil {
-		return fmt.Errorf("change the setting paused of stream %q: %w", job.settings.Stream, err)
-	}
-	return nil
 }

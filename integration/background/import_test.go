@@ -16,6 +16,7 @@ import (
 
 	pb "example.com/vireo/api/vireov1"
 	"example.com/vireo/client"
+	"example.com/vireo/internal/bench/clustertest"
 	"example.com/vireo/internal/ops/importer"
 	"example.com/vireo/internal/sys/testwait"
 )
@@ -32,26 +33,24 @@ func TestImportSurvivesCrashesAndCanBePausedAndCancelled(t *testing.T) {
 	runCommand := func(expectedStatus int, arguments ...string) (output string) {
 		command := newCommand(arguments...)
 		content, _ := command.CombinedOutput()
-		for bytes.Contains(content, []byte("context deadline exceeded")) {
+		for regexp.MustCompile(`(?m)^vireo: .*context deadline exceeded`).Match(content) {
 			command = newCommand(arguments...)
 			content, _ = command.CombinedOutput()
 		}
 		require.Equal(t, expectedStatus, command.ProcessState.ExitCode(), string(content))
 		return string(content)
 	}
-	// startCommand repeats such a command too. It returns once the command has connected and opened the import.
+	// startCommand returns once the command has connected and opened the import.
 	startCommand := func(arguments ...string) *exec.Cmd {
-		for {
-			command := newCommand(arguments...)
-			log, err := command.StderrPipe()
-			require.NoError(t, errors.Join(err, command.Start()))
-			line, _ := bufio.NewReader(log).ReadString('\n')
-			if !strings.Contains(line, "context deadline exceeded") {
-				require.Contains(t, line, "Its state is in")
-				return command
-			}
-			require.Error(t, command.Wait())
+		command := newCommand(arguments...)
+		log, err := command.StderrPipe()
+		require.NoError(t, errors.Join(err, command.Start()))
+		lines := bufio.NewScanner(log)
+		for lines.Scan() && strings.HasPrefix(lines.Text(), "Connecting again") {
+			t.Log(lines.Text())
 		}
+		require.Contains(t, lines.Text(), "Its state is in")
+		return command
 	}
 	const fileCount = 300
 	require.NoError(t, os.Mkdir(source, 0o700))
@@ -98,7 +97,38 @@ func TestImportSurvivesCrashesAndCanBePausedAndCancelled(t *testing.T) {
 	require.Contains(t, runCommand(0, "cancel", id), fmt.Sprint(fileCount, " cancelled"))
 	require.Equal(t, pb.CodeCancelled, c.get("scan", "s3://inbox/7").Error.Code)
 	require.Contains(t, runCommand(1, "resume", id), "is cancelled")
+	require.Equal(t, fileCount, strings.Count(runCommand(0, "failures", id), `"state":"cancelled"`))
 	require.Contains(t, runCommand(1, "--stream", "absent", "--manifest", manifest), pb.CodeUnknownStream)
+}
+
+func TestImportContinuesTheStateOfTheLastReleaseAndKnowsItsCluster(t *testing.T) {
+	t.Parallel()
+	c, other, stateDirectory := startCluster(t, 1), startCluster(t, 1), t.TempDir()
+	runImport := func(binary string, cluster *testCluster, arguments ...string) (output string) {
+		testwait.Until(t, "the command connects", func() bool {
+			command := exec.CommandContext(c.newContext(), binary, append([]string{"import", "--state-dir", stateDirectory, "--cluster", cluster.options.DataDirectory}, arguments...)...)
+			content, _ := command.CombinedOutput() // the output shows the result
+			output = string(content)
+			return !regexp.MustCompile(`(?m)^vireo: .*context deadline exceeded`).MatchString(output)
+		})
+		return output
+	}
+	manifest := filepath.Join(t.TempDir(), "files.csv")
+	arguments := []string{"--stream", "import", "--manifest", manifest}
+	require.NoError(t, os.WriteFile(manifest, []byte("key,payload\n1,a\n2,b\n"), 0o600))
+	output := runImport(clustertest.BuildPreviousRelease(t, clustertest.LastRelease), c, append(arguments, "--wait", "accept")...)
+	require.Contains(t, output, "2 accepted")
+	id := regexp.MustCompile(`Import (\w+)`).FindStringSubmatch(output)[1]
+
+	require.Contains(t, runImport(c.GetBinary(), c, "resume", id), "2 of 2 succeeded")
+	require.NoError(t, os.WriteFile(manifest, []byte("key,payload\n1,a\n2,other\n3,c\n"), 0o600))
+	require.Contains(t, runImport(c.GetBinary(), c, arguments...), id+": 2 of 3 succeeded, 1 changed")
+	require.Contains(t, runImport(c.GetBinary(), other, "resume", id), "belongs to cluster")
+	require.Contains(t, runImport(c.GetBinary(), other, arguments...), "3 of 3 succeeded")
+
+	otherID := &pb.RequestID{Term: 1, Sequence: 1}
+	answer, _ := c.client.Cancel(c.newContext(), client.Request{Stream: "import", Key: "1", RequestID: otherID})
+	require.Equal(t, pb.CodeNotFound, answer.Error.Code)
 }
 
 // waitForRefusal returns the code of the first refusal of stream that no overload or outage causes.

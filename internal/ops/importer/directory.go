@@ -19,11 +19,13 @@ import (
 const (
 	settingsFileName  = "settings.json"
 	documentsFileName = "documents.gob"
-	recordsFileName   = "states"
-	causesFileName    = "causes.jsonl"
-	controlFileName   = "control.json"
-	progressFileName  = "progress.json"
-	lockFileName      = "lock"
+	recordsFileName   = "records"
+	// statesFileName is what release 2752578e has in place of recordsFileName. Open converts it.
+	statesFileName   = "states"
+	causesFileName   = "causes.jsonl"
+	controlFileName  = "control.json"
+	progressFileName = "progress.json"
+	lockFileName     = "lock"
 )
 
 // ErrLocked means that another process has opened the Store.
@@ -36,10 +38,14 @@ type Directory string
 type Settings struct {
 	Stream string `json:"stream"`
 	// Source is the absolute path of the directory or the manifest.
-	Source        string            `json:"source"`
-	BaseDirectory string            `json:"base_directory"`
-	Type          string            `json:"type,omitempty"`
-	Options       map[string]string `json:"options,omitempty"`
+	Source        string `json:"source"`
+	IsDirectory   bool   `json:"is_directory,omitempty"`
+	BaseDirectory string `json:"base_directory"`
+	// KeyPrefix and ClusterID are absent from the settings of release 2752578e.
+	KeyPrefix *string           `json:"key_prefix,omitempty"`
+	ClusterID string            `json:"cluster_id,omitempty"`
+	Type      string            `json:"type,omitempty"`
+	Options   map[string]string `json:"options,omitempty"`
 	// At most one of Deadline and FinishBy is set.
 	Deadline time.Duration `json:"deadline_ns,omitempty"`
 	FinishBy time.Time     `json:"finish_by,omitzero"`
@@ -53,8 +59,10 @@ type Settings struct {
 type Control struct {
 	IsPaused    bool `json:"paused"`
 	IsCancelled bool `json:"cancelled"`
-	// HasPausedStream means that the import's pause has also paused its stream.
-	HasPausedStream bool `json:"paused_stream"`
+	// HoldsStream means that the import may have a hold on its stream.
+	HoldsStream bool `json:"holds_stream"`
+	// HasPausedStream means that release 2752578e has set the stream's paused in place of a hold.
+	HasPausedStream bool `json:"paused_stream,omitempty"`
 }
 
 // ReadSettings fails with os.ErrNotExist if there is no import.
@@ -102,10 +110,14 @@ func (d Directory) readJSON(name string, value any) error {
 
 func (d Directory) writeJSON(name string, value any) error {
 	content, err := json.MarshalIndent(value, "", "  ")
-	if err == nil {
-		err = renameio.WriteFile(d.getPath(name), content, 0o600, renameio.WithTempDir(string(d)))
-	}
 	if err != nil {
+		return err
+	}
+	return d.writeFile(name, content)
+}
+
+func (d Directory) writeFile(name string, content []byte) error {
+	if err := renameio.WriteFile(d.getPath(name), content, 0o600, renameio.WithTempDir(string(d))); err != nil {
 		return err
 	}
 	return pacedfs.SyncDirectory(vfs.Default, string(d))

@@ -4,7 +4,9 @@
 //
 //   - A document is durably in doubt, with its first-sent time, before an attempt leaves the process.
 //   - A document in doubt is only resent with that time, so the cluster does not accept it once it may have run and expired.
-//   - A document that is known to be accepted is only read.
+//   - A document that is known to be accepted is only read, by its request ID.
+//
+// The Store also has the fingerprint of what was sent, so other content under the same key is never reported as succeeded.
 package importer
 
 import (
@@ -44,10 +46,10 @@ type Listing struct {
 	Notes []string
 }
 
-// ListDirectory lists every entry below directory except subdirectories that it can read. An entry that is no
-// readable file fails when it is submitted, and is reported then. Hidden names start with a dot.
+// ListDirectory lists every entry below directory except subdirectories that it can read, and links to directories.
+// An entry that is no readable file fails when it is submitted, and is reported then. Hidden names start with a dot.
 func ListDirectory(directory, keyPrefix string, includesHidden bool) (*Listing, error) {
-	listing, hiddenCount := &Listing{}, 0
+	listing, hiddenCount, linkCount := &Listing{}, 0, 0
 	var visit func(relativePath string) error
 	visit = func(relativePath string) error {
 		entries, err := os.ReadDir(filepath.Join(directory, relativePath))
@@ -60,6 +62,8 @@ func ListDirectory(directory, keyPrefix string, includesHidden bool) (*Listing, 
 			case len(listing.Documents) > MaxDocumentCount:
 			case !includesHidden && strings.HasPrefix(entry.Name(), "."):
 				hiddenCount++
+			case entry.Type() == fs.ModeSymlink && isDirectory(filepath.Join(directory, path)):
+				linkCount++
 			case entry.Type() != fs.ModeDir || visit(path) != nil:
 				listing.Documents = append(listing.Documents, Document{Key: deriveKey(keyPrefix + path), Path: path})
 			}
@@ -75,7 +79,22 @@ func ListDirectory(directory, keyPrefix string, includesHidden bool) (*Listing, 
 	if hiddenCount > 0 {
 		listing.Notes = append(listing.Notes, fmt.Sprintf("Left out %d hidden files and directories; --include-hidden imports them.", hiddenCount))
 	}
+	if linkCount > 0 {
+		listing.Notes = append(listing.Notes, fmt.Sprintf("Left out %d links to directories.", linkCount))
+	}
 	return listing, nil
+}
+
+func isDirectory(path string) bool {
+	info, err := os.Stat(path)
+	return err == nil && info.IsDir()
+}
+
+func deriveDocumentKey(keyPrefix string, document Document) string {
+	if document.Path == "" {
+		return deriveKey(keyPrefix + document.Payload)
+	}
+	return deriveKey(keyPrefix + filepath.Clean(document.Path))
 }
 
 // deriveKey returns path if every client can send it as a key. Otherwise it returns a printable prefix, "~" and a hash of path.

@@ -6,10 +6,12 @@ import (
 	"io"
 	"io/fs"
 	"os"
+	"slices"
 	"strings"
 	"syscall"
 	"time"
 
+	"golang.org/x/sys/unix"
 	"golang.org/x/text/unicode/norm"
 
 	pb "example.com/vireo/api/vireov1"
@@ -18,7 +20,13 @@ import (
 // settleTime is how long a file must be unmodified, so that one which is being written is not taken for complete.
 const settleTime = time.Second
 
-var errFileChanged = errors.New("the file is being modified")
+// Without O_NONBLOCK, a named pipe would block.
+const openFlags = os.O_RDONLY | syscall.O_NONBLOCK
+
+var (
+	errFileChanged  = errors.New("the file is being modified")
+	errFileTooLarge = fmt.Errorf("the file exceeds the limit of %d bytes", pb.MaxObjectBytes)
+)
 
 // sourceFile fails the read of its last byte if it has changed since it was opened. A changed file is thus never accepted.
 type sourceFile struct {
@@ -28,11 +36,10 @@ type sourceFile struct {
 
 // openSourceFile follows a symbolic link to a file. Its errors omit the path.
 func openSourceFile(path string) (*sourceFile, error) {
-	const flags = os.O_RDONLY | syscall.O_NONBLOCK // a named pipe would block
-	file, err := os.OpenFile(path, flags, 0)
+	file, err := os.OpenFile(path, openFlags, 0)
 	for _, form := range []norm.Form{norm.NFC, norm.NFD} { // macOS and other systems spell an accent differently
 		if errors.Is(err, fs.ErrNotExist) && !form.IsNormalString(path) {
-			file, err = os.OpenFile(form.String(path), flags, 0)
+			file, err = os.OpenFile(form.String(path), openFlags, 0)
 		}
 	}
 	if err != nil {
@@ -48,7 +55,7 @@ func openSourceFile(path string) (*sourceFile, error) {
 	case !info.Mode().IsRegular():
 		err = errors.New("it is not a regular file")
 	case info.Size() > pb.MaxObjectBytes:
-		err = fmt.Errorf("the file exceeds the limit of %d bytes", pb.MaxObjectBytes)
+		err = errFileTooLarge
 	default:
 		return &sourceFile{file, info}, nil
 	}
@@ -72,13 +79,19 @@ func isLink(path string) bool {
 	return err == nil
 }
 
-// getSettleDelay returns the rest of settleTime. A modification time in the future is that of another clock, and gives 0.
-func (f *sourceFile) getSettleDelay() time.Duration {
-	if age := time.Since(f.opened.ModTime()); age.Abs() < settleTime {
-		return min(settleTime-age, settleTime)
+// isOpenForWriting reports whether a process of this machine may still append to the file. The kernel then refuses a read lease.
+// NFS and SMB also refuse one that their server has not delegated, so there the refusal proves nothing.
+func (f *sourceFile) isOpenForWriting() bool {
+	_, err := unix.FcntlInt(f.Fd(), unix.F_SETLEASE, unix.F_RDLCK)
+	if err == nil {
+		_, _ = unix.FcntlInt(f.Fd(), unix.F_SETLEASE, unix.F_UNLCK) // closing the file ends the lease too
 	}
-	return 0
+	var fileSystem unix.Statfs_t
+	return errors.Is(err, unix.EAGAIN) && unix.Fstatfs(int(f.Fd()), &fileSystem) == nil &&
+		!slices.Contains([]uint32{unix.NFS_SUPER_MAGIC, unix.CIFS_SUPER_MAGIC, unix.SMB2_SUPER_MAGIC}, uint32(fileSystem.Type))
 }
+
+func (f *sourceFile) newReader() *io.SectionReader { return io.NewSectionReader(f, 0, f.opened.Size()) }
 
 func (f *sourceFile) checkUnchanged() error {
 	info, err := f.Stat()

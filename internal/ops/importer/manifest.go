@@ -46,6 +46,7 @@ var (
 type manifestReader struct {
 	listing   Listing
 	keyPrefix string
+	hasFile   func(path string) bool
 	// lines has the line of each document.
 	lines          []int
 	indexesByKey   map[string]int
@@ -54,8 +55,9 @@ type manifestReader struct {
 }
 
 // ParseManifest reads JSON Lines, a JSON array, CSV with a header, or one path per line. fileName decides only whether
-// a missing header is an error. An error names its line, and leaves no documents.
-func ParseManifest(fileName string, content []byte, keyPrefix string) (*Listing, error) {
+// a missing header is an error. An error names its line, and leaves no documents. hasFile settles what the text
+// leaves open: whether a line is a header or a path, and whether the spaces around a path belong to it.
+func ParseManifest(fileName string, content []byte, keyPrefix string, hasFile func(path string) bool) (*Listing, error) {
 	text, _, err := transform.Bytes(unicode.BOMOverride(transform.Nop), content)
 	if err != nil {
 		return nil, err
@@ -67,7 +69,7 @@ func ParseManifest(fileName string, content []byte, keyPrefix string) (*Listing,
 	if err := checkText(text); err != nil {
 		return nil, err
 	}
-	r := &manifestReader{keyPrefix: keyPrefix, indexesByKey: map[string]int{}, ignoredColumns: map[string]bool{}}
+	r := &manifestReader{keyPrefix: keyPrefix, hasFile: hasFile, indexesByKey: map[string]int{}, ignoredColumns: map[string]bool{}}
 	switch extension := strings.ToLower(filepath.Ext(fileName)); {
 	case jsonStartPattern.Match(text) || strings.Contains(extension, "json"):
 		err = r.readJSON(text)
@@ -186,12 +188,11 @@ func (r *manifestReader) readTable(text []byte, needsHeader bool) error {
 	offset, titleCount := 0, 0
 	for index, line := range lines[:min(len(lines), maxHeaderLine)] {
 		header, separator := parseHeader(line)
-		// Further down in a list of paths, "file" is the name of a file.
-		if len(header) > 1 || len(header) == 1 && (needsHeader || titleCount == 0) {
+		if len(header) > 0 && !r.hasFile(string(bytes.TrimSpace(line))) && (needsHeader || isUnambiguousHeader(header, separator, titleCount, lines[index+1:])) {
 			if titleCount > 0 {
 				r.addNote("Left out %d lines above the header, which is line %d.", titleCount, index+1)
 			}
-			return r.readCSV(newCSVReader(text[offset:], separator), index)
+			return r.readCSV(text[offset:], separator, index)
 		}
 		if offset += len(line) + 1; len(bytes.Trim(line, " \t\r,;")) > 0 {
 			titleCount++
@@ -201,6 +202,16 @@ func (r *manifestReader) readTable(text []byte, needsHeader bool) error {
 		return fmt.Errorf("line 1 is %.80q: found no header with the column path or payload, such as path,key,type", lines[0])
 	}
 	return r.readList(text)
+}
+
+// isUnambiguousHeader is for a file that may be a list of paths, in which "file" or "File, scanned.pdf" can be a name.
+func isUnambiguousHeader(header []string, separator rune, titleCount int, laterLines [][]byte) bool {
+	knownColumns := slices.DeleteFunc(slices.Clone(header), func(name string) bool { return findColumn(name) == "" })
+	if len(knownColumns) > 1 {
+		return true
+	}
+	firstRow, _ := newCSVReader(bytes.Join(laterLines, []byte("\n")), separator).Read()
+	return len(header) == 1 && titleCount == 0 || len(header) > 1 && len(firstRow) == len(header)
 }
 
 // parseHeader returns no fields unless line is a header. A single column has a separator that occurs in no path.
@@ -222,8 +233,10 @@ func newCSVReader(text []byte, separator rune) *csv.Reader {
 }
 
 // readCSV skips empty rows and repetitions of the header, which follows skippedLineCount lines.
-func (r *manifestReader) readCSV(reader *csv.Reader, skippedLineCount int) error {
+func (r *manifestReader) readCSV(text []byte, separator rune, skippedLineCount int) error {
+	reader, lines := newCSVReader(text, separator), bytes.Split(text, []byte("\n"))
 	var header, columns []string
+	isPadded := false
 	for {
 		row, err := reader.Read()
 		if parseError, isParseError := errors.AsType[*csv.ParseError](err); isParseError {
@@ -233,21 +246,25 @@ func (r *manifestReader) readCSV(reader *csv.Reader, skippedLineCount int) error
 		}
 		line, _ := reader.FieldPos(0)
 		line += skippedLineCount
+		values := restoreFields(reader, row, lines)
 		for index := range row {
 			row[index] = strings.TrimSpace(row[index])
 		}
 		switch {
 		case header == nil:
 			header = row
+			isPadded = slices.ContainsFunc(values, func(value field) bool { return value.text != strings.TrimSpace(value.text) })
 			columns, err = r.assignColumns(header)
-		case strings.Join(row, "") == "" || slices.Equal(row, header):
+		case strings.Join(row, "") == "":
+		case slices.Equal(row, header):
+			r.repeatedCount++
 		case strings.Join(row[min(len(header), len(row)):], "") != "" || strings.Join(columns[min(len(row), len(columns)):], "") != "":
 			err = fmt.Errorf("the row has %d fields, but the header has %d", len(row), len(header))
 		default:
 			fields := map[string]string{}
 			for index, column := range columns {
 				if column != "" && row[index] != "" {
-					fields[column] = row[index]
+					fields[column] = r.selectValue(column, values[index], isPadded)
 				}
 			}
 			err = r.addRow(line, fields)
@@ -276,7 +293,7 @@ func (r *manifestReader) readList(text []byte) error {
 	lineNumber := 0
 	for line := range bytes.Lines(text) {
 		lineNumber++
-		path := string(bytes.TrimSpace(line))
+		path := r.selectValue("path", field{text: string(bytes.TrimRight(line, "\r\n"))}, false)
 		if len(path) > 2 && strings.Count(path, `"`) == 2 && path[0] == '"' && path[len(path)-1] == '"' {
 			path = path[1 : len(path)-1]
 		}
@@ -318,10 +335,10 @@ func convertRow(fields map[string]string, keyPrefix string) (Document, error) {
 		return document, fmt.Errorf("the path %.80q is a URL; to submit the URL itself, put it in a column named payload", document.Path)
 	case exponentPattern.MatchString(fields["key"]):
 		return document, fmt.Errorf("the key %q is a number that a spreadsheet has rounded; format the column as text", fields["key"])
-	case document.Path != "":
+	case document.Path != "" && !slices.Contains(strings.Split(document.Path, "/"), ".."): // ".." may follow a link
 		document.Path = filepath.Clean(document.Path)
 	}
-	if document.Key = deriveKey(keyPrefix + cmp.Or(document.Path, document.Payload)); fields["key"] != "" {
+	if document.Key = deriveDocumentKey(keyPrefix, document); fields["key"] != "" {
 		document.Key = keyPrefix + fields["key"]
 	}
 	for column, value := range fields {

@@ -1,6 +1,7 @@
 package importer
 
 import (
+	"slices"
 	"strings"
 	"testing"
 
@@ -9,6 +10,8 @@ import (
 
 	pb "example.com/vireo/api/vireov1"
 )
+
+func hasNoFile(string) bool { return false }
 
 func TestManifestFormsGiveTheSameDocuments(t *testing.T) {
 	const plain = "key,path,size_bytes,option.language\nk1,a.pdf,120000,deu\nk2,\"é, \"\"b\"\".pdf\",,\n"
@@ -23,7 +26,7 @@ func TestManifestFormsGiveTheSameDocuments(t *testing.T) {
 		"tabs.tsv":         "key\tpath\tsize_bytes\toption.language\nk1\ta.pdf\t120000.0\tdeu\nk2\t\"é, \"\"b\"\".pdf\"\t\t\n",
 		"lines.jsonl":      strings.Replace(objects, "%", "", 1), "array.json": "[\n" + strings.Replace(objects, "%", ",", 1) + "\n]\n",
 	} {
-		listing, err := ParseManifest(name, []byte(content), "p/")
+		listing, err := ParseManifest(name, []byte(content), "p/", hasNoFile)
 		require.NoError(t, err, name)
 		require.Equal(t, []Document{
 			{Key: "p/k1", Path: "a.pdf", SizeBytes: 120000, Options: map[string]string{"language": "deu"}}, {Key: "p/k2", Path: `é, "b".pdf`},
@@ -33,14 +36,14 @@ func TestManifestFormsGiveTheSameDocuments(t *testing.T) {
 
 func TestManifestOfOneColumnKeepsSeparatorsInPaths(t *testing.T) {
 	for name, content := range map[string]string{"list.txt": "a,b;c\r\n\r\n\"file\"\r\n", "column.csv": "path\na,b;c\n\"file\"\n"} {
-		listing, err := ParseManifest(name, []byte(content), "")
+		listing, err := ParseManifest(name, []byte(content), "", hasNoFile)
 		require.NoError(t, err)
 		require.Equal(t, []Document{{Key: "a,b;c", Path: "a,b;c"}, {Key: "file", Path: "file"}}, listing.Documents, name)
 	}
 }
 
 func TestManifestNotesWhatItLeavesOut(t *testing.T) {
-	listing, err := ParseManifest("m.csv", []byte("Title\nkye,payload\n1,s3://a\n2,s3://a\n"), "")
+	listing, err := ParseManifest("m.csv", []byte("Title\nkye,payload\n1,s3://a\n2,s3://a\n"), "", hasNoFile)
 	require.NoError(t, err)
 	require.Equal(t, []Document{{Key: "s3://a", Payload: "s3://a"}}, listing.Documents)
 	require.Regexp(t, `1 lines above the header.*columns \["kye"\].*1 rows that repeat`, strings.Join(listing.Notes, " "))
@@ -65,7 +68,7 @@ func TestBadManifestNamesItsLineAndCause(t *testing.T) {
 		"{\"path\": \"a\"}\n\n{\"path\": \"b": "line 3: unexpected EOF",
 		"[{\"path\": \"a\"}\n":                "truncated",
 	} {
-		_, err := ParseManifest("m.csv", []byte(content), "")
+		_, err := ParseManifest("m.csv", []byte(content), "", hasNoFile)
 		require.ErrorContains(t, err, expected, content)
 	}
 }
@@ -79,4 +82,40 @@ func TestDerivedKeysAreValidAndDistinct(t *testing.T) {
 		keys[key] = true
 	}
 	require.Equal(t, `d/"é" 100%.pdf`, deriveKey(`d/"é" 100%.pdf`))
+}
+
+func TestManifestKeepsSpacesAndLineEndsThatAreContent(t *testing.T) {
+	hasFile := func(path string) bool { return slices.Contains([]string{"a.pdf", " a.pdf"}, path) }
+	for content, expected := range map[string][]string{
+		"path\n\"a.pdf\"\n\" a.pdf\"\n\" absent.pdf\"\n":     {"a.pdf", " a.pdf", " absent.pdf"},
+		"key,path\n1,a.pdf\n2, a.pdf\n3,  b.pdf \n":          {"a.pdf", " a.pdf", "b.pdf"},
+		"a.pdf\r\n a.pdf\r\n b.pdf \r\n":                     {"a.pdf", " a.pdf", "b.pdf"},
+		"key,payload\r\n1,\"  x\r\ny\nz\r\n\"\r\n2,  x \r\n": {"  x\r\ny\nz\r\n", "  x "},
+		"key, payload\n1, x\n2, \" x\"\n":                    {"x", " x"},
+		"key\tpayload\n1\t x\n":                              {" x"},
+	} {
+		listing, err := ParseManifest("files", []byte(content), "", hasFile)
+		require.NoError(t, err, content)
+		var actual []string
+		for _, document := range listing.Documents {
+			actual = append(actual, document.Path+document.Payload)
+		}
+		require.Equal(t, expected, actual, content)
+	}
+}
+
+func TestNameInAListOfPathsIsNoHeader(t *testing.T) {
+	for _, test := range []struct {
+		names    []string
+		areFiles bool
+	}{
+		{[]string{"a.pdf", "File, scanned.pdf", "b.pdf"}, false},
+		{[]string{"File, scanned.pdf", "b.pdf"}, false},
+		{[]string{"a.pdf", "File, scanned.pdf", "Form, scanned.pdf"}, true},
+		{[]string{"file", "path;key"}, true},
+	} {
+		listing, err := ParseManifest("list.txt", []byte(strings.Join(test.names, "\n")), "", func(string) bool { return test.areFiles })
+		require.NoError(t, err)
+		require.Len(t, listing.Documents, len(test.names), test.names)
+	}
 }

@@ -8,6 +8,8 @@ const rateWindow = time.Minute
 // Progress is a snapshot of an import.
 type Progress struct {
 	Counts Counts `json:"counts"`
+	// LateCount is the part of the succeeded documents that completed after their deadlines.
+	LateCount int `json:"late_count,omitempty"`
 	// Rate is in finished documents per second.
 	Rate float64 `json:"rate"`
 	// Remaining is 0 without an estimate.

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -52,6 +51,12 @@ type Runner struct {
 	lastWait                        atomic.Pointer[wait]
 	// isReadingBacklog is set until the reads have reached an unfinished document. Until then they say nothing about the rate.
 	isReadingBacklog atomic.Bool
+	// hasReadBacklog is set from the end of those reads until the next report.
+	hasReadBacklog atomic.Bool
+	// listedStamps has the stamp that each unsubmitted file had at least settleTime before the first submission.
+	listedStamps []uint64
+	// isLookupOnly means that no attempt may add a request.
+	isLookupOnly bool
 }
 
 type wait struct {
@@ -60,29 +65,26 @@ type wait struct {
 }
 
 // Run submits each document that is not known to be accepted, and then waits for all outcomes if waitsForOutcomes is set.
+// At the end it compares the documents with the source.
 // It waits through refusals and outages. Once it is stopped, it still waits for the answers to the attempts in flight.
 func (r *Runner) Run(ctx context.Context, waitsForOutcomes bool) error {
-	r.openFiles, r.inlineBytes, r.uploads = semaphore.NewWeighted(maxOpenFiles), semaphore.NewWeighted(maxInlineBytes), semaphore.NewWeighted(uploadSlotCount)
-	r.startedAt = time.Now()
 	r.Store.ChangeStates(StateRejected, StatePending)
-	r.Store.ChangeStates(StateExpired, StateAccepted)
+	r.Store.ChangeStates(StateConflict, StatePending)
+	// Without its ID, a request that has been absent could not be told from a later one with its key.
+	for _, index := range r.Store.selectIndexes(func(stored record) bool { return stored.State == StateExpired && stored.getRequestID() != nil }) {
+		r.Store.setState(int(index), StateAccepted)
+	}
 	unsubmitted := r.Store.listIndexes(StatePending, StateSent, StateUnknown)
 	accepted := newQueue(r.Store.listIndexes(StateAccepted), len(unsubmitted))
 	return r.supervise(ctx, true, func(ctx context.Context) {
 		var readers sync.WaitGroup
 		if waitsForOutcomes {
-			readers.Go(func() {
-				r.readFinished(ctx)
-				consumeQueue(ctx, accepted, func(index int) { r.resolveDocument(ctx, index, r.Cluster.Get) })
-			})
+			readers.Go(func() { r.waitForOutcomes(ctx, accepted) })
 		}
-		consumeQueue(ctx, newClosedQueue(unsubmitted), func(index int) {
-			if r.submitDocument(ctx, index); r.Store.getRecord(index).getState() == StateAccepted {
-				accepted <- int32(index)
-			}
-		})
+		r.submitDocuments(ctx, unsubmitted, func(index int) { accepted <- int32(index) })
 		close(accepted)
 		readers.Wait()
+		r.markChangedDocuments(ctx)
 	})
 }
 
@@ -92,7 +94,7 @@ func (r *Runner) Refresh(ctx context.Context, sampleTime time.Duration) error {
 		r.readFinished(ctx)
 		ctx, cancel := context.WithTimeout(ctx, sampleTime)
 		defer cancel()
-		consumeQueue(ctx, newClosedQueue(r.Store.listIndexes(StateAccepted)), func(index int) { r.resolveDocument(ctx, index, r.Cluster.Get) })
+		consumeQueue(ctx, maxOpenCalls, newClosedQueue(r.Store.listIndexes(StateAccepted)), func(index int) { r.resolveDocument(ctx, index, r.Cluster.Get) })
 	})
 }
 
@@ -101,9 +103,12 @@ func (r *Runner) Refresh(ctx context.Context, sampleTime time.Duration) error {
 func (r *Runner) Cancel(ctx context.Context) error {
 	return r.supervise(ctx, false, func(ctx context.Context) {
 		r.Store.ChangeStates(StatePending, StateCancelled)
-		indexes := r.Store.listIndexes(StateSent, StateAccepted, StateUnknown)
+		// Only its content tells whether the request under the key of a document in doubt is this import's.
+		r.isLookupOnly = true
+		r.submitDocuments(ctx, r.Store.listIndexes(StateSent, StateUnknown), func(int) {})
+		indexes := r.Store.listIndexes(StateAccepted)
 		slices.Reverse(indexes)
-		consumeQueue(ctx, newClosedQueue(indexes), func(index int) { r.resolveDocument(ctx, index, r.Cluster.Cancel) })
+		consumeQueue(ctx, maxOpenCalls, newClosedQueue(indexes), func(index int) { r.resolveDocument(ctx, index, r.Cluster.Cancel) })
 	})
 }
 
@@ -114,10 +119,13 @@ func (r *Runner) supervise(ctx context.Context, obeysControl bool, work func(con
 	var rates estimator
 	var publishedAt time.Time
 	report := func(isLast bool) error {
-		if r.isReadingBacklog.Load() {
+		progress := r.Store.GetProgress()
+		if r.isReadingBacklog.Load() || r.hasReadBacklog.Swap(false) {
 			rates = nil
+		} else {
+			estimate := rates.observe(time.Now(), progress.Counts)
+			progress.Rate, progress.Remaining = estimate.Rate, estimate.Remaining
 		}
-		progress := rates.observe(time.Now(), r.Store.GetCounts())
 		if last := r.lastWait.Load(); last != nil && !isLast && time.Since(last.at) < waitCauseLifetime {
 			progress.WaitCause = last.cause.Error()
 		}
@@ -167,10 +175,10 @@ func newClosedQueue(indexes []int32) chan int32 {
 	return queue
 }
 
-// consumeQueue runs handle for each index, concurrently, until queue is closed or ctx has ended.
-func consumeQueue(ctx context.Context, queue chan int32, handle func(index int)) {
+// consumeQueue runs handle for each index, workerCount at a time, until queue is closed or ctx has ended.
+func consumeQueue(ctx context.Context, workerCount int, queue chan int32, handle func(index int)) {
 	var workers sync.WaitGroup
-	for range min(maxOpenCalls, cap(queue)) {
+	for range min(workerCount, cap(queue)) {
 		workers.Go(func() {
 			for index := range queue {
 				if ctx.Err() != nil {
@@ -181,76 +189,6 @@ func consumeQueue(ctx context.Context, queue chan int32, handle func(index int))
 		})
 	}
 	workers.Wait()
-}
-
-// readFinished reads the accepted documents in order, until maxOpenCalls of them are unfinished.
-func (r *Runner) readFinished(ctx context.Context) {
-	r.isReadingBacklog.Store(true)
-	defer r.isReadingBacklog.Store(false)
-	var unfinishedCount atomic.Int64
-	consumeQueue(ctx, newClosedQueue(r.Store.listIndexes(StateAccepted)), func(index int) {
-		if unfinishedCount.Load() < maxOpenCalls {
-			request := r.newRead(index)
-			request.NoWait = true
-			if answer, _ := r.Cluster.Get(ctx, request); !r.recordRead(index, answer) {
-				unfinishedCount.Add(1)
-			}
-		}
-	})
-}
-
-func (r *Runner) newRead(index int) client.Request {
-	return client.Request{Stream: r.Store.Settings.Stream, Key: r.Store.documents[index].Key, NoDownload: true}
-}
-
-// resolveDocument repeats call, which is Get or Cancel, until the document has an outcome or is absent.
-func (r *Runner) resolveDocument(ctx context.Context, index int, call func(context.Context, client.Request) (client.Answer, error)) {
-	if state := r.Store.getRecord(index).getState(); state != StateAccepted && state != StateSent && state != StateUnknown {
-		return
-	}
-	for failureCount := 0; ctx.Err() == nil; failureCount++ {
-		answer, _ := call(ctx, r.newRead(index))
-		if r.recordRead(index, answer) {
-			return
-		}
-		r.waitAfter(ctx, answer.Error, failureCount)
-	}
-}
-
-// recordRead reports whether answer is the last word on its document.
-func (r *Runner) recordRead(index int, answer client.Answer) bool {
-	if getCode(answer) != pb.CodeNotFound {
-		return r.recordOutcome(index, answer)
-	}
-	previous := r.Store.getRecord(index)
-	switch previous.getState() {
-	case StateAccepted:
-		r.Store.setFailure(index, record(StateExpired), pb.CodeNotFound,
-			"it was accepted, but its outcome has passed the stream's retention, or the cluster has been restored or replaced")
-	case StateSent:
-		r.Store.setFailure(index, newRecord(StateUnknown, previous.getFirstSentTime()), pb.CodeNotFound,
-			"an interrupted attempt is not stored; it has not arrived, or it has run and passed the stream's retention")
-	default:
-	}
-	return true
-}
-
-// recordOutcome reports whether answer is an outcome. It stops the run if the error would be the same for every document.
-func (r *Runner) recordOutcome(index int, answer client.Answer) bool {
-	switch code := getCode(answer); {
-	case answer.Status == client.StatusSucceeded:
-		r.Store.setRecord(index, record(StateSucceeded))
-	case answer.Status == client.StatusFailed && code == pb.CodeCancelled:
-		r.Store.setRecord(index, record(StateCancelled))
-	case answer.Status == client.StatusFailed:
-		r.Store.setFailure(index, record(StateFailed), code, answer.Error.Message)
-	default:
-		if isFatal(code) {
-			r.stop(fmt.Errorf("stream %q: %w", r.Store.Settings.Stream, answer.Error))
-		}
-		return false
-	}
-	return true
 }
 
 func isFatal(code string) bool {

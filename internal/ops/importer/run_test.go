@@ -9,6 +9,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"strings"
 	"sync"
 	"syscall"
 	"testing"
@@ -20,12 +21,19 @@ import (
 	"example.com/vireo/client"
 )
 
-// fakeCluster finishes a request when it accepts it.
+// fakeCluster finishes a request when it accepts it, unless its key is in unfinished.
 type fakeCluster struct {
 	mutex sync.Mutex
 	// payloads has the keys that are stored.
 	payloads  map[string]string
 	runCounts map[string]int
+	// runs has "KEY=PAYLOAD" for each accept. A request's sequence is its index there.
+	runs      []string
+	sequences map[string]uint64
+	// The channel of a key in unfinished is closed when its request finishes.
+	unfinished    map[string]chan struct{}
+	cancelledKeys []string
+	isLate        bool
 	// expiredAt is the last call of expireKeys. A resend from before it only looks its key up.
 	expiredAt time.Time
 	// intercept, if set, runs under mutex around each submission.
@@ -33,7 +41,7 @@ type fakeCluster struct {
 }
 
 func newFakeCluster() *fakeCluster {
-	return &fakeCluster{payloads: map[string]string{}, runCounts: map[string]int{}}
+	return &fakeCluster{payloads: map[string]string{}, runCounts: map[string]int{}, sequences: map[string]uint64{}, unfinished: map[string]chan struct{}{}}
 }
 
 func newErrorAnswer(status client.Status, code string) client.Answer {
@@ -55,13 +63,15 @@ func (c *fakeCluster) Submit(_ context.Context, request client.Request) (client.
 			return client.Answer{Status: client.StatusError, Error: &client.Error{Code: pb.CodeInvalidRequest, Message: err.Error()}}
 		case isStored && payload != string(request.Payload):
 			return newErrorAnswer(client.StatusError, pb.CodeConflict)
-		case !isStored && request.Resend && request.StartedAt.Before(c.expiredAt):
+		case !isStored && request.Resend && (request.StartedAt.IsZero() || request.StartedAt.Before(c.expiredAt)):
 			return newErrorAnswer(client.StatusUnknown, pb.CodeResendExpired)
 		case !isStored:
 			c.payloads[request.Key] = string(request.Payload)
 			c.runCounts[request.Key]++
+			c.sequences[request.Key] = uint64(len(c.runs))
+			c.runs = append(c.runs, request.Key+"="+string(request.Payload))
 		}
-		return client.Answer{Status: client.StatusAccepted}
+		return client.Answer{Status: client.StatusAccepted, RequestID: &pb.RequestID{Term: 1, Sequence: c.sequences[request.Key]}}
 	}
 	if c.intercept != nil {
 		return c.intercept(request, submit), nil
@@ -69,17 +79,39 @@ func (c *fakeCluster) Submit(_ context.Context, request client.Request) (client.
 	return submit(), nil
 }
 
-func (c *fakeCluster) Get(_ context.Context, request client.Request) (client.Answer, error) {
+func (c *fakeCluster) Get(ctx context.Context, request client.Request) (client.Answer, error) {
 	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	if _, isStored := c.payloads[request.Key]; !isStored {
+	_, isStored := c.payloads[request.Key]
+	id, finished := &pb.RequestID{Term: 1, Sequence: c.sequences[request.Key]}, c.unfinished[request.Key]
+	c.mutex.Unlock()
+	if !isStored || request.RequestID != nil && !request.RequestID.IsSame(id) {
 		return newErrorAnswer(client.StatusError, pb.CodeNotFound), nil
 	}
-	return client.Answer{Status: client.StatusSucceeded, RequestID: &pb.RequestID{}}, nil
+	if finished != nil && !request.NoWait {
+		select {
+		case <-finished:
+		case <-ctx.Done():
+		}
+	}
+	select {
+	case <-finished:
+	default:
+		if finished != nil {
+			return client.Answer{Status: client.StatusAccepted, RequestID: id}, nil
+		}
+	}
+	return client.Answer{Status: client.StatusSucceeded, RequestID: id, CompletedLate: c.isLate}, nil
 }
 
 func (c *fakeCluster) Cancel(ctx context.Context, request client.Request) (client.Answer, error) {
-	return c.Get(ctx, request)
+	request.NoWait = true
+	if answer, _ := c.Get(ctx, request); answer.Status != client.StatusAccepted {
+		return answer, nil
+	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.cancelledKeys = append(c.cancelledKeys, request.Key)
+	return newErrorAnswer(client.StatusFailed, pb.CodeCancelled), nil
 }
 
 // runImport updates the store unless documents is nil.
@@ -115,7 +147,7 @@ func TestNoDocumentRunsTwiceOrIsLostAfterACrash(t *testing.T) {
 			answer := submit()
 			if len(cluster.payloads) == documentCount/3 && len(survivor.payloads) == 0 {
 				for key, payload := range cluster.payloads {
-					survivor.payloads[key], survivor.runCounts[key] = payload, 1
+					survivor.payloads[key], survivor.runCounts[key], survivor.sequences[key] = payload, 1, cluster.sequences[key]
 				}
 				for _, name := range []string{settingsFileName, documentsFileName, recordsFileName} {
 					content, err := os.ReadFile(original.getPath(name))
@@ -173,11 +205,11 @@ func TestEachEntryOfADirectoryIsSubmittedOrReported(t *testing.T) {
 	}
 	listing, err := ListDirectory(source, "", false)
 	require.NoError(t, err)
-	require.Contains(t, listing.Notes[0], "1 hidden")
-	require.Equal(t, Counts{StateSucceeded: 4, StateRejected: 4, StateConflict: 1}, runImport(t, directory, cluster, source, listing.Documents))
+	require.Regexp(t, "1 hidden.*1 links to directories", strings.Join(listing.Notes, " "))
+	require.Equal(t, Counts{StateSucceeded: 4, StateRejected: 3, StateConflict: 1}, runImport(t, directory, cluster, source, listing.Documents))
 	failures, err := directory.ListFailures()
 	require.NoError(t, err)
-	for index, expected := range []string{"target does not exist", "being modified", "link to a directory", "not a regular file", "other content"} {
+	for index, expected := range []string{"target does not exist", "being modified", "not a regular file", "other content"} {
 		require.Contains(t, failures[index].Message, expected)
 	}
 	cluster.intercept = nil

@@ -1,7 +1,5 @@
 package importer
 
-import "time"
-
 // State is what is known of one document. The values are stored.
 type State uint8
 
@@ -17,7 +15,7 @@ const (
 	StateCancelled
 	// StateRejected is StatePending after an error. Each run tries the document again.
 	StateRejected
-	// StateConflict means that the key has other content.
+	// StateConflict is StatePending after another client's content had the key. Each run tries the document again.
 	StateConflict
 	// StateUnknown is StateSent after an attempt that could not end the doubt. Each run resends the document.
 	StateUnknown
@@ -25,36 +23,17 @@ const (
 	StateExpired
 	// StateRemoved means that the document left the source before it was submitted.
 	StateRemoved
+	// StateChanged is reported in place of the state of a record with IsChanged. It is not stored.
+	StateChanged
 	stateCount
 )
 
 func (s State) String() string {
-	return [...]string{"pending", "sent", "accepted", "succeeded", "failed", "cancelled", "rejected", "conflict", "unknown", "expired", "removed"}[s]
+	return [...]string{"pending", "sent", "accepted", "succeeded", "failed", "cancelled", "rejected", "conflict", "unknown", "expired", "removed", "changed"}[s]
 }
 
-func (s State) isUnsent() bool { return s == StatePending || s == StateRejected || s == StateRemoved }
-
-func (s State) isFailure() bool {
-	return s == StateFailed || s == StateRejected || s == StateConflict || s == StateUnknown || s == StateExpired
-}
-
-// record has a State in its low byte, and above that the first-sent time in Unix microseconds, or 0.
-type record uint64
-
-func newRecord(state State, firstSentAt time.Time) record {
-	if firstSentAt.IsZero() {
-		return record(state)
-	}
-	return record(firstSentAt.UnixMicro())<<8 | record(state)
-}
-
-func (r record) getState() State { return State(r & 0xff) }
-
-func (r record) getFirstSentTime() time.Time {
-	if r>>8 == 0 {
-		return time.Time{}
-	}
-	return time.UnixMicro(int64(r >> 8))
+func (s State) isUnsent() bool {
+	return s == StatePending || s == StateRejected || s == StateConflict || s == StateRemoved
 }
 
 // Counts is indexed by State.
@@ -66,9 +45,9 @@ func (c Counts) CountUnsubmitted() int { return c[StatePending] + c[StateSent] }
 // CountUnfinished returns the documents that have neither an outcome nor an error.
 func (c Counts) CountUnfinished() int { return c.CountUnsubmitted() + c[StateAccepted] }
 
-// CountFailures returns the documents that Store.ListFailures lists.
+// CountFailures returns the documents that have ended without success, and were neither cancelled nor removed.
 func (c Counts) CountFailures() int {
-	return c[StateFailed] + c[StateRejected] + c[StateConflict] + c[StateUnknown] + c[StateExpired]
+	return c[StateFailed] + c[StateRejected] + c[StateConflict] + c[StateUnknown] + c[StateExpired] + c[StateChanged]
 }
 
 // CountFinished returns the documents that have an outcome or an error.

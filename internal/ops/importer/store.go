@@ -4,7 +4,6 @@ import (
 	"bufio"
 	"bytes"
 	"cmp"
-	"encoding/binary"
 	"encoding/gob"
 	"encoding/json"
 	"errors"
@@ -17,13 +16,12 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/google/renameio/v2"
 
+	pb "example.com/vireo/api/vireov1"
 	"example.com/vireo/internal/sys/pacedfs"
 )
 
 const (
-	// A record is overwritten in place. It is aligned, so it lies within one sector and is never torn.
-	recordBytes = 8
-	pageBytes   = 4096
+	recordsPerPage = 4096 / recordBytes
 	// documentsPerMessage keeps a gob message far below its limit of 1 GB.
 	documentsPerMessage = 1024
 )
@@ -38,8 +36,9 @@ type Store struct {
 
 	mutex sync.Mutex
 	// records is the content of recordsFile, once dirtyPages are written.
-	records       []byte
+	records       []record
 	counts        Counts
+	lateCount     int
 	dirtyPages    map[int]bool
 	unsavedCauses []byte
 	// nextSave covers the changes that no save has taken yet.
@@ -77,7 +76,10 @@ func (d Directory) Open() (_ *Store, err error) {
 	if s.lockFile, err = d.lock(); err != nil {
 		return nil, err
 	}
-	if err = s.load(); err == nil {
+	if err = s.load(MaxDocumentCount); err == nil {
+		err = s.convertStates()
+	}
+	if err == nil {
 		s.recordsFile, err = os.OpenFile(d.getPath(recordsFileName), os.O_CREATE|os.O_RDWR, 0o600)
 	}
 	if err == nil {
@@ -90,6 +92,17 @@ func (d Directory) Open() (_ *Store, err error) {
 	return s, nil
 }
 
+// convertStates replaces statesFileName, which an earlier release would otherwise take for the present state.
+func (s *Store) convertStates() error {
+	if _, err := os.Stat(s.getPath(statesFileName)); errors.Is(err, os.ErrNotExist) {
+		return nil
+	}
+	if err := s.writeFile(recordsFileName, encodeRecords(s.records)); err != nil {
+		return err
+	}
+	return cmp.Or(os.Remove(s.getPath(statesFileName)), pacedfs.SyncDirectory(vfs.Default, string(s.Directory)))
+}
+
 // Close does not save.
 func (s *Store) Close() {
 	for _, file := range []*os.File{s.recordsFile, s.causesFile, s.lockFile} {
@@ -97,28 +110,21 @@ func (s *Store) Close() {
 	}
 }
 
-// load leaves s empty if Update, which writes the settings last, has never completed.
-func (s *Store) load() (err error) {
+// load stops once it has maxCount documents. It leaves s empty if Update, which writes the settings last, has never completed.
+func (s *Store) load(maxCount int) (err error) {
 	if s.Settings, err = s.ReadSettings(); errors.Is(err, os.ErrNotExist) {
 		if _, err := os.Stat(s.getPath(progressFileName)); err != nil { // no document has been sent
 			return nil
 		}
 	}
 	if err == nil {
-		s.documents, err = readDocuments(s.getPath(documentsFileName))
+		s.documents, err = readDocuments(s.getPath(documentsFileName), maxCount)
 	}
 	if err == nil {
-		s.records, err = os.ReadFile(s.getPath(recordsFileName))
+		s.records, err = s.readRecords(len(s.documents))
 	}
-	if err == nil && len(s.records) < len(s.documents)*recordBytes {
-		err = fmt.Errorf("%s is truncated", recordsFileName)
-	}
-	for index := 0; err == nil && index < len(s.documents); index++ {
-		if state := s.getRecordLocked(index).getState(); state < stateCount {
-			s.counts[state]++
-		} else {
-			err = fmt.Errorf("record %d of %s is invalid", index, recordsFileName)
-		}
+	for _, stored := range s.records {
+		s.countRecordLocked(stored, 1)
 	}
 	if err != nil {
 		return fmt.Errorf("the state in %s is damaged: %w. If you delete it and import again, each document whose key has expired runs again", s.Directory, err)
@@ -126,7 +132,7 @@ func (s *Store) load() (err error) {
 	return nil
 }
 
-func readDocuments(path string) (documents []Document, _ error) {
+func readDocuments(path string, maxCount int) (documents []Document, _ error) {
 	file, err := os.Open(path)
 	if err != nil {
 		return nil, err
@@ -136,7 +142,7 @@ func readDocuments(path string) (documents []Document, _ error) {
 		var message []Document
 		if err := decoder.Decode(&message); err != nil {
 			return nil, fmt.Errorf("%s: %w", documentsFileName, err)
-		} else if len(message) == 0 {
+		} else if len(message) == 0 || len(documents) >= maxCount {
 			return documents, nil
 		}
 		documents = append(documents, message...)
@@ -159,95 +165,99 @@ func (s *Store) writeDocuments() error {
 	return file.CloseAtomicallyReplace()
 }
 
-// Update merges the present content of the source by key. It changes no document that may have been accepted, and
+// Update merges the present content of the source by key. It makes no document pending that may have been accepted, and
 // takes ownership of documents.
 func (s *Store) Update(settings Settings, documents []Document) error {
 	oldCount := len(s.documents)
+	s.Settings = settings
 	if oldCount == 0 {
 		s.documents = documents
 	} else if s.mergeDocuments(documents); len(s.documents) > MaxDocumentCount {
 		return errTooManyDocuments
 	}
-	s.Settings = settings
 	s.counts[StatePending] += len(s.documents) - oldCount
-	s.records = append(s.records[:oldCount*recordBytes], make([]byte, (len(s.documents)-oldCount)*recordBytes)...)
+	s.records = append(s.records, make([]record, len(s.documents)-oldCount)...)
 	// In this order, a crash leaves a record for every document.
-	if err := cmp.Or(s.recordsFile.Truncate(int64(len(s.records))), s.Save(), s.recordsFile.Sync()); err != nil {
+	if err := cmp.Or(s.recordsFile.Truncate(int64(len(s.records))*recordBytes), s.Save(), s.recordsFile.Sync()); err != nil {
 		return err
 	}
 	if err := s.writeDocuments(); err != nil {
 		return err
 	}
-	return cmp.Or(s.writeJSON(settingsFileName, settings), pacedfs.SyncDirectory(vfs.Default, filepath.Dir(string(s.Directory))))
+	return cmp.Or(s.SaveSettings(), pacedfs.SyncDirectory(vfs.Default, filepath.Dir(string(s.Directory))))
 }
 
-func (s *Store) mergeDocuments(documents []Document) {
-	indexesByKey := make(map[string]int, len(s.documents))
-	for index, document := range s.documents {
-		if indexesByKey[document.Key] = index; s.getRecord(index).getState().isUnsent() {
-			s.setRecord(index, record(StateRemoved))
-		}
-	}
-	for _, document := range documents {
-		if index, isKnown := indexesByKey[document.Key]; !isKnown {
-			s.documents = append(s.documents, document)
-		} else if s.getRecord(index).getState() == StateRemoved {
-			s.documents[index] = document
-			s.setRecord(index, record(StatePending))
-		}
-	}
+// SaveSettings makes Settings durable.
+func (s *Store) SaveSettings() error { return s.writeJSON(settingsFileName, s.Settings) }
+
+// GetProgress has only the counts. They include the changes that are not saved.
+func (s *Store) GetProgress() Progress {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return Progress{Counts: s.counts, LateCount: s.lateCount}
 }
 
 // GetCounts includes the changes that are not saved.
-func (s *Store) GetCounts() Counts {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	return s.counts
-}
+func (s *Store) GetCounts() Counts { return s.GetProgress().Counts }
 
 func (s *Store) getRecord(index int) record {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	return s.getRecordLocked(index)
+	return s.records[index]
 }
 
-func (s *Store) getRecordLocked(index int) record {
-	return record(binary.LittleEndian.Uint64(s.records[index*recordBytes:]))
+func (s *Store) countRecordLocked(stored record, increment int) {
+	s.counts[stored.getReportedState()] += increment
+	if stored.IsLate && stored.getReportedState() == StateSucceeded {
+		s.lateCount += increment
+	}
 }
 
-func (s *Store) setRecord(index int, next record) {
+func (s *Store) editRecord(index int, edit func(*record)) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.counts[s.getRecordLocked(index).getState()]--
-	s.counts[next.getState()]++
-	binary.LittleEndian.PutUint64(s.records[index*recordBytes:], uint64(next))
-	s.dirtyPages[index*recordBytes/pageBytes] = true
+	previous := s.records[index]
+	edit(&s.records[index])
+	if s.records[index] != previous {
+		s.countRecordLocked(previous, -1)
+		s.countRecordLocked(s.records[index], 1)
+		s.dirtyPages[index/recordsPerPage] = true
+	}
 }
 
-func (s *Store) setFailure(index int, next record, code, message string) {
+func (s *Store) setState(index int, state State) {
+	s.editRecord(index, func(stored *record) { stored.setState(state) })
+}
+
+func (s *Store) setFailure(index int, state State, code, message string) {
 	line, _ := json.Marshal(cause{index, code, message}) // it holds only strings and a number
 	s.mutex.Lock()
 	s.unsavedCauses = append(append(s.unsavedCauses, '\n'), line...) // the line before may be torn
 	s.mutex.Unlock()
-	s.setRecord(index, next)
+	s.setState(index, state)
 }
 
-// listIndexes returns the documents that are in one of states, in order.
-func (s *Store) listIndexes(states ...State) (indexes []int32) {
+// selectIndexes returns the documents whose records match, in order.
+func (s *Store) selectIndexes(matches func(record) bool) (indexes []int32) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	for index := range s.documents {
-		if slices.Contains(states, s.getRecordLocked(index).getState()) {
+	for index, stored := range s.records {
+		if matches(stored) {
 			indexes = append(indexes, int32(index))
 		}
 	}
 	return indexes
 }
 
-// ChangeStates moves the documents in one state to another. A document that becomes pending is submitted as a new request.
+// listIndexes returns the documents whose requests are in one of states, in order.
+func (s *Store) listIndexes(states ...State) []int32 {
+	return s.selectIndexes(func(stored record) bool { return slices.Contains(states, stored.State) })
+}
+
+// ChangeStates moves the documents that are reported in one state to another. One that becomes pending is submitted as a new request.
 func (s *Store) ChangeStates(from, to State) {
-	for _, index := range s.listIndexes(from) {
-		s.setRecord(int(index), record(to))
+	for _, index := range s.selectIndexes(func(stored record) bool { return stored.getReportedState() == from }) {
+		s.setState(int(index), to)
 	}
 }
 
@@ -271,7 +281,7 @@ func (s *Store) writeChanges() (err error) {
 	s.mutex.Lock()
 	causes, pages := s.unsavedCauses, map[int][]byte{}
 	for page := range s.dirtyPages {
-		pages[page] = bytes.Clone(s.records[page*pageBytes : min((page+1)*pageBytes, len(s.records))])
+		pages[page] = encodeRecords(s.records[page*recordsPerPage : min((page+1)*recordsPerPage, len(s.records))])
 	}
 	clear(s.dirtyPages)
 	s.unsavedCauses, s.nextSave = nil, &save{}
@@ -281,7 +291,7 @@ func (s *Store) writeChanges() (err error) {
 		err = cmp.Or(err, s.causesFile.Sync())
 	}
 	for page, content := range pages {
-		_, writeError := s.recordsFile.WriteAt(content, int64(page)*pageBytes)
+		_, writeError := s.recordsFile.WriteAt(content, int64(page)*recordsPerPage*recordBytes)
 		err = cmp.Or(err, writeError)
 	}
 	if len(pages) > 0 {
@@ -290,10 +300,10 @@ func (s *Store) writeChanges() (err error) {
 	return err
 }
 
-// ListFailures reads the saved failures, in the order of the documents.
+// ListFailures reads the documents that have ended without success, in their order.
 func (d Directory) ListFailures() (failures []Failure, _ error) {
 	s := &Store{Directory: d}
-	if err := s.load(); err != nil {
+	if err := s.load(MaxDocumentCount); err != nil {
 		return nil, err
 	}
 	lines, err := os.ReadFile(d.getPath(causesFileName))
@@ -305,9 +315,20 @@ func (d Directory) ListFailures() (failures []Failure, _ error) {
 		}
 	}
 	for index, document := range s.documents {
-		if state := s.getRecordLocked(index).getState(); state.isFailure() {
-			failures = append(failures, Failure{document.Key, document.Path, state.String(), causes[index].Code, causes[index].Message})
+		state, reason := s.records[index].getReportedState(), causes[index]
+		switch state {
+		case StatePending, StateSent, StateAccepted, StateSucceeded:
+			continue
+		case StateCancelled:
+			reason = cause{Code: pb.CodeCancelled, Message: "it was cancelled"}
+		case StateRemoved:
+			reason = cause{Code: pb.CodeNotFound, Message: "it left the source before it was accepted"}
+		case StateChanged:
+			reason = cause{Code: pb.CodeConflict, Message: "the key was sent with another payload, type or options than it has now; " +
+				"--resubmit changed runs the present ones once the key has passed the stream's retention"}
+		default:
 		}
+		failures = append(failures, Failure{document.Key, document.Path, state.String(), reason.Code, reason.Message})
 	}
 	return failures, err
 }

@@ -1,12 +1,16 @@
 package importer
 
 import (
+	"bytes"
 	"cmp"
 	"context"
-	"io"
+	"errors"
+	"fmt"
 	"maps"
-	"path/filepath"
+	"sync/atomic"
 	"time"
+
+	"golang.org/x/sync/semaphore"
 
 	pb "example.com/vireo/api/vireov1"
 	"example.com/vireo/client"
@@ -26,6 +30,40 @@ const (
 	codeUnreadable     = "unreadable"
 )
 
+var errContentChanged = errors.New("the document has changed since an attempt whose answer is missing")
+
+// submitDocuments calls onAccept for each document that is accepted without an outcome.
+func (r *Runner) submitDocuments(ctx context.Context, indexes []int32, onAccept func(index int)) {
+	r.openFiles, r.inlineBytes, r.uploads = semaphore.NewWeighted(maxOpenFiles), semaphore.NewWeighted(maxInlineBytes), semaphore.NewWeighted(uploadSlotCount)
+	r.startedAt = time.Now()
+	r.waitForFilesToSettle(ctx, indexes)
+	consumeQueue(ctx, maxOpenCalls, newClosedQueue(indexes), func(index int) {
+		if r.submitDocument(ctx, index); r.Store.getRecord(index).State == StateAccepted {
+			onAccept(index)
+		}
+	})
+}
+
+// waitForFilesToSettle sets listedStamps. A modification time cannot show that a file is old, since a file server has its own clock.
+func (r *Runner) waitForFilesToSettle(ctx context.Context, indexes []int32) {
+	r.listedStamps = make([]uint64, len(r.Store.documents))
+	var hasFile atomic.Bool
+	consumeQueue(ctx, maxOpenFiles, newClosedQueue(indexes), func(index int) {
+		settings, document := r.Store.Settings, r.Store.documents[index]
+		if document.Path == "" {
+			return
+		}
+		if file, err := openSourceFile(settings.resolvePath(document.Path)); err == nil {
+			r.listedStamps[index] = computeStamp(new(settings.newSubmission(document)), file)
+			hasFile.Store(true)
+			_ = file.Close()
+		}
+	})
+	if hasFile.Load() {
+		sleep(ctx, settleTime)
+	}
+}
+
 // submitDocument returns once the document is accepted or has an error, or ctx has ended.
 func (r *Runner) submitDocument(ctx context.Context, index int) {
 	for failureCount, infeasibleCount := 0, 0; ctx.Err() == nil; failureCount++ {
@@ -40,12 +78,12 @@ func (r *Runner) submitDocument(ctx context.Context, index int) {
 			r.rejectDocument(index, codeUnreadable, err.Error())
 		case r.recordOutcome(index, answer), isFatal(code):
 		case answer.Status == client.StatusAccepted:
-			r.Store.setRecord(index, record(StateAccepted))
-		case code == pb.CodeConflict:
-			r.Store.setFailure(index, record(StateConflict), code,
-				"the key was submitted with other content: by another import (see --key-prefix), or before the file changed")
+			r.Store.setState(index, StateAccepted)
+		case code == pb.CodeConflict && r.Store.getRecord(index).State == StatePending:
+			r.Store.setFailure(index, StateConflict, code,
+				"the cluster has other content under the key; repeat the command once that has passed the stream's retention")
 		case answer.Status == client.StatusError, infeasibleCount >= maxInfeasibleCount,
-			code == pb.CodeResendExpired, code == pb.CodeInvalidRequest, code == pb.CodePayloadTooLarge:
+			code == pb.CodeConflict, code == pb.CodeResendExpired, code == pb.CodeInvalidRequest, code == pb.CodePayloadTooLarge:
 			r.rejectDocument(index, code, answer.Error.Message)
 		default:
 			r.waitAfter(ctx, answer.Error, failureCount)
@@ -57,33 +95,35 @@ func (r *Runner) submitDocument(ctx context.Context, index int) {
 
 // rejectDocument keeps any doubt about an earlier attempt.
 func (r *Runner) rejectDocument(index int, code, message string) {
-	switch previous := r.Store.getRecord(index); previous.getState() {
+	switch r.Store.getRecord(index).State {
 	case StatePending:
-		r.Store.setFailure(index, record(StateRejected), code, message)
+		r.Store.setFailure(index, StateRejected, code, message)
 	case StateSent:
-		r.Store.setFailure(index, newRecord(StateUnknown, previous.getFirstSentTime()), code, message)
+		r.Store.setFailure(index, StateUnknown, code, message)
 	default: // the first cause of StateUnknown stays
 	}
 }
 
 // sendAttempt returns an error if it has sent nothing.
 func (r *Runner) sendAttempt(ctx context.Context, index int) (client.Answer, error) {
-	request := r.newSubmission(index)
-	release, err := r.loadPayload(ctx, r.Store.documents[index], &request)
-	previous := r.Store.getRecord(index)
-	request.Resend, request.StartedAt = previous.getState() != StatePending, previous.getFirstSentTime()
+	request, previous := r.Store.Settings.newSubmission(r.Store.documents[index]), r.Store.getRecord(index)
+	present, release, err := r.loadPayload(ctx, index, &request)
 	if err != nil {
-		if request.Resend { // the file may be gone because an earlier attempt was accepted
-			if answer, _ := r.Cluster.Get(ctx, request); answer.RequestID != nil {
-				return answer, nil
-			}
-		}
 		return client.Answer{}, err
 	}
 	defer release()
-	if !request.Resend {
+	request.Resend = previous.State != StatePending
+	switch {
+	case previous.hasFingerprint() && previous.Fingerprint.Digest != present.Digest, !previous.hasFingerprint() && previous.IsChanged:
+		return client.Answer{}, errContentChanged
+	case r.isLookupOnly: // that is the meaning of a resend without StartedAt
+	case request.Resend:
+		request.StartedAt = previous.getFirstSentTime()
+	default:
 		request.StartedAt = time.Now()
-		r.Store.setRecord(index, newRecord(StateSent, request.StartedAt))
+		r.Store.editRecord(index, func(stored *record) {
+			stored.State, stored.FirstSentUs, stored.Fingerprint = StateSent, request.StartedAt.UnixMicro(), present
+		})
 		if err := r.Store.Save(); err != nil {
 			r.stop(err)
 			return client.Answer{}, err
@@ -95,7 +135,7 @@ func (r *Runner) sendAttempt(ctx context.Context, index int) (client.Answer, err
 	// An attempt that a pause abandoned would be in doubt, and unknown for good after half of the retention.
 	answer, _ := r.Cluster.Submit(context.WithoutCancel(ctx), request)
 	if !request.Resend && (answer.Status == client.StatusRefused || answer.Status == client.StatusError) {
-		r.Store.setRecord(index, record(StatePending))
+		r.Store.setState(index, StatePending)
 	}
 	return answer, nil
 }
@@ -107,49 +147,58 @@ func (r *Runner) computeDueAdvance(index int) time.Duration {
 	return max(r.Store.Settings.FinishBy.Sub(r.startedAt), 0) / dueSpreadDivisor / count * (count - 1 - time.Duration(index))
 }
 
-func (r *Runner) newSubmission(index int) client.Request {
-	settings, document, request := r.Store.Settings, r.Store.documents[index], r.newRead(index)
-	request.Type, request.SizeBytes, request.PartCount = cmp.Or(document.Type, settings.Type), document.SizeBytes, document.PartCount
-	request.Options, request.Deadline, request.NoWait = settings.Options, settings.Deadline, true
+// newSubmission returns the request of document without its payload.
+func (s Settings) newSubmission(document Document) client.Request {
+	request := client.Request{Stream: s.Stream, Key: document.Key, NoDownload: true}
+	request.Type, request.SizeBytes, request.PartCount = cmp.Or(document.Type, s.Type), document.SizeBytes, document.PartCount
+	request.Options, request.Deadline, request.NoWait = s.Options, s.Deadline, true
 	if len(document.Options) > 0 {
 		request.Options = map[string]string{}
-		maps.Copy(request.Options, settings.Options)
+		maps.Copy(request.Options, s.Options)
 		maps.Copy(request.Options, document.Options)
 	}
 	return request
 }
 
 // loadPayload sets the payload of request, which is valid until release.
-func (r *Runner) loadPayload(ctx context.Context, document Document, request *client.Request) (release func(), _ error) {
-	if document.Path == "" {
+func (r *Runner) loadPayload(ctx context.Context, index int, request *client.Request) (_ fingerprint, release func(), _ error) {
+	if document := r.Store.documents[index]; document.Path == "" {
 		request.Payload = []byte(document.Payload)
-		return r.reserveInlineBytes(ctx, int64(len(request.Payload)))
+		present, _ := computeFingerprint(request, 0, bytes.NewReader(request.Payload)) // memory has no errors
+		release, err := r.reserveInlineBytes(ctx, int64(len(request.Payload)))
+		return present, release, err
 	}
-	path := r.Store.Settings.resolvePath(document.Path)
 	if err := r.openFiles.Acquire(ctx, 1); err != nil {
-		return nil, err
+		return fingerprint{}, nil, err
 	}
-	sizeBytes, release, err := r.readSmallFile(ctx, path, request)
+	sizeBytes, release, err := r.readSmallFile(ctx, index, request)
 	r.openFiles.Release(1)
 	if release != nil || err != nil {
-		return release, err
+		present, _ := computeFingerprint(request, r.listedStamps[index], bytes.NewReader(request.Payload))
+		return present, release, err
 	}
 	slotCount := min(1+sizeBytes/uploadSlotBytes, maxSlotsPerUpload)
 	if err := r.uploads.Acquire(ctx, slotCount); err != nil {
-		return nil, err
+		return fingerprint{}, nil, err
 	}
-	file, err := openSettledFile(ctx, path)
+	file, err := r.openSettledFile(ctx, index, request)
 	if err != nil {
 		r.uploads.Release(slotCount)
-		return nil, err
+		return fingerprint{}, nil, err
 	}
-	request.PayloadReader = io.NewSectionReader(file, 0, file.opened.Size())
-	return func() { _ = file.Close(); r.uploads.Release(slotCount) }, nil
+	release = func() { _ = file.Close(); r.uploads.Release(slotCount) }
+	present, err := computeFingerprint(request, r.listedStamps[index], file.newReader())
+	if err != nil {
+		release()
+		return fingerprint{}, nil, err
+	}
+	request.PayloadReader = file.newReader()
+	return present, release, nil
 }
 
 // readSmallFile returns only sizeBytes for a file that needs an upload.
-func (r *Runner) readSmallFile(ctx context.Context, path string, request *client.Request) (sizeBytes int64, release func(), _ error) {
-	file, err := openSettledFile(ctx, path)
+func (r *Runner) readSmallFile(ctx context.Context, index int, request *client.Request) (sizeBytes int64, release func(), _ error) {
+	file, err := r.openSettledFile(ctx, index, request)
 	if err != nil {
 		return 0, nil, err
 	}
@@ -172,26 +221,37 @@ func (r *Runner) reserveInlineBytes(ctx context.Context, sizeBytes int64) (relea
 	return func() { r.inlineBytes.Release(sizeBytes) }, r.inlineBytes.Acquire(ctx, sizeBytes)
 }
 
-func openSettledFile(ctx context.Context, path string) (*sourceFile, error) {
-	file, err := openSourceFile(path)
+// openSettledFile returns a file that has had the stamp listedStamps[index] for settleTime, and that no process is writing.
+func (r *Runner) openSettledFile(ctx context.Context, index int, request *client.Request) (*sourceFile, error) {
+	file, err := openSourceFile(r.Store.Settings.resolvePath(r.Store.documents[index].Path))
 	if err != nil {
 		return nil, err
 	}
-	if delay := file.getSettleDelay(); delay > 0 {
-		sleep(ctx, delay)
-		if err := cmp.Or(ctx.Err(), file.checkUnchanged()); err != nil {
-			_ = file.Close()
-			return nil, err
-		}
+	stamp := computeStamp(request, file)
+	if stamp != r.listedStamps[index] {
+		sleep(ctx, settleTime)
+		err = cmp.Or(ctx.Err(), file.checkUnchanged())
 	}
+	if err == nil && file.isOpenForWriting() {
+		err = fmt.Errorf("%w: another process has it open for writing", errFileChanged)
+	}
+	if err != nil {
+		_ = file.Close()
+		return nil, err
+	}
+	r.listedStamps[index] = stamp
 	return file, nil
 }
 
-func (s Settings) resolvePath(path string) string {
-	if filepath.IsAbs(path) {
-		return path
+func (s Settings) resolvePath(path string) string { return joinPath(s.BaseDirectory, path) }
+
+// HasFile reports whether the path of a document names a readable file.
+func (s Settings) HasFile(path string) bool {
+	file, err := openSourceFile(s.resolvePath(path))
+	if err == nil {
+		_ = file.Close()
 	}
-	return filepath.Join(s.BaseDirectory, path)
+	return err == nil
 }
 
 // CheckDocument returns the size of the payload, or the reason why it cannot be read.
