@@ -2,6 +2,7 @@ package httpstage
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -30,13 +31,17 @@ func (h *Handler) UsesPayload() bool {
 	return h.options.IsBatchProtocol() || h.options.Send == config.SendPayload
 }
 
-// selectContent returns the part of item that config.Service.Send names. A request that was
-// accepted before a stage was added in front of this one has no input.
-func selectContent(item *stage.Item, send string) []byte {
-	if send == config.SendPayload || item.IsFirstStage {
-		return item.Payload
+// selectContent returns the part of item that config.Service.Send names. A request that was accepted before a stage was
+// added in front of this one has no input. The results of parts are an error, because protocolName has no field for them.
+func selectContent(item *stage.Item, send, protocolName string) ([]byte, error) {
+	switch {
+	case len(item.Parts) > 0:
+		return nil, fmt.Errorf("the stage joins %d parts, but the protocol %s cannot receive the results of parts; run its workers with the batch protocol",
+			len(item.Parts), protocolName)
+	case send == config.SendPayload || item.IsFirstStage:
+		return item.Payload, nil
 	}
-	return item.Input
+	return item.Input, nil
 }
 
 func (documentProtocol) configure(context.Context, *Handler, *response) error { return nil }
@@ -44,8 +49,9 @@ func (documentProtocol) configure(context.Context, *Handler, *response) error { 
 func (p documentProtocol) encodeCalls(ctx context.Context, items []stage.Item, results []stage.Result) (calls []call, _ error) {
 	for index := range items {
 		item := &items[index]
-		mapped, err := p.mapping.apply(item.Options)
-		if err != nil {
+		content, contentError := selectContent(item, p.send, config.ProtocolDocument)
+		mapped, optionError := p.mapping.apply(item.Options)
+		if err := cmp.Or(contentError, optionError); err != nil {
 			results[index].Err = err
 			continue
 		}
@@ -57,7 +63,7 @@ func (p documentProtocol) encodeCalls(ctx context.Context, items []stage.Item, r
 		}
 		calls = append(calls, call{
 			header: header, optionHeaders: mapped.headers, optionQuery: mapped.parameters,
-			body: selectContent(item, p.send), results: []*stage.Result{&results[index]},
+			body: content, results: []*stage.Result{&results[index]},
 		})
 	}
 	return calls, nil

@@ -194,3 +194,16 @@ func TestFirstStageOfARouteIsSentThePayload(t *testing.T) {
 	require.Equal(t, "payload", string(results[0].Output))
 	require.Empty(t, results[1].Output, "the previous stage's output was empty")
 }
+
+func TestJoinFailsUnderAProtocolWithoutParts(t *testing.T) {
+	model := &modelServer{}
+	for protocol, handler := range map[string]*Handler{
+		config.ProtocolDocument:  startDocumentHandler(t, config.Service{Send: config.SendInput}, respondWith("output")),
+		config.ProtocolInference: model.start(t),
+	} {
+		results, err := handler.HandleBatch(t.Context(), []stage.Item{{Parts: []stage.PartResult{{Output: []byte("page")}}}, {Payload: []byte("whole")}})
+		require.NoError(t, err)
+		require.ErrorContains(t, results[0].Err, "the protocol "+protocol+" cannot receive the results of parts")
+		require.NoError(t, results[1].Err, protocol)
+	}
+}

@@ -209,16 +209,17 @@ func (c call) hasExpiredItem(items []stage.Item, results []stage.Result) bool {
 // runCall fills c.results, or returns the error of them all. mayCall is false if a further call would fail too.
 func (h *Handler) runCall(ctx context.Context, c call) (mayCall bool, _ error) {
 	received, err := h.sendRequest(ctx, h.options.Method, h.options.HandlerURL, c)
-	switch {
-	case errors.Is(err, errNotConnected):
+	if errors.Is(err, errNotConnected) {
 		return false, markUnavailable(ctx, err)
+	}
+	if err != nil || received.status >= http.StatusBadGateway { // a proxy may have lost the call
+		h.workerID.Store(rand.Uint64())
+	}
+	switch {
 	case err != nil && ctx.Err() != nil:
 		return false, h.markInDoubt(stage.ErrItemTimeout)
 	case err != nil:
-		h.workerID.Store(rand.Uint64())
 		return true, h.markInDoubt(fmt.Errorf("%w: %w", worker.ErrServiceLost, err))
-	case received.status >= http.StatusBadGateway:
-		h.workerID.Store(rand.Uint64()) // a proxy may have lost the call
 	}
 	if err := h.findServiceError(ctx, received); err != nil {
 		return false, err

@@ -263,12 +263,20 @@ func TestResponseAtTheTimeoutIsAnItemTimeout(t *testing.T) {
 }
 
 func TestWorkerIDChangesAfterALostCall(t *testing.T) {
-	requireNewWorkerID(t, func(http.ResponseWriter) { panic(http.ErrAbortHandler) })
-	requireNewWorkerID(t, func(w http.ResponseWriter) { w.WriteHeader(http.StatusBadGateway) })
-	requireNewWorkerID(t, func(w http.ResponseWriter) { w.WriteHeader(http.StatusGatewayTimeout) })
+	requireNewWorkerID(t.Context(), t, func(http.ResponseWriter) { panic(http.ErrAbortHandler) })
+	requireNewWorkerID(t.Context(), t, func(w http.ResponseWriter) { w.WriteHeader(http.StatusBadGateway) })
+	requireNewWorkerID(t.Context(), t, func(w http.ResponseWriter) { w.WriteHeader(http.StatusGatewayTimeout) })
 }
 
-func requireNewWorkerID(t *testing.T, loseCall func(http.ResponseWriter)) {
+func TestWorkerIDChangesAfterATimeout(t *testing.T) {
+	ctx, endCall := context.WithCancel(t.Context())
+	requireNewWorkerID(ctx, t, func(http.ResponseWriter) {
+		endCall()
+		<-t.Context().Done()
+	})
+}
+
+func requireNewWorkerID(callContext context.Context, t *testing.T, loseCall func(http.ResponseWriter)) {
 	ids := make(chan string, 3)
 	handler, _ := startService(t, 1, func(w http.ResponseWriter, r *http.Request) {
 		if ids <- r.Header.Get("Vireo-Worker-Id"); r.Method == http.MethodPost {
@@ -276,7 +284,7 @@ func requireNewWorkerID(t *testing.T, loseCall func(http.ResponseWriter)) {
 		}
 	})
 	require.NoError(t, handler.CheckReadiness(t.Context()))
-	_, _ = handler.HandleBatch(t.Context(), make([]stage.Item, 1))
+	_, _ = handler.HandleBatch(callContext, make([]stage.Item, 1))
 	require.NoError(t, handler.CheckReadiness(t.Context()))
 	firstID := <-ids
 	require.NotEmpty(t, firstID)

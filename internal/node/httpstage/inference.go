@@ -78,7 +78,12 @@ func (p *inferenceProtocol) encodeCalls(ctx context.Context, items []stage.Item,
 	}
 	var batches []batch
 	for index := range items {
-		row, err := p.parseRow(selectContent(&items[index], p.send))
+		content, err := selectContent(&items[index], p.send, config.ProtocolInference)
+		if err != nil {
+			results[index].Err = err
+			continue
+		}
+		row, err := p.parseRow(content)
 		if err != nil {
 			results[index].Err = misfitError{err}
 			continue
