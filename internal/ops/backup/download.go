@@ -64,7 +64,7 @@ func downloadObjects(ctx context.Context, options TakeOptions, objects cellObjec
 		})
 		mutex.Lock()
 		defer mutex.Unlock()
-		if status.Code(err) == codes.DataLoss {
+		if code := status.Code(err); code == codes.DataLoss || code == codes.NotFound {
 			copied.LostObjects = append(copied.LostObjects, object.Name)
 			return nil
 		}

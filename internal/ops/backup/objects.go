@@ -25,6 +25,7 @@ const concurrentTransfers = 8
 
 // cellObjects is what the copy of one cell refers to.
 type cellObjects struct {
+	clusterID  string
 	references []*pb.Object
 	// streams maps the digest in an object's name to the stream's name.
 	streams map[slot.Digest]string
@@ -43,7 +44,7 @@ func listCellObjects(ctx context.Context, backupDirectory, clusterID string, cel
 	if err != nil || len(objects.references) == 0 {
 		return objects, err
 	}
-	objects.streams = map[slot.Digest]string{}
+	objects.clusterID, objects.streams = clusterID, map[slot.Digest]string{}
 	for _, stream := range state.Chain.Streams {
 		objects.streams[slot.Hash(stream.Name, "")] = stream.Name
 	}
@@ -51,7 +52,8 @@ func listCellObjects(ctx context.Context, backupDirectory, clusterID string, cel
 	return objects, err
 }
 
-// transferAll stops at the first error.
+// transferAll stops at the first error. It omits the references that no store would read, which
+// earlier releases logged for a document that resembled one.
 func (c cellObjects) transferAll(ctx context.Context, transfer func(ctx context.Context, stream string, name objectname.Name, object *pb.Object) error) error {
 	transfers, transferContext := errgroup.WithContext(ctx)
 	transfers.SetLimit(concurrentTransfers)
@@ -59,9 +61,13 @@ func (c cellObjects) transferAll(ctx context.Context, transfer func(ctx context.
 		if transferContext.Err() != nil {
 			break
 		}
+		name, isValid := objectname.Parse(object.Name)
+		stream := c.streams[name.Stream]
+		if !isValid || !name.BelongsTo(c.clusterID, stream) || object.SizeBytes < 0 || object.SizeBytes > pb.MaxObjectBytes {
+			continue
+		}
 		transfers.Go(func() error {
-			name, _ := objectname.Parse(object.Name) // every store refuses to read an invalid one
-			if err := transfer(transferContext, c.streams[name.Stream], name, object); err != nil {
+			if err := transfer(transferContext, stream, name, object); err != nil {
 				return fmt.Errorf("copy the object %s: %w", object.Name, err)
 			}
 			return nil

@@ -30,9 +30,12 @@ func (s objectSet) add(object *pb.Object) {
 	}
 }
 
+// addInputs replaces no reference. Earlier releases logged a document that resembled one as an input, with any size and checksum.
 func (s objectSet) addInputs(checkpoint *wire.Checkpoint) {
 	for _, object := range checkpoint.ListObjects() {
-		s.add(object)
+		if s[object.Name] == nil {
+			s.add(object)
+		}
 	}
 }
 
