@@ -16,8 +16,8 @@
 //   - The state file is replaced only after both stores have synced every write
 //     up to the file's index, which DurablePosition reports.
 //   - After a crash, the record store returns to the state file's manifest.
-//     Pebble may be ahead of it. Replay then writes the same keys and values
-//     again, and until it has, feed reads ignore them. The queues are rolled back instead.
+//     Pebble may be ahead of it. Replay then writes only what Pebble lacks, and
+//     until then, feed reads ignore the later values. A read of the queues rolls them back instead.
 //   - Only data that the state file or an expiry marker already counts as expired
 //     is deleted, so no restart can need it.
 //   - After a storage error every call that needs a store fails.

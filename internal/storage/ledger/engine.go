@@ -120,8 +120,8 @@ func openEngine(directory string, options Options, progress *progress) (*engine,
 		return nil, position{}, err
 	}
 	e.queues.init(saved)
-	if err := e.queues.rollBack(e.db, saved.Index); err != nil {
-		return nil, position{}, errors.Join(fmt.Errorf("roll the queues back to log index %d: %w", saved.Index, err), e.db.Close())
+	if err := e.findReplayEnd(saved.Index); err != nil {
+		return nil, position{}, errors.Join(err, e.db.Close())
 	}
 	e.writer.batch = e.db.NewBatch()
 	e.manifest.Store(saved.Records)

@@ -17,7 +17,7 @@ import (
 // crashes and snapshots. It reads the whole store.
 func (l *Ledger) HashState() (sum [sha256.Size]byte, err error) {
 	hasher := sha256.New()
-	err = l.read(func(e *engine) error {
+	err = l.readQueues(func(e *engine) error {
 		var captured *wire.LedgerState
 		e.inspectState(func(s *state) { captured = s.capture() })
 		content, err := encodeState(captured)

@@ -10,7 +10,7 @@ import "encoding/binary"
 //	'h' Unix second (8) log index (8) position (4)   -> wire.HistoryRecord.data
 //	'k' stream, 0, expiry (8) term (8) sequence (8)  -> wire.StoredFailure
 //	'o' stream, 0, offset of the last outcome (8)    -> wire.FeedBlock
-//	'p'                                              -> log index of the last batch (8)
+//	'p'                                              -> highest log index of any batch (8)
 //	'q' stream, 0, due clock (8) term (8) sequence (8) -> the wire.Accept of a waiting request
 //	'r' stream, 0, offset of an outcome (8)          -> the name of its result's object
 //	'u' log index (8)                                -> a batch that undoes the entry's changes of 'd' and 'q'

@@ -82,9 +82,8 @@ func (e *engine) updateFilter(ctx context.Context) error {
 	return err
 }
 
-// filterAddedKeys follows the commit of a batch. It reads nextFilter first, since that becomes filter before it is cleared.
-func (q *queueStore) filterAddedKeys() {
-	q.nextFilter.Load().add(q.addedDigests...)
-	q.filter.Load().add(q.addedDigests...)
-	q.addedDigests = q.addedDigests[:0]
+// filterDigests follows the commit of a batch. It reads nextFilter first, since that becomes filter before it is cleared.
+func (q *queueStore) filterDigests(digests []slot.Digest) {
+	q.nextFilter.Load().add(digests...)
+	q.filter.Load().add(digests...)
 }

@@ -46,7 +46,7 @@ func (l *Ledger) MeasureQueued(requests []*pb.Request, maxBytes int64) (count in
 
 // findQueued visits the accepts of those of digests that wait, until visit returns false. Each is valid only during its visit.
 func (l *Ledger) findQueued(digests []slot.Digest, visit func(index int, accept []byte) bool) error {
-	return l.read(func(e *engine) error {
+	return l.readQueues(func(e *engine) error {
 		iterator, err := e.db.NewIter(nil)
 		if err != nil {
 			return err
@@ -66,7 +66,7 @@ func (l *Ledger) findQueued(digests []slot.Digest, visit func(index int, accept 
 
 // ReadQueue returns up to maxCount encoded accepts of stream that are due first. It stops after the one with which they reach maxBytes.
 func (l *Ledger) ReadQueue(stream string, maxCount, maxBytes int) (accepts [][]byte, err error) {
-	err = l.read(func(e *engine) error {
+	err = l.readQueues(func(e *engine) error {
 		iterator, _, err := e.queues.seekHead(e.db, stream)
 		if err != nil {
 			return err
@@ -109,7 +109,7 @@ func scanPrefix(reader pebble.Reader, prefix byte, visit func(key, value []byte)
 
 // isAnyQueuedExcluded reports whether fence excludes a waiting request.
 func (l *Ledger) isAnyQueuedExcluded(fence slot.Fence) (isExcluded bool, err error) {
-	err = l.read(func(e *engine) error {
+	err = l.readQueues(func(e *engine) error {
 		return scanPrefix(e.db, digestPrefix, func(key, _ []byte) bool {
 			isExcluded = fence.Excludes(slot.Digest(key[1:]))
 			return !isExcluded

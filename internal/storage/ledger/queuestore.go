@@ -17,13 +17,15 @@ import (
 // This file writes the queues of background requests to Pebble.
 //
 // Pebble can be ahead of the state file, and stays so in a restored copy. So each entry that changes a queue
-// also writes the batch that undoes it, and openEngine applies those that the state file does not cover.
+// also writes the batch that undoes it; see replay.go.
 
 // queueStore is the engine's data about the queues.
 type queueStore struct {
 	// lastUndoIndex is that of the last entry with an undo record. deletedUndoIndex belongs to the persister.
 	lastUndoIndex    atomic.Uint64
 	deletedUndoIndex uint64
+	// aheadIndex is 0, or that of the last undo record, which an earlier process wrote and the writer has not reached.
+	aheadIndex atomic.Uint64
 	// These belong to the writer: by stream, the lowest key that the open batch adds, and all of its digests.
 	addedKeys    map[string][]byte
 	addedDigests []slot.Digest
@@ -73,16 +75,25 @@ func writeQueueChange(adding, deleting *pebble.Batch, accept *decodedAccept) ([]
 	)
 }
 
-// encodeChanges writes what the entry at index does to the queues.
-func (q *queueStore) encodeChanges(batch *pebble.Batch, index uint64, entry *decodedEntry) error {
+// storeChanges adds to batch what the entry at index does to the queues.
+func (q *queueStore) storeChanges(db *pebble.DB, batch *pebble.Batch, index uint64, entry *decodedEntry) error {
+	if q.aheadIndex.Load() != 0 {
+		return q.replayChanges(db, batch, index, entry)
+	}
+	_, err := q.encodeChanges(batch, index, entry)
+	return err
+}
+
+// encodeChanges returns the entry's undo record, or nil if it changes no queue.
+func (q *queueStore) encodeChanges(batch *pebble.Batch, index uint64, entry *decodedEntry) (undoRecord []byte, _ error) {
 	if len(entry.queued)+len(entry.started) == 0 {
-		return nil
+		return nil, nil
 	}
 	var undoQueued, undo pebble.Batch
 	for position := range entry.queued {
 		key, err := writeQueueChange(batch, &undoQueued, &entry.queued[position])
 		if err != nil {
-			return err
+			return nil, err
 		}
 		stream := entry.queued[position].message.Request.Stream
 		q.addedDigests = append(q.addedDigests, slot.Hash(stream, entry.queued[position].message.Request.Key))
@@ -94,16 +105,16 @@ func (q *queueStore) encodeChanges(batch *pebble.Batch, index uint64, entry *dec
 		accept := &entry.started[position]
 		key, err := writeQueueChange(&undo, batch, accept)
 		if err != nil {
-			return err
+			return nil, err
 		}
 		q.markStarted(accept.message.Request.Stream, startedRange{lastKey: key, sizeBytes: int64(len(accept.data))})
 	}
 	q.lastUndoIndex.Store(index)
 	// A request may have been queued and started by this entry, so the starts are undone first.
 	if err := undo.Apply(&undoQueued, nil); err != nil {
-		return err
+		return nil, err
 	}
-	return batch.Set(makeUndoKey(index), undo.Repr(), nil)
+	return undo.Repr(), batch.Set(makeUndoKey(index), undo.Repr(), nil)
 }
 
 // lowerHeads follows the commit of a batch, and also updates the filters.
@@ -111,7 +122,8 @@ func (q *queueStore) lowerHeads() {
 	if len(q.addedKeys) == 0 {
 		return
 	}
-	q.filterAddedKeys()
+	q.filterDigests(q.addedDigests)
+	q.addedDigests = q.addedDigests[:0]
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	for stream, key := range q.addedKeys {
@@ -138,40 +150,6 @@ func (q *queueStore) seekHead(db *pebble.DB, stream string) (_ *pebble.Iterator,
 	}
 	q.heads[stream] = head
 	return iterator, head, nil
-}
-
-// visitUndoBatches passes the undo records of the entries after index, from the last.
-func visitUndoBatches(db *pebble.DB, index uint64, visit func(key []byte, undo *pebble.Batch) error) error {
-	iterator, err := db.NewIter(&pebble.IterOptions{LowerBound: makeUndoKey(index + 1), UpperBound: []byte{undoPrefix + 1}})
-	if err != nil {
-		return err
-	}
-	for iterator.Last(); iterator.Valid() && err == nil; iterator.Prev() {
-		undo := db.NewBatch()
-		value, readError := iterator.ValueAndErr()
-		if err = errors.Join(readError, undo.SetRepr(bytes.Clone(value))); err == nil {
-			err = visit(iterator.Key(), undo)
-		}
-		err = errors.Join(err, undo.Close())
-	}
-	return errors.Join(err, iterator.Close())
-}
-
-// rollBack returns the queues to the entry at index. Each step removes its own record, so a crash may interrupt it.
-func (q *queueStore) rollBack(db *pebble.DB, index uint64) error {
-	err := scanPrefix(db, undoPrefix, func(_, _ []byte) bool {
-		q.lastUndoIndex.Store(index) // the previous process has not deleted them
-		return false
-	})
-	if err != nil {
-		return err
-	}
-	return visitUndoBatches(db, index, func(key []byte, undo *pebble.Batch) error {
-		if err := undo.Delete(key, nil); err != nil {
-			return err
-		}
-		return undo.Commit(pebble.NoSync)
-	})
 }
 
 // deleteUndoRecords follows a durable state file at index.

@@ -36,6 +36,8 @@ type writer struct {
 	output  output
 	encoder *encoder
 	batch   *pebble.Batch
+	// replayEndIndex is the last entry that Pebble had when it was opened.
+	replayEndIndex uint64
 	// prefetched is the buffer of prefetchRequests.
 	prefetched []*request
 	// capturedClockUS and uncapturedBytes describe the last capture for the persister.
@@ -102,13 +104,23 @@ func (e *engine) storeEntry(c change) error {
 	}
 	w.prefetchRequests()
 	w.state.apply(c.position, &w.entry, &w.output)
+	var err error
+	if c.position.index <= w.replayEndIndex {
+		err = e.replayOutputs(c)
+	} else {
+		err = e.encodeOutputs(w.batch, c)
+	}
+	return errors.Join(err, w.encoder.encodeRecords(e.records, &w.output, c.position.clockUS), e.queues.storeChanges(e.db, w.batch, c.position.index, &w.entry))
+}
+
+// encodeOutputs adds to batch all of the entry's writes to Pebble, except those of the queues. It precedes encodeRecords.
+func (e *engine) encodeOutputs(batch *pebble.Batch, c change) error {
+	w := &e.writer
 	return errors.Join(
-		encodeFailures(w.batch, &w.output, c.position.chain, c.position.clockUS),
-		w.encoder.encodeRecords(e.records, &w.output, c.position.clockUS),
-		w.encoder.encodeEffects(w.batch, &w.output),
-		w.encoder.encodeOutcomes(w.batch, w.output.outcomes, c.position.clockUS),
-		e.queues.encodeChanges(w.batch, c.position.index, &w.entry),
-		w.encoder.encodeHistory(w.batch, c.position.index, w.entry.raw.History),
+		encodeFailures(batch, &w.output, c.position.chain, c.position.clockUS),
+		w.encoder.encodeEffects(batch, &w.output),
+		w.encoder.encodeOutcomes(batch, w.output.outcomes, c.position.clockUS),
+		w.encoder.encodeHistory(batch, c.position.index, w.entry.raw.History),
 	)
 }
 
@@ -118,7 +130,7 @@ func (e *engine) commitBatch() {
 	if e.progress.getError() != nil || w.state.index == e.progress.stored.Load().index {
 		return
 	}
-	err := errors.Join(e.records.Commit(), w.batch.Set(makeProgressKey(), binary.BigEndian.AppendUint64(nil, w.state.index), nil))
+	err := errors.Join(e.records.Commit(), w.batch.Set(makeProgressKey(), binary.BigEndian.AppendUint64(nil, max(w.state.index, w.replayEndIndex)), nil))
 	if err == nil {
 		e.unflushedBytes.Add(int64(w.batch.Len()))
 		err = w.batch.Commit(pebble.NoSync)
