@@ -56,12 +56,17 @@ func (b streamBacklogs) getBacklog(stream string) *streamBacklog {
 	return backlog
 }
 
+// isFailure relies on a failure having no result, so that its error is the first field.
+func isFailure(completion *wire.RawCompletion) bool {
+	firstField, _, _ := protowire.ConsumeTag(completion.Outcome)
+	return firstField == outcomeErrorField
+}
+
 // recordCompletion lets no failure lower the mean, since it says nothing about the size of a result.
 func (b *streamBacklog) recordCompletion(r *request, completion *wire.RawCompletion) {
 	b.unfinishedCount--
 	outputBytes := max(int64(len(r.checkpoint)), r.effectBytes) + int64(completion.SizeVT())
-	// A failure has no result, so its error is the first field.
-	if firstField, _, _ := protowire.ConsumeTag(completion.Outcome); firstField == outcomeErrorField && outputBytes*b.sampleCount <= b.sampleBytes {
+	if isFailure(completion) && outputBytes*b.sampleCount <= b.sampleBytes {
 		return
 	}
 	if b.sampleCount >= maxOutputSampleCount {

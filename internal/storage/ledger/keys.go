@@ -13,6 +13,7 @@ import "encoding/binary"
 //	'p'                                              -> highest log index of any batch (8)
 //	'q' stream, 0, due clock (8) term (8) sequence (8) -> the wire.Accept of a waiting request
 //	'r' stream, 0, offset of an outcome (8)          -> the name of its result's object
+//	's' stream                                       -> startedRange.lastHeadKey
 //	'u' log index (8)                                -> a batch that undoes the entry's changes of 'd' and 'q'
 //
 // Within a prefix other than 'd', keys arrive in order and expire in order, so compaction rarely
@@ -27,6 +28,7 @@ const (
 	progressPrefix = 'p'
 	queuePrefix    = 'q'
 	resultPrefix   = 'r'
+	lastHeadPrefix = 's'
 	undoPrefix     = 'u'
 )
 

@@ -149,3 +149,34 @@ func TestStartedPayloadsLeaveTheFiles(t *testing.T) {
 	require.NoError(t, err)
 	require.InDelta(t, 400<<10, sizeBytes, 50<<10)
 }
+
+func TestStartedPayloadsLeaveTheFilesBehindAnEarlierHead(t *testing.T) {
+	for _, restarts := range []bool{false, true} {
+		f := newMemoryFixture(t)
+		compactAll := func() { require.NoError(t, f.engine.db.Compact(t.Context(), []byte{0}, []byte{0xff}, false)) }
+		_, started := f.makeQueuedAccepts(10, 2000)
+		f.commit(&wire.LogEntry{QueuedAccepts: started})
+		compactAll()
+		f.commit(&wire.LogEntry{StartedAccepts: started})
+		require.NoError(t, f.Flush())
+		_, earlier := f.makeQueuedAccepts(1, 1000)
+		f.commit(&wire.LogEntry{QueuedAccepts: earlier})
+		require.NoError(t, f.Flush())
+		if restarts {
+			f.restart()
+		}
+		require.NoError(t, new(queueEraser).eraseStarted(t.Context(), f.engine))
+		sizeBytes, err := f.engine.db.EstimateDiskUsage([]byte{digestPrefix}, []byte{undoPrefix + 1})
+		require.NoError(t, err)
+		require.InDelta(t, testPayloadBytes, sizeBytes, testPayloadBytes/2)
+	}
+}
+
+func TestCancellationDoesNotRewriteTheRequestsBeforeIt(t *testing.T) {
+	f := newMemoryFixture(t)
+	ids, accepts := f.makeQueuedAccepts(2, 0)
+	f.commit(&wire.LogEntry{QueuedAccepts: accepts})
+	cancelled := &wire.Completion{Id: ids[1], Outcome: &wire.PackedOutcome{Error: &pb.Error{Code: pb.CodeCancelled}}}
+	f.commit(&wire.LogEntry{StartedAccepts: accepts[1:], Completions: []*wire.Completion{cancelled}})
+	require.Empty(t, f.engine.queues.started["long"].lastHeadKey)
+}

@@ -5,10 +5,9 @@ import (
 	"context"
 	"errors"
 	"maps"
+	"slices"
 	"strings"
 	"time"
-
-	"github.com/cockroachdb/pebble/v2"
 )
 
 // Started requests are compacted away at once if they take 1/urgentErasureDivisor of the available disk space.
@@ -16,18 +15,28 @@ const urgentErasureDivisor = 8
 
 // startedRange describes requests that have left one queue.
 type startedRange struct {
-	lastKey   []byte
+	// lastHeadKey is lastKey without the cancelled requests. Any request that waits before it was queued after that start.
+	lastKey, lastHeadKey []byte
+	// lastIndex is that of the last entry that started one.
+	lastIndex uint64
 	sizeBytes int64
 }
 
-func (q *queueStore) markStarted(stream string, added startedRange) {
+func selectLaterKey(first, second []byte) []byte {
+	return slices.MaxFunc([][]byte{first, second}, bytes.Compare)
+}
+
+// markStarted returns the union of added and the earlier range.
+func (q *queueStore) markStarted(stream string, added startedRange) startedRange {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	previous := q.started[stream]
-	if added.sizeBytes += previous.sizeBytes; bytes.Compare(previous.lastKey, added.lastKey) > 0 {
-		added.lastKey = previous.lastKey
+	union := startedRange{
+		lastKey: selectLaterKey(previous.lastKey, added.lastKey), lastHeadKey: selectLaterKey(previous.lastHeadKey, added.lastHeadKey),
+		lastIndex: max(previous.lastIndex, added.lastIndex), sizeBytes: previous.sizeBytes + added.sizeBytes,
 	}
-	q.started[strings.Clone(stream)] = added // stream may alias an entry
+	q.started[strings.Clone(stream)] = union // stream may alias an entry
+	return union
 }
 
 // queueEraser removes the payloads of started requests from Pebble's files. It belongs to the merger.
@@ -37,7 +46,7 @@ type queueEraser struct {
 	undoIndex uint64
 }
 
-// eraseStarted compacts the heads of the queues once per feedErasureInterval. Only if the disk needs the space does it
+// eraseStarted compacts each queue up to its head and its lastHeadKey, once per feedErasureInterval. Only if the disk needs the space does it
 // rewrite the waiting requests before a cancelled one. Only a failure of Pebble may end dbFailure.
 func (r *queueEraser) eraseStarted(dbFailure context.Context, e *engine) error {
 	q := &e.queues
@@ -59,9 +68,9 @@ func (r *queueEraser) eraseStarted(dbFailure context.Context, e *engine) error {
 			r.undoIndex = durableIndex
 		}
 	}
-	for stream, removed := range started {
+	for stream := range started {
 		if err == nil {
-			err = q.eraseRange(dbFailure, e.db, stream, removed, isUrgent)
+			err = q.eraseRange(dbFailure, e, stream, isUrgent)
 		}
 	}
 	if errors.Is(err, errCompactionPostponed) {
@@ -70,26 +79,30 @@ func (r *queueEraser) eraseStarted(dbFailure context.Context, e *engine) error {
 	return err
 }
 
-func (q *queueStore) eraseRange(dbFailure context.Context, db *pebble.DB, stream string, removed startedRange, isUrgent bool) error {
-	iterator, end, err := q.seekHead(db, stream)
+// eraseRange returns to started what it does not erase.
+func (q *queueStore) eraseRange(dbFailure context.Context, e *engine, stream string, isUrgent bool) error {
+	q.mutex.Lock()
+	removed := q.started[stream]
+	delete(q.started, stream)
+	q.mutex.Unlock()
+	// The writer marks a request before it commits the deletion.
+	if err := e.progress.waitUntil(dbFailure, func(stored *view) bool { return stored.index >= removed.lastIndex }); err != nil {
+		return err
+	}
+	iterator, end, err := q.seekHead(e.db, stream)
 	if err != nil {
 		return err
 	}
-	isComplete := bytes.Compare(removed.lastKey, end) < 0
-	if isUrgent && !isComplete {
-		end, isComplete = append(bytes.Clone(removed.lastKey), 0), true
+	lastKey := removed.lastHeadKey
+	if isUrgent {
+		lastKey = selectLaterKey(lastKey, removed.lastKey)
 	}
-	if err := errors.Join(iterator.Close(), db.Compact(dbFailure, makeQueuePrefix(stream), end, false)); err != nil {
-		return err
+	end = selectLaterKey(end, append(bytes.Clone(lastKey), 0))
+	if err = errors.Join(iterator.Close(), e.db.Compact(dbFailure, makeQueuePrefix(stream), end, false)); err == nil {
+		removed.lastHeadKey = nil
 	}
-	q.mutex.Lock()
-	defer q.mutex.Unlock()
-	switch current := q.started[stream]; {
-	case !isComplete:
-	case current.sizeBytes == removed.sizeBytes:
-		delete(q.started, stream)
-	default:
-		q.started[stream] = startedRange{lastKey: current.lastKey, sizeBytes: current.sizeBytes - removed.sizeBytes}
+	if err != nil || bytes.Compare(removed.lastKey, end) >= 0 {
+		q.markStarted(stream, removed)
 	}
-	return nil
+	return err
 }

@@ -10,6 +10,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
+	pb "example.com/vireo/api/vireov1"
 	"example.com/vireo/internal/protocol/slot"
 	"example.com/vireo/internal/protocol/wire"
 )
@@ -39,13 +40,18 @@ type queueStore struct {
 	started map[string]startedRange
 }
 
-func (q *queueStore) init(saved *wire.LedgerState) {
+func (q *queueStore) init(db *pebble.DB, saved *wire.LedgerState) error {
 	q.addedKeys, q.heads, q.started = map[string][]byte{}, map[string][]byte{}, map[string]startedRange{}
 	for _, stream := range saved.Chain.GetStreams() {
 		if stream.IsBackground() {
 			q.started[stream.Name] = startedRange{}
+			q.lastUndoIndex.Store(saved.Index) // deleted records may still be in the files
 		}
 	}
+	return scanPrefix(db, lastHeadPrefix, func(key, value []byte) bool {
+		q.markStarted(string(key[1:]), startedRange{lastHeadKey: bytes.Clone(value)})
+		return true
+	})
 }
 
 func makeQueuePrefix(stream string) []byte {
@@ -61,6 +67,8 @@ func makeQueueKey(accept *wire.Accept) []byte {
 }
 
 func makeDigestKey(digest slot.Digest) []byte { return append([]byte{digestPrefix}, digest[:]...) }
+
+func makeLastHeadKey(stream string) []byte { return append([]byte{lastHeadPrefix}, stream...) }
 
 func makeUndoKey(index uint64) []byte {
 	return binary.BigEndian.AppendUint64([]byte{undoPrefix}, index)
@@ -101,13 +109,8 @@ func (q *queueStore) encodeChanges(batch *pebble.Batch, index uint64, entry *dec
 			q.addedKeys[stream] = key
 		}
 	}
-	for position := range entry.started {
-		accept := &entry.started[position]
-		key, err := writeQueueChange(&undo, batch, accept)
-		if err != nil {
-			return nil, err
-		}
-		q.markStarted(accept.message.Request.Stream, startedRange{lastKey: key, sizeBytes: int64(len(accept.data))})
+	if err := q.encodeStarts(batch, &undo, index, entry); err != nil {
+		return nil, err
 	}
 	q.lastUndoIndex.Store(index)
 	// A request may have been queued and started by this entry, so the starts are undone first.
@@ -115,6 +118,45 @@ func (q *queueStore) encodeChanges(batch *pebble.Batch, index uint64, entry *dec
 		return nil, err
 	}
 	return undo.Repr(), batch.Set(makeUndoKey(index), undo.Repr(), nil)
+}
+
+func (q *queueStore) encodeStarts(batch, undo *pebble.Batch, index uint64, entry *decodedEntry) error {
+	if len(entry.started) == 0 {
+		return nil
+	}
+	isCancelled, err := listCancelled(entry)
+	lastHeadKeys := map[string][]byte{}
+	for position := 0; position < len(entry.started) && err == nil; position++ {
+		accept := &entry.started[position]
+		added := startedRange{lastIndex: index, sizeBytes: int64(len(accept.data))}
+		added.lastKey, err = writeQueueChange(undo, batch, accept)
+		if id := accept.message.Id; !isCancelled[[2]uint64{id.Term, id.Sequence}] {
+			added.lastHeadKey = added.lastKey
+		}
+		stream := accept.message.Request.Stream
+		lastHeadKeys[stream] = q.markStarted(stream, added).lastHeadKey
+	}
+	for stream, key := range lastHeadKeys {
+		err = errors.Join(err, batch.Set(makeLastHeadKey(stream), key, nil))
+	}
+	return err
+}
+
+// listCancelled returns the term and sequence of each request that entry ends as cancelled.
+func listCancelled(entry *decodedEntry) (map[[2]uint64]bool, error) {
+	isCancelled := map[[2]uint64]bool{}
+	for position := range entry.completions {
+		completion := &entry.completions[position]
+		if !isFailure(&completion.message) {
+			continue
+		}
+		var outcome wire.PackedOutcome
+		if err := outcome.UnmarshalVTUnsafe(completion.message.Outcome); err != nil {
+			return nil, err
+		}
+		isCancelled[[2]uint64{completion.id.Term, completion.id.Sequence}] = outcome.Error.GetCode() == pb.CodeCancelled
+	}
+	return isCancelled, nil
 }
 
 // lowerHeads follows the commit of a batch, and also updates the filters.
