@@ -2,6 +2,7 @@ package background
 
 import (
 	"context"
+	"crypto/rand"
 	"encoding/json"
 	"fmt"
 	"net/http"
@@ -29,6 +30,15 @@ import (
 
 // callTimeout is reached only by a failing test.
 const callTimeout = 10 * time.Minute
+
+// A stage answers expandingPayload with largeContentBytes.
+const expandingPayload, largeContentBytes = "expand", 200 << 10
+
+func makeRandomContent() []byte {
+	content := make([]byte, largeContentBytes)
+	_, _ = rand.Read(content) // it never fails
+	return content
+}
 
 // clusterFile takes the URL of the stages' service.
 const clusterFile = `
@@ -93,6 +103,8 @@ func (c *testCluster) serveBatch(response http.ResponseWriter, request *http.Req
 		c.runCounts[request.URL.Path[1:]+"/"+item.Key]++
 		if string(item.Payload) == c.failingPayload {
 			results = append(results, map[string]any{"error": map[string]any{"message": "bad document"}})
+		} else if string(item.Payload) == expandingPayload {
+			results = append(results, map[string]any{"output": makeRandomContent()})
 		} else {
 			results = append(results, map[string]any{"output": item.Payload})
 		}

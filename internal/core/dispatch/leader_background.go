@@ -136,6 +136,11 @@ func (l *Leader) ClaimQueueSpace(r *Request) bool {
 	return l.ClaimLogSpace(len(r.Accept), l.disk.marginBytes)
 }
 
+// ClaimCancellationSpace is ClaimQueueSpace for a start that ends r at once. Starts and their outputs leave that space, so a full cell can still shed its backlog.
+func (l *Leader) ClaimCancellationSpace(r *Request) bool {
+	return l.ClaimLogSpace(len(r.Accept), l.disk.marginBytes/2)
+}
+
 // SetWaitingGroups takes the ledger's summary of the queue of stream.
 func (l *Leader) SetWaitingGroups(stream int, groups []*wire.QueueGroup) {
 	l.backlogs.getStream(stream).groups, l.backlogs.hasGroups = groups, true
@@ -145,7 +150,7 @@ func (l *Leader) SetWaitingGroups(stream int, groups []*wire.QueueGroup) {
 type StartLimit struct{ Stream, Count, Bytes int }
 
 // ListStartLimits returns the streams that may start requests. The caller passes those that are due first to Start.
-// isDiskShort lets each have only one request in progress, so that their outcomes leave the disk to other streams.
+// isDiskShort lets each have only one request in progress, besides those that are postponed.
 func (l *Leader) ListStartLimits(now time.Duration, isDiskShort bool) (limits []StartLimit) {
 	streamCount := 0
 	for stream := range l.backlogs.listWaiting() {
@@ -161,7 +166,10 @@ func (l *Leader) ListStartLimits(now time.Duration, isDiskShort bool) (limits []
 			continue
 		}
 		countLimit := min(l.computeWindow(now, b)+b.excludedCount, max(maxStartedCount/streamCount, 1))
-		if isDiskShort || isMemoryShort || b.startedBytes >= l.memory.byteLimit/startedMemoryDivisor/int64(streamCount) {
+		if isDiskShort || isMemoryShort {
+			countLimit = min(countLimit, 1+b.excludedCount)
+		}
+		if b.startedBytes >= l.memory.byteLimit/startedMemoryDivisor/int64(streamCount) {
 			countLimit = 1
 		}
 		count := min(countLimit-b.startedCount, int(b.waitingCount))

@@ -14,7 +14,6 @@ import (
 	"example.com/vireo/internal/protocol/wire"
 	"example.com/vireo/internal/storage/ledger"
 	"example.com/vireo/internal/storage/raftlog"
-	"example.com/vireo/internal/storage/raftlog/logpb"
 )
 
 // This file accepts background requests into the ledger's queues, and answers the calls that find them there.
@@ -40,10 +39,7 @@ type backgroundState struct {
 	residentBytes int64
 	// doubtTerm is that of the ledger.
 	doubtTerm uint64
-	// spareDiskBytes is the free space beyond the reserve. isDiskShort means that it is under a quarter of that.
-	spareDiskBytes int64
-	isDiskShort    bool
-	measureAt      time.Duration
+	disk      backgroundDisk
 	// No round of starts begins before startAt. The last one committed at startedIndex.
 	startAt      time.Duration
 	startedIndex uint64
@@ -64,20 +60,6 @@ func (l *leader) updateWaitingGroups() {
 	}
 }
 
-// measureSpareDisk counts the Raft log as free space, because a nearly full node truncates it.
-func (l *leader) measureSpareDisk() {
-	b := &l.background
-	if l.now < b.measureAt {
-		return
-	}
-	freeBytes := l.node.ledger.GetDiskSpace().GetFreeBytes()
-	if spaces := l.node.log.ListDiskSpaces().Active; len(spaces) > 0 {
-		freeBytes = findLowerMedian(spaces, func(space *logpb.DiskSpace) int64 { return space.FreeBytes + space.ReclaimableBytes })
-	}
-	spareBytes, reservedBytes := l.node.ledger.GetKeptSpace().CountSpareBytes(freeBytes)
-	b.spareDiskBytes, b.isDiskShort, b.measureAt = spareBytes, spareBytes < reservedBytes/4, l.now+diskUpdateInterval
-}
-
 // computeBackgroundCredit returns the wire.Grant.BackgroundBytes of one of gatewayCount gateways.
 func (l *leader) computeBackgroundCredit(gatewayCount uint32, commitDelay time.Duration) int64 {
 	creditBytes := min(maxResidentBytes-l.background.residentBytes, maxLookupBytes-l.background.lookupBytes.Load())
@@ -94,7 +76,11 @@ func (l *leader) checkQueueSpace(r *request) *pb.Error {
 	if l.core.IsBacklogFull(r.Stream) {
 		return &pb.Error{Code: pb.CodeOverloaded, Message: fmt.Sprintf("the stream's backlog has reached its max_backlog of %d", l.chain.Streams[r.Stream].MaxBacklog)}
 	}
-	if _, waitingBytes := l.core.CountWaiting(); waitingBytes >= l.background.spareDiskBytes || l.background.isDiskShort || !l.core.ClaimQueueSpace(&r.Request) {
+	disk := &l.background.disk
+	if disk.isStalledBy(l.node.ledger.EstimateQueueGrowth(l.chain.Streams[r.Stream].Name)) {
+		return &pb.Error{Code: pb.CodeStorageFull, Message: "the log nodes' disks have no room for the outcomes of the stream's backlog"}
+	}
+	if _, waitingBytes := l.core.CountWaiting(); waitingBytes >= disk.spareBytes || disk.isShort() || !l.core.ClaimQueueSpace(&r.Request) {
 		return &pb.Error{Code: pb.CodeStorageFull, Message: "background requests have used up their half of the log nodes' free disk space"}
 	}
 	return nil
@@ -243,6 +229,8 @@ func (l *leader) describeQueued(r *request) *pb.Progress {
 	}
 	if l.chain.Streams[r.Stream].IsPaused() {
 		progress.Detail = "it waits on disk, and its stream is paused"
+	} else if l.background.disk.countAllowedStarts(l.node.ledger.EstimateQueueGrowth(l.chain.Streams[r.Stream].Name)) == 0 {
+		progress.Detail = "it waits on disk until the log nodes have room for the outcomes of its stream's backlog"
 	}
 	return progress
 }
@@ -253,17 +241,13 @@ func (l *leader) isInDoubt(r *request) bool {
 }
 
 // startQueued makes r, which is queued and has its accept, an unfinished request like any other. With a failure, it ends
-// at once. It stays queued if the disk has no room.
-func (l *leader) startQueued(r *request, failure *pb.Error) (isStarted bool) {
-	if !l.core.ClaimQueueSpace(&r.Request) {
-		return false
-	}
+// at once. The caller has claimed the disk space.
+func (l *leader) startQueued(r *request, failure *pb.Error) {
 	r.isQueued, r.wasQueued = false, true
 	if l.isInDoubt(r) {
 		failure = ledger.NewRestoreError()
 	}
 	l.core.Start(l.now, &r.Request, failure)
-	return true
 }
 
 // appendToStart adds a completion to the open entry, even if that is full, if its last record is the request's start.
@@ -283,10 +267,14 @@ func (p *proposals) appendToStart(completion dispatch.Record) (isAppended bool) 
 
 // cancelRequest returns false if the disk has no room to take r out of its queue.
 func (l *leader) cancelRequest(r *request) bool {
-	if r.isQueued {
-		return l.startQueued(r, dispatch.NewCancelledError())
+	switch {
+	case !r.isQueued:
+		l.core.Cancel(&r.Request)
+	case l.core.ClaimCancellationSpace(&r.Request):
+		l.startQueued(r, dispatch.NewCancelledError())
+	default:
+		return false
 	}
-	l.core.Cancel(&r.Request)
 	return true
 }
 

@@ -24,7 +24,7 @@ func (l *leader) beginStarts() (wakeAt time.Duration) {
 	l.measureSpareDisk()
 	l.updateWaitingGroups()
 	b.startAt = l.now + dispatch.StartInterval
-	if limits := l.core.ListStartLimits(l.now, b.isDiskShort); len(limits) > 0 {
+	if limits := l.fitStartLimits(l.core.ListStartLimits(l.now, b.disk.isShort())); len(limits) > 0 {
 		chain, minIndex, nextAt := l.chain, max(b.startedIndex, l.index.floor), b.startAt
 		b.startAt = dispatch.Never
 		l.node.tasks.Go(func() {
@@ -78,10 +78,15 @@ func (l *leader) finishStarts(round startRound, nextAt time.Duration) {
 		if l.chain.Streams[stored.Stream].IsPaused() {
 			continue
 		}
-		if r := l.loadQueued(stored, stored.Stream); r.isQueued && !l.startQueued(r, nil) {
+		r := l.loadQueued(stored, stored.Stream)
+		if !r.isQueued {
+			continue
+		}
+		if !l.core.ClaimQueueSpace(&r.Request) {
 			nextAt = l.now + evictionDelay
 			break
 		}
+		l.startQueued(r, nil)
 	}
 	l.carryOut(l.core.TakeOutput(l.now)) // puts the starts before the awaited entry
 	l.awaitCommit(func() { l.background.startAt, l.background.startedIndex = nextAt, l.proposals.committedIndex })

@@ -88,3 +88,35 @@ func (b streamBacklogs) estimateOutputBytes() (measuredBytes, guessedBytes int64
 	}
 	return reservedBytesPerOutputByte * measuredBytes, min(reservedBytesPerOutputByte*guessedBytes, maxReservedBytes)
 }
+
+// estimateQueueOutputBytes returns nil if there is no queue.
+func (s *state) estimateQueueOutputBytes() map[string]int64 {
+	if len(s.queues) == 0 {
+		return nil
+	}
+	outputBytes := make(map[string]int64, len(s.queues))
+	for stream := range s.queues {
+		if backlog := s.backlogs[stream]; backlog != nil && backlog.sampleCount > 0 {
+			outputBytes[stream] = backlog.sampleBytes / backlog.sampleCount
+		}
+		if s.streams[stream].GetOutcomeFeed() {
+			outputBytes[stream] *= 2
+		}
+	}
+	return outputBytes
+}
+
+// QueueGrowth predicts what running the waiting requests of a stream does to the disk.
+type QueueGrowth struct {
+	// TotalBytes is the size of their outcomes minus that of their accepts. It is not positive before the stream's first outcome.
+	TotalBytes int64
+	// StartBytes is the space that a started request needs to finish.
+	StartBytes int64
+}
+
+// EstimateQueueGrowth returns the zero value if stream has no queue at StoredIndex.
+func (l *Ledger) EstimateQueueGrowth(stream string) QueueGrowth {
+	stored := l.progress.stored.Load()
+	queue, outputBytes := findQueue(stored.queues, stream), stored.queueOutputBytes[stream]
+	return QueueGrowth{TotalBytes: queue.GetCount()*outputBytes - queue.GetAcceptBytes(), StartBytes: reservedBytesPerOutputByte * outputBytes}
+}

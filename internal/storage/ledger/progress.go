@@ -26,7 +26,9 @@ type view struct {
 	// unfinishedBytes is about the size that a state file would have.
 	unfinishedBytes int64
 	queues          []*wire.QueueState
-	doubtTerm       uint64
+	// queueOutputBytes has the disk space of a mean outcome for each of queues.
+	queueOutputBytes map[string]int64
+	doubtTerm        uint64
 	// superseded is closed when a newer view replaces this one as progress.stored.
 	superseded chan struct{}
 }

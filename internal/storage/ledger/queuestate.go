@@ -160,9 +160,15 @@ func (s *state) applyQueueChanges(entry *decodedEntry) {
 func (l *Ledger) ListQueues() []*wire.QueueState { return l.progress.stored.Load().queues }
 
 // HasQueue reports whether ListQueues has stream.
-func (l *Ledger) HasQueue(stream string) bool {
-	_, isFound := slices.BinarySearchFunc(l.ListQueues(), stream, func(queue *wire.QueueState, name string) int { return strings.Compare(queue.Stream, name) })
-	return isFound
+func (l *Ledger) HasQueue(stream string) bool { return findQueue(l.ListQueues(), stream) != nil }
+
+// findQueue returns nil if queues, which is ordered by name, lacks stream.
+func findQueue(queues []*wire.QueueState, stream string) *wire.QueueState {
+	index, isFound := slices.BinarySearchFunc(queues, stream, func(queue *wire.QueueState, name string) int { return strings.Compare(queue.Stream, name) })
+	if !isFound {
+		return nil
+	}
+	return queues[index]
 }
 
 // GetDoubtTerm returns the highest wire.LogEntry.DoubtTerm up to StoredIndex.

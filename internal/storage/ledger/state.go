@@ -121,7 +121,7 @@ func (s *state) getView() *view {
 	return &view{
 		index: s.index, term: s.term, clockUS: s.clockUS, chain: s.chain, feeds: feeds, minAddedCellCount: s.minAddedCellCount,
 		backlogBytes: uint64(backlogBytes), guessedBytes: uint64(guessedBytes), unfinishedBytes: int64(s.unfinishedBytes),
-		queues: s.queues.save(), doubtTerm: s.doubtTerm,
+		queues: s.queues.save(), queueOutputBytes: s.estimateQueueOutputBytes(), doubtTerm: s.doubtTerm,
 	}
 }
 

@@ -1,0 +1,46 @@
+package background
+
+import (
+	"crypto/rand"
+	"fmt"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	pb "example.com/vireo/api/vireov1"
+	"example.com/vireo/client"
+	"example.com/vireo/internal/bench/clustertest"
+	"example.com/vireo/internal/sys/testwait"
+)
+
+const smallDiskMiB = 128
+
+func TestOutcomesOfABacklogLeaveDiskSpaceToOtherStreams(t *testing.T) {
+	t.Parallel()
+	clustertest.RunInMountNamespace(t, func() {
+		c, keys := startCluster(t, 1), listKeys("doc-", smallDiskMiB<<20/largeContentBytes)
+		clustertest.MoveToSmallDisks(t, c.Cluster, smallDiskMiB)
+		c.stopStarts("scan")
+		c.forEachKey(keys, func(key string) error {
+			if answer := c.enqueue(client.Request{Stream: "scan", Key: key, Payload: []byte(expandingPayload)}); answer.Status != client.StatusAccepted {
+				return fmt.Errorf("key %q has the answer %+v", key, answer)
+			}
+			return nil
+		})
+		last := client.Request{Stream: "scan", Key: "last", NoWait: true}
+		require.Equal(t, client.StatusAccepted, c.enqueue(last).Status)
+		c.resumeStarts("scan")
+		testwait.Until(t, "the backlog waits for disk space, and its stream is refused", func() bool {
+			read, _ := c.client.Get(c.newContext(), last)
+			if !strings.Contains(read.Progress.GetDetail(), "room for the outcomes") {
+				return false
+			}
+			answer, _ := c.client.Submit(c.newContext(), client.Request{Stream: "scan", Key: rand.Text(), NoWait: true})
+			return answer.Error.Code == pb.CodeStorageFull
+		})
+		require.Equal(t, client.StatusSucceeded, c.submit(client.Request{Stream: "preview", Key: "preview"}).Status)
+		cancelled, _ := c.client.Cancel(c.newContext(), last)
+		require.Equal(t, pb.CodeCancelled, cancelled.Error.Code)
+	})
+}
