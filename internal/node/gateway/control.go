@@ -23,6 +23,8 @@ import (
 // chainConfirmationTimeout bounds the delay of a control call, which must also work on a slow link and without grants.
 const chainConfirmationTimeout = 500 * time.Millisecond
 
+const chainPollInterval = 5 * time.Millisecond
+
 // encodedMessage passes through the codec without being decoded.
 type encodedMessage []byte
 
@@ -104,13 +106,27 @@ func (g *Gateway) forwardControlCall(_ any, downstream grpc.ServerStream) error 
 // waitForChainConfirmation lets the routes read a revocation that arrived during a pause.
 // It returns at once without a leader, and after chainConfirmationTimeout at the latest.
 func (g *Gateway) waitForChainConfirmation() {
-	const pollInterval = 5 * time.Millisecond
 	receivedAt := g.getTime()
 	isConfirmed := func(r *route) bool { return r.isChainConfirmed(receivedAt) }
 	hasLeader := func(r *route) bool { return r.getControlConn() != nil }
 	routes := g.listActiveRoutes()
 	for !slices.ContainsFunc(routes, isConfirmed) && slices.ContainsFunc(routes, hasLeader) && g.getTime()-receivedAt < chainConfirmationTimeout {
-		time.Sleep(pollInterval)
+		time.Sleep(chainPollInterval)
+	}
+}
+
+// confirmReadAccess is checkReadAccess for content that no leader sends. It waits up to the commit timeout
+// for a proof that the gateway has missed no revocation from before the time since.
+func (g *Gateway) confirmReadAccess(authorization, stream string, since time.Duration) *pb.Error {
+	isConfirmed := func(r *route) bool { return r.isChainConfirmed(since) }
+	for endsAt := g.getTime() + g.options.CommitTimeout; ; time.Sleep(chainPollInterval) {
+		wasConfirmed := slices.ContainsFunc(g.listActiveRoutes(), isConfirmed)
+		if cause := g.checkReadAccess(authorization, stream); cause != nil || wasConfirmed {
+			return cause
+		}
+		if g.getTime() >= endsAt || isClosed(g.expired) {
+			return &pb.Error{Code: pb.CodeUnavailable, Message: "the gateway reaches no leader, so it may have missed a revocation of the token"}
+		}
 	}
 }
 

@@ -57,9 +57,10 @@ type failureQuery interface {
 
 // failureScan reads one page of a query, cell by cell.
 type failureScan struct {
-	gateway *Gateway
-	stream  *streamEntry
-	filter  *pb.FailureFilter
+	gateway       *Gateway
+	authorization string
+	stream        *streamEntry
+	filter        *pb.FailureFilter
 	// cursor is nil once the last cell has been read.
 	cursor *failureCursor
 	// remainingCount is the room in the page, which also ends at endsAt.
@@ -88,7 +89,7 @@ func (g *Gateway) startFailureScan(authorization string, query failureQuery) (*f
 	}
 	cursor, cause := parsePageToken(query.GetPageToken(), len(g.listRoutes()))
 	return &failureScan{
-		gateway: g, stream: stream, filter: filter, cursor: &cursor,
+		gateway: g, authorization: authorization, stream: stream, filter: filter, cursor: &cursor,
 		remainingCount: int(cmp.Or(query.GetPageSize(), pb.MaxFailurePageSize)), endsAt: g.getTime() + failurePageTime,
 	}, cause
 }
@@ -102,6 +103,12 @@ func (g *Gateway) authenticateControlCall(authorization string) (*pb.Token, *pb.
 	return g.catalogs.authenticate(authorization)
 }
 
+// checkAccess precedes each start of retries, because a page can outlast its token.
+func (s *failureScan) checkAccess() *pb.Error {
+	s.gateway.waitForChainConfirmation()
+	return s.gateway.checkReadAccess(s.authorization, s.stream.Name)
+}
+
 func (s *failureScan) isPageComplete() bool {
 	return s.cursor == nil || s.remainingCount == 0 || s.gateway.getTime() >= s.endsAt
 }
@@ -112,6 +119,7 @@ func (s *failureScan) readFailures(ctx context.Context) ([]*wire.StoredFailure, 
 	page, cause := callCell(ctx, s.gateway, s.cursor.cell, func(ctx context.Context, cell wire.CellFailuresClient) (*wire.ListCellFailuresResponse, error) {
 		return cell.ListCellFailures(ctx, request)
 	})
+	cause = cmp.Or(s.gateway.checkReadAccess(s.authorization, s.stream.Name), cause)
 	switch cellCount := len(s.gateway.listActiveRoutes()); {
 	case cause != nil:
 		return nil, cause

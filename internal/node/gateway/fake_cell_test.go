@@ -54,6 +54,7 @@ func newTestChain() *pb.Chain {
 type fakeCell struct {
 	pb.UnimplementedAdminServer
 	pb.UnimplementedTimelineServer
+	wire.UnimplementedCellFailuresServer
 	index     int
 	addresses []string
 
@@ -78,6 +79,10 @@ type fakeCell struct {
 	fence slot.Fence
 	// payloadBytes counts those of all submissions.
 	payloadBytes int
+	// failures is the result of every listing. afterRetry, if set, runs in each call that starts retries.
+	failures   []*wire.StoredFailure
+	afterRetry func()
+	retryCount int
 }
 
 type fakeRequest struct {
@@ -98,6 +103,7 @@ func startFakeCell(t testing.TB, authority *pki.Authority, index int) *fakeCell 
 		server := grpc.NewServer()
 		pb.RegisterAdminServer(server, cell)
 		pb.RegisterTimelineServer(server, cell)
+		wire.RegisterCellFailuresServer(server, cell)
 		go func() { _ = server.Serve(mux.Listener(transport.ChannelControl)) }()
 		go func() {
 			listener := mux.Listener(transport.ChannelGateway)

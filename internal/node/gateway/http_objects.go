@@ -44,7 +44,7 @@ func (g *Gateway) writeEarlyReply(response http.ResponseWriter, request *http.Re
 // "late" follows the result, so that its verdict covers the transfer.
 func (g *Gateway) writeLargeResult(response http.ResponseWriter, request *http.Request, name *pb.Request, reply *pb.Reply, delivery delivery) {
 	object := reply.Outcome.ResultObject
-	result, cause := g.openResult(request.Context(), name.Stream, object)
+	result, cause := g.openResult(request.Context(), request.Header.Get("Authorization"), name.Stream, object)
 	if cause != nil {
 		failure := &pb.Reply{Status: pb.Status_STATUS_UNKNOWN, RequestId: reply.RequestId, Error: cause}
 		if cause.Code != pb.CodeUnavailable {
@@ -61,9 +61,6 @@ func (g *Gateway) writeLargeResult(response http.ResponseWriter, request *http.R
 	encoder := base64.NewEncoder(base64.StdEncoding, buffered)
 	_, _ = buffered.Write(head) // an error recurs
 	cause = result.sendParts(func(part []byte) error {
-		if cause := g.checkReadAccess(request.Header.Get("Authorization"), name.Stream); cause != nil {
-			return errors.New(cause.Message)
-		}
 		_, err := encoder.Write(part)
 		return err
 	})

@@ -2,7 +2,6 @@ package gateway
 
 import (
 	"encoding/base64"
-	"errors"
 	"net/http"
 	"strconv"
 
@@ -11,7 +10,6 @@ import (
 
 // serveResult sends the bytes of a large result, whose reference comes from an outcome's result_url.
 func (g *Gateway) serveResult(response http.ResponseWriter, request *http.Request) {
-	stream, authorization := request.PathValue("stream"), request.Header.Get("Authorization")
 	object, result, cause := g.openReferencedResult(request)
 	if cause != nil {
 		g.writeFeedError(response, cause)
@@ -24,9 +22,6 @@ func (g *Gateway) serveResult(response http.ResponseWriter, request *http.Reques
 	header.Set("X-Content-Type-Options", "nosniff")
 	hasWritten := false
 	cause = result.sendParts(func(part []byte) error {
-		if cause := g.checkReadAccess(authorization, stream); cause != nil {
-			return errors.New(cause.Message)
-		}
 		hasWritten = true
 		_, err := response.Write(part)
 		return err
@@ -38,9 +33,8 @@ func (g *Gateway) serveResult(response http.ResponseWriter, request *http.Reques
 }
 
 func (g *Gateway) openReferencedResult(request *http.Request) (*pb.Object, *download, *pb.Error) {
-	stream := request.PathValue("stream")
-	g.waitForChainConfirmation()
-	if cause := g.checkReadAccess(request.Header.Get("Authorization"), stream); cause != nil {
+	stream, authorization := request.PathValue("stream"), request.Header.Get("Authorization")
+	if cause := g.confirmReadAccess(authorization, stream, g.getTime()); cause != nil {
 		return nil, nil, cause
 	}
 	object := &pb.Object{}
@@ -48,12 +42,12 @@ func (g *Gateway) openReferencedResult(request *http.Request) (*pb.Object, *down
 	if err != nil || object.UnmarshalVTUnsafe(reference) != nil || object.SizeBytes <= 0 {
 		return nil, nil, newInvalidError("the path is not the result_url of an outcome")
 	}
-	result, cause := g.openResult(request.Context(), stream, object)
+	result, cause := g.openResult(request.Context(), authorization, stream, object)
 	return object, result, describeResultError(cause)
 }
 
 func describeResultError(cause *pb.Error) *pb.Error {
-	if cause == nil || cause.Code == pb.CodeUnavailable {
+	if cause.GetCode() != pb.CodeNotFound {
 		return cause
 	}
 	return &pb.Error{Code: pb.CodeResultLost, Message: cause.Message}

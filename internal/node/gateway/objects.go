@@ -137,14 +137,15 @@ func (g *Gateway) reportStoreError(err error) *pb.Error {
 
 // download is an open result.
 type download struct {
-	gateway *Gateway
-	content io.ReadCloser
-	release func()
+	gateway               *Gateway
+	authorization, stream string
+	content               io.ReadCloser
+	release               func()
 }
 
-// openResult expects that the caller may use stream.
-func (g *Gateway) openResult(ctx context.Context, stream string, object *pb.Object) (*download, *pb.Error) {
-	d := &download{gateway: g, release: g.objects.downloads.reserve(stream, downloadPartBytes)}
+// openResult expects that authorization may read stream.
+func (g *Gateway) openResult(ctx context.Context, authorization, stream string, object *pb.Object) (*download, *pb.Error) {
+	d := &download{gateway: g, authorization: authorization, stream: stream, release: g.objects.downloads.reserve(stream, downloadPartBytes)}
 	if d.release == nil {
 		return nil, &pb.Error{Code: pb.CodeUnavailable, Message: "the gateway has too many open downloads"}
 	}
@@ -163,7 +164,8 @@ func (g *Gateway) openResult(ctx context.Context, stream string, object *pb.Obje
 	return nil, g.reportStoreError(err)
 }
 
-// sendParts passes the content to send, which must not keep a part, and closes d.
+// sendParts passes the content to send, which must not keep a part, and closes d. It ends once the token
+// is revoked, or may have been revoked for longer than the commit timeout.
 func (d *download) sendParts(send func(part []byte) error) *pb.Error {
 	defer d.release()
 	defer d.content.Close()
@@ -174,6 +176,9 @@ func (d *download) sendParts(send func(part []byte) error) *pb.Error {
 			return nil
 		} else if err != nil {
 			return d.gateway.reportStoreError(err)
+		}
+		if cause := d.gateway.confirmReadAccess(d.authorization, d.stream, d.gateway.getTime()-d.gateway.options.CommitTimeout); cause != nil {
+			return cause
 		}
 		if err := send(buffer[:count]); err != nil {
 			return &pb.Error{Code: pb.CodeUnavailable, Message: err.Error()}

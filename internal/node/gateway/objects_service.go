@@ -127,13 +127,11 @@ func (s objectsService) Download(request *pb.DownloadRequest, stream pb.Objects_
 	}
 	revoked := make(chan error, 1)
 	go func(token *pb.Token) { revoked <- g.catalogs.watchToken(stream.Context(), token) }(token)
-	entry, cause := g.catalogs.current.Load().findCallStream(token, request.Stream, true)
-	if cause.GetCode() == pb.CodeUnavailable {
+	authorization := getAuthorization(stream.Context())
+	if cause := g.confirmReadAccess(authorization, request.Stream, g.getTime()); cause != nil {
 		return convertDownloadError(cause)
-	} else if cause != nil {
-		return status.Error(codes.PermissionDenied, cause.Message)
 	}
-	result, cause := g.openResult(stream.Context(), entry.Name, request.Object)
+	result, cause := g.openResult(stream.Context(), authorization, request.Stream, request.Object)
 	if cause != nil {
 		return convertDownloadError(cause)
 	}
@@ -183,6 +181,10 @@ func convertDownloadError(cause *pb.Error) error {
 	switch cause.GetCode() {
 	case "":
 		return nil
+	case pb.CodeUnauthenticated:
+		return status.Error(codes.Unauthenticated, cause.Message)
+	case pb.CodeForbidden, pb.CodeUnknownStream:
+		return status.Error(codes.PermissionDenied, cause.Message)
 	case pb.CodeNotFound:
 		return status.Error(codes.NotFound, cause.Message)
 	case pb.CodeResultLost:

@@ -237,6 +237,9 @@ func (p *retryPage) callLeader(ctx context.Context) *pb.Error {
 	var started *wire.StartRetriesResponse
 	request := &wire.StartRetriesRequest{Stream: p.stream.Name, Retries: p.pending, CallId: max(rand.Uint64(), 1)}
 	cause := p.repeatCall(ctx, func(ctx context.Context) (cause *pb.Error) {
+		if cause := p.checkAccess(); cause != nil {
+			return cause
+		}
 		started, cause = callCell(ctx, p.gateway, p.cell, func(ctx context.Context, cell wire.CellFailuresClient) (*wire.StartRetriesResponse, error) {
 			return cell.StartRetries(ctx, request)
 		})
@@ -254,7 +257,7 @@ func (p *retryPage) callLeader(ctx context.Context) *pb.Error {
 func (p *retryPage) repeatCall(ctx context.Context, call func(context.Context) *pb.Error) *pb.Error {
 	for {
 		cause := call(ctx)
-		if cause == nil || len(p.pending)+len(p.response.Results) == 0 {
+		if cause.GetCode() != pb.CodeUnavailable || len(p.pending)+len(p.response.Results) == 0 {
 			return cause
 		}
 		select {
