@@ -648,7 +648,7 @@ components:
       additionalProperties: false
       required: [key]
       properties:
-        key: {type: string, description: The idempotency key. Quotes are part of it.}
+        key: {type: string, description: "The idempotency key, bare or as a quoted string, as in Idempotency-Key."}
         payload: {type: string, format: byte}
         text: {type: string, description: The payload as UTF-8.}
         size_bytes: {type: integer, format: int64, minimum: 0}

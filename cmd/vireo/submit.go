@@ -49,6 +49,8 @@ func newSubmitCommand() *cobra.Command {
 			return errors.New("--started-at needs --resend")
 		case call.request.StartedAt.After(time.Now()):
 			return errors.New("--started-at is in the future")
+		case flags.Changed("key") && call.request.Key == "":
+			return errors.New("--key is empty; omit the flag for a generated key")
 		case call.request.Resend && call.request.Key == "":
 			return errors.New("--resend needs the --key of the first attempt")
 		case flags.Changed("data") && len(arguments) > 0:

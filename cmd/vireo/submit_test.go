@@ -58,7 +58,7 @@ func runSubmit(t *testing.T, gateway *stubGateway, arguments ...string) (output,
 	command := newSubmitCommand()
 	command.SetOut(&stdout)
 	command.SetErr(&stderr)
-	command.SetArgs(append(arguments, "--url", listener.Addr().String(), "--token", "token", "--stream", "s", "--key", "k", "--data", "x"))
+	command.SetArgs(append([]string{"--url", listener.Addr().String(), "--token", "token", "--stream", "s", "--key", "k", "--data", "x"}, arguments...))
 	err = command.ExecuteContext(t.Context())
 	return stdout.String(), stderr.String(), err
 }
@@ -127,4 +127,9 @@ func TestResendStatesTheFirstSentTimeOfItsFirstAttempt(t *testing.T) {
 	_, _, err = runSubmit(t, second, strings.Fields(regexp.MustCompile(`--resend .*`).FindString(err.Error()))...)
 	require.NoError(t, err)
 	require.Equal(t, first.firstSentUnixUs.Load(), second.firstSentUnixUs.Load())
+}
+
+func TestSubmitRejectsAnEmptyKey(t *testing.T) {
+	_, _, err := runSubmit(t, &stubGateway{reply: newOutcomeReply(time.Hour)}, "--key", "")
+	require.ErrorContains(t, err, "--key is empty")
 }

@@ -4,6 +4,7 @@ import asyncio
 import copy
 import io
 import json
+import pickle
 import socket
 import ssl
 import subprocess
@@ -45,6 +46,7 @@ class ScriptedGateway(ThreadingHTTPServer):
         self.requests: list[tuple[str, str | None, dict[str, list[str]]]] = []
         self.first_sent_times: list[str | None] = []
         self.bodies: list[bytes] = []
+        self.elapsed_times_ms: list[float] = []
 
 
 class ScriptedHandler(BaseHTTPRequestHandler):
@@ -57,6 +59,7 @@ class ScriptedHandler(BaseHTTPRequestHandler):
         query = parse_qs(urlsplit(self.path).query)
         requests.append((self.command, self.headers["Idempotency-Key"], query))
         self.server.first_sent_times.append(self.headers["Vireo-First-Sent"])
+        self.server.elapsed_times_ms.append(float(self.headers.get("Vireo-Elapsed-Ms", 0)))
         time.sleep(delay_s)
         if status_code:
             key = self.headers["Idempotency-Key"] or urlsplit(self.path).path.rpartition("/")[2]
@@ -471,3 +474,40 @@ def test_bulk_names_a_field_of_the_wrong_type_before_it_sends(
     ):
         client.submit_many("team", [{"payload": b""}, invalid])
     assert gateway.bodies == []
+
+
+@pytest.mark.parametrize("payload", [b"x", bytes(300_000)], ids=["inline", "upload"])
+def test_first_attempt_states_the_time_that_it_was_blocked_in_its_connect(
+    gateway: ScriptedGateway, submit: Submit, monkeypatch: pytest.MonkeyPatch, payload: bytes
+) -> None:
+    connect = socket.socket.connect
+
+    def connect_slowly(sock: socket.socket, address: Any) -> None:
+        time.sleep(0.3)
+        connect(sock, address)
+
+    monkeypatch.setattr(socket.socket, "connect", connect_slowly)
+    gateway.steps = [create_outcome()]
+    submit(gateway.url, payload=payload)
+    assert gateway.elapsed_times_ms[0] >= 300
+
+
+def test_start_time_of_another_machine_counts_by_the_wall_clock(
+    gateway: ScriptedGateway, submit: Submit, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    gateway.steps = [create_outcome()]
+    with monkeypatch.context() as other_machine:
+        monotonic = time.monotonic
+        other_machine.setattr(time, "monotonic", lambda: monotonic() - 3600)
+        other_machine.setattr("vireo._call._CLOCK_ID", "other", raising=False)
+        pickled = pickle.dumps(submit(gateway.url).started_at)
+    submit(gateway.url, key="k", started_at=pickle.loads(pickled))
+    assert float(gateway.requests[-1][2]["elapsed_ms"][0]) < 600_000
+    assert gateway.first_sent_times[-1] == gateway.first_sent_times[0]
+
+
+def test_bulk_call_escapes_a_key_with_quotes(gateway: ScriptedGateway) -> None:
+    gateway.steps = [REVOKED]
+    with vireo.Client(vireo.Config([gateway.url], "token")) as client:
+        client.submit_many("team", [{"key": '"k"', "payload": b""}])
+    assert json.loads(gateway.bodies[0])["requests"][0]["key"] == r'"\"k\""'

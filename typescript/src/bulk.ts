@@ -1,11 +1,11 @@
 // A bulk submission. Each of its requests follows the protocol of a single Call.
 
 import { type Answer, type Cause, RequestError } from "./answer.js";
-import { Call, type SubmitOptions } from "./call.js";
+import { Call, quoteKey, type SubmitOptions } from "./call.js";
 import { readClocks } from "./clock.js";
 import { type Attempt, type Response, TransportError } from "./exchange.js";
 import type { Gateways, Operation, Step } from "./gateways.js";
-import { MAX_INLINE_BYTES } from "./payload.js";
+import { encodeText, MAX_INLINE_BYTES } from "./payload.js";
 import { type Document, formatOptions, getCause, readDocument } from "./wire.js";
 
 const MAX_REQUEST_COUNT = 1000;
@@ -120,12 +120,12 @@ function encodeRequest(index: number, key: string, content: Omit<BulkRequest, "k
   if ([sizeBytes, partCount, deadlineMs].some((value) => value !== undefined && !Number.isFinite(value))) {
     throw new TypeError(`sizeBytes, partCount or deadlineMs of request ${index} is not a finite number`);
   }
-  const bytes = Buffer.from(payload);
+  const bytes = typeof payload === "string" ? encodeText(payload) : Buffer.from(payload);
   if (bytes.length > MAX_INLINE_BYTES) {
     const message = `the payload of request ${index} exceeds ${MAX_INLINE_BYTES} bytes; use submit`;
     throw new RequestError({ code: "payload_too_large", message });
   }
   formatOptions(options ?? {}); // throws for what JSON would drop or replace
   const numbers = { size_bytes: sizeBytes, part_count: partCount, deadline_ms: deadlineMs };
-  return JSON.stringify({ key, payload: bytes.toString("base64"), type, options, ...numbers });
+  return JSON.stringify({ key: quoteKey(key), payload: bytes.toString("base64"), type, options, ...numbers });
 }

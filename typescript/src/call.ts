@@ -146,7 +146,7 @@ export class Call implements Operation<Answer> {
 
   /** It is equal for submissions whose attempts state the same times. */
   get attemptClass(): string {
-    return `${this.#startedAt.monotonicMs} ${this.#options.startedAt === null} ${this.#isInDoubt}`;
+    return `${this.#startedAt.monotonicMs} ${this.#startedAt.unixMs} ${this.#options.startedAt === null} ${this.#isInDoubt}`;
   }
 
   async run(): Promise<Answer> {
@@ -182,8 +182,9 @@ export class Call implements Operation<Answer> {
     const wait = needsAccept ? "accept" : (this.#options.wait ?? "outcome");
     const formatTarget = () => this.#formatTarget(wait);
     if (!body) return { method: "GET", formatTarget, headers, timeoutMs };
-    headers["Vireo-Elapsed-Ms"] = this.#formatElapsedMs();
-    return { method: "POST", formatTarget, headers: Object.assign(headers, this.#submissionHeaders), body, timeoutMs };
+    Object.assign(headers, this.#submissionHeaders);
+    const formatElapsedMs = (omittedMs: number) => this.#formatElapsedMs(omittedMs);
+    return { method: "POST", formatTarget, formatElapsedMs, headers, body, timeoutMs };
   }
 
   #formatTarget(wait: string): string {
@@ -195,8 +196,8 @@ export class Call implements Operation<Answer> {
     return target;
   }
 
-  #formatElapsedMs(): string {
-    return Math.min(measureElapsedMs(this.#startedAt), MAX_ELAPSED_MS).toFixed(3);
+  #formatElapsedMs(omittedMs = 0): string {
+    return Math.min(Math.max(measureElapsedMs(this.#startedAt) - omittedMs, 0), MAX_ELAPSED_MS).toFixed(3);
   }
 
   handleError(error: unknown, wasSent: boolean): Step<Answer> {
@@ -298,7 +299,7 @@ export class Call implements Operation<Answer> {
 }
 
 /** The gateway removes one level of quotes. */
-function quoteKey(key: string): string {
+export function quoteKey(key: string): string {
   return key.startsWith('"') ? `"${key.replace(/["\\]/g, "\\$&")}"` : key;
 }
 

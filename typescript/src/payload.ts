@@ -47,8 +47,14 @@ async function* readFileParts(path: string | URL, partBytes: number): AsyncItera
   }
 }
 
+/** `Buffer.from` alone would replace an unpaired surrogate, and so make different payloads equal. */
+export function encodeText(text: string): Buffer {
+  if (/\p{Cs}/u.test(text)) throw new TypeError("the payload has an unpaired surrogate; pass its bytes instead");
+  return Buffer.from(text);
+}
+
 export function createBody(payload: Payload): Body {
-  const content = typeof payload === "string" ? Buffer.from(payload) : payload;
+  const content = typeof payload === "string" ? encodeText(payload) : payload;
   if (content instanceof Uint8Array) {
     return content.length <= MAX_INLINE_BYTES ? content : { size: content.length, stream: () => splitBytes(content) };
   }

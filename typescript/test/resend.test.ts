@@ -6,7 +6,7 @@ import { Agent, createServer, type IncomingHttpHeaders, type ServerResponse } fr
 import { Socket } from "node:net";
 import { PassThrough, Readable } from "node:stream";
 import { test, type TestContext } from "node:test";
-import { setTimeout as sleep } from "node:timers/promises";
+import { setImmediate, setTimeout as sleep } from "node:timers/promises";
 import { inspect } from "node:util";
 
 import { AbortError, Client, type Config, type Payload } from "../src/index.js";
@@ -338,4 +338,34 @@ test("the cursor of start=now is rewound by the time of all attempts", async (co
     ["", "", "now"],
   );
   assert.ok(Number(attempts[2]?.query.get("rewind_ms")) >= 200);
+});
+
+test("a blocked event loop counts toward the deadline, and not as the gateway's silence", async (context) => {
+  const { client, attempts } = await startGateway(context, [createOutcome()], { attemptTimeoutMs: 2000 });
+  await setImmediate(); // timers run next, before the loop polls its sockets
+  const call = client.submit("s", "x", { key: "k" });
+  Atomics.wait(new Int32Array(new SharedArrayBuffer(4)), 0, 0, 2100);
+  assertStatus(await call, "succeeded");
+  assert.ok(Number(attempts[0]?.headers["vireo-elapsed-ms"]) >= 2100);
+});
+
+test("a resend from another machine counts its elapsed time by the wall clock", async (context) => {
+  const { client, attempts } = await startGateway(context, [createOutcome()]);
+  const startedAt = { monotonicMs: -3_600_000, unixMs: Date.now() - 5000, clockId: "other" };
+  await client.submit("s", "x", { key: "k", startedAt });
+  const elapsedMs = Number(attempts[0]?.query.get("elapsed_ms"));
+  assert.ok(elapsedMs >= 4999 && elapsedMs < 600_000, String(elapsedMs));
+});
+
+test("a string payload with an unpaired surrogate is not sent", async (context) => {
+  const { client, attempts } = await startGateway(context, [createFailure(401, undefined, "unauthenticated")]);
+  await assert.rejects(client.submit("s", "M\udcfcller"), /surrogate/);
+  await assert.rejects(client.submitMany("s", [{ payload: "M\udcfcller" }]), /surrogate/);
+  assert.equal(attempts.length, 0);
+});
+
+test("a bulk call escapes a key with quotes", async (context) => {
+  const { client, bodyParts } = await startGateway(context, [createFailure(401, undefined, "unauthenticated")]);
+  await client.submitMany("s", [{ key: '"k"', payload: "😀" }]);
+  assert.ok(Buffer.concat(bodyParts).includes(JSON.stringify(String.raw`"\"k\""`)));
 });

@@ -72,6 +72,8 @@ type call struct {
 	expiryError *pb.Error
 	// firstSentProblem says why the first-sent time permits no accept, or is "". The call then only reads.
 	firstSentProblem string
+	// limitError says which present limit a resend exceeds. Its original may have met an earlier one, so the call only reads.
+	limitError *pb.Error
 	// minRetention is the value of wire.Submission.MinRetentionUs.
 	minRetention time.Duration
 	// sentAt is the earliest known time at which another attempt of the call can have been accepted.
@@ -102,8 +104,6 @@ type call struct {
 	isAccepted, isDuplicate bool
 	holdsLookupSlot         bool
 	isFinished              bool
-	// refusalCode is set if admitAhead has refused the call.
-	refusalCode string
 	// gateRefusal is the last result of admission.Gate.Admit.
 	gateRefusal admission.Refusal
 	// isRetryFutile means that the same call would get the same refusal, or unknown, at any later time.
@@ -125,8 +125,9 @@ func (g *Gateway) newCall(token *pb.Token, message *pb.Call, receivedAt time.Dur
 	if cause != nil {
 		return nil, cause
 	}
-	if cause := checkRanges(message, getMaxDeadline(stream.Stream)); cause != nil {
-		return nil, cause
+	limitError := checkRanges(message, getMaxDeadline(stream.Stream))
+	if limitError != nil && (!message.Resend || checkRanges(message, pb.MaxBackgroundDeadline) != nil) {
+		return nil, limitError
 	}
 	if message.Cancel {
 		message.Get, message.WaitForOutcome = true, true
@@ -134,7 +135,7 @@ func (g *Gateway) newCall(token *pb.Token, message *pb.Call, receivedAt time.Dur
 	c := &call{
 		clientTag: message.Tag, stream: stream, key: request.Key, generation: message.Generation, partCount: message.PartCount, tokenHash: token.Sha256,
 		waitForOutcome: message.WaitForOutcome, isSubmission: !message.Get, isResend: message.Resend, isCancel: message.Cancel,
-		deadline:  wire.FromMicroseconds(stream.DeadlineUs),
+		deadline: wire.FromMicroseconds(stream.DeadlineUs), limitError: limitError,
 		startedAt: receivedAt - wire.FromMicroseconds(message.ElapsedUs), receivedAt: receivedAt, sentAt: receivedAt,
 	}
 	if message.Resend && message.ElapsedUs == pb.MaxElapsed.Microseconds() {

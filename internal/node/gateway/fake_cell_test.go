@@ -266,7 +266,10 @@ func (c *fakeCell) handleSubmissionLocked(submission *wire.Submission, send func
 
 func (r *fakeRequest) hasContentOf(submission *wire.Submission) bool {
 	hash := ledger.HashContent(r.submission.Request)
-	return bytes.Equal(hash[:], submission.ContentHash) || bytes.Equal(r.submission.Request.Payload, submission.Request.Payload)
+	if submission.ContentHash != nil {
+		return bytes.Equal(hash[:], submission.ContentHash)
+	}
+	return bytes.Equal(r.submission.Request.Payload, submission.Request.Payload)
 }
 
 func (r *fakeRequest) finish() {

@@ -90,6 +90,8 @@ func (c *call) explainExpiry(reply *pb.Reply, now time.Duration) {
 		reply.Status, reply.Error = pb.Status_STATUS_ERROR, &pb.Error{Code: pb.CodeClockSkew, Message: c.firstSentProblem}
 	case reply.Status == pb.Status_STATUS_UNKNOWN && c.mayHaveExpired(now):
 		reply.Error, c.isRetryFutile = c.describeExpiry(), true
+	case reply.Status == pb.Status_STATUS_UNKNOWN && c.limitError != nil && !isExpired:
+		reply.Status, reply.Error = pb.Status_STATUS_ERROR, c.limitError
 	case isExpired && reply.Status == pb.Status_STATUS_REFUSED:
 		reply.Error = &pb.Error{Code: pb.CodeUnavailable, Message: fmt.Sprintf(
 			"this attempt reached the leader %v after it was first sent, including any upload and any lag of the client's clock. "+

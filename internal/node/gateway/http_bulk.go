@@ -9,9 +9,10 @@ import (
 	"io"
 	"net/http"
 	"net/url"
-	"strings"
+	"strconv"
 	"sync"
 	"time"
+	"unicode/utf16"
 	"unicode/utf8"
 
 	pb "example.com/vireo/api/vireov1"
@@ -31,6 +32,8 @@ type bulkRequest struct {
 	SizeBytes  json.Number       `json:"size_bytes"`
 	PartCount  json.Number       `json:"part_count"`
 	DeadlineMs json.Number       `json:"deadline_ms"`
+	// hasUnpairedSurrogate means that the decoder has put U+FFFD into a string.
+	hasUnpairedSurrogate bool
 }
 
 // serveBulk answers each request of the body as serveCall would under wait=accept. An error status means that none has started.
@@ -162,11 +165,37 @@ func decodeBulkRequests(body []byte) (requests []bulkRequest, _ error) {
 		if requests = append(requests, bulkRequest{}); len(requests) > pb.MaxBulkCount {
 			return requests, nil
 		}
-		if err := decoder.Decode(&requests[index]); err != nil {
+		request, startOffset := &requests[index], decoder.InputOffset()
+		if err := decoder.Decode(request); err != nil {
 			return nil, fmt.Errorf("requests[%d]: %w", index, err)
 		}
+		request.Key, request.hasUnpairedSurrogate = unquoteKey(request.Key), hasUnpairedSurrogate(body[startOffset:decoder.InputOffset()])
 	}
 	return requests, skipTokens(json.Delim(']'), json.Delim('}'), nil)
+}
+
+// hasUnpairedSurrogate reports whether valid JSON has an escape that stands for no character.
+func hasUnpairedSurrogate(encoded []byte) bool {
+	cutCodeUnit := func() rune {
+		digits, isEscape := bytes.CutPrefix(encoded, []byte(`\u`))
+		if !isEscape {
+			encoded = encoded[min(2, len(encoded)):]
+			return 0
+		}
+		unit, _ := strconv.ParseUint(string(digits[:4]), 16, 16) // the decoder has checked the digits
+		encoded = digits[4:]
+		return rune(unit)
+	}
+	for {
+		index := bytes.IndexByte(encoded, '\\')
+		if index < 0 {
+			return false
+		}
+		encoded = encoded[index:]
+		if unit := cutCodeUnit(); utf16.IsSurrogate(unit) && utf16.DecodeRune(unit, cutCodeUnit()) == utf8.RuneError {
+			return true
+		}
+	}
 }
 
 func (r *bulkRequest) convert(shared *pb.Call) (*pb.Call, *pb.Error) {
@@ -175,8 +204,8 @@ func (r *bulkRequest) convert(shared *pb.Call) (*pb.Call, *pb.Error) {
 		Traceparent: shared.Request.Traceparent, Tracestate: shared.Request.Tracestate,
 	}
 	switch {
-	case strings.ContainsRune(r.Key, utf8.RuneError): // different keys would become equal
-		return nil, newInvalidError("the key has an unpaired surrogate, or the U+FFFD that replaces one")
+	case r.hasUnpairedSurrogate: // different keys or contents would become equal
+		return nil, newInvalidError(`the key, text, type or options have an unpaired surrogate; send other bytes than UTF-8 as "payload"`)
 	case (r.Payload == nil) == (r.Text == nil):
 		return nil, newInvalidError(`the request needs either "payload", in base64, or "text"`)
 	case r.Payload != nil:

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"crypto/rand"
 	"encoding/json"
 	"io"
 	"net/http"
@@ -121,4 +122,15 @@ func TestSubmitManyReturnsAnAnswerForEachRequest(t *testing.T) {
 	})
 	_, err := sdk.SubmitMany(t.Context(), make([]client.Request, pb.MaxBulkCount+1))
 	require.ErrorContains(t, err, "at most 1000")
+}
+
+func TestBulkRejectsAnUnpairedSurrogateInAnyString(t *testing.T) {
+	g := startCluster(t, 1).startGateway(Options{})
+	for _, fields := range []string{
+		`"text": "M\udcfcller"`, `"text": "\ud83d"`, `"text": "\ud83d\n"`, `"text": "\ude00\ud83d"`,
+		`"text": "", "type": "\udcfc"`, `"text": "", "options": {"file": "\udcfc"}`,
+	} {
+		actual := g.postBulk("", `{"key": "k", `+fields+`}`, `{"key": "`+rand.Text()+`\ufffd", "text": "\ud83d\ude00 \ufffd \\udcfc"}`)
+		require.Equal(t, []string{"error invalid_request", "accepted"}, actual, fields)
+	}
 }

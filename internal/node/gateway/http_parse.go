@@ -32,8 +32,6 @@ type httpCall struct {
 	hasSizeBytes bool
 	// maxWait limits the wait from the accept to the outcome, unless it is 0.
 	maxWait time.Duration
-	// writtenKey is the key as the client wrote it, which may be quoted.
-	writtenKey string
 	// isLarge means that the body exceeds pb.MaxPayloadBytes. Only head has been read of it.
 	isLarge bool
 	head    []byte
@@ -50,14 +48,13 @@ func parseHTTPCall(request *http.Request, isGet bool) (httpCall, *pb.Error) {
 	if message.Cancel = request.Method == http.MethodDelete; message.Cancel {
 		allowed = listCancelParameters()
 	}
-	if isGet {
-		parsed.writtenKey = request.PathValue("key")
-	} else {
+	writtenKey := request.PathValue("key")
+	if !isGet {
 		allowed = listSubmitParameters()
-		parsed.writtenKey = getHeader(request.Header, "Idempotency-Key")
+		writtenKey = getHeader(request.Header, "Idempotency-Key")
 	}
-	message.Request.Key = unquoteKey(parsed.writtenKey)
-	if parsed.writtenKey == "" && !isGet {
+	message.Request.Key = unquoteKey(writtenKey)
+	if writtenKey == "" && !isGet {
 		return parsed, newInvalidError("header Idempotency-Key is missing; send a key that is unique in the stream and equal in every attempt, " +
 			`such as -H "Idempotency-Key: invoice-7" with curl`)
 	}

@@ -39,7 +39,7 @@ func (g *Gateway) serveCall(response http.ResponseWriter, request *http.Request,
 	}
 	var c *call
 	if cause == nil {
-		c, cause = g.newHTTPCall(request, token, parsed, requestArrival.latest)
+		c, cause = g.newCall(token, message, requestArrival.latest)
 	}
 	if cause == nil {
 		c.applyArrival(arrived, requestArrival)

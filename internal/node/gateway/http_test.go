@@ -208,10 +208,15 @@ func TestQuotedKeyNamesTheSameRequestAsTheBareOne(t *testing.T) {
 		}
 	}
 
-	stored, err := dialClient(t, teamToken, g).Submit(t.Context(), client.Request{Stream: "team-a", Key: `"stored"`, Payload: []byte("x")})
+	require.Equal(t, []string{"accepted duplicate", "error conflict"}, g.postBulk("", `{"key": "\"abc\"", "text": "x"}`, `{"key": "\"a\\\"b\\\\c\"", "text": "y"}`))
+
+	stored, err := dialClient(t, teamToken, g).Submit(t.Context(), client.Request{Stream: "team-a", Key: `"abc"`, Payload: []byte("y")})
 	require.NoError(t, err)
-	for _, answer := range []httpAnswer{g.post("", `"stored"`, "x"), g.get("%22stored%22")} {
+	for _, answer := range []httpAnswer{g.post("", `"\"abc\""`, "y"), g.get(url.PathEscape(`"\"abc\""`))} {
 		require.Equal(t, stored.RequestID.Format(), answer.RequestID, "a key that is stored with its quotes")
+	}
+	for _, answer := range []httpAnswer{g.post("elapsed_ms=5", `"abc"`, "x"), g.get("%22abc%22")} {
+		require.Equal(t, "abc", answer.expect(t, 200, "succeeded").Key, "another request changes no key's meaning")
 	}
 	for _, cell := range cluster.cells {
 		cell.electLeader(-1)

@@ -7,6 +7,7 @@ import (
 	"io"
 	"time"
 
+	"github.com/zeebo/xxh3"
 	"golang.org/x/time/rate"
 
 	pb "example.com/vireo/api/vireov1"
@@ -42,10 +43,13 @@ func newObjectAccess(uploadBufferBytes int64) *objectAccess {
 func (g *Gateway) storePayload(ctx context.Context, c *call, body *uploadBody) *pb.Reply {
 	chain := g.catalogs.current.Load().chain
 	body.maxBytes = chain.ObjectStore.GetMaxPayloadBytes()
+	if c.isResend {
+		body.hasher = xxh3.New()
+	}
 	if chain.ObjectStore == nil {
 		return c.rejectUpload(pb.NewPayloadTooLargeError())
 	} else if body.declaredBytes > body.maxBytes {
-		return c.rejectUpload(newTooLargeError(body.maxBytes))
+		return c.handleLargePayload(body)
 	}
 	if code := c.predictRefusal(); code != "" {
 		return c.route.declineUpload(c, code, c.describeRefusal(code))
@@ -67,12 +71,33 @@ func (g *Gateway) storePayload(ctx context.Context, c *call, body *uploadBody) *
 		// A client that leaves fails the next read. The store then needs a live context to drop the parts.
 		c.request.PayloadObject, err = store.Write(context.WithoutCancel(ctx), name, body, c.route.committedIndex.Load)
 	}
+	if body.failure.GetCode() == pb.CodePayloadTooLarge {
+		return c.handleLargePayload(body)
+	}
 	if cause := cmp.Or(body.failure, g.checkAccess(body.authorization, c.stream.Name, false)); cause != nil {
 		return c.rejectUpload(cause)
 	} else if err != nil {
 		return c.route.declineUpload(c, pb.CodeUnavailable, g.reportStoreError(err).Message)
 	}
 	c.receivedAt = g.getTime() // the deadline still counts from startedAt
+	return nil
+}
+
+// handleLargePayload is storePayload for a body above its maxBytes. The limit may have been higher at
+// the first attempt, so a resend continues as a lookup, with the checksum of its payload.
+func (c *call) handleLargePayload(body *uploadBody) *pb.Reply {
+	g, tooLarge := c.route.gateway, newTooLargeError(body.maxBytes)
+	tooLarge = g.catalogs.current.Load().confirmDenial(tooLarge.Code, tooLarge.Message)
+	if !c.isResend || tooLarge.Code == pb.CodeUnavailable || body.declaredBytes > pb.MaxObjectBytes {
+		return c.rejectUpload(tooLarge)
+	}
+	body.maxBytes, body.failure = pb.MaxObjectBytes, nil
+	if _, err := io.Copy(io.Discard, body); err != nil {
+		return c.rejectUpload(body.failure)
+	}
+	checksum := body.hasher.Sum128().Bytes()
+	c.request.PayloadObject = &pb.Object{SizeBytes: body.readBytes, Checksum: checksum[:]}
+	c.limitError, c.receivedAt = tooLarge, g.getTime()
 	return nil
 }
 
@@ -137,17 +162,21 @@ func (g *Gateway) reportStoreError(err error) *pb.Error {
 
 // download is an open result.
 type download struct {
-	gateway               *Gateway
-	authorization, stream string
-	content               io.ReadCloser
-	release               func()
+	gateway *Gateway
+	// checkAccess precedes each part.
+	checkAccess func() *pb.Error
+	content     io.ReadCloser
+	release     func()
 }
 
 // openResult expects that authorization may read stream.
 func (g *Gateway) openResult(ctx context.Context, authorization, stream string, object *pb.Object) (*download, *pb.Error) {
-	d := &download{gateway: g, authorization: authorization, stream: stream, release: g.objects.downloads.reserve(stream, downloadPartBytes)}
+	d := &download{gateway: g, release: g.objects.downloads.reserve(stream, downloadPartBytes)}
 	if d.release == nil {
 		return nil, &pb.Error{Code: pb.CodeUnavailable, Message: "the gateway has too many open downloads"}
+	}
+	d.checkAccess = func() *pb.Error {
+		return g.confirmReadAccess(authorization, stream, g.getTime()-g.options.CommitTimeout)
 	}
 	store, err := g.options.Objects.GetStore(ctx, g.catalogs.current.Load().chain)
 	if err == nil {
@@ -177,7 +206,7 @@ func (d *download) sendParts(send func(part []byte) error) *pb.Error {
 		} else if err != nil {
 			return d.gateway.reportStoreError(err)
 		}
-		if cause := d.gateway.confirmReadAccess(d.authorization, d.stream, d.gateway.getTime()-d.gateway.options.CommitTimeout); cause != nil {
+		if cause := d.checkAccess(); cause != nil {
 			return cause
 		}
 		if err := send(buffer[:count]); err != nil {

@@ -61,7 +61,7 @@ func (r *route) buildSubmissionLocked(c *call, now time.Duration) *wire.Submissi
 		}
 		submission.NeedsProgress, submission.NeedsBusyWorkers = c.needsProgress, c.needsProgress && c.isAdmin
 		submission.Request = &pb.Request{Stream: c.stream.Name, Key: c.key}
-	case r != c.owner || c.isKnownDuplicate:
+	case r != c.owner || c.isKnownDuplicate || c.limitError != nil:
 		submission.Mode, submission.ContentHash = wire.SubmissionMode_SUBMISSION_MODE_RESEND_LOOKUP, c.contentHash[:]
 		submission.Request = &pb.Request{Stream: c.stream.Name, Key: c.key}
 	case c.isAdmitted && !c.mayHaveExpired(now):

@@ -44,6 +44,7 @@ func TestDownloadRequestsThreadsForEachPart(t *testing.T) {
 	requestCount := 0
 	g := &Gateway{options: Options{RequestThreads: func() { requestCount++ }}}
 	d := &download{gateway: g, content: io.NopCloser(bytes.NewReader(make([]byte, 3*downloadPartBytes))), release: func() {}}
+	d.checkAccess = func() *pb.Error { return nil }
 	require.Nil(t, d.sendParts(func([]byte) error { return nil }))
 	require.GreaterOrEqual(t, requestCount, 3)
 }

@@ -135,9 +135,9 @@ func (r *route) enterCalls(calls []*call, isClosing bool) (redirected callsByCel
 }
 
 func (r *route) startLocked(c *call, now time.Duration, redirected *callsByCell) {
-	refusalCode := c.refusalCode
+	var refusalCode string
 	switch {
-	case !c.isSubmission, refusalCode != "":
+	case !c.isSubmission:
 	case r == c.owner && !c.isAdmitted:
 		if r.startDuplicateLocked(c, now) {
 			return
@@ -185,6 +185,9 @@ func (r *route) startTimeoutLocked(c *call, now time.Duration) {
 }
 
 func (r *route) admitLocked(c *call, now time.Duration) (refusalCode string) {
+	if c.limitError != nil {
+		return c.limitError.Code
+	}
 	if c.isTighterThanAllowed() && !c.isResend {
 		c.isRetryFutile = true
 		return pb.CodeDeadlineInfeasible
@@ -205,19 +208,6 @@ func (r *route) admitLocked(c *call, now time.Duration) (refusalCode string) {
 	})
 	c.isAdmitted = c.gateRefusal.Code == ""
 	return c.gateRefusal.Code
-}
-
-// admitAhead takes the one decision on a submission that starts only after a lookup, so that its refusal does not wait.
-func (r *route) admitAhead(c *call) (refusalCode string) {
-	c.hashContent(r.gateway.hashSeed)
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	now := r.gateway.getTime()
-	if r.isLive.Load() && (r.duplicates.findOriginal(c) != nil || r.duplicates.hotKeys[c.fingerprint] > now) {
-		return "" // it will most likely need no credit
-	}
-	c.refusalCode = r.admitLocked(c, now)
-	return c.refusalCode
 }
 
 // declineLocked answers a call that this gateway will not send.

@@ -8,6 +8,8 @@ import (
 	"sync"
 	"time"
 
+	"github.com/zeebo/xxh3"
+
 	pb "example.com/vireo/api/vireov1"
 )
 
@@ -59,6 +61,8 @@ type uploadBody struct {
 	declaredBytes, maxBytes int64
 
 	readBytes int64
+	// hasher, if set, gets all that is read from source.
+	hasher *xxh3.Hasher
 	// lag is how far the client is behind minUploadBytesPerSecond.
 	lag time.Duration
 	// failure is set if the client caused the last error.
@@ -72,6 +76,9 @@ func (b *uploadBody) Read(buffer []byte) (int, error) {
 	_ = b.setDeadline(time.Time{})
 	b.lag = max(b.lag+time.Since(startedAt)-time.Duration(count)*time.Second/minUploadBytesPerSecond, 0)
 	b.readBytes += int64(count)
+	if b.hasher != nil {
+		_, _ = b.hasher.Write(buffer[:count]) // it never fails
+	}
 	switch {
 	case b.readBytes > b.maxBytes:
 		b.failure = newTooLargeError(b.maxBytes)

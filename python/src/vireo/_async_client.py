@@ -13,6 +13,7 @@ from yarl import URL
 from vireo._answer import Answer, RequestError
 from vireo._bulk import BulkCall, BulkRequest
 from vireo._call import (
+    ELAPSED_HEADER,
     Call,
     Gateways,
     GetOptions,
@@ -20,6 +21,7 @@ from vireo._call import (
     SubmitOptions,
     Value_co,
     add_connect_time,
+    add_first_connect_time,
     create_read,
 )
 from vireo._config import Config
@@ -173,15 +175,20 @@ class AsyncClient:
 
 
 class _TimedConnector(aiohttp.TCPConnector):
-    """Adds the duration of a connect to a resend."""
+    """Adds the duration of a connect to a submission."""
 
     async def connect(
         self, req: aiohttp.ClientRequest, *arguments: Any, **options: Any
     ) -> aiohttp.connector.Connection:
         started_at = time.monotonic()
         connection = await super().connect(req, *arguments, **options)
-        url = add_connect_time(req.method, str(req.url), time.monotonic() - started_at)
-        req.url = URL(url, encoded=True)
+        connect_s = time.monotonic() - started_at
+        req.url = URL(add_connect_time(req.method, str(req.url), connect_s), encoded=True)
+        if elapsed_ms := req.headers.get(ELAPSED_HEADER):
+            is_tls = req.is_ssl()
+            req.headers[ELAPSED_HEADER] = add_first_connect_time(
+                elapsed_ms, connect_s, is_tls=is_tls
+            )
         return connection
 
 

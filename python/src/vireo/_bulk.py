@@ -10,7 +10,7 @@ from typing import Required, TypedDict
 import msgspec
 
 from vireo._answer import Answer, Error, RequestError
-from vireo._call import Attempt, Call, Gateways, SubmitOptions, convert_start_time
+from vireo._call import Attempt, Call, Gateways, SubmitOptions, convert_start_time, escape_key
 from vireo._payload import MAX_INLINE_BYTES
 
 MAX_REQUEST_COUNT = 1000
@@ -73,7 +73,7 @@ class BulkCall:
                 options["started_at"] = request["started_at"]
             call = Call(gateways, stream, b"", options, now)
             fields = {name: value for name, value in request.items() if name != "started_at"}
-            fields |= {"key": call.key, "options": dict(request.get("options", {}))}
+            fields |= {"key": escape_key(call.key), "options": dict(request.get("options", {}))}
             self._pending[index] = call, msgspec.json.encode(fields)
 
     def is_empty(self) -> bool:

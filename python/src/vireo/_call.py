@@ -1,5 +1,6 @@
 """The resend protocol of one call, without I/O, so that both clients share it."""
 
+import functools
 import math
 import random
 import re
@@ -26,6 +27,11 @@ WAIT_SHARE = 0.5
 UPLOAD_TIMEOUT_FACTOR = 4
 # As the elapsed time of a resend, this makes it only look its key up.
 MAX_ELAPSED_MS = 365 * 86_400_000
+ELAPSED_HEADER = "Vireo-Elapsed-Ms"
+# A gateway counts a TLS handshake itself, so ELAPSED_HEADER omits up to this much of a TLS connect.
+MAX_HANDSHAKE_S = 0.1
+# Names this process's monotonic clock, which a fork shares.
+_CLOCK_ID = secrets.token_hex(8)
 # The limit on the names and values of a request's options.
 MAX_OPTION_BYTES = 1024
 
@@ -38,7 +44,7 @@ class _WaitOptions(TypedDict, total=False):
     wait: Wait
     """Whether to return once the request is logged, or with its outcome (the default)."""
     started_at: float
-    """`Answer.started_at` of the key's first call in this process. It marks a resend."""
+    """`Answer.started_at` of the key's first call here, or unpickled. It marks a resend."""
 
 
 class GetOptions(_WaitOptions, total=False):
@@ -104,7 +110,8 @@ _decoder = msgspec.json.Decoder(_Document)
 class Attempt:
     """One HTTP request. The transport must neither repeat it nor follow a redirect.
 
-    If the transport connects first, it must pass target through add_connect_time.
+    If the transport connects first, it must pass target through add_connect_time,
+    and ELAPSED_HEADER through add_first_connect_time.
     """
 
     gateway_index: int
@@ -147,17 +154,34 @@ def add_connect_time(method: str, target: str, connect_s: float) -> str:
     )
 
 
+def add_first_connect_time(elapsed_ms: str, connect_s: float, *, is_tls: bool) -> str:
+    """Return the value of the header Vireo-Elapsed-Ms after a connect that took connect_s."""
+    added_s = max(connect_s - MAX_HANDSHAKE_S, 0) if is_tls else connect_s
+    return f"{min(float(elapsed_ms) + added_s * 1000, MAX_ELAPSED_MS):.3f}"
+
+
 class _StartTime(float):
     """A `time.monotonic()`, which stops while the machine is suspended, and its Unix time."""
 
     unix_s: float
+    clock_id: str | None = None
+
+
+@functools.lru_cache  # the requests of a bulk call share an attempt only if their times are equal
+def _convert_unix_time(unix_s: float) -> float:
+    return time.monotonic() - max(time.time() - unix_s, 0)
 
 
 def convert_start_time(started_at: float) -> _StartTime:
-    if isinstance(started_at, _StartTime):
+    if not isinstance(started_at, _StartTime):
+        converted = _StartTime(started_at)
+        converted.unix_s = time.time() - (time.monotonic() - started_at)
+    elif started_at.clock_id == _CLOCK_ID:
         return started_at
-    converted = _StartTime(started_at)
-    converted.unix_s = time.time() - (time.monotonic() - started_at)
+    else:  # another process has pickled it
+        converted = _StartTime(_convert_unix_time(started_at.unix_s))
+        converted.unix_s = started_at.unix_s
+    converted.clock_id = _CLOCK_ID
     return converted
 
 
@@ -248,7 +272,7 @@ class Call:
         elapsed_ms = f"{(now - self._started_at) * 1000:.3f}"
         if self._is_timed if self._is_read() else self._is_in_doubt:
             query["elapsed_ms"] = MAX_ELAPSED_MS if self._is_start_unknown else elapsed_ms
-        written_key = _escape_key(self.key)
+        written_key = escape_key(self.key)
         if self._is_read():
             method, path, body = "GET", f"{self._path}/{quote_segment(written_key)}", None
             if self.is_cancel and self._request_id:
@@ -262,7 +286,7 @@ class Call:
         else:
             method, path, body = "POST", self._path, self._payload
             headers["Idempotency-Key"] = written_key
-            headers["Vireo-Elapsed-Ms"] = elapsed_ms
+            headers[ELAPSED_HEADER] = elapsed_ms
             if not self._is_start_unknown:
                 headers["Vireo-First-Sent"] = f"{self._started_at.unix_s:.6f}"
             self._add_submit_options(headers, query)
@@ -392,8 +416,8 @@ class Call:
         )
 
 
-def _escape_key(key: str) -> str:
-    # The gateway removes one level of quotes.
+def escape_key(key: str) -> str:
+    """Return the written form of key, since the gateway removes one level of quotes."""
     if not key.startswith('"'):
         return key
     return '"' + key.replace("\\", "\\\\").replace('"', '\\"') + '"'

@@ -9,7 +9,14 @@ import time
 from collections.abc import Iterable
 from urllib.parse import urlsplit
 
-from vireo._call import Attempt, Operation, Value_co, add_connect_time
+from vireo._call import (
+    ELAPSED_HEADER,
+    Attempt,
+    Operation,
+    Value_co,
+    add_connect_time,
+    add_first_connect_time,
+)
 from vireo._payload import LargePayload
 
 
@@ -31,9 +38,14 @@ def send_upload(
     try:
         connection.connect()
         is_connected = True
-        target = add_connect_time(attempt.method, attempt.target, time.monotonic() - started_at)
+        connect_s, is_tls = time.monotonic() - started_at, parts.scheme == "https"
+        target = add_connect_time(attempt.method, attempt.target, connect_s)
         connection.putrequest(attempt.method, target)
-        for name, text in attempt.headers.items():
+        headers = dict(attempt.headers)
+        headers[ELAPSED_HEADER] = add_first_connect_time(
+            headers[ELAPSED_HEADER], connect_s, is_tls=is_tls
+        )
+        for name, text in headers.items():
             connection.putheader(name, text.encode())
         connection.endheaders()
         with http.client.HTTPResponse(connection.sock) as response:
