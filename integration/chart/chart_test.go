@@ -80,6 +80,41 @@ workers:
 	require.Regexp(t, `operator: In\s+values:\s+- a\s+- b\s+- c`, objects["HorizontalPodAutoscaler/vireo-worker-all"])
 }
 
+func TestGroupsHeadersReachOnlyTheGroupsService(t *testing.T) {
+	deployment := renderObjects(t, `
+stages: [{name: a, effect: none, group: all}, {name: b, effect: none, group: all}, {name: c, effect: none, group: all}, {name: d, effect: none, group: all}]
+workers:
+  all:
+    handlerURL: "https://first.invalid/a"
+    headers: {Key: common}
+    members:
+      b: {handlerURL: "https://second.invalid/", headers: {Token: own}}
+      c: {handlerURL: "https://third.invalid/"}
+      d: {handlerURL: "https://first.invalid/d"}`)["Deployment/vireo-worker-all"]
+	require.Equal(t,
+		[]string{"--member=a", "--header=Key: common", "--member=b", "--header=Token: own", "--member=c", "--member=d", "--header=Key: common"},
+		regexp.MustCompile(`--(member|header)=[^'\n]+`).FindAllString(deployment, -1))
+}
+
+func TestWorkersFollowTheServiceKeysOfTheirStage(t *testing.T) {
+	const workers = `
+workers: {ocr: {handlerURL: "https://ocr.invalid/"}, own: {stage: ocr, handlerURL: "https://ocr.invalid/", args: [--concurrency=2]}}`
+	objects := renderObjects(t, `
+stages:
+  - {name: ocr, effect: none, handler_url: "http://127.0.0.1:1/", protocol: document, send: payload, method: PUT, concurrency: 4,
+     option_headers: {language: X-Language}, option_parameters: {dpi: resolution}, not_started_statuses: [429, 503], allow_close_delimited: true}`+workers)
+	for _, flag := range []string{
+		"--protocol=document", "--send=payload", "--method=PUT", "--concurrency=4", "--option-header=language=X-Language",
+		"--option-parameter=dpi=resolution", "--not-started-statuses=429,503", "--allow-close-delimited=true",
+	} {
+		require.Contains(t, objects["Deployment/vireo-worker-ocr"], "- "+flag+"\n")
+	}
+	require.NotContains(t, objects["Deployment/vireo-worker-own"], "--concurrency=4")
+	output, err := renderChart(t, `stages: [{name: ocr, effect: none, handler_url: "http://127.0.0.1:1/", headers: {Key: secret}}]`+workers)
+	require.Error(t, err)
+	require.Contains(t, output, "stage ocr has headers")
+}
+
 // relabelRule is a rule of Prometheus or of its operator.
 type relabelRule struct {
 	SourceLabels         []string `yaml:"source_labels"`

@@ -9,7 +9,7 @@ import (
 func TestSlotsGetTheirOwnContainersAndScaleByPods(t *testing.T) {
 	objects := renderObjects(t, `workers:
   redact: {slots: 8, maxReplicas: 10}
-  copies: {stage: redact, slots: 2, handlerURL: "http://127.0.0.1:$PORT/", container: {image: team}}
+  copies: {stage: redact, slots: 2, handlerURL: "http://127.0.0.1:$PORT/", container: {image: team, env: [{name: PORT, value: "9000"}]}}
   shared: {stage: redact, slots: 2, handlerURL: "http://127.0.0.1:1/", sharedService: true, container: {image: team}}
   remote: {stage: redact, slots: 2, handlerURL: "https://localhost.invalid/"}`)
 	require.Regexp(t, `name: VIREO_SLOTS\s+value: "8"`, objects["Deployment/vireo-worker-redact"])
@@ -19,6 +19,7 @@ func TestSlotsGetTheirOwnContainersAndScaleByPods(t *testing.T) {
 		require.Regexp(t, expected, copies)
 	}
 	require.NotContains(t, copies, "--shared-service")
+	require.NotContains(t, copies, "9000")
 	require.Contains(t, objects["Deployment/vireo-worker-shared"], "--shared-service")
 	require.Contains(t, objects["Deployment/vireo-worker-remote"], "--shared-service")
 

@@ -5,7 +5,8 @@ clusterDomain: cluster.local
 
 # Required: the keys of these names in a cluster file; see docs/configuration.md.
 # `helm upgrade` applies a change to the running cluster. Quote a name or a version that
-# looks like a number or a boolean, such as "2027.10" or "no".
+# looks like a number or a boolean, such as "2027.10" or "no". Workers with a handlerURL follow the keys
+# that describe the service, such as option_headers; handler_url, ready_url and headers belong in workers.
 stages: []
 streams: []
 # The cluster file's object_store; see docs/uploads.md. The log nodes, the gateways
@@ -108,6 +109,7 @@ workerDefaults:
   # The stage or group. Empty means the entry's key.
   stage: ""
   # In a group, by stage: its own version, container, handlerURL, protocol, send, headers, sharedService or args.
+  # A member with another container or host than the group's handlerURL does not get the group's headers.
   members: {}
   # Each version has its own cost model. Empty means the image and a hash of the container.
   version: ""

@@ -17,7 +17,19 @@
 {{- range $index, $name := $worker.memberNames | default (list "") }}
 {{- $own := get ($worker.members | default dict) $name | default dict }}
 {{- $service := merge (deepCopy $own) (omit $worker "members" "container" "version" | deepCopy) }}
+{{- /* The headers of the group may be the credential of another service. */}}
+{{- $origin := `^[^/]*//[^/?#]*` }}
+{{- $isOtherService := and $worker.handlerURL (or $own.container (ne (regexFind $origin $service.handlerURL) (regexFind $origin $worker.handlerURL))) }}
+{{- if $isOtherService }}
+{{- $_ := set $service "headers" $own.headers }}
+{{- end }}
 {{- $_ := set $service "name" $name }}
+{{- $_ := set $service "settings" dict }}
+{{- range $.Values.stages }}
+{{- if eq (toString .name) ($name | default $worker.stage | toString) }}
+{{- $_ := set $service "settings" . }}
+{{- end }}
+{{- end }}
 {{- $_ := set $service "path" (empty $own | ternary (printf "workers.%s" $key) (printf "workers.%s.members.%s" $key $name)) }}
 {{- $_ := set $service "container" ($own.container | default $worker.container | default dict) }}
 {{- $_ := set $service "containerName" (empty $own.container | ternary "stage" (printf "stage%d" $index)) }}
@@ -103,6 +115,16 @@ spec:
 {{- if and (not .handlerURL) (or .protocol .send .headers) }}
 {{- fail (printf "%s has protocol, send or headers, which need a handlerURL" .path) }}
 {{- end }}
+{{- if .handlerURL }}
+{{- range $key := list "protocol" "send" }}
+{{- $_ := get $ $key | default (get $.settings $key) | set $ $key }}
+{{- end }}
+{{- range $key := list "headers" "ready_url" }}
+{{- if and (get $.settings $key) (not (get $ $key)) (not (contains (replace "_" "-" $key | trimSuffix "s" | printf "--%s") (join " " $.args))) }}
+{{- fail (printf "stage %v has %s, which may be for another service than that of %s; set it there, as headers or in args" $.settings.name $key $.path) }}
+{{- end }}
+{{- end }}
+{{- end }}
 {{- $_ := set . "ports" list }}
 {{- if contains "$PORT" .handlerURL }}
 {{- if $isRemote }}
@@ -157,7 +179,14 @@ initContainers:
   {{- $_ := set $container "restartPolicy" "Always" }}
   {{- range $slot, $port := $service.ports }}
   {{- $copy := set (deepCopy $container) "name" (printf "%s-%d" $container.name $slot) }}
-  - {{ $copy.env | default list | concat (list (dict "name" "PORT" "value" (toString $port))) | set $copy "env" | toJson }}
+  {{- /* It comes first, so that other entries can refer to it. */}}
+  {{- $environment := list (dict "name" "PORT" "value" (toString $port)) }}
+  {{- range $copy.env }}
+  {{- if ne .name "PORT" }}
+  {{- $environment = append $environment . }}
+  {{- end }}
+  {{- end }}
+  - {{ set $copy "env" $environment | toJson }}
   {{- else }}
   - {{ toJson $container }}
   {{- end }}
@@ -197,6 +226,7 @@ containers:
       {{- range $name, $value := .headers }}
       - {{ printf "--header=%s: %s" $name $value | quote }}
       {{- end }}
+      {{- include "vireo.serviceArguments" . | indent 6 }}
       {{- range .args }}
       - {{ quote . }}
       {{- end }}
@@ -224,6 +254,30 @@ volumes:
       defaultMode: 0440
       items: [{key: handler.token, path: handler.token}]
   {{- end }}
+{{- end }}
+
+{{/* The flags for the keys of a cluster file's stage that describe its service. A flag in args takes precedence. */}}
+{{- define "vireo.serviceArguments" }}
+{{- $flags := list }}
+{{- range $key, $flag := dict "option_headers" "option-header" "option_parameters" "option-parameter" }}
+{{- range $option, $target := get $.settings $key | default dict }}
+{{- $flags = append $flags (list $flag (printf "%s=%v" $option $target)) }}
+{{- end }}
+{{- end }}
+{{- range $key := list "concurrency" "method" "model_metadata" "allow_close_delimited" }}
+{{- with get $.settings $key }}
+{{- $flags = append $flags (list (replace "_" "-" $key) .) }}
+{{- end }}
+{{- end }}
+{{- with .settings.not_started_statuses }}
+{{- $flags = append $flags (list "not-started-statuses" (join "," .)) }}
+{{- end }}
+{{- $arguments := join " " .args }}
+{{- range $flags }}
+{{- if not (contains (printf "--%s" (first .)) $arguments) }}
+- {{ printf "--%s=%v" (first .) (last .) | quote }}
+{{- end }}
+{{- end }}
 {{- end }}
 
 {{/* The value of --send, by the rules of a cluster file. Takes ($ STAGE SEND). */}}
