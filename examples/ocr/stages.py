@@ -1,6 +1,6 @@
 """Stages that extract the text of PDFs and images, and redact it. Only images need OCR.
 
-A PDF that is submitted with the type "scan" is split into pages, which are recognized in parallel.
+A PDF that has no text, or the type "scan", is split into pages, which are recognized in parallel.
 """
 
 import os
@@ -52,9 +52,10 @@ def extract_text(item: stage.Item) -> stage.Result:
         return stage.Result(NEEDS_OCR)
     if b"%PDF-" not in item.payload[:MAX_HEADER_BYTES]:
         raise stage.StageError("the payload is not a PDF, PNG, JPEG or TIFF file")
-    if item.type == "scan":
+    text = b"" if item.type == "scan" else run_program(["pdftotext", "-", "-"], item.payload)
+    if not text.strip():
         return stage.Result(parts=split_pages(item.payload))
-    return stage.Result(run_program(["pdftotext", "-", "-"], item.payload), skip_to="redact")
+    return stage.Result(text, skip_to="redact")
 
 
 @stage.per_item

@@ -44,6 +44,15 @@ def test_only_images_reach_ocr(tmp_path: Path) -> None:
             assert answer.result.count(b"Invoice 1042") == 2
             assert client.submit("previews", scan, type="scan").status == "failed"
 
+            command = ["tesseract", "samples/0.png", "image", "pdf"]
+            subprocess.run(command, cwd=tmp_path, check=True)
+            # Cairo keeps the image of that PDF, and drops its invisible text.
+            command = ["pdftocairo", "-pdf", "image.pdf", "bare.pdf"]
+            subprocess.run(command, cwd=tmp_path, check=True)
+            answer = client.submit("archive", (tmp_path / "bare.pdf").read_bytes(), type="pdf")
+            assert answer.parts == vireo.PartCounts(total=1, failed=0)
+            assert b"Invoice 1042" in answer.result
+
             subprocess.run(["pdftoppm", "-tiff", "invoice.pdf", "page"], cwd=tmp_path, check=True)
             tiff = (tmp_path / "page-1.tif").read_bytes()
             assert client.submit("archive", tiff[: len(tiff) // 2]).status == "failed"
