@@ -186,6 +186,33 @@ func TestObjectsThatExpireDuringABackupAreCopied(t *testing.T) {
 	})}, t.TempDir()))
 }
 
+// lapsedHolds answers as a leader does that then fails.
+type lapsedHolds struct{ grpc.ClientConnInterface }
+
+func (l lapsedHolds) Invoke(ctx context.Context, method string, request, reply any, options ...grpc.CallOption) error {
+	if method == pb.Backups_HoldObjects_FullMethodName {
+		return nil
+	}
+	return l.ClientConnInterface.Invoke(ctx, method, request, reply, options...)
+}
+
+func TestBackupCopiesACellAgainAfterItsHoldHasLapsed(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, settings{store: "{url: local, sweep_interval: 200ms}"})
+	conn, directory := c.dial(c.AdminToken).Conn(), t.TempDir()
+	c.submitLarge("team", "kept")
+	c.requireResult("team", "kept")
+	entered, release := c.holdStage("second")
+	c.submitLarge("brief", "expiring")
+	<-entered
+	require.NoError(t, c.takeBackup(lapsedHolds{conn}, delayedDownloads{pb.NewObjectsClient(conn), sync.OnceFunc(func() {
+		release()
+		c.waitForObjectCount("brief", "expiring", 0)
+	})}, directory))
+	c.restoreElsewhere(directory)
+	c.requireResult("team", "kept")
+}
+
 func TestBackupReportsLostObjectsAndRestoresTheOthers(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, settings{store: localStore})

@@ -2,6 +2,7 @@ package backup
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -46,34 +47,67 @@ func holdObjects(ctx context.Context, client pb.BackupsClient, cell int) error {
 	return nil
 }
 
-// downloadObjects adds the objects of a copied cell to the backup, and records them in copied.
-func downloadObjects(ctx context.Context, options TakeOptions, objects cellObjects, copied *CellCopy) error {
+// cellDownloads holds the objects of one cell in the backup, over all snapshots of that cell.
+type cellDownloads struct {
+	client  pb.ObjectsClient
+	limiter *rate.Limiter
+	// store is nil until a snapshot has had an object.
+	store *objectstore.Store
+	// isStored has the name of each object that was tried, and false for a missing one.
+	isStored map[string]bool
+}
+
+func newCellDownloads(options TakeOptions) *cellDownloads {
+	return &cellDownloads{client: options.Objects, limiter: rate.NewLimiter(rate.Limit(options.MaxBytesPerSecond), snapshot.ChunkBytes)}
+}
+
+// synchronize gives the backup exactly the objects of a snapshot, and records them in copied. missingCount omits those that an earlier call has missed.
+func (d *cellDownloads) synchronize(ctx context.Context, objects cellObjects, copied *CellCopy) (missingCount int, _ error) {
 	var mutex sync.Mutex
-	limiter := rate.NewLimiter(rate.Limit(options.MaxBytesPerSecond), snapshot.ChunkBytes)
+	wasStored := d.isStored
+	d.store, d.isStored = cmp.Or(objects.store, d.store), map[string]bool{}
 	err := objects.transferAll(ctx, func(ctx context.Context, stream string, name objectname.Name, object *pb.Object) error {
-		// The whole wait comes first, because a gateway ends a download that is read slowly.
-		for remainingBytes := object.SizeBytes; remainingBytes > 0; remainingBytes -= snapshot.ChunkBytes {
-			if err := limiter.WaitN(ctx, int(min(remainingBytes, snapshot.ChunkBytes))); err != nil {
+		isStored, wasTried := wasStored[object.Name]
+		if !wasTried {
+			err := d.downloadWithRetries(ctx, &pb.DownloadRequest{Stream: stream, Object: object}, name)
+			if err != nil && status.Code(err) != codes.DataLoss {
 				return err
 			}
+			isStored = err == nil
 		}
-		retryContext, cancel := context.WithTimeout(ctx, downloadRetryTimeout)
-		defer cancel()
-		err := control.RetryCall(retryContext, func() error {
-			return downloadObject(ctx, options.Objects, &pb.DownloadRequest{Stream: stream, Object: object}, objects.store, name)
-		})
 		mutex.Lock()
 		defer mutex.Unlock()
-		if code := status.Code(err); code == codes.DataLoss || code == codes.NotFound {
-			copied.LostObjects = append(copied.LostObjects, object.Name)
+		d.isStored[object.Name] = isStored
+		if isStored {
+			copied.ObjectCount++
+			copied.ObjectBytes += object.SizeBytes
 			return nil
 		}
-		copied.ObjectCount++
-		copied.ObjectBytes += object.SizeBytes
-		return err
+		copied.LostObjects = append(copied.LostObjects, object.Name)
+		if !wasTried {
+			missingCount++
+		}
+		return nil
 	})
 	slices.Sort(copied.LostObjects)
-	return err
+	for name, isStored := range wasStored {
+		if err == nil && isStored && !d.isStored[name] {
+			err = d.store.Delete(ctx, name)
+		}
+	}
+	return missingCount, err
+}
+
+func (d *cellDownloads) downloadWithRetries(ctx context.Context, request *pb.DownloadRequest, name objectname.Name) error {
+	// The whole wait comes first, because a gateway ends a download that is read slowly.
+	for remainingBytes := request.Object.SizeBytes; remainingBytes > 0; remainingBytes -= snapshot.ChunkBytes {
+		if err := d.limiter.WaitN(ctx, int(min(remainingBytes, snapshot.ChunkBytes))); err != nil {
+			return err
+		}
+	}
+	retryContext, cancel := context.WithTimeout(ctx, downloadRetryTimeout)
+	defer cancel()
+	return control.RetryCall(retryContext, func() error { return downloadObject(ctx, d.client, request, d.store, name) })
 }
 
 func downloadObject(ctx context.Context, client pb.ObjectsClient, request *pb.DownloadRequest, target *objectstore.Store, name objectname.Name) error {

@@ -36,7 +36,8 @@ func TestReferenceThatNamesNoObjectDoesNotStopABackup(t *testing.T) {
 			{Name: newName("cluster", "team"), SizeBytes: pb.MaxObjectBytes + 1}, {Name: newName("cluster", "team"), SizeBytes: -1}, absent,
 		}}
 		var copied CellCopy
-		require.NoError(t, downloadObjects(t.Context(), TakeOptions{Objects: storelessGateway{}, MaxBytesPerSecond: 1 << 30}, objects, &copied))
+		_, err := newCellDownloads(TakeOptions{Objects: storelessGateway{}, MaxBytesPerSecond: 1 << 30}).synchronize(t.Context(), objects, &copied)
+		require.NoError(t, err)
 		require.Equal(t, CellCopy{LostObjects: []string{absent.Name}}, copied)
 	})
 }

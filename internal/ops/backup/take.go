@@ -96,6 +96,8 @@ func Take(ctx context.Context, client pb.BackupsClient, options TakeOptions) err
 	return err
 }
 
+// copyCellWithObjects takes another snapshot whenever it finds an object missing. A hold ends with its leader or its gateway, so the
+// cell may have removed one that it no longer needs. Only an object to which a later snapshot still refers is lost.
 func copyCellWithObjects(
 	ctx context.Context, client pb.BackupsClient, options TakeOptions, staging string, cell int,
 ) (copied CellCopy, header *pb.BackupHeader, err error) {
@@ -106,27 +108,35 @@ func copyCellWithObjects(
 			return copied, nil, err
 		}
 	}
-	directory := getCellDirectory(staging, cell)
-	copied, header, err = copyCellWithRetries(ctx, client, options, directory, cell)
-	if err == nil {
-		err = ledger.VerifySnapshot(ctx, directory)
+	directory, downloads := getCellDirectory(staging, cell), newCellDownloads(options)
+	for attemptCount, openTimeout := 1, leaderTimeout; ; attemptCount, openTimeout = attemptCount+1, reopenTimeout {
+		copied, header, err = copyCellWithRetries(ctx, client, options, directory, cell, openTimeout)
+		if err == nil {
+			err = ledger.VerifySnapshot(ctx, directory)
+		}
+		if err != nil || options.Objects == nil {
+			return copied, header, err
+		}
+		objects, err := listCellObjects(ctx, staging, header.GetClusterId(), cell)
+		if err != nil {
+			return copied, header, err
+		}
+		missingCount, err := downloads.synchronize(ctx, objects, &copied)
+		if err != nil || missingCount == 0 || attemptCount == maxInterruptedAttempts {
+			return copied, header, err
+		}
+		if options.OnRetry != nil {
+			options.OnRetry(cell, fmt.Errorf("%d objects of its snapshot have left the object store", missingCount))
+		}
 	}
-	if err != nil || options.Objects == nil {
-		return copied, header, err
-	}
-	objects, err := listCellObjects(ctx, staging, header.GetClusterId(), cell)
-	if err == nil {
-		err = downloadObjects(ctx, options, objects, &copied)
-	}
-	return copied, header, err
 }
 
 // copyCellWithRetries starts again if the gateway or the source stops during the copy. Each
 // attempt has its own snapshot, and replaces all files of the previous one.
 func copyCellWithRetries(
-	ctx context.Context, client pb.BackupsClient, options TakeOptions, directory string, cell int,
+	ctx context.Context, client pb.BackupsClient, options TakeOptions, directory string, cell int, openTimeout time.Duration,
 ) (copied CellCopy, header *pb.BackupHeader, err error) {
-	request, openTimeout := &pb.ReadBackupRequest{Cell: uint32(cell), MaxBytesPerSecond: options.MaxBytesPerSecond}, leaderTimeout
+	request := &pb.ReadBackupRequest{Cell: uint32(cell), MaxBytesPerSecond: options.MaxBytesPerSecond}
 	for attemptCount := 1; ; attemptCount++ {
 		err = runWithStallTimeout(ctx, func(ctx context.Context, reportProgress func()) (err error) {
 			startedAt := time.Now().UTC()
