@@ -18,7 +18,8 @@ import (
 )
 
 // The subdirectory CLUSTER_ID distinguishes a store from an empty mount point, and nothing removes it. In a shared directory only
-// Opener.PrepareStore creates it, and its absence is an outage. A local directory is no mount point, so the first write creates it there.
+// Opener.PrepareStore creates it, and its absence is an outage. In a local directory the first write creates it, and
+// a marker beside that directory, and so outside its volume, makes every later absence an outage too.
 
 // LocalDirectoryName is the store of `vireo up`, in its data directory.
 const LocalDirectoryName = "objects"
@@ -49,10 +50,33 @@ func hasLocalDirectory(roleDirectory string) bool {
 // openLocalDirectory uses inner only if a restore has put the cluster there. After a restore by an earlier release, a rollback looks only in outer.
 func (s *Store) openLocalDirectory(roleDirectory string) error {
 	inner, outer := listLocalDirectories(roleDirectory)
-	if _, err := os.Stat(filepath.Join(inner, s.clusterID)); errors.Is(err, fs.ErrNotExist) {
-		return s.openDirectory(outer, true)
+	directory := outer
+	if mayExist(filepath.Join(inner, s.clusterID)) || mayExist(inner+"."+s.clusterID) {
+		directory = inner
 	}
-	return s.openDirectory(inner, true)
+	s.markerPath = directory + "." + s.clusterID
+	return s.openDirectory(directory, true)
+}
+
+func mayExist(path string) bool {
+	_, err := os.Stat(path)
+	return !errors.Is(err, fs.ErrNotExist)
+}
+
+// needsClusterDirectory reports whether the cluster may have written an object.
+func (s *Store) needsClusterDirectory() bool {
+	return s.isClusterDirectoryRequired.Load() || s.markerPath != "" && mayExist(s.markerPath)
+}
+
+// requireClusterDirectory follows the creation of that directory, or the first sight of it.
+func (s *Store) requireClusterDirectory() error {
+	if s.markerPath != "" && !s.isClusterDirectoryRequired.Load() {
+		if err := cmp.Or(os.WriteFile(s.markerPath, nil, 0o600), syncDirectory(os.Open(filepath.Dir(s.markerPath)))); err != nil {
+			return err
+		}
+	}
+	s.isClusterDirectoryRequired.Store(true)
+	return nil
 }
 
 func (s *Store) openDirectory(directory string, mayCreate bool) (err error) {
@@ -68,14 +92,16 @@ func (s *Store) createClusterDirectory() error {
 	if err := os.Mkdir(filepath.Join(s.directory, s.clusterID), 0o700); err != nil && !errors.Is(err, fs.ErrExist) {
 		return err
 	}
-	s.isClusterDirectoryRequired.Store(true)
-	return syncDirectory(os.Open(s.directory))
+	if err := syncDirectory(os.Open(s.directory)); err != nil {
+		return err
+	}
+	return s.requireClusterDirectory()
 }
 
 // useClusterDirectory calls use with a handle, which an unmount cannot redirect. It returns nil
 // without that call if the cluster may never have written an object.
 func (s *Store) useClusterDirectory(use func(*os.Root) error) error {
-	isRequired := s.isClusterDirectoryRequired.Load()
+	isRequired := s.needsClusterDirectory()
 	root, err := os.OpenRoot(filepath.Join(s.directory, s.clusterID))
 	if errors.Is(err, fs.ErrNotExist) && !isRequired {
 		return nil
@@ -83,7 +109,9 @@ func (s *Store) useClusterDirectory(use func(*os.Root) error) error {
 		return fmt.Errorf("the cluster's directory is unavailable; mount the store, or create that directory if the store is unused or lost: %w", err)
 	}
 	defer root.Close()
-	s.isClusterDirectoryRequired.Store(true)
+	if err := s.requireClusterDirectory(); err != nil {
+		return err
+	}
 	return use(root)
 }
 
@@ -102,7 +130,7 @@ func (s *Store) hasFile(key string) (exists bool, err error) {
 
 // writeFile does not use fileblob, which would fill an empty mount point, sync nothing, and let every user read the file.
 func (s *Store) writeFile(ctx context.Context, key string, content io.Reader) error {
-	if !s.isClusterDirectoryRequired.Load() {
+	if !s.needsClusterDirectory() {
 		if err := s.createClusterDirectory(); err != nil {
 			return err
 		}

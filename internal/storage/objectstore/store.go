@@ -45,6 +45,8 @@ type Store struct {
 	stallTimeout time.Duration
 	// isClusterDirectoryRequired matters only in a directory.
 	isClusterDirectoryRequired *atomic.Bool
+	// markerPath is set for a local store. That file exists once the cluster's subdirectory has.
+	markerPath string
 	// slowUploadBytes is the size of the last large write to a bucket that outlasted stallTimeout, or 0 once one as large has not.
 	slowUploadBytes *atomic.Int64
 }

@@ -318,3 +318,31 @@ func TestLocalStoreBesideARestoredDirectoryStaysThere(t *testing.T) {
 	require.Len(t, listNames(t, store, 1), 1)
 	require.NoFileExists(t, filepath.Join(parent, "objects", earlier.Name))
 }
+
+func TestUnmountedLocalStoreIsNeitherFilledNorTakenForLost(t *testing.T) {
+	for _, isRestored := range []bool{false, true} {
+		dataDirectory := filepath.Join(t.TempDir(), "data")
+		roleDirectory, objects, volume := filepath.Join(dataDirectory, "cluster", "gateway"), filepath.Join(dataDirectory, "objects"), filepath.Join(dataDirectory, "volume")
+		require.NoError(t, os.MkdirAll(objects, 0o700))
+		if isRestored {
+			roleDirectory = filepath.Join(dataDirectory, "gateway")
+			require.NoError(t, os.Mkdir(filepath.Join(objects, "cluster"), 0o700))
+		}
+		idle := openURL(t, pb.LocalObjectStoreURL, roleDirectory)
+		object := writeObject(t, openURL(t, pb.LocalObjectStoreURL, roleDirectory))
+		require.NoError(t, errors.Join(os.Rename(objects, volume), os.Mkdir(objects, 0o700)))
+
+		name, _ := objectname.Parse(object.Name)
+		_, err := idle.Write(t.Context(), name, strings.NewReader("later"), nil)
+		require.ErrorContains(t, err, "mount the store")
+		restarted, chain := NewOpener("cluster", roleDirectory), &pb.Chain{ObjectStore: &pb.ObjectStore{Url: pb.LocalObjectStoreURL}}
+		_, err = restarted.GetStore(t.Context(), chain)
+		require.ErrorContains(t, err, "mount the store")
+
+		require.NoError(t, errors.Join(os.Remove(objects), os.Rename(volume, objects)))
+		store, err := restarted.GetStore(t.Context(), chain)
+		require.NoError(t, err)
+		_, err = store.ReadAll(t.Context(), "team", object)
+		require.NoError(t, err)
+	}
+}
