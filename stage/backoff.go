@@ -34,6 +34,11 @@ func (b *backoff) observeBatch(batch *wire.Batch) {
 	}
 }
 
+func (b *backoff) clone() backoff { return backoff{b.endTime, maps.Clone(b.endOfStream), b.epoch} }
+
+// restore forgets the delays since saved was cloned. Those of a batch with IsDeferredRetry apply to no other item.
+func (b *backoff) restore(saved backoff) { *b = saved }
+
 // resumeForItems restarts a backoff that has ended early if the stream of one of items is still delayed.
 // It returns the indexes of those items.
 func (b *backoff) resumeForItems(items []Item) (delayed []uint32) {

@@ -68,6 +68,9 @@ func (e *executor) ExecuteBatch(execution *worker.Execution) (*wire.BatchResult,
 	}
 	encoded := wire.NewGroupResult(len(items), batch.CountMembers())
 	first.backoff.observeBatch(batch)
+	if batch.IsDeferredRetry {
+		defer first.backoff.restore(first.backoff.clone())
+	}
 	wasPaused := first.backoff.isActive()
 	encoded.DelayingItems = first.backoff.resumeForItems(items)
 	wasPaused = wasPaused || len(encoded.DelayingItems) > 0

@@ -62,3 +62,43 @@ func TestHandlerThatIsUnavailableAgainAfterItsRecoveryDeclinesItsBatch(t *testin
 	f.expectDrain(0)
 	require.True(t, f.expectResult(0, 2).IsDeclined, "a revocation never uses an attempt, so the request would not end")
 }
+
+// outageHandler leaves its batches in doubt and fails its readiness checks while isDown is set.
+type outageHandler struct {
+	isDown    atomic.Bool
+	callCount atomic.Int32
+}
+
+func (h *outageHandler) HandleBatch(_ context.Context, items []stage.Item) ([]stage.Result, error) {
+	h.callCount.Add(1)
+	return make([]stage.Result, len(items)), h.CheckReadiness(context.Background())
+}
+
+func (h *outageHandler) CheckReadiness(context.Context) error {
+	if h.isDown.Load() {
+		return errors.New("down")
+	}
+	return nil
+}
+
+func TestRetryAfterALossIsNotGivenToAServiceThatIsDown(t *testing.T) {
+	handler := &outageHandler{}
+	f := startReplica(t, handler)
+	handler.isDown.Store(true)
+	retry := newBatch(1, 1, "x")
+	retry.Batch.NeedsStartReport = true
+	f.send(0, retry)
+	require.EqualValues(t, 1, f.receive(0).StartedBatch)
+	f.expectDrain(0)
+	f.expectRevoked(0, 1)
+	require.Zero(t, handler.callCount.Load())
+}
+
+func TestDoubtBeforeAFailedReadinessCheckCountsAsALostService(t *testing.T) {
+	handler := &outageHandler{}
+	f := startReplica(t, handler)
+	handler.isDown.Store(true)
+	f.send(0, newBatch(1, 1, "x"))
+	f.expectDrain(0)
+	require.True(t, f.expectResult(0, 1).IsServiceLost)
+}

@@ -191,11 +191,8 @@ func (d *Dispatcher) sendClaims(now time.Duration, stage *hostedStage, exemptAdd
 	for remaining := len(slots); remaining > 0 && count > 0; remaining-- {
 		*claimIndex = (*claimIndex + 1) % len(slots)
 		slot := slots[*claimIndex]
-		isClaimable := slot.joined == nil && now >= slot.claimableAt
-		if slot.pool != stage.pool {
-			isClaimable = takesAny && now >= slot.reclaimableAt && (stage.joinedCount == 0 || slot.worker.getVersion(stage.pool) != limitedVersion)
-		}
-		if isClaimable && slices.Contains(d.listServedPartitions(slot.worker), uint32(d.config.Partition)) {
+		isAllowed := slot.pool == stage.pool || takesAny && (stage.joinedCount == 0 || slot.worker.getVersion(stage.pool) != limitedVersion)
+		if isAllowed && slot.isClaimable(now, stage.pool) && d.servesPartition(slot.worker) {
 			slot.claimableAt = now + slot.computeMoveInterval()
 			if slot.pool != stage.pool {
 				slot.reclaimableAt, stage.unservedAt = slot.claimableAt, slot.claimableAt-sharedClaimDelay

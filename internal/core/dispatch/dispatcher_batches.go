@@ -103,7 +103,7 @@ func (d *Dispatcher) sendBatch(now time.Duration, b *batch) {
 	d.describeMembers(now, b, message)
 	message.Forwardings = d.prepareForwardings(now, b)
 	message.NeedsStartReport, message.EndsBackoff = b.scheduled.NeedsStartReport(), b.scheduled.EndsBackoff
-	message.IsExclusive = b.scheduled.IsExclusive()
+	message.IsExclusive, message.IsDeferredRetry = b.scheduled.IsExclusive(), b.scheduled.IsDeferredRetry
 	b.isSent, b.sentAt, b.sentCount = true, now, len(message.Accepts)
 	d.pending.WorkerSends = append(d.pending.WorkerSends, WorkerSend{b.session.slot.worker.link, &wire.ToWorker{Batch: message}, b.scheduled})
 }
@@ -217,8 +217,7 @@ func (d *Dispatcher) handleResult(now time.Duration, b *batch, result *wire.Batc
 			visit.lastError = result.GetItemError(resultIndex)
 			stage.scheduler.Retry(now, scheduled.Request)
 		case status == wire.ItemStatus_ITEM_STATUS_DEFERRED:
-			visit.lastError = result.GetItemError(resultIndex)
-			stage.scheduler.Defer(now, scheduled.Request)
+			d.handleDeferredItem(now, stage, visit, result.GetItemError(resultIndex))
 		case status == wire.ItemStatus_ITEM_STATUS_UNSTARTED || status == wire.ItemStatus_ITEM_STATUS_POSTPONED:
 			d.handleUnstartedItem(now, b, visit, result, resultIndex)
 		default:

@@ -168,7 +168,7 @@ func (d *Dispatcher) joinSlot(now time.Duration, slot *workerSlot, join *wire.Jo
 	}
 	session := &workerSession{slot: slot, stage: stage, epoch: join.Epoch}
 	options := worker.getOptions(slot.pool)
-	options.Owner, options.Previous, options.Machine, options.Stages = session, slot.lastScheduled[join.Stage], &worker.machine, slot.stages
+	options.Owner, options.Previous, options.Stages = session, slot.lastScheduled[join.Stage], slot.stages
 	options.CompletedBatches, options.FailedBatches = int(join.CompletedBatches), int(join.FailedBatches)
 	session.scheduled = stage.scheduler.AddWorker(now, options)
 	slot.joined, slot.sessions, slot.claimableAt = session, append(slot.sessions, session), now
@@ -190,6 +190,9 @@ func (d *Dispatcher) handleLeave(now time.Duration, slot *workerSlot, leave *wir
 func (d *Dispatcher) redirectSlot(now time.Duration, slot *workerSlot, pool *workerPool, address string) {
 	redirect := &wire.Redirect{Epoch: slot.joined.epoch, Address: address, Stage: slot.worker.findStageIndex(pool)}
 	d.sendToWorker(slot.worker, &wire.ToWorker{Redirect: redirect})
+	if pool != slot.pool {
+		slot.claimableAt = now + slot.computeMoveInterval() // or this shard would take it back before it hears of the move
+	}
 	d.endSession(now, slot)
 }
 

@@ -44,6 +44,8 @@ type hostedStage struct {
 	claimIndex, sharedClaimIndex int
 	// The next comparison with the stages that share slots is at shareAt. Without any slot, the next request for one is at requestAt.
 	shareAt, requestAt time.Duration
+	// idleClaimAt is the earliest time for the next claim of an idle slot, and stalledAt the time since which one is needed, or Never.
+	idleClaimAt, stalledAt time.Duration
 	// unservedAt is the time since which LacksWorker has held, or Never.
 	unservedAt time.Duration
 	// No worker of the canary is redirected before canaryMovableAt.
@@ -133,9 +135,9 @@ func (d *Dispatcher) openStage(now time.Duration, pool *workerPool) *hostedStage
 		return pool.stage
 	}
 	stage := &hostedStage{
-		pool: pool, usedAt: now, claimAt: now, canaryMovableAt: now, handoverAt: Never, cutOffAt: Never, unservedAt: Never,
-		outputQueues: d.outputQueues,
-		scheduler:    scheduler.NewStage(d.table.Chain, pool.index, selectPolicy(d.config.ParsePolicy, d.table.Chain)),
+		pool: pool, usedAt: now, claimAt: now, idleClaimAt: now, canaryMovableAt: now, handoverAt: Never, cutOffAt: Never, unservedAt: Never,
+		stalledAt: Never, outputQueues: d.outputQueues,
+		scheduler: scheduler.NewStage(d.table.Chain, pool.index, selectPolicy(d.config.ParsePolicy, d.table.Chain)),
 	}
 	stage.isTransactional = []bool{d.getConfig(stage).Effect == pb.EffectMode_EFFECT_MODE_TRANSACTIONAL}
 	pool.stage, d.stages = stage, append(d.stages, stage)
@@ -207,6 +209,7 @@ func (d *Dispatcher) enqueue(now time.Duration, stage *hostedStage, message *wir
 	request.IsBackground = message.Tier == backgroundTier
 	d.load.enqueuedByteCount += request.Bytes
 	request.Hash, request.WasPostponed, request.HasPassedStage = key.computeSampleHash(), message.Retry.GetWasPostponed(), message.Step > 0
+	request.WasDeclined = message.Retry.GetDeclinedStep() == message.Step+1
 	if names := d.getConfig(stage).BatchBy; len(names) > 0 {
 		request.BatchKey = computeBatchKey(names, message.Accept)
 		request.Tier = stage.reservedKeys.limitTier(now, message.Stream, request)
@@ -297,7 +300,7 @@ func (d *Dispatcher) runStage(now time.Duration, stage *hostedStage) (wakeAt tim
 		stage.cutOffAt = Never
 	}
 	wakeAt = min(wakeAt, d.handOverQueue(now, stage))
-	return min(wakeAt, d.claimWorkers(now, stage), d.pingWorkers(now, stage))
+	return min(wakeAt, d.claimWorkers(now, stage), d.claimIdleSlot(now, stage), d.pingWorkers(now, stage))
 }
 
 // drainStage passes on the waiting items of a retired stage, and returns the time of the next call.

@@ -1,6 +1,7 @@
 package dispatch
 
 import (
+	"slices"
 	"time"
 
 	pb "example.com/vireo/api/vireov1"
@@ -29,6 +30,8 @@ func (d *Dispatcher) handleUnstartedItem(now time.Duration, b *batch, visit *ite
 		if isPostponed && now >= request.Deadline && !d.chargeDeclinedAttempt(now, stage, visit, result.GetItemError(index)) {
 			return // the outcome closes its intent
 		}
+	case slices.Contains(result.DelayingItems, uint32(index)) && now < request.Deadline:
+		isPostponed = !stage.scheduler.Delay(now, request)
 	default:
 		stage.scheduler.Requeue(now, request)
 	}
@@ -39,6 +42,14 @@ func (d *Dispatcher) handleUnstartedItem(now time.Duration, b *batch, visit *ite
 		d.failLateItem(now, stage, visit) // its leader lacks the effects since the last checkpoint
 	} else if isPostponed {
 		d.postponeItem(now, stage, visit, result.Statuses[index] == wire.ItemStatus_ITEM_STATUS_POSTPONED)
+	}
+}
+
+// handleDeferredItem queues visit again, or leaves it to its leader. cause is the error of its attempt.
+func (d *Dispatcher) handleDeferredItem(now time.Duration, stage *hostedStage, visit *item, cause *pb.Error) {
+	visit.lastError = cause
+	if !stage.scheduler.Defer(now, &visit.scheduled) {
+		d.postponeItem(now, stage, visit, false)
 	}
 }
 

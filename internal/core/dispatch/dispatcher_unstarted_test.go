@@ -30,6 +30,18 @@ func askForDelay(delay time.Duration) func(*wire.BatchResult) {
 	}
 }
 
+// resendPostponedItems does at once what the leader does after a delay, for the items of stream 0 with an input of "deferred".
+func (d *testDispatcher) resendPostponedItems() {
+	for _, report := range d.reports {
+		if report.Kind == wire.ItemKind_ITEM_KIND_POSTPONEMENT {
+			retry := (&Request{postponement: &postponement{step: report.Step}}).buildPostponedRetry()
+			d.receive(d.now, 0, []*wire.Item{{Sequence: report.Sequence, Route: []uint32{0}, Input: []byte("deferred"), DueClockUs: time.Hour.Microseconds(), Retry: retry}})
+		}
+	}
+	d.reports = nil
+	d.grantIntents()
+}
+
 func (d *testDispatcher) findReport(kind wire.ItemKind) *wire.Item {
 	if index := slices.IndexFunc(d.reports, func(report *wire.Item) bool { return report.Kind == kind }); index >= 0 {
 		return d.reports[index]
@@ -83,10 +95,14 @@ func TestDeferredDocumentsPauseOnlyTheShareOfTheirStream(t *testing.T) {
 		chain := newTestChain(pb.EffectMode_EFFECT_MODE_NONE)
 		chain.Streams = append(chain.Streams, &pb.Stream{Name: "other", DeadlineUs: 1e6, ReservedRate: 1000})
 		d := startIdleDispatcher(t, chain, slices.Repeat([]*wire.WorkerHello{newHello("a", "")}, workerCount)...)
-		answeredCount := 0
+		answeredCount, pauseCount := 0, 0
 		deferBatches := func(duration time.Duration) {
 			for end := d.now + duration; d.now < end; d.runWithProbes(time.Millisecond) {
+				d.resendPostponedItems()
 				for ; answeredCount < len(d.batches); answeredCount++ {
+					if !d.batches[answeredCount].IsDeferredRetry {
+						pauseCount++
+					}
 					d.sendResult(d.batches[answeredCount], wire.ItemStatus_ITEM_STATUS_DEFERRED, askForDelay(pause))
 				}
 			}
@@ -96,9 +112,11 @@ func TestDeferredDocumentsPauseOnlyTheShareOfTheirStream(t *testing.T) {
 			deferBatches(100 * time.Millisecond)
 		}
 		deferBatches(pause / 2)
-		require.Len(t, d.batches, 3, "%d documents", documentCount)
+		require.Equal(t, min(int(documentCount), 3), pauseCount, "%d documents", documentCount)
+		earlierCount := len(d.batches)
+		require.LessOrEqual(t, earlierCount-pauseCount, workerCount, "no worker gets a second retry")
 		deferBatches(pause)
-		require.Greater(t, len(d.batches), 3, "the stream runs again after the pauses")
+		require.Greater(t, len(d.batches), earlierCount, "the stream runs again after the pauses")
 
 		d.batches = nil
 		d.receive(d.now, 0, []*wire.Item{{Sequence: documentCount, Route: []uint32{0}, Stream: 1, DueClockUs: time.Hour.Microseconds()}})
@@ -245,56 +263,73 @@ func TestPostponedItemReportsItsProgressWithoutACheckpoint(t *testing.T) {
 	}
 }
 
-// runWithDeferredInputs answers the batches for duration. It defers those with an input, and returns the number of each kind.
-func (d *testDispatcher) runWithDeferredInputs(duration time.Duration) (deferredCount, succeededCount int) {
+// runWithDeferredInputs answers the batches for duration, and defers those with an input. It returns their number, and how many were retries.
+func (d *testDispatcher) runWithDeferredInputs(duration time.Duration) (deferredCount, retryCount int) {
 	for end := d.now + duration; d.now < end; d.runWithProbes(time.Millisecond) {
+		d.resendPostponedItems()
 		for _, sent := range d.batches {
 			if len(sent.Inputs[0]) == 0 {
-				succeededCount++
 				d.sendResult(sent, wire.ItemStatus_ITEM_STATUS_SUCCEEDED, nil)
 				continue
 			}
-			deferredCount++
+			if deferredCount++; sent.IsDeferredRetry {
+				retryCount++
+			}
 			d.sendResult(sent, wire.ItemStatus_ITEM_STATUS_DEFERRED, askForDelay(20*time.Second))
 		}
 		d.batches = nil
 	}
-	return deferredCount, succeededCount
+	return deferredCount, retryCount
 }
 
-func startWithDeferredDocument(t *testing.T, workerCount int) *testDispatcher {
+// startWithDeferredDocuments returns once the documents of stream 0 have paused two workers, or the only one.
+func startWithDeferredDocuments(t *testing.T, workerCount int) *testDispatcher {
 	chain := newTestChain(pb.EffectMode_EFFECT_MODE_NONE)
 	chain.Streams = append(chain.Streams, &pb.Stream{Name: "other", DeadlineUs: 1e6, ReservedRate: 1000})
 	d := startIdleDispatcher(t, chain, slices.Repeat([]*wire.WorkerHello{newHello("a", "")}, workerCount)...)
-	d.receive(d.now, 0, []*wire.Item{{Route: []uint32{0}, Input: []byte("deferred"), DueClockUs: time.Hour.Microseconds()}})
-	deferredCount, _ := d.runWithDeferredInputs(time.Second)
-	require.Equal(t, min(workerCount, 2), deferredCount)
+	for index := range uint64(min(workerCount, 2)) {
+		d.receive(d.now, 0, []*wire.Item{{Sequence: 100 + index, Route: []uint32{0}, Input: []byte("deferred"), DueClockUs: time.Hour.Microseconds()}})
+		deferredCount, retryCount := d.runWithDeferredInputs(time.Second / 2)
+		require.Equal(t, 1, deferredCount-retryCount)
+	}
 	return d
 }
 
 func TestWorkersThatOneStreamHasPausedServeTheOthers(t *testing.T) {
 	for workerCount := 1; workerCount <= 3; workerCount++ {
-		d := startWithDeferredDocument(t, workerCount)
-		totalCount := min(workerCount, 2)
+		d := startWithDeferredDocuments(t, workerCount)
 		for sequence := range uint64(10) {
 			d.receive(d.now, 0, []*wire.Item{{Sequence: 1 + sequence, Route: []uint32{0}, Stream: 1, DueClockUs: time.Hour.Microseconds()}})
 			d.runFor(5 * time.Millisecond)
 			require.Len(t, d.batches, 1, "%d workers", workerCount)
 			require.True(t, d.batches[0].EndsBackoff || workerCount == 3, "only a third worker has no backoff")
 			deferredCount, _ := d.runWithDeferredInputs(time.Second)
-			totalCount += deferredCount
+			require.Zero(t, deferredCount, "no worker gets that stream during its delay")
 		}
-		require.LessOrEqual(t, totalCount, workerCount, "no worker gets that stream twice")
 		deferredCount, _ := d.runWithDeferredInputs(10 * time.Second)
-		require.Positive(t, deferredCount, "the document runs again after the delay")
+		require.Positive(t, deferredCount, "the documents run again after the delay")
+	}
+}
+
+func TestDeferredBackgroundRequestLeavesItsStageAtOnce(t *testing.T) {
+	for _, status := range []wire.ItemStatus{wire.ItemStatus_ITEM_STATUS_DEFERRED, wire.ItemStatus_ITEM_STATUS_UNSTARTED} {
+		d := startIdleDispatcher(t, newTestChain(pb.EffectMode_EFFECT_MODE_NONE), newHello("a", ""))
+		d.receive(d.now, 0, []*wire.Item{{Route: []uint32{0}, Tier: backgroundTier, DueClockUs: time.Hour.Microseconds()}})
+		d.runWithProbes(100 * time.Millisecond)
+		d.sendResult(d.batches[0], status, askForDelay(time.Second))
+		d.runWithProbes(10 * time.Millisecond)
+		require.NotNil(t, d.findReport(wire.ItemKind_ITEM_KIND_POSTPONEMENT), "only that takes it out of its backlog's window")
 	}
 }
 
 func TestWorkerThatDefersASecondStreamIsPausedForAll(t *testing.T) {
-	d := startWithDeferredDocument(t, 2)
+	d := startWithDeferredDocuments(t, 2)
 	d.receive(d.now, 0, []*wire.Item{{Sequence: 1, Route: []uint32{0}, Stream: 1, Input: []byte("deferred"), DueClockUs: time.Hour.Microseconds()}})
 	deferredCount, _ := d.runWithDeferredInputs(time.Second)
 	require.Equal(t, 2, deferredCount)
+	d.receive(d.now, 0, []*wire.Item{{Sequence: 2, Route: []uint32{0}, Stream: 1, Input: []byte("deferred"), DueClockUs: time.Hour.Microseconds()}})
+	deferredCount, _ = d.runWithDeferredInputs(time.Second)
+	require.Equal(t, 1, deferredCount, "the first document's retry has not paused the second worker")
 	for _, worker := range d.pools[0].slots {
 		require.False(t, worker.joined.scheduled.IsReady())
 	}

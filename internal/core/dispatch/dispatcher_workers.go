@@ -72,6 +72,8 @@ type workerLink struct {
 	partitions *wire.PartitionAssignment
 	// moveFailsAt is 0, or the time by which the worker should have left for another partition.
 	moveFailsAt time.Duration
+	// idleClaimAt is the earliest time at which the worker is asked for an idle slot again.
+	idleClaimAt time.Duration
 	// intentQueries has the items of the unanswered queries, by nonce and cell.
 	intentQueries      map[uint64]map[uint32][]*wire.Item
 	uncommittedResults []uncommittedResult
@@ -211,7 +213,7 @@ func (p *workerPool) recordReplacement(worker *workerLink) {
 }
 
 func (w *workerLink) getOptions(pool *workerPool) scheduler.WorkerOptions {
-	return scheduler.WorkerOptions{Pool: int(w.hello.Pool), Version: w.getVersion(pool)}
+	return scheduler.WorkerOptions{Pool: int(w.hello.Pool), Version: w.getVersion(pool), Machine: &w.machine}
 }
 
 func (s *hostedStage) updateLinkedWorkers(now time.Duration) {

@@ -42,6 +42,15 @@ func (l *Leader) handlePostponement(now time.Duration, r *Request, report *wire.
 	l.retainProgress(r, report)
 }
 
+// buildPostponedRetry returns the Retry of a copy of r, which has been postponed in this term.
+func (r *Request) buildPostponedRetry() *wire.Retry {
+	retry := &wire.Retry{Step: r.Retry.GetStep(), LostAttempts: r.Retry.GetLostAttempts(), FailedAttempts: r.Retry.GetFailedAttempts(), WasPostponed: true}
+	if !r.postponement.needsStore {
+		retry.DeclinedStep = r.postponement.step + 1
+	}
+	return retry
+}
+
 func (r *Request) computePostponementDelay(now time.Duration) time.Duration {
 	delay := lossDelay << min(r.postponedCount, maxPostponedCount)
 	if now < r.Deadline {

@@ -239,7 +239,7 @@ func (l *Leader) dispatch(now time.Duration, r *Request, history scheduler.Histo
 	work.Input, work.Effects, work.Timings, work.Accept = input, effects, timings, r.Accept[:len(r.Accept)-r.UnreadAcceptBytes]
 	removeUnreadPayload(l.table, work)
 	if r.postponedCount > 0 {
-		work.Retry = &wire.Retry{Step: r.Retry.GetStep(), LostAttempts: r.Retry.GetLostAttempts(), FailedAttempts: r.Retry.GetFailedAttempts(), WasPostponed: true}
+		work.Retry = r.buildPostponedRetry()
 	}
 	if l.table.Chain.Streams[r.Stream].FailLate {
 		work.TransitUs = r.Transit.Microseconds()

@@ -141,18 +141,32 @@ func (s *Session[Link]) handleMembership(h *host[Link], message *wire.ToWorker) 
 		s.setTarget(message.Partitions.Partitions)
 	case message.Redirect != nil:
 		s.followRedirect(h, message.Redirect)
-	case message.Claim != nil && int(message.Claim.Slot) < len(s.slots):
-		l := s.slots[message.Claim.Slot]
-		isExempt := l.shard != nil && slices.Contains(message.Claim.ExemptAddresses, l.shard.address)
-		if !isExempt && !l.isPromisedToOtherPartition(h) && !l.unreadyStages.Contains(int(message.Claim.Stage)) {
-			s.changeShard(l, h)
-			s.changeStage(l, int(message.Claim.Stage))
-		}
+	case message.Claim != nil:
+		s.followClaim(h, message.Claim)
 	case message.ReleasedEpoch != 0 && slices.Contains(h.epochs, message.ReleasedEpoch):
 		l := s.slots[slices.Index(h.epochs, message.ReleasedEpoch)]
 		l.hasJoined = l.hasJoined && h != l.shard
 		h.epochs[l.index] = 0
 		s.hasNewAddresses = s.hasNewAddresses || !slices.Contains(s.knownAddresses, h.address)
+	}
+}
+
+func (s *Session[Link]) followClaim(h *host[Link], claim *wire.Claim) {
+	candidates := claim.CandidateSlots
+	if len(candidates) == 0 {
+		candidates = []uint32{claim.Slot}
+	}
+	for _, index := range candidates {
+		if int(index) >= len(s.slots) {
+			continue
+		}
+		l := s.slots[index]
+		isExempt := l.shard != nil && slices.Contains(claim.ExemptAddresses, l.shard.address) || len(claim.CandidateSlots) > 0 && !l.isIdle()
+		if !isExempt && !l.isPromisedToOtherPartition(h) && !l.unreadyStages.Contains(int(claim.Stage)) {
+			s.changeShard(l, h)
+			s.changeStage(l, int(claim.Stage))
+			return
+		}
 	}
 }
 

@@ -56,6 +56,11 @@ type slot[Link comparable] struct {
 	isRetired, delaysDrain bool
 }
 
+// isIdle reports whether the slot waits for a batch from its shard.
+func (l *slot[Link]) isIdle() bool {
+	return l.hasJoined && !l.isLeaving && l.running == nil && len(l.queue) == 0
+}
+
 func (l *slot[Link]) hasExclusiveBatch() bool {
 	return l.running.GetIsExclusive() || slices.ContainsFunc(l.queue, func(batch Batch[Link]) bool { return batch.IsExclusive })
 }

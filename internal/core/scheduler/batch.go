@@ -21,6 +21,8 @@ type Batch struct {
 	Owner     any
 	// EndsBackoff means that the delay for which the worker's service has asked applies only to streams that the batch lacks.
 	EndsBackoff bool
+	// IsDeferredRetry means that the items were deferred or declined before, so a further delay for them pauses no other request.
+	IsDeferredRetry bool
 	// The caller sets Results, with an element for each member, before it completes a batch that has several.
 	Results []MemberResult
 

@@ -35,7 +35,7 @@ func (q *deadlineQueue) pushBackground(now time.Duration, request *Request) (sta
 // fillBackgroundBatch takes a worker for which no other batch is ready, unless urgent batches may need it within a round trip.
 func (q *deadlineQueue) fillBackgroundBatch(now time.Duration, builder *BatchBuilder) (retryAt time.Duration) {
 	pool, stage := q.pool, q.pool.stage
-	if len(q.background) == 0 || float64(len(pool.idle)+len(pool.prefetchable)+len(pool.stragglers)) < q.computeSpareWorkers() {
+	if len(q.background) == 0 || float64(len(pool.idle)+len(pool.prefetchable)+len(pool.stragglers)+len(pool.distant)) < q.computeSpareWorkers() {
 		return Never
 	}
 	maxRunTime := min(q.limitBlocking(builder), q.limitBackgroundRunTime(builder))

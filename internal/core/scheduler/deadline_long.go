@@ -74,7 +74,7 @@ func (q *deadlineQueue) tryFillLongBatch(now time.Duration, builder *BatchBuilde
 		return false
 	}
 	first, window := q.long.requests[0], q.waiting.window
-	if (builder.worker.health.isStraggler || builder.worker.isDistant()) && now+2*(builder.PredictWith(first.request)+builder.worker.linkDelay) > first.request.infeasibleAt {
+	if now+2*(builder.PredictWith(first.request)+builder.worker.linkDelay) > first.request.infeasibleAt && builder.yieldsRequest(now, first.request) {
 		return false
 	}
 	if first.request.IsBackground && (len(window) > 0 || q.late.requests.length() > 0) && len(q.pool.idle) <= 1 {

@@ -162,7 +162,7 @@ func (q *deadlineQueue) FillBatch(now time.Duration, builder *BatchBuilder) (ret
 	default:
 		// A partial batch can wait, and only uses a worker that would be idle.
 		retryAt = q.fillBackgroundBatch(now, builder)
-		if builder.count == 0 && isIdle && !builder.isStraggler && len(q.waiting.window) > 0 {
+		if builder.count == 0 && isIdle && len(q.waiting.window) > 0 && (!builder.isStraggler || !builder.yieldsRequest(now, q.waiting.getRequest(0))) {
 			retryAt = min(retryAt, q.fillPartialBatch(now, bestScore))
 		}
 		return retryAt

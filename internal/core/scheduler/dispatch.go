@@ -10,6 +10,9 @@ func (s *Stage) dispatchPool(now time.Duration, pool *Pool) {
 	s.predictQueuedAgain(now)
 	if now-pool.accountsReviewedAt >= ExchangeInterval {
 		pool.reviewAccounts(now)
+		if pool.stragglerCount > 0 {
+			pool.reviewStragglers(now) // the faster workers may have left, and then no result would lead to a review
+		}
 	}
 	retryAt, awaitsWorker := s.dispatchIsolated(now, pool)
 	retryAt = min(retryAt, s.offerBatches(now, pool, &pool.distant), s.offerBatches(now, pool, &pool.idle))
@@ -17,14 +20,14 @@ func (s *Stage) dispatchPool(now time.Duration, pool *Pool) {
 	if len(pool.idle) == 0 && !awaitsWorker {
 		retryAt = min(retryAt, s.offerBatches(now, pool, &pool.prefetchable))
 	}
-	if len(pool.idle) == 0 {
+	if len(pool.stragglers) > 0 && !slices.ContainsFunc(pool.idle, func(worker *Worker) bool { return !worker.isSelective(now) }) {
 		retryAt = min(retryAt, s.offerBatches(now, pool, &pool.stragglers))
 	}
 	if slices.ContainsFunc(pool.accounts, func(account *failureAccount) bool { return account.isRestricted && account.hasQueuedRequests() }) {
 		retryAt = min(retryAt, pool.accountsReviewedAt+ExchangeInterval)
 	}
 	// A queue may hold a request back until an event that wakes no pool, or another one, such as the result of a draining worker.
-	if retryAt == Never && len(pool.idle)+len(pool.distant) > 0 && pool.hasQueued() {
+	if retryAt == Never && len(pool.idle)+len(pool.distant)+len(pool.stragglers) > 0 && pool.hasQueued() {
 		retryAt = now + ExchangeInterval
 	}
 	pool.wakeAt = retryAt
@@ -38,11 +41,14 @@ func (s *Stage) dispatchIsolated(now time.Duration, pool *Pool) (retryAt time.Du
 		if account == nil {
 			return Never, false
 		}
-		index := pool.findIsolatedWorker(now, account.stream, &(*entries)[0])
-		if index < 0 {
+		worker := pool.findIsolatedWorker(now, &(*entries)[0])
+		if worker == nil {
 			return Never, true
 		}
-		if pool.healthyWorkers == 0 {
+		if pool.awaitsOtherMachine(now, &(*entries)[0], worker) {
+			return now + ExchangeInterval, true
+		}
+		if !worker.isHealthy {
 			if pool.queue.Len() > 0 || slices.ContainsFunc(pool.accounts, func(other *failureAccount) bool { return other.canStartQuarantined(now) }) {
 				return Never, false
 			}
@@ -57,9 +63,10 @@ func (s *Stage) dispatchIsolated(now time.Duration, pool *Pool) (retryAt time.Du
 		} else if now < startAt {
 			return startAt, false
 		}
-		s.builder.Begin(now, pool.idle[index])
+		s.builder.Begin(now, worker)
+		isDeferred := (*entries)[0].isDeferred
 		entries.fillBatch(now, &s.builder)
-		s.sendBatch(now, batchIsolated, account)
+		s.sendBatch(now, batchIsolated, account).IsDeferredRetry = isDeferred
 	}
 }
 
@@ -71,11 +78,11 @@ func (p *Pool) selectIsolated(now time.Duration) (selected *failureAccount, entr
 		if rank == rankCount || rank > selectedRank {
 			continue
 		}
-		if !slices.ContainsFunc(p.workers, func(worker *Worker) bool { return worker.canRunIsolated(now, account.stream) }) {
+		candidate := &account.isolation.ranks[rank]
+		if !slices.ContainsFunc(p.workers, func(worker *Worker) bool { return worker.canRunIsolated(now, &(*candidate)[0], tierUnhealthy) }) {
 			continue
 		}
-		candidate := &account.isolation.ranks[rank]
-		if rank == rankAwaitsRestart && p.awaitsRestart((*candidate)[0].request) {
+		if rank == rankAwaitsRestart && p.awaitsRestart((*candidate)[0].request) || p.awaitsOtherRetry((*candidate)[0].request) {
 			continue
 		}
 		if (rank < selectedRank || (*candidate)[0].deadline < (*entries)[0].deadline) && account.canStartBatch(now, batchIsolated) {
@@ -89,7 +96,7 @@ func (a *failureAccount) canStartQuarantined(now time.Duration) bool {
 	return a.quarantine.Len() > 0 && a.canStartBatch(now, batchQuarantined)
 }
 
-// offerBatches dispatches to the members of workers until one that takes every stream gets no batch. It
+// offerBatches dispatches to the members of workers until one that is not selective gets no batch. It
 // returns the time at which a queue asked to be offered a worker again.
 func (s *Stage) offerBatches(now time.Duration, pool *Pool, workers *workerSet) time.Duration {
 	builder, skippedRetryAt := &s.builder, Never
@@ -104,7 +111,7 @@ func (s *Stage) offerBatches(now time.Duration, pool *Pool, workers *workerSet) 
 		case builder.count > 0:
 			s.recordDequeue(builder.requests...)
 			s.sendBatch(now, kind, account)
-		case builder.worker.streamPauses.isActive(now):
+		case builder.worker.isSelective(now):
 			index, skippedRetryAt = index+1, min(skippedRetryAt, retryAt)
 		default:
 			return min(skippedRetryAt, retryAt)
@@ -133,13 +140,16 @@ func (p *Pool) fillQuarantinedBatch(now time.Duration, builder *BatchBuilder) (f
 }
 
 // sendBatch turns the content of s.builder into a decision. account is nil for a regular batch.
-func (s *Stage) sendBatch(now time.Duration, kind batchKind, account *failureAccount) {
+func (s *Stage) sendBatch(now time.Duration, kind batchKind, account *failureAccount) *Batch {
 	batch := s.createBatch(now, &s.builder)
 	batch.kind, batch.account, batch.EndsBackoff = kind, account, batch.Worker.streamPauses.isActive(now)
 	batch.evidence = newAttemptEvidence(batch)
 	batch.isWorkerTest = kind == batchRegular || (kind == batchQuarantined && now >= account.failingUntil)
-	if kind == batchIsolated && !account.isRestricted {
-		s.addExtraWork(batch, batch.Predicted)
+	if kind == batchIsolated {
+		batch.Worker.pool.recordOverlaps(batch)
+		if !account.isRestricted {
+			s.addExtraWork(batch, batch.Predicted)
+		}
 	}
 	if account != nil {
 		account.runningBatches[kind]++
@@ -150,6 +160,7 @@ func (s *Stage) sendBatch(now time.Duration, kind batchKind, account *failureAcc
 	}
 	s.updateWorker(now, batch.Worker)
 	s.pending.Batches = append(s.pending.Batches, batch)
+	return batch
 }
 
 // createBatch appends the content of builder to its worker's batches.

@@ -44,7 +44,7 @@ func (s *Stage) FollowLinkDelays(now time.Duration) (impairedWorkers float64) {
 }
 
 // canAffordLink reports whether the request at index may run on the builder's worker. One that would merely stay
-// on time first waits for another worker.
+// on time first waits for another worker, if one can serve it.
 func (c *candidate) canAffordLink(index int) bool {
 	delay := c.builder.worker.linkDelay
 	if delay == 0 {
@@ -52,5 +52,6 @@ func (c *candidate) canAffordLink(index int) bool {
 	}
 	request := c.getRequest(index)
 	leftSlack := c.queue.waiting.window[index].key - c.queue.plan.getReserve(request) - c.builder.resultBase
-	return request.class > c.queue.plan.UrgentClass && leftSlack >= (distantSlackDivisor-1)*delay || leftSlack > 0 && c.now-request.enqueuedAt > delay/2
+	return request.class > c.queue.plan.UrgentClass && leftSlack >= (distantSlackDivisor-1)*delay || leftSlack > 0 && c.now-request.enqueuedAt > delay/2 ||
+		index == 0 && !c.builder.yieldsRequest(c.now, request)
 }

@@ -201,6 +201,8 @@ func (a *failureAccount) countRunningBatches() int {
 	return a.runningBatches[batchQuarantined] + a.runningBatches[batchIsolated]
 }
 
+func (a *failureAccount) hasIsolatedRequests() bool { return a.isolation.findFirstRank() < rankCount }
+
 func (a *failureAccount) hasQueuedRequests() bool {
 	return a.quarantine.Len() > 0 || a.isolation.findFirstRank() < rankCount
 }
@@ -210,7 +212,7 @@ func (p *Pool) reviewAccounts(now time.Duration) {
 	p.accountsReviewedAt = now
 	p.reviewLosses(now)
 	for _, account := range p.accounts {
-		hasRetries := account.runningBatches[batchIsolated] > 0 || account.isolation.findFirstRank() < rankCount
+		hasRetries := account.runningBatches[batchIsolated] > 0 || account.isolation.findFirstRank() < rankDeferred
 		lateWork, _ := account.quarantine.SumLateWork(now)
 		switch {
 		case !account.isRestricted:

@@ -5,7 +5,7 @@ package scheduler
 //   - the worker has reported that the handler did not return, as the first of its machine, or
 //   - the batch was sent after an earlier loss, no other loss has been counted since, and no other slot of the machine ran a batch.
 //
-// In a batch with several members, only a report can tell which stage lost it.
+// The loss of a service also needs the evidence of shared_service.go. In a batch with several members, only a report can tell which stage lost it.
 //
 // One fault of the platform thus uses no attempt, however many copies of a request it takes, and each further one at most one.
 
@@ -16,6 +16,8 @@ type attemptEvidence struct {
 	hasStarted, hasTimedOut      bool
 	isServiceLost                bool
 	isExclusive, followsTimeout  bool
+	// hasOverlap is set by recordOverlaps, and isSerial is the result of needsSerialRetry.
+	hasOverlap, isSerial bool
 	// timedOutMember goes with hasTimedOut.
 	timedOutMember int
 }
@@ -23,7 +25,10 @@ type attemptEvidence struct {
 func newAttemptEvidence(batch *Batch) attemptEvidence {
 	request := batch.Items[0].Request
 	isExclusive := len(batch.Items) == 1 && batch.Worker.Machine.isShared() && request.needsExclusiveRun() && request.liveAttempts == 1
-	return attemptEvidence{lostAttempts: request.LostAttempts, failedAttempts: request.FailedAttempts, isExclusive: isExclusive}
+	return attemptEvidence{
+		lostAttempts: request.LostAttempts, failedAttempts: request.FailedAttempts,
+		isExclusive: isExclusive, isSerial: batch.Worker.pool.stage.needsSerialRetry(request),
+	}
 }
 
 // NeedsStartReport reports whether the worker must confirm the start of the batch, for MarkStarted.
@@ -46,7 +51,7 @@ func (b *Batch) MarkServiceLost() { b.evidence.hasStarted, b.evidence.isServiceL
 
 // isDoubtAttributable reports whether an item that the worker reports as in doubt counts against Stage.max_attempts.
 func (b *Batch) isDoubtAttributable() bool {
-	return len(b.Items) == 1 && (!b.evidence.isServiceLost || b.isLossAttributable())
+	return len(b.Items) == 1 && (!b.evidence.isServiceLost || b.isLossAttributable() && !b.evidence.hasOverlap)
 }
 
 // isLossAttributable reports whether the loss of the batch counts against Stage.max_attempts.

@@ -29,14 +29,17 @@ func (p *streamPauses) excludes(now time.Duration, stream int) bool {
 	return isPaused && now < end
 }
 
+func (p *streamPauses) add(now time.Duration, stream int, end time.Duration) {
+	if !p.isActive(now) {
+		*p = streamPauses{endOfStream: map[int]time.Duration{}, endsAt: end}
+	}
+	maps.DeleteFunc(p.endOfStream, func(_ int, otherEnd time.Duration) bool { return otherEnd <= now })
+	p.endOfStream[stream], p.endsAt = end, max(p.endsAt, end)
+}
+
 // pauseStream limits a pause of worker, which ends at end, to stream.
 func (s *Stage) pauseStream(now time.Duration, worker *Worker, stream int, end time.Duration) *failureAccount {
-	pauses := &worker.streamPauses
-	if !pauses.isActive(now) {
-		*pauses = streamPauses{endOfStream: map[int]time.Duration{}, endsAt: end}
-	}
-	maps.DeleteFunc(pauses.endOfStream, func(_ int, otherEnd time.Duration) bool { return otherEnd <= now })
-	pauses.endOfStream[stream], pauses.endsAt = end, max(pauses.endsAt, end)
+	worker.streamPauses.add(now, stream, end)
 	worker.health.rampStep = 0 // one request tests it for the other streams
 	s.updateWorker(now, worker)
 	account := worker.pool.getAccount(stream)
@@ -48,8 +51,16 @@ func (s *Stage) pauseStream(now time.Duration, worker *Worker, stream int, end t
 
 // PauseWorker reports, after CompleteBatch, that the worker of batch starts nothing for delay, which the results of deferred asked for.
 // If all of those are in one stream that has paused another worker, or the only one, the pauses are charged and limited to it.
+// So they are if a request of the stream is deferred again, which pauses the worker only for such requests.
 func (s *Stage) PauseWorker(now time.Duration, batch *Batch, delay time.Duration, deferred []*Request) {
 	worker, pool := batch.Worker, batch.Worker.pool
+	if batch.IsDeferredRetry {
+		if len(deferred) > 0 {
+			worker.retryPauses.add(now, deferred[0].Stream, now+min(delay, maxWorkerPause))
+			pool.limitPauses(now, deferred[0].Stream, 1)
+		}
+		return
+	}
 	hasStreamPause := worker.streamPauses.isActive(now)
 	if hasStreamPause && !batch.EndsBackoff {
 		return // the batch was prefetched, and reports the delay that has been limited since
@@ -64,14 +75,19 @@ func (s *Stage) PauseWorker(now time.Duration, batch *Batch, delay time.Duration
 	}
 	stream := deferred[0].Stream
 	pool.losses = append(pool.losses, workerLoss{worker: worker, exitedAt: Never, deferred: deferred[0], stream: stream, pausedUntil: worker.pausedUntil})
+	pool.limitPauses(now, stream, min(toleratedLosses, len(pool.workers)))
+}
+
+// limitPauses charges the pauses that stream has caused to it, and limits them to it, if there are at least minCount.
+func (p *Pool) limitPauses(now time.Duration, stream, minCount int) {
 	isOfStream := func(loss *workerLoss) bool { return loss.isPause() && loss.stream == stream && now < loss.pausedUntil }
-	if pool.countMatchingLosses(isOfStream) < min(toleratedLosses, len(pool.workers)) {
+	if p.countMatchingLosses(isOfStream) < minCount {
 		return
 	}
-	for index := range pool.losses {
-		if loss := &pool.losses[index]; isOfStream(loss) && loss.account == nil {
+	for index := range p.losses {
+		if loss := &p.losses[index]; isOfStream(loss) && loss.account == nil {
 			loss.worker.pausedUntil = now
-			loss.account = s.pauseStream(now, loss.worker, stream, loss.pausedUntil)
+			loss.account = p.stage.pauseStream(now, loss.worker, stream, loss.pausedUntil)
 		}
 	}
 }
@@ -107,13 +123,4 @@ func (p *Pool) limitSuspensions(now time.Duration, stream int) {
 			p.stage.pauseStream(now, worker, stream, end)
 		}
 	}
-}
-
-// canRunIsolated reports whether the worker may get isolated requests of stream once it is idle.
-func (w *Worker) canRunIsolated(now time.Duration, stream int) bool {
-	if w.streamPauses.excludes(now, stream) || !w.isHealthy && w.pool.healthyWorkers > 0 {
-		return false
-	}
-	// A second slow attempt would be blamed on the stream.
-	return w.isTrusted() || !slices.ContainsFunc(w.pool.workers, func(other *Worker) bool { return other.isTrusted() && !other.streamPauses.excludes(now, stream) })
 }

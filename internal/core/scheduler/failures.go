@@ -17,6 +17,9 @@ const (
 	maxFailureBackoff = time.Second
 	// At an at_most_once stage, each test of a broken worker fails a request.
 	maxAtMostOnceBackoff = 16 * time.Second
+	// A test that uses no attempt costs a request only its turn on a healthy worker. Without one, the tests
+	// are also the only way past a run of documents that every worker declines.
+	maxLastWorkerBackoff = 100 * time.Millisecond
 )
 
 // workerFailures follows the batches of one worker that failed entirely.
@@ -72,6 +75,9 @@ func (s *Stage) recordItemFailure(now time.Duration, worker *Worker) {
 		if s.isAtMostOnce() && !failures.hasRequeuedItem {
 			limit = maxAtMostOnceBackoff
 		}
+		if failures.hasRequeuedItem && !worker.pool.hasOtherHealthyWorker(worker) {
+			limit = maxLastWorkerBackoff
+		}
 		failures.suspendedUntil, worker.health.rampStep = now+min(minFailureBackoff<<min(excess-1, fullRamp), limit), 0
 		if failures.streakStream.isKnown {
 			worker.pool.limitSuspensions(now, failures.streakStream.index)
@@ -79,6 +85,10 @@ func (s *Stage) recordItemFailure(now time.Duration, worker *Worker) {
 	}
 	s.updateWorker(now, worker)
 	worker.pool.requestDispatch()
+}
+
+func (p *Pool) hasOtherHealthyWorker(worker *Worker) bool {
+	return p.healthyWorkers > 1 || p.healthyWorkers == 1 && !worker.isHealthy
 }
 
 // optionalStream is the index of one stream, or the zero value for several or unknown ones.

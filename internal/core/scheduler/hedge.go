@@ -1,6 +1,9 @@
 package scheduler
 
-import "time"
+import (
+	"slices"
+	"time"
+)
 
 // This file decides which requests of an overdue batch get a second attempt beside the running one.
 
@@ -89,10 +92,13 @@ func (p *Pool) needsSilentWorker(request *Request) bool {
 	return (availableCount <= 1 && (request.isLarge || overdueCount > 1)) || (len(overdue.Items) == 1 && request.liveAttempts > 1)
 }
 
+// countAvailableWorkers also counts the overdue batches, except those whose requests have all ended elsewhere.
 func (p *Pool) countAvailableWorkers() (availableCount, overdueCount int) {
 	for _, worker := range p.workers {
 		if len(worker.batches) > 0 && worker.batches[0].escalation != escalationNone {
-			overdueCount++
+			if slices.ContainsFunc(worker.batches[0].Items, func(item Item) bool { return item.isCurrent() }) {
+				overdueCount++
+			}
 		} else if worker.isUsable {
 			availableCount++
 		}

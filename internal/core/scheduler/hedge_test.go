@@ -25,7 +25,7 @@ func (c *testCell) scheduleNextBatch() *Batch {
 
 func TestUnsuccessfulHedgeLeavesTheFirstAttemptCurrent(t *testing.T) {
 	for name, report := range map[string]func(*Stage, time.Duration, *Request){
-		"retryable": (*Stage).Retry, "in doubt": (*Stage).MarkInDoubt, "deferred": (*Stage).Defer, "not started": (*Stage).Requeue,
+		"retryable": (*Stage).Retry, "in doubt": (*Stage).MarkInDoubt, "deferred": func(s *Stage, now time.Duration, request *Request) { s.Defer(now, request) }, "not started": (*Stage).Requeue,
 	} {
 		t.Run(name, func(t *testing.T) {
 			c := newWarmCell(t, "", newTestStage(4))
@@ -97,7 +97,7 @@ func TestHedgeThatEndsWithoutAResultIsReplaced(t *testing.T) {
 		}
 	}
 	for name, endHedge := range map[string]func(*Stage, time.Duration, *Batch){
-		"deferred": afterCompletion((*Stage).Defer), "not started": afterCompletion((*Stage).Requeue), "revoked": (*Stage).ConfirmRevocation,
+		"deferred": afterCompletion(func(s *Stage, now time.Duration, request *Request) { s.Defer(now, request) }), "not started": afterCompletion((*Stage).Requeue), "revoked": (*Stage).ConfirmRevocation,
 		"lost": func(stage *Stage, now time.Duration, hedge *Batch) { stage.RemoveWorker(now, hedge.Worker) },
 	} {
 		t.Run(name, func(t *testing.T) {

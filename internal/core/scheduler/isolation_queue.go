@@ -23,8 +23,11 @@ const (
 	// rankQuarantinedStream: another document of the stream has failed its batch.
 	rankQuarantinedStream
 	rankFailedAlone
-	// rankAwaitsRestart: the request runs only while awaitsRestart is false, and so must be behind all others.
+	// rankAwaitsRestart: the request runs only while awaitsRestart is false, and so must be behind the earlier ranks.
 	rankAwaitsRestart
+	// rankDeferred and rankPostponed wait for a worker that has deferred none of the stream's for a while. The second has Request.WasDeclined.
+	rankDeferred
+	rankPostponed
 	rankCount
 )
 
@@ -42,9 +45,12 @@ type isolatedRequest struct {
 	visit        visitID
 	requeueCount int32
 	// deadline is a copy, because the request of a stale entry may have been reused.
-	deadline time.Duration
+	deadline   time.Duration
+	isolatedAt time.Duration
 	// isHedge means that the request is counted as running, not as queued.
 	isHedge bool
+	// isDeferred means that the rank is rankDeferred or rankPostponed.
+	isDeferred bool
 }
 
 func (e *isolatedRequest) isStale() bool {
@@ -53,20 +59,31 @@ func (e *isolatedRequest) isStale() bool {
 
 // computeRetryAt returns the time from which the request may run on a worker that is not healthy.
 func (e *isolatedRequest) computeRetryAt() time.Duration {
-	delay := min(max((e.deadline-e.request.enqueuedAt)/retryDelayDivisor, minFailureBackoff), maxFailureBackoff)
-	return e.request.enqueuedAt + delay*time.Duration(e.request.attempts)
+	if e.request.isDeferred && e.request.LostAttempts == 0 {
+		return e.isolatedAt // the pauses space its attempts
+	}
+	return e.request.enqueuedAt + e.computeRetryDelay()*time.Duration(e.request.attempts)
+}
+
+func (e *isolatedRequest) computeRetryDelay() time.Duration {
+	return min(max((e.deadline-e.request.enqueuedAt)/retryDelayDivisor, minFailureBackoff), maxFailureBackoff)
 }
 
 func (p *Pool) isolate(now time.Duration, request *Request, isHedge bool) {
 	account, rank := p.getAccount(request.Stream), rankNeighbour
-	if p.awaitsRestart(request) {
+	switch {
+	case p.awaitsRestart(request):
 		rank = rankAwaitsRestart
-	} else if request.FailedAttempts > 0 {
+	case request.isDeferred && !request.WasDeclined && !isHedge:
+		rank = rankDeferred
+	case request.WasDeclined && !isHedge:
+		rank = rankPostponed
+	case request.FailedAttempts > 0:
 		rank = rankFailedAlone
-	} else if account.isRestricted || account.isFailing(now) {
+	case account.isRestricted || account.isFailing(now):
 		rank = rankQuarantinedStream
 	}
-	heap.Push(&account.isolation.ranks[rank], isolatedRequest{request, request.visit, request.requeueCount, request.Deadline, isHedge})
+	heap.Push(&account.isolation.ranks[rank], isolatedRequest{request, request.visit, request.requeueCount, request.Deadline, now, isHedge, rank >= rankDeferred})
 }
 
 // findFirstRank returns the lowest rank with a request, which is then its first entry, or rankCount.
@@ -137,7 +154,8 @@ func (h *isolationHeap) fillBatch(now time.Duration, builder *BatchBuilder) {
 			builder.LimitCount(1)
 		}
 		pool := builder.worker.pool
-		if !builder.HasRoomFor(entry.request) || now < pool.computeStartTime(&entry) || pool.excludesMachine(now, &entry, builder.worker) {
+		if !builder.HasRoomFor(entry.request) || now < pool.computeStartTime(&entry) || pool.excludesMachine(now, &entry, builder.worker) ||
+			entry.isDeferred && builder.count > 0 && builder.PredictWith(entry.request) > stage.computeMaxRunTime() {
 			return
 		}
 		h.removeFirst()

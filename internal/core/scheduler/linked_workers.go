@@ -5,7 +5,7 @@ import (
 	"time"
 )
 
-// SetLinkedWorkers reports the Pool and the Version of every worker that could join the stage, whichever
+// SetLinkedWorkers reports the Pool, the Version and the Machine of every worker that could join the stage, whichever
 // shard it serves. The streams of a pool without any use the first pool that has one.
 func (s *Stage) SetLinkedWorkers(now time.Duration, workers []WorkerOptions) {
 	s.linkedWorkers = workers

@@ -72,23 +72,50 @@ func (r *Request) recordLostMachine(batch *Batch, mayBeCrash bool) {
 	r.isCrashSuspect = mayBeCrash && (r.isCrashSuspect || r.lostMachine.isShared() && batch.isRetryLost())
 }
 
-// findIsolatedWorker returns the index in p.idle of the worker for entry, or -1.
-func (p *Pool) findIsolatedWorker(now time.Duration, stream int, entry *isolatedRequest) int {
-	avoided := entry.request.lostMachine
-	if entry.isHedge {
-		avoided = entry.request.hedgedBatch.Worker.Machine
+// listFailingMachines returns those with several slots, of which one is failing. The others may share its service.
+func (p *Pool) listFailingMachines(now time.Duration) (machines []*Machine) {
+	for _, worker := range p.workers {
+		if worker.Machine.isShared() && !worker.isDraining && worker.IsFailing(now) && !slices.Contains(machines, worker.Machine) {
+			machines = append(machines, worker.Machine)
+		}
 	}
-	selected := -1
-	for index, worker := range p.idle {
-		switch {
-		case !worker.canRunIsolated(now, stream):
-		case !worker.isOnMachine(avoided):
-			return index
-		case selected < 0 && !p.excludesMachine(now, entry, worker):
-			selected = index
+	return machines
+}
+
+// findIsolatedWorker returns the idle worker for entry, or nil.
+func (p *Pool) findIsolatedWorker(now time.Duration, entry *isolatedRequest) (selected *Worker) {
+	tier, avoided, failingMachines := p.findIsolationTier(now, entry), entry.getAvoidedMachine(), p.listFailingMachines(now)
+	for _, set := range [...]workerSet{p.idle, p.distant, p.stragglers} {
+		for _, worker := range set {
+			switch {
+			case !worker.canRunIsolated(now, entry, tier):
+			case !worker.isOnMachine(avoided) && !slices.Contains(failingMachines, worker.Machine):
+				return worker
+			case (selected == nil || selected.isOnMachine(avoided) && !worker.isOnMachine(avoided)) && !p.excludesMachine(now, entry, worker):
+				selected = worker
+			}
 		}
 	}
 	return selected
+}
+
+// getAvoidedMachine returns that of the request's last attempt that has failed or is overdue, or nil.
+func (e *isolatedRequest) getAvoidedMachine() *Machine {
+	if e.isHedge {
+		return e.request.hedgedBatch.Worker.Machine
+	}
+	return e.request.lostMachine
+}
+
+// awaitsOtherMachine reports whether entry, which has failed on a machine with several slots, still waits for a slot of
+// another one instead of taking worker. That slot may be busy, or have to come from another stage.
+func (p *Pool) awaitsOtherMachine(now time.Duration, entry *isolatedRequest, worker *Worker) bool {
+	if !entry.getAvoidedMachine().isShared() || now >= entry.isolatedAt+min(maxYieldTime, entry.computeRetryDelay()) {
+		return false
+	}
+	failingMachines := p.listFailingMachines(now)
+	return slices.Contains(failingMachines, worker.Machine) &&
+		slices.ContainsFunc(p.stage.linkedWorkers, func(other WorkerOptions) bool { return !slices.Contains(failingMachines, other.Machine) })
 }
 
 // excludesMachine reports whether entry is a hedge that waits for another machine than that of worker. The
@@ -98,8 +125,9 @@ func (p *Pool) excludesMachine(now time.Duration, entry *isolatedRequest, worker
 	if !entry.isHedge || !worker.isOnMachine(overdue.Worker.Machine) || overdue.isWorkerResponsive {
 		return false
 	}
+	tier := p.findIsolationTier(now, entry)
 	return slices.ContainsFunc(p.workers, func(other *Worker) bool {
-		return other.Machine != worker.Machine && other.isUsable && other.canRunIsolated(now, entry.request.Stream)
+		return other.Machine != worker.Machine && other.isUsable && other.canRunIsolated(now, entry, tier)
 	})
 }
 

@@ -105,8 +105,9 @@ func (s *Stage) escalate(now time.Duration, worker *Worker) {
 		switch {
 		case pool.stage.isAtMostOnce() || batch.hedgeAt > now || couldBlockLastWorker(batch):
 			batch.escalation, batch.hedgeAt = escalationHedged, Never
-		case batch.kind != batchRegular || (worker.IsCanary() && s.canary.hasStableWorkers) || pool.takeHedgeCredit():
-			// The other kinds are charged to their stream, and a canary's selection bounds its hedges.
+		case batch.kind != batchRegular || (worker.IsCanary() && s.canary.hasStableWorkers) || pool.takeHedgeCredit() ||
+			batch.isLongOverdue(now) && pool.hasUnusedWorker():
+			// The other kinds are charged to their stream, a canary's selection bounds its hedges, and the last case delays no request.
 			batch.escalation = escalationHedged
 			hedgeBatch(now, batch)
 			s.requeuePrefetched(now, worker)
@@ -122,6 +123,13 @@ func (s *Stage) escalate(now time.Duration, worker *Worker) {
 		batch.escalation = escalationAbandoned
 		s.abandonBatches(now, worker)
 	}
+}
+
+// awaitsHedge reports whether only the lack of credit and of an unused worker keeps the batch from being hedged.
+func (b *Batch) awaitsHedge() bool { return b.isSilent && b.escalation == escalationRevoked }
+
+func (p *Pool) hasUnusedWorker() bool {
+	return len(p.idle)+len(p.distant)+len(p.stragglers) > 0 && !p.hasQueued()
 }
 
 func (b *Batch) isLongOverdue(now time.Duration) bool {

@@ -158,14 +158,15 @@ func TestDeferredDocumentDoesNotPauseTheLastOfThreeWorkers(t *testing.T) {
 	c.offer(100, time.Second, time.Second)
 	c.drain()
 	stage, request := c.scheduler.Stage(0), &c.enqueueOnStream(1, time.Second, 1).Request
-	for range 2 {
+	for count := 1; count <= maxDeclinedCount; count++ {
 		batch := c.scheduleNextBatch()
 		stage.CompleteBatch(c.now, batch, 0, 0)
-		stage.Defer(c.now, request)
+		require.Equal(t, count < maxDeclinedCount, stage.Defer(c.now, request))
 		stage.PauseWorker(c.now, batch, pause, []*Request{request})
 	}
-	for _, isRetried := range []bool{false, true} {
-		require.Equal(t, isRetried, len(c.scheduleWithPings(pause*2/3)) > 0)
+	for _, stream := range []int{1, 0, 0} {
+		c.enqueueOnStream(stream, time.Second, 1)
+		require.Len(t, c.scheduleWithPings(5*ms), 1, "stream %d", stream)
 	}
 }
 

@@ -29,6 +29,8 @@ type Request struct {
 	LostAttempts, FailedAttempts int
 	// WasPostponed means that a worker could not reach the object store for the request. A canary treats it as a retry.
 	WasPostponed bool
+	// WasDeclined means that the request has left this stage before, because Decline or Delay returned false.
+	WasDeclined bool
 	// HasPassedStage means that this is not the request's first stage.
 	HasPassedStage bool
 	// IsCancelled means that the request only waits for its running attempts, so no hedge of it starts.
@@ -50,8 +52,9 @@ type Request struct {
 	attempts, liveAttempts, hedgeCount int32
 	// requeueCount counts the times that the request was left without a live attempt.
 	requeueCount int32
-	// declinedCount counts the calls of Decline since Enqueue.
+	// declinedCount counts the calls of Decline and Delay since Enqueue, and 1 for WasDeclined. isDeferred means that one was of Delay.
 	declinedCount int32
+	isDeferred    bool
 	// hedgedBatch is the overdue batch of the latest hedge.
 	hedgedBatch *Batch
 	// No hedge is queued before nextHedgeAt.
@@ -148,7 +151,10 @@ func (s *Stage) Enqueue(now time.Duration, request *Request) {
 	}
 	request.attempts = int32(max(request.LostAttempts, request.FailedAttempts))
 	request.enqueuedAt, request.stageDeadline, request.declinedCount = now, request.Deadline, 0
-	request.isUnmeasured = false
+	request.isUnmeasured, request.isDeferred = false, false
+	if request.WasDeclined {
+		request.declinedCount = 1
+	}
 	request.maxDeadline = s.computeMaxDeadline(request)
 	s.classifySize(request)
 	s.beginVisit(request)

@@ -2,7 +2,11 @@ package scheduler
 
 import "time"
 
-// maxDeclinedCount is the number of batches in which a handler may decline a request before the request leaves the stage.
+// A request that its handler defers or declines must not keep its place, or it would be the next batch of every worker. It is
+// isolated, and then leaves the stage for its leader, which sends it again after a growing delay. Only its first deferral pauses a
+// worker for other requests. A later one pauses it for the stream's deferred requests alone.
+
+// maxDeclinedCount is the number of batches in which a handler may decline or defer a request before the request leaves the stage.
 const maxDeclinedCount = 3
 
 // Requeue reports, after CompleteBatch, that the worker never started request. That
@@ -16,7 +20,30 @@ func (s *Stage) Requeue(now time.Duration, request *Request) {
 // cause, so the request is isolated. If that keeps recurring until it runs alone, Decline ends the visit and returns false.
 func (s *Stage) Decline(now time.Duration, request *Request) (isRequeued bool) {
 	request.declinedCount++
-	if request.declinedCount < maxDeclinedCount || request.liveAttempts > 0 || len(request.lastWorker.failures.batch.Items) > 1 {
+	return s.requeueOrLeave(now, request, request.declinedCount >= maxDeclinedCount && len(request.lastWorker.failures.batch.Items) == 1)
+}
+
+// Defer reports, after CompleteBatch, that the attempt of request failed because the handler's service has asked
+// for a delay. It is Retry after the request's deadline. Before that it is Delay, except that the attempt is numbered.
+func (s *Stage) Defer(now time.Duration, request *Request) (isRequeued bool) {
+	if s.isAtMostOnce() || now >= request.Deadline {
+		s.Retry(now, request)
+		return true
+	}
+	request.attempts++
+	return s.Delay(now, request)
+}
+
+// Delay is Decline for an item that was not started because its service has asked for a delay. A background
+// request leaves the stage at once, so that another one of its backlog can start.
+func (s *Stage) Delay(now time.Duration, request *Request) (isRequeued bool) {
+	request.declinedCount++
+	request.isDeferred, request.lostMachine = true, request.lastWorker.Machine
+	return s.requeueOrLeave(now, request, request.IsBackground || request.declinedCount >= maxDeclinedCount)
+}
+
+func (s *Stage) requeueOrLeave(now time.Duration, request *Request, shouldLeave bool) (isRequeued bool) {
+	if !shouldLeave || request.liveAttempts > 0 {
 		s.Requeue(now, request)
 		return true
 	}
@@ -25,20 +52,12 @@ func (s *Stage) Decline(now time.Duration, request *Request) (isRequeued bool) {
 	return false
 }
 
-// Defer reports, after CompleteBatch, that the attempt of request failed because the
-// handler's service takes no calls. It is Retry, except that attempts count toward
-// Stage.max_attempts only after the request's deadline.
-func (s *Stage) Defer(now time.Duration, request *Request) {
-	if s.isAtMostOnce() || now >= request.Deadline {
-		s.Retry(now, request)
-		return
-	}
-	s.requeueWithoutFailure(now, request)
-}
-
 func (s *Stage) requeueWithoutFailure(now time.Duration, request *Request) {
 	// An unfinished batch gives the predictor no sample, so the worker's next ones must be small enough to finish.
-	request.lastWorker.health.rampStep, request.lastWorker.failures.hasRequeuedItem = 0, true
+	if worker := request.lastWorker; !worker.failures.batch.IsDeferredRetry {
+		worker.health.rampStep = 0
+	}
+	request.lastWorker.failures.hasRequeuedItem = true
 	s.resumeVisit(now, request)
 	if request.hedgeCount > 1 {
 		request.nextHedgeAt = now + hedgeRenewalInterval<<min(request.hedgeCount-1, maxHedgeBackoffShift)

@@ -11,7 +11,8 @@ import (
 func (s *Stage) Retry(now time.Duration, request *Request) {
 	failures, isWorkerAtFault := s.resumeVisit(now, request)
 	request.lostMachine = failures.batch.Worker.Machine
-	if failures.isWorkerInDoubt() {
+	// The other slots of a failing machine would otherwise use up its attempts.
+	if failures.isWorkerInDoubt() || request.lostMachine.isShared() && failures.batch.hasOnlyErrors {
 		request.LostAttempts++ // so that it next runs on a healthy worker
 	}
 	if !isWorkerAtFault {
@@ -45,8 +46,7 @@ func (s *Stage) resumeVisit(now time.Duration, request *Request) (failures *work
 	} else {
 		s.beginVisit(request)
 	}
-	hasOtherHealthyWorker := worker.pool.healthyWorkers > 1 || (worker.pool.healthyWorkers == 1 && !worker.isHealthy)
-	return &worker.failures, worker.failures.isWorkerInDoubt() && hasOtherHealthyWorker && request.LostAttempts+request.FailedAttempts == 0
+	return &worker.failures, worker.failures.isWorkerInDoubt() && worker.pool.hasOtherHealthyWorker(worker) && request.LostAttempts+request.FailedAttempts == 0
 }
 
 // ConfirmRevocation reports that batch has not started and never will. A

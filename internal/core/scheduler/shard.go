@@ -141,7 +141,7 @@ func (s *Stage) IsAtRisk(request *Request, cellCount int, minRoundTrip time.Dura
 // restoreHealth continues from what other shards, and this one earlier, have seen of w.
 func (w *Worker) restoreHealth() {
 	if w.Previous != nil {
-		w.replica, w.excessLatency = w.Previous.replica, w.Previous.excessLatency
+		w.replica, w.excessLatency, w.retryPauses = w.Previous.replica, w.Previous.excessLatency, w.Previous.retryPauses
 		w.restoreLaterReplicas(w.Previous)
 		w.Previous = nil // or each epoch would keep all earlier ones in memory
 	}

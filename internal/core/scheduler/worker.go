@@ -59,6 +59,8 @@ type Worker struct {
 	// The worker's service takes no calls before pausedUntil.
 	pausedUntil  time.Duration
 	streamPauses streamPauses
+	// retryPauses applies only to the requests that were deferred before.
+	retryPauses streamPauses
 	// isUsable means that the worker is expected to take further batches.
 	isUsable bool
 	// isHealthy means that it is usable and that its last batch had any success.

@@ -17,6 +17,8 @@ const (
 	maxReadinessInterval  = time.Second
 	idleReadinessInterval = 5 * time.Second
 	readinessTimeout      = 5 * time.Second
+	// retryCheckTimeout is well within the time for which a dispatcher waits beyond a batch's timeout.
+	retryCheckTimeout = 500 * time.Millisecond
 	// An idle worker may be its stage's only one, so it stays through toleratedIdleFailures failed checks in a row.
 	toleratedIdleFailures = 2
 	// A handler that becomes unavailable again within relapseTime may do so because of a document, which has to end.
@@ -101,6 +103,17 @@ func (l *slot) checkIdleStagesLocked(sessionContext context.Context, failedCheck
 	}
 	l.beginOutage(sessionContext, report)
 	return 0
+}
+
+// checkBeforeRetry precedes a batch whose loss would use an attempt. The earlier loss may have been an outage of a service that this
+// slot shares, and has not called since. A check that is only slow reports no outage.
+func (l *slot) checkBeforeRetry(ctx context.Context, stage int) outageReport {
+	ctx, cancel := context.WithTimeout(ctx, retryCheckTimeout)
+	defer cancel()
+	if report := checkStages(ctx, l.executor, 1<<stage); GetContextError(ctx) == nil {
+		return report
+	}
+	return outageReport{}
 }
 
 // confirmOutage checks the stages that were ready for execution, until endsAt at the latest. cause is the executor's error, or nil.

@@ -195,6 +195,8 @@ func (w *world) countMoves(received *wire.ToWorker) {
 	switch {
 	case received.Redirect != nil:
 		w.counters["redirected workers"]++
+	case len(received.Claim.GetCandidateSlots()) > 0:
+		w.counters["claims of idle slots"]++
 	case len(received.Claim.GetExemptAddresses()) > 0:
 		w.counters["claims with exemptions"]++
 	case received.Claim != nil:

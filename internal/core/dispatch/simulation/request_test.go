@@ -51,6 +51,7 @@ type request struct {
 	behavior  behavior
 	oddStep   int
 	oddStatus wire.ItemStatus
+	deferral  deferral
 	// skipTarget is empty, or the name that leads to resumeStep.
 	skipTarget string
 	resumeStep int

@@ -21,6 +21,9 @@ type worker struct {
 	stages    []int
 	version   string
 	slotCount int
+	// Some defects apply only to defectiveStage.
+	defect         defect
+	defectiveStage int
 	// session is nil while the process is down.
 	session *session
 }
@@ -215,7 +218,7 @@ func (s *session) runBatch(batch replica.Batch[*endpoint]) {
 		w.checkLateStart(r)
 		w.trace("%s runs attempt %d of %s on %q", s.name, batch.Attempts[index], r.name, data)
 		w.checkCanaryExecution(s.worker, r)
-		if !w.declineItem(r, stage, result, index) && !w.postponeItem(r, stage, result, index) {
+		if !w.deferItem(r, result, index) && !w.declineItem(r, stage, result, index) && !w.postponeItem(r, stage, result, index) {
 			s.runItem(batch.Batch, run, index, data)
 		}
 	}
@@ -229,6 +232,7 @@ func (s *session) runBatch(batch replica.Batch[*endpoint]) {
 	}
 	hasStarted := func(status wire.ItemStatus) bool { return status != wire.ItemStatus_ITEM_STATUS_UNSTARTED }
 	result.IsDeclined = result.BackoffUs == 0 && !batch.HasExpiredItem(startedAt) && !slices.ContainsFunc(result.Statuses, hasStarted)
+	s.worker.applyDefect(batch, run)
 	s.endBatch(batch, run)
 }
 

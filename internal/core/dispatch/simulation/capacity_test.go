@@ -1,0 +1,175 @@
+package simulation
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	pb "example.com/vireo/api/vireov1"
+	"example.com/vireo/internal/core/replica"
+	"example.com/vireo/internal/core/route"
+	"example.com/vireo/internal/protocol/wire"
+)
+
+// Later traffic frees a request that is stuck, so these runs submit one at a time. Each stage keeps an idle slot that
+// can run it, beside workers that exist but cannot serve.
+
+const (
+	// maxLightLoadTime bounds the time of a request at each stage. It covers the retries on the defective workers.
+	maxLightLoadTime = time.Second
+	// defectTime outlasts a run.
+	defectTime = 50 * time.Second
+)
+
+// defect is a lasting condition of a worker, which passes its readiness checks.
+type defect uint8
+
+const (
+	defectNone defect = iota
+	defectSlow
+	defectDistant
+	// The remaining ones keep the worker from serving. These four apply to its defectiveStage.
+	defectFailing
+	defectRetryable
+	defectDeferring
+	defectFrozen
+	// defectDraining keeps its links, as it would for a long batch.
+	defectDraining
+	defectPaused
+	defectCount
+)
+
+func (d defect) String() string {
+	return [...]string{"no defect", "slow", "distant", "failing", "retryable", "deferring", "frozen", "draining", "paused"}[d]
+}
+
+func (d defect) isSilent() bool { return d == defectFrozen || d == defectPaused }
+
+func TestQueuedRequestStartsOnAnIdleSlot(t *testing.T) {
+	requiredPaths := map[string]uint64{"claims of idle slots": 100}
+	for d := defectSlow; d < defectCount; d++ {
+		requiredPaths["workers: "+d.String()] = 60
+	}
+	runSeeds(t, *seedCount/3+1, (*world).runAtLightLoad, requiredPaths)
+}
+
+// drawLightFleet replaces the chain and the workers by pools, machines or both.
+func (w *world) drawLightFleet() {
+	chain := &pb.Chain{Version: 1, Streams: []*pb.Stream{{Name: "urgent", DeadlineUs: 300_000}, {Name: "bulk", DeadlineUs: 2_000_000}}}
+	var stages []int
+	for index := range 1 + w.random.IntN(3) {
+		stage := w.drawStage(index)
+		stage.Effect = drawElement(w, []pb.EffectMode{pb.EffectMode_EFFECT_MODE_NONE, pb.EffectMode_EFFECT_MODE_IDEMPOTENT})
+		stage.TimeoutUs, stage.MaxAttempts = time.Minute.Microseconds(), 3
+		chain.Stages, stages = append(chain.Stages, stage), append(stages, index)
+	}
+	w.level, w.cancelledShare, w.workers, w.table, w.maxSlotCount = levelAll, 0, nil, route.NewTable(chain), 4
+	w.nodes, w.cells = w.nodes[:min(len(w.nodes), 3)], w.cells[:1]
+	w.cells[0].chain = chain
+	layout := w.random.IntN(3)
+	if layout > 0 {
+		w.workers = w.drawWorkers(stages)
+		for _, k := range w.workers {
+			k.name = "machine-" + k.name
+		}
+	}
+	for index := 0; index < len(stages) && layout < 2; index++ {
+		w.workers = append(w.workers, w.drawWorkers([]int{index})...)
+	}
+}
+
+// addDefect gives one to a random worker, unless that would leave a stage without a worker that can serve.
+func (w *world) addDefect() {
+	k, drawn := drawElement(w, w.workers), defect(1+w.random.IntN(int(defectCount)-1))
+	hasSubstitute := func(stage int) bool {
+		return slices.ContainsFunc(w.workers, func(other *worker) bool {
+			return other != k && other.defect < defectFailing && slices.Contains(other.stages, stage)
+		})
+	}
+	// A request that is overdue on two workers is taken for a slow document, and gets no third.
+	hasSilentWorker := slices.ContainsFunc(w.workers, func(other *worker) bool { return other.defect.isSilent() })
+	if k.defect != defectNone || drawn.isSilent() && hasSilentWorker || drawn >= defectFailing && slices.ContainsFunc(k.stages, func(stage int) bool { return !hasSubstitute(stage) }) {
+		return
+	}
+	k.defect, k.defectiveStage = drawn, drawElement(w, k.stages)
+	w.trace("%s is %s at stage %d", k.name, drawn, k.defectiveStage)
+	w.counters["workers: "+drawn.String()]++
+	w.faultCount++
+	switch s := k.session; drawn {
+	case defectDistant:
+		k.slowUntil, k.extraDelay = w.now+defectTime, 40*time.Millisecond
+	case defectDraining:
+		s.isExiting = true
+		s.post(0, func() {
+			s.core.AnnounceDrain()
+			s.core.Leave()
+		})
+	case defectPaused:
+		k.pausedUntil = w.now + defectTime
+	default:
+	}
+}
+
+// applyDefect changes what the handlers have done with batch.
+func (k *worker) applyDefect(batch replica.Batch[*endpoint], run *batchRun) {
+	if k.defect == defectSlow {
+		run.runTime *= 8
+	}
+	if k.defect < defectFailing || k.defect > defectFrozen || k.stages[batch.Stage] != k.defectiveStage {
+		return
+	}
+	if k.defect == defectFrozen {
+		run.runTime = defectTime
+		return
+	}
+	run.result = wire.NewGroupResult(len(batch.Accepts), batch.CountMembers())
+	for index, accept := range batch.Accepts {
+		k.world.findRequest(accept).failedCounts[k.defectiveStage]++
+		returnItem(run.result, index, wire.ItemStatus_ITEM_STATUS_IN_DOUBT)
+		if k.defect == defectRetryable {
+			returnItem(run.result, index, wire.ItemStatus_ITEM_STATUS_RETRYABLE)
+		}
+		if k.defect == defectDeferring {
+			returnItem(run.result, index, wire.ItemStatus_ITEM_STATUS_DEFERRED)
+			run.result.BackoffUs, run.result.DelayingItems = defectTime.Microseconds(), append(run.result.DelayingItems, uint32(index))
+		}
+	}
+}
+
+// startWarmCluster returns once the stages have learned their costs, and are idle.
+func (w *world) startWarmCluster() {
+	w.startProcesses()
+	for range 150 {
+		w.submit(behaviorSuccess)
+		w.runUntil(w.now + 10*time.Millisecond)
+	}
+	w.finishRequests()
+}
+
+func (w *world) runAtLightLoad() error {
+	w.drawLightFleet()
+	w.startWarmCluster()
+	for round := 0; round < 12 && w.violation == nil; round++ {
+		if round%4 == 0 {
+			w.addDefect()
+		}
+		w.submit(behaviorSuccess)
+		r := w.requests[len(w.requests)-1]
+		if !w.waitUntil(w.now+maxLightLoadTime*time.Duration(len(r.route)+1), func() bool { return r.isAccepted && !isUnfinished(r) }) {
+			w.reportViolation("waits_beside_idle_slot", "%s has had the runs %v on %s", r.name, r.runCounts, w.describeFleet())
+		}
+		w.runUntil(w.now + w.drawDuration(0, 300*time.Millisecond))
+	}
+	if w.counters["outcome: "+pb.CodeAttemptsExhausted]+w.counters["outcome: "+pb.CodeEffectUnknown] > 0 {
+		w.reportViolation("fails_beside_idle_slot", "a request has used all its attempts on %s", w.describeFleet())
+	}
+	return w.violation
+}
+
+func (w *world) describeFleet() (description string) {
+	for _, k := range w.workers {
+		description += fmt.Sprintf("\n%s: stages %v, %d slots, %s at stage %d", k.name, k.stages, k.slotCount, k.defect, k.defectiveStage)
+	}
+	return description
+}
