@@ -127,8 +127,8 @@ func TestDialNamesWhatIsWrongWithThePeer(t *testing.T) {
 		protocol, expected string
 	}{
 		"other wire version": {mustSucceed(authority.Issue(pki.RoleLog)), "vireo/3/worker", "does not support wire version 5"},
-		"not a log node":     {dialer.Credentials, "vireo/4/worker", "may not serve"},
-		"another cluster":    {mustSucceed(mustSucceed(pki.NewAuthority()).Issue(pki.RoleLog)), "vireo/4/worker", "unknown authority"},
+		"not a log node":     {dialer.Credentials, ChannelWorker.formatProtocol(), "may not serve"},
+		"another cluster":    {mustSucceed(mustSucceed(pki.NewAuthority()).Issue(pki.RoleLog)), ChannelWorker.formatProtocol(), "unknown authority"},
 	}
 	for name, test := range cases {
 		address := serveHandshake(t, &tls.Config{Certificates: []tls.Certificate{test.credentials.Certificate}, NextProtos: []string{test.protocol}})
