@@ -70,7 +70,8 @@ func (d *cellDownloads) synchronize(ctx context.Context, objects cellObjects, co
 		isStored, wasTried := wasStored[object.Name]
 		if !wasTried {
 			err := d.downloadWithRetries(ctx, &pb.DownloadRequest{Stream: stream, Object: object}, name)
-			if err != nil && status.Code(err) != codes.DataLoss {
+			// NotFound is for a reference that an earlier release logged although the cluster has no object store.
+			if code := status.Code(err); err != nil && code != codes.DataLoss && code != codes.NotFound {
 				return err
 			}
 			isStored = err == nil
@@ -105,18 +106,27 @@ func (d *cellDownloads) downloadWithRetries(ctx context.Context, request *pb.Dow
 			return err
 		}
 	}
-	retryContext, cancel := context.WithTimeout(ctx, downloadRetryTimeout)
-	defer cancel()
-	return control.RetryCall(retryContext, func() error { return downloadObject(ctx, d.client, request, d.store, name) })
+	// The timeout covers one outage: it counts from the end of the last attempt that has received data.
+	for interruptionCount := 1; ; interruptionCount++ {
+		retryContext, cancel := context.WithTimeout(ctx, downloadRetryTimeout)
+		hasReceived := false
+		err := control.RetryCall(retryContext, func() error {
+			return downloadObject(ctx, d.client, request, d.store, name, func() { hasReceived = true; cancel() })
+		})
+		cancel()
+		if !hasReceived || status.Code(err) != codes.Unavailable || interruptionCount == maxInterruptedAttempts {
+			return err
+		}
+	}
 }
 
-func downloadObject(ctx context.Context, client pb.ObjectsClient, request *pb.DownloadRequest, target *objectstore.Store, name objectname.Name) error {
+func downloadObject(ctx context.Context, client pb.ObjectsClient, request *pb.DownloadRequest, target *objectstore.Store, name objectname.Name, onData func()) error {
 	return runWithStallTimeout(ctx, func(ctx context.Context, reportProgress func()) error {
 		stream, err := client.Download(ctx, request)
 		if err != nil {
 			return err
 		}
-		written, err := target.Write(ctx, name, &downloadReader{stream: stream, reportProgress: reportProgress}, nil)
+		written, err := target.Write(ctx, name, &downloadReader{stream: stream, reportProgress: func() { reportProgress(); onData() }}, nil)
 		if err == nil && !bytes.Equal(written.Checksum, request.Object.Checksum) {
 			return fmt.Errorf("the download has the checksum %x, expected %x", written.Checksum, request.Object.Checksum)
 		}
