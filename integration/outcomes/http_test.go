@@ -10,6 +10,7 @@ import (
 
 	pb "example.com/vireo/api/vireov1"
 	"example.com/vireo/internal/ops/localcluster"
+	"example.com/vireo/internal/protocol/feature"
 	"example.com/vireo/internal/sys/testwait"
 )
 
@@ -193,4 +194,18 @@ func TestRewoundCursorStartsBeforeTheOutcomesOfADelayedCall(t *testing.T) {
 	require.Subset(t, keys, expected)
 	require.Empty(t, s.readPage(cursor, "wait_ms=0&rewind_ms=0.001").Outcomes)
 	require.Contains(t, s.readPage("", "rewind_ms=1").Error.Message, "start=now")
+}
+
+func TestLeaderLimitsAPageAsItsReaderAsks(t *testing.T) {
+	s := startSystem(t)
+	s.finishRequests(3, 0)
+	_, err := s.client.OutcomeFeed(0, "team").GetStatus(t.Context())
+	require.NoError(t, err)
+	for expectedCount, request := range []*pb.ReadFeedRequest{{OmitEffects: true}, {MaxBytes: 1}, {MaxCount: 2}, {}} {
+		request.Stream, request.FeatureLevel = "team", feature.Supported
+		page, err := pb.NewFeedClient(s.client.Conn()).ReadFeed(t.Context(), request)
+		require.NoError(t, err)
+		require.Len(t, page.Effects, expectedCount)
+		require.EqualValues(t, 3, page.EndOffset)
+	}
 }

@@ -1,9 +1,11 @@
 package cell
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"maps"
+	"math"
 	"slices"
 	"time"
 
@@ -14,6 +16,7 @@ import (
 	"example.com/vireo/internal/protocol/feature"
 	"example.com/vireo/internal/protocol/wire"
 	"example.com/vireo/internal/storage/ledger"
+	"example.com/vireo/internal/sys/bytebudget"
 )
 
 const (
@@ -26,7 +29,8 @@ const (
 type feedService struct {
 	pb.UnimplementedFeedServer
 	wire.UnimplementedCellFeedsServer
-	node *Node
+	node   *Node
+	budget *bytebudget.Budget
 }
 
 // ReadFeed needs no read barrier for the effects that it returns, because they
@@ -51,6 +55,14 @@ func (s *feedService) ReadFeed(ctx context.Context, request *pb.ReadFeedRequest)
 		// A timeout gives an empty page, and ReadFeed reports a storage error.
 		_ = store.WaitForEffect(waitContext, request.Stream, request.Offset)
 	}
+	if request.OmitEffects {
+		return &pb.ReadFeedResponse{EndOffset: store.GetFeedStatus(request.Stream).EndOffset, ClusterId: s.node.identity.ClusterID}, nil
+	}
+	reservation, err := s.budget.Reserve(ctx, request.Stream, 2*feedPageBytes)
+	if err != nil {
+		return nil, status.FromContextError(err).Err()
+	}
+	defer reservation.Release()
 	effects, expiredRange, err := readPage(store, request)
 	if errors.Is(err, ledger.ErrOffsetOutOfRange) {
 		return nil, status.Error(codes.OutOfRange, err.Error())
@@ -77,8 +89,9 @@ func (s *feedService) ReadFeed(ctx context.Context, request *pb.ReadFeedRequest)
 
 // readPage returns nil as the range unless it has skipped expired records.
 func readPage(store *ledger.Ledger, request *pb.ReadFeedRequest) (effects []*pb.Effect, expiredRange *pb.FeedGap, err error) {
+	targetBytes, maxCount := min(cmp.Or(int(request.MaxBytes), feedPageBytes), feedPageBytes), cmp.Or(int(request.MaxCount), math.MaxInt)
 	for offset := request.Offset; ; {
-		effects, err = store.ReadFeed(request.Stream, offset, feedPageBytes)
+		effects, err = store.ReadFeedPage(request.Stream, offset, targetBytes, maxCount)
 		if !request.SkipExpired || !errors.Is(err, ledger.ErrOffsetOutOfRange) {
 			return effects, expiredRange, err
 		}

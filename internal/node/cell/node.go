@@ -24,6 +24,7 @@ import (
 	"example.com/vireo/internal/storage/ledger"
 	"example.com/vireo/internal/storage/objectstore"
 	"example.com/vireo/internal/storage/raftlog"
+	"example.com/vireo/internal/sys/bytebudget"
 	"example.com/vireo/internal/sys/wallclock"
 )
 
@@ -203,10 +204,11 @@ func (n *Node) Run(ctx context.Context) error {
 
 func (n *Node) newControlServer() *grpc.Server {
 	server := grpc.NewServer(grpc.WaitForHandlers(true), grpc.ForceServerCodecV2(grpccodec.Codec{}))
-	feeds := &feedService{node: n}
+	budget := bytebudget.New(readBudgetBytes)
+	feeds := &feedService{node: n, budget: budget}
 	pb.RegisterFeedServer(server, feeds)
 	wire.RegisterCellFeedsServer(server, feeds)
-	wire.RegisterCellFailuresServer(server, &failuresService{node: n})
+	wire.RegisterCellFailuresServer(server, budgetedFailuresService{&failuresService{node: n}, budget})
 	pb.RegisterAdminServer(server, &adminService{node: n})
 	pb.RegisterTimelineServer(server, &timelineService{node: n})
 	pb.RegisterMembersServer(server, &membersService{node: n})

@@ -88,9 +88,12 @@ func (g *Gateway) forwardControlCall(_ any, downstream grpc.ServerStream) error 
 		case <-ctx.Done():
 		}
 	}()
-	if method == pb.Backups_ReadBackup_FullMethodName {
+	switch method {
+	case pb.Backups_ReadBackup_FullMethodName:
 		err = g.relayBackup(ctx, request, downstream)
-	} else {
+	case pb.Feed_ReadFeed_FullMethodName:
+		err = g.relayFeedRead(ctx, request, downstream)
+	default:
 		err = relayReplies(ctx, conn, method, &request, downstream)
 	}
 	switch {

@@ -14,6 +14,7 @@ import (
 	"example.com/vireo/internal/ops/config"
 	"example.com/vireo/internal/protocol/wire"
 	"example.com/vireo/internal/storage/ledger"
+	"example.com/vireo/internal/sys/bytebudget"
 )
 
 const (
@@ -63,13 +64,14 @@ type failureScan struct {
 	filter        *pb.FailureFilter
 	// cursor is nil once the last cell has been read.
 	cursor *failureCursor
-	// remainingCount is the room in the page, which also ends at endsAt.
-	remainingCount int
-	endsAt         time.Duration
+	// remainingCount and remainingBytes are the room in the page, which also ends at endsAt.
+	remainingCount, remainingBytes int
+	reservation                    *bytebudget.Reservation
+	endsAt                         time.Duration
 }
 
-// startFailureScan checks the query and the caller's access to its stream.
-func (g *Gateway) startFailureScan(authorization string, query failureQuery) (*failureScan, *pb.Error) {
+// startFailureScan checks the query and the caller's access to its stream. The caller releases the scan's reservation.
+func (g *Gateway) startFailureScan(ctx context.Context, authorization string, query failureQuery) (*failureScan, *pb.Error) {
 	token, cause := g.authenticateControlCall(authorization)
 	if cause != nil {
 		return nil, cause
@@ -88,10 +90,19 @@ func (g *Gateway) startFailureScan(authorization string, query failureQuery) (*f
 		return nil, cause
 	}
 	cursor, cause := parsePageToken(query.GetPageToken(), len(g.listRoutes()))
+	if cause != nil {
+		return nil, cause
+	}
+	// A page of retries lasts for seconds, so it has another owner than the stream's feed. The last read can double a page.
+	reservation, err := g.readBudget.Reserve(ctx, "failures of "+stream.Name, 2*pageCopyCount*ledger.FailurePageBytes)
+	if err != nil {
+		return nil, &pb.Error{Code: pb.CodeUnavailable, Message: "the call has ended"}
+	}
 	return &failureScan{
+		reservation: reservation, remainingBytes: ledger.FailurePageBytes,
 		gateway: g, authorization: authorization, stream: stream, filter: filter, cursor: &cursor,
 		remainingCount: int(cmp.Or(query.GetPageSize(), pb.MaxFailurePageSize)), endsAt: g.getTime() + failurePageTime,
-	}, cause
+	}, nil
 }
 
 // authenticateControlCall first lets the routes read a revocation that arrived during a pause.
@@ -110,7 +121,7 @@ func (s *failureScan) checkAccess() *pb.Error {
 }
 
 func (s *failureScan) isPageComplete() bool {
-	return s.cursor == nil || s.remainingCount == 0 || s.gateway.getTime() >= s.endsAt
+	return s.cursor == nil || s.remainingCount == 0 || s.remainingBytes <= 0 || s.gateway.getTime() >= s.endsAt
 }
 
 // readFailures returns the next failures of the cursor's cell, and moves the cursor past them.
@@ -134,6 +145,7 @@ func (s *failureScan) readFailures(ctx context.Context) ([]*wire.StoredFailure, 
 		s.cursor = nil
 	}
 	s.remainingCount -= len(page.Failures)
+	s.remainingBytes -= page.SizeVT()
 	return page.Failures, nil
 }
 
@@ -159,10 +171,11 @@ func callCell[Reply any](ctx context.Context, g *Gateway, cell int, call func(co
 }
 
 func (g *Gateway) listFailures(ctx context.Context, authorization string, request *pb.ListFailuresRequest) (*pb.ListFailuresResponse, *pb.Error) {
-	scan, cause := g.startFailureScan(authorization, request)
+	scan, cause := g.startFailureScan(ctx, authorization, request)
 	if cause != nil {
 		return nil, cause
 	}
+	defer scan.reservation.Release()
 	response := &pb.ListFailuresResponse{}
 	for !scan.isPageComplete() {
 		failures, cause := scan.readFailures(ctx)

@@ -83,6 +83,7 @@ type fakeCell struct {
 	failures   []*wire.StoredFailure
 	afterRetry func()
 	retryCount int
+	feeds      fakeFeeds
 }
 
 type fakeRequest struct {
@@ -103,6 +104,7 @@ func startFakeCell(t testing.TB, authority *pki.Authority, index int) *fakeCell 
 		server := grpc.NewServer()
 		pb.RegisterAdminServer(server, cell)
 		pb.RegisterTimelineServer(server, cell)
+		pb.RegisterFeedServer(server, &cell.feeds)
 		wire.RegisterCellFailuresServer(server, cell)
 		go func() { _ = server.Serve(mux.Listener(transport.ChannelControl)) }()
 		go func() {

@@ -9,7 +9,7 @@
 //   - It passes a cell on the way to a key's owner only on that cell's own word.
 //   - It sends to the leader with the highest term, and to no other node.
 //   - Every call gets one last reply, unless its client has gone.
-//   - Open calls, waiting lookups and bytes buffered for clients are bounded.
+//   - Open calls, waiting lookups, pages of feeds and bytes buffered for clients are bounded.
 package gateway
 
 import (
@@ -27,6 +27,7 @@ import (
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/sync/singleflight"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/keepalive"
 
@@ -37,6 +38,7 @@ import (
 	"example.com/vireo/internal/protocol/grpccodec"
 	"example.com/vireo/internal/protocol/transport"
 	"example.com/vireo/internal/storage/objectstore"
+	"example.com/vireo/internal/sys/bytebudget"
 	"example.com/vireo/internal/sys/rawio"
 )
 
@@ -117,6 +119,9 @@ type Gateway struct {
 	// exchanges maps an exchangeKey to its open *exchange.
 	exchanges sync.Map
 	waits     waitSet
+	// feedWaits has the calls in which the readers of feeds wait.
+	feedWaits  singleflight.Group
+	readBudget *bytebudget.Budget
 	// bodyBuffers holds a *[]byte for each response that is encoded at one time.
 	bodyBuffers sync.Pool
 
@@ -150,6 +155,7 @@ func New(options Options) *Gateway {
 	g.bodyBuffers.New = func() any { return new([]byte) }
 	g.waits.waits = map[*replyWait]struct{}{}
 	g.objects = newObjectAccess(cmp.Or(options.UploadBufferBytes, DefaultUploadBufferBytes))
+	g.readBudget = bytebudget.New(readBudgetBytes)
 	g.catalogs = &catalogStore{metrics: g.metrics}
 	g.initCells()
 	g.metrics.register(options.Registerer, g)

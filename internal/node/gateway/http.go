@@ -22,7 +22,7 @@ func (g *Gateway) listHTTPRoutes() []httpRoute {
 		{http.MethodPost, "/v1/streams/{stream}/bulk", g.serveBulk},
 		{http.MethodGet, "/v1/streams/{stream}/requests/{key...}", g.serveGet},
 		{http.MethodDelete, "/v1/streams/{stream}/requests/{key...}", g.serveGet},
-		{http.MethodGet, "/v1/streams/{stream}/outcomes", newOutcomeService(g).serveOutcomes},
+		{http.MethodGet, "/v1/streams/{stream}/outcomes", g.serveOutcomes},
 		{http.MethodGet, "/v1/streams/{stream}/results/{reference}", g.serveResult},
 		{http.MethodGet, "/v1/streams/{stream}/failures", g.serveFailures},
 		{http.MethodPost, "/v1/streams/{stream}/retries", g.serveRetries},

@@ -2,7 +2,6 @@ package gateway
 
 import (
 	"cmp"
-	"context"
 	"encoding/base64"
 	"maps"
 	"math"
@@ -13,22 +12,15 @@ import (
 	"strconv"
 	"time"
 
-	"golang.org/x/sync/semaphore"
-
 	pb "example.com/vireo/api/vireov1"
 	"example.com/vireo/internal/protocol/answerjson"
 	"example.com/vireo/internal/protocol/wire"
+	"example.com/vireo/internal/sys/bytebudget"
 )
 
 const (
 	defaultOutcomeLimit, maxOutcomeLimit = 1000, 10_000
 	defaultFeedWait, maxFeedWait         = 20 * time.Second, 60 * time.Second
-	// maxOutcomePageBytes ends a page with the record that reaches it.
-	maxOutcomePageBytes = 1 << 20
-	// feedPollInterval is how soon a waiting call notices a new cell, a new leader or a revoked token.
-	feedPollInterval = 500 * time.Millisecond
-	// maxBacklogReads bounds the memory of the reads that can return a full page of every cell.
-	maxBacklogReads = 32
 )
 
 func listOutcomeParameters() []string {
@@ -46,6 +38,8 @@ type outcomeQuery struct {
 	limit      int
 	wait       time.Duration
 	receivedAt time.Duration
+	// reservation covers the pages that have been read.
+	reservation *bytebudget.Reservation
 }
 
 // feedOutcome is one outcome of a page.
@@ -69,15 +63,6 @@ type outcomePage struct {
 type lossDocument struct {
 	Error  answerjson.Error `json:"error"`
 	Cursor string           `json:"cursor"`
-}
-
-type outcomeService struct {
-	gateway      *Gateway
-	backlogReads *semaphore.Weighted
-}
-
-func newOutcomeService(g *Gateway) outcomeService {
-	return outcomeService{gateway: g, backlogReads: semaphore.NewWeighted(maxBacklogReads)}
 }
 
 func parseOutcomeQuery(request *http.Request) (outcomeQuery, *pb.Error) {
@@ -135,14 +120,14 @@ func (q *outcomeQuery) setParameter(name, value string) (cause *pb.Error) {
 	return cause
 }
 
-func (s outcomeService) serveOutcomes(response http.ResponseWriter, request *http.Request) {
-	g := s.gateway
+func (g *Gateway) serveOutcomes(response http.ResponseWriter, request *http.Request) {
 	query, parseError := parseOutcomeQuery(request)
 	query.receivedAt = g.getTime()
 	var pages []cellPage
+	defer func() { query.reservation.Release() }()
 	cause := cmp.Or(g.checkReadAccess(query.authorization, query.stream), parseError)
 	if cause == nil {
-		pages, cause = s.pollCells(request.Context(), &query)
+		pages, cause = g.pollCells(request.Context(), &query)
 	}
 	if cause == nil {
 		// A paused gateway may not have read a revocation yet.
@@ -171,56 +156,6 @@ func (g *Gateway) writeFeedError(response http.ResponseWriter, cause *pb.Error) 
 	g.writeError(response, statusCode, cause)
 }
 
-// pollCells sets query.cursor, and reads until a cell has a final page or the wait ends.
-// It fails if it has nothing to return and a cell has not answered, so that an empty page means that there is no outcome.
-func (s outcomeService) pollCells(ctx context.Context, query *outcomeQuery) (pages []cellPage, cause *pb.Error) {
-	g, reader := s.gateway, s.gateway.newOutcomeReader(query.stream)
-	if query.cursor == nil {
-		query.cursor, cause = reader.createCursor(ctx, query.startsAtEnd)
-		// If the response is lost, a repeated call starts later. So the cursor is returned at once.
-		if cause != nil || query.startsAtEnd {
-			return nil, cause
-		}
-		reader.skipsExpired = true
-	} else if query.rewind > 0 {
-		if cause := reader.rewindCursor(ctx, query.cursor, query.rewind); cause != nil {
-			return nil, cause
-		}
-	}
-	if s.backlogReads.Acquire(ctx, 1) != nil {
-		return nil, &pb.Error{Code: pb.CodeUnavailable, Message: "the client has closed the connection"}
-	}
-	pages = reader.readCells(ctx, query.cursor, 0)
-	s.backlogReads.Release(1)
-	reader.skipsExpired = false
-	for !slices.ContainsFunc(pages, cellPage.isFinal) && !g.isDraining.Load() && ctx.Err() == nil {
-		startedAt := g.getTime()
-		wait := min(query.receivedAt+query.wait-startedAt, feedPollInterval)
-		if wait <= 0 || g.checkReadAccess(query.authorization, query.stream) != nil {
-			break
-		}
-		pages = reader.readCells(ctx, query.cursor, wait)
-		if !slices.ContainsFunc(pages, cellPage.isFinal) {
-			time.Sleep(startedAt + wait - g.getTime()) // a cell without a leader fails at once
-		}
-	}
-	if !slices.ContainsFunc(pages, cellPage.isFinal) && findPollError(pages) == nil {
-		reader.isLinearizable = true
-		pages = reader.readCells(ctx, query.cursor, 0)
-	}
-	return pages, findPollError(pages)
-}
-
-func findPollError(pages []cellPage) *pb.Error {
-	hasFinalPage := slices.ContainsFunc(pages, cellPage.isFinal)
-	for _, page := range pages {
-		if code := page.cause.GetCode(); code == pb.CodeInvalidRequest || code == pb.CodeNoOutcomeFeed || code == pb.CodeUnavailable && !hasFinalPage {
-			return page.cause
-		}
-	}
-	return nil
-}
-
 // mergePages takes one record of each cell in turn, and advances query.cursor.
 func (g *Gateway) mergePages(query outcomeQuery, pages []cellPage) []feedOutcome {
 	outcomes, positions := []feedOutcome{}, query.cursor.Positions
@@ -229,7 +164,7 @@ func (g *Gateway) mergePages(query outcomeQuery, pages []cellPage) []feedOutcome
 		recordCount += len(page.page.GetEffects())
 	}
 	cells, byteCount := rand.Perm(len(pages)), 0
-	isFull := func() bool { return len(outcomes) == min(query.limit, recordCount) || byteCount >= maxOutcomePageBytes }
+	isFull := func() bool { return len(outcomes) == min(query.limit, recordCount) || byteCount >= feedPageBytes }
 	for index := 0; !isFull(); index++ {
 		for _, cell := range cells {
 			records := pages[cell].page.GetEffects()
@@ -268,6 +203,7 @@ func (g *Gateway) writeOutcomePage(response http.ResponseWriter, connection *cli
 	page := outcomePage{Outcomes: g.mergePages(query, pages)}
 	page.Cursor = encodeCursor(query.stream, query.cursor)
 	body := encodeJSON(page)
+	query.reservation.Resize(int64(cap(body)))
 	// Each false takes one byte more.
 	if len(body)+len(page.Outcomes) > maxSingleWriteBytes {
 		g.writeBody(response, http.StatusOK, body)

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"slices"
 	"sync"
 	"time"
 
@@ -39,14 +40,20 @@ func (p cellPage) isFinal() bool {
 
 func (p cellPage) isDiverged() bool { return p.cause.GetCode() == pb.CodeCursorDiverged }
 
+// isTruncated reports whether the cell has more records for this response.
+func (p cellPage) isTruncated() bool {
+	records := p.page.GetEffects()
+	return !p.hasLoss && len(records) > 0 && records[len(records)-1].Offset+1 < p.page.EndOffset
+}
+
+type pageLimits struct{ count, sizeBytes int }
+
 // outcomeReader reads the outcome feeds of one stream in all cells.
 type outcomeReader struct {
 	stream     string
 	countCells func() int
 	dialCell   func(cell uint64) (*grpc.ClientConn, error)
 	getTime    func() time.Duration
-	// isLinearizable makes a read see every outcome that was reported before it, for a commit in each cell.
-	isLinearizable bool
 	// skipsExpired passes expired records without a loss, for the first read from the oldest outcome.
 	skipsExpired bool
 }
@@ -135,40 +142,64 @@ func describeFeedError(cell int, err error) *pb.Error {
 	}
 }
 
-// readCells returns a page for each cell, also for an added one, and moves cursor to the start of each that has not diverged.
-// Without a wait it reads every cell, so that a busy one starves no other. Otherwise the first final page ends the other reads.
-func (r outcomeReader) readCells(ctx context.Context, cursor *wire.OutcomeCursor, wait time.Duration) []cellPage {
-	pages := make([]cellPage, r.countCells())
-	for len(cursor.Positions) < len(pages) {
-		cursor.Positions = append(cursor.Positions, &wire.FeedPosition{})
+// listCells returns the indexes of all cells, and gives cursor a position in each added one.
+func (r outcomeReader) listCells(cursor *wire.OutcomeCursor) (cells []int) {
+	for cell := range r.countCells() {
+		if cell == len(cursor.Positions) {
+			cursor.Positions = append(cursor.Positions, &wire.FeedPosition{})
+		}
+		cells = append(cells, cell)
 	}
-	ctx, cancel := context.WithTimeout(ctx, wait+feedReadTimeout)
+	return cells
+}
+
+// listChangedCells returns the cells whose feeds do not end at cursor, and the error of one that has not answered.
+// It sees every outcome that was reported before the call, for a commit in each cell.
+func (r outcomeReader) listChangedCells(ctx context.Context, cursor *wire.OutcomeCursor) ([]int, *pb.Error) {
+	end, cause := r.createCursor(ctx, true)
+	return slices.DeleteFunc(r.listCells(cursor), func(cell int) bool {
+		return cell >= len(end.Positions) || end.Positions[cell].ClockUs == 0 || end.Positions[cell].Offset == cursor.Positions[cell].Offset
+	}), cause
+}
+
+// readCells returns a page for each position of cursor, which is empty except for cells, and moves cursor to the start of each that has
+// not diverged. The cells share limit and feedPageBytes equally, so that a busy one starves no other, and little is read in vain.
+func (r outcomeReader) readCells(ctx context.Context, cursor *wire.OutcomeCursor, cells []int, limit int) []cellPage {
+	ctx, cancel := context.WithTimeout(ctx, feedReadTimeout)
 	defer cancel()
-	var reads sync.WaitGroup
-	for cell := range pages {
-		reads.Go(func() {
-			pages[cell] = r.readCell(ctx, cursor, cell, wait)
-			if wait > 0 && pages[cell].isFinal() {
-				cancel()
-			}
-		})
+	pages := make([]cellPage, len(cursor.Positions))
+	readShares := func(cells []int) {
+		share := pageLimits{count: (limit + len(cells) - 1) / len(cells), sizeBytes: feedPageBytes / len(cells)}
+		var reads sync.WaitGroup
+		for _, cell := range cells {
+			reads.Go(func() {
+				if page := r.readCell(ctx, cursor, cell, share); page.isFinal() || !pages[cell].isFinal() {
+					pages[cell] = page
+				}
+			})
+		}
+		reads.Wait()
 	}
-	reads.Wait()
-	for cell, page := range pages {
-		if !page.isDiverged() {
-			cursor.Positions[cell] = page.position
+	readShares(cells)
+	busyCells := slices.DeleteFunc(slices.Clone(cells), func(cell int) bool { return !pages[cell].isTruncated() })
+	if len(busyCells) > 0 && 2*len(busyCells) <= len(cells) { // the page could be more than half empty
+		readShares(busyCells)
+	}
+	for _, cell := range cells {
+		if !pages[cell].isDiverged() {
+			cursor.Positions[cell] = pages[cell].position
 		}
 	}
 	return pages
 }
 
 // readCell passes the gaps of restores, as client.Feed.ReadRange does, and the expired records.
-func (r outcomeReader) readCell(ctx context.Context, cursor *wire.OutcomeCursor, cell int, wait time.Duration) cellPage {
+func (r outcomeReader) readCell(ctx context.Context, cursor *wire.OutcomeCursor, cell int, limits pageLimits) cellPage {
 	start := cursor.Positions[cell]
 	result := cellPage{position: start, hasLoss: len(start.MissedRanges) > 0}
 	for {
 		position, requestedAt := result.position, r.getTime()
-		page, err := r.readPage(ctx, cell, position, wait)
+		page, err := r.readPage(ctx, cell, position, limits)
 		divergence, expired := client.FindDivergence(err), page.GetExpiredRange()
 		switch gap := divergence.GetGap(); {
 		case gap != nil:
@@ -197,17 +228,14 @@ func (r outcomeReader) readCell(ctx context.Context, cursor *wire.OutcomeCursor,
 	}
 }
 
-func (r outcomeReader) readPage(ctx context.Context, cell int, position *wire.FeedPosition, wait time.Duration) (*pb.ReadFeedResponse, error) {
+func (r outcomeReader) readPage(ctx context.Context, cell int, position *wire.FeedPosition, limits pageLimits) (*pb.ReadFeedResponse, error) {
 	conn, err := r.dialCell(uint64(cell))
-	if err == nil && r.isLinearizable {
-		_, err = r.readStatus(ctx, cell)
-	}
 	if err != nil {
 		return nil, err
 	}
 	return pb.NewFeedClient(conn).ReadFeed(ctx, &pb.ReadFeedRequest{
 		Cell: uint32(cell), Stream: r.stream, HistoryId: position.HistoryId, Offset: position.Offset,
-		WaitUs: wait.Microseconds(), SkipExpired: true, FeatureLevel: feature.Supported,
+		MaxCount: uint32(limits.count), MaxBytes: uint32(limits.sizeBytes), SkipExpired: true, FeatureLevel: feature.Supported,
 	})
 }
 

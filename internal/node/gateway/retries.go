@@ -44,8 +44,9 @@ type retryPage struct {
 }
 
 func (g *Gateway) retryFailures(ctx context.Context, authorization string, request *pb.RetryFailuresRequest) (*pb.RetryFailuresResponse, *pb.Error) {
-	scan, cause := g.startFailureScan(authorization, request)
+	scan, cause := g.startFailureScan(ctx, authorization, request)
 	if cause == nil {
+		defer scan.reservation.Release()
 		cause = checkRetryOptions(request, scan.stream.Stream)
 	}
 	if cause != nil {
@@ -89,6 +90,10 @@ func (p *retryPage) retryNextFailures(ctx context.Context) *pb.Error {
 	})
 	if cause != nil {
 		return cause
+	}
+	// Pacing or admission can take seconds, in which other calls should not wait for memory that this one does not use.
+	if p.isPageComplete() {
+		p.reservation.Resize(int64(pageCopyCount * (ledger.FailurePageBytes - p.remainingBytes)))
 	}
 	for _, stored := range failures {
 		isHandled, cause := p.retryFailure(ctx, stored)

@@ -16,7 +16,10 @@ import (
 // maxScannedFailures bounds the time of one ListFailures whose filter matches little.
 const maxScannedFailures = 20_000
 
-// ListFailures returns up to maxCount kept failures after position that match filter, and whose key has no later
+// FailurePageBytes ends a page with the failure that reaches it.
+const FailurePageBytes = 1 << 20
+
+// ListFailures returns up to maxCount or FailurePageBytes of the kept failures after position that match filter, and whose key has no later
 // outcome. nextPosition is nil at the end. It sees every entry up to the StoredIndex at the time of the call.
 func (l *Ledger) ListFailures(filter *pb.FailureFilter, position []byte, maxCount int) (failures []*wire.StoredFailure, nextPosition []byte, err error) {
 	err = l.read(func(e *engine) error {
@@ -26,8 +29,8 @@ func (l *Ledger) ListFailures(filter *pb.FailureFilter, position []byte, maxCoun
 			return err
 		}
 		iterator.SeekGE(append(makeFailureKey(failurePrefix, filter.Stream, position), 0))
-		for scannedCount := 0; iterator.Valid(); iterator.Next() {
-			if len(failures) == maxCount || scannedCount == maxScannedFailures {
+		for scannedCount, byteCount := 0, 0; iterator.Valid(); iterator.Next() {
+			if len(failures) == maxCount || scannedCount == maxScannedFailures || byteCount >= FailurePageBytes {
 				nextPosition = position
 				break
 			}
@@ -37,6 +40,7 @@ func (l *Ledger) ListFailures(filter *pb.FailureFilter, position []byte, maxCoun
 			}
 			if isListed {
 				failures = append(failures, stored)
+				byteCount += stored.SizeVT()
 			}
 			scannedCount++
 			position = GetFailurePosition(stored)

@@ -6,6 +6,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"math"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -56,15 +57,20 @@ func (l *Ledger) WaitForEffect(ctx context.Context, feed string, offset uint64) 
 
 // ReadFeed returns consecutive effects from offset. It stops at a gap, at an expired range, at the end of the
 // feed, or with the block in which their encoded size reaches targetBytes.
-func (l *Ledger) ReadFeed(feed string, offset uint64, targetBytes int) (effects []*pb.Effect, err error) {
+func (l *Ledger) ReadFeed(feed string, offset uint64, targetBytes int) ([]*pb.Effect, error) {
+	return l.ReadFeedPage(feed, offset, targetBytes, math.MaxInt)
+}
+
+// ReadFeedPage is ReadFeed for at most maxCount effects.
+func (l *Ledger) ReadFeedPage(feed string, offset uint64, targetBytes, maxCount int) (effects []*pb.Effect, err error) {
 	err = l.read(func(e *engine) error {
-		effects, err = e.readEffects(feed, offset, targetBytes)
+		effects, err = e.readEffects(feed, offset, targetBytes, maxCount)
 		return err
 	})
 	return effects, err
 }
 
-func (e *engine) readEffects(feed string, offset uint64, targetBytes int) (effects []*pb.Effect, err error) {
+func (e *engine) readEffects(feed string, offset uint64, targetBytes, maxCount int) (effects []*pb.Effect, err error) {
 	status := e.progress.stored.Load().feeds[feed]
 	end := offsetRanges(status.Gaps).findRangeEnd(offset, status.EndOffset)
 	iterator, err := e.db.NewIter(nil)
@@ -87,7 +93,7 @@ func (e *engine) readEffects(feed string, offset uint64, targetBytes int) (effec
 		return nil, fmt.Errorf("%w: offset %d is in a gap that a restore of the cell left; the feed's status has the end of the gap", ErrOffsetOutOfRange, offset)
 	}
 	byteCount := 0
-	for iterator.SeekGE(makeFeedKey(feed, offset)); offset < end && byteCount < targetBytes; iterator.Next() {
+	for iterator.SeekGE(makeFeedKey(feed, offset)); offset < end && byteCount < targetBytes && len(effects) < maxCount; iterator.Next() {
 		block, blockBytes, err := readFeedBlock(iterator, makeFeedPrefix(feed), offset)
 		if err != nil {
 			return nil, err
@@ -96,7 +102,7 @@ func (e *engine) readEffects(feed string, offset uint64, targetBytes int) (effec
 		offset += uint64(len(block))
 		byteCount += blockBytes
 	}
-	return effects, nil
+	return effects[:min(len(effects), maxCount)], nil
 }
 
 // readFeedBlock returns the effects from offset to the end of the block at

@@ -15,24 +15,37 @@ import (
 // feedErasureInterval limits how often the tables that hold deleted records are rewritten.
 const feedErasureInterval = time.Minute
 
-// deleteRemovedRecords deletes what has left the feeds as of state, which must be durable.
+// deleteRemovedRecords deletes what has left the feeds as of state, which must be durable. It writes all deletions at the end,
+// because Pebble fragments all range deletions of a memtable again for the first iterator after each new one.
 func (e *engine) deleteRemovedRecords(state *wire.LedgerState) error {
-	err := e.deleteFeedRanges(EffectFeed, newOffsetRanges(0, state.FeedStart))
+	removed := map[string]offsetRanges{EffectFeed: newOffsetRanges(0, state.FeedStart)}
 	for _, feed := range state.OutcomeFeeds {
-		err = errors.Join(err, e.deleteFeedRanges(feed.Stream, listRemovedRanges(feed.Start, feed.ExpiredRanges)))
+		removed[feed.Stream] = listRemovedRanges(feed.Start, feed.ExpiredRanges)
 	}
-	return err
+	batch := e.db.NewBatch()
+	defer batch.Close()
+	for feed, ranges := range removed {
+		if err := e.deleteFeedRanges(batch, feed, ranges); err != nil {
+			return err
+		}
+	}
+	if err := batch.Commit(pebble.NoSync); err != nil {
+		return err
+	}
+	for feed, ranges := range removed {
+		e.deletedRanges.Store(feed, ranges)
+	}
+	return nil
 }
 
-func (e *engine) deleteFeedRanges(feed string, removed offsetRanges) (err error) {
+func (e *engine) deleteFeedRanges(batch *pebble.Batch, feed string, removed offsetRanges) (err error) {
 	previous, _ := e.deletedRanges.Load(feed)
 	deleted, _ := previous.(offsetRanges)
 	for _, added := range removed.subtract(deleted) {
 		start, end := added.StartOffset, added.EndOffset
-		err = errors.Join(err, e.db.DeleteRange(makeFeedKey(feed, start), makeFeedKey(feed, end), pebble.NoSync),
-			e.trimFeedBlock(feed, end), e.deleteResultNames(feed, start, end))
+		err = errors.Join(err, batch.DeleteRange(makeFeedKey(feed, start), makeFeedKey(feed, end), nil),
+			e.trimFeedBlock(feed, end), deleteResultNames(batch, feed, start, end))
 	}
-	e.deletedRanges.Store(feed, removed)
 	return err
 }
 

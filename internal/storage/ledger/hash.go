@@ -49,7 +49,7 @@ func (e *engine) hashEffects(hasher hash.Hash) error {
 		}
 		for _, start := range starts {
 			// A range is out of range if it is empty, or has left the feed.
-			effects, err := e.readEffects(feed, start, math.MaxInt)
+			effects, err := e.readEffects(feed, start, math.MaxInt, math.MaxInt)
 			if err != nil && !errors.Is(err, ErrOffsetOutOfRange) {
 				return err
 			}

@@ -111,9 +111,9 @@ func (l *Ledger) listResultNameHashes() (map[uint64]bool, error) {
 }
 
 // deleteResultNames removes the names of the results at the offsets [start, end) of feed.
-func (e *engine) deleteResultNames(feed string, start, end uint64) error {
+func deleteResultNames(batch *pebble.Batch, feed string, start, end uint64) error {
 	if feed == EffectFeed {
 		return nil
 	}
-	return e.db.DeleteRange(makeResultKey(feed, start), makeResultKey(feed, end), pebble.NoSync)
+	return batch.DeleteRange(makeResultKey(feed, start), makeResultKey(feed, end), nil)
 }
