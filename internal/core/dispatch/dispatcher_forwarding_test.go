@@ -39,3 +39,14 @@ func TestWorkerMayForwardOnlyToAnotherStageThatNeedsNoCheckpoint(t *testing.T) {
 		require.Equal(t, test.expectedCount, target.items.Len()-previousCount, name)
 	}
 }
+
+// One item with a long list of timings stands for the thousands of a large batch.
+func TestItemsWithoutOutputsCountTowardTheLimitOfForwardedBytes(t *testing.T) {
+	for timingCount, expectedCount := range map[int]int{5: 1, wire.MaxForwardedBytes: 0} {
+		d := startIdleDispatcher(t, newSpanChain(), newHello("a", ""))
+		roster := newTestRoster("x", "y")
+		roster.Version, roster.Shards[1].Stage = 2, 1
+		d.receiveProbe(&wire.Probe{Roster: roster})
+		require.Len(t, d.sendItem(t, &wire.Item{Route: []uint32{0, 1}, Timings: make([]uint32, timingCount)}).Forwardings, expectedCount)
+	}
+}

@@ -67,7 +67,15 @@ func (b *Batch) TakeForwardings(result *BatchResult) []*Forwarding {
 	if len(forwardings) == 0 || !result.HasShape(len(b.Accepts), len(b.IsTransactional)) || result.SizeVT() > MaxForwardedBytes {
 		return nil
 	}
-	return forwardings
+	return slices.DeleteFunc(forwardings, b.isMalformed)
+}
+
+// isMalformed reports whether forwarding names an item that b lacks, or one whose route ends before the last member.
+func (b *Batch) isMalformed(forwarding *Forwarding) bool {
+	items := forwarding.Transfer.GetItems()
+	return len(items) == 0 || len(forwarding.Indexes) != len(items) || len(forwarding.QueueUs) != len(items) ||
+		int(slices.Max(forwarding.Indexes)) >= len(b.Accepts) ||
+		slices.ContainsFunc(items, func(item *Item) bool { return len(item.Route) < len(b.IsTransactional) })
 }
 
 // Forward returns a transfer of the items of forwarding that simply succeeded, or nil if there are none.

@@ -11,6 +11,7 @@ import (
 	"google.golang.org/protobuf/reflect/protoreflect"
 
 	pb "example.com/vireo/api/vireov1"
+	"example.com/vireo/internal/sys/testfuzz"
 )
 
 // fillRandomly sets about half of the fields of message, so a field that the codec lacks fails the round trip.
@@ -101,7 +102,7 @@ func TestDecodingAllocatesForEachSlabAndNotForEachItem(t *testing.T) {
 }
 
 func FuzzTransferDecoder(f *testing.F) {
-	f.Add(encodeTransfer(newReferenceTransfer(2)))
+	testfuzz.AddMutations(f, encodeTransfer(newReferenceTransfer(2)))
 	f.Fuzz(func(t *testing.T, encoded []byte) {
 		first, second := &Transfer{}, &Transfer{}
 		if first.UnmarshalVTUnsafe(encoded) == nil {

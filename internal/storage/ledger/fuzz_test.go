@@ -11,6 +11,7 @@ import (
 
 	pb "example.com/vireo/api/vireov1"
 	"example.com/vireo/internal/protocol/wire"
+	"example.com/vireo/internal/sys/testfuzz"
 )
 
 func marshal(t failer, message interface{ MarshalVT() ([]byte, error) }) []byte {
@@ -38,18 +39,21 @@ func TestRawMessagesHaveTheFieldsOfTheirOriginals(t *testing.T) {
 
 func FuzzStateMachine(f *testing.F) {
 	id := &pb.RequestID{Term: 1, Sequence: 1}
-	f.Add(
-		marshal(f, &wire.LedgerState{Chain: makeChain(1, 1), Unfinished: []*wire.UnfinishedRequest{{Accept: marshal(f, &wire.Accept{Id: id})}}}),
+	testfuzz.AddMutations(f,
 		marshal(f, &wire.LogEntry{
 			ClockUs:     5,
 			Checkpoints: []*wire.Checkpoint{{Id: id, Step: 1, Effects: []*wire.StageEffect{{Stage: 9}}}},
 			Completions: []*wire.Completion{{Id: id}},
 			SinkChanges: []*wire.SinkChange{{Kind: wire.SinkChange_KIND_REGISTER, Name: "a"}},
-		}))
-	f.Fuzz(func(t *testing.T, stateData, entryData []byte) {
+		}),
+		marshal(f, &wire.LedgerState{Chain: makeChain(1, 1), Unfinished: []*wire.UnfinishedRequest{{Accept: marshal(f, &wire.Accept{Id: id})}}}))
+	f.Fuzz(func(t *testing.T, entryData, stateData []byte) {
 		saved, entry := &wire.LedgerState{}, &decodedEntry{}
 		header, headerError := decodeHeader(entryData)
 		if headerError != nil || saved.UnmarshalVTUnsafe(stateData) != nil || entry.decode(entryData) != nil {
+			return
+		}
+		if proto.Unmarshal(entryData, &wire.LogEntry{}) != nil { // the decoder of a sink's calls rejects invalid UTF-8 too
 			return
 		}
 		state, err := newState(saved)
@@ -76,7 +80,7 @@ func FuzzStateMachine(f *testing.F) {
 }
 
 func FuzzDecodeHeader(f *testing.F) {
-	f.Add(marshal(f, &wire.LogEntry{ClockUs: 7, Chain: makeChain(1, 1), Accepts: []*wire.Accept{{}}, Model: []byte("model"), ClockLost: true}))
+	testfuzz.AddMutations(f, marshal(f, &wire.LogEntry{ClockUs: 7, Chain: makeChain(1, 1), Accepts: []*wire.Accept{{}}, Model: []byte("model"), ClockLost: true}))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		header, err := decodeHeader(data)
 		if entry := (&wire.LogEntry{}); entry.UnmarshalVTUnsafe(data) == nil && err == nil {
@@ -88,9 +92,10 @@ func FuzzDecodeHeader(f *testing.F) {
 func FuzzDecodeState(f *testing.F) {
 	content, err := encodeState(&wire.LedgerState{Index: 3, Chain: makeChain(1, 1)})
 	require.NoError(f, err)
-	f.Add(content)
+	testfuzz.AddMutations(f, content)
 	f.Fuzz(func(t *testing.T, data []byte) {
-		if _, err := decodeState(data); err == nil && !bytes.HasPrefix(data, content[:checksumOffset]) {
+		if _, err := decodeState(data); err == nil && // it also reads the earlier formats
+			(!bytes.HasPrefix(data, content[:versionOffset]) || bytes.Compare(data[:checksumOffset], content[:checksumOffset]) > 0) {
 			t.Fatalf("decodeState accepted the header %q", data[:checksumOffset])
 		}
 	})
@@ -99,7 +104,7 @@ func FuzzDecodeState(f *testing.F) {
 func FuzzDecodeRecord(f *testing.F) {
 	stored := &wire.StoredRecord{}
 	fillStoredRecord(stored, &finishedRequest{completion: &wire.RawCompletion{Outcome: marshal(f, &wire.PackedOutcome{Timings: []uint32{1, 2, 3, 4, 5}})}})
-	f.Add(marshal(f, stored))
+	testfuzz.AddMutations(f, marshal(f, stored))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		if record, err := decodeRecord(data); err == nil && !bytes.Contains(data, record.ContentHash[:]) {
 			t.Fatalf("the content hash %x is not in the input", record.ContentHash)
@@ -108,7 +113,7 @@ func FuzzDecodeRecord(f *testing.F) {
 }
 
 func FuzzDecodeFeedBlock(f *testing.F) {
-	f.Add(marshal(f, &wire.FeedBlock{Effects: []*pb.Effect{{Key: "a"}, {Key: "b"}}}), uint64(4), uint64(5))
+	testfuzz.AddMutations(f, marshal(f, &wire.FeedBlock{Effects: []*pb.Effect{{Key: "a"}, {Key: "b"}}}), uint64(4), uint64(5))
 	f.Fuzz(func(t *testing.T, data []byte, offset, lastOffset uint64) {
 		effects, err := decodeFeedBlock(data, offset, lastOffset)
 		if err == nil && (effects[0].Offset != offset || effects[len(effects)-1].Offset != lastOffset) {

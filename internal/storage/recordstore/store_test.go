@@ -18,6 +18,7 @@ import (
 
 	"example.com/vireo/internal/protocol/slot"
 	"example.com/vireo/internal/protocol/wire"
+	"example.com/vireo/internal/sys/testfuzz"
 )
 
 func openStore(t *testing.T, disk vfs.FS, manifest *wire.RecordManifest) *Store {
@@ -262,7 +263,7 @@ func TestFilterPassesEveryKeyAndFewOthers(t *testing.T) {
 }
 
 func FuzzReadRecord(f *testing.F) {
-	f.Add(appendRecord(nil, Record{Digest: makeDigest(1), Expiry: time.Hour, Value: []byte("value")}))
+	testfuzz.AddMutations(f, appendRecord(nil, Record{Digest: makeDigest(1), Expiry: time.Hour, Value: []byte("value")}))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		record, err := readRecord(bytes.NewReader(data), 0)
 		if err == nil && !bytes.HasPrefix(data[recordHeaderBytes:], record.Value) {
