@@ -1483,7 +1483,8 @@ type Outcome struct {
 	StageOrder []uint32 `protobuf:"varint,14,rep,packed,name=stage_order,json=stageOrder,proto3" json:"stage_order,omitempty"`
 	// Replaces a result of more than 256 KiB. Objects.Download returns its content.
 	ResultObject *Object `protobuf:"bytes,15,opt,name=result_object,json=resultObject,proto3" json:"result_object,omitempty"`
-	// Set if the request was split. Between the split and the join, stages has the times of its slowest part, or of the one that failed it.
+	// Set if the request was split. Between the split and the join, stages lists each stage that any part entered.
+	// The times are those of the slowest part, or of the one that failed the request, unless only another part completed the stage.
 	PartCounts    *PartCounts `protobuf:"bytes,30,opt,name=part_counts,json=partCounts,proto3" json:"part_counts,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1575,7 +1576,7 @@ func (x *Outcome) GetPartCounts() *PartCounts {
 	return nil
 }
 
-// PartCounts describes a request's last split.
+// PartCounts sums all splits of a request.
 type PartCounts struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Total         uint32                 `protobuf:"varint,1,opt,name=total,proto3" json:"total,omitempty"`

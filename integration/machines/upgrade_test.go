@@ -1,14 +1,7 @@
 package machines
 
 import (
-	"encoding/json"
-	"net/http"
-	"os"
-	"os/exec"
-	"path/filepath"
 	"slices"
-	"strings"
-	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -31,39 +24,13 @@ stages:
 
 // runLastRelease leaves a request blocked in the last stage of each group, and kills the cluster.
 func runLastRelease(c *testCluster, options *localcluster.Options) {
-	t, directory := c.t, c.t.TempDir()
-	options.DataDirectory = directory
-	file := c.writeFile(fusedFile)
-	up := exec.CommandContext(t.Context(), clustertest.BuildPreviousRelease(t, clustertest.LastReleaseWithGroups), "up", "--config", file, "--data-dir", directory)
-	require.NoError(t, up.Start())
-	var manifest localcluster.Manifest
-	testwait.Until(t, "the last release serves", func() bool {
-		content, _ := os.ReadFile(filepath.Join(directory, localcluster.ManifestFileName))
-		return json.Unmarshal(content, &manifest) == nil
-	})
-	for _, node := range manifest.Nodes {
-		if node.Role == localcluster.RoleLog {
-			clustertest.PinAddresses(t, node.Address)
+	options.DataDirectory = c.t.TempDir()
+	clustertest.RunAndKillRelease(c.t, clustertest.LastReleaseWithGroups, c.writeFile(fusedFile), options.DataDirectory, func(acceptRequest func(stream, key, query, payload string)) {
+		for _, name := range []string{"note", "scan"} {
+			acceptRequest("team", name, "wait=accept", name+":block-once")
+			c.waitForCall(name, name)
 		}
-	}
-	for _, name := range []string{"note", "scan"} {
-		testwait.Until(t, "the last release accepts a request", func() bool {
-			request, err := http.NewRequestWithContext(t.Context(), http.MethodPost, manifest.URL+"/v1/streams/team/requests?wait=accept", strings.NewReader(name+":block-once"))
-			require.NoError(t, err)
-			request.Header = http.Header{"Authorization": {"Bearer " + manifest.Token}, "Idempotency-Key": {name}}
-			response, err := http.DefaultClient.Do(request)
-			require.NoError(t, err)
-			require.NoError(t, response.Body.Close())
-			return response.StatusCode < http.StatusMultipleChoices
-		})
-		c.waitForCall(name, name)
-	}
-	require.NoError(t, up.Process.Signal(syscall.SIGSTOP))
-	for _, node := range manifest.Nodes {
-		require.NoError(t, syscall.Kill(node.PID, syscall.SIGKILL))
-	}
-	require.NoError(t, up.Process.Kill())
-	require.Error(t, up.Wait())
+	})
 }
 
 func TestKilledClusterWithFusedGroupsFinishesItsRequests(t *testing.T) {

@@ -18,15 +18,16 @@ func (c *testCluster) applyStages(stages ...string) {
 	require.NoError(c.t, err)
 }
 
-func TestRemovalOfTheSplitFailsARequestThatHasNotReachedIt(t *testing.T) {
+func TestRequestKeepsTheSplitOfItsAccept(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, "", splitStage, "ocr, effect: none", joinStage)
 	require.NoError(t, c.admin.HoldStage(c.newContext(), "split"))
 	c.acceptMail("scan", "3")
 	c.applyStages("split, effect: transactional", "ocr, effect: none", "join, effect: none")
 	require.NoError(t, c.admin.ReleaseStage(c.newContext(), "split"))
-	c.requireFailure(c.readOutcome("mail", "scan", 1), pb.CodeStageError, "has no split in the cluster file")
-	require.Empty(t, c.readEffects())
+	c.requireSuccess("scan", 3, c.readOutcome("mail", "scan", 1))
+	c.requireFailure(c.submitMail("after", "3"), pb.CodeStageError, "has no split in the cluster file")
+	require.Empty(t, c.readEffects()["after"])
 }
 
 func TestPartCannotSplitAfterTheSplitHasMovedBetweenItsStages(t *testing.T) {
@@ -78,8 +79,25 @@ func TestRestoreFailsASplitRequestWhosePartsHaveAnEffectAhead(t *testing.T) {
 	require.NoError(t, c.admin.ReleaseStage(c.newContext(), "ocr"))
 	c.requireFailure(c.readOutcome("mail", "scan", 1), pb.CodeEffectUnknown, "restored from a backup")
 	c.requireSuccess("after", 3, c.submitMail("after", "3"))
-	for failure, err := range c.client.ListFailures(c.newContext(), &pb.FailureFilter{Stream: "mail"}) {
-		require.Failf(t, "a retry would repeat the effects that the parts have committed", "the list has %v, with the error %v", failure, err)
-	}
+	require.Equal(t, "scan", c.readFailure().Key)
+	request := selectStream("mail")
+	request.RepeatAtMostOnce = true
+	require.Equal(t, pb.CodeEffectCommitted, c.retry(request), "a retry would repeat the effects that the parts have committed")
 	require.Empty(t, c.listExecutions("send", "scan"))
+}
+
+func TestRestoredSplitRequestIsRetriedIfItsPartsHaveNoEffect(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, localStore, splitStage, "ocr, effect: none", joinStage, "send, effect: at_most_once")
+	require.NoError(t, c.admin.HoldStage(c.newContext(), "ocr"))
+	c.acceptMail("scan", "3")
+	c.waitForProgress("scan", 0, 3)
+	c.restoreFromBackup(func() {})
+	require.NoError(t, c.admin.ReleaseStage(c.newContext(), "ocr"))
+	request := selectStream("mail")
+	require.Equal(t, pb.CodeAtMostOnceStarted, c.retry(request))
+	request.RepeatAtMostOnce = true
+	require.Empty(t, c.retry(request))
+	require.EqualValues(t, 3, c.readOutcome("mail", "scan", 2).Parts.GetTotal())
+	require.Len(t, c.listExecutions("send", "scan"), 1)
 }

@@ -75,13 +75,17 @@ func newCluster(t *testing.T, cellCount int, header string, stages ...string) *t
 	return c
 }
 
-func (c *testCluster) parseFile(header string, stages ...string) *config.File {
+func (c *testCluster) formatFile(header string, stages ...string) []byte {
 	content := header + streams + "stages:\n"
 	for _, stage := range stages {
 		name, _, _ := strings.Cut(stage, ",")
 		content += fmt.Sprintf("  - {name: %s, handler_url: \"%s/%s\"}\n", stage, c.serviceURL, name)
 	}
-	file, err := config.Parse([]byte(content))
+	return []byte(content)
+}
+
+func (c *testCluster) parseFile(header string, stages ...string) *config.File {
+	file, err := config.Parse(c.formatFile(header, stages...))
 	require.NoError(c.t, err)
 	return file
 }
@@ -148,6 +152,17 @@ func (c *testCluster) retry(request *pb.RetryFailuresRequest) (code string) {
 	}
 	require.Len(c.t, results, 1)
 	return results[0].SkipReason.GetCode()
+}
+
+// readFailure returns the only kept failure of the stream "mail".
+func (c *testCluster) readFailure() *pb.Failure {
+	var failures []*pb.Failure
+	for failure, err := range c.client.ListFailures(c.newContext(), &pb.FailureFilter{Stream: "mail"}) {
+		require.NoError(c.t, err)
+		failures = append(failures, failure)
+	}
+	require.Len(c.t, failures, 1)
+	return failures[0]
 }
 
 func selectStream(stream string) *pb.RetryFailuresRequest {

@@ -90,7 +90,7 @@ func (c *Controller) grantBytes(now time.Duration, state State, grant *wire.Gran
 	}
 	gatewayCount := int64(len(c.gateways))
 	computeCredit := func(limit, expectedBytes int64) int64 {
-		return (limit - max(state.UnfinishedBytes, expectedBytes) - c.unfinishedCount*requestOverheadBytes) / gatewayCount
+		return (limit - max(state.UnfinishedBytes, expectedBytes) - c.CountOverheadBytes()) / gatewayCount
 	}
 	grant.Bytes, grant.ReservedBytes = computeCredit(sharedBudget, c.expectedBytes), computeCredit(budget, c.expectedBytes)
 	grant.LargePayloadBytes = int64(c.payloads.updateAvailableBytes(now)) / gatewayCount
@@ -104,6 +104,9 @@ func (c *Controller) grantBytes(now time.Duration, state State, grant *wire.Gran
 		grant.ReservedBytes = computeCredit(budget, expectedBytes)
 	}
 }
+
+// CountOverheadBytes returns what the byte budget is charged for the unfinished requests besides State.UnfinishedBytes.
+func (c *Controller) CountOverheadBytes() int64 { return c.unfinishedCount * requestOverheadBytes }
 
 func (c *Controller) sumExpectedBytes(streamIndexes []uint32) (sum int64) {
 	for _, index := range streamIndexes {

@@ -44,8 +44,8 @@ type cellSession struct {
 	roundTrip         time.Duration
 	// probeCount is that of link.
 	probeCount int
-	// queueByteLimit is that of the last probe.
-	queueByteLimit int64
+	// queueLimits is that of the last probe.
+	queueLimits queueLimits
 
 	// clockOffset converts the host's clock to the log clock. It is at most half of a round trip too high.
 	// windowOffset is the estimate of the window that began at windowStart.
@@ -134,7 +134,7 @@ func (d *Dispatcher) followLeader(now time.Duration, link LinkID, term uint64, p
 	d.isViewStale = d.isViewStale || !cell.hasLease
 	cell.heardAt, cell.hasLease, cell.roundTrip = now, true, wire.FromMicroseconds(probe.MinRoundTripUs)
 	cell.hasDedicatedHosts, cell.leaderAddress = probe.HasDedicatedHosts, probe.LeaderAddress
-	cell.queueByteLimit = probe.MaxQueueBytes
+	cell.queueLimits = queueLimits{probe.MaxQueueBytes, probe.MaxTierQueueBytes}
 	cell.probeCount++
 	if cell.probeCount >= minRoundTripSamples {
 		cell.reports.minTimeLeft = linger.ComputeReportFloor(d.findLeastRoundTrip(now))

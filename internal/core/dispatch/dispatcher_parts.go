@@ -7,11 +7,19 @@ import (
 	"example.com/vireo/internal/protocol/wire"
 )
 
+// This file holds the rules for which a dispatcher needs the accept of a split request, or the parent of a part.
+
+// decodeAccept returns the fields that precede any defect. A worker reports that.
+func decodeAccept(encoded []byte) *wire.Accept {
+	accept, _ := new(wire.AcceptDecoder).Decode(encoded)
+	return accept
+}
+
 // checkSplit takes source, the item of result at index, whose output is a list of parts. If its stage
 // may not return those, the stage has failed, so its effect is removed from result.
 func (d *Dispatcher) checkSplit(source *wire.Item, result *wire.BatchResult, index int) *pb.Error {
-	member := result.GetEnteredCount(index) - 1
-	_, err := d.table.CountPartStages(source.Route[member], source.Route[member+1:], len(wire.DecodePartList(result.Outputs[index]).GetParts()))
+	member, partCount := result.GetEnteredCount(index)-1, len(wire.DecodePartList(result.Outputs[index]).GetParts())
+	_, _, err := d.table.ResolveSplit(decodeAccept(source.Accept).Splits, source.Route[member], source.Route[member+1:], partCount)
 	if err == nil && getRequestID(source).isPart() { // the split has moved since its parent passed it
 		err = fmt.Errorf("stage %q returned parts for a part; splits cannot be nested", d.table.GetStage(source.Route[member]).GetName())
 	}

@@ -26,7 +26,8 @@
 //   - A cancelled request gets no new intent, and ends only when it is at the Leader
 //     or no dispatcher holds it.
 //   - The parts of a request start only from a list that has committed. These rules hold for
-//     each of them, and their parent continues only after the last one has ended.
+//     each of them, and their parent continues only after the last one has ended. Its accept fixes
+//     its join, and its outcome covers the stages and the doubts of all parts.
 //
 // Progress rests on the Leader too: it takes inventories of what the dispatchers
 // hold, and sends again what none of them has.

@@ -89,6 +89,7 @@ type Leader struct {
 	// partCount is the number of parts in requests. recoveredParents wait for RecoverParts.
 	partCount        int
 	recoveredParents []*Request
+	oldestSplit      oldestSplit
 
 	// hosts is ordered by name. ownAddress is that of the one in this process, and
 	// minRoundTrip the shortest to any other.

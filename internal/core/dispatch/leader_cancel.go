@@ -38,7 +38,7 @@ func (l *Leader) updateCancellations() {
 	for _, r := range listed {
 		l.cancellations.Terms, l.cancellations.Sequences = append(l.cancellations.Terms, r.ID.Term), append(l.cancellations.Sequences, r.ID.Sequence)
 	}
-	l.inventory.startAt = min(l.inventory.startAt, l.inventory.finishedAt+max(lossDelay, time.Duration(l.requests.Len())*inventoryTimePerRequest))
+	l.advanceInventory()
 }
 
 func (l *Leader) completeCancelled(r *Request) {

@@ -35,8 +35,8 @@ type diskClaim struct {
 	sizeBytes, marginBytes int64
 	// shrinksState means that the state shrinks by at least sizeBytes, now or with the completion, so the claim may use the next state file's space.
 	shrinksState bool
-	// isSplit means that the claims of all open splits must fit besides. Their parts need that space to end, and free none before the join.
-	isSplit bool
+	// claimant is set for a split and for a part, whose outputs free no space before the join.
+	claimant claimant
 }
 
 // fitsIn takes a freeBytes from which stateBytes were deducted for the next state file.
@@ -69,14 +69,19 @@ func (b *diskBudget) countIntent(r *Request, change int64) {
 // computeMargin falls from marginBytes to two thirds of it along the route of r. The
 // checkpoints of one step therefore cannot take the space that they need to advance.
 func (b *diskBudget) computeMargin(r *Request, step int) int64 {
-	return b.marginBytes - b.marginBytes*int64(step)/int64(3*len(r.Route))
+	r, parentStep := r.locateInParent(uint32(step))
+	return b.marginBytes - b.marginBytes*int64(parentStep)/int64(3*len(r.Route))
 }
 
 func (b *diskBudget) buildIntentClaim(r *Request) diskClaim {
 	if r.HasIntent {
 		return diskClaim{}
 	}
-	return diskClaim{sizeBytes: intentBytes, marginBytes: b.computeMargin(r, int(r.Step)+1)}
+	claim := diskClaim{sizeBytes: intentBytes, marginBytes: b.computeMargin(r, int(r.Step)+1)}
+	if r.IsPart() {
+		claim.claimant = newClaimant(r, int(r.Step)+1)
+	}
+	return claim
 }
 
 // buildReportClaim takes a checkpoint or a completion.
@@ -93,6 +98,9 @@ func (b *diskBudget) buildReportClaim(r *Request, report *wire.Item, unfinishedC
 		freedBytes += r.PayloadBytes
 	}
 	claim.shrinksState = claim.sizeBytes <= int64(freedBytes)
+	if r.IsPart() {
+		claim.claimant = claimant{r, !isCheckpoint}
+	}
 	switch {
 	case outputBytes <= smallOutputBytes: // no margin is needed if the whole backlog fits at this size
 		claim.marginBytes = min(b.marginBytes/3, backlogBytes)
@@ -124,10 +132,8 @@ func (l *Leader) countUsableStateBytes() int64 {
 
 // checkDiskClaim reports whether claim fits into freeBytes.
 func (l *Leader) checkDiskClaim(claim diskClaim, freeBytes int64) bool {
-	if claim.isSplit {
-		freeBytes -= l.memory.partDiskBytes
-	}
-	return claim.fitsIn(freeBytes, l.countUsableStateBytes())
+	return claim.fitsIn(freeBytes, l.countUsableStateBytes()) &&
+		(claim.sizeBytes == 0 || claim.claimant.request == nil || l.leavesSplitReserve(claim, freeBytes))
 }
 
 // checkDiskSpace reports whether claim fits. If not, r waits until it does.

@@ -192,7 +192,8 @@ func (l *Leader) probeHost(now time.Duration, h *host, plan []byte) {
 	if !probe.OmitsCosts {
 		h.costsRequestedAt = now
 	}
-	probe.MaxQueueBytes = l.memory.computeQueueLimit(l.countFreeMemoryBytes()) * int64(l.config.CellCount)
+	limits, cellCount := l.computeQueueLimits(l.countFreeMemoryBytes()), int64(l.config.CellCount)
+	probe.MaxQueueBytes, probe.MaxTierQueueBytes = limits.streamLimit*cellCount, limits.tierLimit*cellCount
 	if !h.isSilent {
 		probe.Cancellations = l.cancellations
 	}

@@ -52,6 +52,11 @@ func (l *Leader) restartInventory(now time.Duration) {
 	}
 }
 
+// advanceInventory makes the next inventory follow the last one as soon as the backlog allows.
+func (l *Leader) advanceInventory() {
+	l.inventory.startAt = min(l.inventory.startAt, l.inventory.finishedAt+max(lossDelay, time.Duration(l.requests.Len())*inventoryTimePerRequest))
+}
+
 // beginInventory waits until the hosts have had the time to greet this leader.
 func (l *Leader) beginInventory(now time.Duration) {
 	isDue := !l.inventory.isOpen && now >= max(l.inventory.startAt, l.joinedAt) && l.requests.Len() > 0
@@ -147,6 +152,9 @@ func (l *Leader) finishInventory(now time.Duration) {
 			}
 			freeBytes -= r.deniedClaim.sizeBytes
 			memory.addClaim(r.droppedOutput)
+			if r.droppedOutput.sizeBytes > 0 { // a full budget admits few requests in each round
+				l.advanceInventory()
+			}
 		}
 		if !r.isCancelled || r.HasIntent {
 			l.resentCount++

@@ -5,7 +5,10 @@ import (
 	"fmt"
 	"slices"
 
+	"google.golang.org/protobuf/proto"
+
 	pb "example.com/vireo/api/vireov1"
+	"example.com/vireo/internal/core/route"
 	"example.com/vireo/internal/protocol/wire"
 )
 
@@ -19,7 +22,7 @@ const maxKeptListBytes = 4 * pb.MaxInlinePartBytes
 func (l *Leader) finishPart(part *Request, outcome *wire.Item) {
 	last := &wire.Item{Step: uint32(len(part.Route)), Input: bytes.Clone(outcome.Input), Effects: outcome.Effects, Timings: slices.Clone(outcome.Timings)}
 	if outcome.Failure != nil {
-		failed := &wire.Part{Error: outcome.Failure, HasIntent: part.HasIntent, ResumePoint: l.findPartResumePoint(part, outcome)}
+		failed := &wire.Part{Error: outcome.Failure, HasIntent: part.HasIntent, ResumePoint: findPartResumePoint(part, outcome)}
 		last.Input = wire.EncodePartList(&wire.PartList{Parts: []*wire.Part{failed}})
 	}
 	// The parent's timings then omit a wait or an attempt, which admission must not take for the platform's delay.
@@ -30,23 +33,34 @@ func (l *Leader) finishPart(part *Request, outcome *wire.Item) {
 	l.memory.countCheckpoint(part, -1)
 	l.unfinishedBytes += int64(len(last.Input) - len(part.Input))
 	l.log(Record{Kind: RecordCheckpoint, Request: part, Item: last})
+	l.memory.countCheckpoint(part, 1)
+	s.recordEndedPart(part)
 	l.partCount--
 	s.unfinishedCount--
 	l.joinParts(s)
 }
 
 // findPartResumePoint follows the ledger's rule for a whole request. It returns nil if a retry would repeat an effect of outcome.
-func (l *Leader) findPartResumePoint(part *Request, outcome *wire.Item) *wire.Checkpoint {
-	point := wire.NewResumePoint(part.Step, part.Input)
+// It does not depend on keep_failed, which may be set before the parent fails.
+//
+// Once the resume points of the split exceed pb.MaxInlinePartBytes, it prefers the part's checkpoint to a later input, so that their list can be kept.
+func findPartResumePoint(part *Request, outcome *wire.Item) *wire.Checkpoint {
+	s := part.split
+	points := []*wire.Checkpoint{wire.NewResumePoint(part.Step, part.Input)}
 	if reported := outcome.ResumePoint; reported != nil && reported.Step >= part.Step && int(reported.Step) < len(part.Route) {
-		point = wire.NewResumePoint(reported.Step, reported.EncodeInput())
+		points = append(points, wire.NewResumePoint(reported.Step, reported.EncodeInput()))
+		if s.resumeBytes+int64(reported.SizeVT()) <= pb.MaxInlinePartBytes {
+			slices.Reverse(points)
+		}
 	}
-	point.Step = max(point.Step, part.split.list.Parts[part.partIndex].ResumePoint.GetStep())
-	isRepeated := func(effect *wire.StageEffect) bool { return slices.Contains(part.Route[point.Step:], effect.Stage) }
-	if l.table.Chain.Streams[part.Stream].KeepFailedUs == 0 || slices.ContainsFunc(outcome.Effects, isRepeated) {
-		return nil
+	for _, point := range points {
+		point.Step = max(point.Step, s.list.Parts[part.partIndex].ResumePoint.GetStep())
+		isRepeated := func(effect *wire.StageEffect) bool { return slices.Contains(part.Route[point.Step:], effect.Stage) }
+		if !slices.ContainsFunc(outcome.Effects, isRepeated) && s.resumeBytes <= maxKeptListBytes {
+			return point
+		}
 	}
-	return point
+	return nil
 }
 
 // joinParts does nothing until every part of s has ended.
@@ -58,10 +72,10 @@ func (l *Leader) joinParts(s *split) {
 	for _, part := range s.parts {
 		if part != nil {
 			l.unfinishedBytes -= int64(part.PayloadBytes + len(part.Input))
-			s.list.Parts[part.partIndex] = describeEndedPart(s.list.Parts[part.partIndex], part.Input)
+			l.memory.countCheckpoint(part, -1)
 		}
 	}
-	r.split, r.PartCounts = nil, countParts(s.list)
+	r.split, r.PartCounts = nil, r.PartCounts.add(countParts(s.list))
 	if outcome := l.buildJoinFailure(s); outcome != nil {
 		l.disk.deductBytes(DiskBytesPerLoggedByte * int64(CountOutputBytes(outcome)))
 		l.complete(r, outcome)
@@ -79,17 +93,22 @@ func (l *Leader) joinParts(s *split) {
 	l.replaceCheckpoint(r, checkpoint)
 }
 
-// describeEndedPart returns listed after a run whose last checkpoint has input. A failed part keeps its payload, for a retry.
-func describeEndedPart(listed *wire.Part, input []byte) *wire.Part {
-	ended := &wire.Part{Name: listed.Name, Type: listed.Type, SizeBytes: listed.SizeBytes}
-	if failures := wire.DecodePartList(input).GetParts(); len(failures) > 0 {
-		ended.Content, ended.Object = listed.Content, listed.Object
-		ended.Error, ended.ResumePoint, ended.HasIntent = failures[0].Error, failures[0].ResumePoint, failures[0].HasIntent
-		return ended
+// recordEndedPart updates the list from the last checkpoint of part. A failed part keeps its payload, for a retry.
+func (s *split) recordEndedPart(part *Request) {
+	listed, ended := s.list.Parts[part.partIndex], &wire.Part{HasSucceeded: true}
+	if described := wire.DecodePartList(part.Input).GetParts(); len(described) > 0 {
+		ended = described[0]
+	} else {
+		ended.Content, ended.Object = wire.DecodeOutput(part.Input)
 	}
-	ended.Content, ended.Object = wire.DecodeOutput(input)
-	ended.HasSucceeded = true
-	return ended
+	ended.Name, ended.Type, ended.SizeBytes = listed.Name, listed.Type, listed.SizeBytes
+	if ended.HasSucceeded {
+		s.resultBytes += ended.CountInlineBytes()
+	} else {
+		ended.Content, ended.Object = listed.Content, listed.Object
+		s.resumeBytes += int64(ended.ResumePoint.SizeVT())
+	}
+	s.list.Parts[part.partIndex], part.state = ended, stateEnded
 }
 
 // buildJoinFailure returns nil if the joining stage should run.
@@ -103,7 +122,8 @@ func (l *Leader) buildJoinFailure(s *split) *wire.Item {
 	join := l.table.GetStage(r.Route[s.list.JoinStep])
 	// The cancellation of a part is that of its parent, perhaps in an earlier term. A cancellation before the join must not hide an effect in doubt.
 	isAborted := findFailure(pb.CodeCancelled, pb.CodeDeadlineExceeded) >= 0 || r.isCancelled && findFailure(pb.CodeEffectUnknown) >= 0
-	if r.PartCounts.Failed == 0 || join.GetJoin().GetContinuesOnPartFailure() && !isAborted {
+	failedCount := countParts(s.list).Failed
+	if failedCount == 0 || s.continuesOnPartFailure && !isAborted {
 		return s.checkResultSizes(join)
 	}
 	index := findFailure()
@@ -115,7 +135,7 @@ func (l *Leader) buildJoinFailure(s *split) *wire.Item {
 	listed := s.list.Parts[index]
 	failure := &pb.Error{Code: listed.Error.Code, Message: listed.Error.Message}
 	if failure.Code != pb.CodeCancelled {
-		failure.Message = fmt.Sprintf("%d of %d parts failed; part %d (%q): %s", r.PartCounts.Failed, len(s.parts), index, listed.Name, failure.Message)
+		failure.Message = fmt.Sprintf("%d of %d parts failed; part %d (%q): %s", failedCount, len(s.parts), index, listed.Name, failure.Message)
 	}
 	return s.buildOutcome(failure, s.parts[index])
 }
@@ -152,10 +172,45 @@ func (s *split) findSlowestPart() (slowest *Request) {
 	return slowest
 }
 
-// mergeTimings returns the parent's timings with those of part, which may be nil.
+// mergeTimings returns the parent's timings with those of part, which may be nil. A stage that part has not completed
+// gets the timing of another part, so that the outcome lists each stage with an effect. It updates the parent's ParallelStages.
 func (s *split) mergeTimings(part *Request) []uint32 {
+	r, merged := s.parent, s.parent.Timings
 	if part == nil {
-		return s.parent.Timings
+		return merged
 	}
-	return wire.MergeTimings(s.parent.Timings, part.Timings)
+	merged = wire.MergeTimings(merged, part.Timings)
+	for _, id := range part.Route {
+		for _, other := range s.parts {
+			if other != nil && wire.HasFurtherTiming(other.Timings, merged, id) {
+				merged = wire.CopyTiming(merged, other.Timings, id)
+			}
+		}
+		if wire.HasTiming(merged, id) && !wire.HasTiming(part.Timings, id) {
+			r.ParallelStages |= route.Set(1) << id
+		}
+	}
+	return merged
+}
+
+// OmitParallelTimings returns the timings of an outcome of r without ParallelStages. Their sum is then a time that r has taken.
+func (r *Request) OmitParallelTimings(timings []uint32) []uint32 {
+	if r.ParallelStages == 0 {
+		return timings
+	}
+	timings = slices.Clone(timings)
+	for id := range r.ParallelStages.All() {
+		timings = wire.CopyTiming(timings, nil, uint32(id))
+	}
+	return timings
+}
+
+// revealPartInDoubt returns outcome with pb.CodeEffectUnknown if its code would promise that no effect of r is in doubt.
+func (r *Request) revealPartInDoubt(outcome *wire.Item) *wire.Item {
+	if code := outcome.Failure.GetCode(); !r.PartCounts.IsInDoubt || code != pb.CodeCancelled && code != pb.CodeDeadlineExceeded {
+		return outcome
+	}
+	revealed := proto.CloneOf(outcome)
+	revealed.Failure = &pb.Error{Code: pb.CodeEffectUnknown, Message: "a part may have had the effect of an at_most_once stage; afterwards: " + outcome.Failure.Message}
+	return revealed
 }

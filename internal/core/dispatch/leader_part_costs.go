@@ -30,7 +30,7 @@ func (l *Leader) observeWholeRequest(r *Request, timings []uint32) {
 			continue
 		}
 		ahead := r.Route[step+1:]
-		stageCount, _ := l.table.CountPartStages(id, ahead, 1) // 0 without a join
+		_, stageCount, _ := l.table.ResolveSplit(nil, id, ahead, 1) // 0 without a join
 		if slices.ContainsFunc(ahead[:stageCount], func(id uint32) bool { return wire.HasTiming(timings, id) }) {
 			l.observePartClass(r, ahead[:stageCount], predictor.PartClass{Count: 1, PartBytes: float32(r.SizeBytes), PartType: r.Type})
 		}

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	pb "example.com/vireo/api/vireov1"
+	"example.com/vireo/internal/core/route"
 	"example.com/vireo/internal/protocol/wire"
 )
 
@@ -21,12 +22,23 @@ const (
 	partSequenceStride = pb.MaxPartCount | 1
 	// partOverheadBytes is the memory of a part in its leader, ledger and dispatcher, without its accept.
 	partOverheadBytes = 2 << 10
-	// partRecordBytes is what a part's accept and last checkpoint add to the accept of its parent.
+	// partRecordBytes is what a part's accept and last checkpoint add to the result of decodePartAccept, besides its wire.Part and its result.
 	partRecordBytes = 128
+	// The leader and its ledger each hold the accept of a part.
+	acceptCopyCount = 2
 )
 
-// PartCounts is a pb.PartCounts. It is zero for a request that was not split.
-type PartCounts struct{ Total, Failed uint32 }
+// PartCounts is a pb.PartCounts, which sums the splits whose parts have ended. It is zero for a request that was not split.
+type PartCounts struct {
+	Total, Failed uint32
+	// IsInDoubt means that one of those parts has ended with pb.CodeEffectUnknown.
+	IsInDoubt bool
+}
+
+// ReadPartCounts takes a checkpoint of the log, or nil.
+func ReadPartCounts(checkpoint *wire.Checkpoint) PartCounts {
+	return PartCounts{checkpoint.GetPartCounts().GetTotal(), checkpoint.GetPartCounts().GetFailed(), checkpoint.GetHasPartInDoubt()}
+}
 
 // Encode returns nil for the zero value.
 func (c PartCounts) Encode() *pb.PartCounts {
@@ -36,11 +48,16 @@ func (c PartCounts) Encode() *pb.PartCounts {
 	return &pb.PartCounts{Total: c.Total, Failed: c.Failed}
 }
 
+func (c PartCounts) add(other PartCounts) PartCounts {
+	return PartCounts{c.Total + other.Total, c.Failed + other.Failed, c.IsInDoubt || other.IsInDoubt}
+}
+
 func countParts(list *wire.PartList) (counts PartCounts) {
 	for _, listed := range list.GetParts() {
 		counts.Total++
 		if listed.Error != nil {
 			counts.Failed++
+			counts.IsInDoubt = counts.IsInDoubt || listed.Error.Code == pb.CodeEffectUnknown
 		}
 	}
 	return counts
@@ -50,9 +67,15 @@ func countParts(list *wire.PartList) (counts PartCounts) {
 type split struct {
 	parent *Request
 	list   *wire.PartList
+	// continuesOnPartFailure is the setting of the join.
+	continuesOnPartFailure bool
 	// parts is indexed like list.Parts. It has nil for those that succeeded in an earlier generation.
 	parts           []*Request
 	unfinishedCount int
+	// endedPrefixCount is a lower bound of the index of the first unfinished part.
+	endedPrefixCount int
+	// resultBytes sums the results in list that are outside the object store, and resumeBytes the resume points of this generation's failures.
+	resultBytes, resumeBytes int64
 }
 
 // IsPart reports whether r is a part of another request. A part has no RecordCompletion.
@@ -81,6 +104,14 @@ func (r *Request) ListUnfinishedParts() (parts []*Request) {
 	return parts
 }
 
+// locateInParent converts a step of a part to its parent's route. It returns a whole request and its step as they are.
+func (r *Request) locateInParent(step uint32) (*Request, uint32) {
+	if !r.IsPart() {
+		return r, step
+	}
+	return r.split.parent, r.split.list.JoinStep - uint32(len(r.Route)) + step
+}
+
 func (r *Request) computePartID(index int) RequestID {
 	return RequestID{Term: r.ID.Term | uint64(r.Step)<<partStepShift, Sequence: r.ID.Sequence*partSequenceStride + uint64(index)}
 }
@@ -97,39 +128,79 @@ func (r *Request) estimatePartCost(step uint32, input []byte) (cost partCost) {
 	if !list.IsOpenAt(step) {
 		return cost
 	}
-	acceptBytes := max(len(r.Accept)-r.PayloadBytes, 0) + partRecordBytes
+	acceptBytes := r.decodePartAccept().SizeVT() + partRecordBytes
 	for _, listed := range list.Parts {
 		if !listed.HasSucceeded {
-			cost.memoryBytes += partOverheadBytes + acceptBytes
+			cost.memoryBytes += partOverheadBytes + acceptCopyCount*(acceptBytes+len(listed.Name))
 			cost.diskBytes += DiskBytesPerLoggedByte * int64(acceptBytes+listed.SizeVT())
 		}
 	}
 	return cost
 }
 
+// decodePartAccept returns what the accepts of all parts of r have in common.
+func (r *Request) decodePartAccept() *wire.Accept {
+	accept := decodeAccept(r.Accept)
+	accept.Part = &wire.PartOrigin{ParentId: accept.Id, FirstId: accept.GetFirstID()}
+	accept.Origin, accept.Splits, accept.Request.Payload, accept.Request.PayloadObject = nil, nil, nil, nil
+	return accept
+}
+
+func (l *Leader) buildSplitClaim(r *Request, step uint32, cost partCost) diskClaim {
+	return diskClaim{sizeBytes: cost.diskBytes, marginBytes: l.disk.computeMargin(r, int(step)), claimant: claimant{request: r}}
+}
+
 // logSplit takes a checkpoint whose input is a list of parts. It drops one that only the host's version of the chain allows.
 func (l *Leader) logSplit(r *Request, report *wire.Item) {
 	list := wire.DecodePartList(report.Input)
-	stageCount, err := l.table.CountPartStages(r.Route[report.Step-1], r.Route[report.Step:], len(list.GetParts()))
+	settings, stageCount, err := l.table.ResolveSplit(decodeAccept(r.Accept).Splits, r.Route[report.Step-1], r.Route[report.Step:], len(list.GetParts()))
 	if err != nil || r.IsPart() {
 		return
 	}
-	list.JoinStep = report.Step + uint32(stageCount)
+	list.JoinStep, list.ContinuesOnPartFailure = report.Step+uint32(stageCount), new(settings.ContinuesOnPartFailure)
 	for _, part := range list.Parts {
 		part.Type, part.HasSucceeded = cmp.Or(part.Type, r.Type), stageCount == 0
 	}
 	checkpoint := cloneWork(report)
 	checkpoint.Kind, checkpoint.Input = report.Kind, wire.EncodePartList(list)
 	cost := r.estimatePartCost(checkpoint.Step, checkpoint.Input)
-	claim := diskClaim{sizeBytes: cost.diskBytes, marginBytes: l.disk.computeMargin(r, int(report.Step)), isSplit: true}
-	if !l.checkMemory(r, report.Step, len(checkpoint.Input)+cost.memoryBytes) || !l.checkDiskSpace(r, claim) {
+	if !l.checkMemory(r, report.Step, len(checkpoint.Input)+cost.memoryBytes) ||
+		!l.checkDiskSpace(r, l.buildSplitClaim(r, report.Step, cost)) || !l.claimDiskSpace(r, checkpoint) {
 		l.retainProgress(r, checkpoint)
 		return
 	}
-	l.logCheckpoint(r, checkpoint)
-	if r.Step == report.Step {
-		l.observeParts(r, list)
+	if stageCount == 0 { // the checkpoint is at the join already
+		r.PartCounts = r.PartCounts.add(countParts(list))
 	}
+	l.replaceCheckpoint(r, checkpoint)
+	l.oldestSplit.add(r)
+	l.observeParts(r, list)
+}
+
+// findFailurePolicy returns whether the join of list, the input of r, continues on a part's failure. A
+// retry has the setting at its own accept. Only a list of an earlier release depends on the present one.
+func (l *Leader) findFailurePolicy(r *Request, list *wire.PartList) (continuesOnPartFailure bool) {
+	joinID := r.Route[list.JoinStep]
+	if accepted := route.FindSplit(decodeAccept(r.Accept).Splits, r.Route[r.Step-1]); accepted != nil && accepted.JoinStage == joinID {
+		return accepted.ContinuesOnPartFailure
+	}
+	if list.ContinuesOnPartFailure != nil {
+		return *list.ContinuesOnPartFailure
+	}
+	return l.table.GetStage(joinID).GetJoin().GetContinuesOnPartFailure()
+}
+
+// mayStartRetriedParts claims the space that logSplit claims for other requests. If it returns false, an inventory sends r again.
+func (l *Leader) mayStartRetriedParts(r *Request, list *wire.PartList, logged map[RequestID]LoggedState) bool {
+	if logged == nil {
+		return l.checkDiskSpace(r, l.buildSplitClaim(r, r.Step, r.estimatePartCost(r.Step, r.Input)))
+	}
+	for index := range list.Parts {
+		if _, isLogged := logged[r.computePartID(index)]; isLogged {
+			return true
+		}
+	}
+	return false // a new leader has not measured the disks yet
 }
 
 // RecoverParts follows the last call of Recover. logged has the state of each part in the log, and is not nil.
@@ -149,15 +220,22 @@ func (l *Leader) startParts(now time.Duration, r *Request, logged map[RequestID]
 		return true
 	}
 	if !list.IsOpenAt(r.Step) {
-		r.PartCounts = countParts(list)
+		// An earlier release logged no IsInDoubt, and not always the counts.
+		counts := countParts(list)
+		r.PartCounts = cmp.Or(r.PartCounts, counts).add(PartCounts{IsInDoubt: counts.IsInDoubt})
 		return false
 	}
-	s := &split{parent: r, list: list, parts: make([]*Request, len(list.Parts))}
+	if r.IsRetry && !l.mayStartRetriedParts(r, list, logged) {
+		return true
+	}
+	s := &split{parent: r, list: list, continuesOnPartFailure: l.findFailurePolicy(r, list), parts: make([]*Request, len(list.Parts))}
 	r.state, r.split = stateSplit, s
-	accept, _ := new(wire.AcceptDecoder).Decode(r.Accept) // the log has it
+	accept := r.decodePartAccept()
+	accept.Part.LaterStages = r.Route[list.JoinStep:]
 	var added []*Request
 	for index, listed := range list.Parts {
 		if listed.HasSucceeded {
+			s.resultBytes += listed.CountInlineBytes()
 			continue
 		}
 		part := l.buildPart(s, accept, index)
@@ -185,7 +263,7 @@ func (l *Leader) startParts(now time.Duration, r *Request, logged map[RequestID]
 	return true
 }
 
-// buildPart returns the part at index, in the state in which it starts. It overwrites accept, which is the parent's.
+// buildPart returns the part at index, in the state in which it starts. It overwrites accept, which is from decodePartAccept.
 func (l *Leader) buildPart(s *split, accept *wire.Accept, index int) *Request {
 	parent, listed := s.parent, s.list.Parts[index]
 	id := parent.computePartID(index)
@@ -195,10 +273,7 @@ func (l *Leader) buildPart(s *split, accept *wire.Accept, index int) *Request {
 	part.AdmissionKind, part.Transit, part.Deadline, part.totalTime = parent.AdmissionKind, parent.Transit, parent.Deadline, parent.totalTime
 	part.split, part.partIndex = s, int32(index)
 
-	if accept.Part == nil {
-		accept.Part = &wire.PartOrigin{ParentId: accept.Id, FirstId: accept.GetFirstID(), Count: uint32(len(s.parts))}
-	}
-	accept.Part.Index, accept.Part.Name = uint32(index), listed.Name
+	accept.Part.Index, accept.Part.Count, accept.Part.Name = uint32(index), uint32(len(s.parts)), listed.Name
 	accept.Id = &pb.RequestID{Cell: uint32(l.config.Cell), Term: id.Term, Sequence: id.Sequence}
 	accept.Route, accept.Capability, accept.Origin = part.Route, part.Capability, nil
 	request := accept.Request
@@ -216,12 +291,12 @@ func (l *Leader) buildPart(s *split, accept *wire.Accept, index int) *Request {
 // trackPart is track without admission, which knows only the parent. The bytes of a part count until the join.
 func (l *Leader) trackPart(part *Request) {
 	l.unfinishedBytes += int64(part.PayloadBytes + len(part.Input))
+	l.memory.countCheckpoint(part, 1)
 	if int(part.Step) == len(part.Route) {
-		part.state = stateEnded
+		part.split.recordEndedPart(part)
 		return
 	}
 	l.requests.Insert(part.ID.computeHash(), part.ID, part, &part.entry)
-	l.memory.countCheckpoint(part, 1)
 	l.disk.countIntent(part, 1)
 	part.split.unfinishedCount++
 	l.partCount++

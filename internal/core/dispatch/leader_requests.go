@@ -47,6 +47,9 @@ type Request struct {
 	Transit, Deadline time.Duration
 
 	LoggedState
+	// ParallelStages holds the stages that some part has entered, but not the slowest or the failing one. It is not logged.
+	ParallelStages route.Set
+
 	entry     hashindex.Entry[RequestID, Request]
 	state     requestState
 	totalTime time.Duration
@@ -210,6 +213,9 @@ func (l *Leader) track(now time.Duration, r *Request) {
 	l.requests.Insert(r.ID.computeHash(), r.ID, r, &r.entry)
 	l.unfinishedBytes += int64(r.PayloadBytes + len(r.Input))
 	l.countRoute(r, 1)
+	if r.hasSplit() {
+		l.oldestSplit.add(r)
+	}
 	l.memory.countCheckpoint(r, 1)
 	l.disk.countIntent(r, 1)
 	l.requestedAt, l.tickAt = now, min(l.tickAt, l.tickedAt+scheduler.ExchangeInterval)
@@ -297,7 +303,7 @@ func (l *Leader) complete(r *Request, outcome *wire.Item) {
 		l.finishPart(r, outcome)
 		return
 	}
-	l.log(Record{Kind: RecordCompletion, Request: r, Item: outcome})
+	l.log(Record{Kind: RecordCompletion, Request: r, Item: r.revealPartInDoubt(outcome)})
 }
 
 // HandleWorkerReports takes the copy of its outputs that a worker has sent ahead of its shard's reports.
@@ -338,11 +344,7 @@ func (l *Leader) handleReport(now time.Duration, h *host, report *wire.Item) {
 	case report.Failure.GetCode() == pb.CodeDeadlineExceeded && report.Step < r.getProgressStep():
 		l.failLate(r)
 	case report.Kind == wire.ItemKind_ITEM_KIND_COMPLETION:
-		if l.claimDiskSpace(r, report) {
-			l.complete(r, report)
-		} else {
-			l.retainProgress(r, report)
-		}
+		l.logOutcome(r, report)
 	case report.Kind == wire.ItemKind_ITEM_KIND_CHECKPOINT && report.Step > r.Step && int(report.Step) < len(r.Route):
 		if wire.IsPartList(report.Input) {
 			l.logSplit(r, report)
@@ -359,6 +361,21 @@ func (l *Leader) handleReport(now time.Duration, h *host, report *wire.Item) {
 			l.resend(now, r)
 		}
 	}
+}
+
+// logOutcome drops report if there is no room for it.
+func (l *Leader) logOutcome(r *Request, report *wire.Item) {
+	outcome := report
+	if r.IsPart() {
+		outcome = l.claimPartOutcome(r, report)
+	} else if !l.claimDiskSpace(r, report) {
+		outcome = nil
+	}
+	if outcome == nil {
+		l.retainProgress(r, report)
+		return
+	}
+	l.complete(r, outcome)
 }
 
 // logCheckpoint drops report if the memory or the disk has no room for it.
@@ -432,7 +449,7 @@ func (l *Leader) observeVisits(now time.Duration, r *Request, outcome *wire.Item
 	var stages, visited route.Set
 	for _, id := range r.Route {
 		stages |= 1 << id
-		if wire.HasTiming(outcome.Timings, id) {
+		if wire.HasTiming(outcome.Timings, id) && !r.ParallelStages.Contains(int(id)) {
 			visited |= 1 << id
 		}
 	}
@@ -447,6 +464,7 @@ func (l *Leader) finish(now time.Duration, r *Request, outcome *wire.Item) {
 	l.setProgress(r, nil)
 	l.unfinishedBytes -= int64(r.PayloadBytes + len(r.Input))
 	l.countRoute(r, -1)
+	l.oldestSplit.remove(r)
 	l.memory.countCheckpoint(r, -1)
 	if l.requests.Len() == 0 {
 		l.memory.waitingStreams = nil // no inventory follows
@@ -457,7 +475,8 @@ func (l *Leader) finish(now time.Duration, r *Request, outcome *wire.Item) {
 		r.LoggedState = LoggedState{}
 		return
 	}
-	stageTime := wire.FromMicroseconds(wire.SumStageMicroseconds(outcome.Timings))
+	timings := r.OmitParallelTimings(outcome.Timings)
+	stageTime := wire.FromMicroseconds(wire.SumStageMicroseconds(timings))
 	if outcome.Failure != nil || r.Retry != nil || r.postponedCount > 0 || r.hasWaited {
 		stageTime = admission.UnknownStageTime
 	}
@@ -465,5 +484,5 @@ func (l *Leader) finish(now time.Duration, r *Request, outcome *wire.Item) {
 	if history := readHistory(outcome); history != (scheduler.History{}) {
 		l.planner.ObserveOutcome(now, r.Stream, r.Deadline, history)
 	}
-	l.admission.Release(now, stageTime, wire.FromMicroseconds(wire.SumQueueMicroseconds(outcome.Timings)), r.ticket)
+	l.admission.Release(now, stageTime, wire.FromMicroseconds(wire.SumQueueMicroseconds(timings)), r.ticket)
 }

@@ -1,6 +1,7 @@
 package dispatch
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -68,7 +69,7 @@ func TestRequestOfADroppedOutputWaitsForItsQueue(t *testing.T) {
 			sequences := l.listSentSequences()
 			l.handleInventory(l.now, l.hosts[0], &wire.Inventory{
 				Round: l.inventory.round, Sequences: sequences, Terms: slices.Repeat([]uint64{1}, len(sequences)), Bases: make([]uint32, len(sequences)),
-				OutputQueues: []*wire.OutputQueue{{Stage: 1, SizeBytes: heldBytes}},
+				OutputQueues: []*wire.OutputQueue{{Stage: 1, SizeBytes: heldBytes}, {Stream: requests[0].getQueueKeys(1).ofTier.stream, Stage: 1, SizeBytes: heldBytes}},
 			})
 		}
 		return len(l.listSentSequences())
@@ -157,4 +158,41 @@ func TestHostDropsOutputsOfBackgroundRequestsAtALowerLimit(t *testing.T) {
 		d.receive(d.now, 0, []*wire.Item{{Term: 1, Sequence: 2 + sequence, Step: 1, Route: []uint32{0}, Input: make([]byte, testOutputBytes), Tier: backgroundTier}})
 	}
 	require.Equal(t, itemCount+2, d.stages[0].items.Len())
+}
+
+func TestOutputsOfManyStreamsStayWithinTheByteBudget(t *testing.T) {
+	const streamCount = 500
+	l := startLeader("x")
+	l.editChain(func(chain *pb.Chain) {
+		for index := range streamCount {
+			chain.Streams = append(chain.Streams, &pb.Stream{Name: fmt.Sprint(index), DeadlineUs: 1e6})
+		}
+	})
+	l.grantWithSmallBudget()
+	recoverRequest := func(stream int, stageIDs []uint32, kind wire.AdmissionKind) *Request {
+		r := &Request{ID: RequestID{1, uint64(l.requests.Len())}, Route: stageIDs, Stream: stream, AdmissionKind: kind}
+		l.Recover(l.now, r)
+		return r
+	}
+	isLogged := func(r *Request) bool { return l.submitReport(r, wire.ItemKind_ITEM_KIND_CHECKPOINT, testOutputBytes) }
+	var requests []*Request
+	for stream := range streamCount {
+		requests = append(requests, recoverRequest(1+stream, []uint32{0, 1}, wire.AdmissionKind_ADMISSION_KIND_SURPLUS))
+	}
+	for _, r := range requests {
+		isLogged(r)
+	}
+	require.InEpsilon(t, testBudgetBytes*7/8, l.CountUnfinishedBytes(), 0.02, "the rest is for the requests themselves, and for new reserved ones")
+	require.True(t, isLogged(recoverRequest(0, []uint32{0, 1}, wire.AdmissionKind_ADMISSION_KIND_RESERVED)), "another tier has its own allowance")
+	require.True(t, isLogged(recoverRequest(1, []uint32{1, 0}, wire.AdmissionKind_ADMISSION_KIND_SURPLUS)), "so has another stage")
+}
+
+func TestHostSharesTheAllowanceOfAStageAmongItsStreams(t *testing.T) {
+	d := startDispatcher(t, pb.EffectMode_EFFECT_MODE_NONE, nil)
+	d.HandleMessage(d.now, testLeaderLink, &wire.DispatchMessage{Term: 1, Probe: &wire.Probe{MaxQueueBytes: -1, MaxTierQueueBytes: 3 * testOutputBytes}})
+	itemCount := d.stages[0].items.Len()
+	for stream := range uint32(10) {
+		d.receive(d.now, 0, []*wire.Item{{Term: 1, Sequence: 2 + uint64(stream), Stream: stream, Step: 1, Route: []uint32{0}, Input: make([]byte, testOutputBytes)}})
+	}
+	require.Equal(t, itemCount+3, d.stages[0].items.Len())
 }

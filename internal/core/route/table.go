@@ -9,6 +9,7 @@ import (
 	"slices"
 
 	pb "example.com/vireo/api/vireov1"
+	"example.com/vireo/internal/protocol/wire"
 )
 
 // MaxAtMostOnceBatch limits the batches of an at_most_once stage, so that their results fit
@@ -42,11 +43,14 @@ type Table struct {
 	routes map[string][]uint32
 	// options has the streams that have any, by name.
 	options map[string][]*pb.Option
+	// splits has every stream, by name, with HasSplit.
+	splits map[string][]*wire.RouteSplit
 }
 
 // NewTable returns the table of chain, which must not be modified afterwards.
 func NewTable(chain *pb.Chain) *Table {
 	table := &Table{Chain: chain, Routes: ListDistinctRoutes(chain), Order: NewOrder(chain), routes: map[string][]uint32{}, options: map[string][]*pb.Option{}}
+	table.splits = map[string][]*wire.RouteSplit{}
 	table.HasSplit = slices.ContainsFunc(chain.GetStages(), func(stage *pb.Stage) bool { return stage.GetSplit() != nil })
 	listIDs := func(names []string) (ids []uint32) {
 		for _, id := range table.Order.List(NewSet(chain, names)) {
@@ -62,6 +66,9 @@ func NewTable(chain *pb.Chain) *Table {
 		}
 		if len(stream.GetOptions()) > 0 {
 			table.options[stream.Name] = stream.Options
+		}
+		if table.HasSplit {
+			table.splits[stream.Name] = table.ListSplits(table.GetRoute(stream.Name), nil)
 		}
 	}
 	return table

@@ -79,7 +79,7 @@ func (e *entryEncoder) addCheckpoint(r *request, record dispatch.Record) {
 	if r.isPayload(checkpoint.Input) {
 		checkpoint.Input, checkpoint.RepeatsPayload = nil, true
 	}
-	checkpoint.PartCounts = record.PartCounts.Encode()
+	checkpoint.PartCounts, checkpoint.HasPartInDoubt = record.PartCounts.Encode(), record.PartCounts.IsInDoubt
 	e.builder.AddCheckpoint(checkpoint)
 	*checkpoint = wire.Checkpoint{}
 }

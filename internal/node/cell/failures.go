@@ -29,7 +29,7 @@ func (l *leader) buildFailureRetention(r *request, outcome *wire.Item) *wire.Fai
 	}
 	stream := l.chain.Streams[r.Stream]
 	retention := &wire.FailureRetention{DurationUs: stream.KeepFailedUs, FailedUnixMs: time.Now().UnixMilli(), ResumePoint: outcome.ResumePoint}
-	retention.IsInDoubt = l.isInDoubt(r)
+	retention.IsInDoubt, retention.ParallelStages = l.isInDoubt(r), uint32(r.ParallelStages)
 	if !l.hasRoomToKeep(stream.Name, r.IsRetry) { // it then takes about as much space as any outcome
 		retention.OmitsContent, retention.DurationUs = true, min(stream.KeepFailedUs, ledger.GetRetention(stream).Microseconds())
 		retention.ResumePoint = &wire.Checkpoint{Step: outcome.ResumePoint.GetStep()}

@@ -128,7 +128,7 @@ func (c *recovery) rebuildRequests(saved []*wire.UnfinishedRequest, requests []*
 		r.state, r.LoggedState = stateAccepted, dispatch.LoggedState{
 			Step: logged.Checkpoint.GetStep(), Input: logged.Checkpoint.EncodeInput(), Timings: slices.Clone(logged.Checkpoint.GetTimings()),
 			Retry: logged.Retry, HasIntent: logged.HasIntent, IntentNonce: logged.IntentNonce, IntentOwner: logged.IntentOwner,
-			PartCounts: dispatch.PartCounts{Total: logged.Checkpoint.GetPartCounts().GetTotal(), Failed: logged.Checkpoint.GetPartCounts().GetFailed()},
+			PartCounts: dispatch.ReadPartCounts(logged.Checkpoint),
 		}
 		requests[index] = r
 	}

@@ -149,6 +149,7 @@ func (l *leader) buildRetry(candidate *retryCandidate, failed *ledger.Record) *r
 	accept := &wire.Accept{
 		Id:      &pb.RequestID{Cell: uint32(l.node.identity.Cell), Term: l.term, Sequence: l.lastSequence.Add(1)},
 		Request: candidate.content.Accept.Request, StreamOptions: candidate.content.Accept.StreamOptions, Route: stageIDs, Origin: origin,
+		Splits:     table.ListSplits(stageIDs, candidate.content.Accept.Splits),
 		DeadlineUs: candidate.DeadlineUs, DueClockUs: dueClockUS, MinDueClockUs: dueClockUS,
 		Capability: binary.LittleEndian.Uint64(capability[:]), AdmissionKind: candidate.AdmissionKind,
 	}
@@ -156,7 +157,10 @@ func (l *leader) buildRetry(candidate *retryCandidate, failed *ledger.Record) *r
 		accept.DueBound = l.node.readClocks().buildDueBound(dueAt)
 	}
 	r := newRequest(accept, wire.EncodeAccept(accept), stageIDs)
-	r.dueAt, r.LoggedState = dueAt, dispatch.LoggedState{Step: point.Step, Input: point.EncodeInput()}
+	r.dueAt, r.LoggedState = dueAt, dispatch.LoggedState{Step: point.Step, Input: point.EncodeInput(), PartCounts: dispatch.ReadPartCounts(point)}
+	if point.PartCounts == nil && len(point.PartList) == 0 { // an earlier release kept the counts only in the outcome
+		r.PartCounts = dispatch.ReadPartCounts(&wire.Checkpoint{PartCounts: failed.Outcome.GetPartCounts()})
+	}
 	return r
 }
 

@@ -64,6 +64,7 @@ func (l *leader) receiveSubmissions(batch *submissionBatch) {
 			accept.Id.Sequence, accept.Request, accept.DeadlineUs = l.lastSequence.Add(1), submission.Request, submission.DeadlineUs
 			accept.Capability = binary.LittleEndian.Uint64(capabilities[8*index:])
 			accept.Route = batch.table.GetRoute(submission.Request.Stream)
+			accept.Splits = batch.table.GetSplits(submission.Request.Stream)
 			accept.StreamOptions = batch.table.GetOptions(submission.Request.Stream)
 			accept.DueClockUs = (batch.getDueTime(submission) + l.clockOffset).Microseconds()
 			accept.StartErrorUs, accept.MinRetentionUs = submission.StartErrorUs, submission.MinRetentionUs

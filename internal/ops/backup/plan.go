@@ -60,8 +60,6 @@ type CellPlan struct {
 type unfinishedRequest struct {
 	id          *pb.RequestID
 	stream, key string
-	// isSplit rules out a retry, which would repeat the effects that the parts have committed.
-	isSplit bool
 }
 
 // PlanRestore returns a plan for each cell. settings holds the cluster file's chain and the new
@@ -209,8 +207,7 @@ func listRequestsInDoubt(state *wire.LedgerState) (requests []unfinishedRequest,
 			stageIDs = originalRoute
 		}
 		if ledger.HasEffect(state.Chain, stageIDs[request.Checkpoint.GetStep():]) {
-			isSplit := len(request.Checkpoint.GetPartList()) > 0
-			requests = append(requests, unfinishedRequest{proto.CloneOf(accept.Id), accept.Request.GetStream(), accept.Request.GetKey(), isSplit})
+			requests = append(requests, unfinishedRequest{proto.CloneOf(accept.Id), accept.Request.GetStream(), accept.Request.GetKey()})
 		}
 	}
 	return requests, partCount, nil
@@ -244,11 +241,7 @@ func buildFailureEntries(requests []unfinishedRequest, chain *pb.Chain, failedAt
 	for chunk := range slices.Chunk(requests, completionsPerEntry) {
 		entry := &wire.LogEntry{}
 		for _, request := range chunk {
-			completion := &wire.Completion{Id: request.id, Outcome: outcome}
-			if !request.isSplit {
-				completion.FailureRetention = retentions[request.stream]
-			}
-			entry.Completions = append(entry.Completions, completion)
+			entry.Completions = append(entry.Completions, &wire.Completion{Id: request.id, Outcome: outcome, FailureRetention: retentions[request.stream]})
 		}
 		entries = append(entries, entry)
 	}

@@ -1,11 +1,11 @@
 package wire
 
-// A stage reads only these fields of an Accept: id, request, origin, part and stream_options.
+// A stage reads only these fields of an Accept: id, request, origin, part and stream_options. A dispatcher also reads splits.
 
 // CountUnreadBytes returns how many bytes at the end of the encoding of a no stage reads. Fields are encoded in the order
-// of their numbers, so that is all after request, unless a has one of the rare later fields that stages read.
+// of their numbers, so that is all after request, unless a has one of the rare later fields that are read.
 func (a *Accept) CountUnreadBytes(encodedBytes int) int {
-	if a.Origin != nil || a.Part != nil || len(a.StreamOptions) > 0 {
+	if a.Origin != nil || a.Part != nil || len(a.StreamOptions) > 0 || len(a.Splits) > 0 {
 		return 0
 	}
 	return encodedBytes - (&Accept{Id: a.Id, Request: a.Request}).SizeVT()

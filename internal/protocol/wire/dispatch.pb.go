@@ -1210,8 +1210,9 @@ type Probe struct {
 	Roster *Roster `protobuf:"bytes,13,opt,name=roster,proto3" json:"roster,omitempty"`
 	// From the coordinator, while the host reports other roles.
 	Assignment *Assignment `protobuf:"bytes,14,opt,name=assignment,proto3" json:"assignment,omitempty"`
-	// If not 0, the host drops an item with a large output that is not logged, once its OutputQueue has this size.
-	MaxQueueBytes int64 `protobuf:"varint,40,opt,name=max_queue_bytes,json=maxQueueBytes,proto3" json:"max_queue_bytes,omitempty"`
+	// Unless both are 0, the host drops an item with a large output that is not logged, once the OutputQueue of its stream and that of its tier have these sizes.
+	MaxQueueBytes     int64 `protobuf:"varint,40,opt,name=max_queue_bytes,json=maxQueueBytes,proto3" json:"max_queue_bytes,omitempty"`
+	MaxTierQueueBytes int64 `protobuf:"varint,41,opt,name=max_tier_queue_bytes,json=maxTierQueueBytes,proto3" json:"max_tier_queue_bytes,omitempty"`
 	// The leader has enough dedicated hosts, so a log node without a role needs no links to other cells.
 	HasDedicatedHosts bool `protobuf:"varint,70,opt,name=has_dedicated_hosts,json=hasDedicatedHosts,proto3" json:"has_dedicated_hosts,omitempty"`
 	// The summaries in the answer need not have their cost models.
@@ -1330,6 +1331,13 @@ func (x *Probe) GetAssignment() *Assignment {
 func (x *Probe) GetMaxQueueBytes() int64 {
 	if x != nil {
 		return x.MaxQueueBytes
+	}
+	return 0
+}
+
+func (x *Probe) GetMaxTierQueueBytes() int64 {
+	if x != nil {
+		return x.MaxTierQueueBytes
 	}
 	return 0
 }
@@ -1767,10 +1775,11 @@ func (x *Inventory) GetSteps() []uint32 {
 
 // OutputQueue sums the large outputs that a host holds for one stream at one stage, for all cells.
 type OutputQueue struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Stream        uint32                 `protobuf:"varint,1,opt,name=stream,proto3" json:"stream,omitempty"`
-	Stage         uint32                 `protobuf:"varint,2,opt,name=stage,proto3" json:"stage,omitempty"`
-	SizeBytes     int64                  `protobuf:"varint,3,opt,name=size_bytes,json=sizeBytes,proto3" json:"size_bytes,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// 2^32 - 1 - TIER stands for all streams of a tier.
+	Stream        uint32 `protobuf:"varint,1,opt,name=stream,proto3" json:"stream,omitempty"`
+	Stage         uint32 `protobuf:"varint,2,opt,name=stage,proto3" json:"stage,omitempty"`
+	SizeBytes     int64  `protobuf:"varint,3,opt,name=size_bytes,json=sizeBytes,proto3" json:"size_bytes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1977,7 +1986,7 @@ const file_internal_protocol_wire_dispatch_proto_rawDesc = "" +
 	"\vIntentQuery\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12-\n" +
 	"\x05owner\x18\x02 \x01(\v2\x17.vireo.wire.IntentOwnerR\x05owner\x12&\n" +
-	"\x05items\x18\x03 \x03(\v2\x10.vireo.wire.ItemR\x05items\"\xa9\x04\n" +
+	"\x05items\x18\x03 \x03(\v2\x10.vireo.wire.ItemR\x05items\"\xda\x04\n" +
 	"\x05Probe\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\rR\x04cell\x12%\n" +
 	"\x0eleader_address\x18\x02 \x01(\tR\rleaderAddress\x12\x19\n" +
@@ -1992,7 +2001,8 @@ const file_internal_protocol_wire_dispatch_proto_rawDesc = "" +
 	"\n" +
 	"assignment\x18\x0e \x01(\v2\x16.vireo.wire.AssignmentR\n" +
 	"assignment\x12&\n" +
-	"\x0fmax_queue_bytes\x18( \x01(\x03R\rmaxQueueBytes\x12.\n" +
+	"\x0fmax_queue_bytes\x18( \x01(\x03R\rmaxQueueBytes\x12/\n" +
+	"\x14max_tier_queue_bytes\x18) \x01(\x03R\x11maxTierQueueBytes\x12.\n" +
 	"\x13has_dedicated_hosts\x18F \x01(\bR\x11hasDedicatedHosts\x12\x1f\n" +
 	"\vomits_costs\x18G \x01(\bR\n" +
 	"omitsCostsJ\x04\b\x1e\x10\x1fJ\x04\b\x1f\x10 \"C\n" +

@@ -1201,6 +1201,13 @@ func (m *Probe) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xb0
 	}
+	if m.MaxTierQueueBytes != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MaxTierQueueBytes))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xc8
+	}
 	if m.MaxQueueBytes != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MaxQueueBytes))
 		i--
@@ -2329,6 +2336,9 @@ func (m *Probe) SizeVT() (n int) {
 	}
 	if m.MaxQueueBytes != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.MaxQueueBytes))
+	}
+	if m.MaxTierQueueBytes != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.MaxTierQueueBytes))
 	}
 	if m.HasDedicatedHosts {
 		n += 3
@@ -5521,6 +5531,25 @@ func (m *Probe) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.MaxQueueBytes |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 41:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MaxTierQueueBytes", wireType)
+			}
+			m.MaxTierQueueBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MaxTierQueueBytes |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -84,7 +84,7 @@ func (x SinkChange_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use SinkChange_Kind.Descriptor instead.
 func (SinkChange_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_internal_protocol_wire_ledger_proto_rawDescGZIP(), []int{19, 0}
+	return file_internal_protocol_wire_ledger_proto_rawDescGZIP(), []int{20, 0}
 }
 
 // LogEntry is applied field by field, in the order of the field numbers.
@@ -524,6 +524,8 @@ type Accept struct {
 	MinRetentionUs int64 `protobuf:"varint,21,opt,name=min_retention_us,json=minRetentionUs,proto3" json:"min_retention_us,omitempty"`
 	// The stream's options at the first accept of the key. They are not part of the content that a resend must match.
 	StreamOptions []*vireov1.Option `protobuf:"bytes,35,rep,name=stream_options,json=streamOptions,proto3" json:"stream_options,omitempty"`
+	// The splits of route. Absent in a part, and before disk format 4.
+	Splits []*RouteSplit `protobuf:"bytes,36,rep,name=splits,proto3" json:"splits,omitempty"`
 	// Only if it waits on disk: due_clock_us on the clock of the first term, which omits no known outage. It orders the queue.
 	QueueClockUs int64 `protobuf:"varint,70,opt,name=queue_clock_us,json=queueClockUs,proto3" json:"queue_clock_us,omitempty"`
 	// Only of a background request, which would otherwise complete late after any outage of its cell.
@@ -653,6 +655,13 @@ func (x *Accept) GetStreamOptions() []*vireov1.Option {
 	return nil
 }
 
+func (x *Accept) GetSplits() []*RouteSplit {
+	if x != nil {
+		return x.Splits
+	}
+	return nil
+}
+
 func (x *Accept) GetQueueClockUs() int64 {
 	if x != nil {
 		return x.QueueClockUs
@@ -730,6 +739,76 @@ func (x *DueBound) GetUnixMs() int64 {
 	return 0
 }
 
+// RouteSplit holds the settings of a split and its join at a request's accept.
+type RouteSplit struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The IDs of the two stages.
+	SplitStage             uint32 `protobuf:"varint,1,opt,name=split_stage,json=splitStage,proto3" json:"split_stage,omitempty"`
+	JoinStage              uint32 `protobuf:"varint,2,opt,name=join_stage,json=joinStage,proto3" json:"join_stage,omitempty"`
+	MaxParts               uint32 `protobuf:"varint,3,opt,name=max_parts,json=maxParts,proto3" json:"max_parts,omitempty"`
+	ContinuesOnPartFailure bool   `protobuf:"varint,4,opt,name=continues_on_part_failure,json=continuesOnPartFailure,proto3" json:"continues_on_part_failure,omitempty"`
+	unknownFields          protoimpl.UnknownFields
+	sizeCache              protoimpl.SizeCache
+}
+
+func (x *RouteSplit) Reset() {
+	*x = RouteSplit{}
+	mi := &file_internal_protocol_wire_ledger_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RouteSplit) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RouteSplit) ProtoMessage() {}
+
+func (x *RouteSplit) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_protocol_wire_ledger_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RouteSplit.ProtoReflect.Descriptor instead.
+func (*RouteSplit) Descriptor() ([]byte, []int) {
+	return file_internal_protocol_wire_ledger_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *RouteSplit) GetSplitStage() uint32 {
+	if x != nil {
+		return x.SplitStage
+	}
+	return 0
+}
+
+func (x *RouteSplit) GetJoinStage() uint32 {
+	if x != nil {
+		return x.JoinStage
+	}
+	return 0
+}
+
+func (x *RouteSplit) GetMaxParts() uint32 {
+	if x != nil {
+		return x.MaxParts
+	}
+	return 0
+}
+
+func (x *RouteSplit) GetContinuesOnPartFailure() bool {
+	if x != nil {
+		return x.ContinuesOnPartFailure
+	}
+	return false
+}
+
 // PartOrigin links a part to the request that was split.
 type PartOrigin struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
@@ -738,14 +817,16 @@ type PartOrigin struct {
 	Count    uint32                 `protobuf:"varint,3,opt,name=count,proto3" json:"count,omitempty"`
 	Name     string                 `protobuf:"bytes,4,opt,name=name,proto3" json:"name,omitempty"`
 	// The ID of the parent's first generation, for the idempotency keys.
-	FirstId       *vireov1.RequestID `protobuf:"bytes,5,opt,name=first_id,json=firstId,proto3" json:"first_id,omitempty"`
+	FirstId *vireov1.RequestID `protobuf:"bytes,5,opt,name=first_id,json=firstId,proto3" json:"first_id,omitempty"`
+	// The parent's route from the join on, which gives a skip its meaning.
+	LaterStages   []uint32 `protobuf:"varint,6,rep,packed,name=later_stages,json=laterStages,proto3" json:"later_stages,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *PartOrigin) Reset() {
 	*x = PartOrigin{}
-	mi := &file_internal_protocol_wire_ledger_proto_msgTypes[6]
+	mi := &file_internal_protocol_wire_ledger_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -757,7 +838,7 @@ func (x *PartOrigin) String() string {
 func (*PartOrigin) ProtoMessage() {}
 
 func (x *PartOrigin) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_wire_ledger_proto_msgTypes[6]
+	mi := &file_internal_protocol_wire_ledger_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -770,7 +851,7 @@ func (x *PartOrigin) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PartOrigin.ProtoReflect.Descriptor instead.
 func (*PartOrigin) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_wire_ledger_proto_rawDescGZIP(), []int{6}
+	return file_internal_protocol_wire_ledger_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *PartOrigin) GetParentId() *vireov1.RequestID {
@@ -808,6 +889,13 @@ func (x *PartOrigin) GetFirstId() *vireov1.RequestID {
 	return nil
 }
 
+func (x *PartOrigin) GetLaterStages() []uint32 {
+	if x != nil {
+		return x.LaterStages
+	}
+	return nil
+}
+
 // PartList is a request's input from a split up to its join.
 type PartList struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -815,14 +903,16 @@ type PartList struct {
 	// The content is the output of the stage that has split the request.
 	Remainder *Part `protobuf:"bytes,2,opt,name=remainder,proto3" json:"remainder,omitempty"`
 	// The step of the joining stage, which the leader sets. A request at an earlier step waits for its parts.
-	JoinStep      uint32 `protobuf:"varint,3,opt,name=join_step,json=joinStep,proto3" json:"join_step,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	JoinStep uint32 `protobuf:"varint,3,opt,name=join_step,json=joinStep,proto3" json:"join_step,omitempty"`
+	// The setting of the join, which the leader sets too. Absent before disk format 4.
+	ContinuesOnPartFailure *bool `protobuf:"varint,4,opt,name=continues_on_part_failure,json=continuesOnPartFailure,proto3,oneof" json:"continues_on_part_failure,omitempty"`
+	unknownFields          protoimpl.UnknownFields
+	sizeCache              protoimpl.SizeCache
 }
 
 func (x *PartList) Reset() {
 	*x = PartList{}
-	mi := &file_internal_protocol_wire_ledger_proto_msgTypes[7]
+	mi := &file_internal_protocol_wire_ledger_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -834,7 +924,7 @@ func (x *PartList) String() string {
 func (*PartList) ProtoMessage() {}
 
 func (x *PartList) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_wire_ledger_proto_msgTypes[7]
+	mi := &file_internal_protocol_wire_ledger_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -847,7 +937,7 @@ func (x *PartList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PartList.ProtoReflect.Descriptor instead.
 func (*PartList) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_wire_ledger_proto_rawDescGZIP(), []int{7}
+	return file_internal_protocol_wire_ledger_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *PartList) GetParts() []*Part {
@@ -871,6 +961,13 @@ func (x *PartList) GetJoinStep() uint32 {
 	return 0
 }
 
+func (x *PartList) GetContinuesOnPartFailure() bool {
+	if x != nil && x.ContinuesOnPartFailure != nil {
+		return *x.ContinuesOnPartFailure
+	}
+	return false
+}
+
 type Part struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Name      string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -884,14 +981,16 @@ type Part struct {
 	// With error, before the join: where a retry resumes the part. It is absent if that would repeat an effect.
 	ResumePoint *Checkpoint `protobuf:"bytes,8,opt,name=resume_point,json=resumePoint,proto3" json:"resume_point,omitempty"`
 	// With error: the part had an open intent.
-	HasIntent     bool `protobuf:"varint,9,opt,name=has_intent,json=hasIntent,proto3" json:"has_intent,omitempty"`
+	HasIntent bool `protobuf:"varint,9,opt,name=has_intent,json=hasIntent,proto3" json:"has_intent,omitempty"`
+	// With has_succeeded: the size of a result that is not in content, because the results exceed their limit with it.
+	OmittedBytes  int64 `protobuf:"varint,10,opt,name=omitted_bytes,json=omittedBytes,proto3" json:"omitted_bytes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Part) Reset() {
 	*x = Part{}
-	mi := &file_internal_protocol_wire_ledger_proto_msgTypes[8]
+	mi := &file_internal_protocol_wire_ledger_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -903,7 +1002,7 @@ func (x *Part) String() string {
 func (*Part) ProtoMessage() {}
 
 func (x *Part) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_wire_ledger_proto_msgTypes[8]
+	mi := &file_internal_protocol_wire_ledger_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -916,7 +1015,7 @@ func (x *Part) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Part.ProtoReflect.Descriptor instead.
 func (*Part) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_wire_ledger_proto_rawDescGZIP(), []int{8}
+	return file_internal_protocol_wire_ledger_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Part) GetName() string {
@@ -982,6 +1081,13 @@ func (x *Part) GetHasIntent() bool {
 	return false
 }
 
+func (x *Part) GetOmittedBytes() int64 {
+	if x != nil {
+		return x.OmittedBytes
+	}
+	return 0
+}
+
 // RetryOrigin links a request to the failed ones of its key.
 type RetryOrigin struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -999,7 +1105,7 @@ type RetryOrigin struct {
 
 func (x *RetryOrigin) Reset() {
 	*x = RetryOrigin{}
-	mi := &file_internal_protocol_wire_ledger_proto_msgTypes[9]
+	mi := &file_internal_protocol_wire_ledger_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1011,7 +1117,7 @@ func (x *RetryOrigin) String() string {
 func (*RetryOrigin) ProtoMessage() {}
 
 func (x *RetryOrigin) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_wire_ledger_proto_msgTypes[9]
+	mi := &file_internal_protocol_wire_ledger_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1024,7 +1130,7 @@ func (x *RetryOrigin) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetryOrigin.ProtoReflect.Descriptor instead.
 func (*RetryOrigin) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_wire_ledger_proto_rawDescGZIP(), []int{9}
+	return file_internal_protocol_wire_ledger_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *RetryOrigin) GetGenerations() []*Generation {
@@ -1070,7 +1176,7 @@ type Generation struct {
 
 func (x *Generation) Reset() {
 	*x = Generation{}
-	mi := &file_internal_protocol_wire_ledger_proto_msgTypes[10]
+	mi := &file_internal_protocol_wire_ledger_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1082,7 +1188,7 @@ func (x *Generation) String() string {
 func (*Generation) ProtoMessage() {}
 
 func (x *Generation) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_wire_ledger_proto_msgTypes[10]
+	mi := &file_internal_protocol_wire_ledger_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1095,7 +1201,7 @@ func (x *Generation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Generation.ProtoReflect.Descriptor instead.
 func (*Generation) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_wire_ledger_proto_rawDescGZIP(), []int{10}
+	return file_internal_protocol_wire_ledger_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Generation) GetId() *vireov1.RequestID {
@@ -1144,14 +1250,16 @@ type FailureRetention struct {
 	// The disk has no room for the payload and the input, so the failure can only be listed.
 	OmitsContent bool `protobuf:"varint,4,opt,name=omits_content,json=omitsContent,proto3" json:"omits_content,omitempty"`
 	// The original of a restored cluster may have applied the request's effects, so a retry needs repeat_at_most_once.
-	IsInDoubt     bool `protobuf:"varint,5,opt,name=is_in_doubt,json=isInDoubt,proto3" json:"is_in_doubt,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IsInDoubt bool `protobuf:"varint,5,opt,name=is_in_doubt,json=isInDoubt,proto3" json:"is_in_doubt,omitempty"`
+	// A bit for each stage ID that the outcome lists only for other parts than the failing one.
+	ParallelStages uint32 `protobuf:"varint,6,opt,name=parallel_stages,json=parallelStages,proto3" json:"parallel_stages,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *FailureRetention) Reset() {
 	*x = FailureRetention{}
-	mi := &file_internal_protocol_wire_ledger_proto_msgTypes[11]
+	mi := &file_internal_protocol_wire_ledger_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1163,7 +1271,7 @@ func (x *FailureRetention) String() string {
 func (*FailureRetention) ProtoMessage() {}
 
 func (x *FailureRetention) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_wire_ledger_proto_msgTypes[11]
+	mi := &file_internal_protocol_wire_ledger_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1176,7 +1284,7 @@ func (x *FailureRetention) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FailureRetention.ProtoReflect.Descriptor instead.
 func (*FailureRetention) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_wire_ledger_proto_rawDescGZIP(), []int{11}
+	return file_internal_protocol_wire_ledger_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *FailureRetention) GetDurationUs() int64 {
@@ -1214,6 +1322,13 @@ func (x *FailureRetention) GetIsInDoubt() bool {
 	return false
 }
 
+func (x *FailureRetention) GetParallelStages() uint32 {
+	if x != nil {
+		return x.ParallelStages
+	}
+	return 0
+}
+
 // Checkpoint fixes the input of a stage with an external effect. It is ignored
 // unless step is beyond the request's last checkpoint. It clears the request's
 // intent, and its retry counts at earlier steps.
@@ -1230,17 +1345,19 @@ type Checkpoint struct {
 	RepeatsPayload bool `protobuf:"varint,6,opt,name=repeats_payload,json=repeatsPayload,proto3" json:"repeats_payload,omitempty"`
 	// Replaces input.
 	InputObject *vireov1.Object `protobuf:"bytes,15,opt,name=input_object,json=inputObject,proto3" json:"input_object,omitempty"`
-	// An encoded PartList, which replaces input. That of a failed part lists only its failure.
+	// An encoded PartList, which replaces input. The last one of a part lists only its failure, or its omitted result.
 	PartList []byte `protobuf:"bytes,70,opt,name=part_list,json=partList,proto3" json:"part_list,omitempty"`
-	// Those of the request's last split.
-	PartCounts    *vireov1.PartCounts `protobuf:"bytes,71,opt,name=part_counts,json=partCounts,proto3" json:"part_counts,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// The sum over the splits that have reached their join. Before disk format 4 it is that of the last one.
+	PartCounts *vireov1.PartCounts `protobuf:"bytes,71,opt,name=part_counts,json=partCounts,proto3" json:"part_counts,omitempty"`
+	// One of those parts has ended with effect_unknown.
+	HasPartInDoubt bool `protobuf:"varint,72,opt,name=has_part_in_doubt,json=hasPartInDoubt,proto3" json:"has_part_in_doubt,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Checkpoint) Reset() {
 	*x = Checkpoint{}
-	mi := &file_internal_protocol_wire_ledger_proto_msgTypes[12]
+	mi := &file_internal_protocol_wire_ledger_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1252,7 +1369,7 @@ func (x *Checkpoint) String() string {
 func (*Checkpoint) ProtoMessage() {}
 
 func (x *Checkpoint) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_wire_ledger_proto_msgTypes[12]
+	mi := &file_internal_protocol_wire_ledger_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1265,7 +1382,7 @@ func (x *Checkpoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Checkpoint.ProtoReflect.Descriptor instead.
 func (*Checkpoint) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_wire_ledger_proto_rawDescGZIP(), []int{12}
+	return file_internal_protocol_wire_ledger_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Checkpoint) GetId() *vireov1.RequestID {
@@ -1331,6 +1448,13 @@ func (x *Checkpoint) GetPartCounts() *vireov1.PartCounts {
 	return nil
 }
 
+func (x *Checkpoint) GetHasPartInDoubt() bool {
+	if x != nil {
+		return x.HasPartInDoubt
+	}
+	return false
+}
+
 type StageEffect struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The stage's ID.
@@ -1342,7 +1466,7 @@ type StageEffect struct {
 
 func (x *StageEffect) Reset() {
 	*x = StageEffect{}
-	mi := &file_internal_protocol_wire_ledger_proto_msgTypes[13]
+	mi := &file_internal_protocol_wire_ledger_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1354,7 +1478,7 @@ func (x *StageEffect) String() string {
 func (*StageEffect) ProtoMessage() {}
 
 func (x *StageEffect) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_wire_ledger_proto_msgTypes[13]
+	mi := &file_internal_protocol_wire_ledger_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1367,7 +1491,7 @@ func (x *StageEffect) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StageEffect.ProtoReflect.Descriptor instead.
 func (*StageEffect) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_wire_ledger_proto_rawDescGZIP(), []int{13}
+	return file_internal_protocol_wire_ledger_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *StageEffect) GetStage() uint32 {
@@ -1401,7 +1525,7 @@ type Intent struct {
 
 func (x *Intent) Reset() {
 	*x = Intent{}
-	mi := &file_internal_protocol_wire_ledger_proto_msgTypes[14]
+	mi := &file_internal_protocol_wire_ledger_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1413,7 +1537,7 @@ func (x *Intent) String() string {
 func (*Intent) ProtoMessage() {}
 
 func (x *Intent) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_wire_ledger_proto_msgTypes[14]
+	mi := &file_internal_protocol_wire_ledger_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1426,7 +1550,7 @@ func (x *Intent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Intent.ProtoReflect.Descriptor instead.
 func (*Intent) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_wire_ledger_proto_rawDescGZIP(), []int{14}
+	return file_internal_protocol_wire_ledger_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Intent) GetStep() uint32 {
@@ -1475,7 +1599,7 @@ type IntentOwner struct {
 
 func (x *IntentOwner) Reset() {
 	*x = IntentOwner{}
-	mi := &file_internal_protocol_wire_ledger_proto_msgTypes[15]
+	mi := &file_internal_protocol_wire_ledger_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1487,7 +1611,7 @@ func (x *IntentOwner) String() string {
 func (*IntentOwner) ProtoMessage() {}
 
 func (x *IntentOwner) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_wire_ledger_proto_msgTypes[15]
+	mi := &file_internal_protocol_wire_ledger_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1500,7 +1624,7 @@ func (x *IntentOwner) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IntentOwner.ProtoReflect.Descriptor instead.
 func (*IntentOwner) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_wire_ledger_proto_rawDescGZIP(), []int{15}
+	return file_internal_protocol_wire_ledger_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *IntentOwner) GetIncarnation() uint64 {
@@ -1538,7 +1662,7 @@ type Retry struct {
 
 func (x *Retry) Reset() {
 	*x = Retry{}
-	mi := &file_internal_protocol_wire_ledger_proto_msgTypes[16]
+	mi := &file_internal_protocol_wire_ledger_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1550,7 +1674,7 @@ func (x *Retry) String() string {
 func (*Retry) ProtoMessage() {}
 
 func (x *Retry) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_wire_ledger_proto_msgTypes[16]
+	mi := &file_internal_protocol_wire_ledger_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1563,7 +1687,7 @@ func (x *Retry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Retry.ProtoReflect.Descriptor instead.
 func (*Retry) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_wire_ledger_proto_rawDescGZIP(), []int{16}
+	return file_internal_protocol_wire_ledger_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Retry) GetId() *vireov1.RequestID {
@@ -1628,7 +1752,7 @@ type Completion struct {
 
 func (x *Completion) Reset() {
 	*x = Completion{}
-	mi := &file_internal_protocol_wire_ledger_proto_msgTypes[17]
+	mi := &file_internal_protocol_wire_ledger_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1640,7 +1764,7 @@ func (x *Completion) String() string {
 func (*Completion) ProtoMessage() {}
 
 func (x *Completion) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_wire_ledger_proto_msgTypes[17]
+	mi := &file_internal_protocol_wire_ledger_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1653,7 +1777,7 @@ func (x *Completion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Completion.ProtoReflect.Descriptor instead.
 func (*Completion) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_wire_ledger_proto_rawDescGZIP(), []int{17}
+	return file_internal_protocol_wire_ledger_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Completion) GetId() *vireov1.RequestID {
@@ -1721,7 +1845,7 @@ type PackedOutcome struct {
 
 func (x *PackedOutcome) Reset() {
 	*x = PackedOutcome{}
-	mi := &file_internal_protocol_wire_ledger_proto_msgTypes[18]
+	mi := &file_internal_protocol_wire_ledger_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1733,7 +1857,7 @@ func (x *PackedOutcome) String() string {
 func (*PackedOutcome) ProtoMessage() {}
 
 func (x *PackedOutcome) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_wire_ledger_proto_msgTypes[18]
+	mi := &file_internal_protocol_wire_ledger_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1746,7 +1870,7 @@ func (x *PackedOutcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PackedOutcome.ProtoReflect.Descriptor instead.
 func (*PackedOutcome) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_wire_ledger_proto_rawDescGZIP(), []int{18}
+	return file_internal_protocol_wire_ledger_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *PackedOutcome) GetResult() []byte {
@@ -1815,7 +1939,7 @@ type SinkChange struct {
 
 func (x *SinkChange) Reset() {
 	*x = SinkChange{}
-	mi := &file_internal_protocol_wire_ledger_proto_msgTypes[19]
+	mi := &file_internal_protocol_wire_ledger_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1827,7 +1951,7 @@ func (x *SinkChange) String() string {
 func (*SinkChange) ProtoMessage() {}
 
 func (x *SinkChange) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_wire_ledger_proto_msgTypes[19]
+	mi := &file_internal_protocol_wire_ledger_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1840,7 +1964,7 @@ func (x *SinkChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SinkChange.ProtoReflect.Descriptor instead.
 func (*SinkChange) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_wire_ledger_proto_rawDescGZIP(), []int{19}
+	return file_internal_protocol_wire_ledger_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *SinkChange) GetKind() SinkChange_Kind {
@@ -1939,7 +2063,7 @@ const file_internal_protocol_wire_ledger_proto_rawDesc = "" +
 	"\rHistoryRecord\x12\x1f\n" +
 	"\vunix_second\x18\x01 \x01(\x03R\n" +
 	"unixSecond\x12\x12\n" +
-	"\x04data\x18\x02 \x01(\fR\x04data\"\xfd\x04\n" +
+	"\x04data\x18\x02 \x01(\fR\x04data\"\xad\x05\n" +
 	"\x06Accept\x12#\n" +
 	"\x02id\x18\x01 \x01(\v2\x13.vireo.v1.RequestIDR\x02id\x12+\n" +
 	"\arequest\x18\x02 \x01(\v2\x11.vireo.v1.RequestR\arequest\x12\x1f\n" +
@@ -1957,24 +2081,36 @@ const file_internal_protocol_wire_ledger_proto_rawDesc = "" +
 	"\x06origin\x18\x14 \x01(\v2\x17.vireo.wire.RetryOriginR\x06origin\x12*\n" +
 	"\x04part\x18\x1e \x01(\v2\x16.vireo.wire.PartOriginR\x04part\x12(\n" +
 	"\x10min_retention_us\x18\x15 \x01(\x03R\x0eminRetentionUs\x127\n" +
-	"\x0estream_options\x18# \x03(\v2\x10.vireo.v1.OptionR\rstreamOptions\x12$\n" +
+	"\x0estream_options\x18# \x03(\v2\x10.vireo.v1.OptionR\rstreamOptions\x12.\n" +
+	"\x06splits\x18$ \x03(\v2\x16.vireo.wire.RouteSplitR\x06splits\x12$\n" +
 	"\x0equeue_clock_us\x18F \x01(\x03R\fqueueClockUs\x121\n" +
 	"\tdue_bound\x18G \x01(\v2\x14.vireo.wire.DueBoundR\bdueBound\"u\n" +
 	"\bDueBound\x12(\n" +
 	"\x10machine_clock_id\x18\x01 \x01(\x06R\x0emachineClockId\x12&\n" +
 	"\x0fmachine_time_ms\x18\x02 \x01(\x12R\rmachineTimeMs\x12\x17\n" +
-	"\aunix_ms\x18\x03 \x01(\x03R\x06unixMs\"\xae\x01\n" +
+	"\aunix_ms\x18\x03 \x01(\x03R\x06unixMs\"\xa4\x01\n" +
+	"\n" +
+	"RouteSplit\x12\x1f\n" +
+	"\vsplit_stage\x18\x01 \x01(\rR\n" +
+	"splitStage\x12\x1d\n" +
+	"\n" +
+	"join_stage\x18\x02 \x01(\rR\tjoinStage\x12\x1b\n" +
+	"\tmax_parts\x18\x03 \x01(\rR\bmaxParts\x129\n" +
+	"\x19continues_on_part_failure\x18\x04 \x01(\bR\x16continuesOnPartFailure\"\xd1\x01\n" +
 	"\n" +
 	"PartOrigin\x120\n" +
 	"\tparent_id\x18\x01 \x01(\v2\x13.vireo.v1.RequestIDR\bparentId\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\rR\x05index\x12\x14\n" +
 	"\x05count\x18\x03 \x01(\rR\x05count\x12\x12\n" +
 	"\x04name\x18\x04 \x01(\tR\x04name\x12.\n" +
-	"\bfirst_id\x18\x05 \x01(\v2\x13.vireo.v1.RequestIDR\afirstId\"\x7f\n" +
+	"\bfirst_id\x18\x05 \x01(\v2\x13.vireo.v1.RequestIDR\afirstId\x12!\n" +
+	"\flater_stages\x18\x06 \x03(\rR\vlaterStages\"\xdd\x01\n" +
 	"\bPartList\x12&\n" +
 	"\x05parts\x18\x01 \x03(\v2\x10.vireo.wire.PartR\x05parts\x12.\n" +
 	"\tremainder\x18\x02 \x01(\v2\x10.vireo.wire.PartR\tremainder\x12\x1b\n" +
-	"\tjoin_step\x18\x03 \x01(\rR\bjoinStep\"\xb7\x02\n" +
+	"\tjoin_step\x18\x03 \x01(\rR\bjoinStep\x12>\n" +
+	"\x19continues_on_part_failure\x18\x04 \x01(\bH\x00R\x16continuesOnPartFailure\x88\x01\x01B\x1c\n" +
+	"\x1a_continues_on_part_failure\"\xdc\x02\n" +
 	"\x04Part\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04type\x18\x02 \x01(\tR\x04type\x12\x1d\n" +
@@ -1986,7 +2122,9 @@ const file_internal_protocol_wire_ledger_proto_rawDesc = "" +
 	"\x05error\x18\a \x01(\v2\x0f.vireo.v1.ErrorR\x05error\x129\n" +
 	"\fresume_point\x18\b \x01(\v2\x16.vireo.wire.CheckpointR\vresumePoint\x12\x1d\n" +
 	"\n" +
-	"has_intent\x18\t \x01(\bR\thasIntent\"\xb7\x01\n" +
+	"has_intent\x18\t \x01(\bR\thasIntent\x12#\n" +
+	"\romitted_bytes\x18\n" +
+	" \x01(\x03R\fomittedBytes\"\xb7\x01\n" +
 	"\vRetryOrigin\x128\n" +
 	"\vgenerations\x18\x01 \x03(\v2\x16.vireo.wire.GenerationR\vgenerations\x12&\n" +
 	"\x0fexpiry_clock_us\x18\x02 \x01(\x03R\rexpiryClockUs\x12\x1f\n" +
@@ -2001,14 +2139,15 @@ const file_internal_protocol_wire_ledger_proto_rawDesc = "" +
 	"deadlineUs\x12 \n" +
 	"\fdue_clock_us\x18\x04 \x01(\x12R\n" +
 	"dueClockUs\x12\"\n" +
-	"\rretry_call_id\x18\x05 \x01(\x06R\vretryCallId\"\xd9\x01\n" +
+	"\rretry_call_id\x18\x05 \x01(\x06R\vretryCallId\"\x82\x02\n" +
 	"\x10FailureRetention\x12\x1f\n" +
 	"\vduration_us\x18\x01 \x01(\x03R\n" +
 	"durationUs\x12$\n" +
 	"\x0efailed_unix_ms\x18\x02 \x01(\x03R\ffailedUnixMs\x129\n" +
 	"\fresume_point\x18\x03 \x01(\v2\x16.vireo.wire.CheckpointR\vresumePoint\x12#\n" +
 	"\romits_content\x18\x04 \x01(\bR\fomitsContent\x12\x1e\n" +
-	"\vis_in_doubt\x18\x05 \x01(\bR\tisInDoubt\"\xda\x02\n" +
+	"\vis_in_doubt\x18\x05 \x01(\bR\tisInDoubt\x12'\n" +
+	"\x0fparallel_stages\x18\x06 \x01(\rR\x0eparallelStages\"\x85\x03\n" +
 	"\n" +
 	"Checkpoint\x12#\n" +
 	"\x02id\x18\x01 \x01(\v2\x13.vireo.v1.RequestIDR\x02id\x12\x12\n" +
@@ -2020,7 +2159,8 @@ const file_internal_protocol_wire_ledger_proto_rawDesc = "" +
 	"\finput_object\x18\x0f \x01(\v2\x10.vireo.v1.ObjectR\vinputObject\x12\x1b\n" +
 	"\tpart_list\x18F \x01(\fR\bpartList\x125\n" +
 	"\vpart_counts\x18G \x01(\v2\x14.vireo.v1.PartCountsR\n" +
-	"partCounts\"7\n" +
+	"partCounts\x12)\n" +
+	"\x11has_part_in_doubt\x18H \x01(\bR\x0ehasPartInDoubt\"7\n" +
 	"\vStageEffect\x12\x14\n" +
 	"\x05stage\x18\x01 \x01(\rR\x05stage\x12\x12\n" +
 	"\x04data\x18\x02 \x01(\fR\x04data\"\xa8\x01\n" +
@@ -2089,7 +2229,7 @@ func file_internal_protocol_wire_ledger_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_protocol_wire_ledger_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_protocol_wire_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
+var file_internal_protocol_wire_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
 var file_internal_protocol_wire_ledger_proto_goTypes = []any{
 	(SinkChange_Kind)(0),         // 0: vireo.wire.SinkChange.Kind
 	(*LogEntry)(nil),             // 1: vireo.wire.LogEntry
@@ -2098,82 +2238,84 @@ var file_internal_protocol_wire_ledger_proto_goTypes = []any{
 	(*HistoryRecord)(nil),        // 4: vireo.wire.HistoryRecord
 	(*Accept)(nil),               // 5: vireo.wire.Accept
 	(*DueBound)(nil),             // 6: vireo.wire.DueBound
-	(*PartOrigin)(nil),           // 7: vireo.wire.PartOrigin
-	(*PartList)(nil),             // 8: vireo.wire.PartList
-	(*Part)(nil),                 // 9: vireo.wire.Part
-	(*RetryOrigin)(nil),          // 10: vireo.wire.RetryOrigin
-	(*Generation)(nil),           // 11: vireo.wire.Generation
-	(*FailureRetention)(nil),     // 12: vireo.wire.FailureRetention
-	(*Checkpoint)(nil),           // 13: vireo.wire.Checkpoint
-	(*StageEffect)(nil),          // 14: vireo.wire.StageEffect
-	(*Intent)(nil),               // 15: vireo.wire.Intent
-	(*IntentOwner)(nil),          // 16: vireo.wire.IntentOwner
-	(*Retry)(nil),                // 17: vireo.wire.Retry
-	(*Completion)(nil),           // 18: vireo.wire.Completion
-	(*PackedOutcome)(nil),        // 19: vireo.wire.PackedOutcome
-	(*SinkChange)(nil),           // 20: vireo.wire.SinkChange
-	(*vireov1.Chain)(nil),        // 21: vireo.v1.Chain
-	(*vireov1.RequestID)(nil),    // 22: vireo.v1.RequestID
-	(*vireov1.Request)(nil),      // 23: vireo.v1.Request
-	(AdmissionKind)(0),           // 24: vireo.wire.AdmissionKind
-	(*vireov1.Option)(nil),       // 25: vireo.v1.Option
-	(*vireov1.Object)(nil),       // 26: vireo.v1.Object
-	(*vireov1.Error)(nil),        // 27: vireo.v1.Error
-	(*vireov1.PartCounts)(nil),   // 28: vireo.v1.PartCounts
-	(*vireov1.Effect)(nil),       // 29: vireo.v1.Effect
-	(*vireov1.SinkInstance)(nil), // 30: vireo.v1.SinkInstance
+	(*RouteSplit)(nil),           // 7: vireo.wire.RouteSplit
+	(*PartOrigin)(nil),           // 8: vireo.wire.PartOrigin
+	(*PartList)(nil),             // 9: vireo.wire.PartList
+	(*Part)(nil),                 // 10: vireo.wire.Part
+	(*RetryOrigin)(nil),          // 11: vireo.wire.RetryOrigin
+	(*Generation)(nil),           // 12: vireo.wire.Generation
+	(*FailureRetention)(nil),     // 13: vireo.wire.FailureRetention
+	(*Checkpoint)(nil),           // 14: vireo.wire.Checkpoint
+	(*StageEffect)(nil),          // 15: vireo.wire.StageEffect
+	(*Intent)(nil),               // 16: vireo.wire.Intent
+	(*IntentOwner)(nil),          // 17: vireo.wire.IntentOwner
+	(*Retry)(nil),                // 18: vireo.wire.Retry
+	(*Completion)(nil),           // 19: vireo.wire.Completion
+	(*PackedOutcome)(nil),        // 20: vireo.wire.PackedOutcome
+	(*SinkChange)(nil),           // 21: vireo.wire.SinkChange
+	(*vireov1.Chain)(nil),        // 22: vireo.v1.Chain
+	(*vireov1.RequestID)(nil),    // 23: vireo.v1.RequestID
+	(*vireov1.Request)(nil),      // 24: vireo.v1.Request
+	(AdmissionKind)(0),           // 25: vireo.wire.AdmissionKind
+	(*vireov1.Option)(nil),       // 26: vireo.v1.Option
+	(*vireov1.Object)(nil),       // 27: vireo.v1.Object
+	(*vireov1.Error)(nil),        // 28: vireo.v1.Error
+	(*vireov1.PartCounts)(nil),   // 29: vireo.v1.PartCounts
+	(*vireov1.Effect)(nil),       // 30: vireo.v1.Effect
+	(*vireov1.SinkInstance)(nil), // 31: vireo.v1.SinkInstance
 }
 var file_internal_protocol_wire_ledger_proto_depIdxs = []int32{
-	21, // 0: vireo.wire.LogEntry.chain:type_name -> vireo.v1.Chain
+	22, // 0: vireo.wire.LogEntry.chain:type_name -> vireo.v1.Chain
 	5,  // 1: vireo.wire.LogEntry.accepts:type_name -> vireo.wire.Accept
-	13, // 2: vireo.wire.LogEntry.checkpoints:type_name -> vireo.wire.Checkpoint
-	15, // 3: vireo.wire.LogEntry.intents:type_name -> vireo.wire.Intent
-	17, // 4: vireo.wire.LogEntry.retries:type_name -> vireo.wire.Retry
-	18, // 5: vireo.wire.LogEntry.completions:type_name -> vireo.wire.Completion
-	20, // 6: vireo.wire.LogEntry.sink_changes:type_name -> vireo.wire.SinkChange
+	14, // 2: vireo.wire.LogEntry.checkpoints:type_name -> vireo.wire.Checkpoint
+	16, // 3: vireo.wire.LogEntry.intents:type_name -> vireo.wire.Intent
+	18, // 4: vireo.wire.LogEntry.retries:type_name -> vireo.wire.Retry
+	19, // 5: vireo.wire.LogEntry.completions:type_name -> vireo.wire.Completion
+	21, // 6: vireo.wire.LogEntry.sink_changes:type_name -> vireo.wire.SinkChange
 	4,  // 7: vireo.wire.LogEntry.history:type_name -> vireo.wire.HistoryRecord
 	3,  // 8: vireo.wire.LogEntry.moved_keys:type_name -> vireo.wire.MovedKeys
 	2,  // 9: vireo.wire.LogEntry.clock_lags:type_name -> vireo.wire.ClockLag
-	22, // 10: vireo.wire.Accept.id:type_name -> vireo.v1.RequestID
-	23, // 11: vireo.wire.Accept.request:type_name -> vireo.v1.Request
-	24, // 12: vireo.wire.Accept.admission_kind:type_name -> vireo.wire.AdmissionKind
-	10, // 13: vireo.wire.Accept.origin:type_name -> vireo.wire.RetryOrigin
-	7,  // 14: vireo.wire.Accept.part:type_name -> vireo.wire.PartOrigin
-	25, // 15: vireo.wire.Accept.stream_options:type_name -> vireo.v1.Option
-	6,  // 16: vireo.wire.Accept.due_bound:type_name -> vireo.wire.DueBound
-	22, // 17: vireo.wire.PartOrigin.parent_id:type_name -> vireo.v1.RequestID
-	22, // 18: vireo.wire.PartOrigin.first_id:type_name -> vireo.v1.RequestID
-	9,  // 19: vireo.wire.PartList.parts:type_name -> vireo.wire.Part
-	9,  // 20: vireo.wire.PartList.remainder:type_name -> vireo.wire.Part
-	26, // 21: vireo.wire.Part.object:type_name -> vireo.v1.Object
-	27, // 22: vireo.wire.Part.error:type_name -> vireo.v1.Error
-	13, // 23: vireo.wire.Part.resume_point:type_name -> vireo.wire.Checkpoint
-	11, // 24: vireo.wire.RetryOrigin.generations:type_name -> vireo.wire.Generation
-	22, // 25: vireo.wire.Generation.id:type_name -> vireo.v1.RequestID
-	19, // 26: vireo.wire.Generation.outcome:type_name -> vireo.wire.PackedOutcome
-	13, // 27: vireo.wire.FailureRetention.resume_point:type_name -> vireo.wire.Checkpoint
-	22, // 28: vireo.wire.Checkpoint.id:type_name -> vireo.v1.RequestID
-	14, // 29: vireo.wire.Checkpoint.effects:type_name -> vireo.wire.StageEffect
-	26, // 30: vireo.wire.Checkpoint.input_object:type_name -> vireo.v1.Object
-	28, // 31: vireo.wire.Checkpoint.part_counts:type_name -> vireo.v1.PartCounts
-	22, // 32: vireo.wire.Intent.ids:type_name -> vireo.v1.RequestID
-	16, // 33: vireo.wire.Intent.owner:type_name -> vireo.wire.IntentOwner
-	22, // 34: vireo.wire.Retry.id:type_name -> vireo.v1.RequestID
-	22, // 35: vireo.wire.Completion.id:type_name -> vireo.v1.RequestID
-	19, // 36: vireo.wire.Completion.outcome:type_name -> vireo.wire.PackedOutcome
-	14, // 37: vireo.wire.Completion.effects:type_name -> vireo.wire.StageEffect
-	12, // 38: vireo.wire.Completion.failure_retention:type_name -> vireo.wire.FailureRetention
-	27, // 39: vireo.wire.PackedOutcome.error:type_name -> vireo.v1.Error
-	26, // 40: vireo.wire.PackedOutcome.result_object:type_name -> vireo.v1.Object
-	28, // 41: vireo.wire.PackedOutcome.part_counts:type_name -> vireo.v1.PartCounts
-	0,  // 42: vireo.wire.SinkChange.kind:type_name -> vireo.wire.SinkChange.Kind
-	29, // 43: vireo.wire.SinkChange.parked:type_name -> vireo.v1.Effect
-	30, // 44: vireo.wire.SinkChange.instance:type_name -> vireo.v1.SinkInstance
-	45, // [45:45] is the sub-list for method output_type
-	45, // [45:45] is the sub-list for method input_type
-	45, // [45:45] is the sub-list for extension type_name
-	45, // [45:45] is the sub-list for extension extendee
-	0,  // [0:45] is the sub-list for field type_name
+	23, // 10: vireo.wire.Accept.id:type_name -> vireo.v1.RequestID
+	24, // 11: vireo.wire.Accept.request:type_name -> vireo.v1.Request
+	25, // 12: vireo.wire.Accept.admission_kind:type_name -> vireo.wire.AdmissionKind
+	11, // 13: vireo.wire.Accept.origin:type_name -> vireo.wire.RetryOrigin
+	8,  // 14: vireo.wire.Accept.part:type_name -> vireo.wire.PartOrigin
+	26, // 15: vireo.wire.Accept.stream_options:type_name -> vireo.v1.Option
+	7,  // 16: vireo.wire.Accept.splits:type_name -> vireo.wire.RouteSplit
+	6,  // 17: vireo.wire.Accept.due_bound:type_name -> vireo.wire.DueBound
+	23, // 18: vireo.wire.PartOrigin.parent_id:type_name -> vireo.v1.RequestID
+	23, // 19: vireo.wire.PartOrigin.first_id:type_name -> vireo.v1.RequestID
+	10, // 20: vireo.wire.PartList.parts:type_name -> vireo.wire.Part
+	10, // 21: vireo.wire.PartList.remainder:type_name -> vireo.wire.Part
+	27, // 22: vireo.wire.Part.object:type_name -> vireo.v1.Object
+	28, // 23: vireo.wire.Part.error:type_name -> vireo.v1.Error
+	14, // 24: vireo.wire.Part.resume_point:type_name -> vireo.wire.Checkpoint
+	12, // 25: vireo.wire.RetryOrigin.generations:type_name -> vireo.wire.Generation
+	23, // 26: vireo.wire.Generation.id:type_name -> vireo.v1.RequestID
+	20, // 27: vireo.wire.Generation.outcome:type_name -> vireo.wire.PackedOutcome
+	14, // 28: vireo.wire.FailureRetention.resume_point:type_name -> vireo.wire.Checkpoint
+	23, // 29: vireo.wire.Checkpoint.id:type_name -> vireo.v1.RequestID
+	15, // 30: vireo.wire.Checkpoint.effects:type_name -> vireo.wire.StageEffect
+	27, // 31: vireo.wire.Checkpoint.input_object:type_name -> vireo.v1.Object
+	29, // 32: vireo.wire.Checkpoint.part_counts:type_name -> vireo.v1.PartCounts
+	23, // 33: vireo.wire.Intent.ids:type_name -> vireo.v1.RequestID
+	17, // 34: vireo.wire.Intent.owner:type_name -> vireo.wire.IntentOwner
+	23, // 35: vireo.wire.Retry.id:type_name -> vireo.v1.RequestID
+	23, // 36: vireo.wire.Completion.id:type_name -> vireo.v1.RequestID
+	20, // 37: vireo.wire.Completion.outcome:type_name -> vireo.wire.PackedOutcome
+	15, // 38: vireo.wire.Completion.effects:type_name -> vireo.wire.StageEffect
+	13, // 39: vireo.wire.Completion.failure_retention:type_name -> vireo.wire.FailureRetention
+	28, // 40: vireo.wire.PackedOutcome.error:type_name -> vireo.v1.Error
+	27, // 41: vireo.wire.PackedOutcome.result_object:type_name -> vireo.v1.Object
+	29, // 42: vireo.wire.PackedOutcome.part_counts:type_name -> vireo.v1.PartCounts
+	0,  // 43: vireo.wire.SinkChange.kind:type_name -> vireo.wire.SinkChange.Kind
+	30, // 44: vireo.wire.SinkChange.parked:type_name -> vireo.v1.Effect
+	31, // 45: vireo.wire.SinkChange.instance:type_name -> vireo.v1.SinkInstance
+	46, // [46:46] is the sub-list for method output_type
+	46, // [46:46] is the sub-list for method input_type
+	46, // [46:46] is the sub-list for extension type_name
+	46, // [46:46] is the sub-list for extension extendee
+	0,  // [0:46] is the sub-list for field type_name
 }
 
 func init() { file_internal_protocol_wire_ledger_proto_init() }
@@ -2182,13 +2324,14 @@ func file_internal_protocol_wire_ledger_proto_init() {
 		return
 	}
 	file_internal_protocol_wire_admission_proto_init()
+	file_internal_protocol_wire_ledger_proto_msgTypes[8].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_protocol_wire_ledger_proto_rawDesc), len(file_internal_protocol_wire_ledger_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   20,
+			NumMessages:   21,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

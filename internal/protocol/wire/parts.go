@@ -73,11 +73,14 @@ func (l *PartList) IsOpenAt(step uint32) bool { return step < l.GetJoinStep() }
 // CountBytes returns the size of the parts' contents, outside the object store and in total.
 func (l *PartList) CountBytes() (inlineBytes, totalBytes int64) {
 	for _, part := range l.Parts {
-		inlineBytes += int64(len(part.Content))
-		totalBytes += int64(len(part.Content)) + part.Object.GetSizeBytes()
+		inlineBytes += part.CountInlineBytes()
+		totalBytes += part.CountInlineBytes() + part.Object.GetSizeBytes()
 	}
 	return inlineBytes, totalBytes
 }
+
+// CountInlineBytes returns the size of the content, also if that is omitted.
+func (p *Part) CountInlineBytes() int64 { return int64(len(p.Content)) + p.OmittedBytes }
 
 // ComputeInlineLimit returns the size above which the content of one of partCount parts goes to the object store.
 func ComputeInlineLimit(partCount int) int {
@@ -94,12 +97,28 @@ func (a *Accept) GetOwnerID() *pb.RequestID {
 
 // MergeTimings returns packed with every timing that other has. It modifies neither.
 func MergeTimings(packed, other []uint32) []uint32 {
-	merged := make([]uint32, max(len(packed), len(other)))
-	copy(merged, packed)
-	for id := range len(other) / timingFieldCount {
-		if HasTiming(other, uint32(id)) {
-			copy(merged[id*timingFieldCount:], other[id*timingFieldCount:][:timingFieldCount])
+	merged := slices.Clone(packed)
+	for id := range uint32(len(other) / timingFieldCount) {
+		if HasTiming(other, id) {
+			merged = CopyTiming(merged, other, id)
 		}
 	}
 	return merged
+}
+
+// CopyTiming overwrites the timing with id in packed by that in source, or by zeros if that has none. It returns packed, which it may extend.
+func CopyTiming(packed, source []uint32, id uint32) []uint32 {
+	start := int(id) * timingFieldCount
+	packed = append(packed, make([]uint32, max(start+timingFieldCount-len(packed), 0))...)
+	timing := packed[start:][:timingFieldCount]
+	clear(timing)
+	copy(timing, source[min(start, len(source)):])
+	return packed
+}
+
+// HasFurtherTiming reports whether packed has entered the stage with id while other has not, or has its result while other has none.
+func HasFurtherTiming(packed, other []uint32, id uint32) bool {
+	const batchSizeIndex = 3
+	hasResult := func(timings []uint32) bool { return timings[int(id)*timingFieldCount+batchSizeIndex] > 0 }
+	return HasTiming(packed, id) && (!HasTiming(other, id) || hasResult(packed) && !hasResult(other))
 }

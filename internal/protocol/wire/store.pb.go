@@ -1578,6 +1578,7 @@ type RawCheckpoint struct {
 	InputObject    []byte                 `protobuf:"bytes,15,opt,name=input_object,json=inputObject,proto3" json:"input_object,omitempty"`
 	PartList       []byte                 `protobuf:"bytes,70,opt,name=part_list,json=partList,proto3" json:"part_list,omitempty"`
 	PartCounts     []byte                 `protobuf:"bytes,71,opt,name=part_counts,json=partCounts,proto3" json:"part_counts,omitempty"`
+	HasPartInDoubt bool                   `protobuf:"varint,72,opt,name=has_part_in_doubt,json=hasPartInDoubt,proto3" json:"has_part_in_doubt,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -1673,6 +1674,13 @@ func (x *RawCheckpoint) GetPartCounts() []byte {
 		return x.PartCounts
 	}
 	return nil
+}
+
+func (x *RawCheckpoint) GetHasPartInDoubt() bool {
+	if x != nil {
+		return x.HasPartInDoubt
+	}
+	return false
 }
 
 type RawCompletion struct {
@@ -1936,7 +1944,7 @@ const file_internal_protocol_wire_store_proto_rawDesc = "" +
 	"\x0equeued_accepts\x18G \x03(\fR\rqueuedAccepts\x12'\n" +
 	"\x0fstarted_accepts\x18H \x03(\fR\x0estartedAccepts\x12\x1d\n" +
 	"\n" +
-	"doubt_term\x18I \x01(\x04R\tdoubtTermJ\x04\b\f\x10\r\"\x9c\x02\n" +
+	"doubt_term\x18I \x01(\x04R\tdoubtTermJ\x04\b\f\x10\r\"\xc7\x02\n" +
 	"\rRawCheckpoint\x12#\n" +
 	"\x02id\x18\x01 \x01(\v2\x13.vireo.v1.RequestIDR\x02id\x12\x12\n" +
 	"\x04step\x18\x02 \x01(\rR\x04step\x12\x14\n" +
@@ -1947,7 +1955,8 @@ const file_internal_protocol_wire_store_proto_rawDesc = "" +
 	"\finput_object\x18\x0f \x01(\fR\vinputObject\x12\x1b\n" +
 	"\tpart_list\x18F \x01(\fR\bpartList\x12\x1f\n" +
 	"\vpart_counts\x18G \x01(\fR\n" +
-	"partCounts\"\xaa\x02\n" +
+	"partCounts\x12)\n" +
+	"\x11has_part_in_doubt\x18H \x01(\bR\x0ehasPartInDoubt\"\xaa\x02\n" +
 	"\rRawCompletion\x12#\n" +
 	"\x02id\x18\x01 \x01(\v2\x13.vireo.v1.RequestIDR\x02id\x12\x18\n" +
 	"\aoutcome\x18\x02 \x01(\fR\aoutcome\x12\x18\n" +

@@ -1585,6 +1585,18 @@ func (m *RawCheckpoint) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.HasPartInDoubt {
+		i--
+		if m.HasPartInDoubt {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xc0
+	}
 	if len(m.PartCounts) > 0 {
 		i -= len(m.PartCounts)
 		copy(dAtA[i:], m.PartCounts)
@@ -2499,6 +2511,9 @@ func (m *RawCheckpoint) SizeVT() (n int) {
 	l = len(m.PartCounts)
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.HasPartInDoubt {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6619,6 +6634,26 @@ func (m *RawCheckpoint) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.PartCounts = dAtA[iNdEx:postIndex]
 			iNdEx = postIndex
+		case 72:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasPartInDoubt", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasPartInDoubt = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -96,14 +96,21 @@ func writeFailure(batch *pebble.Batch, finished *finishedRequest, accept *wire.A
 	if err := errors.Join(outcome.UnmarshalVTUnsafe(finished.completion.Outcome), resumePoint.UnmarshalVTUnsafe(finished.details.checkpoint)); err != nil {
 		return err
 	}
-	stageIDs := GetRoute(accept, chain)
+	stageIDs, checkpoint := GetRoute(accept, chain), resumePoint
 	if logged := retention.ResumePoint; logged != nil && logged.Step >= resumePoint.Step && int(logged.Step) < len(stageIDs) {
 		resumePoint = logged
 	}
 	// At the start of a group, a retry that resumed inside it has the input of that member.
 	step := max(resumePoint.Step, accept.Origin.GetResumeStep())
-	resumePoint = &wire.Checkpoint{Step: step, Input: resumePoint.Input, InputObject: resumePoint.InputObject, PartList: resumePoint.PartList}
-	hasPartIntent, repeatsEffect := inspectFailedParts(resumePoint)
+	resumePoint = &wire.Checkpoint{
+		Step: step, Input: resumePoint.Input, InputObject: resumePoint.InputObject, PartList: resumePoint.PartList,
+		PartCounts: checkpoint.PartCounts, HasPartInDoubt: checkpoint.HasPartInDoubt,
+	}
+	firstStep, hasPartIntent, repeatsEffect := inspectFailedParts(resumePoint)
+	// A restore keeps the list from before the parts ran, so a retry would run all of them again.
+	if list := resumePoint.DecodePartList(); IsRestoreError(outcome.Error) && list.IsOpenAt(step) && int(list.JoinStep) < len(stageIDs) {
+		repeatsEffect = repeatsEffect || HasEffect(chain, stageIDs[step:list.JoinStep])
+	}
 
 	request, remainingRoute := accept.Request, stageIDs[min(int(step), len(stageIDs)):]
 	failure := &pb.Failure{
@@ -114,10 +121,11 @@ func writeFailure(batch *pebble.Batch, finished *finishedRequest, accept *wire.A
 		SizeBytes:         request.SizeBytes, Type: request.Type, DeadlineUs: accept.DeadlineUs,
 	}
 	for index, id := range remainingRoute {
-		if index == 0 || wire.HasTiming(outcome.Timings, id) {
+		if index == 0 || wire.HasTiming(outcome.Timings, id) && !route.Set(retention.ParallelStages).Contains(int(id)) {
 			failure.Stage = getStageName(chain, id)
 		}
 	}
+	remainingRoute = stageIDs[min(int(firstStep), len(stageIDs)):]
 	for index := range finished.details.effects {
 		repeatsEffect = repeatsEffect || slices.Contains(remainingRoute, finished.details.effects[index].Stage)
 	}

@@ -1,8 +1,6 @@
 package ledger
 
 import (
-	"slices"
-
 	pb "example.com/vireo/api/vireov1"
 	"example.com/vireo/internal/protocol/wire"
 )
@@ -51,12 +49,18 @@ func (s *state) removeParts(r *request) {
 	r.links = nil
 }
 
-// inspectFailedParts describes the parts that a retry from point would run again.
-func inspectFailedParts(point *wire.Checkpoint) (hasIntent, repeatsEffect bool) {
+// inspectFailedParts describes the parts that a retry from point would run again. firstStep is that of the first stage that the retry runs.
+func inspectFailedParts(point *wire.Checkpoint) (firstStep uint32, hasIntent, repeatsEffect bool) {
 	list := point.DecodePartList()
 	if !list.IsOpenAt(point.Step) {
-		return false, false
+		return point.Step, false, false
 	}
-	isUnresumable := func(part *wire.Part) bool { return part.Error != nil && part.ResumePoint == nil }
-	return slices.ContainsFunc(list.Parts, (*wire.Part).GetHasIntent), slices.ContainsFunc(list.Parts, isUnresumable)
+	firstStep = list.JoinStep
+	for _, part := range list.Parts {
+		if !part.HasSucceeded {
+			firstStep = min(firstStep, point.Step+part.ResumePoint.GetStep())
+		}
+		hasIntent, repeatsEffect = hasIntent || part.HasIntent, repeatsEffect || part.Error != nil && part.ResumePoint == nil
+	}
+	return firstStep, hasIntent, repeatsEffect
 }

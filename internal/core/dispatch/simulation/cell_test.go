@@ -251,8 +251,9 @@ func (c *cell) applyRecord(r *request, kind dispatch.RecordKind, item *wire.Item
 		if r.partList.IsOpenAt(logged.Step) {
 			w.checkSplitOutcome(r, item)
 		} else {
-			w.checkOutcome(r, item)
+			w.checkOutcome(r, w.checkRevealedDoubt(r, item))
 		}
+		w.checkListedPartStages(r, item)
 		delete(c.unfinished, r.id)
 	}
 }

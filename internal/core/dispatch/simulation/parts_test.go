@@ -217,3 +217,40 @@ func (w *world) checkSplitOutcome(r *request, outcome *wire.Item) {
 		w.reportViolation("failure_without_cause", "%s ends with %v, which its parts do not explain", r.name, outcome.Failure)
 	}
 }
+
+// checkRevealedDoubt takes the outcome of a request that does not wait for its parts. If it stands for a cancellation
+// or an expiry after a part has ended in doubt, it returns that outcome.
+func (w *world) checkRevealedDoubt(r *request, outcome *wire.Item) *wire.Item {
+	isInDoubt := slices.ContainsFunc(r.parts, func(part *request) bool { return part.outcome.GetFailure().GetCode() == pb.CodeEffectUnknown })
+	code := outcome.Failure.GetCode()
+	if isInDoubt && (code == pb.CodeCancelled || code == pb.CodeDeadlineExceeded) {
+		w.reportViolation("hidden_effect", "%s ends with %q although a part is in doubt", r.name, code)
+	}
+	if !isInDoubt || !strings.HasPrefix(outcome.Failure.GetMessage(), "a part may have had") {
+		return outcome
+	}
+	aborted := proto.CloneOf(outcome)
+	aborted.Failure.Code = pb.CodeDeadlineExceeded
+	if strings.HasSuffix(outcome.Failure.Message, dispatch.NewCancelledError().Message) {
+		aborted.Failure.Code = pb.CodeCancelled
+	}
+	return aborted
+}
+
+// checkListedPartStages checks that a cancellation or an expiry lists each at_most_once stage that a part has run as completed.
+func (w *world) checkListedPartStages(r *request, outcome *wire.Item) {
+	if code := outcome.Failure.GetCode(); code != pb.CodeCancelled && code != pb.CodeDeadlineExceeded {
+		return
+	}
+	stages := (&wire.PackedOutcome{Timings: outcome.Timings}).Unpack().Stages
+	for _, part := range r.parts {
+		for step, id := range part.route {
+			isCompleted := int(id) < len(stages) && stages[id].BatchSize > 0
+			// A part that has used up its attempts was declined or asked for a retry, and so has had no effect.
+			hasEffect := isAtMostOnce(w.table.GetStage(id)) && part.runCounts[step] > 0 && part.outcome.GetFailure().GetCode() != pb.CodeAttemptsExhausted
+			if hasEffect && !isCompleted {
+				w.reportViolation("hidden_effect", "%s ends with %v and without stage %d, which %s has run", r.name, outcome.Failure, id, part.name)
+			}
+		}
+	}
+}

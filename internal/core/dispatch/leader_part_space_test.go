@@ -1,0 +1,152 @@
+package dispatch
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	pb "example.com/vireo/api/vireov1"
+	"example.com/vireo/internal/protocol/wire"
+)
+
+// partLoad describes requests on newSplitChain(4), whose parts pass two stages.
+type partLoad struct {
+	requestCount, partCount int
+	// checkpointBytes and resultBytes are the outputs of the two stages.
+	checkpointBytes, resultBytes int
+	// heldTickCount is how long the last heldPartCount parts of each request wait at their first stage. holdsJoin makes the join wait instead.
+	heldTickCount, heldPartCount int
+	holdsJoin                    bool
+	optionBytes                  int
+}
+
+func (load partLoad) submit(m *splitModel) {
+	content := make([]byte, pb.MaxPayloadBytes)
+	m.runStage = func(r *Request, work, report *wire.Item) bool {
+		isHeld := int(m.now/splitTickInterval) < load.heldTickCount
+		switch work.Route[0] {
+		case 0:
+			report.Input = encodeTestParts(load.partCount, "")
+		case 1:
+			report.Input = content[:load.checkpointBytes]
+			return !isHeld || load.holdsJoin || int(r.partIndex) < load.partCount-load.heldPartCount
+		case 2:
+			report.Input = content[:load.resultBytes]
+		default:
+			return !isHeld || !load.holdsJoin
+		}
+		return true
+	}
+	for range load.requestCount {
+		m.submit(func(accept *wire.Accept, _ *Request) {
+			accept.Request.Options = []*pb.Option{{Name: "language", Value: strings.Repeat("x", load.optionBytes)}}
+		})
+	}
+}
+
+func TestSplitRequestsFinishWithinSmallBudgets(t *testing.T) {
+	for name, load := range map[string]partLoad{
+		"a held part":                  {requestCount: 30, partCount: 20, resultBytes: 150_000, heldTickCount: 20, heldPartCount: 1},
+		"half of the parts held":       {requestCount: 60, partCount: 20, resultBytes: 150_000, heldTickCount: 20, heldPartCount: 10},
+		"a held join":                  {requestCount: 30, partCount: 20, resultBytes: 150_000, heldTickCount: 40, holdsJoin: true},
+		"results above their limit":    {requestCount: 1, partCount: 1000, resultBytes: 150_000},
+		"large checkpoints":            {requestCount: 2, partCount: 400, checkpointBytes: 200_000, resultBytes: 10_000},
+		"results above the checkpoint": {requestCount: 60, partCount: 20, checkpointBytes: 100_000, resultBytes: 200_000},
+		"options that each part has":   {requestCount: 3, partCount: 1000, heldTickCount: 5, heldPartCount: 1000, optionBytes: 1000},
+	} {
+		for _, limit := range []string{"disk", "memory"} {
+			t.Run(name+" on little "+limit, func(t *testing.T) {
+				t.Parallel()
+				m := newSplitModel(t, 1, newSplitChain(4))
+				if limit == "disk" {
+					m.diskBytes = 96 << 20
+				} else {
+					m.budgetBytes = 24 << 20
+				}
+				load.submit(m)
+				m.requireDrained()
+				require.Less(t, m.peakStateBytes, m.budgetBytes+pb.MaxInlinePartBytes)
+				for _, r := range m.submitted {
+					if totalBytes := load.partCount * load.resultBytes; totalBytes > pb.MaxInlinePartBytes {
+						require.Contains(t, r.outcome.Failure.GetMessage(), fmt.Sprintf("have %d bytes", totalBytes))
+					} else {
+						require.Nil(t, r.outcome.Failure)
+					}
+				}
+			})
+		}
+	}
+}
+
+func TestRandomSplitLoadsFinishAcrossFailovers(t *testing.T) {
+	for seed := range uint64(12) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			m := newSplitModel(t, seed, newSplitChain(4))
+			random := m.random
+			m.diskBytes, m.budgetBytes = (48+random.Int64N(64))<<20, (8+random.Int64N(32))<<20
+			load := partLoad{
+				requestCount: 10 + random.IntN(20), partCount: 1 + random.IntN(30), checkpointBytes: random.IntN(2) * random.IntN(pb.MaxPayloadBytes),
+				resultBytes: random.IntN(pb.MaxPayloadBytes), heldTickCount: random.IntN(30), holdsJoin: random.IntN(3) == 0, optionBytes: random.IntN(1000),
+			}
+			load.heldPartCount = random.IntN(load.partCount + 1)
+			load.submit(m)
+			for range 5 {
+				m.runTicks(random.IntN(15))
+				m.replaceLeader()
+			}
+			m.requireDrained()
+			require.Less(t, m.peakStateBytes, m.budgetBytes+2*pb.MaxInlinePartBytes)
+		})
+	}
+}
+
+func TestCostOfPartsCoversTheirAccepts(t *testing.T) {
+	m := newSplitModel(t, 1, newSplitChain(4))
+	partLoad{requestCount: 1, partCount: 100, heldTickCount: 10, heldPartCount: 100, optionBytes: 1000}.submit(m)
+	m.runTicks(5)
+	require.Len(t, m.logged, 101)
+	require.Greater(t, m.memory.partBytes-100*partOverheadBytes, m.countStateBytes())
+	require.Greater(t, m.memory.partDiskBytes, DiskBytesPerLoggedByte*m.countStateBytes()*9/10)
+}
+
+func TestRetriedPartsWaitForDiskSpace(t *testing.T) {
+	m := newSplitModel(t, 1, newSplitChain(4))
+	m.diskBytes = 48 << 20
+	partLoad{heldTickCount: 10, heldPartCount: 1000, partCount: 1000}.submit(m)
+	failed := &wire.PartList{JoinStep: 3}
+	for range 1000 {
+		failed.Parts = append(failed.Parts, &wire.Part{Error: &pb.Error{Code: pb.CodeStageError}, ResumePoint: &wire.Checkpoint{}})
+	}
+	for range 25 {
+		m.submit(func(accept *wire.Accept, r *Request) {
+			accept.Request.Options = []*pb.Option{{Name: "language", Value: strings.Repeat("x", 1000)}}
+			r.IsRetry, r.Step, r.Input = true, 1, wire.EncodePartList(failed)
+		})
+	}
+	m.runTicks(3)
+	m.replaceLeader()
+	m.requireDrained()
+}
+
+func TestPartsWithLargeInputsResumeAtTheirCheckpoints(t *testing.T) {
+	m, input := newSplitModel(t, 1, newSplitChain(4)), make([]byte, 200_000)
+	m.runStage = func(r *Request, _, report *wire.Item) bool {
+		if r.IsPart() {
+			report.Failure, report.ResumePoint = &pb.Error{Code: pb.CodeStageError}, wire.NewResumePoint(1, input)
+		} else {
+			report.Input = encodeTestParts(100, "")
+		}
+		return true
+	}
+	r := m.submit(nil)
+	m.requireDrained()
+	parts := r.outcome.ResumePoint.DecodePartList().Parts
+	require.Len(t, parts, 100)
+	for index, part := range parts {
+		require.NotNil(t, part.ResumePoint, index)
+		require.Equal(t, index < 20, part.ResumePoint.Step == 1, index)
+	}
+}
