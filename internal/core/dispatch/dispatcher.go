@@ -82,6 +82,8 @@ type Dispatcher struct {
 	unresolvedWorkers []*workerLink
 	// departures has the workers that have recently drained or moved to another partition, oldest first.
 	departures []workerDeparture
+	// lostLinkFailures is ordered by dueAt.
+	lostLinkFailures []lostLinkFailure
 	// stages holds those of pools, and the retired ones that still have items.
 	stages []*hostedStage
 	// outputQueues covers the items of all stages.
@@ -206,7 +208,7 @@ func (d *Dispatcher) SumReservedRates() (rate float64, isKnown bool) {
 // is ready to take. A host that has had an at_most_once batch waits for a silent leader until
 // the caller's timeout, because such a result cannot be recomputed.
 func (d *Dispatcher) IsDrained(now time.Duration) bool {
-	if d.HasAtMostOnceBatch() {
+	if d.HasAtMostOnceBatch() || len(d.lostLinkFailures) > 0 {
 		return false
 	}
 	hasLease, hasUsedIntents := now < d.getLeaseEnd(), d.lastNonce != d.config.FirstNonce
@@ -237,6 +239,7 @@ func (d *Dispatcher) TakeOutput(now time.Duration) *DispatcherOutput {
 		wakeAt = min(wakeAt, d.runStage(now, d.stages[index]))
 	}
 	d.stages = slices.DeleteFunc(d.stages, func(stage *hostedStage) bool { return stage.isClosed })
+	wakeAt = min(wakeAt, d.reportLostLinkFailures(now))
 	d.pending.WakeAt = min(wakeAt, d.flushOutboxes(now))
 	d.returned.reset()
 	d.pending, d.returned = d.returned, d.pending

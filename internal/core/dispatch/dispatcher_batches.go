@@ -349,5 +349,9 @@ func (d *Dispatcher) failItem(now time.Duration, stage *hostedStage, failure sch
 	}
 	failed.Timings = wire.SetTiming(failed.Timings, stage.pool.stageID, timing)
 	failed.Kind, failed.ResumePoint = wire.ItemKind_ITEM_KIND_COMPLETION, d.buildResumePoint(failed)
+	if failed.Nonce != 0 && visit.lastBatch != nil && visit.lastBatch.session.slot.worker.machine.IsLost {
+		d.lostLinkFailures = append(d.lostLinkFailures, lostLinkFailure{failed, visit.lastBatch.session.slot.worker, now + reconnectTimeout})
+		return
+	}
 	d.reportProgress(now, failed)
 }
