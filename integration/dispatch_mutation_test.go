@@ -85,7 +85,7 @@ var dispatchMutants = map[string]dispatchMutant{
 	"a batch continues past a checkpoint": {edit{"route/span.go", "if NeedsCheckpoint(previous, next) || ", "if "}, "uncommitted_input"},
 	"a batch continues off its items' routes": {
 		edit{"dispatch/dispatcher_spans.go", "if source.Route[member] != uint32(", "if false && source.Route[member] != uint32("}, "wrong_stage"},
-	"a later member's retry has no input":     {edit{"dispatch/dispatcher_spans.go", "ITEM_STATUS_SUCCEEDED, failed.Input", "ITEM_STATUS_SUCCEEDED, nil"}, "wrong_input"},
+	"a later member's retry has no input":     {edit{"dispatch/dispatcher_spans.go", "= result.GetResumeInput(index)", "= nil"}, "wrong_input"},
 	"a handed-back item is forwarded":         {edit{"../protocol/wire/forward.go", " && result.GetEnteredCount(index) == memberCount", ""}, "repeated_execution"},
 	"a crash counts against the first member": {edit{"scheduler/span.go", " || slices.ContainsFunc(requests, (*Request).RunsStageByStage)", ""}, "no_outcome"},
 	"a hung slot ends the others":             {edit{"replica/session.go", "func (s *Session[Link]) HasLeft() bool {", "func (s *Session[Link]) HasLeft() bool {\nif s.hasAbandonedSlot {\nreturn true\n}"}, "doubt_of_another_slot"},
