@@ -3,6 +3,7 @@ package ledger
 import (
 	"errors"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -46,9 +47,17 @@ type compactionFile struct {
 func (f *compactionFile) Write(data []byte) (int, error) {
 	if f.uncheckedBytes += len(data); f.uncheckedBytes >= pacedfs.WriteStepBytes {
 		if f.uncheckedBytes = 0; !f.fs.hasRoom() {
-			f.fs.wasPostponed.Store(true)
-			return 0, errCompactionPostponed
+			return 0, f.fs.postponeCompaction()
 		}
 	}
-	return f.File.Write(data)
+	writtenBytes, err := f.File.Write(data)
+	if errors.Is(err, syscall.ENOSPC) {
+		err = f.fs.postponeCompaction()
+	}
+	return writtenBytes, err
+}
+
+func (fs *compactionFS) postponeCompaction() error {
+	fs.wasPostponed.Store(true)
+	return errCompactionPostponed
 }

@@ -119,7 +119,10 @@ func openEngine(directory string, options Options, progress *progress) (*engine,
 	if e.db, err = openDB(directory, saved.Index, dbOptions); err != nil {
 		return nil, position{}, err
 	}
-	if err := errors.Join(e.queues.init(e.db, saved), e.findReplayEnd(saved.Index)); err != nil {
+	if err = errors.Join(e.queues.init(e.db, saved), e.findReplayEnd(saved.Index)); err == nil {
+		err = e.reclaimDeletedUndoRecords(saved.Index)
+	}
+	if err != nil {
 		return nil, position{}, errors.Join(err, e.db.Close())
 	}
 	e.writer.batch = e.db.NewBatch()

@@ -23,7 +23,7 @@ const (
 // newPebbleOptions passes corruption and background errors to fail.
 func newPebbleOptions(options Options, fail func(error)) *pebble.Options {
 	result := &pebble.Options{
-		FS:                 options.FS,
+		FS:                 tableFS{options.FS},
 		FormatMajorVersion: pebble.FormatTableFormatV6,
 		DisableWAL:         true,
 		ErrorIfNotExists:   true,

@@ -30,6 +30,8 @@ type queueStore struct {
 	// These belong to the writer: by stream, the lowest key that the open batch adds, and all of its digests.
 	addedKeys    map[string][]byte
 	addedDigests []slot.Digest
+	// unreclaimedBytes belongs to the writer too. It is the size of the starts since the last reclaimUndoRecords.
+	unreclaimedBytes int64
 	// filter is nil until the merger has built one, and nextFilter unless it is building one.
 	filter, nextFilter atomic.Pointer[digestFilter]
 	// mutex guards the remaining fields, which are indexed by stream.
@@ -133,6 +135,7 @@ func (q *queueStore) encodeStarts(batch, undo *pebble.Batch, index uint64, entry
 		if id := accept.message.Id; !isCancelled[[2]uint64{id.Term, id.Sequence}] {
 			added.lastHeadKey = added.lastKey
 		}
+		q.unreclaimedBytes += added.sizeBytes
 		stream := accept.message.Request.Stream
 		lastHeadKeys[stream] = q.markStarted(stream, added).lastHeadKey
 	}

@@ -77,8 +77,11 @@ func (e *engine) runTask(work task, isLast bool) {
 		}
 	}
 	w.uncapturedBytes += work.byteCount
-	isFlush := work.afterFlush != nil
-	isPersistDue := isFlush || e.isPersistDue()
+	if e.isReclaimDue() {
+		e.commitBatch()
+		e.reclaimUndoRecords()
+	}
+	isPersistDue := work.afterFlush != nil || e.isPersistDue()
 	if isLast || isPersistDue || work.inspect != nil || w.batch.Len()+e.records.CountPendingBytes() >= maxBatchBytes {
 		e.commitBatch()
 	}
@@ -86,14 +89,18 @@ func (e *engine) runTask(work task, isLast bool) {
 		work.inspect(w.state)
 	}
 	if isPersistDue {
-		w.capturedClockUS, w.uncapturedBytes = w.state.clockUS, 0
-		e.drawPersistAdvance()
-		w.state.unfinished.detachOldRequests()
-		generation := e.records.Seal(wire.FromMicroseconds(w.state.clockUS), isFlush)
-		e.startPersist(persistRequest{
-			state: w.state.capture(), unfinishedBytes: w.state.unfinishedBytes, generation: generation, afterFlush: work.afterFlush,
-		})
+		e.captureState(work.afterFlush)
 	}
+}
+
+// captureState follows commitBatch. afterFlush is described in persistRequest.
+func (e *engine) captureState(afterFlush func(error)) {
+	w := &e.writer
+	w.capturedClockUS, w.uncapturedBytes = w.state.clockUS, 0
+	e.drawPersistAdvance()
+	w.state.unfinished.detachOldRequests()
+	generation := e.records.Seal(wire.FromMicroseconds(w.state.clockUS), afterFlush != nil)
+	e.startPersist(persistRequest{state: w.state.capture(), unfinishedBytes: w.state.unfinishedBytes, generation: generation, afterFlush: afterFlush})
 }
 
 func (e *engine) storeEntry(c change) error {

@@ -67,7 +67,7 @@ func (r *Replica) receiveRaftMessage(message *logpb.RaftMessage) {
 			r.startRecovery("the disk lacks entries that the Raft ID has acknowledged")
 			return
 		}
-		if messageType == raftpb.MsgApp && (r.needsSnapshot || r.writer.unwrittenBytes > maxBacklogBytes) {
+		if messageType == raftpb.MsgApp && (r.needsSnapshot || r.writer.unwrittenBytes > maxBacklogBytes || r.isAheadOfDisk()) {
 			return
 		}
 		if message.IsSuccessor && message.Term == r.term {

@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	"go.etcd.io/raft/v3/raftpb"
 
 	"example.com/vireo/internal/storage/raftlog/logpb"
 )
@@ -23,4 +24,24 @@ func TestLeaderListsTheDiskSpaceOfActiveVoters(t *testing.T) {
 	require.Contains(t, h.ListDiskSpaces().Silent, other)
 	h.ticks += diskSpaceTicks
 	require.Empty(t, h.ListDiskSpaces().Silent)
+}
+
+func TestFollowerAppendsOnlyWhatItsMeasuredDiskSpaceCovers(t *testing.T) {
+	const entryBytes = 1000
+	h := newVoter(t, nil)
+	measureAt := func(index uint64) {
+		h.SetHealth(Health{DiskSpace: &logpb.DiskSpace{Index: index, FreeBytes: (1 + 2.5*diskBytesPerEntryByte) * entryBytes, MarginBytes: 2 * entryBytes}})
+	}
+	sendEntries := func() (lastIndex uint64) {
+		for range 10 {
+			last := h.log.getLastPosition()
+			entry := &logpb.Entry{Index: last.Index + 1, Term: 2, Data: make([]byte, entryBytes)}
+			h.receive(raftpb.MsgApp, &logpb.RaftMessage{From: secondID, Term: 2, Index: last.Index, LogTerm: last.Term, Commit: entry.Index, Entries: []*logpb.Entry{entry}})
+		}
+		return h.log.terms.GetLastIndex()
+	}
+	measureAt(1)
+	require.Equal(t, uint64(4), sendEntries())
+	measureAt(4)
+	require.Equal(t, uint64(7), sendEntries())
 }
