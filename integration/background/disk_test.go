@@ -11,6 +11,7 @@ import (
 	pb "example.com/vireo/api/vireov1"
 	"example.com/vireo/client"
 	"example.com/vireo/internal/bench/clustertest"
+	"example.com/vireo/internal/ops/backup"
 	"example.com/vireo/internal/sys/testwait"
 )
 
@@ -42,5 +43,31 @@ func TestOutcomesOfABacklogLeaveDiskSpaceToOtherStreams(t *testing.T) {
 		require.Equal(t, client.StatusSucceeded, c.submit(client.Request{Stream: "preview", Key: "preview"}).Status)
 		cancelled, _ := c.client.Cancel(c.newContext(), last)
 		require.Equal(t, pb.CodeCancelled, cancelled.Error.Code)
+	})
+}
+
+func TestEveryFailureOfARestoredBacklogCanBeRetried(t *testing.T) {
+	t.Parallel()
+	clustertest.RunInMountNamespace(t, func() {
+		c, keys := startCluster(t, 1), listKeys("doc-", smallDiskMiB<<20/3/largeContentBytes)
+		c.stopStarts("import")
+		for _, key := range keys {
+			require.Equal(t, client.StatusAccepted, c.enqueue(client.Request{Stream: "import", Key: key, Payload: makeRandomContent()}).Status)
+		}
+		c.options.Chain.Streams[0].Paused = true // until the restored members have small disks
+		c.restore(c.takeBackup(), backup.Parameters{})
+		clustertest.MoveToSmallDisks(t, c.Cluster, smallDiskMiB)
+		c.resumeStarts("import")
+		for _, key := range keys {
+			require.Equal(t, pb.CodeEffectUnknown, c.get("import", key).Error.Code)
+		}
+		retriableCount := 0
+		for failure, err := range c.client.ListFailures(c.newContext(), &pb.FailureFilter{Stream: "import", KeyPrefix: "doc-"}) {
+			require.NoError(t, err)
+			if failure.ResumeStage != "" {
+				retriableCount++
+			}
+		}
+		require.Equal(t, len(keys), retriableCount)
 	})
 }

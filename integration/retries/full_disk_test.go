@@ -2,9 +2,8 @@ package retries
 
 import (
 	"crypto/rand"
-	"slices"
+	"strings"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -12,6 +11,7 @@ import (
 	"example.com/vireo/client"
 	"example.com/vireo/internal/bench/clustertest"
 	"example.com/vireo/internal/ops/localcluster"
+	"example.com/vireo/internal/sys/testwait"
 )
 
 func TestKeptFailuresLeaveDiskSpaceForOtherStreamsAndTheirRetries(t *testing.T) {
@@ -22,28 +22,31 @@ func TestKeptFailuresLeaveDiskSpaceForOtherStreamsAndTheirRetries(t *testing.T) 
 		c, keys := startCluster(t, 1, "summarize, effect: none"), listKeys(diskMiB<<20/payloadBytes)
 		clustertest.MoveToSmallDisks(t, c.Cluster, diskMiB)
 		c.breakStage("summarize")
+		var failedKeys []string
 		for _, key := range keys {
-			payload, startedAt := make([]byte, payloadBytes), time.Now()
+			payload, answer := make([]byte, payloadBytes), client.Answer{Status: client.StatusRefused}
 			_, _ = rand.Read(payload) // it never fails
-			answer := c.submit(client.Request{Stream: "mail", Key: key, Payload: payload})
-			require.Equal(t, client.StatusFailed, answer.Status, "%s after %v: %v", key, time.Since(startedAt), answer.Error)
+			testwait.Until(t, "the request fails, or its stream is refused for its failures", func() bool {
+				answer, _ = c.client.Submit(c.newContext(), client.Request{Stream: "mail", Key: key, Payload: payload})
+				return answer.Status != client.StatusRefused || strings.Contains(answer.Error.Message, "kept failures")
+			})
+			if answer.Status == client.StatusRefused {
+				require.Equal(t, pb.CodeStorageFull, answer.Error.Code)
+				continue
+			}
+			require.Equal(t, client.StatusFailed, answer.Status, "%s: %v", key, answer.Error)
+			failedKeys = append(failedKeys, key)
+		}
+		require.InDelta(t, len(keys)/5, len(failedKeys), float64(len(keys)/10))
+		require.Len(t, c.listFailures(&pb.FailureFilter{Stream: "mail"}), len(failedKeys))
+
+		c.submitFailing("strict", "other")
+		require.NotContains(t, c.retry(selectStream("mail")), "not_kept")
+		for _, key := range failedKeys {
+			require.Equal(t, client.StatusFailed, c.readGeneration("mail", key, 2).Status)
 		}
 		clustertest.MoveToSmallDisks(t, c.Cluster, diskMiB) // the log is truncated by now
 		require.Contains(t, c.ListNodes(localcluster.RoleLog)[0].ReadLogTail(1000), "snapshot")
-		require.Len(t, c.listFailures(&pb.FailureFilter{Stream: "mail"}), len(keys), "a failure without its content is listed too")
-
-		c.submitFailing("strict", "other")
-		counts := c.retry(selectStream("mail"))
-		t.Logf("results of the retry: %v", counts)
-		retriedCount := counts[""]
-		if retriedCount+counts["not_kept"] < len(keys) { // a page is lost with its count if its leader is too slow
-			retriedCount = len(slices.DeleteFunc(slices.Clone(keys), func(key string) bool { return c.readGeneration("mail", key, 1).LatestGeneration != 2 }))
-		}
-		require.Equal(t, len(keys), retriedCount+counts["not_kept"], "each failure is retried or named as skipped")
-		require.Greater(t, retriedCount, len(keys)/10)
-		for _, key := range keys[:len(keys)/10] {
-			require.Equal(t, client.StatusFailed, c.readGeneration("mail", key, 2).Status)
-		}
 
 		c.repairStage("summarize")
 		require.Equal(t, client.StatusSucceeded, c.submit(client.Request{Stream: "plain", Key: "new"}).Status)
@@ -51,6 +54,7 @@ func TestKeptFailuresLeaveDiskSpaceForOtherStreamsAndTheirRetries(t *testing.T) 
 		request := selectStream("mail")
 		request.Filter.Generation = 2
 		require.NotContains(t, c.retry(request), "not_kept", "a retry that fails can be retried again")
-		c.requireOneExecution("mail", 3, 0, keys[:len(keys)/10]...)
+		c.requireOneExecution("mail", 3, 0, failedKeys...)
+		require.Equal(t, client.StatusSucceeded, c.submit(client.Request{Stream: "mail", Key: "new"}).Status, "the retries have freed the space")
 	})
 }

@@ -20,6 +20,6 @@ or one retry against a stage that is still broken would end every key's generati
 My first limit fell to zero with the free space. The audit then ran while other files had filled the machine's disk to the reserve, and reported 21 `not_kept` skips with a tiny amount kept.
 The spare space now counts as at least an eighth of the reserve (`TestKeptFailuresHaveAShareOfTheSpareSpace`).
 
-**Remaining.** A retry still frees nothing, so a stream at its limit stays there until its failures expire. Objects are not counted.
+**Remaining.** Objects are not counted. [KN16](KN16-failures-beyond-the-share-are-dropped.md) has since replaced the omission of content by a refusal.
 
 **Test.** `TestKeptFailuresLeaveDiskSpaceForOtherStreamsAndTheirRetries`.

@@ -32,7 +32,7 @@ type diskAccount struct {
 	// totals is ordered by index. A measurement before the first counts as taken at it.
 	totals           []commitTotal
 	updateAt, warnAt time.Duration
-	// keptWarnAt is warnAt for failures whose content is not kept.
+	// keptWarnAt is warnAt for streams whose kept failures have reached their share.
 	keptWarnAt time.Duration
 	// warnedCount is the number of denied claims at the last warning.
 	warnedCount uint64

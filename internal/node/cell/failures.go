@@ -13,7 +13,6 @@ import (
 	"example.com/vireo/internal/protocol/slot"
 	"example.com/vireo/internal/protocol/wire"
 	"example.com/vireo/internal/storage/ledger"
-	"example.com/vireo/internal/storage/raftlog/logpb"
 )
 
 // failuresService serves wire.CellFailures to gateways, which have checked the token.
@@ -30,27 +29,26 @@ func (l *leader) buildFailureRetention(r *request, outcome *wire.Item) *wire.Fai
 	stream := l.chain.Streams[r.Stream]
 	retention := &wire.FailureRetention{DurationUs: stream.KeepFailedUs, FailedUnixMs: time.Now().UnixMilli(), ResumePoint: outcome.ResumePoint}
 	retention.IsInDoubt, retention.ParallelStages = l.isInDoubt(r), uint32(r.ParallelStages)
-	if !l.hasRoomToKeep(stream.Name, r.IsRetry) { // it then takes about as much space as any outcome
-		retention.OmitsContent, retention.DurationUs = true, min(stream.KeepFailedUs, ledger.GetRetention(stream).Microseconds())
-		retention.ResumePoint = &wire.Checkpoint{Step: outcome.ResumePoint.GetStep()}
-	}
 	return retention
 }
 
-// hasRoomToKeep counts the Raft log as free space, because a nearly full node truncates it.
-func (l *leader) hasRoomToKeep(stream string, isRetry bool) bool {
-	spaces := l.node.log.ListDiskSpaces().Active
-	if len(spaces) == 0 {
+// hasRoomToKeep reports whether stream may accept a request. The failure of an accepted one is always kept.
+func (l *leader) hasRoomToKeep(stream *pb.Stream) bool {
+	if stream.KeepFailedUs == 0 {
 		return true
 	}
-	freeBytes := findLowerMedian(spaces, func(space *logpb.DiskSpace) int64 { return space.FreeBytes + space.ReclaimableBytes })
-	hasRoom := l.node.ledger.GetKeptSpace().HasRoom(stream, freeBytes, isRetry)
-	if !hasRoom && l.now >= l.disk.keptWarnAt {
+	l.measureSpareDisk()
+	return l.node.ledger.GetKeptSpace().HasRoom(stream.Name, l.background.disk.spareBytes+l.background.disk.reservedBytes)
+}
+
+func (l *leader) refuseForKeptFailures(caller waiter, stream int) {
+	const message = "the stream's kept failures have reached their share of the disk; retry them, enlarge the disk, or turn keep_failed off"
+	if l.now >= l.disk.keptWarnAt {
 		l.disk.keptWarnAt = l.now + diskWarningInterval
-		l.node.logger.Warn("kept failures have reached their share of the disk, so new ones cannot be retried; hold the failing stage, or enlarge the disk",
-			"stream", stream, "free_bytes", freeBytes)
+		l.node.logger.Warn(message, "stream", l.chain.Streams[stream].Name)
 	}
-	return hasRoom
+	l.streamStatus[stream].Refused++
+	l.replyError(caller, pb.Status_STATUS_REFUSED, pb.CodeStorageFull, message)
 }
 
 // ListCellFailures sees every failure that a client has heard of before the call.

@@ -117,10 +117,10 @@ func (l *leader) prepareRetries(candidates []retryCandidate) error {
 		candidate := &candidates[index]
 		candidate.request, candidate.skipReason, candidate.retryID = nil, nil, nil
 		switch {
+		case record != nil && !record.RefersTo(candidate.Stored):
+			candidate.skipReason, candidate.retryID = newAlreadyRetriedError(), record.FindRetryID(candidate.callID)
 		case record == nil || candidate.content.Accept == nil:
 			candidate.skipReason = newExpiredFailureError()
-		case !record.RefersTo(candidate.Stored):
-			candidate.skipReason, candidate.retryID = newAlreadyRetriedError(), record.FindRetryID(candidate.callID)
 		default:
 			candidate.request = l.buildRetry(candidate, record)
 		}

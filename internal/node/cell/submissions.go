@@ -181,6 +181,8 @@ func (l *leader) handleSubmissions(batch *submissionBatch) {
 			movedTags = append(movedTags, submission.Tag)
 		case submission.Mode == wire.SubmissionMode_SUBMISSION_MODE_ACCEPT && objectRefusal != "":
 			l.replyError(caller, pb.Status_STATUS_REFUSED, pb.CodeUnavailable, objectRefusal)
+		case submission.Mode == wire.SubmissionMode_SUBMISSION_MODE_ACCEPT && !l.hasRoomToKeep(l.chain.Streams[stream]):
+			l.refuseForKeptFailures(caller, stream)
 		case submission.Mode == wire.SubmissionMode_SUBMISSION_MODE_ACCEPT:
 			candidate.assignStream(stream, batch.getDueTime(submission), batch.getTransit(submission))
 			if candidate.IsBackground() {

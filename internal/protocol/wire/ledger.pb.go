@@ -1099,8 +1099,10 @@ type RetryOrigin struct {
 	// group's first stage, and listed the stages from there to this one in skipped_stages.
 	ResumeStep    uint32   `protobuf:"varint,3,opt,name=resume_step,json=resumeStep,proto3" json:"resume_step,omitempty"`
 	SkippedStages []string `protobuf:"bytes,4,rep,name=skipped_stages,json=skippedStages,proto3" json:"skipped_stages,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// StoredFailure.expiry_clock_us of the last generation, whose content the retry's outcome makes obsolete. It is 0 in older logs.
+	FailureExpiryClockUs int64 `protobuf:"varint,5,opt,name=failure_expiry_clock_us,json=failureExpiryClockUs,proto3" json:"failure_expiry_clock_us,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *RetryOrigin) Reset() {
@@ -1159,6 +1161,13 @@ func (x *RetryOrigin) GetSkippedStages() []string {
 		return x.SkippedStages
 	}
 	return nil
+}
+
+func (x *RetryOrigin) GetFailureExpiryClockUs() int64 {
+	if x != nil {
+		return x.FailureExpiryClockUs
+	}
+	return 0
 }
 
 // Generation is a finished request whose key has been retried since.
@@ -1247,7 +1256,7 @@ type FailureRetention struct {
 	FailedUnixMs int64 `protobuf:"varint,2,opt,name=failed_unix_ms,json=failedUnixMs,proto3" json:"failed_unix_ms,omitempty"`
 	// If set, its step and input replace those of the last checkpoint.
 	ResumePoint *Checkpoint `protobuf:"bytes,3,opt,name=resume_point,json=resumePoint,proto3" json:"resume_point,omitempty"`
-	// The disk has no room for the payload and the input, so the failure can only be listed.
+	// Only in logs of disk format 3: the disk had no room for the payload and the input, so the failure can only be listed.
 	OmitsContent bool `protobuf:"varint,4,opt,name=omits_content,json=omitsContent,proto3" json:"omits_content,omitempty"`
 	// The original of a restored cluster may have applied the request's effects, so a retry needs repeat_at_most_once.
 	IsInDoubt bool `protobuf:"varint,5,opt,name=is_in_doubt,json=isInDoubt,proto3" json:"is_in_doubt,omitempty"`
@@ -2124,13 +2133,14 @@ const file_internal_protocol_wire_ledger_proto_rawDesc = "" +
 	"\n" +
 	"has_intent\x18\t \x01(\bR\thasIntent\x12#\n" +
 	"\romitted_bytes\x18\n" +
-	" \x01(\x03R\fomittedBytes\"\xb7\x01\n" +
+	" \x01(\x03R\fomittedBytes\"\xee\x01\n" +
 	"\vRetryOrigin\x128\n" +
 	"\vgenerations\x18\x01 \x03(\v2\x16.vireo.wire.GenerationR\vgenerations\x12&\n" +
 	"\x0fexpiry_clock_us\x18\x02 \x01(\x03R\rexpiryClockUs\x12\x1f\n" +
 	"\vresume_step\x18\x03 \x01(\rR\n" +
 	"resumeStep\x12%\n" +
-	"\x0eskipped_stages\x18\x04 \x03(\tR\rskippedStages\"\xcd\x01\n" +
+	"\x0eskipped_stages\x18\x04 \x03(\tR\rskippedStages\x125\n" +
+	"\x17failure_expiry_clock_us\x18\x05 \x01(\x03R\x14failureExpiryClockUs\"\xcd\x01\n" +
 	"\n" +
 	"Generation\x12#\n" +
 	"\x02id\x18\x01 \x01(\v2\x13.vireo.v1.RequestIDR\x02id\x123\n" +

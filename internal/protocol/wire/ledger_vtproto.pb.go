@@ -1101,6 +1101,11 @@ func (m *RetryOrigin) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.FailureExpiryClockUs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FailureExpiryClockUs))
+		i--
+		dAtA[i] = 0x28
+	}
 	if len(m.SkippedStages) > 0 {
 		for iNdEx := len(m.SkippedStages) - 1; iNdEx >= 0; iNdEx-- {
 			i -= len(m.SkippedStages[iNdEx])
@@ -2578,6 +2583,9 @@ func (m *RetryOrigin) SizeVT() (n int) {
 			l = len(s)
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.FailureExpiryClockUs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.FailureExpiryClockUs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5678,6 +5686,25 @@ func (m *RetryOrigin) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.SkippedStages = append(m.SkippedStages, stringValue)
 			iNdEx = postIndex
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FailureExpiryClockUs", wireType)
+			}
+			m.FailureExpiryClockUs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.FailureExpiryClockUs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -65,9 +65,12 @@ type engine struct {
 	stateFileBytes atomic.Int64
 	// postponedOverheadBytes is 0 unless the last state file did not fit. It is then that file's size without the unfinished requests.
 	postponedOverheadBytes atomic.Int64
-	// expiryMarkers and listing belong to the persister.
-	expiryMarkers *expiryMarkers
-	listing       directoryListing
+	// deletedContentBytes of retried failures may still be in Pebble's files.
+	deletedContentBytes atomic.Int64
+	// expiryMarkers, listing and retriedContents belong to the persister.
+	retriedContents []retriedContent
+	expiryMarkers   *expiryMarkers
+	listing         directoryListing
 	// unflushedBytes were written to Pebble since the last flush began.
 	unflushedBytes atomic.Int64
 	// maxUnflushedBytes is the size of all memtables.

@@ -170,3 +170,35 @@ func TestKeptContentLeavesTheDiskWhenItsTimeEnds(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, later, string(content.Accept.Request.Payload))
 }
+
+func TestOutcomeOfARetryFreesTheContentOfItsFailure(t *testing.T) {
+	for _, restarts := range []bool{false, true} {
+		f, input := newMemoryFixture(t), make([]byte, testPayloadBytes)
+		_, _ = rand.Read(input) // it never fails
+		failure := f.buildFailure("a")
+		failure.Completions[0].FailureRetention.ResumePoint.Input = input
+		f.commit(failure)
+		require.NoError(t, f.Flush())
+		failures, _, err := f.ListFailures(&pb.FailureFilter{Stream: "short"}, nil, 1)
+		require.NoError(t, err)
+
+		retry := f.buildFailure("a")
+		retry.Accepts[0].Origin = f.findRecord("a").BuildOrigin(1)
+		f.commit(retry)
+		content, err := f.ReadFailureContent(failures[0])
+		require.NoError(t, err)
+		require.NotNil(t, content.Accept, "a restored copy may lack the retry until a state file has it")
+		require.NoError(t, f.Flush())
+		if restarts {
+			f.restart()
+		}
+		require.NoError(t, new(retriedEraser).eraseDeleted(t.Context(), f.engine))
+		require.Less(t, f.engine.estimateKeptBytes(nil), int64(testPayloadBytes/2))
+
+		failures, _, err = f.ListFailures(&pb.FailureFilter{Stream: "short", Generation: 2}, nil, 1)
+		require.NoError(t, err)
+		content, err = f.ReadFailureContent(failures[0])
+		require.NoError(t, err)
+		require.Equal(t, "scanned", string(content.ResumePoint.Input))
+	}
+}

@@ -40,7 +40,7 @@ func (r *Record) BuildOrigin(callID uint64) *wire.RetryOrigin {
 	last := &wire.Generation{
 		Id: r.ID, Outcome: wire.PackOutcome(r.Outcome), DeadlineUs: r.Deadline.Microseconds(), DueClockUs: r.DueClock.Microseconds(), RetryCallId: callID,
 	}
-	return &wire.RetryOrigin{Generations: append(slices.Clip(r.earlierGenerations), last), ExpiryClockUs: r.expiryClockUS}
+	return &wire.RetryOrigin{Generations: append(slices.Clip(r.earlierGenerations), last), ExpiryClockUs: r.expiryClockUS, FailureExpiryClockUs: r.failureExpiryClockUS}
 }
 
 // FindRetryID returns the ID of the generation of r's key that the call callID has started, or nil. r is a result of Lookup.

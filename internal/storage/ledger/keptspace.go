@@ -15,19 +15,16 @@ type KeptSpace struct {
 // GetKeptSpace returns nil or the last measurement.
 func (l *Ledger) GetKeptSpace() *KeptSpace { return l.progress.keptSpace.Load() }
 
-// HasRoom reports whether the content of another failure of stream may be kept on a disk with freeBytes.
+// HasRoom reports whether a disk with freeBytes has room for the failures of further requests of stream.
 //
-// Of the space that neither the reserve nor other data takes, one stream's failures may have a fifth, and those of all
-// streams a third. Failed retries may raise that to three quarters, so that all can fail once more and still be kept.
-func (s *KeptSpace) HasRoom(stream string, freeBytes int64, isRetry bool) bool {
+// Of the space that neither the reserve nor other data takes, one stream's failures may have a fifth, and those of
+// all streams a third. A few fit regardless, so other data or other streams' failures refuse no healthy stream.
+func (s *KeptSpace) HasRoom(stream string, freeBytes int64) bool {
 	if s == nil {
 		return true
 	}
-	spareBytes := max(freeBytes-s.reservedBytes, s.reservedBytes/8) // a few failures are kept even if other data has filled the disk
-	if isRetry {
-		return s.totalBytes <= 3*spareBytes
-	}
-	return s.totalBytes <= spareBytes/2 && s.streamBytes[stream] <= spareBytes/4
+	spareBytes, streamBytes := freeBytes-s.reservedBytes, s.streamBytes[stream]
+	return streamBytes <= s.reservedBytes/32 || streamBytes <= spareBytes/4 && s.totalBytes <= spareBytes/2
 }
 
 // CountSpareBytes returns the part of freeBytes that the reserve leaves, and the size of that reserve.

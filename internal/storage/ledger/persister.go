@@ -15,6 +15,7 @@ type persistRequest struct {
 	state           *wire.LedgerState
 	unfinishedBytes int
 	generation      *recordstore.Generation
+	retriedContents []retriedContent
 	// afterFlush, if not nil, takes nil once the state is durable, or else ErrNoDiskSpace or the ledger's failure.
 	afterFlush func(error)
 }
@@ -52,6 +53,7 @@ func (e *engine) runMerger(ctx, dbFailure context.Context) {
 	eraser := feedEraser{engine: e, dbFailure: dbFailure, erased: map[string]offsetRanges{}}
 	failures := failureEraser{isCompacted: map[string]bool{}}
 	var queues queueEraser
+	var retried retriedEraser
 	for {
 		select {
 		case <-e.mergeSignals:
@@ -64,6 +66,9 @@ func (e *engine) runMerger(ctx, dbFailure context.Context) {
 			}
 			if err == nil {
 				err = queues.eraseStarted(dbFailure, e)
+			}
+			if err == nil {
+				err = retried.eraseDeleted(dbFailure, e)
 			}
 			if ctx.Err() == nil {
 				e.report("merge the index and compact the feed", err)
@@ -92,6 +97,7 @@ func (e *engine) writeState(request persistRequest) error {
 		return errors.Join(err, request.generation.Discard())
 	}
 	state := request.state
+	e.retriedContents = append(e.retriedContents, request.retriedContents...)
 	manifest, obsoleteNames, err := e.records.Persist(request.generation)
 	if err != nil {
 		return err
@@ -108,7 +114,10 @@ func (e *engine) writeState(request persistRequest) error {
 	e.postponedOverheadBytes.Store(0)
 	e.stateFileBytes.Store(stateBytes)
 	e.progress.durable.Store(&view{index: state.Index, term: state.Term})
-	return errors.Join(e.expiryMarkers.removeAll(), e.records.RemoveObsolete(obsoleteNames), e.deleteRemovedRecords(state), e.queues.deleteUndoRecords(e.db, state.Index))
+	return errors.Join(
+		e.expiryMarkers.removeAll(), e.records.RemoveObsolete(obsoleteNames), e.deleteRemovedRecords(state),
+		e.queues.deleteUndoRecords(e.db, state.Index), e.deleteRetriedContents(),
+	)
 }
 
 // replaceStateFile keeps the previous file if it returns ErrNoDiskSpace.

@@ -10,8 +10,12 @@ import (
 	"time"
 )
 
-// Started requests are compacted away at once if they take 1/urgentErasureDivisor of the available disk space.
+// Deleted payloads are compacted away at once if they take 1/urgentErasureDivisor of the available disk space.
 const urgentErasureDivisor = 8
+
+func (e *engine) isErasureUrgent(deletedBytes int64) bool {
+	return deletedBytes > max(e.progress.diskSpace.Load().GetFreeBytes()/urgentErasureDivisor, 0)
+}
 
 // startedRange describes requests that have left one queue.
 type startedRange struct {
@@ -57,7 +61,7 @@ func (r *queueEraser) eraseStarted(dbFailure context.Context, e *engine) error {
 	for _, removed := range started {
 		startedBytes += removed.sizeBytes
 	}
-	isUrgent := startedBytes > 0 && startedBytes > e.progress.diskSpace.Load().GetFreeBytes()/urgentErasureDivisor
+	isUrgent := e.isErasureUrgent(startedBytes)
 	if !isUrgent && time.Since(r.erasedAt) < feedErasureInterval {
 		return nil
 	}

@@ -38,6 +38,8 @@ type writer struct {
 	batch   *pebble.Batch
 	// replayEndIndex is the last entry that Pebble had when it was opened.
 	replayEndIndex uint64
+	// retriedContents are those since the last capture.
+	retriedContents []retriedContent
 	// prefetched is the buffer of prefetchRequests.
 	prefetched []*request
 	// capturedClockUS and uncapturedBytes describe the last capture for the persister.
@@ -100,7 +102,10 @@ func (e *engine) captureState(afterFlush func(error)) {
 	e.drawPersistAdvance()
 	w.state.unfinished.detachOldRequests()
 	generation := e.records.Seal(wire.FromMicroseconds(w.state.clockUS), afterFlush != nil)
-	e.startPersist(persistRequest{state: w.state.capture(), unfinishedBytes: w.state.unfinishedBytes, generation: generation, afterFlush: afterFlush})
+	e.startPersist(persistRequest{
+		state: w.state.capture(), unfinishedBytes: w.state.unfinishedBytes, generation: generation, retriedContents: w.retriedContents, afterFlush: afterFlush,
+	})
+	w.retriedContents = nil
 }
 
 func (e *engine) storeEntry(c change) error {
@@ -116,6 +121,9 @@ func (e *engine) storeEntry(c change) error {
 		err = e.replayOutputs(c)
 	} else {
 		err = e.encodeOutputs(w.batch, c)
+	}
+	if err == nil {
+		w.retriedContents, err = appendRetriedContents(w.retriedContents, &w.output)
 	}
 	return errors.Join(err, w.encoder.encodeRecords(e.records, &w.output, c.position.clockUS), e.queues.storeChanges(e.db, w.batch, c.position.index, &w.entry))
 }
