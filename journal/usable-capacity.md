@@ -17,3 +17,8 @@ all others, and the stage stopped. `internal/core/scheduler/eligibility.go` now 
 | A shard gave a slot to another stage and claimed it back in the same instant, so that stage never got it (found by `TestHealthyRequestsAreNotDelayedByDeferredOnes`) | a slot that is redirected to another stage is not claimed for 0.1 s |
 
 The check has no `at_most_once` stage, canary or partition, and at most one frozen or paused worker.
+
+## Partitions
+
+The census lists a worker under the stages that it can run now, and names those at which it is a canary. A partition whose workers all fail gets guests, not further workers:
+its own documents may be the cause, and it would then take all but one worker of every other partition.

@@ -1,6 +1,7 @@
 package dispatch
 
 import (
+	"slices"
 	"time"
 
 	"example.com/vireo/internal/protocol/wire"
@@ -111,8 +112,9 @@ func (d *Dispatcher) evacuateStage(now time.Duration, stage *hostedStage) {
 	if stage.scheduler.HasQueued() {
 		d.passOnQueue(now, stage)
 	}
-	// A host that reaches only a canary's workers still gets their results.
-	if d.isAtMostOnce(stage) || len(stage.pool.slots) > 0 && stage.pool.silentCount == 0 {
+	// A host that reaches only a canary's workers, or draining ones, still gets their results.
+	hasDrainingWorker := slices.ContainsFunc(stage.pool.links, func(worker *workerLink) bool { return worker.isDraining && !worker.isSilent })
+	if d.isAtMostOnce(stage) || (len(stage.pool.slots) > 0 || hasDrainingWorker) && stage.pool.silentCount == 0 {
 		return
 	}
 	pingTimeout := workerPingInterval

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"example.com/vireo/internal/core/partition"
+	"example.com/vireo/internal/core/route"
 	"example.com/vireo/internal/protocol/wire"
 )
 
@@ -34,25 +35,31 @@ func (d *Dispatcher) followBalanceOrder(now time.Duration, cell *cellSession, or
 	d.send(cell.link, &wire.DispatchMessage{Term: cell.term, Census: census})
 }
 
-// groupWorkers omits the workers that are only on their way to this partition, or have left it.
+// groupWorkers omits the workers that are only on their way to this partition, or have left it, and the stages that they cannot run now.
 func (d *Dispatcher) groupWorkers() (groups []*workerGroup) {
 	var workers []*workerLink
 	kinds := map[*workerLink]partition.Kind{}
 	for index, pool := range d.pools {
-		limitedVersion := d.findLimitedVersion(pool)
+		canary := d.table.Chain.Stages[index].Canary
 		for _, worker := range pool.links {
+			if worker.countSlotsOf(pool) == 0 {
+				continue
+			}
 			kind, isListed := kinds[worker]
 			if !isListed {
 				workers = append(workers, worker)
 			}
-			isLimited := limitedVersion != noVersion && worker.getVersion(pool) == limitedVersion
-			kinds[worker] = partition.Kind{Units: kind.Units | 1<<index, Pool: worker.hello.Pool, IsCanary: kind.IsCanary || isLimited}
+			kind.Units, kind.Pool = kind.Units|1<<index, worker.hello.Pool
+			if canary != nil && worker.getVersion(pool) == canary.Version {
+				kind.CanaryUnits |= 1 << index
+			}
+			kinds[worker] = kind
 		}
 	}
 	groupByKind := map[partition.Kind]*workerGroup{}
 	for _, worker := range workers {
 		position, slotCount := slices.Index(d.listServedPartitions(worker), uint32(d.config.Partition)), uint32(worker.countAvailableSlots())
-		if position < 0 || slotCount == 0 {
+		if position < 0 {
 			continue
 		}
 		group := groupByKind[kinds[worker]]
@@ -67,8 +74,26 @@ func (d *Dispatcher) groupWorkers() (groups []*workerGroup) {
 		group.members = append(group.members, worker)
 		group.WorkerCount++
 		group.SlotCount += slotCount
+		if worker.isFailing() {
+			group.FailingWorkerCount++
+		}
 	}
 	return groups
+}
+
+// isFailing reports whether the worker has slots at some stage of this host, of which none had a success in its last batch.
+func (w *workerLink) isFailing() bool {
+	var failingStages, healthyStages route.Set
+	for _, slot := range w.slots {
+		switch {
+		case slot.joined == nil:
+		case slot.joined.scheduled.HasFailed():
+			failingStages |= 1 << slot.pool.index
+		default:
+			healthyStages |= 1 << slot.pool.index
+		}
+	}
+	return failingStages&^healthyStages != 0
 }
 
 // listServedPartitions returns the worker's home first.

@@ -247,7 +247,7 @@ func (d *Dispatcher) setSlotPool(now time.Duration, slot *workerSlot, pool *work
 	if slot.pool == pool {
 		return
 	}
-	if !slot.isUnavailable {
+	if slot.isAvailable() {
 		slot.pool.assignedCount--
 		pool.assignedCount++
 	}

@@ -96,8 +96,11 @@ func (w *workerLink) getSlotStages(index int) (stages route.Set) {
 	return stages
 }
 
+// isAvailable reports whether the slot can take further batches, at any shard.
+func (s *workerSlot) isAvailable() bool { return !s.isUnavailable && !s.worker.isDraining }
+
 func (s *workerSlot) canRun(pool *workerPool) bool {
-	return !s.isUnavailable && s.stages.Contains(pool.index)
+	return s.isAvailable() && s.stages.Contains(pool.index)
 }
 
 func (w *workerLink) updatePools() {
@@ -144,7 +147,7 @@ func (w *workerLink) countSlotsOf(pool *workerPool) (count int) {
 
 func (w *workerLink) countAvailableSlots() (count int) {
 	for _, slot := range w.slots {
-		if !slot.isUnavailable {
+		if slot.isAvailable() {
 			count++
 		}
 	}

@@ -49,7 +49,7 @@ func (d *Dispatcher) claimIdleSlot(now time.Duration, stage *hostedStage) (wakeA
 func (d *Dispatcher) selectClaimedWorker(now time.Duration, stage *hostedStage) (selected *workerLink) {
 	pool, selectedCount := stage.pool, 0
 	for _, worker := range pool.links {
-		if now < worker.idleClaimAt || worker.isSilent || worker.isDraining || worker.getVersion(pool) == d.findLimitedVersion(pool) ||
+		if now < worker.idleClaimAt || worker.isSilent || worker.getVersion(pool) == d.findLimitedVersion(pool) ||
 			!d.servesPartition(worker) || !slices.ContainsFunc(worker.slots, func(slot *workerSlot) bool { return slot.isClaimable(now, pool) }) {
 			continue
 		}

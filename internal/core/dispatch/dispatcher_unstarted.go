@@ -12,7 +12,7 @@ import (
 // This file handles the items that a worker returns without a result.
 
 // handleUnstartedItem queues the item of result at index again, or leaves it to its leader, which sends it again later.
-// An item that the handler keeps declining goes to its leader too. After its deadline, that uses an attempt.
+// An item that the handler keeps declining goes to its leader too. After its deadline, that uses an attempt, except in an outage.
 func (d *Dispatcher) handleUnstartedItem(now time.Duration, b *batch, visit *item, result *wire.BatchResult, index int) {
 	stage, request := b.session.stage, &visit.scheduled
 	isPostponed := result.Statuses[index] == wire.ItemStatus_ITEM_STATUS_POSTPONED
@@ -27,7 +27,8 @@ func (d *Dispatcher) handleUnstartedItem(now time.Duration, b *batch, visit *ite
 		}
 	case result.IsDeclined:
 		isPostponed = !stage.scheduler.Decline(now, request)
-		if isPostponed && now >= request.Deadline && !d.chargeDeclinedAttempt(now, stage, visit, result.GetItemError(index)) {
+		usesAttempt := isPostponed && now >= request.Deadline && !stage.scheduler.IsDeclinedByOutage(now, request)
+		if usesAttempt && !d.chargeDeclinedAttempt(now, stage, visit, result.GetItemError(index)) {
 			return // the outcome closes its intent
 		}
 	case slices.Contains(result.DelayingItems, uint32(index)) && now < request.Deadline:

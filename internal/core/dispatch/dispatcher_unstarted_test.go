@@ -79,6 +79,34 @@ func TestDeclinedItemIsPostponedAndUsesAttemptsAfterItsDeadline(t *testing.T) {
 	}
 }
 
+func TestOverdueRequestsThatAreAllDeclinedUseNoAttemptUntilAnotherSucceeds(t *testing.T) {
+	chain := newTestChain(pb.EffectMode_EFFECT_MODE_NONE)
+	chain.Stages[0].MaxAttempts, chain.Stages[0].MaxBatch = 1, 1
+	d := startIdleDispatcher(t, chain, newHello("a", ""))
+	// runRequests returns the number of failures.
+	runRequests := func(status wire.ItemStatus, retry *wire.Retry, sequences ...uint64) (failedCount int) {
+		for _, sequence := range sequences {
+			d.receive(d.now, 0, []*wire.Item{{Sequence: sequence, Route: []uint32{0}, Retry: retry}})
+		}
+		for d.reports = nil; d.stages[0].items.Len() > 0; d.runWithProbes(10 * time.Millisecond) {
+			require.Less(t, d.now, time.Minute)
+			for _, sent := range d.batches {
+				d.sendResult(sent, status, func(result *wire.BatchResult) { result.IsDeclined = status == wire.ItemStatus_ITEM_STATUS_UNSTARTED })
+			}
+			d.batches = nil
+		}
+		failedCount = len(slices.DeleteFunc(slices.Clone(d.reports), func(report *wire.Item) bool { return report.Failure == nil }))
+		d.reports = nil
+		d.grantIntents()
+		return failedCount
+	}
+	resent := &wire.Retry{DeclinedStep: 1}
+	require.Zero(t, runRequests(wire.ItemStatus_ITEM_STATUS_UNSTARTED, nil, 1, 2))
+	require.Zero(t, runRequests(wire.ItemStatus_ITEM_STATUS_UNSTARTED, resent, 1, 2))
+	require.Zero(t, runRequests(wire.ItemStatus_ITEM_STATUS_SUCCEEDED, nil, 3))
+	require.Equal(t, 2, runRequests(wire.ItemStatus_ITEM_STATUS_UNSTARTED, resent, 1, 2))
+}
+
 func TestPostponedHedgeLeavesTheFirstAttemptCurrent(t *testing.T) {
 	d := startIdleDispatcher(t, newTestChain(pb.EffectMode_EFFECT_MODE_NONE), slices.Repeat([]*wire.WorkerHello{newHello("a", "")}, 3)...)
 	d.receive(d.now, 0, []*wire.Item{{Route: []uint32{0}}})

@@ -101,6 +101,7 @@ func (d *Dispatcher) HandleWorkerMessage(now time.Duration, link LinkID, message
 		d.recordDeparture(now, worker)
 	case message.IsDraining:
 		worker.isDraining = true
+		worker.updatePools()
 		d.recordDeparture(now, worker)
 	case worker.pools == nil:
 	case message.Result != nil:

@@ -119,9 +119,14 @@ func (l *Leader) mergeCensuses(now time.Duration) (groups []*wire.WorkerGroup, s
 			index := slices.IndexFunc(groups, func(other *wire.WorkerGroup) bool { return partition.DecodeKind(other.Kind) == kind })
 			if index < 0 {
 				groups, sources[kind] = append(groups, group), h
-			} else if group.SlotCount+group.GuestSlotCount > groups[index].SlotCount+groups[index].GuestSlotCount {
+				continue
+			}
+			failingCount := max(group.FailingWorkerCount, groups[index].FailingWorkerCount) // only a worker's shard sees its failures
+			if group.SlotCount+group.GuestSlotCount > groups[index].SlotCount+groups[index].GuestSlotCount {
 				groups[index], sources[kind] = group, h
 			}
+			groups[index] = proto.CloneOf(groups[index])
+			groups[index].FailingWorkerCount = failingCount
 		}
 	}
 	l.balancing.censuses = censuses

@@ -22,19 +22,20 @@ const (
 
 // Kind is the comparable form of wire.WorkerKind.
 type Kind struct {
-	Units    uint64
-	Pool     uint32
-	IsCanary bool
+	Units, CanaryUnits uint64
+	Pool               uint32
 }
+
+func (k Kind) getStableUnits() uint64 { return k.Units &^ k.CanaryUnits }
 
 // DecodeKind accepts nil.
 func DecodeKind(kind *wire.WorkerKind) Kind {
-	return Kind{kind.GetUnits(), kind.GetPool(), kind.GetIsCanary()}
+	return Kind{kind.GetUnits(), kind.GetCanaryUnits(), kind.GetPool()}
 }
 
 // Encode is the inverse of DecodeKind.
 func (k Kind) Encode() *wire.WorkerKind {
-	return &wire.WorkerKind{Units: k.Units, Pool: k.Pool, IsCanary: k.IsCanary}
+	return &wire.WorkerKind{Units: k.Units, CanaryUnits: k.CanaryUnits, Pool: k.Pool}
 }
 
 // Balancer is a coordinator's part. Its zero value is ready, and it is not safe for concurrent use.
@@ -99,10 +100,13 @@ func (b *Balancer) Update(now time.Duration, own *wire.PartitionLoad) (orders []
 		kind := DecodeKind(group.Kind)
 		order := &wire.GroupOrder{Kind: group.Kind, Assignment: &wire.PartitionAssignment{Partitions: []*wire.PartitionSeeds{own.Seeds}}}
 		orders = append(orders, order)
-		if loads.needsSharing(kind) {
-			for _, other := range slices.Delete(slices.Clone(loads), ownIndex, ownIndex+1) {
+		isShared := loads.needsSharing(kind)
+		for index, other := range loads {
+			if index != ownIndex && (isShared || group.FailingWorkerCount < group.WorkerCount && other.hasOnlyFailingWorkers(kind.getStableUnits())) {
 				order.Assignment.Partitions = append(order.Assignment.Partitions, other.Seeds)
 			}
+		}
+		if isShared {
 			continue
 		}
 		timers := previousTimers[kind]
@@ -173,19 +177,38 @@ func (t loadTable) isScarce(kind Kind) bool {
 }
 
 // needsSharing reports whether the workers of kind must serve all partitions, because some would lack one of their stages otherwise.
+// A canary stands in for no stable worker, and is needed everywhere only if its stage has none.
 func (t loadTable) needsSharing(kind Kind) bool {
-	if kind.IsCanary || !t.isScarce(kind) {
+	if !t.isScarce(kind) {
 		return false
 	}
 	uncoveredUnits := kind.Units
 	for _, load := range t {
 		for _, group := range load.Groups {
-			if other := DecodeKind(group.Kind); other.Pool == kind.Pool && !other.IsCanary && !t.isScarce(other) {
-				uncoveredUnits &^= other.Units
+			switch other := DecodeKind(group.Kind); {
+			case other.Pool != kind.Pool || group.WorkerCount == 0:
+			case t.isScarce(other):
+				uncoveredUnits &^= other.getStableUnits() & kind.CanaryUnits
+			default:
+				uncoveredUnits &^= other.getStableUnits() | other.CanaryUnits&kind.CanaryUnits
 			}
 		}
 	}
 	return uncoveredUnits != 0
+}
+
+// hasOnlyFailingWorkers reports whether the partition has workers for one of units, which are all failing. It then gets guests,
+// and no further workers: its documents may be the cause, and would make it take one after another.
+func (l timedLoad) hasOnlyFailingWorkers(units uint64) bool {
+	var failingUnits, servedUnits uint64
+	for _, group := range l.Groups {
+		if group.FailingWorkerCount < group.WorkerCount {
+			servedUnits |= group.Kind.GetUnits()
+		} else if group.WorkerCount > 0 {
+			failingUnits |= group.Kind.GetUnits()
+		}
+	}
+	return units&failingUnits&^servedUnits != 0
 }
 
 // listShares divides the desired replicas of a stage between the kinds that run it, in proportion to their slots.

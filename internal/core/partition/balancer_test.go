@@ -14,6 +14,7 @@ import (
 type testPartition struct {
 	balancer                        Balancer
 	cellCount, workerCount, desired int
+	failingCount                    int
 	isDown, isSharing               bool
 }
 
@@ -59,6 +60,7 @@ func (c *testCluster) runRound(index int, changes []int) {
 		Seeds: &wire.PartitionSeeds{Partition: uint32(index)}, CellCount: uint32(p.cellCount), DesiredReplicas: []uint32{uint32(p.desired)},
 		Groups: []*wire.WorkerGroup{{Kind: Kind{Units: 1}.Encode(), WorkerCount: uint32(p.workerCount), SlotCount: uint32(p.workerCount * c.workerSize)}},
 	}
+	load.Groups[0].FailingWorkerCount = uint32(p.failingCount)
 	for _, order := range p.balancer.Update(c.now, load) {
 		p.isSharing = len(order.Assignment.Partitions) > 1
 		for _, move := range order.Moves {
@@ -138,7 +140,33 @@ func TestMachineIsNotSharedIfOtherWorkersRunItsStages(t *testing.T) {
 	}
 	require.False(t, needsSharing(newGroup(Kind{Units: 1}), newGroup(Kind{Units: 2})))
 	require.True(t, needsSharing(newGroup(Kind{Units: 1})))
-	require.True(t, needsSharing(newGroup(Kind{Units: 1}), newGroup(Kind{Units: 2, IsCanary: true})))
+	require.True(t, needsSharing(newGroup(Kind{Units: 1}), newGroup(Kind{Units: 2, CanaryUnits: 2})))
+}
+
+func TestCanaryIsSharedOnlyForStagesWithoutAStableWorker(t *testing.T) {
+	stable, canary, machine := Kind{Units: 1}, Kind{Units: 1, CanaryUnits: 1}, Kind{Units: 3, CanaryUnits: 1}
+	needsSharing := func(kind Kind, workerCounts map[Kind]uint32) bool {
+		load := &wire.PartitionLoad{}
+		for other, count := range workerCounts {
+			load.Groups = append(load.Groups, &wire.WorkerGroup{Kind: other.Encode(), WorkerCount: count, SlotCount: count})
+		}
+		return loadTable{{PartitionLoad: load}, {PartitionLoad: &wire.PartitionLoad{}}}.needsSharing(kind)
+	}
+	require.True(t, needsSharing(machine, map[Kind]uint32{machine: 1, stable: 2}), "no other worker runs its second stage")
+	require.False(t, needsSharing(machine, map[Kind]uint32{machine: 1, {Units: 3}: 2}))
+	require.True(t, needsSharing(stable, map[Kind]uint32{stable: 1, canary: 2}), "the canary's retries need it")
+	require.False(t, needsSharing(canary, map[Kind]uint32{stable: 1, canary: 1}))
+	require.True(t, needsSharing(canary, map[Kind]uint32{canary: 1}))
+}
+
+func TestPartitionWithOnlyFailingWorkersGetsGuests(t *testing.T) {
+	c := newTestCluster(4, [3]int{1, 2, 1}, [3]int{1, 2, 1})
+	for _, failingCount := range []int{1, 2, 0} {
+		c.partitions[1].failingCount = failingCount
+		require.Equal(t, []int{2, 2}, c.runFor(time.Second))
+		require.Equal(t, failingCount == 2, c.partitions[0].isSharing)
+		require.False(t, c.partitions[1].isSharing)
+	}
 }
 
 func TestRandomClustersComeToRest(t *testing.T) {

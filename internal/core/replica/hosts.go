@@ -105,6 +105,9 @@ func (s *Session[Link]) AddLink(link Link, address string) {
 	s.send(added, &wire.FromWorker{Hello: s.hello})
 	s.announceSlots(added)
 	s.announcePartitions(added)
+	if s.hasAnnouncedDrain {
+		s.send(added, &wire.FromWorker{IsDraining: true})
+	}
 }
 
 // CloseLink reports the end of a link.

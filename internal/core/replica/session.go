@@ -68,9 +68,9 @@ type Session[Link comparable] struct {
 
 	slots []*slot[Link]
 	// lastEpoch is that of the last join of any slot.
-	lastEpoch                    uint64
-	isDraining, hasAbandonedSlot bool
-	intents                      intentState
+	lastEpoch                                       uint64
+	isDraining, hasAnnouncedDrain, hasAbandonedSlot bool
+	intents                                         intentState
 
 	sends []Send[Link]
 }
@@ -231,6 +231,7 @@ func (s *Session[Link]) FinishBatch(now, startedAt time.Duration, batch Batch[Li
 
 // AnnounceDrain precedes a Leave that an operator has requested.
 func (s *Session[Link]) AnnounceDrain() {
+	s.hasAnnouncedDrain = true
 	for _, h := range s.hosts {
 		s.send(h, &wire.FromWorker{IsDraining: true})
 	}

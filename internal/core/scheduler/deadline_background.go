@@ -14,6 +14,8 @@ const (
 	spareRoots = 1.0
 	// backgroundLinger is how long a background request waits for others to share a batch with.
 	backgroundLinger = 40 * time.Millisecond
+	// backgroundRefillTime is the time in which the leaders replace the background requests that have finished.
+	backgroundRefillTime = 100 * time.Millisecond
 	// maxSkippedKeys requests with other batch keys end the search for further members.
 	maxSkippedKeys = 256
 )
@@ -35,7 +37,7 @@ func (q *deadlineQueue) pushBackground(now time.Duration, request *Request) (sta
 // fillBackgroundBatch takes a worker for which no other batch is ready, unless urgent batches may need it within a round trip.
 func (q *deadlineQueue) fillBackgroundBatch(now time.Duration, builder *BatchBuilder) (retryAt time.Duration) {
 	pool, stage := q.pool, q.pool.stage
-	if len(q.background) == 0 || float64(len(pool.idle)+len(pool.prefetchable)+len(pool.stragglers)+len(pool.distant)) < q.computeSpareWorkers() {
+	if len(q.background) == 0 || float64(pool.countReadyWorkers()) < q.computeSpareWorkers() {
 		return Never
 	}
 	maxRunTime := min(q.limitBlocking(builder), q.limitBackgroundRunTime(builder))
@@ -43,6 +45,10 @@ func (q *deadlineQueue) fillBackgroundBatch(now time.Duration, builder *BatchBui
 	isFull := len(q.background) >= builder.maxCount || q.plan.setup+stage.background.queuedWork >= maxRunTime
 	if readyAt := first.enqueuedAt + backgroundLinger; !isFull && now < readyAt {
 		return readyAt
+	}
+	q.lastBackgroundKey, q.lastBackgroundAt = q.background[0].key, now
+	if now-first.enqueuedAt > backgroundRefillTime {
+		q.backloggedUntil = now + backgroundRefillTime
 	}
 	var skipped []heapEntry
 	for len(q.background) > 0 && len(skipped) < maxSkippedKeys {
@@ -61,6 +67,25 @@ func (q *deadlineQueue) fillBackgroundBatch(now time.Duration, builder *BatchBui
 		q.background.Push(entry.key, entry.request)
 	}
 	return Never
+}
+
+func (p *Pool) countReadyWorkers() int {
+	return len(p.idle) + len(p.prefetchable) + len(p.stragglers) + len(p.distant)
+}
+
+// yieldsToShortBackground reports whether long, a background request, leaves the builder's worker to shorter ones that are due earlier.
+// A backlog starts only a few requests at a time, so it also counts while those are replaced.
+func (q *deadlineQueue) yieldsToShortBackground(now time.Duration, long heapEntry, builder *BatchBuilder) bool {
+	if len(q.background) > 0 && q.background[0].key < long.key &&
+		(len(q.background) >= builder.maxCount || now >= q.background.Peek().enqueuedAt+backgroundLinger) {
+		return true
+	}
+	if q.lastBackgroundKey == 0 || q.lastBackgroundKey >= long.key || now-q.lastBackgroundAt > max(long.request.cost, backgroundRefillTime) {
+		return false
+	}
+	// One long request may take the workers that a short batch needs to be ready, or it could starve on a small pool.
+	isLongRunning := slices.ContainsFunc(q.long.running, func(batch longBatch) bool { return !batch.hasEnded() })
+	return now < q.backloggedUntil || isLongRunning && float64(q.pool.countReadyWorkers()-1) < q.computeSpareWorkers()
 }
 
 // computeSpareWorkers returns the ready workers that a background batch needs, including its own.

@@ -80,6 +80,9 @@ func (q *deadlineQueue) tryFillLongBatch(now time.Duration, builder *BatchBuilde
 	if first.request.IsBackground && (len(window) > 0 || q.late.requests.length() > 0) && len(q.pool.idle) <= 1 {
 		return false
 	}
+	if first.request.IsBackground && q.yieldsToShortBackground(now, first, builder) {
+		return false
+	}
 	isMostUrgent := len(window) == 0 || first.key <= window[0].order
 	if (hasOtherBatch && !isMostUrgent) || !q.hasWorkerForLong() {
 		return false

@@ -49,6 +49,8 @@ type deadlineQueue struct {
 	long       longQueue
 	background RequestHeap
 	measuring  measuringBudget
+	// The last batch of background began with lastBackgroundKey, at lastBackgroundAt. backloggedUntil follows one that had to wait for a worker.
+	lastBackgroundKey, lastBackgroundAt, backloggedUntil time.Duration
 	// isOverloaded means that the deferrals in waiting are those of an overload.
 	isOverloaded bool
 	// deferralBases holds, by stream and tier, the last result of assignDeferral plus half of its time.

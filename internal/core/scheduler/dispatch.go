@@ -227,6 +227,7 @@ func (s *Stage) CompleteBatch(now time.Duration, batch *Batch, runTime, waitTime
 	}
 	if runTime > 0 {
 		worker.pool.clearPauses(now, batch)
+		s.outage = suspectedOutage{}
 	}
 	isLive, currentItems := s.releaseBatch(batch), 0
 	for i := range batch.Items {

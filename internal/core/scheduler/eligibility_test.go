@@ -1,6 +1,7 @@
 package scheduler
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -98,4 +99,35 @@ func TestDistantWorkerCountsAsReadyForABacklog(t *testing.T) {
 	stage.plan.chain.BackgroundAllowance = 0
 	stage.Enqueue(c.now, &Request{IsBackground: true, SizeBytes: 100 << 10, Deadline: c.now + time.Hour})
 	require.Len(t, stage.Schedule(c.now+backgroundLinger).Batches, 1)
+}
+
+// Each backlog keeps a few requests at the stage, and replaces those that have finished every 10 ms, as a leader does.
+func TestLongBackgroundRequestsYieldToShortOnesThatAreDueEarlier(t *testing.T) {
+	for _, workerCount := range []int{1, 4} {
+		c := newWarmCell(t, "", newTestStage(workerCount))
+		for range 20 { // the model learns the cost of a long document
+			c.enqueue(time.Minute, longDocumentBytes)
+			c.drain()
+		}
+		stage := c.scheduler.Stage(0)
+		deadlines, sizes := [2]time.Duration{time.Hour, time.Minute}, [2]int64{longDocumentBytes, 100 << 10}
+		var windows [2][]*testRequest
+		var finishedCounts [2]int
+		for range 1000 {
+			for index := range windows {
+				finishedCounts[index] += countRequests(windows[index], func(r *testRequest) bool { return r.isFinished })
+				windows[index] = slices.DeleteFunc(windows[index], func(r *testRequest) bool { return r.isFinished })
+				for len(windows[index]) < 8+100*index {
+					request := &testRequest{starts: []int{0}}
+					request.Request = Request{Owner: request, Deadline: c.now + deadlines[index], SizeBytes: sizes[index], IsBackground: true}
+					c.scheduler.Add(c.now, &request.Request)
+					stage.Enqueue(c.now, &request.Request)
+					windows[index] = append(windows[index], request)
+				}
+			}
+			stage.plan.chain.BackgroundAllowance = 0
+			c.advance(10 * ms)
+		}
+		require.Greater(t, finishedCounts[1], 5000, "%d workers have finished %v", workerCount, finishedCounts)
+	}
 }

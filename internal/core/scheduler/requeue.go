@@ -19,6 +19,9 @@ func (s *Stage) Requeue(now time.Duration, request *Request) {
 // Decline is Requeue for an item of a batch in which a ready handler started none. The worker or the request may be the
 // cause, so the request is isolated. If that keeps recurring until it runs alone, Decline ends the visit and returns false.
 func (s *Stage) Decline(now time.Duration, request *Request) (isRequeued bool) {
+	if request.declinedCount == 0 {
+		s.outage.add(now, request)
+	}
 	request.declinedCount++
 	return s.requeueOrLeave(now, request, request.declinedCount >= maxDeclinedCount && len(request.lastWorker.failures.batch.Items) == 1)
 }

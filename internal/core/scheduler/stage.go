@@ -54,6 +54,7 @@ type Stage struct {
 	restrictedWork time.Duration
 	surplus        queuedSurplus
 	background     backgroundLoad
+	outage         suspectedOutage
 	// remeasuredStreams have completed a request with isUnmeasured since predictedAgainAt.
 	remeasuredStreams []int
 	predictedAgainAt  time.Duration

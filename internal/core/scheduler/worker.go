@@ -91,6 +91,9 @@ func (w *Worker) ItemCount() (count int) {
 // IsUsable reports whether the worker is expected to take further batches.
 func (w *Worker) IsUsable() bool { return w.isUsable }
 
+// HasFailed reports whether the worker's last batch had no success.
+func (w *Worker) HasFailed() bool { return !w.failures.isHealthy() }
+
 // IsReady reports whether the worker can take a batch now.
 func (w *Worker) IsReady() bool { return w.set != nil }
 

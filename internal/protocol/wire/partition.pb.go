@@ -125,12 +125,12 @@ func (x *PartitionAssignment) GetPartitions() []*PartitionSeeds {
 // WorkerKind identifies workers that can replace each other.
 type WorkerKind struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Bit i is set if the workers run the unit at index i.
+	// Bit i is set if the workers are ready to run the unit at index i.
 	Units uint64 `protobuf:"varint,1,opt,name=units,proto3" json:"units,omitempty"`
 	// As in WorkerHello.
 	Pool uint32 `protobuf:"varint,2,opt,name=pool,proto3" json:"pool,omitempty"`
-	// The workers run the version of a canary.
-	IsCanary      bool `protobuf:"varint,3,opt,name=is_canary,json=isCanary,proto3" json:"is_canary,omitempty"`
+	// Those of units at which the workers run the version of a canary.
+	CanaryUnits   uint64 `protobuf:"varint,4,opt,name=canary_units,json=canaryUnits,proto3" json:"canary_units,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -179,11 +179,11 @@ func (x *WorkerKind) GetPool() uint32 {
 	return 0
 }
 
-func (x *WorkerKind) GetIsCanary() bool {
+func (x *WorkerKind) GetCanaryUnits() uint64 {
 	if x != nil {
-		return x.IsCanary
+		return x.CanaryUnits
 	}
-	return false
+	return 0
 }
 
 // WorkerGroup counts the workers of one kind in one partition.
@@ -195,8 +195,10 @@ type WorkerGroup struct {
 	SlotCount   uint32 `protobuf:"varint,3,opt,name=slot_count,json=slotCount,proto3" json:"slot_count,omitempty"`
 	// The available slots of the workers that serve the partition, but have another home.
 	GuestSlotCount uint32 `protobuf:"varint,4,opt,name=guest_slot_count,json=guestSlotCount,proto3" json:"guest_slot_count,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Those of worker_count of which each slot that serves some unit has failed its last batch there.
+	FailingWorkerCount uint32 `protobuf:"varint,5,opt,name=failing_worker_count,json=failingWorkerCount,proto3" json:"failing_worker_count,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *WorkerGroup) Reset() {
@@ -253,6 +255,13 @@ func (x *WorkerGroup) GetSlotCount() uint32 {
 func (x *WorkerGroup) GetGuestSlotCount() uint32 {
 	if x != nil {
 		return x.GuestSlotCount
+	}
+	return 0
+}
+
+func (x *WorkerGroup) GetFailingWorkerCount() uint32 {
+	if x != nil {
+		return x.FailingWorkerCount
 	}
 	return 0
 }
@@ -563,18 +572,19 @@ const file_internal_protocol_wire_partition_proto_rawDesc = "" +
 	"\x13PartitionAssignment\x12:\n" +
 	"\n" +
 	"partitions\x18\x01 \x03(\v2\x1a.vireo.wire.PartitionSeedsR\n" +
-	"partitions\"S\n" +
+	"partitions\"_\n" +
 	"\n" +
 	"WorkerKind\x12\x14\n" +
 	"\x05units\x18\x01 \x01(\x04R\x05units\x12\x12\n" +
-	"\x04pool\x18\x02 \x01(\rR\x04pool\x12\x1b\n" +
-	"\tis_canary\x18\x03 \x01(\bR\bisCanary\"\xa5\x01\n" +
+	"\x04pool\x18\x02 \x01(\rR\x04pool\x12!\n" +
+	"\fcanary_units\x18\x04 \x01(\x04R\vcanaryUnitsJ\x04\b\x03\x10\x04\"\xd7\x01\n" +
 	"\vWorkerGroup\x12*\n" +
 	"\x04kind\x18\x01 \x01(\v2\x16.vireo.wire.WorkerKindR\x04kind\x12!\n" +
 	"\fworker_count\x18\x02 \x01(\rR\vworkerCount\x12\x1d\n" +
 	"\n" +
 	"slot_count\x18\x03 \x01(\rR\tslotCount\x12(\n" +
-	"\x10guest_slot_count\x18\x04 \x01(\rR\x0eguestSlotCount\"?\n" +
+	"\x10guest_slot_count\x18\x04 \x01(\rR\x0eguestSlotCount\x120\n" +
+	"\x14failing_worker_count\x18\x05 \x01(\rR\x12failingWorkerCount\"?\n" +
 	"\fWorkerCensus\x12/\n" +
 	"\x06groups\x18\x01 \x03(\v2\x17.vireo.wire.WorkerGroupR\x06groups\">\n" +
 	"\fBalanceOrder\x12.\n" +

@@ -141,15 +141,10 @@ func (m *WorkerKind) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.IsCanary {
+	if m.CanaryUnits != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CanaryUnits))
 		i--
-		if m.IsCanary {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x18
+		dAtA[i] = 0x20
 	}
 	if m.Pool != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Pool))
@@ -193,6 +188,11 @@ func (m *WorkerGroup) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.FailingWorkerCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FailingWorkerCount))
+		i--
+		dAtA[i] = 0x28
 	}
 	if m.GuestSlotCount != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.GuestSlotCount))
@@ -567,8 +567,8 @@ func (m *WorkerKind) SizeVT() (n int) {
 	if m.Pool != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Pool))
 	}
-	if m.IsCanary {
-		n += 2
+	if m.CanaryUnits != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.CanaryUnits))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -592,6 +592,9 @@ func (m *WorkerGroup) SizeVT() (n int) {
 	}
 	if m.GuestSlotCount != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.GuestSlotCount))
+	}
+	if m.FailingWorkerCount != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.FailingWorkerCount))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -964,11 +967,11 @@ func (m *WorkerKind) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
-		case 3:
+		case 4:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field IsCanary", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field CanaryUnits", wireType)
 			}
-			var v int
+			m.CanaryUnits = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -978,12 +981,11 @@ func (m *WorkerKind) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				v |= int(b&0x7F) << shift
+				m.CanaryUnits |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
 			}
-			m.IsCanary = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1124,6 +1126,25 @@ func (m *WorkerGroup) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.GuestSlotCount |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FailingWorkerCount", wireType)
+			}
+			m.FailingWorkerCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.FailingWorkerCount |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
