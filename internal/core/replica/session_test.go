@@ -192,11 +192,14 @@ func TestLeaderIsDialledOnlyWhileItGetsReports(t *testing.T) {
 	s.takeJoin()
 	require.Equal(t, []string{"a", "seed"}, s.takeSortedAddresses())
 	finishBatch := func(now time.Duration, forwardings ...*wire.Forwarding) {
-		s.HandleMessage(now, "a", &wire.ToWorker{Batch: &wire.Batch{Epoch: 1, Id: 1, Forwardings: forwardings}})
+		s.HandleMessage(now, "a", &wire.ToWorker{Batch: &wire.Batch{Epoch: 1, Id: 1, Accepts: [][]byte{nil}, IsTransactional: []bool{false}, Forwardings: forwardings}})
 		batch, _ := s.StartBatch(0)
-		s.FinishBatch(now, now, batch, &wire.BatchResult{})
+		result := wire.NewBatchResult(1)
+		result.Statuses[0] = wire.ItemStatus_ITEM_STATUS_RETRYABLE
+		s.FinishBatch(now, now, batch, result)
 	}
-	finishBatch(0, &wire.Forwarding{Address: "leader", IsToLeader: true})
+	transfer := &wire.Transfer{Items: []*wire.Item{{Route: []uint32{0}}}}
+	finishBatch(0, &wire.Forwarding{Address: "leader", IsToLeader: true, Transfer: transfer, Indexes: []uint32{0}, QueueUs: []uint32{0}})
 	require.Equal(t, []string{"a", "leader", "seed"}, s.takeSortedAddresses())
 	require.True(t, s.IsOptional("leader"))
 	require.False(t, s.IsOptional("a"))
