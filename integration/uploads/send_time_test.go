@@ -13,6 +13,15 @@ import (
 	"example.com/vireo/internal/sys/testwait"
 )
 
+func (c *testCluster) useOneGateway() {
+	config := c.NewClientConfig(c.Token)
+	config.Addresses = config.Addresses[:1] // each gateway has its own clock
+	var err error
+	c.client, err = client.Dial(c.newContext(), config)
+	require.NoError(c.tb, err)
+	c.tb.Cleanup(c.client.Close)
+}
+
 // readGatewayClock returns a time that precedes the call's return.
 func (c *testCluster) readGatewayClock() *pb.ClockInterval {
 	exchange, err := pb.NewRequestsClient(c.client.Conn()).Exchange(c.newContext())
@@ -43,15 +52,30 @@ func (c *testCluster) finishUpload(stream grpc.ClientStream, sentAt *pb.ClockInt
 	return reply
 }
 
+func TestRepeatedGRPCUploadFlagsALateOutcome(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, settings{store: localStore})
+	c.useOneGateway()
+	content := append([]byte(discardPrefix), make([]byte, largeBytes)...)
+	require.Equal(t, client.StatusSucceeded, c.submit(client.Request{Stream: "team", Key: "key", Payload: content}).Status)
+	for elapsed, expected := range map[time.Duration]bool{time.Millisecond: false, 11 * time.Minute: true} {
+		var reply *pb.Reply
+		testwait.Until(t, "the upload returns the outcome", func() bool {
+			stream, err := pb.NewObjectsClient(c.client.Conn()).Upload(c.newContext())
+			require.NoError(t, err)
+			call := &pb.Call{Request: &pb.Request{Stream: "team", Key: "key", SizeBytes: int64(len(content))}, Resend: true, ElapsedUs: elapsed.Microseconds()}
+			_ = stream.Send(&pb.UploadPart{Call: call, PayloadBytes: int64(len(content)), Data: content, SentAt: c.readGatewayClock()}) // an error has no outcome
+			reply, _ = stream.CloseAndRecv()
+			return reply.GetOutcome() != nil
+		})
+		require.Equal(t, expected, reply.Late, "elapsed is %v", elapsed)
+	}
+}
+
 func TestGRPCUploadIsDatedByItsClient(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, settings{store: localStore})
-	config := c.NewClientConfig(c.Token)
-	config.Addresses = config.Addresses[:1] // each gateway has its own clock
-	var err error
-	c.client, err = client.Dial(c.newContext(), config)
-	require.NoError(t, err)
-	t.Cleanup(c.client.Close)
+	c.useOneGateway()
 	feed := c.dial(c.AdminToken).OutcomeFeed(0, "brief")
 	registered, err := feed.RegisterSink(c.newContext(), "test")
 	require.NoError(t, err)

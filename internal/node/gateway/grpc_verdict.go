@@ -65,8 +65,25 @@ func encodeUntilVerdict(batch *pb.ReplyBatch, lastReply *pb.Reply) (mem.SliceBuf
 	if err != nil {
 		return nil, err
 	}
-	reply, err := lastReply.MarshalVT()
-	reply = protowire.AppendVarint(protowire.AppendTag(reply, lateFieldNumber, protowire.VarintType), 0)
+	reply, err := encodeWithVerdictLast(lastReply)
 	encoded = protowire.AppendBytes(protowire.AppendTag(encoded, repliesFieldNumber, protowire.BytesType), reply)
 	return encoded[:len(encoded)-1], err
+}
+
+func encodeWithVerdictLast(reply *pb.Reply) ([]byte, error) {
+	encoded, err := reply.MarshalVT()
+	return protowire.AppendVarint(protowire.AppendTag(encoded, lateFieldNumber, protowire.VarintType), 0), err
+}
+
+// sendUploadReply ends stream with reply, which is late after dueAt if it has an outcome.
+func (g *Gateway) sendUploadReply(stream pb.Objects_UploadServer, reply *pb.Reply, dueAt time.Duration) error {
+	flagLateReplies([]queuedReply{{reply, dueAt}}, g.getTime()+g.options.LateMargin)
+	if reply.Outcome == nil || reply.Late {
+		return stream.SendAndClose(reply)
+	}
+	encoded, err := encodeWithVerdictLast(reply)
+	if err != nil {
+		return err
+	}
+	return stream.SendMsg(mem.BufferSlice{mem.SliceBuffer(encoded[:len(encoded)-1]), verdictBuffer{mem.SliceBuffer{0}, g, dueAt}})
 }

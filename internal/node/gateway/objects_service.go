@@ -83,7 +83,7 @@ func (s objectsService) Upload(stream pb.Objects_UploadServer) error {
 	if reply == nil {
 		return ctx.Err()
 	}
-	return stream.SendAndClose(reply)
+	return g.sendUploadReply(stream, reply, c.getMinDueTime(reply))
 }
 
 // startHeartbeats lets the client tell a slow link or store from a silent gateway. stop waits for a heartbeat in progress.

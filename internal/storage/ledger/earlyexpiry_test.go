@@ -3,6 +3,7 @@ package ledger
 import (
 	"math"
 	"path/filepath"
+	"slices"
 	"testing"
 	"time"
 
@@ -111,6 +112,24 @@ func TestStateOfEarlyExpiriesIsBounded(t *testing.T) {
 	early := f.engine.writer.state.outcomeFeeds["short"].early
 	require.LessOrEqual(t, len(early.pending), expiriesPerRetention+1)
 	require.Len(t, early.held, 1)
+}
+
+func TestSnapshotListsNoObjectOfARestoresGap(t *testing.T) {
+	f := newFixture(t, t.TempDir(), Options{PersistInterval: time.Hour})
+	f.changeOutcomeSink(wire.SinkChange_KIND_REGISTER, "webhook", 0)
+	f.finishWithObjects("kept")
+	f.finishWithObjects("lost")
+	f.advanceClock(48 * time.Hour)
+	snapshot := filepath.Join(t.TempDir(), "snapshot")
+	_, err := f.Snapshot(snapshot)
+	require.NoError(t, err)
+	state, err := ReadSnapshotState(snapshot)
+	require.NoError(t, err)
+	feed := state.OutcomeFeeds[slices.IndexFunc(state.OutcomeFeeds, func(feed *wire.OutcomeFeed) bool { return feed.Stream == "short" })]
+	feed.Gaps, feed.End = []*pb.FeedGap{{StartOffset: 1, EndOffset: 1 << 40}}, 1<<40
+	objects, err := ListSnapshotObjects(t.Context(), snapshot, state)
+	require.NoError(t, err)
+	expectEqualMessages(t, "objects", objects, []*pb.Object{{Name: "object-kept"}})
 }
 
 func TestEarlyExpiredOutcomesLeaveTheDiskAndTheBackups(t *testing.T) {

@@ -99,7 +99,7 @@ func (s objectSet) addFeed(db *pebble.DB, feed *wire.OutcomeFeed) error {
 	if err != nil {
 		return err
 	}
-	removed := listRemovedRanges(feed.Start, feed.ExpiredRanges)
+	removed := listRemovedRanges(feed.Start, feed.ExpiredRanges).unite(feed.Gaps) // a restore leaves the blocks that were ahead of its state in its gap
 	for iterator.First(); iterator.Valid() && err == nil; iterator.Next() {
 		var block wire.FeedBlock
 		value, readError := iterator.ValueAndErr()
