@@ -1,9 +1,12 @@
 package cell
 
 import (
+	"cmp"
+	"math"
 	"slices"
 	"time"
 
+	pb "example.com/vireo/api/vireov1"
 	"example.com/vireo/internal/protocol/wire"
 	"example.com/vireo/internal/storage/ledger"
 )
@@ -12,9 +15,9 @@ import (
 // outages, for the sake of retention, so a later term adds its lag before it compares the two.
 
 // maxClockLagCount bounds the log entry and the ledger's state. A term without a lag gets the lower one of a later term.
-const maxClockLagCount = 32
+const maxClockLagCount = 256
 
-// clockLags is immutable. The order is that of their addition.
+// clockLags is immutable.
 type clockLags []*wire.ClockLag
 
 // find returns a lower bound of the clock of term minus the present log clock.
@@ -33,7 +36,7 @@ func computeClockLags(logged ledger.ClockState, clock, now time.Duration, anchor
 	var added clockLags
 	for _, anchor := range anchors {
 		if estimate, isKnown := anchor.estimate(now); isKnown && estimate > clock {
-			added = append(added, &wire.ClockLag{MaxTerm: anchor.term, LagUs: (estimate - clock).Microseconds()})
+			added = append(added, &wire.ClockLag{MaxTerm: anchor.term, LagUs: (estimate - clock).Microseconds(), AddedClockUs: clock.Microseconds()})
 			// Lags that a term after the anchor's has logged may already include a part of this difference.
 			if anchor.term >= logged.LostTerm {
 				increase = max(increase, estimate-clock)
@@ -41,11 +44,36 @@ func computeClockLags(logged ledger.ClockState, clock, now time.Duration, anchor
 		}
 	}
 	for _, previous := range logged.Lags {
-		lags = append(lags, &wire.ClockLag{MaxTerm: previous.MaxTerm, LagUs: previous.LagUs + increase.Microseconds()})
+		lags = append(lags, &wire.ClockLag{
+			MaxTerm: previous.MaxTerm, LagUs: previous.LagUs + increase.Microseconds(), AddedClockUs: cmp.Or(previous.AddedClockUs, clock.Microseconds()),
+		})
 	}
 	lags = append(lags, added...)
-	if excessCount := len(lags) - maxClockLagCount; excessCount > 0 {
-		return slices.Delete(lags, 1, 1+excessCount) // the first one gives the dispatchers' clock
+	slices.SortStableFunc(lags, func(a, b *wire.ClockLag) int { return cmp.Compare(a.MaxTerm, b.MaxTerm) })
+	for len(lags) > maxClockLagCount {
+		index := lags.findLeastNeeded(clock)
+		lags = slices.Delete(lags, index, index+1)
 	}
 	return lags
+}
+
+// findLeastNeeded returns the lag whose removal extends deadlines least. lags is sorted by term.
+// The highest lag stays, since it gives the dispatchers' clock, and so does the last.
+func (lags clockLags) findLeastNeeded(clock time.Duration) (leastIndex int) {
+	leastError := time.Duration(math.MaxInt64)
+	highestIndex := slices.IndexFunc(lags, func(lag *wire.ClockLag) bool { return wire.FromMicroseconds(lag.LagUs) == lags.find(0) })
+	for index, lag := range lags[:len(lags)-1] {
+		laterLag := lags[index+1:].find(0)
+		// Earlier removals may have given this lag to terms whose own was almost that of its predecessor.
+		maxError := lags[max(index-1, 0):].find(0) - laterLag
+		isCovered := wire.FromMicroseconds(lag.LagUs) <= laterLag
+		isEveryRequestOverdue := clock-wire.FromMicroseconds(lag.AddedClockUs) > pb.MaxBackgroundDeadline
+		if isCovered || isEveryRequestOverdue {
+			maxError = 0
+		}
+		if index != highestIndex && maxError < leastError {
+			leastIndex, leastError = index, maxError
+		}
+	}
+	return leastIndex
 }

@@ -13,6 +13,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
+	pb "example.com/vireo/api/vireov1"
 	"example.com/vireo/internal/protocol/wire"
 	"example.com/vireo/internal/storage/datadir"
 	"example.com/vireo/internal/storage/ledger"
@@ -218,6 +219,36 @@ func TestClockLagsAreBounded(t *testing.T) {
 	}
 	require.Len(t, logged.Lags, maxClockLagCount)
 	require.Equal(t, 2*maxClockLagCount*time.Second, clockLags(logged.Lags).find(0))
+}
+
+func TestLaterRestartsDoNotDisplaceAnOutage(t *testing.T) {
+	var logged ledger.ClockState
+	var clock time.Duration
+	outages := []time.Duration{0}
+	restart := func(count int, outage time.Duration) {
+		for range count {
+			term := uint64(len(outages))
+			logged.Lags, logged.LostTerm = computeClockLags(logged, clock, 0, clockAnchor{term: term, clock: clock + outage}), term+1
+			outages, clock = append(outages, outage), clock+time.Second
+		}
+	}
+	requireLags := func(firstTerm int, tolerance time.Duration) {
+		var expected time.Duration
+		for term := len(outages) - 1; term >= firstTerm; term-- {
+			expected += outages[term]
+			actual := clockLags(logged.Lags).find(uint64(term))
+			require.LessOrEqual(t, actual, expected, "term %d", term)
+			require.GreaterOrEqual(t, actual, expected-tolerance, "term %d", term)
+		}
+	}
+	restart(2*maxClockLagCount, time.Minute)
+	clock += 2 * pb.MaxBackgroundDeadline
+	firstTerm := len(outages)
+	restart(1, 45*time.Second)
+	restart(maxClockLagCount-2, time.Second)
+	requireLags(firstTerm, 0)
+	restart(3*maxClockLagCount, time.Second)
+	requireLags(firstTerm, 8*time.Second)
 }
 
 func TestSavedAnchorLastsUntilAReboot(t *testing.T) {

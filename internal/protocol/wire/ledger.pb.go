@@ -329,9 +329,11 @@ func (x *LogEntry) GetDoubtTerm() uint64 {
 
 // ClockLag says that the log clock is at least lag_us behind the clocks of max_term and of all earlier terms.
 type ClockLag struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	MaxTerm       uint64                 `protobuf:"varint,1,opt,name=max_term,json=maxTerm,proto3" json:"max_term,omitempty"`
-	LagUs         int64                  `protobuf:"varint,2,opt,name=lag_us,json=lagUs,proto3" json:"lag_us,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	MaxTerm uint64                 `protobuf:"varint,1,opt,name=max_term,json=maxTerm,proto3" json:"max_term,omitempty"`
+	LagUs   int64                  `protobuf:"varint,2,opt,name=lag_us,json=lagUs,proto3" json:"lag_us,omitempty"`
+	// The log clock when the lag was added. It is 0 before disk format 4.
+	AddedClockUs  int64 `protobuf:"varint,3,opt,name=added_clock_us,json=addedClockUs,proto3" json:"added_clock_us,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -376,6 +378,13 @@ func (x *ClockLag) GetMaxTerm() uint64 {
 func (x *ClockLag) GetLagUs() int64 {
 	if x != nil {
 		return x.LagUs
+	}
+	return 0
+}
+
+func (x *ClockLag) GetAddedClockUs() int64 {
+	if x != nil {
+		return x.AddedClockUs
 	}
 	return 0
 }
@@ -2061,10 +2070,11 @@ const file_internal_protocol_wire_ledger_proto_rawDesc = "" +
 	"\x0equeued_accepts\x18G \x03(\fR\rqueuedAccepts\x12'\n" +
 	"\x0fstarted_accepts\x18H \x03(\fR\x0estartedAccepts\x12\x1d\n" +
 	"\n" +
-	"doubt_term\x18I \x01(\x04R\tdoubtTermJ\x04\b\f\x10\r\"<\n" +
+	"doubt_term\x18I \x01(\x04R\tdoubtTermJ\x04\b\f\x10\r\"b\n" +
 	"\bClockLag\x12\x19\n" +
 	"\bmax_term\x18\x01 \x01(\x04R\amaxTerm\x12\x15\n" +
-	"\x06lag_us\x18\x02 \x01(\x03R\x05lagUs\"\x91\x01\n" +
+	"\x06lag_us\x18\x02 \x01(\x03R\x05lagUs\x12$\n" +
+	"\x0eadded_clock_us\x18\x03 \x01(\x03R\faddedClockUs\"\x91\x01\n" +
 	"\tMovedKeys\x12.\n" +
 	"\x13finished_cell_count\x18\x01 \x01(\rR\x11finishedCellCount\x12&\n" +
 	"\x0fexpiry_clock_us\x18\x02 \x01(\x03R\rexpiryClockUs\x12,\n" +

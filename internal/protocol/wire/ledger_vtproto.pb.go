@@ -318,6 +318,11 @@ func (m *ClockLag) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.AddedClockUs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AddedClockUs))
+		i--
+		dAtA[i] = 0x18
+	}
 	if m.LagUs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LagUs))
 		i--
@@ -2257,6 +2262,9 @@ func (m *ClockLag) SizeVT() (n int) {
 	if m.LagUs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.LagUs))
 	}
+	if m.AddedClockUs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.AddedClockUs))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3733,6 +3741,25 @@ func (m *ClockLag) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.LagUs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AddedClockUs", wireType)
+			}
+			m.AddedClockUs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.AddedClockUs |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
