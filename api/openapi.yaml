@@ -352,18 +352,43 @@ paths:
         "404": {$ref: "#/components/responses/Error"}
         "503": {$ref: "#/components/responses/Error"}
   /v1/stages/{stage}/hold:
+    get:
+      operationId: getStageHold
+      summary: Read whether a stage is held
+      description: It needs an admin token.
+      parameters:
+        - {name: stage, in: path, required: true, description: The name of a stage., schema: {type: string}}
+      responses:
+        "200":
+          description: Each hold and each release raises `hold_version`.
+          content:
+            application/json:
+              schema:
+                type: object
+                additionalProperties: false
+                required: [stage, held, hold_version]
+                properties:
+                  stage: {type: string}
+                  held: {type: boolean}
+                  hold_version: {type: integer, format: int64}
+        "401": {$ref: "#/components/responses/Error"}
+        "403": {$ref: "#/components/responses/Error"}
+        "404": {$ref: "#/components/responses/Error"}
+        "503": {$ref: "#/components/responses/Error"}
     put:
       operationId: holdStage
       summary: Make requests wait before a stage
       description: Running batches finish. It needs an admin token.
       parameters:
         - {name: stage, in: path, required: true, description: The name of a stage., schema: {type: string}}
+        - {name: hold_version, in: query, description: "From the GET. After a later call, this one changes nothing.", schema: {type: integer, format: int64}}
       responses:
         "200": {$ref: "#/components/responses/Hold"}
         "400": {$ref: "#/components/responses/Error"}
         "401": {$ref: "#/components/responses/Error"}
         "403": {$ref: "#/components/responses/Error"}
         "404": {$ref: "#/components/responses/Error"}
+        "409": {$ref: "#/components/responses/Error"}
         "503": {$ref: "#/components/responses/Error"}
     delete:
       operationId: releaseStage
@@ -371,12 +396,14 @@ paths:
       description: The waiting requests run. It needs an admin token.
       parameters:
         - {name: stage, in: path, required: true, description: The name of a stage., schema: {type: string}}
+        - {name: hold_version, in: query, description: "From the GET. After a later call, this one changes nothing.", schema: {type: integer, format: int64}}
       responses:
         "200": {$ref: "#/components/responses/Hold"}
         "400": {$ref: "#/components/responses/Error"}
         "401": {$ref: "#/components/responses/Error"}
         "403": {$ref: "#/components/responses/Error"}
         "404": {$ref: "#/components/responses/Error"}
+        "409": {$ref: "#/components/responses/Error"}
         "503": {$ref: "#/components/responses/Error"}
   /v1/overview:
     get:

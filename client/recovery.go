@@ -77,7 +77,12 @@ func (c *Client) ReleaseStage(ctx context.Context, stage string) error {
 	return c.setStageHold(ctx, stage, false)
 }
 
+// setStageHold names the version that it has seen, so that an attempt which it has given up cannot undo a later call.
 func (c *Client) setStageHold(ctx context.Context, stage string, isHeld bool) error {
-	_, err := callLeader(ctx, Feed{client: c}, 0, pb.NewRecoveryClient(c.Conn()).SetStageHold, &pb.SetStageHoldRequest{Stage: stage, Held: isHeld})
+	service := pb.NewRecoveryClient(c.Conn())
+	seen, err := callLeader(ctx, Feed{client: c}, 0, service.GetStageHold, &pb.GetStageHoldRequest{Stage: stage})
+	if err == nil {
+		_, err = callLeader(ctx, Feed{client: c}, 0, service.SetStageHold, &pb.SetStageHoldRequest{Stage: stage, Held: isHeld, HoldVersion: &seen.HoldVersion})
+	}
 	return err
 }

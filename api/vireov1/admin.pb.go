@@ -269,7 +269,9 @@ type ApplyChainRequest struct {
 	DryRun bool                   `protobuf:"varint,3,opt,name=dry_run,json=dryRun,proto3" json:"dry_run,omitempty"`
 	// Another cell has logged this content, so the cell omits the checks whose result varies with
 	// time: those of its capacity, its workers, a new cell's nodes and a new object store.
-	IsCopy        bool `protobuf:"varint,4,opt,name=is_copy,json=isCopy,proto3" json:"is_copy,omitempty"`
+	IsCopy bool `protobuf:"varint,4,opt,name=is_copy,json=isCopy,proto3" json:"is_copy,omitempty"`
+	// The highest level that the caller's build supports. One below 8 does not know every hold, and may end none.
+	FeatureLevel  uint32 `protobuf:"varint,5,opt,name=feature_level,json=featureLevel,proto3" json:"feature_level,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -332,15 +334,24 @@ func (x *ApplyChainRequest) GetIsCopy() bool {
 	return false
 }
 
+func (x *ApplyChainRequest) GetFeatureLevel() uint32 {
+	if x != nil {
+		return x.FeatureLevel
+	}
+	return 0
+}
+
 // CellStatus is the leader's view. Its counters start at 0 in each term.
 type CellStatus struct {
-	state        protoimpl.MessageState `protogen:"open.v1"`
-	Cell         uint32                 `protobuf:"varint,1,opt,name=cell,proto3" json:"cell,omitempty"`
-	CellCount    uint32                 `protobuf:"varint,2,opt,name=cell_count,json=cellCount,proto3" json:"cell_count,omitempty"`
-	Term         uint64                 `protobuf:"varint,3,opt,name=term,proto3" json:"term,omitempty"`
-	Leader       string                 `protobuf:"bytes,4,opt,name=leader,proto3" json:"leader,omitempty"`
-	ChainVersion uint64                 `protobuf:"varint,5,opt,name=chain_version,json=chainVersion,proto3" json:"chain_version,omitempty"`
-	Policy       string                 `protobuf:"bytes,6,opt,name=policy,proto3" json:"policy,omitempty"`
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Cell      uint32                 `protobuf:"varint,1,opt,name=cell,proto3" json:"cell,omitempty"`
+	CellCount uint32                 `protobuf:"varint,2,opt,name=cell_count,json=cellCount,proto3" json:"cell_count,omitempty"`
+	// Every dispatcher that can still start a batch follows chain_version.
+	IsChainInEffect bool   `protobuf:"varint,96,opt,name=is_chain_in_effect,json=isChainInEffect,proto3" json:"is_chain_in_effect,omitempty"`
+	Term            uint64 `protobuf:"varint,3,opt,name=term,proto3" json:"term,omitempty"`
+	Leader          string `protobuf:"bytes,4,opt,name=leader,proto3" json:"leader,omitempty"`
+	ChainVersion    uint64 `protobuf:"varint,5,opt,name=chain_version,json=chainVersion,proto3" json:"chain_version,omitempty"`
+	Policy          string `protobuf:"bytes,6,opt,name=policy,proto3" json:"policy,omitempty"`
 	// The time since this leader began its term.
 	UptimeUs           int64           `protobuf:"varint,7,opt,name=uptime_us,json=uptimeUs,proto3" json:"uptime_us,omitempty"`
 	UnfinishedRequests uint64          `protobuf:"varint,8,opt,name=unfinished_requests,json=unfinishedRequests,proto3" json:"unfinished_requests,omitempty"`
@@ -421,6 +432,13 @@ func (x *CellStatus) GetCellCount() uint32 {
 		return x.CellCount
 	}
 	return 0
+}
+
+func (x *CellStatus) GetIsChainInEffect() bool {
+	if x != nil {
+		return x.IsChainInEffect
+	}
+	return false
 }
 
 func (x *CellStatus) GetTerm() uint64 {
@@ -1837,17 +1855,19 @@ const file_api_vireov1_admin_proto_rawDesc = "" +
 	"\x04cell\x18\x01 \x01(\rR\x04cell\x12#\n" +
 	"\rlists_workers\x18\x02 \x01(\bR\flistsWorkers\"%\n" +
 	"\x0fGetChainRequest\x12\x12\n" +
-	"\x04cell\x18\x01 \x01(\rR\x04cell\"\x80\x01\n" +
+	"\x04cell\x18\x01 \x01(\rR\x04cell\"\xa5\x01\n" +
 	"\x11ApplyChainRequest\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\rR\x04cell\x12%\n" +
 	"\x05chain\x18\x02 \x01(\v2\x0f.vireo.v1.ChainR\x05chain\x12\x17\n" +
 	"\adry_run\x18\x03 \x01(\bR\x06dryRun\x12\x17\n" +
-	"\ais_copy\x18\x04 \x01(\bR\x06isCopy\"\xa5\t\n" +
+	"\ais_copy\x18\x04 \x01(\bR\x06isCopy\x12#\n" +
+	"\rfeature_level\x18\x05 \x01(\rR\ffeatureLevel\"\xd2\t\n" +
 	"\n" +
 	"CellStatus\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\rR\x04cell\x12\x1d\n" +
 	"\n" +
-	"cell_count\x18\x02 \x01(\rR\tcellCount\x12\x12\n" +
+	"cell_count\x18\x02 \x01(\rR\tcellCount\x12+\n" +
+	"\x12is_chain_in_effect\x18` \x01(\bR\x0fisChainInEffect\x12\x12\n" +
 	"\x04term\x18\x03 \x01(\x04R\x04term\x12\x16\n" +
 	"\x06leader\x18\x04 \x01(\tR\x06leader\x12#\n" +
 	"\rchain_version\x18\x05 \x01(\x04R\fchainVersion\x12\x16\n" +

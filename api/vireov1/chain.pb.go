@@ -437,6 +437,8 @@ type Stage struct {
 	Added bool `protobuf:"varint,22,opt,name=added,proto3" json:"added,omitempty"`
 	// Requests wait in the stage's queue, and no batch starts.
 	Held bool `protobuf:"varint,25,opt,name=held,proto3" json:"held,omitempty"`
+	// Rises with each hold and each release.
+	HoldVersion uint64 `protobuf:"varint,26,opt,name=hold_version,json=holdVersion,proto3" json:"hold_version,omitempty"`
 	// The names of the options in which all requests of a batch are equal.
 	BatchBy []string `protobuf:"bytes,35,rep,name=batch_by,json=batchBy,proto3" json:"batch_by,omitempty"`
 	// The stage reads the request's payload only as the first of a route, so it may not be sent otherwise.
@@ -553,6 +555,13 @@ func (x *Stage) GetHeld() bool {
 		return x.Held
 	}
 	return false
+}
+
+func (x *Stage) GetHoldVersion() uint64 {
+	if x != nil {
+		return x.HoldVersion
+	}
+	return 0
 }
 
 func (x *Stage) GetBatchBy() []string {
@@ -1016,7 +1025,7 @@ const file_api_vireov1_chain_proto_rawDesc = "" +
 	"\vObjectStore\x12\x10\n" +
 	"\x03url\x18\x01 \x01(\tR\x03url\x12*\n" +
 	"\x11max_payload_bytes\x18\x02 \x01(\x03R\x0fmaxPayloadBytes\x12*\n" +
-	"\x11sweep_interval_us\x18\x03 \x01(\x03R\x0fsweepIntervalUs\"\xd9\x03\n" +
+	"\x11sweep_interval_us\x18\x03 \x01(\x03R\x0fsweepIntervalUs\"\xfc\x03\n" +
 	"\x05Stage\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12,\n" +
 	"\x06effect\x18\x02 \x01(\x0e2\x14.vireo.v1.EffectModeR\x06effect\x12\x1b\n" +
@@ -1029,7 +1038,8 @@ const file_api_vireov1_chain_proto_rawDesc = "" +
 	"\bposition\x18\x14 \x01(\rR\bposition\x12\x1a\n" +
 	"\binactive\x18\x15 \x01(\bR\binactive\x12\x14\n" +
 	"\x05added\x18\x16 \x01(\bR\x05added\x12\x12\n" +
-	"\x04held\x18\x19 \x01(\bR\x04held\x12\x19\n" +
+	"\x04held\x18\x19 \x01(\bR\x04held\x12!\n" +
+	"\fhold_version\x18\x1a \x01(\x04R\vholdVersion\x12\x19\n" +
 	"\bbatch_by\x18# \x03(\tR\abatchBy\x12'\n" +
 	"\x0fignores_payload\x18$ \x01(\bR\x0eignoresPayload\x12%\n" +
 	"\x05split\x18F \x01(\v2\x0f.vireo.v1.SplitR\x05split\x12\"\n" +

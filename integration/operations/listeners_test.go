@@ -155,7 +155,8 @@ func (table *listenerTable) addGateway(node *localcluster.Node) {
 		"GET /v1/streams/any/requests/k1": {"client", "admin"}, "GET /v1/overview": {"client", "admin"},
 		"GET /v1/explanation?stream=any": {"client", "admin"}, "GET /v1/streams/any/outcomes?wait_ms=0": {"client", "admin"},
 		"GET /v1/streams/any/results/r1": {"client", "admin"}, "GET /v1/streams/any/failures": {"client", "admin"},
-		"POST /v1/streams/any/retries": {"client", "admin"}, "PUT /v1/stages/absent/hold": {"admin"}, "DELETE /v1/stages/absent/hold": {"admin"},
+		"POST /v1/streams/any/retries": {"client", "admin"}, "GET /v1/stages/absent/hold": {"admin"},
+		"PUT /v1/stages/absent/hold": {"admin"}, "DELETE /v1/stages/absent/hold": {"admin"},
 	} {
 		table.add(node.Name+", "+request, node.Address, probeHTTP(request, "Authorization", "Bearer "), accepted...)
 	}

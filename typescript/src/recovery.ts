@@ -106,10 +106,18 @@ export async function setStageHold(
   signal?: AbortSignal,
 ): Promise<void> {
   const target = `/v1/stages/${encodeSegment(stage)}/hold`;
+  // With the version, a delayed attempt undoes no later call.
+  const seen = await repeatCall(gateways, {
+    method: "GET",
+    formatTarget: () => target,
+    waitMs: PAGE_WAIT_MS,
+    signal,
+    readValue: createObjectReader<{ hold_version: number }>("hold_version"),
+  });
   const readValue = createObjectReader<{ held: boolean }>("held");
   await repeatCall(gateways, {
     method: isHeld ? "PUT" : "DELETE",
-    formatTarget: () => target,
+    formatTarget: () => `${target}?hold_version=${String(seen.hold_version)}`,
     waitMs: PAGE_WAIT_MS,
     signal,
     readValue,

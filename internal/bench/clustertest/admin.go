@@ -8,6 +8,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	pb "example.com/vireo/api/vireov1"
+	"example.com/vireo/internal/protocol/feature"
 	"example.com/vireo/internal/sys/testwait"
 )
 
@@ -46,6 +47,6 @@ func ApplyChain(tb testing.TB, admin pb.AdminClient, chain *pb.Chain) {
 			return chain, nil
 		}
 		isRepeated = true
-		return admin.ApplyChain(tb.Context(), &pb.ApplyChainRequest{Chain: chain})
+		return admin.ApplyChain(tb.Context(), &pb.ApplyChainRequest{Chain: chain, FeatureLevel: feature.Supported})
 	})
 }

@@ -68,7 +68,9 @@ type Dispatcher struct {
 	// plan is the coordinator's last encoded plan.
 	plan []byte
 
-	cells         []*cellSession
+	cells []*cellSession
+	// chainByLink has the last encoded chain from each link of a leader.
+	chainByLink   map[LinkID][]byte
 	cancellations cancellationSet
 	// roster is nil until a leader has sent one. It counts while any cell has a lease.
 	roster *wire.Roster
@@ -108,7 +110,7 @@ func NewDispatcher(config DispatcherConfig) *Dispatcher {
 	return &Dispatcher{
 		config: config, router: router{shards: steering.NewTable(config.Address)}, workerByLink: map[LinkID]*workerLink{}, leaveAt: Never,
 		inventoryAt: -Never, lastNonce: config.FirstNonce, pending: &DispatcherOutput{}, returned: &DispatcherOutput{},
-		outputQueues: queueSizes{},
+		outputQueues: queueSizes{}, chainByLink: map[LinkID][]byte{},
 	}
 }
 
@@ -179,6 +181,7 @@ func (d *Dispatcher) CloseLink(now time.Duration, link LinkID) {
 	if cell := d.findCell(link); cell != nil {
 		cell.setLink(0)
 	}
+	delete(d.chainByLink, link)
 	d.router.closeLink(link)
 }
 

@@ -119,10 +119,11 @@ func (d *Dispatcher) followLeader(now time.Duration, link LinkID, term uint64, p
 		return false
 	}
 	cell := d.getCell(probe.Cell)
+	encodedChain := d.recordChain(cell, link, probe)
 	if term < cell.term && cell.isHeard(now) {
 		return false
 	}
-	if !d.updateChain(now, cell, probe.Chain) {
+	if !d.updateChain(now, cell, encodedChain) {
 		d.pending.FaultyLinks = append(d.pending.FaultyLinks, link)
 		return false
 	}
@@ -294,7 +295,7 @@ func (d *Dispatcher) answerProbe(now time.Duration, cell *cellSession, probe *wi
 	status := &wire.HostStatus{
 		ClockUs: probe.ClockUs, CellCount: d.countHeardCells(now), IsLeaving: d.leaveAt != Never, Stages: d.reportStages(now, probe.OmitsCosts),
 		LowestCell: d.findLowestCell(now), HostClockUs: now.Microseconds(), Load: float32(d.load.computeMean()), StealRatio: float32(d.load.stealRatio),
-		RosterVersion: d.roster.GetVersion(), RosterHostCount: uint32(d.router.shards.CountListedHosts()),
+		RosterVersion: d.roster.GetVersion(), RosterHostCount: uint32(d.router.shards.CountListedHosts()), ChainVersion: cell.chain.GetVersion(),
 	}
 	for _, other := range d.cells {
 		status.IsLeader = status.IsLeader || (other.leaderAddress == d.config.Address && other.isHeard(now))

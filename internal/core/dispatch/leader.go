@@ -111,6 +111,8 @@ type Leader struct {
 	tickAt, tickedAt time.Duration
 	// Until joinedAt a host may be missing only because it has not greeted this leader yet.
 	joinedAt time.Duration
+	// chainChangedAt is when the hosts were first sent the present chain, and hostLostAt the end of the last link. Both begin at the start of the term.
+	chainChangedAt, hostLostAt time.Duration
 
 	commitDelays delayRecord
 	disk         diskBudget
@@ -128,7 +130,7 @@ type Leader struct {
 func NewLeader(now time.Duration, config LeaderConfig) *Leader {
 	l := &Leader{
 		config: config, tickAt: now, tickedAt: now, joinedAt: now + joinTime, inventory: inventory{startAt: now, quickRoundCount: quickRoundsAfterLoss},
-		router: router{shards: steering.NewTable("")}, minRoundTrip: maxRoundTrip, requestedAt: now,
+		router: router{shards: steering.NewTable("")}, minRoundTrip: maxRoundTrip, requestedAt: now, chainChangedAt: now, hostLostAt: now,
 		coordinator: coordinator{limits: cmp.Or(config.ShardLimits, placement.GetDefaultLimits()), hosts: map[*host]*placement.Host{}},
 		pending:     &LeaderOutput{}, returned: &LeaderOutput{},
 	}
@@ -164,6 +166,7 @@ func (l *Leader) setChain(chain *pb.Chain) {
 func (l *Leader) UpdateChain(chain *pb.Chain) {
 	previousPolicy := l.table.Chain.Policy
 	l.setChain(chain)
+	l.chainChangedAt = Never
 	l.tickAt = l.tickedAt // the hosts need the chain before its first requests
 	l.admission.UpdateChain(l.table.Chain)
 	if chain.Policy == previousPolicy {
@@ -291,6 +294,7 @@ func (l *Leader) tick(now time.Duration) {
 	l.balanceWorkers(now)
 	l.updateCancellations()
 	l.beginInventory(now)
+	l.chainChangedAt = min(l.chainChangedAt, now)
 	for _, h := range l.hosts {
 		l.probeHost(now, h, encodedPlan)
 	}

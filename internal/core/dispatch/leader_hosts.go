@@ -145,7 +145,7 @@ func (l *Leader) CloseLink(now time.Duration, link LinkID) {
 	l.hosts = slices.DeleteFunc(l.hosts, func(h *host) bool { return h.link == link })
 	l.router.closeLink(link)
 	l.restartInventory(now)
-	l.tickAt = now
+	l.tickAt, l.hostLostAt = now, now
 }
 
 // ListServingHosts returns the hosts that answer and are not draining.
@@ -203,9 +203,7 @@ func (l *Leader) probeHost(now time.Duration, h *host, plan []byte) {
 	if h.status != nil {
 		probe.MinRoundTripUs, probe.HostClockUs = h.minRoundTrip.Microseconds(), h.clock.convertTime(now).Microseconds()
 	}
-	// A host drops the probes of a leader that it takes to be deposed, so what it must
-	// have is repeated until it answers.
-	if h.chainVersion != l.table.Chain.Version || h.status == nil {
+	if h.chainVersion != l.table.Chain.Version || h.probedAt == -Never {
 		probe.Chain, h.chainVersion = l.encodedChain, l.table.Chain.Version
 	}
 	if needsRoster {

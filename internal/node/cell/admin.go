@@ -1,6 +1,7 @@
 package cell
 
 import (
+	"cmp"
 	"context"
 	"errors"
 
@@ -61,6 +62,7 @@ func (l *leader) buildStatus() *pb.CellStatus {
 	cellStatus.UnfinishedRequests += uint64(waitingCount)
 	cellStatus.CommitDelay, cellStatus.RoundTrips = l.core.DescribeDelays()
 	cellStatus.Nodes, cellStatus.SlowNodes, cellStatus.Quotas = l.listNodes(false), l.core.ListSlowNodes(), l.core.ListQuotas()
+	cellStatus.IsChainInEffect = l.core.IsChainInEffect(l.now)
 	cellStatus.Dispatchers = countPresentDispatchers(cellStatus.Nodes)
 	for index, stream := range l.streamStatus {
 		cellStatus.Streams = append(cellStatus.Streams, &pb.StreamStatus{
@@ -91,6 +93,11 @@ func (s *adminService) ApplyChain(ctx context.Context, request *pb.ApplyChainReq
 	if err != nil {
 		return nil, err
 	}
+	if !request.IsCopy {
+		if err := protectHolds(current, next, request.FeatureLevel); err != nil {
+			return nil, status.Error(codes.FailedPrecondition, err.Error())
+		}
+	}
 	next.FeatureLevel = feature.ComputeLevel(current, next)
 	wasConfirmed := request.IsCopy && s.node.identity.Cell < s.node.identity.countCells(next) // a cell that is being added had no dry run
 	if err := s.node.checkFeatureLevel(ctx, next.FeatureLevel, wasConfirmed); err != nil {
@@ -111,6 +118,22 @@ func (s *adminService) ApplyChain(ctx context.Context, request *pb.ApplyChainReq
 		}
 		l.proposeChain(next, func() { finish(next, nil) })
 	})
+}
+
+// protectHolds refuses to end a hold for a caller that may have dropped it unknowingly, and restores the versions that it has dropped.
+func protectHolds(current, next *pb.Chain, callerLevel uint32) error {
+	endsHold := false
+	for id, stage := range current.Stages[:min(len(current.Stages), len(next.Stages))] {
+		endsHold = endsHold || stage.Held && !next.Stages[id].Held
+		next.Stages[id].HoldVersion = max(next.Stages[id].HoldVersion, stage.HoldVersion)
+	}
+	for id, stream := range current.Streams[:min(len(current.Streams), len(next.Streams))] {
+		endsHold = endsHold || len(next.Streams[id].Holds) < len(stream.Holds)
+	}
+	if !endsHold {
+		return nil
+	}
+	return feature.CheckSupport("the change would end a hold, and this command", cmp.Or(callerLevel, feature.RetentionIncreases), feature.HoldsAndRetries)
 }
 
 func (l *leader) checkChainChange(current, next *pb.Chain, isCopy bool) error {

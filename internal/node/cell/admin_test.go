@@ -9,6 +9,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	pb "example.com/vireo/api/vireov1"
+	"example.com/vireo/internal/protocol/feature"
 )
 
 func TestLeaderWithoutAQuorumReturnsNoChain(t *testing.T) {
@@ -31,4 +32,30 @@ func TestCopyOfAChainNeedsNoWorkers(t *testing.T) {
 	require.Equal(t, codes.FailedPrecondition, status.Code(err), err)
 	_, err = admin.ApplyChain(t.Context(), &pb.ApplyChainRequest{Chain: chain, IsCopy: true})
 	require.NoError(t, err)
+}
+
+func TestOlderCommandEndsNoHold(t *testing.T) {
+	_, admin := connectAdmin(t, startCell(t, "none"))
+	applyEdit := func(callerLevel uint32, edit func(*pb.Chain)) (*pb.Chain, error) {
+		chain, err := admin.GetChain(t.Context(), &pb.GetChainRequest{})
+		require.NoError(t, err)
+		chain.Version++
+		edit(chain)
+		return admin.ApplyChain(t.Context(), &pb.ApplyChainRequest{Chain: chain, FeatureLevel: callerLevel})
+	}
+	_, err := applyEdit(feature.Supported, func(chain *pb.Chain) {
+		chain.Stages[0].Held, chain.Stages[0].HoldVersion, chain.Streams[0].Holds = true, 3, []string{"import"}
+	})
+	require.NoError(t, err)
+	chain, err := applyEdit(0, func(chain *pb.Chain) { chain.Stages[0].HoldVersion = 0 })
+	require.NoError(t, err)
+	require.EqualValues(t, 3, chain.Stages[0].HoldVersion)
+	for _, endHold := range []func(*pb.Chain){
+		func(chain *pb.Chain) { chain.Stages[0].Held = false }, func(chain *pb.Chain) { chain.Streams[0].Holds = nil },
+	} {
+		_, err = applyEdit(0, endHold)
+		require.ErrorContains(t, err, "would end a hold")
+		_, err = applyEdit(feature.Supported, endHold)
+		require.NoError(t, err)
+	}
 }

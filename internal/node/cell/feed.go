@@ -78,6 +78,9 @@ func (s *feedService) ReadFeed(ctx context.Context, request *pb.ReadFeedRequest)
 	}
 	// The level is read after the records, since it may have risen during the wait.
 	readerLevel := feature.ComputeReaderLevel(store.Chain().FeatureLevel)
+	if request.Stream != "" && slices.ContainsFunc(effects, func(outcome *pb.Effect) bool { return outcome.GetCompletion().GetGeneration() > 1 }) {
+		readerLevel = max(readerLevel, feature.HoldsAndRetries)
+	}
 	if err := feature.CheckSupport("the reader of the feed", request.FeatureLevel, readerLevel); err != nil {
 		return nil, status.Error(codes.FailedPrecondition, err.Error())
 	}

@@ -26,6 +26,7 @@ func (g *Gateway) listHTTPRoutes() []httpRoute {
 		{http.MethodGet, "/v1/streams/{stream}/results/{reference}", g.serveResult},
 		{http.MethodGet, "/v1/streams/{stream}/failures", g.serveFailures},
 		{http.MethodPost, "/v1/streams/{stream}/retries", g.serveRetries},
+		{http.MethodGet, "/v1/stages/{stage}/hold", g.serveStageHoldState},
 		{http.MethodPut, "/v1/stages/{stage}/hold", g.serveStageHold},
 		{http.MethodDelete, "/v1/stages/{stage}/hold", g.serveStageHold},
 		{http.MethodGet, "/v1/overview", g.serveOverview},

@@ -129,9 +129,27 @@ func (g *Gateway) serveRetries(response http.ResponseWriter, request *http.Reque
 	g.writeDocument(response, answerjson.NewRetryPage(page), cause)
 }
 
+func bindHoldQuery(change *pb.SetStageHoldRequest) map[string]queryParameter {
+	return map[string]queryParameter{"hold_version": func(value string) string {
+		version, err := strconv.ParseUint(value, 10, 64)
+		change.HoldVersion = &version
+		return describeUnless(err == nil, "the hold_version of a GET")
+	}}
+}
+
+func (g *Gateway) serveStageHoldState(response http.ResponseWriter, request *http.Request) {
+	stage := request.PathValue("stage")
+	state, cause := g.getStageHold(request.Context(), request.Header.Get("Authorization"), stage)
+	g.writeDocument(response, map[string]any{"stage": stage, "held": state.GetHeld(), "hold_version": state.GetHoldVersion()}, cause)
+}
+
 func (g *Gateway) serveStageHold(response http.ResponseWriter, request *http.Request) {
 	change := &pb.SetStageHoldRequest{Stage: request.PathValue("stage"), Held: request.Method == http.MethodPut}
-	result, cause := g.setStageHold(request.Context(), request.Header.Get("Authorization"), change)
+	var result *pb.SetStageHoldResponse
+	cause := g.parseAuthenticatedQuery(request, bindHoldQuery(change))
+	if cause == nil {
+		result, cause = g.setStageHold(request.Context(), request.Header.Get("Authorization"), change)
+	}
 	g.writeDocument(response, map[string]any{"stage": change.Stage, "held": change.Held, "chain_version": result.GetChainVersion()}, cause)
 }
 

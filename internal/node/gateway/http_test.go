@@ -287,6 +287,8 @@ func TestOpenAPIFileListsEveryOperationAndParameter(t *testing.T) {
 	served["GET /v1/streams/{stream}/outcomes"] = listOutcomeParameters()
 	served["GET /v1/streams/{stream}/failures"] = slices.Collect(maps.Keys(bindFailureQuery(&pb.FailureFilter{}, nil, nil)))
 	served["POST /v1/streams/{stream}/retries"] = slices.Collect(maps.Keys(bindRetryQuery(&pb.RetryFailuresRequest{Filter: &pb.FailureFilter{}})))
+	served["PUT /v1/stages/{stage}/hold"] = slices.Collect(maps.Keys(bindHoldQuery(nil)))
+	served["DELETE /v1/stages/{stage}/hold"] = served["PUT /v1/stages/{stage}/hold"]
 	served["GET /v1/explanation"] = []string{streamParameter, keyParameter, utcOffsetParameter}
 	hasSameNames := func(a, b []string) bool {
 		return slices.Equal(slices.Sorted(slices.Values(a)), slices.Sorted(slices.Values(b)))

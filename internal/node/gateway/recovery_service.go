@@ -30,6 +30,10 @@ func (s recoveryService) RetryFailures(ctx context.Context, request *pb.RetryFai
 	return convertToStatus(s.gateway.retryFailures(ctx, getAuthorization(ctx), request))
 }
 
+func (s recoveryService) GetStageHold(ctx context.Context, request *pb.GetStageHoldRequest) (*pb.GetStageHoldResponse, error) {
+	return convertToStatus(s.gateway.getStageHold(ctx, getAuthorization(ctx), request.Stage))
+}
+
 func (s recoveryService) SetStageHold(ctx context.Context, request *pb.SetStageHoldRequest) (*pb.SetStageHoldResponse, error) {
 	return convertToStatus(s.gateway.setStageHold(ctx, getAuthorization(ctx), request))
 }
@@ -47,29 +51,61 @@ func convertToStatus[Response any](response *Response, cause *pb.Error) (*Respon
 		code = codes.PermissionDenied
 	case pb.CodeUnknownStream, pb.CodeNotFound:
 		code = codes.NotFound
+	case pb.CodeConflict:
+		code = codes.Aborted
 	}
 	return nil, status.Error(code, cause.Message)
 }
 
-func (g *Gateway) setStageHold(ctx context.Context, authorization string, request *pb.SetStageHoldRequest) (*pb.SetStageHoldResponse, *pb.Error) {
+func (g *Gateway) getStageHold(ctx context.Context, authorization, name string) (response *pb.GetStageHoldResponse, _ *pb.Error) {
+	cause := g.callAdmin(ctx, authorization, func(ctx context.Context, admin pb.AdminClient) error {
+		chain, err := control.FetchNewestChain(ctx, admin)
+		if err != nil {
+			return err
+		}
+		stage, err := control.FindStage(chain, name)
+		response = &pb.GetStageHoldResponse{Held: stage.GetHeld(), HoldVersion: stage.GetHoldVersion()}
+		return err
+	})
+	return response, cause
+}
+
+func (g *Gateway) setStageHold(ctx context.Context, authorization string, request *pb.SetStageHoldRequest) (response *pb.SetStageHoldResponse, _ *pb.Error) {
+	cause := g.callAdmin(ctx, authorization, func(ctx context.Context, admin pb.AdminClient) error {
+		update, err := control.UpdateChain(ctx, admin, false, control.SetStageHold(request))
+		response = &pb.SetStageHoldResponse{ChainVersion: update.After.GetVersion()}
+		if err != nil || !request.Held {
+			return err
+		}
+		return control.WaitUntilChainIsInEffect(ctx, admin)
+	})
+	return response, cause
+}
+
+// callAdmin runs call against the leaders, if authorization has an admin token.
+func (g *Gateway) callAdmin(ctx context.Context, authorization string, call func(context.Context, pb.AdminClient) error) *pb.Error {
 	token, cause := g.authenticateControlCall(authorization)
 	if cause == nil {
 		cause = checkAdmin(token)
 	}
 	if cause != nil {
-		return nil, cause
+		return cause
 	}
 	ctx, cancel := context.WithTimeout(ctx, chainUpdateTimeout)
 	defer cancel()
-	update, err := control.UpdateChain(ctx, pb.NewAdminClient(leaderConn{gateway: g}), false, control.SetStageHold(request.Stage, request.Held))
-	if errors.Is(err, control.ErrUnknownStage) {
-		return nil, &pb.Error{Code: pb.CodeNotFound, Message: err.Error()}
-	} else if code := status.Code(err); code == codes.InvalidArgument || code == codes.FailedPrecondition {
-		return nil, newInvalidError("%s", status.Convert(err).Message())
-	} else if err != nil {
-		return nil, &pb.Error{Code: pb.CodeUnavailable, Message: status.Convert(err).Message()}
+	err := call(ctx, pb.NewAdminClient(leaderConn{gateway: g}))
+	switch code := status.Code(err); {
+	case err == nil:
+		return nil
+	case errors.Is(err, control.ErrUnknownStage):
+		return &pb.Error{Code: pb.CodeNotFound, Message: err.Error()}
+	case errors.Is(err, control.ErrHoldChanged):
+		return &pb.Error{Code: pb.CodeConflict, Message: err.Error()}
+	case code == codes.InvalidArgument || code == codes.FailedPrecondition:
+		return newInvalidError("%s", status.Convert(err).Message())
+	default:
+		return &pb.Error{Code: pb.CodeUnavailable, Message: status.Convert(err).Message()}
 	}
-	return &pb.SetStageHoldResponse{ChainVersion: update.After.Version}, nil
 }
 
 // leaderConn sends each unary call to the leader of the cell that its request names.

@@ -48,7 +48,7 @@ func mergeStage(merged *pb.Chain, stage *pb.Stage) (id int) {
 		merged.Stages = append(merged.Stages, stage)
 		return len(merged.Stages) - 1
 	}
-	stage.Added, stage.Held = merged.Stages[id].Added, merged.Stages[id].Held
+	stage.Added, stage.Held, stage.HoldVersion = merged.Stages[id].Added, merged.Stages[id].Held, merged.Stages[id].HoldVersion
 	merged.Stages[id] = stage
 	return id
 }

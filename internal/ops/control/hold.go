@@ -1,27 +1,64 @@
 package control
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"slices"
 
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
 	pb "example.com/vireo/api/vireov1"
 )
 
-// ErrUnknownStage is the error of a SetStageHold whose name is not in the chain.
-var ErrUnknownStage = errors.New("no such stage")
+var (
+	// ErrUnknownStage is the error of a FindStage or a SetStageHold whose name is not in the chain.
+	ErrUnknownStage = errors.New("no such stage")
+	// ErrHoldChanged is the error of a SetStageHold that a later one has overtaken.
+	ErrHoldChanged = errors.New("another call has changed the hold meanwhile")
+)
 
-// SetStageHold returns the edit that holds or releases the stage called name.
-func SetStageHold(name string, isHeld bool) Edit {
-	return func(chain *pb.Chain) error {
-		for _, stage := range chain.Stages {
-			if stage.Name == name {
-				stage.Held = isHeld
-				return nil
-			}
-		}
-		return fmt.Errorf("%w: %.128q is not in the chain", ErrUnknownStage, name)
+// FindStage returns the stage of chain that is called name.
+func FindStage(chain *pb.Chain, name string) (*pb.Stage, error) {
+	if index := findByName(chain.GetStages(), name); index >= 0 {
+		return chain.Stages[index], nil
 	}
+	return nil, fmt.Errorf("%w: %.128q is not in the chain", ErrUnknownStage, name)
+}
+
+// SetStageHold returns the edit that request asks for. A hold of a held stage raises the version too, so that it outranks a delayed release.
+func SetStageHold(request *pb.SetStageHoldRequest) Edit {
+	return func(chain *pb.Chain) error {
+		stage, err := FindStage(chain, request.Stage)
+		switch {
+		case err != nil:
+			return err
+		case request.HoldVersion == nil || *request.HoldVersion == stage.HoldVersion:
+			stage.Held, stage.HoldVersion = request.Held, stage.HoldVersion+1
+		case stage.Held != request.Held:
+			return fmt.Errorf("%w: stage %q has held %v at hold_version %d", ErrHoldChanged, stage.Name, stage.Held, stage.HoldVersion)
+		}
+		return nil
+	}
+}
+
+// WaitUntilChainIsInEffect returns once no dispatcher of any cell can start a batch under an earlier chain than its cell's.
+func WaitUntilChainIsInEffect(ctx context.Context, admin pb.AdminClient) error {
+	for cell, cellCount := uint32(0), uint32(1); cell < cellCount; cell++ {
+		err := RetryCall(ctx, func() error {
+			cellStatus, err := admin.GetStatus(ctx, &pb.GetStatusRequest{Cell: cell})
+			cellCount = max(cellCount, cellStatus.GetCellCount())
+			if err == nil && !cellStatus.IsChainInEffect {
+				return status.Errorf(codes.Unavailable, "a dispatcher of cell %d has not confirmed the change yet", cell)
+			}
+			return err
+		})
+		if err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // SetStreamHold returns the edit that adds or removes the hold of the import importID on the stream called name.

@@ -13,8 +13,8 @@ import (
 func TestEachStageIsHeldByItself(t *testing.T) {
 	before := &pb.Chain{Stages: []*pb.Stage{{Name: "decode"}, {Name: "scan"}}}
 	after := proto.CloneOf(before)
-	require.ErrorIs(t, SetStageHold("check", true)(after), ErrUnknownStage)
-	require.NoError(t, SetStageHold("scan", true)(after))
+	require.ErrorIs(t, SetStageHold(&pb.SetStageHoldRequest{Stage: "check", Held: true})(after), ErrUnknownStage)
+	require.NoError(t, SetStageHold(&pb.SetStageHoldRequest{Stage: "scan", Held: true})(after))
 	require.Equal(t, []string{`~ stage "scan": held false -> true`}, config.ListChainChanges(before, after))
 }
 
@@ -31,4 +31,19 @@ func TestStreamStaysPausedUntilItsLastHoldEnds(t *testing.T) {
 	require.NoError(t, SetStreamHold("a", "second", false)(chain))
 	require.False(t, chain.Streams[0].IsPaused())
 	require.ErrorContains(t, SetStreamHold("b", "first", true)(chain), "class: background")
+}
+
+func TestDelayedAttemptUndoesNoLaterHoldOrRelease(t *testing.T) {
+	chain := &pb.Chain{Stages: []*pb.Stage{{Name: "scan"}}}
+	newCall := func(isHeld bool) Edit {
+		return SetStageHold(&pb.SetStageHoldRequest{Stage: "scan", Held: isHeld, HoldVersion: new(chain.Stages[0].HoldVersion)})
+	}
+	for _, isHeld := range []bool{true, true, false, false} {
+		delayed, later := newCall(!isHeld), newCall(isHeld)
+		require.NoError(t, later(chain))
+		chain.Stages = config.MergeStages(chain, &pb.Chain{Stages: []*pb.Stage{{Name: "scan"}}})
+		require.ErrorIs(t, delayed(chain), ErrHoldChanged)
+		require.NoError(t, later(chain), "a repetition after a lost reply")
+		require.Equal(t, isHeld, chain.Stages[0].Held)
+	}
 }

@@ -120,7 +120,7 @@ func editFirstCell(ctx context.Context, admin pb.AdminClient, isDryRun bool, edi
 			return err
 		}
 		for cell, chain := range slices.Backward(chains) {
-			request := &pb.ApplyChainRequest{Cell: uint32(cell), Chain: buildCopy(chain, next), DryRun: isDryRun || cell > 0}
+			request := &pb.ApplyChainRequest{Cell: uint32(cell), Chain: buildCopy(chain, next), DryRun: isDryRun || cell > 0, FeatureLevel: feature.Supported}
 			if _, err := admin.ApplyChain(ctx, request); err != nil {
 				return err
 			}

@@ -30,11 +30,13 @@ const (
 	RestoredObjects uint32 = 6
 	// RetentionIncreases makes gateways and leaders test a resend against the retention before an increase. An increase turns it on.
 	RetentionIncreases uint32 = 7
+	// HoldsAndRetries is needed to end a hold, and to read the outcome of a retry from a feed. No chain has it.
+	HoldsAndRetries uint32 = 8
 
 	// Base is supported by every build of this wire version, so no node has to be asked.
 	Base = UniqueFeedOffsets
 	// Supported is the highest level of this build.
-	Supported = RetentionIncreases
+	Supported = HoldsAndRetries
 )
 
 // setting is a part of the chain that needs a level above Base.

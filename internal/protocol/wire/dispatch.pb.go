@@ -1434,7 +1434,9 @@ type HostStatus struct {
 	// The recent load, where 1 is the limit of the host's event loop or of its bytes.
 	Load float32 `protobuf:"fixed32,11,opt,name=load,proto3" json:"load,omitempty"`
 	// The recent share of the machine's CPU demand that its hypervisor withholds.
-	StealRatio    float32 `protobuf:"fixed32,12,opt,name=steal_ratio,json=stealRatio,proto3" json:"steal_ratio,omitempty"`
+	StealRatio float32 `protobuf:"fixed32,12,opt,name=steal_ratio,json=stealRatio,proto3" json:"steal_ratio,omitempty"`
+	// That of the last chain that the host has from the leader of this cell.
+	ChainVersion  uint64 `protobuf:"varint,72,opt,name=chain_version,json=chainVersion,proto3" json:"chain_version,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1563,6 +1565,13 @@ func (x *HostStatus) GetLoad() float32 {
 func (x *HostStatus) GetStealRatio() float32 {
 	if x != nil {
 		return x.StealRatio
+	}
+	return 0
+}
+
+func (x *HostStatus) GetChainVersion() uint64 {
+	if x != nil {
+		return x.ChainVersion
 	}
 	return 0
 }
@@ -2008,7 +2017,7 @@ const file_internal_protocol_wire_dispatch_proto_rawDesc = "" +
 	"omitsCostsJ\x04\b\x1e\x10\x1fJ\x04\b\x1f\x10 \"C\n" +
 	"\rCancellations\x12\x14\n" +
 	"\x05terms\x18\x01 \x03(\x04R\x05terms\x12\x1c\n" +
-	"\tsequences\x18\x02 \x03(\x06R\tsequences\"\x83\x04\n" +
+	"\tsequences\x18\x02 \x03(\x06R\tsequences\"\xa8\x04\n" +
 	"\n" +
 	"HostStatus\x12\x19\n" +
 	"\bclock_us\x18\x01 \x01(\x03R\aclockUs\x12\"\n" +
@@ -2030,7 +2039,8 @@ const file_internal_protocol_wire_dispatch_proto_rawDesc = "" +
 	"\x11roster_host_count\x18G \x01(\rR\x0frosterHostCount\x12\x12\n" +
 	"\x04load\x18\v \x01(\x02R\x04load\x12\x1f\n" +
 	"\vsteal_ratio\x18\f \x01(\x02R\n" +
-	"stealRatio\"\x9b\x03\n" +
+	"stealRatio\x12#\n" +
+	"\rchain_version\x18H \x01(\x04R\fchainVersion\"\x9b\x03\n" +
 	"\vStageReport\x12\x14\n" +
 	"\x05stage\x18\x01 \x01(\rR\x05stage\x12%\n" +
 	"\x0elinked_workers\x18\x02 \x01(\rR\rlinkedWorkers\x12%\n" +

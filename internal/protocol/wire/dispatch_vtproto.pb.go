@@ -1386,6 +1386,13 @@ func (m *HostStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ChainVersion != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ChainVersion))
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xc0
+	}
 	if m.RosterHostCount != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RosterHostCount))
 		i--
@@ -2424,6 +2431,9 @@ func (m *HostStatus) SizeVT() (n int) {
 	}
 	if m.RosterHostCount != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.RosterHostCount))
+	}
+	if m.ChainVersion != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ChainVersion))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6110,6 +6120,25 @@ func (m *HostStatus) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.RosterHostCount |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 72:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ChainVersion", wireType)
+			}
+			m.ChainVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ChainVersion |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -33,6 +33,7 @@ from vireo._recovery import (
     RetryOptions,
     RetryReport,
     create_hold_call,
+    create_hold_read,
     create_list_call,
     create_retry_call,
 )
@@ -118,11 +119,13 @@ class AsyncClient:
 
     async def hold_stage(self, stage: str) -> None:
         """Make requests wait before a stage. It needs an admin token."""
-        await self._run_call(create_hold_call(self._gateways, stage, is_held=True))
+        seen = await self._run_call(create_hold_read(self._gateways, stage))
+        await self._run_call(create_hold_call(self._gateways, stage, seen, is_held=True))
 
     async def release_stage(self, stage: str) -> None:
         """End a hold. It needs an admin token."""
-        await self._run_call(create_hold_call(self._gateways, stage, is_held=False))
+        seen = await self._run_call(create_hold_read(self._gateways, stage))
+        await self._run_call(create_hold_call(self._gateways, stage, seen, is_held=False))
 
     async def close(self) -> None:
         """Close the connections."""

@@ -23,6 +23,7 @@ from vireo._recovery import (
     RetryOptions,
     RetryReport,
     create_hold_call,
+    create_hold_read,
     create_list_call,
     create_retry_call,
 )
@@ -98,11 +99,13 @@ class Client:
 
     def hold_stage(self, stage: str) -> None:
         """Make requests wait before a stage. It needs an admin token."""
-        self._run_call(create_hold_call(self._gateways, stage, is_held=True))
+        seen = self._run_call(create_hold_read(self._gateways, stage))
+        self._run_call(create_hold_call(self._gateways, stage, seen, is_held=True))
 
     def release_stage(self, stage: str) -> None:
         """End a hold. It needs an admin token."""
-        self._run_call(create_hold_call(self._gateways, stage, is_held=False))
+        seen = self._run_call(create_hold_read(self._gateways, stage))
+        self._run_call(create_hold_call(self._gateways, stage, seen, is_held=False))
 
     def close(self) -> None:
         """Close the connections."""

@@ -90,6 +90,10 @@ class _Hold(msgspec.Struct):
     held: bool
 
 
+class _HoldState(msgspec.Struct):
+    hold_version: int
+
+
 class _ErrorDocument(msgspec.Struct):
     error: Error
 
@@ -97,6 +101,7 @@ class _ErrorDocument(msgspec.Struct):
 _failure_page_decoder = msgspec.json.Decoder(_FailurePage)
 _retry_page_decoder = msgspec.json.Decoder(_RetryPage)
 _hold_decoder = msgspec.json.Decoder(_Hold)
+_hold_state_decoder = msgspec.json.Decoder(_HoldState)
 _error_decoder = msgspec.json.Decoder(_ErrorDocument)
 
 
@@ -177,7 +182,15 @@ def create_retry_call(
     return _DocumentCall(gateways, "POST", target, _retry_page_decoder, RETRY_PAGE_WAIT_S)
 
 
-def create_hold_call(gateways: Gateways, stage: str, *, is_held: bool) -> _DocumentCall[_Hold]:
-    """Return the call that holds or releases stage."""
+def create_hold_read(gateways: Gateways, stage: str) -> _DocumentCall[_HoldState]:
+    """Return the call that precedes a hold or a release of stage."""
     target = f"/v1/stages/{quote_segment(stage)}/hold"
+    return _DocumentCall(gateways, "GET", target, _hold_state_decoder)
+
+
+def create_hold_call(
+    gateways: Gateways, stage: str, seen: _HoldState, *, is_held: bool
+) -> _DocumentCall[_Hold]:
+    """Return the call that holds or releases stage. A delayed attempt undoes no later call."""
+    target = f"/v1/stages/{quote_segment(stage)}/hold?hold_version={seen.hold_version}"
     return _DocumentCall(gateways, "PUT" if is_held else "DELETE", target, _hold_decoder)
