@@ -226,7 +226,10 @@ func (f Feed) ReadRange(ctx context.Context, start, end uint64) iter.Seq2[*pb.Ef
 				return
 			}
 			for index, effect := range effects[:min(uint64(len(effects)), end-offset)] {
-				if err := f.loadResult(ctx, effect); err != nil {
+				if err := reader.feed.loadResult(ctx, effect); status.Code(err) == codes.OutOfRange {
+					reader.pending = nil
+					break // the record has expired since its page was read, which the next read reports
+				} else if err != nil {
 					yield(nil, err)
 					return
 				}

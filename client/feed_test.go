@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"errors"
 	"math/rand/v2"
 	"sync/atomic"
 	"testing"
@@ -78,8 +79,10 @@ type largeResultFeed struct {
 	hasExpired atomic.Bool
 }
 
-func (f *largeResultFeed) ReadFeed(context.Context, *pb.ReadFeedRequest, ...grpc.CallOption) (*pb.ReadFeedResponse, error) {
-	if f.hasExpired.Load() {
+func (f *largeResultFeed) ReadFeed(_ context.Context, request *pb.ReadFeedRequest, _ ...grpc.CallOption) (*pb.ReadFeedResponse, error) {
+	if f.hasExpired.Load() && request.SkipExpired {
+		return &pb.ReadFeedResponse{EndOffset: 2, ExpiredRange: &pb.FeedGap{EndOffset: 1}, Effects: []*pb.Effect{{Offset: 1}}}, nil
+	} else if f.hasExpired.Load() {
 		return nil, status.Error(codes.OutOfRange, "out of range")
 	}
 	record := &pb.Effect{Completion: &pb.Completion{Outcome: &pb.Outcome{ResultObject: &pb.Object{SizeBytes: 1}}}}
@@ -87,16 +90,17 @@ func (f *largeResultFeed) ReadFeed(context.Context, *pb.ReadFeedRequest, ...grpc
 }
 
 func TestResultThatExpiresBeforeItsDownloadIsNoDataLoss(t *testing.T) {
-	for hasExpired, expected := range map[bool]codes.Code{true: codes.OutOfRange, false: codes.DataLoss} {
+	for hasExpired, expected := range map[bool][]codes.Code{true: {codes.OutOfRange, codes.OK}, false: {codes.DataLoss}} {
 		g, service := startGateway(t, newOutcomeReply), new(largeResultFeed)
 		g.download = func(pb.Objects_DownloadServer) error {
 			service.hasExpired.Store(hasExpired)
 			return status.Error(codes.DataLoss, "missing")
 		}
 		var received []codes.Code
-		for _, err := range (Feed{client: dialGateways(t, 0, g), service: service}).ReadRange(newTimeoutContext(t), 0, 1) {
+		for _, err := range (Feed{client: dialGateways(t, 0, g), service: service}).ReadRange(newTimeoutContext(t), 0, 2) {
+			require.Equal(t, status.Code(err) == codes.OutOfRange, errors.As(err, new(*ExpiredError)))
 			received = append(received, status.Code(err))
 		}
-		require.Equal(t, []codes.Code{expected}, received)
+		require.Equal(t, expected, received)
 	}
 }

@@ -248,8 +248,9 @@ def test_wait_never_gets_a_later_request_with_its_key(
     gateway: ScriptedGateway, submit: Submit
 ) -> None:
     gateway.steps = [ACCEPTED, create_outcome(request_id="0-2-1")]
-    with pytest.raises(vireo.RequestError, match="expired"):
-        submit(gateway.url)
+    answer = submit(gateway.url)
+    assert (answer.status, answer.request_id) == ("accepted", "0-1-1")
+    assert "expired" in str(answer.error)
 
 
 @pytest.mark.parametrize("name", [{"key": "other"}, {"stream": "other"}])
@@ -511,3 +512,18 @@ def test_bulk_call_escapes_a_key_with_quotes(gateway: ScriptedGateway) -> None:
     with vireo.Client(vireo.Config([gateway.url], "token")) as client:
         client.submit_many("team", [{"key": '"k"', "payload": b""}])
     assert json.loads(gateway.bodies[0])["requests"][0]["key"] == r'"\"k\""'
+
+
+@pytest.mark.parametrize(
+    "later_step",
+    [(404, {"error": {"code": "not_found", "message": ""}}, 0), create_outcome(request_id="0-1-2")],
+    ids=["absent", "reused"],
+)
+def test_request_whose_outcome_expires_unread_stays_accepted(
+    gateway: ScriptedGateway, submit: Submit, later_step: Step
+) -> None:
+    gateway.steps = [ACCEPTED, later_step]
+    answer = submit(gateway.url)
+    assert (answer.status, answer.request_id) == ("accepted", "0-1-1")
+    assert answer.error is not None
+    assert answer.error.code == "not_found"

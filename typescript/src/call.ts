@@ -32,6 +32,7 @@ const MAX_WAIT_MS = 86_400_000;
 const UPLOAD_TIMEOUT_FACTOR = 4;
 /** As the elapsed time of a resend, this makes it only look its key up. */
 const MAX_ELAPSED_MS = 365 * 86_400_000;
+const KEY_REUSED: Cause = { code: "not_found", message: "the request has expired, and its key names another" };
 
 interface WaitOptions {
   /** Whether to return once the request is logged, or with its outcome (the default). */
@@ -202,6 +203,8 @@ export class Call implements Operation<Answer> {
 
   handleError(error: unknown, wasSent: boolean): Step<Answer> {
     if (error instanceof PayloadError) return this.#handleRequestError({ code: error.code, message: error.message });
+    const isKeyReused = error instanceof RequestError && error.code === KEY_REUSED.code && this.#requestId;
+    if (isKeyReused && this.#body) return this.#giveUp(KEY_REUSED);
     this.#isInDoubt ||= wasSent;
     if (!(error instanceof TransportError)) throw error;
     if (wasSent && error.isTimeout) this.#uploadTimeoutMs *= UPLOAD_TIMEOUT_FACTOR;
@@ -240,7 +243,7 @@ export class Call implements Operation<Answer> {
     if (document.stream !== this.#stream || document.key !== this.#key) return false;
     this.#requestId ??= document.request_id;
     if (document.request_id !== undefined && document.request_id !== this.#requestId) {
-      throw new RequestError({ code: "not_found", message: "the request has expired, and its key names another" });
+      throw new RequestError(KEY_REUSED);
     }
     this.#isInDoubt ||= this.#requestId !== undefined;
     return true;
@@ -259,8 +262,8 @@ export class Call implements Operation<Answer> {
   }
 
   #handleRequestError(cause: Cause): Step<Answer> {
-    // Any other error, such as a revoked token, says nothing about the earlier attempts.
-    const isAboutRequest = ["conflict", "not_found", "result_lost"].includes(cause.code);
+    // Any other error, such as a revoked token or an expired outcome, undoes no earlier attempt.
+    const isAboutRequest = ["conflict", "result_lost"].includes(cause.code);
     if (!isAboutRequest && this.#isInDoubt && this.#body) return this.#giveUp(cause);
     throw new RequestError(cause);
   }

@@ -120,7 +120,9 @@ test("new calls stay off a gateway that does not respond", async (context) => {
 
 test("an accepted request is only read afterwards, and never as a later request with its key", async (context) => {
   const { client, attempts } = await startGateway(context, [accepted, disconnect, createOutcome({ request_id: "2" })]);
-  await assert.rejects(client.submit("s", "x", { key: "k" }), { code: "not_found" });
+  const answer = await client.submit("s", "x", { key: "k" });
+  assertStatus(answer, "accepted");
+  assert.deepEqual([answer.requestId, answer.error?.code], ["1", "not_found"]);
   assert.deepEqual(
     attempts.map(({ method }) => method),
     ["POST", "GET", "GET"],
@@ -368,4 +370,12 @@ test("a bulk call escapes a key with quotes", async (context) => {
   const { client, bodyParts } = await startGateway(context, [createFailure(401, undefined, "unauthenticated")]);
   await client.submitMany("s", [{ key: '"k"', payload: "😀" }]);
   assert.ok(Buffer.concat(bodyParts).includes(JSON.stringify(String.raw`"\"k\""`)));
+});
+
+test("a request whose outcome expires unread stays accepted", async (context) => {
+  const { client } = await startGateway(context, [accepted, createFailure(404, undefined, "not_found")]);
+  const answer = await client.submit("s", "x", { key: "k" });
+  assertStatus(answer, "accepted");
+  assert.equal(answer.error?.code, "not_found");
+  await assert.rejects(client.get("s", "k"), { code: "not_found" });
 });

@@ -44,7 +44,7 @@ func (g *Gateway) writeEarlyReply(response http.ResponseWriter, request *http.Re
 // "late" follows the result, so that its verdict covers the transfer.
 func (g *Gateway) writeLargeResult(response http.ResponseWriter, request *http.Request, name *pb.Request, reply *pb.Reply, delivery delivery) {
 	object := reply.Outcome.ResultObject
-	result, cause := g.openResult(request.Context(), request.Header.Get("Authorization"), name.Stream, object)
+	result, cause := g.openHTTPResult(request.Context(), request.Header.Get("Authorization"), name.Stream, object)
 	if cause != nil {
 		failure := &pb.Reply{Status: pb.Status_STATUS_UNKNOWN, RequestId: reply.RequestId, Error: cause}
 		if cause.Code != pb.CodeUnavailable {

@@ -42,7 +42,7 @@ func (g *Gateway) openReferencedResult(request *http.Request) (*pb.Object, *down
 	if err != nil || object.UnmarshalVTUnsafe(reference) != nil || object.SizeBytes <= 0 {
 		return nil, nil, newInvalidError("the path is not the result_url of an outcome")
 	}
-	result, cause := g.openResult(request.Context(), authorization, stream, object)
+	result, cause := g.openHTTPResult(request.Context(), authorization, stream, object)
 	return object, result, describeResultError(cause)
 }
 

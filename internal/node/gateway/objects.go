@@ -29,12 +29,13 @@ const (
 type objectAccess struct {
 	uploads, downloads *transferBudget
 	warnings           rate.Sometimes
+	damaged            damagedResults
 }
 
 func newObjectAccess(uploadBufferBytes int64) *objectAccess {
 	return &objectAccess{
 		uploads: newTransferBudget(uploadBufferBytes), downloads: newTransferBudget(maxDownloadCount * downloadPartBytes),
-		warnings: rate.Sometimes{Interval: storeWarningInterval},
+		warnings: rate.Sometimes{Interval: storeWarningInterval}, damaged: damagedResults{expiryTimes: map[string]time.Duration{}},
 	}
 }
 
@@ -155,7 +156,7 @@ func (r *route) declineUpload(c *call, code, message string) *pb.Reply {
 func (g *Gateway) reportStoreError(err error) *pb.Error {
 	g.objects.warnings.Do(func() { g.options.Logger.Warn("a call to the object store failed", "error", err) })
 	if errors.Is(err, objectstore.ErrLost) {
-		return &pb.Error{Code: pb.CodeResultLost, Message: "the request succeeded, but its result is missing or damaged in the object store"}
+		return newResultLostError()
 	}
 	return &pb.Error{Code: pb.CodeUnavailable, Message: "the object store is unavailable; the gateway's log has the cause"}
 }
@@ -163,6 +164,8 @@ func (g *Gateway) reportStoreError(err error) *pb.Error {
 // download is an open result.
 type download struct {
 	gateway *Gateway
+	// recordDamage, if set, is called if the content does not match its reference.
+	recordDamage func()
 	// checkAccess precedes each part.
 	checkAccess func() *pb.Error
 	content     io.ReadCloser
@@ -204,6 +207,9 @@ func (d *download) sendParts(send func(part []byte) error) *pb.Error {
 		if err == io.EOF {
 			return nil
 		} else if err != nil {
+			if errors.Is(err, objectstore.ErrLost) && d.recordDamage != nil {
+				d.recordDamage()
+			}
 			return d.gateway.reportStoreError(err)
 		}
 		if cause := d.checkAccess(); cause != nil {

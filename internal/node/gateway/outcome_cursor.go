@@ -12,6 +12,9 @@ import (
 	"example.com/vireo/internal/protocol/wire"
 )
 
+// maxIgnoredRanges keeps the cursor of any number of cells within the limit of a request's header.
+const maxIgnoredRanges = 4
+
 // encodeCursor appends a checksum, because a truncated cursor would read as one of fewer cells, and another stream's would skip outcomes.
 func encodeCursor(stream string, cursor *wire.OutcomeCursor) string {
 	data, _ := cursor.MarshalVT() // it fails for no value
@@ -37,23 +40,40 @@ func newStartPosition(feed *pb.FeedStatus, isAtEnd bool) *wire.FeedPosition {
 	if isAtEnd {
 		return &wire.FeedPosition{HistoryId: feed.FindHistoryID(feed.EndOffset), Offset: feed.EndOffset, ClockUs: feed.ClockUs}
 	}
-	return &wire.FeedPosition{HistoryId: feed.FindHistoryID(feed.StartOffset), Offset: feed.StartOffset, IgnoredRanges: feed.ExpiredRanges}
+	listed := feed.ExpiredRanges[:min(len(feed.ExpiredRanges), maxIgnoredRanges)]
+	position := &wire.FeedPosition{HistoryId: feed.FindHistoryID(feed.StartOffset), Offset: feed.StartOffset, IgnoredRanges: listed}
+	for _, other := range feed.ExpiredRanges[len(listed):] {
+		position.IgnoredSpan = &pb.FeedGap{StartOffset: feed.ExpiredRanges[len(listed)].StartOffset, EndOffset: other.EndOffset}
+		position.IgnoredCount += other.EndOffset - other.StartOffset
+	}
+	return position
 }
 
 // advancePosition returns a copy of position at a later offset.
 func advancePosition(position *wire.FeedPosition, historyID, offset uint64) *wire.FeedPosition {
 	isPassed := func(ignored *pb.FeedGap) bool { return ignored.EndOffset <= offset }
 	return &wire.FeedPosition{
-		HistoryId: historyID, Offset: offset, MissedRanges: position.MissedRanges,
+		HistoryId: historyID, Offset: offset, MissedRanges: position.MissedRanges, IgnoredSpan: position.IgnoredSpan, IgnoredCount: position.IgnoredCount,
 		IgnoredRanges: slices.DeleteFunc(slices.Clone(position.IgnoredRanges), isPassed),
 	}
 }
 
-// isUnexpected reports whether a reader at position must be told of expired, which may be nil.
-func isUnexpected(position *wire.FeedPosition, expired *pb.FeedGap) bool {
-	return expired != nil && !slices.ContainsFunc(position.IgnoredRanges, func(ignored *pb.FeedGap) bool {
-		return ignored.StartOffset <= expired.StartOffset && expired.EndOffset <= ignored.EndOffset
-	})
+// passExpiredRange returns a copy of position after expired, and whether the reader must be told of that range.
+// Within IgnoredSpan only the count shows a loss, so that is reported with a later range of the span.
+func passExpiredRange(position *wire.FeedPosition, expired *pb.FeedGap) (next *wire.FeedPosition, isMissed bool) {
+	next = advancePosition(position, expired.HistoryId, expired.EndOffset)
+	containsExpired := func(ignored *pb.FeedGap) bool {
+		return ignored.GetStartOffset() <= expired.StartOffset && expired.EndOffset <= ignored.GetEndOffset()
+	}
+	span := position.IgnoredSpan
+	start := max(expired.StartOffset, span.GetStartOffset())
+	countInSpan := max(min(expired.EndOffset, span.GetEndOffset()), start) - start
+	next.IgnoredCount -= min(countInSpan, next.IgnoredCount)
+	if next.IgnoredCount == 0 {
+		next.IgnoredSpan = nil
+	}
+	isCounted := containsExpired(span) && countInSpan <= position.IgnoredCount
+	return next, !isCounted && !slices.ContainsFunc(position.IgnoredRanges, containsExpired)
 }
 
 // takeLoss returns the error of a 410 if pages need one, and then moves cursor past the loss.

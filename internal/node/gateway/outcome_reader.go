@@ -201,6 +201,7 @@ func (r outcomeReader) readCell(ctx context.Context, cursor *wire.OutcomeCursor,
 		position, requestedAt := result.position, r.getTime()
 		page, err := r.readPage(ctx, cell, position, limits)
 		divergence, expired := client.FindDivergence(err), page.GetExpiredRange()
+		isMissed := false
 		switch gap := divergence.GetGap(); {
 		case gap != nil:
 			result.position = advancePosition(position, gap.GetNextHistoryID(), gap.EndOffset)
@@ -215,9 +216,9 @@ func (r outcomeReader) readCell(ctx context.Context, cursor *wire.OutcomeCursor,
 		case expired == nil:
 			result.position = advancePosition(position, position.HistoryId, position.Offset)
 		default:
-			result.position = advancePosition(position, expired.HistoryId, expired.EndOffset)
+			result.position, isMissed = passExpiredRange(position, expired)
 		}
-		if isUnexpected(position, expired) && !r.skipsExpired {
+		if isMissed && !r.skipsExpired {
 			result.position.MissedRanges = append(result.position.MissedRanges, expired)
 			result.hasLoss = result.hasLoss || expired.EndOffset >= start.DeferralEndOffset || len(page.Effects) == 0
 		}

@@ -30,18 +30,27 @@ func (c *testCluster) startGatewayWithStore(options Options) *testGateway {
 	return c.startGateway(options)
 }
 
+// storeResult writes an object of the stream team-a.
+func (g *testGateway) storeResult(sizeBytes int) *pb.Object {
+	store, err := g.options.Objects.GetStore(g.t.Context(), g.catalogs.current.Load().chain)
+	require.NoError(g.t, err)
+	content := strings.NewReader(strings.Repeat("x", sizeBytes))
+	object, err := store.Write(g.t.Context(), objectname.New(store.GetOwner(0), "team-a", "k"), content, func() uint64 { return 1 })
+	require.NoError(g.t, err)
+	return object
+}
+
+func formatResultPath(t *testing.T, object *pb.Object) string {
+	reference, err := object.MarshalVT()
+	require.NoError(t, err)
+	return "/v1/streams/team-a/results/" + base64.RawURLEncoding.EncodeToString(reference)
+}
+
 func TestGatewayWithoutALeaderSendsNoResult(t *testing.T) {
 	cluster := startCluster(t, 1)
 	g := cluster.startGatewayWithStore(Options{CommitTimeout: time.Second})
-	store, err := g.options.Objects.GetStore(t.Context(), cluster.cell.chain)
-	require.NoError(t, err)
-	// The content exceeds every buffer between the gateway and a client that does not read.
-	content := strings.NewReader(strings.Repeat("x", 32<<20))
-	object, err := store.Write(t.Context(), objectname.New(store.GetOwner(0), "team-a", "k"), content, func() uint64 { return 1 })
-	require.NoError(t, err)
-	reference, err := object.MarshalVT()
-	require.NoError(t, err)
-	path := "/v1/streams/team-a/results/" + base64.RawURLEncoding.EncodeToString(reference)
+	object := g.storeResult(32 << 20) // more than the buffers between the gateway and a client that does not read
+	path := formatResultPath(t, object)
 	objects := pb.NewObjectsClient(dialClient(t, teamToken, g).Conn())
 	startDownload := func() (pb.Objects_DownloadClient, error) {
 		parts, err := objects.Download(t.Context(), &pb.DownloadRequest{Stream: "team-a", Object: object})

@@ -230,6 +230,15 @@ func TestDatabaseSettings(t *testing.T) {
 		_, err := openTable(t.Context(), d.url+"&dbname=latin", "effects", 1)
 		require.ErrorContains(t, err, "LATIN1")
 	})
+	t.Run("a database that is closed for maintenance is awaited", func(t *testing.T) {
+		require.NoError(t, d.run("CREATE ROLE sink LOGIN"))
+		require.NoError(t, d.run("CREATE DATABASE closed"))
+		for _, sql := range []string{"REVOKE CONNECT ON DATABASE closed FROM PUBLIC", "ALTER DATABASE closed ALLOW_CONNECTIONS false"} {
+			require.NoError(t, d.run(sql))
+			_, err := openTable(t.Context(), d.url+"&dbname=closed&user=sink", "effects", 1)
+			require.True(t, err != nil && isTransient(err), "openTable returned %v, expected a transient error", err)
+		}
+	})
 	t.Run("a connection to a read-only server is replaced", func(t *testing.T) {
 		table, err := openTable(t.Context(), d.url, "effects", 1)
 		require.NoError(t, err)

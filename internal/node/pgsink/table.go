@@ -317,11 +317,15 @@ func (t *table) insertEffects(ctx context.Context, tx pgx.Tx, from position, eff
 }
 
 // isTransient reports whether repeating the failed transaction can succeed
-// without a change to the database.
+// without a change to the tables or the role.
 func isTransient(err error) bool {
 	serverError, isServerError := errors.AsType[*pgconn.PgError](err)
 	if !isServerError || errors.Is(err, errNotPrimary) {
 		return !errors.Is(err, pgx.ErrNoRows) && !errors.Is(err, errForeignRows)
+	}
+	// During maintenance, a database can have ALLOW_CONNECTIONS false (55000), or its CONNECT privilege revoked (42501).
+	if _, isConnectError := errors.AsType[*pgconn.ConnectError](err); isConnectError && (serverError.Code == "55000" || serverError.Code == "42501") {
+		return true
 	}
 	// The SQLSTATE classes for connections, transaction state, rollbacks, resources,
 	// locks, shutdowns and I/O.

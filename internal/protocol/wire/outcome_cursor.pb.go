@@ -98,7 +98,10 @@ type FeedPosition struct {
 	// The end of the feed at the last of several consecutive 410s. A loss that ends before it is reported after the next page.
 	DeferralEndOffset uint64 `protobuf:"varint,6,opt,name=deferral_end_offset,json=deferralEndOffset,proto3" json:"deferral_end_offset,omitempty"`
 	// Only start=now sets it: a log clock that the cell had reached when the gateway returned the cursor.
-	ClockUs       int64 `protobuf:"varint,7,opt,name=clock_us,json=clockUs,proto3" json:"clock_us,omitempty"`
+	ClockUs int64 `protobuf:"varint,7,opt,name=clock_us,json=clockUs,proto3" json:"clock_us,omitempty"`
+	// ignored_ranges has only the first few. The others lie within ignored_span, and ignored_count of their offsets are still ahead.
+	IgnoredSpan   *vireov1.FeedGap `protobuf:"bytes,8,opt,name=ignored_span,json=ignoredSpan,proto3" json:"ignored_span,omitempty"`
+	IgnoredCount  uint64           `protobuf:"varint,9,opt,name=ignored_count,json=ignoredCount,proto3" json:"ignored_count,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -175,6 +178,20 @@ func (x *FeedPosition) GetClockUs() int64 {
 	return 0
 }
 
+func (x *FeedPosition) GetIgnoredSpan() *vireov1.FeedGap {
+	if x != nil {
+		return x.IgnoredSpan
+	}
+	return nil
+}
+
+func (x *FeedPosition) GetIgnoredCount() uint64 {
+	if x != nil {
+		return x.IgnoredCount
+	}
+	return 0
+}
+
 var File_internal_protocol_wire_outcome_cursor_proto protoreflect.FileDescriptor
 
 const file_internal_protocol_wire_outcome_cursor_proto_rawDesc = "" +
@@ -185,7 +202,7 @@ const file_internal_protocol_wire_outcome_cursor_proto_rawDesc = "" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x126\n" +
 	"\tpositions\x18\x02 \x03(\v2\x18.vireo.wire.FeedPositionR\tpositions\x12!\n" +
-	"\ffollows_loss\x18\x03 \x01(\bR\vfollowsLoss\"\x88\x02\n" +
+	"\ffollows_loss\x18\x03 \x01(\bR\vfollowsLoss\"\xe3\x02\n" +
 	"\fFeedPosition\x12\x1d\n" +
 	"\n" +
 	"history_id\x18\x01 \x01(\x06R\thistoryId\x12\x16\n" +
@@ -193,7 +210,9 @@ const file_internal_protocol_wire_outcome_cursor_proto_rawDesc = "" +
 	"\x0eignored_ranges\x18\x04 \x03(\v2\x11.vireo.v1.FeedGapR\rignoredRanges\x126\n" +
 	"\rmissed_ranges\x18\x05 \x03(\v2\x11.vireo.v1.FeedGapR\fmissedRanges\x12.\n" +
 	"\x13deferral_end_offset\x18\x06 \x01(\x04R\x11deferralEndOffset\x12\x19\n" +
-	"\bclock_us\x18\a \x01(\x03R\aclockUsJ\x04\b\x03\x10\x04B*Z(example.com/vireo/internal/protocol/wireb\x06proto3"
+	"\bclock_us\x18\a \x01(\x03R\aclockUs\x124\n" +
+	"\fignored_span\x18\b \x01(\v2\x11.vireo.v1.FeedGapR\vignoredSpan\x12#\n" +
+	"\rignored_count\x18\t \x01(\x04R\fignoredCountJ\x04\b\x03\x10\x04B*Z(example.com/vireo/internal/protocol/wireb\x06proto3"
 
 var (
 	file_internal_protocol_wire_outcome_cursor_proto_rawDescOnce sync.Once
@@ -217,11 +236,12 @@ var file_internal_protocol_wire_outcome_cursor_proto_depIdxs = []int32{
 	1, // 0: vireo.wire.OutcomeCursor.positions:type_name -> vireo.wire.FeedPosition
 	2, // 1: vireo.wire.FeedPosition.ignored_ranges:type_name -> vireo.v1.FeedGap
 	2, // 2: vireo.wire.FeedPosition.missed_ranges:type_name -> vireo.v1.FeedGap
-	3, // [3:3] is the sub-list for method output_type
-	3, // [3:3] is the sub-list for method input_type
-	3, // [3:3] is the sub-list for extension type_name
-	3, // [3:3] is the sub-list for extension extendee
-	0, // [0:3] is the sub-list for field type_name
+	2, // 3: vireo.wire.FeedPosition.ignored_span:type_name -> vireo.v1.FeedGap
+	4, // [4:4] is the sub-list for method output_type
+	4, // [4:4] is the sub-list for method input_type
+	4, // [4:4] is the sub-list for extension type_name
+	4, // [4:4] is the sub-list for extension extendee
+	0, // [0:4] is the sub-list for field type_name
 }
 
 func init() { file_internal_protocol_wire_outcome_cursor_proto_init() }

@@ -114,6 +114,33 @@ func (m *FeedPosition) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IgnoredCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.IgnoredCount))
+		i--
+		dAtA[i] = 0x48
+	}
+	if m.IgnoredSpan != nil {
+		if vtmsg, ok := interface{}(m.IgnoredSpan).(interface {
+			MarshalToSizedBufferVT([]byte) (int, error)
+		}); ok {
+			size, err := vtmsg.MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		} else {
+			encoded, err := proto.Marshal(m.IgnoredSpan)
+			if err != nil {
+				return 0, err
+			}
+			i -= len(encoded)
+			copy(dAtA[i:], encoded)
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(encoded)))
+		}
+		i--
+		dAtA[i] = 0x42
+	}
 	if m.ClockUs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ClockUs))
 		i--
@@ -250,6 +277,19 @@ func (m *FeedPosition) SizeVT() (n int) {
 	}
 	if m.ClockUs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ClockUs))
+	}
+	if m.IgnoredSpan != nil {
+		if size, ok := interface{}(m.IgnoredSpan).(interface {
+			SizeVT() int
+		}); ok {
+			l = size.SizeVT()
+		} else {
+			l = proto.Size(m.IgnoredSpan)
+		}
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.IgnoredCount != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.IgnoredCount))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -572,6 +612,69 @@ func (m *FeedPosition) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.ClockUs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 8:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IgnoredSpan", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.IgnoredSpan == nil {
+				m.IgnoredSpan = &vireov1.FeedGap{}
+			}
+			if unmarshal, ok := interface{}(m.IgnoredSpan).(interface {
+				UnmarshalVTUnsafe([]byte) error
+			}); ok {
+				if err := unmarshal.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.IgnoredSpan); err != nil {
+					return err
+				}
+			}
+			iNdEx = postIndex
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IgnoredCount", wireType)
+			}
+			m.IgnoredCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.IgnoredCount |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -332,7 +332,8 @@ class Call:
             self._is_in_doubt = True
             return self._retry(Error("unavailable", "an answer names another stream or key"))
         if self._request_id and document.request_id not in (None, self._request_id):
-            raise RequestError("not_found", "the request has expired, and its key names another")
+            message = "the request has expired, and its key names another"
+            return self._handle_request_error(Error("not_found", message))
         match document.status:
             case "succeeded" | "failed":
                 return self._convert_outcome(document.status, document)
@@ -367,8 +368,8 @@ class Call:
         return 0.0 if is_submission else MIN_BACKOFF_S
 
     def _handle_request_error(self, error: Error) -> Answer:
-        # Any other error, such as a revoked token, says nothing about the earlier attempts.
-        is_about_request = error.code in ("conflict", "not_found", "result_lost")
+        # Any other error, such as a revoked token or an expired outcome, undoes no earlier attempt.
+        is_about_request = error.code in ("conflict", "result_lost")
         if not is_about_request and self._is_in_doubt and self._payload is not None:
             return self._create_answer("accepted" if self._request_id else "unknown", error)
         raise RequestError(error.code, error.message)
