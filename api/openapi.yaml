@@ -637,7 +637,7 @@ components:
         parts: {$ref: "#/components/schemas/PartCounts"}
     PartCounts:
       type: object
-      description: Only for a request that a stage has split.
+      description: Only for a request that a stage has split. The counts are summed over its splits.
       additionalProperties: false
       required: [total, failed]
       properties:

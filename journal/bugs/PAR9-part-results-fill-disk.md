@@ -10,6 +10,6 @@
 
 The priority lasts until the outcome: if it ended at the join, a held join would let one request after another take the reserve. It goes by ID, so a new leader selects the same request.
 
-**Cost.** Parts stop 16 MiB earlier on a full disk, and then advance one request at a time. A cell that an earlier release has stopped so has no reserve, and depends on its margin.
+**Cost.** Parts stop 16 MiB earlier on a full disk, and then advance one request at a time. A cell that an earlier release has stopped so has no reserve. It recovers if the missing results of its oldest request fit in a third of the margin, which holds on any disk from 600 MiB.
 
-**Tests.** `TestSplitRequestsFinishWithinSmallBudgets`, `TestRandomSplitLoadsFinishAcrossFailovers`, `TestRetriedPartsWaitForDiskSpace`.
+**Tests.** `TestSplitRequestsFinishWithinSmallBudgets`, `TestRandomSplitLoadsFinishAcrossFailovers`, `TestRetriedPartsWaitForDiskSpace`, `TestSplitRequestsFinishOnADiskWithoutTheReserve`.

@@ -302,7 +302,7 @@ func (d *Dispatcher) applyResult(members *batchMembers, worker *workerLink, next
 // resolveSkip returns the number of stages that source, the item of result at index, skips. If its target
 // is invalid, the stage has failed, so its effect is removed from result.
 func (d *Dispatcher) resolveSkip(lastIndex int, source *wire.Item, result *wire.BatchResult, index int) (int, *pb.Error) {
-	count, err := d.table.CountSkippedStages(lastIndex, source.Route[result.GetEnteredCount(index):], result.GetSkipTarget(index))
+	count, err := d.countSkippedStages(source, lastIndex, source.Route[result.GetEnteredCount(index):], result.GetSkipTarget(index))
 	if err != nil {
 		result.Effects[index*result.GetMemberCount()+result.GetEnteredCount(index)-1] = nil
 		return 0, &pb.Error{Code: pb.CodeStageError, Message: err.Error()}

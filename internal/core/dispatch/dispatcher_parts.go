@@ -2,6 +2,7 @@ package dispatch
 
 import (
 	"fmt"
+	"slices"
 
 	pb "example.com/vireo/api/vireov1"
 	"example.com/vireo/internal/protocol/wire"
@@ -28,4 +29,24 @@ func (d *Dispatcher) checkSplit(source *wire.Item, result *wire.BatchResult, ind
 		return &pb.Error{Code: pb.CodeStageError, Message: err.Error()}
 	}
 	return nil
+}
+
+// countSkippedStages is route.Table.CountSkippedStages for source. A part skips on the route of its parent, at most to the end of its own.
+func (d *Dispatcher) countSkippedStages(source *wire.Item, stageIndex int, ahead []uint32, target string) (int, error) {
+	parentAhead := ahead
+	if getRequestID(source).isPart() {
+		parentAhead = slices.Concat(ahead, decodeAccept(source.Accept).Part.GetLaterStages())
+	}
+	count, err := d.table.CountSkippedStages(stageIndex, parentAhead, target)
+	return min(count, len(ahead)), err
+}
+
+// findClientID returns the ID that the client of work knows, which for a part is that of its parent.
+func findClientID(work *wire.Item) RequestID {
+	id := getRequestID(work)
+	if !id.isPart() {
+		return id
+	}
+	parentID := decodeAccept(work.Accept).GetOwnerID()
+	return RequestID{parentID.GetTerm(), parentID.GetSequence()}
 }

@@ -208,7 +208,7 @@ func (d *Dispatcher) enqueue(now time.Duration, stage *hostedStage, message *wir
 	request.Bytes, request.Tier = len(message.Accept)+len(message.Input), quota.NewTier(message.Tier)
 	request.IsBackground = message.Tier == backgroundTier
 	d.load.enqueuedByteCount += request.Bytes
-	request.Hash, request.WasPostponed, request.HasPassedStage = key.computeSampleHash(), message.Retry.GetWasPostponed(), message.Step > 0
+	request.Hash, request.WasPostponed, request.HasPassedStage = findClientID(message).computeSampleHash(), message.Retry.GetWasPostponed(), message.Step > 0
 	request.WasDeclined = message.Retry.GetDeclinedStep() == message.Step+1
 	if names := d.getConfig(stage).BatchBy; len(names) > 0 {
 		request.BatchKey = computeBatchKey(names, message.Accept)

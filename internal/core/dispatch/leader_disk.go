@@ -98,9 +98,6 @@ func (b *diskBudget) buildReportClaim(r *Request, report *wire.Item, unfinishedC
 		freedBytes += r.PayloadBytes
 	}
 	claim.shrinksState = claim.sizeBytes <= int64(freedBytes)
-	if r.IsPart() {
-		claim.claimant = claimant{r, !isCheckpoint}
-	}
 	switch {
 	case outputBytes <= smallOutputBytes: // no margin is needed if the whole backlog fits at this size
 		claim.marginBytes = min(b.marginBytes/3, backlogBytes)
@@ -110,6 +107,12 @@ func (b *diskBudget) buildReportClaim(r *Request, report *wire.Item, unfinishedC
 		claim.marginBytes = b.computeMargin(r, len(r.Route))
 	default: // the next state file frees at least as much as this report takes
 		claim.marginBytes = b.marginBytes / 3
+	}
+	if r.IsPart() {
+		claim.claimant = claimant{r, !isCheckpoint}
+	}
+	if claim.claimant.endsPart { // the split frees its space soon if all its further results fit too
+		claim.marginBytes = min(claim.marginBytes, b.marginBytes/3+DiskBytesPerLoggedByte*r.split.computeFurtherResultBytes())
 	}
 	return claim
 }

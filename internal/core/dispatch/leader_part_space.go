@@ -107,6 +107,11 @@ func (l *Leader) claimPartOutcome(part *Request, report *wire.Item) *wire.Item {
 	return nil
 }
 
+// computeFurtherResultBytes returns the most that s logs of results after the next one.
+func (s *split) computeFurtherResultBytes() int64 {
+	return min(int64(s.unfinishedCount-1)*pb.MaxPayloadBytes, max(pb.MaxInlinePartBytes-s.resultBytes, 0))
+}
+
 // limitResult replaces a result by its size once the results of s exceed their limit, since no stage will read them.
 func (s *split) limitResult(output []byte) []byte {
 	content, _ := wire.DecodeOutput(output)

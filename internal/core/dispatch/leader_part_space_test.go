@@ -150,3 +150,13 @@ func TestPartsWithLargeInputsResumeAtTheirCheckpoints(t *testing.T) {
 		require.Equal(t, index < 20, part.ResumePoint.Step == 1, index)
 	}
 }
+
+// An earlier release let the results of parts take the disk down to two thirds of the margin.
+func TestSplitRequestsFinishOnADiskWithoutTheReserve(t *testing.T) {
+	m := newSplitModel(t, 1, newSplitChain(4))
+	partLoad{requestCount: 40, partCount: 20, resultBytes: 150_000, heldTickCount: 20, heldPartCount: 3}.submit(m)
+	m.runTicks(15)
+	m.diskBytes = 2 * m.countStateBytes() * 18 / 17
+	m.replaceLeader()
+	m.requireDrained()
+}
