@@ -42,6 +42,24 @@ func FuzzResultOfASpan(f *testing.F) {
 	})
 }
 
+func FuzzMessageOfAWorker(f *testing.F) {
+	forwarded := &wire.Item{Term: 1, Sequence: 2, Step: 1, Stream: 1, Tier: 1, Route: []uint32{1, 2}, Retry: &wire.Retry{Step: 2}}
+	addMutatedMessage(f, &wire.FromWorker{Transfer: &wire.Transfer{Stage: 1, Items: []*wire.Item{forwarded}}})
+	addMutatedMessage(f, &wire.FromWorker{SlotStatus: &wire.SlotStatus{UnavailableSlots: []uint32{1}, Stages: []uint32{1}, UnreadyStages: []uint32{2}}})
+	addMutatedMessage(f, &wire.FromWorker{TimedOutBatch: 1, TimedOutMember: 2, Join: &wire.Join{Epoch: 2, Stage: 1}})
+	addMutatedMessage(f, &wire.FromWorker{TimedOutBatch: 1, TimedOutMember: 2})
+	f.Fuzz(func(t *testing.T, data []byte) {
+		if message := new(wire.FromWorker); message.UnmarshalVTUnsafe(data) == nil {
+			d := startSpanDispatcher(t, newSpanChain(), newMachineHello())
+			d.sendItem(t, &wire.Item{Route: []uint32{0, 1, 2}})
+			d.HandleWorkerMessage(d.now, testWorkerLink, message)
+			d.runFor(10 * time.Millisecond)
+			d.CloseLink(d.now, testWorkerLink)
+			d.runFor(10 * time.Millisecond)
+		}
+	})
+}
+
 // runLeaderWithInput recovers a request whose checkpoint at step 1 has input, and gives report, unless nil, to it or to each of its parts.
 func runLeaderWithInput(input []byte, report *wire.Item) {
 	chain := newSpanChain()
