@@ -89,31 +89,33 @@ func (c *Controller) grantBytes(now time.Duration, state State, grant *wire.Gran
 		sharedBudget -= budget / reservedMemoryDivisor
 	}
 	gatewayCount := int64(len(c.gateways))
-	computeCredit := func(limit, expectedBytes int64) int64 {
-		return (limit - max(state.UnfinishedBytes, expectedBytes) - c.CountOverheadBytes()) / gatewayCount
-	}
-	grant.Bytes, grant.ReservedBytes = computeCredit(sharedBudget, c.expectedBytes), computeCredit(budget, c.expectedBytes)
+	usedBytes := max(state.UnfinishedBytes, c.expectedBytes) + c.CountOverheadBytes()
+	grant.Bytes, grant.ReservedBytes = (sharedBudget-usedBytes)/gatewayCount, (budget-usedBytes)/gatewayCount
 	grant.LargePayloadBytes = int64(c.payloads.updateAvailableBytes(now)) / gatewayCount
 	grant.RouteLargePayloadBytes = c.computeRoutePayloadCredits(now, grant.LargePayloadBytes)
 	reservedWindow := c.payloads.getReservedLimit(now)
 	grant.ReservedLargePayloadBytes = int64(max(reservedWindow-c.payloads.unfinishedBytes, 0)+c.payloads.limit/reservedMemoryDivisor) / gatewayCount
 	if min(grant.Bytes, grant.LargePayloadBytes) <= 0 {
 		grant.StreamsOverByteShare = c.listStreamsOverByteShare(sharedBudget, reservedWindow)
-		// A rise of the mean sizes, which other streams can cause, must not extend the backlogs of those streams into the reserved part of the budget.
-		expectedBytes := c.expectedBytes - max(c.sumExpectedBytes(grant.StreamsOverByteShare)-sharedBudget, 0)
-		grant.ReservedBytes = computeCredit(budget, expectedBytes)
+		// Sizes can rise after a backlog's admission. That must not extend those streams into the reserved part of the budget, unless the measured bytes fill it.
+		memoryBytes, requestCount := c.sumHeldBytesExcept(grant.StreamsOverByteShare)
+		usedBytes = max(min(usedBytes, sharedBudget+memoryBytes), state.UnfinishedBytes+requestCount*requestOverheadBytes)
+		grant.ReservedBytes = (budget - usedBytes) / gatewayCount
 	}
 }
 
 // CountOverheadBytes returns what the byte budget is charged for the unfinished requests besides State.UnfinishedBytes.
 func (c *Controller) CountOverheadBytes() int64 { return c.unfinishedCount * requestOverheadBytes }
 
-func (c *Controller) sumExpectedBytes(streamIndexes []uint32) (sum int64) {
-	for _, index := range streamIndexes {
-		held := &c.streams[index].unfinished
-		sum += held.requestCount * held.expectedBytes
+// sumHeldBytesExcept returns the estimated memory and the unfinished requests of the streams that are not in sortedIndexes.
+func (c *Controller) sumHeldBytesExcept(sortedIndexes []uint32) (memoryBytes, requestCount int64) {
+	for index := range c.streams {
+		if _, isListed := slices.BinarySearch(sortedIndexes, uint32(index)); !isListed {
+			held := &c.streams[index].unfinished
+			memoryBytes, requestCount = memoryBytes+held.estimateMemory(), requestCount+held.requestCount
+		}
 	}
-	return sum
+	return memoryBytes, requestCount
 }
 
 // computeRoutePayloadCredits returns a gateway's credit for each route whose even share of the payload window leaves it more than

@@ -85,3 +85,26 @@ func TestRiseOfTheMeanSizeLeavesTheReservedMemoryFree(t *testing.T) {
 	c.run(DemandInterval, nil)
 	require.Equal(t, pb.CodeOverloaded, c.submit(0, Request{}), "the measured memory still counts")
 }
+
+func TestBacklogOfSmallRequestsLeavesTheReservedMemoryFree(t *testing.T) {
+	const backlogCount = 200_000
+	for name, test := range map[string]struct {
+		meanBytes       int
+		unfinishedBytes int64
+	}{
+		"larger payloads of another stream": {15_000, 6 << 20},
+		"outputs of the backlog":            {4096, backlogCount * 4096},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := newTestCell(newTestChain(100, 0), testWorkers)
+			for range backlogCount {
+				c.controller.Track(c.now, 1, c.now+time.Hour, 40, wire.AdmissionKind_ADMISSION_KIND_SURPLUS)
+			}
+			c.outputBytes, c.state.UnfinishedBytes = test.meanBytes, test.unfinishedBytes
+			c.run(3*time.Second, []float64{50})
+			require.Zero(t, c.refusedCounts[0])
+			require.Equal(t, pb.CodeOverloaded, c.submit(0, Request{Stream: 1}), "the stream of the backlog")
+			require.LessOrEqual(t, c.gates[0].grant.ReservedBytes*int64(len(c.gates)), int64(maxBudgetBytes/reservedMemoryDivisor))
+		})
+	}
+}
