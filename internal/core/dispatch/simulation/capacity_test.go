@@ -113,6 +113,9 @@ func (w *world) addDefect() {
 
 // applyDefect changes what the handlers have done with batch.
 func (k *worker) applyDefect(batch replica.Batch[*endpoint], run *batchRun) {
+	if slices.ContainsFunc(batch.Accepts, func(accept []byte) bool { return k.world.findRequest(accept).isLongAt(k.stages, batch.Batch) }) {
+		run.runTime = defectTime
+	}
 	if k.defect == defectSlow {
 		run.runTime *= 8
 	}
@@ -154,17 +157,47 @@ func (w *world) runAtLightLoad() error {
 		if round%4 == 0 {
 			w.addDefect()
 		}
-		w.submit(behaviorSuccess)
-		r := w.requests[len(w.requests)-1]
-		if !w.waitUntil(w.now+maxLightLoadTime*time.Duration(len(r.route)+1), func() bool { return r.isAccepted && !isUnfinished(r) }) {
-			w.reportViolation("waits_beside_idle_slot", "%s has had the runs %v on %s", r.name, r.runCounts, w.describeFleet())
-		}
-		w.runUntil(w.now + w.drawDuration(0, 300*time.Millisecond))
+		w.runLoneRequest()
 	}
 	if w.counters["outcome: "+pb.CodeAttemptsExhausted]+w.counters["outcome: "+pb.CodeEffectUnknown] > 0 {
 		w.reportViolation("fails_beside_idle_slot", "a request has used all its attempts on %s", w.describeFleet())
 	}
 	return w.violation
+}
+
+func (w *world) runLoneRequest() {
+	w.submit(behaviorSuccess)
+	r := w.requests[len(w.requests)-1]
+	if !w.waitUntil(w.now+maxLightLoadTime*time.Duration(len(r.route)+1), func() bool { return r.isAccepted && !isUnfinished(r) }) {
+		w.reportViolation("waits_beside_idle_slot", "%s has had the runs %v on %s", r.name, r.runCounts, w.describeFleet())
+	}
+	w.runUntil(w.now + w.drawDuration(0, 300*time.Millisecond))
+}
+
+// The document and its hedge take the few slots that a stage has at light load.
+func TestLongDocumentLeavesItsStageTheIdleSlotsOfItsMachine(t *testing.T) {
+	runSeeds(t, *seedCount/10+1, func(w *world) error {
+		w.drawLightFleet()
+		w.workers = []*worker{{machine: w.newMachine("machine"), stages: w.random.Perm(len(w.table.Chain.Stages)), slotCount: 12}}
+		w.startWarmCluster()
+		w.submit(behaviorSuccess)
+		w.requests[len(w.requests)-1].isLong = true
+		w.runUntil(w.now + 100*time.Millisecond)
+		for range 12 {
+			w.runLoneRequest()
+		}
+		return w.violation
+	}, map[string]uint64{"claims of idle slots": 30})
+}
+
+// isLongAt reports whether r takes defectTime in batch, on a worker that hosts stages.
+func (r *request) isLongAt(stages []int, batch *wire.Batch) bool {
+	for member := range batch.CountMembers() {
+		if r.isLong && stages[batch.GetMemberStage(member)] == r.getStageIndex(r.oddStep) {
+			return true
+		}
+	}
+	return false
 }
 
 func (w *world) describeFleet() (description string) {

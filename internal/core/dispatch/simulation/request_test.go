@@ -57,6 +57,8 @@ type request struct {
 	resumeStep int
 	// The stage of oddStep postpones the request until unreadableUntil.
 	unreadableUntil time.Duration
+	// isLong means that every run at oddStep takes defectTime.
+	isLong bool
 	// longRunNumber is 0, or the number of the run at oddStep that takes longRunTime.
 	longRunNumber int
 
