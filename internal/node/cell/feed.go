@@ -98,7 +98,11 @@ func readPage(store *ledger.Ledger, request *pb.ReadFeedRequest) (effects []*pb.
 		if !request.SkipExpired || !errors.Is(err, ledger.ErrOffsetOutOfRange) {
 			return effects, expiredRange, err
 		}
-		nextOffset := store.GetFeedStatus(request.Stream).SkipExpired(offset)
+		nextOffset := offset
+		if deleted, isDeleted := errors.AsType[*ledger.DeletedRangeError](err); isDeleted {
+			nextOffset = deleted.EndOffset
+		}
+		nextOffset = store.GetFeedStatus(request.Stream).SkipExpired(nextOffset)
 		if nextOffset == offset && expiredRange != nil {
 			return nil, expiredRange, nil // a gap follows
 		} else if nextOffset == offset {

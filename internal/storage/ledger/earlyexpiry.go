@@ -13,7 +13,6 @@ const earlyExpiryFormat = 3
 
 // earlyExpiries tracks the outcomes whose retention ends before that of earlier ones, which happens after it is lowered.
 // An offset moves from pending to held when its retention ends, and on to removed when every sink has acknowledged it.
-// One entry's outcomes of a stream expire together, so a removed range never starts inside a block.
 type earlyExpiries struct {
 	// pending is ordered by clock. Its elements are immutable.
 	pending []*wire.EarlyExpiry

@@ -17,6 +17,17 @@ import (
 // ErrOffsetOutOfRange reports a read of an offset that has expired, is in a gap or is after the end of the feed.
 var ErrOffsetOutOfRange = errors.New("offset out of range")
 
+// DeletedRangeError is an ErrOffsetOutOfRange for outcomes that a release up to 2752578e has deleted with the expired ones that follow them.
+type DeletedRangeError struct{ StartOffset, EndOffset uint64 }
+
+func (e *DeletedRangeError) Error() string {
+	return fmt.Sprintf("%v: an earlier release has deleted the outcomes at offsets [%d, %d) together with expired ones", ErrOffsetOutOfRange, e.StartOffset, e.EndOffset)
+}
+
+func (e *DeletedRangeError) Unwrap() error { return ErrOffsetOutOfRange }
+
+var errMissingBlock = errors.New("the store is corrupt")
+
 // EffectFeed names the feed of transactional effects. An outcome feed has its stream's name.
 const EffectFeed = ""
 
@@ -95,21 +106,31 @@ func (e *engine) readEffects(feed string, offset uint64, targetBytes, maxCount i
 	byteCount := 0
 	for iterator.SeekGE(makeFeedKey(feed, offset)); offset < end && byteCount < targetBytes && len(effects) < maxCount; iterator.Next() {
 		block, blockBytes, err := readFeedBlock(iterator, makeFeedPrefix(feed), offset)
-		if err != nil {
+		if errors.Is(err, errMissingBlock) && expired.skip(end) != end && isBlockAbsent(iterator, feed, end) {
+			if len(effects) == 0 {
+				return nil, &DeletedRangeError{StartOffset: offset, EndOffset: end}
+			}
+			break
+		} else if err != nil {
 			return nil, err
 		}
-		effects = append(effects, block...)
+		effects = append(effects, block[:min(uint64(len(block)), end-offset)]...)
 		offset += uint64(len(block))
 		byteCount += blockBytes
 	}
 	return effects[:min(len(effects), maxCount)], nil
 }
 
+// isBlockAbsent reports whether iterator is past every block of feed that ends before end.
+func isBlockAbsent(iterator *pebble.Iterator, feed string, end uint64) bool {
+	return iterator.Error() == nil && (!iterator.Valid() || bytes.Compare(iterator.Key(), makeFeedKey(feed, end)) >= 0)
+}
+
 // readFeedBlock returns the effects from offset to the end of the block at
 // iterator, and the encoded size of the block.
 func readFeedBlock(iterator *pebble.Iterator, prefix []byte, offset uint64) ([]*pb.Effect, int, error) {
 	if !iterator.Valid() || !bytes.HasPrefix(iterator.Key(), prefix) {
-		return nil, 0, errors.Join(iterator.Error(), fmt.Errorf("the store is corrupt: no feed block holds offset %d", offset))
+		return nil, 0, errors.Join(iterator.Error(), fmt.Errorf("%w: no feed block holds offset %d", errMissingBlock, offset))
 	}
 	value, err := iterator.ValueAndErr()
 	if err != nil {
@@ -127,7 +148,7 @@ func decodeFeedBlock(value []byte, offset, lastOffset uint64) ([]*pb.Effect, err
 		return nil, fmt.Errorf("decode the feed block that ends at offset %d: %w", lastOffset, err)
 	}
 	if offset > lastOffset || lastOffset-offset >= uint64(len(block.Effects)) {
-		return nil, fmt.Errorf("the store is corrupt: the feed block of %d effects that ends at offset %d lacks offset %d", len(block.Effects), lastOffset, offset)
+		return nil, fmt.Errorf("%w: the feed block of %d effects that ends at offset %d lacks offset %d", errMissingBlock, len(block.Effects), lastOffset, offset)
 	}
 	effects := block.Effects[len(block.Effects)-1-int(lastOffset-offset):]
 	for index, effect := range effects {

@@ -44,29 +44,37 @@ func (e *engine) deleteFeedRanges(batch *pebble.Batch, feed string, removed offs
 	for _, added := range removed.subtract(deleted) {
 		start, end := added.StartOffset, added.EndOffset
 		err = errors.Join(err, batch.DeleteRange(makeFeedKey(feed, start), makeFeedKey(feed, end), nil),
-			e.trimFeedBlock(feed, end), deleteResultNames(batch, feed, start, end))
+			e.splitFeedBlock(feed, start, removed), e.splitFeedBlock(feed, end, removed), deleteResultNames(batch, feed, start, end))
 	}
 	return err
 }
 
-// trimFeedBlock drops the records before offset from the block that holds it. A sink can stop inside a block.
-// No replay rewrites that block, because the state file covers its entry.
-func (e *engine) trimFeedBlock(feed string, offset uint64) error {
+// splitFeedBlock replaces the block that holds both offset and its predecessor by one for each run of its records outside removed.
+// A sink can stop inside a block, and its outcomes can have different retentions. No replay rewrites it, because the state file covers its entry.
+func (e *engine) splitFeedBlock(feed string, offset uint64, removed offsetRanges) error {
+	if offset == 0 {
+		return nil
+	}
 	lastOffset, value, err := e.findFeedBlock(feed, offset)
 	var block wire.FeedBlock
 	if err := errors.Join(err, block.UnmarshalVTUnsafe(value)); err != nil {
 		return err
 	}
-	keptCount := lastOffset - offset + 1
-	if keptCount >= uint64(len(block.Effects)) {
+	firstOffset := lastOffset + 1 - uint64(len(block.Effects))
+	if firstOffset >= offset {
 		return nil
 	}
-	block.Effects = block.Effects[len(block.Effects)-int(keptCount):]
-	trimmed, err := block.MarshalVT()
-	if err != nil {
-		return err
+	// Only the last run can overwrite the block, so every record stays readable meanwhile.
+	for _, kept := range newOffsetRanges(firstOffset, lastOffset+1).subtract(removed) {
+		run, err := (&wire.FeedBlock{Effects: block.Effects[kept.StartOffset-firstOffset : kept.EndOffset-firstOffset]}).MarshalVT()
+		if err == nil {
+			err = e.db.Set(makeFeedKey(feed, kept.EndOffset-1), run, pebble.NoSync)
+		}
+		if err != nil {
+			return err
+		}
 	}
-	return e.db.Set(makeFeedKey(feed, lastOffset), trimmed, pebble.NoSync)
+	return nil
 }
 
 // findFeedBlock returns the first block of feed that ends at or after offset. If there is none, it returns offset and nil.
