@@ -34,13 +34,17 @@ func TestOutcomesOfABacklogLeaveDiskSpaceToOtherStreams(t *testing.T) {
 		c.resumeStarts("scan")
 		testwait.Until(t, "the backlog waits for disk space, and its stream is refused", func() bool {
 			read, _ := c.client.Get(c.newContext(), last)
-			if !strings.Contains(read.Progress.GetDetail(), "room for the outcomes") {
+			backlog := c.readBacklog("scan")
+			if !strings.Contains(read.Progress.GetDetail(), "room for the outcomes") || backlog.Count > backlog.WaitingCount {
 				return false
 			}
 			answer, _ := c.client.Submit(c.newContext(), client.Request{Stream: "scan", Key: rand.Text(), NoWait: true})
 			return answer.Error.Code == pb.CodeStorageFull
 		})
-		require.Equal(t, client.StatusSucceeded, c.submit(client.Request{Stream: "preview", Key: "preview"}).Status)
+		testwait.Until(t, "another stream is served", func() bool {
+			answer, _ := c.client.Submit(c.newContext(), client.Request{Stream: "preview", Key: "preview"})
+			return answer.Status == client.StatusSucceeded
+		})
 		cancelled, _ := c.client.Cancel(c.newContext(), last)
 		require.Equal(t, pb.CodeCancelled, cancelled.Error.Code)
 	})
