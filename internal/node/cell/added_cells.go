@@ -113,7 +113,7 @@ func (l *leader) logExpiredKeys(logged *wire.MovedKeys) error {
 // which may be nil, unless reopenMovedKeys has run since previous was read.
 func (l *leader) commitMovedKeys(previous, next *wire.MovedKeys) (isReplaced bool, _ error) {
 	index, err := call(l.ctx, l, func(finish func(uint64, error)) {
-		entry := l.awaitCommit(func() { finish(l.proposals.committedIndex, nil) })
+		entry := l.awaitRecords(func() { finish(l.proposals.committedIndex, nil) })
 		if l.movedKeys.Load() == previous {
 			entry.MovedKeys = next
 		}

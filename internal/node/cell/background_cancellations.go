@@ -55,7 +55,6 @@ func (l *leader) receiveCancellations(batch *submissionBatch) {
 // releaseCancellationBytes frees sizeBytes of the limit once the records of the present event have committed.
 func (l *leader) releaseCancellationBytes(sizeBytes int64) {
 	if sizeBytes > 0 {
-		l.carryOut(l.core.TakeOutput(l.now))
-		l.awaitCommit(func() { l.cancellations.uncommittedBytes.Release(sizeBytes) })
+		l.awaitRecords(func() { l.cancellations.uncommittedBytes.Release(sizeBytes) })
 	}
 }

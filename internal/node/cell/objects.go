@@ -173,7 +173,7 @@ func (s *sweeper) fenceUploads() error {
 func (l *leader) commitMinUploadIndex(minUploadIndex uint64) (uint64, error) {
 	return call(l.ctx, l, func(finish func(uint64, error)) {
 		l.minUploadIndex = max(l.minUploadIndex, minUploadIndex)
-		l.awaitCommit(func() { finish(l.proposals.committedIndex, nil) }).MinUploadIndex = l.minUploadIndex
+		l.awaitRecords(func() { finish(l.proposals.committedIndex, nil) }).MinUploadIndex = l.minUploadIndex
 	})
 }
 

@@ -23,6 +23,7 @@ import (
 	"example.com/vireo/internal/protocol/objectname"
 	"example.com/vireo/internal/protocol/pki"
 	"example.com/vireo/internal/protocol/transport"
+	"example.com/vireo/internal/protocol/wire"
 	"example.com/vireo/internal/storage/datadir"
 	"example.com/vireo/internal/storage/ledger"
 	"example.com/vireo/internal/storage/objectstore"
@@ -208,4 +209,13 @@ func TestOnlyTheFirstLeaderCreatesTheClusterDirectory(t *testing.T) {
 	c.start()
 	c.updateChainAt(c.address, func(*pb.Chain) error { return nil }) // waits for its election
 	require.Never(t, func() bool { _, err := os.Stat(directory); return err == nil }, time.Second, 50*time.Millisecond)
+}
+
+// Otherwise an accept could overflow into a later entry, and the sweep would find no reference to its payload.
+func TestFenceOfASweepFollowsTheAcceptsOfItsPass(t *testing.T) {
+	c := startCell(t, "none")
+	g := c.connectGateway()
+	count, err := c.node.CountRecordsBehindFence(func() { g.send(g.newSubmission(wire.SubmissionMode_SUBMISSION_MODE_ACCEPT, "key", "payload")) })
+	require.NoError(t, err)
+	require.Zero(t, count)
 }

@@ -187,9 +187,15 @@ func (p *proposals) takeOldest(index uint64) *proposal {
 }
 
 // awaitCommit returns the open entry. callback runs on the event loop once that
-// entry, and so every earlier record, has committed.
+// entry, and so every record that the core has handed over, has committed.
 func (l *leader) awaitCommit(callback func()) *wire.LogEntry {
 	open := l.proposals.open(l.now, 0)
 	open.onCommit = append(open.onCommit, callback)
 	return open.entry
+}
+
+// awaitRecords is awaitCommit for the records of this pass too, which could otherwise overflow into a later entry.
+func (l *leader) awaitRecords(callback func()) *wire.LogEntry {
+	l.carryOut(l.core.TakeOutput(l.now))
+	return l.awaitCommit(callback)
 }

@@ -86,8 +86,7 @@ func (l *leader) commitRetries(ctx context.Context, candidates []retryCandidate)
 			for index := range candidates {
 				l.acceptRetry(&candidates[index])
 			}
-			l.carryOut(l.core.TakeOutput(l.now)) // puts the accepts before the awaited entry
-			l.awaitCommit(func() { finish(true, nil) })
+			l.awaitRecords(func() { finish(true, nil) })
 		})
 		if isCommitted || err != nil {
 			return err
