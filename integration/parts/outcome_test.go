@@ -89,7 +89,7 @@ func TestKeepFailedCoversAPartThatFailedBeforeItWasSet(t *testing.T) {
 
 func TestSplitRequestsOfTheLastReleaseFinish(t *testing.T) {
 	t.Parallel()
-	stages := []string{splitStage, "ocr, effect: none, max_batch: 1, replicas: 3", continuingStage, "index, effect: none"}
+	stages := []string{splitStage + ", timeout: 2m", "ocr, effect: none, max_batch: 1, replicas: 3, timeout: 2m", continuingStage, "index, effect: none"}
 	c, configPath := newCluster(t, 1, "", stages...), filepath.Join(t.TempDir(), "vireo.yaml")
 	require.NoError(t, os.WriteFile(configPath, c.formatFile("", stages...), 0o600))
 	c.setIntercept(func(ctx context.Context, stage string, item stageItem) map[string]any {

@@ -196,7 +196,7 @@ func (l *Leader) mayStartRetriedParts(r *Request, list *wire.PartList, logged ma
 		return l.checkDiskSpace(r, l.buildSplitClaim(r, r.Step, r.estimatePartCost(r.Step, r.Input)))
 	}
 	for index := range list.Parts {
-		if _, isLogged := logged[r.computePartID(index)]; isLogged {
+		if _, hasStarted := logged[r.computePartID(index)]; hasStarted {
 			return true
 		}
 	}

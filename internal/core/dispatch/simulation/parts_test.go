@@ -33,6 +33,15 @@ func TestPartsUnderFaults(t *testing.T) {
 	})
 }
 
+func TestPartsWithAFullByteBudgetUnderFaults(t *testing.T) {
+	runSeeds(t, max(*seedCount/20, 1), func(w *world) error {
+		w.addSplit()
+		w.memoryBytes, w.outputPadding = 2<<20, strings.Repeat(" ", 2<<10)
+		w.level, w.backlogTime = levelAll, 2*time.Minute // the budget holds the parts of a few requests
+		return w.runScenario(func() { w.scheduleFaults(loadTime) })
+	}, map[string]uint64{"joins": 15})
+}
+
 // checkRecoveryWithPostponements adds a leader's longest delay to the recovery time only of the requests that were postponed.
 func (w *world) checkRecoveryWithPostponements() {
 	const maxPostponementDelay = 10240 * time.Millisecond
