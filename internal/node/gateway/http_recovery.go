@@ -146,7 +146,10 @@ func (g *Gateway) serveStageHoldState(response http.ResponseWriter, request *htt
 func (g *Gateway) serveStageHold(response http.ResponseWriter, request *http.Request) {
 	change := &pb.SetStageHoldRequest{Stage: request.PathValue("stage"), Held: request.Method == http.MethodPut}
 	var result *pb.SetStageHoldResponse
-	cause := g.parseAuthenticatedQuery(request, bindHoldQuery(change))
+	cause := g.authorizeAdmin(request.Header.Get("Authorization"))
+	if cause == nil {
+		cause = parseQuery(request, bindHoldQuery(change))
+	}
 	if cause == nil {
 		result, cause = g.setStageHold(request.Context(), request.Header.Get("Authorization"), change)
 	}

@@ -82,13 +82,17 @@ func (g *Gateway) setStageHold(ctx context.Context, authorization string, reques
 	return response, cause
 }
 
+func (g *Gateway) authorizeAdmin(authorization string) *pb.Error {
+	token, cause := g.authenticateControlCall(authorization)
+	if cause != nil {
+		return cause
+	}
+	return checkAdmin(token)
+}
+
 // callAdmin runs call against the leaders, if authorization has an admin token.
 func (g *Gateway) callAdmin(ctx context.Context, authorization string, call func(context.Context, pb.AdminClient) error) *pb.Error {
-	token, cause := g.authenticateControlCall(authorization)
-	if cause == nil {
-		cause = checkAdmin(token)
-	}
-	if cause != nil {
+	if cause := g.authorizeAdmin(authorization); cause != nil {
 		return cause
 	}
 	ctx, cancel := context.WithTimeout(ctx, chainUpdateTimeout)
