@@ -98,7 +98,7 @@ var partMutants = map[string]dispatchMutant{
 	"parts start before their list commits": {
 		edit{"dispatch/leader_parts.go", "l.observeParts(r, list)", "l.startParts(l.tickedAt, r, nil)"}, "uncommitted_parts"},
 	"the join does not wait for the last part": {edit{"dispatch/leader_join.go", "s.unfinishedCount > 0 ||", "s.unfinishedCount > 1 ||"}, "wrong_join"},
-	"a new leader starts the parts again":      {edit{"dispatch/leader_parts.go", "; isLogged {", "; isLogged && false {"}, "second_outcome"},
+	"a new leader starts the parts again":      {edit{"dispatch/leader_parts.go", "logged[part.ID]; isLogged {", "logged[part.ID]; isLogged && false {"}, "second_outcome"},
 	"the parts of two requests share IDs":      {edit{"dispatch/leader_parts.go", "r.ID.Sequence*partSequenceStride", "r.ID.Sequence"}, "shared_id"},
 	"the effects of a part are lost":           {edit{"dispatch/leader_join.go", "Effects: outcome.Effects, ", ""}, "wrong_effects"},
 	"a join hides an aborted part":             {edit{"dispatch/leader_join.go", " && !isAborted {", " && (isAborted || true) {"}, "hidden_failure"},
