@@ -46,7 +46,14 @@ func (load partLoad) submit(m *splitModel) {
 	}
 }
 
+func skipLargeLoad(t *testing.T) {
+	if testing.Short() {
+		t.Skip("copies gigabytes on one goroutine, which takes minutes under the race detector")
+	}
+}
+
 func TestSplitRequestsFinishWithinSmallBudgets(t *testing.T) {
+	skipLargeLoad(t)
 	for name, load := range map[string]partLoad{
 		"a held part":                  {requestCount: 30, partCount: 20, resultBytes: 150_000, heldTickCount: 20, heldPartCount: 1},
 		"half of the parts held":       {requestCount: 60, partCount: 20, resultBytes: 150_000, heldTickCount: 20, heldPartCount: 10},
@@ -81,6 +88,7 @@ func TestSplitRequestsFinishWithinSmallBudgets(t *testing.T) {
 }
 
 func TestRandomSplitLoadsFinishAcrossFailovers(t *testing.T) {
+	skipLargeLoad(t)
 	for seed := range uint64(12) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
@@ -113,6 +121,7 @@ func TestCostOfPartsCoversTheirAccepts(t *testing.T) {
 }
 
 func TestRetriedPartsWaitForDiskSpace(t *testing.T) {
+	skipLargeLoad(t)
 	m := newSplitModel(t, 1, newSplitChain(4))
 	m.diskBytes = 48 << 20
 	partLoad{heldTickCount: 10, heldPartCount: 1000, partCount: 1000}.submit(m)
@@ -153,6 +162,7 @@ func TestPartsWithLargeInputsResumeAtTheirCheckpoints(t *testing.T) {
 
 // An earlier release let the results of parts take the disk down to two thirds of the margin.
 func TestSplitRequestsFinishOnADiskWithoutTheReserve(t *testing.T) {
+	skipLargeLoad(t)
 	m := newSplitModel(t, 1, newSplitChain(4))
 	partLoad{requestCount: 40, partCount: 20, resultBytes: 150_000, heldTickCount: 20, heldPartCount: 3}.submit(m)
 	m.runTicks(15)
