@@ -290,8 +290,11 @@ func (c *Client) ListStageNames() []string { return slices.Clone(c.layout.Load()
 // CountCells returns the number of cells, which control-plane requests name by index. It grows when a cell is added.
 func (c *Client) CountCells() int { return int(c.layout.Load().GetCellCount()) }
 
-// GetClusterID returns the ID that the cluster was created with. A restore keeps it.
-func (c *Client) GetClusterID() string { return c.layout.Load().GetClusterId() }
+// GetClusterID returns the ID that the cluster was created with. A restore keeps that, and changes restoreID, which is 0 at first.
+func (c *Client) GetClusterID() (clusterID string, restoreID uint64) {
+	layout := c.layout.Load()
+	return layout.GetClusterId(), layout.GetRestoreId()
+}
 
 // Admin returns the control-plane service, which needs an admin token.
 func (c *Client) Admin() pb.AdminClient { return pb.NewAdminClient(c.Conn()) }

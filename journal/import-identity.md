@@ -8,10 +8,10 @@ Testers found thirteen ways in which `vireo import` reported success for content
 
 | thing | identified by | rejected |
 | --- | --- | --- |
-| cluster | the ID that gateways now send in `ClusterLayout` | its location: a new cluster can have the old one, and one cluster has many |
+| cluster | the ID that gateways now send in `ClusterLayout`, with the restore ID or the location | its location: a new cluster can have the old one, and one cluster has many |
 | request | its request ID; while that is unknown, a resend that only looks the key up and so compares the content | a read by key, which finds a later request |
 | content | a 128-bit digest of payload, type, size and options | size and time alone, which a copy changes; the digest alone, which reads every file in each run. A stamp of inode, size, mtime and ctime says when to read |
-| source | its path, or if that is gone the digests of 16 documents | a flag for `resume`: the default would still have run a moved source twice |
+| source | its path, or if that is gone a majority of shared keys and the digests of 16 documents | a flag for `resume`: the default would still have run a moved source twice |
 
 Changed content is reported and not run, unless `--resubmit changed` asks for it. Running it once the key has expired would repeat every document after a corrected `--type`.
 The mark is a flag beside the state, so restoring the file restores the outcome, and a cancel still reaches the earlier request.
@@ -22,7 +22,7 @@ The mark is a flag beside the state, so restoring the file restores the outcome,
 
 - A record has 64 bytes in place of 8, on disk and in memory. `states` is converted to `records`, after which release 2752578e reports the import as damaged.
 - A run that has files to submit starts a second later, and each run opens every sent file once. An upload reads its file twice.
-- A document in doubt whose file is gone or changed stays `unknown`. Before, any request under its key was taken for it.
+- A document in doubt whose file is gone or changed stays `unknown`, and `cancel` fails while its key has an unfinished request. Before, any request under its key was taken for it.
 
 ## What it cannot recognize
 

@@ -925,7 +925,9 @@ type ClusterLayout struct {
 	StageNames []string `protobuf:"bytes,1,rep,name=stage_names,json=stageNames,proto3" json:"stage_names,omitempty"`
 	CellCount  uint32   `protobuf:"varint,2,opt,name=cell_count,json=cellCount,proto3" json:"cell_count,omitempty"`
 	// It differs between clusters. A restore keeps it.
-	ClusterId     string `protobuf:"bytes,3,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
+	ClusterId string `protobuf:"bytes,3,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
+	// Chain.restore_id, which tells a restored copy from its original.
+	RestoreId     uint64 `protobuf:"varint,4,opt,name=restore_id,json=restoreId,proto3" json:"restore_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -979,6 +981,13 @@ func (x *ClusterLayout) GetClusterId() string {
 		return x.ClusterId
 	}
 	return ""
+}
+
+func (x *ClusterLayout) GetRestoreId() uint64 {
+	if x != nil {
+		return x.RestoreId
+	}
+	return 0
 }
 
 type Reply struct {
@@ -1778,14 +1787,16 @@ const file_api_vireov1_requests_proto_rawDesc = "" +
 	"\bclock_us\x18\x0e \x01(\x03R\aclockUs\x12\x19\n" +
 	"\bclock_id\x18\x0f \x01(\x06R\aclockId\x12)\n" +
 	"\x10leaderless_cells\x18\x05 \x03(\rR\x0fleaderlessCells\x12/\n" +
-	"\x14leader_round_trip_us\x18\x06 \x01(\x03R\x11leaderRoundTripUs\"n\n" +
+	"\x14leader_round_trip_us\x18\x06 \x01(\x03R\x11leaderRoundTripUs\"\x8d\x01\n" +
 	"\rClusterLayout\x12\x1f\n" +
 	"\vstage_names\x18\x01 \x03(\tR\n" +
 	"stageNames\x12\x1d\n" +
 	"\n" +
 	"cell_count\x18\x02 \x01(\rR\tcellCount\x12\x1d\n" +
 	"\n" +
-	"cluster_id\x18\x03 \x01(\tR\tclusterId\"\x98\x04\n" +
+	"cluster_id\x18\x03 \x01(\tR\tclusterId\x12\x1d\n" +
+	"\n" +
+	"restore_id\x18\x04 \x01(\x04R\trestoreId\"\x98\x04\n" +
 	"\x05Reply\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x12(\n" +
 	"\x06status\x18\x02 \x01(\x0e2\x10.vireo.v1.StatusR\x06status\x122\n" +

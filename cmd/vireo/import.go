@@ -73,7 +73,7 @@ with --wait accept, is accepted.`,
 			return err
 		}
 		defer cluster.Close()
-		source.settings.ClusterID = cluster.GetClusterID()
+		source.settings.ClusterID, source.settings.RestoreID = cluster.GetClusterID()
 		job, err := shared.selectJob(command, source.settings, documents)
 		if err != nil {
 			return err

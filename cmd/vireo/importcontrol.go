@@ -41,7 +41,7 @@ func newImportResumeCommand(shared *importFlags) *cobra.Command {
 			return err
 		}
 		return job.run(cluster, run, func(store *importer.Store) error {
-			store.Settings.ClusterID = cluster.GetClusterID()
+			store.Settings.ClusterID, store.Settings.RestoreID = cluster.GetClusterID()
 			return cmp.Or(saveConnection(&job.connection, &store.Settings), store.SaveSettings())
 		})
 	})

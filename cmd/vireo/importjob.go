@@ -133,9 +133,9 @@ func (job *importJob) dial(connection clientFlags) (*client.Client, error) {
 }
 
 func (job *importJob) checkCluster(cluster *client.Client) error {
-	if job.settings.ClusterID != "" && job.settings.ClusterID != cluster.GetClusterID() {
+	if clusterID, _ := cluster.GetClusterID(); job.settings.ClusterID != "" && job.settings.ClusterID != clusterID {
 		return fmt.Errorf("import %s belongs to cluster %q, and this is cluster %q; select its cluster with --url or --cluster",
-			job.id, job.settings.ClusterID, cluster.GetClusterID())
+			job.id, job.settings.ClusterID, clusterID)
 	}
 	return nil
 }
@@ -160,12 +160,9 @@ func (job *importJob) run(cluster *client.Client, flags *importRunFlags, update 
 	if err := job.endPause(); err != nil {
 		return err
 	}
-	for _, state := range flags.resubmittedStates {
-		store.ChangeStates(state, importer.StatePending)
-	}
 	fmt.Fprintf(job.command.ErrOrStderr(), "Import %s of %s to stream %q. Its state is in %s.\n", job.id, store.Settings.Source, store.Settings.Stream, job.Directory)
 	display := newImportDisplay(job.command.ErrOrStderr())
-	err = (&importer.Runner{Store: store, Cluster: cluster, Report: display.showProgress}).Run(ctx, flags.wait == "outcome")
+	err = (&importer.Runner{Store: store, Cluster: cluster, Report: display.showProgress, ResubmittedStates: flags.resubmittedStates}).Run(ctx, flags.wait == "outcome")
 	display.clear()
 	return job.finishRun(store.GetProgress(), err)
 }

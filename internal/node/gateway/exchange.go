@@ -281,6 +281,7 @@ func (e *exchange) sendReplies(ctx context.Context) error {
 		stageNames, cellCount := e.gateway.catalogs.current.Load().stageNames, len(e.gateway.listActiveRoutes())
 		if len(stageNames) != sentNameCount || cellCount != sentCellCount {
 			batch.Layout = &pb.ClusterLayout{StageNames: stageNames, CellCount: uint32(cellCount), ClusterId: e.gateway.options.ClusterID}
+			batch.Layout.RestoreId = e.gateway.catalogs.current.Load().chain.GetRestoreId()
 		}
 		if batch.Pong != 0 {
 			batch.ClockUs = e.gateway.getTime().Microseconds()

@@ -41,9 +41,10 @@ type Settings struct {
 	Source        string `json:"source"`
 	IsDirectory   bool   `json:"is_directory,omitempty"`
 	BaseDirectory string `json:"base_directory"`
-	// KeyPrefix and ClusterID are absent from the settings of release 2752578e.
+	// KeyPrefix is absent from the settings of release 2752578e, and ClusterID also with its gateways.
 	KeyPrefix *string           `json:"key_prefix,omitempty"`
 	ClusterID string            `json:"cluster_id,omitempty"`
+	RestoreID uint64            `json:"restore_id,omitempty"`
 	Type      string            `json:"type,omitempty"`
 	Options   map[string]string `json:"options,omitempty"`
 	// At most one of Deadline and FinishBy is set.

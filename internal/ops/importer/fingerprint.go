@@ -76,3 +76,16 @@ func (r *Runner) markChangedDocuments(ctx context.Context) {
 		}
 	})
 }
+
+// resubmitChangedDocuments verifies the marks first. It leaves a document whose earlier request is unfinished, so that a cancel still reaches that.
+func (r *Runner) resubmitChangedDocuments(ctx context.Context) {
+	r.markChangedDocuments(ctx)
+	consumeQueue(ctx, maxOpenFiles, newClosedQueue(r.Store.selectIndexes(func(sent record) bool { return sent.IsChanged })), func(index int) {
+		if _, err := r.Store.Settings.CheckDocument(r.Store.documents[index]); err != nil {
+			return
+		}
+		if r.Store.getRecord(index).State != StateAccepted || r.readDocument(ctx, index) {
+			r.Store.setState(index, StatePending)
+		}
+	})
+}

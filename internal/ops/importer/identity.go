@@ -5,14 +5,16 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"maps"
 	"os"
 	"path/filepath"
 	"slices"
 	"strings"
+	"time"
 )
 
-// maxSampleCount is the number of documents by which a source is recognized at another path.
-const maxSampleCount = 16
+// A source is recognized at another path by maxSampleCount documents, among the last maxMovedCandidates imports whose source is gone.
+const maxSampleCount, maxMovedCandidates = 16, 16
 
 // SetSource resolves path, which names a directory or a manifest, as the kernel does: ".." after a symbolic link leaves the link's target.
 func (s *Settings) SetSource(path string, namesDirectory bool) error {
@@ -57,26 +59,35 @@ func FindID(root string, settings Settings, documents []Document) (string, error
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return "", err
 	}
-	var otherSourceIDs []string
-	isUsed := map[string]bool{}
+	var beforeRestoreID string
+	isUsed, lastRunTimes := map[string]bool{}, map[string]time.Time{}
 	for _, entry := range entries {
 		id := entry.Name()
-		stored, err := Directory(filepath.Join(root, id)).ReadSettings()
+		directory := Directory(filepath.Join(root, id))
+		stored, err := directory.ReadSettings()
 		isUsed[id] = err == nil // a damaged import is reported when it is opened
-		switch isSameCluster := stored.ClusterID == settings.ClusterID; {
+		switch isSameSource := stored.Source == settings.Source || isSameFile(stored.Source, settings.Source); {
 		case stored.KeyPrefix == nil:
-			if id == settings.formatLocationID() && (isSameCluster || stored.ClusterID == "") {
+			if id == settings.formatLocationID() && (stored.ClusterID == settings.ClusterID || stored.ClusterID == "") {
 				return id, nil
 			}
-		case !isSameCluster || stored.Stream != settings.Stream || *stored.KeyPrefix != *settings.KeyPrefix:
-		case stored.Source == settings.Source || isSameFile(stored.Source, settings.Source):
+		case !stored.hasSameCluster(settings) || stored.Stream != settings.Stream || *stored.KeyPrefix != *settings.KeyPrefix:
+		case isSameSource && stored.RestoreID == settings.RestoreID:
 			return id, nil
+		case isSameSource:
+			beforeRestoreID = id
 		case isAbsent(stored.Source):
-			otherSourceIDs = append(otherSourceIDs, id)
+			if info, err := os.Stat(directory.getPath(progressFileName)); err == nil {
+				lastRunTimes[id] = info.ModTime()
+			}
 		}
 	}
-	for _, id := range otherSourceIDs {
-		if Directory(filepath.Join(root, id)).hasSentSample(settings, documents) {
+	if beforeRestoreID != "" {
+		return beforeRestoreID, nil
+	}
+	candidates := slices.SortedFunc(maps.Keys(lastRunTimes), func(a, b string) int { return lastRunTimes[b].Compare(lastRunTimes[a]) })
+	for _, id := range candidates[:min(len(candidates), maxMovedCandidates)] {
+		if Directory(filepath.Join(root, id)).hasSameDocuments(settings, documents) {
 			return id, nil
 		}
 	}
@@ -87,10 +98,22 @@ func FindID(root string, settings Settings, documents []Document) (string, error
 	}
 }
 
+// hasSameCluster takes a restored cluster for its original only at the same location, since elsewhere it may be a drill.
+func (s Settings) hasSameCluster(other Settings) bool {
+	isSameLocation := s.ClusterPath == other.ClusterPath && slices.Equal(s.listURLs(), other.listURLs())
+	if s.ClusterID == "" || other.ClusterID == "" {
+		return isSameLocation
+	}
+	return s.ClusterID == other.ClusterID && (s.RestoreID == other.RestoreID || isSameLocation)
+}
+
+func (s Settings) listURLs() []string {
+	return slices.Sorted(slices.Values(strings.Fields(strings.ReplaceAll(s.URLs, ",", " "))))
+}
+
 // formatLocationID returns the ID of an import whose settings have no KeyPrefix.
 func (s Settings) formatLocationID() string {
-	urls := slices.Sorted(slices.Values(strings.Fields(strings.ReplaceAll(s.URLs, ",", " "))))
-	return formatID(s.Stream, s.Source, s.getKeyPrefix(), s.ClusterPath, urls)
+	return formatID(s.Stream, s.Source, s.getKeyPrefix(), s.ClusterPath, s.listURLs())
 }
 
 func formatID(values ...any) string {
@@ -104,24 +127,29 @@ func isAbsent(path string) bool {
 	return isEmpty || errors.Is(err, fs.ErrNotExist)
 }
 
-// hasSentSample reports whether most of the first documents that share a key with this import have the content that it sent.
-func (d Directory) hasSentSample(settings Settings, documents []Document) bool {
+// hasSameDocuments reports whether most keys of this import or of documents are shared, and most of a sample have the content that it sent.
+func (d Directory) hasSameDocuments(settings Settings, documents []Document) bool {
 	s := &Store{Directory: d}
-	if s.load(documentsPerMessage) != nil {
+	if s.load() != nil {
 		return false
 	}
-	digestsByKey := map[string][16]byte{}
-	for _, index := range s.selectIndexes(record.hasFingerprint) {
-		digestsByKey[s.documents[index].Key] = s.records[index].Fingerprint.Digest
+	indexesByKey := map[string]int32{}
+	for _, index := range s.selectIndexes(func(stored record) bool { return !stored.IsUnlisted }) {
+		indexesByKey[s.documents[index].Key] = index
 	}
-	sampleCount, matchCount := 0, 0
+	sharedCount, sampleCount, matchCount := 0, 0, 0
 	for _, document := range documents {
-		if digest, isSent := digestsByKey[document.Key]; isSent && sampleCount < maxSampleCount {
+		index, isShared := indexesByKey[document.Key]
+		if !isShared {
+			continue
+		}
+		sharedCount++
+		if sent := s.records[index]; sent.hasFingerprint() && sampleCount < maxSampleCount {
 			sampleCount++
-			if present, err := settings.readFingerprint(document, fingerprint{}); err == nil && present.Digest == digest {
+			if present, err := settings.readFingerprint(document, fingerprint{}); err == nil && present.Digest == sent.Fingerprint.Digest {
 				matchCount++
 			}
 		}
 	}
-	return 2*matchCount > sampleCount
+	return 2*sharedCount > min(len(indexesByKey), len(documents)) && 2*matchCount > sampleCount
 }

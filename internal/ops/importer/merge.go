@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"reflect"
+	"slices"
 	"strings"
 
 	"golang.org/x/text/unicode/norm"
@@ -121,8 +122,11 @@ func (s Settings) formatAlias(document Document) string {
 	return norm.NFC.String(document.Key)
 }
 
+// hasDerivedKey allows for a key that has stayed while the path has changed its form.
 func (s Settings) hasDerivedKey(document Document) bool {
-	return document.Key == deriveDocumentKey(s.getKeyPrefix(), document)
+	return slices.ContainsFunc([]string{document.Path, norm.NFC.String(document.Path), norm.NFD.String(document.Path)}, func(path string) bool {
+		return document.Key == deriveDocumentKey(s.getKeyPrefix(), Document{Path: path, Payload: document.Payload})
+	})
 }
 
 // trimDocument returns document as the records of statesFileName know it: their manifests lost the spaces around each field.

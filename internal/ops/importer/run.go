@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -43,6 +44,8 @@ type Runner struct {
 	Cluster Cluster
 	// Report is called every controlInterval, and once at the end.
 	Report func(Progress)
+	// Run submits the documents in ResubmittedStates as new requests.
+	ResubmittedStates []State
 
 	stop      context.CancelCauseFunc
 	startedAt time.Time
@@ -57,6 +60,8 @@ type Runner struct {
 	listedStamps []uint64
 	// isLookupOnly means that no attempt may add a request.
 	isLookupOnly bool
+	// unidentifiedCount counts the unfinished requests that such a lookup could not compare with their documents.
+	unidentifiedCount atomic.Int64
 }
 
 type wait struct {
@@ -68,15 +73,10 @@ type wait struct {
 // At the end it compares the documents with the source.
 // It waits through refusals and outages. Once it is stopped, it still waits for the answers to the attempts in flight.
 func (r *Runner) Run(ctx context.Context, waitsForOutcomes bool) error {
-	r.Store.ChangeStates(StateRejected, StatePending)
-	r.Store.ChangeStates(StateConflict, StatePending)
-	// Without its ID, a request that has been absent could not be told from a later one with its key.
-	for _, index := range r.Store.selectIndexes(func(stored record) bool { return stored.State == StateExpired && stored.getRequestID() != nil }) {
-		r.Store.setState(int(index), StateAccepted)
-	}
-	unsubmitted := r.Store.listIndexes(StatePending, StateSent, StateUnknown)
-	accepted := newQueue(r.Store.listIndexes(StateAccepted), len(unsubmitted))
 	return r.supervise(ctx, true, func(ctx context.Context) {
+		r.selectRepetitions(ctx)
+		unsubmitted := r.Store.listIndexes(StatePending, StateSent, StateUnknown)
+		accepted := newQueue(r.Store.listIndexes(StateAccepted), len(unsubmitted))
 		var readers sync.WaitGroup
 		if waitsForOutcomes {
 			readers.Go(func() { r.waitForOutcomes(ctx, accepted) })
@@ -86,6 +86,23 @@ func (r *Runner) Run(ctx context.Context, waitsForOutcomes bool) error {
 		readers.Wait()
 		r.markChangedDocuments(ctx)
 	})
+}
+
+// selectRepetitions changes the states of the documents that this run submits or reads again.
+func (r *Runner) selectRepetitions(ctx context.Context) {
+	for _, state := range r.ResubmittedStates {
+		if state == StateChanged {
+			r.resubmitChangedDocuments(ctx)
+		} else {
+			r.Store.ChangeStates(state, StatePending)
+		}
+	}
+	r.Store.ChangeStates(StateRejected, StatePending)
+	r.Store.ChangeStates(StateConflict, StatePending)
+	// Without its ID, a request that has been absent could not be told from a later one with its key.
+	for _, index := range r.Store.selectIndexes(func(stored record) bool { return stored.State == StateExpired && stored.getRequestID() != nil }) {
+		r.Store.setState(int(index), StateAccepted)
+	}
 }
 
 // Refresh reads the outcomes that are ready, and measures the rate of further ones for sampleTime. It submits nothing.
@@ -101,7 +118,7 @@ func (r *Runner) Refresh(ctx context.Context, sampleTime time.Duration) error {
 // Cancel cancels each document that may be accepted, and waits for its outcome. It starts with the last, because
 // a request on disk ends at once. At the head, each call waits for the dispatchers while the leader starts the next requests.
 func (r *Runner) Cancel(ctx context.Context) error {
-	return r.supervise(ctx, false, func(ctx context.Context) {
+	err := r.supervise(ctx, false, func(ctx context.Context) {
 		r.Store.ChangeStates(StatePending, StateCancelled)
 		// Only its content tells whether the request under the key of a document in doubt is this import's.
 		r.isLookupOnly = true
@@ -110,6 +127,11 @@ func (r *Runner) Cancel(ctx context.Context) error {
 		slices.Reverse(indexes)
 		consumeQueue(ctx, maxOpenCalls, newClosedQueue(indexes), func(index int) { r.resolveDocument(ctx, index, r.Cluster.Cancel) })
 	})
+	if count := r.unidentifiedCount.Load(); err == nil && count > 0 {
+		return fmt.Errorf("%d unfinished requests have the keys of unknown documents whose files are gone or changed, so they may be "+
+			"another client's; restore those files, or cancel the keys yourself", count)
+	}
+	return err
 }
 
 // supervise runs work, whose context ends after a fatal error, and if obeysControl is set after a pause or a cancellation.

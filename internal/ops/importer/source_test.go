@@ -72,9 +72,7 @@ func (h *testHost) open(name string) *Runner {
 func (h *testHost) runImport(name string, resubmittedStates ...State) Counts {
 	runner := h.open(name)
 	defer runner.Store.Close()
-	for _, state := range resubmittedStates {
-		runner.Store.ChangeStates(state, StatePending)
-	}
+	runner.ResubmittedStates = resubmittedStates
 	require.NoError(h.t, runner.Run(h.t.Context(), true))
 	return runner.Store.GetCounts()
 }
@@ -95,6 +93,9 @@ func TestImportReportsSuccessOnlyForContentThatHasRunOnce(t *testing.T) {
 					}
 					h.writeFile(directory+"/"+pathsByKey[key], contentByKey[key])
 				case action == 4 && pathsByKey[key] != "":
+					if usesManifest {
+						pathsByKey[key], resubmittedStates = fmt.Sprint("copy", step), []State{StateChanged}
+					}
 					h.writeFile(directory+"/"+pathsByKey[key], contentByKey[key])
 				case action == 5 && reportedCount == 0:
 					next := fmt.Sprint("mount", step)
@@ -230,7 +231,7 @@ func TestFileIsRejectedWhileItIsWritten(t *testing.T) {
 func TestAnotherUnicodeFormOfAPathIsTheSameDocument(t *testing.T) {
 	runOnHost(t, func(t *testing.T, h *testHost) {
 		names := []string{"März.pdf", strings.Repeat("ä", 70) + "/" + strings.Repeat("ä", 70)}
-		for _, form := range []norm.Form{norm.NFD, norm.NFC, norm.NFD} {
+		for _, form := range []norm.Form{norm.NFD, norm.NFC, norm.NFC, norm.NFD} {
 			for _, name := range names {
 				h.writeFile(name, name)
 			}
@@ -307,5 +308,84 @@ func TestStateOfRelease2752578eContinues(t *testing.T) {
 		}
 		require.ElementsMatch(t, []string{"sent=sent", "pending=pending"}, h.cluster.runs)
 		require.NoFileExists(t, directory.getPath(statesFileName))
+	})
+}
+
+func TestImportBelongsToOneCopyOfACluster(t *testing.T) {
+	original := Settings{ClusterID: "a", URLs: "http://x,http://y"}
+	for name, test := range map[string]struct {
+		other  Settings
+		isSame bool
+	}{
+		"another address":     {Settings{ClusterID: "a", URLs: "http://z"}, true},
+		"restored in place":   {Settings{ClusterID: "a", RestoreID: 1, URLs: "http://y,http://x"}, true},
+		"restored elsewhere":  {Settings{ClusterID: "a", RestoreID: 1, URLs: "http://z"}, false},
+		"replaced":            {Settings{ClusterID: "b", URLs: original.URLs}, false},
+		"before its upgrade":  {Settings{URLs: original.URLs}, true},
+		"older and elsewhere": {Settings{URLs: "http://z"}, false},
+	} {
+		require.Equal(t, test.isSame, test.other.hasSameCluster(original), name)
+	}
+}
+
+func TestSourceHasMovedOnlyIfMostOfItsKeysAreShared(t *testing.T) {
+	const count = 2 * documentsPerMessage
+	for name, test := range map[string]struct {
+		first, end int
+		isMoved    bool
+	}{
+		"first documents deleted": {count - 100, count, true}, "grown": {0, 3 * count, true}, "one shared row": {count - 1, count + 50, false},
+	} {
+		runOnHost(t, func(t *testing.T, h *testHost) {
+			writeManifest := func(name string, first, end int) {
+				manifest := []byte("payload\n")
+				for index := first; index < end; index++ {
+					manifest = fmt.Appendln(manifest, index)
+				}
+				h.writeFile(name, string(manifest))
+			}
+			writeManifest("old.csv", 0, count)
+			h.runImport("old.csv")
+			require.NoError(t, os.Remove(h.getPath("old.csv")))
+			writeManifest("new.csv", test.first, test.end)
+			runner := h.open("new.csv")
+			defer runner.Store.Close()
+			require.Equal(t, test.isMoved, runner.Store.GetCounts()[StateSucceeded] > 0, name)
+		})
+	}
+}
+
+func TestCancelReachesOrReportsEveryUnfinishedRequest(t *testing.T) {
+	runOnHost(t, func(t *testing.T, h *testHost) {
+		for _, key := range []string{"changed", "deleted"} {
+			h.writeFile("scans/"+key, key)
+			h.cluster.unfinished[key] = make(chan struct{})
+		}
+		runner := h.open("scans")
+		defer runner.Store.Close()
+		require.NoError(t, runner.Run(t.Context(), false))
+		h.writeFile("scans/changed", "corrected")
+		runner.ResubmittedStates = []State{StateChanged}
+		require.NoError(t, runner.Run(t.Context(), false))
+		runner.Store.editRecord(1, func(stored *record) { stored.State, stored.Term = StateSent, 0 })
+		require.NoError(t, os.Remove(h.getPath("scans/deleted")))
+		require.ErrorContains(t, runner.Cancel(t.Context()), "1 unfinished requests")
+		require.Equal(t, []string{"changed"}, h.cluster.cancelledKeys)
+	})
+}
+
+func TestFilesWhoseMetadataChangesSettleTogether(t *testing.T) {
+	runOnHost(t, func(t *testing.T, h *testHost) {
+		const count = 10 * maxOpenFiles
+		writeFiles := func() {
+			for index := range count {
+				h.writeFile(fmt.Sprint("scans/", index), "x")
+			}
+		}
+		writeFiles()
+		time.AfterFunc(settleTime/2, writeFiles)
+		startedAt := time.Now()
+		require.Equal(t, Counts{StateSucceeded: count}, h.runImport("scans"))
+		require.Less(t, time.Since(startedAt), 3*settleTime)
 	})
 }

@@ -76,7 +76,7 @@ func (d Directory) Open() (_ *Store, err error) {
 	if s.lockFile, err = d.lock(); err != nil {
 		return nil, err
 	}
-	if err = s.load(MaxDocumentCount); err == nil {
+	if err = s.load(); err == nil {
 		err = s.convertStates()
 	}
 	if err == nil {
@@ -110,15 +110,15 @@ func (s *Store) Close() {
 	}
 }
 
-// load stops once it has maxCount documents. It leaves s empty if Update, which writes the settings last, has never completed.
-func (s *Store) load(maxCount int) (err error) {
+// load leaves s empty if Update, which writes the settings last, has never completed.
+func (s *Store) load() (err error) {
 	if s.Settings, err = s.ReadSettings(); errors.Is(err, os.ErrNotExist) {
 		if _, err := os.Stat(s.getPath(progressFileName)); err != nil { // no document has been sent
 			return nil
 		}
 	}
 	if err == nil {
-		s.documents, err = readDocuments(s.getPath(documentsFileName), maxCount)
+		s.documents, err = readDocuments(s.getPath(documentsFileName))
 	}
 	if err == nil {
 		s.records, err = s.readRecords(len(s.documents))
@@ -132,7 +132,7 @@ func (s *Store) load(maxCount int) (err error) {
 	return nil
 }
 
-func readDocuments(path string, maxCount int) (documents []Document, _ error) {
+func readDocuments(path string) (documents []Document, _ error) {
 	file, err := os.Open(path)
 	if err != nil {
 		return nil, err
@@ -142,7 +142,7 @@ func readDocuments(path string, maxCount int) (documents []Document, _ error) {
 		var message []Document
 		if err := decoder.Decode(&message); err != nil {
 			return nil, fmt.Errorf("%s: %w", documentsFileName, err)
-		} else if len(message) == 0 || len(documents) >= maxCount {
+		} else if len(message) == 0 {
 			return documents, nil
 		}
 		documents = append(documents, message...)
@@ -303,7 +303,7 @@ func (s *Store) writeChanges() (err error) {
 // ListFailures reads the documents that have ended without success, in their order.
 func (d Directory) ListFailures() (failures []Failure, _ error) {
 	s := &Store{Directory: d}
-	if err := s.load(MaxDocumentCount); err != nil {
+	if err := s.load(); err != nil {
 		return nil, err
 	}
 	lines, err := os.ReadFile(d.getPath(causesFileName))

@@ -76,6 +76,9 @@ func (r *Runner) submitDocument(ctx context.Context, index int) {
 		case err != nil && ctx.Err() != nil:
 		case err != nil:
 			r.rejectDocument(index, codeUnreadable, err.Error())
+			if r.isLookupOnly && r.mayHaveUnfinishedRequest(ctx, index) {
+				r.unidentifiedCount.Add(1)
+			}
 		case r.recordOutcome(index, answer), isFatal(code):
 		case answer.Status == client.StatusAccepted:
 			r.Store.setState(index, StateAccepted)
@@ -93,6 +96,13 @@ func (r *Runner) submitDocument(ctx context.Context, index int) {
 	}
 }
 
+func (r *Runner) mayHaveUnfinishedRequest(ctx context.Context, index int) bool {
+	request := r.newRead(index)
+	request.NoWait = true
+	answer, _ := r.Cluster.Get(ctx, request)
+	return answer.Status != client.StatusSucceeded && answer.Status != client.StatusFailed && getCode(answer) != pb.CodeNotFound
+}
+
 // rejectDocument keeps any doubt about an earlier attempt.
 func (r *Runner) rejectDocument(index int, code, message string) {
 	switch r.Store.getRecord(index).State {
@@ -108,6 +118,10 @@ func (r *Runner) rejectDocument(index int, code, message string) {
 func (r *Runner) sendAttempt(ctx context.Context, index int) (client.Answer, error) {
 	request, previous := r.Store.Settings.newSubmission(r.Store.documents[index]), r.Store.getRecord(index)
 	present, release, err := r.loadPayload(ctx, index, &request)
+	if errors.Is(err, errFileChanged) {
+		sleep(ctx, settleTime) // without a descriptor, since a chmod may have changed the stamps of all files
+		present, release, err = r.loadPayload(ctx, index, &request)
+	}
 	if err != nil {
 		return client.Answer{}, err
 	}
@@ -181,7 +195,7 @@ func (r *Runner) loadPayload(ctx context.Context, index int, request *client.Req
 	if err := r.uploads.Acquire(ctx, slotCount); err != nil {
 		return fingerprint{}, nil, err
 	}
-	file, err := r.openSettledFile(ctx, index, request)
+	file, err := r.openSettledFile(index, request)
 	if err != nil {
 		r.uploads.Release(slotCount)
 		return fingerprint{}, nil, err
@@ -198,7 +212,7 @@ func (r *Runner) loadPayload(ctx context.Context, index int, request *client.Req
 
 // readSmallFile returns only sizeBytes for a file that needs an upload.
 func (r *Runner) readSmallFile(ctx context.Context, index int, request *client.Request) (sizeBytes int64, release func(), _ error) {
-	file, err := r.openSettledFile(ctx, index, request)
+	file, err := r.openSettledFile(index, request)
 	if err != nil {
 		return 0, nil, err
 	}
@@ -221,26 +235,22 @@ func (r *Runner) reserveInlineBytes(ctx context.Context, sizeBytes int64) (relea
 	return func() { r.inlineBytes.Release(sizeBytes) }, r.inlineBytes.Acquire(ctx, sizeBytes)
 }
 
-// openSettledFile returns a file that has had the stamp listedStamps[index] for settleTime, and that no process is writing.
-func (r *Runner) openSettledFile(ctx context.Context, index int, request *client.Request) (*sourceFile, error) {
+// openSettledFile returns a file that still has the stamp listedStamps[index], and that no process is writing. It updates that stamp.
+func (r *Runner) openSettledFile(index int, request *client.Request) (*sourceFile, error) {
 	file, err := openSourceFile(r.Store.Settings.resolvePath(r.Store.documents[index].Path))
 	if err != nil {
 		return nil, err
 	}
-	stamp := computeStamp(request, file)
-	if stamp != r.listedStamps[index] {
-		sleep(ctx, settleTime)
-		err = cmp.Or(ctx.Err(), file.checkUnchanged())
-	}
-	if err == nil && file.isOpenForWriting() {
+	switch stamp := computeStamp(request, file); {
+	case stamp != r.listedStamps[index]:
+		r.listedStamps[index], err = stamp, errFileChanged
+	case file.isOpenForWriting():
 		err = fmt.Errorf("%w: another process has it open for writing", errFileChanged)
+	default:
+		return file, nil
 	}
-	if err != nil {
-		_ = file.Close()
-		return nil, err
-	}
-	r.listedStamps[index] = stamp
-	return file, nil
+	_ = file.Close()
+	return nil, err
 }
 
 func (s Settings) resolvePath(path string) string { return joinPath(s.BaseDirectory, path) }
