@@ -23,20 +23,49 @@ const (
 
 var isEnabled = flag.Bool("known-issues", false, "run the scripts of the open bugs, which need root and the programs that .ci/run installs")
 
-// Each line of expected_failures.txt has a bug's ID, its script, the script's options, and "race" if timing decides whether the bug shows.
-func TestOpenBugsFailAsExpected(t *testing.T) {
-	if !*isEnabled {
-		t.Skip("runs in .ci/run known_issues")
-	}
+// expectedFailure is a line of expected_failures.txt, which has a bug's ID, its script, the script's options, and markers.
+// The slowest scripts come early, so that they do not delay the end of the run.
+type expectedFailure struct {
+	bugID, script string
+	options       []string
+	// isRace, the marker "race", means that timing decides whether the bug shows.
+	isRace bool
+	// isLarge, the marker "large", means that the script needs over 4 GB of memory or several cores.
+	isLarge bool
+}
+
+func readExpectedFailures(t *testing.T) (failures []expectedFailure) {
 	list, err := os.ReadFile("expected_failures.txt")
 	require.NoError(t, err)
 	for line := range strings.Lines(string(list)) {
 		fields := strings.Fields(line)
-		t.Run(fields[0], func(t *testing.T) {
-			t.Parallel()
-			options := slices.DeleteFunc(slices.Clone(fields[2:]), func(field string) bool { return field == "race" })
-			if !runScript(t, fields[1], options) && !slices.Contains(fields, "race") {
-				t.Errorf("%s passes: remove it from expected_failures.txt and from docs/known-issues.md", fields[1])
+		failures = append(failures, expectedFailure{
+			bugID: fields[0], script: fields[1], isRace: slices.Contains(fields, "race"), isLarge: slices.Contains(fields, "large"),
+			options: slices.DeleteFunc(slices.Clone(fields[2:]), func(field string) bool { return field == "race" || field == "large" }),
+		})
+	}
+	return failures
+}
+
+func TestOpenBugsFailAsExpected(t *testing.T) { runExpectedFailures(t, false) }
+
+func TestLargeScriptsFailAsExpected(t *testing.T) { runExpectedFailures(t, true) }
+
+// runExpectedFailures runs either the large scripts, one at a time, or the others in parallel.
+func runExpectedFailures(t *testing.T, isLarge bool) {
+	if !*isEnabled {
+		t.Skip("runs in .ci/run known_issues large_known_issues")
+	}
+	for _, failure := range readExpectedFailures(t) {
+		if failure.isLarge != isLarge {
+			continue
+		}
+		t.Run(failure.bugID, func(t *testing.T) {
+			if !isLarge {
+				t.Parallel()
+			}
+			if !runScript(t, failure.script, failure.options) && !failure.isRace {
+				t.Errorf("%s passes: remove it from expected_failures.txt and from the known issues of README.md", failure.script)
 			}
 		})
 	}
