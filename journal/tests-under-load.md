@@ -88,3 +88,15 @@ The figures are seconds of CPU for samples of tests, at a load average of 130 to
 Every change of the protocol draws new runs, so a mutant that one seed in a thousand catches fails CI sooner or later. The unfenced nonce violated `no_intent` in 1 of 967 runs, and `effect_twice` in 17, so it now expects that rule.
 A batch that continues off its items' routes went unnoticed for about 680 seeds of `TestMachinesUnderFaults`. `TestDivergingRoutesOnMachines` catches it in 6 of 101.
 The two mutants of nonces were first caught at seeds 216 and 441 of `TestRandomFaults`. `TestHostsThatHoldIntentsFail` finds `effect_twice` in 45 and 41 of 300 runs, and a new mutant that requests no intents covers `no_intent`.
+
+## Runs during the fixes after 2752578e
+
+The tests of real clusters ran at load averages of 80 to 200, with and without the race detector.
+
+| failure | cause | change |
+| --- | --- | --- |
+| `TestEveryListenerRefusesAMissingWrongOrWrongRoleCredential`, in every run | A regression of bc818614. A hold or release parsed its query before it required an admin token, so a stream's token got 400 instead of 403. No hold was changed | The gateway checks the token first. The test is unchanged |
+| The mutant "a new leader starts the parts again" no longer applied | Its text occurred twice | It names the same line by a longer text |
+| `TestUnreadableResultIsParkedWithoutBlockingOtherWebhooks` after a stall (KN86) | The test was wrong. A pause of both gateways for 3 s, between an accept's proposal and its commit, outlasts the retention of 1 s. The resend is `resend_expired`, and the set-up then submits a second request. Pauses that began during the first stage did not reproduce it | The first stage waits until the accept is known, so the key cannot expire before. The assertions are the same. With that pause the earlier test hangs and this one passes |
+
+The other three tests of KN86 are unchanged. They need a stall of 10 s (the upload to an added cell), 16 s (the moved key) or 25 s (the fork), and these runs showed none.

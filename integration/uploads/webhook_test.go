@@ -15,6 +15,16 @@ import (
 	"example.com/vireo/internal/sys/testwait"
 )
 
+// submitBriefOnce keeps the request unfinished until its accept is known. Otherwise a stall could outlast the
+// retention of its outcome, and the repeated submission would be a second request.
+func (c *testCluster) submitBriefOnce(key string, sizeBytes int) {
+	c.tb.Helper()
+	_, release := c.holdStage("first")
+	defer release()
+	answer := c.submit(client.Request{Stream: "brief", Key: key, Payload: newDocument(key, sizeBytes), NoWait: true})
+	require.Equal(c.tb, client.StatusAccepted, answer.Status, answer.Error)
+}
+
 func TestUnreadableResultIsParkedWithoutBlockingOtherWebhooks(t *testing.T) {
 	t.Parallel()
 	for name, findPath := range map[string]func(c *testCluster) string{
@@ -30,7 +40,7 @@ func TestUnreadableResultIsParkedWithoutBlockingOtherWebhooks(t *testing.T) {
 			feed := c.dial(c.AdminToken).OutcomeFeed(0, "brief")
 			_, err := feed.RegisterSink(c.newContext(), "webhook")
 			require.NoError(t, err)
-			c.submitLarge("brief", "large")
+			c.submitBriefOnce("large", largeBytes)
 			waitForFeed := func(description string, endOffset, parkedCount uint64) {
 				testwait.Until(t, description, func() bool {
 					status, err := feed.GetStatus(c.newContext())
@@ -41,7 +51,8 @@ func TestUnreadableResultIsParkedWithoutBlockingOtherWebhooks(t *testing.T) {
 			c.waitForObjectCount("brief", "large", 1)
 			path, hiddenPath := findPath(c), c.GetPath("hidden")
 			require.NoError(t, os.Rename(path, hiddenPath))
-			c.submit(client.Request{Stream: "brief", Key: "small", Payload: newDocument("small", 64)})
+			c.submitBriefOnce("small", 64)
+			waitForFeed("the small request has finished", 2, 0)
 
 			receiveMessage := c.startWebhookSink("webhook", "brief")
 			require.Equal(t, "small", receiveMessage().Key)
