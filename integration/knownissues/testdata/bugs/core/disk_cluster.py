@@ -222,6 +222,11 @@ class Cluster(contextlib.ExitStack):
     def get_request(self, stream: str, key: str, query: str = "") -> Json:
         return self.call_gateway("GET", f"/v1/streams/{stream}/requests/{key}?{query}")
 
+    def wait_for_outcome(self, stream: str, key: str, timeout_s: float) -> Json:
+        """Return the last answer of a read, which is an outcome unless timeout_s has passed."""
+        wait_until(lambda: self.get_request(stream, key).get("status") in ("succeeded", "failed"), timeout_s)
+        return self.get_request(stream, key)
+
 
 def enter_mount_namespace() -> None:
     """Execute the script again in a private mount namespace. Loop devices need root."""
