@@ -209,12 +209,8 @@ paths:
         - {name: cursor, in: query, allowEmptyValue: true, description: "From a page, an outcome or a 410. It is opaque, and works at every gateway.", schema: {type: string}}
         - name: start
           in: query
-          description: Where a call without a cursor starts. With now, it returns an empty page at once.
+          description: Where a call without a cursor starts. With now, it returns an empty page at once. Append ~MILLISECONDS to that cursor to start at least that long before the response.
           schema: {type: string, enum: [oldest, now], default: oldest}
-        - name: rewind_ms
-          in: query
-          description: With the cursor that start=now has returned, starts at least this long before that response.
-          schema: {type: number, minimum: 0}
         - {name: limit, in: query, description: "The most outcomes in the page, which also ends at about 1 MiB of results.", schema: {type: integer, minimum: 1, maximum: 10000, default: 1000}}
         - {name: wait_ms, in: query, description: How long to wait for an outcome., schema: {type: number, minimum: 0, maximum: 60000, default: 20000}}
       responses:

@@ -190,10 +190,10 @@ func TestRewoundCursorStartsBeforeTheOutcomesOfADelayedCall(t *testing.T) {
 	startedAt := time.Now()
 	expected := s.finishRequests(3, 0)
 	cursor := s.readPage("", "start=now").Cursor
-	keys := s.readPage(cursor, fmt.Sprintf("wait_ms=0&rewind_ms=%d", time.Since(startedAt).Milliseconds()+1)).listKeys()
+	keys := s.readPage(fmt.Sprintf("%s~%d", cursor, time.Since(startedAt).Milliseconds()+1), "wait_ms=0").listKeys()
 	require.Subset(t, keys, expected)
-	require.Empty(t, s.readPage(cursor, "wait_ms=0&rewind_ms=0.001").Outcomes)
-	require.Contains(t, s.readPage("", "rewind_ms=1").Error.Message, "start=now")
+	require.Empty(t, s.readPage(cursor+"~0.001", "wait_ms=0").Outcomes)
+	require.Contains(t, s.readPage(s.readPage("", "wait_ms=0").Cursor+"~1", "").Error.Message, "start=now")
 }
 
 func TestLeaderLimitsAPageAsItsReaderAsks(t *testing.T) {

@@ -4,7 +4,7 @@
 
 **Cause.** Every attempt asked for the end of the feed, so the reader started at the attempt that succeeded.
 
-**Fix.** The cursor of `start=now` holds each cell's log clock. The Python and TypeScript iterators pass it back with `rewind_ms`, the time from their first iteration to that response, and each leader finds the offset by a binary search. If an outcome of that time may have expired, the reader gets 410. Go readers name their offset themselves.
+**Fix.** The cursor of `start=now` holds each cell's log clock. The Python and TypeScript iterators append to it the time from their first iteration to that response, and each leader finds the offset by a binary search. If an outcome of that time may have expired, the reader gets 410. Go readers name their offset themselves.
 
 **Cost.** One more commit in each cell when a reader starts. It can get outcomes from up to the response's delay before its first iteration. The new SDKs need new gateways for `start="now"`.
 

@@ -97,6 +97,16 @@ def test_start_now_is_rewound_by_the_time_of_all_attempts(
     gateway.responses = [failure, create_page("now"), create_page("next", result="")]
     gateway.responses.append(create_page("end"))
     assert len(list_outcomes(start="now")) == 1
-    assert [query.get("cursor") for query in gateway.queries] == [None, None, "now", "next"]
-    assert int(gateway.queries[2]["rewind_ms"]) >= 200
-    assert "rewind_ms" not in gateway.queries[3]
+    cursors = [query.get("cursor", "").partition("~") for query in gateway.queries]
+    assert [cursor[:2] for cursor in cursors] == [("", ""), ("", ""), ("now", "~"), ("next", "")]
+    assert int(cursors[2][2]) >= 200
+
+
+def test_first_error_after_start_now_has_the_rewound_cursor(
+    gateway: FeedGateway, list_outcomes: ListOutcomes
+) -> None:
+    denial = json.dumps({"error": {"code": "forbidden", "message": "denied"}}).encode()
+    gateway.responses = [create_page("now"), Response(denial, status_code=403)]
+    with pytest.raises(vireo.FeedError) as raised:
+        list_outcomes(start="now")
+    assert raised.value.cursor == gateway.queries[1]["cursor"]

@@ -52,10 +52,8 @@ export async function* readOutcomes(
   const path = formatStreamPath(stream, "outcomes");
   const waitMs = follow ? Math.min(gateways.attemptTimeoutMs, MAX_WAIT_MS) : 0;
   const startedAt = readClocks();
-  /** The query that moves the cursor of start=now back to `startedAt`. */
-  let rewind: { cursor: string; rewindMs: number } | undefined;
   for (;;) {
-    const target = `${path}?${formatQuery({ ...position, cursor: position.cursor ?? "", waitMs, ...rewind })}`;
+    const target = `${path}?${formatQuery({ ...position, cursor: position.cursor ?? "", waitMs })}`;
     let sentAt = readClocks();
     const page = await repeatCall(gateways, {
       method: "GET",
@@ -68,9 +66,11 @@ export async function* readOutcomes(
       readValue: createObjectReader<Page>("outcomes"),
       createError: (cause, document) => new FeedError(cause, document.cursor ?? position.cursor),
     });
-    const needsRewind = position.start === "now" && !position.cursor && !rewind;
-    rewind = needsRewind ? { cursor: page.cursor, rewindMs: Math.ceil(measureElapsedMs(startedAt)) } : undefined;
-    if (rewind) continue;
+    if (position.start === "now" && !position.cursor) {
+      // The suffix moves the cursor back to `startedAt`.
+      position.cursor = `${page.cursor}~${String(Math.ceil(measureElapsedMs(startedAt)))}`;
+      continue;
+    }
     for (const record of page.outcomes) {
       gateways.throwIfAborted(signal);
       const output =

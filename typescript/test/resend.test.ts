@@ -336,10 +336,16 @@ test("the cursor of start=now is rewound by the time of all attempts", async (co
   const { client, attempts } = await startGateway(context, [delayedFailure, ...pages]);
   await collect(client.outcomes("s", { start: "now", follow: false }));
   assert.deepEqual(
-    attempts.map(({ query }) => query.get("cursor")),
+    attempts.map(({ query }) => query.get("cursor")?.split("~")[0]),
     ["", "", "now"],
   );
-  assert.ok(Number(attempts[2]?.query.get("rewind_ms")) >= 200);
+  assert.ok(Number(attempts[2]?.query.get("cursor")?.split("~")[1]) >= 200);
+});
+
+test("the first error after start=now has the rewound cursor", async (context) => {
+  const replies = [createReply(200, { outcomes: [], cursor: "now" }), createFailure(403, undefined, "forbidden")];
+  const { client } = await startGateway(context, replies);
+  await assert.rejects(collect(client.outcomes("s", { start: "now" })), { cursor: /^now~\d+$/ });
 });
 
 test("a blocked event loop counts toward the deadline, and not as the gateway's silence", async (context) => {

@@ -10,6 +10,7 @@ import (
 	"net/url"
 	"slices"
 	"strconv"
+	"strings"
 	"time"
 
 	pb "example.com/vireo/api/vireov1"
@@ -24,7 +25,7 @@ const (
 )
 
 func listOutcomeParameters() []string {
-	return []string{"cursor", "start", "rewind_ms", "limit", "wait_ms"}
+	return []string{"cursor", "start", "limit", "wait_ms"}
 }
 
 // outcomeQuery is a parsed call of GET /v1/streams/{stream}/outcomes.
@@ -79,29 +80,34 @@ func parseOutcomeQuery(request *http.Request) (outcomeQuery, *pb.Error) {
 			return query, cause
 		}
 	}
-	hasClock := func(position *wire.FeedPosition) bool { return position.ClockUs != 0 }
-	if values.Has("rewind_ms") && !slices.ContainsFunc(query.cursor.GetPositions(), hasClock) {
-		return query, newInvalidError("rewind_ms needs the cursor that start=now has returned")
-	}
 	return query, nil
+}
+
+// setCursor takes CURSOR or CURSOR~MILLISECONDS. The rewind is part of the cursor, so that a reader has one value to save.
+func (q *outcomeQuery) setCursor(value string) (cause *pb.Error) {
+	encoded, rewindText, hasRewind := strings.Cut(value, "~")
+	if q.cursor, cause = decodeCursor(q.stream, encoded); cause != nil || !hasRewind {
+		return cause
+	}
+	rewindUS, isValid := parseMilliseconds(rewindText)
+	q.rewind = wire.FromMicroseconds(rewindUS)
+	hasClock := func(position *wire.FeedPosition) bool { return position.ClockUs != 0 }
+	if !isValid || rewindUS > pb.MaxElapsed.Microseconds() || !slices.ContainsFunc(q.cursor.Positions, hasClock) {
+		return newInvalidError("the cursor ends in ~%.64s; expected 0 to %d milliseconds, after the cursor that start=now has returned", rewindText, pb.MaxElapsed.Milliseconds())
+	}
+	return nil
 }
 
 func (q *outcomeQuery) setParameter(name, value string) (cause *pb.Error) {
 	switch name {
 	case "cursor":
 		if value != "" {
-			q.cursor, cause = decodeCursor(q.stream, value)
+			cause = q.setCursor(value)
 		}
 	case "start":
 		q.startsAtEnd = value == "now"
 		if !q.startsAtEnd && value != "oldest" {
 			cause = newInvalidError(`start is %.64q; expected "oldest" or "now"`, value)
-		}
-	case "rewind_ms":
-		rewindUS, isValid := parseMilliseconds(value)
-		q.rewind = wire.FromMicroseconds(rewindUS)
-		if !isValid || rewindUS > pb.MaxElapsed.Microseconds() {
-			cause = newInvalidError("rewind_ms is %.64q; expected a number from 0 to %d", value, pb.MaxElapsed.Milliseconds())
 		}
 	case "limit":
 		q.limit, _ = strconv.Atoi(value) // an error gives a value out of range

@@ -140,15 +140,13 @@ class FeedReader:
         self._cursor = options.get("cursor")
         self._start = options.get("start", "oldest")
         self._follows = options.get("follow", True)
-        # The query that moves the cursor of start=now back to the time of the first iteration.
-        self._rewind_query: dict[str, str | int] = {}
         self.has_ended = False
 
     def create_page_read(self) -> PageRead:
         """Return the read of the next page."""
         wait_s = min(self._gateways.config.attempt_timeout_s, MAX_WAIT_S) if self._follows else 0
         query = {"cursor": self._cursor or "", "start": self._start, "wait_ms": int(wait_s * 1000)}
-        target = f"{self._path}?{urlencode(query | self._rewind_query)}"
+        target = f"{self._path}?{urlencode(query)}"
         return PageRead(self._gateways, target, self._cursor, wait_s)
 
     def create_result_read(self, record: Record) -> ResultRead | None:
@@ -180,9 +178,9 @@ class FeedReader:
 
     def finish_page(self, records: list[Record], source: PageRead, cursor: str) -> None:
         """Move past a page whose records have been taken."""
-        if self._start == "now" and not self._cursor and not self._rewind_query:
-            rewind_ms = math.ceil(source.measure_total_s() * 1000)
-            self._rewind_query = {"cursor": cursor, "rewind_ms": rewind_ms}
+        if self._start == "now" and not self._cursor:
+            # The suffix moves the cursor back to the time of the first iteration.
+            self._cursor = f"{cursor}~{math.ceil(source.measure_total_s() * 1000)}"
             return
-        self._cursor, self._rewind_query = cursor, {}
+        self._cursor = cursor
         self.has_ended = not records and not self._follows
