@@ -28,9 +28,9 @@ func (l *leader) getPossibleFence() slot.Fence {
 	return fence
 }
 
-// countPossibleCells includes the cells whose addition a forced recovery may have lost.
+// countPossibleCells includes the cells whose addition a forced recovery, or a return to former members, may have lost.
 func (n *Node) countPossibleCells(chain *pb.Chain) int {
-	return max(n.identity.countCells(chain), n.identity.OriginalCellCount+n.ledger.GetMinAddedCellCount())
+	return max(n.identity.countCells(chain), n.identity.OriginalCellCount+max(n.ledger.GetMinAddedCellCount(), n.unseenAdditionCount))
 }
 
 func (l *leader) describeLostFence() string {

@@ -60,6 +60,9 @@ type Options struct {
 
 // Node is a running log node.
 type Node struct {
+	// unseenAdditionCount is the result of config.Topology.CountUnseenAdditions at the start.
+	unseenAdditionCount int
+
 	name        string
 	identity    identity
 	logger      *slog.Logger
@@ -132,6 +135,7 @@ func Open(options Options) (*Node, error) {
 	if err != nil {
 		return nil, errors.Join(err, n.mux.Close())
 	}
+	n.unseenAdditionCount = options.Cluster.CountUnseenAdditions(id.Cell)
 	n.enforceFeatureLevel()
 	n.clocks = clockExchange{name: n.name, getTime: n.getTime, readWallClock: wallclock.Read, listVoterNames: n.listVoterNames}
 	if options.ReadWallClock != nil {

@@ -10,7 +10,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	pb "example.com/vireo/api/vireov1"
+	"example.com/vireo/internal/ops/config"
 	"example.com/vireo/internal/ops/localcluster"
+	"example.com/vireo/internal/ops/provision"
 	"example.com/vireo/internal/protocol/pki"
 	"example.com/vireo/internal/protocol/slot"
 	"example.com/vireo/internal/protocol/transport"
@@ -73,6 +75,24 @@ func TestRecoveredCellHoldsBackTheKeysOfTheAddedCellsThatItsEntryStates(t *testi
 			require.Equal(t, recovery.expectedCode, readCode(true))
 			require.Equal(t, pb.CodeNotFound, readCode(false))
 		}
+	}
+}
+
+func TestFormerMembersHoldBackTheKeysOfACellThatWasListedInAnotherHistory(t *testing.T) {
+	c := startCell(t, "none")
+	key, fence := "k", slot.Fence{OriginalCellCount: 1, CellCount: 2}
+	for !fence.Excludes(slot.Hash(streamName, key)) {
+		key += "k"
+	}
+	topology := c.loadRole(pki.RoleLog).Topology
+	topology.Cells = append(topology.Cells, config.Cell{Members: []config.Member{{Name: "added", Address: "127.0.0.1:1"}}})
+	topology.AddedCellCount = 1
+	for listingHistoryID, expectedCode := range map[uint64]string{topology.HistoryIDs[0]: pb.CodeNotFound, 7: pb.CodeUnavailable} {
+		c.stop()
+		topology.ListingHistoryIDs = map[int]uint64{0: listingHistoryID}
+		require.NoError(t, provision.WriteTopologyFile(c.layout.GetRoleDirectory(pki.RoleLog), topology))
+		c.start()
+		require.Equal(t, expectedCode, c.connectGateway().call(modeGet, key, "").Error.GetCode())
 	}
 }
 

@@ -70,6 +70,18 @@ type Topology struct {
 	AddedCellCount int `json:"added_cell_count,omitempty"`
 	// HistoryIDs holds, by cell, the ID that its last forced recovery or restore drew. Nodes talk to no other history of that cell.
 	HistoryIDs map[int]uint64 `json:"history_ids,omitempty"`
+	// ListingHistoryIDs is HistoryIDs as of each cell's last forced recovery, or of the last extension of Cells if that came later.
+	// The two differ after a return to former members.
+	ListingHistoryIDs map[int]uint64 `json:"listing_history_ids,omitempty"`
+}
+
+// CountUnseenAdditions returns the number of added cells that may have been activated in another history of cell than its current one.
+// It is 0 unless cell has returned to former members, so that a cell that is only prepared holds back no keys.
+func (topology Topology) CountUnseenAdditions(cell int) int {
+	if historyID, isKnown := topology.ListingHistoryIDs[cell]; isKnown && historyID != topology.HistoryIDs[cell] {
+		return topology.AddedCellCount
+	}
+	return 0
 }
 
 // Encode returns the content of a topology file.

@@ -50,6 +50,7 @@ func PlanCell(ctx context.Context, conn grpc.ClientConnInterface, cells []config
 	if err != nil {
 		return topology, nil, err
 	}
+	topology.ListingHistoryIDs = topology.HistoryIDs
 	if err := checkLastCellIsNew(ctx, admin, cells); err != nil {
 		return topology, nil, err
 	}

@@ -61,6 +61,9 @@ func (api *API) PrepareCells(ctx context.Context, release string, cells []config
 	if err := api.patchSecret(ctx, formatSecretName(release, pki.RoleLog), files); err != nil {
 		return err
 	}
+	if chain.CountActiveAddedCells() >= topology.AddedCellCount { // otherwise former members may still lack an addition
+		topology.ListingHistoryIDs = topology.HistoryIDs
+	}
 	topology.Cells, topology.AddedCellCount = cells, addedCount
 	return api.WriteTopology(ctx, release, topology)
 }

@@ -69,10 +69,12 @@ func (s *Survivor) Recover(topology config.Topology) (cellIndex int, _ config.To
 	if err != nil {
 		return 0, topology, err
 	}
-	historyIDs := map[int]uint64{}
-	maps.Copy(historyIDs, topology.HistoryIDs)
-	historyIDs[cellIndex] = entry.HistoryId
-	topology.HistoryIDs = historyIDs
+	for _, field := range []*map[int]uint64{&topology.HistoryIDs, &topology.ListingHistoryIDs} {
+		historyIDs := map[int]uint64{}
+		maps.Copy(historyIDs, *field)
+		historyIDs[cellIndex] = entry.HistoryId
+		*field = historyIDs
+	}
 	return cellIndex, topology, raftlog.ForceRecovery(s.logDirectory, s.applied, entry.HistoryId, data)
 }
 
