@@ -57,6 +57,7 @@ func (l *leader) isOwnedByAnotherCell(payload *pb.Object) bool {
 
 // sweepObjects runs beside the event loop until the term ends.
 func (l *leader) sweepObjects() {
+	var former formerObjects
 	for pause := chainPollInterval; l.sleep(pause) == nil; {
 		chain := l.node.ledger.Chain()
 		// Until this cell is active, other nodes may be added under its index, and their objects have its prefix.
@@ -64,7 +65,7 @@ func (l *leader) sweepObjects() {
 			pause = time.Second
 			continue
 		}
-		s := sweeper{leader: l, interval: wire.FromMicroseconds(chain.ObjectStore.SweepIntervalUs)}
+		s := sweeper{leader: l, former: &former, interval: wire.FromMicroseconds(chain.ObjectStore.SweepIntervalUs)}
 		err := s.sweepStore(chain)
 		if err != nil && l.ctx.Err() == nil {
 			l.node.logger.Warn("could not remove expired objects; retrying after sweep_interval", "error", err)
@@ -86,6 +87,7 @@ func (l *leader) sleep(duration time.Duration) error {
 type sweeper struct {
 	leader                  *leader
 	store                   *objectstore.Store
+	former                  *formerObjects
 	interval                time.Duration
 	listingTime, waitedTime time.Duration
 }
@@ -97,6 +99,9 @@ func (s *sweeper) sweepStore(chain *pb.Chain) (err error) {
 		return err
 	}
 	if err := s.claimGeneration(); err != nil {
+		return err
+	}
+	if err := s.updateFormerObjects(chain); err != nil {
 		return err
 	}
 	readName, stopListing := iter.Pull2(s.store.List(ctx, s.store.GetOwner(node.identity.Cell)))
@@ -133,7 +138,7 @@ func (s *sweeper) claimGeneration() error {
 	return err
 }
 
-// listCandidates is step 1. It omits the objects of retained outcomes, which are most.
+// listCandidates is step 1. It omits the objects of retained outcomes, which are most, and the former objects.
 func (s *sweeper) listCandidates(readName func() (objectname.Name, error, bool)) (candidates []objectname.Name, _ error) {
 	startedAt := time.Now()
 	defer func() { s.listingTime += time.Since(startedAt) }()
@@ -141,6 +146,9 @@ func (s *sweeper) listCandidates(readName func() (objectname.Name, error, bool))
 		name, err, exists := readName()
 		if err != nil || !exists {
 			return candidates, err
+		}
+		if s.former.names[name] {
+			continue
 		}
 		unretained, err := s.leader.node.ledger.FilterUnretained([]objectname.Name{name})
 		if err != nil {

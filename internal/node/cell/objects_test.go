@@ -158,7 +158,8 @@ func TestRecoveredLogRemovesObjectsWithoutPermissionToWrite(t *testing.T) {
 		case request.Method == http.MethodDelete:
 			isDeleted.CompareAndSwap(false, strings.HasSuffix(request.URL.Path, name.String()))
 		case isListed.Load():
-			fmt.Fprintf(response, "<ListBucketResult><Contents><Key>%s</Key><LastModified>2026-01-01T00:00:00Z</LastModified></Contents></ListBucketResult>", name)
+			fmt.Fprintf(response, "<ListBucketResult><Contents><Key>%s</Key><LastModified>%s</LastModified></Contents></ListBucketResult>",
+				name, time.Now().UTC().Format(time.RFC3339Nano))
 		default:
 			fmt.Fprint(response, "<ListBucketResult></ListBucketResult>")
 		}
@@ -194,6 +195,48 @@ func TestLogFromBeforeAForcedRecoveryRemovesNoObject(t *testing.T) {
 	markers := filepath.Join(strings.TrimPrefix(chain.ObjectStore.Url, "file://"), store.GetOwner(0).ClusterID, "0", "generations-0")
 	require.NoError(t, os.RemoveAll(markers))
 	testwait.Until(t, "the old log sweeps once the marker is deleted", writeObject(t, store, 0))
+}
+
+func TestRecoveredLogKeepsOnlyTheObjectsThatItLacksAtItsFirstSweep(t *testing.T) {
+	c, directory := startCell(t, "none"), t.TempDir()
+	chain := c.addObjectStore(&pb.ObjectStore{Url: "file://" + directory, MaxPayloadBytes: 1 << 20, SweepIntervalUs: 100_000})
+	store, err := objectstore.NewOpener(c.loadRole(pki.RoleLog).ClusterID, "").GetStore(t.Context(), chain)
+	require.NoError(t, err)
+	c.stop()
+	isFormerRemoved := writeObject(t, store, 0)
+	c.forceRecovery(t)
+	c.start()
+	testwait.Until(t, "the recovered log sweeps", writeObject(t, store, 0))
+
+	// To the next leader, this looks like an object that predates the recovery and has expired since.
+	c.stop()
+	path := writeOldObject(t, store, directory)
+	c.start()
+	testwait.Until(t, "the expired object is removed", func() bool { _, err := os.Stat(path); return err != nil })
+	testwait.Until(t, "another sweep has run", writeObject(t, store, 0))
+	require.False(t, isFormerRemoved())
+}
+
+func TestFormerObjectIsRemovedADayAfterTheRecovery(t *testing.T) {
+	c, directory := startCell(t, "none"), t.TempDir()
+	chain := c.addObjectStore(&pb.ObjectStore{Url: "file://" + directory, MaxPayloadBytes: 1 << 20, SweepIntervalUs: 100_000})
+	store, err := objectstore.NewOpener(c.loadRole(pki.RoleLog).ClusterID, "").GetStore(t.Context(), chain)
+	require.NoError(t, err)
+	c.stop()
+	path := writeOldObject(t, store, directory)
+	entry, err := ledger.NewDataLossEntry(time.Now().Add(-25 * time.Hour)).MarshalVT()
+	require.NoError(t, errors.Join(err, raftlog.ForceRecovery(datadir.GetLogDirectory(c.layout.GetDataDirectory(c.name)), nil, 0, entry)))
+	c.start()
+	testwait.Until(t, "the object is removed", func() bool { _, err := os.Stat(path); return err != nil })
+}
+
+// writeOldObject stores an unreferenced object with a time of two days ago, and returns its path in directory.
+func writeOldObject(t *testing.T, store *objectstore.Store, directory string) string {
+	object, err := store.Write(t.Context(), objectname.New(store.GetOwner(0), streamName, "key"), strings.NewReader("content"), nil)
+	require.NoError(t, err)
+	path := filepath.Join(directory, object.Name)
+	require.NoError(t, os.Chtimes(path, time.Time{}, time.Now().Add(-48*time.Hour)))
+	return path
 }
 
 func TestOnlyTheFirstLeaderCreatesTheClusterDirectory(t *testing.T) {
