@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -169,11 +170,20 @@ func (e *executor) loadItem(ctx context.Context, item *Item, objects *itemObject
 	if err != nil {
 		return err
 	}
+	return e.loadParts(ctx, stallTimeout, item, objects.parts)
+}
+
+func (e *executor) loadParts(ctx context.Context, stallTimeout time.Duration, item *Item, parts []partObject) error {
 	var reads errgroup.Group
 	reads.SetLimit(concurrentTransfers)
-	for _, part := range objects.parts {
+	var isSilent atomic.Bool
+	for _, part := range parts {
 		reads.Go(func() (err error) {
+			if isSilent.Load() {
+				return nil // Wait returns the error of an earlier read
+			}
 			item.Parts[part.index].Output, err = e.objects.ReadObject(ctx, stallTimeout, item.Stream, part.object, nil)
+			isSilent.CompareAndSwap(false, worker.IsStoreSilent(err))
 			return err
 		})
 	}

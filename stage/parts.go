@@ -141,7 +141,13 @@ func (e *executor) encodeParts(ctx context.Context, batch *wire.Batch, encoded *
 		for _, part := range list.Parts {
 			storeContent(part, wire.ComputeInlineLimit(len(list.Parts)))
 		}
-		err = writes.Wait()
+		if err = writes.Wait(); err != nil {
+			objects := []*pb.Object{list.Remainder.Object}
+			for _, part := range list.Parts {
+				objects = append(objects, part.Object)
+			}
+			e.objects.DiscardOutputs(objects)
+		}
 	})
 	switch {
 	case err == nil:

@@ -56,7 +56,7 @@ func (c *ObjectClient) ReadObject(ctx context.Context, stallTimeout time.Duratio
 	read := func(ctx context.Context, store *objectstore.Store) (err error) {
 		limitedTimeout := c.readChecker.limitStallTimeout(stallTimeout)
 		content, err = store.LimitStallTimeout(c.readChecker.addLatency(ctx, limitedTimeout)).ReadAll(ctx, stream, object)
-		if !isOutage(err) || ctx.Err() != nil {
+		if c.readChecker.observeRead(err); !isOutage(err) || ctx.Err() != nil {
 			return err
 		}
 		c.suspendReads(limitedTimeout, stream, objects...)
@@ -115,6 +115,30 @@ func (c *ObjectClient) WriteOutput(ctx context.Context, id *pb.RequestID, reques
 	return object, err
 }
 
+// DiscardOutputs deletes, in the background, results of WriteOutput that were never reported. objects may contain nil.
+// A sweep cannot tell them from outputs on their way to the log, so they would fill the store while their request is unfinished.
+func (c *ObjectClient) DiscardOutputs(objects []*pb.Object) {
+	go func() {
+		ctx, chain := c.Lifetime, c.chain.Load()
+		for _, object := range objects {
+			if object == nil {
+				continue
+			}
+			deleteObject := func(ctx context.Context, store *objectstore.Store) error { return store.Delete(ctx, object.Name) }
+			if c.callStore(ctx, chain, deleteObject) == nil {
+				continue
+			}
+			c.probeUntilRecovery(ctx, chain, maxObjectProbeInterval, checkAccess)
+			if err := c.callStore(ctx, chain, deleteObject); err != nil {
+				c.Logger.Warn("could not delete the parts of a failed split; they stay until its request expires", "error", err)
+				return
+			}
+		}
+	}()
+}
+
+func checkAccess(ctx context.Context, store *objectstore.Store) error { return store.CheckAccess(ctx) }
+
 // runTransfer calls transfer, unless its kind has an outage. The probe of the latest item
 // replaces that of earlier ones, so that one unreadable object does not stop the others.
 func (c *ObjectClient) runTransfer(ctx context.Context, kind *outage, transfer, probe storeCall) error {
@@ -132,7 +156,7 @@ func (c *ObjectClient) runTransfer(ctx context.Context, kind *outage, transfer, 
 			c.Logger.Warn("the object store failed; large items wait until it answers", "error", err)
 		}
 		for _, other := range []*outage{&c.readOutage, &c.writeOutage} {
-			c.beginOutage(chain, other, func(ctx context.Context, store *objectstore.Store) error { return store.CheckAccess(ctx) })
+			c.beginOutage(chain, other, checkAccess)
 		}
 	}
 	return err

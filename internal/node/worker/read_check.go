@@ -11,13 +11,17 @@ import (
 // In a store that has partly failed, a readable object ends each outage, and the next one that hangs would hold the
 // worker again. So for readCheckPeriod after a failed read, each object must first pass a probe that the worker does not wait long for,
 // and its download may pause for no longer either. The longer waits happen in the background, and extend those limits if they succeed.
+// A read that follows a successful one within readCheckTimeout skips the probe, which would double the round trips of a join.
 const readCheckPeriod, readCheckTimeout = 5 * time.Minute, 250 * time.Millisecond
 
 var errCheckTimeout = fmt.Errorf("%w: the first byte of an object is overdue", errStoreUnavailable)
 
+// IsStoreSilent reports whether a read failed with err because the store did not begin to answer. Further reads would each wait as long.
+func IsStoreSilent(err error) bool { return errors.Is(err, errCheckTimeout) }
+
 type readChecker struct {
-	mutex    sync.Mutex
-	failedAt time.Time
+	mutex                 sync.Mutex
+	failedAt, succeededAt time.Time
 	// Since the last observeError, maxLatency is the longest time of a successful probe, and maxGap the longest pause of a whole download.
 	maxLatency, maxGap time.Duration
 }
@@ -27,6 +31,15 @@ func (c *readChecker) observeError(err error) {
 	defer c.mutex.Unlock()
 	if isOutage(err) && !errors.Is(err, errStoreUnavailable) {
 		c.failedAt, c.maxLatency, c.maxGap = time.Now(), 0, 0
+	}
+}
+
+// observeRead takes the result of a batch's download.
+func (c *readChecker) observeRead(err error) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.succeededAt = (time.Time{}); err == nil {
+		c.succeededAt = time.Now()
 	}
 }
 
@@ -65,7 +78,7 @@ func (c *readChecker) addLatency(ctx context.Context, timeout time.Duration) tim
 // checkObject lets a probe that exceeds its timeout continue, so that a store that is only slow gets a longer one.
 func (c *readChecker) checkObject(ctx context.Context, stallTimeout time.Duration, probe func() error) error {
 	c.mutex.Lock()
-	isNeeded := time.Since(c.failedAt) < readCheckPeriod
+	isNeeded := time.Since(c.failedAt) < readCheckPeriod && time.Since(c.succeededAt) >= readCheckTimeout
 	c.mutex.Unlock()
 	if !isNeeded {
 		return nil

@@ -1,0 +1,102 @@
+package stage
+
+import (
+	"context"
+	"io"
+	"log/slog"
+	"net/http"
+	"net/http/httptest"
+	"strconv"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	pb "example.com/vireo/api/vireov1"
+	"example.com/vireo/internal/node/worker"
+	"example.com/vireo/internal/protocol/wire"
+	"example.com/vireo/internal/storage/objectstore"
+	"example.com/vireo/internal/sys/testwait"
+)
+
+// newStoreExecutor returns an executor for one item, whose S3 server passes every call but a listing to serveObject.
+func newStoreExecutor(t *testing.T, serveObject http.HandlerFunc) *executor {
+	server := httptest.NewServer(http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
+		_, _ = io.Copy(io.Discard, request.Body)
+		if strings.HasPrefix(request.URL.Path, "/bucket/") {
+			response.Header().Set("ETag", `"1"`)
+			serveObject(response, request)
+		} else {
+			_, _ = io.WriteString(response, "<ListBucketResult></ListBucketResult>")
+		}
+	}))
+	t.Cleanup(server.Close)
+	objects := &worker.ObjectClient{Lifetime: t.Context(), Opener: objectstore.NewOpener("cluster", ""), Logger: slog.New(slog.DiscardHandler)}
+	objects.ApplySettings(&wire.StoreSettings{Url: "s3://bucket?region=test&anonymous=true&use_path_style=true&endpoint=" + server.URL})
+	return &executor{objects: objects, values: make([]memberValues, 1)}
+}
+
+func TestFailedSplitDeletesItsStoredParts(t *testing.T) {
+	const capacity = 3
+	var writeCount, deleteCount atomic.Int64
+	e := newStoreExecutor(t, func(response http.ResponseWriter, request *http.Request) {
+		if request.Method == http.MethodDelete {
+			deleteCount.Add(1)
+		} else if request.Method == http.MethodPut && writeCount.Add(1) > capacity {
+			response.WriteHeader(http.StatusForbidden)
+		}
+	})
+	e.values[0].parts = &wire.PartList{Remainder: &wire.Part{}}
+	for range capacity + 1 {
+		e.values[0].parts.Parts = append(e.values[0].parts.Parts, &wire.Part{Content: make([]byte, pb.MaxPayloadBytes+1)})
+	}
+	batch, encoded := new(wire.Batch), wire.NewBatchResult(1)
+	batch.AddItem(wire.EncodeAccept(&wire.Accept{Id: &pb.RequestID{Term: 1}, Request: &pb.Request{Stream: "team"}}), nil, 0, 1)
+	e.encodeParts(t.Context(), batch, encoded, 0)
+	require.Equal(t, wire.ItemStatus_ITEM_STATUS_POSTPONED, encoded.Statuses[0])
+	testwait.Until(t, "the stored parts are deleted", func() bool { return deleteCount.Load() == capacity })
+}
+
+func TestJoinAfterAnOutageProbesFewPartsAndIsPostponedByAHang(t *testing.T) {
+	const partCount, content = 800, "content"
+	var isDenying, isHanging atomic.Bool
+	var readCount atomic.Int64
+	e := newStoreExecutor(t, func(response http.ResponseWriter, request *http.Request) {
+		switch {
+		case request.Method != http.MethodGet:
+		case isDenying.Load():
+			response.WriteHeader(http.StatusForbidden)
+		case isHanging.Load():
+			<-request.Context().Done()
+		default:
+			readCount.Add(1)
+			response.Header().Set("Content-Length", strconv.Itoa(len(content)))
+			_, _ = io.WriteString(response, content)
+		}
+	})
+	var parts []partObject
+	for index := range partCount {
+		object, err := e.objects.WriteOutput(t.Context(), &pb.RequestID{Term: 1}, &pb.Request{Stream: "team"}, []byte(content))
+		require.NoError(t, err)
+		parts = append(parts, partObject{index, object})
+	}
+	loadParts := func(parts []partObject) error {
+		ctx, cancel := context.WithTimeout(t.Context(), 20*time.Second)
+		defer cancel()
+		item := &Item{Stream: "team", Parts: make([]PartResult, partCount)}
+		return e.classifyStoreError(ctx, e.loadParts(ctx, 5*time.Second, item, parts))
+	}
+	isDenying.Store(true)
+	require.ErrorIs(t, loadParts(parts[:1]), errPostponed)
+	isDenying.Store(false)
+	testwait.Until(t, "the join needs about one read for each part", func() bool {
+		readCount.Store(0)
+		return loadParts(parts[1:100]) == nil && readCount.Load() < 150
+	})
+	isHanging.Store(true)
+	startedAt := time.Now()
+	require.ErrorIs(t, loadParts(parts[100:]), errPostponed)
+	require.Less(t, time.Since(startedAt), objectstore.MaxStallTimeout, "the join must not try every part")
+}
