@@ -26,6 +26,18 @@ func TestLeaderListsTheDiskSpaceOfActiveVoters(t *testing.T) {
 	require.Empty(t, h.ListDiskSpaces().Silent)
 }
 
+func TestLeaderOmitsTheDiskSpaceOfStuckVoters(t *testing.T) {
+	h := newLeader(t)
+	space := &logpb.DiskSpace{FreeBytes: 2}
+	follower := h.leadership.followers[secondID]
+	follower.health = &logpb.Health{DiskSpace: space}
+	require.Contains(t, h.ListDiskSpaces().Active, space)
+	follower.stalledTicks = stuckTicks
+	require.Empty(t, h.ListDiskSpaces())
+	follower.stalledTicks = 0
+	require.Contains(t, h.ListDiskSpaces().Active, space)
+}
+
 func TestFollowerAppendsOnlyWhatItsMeasuredDiskSpaceCovers(t *testing.T) {
 	const entryBytes = 1000
 	h := newVoter(t, nil)

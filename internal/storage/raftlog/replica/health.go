@@ -108,7 +108,7 @@ func (r *Replica) listBetterSuccessors() []uint64 {
 // diskSpaceTicks is how long a silent voter's measurement counts. An overloaded one still gets the entries.
 const diskSpaceTicks = 10 * ticksPerSecond
 
-// DiskSpaces holds the last measurement of each voter that has reported one, by whether it is active.
+// DiskSpaces holds the last measurement of each voter that has reported one and is not stuck, by whether it is active.
 type DiskSpaces struct{ Active, Silent []*logpb.DiskSpace }
 
 // ListDiskSpaces includes other nodes only if this one leads.
@@ -122,6 +122,7 @@ func (r *Replica) ListDiskSpaces() (spaces DiskSpaces) {
 	for _, member := range r.membership.Members {
 		switch follower := r.leadership.followers[member.VoterId]; {
 		case follower == nil || follower.health.GetDiskSpace() == nil:
+		case r.isStuck(member.VoterId): // it answers heartbeats, but neither measures nor frees space
 		case r.isActive(member.VoterId):
 			spaces.Active = append(spaces.Active, follower.health.DiskSpace)
 		case r.ticks-follower.contactTick < diskSpaceTicks:
