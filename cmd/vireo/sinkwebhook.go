@@ -42,7 +42,7 @@ func addWebhookFlags(
 	flags.StringVar(&options.URL, "webhook-url", "", "`URL` of the receiver ($VIREO_WEBHOOK_URL)")
 	secretPath := flags.String("secret-file", "", "`file` with the signing secret, or during a rotation several, one on each line")
 	flags.IntVar(&options.Concurrency, "concurrency", 16, "most HTTP requests at once")
-	flags.DurationVar(&options.Timeout, "timeout", 15*time.Second, "time limit of one attempt")
+	flags.DurationVar(&options.Timeout, "timeout", 15*time.Second, "how long the receiver may neither read nor answer")
 	flags.DurationVar(&options.LateMargin, "late-margin", 5*time.Millisecond, "network time from a client to the cluster, and from here to the receiver; an outcome with less time left is late")
 	flags.BoolVar(&options.AllowPlaintext, "allow-plaintext", false, "allow an http URL whose host is not loopback")
 	requireFlags(command, "secret-file")

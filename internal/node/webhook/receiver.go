@@ -79,7 +79,7 @@ func newReceiver(options Options, listStageNames func() []string) (*receiver, er
 		throttle: newThrottle(options.Concurrency), retrySlots: semaphore.NewWeighted(int64(options.Concurrency+1) / 2),
 		retryWarnings: rate.Sometimes{Interval: warningInterval}, parkingWarnings: rate.Sometimes{Interval: warningInterval},
 		// A redirect would let the receiver choose a URL, which only the operator may.
-		client: &http.Client{Transport: transport, Timeout: options.Timeout, CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }},
+		client: &http.Client{Transport: transport, CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }},
 	}
 	for index, secret := range options.Secrets {
 		key, err := base64.StdEncoding.DecodeString(strings.TrimPrefix(secret, "whsec_"))
@@ -163,6 +163,8 @@ func (r *receiver) sendRequest(ctx context.Context, m *message) error {
 	if err != nil {
 		return err
 	}
+	request, stop := limitStall(request, r.options.Timeout)
+	defer stop()
 	var response *http.Response
 	if m.Data.Late {
 		response, err = r.client.Do(request)

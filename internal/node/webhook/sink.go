@@ -50,7 +50,7 @@ type Options struct {
 	Secrets []string
 	// Concurrency limits the open HTTP requests.
 	Concurrency int
-	// Timeout limits one attempt, and RetryTimeout how long a parked outcome is retried without a Replay.
+	// Timeout limits the time without progress in one attempt, and RetryTimeout how long a parked outcome is retried without a Replay.
 	Timeout, RetryTimeout time.Duration
 	// LateMargin is the time allowed for the network from the client to the leader and from here to the receiver.
 	LateMargin time.Duration
