@@ -54,7 +54,7 @@ type claim struct {
 	isRareProbe bool
 	// fitsBucket means that the request fits its stream's reserved bucket.
 	fitsBucket bool
-	// guaranteedWait is the stream's deadline if fitsBucket holds and the fleet can serve all reservations on its
+	// guaranteedWait is maxLimitShare of the time that the request can wait if fitsBucket holds and the fleet can serve all reservations on its
 	// route, and otherwise 0. Unless a stage is saturated, only a longer backlog there refuses the request.
 	guaranteedWait float64
 }
@@ -91,7 +91,7 @@ func (b *backlogTable) reset(grant *wire.Grant, demandAt time.Duration) {
 // addUnreportedWork adds admitted work that the leader did not know of when it made the grant.
 func (b *backlogTable) addUnreportedWork(traffic []*wire.ClassDemand) {
 	for _, row := range traffic {
-		first := findClass(b.grant.ClassDeadlinesUs, row.DeadlineUs) * b.stageCount
+		first := b.insertClass(row.DeadlineUs) * b.stageCount
 		for stage, work := range row.AdmittedWork[:min(len(row.AdmittedWork), b.stageCount)] {
 			b.addWork(quota.NewTier(row.Tier), first+stage, float64(work), 0)
 		}
@@ -166,8 +166,9 @@ func (b *backlogTable) decayRanks() {
 
 // classify completes a prediction that has its visits and itemWork.
 func (b *backlogTable) classify(cost *prediction, deadlineUs int64) {
+	cost.class = b.openClass(deadlineUs)
 	deadlinesUs := b.grant.ClassDeadlinesUs
-	cost.class, cost.extraSlack = findClass(deadlinesUs, deadlineUs), convertToSeconds(max(deadlineUs-deadlinesUs[len(deadlinesUs)-1], 0))
+	cost.extraSlack = convertToSeconds(max(deadlineUs-deadlinesUs[len(deadlinesUs)-1], 0))
 	for stage := range cost.route.All() {
 		cost.workers[stage] = b.share * float64(b.grant.Accounts[quota.TierSurplus].Workers[(len(deadlinesUs)-1)*b.stageCount+stage])
 		cost.work[stage] = cost.itemWork[stage] + cost.visits[stage]*float64(b.grant.SetupWork[cost.class*b.stageCount+stage])

@@ -9,6 +9,7 @@ import (
 	pb "example.com/vireo/api/vireov1"
 	"example.com/vireo/internal/core/predictor"
 	"example.com/vireo/internal/core/route"
+	"example.com/vireo/internal/core/scheduler"
 )
 
 const (
@@ -22,7 +23,8 @@ const (
 // Times and work are in seconds.
 type capacityModel struct {
 	// deadlinesUs holds the shortest deadline of each class. Grants share it, so it is never modified.
-	deadlinesUs []int64
+	deadlinesUs             []int64
+	longestStreamDeadlineUs int64
 	// classRoutes holds the distinct routes of each class's streams.
 	classRoutes [][]route.Set
 	stages      []stageCosts
@@ -33,6 +35,9 @@ type capacityModel struct {
 
 type stageCosts struct {
 	maxBatch float64
+	timeout  time.Duration
+	// maxRunTime is the longest batch that the scheduler plans.
+	maxRunTime float64
 	// successors holds the later stages that every route through this one has.
 	// possibleSuccessors holds those that any has.
 	successors, possibleSuccessors route.Set
@@ -56,6 +61,7 @@ func newCapacityModel(chain *pb.Chain, addedDeadlinesUs []int64) capacityModel {
 	slices.Sort(deadlinesUs)
 	m := capacityModel{order: route.NewOrder(chain), activeStages: route.NewSet(chain, nil)}
 	for _, deadlineUs := range deadlinesUs {
+		m.longestStreamDeadlineUs = deadlineUs
 		if count := len(m.deadlinesUs); count == 0 || float64(deadlineUs) >= classRatio*float64(m.deadlinesUs[count-1]) {
 			m.deadlinesUs = append(m.deadlinesUs, deadlineUs)
 		}
@@ -75,7 +81,7 @@ func newCapacityModel(chain *pb.Chain, addedDeadlinesUs []int64) capacityModel {
 			successors = m.order.After(m.activeStages, index)
 		}
 		m.stages = append(m.stages, stageCosts{
-			maxBatch: float64(route.GetMaxBatch(stage)), successors: successors, itemWork: make([]float64, classCount),
+			maxBatch: float64(route.GetMaxBatch(stage)), timeout: scheduler.GetTimeout(stage), successors: successors, itemWork: make([]float64, classCount),
 			setupWork: make([]float64, classCount), runTimes: make([]float64, classCount), slacks: make([]float64, classCount),
 		})
 	}
@@ -104,6 +110,13 @@ func findClass(deadlinesUs []int64, deadlineUs int64) int {
 	return max(index-1, 0)
 }
 
+// findTightestClass returns the first class whose routes have stage, or -1.
+func (m *capacityModel) findTightestClass(stage int) int {
+	return slices.IndexFunc(m.classRoutes, func(routes []route.Set) bool {
+		return slices.ContainsFunc(routes, func(stages route.Set) bool { return stages.Contains(stage) })
+	})
+}
+
 // update gives each class, at each stage, the values of its route with the most slack.
 func (m *capacityModel) update(model predictor.Snapshot, fixedTime time.Duration, queues []stageQueue) {
 	for stage := range m.stages {
@@ -114,6 +127,7 @@ func (m *capacityModel) update(model predictor.Snapshot, fixedTime time.Duration
 		}
 		costs.setup, costs.extraWork = max(model.SetupCost(stage).Seconds(), minimumWork), queues[stage].extraWork.getValue(0)
 		costs.meanItemWork = max(queues[stage].queuedItemWork.getValue(0), minimumWork)
+		costs.maxRunTime = scheduler.ComputeMaxRunTime(costs.timeout, model.SetupCost(stage)).Seconds()
 		costs.overhead = queues[stage].load.BatchOverhead.Seconds()
 		if stage < model.StageCount() {
 			costs.batchVariance, costs.itemVariance = model.Stage(stage).GetVariances()
@@ -163,7 +177,10 @@ func (m *capacityModel) updateRoute(class int, stages route.Set, fixedTime float
 	var batchingTimes [pb.MaxStageIDCount]float64
 	for stage := range stages.All() {
 		costs := &m.stages[stage]
-		batchingTimes[stage] = min(batchingShare*spareTime*math.Sqrt(costs.setup*costs.itemWork[class])/weightSum, (costs.maxBatch-1)*costs.itemWork[class])
+		// A batch ends before the first item that does not fit. If the items' costs vary, that leaves half of one unused.
+		fittingCount := (costs.maxRunTime - costs.setup) / costs.itemWork[class]
+		maxBatch := max(min(costs.maxBatch, math.Floor(fittingCount), fittingCount-0.5), 1)
+		batchingTimes[stage] = min(batchingShare*spareTime*math.Sqrt(costs.setup*costs.itemWork[class])/weightSum, (maxBatch-1)*costs.itemWork[class])
 		slack -= min(batchingShare*batchingTimes[stage], maxKeptSetups*costs.setup)
 	}
 	slack = max(slack, minSlackShare*deadline)

@@ -5,13 +5,15 @@ import (
 	"math"
 	"slices"
 	"time"
+
+	"example.com/vireo/internal/protocol/wire"
 )
 
 // addedClassTimeout is how long an added class outlasts its last request.
 const addedClassTimeout = 10 * time.Second
 
-// addedClass is a deadline class for requests whose own deadline is far longer than that of their stream.
-// In the stream's class, their backlog would refuse the requests that overtake it.
+// addedClass is a deadline class for requests whose own deadline is far longer than that of any tighter class.
+// In that class, their backlog would refuse the requests that overtake it.
 type addedClass struct {
 	deadlineUs      int64
 	unfinishedCount int
@@ -24,22 +26,45 @@ func (c *Controller) trackAddedClass(now, timeLeft time.Duration, streamDeadline
 	if timeLeftUs <= classRatio*float64(streamDeadlineUs) {
 		return nil
 	}
-	// Powers of classRatio bound the number of classes.
-	deadlineUs := int64(math.Pow(classRatio, math.Floor(math.Log(timeLeftUs)/math.Log(classRatio))))
+	class := c.openAddedClass(roundToAddedClass(timeLeftUs))
+	class.unfinishedCount, class.usedAt = class.unfinishedCount+1, max(now, class.usedAt)
+	return class
+}
+
+// roundToAddedClass rounds down to a power of classRatio, which bounds the number of classes.
+func roundToAddedClass(deadlineUs float64) int64 {
+	return int64(math.Pow(classRatio, math.Floor(math.Log(deadlineUs)/math.Log(classRatio))))
+}
+
+// adoptClasses adds the classes that a gateway has inserted. No Ticket counts a request below its
+// stream's deadline in its class, so such a class counts as used until those requests are due.
+func (c *Controller) adoptClasses(now time.Duration, traffic []*wire.ClassDemand) {
+	for _, row := range traffic {
+		class := c.addedClasses[row.DeadlineUs]
+		if class == nil && c.capacity.deadlinesUs[findClass(c.capacity.deadlinesUs, row.DeadlineUs)] < row.DeadlineUs {
+			class = c.openAddedClass(row.DeadlineUs)
+			class.usedAt = now
+		}
+		if class != nil && len(row.AdmittedWork) > 0 && row.DeadlineUs < c.capacity.longestStreamDeadlineUs {
+			class.usedAt = now + wire.FromMicroseconds(row.DeadlineUs)
+		}
+	}
+}
+
+func (c *Controller) openAddedClass(deadlineUs int64) *addedClass {
 	class := c.addedClasses[deadlineUs]
 	if class == nil {
 		class = &addedClass{deadlineUs: deadlineUs}
 		c.addedClasses[deadlineUs] = class
 		c.updateClasses()
 	}
-	class.unfinishedCount, class.usedAt = class.unfinishedCount+1, now
 	return class
 }
 
 func (c *Controller) removeUnusedClasses(now time.Duration) {
 	for deadlineUs, class := range c.addedClasses {
 		if class.unfinishedCount > 0 {
-			class.usedAt = now
+			class.usedAt = max(now, class.usedAt)
 		} else if now-class.usedAt > addedClassTimeout {
 			delete(c.addedClasses, deadlineUs)
 			c.updateClasses()

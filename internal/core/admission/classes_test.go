@@ -48,3 +48,49 @@ func TestBacklogOfLongDeadlinesDoesNotBlockTheStreamsOwnDeadline(t *testing.T) {
 	c.run(time.Minute, nil)
 	require.Len(t, c.controller.capacity.deadlinesUs, 1, "classes after the backlog has drained")
 }
+
+// The stage serves 1,000 requests/s, and each call has 10 s of work.
+func TestBulkCallWithItsOwnDeadlineIsBookedInItsOwnClass(t *testing.T) {
+	for name, test := range map[string]struct {
+		deadline      time.Duration
+		expectedCount int
+	}{
+		"below the stream's deadline":  {50 * time.Second, 10_000},
+		"above the stream's deadline":  {time.Hour, 10_000},
+		"too short for the whole call": {5 * time.Second, 4500},
+	} {
+		t.Run(name, func(t *testing.T) {
+			chain := newTestChain(0, 0)
+			chain.Streams[0].DeadlineUs, chain.Streams[0].MinDeadlineUs, chain.Streams[1].DeadlineUs = 60e6, 1e6, 1e6
+			if test.deadline > time.Minute {
+				chain.Streams[0].DeadlineUs = 1e6
+			}
+			c := newTestCell(chain, testWorkers)
+			c.run(2*time.Second, []float64{10, 10})
+			for index := range 10_000 {
+				c.submit(index%2, Request{Deadline: test.deadline})
+			}
+			require.InEpsilon(t, test.expectedCount, 10_000-c.refusedCounts[0], 0.1)
+			for index := 0; c.refusedCounts[0] == 0 && index < 50; index++ {
+				require.Empty(t, c.submit(0, Request{Stream: 1}), "a request that overtakes the call")
+				c.run(DemandInterval, nil)
+			}
+		})
+	}
+}
+
+func TestClassBetweenTheLimitsOfAStreamLastsAsLongAsItsRequests(t *testing.T) {
+	chain := newTestChain(0)
+	chain.Streams[0].DeadlineUs, chain.Streams[0].MinDeadlineUs = 60e6, 1e6
+	c := newTestCell(chain, testWorkers)
+	for range 100 {
+		c.submitBurst(400, Request{Deadline: 50 * time.Second})
+		c.run(DemandInterval, nil)
+	}
+	require.Greater(t, len(c.queue), 15_000)
+	c.run(30*time.Second, nil)
+	require.Len(t, c.controller.capacity.deadlinesUs, 3)
+	c.run(time.Minute, nil)
+	require.Len(t, c.controller.capacity.deadlinesUs, 2)
+	c.expectGoodput(t, 17_000)
+}

@@ -68,6 +68,7 @@ type Controller struct {
 	// addedClasses is indexed by deadline, in microseconds.
 	addedClasses map[int64]*addedClass
 	queues       []stageQueue
+	workerCounts *workerCounts
 	// The queues were first advanced at startedAt, and last at updatedAt, which is negative before that.
 	startedAt, updatedAt, streamsUpdatedAt time.Duration
 	// streamsVersion counts the changes of any streamState.published.
@@ -98,8 +99,9 @@ type streamState struct {
 	transit     transitMinimum
 	// routeTransit is shared by the streams that have route.
 	routeTransit *routeTransit
-	// isModelPessimistic means that the stream's last probe was on time.
+	// isModelPessimistic means that the stream's last probe was on time. It ends at pessimisticUntil, by when a further one would have been.
 	isModelPessimistic bool
+	pessimisticUntil   time.Duration
 	unfinished         heldBytes
 	trackedAt          time.Duration
 	// blockedAt is the last time at which a stage restricted the stream for its failures, or 0.
@@ -119,6 +121,7 @@ func NewController(chain *pb.Chain, cellCount int) *Controller {
 		modelEncodedAt:   -modelInterval,
 		tightestDeadline: scheduler.Never,
 		addedClasses:     map[int64]*addedClass{},
+		workerCounts:     &workerCounts{},
 		transit:          newTransitMeter(),
 		platform:         newPlatformLimit(),
 		payloads:         newPayloadWindow(),
@@ -137,6 +140,7 @@ func (c *Controller) getKeyShare() float64 {
 
 // UpdateChain adopts a new version of the chain.
 func (c *Controller) UpdateChain(chain *pb.Chain) {
+	c.updateAccounts(chain)
 	c.chain, c.routes = chain, route.ListDistinctRoutes(chain)
 	c.hasReservations = slices.ContainsFunc(chain.Streams, func(stream *pb.Stream) bool { return stream.ReservedRate > 0 })
 	c.queues = append(c.queues, make([]stageQueue, len(chain.Stages)-len(c.queues))...)
@@ -158,6 +162,7 @@ type Ticket struct {
 	stream, payloadBytes int32
 	payload              *windowTicket
 	addedClass           *addedClass
+	workerCounts         *workerCounts
 	kind                 wire.AdmissionKind
 	sample               correctionSample
 	// isRecovered marks a request of an earlier leader.
@@ -209,7 +214,7 @@ func (c *Controller) createTicket(now time.Duration, streamIndex int, dueAt time
 		addedAt: now, dueAt: dueAt, stream: int32(streamIndex), payloadBytes: int32(payloadBytes), kind: kind, addedClass: added,
 		payload:     c.payloads.add(max(dueAt-now, wire.FromMicroseconds(deadlineUs)), payloadBytes),
 		sample:      stream.corrections[tier].takeSample(fill),
-		isRecovered: isRecovered,
+		isRecovered: isRecovered, workerCounts: c.workerCounts,
 	}
 }
 
@@ -232,6 +237,9 @@ func (c *Controller) Release(now, stageTime, queueTime time.Duration, ticket Tic
 	case ticket.kind == wire.AdmissionKind_ADMISSION_KIND_PROBE:
 		// A probe that fails early does not show that the whole route fits.
 		stream.isModelPessimistic = now <= ticket.dueAt && (stageTime != UnknownStageTime || stream.isModelPessimistic)
+		if stageTime != UnknownStageTime {
+			stream.pessimisticUntil = now + probeInterval + ticket.dueAt - ticket.addedAt
+		}
 	case c.pausedAt > 0 && ticket.addedAt <= c.pausedAt+grantLifetime:
 		// The backlog that a pause leaves does not show that the model is wrong.
 	case !ticket.isRecovered && !ticket.isDelayed && ticket.dueAt > ticket.addedAt:
@@ -240,8 +248,10 @@ func (c *Controller) Release(now, stageTime, queueTime time.Duration, ticket Tic
 			stream.outcomes[SelectTier(ticket.kind)].record(now-ticket.dueAt, queueTime, platformDelay)
 		}
 		hasWaitedLong := float64(queueTime) > slowOutcomeShare*float64(ticket.dueAt-ticket.addedAt)
-		// A shorter backlog at the stages would not have shortened platformDelay.
-		stream.corrections[SelectTier(ticket.kind)].recordOutcome(ticket.sample, now-platformDelay > ticket.dueAt, hasWaitedLong)
+		// A shorter backlog at the stages would not have shortened platformDelay, and the test could not foresee a loss of workers.
+		lateness := now - platformDelay - ticket.dueAt
+		isLate := lateness > 0 && lateness > c.workerCounts.computeLostTime(now, stream.route, ticket.workerCounts, ticket.addedAt)
+		stream.corrections[SelectTier(ticket.kind)].recordOutcome(ticket.sample, isLate, hasWaitedLong)
 	}
 	usedShare := float64(now-ticket.addedAt) / float64(max(ticket.dueAt-ticket.addedAt, 1))
 	if !ticket.isDelayed && usedShare > slowOutcomeShare && usedShare < staleOutcomeShare {
@@ -250,7 +260,7 @@ func (c *Controller) Release(now, stageTime, queueTime time.Duration, ticket Tic
 		}
 	}
 	if ticket.isTrialSample {
-		stream.lateness.recordOutcome(ticket.addedAt, ticket.dueAt-now)
+		stream.lateness.recordOutcome(ticket.addedAt, ticket.dueAt-now, max(stageTime-queueTime, 0))
 	}
 	if ticket.addedClass != nil {
 		ticket.addedClass.unfinishedCount--
@@ -311,6 +321,7 @@ func (c *Controller) advanceQueues(now time.Duration, state State) {
 		queue.recentWait += (1 - kept) * (queuedWork/cmp.Or(queue.load.Workers, 1) - queue.recentWait)
 		floats.Scale(kept, queue.classVisits)
 	}
+	c.workerCounts = c.workerCounts.update(now, c.queues)
 	for stage := range c.queues {
 		queue, costs := &c.queues[stage], &c.capacity.stages[stage]
 		possible, lag := c.measureBacklogs(stage)
@@ -337,6 +348,7 @@ func (c *Controller) updateStreams(now time.Duration) {
 		stream := &c.streams[index]
 		timeUnit := quota.ComputeFeedbackTime(wire.FromMicroseconds(settings.DeadlineUs)).Seconds()
 		stream.load.update(elapsed, timeUnit)
+		stream.isModelPessimistic = stream.isModelPessimistic && now < stream.pessimisticUntil
 		if stream.unfinished.requestCount > 0 || stream.trackedAt > 0 && (now-stream.trackedAt).Seconds() < timeUnit {
 			c.tightestDeadline = min(c.tightestDeadline, wire.FromMicroseconds(settings.DeadlineUs))
 		}
@@ -387,7 +399,11 @@ func (c *Controller) grantBacklogs(now time.Duration, grant *wire.Grant) {
 			for class, slack := range costs.slacks {
 				workers[class] = queue.getEffectiveWorkers(quota.Tier(tier), class, slack)
 			}
-			classes.fillColumn(grant.Accounts[tier], stage, costs.slacks, usableShares, workers, stallTime)
+			firstStalledClass := 0
+			if quota.Tier(tier) == quota.TierReserved && queue.hasSpareWorker() {
+				firstStalledClass = c.capacity.findTightestClass(stage) + 1
+			}
+			classes.fillColumn(grant.Accounts[tier], stage, costs.slacks, usableShares, workers, stallTime, firstStalledClass)
 		}
 	}
 }

@@ -99,7 +99,8 @@ func (g *Gate) installStreams(grant *wire.Grant) {
 	}
 	for _, listed := range grant.Streams {
 		if int(listed.Stream) < len(g.streams) {
-			g.streams[listed.Stream].grant = listed
+			stream := &g.streams[listed.Stream]
+			stream.grant, stream.hasProbeCredit = listed, stream.hasProbeCredit || listed.IsModelPessimistic
 		}
 	}
 }

@@ -9,12 +9,12 @@
 //   - pool.go holds a gateway's copy for one partition, and gate.go what is specific to one cell.
 //   - demand.go and grant.go are the two ends of the exchange. shares.go sums the streams' charges over the gateways.
 //   - stream.go, usual_work.go and shared_costs.go convert a request to the unit of its quota.Account, and reservations.go shrinks reservations that exceed the fleet.
-//   - capacity.go derives each class's work and slack from the cost model, and classes.go adds classes for long deadlines.
+//   - capacity.go derives each class's work and slack from the cost model, and classes.go and backlog_classes.go add classes for requests' own deadlines.
 //   - transit.go measures the time that a stream's requests need outside the stages.
 //   - queue.go estimates a stage's backlogs, and backlog.go tests a request against them.
 //   - efficiency.go measures how fast a stage serves those backlogs.
 //   - overload.go sets the margin that shortens a backlog once requests are refused anyway.
-//   - correction.go corrects a stream's predicted waits by its own outcomes.
+//   - correction.go corrects a stream's predicted waits by its own outcomes, apart from the time that worker_history.go attributes to lost workers.
 //   - shortage.go finds the resource that has made a request late, and enforces the limits of package quota.
 //   - lateness.go limits the rate of a stream whose requests keep ending late, whatever the backlogs say.
 //   - bytes.go, payload_window.go and platform.go limit what the cost model cannot see.
@@ -27,7 +27,7 @@
 //
 // limit is the slack, less what tighter classes will take of it, and less a reserve of 5% to 50%. correction, from 1 to 20, follows the
 // stream's late requests. margin is 1 until requests are refused anyway, and then up to 4. A request that fits its reserved bucket needs only
-// backlog <= max(limit, deadline) for its own class, unless the stage is saturated or its reservation has shrunk.
+// backlog <= max(limit, 0.95 * its own slack) for its own class, unless the stage is saturated or its reservation has shrunk.
 //
 // In the example of docs/admission.md, the slack is 5,000 - 40 - 10 - 56 for the rest of its batch = 4,894 ms, and the limit
 // 0.95 * 4,894 - 120 for a batch - 135 for old reports = 4,394 ms. With the full margin, the backlog is 1,099 ms.

@@ -155,7 +155,8 @@ func (g *Gate) Admit(now time.Duration, request Request) (kind wire.AdmissionKin
 	stream, inCell := g.chain.Streams[request.Stream], &g.streams[request.Stream]
 	account, terms := g.pool.openAccount(now, request.Stream, stream)
 	account.followRoute(g.routes[request.Stream])
-	isProbe := g.predictCost(&cost, &request, &account.usualWork) > max(request.Remaining, 0)
+	aloneTime := g.predictCost(&cost, &request, &account.usualWork)
+	isProbe := aloneTime > max(request.Remaining, 0)
 	isRareProbe := isProbe && !inCell.grant.GetIsModelPessimistic()
 	if isRareProbe && !inCell.isProbeDue(now) {
 		return 0, Refusal{Code: pb.CodeDeadlineInfeasible}
@@ -182,7 +183,8 @@ func (g *Gate) Admit(now time.Duration, request Request) (kind wire.AdmissionKin
 	} else if !request.IsSurplus {
 		kind = account.selectKind(terms, amount)
 	}
-	claim := account.describeClaim(terms, SelectTier(kind), amount)
+	timeLeft := min(request.Remaining, cmp.Or(request.Deadline, wire.FromMicroseconds(stream.DeadlineUs)))
+	claim := account.describeClaim(terms, SelectTier(kind), amount, timeLeft-aloneTime)
 	claim.isRareProbe = isRareProbe
 	needsPriority := request.IsResend && g.pool.backlogs.findFullBacklog(now.Seconds(), &cost, claim) >= 0
 	if request.IsResend && g.pool.resends.hasCredit(&cost, terms) { // it cannot be refused, so new requests must not keep it in doubt

@@ -67,6 +67,7 @@ func (c *Controller) Grant(now time.Duration, gatewayID int, demand *wire.Demand
 }
 
 func (c *Controller) recordDemand(now time.Duration, demand *wire.Demand) {
+	c.adoptClasses(now, demand.Classes)
 	for stage := range c.queues {
 		c.queues[stage].recordAdmissions(demand.Classes, stage, c.capacity.deadlinesUs, 1/float64(c.poolCellCount))
 	}

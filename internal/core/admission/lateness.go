@@ -45,8 +45,9 @@ type latenessLimit struct {
 	relapseUntil time.Duration
 	// passedCount is the samples of the last trial, or 0 if it failed. passedShare of them were on time.
 	passedCount, passedShare float64
-	// undelayedRate is the admitted rate of the last trial that had nearly the bestSpareTime of those under the limit.
-	undelayedRate, bestSpareTime float64
+	// undelayedRate is the admitted rate of the last trial that had nearly the best spare time of those under the limit.
+	// bestUsableTime is that spare time plus the run time, so that it does not depend on the documents of the trial.
+	undelayedRate, bestUsableTime float64
 	// isStarted means that the stream has had a limit in this term.
 	isStarted bool
 	// isDeferred means that no limit starts, because less of the other traffic may still cure the lateness.
@@ -59,8 +60,8 @@ type latenessTrial struct {
 	startedAt, dueAt time.Duration
 	// admittedCount includes the requests that are no samples.
 	admittedCount, sampleCount, onTimeCount, lateCount float64
-	// spareTime sums what the on-time samples have left unused, in seconds.
-	spareTime float64
+	// spareTime sums what the on-time samples have left unused, and runTime what they spent in batches, in seconds.
+	spareTime, runTime float64
 }
 
 // restoreRate continues the limit of an earlier leader, once per term.
@@ -89,7 +90,7 @@ func (l *latenessLimit) recordAdmission(now, dueAt, streamDeadline time.Duration
 }
 
 // recordOutcome takes the outcome of a sample that was admitted at addedAt, and has ended spareTime before it was due.
-func (l *latenessLimit) recordOutcome(addedAt, spareTime time.Duration) {
+func (l *latenessLimit) recordOutcome(addedAt, spareTime, runTime time.Duration) {
 	switch trial := &l.trial; {
 	case trial.admittedCount == 0 || addedAt < trial.startedAt:
 	case spareTime < 0:
@@ -97,6 +98,7 @@ func (l *latenessLimit) recordOutcome(addedAt, spareTime time.Duration) {
 	default:
 		trial.onTimeCount++
 		trial.spareTime += spareTime.Seconds() + minimumWork
+		trial.runTime += runTime.Seconds()
 	}
 }
 
@@ -129,7 +131,7 @@ func (l *latenessLimit) update(now time.Duration) {
 		// A queue that grows slowly makes requests late only after the limit has ended.
 		l.lowerRate(admittedRate, onTimeShare, hasReturned || l.rate == 0 && l.lateSince < l.relapseUntil)
 	case l.rate > 0:
-		l.raiseRate(now, admittedRate, trial.spareTime/trial.onTimeCount)
+		l.raiseRate(now, admittedRate, trial.spareTime/trial.onTimeCount, trial.runTime/trial.onTimeCount)
 	}
 	l.trial, l.evaluatedAt, l.passedCount = latenessTrial{}, now, 0
 	if !hasFailed {
@@ -141,7 +143,7 @@ func (l *latenessLimit) lowerRate(admittedRate, onTimeShare float64, isRelapse b
 	if l.rate > 0 {
 		admittedRate = min(admittedRate, l.rate)
 	} else if !isRelapse {
-		l.bestSpareTime = 0
+		l.bestUsableTime = 0
 	}
 	if isRelapse {
 		l.ceiling = min(backoffFactor*admittedRate, math.Sqrt(admittedRate*l.undelayedRate))
@@ -149,13 +151,15 @@ func (l *latenessLimit) lowerRate(admittedRate, onTimeShare float64, isRelapse b
 	l.rate, l.isStarted = max(backoffFactor*admittedRate*max(onTimeShare, minOnTimeShare), minLatenessRate), true
 }
 
-// raiseRate takes the mean spareTime of a trial that has passed. It ends a limit that is already far above the stream's traffic.
-func (l *latenessLimit) raiseRate(now time.Duration, admittedRate, spareTime float64) {
-	if spareTime > probingFactor*l.bestSpareTime { // a lower rate did not give that much before, so the cause has gone
+// raiseRate takes the mean spareTime and runTime of a trial that has passed. It ends a limit that is already far above the stream's traffic.
+func (l *latenessLimit) raiseRate(now time.Duration, admittedRate, spareTime, runTime float64) {
+	bestSpareTime := l.bestUsableTime - runTime
+	if spareTime > probingFactor*bestSpareTime { // a lower rate did not give that much before, so the cause has gone
 		l.ceiling = 0
 	}
-	l.bestSpareTime = max((1-bestSpareDecay)*l.bestSpareTime, spareTime)
-	factor := max(probingFactor-(probingFactor-1)*(1-spareTime/l.bestSpareTime)/delayedShare, backoffFactor)
+	bestSpareTime = max((1-bestSpareDecay)*bestSpareTime, spareTime)
+	l.bestUsableTime = bestSpareTime + runTime
+	factor := max(probingFactor-(probingFactor-1)*(1-spareTime/bestSpareTime)/delayedShare, backoffFactor)
 	if factor > 1 {
 		l.undelayedRate = admittedRate
 	}

@@ -160,6 +160,12 @@ func (q *stageQueue) getStallTime(now time.Duration, runTime float64) float64 {
 	return max((now-q.progressedAt-grantLifetime).Seconds()-runTime, outageTime)
 }
 
+// hasSpareWorker reports whether a usable worker is idle beside running ones. Any queue then consists of long requests,
+// which the scheduler keeps off that worker for the reserved requests of the tightest class.
+func (q *stageQueue) hasSpareWorker() bool {
+	return q.load.Running > 0 && float64(q.load.Running+1) <= q.load.Workers
+}
+
 // updateRates finds the workers that each class can count on: all, less those that still run looser batches.
 func (q accountQueue) updateRates(elapsed float64, tier quota.Tier, stage *stageQueue, costs *stageCosts) {
 	workers, reserved := stage.workers, stage.accounts[quota.TierReserved]
@@ -235,7 +241,7 @@ func (q *stageQueue) computeUsableShare(costs *stageCosts, class int) float64 {
 
 // fillColumn sets the column of stage in grant.
 // A backlog may take its usableShares of the time that its class can wait. Once a class's slack exceeds that of a tighter one, the arrivals of that class overtake it.
-func (q accountQueue) fillColumn(grant *wire.AccountGrant, stage int, slacks, usableShares, workers []float64, stallTime float64) {
+func (q accountQueue) fillColumn(grant *wire.AccountGrant, stage int, slacks, usableShares, workers []float64, stallTime float64, firstStalledClass int) {
 	stageCount, fill := len(grant.Backlogs)/len(q), 0.0
 	for last := len(q) - 1; last >= 0; last-- {
 		class, index := &q[last], last*stageCount+stage
@@ -245,7 +251,10 @@ func (q accountQueue) fillColumn(grant *wire.AccountGrant, stage int, slacks, us
 			limit += usableShares[last] * (slack - previousSlack) * max(1-tighterRate/workers[last], 0)
 			previousSlack, tighterRate = slack, tighterRate+q[tighter].workRate
 		}
-		wait := class.backlog/class.workers + stallTime
+		wait := class.backlog / class.workers
+		if last >= firstStalledClass {
+			wait += stallTime
+		}
 		grant.Backlogs[index], grant.BacklogLimits[index] = float32(wait), float32(limit)
 		grant.Workers[index], grant.Overloads[index] = float32(class.workers), float32(class.overload)
 		fill = max(fill, wait/limit, class.overload)

@@ -15,8 +15,8 @@ import (
 type streamLoad struct {
 	// offeredRate is per second. offeredCount is the traffic since its last update.
 	offeredRate, offeredCount float64
-	// usualWork is that of a usual request, by stage.
-	usualWork [pb.MaxStageIDCount]movingMean
+	// usualWork is that of a usual request, by stage, and recentWork that of a recent one.
+	usualWork, recentWork [pb.MaxStageIDCount]movingMean
 	// requestBytes is what a request costs the platform.
 	requestBytes movingMean
 	// shortfall is the share of the reserved rate that the fleet cannot serve.
@@ -25,8 +25,15 @@ type streamLoad struct {
 
 func (l *streamLoad) recordOffer(offer *wire.StreamDemand) {
 	l.offeredCount += float64(offer.UsualRequests)
+	if len(offer.StageWork) == 0 { // only some offers have it, but recentWork ages with all
+		kept := computeKeptShare(float64(offer.Requests))
+		for stage, mean := range l.recentWork {
+			l.recentWork[stage] = movingMean{kept * mean.sum, kept * mean.count}
+		}
+	}
 	for stage := range min(len(offer.StageWork), len(l.usualWork)) {
 		l.usualWork[stage].add(float64(offer.StageWork[stage]), float64(offer.UsualRequests))
+		l.recentWork[stage].add(float64(offer.StageWork[stage]), float64(offer.Requests))
 	}
 }
 
@@ -106,7 +113,9 @@ func (c *Controller) computeReservedShare(chain *pb.Chain) (share float64) {
 			class := findClass(capacity.deadlinesUs, stream.DeadlineUs)
 			work := costs.itemWork[class] + costs.setupWork[class]
 			if index < len(c.streams) && c.streams[index].route == stages {
-				work = c.streams[index].load.usualWork[stage].getValue(work)
+				// The usual work follows a fall of the costs only within usualWorkSeconds.
+				load := &c.streams[index].load
+				work = min(load.usualWork[stage].getValue(work), load.recentWork[stage].getValue(work))
 			}
 			stageWork[stage] += stream.ReservedRate * work
 		}

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	pb "example.com/vireo/api/vireov1"
 	"example.com/vireo/internal/protocol/wire"
 )
 
@@ -47,6 +48,21 @@ func (c *Controller) updateShare(gateway *gatewayTraffic, index int, requests ui
 type sharedAccount struct {
 	accountLevels
 	drainedAt time.Duration
+}
+
+// updateAccounts prepares the streams' accounts for the reservations of next.
+func (c *Controller) updateAccounts(next *pb.Chain) {
+	for index := range min(len(c.chain.GetStreams()), len(next.Streams)) {
+		stream := &c.streams[index]
+		getTerms := func(chain *pb.Chain) streamTerms {
+			return computeTerms(chain.Streams[index], c.getKeyShare(), stream.load.shortfall, len(c.gateways))
+		}
+		if account := &stream.account; account.drainedAt < c.updatedAt {
+			account.drain((c.updatedAt - account.drainedAt).Seconds(), getTerms(c.chain))
+			account.drainedAt = c.updatedAt
+		}
+		stream.account.FollowTerms(getTerms(c.chain).Terms, getTerms(next).Terms)
+	}
 }
 
 // settleAccounts adds the charges of demand to the streams' accounts, and returns those.

@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"example.com/vireo/internal/core/quota"
 	"example.com/vireo/internal/core/scheduler"
 )
 
@@ -17,5 +18,25 @@ func TestQueueBesideASpareWorkerIsAStall(t *testing.T) {
 			queue.observeLoad(now, scheduler.StageLoad{Workers: 4, Running: runningCount, Queued: 2})
 		}
 		require.Positive(t, queue.getStallTime(time.Minute, 1), "runningCount = %d", runningCount)
+	}
+}
+
+// The scheduler never keeps a reserved request of the tightest class off the spare worker.
+func TestStallBesideASpareWorkerSparesOnlyTheTightestReservedRequests(t *testing.T) {
+	model := trainModel()
+	for runningCount, isAdmitted := range map[int]bool{3: true, 4: false} {
+		chain := newTestChain(20, 0, 20, 0)
+		chain.Streams[0].DeadlineUs, chain.Streams[1].DeadlineUs, chain.Streams[3].DeadlineUs = 1e6, 1e6, 600e6
+		gate, controller, now := newSingleGate(), NewController(chain, 1), time.Second
+		load := newQueuedLoad(4, 10*time.Minute, quota.TierSurplus, 2, testItemCost)
+		load.Running = runningCount
+		gate.Reset(chain)
+		for ; now < 10*time.Second; now += DemandInterval {
+			gate.Install(now, controller.Grant(now, 0, gate.NextDemand(now), State{Model: model, Load: scheduler.Load{Stages: []scheduler.StageLoad{load}}}))
+		}
+		for stream := range 3 {
+			_, refusal := gate.Admit(now, Request{Stream: stream, SizeBytes: 1000, Remaining: time.Second})
+			require.Equal(t, isAdmitted && stream == 0, refusal.Code == "", "stream %d with %d running", stream, runningCount)
+		}
 	}
 }

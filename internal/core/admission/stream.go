@@ -142,11 +142,12 @@ func (a *streamAccount) selectKind(terms streamTerms, amount float64) wire.Admis
 	return wire.AdmissionKind(a.SelectTier(terms.Terms, amount, mayUseSavings))
 }
 
-func (a *streamAccount) describeClaim(terms streamTerms, tier quota.Tier, amount float64) claim {
+// describeClaim takes the time that the request can wait in all, and still be on time.
+func (a *streamAccount) describeClaim(terms streamTerms, tier quota.Tier, amount float64, spareTime time.Duration) claim {
 	described := claim{tier: tier, amount: amount, correction: 1}
 	described.fitsBucket = tier == quota.TierReserved && a.FitsBucket(terms.Terms, amount)
 	if described.fitsBucket && terms.grant.GetReservationShortfall() == 0 {
-		described.guaranteedWait = terms.Deadline
+		described.guaranteedWait = min(max(maxLimitShare*spareTime.Seconds(), minimumWork), terms.Deadline)
 	}
 	if levels := terms.grant.GetCorrections(); int(tier) < len(levels) {
 		described.correction = math.Exp(float64(levels[tier]))
@@ -171,6 +172,8 @@ type cellStream struct {
 
 	infeasibleCount   int // since firstInfeasibleAt
 	firstInfeasibleAt time.Duration
+	// hasProbeCredit means that a probe was on time since the last isProbeDue. A sparse stream then needs no refusals for its next one.
+	hasProbeCredit bool
 }
 
 func (s *cellStream) getLatenessBucket(isResend bool) *float64 {
@@ -203,6 +206,10 @@ func (s *cellStream) chargeLatenessLimit(isResend bool) {
 
 // isProbeDue counts a request that the model finds infeasible.
 func (s *cellStream) isProbeDue(now time.Duration) bool {
+	if s.hasProbeCredit {
+		s.hasProbeCredit = false
+		return true
+	}
 	if s.infeasibleCount++; s.infeasibleCount == 1 {
 		s.firstInfeasibleAt = now
 	}

@@ -42,6 +42,8 @@ type costClass struct {
 	noiseWeight float32
 	// These sums decay alike. usualTime is predicted, and excessTime observed in modeCount of the itemCount items.
 	itemCount, usualTime, modeCount, excessTime float32
+	// largestExcessTime is the largest part of excessTime that one batch has added.
+	largestExcessTime float32
 	// outlierRun counts consecutive outliers; it is negative for fast ones.
 	outlierRun int8
 	isListed   bool
@@ -247,11 +249,14 @@ func (c *costClass) observeCostlyMode(part *batchPart, update *classUpdate, mode
 	c.usualTime = kept*c.usualTime + float32(part.cost*update.runTime)
 	c.modeCount = kept*c.modeCount + float32(modeShare)
 	c.excessTime = kept*c.excessTime + float32(modeShare*update.excessTime)
+	c.largestExcessTime = max(kept*c.largestExcessTime, float32(modeShare*update.excessTime))
+	// One batch may have met a stall, so it counts at most as much as all others together.
+	excessTime := min(c.excessTime, 2*(c.excessTime-c.largestExcessTime))
 	c.ModeProbability, c.ModeCost = 0, 0
-	if c.modeCount >= minModeCount && c.excessTime >= minModeShare*c.usualTime {
-		c.ModeProbability, c.ModeCost = min(c.modeCount/c.itemCount, 1), min(c.excessTime/c.modeCount, float32(maxCost))
+	if c.modeCount >= minModeCount && excessTime >= minModeShare*c.usualTime {
+		c.ModeProbability, c.ModeCost = min(c.modeCount/c.itemCount, 1), min(excessTime/c.modeCount, float32(maxCost))
 	} else if c.modeCount < minOutlierRate {
-		c.modeCount, c.excessTime = 0, 0 // subnormal numbers are slow
+		c.modeCount, c.excessTime, c.largestExcessTime = 0, 0, 0 // subnormal numbers are slow
 	}
 }
 

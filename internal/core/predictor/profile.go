@@ -152,7 +152,7 @@ func (p *Profile) Observe(documents []Document, replica *Replica, runTime time.D
 	p.observeBatch(documents, replica, runTime, true)
 }
 
-// ObserveSuperseded is Observe for documents that have run sooner on another replica, and so are in no costly mode.
+// ObserveSuperseded is Observe for documents that are in no costly mode, since they have run sooner on another replica or have met a stall.
 func (p *Profile) ObserveSuperseded(documents []Document, replica *Replica, runTime time.Duration) {
 	p.observeBatch(documents, replica, runTime, false)
 }

@@ -44,6 +44,16 @@ func (a *Account) Drain(elapsedSeconds float64, terms Terms) {
 	a.Admitted *= math.Exp(-elapsedSeconds / terms.GetPeriod())
 }
 
+// FollowTerms keeps a stream with recent surplus from gaining unused credit when its rate or deadline rises.
+// Until it had filled the larger buckets, all of a flood would count as reserved.
+func (a *Account) FollowTerms(previous, next Terms) {
+	if a.Surplus > RandomRequests {
+		a.Reserved += max(next.getBucketSize()-previous.getBucketSize(), 0)
+		periodRise := max(next.GuaranteedRate*next.GetPeriod()-previous.GuaranteedRate*previous.GetPeriod(), 0)
+		a.Burst, a.Admitted = a.Burst+savedPeriods*periodRise, a.Admitted+periodRise
+	}
+}
+
 // FitsBucket reports whether amount is reserved even without the part of the reservation that the stream has left unused.
 func (a *Account) FitsBucket(terms Terms, amount float64) bool {
 	return terms.GuaranteedRate > 0 && a.Reserved+amount <= terms.getBucketSize()

@@ -55,7 +55,9 @@ type Batch struct {
 	isPredicted bool
 	// hasOnlyErrors is set by MarkOnlyErrors.
 	hasOnlyErrors bool
-	kind          batchKind
+	// hasSharedStall means that it was overdue for the same reason as an earlier batch.
+	hasSharedStall bool
+	kind           batchKind
 	// isWorkerTest means that nothing suggests that the documents fail their batch.
 	isWorkerTest bool
 	// account counts the batch in its runningBatches, or is nil.

@@ -1,6 +1,7 @@
 package scheduler
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -44,6 +45,7 @@ func (p *Planner) planItemTimes() routeSolutions {
 		setup, measured := p.sumSpanCosts(index, p.findSpan(stage.primaryRoute, index)).setup, &stage.measured
 		stage.budget.MinItemTime = max(scaleDuration(setup, minItemTimeShare), max(minRunTime, measured.MedianLatency)-setup)
 	}
+	p.isBaseDelayCapped = slices.ContainsFunc(p.stages, p.isNearlyInfeasible)
 	createRecord := func(ahead route.Set) routeRecord {
 		solution := p.solveRoute(ahead, requestWork, solutions)
 		return routeRecord{Stages: ahead, ItemTimes: solution.itemTimes.pack(), LaterFixedTime: solution.laterFixedTime}
@@ -66,6 +68,28 @@ func (p *Planner) planItemTimes() routeSolutions {
 	return solutions
 }
 
+// isNearlyInfeasible reports whether the setups and the low quantiles of the delays on stage's primary route take over 3/4 of its tightest deadline.
+func (p *Planner) isNearlyInfeasible(stage *plannedStage) bool {
+	leastTime, first := p.outcomeDelays.findQuantile(baseDelayQuantile), p.order.First(stage.primaryRoute)
+	for index := range p.findQueuedStages(stage.primaryRoute).All() {
+		leastTime += p.sumSpanCosts(index, p.findSpan(stage.primaryRoute, index)).setup
+		if index != first {
+			delays := unpackHistogram(&p.stages[index].measured.Delays)
+			leastTime += delays.findQuantile(baseDelayQuantile)
+		}
+	}
+	return leastTime > stage.tightestDeadline/4*3
+}
+
+// findBaseDelay returns the part of delays that is unavoidable. A class that this makes infeasible adds no samples that could
+// correct it. So near that point it is at most transitTime, the mean over all classes without the waits in queues.
+func (p *Planner) findBaseDelay(delays *delayHistogram, transitTime time.Duration) time.Duration {
+	if !p.isBaseDelayCapped {
+		transitTime = Never
+	}
+	return min(delays.findQuantile(baseDelayQuantile), transitTime)
+}
+
 // estimateRequestWork returns the work of one request of the tightest stream in full batches, which is the unit of prices.
 func (p *Planner) estimateRequestWork() (work time.Duration) {
 	for index := range p.entry.primaryRoute.All() {
@@ -84,11 +108,13 @@ func (p *Planner) solveRoute(ahead route.Set, requestWork time.Duration, solutio
 	stage, solution := p.stages[first], new(routeSolution)
 	var laterCosts gridCurve
 	if later := p.order.After(ahead, first) &^ p.findSpan(ahead, first); later == 0 {
-		solution.laterFixedTime = p.outcomeDelays.findQuantile(baseDelayQuantile)
+		// A new planner has only the histogram.
+		solution.laterFixedTime = p.findBaseDelay(&p.outcomeDelays, cmp.Or(p.outcomeDelay.value(), Never))
 		p.outcomeDelays.computeMissRisk(solution.laterFixedTime, &laterCosts)
 	} else {
-		next, delays := p.solveRoute(later, requestWork, solutions), unpackHistogram(&p.stages[p.order.First(later)].measured.Delays)
-		baseDelay := delays.findQuantile(baseDelayQuantile)
+		measured := &p.stages[p.order.First(later)].measured
+		next, delays := p.solveRoute(later, requestWork, solutions), unpackHistogram(&measured.Delays)
+		baseDelay := p.findBaseDelay(&delays, measured.EntryDelay+measured.MedianLatency)
 		delays.applyDelay(baseDelay, &next.costs, &laterCosts)
 		solution.laterFixedTime = next.fixedTime + baseDelay
 	}

@@ -259,6 +259,7 @@ func (s *Stage) CompleteBatch(now time.Duration, batch *Batch, runTime, waitTime
 
 func (s *Stage) learnFromBatch(now time.Duration, batch *Batch, runTime, waitTime time.Duration) {
 	worker, ownRunTime := batch.Worker, batch.getFirstRunTime(runTime)
+	batch.hasSharedStall = runTime > 0 && s.stalls.observeResult(now, runTime) && batch.escalation != escalationNone
 	if len(s.span.later)+len(batch.later) > 0 {
 		s.completeLaterMembers(now, batch)
 	}
@@ -296,7 +297,7 @@ func (s *Stage) observeRunTime(now time.Duration, batch *Batch, runTime time.Dur
 	worker := batch.Worker
 	batch.observeProfile(worker.profile, s.documents, &worker.replica, batch.getFirstRunTime(runTime))
 	if batch.isPredicted && !worker.health.isStraggler {
-		s.overrun.add(now, runTime-batch.Predicted)
+		s.observeOverrun(now, runTime, batch.Predicted)
 	}
 }
 

@@ -120,6 +120,7 @@ type stageMeters struct {
 	// inflates the mean and the deviation for seconds.
 	dispatchLatency movingAverage
 	medianLatency   movingMedian
+	stalls          stallDetector
 	// workSum and deadlineWorkSum decay alike, and their ratio is MeanDeadline.
 	workSum, deadlineWorkSum float64
 	streamWork               streamWork
@@ -247,6 +248,11 @@ func (m *stageMeters) observeLatency(now, latency time.Duration) {
 	m.medianLatency.add(latency)
 }
 
+// observeOverrun limits the sample, since one stream's document can exceed its prediction by any factor, and all streams are charged the mean.
+func (m *stageMeters) observeOverrun(now, runTime, predicted time.Duration) {
+	m.overrun.add(now, min(runTime-predicted, delayOutlierFactor*predicted))
+}
+
 // updateRates brings the smoothed values up to now.
 func (s *Stage) updateRates(now time.Duration) {
 	if s.firstSampledAt == Never {
@@ -266,6 +272,8 @@ func (s *Stage) updateRates(now time.Duration) {
 		s.classes[index].reservedWork *= kept
 	}
 	s.delays.decay(elapsed)
+	// Idle workers add no samples, and refusals for a past overrun would keep them idle.
+	s.overrun.sum = smooth(s.overrun.sum, 0, scaleDuration(elapsed, 1-s.utilization), delayTimeConstant)
 	if interval := now - s.busySampledAt; interval >= utilizationInterval {
 		s.utilization = min(float64(s.totals.BusyTime-s.sampledBusyTime)/float64(interval)/float64(max(s.usableWorkers, 1)), 1)
 		s.busySampledAt, s.sampledBusyTime = now, s.totals.BusyTime

@@ -1,6 +1,7 @@
 package scheduler
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -66,6 +67,8 @@ type Planner struct {
 	// newRequestCount counts the requests that the stages have queued since solvedAt.
 	newRequestCount uint64
 	isStandby       bool
+	// isBaseDelayCapped applies to the present solution; see findBaseDelay.
+	isBaseDelayCapped bool
 }
 
 // plannedStage is what a Planner knows of one stage, over all its shards.
@@ -73,6 +76,8 @@ type plannedStage struct {
 	stageLimits
 	// primaryRoute is that of the tightest stream that uses the stage.
 	primaryRoute route.Set
+	// tightestDeadline is the least that a request of any stream of the stage may have.
+	tightestDeadline time.Duration
 	// shards is empty until the first Summary, which came at firstObservedAt.
 	shards          []observedSummary
 	firstObservedAt time.Duration
@@ -141,7 +146,7 @@ func (p *Planner) UpdateChain(chain *pb.Chain) {
 	}
 	for index, stage := range p.stages {
 		stage.stageLimits = newStageLimits(chain.GetStages()[index])
-		stage.reservedRate = 0
+		stage.reservedRate, stage.tightestDeadline = 0, Never
 	}
 	p.streamRoutes, p.spansPlannedAt = route.ListStreamRoutes(chain), -Never
 	p.backgroundStreams = nil
@@ -151,7 +156,9 @@ func (p *Planner) UpdateChain(chain *pb.Chain) {
 		}
 		p.reservedRate += stream.GetReservedRate()
 		for index := range p.streamRoutes[position].All() {
-			p.stages[index].reservedRate += stream.GetReservedRate()
+			stage := p.stages[index]
+			stage.reservedRate += stream.GetReservedRate()
+			stage.tightestDeadline = min(stage.tightestDeadline, time.Duration(cmp.Or(stream.GetMinDeadlineUs(), stream.GetDeadlineUs()))*time.Microsecond)
 		}
 	}
 	p.updateRoutes()

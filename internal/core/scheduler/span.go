@@ -85,10 +85,12 @@ func (s *Stage) updateBatchCost() {
 		stage, share := s.getMember(member), span.shares[member]/total
 		span.shares[member] = share
 		span.batchVariance += share * share * stage.profile().BatchVariance()
-		// The items could take twice as long as predicted before a member exceeds its timeout.
-		span.maxRunTime = time.Duration(min(float64(span.maxRunTime), float64(stage.timeout+stage.profile().SetupCost())/2/share))
+		span.maxRunTime = time.Duration(min(float64(span.maxRunTime), float64(ComputeMaxRunTime(stage.timeout, stage.profile().SetupCost()))/share))
 	}
 }
+
+// ComputeMaxRunTime returns the longest batch to plan. Its items could take twice as long as predicted before it exceeds timeout.
+func ComputeMaxRunTime(timeout, setup time.Duration) time.Duration { return (timeout + setup) / 2 }
 
 func (s *Stage) estimateOverhead() time.Duration {
 	return estimateBatchOverhead(s.medianLatency.value(), s.overrun.value())

@@ -101,7 +101,7 @@ func (m *laterMember) observeResult(now time.Duration, batch *Batch, result Memb
 }
 
 func (b *Batch) observeProfile(profile *predictor.Profile, documents []predictor.Document, replica *predictor.Replica, runTime time.Duration) {
-	if slices.ContainsFunc(b.Items, func(item Item) bool { return !item.Superseded }) {
+	if !b.hasSharedStall && slices.ContainsFunc(b.Items, func(item Item) bool { return !item.Superseded }) {
 		profile.Observe(documents, replica, runTime)
 	} else {
 		profile.ObserveSuperseded(documents, replica, runTime)

@@ -96,6 +96,9 @@ func newStageLimits(config *pb.Stage) stageLimits {
 	return limits
 }
 
+// GetTimeout returns the time that a batch of the stage may take.
+func GetTimeout(config *pb.Stage) time.Duration { return newStageLimits(config).timeout }
+
 // NewStage returns the scheduler of chain.Stages[index], without workers or
 // requests. A nil policy selects the deadline policy.
 func NewStage(chain *pb.Chain, index int, policy Policy) *Stage {
