@@ -36,3 +36,21 @@ Several bugs had one cause: a value decayed only with the traffic that it refuse
   The next attempt is to test them against their class's limit alone, and to measure what that costs `isolated` and bursts that fit.
 - `updateRoute` gives batching time to a stage with a `max_batch` of 1, so it overrates the setups of the route's other stages.
 - The scheduler reports a request under its stream's deadline in the stream's class, so a tighter class has only the gateways' estimate.
+
+## Effect on other workloads
+
+These compare the fixes of SCH2, SCH3, SCH5 to SCH7, SCH9, SCH11 to SCH14, USR1, MV1, UW1 and HF7 with the commit before them.
+`reference` at 615 replicas has a worst stream of 99.67, 99.84 and 99.80%, against 99.63, 99.84 and 99.80%.
+
+| holds on, of the 53 tuning and the first 30 held-out workloads | `free` | `on-time` | `isolated` | `proportional` | `ample` |
+| --- | --- | --- | --- | --- | --- |
+| before | 57 | 72 | 72 | 58 | 78 |
+| after | 59 | 71 | 73 | 58 | 78 |
+
+| seed | loss | cause |
+| --- | --- | --- |
+| 121, recorded anew | `free` 1.7 to 5.3% | SCH7's lower mean overrun |
+| 108, recorded anew | `isolated` 1.6 to 4.3% | One interval of the flood. It ends without either SCH3's or SCH7's change. With seven other seeds for its arrivals, the loss is over 1% in three runs before and in none after |
+| 30009, held out | `isolated` 10 to 24% | The undisturbed run's loss in that interval fell from 22 to 10%, with SCH3's change. That of the flood went from 32 to 34%. Its record is unchanged |
+| 128 | `on-time` 1.0 to 1.7% | With five other seeds for its arrivals, 1.2 to 1.9% before and 1.0 to 2.1% after |
+| 132, 169, 30031 | `on-time` 1.1 to 1.5% and 1.2 to 1.7%; `isolated` 0.2 to 1.7% | Not traced; within the test's tolerance |
