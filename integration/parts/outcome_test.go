@@ -47,6 +47,7 @@ func TestCancellationInALaterTermRevealsAPartInDoubt(t *testing.T) {
 	c.restartLeader(0)
 	answer, _ := c.client.Cancel(c.newContext(), client.Request{Stream: "mail", Key: "scan"})
 	c.requireFailure(answer, pb.CodeEffectUnknown, "a client cancelled")
+	require.Equal(t, "at_most_once_started", c.retry(selectStream("mail")), "a plain retry must not resume a cancelled request")
 }
 
 func TestFailureNamesTheStageOfItsFailedPart(t *testing.T) {

@@ -62,6 +62,8 @@ type execution struct {
 type service struct {
 	// usesJSON is set before the cluster starts. The default is MessagePack.
 	usesJSON bool
+	// renderedBytes is set before the cluster starts. The stage "render" appends that many random bytes, which the store cannot compress.
+	renderedBytes int
 
 	mutex sync.Mutex
 	// intercept may block, and returns nil or the error object for an item.
@@ -148,6 +150,9 @@ func (s *service) runItem(stage string, item stageItem) map[string]any {
 		result["parts"] = buildParts(output, "2")
 	case "join":
 		output = joinParts(item)
+	case "render":
+		padding = make([]byte, s.renderedBytes)
+		_, _ = rand.Read(padding) // it never fails
 	case "scan":
 		result["effect"] = []byte(output)
 	case "write":

@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	pb "example.com/vireo/api/vireov1"
 	"example.com/vireo/client"
 	"example.com/vireo/internal/bench/clustertest"
 	"example.com/vireo/internal/sys/testwait"
@@ -33,6 +34,28 @@ func TestBacklogWithMorePartsThanTheDiskHoldsDrains(t *testing.T) {
 			answer := c.readOutcome("mail", key, 1)
 			require.Equal(t, client.StatusSucceeded, answer.Status, "%v %v", answer.Error, answer.Progress)
 			require.EqualValues(t, 2000, answer.Parts.Total)
+		}
+	})
+}
+
+func TestKeptFailuresOfSplitsLeaveDiskSpaceForTheAcceptedRequests(t *testing.T) {
+	t.Parallel()
+	clustertest.RunInMountNamespace(t, func() {
+		const diskMiB, partCount, partBytes = 64, 10, 200 << 10
+		c := newCluster(t, 1, "", splitStage, "render, effect: none", joinStage)
+		c.renderedBytes = partBytes
+		c.start()
+		clustertest.MoveToSmallDisks(t, c.Cluster, diskMiB)
+		c.failParts("render", []int{0})
+		require.NoError(t, c.admin.HoldStage(c.newContext(), "split"))
+		var keys []string
+		for index := range 3 * diskMiB << 20 / (2 * partCount * partBytes) {
+			keys = append(keys, fmt.Sprint("scan-", index))
+			c.acceptMail(keys[index], fmt.Sprint(partCount))
+		}
+		require.NoError(t, c.admin.ReleaseStage(c.newContext(), "split"))
+		for _, key := range keys {
+			c.requireFailure(c.readOutcome("mail", key, 1), pb.CodeStageError, "bad page")
 		}
 	})
 }

@@ -15,6 +15,9 @@ import (
 	"example.com/vireo/internal/storage/ledger"
 )
 
+// maxUncheckedInputBytes is the largest input that a failure keeps even on a full disk. Its payload only moves, so it always fits.
+const maxUncheckedInputBytes = 1 << 10
+
 // failuresService serves wire.CellFailures to gateways, which have checked the token.
 type failuresService struct {
 	wire.UnimplementedCellFailuresServer
@@ -29,24 +32,34 @@ func (l *leader) buildFailureRetention(r *request, outcome *wire.Item) *wire.Fai
 	stream := l.chain.Streams[r.Stream]
 	retention := &wire.FailureRetention{DurationUs: stream.KeepFailedUs, FailedUnixMs: time.Now().UnixMilli(), ResumePoint: outcome.ResumePoint}
 	retention.IsInDoubt, retention.ParallelStages = l.isInDoubt(r), uint32(r.ParallelStages)
+	if max(len(r.Input), outcome.ResumePoint.SizeVT()) > maxUncheckedInputBytes && !l.node.ledger.GetKeptSpace().HasRoomForInputs(l.measureFreeBytes()) {
+		retention.OmitsContent, retention.DurationUs = true, min(stream.KeepFailedUs, ledger.GetRetention(stream).Microseconds())
+		retention.ResumePoint = &wire.Checkpoint{Step: outcome.ResumePoint.GetStep()}
+		l.warnOfKeptFailures("kept failures have filled the disk, so new ones with a large input cannot be retried; hold the failing stage, or enlarge the disk", r.Stream)
+	}
 	return retention
 }
 
-// hasRoomToKeep reports whether stream may accept a request. The failure of an accepted one is always kept.
+// hasRoomToKeep reports whether stream may accept a request.
 func (l *leader) hasRoomToKeep(stream *pb.Stream) bool {
-	if stream.KeepFailedUs == 0 {
-		return true
-	}
-	l.measureSpareDisk()
-	return l.node.ledger.GetKeptSpace().HasRoom(stream.Name, l.background.disk.spareBytes+l.background.disk.reservedBytes)
+	return stream.KeepFailedUs == 0 || l.node.ledger.GetKeptSpace().HasRoom(stream.Name, l.measureFreeBytes())
 }
 
-func (l *leader) refuseForKeptFailures(caller waiter, stream int) {
-	const message = "the stream's kept failures have reached their share of the disk; retry them, enlarge the disk, or turn keep_failed off"
+func (l *leader) measureFreeBytes() int64 {
+	l.measureSpareDisk()
+	return l.background.disk.spareBytes + l.background.disk.reservedBytes
+}
+
+func (l *leader) warnOfKeptFailures(message string, stream int) {
 	if l.now >= l.disk.keptWarnAt {
 		l.disk.keptWarnAt = l.now + diskWarningInterval
 		l.node.logger.Warn(message, "stream", l.chain.Streams[stream].Name)
 	}
+}
+
+func (l *leader) refuseForKeptFailures(caller waiter, stream int) {
+	const message = "the stream's kept failures have reached their share of the disk; retry them, enlarge the disk, or turn keep_failed off"
+	l.warnOfKeptFailures(message, stream)
 	l.streamStatus[stream].Refused++
 	l.replyError(caller, pb.Status_STATUS_REFUSED, pb.CodeStorageFull, message)
 }

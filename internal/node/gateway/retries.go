@@ -149,7 +149,7 @@ func findSkipReason(stored *wire.StoredFailure, chain *pb.Chain, repeatsAtMostOn
 		return &pb.Error{Code: pb.CodeAtMostOnceStarted, Message: "the original cluster may have applied its effects after the backup; only repeat_at_most_once runs it"}
 	case failure.AtMostOnceStarted && !repeatsAtMostOnce:
 		return &pb.Error{Code: pb.CodeAtMostOnceStarted, Message: fmt.Sprintf(
-			"at_most_once stage %q has started and may have had its effect; only repeat_at_most_once runs it again", failure.ResumeStage)}
+			"an at_most_once stage has started and may have had its effect; only repeat_at_most_once resumes the request at stage %q", failure.ResumeStage)}
 	}
 	return nil
 }

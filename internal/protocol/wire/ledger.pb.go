@@ -1265,7 +1265,7 @@ type FailureRetention struct {
 	FailedUnixMs int64 `protobuf:"varint,2,opt,name=failed_unix_ms,json=failedUnixMs,proto3" json:"failed_unix_ms,omitempty"`
 	// If set, its step and input replace those of the last checkpoint.
 	ResumePoint *Checkpoint `protobuf:"bytes,3,opt,name=resume_point,json=resumePoint,proto3" json:"resume_point,omitempty"`
-	// Only in logs of disk format 3: the disk had no room for the payload and the input, so the failure can only be listed.
+	// The disk has no room for the payload and the input, so the failure can only be listed.
 	OmitsContent bool `protobuf:"varint,4,opt,name=omits_content,json=omitsContent,proto3" json:"omits_content,omitempty"`
 	// The original of a restored cluster may have applied the request's effects, so a retry needs repeat_at_most_once.
 	IsInDoubt bool `protobuf:"varint,5,opt,name=is_in_doubt,json=isInDoubt,proto3" json:"is_in_doubt,omitempty"`

@@ -117,7 +117,7 @@ func writeFailure(batch *pebble.Batch, finished *finishedRequest, accept *wire.A
 		Stream: request.Stream, Key: request.Key, RequestId: accept.Id, Generation: accept.GetGeneration(), Error: outcome.Error,
 		WorkerVersion: wire.ParseWorkerVersion(outcome.Error.GetMessage()),
 		FailedUnixMs:  retention.FailedUnixMs, KeptUntilUnixMs: retention.FailedUnixMs + retention.DurationUs/1000,
-		AtMostOnceStarted: finished.details.hasIntent || hasPartIntent || retention.IsInDoubt,
+		AtMostOnceStarted: finished.details.hasIntent || hasPartIntent || retention.IsInDoubt || outcome.Error.GetCode() == pb.CodeEffectUnknown,
 		SizeBytes:         request.SizeBytes, Type: request.Type, DeadlineUs: accept.DeadlineUs,
 	}
 	for index, id := range remainingRoute {

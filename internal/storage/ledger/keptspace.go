@@ -27,6 +27,12 @@ func (s *KeptSpace) HasRoom(stream string, freeBytes int64) bool {
 	return streamBytes <= s.reservedBytes/32 || streamBytes <= spareBytes/4 && s.totalBytes <= spareBytes/2
 }
 
+// HasRoomForInputs reports whether a further failure may keep what its stages have produced, which its accept has not reserved.
+// That holds until all failures have three quarters of the space, so that those within their share can fail again in a retry.
+func (s *KeptSpace) HasRoomForInputs(freeBytes int64) bool {
+	return s == nil || s.totalBytes <= max(3*(freeBytes-s.reservedBytes), s.reservedBytes/8)
+}
+
 // CountSpareBytes returns the part of freeBytes that the reserve leaves, and the size of that reserve.
 func (s *KeptSpace) CountSpareBytes(freeBytes int64) (spareBytes, reservedBytes int64) {
 	if s == nil {
