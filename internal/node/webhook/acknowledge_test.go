@@ -41,8 +41,8 @@ func copyMessages(destination, source messageStream) (err error) {
 	return err
 }
 
-// limitParking connects s.admin through a proxy that refuses a call that parks, as a full cell does, unless hasRoom allows its count of rejections.
-func (s *system) limitParking(hasRoom func(rejectionCount int) bool) {
+// connectThroughProxy connects s.admin through a proxy that calls intercept before it copies the remaining messages of a call.
+func (s *system) connectThroughProxy(intercept func(method string, incoming, outgoing messageStream) error) {
 	gateway, err := grpc.NewClient(strings.TrimPrefix(s.cluster.ListGatewayURLs()[0], "http://"), grpc.WithTransportCredentials(insecure.NewCredentials()))
 	require.NoError(s.t, err)
 	proxy := grpc.NewServer(grpc.UnknownServiceHandler(func(_ any, incoming grpc.ServerStream) error {
@@ -52,11 +52,8 @@ func (s *system) limitParking(hasRoom func(rejectionCount int) bool) {
 		if err != nil {
 			return err
 		}
-		if request := new(pb.AcknowledgeSinkRequest); method == pb.Feed_AcknowledgeSink_FullMethodName && incoming.RecvMsg(request) == nil {
-			if count := len(request.Rejections); count > 0 && !hasRoom(count) {
-				return status.Error(codes.Unavailable, "the disk has no room")
-			}
-			_ = outgoing.SendMsg(request) // RecvMsg reports a failure
+		if err := intercept(method, incoming, outgoing); err != nil {
+			return err
 		}
 		go func() { _ = copyMessages(outgoing, incoming); _ = outgoing.CloseSend() }()
 		return copyMessages(incoming, outgoing)
@@ -70,6 +67,19 @@ func (s *system) limitParking(hasRoom func(rejectionCount int) bool) {
 	s.admin, err = client.Dial(s.t.Context(), config)
 	require.NoError(s.t, err)
 	s.t.Cleanup(s.admin.Close)
+}
+
+// limitParking refuses a call that parks, as a full cell does, unless hasRoom allows its count of rejections.
+func (s *system) limitParking(hasRoom func(rejectionCount int) bool) {
+	s.connectThroughProxy(func(method string, incoming, outgoing messageStream) error {
+		if request := new(pb.AcknowledgeSinkRequest); method == pb.Feed_AcknowledgeSink_FullMethodName && incoming.RecvMsg(request) == nil {
+			if count := len(request.Rejections); count > 0 && !hasRoom(count) {
+				return status.Error(codes.Unavailable, "the disk has no room")
+			}
+			_ = outgoing.SendMsg(request) // RecvMsg reports a failure
+		}
+		return nil
+	})
 }
 
 func TestOutcomesThatCannotBeParkedAreSentAgain(t *testing.T) {

@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/types/known/emptypb"
 
 	pb "example.com/vireo/api/vireov1"
 	"example.com/vireo/client"
@@ -23,6 +24,24 @@ func (s *system) finishWithRetention(retention time.Duration) {
 	})
 	require.NoError(s.t, err)
 	s.finishRequests(1)
+}
+
+// hideExpiredRanges makes the status list no expired range, like that of a feed in which release 2752578e has deleted outcomes.
+func (s *system) hideExpiredRanges() {
+	s.connectThroughProxy(func(method string, incoming, outgoing messageStream) error {
+		if method != pb.Feed_RegisterSink_FullMethodName && method != pb.Feed_GetFeedStatus_FullMethodName {
+			return nil
+		}
+		request, reply := new(emptypb.Empty), new(pb.FeedStatus)
+		if err := errors.Join(incoming.RecvMsg(request), outgoing.SendMsg(request)); err != nil {
+			return err
+		}
+		if err := outgoing.RecvMsg(reply); err != nil {
+			return err
+		}
+		reply.ExpiredRanges = nil
+		return incoming.SendMsg(reply)
+	})
 }
 
 func TestOutcomeExpiresBeforeEarlierOnesAfterTheRetentionIsLowered(t *testing.T) {
@@ -54,6 +73,7 @@ func TestOutcomeExpiresBeforeEarlierOnesAfterTheRetentionIsLowered(t *testing.T)
 		}
 		require.Equal(t, []any{"0", client.ExpiredError{StartOffset: 1, EndOffset: 2}, "2"}, received)
 	})
+	s.hideExpiredRanges()
 	server := startServer(t, func([]attempt) int { return http.StatusOK })
 	s.startSink(newOptions(server.url))
 	s.waitForOffset(current.EndOffset)

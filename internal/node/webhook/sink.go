@@ -13,6 +13,7 @@ package webhook
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"slices"
@@ -165,9 +166,10 @@ func (r *cellReader) readPages(ctx context.Context, deliveries *errgroup.Group, 
 				return err
 			}
 		}
-		// A range that is ahead of the sink has expired before its registration.
-		offset = max(offset, registered.FindExpiredRange(offset).GetEndOffset())
 		messages, nextOffset, err := r.receiver.readMessages(ctx, r.feed, registered, offset)
+		if expired := r.findExpiredRange(ctx, offset, err); expired != nil {
+			nextOffset, err = expired.EndOffset, nil
+		}
 		if err != nil {
 			return err
 		}
@@ -186,6 +188,22 @@ func (r *cellReader) readPages(ctx context.Context, deliveries *errgroup.Group, 
 		offset = nextOffset
 		r.update(func() { r.nextOffset = offset })
 	}
+}
+
+// findExpiredRange returns the outcomes at offset that had left the feed before the sink's registration, if those caused readError.
+func (r *cellReader) findExpiredRange(ctx context.Context, offset uint64, readError error) (expired *client.ExpiredError) {
+	if status.Code(readError) != codes.OutOfRange {
+		return nil
+	}
+	current, _ := r.feed.GetStatus(ctx) // on a failure the caller reports readError
+	if sink := current.FindSink(r.receiver.options.Name); sink == nil || sink.Offset > offset {
+		return nil
+	}
+	for _, err := range r.feed.ReadRange(ctx, offset, current.EndOffset) {
+		expired, _ = errors.AsType[*client.ExpiredError](err)
+		break
+	}
+	return expired
 }
 
 func (r *cellReader) deliverMessage(ctx context.Context, m *message) error {
