@@ -50,6 +50,16 @@ func TestCancellationInALaterTermRevealsAPartInDoubt(t *testing.T) {
 	require.Equal(t, "at_most_once_started", c.retry(selectStream("mail")), "a plain retry must not resume a cancelled request")
 }
 
+func TestPlainRetryResumesAnIdempotentStageInDoubt(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, "", splitStage, "write, effect: idempotent, max_attempts: 1", joinStage)
+	c.failParts("write", []int{1}, "in_doubt")
+	c.requireFailure(c.submitMail("scan", "2"), pb.CodeEffectUnknown, "bad page")
+	c.setIntercept(nil)
+	require.Empty(t, c.retry(selectStream("mail")))
+	require.Equal(t, client.StatusSucceeded, c.readOutcome("mail", "scan", 2).Status)
+}
+
 func TestFailureNamesTheStageOfItsFailedPart(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, "", splitStage, "render, effect: none", "ocr, effect: none", "send, effect: at_most_once", joinStage)

@@ -6,6 +6,8 @@
 
 **Cause.** Its code became `effect_unknown`, so it was kept. `at_most_once_started` looked only at open intents, and the joined part had none.
 
-**Fix.** Every `effect_unknown` failure has `at_most_once_started`, as a cancelled whole request in doubt always had. It stays in the list, where an operator finds the effects in doubt.
+**Fix.** Such a failure has `at_most_once_started`, as a cancelled whole request in doubt always had. It stays in the list, where an operator finds the effects in doubt.
 
 **Tests.** `TestCancellationInALaterTermRevealsAPartInDoubt`.
+
+**Failed attempt (NLA2).** Setting the flag for every `effect_unknown` made a plain retry skip the failures of `idempotent` stages. The tester of the later fixes found that; `TestPlainRetryResumesAnIdempotentStageInDoubt` shows it.

@@ -26,6 +26,9 @@ func (l *Leader) Cancel(r *Request) {
 	}
 }
 
+// IsCancelledInDoubt reports whether r is cancelled after a join that has passed over a part with CodeEffectUnknown.
+func (r *Request) IsCancelledInDoubt() bool { return r.isCancelled && r.PartCounts.IsInDoubt }
+
 // updateCancellations prepares the list for the next probes, and brings the next inventory forward.
 func (l *Leader) updateCancellations() {
 	l.cancelled = slices.DeleteFunc(l.cancelled, func(r *Request) bool { return r.state == stateEnded })

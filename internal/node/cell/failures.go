@@ -31,8 +31,10 @@ func (l *leader) buildFailureRetention(r *request, outcome *wire.Item) *wire.Fai
 	}
 	stream := l.chain.Streams[r.Stream]
 	retention := &wire.FailureRetention{DurationUs: stream.KeepFailedUs, FailedUnixMs: time.Now().UnixMilli(), ResumePoint: outcome.ResumePoint}
-	retention.IsInDoubt, retention.ParallelStages = l.isInDoubt(r), uint32(r.ParallelStages)
-	if max(len(r.Input), outcome.ResumePoint.SizeVT()) > maxUncheckedInputBytes && !l.node.ledger.GetKeptSpace().HasRoomForInputs(l.measureFreeBytes()) {
+	retention.IsInDoubt, retention.ParallelStages = l.isInDoubt(r) || r.IsCancelledInDoubt(), uint32(r.ParallelStages)
+	// Retries and backlogs start only while the disk has room, but a backlog cannot foresee the results of its open splits.
+	isUnplanned := !r.IsRetry && (!r.IsBackground() || r.PartCounts.Total > 0)
+	if isUnplanned && max(len(r.Input), outcome.ResumePoint.SizeVT()) > maxUncheckedInputBytes && !l.node.ledger.GetKeptSpace().HasRoomForInputs(l.measureFreeBytes()) {
 		retention.OmitsContent, retention.DurationUs = true, min(stream.KeepFailedUs, ledger.GetRetention(stream).Microseconds())
 		retention.ResumePoint = &wire.Checkpoint{Step: outcome.ResumePoint.GetStep()}
 		l.warnOfKeptFailures("kept failures have filled the disk, so new ones with a large input cannot be retried; hold the failing stage, or enlarge the disk", r.Stream)

@@ -1267,7 +1267,7 @@ type FailureRetention struct {
 	ResumePoint *Checkpoint `protobuf:"bytes,3,opt,name=resume_point,json=resumePoint,proto3" json:"resume_point,omitempty"`
 	// The disk has no room for the payload and the input, so the failure can only be listed.
 	OmitsContent bool `protobuf:"varint,4,opt,name=omits_content,json=omitsContent,proto3" json:"omits_content,omitempty"`
-	// The original of a restored cluster may have applied the request's effects, so a retry needs repeat_at_most_once.
+	// The original of a restored cluster may have applied the request's effects, or it was cancelled with a part in doubt, so a retry needs repeat_at_most_once.
 	IsInDoubt bool `protobuf:"varint,5,opt,name=is_in_doubt,json=isInDoubt,proto3" json:"is_in_doubt,omitempty"`
 	// A bit for each stage ID that the outcome lists only for other parts than the failing one.
 	ParallelStages uint32 `protobuf:"varint,6,opt,name=parallel_stages,json=parallelStages,proto3" json:"parallel_stages,omitempty"`

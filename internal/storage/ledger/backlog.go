@@ -16,6 +16,8 @@ const (
 	reservedBytesPerOutputByte = 3
 	// maxOutputSampleCount bounds the number of outcomes that a changed size takes to dominate the mean.
 	maxOutputSampleCount = 256
+	// keptSampleCount is that number for kept failures, which a bad deploy brings suddenly.
+	keptSampleCount = 8
 	// outcomeErrorField is the number of wire.PackedOutcome.Error.
 	outcomeErrorField = 2
 )
@@ -25,6 +27,8 @@ type streamBacklog struct {
 	unfinishedCount int64
 	// sampleBytes is the sum of the outputs of sampleCount recent requests.
 	sampleBytes, sampleCount int64
+	// meanKeptBytes is what recent requests have left among the kept failures. It starts at 0 in each process.
+	meanKeptBytes int64
 }
 
 // streamBacklogs is indexed by the stream's name.
@@ -66,6 +70,11 @@ func isFailure(completion *wire.RawCompletion) bool {
 func (b *streamBacklog) recordCompletion(r *request, completion *wire.RawCompletion) {
 	b.unfinishedCount--
 	outputBytes := max(int64(len(r.checkpoint)), r.effectBytes) + int64(completion.SizeVT())
+	keptBytes := int64(0)
+	if kept := completion.FailureRetention; kept != nil && !kept.OmitsContent {
+		keptBytes = outputBytes + int64(len(r.accept))
+	}
+	b.meanKeptBytes += (keptBytes - b.meanKeptBytes) / keptSampleCount
 	if isFailure(completion) && outputBytes*b.sampleCount <= b.sampleBytes {
 		return
 	}
@@ -96,12 +105,15 @@ func (s *state) estimateQueueOutputBytes() map[string]int64 {
 	}
 	outputBytes := make(map[string]int64, len(s.queues))
 	for stream := range s.queues {
-		if backlog := s.backlogs[stream]; backlog != nil && backlog.sampleCount > 0 {
-			outputBytes[stream] = backlog.sampleBytes / backlog.sampleCount
+		backlog := s.backlogs[stream]
+		if backlog == nil {
+			continue
 		}
+		meanBytes := backlog.sampleBytes / max(backlog.sampleCount, 1)
 		if s.streams[stream].GetOutcomeFeed() {
-			outputBytes[stream] *= 2
+			meanBytes *= 2
 		}
+		outputBytes[stream] = max(meanBytes, backlog.meanKeptBytes)
 	}
 	return outputBytes
 }

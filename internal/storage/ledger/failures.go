@@ -16,7 +16,7 @@ import (
 // This file stores the failures that can be listed and retried.
 //
 // Pebble can be ahead of the state file, and stays so in a restored copy, where a request that
-// it has as failed may end differently. So a retry deletes nothing here, and a stored failure
+// it has as failed may end differently. So a retry's accept deletes nothing, and a stored failure
 // counts only while the newest record of its key refers to it.
 
 // FailurePositionBytes is the length of a GetFailurePosition.
@@ -117,7 +117,7 @@ func writeFailure(batch *pebble.Batch, finished *finishedRequest, accept *wire.A
 		Stream: request.Stream, Key: request.Key, RequestId: accept.Id, Generation: accept.GetGeneration(), Error: outcome.Error,
 		WorkerVersion: wire.ParseWorkerVersion(outcome.Error.GetMessage()),
 		FailedUnixMs:  retention.FailedUnixMs, KeptUntilUnixMs: retention.FailedUnixMs + retention.DurationUs/1000,
-		AtMostOnceStarted: finished.details.hasIntent || hasPartIntent || retention.IsInDoubt || outcome.Error.GetCode() == pb.CodeEffectUnknown,
+		AtMostOnceStarted: finished.details.hasIntent || hasPartIntent || retention.IsInDoubt,
 		SizeBytes:         request.SizeBytes, Type: request.Type, DeadlineUs: accept.DeadlineUs,
 	}
 	for index, id := range remainingRoute {

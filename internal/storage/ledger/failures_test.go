@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"crypto/rand"
+	"encoding/hex"
 	"strings"
 	"testing"
 	"time"
@@ -200,5 +201,35 @@ func TestOutcomeOfARetryFreesTheContentOfItsFailure(t *testing.T) {
 		content, err = f.ReadFailureContent(failures[0])
 		require.NoError(t, err)
 		require.Equal(t, "scanned", string(content.ResumePoint.Input))
+	}
+}
+
+func TestOutcomeOfARetryFreesTheSummaryOfItsFailure(t *testing.T) {
+	f, message := newMemoryFixture(t), make([]byte, testPayloadBytes)
+	_, _ = rand.Read(message) // it never fails
+	failure := f.buildFailure("a")
+	failure.Completions[0].Outcome.Error.Message = hex.EncodeToString(message)
+	f.commit(failure)
+	require.NoError(t, f.Flush())
+	require.Greater(t, f.engine.estimateKeptBytes(nil), int64(testPayloadBytes/2))
+
+	retry := f.buildFailure("a")
+	retry.Accepts[0].Origin, retry.Completions[0].FailureRetention = f.findRecord("a").BuildOrigin(1), nil
+	f.commit(retry)
+	require.NoError(t, f.Flush())
+	require.NoError(t, new(retriedEraser).eraseDeleted(t.Context(), f.engine))
+	require.Less(t, f.engine.estimateKeptBytes(nil), int64(testPayloadBytes/2))
+}
+
+func TestKeptPayloadCountsAsTheGrowthOfAQueue(t *testing.T) {
+	for _, omitsContent := range []bool{false, true} {
+		s := &state{backlogs: streamBacklogs{}, queues: queueStates{"short": nil}}
+		outcome, err := (&wire.PackedOutcome{Error: &pb.Error{Code: pb.CodeStageError}}).MarshalVT()
+		require.NoError(t, err)
+		for range 4 * keptSampleCount {
+			completion := &wire.RawCompletion{Outcome: outcome, FailureRetention: &wire.FailureRetention{OmitsContent: omitsContent}}
+			s.backlogs.getBacklog("short").recordCompletion(&request{accept: make([]byte, testPayloadBytes)}, completion)
+		}
+		require.Equal(t, !omitsContent, s.estimateQueueOutputBytes()["short"] > testPayloadBytes*9/10)
 	}
 }

@@ -11,8 +11,8 @@ import (
 	"example.com/vireo/internal/protocol/wire"
 )
 
-// The outcome of a retry makes the content of the previous generation's failure obsolete. Pebble can
-// be ahead of the state file, so that content is deleted only once a state file has the outcome.
+// The outcome of a retry makes the summary and the content of the previous generation's failure obsolete. Pebble can
+// be ahead of the state file, so they are deleted only once a state file has the outcome.
 
 // retriedContent is a key of Pebble's, and about the size of its value.
 type retriedContent struct {
@@ -33,7 +33,9 @@ func appendRetriedContents(contents []retriedContent, out *output) ([]retriedCon
 		}
 		previous := details.earlierGenerations[len(details.earlierGenerations)-1]
 		position := makeFailurePosition(accept.Origin.FailureExpiryClockUs, previous.Id)
-		contents = append(contents, retriedContent{makeFailureKey(contentPrefix, accept.Request.Stream, position), len(details.accept)})
+		contents = append(contents,
+			retriedContent{makeFailureKey(contentPrefix, accept.Request.Stream, position), len(details.accept)},
+			retriedContent{makeFailureKey(failurePrefix, accept.Request.Stream, position), previous.SizeVT()})
 	}
 	return contents, nil
 }
@@ -67,16 +69,25 @@ func (r *retriedEraser) eraseDeleted(dbFailure context.Context, e *engine) error
 		return nil
 	}
 	r.erasedAt = time.Now()
-	levels, err := e.db.SSTables(pebble.WithProperties(), pebble.WithKeyRangeFilter([]byte{contentPrefix}, []byte{contentPrefix + 1}))
-	for _, table := range slices.Concat(levels...) {
-		if err == nil && table.Properties.NumDeletions > table.Properties.NumRangeDeletions {
-			err = e.db.Compact(dbFailure, table.Smallest.UserKey, append(slices.Clone(table.Largest.UserKey), 0), false)
-		}
+	err := e.compactDeletions(dbFailure, contentPrefix)
+	if err == nil {
+		err = e.compactDeletions(dbFailure, failurePrefix)
 	}
 	if errors.Is(err, errCompactionPostponed) {
 		e.deletedContentBytes.CompareAndSwap(0, 1) // the first call is repeated too
 		return nil
 	}
 	e.deletedContentBytes.Add(-deletedBytes)
+	return err
+}
+
+// compactDeletions compacts the tables that hold point deletions and keys with prefix.
+func (e *engine) compactDeletions(dbFailure context.Context, prefix byte) error {
+	levels, err := e.db.SSTables(pebble.WithProperties(), pebble.WithKeyRangeFilter([]byte{prefix}, []byte{prefix + 1}))
+	for _, table := range slices.Concat(levels...) {
+		if err == nil && table.Properties.NumDeletions > table.Properties.NumRangeDeletions {
+			err = e.db.Compact(dbFailure, table.Smallest.UserKey, append(slices.Clone(table.Largest.UserKey), 0), false)
+		}
+	}
 	return err
 }
