@@ -6,6 +6,6 @@
 
 **Cause.** A query's `key` and `key_prefix` are compared with the stored key, which answers and lists show, as in release 2752578e.
 
-**Fix.** The changelog was wrong, and the API reference now says which form a query takes. The code is unchanged: unquoting would make a released client that passes a listed key in quotes retry another request.
+**Fix.** None; it is open. The changelog was wrong, and the API reference now says which form a query takes. The code is unchanged: unquoting would make a released client that passes a listed key in quotes retry another request.
 
-**Tests.** None, since no behaviour has changed.
+**Tests.** The expected failure `quoted_key_selects_no_failure.py`.
