@@ -1,7 +1,10 @@
 package outcomes
 
 import (
+	"encoding/base64"
+	"encoding/binary"
 	"fmt"
+	"hash/crc32"
 	"net/http"
 	"testing"
 	"time"
@@ -11,6 +14,7 @@ import (
 	pb "example.com/vireo/api/vireov1"
 	"example.com/vireo/internal/ops/localcluster"
 	"example.com/vireo/internal/protocol/feature"
+	"example.com/vireo/internal/protocol/wire"
 	"example.com/vireo/internal/sys/testwait"
 )
 
@@ -194,6 +198,19 @@ func TestRewoundCursorStartsBeforeTheOutcomesOfADelayedCall(t *testing.T) {
 	require.Subset(t, keys, expected)
 	require.Empty(t, s.readPage(cursor+"~0.001", "wait_ms=0").Outcomes)
 	require.Contains(t, s.readPage(s.readPage("", "wait_ms=0").Cursor+"~1", "").Error.Message, "start=now")
+
+	// The same cursor in another history has diverged, with and without a rewind.
+	encoded, err := base64.RawURLEncoding.DecodeString(cursor)
+	require.NoError(t, err)
+	diverged := &wire.OutcomeCursor{}
+	require.NoError(t, diverged.UnmarshalVTUnsafe(encoded[:len(encoded)-crc32.Size]))
+	diverged.Positions[0].HistoryId++
+	encoded, err = diverged.MarshalVT()
+	require.NoError(t, err)
+	cursor = base64.RawURLEncoding.EncodeToString(binary.BigEndian.AppendUint32(encoded, crc32.ChecksumIEEE(append([]byte("team"), encoded...))))
+	for _, suffix := range []string{"", "~5"} {
+		require.Equal(t, http.StatusGone, s.readPage(cursor+suffix, "wait_ms=0").statusCode, "suffix %q", suffix)
+	}
 }
 
 func TestLeaderLimitsAPageAsItsReaderAsks(t *testing.T) {

@@ -26,6 +26,9 @@ func (s *feedService) RewindPosition(ctx context.Context, request *wire.RewindPo
 	if err != nil {
 		return nil, err
 	}
+	if request.EndOffset > feed.EndOffset || feed.FindDivergence(request.HistoryId, request.EndOffset) != nil {
+		return &wire.FeedPosition{HistoryId: request.HistoryId, Offset: request.EndOffset}, nil
+	}
 	offset, err := s.node.ledger.FindOutcomeOffset(request.Stream, request.ClockUs, request.EndOffset)
 	if err != nil {
 		s.node.stop(err)

@@ -107,7 +107,9 @@ func (r outcomeReader) rewindCursor(ctx context.Context, cursor *wire.OutcomeCur
 		calls.Go(func() {
 			conn, err := r.dialCell(uint64(cell))
 			if err == nil {
-				request := &wire.RewindPositionRequest{Stream: r.stream, ClockUs: position.ClockUs - duration.Microseconds(), EndOffset: position.Offset}
+				request := &wire.RewindPositionRequest{
+					Stream: r.stream, ClockUs: position.ClockUs - duration.Microseconds(), EndOffset: position.Offset, HistoryId: position.HistoryId,
+				}
 				cursor.Positions[cell], err = wire.NewCellFeedsClient(conn).RewindPosition(ctx, request)
 			}
 			if err != nil {

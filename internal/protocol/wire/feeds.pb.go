@@ -24,10 +24,12 @@ const (
 )
 
 type RewindPositionRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Stream        string                 `protobuf:"bytes,1,opt,name=stream,proto3" json:"stream,omitempty"`
-	ClockUs       int64                  `protobuf:"varint,2,opt,name=clock_us,json=clockUs,proto3" json:"clock_us,omitempty"`
-	EndOffset     uint64                 `protobuf:"varint,3,opt,name=end_offset,json=endOffset,proto3" json:"end_offset,omitempty"`
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Stream    string                 `protobuf:"bytes,1,opt,name=stream,proto3" json:"stream,omitempty"`
+	ClockUs   int64                  `protobuf:"varint,2,opt,name=clock_us,json=clockUs,proto3" json:"clock_us,omitempty"`
+	EndOffset uint64                 `protobuf:"varint,3,opt,name=end_offset,json=endOffset,proto3" json:"end_offset,omitempty"`
+	// The history of end_offset and clock_us.
+	HistoryId     uint64 `protobuf:"varint,4,opt,name=history_id,json=historyId,proto3" json:"history_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -83,17 +85,26 @@ func (x *RewindPositionRequest) GetEndOffset() uint64 {
 	return 0
 }
 
+func (x *RewindPositionRequest) GetHistoryId() uint64 {
+	if x != nil {
+		return x.HistoryId
+	}
+	return 0
+}
+
 var File_internal_protocol_wire_feeds_proto protoreflect.FileDescriptor
 
 const file_internal_protocol_wire_feeds_proto_rawDesc = "" +
 	"\n" +
 	"\"internal/protocol/wire/feeds.proto\x12\n" +
-	"vireo.wire\x1a+internal/protocol/wire/outcome_cursor.proto\"i\n" +
+	"vireo.wire\x1a+internal/protocol/wire/outcome_cursor.proto\"\x88\x01\n" +
 	"\x15RewindPositionRequest\x12\x16\n" +
 	"\x06stream\x18\x01 \x01(\tR\x06stream\x12\x19\n" +
 	"\bclock_us\x18\x02 \x01(\x03R\aclockUs\x12\x1d\n" +
 	"\n" +
-	"end_offset\x18\x03 \x01(\x04R\tendOffset2Z\n" +
+	"end_offset\x18\x03 \x01(\x04R\tendOffset\x12\x1d\n" +
+	"\n" +
+	"history_id\x18\x04 \x01(\x04R\thistoryId2Z\n" +
 	"\tCellFeeds\x12M\n" +
 	"\x0eRewindPosition\x12!.vireo.wire.RewindPositionRequest\x1a\x18.vireo.wire.FeedPositionB*Z(example.com/vireo/internal/protocol/wireb\x06proto3"
 

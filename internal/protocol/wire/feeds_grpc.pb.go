@@ -31,6 +31,7 @@ const (
 // The gateway has checked the token.
 type CellFeedsClient interface {
 	// RewindPosition returns the position before the outcomes from clock_us on, or that of end_offset if it is earlier.
+	// It returns a position of another history unchanged, so that the read reports the divergence.
 	RewindPosition(ctx context.Context, in *RewindPositionRequest, opts ...grpc.CallOption) (*FeedPosition, error)
 }
 
@@ -59,6 +60,7 @@ func (c *cellFeedsClient) RewindPosition(ctx context.Context, in *RewindPosition
 // The gateway has checked the token.
 type CellFeedsServer interface {
 	// RewindPosition returns the position before the outcomes from clock_us on, or that of end_offset if it is earlier.
+	// It returns a position of another history unchanged, so that the read reports the divergence.
 	RewindPosition(context.Context, *RewindPositionRequest) (*FeedPosition, error)
 	mustEmbedUnimplementedCellFeedsServer()
 }
