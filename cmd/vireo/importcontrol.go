@@ -98,14 +98,23 @@ func newImportCancelCommand(shared *importFlags) *cobra.Command {
 			err = (&importer.Runner{Store: store, Cluster: cluster, Report: display.showProgress}).Cancel(ctx)
 			display.clear()
 		}
-		if err == nil {
-			err = job.endPause()
-		}
-		if err != nil {
-			return fmt.Errorf("%w; repeat the command to complete the cancellation", err)
+		if err := job.finishCancellation(err); err != nil {
+			return err
 		}
 		return job.printSummary(store.GetProgress())
 	})
+}
+
+// finishCancellation ends the hold unless a repetition of the command would cancel more, since other clients share the stream.
+func (job *importJob) finishCancellation(cancelError error) error {
+	err := cancelError
+	if err == nil || errors.Is(err, importer.ErrUnidentifiedRequests) {
+		err = job.endPause()
+	}
+	if err != nil {
+		return fmt.Errorf("%w; repeat the command to complete the cancellation", err)
+	}
+	return cancelError
 }
 
 func newImportFailuresCommand(shared *importFlags) *cobra.Command {

@@ -64,7 +64,7 @@ func (flags *importFlags) selectJob(command *cobra.Command, settings importer.Se
 	if err != nil {
 		return nil, err
 	}
-	id, err := importer.FindID(root, settings, documents)
+	id, err := importer.SelectID(root, settings, documents)
 	if err != nil {
 		return nil, err
 	}

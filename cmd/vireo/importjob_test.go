@@ -7,6 +7,8 @@ import (
 
 	"github.com/spf13/cobra"
 	"github.com/stretchr/testify/require"
+
+	"example.com/vireo/internal/ops/importer"
 )
 
 // cancellingWriter ends a command at its first message.
@@ -34,4 +36,18 @@ func TestImportWaitsForItsFirstGateway(t *testing.T) {
 	_, err = waitForCluster(command, &clientFlags{urls: "http://" + silentGateway.Addr().String(), token: "token"})
 	require.ErrorIs(t, err, context.Canceled)
 	require.Contains(t, log.message, "Connecting again")
+}
+
+func TestCancellationEndsThePauseUnlessARepetitionWouldCancelMore(t *testing.T) {
+	t.Parallel()
+	for cancelError, expected := range map[error]importer.Control{
+		importer.ErrUnidentifiedRequests: {IsCancelled: true}, importer.ErrStopped: {IsCancelled: true, IsPaused: true},
+	} {
+		job := &importJob{Directory: importer.Directory(t.TempDir())}
+		require.NoError(t, job.WriteControl(importer.Control{IsCancelled: true, IsPaused: true}))
+		require.ErrorIs(t, job.finishCancellation(cancelError), cancelError)
+		control, err := job.ReadControl()
+		require.NoError(t, err)
+		require.Equal(t, expected, control)
+	}
 }

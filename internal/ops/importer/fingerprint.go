@@ -77,15 +77,26 @@ func (r *Runner) markChangedDocuments(ctx context.Context) {
 	})
 }
 
-// resubmitChangedDocuments verifies the marks first. It leaves a document whose earlier request is unfinished, so that a cancel still reaches that.
-func (r *Runner) resubmitChangedDocuments(ctx context.Context) {
-	r.markChangedDocuments(ctx)
-	consumeQueue(ctx, maxOpenFiles, newClosedQueue(r.Store.selectIndexes(func(sent record) bool { return sent.IsChanged })), func(index int) {
-		if _, err := r.Store.Settings.CheckDocument(r.Store.documents[index]); err != nil {
+// resubmitDocuments makes the documents that are reported in state pending. It leaves one whose earlier request may be unfinished,
+// so that a cancel still reaches that, and one that is marked as changed unless its content has been compared.
+func (r *Runner) resubmitDocuments(ctx context.Context, state State) {
+	if state == StateChanged {
+		r.markChangedDocuments(ctx)
+	}
+	indexes := r.Store.selectIndexes(func(sent record) bool {
+		return sent.getReportedState() == state && (!sent.IsChanged || sent.hasFingerprint())
+	})
+	consumeQueue(ctx, maxOpenFiles, newClosedQueue(indexes), func(index int) {
+		sent := r.Store.getRecord(index)
+		if sent.IsChanged {
+			if _, err := r.Store.Settings.CheckDocument(r.Store.documents[index]); err != nil {
+				return
+			}
+		}
+		isInDoubt := sent.State == StateSent || sent.State == StateUnknown
+		if isInDoubt && r.mayHaveUnfinishedRequest(ctx, index) || sent.State == StateAccepted && !r.readDocument(ctx, index) {
 			return
 		}
-		if r.Store.getRecord(index).State != StateAccepted || r.readDocument(ctx, index) {
-			r.Store.setState(index, StatePending)
-		}
+		r.Store.setState(index, StatePending)
 	})
 }

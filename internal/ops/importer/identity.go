@@ -14,7 +14,7 @@ import (
 )
 
 // A source is recognized at another path by maxSampleCount documents, among the last maxMovedCandidates imports whose source is gone.
-const maxSampleCount, maxMovedCandidates = 16, 16
+const maxSampleCount, maxMovedCandidates = 64, 16
 
 // SetSource resolves path, which names a directory or a manifest, as the kernel does: ".." after a symbolic link leaves the link's target.
 func (s *Settings) SetSource(path string, namesDirectory bool) error {
@@ -52,9 +52,10 @@ func isSameFile(firstPath, secondPath string) bool {
 	return firstError == nil && secondError == nil && os.SameFile(first, second)
 }
 
-// FindID returns the ID of the import below root that has the same cluster, stream, key prefix and source, or else an unused one.
-// documents is the content of the source, by which one that has moved is recognized.
-func FindID(root string, settings Settings, documents []Document) (string, error) {
+// SelectID returns the ID of the import below root that has the same cluster, stream, key prefix and source, or else a new one.
+// documents is the content of the source, by which one that has moved is recognized. If that is only a small part of
+// an earlier import, SelectID creates the new import with the states of that part.
+func SelectID(root string, settings Settings, documents []Document) (string, error) {
 	entries, err := os.ReadDir(root)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return "", err
@@ -83,19 +84,38 @@ func FindID(root string, settings Settings, documents []Document) (string, error
 		}
 	}
 	if beforeRestoreID != "" {
-		return beforeRestoreID, nil
+		return beforeRestoreID, Directory(filepath.Join(root, beforeRestoreID)).checkRestore(settings)
+	}
+	var newID string
+	for number := 0; newID == "" || isUsed[newID]; number++ {
+		newID = formatID(settings.Stream, settings.Source, *settings.KeyPrefix, settings.ClusterID, fmt.Sprint(number))
 	}
 	candidates := slices.SortedFunc(maps.Keys(lastRunTimes), func(a, b string) int { return lastRunTimes[b].Compare(lastRunTimes[a]) })
 	for _, id := range candidates[:min(len(candidates), maxMovedCandidates)] {
-		if Directory(filepath.Join(root, id)).hasSameDocuments(settings, documents) {
-			return id, nil
+		earlier := &Store{Directory: Directory(filepath.Join(root, id))}
+		if earlier.load() != nil {
+			continue
 		}
-	}
-	for number := 0; ; number++ {
-		if id := formatID(settings.Stream, settings.Source, *settings.KeyPrefix, settings.ClusterID, fmt.Sprint(number)); !isUsed[id] {
-			return id, nil
+		shared, listedCount := earlier.listSharedDocuments(documents)
+		if 2*len(shared) <= min(listedCount, len(documents)) || !earlier.hasSameContent(settings, shared) {
+			continue
 		}
+		if err := earlier.checkRestore(settings); err != nil || 2*len(shared) > listedCount {
+			return id, err
+		}
+		return newID, earlier.copyDocuments(Directory(filepath.Join(root, newID)), settings, shared)
 	}
+	return newID, nil
+}
+
+// checkRestore refuses to continue the import of a restored cluster in another copy, whose backup may be of the original.
+func (d Directory) checkRestore(present Settings) error {
+	stored, err := d.ReadSettings()
+	if err != nil || stored.RestoreID == 0 || stored.RestoreID == present.RestoreID || present.ClusterID == "" {
+		return err
+	}
+	return fmt.Errorf("import %[1]s of these documents ran in another restore of the cluster at this location. If that was a drill, delete %[2]s and "+
+		"repeat the command, which submits every document. To continue that import, run \"vireo import resume %[1]s\"", filepath.Base(string(d)), d)
 }
 
 // hasSameCluster takes a restored cluster for its original only at the same location, since elsewhere it may be a drill.
@@ -125,31 +145,4 @@ func formatID(values ...any) string {
 func isAbsent(path string) bool {
 	isEmpty, err := isEmptyDirectory(path)
 	return isEmpty || errors.Is(err, fs.ErrNotExist)
-}
-
-// hasSameDocuments reports whether most keys of this import or of documents are shared, and most of a sample have the content that it sent.
-func (d Directory) hasSameDocuments(settings Settings, documents []Document) bool {
-	s := &Store{Directory: d}
-	if s.load() != nil {
-		return false
-	}
-	indexesByKey := map[string]int32{}
-	for _, index := range s.selectIndexes(func(stored record) bool { return !stored.IsUnlisted }) {
-		indexesByKey[s.documents[index].Key] = index
-	}
-	sharedCount, sampleCount, matchCount := 0, 0, 0
-	for _, document := range documents {
-		index, isShared := indexesByKey[document.Key]
-		if !isShared {
-			continue
-		}
-		sharedCount++
-		if sent := s.records[index]; sent.hasFingerprint() && sampleCount < maxSampleCount {
-			sampleCount++
-			if present, err := settings.readFingerprint(document, fingerprint{}); err == nil && present.Digest == sent.Fingerprint.Digest {
-				matchCount++
-			}
-		}
-	}
-	return 2*sharedCount > min(len(indexesByKey), len(documents)) && 2*matchCount > sampleCount
 }

@@ -40,7 +40,7 @@ func (s *Store) mergeDocuments(documents []Document) {
 		index, isKnown := indexesByAlias[s.Settings.formatAlias(document)]
 		if !isKnown {
 			index, isKnown = indexesByAlias[s.Settings.formatAlias(s.Settings.trimDocument(document))]
-			isKnown = isKnown && !s.getRecord(index).hasFingerprint()
+			isKnown = isKnown && (!s.getRecord(index).hasFingerprint() || s.documents[index].Path == document.Path && s.documents[index].Payload == document.Payload)
 		}
 		if isKnown && !isListed[index] {
 			isListed[index] = true
@@ -66,8 +66,15 @@ func (s *Store) replaceDocument(index int, document Document) {
 			return
 		}
 		document.Key = previous.Key
-		// markChangedDocuments clears the mark if the content is the same.
-		stored.IsChanged = stored.IsChanged || !isSameRow(previous, document)
+		if isSameRow(previous, document) {
+			return
+		}
+		if !stored.hasFingerprint() && !stored.IsChanged { // previous is the row that was sent
+			if sent, err := s.Settings.readFingerprint(previous, fingerprint{}); err == nil {
+				stored.Fingerprint = sent
+			}
+		}
+		stored.IsChanged = true // markChangedDocuments clears the mark if the content is the same
 	})
 	s.documents[index] = document
 }

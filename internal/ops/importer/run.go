@@ -31,6 +31,9 @@ const (
 // ErrStopped means that the Control or the context has ended a run.
 var ErrStopped = errors.New("the import is stopped")
 
+// ErrUnidentifiedRequests means that Cancel has cancelled every request that it can attribute to the import, and that others may remain.
+var ErrUnidentifiedRequests = errors.New("unfinished requests have the keys of unknown documents whose files are gone or changed")
+
 // Cluster is the part of a client.Client that an import uses.
 type Cluster interface {
 	Submit(context.Context, client.Request) (client.Answer, error)
@@ -91,11 +94,7 @@ func (r *Runner) Run(ctx context.Context, waitsForOutcomes bool) error {
 // selectRepetitions changes the states of the documents that this run submits or reads again.
 func (r *Runner) selectRepetitions(ctx context.Context) {
 	for _, state := range r.ResubmittedStates {
-		if state == StateChanged {
-			r.resubmitChangedDocuments(ctx)
-		} else {
-			r.Store.ChangeStates(state, StatePending)
-		}
+		r.resubmitDocuments(ctx, state)
 	}
 	r.Store.ChangeStates(StateRejected, StatePending)
 	r.Store.ChangeStates(StateConflict, StatePending)
@@ -128,8 +127,8 @@ func (r *Runner) Cancel(ctx context.Context) error {
 		consumeQueue(ctx, maxOpenCalls, newClosedQueue(indexes), func(index int) { r.resolveDocument(ctx, index, r.Cluster.Cancel) })
 	})
 	if count := r.unidentifiedCount.Load(); err == nil && count > 0 {
-		return fmt.Errorf("%d unfinished requests have the keys of unknown documents whose files are gone or changed, so they may be "+
-			"another client's; restore those files, or cancel the keys yourself", count)
+		return fmt.Errorf("%d %w, so they may be another client's and are not cancelled; "+
+			"restore those files and repeat the command, or cancel the keys yourself", count, ErrUnidentifiedRequests)
 	}
 	return err
 }

@@ -61,7 +61,7 @@ func (h *testHost) listSource(name string) (Settings, []Document) {
 // open returns the updated import of the directory or manifest called name. The caller closes its Store.
 func (h *testHost) open(name string) *Runner {
 	settings, documents := h.listSource(name)
-	id, err := FindID(h.stateRoot, settings, documents)
+	id, err := SelectID(h.stateRoot, settings, documents)
 	require.NoError(h.t, err)
 	store, err := Directory(filepath.Join(h.stateRoot, id)).Open()
 	require.NoError(h.t, err)

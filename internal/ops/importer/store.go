@@ -172,11 +172,18 @@ func (s *Store) Update(settings Settings, documents []Document) error {
 	s.Settings = settings
 	if oldCount == 0 {
 		s.documents = documents
+		if err := s.recordsFile.Truncate(0); err != nil { // an interrupted copyDocuments leaves records
+			return err
+		}
 	} else if s.mergeDocuments(documents); len(s.documents) > MaxDocumentCount {
 		return errTooManyDocuments
 	}
 	s.counts[StatePending] += len(s.documents) - oldCount
 	s.records = append(s.records, make([]record, len(s.documents)-oldCount)...)
+	return s.saveSource()
+}
+
+func (s *Store) saveSource() error {
 	// In this order, a crash leaves a record for every document.
 	if err := cmp.Or(s.recordsFile.Truncate(int64(len(s.records))*recordBytes), s.Save(), s.recordsFile.Sync()); err != nil {
 		return err
@@ -300,12 +307,7 @@ func (s *Store) writeChanges() (err error) {
 	return err
 }
 
-// ListFailures reads the documents that have ended without success, in their order.
-func (d Directory) ListFailures() (failures []Failure, _ error) {
-	s := &Store{Directory: d}
-	if err := s.load(); err != nil {
-		return nil, err
-	}
+func (d Directory) readCauses() (map[int]cause, error) {
 	lines, err := os.ReadFile(d.getPath(causesFileName))
 	causes := map[int]cause{}
 	for line := range bytes.Lines(lines) {
@@ -314,6 +316,16 @@ func (d Directory) ListFailures() (failures []Failure, _ error) {
 			causes[parsed.Index] = parsed
 		}
 	}
+	return causes, err
+}
+
+// ListFailures reads the documents that have ended without success, in their order.
+func (d Directory) ListFailures() (failures []Failure, _ error) {
+	s := &Store{Directory: d}
+	if err := s.load(); err != nil {
+		return nil, err
+	}
+	causes, err := d.readCauses()
 	for index, document := range s.documents {
 		state, reason := s.records[index].getReportedState(), causes[index]
 		switch state {
@@ -326,6 +338,10 @@ func (d Directory) ListFailures() (failures []Failure, _ error) {
 		case StateChanged:
 			reason = cause{Code: pb.CodeConflict, Message: "the key was sent with another payload, type or options than it has now; " +
 				"--resubmit changed runs the present ones once the key has passed the stream's retention"}
+			if !s.records[index].hasFingerprint() {
+				reason.Message = "an earlier release sent the key from a file that is gone, so its content cannot be compared; " +
+					"give the row a new key to run it, or remove the row"
+			}
 		default:
 		}
 		failures = append(failures, Failure{document.Key, document.Path, state.String(), reason.Code, reason.Message})
