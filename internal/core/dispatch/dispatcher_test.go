@@ -30,6 +30,8 @@ type testDispatcher struct {
 	// directory and redirect are the last that it has sent.
 	directory *wire.Directory
 	redirect  *wire.Redirect
+	// deferredRetryLinks has the link of each batch with IsDeferredRetry.
+	deferredRetryLinks []LinkID
 }
 
 // newTestRoster lists equal shards of stage 0.
@@ -75,6 +77,9 @@ func (d *testDispatcher) runFor(duration time.Duration) {
 			d.redirect = cmp.Or(send.Message.Redirect, d.redirect)
 			if send.Message.Batch != nil {
 				d.batches = append(d.batches, send.Message.Batch)
+				if send.Message.Batch.IsDeferredRetry {
+					d.deferredRetryLinks = append(d.deferredRetryLinks, send.Link)
+				}
 			}
 		}
 	}

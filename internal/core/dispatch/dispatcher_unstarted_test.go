@@ -142,7 +142,7 @@ func TestDeferredDocumentsPauseOnlyTheShareOfTheirStream(t *testing.T) {
 		deferBatches(pause / 2)
 		require.Equal(t, min(int(documentCount), 3), pauseCount, "%d documents", documentCount)
 		earlierCount := len(d.batches)
-		require.LessOrEqual(t, earlierCount-pauseCount, workerCount, "no worker gets a second retry")
+		require.Len(t, slices.Compact(slices.Sorted(slices.Values(d.deferredRetryLinks))), earlierCount-pauseCount, "no worker gets a second retry")
 		deferBatches(pause)
 		require.Greater(t, len(d.batches), earlierCount, "the stream runs again after the pauses")
 

@@ -75,6 +75,8 @@ const (
 	batchRegular batchKind = iota
 	batchQuarantined
 	batchIsolated
+	// batchDeferred is the kind as which a failureAccount counts an isolated batch with IsDeferredRetry.
+	batchDeferred
 	batchKindCount
 )
 
@@ -122,6 +124,7 @@ type batchShape struct {
 	itemSum, sizeCostSum, largestSizeCost time.Duration
 	batchKey                              string
 	laterCount                            uint8
+	isDeferredRetry                       bool
 
 	// boundedStage is nil, or the at_most_once stage whose timeout limits runTimeBound.
 	boundedStage *Stage
@@ -136,7 +139,7 @@ func (s *batchShape) HasRoomFor(request *Request) bool {
 }
 
 func (s *batchShape) hasKeyOf(request *Request) bool {
-	return s.laterCount == request.laterCount && s.batchKey == request.BatchKey
+	return s.laterCount == request.laterCount && s.batchKey == request.BatchKey && s.isDeferredRetry == (request.declinedCount > 0)
 }
 
 // excludesByKey reports whether the batch could take more requests, but none with the key of request.
@@ -157,7 +160,7 @@ func (s *batchShape) predictPadding() time.Duration {
 
 func (s *batchShape) include(request *Request) {
 	if s.count == 0 {
-		s.batchKey, s.laterCount = request.BatchKey, request.laterCount
+		s.batchKey, s.laterCount, s.isDeferredRetry = request.BatchKey, request.laterCount, request.declinedCount > 0
 	}
 	if s.boundedStage != nil {
 		s.runTimeBound += s.boundedStage.getMeasuredBatch(request).itemTime

@@ -66,11 +66,11 @@ func (s *Stage) dispatchIsolated(now time.Duration, pool *Pool) (retryAt time.Du
 		s.builder.Begin(now, worker)
 		isDeferred := (*entries)[0].isDeferred
 		entries.fillBatch(now, &s.builder)
-		s.sendBatch(now, batchIsolated, account).IsDeferredRetry = isDeferred
+		s.sendBatch(now, batchIsolated, account, isDeferred)
 	}
 }
 
-// selectIsolated returns the stream that may start a batch and has the first isolated request by rank and deadline, or nil.
+// selectIsolated returns the stream that may start a batch and has the first isolated request by rank and orderKey, or nil.
 func (p *Pool) selectIsolated(now time.Duration) (selected *failureAccount, entries *isolationHeap) {
 	selectedRank := rankCount
 	for _, account := range p.accounts {
@@ -85,7 +85,8 @@ func (p *Pool) selectIsolated(now time.Duration) (selected *failureAccount, entr
 		if rank == rankAwaitsRestart && p.awaitsRestart((*candidate)[0].request) || p.awaitsOtherRetry((*candidate)[0].request) {
 			continue
 		}
-		if (rank < selectedRank || (*candidate)[0].deadline < (*entries)[0].deadline) && account.canStartBatch(now, batchIsolated) {
+		kind := getAccountedKind(batchIsolated, rank >= rankDeferred)
+		if (rank < selectedRank || (*candidate)[0].orderKey < (*entries)[0].orderKey) && account.canStartBatch(now, kind) {
 			selected, selectedRank, entries = account, rank, candidate
 		}
 	}
@@ -110,7 +111,7 @@ func (s *Stage) offerBatches(now time.Duration, pool *Pool, workers *workerSet) 
 		switch {
 		case builder.count > 0:
 			s.recordDequeue(builder.requests...)
-			s.sendBatch(now, kind, account)
+			s.sendBatch(now, kind, account, builder.isDeferredRetry)
 		case builder.worker.isSelective(now):
 			index, skippedRetryAt = index+1, min(skippedRetryAt, retryAt)
 		default:
@@ -140,19 +141,19 @@ func (p *Pool) fillQuarantinedBatch(now time.Duration, builder *BatchBuilder) (f
 }
 
 // sendBatch turns the content of s.builder into a decision. account is nil for a regular batch.
-func (s *Stage) sendBatch(now time.Duration, kind batchKind, account *failureAccount) *Batch {
+func (s *Stage) sendBatch(now time.Duration, kind batchKind, account *failureAccount, isDeferredRetry bool) {
 	batch := s.createBatch(now, &s.builder)
 	batch.kind, batch.account, batch.EndsBackoff = kind, account, batch.Worker.streamPauses.isActive(now)
-	batch.evidence = newAttemptEvidence(batch)
-	batch.isWorkerTest = kind == batchRegular || (kind == batchQuarantined && now >= account.failingUntil)
+	batch.IsDeferredRetry, batch.evidence = isDeferredRetry, newAttemptEvidence(batch)
+	batch.isWorkerTest = !isDeferredRetry && (kind == batchRegular || (kind == batchQuarantined && now >= account.failingUntil))
 	if kind == batchIsolated {
 		batch.Worker.pool.recordOverlaps(batch)
-		if !account.isRestricted {
+		if !account.isRestricted && !isDeferredRetry {
 			s.addExtraWork(batch, batch.Predicted)
 		}
 	}
 	if account != nil {
-		account.runningBatches[kind]++
+		account.runningBatches[getAccountedKind(kind, isDeferredRetry)]++
 	}
 	isProbe := batch.Worker.health.isStraggler && !s.builder.isStraggler
 	if isProbe && !s.isAtMostOnce() && batch.expectedAt > batch.Items[0].Request.stageDeadline {
@@ -160,7 +161,6 @@ func (s *Stage) sendBatch(now time.Duration, kind batchKind, account *failureAcc
 	}
 	s.updateWorker(now, batch.Worker)
 	s.pending.Batches = append(s.pending.Batches, batch)
-	return batch
 }
 
 // createBatch appends the content of builder to its worker's batches.
@@ -227,7 +227,13 @@ func (s *Stage) CompleteBatch(now time.Duration, batch *Batch, runTime, waitTime
 	}
 	if runTime > 0 {
 		worker.pool.clearPauses(now, batch)
-		s.outage = suspectedOutage{}
+		s.outage.removeDeclinedBefore(batch.sentAt)
+		if batch.IsDeferredRetry && !batch.hasOnlyErrors {
+			worker.pool.releaseDeferred(now, batch)
+		}
+		if batch.kind == batchIsolated && batch.evidence.lostAttempts > 0 && !batch.evidence.isServiceLost {
+			worker.pool.finishedRetryCount++
+		}
 	}
 	isLive, currentItems := s.releaseBatch(batch), 0
 	for i := range batch.Items {

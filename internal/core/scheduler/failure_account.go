@@ -30,6 +30,7 @@ type failureAccount struct {
 	isolation isolationQueue
 	// quarantine holds the stream's new requests while they must not share a batch with other streams.
 	quarantine Queue
+	release    deferredRelease
 	// runningBatches leaves out the batches whose worker is lost.
 	runningBatches [batchKindCount]int
 
@@ -132,6 +133,14 @@ func (a *failureAccount) computeWorkerLimit() int {
 	return int(max(min(share, spare)/float64(a.countSlotsAtRisk()), poolSize*ownReserved/(own+others), 1))
 }
 
+// getAccountedKind gives deferred requests a quarter of the workers of their own, so that they delay no retry of a lost one.
+func getAccountedKind(kind batchKind, isDeferredRetry bool) batchKind {
+	if kind == batchIsolated && isDeferredRetry {
+		return batchDeferred
+	}
+	return kind
+}
+
 // canStartBatch reports whether the stream may take another worker for a batch of kind.
 func (a *failureAccount) canStartBatch(now time.Duration, kind batchKind) bool {
 	pool := a.pool
@@ -155,7 +164,7 @@ func (a *failureAccount) canStartBatch(now time.Duration, kind batchKind) bool {
 		return true // only a further batch can show that the losses were a coincidence
 	case runningCount == 0 && a.isTrialDue(now, kind):
 		return true
-	case kind == batchIsolated && a.runningBatches[kind] >= quarter, a.workerLimit == 1 && isPoolExhausted:
+	case kind != batchQuarantined && a.runningBatches[kind] >= quarter, a.workerLimit == 1 && isPoolExhausted:
 		return false
 	}
 	return runningCount+lostCount < a.workerLimit
@@ -186,7 +195,7 @@ func (a *failureAccount) isTrialDue(now time.Duration, kind batchKind) bool {
 	pool := a.pool
 	lostCount := pool.countMatchingLosses(func(loss *workerLoss) bool { return loss.account == a }) // a machine is one exit here
 	chargedCount := pool.countMatchingLosses(func(loss *workerLoss) bool { return loss.account != nil })
-	isSuspect := kind == batchIsolated && a.isolation.findFirstRank() >= rankFailedAlone
+	isSuspect := kind != batchQuarantined && a.isolation.findFirstRank() >= rankFailedAlone
 	if isSuspect && lostCount > toleratedLosses && (len(pool.workers) <= 1 || a.quarantine.Len() > 0) {
 		return false // it may crash another worker, so the stream's other requests go first
 	}
@@ -198,7 +207,7 @@ func (a *failureAccount) isTrialDue(now time.Duration, kind batchKind) bool {
 }
 
 func (a *failureAccount) countRunningBatches() int {
-	return a.runningBatches[batchQuarantined] + a.runningBatches[batchIsolated]
+	return a.runningBatches[batchQuarantined] + a.runningBatches[batchIsolated] + a.runningBatches[batchDeferred]
 }
 
 func (a *failureAccount) hasIsolatedRequests() bool { return a.isolation.findFirstRank() < rankCount }
@@ -225,7 +234,7 @@ func (p *Pool) reviewAccounts(now time.Duration) {
 	}
 	p.accounts = slices.DeleteFunc(p.accounts, func(account *failureAccount) bool {
 		isUsed := account.isRestricted || account.hasQueuedRequests() || account.countRunningBatches() > 0 ||
-			account.isFailing(now) || now-account.confirmedUntil <= maxQuarantineTime
+			account.isFailing(now) || account.release.isActive(now) || now-account.confirmedUntil <= maxQuarantineTime
 		if !isUsed {
 			delete(p.accountOfStream, account.stream)
 		}

@@ -97,7 +97,7 @@ func (b *Batch) listCurrentVisits() (visits []visitID) {
 // leaveAccount stops counting the batch as a running one of its stream.
 func (b *Batch) leaveAccount() {
 	if b.account != nil {
-		b.account.runningBatches[b.kind]--
+		b.account.runningBatches[getAccountedKind(b.kind, b.IsDeferredRetry)]--
 		b.account.pool.requestDispatch()
 		b.account = nil
 	}

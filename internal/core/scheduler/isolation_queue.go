@@ -47,6 +47,8 @@ type isolatedRequest struct {
 	// deadline is a copy, because the request of a stale entry may have been reused.
 	deadline   time.Duration
 	isolatedAt time.Duration
+	// orderKey is the deadline, or in rankPostponed the time of Enqueue.
+	orderKey time.Duration
 	// isHedge means that the request is counted as running, not as queued.
 	isHedge bool
 	// isDeferred means that the rank is rankDeferred or rankPostponed.
@@ -70,20 +72,21 @@ func (e *isolatedRequest) computeRetryDelay() time.Duration {
 }
 
 func (p *Pool) isolate(now time.Duration, request *Request, isHedge bool) {
-	account, rank := p.getAccount(request.Stream), rankNeighbour
+	account, rank, orderKey := p.getAccount(request.Stream), rankNeighbour, request.Deadline
 	switch {
 	case p.awaitsRestart(request):
 		rank = rankAwaitsRestart
-	case request.isDeferred && !request.WasDeclined && !isHedge:
-		rank = rankDeferred
 	case request.WasDeclined && !isHedge:
-		rank = rankPostponed
+		// By deadline, documents that are always deferred would be first each time that they return.
+		rank, orderKey = rankPostponed, request.enqueuedAt
+	case (request.isDeferred || request.declinedCount > 0 && request.LostAttempts == 0) && !isHedge:
+		rank = rankDeferred
 	case request.FailedAttempts > 0:
 		rank = rankFailedAlone
 	case account.isRestricted || account.isFailing(now):
 		rank = rankQuarantinedStream
 	}
-	heap.Push(&account.isolation.ranks[rank], isolatedRequest{request, request.visit, request.requeueCount, request.Deadline, now, isHedge, rank >= rankDeferred})
+	heap.Push(&account.isolation.ranks[rank], isolatedRequest{request, request.visit, request.requeueCount, request.Deadline, now, orderKey, isHedge, rank >= rankDeferred})
 }
 
 // findFirstRank returns the lowest rank with a request, which is then its first entry, or rankCount.
@@ -94,9 +97,9 @@ func (q *isolationQueue) findFirstRank() (rank isolationRank) {
 	return rank
 }
 
-// countRequests leaves out hedges, whose requests count as running.
+// countRequests leaves out hedges, whose requests count as running, and deferred requests, which will run in full batches if they succeed.
 func (q *isolationQueue) countRequests() (count int) {
-	for _, entries := range q.ranks {
+	for _, entries := range q.ranks[:rankDeferred] {
 		for index := range entries {
 			if !entries[index].isHedge && !entries[index].isStale() {
 				count++
@@ -127,7 +130,7 @@ func (q *isolationQueue) takeAll() (requests []*Request) {
 	return requests
 }
 
-// isolationHeap is a heap.Interface ordered by deadline.
+// isolationHeap is a heap.Interface ordered by orderKey.
 type isolationHeap []isolatedRequest
 
 // dropStale removes stale entries from the front, and reports whether an entry remains.
@@ -167,7 +170,7 @@ func (h *isolationHeap) fillBatch(now time.Duration, builder *BatchBuilder) {
 }
 
 func (h isolationHeap) Len() int           { return len(h) }
-func (h isolationHeap) Less(i, j int) bool { return h[i].deadline < h[j].deadline }
+func (h isolationHeap) Less(i, j int) bool { return h[i].orderKey < h[j].orderKey }
 func (h isolationHeap) Swap(i, j int)      { h[i], h[j] = h[j], h[i] }
 func (h *isolationHeap) Push(value any)    { *h = append(*h, value.(isolatedRequest)) }
 

@@ -1,30 +1,42 @@
 package scheduler
 
-import "time"
+import (
+	"maps"
+	"time"
+)
 
 // A handler without a readiness check declines every request during an outage, as it does a bad document. So a request
-// is taken for a victim of an outage if another one has been declined too, and no batch has finished since their first declines.
+// is taken for a victim of an outage if another one has been declined too, and no batch that was sent after their first declines has finished.
 
 // maxOutageTime lets several bad documents end at a stage that has no other traffic.
 const maxOutageTime = 10 * time.Minute
 
-// suspectedOutage has the Hash of each request that was first declined after the stage's last finished batch.
+// suspectedOutage has, by Hash, the time of each first decline that no finished batch was sent after.
 type suspectedOutage struct {
-	hashes    map[uint32]struct{}
-	startedAt time.Duration
+	declinedAtOfHash map[uint32]time.Duration
+	startedAt        time.Duration
 }
 
 func (o *suspectedOutage) add(now time.Duration, request *Request) {
-	if o.hashes == nil {
-		o.hashes, o.startedAt = map[uint32]struct{}{}, now
+	if len(o.declinedAtOfHash) == 0 {
+		o.declinedAtOfHash, o.startedAt = map[uint32]time.Duration{}, now
 	}
 	if now-o.startedAt < maxOutageTime {
-		o.hashes[request.Hash] = struct{}{}
+		o.declinedAtOfHash[request.Hash] = now
 	}
+}
+
+// removeDeclinedBefore takes the sentAt of a finished batch. A service that is shutting down still finishes the batches that it has started.
+func (o *suspectedOutage) removeDeclinedBefore(sentAt time.Duration) {
+	if len(o.declinedAtOfHash) == 0 || sentAt < o.startedAt {
+		return
+	}
+	maps.DeleteFunc(o.declinedAtOfHash, func(_ uint32, declinedAt time.Duration) bool { return declinedAt <= sentAt })
+	o.startedAt = sentAt
 }
 
 // IsDeclinedByOutage reports whether the declines of request are no evidence against it.
 func (s *Stage) IsDeclinedByOutage(now time.Duration, request *Request) bool {
-	_, isListed := s.outage.hashes[request.Hash]
-	return isListed && len(s.outage.hashes) > 1 && now-s.outage.startedAt < maxOutageTime
+	_, isListed := s.outage.declinedAtOfHash[request.Hash]
+	return isListed && len(s.outage.declinedAtOfHash) > 1 && now-s.outage.startedAt < maxOutageTime
 }

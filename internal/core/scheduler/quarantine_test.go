@@ -166,7 +166,14 @@ func TestDeferredDocumentDoesNotPauseTheLastOfThreeWorkers(t *testing.T) {
 	}
 	for _, stream := range []int{1, 0, 0} {
 		c.enqueueOnStream(stream, time.Second, 1)
-		require.Len(t, c.scheduleWithPings(5*ms), 1, "stream %d", stream)
+		batches := c.scheduleWithPings(5 * ms)
+		require.Len(t, batches, 1, "stream %d", stream)
+		stage.CompleteBatch(c.now, batches[0], batches[0].Predicted, 0)
+	}
+	request.WasDeclined, request.Deadline = true, c.now+time.Hour
+	stage.Enqueue(c.now, request)
+	for _, isRetried := range []bool{false, true} {
+		require.Equal(t, isRetried, len(c.scheduleWithPings(pause*2/3)) > 0)
 	}
 }
 

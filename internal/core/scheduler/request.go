@@ -233,7 +233,7 @@ func (p *Pool) isQuarantined(now time.Duration, stream int) bool {
 // push puts request in the queue that its attempt counts call for.
 func (p *Pool) push(now time.Duration, request *Request) {
 	switch {
-	case request.LostAttempts > 0 || request.declinedCount > 0:
+	case request.LostAttempts > 0 || request.declinedCount > 0 && !p.tryRelease(request):
 		p.isolate(now, request, false)
 	case p.isQuarantined(now, request.Stream):
 		account := p.accountOfStream[request.Stream]

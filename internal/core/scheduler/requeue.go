@@ -46,6 +46,7 @@ func (s *Stage) Delay(now time.Duration, request *Request) (isRequeued bool) {
 }
 
 func (s *Stage) requeueOrLeave(now time.Duration, request *Request, shouldLeave bool) (isRequeued bool) {
+	request.lastWorker.pool.cancelRelease(now, request.Stream)
 	if !shouldLeave || request.liveAttempts > 0 {
 		s.Requeue(now, request)
 		return true

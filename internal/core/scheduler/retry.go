@@ -118,6 +118,7 @@ func (s *Stage) withdrawAttempts(batch *Batch, handle func(*Request)) {
 // it, so neither a poison document nor a broken worker uses up the attempts of others.
 func (s *Stage) loseAttempt(now time.Duration, request *Request, kind batchKind, isOnlyCause bool) {
 	request.LostAttempts++
+	s.getStreamPool(request.Stream).finishedRetryCount = 0
 	if isOnlyCause {
 		request.FailedAttempts++
 	}

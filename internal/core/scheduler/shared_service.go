@@ -9,6 +9,7 @@ import (
 // time, and would be lost together again. So the loss of a service uses no attempt if it has overlapped with another request's retry
 // after a loss. The request then runs apart from all such retries, which shows whether it is the cause. That follows from
 // its attempt counts alone, because a queue moves to another shard when all its workers have left.
+// Repeated faults of the service look the same, so each retry that finishes lets one more run beside the others, until the next loss.
 
 // needsSerialRetry reports whether request has lost a retry in a batch of its own without using an attempt.
 func (s *Stage) needsSerialRetry(request *Request) bool {
@@ -42,10 +43,20 @@ func (p *Pool) recordOverlaps(batch *Batch) {
 	}
 }
 
-// awaitsOtherRetry reports whether request must not start beside a running retry. One that is overdue enough to be hedged delays no other.
+// awaitsOtherRetry reports whether request must not start beside the running retries. One that is overdue enough to be hedged delays no other.
 func (p *Pool) awaitsOtherRetry(request *Request) bool {
-	return request.LostAttempts > 0 && slices.ContainsFunc(p.workers, func(worker *Worker) bool {
-		other := worker.findRunningRetry(request)
-		return other != nil && other.escalation < escalationHedged && (other.evidence.isSerial || p.stage.needsSerialRetry(request))
-	})
+	if request.LostAttempts == 0 {
+		return false
+	}
+	runningCount, hasSerial := 0, p.stage.needsSerialRetry(request)
+	// A request that has used an attempt is the likely cause, and only a retry without an overlap can use the next.
+	hasSuspect := hasSerial && request.FailedAttempts > 0
+	for _, worker := range p.workers {
+		if other := worker.findRunningRetry(request); other != nil && other.escalation < escalationHedged {
+			runningCount++
+			hasSerial = hasSerial || other.evidence.isSerial
+			hasSuspect = hasSuspect || other.evidence.isSerial && other.evidence.failedAttempts > 0
+		}
+	}
+	return hasSuspect && runningCount > 0 || hasSerial && runningCount > p.finishedRetryCount
 }

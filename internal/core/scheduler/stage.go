@@ -169,6 +169,8 @@ type Pool struct {
 	accountsReviewedAt time.Duration
 	losses             []workerLoss
 	lastFailure        failedBatch
+	// finishedRetryCount counts the batches of lost requests that have finished since the last lost attempt.
+	finishedRetryCount int
 
 	workers []*Worker
 	// healthyWorkers counts the workers for which isHealthy holds.
