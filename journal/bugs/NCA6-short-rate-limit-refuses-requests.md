@@ -6,3 +6,4 @@
 - **Fix:** That of NCA1, and neither is charged.
 - **Test:** `TestAdmissionChargesDeferredRequestsNoBatchesOfTheirOwn`.
 - **Cost:** Admission does not see the setups of the small batches that precede a release.
+- **Related:** With half of all calls deferred at random and a deadline of 1 s, 7% were still late, because the return from the leader takes 0.5 s. A deferred request with less than 2 s left now stays at its stage: `TestDeferredRequestWithLittleTimeLeftStaysAtItsStage`.

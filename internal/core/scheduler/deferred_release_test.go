@@ -101,3 +101,13 @@ func TestRequestsThatReturnFromTheirLeaderRunInTheOrderOfTheirReturn(t *testing.
 	c.enqueueReturning(time.Minute, markDeclined)
 	require.Same(t, &first.Request, c.scheduleNextBatch().Items[0].Request)
 }
+
+func TestDeferredRequestWithLittleTimeLeftStaysAtItsStage(t *testing.T) {
+	c := newIdleCell(t, 3)
+	stage, request := c.scheduler.Stage(0), &c.enqueue(time.Second, 1).Request
+	for range 2 * maxDeclinedCount {
+		batch := c.scheduleNextBatch()
+		stage.CompleteBatch(c.now, batch, 0, 0)
+		require.True(t, stage.Defer(c.now, request))
+	}
+}

@@ -157,7 +157,7 @@ func TestDeferredDocumentDoesNotPauseTheLastOfThreeWorkers(t *testing.T) {
 	c := newWarmCell(t, "", newTestStage(3))
 	c.offer(100, time.Second, time.Second)
 	c.drain()
-	stage, request := c.scheduler.Stage(0), &c.enqueueOnStream(1, time.Second, 1).Request
+	stage, request := c.scheduler.Stage(0), &c.enqueueOnStream(1, time.Minute, 1).Request
 	for count := 1; count <= maxDeclinedCount; count++ {
 		batch := c.scheduleNextBatch()
 		stage.CompleteBatch(c.now, batch, 0, 0)

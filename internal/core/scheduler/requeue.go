@@ -9,6 +9,9 @@ import "time"
 // maxDeclinedCount is the number of batches in which a handler may decline or defer a request before the request leaves the stage.
 const maxDeclinedCount = 3
 
+// minLeavingSlack is the time that a deferred request must have left to leave the stage. Its return takes at least half a second.
+const minLeavingSlack = 2 * time.Second
+
 // Requeue reports, after CompleteBatch, that the worker never started request. That
 // uses no attempt, and is safe at an at_most_once stage too.
 func (s *Stage) Requeue(now time.Duration, request *Request) {
@@ -42,7 +45,8 @@ func (s *Stage) Defer(now time.Duration, request *Request) (isRequeued bool) {
 func (s *Stage) Delay(now time.Duration, request *Request) (isRequeued bool) {
 	request.declinedCount++
 	request.isDeferred, request.lostMachine = true, request.lastWorker.Machine
-	return s.requeueOrLeave(now, request, request.IsBackground || request.declinedCount >= maxDeclinedCount)
+	hasSlack := request.Deadline-now >= minLeavingSlack
+	return s.requeueOrLeave(now, request, request.IsBackground || request.declinedCount >= maxDeclinedCount && hasSlack)
 }
 
 func (s *Stage) requeueOrLeave(now time.Duration, request *Request, shouldLeave bool) (isRequeued bool) {
