@@ -57,6 +57,13 @@ func TestKeptFailuresOfSplitsLeaveDiskSpaceForTheAcceptedRequests(t *testing.T) 
 		for _, key := range keys {
 			c.requireFailure(c.readOutcome("mail", key, 1), pb.CodeStageError, "bad page")
 		}
+
+		request := selectStream("mail")
+		request.Filter.Key = keys[0]
+		require.Empty(t, c.retry(request))
+		c.requireFailure(c.readOutcome("mail", keys[0], 2), pb.CodeStageError, "bad page")
+		request.Filter.Generation, request.DryRun = 2, true
+		require.Empty(t, c.retry(request), "a retry that fails again must not lose a kept failure")
 	})
 }
 

@@ -47,6 +47,7 @@ func TestKeptFailuresLeaveDiskSpaceForOtherStreamsAndTheirRetries(t *testing.T) 
 		}
 		clustertest.MoveToSmallDisks(t, c.Cluster, diskMiB) // the log is truncated by now
 		require.Contains(t, c.ListNodes(localcluster.RoleLog)[0].ReadLogTail(1000), "snapshot")
+		require.Len(t, c.listFailures(&pb.FailureFilter{Stream: "mail"}), len(failedKeys))
 
 		c.repairStage("summarize")
 		require.Equal(t, client.StatusSucceeded, c.submit(client.Request{Stream: "plain", Key: "new"}).Status)

@@ -13,3 +13,5 @@
 **Cost and limits.** The first reads of a batch still take one more round trip in that period.
 
 **Rejected.** Stopping at any error would prefetch only eight parts for each attempt from a store that pauses, so such a join would never end.
+
+**Effect on PAR14.** In one run, that open bug's join ended as `attempts_exhausted` after 32 s, where it had waited without end.

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -53,7 +54,7 @@ func FuzzStateMachine(f *testing.F) {
 		if headerError != nil || saved.UnmarshalVTUnsafe(stateData) != nil || entry.decode(entryData) != nil {
 			return
 		}
-		if proto.Unmarshal(entryData, &wire.LogEntry{}) != nil { // the decoder of a sink's calls rejects invalid UTF-8 too
+		if err := proto.Unmarshal(entryData, &wire.LogEntry{}); err != nil && strings.Contains(err.Error(), "UTF-8") { // the decoder of a sink's calls rejects that too
 			return
 		}
 		state, err := newState(saved)

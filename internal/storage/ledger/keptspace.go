@@ -28,10 +28,9 @@ func (s *KeptSpace) HasRoom(stream string, freeBytes int64) bool {
 }
 
 // HasRoomForInputs reports whether a further failure may keep what its stages have produced, which its accept has not reserved.
-// That holds until all failures have three quarters of the space, and half a reserve is spare.
+// That holds until all failures have half of the space, which leaves room for their retries.
 func (s *KeptSpace) HasRoomForInputs(freeBytes int64) bool {
-	spareBytes, reservedBytes := s.CountSpareBytes(freeBytes)
-	return s == nil || spareBytes >= reservedBytes/2 || s.totalBytes <= max(3*spareBytes, reservedBytes/8)
+	return s == nil || s.totalBytes <= max(freeBytes-s.reservedBytes, s.reservedBytes/8)
 }
 
 // CountSpareBytes returns the part of freeBytes that the reserve leaves, and the size of that reserve.
