@@ -46,12 +46,21 @@ func (a *Account) Drain(elapsedSeconds float64, terms Terms) {
 
 // FollowTerms keeps a stream with recent surplus from gaining unused credit when its rate or deadline rises.
 // Until it had filled the larger buckets, all of a flood would count as reserved.
+// When they fall, any stream keeps as much unused credit as fits, and no debt from the larger buckets.
 func (a *Account) FollowTerms(previous, next Terms) {
-	if a.Surplus > RandomRequests {
-		a.Reserved += max(next.getBucketSize()-previous.getBucketSize(), 0)
-		periodRise := max(next.GuaranteedRate*next.GetPeriod()-previous.GuaranteedRate*previous.GetPeriod(), 0)
-		a.Burst, a.Admitted = a.Burst+savedPeriods*periodRise, a.Admitted+periodRise
+	resizeBucket := func(level, previousSize, size float64) float64 {
+		switch {
+		case size < previousSize:
+			return min(max(level+size-previousSize, 0), size)
+		case a.Surplus > RandomRequests:
+			return level + size - previousSize
+		}
+		return level
 	}
+	previousAmount, amount := previous.GuaranteedRate*previous.GetPeriod(), next.GuaranteedRate*next.GetPeriod()
+	a.Reserved = resizeBucket(a.Reserved, previous.getBucketSize(), next.getBucketSize())
+	a.Burst = resizeBucket(a.Burst, savedPeriods*previousAmount, savedPeriods*amount)
+	a.Admitted = resizeBucket(a.Admitted, previousAmount, amount)
 }
 
 // FitsBucket reports whether amount is reserved even without the part of the reservation that the stream has left unused.

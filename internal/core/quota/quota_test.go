@@ -132,3 +132,31 @@ func TestQuotaEndsThoughAFewMissesRemain(t *testing.T) {
 	limit := runResource(&resource, 12*time.Second, TierReserved, func(float64) float64 { return testMissShare / 2 })
 	require.EqualValues(t, 1, limit.Shares[TierReserved])
 }
+
+func TestRevertedTermsLeaveTheBurstTier(t *testing.T) {
+	terms := Terms{ReservedRate: 10, GuaranteedRate: 10, Deadline: 2}
+	original := Account{Reserved: 20, Burst: 30, Admitted: 15, Surplus: 30}
+	for _, raised := range []Terms{{ReservedRate: 10, GuaranteedRate: 10, Deadline: 600}, {ReservedRate: 1000, GuaranteedRate: 1000, Deadline: 2}} {
+		account := original
+		account.FollowTerms(terms, raised)
+		account.FollowTerms(raised, terms)
+		require.Equal(t, original, account)
+
+		// A shortfall lowers GuaranteedRate between the two changes.
+		account.FollowTerms(terms, raised)
+		raised.GuaranteedRate /= 2
+		account.FollowTerms(raised, terms)
+		account.Drain(10, terms)
+		require.Equal(t, TierBurst, account.SelectTier(terms, 30, true))
+	}
+}
+
+func TestLoweredTermsGiveAFloodNoCredit(t *testing.T) {
+	terms, lowered := Terms{ReservedRate: 10, GuaranteedRate: 10, Deadline: 60}, Terms{ReservedRate: 10, GuaranteedRate: 10, Deadline: 2}
+	var account Account
+	for range 10_000 {
+		account.Add(terms, ComputeCharge(account.SelectTier(terms, 1, true), 1, true), 1)
+	}
+	account.FollowTerms(terms, lowered)
+	require.Equal(t, TierSurplus, account.SelectTier(lowered, 1, true))
+}
