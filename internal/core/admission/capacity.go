@@ -27,8 +27,10 @@ type capacityModel struct {
 	longestStreamDeadlineUs int64
 	// classRoutes holds the distinct routes of each class's streams.
 	classRoutes [][]route.Set
-	stages      []stageCosts
-	order       route.Order
+	// defaultStages holds, by class, the stages of the streams whose deadline is in that class.
+	defaultStages []route.Set
+	stages        []stageCosts
+	order         route.Order
 	// activeStages is the route of a stream that lists none.
 	activeStages route.Set
 }
@@ -71,7 +73,7 @@ func newCapacityModel(chain *pb.Chain, addedDeadlinesUs []int64) capacityModel {
 	}
 	m.deadlinesUs = slices.Compact(slices.Sorted(slices.Values(append(m.deadlinesUs, addedDeadlinesUs...))))
 	classCount := len(m.deadlinesUs)
-	m.classRoutes = make([][]route.Set, classCount)
+	m.classRoutes, m.defaultStages = make([][]route.Set, classCount), make([]route.Set, classCount)
 	for _, deadlineUs := range addedDeadlinesUs {
 		m.classRoutes[findClass(m.deadlinesUs, deadlineUs)] = route.ListDistinctRoutes(chain)
 	}
@@ -87,6 +89,7 @@ func newCapacityModel(chain *pb.Chain, addedDeadlinesUs []int64) capacityModel {
 	}
 	for index, stages := range route.ListStreamRoutes(chain) {
 		stream := chain.Streams[index]
+		m.defaultStages[findClass(m.deadlinesUs, stream.DeadlineUs)] |= stages
 		tightest := findClass(m.deadlinesUs, cmp.Or(stream.MinDeadlineUs, stream.DeadlineUs))
 		for class := tightest; class <= findClass(m.deadlinesUs, stream.DeadlineUs); class++ {
 			if !slices.Contains(m.classRoutes[class], stages) {
@@ -110,11 +113,14 @@ func findClass(deadlinesUs []int64, deadlineUs int64) int {
 	return max(index-1, 0)
 }
 
-// findTightestClass returns the first class whose routes have stage, or -1.
-func (m *capacityModel) findTightestClass(stage int) int {
-	return slices.IndexFunc(m.classRoutes, func(routes []route.Set) bool {
-		return slices.ContainsFunc(routes, func(stages route.Set) bool { return stages.Contains(stage) })
-	})
+// findTightestClass returns the first class at stage that is a stream's default or has recent traffic in classes, or -1.
+func (m *capacityModel) findTightestClass(stage int, classes accountQueue) int {
+	for class, stages := range m.defaultStages {
+		if stages.Contains(stage) || classes[class].isInUse() {
+			return class
+		}
+	}
+	return -1
 }
 
 // update gives each class, at each stage, the values of its route with the most slack.

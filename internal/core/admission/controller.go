@@ -401,7 +401,7 @@ func (c *Controller) grantBacklogs(now time.Duration, grant *wire.Grant) {
 			}
 			firstStalledClass := 0
 			if quota.Tier(tier) == quota.TierReserved && queue.hasSpareWorker() {
-				firstStalledClass = c.capacity.findTightestClass(stage) + 1
+				firstStalledClass = c.capacity.findTightestClass(stage, queue.accounts[quota.TierSurplus]) + 1
 			}
 			classes.fillColumn(grant.Accounts[tier], stage, costs.slacks, usableShares, workers, stallTime, firstStalledClass)
 		}

@@ -80,6 +80,9 @@ type classQueue struct {
 	addedWork, blockedWork float64
 }
 
+// isInUse reports whether the class has recent traffic or queued work.
+func (c *classQueue) isInUse() bool { return c.workRate > minimumWork || c.measured > 0 }
+
 // recordAdmissions takes the values at stage from traffic. The cell's outcomes are cellShare of the partition's.
 func (q *stageQueue) recordAdmissions(traffic []*wire.ClassDemand, stage int, deadlinesUs []int64, cellShare float64) {
 	getValue := func(list []float32) float64 {
@@ -197,7 +200,7 @@ func (q accountQueue) updateRates(elapsed float64, tier quota.Tier, stage *stage
 func (q *stageQueue) findLoosestClass(tier quota.Tier) int {
 	classes := q.accounts[tier]
 	for index := range slices.Backward(classes) {
-		if classes[index].workRate > minimumWork || classes[index].measured > 0 {
+		if classes[index].isInUse() {
 			return index
 		}
 	}

@@ -40,3 +40,24 @@ func TestStallBesideASpareWorkerSparesOnlyTheTightestReservedRequests(t *testing
 		}
 	}
 }
+
+func TestStallBesideASpareWorkerCountsAMinDeadlineOnlyInUse(t *testing.T) {
+	model := trainModel()
+	for _, isMinDeadlineUsed := range []bool{false, true} {
+		chain := newTestChain(20, 0)
+		chain.Streams[0].DeadlineUs, chain.Streams[0].MinDeadlineUs, chain.Streams[1].DeadlineUs = 2e6, 500e3, 600e6
+		gate, controller, now := newSingleGate(), NewController(chain, 1), time.Second
+		load := newQueuedLoad(4, 10*time.Minute, quota.TierSurplus, 2, testItemCost)
+		load.Running = 3
+		gate.Reset(chain)
+		for ; now < 10*time.Second; now += DemandInterval {
+			gate.Install(now, controller.Grant(now, 0, gate.NextDemand(now), State{Model: model, Load: scheduler.Load{Stages: []scheduler.StageLoad{load}}}))
+			if isMinDeadlineUsed && now%time.Second < DemandInterval {
+				_, refusal := gate.Admit(now, Request{SizeBytes: 1000, Remaining: 500 * time.Millisecond, Deadline: 500 * time.Millisecond})
+				require.Empty(t, refusal.Code)
+			}
+		}
+		_, refusal := gate.Admit(now, Request{SizeBytes: 1000, Remaining: 2 * time.Second})
+		require.Equal(t, isMinDeadlineUsed, refusal.Code != "")
+	}
+}
