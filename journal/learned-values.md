@@ -49,7 +49,7 @@ These compare the fixes of SCH2, SCH3, SCH5 to SCH7, SCH9, SCH11 to SCH14, USR1,
 
 | seed | loss | cause |
 | --- | --- | --- |
-| 121, recorded anew | `free` 1.7 to 5.3% | SCH7's lower mean overrun |
+| 121, recorded anew | `free` 1.7 to 5.3% | SCH7's decay of the mean overrun while workers are idle. It is 1.7% without that decay, and 5.3% without the bound on a sample |
 | 108, recorded anew | `isolated` 1.6 to 4.3% | One interval of the flood. It ends without either SCH3's or SCH7's change. With seven other seeds for its arrivals, the loss is over 1% in three runs before and in none after |
 | 30009, held out | `isolated` 10 to 24% | The undisturbed run's loss in that interval fell from 22 to 10%, with SCH3's change. That of the flood went from 32 to 34%. Its record is unchanged |
 | 128 | `on-time` 1.0 to 1.7% | With five other seeds for its arrivals, 1.2 to 1.9% before and 1.0 to 2.1% after |

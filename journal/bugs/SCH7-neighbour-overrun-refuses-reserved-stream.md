@@ -8,4 +8,4 @@
 
 **Tests.** `TestClusterRecoversFromAnEpisode/long-documents-of-another-stream`.
 
-**Cost.** Longer stalls, and those of a lightly loaded stage, are underrated. The efficiency meter still measures them under a queue.
+**Cost.** Longer stalls, and those of a lightly loaded stage, are underrated. The efficiency meter still measures them under a queue. The decay, not the bound, raised the `free` loss of seed 121 from 1.7 to 5.3%.
