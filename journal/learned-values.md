@@ -35,7 +35,6 @@ Several bugs had one cause: a value decayed only with the traffic that it refuse
 - Reserved bursts have a reserve of only 5% of their slack; see [SCH5](bugs/SCH5-reserved-burst-ignores-route-time.md) and [SCH12](bugs/SCH12-admission-ignores-stage-timeout.md).
   The next attempt is to test them against their class's limit alone, and to measure what that costs `isolated` and bursts that fit.
 - `updateRoute` gives batching time to a stage with a `max_batch` of 1, so it overrates the setups of the route's other stages.
-- The scheduler reports a request under its stream's deadline in the stream's class, so a tighter class has only the gateways' estimate.
 
 ## Effect on other workloads
 

@@ -31,6 +31,24 @@ func (c *Controller) trackAddedClass(now, timeLeft time.Duration, streamDeadline
 	return class
 }
 
+// KeepShorterClass reports whether deadline is positive and below that of the stream. If so, its class exists until dueAt,
+// also at a new leader. Without it, the request's queued work would count in a far tighter class.
+func (c *Controller) KeepShorterClass(now time.Duration, streamIndex int, deadline, dueAt time.Duration) bool {
+	deadlineUs := deadline.Microseconds()
+	if deadlineUs <= 0 || deadlineUs >= c.chain.Streams[streamIndex].DeadlineUs {
+		return false
+	}
+	classDeadlineUs := c.capacity.deadlinesUs[findClass(c.capacity.deadlinesUs, deadlineUs)]
+	class := c.addedClasses[classDeadlineUs]
+	if float64(deadlineUs) > classRatio*float64(classDeadlineUs) {
+		class = c.openAddedClass(roundToAddedClass(float64(deadlineUs)))
+	}
+	if class != nil {
+		class.usedAt = max(class.usedAt, now, dueAt)
+	}
+	return true
+}
+
 // roundToAddedClass rounds down to a power of classRatio, which bounds the number of classes.
 func roundToAddedClass(deadlineUs float64) int64 {
 	return int64(math.Pow(classRatio, math.Floor(math.Log(deadlineUs)/math.Log(classRatio))))
@@ -46,7 +64,7 @@ func (c *Controller) adoptClasses(now time.Duration, traffic []*wire.ClassDemand
 			class.usedAt = now
 		}
 		if class != nil && len(row.AdmittedWork) > 0 && row.DeadlineUs < c.capacity.longestStreamDeadlineUs {
-			class.usedAt = now + wire.FromMicroseconds(row.DeadlineUs)
+			class.usedAt = max(class.usedAt, now+wire.FromMicroseconds(row.DeadlineUs))
 		}
 	}
 }

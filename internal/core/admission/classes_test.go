@@ -94,3 +94,16 @@ func TestClassBetweenTheLimitsOfAStreamLastsAsLongAsItsRequests(t *testing.T) {
 	require.Len(t, c.controller.capacity.deadlinesUs, 2)
 	c.expectGoodput(t, 17_000)
 }
+
+func TestRecoveredBacklogWithAShorterDeadlineCountsInItsOwnClass(t *testing.T) {
+	chain := newTestChain(0)
+	chain.Streams[0].DeadlineUs, chain.Streams[0].MinDeadlineUs = 36_000e6, 1e6
+	c := newTestCell(chain, testWorkers)
+	c.controller = NewController(chain, 1)
+	require.False(t, c.controller.KeepShorterClass(c.now, 0, 10*time.Hour, c.now+time.Minute))
+	require.True(t, c.controller.KeepShorterClass(c.now, 0, 10*time.Minute, c.now+9*time.Minute))
+	advanceGate(c, 2*addedClassTimeout, 0)
+	advanceGate(c, 100*time.Millisecond, 300*testCapacity)
+	require.Empty(t, c.submit(0, Request{Deadline: time.Second}))
+	require.Positive(t, c.controller.queues[0].accounts[quota.TierSurplus][1].measured)
+}

@@ -82,12 +82,14 @@ func readHistory(item *wire.Item) scheduler.History {
 	return scheduler.History{
 		TotalTime: wire.FromMicroseconds(item.TotalTimeUs), EarlierWait: wire.FromMicroseconds(item.EarlierWaitUs),
 		PlannedSlack: wire.FromMicroseconds(item.PlannedSlackUs), ResultSlack: wire.FromMicroseconds(item.ResultSlackUs),
+		ShorterDeadline: wire.FromMicroseconds(item.ShorterDeadlineUs),
 	}
 }
 
 func writeHistory(item *wire.Item, history scheduler.History) {
 	item.TotalTimeUs, item.EarlierWaitUs = history.TotalTime.Microseconds(), history.EarlierWait.Microseconds()
 	item.PlannedSlackUs, item.ResultSlackUs = history.PlannedSlack.Microseconds(), history.ResultSlack.Microseconds()
+	item.ShorterDeadlineUs = history.ShorterDeadline.Microseconds()
 }
 
 // CountOutputBytes returns the size of what stages have added to item. A nested message counts with its encoding, so that no field is omitted.

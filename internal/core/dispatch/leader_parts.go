@@ -271,6 +271,7 @@ func (l *Leader) buildPart(s *split, accept *wire.Accept, index int) *Request {
 	part.ID, part.Route = id, parent.Route[parent.Step:s.list.JoinStep]
 	part.Stream, part.SizeBytes, part.Type, part.PayloadBytes = parent.Stream, listed.SizeBytes, listed.Type, len(listed.Content)
 	part.AdmissionKind, part.Transit, part.Deadline, part.totalTime = parent.AdmissionKind, parent.Transit, parent.Deadline, parent.totalTime
+	part.SubmittedDeadline, part.hasShorterDeadline = parent.SubmittedDeadline, parent.hasShorterDeadline
 	part.split, part.partIndex = s, int32(index)
 
 	accept.Part.Index, accept.Part.Count, accept.Part.Name = uint32(index), uint32(len(s.parts)), listed.Name

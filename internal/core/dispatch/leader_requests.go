@@ -45,6 +45,8 @@ type Request struct {
 	Capability uint64
 	// Deadline is the time by which the outcome should commit. The client's deadline is Transit later.
 	Transit, Deadline time.Duration
+	// SubmittedDeadline is the whole deadline of the accept, or 0 for that of the stream.
+	SubmittedDeadline time.Duration
 
 	LoggedState
 	// ParallelStages holds the stages that some part has entered, but not the slowest or the failing one. It is not logged.
@@ -61,6 +63,8 @@ type Request struct {
 	// isContended means that a revocation may leave no copy: one was dropped because another had the intent, or no host lists any.
 	isContended bool
 	isCancelled bool
+	// hasShorterDeadline means that SubmittedDeadline has a tighter admission class than the stream.
+	hasShorterDeadline bool
 	// isResent means that a copy was lost in this term.
 	isResent bool
 	// isPostponed means that a shard has dropped the last copy that was sent, for the postponedCount-th time in this term.
@@ -223,6 +227,7 @@ func (l *Leader) track(now time.Duration, r *Request) {
 		l.trackBackground(now, r)
 		return
 	}
+	r.hasShorterDeadline = l.admission.KeepShorterClass(now, r.Stream, r.SubmittedDeadline, r.Deadline)
 	trackRequest := l.admission.Track
 	if r.IsDelayed {
 		trackRequest = l.admission.TrackDelayed
@@ -260,6 +265,9 @@ func (l *Leader) buildWork(r *Request, step uint32, history scheduler.History) *
 		Route: r.Route[step:], Stream: uint32(r.Stream), SizeBytes: r.SizeBytes, Type: r.Type,
 		DueClockUs: (r.Deadline + l.config.ClockOffset).Microseconds(), Retry: r.Retry, Capability: r.Capability,
 		Tier: r.encodeTier(), IsResent: r.isResent,
+	}
+	if r.hasShorterDeadline {
+		history.ShorterDeadline = r.SubmittedDeadline
 	}
 	writeHistory(work, history)
 	return work

@@ -203,3 +203,12 @@ func TestRepeatedPausesMakeAHostSilentOnlyOnce(t *testing.T) {
 		l.runFor(time.Second)
 	}
 }
+
+func TestWorkCarriesOnlyADeadlineBelowThatOfItsStream(t *testing.T) {
+	for submitted, expected := range map[time.Duration]time.Duration{time.Second / 2: time.Second / 2, time.Second: 0, time.Minute: 0} {
+		l := startLeader("x")
+		l.Accept(l.now, &Request{Route: []uint32{0, 1}, Deadline: l.now + submitted/2, SubmittedDeadline: submitted})
+		l.runFor(10 * time.Millisecond)
+		require.Equal(t, expected, readHistory(l.scripted["x"].items[0]).ShorterDeadline)
+	}
+}

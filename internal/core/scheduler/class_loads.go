@@ -22,12 +22,12 @@ type ClassLoad struct {
 // classLoads is ordered by MaxDeadline.
 type classLoads []ClassLoad
 
-// computeMaxDeadline returns the MaxDeadline of a request's class. Its stream's deadline
+// computeMaxDeadline returns the MaxDeadline of a request's class. The deadline that it was submitted with
 // is the least, so that a request which a failover has delayed does not count as a tighter one.
 func (s *Stage) computeMaxDeadline(request *Request) time.Duration {
 	deadline := max(request.History.TotalTime, time.Millisecond)
 	if streams := s.chain.GetStreams(); request.Stream < len(streams) {
-		deadline = max(deadline, time.Duration(streams[request.Stream].DeadlineUs)*time.Microsecond)
+		deadline = max(deadline, cmp.Or(request.History.ShorterDeadline, time.Duration(streams[request.Stream].DeadlineUs)*time.Microsecond))
 	}
 	return deadline | (1<<(bits.Len64(uint64(deadline))-1-loadClassBits) - 1)
 }

@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	pb "example.com/vireo/api/vireov1"
 	"example.com/vireo/internal/core/quota"
 )
 
@@ -32,4 +33,12 @@ func TestLoadDividesTheQueueByDeadlineAndTier(t *testing.T) {
 	c.drain()
 	c.advance(2 * ExchangeInterval)
 	require.Empty(t, c.scheduler.Load(c.now).Stages[0].Classes)
+}
+
+func TestDelayedRequestIsReportedUnderItsSubmittedDeadline(t *testing.T) {
+	stage := Stage{chain: &pb.Chain{Streams: []*pb.Stream{{DeadlineUs: time.Hour.Microseconds()}}}}
+	for shorterDeadline, expected := range map[time.Duration]time.Duration{0: time.Hour, 30 * time.Second: 30 * time.Second} {
+		request := Request{History: History{TotalTime: 5 * time.Second, ShorterDeadline: shorterDeadline}}
+		require.InEpsilon(t, expected, stage.computeMaxDeadline(&request), 0.125)
+	}
 }

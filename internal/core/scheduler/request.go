@@ -110,6 +110,8 @@ type History struct {
 	// TotalTime is the time that the request had left when its cell's leader
 	// received it. The leader sets it, and the stages set the other fields.
 	TotalTime time.Duration
+	// ShorterDeadline is the deadline that it was submitted with if that is below its stream's, and otherwise 0. The leader sets it too.
+	ShorterDeadline time.Duration
 	// EarlierWait is the queue time before the current visit.
 	EarlierWait time.Duration
 	// ResultSlack is the time from the predicted result of the last batch to the deadline, or 0 if there was none.

@@ -60,7 +60,7 @@ func newRequest(accept *wire.Accept, encoded []byte, route []uint32) *request {
 	r.Type = unique.Make(content.Type).Value() // the original aliases a whole message
 	r.id.Cell, r.id.Term, r.id.Sequence = accept.Id.Cell, accept.Id.Term, accept.Id.Sequence
 	r.digest, r.deadline = slot.Hash(content.Stream, content.Key), wire.FromMicroseconds(accept.DeadlineUs)
-	r.Capability, r.AdmissionKind = accept.Capability, accept.AdmissionKind
+	r.Capability, r.AdmissionKind, r.SubmittedDeadline = accept.Capability, accept.AdmissionKind, r.deadline
 	r.startError = wire.FromMicroseconds(accept.StartErrorUs)
 	r.IsRetry, r.ResumeStep, r.generation = accept.Origin != nil, accept.Origin.GetResumeStep(), accept.GetRetryGeneration()
 	r.waiters = r.waiterStorage[:0]

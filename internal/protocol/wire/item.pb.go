@@ -117,10 +117,11 @@ type Item struct {
 	// The timings of all earlier stages, by ID, from SetTiming.
 	Timings []uint32 `protobuf:"varint,9,rep,packed,name=timings,proto3" json:"timings,omitempty"`
 	// The fields of scheduler.History.
-	TotalTimeUs    int64 `protobuf:"zigzag64,10,opt,name=total_time_us,json=totalTimeUs,proto3" json:"total_time_us,omitempty"`
-	EarlierWaitUs  int64 `protobuf:"zigzag64,11,opt,name=earlier_wait_us,json=earlierWaitUs,proto3" json:"earlier_wait_us,omitempty"`
-	PlannedSlackUs int64 `protobuf:"zigzag64,12,opt,name=planned_slack_us,json=plannedSlackUs,proto3" json:"planned_slack_us,omitempty"`
-	ResultSlackUs  int64 `protobuf:"zigzag64,13,opt,name=result_slack_us,json=resultSlackUs,proto3" json:"result_slack_us,omitempty"`
+	TotalTimeUs       int64 `protobuf:"zigzag64,10,opt,name=total_time_us,json=totalTimeUs,proto3" json:"total_time_us,omitempty"`
+	EarlierWaitUs     int64 `protobuf:"zigzag64,11,opt,name=earlier_wait_us,json=earlierWaitUs,proto3" json:"earlier_wait_us,omitempty"`
+	PlannedSlackUs    int64 `protobuf:"zigzag64,12,opt,name=planned_slack_us,json=plannedSlackUs,proto3" json:"planned_slack_us,omitempty"`
+	ResultSlackUs     int64 `protobuf:"zigzag64,13,opt,name=result_slack_us,json=resultSlackUs,proto3" json:"result_slack_us,omitempty"`
+	ShorterDeadlineUs int64 `protobuf:"varint,43,opt,name=shorter_deadline_us,json=shorterDeadlineUs,proto3" json:"shorter_deadline_us,omitempty"`
 	// Only for work: the IDs of the stages that are ahead, the encoded Accept as far as stages read it, and what
 	// a scheduler needs of it.
 	Route     []uint32 `protobuf:"varint,14,rep,packed,name=route,proto3" json:"route,omitempty"`
@@ -274,6 +275,13 @@ func (x *Item) GetResultSlackUs() int64 {
 	return 0
 }
 
+func (x *Item) GetShorterDeadlineUs() int64 {
+	if x != nil {
+		return x.ShorterDeadlineUs
+	}
+	return 0
+}
+
 func (x *Item) GetRoute() []uint32 {
 	if x != nil {
 		return x.Route
@@ -391,7 +399,7 @@ var File_internal_protocol_wire_item_proto protoreflect.FileDescriptor
 const file_internal_protocol_wire_item_proto_rawDesc = "" +
 	"\n" +
 	"!internal/protocol/wire/item.proto\x12\n" +
-	"vireo.wire\x1a\x1aapi/vireov1/requests.proto\x1a#internal/protocol/wire/ledger.proto\"\xae\a\n" +
+	"vireo.wire\x1a\x1aapi/vireov1/requests.proto\x1a#internal/protocol/wire/ledger.proto\"\xde\a\n" +
 	"\x04Item\x12(\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x14.vireo.wire.ItemKindR\x04kind\x12\x12\n" +
 	"\x04cell\x18\x02 \x01(\rR\x04cell\x12\x12\n" +
@@ -406,7 +414,8 @@ const file_internal_protocol_wire_item_proto_rawDesc = "" +
 	" \x01(\x12R\vtotalTimeUs\x12&\n" +
 	"\x0fearlier_wait_us\x18\v \x01(\x12R\rearlierWaitUs\x12(\n" +
 	"\x10planned_slack_us\x18\f \x01(\x12R\x0eplannedSlackUs\x12&\n" +
-	"\x0fresult_slack_us\x18\r \x01(\x12R\rresultSlackUs\x12\x14\n" +
+	"\x0fresult_slack_us\x18\r \x01(\x12R\rresultSlackUs\x12.\n" +
+	"\x13shorter_deadline_us\x18+ \x01(\x03R\x11shorterDeadlineUs\x12\x14\n" +
 	"\x05route\x18\x0e \x03(\rR\x05route\x12\x16\n" +
 	"\x06accept\x18\x0f \x01(\fR\x06accept\x12\x16\n" +
 	"\x06stream\x18\x10 \x01(\rR\x06stream\x12\x1d\n" +

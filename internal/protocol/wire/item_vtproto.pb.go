@@ -64,6 +64,13 @@ func (m *Item) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x92
 	}
+	if m.ShorterDeadlineUs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ShorterDeadlineUs))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xd8
+	}
 	if m.LacksPayload {
 		i--
 		if m.LacksPayload {
@@ -428,6 +435,9 @@ func (m *Item) SizeVT() (n int) {
 	}
 	if m.LacksPayload {
 		n += 3
+	}
+	if m.ShorterDeadlineUs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ShorterDeadlineUs))
 	}
 	if m.ResumePoint != nil {
 		l = m.ResumePoint.SizeVT()
@@ -1212,6 +1222,25 @@ func (m *Item) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.LacksPayload = bool(v != 0)
+		case 43:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ShorterDeadlineUs", wireType)
+			}
+			m.ShorterDeadlineUs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ShorterDeadlineUs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 50:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field ResumePoint", wireType)

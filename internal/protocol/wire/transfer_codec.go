@@ -45,6 +45,7 @@ const (
 	scalarIsResent
 	scalarLacksPayload
 	scalarRareLength
+	scalarShorterDeadline
 	scalarCount
 )
 
@@ -61,7 +62,7 @@ type itemScalars [scalarCount]int64
 func (s *itemScalars) readItem(item *Item) {
 	s[scalarKind], s[scalarCell], s[scalarTerm], s[scalarSequence] = int64(item.Kind), int64(item.Cell), int64(item.Term), int64(item.Sequence)
 	s[scalarBase], s[scalarStep], s[scalarNonce], s[scalarIsResent] = int64(item.Base), int64(item.Step), int64(item.Nonce), encodeBool(item.IsResent)
-	s[scalarTotalTime], s[scalarEarlierWait] = item.TotalTimeUs, item.EarlierWaitUs
+	s[scalarTotalTime], s[scalarEarlierWait], s[scalarShorterDeadline] = item.TotalTimeUs, item.EarlierWaitUs, item.ShorterDeadlineUs
 	s[scalarPlannedSlack], s[scalarResultSlack] = item.PlannedSlackUs, item.ResultSlackUs
 	s[scalarStream], s[scalarTier], s[scalarSizeBytes] = int64(item.Stream), int64(item.Tier), item.SizeBytes
 	s[scalarDueClock], s[scalarTransit], s[scalarLacksPayload] = item.DueClockUs, item.TransitUs, encodeBool(item.LacksPayload)
@@ -74,7 +75,7 @@ func (s *itemScalars) readItem(item *Item) {
 func (s *itemScalars) writeItem(item *Item) {
 	item.Kind, item.Cell, item.Term, item.Sequence = ItemKind(s[scalarKind]), uint32(s[scalarCell]), uint64(s[scalarTerm]), uint64(s[scalarSequence])
 	item.Base, item.Step, item.Nonce, item.IsResent = uint32(s[scalarBase]), uint32(s[scalarStep]), uint64(s[scalarNonce]), s[scalarIsResent] != 0
-	item.TotalTimeUs, item.EarlierWaitUs = s[scalarTotalTime], s[scalarEarlierWait]
+	item.TotalTimeUs, item.EarlierWaitUs, item.ShorterDeadlineUs = s[scalarTotalTime], s[scalarEarlierWait], s[scalarShorterDeadline]
 	item.PlannedSlackUs, item.ResultSlackUs = s[scalarPlannedSlack], s[scalarResultSlack]
 	item.Stream, item.Tier, item.SizeBytes = uint32(s[scalarStream]), uint32(s[scalarTier]), s[scalarSizeBytes]
 	item.DueClockUs, item.TransitUs, item.LacksPayload = s[scalarDueClock], s[scalarTransit], s[scalarLacksPayload] != 0
