@@ -100,3 +100,8 @@ The tests of real clusters ran at load averages of 80 to 200, with and without t
 | `TestUnreadableResultIsParkedWithoutBlockingOtherWebhooks` after a stall (KN86) | The test was wrong. A pause of both gateways for 3 s, between an accept's proposal and its commit, outlasts the retention of 1 s. The resend is `resend_expired`, and the set-up then submits a second request. Pauses that began during the first stage did not reproduce it | The first stage waits until the accept is known, so the key cannot expire before. The assertions are the same. With that pause the earlier test hangs and this one passes |
 
 The other three tests of KN86 are unchanged. They need a stall of 10 s (the upload to an added cell), 16 s (the moved key) or 25 s (the fork), and these runs showed none.
+
+## Expected failures that pass by chance
+
+In three runs of the open bugs' scripts, WRK15, WRK7 and WRK11 each passed once, after failing in every earlier run. They are now marked as races.
+Other scripts can miss their bug too, so CI takes only three consecutive passes for a fix. No script has changed.

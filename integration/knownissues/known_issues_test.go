@@ -19,6 +19,8 @@ import (
 const (
 	exitBug          = 1
 	maxSetupAttempts = 4
+	// maxPassCount consecutive passes count as a fix. One does not, since a script on real processes can miss its bug.
+	maxPassCount = 3
 )
 
 var isEnabled = flag.Bool("known-issues", false, "run the scripts of the open bugs, which need root and the programs that .ci/run installs")
@@ -64,9 +66,12 @@ func runExpectedFailures(t *testing.T, isLarge bool) {
 			if !isLarge {
 				t.Parallel()
 			}
-			if !runScript(t, failure.script, failure.options) && !failure.isRace {
-				t.Errorf("%s passes: remove it from expected_failures.txt and from the known issues of README.md", failure.script)
+			for range maxPassCount {
+				if runScript(t, failure.script, failure.options) || failure.isRace {
+					return
+				}
 			}
+			t.Errorf("%s passes %d times: remove it from expected_failures.txt and from the known issues of README.md", failure.script, maxPassCount)
 		})
 	}
 }
