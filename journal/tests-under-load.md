@@ -103,5 +103,5 @@ The other three tests of KN86 are unchanged. They need a stall of 10 s (the uplo
 
 ## Expected failures that pass by chance
 
-In three runs of the open bugs' scripts, WRK15, WRK7 and WRK11 each passed once, after failing in every earlier run. They are now marked as races.
-Other scripts can miss their bug too, so CI takes only three consecutive passes for a fix. No script has changed.
+In three runs of the open bugs' scripts, WRK15, WRK7 and WRK11 each passed once, after failing in every earlier run. WRK7 and WRK11 are now marked as races. WRK15 now counts the fall of either stage, as a reviewer advised.
+Other scripts can miss their bug too, so CI takes only three consecutive passes for a fix.
