@@ -144,3 +144,51 @@ Three further scenarios ran on real clusters, and found no lost request, wrong a
 
 `TestStoreThatPausesForLongerThanTheTimeoutStrandsNoItem` failed once under the race detector: its item was unstarted, which follows a batch's timeout during a download. A batch waits for a quarter of its timeout,
 so that needs a stall of 750 ms; the stall is inferred, not measured. The timeout and the store's pause are now both 4 s instead of 1, and the assertions are the same.
+
+# Which fault tests changed after 2752578e
+
+A reviewer who had written none of them read every test file that lost lines up to cc425922. A verdict without a run or a mutation comes from reading.
+
+## Looser, and restored
+
+| file | change | now |
+| --- | --- | --- |
+| `ledger/fuzz_test.go`, `FuzzDecodeState` | It allowed any lower version, also 0 | It requires exactly the versions 1 to the present one. A build that reads 0, reads the next version, or refuses 1 fails it |
+| the same, `FuzzStateMachine` | An entry with invalid UTF-8 was not even applied | It is applied. Only the encoder's UTF-8 error ends the run early |
+| `retries/full_disk_test.go` | The replacement of all disks moved behind the first retries | It precedes both rounds of retries. The refusals that the test allows are the new documented limit, and the rest is stricter |
+| `scheduler/quarantine_test.go` | The deferred document's deadline rose from 1 s to 1 min, which takes another path | It runs with both |
+| NAD3's script (new) | It passed on 2752578e, which refuses all 210 requests | It needs the imports and half of one worker's capacity, and counts late ones among the accepted. 2752578e fails as starved, cc425922 as late, and `--control` passes |
+
+## Still looser
+
+| file | change | why it stays |
+| --- | --- | --- |
+| `property/testdata/tuning.csv` | Two losses were recorded anew: `isolated` of seed 108 rose from 1.6 to 4.3%, and `free` of seed 121 from 1.7 to 5.3% | The product fails the earlier record. It has [declined](learned-values.md), and that is not fixed |
+| `dispatch/dispatcher_unstarted_test.go` | A service with eight workers got 3 calls during its delay, and may now get one more from each worker | The product makes 8 to 10, a [cost of BKG2's fix](bugs/BKG2-deferred-documents-stop-backlog.md). At most three workers are paused, as before |
+| `knownissues/known_issues_test.go` | A script must pass three times to count as fixed | That only delays the report of a fix |
+
+## As strict
+
+| file | change |
+| --- | --- |
+| `audit/upgrade_test.go`, `storage/upgrade_test.go` | Stricter: a fourth release, whose backup is also restored without its store |
+| `storage/upgrade_history_test.go` | The refusals name format 4, in each release's words |
+| `machines/upgrade_test.go` | Its set-up moved to `clustertest.RunAndKillRelease`, with the same release, requests and signals. An accept is recognized by its request ID |
+| `chart/slots_test.go`, `operations/listeners_test.go` | Stricter by one assertion and one route |
+| `uploads/send_time_test.go`, `parts/harness_test.go`, `webhook/acknowledge_test.go` | Helpers were extracted |
+| `background/import_test.go` | Stricter: only a fatal timeout repeats a command, and a started import must reconnect by itself |
+| `parts/changes_test.go` | An accepted request now keeps its split, and a later one has the earlier assertions. The restored failure is listed, and its retry must be refused |
+| `dispatch/simulation/cell_test.go` | Stricter: a cancellation that reveals a doubt is checked as a cancellation, and one that hides it is a violation |
+| `dispatch/simulation/worker_test.go` | The new resume input. Only the new scenarios have deferrals and defects |
+| `raftlog/simulation/machine_test.go`, `simulation_test.go` | One more counter, and a shared runner. The seeds, faults and required paths are the same |
+| `raftlog/node_test.go`, `replica/replica_test.go` | A member no longer erases its directory. `room_test.go` and `simulation/discard_test.go` test the successor |
+| `uploads/webhook_test.go` | The set-up holds a stage until an accept is known. The assertions are the same |
+| `dispatch_mutation_test.go` | Two mutants have new anchors, and the same violations |
+| `dispatch/dispatcher_spans_test.go`, `stage/group_test.go`, `replica/session_test.go` | They follow the resume points. An item that does not fit is unstarted instead of in doubt |
+| `dispatch/memory_test.go` | The inventory also reports the tier's queue. The counts are the same |
+| `cell/objects_test.go` | The mock's object postdates the recovery, since an older one must now stay. Two new tests cover those |
+| `ledger/keptspace_test.go` | The limit now refuses new requests, and no retry. A stream with few failures is exempt from the limit of all streams |
+| `gateway/fake_cell_test.go`, `importer/run_test.go` | The fakes are stricter. A link to a directory is a note instead of a rejection |
+| `client/feed_test.go`, `gateway/http_test.go`, and the resend tests of Python and TypeScript | Exact assertions of changed answers |
+
+The other changed files only follow a signature or a version, or add cases. The scripts of HF7, MV1 and UW1 were deleted with their fixes, which have unit tests.

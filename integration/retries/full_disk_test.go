@@ -38,6 +38,7 @@ func TestKeptFailuresLeaveDiskSpaceForOtherStreamsAndTheirRetries(t *testing.T) 
 			failedKeys = append(failedKeys, key)
 		}
 		require.InDelta(t, len(keys)/5, len(failedKeys), float64(len(keys)/10))
+		clustertest.MoveToSmallDisks(t, c.Cluster, diskMiB) // the first retries follow a restart too
 		require.Len(t, c.listFailures(&pb.FailureFilter{Stream: "mail"}), len(failedKeys))
 
 		c.submitFailing("strict", "other")

@@ -153,15 +153,20 @@ func TestOnlyASecondHangingDocumentKeepsItsStreamOffTheLastWorker(t *testing.T) 
 }
 
 func TestDeferredDocumentDoesNotPauseTheLastOfThreeWorkers(t *testing.T) {
+	t.Run("it stays at its stage", func(t *testing.T) { checkLastWorkerIsNotPaused(t, time.Second) })
+	t.Run("it leaves for its leader", func(t *testing.T) { checkLastWorkerIsNotPaused(t, time.Minute) })
+}
+
+func checkLastWorkerIsNotPaused(t *testing.T, deadline time.Duration) {
 	const pause = 3 * time.Second
 	c := newWarmCell(t, "", newTestStage(3))
 	c.offer(100, time.Second, time.Second)
 	c.drain()
-	stage, request := c.scheduler.Stage(0), &c.enqueueOnStream(1, time.Minute, 1).Request
+	stage, request := c.scheduler.Stage(0), &c.enqueueOnStream(1, deadline, 1).Request
 	for count := 1; count <= maxDeclinedCount; count++ {
 		batch := c.scheduleNextBatch()
 		stage.CompleteBatch(c.now, batch, 0, 0)
-		require.Equal(t, count < maxDeclinedCount, stage.Defer(c.now, request))
+		require.Equal(t, count < maxDeclinedCount || deadline < minLeavingSlack, stage.Defer(c.now, request))
 		stage.PauseWorker(c.now, batch, pause, []*Request{request})
 	}
 	for _, stream := range []int{1, 0, 0} {
@@ -170,8 +175,10 @@ func TestDeferredDocumentDoesNotPauseTheLastOfThreeWorkers(t *testing.T) {
 		require.Len(t, batches, 1, "stream %d", stream)
 		stage.CompleteBatch(c.now, batches[0], batches[0].Predicted, 0)
 	}
-	request.WasDeclined, request.Deadline = true, c.now+time.Hour
-	stage.Enqueue(c.now, request)
+	if deadline >= minLeavingSlack {
+		request.WasDeclined, request.Deadline = true, c.now+time.Hour
+		stage.Enqueue(c.now, request)
+	}
 	for _, isRetried := range []bool{false, true} {
 		require.Equal(t, isRetried, len(c.scheduleWithPings(pause*2/3)) > 0)
 	}

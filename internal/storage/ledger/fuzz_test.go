@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"bytes"
+	"encoding/binary"
 	"fmt"
 	"slices"
 	"strings"
@@ -12,6 +13,7 @@ import (
 
 	pb "example.com/vireo/api/vireov1"
 	"example.com/vireo/internal/protocol/wire"
+	"example.com/vireo/internal/storage/diskformat"
 	"example.com/vireo/internal/sys/testfuzz"
 )
 
@@ -38,6 +40,8 @@ func TestRawMessagesHaveTheFieldsOfTheirOriginals(t *testing.T) {
 	}
 }
 
+func isUTF8Error(err error) bool { return err != nil && strings.Contains(err.Error(), "UTF-8") }
+
 func FuzzStateMachine(f *testing.F) {
 	id := &pb.RequestID{Term: 1, Sequence: 1}
 	testfuzz.AddMutations(f,
@@ -54,9 +58,6 @@ func FuzzStateMachine(f *testing.F) {
 		if headerError != nil || saved.UnmarshalVTUnsafe(stateData) != nil || entry.decode(entryData) != nil {
 			return
 		}
-		if err := proto.Unmarshal(entryData, &wire.LogEntry{}); err != nil && strings.Contains(err.Error(), "UTF-8") { // the decoder of a sink's calls rejects that too
-			return
-		}
 		state, err := newState(saved)
 		if err != nil {
 			return
@@ -67,6 +68,9 @@ func FuzzStateMachine(f *testing.F) {
 			fillStoredRecord(&wire.StoredRecord{}, &finished)
 		}
 		content, err := encodeState(state.capture())
+		if isUTF8Error(err) && isUTF8Error(proto.Unmarshal(entryData, &wire.LogEntry{})) { // the decoder of a sink's calls rejects that too
+			return
+		}
 		require.NoError(t, err)
 		decoded, err := decodeState(content)
 		require.NoError(t, err)
@@ -94,9 +98,19 @@ func FuzzDecodeState(f *testing.F) {
 	content, err := encodeState(&wire.LedgerState{Index: 3, Chain: makeChain(1, 1)})
 	require.NoError(f, err)
 	testfuzz.AddMutations(f, content)
+	var readableHeaders []string
+	for version := range uint32(diskformat.Version + 2) {
+		header := binary.BigEndian.AppendUint32([]byte(stateFileMagic), version)
+		data := slices.Concat(header, content[checksumOffset:])
+		f.Add(data)
+		if version >= 1 && version <= diskformat.Version {
+			_, err := decodeState(data)
+			require.NoError(f, err, "version %d", version)
+			readableHeaders = append(readableHeaders, string(header))
+		}
+	}
 	f.Fuzz(func(t *testing.T, data []byte) {
-		if _, err := decodeState(data); err == nil && // it also reads the earlier formats
-			(!bytes.HasPrefix(data, content[:versionOffset]) || bytes.Compare(data[:checksumOffset], content[:checksumOffset]) > 0) {
+		if _, err := decodeState(data); err == nil && !slices.Contains(readableHeaders, string(data[:checksumOffset])) {
 			t.Fatalf("decodeState accepted the header %q", data[:checksumOffset])
 		}
 	})
