@@ -117,6 +117,26 @@ func TestDocumentThatItsServiceAlwaysDefersDoesNotStopAnotherStream(t *testing.T
 	require.Less(t, time.Since(startedAt), time.Minute, "the other stream has waited for the delay")
 }
 
+func TestRequestBehindADeferredDocumentOfItsStreamRuns(t *testing.T) {
+	t.Parallel()
+	var deferredCount atomic.Int32
+	cluster := clustertest.Start(t, newDocumentOptions(t, "deadline: 1h", "effect: none, replicas: 1", func(response http.ResponseWriter, request *http.Request) {
+		if body, _ := io.ReadAll(request.Body); string(body) == "deferred" {
+			deferredCount.Add(1)
+			response.Header().Set("Retry-After", "1")
+			response.WriteHeader(http.StatusTooManyRequests)
+		}
+	}))
+	c := &letterChain{Cluster: cluster, sdk: dialCluster(t, cluster)}
+	c.submit(t, client.Request{Stream: "team", Payload: []byte("deferred"), NoWait: true})
+	testwait.Until(t, "the document is deferred again", func() bool { return deferredCount.Load() >= 2 })
+	c.submit(t, client.Request{Stream: "team", Key: "behind", NoWait: true})
+	testwait.Until(t, "the request behind it succeeds", func() bool {
+		answer, _ := c.sdk.Get(t.Context(), client.Request{Stream: "team", Key: "behind", NoWait: true})
+		return answer.Status == client.StatusSucceeded
+	})
+}
+
 func TestBytesAfterAResponseAreNotLogged(t *testing.T) {
 	t.Parallel()
 	closed := make(chan struct{}, 1)

@@ -5,12 +5,14 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"google.golang.org/protobuf/proto"
 
 	pb "example.com/vireo/api/vireov1"
 	"example.com/vireo/internal/planning/baseline"
 	"example.com/vireo/internal/protocol/wire"
+	"example.com/vireo/internal/sys/testxfail"
 )
 
 // startIdleDispatcher hosts the first stage of chain. Its workers have the links from testWorkerLink on.
@@ -214,4 +216,21 @@ func TestCancellationAppliesAfterASlowIntent(t *testing.T) {
 	require.Empty(t, d.batches)
 	require.Equal(t, wire.ItemKind_ITEM_KIND_REVOCATION, d.reports[0].Kind)
 	require.Empty(t, d.takeInventory(d.getCell(0), 1).Sequences[1:], "the host lists more than the unacknowledged revocation")
+}
+
+func TestProgressNamesThePauseThatADeferredDocumentHasCaused(t *testing.T) {
+	d := startIdleDispatcher(t, newTestChain(pb.EffectMode_EFFECT_MODE_NONE), newHello("a", ""))
+	d.receive(d.now, 0, []*wire.Item{{Route: []uint32{0}, DueClockUs: time.Hour.Microseconds()}})
+	d.runWithProbes(100 * time.Millisecond)
+	d.sendResult(d.batches[0], wire.ItemStatus_ITEM_STATUS_DEFERRED, askForDelay(time.Minute))
+	behind := &wire.Item{Sequence: 1, Route: []uint32{0}, DueClockUs: time.Hour.Microseconds()}
+	d.receive(d.now, 0, []*wire.Item{behind})
+	d.runWithProbes(10 * time.Second)
+	require.Len(t, d.batches, 1, "the only worker is paused")
+
+	key := getItemKey(behind)
+	visit := d.stages[0].items.Find(key.computeHash(), key)
+	progress := d.inspectStage(d.now, d.stages[0], []*item{visit}).describeVisit(visit)
+	require.Equal(t, pb.ProgressState_PROGRESS_STATE_QUEUED, progress.State)
+	testxfail.ExpectFailure(t, "DSH9", func(t assert.TestingT) { assert.Regexp(t, "pause|delay", progress.Detail) })
 }
