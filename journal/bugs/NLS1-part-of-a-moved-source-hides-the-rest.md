@@ -1,11 +1,18 @@
-# NLS1: a source runs twice if a small part of it reaches the new path first
+# NLS1: a source ran twice if a small part of it reached the new path first
 
 **Found by.** The tester of the last fixes. NLS2 has the same cause.
 
 **Symptom.** After a trial with 3 rows of a moved source, 197 of 200 expired documents ran again (NLS1). A directory that was moved in two steps repeated 120 of 200 (NLS2). Release 2752578e repeats all 200.
 
-**Cause.** Since NLA9's fix, a small part becomes an import of its own with a copy of only the shared records. The next run continues that copy.
+**Cause.** A move was recognized only once, when an import was selected. Since NLA9's fix a small part became an import of its own, and the next run continued that.
 
-**Fix.** None; it is open. NLA9's fix stays, because a cancel ended another import's requests without it. Untried: copy the other finished records as unlisted, without counting them in the new import's report.
+**Fix.** Every update looks for the documents that the source has gained in the imports whose source is gone, and copies their records. That replaces the copy at the selection.
+An import that has given one part needs no majority for the next. The selection takes the import with the most shared keys, so the whole source continues the original and ends its hold.
 
-**Tests.** The expected failures `import_adopts_trial_of_moved_source.py` and `import_repeats_source_moved_in_steps.py`.
+**Tests.** `TestMovedSourceRunsOnceInAnyParts`, `TestWholeSourceContinuesItsImportWithWhatATrialHasRun` and `TestRecordsOfAnInterruptedUpdateAreDiscarded` replace the two scripts, which pass.
+
+**Cost.** A run that adds documents reads the lists of up to 16 imports whose source is gone. Before, only a first run did.
+
+**Rejected.** Copying the other records as unlisted. It needs a new stored mark, and misses a first part that consists of new or unsent documents.
+
+**Remains.** Files that leave a source which still exists are not recognized at another path.

@@ -94,7 +94,7 @@ func (r *Runner) resubmitDocuments(ctx context.Context, state State) {
 			}
 		}
 		isInDoubt := sent.State == StateSent || sent.State == StateUnknown
-		if isInDoubt && r.mayHaveUnfinishedRequest(ctx, index) || sent.State == StateAccepted && !r.readDocument(ctx, index) {
+		if isInDoubt && r.mayHaveUnfinishedRequest(ctx, index) || sent.State == StateAccepted && !r.recordRead(index, r.waitForStatus(ctx, index)) {
 			return
 		}
 		r.Store.setState(index, StatePending)

@@ -5,16 +5,11 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"maps"
 	"os"
 	"path/filepath"
 	"slices"
 	"strings"
-	"time"
 )
-
-// A source is recognized at another path by maxSampleCount documents, among the last maxMovedCandidates imports whose source is gone.
-const maxSampleCount, maxMovedCandidates = 64, 16
 
 // SetSource resolves path, which names a directory or a manifest, as the kernel does: ".." after a symbolic link leaves the link's target.
 func (s *Settings) SetSource(path string, namesDirectory bool) error {
@@ -53,15 +48,15 @@ func isSameFile(firstPath, secondPath string) bool {
 }
 
 // SelectID returns the ID of the import below root that has the same cluster, stream, key prefix and source, or else a new one.
-// documents is the content of the source, by which one that has moved is recognized. If that is only a small part of
-// an earlier import, SelectID creates the new import with the states of that part.
+// documents is the content of the source, by which one that has moved is recognized. A small part of
+// an earlier import gets a new ID, and Update copies its records.
 func SelectID(root string, settings Settings, documents []Document) (string, error) {
 	entries, err := os.ReadDir(root)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return "", err
 	}
-	var beforeRestoreID string
-	isUsed, lastRunTimes := map[string]bool{}, map[string]time.Time{}
+	var continued Directory
+	isUsed := map[string]bool{}
 	for _, entry := range entries {
 		id := entry.Name()
 		directory := Directory(filepath.Join(root, id))
@@ -72,40 +67,29 @@ func SelectID(root string, settings Settings, documents []Document) (string, err
 			if id == settings.formatLocationID() && (stored.ClusterID == settings.ClusterID || stored.ClusterID == "") {
 				return id, nil
 			}
-		case !stored.hasSameCluster(settings) || stored.Stream != settings.Stream || *stored.KeyPrefix != *settings.KeyPrefix:
+		case !stored.hasSameKeySpace(settings):
 		case isSameSource && stored.RestoreID == settings.RestoreID:
 			return id, nil
 		case isSameSource:
-			beforeRestoreID = id
-		case isAbsent(stored.Source):
-			if info, err := os.Stat(directory.getPath(progressFileName)); err == nil {
-				lastRunTimes[id] = info.ModTime()
-			}
+			continued = directory
 		}
 	}
-	if beforeRestoreID != "" {
-		return beforeRestoreID, Directory(filepath.Join(root, beforeRestoreID)).checkRestore(settings)
+	if continued == "" {
+		continued = findMovedImport(root, settings, documents)
+	}
+	if continued != "" {
+		return filepath.Base(string(continued)), continued.checkRestore(settings)
 	}
 	var newID string
 	for number := 0; newID == "" || isUsed[newID]; number++ {
 		newID = formatID(settings.Stream, settings.Source, *settings.KeyPrefix, settings.ClusterID, fmt.Sprint(number))
 	}
-	candidates := slices.SortedFunc(maps.Keys(lastRunTimes), func(a, b string) int { return lastRunTimes[b].Compare(lastRunTimes[a]) })
-	for _, id := range candidates[:min(len(candidates), maxMovedCandidates)] {
-		earlier := &Store{Directory: Directory(filepath.Join(root, id))}
-		if earlier.load() != nil {
-			continue
-		}
-		shared, listedCount := earlier.listSharedDocuments(documents)
-		if 2*len(shared) <= min(listedCount, len(documents)) || !earlier.hasSameContent(settings, shared) {
-			continue
-		}
-		if err := earlier.checkRestore(settings); err != nil || 2*len(shared) > listedCount {
-			return id, err
-		}
-		return newID, earlier.copyDocuments(Directory(filepath.Join(root, newID)), settings, shared)
-	}
 	return newID, nil
+}
+
+// hasSameKeySpace reports whether a key names the same request in s, which is stored, and in present.
+func (s Settings) hasSameKeySpace(present Settings) bool {
+	return s.KeyPrefix != nil && *s.KeyPrefix == present.getKeyPrefix() && s.Stream == present.Stream && s.hasSameCluster(present)
 }
 
 // checkRestore refuses to continue the import of a restored cluster in another copy, whose backup may be of the original.

@@ -5,6 +5,7 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 )
@@ -65,5 +66,108 @@ func TestImportOfOneRestoreIsRefusedInAnother(t *testing.T) {
 				require.Equal(t, restoreID == 1, err != nil, "%s: %v", name, err)
 			}
 		}
+	})
+}
+
+// writeNumberedFiles writes the files from first to before end into directory, and returns their manifest.
+func (h *testHost) writeNumberedFiles(directory string, first, end int) string {
+	manifest := "path\n"
+	for index := first; index < end; index++ {
+		h.writeFile(fmt.Sprint(directory, "/", index), fmt.Sprint("document ", index))
+		manifest += fmt.Sprintln(index)
+	}
+	return manifest
+}
+
+func TestMovedSourceRunsOnceInAnyParts(t *testing.T) {
+	const count = 40
+	var smallParts [][2]int
+	for first := 0; first < count; first += 2 {
+		smallParts = append(smallParts, [2]int{first, first + 2})
+	}
+	for name, parts := range map[string][][2]int{
+		"small part":                 {{0, 3}},
+		"most, and then the rest":    {{0, 30}, {30, count}},
+		"new documents":              {{count, count + 3}},
+		"part with a new document":   {{count - 2, count + 1}},
+		"few among new documents":    {{0, 3}, {count - 5, 2 * count}},
+		"more parts than candidates": smallParts,
+	} {
+		for _, usesManifests := range []bool{false, true} {
+			if usesManifests && name == "few among new documents" { // the second manifest is another import's, with few shared rows
+				continue
+			}
+			t.Run(fmt.Sprint(name, "/", usesManifests), func(t *testing.T) {
+				runOnHost(t, func(t *testing.T, h *testHost) {
+					h.writeNumberedFiles("old", 0, count)
+					h.runImport("old")
+					require.NoError(t, os.RemoveAll(h.getPath("old")))
+					totalCount := count
+					for index, part := range parts {
+						totalCount = max(totalCount, part[1])
+						h.runPart(fmt.Sprint(index), part[0], part[1], usesManifests)
+					}
+					require.Equal(t, Counts{StateSucceeded: totalCount}, h.runPart("all", 0, totalCount, usesManifests))
+					require.Len(t, h.cluster.runs, totalCount)
+				})
+			})
+		}
+	}
+}
+
+// runPart adds files to the directory "new". It imports all of that, or a manifest of the added files, which it deletes afterwards.
+func (h *testHost) runPart(name string, first, end int, usesManifest bool) Counts {
+	h.cluster.expireKeys()
+	manifest, source := h.writeNumberedFiles("new", first, end), "new"
+	if usesManifest {
+		source = "new/" + name + ".csv"
+		h.writeFile(source, manifest)
+		defer os.Remove(h.getPath(source))
+	}
+	counts := h.runImport(source)
+	// The bubble's clock does not move the kernel's, so this orders the imports by their last use.
+	time.Sleep(time.Second)
+	paths, _ := filepath.Glob(h.stateRoot + "/*/" + progressFileName)
+	for _, path := range paths {
+		if info, err := os.Stat(path); err == nil && info.ModTime().After(time.Now()) {
+			require.NoError(h.t, os.Chtimes(path, time.Time{}, time.Now()))
+		}
+	}
+	return counts
+}
+
+func TestWholeSourceContinuesItsImportWithWhatATrialHasRun(t *testing.T) {
+	runOnHost(t, func(t *testing.T, h *testHost) {
+		h.writeNumberedFiles("old", 0, 10)
+		h.writeFile("old/1", "faulty")
+		original := h.open("old")
+		require.NoError(t, original.Run(t.Context(), true))
+		original.Store.setState(0, StatePending)
+		require.NoError(t, original.Store.Save())
+		original.Store.Close()
+		require.NoError(t, os.RemoveAll(h.getPath("old")))
+		h.cluster.runs = nil
+		require.Equal(t, Counts{StateSucceeded: 2}, h.runPart("trial", 0, 2, true))
+		h.cluster.expireKeys()
+		h.writeNumberedFiles("new", 0, 10)
+		runner := h.open("new")
+		defer runner.Store.Close()
+		require.Equal(t, original.Store.Directory, runner.Store.Directory)
+		require.NoError(t, runner.Run(t.Context(), true))
+		require.Equal(t, Counts{StateSucceeded: 10}, runner.Store.GetCounts())
+		require.ElementsMatch(t, []string{"0=document 0", "1=document 1"}, h.cluster.runs)
+	})
+}
+
+func TestRecordsOfAnInterruptedUpdateAreDiscarded(t *testing.T) {
+	runOnHost(t, func(t *testing.T, h *testHost) {
+		h.writeNumberedFiles("new", 0, 1)
+		runner := h.open("new")
+		runner.Store.Close()
+		require.NoError(t, runner.Store.writeFile(recordsFileName, encodeRecords([]record{{}, {State: StateSucceeded}})))
+		h.writeNumberedFiles("new", 1, 2)
+		h.open("new").Store.Close()
+		h.runImport("new")
+		require.Len(t, h.cluster.runs, 2)
 	})
 }

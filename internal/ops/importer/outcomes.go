@@ -79,6 +79,21 @@ func (r *Runner) readDocument(ctx context.Context, index int) bool {
 	return r.recordRead(index, answer)
 }
 
+// waitForStatus repeats a read through outages, until the cluster tells whether the document's request is absent, unfinished or finished.
+// Any other answer means that ctx has ended, or that the read is invalid.
+func (r *Runner) waitForStatus(ctx context.Context, index int) client.Answer {
+	request := r.newRead(index)
+	request.NoWait = true
+	for failureCount := 0; ; failureCount++ {
+		answer, _ := r.Cluster.Get(ctx, request)
+		r.stopIfFatal(answer)
+		if ctx.Err() != nil || answer.Status != client.StatusUnknown && answer.Status != client.StatusRefused {
+			return answer
+		}
+		r.waitAfter(ctx, answer.Error, failureCount)
+	}
+}
+
 func (r *Runner) newRead(index int) client.Request {
 	return client.Request{Stream: r.Store.Settings.Stream, Key: r.Store.documents[index].Key, RequestID: r.Store.getRecord(index).getRequestID(), NoDownload: true}
 }
@@ -105,7 +120,7 @@ func (r *Runner) recordRead(index int, answer client.Answer) bool {
 	return true
 }
 
-// recordOutcome reports whether answer is an outcome. It stops the run if the error would be the same for every document.
+// recordOutcome reports whether answer is an outcome.
 func (r *Runner) recordOutcome(index int, answer client.Answer) bool {
 	r.Store.editRecord(index, func(stored *record) {
 		stored.setRequestID(answer.RequestID)
@@ -119,10 +134,15 @@ func (r *Runner) recordOutcome(index int, answer client.Answer) bool {
 	case answer.Status == client.StatusFailed:
 		r.Store.setFailure(index, StateFailed, code, answer.Error.Message)
 	default:
-		if isFatal(code) {
-			r.stop(fmt.Errorf("stream %q: %w", r.Store.Settings.Stream, answer.Error))
-		}
+		r.stopIfFatal(answer)
 		return false
 	}
 	return true
+}
+
+// stopIfFatal stops the run if the error of answer would be the same for every document.
+func (r *Runner) stopIfFatal(answer client.Answer) {
+	if isFatal(getCode(answer)) {
+		r.stop(fmt.Errorf("stream %q: %w", r.Store.Settings.Stream, answer.Error))
+	}
 }

@@ -1,10 +1,15 @@
 package importer
 
 import (
+	"context"
 	"os"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
+
+	pb "example.com/vireo/api/vireov1"
+	"example.com/vireo/client"
 )
 
 func TestResubmissionKeepsADocumentInDoubtWhoseRequestIsUnfinished(t *testing.T) {
@@ -43,4 +48,34 @@ func TestRecordWithoutFingerprintIsResubmittedOnlyIfItsContentDiffers(t *testing
 		require.Equal(t, Counts{StateSucceeded: 2, StateChanged: 1}, h.runImport("files.csv", StateChanged))
 		require.Equal(t, []string{"2=other"}, h.cluster.runs)
 	})
+}
+
+// unavailableCluster answers no read before endsAt.
+type unavailableCluster struct {
+	*fakeCluster
+	endsAt time.Time
+}
+
+func (c unavailableCluster) Get(ctx context.Context, request client.Request) (client.Answer, error) {
+	if time.Now().Before(c.endsAt) {
+		return newErrorAnswer(client.StatusUnknown, pb.CodeUnavailable), nil
+	}
+	return c.fakeCluster.Get(ctx, request)
+}
+
+func TestResubmissionWaitsThroughAnOutage(t *testing.T) {
+	for stored, resubmitted := range map[State]State{StateUnknown: StateUnknown, StateSent: StateChanged, StateAccepted: StateChanged} {
+		runOnHost(t, func(t *testing.T, h *testHost) {
+			h.writeFile("scans/a", "original")
+			runner := h.open("scans")
+			defer runner.Store.Close()
+			require.NoError(t, runner.Run(t.Context(), true))
+			runner.Store.setState(0, stored)
+			h.cluster.expireKeys()
+			h.writeFile("scans/a", "corrected")
+			runner.Cluster, runner.ResubmittedStates = unavailableCluster{h.cluster, time.Now().Add(time.Minute)}, []State{resubmitted}
+			require.NoError(t, runner.Run(t.Context(), true))
+			require.Equal(t, Counts{StateSucceeded: 1}, runner.Store.GetCounts(), stored)
+		})
+	}
 }

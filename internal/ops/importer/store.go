@@ -169,21 +169,24 @@ func (s *Store) writeDocuments() error {
 // takes ownership of documents.
 func (s *Store) Update(settings Settings, documents []Document) error {
 	oldCount := len(s.documents)
+	if err := s.recordsFile.Truncate(int64(oldCount) * recordBytes); err != nil { // an interrupted Update leaves copied records
+		return err
+	}
+	firstArrivingIndex := oldCount
+	if settings.Source != s.Settings.Source {
+		firstArrivingIndex = 0
+	}
 	s.Settings = settings
 	if oldCount == 0 {
 		s.documents = documents
-		if err := s.recordsFile.Truncate(0); err != nil { // an interrupted copyDocuments leaves records
-			return err
-		}
 	} else if s.mergeDocuments(documents); len(s.documents) > MaxDocumentCount {
 		return errTooManyDocuments
 	}
 	s.counts[StatePending] += len(s.documents) - oldCount
 	s.records = append(s.records, make([]record, len(s.documents)-oldCount)...)
-	return s.saveSource()
-}
-
-func (s *Store) saveSource() error {
+	if err := s.copyMovedRecords(firstArrivingIndex); err != nil {
+		return err
+	}
 	// In this order, a crash leaves a record for every document.
 	if err := cmp.Or(s.recordsFile.Truncate(int64(len(s.records))*recordBytes), s.Save(), s.recordsFile.Sync()); err != nil {
 		return err

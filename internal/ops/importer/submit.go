@@ -97,9 +97,7 @@ func (r *Runner) submitDocument(ctx context.Context, index int) {
 }
 
 func (r *Runner) mayHaveUnfinishedRequest(ctx context.Context, index int) bool {
-	request := r.newRead(index)
-	request.NoWait = true
-	answer, _ := r.Cluster.Get(ctx, request)
+	answer := r.waitForStatus(ctx, index)
 	return answer.Status != client.StatusSucceeded && answer.Status != client.StatusFailed && getCode(answer) != pb.CodeNotFound
 }
 
