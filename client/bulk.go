@@ -11,6 +11,7 @@ import (
 )
 
 // SubmitMany submits up to pb.MaxBulkCount requests as Submit does with NoWait, and returns their answers in order.
+// A request waits for the answer to an earlier one with its key.
 // It limits the bytes in flight, so that a large call does not fill the send queue. After ctx has ended, a request
 // that was not sent is StatusRefused, or StatusUnknown if it is a resend. The error means that none was sent.
 func (c *Client) SubmitMany(ctx context.Context, requests []Request) ([]Answer, error) {
@@ -24,6 +25,7 @@ func (c *Client) SubmitMany(ctx context.Context, requests []Request) ([]Answer, 
 	}
 	window := semaphore.NewWeighted(maxSlowQueuedBytes)
 	var waits sync.WaitGroup
+	lastAnswered := make(map[[2]string]chan struct{}, len(calls)) // by stream and key
 	for index, call := range calls {
 		sizeBytes := int64(call.getSizeBytes())
 		if reader := call.request.PayloadReader; reader != nil {
@@ -34,8 +36,19 @@ func (c *Client) SubmitMany(ctx context.Context, requests []Request) ([]Answer, 
 			call.finishUnresolved(StatusRefused, &Error{pb.CodeUnavailable, err.Error()})
 			continue
 		}
+		name := [2]string{call.request.Stream, call.request.Key}
+		previousAnswered, answered := lastAnswered[name], make(chan struct{})
+		lastAnswered[name] = answered
 		waits.Go(func() {
 			defer window.Release(sizeBytes)
+			defer close(answered)
+			if previousAnswered != nil {
+				<-previousAnswered
+				if err := ctx.Err(); err != nil {
+					call.finishUnresolved(StatusRefused, &Error{pb.CodeUnavailable, err.Error()})
+					return
+				}
+			}
 			answer, err := c.waitForAnswer(ctx, call)
 			if answers[index] = answer; err != nil && answer.Error == nil {
 				answers[index].Error = &Error{pb.CodeUnavailable, err.Error()}

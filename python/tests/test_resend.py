@@ -429,6 +429,20 @@ def test_bulk_resends_only_requests_in_doubt_and_never_reports_them_as_refused(
     assert len(set(gateway.first_sent_times)) == 1
 
 
+def test_bulk_sends_a_key_again_only_after_its_earlier_request_has_an_answer(
+    gateway: ScriptedGateway,
+) -> None:
+    gateway.steps = [
+        create_bulk_step(a=(504, {"status": "unknown"}, 0), b=ACCEPTED),
+        create_bulk_step(a=ACCEPTED),
+    ]
+    with vireo.Client(vireo.Config([gateway.url], "token")) as client:
+        types = ("a1", "a2", "b")
+        client.submit_many("team", [{"key": t[0], "payload": b"", "type": t} for t in types])
+    sent = [[r["type"] for r in json.loads(body)["requests"]] for body in gateway.bodies]
+    assert sent == [["a1", "b"], ["a1"], ["a2"]]
+
+
 def test_bulk_divides_a_large_body_and_refuses_what_exceeds_a_limit(
     gateway: ScriptedGateway,
 ) -> None:

@@ -58,7 +58,10 @@ export class BulkCall implements Operation<BulkAnswer[]> {
     if (!first) throw new RangeError("every request has its answer");
     const { attemptClass } = first.call;
     let sizeBytes = 0;
+    const seenKeys = new Set<string>();
     this.#sent = [...this.#pending].filter((request) => {
+      if (seenKeys.has(request.call.key)) return false; // it waits for the answer to the earlier request
+      seenKeys.add(request.call.key);
       if (request.call.attemptClass !== attemptClass) return false;
       sizeBytes += Buffer.byteLength(request.encoded);
       return request === first || sizeBytes <= MAX_BODY_BYTES;

@@ -372,6 +372,16 @@ test("a string payload with an unpaired surrogate is not sent", async (context) 
   assert.equal(attempts.length, 0);
 });
 
+test("a bulk call sends a key again only after its earlier request has an answer", async (context) => {
+  const { client, bodyParts } = await startGateway(context, [createFailure(401, undefined, "unauthenticated")]);
+  await client.submitMany(
+    "s",
+    ["a", "a", "b"].map((key) => ({ key, payload: "" })),
+  );
+  const sent = Buffer.concat(bodyParts).toString();
+  assert.deepEqual(sent.match(/requests|(?<="key":")\w/g), ["requests", "a", "b", "requests", "a"]);
+});
+
 test("a bulk call escapes a key with quotes", async (context) => {
   const { client, bodyParts } = await startGateway(context, [createFailure(401, undefined, "unauthenticated")]);
   await client.submitMany("s", [{ key: '"k"', payload: "😀" }]);

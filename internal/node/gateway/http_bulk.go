@@ -85,13 +85,32 @@ func (g *Gateway) serveBulk(response http.ResponseWriter, request *http.Request)
 	}
 	answers := make([]*answerjson.Document, len(requests))
 	var calls sync.WaitGroup
-	for index := range requests {
+	for _, indexes := range groupIndexesByKey(requests) {
 		calls.Go(func() {
-			answers[index] = newBulkAnswer(shared.Request.Stream, requests[index].Key, submit(&requests[index]))
+			var reply *pb.Reply
+			for _, index := range indexes {
+				if reply.GetStatus() != pb.Status_STATUS_UNKNOWN { // otherwise the request could overtake the one in doubt
+					reply = submit(&requests[index])
+				}
+				answers[index] = newBulkAnswer(shared.Request.Stream, requests[index].Key, reply)
+			}
 		})
 	}
 	calls.Wait()
 	g.writeBody(response, http.StatusOK, encodeJSON(map[string]any{"answers": answers}))
+}
+
+// groupIndexesByKey keeps the order of requests, within a group and among the groups' first indexes.
+func groupIndexesByKey(requests []bulkRequest) (groups [][]int) {
+	groupIndexes := make(map[string]int, len(requests))
+	for index, request := range requests {
+		if groupIndex, isKnown := groupIndexes[request.Key]; isKnown {
+			groups[groupIndex] = append(groups[groupIndex], index)
+		} else {
+			groupIndexes[request.Key], groups = len(groups), append(groups, []int{index})
+		}
+	}
+	return groups
 }
 
 func listBulkParameters() []string { return []string{"wait", "elapsed_ms"} }

@@ -3,12 +3,15 @@ package gateway
 import (
 	"crypto/rand"
 	"encoding/json"
+	"fmt"
 	"io"
 	"net/http"
+	"slices"
 	"strconv"
 	"strings"
 	"testing"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	pb "example.com/vireo/api/vireov1"
@@ -59,6 +62,24 @@ func TestBulkAnswersEachRequestByItself(t *testing.T) {
 	require.Equal(t, "refused overloaded", g.postBulk("", requests...)[1])
 	require.Equal(t, []string{"accepted duplicate", "unknown overloaded"}, g.postBulk("?elapsed_ms=5", requests...), "a resend is never refused")
 	testwait.Until(t, "the buffers are released", func() bool { return g.bufferedBytes.Load() == 0 })
+}
+
+func TestBulkAcceptsTheFirstRequestOfAKey(t *testing.T) {
+	const keyCount = 100
+	cluster := startCluster(t, 1)
+	g := cluster.startGateway(Options{})
+	var bodies []string
+	var requests []client.Request
+	for index := range 2 * keyCount {
+		bodies = append(bodies, fmt.Sprintf(`{"key": "http-%d", "text": "%d"}`, index/2, index%2))
+		requests = append(requests, client.Request{Stream: "team-a", Key: fmt.Sprint("sdk-", index/2), Payload: []byte{byte(index % 2)}})
+	}
+	assert.Equal(t, slices.Repeat([]string{"accepted", "error conflict"}, keyCount), g.postBulk("", bodies...))
+	answers, err := dialClient(t, teamToken, g).SubmitMany(t.Context(), requests)
+	require.NoError(t, err)
+	for index := 0; index < len(answers); index += 2 {
+		require.NotEqual(t, client.StatusError, answers[index].Status, "%v", answers[index].Error)
+	}
 }
 
 func TestBulkWithAnErrorStatusStartsNoRequest(t *testing.T) {

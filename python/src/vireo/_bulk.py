@@ -88,7 +88,11 @@ class BulkCall:
         first, _ = next(iter(self._pending.values()))
         parts: list[bytes] = []
         self._sent_indexes, size_bytes = [], 0
+        seen_keys: set[str] = set()
         for index, (call, encoded) in self._pending.items():
+            if call.key in seen_keys:  # it waits for the answer to the earlier request
+                continue
+            seen_keys.add(call.key)
             is_alike = call.get_attempt_class() == first.get_attempt_class()
             if is_alike and (not parts or size_bytes + len(encoded) <= MAX_BODY_BYTES):
                 call.gateway_index = self._gateway_index
