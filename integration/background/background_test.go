@@ -155,6 +155,22 @@ func TestRestoreKeepsTheBacklogAndRepeatsNoEffect(t *testing.T) {
 	require.False(t, c.get("import", imported[0]).CompletedLate)
 }
 
+func TestRerunCountsTheBacklogThatAnEarlierRestoreHasFailed(t *testing.T) {
+	t.Parallel()
+	c, later := startCluster(t, 1), listKeys("later-", 100)
+	require.NoError(t, c.admin.HoldStage(c.newContext(), "decode"))
+	c.enqueueAll("import", listKeys("failed-", 100))
+	// The restores apply this chain. The backlog of "import" never has its turn, and "scan" gets an effect.
+	imported, scanned := c.options.Chain.Streams[0], c.options.Chain.Streams[1]
+	imported.Paused, scanned.Route = true, imported.Route
+	c.restore(c.takeBackup(), backup.Parameters{})
+	c.enqueueAll("scan", later)
+	failedCount := int(c.readBacklog("import").Count)
+	require.Positive(t, failedCount)
+	plan := c.restore(c.takeBackup(), backup.Parameters{RerunsUnfinished: true})
+	require.Equal(t, []int{len(later), failedCount}, []int{plan.RerunCount, plan.FailedCount})
+}
+
 func TestBacklogLeavesHalfOfTheDiskToOtherStreams(t *testing.T) {
 	t.Parallel()
 	clustertest.RunInMountNamespace(t, func() {

@@ -147,6 +147,8 @@ func (p *CellPlan) buildLog(state *wire.LedgerState, shared, settings *pb.Chain,
 		if waitingInDoubtCount > 0 {
 			entries[0].DoubtTerm = state.Term // they may be millions, so each fails when it would start
 		}
+	} else if p.FailedCount, err = countEarlierFailures(p.directory, state); err != nil {
+		return err
 	}
 	p.state, p.RerunCount = state, len(state.Unfinished)+waitingCount-partCount-p.FailedCount
 	p.clock = wire.FromMicroseconds(state.ClockUs)
@@ -228,6 +230,21 @@ func countWaitingRequests(state *wire.LedgerState) (count, inDoubtCount int) {
 		}
 	}
 	return count, inDoubtCount
+}
+
+// countEarlierFailures counts the waiting requests that an earlier restore has failed, and whose turn has not come.
+// No later restore runs them, since its operator vouches only for the time after its own backup.
+func countEarlierFailures(directory string, state *wire.LedgerState) (count int, err error) {
+	if state.DoubtTerm == 0 {
+		return 0, nil
+	}
+	err = ledger.ScanSnapshotQueues(directory, state, func(accept *wire.Accept) error {
+		if accept.Id.Term <= state.DoubtTerm && ledger.HasEffect(state.Chain, accept.Route) {
+			count++
+		}
+		return nil
+	})
+	return count, err
 }
 
 func buildFailureEntries(requests []unfinishedRequest, chain *pb.Chain, failedAt time.Time) (entries []*wire.LogEntry) {
