@@ -34,6 +34,30 @@ func TestReplacementAtAnAliasOfAMemberIsRefused(t *testing.T) {
 	require.ErrorContains(t, err, `belongs to log node "log-0"`)
 }
 
+func TestNodeOfAnotherRoleLendsNoZoneToAMemberOrAGateway(t *testing.T) {
+	members := startMembers(t, 3, "none")
+	leaderIndex, admin := connectAdmin(t, members...)
+	leader := members[leaderIndex]
+	leader.connectGateway()
+	for role, channel := range map[pki.Role]transport.Channel{pki.RoleWorker: transport.ChannelWorker, pki.RoleDispatcher: transport.ChannelDispatch} {
+		for _, name := range []string{"log-0", "log-1", "log-2", "gateway"} {
+			dialer := transport.Dialer{Credentials: leader.loadRole(role).Credentials, Name: name, Zone: "other"}
+			connection, err := dialer.Dial(t.Context(), leader.address, channel)
+			require.NoError(t, err)
+			t.Cleanup(func() { _ = connection.Close() })
+		}
+	}
+	var status *pb.CellStatus
+	testwait.Until(t, "the gateway is listed", func() bool {
+		status, _ = admin.GetStatus(t.Context(), &pb.GetStatusRequest{})
+		return len(status.GetGateways()) > 0
+	})
+	for _, member := range status.Members {
+		require.Empty(t, member.Zone, member.Name)
+	}
+	require.Empty(t, status.Zones)
+}
+
 func TestEveryMemberAnnouncesTheAddressesOfItsCell(t *testing.T) {
 	for _, member := range startMembers(t, 3, "none") {
 		link := member.dial(pki.RoleGateway, transport.ChannelGateway, &wire.FromGateway{Hello: &wire.GatewayHello{CellCount: 1}})

@@ -11,6 +11,7 @@ import (
 
 	pb "example.com/vireo/api/vireov1"
 	"example.com/vireo/internal/core/nodelist"
+	"example.com/vireo/internal/protocol/pki"
 	"example.com/vireo/internal/protocol/wire"
 	"example.com/vireo/internal/storage/raftlog"
 )
@@ -21,17 +22,17 @@ const nodeUpdateInterval = 500 * time.Millisecond
 // trackNodes keeps the logged pb.NodeList current, and replaces lost members, until the term ends.
 func (l *leader) trackNodes() {
 	for err := error(nil); err == nil; err = l.sleep(nodeUpdateInterval) {
-		members, zones := l.node.log.Status().Members, l.node.listZones()
+		members, gatewayZones := l.node.log.Status().Members, l.node.listZones(pki.RoleGateway)
 		l.node.replaceLostMember(members)
 		// Waiting keeps a stalled loop from running several updates at once.
 		_, _ = call(l.ctx, l, func(finish func(struct{}, error)) { // it fails only when the term ends
-			l.updateNodes(members, zones)
+			l.updateNodes(members, gatewayZones)
 			finish(struct{}{}, nil)
 		})
 	}
 }
 
-func (l *leader) updateNodes(members []raftlog.MemberStatus, zones map[string]string) {
+func (l *leader) updateNodes(members []raftlog.MemberStatus, gatewayZones map[string]string) {
 	var memberNames []string
 	for _, member := range members {
 		memberNames = append(memberNames, member.Name)
@@ -45,7 +46,7 @@ func (l *leader) updateNodes(members []raftlog.MemberStatus, zones map[string]st
 	}
 	isServing := func(p *peer) bool { return p.isGateway && !p.isDraining.Load() && int64(l.now) < p.silentAt.Load() }
 	for _, gateway := range l.node.peers.selectPeers(isServing) {
-		observations = append(observations, nodelist.Observation{Role: nodelist.RoleGateway, Name: gateway.name, HasGeneratedName: gateway.hasGeneratedName, Zone: zones[gateway.name]})
+		observations = append(observations, nodelist.Observation{Role: nodelist.RoleGateway, Name: gateway.name, HasGeneratedName: gateway.hasGeneratedName, Zone: gatewayZones[gateway.name]})
 	}
 	for _, worker := range l.core.PollWorkers() {
 		if worker.State == pb.NodeStatus_STATE_DRAINED {

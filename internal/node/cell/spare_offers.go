@@ -10,6 +10,8 @@ import (
 	"time"
 
 	pb "example.com/vireo/api/vireov1"
+	"example.com/vireo/internal/core/nodelist"
+	"example.com/vireo/internal/protocol/pki"
 	"example.com/vireo/internal/protocol/transport"
 	"example.com/vireo/internal/protocol/wire"
 	"example.com/vireo/internal/storage/raftlog"
@@ -89,27 +91,30 @@ func (n *Node) replaceLostMember(members []raftlog.MemberStatus) {
 	if !slices.ContainsFunc(members, func(member raftlog.MemberStatus) bool { return !member.Active }) {
 		return
 	}
-	if _, newName := n.log.ReplaceLostMember(n.listSpares(members), n.listZones()); newName != "" {
+	if _, newName := n.log.ReplaceLostMember(n.listSpares(members), n.listZones(pki.RoleLog)); newName != "" {
 		n.spares.replacementCount.Add(1)
 	}
 }
 
-// listZones returns the zone of each connected node that has one, by name. The topology has those of the other log nodes.
-func (n *Node) listZones() map[string]string {
+// listZones returns the zones of the nodes with role, by name. Nodes with different roles may have one name.
+// It knows the connected ones, and the log nodes of the topology.
+func (n *Node) listZones(role pki.Role) map[string]string {
 	zones := map[string]string{}
-	for _, member := range slices.Concat(n.identity.Members, n.identity.Spares) {
-		zones[member.Name] = member.Zone
-	}
-	for _, caller := range n.mux.ListCallers() {
+	for _, caller := range n.mux.ListCallers(role) {
 		zones[caller.Name] = cmp.Or(caller.Zone, zones[caller.Name])
 	}
-	zones[n.name] = n.dialer.Zone
+	if role == pki.RoleLog {
+		for _, member := range slices.Concat(n.identity.Members, n.identity.Spares) {
+			zones[member.Name] = cmp.Or(zones[member.Name], member.Zone)
+		}
+		zones[n.name] = n.dialer.Zone
+	}
 	return zones
 }
 
 // addMemberStatuses adds the members, the spares and the zones to cellStatus.
 func (n *Node) addMemberStatuses(cellStatus *pb.CellStatus) {
-	members, zones := n.log.Status().Members, n.listZones()
+	members, zones := n.log.Status().Members, n.listZones(pki.RoleLog)
 	for _, member := range members {
 		cellStatus.Members = append(cellStatus.Members, &pb.MemberStatus{
 			Name: member.Name, Address: member.Address, Voter: member.Voter, Active: member.Active, LagEntries: member.LagEntries,
@@ -122,15 +127,17 @@ func (n *Node) addMemberStatuses(cellStatus *pb.CellStatus) {
 		})
 	}
 	cellStatus.Zones = map[string]string{}
-	names := slices.Clone(cellStatus.Gateways)
+	zonesByRole := map[string]map[string]string{
+		nodelist.RoleLog: zones, nodelist.RoleDispatcher: n.listZones(pki.RoleDispatcher),
+		nodelist.RoleGateway: n.listZones(pki.RoleGateway), nodelist.RoleWorker: n.listZones(pki.RoleWorker),
+	}
 	for _, node := range cellStatus.Nodes {
-		names = append(names, node.Name)
+		cellStatus.Zones[node.Name] = cmp.Or(zonesByRole[node.Role][node.Name], cellStatus.Zones[node.Name])
 	}
-	for _, name := range names {
-		if zones[name] != "" {
-			cellStatus.Zones[name] = zones[name]
-		}
+	for _, name := range cellStatus.Gateways { // the check of a zone relies on these
+		cellStatus.Zones[name] = zonesByRole[nodelist.RoleGateway][name]
 	}
+	maps.DeleteFunc(cellStatus.Zones, func(_, zone string) bool { return zone == "" })
 }
 
 // listZoneMembers returns the members that may be in zone, which includes those whose zone is unknown. It returns nil for "".
@@ -138,7 +145,7 @@ func (n *Node) listZoneMembers(zone string) (names []string) {
 	if zone == "" {
 		return nil
 	}
-	zones := n.listZones()
+	zones := n.listZones(pki.RoleLog)
 	for _, member := range n.log.Status().Members {
 		if cmp.Or(zones[member.Name], zone) == zone {
 			names = append(names, member.Name)

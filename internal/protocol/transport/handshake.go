@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"maps"
 	"net"
 	"slices"
 	"sync"
@@ -15,6 +14,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"example.com/vireo/internal/protocol/feature"
+	"example.com/vireo/internal/protocol/pki"
 	"example.com/vireo/internal/protocol/wire"
 )
 
@@ -54,9 +54,15 @@ func CheckFeatureLevel(node *wire.NodeInfo, level uint32) error {
 type callerTable struct {
 	mutex sync.Mutex
 	// callers is keyed by the socket beneath TLS.
-	callers map[net.Conn]*wire.NodeInfo
+	callers map[net.Conn]identifiedCaller
 	// requiredLevel changes only under mutex, and never falls.
 	requiredLevel atomic.Uint32
+}
+
+// identifiedCaller is a caller's description of itself, and the role in its certificate.
+type identifiedCaller struct {
+	*wire.NodeInfo
+	role pki.Role
 }
 
 // greetCaller adds the caller of secure, which runs on socket, unless its feature level is too low.
@@ -73,7 +79,7 @@ func (t *callerTable) greetCaller(secure *tls.Conn, socket net.Conn, greeting *w
 	if err := CheckFeatureLevel(caller, t.requiredLevel.Load()); err != nil {
 		return err
 	}
-	t.callers[socket] = caller
+	t.callers[socket] = identifiedCaller{caller, pki.ReadRole(secure.ConnectionState().PeerCertificates[0])}
 	return nil
 }
 
@@ -83,7 +89,7 @@ func (t *callerTable) findOldestNode() *wire.NodeInfo {
 	oldest := &wire.NodeInfo{FeatureLevel: feature.Supported}
 	for _, caller := range t.callers {
 		if caller.FeatureLevel < oldest.FeatureLevel {
-			oldest = caller
+			oldest = caller.NodeInfo
 		}
 	}
 	return oldest
@@ -105,11 +111,16 @@ func (mux *Mux) BuildGreeting() *wire.ServerGreeting {
 // AnnounceStop tells every later caller that the node is about to exit.
 func (mux *Mux) AnnounceStop() { mux.isStopping.Store(true) }
 
-// ListCallers describes the caller of each open connection.
-func (mux *Mux) ListCallers() []*wire.NodeInfo {
+// ListCallers describes the caller of each open connection. If roles is not empty, it omits those with another role.
+func (mux *Mux) ListCallers(roles ...pki.Role) (callers []*wire.NodeInfo) {
 	mux.callers.mutex.Lock()
 	defer mux.callers.mutex.Unlock()
-	return slices.Collect(maps.Values(mux.callers.callers))
+	for _, caller := range mux.callers.callers {
+		if len(roles) == 0 || slices.Contains(roles, caller.role) {
+			callers = append(callers, caller.NodeInfo)
+		}
+	}
+	return callers
 }
 
 // IdentifyCaller describes the caller of a connection that a Listener of mux has returned. It returns nil once that is closed.
@@ -117,7 +128,7 @@ func (mux *Mux) IdentifyCaller(connection net.Conn) *wire.NodeInfo {
 	socket := connection.(*tls.Conn).NetConn().(*corkedConnection).Conn
 	mux.callers.mutex.Lock()
 	defer mux.callers.mutex.Unlock()
-	return mux.callers.callers[socket]
+	return mux.callers.callers[socket].NodeInfo
 }
 
 // RequireFeatureLevel closes the connections of callers below level, and refuses such

@@ -74,7 +74,7 @@ func ListenAsNode(identity *wire.LogNodeIdentity, zone, address string, credenti
 		logNode:   identity,
 		zone:      zone,
 		listeners: make(map[string]channelListener),
-		callers:   callerTable{callers: make(map[net.Conn]*wire.NodeInfo)},
+		callers:   callerTable{callers: make(map[net.Conn]identifiedCaller)},
 		warnings:  rate.Sometimes{Interval: time.Second},
 		cancel:    cancel,
 
