@@ -82,6 +82,7 @@ func newGatewayCommand() *cobra.Command {
 			}
 			options.Name, options.Cells, options.Dialer = environment.Name, environment.Cells, environment.Dialer
 			options.ClusterID, options.AddedCellCount = environment.ClusterID, environment.AddedCellCount
+			options.CountUnseenAdditions = environment.ReloadUnseenAdditionCount
 			options.Logger, options.Registerer = environment.Logger, environment.Registry
 			options.Objects = objectstore.NewOpener(environment.ClusterID, environment.Directory)
 			options.RequestThreads = tuner.RequestThreads

@@ -170,6 +170,29 @@ func TestRunningNodesReturnToTheFormerMembersWithTheirTopology(t *testing.T) {
 	require.Contains(t, c.readKey("recovered"), pb.CodeNotFound)
 }
 
+// The log nodes' file predates a recovery and an addition. The gateway's is that after the return.
+func TestFormerMembersLearnOfAnAddedCellFromAGateway(t *testing.T) {
+	t.Parallel()
+	c, grownFile := startGrowingCluster(t, "24h")
+	c.submit("first", true)
+	output, key := provision.Layout(t.TempDir()), findMovingKey("added")
+	runCommand(t, c.binary, c.addAdminFlags("cell", "init", "--config", grownFile, "--output-dir", string(output))...)
+	c.installTopology(string(output), pki.RoleGateway)
+	node, err := config.LoadNode(c.layout.GetRoleDirectory(pki.RoleGateway))
+	require.NoError(t, err)
+	node.ListingHistoryIDs = map[int]uint64{0: 7}
+	require.NoError(t, provision.WriteTopologyFile(node.Directory, node.Topology))
+	c.stop("gateway")
+	c.startGateway()
+	c.waitUntilKeyIsHeldBack(key)
+
+	c.startPreparedCell(output)
+	testwait.Until(t, "the cell is added", func() bool {
+		return exec.CommandContext(t.Context(), c.binary, c.addAdminFlags("cell", "add", "--config", grownFile)...).Run() == nil
+	})
+	c.submit(key, true)
+}
+
 func TestRunningGatewayLeavesTheFormerMembersWhenItsTopologyChanges(t *testing.T) {
 	t.Parallel()
 	c, _ := startGrowingCluster(t, "24h")

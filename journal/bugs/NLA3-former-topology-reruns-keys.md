@@ -1,11 +1,18 @@
-# NLA3: former members with their own `topology.json` run an added cell's keys again (open)
+# NLA3: former members with their own `topology.json` ran an added cell's keys again
 
 **Found by.** The tester of the later fixes.
 
 **Symptom.** 16 of 16 ran twice at an `at_most_once` stage after a return. It is the rest of NOP3.
 
-**Cause.** `CountUnseenAdditions` reads only the node's own file, which knows neither the recovery nor the cell. A gateway whose file knows both serves the cell regardless.
+**Cause.** `CountUnseenAdditions` read only the node's own file, which knew neither the recovery nor the cell.
 
-**Fix.** None in the code, and none was attempted. The steps of the return now say to copy the current file. A fix would have a gateway or an added cell refuse a leader whose file lists fewer cells in another listing history.
+**Fix.** A gateway's hello has the count of its present file. The log node adopts a higher one before it reads that gateway's submissions, and holds the keys back until `cell add` is repeated.
+Unlike the count that [K1](K1-recovery-loses-fence.md) removed, this one is 0 except after a return, so it needs no waiting period.
 
-**Tests.** `operations/return_with_former_topology_reruns_keys.py`, an expected failure.
+**Test.** `TestFormerMembersLearnOfAnAddedCellFromAGateway` replaces the script, which passes.
+
+**Cost.** One field in `GatewayHello`.
+
+**Rejected.** A gateway that refuses such a leader would stop the keys that never moved too.
+
+**Remains** for a gateway whose file also predates the recovery, until one with the current file has connected. Those nodes have the inputs of a cluster that was never recovered.

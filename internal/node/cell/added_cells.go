@@ -30,7 +30,13 @@ func (l *leader) getPossibleFence() slot.Fence {
 
 // countPossibleCells includes the cells whose addition a forced recovery, or a return to former members, may have lost.
 func (n *Node) countPossibleCells(chain *pb.Chain) int {
-	return max(n.identity.countCells(chain), n.identity.OriginalCellCount+max(n.ledger.GetMinAddedCellCount(), n.unseenAdditionCount))
+	return max(n.identity.countCells(chain), n.identity.OriginalCellCount+max(n.ledger.GetMinAddedCellCount(), int(n.unseenAdditionCount.Load())))
+}
+
+func (n *Node) raiseUnseenAdditionCount(count uint32) {
+	for known := uint32(0); known < count && !n.unseenAdditionCount.CompareAndSwap(known, count); {
+		known = n.unseenAdditionCount.Load()
+	}
 }
 
 func (l *leader) describeLostFence() string {

@@ -53,6 +53,7 @@ func (n *Node) serveGateway(link *transport.Link) error {
 			hello.GetName(), hello.GetCell(), hello.GetCellCount(), n.name, n.identity.Cell, n.identity.OriginalCellCount)
 		return n.reject(link, &wire.ToGateway{Rejection: reason}, reason)
 	}
+	n.raiseUnseenAdditionCount(hello.GetUnseenAdditionCount())
 	connectedAt := n.getTime()
 	gateway := n.peers.add(link, hello)
 	defer n.peers.remove(gateway)

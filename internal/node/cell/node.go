@@ -60,8 +60,8 @@ type Options struct {
 
 // Node is a running log node.
 type Node struct {
-	// unseenAdditionCount is the result of config.Topology.CountUnseenAdditions at the start.
-	unseenAdditionCount int
+	// unseenAdditionCount is the highest result of config.Topology.CountUnseenAdditions, for the node's file and those of its gateways.
+	unseenAdditionCount atomic.Uint32
 
 	name        string
 	identity    identity
@@ -135,7 +135,7 @@ func Open(options Options) (*Node, error) {
 	if err != nil {
 		return nil, errors.Join(err, n.mux.Close())
 	}
-	n.unseenAdditionCount = options.Cluster.CountUnseenAdditions(id.Cell)
+	n.raiseUnseenAdditionCount(uint32(options.Cluster.CountUnseenAdditions(id.Cell)))
 	n.enforceFeatureLevel()
 	n.clocks = clockExchange{name: n.name, getTime: n.getTime, readWallClock: wallclock.Read, listVoterNames: n.listVoterNames}
 	if options.ReadWallClock != nil {

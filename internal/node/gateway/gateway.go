@@ -75,6 +75,8 @@ type Options struct {
 	Cells          []config.Cell
 	AddedCellCount int
 	Dialer         transport.Dialer
+	// CountUnseenAdditions, if set, is that of the present config.Topology.
+	CountUnseenAdditions func(cell int) int
 	// GetCertificate turns TLS on, and is called for each handshake. Without it,
 	// Serve accepts only a loopback listener, unless AllowPlaintext is set.
 	GetCertificate func() *tls.Certificate

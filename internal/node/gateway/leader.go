@@ -122,6 +122,9 @@ func (r *route) serveLink(address string, link *transport.Link, members *transpo
 		Name: r.gateway.options.Name, HasGeneratedName: r.gateway.options.HasGeneratedName,
 		Cell: uint32(r.cell), CellCount: uint32(r.gateway.countOriginalCells()),
 	}
+	if countAdditions := r.gateway.options.CountUnseenAdditions; countAdditions != nil {
+		hello.UnseenAdditionCount = uint32(countAdditions(r.cell))
+	}
 	if err := link.Send(&wire.FromGateway{Hello: hello}); err != nil {
 		return err
 	}

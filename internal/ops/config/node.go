@@ -188,6 +188,15 @@ func (node *Node) ReloadCells() []Cell {
 	return topology.Cells
 }
 
+// ReloadUnseenAdditionCount returns CountUnseenAdditions of the present topology file, or of the first one if that is unusable.
+func (node *Node) ReloadUnseenAdditionCount(cellIndex int) int {
+	topology, isUsable := node.reloadTopology()
+	if !isUsable {
+		topology = node.Topology
+	}
+	return topology.CountUnseenAdditions(cellIndex)
+}
+
 // ReloadAddresses returns the result of ReloadSeeds for one cell, or nil.
 func (node *Node) ReloadAddresses(cellIndex int) []string {
 	cells := node.ReloadSeeds()

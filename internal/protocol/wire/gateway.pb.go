@@ -271,8 +271,10 @@ type GatewayHello struct {
 	CellCount uint32 `protobuf:"varint,3,opt,name=cell_count,json=cellCount,proto3" json:"cell_count,omitempty"`
 	// As in HostHello.
 	HasGeneratedName bool `protobuf:"varint,21,opt,name=has_generated_name,json=hasGeneratedName,proto3" json:"has_generated_name,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The result of config.Topology.CountUnseenAdditions for the gateway's file. A former member's file may be older.
+	UnseenAdditionCount uint32 `protobuf:"varint,22,opt,name=unseen_addition_count,json=unseenAdditionCount,proto3" json:"unseen_addition_count,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *GatewayHello) Reset() {
@@ -331,6 +333,13 @@ func (x *GatewayHello) GetHasGeneratedName() bool {
 		return x.HasGeneratedName
 	}
 	return false
+}
+
+func (x *GatewayHello) GetUnseenAdditionCount() uint32 {
+	if x != nil {
+		return x.UnseenAdditionCount
+	}
+	return 0
 }
 
 // Submission is answered by a Reply with its tag: one that ends it, or
@@ -812,13 +821,14 @@ const file_internal_protocol_wire_gateway_proto_rawDesc = "" +
 	"\x0fpartition_loads\x18d \x03(\v2\x19.vireo.wire.PartitionLoadR\x0epartitionLoads\"Z\n" +
 	"\rRefusalReport\x12\x15\n" +
 	"\x06age_us\x18\x01 \x01(\x03R\x05ageUs\x122\n" +
-	"\astreams\x18\x02 \x03(\v2\x18.vireo.v1.StreamIntervalR\astreams\"\x89\x01\n" +
+	"\astreams\x18\x02 \x03(\v2\x18.vireo.v1.StreamIntervalR\astreams\"\xbd\x01\n" +
 	"\fGatewayHello\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04cell\x18\x02 \x01(\rR\x04cell\x12\x1d\n" +
 	"\n" +
 	"cell_count\x18\x03 \x01(\rR\tcellCount\x12,\n" +
-	"\x12has_generated_name\x18\x15 \x01(\bR\x10hasGeneratedNameJ\x04\b\x04\x10\x05\"\xca\x05\n" +
+	"\x12has_generated_name\x18\x15 \x01(\bR\x10hasGeneratedName\x122\n" +
+	"\x15unseen_addition_count\x18\x16 \x01(\rR\x13unseenAdditionCountJ\x04\b\x04\x10\x05\"\xca\x05\n" +
 	"\n" +
 	"Submission\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x12+\n" +

@@ -251,6 +251,13 @@ func (m *GatewayHello) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.UnseenAdditionCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UnseenAdditionCount))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xb0
+	}
 	if m.HasGeneratedName {
 		i--
 		if m.HasGeneratedName {
@@ -860,6 +867,9 @@ func (m *GatewayHello) SizeVT() (n int) {
 	}
 	if m.HasGeneratedName {
 		n += 3
+	}
+	if m.UnseenAdditionCount != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.UnseenAdditionCount))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1676,6 +1686,25 @@ func (m *GatewayHello) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.HasGeneratedName = bool(v != 0)
+		case 22:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnseenAdditionCount", wireType)
+			}
+			m.UnseenAdditionCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.UnseenAdditionCount |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
