@@ -24,6 +24,6 @@ func TestCancellationFitsWhereOutputsHaveFilledTheDisk(t *testing.T) {
 	l, r := startLeader("x"), &Request{Accept: make([]byte, 1000), Route: []uint32{0}}
 	l.SetDiskSpace(0, testMarginBytes)
 	l.SetDiskSpace(l.disk.computeMargin(r, len(r.Route)), testMarginBytes)
-	require.False(t, l.ClaimQueueSpace(r))
+	require.False(t, l.ClaimAcceptSpace(r))
 	require.True(t, l.ClaimCancellationSpace(r))
 }

@@ -36,5 +36,5 @@ func TestCloneOfAWorkItemOmitsOnlyTheFieldsOfReports(t *testing.T) {
 			omitted = append(omitted, string(field.Name()))
 		}
 	}
-	require.ElementsMatch(t, []string{"kind", "nonce", "intent_owner", "failure", "resume_point"}, omitted, "add a new field of work items to copyWork")
+	require.ElementsMatch(t, []string{"kind", "nonce", "intent_owner", "is_unstarted", "failure", "resume_point"}, omitted, "add a new field of work items to copyWork")
 }

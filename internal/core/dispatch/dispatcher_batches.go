@@ -334,6 +334,17 @@ func (d *Dispatcher) failItem(now time.Duration, stage *hostedStage, failure sch
 	if visit.message == nil {
 		return
 	}
+	failed := d.buildItemFailure(now, stage, failure)
+	if failed.Nonce != 0 && visit.lastBatch != nil && visit.lastBatch.session.slot.worker.machine.IsLost {
+		d.lostLinkFailures = append(d.lostLinkFailures, lostLinkFailure{failed, visit.lastBatch.session.slot.worker, now + reconnectTimeout})
+		return
+	}
+	d.reportProgress(now, failed)
+}
+
+// buildItemFailure removes the visit of failure from stage, and returns its completion.
+func (d *Dispatcher) buildItemFailure(now time.Duration, stage *hostedStage, failure scheduler.Failure) *wire.Item {
+	visit := getItem(failure.Request)
 	cause := wire.AppendWorkerVersion("its worker crashed, timed out or became unreachable", failure.LostVersion)
 	if visit.lastError != nil {
 		cause = visit.lastError.Message
@@ -349,9 +360,5 @@ func (d *Dispatcher) failItem(now time.Duration, stage *hostedStage, failure sch
 	}
 	failed.Timings = wire.SetTiming(failed.Timings, stage.pool.stageID, timing)
 	failed.Kind, failed.ResumePoint = wire.ItemKind_ITEM_KIND_COMPLETION, d.buildResumePoint(failed)
-	if failed.Nonce != 0 && visit.lastBatch != nil && visit.lastBatch.session.slot.worker.machine.IsLost {
-		d.lostLinkFailures = append(d.lostLinkFailures, lostLinkFailure{failed, visit.lastBatch.session.slot.worker, now + reconnectTimeout})
-		return
-	}
-	d.reportProgress(now, failed)
+	return failed
 }

@@ -78,7 +78,9 @@ func (d *Dispatcher) chargeDeclinedAttempt(now time.Duration, stage *hostedStage
 		code = pb.CodeEffectUnknown // an earlier attempt may have started
 	}
 	visit.lastError = cause
-	d.failItem(now, stage, scheduler.Failure{Request: request, Code: code})
+	failed := d.buildItemFailure(now, stage, scheduler.Failure{Request: request, Code: code})
+	failed.IsUnstarted = failed.Nonce != 0
+	d.reportProgress(now, failed)
 	return false
 }
 

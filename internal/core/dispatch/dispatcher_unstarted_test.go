@@ -76,6 +76,7 @@ func TestDeclinedItemIsPostponedAndUsesAttemptsAfterItsDeadline(t *testing.T) {
 		declineUntilItemLeaves(0, d.findReport(wire.ItemKind_ITEM_KIND_RETRY).Retry)
 		require.Equal(t, pb.CodeAttemptsExhausted, d.findReport(wire.ItemKind_ITEM_KIND_COMPLETION).GetFailure().GetCode())
 		require.Nil(t, d.findReport(wire.ItemKind_ITEM_KIND_REVOCATION), "another copy could start before the outcome")
+		require.Equal(t, effect == pb.EffectMode_EFFECT_MODE_AT_MOST_ONCE, d.findReport(wire.ItemKind_ITEM_KIND_COMPLETION).IsUnstarted)
 	}
 }
 

@@ -130,13 +130,7 @@ func (l *Leader) IsBacklogFull(stream int) bool {
 	return limit > 0 && uint64(l.backlogs.getStream(stream).waitingCount)*uint64(l.countClusterCells()) >= limit
 }
 
-// ClaimQueueSpace reports whether the disk has room to queue r or to start it, and deducts that if so. A start
-// copies the accept, and frees its space only after a compaction.
-func (l *Leader) ClaimQueueSpace(r *Request) bool {
-	return l.ClaimLogSpace(len(r.Accept), l.disk.marginBytes)
-}
-
-// ClaimCancellationSpace is ClaimQueueSpace for a start that ends r at once. Starts and their outputs leave that space, so a full cell can still shed its backlog.
+// ClaimCancellationSpace is ClaimAcceptSpace for a start that ends r at once. Starts and their outputs leave that space, so a full cell can still shed its backlog.
 func (l *Leader) ClaimCancellationSpace(r *Request) bool {
 	return l.ClaimLogSpace(len(r.Accept), l.disk.marginBytes/2)
 }

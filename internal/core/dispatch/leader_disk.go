@@ -163,6 +163,12 @@ func (l *Leader) claimDiskSpace(r *Request, report *wire.Item) bool {
 	return fits
 }
 
+// ClaimAcceptSpace reports whether the accept of r, with the input at which it resumes, leaves the margin free, and deducts it if so.
+// The start of a queued request needs it too, since that copies the accept and frees its space only after a compaction.
+func (l *Leader) ClaimAcceptSpace(r *Request) bool {
+	return l.ClaimLogSpace(len(r.Accept)+len(r.Input), l.disk.marginBytes)
+}
+
 // ClaimLogSpace reports whether loggedBytes that are not records leave marginBytes free, and deducts them if so.
 func (l *Leader) ClaimLogSpace(loggedBytes int, marginBytes int64) bool {
 	claim := diskClaim{sizeBytes: DiskBytesPerLoggedByte * int64(loggedBytes), marginBytes: marginBytes}

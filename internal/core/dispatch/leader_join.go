@@ -21,9 +21,14 @@ const maxKeptListBytes = 4 * pb.MaxInlinePartBytes
 // finishPart takes what would be the outcome of a whole request.
 func (l *Leader) finishPart(part *Request, outcome *wire.Item) {
 	last := &wire.Item{Step: uint32(len(part.Route)), Input: bytes.Clone(outcome.Input), Effects: outcome.Effects, Timings: slices.Clone(outcome.Timings)}
+	record := Record{Kind: RecordCheckpoint, Request: part, Item: last}
 	if outcome.Failure != nil {
 		failed := &wire.Part{Error: outcome.Failure, HasIntent: part.HasIntent, ResumePoint: findPartResumePoint(part, outcome)}
 		last.Input = wire.EncodePartList(&wire.PartList{Parts: []*wire.Part{failed}})
+		// No claim covers the input of the checkpoint, and a cancellation must not wait for one. So the log gets no second copy.
+		if content, _ := wire.DecodeOutput(part.Input); bytes.Equal(content, failed.ResumePoint.GetInput()) {
+			record.RepeatedBytes = len(content)
+		}
 	}
 	// The parent's timings then omit a wait or an attempt, which admission must not take for the platform's delay.
 	s := part.split
@@ -32,7 +37,7 @@ func (l *Leader) finishPart(part *Request, outcome *wire.Item) {
 	l.setProgress(part, nil)
 	l.memory.countCheckpoint(part, -1)
 	l.unfinishedBytes += int64(len(last.Input) - len(part.Input))
-	l.log(Record{Kind: RecordCheckpoint, Request: part, Item: last})
+	l.log(record)
 	l.memory.countCheckpoint(part, 1)
 	s.recordEndedPart(part)
 	l.partCount--

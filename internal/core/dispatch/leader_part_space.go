@@ -107,6 +107,25 @@ func (l *Leader) claimPartOutcome(part *Request, report *wire.Item) *wire.Item {
 	return nil
 }
 
+// computeJoinAllowance returns the size of the lists that one inventory may log by ending the last parts of
+// splits, which no report has claimed. It is positive even on a full disk, so those requests still end in turn.
+func (l *Leader) computeJoinAllowance() int64 {
+	return max((l.countFreeDiskBytes()-l.disk.marginBytes/3)/DiskBytesPerLoggedByte, pb.MaxPayloadBytes)
+}
+
+// chargeJoin takes a request that an inventory ends, and returns false if that has to wait for the next one.
+func (l *Leader) chargeJoin(r *Request, allowanceBytes *int64) bool {
+	// A list is logged with a kept failure, or as the input of a join that continues after a part in doubt.
+	if !r.IsPart() || r.split.unfinishedCount > 1 || l.table.Chain.Streams[r.Stream].KeepFailedUs == 0 && !r.HasIntent {
+		return true
+	}
+	if *allowanceBytes <= 0 {
+		return false
+	}
+	*allowanceBytes -= int64(r.split.list.SizeVT() + len(r.Input))
+	return true
+}
+
 // computeFurtherResultBytes returns the most that s logs of results after the next one.
 func (s *split) computeFurtherResultBytes() int64 {
 	return min(int64(s.unfinishedCount-1)*pb.MaxPayloadBytes, max(pb.MaxInlinePartBytes-s.resultBytes, 0))

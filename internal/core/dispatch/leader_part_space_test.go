@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -169,4 +170,32 @@ func TestSplitRequestsFinishOnADiskWithoutTheReserve(t *testing.T) {
 	m.diskBytes = 2 * m.countStateBytes() * 18 / 17
 	m.replaceLeader()
 	m.requireDrained()
+}
+
+func TestSplitsThatFailTogetherLogOnlyTheListsThatFitOnDisk(t *testing.T) {
+	const requestCount, partCount, checkpointBytes = 12, 5, 200_000
+	for _, isKept := range []bool{true, false} {
+		chain := newSplitChain(4)
+		if chain.Streams[0].FailLate = true; isKept {
+			chain.Streams[0].KeepFailedUs = time.Hour.Microseconds()
+		}
+		m := newSplitModel(t, 1, chain)
+		partLoad{requestCount: requestCount, partCount: partCount, checkpointBytes: checkpointBytes}.submit(m)
+		runStage := m.runStage
+		m.runStage = func(r *Request, work, report *wire.Item) bool { return work.Route[0] < 2 && runStage(r, work, report) }
+		m.runTicks(10)
+		m.diskBytes, m.now, m.queued = 2*m.countStateBytes()+1<<20, m.now+time.Hour, nil
+		for m.CountUnfinishedRequests() == requestCount {
+			m.tick()
+		}
+		if isKept {
+			require.Equal(t, requestCount-1, m.CountUnfinishedRequests())
+		} else {
+			require.Zero(t, m.CountUnfinishedRequests(), "their lists are not logged")
+		}
+		m.requireDrained()
+		for _, r := range m.submitted {
+			require.Len(t, r.outcome.ResumePoint.DecodePartList().Parts[partCount-1].ResumePoint.Input, checkpointBytes)
+		}
+	}
 }

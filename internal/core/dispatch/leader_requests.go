@@ -165,6 +165,8 @@ type Record struct {
 	Item    *wire.Item
 	// PartCounts is that of Request, for a checkpoint or a completion.
 	PartCounts PartCounts
+	// RepeatedBytes is 0, or the size of the content that the last checkpoint of a failed part has in common with the one before.
+	RepeatedBytes int
 
 	// link takes the answer to an intent, or the acknowledgement of sequence.
 	link                 LinkID
@@ -382,6 +384,9 @@ func (l *Leader) logOutcome(r *Request, report *wire.Item) {
 	if outcome == nil {
 		l.retainProgress(r, report)
 		return
+	}
+	if report.IsUnstarted && r.HasIntent { // an open intent would count as a start
+		l.log(Record{Kind: RecordRevocation, Request: r, Item: &wire.Item{Step: r.Step, Nonce: r.IntentNonce}})
 	}
 	l.complete(r, outcome)
 }

@@ -80,7 +80,7 @@ func (l *leader) checkQueueSpace(r *request) *pb.Error {
 	if disk.isStalledBy(l.node.ledger.EstimateQueueGrowth(l.chain.Streams[r.Stream].Name)) {
 		return &pb.Error{Code: pb.CodeStorageFull, Message: "the log nodes' disks have no room for the outcomes of the stream's backlog"}
 	}
-	if _, waitingBytes := l.core.CountWaiting(); waitingBytes >= disk.spareBytes || disk.isShort() || !l.core.ClaimQueueSpace(&r.Request) {
+	if _, waitingBytes := l.core.CountWaiting(); waitingBytes >= disk.spareBytes || disk.isShort() || !l.core.ClaimAcceptSpace(&r.Request) {
 		return &pb.Error{Code: pb.CodeStorageFull, Message: "background requests have used up their half of the log nodes' free disk space"}
 	}
 	return nil

@@ -82,7 +82,7 @@ func (l *leader) finishStarts(round startRound, nextAt time.Duration) {
 		if !r.isQueued {
 			continue
 		}
-		if !l.core.ClaimQueueSpace(&r.Request) {
+		if !l.core.ClaimAcceptSpace(&r.Request) {
 			nextAt = l.now + evictionDelay
 			break
 		}

@@ -38,6 +38,18 @@ type diskAccount struct {
 	warnedCount uint64
 	// isFull is the last result of isComparableDiskFull.
 	isFull bool
+	// acceptBytes is the space for new interactive requests until the next update. It is unlimited before the first.
+	acceptBytes int64
+}
+
+// claimAcceptSpace covers the requests that gateways admit before they learn that the disks are full.
+func (a *diskAccount) claimAcceptSpace(r *request) bool {
+	sizeBytes := dispatch.DiskBytesPerLoggedByte * int64(len(r.Accept))
+	if a.updateAt > 0 && sizeBytes > a.acceptBytes {
+		return false
+	}
+	a.acceptBytes -= sizeBytes
+	return true
 }
 
 func (a *diskAccount) recordCommit(index uint64, entryBytes int) {
@@ -146,6 +158,8 @@ func (l *leader) updateDiskBudget() {
 	marginBytes := limitMarginBytes(spaces, l.node.ledger.GetDiskMarginBytes())
 	freeBytes := account.computeFreeBytes(spaces, l.proposals.totalBytes, marginBytes)
 	account.isFull = isComparableDiskFull(spaces, marginBytes, l.node.ledger.GetBacklogBytes())
+	// A member that has just failed must not get requests refused.
+	account.acceptBytes = account.computeFreeBytes(replica.DiskSpaces{Active: spaces.Active}, l.proposals.totalBytes, marginBytes) - marginBytes
 	l.core.SetDiskSpace(freeBytes, marginBytes)
 	l.core.SetUnmeasuredDiskBytes(account.countUnmeasuredBytes(spaces, l.proposals.totalBytes))
 	if deniedCount := l.core.CountDeniedDiskClaims(); deniedCount > account.warnedCount && l.now >= account.warnAt {

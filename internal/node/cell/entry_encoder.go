@@ -79,6 +79,9 @@ func (e *entryEncoder) addCheckpoint(r *request, record dispatch.Record) {
 	if r.isPayload(checkpoint.Input) {
 		checkpoint.Input, checkpoint.RepeatsPayload = nil, true
 	}
+	if record.RepeatedBytes > 0 {
+		checkpoint.PartList, checkpoint.RepeatsInput = wire.ReplaceResumeInput(checkpoint.PartList, nil), true
+	}
 	checkpoint.PartCounts, checkpoint.HasPartInDoubt = record.PartCounts.Encode(), record.PartCounts.IsInDoubt
 	e.builder.AddCheckpoint(checkpoint)
 	*checkpoint = wire.Checkpoint{}

@@ -29,7 +29,7 @@ func (l *leader) logRecord(record dispatch.Record) {
 			return
 		}
 	case dispatch.RecordCheckpoint:
-		sizeBytes = dispatch.CountOutputBytes(record.Item)
+		sizeBytes = dispatch.CountOutputBytes(record.Item) - record.RepeatedBytes
 	}
 	if l.isTransferring.Load() {
 		interval = 0 // the successor would have to get the record again

@@ -32,7 +32,7 @@ type retryCandidate struct {
 	retryID *pb.RequestID
 }
 
-// StartRetries answers only after a commit, also for a retry that another call has proposed.
+// StartRetries answers only after a commit, also for a retry that another call has proposed. Its results end before the first retry that does not fit on the disk.
 func (s *failuresService) StartRetries(ctx context.Context, request *wire.StartRetriesRequest) (*wire.StartRetriesResponse, error) {
 	l := s.node.leader.Load()
 	if l == nil {
@@ -48,9 +48,11 @@ func (s *failuresService) StartRetries(ctx context.Context, request *wire.StartR
 		candidates[index] = retryCandidate{AdmittedRetry: retry, callID: request.CallId, content: content}
 	}
 	if len(candidates) > 0 {
-		if err := l.commitRetries(ctx, candidates); err != nil {
+		handledCount, err := l.commitRetries(ctx, candidates)
+		if err != nil {
 			return nil, status.Error(codes.Unavailable, err.Error())
 		}
+		candidates = candidates[:handledCount]
 	}
 	response := &wire.StartRetriesResponse{}
 	for _, candidate := range candidates {
@@ -67,32 +69,35 @@ func (s *failuresService) StartRetries(ctx context.Context, request *wire.StartR
 	})
 }
 
-func (l *leader) commitRetries(ctx context.Context, candidates []retryCandidate) error {
+// commitRetries returns the length of the prefix of candidates that it has started or skipped.
+func (l *leader) commitRetries(ctx context.Context, candidates []retryCandidate) (handledCount int, _ error) {
+	const mustRepeat = -1
 	select {
 	case <-l.storeIsCurrent:
 	case <-l.ctx.Done():
-		return errNotLeader
+		return 0, errNotLeader
 	}
 	for {
 		storedIndex := l.node.ledger.StoredIndex()
 		if err := l.prepareRetries(candidates); err != nil {
-			return err
+			return 0, err
 		}
-		isCommitted, err := call(ctx, l, func(finish func(bool, error)) {
+		handledCount, err := call(ctx, l, func(finish func(int, error)) {
 			if storedIndex < l.index.floor || slices.ContainsFunc(candidates, l.isFailureIndexed) {
-				finish(false, nil)
+				finish(mustRepeat, nil)
 				return
 			}
-			for index := range candidates {
-				l.acceptRetry(&candidates[index])
+			count := 0
+			for count < len(candidates) && l.acceptRetry(&candidates[count]) {
+				count++
 			}
-			l.awaitRecords(func() { finish(true, nil) })
+			l.awaitRecords(func() { finish(count, nil) })
 		})
-		if isCommitted || err != nil {
-			return err
+		if handledCount != mustRepeat || err != nil {
+			return handledCount, err
 		}
 		if l.sleep(evictionDelay/2) != nil {
-			return errNotLeader
+			return 0, errNotLeader
 		}
 	}
 }
@@ -163,13 +168,18 @@ func (l *leader) buildRetry(candidate *retryCandidate, failed *ledger.Record) *r
 	return r
 }
 
-func (l *leader) acceptRetry(candidate *retryCandidate) {
-	switch r := candidate.request; {
+// acceptRetry returns false if the disk has no room for candidate.
+func (l *leader) acceptRetry(candidate *retryCandidate) (isHandled bool) {
+	switch r, routeError := candidate.request, candidate.Stored.CheckRemainingRoute(l.chain); {
 	case r == nil:
 	case l.index.find(r.digest) != nil:
 		candidate.skipReason, candidate.retryID = newAlreadyRetriedError(), l.findRetryID(l.index.find(r.digest), candidate.callID)
 	case l.now+l.clockOffset >= wire.FromMicroseconds(candidate.Stored.ExpiryClockUs): // a sweep may be removing its objects
 		candidate.skipReason = newExpiredFailureError()
+	case routeError != nil: // the gateway may have checked an earlier chain
+		candidate.skipReason = routeError
+	case !l.core.ClaimAcceptSpace(&r.Request):
+		return false
 	default:
 		if l.node.identity.getFence(l.chain).Excludes(r.digest) {
 			l.reopenMovedKeys()
@@ -180,6 +190,7 @@ func (l *leader) acceptRetry(candidate *retryCandidate) {
 		l.core.AcceptRetry(l.now, &r.Request)
 		candidate.retryID = &r.id
 	}
+	return true
 }
 
 // findRetryID returns the ID of the generation that the call callID has started for the key of newest, or nil.

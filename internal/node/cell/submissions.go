@@ -189,6 +189,11 @@ func (l *leader) handleSubmissions(batch *submissionBatch) {
 				l.queueRequest(caller, candidate)
 				continue
 			}
+			if !l.disk.claimAcceptSpace(candidate) {
+				l.streamStatus[stream].Refused++
+				l.replyError(caller, pb.Status_STATUS_REFUSED, pb.CodeStorageFull, "the log nodes' disks are nearly full")
+				continue
+			}
 			candidate.waiters = append(candidate.waiters, caller)
 			candidate.IsDelayed = admission.IsDelayed(submission)
 			l.index.insert(candidate)

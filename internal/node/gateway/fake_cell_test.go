@@ -82,8 +82,10 @@ type fakeCell struct {
 	// failures is the result of every listing. afterRetry, if set, runs in each call that starts retries.
 	failures   []*wire.StoredFailure
 	afterRetry func()
-	retryCount int
-	feeds      fakeFeeds
+	// maxRetryCount, if positive, is the number of retries that fit on the disk.
+	maxRetryCount int
+	retryCount    int
+	feeds         fakeFeeds
 }
 
 type fakeRequest struct {

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"math"
 	"math/rand/v2"
-	"slices"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -24,6 +23,8 @@ const (
 	maxPendingRetries, maxPendingRetryBytes = 128, 4 << 20
 	// refusalPause is the time between two offers of a retry that admission refuses.
 	refusalPause = 10 * time.Millisecond
+	// diskPause follows a retry that did not fit on the disk. The members measure their disks again meanwhile.
+	diskPause = 100 * time.Millisecond
 	// maxPacingLag is how far the retries may catch up with their rate after a wait.
 	maxPacingLag = 50 * time.Millisecond
 )
@@ -35,12 +36,21 @@ type retryPage struct {
 	response *pb.RetryFailuresResponse
 	// startAt is the earliest time for the next retry.
 	startAt time.Duration
-	// pending have been admitted by the gate of cell, and not sent to its leader.
-	cell         int
+	// handled is the position before the failure that is being retried.
+	handled failureCursor
+	// pending have been admitted by the gate of the cell of handled, and not sent to its leader. Each has its element of savepoints.
 	pending      []*wire.AdmittedRetry
+	savepoints   []pageSavepoint
 	pendingBytes int64
 	// availableCount is how many retries that leader has last said may start, or 0 before it has.
 	availableCount int
+}
+
+// pageSavepoint is the state of a retryPage before one failure.
+type pageSavepoint struct {
+	cursor               failureCursor
+	resultCount          int
+	otherGenerationCount uint32
 }
 
 func (g *Gateway) retryFailures(ctx context.Context, authorization string, request *pb.RetryFailuresRequest) (*pb.RetryFailuresResponse, *pb.Error) {
@@ -61,7 +71,13 @@ func (g *Gateway) retryFailures(ctx context.Context, authorization string, reque
 	ctx, cancel := context.WithTimeout(ctx, pb.MaxRetryPageTime)
 	defer cancel()
 	for !page.isPageComplete() {
-		if cause := page.retryNextFailures(ctx); cause != nil {
+		cause := page.retryNextFailures(ctx)
+		if cause.GetCode() == pb.CodeStorageFull {
+			page.response.Refusal = cause
+			time.Sleep(diskPause)
+			break
+		}
+		if cause != nil {
 			return nil, cause
 		}
 	}
@@ -81,8 +97,7 @@ func checkRetryOptions(request *pb.RetryFailuresRequest, stream *pb.Stream) *pb.
 
 // retryNextFailures reads from one cell. If the page ends among those failures, it moves the cursor back.
 func (p *retryPage) retryNextFailures(ctx context.Context) *pb.Error {
-	handled := *p.cursor
-	p.cell, p.availableCount = handled.cell, 0
+	p.handled, p.availableCount = *p.cursor, 0
 	var failures []*wire.StoredFailure
 	cause := p.repeatCall(ctx, func(ctx context.Context) (cause *pb.Error) {
 		failures, cause = p.readFailures(ctx)
@@ -101,10 +116,10 @@ func (p *retryPage) retryNextFailures(ctx context.Context) *pb.Error {
 			return cause
 		}
 		if !isHandled {
-			p.cursor = &handled
+			p.cursor = new(p.handled)
 			break
 		}
-		handled.position = ledger.GetFailurePosition(stored)
+		p.handled.position = ledger.GetFailurePosition(stored)
 	}
 	return p.startPending(ctx)
 }
@@ -134,17 +149,15 @@ func (p *retryPage) retryFailure(ctx context.Context, stored *wire.StoredFailure
 
 // findSkipReason returns nil if stored may be retried.
 func findSkipReason(stored *wire.StoredFailure, chain *pb.Chain, repeatsAtMostOnce bool) *pb.Error {
-	removedIndex := slices.IndexFunc(stored.RemainingRoute, func(id uint32) bool { return int(id) < len(chain.Stages) && chain.Stages[id].Inactive })
-	switch failure := stored.Failure; {
+	switch failure, routeError := stored.Failure, stored.CheckRemainingRoute(chain); {
 	case stored.OmitsContent:
 		return &pb.Error{Code: pb.CodeNotKept, Message: "its payload was not kept, because the kept failures had reached their share of the disk"}
 	case failure.ResumeStage == "":
 		return &pb.Error{Code: pb.CodeEffectCommitted, Message: "a stage's transactional effect has committed but its output is not kept, so a retry would repeat it"}
 	case failure.Generation >= pb.MaxGeneration:
 		return &pb.Error{Code: pb.CodeGenerationLimit, Message: fmt.Sprintf("the key has reached the limit of %d generations", pb.MaxGeneration)}
-	case removedIndex >= 0:
-		return &pb.Error{Code: pb.CodeStageRemoved, Message: fmt.Sprintf(
-			"the rest of its route has the removed stage %q; add that stage to the cluster file again", chain.Stages[stored.RemainingRoute[removedIndex]].Name)}
+	case routeError != nil:
+		return routeError
 	case failure.AtMostOnceStarted && !repeatsAtMostOnce && ledger.IsRestoreError(failure.Error):
 		return &pb.Error{Code: pb.CodeAtMostOnceStarted, Message: "the original cluster may have applied its effects after the backup; only repeat_at_most_once runs it"}
 	case failure.AtMostOnceStarted && !repeatsAtMostOnce:
@@ -179,6 +192,7 @@ func (p *retryPage) admitRetry(ctx context.Context, retry *wire.AdmittedRetry) (
 		}
 	}
 	p.pending, p.pendingBytes = append(p.pending, retry), p.pendingBytes+retry.Stored.ContentBytes
+	p.savepoints = append(p.savepoints, pageSavepoint{p.handled, len(p.response.Results), p.response.OtherGenerationCount})
 	if len(p.pending) >= maxPendingRetries || p.pendingBytes >= maxPendingRetryBytes {
 		return true, p.startPending(ctx)
 	}
@@ -190,7 +204,7 @@ func (p *retryPage) offerRetry(retry *wire.AdmittedRetry) *pb.Error {
 	if p.availableCount == 0 {
 		return &pb.Error{Code: pb.CodeOverloaded, Message: "the stream's earlier retries have not finished, or have reached its max_rate"}
 	}
-	route := p.gateway.listRoutes()[p.cell]
+	route := p.gateway.listRoutes()[p.handled.cell]
 	refusal := route.admitRetry(p.stream, retry)
 	if refusal.Code == "" {
 		return nil
@@ -237,7 +251,8 @@ func (p *retryPage) startPending(ctx context.Context) *pb.Error {
 	return p.callLeader(ctx)
 }
 
-// callLeader starts the pending retries, if there are any, and updates availableCount.
+// callLeader starts the pending retries, if there are any, and updates availableCount. If one does
+// not fit on the disk, it returns the page to the savepoint of that retry, and reports pb.CodeStorageFull.
 func (p *retryPage) callLeader(ctx context.Context) *pb.Error {
 	var started *wire.StartRetriesResponse
 	request := &wire.StartRetriesRequest{Stream: p.stream.Name, Retries: p.pending, CallId: max(rand.Uint64(), 1)}
@@ -245,16 +260,22 @@ func (p *retryPage) callLeader(ctx context.Context) *pb.Error {
 		if cause := p.checkAccess(); cause != nil {
 			return cause
 		}
-		started, cause = callCell(ctx, p.gateway, p.cell, func(ctx context.Context, cell wire.CellFailuresClient) (*wire.StartRetriesResponse, error) {
+		started, cause = callCell(ctx, p.gateway, p.handled.cell, func(ctx context.Context, cell wire.CellFailuresClient) (*wire.StartRetriesResponse, error) {
 			return cell.StartRetries(ctx, request)
 		})
 		return cause
 	})
+	if handledCount := len(started.GetResults()); cause == nil && handledCount < len(p.pending) {
+		savepoint := p.savepoints[handledCount]
+		p.cursor, p.response.OtherGenerationCount = &savepoint.cursor, savepoint.otherGenerationCount
+		p.response.Results = p.response.Results[:savepoint.resultCount]
+		cause = &pb.Error{Code: pb.CodeStorageFull, Message: "the log nodes' disks have no room for the next retry"}
+	}
 	for index, result := range started.GetResults() {
 		result.Failure = p.pending[index].Stored.Failure
 		p.response.Results = append(p.response.Results, result)
 	}
-	p.pending, p.pendingBytes, p.availableCount = nil, 0, int(started.GetAvailableCount())
+	p.pending, p.savepoints, p.pendingBytes, p.availableCount = nil, nil, 0, int(started.GetAvailableCount())
 	return cause
 }
 

@@ -79,11 +79,20 @@ func (c *fakeCell) ListCellFailures(context.Context, *wire.ListCellFailuresReque
 }
 
 func (c *fakeCell) StartRetries(_ context.Context, request *wire.StartRetriesRequest) (*wire.StartRetriesResponse, error) {
-	c.update(func() { c.retryCount += len(request.Retries) })
+	response := &wire.StartRetriesResponse{AvailableCount: 1}
+	c.update(func() {
+		if c.maxRetryCount > 0 {
+			request.Retries, response.AvailableCount = request.Retries[:min(len(request.Retries), c.maxRetryCount-c.retryCount)], maxPendingRetries
+		}
+		c.retryCount += len(request.Retries)
+	})
+	for range request.Retries {
+		response.Results = append(response.Results, &pb.RetryResult{})
+	}
 	if len(request.Retries) > 0 && c.afterRetry != nil {
 		c.afterRetry()
 	}
-	return &wire.StartRetriesResponse{AvailableCount: 1}, nil
+	return response, nil
 }
 
 func TestRevocationEndsAnOpenRetryCall(t *testing.T) {

@@ -407,7 +407,7 @@ func (x *AdmittedRetry) GetDeadlineUs() int64 {
 
 type StartRetriesResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// One for each retry, without the field failure.
+	// One for each retry before the first that does not fit on the disk, without the field failure.
 	Results []*vireov1.RetryResult `protobuf:"bytes,1,rep,name=results,proto3" json:"results,omitempty"`
 	// How many more retries of the stream may start now.
 	AvailableCount uint32 `protobuf:"varint,2,opt,name=available_count,json=availableCount,proto3" json:"available_count,omitempty"`

@@ -1,6 +1,7 @@
 package wire
 
 import (
+	"fmt"
 	"strconv"
 	"strings"
 
@@ -46,4 +47,15 @@ func (a *Accept) GetRetryGeneration() uint32 {
 		return 0
 	}
 	return a.GetGeneration()
+}
+
+// CheckRemainingRoute returns the reason to skip the retry of f if chain has removed a stage that it would run, or nil.
+func (f *StoredFailure) CheckRemainingRoute(chain *pb.Chain) *pb.Error {
+	for _, id := range f.RemainingRoute {
+		if int(id) < len(chain.Stages) && chain.Stages[id].Inactive {
+			return &pb.Error{Code: pb.CodeStageRemoved, Message: fmt.Sprintf(
+				"the rest of its route has the removed stage %q; add that stage to the cluster file again", chain.Stages[id].Name)}
+		}
+	}
+	return nil
 }

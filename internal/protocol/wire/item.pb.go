@@ -138,6 +138,8 @@ type Item struct {
 	Failure *vireov1.Error `protobuf:"bytes,21,opt,name=failure,proto3" json:"failure,omitempty"`
 	// A completion has one if its failure holds only under that intent.
 	Nonce uint64 `protobuf:"fixed64,22,opt,name=nonce,proto3" json:"nonce,omitempty"`
+	// Only with failure and nonce: the handler has not started under that intent.
+	IsUnstarted bool `protobuf:"varint,44,opt,name=is_unstarted,json=isUnstarted,proto3" json:"is_unstarted,omitempty"`
 	// Only for an intent.
 	IntentOwner *IntentOwner `protobuf:"bytes,25,opt,name=intent_owner,json=intentOwner,proto3" json:"intent_owner,omitempty"`
 	// That of the Accept. A leader drops a report with another.
@@ -352,6 +354,13 @@ func (x *Item) GetNonce() uint64 {
 	return 0
 }
 
+func (x *Item) GetIsUnstarted() bool {
+	if x != nil {
+		return x.IsUnstarted
+	}
+	return false
+}
+
 func (x *Item) GetIntentOwner() *IntentOwner {
 	if x != nil {
 		return x.IntentOwner
@@ -399,7 +408,7 @@ var File_internal_protocol_wire_item_proto protoreflect.FileDescriptor
 const file_internal_protocol_wire_item_proto_rawDesc = "" +
 	"\n" +
 	"!internal/protocol/wire/item.proto\x12\n" +
-	"vireo.wire\x1a\x1aapi/vireov1/requests.proto\x1a#internal/protocol/wire/ledger.proto\"\xde\a\n" +
+	"vireo.wire\x1a\x1aapi/vireov1/requests.proto\x1a#internal/protocol/wire/ledger.proto\"\x81\b\n" +
 	"\x04Item\x12(\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x14.vireo.wire.ItemKindR\x04kind\x12\x12\n" +
 	"\x04cell\x18\x02 \x01(\rR\x04cell\x12\x12\n" +
@@ -427,7 +436,8 @@ const file_internal_protocol_wire_item_proto_rawDesc = "" +
 	"\x04tier\x18( \x01(\rR\x04tier\x12'\n" +
 	"\x05retry\x18\x14 \x01(\v2\x11.vireo.wire.RetryR\x05retry\x12)\n" +
 	"\afailure\x18\x15 \x01(\v2\x0f.vireo.v1.ErrorR\afailure\x12\x14\n" +
-	"\x05nonce\x18\x16 \x01(\x06R\x05nonce\x12:\n" +
+	"\x05nonce\x18\x16 \x01(\x06R\x05nonce\x12!\n" +
+	"\fis_unstarted\x18, \x01(\bR\visUnstarted\x12:\n" +
 	"\fintent_owner\x18\x19 \x01(\v2\x17.vireo.wire.IntentOwnerR\vintentOwner\x12\x1e\n" +
 	"\n" +
 	"capability\x18\x17 \x01(\x06R\n" +

@@ -64,6 +64,18 @@ func (m *Item) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x92
 	}
+	if m.IsUnstarted {
+		i--
+		if m.IsUnstarted {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xe0
+	}
 	if m.ShorterDeadlineUs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ShorterDeadlineUs))
 		i--
@@ -438,6 +450,9 @@ func (m *Item) SizeVT() (n int) {
 	}
 	if m.ShorterDeadlineUs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.ShorterDeadlineUs))
+	}
+	if m.IsUnstarted {
+		n += 3
 	}
 	if m.ResumePoint != nil {
 		l = m.ResumePoint.SizeVT()
@@ -1241,6 +1256,26 @@ func (m *Item) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 44:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsUnstarted", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsUnstarted = bool(v != 0)
 		case 50:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field ResumePoint", wireType)

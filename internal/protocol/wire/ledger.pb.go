@@ -1361,6 +1361,8 @@ type Checkpoint struct {
 	Timings []uint32 `protobuf:"varint,5,rep,packed,name=timings,proto3" json:"timings,omitempty"`
 	// Only in a log entry: input is omitted, and equals the accept's payload.
 	RepeatsPayload bool `protobuf:"varint,6,opt,name=repeats_payload,json=repeatsPayload,proto3" json:"repeats_payload,omitempty"`
+	// Only in a log entry: the resume point of the failed part in part_list omits its input, which is that of the previous checkpoint.
+	RepeatsInput bool `protobuf:"varint,7,opt,name=repeats_input,json=repeatsInput,proto3" json:"repeats_input,omitempty"`
 	// Replaces input.
 	InputObject *vireov1.Object `protobuf:"bytes,15,opt,name=input_object,json=inputObject,proto3" json:"input_object,omitempty"`
 	// An encoded PartList, which replaces input. The last one of a part lists only its failure, or its omitted result.
@@ -1441,6 +1443,13 @@ func (x *Checkpoint) GetTimings() []uint32 {
 func (x *Checkpoint) GetRepeatsPayload() bool {
 	if x != nil {
 		return x.RepeatsPayload
+	}
+	return false
+}
+
+func (x *Checkpoint) GetRepeatsInput() bool {
+	if x != nil {
+		return x.RepeatsInput
 	}
 	return false
 }
@@ -2167,7 +2176,7 @@ const file_internal_protocol_wire_ledger_proto_rawDesc = "" +
 	"\fresume_point\x18\x03 \x01(\v2\x16.vireo.wire.CheckpointR\vresumePoint\x12#\n" +
 	"\romits_content\x18\x04 \x01(\bR\fomitsContent\x12\x1e\n" +
 	"\vis_in_doubt\x18\x05 \x01(\bR\tisInDoubt\x12'\n" +
-	"\x0fparallel_stages\x18\x06 \x01(\rR\x0eparallelStages\"\x85\x03\n" +
+	"\x0fparallel_stages\x18\x06 \x01(\rR\x0eparallelStages\"\xaa\x03\n" +
 	"\n" +
 	"Checkpoint\x12#\n" +
 	"\x02id\x18\x01 \x01(\v2\x13.vireo.v1.RequestIDR\x02id\x12\x12\n" +
@@ -2175,7 +2184,8 @@ const file_internal_protocol_wire_ledger_proto_rawDesc = "" +
 	"\x05input\x18\x03 \x01(\fR\x05input\x121\n" +
 	"\aeffects\x18\x04 \x03(\v2\x17.vireo.wire.StageEffectR\aeffects\x12\x18\n" +
 	"\atimings\x18\x05 \x03(\rR\atimings\x12'\n" +
-	"\x0frepeats_payload\x18\x06 \x01(\bR\x0erepeatsPayload\x123\n" +
+	"\x0frepeats_payload\x18\x06 \x01(\bR\x0erepeatsPayload\x12#\n" +
+	"\rrepeats_input\x18\a \x01(\bR\frepeatsInput\x123\n" +
 	"\finput_object\x18\x0f \x01(\v2\x10.vireo.v1.ObjectR\vinputObject\x12\x1b\n" +
 	"\tpart_list\x18F \x01(\fR\bpartList\x125\n" +
 	"\vpart_counts\x18G \x01(\v2\x14.vireo.v1.PartCountsR\n" +

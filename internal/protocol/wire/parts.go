@@ -57,6 +57,16 @@ func (c *Checkpoint) DecodePartList() *PartList {
 	return DecodePartList(c.EncodeInput())
 }
 
+// ReplaceResumeInput takes the part_list of the last checkpoint of a failed part, and returns a copy whose resume point has input.
+func ReplaceResumeInput(encodedList, input []byte) []byte {
+	list := (&Checkpoint{PartList: encodedList}).DecodePartList()
+	if len(list.GetParts()) == 0 || list.Parts[0].ResumePoint == nil {
+		return encodedList
+	}
+	list.Parts[0].ResumePoint.Input = input
+	return encodeMessage(list)
+}
+
 // ListObjects returns the objects that the input refers to. c may be nil.
 func (c *Checkpoint) ListObjects() []*pb.Object {
 	list := c.DecodePartList()

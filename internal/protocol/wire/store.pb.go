@@ -1575,6 +1575,7 @@ type RawCheckpoint struct {
 	Effects        [][]byte               `protobuf:"bytes,4,rep,name=effects,proto3" json:"effects,omitempty"`
 	Timings        []byte                 `protobuf:"bytes,5,opt,name=timings,proto3" json:"timings,omitempty"`
 	RepeatsPayload bool                   `protobuf:"varint,6,opt,name=repeats_payload,json=repeatsPayload,proto3" json:"repeats_payload,omitempty"`
+	RepeatsInput   bool                   `protobuf:"varint,7,opt,name=repeats_input,json=repeatsInput,proto3" json:"repeats_input,omitempty"`
 	InputObject    []byte                 `protobuf:"bytes,15,opt,name=input_object,json=inputObject,proto3" json:"input_object,omitempty"`
 	PartList       []byte                 `protobuf:"bytes,70,opt,name=part_list,json=partList,proto3" json:"part_list,omitempty"`
 	PartCounts     []byte                 `protobuf:"bytes,71,opt,name=part_counts,json=partCounts,proto3" json:"part_counts,omitempty"`
@@ -1651,6 +1652,13 @@ func (x *RawCheckpoint) GetTimings() []byte {
 func (x *RawCheckpoint) GetRepeatsPayload() bool {
 	if x != nil {
 		return x.RepeatsPayload
+	}
+	return false
+}
+
+func (x *RawCheckpoint) GetRepeatsInput() bool {
+	if x != nil {
+		return x.RepeatsInput
 	}
 	return false
 }
@@ -1944,14 +1952,15 @@ const file_internal_protocol_wire_store_proto_rawDesc = "" +
 	"\x0equeued_accepts\x18G \x03(\fR\rqueuedAccepts\x12'\n" +
 	"\x0fstarted_accepts\x18H \x03(\fR\x0estartedAccepts\x12\x1d\n" +
 	"\n" +
-	"doubt_term\x18I \x01(\x04R\tdoubtTermJ\x04\b\f\x10\r\"\xc7\x02\n" +
+	"doubt_term\x18I \x01(\x04R\tdoubtTermJ\x04\b\f\x10\r\"\xec\x02\n" +
 	"\rRawCheckpoint\x12#\n" +
 	"\x02id\x18\x01 \x01(\v2\x13.vireo.v1.RequestIDR\x02id\x12\x12\n" +
 	"\x04step\x18\x02 \x01(\rR\x04step\x12\x14\n" +
 	"\x05input\x18\x03 \x01(\fR\x05input\x12\x18\n" +
 	"\aeffects\x18\x04 \x03(\fR\aeffects\x12\x18\n" +
 	"\atimings\x18\x05 \x01(\fR\atimings\x12'\n" +
-	"\x0frepeats_payload\x18\x06 \x01(\bR\x0erepeatsPayload\x12!\n" +
+	"\x0frepeats_payload\x18\x06 \x01(\bR\x0erepeatsPayload\x12#\n" +
+	"\rrepeats_input\x18\a \x01(\bR\frepeatsInput\x12!\n" +
 	"\finput_object\x18\x0f \x01(\fR\vinputObject\x12\x1b\n" +
 	"\tpart_list\x18F \x01(\fR\bpartList\x12\x1f\n" +
 	"\vpart_counts\x18G \x01(\fR\n" +

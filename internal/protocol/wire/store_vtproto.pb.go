@@ -1622,6 +1622,16 @@ func (m *RawCheckpoint) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x7a
 	}
+	if m.RepeatsInput {
+		i--
+		if m.RepeatsInput {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x38
+	}
 	if m.RepeatsPayload {
 		i--
 		if m.RepeatsPayload {
@@ -2498,6 +2508,9 @@ func (m *RawCheckpoint) SizeVT() (n int) {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.RepeatsPayload {
+		n += 2
+	}
+	if m.RepeatsInput {
 		n += 2
 	}
 	l = len(m.InputObject)
@@ -6541,6 +6554,26 @@ func (m *RawCheckpoint) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.RepeatsPayload = bool(v != 0)
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RepeatsInput", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.RepeatsInput = bool(v != 0)
 		case 15:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field InputObject", wireType)

@@ -91,10 +91,10 @@ func (s *itemScalars) findDifferences(previous *itemScalars) (mask uint64) {
 
 // selectRareFields returns nil for the usual item, which has none.
 func (i *Item) selectRareFields() *Item {
-	if i.Retry == nil && i.Failure == nil && i.ResumePoint == nil && i.IntentOwner == nil {
+	if i.Retry == nil && i.Failure == nil && i.ResumePoint == nil && i.IntentOwner == nil && !i.IsUnstarted {
 		return nil
 	}
-	return &Item{Retry: i.Retry, Failure: i.Failure, ResumePoint: i.ResumePoint, IntentOwner: i.IntentOwner}
+	return &Item{Retry: i.Retry, Failure: i.Failure, ResumePoint: i.ResumePoint, IntentOwner: i.IntentOwner, IsUnstarted: i.IsUnstarted}
 }
 
 func encodeBool(value bool) int64 {

@@ -15,6 +15,8 @@ import (
 const (
 	checkpointInputField          = 3
 	checkpointRepeatsPayloadField = 6
+	checkpointRepeatsInputField   = 7
+	checkpointPartListField       = 70
 	outcomeResultField            = 1
 	outcomeTimingsField           = 4
 )
@@ -42,11 +44,19 @@ func (e *expander) getPayload(r *request) []byte {
 
 // expandCheckpoint returns the full encoding of a checkpoint of r.
 func (e *expander) expandCheckpoint(checkpoint *decodedCheckpoint, r *request) []byte {
-	if !checkpoint.message.RepeatsPayload {
-		return checkpoint.data
+	switch data := slices.Clip(checkpoint.data); {
+	case checkpoint.message.RepeatsPayload:
+		return clearFlag(appendBytesField(data, checkpointInputField, e.getPayload(r)), checkpointRepeatsPayloadField)
+	case checkpoint.message.RepeatsInput:
+		_ = e.checkpoint.decode(r.checkpoint)
+		list := wire.ReplaceResumeInput(checkpoint.message.PartList, e.checkpoint.message.Input)
+		return clearFlag(appendBytesField(data, checkpointPartListField, list), checkpointRepeatsInputField)
 	}
-	data := appendBytesField(slices.Clip(checkpoint.data), checkpointInputField, e.getPayload(r))
-	return protowire.AppendVarint(protowire.AppendTag(data, checkpointRepeatsPayloadField, protowire.VarintType), 0)
+	return checkpoint.data
+}
+
+func clearFlag(data []byte, number protowire.Number) []byte {
+	return protowire.AppendVarint(protowire.AppendTag(data, number, protowire.VarintType), 0)
 }
 
 // expandOutcome returns the full encoding of the outcome of r.
