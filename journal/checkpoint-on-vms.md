@@ -5,3 +5,171 @@ One machine cannot say, since its processes all stall together and its packets c
 
 The plan is four traced runs on 720 sleeping slots and 78 platform cores, alternating 2752578e and cc425922 on two new seeds, for at most 30 core-hours.
 A trace of one request in 64 does not show who shares a batch, so a fifth run lists the members of each batch and each entry.
+
+## The ablation that led here
+
+Its question was how much of the worst stream's miss at 720 slots is admission's own refusals, and how much taking the checkpoint off the path could gain.
+2752578e ran in the layout below, on other VMs, with the seeds 62001 to 62003 and the four variants in another order for each. No run is left out, and none violated a safety rule; the last stage's effects were not checked. It used 47 core-hours.
+
+| variant | worst stream on time | refused | 150 ms streams: median | p99 | all requests: median outside queues and handlers | platform cores stolen |
+| --- | --- | --- | --- | --- | --- | --- |
+| as it is | 94.7, 98.6, 89.6% | 0.04, 0, 1.1% | 123, 120, 126 ms | 162, 149, 258 ms | 41, 40, 47 ms | 6, 6, 13 |
+| no refusals | 95.4, 88.2, 97.9% | 0 | 120, 128, 118 ms | 165, 181, 154 ms | 41, 45, 38 ms | 4, 7, 7 |
+| no checkpoint | **99.8, 99.7, 99.7%** | 0 | 106, 107, 103 ms | 137, 137, 136 ms | 20, 24, 22 ms | 4, 6, 8 |
+| neither | 98.4, **99.1, 99.1%** | 0 | 110, 108, 107 ms | 149, 143, 142 ms | 27, 25, 23 ms | 7, 6, 7 |
+
+**With the checkpoint, 720 slots held no run of six. Without it, they held five of six.** Admission made no difference on these quiet hosts; the test says nothing about [busy ones](machines-on-vms.md), which refused 4 to 22%.
+*No refusals* is a patched build that admits everything; all runs used that build, with the patch off where it does not apply. *No checkpoint* makes `index` transactional. That is an upper bound and not a design:
+it removes the commit, the trips around it, the second queue and the call to the index service together, and lets a batch span all six stages. The first such run covers three of the four load generators.
+
+## The runs
+
+72 shared VMs, as they came: 12 log nodes of 4 cores in four cells, six dispatchers and four gateways of 3, and 90 machines of 8 sleeping slots on 45 VMs of 2 cores. Four load generators have 6 cores each.
+Each run has 16 s after 8 s and is traced. They are in order, none is left out, and the set used **22 core-hours**. None violated a safety rule, with the last stage's effects checked: 4.3 million effects of all stages in each.
+The columns up to *ms* are [as before](machines-on-vms.md). *Outside* is the median of a 150 ms request outside its handlers. Traffic passes through tunnels on the VMs' own cores, and speeds vary between VMs.
+
+| build, seed | worst | tight | all | refused | ms | outside | platform cores: used, stolen | steal: workers, worst load generator |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 2752578e, 71101 | 94.01 | 96.33 | 98.72 | 0.16 | 119, 182 | 31.7 | 20.1, 5.6 | 6%, 27% |
+| cc425922, 71101 | 96.71 | 98.50 | 99.52 | 0.03 | 117, 155 | 30.4 | 20.5, 6.4 | 5%, 20% |
+| 2752578e, 71102 | 99.78 | 99.88 | 99.96 | 0.00 | 113, 139 | 27.7 | 19.2, 4.7 | 4%, 8% |
+| cc425922, 71102 | 91.17 | 95.60 | 98.58 | 0.25 | 116, 188 | 31.0 | 20.9, 7.4 | 3%, 45% |
+| cc425922 with members listed, 71103 | 99.21 | 99.45 | 99.79 | 0.00 | 116, 147 | 31.1 | 20.1, 7.9 | 5%, 16% |
+
+Two runs of five hold, the first to do so at 720 slots with the checkpoint. Steal differs within each pair, so they show no difference between the builds.
+
+## Where the time goes
+
+The two runs of cc425922 together: 8,068 sampled requests of 150 ms, of which 200 were late. Times are in milliseconds. The limits are [counted as before](time-on-vms.md): a request alone, trips of 0.5 ms and syncs of 0.4.
+
+| | limit | median | p90 | p99 | last | mean of the late |
+| --- | --- | --- | --- | --- | --- | --- |
+| **until the client has the result** | 65 | 116 | 135 | 167 | 300 | 175 |
+| outside the handlers | 8 | 30.7 | 45 | 84 | 186 | 81 |
+| computing in six handlers | 57 | 85 | 98 | 113 | 221 | 94 |
+| computing in the platform, and waits for its loops | 0.3 | 0.4 | 1.2 | 5.0 | 26.1 | 2.2 |
+| sending: 12 to 14 legs, with both commits | 7 | 20.1 | 30.9 | 65 | 155 | 58 |
+| on disk: two syncs | 0.8 | 0.9 | 1.5 | 3.0 | 6.7 | 1.2 |
+| waiting to share a message or an entry | 0 | 5.9 | 9.2 | 12.6 | 33.6 | 5.5 |
+| waiting for a slot | 0 | 1.6 | 7.0 | 24.0 | 132 | 14.3 |
+
+The median is 1.8 times its limit, and 3.8 times outside the handlers. Those 31 ms lie before `decode`, at the checkpoint and after `index`, with medians of 8.7, 11.1 and 9.5. 2752578e has 8.2, 10.8 and 9.5.
+
+### Until `decode` starts
+
+| leg | median | p90 | p99 | mean of the late |
+| --- | --- | --- | --- | --- |
+| client > gateway | 2.2 | 4.5 | 21.9 | 10.5 |
+| gateway: outbox | 0.2 | 1.0 | 1.7 | 0.3 |
+| gateway > leader | 0.9 | 1.9 | 4.5 | 2.4 |
+| leader: lookup, loop | 0.1 | 0.2 | 0.9 | 0.3 |
+| work outbox | 1.1 | 2.1 | 2.6 | 1.1 |
+| work > dispatcher | 1.2 | 2.8 | 6.0 | 2.3 |
+| dispatcher: loop | 0.0 | 0.6 | 4.0 | 1.1 |
+| dispatcher: queue | 0.3 | 2.8 | 16.3 | 4.2 |
+| dispatcher > worker | 1.1 | 2.2 | 4.9 | 1.8 |
+| worker: queue | 0.0 | 0.0 | 5.0 | 0.8 |
+| **together** | 8.7 | 16.0 | 39.3 | 25.5 |
+
+The first leg includes the load generator's own lag.
+
+### The first five stages, in one batch
+
+| leg | median | p90 | p99 | mean of the late |
+| --- | --- | --- | --- | --- |
+| stage decode | 8.3 | 9.9 | 11.7 | 9.2 |
+| stage scan | 13.9 | 16.1 | 18.7 | 15.0 |
+| stage extract | 12.8 | 15.7 | 19.7 | 14.1 |
+| stage classify | 17.9 | 20.2 | 22.8 | 18.8 |
+| stage redact | 11.2 | 13.3 | 15.8 | 11.8 |
+| **together** | 64.4 | 73.9 | 88.7 | 68.9 |
+
+### The checkpoint: from the end of `redact` to the start of `index`
+
+| leg | median | p90 | p99 | mean of the late |
+| --- | --- | --- | --- | --- |
+| worker: result | 0.0 | 0.1 | 0.1 | 0.0 |
+| worker > dispatcher, for 66% | 0.9 | 2.0 | 4.9 | 0.6 |
+| report outbox | 0.8 | 3.5 | 5.5 | 1.0 |
+| report > leader | 1.1 | 2.2 | 4.8 | 2.7 |
+| leader: loop | 0.0 | 0.2 | 0.9 | 0.3 |
+| leader: open entry | 0.8 | 1.4 | 2.1 | 0.7 |
+| commit: write, sync | 0.5 | 0.8 | 1.7 | 0.6 |
+| commit: replication | 2.2 | 4.3 | 9.2 | 4.7 |
+| work outbox | 0.1 | 0.5 | 1.2 | 0.4 |
+| work > dispatcher | 1.1 | 2.2 | 4.6 | 2.3 |
+| dispatcher: loop | 0.0 | 0.1 | 0.5 | 0.1 |
+| dispatcher: queue | 0.5 | 3.2 | 10.1 | 7.6 |
+| dispatcher > worker | 1.0 | 1.7 | 4.8 | 1.6 |
+| worker: queue | 0.0 | 0.3 | 2.6 | 0.2 |
+| **together** | 11.1 | 16.8 | 30.7 | 23.9 |
+| until the leader has the report | 3.3 | 6.5 | 12.3 | 4.3 |
+| in the cell | 3.6 | 6.1 | 11.5 | 6.3 |
+| from the commit to `index` | 3.4 | 7.0 | 15.9 | 13.2 |
+
+Its limit is 2.4 ms: a trip to the leader, the commit's round trip and sync, and a trip back. At today's medians, those take 4.8 ms.
+
+### `index`, and the reply
+
+| leg | median | p90 | p99 | mean of the late |
+| --- | --- | --- | --- | --- |
+| stage index | 20.2 | 25.3 | 31.6 | 25.3 |
+| worker: result | 0.0 | 0.1 | 0.1 | 0.0 |
+| worker > dispatcher, for 41% | 0.0 | 1.3 | 3.3 | 0.7 |
+| report outbox | 0.0 | 2.4 | 4.0 | 0.6 |
+| report > leader | 1.0 | 1.8 | 4.0 | 2.1 |
+| leader: loop | 0.0 | 0.2 | 0.8 | 0.3 |
+| leader: open entry | 0.8 | 1.5 | 2.0 | 0.6 |
+| commit: write, sync | 0.4 | 0.7 | 1.7 | 0.6 |
+| commit: replication | 2.2 | 4.3 | 9.2 | 4.6 |
+| leader: reply outbox | 0.1 | 0.3 | 0.9 | 0.2 |
+| leader > gateway | 0.9 | 1.9 | 4.8 | 2.0 |
+| gateway: reply queue | 0.5 | 1.8 | 2.6 | 0.6 |
+| gateway > client | 1.2 | 4.1 | 29.7 | 19.1 |
+| **together, after `index`** | 9.5 | 15.8 | 39.5 | 31.5 |
+
+The tables omit the wait for a hedge, which was the worst leg of five late requests.
+
+### What the machines did
+
+In percent of their cores' time. *Sending* is busy time outside the product's processes, mostly the tunnel. The counters leave up to 6% unassigned. The workers sleep.
+
+| role | computing | sending | on disk | waiting for the host: mean, and the worst machine | idle |
+| --- | --- | --- | --- | --- | --- |
+| log nodes | 14 | 11 | 2 | 10, 41 | 62 |
+| dispatchers | 13 | 16 | 0 | 6, 12 | 64 |
+| gateways | 12 | 17 | 0 | 8, 36 | 58 |
+| load generators | 13 | 3 | 0 | 11, 45 | 68 |
+
+### Why the last were last
+
+| worst leg of the 200 late requests | count |
+| --- | --- |
+| between a load generator and a gateway | 87 |
+| a dispatcher's queue or loop, a hedge, or a worker's queue | 38 |
+| a handler | 30 |
+| a commit's replication | 25 |
+| other messages and outboxes | 20 |
+
+**Most misses of the two worst runs came from one load generator's host.** It withheld up to 4 of 6 cores for seconds. That generator had 88 of 132 late requests in the first run, and 97 of 134 in the fourth; the other three had 1.5 and 1.2% late.
+A shorter checkpoint gives margin against such stalls, but they last 45 to 60 ms. In the second run, 42 of 66 came from one second, with commits of 13 ms in a cell whose leader then changed.
+
+## Batches and reports
+
+The fifth run listed every batch with a 150 ms request, one in eight of the others, and each entry's checkpoints. That patch was not kept. Figures are means unless they say otherwise.
+
+| batches with a 150 ms request | at the end of `redact` | `index` |
+| --- | --- | --- |
+| per second, and the slots that they occupy | 2,864, 182 | 1,600, 32 |
+| requests: mean, median, p90 | 6.1, 6, 8 | 12.6, 12, 18 |
+| with requests of one, two, three and four cells | 44, 39, 15, 3% | 28, 37, 26, 9% |
+| their requests with a deadline of 150 ms, 200, 250 to 300, and more | 94, 4, 2, 0% | 82, 10, 6, 3% |
+| with any other deadline | 17% | 42% |
+| requests in the other batches | 27 | 48 |
+
+- **Wrong guess: that a tight batch needs the slowest of four cells.** It has 1.8 cells. If its 150 ms requests are of several, as in half the batches, their commits are 2.5 ms apart at the median, 6.7 at p90 and 15 at p99.
+  Waiting for the last of them would cost a request 1.1 ms on average, 3.8 at p90 and 9.8 at p99. Today none waits: they go on separately, to 2.2 batches of `index`.
+- **A batch of `index` is twice as large as one of `redact`.** Keeping the tight batches as they are would add 1,260 setups of 11 ms a second, or 14 slots. By the cost curve, it would also make them about 4 ms shorter.
+- **Every sampled tight request has two spans,** `decode` to `redact` and `index`, so two visits to a dispatcher's queue. Under 1% had a further copy.
+- **A third of the checkpoints' reports reach the leader directly:** 32, 34, 8, 35 and 31% in the five runs, and 34 to 59% of the completions'. A direct one takes 1.1 ms at the median, and the others 4.5.
+  The whole checkpoint then takes 8.8 ms instead of 12.1.
