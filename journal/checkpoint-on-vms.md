@@ -173,3 +173,8 @@ The fifth run listed every batch with a 150 ms request, one in eight of the othe
 - **Every sampled tight request has two spans,** `decode` to `redact` and `index`, so two visits to a dispatcher's queue. Under 1% had a further copy.
 - **A third of the checkpoints' reports reach the leader directly:** 32, 34, 8, 35 and 31% in the five runs, and 34 to 59% of the completions'. A direct one takes 1.1 ms at the median, and the others 4.5.
   The whole checkpoint then takes 8.8 ms instead of 12.1.
+
+## 2. Which path of the checkpoint is shortest?
+
+**Question, written before the machines were borrowed.** Two prototypes remove the same legs. In one the slot waits for its checkpoint, and runs `index` itself. In the other each leader's process
+dispatches its own cell, so there are no dispatchers. The simulator ranks them differently for each setting of its delays, and one machine has no delay for a packet. Which has the better worst stream, alone and together?
