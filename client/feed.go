@@ -314,6 +314,7 @@ func (r *pageReader) readEffects(ctx context.Context, offset uint64) ([]*pb.Effe
 func callLeader[Request, Reply any](
 	ctx context.Context, feed Feed, wait time.Duration, method func(context.Context, Request, ...grpc.CallOption) (Reply, error), request Request,
 ) (Reply, error) {
+	var cause error
 	for timeout := feedAttemptTimeout; ; {
 		attemptContext, cancel := context.WithTimeout(ctx, wait+timeout)
 		reply, err := method(attemptContext, request)
@@ -321,11 +322,14 @@ func callLeader[Request, Reply any](
 		if status.Code(err) == codes.DeadlineExceeded {
 			timeout = min(2*timeout, maxFeedAttemptTimeout)
 		}
+		if cause == nil || status.Code(err) != codes.DeadlineExceeded { // an earlier answer says more than a timeout
+			cause = err
+		}
 		isGatewayStale := pb.IsUnknownCellError(err) && int(feed.cell) < feed.client.CountCells()
 		if code := status.Code(err); code != codes.Unavailable && code != codes.DeadlineExceeded && !isGatewayStale {
 			return reply, err
 		}
-		if err := waitForRetry(ctx, err); err != nil {
+		if err := waitForRetry(ctx, cause); err != nil {
 			return reply, err
 		}
 	}

@@ -192,7 +192,9 @@ type Chain struct {
 	// cluster removes only the objects that were written under its own value.
 	RestoreId uint64 `protobuf:"varint,15,opt,name=restore_id,json=restoreId,proto3" json:"restore_id,omitempty"`
 	// The cells after those that the cluster was created with, in the order of their indexes.
-	AddedCells    []*AddedCell `protobuf:"bytes,40,rep,name=added_cells,json=addedCells,proto3" json:"added_cells,omitempty"`
+	AddedCells []*AddedCell `protobuf:"bytes,40,rep,name=added_cells,json=addedCells,proto3" json:"added_cells,omitempty"`
+	// Set from a change of tokens or holds that could not reach every cell, until the next change that does.
+	PartialChange *PartialChange `protobuf:"bytes,41,opt,name=partial_change,json=partialChange,proto3" json:"partial_change,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -290,6 +292,68 @@ func (x *Chain) GetAddedCells() []*AddedCell {
 	return nil
 }
 
+func (x *Chain) GetPartialChange() *PartialChange {
+	if x != nil {
+		return x.PartialChange
+	}
+	return nil
+}
+
+// PartialChange describes a cell's chain whose versions after base_version only revoke tokens and set
+// the holds of stages. Other cells may have different chains under those versions, so readers merge them.
+type PartialChange struct {
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	BaseVersion uint64                 `protobuf:"varint,1,opt,name=base_version,json=baseVersion,proto3" json:"base_version,omitempty"`
+	// The sha256 of each revoked token.
+	RevokedDigests [][]byte `protobuf:"bytes,2,rep,name=revoked_digests,json=revokedDigests,proto3" json:"revoked_digests,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *PartialChange) Reset() {
+	*x = PartialChange{}
+	mi := &file_api_vireov1_chain_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PartialChange) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PartialChange) ProtoMessage() {}
+
+func (x *PartialChange) ProtoReflect() protoreflect.Message {
+	mi := &file_api_vireov1_chain_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PartialChange.ProtoReflect.Descriptor instead.
+func (*PartialChange) Descriptor() ([]byte, []int) {
+	return file_api_vireov1_chain_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *PartialChange) GetBaseVersion() uint64 {
+	if x != nil {
+		return x.BaseVersion
+	}
+	return 0
+}
+
+func (x *PartialChange) GetRevokedDigests() [][]byte {
+	if x != nil {
+		return x.RevokedDigests
+	}
+	return nil
+}
+
 // AddedCell is never removed, and changes only by becoming active. Only the last can be inactive.
 type AddedCell struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -305,7 +369,7 @@ type AddedCell struct {
 
 func (x *AddedCell) Reset() {
 	*x = AddedCell{}
-	mi := &file_api_vireov1_chain_proto_msgTypes[1]
+	mi := &file_api_vireov1_chain_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -317,7 +381,7 @@ func (x *AddedCell) String() string {
 func (*AddedCell) ProtoMessage() {}
 
 func (x *AddedCell) ProtoReflect() protoreflect.Message {
-	mi := &file_api_vireov1_chain_proto_msgTypes[1]
+	mi := &file_api_vireov1_chain_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -330,7 +394,7 @@ func (x *AddedCell) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddedCell.ProtoReflect.Descriptor instead.
 func (*AddedCell) Descriptor() ([]byte, []int) {
-	return file_api_vireov1_chain_proto_rawDescGZIP(), []int{1}
+	return file_api_vireov1_chain_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *AddedCell) GetAddresses() []string {
@@ -368,7 +432,7 @@ type ObjectStore struct {
 
 func (x *ObjectStore) Reset() {
 	*x = ObjectStore{}
-	mi := &file_api_vireov1_chain_proto_msgTypes[2]
+	mi := &file_api_vireov1_chain_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -380,7 +444,7 @@ func (x *ObjectStore) String() string {
 func (*ObjectStore) ProtoMessage() {}
 
 func (x *ObjectStore) ProtoReflect() protoreflect.Message {
-	mi := &file_api_vireov1_chain_proto_msgTypes[2]
+	mi := &file_api_vireov1_chain_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -393,7 +457,7 @@ func (x *ObjectStore) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ObjectStore.ProtoReflect.Descriptor instead.
 func (*ObjectStore) Descriptor() ([]byte, []int) {
-	return file_api_vireov1_chain_proto_rawDescGZIP(), []int{2}
+	return file_api_vireov1_chain_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *ObjectStore) GetUrl() string {
@@ -452,7 +516,7 @@ type Stage struct {
 
 func (x *Stage) Reset() {
 	*x = Stage{}
-	mi := &file_api_vireov1_chain_proto_msgTypes[3]
+	mi := &file_api_vireov1_chain_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -464,7 +528,7 @@ func (x *Stage) String() string {
 func (*Stage) ProtoMessage() {}
 
 func (x *Stage) ProtoReflect() protoreflect.Message {
-	mi := &file_api_vireov1_chain_proto_msgTypes[3]
+	mi := &file_api_vireov1_chain_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -477,7 +541,7 @@ func (x *Stage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Stage.ProtoReflect.Descriptor instead.
 func (*Stage) Descriptor() ([]byte, []int) {
-	return file_api_vireov1_chain_proto_rawDescGZIP(), []int{3}
+	return file_api_vireov1_chain_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Stage) GetName() string {
@@ -602,7 +666,7 @@ type Split struct {
 
 func (x *Split) Reset() {
 	*x = Split{}
-	mi := &file_api_vireov1_chain_proto_msgTypes[4]
+	mi := &file_api_vireov1_chain_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -614,7 +678,7 @@ func (x *Split) String() string {
 func (*Split) ProtoMessage() {}
 
 func (x *Split) ProtoReflect() protoreflect.Message {
-	mi := &file_api_vireov1_chain_proto_msgTypes[4]
+	mi := &file_api_vireov1_chain_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -627,7 +691,7 @@ func (x *Split) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Split.ProtoReflect.Descriptor instead.
 func (*Split) Descriptor() ([]byte, []int) {
-	return file_api_vireov1_chain_proto_rawDescGZIP(), []int{4}
+	return file_api_vireov1_chain_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Split) GetMaxParts() uint32 {
@@ -650,7 +714,7 @@ type Join struct {
 
 func (x *Join) Reset() {
 	*x = Join{}
-	mi := &file_api_vireov1_chain_proto_msgTypes[5]
+	mi := &file_api_vireov1_chain_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -662,7 +726,7 @@ func (x *Join) String() string {
 func (*Join) ProtoMessage() {}
 
 func (x *Join) ProtoReflect() protoreflect.Message {
-	mi := &file_api_vireov1_chain_proto_msgTypes[5]
+	mi := &file_api_vireov1_chain_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -675,7 +739,7 @@ func (x *Join) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Join.ProtoReflect.Descriptor instead.
 func (*Join) Descriptor() ([]byte, []int) {
-	return file_api_vireov1_chain_proto_rawDescGZIP(), []int{5}
+	return file_api_vireov1_chain_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Join) GetFrom() string {
@@ -706,7 +770,7 @@ type Canary struct {
 
 func (x *Canary) Reset() {
 	*x = Canary{}
-	mi := &file_api_vireov1_chain_proto_msgTypes[6]
+	mi := &file_api_vireov1_chain_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -718,7 +782,7 @@ func (x *Canary) String() string {
 func (*Canary) ProtoMessage() {}
 
 func (x *Canary) ProtoReflect() protoreflect.Message {
-	mi := &file_api_vireov1_chain_proto_msgTypes[6]
+	mi := &file_api_vireov1_chain_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -731,7 +795,7 @@ func (x *Canary) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Canary.ProtoReflect.Descriptor instead.
 func (*Canary) Descriptor() ([]byte, []int) {
-	return file_api_vireov1_chain_proto_rawDescGZIP(), []int{6}
+	return file_api_vireov1_chain_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Canary) GetVersion() string {
@@ -792,7 +856,7 @@ type Stream struct {
 
 func (x *Stream) Reset() {
 	*x = Stream{}
-	mi := &file_api_vireov1_chain_proto_msgTypes[7]
+	mi := &file_api_vireov1_chain_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -804,7 +868,7 @@ func (x *Stream) String() string {
 func (*Stream) ProtoMessage() {}
 
 func (x *Stream) ProtoReflect() protoreflect.Message {
-	mi := &file_api_vireov1_chain_proto_msgTypes[7]
+	mi := &file_api_vireov1_chain_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -817,7 +881,7 @@ func (x *Stream) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Stream.ProtoReflect.Descriptor instead.
 func (*Stream) Descriptor() ([]byte, []int) {
-	return file_api_vireov1_chain_proto_rawDescGZIP(), []int{7}
+	return file_api_vireov1_chain_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Stream) GetName() string {
@@ -945,7 +1009,7 @@ type Token struct {
 
 func (x *Token) Reset() {
 	*x = Token{}
-	mi := &file_api_vireov1_chain_proto_msgTypes[8]
+	mi := &file_api_vireov1_chain_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -957,7 +1021,7 @@ func (x *Token) String() string {
 func (*Token) ProtoMessage() {}
 
 func (x *Token) ProtoReflect() protoreflect.Message {
-	mi := &file_api_vireov1_chain_proto_msgTypes[8]
+	mi := &file_api_vireov1_chain_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -970,7 +1034,7 @@ func (x *Token) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Token.ProtoReflect.Descriptor instead.
 func (*Token) Descriptor() ([]byte, []int) {
-	return file_api_vireov1_chain_proto_rawDescGZIP(), []int{8}
+	return file_api_vireov1_chain_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Token) GetName() string {
@@ -1005,7 +1069,7 @@ var File_api_vireov1_chain_proto protoreflect.FileDescriptor
 
 const file_api_vireov1_chain_proto_rawDesc = "" +
 	"\n" +
-	"\x17api/vireov1/chain.proto\x12\bvireo.v1\x1a\x1aapi/vireov1/requests.proto\"\xf1\x02\n" +
+	"\x17api/vireov1/chain.proto\x12\bvireo.v1\x1a\x1aapi/vireov1/requests.proto\"\xb1\x03\n" +
 	"\x05Chain\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12'\n" +
 	"\x06stages\x18\x02 \x03(\v2\x0f.vireo.v1.StageR\x06stages\x12*\n" +
@@ -1017,7 +1081,11 @@ const file_api_vireov1_chain_proto_rawDesc = "" +
 	"\n" +
 	"restore_id\x18\x0f \x01(\x04R\trestoreId\x124\n" +
 	"\vadded_cells\x18( \x03(\v2\x13.vireo.v1.AddedCellR\n" +
-	"addedCellsJ\x04\bG\x10H\"_\n" +
+	"addedCells\x12>\n" +
+	"\x0epartial_change\x18) \x01(\v2\x17.vireo.v1.PartialChangeR\rpartialChangeJ\x04\bG\x10H\"[\n" +
+	"\rPartialChange\x12!\n" +
+	"\fbase_version\x18\x01 \x01(\x04R\vbaseVersion\x12'\n" +
+	"\x0frevoked_digests\x18\x02 \x03(\fR\x0erevokedDigests\"_\n" +
 	"\tAddedCell\x12\x1c\n" +
 	"\taddresses\x18\x01 \x03(\tR\taddresses\x12\x16\n" +
 	"\x06active\x18\x02 \x01(\bR\x06active\x12\x1c\n" +
@@ -1105,40 +1173,42 @@ func file_api_vireov1_chain_proto_rawDescGZIP() []byte {
 }
 
 var file_api_vireov1_chain_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_api_vireov1_chain_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
+var file_api_vireov1_chain_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_api_vireov1_chain_proto_goTypes = []any{
-	(EffectMode)(0),     // 0: vireo.v1.EffectMode
-	(StreamClass)(0),    // 1: vireo.v1.StreamClass
-	(Autoscale)(0),      // 2: vireo.v1.Autoscale
-	(*Chain)(nil),       // 3: vireo.v1.Chain
-	(*AddedCell)(nil),   // 4: vireo.v1.AddedCell
-	(*ObjectStore)(nil), // 5: vireo.v1.ObjectStore
-	(*Stage)(nil),       // 6: vireo.v1.Stage
-	(*Split)(nil),       // 7: vireo.v1.Split
-	(*Join)(nil),        // 8: vireo.v1.Join
-	(*Canary)(nil),      // 9: vireo.v1.Canary
-	(*Stream)(nil),      // 10: vireo.v1.Stream
-	(*Token)(nil),       // 11: vireo.v1.Token
-	(*Option)(nil),      // 12: vireo.v1.Option
+	(EffectMode)(0),       // 0: vireo.v1.EffectMode
+	(StreamClass)(0),      // 1: vireo.v1.StreamClass
+	(Autoscale)(0),        // 2: vireo.v1.Autoscale
+	(*Chain)(nil),         // 3: vireo.v1.Chain
+	(*PartialChange)(nil), // 4: vireo.v1.PartialChange
+	(*AddedCell)(nil),     // 5: vireo.v1.AddedCell
+	(*ObjectStore)(nil),   // 6: vireo.v1.ObjectStore
+	(*Stage)(nil),         // 7: vireo.v1.Stage
+	(*Split)(nil),         // 8: vireo.v1.Split
+	(*Join)(nil),          // 9: vireo.v1.Join
+	(*Canary)(nil),        // 10: vireo.v1.Canary
+	(*Stream)(nil),        // 11: vireo.v1.Stream
+	(*Token)(nil),         // 12: vireo.v1.Token
+	(*Option)(nil),        // 13: vireo.v1.Option
 }
 var file_api_vireov1_chain_proto_depIdxs = []int32{
-	6,  // 0: vireo.v1.Chain.stages:type_name -> vireo.v1.Stage
-	10, // 1: vireo.v1.Chain.streams:type_name -> vireo.v1.Stream
-	11, // 2: vireo.v1.Chain.tokens:type_name -> vireo.v1.Token
-	5,  // 3: vireo.v1.Chain.object_store:type_name -> vireo.v1.ObjectStore
-	4,  // 4: vireo.v1.Chain.added_cells:type_name -> vireo.v1.AddedCell
-	0,  // 5: vireo.v1.Stage.effect:type_name -> vireo.v1.EffectMode
-	9,  // 6: vireo.v1.Stage.canary:type_name -> vireo.v1.Canary
-	7,  // 7: vireo.v1.Stage.split:type_name -> vireo.v1.Split
-	8,  // 8: vireo.v1.Stage.join:type_name -> vireo.v1.Join
-	12, // 9: vireo.v1.Stream.options:type_name -> vireo.v1.Option
-	1,  // 10: vireo.v1.Stream.class:type_name -> vireo.v1.StreamClass
-	2,  // 11: vireo.v1.Stream.autoscale:type_name -> vireo.v1.Autoscale
-	12, // [12:12] is the sub-list for method output_type
-	12, // [12:12] is the sub-list for method input_type
-	12, // [12:12] is the sub-list for extension type_name
-	12, // [12:12] is the sub-list for extension extendee
-	0,  // [0:12] is the sub-list for field type_name
+	7,  // 0: vireo.v1.Chain.stages:type_name -> vireo.v1.Stage
+	11, // 1: vireo.v1.Chain.streams:type_name -> vireo.v1.Stream
+	12, // 2: vireo.v1.Chain.tokens:type_name -> vireo.v1.Token
+	6,  // 3: vireo.v1.Chain.object_store:type_name -> vireo.v1.ObjectStore
+	5,  // 4: vireo.v1.Chain.added_cells:type_name -> vireo.v1.AddedCell
+	4,  // 5: vireo.v1.Chain.partial_change:type_name -> vireo.v1.PartialChange
+	0,  // 6: vireo.v1.Stage.effect:type_name -> vireo.v1.EffectMode
+	10, // 7: vireo.v1.Stage.canary:type_name -> vireo.v1.Canary
+	8,  // 8: vireo.v1.Stage.split:type_name -> vireo.v1.Split
+	9,  // 9: vireo.v1.Stage.join:type_name -> vireo.v1.Join
+	13, // 10: vireo.v1.Stream.options:type_name -> vireo.v1.Option
+	1,  // 11: vireo.v1.Stream.class:type_name -> vireo.v1.StreamClass
+	2,  // 12: vireo.v1.Stream.autoscale:type_name -> vireo.v1.Autoscale
+	13, // [13:13] is the sub-list for method output_type
+	13, // [13:13] is the sub-list for method input_type
+	13, // [13:13] is the sub-list for extension type_name
+	13, // [13:13] is the sub-list for extension extendee
+	0,  // [0:13] is the sub-list for field type_name
 }
 
 func init() { file_api_vireov1_chain_proto_init() }
@@ -1153,7 +1223,7 @@ func file_api_vireov1_chain_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_vireov1_chain_proto_rawDesc), len(file_api_vireov1_chain_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   9,
+			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -86,7 +86,7 @@ func newTokenRevokeCommand(connection *clientFlags) *cobra.Command {
 		Args:    cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
 			return callAdmin(command.Context(), connection, func(ctx context.Context, admin pb.AdminClient) error {
-				update, err := control.UpdateChain(ctx, admin, false, control.RevokeToken(arguments[0]))
+				update, err := control.UpdateAvailableCells(ctx, admin, control.RevokeToken(arguments[0]))
 				if status.Code(err) == codes.Unauthenticated && connection.usesToken(update.Before, arguments[0]) {
 					err = nil // the revocation has ended its own call
 				}

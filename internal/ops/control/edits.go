@@ -2,6 +2,7 @@ package control
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"slices"
 
@@ -73,12 +74,14 @@ func AddToken(token *pb.Token) Edit {
 	}
 }
 
+var errUnknownToken = errors.New("does not exist")
+
 // RevokeToken returns the edit that removes the token called name.
 func RevokeToken(name string) Edit {
 	return func(chain *pb.Chain) error {
 		index := findByName(chain.GetTokens(), name)
 		if index < 0 {
-			return fmt.Errorf("token %q does not exist", name)
+			return fmt.Errorf("token %q %w", name, errUnknownToken)
 		}
 		chain.Tokens = slices.Delete(chain.Tokens, index, index+1)
 		return nil

@@ -44,17 +44,20 @@ func UpdateChain(ctx context.Context, admin pb.AdminClient, isDryRun bool, edit 
 	if err != nil || isDryRun {
 		return result, err
 	}
-	err = RetryCall(ctx, func() error {
+	if err := synchronizeCells(ctx, admin); err != nil {
+		return result, fmt.Errorf("the change has reached only some cells; %s: %w", result.describeRemedy(), err)
+	}
+	return result, nil
+}
+
+func synchronizeCells(ctx context.Context, admin pb.AdminClient) error {
+	return RetryCall(ctx, func() error {
 		chains, err := readChains(ctx, admin)
 		if err != nil {
 			return err
 		}
 		return chains.synchronize(ctx, admin)
 	})
-	if err != nil {
-		return result, fmt.Errorf("the change has reached only some cells; %s: %w", result.describeRemedy(), err)
-	}
-	return result, nil
 }
 
 // FetchCellCount returns the number of active cells in cell's chain.
@@ -80,17 +83,9 @@ func FetchChain(ctx context.Context, admin pb.AdminClient) (chain *pb.Chain, err
 	return chain, err
 }
 
-// FetchNewestChain returns the chain that gateways obey: the newest among cell 0 and the other active cells that answer.
+// FetchNewestChain returns the chain that gateways obey: the newest among the active cells that answer.
 func FetchNewestChain(ctx context.Context, admin pb.AdminClient) (*pb.Chain, error) {
-	cellCount, err := FetchCellCount(ctx, admin, 0)
-	if err != nil {
-		return nil, err
-	}
-	chains := make(cellChains, cellCount)
-	for cell := uint32(1); cell < cellCount; cell++ {
-		chains[cell] = readOptionalChain(ctx, admin, cell)
-	}
-	chains[0], err = FetchChain(ctx, admin)
+	chains, err := readAvailableChains(ctx, admin)
 	return route.FindNewest(chains), err
 }
 

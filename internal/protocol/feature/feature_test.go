@@ -31,7 +31,7 @@ func TestLocalStoreThatIsAddedAfterARestoreNeedsItsLevel(t *testing.T) {
 // An older member stores and ignores an unknown field of the chain, and so diverges from the others. A field that comes with a new wire version needs no level.
 func TestEveryNewFieldOfTheChainIsGivenALevel(t *testing.T) {
 	expectedCounts := map[proto.Message]int{
-		&pb.Chain{}: 9, &pb.AddedCell{}: 3, &pb.Stage{}: 16, &pb.Canary{}: 3, &pb.Stream{}: 16, &pb.Token{}: 4, &pb.ObjectStore{}: 3,
+		&pb.Chain{}: 10, &pb.AddedCell{}: 3, &pb.Stage{}: 16, &pb.Canary{}: 3, &pb.Stream{}: 16, &pb.Token{}: 4, &pb.ObjectStore{}: 3,
 	}
 	for message, expectedCount := range expectedCounts {
 		descriptor := message.ProtoReflect().Descriptor()

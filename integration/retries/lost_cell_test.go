@@ -1,0 +1,53 @@
+package retries
+
+import (
+	"os/exec"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	pb "example.com/vireo/api/vireov1"
+	"example.com/vireo/client"
+	"example.com/vireo/internal/ops/localcluster"
+	"example.com/vireo/internal/sys/testwait"
+)
+
+func TestRevocationAndHoldNeedNoLeaderInTheFirstCell(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 2, "ocr, effect: none")
+	secret, _, _ := strings.Cut(c.runCommand(c.AdminToken, 0, "token", "create", "leaked", "--stream", "mail"), "\n")
+	leaked, lostNodes := c.dial(secret), c.ListNodes(localcluster.RoleLog)[:2]
+	for _, node := range lostNodes {
+		require.NoError(t, node.Kill())
+	}
+	isChanged := func(cell uint32) bool {
+		chain, err := c.Admin.GetChain(c.newContext(), &pb.GetChainRequest{Cell: cell})
+		return err == nil && chain.Stages[0].Held && !strings.Contains(chain.String(), "leaked")
+	}
+	testwait.Until(t, "cell 0 has no leader", func() bool {
+		_, err := c.Admin.GetChain(c.newContext(), &pb.GetChainRequest{})
+		return err != nil
+	})
+	commands := []*exec.Cmd{c.newCommand(c.AdminToken, "token", "revoke", "leaked"), c.newCommand(c.AdminToken, "stage", "hold", "ocr")}
+	for _, command := range commands {
+		require.NoError(t, command.Start())
+	}
+	testwait.Until(t, "cell 1 has both changes", func() bool { return isChanged(1) })
+	for _, command := range commands {
+		_ = command.Process.Kill() // it waits for cell 0
+		require.Error(t, command.Wait())
+	}
+	testwait.Until(t, "the token is refused", func() bool {
+		_, err := pb.NewRecoveryClient(leaked.Conn()).ListFailures(c.newContext(), &pb.ListFailuresRequest{Filter: &pb.FailureFilter{Stream: "mail"}})
+		return err != nil && strings.Contains(err.Error(), "Unauthenticated")
+	})
+
+	for _, node := range lostNodes {
+		require.NoError(t, node.Start())
+	}
+	require.NoError(t, c.admin.HoldStage(c.newContext(), "ocr"))
+	require.True(t, isChanged(0) && isChanged(1))
+	require.NoError(t, c.admin.ReleaseStage(c.newContext(), "ocr"))
+	require.Equal(t, client.StatusSucceeded, c.submit(client.Request{Stream: "mail", Key: "key"}).Status)
+}

@@ -1,0 +1,138 @@
+package control
+
+import (
+	"context"
+	"slices"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
+
+	pb "example.com/vireo/api/vireov1"
+	"example.com/vireo/internal/core/route"
+	"example.com/vireo/internal/ops/config"
+)
+
+// cellOutage makes the cells in down unavailable until endsAt, or for ever if that is zero. With isSilent they do not answer.
+type cellOutage struct {
+	*fakeCells
+	down     []uint32
+	isSilent bool
+	endsAt   time.Time
+}
+
+func (c cellOutage) checkCell(ctx context.Context, cell uint32) error {
+	switch {
+	case !slices.Contains(c.down, cell) || !c.endsAt.IsZero() && time.Now().After(c.endsAt):
+		return nil
+	case c.isSilent:
+		<-ctx.Done()
+		return status.FromContextError(ctx.Err()).Err()
+	}
+	return status.Error(codes.Unavailable, "no leader")
+}
+
+func (c cellOutage) GetStatus(ctx context.Context, request *pb.GetStatusRequest, _ ...grpc.CallOption) (*pb.CellStatus, error) {
+	if err := c.checkCell(ctx, request.Cell); err != nil {
+		return nil, err
+	}
+	return c.fakeCells.GetStatus(ctx, request)
+}
+
+func (c cellOutage) GetChain(ctx context.Context, request *pb.GetChainRequest, _ ...grpc.CallOption) (*pb.Chain, error) {
+	if err := c.checkCell(ctx, request.Cell); err != nil {
+		return nil, err
+	}
+	return c.fakeCells.GetChain(ctx, request)
+}
+
+func (c cellOutage) update(ctx context.Context, edit Edit) error {
+	ctx, cancel := context.WithTimeout(ctx, 15*time.Second)
+	defer cancel()
+	_, err := UpdateAvailableCells(ctx, c, edit)
+	return err
+}
+
+func setHold(isHeld bool) Edit {
+	return SetStageHold(&pb.SetStageHoldRequest{Stage: "scan", Held: isHeld})
+}
+
+func addTokens(t *testing.T, cells *fakeCells, isAdmin bool, names ...string) {
+	for _, name := range names {
+		_, token := config.GenerateToken(name, []string{"a"}, isAdmin)
+		_, err := UpdateChain(t.Context(), cells, false, AddToken(token))
+		require.NoError(t, err)
+	}
+}
+
+func TestRevocationAndHoldReachTheCellsThatHaveALeader(t *testing.T) {
+	for _, outage := range []cellOutage{{down: []uint32{0}}, {down: []uint32{1}}, {down: []uint32{0, 2}, isSilent: true}} {
+		synctest.Test(t, func(t *testing.T) {
+			cells := newFakeCells(t)
+			outage.fakeCells = cells
+			require.ErrorContains(t, outage.update(t.Context(), RevokeToken("team")), "in effect in the cells that have a leader")
+			require.ErrorContains(t, outage.update(t.Context(), RevokeToken("team")), "does not exist in the cells that have a leader")
+			require.Equal(t, codes.Unavailable, status.Code(outage.update(t.Context(), setHold(true))))
+			for cell, chain := range cells.chains {
+				isUp := !slices.Contains(outage.down, uint32(cell))
+				require.Equal(t, []bool{isUp, isUp}, []bool{len(chain.Tokens) == 0, chain.Stages[0].Held}, cell)
+			}
+			newest, err := FetchNewestChain(t.Context(), outage)
+			require.NoError(t, err)
+			require.Empty(t, newest.Tokens)
+
+			require.NoError(t, cellOutage{fakeCells: cells}.update(t.Context(), RevokeToken("team")))
+			cells.requireAll(t, "one chain with both changes", func(chain *pb.Chain) bool {
+				return proto.Equal(chain, cells.chains[0]) && chain.PartialChange == nil && len(chain.Tokens) == 0 && chain.Stages[0].Held
+			})
+			require.ErrorIs(t, cellOutage{fakeCells: cells}.update(t.Context(), RevokeToken("team")), errUnknownToken)
+		})
+	}
+}
+
+func TestRevocationDuringAFailoverReachesEveryCell(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		outage := cellOutage{fakeCells: newFakeCells(t), down: []uint32{0}, endsAt: time.Now().Add(3 * time.Second)}
+		require.NoError(t, outage.update(t.Context(), RevokeToken("team")))
+		outage.requireAll(t, "no token", func(chain *pb.Chain) bool { return len(chain.Tokens) == 0 && chain.PartialChange == nil })
+	})
+}
+
+func TestChangesOnBothSidesOfAPartitionAreMerged(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		cells := newFakeCells(t)
+		addTokens(t, cells, false, "second")
+		copied := cells.chains[1]
+		addTokens(t, cells, false, "uncopied")
+		cells.chains[1], cells.chains[2] = copied, copied
+		first, others := cellOutage{fakeCells: cells, down: []uint32{1, 2}}, cellOutage{fakeCells: cells, down: []uint32{0}}
+		for _, edit := range []Edit{RevokeToken("team"), setHold(true), setHold(false), setHold(true)} {
+			require.Error(t, others.update(t.Context(), edit))
+		}
+		for _, edit := range []Edit{RevokeToken("second"), setHold(true), setHold(false)} {
+			require.Error(t, first.update(t.Context(), edit))
+		}
+		merged := route.FindNewest(cells.chains)
+		require.Len(t, merged.Tokens, 1)
+		require.Equal(t, "uncopied", merged.Tokens[0].Name, "the versions of a partial change outrank no other change")
+		require.True(t, merged.Stages[0].Held)
+
+		require.NoError(t, cellOutage{fakeCells: cells}.update(t.Context(), setHold(false)))
+		cells.requireAll(t, "the merged tokens and no hold", func(chain *pb.Chain) bool { return len(chain.Tokens) == 1 && !chain.Stages[0].Held })
+	})
+}
+
+func TestAdminTokensThatRevokeEachOtherLeaveOne(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		cells := newFakeCells(t)
+		addTokens(t, cells, true, "first", "second")
+		require.Error(t, cellOutage{fakeCells: cells, down: []uint32{0}}.update(t.Context(), RevokeToken("first")))
+		require.Error(t, cellOutage{fakeCells: cells, down: []uint32{1, 2}}.update(t.Context(), RevokeToken("second")))
+		require.True(t, slices.ContainsFunc(route.FindNewest(cells.chains).Tokens, (*pb.Token).GetAdmin))
+	})
+}
