@@ -314,6 +314,10 @@ paths:
         - $ref: "#/components/parameters/failurePageToken"
         - {name: rate, in: query, description: "Retries per second, at least 0.5. The default is as many as admission allows.", schema: {type: number, minimum: 0}}
         - {name: dry_run, in: query, schema: {type: boolean, default: false}}
+        - name: call_id
+          in: query
+          description: A random number below 2^64, the same for all pages. A page that is repeated with it also reports the retries of its earlier attempts.
+          schema: {type: string, pattern: "^[1-9][0-9]*$"}
         - name: repeat_at_most_once
           in: query
           description: Also run an at_most_once stage that has started, whose effect may then be applied twice.

@@ -1,8 +1,10 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"iter"
+	"math/rand/v2"
 
 	"google.golang.org/grpc"
 	"google.golang.org/protobuf/proto"
@@ -39,10 +41,12 @@ func (c *Client) ListFailures(ctx context.Context, filter *pb.FailureFilter) ite
 // RetryFailures starts the next generation of each failure that request selects, and yields a page about
 // once a second. It retries only while it is iterated, and waits while admission refuses. It stops after an error.
 //
-// Repeating it retries nothing twice. If a gateway fails or a cell has no leader for 20 s, some retries may be in no page.
+// Repeating it retries nothing twice. Each retry that it starts is in one page, also after an outage.
 func (c *Client) RetryFailures(ctx context.Context, request *pb.RetryFailuresRequest) iter.Seq2[*pb.RetryFailuresResponse, error] {
 	return func(yield func(*pb.RetryFailuresResponse, error) bool) {
-		for next := proto.CloneOf(request); ; {
+		next := proto.CloneOf(request)
+		next.CallId = cmp.Or(next.CallId, rand.Uint64(), 1)
+		for {
 			page, err := callLeader(ctx, Feed{client: c}, pb.MaxRetryPageTime, c.retryPage, next)
 			if !yield(page, err) || page.GetNextPageToken() == "" {
 				return
@@ -52,7 +56,7 @@ func (c *Client) RetryFailures(ctx context.Context, request *pb.RetryFailuresReq
 	}
 }
 
-// retryPage uses a connection of its own. That of a session closes after a silence of failoverTicks, which would lose the page's report.
+// retryPage uses a connection of its own. That of a session closes after a silence of failoverTicks, which would interrupt the page.
 func (c *Client) retryPage(ctx context.Context, request *pb.RetryFailuresRequest, options ...grpc.CallOption) (*pb.RetryFailuresResponse, error) {
 	session := c.pickSession()
 	if session == nil {

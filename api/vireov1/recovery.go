@@ -9,7 +9,7 @@ const MaxGeneration = 16
 const MaxFailurePageSize = 1000
 
 // MaxRetryPageTime is how long a gateway may hold a RetryFailures call that has started retries, while a cell has no leader.
-// A client that gives up earlier gets no report of those retries.
+// A client without a call_id that gives up earlier gets no report of those retries.
 const MaxRetryPageTime = 20 * time.Second
 
 // Error codes of RetryResult.SkipReason, besides CodeDeadlineInfeasible and CodeNotFound.

@@ -419,7 +419,10 @@ type RetryFailuresRequest struct {
 	// Also retry the failures with at_most_once_started, whose effect may then be applied twice.
 	RepeatAtMostOnce bool `protobuf:"varint,6,opt,name=repeat_at_most_once,json=repeatAtMostOnce,proto3" json:"repeat_at_most_once,omitempty"`
 	// Counted from each retry's accept. 0 selects that of the failed request.
-	DeadlineUs    int64 `protobuf:"varint,7,opt,name=deadline_us,json=deadlineUs,proto3" json:"deadline_us,omitempty"`
+	DeadlineUs int64 `protobuf:"varint,7,opt,name=deadline_us,json=deadlineUs,proto3" json:"deadline_us,omitempty"`
+	// A random number that is the same for all pages of one selection. A page that is repeated with it also
+	// reports the retries that its earlier attempts have started. With 0, those run but are in no page.
+	CallId        uint64 `protobuf:"varint,8,opt,name=call_id,json=callId,proto3" json:"call_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -499,6 +502,13 @@ func (x *RetryFailuresRequest) GetRepeatAtMostOnce() bool {
 func (x *RetryFailuresRequest) GetDeadlineUs() int64 {
 	if x != nil {
 		return x.DeadlineUs
+	}
+	return 0
+}
+
+func (x *RetryFailuresRequest) GetCallId() uint64 {
+	if x != nil {
+		return x.CallId
 	}
 	return 0
 }
@@ -886,7 +896,7 @@ const file_api_vireov1_recovery_proto_rawDesc = "" +
 	"page_token\x18\x03 \x01(\tR\tpageToken\"m\n" +
 	"\x14ListFailuresResponse\x12-\n" +
 	"\bfailures\x18\x01 \x03(\v2\x11.vireo.v1.FailureR\bfailures\x12&\n" +
-	"\x0fnext_page_token\x18\x02 \x01(\tR\rnextPageToken\"\x80\x02\n" +
+	"\x0fnext_page_token\x18\x02 \x01(\tR\rnextPageToken\"\x99\x02\n" +
 	"\x14RetryFailuresRequest\x12/\n" +
 	"\x06filter\x18\x01 \x01(\v2\x17.vireo.v1.FailureFilterR\x06filter\x12\x1b\n" +
 	"\tpage_size\x18\x02 \x01(\rR\bpageSize\x12\x1d\n" +
@@ -896,7 +906,8 @@ const file_api_vireov1_recovery_proto_rawDesc = "" +
 	"\adry_run\x18\x05 \x01(\bR\x06dryRun\x12-\n" +
 	"\x13repeat_at_most_once\x18\x06 \x01(\bR\x10repeatAtMostOnce\x12\x1f\n" +
 	"\vdeadline_us\x18\a \x01(\x03R\n" +
-	"deadlineUs\"\xd1\x01\n" +
+	"deadlineUs\x12\x17\n" +
+	"\acall_id\x18\b \x01(\x04R\x06callId\"\xd1\x01\n" +
 	"\x15RetryFailuresResponse\x12/\n" +
 	"\aresults\x18\x01 \x03(\v2\x15.vireo.v1.RetryResultR\aresults\x12&\n" +
 	"\x0fnext_page_token\x18\x02 \x01(\tR\rnextPageToken\x12)\n" +

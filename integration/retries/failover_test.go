@@ -1,7 +1,9 @@
 package retries
 
 import (
+	"encoding/json"
 	"errors"
+	"net/http"
 	"testing"
 	"time"
 
@@ -42,6 +44,49 @@ func TestRetryReportsEveryFailureThroughAPauseOfItsGateway(t *testing.T) {
 		}
 		return err
 	})
+}
+
+func TestRetryReportsEveryFailureThroughTheLossOfItsGateway(t *testing.T) {
+	requireCompleteReport(t, func(c *testCluster, _ *localcluster.Node) (err error) {
+		for _, node := range c.ListNodes(localcluster.RoleGateway) {
+			err = errors.Join(err, node.Kill(), node.Start())
+		}
+		return err
+	})
+}
+
+func TestRepeatedPageReportsTheRetriesOfItsCall(t *testing.T) {
+	t.Parallel()
+	c, keys := startCluster(t, 1, "classify, effect: none"), listKeys(5)
+	c.breakStage("classify")
+	c.submitFailing("mail", keys...)
+	c.repairStage("classify")
+	require.NoError(t, c.admin.HoldStage(c.newContext(), "classify"))
+	// listResults returns the results of all pages as text.
+	listResults := func(callID string) (results []string) {
+		for query := "?page_size=2&call_id=" + callID; query != ""; {
+			var page struct {
+				Results       []json.RawMessage
+				NextPageToken string `json:"next_page_token"`
+			}
+			c.sendHTTP(c.Token, http.MethodPost, "/v1/streams/mail/retries"+query, http.StatusOK, &page)
+			for _, result := range page.Results {
+				results = append(results, string(result))
+			}
+			if query = ""; page.NextPageToken != "" {
+				query = "?page_size=2&call_id=" + callID + "&page_token=" + page.NextPageToken
+			}
+		}
+		return results
+	}
+	expected := listResults("7")
+	require.Len(t, expected, len(keys))
+	require.ElementsMatch(t, expected, listResults("7"), "the retries are unfinished")
+	c.restartLeader(0)
+	require.NoError(t, c.admin.ReleaseStage(c.newContext(), "classify"))
+	c.requireOneExecution("mail", 2, 0, keys...)
+	require.ElementsMatch(t, expected, listResults("7"), "the retries have finished")
+	require.Empty(t, listResults("8"))
 }
 
 func requireCompleteReport(t *testing.T, injectFault func(c *testCluster, leader *localcluster.Node) error) {

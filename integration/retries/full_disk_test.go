@@ -42,7 +42,7 @@ func TestKeptFailuresLeaveDiskSpaceForOtherStreamsAndTheirRetries(t *testing.T) 
 		require.Len(t, c.listFailures(&pb.FailureFilter{Stream: "mail"}), len(failedKeys))
 
 		c.submitFailing("strict", "other")
-		require.NotContains(t, c.retry(selectStream("mail")), "not_kept")
+		require.Equal(t, map[string]int{"": len(failedKeys)}, c.retry(selectStream("mail")))
 		for _, key := range failedKeys {
 			require.Equal(t, client.StatusFailed, c.readGeneration("mail", key, 2).Status)
 		}
@@ -55,7 +55,7 @@ func TestKeptFailuresLeaveDiskSpaceForOtherStreamsAndTheirRetries(t *testing.T) 
 		require.Equal(t, map[string]int{"": 1}, c.retry(selectStream("strict")), "the limit is that of one stream")
 		request := selectStream("mail")
 		request.Filter.Generation = 2
-		require.NotContains(t, c.retry(request), "not_kept", "a retry that fails can be retried again")
+		require.Equal(t, map[string]int{"": len(failedKeys)}, c.retry(request), "a retry that fails can be retried again")
 		c.requireOneExecution("mail", 3, 0, failedKeys...)
 		require.Equal(t, client.StatusSucceeded, c.submit(client.Request{Stream: "mail", Key: "new"}).Status, "the retries have freed the space")
 	})

@@ -443,6 +443,16 @@ def test_bulk_sends_a_key_again_only_after_its_earlier_request_has_an_answer(
     assert sent == [["a1", "b"], ["a1"], ["a2"]]
 
 
+def test_all_attempts_and_pages_of_a_retry_have_one_call_id(gateway: ScriptedGateway) -> None:
+    page = {"results": [], "other_generation_count": 0}
+    gateway.steps = [DISCONNECT, (200, page | {"next_page_token": "t"}, 0), (200, page, 0)]
+    with vireo.Client(vireo.Config([gateway.url], "token")) as client:
+        client.retry_failures("team")
+        client.retry_failures("team")
+    call_ids = [query["call_id"] for _, _, query in gateway.requests]
+    assert call_ids[0] == call_ids[1] == call_ids[2] != call_ids[3]
+
+
 def test_bulk_divides_a_large_body_and_refuses_what_exceeds_a_limit(
     gateway: ScriptedGateway,
 ) -> None:

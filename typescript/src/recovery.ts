@@ -1,5 +1,7 @@
 // The calls that list and retry failures, and hold stages.
 
+import { randomBytes } from "node:crypto";
+
 import type { Cause } from "./answer.js";
 import type { Gateways } from "./gateways.js";
 import { createObjectReader, repeatCall } from "./repeated.js";
@@ -53,7 +55,6 @@ export interface Failure {
   deadlineMs: number;
 }
 
-/** It omits a retry whose reply was lost in a failover. */
 export interface RetryReport {
   /** `requestId` is that of the next generation, which is durably accepted. A dry run has none. */
   retried: { failure: Failure; requestId: string | undefined }[];
@@ -85,7 +86,9 @@ export async function* listFailures(
 
 export async function retryFailures(gateways: Gateways, stream: string, options: RetryOptions): Promise<RetryReport> {
   const { signal, rate, dryRun, repeatAtMostOnce, deadlineMs, ...filter } = options;
-  const query = formatQuery({ ...validateFilter(filter), rate, dryRun, repeatAtMostOnce, deadlineMs });
+  // With the ID, a repeated page reports the retries of its earlier attempts.
+  const callId = String(randomBytes(8).readBigUInt64BE() | 1n);
+  const query = formatQuery({ ...validateFilter(filter), rate, dryRun, repeatAtMostOnce, deadlineMs, callId });
   const target = `${formatStreamPath(stream, "retries")}?${query}`;
   const report: RetryReport = { retried: [], skipped: [], otherGenerationCount: 0 };
   for await (const page of readPages<Pages["retries"]>(gateways, "POST", target, "results", signal)) {

@@ -382,6 +382,19 @@ test("a bulk call sends a key again only after its earlier request has an answer
   assert.deepEqual(sent.match(/requests|(?<="key":")\w/g), ["requests", "a", "b", "requests", "a"]);
 });
 
+test("all attempts and pages of a retry have one call ID", async (context) => {
+  const page = { results: [], other_generation_count: 0 };
+  const replies = [disconnect, createReply(200, { ...page, next_page_token: "t" }), createReply(200, page)];
+  const { client, attempts } = await startGateway(context, replies);
+  await client.retryFailures("s");
+  await client.retryFailures("s");
+  const callIds = attempts.map(({ query }) => query.get("call_id"));
+  assert.deepEqual(
+    callIds.map((id) => id === callIds[0]),
+    [true, true, true, false],
+  );
+});
+
 test("a bulk call escapes a key with quotes", async (context) => {
   const { client, bodyParts } = await startGateway(context, [createFailure(401, undefined, "unauthenticated")]);
   await client.submitMany("s", [{ key: '"k"', payload: "😀" }]);

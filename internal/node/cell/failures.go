@@ -77,15 +77,27 @@ func (s *failuresService) ListCellFailures(ctx context.Context, request *wire.Li
 	if err := s.node.ledger.WaitUntilStored(ctx, index); err != nil {
 		return nil, status.Error(codes.Unavailable, err.Error())
 	}
-	failures, nextPosition, err := s.node.ledger.ListFailures(request.Filter, request.Position, int(request.MaxCount))
+	failures, nextPosition, err := s.node.ledger.ListFailures(request.Filter, request.CallId, request.Position, int(request.MaxCount))
 	if err != nil {
 		s.node.stop(err)
 		return nil, status.Error(codes.Unavailable, err.Error())
 	}
 	return callLeader(ctx, s.node, func(l *leader, finish func(*wire.ListCellFailuresResponse, error)) {
-		finish(&wire.ListCellFailuresResponse{
-			Failures: slices.DeleteFunc(failures, l.hasRetry), NextPosition: nextPosition, CellCount: uint32(l.getPossibleFence().CellCount),
-		}, nil)
+		response := &wire.ListCellFailuresResponse{NextPosition: nextPosition, CellCount: uint32(l.getPossibleFence().CellCount)}
+		for _, stored := range failures {
+			hasRetry := l.hasRetry(stored)
+			if hasRetry && stored.RetryId == nil && request.CallId != 0 {
+				stored.RetryId = l.findRetryID(l.index.find(slot.Hash(stored.Failure.Stream, stored.Failure.Key)), request.CallId)
+			}
+			if stored.RetryId != nil || !hasRetry {
+				response.Failures = append(response.Failures, stored)
+			}
+		}
+		if slices.ContainsFunc(response.Failures, func(stored *wire.StoredFailure) bool { return stored.RetryId != nil }) {
+			l.awaitRecords(func() { finish(response, nil) }) // the accept of a retry may not have committed
+			return
+		}
+		finish(response, nil)
 	})
 }
 

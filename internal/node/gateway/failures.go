@@ -62,6 +62,8 @@ type failureScan struct {
 	authorization string
 	stream        *streamEntry
 	filter        *pb.FailureFilter
+	// callID is 0, or selects the retried failures that the scan includes.
+	callID uint64
 	// cursor is nil once the last cell has been read.
 	cursor *failureCursor
 	// remainingCount and remainingBytes are the room in the page, which also ends at endsAt.
@@ -126,7 +128,7 @@ func (s *failureScan) isPageComplete() bool {
 
 // readFailures returns the next failures of the cursor's cell, and moves the cursor past them.
 func (s *failureScan) readFailures(ctx context.Context) ([]*wire.StoredFailure, *pb.Error) {
-	request := &wire.ListCellFailuresRequest{Filter: s.filter, Position: s.cursor.position, MaxCount: uint32(s.remainingCount)}
+	request := &wire.ListCellFailuresRequest{Filter: s.filter, CallId: s.callID, Position: s.cursor.position, MaxCount: uint32(s.remainingCount)}
 	page, cause := callCell(ctx, s.gateway, s.cursor.cell, func(ctx context.Context, cell wire.CellFailuresClient) (*wire.ListCellFailuresResponse, error) {
 		return cell.ListCellFailures(ctx, request)
 	})

@@ -65,6 +65,11 @@ func bindFailureQuery(filter *pb.FailureFilter, pageSize *uint32, pageToken *str
 func bindRetryQuery(query *pb.RetryFailuresRequest) map[string]queryParameter {
 	parameters := bindFailureQuery(query.Filter, &query.PageSize, &query.PageToken)
 	parameters["dry_run"], parameters["repeat_at_most_once"] = bindFlag(&query.DryRun), bindFlag(&query.RepeatAtMostOnce)
+	parameters["call_id"] = func(value string) string {
+		var err error
+		query.CallId, err = strconv.ParseUint(value, 10, 64)
+		return describeUnless(err == nil && query.CallId > 0, "a positive whole number below 2^64")
+	}
 	parameters["rate"] = func(value string) string {
 		var err error
 		query.Rate, err = strconv.ParseFloat(value, 64)

@@ -64,6 +64,9 @@ func (g *Gateway) retryFailures(ctx context.Context, authorization string, reque
 	}
 	scan.filter = proto.CloneOf(scan.filter)
 	scan.filter.Generation = 0 // the others are counted
+	if !request.DryRun {
+		scan.callID = request.CallId
+	}
 	if request.Rate > 0 && !request.DryRun {
 		scan.remainingCount = int(min(float64(scan.remainingCount), math.Ceil(request.Rate*failurePageTime.Seconds())))
 	}
@@ -128,6 +131,10 @@ func (p *retryPage) retryNextFailures(ctx context.Context) *pb.Error {
 func (p *retryPage) retryFailure(ctx context.Context, stored *wire.StoredFailure) (isHandled bool, _ *pb.Error) {
 	if stored.Failure.Generation != max(p.request.Filter.Generation, 1) {
 		p.response.OtherGenerationCount++
+		return true, nil
+	}
+	if stored.RetryId != nil { // an earlier attempt of this page has started it
+		p.response.Results = append(p.response.Results, &pb.RetryResult{Failure: stored.Failure, RequestId: stored.RetryId})
 		return true, nil
 	}
 	skipReason := findSkipReason(stored, p.gateway.catalogs.current.Load().chain, p.request.RepeatAtMostOnce)
@@ -255,7 +262,7 @@ func (p *retryPage) startPending(ctx context.Context) *pb.Error {
 // not fit on the disk, it returns the page to the savepoint of that retry, and reports pb.CodeStorageFull.
 func (p *retryPage) callLeader(ctx context.Context) *pb.Error {
 	var started *wire.StartRetriesResponse
-	request := &wire.StartRetriesRequest{Stream: p.stream.Name, Retries: p.pending, CallId: max(rand.Uint64(), 1)}
+	request := &wire.StartRetriesRequest{Stream: p.stream.Name, Retries: p.pending, CallId: cmp.Or(p.callID, rand.Uint64(), 1)}
 	cause := p.repeatCall(ctx, func(ctx context.Context) (cause *pb.Error) {
 		if cause := p.checkAccess(); cause != nil {
 			return cause
@@ -279,7 +286,7 @@ func (p *retryPage) callLeader(ctx context.Context) *pb.Error {
 	return cause
 }
 
-// repeatCall outlasts a failover if the page has retries to report, since its repetition by the client would not list them again.
+// repeatCall outlasts a failover if the page has retries to report, since a repetition without a call ID would not list them again.
 func (p *retryPage) repeatCall(ctx context.Context, call func(context.Context) *pb.Error) *pb.Error {
 	for {
 		cause := call(ctx)

@@ -35,7 +35,11 @@ type StoredFailure struct {
 	// The IDs of the stages that a retry passes.
 	RemainingRoute []uint32 `protobuf:"varint,4,rep,packed,name=remaining_route,json=remainingRoute,proto3" json:"remaining_route,omitempty"`
 	// As in FailureRetention.
-	OmitsContent  bool `protobuf:"varint,5,opt,name=omits_content,json=omitsContent,proto3" json:"omits_content,omitempty"`
+	OmitsContent bool `protobuf:"varint,5,opt,name=omits_content,json=omitsContent,proto3" json:"omits_content,omitempty"`
+	// Stored once the retry has an outcome: the StartRetriesRequest.call_id that started it.
+	RetryCallId uint64 `protobuf:"fixed64,6,opt,name=retry_call_id,json=retryCallId,proto3" json:"retry_call_id,omitempty"`
+	// Never stored. It is set if ListCellFailuresRequest.call_id has started the next generation.
+	RetryId       *vireov1.RequestID `protobuf:"bytes,7,opt,name=retry_id,json=retryId,proto3" json:"retry_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -105,6 +109,20 @@ func (x *StoredFailure) GetOmitsContent() bool {
 	return false
 }
 
+func (x *StoredFailure) GetRetryCallId() uint64 {
+	if x != nil {
+		return x.RetryCallId
+	}
+	return 0
+}
+
+func (x *StoredFailure) GetRetryId() *vireov1.RequestID {
+	if x != nil {
+		return x.RetryId
+	}
+	return nil
+}
+
 // FailureContent is what a retry needs besides.
 type FailureContent struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -164,8 +182,10 @@ type ListCellFailuresRequest struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Filter *vireov1.FailureFilter `protobuf:"bytes,1,opt,name=filter,proto3" json:"filter,omitempty"`
 	// The listing continues after this position.
-	Position      []byte `protobuf:"bytes,2,opt,name=position,proto3" json:"position,omitempty"`
-	MaxCount      uint32 `protobuf:"varint,3,opt,name=max_count,json=maxCount,proto3" json:"max_count,omitempty"`
+	Position []byte `protobuf:"bytes,2,opt,name=position,proto3" json:"position,omitempty"`
+	MaxCount uint32 `protobuf:"varint,3,opt,name=max_count,json=maxCount,proto3" json:"max_count,omitempty"`
+	// Unless it is 0, the failures that this StartRetriesRequest.call_id has retried are listed too.
+	CallId        uint64 `protobuf:"fixed64,4,opt,name=call_id,json=callId,proto3" json:"call_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -217,6 +237,13 @@ func (x *ListCellFailuresRequest) GetPosition() []byte {
 func (x *ListCellFailuresRequest) GetMaxCount() uint32 {
 	if x != nil {
 		return x.MaxCount
+	}
+	return 0
+}
+
+func (x *ListCellFailuresRequest) GetCallId() uint64 {
+	if x != nil {
+		return x.CallId
 	}
 	return 0
 }
@@ -464,20 +491,23 @@ var File_internal_protocol_wire_failures_proto protoreflect.FileDescriptor
 const file_internal_protocol_wire_failures_proto_rawDesc = "" +
 	"\n" +
 	"%internal/protocol/wire/failures.proto\x12\n" +
-	"vireo.wire\x1a\x1aapi/vireov1/recovery.proto\x1a&internal/protocol/wire/admission.proto\"\xd7\x01\n" +
+	"vireo.wire\x1a\x1aapi/vireov1/recovery.proto\x1a\x1aapi/vireov1/requests.proto\x1a&internal/protocol/wire/admission.proto\"\xab\x02\n" +
 	"\rStoredFailure\x12+\n" +
 	"\afailure\x18\x01 \x01(\v2\x11.vireo.v1.FailureR\afailure\x12&\n" +
 	"\x0fexpiry_clock_us\x18\x02 \x01(\x03R\rexpiryClockUs\x12#\n" +
 	"\rcontent_bytes\x18\x03 \x01(\x03R\fcontentBytes\x12'\n" +
 	"\x0fremaining_route\x18\x04 \x03(\rR\x0eremainingRoute\x12#\n" +
-	"\romits_content\x18\x05 \x01(\bR\fomitsContent\"K\n" +
+	"\romits_content\x18\x05 \x01(\bR\fomitsContent\x12\"\n" +
+	"\rretry_call_id\x18\x06 \x01(\x06R\vretryCallId\x12.\n" +
+	"\bretry_id\x18\a \x01(\v2\x13.vireo.v1.RequestIDR\aretryId\"K\n" +
 	"\x0eFailureContent\x12\x16\n" +
 	"\x06accept\x18\x01 \x01(\fR\x06accept\x12!\n" +
-	"\fresume_point\x18\x02 \x01(\fR\vresumePoint\"\x83\x01\n" +
+	"\fresume_point\x18\x02 \x01(\fR\vresumePoint\"\x9c\x01\n" +
 	"\x17ListCellFailuresRequest\x12/\n" +
 	"\x06filter\x18\x01 \x01(\v2\x17.vireo.v1.FailureFilterR\x06filter\x12\x1a\n" +
 	"\bposition\x18\x02 \x01(\fR\bposition\x12\x1b\n" +
-	"\tmax_count\x18\x03 \x01(\rR\bmaxCount\"\x95\x01\n" +
+	"\tmax_count\x18\x03 \x01(\rR\bmaxCount\x12\x17\n" +
+	"\acall_id\x18\x04 \x01(\x06R\x06callId\"\x95\x01\n" +
 	"\x18ListCellFailuresResponse\x125\n" +
 	"\bfailures\x18\x01 \x03(\v2\x19.vireo.wire.StoredFailureR\bfailures\x12#\n" +
 	"\rnext_position\x18\x02 \x01(\fR\fnextPosition\x12\x1d\n" +
@@ -521,27 +551,29 @@ var file_internal_protocol_wire_failures_proto_goTypes = []any{
 	(*AdmittedRetry)(nil),            // 5: vireo.wire.AdmittedRetry
 	(*StartRetriesResponse)(nil),     // 6: vireo.wire.StartRetriesResponse
 	(*vireov1.Failure)(nil),          // 7: vireo.v1.Failure
-	(*vireov1.FailureFilter)(nil),    // 8: vireo.v1.FailureFilter
-	(AdmissionKind)(0),               // 9: vireo.wire.AdmissionKind
-	(*vireov1.RetryResult)(nil),      // 10: vireo.v1.RetryResult
+	(*vireov1.RequestID)(nil),        // 8: vireo.v1.RequestID
+	(*vireov1.FailureFilter)(nil),    // 9: vireo.v1.FailureFilter
+	(AdmissionKind)(0),               // 10: vireo.wire.AdmissionKind
+	(*vireov1.RetryResult)(nil),      // 11: vireo.v1.RetryResult
 }
 var file_internal_protocol_wire_failures_proto_depIdxs = []int32{
 	7,  // 0: vireo.wire.StoredFailure.failure:type_name -> vireo.v1.Failure
-	8,  // 1: vireo.wire.ListCellFailuresRequest.filter:type_name -> vireo.v1.FailureFilter
-	0,  // 2: vireo.wire.ListCellFailuresResponse.failures:type_name -> vireo.wire.StoredFailure
-	5,  // 3: vireo.wire.StartRetriesRequest.retries:type_name -> vireo.wire.AdmittedRetry
-	0,  // 4: vireo.wire.AdmittedRetry.stored:type_name -> vireo.wire.StoredFailure
-	9,  // 5: vireo.wire.AdmittedRetry.admission_kind:type_name -> vireo.wire.AdmissionKind
-	10, // 6: vireo.wire.StartRetriesResponse.results:type_name -> vireo.v1.RetryResult
-	2,  // 7: vireo.wire.CellFailures.ListCellFailures:input_type -> vireo.wire.ListCellFailuresRequest
-	4,  // 8: vireo.wire.CellFailures.StartRetries:input_type -> vireo.wire.StartRetriesRequest
-	3,  // 9: vireo.wire.CellFailures.ListCellFailures:output_type -> vireo.wire.ListCellFailuresResponse
-	6,  // 10: vireo.wire.CellFailures.StartRetries:output_type -> vireo.wire.StartRetriesResponse
-	9,  // [9:11] is the sub-list for method output_type
-	7,  // [7:9] is the sub-list for method input_type
-	7,  // [7:7] is the sub-list for extension type_name
-	7,  // [7:7] is the sub-list for extension extendee
-	0,  // [0:7] is the sub-list for field type_name
+	8,  // 1: vireo.wire.StoredFailure.retry_id:type_name -> vireo.v1.RequestID
+	9,  // 2: vireo.wire.ListCellFailuresRequest.filter:type_name -> vireo.v1.FailureFilter
+	0,  // 3: vireo.wire.ListCellFailuresResponse.failures:type_name -> vireo.wire.StoredFailure
+	5,  // 4: vireo.wire.StartRetriesRequest.retries:type_name -> vireo.wire.AdmittedRetry
+	0,  // 5: vireo.wire.AdmittedRetry.stored:type_name -> vireo.wire.StoredFailure
+	10, // 6: vireo.wire.AdmittedRetry.admission_kind:type_name -> vireo.wire.AdmissionKind
+	11, // 7: vireo.wire.StartRetriesResponse.results:type_name -> vireo.v1.RetryResult
+	2,  // 8: vireo.wire.CellFailures.ListCellFailures:input_type -> vireo.wire.ListCellFailuresRequest
+	4,  // 9: vireo.wire.CellFailures.StartRetries:input_type -> vireo.wire.StartRetriesRequest
+	3,  // 10: vireo.wire.CellFailures.ListCellFailures:output_type -> vireo.wire.ListCellFailuresResponse
+	6,  // 11: vireo.wire.CellFailures.StartRetries:output_type -> vireo.wire.StartRetriesResponse
+	10, // [10:12] is the sub-list for method output_type
+	8,  // [8:10] is the sub-list for method input_type
+	8,  // [8:8] is the sub-list for extension type_name
+	8,  // [8:8] is the sub-list for extension extendee
+	0,  // [0:8] is the sub-list for field type_name
 }
 
 func init() { file_internal_protocol_wire_failures_proto_init() }

@@ -21,22 +21,22 @@ const FailurePageBytes = 1 << 20
 
 // ListFailures returns up to maxCount or FailurePageBytes of the kept failures after position that match filter, and whose key has no later
 // outcome. nextPosition is nil at the end. It sees every entry up to the StoredIndex at the time of the call.
-func (l *Ledger) ListFailures(filter *pb.FailureFilter, position []byte, maxCount int) (failures []*wire.StoredFailure, nextPosition []byte, err error) {
-	err = l.read(func(e *engine) error {
-		start := makeUnexpiredKey(failurePrefix, filter.Stream, e.progress.stored.Load().clockUS)
-		iterator, err := e.db.NewIter(&pebble.IterOptions{LowerBound: start, UpperBound: makeFailureKey(failurePrefix, filter.Stream, []byte{0xff})})
+// Unless callID is 0, it includes those that callID has retried, with their RetryId.
+func (l *Ledger) ListFailures(filter *pb.FailureFilter, callID uint64, position []byte, maxCount int) (failures []*wire.StoredFailure, nextPosition []byte, err error) {
+	err = l.read(func(e *engine) (err error) {
+		summaries, err := e.openFailureIterator(filter.Stream, position, callID != 0)
 		if err != nil {
 			return err
 		}
-		iterator.SeekGE(append(makeFailureKey(failurePrefix, filter.Stream, position), 0))
-		for scannedCount, byteCount := 0, 0; iterator.Valid(); iterator.Next() {
+		defer func() { err = errors.Join(err, summaries.kept.Close(), summaries.retried.Close()) }()
+		for scannedCount, byteCount := 0, 0; summaries.selectFirst().Valid(); summaries.selectFirst().Next() {
 			if len(failures) == maxCount || scannedCount == maxScannedFailures || byteCount >= FailurePageBytes {
 				nextPosition = position
 				break
 			}
-			stored, isListed, err := e.readListedFailure(iterator, filter)
+			stored, isListed, err := e.readListedFailure(summaries.selectFirst(), filter, callID)
 			if err != nil {
-				return errors.Join(err, iterator.Close())
+				return err
 			}
 			if isListed {
 				failures = append(failures, stored)
@@ -45,7 +45,7 @@ func (l *Ledger) ListFailures(filter *pb.FailureFilter, position []byte, maxCoun
 			scannedCount++
 			position = GetFailurePosition(stored)
 		}
-		return iterator.Close()
+		return nil
 	})
 	if err != nil {
 		return nil, nil, fmt.Errorf("list the failures of stream %q: %w", filter.Stream, err)
@@ -53,13 +53,44 @@ func (l *Ledger) ListFailures(filter *pb.FailureFilter, position []byte, maxCoun
 	return failures, nextPosition, nil
 }
 
-func (e *engine) readListedFailure(iterator *pebble.Iterator, filter *pb.FailureFilter) (_ *wire.StoredFailure, isListed bool, _ error) {
+// failureIterator merges the summaries below failurePrefix and retriedPrefix. Both iterators have one view, so each failure is in one of them.
+type failureIterator struct{ kept, retried *pebble.Iterator }
+
+// openFailureIterator starts after position.
+func (e *engine) openFailureIterator(stream string, position []byte, includesRetried bool) (opened failureIterator, err error) {
+	clockUS := e.progress.stored.Load().clockUS
+	seekPosition := func(iterator *pebble.Iterator, prefix byte) {
+		iterator.SetBounds(makeUnexpiredKey(prefix, stream, clockUS), makeFailureKey(prefix, stream, []byte{0xff}))
+		iterator.SeekGE(append(makeFailureKey(prefix, stream, position), 0))
+	}
+	if opened.kept, err = e.db.NewIter(nil); err != nil {
+		return opened, err
+	}
+	if opened.retried, err = opened.kept.Clone(pebble.CloneOptions{}); err != nil {
+		return opened, errors.Join(err, opened.kept.Close())
+	}
+	seekPosition(opened.kept, failurePrefix)
+	if includesRetried {
+		seekPosition(opened.retried, retriedPrefix)
+	}
+	return opened, nil
+}
+
+// selectFirst returns the iterator with the lower position. It is invalid only if both are.
+func (i failureIterator) selectFirst() *pebble.Iterator {
+	if !i.retried.Valid() || i.kept.Valid() && bytes.Compare(i.kept.Key()[1:], i.retried.Key()[1:]) < 0 {
+		return i.kept
+	}
+	return i.retried
+}
+
+func (e *engine) readListedFailure(iterator *pebble.Iterator, filter *pb.FailureFilter, callID uint64) (_ *wire.StoredFailure, isListed bool, _ error) {
 	stored := &wire.StoredFailure{}
 	value, err := iterator.ValueAndErr()
 	if err == nil {
 		err = stored.UnmarshalVTUnsafe(bytes.Clone(value))
 	}
-	if err != nil || !matchesFilter(stored.Failure, filter) {
+	if err != nil || stored.RetryCallId != 0 && stored.RetryCallId != callID || !matchesFilter(stored.Failure, filter) {
 		return stored, false, err
 	}
 	digest := slot.Hash(stored.Failure.Stream, stored.Failure.Key)
@@ -68,7 +99,15 @@ func (e *engine) readListedFailure(iterator *pebble.Iterator, filter *pb.Failure
 		return stored, false, err
 	}
 	record, err := decodeRecord(values[0])
-	return stored, err == nil && record.RefersTo(stored), err
+	if err != nil {
+		return stored, false, err
+	}
+	for _, generation := range record.earlierGenerations {
+		if callID != 0 && generation.RetryCallId == callID && generation.Id.IsSame(stored.Failure.RequestId) {
+			stored.RetryId, stored.Failure.Error = record.FindRetryID(callID), generation.Outcome.GetError()
+		}
+	}
+	return stored, stored.RetryId != nil || record.RefersTo(stored), nil
 }
 
 func matchesFilter(failure *pb.Failure, filter *pb.FailureFilter) bool {

@@ -18,7 +18,7 @@ func TestPageOfFailuresEndsAtItsSizeLimit(t *testing.T) {
 	}
 	var position []byte
 	for _, expectedCount := range []int{2, 1} {
-		failures, next, err := f.ListFailures(&pb.FailureFilter{Stream: "short"}, position, 1000)
+		failures, next, err := f.ListFailures(&pb.FailureFilter{Stream: "short"}, 0, position, 1000)
 		require.NoError(t, err)
 		require.Equal(t, expectedCount, len(failures))
 		position = next

@@ -39,7 +39,7 @@ func (f *fixture) buildFailure(key string) *wire.LogEntry {
 func (f *fixture) listFailureKeys(filter *pb.FailureFilter) (keys []string) {
 	filter.Stream = "short"
 	for position := []byte{}; position != nil; {
-		failures, next, err := f.ListFailures(filter, position, 2)
+		failures, next, err := f.ListFailures(filter, 0, position, 2)
 		require.NoError(f.t, err)
 		for _, stored := range failures {
 			keys = append(keys, stored.Failure.Key)
@@ -99,7 +99,7 @@ func TestFailureWhoseEffectLacksItsOutputHasNoResumeStage(t *testing.T) {
 	for _, entry := range []*wire.LogEntry{resumable, unresumable, withoutEffect} {
 		f.commit(entry)
 	}
-	failures, _, err := f.ListFailures(&pb.FailureFilter{Stream: "short", Stage: "redact"}, nil, 3)
+	failures, _, err := f.ListFailures(&pb.FailureFilter{Stream: "short", Stage: "redact"}, 0, nil, 3)
 	require.NoError(t, err)
 	require.Equal(t, []string{"redact", "", "scan"}, []string{failures[0].Failure.ResumeStage, failures[1].Failure.ResumeStage, failures[2].Failure.ResumeStage})
 }
@@ -162,7 +162,7 @@ func TestKeptContentLeavesTheDiskWhenItsTimeEnds(t *testing.T) {
 	require.True(t, f.isOnDisk(key) && f.isOnDisk(input))
 
 	f.advanceClock(time.Second)
-	failures, _, err := f.ListFailures(&pb.FailureFilter{Stream: "long"}, nil, 10)
+	failures, _, err := f.ListFailures(&pb.FailureFilter{Stream: "long"}, 0, nil, 10)
 	require.NoError(t, err)
 	require.Len(t, failures, 1)
 	require.NoError(t, f.Flush())
@@ -180,7 +180,7 @@ func TestOutcomeOfARetryFreesTheContentOfItsFailure(t *testing.T) {
 		failure.Completions[0].FailureRetention.ResumePoint.Input = input
 		f.commit(failure)
 		require.NoError(t, f.Flush())
-		failures, _, err := f.ListFailures(&pb.FailureFilter{Stream: "short"}, nil, 1)
+		failures, _, err := f.ListFailures(&pb.FailureFilter{Stream: "short"}, 0, nil, 1)
 		require.NoError(t, err)
 
 		retry := f.buildFailure("a")
@@ -196,7 +196,7 @@ func TestOutcomeOfARetryFreesTheContentOfItsFailure(t *testing.T) {
 		require.NoError(t, new(retriedEraser).eraseDeleted(t.Context(), f.engine))
 		require.Less(t, f.engine.estimateKeptBytes(nil), int64(testPayloadBytes/2))
 
-		failures, _, err = f.ListFailures(&pb.FailureFilter{Stream: "short", Generation: 2}, nil, 1)
+		failures, _, err = f.ListFailures(&pb.FailureFilter{Stream: "short", Generation: 2}, 0, nil, 1)
 		require.NoError(t, err)
 		content, err = f.ReadFailureContent(failures[0])
 		require.NoError(t, err)
@@ -219,6 +219,46 @@ func TestOutcomeOfARetryFreesTheSummaryOfItsFailure(t *testing.T) {
 	require.NoError(t, f.Flush())
 	require.NoError(t, new(retriedEraser).eraseDeleted(t.Context(), f.engine))
 	require.Less(t, f.engine.estimateKeptBytes(nil), int64(testPayloadBytes/2))
+}
+
+func TestRetriedFailureIsListedForItsCallUntilItExpires(t *testing.T) {
+	f := newFixture(t, t.TempDir(), Options{PersistInterval: time.Hour})
+	const retriedKey = "retried"
+	for _, key := range []string{"before", retriedKey, "other", "after"} {
+		failure := f.buildFailure(key)
+		failure.Completions[0].Outcome.Error.Message, failure.Completions[0].Effects = "broken", nil
+		f.commit(failure)
+	}
+	for key, callID := range map[string]uint64{retriedKey: 7, "other": 8} {
+		retry := f.buildFailure(key)
+		retry.Accepts[0].Origin, retry.Completions[0].FailureRetention, retry.Completions[0].Effects = f.findRecord(key).BuildOrigin(callID), nil, nil
+		f.commit(retry)
+	}
+	listKeys := func(callID uint64) (keys []string) {
+		for position := []byte{}; position != nil; {
+			failures, next, err := f.ListFailures(&pb.FailureFilter{Stream: "short"}, callID, position, 1)
+			require.NoError(t, err)
+			for _, stored := range failures {
+				require.Equal(t, "broken", stored.Failure.Error.Message)
+				require.Equal(t, stored.Failure.Key == retriedKey, f.findRecord(retriedKey).ID.IsSame(stored.RetryId))
+				keys = append(keys, stored.Failure.Key)
+			}
+			position = next
+		}
+		return keys
+	}
+	for _, advance := range []func(){func() {}, func() { require.NoError(t, f.Flush()) }, f.restart} {
+		advance()
+		testwait.Until(t, "the retries are stored", func() bool { return len(listKeys(0)) == 2 })
+		require.Equal(t, []string{"before", retriedKey, "after"}, listKeys(7))
+	}
+	f.advanceClock(keepTime)
+	require.NoError(t, f.Flush())
+	require.Empty(t, listKeys(7))
+	require.NoError(t, (&failureEraser{isCompacted: map[string]bool{}}).eraseExpired(t.Context(), f.engine))
+	sizeBytes, err := f.engine.db.EstimateDiskUsage([]byte{retriedPrefix}, []byte{retriedPrefix + 1})
+	require.NoError(t, err)
+	require.Zero(t, sizeBytes)
 }
 
 func TestKeptPayloadCountsAsTheGrowthOfAQueue(t *testing.T) {

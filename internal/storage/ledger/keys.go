@@ -9,6 +9,7 @@ import "encoding/binary"
 //	'f' offset of the last effect (8)                -> wire.FeedBlock
 //	'h' Unix second (8) log index (8) position (4)   -> wire.HistoryRecord.data
 //	'k' stream, 0, expiry (8) term (8) sequence (8)  -> wire.StoredFailure
+//	'l' stream, 0, expiry (8) term (8) sequence (8)  -> wire.StoredFailure without the error's message, once its retry has an outcome
 //	'o' stream, 0, offset of the last outcome (8)    -> wire.FeedBlock
 //	'p'                                              -> highest log index of any batch (8)
 //	'q' stream, 0, due clock (8) term (8) sequence (8) -> the wire.Accept of a waiting request
@@ -24,6 +25,7 @@ const (
 	feedPrefix     = 'f'
 	historyPrefix  = 'h'
 	failurePrefix  = 'k'
+	retriedPrefix  = 'l'
 	outcomePrefix  = 'o'
 	progressPrefix = 'p'
 	queuePrefix    = 'q'

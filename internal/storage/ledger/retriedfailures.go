@@ -8,16 +8,20 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
+	pb "example.com/vireo/api/vireov1"
 	"example.com/vireo/internal/protocol/wire"
 )
 
 // The outcome of a retry makes the summary and the content of the previous generation's failure obsolete. Pebble can
-// be ahead of the state file, so they are deleted only once a state file has the outcome.
+// be ahead of the state file, so they are deleted only once a state file has the outcome. A short summary remains below
+// retriedPrefix, for a call that has lost its report of the retry. It is no part of KeptSpace, since no retry could free it.
 
 // retriedContent is a key of Pebble's, and about the size of its value.
 type retriedContent struct {
 	key       []byte
 	sizeBytes int
+	// callID is that of the retry if key is a summary's.
+	callID uint64
 }
 
 // appendRetriedContents follows encodeFailures.
@@ -34,8 +38,8 @@ func appendRetriedContents(contents []retriedContent, out *output) ([]retriedCon
 		previous := details.earlierGenerations[len(details.earlierGenerations)-1]
 		position := makeFailurePosition(accept.Origin.FailureExpiryClockUs, previous.Id)
 		contents = append(contents,
-			retriedContent{makeFailureKey(contentPrefix, accept.Request.Stream, position), len(details.accept)},
-			retriedContent{makeFailureKey(failurePrefix, accept.Request.Stream, position), previous.SizeVT()})
+			retriedContent{makeFailureKey(contentPrefix, accept.Request.Stream, position), len(details.accept), 0},
+			retriedContent{makeFailureKey(failurePrefix, accept.Request.Stream, position), previous.SizeVT(), previous.RetryCallId})
 	}
 	return contents, nil
 }
@@ -48,13 +52,34 @@ func (e *engine) deleteRetriedContents() error {
 	batch, deletedBytes := e.db.NewBatch(), 0
 	var err error
 	for _, content := range e.retriedContents {
-		err = errors.Join(err, batch.DeleteSized(content.key, uint32(content.sizeBytes), nil))
+		err = errors.Join(err, e.writeRetriedSummary(batch, content), batch.DeleteSized(content.key, uint32(content.sizeBytes), nil))
 		deletedBytes += content.sizeBytes
 	}
 	e.retriedContents = nil
 	err = errors.Join(err, batch.Commit(pebble.NoSync), batch.Close(), e.flushDB())
 	e.deletedContentBytes.Add(int64(deletedBytes))
 	return err
+}
+
+// writeRetriedSummary does nothing for a failure that has expired.
+func (e *engine) writeRetriedSummary(batch *pebble.Batch, content retriedContent) error {
+	if content.callID == 0 {
+		return nil
+	}
+	value, closer, err := e.db.Get(content.key)
+	if errors.Is(err, pebble.ErrNotFound) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	defer closer.Close()
+	var stored wire.StoredFailure
+	if err := stored.UnmarshalVTUnsafe(value); err != nil {
+		return err
+	}
+	stored.Failure.Error = &pb.Error{Code: stored.Failure.Error.GetCode()} // the key's record has the message
+	summary, err := (&wire.StoredFailure{Failure: stored.Failure, ExpiryClockUs: stored.ExpiryClockUs, RetryCallId: content.callID}).MarshalVT()
+	return errors.Join(err, batch.Set(append([]byte{retriedPrefix}, content.key[1:]...), summary, nil))
 }
 
 // retriedEraser removes the deleted contents from Pebble's files. It belongs to the merger.

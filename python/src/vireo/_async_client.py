@@ -36,6 +36,7 @@ from vireo._recovery import (
     create_hold_read,
     create_list_call,
     create_retry_call,
+    draw_call_id,
 )
 
 
@@ -110,10 +111,10 @@ class AsyncClient:
 
         It waits while admission refuses. A call that is repeated retries nothing twice.
         """
-        report = RetryReport()
+        report, call_id = RetryReport(), draw_call_id()
         token: str | None = ""
         while token is not None:
-            call = create_retry_call(self._gateways, stream, options, token)
+            call = create_retry_call(self._gateways, stream, options, call_id, token)
             token = report.add_page(await self._run_call(call))
         return report
 

@@ -1,5 +1,6 @@
 """The calls that list and retry failures and hold stages, without I/O."""
 
+import secrets
 from collections.abc import Mapping
 from dataclasses import dataclass, field
 from datetime import UTC, datetime
@@ -107,7 +108,7 @@ _error_decoder = msgspec.json.Decoder(_ErrorDocument)
 
 @dataclass(slots=True)
 class RetryReport:
-    """The result of `retry_failures`. It omits a retry whose reply was lost in a failover."""
+    """The result of `retry_failures`."""
 
     retried: list[RetryResult] = field(default_factory=list)
     skipped: list[RetryResult] = field(default_factory=list)
@@ -174,11 +175,16 @@ def create_list_call(
     return _DocumentCall(gateways, "GET", target, _failure_page_decoder)
 
 
+def draw_call_id() -> int:
+    """Return the ID by which a repeated page reports the retries of its earlier attempts."""
+    return secrets.randbits(64) or 1
+
+
 def create_retry_call(
-    gateways: Gateways, stream: str, options: RetryOptions, page_token: str
+    gateways: Gateways, stream: str, options: RetryOptions, call_id: int, page_token: str
 ) -> _DocumentCall[_RetryPage]:
     """Return the call that retries one page."""
-    target = _format_target(stream, "retries", options, page_token)
+    target = _format_target(stream, "retries", {**options, "call_id": call_id}, page_token)
     return _DocumentCall(gateways, "POST", target, _retry_page_decoder, RETRY_PAGE_WAIT_S)
 
 
