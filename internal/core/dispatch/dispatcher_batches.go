@@ -41,6 +41,8 @@ type batchMembers struct {
 	// isTransactional has an element for each member, and itemCounts is from the result's CountMemberItems.
 	isTransactional []bool
 	itemCounts      []uint32
+	// hasCheckpoint means that an item has entered the last member only if its checkpoint has committed.
+	hasCheckpoint bool
 }
 
 // isOmitted reports whether the worker was not sent the item at index.
@@ -261,7 +263,12 @@ func (d *Dispatcher) advance(now time.Duration, b *batch, visit *item, result *w
 		removeUnreadPayload(d.table, next)
 		d.carryAttempts(now, stage, visit, next, used)
 		d.deliver(now, next)
-	} else if !d.dropExcessReport(now, stage, next) {
+		return
+	}
+	if used != nil { // the stage after the batch's checkpoint needs another attempt
+		d.reportAttempts(now, next, next.Step, used)
+	}
+	if !d.dropExcessReport(now, stage, next) {
 		d.reportProgress(now, next)
 	}
 }
@@ -286,10 +293,14 @@ func (d *Dispatcher) applyResult(members *batchMembers, worker *workerLink, next
 	} else {
 		next.Failure = result.GetItemError(index)
 	}
-	if next.Failure != nil {
+	hasPassedCheckpoint := members.hasCheckpoint && result.GetEnteredCount(index) == len(members.isTransactional)
+	if next.Failure != nil && !hasPassedCheckpoint {
 		next.ResumePoint = d.buildResultResumePoint(next, result, index)
 	}
 	next.Advance(result, index, timing, members.isTransactional, members.itemCounts)
+	if hasPassedCheckpoint {
+		next.PassCheckpoint()
+	}
 	next.Route, next.Step = next.Route[skippedCount:], next.Step+uint32(skippedCount)
 	next.Kind = d.findDestination(lastIndex, next.Route).kind
 	if next.Failure != nil || result.Statuses[index] == wire.ItemStatus_ITEM_STATUS_FINAL {

@@ -95,6 +95,8 @@ type item struct {
 	// lastBatch is the last of the batchCount batches that the visit has been in.
 	lastBatch  *batch
 	batchCount int32
+	// checkpointStep is 0, or that of the checkpoint in the last batch that had one.
+	checkpointStep uint32
 	// isCopied means that another shard was sent a copy.
 	isCopied bool
 	// wasUnstarted means that a worker has returned it without a result.

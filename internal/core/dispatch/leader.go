@@ -55,6 +55,8 @@ type LeaderOutput struct {
 	DrainingHosts []*wire.HostHello
 	// ProgressReads are answered.
 	ProgressReads []*ProgressRead
+	// Confirmations go to their workers.
+	Confirmations []*Confirmation
 	// PartitionLoad, unless nil, goes to every gateway.
 	PartitionLoad *wire.PartitionLoad
 	// WakeAt is the latest time for the next call of TakeOutput.
@@ -62,7 +64,7 @@ type LeaderOutput struct {
 }
 
 func (o *LeaderOutput) reset() {
-	*o = LeaderOutput{Sends: truncate(o.Sends), Records: truncate(o.Records), Events: truncate(o.Events)}
+	*o = LeaderOutput{Sends: truncate(o.Sends), Records: truncate(o.Records), Events: truncate(o.Events), Confirmations: truncate(o.Confirmations)}
 }
 
 // Leader is the state of one term of a cell. It is not safe for concurrent use, and
@@ -79,6 +81,8 @@ type Leader struct {
 	inventory       inventory
 	progress        progressRounds
 	resentCount     uint64
+	// confirmations holds those with uncommitted checkpoints, oldest first.
+	confirmations []*Confirmation
 	// routedCounts holds, by stage ID, the number of requests whose route has the stage.
 	routedCounts [pb.MaxStageIDCount]int
 	// cancelled holds the cancelled requests without an outcome, oldest first, and cancellations what probes list of them.
@@ -278,6 +282,7 @@ func (l *Leader) tick(now time.Duration) {
 	hasCommonDefect := l.detectFaults(now)
 	l.updateRoster(now)
 	l.planner.SetPartTable(l.partCosts)
+	l.planner.SetCommitDelay(l.estimateCommitDelay())
 	l.reportWaitingWork(now)
 	isCoordinator := l.IsCoordinator()
 	l.planner.SetStandby(!isCoordinator)

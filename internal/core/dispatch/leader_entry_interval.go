@@ -38,7 +38,11 @@ func (record *Record) ComputeEntryInterval(now time.Duration) time.Duration {
 			return 0
 		}
 		return maxEntryInterval // its stages have started
-	case RecordCheckpoint, RecordCompletion, RecordRetry:
+	case RecordCheckpoint:
+		if record.confirmation != nil {
+			return 0 // a slot is waiting
+		}
+	case RecordCompletion, RecordRetry:
 	}
 	timeLeft := r.Deadline - now
 	interval := min(linger.Shorten(r.totalTime, r.totalTime, record.minRoundTrip)/totalTimeDivisor, (r.totalTime-timeLeft)/ageDivisor)

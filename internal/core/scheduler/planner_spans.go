@@ -44,6 +44,9 @@ func (p *Planner) sumSpanCosts(first int, later route.Set) spanCosts {
 	for index := range (later | 1<<first).All() {
 		member := p.stages[index]
 		costs.setup += member.costs.SetupCost()
+		if index != first && member.effect.IsExternal() {
+			costs.setup += p.budget.CheckpointWait
+		}
 		costs.itemCost += member.measured.MeanItemCost
 		costs.maxBatch = min(costs.maxBatch, member.maxBatch)
 	}
@@ -142,7 +145,10 @@ func (p *Planner) listSpans(now time.Duration, path []int) []route.Set {
 		if slotCount == 0 || 2*slotCount < p.stages[first].linkedCount || now < p.stages[next].suspectUntil {
 			break
 		}
-		if !route.CanContinue(configs[first], configs[path[position]], configs[next]) || !p.canFillClasses(first, later) {
+		if !route.CanExtendSpan(configs[first], configs[path[position]], configs[next]) || !p.canFillClasses(first, later) {
+			break
+		}
+		if configs[next].GetEffect().IsExternal() && !p.canAwaitCheckpoints() {
 			break
 		}
 		spans = append(spans, later)
@@ -186,7 +192,7 @@ func (p *Planner) FindSharingPredecessor(index int) (previous int, isFound bool)
 	}
 	sharedCount, configs := p.countSlotsWith(1<<previous|1<<index), p.chain.GetStages()
 	isShared := 2*sharedCount > max(p.stages[previous].linkedCount, p.stages[index].linkedCount)
-	return previous, isFound && isShared && !route.NeedsCheckpoint(configs[previous], configs[index])
+	return previous, isFound && isShared && (!route.NeedsCheckpoint(configs[previous], configs[index]) || p.stages[previous].budget.LaterStages.Contains(index))
 }
 
 // GetSlotFraction returns the part of its workers that the stage at index counts as its own.

@@ -46,7 +46,7 @@ type Options struct {
 	ParsePolicy    scheduler.PolicyParser
 	Logger         *slog.Logger
 	// HandleReports takes what workers send to a leader in this process. It is nil in a dedicated host.
-	HandleReports func([]*wire.Item)
+	HandleReports func(*transport.Link, *wire.FromWorker)
 }
 
 // Host is a shard of the stages that the coordinator assigns to it.
@@ -168,7 +168,7 @@ func (h *Host) serveWorker(link *transport.Link) error {
 			return err
 		}
 		if message.Reports != nil && h.options.HandleReports != nil {
-			h.options.HandleReports(message.Reports.Items)
+			h.options.HandleReports(link, message)
 		} else {
 			h.loop.post(event{link: id, fromWorker: message})
 		}
