@@ -1,6 +1,7 @@
 package dispatch
 
 import (
+	"example.com/vireo/internal/core/knob"
 	"fmt"
 	"slices"
 	"time"
@@ -326,6 +327,9 @@ func (d *Dispatcher) reportProgress(now time.Duration, progress *wire.Item) {
 	// The reports of a batch scatter over all cells, so their links are the sparsest, and are stretched twice.
 	cellCount := int(d.countHeardCells(now))
 	timeLeft := linger.Stretch(linger.Stretch(d.computeTimeLeft(now, progress), cellCount), cellCount)
+	if knob.A == 1 && d.getCell(progress.Cell).leaderAddress == d.config.Address {
+		timeLeft = 0
+	}
 	clearWorkFields(progress)
 	if progress.Route = nil; progress.Failure != nil {
 		progress.Input = nil

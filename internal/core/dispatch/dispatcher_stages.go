@@ -1,6 +1,7 @@
 package dispatch
 
 import (
+	"example.com/vireo/internal/core/knob"
 	"slices"
 	"time"
 
@@ -215,6 +216,9 @@ func (d *Dispatcher) enqueue(now time.Duration, stage *hostedStage, message *wir
 	if names := d.getConfig(stage).BatchBy; len(names) > 0 {
 		request.BatchKey = computeBatchKey(names, message.Accept)
 		request.Tier = stage.reservedKeys.limitTier(now, message.Stream, request)
+	}
+	if knob.CellKey > 0 && stage.pool.index == 0 && request.History.TotalTime < time.Duration(knob.CellKey*1e6) {
+		request.BatchKey = "abcdefgh"[message.Cell : message.Cell+1]
 	}
 	// A new stream's first requests may overtake the chain that has it.
 	request.Stream = min(int(message.Stream), len(d.table.Chain.Streams)-1)

@@ -2,6 +2,7 @@ package dispatch
 
 import (
 	"cmp"
+	"example.com/vireo/internal/core/knob"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -262,7 +263,11 @@ func (l *Leader) TakeOutput(now time.Duration) *LeaderOutput {
 			h.verdicts = nil
 		}
 	}
-	wakeAt, _ := l.router.flush(now, computeTransferInterval(l.minRoundTrip, l.config.CellCount), l)
+	interval := computeTransferInterval(l.minRoundTrip, l.config.CellCount)
+	if knob.A == 1 {
+		interval = 200 * time.Microsecond
+	}
+	wakeAt, _ := l.router.flush(now, interval, l)
 	l.pending.WakeAt = min(wakeAt, l.tickAt, l.runProgressRounds(now))
 	l.returned.reset()
 	l.pending, l.returned = l.returned, l.pending

@@ -1,6 +1,7 @@
 package dispatch
 
 import (
+	"example.com/vireo/internal/core/knob"
 	"time"
 
 	"example.com/vireo/internal/core/linger"
@@ -46,6 +47,9 @@ func (record *Record) ComputeEntryInterval(now time.Duration) time.Duration {
 	}
 	timeLeft := r.Deadline - now
 	interval := min(linger.Shorten(r.totalTime, r.totalTime, record.minRoundTrip)/totalTimeDivisor, (r.totalTime-timeLeft)/ageDivisor)
+	if knob.Entry > 0 && r.totalTime < 250*time.Millisecond {
+		return 0
+	}
 	interval = min(linger.Stretch(interval, record.cellCount), maxEntryInterval)
 	if timeLeft > -r.Transit { // otherwise the client's deadline has passed
 		interval = min(interval, timeLeft/timeLeftDivisor)

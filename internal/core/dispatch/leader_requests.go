@@ -2,6 +2,7 @@ package dispatch
 
 import (
 	"bytes"
+	"example.com/vireo/internal/core/knob"
 	"fmt"
 	"slices"
 	"time"
@@ -264,6 +265,10 @@ func (l *Leader) dispatch(now time.Duration, r *Request, history scheduler.Histo
 	}
 	if l.table.Chain.Streams[r.Stream].FailLate {
 		work.TransitUs = r.Transit.Microseconds()
+	}
+	if knob.A == 1 {
+		l.router.add(now, work.Route[0], work)
+		return
 	}
 	l.router.getOutbox(work.Route[0]).addLingering(now, work, linger.Stretch(r.Deadline-now, l.config.CellCount))
 }

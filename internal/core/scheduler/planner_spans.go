@@ -1,6 +1,7 @@
 package scheduler
 
 import (
+	"example.com/vireo/internal/core/knob"
 	"math"
 	"slices"
 	"time"
@@ -128,6 +129,9 @@ func (p *Planner) chooseSpan(now time.Duration, path []int, prices []float64) (b
 			if later == stage.budget.LaterStages {
 				score -= minSpanGain / 2 * work
 			}
+			if p.stages[path[start+count]].effect.IsExternal() && count > 0 {
+				score -= knob.Force * work
+			}
 			if score <= bestScore {
 				best, bestScore, works[start] = later, score, work
 			}
@@ -192,7 +196,7 @@ func (p *Planner) FindSharingPredecessor(index int) (previous int, isFound bool)
 	}
 	sharedCount, configs := p.countSlotsWith(1<<previous|1<<index), p.chain.GetStages()
 	isShared := 2*sharedCount > max(p.stages[previous].linkedCount, p.stages[index].linkedCount)
-	return previous, isFound && isShared && (!route.NeedsCheckpoint(configs[previous], configs[index]) || p.stages[previous].budget.LaterStages.Contains(index))
+	return previous, isFound && isShared && (!route.NeedsCheckpoint(configs[previous], configs[index]) || knob.Follow > 0 && p.stages[previous].budget.LaterStages.Contains(index))
 }
 
 // GetSlotFraction returns the part of its workers that the stage at index counts as its own.

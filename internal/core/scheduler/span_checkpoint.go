@@ -1,6 +1,9 @@
 package scheduler
 
-import "time"
+import (
+	"example.com/vireo/internal/core/knob"
+	"time"
+)
 
 // A span may end with an idempotent stage. Its slot is idle while the checkpoint before that stage commits, so
 // the wait counts as a part of that stage's setup. The Planner chooses such a span only where the hop that it saves is worth more.
@@ -45,5 +48,5 @@ func (b *Batch) getCheckpointWait() time.Duration {
 // GetCheckpointTimeout returns how long the slot waits before the last member, if that has an external effect.
 func (b *Batch) GetCheckpointTimeout() time.Duration {
 	wait := min(b.getCheckpointWait(), maxCheckpointWait)
-	return wait + max(wait, minCheckpointMargin)
+	return wait + time.Duration(knob.Margin*1e6)
 }
