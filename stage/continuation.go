@@ -33,12 +33,6 @@ func (e *executor) runLaterMembers(execution *worker.Execution, encoded *wire.Ba
 		if len(remaining) == 0 || !execution.ReadyStages.Contains(batch.GetMemberStage(member)) || stage.backoff.delaysAnyStream() {
 			break
 		}
-		if batch.NeedsConfirmation(member) {
-			remaining = execution.ConfirmCheckpoints(execution, e.copyCheckpoints(encoded, remaining))
-			if now = time.Now(); len(remaining) == 0 {
-				break
-			}
-		}
 		execution.StartMember(member, now)
 		var results []Result
 		results, replicaError = e.runMember(execution, stage, e.continueItems(e.stages[batch.Stage], stage, remaining))
@@ -62,35 +56,6 @@ func (e *executor) runLaterMembers(execution *worker.Execution, encoded *wire.Ba
 func (e *executor) canContinue(batch *wire.Batch, encoded *wire.BatchResult, item, member int) bool {
 	return encoded.Statuses[item] == wire.ItemStatus_ITEM_STATUS_SUCCEEDED && encoded.GetEnteredCount(item) == member &&
 		len(e.values[item].output) <= pb.MaxPayloadBytes && (batch.IsTransactional[member-1] || len(encoded.GetEffect(item, member-1)) == 0)
-}
-
-// copyCheckpoints returns a result in which only items have succeeded, as far as their outputs fit inline. It shares no bytes with the handlers.
-func (e *executor) copyCheckpoints(encoded *wire.BatchResult, items []int) *wire.BatchResult {
-	copied := wire.NewGroupResult(len(encoded.Statuses), encoded.GetMemberCount())
-	copy(copied.StageRunUs, encoded.StageRunUs)
-	copy(copied.EnteredStages, encoded.EnteredStages)
-	for item := range copied.Statuses {
-		copied.Statuses[item] = wire.ItemStatus_ITEM_STATUS_UNSTARTED
-	}
-	totalBytes := 0
-	for _, item := range items {
-		output, effects := e.values[item].output, getEffects(encoded, item)
-		sizeBytes := len(output)
-		for _, effect := range effects {
-			sizeBytes += len(effect)
-		}
-		if len(output) > e.getInlineLimit(item) || totalBytes+sizeBytes > wire.MaxCheckpointBytes {
-			continue
-		}
-		totalBytes += sizeBytes
-		buffer := append(make([]byte, 0, sizeBytes), output...)
-		copied.Statuses[item], copied.Outputs[item] = wire.ItemStatus_ITEM_STATUS_SUCCEEDED, wire.EncodeOutput(slices.Clip(buffer), nil)
-		for member, effect := range effects {
-			buffer = append(buffer[len(buffer):], effect...)
-			getEffects(copied, item)[member] = slices.Clip(buffer)
-		}
-	}
-	return copied
 }
 
 // encodeResumeInputs follows encodeOutputs, which can turn a result into an error. An input above the inline limit of its part goes to

@@ -121,7 +121,7 @@ func limitResultSize(encoded *wire.BatchResult) (droppedCount int) {
 }
 
 // dropResult returns item to the first member, without anything that a member has produced. At a single stage it is in doubt,
-// so it runs again in a smaller batch. No member of several is at_most_once, and each one's results might have fitted, so it uses no attempt.
+// so it runs again in a smaller batch. Several members have no external effect, and each one's results might have fitted, so it uses no attempt.
 func dropResult(encoded *wire.BatchResult, item int) {
 	status := wire.ItemStatus_ITEM_STATUS_IN_DOUBT
 	if encoded.EnteredStages != nil {

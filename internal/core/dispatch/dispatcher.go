@@ -1,7 +1,6 @@
 package dispatch
 
 import (
-	"example.com/vireo/internal/core/knob"
 	"slices"
 	"time"
 
@@ -314,10 +313,6 @@ func (d *Dispatcher) flushOutboxes(now time.Duration) (wakeAt time.Duration) {
 	for _, cell := range d.cells {
 		cell.reports.joinMessages(d.pending.Sends)
 		selectLink := func([]*wire.Item) LinkID { return cell.link }
-		interval := interval
-		if knob.A == 1 && cell.leaderAddress == d.config.Address {
-			interval = 100 * time.Microsecond
-		}
 		wakeAt = min(wakeAt, cell.reports.flush(now, interval, selectLink, func(link LinkID, transfer *wire.Transfer) {
 			d.send(link, &wire.DispatchMessage{Term: cell.term, Transfer: transfer})
 		}))

@@ -1,7 +1,6 @@
 package dispatch
 
 import (
-	"example.com/vireo/internal/core/knob"
 	"fmt"
 	"slices"
 	"time"
@@ -42,8 +41,6 @@ type batchMembers struct {
 	// isTransactional has an element for each member, and itemCounts is from the result's CountMemberItems.
 	isTransactional []bool
 	itemCounts      []uint32
-	// hasCheckpoint means that an item has entered the last member only if its checkpoint has committed.
-	hasCheckpoint bool
 }
 
 // isOmitted reports whether the worker was not sent the item at index.
@@ -264,12 +261,7 @@ func (d *Dispatcher) advance(now time.Duration, b *batch, visit *item, result *w
 		removeUnreadPayload(d.table, next)
 		d.carryAttempts(now, stage, visit, next, used)
 		d.deliver(now, next)
-		return
-	}
-	if used != nil { // the stage after the batch's checkpoint needs another attempt
-		d.reportAttempts(now, next, next.Step, used)
-	}
-	if !d.dropExcessReport(now, stage, next) {
+	} else if !d.dropExcessReport(now, stage, next) {
 		d.reportProgress(now, next)
 	}
 }
@@ -294,14 +286,10 @@ func (d *Dispatcher) applyResult(members *batchMembers, worker *workerLink, next
 	} else {
 		next.Failure = result.GetItemError(index)
 	}
-	hasPassedCheckpoint := members.hasCheckpoint && result.GetEnteredCount(index) == len(members.isTransactional)
-	if next.Failure != nil && !hasPassedCheckpoint {
+	if next.Failure != nil {
 		next.ResumePoint = d.buildResultResumePoint(next, result, index)
 	}
 	next.Advance(result, index, timing, members.isTransactional, members.itemCounts)
-	if hasPassedCheckpoint {
-		next.PassCheckpoint()
-	}
 	next.Route, next.Step = next.Route[skippedCount:], next.Step+uint32(skippedCount)
 	next.Kind = d.findDestination(lastIndex, next.Route).kind
 	if next.Failure != nil || result.Statuses[index] == wire.ItemStatus_ITEM_STATUS_FINAL {
@@ -327,9 +315,6 @@ func (d *Dispatcher) reportProgress(now time.Duration, progress *wire.Item) {
 	// The reports of a batch scatter over all cells, so their links are the sparsest, and are stretched twice.
 	cellCount := int(d.countHeardCells(now))
 	timeLeft := linger.Stretch(linger.Stretch(d.computeTimeLeft(now, progress), cellCount), cellCount)
-	if knob.A == 1 && d.getCell(progress.Cell).leaderAddress == d.config.Address {
-		timeLeft = 0
-	}
 	clearWorkFields(progress)
 	if progress.Route = nil; progress.Failure != nil {
 		progress.Input = nil

@@ -365,9 +365,6 @@ func (d *Dispatcher) takeInventory(cell *cellSession, round uint64) *wire.Invent
 				continue // its batch may never return, and the copy may be lost
 			}
 			add(visit.message)
-			if visit.checkpointStep != 0 && visit.scheduled.CountLiveAttempts() > 0 {
-				addID(visit.id, visit.checkpointStep, visit.checkpointStep) // its slot may have passed that checkpoint
-			}
 		}
 	}
 	for _, box := range append(slices.Clip(d.router.outboxes), &cell.reports) {

@@ -92,28 +92,19 @@ func (d *Dispatcher) prepareForwardings(now time.Duration, b *batch) (forwarding
 		if states == nil {
 			states = make([]wire.Item, len(items))
 		}
-		addForwardedItem(forwarding, &states[index], next.kind, &items[index], index)
-		carriedBytes += countCarriedBytes(source)
+		state := copyWork(&states[index], source, request.History)
+		state.Kind, state.Accept, state.Input = next.kind, nil, nil
+		if isToLeader {
+			clearWorkFields(state)
+		}
+		forwarding.Indexes, forwarding.Transfer.Items = append(forwarding.Indexes, uint32(index)), append(forwarding.Transfer.Items, state)
+		forwarding.QueueUs = append(forwarding.QueueUs, toMicroseconds(items[index].QueueTime))
+		carriedBytes += CountOutputBytes(source) + itemOverheadBytes + binary.MaxVarintLen32*len(source.Timings)
 	}
 	if carriedBytes > wire.MaxForwardedBytes {
 		return nil
 	}
 	return slices.DeleteFunc(forwardings, func(forwarding *wire.Forwarding) bool { return len(forwarding.Indexes) == 0 })
-}
-
-// addForwardedItem fills state, which is zero, from scheduled. That has sentIndex in its batch.
-func addForwardedItem(forwarding *wire.Forwarding, state *wire.Item, kind wire.ItemKind, scheduled *scheduler.Item, sentIndex int) {
-	copyWork(state, getItem(scheduled.Request).message, scheduled.Request.History)
-	state.Kind, state.Accept, state.Input = kind, nil, nil
-	if forwarding.IsToLeader {
-		clearWorkFields(state)
-	}
-	forwarding.Indexes, forwarding.Transfer.Items = append(forwarding.Indexes, uint32(sentIndex)), append(forwarding.Transfer.Items, state)
-	forwarding.QueueUs = append(forwarding.QueueUs, toMicroseconds(scheduled.QueueTime))
-}
-
-func countCarriedBytes(source *wire.Item) int {
-	return CountOutputBytes(source) + itemOverheadBytes + binary.MaxVarintLen32*len(source.Timings)
 }
 
 // createForwarding chooses the address for the first of items, which is the most urgent, and has room for all.

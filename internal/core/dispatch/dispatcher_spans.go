@@ -21,7 +21,7 @@ func (d *Dispatcher) linkLaterStages(now time.Duration, stage *hostedStage) {
 	previous := first
 	for _, index := range stage.scheduler.ListPlannedStages() {
 		next := d.table.Chain.Stages[index]
-		if d.isClosing() || !route.CanExtendSpan(first, previous, next) {
+		if d.isClosing() || !route.CanContinue(first, previous, next) {
 			break
 		}
 		opened := d.openStage(now, d.pools[index])
@@ -70,11 +70,7 @@ func (d *Dispatcher) describeMembers(now time.Duration, b *batch, message *wire.
 			config := d.table.GetStage(pool.stageID)
 			message.LaterStages[index], message.LaterTimeoutsUs[index] = worker.findStageIndex(pool), config.TimeoutUs
 			b.isTransactional = append(b.isTransactional, config.Effect == pb.EffectMode_EFFECT_MODE_TRANSACTIONAL)
-			b.hasCheckpoint = config.Effect.IsExternal()
 		}
-	}
-	if b.hasCheckpoint {
-		message.Checkpoint = d.prepareCheckpoint(b)
 	}
 	message.IsTransactional = b.isTransactional
 }
@@ -87,13 +83,6 @@ func (b *batch) recordMemberResults(result *wire.BatchResult) (isFirstComplete b
 	members := make([]scheduler.MemberResult, b.scheduled.CountMembers())
 	for member := range members {
 		members[member] = scheduler.MemberResult{RunTime: wire.FromMicroseconds(result.StageRunUs[member]), IsComplete: true}
-	}
-	if b.hasCheckpoint {
-		waitUs := result.RunUs
-		for _, runUs := range result.StageRunUs {
-			waitUs -= runUs
-		}
-		members[len(members)-1].WaitTime = wire.FromMicroseconds(max(waitUs, 0))
 	}
 	resultIndex := 0
 	for index := range b.scheduled.Items {
@@ -128,7 +117,7 @@ func (d *Dispatcher) endAtLaterMember(b *batch, visit *item, result *wire.BatchR
 		used.FailedAttempts = 1
 	}
 	if config := d.table.GetStage(visit.message.Route[member]); used.FailedAttempts > 0 && config.MaxAttempts == 1 {
-		visit.message.Failure = &pb.Error{Code: scheduler.SelectExhaustionCode(config.Effect), Message: fmt.Sprintf("stage %q: %s", config.Name, result.Outputs[index])}
+		visit.message.Failure = &pb.Error{Code: pb.CodeAttemptsExhausted, Message: fmt.Sprintf("stage %q: %s", config.Name, result.Outputs[index])}
 		return nil
 	}
 	result.EnteredStages[index], result.Statuses[index] = uint32(member), wire.ItemStatus_ITEM_STATUS_SUCCEEDED
@@ -140,19 +129,13 @@ func (d *Dispatcher) endAtLaterMember(b *batch, visit *item, result *wire.BatchR
 func (d *Dispatcher) carryAttempts(now time.Duration, stage *hostedStage, visit *item, work *wire.Item, used *wire.Retry) {
 	if used != nil {
 		work.Retry = mergeRetries(work.Retry, used)
-		d.reportAttempts(now, work, work.Base, used)
+		if used.LostAttempts+used.FailedAttempts > 0 {
+			d.report(now, wire.ItemKind_ITEM_KIND_RETRY, work).Retry = used
+		}
 		return
 	}
 	if count := stage.scheduler.CountCarriedAttempts(&visit.scheduled, int(work.Route[0])); count > 0 {
 		work.Retry = mergeRetries(work.Retry, &wire.Retry{Step: work.Step, LostAttempts: uint32(count)})
-	}
-}
-
-// reportAttempts tells the leader of source, whose request has its checkpoint at base, of the attempts in used.
-func (d *Dispatcher) reportAttempts(now time.Duration, source *wire.Item, base uint32, used *wire.Retry) {
-	if used.LostAttempts+used.FailedAttempts > 0 {
-		report := d.report(now, wire.ItemKind_ITEM_KIND_RETRY, source)
-		report.Base, report.Retry = base, used
 	}
 }
 

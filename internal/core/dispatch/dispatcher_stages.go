@@ -1,7 +1,6 @@
 package dispatch
 
 import (
-	"example.com/vireo/internal/core/knob"
 	"slices"
 	"time"
 
@@ -96,8 +95,6 @@ type item struct {
 	// lastBatch is the last of the batchCount batches that the visit has been in.
 	lastBatch  *batch
 	batchCount int32
-	// checkpointStep is 0, or that of the checkpoint in the last batch that had one.
-	checkpointStep uint32
 	// isCopied means that another shard was sent a copy.
 	isCopied bool
 	// wasUnstarted means that a worker has returned it without a result.
@@ -216,9 +213,6 @@ func (d *Dispatcher) enqueue(now time.Duration, stage *hostedStage, message *wir
 	if names := d.getConfig(stage).BatchBy; len(names) > 0 {
 		request.BatchKey = computeBatchKey(names, message.Accept)
 		request.Tier = stage.reservedKeys.limitTier(now, message.Stream, request)
-	}
-	if knob.CellKey > 0 && stage.pool.index == 0 && request.History.TotalTime < time.Duration(knob.CellKey*1e6) {
-		request.BatchKey = "abcdefgh"[message.Cell : message.Cell+1]
 	}
 	// A new stream's first requests may overtake the chain that has it.
 	request.Stream = min(int(message.Stream), len(d.table.Chain.Streams)-1)

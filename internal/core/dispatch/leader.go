@@ -2,7 +2,6 @@ package dispatch
 
 import (
 	"cmp"
-	"example.com/vireo/internal/core/knob"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -56,8 +55,6 @@ type LeaderOutput struct {
 	DrainingHosts []*wire.HostHello
 	// ProgressReads are answered.
 	ProgressReads []*ProgressRead
-	// Confirmations go to their workers.
-	Confirmations []*Confirmation
 	// PartitionLoad, unless nil, goes to every gateway.
 	PartitionLoad *wire.PartitionLoad
 	// WakeAt is the latest time for the next call of TakeOutput.
@@ -65,7 +62,7 @@ type LeaderOutput struct {
 }
 
 func (o *LeaderOutput) reset() {
-	*o = LeaderOutput{Sends: truncate(o.Sends), Records: truncate(o.Records), Events: truncate(o.Events), Confirmations: truncate(o.Confirmations)}
+	*o = LeaderOutput{Sends: truncate(o.Sends), Records: truncate(o.Records), Events: truncate(o.Events)}
 }
 
 // Leader is the state of one term of a cell. It is not safe for concurrent use, and
@@ -82,8 +79,6 @@ type Leader struct {
 	inventory       inventory
 	progress        progressRounds
 	resentCount     uint64
-	// confirmations holds those with uncommitted checkpoints, oldest first.
-	confirmations []*Confirmation
 	// routedCounts holds, by stage ID, the number of requests whose route has the stage.
 	routedCounts [pb.MaxStageIDCount]int
 	// cancelled holds the cancelled requests without an outcome, oldest first, and cancellations what probes list of them.
@@ -263,11 +258,7 @@ func (l *Leader) TakeOutput(now time.Duration) *LeaderOutput {
 			h.verdicts = nil
 		}
 	}
-	interval := computeTransferInterval(l.minRoundTrip, l.config.CellCount)
-	if knob.A == 1 {
-		interval = 200 * time.Microsecond
-	}
-	wakeAt, _ := l.router.flush(now, interval, l)
+	wakeAt, _ := l.router.flush(now, computeTransferInterval(l.minRoundTrip, l.config.CellCount), l)
 	l.pending.WakeAt = min(wakeAt, l.tickAt, l.runProgressRounds(now))
 	l.returned.reset()
 	l.pending, l.returned = l.returned, l.pending
@@ -287,7 +278,6 @@ func (l *Leader) tick(now time.Duration) {
 	hasCommonDefect := l.detectFaults(now)
 	l.updateRoster(now)
 	l.planner.SetPartTable(l.partCosts)
-	l.planner.SetCommitDelay(l.estimateCommitDelay())
 	l.reportWaitingWork(now)
 	isCoordinator := l.IsCoordinator()
 	l.planner.SetStandby(!isCoordinator)

@@ -5,10 +5,9 @@ import (
 
 	pb "example.com/vireo/api/vireov1"
 	"example.com/vireo/internal/core/histogram"
-	"example.com/vireo/internal/protocol/wire"
 )
 
-// This file measures the platform's delays for the status, from which `vireo plan` takes them. The planner takes the commits' too.
+// This file measures the platform's delays for the status, from which `vireo plan` takes them. No decision depends on them.
 
 const (
 	delayHalfLife = 30 * time.Second
@@ -63,15 +62,6 @@ func (r *delayRecord) computeQuantiles(peer string) *pb.DelayQuantiles {
 // RecordCommitDelay takes the time from the proposal of a log entry to its commit.
 func (l *Leader) RecordCommitDelay(now, delay time.Duration) {
 	l.recordDelay(now, &l.commitDelays, delay)
-}
-
-// estimateCommitDelay returns how long a slot's checkpoints typically take, from their arrival to the last of their commits.
-func (l *Leader) estimateCommitDelay() time.Duration {
-	const slowestCellQuantile = 0.75
-	if len(l.commitDelays.microseconds) == 0 {
-		return 0
-	}
-	return MinEntryInterval + wire.FromMicroseconds(int64(histogram.ComputeUpperLimit(l.commitDelays.microseconds.FindQuantile(slowestCellQuantile))))
 }
 
 // DescribeDelays returns the fields of pb.CellStatus with these names.

@@ -1,7 +1,6 @@
 package dispatch
 
 import (
-	"example.com/vireo/internal/core/knob"
 	"time"
 
 	"example.com/vireo/internal/core/linger"
@@ -39,17 +38,10 @@ func (record *Record) ComputeEntryInterval(now time.Duration) time.Duration {
 			return 0
 		}
 		return maxEntryInterval // its stages have started
-	case RecordCheckpoint:
-		if record.confirmation != nil {
-			return 0 // a slot is waiting
-		}
-	case RecordCompletion, RecordRetry:
+	case RecordCheckpoint, RecordCompletion, RecordRetry:
 	}
 	timeLeft := r.Deadline - now
 	interval := min(linger.Shorten(r.totalTime, r.totalTime, record.minRoundTrip)/totalTimeDivisor, (r.totalTime-timeLeft)/ageDivisor)
-	if knob.Entry > 0 && r.totalTime < 250*time.Millisecond {
-		return 0
-	}
 	interval = min(linger.Stretch(interval, record.cellCount), maxEntryInterval)
 	if timeLeft > -r.Transit { // otherwise the client's deadline has passed
 		interval = min(interval, timeLeft/timeLeftDivisor)

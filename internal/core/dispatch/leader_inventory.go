@@ -78,9 +78,8 @@ func (l *Leader) beginInventory(now time.Duration) {
 	}
 }
 
-// markHeld counts a copy of a cancelled request whatever its base, since a slot may have passed a checkpoint with it.
 func (l *Leader) markHeld(id RequestID, base, step uint32) {
-	if r := l.findRequest(id); r != nil && (r.Step == base || r.isCancelled && !r.HasIntent) {
+	if r := l.findRequest(id); r != nil && (r.Step == base || base == supersededBase && r.isCancelled && !r.HasIntent) {
 		r.seenRound, r.missingAt = l.inventory.round, Never
 		if step > r.droppedOutput.step {
 			r.droppedOutput = memoryClaim{}

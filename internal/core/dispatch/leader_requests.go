@@ -2,7 +2,6 @@ package dispatch
 
 import (
 	"bytes"
-	"example.com/vireo/internal/core/knob"
 	"fmt"
 	"slices"
 	"time"
@@ -53,11 +52,10 @@ type Request struct {
 	// ParallelStages holds the stages that some part has entered, but not the slowest or the failing one. It is not logged.
 	ParallelStages route.Set
 
-	entry        hashindex.Entry[RequestID, Request]
-	state        requestState
-	confirmation confirmationState
-	totalTime    time.Duration
-	ticket       admission.Ticket
+	entry     hashindex.Entry[RequestID, Request]
+	state     requestState
+	totalTime time.Duration
+	ticket    admission.Ticket
 	// intentHost was granted the last intent of this term, or is nil.
 	intentHost *host
 	// running is read through getRunningIntent.
@@ -174,9 +172,6 @@ type Record struct {
 	link                 LinkID
 	sequence             uint64
 	needsAcknowledgement bool
-	// confirmation is nil, or waits for this checkpoint, which has position in its reports.
-	confirmation *Confirmation
-	position     uint32
 	// cellCount is that of the partition, and minRoundTrip that of getKnownRoundTrip.
 	cellCount    int
 	minRoundTrip time.Duration
@@ -245,14 +240,10 @@ func (l *Leader) track(now time.Duration, r *Request) {
 // findRequest returns nil unless the request is unfinished.
 func (l *Leader) findRequest(id RequestID) *Request { return l.requests.Find(id.computeHash(), id) }
 
-func (l *Leader) markDispatched(r *Request) {
-	r.state, r.seenRound, r.missingAt, r.isContended = stateDispatched, l.inventory.round, Never, false
-	r.isPostponed, r.confirmation = false, confirmationNone
-}
-
 // dispatch sends r to the stage of its last checkpoint, unless it is cancelled.
 func (l *Leader) dispatch(now time.Duration, r *Request, history scheduler.History) {
-	l.markDispatched(r)
+	r.state, r.seenRound, r.missingAt, r.isContended = stateDispatched, l.inventory.round, Never, false
+	r.isPostponed = false
 	if r.isCancelled || wire.IsPartList(r.Input) && l.startParts(now, r, nil) {
 		return
 	}
@@ -265,10 +256,6 @@ func (l *Leader) dispatch(now time.Duration, r *Request, history scheduler.Histo
 	}
 	if l.table.Chain.Streams[r.Stream].FailLate {
 		work.TransitUs = r.Transit.Microseconds()
-	}
-	if knob.A == 1 {
-		l.router.add(now, work.Route[0], work)
-		return
 	}
 	l.router.getOutbox(work.Route[0]).addLingering(now, work, linger.Stretch(r.Deadline-now, l.config.CellCount))
 }
@@ -329,6 +316,17 @@ func (l *Leader) complete(r *Request, outcome *wire.Item) {
 	l.log(Record{Kind: RecordCompletion, Request: r, Item: r.revealPartInDoubt(outcome)})
 }
 
+// HandleWorkerReports takes the copy of its outputs that a worker has sent ahead of its shard's reports.
+func (l *Leader) HandleWorkerReports(now time.Duration, reports []*wire.Item) {
+	for _, report := range reports {
+		r := l.findRequest(getRequestID(report))
+		isProgress := report.Kind == wire.ItemKind_ITEM_KIND_CHECKPOINT || report.Kind == wire.ItemKind_ITEM_KIND_COMPLETION
+		if isProgress && int(report.Cell) == l.config.Cell && r != nil && !r.HasIntent {
+			l.handleReport(now, nil, report)
+		}
+	}
+}
+
 // handleReport needs h only for an intent.
 func (l *Leader) handleReport(now time.Duration, h *host, report *wire.Item) {
 	r := l.findRequest(getRequestID(report))
@@ -343,9 +341,6 @@ func (l *Leader) handleReport(now time.Duration, h *host, report *wire.Item) {
 	case report.Kind == wire.ItemKind_ITEM_KIND_INTENT:
 		l.handleIntent(h, r, report, isCurrent)
 	case !isCurrent:
-		if r != nil && report.Capability == r.Capability && report.Base < r.Step {
-			l.withdrawConfirmation(now, r, report)
-		}
 	case report.Failure != nil && report.Nonce != 0 && report.Nonce != r.IntentNonce: // its intent has been revoked
 	case report.Kind == wire.ItemKind_ITEM_KIND_RUNNING && report.Nonce == r.IntentNonce:
 		r.markIntentRunning()
@@ -408,7 +403,7 @@ func (l *Leader) logCheckpoint(r *Request, report *wire.Item) {
 func (l *Leader) replaceCheckpoint(r *Request, report *wire.Item) {
 	l.setProgress(r, nil)
 	l.unfinishedBytes += int64(len(report.Input) - len(r.Input))
-	r.state, r.droppedOutput, r.confirmation = stateCommitting, memoryClaim{}, confirmationNone
+	r.state, r.droppedOutput = stateCommitting, memoryClaim{}
 	l.memory.countCheckpoint(r, -1)
 	l.log(Record{Kind: RecordCheckpoint, Request: r, Item: report})
 	r.Input = bytes.Clone(r.Input) // it aliases a message with the outputs of other requests
@@ -441,7 +436,7 @@ func (l *Leader) CommitRecords(now time.Duration, records []Record) {
 				l.dispatch(now, r, scheduler.History{TotalTime: r.totalTime})
 			}
 		case RecordCheckpoint:
-			if !l.confirmCheckpoint(now, record) && r.state != stateEnded { // the last one of a part
+			if r.state != stateEnded { // the last one of a part
 				l.dispatch(now, r, readHistory(record.Item))
 			}
 		case RecordCompletion:

@@ -60,7 +60,6 @@ func (l *Leader) updateRoster(now time.Duration) {
 	encoded, _ := roster.MarshalVT() // it fails only for a buffer that is too small
 	roster.Version = crc64.Checksum(encoded, crc64.MakeTable(crc64.ISO)) | 1
 	l.roster = roster
-	l.router.shards.Home, l.router.shards.HomeIndex = l.ownAddress, l.config.Cell
 	l.router.shards.SetRoster(roster)
 	if l.hasStrandedQueue(roster) {
 		l.restartInventory(now)

@@ -185,7 +185,7 @@ func TestOutcomeNeedsTheCapabilityAndAPassedDeadline(t *testing.T) {
 			l.Accept(l.now, &Request{Route: []uint32{0, 1}, Capability: capability, Deadline: l.now + deadline, Transit: transit})
 			l.runFor(test.delay)
 			test.report.Kind = wire.ItemKind_ITEM_KIND_COMPLETION
-			l.HandleWorkerReports(l.now, []*wire.Item{test.report}, nil)
+			l.HandleWorkerReports(l.now, []*wire.Item{test.report})
 			l.runFor(time.Millisecond)
 			require.Equal(t, test.isOutcome, slices.ContainsFunc(l.records, func(record Record) bool { return record.Kind == RecordCompletion }))
 		})

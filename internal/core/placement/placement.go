@@ -8,7 +8,6 @@
 package placement
 
 import (
-	"example.com/vireo/internal/core/knob"
 	"math"
 	"slices"
 
@@ -51,34 +50,6 @@ type Host struct {
 // assign takes hosts whose slices have an element for each of stages.
 func assign(hosts []*Host, stages []Stage, limits Limits) {
 	if len(hosts) == 0 {
-		return
-	}
-	if knob.A == 1 {
-		for _, h := range hosts {
-			for s := range h.Roles {
-				if h.IsLeader {
-					h.Roles[s] = active
-				} else {
-					h.Roles[s] = none
-				}
-			}
-		}
-		return
-	}
-	if knob.A == 2 {
-		n := 0
-		for _, h := range hosts {
-			if h.IsDedicated {
-				n++
-			}
-			for s := range h.Roles {
-				if h.IsDedicated && n <= 4 {
-					h.Roles[s] = active
-				} else {
-					h.Roles[s] = none
-				}
-			}
-		}
 		return
 	}
 	hasDedicatedHosts := HasEnoughDedicatedHosts(hosts, len(hosts[0].Roles))

@@ -114,7 +114,6 @@ func (s *Session[Link]) AddLink(link Link, address string) {
 func (s *Session[Link]) CloseLink(link Link) {
 	for _, l := range s.slots {
 		s.revokeBatches(l, func(batch Batch[Link]) bool { return batch.host.link == link })
-		l.awaited = slices.DeleteFunc(l.awaited, func(awaited awaitedConfirmation[Link]) bool { return awaited.link == link })
 		if l.shard != nil && l.shard.link == link {
 			l.shard, l.hasJoined = nil, false
 		}

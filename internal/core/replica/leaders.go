@@ -6,8 +6,7 @@ import (
 	"time"
 )
 
-// A link to a leader carries only copies of reports: those that are short of time, and checkpoints for which a slot waits.
-// So a worker dials a leader once it has had such a report.
+// A link to a leader carries only copies of reports that are short of time. So a worker dials a leader once it has had such a report.
 
 // leaderLinkTime is how long after the last report a leader's link is kept.
 const leaderLinkTime = 30 * time.Second
@@ -15,21 +14,19 @@ const leaderLinkTime = 30 * time.Second
 type usedLeader struct {
 	address string
 	usedAt  time.Duration
-	// isAwaited means that a batch has needed its confirmation.
-	isAwaited bool
 }
 
 func (s *Session[Link]) findLeader(address string) int {
 	return slices.IndexFunc(s.leaders, func(leader usedLeader) bool { return leader.address == address })
 }
 
-func (s *Session[Link]) markLeaderUsed(now time.Duration, address string, isAwaited bool) {
+func (s *Session[Link]) markLeaderUsed(now time.Duration, address string) {
 	if index := s.findLeader(address); index >= 0 {
-		s.leaders[index].usedAt, s.leaders[index].isAwaited = now, isAwaited || s.leaders[index].isAwaited
+		s.leaders[index].usedAt = now
 		return
 	}
 	// The address aliases its batch's buffer.
-	s.leaders, s.hasNewAddresses = append(s.leaders, usedLeader{strings.Clone(address), now, isAwaited}), true
+	s.leaders, s.hasNewAddresses = append(s.leaders, usedLeader{strings.Clone(address), now}), true
 }
 
 func (s *Session[Link]) expireLeaders(now time.Duration) {
@@ -41,10 +38,4 @@ func (s *Session[Link]) expireLeaders(now time.Duration) {
 // IsOptional reports whether a link to address would only carry copies of reports, or be that of the backup seed.
 func (s *Session[Link]) IsOptional(address string) bool {
 	return !slices.Contains(s.knownAddresses, address) && !s.needsSeeds() && (s.findLeader(address) >= 0 || address == s.selectBackupSeed())
-}
-
-// CanDelayDial reports whether the link to address is optional, and no batch is waiting for it.
-func (s *Session[Link]) CanDelayDial(address string) bool {
-	index := s.findLeader(address)
-	return s.IsOptional(address) && (index < 0 || !s.leaders[index].isAwaited)
 }

@@ -11,7 +11,6 @@
 //   - A batch leaves the queue once: it runs, or is reported as revoked. It is never both.
 //   - A slot joins a shard while it has no batch to run, so the shard's view of it is complete.
 //   - No other batch runs beside an exclusive one.
-//   - An item enters the member after a checkpoint only if its leader has confirmed this batch's checkpoint.
 //   - A nonce that was answered as unstarted never starts.
 package replica
 
@@ -72,7 +71,6 @@ type Session[Link comparable] struct {
 	lastEpoch                                       uint64
 	isDraining, hasAnnouncedDrain, hasAbandonedSlot bool
 	intents                                         intentState
-	lastConfirmationID                              uint64
 
 	sends []Send[Link]
 }
@@ -129,8 +127,6 @@ func (s *Session[Link]) HandleMessage(now time.Duration, link Link, message *wir
 		for _, l := range s.slots {
 			s.revokeBatches(l, func(batch Batch[Link]) bool { return batch.host == h && batch.Id == message.RevokeBatch })
 		}
-	case message.Confirmation != nil:
-		s.handleConfirmation(link, message.Confirmation)
 	case message.IsPing:
 		s.send(h, &wire.FromWorker{IsPingAnswer: true})
 	case message.IntentQuery != nil:
@@ -216,7 +212,7 @@ func (s *Session[Link]) FinishBatch(now, startedAt time.Duration, batch Batch[Li
 	s.expireLeaders(now)
 	for _, forwarding := range batch.TakeForwardings(result) {
 		if forwarding.IsToLeader {
-			s.markLeaderUsed(now, forwarding.Address, false)
+			s.markLeaderUsed(now, forwarding.Address)
 		}
 		target := s.findHost(forwarding.Address)
 		if target == nil || !s.needsLink(target) || target.directory.GetIsClosing() && !forwarding.IsToLeader {

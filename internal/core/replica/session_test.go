@@ -219,7 +219,7 @@ func TestLeaderIsToldOfStagesOnlyOnceItIsAShard(t *testing.T) {
 	}
 	s.AddLink("a", "a")
 	s.receiveDirectory("a", active, "a")
-	s.markLeaderUsed(0, "leader", false)
+	s.markLeaderUsed(0, "leader")
 	s.AddLink("leader", "leader")
 	s.TakeSends()
 	s.HandleMessage(0, "a", &wire.ToWorker{Claim: &wire.Claim{Stage: 1}})

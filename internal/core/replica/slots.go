@@ -47,9 +47,6 @@ type slot[Link comparable] struct {
 	queue       []Batch[Link]
 	// running is the result of the last StartBatch, or nil.
 	running *wire.Batch
-	// awaited and confirmedItems belong to the checkpoint of running.
-	awaited        []awaitedConfirmation[Link]
-	confirmedItems []int
 	// completedBatches counts all results, and failedBatches the last ones that had only lost attempts.
 	completedBatches, failedBatches uint32
 	// isLeaving is set with Session.isDraining or isUnavailable. An unavailable slot returns its batches instead of running them.

@@ -13,24 +13,10 @@ func NeedsCheckpoint(finished, next *pb.Stage) bool {
 	return next.GetEffect().IsExternal() || finished.GetEffect() == pb.EffectMode_EFFECT_MODE_AT_MOST_ONCE
 }
 
-// CanContinue reports whether a batch that was formed at first, and has passed previous, may enter next on its worker without a wait.
+// CanContinue reports whether a batch that was formed at first, and has passed previous, may enter next on its worker.
 // It may not if the log, a hold, a canary, a split or a batch_by has to see the requests between the two.
 func CanContinue(first, previous, next *pb.Stage) bool {
-	return !NeedsCheckpoint(previous, next) && CanExtendSpan(first, previous, next)
-}
-
-// CanAwaitCheckpoint reports whether a slot may wait for the checkpoint between two stages, and then run next. An
-// at_most_once stage needs an intent first, and its result is kept until it has committed.
-func CanAwaitCheckpoint(finished, next *pb.Stage) bool {
-	return next.GetEffect() == pb.EffectMode_EFFECT_MODE_IDEMPOTENT && finished.GetEffect() != pb.EffectMode_EFFECT_MODE_AT_MOST_ONCE
-}
-
-// CanExtendSpan is CanContinue, but allows a wait for a checkpoint. The stage after that ends the span.
-func CanExtendSpan(first, previous, next *pb.Stage) bool {
-	if NeedsCheckpoint(previous, next) && !CanAwaitCheckpoint(previous, next) || previous != first && previous.GetEffect().IsExternal() {
-		return false
-	}
-	if next.GetHeld() || previous.GetSplit() != nil || next.GetJoin() != nil {
+	if NeedsCheckpoint(previous, next) || next.GetHeld() || previous.GetSplit() != nil || next.GetJoin() != nil {
 		return false
 	}
 	hasOtherKey := slices.ContainsFunc(next.GetBatchBy(), func(name string) bool { return !slices.Contains(first.GetBatchBy(), name) })

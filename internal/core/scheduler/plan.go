@@ -31,8 +31,6 @@ type chainBudget struct {
 	OverloadedStages route.Set
 	// RouteCount is the length of Plan.routes.
 	RouteCount uint16
-	// CheckpointWait is the time for which a slot typically waits for a checkpoint inside its batch.
-	CheckpointWait time.Duration
 	// OutcomeDelay is the mean time from the last stage's result to the committed
 	// outcome. OutcomeDelays is stageMeters.delays for that step.
 	OutcomeDelay  time.Duration

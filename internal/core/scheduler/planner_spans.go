@@ -1,7 +1,6 @@
 package scheduler
 
 import (
-	"example.com/vireo/internal/core/knob"
 	"math"
 	"slices"
 	"time"
@@ -45,9 +44,6 @@ func (p *Planner) sumSpanCosts(first int, later route.Set) spanCosts {
 	for index := range (later | 1<<first).All() {
 		member := p.stages[index]
 		costs.setup += member.costs.SetupCost()
-		if index != first && member.effect.IsExternal() {
-			costs.setup += p.budget.CheckpointWait
-		}
 		costs.itemCost += member.measured.MeanItemCost
 		costs.maxBatch = min(costs.maxBatch, member.maxBatch)
 	}
@@ -129,9 +125,6 @@ func (p *Planner) chooseSpan(now time.Duration, path []int, prices []float64) (b
 			if later == stage.budget.LaterStages {
 				score -= minSpanGain / 2 * work
 			}
-			if p.stages[path[start+count]].effect.IsExternal() && count > 0 {
-				score -= knob.Force * work
-			}
 			if score <= bestScore {
 				best, bestScore, works[start] = later, score, work
 			}
@@ -149,10 +142,7 @@ func (p *Planner) listSpans(now time.Duration, path []int) []route.Set {
 		if slotCount == 0 || 2*slotCount < p.stages[first].linkedCount || now < p.stages[next].suspectUntil {
 			break
 		}
-		if !route.CanExtendSpan(configs[first], configs[path[position]], configs[next]) || !p.canFillClasses(first, later) {
-			break
-		}
-		if configs[next].GetEffect().IsExternal() && !p.canAwaitCheckpoints() {
+		if !route.CanContinue(configs[first], configs[path[position]], configs[next]) || !p.canFillClasses(first, later) {
 			break
 		}
 		spans = append(spans, later)
@@ -196,7 +186,7 @@ func (p *Planner) FindSharingPredecessor(index int) (previous int, isFound bool)
 	}
 	sharedCount, configs := p.countSlotsWith(1<<previous|1<<index), p.chain.GetStages()
 	isShared := 2*sharedCount > max(p.stages[previous].linkedCount, p.stages[index].linkedCount)
-	return previous, isFound && isShared && (!route.NeedsCheckpoint(configs[previous], configs[index]) || knob.Follow > 0 && p.stages[previous].budget.LaterStages.Contains(index))
+	return previous, isFound && isShared && !route.NeedsCheckpoint(configs[previous], configs[index])
 }
 
 // GetSlotFraction returns the part of its workers that the stage at index counts as its own.

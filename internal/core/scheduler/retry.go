@@ -146,16 +146,11 @@ func (s *Stage) retryOrFail(now time.Duration, request *Request) {
 	s.failRequest(request)
 }
 
-// SelectExhaustionCode returns the failure of a request whose attempts at a stage have all started without a result.
-func SelectExhaustionCode(effect pb.EffectMode) string {
-	if effect.IsExternal() {
-		return pb.CodeEffectUnknown
-	}
-	return pb.CodeAttemptsExhausted
-}
-
 func (s *Stage) failRequest(request *Request) {
-	code := SelectExhaustionCode(s.effect)
+	code := pb.CodeAttemptsExhausted
+	if s.isAtMostOnce() || s.effect == pb.EffectMode_EFFECT_MODE_IDEMPOTENT {
+		code = pb.CodeEffectUnknown
+	}
 	request.visit = visitID{}
 	s.pending.Failures = append(s.pending.Failures, Failure{Request: request, Code: code})
 }

@@ -74,9 +74,7 @@ func (s *Stage) updateBatchCost() {
 	s.plan.setup, span.shares = 0, span.shares[:0]
 	for member := range 1 + len(span.later) {
 		stage := s.getMember(member)
-		if s.plan.setup += stage.profile().SetupCost(); member > 0 {
-			s.plan.setup += stage.getCheckpointWait()
-		}
+		s.plan.setup += stage.profile().SetupCost()
 		// A typical batch has a quarter of the most items.
 		runTime := float64(max(stage.profile().SetupCost()+stage.meanItemCost.value()*time.Duration(s.maxBatch)/4, 1))
 		span.shares, total = append(span.shares, runTime), total+runTime
@@ -116,7 +114,7 @@ func (s *Stage) addLaterCosts(request *Request) {
 	request.sizeCost = scaleDuration(request.sizeCost, s.profile().Padding())
 	request.laterCount = uint8(s.order.LimitSpan(s.findUsualRoute(request), s.index, s.span.laterSet).Len())
 	for _, later := range s.span.later[request.laterCount:] {
-		request.unusedSetup += later.getLaterSetup()
+		request.unusedSetup += later.profile().SetupCost()
 	}
 	for _, later := range s.span.later[:request.laterCount] {
 		prediction := later.profile().PredictItem(later.describeDocument(request))
@@ -254,10 +252,6 @@ func (b *Batch) sumMembers() {
 		b.timeout += member.stage.timeout
 		b.isPredicted = b.isPredicted && member.profile.IsWarm()
 		variance += math.Pow(float64(member.prediction.Deviation), 2)
-	}
-	if wait := b.getCheckpointWait(); wait > 0 {
-		b.Predicted, b.timeout = b.Predicted+wait, b.timeout+b.GetCheckpointTimeout()
-		variance += math.Pow(float64(wait)/3, 2) // the timeout is three deviations away
 	}
 	b.expectedAt, b.deviation = startAt+b.Predicted, time.Duration(math.Sqrt(variance))
 }

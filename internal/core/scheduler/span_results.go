@@ -13,8 +13,7 @@ import (
 
 // MemberResult is what one stage of a batch with several members has done.
 type MemberResult struct {
-	// WaitTime is that for the checkpoint before it.
-	RunTime, WaitTime time.Duration
+	RunTime time.Duration
 	// LostCount items have neither a result nor a permanent error from it. IsComplete means that it ran all its items to their end.
 	LostCount  int
 	IsComplete bool
@@ -49,7 +48,6 @@ func (b *Batch) IsWorkerAtFault(member int) bool { return b.later[member-1].fail
 func (s *Stage) completeLaterMembers(now time.Duration, batch *Batch) {
 	for index := range batch.later {
 		member, result := &batch.later[index], batch.Results[1+index]
-		member.stage.totals.BusyTime += result.WaitTime
 		documents := s.documents[:0]
 		for position := range batch.Items {
 			if item := &batch.Items[position]; item.LaterCount > index {
@@ -74,7 +72,7 @@ func (s *Stage) measurePassage(now time.Duration, batch *Batch, position, member
 		return
 	}
 	cost := s.profile().PredictItem(batch.later[member-1].documents[position]).Mean
-	setupWork := scaleDuration(s.getLaterSetup(), float64(item.Request.need))
+	setupWork := scaleDuration(s.profile().SetupCost(), float64(item.Request.need))
 	s.measureWork(now, item.Request, cost, setupWork)
 	s.streamWork.add(item.Request.Stream, cost+setupWork)
 	s.uncountedWork += cost + setupWork

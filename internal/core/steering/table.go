@@ -14,7 +14,6 @@
 package steering
 
 import (
-	"example.com/vireo/internal/core/knob"
 	"math"
 	"math/bits"
 	"slices"
@@ -57,8 +56,6 @@ type stageShards struct {
 type Table struct {
 	// IsClosing means that the table's own host takes no items.
 	IsClosing bool
-	Home      string
-	HomeIndex int
 
 	// self is the host that owns the table. It needs no link.
 	self        *Peer
@@ -227,13 +224,6 @@ func (t *Table) selectPeer(stageID uint32, deadline time.Duration) *Peer {
 	candidates := stage.shards[first:end]
 	if len(candidates) == 1 {
 		return candidates[0].Peer
-	}
-	if t.self.Address == "" && knob.A > 0 {
-		for i, c := range candidates {
-			if (knob.A == 1 && c.Address == t.Home || knob.A == 2 && i == t.HomeIndex%len(candidates)) && t.IsReachable(c) {
-				return c.Peer
-			}
-		}
 	}
 	deadline = max(deadline, time.Millisecond)
 	phase := &stage.phases[bits.Len64(uint64(deadline))]

@@ -39,19 +39,10 @@ func (n *Node) serveDispatcher(link *transport.Link) error {
 	}
 }
 
-// handleWorkerReports drops them, and confirms none, unless the node leads. Their shard reports them too.
-func (n *Node) handleWorkerReports(link *transport.Link, message *wire.FromWorker) {
-	l, request := n.leader.Load(), message.ConfirmationRequest
-	if l == nil {
-		if request != nil {
-			_ = link.Send(&wire.ToWorker{Confirmation: &wire.Confirmation{Id: request.Id}}) // an error closes the link, which its reader reports
-		}
-		return
+// handleWorkerReports drops them unless the node leads. Their shard reports them too.
+func (n *Node) handleWorkerReports(reports []*wire.Item) {
+	if l := n.leader.Load(); l != nil {
+		pathtrace.RecordItems(pathtrace.ReportReceive, reports)
+		l.post(func() { l.core.HandleWorkerReports(l.now, reports) })
 	}
-	var confirmation *dispatch.Confirmation
-	if request != nil {
-		confirmation = &dispatch.Confirmation{Owner: link, Request: request}
-	}
-	pathtrace.RecordItems(pathtrace.ReportReceive, message.Reports.Items)
-	l.post(func() { l.core.HandleWorkerReports(l.now, message.Reports.Items, confirmation) })
 }

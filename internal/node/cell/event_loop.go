@@ -78,9 +78,9 @@ func (e *eventLoop) post(event func()) {
 }
 
 // send queues message until the end of the pass. An error closes the link, which its reader reports.
-func (e *eventLoop) send(link *transport.Link, message transport.Message) {
-	if link.Queue(message) == nil && !slices.Contains(e.unflushedLinks, link) {
-		e.unflushedLinks = append(e.unflushedLinks, link)
+func (e *eventLoop) send(receiver *peer, message transport.Message) {
+	if receiver.link.Queue(message) == nil && !slices.Contains(e.unflushedLinks, receiver.link) {
+		e.unflushedLinks = append(e.unflushedLinks, receiver.link)
 	}
 }
 

@@ -139,7 +139,7 @@ func (l *leader) grantCredit(gateway *peer, demand *wire.Demand) {
 	state := admission.State{CommitDelay: l.proposals.getCommitDelay(l.now), StorageFull: l.isStorageFull(), MemoryBytes: l.node.memoryLimitBytes}
 	grant := l.core.GrantCredit(l.now, gateway.id, demand, state)
 	grant.BackgroundBytes = l.computeBackgroundCredit(grant.GatewayCount, state.CommitDelay)
-	l.send(gateway.link, &wire.ToGateway{
+	l.send(gateway, &wire.ToGateway{
 		Grant: grant, LogClockUs: (l.now + l.clockOffset).Microseconds(),
 		CommittedIndex: l.node.ledger.StoredIndex(), ExpiredCellCount: l.movedKeys.Load().GetExpiredCellCount(),
 	})

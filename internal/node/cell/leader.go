@@ -14,7 +14,6 @@ import (
 	"example.com/vireo/internal/core/route"
 	"example.com/vireo/internal/ops/pathtrace"
 	"example.com/vireo/internal/ops/timeline"
-	"example.com/vireo/internal/protocol/transport"
 	"example.com/vireo/internal/protocol/wire"
 	"example.com/vireo/internal/storage/diskformat"
 	"example.com/vireo/internal/storage/ledger"
@@ -153,14 +152,11 @@ func (l *leader) finishPass() (wakeAt time.Duration) {
 }
 
 func (l *leader) carryOut(output *dispatch.LeaderOutput) (wakeAt time.Duration) {
-	for _, confirmation := range output.Confirmations {
-		l.send(confirmation.Owner.(*transport.Link), &wire.ToWorker{Confirmation: confirmation.Answer}) // handleWorkerReports sets every owner
-	}
 	l.publishPartitionLoad(output.PartitionLoad)
 	for _, send := range output.Sends {
 		if host := l.hostLinks[send.Link]; host != nil {
 			pathtrace.RecordSend(send.Message.Transfer)
-			l.send(host.link, send.Message)
+			l.send(host, send.Message)
 		}
 	}
 	for _, record := range output.Records {

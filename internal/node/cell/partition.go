@@ -38,6 +38,6 @@ func (l *leader) publishPartitionLoad(load *wire.PartitionLoad) {
 		return
 	}
 	for _, gateway := range l.node.peers.selectPeers(func(p *peer) bool { return p.isGateway }) {
-		l.send(gateway.link, &wire.ToGateway{PartitionLoad: load})
+		l.send(gateway, &wire.ToGateway{PartitionLoad: load})
 	}
 }

@@ -108,7 +108,7 @@ func (l *leader) sendReplies() (wakeAt time.Duration) {
 
 func (l *leader) flushReplies(g *gatewaySession) {
 	traceReplies(g.replies)
-	l.send(g.peer.link, &wire.ToGateway{Replies: g.replies})
+	l.send(g.peer, &wire.ToGateway{Replies: g.replies})
 	g.replies, g.replyBytes = make([]*wire.Reply, 0, len(g.replies)), 0
 	g.window.MarkSent(l.now)
 	l.fanOut.CountMessage(l.now, &g.use)

@@ -207,7 +207,7 @@ func (l *leader) handleSubmissions(batch *submissionBatch) {
 	}
 	l.releaseCancellationBytes(batch.cancellationBytes)
 	if len(movedTags) > 0 {
-		l.send(batch.gateway.peer.link, &wire.ToGateway{MovedTags: movedTags})
+		l.send(batch.gateway.peer, &wire.ToGateway{MovedTags: movedTags})
 	}
 	if len(reads) > 0 {
 		l.node.tasks.Go(func() { l.confirmReads(reads) })

@@ -46,7 +46,7 @@ type Options struct {
 	ParsePolicy    scheduler.PolicyParser
 	Logger         *slog.Logger
 	// HandleReports takes what workers send to a leader in this process. It is nil in a dedicated host.
-	HandleReports func(*transport.Link, *wire.FromWorker)
+	HandleReports func([]*wire.Item)
 }
 
 // Host is a shard of the stages that the coordinator assigns to it.
@@ -168,7 +168,7 @@ func (h *Host) serveWorker(link *transport.Link) error {
 			return err
 		}
 		if message.Reports != nil && h.options.HandleReports != nil {
-			h.options.HandleReports(link, message)
+			h.options.HandleReports(message.Reports.Items)
 		} else {
 			h.loop.post(event{link: id, fromWorker: message})
 		}

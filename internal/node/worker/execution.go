@@ -19,17 +19,12 @@ type Execution struct {
 	ClockOrigin, ArrivalTime time.Time
 	// ReadyStages has the indexes in the hello of the stages whose handlers may be called.
 	ReadyStages route.Set
-	// ConfirmCheckpoints sends the items of result that have succeeded to their leaders, and returns the indexes of those that may
-	// enter the batch's last member. It waits at most for the timeout of the batch's checkpoint, and the links may read result afterwards.
-	ConfirmCheckpoints func(execution *Execution, result *wire.BatchResult) []int
 
 	// ctx is that of the session.
 	ctx context.Context
 	// queued and watchdog are zero outside a session.
 	queued   queuedBatch
 	watchdog *watchdog
-	// startedAt counts from ClockOrigin.
-	startedAt time.Duration
 	// call is that of the last StartMember, or nil.
 	call *callContext
 	// finish is that of FinishInBackground, or nil.

@@ -179,7 +179,7 @@ func (s *session) stopIfRejected(rejection error) {
 func (s *session) isOptional(address string) bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	return s.core.CanDelayDial(address)
+	return s.core.IsOptional(address)
 }
 
 func (s *session) isShard(address string) bool {
@@ -206,7 +206,7 @@ func (s *session) carryOutLocked() {
 	}
 	s.peers.SetAddresses(s.core.TakeAddresses())
 	for _, l := range s.slots {
-		if s.core.CanStart(l.index) || l.isConfirming && !s.core.AwaitsConfirmation(l.index) {
+		if s.core.CanStart(l.index) {
 			l.cancelIdleCheck()
 			l.changed.Signal()
 		}

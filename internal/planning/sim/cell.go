@@ -165,10 +165,6 @@ func (l *leader) handleClose(id dispatch.LinkID) {
 func (l *leader) carryOut() (wakeAt time.Duration) {
 	wakeAt = l.startQueued()
 	output := l.core.TakeOutput(l.cluster.getNodeTime())
-	for _, confirmation := range output.Confirmations {
-		l.charge(messageSize{}, sent)
-		confirmation.Owner.(*workerLink).sendConfirmation(confirmation.Answer) // receiveReports sets every owner
-	}
 	l.publishLoad(output.PartitionLoad)
 	for _, send := range output.Sends {
 		if end := l.connections[send.Link]; end != nil {

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"slices"
 	"strconv"
-	"time"
 
 	"example.com/vireo/internal/core/dispatch"
 	"example.com/vireo/internal/core/replica"
@@ -32,6 +31,9 @@ type worker struct {
 	outageCount int
 	// hasHungSlot means that the process exits once its other slots have finished.
 	hasHungSlot bool
+	// items are the indexes in a batch of documents.
+	documents []workload.Document
+	items     []int
 	// The next slowBatchCount batches take initialSlowdown times as long.
 	slowBatchCount  int
 	initialSlowdown float64
@@ -48,9 +50,6 @@ type slot struct {
 	replicas []*workload.Replica
 	// isRunning stays set while the handler hangs.
 	isRunning bool
-	run       batchRun
-	// confirmUntil is 0 unless the slot waits for its batch's checkpoints.
-	confirmUntil time.Duration
 }
 
 // workerLink is the connection between one worker and one host.
@@ -120,7 +119,7 @@ func (w *worker) exit() {
 	}
 	w.session, w.links, w.hasHungSlot = nil, nil, false
 	for _, stopped := range w.slots {
-		stopped.isRunning, stopped.confirmUntil = false, 0
+		stopped.isRunning = false
 	}
 	w.outageCount++
 }
@@ -141,7 +140,6 @@ func (w *worker) post(session *replica.Session[*workerLink], handle func()) {
 		handle()
 		// A slot that has finished can let another one join or start.
 		for index := range w.slots {
-			w.resumeBatch(index)
 			w.startNextBatch(index)
 		}
 		for index := range w.slots {
@@ -199,7 +197,7 @@ func (w *worker) carryOut() {
 		w.cluster.countMessage(&w.cluster.workerActivity, size, sent)
 		l.toHost.sendBytes(size.byteCount, func() {
 			if send.Message.Reports != nil {
-				h.node.receiveReports(l, send.Message)
+				h.node.receiveReports(items)
 				return
 			}
 			h.post(func() {
@@ -212,31 +210,15 @@ func (w *worker) carryOut() {
 	}
 }
 
-// receiveReports drops them, and confirms none, unless the node leads.
-func (n *node) receiveReports(source *workerLink, message *wire.FromWorker) {
-	request := message.ConfirmationRequest
+// receiveReports drops them unless the node leads.
+func (n *node) receiveReports(reports []*wire.Item) {
 	if !n.isLeader() {
-		if request != nil {
-			source.sendConfirmation(&wire.Confirmation{Id: request.Id})
-		}
 		return
-	}
-	var confirmation *dispatch.Confirmation
-	if request != nil {
-		confirmation = &dispatch.Confirmation{Owner: source, Request: request}
 	}
 	l := n.cell.leader
 	l.post(func() {
-		l.charge(measureItems(message.Reports.Items), received)
-		l.core.HandleWorkerReports(l.cluster.getNodeTime(), message.Reports.Items, confirmation)
-	})
-}
-
-func (l *workerLink) sendConfirmation(confirmation *wire.Confirmation) {
-	w := l.worker
-	w.cluster.countMessage(&w.cluster.workerActivity, messageSize{}, received)
-	l.toWorker.send(func() {
-		w.post(l.session, func() { w.session.HandleMessage(w.cluster.now, l, &wire.ToWorker{Confirmation: confirmation}) })
+		l.charge(measureItems(reports), received)
+		l.core.HandleWorkerReports(l.cluster.getNodeTime(), reports)
 	})
 }
 
@@ -245,22 +227,16 @@ func (w *worker) startNextBatch(slotIndex int) {
 	if runner.isRunning {
 		return
 	}
-	batch, found := w.session.StartBatch(slotIndex)
+	c, session := w.cluster, w.session
+	batch, found := session.StartBatch(slotIndex)
 	if !found {
 		return
 	}
 	key := batchKey{batch.GetLink(), batch.Id}
-	w.beginBatch(runner, batch, w.predictions[key])
+	startedAt, run := c.now, w.runBatch(runner, batch.Batch, w.predictions[key])
 	delete(w.predictions, key)
 	runner.isRunning = true
-	w.continueBatch(slotIndex)
-}
-
-// continueBatch runs the batch of a slot up to its checkpoint or its end.
-func (w *worker) continueBatch(slotIndex int) {
-	c, session, runner := w.cluster, w.session, w.slots[slotIndex]
-	run := &runner.run
-	c.schedule(c.now+w.runMembers(runner), func() {
+	c.schedule(c.now+run.runTime, func() {
 		switch {
 		case w.session != session:
 		case run.poison == workload.PoisonCrash:
@@ -268,34 +244,16 @@ func (w *worker) continueBatch(slotIndex int) {
 		case run.poison == workload.PoisonHang:
 			w.hasHungSlot = true
 			w.post(session, func() {
-				session.ReportTimeout(run.batch, run.lastMember)
+				session.ReportTimeout(batch, run.lastMember)
 				session.AbandonSlot(slotIndex)
-			})
-		case run.isAtCheckpoint():
-			w.post(session, func() {
-				session.SendCheckpoints(c.now, run.startedAt, run.batch, run.result)
-				runner.confirmUntil = c.now + wire.FromMicroseconds(run.batch.Checkpoint.TimeoutUs)
-				c.schedule(runner.confirmUntil, func() { w.post(session, func() {}) })
 			})
 		default:
 			w.post(session, func() {
 				runner.isRunning = false
-				session.FinishBatch(c.now, run.startedAt, run.batch, run.result)
+				session.FinishBatch(c.now, startedAt, batch, run.result)
 			})
 		}
 	})
-}
-
-// resumeBatch continues a slot whose wait for its checkpoints has ended.
-func (w *worker) resumeBatch(slotIndex int) {
-	runner := w.slots[slotIndex]
-	if runner.confirmUntil == 0 || w.session.AwaitsConfirmation(slotIndex) && w.cluster.now < runner.confirmUntil {
-		return
-	}
-	runner.confirmUntil = 0
-	confirmed := w.session.TakeConfirmedItems(slotIndex)
-	runner.run.keepItems(func(index int) bool { return slices.Contains(confirmed, index) })
-	w.continueBatch(slotIndex)
 }
 
 func (w *worker) isRunning() bool {

@@ -10,9 +10,6 @@ import (
 // gain in it, if they are forwarded. That keeps the batch and the transfer within a frame.
 const MaxForwardedBytes = 4 << 20
 
-// MaxCheckpointBytes is MaxForwardedBytes for the checkpoints of a batch. More would take longer to commit than its slot waits.
-const MaxCheckpointBytes = 1 << 20
-
 // FindForbiddenEffect returns the first member that returned an effect for item although
 // it is not transactional, or -1.
 func (r *BatchResult) FindForbiddenEffect(item int, isTransactional []bool) int {
@@ -45,9 +42,6 @@ func (i *Item) Advance(result *BatchResult, index int, timing *pb.StageTiming, i
 	i.Input, i.Route, i.Step = result.Outputs[index], i.Route[enteredCount:], i.Step+uint32(enteredCount)
 }
 
-// PassCheckpoint follows Advance for an item that has entered the member after its batch's checkpoint. The log has its effects.
-func (i *Item) PassCheckpoint() { i.Base, i.Effects = i.Step-1, nil }
-
 // appendEffects takes two allocations for the effects of all members.
 func (i *Item) appendEffects(result *BatchResult, index int, isTransactional []bool) {
 	count := 0
@@ -76,13 +70,6 @@ func (b *Batch) TakeForwardings(result *BatchResult) []*Forwarding {
 	return slices.DeleteFunc(forwardings, b.isMalformed)
 }
 
-// TakeCheckpointForwardings is TakeForwardings for the checkpoint of b.
-func (b *Batch) TakeCheckpointForwardings() []*Forwarding {
-	forwardings := b.Checkpoint.Forwardings
-	b.Checkpoint.Forwardings = nil
-	return slices.DeleteFunc(forwardings, b.isMalformed)
-}
-
 // isMalformed reports whether forwarding names an item that b lacks, or one whose route ends before the last member.
 func (b *Batch) isMalformed(forwarding *Forwarding) bool {
 	items := forwarding.Transfer.GetItems()
@@ -94,32 +81,18 @@ func (b *Batch) isMalformed(forwarding *Forwarding) bool {
 // Forward returns a transfer of the items of forwarding that simply succeeded, or nil if there are none.
 // Unless it is for a leader, their outputs and effects leave result, whose times must be set.
 func (b *Batch) Forward(forwarding *Forwarding, result *BatchResult) *Transfer {
-	return b.forwardAfter(len(b.IsTransactional), forwarding, result)
-}
-
-// ForwardCheckpoints is Forward before the last member.
-func (b *Batch) ForwardCheckpoints(forwarding *Forwarding, result *BatchResult) *Transfer {
-	return b.forwardAfter(len(b.IsTransactional)-1, forwarding, result)
-}
-
-// forwardAfter takes the items that have passed passedCount members, and leaves their indexes in forwarding.
-func (b *Batch) forwardAfter(passedCount int, forwarding *Forwarding, result *BatchResult) *Transfer {
 	transfer := &Transfer{Stage: forwarding.Transfer.Stage, Items: forwarding.Transfer.Items[:0]}
 	timing := pb.StageTiming{RunUs: uint32(result.RunUs), BatchSize: uint32(len(b.Accepts))}
 	memberCount, itemCounts := len(b.IsTransactional), result.CountMemberItems()
 	for position, item := range forwarding.Transfer.Items {
 		index := int(forwarding.Indexes[position])
-		hasPassedAll := result.Statuses[index] == ItemStatus_ITEM_STATUS_SUCCEEDED && result.GetEnteredCount(index) == passedCount
+		hasPassedAll := result.Statuses[index] == ItemStatus_ITEM_STATUS_SUCCEEDED && result.GetEnteredCount(index) == memberCount
 		if !hasPassedAll || result.FindForbiddenEffect(index, b.IsTransactional) >= 0 {
 			continue
 		}
 		timing.QueueUs, timing.Attempts = forwarding.QueueUs[position], b.Attempts[index]
 		timing.BudgetUs = uint32(max(b.BudgetsUs[index]+int64(timing.QueueUs), 0))
 		item.Advance(result, index, &timing, b.IsTransactional, itemCounts)
-		if b.Checkpoint != nil && passedCount == memberCount {
-			item.PassCheckpoint()
-		}
-		forwarding.Indexes[len(transfer.Items)] = uint32(index)
 		transfer.Items = append(transfer.Items, item)
 		if forwarding.IsToLeader {
 			item.Route = nil
@@ -129,7 +102,7 @@ func (b *Batch) forwardAfter(passedCount int, forwarding *Forwarding, result *Ba
 		result.Statuses[index], result.Outputs[index] = ItemStatus_ITEM_STATUS_FORWARDED, nil
 		clear(result.Effects[index*memberCount:][:memberCount])
 	}
-	if forwarding.Indexes = forwarding.Indexes[:len(transfer.Items)]; len(transfer.Items) == 0 {
+	if len(transfer.Items) == 0 {
 		return nil
 	}
 	return transfer

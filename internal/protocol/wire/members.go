@@ -23,14 +23,9 @@ func (b *Batch) GetMemberTimeout(member int) time.Duration {
 	return FromMicroseconds(b.LaterTimeoutsUs[member-1])
 }
 
-// NeedsConfirmation reports whether an item enters member only after its checkpoint has committed.
-func (b *Batch) NeedsConfirmation(member int) bool {
-	return b.Checkpoint != nil && member == len(b.LaterStages)
-}
-
 // HasValidMembers reports whether a worker that hosts stageCount stages can run b. The other methods require that.
 func (b *Batch) HasValidMembers(stageCount int) bool {
-	if len(b.LaterTimeoutsUs) != len(b.LaterStages) || b.Checkpoint != nil && (len(b.LaterStages) == 0 || len(b.IsTransactional) != b.CountMembers()) {
+	if len(b.LaterTimeoutsUs) != len(b.LaterStages) {
 		return false
 	}
 	for member := range b.CountMembers() {

@@ -179,8 +179,6 @@ type FromWorker struct {
 	Transfer *Transfer `protobuf:"bytes,7,opt,name=transfer,proto3" json:"transfer,omitempty"`
 	// To a leader: a copy of outputs that the result has too. Neither is acknowledged.
 	Reports *Transfer `protobuf:"bytes,10,opt,name=reports,proto3" json:"reports,omitempty"`
-	// Beside reports, if they are checkpoints for which a slot waits.
-	ConfirmationRequest *ConfirmationRequest `protobuf:"bytes,12,opt,name=confirmation_request,json=confirmationRequest,proto3" json:"confirmation_request,omitempty"`
 	// The ID of a batch with needs_start_report. It is written to the socket before the handler starts.
 	StartedBatch uint64 `protobuf:"varint,20,opt,name=started_batch,json=startedBatch,proto3" json:"started_batch,omitempty"`
 	// The ID of a batch whose handler has not returned after its timeout. Its slot answers no
@@ -294,13 +292,6 @@ func (x *FromWorker) GetReports() *Transfer {
 	return nil
 }
 
-func (x *FromWorker) GetConfirmationRequest() *ConfirmationRequest {
-	if x != nil {
-		return x.ConfirmationRequest
-	}
-	return nil
-}
-
 func (x *FromWorker) GetStartedBatch() uint64 {
 	if x != nil {
 		return x.StartedBatch
@@ -385,115 +376,6 @@ func (x *FromWorker) GetPartitions() *PartitionAssignment {
 	return nil
 }
 
-// ConfirmationRequest asks a leader to let the sender run the stage that follows its checkpoints.
-type ConfirmationRequest struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// Unique on its link.
-	Id uint64 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
-	// After this time from the arrival, the leader sends the requests to the stage's queue instead.
-	MaxDelayUs    int64 `protobuf:"varint,2,opt,name=max_delay_us,json=maxDelayUs,proto3" json:"max_delay_us,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *ConfirmationRequest) Reset() {
-	*x = ConfirmationRequest{}
-	mi := &file_internal_protocol_wire_worker_proto_msgTypes[1]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *ConfirmationRequest) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*ConfirmationRequest) ProtoMessage() {}
-
-func (x *ConfirmationRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_wire_worker_proto_msgTypes[1]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use ConfirmationRequest.ProtoReflect.Descriptor instead.
-func (*ConfirmationRequest) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_wire_worker_proto_rawDescGZIP(), []int{1}
-}
-
-func (x *ConfirmationRequest) GetId() uint64 {
-	if x != nil {
-		return x.Id
-	}
-	return 0
-}
-
-func (x *ConfirmationRequest) GetMaxDelayUs() int64 {
-	if x != nil {
-		return x.MaxDelayUs
-	}
-	return 0
-}
-
-// Confirmation is the only answer to a ConfirmationRequest.
-type Confirmation struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	Id    uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
-	// The positions in the reports of the checkpoints that have committed, and whose next stage the worker may run.
-	Positions     []uint32 `protobuf:"varint,2,rep,packed,name=positions,proto3" json:"positions,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *Confirmation) Reset() {
-	*x = Confirmation{}
-	mi := &file_internal_protocol_wire_worker_proto_msgTypes[2]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Confirmation) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Confirmation) ProtoMessage() {}
-
-func (x *Confirmation) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_wire_worker_proto_msgTypes[2]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Confirmation.ProtoReflect.Descriptor instead.
-func (*Confirmation) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_wire_worker_proto_rawDescGZIP(), []int{2}
-}
-
-func (x *Confirmation) GetId() uint64 {
-	if x != nil {
-		return x.Id
-	}
-	return 0
-}
-
-func (x *Confirmation) GetPositions() []uint32 {
-	if x != nil {
-		return x.Positions
-	}
-	return nil
-}
-
 type SlotStatus struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The slots whose handlers are not ready. They do not count as replicas.
@@ -508,7 +390,7 @@ type SlotStatus struct {
 
 func (x *SlotStatus) Reset() {
 	*x = SlotStatus{}
-	mi := &file_internal_protocol_wire_worker_proto_msgTypes[3]
+	mi := &file_internal_protocol_wire_worker_proto_msgTypes[1]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -520,7 +402,7 @@ func (x *SlotStatus) String() string {
 func (*SlotStatus) ProtoMessage() {}
 
 func (x *SlotStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_wire_worker_proto_msgTypes[3]
+	mi := &file_internal_protocol_wire_worker_proto_msgTypes[1]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -533,7 +415,7 @@ func (x *SlotStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SlotStatus.ProtoReflect.Descriptor instead.
 func (*SlotStatus) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_wire_worker_proto_rawDescGZIP(), []int{3}
+	return file_internal_protocol_wire_worker_proto_rawDescGZIP(), []int{1}
 }
 
 func (x *SlotStatus) GetUnavailableSlots() []uint32 {
@@ -576,7 +458,7 @@ type Join struct {
 
 func (x *Join) Reset() {
 	*x = Join{}
-	mi := &file_internal_protocol_wire_worker_proto_msgTypes[4]
+	mi := &file_internal_protocol_wire_worker_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -588,7 +470,7 @@ func (x *Join) String() string {
 func (*Join) ProtoMessage() {}
 
 func (x *Join) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_wire_worker_proto_msgTypes[4]
+	mi := &file_internal_protocol_wire_worker_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -601,7 +483,7 @@ func (x *Join) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Join.ProtoReflect.Descriptor instead.
 func (*Join) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_wire_worker_proto_rawDescGZIP(), []int{4}
+	return file_internal_protocol_wire_worker_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Join) GetEpoch() uint64 {
@@ -651,7 +533,7 @@ type Leave struct {
 
 func (x *Leave) Reset() {
 	*x = Leave{}
-	mi := &file_internal_protocol_wire_worker_proto_msgTypes[5]
+	mi := &file_internal_protocol_wire_worker_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -663,7 +545,7 @@ func (x *Leave) String() string {
 func (*Leave) ProtoMessage() {}
 
 func (x *Leave) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_wire_worker_proto_msgTypes[5]
+	mi := &file_internal_protocol_wire_worker_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -676,7 +558,7 @@ func (x *Leave) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Leave.ProtoReflect.Descriptor instead.
 func (*Leave) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_wire_worker_proto_rawDescGZIP(), []int{5}
+	return file_internal_protocol_wire_worker_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Leave) GetIsFinal() bool {
@@ -714,7 +596,7 @@ type WorkerHello struct {
 
 func (x *WorkerHello) Reset() {
 	*x = WorkerHello{}
-	mi := &file_internal_protocol_wire_worker_proto_msgTypes[6]
+	mi := &file_internal_protocol_wire_worker_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -726,7 +608,7 @@ func (x *WorkerHello) String() string {
 func (*WorkerHello) ProtoMessage() {}
 
 func (x *WorkerHello) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_wire_worker_proto_msgTypes[6]
+	mi := &file_internal_protocol_wire_worker_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -739,7 +621,7 @@ func (x *WorkerHello) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WorkerHello.ProtoReflect.Descriptor instead.
 func (*WorkerHello) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_wire_worker_proto_rawDescGZIP(), []int{6}
+	return file_internal_protocol_wire_worker_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *WorkerHello) GetName() string {
@@ -801,7 +683,7 @@ type HostedStage struct {
 
 func (x *HostedStage) Reset() {
 	*x = HostedStage{}
-	mi := &file_internal_protocol_wire_worker_proto_msgTypes[7]
+	mi := &file_internal_protocol_wire_worker_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -813,7 +695,7 @@ func (x *HostedStage) String() string {
 func (*HostedStage) ProtoMessage() {}
 
 func (x *HostedStage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_wire_worker_proto_msgTypes[7]
+	mi := &file_internal_protocol_wire_worker_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -826,7 +708,7 @@ func (x *HostedStage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HostedStage.ProtoReflect.Descriptor instead.
 func (*HostedStage) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_wire_worker_proto_rawDescGZIP(), []int{7}
+	return file_internal_protocol_wire_worker_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *HostedStage) GetName() string {
@@ -857,8 +739,6 @@ type ToWorker struct {
 	Claim     *Claim     `protobuf:"bytes,9,opt,name=claim,proto3" json:"claim,omitempty"`
 	// The host has an answer for every batch of a slot up to this epoch, and sends it no more. Until then the worker keeps the link open.
 	ReleasedEpoch uint64 `protobuf:"varint,10,opt,name=released_epoch,json=releasedEpoch,proto3" json:"released_epoch,omitempty"`
-	// From a leader.
-	Confirmation *Confirmation `protobuf:"bytes,11,opt,name=confirmation,proto3" json:"confirmation,omitempty"`
 	// The worker answers at once, also during a batch.
 	IsPing bool `protobuf:"varint,20,opt,name=is_ping,json=isPing,proto3" json:"is_ping,omitempty"`
 	// Likewise.
@@ -871,7 +751,7 @@ type ToWorker struct {
 
 func (x *ToWorker) Reset() {
 	*x = ToWorker{}
-	mi := &file_internal_protocol_wire_worker_proto_msgTypes[8]
+	mi := &file_internal_protocol_wire_worker_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -883,7 +763,7 @@ func (x *ToWorker) String() string {
 func (*ToWorker) ProtoMessage() {}
 
 func (x *ToWorker) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_wire_worker_proto_msgTypes[8]
+	mi := &file_internal_protocol_wire_worker_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -896,7 +776,7 @@ func (x *ToWorker) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ToWorker.ProtoReflect.Descriptor instead.
 func (*ToWorker) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_wire_worker_proto_rawDescGZIP(), []int{8}
+	return file_internal_protocol_wire_worker_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *ToWorker) GetBatch() *Batch {
@@ -948,13 +828,6 @@ func (x *ToWorker) GetReleasedEpoch() uint64 {
 	return 0
 }
 
-func (x *ToWorker) GetConfirmation() *Confirmation {
-	if x != nil {
-		return x.Confirmation
-	}
-	return nil
-}
-
 func (x *ToWorker) GetIsPing() bool {
 	if x != nil {
 		return x.IsPing
@@ -989,7 +862,7 @@ type Redirect struct {
 
 func (x *Redirect) Reset() {
 	*x = Redirect{}
-	mi := &file_internal_protocol_wire_worker_proto_msgTypes[9]
+	mi := &file_internal_protocol_wire_worker_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1001,7 +874,7 @@ func (x *Redirect) String() string {
 func (*Redirect) ProtoMessage() {}
 
 func (x *Redirect) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_wire_worker_proto_msgTypes[9]
+	mi := &file_internal_protocol_wire_worker_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1014,7 +887,7 @@ func (x *Redirect) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Redirect.ProtoReflect.Descriptor instead.
 func (*Redirect) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_wire_worker_proto_rawDescGZIP(), []int{9}
+	return file_internal_protocol_wire_worker_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Redirect) GetEpoch() uint64 {
@@ -1053,7 +926,7 @@ type Claim struct {
 
 func (x *Claim) Reset() {
 	*x = Claim{}
-	mi := &file_internal_protocol_wire_worker_proto_msgTypes[10]
+	mi := &file_internal_protocol_wire_worker_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1065,7 +938,7 @@ func (x *Claim) String() string {
 func (*Claim) ProtoMessage() {}
 
 func (x *Claim) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_wire_worker_proto_msgTypes[10]
+	mi := &file_internal_protocol_wire_worker_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1078,7 +951,7 @@ func (x *Claim) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Claim.ProtoReflect.Descriptor instead.
 func (*Claim) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_wire_worker_proto_rawDescGZIP(), []int{10}
+	return file_internal_protocol_wire_worker_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Claim) GetExemptAddresses() []string {
@@ -1129,7 +1002,7 @@ type Directory struct {
 
 func (x *Directory) Reset() {
 	*x = Directory{}
-	mi := &file_internal_protocol_wire_worker_proto_msgTypes[11]
+	mi := &file_internal_protocol_wire_worker_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1141,7 +1014,7 @@ func (x *Directory) String() string {
 func (*Directory) ProtoMessage() {}
 
 func (x *Directory) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_wire_worker_proto_msgTypes[11]
+	mi := &file_internal_protocol_wire_worker_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1154,7 +1027,7 @@ func (x *Directory) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Directory.ProtoReflect.Descriptor instead.
 func (*Directory) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_wire_worker_proto_rawDescGZIP(), []int{11}
+	return file_internal_protocol_wire_worker_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Directory) GetAddresses() []string {
@@ -1239,8 +1112,6 @@ type Batch struct {
 	LaterStages []uint32 `protobuf:"varint,15,rep,packed,name=later_stages,json=laterStages,proto3" json:"later_stages,omitempty"`
 	// For each of later_stages, its timeout.
 	LaterTimeoutsUs []int64 `protobuf:"varint,11,rep,packed,name=later_timeouts_us,json=laterTimeoutsUs,proto3" json:"later_timeouts_us,omitempty"`
-	// Set if the last member has an external effect and is not the first.
-	Checkpoint *BatchCheckpoint `protobuf:"bytes,28,opt,name=checkpoint,proto3" json:"checkpoint,omitempty"`
 	// Only at an at_most_once stage. The worker keeps the result until a later batch has the nonce in committed_nonces.
 	Intent          *BatchIntent `protobuf:"bytes,50,opt,name=intent,proto3" json:"intent,omitempty"`
 	CommittedNonces []uint64     `protobuf:"fixed64,51,rep,packed,name=committed_nonces,json=committedNonces,proto3" json:"committed_nonces,omitempty"`
@@ -1250,7 +1121,7 @@ type Batch struct {
 
 func (x *Batch) Reset() {
 	*x = Batch{}
-	mi := &file_internal_protocol_wire_worker_proto_msgTypes[12]
+	mi := &file_internal_protocol_wire_worker_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1262,7 +1133,7 @@ func (x *Batch) String() string {
 func (*Batch) ProtoMessage() {}
 
 func (x *Batch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_wire_worker_proto_msgTypes[12]
+	mi := &file_internal_protocol_wire_worker_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1275,7 +1146,7 @@ func (x *Batch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Batch.ProtoReflect.Descriptor instead.
 func (*Batch) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_wire_worker_proto_rawDescGZIP(), []int{12}
+	return file_internal_protocol_wire_worker_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Batch) GetEpoch() uint64 {
@@ -1411,13 +1282,6 @@ func (x *Batch) GetLaterTimeoutsUs() []int64 {
 	return nil
 }
 
-func (x *Batch) GetCheckpoint() *BatchCheckpoint {
-	if x != nil {
-		return x.Checkpoint
-	}
-	return nil
-}
-
 func (x *Batch) GetIntent() *BatchIntent {
 	if x != nil {
 		return x.Intent
@@ -1430,70 +1294,6 @@ func (x *Batch) GetCommittedNonces() []uint64 {
 		return x.CommittedNonces
 	}
 	return nil
-}
-
-// BatchCheckpoint precedes the last member of a batch. An item enters that member only after a Confirmation.
-type BatchCheckpoint struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// One for each leader.
-	Forwardings []*Forwarding `protobuf:"bytes,1,rep,name=forwardings,proto3" json:"forwardings,omitempty"`
-	// How long the slot waits for the confirmations.
-	TimeoutUs int64 `protobuf:"varint,2,opt,name=timeout_us,json=timeoutUs,proto3" json:"timeout_us,omitempty"`
-	// That of each ConfirmationRequest.
-	MaxDelayUs    int64 `protobuf:"varint,3,opt,name=max_delay_us,json=maxDelayUs,proto3" json:"max_delay_us,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *BatchCheckpoint) Reset() {
-	*x = BatchCheckpoint{}
-	mi := &file_internal_protocol_wire_worker_proto_msgTypes[13]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *BatchCheckpoint) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*BatchCheckpoint) ProtoMessage() {}
-
-func (x *BatchCheckpoint) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_wire_worker_proto_msgTypes[13]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use BatchCheckpoint.ProtoReflect.Descriptor instead.
-func (*BatchCheckpoint) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_wire_worker_proto_rawDescGZIP(), []int{13}
-}
-
-func (x *BatchCheckpoint) GetForwardings() []*Forwarding {
-	if x != nil {
-		return x.Forwardings
-	}
-	return nil
-}
-
-func (x *BatchCheckpoint) GetTimeoutUs() int64 {
-	if x != nil {
-		return x.TimeoutUs
-	}
-	return 0
-}
-
-func (x *BatchCheckpoint) GetMaxDelayUs() int64 {
-	if x != nil {
-		return x.MaxDelayUs
-	}
-	return 0
 }
 
 // BatchIntent has the nonce of a batch, and the ID of each item.
@@ -1509,7 +1309,7 @@ type BatchIntent struct {
 
 func (x *BatchIntent) Reset() {
 	*x = BatchIntent{}
-	mi := &file_internal_protocol_wire_worker_proto_msgTypes[14]
+	mi := &file_internal_protocol_wire_worker_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1521,7 +1321,7 @@ func (x *BatchIntent) String() string {
 func (*BatchIntent) ProtoMessage() {}
 
 func (x *BatchIntent) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_wire_worker_proto_msgTypes[14]
+	mi := &file_internal_protocol_wire_worker_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1534,7 +1334,7 @@ func (x *BatchIntent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BatchIntent.ProtoReflect.Descriptor instead.
 func (*BatchIntent) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_wire_worker_proto_rawDescGZIP(), []int{14}
+	return file_internal_protocol_wire_worker_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *BatchIntent) GetNonce() uint64 {
@@ -1577,7 +1377,7 @@ type IntentAnswer struct {
 
 func (x *IntentAnswer) Reset() {
 	*x = IntentAnswer{}
-	mi := &file_internal_protocol_wire_worker_proto_msgTypes[15]
+	mi := &file_internal_protocol_wire_worker_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1589,7 +1389,7 @@ func (x *IntentAnswer) String() string {
 func (*IntentAnswer) ProtoMessage() {}
 
 func (x *IntentAnswer) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_wire_worker_proto_msgTypes[15]
+	mi := &file_internal_protocol_wire_worker_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1602,7 +1402,7 @@ func (x *IntentAnswer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IntentAnswer.ProtoReflect.Descriptor instead.
 func (*IntentAnswer) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_wire_worker_proto_rawDescGZIP(), []int{15}
+	return file_internal_protocol_wire_worker_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *IntentAnswer) GetState() IntentState {
@@ -1639,7 +1439,7 @@ type StoreSettings struct {
 
 func (x *StoreSettings) Reset() {
 	*x = StoreSettings{}
-	mi := &file_internal_protocol_wire_worker_proto_msgTypes[16]
+	mi := &file_internal_protocol_wire_worker_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1651,7 +1451,7 @@ func (x *StoreSettings) String() string {
 func (*StoreSettings) ProtoMessage() {}
 
 func (x *StoreSettings) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_wire_worker_proto_msgTypes[16]
+	mi := &file_internal_protocol_wire_worker_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1664,7 +1464,7 @@ func (x *StoreSettings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreSettings.ProtoReflect.Descriptor instead.
 func (*StoreSettings) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_wire_worker_proto_rawDescGZIP(), []int{16}
+	return file_internal_protocol_wire_worker_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *StoreSettings) GetUrl() string {
@@ -1704,7 +1504,7 @@ type Forwarding struct {
 
 func (x *Forwarding) Reset() {
 	*x = Forwarding{}
-	mi := &file_internal_protocol_wire_worker_proto_msgTypes[17]
+	mi := &file_internal_protocol_wire_worker_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1716,7 +1516,7 @@ func (x *Forwarding) String() string {
 func (*Forwarding) ProtoMessage() {}
 
 func (x *Forwarding) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_wire_worker_proto_msgTypes[17]
+	mi := &file_internal_protocol_wire_worker_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1729,7 +1529,7 @@ func (x *Forwarding) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Forwarding.ProtoReflect.Descriptor instead.
 func (*Forwarding) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_wire_worker_proto_rawDescGZIP(), []int{17}
+	return file_internal_protocol_wire_worker_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Forwarding) GetAddress() string {
@@ -1807,7 +1607,7 @@ type BatchResult struct {
 
 func (x *BatchResult) Reset() {
 	*x = BatchResult{}
-	mi := &file_internal_protocol_wire_worker_proto_msgTypes[18]
+	mi := &file_internal_protocol_wire_worker_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1819,7 +1619,7 @@ func (x *BatchResult) String() string {
 func (*BatchResult) ProtoMessage() {}
 
 func (x *BatchResult) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_wire_worker_proto_msgTypes[18]
+	mi := &file_internal_protocol_wire_worker_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1832,7 +1632,7 @@ func (x *BatchResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BatchResult.ProtoReflect.Descriptor instead.
 func (*BatchResult) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_wire_worker_proto_rawDescGZIP(), []int{18}
+	return file_internal_protocol_wire_worker_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *BatchResult) GetEpoch() uint64 {
@@ -1945,7 +1745,7 @@ var File_internal_protocol_wire_worker_proto protoreflect.FileDescriptor
 const file_internal_protocol_wire_worker_proto_rawDesc = "" +
 	"\n" +
 	"#internal/protocol/wire/worker.proto\x12\n" +
-	"vireo.wire\x1a%internal/protocol/wire/dispatch.proto\x1a&internal/protocol/wire/partition.proto\x1a%internal/protocol/wire/transfer.proto\"\xc2\a\n" +
+	"vireo.wire\x1a%internal/protocol/wire/dispatch.proto\x1a&internal/protocol/wire/partition.proto\x1a%internal/protocol/wire/transfer.proto\"\xee\x06\n" +
 	"\n" +
 	"FromWorker\x12-\n" +
 	"\x05hello\x18\x01 \x01(\v2\x17.vireo.wire.WorkerHelloR\x05hello\x12\x19\n" +
@@ -1956,8 +1756,7 @@ const file_internal_protocol_wire_worker_proto_rawDesc = "" +
 	"\rrevoked_batch\x18\x04 \x01(\x04R\frevokedBatch\x120\n" +
 	"\btransfer\x18\a \x01(\v2\x14.vireo.wire.TransferR\btransfer\x12.\n" +
 	"\areports\x18\n" +
-	" \x01(\v2\x14.vireo.wire.TransferR\areports\x12R\n" +
-	"\x14confirmation_request\x18\f \x01(\v2\x1f.vireo.wire.ConfirmationRequestR\x13confirmationRequest\x12#\n" +
+	" \x01(\v2\x14.vireo.wire.TransferR\areports\x12#\n" +
 	"\rstarted_batch\x18\x14 \x01(\x04R\fstartedBatch\x12&\n" +
 	"\x0ftimed_out_batch\x18\x15 \x01(\x04R\rtimedOutBatch\x12(\n" +
 	"\x10timed_out_member\x18\x1a \x01(\rR\x0etimedOutMember\x12'\n" +
@@ -1974,14 +1773,7 @@ const file_internal_protocol_wire_worker_proto_rawDesc = "" +
 	"downloadUs\x12?\n" +
 	"\n" +
 	"partitions\x18d \x01(\v2\x1f.vireo.wire.PartitionAssignmentR\n" +
-	"partitions\"G\n" +
-	"\x13ConfirmationRequest\x12\x0e\n" +
-	"\x02id\x18\x01 \x01(\x04R\x02id\x12 \n" +
-	"\fmax_delay_us\x18\x02 \x01(\x03R\n" +
-	"maxDelayUs\"<\n" +
-	"\fConfirmation\x12\x0e\n" +
-	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x1c\n" +
-	"\tpositions\x18\x02 \x03(\rR\tpositions\"x\n" +
+	"partitions\"x\n" +
 	"\n" +
 	"SlotStatus\x12+\n" +
 	"\x11unavailable_slots\x18\x01 \x03(\rR\x10unavailableSlots\x12\x16\n" +
@@ -2008,7 +1800,7 @@ const file_internal_protocol_wire_worker_proto_rawDesc = "" +
 	"\x04zone\x18\b \x01(\tR\x04zoneJ\x04\b\x03\x10\x04J\x04\b\x04\x10\x05J\x04\b\a\x10\bJ\x04\b\x14\x10\x15\";\n" +
 	"\vHostedStage\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
-	"\aversion\x18\x02 \x01(\tR\aversion\"\xff\x03\n" +
+	"\aversion\x18\x02 \x01(\tR\aversion\"\xc1\x03\n" +
 	"\bToWorker\x12'\n" +
 	"\x05batch\x18\x02 \x01(\v2\x11.vireo.wire.BatchR\x05batch\x12!\n" +
 	"\frevoke_batch\x18\x03 \x01(\x04R\vrevokeBatch\x12\x1c\n" +
@@ -2017,8 +1809,7 @@ const file_internal_protocol_wire_worker_proto_rawDesc = "" +
 	"\bredirect\x18\b \x01(\v2\x14.vireo.wire.RedirectR\bredirect\x12'\n" +
 	"\x05claim\x18\t \x01(\v2\x11.vireo.wire.ClaimR\x05claim\x12%\n" +
 	"\x0ereleased_epoch\x18\n" +
-	" \x01(\x04R\rreleasedEpoch\x12<\n" +
-	"\fconfirmation\x18\v \x01(\v2\x18.vireo.wire.ConfirmationR\fconfirmation\x12\x17\n" +
+	" \x01(\x04R\rreleasedEpoch\x12\x17\n" +
 	"\ais_ping\x18\x14 \x01(\bR\x06isPing\x12:\n" +
 	"\fintent_query\x182 \x01(\v2\x17.vireo.wire.IntentQueryR\vintentQuery\x12?\n" +
 	"\n" +
@@ -2040,7 +1831,7 @@ const file_internal_protocol_wire_worker_proto_rawDesc = "" +
 	"\n" +
 	"is_closing\x18\x06 \x01(\bR\tisClosing\x12\x14\n" +
 	"\x05stage\x18\b \x01(\rR\x05stage\x12\x1c\n" +
-	"\tpartition\x18d \x01(\rR\tpartitionJ\x04\b\a\x10\b\"\xbd\x06\n" +
+	"\tpartition\x18d \x01(\rR\tpartitionJ\x04\b\a\x10\b\"\x80\x06\n" +
 	"\x05Batch\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x04R\x02id\x12\x1d\n" +
@@ -2063,18 +1854,9 @@ const file_internal_protocol_wire_worker_proto_rawDesc = "" +
 	"\x05store\x18\x17 \x01(\v2\x19.vireo.wire.StoreSettingsR\x05store\x12\x14\n" +
 	"\x05stage\x18\x0e \x01(\rR\x05stage\x12!\n" +
 	"\flater_stages\x18\x0f \x03(\rR\vlaterStages\x12*\n" +
-	"\x11later_timeouts_us\x18\v \x03(\x03R\x0flaterTimeoutsUs\x12;\n" +
-	"\n" +
-	"checkpoint\x18\x1c \x01(\v2\x1b.vireo.wire.BatchCheckpointR\n" +
-	"checkpoint\x12/\n" +
+	"\x11later_timeouts_us\x18\v \x03(\x03R\x0flaterTimeoutsUs\x12/\n" +
 	"\x06intent\x182 \x01(\v2\x17.vireo.wire.BatchIntentR\x06intent\x12)\n" +
-	"\x10committed_nonces\x183 \x03(\x06R\x0fcommittedNoncesJ\x04\b\x16\x10\x17\"\x8c\x01\n" +
-	"\x0fBatchCheckpoint\x128\n" +
-	"\vforwardings\x18\x01 \x03(\v2\x16.vireo.wire.ForwardingR\vforwardings\x12\x1d\n" +
-	"\n" +
-	"timeout_us\x18\x02 \x01(\x03R\ttimeoutUs\x12 \n" +
-	"\fmax_delay_us\x18\x03 \x01(\x03R\n" +
-	"maxDelayUs\"m\n" +
+	"\x10committed_nonces\x183 \x03(\x06R\x0fcommittedNoncesJ\x04\b\x16\x10\x17\"m\n" +
 	"\vBatchIntent\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12\x14\n" +
 	"\x05cells\x18\x02 \x03(\rR\x05cells\x12\x14\n" +
@@ -2149,69 +1931,62 @@ func file_internal_protocol_wire_worker_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_protocol_wire_worker_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_internal_protocol_wire_worker_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
+var file_internal_protocol_wire_worker_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
 var file_internal_protocol_wire_worker_proto_goTypes = []any{
 	(IntentState)(0),            // 0: vireo.wire.IntentState
 	(ItemStatus)(0),             // 1: vireo.wire.ItemStatus
 	(*FromWorker)(nil),          // 2: vireo.wire.FromWorker
-	(*ConfirmationRequest)(nil), // 3: vireo.wire.ConfirmationRequest
-	(*Confirmation)(nil),        // 4: vireo.wire.Confirmation
-	(*SlotStatus)(nil),          // 5: vireo.wire.SlotStatus
-	(*Join)(nil),                // 6: vireo.wire.Join
-	(*Leave)(nil),               // 7: vireo.wire.Leave
-	(*WorkerHello)(nil),         // 8: vireo.wire.WorkerHello
-	(*HostedStage)(nil),         // 9: vireo.wire.HostedStage
-	(*ToWorker)(nil),            // 10: vireo.wire.ToWorker
-	(*Redirect)(nil),            // 11: vireo.wire.Redirect
-	(*Claim)(nil),               // 12: vireo.wire.Claim
-	(*Directory)(nil),           // 13: vireo.wire.Directory
-	(*Batch)(nil),               // 14: vireo.wire.Batch
-	(*BatchCheckpoint)(nil),     // 15: vireo.wire.BatchCheckpoint
-	(*BatchIntent)(nil),         // 16: vireo.wire.BatchIntent
-	(*IntentAnswer)(nil),        // 17: vireo.wire.IntentAnswer
-	(*StoreSettings)(nil),       // 18: vireo.wire.StoreSettings
-	(*Forwarding)(nil),          // 19: vireo.wire.Forwarding
-	(*BatchResult)(nil),         // 20: vireo.wire.BatchResult
-	(*Transfer)(nil),            // 21: vireo.wire.Transfer
-	(*PartitionAssignment)(nil), // 22: vireo.wire.PartitionAssignment
-	(*IntentQuery)(nil),         // 23: vireo.wire.IntentQuery
-	(ShardRole)(0),              // 24: vireo.wire.ShardRole
+	(*SlotStatus)(nil),          // 3: vireo.wire.SlotStatus
+	(*Join)(nil),                // 4: vireo.wire.Join
+	(*Leave)(nil),               // 5: vireo.wire.Leave
+	(*WorkerHello)(nil),         // 6: vireo.wire.WorkerHello
+	(*HostedStage)(nil),         // 7: vireo.wire.HostedStage
+	(*ToWorker)(nil),            // 8: vireo.wire.ToWorker
+	(*Redirect)(nil),            // 9: vireo.wire.Redirect
+	(*Claim)(nil),               // 10: vireo.wire.Claim
+	(*Directory)(nil),           // 11: vireo.wire.Directory
+	(*Batch)(nil),               // 12: vireo.wire.Batch
+	(*BatchIntent)(nil),         // 13: vireo.wire.BatchIntent
+	(*IntentAnswer)(nil),        // 14: vireo.wire.IntentAnswer
+	(*StoreSettings)(nil),       // 15: vireo.wire.StoreSettings
+	(*Forwarding)(nil),          // 16: vireo.wire.Forwarding
+	(*BatchResult)(nil),         // 17: vireo.wire.BatchResult
+	(*Transfer)(nil),            // 18: vireo.wire.Transfer
+	(*PartitionAssignment)(nil), // 19: vireo.wire.PartitionAssignment
+	(*IntentQuery)(nil),         // 20: vireo.wire.IntentQuery
+	(ShardRole)(0),              // 21: vireo.wire.ShardRole
 }
 var file_internal_protocol_wire_worker_proto_depIdxs = []int32{
-	8,  // 0: vireo.wire.FromWorker.hello:type_name -> vireo.wire.WorkerHello
-	6,  // 1: vireo.wire.FromWorker.join:type_name -> vireo.wire.Join
-	7,  // 2: vireo.wire.FromWorker.leave:type_name -> vireo.wire.Leave
-	20, // 3: vireo.wire.FromWorker.result:type_name -> vireo.wire.BatchResult
-	21, // 4: vireo.wire.FromWorker.transfer:type_name -> vireo.wire.Transfer
-	21, // 5: vireo.wire.FromWorker.reports:type_name -> vireo.wire.Transfer
-	3,  // 6: vireo.wire.FromWorker.confirmation_request:type_name -> vireo.wire.ConfirmationRequest
-	5,  // 7: vireo.wire.FromWorker.slot_status:type_name -> vireo.wire.SlotStatus
-	17, // 8: vireo.wire.FromWorker.intent_answer:type_name -> vireo.wire.IntentAnswer
-	22, // 9: vireo.wire.FromWorker.partitions:type_name -> vireo.wire.PartitionAssignment
-	9,  // 10: vireo.wire.WorkerHello.stages:type_name -> vireo.wire.HostedStage
-	14, // 11: vireo.wire.ToWorker.batch:type_name -> vireo.wire.Batch
-	13, // 12: vireo.wire.ToWorker.directory:type_name -> vireo.wire.Directory
-	11, // 13: vireo.wire.ToWorker.redirect:type_name -> vireo.wire.Redirect
-	12, // 14: vireo.wire.ToWorker.claim:type_name -> vireo.wire.Claim
-	4,  // 15: vireo.wire.ToWorker.confirmation:type_name -> vireo.wire.Confirmation
-	23, // 16: vireo.wire.ToWorker.intent_query:type_name -> vireo.wire.IntentQuery
-	22, // 17: vireo.wire.ToWorker.partitions:type_name -> vireo.wire.PartitionAssignment
-	24, // 18: vireo.wire.Directory.role:type_name -> vireo.wire.ShardRole
-	19, // 19: vireo.wire.Batch.forwardings:type_name -> vireo.wire.Forwarding
-	18, // 20: vireo.wire.Batch.store:type_name -> vireo.wire.StoreSettings
-	15, // 21: vireo.wire.Batch.checkpoint:type_name -> vireo.wire.BatchCheckpoint
-	16, // 22: vireo.wire.Batch.intent:type_name -> vireo.wire.BatchIntent
-	19, // 23: vireo.wire.BatchCheckpoint.forwardings:type_name -> vireo.wire.Forwarding
-	0,  // 24: vireo.wire.IntentAnswer.state:type_name -> vireo.wire.IntentState
-	16, // 25: vireo.wire.IntentAnswer.intent:type_name -> vireo.wire.BatchIntent
-	20, // 26: vireo.wire.IntentAnswer.result:type_name -> vireo.wire.BatchResult
-	21, // 27: vireo.wire.Forwarding.transfer:type_name -> vireo.wire.Transfer
-	1,  // 28: vireo.wire.BatchResult.statuses:type_name -> vireo.wire.ItemStatus
-	29, // [29:29] is the sub-list for method output_type
-	29, // [29:29] is the sub-list for method input_type
-	29, // [29:29] is the sub-list for extension type_name
-	29, // [29:29] is the sub-list for extension extendee
-	0,  // [0:29] is the sub-list for field type_name
+	6,  // 0: vireo.wire.FromWorker.hello:type_name -> vireo.wire.WorkerHello
+	4,  // 1: vireo.wire.FromWorker.join:type_name -> vireo.wire.Join
+	5,  // 2: vireo.wire.FromWorker.leave:type_name -> vireo.wire.Leave
+	17, // 3: vireo.wire.FromWorker.result:type_name -> vireo.wire.BatchResult
+	18, // 4: vireo.wire.FromWorker.transfer:type_name -> vireo.wire.Transfer
+	18, // 5: vireo.wire.FromWorker.reports:type_name -> vireo.wire.Transfer
+	3,  // 6: vireo.wire.FromWorker.slot_status:type_name -> vireo.wire.SlotStatus
+	14, // 7: vireo.wire.FromWorker.intent_answer:type_name -> vireo.wire.IntentAnswer
+	19, // 8: vireo.wire.FromWorker.partitions:type_name -> vireo.wire.PartitionAssignment
+	7,  // 9: vireo.wire.WorkerHello.stages:type_name -> vireo.wire.HostedStage
+	12, // 10: vireo.wire.ToWorker.batch:type_name -> vireo.wire.Batch
+	11, // 11: vireo.wire.ToWorker.directory:type_name -> vireo.wire.Directory
+	9,  // 12: vireo.wire.ToWorker.redirect:type_name -> vireo.wire.Redirect
+	10, // 13: vireo.wire.ToWorker.claim:type_name -> vireo.wire.Claim
+	20, // 14: vireo.wire.ToWorker.intent_query:type_name -> vireo.wire.IntentQuery
+	19, // 15: vireo.wire.ToWorker.partitions:type_name -> vireo.wire.PartitionAssignment
+	21, // 16: vireo.wire.Directory.role:type_name -> vireo.wire.ShardRole
+	16, // 17: vireo.wire.Batch.forwardings:type_name -> vireo.wire.Forwarding
+	15, // 18: vireo.wire.Batch.store:type_name -> vireo.wire.StoreSettings
+	13, // 19: vireo.wire.Batch.intent:type_name -> vireo.wire.BatchIntent
+	0,  // 20: vireo.wire.IntentAnswer.state:type_name -> vireo.wire.IntentState
+	13, // 21: vireo.wire.IntentAnswer.intent:type_name -> vireo.wire.BatchIntent
+	17, // 22: vireo.wire.IntentAnswer.result:type_name -> vireo.wire.BatchResult
+	18, // 23: vireo.wire.Forwarding.transfer:type_name -> vireo.wire.Transfer
+	1,  // 24: vireo.wire.BatchResult.statuses:type_name -> vireo.wire.ItemStatus
+	25, // [25:25] is the sub-list for method output_type
+	25, // [25:25] is the sub-list for method input_type
+	25, // [25:25] is the sub-list for extension type_name
+	25, // [25:25] is the sub-list for extension extendee
+	0,  // [0:25] is the sub-list for field type_name
 }
 
 func init() { file_internal_protocol_wire_worker_proto_init() }
@@ -2228,7 +2003,7 @@ func file_internal_protocol_wire_worker_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_protocol_wire_worker_proto_rawDesc), len(file_internal_protocol_wire_worker_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   19,
+			NumMessages:   16,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -96,7 +96,7 @@ func (h *host) serveWorker(end *endpoint) {
 		h.core.HandleWorkerMessage(h.getTime(), end.id, received)
 		for _, m := range h.members {
 			if m.leader != nil {
-				m.leader.core.HandleWorkerReports(h.getTime(), received.Reports.GetItems(), nil)
+				m.leader.core.HandleWorkerReports(h.getTime(), received.Reports.GetItems())
 			}
 		}
 	}, h.openLink(end))
