@@ -178,3 +178,8 @@ The fifth run listed every batch with a 150 ms request, one in eight of the othe
 
 **Question, written before the machines were borrowed.** Two prototypes remove the same legs. In one the slot waits for its checkpoint, and runs `index` itself. In the other each leader's process
 dispatches its own cell, so there are no dispatchers. The simulator ranks them differently for each setting of its delays, and one machine has no delay for a packet. Which has the better worst stream, alone and together?
+
+## 3. Which lingers are worth their packets?
+
+**Question, written before the machines were borrowed.** A shorter linger adds packets, and those lengthen every trip through the same machine, which neither the simulator nor one machine shows.
+Every process switches among nine variants each 1.7 s, by the wall clock, so that all meet the same hosts. Which shorten a tight request's time outside its handlers?
