@@ -157,6 +157,7 @@ func RunSlots(ctx context.Context, options Options, newHandler HandlerFactory) e
 		executors = append(executors, &executor{stages: stages, clusterID: node.ClusterID, objects: objects, logger: logger})
 	}
 	return worker.Run(worker.WithLargeOutputCheck(ctx, objects.HasStore), worker.Config{
+		Objects:       objects,
 		Hello:         options.newHello(),
 		Dialer:        dialer,
 		Addresses:     node.Cells[options.Cell].ListAddresses(),

@@ -127,6 +127,9 @@ func (f *fixture) receive(member int) *wire.FromWorker {
 	if err := f.links[member].Receive(message); err != nil {
 		f.Fatal(err)
 	}
+	if message.StoreAccess != nil { // it can come between any two others
+		return f.receive(member)
+	}
 	return message
 }
 

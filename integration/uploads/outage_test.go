@@ -1,10 +1,12 @@
 package uploads
 
 import (
+	"maps"
 	"net/http"
 	"net/http/httptest"
 	"net/http/httputil"
 	"net/url"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"syscall"
@@ -112,4 +114,35 @@ func TestAtMostOnceStageRunsOnceWhileTheS3ServerDeniesAccess(t *testing.T) {
 	for key, count := range c.callCounts {
 		require.True(t, count == 1 || strings.HasSuffix(key, ":first"), "%s ran %d times", key, count)
 	}
+}
+
+func TestWorkerWhoseKeyIsRevokedGetsNoMoreRequests(t *testing.T) {
+	t.Parallel()
+	server := startS3Server(t)
+	c := startCluster(t, settings{store: `{url: "` + server.url + `"}`})
+	revoked, err := c.AddWorker(0, 0, 0, "")
+	require.NoError(t, err)
+	require.NoError(t, revoked.Kill())
+	revoked.Environment = append(revoked.Environment, "AWS_ACCESS_KEY_ID=revoked")
+	require.NoError(t, revoked.Start())
+	// A request whose output that worker cannot store runs its first stage again.
+	runsOnce := func() bool {
+		c.mutex.Lock()
+		clear(c.callCounts)
+		c.mutex.Unlock()
+		require.Equal(t, client.StatusSucceeded, c.submit(client.Request{Stream: "team", Payload: []byte("expand")}).Status)
+		c.mutex.Lock()
+		defer c.mutex.Unlock()
+		return slices.Max(slices.Collect(maps.Values(c.callCounts))) == 1
+	}
+	testwait.Until(t, "the worker has failed to store an output", func() bool {
+		return !runsOnce() && strings.Contains(revoked.ReadLogTail(100), "the object store failed")
+	})
+	consecutiveCount := 0
+	testwait.Until(t, "it gets none of 20 requests in a row", func() bool {
+		if consecutiveCount++; !runsOnce() {
+			consecutiveCount = 0
+		}
+		return consecutiveCount == 20
+	})
 }

@@ -56,7 +56,22 @@ func (d *Dispatcher) reviewWorkerLinks(now time.Duration) {
 		}
 	}
 	for _, stage := range d.stages {
+		stage.scheduler.FollowStoreAccess(now)
 		stage.impairedWorkers, stage.unreachableCount = stage.scheduler.FollowLinkDelays(now), stage.pool.countUnreachableSlots(now)
+	}
+}
+
+func (w *workerLink) recordStoreAccess(now time.Duration, reported *wire.StoreAccess) {
+	access := &w.machine.StoreAccess
+	if !access.HasOutage {
+		access.FailedAt = now
+	}
+	access.HasOutage, access.NeedsWrite = reported.HasOutage, reported.NeedsWrite
+	if reported.HasRead || reported.HasWritten {
+		access.TransferredAt = now
+	}
+	if reported.HasWritten {
+		access.WrittenAt = now
 	}
 }
 

@@ -99,6 +99,8 @@ func (d *Dispatcher) HandleWorkerMessage(now time.Duration, link LinkID, message
 	case message.Partitions != nil:
 		worker.partitions = message.Partitions
 		d.recordDeparture(now, worker)
+	case message.StoreAccess != nil:
+		worker.recordStoreAccess(now, message.StoreAccess)
 	case message.IsDraining:
 		worker.isDraining = true
 		worker.updatePools()

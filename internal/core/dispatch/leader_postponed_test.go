@@ -4,10 +4,12 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	pb "example.com/vireo/api/vireov1"
 	"example.com/vireo/internal/protocol/wire"
+	"example.com/vireo/internal/sys/testxfail"
 )
 
 const postponementKind, checkpointKind = wire.ItemKind_ITEM_KIND_POSTPONEMENT, wire.ItemKind_ITEM_KIND_CHECKPOINT
@@ -147,4 +149,18 @@ func TestResultThatDoesNotFitTheDiskKeepsTheEffectsOfEarlierStages(t *testing.T)
 		require.Len(t, timings, len(expectedEffects)+1)
 		require.Zero(t, timings[len(expectedEffects)].BatchSize, "the stage whose result is discarded is not completed")
 	}
+}
+
+func TestExpiryAfterAFailoverKeepsTheEffectsOfAPostponedRequest(t *testing.T) {
+	l, request := startLeaderWithRequest(true)
+	l.sendProgress("first", postponementKind)
+	l.runFor(time.Millisecond)
+	l.config.Chain = l.table.Chain
+	l.replaceLeader("x")
+	recovered := &Request{Route: request.Route, Deadline: request.Deadline, LoggedState: request.LoggedState}
+	l.Recover(l.now, recovered)
+	l.resend(l.now+time.Minute, recovered)
+	effects := l.listLoggedEffects()
+	require.Equal(t, pb.CodeDeadlineExceeded, l.records[len(l.records)-1].Item.GetFailure().GetCode())
+	testxfail.ExpectFailure(t, "KN9", func(t assert.TestingT) { assert.Equal(t, []string{"first"}, effects) })
 }

@@ -28,6 +28,8 @@ type Machine struct {
 	IsInOtherZone bool
 	// LinkDelay is 0, or what an impaired link adds to a round trip. Stage.FollowLinkDelays follows a change.
 	LinkDelay time.Duration
+	// StoreAccess is followed by Stage.FollowStoreAccess.
+	StoreAccess StoreAccess
 }
 
 // isShared accepts a nil machine, which has one slot.

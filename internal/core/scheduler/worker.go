@@ -56,6 +56,8 @@ type Worker struct {
 	batches               []*Batch
 	isDraining, isRemoved bool
 	isUnreachable         bool
+	// lacksStore means that the worker cannot use the object store, while another of its pool can.
+	lacksStore bool
 	// The worker's service takes no calls before pausedUntil.
 	pausedUntil  time.Duration
 	streamPauses streamPauses
@@ -110,6 +112,7 @@ func (s *Stage) AddWorker(now time.Duration, options WorkerOptions) *Worker {
 	}
 	worker.health = newWorkerHealth(now, pool, worker.profile)
 	worker.restoreHealth()
+	worker.lacksStore = worker.hasStoreOutage() && pool.summarizeStoreAccess().excludes(worker)
 	pool.workers = append(pool.workers, worker)
 	s.addReplica(worker.profile, &worker.replica)
 	s.updateWorker(now, worker)
@@ -166,7 +169,7 @@ func (s *Stage) updateWorker(now time.Duration, worker *Worker) {
 }
 
 func (w *Worker) updateAvailability(now time.Duration) {
-	isUsable := !w.isRemoved && !w.isDraining && !w.failures.isBroken() && !w.isPaused(now) &&
+	isUsable := !w.isRemoved && !w.isDraining && !w.lacksStore && !w.failures.isBroken() && !w.isPaused(now) &&
 		(len(w.batches) == 0 || w.batches[0].escalation < escalationHedged && !w.batches[0].isSilent)
 	updateCount(&w.pool.stage.usableWorkers, &w.isUsable, isUsable)
 	if isHealthy := isUsable && w.failures.isHealthy(); isHealthy != w.isHealthy {
@@ -203,7 +206,7 @@ func updateCount(count *int, flag *bool, value bool) {
 func (w *Worker) selectSet(now time.Duration) (set *workerSet, changesAt time.Duration) {
 	pool, health := w.pool, &w.health
 	switch {
-	case w.isRemoved || w.isDraining:
+	case w.isRemoved || w.isDraining || w.lacksStore:
 		return nil, Never
 	case now < w.pausedUntil:
 		return nil, w.pausedUntil

@@ -182,9 +182,10 @@ func (h *Handler) handleItems(ctx context.Context, items []stage.Item) []stage.R
 		return slices.Repeat([]stage.Result{{Err: h.markInDoubt(err)}}, len(items))
 	}
 	mayCall := true
-	for index, c := range calls {
+	for _, c := range calls {
 		err := stage.ErrNotStarted
-		if mayCall && (index == 0 || !c.hasExpiredItem(items, results)) {
+		c.expiresAt = c.findExpiry(items, results)
+		if mayCall && !c.hasExpired() {
 			mayCall, err = h.runCall(ctx, c)
 		}
 		if err != nil {
@@ -196,19 +197,25 @@ func (h *Handler) handleItems(ctx context.Context, items []stage.Item) []stage.R
 	return results
 }
 
-// hasExpiredItem takes the items of the batch, and the slice that c.results points into.
-func (c call) hasExpiredItem(items []stage.Item, results []stage.Result) bool {
+// findExpiry takes the items of the batch, and the slice that c.results points into. It returns the zero time if no item of c expires.
+func (c call) findExpiry(items []stage.Item, results []stage.Result) (earliest time.Time) {
 	for index := range items {
-		if expiresAt := items[index].ExpiresAt; !expiresAt.IsZero() && time.Until(expiresAt) <= 0 && slices.Contains(c.results, &results[index]) {
-			return true
+		expiresAt := items[index].ExpiresAt
+		if !expiresAt.IsZero() && (earliest.IsZero() || expiresAt.Before(earliest)) && slices.Contains(c.results, &results[index]) {
+			earliest = expiresAt
 		}
 	}
-	return false
+	return earliest
 }
+
+func (c call) hasExpired() bool { return !c.expiresAt.IsZero() && time.Until(c.expiresAt) <= 0 }
 
 // runCall fills c.results, or returns the error of them all. mayCall is false if a further call would fail too.
 func (h *Handler) runCall(ctx context.Context, c call) (mayCall bool, _ error) {
 	received, err := h.sendRequest(ctx, h.options.Method, h.options.HandlerURL, c)
+	if errors.Is(err, stage.ErrNotStarted) {
+		return true, err
+	}
 	if errors.Is(err, errNotConnected) {
 		return false, markUnavailable(ctx, err)
 	}

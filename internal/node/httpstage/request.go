@@ -15,6 +15,7 @@ import (
 	"strconv"
 	"strings"
 	"sync/atomic"
+	"time"
 
 	"golang.org/x/net/http/httpguts"
 
@@ -46,6 +47,8 @@ type call struct {
 	body                       []byte
 	// results has an element for each of the call's items.
 	results []*stage.Result
+	// expiresAt is the zero time, or the earliest Item.ExpiresAt of those.
+	expiresAt time.Time
 }
 
 // response is an answer of the service, with its body read.
@@ -72,8 +75,15 @@ func (r *response) checkSuccess() error {
 }
 
 func (h *Handler) sendRequest(ctx context.Context, method, address string, c call) (*response, error) {
-	var hasConnected atomic.Bool
-	trace := &httptrace.ClientTrace{GotConn: func(httptrace.GotConnInfo) { hasConnected.Store(true) }}
+	var hasConnected, hasExpired atomic.Bool
+	trace := &httptrace.ClientTrace{GotConn: func(info httptrace.GotConnInfo) {
+		hasConnected.Store(true)
+		// Connecting can take seconds. A cancellation would race with the write of the request.
+		if c.hasExpired() {
+			hasExpired.Store(true)
+			_ = info.Conn.Close()
+		}
+	}}
 	request, err := http.NewRequestWithContext(httptrace.WithClientTrace(ctx, trace), method, address, bytes.NewReader(c.body))
 	if err != nil {
 		return nil, err
@@ -95,6 +105,9 @@ func (h *Handler) sendRequest(ctx context.Context, method, address string, c cal
 		request.SetBasicAuth(user.Username(), password)
 	}
 	received, err := h.transport.RoundTrip(request)
+	if err != nil && hasExpired.Load() {
+		return nil, stage.ErrNotStarted
+	}
 	if err != nil {
 		// net/http dials again if it could write nothing to an idle connection.
 		if cause, isNetworkError := errors.AsType[*net.OpError](err); !hasConnected.Load() || (isNetworkError && cause.Op == "dial") {

@@ -24,6 +24,7 @@ type ObjectClient struct {
 	chain                   atomic.Pointer[pb.Chain]
 	readOutage, writeOutage outage
 	readChecker             readChecker
+	access                  storeAccess
 	// failedReads maps the name of each object of suspendReads to its *suspension.
 	failedReads     sync.Map
 	prefetchedBytes atomic.Int64

@@ -14,6 +14,7 @@ import (
 
 	pb "example.com/vireo/api/vireov1"
 	"example.com/vireo/internal/protocol/objectname"
+	"example.com/vireo/internal/protocol/wire"
 	"example.com/vireo/internal/storage/objectstore"
 )
 
@@ -77,6 +78,9 @@ func (c *ObjectClient) ReadObject(ctx context.Context, stallTimeout time.Duratio
 	if isDeferred {
 		return nil, errStoreUnavailable
 	}
+	if err == nil {
+		c.access.update(func(state *wire.StoreAccess) { state.HasRead = true })
+	}
 	return content, err
 }
 
@@ -112,6 +116,11 @@ func (c *ObjectClient) WriteOutput(ctx context.Context, id *pb.RequestID, reques
 		_, err := store.Write(ctx, objectname.Name{Owner: store.GetOwner(cell), Nonce: probeNonce}, bytes.NewReader(make([]byte, probeBytes)), nil)
 		return err
 	})
+	if !errors.Is(err, objectstore.ErrNotConfigured) && ctx.Err() == nil {
+		c.access.update(func(state *wire.StoreAccess) {
+			state.HasWritten, state.NeedsWrite = state.HasWritten || err == nil, isOutage(err)
+		})
+	}
 	return object, err
 }
 
@@ -179,7 +188,16 @@ func (c *ObjectClient) beginOutage(chain *pb.Chain, kind *outage, probe storeCal
 	}
 	go func() {
 		defer kind.Store(nil)
-		c.probeUntilRecovery(c.Lifetime, chain, storeProbeInterval, func(ctx context.Context, store *objectstore.Store) error { return (*kind.Load())(ctx, store) })
+		probe := func(ctx context.Context, store *objectstore.Store) error { return (*kind.Load())(ctx, store) }
+		if kind != &c.writeOutage { // a probe of reads fails for one bad object too
+			c.probeUntilRecovery(c.Lifetime, chain, storeProbeInterval, probe)
+			return
+		}
+		if time.Sleep(storeProbeInterval); isOutage(c.callStore(c.Lifetime, chain, probe)) {
+			c.access.update(func(state *wire.StoreAccess) { state.HasOutage = true })
+			c.probeUntilRecovery(c.Lifetime, chain, storeProbeInterval, probe)
+		}
+		c.access.update(func(state *wire.StoreAccess) { state.HasOutage, state.NeedsWrite = false, false })
 	}()
 	return true
 }

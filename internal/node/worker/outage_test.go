@@ -279,3 +279,30 @@ func TestObjectsThatHangAfterTheirFirstByteHoldNoBatchAfterAFailedRead(t *testin
 	require.NoError(t, err)
 	testwait.Until(t, "another object is read", func() bool { return s.readObject(object) == nil })
 }
+
+func TestOnlyAFailureThatNoObjectCausesIsReportedAsAnOutage(t *testing.T) {
+	s := startMockStore(t)
+	takeReport := func() []bool {
+		report, _ := s.access.takeReport()
+		return []bool{report.HasOutage, report.NeedsWrite, report.HasRead, report.HasWritten}
+	}
+	object, err := s.writeObject()
+	require.NoError(t, err)
+	require.NoError(t, s.readObject(object))
+	require.Equal(t, []bool{false, false, true, true}, takeReport())
+
+	s.deniedCalls.Store(http.MethodGet)
+	require.Error(t, s.readObject(object))
+	testwait.Until(t, "the probes of that object have failed, and the listing has passed", func() bool {
+		require.Equal(t, []bool{false, false, false, false}, takeReport())
+		return s.deniedCount.Load() > 4 && s.writeOutage.Load() == nil
+	})
+
+	s.deniedCalls.Store(http.MethodPut)
+	_, err = s.writeObject()
+	require.Error(t, err)
+	testwait.Until(t, "the outage is reported", func() bool { return takeReport()[0] })
+	require.Equal(t, []bool{true, true, false, false}, takeReport())
+	s.deniedCalls.Store("none")
+	testwait.Until(t, "its end is reported", func() bool { return !takeReport()[0] })
+}

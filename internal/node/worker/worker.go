@@ -46,6 +46,8 @@ type Config struct {
 	LoadCells func() []*wire.PartitionSeeds
 	// Executors has an element for each slot of Hello.
 	Executors []Executor
+	// Objects is nil, or the client that the executors use.
+	Objects *ObjectClient
 	// AsyncResults starts the next batch before the previous result is encoded.
 	AsyncResults bool
 	// OnBatch may be nil. It is called before each result is sent, by the goroutine of its slot.
@@ -70,7 +72,9 @@ func Run(ctx context.Context, config Config) error {
 			break
 		}
 		s := newSession(config, previous, reports)
-		if err := s.run(ctx); err != nil {
+		stopReports := s.startStoreReports(ctx)
+		err := s.run(ctx)
+		if stopReports(); err != nil {
 			return err
 		}
 		previous = s

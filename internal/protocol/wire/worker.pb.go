@@ -201,7 +201,9 @@ type FromWorker struct {
 	DownloadedBatch uint64 `protobuf:"varint,40,opt,name=downloaded_batch,json=downloadedBatch,proto3" json:"downloaded_batch,omitempty"`
 	DownloadUs      int64  `protobuf:"varint,41,opt,name=download_us,json=downloadUs,proto3" json:"download_us,omitempty"`
 	// To every host, after each change: the partitions that the worker serves. Until then, it serves only the receiver's.
-	Partitions    *PartitionAssignment `protobuf:"bytes,100,opt,name=partitions,proto3" json:"partitions,omitempty"`
+	Partitions *PartitionAssignment `protobuf:"bytes,100,opt,name=partitions,proto3" json:"partitions,omitempty"`
+	// To every host, after each change and after successful transfers.
+	StoreAccess   *StoreAccess `protobuf:"bytes,101,opt,name=store_access,json=storeAccess,proto3" json:"store_access,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -376,6 +378,84 @@ func (x *FromWorker) GetPartitions() *PartitionAssignment {
 	return nil
 }
 
+func (x *FromWorker) GetStoreAccess() *StoreAccess {
+	if x != nil {
+		return x.StoreAccess
+	}
+	return nil
+}
+
+// StoreAccess describes a worker's use of the object store.
+type StoreAccess struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// A probe that depends on no request's object has failed, and none has passed since. With needs_write, an output could not be stored.
+	HasOutage  bool `protobuf:"varint,1,opt,name=has_outage,json=hasOutage,proto3" json:"has_outage,omitempty"`
+	NeedsWrite bool `protobuf:"varint,2,opt,name=needs_write,json=needsWrite,proto3" json:"needs_write,omitempty"`
+	// Whether a download and an upload have succeeded since the previous message.
+	HasRead       bool `protobuf:"varint,3,opt,name=has_read,json=hasRead,proto3" json:"has_read,omitempty"`
+	HasWritten    bool `protobuf:"varint,4,opt,name=has_written,json=hasWritten,proto3" json:"has_written,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StoreAccess) Reset() {
+	*x = StoreAccess{}
+	mi := &file_internal_protocol_wire_worker_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StoreAccess) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StoreAccess) ProtoMessage() {}
+
+func (x *StoreAccess) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_protocol_wire_worker_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StoreAccess.ProtoReflect.Descriptor instead.
+func (*StoreAccess) Descriptor() ([]byte, []int) {
+	return file_internal_protocol_wire_worker_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *StoreAccess) GetHasOutage() bool {
+	if x != nil {
+		return x.HasOutage
+	}
+	return false
+}
+
+func (x *StoreAccess) GetNeedsWrite() bool {
+	if x != nil {
+		return x.NeedsWrite
+	}
+	return false
+}
+
+func (x *StoreAccess) GetHasRead() bool {
+	if x != nil {
+		return x.HasRead
+	}
+	return false
+}
+
+func (x *StoreAccess) GetHasWritten() bool {
+	if x != nil {
+		return x.HasWritten
+	}
+	return false
+}
+
 type SlotStatus struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The slots whose handlers are not ready. They do not count as replicas.
@@ -390,7 +470,7 @@ type SlotStatus struct {
 
 func (x *SlotStatus) Reset() {
 	*x = SlotStatus{}
-	mi := &file_internal_protocol_wire_worker_proto_msgTypes[1]
+	mi := &file_internal_protocol_wire_worker_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -402,7 +482,7 @@ func (x *SlotStatus) String() string {
 func (*SlotStatus) ProtoMessage() {}
 
 func (x *SlotStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_wire_worker_proto_msgTypes[1]
+	mi := &file_internal_protocol_wire_worker_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -415,7 +495,7 @@ func (x *SlotStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SlotStatus.ProtoReflect.Descriptor instead.
 func (*SlotStatus) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_wire_worker_proto_rawDescGZIP(), []int{1}
+	return file_internal_protocol_wire_worker_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *SlotStatus) GetUnavailableSlots() []uint32 {
@@ -458,7 +538,7 @@ type Join struct {
 
 func (x *Join) Reset() {
 	*x = Join{}
-	mi := &file_internal_protocol_wire_worker_proto_msgTypes[2]
+	mi := &file_internal_protocol_wire_worker_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -470,7 +550,7 @@ func (x *Join) String() string {
 func (*Join) ProtoMessage() {}
 
 func (x *Join) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_wire_worker_proto_msgTypes[2]
+	mi := &file_internal_protocol_wire_worker_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -483,7 +563,7 @@ func (x *Join) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Join.ProtoReflect.Descriptor instead.
 func (*Join) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_wire_worker_proto_rawDescGZIP(), []int{2}
+	return file_internal_protocol_wire_worker_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Join) GetEpoch() uint64 {
@@ -533,7 +613,7 @@ type Leave struct {
 
 func (x *Leave) Reset() {
 	*x = Leave{}
-	mi := &file_internal_protocol_wire_worker_proto_msgTypes[3]
+	mi := &file_internal_protocol_wire_worker_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -545,7 +625,7 @@ func (x *Leave) String() string {
 func (*Leave) ProtoMessage() {}
 
 func (x *Leave) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_wire_worker_proto_msgTypes[3]
+	mi := &file_internal_protocol_wire_worker_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -558,7 +638,7 @@ func (x *Leave) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Leave.ProtoReflect.Descriptor instead.
 func (*Leave) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_wire_worker_proto_rawDescGZIP(), []int{3}
+	return file_internal_protocol_wire_worker_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Leave) GetIsFinal() bool {
@@ -596,7 +676,7 @@ type WorkerHello struct {
 
 func (x *WorkerHello) Reset() {
 	*x = WorkerHello{}
-	mi := &file_internal_protocol_wire_worker_proto_msgTypes[4]
+	mi := &file_internal_protocol_wire_worker_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -608,7 +688,7 @@ func (x *WorkerHello) String() string {
 func (*WorkerHello) ProtoMessage() {}
 
 func (x *WorkerHello) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_wire_worker_proto_msgTypes[4]
+	mi := &file_internal_protocol_wire_worker_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -621,7 +701,7 @@ func (x *WorkerHello) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WorkerHello.ProtoReflect.Descriptor instead.
 func (*WorkerHello) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_wire_worker_proto_rawDescGZIP(), []int{4}
+	return file_internal_protocol_wire_worker_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *WorkerHello) GetName() string {
@@ -683,7 +763,7 @@ type HostedStage struct {
 
 func (x *HostedStage) Reset() {
 	*x = HostedStage{}
-	mi := &file_internal_protocol_wire_worker_proto_msgTypes[5]
+	mi := &file_internal_protocol_wire_worker_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -695,7 +775,7 @@ func (x *HostedStage) String() string {
 func (*HostedStage) ProtoMessage() {}
 
 func (x *HostedStage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_wire_worker_proto_msgTypes[5]
+	mi := &file_internal_protocol_wire_worker_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -708,7 +788,7 @@ func (x *HostedStage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HostedStage.ProtoReflect.Descriptor instead.
 func (*HostedStage) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_wire_worker_proto_rawDescGZIP(), []int{5}
+	return file_internal_protocol_wire_worker_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *HostedStage) GetName() string {
@@ -751,7 +831,7 @@ type ToWorker struct {
 
 func (x *ToWorker) Reset() {
 	*x = ToWorker{}
-	mi := &file_internal_protocol_wire_worker_proto_msgTypes[6]
+	mi := &file_internal_protocol_wire_worker_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -763,7 +843,7 @@ func (x *ToWorker) String() string {
 func (*ToWorker) ProtoMessage() {}
 
 func (x *ToWorker) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_wire_worker_proto_msgTypes[6]
+	mi := &file_internal_protocol_wire_worker_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -776,7 +856,7 @@ func (x *ToWorker) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ToWorker.ProtoReflect.Descriptor instead.
 func (*ToWorker) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_wire_worker_proto_rawDescGZIP(), []int{6}
+	return file_internal_protocol_wire_worker_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ToWorker) GetBatch() *Batch {
@@ -862,7 +942,7 @@ type Redirect struct {
 
 func (x *Redirect) Reset() {
 	*x = Redirect{}
-	mi := &file_internal_protocol_wire_worker_proto_msgTypes[7]
+	mi := &file_internal_protocol_wire_worker_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -874,7 +954,7 @@ func (x *Redirect) String() string {
 func (*Redirect) ProtoMessage() {}
 
 func (x *Redirect) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_wire_worker_proto_msgTypes[7]
+	mi := &file_internal_protocol_wire_worker_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -887,7 +967,7 @@ func (x *Redirect) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Redirect.ProtoReflect.Descriptor instead.
 func (*Redirect) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_wire_worker_proto_rawDescGZIP(), []int{7}
+	return file_internal_protocol_wire_worker_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Redirect) GetEpoch() uint64 {
@@ -926,7 +1006,7 @@ type Claim struct {
 
 func (x *Claim) Reset() {
 	*x = Claim{}
-	mi := &file_internal_protocol_wire_worker_proto_msgTypes[8]
+	mi := &file_internal_protocol_wire_worker_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -938,7 +1018,7 @@ func (x *Claim) String() string {
 func (*Claim) ProtoMessage() {}
 
 func (x *Claim) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_wire_worker_proto_msgTypes[8]
+	mi := &file_internal_protocol_wire_worker_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -951,7 +1031,7 @@ func (x *Claim) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Claim.ProtoReflect.Descriptor instead.
 func (*Claim) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_wire_worker_proto_rawDescGZIP(), []int{8}
+	return file_internal_protocol_wire_worker_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Claim) GetExemptAddresses() []string {
@@ -1002,7 +1082,7 @@ type Directory struct {
 
 func (x *Directory) Reset() {
 	*x = Directory{}
-	mi := &file_internal_protocol_wire_worker_proto_msgTypes[9]
+	mi := &file_internal_protocol_wire_worker_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1014,7 +1094,7 @@ func (x *Directory) String() string {
 func (*Directory) ProtoMessage() {}
 
 func (x *Directory) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_wire_worker_proto_msgTypes[9]
+	mi := &file_internal_protocol_wire_worker_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1027,7 +1107,7 @@ func (x *Directory) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Directory.ProtoReflect.Descriptor instead.
 func (*Directory) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_wire_worker_proto_rawDescGZIP(), []int{9}
+	return file_internal_protocol_wire_worker_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Directory) GetAddresses() []string {
@@ -1121,7 +1201,7 @@ type Batch struct {
 
 func (x *Batch) Reset() {
 	*x = Batch{}
-	mi := &file_internal_protocol_wire_worker_proto_msgTypes[10]
+	mi := &file_internal_protocol_wire_worker_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1133,7 +1213,7 @@ func (x *Batch) String() string {
 func (*Batch) ProtoMessage() {}
 
 func (x *Batch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_wire_worker_proto_msgTypes[10]
+	mi := &file_internal_protocol_wire_worker_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1146,7 +1226,7 @@ func (x *Batch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Batch.ProtoReflect.Descriptor instead.
 func (*Batch) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_wire_worker_proto_rawDescGZIP(), []int{10}
+	return file_internal_protocol_wire_worker_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Batch) GetEpoch() uint64 {
@@ -1309,7 +1389,7 @@ type BatchIntent struct {
 
 func (x *BatchIntent) Reset() {
 	*x = BatchIntent{}
-	mi := &file_internal_protocol_wire_worker_proto_msgTypes[11]
+	mi := &file_internal_protocol_wire_worker_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1321,7 +1401,7 @@ func (x *BatchIntent) String() string {
 func (*BatchIntent) ProtoMessage() {}
 
 func (x *BatchIntent) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_wire_worker_proto_msgTypes[11]
+	mi := &file_internal_protocol_wire_worker_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1334,7 +1414,7 @@ func (x *BatchIntent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BatchIntent.ProtoReflect.Descriptor instead.
 func (*BatchIntent) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_wire_worker_proto_rawDescGZIP(), []int{11}
+	return file_internal_protocol_wire_worker_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *BatchIntent) GetNonce() uint64 {
@@ -1377,7 +1457,7 @@ type IntentAnswer struct {
 
 func (x *IntentAnswer) Reset() {
 	*x = IntentAnswer{}
-	mi := &file_internal_protocol_wire_worker_proto_msgTypes[12]
+	mi := &file_internal_protocol_wire_worker_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1389,7 +1469,7 @@ func (x *IntentAnswer) String() string {
 func (*IntentAnswer) ProtoMessage() {}
 
 func (x *IntentAnswer) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_wire_worker_proto_msgTypes[12]
+	mi := &file_internal_protocol_wire_worker_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1402,7 +1482,7 @@ func (x *IntentAnswer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IntentAnswer.ProtoReflect.Descriptor instead.
 func (*IntentAnswer) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_wire_worker_proto_rawDescGZIP(), []int{12}
+	return file_internal_protocol_wire_worker_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *IntentAnswer) GetState() IntentState {
@@ -1439,7 +1519,7 @@ type StoreSettings struct {
 
 func (x *StoreSettings) Reset() {
 	*x = StoreSettings{}
-	mi := &file_internal_protocol_wire_worker_proto_msgTypes[13]
+	mi := &file_internal_protocol_wire_worker_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1451,7 +1531,7 @@ func (x *StoreSettings) String() string {
 func (*StoreSettings) ProtoMessage() {}
 
 func (x *StoreSettings) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_wire_worker_proto_msgTypes[13]
+	mi := &file_internal_protocol_wire_worker_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1464,7 +1544,7 @@ func (x *StoreSettings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreSettings.ProtoReflect.Descriptor instead.
 func (*StoreSettings) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_wire_worker_proto_rawDescGZIP(), []int{13}
+	return file_internal_protocol_wire_worker_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *StoreSettings) GetUrl() string {
@@ -1504,7 +1584,7 @@ type Forwarding struct {
 
 func (x *Forwarding) Reset() {
 	*x = Forwarding{}
-	mi := &file_internal_protocol_wire_worker_proto_msgTypes[14]
+	mi := &file_internal_protocol_wire_worker_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1516,7 +1596,7 @@ func (x *Forwarding) String() string {
 func (*Forwarding) ProtoMessage() {}
 
 func (x *Forwarding) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_wire_worker_proto_msgTypes[14]
+	mi := &file_internal_protocol_wire_worker_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1529,7 +1609,7 @@ func (x *Forwarding) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Forwarding.ProtoReflect.Descriptor instead.
 func (*Forwarding) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_wire_worker_proto_rawDescGZIP(), []int{14}
+	return file_internal_protocol_wire_worker_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Forwarding) GetAddress() string {
@@ -1607,7 +1687,7 @@ type BatchResult struct {
 
 func (x *BatchResult) Reset() {
 	*x = BatchResult{}
-	mi := &file_internal_protocol_wire_worker_proto_msgTypes[15]
+	mi := &file_internal_protocol_wire_worker_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1619,7 +1699,7 @@ func (x *BatchResult) String() string {
 func (*BatchResult) ProtoMessage() {}
 
 func (x *BatchResult) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_wire_worker_proto_msgTypes[15]
+	mi := &file_internal_protocol_wire_worker_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1632,7 +1712,7 @@ func (x *BatchResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BatchResult.ProtoReflect.Descriptor instead.
 func (*BatchResult) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_wire_worker_proto_rawDescGZIP(), []int{15}
+	return file_internal_protocol_wire_worker_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *BatchResult) GetEpoch() uint64 {
@@ -1745,7 +1825,7 @@ var File_internal_protocol_wire_worker_proto protoreflect.FileDescriptor
 const file_internal_protocol_wire_worker_proto_rawDesc = "" +
 	"\n" +
 	"#internal/protocol/wire/worker.proto\x12\n" +
-	"vireo.wire\x1a%internal/protocol/wire/dispatch.proto\x1a&internal/protocol/wire/partition.proto\x1a%internal/protocol/wire/transfer.proto\"\xee\x06\n" +
+	"vireo.wire\x1a%internal/protocol/wire/dispatch.proto\x1a&internal/protocol/wire/partition.proto\x1a%internal/protocol/wire/transfer.proto\"\xaa\a\n" +
 	"\n" +
 	"FromWorker\x12-\n" +
 	"\x05hello\x18\x01 \x01(\v2\x17.vireo.wire.WorkerHelloR\x05hello\x12\x19\n" +
@@ -1773,7 +1853,16 @@ const file_internal_protocol_wire_worker_proto_rawDesc = "" +
 	"downloadUs\x12?\n" +
 	"\n" +
 	"partitions\x18d \x01(\v2\x1f.vireo.wire.PartitionAssignmentR\n" +
-	"partitions\"x\n" +
+	"partitions\x12:\n" +
+	"\fstore_access\x18e \x01(\v2\x17.vireo.wire.StoreAccessR\vstoreAccess\"\x89\x01\n" +
+	"\vStoreAccess\x12\x1d\n" +
+	"\n" +
+	"has_outage\x18\x01 \x01(\bR\thasOutage\x12\x1f\n" +
+	"\vneeds_write\x18\x02 \x01(\bR\n" +
+	"needsWrite\x12\x19\n" +
+	"\bhas_read\x18\x03 \x01(\bR\ahasRead\x12\x1f\n" +
+	"\vhas_written\x18\x04 \x01(\bR\n" +
+	"hasWritten\"x\n" +
 	"\n" +
 	"SlotStatus\x12+\n" +
 	"\x11unavailable_slots\x18\x01 \x03(\rR\x10unavailableSlots\x12\x16\n" +
@@ -1931,62 +2020,64 @@ func file_internal_protocol_wire_worker_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_protocol_wire_worker_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_internal_protocol_wire_worker_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
+var file_internal_protocol_wire_worker_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
 var file_internal_protocol_wire_worker_proto_goTypes = []any{
 	(IntentState)(0),            // 0: vireo.wire.IntentState
 	(ItemStatus)(0),             // 1: vireo.wire.ItemStatus
 	(*FromWorker)(nil),          // 2: vireo.wire.FromWorker
-	(*SlotStatus)(nil),          // 3: vireo.wire.SlotStatus
-	(*Join)(nil),                // 4: vireo.wire.Join
-	(*Leave)(nil),               // 5: vireo.wire.Leave
-	(*WorkerHello)(nil),         // 6: vireo.wire.WorkerHello
-	(*HostedStage)(nil),         // 7: vireo.wire.HostedStage
-	(*ToWorker)(nil),            // 8: vireo.wire.ToWorker
-	(*Redirect)(nil),            // 9: vireo.wire.Redirect
-	(*Claim)(nil),               // 10: vireo.wire.Claim
-	(*Directory)(nil),           // 11: vireo.wire.Directory
-	(*Batch)(nil),               // 12: vireo.wire.Batch
-	(*BatchIntent)(nil),         // 13: vireo.wire.BatchIntent
-	(*IntentAnswer)(nil),        // 14: vireo.wire.IntentAnswer
-	(*StoreSettings)(nil),       // 15: vireo.wire.StoreSettings
-	(*Forwarding)(nil),          // 16: vireo.wire.Forwarding
-	(*BatchResult)(nil),         // 17: vireo.wire.BatchResult
-	(*Transfer)(nil),            // 18: vireo.wire.Transfer
-	(*PartitionAssignment)(nil), // 19: vireo.wire.PartitionAssignment
-	(*IntentQuery)(nil),         // 20: vireo.wire.IntentQuery
-	(ShardRole)(0),              // 21: vireo.wire.ShardRole
+	(*StoreAccess)(nil),         // 3: vireo.wire.StoreAccess
+	(*SlotStatus)(nil),          // 4: vireo.wire.SlotStatus
+	(*Join)(nil),                // 5: vireo.wire.Join
+	(*Leave)(nil),               // 6: vireo.wire.Leave
+	(*WorkerHello)(nil),         // 7: vireo.wire.WorkerHello
+	(*HostedStage)(nil),         // 8: vireo.wire.HostedStage
+	(*ToWorker)(nil),            // 9: vireo.wire.ToWorker
+	(*Redirect)(nil),            // 10: vireo.wire.Redirect
+	(*Claim)(nil),               // 11: vireo.wire.Claim
+	(*Directory)(nil),           // 12: vireo.wire.Directory
+	(*Batch)(nil),               // 13: vireo.wire.Batch
+	(*BatchIntent)(nil),         // 14: vireo.wire.BatchIntent
+	(*IntentAnswer)(nil),        // 15: vireo.wire.IntentAnswer
+	(*StoreSettings)(nil),       // 16: vireo.wire.StoreSettings
+	(*Forwarding)(nil),          // 17: vireo.wire.Forwarding
+	(*BatchResult)(nil),         // 18: vireo.wire.BatchResult
+	(*Transfer)(nil),            // 19: vireo.wire.Transfer
+	(*PartitionAssignment)(nil), // 20: vireo.wire.PartitionAssignment
+	(*IntentQuery)(nil),         // 21: vireo.wire.IntentQuery
+	(ShardRole)(0),              // 22: vireo.wire.ShardRole
 }
 var file_internal_protocol_wire_worker_proto_depIdxs = []int32{
-	6,  // 0: vireo.wire.FromWorker.hello:type_name -> vireo.wire.WorkerHello
-	4,  // 1: vireo.wire.FromWorker.join:type_name -> vireo.wire.Join
-	5,  // 2: vireo.wire.FromWorker.leave:type_name -> vireo.wire.Leave
-	17, // 3: vireo.wire.FromWorker.result:type_name -> vireo.wire.BatchResult
-	18, // 4: vireo.wire.FromWorker.transfer:type_name -> vireo.wire.Transfer
-	18, // 5: vireo.wire.FromWorker.reports:type_name -> vireo.wire.Transfer
-	3,  // 6: vireo.wire.FromWorker.slot_status:type_name -> vireo.wire.SlotStatus
-	14, // 7: vireo.wire.FromWorker.intent_answer:type_name -> vireo.wire.IntentAnswer
-	19, // 8: vireo.wire.FromWorker.partitions:type_name -> vireo.wire.PartitionAssignment
-	7,  // 9: vireo.wire.WorkerHello.stages:type_name -> vireo.wire.HostedStage
-	12, // 10: vireo.wire.ToWorker.batch:type_name -> vireo.wire.Batch
-	11, // 11: vireo.wire.ToWorker.directory:type_name -> vireo.wire.Directory
-	9,  // 12: vireo.wire.ToWorker.redirect:type_name -> vireo.wire.Redirect
-	10, // 13: vireo.wire.ToWorker.claim:type_name -> vireo.wire.Claim
-	20, // 14: vireo.wire.ToWorker.intent_query:type_name -> vireo.wire.IntentQuery
-	19, // 15: vireo.wire.ToWorker.partitions:type_name -> vireo.wire.PartitionAssignment
-	21, // 16: vireo.wire.Directory.role:type_name -> vireo.wire.ShardRole
-	16, // 17: vireo.wire.Batch.forwardings:type_name -> vireo.wire.Forwarding
-	15, // 18: vireo.wire.Batch.store:type_name -> vireo.wire.StoreSettings
-	13, // 19: vireo.wire.Batch.intent:type_name -> vireo.wire.BatchIntent
-	0,  // 20: vireo.wire.IntentAnswer.state:type_name -> vireo.wire.IntentState
-	13, // 21: vireo.wire.IntentAnswer.intent:type_name -> vireo.wire.BatchIntent
-	17, // 22: vireo.wire.IntentAnswer.result:type_name -> vireo.wire.BatchResult
-	18, // 23: vireo.wire.Forwarding.transfer:type_name -> vireo.wire.Transfer
-	1,  // 24: vireo.wire.BatchResult.statuses:type_name -> vireo.wire.ItemStatus
-	25, // [25:25] is the sub-list for method output_type
-	25, // [25:25] is the sub-list for method input_type
-	25, // [25:25] is the sub-list for extension type_name
-	25, // [25:25] is the sub-list for extension extendee
-	0,  // [0:25] is the sub-list for field type_name
+	7,  // 0: vireo.wire.FromWorker.hello:type_name -> vireo.wire.WorkerHello
+	5,  // 1: vireo.wire.FromWorker.join:type_name -> vireo.wire.Join
+	6,  // 2: vireo.wire.FromWorker.leave:type_name -> vireo.wire.Leave
+	18, // 3: vireo.wire.FromWorker.result:type_name -> vireo.wire.BatchResult
+	19, // 4: vireo.wire.FromWorker.transfer:type_name -> vireo.wire.Transfer
+	19, // 5: vireo.wire.FromWorker.reports:type_name -> vireo.wire.Transfer
+	4,  // 6: vireo.wire.FromWorker.slot_status:type_name -> vireo.wire.SlotStatus
+	15, // 7: vireo.wire.FromWorker.intent_answer:type_name -> vireo.wire.IntentAnswer
+	20, // 8: vireo.wire.FromWorker.partitions:type_name -> vireo.wire.PartitionAssignment
+	3,  // 9: vireo.wire.FromWorker.store_access:type_name -> vireo.wire.StoreAccess
+	8,  // 10: vireo.wire.WorkerHello.stages:type_name -> vireo.wire.HostedStage
+	13, // 11: vireo.wire.ToWorker.batch:type_name -> vireo.wire.Batch
+	12, // 12: vireo.wire.ToWorker.directory:type_name -> vireo.wire.Directory
+	10, // 13: vireo.wire.ToWorker.redirect:type_name -> vireo.wire.Redirect
+	11, // 14: vireo.wire.ToWorker.claim:type_name -> vireo.wire.Claim
+	21, // 15: vireo.wire.ToWorker.intent_query:type_name -> vireo.wire.IntentQuery
+	20, // 16: vireo.wire.ToWorker.partitions:type_name -> vireo.wire.PartitionAssignment
+	22, // 17: vireo.wire.Directory.role:type_name -> vireo.wire.ShardRole
+	17, // 18: vireo.wire.Batch.forwardings:type_name -> vireo.wire.Forwarding
+	16, // 19: vireo.wire.Batch.store:type_name -> vireo.wire.StoreSettings
+	14, // 20: vireo.wire.Batch.intent:type_name -> vireo.wire.BatchIntent
+	0,  // 21: vireo.wire.IntentAnswer.state:type_name -> vireo.wire.IntentState
+	14, // 22: vireo.wire.IntentAnswer.intent:type_name -> vireo.wire.BatchIntent
+	18, // 23: vireo.wire.IntentAnswer.result:type_name -> vireo.wire.BatchResult
+	19, // 24: vireo.wire.Forwarding.transfer:type_name -> vireo.wire.Transfer
+	1,  // 25: vireo.wire.BatchResult.statuses:type_name -> vireo.wire.ItemStatus
+	26, // [26:26] is the sub-list for method output_type
+	26, // [26:26] is the sub-list for method input_type
+	26, // [26:26] is the sub-list for extension type_name
+	26, // [26:26] is the sub-list for extension extendee
+	0,  // [0:26] is the sub-list for field type_name
 }
 
 func init() { file_internal_protocol_wire_worker_proto_init() }
@@ -2003,7 +2094,7 @@ func file_internal_protocol_wire_worker_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_protocol_wire_worker_proto_rawDesc), len(file_internal_protocol_wire_worker_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   16,
+			NumMessages:   17,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
