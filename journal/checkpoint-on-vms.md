@@ -183,3 +183,7 @@ dispatches its own cell, so there are no dispatchers. The simulator ranks them d
 
 **Question, written before the machines were borrowed.** A shorter linger adds packets, and those lengthen every trip through the same machine, which neither the simulator nor one machine shows.
 Every process switches among nine variants each 1.7 s, by the wall clock, so that all meet the same hosts. Which shorten a tight request's time outside its handlers?
+
+## 4. Does anything add to the direct reports?
+
+**Question, written before the machines were borrowed.** The hosts of the third set were too busy to resolve a millisecond, and only direct reports stood out. Which other variant gains beside them?
