@@ -19,6 +19,9 @@ const maxCostFactor = 100
 
 const zonesUsage = "spread the nodes of each role over this `number` of zones, named a, b, c and so on"
 
+// delayFlagNames are the flags that --delays sets.
+var delayFlagNames = []string{"round-trip", "commit-delay", "jitter", "fixed-share", "host-spread", "slow-share", "worker-steal", "client-linger"}
+
 // platformFlags fills a sim.Platform.
 type platformFlags struct {
 	flags       *pflag.FlagSet
@@ -34,11 +37,15 @@ func addPlatformFlags(flags *pflag.FlagSet, platform *sim.Platform) *platformFla
 		"`source` of the delays: local for one machine, shared for VMs on shared hosts, or a file with the output of \"vireo status --json\"")
 	flags.DurationVar(&platform.RoundTrip, "round-trip", platform.RoundTrip, "median network round trip between two nodes")
 	flags.DurationVar(&platform.Commit, "commit-delay", platform.Commit, "median time to commit a log entry")
-	flags.Float64Var(&platform.Jitter, "jitter", platform.Jitter, "sigma of the log-normal factor on network and commit delays")
+	flags.Float64Var(&platform.FixedShare, "fixed-share", platform.FixedShare, "`share` of those medians that does not vary")
+	flags.Float64Var(&platform.Jitter, "jitter", platform.Jitter, "sigma of the log-normal factor on the rest of each network and commit delay")
 	flags.Float64Var(&platform.HostSpread, "host-spread", platform.HostSpread,
 		"sigma of a log-normal factor on delays that each machine keeps for a run")
 	flags.Float64Var(&platform.SlowShare, "slow-share", platform.SlowShare,
 		"`share` of the time that each machine spends in slow periods of 50 to 500ms")
+	flags.Float64Var(&platform.WorkerSteal, "worker-steal", platform.WorkerSteal, "mean `share` by which busy hosts lengthen the handlers")
+	flags.DurationVar(&platform.ClientLinger, "client-linger", platform.ClientLinger,
+		"wait of a call, and of its outcome, to share a message between a client and a gateway")
 	flags.DurationVar(&platform.BatchOverhead, "batch-overhead", platform.BatchOverhead, "a worker's own time per batch")
 	flags.StringVar(&f.costsSource, "costs", measuredCosts,
 		"`source` of the platform's CPU costs: measured for the built-in ones, or a file from \"vireo bench calibrate\"")
@@ -55,8 +62,8 @@ func addPlatformFlags(flags *pflag.FlagSet, platform *sim.Platform) *platformFla
 		"share by which delays rise for 3s at a time, such as 1 for twice as long")
 	flags.DurationVar(&platform.InterferenceInterval, "interference-interval", platform.InterferenceInterval,
 		"mean time between pauses, and between periods of congestion")
-	markAdvancedFlags(flags, "round-trip", "commit-delay", "jitter", "host-spread", "slow-share", "batch-overhead", "cost-factor",
-		"link-bytes-per-second", "failover", "max-pause", "congestion", "interference-interval")
+	markAdvancedFlags(flags, delayFlagNames...)
+	markAdvancedFlags(flags, "batch-overhead", "cost-factor", "link-bytes-per-second", "failover", "max-pause", "congestion", "interference-interval")
 	return f
 }
 
@@ -99,7 +106,7 @@ func (f *platformFlags) applyDelays(output io.Writer) error {
 	}
 	loadedFlags := addPlatformFlags(new(pflag.FlagSet), &loaded).flags
 	var settings []string
-	for _, name := range []string{"round-trip", "commit-delay", "jitter", "host-spread", "slow-share"} {
+	for _, name := range delayFlagNames {
 		flag := f.flags.Lookup(name)
 		if !flag.Changed {
 			err = flag.Value.Set(loadedFlags.Lookup(name).Value.String())

@@ -85,7 +85,10 @@ func listPlatformScenarios() []scenario {
 	looseStreams := []string{"team-01", "team-05"}
 	return []scenario{
 		{name: "shared-hosts", source: "demo", replicas: 32, criteria: []criterion{limitMisses("missed", maxMissShare, 0)}, configure: func(config *sim.Config) {
-			config.Platform = sim.NewSharedPlatform()
+			// The recorded loss belongs to these delays, so they do not follow sim.NewSharedPlatform.
+			config.Platform = sim.NewLocalPlatform()
+			config.Platform.RoundTrip, config.Platform.Commit = 2100*time.Microsecond, 3500*time.Microsecond
+			config.Platform.Jitter, config.Platform.HostSpread, config.Platform.SlowShare = 0.25, 0.3, 0.12
 		}},
 		{
 			name: "slow-network", source: "demo", replicas: 32,

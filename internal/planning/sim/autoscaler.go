@@ -80,7 +80,7 @@ func (c *cluster) resizeStage(index, desiredCount int) {
 	keptCount := stage.Decide(c.config.Autoscaler, c.now, desiredCount, slotCounts, c.getSlotCount())
 	c.schedule(c.now+c.config.Autoscaler.StartDelay, func() {
 		for stage.TakeReadyWorker(c.now) {
-			c.addWorker(workload.Placement{
+			c.addContendedWorker(workload.Placement{
 				Cell: len(c.workers) % len(c.cells), Stage: index, Index: countSlots(c.listStageWorkers(index)),
 				SlotCount: c.getSlotCount(), Group: c.config.Layout.FindGroup(index, len(c.workload.Stages)),
 			})

@@ -73,20 +73,25 @@ func (c *clock) runNext() {
 	next.action()
 }
 
-// delay is a log-normal distribution of times.
+// delay is a distribution of times: fixedShare of the median, plus a log-normal part.
 type delay struct {
-	median time.Duration
-	sigma  float64
-	random *rand.Rand
-	clock  *clock
+	median            time.Duration
+	fixedShare, sigma float64
+	random            *rand.Rand
+	clock             *clock
 }
 
 func (d delay) draw() time.Duration {
-	factor := math.Exp(d.sigma * d.random.NormFloat64())
+	factor := d.fixedShare + (1-d.fixedShare)*math.Exp(d.sigma*d.random.NormFloat64())
 	if d.clock.now < d.clock.congestion.until {
 		factor *= d.clock.congestion.factor
 	}
 	return time.Duration(float64(d.median) * factor)
+}
+
+// subtractFixed returns the part of a draw that the machines' contention scales.
+func (d delay) subtractFixed(drawn time.Duration) time.Duration {
+	return max(drawn-time.Duration(d.fixedShare*float64(d.median)), 0)
 }
 
 // link delivers messages in order, after a random delay. It keeps each delay
@@ -94,7 +99,7 @@ func (d delay) draw() time.Duration {
 // waiting for its slowest recent one, and be far slower than its median.
 type link struct {
 	delay
-	// Half of the network's delay is the sender's, and half is that of the fastest receiver. Only
+	// Half of the network's variable delay is the sender's, and half is that of the fastest receiver. Only
 	// a log has several receivers, and a diskShare of its delay that does not depend on them.
 	sender    *contention
 	receivers []*contention
@@ -111,7 +116,7 @@ type link struct {
 
 func (l *link) addContention(nominal time.Duration) time.Duration {
 	now, receiveDelay := l.clock.now, workload.Never
-	half := time.Duration((1 - l.diskShare) * float64(nominal) / 2)
+	half := time.Duration((1 - l.diskShare) * float64(l.subtractFixed(nominal)) / 2)
 	for _, receiver := range l.receivers {
 		injected := computeInjectedDelay(l.sender, receiver)
 		if l.isRoundTrip {

@@ -78,8 +78,8 @@ func newCluster(config *Config) *cluster {
 	// With a generator each, two policies meet nearly the same slow commits and pauses.
 	seeds := rand.New(rand.NewPCG(w.Seed, 0))
 	newGenerator := func() *rand.Rand { return rand.New(rand.NewPCG(seeds.Uint64(), seeds.Uint64())) }
-	c.oneWayDelay = delay{platform.RoundTrip / 2, platform.Jitter, newGenerator(), &c.clock}
-	c.commitDelay = delay{platform.Commit, platform.Jitter, newGenerator(), &c.clock}
+	c.oneWayDelay = delay{platform.RoundTrip / 2, platform.FixedShare, platform.Jitter, newGenerator(), &c.clock}
+	c.commitDelay = delay{platform.Commit, platform.FixedShare, platform.Jitter, newGenerator(), &c.clock}
 	c.scheduleInterference(newGenerator())
 	if config.StopsAtFailure || config.MinGroupRequests > 0 {
 		c.groups = newStreamGroups(w.Streams, w.CountMeasuredRequests(), config.MinGroupRequests)
@@ -96,7 +96,7 @@ func newCluster(config *Config) *cluster {
 		c.addNode(fmt.Sprintf("dispatcher-%d", index+1), nil, partitions[index*len(partitions)/platform.DispatcherCount], c.config.newContention(roleDispatcher, index))
 	}
 	for _, placement := range config.Fleet.ListPlacements(config.Layout) {
-		c.addWorker(placement)
+		c.addContendedWorker(placement)
 	}
 	return c
 }
@@ -157,7 +157,7 @@ func (c *cluster) run(ctx context.Context) error {
 	arrivals := c.workload.NewArrivals(0, 1)
 	for arrival, ok := arrivals.Next(); ok && c.isRunning(); arrival, ok = arrivals.Next() {
 		// The hop from the client is constant, which keeps arrivals in order.
-		at := arrival.At + c.oneWayDelay.median
+		at := arrival.At + c.config.Platform.ClientLinger + c.oneWayDelay.median
 		for c.peekTime() <= at {
 			c.runNext()
 		}

@@ -58,8 +58,7 @@ func (c *cluster) scheduleDisturbances() {
 
 func (c *cluster) startJoiningWorkers(join Join) {
 	for range join.Count {
-		c.addWorker(workload.Placement{Stage: join.Stage, Index: countSlots(c.workers), SlotCount: 1})
-		added := c.workers[len(c.workers)-1]
+		added := c.addContendedWorker(workload.Placement{Stage: join.Stage, Index: countSlots(c.workers), SlotCount: 1})
 		added.initialSlowdown, added.slowBatchCount = join.Slowdown, join.SlowBatchCount
 	}
 }

@@ -100,7 +100,7 @@ func (p Platform) sampleRoundTrips() (quantiles logQuantiles) {
 	const sampleCount = 4000
 	config, virtual := Config{Workload: &workload.Workload{}, Platform: p}, new(clock)
 	oneWay := link{
-		delay:  delay{p.RoundTrip / 2, p.Jitter, rand.New(rand.NewPCG(0, 0)), virtual},
+		delay:  delay{p.RoundTrip / 2, p.FixedShare, p.Jitter, rand.New(rand.NewPCG(0, 0)), virtual},
 		sender: config.newContention(roleLog, 0), receivers: []*contention{config.newContention(roleDispatcher, 0)},
 	}
 	samples := make([]time.Duration, sampleCount)

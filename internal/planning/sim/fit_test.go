@@ -13,9 +13,13 @@ import (
 )
 
 func TestFitRecoversThePlatformFromTheLeadersMeasurements(t *testing.T) {
-	busy := NewSharedPlatform()
+	// The fit has no FixedShare.
+	shared := NewLocalPlatform()
+	shared.RoundTrip, shared.Commit = 2100*time.Microsecond, 3500*time.Microsecond
+	shared.Jitter, shared.HostSpread, shared.SlowShare = 0.25, 0.3, 0.12
+	busy := shared
 	busy.RoundTrip, busy.Commit, busy.SlowShare = 4*time.Millisecond, 9*time.Millisecond, 0.25
-	for name, expected := range map[string]Platform{"local": NewLocalPlatform(), "shared": NewSharedPlatform(), "busy": busy} {
+	for name, expected := range map[string]Platform{"local": NewLocalPlatform(), "shared": shared, "busy": busy} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			config, replicas := newDemoConfig(t), [][]int{{1, 1, 1, 1, 1, 1}}

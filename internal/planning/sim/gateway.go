@@ -136,7 +136,10 @@ func (c *cluster) countGatewayMessage(size messageSize, way direction) {
 
 // sumDeliveryDelays returns the time that an outcome takes from the leader to the client, given both nominal delays.
 func (g *gateway) sumDeliveryDelays(toGateway, toClient time.Duration) time.Duration {
-	return g.fromLeader.addContention(toGateway) + g.contention.scaleDelay(g.cell.cluster.now, toClient/2) + toClient/2
+	c := g.cell.cluster
+	// The client's own machine is never busy.
+	half := c.oneWayDelay.subtractFixed(toClient) / 2
+	return g.fromLeader.addContention(toGateway) + c.config.Platform.ClientLinger + g.contention.scaleDelay(c.now, half) + toClient - half
 }
 
 // sendToLeader handles a message on the leader's loop, unless the term ends first.

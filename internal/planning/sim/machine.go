@@ -75,6 +75,20 @@ func (c *Config) newContention(role machineRole, index int) *contention {
 	return added
 }
 
+// addContendedWorker adds a worker whose handlers lose time to its host's other tenants. That
+// loss is WorkerSteal on average, and proportional to the square of the machine's factor on delays.
+func (c *cluster) addContendedWorker(placement workload.Placement) *worker {
+	c.addWorker(placement)
+	added, platform := c.workers[len(c.workers)-1], &c.config.Platform
+	factor, meanSquare := added.contention.baseFactor, math.Exp(2*platform.HostSpread*platform.HostSpread)
+	for _, runner := range added.slots {
+		for _, replica := range runner.replicas {
+			replica.Slowdown *= 1 + platform.WorkerSteal*factor*factor/meanSquare
+		}
+	}
+	return added
+}
+
 // ComputeContention measures, without simulating, how slow the seed makes the machines that a request cannot
 // avoid: the leaders and the gateways. It is the sum of the mean squares of their factors on delays.
 func (c *Config) ComputeContention(cellCount int) (sum float64) {

@@ -50,8 +50,8 @@ func TestSlowPeriodsAreCorrelatedInTimeButNotBetweenMachines(t *testing.T) {
 			bothSlowCount++
 		}
 	}
-	require.InDelta(t, 0.12, slowCount/sampleCount, 0.02)
-	require.InDelta(t, 0.12, bothSlowCount/slowCount, 0.05)
+	require.InDelta(t, c.config.Platform.SlowShare, slowCount/sampleCount, 0.02)
+	require.InDelta(t, c.config.Platform.SlowShare, bothSlowCount/slowCount, 0.05)
 	require.Greater(t, stillSlowCount/slowCount, 0.85)
 }
 

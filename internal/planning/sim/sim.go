@@ -24,13 +24,19 @@ type Platform struct {
 	RoundTrip time.Duration
 	// Commit is the median time from a proposal to its commit.
 	Commit time.Duration
-	// Jitter is the sigma of the log-normal factor on each of those delays. The
-	// 99th percentile is exp(2.33 * Jitter) times the median.
+	// FixedShare is the part of those medians that neither Jitter nor a machine's factors scale, such as the wire's time.
+	FixedShare float64
+	// Jitter is the sigma of the log-normal factor on the rest of each delay,
+	// whose 99th percentile is exp(2.33 * Jitter) times its median.
 	Jitter float64
 	// HostSpread is the sigma of a log-normal factor that each machine keeps for the whole run.
 	HostSpread float64
 	// SlowShare is the share of the time that each machine spends in slow periods of 50 to 500 ms.
 	SlowShare float64
+	// WorkerSteal is the mean share by which other tenants lengthen a handler. HostSpread divides it between the machines.
+	WorkerSteal float64
+	// ClientLinger is the wait of a call, and of its outcome, to share a message between a client and a gateway.
+	ClientLinger time.Duration
 	// BatchOverhead is the time that a worker spends on a batch beyond its modelled cost.
 	BatchOverhead time.Duration
 	// Costs occupy the event loops of leaders and dispatchers, and a slot where they exceed BatchOverhead.
@@ -65,11 +71,13 @@ func NewLocalPlatform() Platform {
 // their own cores, over that of NewMeasuredCosts; see journal/platform-costs.md.
 const SharedCostFactor = 1.7
 
-// NewSharedPlatform returns the delays that were traced on separate VMs of shared hosts, at 60,000 requests/s.
+// NewSharedPlatform returns the delays that were traced on separate VMs of shared hosts, at 60,000 requests/s;
+// see journal/simulator-calibration.md.
 func NewSharedPlatform() Platform {
 	platform := NewLocalPlatform()
-	platform.RoundTrip, platform.Commit = 2100*time.Microsecond, 3500*time.Microsecond
-	platform.Jitter, platform.HostSpread, platform.SlowShare = 0.25, 0.3, 0.12
+	platform.RoundTrip, platform.Commit = 2100*time.Microsecond, 2700*time.Microsecond
+	platform.FixedShare, platform.Jitter, platform.HostSpread, platform.SlowShare = 0.5, 0.75, 0.55, 0.07
+	platform.WorkerSteal, platform.ClientLinger = 0.05, time.Millisecond
 	return platform
 }
 
@@ -94,6 +102,12 @@ func (p Platform) Validate() error {
 	}
 	if !(p.HostSpread >= 0 && p.HostSpread <= 2) || !(p.SlowShare >= 0 && p.SlowShare <= 1) {
 		return fmt.Errorf("host spread %g must be between 0 and 2, and slow share %g between 0 and 1", p.HostSpread, p.SlowShare)
+	}
+	if !(p.FixedShare >= 0 && p.FixedShare <= 1) || !(p.WorkerSteal >= 0 && p.WorkerSteal <= 1) {
+		return fmt.Errorf("fixed share %g and worker steal %g must each be between 0 and 1", p.FixedShare, p.WorkerSteal)
+	}
+	if p.ClientLinger < 0 || p.ClientLinger > time.Minute {
+		return fmt.Errorf("client linger must be between 0 and 1m, got %v", p.ClientLinger)
 	}
 	if !(p.Jitter >= 0 && p.Jitter <= 2) {
 		return fmt.Errorf("jitter must be between 0 and 2, got %g", p.Jitter)

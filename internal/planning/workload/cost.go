@@ -56,7 +56,7 @@ func (c BatchCost) Total() time.Duration { return c.Setup + c.Items + c.Padding 
 
 // Replica is the true cost model of one replica. It is not safe for concurrent use.
 type Replica struct {
-	// Slowdown multiplies the batch time. It is 1 except during a FaultSlow.
+	// Slowdown multiplies the batch time. It is 1 except during a FaultSlow, or on a simulated host with steal.
 	Slowdown float64
 
 	workload    *Workload
