@@ -44,6 +44,8 @@ type failureAccount struct {
 	workerLimit  int
 	// failedAttempts counts the attempts that its requests have lost alone during the restriction.
 	failedAttempts int
+	// hadEvidence means that hasEvidence has held at a review during the restriction.
+	hadEvidence bool
 	// isConfirmed means that the present losses are no coincidence. Such losses have
 	// been recurring since confirmedAt, which restricts the stream until confirmedUntil.
 	isConfirmed                 bool
@@ -73,7 +75,7 @@ func (a *failureAccount) recordFailedBatch(now time.Duration) {
 // restrictStream also quarantines the requests that are already queued.
 func (a *failureAccount) restrictStream() {
 	if !a.isRestricted {
-		a.isRestricted, a.isConfirmed, a.failedAttempts = true, false, 0
+		a.isRestricted, a.isConfirmed, a.hadEvidence, a.failedAttempts = true, false, false, 0
 		a.workerLimit = a.computeWorkerLimit()
 		a.moveRequests(a.pool.queue, a.quarantine)
 	}
@@ -223,9 +225,11 @@ func (p *Pool) reviewAccounts(now time.Duration) {
 	for _, account := range p.accounts {
 		hasRetries := account.runningBatches[batchIsolated] > 0 || account.isolation.findFirstRank() < rankDeferred
 		lateWork, _ := account.quarantine.SumLateWork(now)
+		account.hadEvidence = account.hadEvidence || account.hasEvidence(now)
 		switch {
 		case !account.isRestricted:
-		case hasRetries || lateWork > 0 || now < account.confirmedUntil || p.countLosses(account) > 0:
+		// Without evidence, a pause of the workers or their links has caused the backlog, and the restriction would only keep it late.
+		case account.hadEvidence && (hasRetries || lateWork > 0) || now < account.confirmedUntil || p.countLosses(account) > 0:
 			account.workerLimit = account.computeWorkerLimit()
 		default:
 			account.isRestricted = false
@@ -242,12 +246,12 @@ func (p *Pool) reviewAccounts(now time.Duration) {
 	})
 }
 
-// summarizeAccount adds the account's requests to queue. Those of a restricted stream delay
-// no other stream, so they are subtracted instead, and the stream is listed if any is late
+// summarizeAccount adds the account's requests to queue. Those of a stream that is restricted with evidence
+// delay no other stream, so they are subtracted instead, and the stream is listed if any is late
 // or they need half of their time. They all return to the shared queue when the restriction ends.
 func (a *failureAccount) summarizeAccount(now time.Duration, queue *queueState, classes *classLoads) {
 	late, shed := a.quarantine.SumLateWork(now)
-	if !a.isRestricted || a.workerLimit >= a.pool.countNominalWorkers() || queue.BlockedCount == maxBlockedStreams {
+	if !a.isRestricted || !a.hadEvidence || a.workerLimit >= a.pool.countNominalWorkers() || queue.BlockedCount == maxBlockedStreams {
 		queue.Isolated += uint32(a.isolation.countRequests())
 		queue.LateWork += late
 		queue.ShedWork += shed

@@ -73,6 +73,32 @@ func TestRetryOnASecondDeadWorkerDoesNotBlockItsStream(t *testing.T) {
 	require.Empty(t, c.scheduler.Stage(0).pools[0].accounts)
 }
 
+// The hedge of an overdue batch goes to a worker that is paused too, which restricts its stream.
+func TestPauseOfWorkersBlocksNoStreamAndItsRestrictionEndsWithIt(t *testing.T) {
+	c := newWarmCell(t, "", newTestStage(6))
+	c.offerWithPoison(poisonNone, 0, time.Second)
+	c.drain()
+	for _, worker := range c.workers {
+		worker.isSilent = true
+	}
+	c.enqueueOnStream(1, 150*ms, c.drawSize())
+	c.advance(300 * ms)
+	account := c.scheduler.Stage(0).pools[0].accountOfStream[1]
+	require.True(t, account.isRestricted)
+	for range 5000 {
+		c.enqueueOnStream(1, 150*ms, c.drawSize())
+	}
+	c.advance(200 * ms)
+	require.Empty(t, c.scheduler.Load(c.now).Stages[0].BlockedStreams)
+
+	for _, worker := range c.workers {
+		worker.isSilent = false
+	}
+	c.advance(100 * ms)
+	require.Positive(t, c.scheduler.Load(c.now).Stages[0].LateWork)
+	require.False(t, account.isRestricted)
+}
+
 func TestWorkersThatOutlastTheirOwnTimeoutAreChargedToNoStream(t *testing.T) {
 	c := newWarmCell(t, "", newTestStage(4))
 	c.offerWithPoison(poisonNone, 0, time.Second)
