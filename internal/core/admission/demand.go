@@ -94,8 +94,8 @@ func (g *Gate) Install(now time.Duration, grant *wire.Grant) {
 }
 
 func (g *Gate) installStreams(grant *wire.Grant) {
-	for index := 0; grant.BaseSequence == 0 && index < len(g.streams); index++ {
-		g.streams[index].grant = nil
+	if grant.BaseSequence == 0 {
+		g.dropStreamGrants()
 	}
 	for _, listed := range grant.Streams {
 		if int(listed.Stream) < len(g.streams) {

@@ -78,10 +78,18 @@ func (g *Gate) Reset(chain *pb.Chain) {
 	g.discardRoundTrips()
 }
 
-// FollowSuccessor replaces Reset after a planned change of the leader. The last grant holds until it expires.
+// FollowSuccessor replaces Reset after a planned change of the leader. The last grant holds until it expires,
+// except for the limits of single streams: they follow from outcomes under a leader that may have been replaced for being slow.
 func (g *Gate) FollowSuccessor() {
 	g.needsCompleteGrant = true
+	g.dropStreamGrants()
 	g.discardRoundTrips()
+}
+
+func (g *Gate) dropStreamGrants() {
+	for index := range g.streams {
+		g.streams[index].grant = nil
+	}
 }
 
 // discardRoundTrips follows a change of the leader, which may have been replaced for being slow.

@@ -51,6 +51,22 @@ func TestNewLeaderKeepsTheLimitOfALateStream(t *testing.T) {
 	require.Less(t, c.lateCounts[0], 10)
 }
 
+func TestSuccessorOfASlowLeaderStartsWithoutItsLimit(t *testing.T) {
+	c, rates := newTightCell()
+	c.hiddenDelay = time.Second
+	c.run(5*time.Second, rates)
+	c.hiddenDelay = 0
+	c.run(1100*time.Millisecond, nil)
+	require.Positive(t, c.controller.streams[0].lateness.rate)
+	c.controller = NewController(c.chain, 1)
+	for _, gate := range c.gates {
+		gate.FollowSuccessor()
+	}
+	c.resetCounts()
+	c.run(time.Second, rates)
+	require.Zero(t, c.refusedCounts[0])
+}
+
 func TestLimitHoldsOverManyGateways(t *testing.T) {
 	c, rates := newTightCell()
 	for range 6 {
