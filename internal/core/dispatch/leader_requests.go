@@ -257,7 +257,8 @@ func (l *Leader) dispatch(now time.Duration, r *Request, history scheduler.Histo
 	if l.table.Chain.Streams[r.Stream].FailLate {
 		work.TransitUs = r.Transit.Microseconds()
 	}
-	l.router.getOutbox(work.Route[0]).addLingering(now, work, linger.Stretch(r.Deadline-now, l.config.CellCount))
+	timeLeft := linger.Shorten(r.Deadline-now, r.totalTime, l.getKnownRoundTrip())
+	l.router.getOutbox(work.Route[0]).addLingering(now, work, linger.Stretch(timeLeft, l.config.CellCount))
 }
 
 // buildWork returns a copy of r at step, without its accept and what its stages have produced.

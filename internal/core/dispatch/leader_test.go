@@ -212,3 +212,21 @@ func TestWorkCarriesOnlyADeadlineBelowThatOfItsStream(t *testing.T) {
 		require.Equal(t, expected, readHistory(l.scripted["x"].items[0]).ShorterDeadline)
 	}
 }
+
+func TestSlowNetworkShortensOnlyTheWaitOfTightWork(t *testing.T) {
+	measureWait := func(deadline, minRoundTrip time.Duration) time.Duration {
+		l := startLeader("x")
+		l.minRoundTrip, l.roundTripCount = minRoundTrip, minRoundTripSamples
+		accept := func(sequence uint64) {
+			l.Accept(l.now, &Request{ID: RequestID{1, sequence}, Route: []uint32{0, 1}, Deadline: l.now + deadline})
+		}
+		accept(1)
+		accept(2) // only a link whose messages have several items lingers
+		l.TakeOutput(l.now)
+		accept(3)
+		return l.router.getOutbox(0).window.GetDueTime(0) - l.now
+	}
+	const tight, loose, fast, slow = 150 * time.Millisecond, 2 * time.Second, 100 * time.Microsecond, time.Millisecond
+	require.Less(t, measureWait(tight, slow), measureWait(tight, fast)/4)
+	require.Equal(t, measureWait(loose, fast), measureWait(loose, slow))
+}

@@ -16,6 +16,9 @@ const (
 	reportRoundTrips = 4
 )
 
+// IsSlowNetwork reports whether a trip costs more than the CPU of a further message.
+func IsSlowNetwork(minRoundTrip time.Duration) bool { return minRoundTrip >= slowRoundTrip }
+
 // Shorten scales a duration from which an interval is derived, so that a request's trips and lingers share one budget:
 //
 //	1.25 - 160 * minRoundTrip / deadline, from 1/6 to 1
@@ -24,16 +27,16 @@ const (
 // a busy machine lengthens the others, and further messages would make it busier. See journal/path-trace.md.
 func Shorten(duration, deadline, minRoundTrip time.Duration) time.Duration {
 	excess := roundTripWeight*minRoundTrip - deadline/tripShareDivisor
-	if minRoundTrip < slowRoundTrip || excess <= 0 || duration <= 0 || deadline <= 0 {
+	if !IsSlowNetwork(minRoundTrip) || excess <= 0 || duration <= 0 || deadline <= 0 {
 		return duration
 	}
 	return time.Duration(float64(duration) * max(1-float64(excess)/float64(deadline), 1.0/maxShortening))
 }
 
 // ComputeReportFloor returns the least argument of Window.Add for a dispatcher's report. On a slow network, the worker sends
-// the leader a copy of each result with under 40 round trips of slack, so the report is never urgent.
+// the leader a copy of each result with under 80 round trips of slack, so the report is never urgent.
 func ComputeReportFloor(minRoundTrip time.Duration) time.Duration {
-	if minRoundTrip < slowRoundTrip {
+	if !IsSlowNetwork(minRoundTrip) {
 		return 0
 	}
 	return timeLeftDivisor * reportRoundTrips * minRoundTrip

@@ -4,6 +4,8 @@ import (
 	"math"
 	"slices"
 	"time"
+
+	"example.com/vireo/internal/core/linger"
 )
 
 // This file has what a Stage needs as one of several shards, which share the stage's traffic and workers.
@@ -135,7 +137,11 @@ func (s *Stage) findFirstFreeWorker(matches func(*Worker) bool) (spare *Worker) 
 func (s *Stage) IsAtRisk(request *Request, cellCount int, minRoundTrip time.Duration) bool {
 	slack, roundTrip := request.History.ResultSlack-s.selectBudget(request).laterFixedTime, s.medianLatency.value()
 	maxSlack := riskRoundTrips * max(roundTrip/time.Duration(cellCount), min(roundTrip, 2*minRoundTrip))
-	return -maxSlack/4 < slack && slack < maxSlack
+	minSlack := -maxSlack / 4
+	if linger.IsSlowNetwork(minRoundTrip) {
+		maxSlack *= 2 // the shard's own report then also lingers for several round trips; see journal/checkpoint-path.md
+	}
+	return minSlack < slack && slack < maxSlack
 }
 
 // restoreHealth continues from what other shards, and this one earlier, have seen of w.
