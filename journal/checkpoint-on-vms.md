@@ -187,3 +187,8 @@ Every process switches among nine variants each 1.7 s, by the wall clock, so tha
 ## 4. Does anything add to the direct reports?
 
 **Question, written before the machines were borrowed.** The hosts of the third set were too busy to resolve a millisecond, and only direct reports stood out. Which other variant gains beside them?
+
+## 5. What is left with the direct reports?
+
+**Question, written before the machines were borrowed.** 688 sleeping slots have about the capacity of 721 that burn. Does e186d71c hold there, beside 2752578e, and what makes its requests late if the
+load generators and the index service, which are not the product, get the quietest of their VMs?
