@@ -6,12 +6,14 @@
 
 **Cause.** A move was recognized only once, when an import was selected. Since NLA9's fix a small part became an import of its own, and the next run continued that.
 
-**Fix.** Every update looks for the documents that the source has gained in the imports whose source is gone, and copies their records. That replaces the copy at the selection.
+**Fix.** Every run looks for the documents that the source has gained in the imports whose source is gone, and copies their records. That replaces the copy at the selection.
 An import that has given one part needs no majority for the next. The selection takes the import with the most shared keys, so the whole source continues the original and ends its hold.
 
-**Tests.** `TestMovedSourceRunsOnceInAnyParts`, `TestWholeSourceContinuesItsImportWithWhatATrialHasRun` and `TestRecordsOfAnInterruptedUpdateAreDiscarded` replace the two scripts, which pass.
+**Tests.** `TestMovedSourceRunsOnceInAnyParts` and `TestWholeSourceContinuesItsImportWithWhatATrialHasRun` replace the two scripts, which pass.
 
 **Cost.** A run that adds documents reads the lists of up to 16 imports whose source is gone. Before, only a first run did.
+
+**Failed attempt.** Copying the records of all shared keys caused [NIR2](NIR2-one-shared-file-skips-unrelated-documents.md) and [NIR3](NIR3-gained-rows-inherit-cancellation.md).
 
 **Rejected.** Copying the other records as unlisted. It needs a new stored mark, and misses a first part that consists of new or unsent documents.
 

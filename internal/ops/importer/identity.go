@@ -49,7 +49,7 @@ func isSameFile(firstPath, secondPath string) bool {
 
 // SelectID returns the ID of the import below root that has the same cluster, stream, key prefix and source, or else a new one.
 // documents is the content of the source, by which one that has moved is recognized. A small part of
-// an earlier import gets a new ID, and Update copies its records.
+// an earlier import gets a new ID, and Runner.Run copies its records.
 func SelectID(root string, settings Settings, documents []Document) (string, error) {
 	entries, err := os.ReadDir(root)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {

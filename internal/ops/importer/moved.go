@@ -2,6 +2,7 @@ package importer
 
 import (
 	"cmp"
+	"context"
 	"iter"
 	"maps"
 	"math/rand/v2"
@@ -72,9 +73,13 @@ func (s *Store) hasSameContent(settings Settings, documents []Document, shared [
 }
 
 // findMovedImport returns the import with the most documents in common, among those that have most of theirs in documents, or "".
+// A continued import keeps all of its records, so each of its sent documents needs a transferable one.
 func findMovedImport(root string, settings Settings, documents []Document) (moved Directory) {
 	maxSharedCount := 0
 	for earlier := range loadMovedCandidates(root, settings) {
+		if slices.ContainsFunc(earlier.records, func(stored record) bool { return !stored.State.isUnsent() && !stored.isTransferable() }) {
+			continue
+		}
 		shared, listedCount := earlier.listSharedDocuments(documents)
 		shared = slices.DeleteFunc(shared, func(pair sharedDocument) bool { return earlier.records[pair.earlierIndex].IsUnlisted })
 		if len(shared) > max(maxSharedCount, listedCount/2) && earlier.hasSameContent(settings, documents, shared) {
@@ -87,16 +92,16 @@ func findMovedImport(root string, settings Settings, documents []Document) (move
 	return moved
 }
 
-// copyMovedRecords gives the listed documents from firstIndex on their records from the imports that they have moved from,
-// so that a source can arrive in any number of parts. Those imports keep their records, and their other documents.
-func (s *Store) copyMovedRecords(firstIndex int) error {
-	isArriving := func(index int) bool { return index >= firstIndex && !s.records[index].IsUnlisted }
-	arrivingCount := 0
-	for index := range s.documents {
-		if isArriving(index) {
-			arrivingCount++
-		}
-	}
+// isTransferable reports whether r can stand for a document of another source, provided that the document has its digest.
+// A cancellation applies only to the import that it has ended.
+func (r record) isTransferable() bool { return r.hasFingerprint() && r.State != StateCancelled }
+
+// copyMovedRecords gives the unsent documents their records from the imports that they have moved from, so that a source and
+// its files can arrive in any number of parts. Those imports keep their records, and their other documents.
+func (s *Store) copyMovedRecords(ctx context.Context) error {
+	s.awaitedDigests = map[int][][16]byte{}
+	isArriving := func(stored record) bool { return !stored.IsUnlisted && (s.hasMoved || stored.State.isUnsent()) }
+	arrivingCount := len(s.selectIndexes(isArriving))
 	if arrivingCount == 0 {
 		return nil
 	}
@@ -107,12 +112,13 @@ func (s *Store) copyMovedRecords(firstIndex int) error {
 		shared, listedCount := earlier.listSharedDocuments(s.documents)
 		// Only a copy has the same first-sent time, so an earlier part has already been recognized.
 		hasCopiedRecord := slices.ContainsFunc(shared, func(pair sharedDocument) bool {
-			sentUs := s.records[pair.index].FirstSentUs
+			sentUs := s.getRecord(pair.index).FirstSentUs
 			return sentUs != 0 && sentUs == earlier.records[pair.earlierIndex].FirstSentUs
 		})
-		shared = slices.DeleteFunc(shared, func(pair sharedDocument) bool { return !isArriving(pair.index) })
-		if hasCopiedRecord || 2*len(shared) > min(listedCount, arrivingCount) && earlier.hasSameContent(s.Settings, s.documents, shared) {
-			if err := s.copyRecords(earlier, shared); err != nil {
+		shared = slices.DeleteFunc(shared, func(pair sharedDocument) bool { return !isArriving(s.getRecord(pair.index)) })
+		// A few shared rows are no move, and their payloads may be references to content that has changed.
+		if hasCopiedRecord || 2*len(shared) > min(listedCount, arrivingCount) {
+			if err := s.copyRecords(ctx, earlier, shared); err != nil {
 				return err
 			}
 		}
@@ -120,25 +126,44 @@ func (s *Store) copyMovedRecords(firstIndex int) error {
 	return nil
 }
 
-// copyRecords replaces a record of s only if it is unsent, or if earlier has sent other content since.
-func (s *Store) copyRecords(earlier *Store, shared []sharedDocument) error {
-	shared = slices.DeleteFunc(shared, func(pair sharedDocument) bool {
-		own, other := s.records[pair.index], earlier.records[pair.earlierIndex]
+// copyRecords copies a record of earlier only to a document that has its digest. That document is unsent, or earlier has sent other content since.
+func (s *Store) copyRecords(ctx context.Context, earlier *Store, shared []sharedDocument) error {
+	var positions []int32
+	for position, pair := range shared {
+		own, other := s.getRecord(pair.index), earlier.records[pair.earlierIndex]
 		isSuperseded := other.FirstSentUs > own.FirstSentUs && other.Fingerprint.Digest != own.Fingerprint.Digest
-		return other.State.isUnsent() || !own.State.isUnsent() && !isSuperseded
+		if other.isTransferable() && (own.State.isUnsent() || isSuperseded) {
+			positions = append(positions, int32(position))
+		}
+	}
+	fingerprints := make([]fingerprint, len(shared))
+	consumeQueue(ctx, maxOpenFiles, newClosedQueue(positions), func(position int) {
+		pair := shared[position]
+		if present, err := s.Settings.readFingerprint(s.documents[pair.index], earlier.records[pair.earlierIndex].Fingerprint); err == nil {
+			fingerprints[position] = present
+		}
 	})
-	if len(shared) == 0 {
+	positions = slices.DeleteFunc(positions, func(position int32) bool {
+		pair := shared[position]
+		digest := earlier.records[pair.earlierIndex].Fingerprint.Digest
+		isDifferent := fingerprints[position].Digest != digest
+		if isDifferent && s.getRecord(pair.index).State.isUnsent() {
+			s.awaitedDigests[pair.index] = append(s.awaitedDigests[pair.index], digest)
+		}
+		return isDifferent
+	})
+	if len(positions) == 0 {
 		return nil
 	}
 	causes, err := earlier.readCauses()
 	if err := cmp.Or(err, earlier.checkRestore(s.Settings)); err != nil {
 		return err
 	}
-	for _, pair := range shared {
-		document, copied := s.documents[pair.index], earlier.records[pair.earlierIndex]
-		s.documents[pair.index] = earlier.documents[pair.earlierIndex]
+	for _, position := range positions {
+		pair := shared[position]
+		copied := earlier.records[pair.earlierIndex]
+		copied.Fingerprint, copied.IsChanged, copied.IsUnlisted = fingerprints[position], false, false
 		s.editRecord(pair.index, func(stored *record) { *stored = copied })
-		s.replaceDocument(pair.index, document)
 		if reason, hasCause := causes[pair.earlierIndex]; hasCause {
 			s.setFailure(pair.index, copied.State, reason.Code, reason.Message)
 		}

@@ -124,8 +124,12 @@ func (h *testHost) runPart(name string, first, end int, usesManifest bool) Count
 		h.writeFile(source, manifest)
 		defer os.Remove(h.getPath(source))
 	}
-	counts := h.runImport(source)
-	// The bubble's clock does not move the kernel's, so this orders the imports by their last use.
+	h.orderImportsByUse()
+	return h.runImport(source)
+}
+
+// orderImportsByUse gives the imports that were used since the last call the bubble's time, which does not move the kernel's clock.
+func (h *testHost) orderImportsByUse() {
 	time.Sleep(time.Second)
 	paths, _ := filepath.Glob(h.stateRoot + "/*/" + progressFileName)
 	for _, path := range paths {
@@ -133,7 +137,6 @@ func (h *testHost) runPart(name string, first, end int, usesManifest bool) Count
 			require.NoError(h.t, os.Chtimes(path, time.Time{}, time.Now()))
 		}
 	}
-	return counts
 }
 
 func TestWholeSourceContinuesItsImportWithWhatATrialHasRun(t *testing.T) {
@@ -159,15 +162,87 @@ func TestWholeSourceContinuesItsImportWithWhatATrialHasRun(t *testing.T) {
 	})
 }
 
-func TestRecordsOfAnInterruptedUpdateAreDiscarded(t *testing.T) {
-	runOnHost(t, func(t *testing.T, h *testHost) {
-		h.writeNumberedFiles("new", 0, 1)
-		runner := h.open("new")
-		runner.Store.Close()
-		require.NoError(t, runner.Store.writeFile(recordsFileName, encodeRecords([]record{{}, {State: StateSucceeded}})))
-		h.writeNumberedFiles("new", 1, 2)
-		h.open("new").Store.Close()
-		h.runImport("new")
-		require.Len(t, h.cluster.runs, 2)
-	})
+func TestOneIdenticalFileDoesNotStandForOthers(t *testing.T) {
+	const count = 10
+	for _, hasFingerprints := range []bool{true, false} {
+		for _, identicalCount := range []int{1, 2 * count} {
+			for _, isAtOnce := range []bool{true, false} {
+				if hasFingerprints && identicalCount > count { // that is a move, after which the others are reported as changed
+					continue
+				}
+				t.Run(fmt.Sprint(hasFingerprints, identicalCount, isAtOnce), func(t *testing.T) {
+					runOnHost(t, func(t *testing.T, h *testHost) {
+						h.writeNumberedFiles("old", 0, count)
+						runner := h.open("old")
+						require.NoError(t, runner.Run(t.Context(), true))
+						for index := 0; !hasFingerprints && index < count; index++ {
+							runner.Store.editRecord(index, func(stored *record) { stored.Fingerprint = fingerprint{} })
+						}
+						require.NoError(t, runner.Store.Save())
+						runner.Store.Close()
+						h.writeNumberedFiles("old", count, count+identicalCount)
+						h.runImport("old")
+						require.NoError(t, os.RemoveAll(h.getPath("old")))
+						h.cluster.expireKeys()
+						h.cluster.runs = nil
+						if h.writeNumberedFiles("new", count, count+identicalCount); !isAtOnce {
+							h.runImport("new")
+						}
+						var expectedRuns []string
+						for index := range count {
+							h.writeFile(fmt.Sprint("new/", index), "other")
+							expectedRuns = append(expectedRuns, fmt.Sprint(index, "=other"))
+						}
+						require.Equal(t, Counts{StateSucceeded: count + identicalCount}, h.runImport("new"))
+						require.ElementsMatch(t, expectedRuns, h.cluster.runs)
+					})
+				})
+			}
+		}
+	}
+}
+
+func TestRowsOfACancelledImportRunInAnother(t *testing.T) {
+	for _, source := range []string{"main.csv", "new.csv"} {
+		runOnHost(t, func(t *testing.T, h *testHost) {
+			h.writeFile("main.csv", "payload\nown")
+			h.runImport("main.csv")
+			h.writeFile("wrong.csv", "payload\na")
+			h.cluster.unfinished["a"] = make(chan struct{})
+			runner := h.open("wrong.csv")
+			require.NoError(t, runner.Run(t.Context(), false))
+			require.NoError(t, runner.Cancel(t.Context()))
+			require.Equal(t, Counts{StateCancelled: 1}, runner.Store.GetCounts())
+			runner.Store.Close()
+			require.NoError(t, os.Remove(h.getPath("wrong.csv")))
+			h.cluster = newFakeCluster()
+			h.writeFile(source, "payload\nown\na")
+			require.Equal(t, Counts{StateSucceeded: 2}, h.runImport(source), source)
+			require.Contains(t, h.cluster.runs, "a=a", source)
+		})
+	}
+}
+
+func TestManifestThatMovesBeforeItsFilesRunsOnce(t *testing.T) {
+	const count = 10
+	for _, earlyCount := range []int{0, 4} {
+		for _, arrivesDuringRun := range []bool{false, true} {
+			runOnHost(t, func(t *testing.T, h *testHost) {
+				manifest := h.writeNumberedFiles("old", 0, count)
+				h.writeFile("old/all.csv", manifest)
+				h.runImport("old/all.csv")
+				require.NoError(t, os.RemoveAll(h.getPath("old")))
+				h.cluster.expireKeys()
+				h.writeFile("new/all.csv", manifest+"extra\n")
+				h.writeFile("new/extra", "extra") // the run waits for it to settle
+				if h.writeNumberedFiles("new", 0, earlyCount); arrivesDuringRun {
+					time.AfterFunc(settleTime/2, func() { h.writeNumberedFiles("new", earlyCount, count) })
+				}
+				require.Equal(t, Counts{StateSucceeded: earlyCount + 1, StateRejected: count - earlyCount}, h.runImport("new/all.csv"))
+				h.writeNumberedFiles("new", earlyCount, count)
+				require.Equal(t, Counts{StateSucceeded: count + 1}, h.runImport("new/all.csv"))
+				require.Len(t, h.cluster.runs, count+1)
+			})
+		}
+	}
 }

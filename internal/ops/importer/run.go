@@ -77,6 +77,10 @@ type wait struct {
 // It waits through refusals and outages. Once it is stopped, it still waits for the answers to the attempts in flight.
 func (r *Runner) Run(ctx context.Context, waitsForOutcomes bool) error {
 	return r.supervise(ctx, true, func(ctx context.Context) {
+		if err := r.Store.copyMovedRecords(ctx); err != nil {
+			r.stop(err)
+			return
+		}
 		r.selectRepetitions(ctx)
 		unsubmitted := r.Store.listIndexes(StatePending, StateSent, StateUnknown)
 		accepted := newQueue(r.Store.listIndexes(StateAccepted), len(unsubmitted))

@@ -348,9 +348,9 @@ func TestSourceHasMovedOnlyIfMostOfItsKeysAreShared(t *testing.T) {
 			h.runImport("old.csv")
 			require.NoError(t, os.Remove(h.getPath("old.csv")))
 			writeManifest("new.csv", test.first, test.end)
-			runner := h.open("new.csv")
-			defer runner.Store.Close()
-			require.Equal(t, test.isMoved, runner.Store.GetCounts()[StateSucceeded] > 0, name)
+			h.cluster.expireKeys()
+			require.Equal(t, Counts{StateSucceeded: test.end - test.first}, h.runImport("new.csv"), name)
+			require.Equal(t, test.isMoved, len(h.cluster.runs) == test.end, name)
 		})
 	}
 }

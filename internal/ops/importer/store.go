@@ -31,6 +31,10 @@ type Store struct {
 	Directory
 	Settings  Settings
 	documents []Document
+	// hasMoved means that Update has changed Settings.Source.
+	hasMoved bool
+	// awaitedDigests has what other imports have sent for an unsent document whose file was absent, incomplete or different at the start of the run.
+	awaitedDigests map[int][][16]byte
 
 	lockFile, recordsFile, causesFile *os.File
 
@@ -169,13 +173,7 @@ func (s *Store) writeDocuments() error {
 // takes ownership of documents.
 func (s *Store) Update(settings Settings, documents []Document) error {
 	oldCount := len(s.documents)
-	if err := s.recordsFile.Truncate(int64(oldCount) * recordBytes); err != nil { // an interrupted Update leaves copied records
-		return err
-	}
-	firstArrivingIndex := oldCount
-	if settings.Source != s.Settings.Source {
-		firstArrivingIndex = 0
-	}
+	s.hasMoved = settings.Source != s.Settings.Source
 	s.Settings = settings
 	if oldCount == 0 {
 		s.documents = documents
@@ -184,9 +182,6 @@ func (s *Store) Update(settings Settings, documents []Document) error {
 	}
 	s.counts[StatePending] += len(s.documents) - oldCount
 	s.records = append(s.records, make([]record, len(s.documents)-oldCount)...)
-	if err := s.copyMovedRecords(firstArrivingIndex); err != nil {
-		return err
-	}
 	// In this order, a crash leaves a record for every document.
 	if err := cmp.Or(s.recordsFile.Truncate(int64(len(s.records))*recordBytes), s.Save(), s.recordsFile.Sync()); err != nil {
 		return err

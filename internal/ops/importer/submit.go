@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -30,7 +31,10 @@ const (
 	codeUnreadable     = "unreadable"
 )
 
-var errContentChanged = errors.New("the document has changed since an attempt whose answer is missing")
+var (
+	errContentChanged = errors.New("the document has changed since an attempt whose answer is missing")
+	errMovedDuringRun = errors.New("the file has arrived during this run, and an earlier import has sent it; repeat the command to take over its state")
+)
 
 // submitDocuments calls onAccept for each document that is accepted without an outcome.
 func (r *Runner) submitDocuments(ctx context.Context, indexes []int32, onAccept func(index int)) {
@@ -128,6 +132,8 @@ func (r *Runner) sendAttempt(ctx context.Context, index int) (client.Answer, err
 	switch {
 	case previous.hasFingerprint() && previous.Fingerprint.Digest != present.Digest, !previous.hasFingerprint() && previous.IsChanged:
 		return client.Answer{}, errContentChanged
+	case !request.Resend && slices.Contains(r.Store.awaitedDigests[index], present.Digest):
+		return client.Answer{}, errMovedDuringRun
 	case r.isLookupOnly: // that is the meaning of a resend without StartedAt
 	case request.Resend:
 		request.StartedAt = previous.getFirstSentTime()
