@@ -6,8 +6,10 @@
 
 **Cause.** The gateway and Go's `SubmitMany` started all requests concurrently. Python and TypeScript could also send the second in an earlier body, or have it accepted while they resent the first.
 
-**Fix.** In all four, a request waits for the answer to an earlier one with its key. After an `unknown`, the gateway gives the key's later requests that answer too, so one call waits for one timeout.
+**Fix.** In the gateway and in Go, a request waits for the answer to an earlier one with its key and other content. Python and TypeScript never put it into an earlier body.
 
-**Tests.** `TestBulkAcceptsTheFirstRequestOfAKey` replaces the script, which passes. Python and TypeScript each have "sends a key again only after its earlier request has an answer".
+**Tests.** `TestBulkAcceptsTheFirstRequestOfAKey` replaces the script, which passes. Python and TypeScript each have "sends the requests of a key together and in order".
 
-**Cost.** One round trip for each repetition of a key.
+**Cost.** One round trip for each other content of a key.
+
+**Failed attempt.** Making identical requests wait too caused [NIR4](NIR4-bulk-duplicates-use-max-rate.md) and [NIR5](NIR5-bulk-duplicate-in-doubt-is-refused.md).

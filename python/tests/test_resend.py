@@ -429,18 +429,18 @@ def test_bulk_resends_only_requests_in_doubt_and_never_reports_them_as_refused(
     assert len(set(gateway.first_sent_times)) == 1
 
 
-def test_bulk_sends_a_key_again_only_after_its_earlier_request_has_an_answer(
-    gateway: ScriptedGateway,
-) -> None:
-    gateway.steps = [
-        create_bulk_step(a=(504, {"status": "unknown"}, 0), b=ACCEPTED),
-        create_bulk_step(a=ACCEPTED),
+def test_bulk_sends_the_requests_of_a_key_together_and_in_order(gateway: ScriptedGateway) -> None:
+    gateway.steps = [REVOKED]
+    requests: list[vireo.BulkRequest] = [
+        {"key": "a", "payload": b"", "type": "a1"},
+        {"key": "b", "payload": b"", "type": "b1", "started_at": time.monotonic() - 1},
+        {"key": "b", "payload": b"", "type": "b2"},
+        {"key": "a", "payload": b"", "type": "a2"},
     ]
     with vireo.Client(vireo.Config([gateway.url], "token")) as client:
-        types = ("a1", "a2", "b")
-        client.submit_many("team", [{"key": t[0], "payload": b"", "type": t} for t in types])
+        client.submit_many("team", requests)
     sent = [[r["type"] for r in json.loads(body)["requests"]] for body in gateway.bodies]
-    assert sent == [["a1", "b"], ["a1"], ["a2"]]
+    assert sent == [["a1", "a2"], ["b1"], ["b2"]]
 
 
 def test_all_attempts_and_pages_of_a_retry_have_one_call_id(gateway: ScriptedGateway) -> None:

@@ -58,11 +58,11 @@ export class BulkCall implements Operation<BulkAnswer[]> {
     if (!first) throw new RangeError("every request has its answer");
     const { attemptClass } = first.call;
     let sizeBytes = 0;
-    const seenKeys = new Set<string>();
+    const postponedKeys = new Set<string>(); // a gateway keeps a key's order only within one body
     this.#sent = [...this.#pending].filter((request) => {
-      if (seenKeys.has(request.call.key)) return false; // it waits for the answer to the earlier request
-      seenKeys.add(request.call.key);
-      if (request.call.attemptClass !== attemptClass) return false;
+      const { key } = request.call;
+      if (request.call.attemptClass !== attemptClass) postponedKeys.add(key);
+      if (postponedKeys.has(key)) return false;
       sizeBytes += Buffer.byteLength(request.encoded);
       return request === first || sizeBytes <= MAX_BODY_BYTES;
     });

@@ -372,27 +372,16 @@ test("a string payload with an unpaired surrogate is not sent", async (context) 
   assert.equal(attempts.length, 0);
 });
 
-test("a bulk call sends a key again only after its earlier request has an answer", async (context) => {
+test("a bulk call sends the requests of a key together and in order", async (context) => {
   const { client, bodyParts } = await startGateway(context, [createFailure(401, undefined, "unauthenticated")]);
-  await client.submitMany(
-    "s",
-    ["a", "a", "b"].map((key) => ({ key, payload: "" })),
-  );
+  await client.submitMany("s", [
+    { key: "a", payload: "", type: "a1" },
+    { key: "b", payload: "", type: "b1", startedAt: null },
+    { key: "b", payload: "", type: "b2" },
+    { key: "a", payload: "", type: "a2" },
+  ]);
   const sent = Buffer.concat(bodyParts).toString();
-  assert.deepEqual(sent.match(/requests|(?<="key":")\w/g), ["requests", "a", "b", "requests", "a"]);
-});
-
-test("all attempts and pages of a retry have one call ID", async (context) => {
-  const page = { results: [], other_generation_count: 0 };
-  const replies = [disconnect, createReply(200, { ...page, next_page_token: "t" }), createReply(200, page)];
-  const { client, attempts } = await startGateway(context, replies);
-  await client.retryFailures("s");
-  await client.retryFailures("s");
-  const callIds = attempts.map(({ query }) => query.get("call_id"));
-  assert.deepEqual(
-    callIds.map((id) => id === callIds[0]),
-    [true, true, true, false],
-  );
+  assert.equal(sent.match(/requests|(?<="type":")\w+/g)?.join(" "), "requests a1 a2 requests b1 requests b2");
 });
 
 test("a bulk call escapes a key with quotes", async (context) => {

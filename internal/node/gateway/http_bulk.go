@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"net/http"
 	"net/url"
 	"strconv"
@@ -87,12 +88,21 @@ func (g *Gateway) serveBulk(response http.ResponseWriter, request *http.Request)
 	var calls sync.WaitGroup
 	for _, indexes := range groupIndexesByKey(requests) {
 		calls.Go(func() {
-			var reply *pb.Reply
+			// decisive is the first request of the key whose reply is no error.
+			var decisive *bulkRequest
+			var decisiveReply *pb.Reply
 			for _, index := range indexes {
-				if reply.GetStatus() != pb.Status_STATUS_UNKNOWN { // otherwise the request could overtake the one in doubt
-					reply = submit(&requests[index])
+				item, reply := &requests[index], decisiveReply
+				switch status := reply.GetStatus(); {
+				case status == pb.Status_STATUS_UNKNOWN, status == pb.Status_STATUS_REFUSED: // item must not overtake decisive
+				case decisive != nil && item.hasSameContent(decisive, shared):
+					reply = &pb.Reply{Status: pb.Status_STATUS_ACCEPTED, RequestId: reply.RequestId, BestEffort: reply.BestEffort, Duplicate: true}
+				default:
+					if reply = submit(item); decisive == nil && reply.Status != pb.Status_STATUS_ERROR {
+						decisive, decisiveReply = item, reply
+					}
 				}
-				answers[index] = newBulkAnswer(shared.Request.Stream, requests[index].Key, reply)
+				answers[index] = newBulkAnswer(shared.Request.Stream, item.Key, reply)
 			}
 		})
 	}
@@ -111,6 +121,14 @@ func groupIndexesByKey(requests []bulkRequest) (groups [][]int) {
 		}
 	}
 	return groups
+}
+
+// hasSameContent reports whether both requests are valid, and differ at most in their deadlines and hints.
+func (r *bulkRequest) hasSameContent(other *bulkRequest, shared *pb.Call) bool {
+	first, firstCause := r.convert(shared)
+	second, secondCause := other.convert(shared)
+	return firstCause == nil && secondCause == nil && r.Type == other.Type && maps.Equal(r.Options, other.Options) &&
+		first.Request.SizeBytes == second.Request.SizeBytes && bytes.Equal(first.Request.Payload, second.Request.Payload)
 }
 
 func listBulkParameters() []string { return []string{"wait", "elapsed_ms"} }

@@ -69,17 +69,31 @@ func TestBulkAcceptsTheFirstRequestOfAKey(t *testing.T) {
 	cluster := startCluster(t, 1)
 	g := cluster.startGateway(Options{})
 	var bodies []string
-	var requests []client.Request
 	for index := range 2 * keyCount {
 		bodies = append(bodies, fmt.Sprintf(`{"key": "http-%d", "text": "%d"}`, index/2, index%2))
-		requests = append(requests, client.Request{Stream: "team-a", Key: fmt.Sprint("sdk-", index/2), Payload: []byte{byte(index % 2)}})
 	}
 	assert.Equal(t, slices.Repeat([]string{"accepted", "error conflict"}, keyCount), g.postBulk("", bodies...))
-	answers, err := dialClient(t, teamToken, g).SubmitMany(t.Context(), requests)
-	require.NoError(t, err)
-	for index := 0; index < len(answers); index += 2 {
-		require.NotEqual(t, client.StatusError, answers[index].Status, "%v", answers[index].Error)
+	sdk := dialClient(t, teamToken, g)
+	for index := range keyCount {
+		key := fmt.Sprint("sdk-", index)
+		answers, err := sdk.SubmitMany(t.Context(), []client.Request{{Stream: "team-a", Key: key, Payload: []byte("0")}, {Stream: "team-a", Key: key, Payload: []byte("1")}})
+		require.NoError(t, err)
+		require.NotNil(t, answers[0].RequestID, "%v", answers[0].Error)
+		require.Equal(t, client.StatusError, answers[1].Status)
+		require.Equal(t, pb.CodeConflict, answers[1].Error.Code)
+		var accepted []byte
+		cluster.cell.update(func() { accepted = cluster.cell.requests[[2]string{"team-a", key}].submission.Request.Payload })
+		require.Equal(t, "0", string(accepted))
 	}
+}
+
+func TestBulkSubmitsTheSameContentOfAKeyOnce(t *testing.T) {
+	cluster := startCluster(t, 1)
+	g := cluster.startGateway(Options{})
+	require.Equal(t, []string{"error invalid_request", "accepted", "accepted duplicate", "error conflict", "accepted duplicate"}, g.postBulk("",
+		`{"key": "k", "text": "a", "deadline_ms": 0}`, `{"key": "k", "text": "a"}`, `{"key": "k", "text": "a"}`,
+		`{"key": "k", "text": "b"}`, `{"key": "k", "payload": "YQ==", "deadline_ms": 30000}`))
+	require.Equal(t, 2, cluster.cell.countSubmissions())
 }
 
 func TestBulkWithAnErrorStatusStartsNoRequest(t *testing.T) {

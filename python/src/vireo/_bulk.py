@@ -88,13 +88,13 @@ class BulkCall:
         first, _ = next(iter(self._pending.values()))
         parts: list[bytes] = []
         self._sent_indexes, size_bytes = [], 0
-        seen_keys: set[str] = set()
+        postponed_keys: set[str] = set()  # a gateway keeps a key's order only within one body
         for index, (call, encoded) in self._pending.items():
-            if call.key in seen_keys:  # it waits for the answer to the earlier request
-                continue
-            seen_keys.add(call.key)
             is_alike = call.get_attempt_class() == first.get_attempt_class()
-            if is_alike and (not parts or size_bytes + len(encoded) <= MAX_BODY_BYTES):
+            has_room = not parts or size_bytes + len(encoded) <= MAX_BODY_BYTES
+            if not is_alike or not has_room or call.key in postponed_keys:
+                postponed_keys.add(call.key)
+            else:
                 call.gateway_index = self._gateway_index
                 self._sent_indexes.append(index)
                 parts.append(encoded)

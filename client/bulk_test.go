@@ -1,0 +1,49 @@
+package client
+
+import (
+	"context"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	pb "example.com/vireo/api/vireov1"
+	"example.com/vireo/internal/sys/testwait"
+)
+
+// submitPayloads submits each character of payloads under one key.
+func submitPayloads(ctx context.Context, t *testing.T, c *Client, payloads string) (statuses []Status) {
+	var requests []Request
+	for _, payload := range []byte(payloads) {
+		requests = append(requests, Request{Stream: "s", Key: "k", Payload: []byte{payload}})
+	}
+	answers, err := c.SubmitMany(ctx, requests)
+	if err != nil {
+		t.Error(err)
+	}
+	for _, answer := range answers {
+		statuses = append(statuses, answer.Status)
+	}
+	return statuses
+}
+
+func TestBulkSendsIdenticalRequestsTogetherAndRefusesNoneOfAKeyInDoubt(t *testing.T) {
+	g := startGateway(t, func(*pb.Call) *pb.Reply { return nil })
+	c, results := dialGateways(t, time.Minute, g), make(chan []Status, 1)
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	go func() { results <- submitPayloads(ctx, t, c, "aabac") }()
+	testwait.Until(t, "the identical requests have arrived", func() bool { return g.callCount.Load() >= 3 })
+	cancel()
+	require.Equal(t, []Status{StatusUnknown, StatusUnknown, StatusUnknown, StatusUnknown, StatusUnknown}, <-results)
+}
+
+func TestBulkRequestDoesNotOvertakeARefusedOneWithItsKey(t *testing.T) {
+	g := startGateway(t, func(call *pb.Call) *pb.Reply {
+		if string(call.Request.Payload) == "a" {
+			return newErrorReply(pb.Status_STATUS_REFUSED, pb.CodeOverloaded)
+		}
+		return newOutcomeReply(call)
+	})
+	require.Equal(t, []Status{StatusRefused, StatusRefused, StatusRefused}, submitPayloads(t.Context(), t, dialGateways(t, time.Minute, g), "abc"))
+}

@@ -1,0 +1,13 @@
+# NIR5: a bulk request was refused while an identical one was in doubt
+
+**Found by.** The tester of SDK15's fix, which caused it.
+
+**Symptom.** During an outage, Go and Python answered `unknown` and `refused`, and the key ran. Eight resends of one key took 49 s in Go, not 6 s.
+
+**Cause.** The SDKs started each request of a key after the end of the one before, as a call of its own.
+
+**Fix.** That of [NIR4](NIR4-bulk-duplicates-use-max-rate.md). In Go and the gateway, a request with other content also shares an `unknown` or a refusal without being sent, so a key has one timeout.
+
+**Tests.** Those of NIR4, and `TestBulkRequestDoesNotOvertakeARefusedOneWithItsKey`.
+
+**Cost.** In Go, a request with other content waits for all first requests of the call.
