@@ -157,9 +157,9 @@ func TestRestoreKeepsTheBacklogAndRepeatsNoEffect(t *testing.T) {
 
 func TestRerunCountsTheBacklogThatAnEarlierRestoreHasFailed(t *testing.T) {
 	t.Parallel()
-	c, later := startCluster(t, 1), listKeys("later-", 100)
+	c, earlier, later := startCluster(t, 1), listKeys("failed-", 100), listKeys("later-", 100)
 	require.NoError(t, c.admin.HoldStage(c.newContext(), "decode"))
-	c.enqueueAll("import", listKeys("failed-", 100))
+	c.enqueueAll("import", earlier)
 	// The restores apply this chain. The backlog of "import" never has its turn, and "scan" gets an effect.
 	imported, scanned := c.options.Chain.Streams[0], c.options.Chain.Streams[1]
 	imported.Paused, scanned.Route = true, imported.Route
@@ -167,8 +167,21 @@ func TestRerunCountsTheBacklogThatAnEarlierRestoreHasFailed(t *testing.T) {
 	c.enqueueAll("scan", later)
 	failedCount := int(c.readBacklog("import").Count)
 	require.Positive(t, failedCount)
-	plan := c.restore(c.takeBackup(), backup.Parameters{RerunsUnfinished: true})
+	taken := c.takeBackup()
+	imported.Paused = false
+	plan := c.restore(taken, backup.Parameters{RerunsUnfinished: true})
 	require.Equal(t, []int{len(later), failedCount}, []int{plan.RerunCount, plan.FailedCount})
+
+	require.NoError(t, c.admin.ReleaseStage(c.newContext(), "decode"))
+	for _, key := range later {
+		require.Equal(t, client.StatusSucceeded, c.get("scan", key).Status, key)
+	}
+	for _, key := range earlier {
+		answer := c.get("import", key)
+		require.Equal(t, client.StatusFailed, answer.Status, key)
+		require.Equal(t, pb.CodeEffectUnknown, answer.Error.Code, key)
+		require.Zero(t, c.countRuns("decode", key), key)
+	}
 }
 
 func TestBacklogLeavesHalfOfTheDiskToOtherStreams(t *testing.T) {

@@ -3,6 +3,7 @@
 package storage
 
 import (
+	"context"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -11,14 +12,17 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	pb "example.com/vireo/api/vireov1"
+	"example.com/vireo/client"
 	"example.com/vireo/internal/ops/config"
 	"example.com/vireo/internal/ops/localcluster"
 	"example.com/vireo/internal/ops/provision"
 	"example.com/vireo/internal/protocol/pki"
 	"example.com/vireo/internal/sys/testwait"
+	"example.com/vireo/internal/sys/testxfail"
 )
 
 // reconnectTime is longer than a gateway needs to dial a log node again.
@@ -170,27 +174,76 @@ func TestRunningNodesReturnToTheFormerMembersWithTheirTopology(t *testing.T) {
 	require.Contains(t, c.readKey("recovered"), pb.CodeNotFound)
 }
 
-// The log nodes' file predates a recovery and an addition. The gateway's is that after the return.
+// returnAfterAddition recovers cell 0, finishes request in a cell that it adds, and returns to the former members, which keep their topology.
+// The gateway is stopped. Its file in c.layout is the current one, and that in former predates the recovery.
+func returnAfterAddition(t *testing.T) (c *cluster, former provision.Layout, grownFile string, request client.Request, original outcome) {
+	c, grownFile = startGrowingCluster(t, "24h")
+	c.submit("first", true)
+	former = c.copyRoleDirectories()
+	c.stop("log-")
+	runCommand(t, c.binary, c.listRecoverArguments(survivorName, writeClusterFile(t, nil), 1)...)
+	memberNames := []string{survivorName, "log-0-2", "log-0-3"}
+	for _, name := range memberNames[1:] {
+		require.NoError(t, os.Rename(c.layout.GetDataDirectory(name), filepath.Join(string(former), name)))
+	}
+	c.startLogNodes(memberNames...)
+	c.submit("recovered", true)
+	c.addCell(grownFile)
+	key := findMovingKey("added")
+	request = client.Request{Stream: selectStream(key), Key: key, Payload: buildPayload(key), Resend: true, StartedAt: time.Now()}
+	original = c.submit(key, true)
+
+	c.stop("gateway")
+	c.stop("log-0-")
+	c.removeData(memberNames...)
+	for _, name := range memberNames[1:] {
+		require.NoError(t, os.Rename(filepath.Join(string(former), name), c.layout.GetDataDirectory(name)))
+	}
+	formerNode, err := config.LoadNode(former.GetRoleDirectory(pki.RoleLog))
+	require.NoError(t, err)
+	node, err := config.LoadNode(c.layout.GetRoleDirectory(pki.RoleLog))
+	require.NoError(t, err)
+	node.HistoryIDs[0] = formerNode.HistoryIDs[0]
+	require.NoError(t, provision.WriteTopologyFile(node.Directory, node.Topology))
+	c.installTopology(node.Directory, pki.ListRoles()...)
+	for _, name := range memberNames {
+		c.startProcess(name, "log", "--cluster-dir", formerNode.Directory, "--name", name, "--data-dir", c.layout.GetDataDirectory(name))
+	}
+	return c, former, grownFile, request, original
+}
+
+// resendUntilAnswered returns once request has an outcome, or is held back until its cell is added again.
+func (c *cluster) resendUntilAnswered(request client.Request) {
+	testwait.Until(c.t, "the resend is answered", func() bool {
+		ctx, cancel := context.WithTimeout(c.t.Context(), reconnectTime)
+		defer cancel()
+		answer, _ := c.Submit(ctx, request)
+		return answer.Status == client.StatusSucceeded || answer.RequestID == nil && strings.Contains(c.readKey(request.Key), "vireo cell add")
+	})
+}
+
 func TestFormerMembersLearnOfAnAddedCellFromAGateway(t *testing.T) {
 	t.Parallel()
-	c, grownFile := startGrowingCluster(t, "24h")
-	c.submit("first", true)
-	output, key := provision.Layout(t.TempDir()), findMovingKey("added")
-	runCommand(t, c.binary, c.addAdminFlags("cell", "init", "--config", grownFile, "--output-dir", string(output))...)
-	c.installTopology(string(output), pki.RoleGateway)
-	node, err := config.LoadNode(c.layout.GetRoleDirectory(pki.RoleGateway))
-	require.NoError(t, err)
-	node.ListingHistoryIDs = map[int]uint64{0: 7}
-	require.NoError(t, provision.WriteTopologyFile(node.Directory, node.Topology))
-	c.stop("gateway")
+	c, _, grownFile, request, original := returnAfterAddition(t)
 	c.startGateway()
-	c.waitUntilKeyIsHeldBack(key)
-
-	c.startPreparedCell(output)
+	c.waitUntilKeyIsHeldBack(request.Key)
+	c.resendUntilAnswered(request)
 	testwait.Until(t, "the cell is added", func() bool {
 		return exec.CommandContext(t.Context(), c.binary, c.addAdminFlags("cell", "add", "--config", grownFile)...).Run() == nil
 	})
-	c.submit(key, true)
+	require.Equal(t, original, c.submit(request.Key, true))
+	require.Len(t, filterExecutions(c.stages.listExecutions(), stageNames[0], request.Key), 1)
+}
+
+func TestReturnRunsNoKeyAgainIfTheGatewaysTopologyPredatesTheRecoveryToo(t *testing.T) {
+	t.Parallel()
+	c, former, _, request, _ := returnAfterAddition(t)
+	c.installTopology(former.GetRoleDirectory(pki.RoleGateway), pki.RoleGateway)
+	c.startGateway()
+	c.resendUntilAnswered(request)
+	testxfail.ExpectFailure(t, "NLA3", func(t assert.TestingT) {
+		assert.Len(t, filterExecutions(c.stages.listExecutions(), stageNames[0], request.Key), 1)
+	})
 }
 
 func TestRunningGatewayLeavesTheFormerMembersWhenItsTopologyChanges(t *testing.T) {

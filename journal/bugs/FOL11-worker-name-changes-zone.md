@@ -8,6 +8,6 @@
 
 **Fix.** Zones are looked up by name and by the role in the caller's certificate.
 
-**Test.** `TestNodeOfAnotherRoleLendsNoZoneToAMemberOrAGateway` replaces the script, which passes.
+**Test.** `TestZoneOfAQuorumIsUnsafeDespiteAWorkerWithAMembersName` and `TestNodeOfAnotherRoleLendsNoZoneToAMemberOrAGateway` replace the script, which passes.
 
 **Cost.** None.

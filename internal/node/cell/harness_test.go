@@ -35,6 +35,9 @@ const (
 // testCell runs one log node of a cell in the test's process. A test acts as its
 // gateways and workers, and so decides every message that the node receives.
 type testCell struct {
+	// zone takes effect at the next start.
+	zone string
+
 	// readWallClock may be nil.
 	readWallClock func() wallclock.Interval
 	t             *testing.T
@@ -82,7 +85,8 @@ func (c *testCell) start() {
 	cluster := c.loadRole(pki.RoleLog)
 	node, err := cell.Open(cell.Options{
 		Cluster: cluster, Name: c.name, DataDirectory: c.layout.GetDataDirectory(c.name), ReadWallClock: c.readWallClock,
-		Dialer: transport.Dialer{Credentials: cluster.Credentials}, Logger: slog.New(slog.NewTextHandler(c.t.Output(), nil)),
+		Dialer: transport.Dialer{Credentials: cluster.Credentials, Name: c.name, Zone: c.zone},
+		Logger: slog.New(slog.NewTextHandler(c.t.Output(), nil)),
 	})
 	require.NoError(c.t, err)
 	c.node = node

@@ -2,8 +2,11 @@ package cell_test
 
 import (
 	"strings"
+	"sync"
+	"sync/atomic"
 	"testing"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	pb "example.com/vireo/api/vireov1"
@@ -56,6 +59,46 @@ func TestNodeOfAnotherRoleLendsNoZoneToAMemberOrAGateway(t *testing.T) {
 		require.Empty(t, member.Zone, member.Name)
 	}
 	require.Empty(t, status.Zones)
+}
+
+func TestZoneOfAQuorumIsUnsafeDespiteAWorkerWithAMembersName(t *testing.T) {
+	members := startMembers(t, 3, "none")
+	for _, member := range members {
+		member.stop()
+		member.zone = "zone-of-" + member.name
+		member.start()
+	}
+	leaderIndex, _ := connectAdmin(t, members...)
+	leader, running, stopped := members[leaderIndex], members[(leaderIndex+1)%3], members[(leaderIndex+2)%3]
+	stopped.stop()
+	for range 8 {
+		dialer := transport.Dialer{Credentials: leader.loadRole(pki.RoleWorker).Credentials, Name: running.name, Zone: leader.zone}
+		connection, err := dialer.Dial(t.Context(), leader.address, transport.ChannelWorker)
+		require.NoError(t, err)
+		t.Cleanup(func() { _ = connection.Close() })
+	}
+	clients := []pb.MembersClient{pb.NewMembersClient(leader.connectControl()), pb.NewMembersClient(running.connectControl())}
+	checkZone := func(zone string) (safety *pb.StopSafety) {
+		for _, client := range clients { // the leader may have changed
+			if safety, _ = client.CheckSafeToStop(t.Context(), &pb.CheckSafeToStopRequest{Zone: zone}); safety != nil {
+				break
+			}
+		}
+		return safety
+	}
+	testwait.Until(t, "the zone of the stopped member is safe", func() bool { return checkZone(stopped.zone).GetSafe() })
+	var checks sync.WaitGroup
+	var answerCount atomic.Int32
+	for range 60 {
+		checks.Go(func() {
+			if safety := checkZone(running.zone); safety != nil {
+				answerCount.Add(1)
+				assert.False(t, safety.Safe)
+			}
+		})
+	}
+	checks.Wait()
+	require.Positive(t, answerCount.Load())
 }
 
 func TestEveryMemberAnnouncesTheAddressesOfItsCell(t *testing.T) {
