@@ -179,16 +179,91 @@ The fifth run listed every batch with a 150 ms request, one in eight of the othe
 **Question, written before the machines were borrowed.** Two prototypes remove the same legs. In one the slot waits for its checkpoint, and runs `index` itself. In the other each leader's process
 dispatches its own cell, so there are no dispatchers. The simulator ranks them differently for each setting of its delays, and one machine has no delay for a packet. Which has the better worst stream, alone and together?
 
+20d2601d on new VMs with an older processor: 720 slots, 14 s after 7 s, in this order. The rows without dispatchers have 60 platform cores. No run violated a safety rule, with the last stage's effects checked. The set used 23 core-hours.
+
+| run | worst | tight | all | refused | ms | outside | platform cores: used, stolen | steal: workers, worst load generator |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| as before, 71201 | 77.73 | 91.25 | 91.89 | 7.03 | 123, 182 | 37.0 | 27.3, 8.9 | 5%, 27% |
+| the slot waits | 91.99 | 93.10 | 97.62 | 0.00 | 124, 180 | 23.7* | 26.0, 4.2 | 5%, 21% |
+| leaders dispatch | 78.64 | 86.41 | 95.48 | 0.79 | 125, 240 | 35.0 | 20.3, 2.9 | 2%, 4% |
+| both | 77.71 | 82.37 | 93.41 | 1.76 | 125, 578 | 21.9* | 21.9, 3.2 | 2%, 29% |
+| both, 71202 | 88.29 | 96.19 | 98.23 | 0.76 | 117, 166 | 20.8* | 21.7, 5.1 | 3%, 32% |
+| leaders dispatch | 72.35 | 79.94 | 91.03 | 2.11 | 128, 670 | 42.6 | 20.5, 4.3 | 2%, 37% |
+| the slot waits | 93.60 | 94.98 | 98.33 | 0.00 | 128, 169 | 27.5* | 26.2, 4.8 | 4%, 20% |
+| as before | 99.60 | 99.73 | 99.92 | 0.00 | 114, 140 | 29.6 | 24.5, 2.1 | 4%, 5% |
+
+\* The trace counts the slot's wait, about 7 to 10 ms, as a part of `index`. With it, these are no shorter.
+
+**Neither wins;** [the decision](checkpoint-path.md) has the legs. The first run began with three elections, and its refusals are KN59's.
+
 ## 3. Which lingers are worth their packets?
 
 **Question, written before the machines were borrowed.** A shorter linger adds packets, and those lengthen every trip through the same machine, which neither the simulator nor one machine shows.
 Every process switches among nine variants each 1.7 s, by the wall clock, so that all meet the same hosts. Which shorten a tight request's time outside its handlers?
 
+Two runs of 62 s on busy hosts, for 18 core-hours. **Our time slots were too short:** one of the four load generators did not finish its check in the first run, and so missed the second, which had three quarters of the load.
+The last stage's effects were not checked in either. The figures of a whole run mix the variants.
+
+| run | worst | tight | all | refused | ms | outside | platform cores: used, stolen | steal: workers, worst load generator |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 71301 | 74.66 | 77.14 | 90.61 | 5.45 | 129, 262 | 43.4 | 24.6, 14.2 | 15%, 39% |
+| 71302 | 97.85 | 98.14 | 99.11 | 0.40 | 110, 160 | 35.4 | 21.5, 11.9 | 13%, 30% |
+
+The median outside the handlers, of about 1,100 requests in four periods each. The medians of single periods are 34 to 63 ms in the first run.
+
+| variant for 150 ms requests | 71301 | 71302 |
+| --- | --- | --- |
+| none | 43.1 | 36.0 |
+| every report goes straight to the leader | 40.9 | **31.4** |
+| none does, and the shard's reports do not linger | 42.9 | 35.9 |
+| the leader's work does not linger | 41.4 | 36.9 |
+| a quarter of the lingers between client and gateway | 41.6 | 35.8 |
+| entries every 0.75 ms | 42.7 | 37.7 |
+| entries 1.75 times as far apart | 45.2 | 36.8 |
+| pings three times as far apart | 50.1 | 38.6 |
+| direct reports, work, client and pings together | 43.1 | **29.5** |
+
+A leader's machine sent about 6,700 packets and 54 MB a second: 32 MB to its followers, 16 to dispatchers and 6 to gateways. 1,900 of the packets were TCP's acknowledgements to workers.
+The tunnel carried that in 54,000 segments. Its two threads took 0.4 and 0.3 of a core, beside 1.0 for the log node.
+
 ## 4. Does anything add to the direct reports?
 
 **Question, written before the machines were borrowed.** The hosts of the third set were too busy to resolve a millisecond, and only direct reports stood out. Which other variant gains beside them?
+
+Four runs of 33 s after 9 s on quieter hosts, with six variants and periods of 1.1 s, for 21 core-hours. *Direct* is now the rule that was kept, with twice the range of slack. No run violated a safety rule, with the last stage's effects checked.
+
+| run | worst | tight | all | refused | ms | outside | platform cores: used, stolen | steal: workers, worst load generator |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 71401 | 94.54 | 96.33 | 98.87 | 0.40 | 114, 170 | 26.0 | 21.9, 8.5 | 6%, 31% |
+| 71402 | 98.95 | 99.23 | 99.74 | 0.00 | 111, 147 | 24.5 | 20.2, 5.7 | 4%, 18% |
+| 71403 | 96.91 | 97.61 | 99.05 | 0.20 | 113, 162 | 25.7 | 20.6, 5.5 | 5%, 47% |
+| 71404 | 87.30 | 89.90 | 94.16 | 4.57 | 113, 224 | 25.7 | 21.4, 6.1 | 5%, 24% |
+
+| median outside the handlers | 71401 | 71402 | 71403 | 71404 | mean |
+| --- | --- | --- | --- | --- | --- |
+| no variant | 29.6 | 28.7 | 32.0 | 30.5 | 30.2 |
+| direct | 26.7 | 23.8 | 25.5 | 25.6 | 25.4 |
+| direct, and shorter lingers at the client and its gateway | 25.4 | 23.2 | 24.3 | 23.9 | 24.2 |
+| **direct, and no linger of the leader's work** | 24.8 | 23.9 | 23.3 | 24.6 | 24.2 |
+| direct, and fewer pings | 25.3 | 25.0 | 25.2 | 25.1 | 25.2 |
+| all four | 23.8 | 23.4 | 24.8 | 24.6 | 24.2 |
+
+In the three worse runs, two thirds to four fifths of the slowest requests had their worst leg in the queue or the handler of `index`. The index service's machine lost 1.1 to 1.3 cores to steal in those, and 0.3 in the other.
 
 ## 5. What is left with the direct reports?
 
 **Question, written before the machines were borrowed.** 688 sleeping slots have about the capacity of 721 that burn. Does e186d71c hold there, beside 2752578e, and what makes its requests late if the
 load generators and the index service, which are not the product, get the quietest of their VMs?
+
+It does not, on the busiest hosts of these sets, but it wins each pair. 16 s after 10 s, for 29 core-hours. No run violated a safety rule, with the last stage's effects checked.
+
+| run | worst | tight | all | refused | ms | outside | platform cores: used, stolen | steal: workers, worst load generator |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| e186d71c, 71501 | 86.37 | 90.57 | 96.77 | 0.36 | 133, 191 | 39.3 | 25.0, 12.7 | 14%, 10% |
+| 2752578e | 68.51 | 77.86 | 89.24 | 7.04 | 129, 349 | 41.1 | 23.4, 12.5 | 12%, 45% |
+| 2752578e, 71502 | 69.86 | 73.50 | 83.21 | 11.97 | 133, 540 | 44.0 | 24.1, 15.4 | 15%, 59% |
+| e186d71c | 74.89 | 81.46 | 91.22 | 3.99 | 135, 257 | 40.5 | 24.7, 12.1 | 16%, 57% |
+| e186d71c, 71503 | 72.09 | 79.46 | 91.80 | 2.38 | 136, 237 | 46.3 | 24.1, 11.6 | 16%, 45% |
+| 2752578e | 64.01 | 69.82 | 86.59 | 6.48 | 137, 255 | 52.3 | 24.1, 13.9 | 16%, 54% |
+
+**Wrong guess, again:** we chose the five quietest of ten VMs with a probe of 10 s, and a minute later they were as busy as the others. In the first run, a commit's replication was the worst leg of a third of the late requests.
