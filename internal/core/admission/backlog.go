@@ -244,6 +244,9 @@ func (b *backlogTable) findFullBacklog(seconds float64, cost *prediction, claim 
 			continue
 		}
 		margin, factor := overloadMargin*b.computeExposure(stage, claim), 1.0
+		if claim.tier == quota.TierBurst && !route.Set(b.grant.SaturatedStages).Contains(stage) {
+			margin = 0 // a shorter backlog would only let looser requests start early
+		}
 		for index := cost.class*b.stageCount + stage; index < len(servedAt); index += b.stageCount {
 			if level := tables.Overloads[index]; level >= overloadThreshold {
 				// The last term keeps the proportions between floods once the margin has ended.

@@ -26,7 +26,7 @@
 //	backlog * correction * margin <= limit
 //
 // limit is the slack, less what tighter classes will take of it, and less a reserve of 5% to 50%. correction, from 1 to 20, follows the
-// stream's late requests. margin is 1 until requests are refused anyway, and then up to 4. A request that fits its reserved bucket needs only
+// stream's late requests. margin is 1 until requests are refused anyway, and then up to 4, but for a burst only at a saturated stage. A request that fits its reserved bucket needs only
 // backlog <= max(limit, 0.95 * its own slack) for its own class, unless the stage is saturated or its reservation has shrunk.
 //
 // In the example of docs/admission.md, the slack is 5,000 - 40 - 10 - 56 for the rest of its batch = 4,894 ms, and the limit

@@ -5,7 +5,29 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"example.com/vireo/internal/core/quota"
+	"example.com/vireo/internal/protocol/wire"
 )
+
+// The backlog is half of its limit, and the overload is complete.
+func TestMarginAppliesToABurstOnlyAtASaturatedStage(t *testing.T) {
+	for _, test := range []struct {
+		tier            quota.Tier
+		saturatedStages uint32
+		isAdmitted      bool
+	}{{quota.TierBurst, 0, true}, {quota.TierBurst, 1, false}, {quota.TierSurplus, 0, false}} {
+		tables := &wire.AccountGrant{Backlogs: []float32{0.5}, BacklogLimits: []float32{1}, Workers: []float32{1}, Overloads: []float32{1}}
+		var backlogs backlogTable
+		backlogs.reset(&wire.Grant{
+			ClassDeadlinesUs: []int64{2e6}, SetupWork: []float32{0}, Accounts: []*wire.AccountGrant{tables, tables, tables}, SaturatedStages: test.saturatedStages,
+		}, 0)
+		cost := prediction{route: 1}
+		cost.visits[0], cost.work[0] = 1, testWork.Seconds()
+		_, isAdmitted := backlogs.tryAdd(0, &cost, claim{tier: test.tier, correction: 1, amount: 1})
+		require.Equal(t, test.isAdmitted, isAdmitted, "%+v", test)
+	}
+}
 
 func TestClosedLoopThatFitsStopsBeingRefusedAfterABurst(t *testing.T) {
 	const clientCount = 1000 // a second of work
