@@ -58,3 +58,25 @@ func TestShortSilenceOfAWorkerCausesNoCopyOfARequestWithAFailedAttempt(t *testin
 		}
 	}
 }
+
+// Items that were under way at a move arrive after the workers have left. Later ones may come from a host with another roster, which could return them.
+func TestFormerShardWithoutWorkersPassesItemsOnAtOnceOnlyJustAfterTheMove(t *testing.T) {
+	const peerLink LinkID = 9
+	for sinceMove, isPassedOn := range map[time.Duration]bool{20 * time.Millisecond: true, handoverDelay + 20*time.Millisecond: false} {
+		d := startIdleDispatcher(t, newTestChain(pb.EffectMode_EFFECT_MODE_NONE), newHello("a", ""))
+		runWithPeer := func(duration time.Duration) {
+			for end := d.now + duration; d.now < end; d.runWithProbes(time.Millisecond) {
+				d.HandleMessage(d.now, peerLink, &wire.DispatchMessage{Answer: &wire.HostLoad{}})
+			}
+		}
+		d.runFor(10 * time.Millisecond)
+		d.AddPeerLink(peerLink, "y")
+		d.receiveProbe(&wire.Probe{Roster: newTestRoster("y"), Assignment: &wire.Assignment{}})
+		d.CloseLink(d.now, testWorkerLink)
+		d.HandleWorkerMessage(d.now, testWorkerLink+1, &wire.FromWorker{Hello: newHello("a", "")}) // it has a link, and joins elsewhere
+		runWithPeer(sinceMove)
+		d.receive(d.now, 0, []*wire.Item{{Route: []uint32{0}}})
+		runWithPeer(10 * time.Millisecond)
+		require.Equal(t, isPassedOn, d.findReport(wire.ItemKind_ITEM_KIND_WORK) != nil, "%v after the move", sinceMove)
+	}
+}

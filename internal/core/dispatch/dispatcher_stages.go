@@ -52,6 +52,8 @@ type hostedStage struct {
 	canaryMovableAt time.Duration
 	// handoverAt is when a shard that is not active passes its queue on, or Never.
 	handoverAt time.Duration
+	// activeAt is when the shard was last active, or -Never.
+	activeAt time.Duration
 	// cutOffAt is the time since which isCutOffFromWorkers has held, or Never.
 	cutOffAt time.Duration
 	// usedAt is when the stage last had items or workers, or was active.
@@ -136,7 +138,7 @@ func (d *Dispatcher) openStage(now time.Duration, pool *workerPool) *hostedStage
 	}
 	stage := &hostedStage{
 		pool: pool, usedAt: now, claimAt: now, idleClaimAt: now, canaryMovableAt: now, handoverAt: Never, cutOffAt: Never, unservedAt: Never,
-		stalledAt: Never, outputQueues: d.outputQueues,
+		activeAt: -Never, stalledAt: Never, outputQueues: d.outputQueues,
 		scheduler: scheduler.NewStage(d.table.Chain, pool.index, selectPolicy(d.config.ParsePolicy, d.table.Chain)),
 	}
 	stage.isTransactional = []bool{d.getConfig(stage).Effect == pb.EffectMode_EFFECT_MODE_TRANSACTIONAL}
@@ -335,10 +337,15 @@ func (d *Dispatcher) drainStage(now time.Duration, stage *hostedStage) (wakeAt t
 // call. The workers would otherwise follow that backlog, whatever the deadlines of the new requests at the other shard.
 func (d *Dispatcher) handOverQueue(now time.Duration, stage *hostedStage) (wakeAt time.Duration) {
 	shards, id := d.router.shards, stage.pool.stageID
+	if stage.pool.role == wire.ShardRole_SHARD_ROLE_ACTIVE {
+		stage.activeAt = now
+	}
+	// The items that were under way at a move find no worker here, and must not wait for handoverDelay.
+	hasJustLostRole := stage.pool.role != wire.ShardRole_SHARD_ROLE_ACTIVE && now < stage.activeAt+handoverDelay
 	switch {
 	case !stage.scheduler.HasQueued(), d.isServingShard(stage.pool), !shards.IsOutranked(id), !shards.IsReachable(shards.ListShards(id)[0]):
 		stage.handoverAt = Never
-	case now >= stage.handoverAt:
+	case now >= stage.handoverAt, hasJustLostRole && stage.scheduler.LacksWorker():
 		stage.handoverAt = Never
 		d.passOnQueue(now, stage)
 	default:
