@@ -73,8 +73,8 @@ type Controller struct {
 	startedAt, updatedAt, streamsUpdatedAt time.Duration
 	// streamsVersion counts the changes of any streamState.published.
 	streamsVersion uint64
-	// pausedAt is the last time at which a stage was paused.
-	pausedAt time.Duration
+	// pausedAt is the last time at which a stage was paused, and slowedAt the last at which one was paused or slowed.
+	pausedAt, slowedAt time.Duration
 	// tightestDeadline is that of the streams in use.
 	tightestDeadline time.Duration
 
@@ -244,7 +244,8 @@ func (c *Controller) Release(now, stageTime, queueTime time.Duration, ticket Tic
 		// The backlog that a pause leaves does not show that the model is wrong.
 	case !ticket.isRecovered && !ticket.isDelayed && ticket.dueAt > ticket.addedAt:
 		// A restricted stream waits for its own few workers, so less of the other traffic would not have helped it.
-		if stageTime != UnknownStageTime && (stream.blockedAt == 0 || ticket.addedAt > stream.blockedAt+grantLifetime) {
+		isRestricted := stream.blockedAt > 0 && ticket.addedAt <= stream.blockedAt+grantLifetime
+		if stageTime != UnknownStageTime && !isRestricted && !c.isAffectedBySlowdown(ticket.addedAt) {
 			stream.outcomes[SelectTier(ticket.kind)].record(now-ticket.dueAt, queueTime, platformDelay)
 		}
 		hasWaitedLong := float64(queueTime) > slowOutcomeShare*float64(ticket.dueAt-ticket.addedAt)
@@ -269,6 +270,12 @@ func (c *Controller) Release(now, stageTime, queueTime time.Duration, ticket Tic
 	c.payloads.remove(platformDelay, ticket.payload)
 	stream.load.requestBytes.add(float64(ticket.payloadBytes+requestOverheadBytes), 1)
 	c.platform.finishedBytes += float64(ticket.payloadBytes + requestOverheadBytes)
+}
+
+// isAffectedBySlowdown reports whether a request that arrived at arrivedAt may have met the last sudden fall of a stage's throughput, or
+// its backlog. Its miss shows no shortage. A slowdown that lasts soon becomes the recent throughput, and the misses then count.
+func (c *Controller) isAffectedBySlowdown(arrivedAt time.Duration) bool {
+	return c.slowedAt > 0 && arrivedAt <= c.slowedAt+grantLifetime
 }
 
 // ListOverloadedStages returns the stages of every route that has an overloaded stage.
@@ -307,8 +314,11 @@ func (c *Controller) advanceQueues(now time.Duration, state State) {
 	kept := computeDecay(elapsed, rateSeconds)
 	for stage := range c.queues {
 		queue, costs := &c.queues[stage], &c.capacity.stages[stage]
-		if queue.isPaused(now, slices.Max(costs.runTimes)) {
+		if queue.exceedsBatchGaps(now-queue.completedAt, slices.Max(costs.runTimes)) {
 			c.pausedAt = now
+		}
+		if queue.exceedsBatchGaps(now-queue.keptUpAt, slices.Max(costs.runTimes)) {
+			c.slowedAt = now
 		}
 		if stage < len(state.Load.Stages) {
 			queue.observeLoad(now, state.Load.Stages[stage])
@@ -316,7 +326,7 @@ func (c *Controller) advanceQueues(now time.Duration, state State) {
 			c.markBlockedStreams(now, queue.load.BlockedStreams)
 		}
 		queue.recentWork, queue.recentItemWork = kept*queue.recentWork, kept*queue.recentItemWork
-		queue.recentSlowCount *= kept
+		queue.recentSlowCount, queue.recentCompletions = kept*queue.recentSlowCount, kept*queue.recentCompletions
 		queuedWork := queue.load.QueuedWork.Seconds() + float64(queue.load.Queued)*queue.setupWork.getValue(costs.setupWork[0])
 		queue.recentWait += (1 - kept) * (queuedWork/cmp.Or(queue.load.Workers, 1) - queue.recentWait)
 		floats.Scale(kept, queue.classVisits)

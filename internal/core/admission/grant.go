@@ -68,8 +68,12 @@ func (c *Controller) Grant(now time.Duration, gatewayID int, demand *wire.Demand
 
 func (c *Controller) recordDemand(now time.Duration, demand *wire.Demand) {
 	c.adoptClasses(now, demand.Classes)
+	refusalWeight := 1 / float64(c.poolCellCount) // the cell's outcomes are that share of the partition's
+	if c.isAffectedBySlowdown(now) {
+		refusalWeight = 0
+	}
 	for stage := range c.queues {
-		c.queues[stage].recordAdmissions(demand.Classes, stage, c.capacity.deadlinesUs, 1/float64(c.poolCellCount))
+		c.queues[stage].recordAdmissions(demand.Classes, stage, c.capacity.deadlinesUs, refusalWeight)
 	}
 	for _, limited := range demand.LimitedStreams {
 		if index := int(limited.Stream); index < len(c.streams) {

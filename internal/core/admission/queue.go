@@ -17,6 +17,8 @@ const (
 	minOverloadSeconds = 0.2
 	// A stage is paused once it has completed nothing for pauseBatchGaps times the mean gap between two results.
 	pauseBatchGaps = 10
+	// It is slowed once it is as far behind slowedRateShare of its recent throughput. A service that stalls seldom stops all of its batches.
+	slowedRateShare = 2.0 / 3
 	// A stage without workers is expected to stay so for outageFactor times as long as it has been. Lost workers seldom return sooner.
 	outageFactor = 4
 )
@@ -33,8 +35,10 @@ type stageQueue struct {
 	workersSeenAt, servedAt time.Duration
 	// progressedAt is the last time at which it had a usable worker, and had completed an item or had no queue.
 	progressedAt time.Duration
-	// completedAt is the last time at which it had completed an item.
-	completedAt time.Duration
+	// completedAt is the last time at which it had completed an item. At slowedRateShare, it would have completed all of them by keptUpAt.
+	completedAt, keptUpAt time.Duration
+	// recentCompletions counts those items, and decays with rateSeconds.
+	recentCompletions float64
 
 	// These are means over the admitted requests. itemWork is by class, and has no setup.
 	itemWork  []movingMean
@@ -83,8 +87,8 @@ type classQueue struct {
 // isInUse reports whether the class has recent traffic or queued work.
 func (c *classQueue) isInUse() bool { return c.workRate > minimumWork || c.measured > 0 }
 
-// recordAdmissions takes the values at stage from traffic. The cell's outcomes are cellShare of the partition's.
-func (q *stageQueue) recordAdmissions(traffic []*wire.ClassDemand, stage int, deadlinesUs []int64, cellShare float64) {
+// recordAdmissions takes the values at stage from traffic. Each refusal counts refusalWeight times for the quota.
+func (q *stageQueue) recordAdmissions(traffic []*wire.ClassDemand, stage int, deadlinesUs []int64, refusalWeight float64) {
 	getValue := func(list []float32) float64 {
 		if stage >= len(list) {
 			return 0
@@ -98,7 +102,7 @@ func (q *stageQueue) recordAdmissions(traffic []*wire.ClassDemand, stage int, de
 			classes[class].addedWork += getValue(row.AdmittedWork)
 			classes[class].blockedWork += getValue(row.BlockedWork)
 		}
-		if count := cellShare * getValue(row.RefusedReserved); count > 0 {
+		if count := refusalWeight * getValue(row.RefusedReserved); count > 0 {
 			q.resource.Record(quota.TierReserved, wire.FromMicroseconds(deadlinesUs[class]), quota.Outcomes{Requests: count, Refusals: count})
 		}
 		q.itemWork[class].add(getValue(row.ItemWork), getValue(row.Visits))
@@ -126,7 +130,7 @@ func (q *stageQueue) observeLoad(now time.Duration, load scheduler.StageLoad) {
 		q.progressedAt = now
 	}
 	if load.CompletedItems != q.load.CompletedItems {
-		q.completedAt = now
+		q.recordCompletions(now, load)
 	}
 	q.load = load
 	if workers := load.Workers; workers > 0 {
@@ -138,6 +142,18 @@ func (q *stageQueue) observeLoad(now time.Duration, load scheduler.StageLoad) {
 	}
 }
 
+// recordCompletions precedes the update of q.load. A stage without a queue is never behind, since it has only run out of work.
+func (q *stageQueue) recordCompletions(now time.Duration, load scheduler.StageLoad) {
+	count := float64(load.CompletedItems - min(q.load.CompletedItems, load.CompletedItems))
+	coveredSeconds := rateSeconds * count / (slowedRateShare * q.recentCompletions)
+	if load.Queued > 0 && coveredSeconds < (now-q.keptUpAt).Seconds() {
+		q.keptUpAt += time.Duration(coveredSeconds * float64(time.Second))
+	} else {
+		q.keptUpAt = now
+	}
+	q.completedAt, q.recentCompletions = now, q.recentCompletions+count
+}
+
 func (q *stageQueue) isOverloaded() bool {
 	return slices.ContainsFunc(q.accounts[quota.TierSurplus], func(class classQueue) bool { return class.currentOverload > overloadThreshold })
 }
@@ -147,10 +163,10 @@ func (q *stageQueue) isSaturated() bool {
 	return q.accounts[quota.TierSurplus][q.findLoosestClass(quota.TierSurplus)].fill > 0.5
 }
 
-// isPaused reports whether the stage has completed nothing for longer than the gaps between batches of runTime seconds explain.
-func (q *stageQueue) isPaused(now time.Duration, runTime float64) bool {
+// exceedsBatchGaps reports whether a delay of the stage's results is longer than the gaps between batches of runTime seconds explain.
+func (q *stageQueue) exceedsBatchGaps(delay time.Duration, runTime float64) bool {
 	busyWorkers := min(q.recentWork/rateSeconds, q.workers)
-	return busyWorkers >= 1 && (now-q.completedAt-loadLag).Seconds() > pauseBatchGaps*runTime/busyWorkers
+	return busyWorkers >= 1 && (delay-loadLag).Seconds() > pauseBatchGaps*runTime/busyWorkers
 }
 
 // getStallTime returns the seconds for which the stage has made no progress, beyond what a batch of

@@ -61,3 +61,35 @@ func TestStallBesideASpareWorkerCountsAMinDeadlineOnlyInUse(t *testing.T) {
 		require.Equal(t, isMinDeadlineUsed, refusal.Code != "")
 	}
 }
+
+// newBusyCell has a reserved stream with a deadline of 250 ms, which has used 80% of 60 workers for three seconds.
+func newBusyCell() (c *testCell, rates []float64) {
+	chain := newTestChain(3200)
+	chain.Streams[0].DeadlineUs = 250_000
+	c, rates = newTestCell(chain, 4*testWorkers), []float64{3200}
+	c.hiddenDelay = 150 * time.Millisecond
+	c.run(3*time.Second, rates)
+	return c, rates
+}
+
+func TestRepeatedPartialStallsStartNoQuota(t *testing.T) {
+	c, rates := newBusyCell()
+	for range 8 {
+		c.work = 5 * testWork
+		c.run(200*time.Millisecond, rates)
+		c.work = testWork
+		c.run(time.Second, rates)
+		require.Empty(t, c.controller.ListQuotas())
+	}
+	require.Greater(t, c.lateCounts[0], 1000)
+}
+
+func TestMissesCountAgainWhileASlowdownLasts(t *testing.T) {
+	c, rates := newBusyCell()
+	require.False(t, c.controller.isAffectedBySlowdown(c.now))
+	c.work = 3 * testWork
+	c.run(500*time.Millisecond, rates)
+	require.True(t, c.controller.isAffectedBySlowdown(c.now))
+	c.run(2500*time.Millisecond, rates)
+	require.False(t, c.controller.isAffectedBySlowdown(c.now))
+}
