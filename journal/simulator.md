@@ -86,7 +86,7 @@ Shares of 10 to 25% fit about equally, so 12% is a choice. The replayed runs nee
 
 | round trip, commit | 800 | fused at 750 | machines that it resembles |
 | --- | --- | --- | --- |
-| 2.1, 3.5 ms (`--delays shared`) | 97.8 to 99.9% | 98.4 to 99.9% | steal of 5 to 7: 98.7 to 99.4%, and 99.5% fused |
+| 2.1, 3.5 ms (`--delays shared`, before [its calibration](simulator-calibration.md)) | 97.8 to 99.9% | 98.4 to 99.9% | steal of 5 to 7: 98.7 to 99.4%, and 99.5% fused |
 | 2.6, 3.8 ms | 95.7 to 99.2% | 98.2 to 99.8% | |
 | 3.6, 6 ms | 84 to 89% | 95 to 98% | steal of 9 to 10: 90.5% and 94.9% |
 | 4.4, 9 ms | 39 to 54% | 88 to 91% | steal of 10 to 18: 55 to 64%, and 65 to 87% |

@@ -20,7 +20,7 @@ const maxCostFactor = 100
 const zonesUsage = "spread the nodes of each role over this `number` of zones, named a, b, c and so on"
 
 // delayFlagNames are the flags that --delays sets.
-var delayFlagNames = []string{"round-trip", "commit-delay", "jitter", "fixed-share", "host-spread", "slow-share", "worker-steal", "client-linger"}
+var delayFlagNames = []string{"round-trip", "commit-delay", "jitter", "fixed-share", "host-spread", "host-interval", "slow-share", "worker-steal", "client-linger"}
 
 // platformFlags fills a sim.Platform.
 type platformFlags struct {
@@ -40,7 +40,8 @@ func addPlatformFlags(flags *pflag.FlagSet, platform *sim.Platform) *platformFla
 	flags.Float64Var(&platform.FixedShare, "fixed-share", platform.FixedShare, "`share` of those medians that does not vary")
 	flags.Float64Var(&platform.Jitter, "jitter", platform.Jitter, "sigma of the log-normal factor on the rest of each network and commit delay")
 	flags.Float64Var(&platform.HostSpread, "host-spread", platform.HostSpread,
-		"sigma of a log-normal factor on delays that each machine keeps for a run")
+		"sigma of a log-normal factor on delays that each machine keeps for --host-interval")
+	flags.DurationVar(&platform.HostInterval, "host-interval", platform.HostInterval, "mean time between the changes of that factor; 0 for none")
 	flags.Float64Var(&platform.SlowShare, "slow-share", platform.SlowShare,
 		"`share` of the time that each machine spends in slow periods of 50 to 500ms")
 	flags.Float64Var(&platform.WorkerSteal, "worker-steal", platform.WorkerSteal, "mean `share` by which busy hosts lengthen the handlers")

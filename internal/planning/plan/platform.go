@@ -18,8 +18,10 @@ const (
 	maxLoopUtilization = 0.6
 	// typicalPartitionSlots is about what EstimateReplicas returns for the reference without bursts. Connections grow with the square of a partition.
 	typicalPartitionSlots = 700
-	minGatewayCount       = 2
-	maxGatewayCores       = 8
+	// followerStealRatio is typical on shared hosts, where a leader takes the quietest of its cell; see journal/simulator-calibration.md.
+	followerStealRatio = 0.35
+	minGatewayCount    = 2
+	maxGatewayCores    = 8
 	// A probe measures about probeRequests, within these times.
 	probeRequests, minProbeSeconds, maxProbeSeconds = 100_000, 2, 10
 	// Beyond these counts in one partition, which Options can raise, the load of a node is extrapolated.
@@ -114,7 +116,7 @@ func (p *probe) addNodes(stageCount int) bool {
 	hostCount := countNodes(hosts.total)
 	switch {
 	case p.cells > previous.cells:
-	case p.dispatchers == 0 && hostCount <= p.options.getZoneLoss().countFollowers()*p.cells && hosts.highest <= 1:
+	case p.dispatchers == 0 && hostCount <= p.options.getZoneLoss().countFollowers()*p.cells && hosts.highest <= p.getFollowerLoadLimit():
 	case p.dispatchers < hostCount+spareHostCount:
 		p.dispatchers = hostCount + spareHostCount
 	// Stages do not spread evenly. With one host for each beside the others, further ones would not help.
@@ -122,6 +124,14 @@ func (p *probe) addNodes(stageCount int) bool {
 		p.dispatchers = min(p.dispatchers+max(p.dispatchers/4, 1), hostCount+stageCount)
 	}
 	return p.topology != previous
+}
+
+// getFollowerLoadLimit returns the load up to which a follower dispatches.
+func (p *probe) getFollowerLoadLimit() float64 {
+	if p.options.Platform.HostInterval > 0 {
+		return 1 - followerStealRatio
+	}
+	return 1
 }
 
 // roleLoad is in multiples of what one node can carry.

@@ -2,6 +2,7 @@ package plan
 
 import (
 	"cmp"
+	"maps"
 	"math"
 	"slices"
 
@@ -46,19 +47,19 @@ func selectSeeds(config sim.Config, cellCount, count int) ([]uint64, error) {
 	return seeds[:count], nil
 }
 
-// listTypicalSeeds returns the count planning seeds whose hosts are nearest to the mean. No number of
-// replicas makes up for a leader's long slow period, which would weigh far more in a short run than in a day.
+// listTypicalSeeds returns the count planning seeds whose hosts are nearest to the median. No number of replicas makes
+// up for a leader's long slow period. A few of those dominate the mean, so a short run that reaches it has one.
 func listTypicalSeeds(config sim.Config, cellCount, count int) (seeds []uint64) {
 	config.Workload = config.Workload.Clone()
-	contentions, mean := map[uint64]float64{}, 0.0
+	contentions := map[uint64]float64{}
 	for offset := range uint64(count * hostCandidatesPerSeed) {
 		seed := firstPlanningSeed + offset
 		config.Workload.Seed = seed
 		seeds, contentions[seed] = append(seeds, seed), config.ComputeContention(cellCount)
-		mean += contentions[seed] / float64(count*hostCandidatesPerSeed)
 	}
+	median := slices.Sorted(maps.Values(contentions))[len(seeds)/2]
 	slices.SortStableFunc(seeds, func(a, b uint64) int {
-		return cmp.Compare(math.Abs(contentions[a]-mean), math.Abs(contentions[b]-mean))
+		return cmp.Compare(math.Abs(contentions[a]-median), math.Abs(contentions[b]-median))
 	})
 	return seeds[:count]
 }

@@ -1,6 +1,7 @@
 package plan
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -28,18 +29,18 @@ func TestPlanningSeedsHaveHigherPeaksThanMostOthers(t *testing.T) {
 	require.LessOrEqual(t, higherCount, 2, "of 20 other seeds have a higher peak")
 }
 
-func TestPlanningSeedsHaveTheContentionOfALongRun(t *testing.T) {
+func TestPlanningSeedsHaveTheContentionOfAMedianRun(t *testing.T) {
 	config := sim.Config{Workload: loadWorkload(t, "demo"), Platform: sim.NewSharedPlatform()}
 	seeds, err := selectSeeds(config, 4, 3)
 	require.NoError(t, err)
 
-	const otherCount = 500
-	long, mean := sim.Config{Workload: config.Workload.Clone(), Platform: config.Platform}, 0.0
-	long.Workload.DurationSeconds = 600
-	for long.Workload.Seed = range uint64(otherCount) {
-		mean += long.ComputeContention(4) / otherCount
+	others := make([]float64, 2000)
+	for seed := range others {
+		config.Workload.Seed = uint64(seed)
+		others[seed] = config.ComputeContention(4)
 	}
+	slices.Sort(others)
 	for _, config.Workload.Seed = range seeds {
-		require.InEpsilon(t, mean, config.ComputeContention(4), 0.1)
+		require.InEpsilon(t, others[len(others)/2], config.ComputeContention(4), 0.1)
 	}
 }

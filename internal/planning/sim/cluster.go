@@ -140,6 +140,9 @@ func (c *cluster) run(ctx context.Context) error {
 	for _, cell := range c.cells {
 		cell.electLeader()
 	}
+	if c.config.Platform.HostInterval > 0 {
+		c.repeat(hostStep, c.changeHosts)
+	}
 	c.scheduleFaults()
 	c.scheduleDisturbances()
 	if c.hasPartitions() {

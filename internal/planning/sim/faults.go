@@ -167,10 +167,14 @@ func (w *worker) injectFault(fault workload.Fault, end time.Duration) {
 }
 
 func (w *worker) slowDown(factor float64, end time.Duration) {
+	w.scaleHandlers(factor)
+	w.cluster.schedule(end, func() { w.scaleHandlers(1 / factor) })
+}
+
+func (w *worker) scaleHandlers(factor float64) {
 	for _, slowed := range w.slots {
 		for _, replica := range slowed.replicas {
 			replica.Slowdown *= factor
-			w.cluster.schedule(end, func() { replica.Slowdown /= factor })
 		}
 	}
 }

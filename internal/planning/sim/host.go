@@ -2,6 +2,7 @@ package sim
 
 import (
 	"maps"
+	"math"
 	"slices"
 	"time"
 
@@ -59,6 +60,7 @@ func (c *cluster) startHost(n *node) {
 
 func (h *host) measureLoad() {
 	h.core.SetUtilization(float64(h.busyTime)/float64(dispatch.LoadInterval), 0)
+	h.core.LimitLoad(math.Inf(1), h.machine.contention.stealRatio)
 	h.busyTime = 0
 }
 

@@ -38,8 +38,8 @@ func (m *machine) findRunTime(at time.Duration) time.Duration {
 
 // contention is how the other tenants of a host lengthen one machine's half of each delay.
 type contention struct {
-	// baseFactor is constant, because a host's load changes more slowly than a run lasts.
-	baseFactor float64
+	// baseFactor is constant, and stealRatio is 0, without Platform.HostInterval.
+	baseFactor, stealRatio float64
 	// slowdown is a further factor from slowFrom to slowUntil, the current or the next slow period.
 	slowdown            float64
 	slowFrom, slowUntil time.Duration
@@ -47,8 +47,8 @@ type contention struct {
 	// zone is empty without Platform.ZoneCount. delayFault is nil unless the machine is the target of one.
 	zone       string
 	delayFault *delayFault
-	// random belongs to this machine, so that its periods do not depend on the traffic.
-	random *rand.Rand
+	// The generators belong to this machine, so that its periods and factors do not depend on the traffic.
+	random, hostRandom *rand.Rand
 }
 
 type machineRole uint64
@@ -66,6 +66,7 @@ func (c *Config) newContention(role machineRole, index int) *contention {
 	key, platform := uint64(role)<<32|uint64(index), &c.Platform
 	random := rand.New(rand.NewPCG(c.Workload.Seed, key*goldenRatio))
 	added := &contention{baseFactor: math.Exp(platform.HostSpread * random.NormFloat64()), random: random}
+	added.hostRandom = rand.New(rand.NewPCG(c.Workload.Seed, ^key*goldenRatio))
 	added.slowFrom, added.slowUntil = workload.Never, workload.Never
 	added.zone = workload.GetZoneName(index, platform.ZoneCount)
 	if share := platform.SlowShare; share > 0 {
@@ -75,41 +76,54 @@ func (c *Config) newContention(role machineRole, index int) *contention {
 	return added
 }
 
-// addContendedWorker adds a worker whose handlers lose time to its host's other tenants. That
-// loss is WorkerSteal on average, and proportional to the square of the machine's factor on delays.
+// addContendedWorker adds a worker whose handlers lose time to its host's other tenants.
 func (c *cluster) addContendedWorker(placement workload.Placement) *worker {
 	c.addWorker(placement)
-	added, platform := c.workers[len(c.workers)-1], &c.config.Platform
-	factor, meanSquare := added.contention.baseFactor, math.Exp(2*platform.HostSpread*platform.HostSpread)
-	for _, runner := range added.slots {
-		for _, replica := range runner.replicas {
-			replica.Slowdown *= 1 + platform.WorkerSteal*factor*factor/meanSquare
-		}
-	}
+	added := c.workers[len(c.workers)-1]
+	added.scaleHandlers(c.config.Platform.computeHandlerSlowdown(added.contention))
 	return added
+}
+
+// computeHandlerSlowdown returns 1 + WorkerSteal on average. The excess is proportional to the machine's baseFactor.
+func (p *Platform) computeHandlerSlowdown(machine *contention) float64 {
+	return 1 + p.WorkerSteal*machine.baseFactor/math.Exp(p.HostSpread*p.HostSpread/2)
 }
 
 // ComputeContention measures, without simulating, how slow the seed makes the machines that a request cannot
 // avoid: the leaders and the gateways. It is the sum of the mean squares of their factors on delays.
 func (c *Config) ComputeContention(cellCount int) (sum float64) {
-	var machines []*contention
 	for index := range c.Platform.GatewayCount {
-		machines = append(machines, c.newContention(roleGateway, index))
+		sum += c.computeMeanSquare(c.newContention(roleGateway, index))
 	}
 	for index := range cellCount {
-		machines = append(machines, slices.MinFunc(c.listMemberContentions(index), compareBaseFactors))
-	}
-	start, end := c.Workload.Warmup(), c.Workload.End()
-	for _, m := range machines {
-		meanSquare := 1.0
-		for m.slowUntil < end {
-			m.drawNextPeriod()
-			overlap := max(min(m.slowUntil, end)-max(m.slowFrom, start), 0)
-			meanSquare += (m.slowdown*m.slowdown - 1) * float64(overlap) / float64(end-start)
-		}
-		sum += m.baseFactor * m.baseFactor * meanSquare
+		sum += c.computeMeanSquare(c.listMemberContentions(index)...)
 	}
 	return sum
+}
+
+// computeMeanSquare returns that of the least busy of candidates, in the measured interval.
+func (c *Config) computeMeanSquare(candidates ...*contention) float64 {
+	start, end := c.Workload.Warmup(), c.Workload.End()
+	computeShare := func(from, until time.Duration) float64 {
+		return float64(max(min(until, end)-max(from, start), 0)) / float64(end-start)
+	}
+	m, slowSquare := slices.MinFunc(candidates, compareBaseFactors), 1.0
+	for m.slowUntil < end {
+		m.drawNextPeriod()
+		slowSquare += (m.slowdown*m.slowdown - 1) * computeShare(m.slowFrom, m.slowUntil)
+	}
+	if c.Platform.HostInterval == 0 {
+		return m.baseFactor * m.baseFactor * slowSquare
+	}
+	var baseSquare float64
+	for at := -startupTime; at < end; at += hostStep {
+		for _, candidate := range candidates {
+			candidate.stepHost(&c.Platform)
+		}
+		factor := slices.MinFunc(candidates, compareBaseFactors).baseFactor
+		baseSquare += factor * factor * computeShare(at, at+hostStep)
+	}
+	return baseSquare * slowSquare
 }
 
 func (c *Config) listMemberContentions(cellIndex int) (members []*contention) {

@@ -8,6 +8,14 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
+// newConstantHostPlatform has only the parameters that FitPlatform sets, with the values of journal/simulator.md.
+func newConstantHostPlatform() Platform {
+	platform := NewLocalPlatform()
+	platform.RoundTrip, platform.Commit = 2100*time.Microsecond, 3500*time.Microsecond
+	platform.Jitter, platform.HostSpread, platform.SlowShare = 0.25, 0.3, 0.12
+	return platform
+}
+
 func newContendedCluster(t *testing.T) *cluster {
 	config := newDemoConfig(t)
 	config.Platform = NewSharedPlatform()
@@ -15,7 +23,9 @@ func newContendedCluster(t *testing.T) *cluster {
 }
 
 func TestContentionReproducesTheRecordedTrips(t *testing.T) {
-	c := newContendedCluster(t)
+	config := newDemoConfig(t)
+	config.Platform = newConstantHostPlatform()
+	c := newCluster(&config)
 	var tripsMs []float64
 	for index := range 300 {
 		toWorker, _ := c.newLinks(c.config.newContention(roleDispatcher, index), c.config.newContention(roleWorker, index))

@@ -29,8 +29,9 @@ type Platform struct {
 	// Jitter is the sigma of the log-normal factor on the rest of each delay,
 	// whose 99th percentile is exp(2.33 * Jitter) times its median.
 	Jitter float64
-	// HostSpread is the sigma of a log-normal factor that each machine keeps for the whole run.
-	HostSpread float64
+	// HostSpread is the sigma of a log-normal factor that each machine keeps for HostInterval on average, or for the whole run if that is 0.
+	HostSpread   float64
+	HostInterval time.Duration
 	// SlowShare is the share of the time that each machine spends in slow periods of 50 to 500 ms.
 	SlowShare float64
 	// WorkerSteal is the mean share by which other tenants lengthen a handler. HostSpread divides it between the machines.
@@ -75,9 +76,9 @@ const SharedCostFactor = 1.7
 // see journal/simulator-calibration.md.
 func NewSharedPlatform() Platform {
 	platform := NewLocalPlatform()
-	platform.RoundTrip, platform.Commit = 2100*time.Microsecond, 2700*time.Microsecond
-	platform.FixedShare, platform.Jitter, platform.HostSpread, platform.SlowShare = 0.5, 0.75, 0.55, 0.07
-	platform.WorkerSteal, platform.ClientLinger = 0.05, time.Millisecond
+	platform.RoundTrip, platform.Commit = 2300*time.Microsecond, 2700*time.Microsecond
+	platform.FixedShare, platform.Jitter, platform.HostSpread, platform.SlowShare = 0.45, 0.7, 0.75, 0.05
+	platform.HostInterval, platform.WorkerSteal, platform.ClientLinger = 14*time.Second, 0.05, time.Millisecond
 	return platform
 }
 
@@ -105,6 +106,9 @@ func (p Platform) Validate() error {
 	}
 	if !(p.FixedShare >= 0 && p.FixedShare <= 1) || !(p.WorkerSteal >= 0 && p.WorkerSteal <= 1) {
 		return fmt.Errorf("fixed share %g and worker steal %g must each be between 0 and 1", p.FixedShare, p.WorkerSteal)
+	}
+	if p.HostInterval != 0 && p.HostInterval < hostStep {
+		return fmt.Errorf("host interval must be 0 or at least %v, got %v", hostStep, p.HostInterval)
 	}
 	if p.ClientLinger < 0 || p.ClientLinger > time.Minute {
 		return fmt.Errorf("client linger must be between 0 and 1m, got %v", p.ClientLinger)
