@@ -67,7 +67,7 @@ A real shard on a busy host loses most of its traffic and its slots, and the res
 
 ## The planner
 
-At first it found no fleet for `reference` or `demo`. Two changes followed:
+At first it found no fleet for `demo`, and none of up to 1,789 slots for `reference`. Two changes followed:
 
 - **Its seeds have hosts of median load.** The mean of their measure is dominated by rare slow periods, so a short run that reached it usually had one.
 - **It had advised no dispatchers,** and followers at up to 58% of their loop. A leader takes the quietest host of its cell, so the followers' steal ratio is about 0.35, and [such a layout failed on VMs](machines-on-vms.md).
@@ -76,7 +76,7 @@ At first it found no fleet for `reference` or `demo`. Two changes followed:
 With `--machine-cores 8`, it then advises four cells, five dispatchers, two gateways, and 1,020 slots before rounding. That is more than the 840 that held two seeds of three on VMs, and has not run there.
 **The size is coarse.** 903 to 1,012 slots failed the first seed, while 800 held all three in a separate run with 2% higher costs, so near 99% the verdict does not rise with the fleet. The search for workers of one stage was stopped unfinished.
 
-[K16 and K25](bugs/K16-K25-misses-on-shared-hosts.md) stay open. The plan for `demo` misses three seeds of ten, with 97.9 to 98.98%, and 48 replicas miss five.
+[K16 and K25](bugs/K16-K25-misses-on-shared-hosts.md) stay open. The plan for `demo` misses five seeds of ten, with 98.1 to 98.9%, and 48 replicas miss four.
 
 ## What failed
 
