@@ -65,10 +65,6 @@ func (s *Stage) countQueued(sign int, request *Request) {
 		s.background.queuedWork += time.Duration(sign) * request.cost
 		return
 	}
-	if request.isBatchedLong && sign < 0 {
-		request.isBatchedLong = false
-		s.batchedLongCount--
-	}
 	s.queuedCount += sign
 	s.queuedWork += time.Duration(sign) * request.cost
 	s.queuedOwnWork += time.Duration(sign) * request.ownCost

@@ -13,7 +13,6 @@ const blockingDivisor = 3
 
 // longQueue holds the requests that would block a worker for much of a tighter deadline even if they ran alone, or whose cost is unknown.
 // Batches are not preempted, so these run only on the workers that the reserved traffic with such deadlines leaves.
-// While there is such a worker for each of them, they wait with the other requests instead, and share their batches.
 type longQueue struct {
 	// requests is ordered like deadlineQueue.waiting.
 	requests RequestHeap
@@ -50,28 +49,13 @@ func (c *classActivity) isBlockedBy(request *Request) bool {
 // hasWorkerForLong reports whether the first long request may start. One always may, so that none starves.
 func (q *deadlineQueue) hasWorkerForLong() bool {
 	q.long.running = slices.DeleteFunc(q.long.running, longBatch.hasEnded)
-	request := q.long.requests.Peek()
+	stage, request, demand := q.pool.stage, q.long.requests.Peek(), 0.0
 	if request.isUnmeasured && request.Tier != quota.TierSurplus && !q.long.isRunning(request.Stream) {
 		return true // it is probably short, and must not wait for the long requests of other streams
 	}
 	if request.isUnmeasured && !request.IsBackground && !slices.ContainsFunc(q.long.running, func(batch longBatch) bool { return !batch.isBackground }) {
 		return true
 	}
-	return len(q.long.running) == 0 || q.countWorkersForLong(request) >= 1
-}
-
-// canBatchLong reports whether a long request may wait with the others. That saves most of a setup, but any worker may then start it.
-func (q *deadlineQueue) canBatchLong(request *Request) bool {
-	if request.cost > efficientItemTimeShare*q.plan.batchCost {
-		return false
-	}
-	q.long.running = slices.DeleteFunc(q.long.running, longBatch.hasEnded)
-	return q.countWorkersForLong(request) >= float64(len(q.long.requests)+1)
-}
-
-// countWorkersForLong returns the number of further workers that request may block.
-func (q *deadlineQueue) countWorkersForLong(request *Request) float64 {
-	stage, demand := q.pool.stage, 0.0
 	for index := range stage.classes {
 		class := &stage.classes[index]
 		if class.reservedWork > 0 && class.isBlockedBy(request) && (request.Tier != quota.TierReserved || uint8(index) < request.class) {
@@ -81,7 +65,7 @@ func (q *deadlineQueue) countWorkersForLong(request *Request) float64 {
 	if request.IsBackground {
 		demand = max(demand, stage.estimateForegroundDemand())
 	}
-	return float64(stage.usableWorkers-len(q.long.running)-stage.batchedLongCount) - demand - math.Sqrt(demand)
+	return len(q.long.running) == 0 || float64(len(q.long.running)+1) <= float64(stage.usableWorkers)-demand-math.Sqrt(demand)
 }
 
 // tryFillLongBatch gives the builder's worker a long request if that is the most urgent one, or if hasOtherBatch is false.
@@ -107,11 +91,6 @@ func (q *deadlineQueue) tryFillLongBatch(now time.Duration, builder *BatchBuilde
 	request.History.EarlierWait += now - request.enqueuedAt
 	request.History.PlannedSlack = 0
 	builder.Add(request)
-	q.recordLongBatch(builder.worker, request)
+	q.long.running = append(q.long.running, longBatch{builder.worker, q.pool.stage.lastBatchID + 1, request.Stream, request.IsBackground})
 	return true
-}
-
-// recordLongBatch counts the next batch of the stage, which has request and goes to worker.
-func (q *deadlineQueue) recordLongBatch(worker *Worker, request *Request) {
-	q.long.running = append(q.long.running, longBatch{worker, q.pool.stage.lastBatchID + 1, request.Stream, request.IsBackground})
 }

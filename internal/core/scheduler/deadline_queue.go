@@ -114,18 +114,14 @@ func (q *deadlineQueue) Push(now time.Duration, request *Request) (stageDeadline
 	}
 	stageDeadline = now + plan.getSetup(request) + request.cost + itemTime
 	request.isUnmeasured = q.isUnmeasured(now, request)
-	isLong := q.isLong(request)
-	if request.isUnmeasured || isLong && !q.canBatchLong(request) {
+	if request.isUnmeasured || q.isLong(request) {
 		q.long.requests.Push(latestStart+request.deferral, request)
 		q.heldUntil = 0
 		return stageDeadline
 	}
-	if request.isBatchedLong = isLong; isLong {
-		stage.batchedLongCount++
-	}
 	need := computeNeed(request.cost, request.cost+itemTime, q.pool.stage.maxBatch)
 	q.missingNeed -= need
-	if request.Tier != quota.TierSurplus && !isLong {
+	if request.Tier != quota.TierSurplus {
 		stage.classes[request.class].reservedWork += float64(request.cost) + need*float64(plan.batchCost)
 	}
 	if request.class == plan.UrgentClass {
@@ -232,9 +228,6 @@ func (q *deadlineQueue) commitCandidate(now time.Duration) {
 			stage.delays.addSincePlan(request.Deadline-c.builder.resultBase+max(wait-maxRecordedWait, 0), request.History)
 		}
 		request.History.PlannedSlack = request.Deadline - c.builder.resultBase - c.runTime
-	}
-	if index := slices.IndexFunc(c.builder.requests, func(request *Request) bool { return request.isBatchedLong }); index >= 0 {
-		q.recordLongBatch(c.builder.worker, c.builder.requests[index])
 	}
 	q.waiting.removeAll(c.indexes)
 	q.dispatchedAt = now

@@ -103,8 +103,6 @@ type Request struct {
 	infeasibleAt time.Duration
 	// deferral is how much later than its key the request is ordered in an orderedQueue.
 	deferral time.Duration
-	// isBatchedLong means that the request is long, but is queued outside the longQueue.
-	isBatchedLong bool
 }
 
 // History is what a request carries from stage to stage. It refers to no clock.
@@ -188,10 +186,10 @@ func (s *Stage) TakeQueued(now time.Duration) []*Request {
 		}
 	}
 	for _, request := range requests {
-		request.visit, request.isBatchedLong = visitID{}, false
+		request.visit = visitID{}
 		request.History.EarlierWait += now - request.enqueuedAt
 	}
-	s.queuedCount, s.batchedLongCount, s.queuedWork, s.queuedOwnWork = 0, 0, 0, 0
+	s.queuedCount, s.queuedWork, s.queuedOwnWork = 0, 0, 0
 	s.queuedClasses, s.queuedDue, s.surplus = nil, nil, queuedSurplus{}
 	s.background.queuedCount, s.background.queuedWork = 0, 0
 	return requests

@@ -46,8 +46,6 @@ type Stage struct {
 	queuedCount   int
 	queuedWork    time.Duration
 	queuedClasses classLoads
-	// batchedLongCount counts those with Request.isBatchedLong.
-	batchedLongCount int
 	// queuedOwnWork is the part of queuedWork at this stage, and queuedDue covers the loose requests.
 	queuedOwnWork time.Duration
 	queuedDue     dueGroups
