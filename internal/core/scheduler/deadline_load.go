@@ -38,6 +38,9 @@ const (
 	// starve the others. So the price also rises with the tailRisk above normalTailRisk, to the power
 	// tailRiskExponent. That applies in full from a backlog of tailRiskBacklog.
 	normalTailRisk, tailRiskExponent, tailRiskBacklog = 0.02, 1.5, 0.02
+	// Shared slots keep their backlog at the first stage, where looser requests can wait in place of the tightest.
+	// Up to maxLooseBacklog of it then causes no such rise; see journal/idle-slots.md.
+	maxLooseBacklog = 0.05
 )
 
 // stageLoad compares a stage's demand with its workers, and prices their time.
@@ -63,9 +66,19 @@ func (p *Planner) updatePrices(elapsed time.Duration) {
 	for _, stage := range p.stages {
 		busiest, chainBacklog := p.sumRouteLoad(stage.primaryRoute)
 		pressure := chainWeight*(chainBacklog-spareWeight*(1-busiest)) + (1-chainWeight)*(stage.backlog-spareWeight*(1-stage.utilization))
-		stage.adjustPrice(elapsed, p.tuning.priceGain*pressure+min(chainBacklog/tailRiskBacklog, 1)*tailPenalty)
+		stage.adjustPrice(elapsed, p.tuning.priceGain*pressure+p.computeTailShare(stage, chainBacklog, meanSlack)*tailPenalty)
 		stage.logPrice = min(stage.logPrice, p.limit.computeLogPrice())
 	}
+}
+
+// computeTailShare returns the part of the penalty for heavy-tailed delays that applies to stage.
+func (p *Planner) computeTailShare(stage *plannedStage, chainBacklog, meanSlack float64) float64 {
+	var looseBacklog float64
+	if stage.slotFraction < 1 {
+		urgentSlack := float64(p.entry.measured.UrgentDeadline - p.entry.budget.FixedTime)
+		looseBacklog = maxLooseBacklog * clamp(1-urgentSlack/meanSlack, 0, 1)
+	}
+	return clamp((chainBacklog-looseBacklog)/tailRiskBacklog, 0, 1)
 }
 
 func (p *Planner) sumRouteLoad(stages route.Set) (busiest, backlog float64) {
