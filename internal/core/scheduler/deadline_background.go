@@ -94,7 +94,7 @@ func (q *deadlineQueue) computeSpareWorkers() float64 {
 		return 0
 	}
 	restraint, workerCount := 1-q.plan.chain.BackgroundAllowance, float64(q.pool.healthyWorkers)
-	return min(q.computeMinReadyWorkers()+spareRoots*restraint*restraint*math.Sqrt(workerCount), workerCount)
+	return min(q.pool.computeMinReadyWorkers()+spareRoots*restraint*restraint*math.Sqrt(workerCount), workerCount)
 }
 
 // limitBackgroundRunTime protects the streams that are idle, of which limitBlocking knows nothing. Some worker is always

@@ -22,7 +22,8 @@ func (c *candidate) computeSpareTime() time.Duration {
 // ready, lets late requests go first, and takes the slowest worker.
 func (q *deadlineQueue) fillSpareBatch(now time.Duration, isLateReady bool) (retryAt time.Duration) {
 	c, pool := &q.candidate, q.pool
-	if float64(len(pool.idle)+len(pool.prefetchable)) < q.computeMinReadyWorkers() {
+	pool.keepsReadyUntil = now + sharedNeedHorizon
+	if float64(len(pool.idle)+len(pool.prefetchable)) < pool.computeMinReadyWorkers() {
 		return now + min(c.computeSpareTime(), ExchangeInterval)
 	}
 	if isLateReady && q.waiting.window[c.anchor].key-c.builder.resultBase > q.plan.EfficientSlack {
@@ -39,7 +40,6 @@ func (q *deadlineQueue) fillSpareBatch(now time.Duration, isLateReady bool) (ret
 
 // computeMinReadyWorkers returns the number of urgent batches in one round trip, up to the square root of the pool.
 // That is 10 for 3,500 batches/s and 3 ms, and under 1 where the network takes little of the slack.
-func (q *deadlineQueue) computeMinReadyWorkers() float64 {
-	stage := q.pool.stage
-	return min(stage.urgentBatchRate*float64(stage.medianLatency.value()), math.Sqrt(float64(q.pool.healthyWorkers)))
+func (p *Pool) computeMinReadyWorkers() float64 {
+	return min(p.stage.urgentBatchRate*float64(p.stage.medianLatency.value()), math.Sqrt(float64(p.healthyWorkers)))
 }

@@ -57,8 +57,8 @@ func (s *Stage) LacksWorker() bool {
 	})
 }
 
-// EstimateSharedNeed is EstimateNeededWorkers for slots that other stages could use. If half of the present
-// workers stay idle whatever is queued, further ones would too.
+// EstimateSharedNeed is EstimateNeededWorkers for slots that other stages could use. It includes those that looser batches
+// leave ready for urgent ones. If half of the present workers stay idle whatever is queued, further ones would too.
 func (s *Stage) EstimateSharedNeed(now time.Duration) float64 {
 	if s.isHeld {
 		return 0
@@ -66,6 +66,9 @@ func (s *Stage) EstimateSharedNeed(now time.Duration) float64 {
 	needed := s.addBackgroundNeed(now, s.estimateArrivalRate(now)+float64(s.getSharedWork())/float64(sharedNeedHorizon))
 	var workerCount, stoppedCount int
 	for _, pool := range s.pools {
+		if now < pool.keepsReadyUntil {
+			needed += pool.computeMinReadyWorkers()
+		}
 		for _, worker := range pool.workers {
 			workerCount++
 			if len(worker.batches) == 0 && (worker.isPaused(now) || now < worker.failures.suspendedUntil) {

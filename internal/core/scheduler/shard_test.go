@@ -29,3 +29,18 @@ func TestSlowNetworkWidensTheRangeOfSlackThatIsAtRisk(t *testing.T) {
 		})
 	}
 }
+
+func TestSharedNeedIncludesTheWorkersThatAreKeptReady(t *testing.T) {
+	c := newWarmCell(t, "", newTestStage(100))
+	c.latency = 3 * ms
+	stage := c.scheduler.Stage(0)
+	computeExtraNeed := func() float64 { return stage.EstimateSharedNeed(c.now) - stage.estimateArrivalRate(c.now) }
+	c.offer(10000, 2*time.Second, 30*ms)
+	require.InDelta(t, 0, computeExtraNeed(), 0.3, "without looser batches")
+
+	c.submitAll(64, time.Minute)
+	c.offer(10000, 100*ms, 30*ms)
+	readyCount := stage.pools[0].computeMinReadyWorkers()
+	require.Greater(t, readyCount, 1.0)
+	require.InDelta(t, readyCount, computeExtraNeed(), 0.3, "beside looser batches")
+}

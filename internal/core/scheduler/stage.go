@@ -178,6 +178,8 @@ type Pool struct {
 	// idle workers have no batch, and each prefetchable worker has one that is
 	// about to end. stragglers are idle too, but get only what the others leave.
 	idle, prefetchable, stragglers, distant workerSet
+	// keepsReadyUntil follows the last batch with time to spare, which leaves some workers ready.
+	keepsReadyUntil time.Duration
 	// stragglerCount is that of the last review, and lastProbeAt the time of the last probe that is scheduled.
 	stragglerCount int
 	lastProbeAt    time.Duration
