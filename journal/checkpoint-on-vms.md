@@ -267,3 +267,8 @@ It does not, on the busiest hosts of these sets, but it wins each pair. 16 s aft
 | 2752578e | 64.01 | 69.82 | 86.59 | 6.48 | 137, 255 | 52.3 | 24.1, 13.9 | 16%, 54% |
 
 **Wrong guess, again:** we chose the five quietest of ten VMs with a probe of 10 s, and a minute later they were as busy as the others. In the first run, a commit's replication was the worst leg of a third of the late requests.
+
+## 6. Do 799 cores hold with burning workers?
+
+**Question, written before the machines were borrowed.** Do 721 slots that burn their CPU and 78 platform cores hold on three new seeds, beside 2752578e? And do the [two changes to the scheduler](idle-slots.md),
+whose gain in the simulator is near its noise, help or hurt there? Sleeping workers do not meet their hosts' steal, so only these runs answer the goal.
