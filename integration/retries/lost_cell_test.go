@@ -1,9 +1,12 @@
 package retries
 
 import (
+	"context"
+	"crypto/rand"
 	"os/exec"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -42,6 +45,12 @@ func TestRevocationAndHoldNeedNoLeaderInTheFirstCell(t *testing.T) {
 		_, err := pb.NewRecoveryClient(leaked.Conn()).ListFailures(c.newContext(), &pb.ListFailuresRequest{Filter: &pb.FailureFilter{Stream: "mail"}})
 		return err != nil && strings.Contains(err.Error(), "Unauthenticated")
 	})
+	testwait.Until(t, "the dispatchers of cell 1 have the hold", func() bool {
+		cellStatus, _ := c.Admin.GetStatus(c.newContext(), &pb.GetStatusRequest{Cell: 1})
+		return cellStatus.GetIsChainInEffect()
+	})
+	heldKey := c.acceptAnyKey()
+	require.Never(t, func() bool { return len(c.listItems("ocr", heldKey)) > 0 }, time.Second, 10*time.Millisecond)
 
 	for _, node := range lostNodes {
 		require.NoError(t, node.Start())
@@ -50,4 +59,17 @@ func TestRevocationAndHoldNeedNoLeaderInTheFirstCell(t *testing.T) {
 	require.True(t, isChanged(0) && isChanged(1))
 	require.NoError(t, c.admin.ReleaseStage(c.newContext(), "ocr"))
 	require.Equal(t, client.StatusSucceeded, c.submit(client.Request{Stream: "mail", Key: "key"}).Status)
+	require.Equal(t, client.StatusSucceeded, c.readGeneration("mail", heldKey, 1).Status)
+}
+
+// acceptAnyKey returns the first key whose cell accepts it.
+func (c *testCluster) acceptAnyKey() (key string) {
+	testwait.Until(c.tb, "a request is accepted", func() bool {
+		ctx, cancel := context.WithTimeout(c.tb.Context(), time.Second)
+		defer cancel()
+		key = rand.Text()
+		answer, _ := c.client.Submit(ctx, client.Request{Stream: "mail", Key: key, NoWait: true})
+		return answer.RequestID != nil
+	})
+	return key
 }

@@ -384,6 +384,23 @@ test("a bulk call sends the requests of a key together and in order", async (con
   assert.equal(sent.match(/requests|(?<="type":")\w+/g)?.join(" "), "requests a1 a2 requests b1 requests b2");
 });
 
+test("a hold is repeated after a conflict only if its read was partial", async (context) => {
+  for (const isPartial of [true, false]) {
+    const { client, attempts } = await startGateway(context, [
+      createReply(200, { hold_version: 0, is_partial: isPartial }),
+      createFailure(409, undefined, "conflict"),
+      createReply(200, { hold_version: 2 }),
+      createReply(200, { held: true }),
+    ]);
+    if (!isPartial) await assert.rejects(client.holdStage("s"), { code: "conflict" });
+    await client.holdStage("s");
+    assert.deepEqual(
+      attempts.map(({ query }) => query.get("hold_version")),
+      [null, "0", null, "2"],
+    );
+  }
+});
+
 test("a bulk call escapes a key with quotes", async (context) => {
   const { client, bodyParts } = await startGateway(context, [createFailure(401, undefined, "unauthenticated")]);
   await client.submitMany("s", [{ key: '"k"', payload: "😀" }]);

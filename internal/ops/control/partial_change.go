@@ -26,7 +26,7 @@ import (
 // maxProbedCellCount ends the search for a cell with a leader, since a gateway that is down reports no last cell.
 const maxProbedCellCount = 64
 
-// UpdateAvailableCells is UpdateChain for an edit that only revokes tokens or sets the holds of stages.
+// UpdateAvailableCells is UpdateChain for an edit that only revokes tokens or sets the holds of stages, and may be applied twice.
 // If a cell has no leader until ctx ends, it returns an error, but the edit is in effect in the others.
 func UpdateAvailableCells(ctx context.Context, admin pb.AdminClient, edit Edit) (ChainUpdate, error) {
 	chains, err := readAvailableChains(ctx, admin)
@@ -50,6 +50,13 @@ func UpdateAvailableCells(ctx context.Context, admin pb.AdminClient, edit Edit) 
 	if err := synchronizeCells(ctx, admin); err != nil {
 		return update, status.Errorf(codes.Unavailable, "the change is in effect in the cells that have a leader, but not in cell %d; repeat the command once every cell has one: %s",
 			missingCell, status.Convert(err).Message())
+	}
+	// The missing cells may have had a change that outranks the partial one, so edit must also pass on the merged chain.
+	repeated, err := UpdateChain(ctx, admin, false, edit)
+	if err == nil {
+		update.After = repeated.After
+	} else if !errors.Is(err, errUnknownToken) {
+		return update, err
 	}
 	return update, nil
 }

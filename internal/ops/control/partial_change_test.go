@@ -136,3 +136,27 @@ func TestAdminTokensThatRevokeEachOtherLeaveOne(t *testing.T) {
 		require.True(t, slices.ContainsFunc(route.FindNewest(cells.chains).Tokens, (*pb.Token).GetAdmin))
 	})
 }
+
+func TestChangeThatAReturningCellOutranksIsRepeatedOrFails(t *testing.T) {
+	for name, test := range map[string]struct {
+		earlier        []Edit
+		edit           Edit
+		isHeld, isLost bool
+	}{
+		"hold":                {earlier: []Edit{setHold(true), setHold(false)}, edit: setHold(true), isHeld: true},
+		"release":             {earlier: []Edit{setHold(true)}, edit: setHold(false)},
+		"hold with a version": {earlier: []Edit{setHold(true), setHold(false)}, edit: SetStageHold(&pb.SetStageHoldRequest{Stage: "scan", Held: true, HoldVersion: new(uint64(0))}), isLost: true},
+		"last admin token":    {earlier: []Edit{RevokeToken("first")}, edit: RevokeToken("second"), isLost: true},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			cells := newFakeCells(t)
+			addTokens(t, cells, true, "first", "second")
+			for _, edit := range test.earlier {
+				require.Error(t, cellOutage{fakeCells: cells, down: []uint32{0}}.update(t.Context(), edit))
+			}
+			err := cellOutage{fakeCells: cells, down: []uint32{1, 2}, endsAt: time.Now().Add(3 * time.Second)}.update(t.Context(), test.edit)
+			require.Equal(t, test.isLost, err != nil, "%s: %v", name, err)
+			cells.requireAll(t, name, func(chain *pb.Chain) bool { return chain.Stages[0].Held == test.isHeld })
+		})
+	}
+}
