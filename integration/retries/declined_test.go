@@ -26,3 +26,25 @@ func TestRequestThatAnAtMostOnceStageHasOnlyDeclinedNeedsNoFlagForItsRetry(t *te
 	request.Filter.Generation = 2
 	require.Equal(t, map[string]int{pb.CodeAtMostOnceStarted: 1}, c.retry(request), "this attempt has started")
 }
+
+func TestDeclinedRetryKeepsTheStartOfAnEarlierGeneration(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1, "send, effect: at_most_once", "file, effect: none")
+	c.breakStage("send")
+	c.submitFailing("mail", "key")
+	request := selectStream("mail")
+	retryWithFlag := func(deadline time.Duration, expectedCode string) {
+		request.RepeatAtMostOnce, request.DeadlineUs = true, deadline.Microseconds()
+		require.Equal(t, map[string]int{"": 1}, c.retry(request))
+		request.RepeatAtMostOnce, request.Filter.Generation = false, max(request.Filter.Generation, 1)+1
+		require.Equal(t, expectedCode, c.readGeneration("mail", "key", request.Filter.Generation).Error.Code)
+	}
+	c.breakStage("send", "not_started")
+	retryWithFlag(2*time.Second, pb.CodeAttemptsExhausted)
+	require.Equal(t, map[string]int{pb.CodeAtMostOnceStarted: 1}, c.retry(request))
+
+	c.repairStage("send")
+	c.breakStage("file")
+	retryWithFlag(time.Minute, pb.CodeStageError)
+	require.Equal(t, map[string]int{"": 1}, c.retry(request), "the retry resumes after that stage")
+}

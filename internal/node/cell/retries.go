@@ -144,7 +144,7 @@ func newAlreadyRetriedError() *pb.Error {
 func (l *leader) buildRetry(candidate *retryCandidate, failed *ledger.Record) *request {
 	table, point := l.publishedTable.Load(), candidate.content.ResumePoint
 	stageIDs, origin := ledger.GetRoute(candidate.content.Accept, table.Chain), failed.BuildOrigin(candidate.callID)
-	origin.ResumeStep = point.Step
+	origin.ResumeStep, origin.AtMostOnceStarted = point.Step, candidate.Stored.Failure.AtMostOnceStarted
 
 	var capability [8]byte
 	_, _ = rand.Read(capability[:]) // it never fails

@@ -1110,8 +1110,10 @@ type RetryOrigin struct {
 	SkippedStages []string `protobuf:"bytes,4,rep,name=skipped_stages,json=skippedStages,proto3" json:"skipped_stages,omitempty"`
 	// StoredFailure.expiry_clock_us of the last generation, whose content the retry's outcome makes obsolete. It is 0 in older logs.
 	FailureExpiryClockUs int64 `protobuf:"varint,5,opt,name=failure_expiry_clock_us,json=failureExpiryClockUs,proto3" json:"failure_expiry_clock_us,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	// Failure.at_most_once_started of the last generation. It is false in older logs.
+	AtMostOnceStarted bool `protobuf:"varint,6,opt,name=at_most_once_started,json=atMostOnceStarted,proto3" json:"at_most_once_started,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *RetryOrigin) Reset() {
@@ -1177,6 +1179,13 @@ func (x *RetryOrigin) GetFailureExpiryClockUs() int64 {
 		return x.FailureExpiryClockUs
 	}
 	return 0
+}
+
+func (x *RetryOrigin) GetAtMostOnceStarted() bool {
+	if x != nil {
+		return x.AtMostOnceStarted
+	}
+	return false
 }
 
 // Generation is a finished request whose key has been retried since.
@@ -2152,14 +2161,15 @@ const file_internal_protocol_wire_ledger_proto_rawDesc = "" +
 	"\n" +
 	"has_intent\x18\t \x01(\bR\thasIntent\x12#\n" +
 	"\romitted_bytes\x18\n" +
-	" \x01(\x03R\fomittedBytes\"\xee\x01\n" +
+	" \x01(\x03R\fomittedBytes\"\x9f\x02\n" +
 	"\vRetryOrigin\x128\n" +
 	"\vgenerations\x18\x01 \x03(\v2\x16.vireo.wire.GenerationR\vgenerations\x12&\n" +
 	"\x0fexpiry_clock_us\x18\x02 \x01(\x03R\rexpiryClockUs\x12\x1f\n" +
 	"\vresume_step\x18\x03 \x01(\rR\n" +
 	"resumeStep\x12%\n" +
 	"\x0eskipped_stages\x18\x04 \x03(\tR\rskippedStages\x125\n" +
-	"\x17failure_expiry_clock_us\x18\x05 \x01(\x03R\x14failureExpiryClockUs\"\xcd\x01\n" +
+	"\x17failure_expiry_clock_us\x18\x05 \x01(\x03R\x14failureExpiryClockUs\x12/\n" +
+	"\x14at_most_once_started\x18\x06 \x01(\bR\x11atMostOnceStarted\"\xcd\x01\n" +
 	"\n" +
 	"Generation\x12#\n" +
 	"\x02id\x18\x01 \x01(\v2\x13.vireo.v1.RequestIDR\x02id\x123\n" +

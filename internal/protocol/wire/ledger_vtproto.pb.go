@@ -1106,6 +1106,16 @@ func (m *RetryOrigin) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.AtMostOnceStarted {
+		i--
+		if m.AtMostOnceStarted {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x30
+	}
 	if m.FailureExpiryClockUs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FailureExpiryClockUs))
 		i--
@@ -2604,6 +2614,9 @@ func (m *RetryOrigin) SizeVT() (n int) {
 	}
 	if m.FailureExpiryClockUs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.FailureExpiryClockUs))
+	}
+	if m.AtMostOnceStarted {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5745,6 +5758,26 @@ func (m *RetryOrigin) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AtMostOnceStarted", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.AtMostOnceStarted = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -117,7 +117,7 @@ func writeFailure(batch *pebble.Batch, finished *finishedRequest, accept *wire.A
 		Stream: request.Stream, Key: request.Key, RequestId: accept.Id, Generation: accept.GetGeneration(), Error: outcome.Error,
 		WorkerVersion: wire.ParseWorkerVersion(outcome.Error.GetMessage()),
 		FailedUnixMs:  retention.FailedUnixMs, KeptUntilUnixMs: retention.FailedUnixMs + retention.DurationUs/1000,
-		AtMostOnceStarted: finished.details.hasIntent || hasPartIntent || retention.IsInDoubt,
+		AtMostOnceStarted: finished.details.hasIntent || hasPartIntent || retention.IsInDoubt || repeatsEarlierStart(accept.Origin, chain, stageIDs, step, firstStep),
 		SizeBytes:         request.SizeBytes, Type: request.Type, DeadlineUs: accept.DeadlineUs,
 	}
 	for index, id := range remainingRoute {
@@ -148,6 +148,23 @@ func writeFailure(batch *pebble.Batch, finished *finishedRequest, accept *wire.A
 	encodedPoint, pointError := resumePoint.MarshalVT()
 	content, contentError := (&wire.FailureContent{Accept: finished.details.accept, ResumePoint: encodedPoint}).MarshalVT()
 	return errors.Join(pointError, contentError, batch.Set(makeFailureKey(contentPrefix, request.Stream, position), content, nil))
+}
+
+// repeatsEarlierStart reports whether a retry from firstStep would run an at_most_once stage that a generation of origin may have started.
+// step is that of the resume point, which precedes firstStep in a split.
+func repeatsEarlierStart(origin *wire.RetryOrigin, chain *pb.Chain, stageIDs []uint32, step, firstStep uint32) bool {
+	hasAtMostOnceStage := func(ids []uint32) bool {
+		return slices.ContainsFunc(ids, func(id uint32) bool {
+			return int(id) < len(chain.GetStages()) && chain.Stages[id].Effect == pb.EffectMode_EFFECT_MODE_AT_MOST_ONCE
+		})
+	}
+	step, firstStep = min(step, uint32(len(stageIDs))), min(firstStep, uint32(len(stageIDs)))
+	if !origin.GetAtMostOnceStarted() || !hasAtMostOnceStage(stageIDs[firstStep:]) {
+		return false
+	}
+	// After a restore, the original cluster may have started every later stage too.
+	wasRestored := slices.ContainsFunc(origin.Generations, func(earlier *wire.Generation) bool { return IsRestoreError(earlier.Outcome.GetError()) })
+	return wasRestored || !hasAtMostOnceStage(stageIDs[min(origin.ResumeStep, step):step])
 }
 
 // GetRoute returns the IDs of the stages that the request of accept passes.
