@@ -39,7 +39,7 @@ const (
 	suffix       = "/first/second"
 	stagesFormat = `
 stages:
-  - {name: first, effect: none, protocol: document, handler_url: "%[1]s/first", %[2]s}
+  - {name: first, effect: %[4]s, protocol: document, handler_url: "%[1]s/first", %[2]s}
   - {name: second, protocol: document, handler_url: "%[1]s/second", %[3]s}
 streams:
   - {name: team, deadline: 10m, min_deadline: 10ms}
@@ -54,8 +54,8 @@ streams:
 
 // settings holds parts of a cluster file.
 type settings struct {
-	store, first, second string
-	cellCount            int
+	store, first, firstEffect, second string
+	cellCount                         int
 }
 
 type testCluster struct {
@@ -76,7 +76,7 @@ func startCluster(tb testing.TB, s settings) *testCluster {
 	c := &testCluster{tb: tb, beforeCall: func(string) {}, callCounts: map[string]int{}}
 	service := httptest.NewServer(http.HandlerFunc(c.serveStage))
 	tb.Cleanup(service.Close)
-	content := fmt.Sprintf(stagesFormat, service.URL, s.first, cmp.Or(s.second, "effect: idempotent"))
+	content := fmt.Sprintf(stagesFormat, service.URL, s.first, cmp.Or(s.second, "effect: idempotent"), cmp.Or(s.firstEffect, "none"))
 	if s.store != "" {
 		content += "object_store: " + s.store
 	}

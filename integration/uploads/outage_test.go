@@ -11,6 +11,7 @@ import (
 	"sync/atomic"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -119,30 +120,51 @@ func TestAtMostOnceStageRunsOnceWhileTheS3ServerDeniesAccess(t *testing.T) {
 func TestWorkerWhoseKeyIsRevokedGetsNoMoreRequests(t *testing.T) {
 	t.Parallel()
 	server := startS3Server(t)
-	c := startCluster(t, settings{store: `{url: "` + server.url + `"}`})
+	largeOutput := client.Request{Stream: "team", Payload: []byte("expand")}
+	for name, test := range map[string]struct {
+		first, firstEffect string
+		request            client.Request
+	}{
+		"large output":  {request: largeOutput},
+		"large payload": {request: client.Request{Stream: "team", Payload: append([]byte(discardPrefix), newDocument("payload", largeBytes)...), Deadline: 800 * time.Millisecond}},
+		"at_most_once":  {request: largeOutput, first: "timeout: 5s", firstEffect: "at_most_once"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			requireExclusion(t, startCluster(t, settings{store: `{url: "` + server.url + `"}`, first: test.first, firstEffect: test.firstEffect}), test.request)
+		})
+	}
+}
+
+// requireExclusion adds a worker with a revoked key to the first stage, and requires that request then stops failing, being late and running twice.
+func requireExclusion(t *testing.T, c *testCluster, request client.Request) {
 	revoked, err := c.AddWorker(0, 0, 0, "")
 	require.NoError(t, err)
 	require.NoError(t, revoked.Kill())
 	revoked.Environment = append(revoked.Environment, "AWS_ACCESS_KEY_ID=revoked")
 	require.NoError(t, revoked.Start())
-	// A request whose output that worker cannot store runs its first stage again.
-	runsOnce := func() bool {
+	isUnaffected := func() bool {
 		c.mutex.Lock()
 		clear(c.callCounts)
 		c.mutex.Unlock()
-		require.Equal(t, client.StatusSucceeded, c.submit(client.Request{Stream: "team", Payload: []byte("expand")}).Status)
+		answer := c.submit(request)
+		if answer.Error != nil && answer.Error.Code == pb.CodeEffectUnknown {
+			return false
+		}
+		require.Equal(t, client.StatusSucceeded, answer.Status, answer.Error)
 		c.mutex.Lock()
 		defer c.mutex.Unlock()
-		return slices.Max(slices.Collect(maps.Values(c.callCounts))) == 1
+		return !answer.Late && slices.Max(slices.Collect(maps.Values(c.callCounts))) == 1
 	}
-	testwait.Until(t, "the worker has failed to store an output", func() bool {
-		return !runsOnce() && strings.Contains(revoked.ReadLogTail(100), "the object store failed")
+	testwait.Until(t, "the worker has failed to use the store", func() bool {
+		isUnaffected()
+		return strings.Contains(revoked.ReadLogTail(100), "the object store failed")
 	})
 	consecutiveCount := 0
-	testwait.Until(t, "it gets none of 20 requests in a row", func() bool {
-		if consecutiveCount++; !runsOnce() {
+	testwait.Until(t, "it affects none of 30 requests in a row", func() bool {
+		if consecutiveCount++; !isUnaffected() {
 			consecutiveCount = 0
 		}
-		return consecutiveCount == 20
+		return consecutiveCount == 30
 	})
 }

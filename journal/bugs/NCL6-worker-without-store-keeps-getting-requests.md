@@ -7,7 +7,7 @@
 **Cause.** Only the worker knew of its outage, and it cannot tell that from one of the whole store, in which it must keep serving small requests.
 
 **Fix.** Workers report their outages and their successful transfers to their hosts. A worker with an outage gets no batch once a usable worker of its pool has since made the kind of transfer that it cannot.
-Only a listing or the write of a probe counts as an outage. In the tester's runs no request was late, and one ended in doubt.
+Only a probe that depends on no object counts as an outage ([NDH2](NDH2-denied-listings-exclude-workers.md)). In the tester's runs no request was late, and one ended in doubt.
 
 **Tests.** `TestWorkerWhoseKeyIsRevokedGetsNoMoreRequests`, `TestWorkerWithoutTheStoreGetsNoBatchOnceAnotherHasUsedIt`, `TestOnlyAFailureThatNoObjectCausesIsReportedAsAnOutage`.
 

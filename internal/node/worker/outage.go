@@ -102,6 +102,14 @@ func newReadProbe(stream string, object *pb.Object, maxBytes int64, destination 
 	}
 }
 
+func newWriteProbe(cell int) storeCall {
+	return func(ctx context.Context, store *objectstore.Store) error {
+		// Each probe overwrites the last. No request refers to this name, so a sweep removes it.
+		_, err := store.Write(ctx, objectname.Name{Owner: store.GetOwner(cell), Nonce: probeNonce}, bytes.NewReader(make([]byte, probeBytes)), nil)
+		return err
+	}
+}
+
 // WriteOutput stores an output of the request with id.
 func (c *ObjectClient) WriteOutput(ctx context.Context, id *pb.RequestID, request *pb.Request, output []byte) (object *pb.Object, err error) {
 	cell := int(id.Cell)
@@ -111,11 +119,7 @@ func (c *ObjectClient) WriteOutput(ctx context.Context, id *pb.RequestID, reques
 		object, err = store.Write(ctx, name, bytes.NewReader(output), nil)
 		return err
 	}
-	err = c.runTransfer(ctx, &c.writeOutage, write, func(ctx context.Context, store *objectstore.Store) error {
-		// Each probe overwrites the last. No request refers to this name, so a sweep removes it.
-		_, err := store.Write(ctx, objectname.Name{Owner: store.GetOwner(cell), Nonce: probeNonce}, bytes.NewReader(make([]byte, probeBytes)), nil)
-		return err
-	})
+	err = c.runTransfer(ctx, &c.writeOutage, write, newWriteProbe(cell))
 	if !errors.Is(err, objectstore.ErrNotConfigured) && ctx.Err() == nil {
 		c.access.update(func(state *wire.StoreAccess) {
 			state.HasWritten, state.NeedsWrite = state.HasWritten || err == nil, isOutage(err)
@@ -148,6 +152,14 @@ func (c *ObjectClient) DiscardOutputs(objects []*pb.Object) {
 
 func checkAccess(ctx context.Context, store *objectstore.Store) error { return store.CheckAccess(ctx) }
 
+// checkListingOrWrite is the probe of writes after a failed read. A store that refuses listings may still transfer objects.
+func checkListingOrWrite(ctx context.Context, store *objectstore.Store) error {
+	if err := checkAccess(ctx, store); !isOutage(err) {
+		return err
+	}
+	return newWriteProbe(0)(ctx, store)
+}
+
 // runTransfer calls transfer, unless its kind has an outage. The probe of the latest item
 // replaces that of earlier ones, so that one unreadable object does not stop the others.
 func (c *ObjectClient) runTransfer(ctx context.Context, kind *outage, transfer, probe storeCall) error {
@@ -164,9 +176,8 @@ func (c *ObjectClient) runTransfer(ctx context.Context, kind *outage, transfer, 
 		if c.beginOutage(chain, kind, probe) {
 			c.Logger.Warn("the object store failed; large items wait until it answers", "error", err)
 		}
-		for _, other := range []*outage{&c.readOutage, &c.writeOutage} {
-			c.beginOutage(chain, other, checkAccess)
-		}
+		c.beginOutage(chain, &c.readOutage, checkAccess)
+		c.beginOutage(chain, &c.writeOutage, checkListingOrWrite)
 	}
 	return err
 }
@@ -193,9 +204,9 @@ func (c *ObjectClient) beginOutage(chain *pb.Chain, kind *outage, probe storeCal
 			c.probeUntilRecovery(c.Lifetime, chain, storeProbeInterval, probe)
 			return
 		}
-		if time.Sleep(storeProbeInterval); isOutage(c.callStore(c.Lifetime, chain, probe)) {
-			c.access.update(func(state *wire.StoreAccess) { state.HasOutage = true })
-			c.probeUntilRecovery(c.Lifetime, chain, storeProbeInterval, probe)
+		for time.Sleep(storeProbeInterval); c.Lifetime.Err() == nil && isOutage(c.callStore(c.Lifetime, chain, probe)); time.Sleep(storeProbeInterval) {
+			// A worker that only reads lacks nothing once its reads work.
+			c.access.update(func(state *wire.StoreAccess) { state.HasOutage = state.NeedsWrite || c.readOutage.Load() != nil })
 		}
 		c.access.update(func(state *wire.StoreAccess) { state.HasOutage, state.NeedsWrite = false, false })
 	}()

@@ -23,7 +23,7 @@ import (
 	"example.com/vireo/internal/sys/testwait"
 )
 
-// mockStore is an S3 server whose listings always succeed.
+// mockStore is an S3 server whose listings succeed unless deniesListings is set.
 type mockStore struct {
 	*ObjectClient
 	objects sync.Map
@@ -33,6 +33,7 @@ type mockStore struct {
 	// isSilent makes those calls hang, and isTruncating and isHanging make all reads end or hang after their first byte.
 	isSilent, isTruncating, isHanging atomic.Bool
 	readLatency, readPause            atomic.Int64
+	deniesListings                    atomic.Bool
 }
 
 func startMockStore(t *testing.T) *mockStore {
@@ -50,6 +51,8 @@ func startMockStore(t *testing.T) *mockStore {
 func (s *mockStore) ServeHTTP(response http.ResponseWriter, request *http.Request) {
 	body, _ := io.ReadAll(request.Body)
 	switch name, isObject := strings.CutPrefix(request.URL.Path, "/bucket/"); {
+	case !isObject && s.deniesListings.Load():
+		response.WriteHeader(http.StatusForbidden)
 	case !isObject:
 		_, _ = io.WriteString(response, "<ListBucketResult></ListBucketResult>")
 	case strings.HasPrefix(request.Method+" "+name, s.deniedCalls.Load().(string)):
@@ -305,4 +308,31 @@ func TestOnlyAFailureThatNoObjectCausesIsReportedAsAnOutage(t *testing.T) {
 	require.Equal(t, []bool{true, true, false, false}, takeReport())
 	s.deniedCalls.Store("none")
 	testwait.Until(t, "its end is reported", func() bool { return !takeReport()[0] })
+}
+
+func TestDeniedListingIsAnOutageOnlyWhileReadsAndWritesFailToo(t *testing.T) {
+	s := startMockStore(t)
+	hasOutage := func() bool {
+		report, _ := s.access.takeReport()
+		return report.HasOutage
+	}
+	object, err := s.writeObject()
+	require.NoError(t, err)
+	s.deniesListings.Store(true)
+	s.deniedCalls.Store(http.MethodGet)
+	require.Error(t, s.readObject(object))
+	testwait.Until(t, "a write has passed", func() bool {
+		require.False(t, hasOutage())
+		return s.writeOutage.Load() == nil
+	})
+
+	s = startMockStore(t)
+	object, err = s.writeObject()
+	require.NoError(t, err)
+	s.deniesListings.Store(true)
+	s.deniedCalls.Store("")
+	require.Error(t, s.readObject(object))
+	testwait.Until(t, "the outage is reported", hasOutage)
+	s.deniedCalls.Store(http.MethodPut)
+	testwait.Until(t, "it ends with that of the reads", func() bool { return !hasOutage() })
 }

@@ -388,7 +388,7 @@ func (x *FromWorker) GetStoreAccess() *StoreAccess {
 // StoreAccess describes a worker's use of the object store.
 type StoreAccess struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// A probe that depends on no request's object has failed, and none has passed since. With needs_write, an output could not be stored.
+	// A probe that depends on no request's object has failed, and none has passed since. With needs_write, an output could not be stored. Without it, reads fail too.
 	HasOutage  bool `protobuf:"varint,1,opt,name=has_outage,json=hasOutage,proto3" json:"has_outage,omitempty"`
 	NeedsWrite bool `protobuf:"varint,2,opt,name=needs_write,json=needsWrite,proto3" json:"needs_write,omitempty"`
 	// Whether a download and an upload have succeeded since the previous message.
