@@ -6,6 +6,8 @@ import (
 	"sort"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	pb "example.com/vireo/api/vireov1"
 	"example.com/vireo/internal/core/dispatch"
 	"example.com/vireo/internal/protocol/wire"
@@ -91,6 +93,19 @@ func (a *diskAccount) computeFreeBytes(spaces replica.DiskSpaces, proposedBytes,
 	return freeBytes
 }
 
+// computeAcceptBytes returns the space above marginBytes for new requests. An output can wait for a member that
+// has just failed or is catching up, but a request would be refused. So no member counts as behind the majority.
+func (a *diskAccount) computeAcceptBytes(active []*logpb.DiskSpace, proposedBytes, marginBytes int64) int64 {
+	majorityIndex := uint64(findLowerMedian(active, func(space *logpb.DiskSpace) int64 { return int64(space.Index) }))
+	var spaces replica.DiskSpaces
+	for _, space := range active {
+		space = proto.CloneOf(space)
+		space.Index = max(space.Index, majorityIndex)
+		spaces.Active = append(spaces.Active, space)
+	}
+	return a.computeFreeBytes(spaces, proposedBytes, marginBytes) - marginBytes
+}
+
 // limitMarginBytes caps leaderMarginBytes at the margin of a majority, whose smaller disks may never have more free space.
 func limitMarginBytes(spaces replica.DiskSpaces, leaderMarginBytes int64) int64 {
 	if len(spaces.Active) == 0 {
@@ -158,8 +173,7 @@ func (l *leader) updateDiskBudget() {
 	marginBytes := limitMarginBytes(spaces, l.node.ledger.GetDiskMarginBytes())
 	freeBytes := account.computeFreeBytes(spaces, l.proposals.totalBytes, marginBytes)
 	account.isFull = isComparableDiskFull(spaces, marginBytes, l.node.ledger.GetBacklogBytes())
-	// A member that has just failed must not get requests refused.
-	account.acceptBytes = account.computeFreeBytes(replica.DiskSpaces{Active: spaces.Active}, l.proposals.totalBytes, marginBytes) - marginBytes
+	account.acceptBytes = account.computeAcceptBytes(spaces.Active, l.proposals.totalBytes, marginBytes)
 	l.core.SetDiskSpace(freeBytes, marginBytes)
 	l.core.SetUnmeasuredDiskBytes(account.countUnmeasuredBytes(spaces, l.proposals.totalBytes))
 	if deniedCount := l.core.CountDeniedDiskClaims(); deniedCount > account.warnedCount && l.now >= account.warnAt {

@@ -49,6 +49,9 @@ func TestLagOfAMemberDoesNotUseUpTheFreeSpace(t *testing.T) {
 	current := &logpb.DiskSpace{Index: 11, FreeBytes: 9000, CapacityBytes: 20_000}
 	spaces := replica.DiskSpaces{Active: []*logpb.DiskSpace{current, current, {Index: 10, FreeBytes: 9000, CapacityBytes: 20_000}}}
 	require.EqualValues(t, 8000, account.computeFreeBytes(spaces, 1_000_000, 1000))
+	require.EqualValues(t, 8000, account.computeAcceptBytes(spaces.Active, 1_000_000, 1000), "only the margin is deducted")
+	spaces.Active[2].FreeBytes = 1500
+	require.EqualValues(t, 500, account.computeAcceptBytes(spaces.Active, 1_000_000, 1000), "its measurement still counts")
 }
 
 func TestDiskThatLimitsTheOutputsAlsoEndsAdmission(t *testing.T) {
