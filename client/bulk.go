@@ -2,8 +2,10 @@ package client
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"fmt"
+	"io"
 	"maps"
 	"sync"
 
@@ -13,7 +15,7 @@ import (
 )
 
 // SubmitMany submits up to pb.MaxBulkCount requests as Submit does with NoWait, and returns their answers in order.
-// A request waits for the earlier ones with its key and other content. If those are refused or unknown, so is it.
+// A request waits for the earlier ones with its key and other content. It does not overtake one that is unknown, and is then unknown too.
 // It limits the bytes in flight, so that a large call does not fill the send queue. After ctx has ended, a request
 // that was not sent is StatusRefused, or StatusUnknown if it is a resend. The error means that none was sent.
 func (c *Client) SubmitMany(ctx context.Context, requests []Request) ([]Answer, error) {
@@ -25,7 +27,7 @@ func (c *Client) SubmitMany(ctx context.Context, requests []Request) ([]Answer, 
 		request.NoWait = true
 		calls[index] = newCall(request, false, HandlerFunc(func(answer Answer) { answers[index] = answer }))
 	}
-	for _, round := range divideIntoRounds(calls) {
+	for _, round := range divideIntoRounds(ctx, calls) {
 		c.submitRound(ctx, round, calls, answers)
 	}
 	return answers, nil
@@ -39,7 +41,7 @@ type roundEntry struct {
 
 // divideIntoRounds puts the calls with the content of their key's first one into round 0, so that a gateway can join them.
 // Each further change of a key's content starts a round.
-func divideIntoRounds(calls []*call) (rounds [][]roundEntry) {
+func divideIntoRounds(ctx context.Context, calls []*call) (rounds [][]roundEntry) {
 	type keyState struct {
 		round, firstIndex        int
 		indexes, previousIndexes []int
@@ -51,8 +53,8 @@ func divideIntoRounds(calls []*call) (rounds [][]roundEntry) {
 		switch {
 		case !isKnown:
 			state.firstIndex = index
-		case hasSameContent(&calls[state.indexes[0]].request, &call.request):
-		case hasSameContent(&calls[state.firstIndex].request, &call.request):
+		case hasSameContent(ctx, &calls[state.indexes[0]].request, &call.request):
+		case state.round > 0 && hasSameContent(ctx, &calls[state.firstIndex].request, &call.request):
 			rounds[0] = append(rounds[0], roundEntry{index: index})
 			continue
 		default:
@@ -67,10 +69,36 @@ func divideIntoRounds(calls []*call) (rounds [][]roundEntry) {
 	return rounds
 }
 
-// hasSameContent does not read a PayloadReader, so it takes two of them for different content.
-func hasSameContent(first, second *Request) bool {
-	return first.Type == second.Type && first.SizeBytes == second.SizeBytes && first.PayloadReader == second.PayloadReader &&
-		bytes.Equal(first.Payload, second.Payload) && maps.Equal(first.Options, second.Options)
+// hasSameContent returns false if a payload cannot be read before ctx ends.
+func hasSameContent(ctx context.Context, first, second *Request) bool {
+	firstPayload, secondPayload := openPayload(first), openPayload(second)
+	sizeBytes := firstPayload.Size()
+	if first.Type != second.Type || !maps.Equal(first.Options, second.Options) || sizeBytes != secondPayload.Size() ||
+		cmp.Or(first.SizeBytes, sizeBytes) != cmp.Or(second.SizeBytes, sizeBytes) {
+		return false
+	}
+	if first.PayloadReader == second.PayloadReader {
+		return bytes.Equal(first.Payload, second.Payload)
+	}
+	chunkBytes := min(sizeBytes, pb.MaxPayloadBytes)
+	firstChunk, secondChunk := make([]byte, chunkBytes), make([]byte, chunkBytes)
+	for remainingBytes := sizeBytes; remainingBytes > 0; remainingBytes -= chunkBytes {
+		chunkBytes = min(chunkBytes, remainingBytes)
+		_, firstError := io.ReadFull(firstPayload, firstChunk[:chunkBytes])
+		_, secondError := io.ReadFull(secondPayload, secondChunk[:chunkBytes])
+		if cmp.Or(firstError, secondError, ctx.Err()) != nil || !bytes.Equal(firstChunk[:chunkBytes], secondChunk[:chunkBytes]) {
+			return false
+		}
+	}
+	return true
+}
+
+// openPayload returns a reader with an offset of its own.
+func openPayload(request *Request) *io.SectionReader {
+	if reader := request.PayloadReader; reader != nil {
+		return io.NewSectionReader(reader, 0, reader.Size())
+	}
+	return io.NewSectionReader(bytes.NewReader(request.Payload), 0, int64(len(request.Payload)))
 }
 
 // submitRound returns once each call of round has its answer.
@@ -79,7 +107,7 @@ func (c *Client) submitRound(ctx context.Context, round []roundEntry, calls []*c
 	var waits sync.WaitGroup
 	for _, entry := range round {
 		index, call := entry.index, calls[entry.index]
-		if previous := findUnresolvedAnswer(answers, entry.previousIndexes); previous != nil {
+		if previous := findUnknownAnswer(answers, entry.previousIndexes); previous != nil {
 			call.finishUnresolved(previous.Status, previous.Error)
 			continue
 		}
@@ -103,12 +131,12 @@ func (c *Client) submitRound(ctx context.Context, round []roundEntry, calls []*c
 	waits.Wait()
 }
 
-// findUnresolvedAnswer returns an unknown answer among indexes, or else a refusal, or nil.
-func findUnresolvedAnswer(answers []Answer, indexes []int) (unresolved *Answer) {
+// findUnknownAnswer returns an unknown answer among indexes, or nil.
+func findUnknownAnswer(answers []Answer, indexes []int) *Answer {
 	for _, index := range indexes {
-		if status := answers[index].Status; status == StatusUnknown || status == StatusRefused && unresolved == nil {
-			unresolved = &answers[index]
+		if answers[index].Status == StatusUnknown {
+			return &answers[index]
 		}
 	}
-	return unresolved
+	return nil
 }

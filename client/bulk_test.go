@@ -2,6 +2,8 @@ package client
 
 import (
 	"context"
+	"io"
+	"strings"
 	"testing"
 	"time"
 
@@ -38,12 +40,27 @@ func TestBulkSendsIdenticalRequestsTogetherAndRefusesNoneOfAKeyInDoubt(t *testin
 	require.Equal(t, []Status{StatusUnknown, StatusUnknown, StatusUnknown, StatusUnknown, StatusUnknown}, <-results)
 }
 
-func TestBulkRequestDoesNotOvertakeARefusedOneWithItsKey(t *testing.T) {
+func TestBulkRequestIsSubmittedAfterARefusedOneWithItsKey(t *testing.T) {
 	g := startGateway(t, func(call *pb.Call) *pb.Reply {
 		if string(call.Request.Payload) == "a" {
 			return newErrorReply(pb.Status_STATUS_REFUSED, pb.CodeOverloaded)
 		}
 		return newOutcomeReply(call)
 	})
-	require.Equal(t, []Status{StatusRefused, StatusRefused, StatusRefused}, submitPayloads(t.Context(), t, dialGateways(t, time.Minute, g), "abc"))
+	require.Equal(t, []Status{StatusRefused, StatusSucceeded}, submitPayloads(t.Context(), t, dialGateways(t, time.Minute, g), "ab"))
+}
+
+func TestBulkComparesTheContentOfPayloadReaders(t *testing.T) {
+	for _, prefix := range []string{"", strings.Repeat("x", pb.MaxPayloadBytes+1)} {
+		calls := []*call{newCall(Request{Key: "k", Payload: []byte(prefix + "a")}, false, nil)}
+		for _, suffix := range []string{"a", "a", "b", "b", "bb"} {
+			reader := strings.NewReader(prefix + suffix)
+			calls = append(calls, newCall(Request{Key: "k", PayloadReader: io.NewSectionReader(reader, 0, reader.Size())}, false, nil))
+		}
+		var roundSizes []int
+		for _, round := range divideIntoRounds(t.Context(), calls) {
+			roundSizes = append(roundSizes, len(round))
+		}
+		require.Equal(t, []int{3, 2, 1}, roundSizes)
+	}
 }

@@ -66,7 +66,8 @@ func (g *Gateway) serveBulk(response http.ResponseWriter, request *http.Request)
 	}
 	shared.TransitUs = (g.options.LateMargin + arrived.latest - arrived.earliest).Microseconds()
 
-	submit := func(item *bulkRequest) *pb.Reply {
+	// submit validates item even if sharedReply, which may be nil, answers it.
+	submit := func(item *bulkRequest, sharedReply *pb.Reply) *pb.Reply {
 		message, cause := item.convert(shared)
 		var c *call
 		if cause == nil {
@@ -79,6 +80,9 @@ func (g *Gateway) serveBulk(response http.ResponseWriter, request *http.Request)
 		if cause != nil {
 			return newLocalReply(shared, cause)
 		}
+		if sharedReply != nil {
+			return sharedReply
+		}
 		if reply := c.checkStartTime(connection, requestArrival, g.getTime()); reply != nil {
 			return reply
 		}
@@ -88,19 +92,14 @@ func (g *Gateway) serveBulk(response http.ResponseWriter, request *http.Request)
 	var calls sync.WaitGroup
 	for _, indexes := range groupIndexesByKey(requests) {
 		calls.Go(func() {
-			// decisive is the first request of the key whose reply is no error.
+			// decisive is the first request of the key that may be accepted. An error or a refusal has created nothing.
 			var decisive *bulkRequest
 			var decisiveReply *pb.Reply
 			for _, index := range indexes {
-				item, reply := &requests[index], decisiveReply
-				switch status := reply.GetStatus(); {
-				case status == pb.Status_STATUS_UNKNOWN, status == pb.Status_STATUS_REFUSED: // item must not overtake decisive
-				case decisive != nil && item.hasSameContent(decisive, shared):
-					reply = &pb.Reply{Status: pb.Status_STATUS_ACCEPTED, RequestId: reply.RequestId, BestEffort: reply.BestEffort, Duplicate: true}
-				default:
-					if reply = submit(item); decisive == nil && reply.Status != pb.Status_STATUS_ERROR {
-						decisive, decisiveReply = item, reply
-					}
+				item := &requests[index]
+				reply := submit(item, item.deriveReply(decisive, decisiveReply, shared))
+				if decisive == nil && reply.Status != pb.Status_STATUS_ERROR && reply.Status != pb.Status_STATUS_REFUSED {
+					decisive, decisiveReply = item, reply
 				}
 				answers[index] = newBulkAnswer(shared.Request.Stream, item.Key, reply)
 			}
@@ -121,6 +120,18 @@ func groupIndexesByKey(requests []bulkRequest) (groups [][]int) {
 		}
 	}
 	return groups
+}
+
+// deriveReply returns what follows for r from the reply to decisive, or nil if r needs a submission. decisive may be nil.
+func (r *bulkRequest) deriveReply(decisive *bulkRequest, reply *pb.Reply, shared *pb.Call) *pb.Reply {
+	switch {
+	case decisive == nil:
+	case reply.Status == pb.Status_STATUS_UNKNOWN: // r must not overtake the resend of decisive
+		return reply
+	case r.hasSameContent(decisive, shared):
+		return &pb.Reply{Status: pb.Status_STATUS_ACCEPTED, RequestId: reply.RequestId, BestEffort: reply.BestEffort, Duplicate: true}
+	}
+	return nil
 }
 
 // hasSameContent reports whether both requests are valid, and differ at most in their deadlines and hints.

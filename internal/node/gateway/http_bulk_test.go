@@ -169,3 +169,16 @@ func TestBulkRejectsAnUnpairedSurrogateInAnyString(t *testing.T) {
 		require.Equal(t, []string{"error invalid_request", "accepted"}, actual, fields)
 	}
 }
+
+func TestBulkValidatesADuplicate(t *testing.T) {
+	g := startCluster(t, 1).startGateway(Options{})
+	require.Equal(t, []string{"accepted", "error invalid_request", "error invalid_request"}, g.postBulk("",
+		`{"key": "k", "text": "a"}`, `{"key": "k", "text": "a", "deadline_ms": 1e12}`, `{"key": "k", "text": "a", "part_count": 10000000}`))
+}
+
+func TestBulkSubmitsARequestAfterARefusedOneWithItsKey(t *testing.T) {
+	g := startCluster(t, 1).startGateway(Options{})
+	require.Equal(t, []string{"refused deadline_infeasible", "accepted", "refused deadline_infeasible", "accepted"}, g.postBulk("",
+		`{"key": "same", "text": "a", "deadline_ms": 1}`, `{"key": "same", "text": "a"}`,
+		`{"key": "other", "text": "a", "deadline_ms": 1}`, `{"key": "other", "text": "b"}`))
+}
