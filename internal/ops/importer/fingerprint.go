@@ -7,6 +7,7 @@ import (
 	"io"
 	"strings"
 	"syscall"
+	"time"
 
 	"github.com/zeebo/xxh3"
 
@@ -97,6 +98,9 @@ func (r *Runner) resubmitDocuments(ctx context.Context, state State) {
 		if isInDoubt && r.mayHaveUnfinishedRequest(ctx, index) || sent.State == StateAccepted && !r.recordRead(index, r.waitForStatus(ctx, index)) {
 			return
 		}
-		r.Store.setState(index, StatePending)
+		r.Store.editRecord(index, func(stored *record) {
+			stored.ResubmittedUs = max(time.Now().UnixMicro(), stored.FirstSentUs)
+			stored.setState(StatePending)
+		})
 	})
 }

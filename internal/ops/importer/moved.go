@@ -15,6 +15,9 @@ import (
 // A source is recognized at another path by maxSampleCount documents, among the last maxMovedCandidates imports whose source is gone.
 const maxSampleCount, maxMovedCandidates = 64, 16
 
+// movedFileName exists from a change of Settings.Source until the records of other imports are copied.
+const movedFileName = "moved"
+
 // loadMovedCandidates yields the imports below root whose documents may have moved to the source of settings, the last used first.
 func loadMovedCandidates(root string, settings Settings) iter.Seq[*Store] {
 	lastUseTimes := map[Directory]time.Time{}
@@ -100,9 +103,21 @@ func (r record) isTransferable() bool { return r.hasFingerprint() && r.State != 
 // its files can arrive in any number of parts. Those imports keep their records, and their other documents.
 func (s *Store) copyMovedRecords(ctx context.Context) error {
 	s.awaitedDigests = map[int][][16]byte{}
-	isArriving := func(stored record) bool { return !stored.IsUnlisted && (s.hasMoved || stored.State.isUnsent()) }
-	arrivingCount := len(s.selectIndexes(isArriving))
-	if arrivingCount == 0 {
+	_, err := os.Stat(s.getPath(movedFileName))
+	hasMoved := err == nil
+	arrivingIndexes := s.selectIndexes(func(stored record) bool { return !stored.IsUnlisted && (hasMoved || stored.State.isUnsent()) })
+	if err := s.copyArrivingRecords(ctx, arrivingIndexes); err != nil || !hasMoved || ctx.Err() != nil {
+		return err
+	}
+	if err := s.Save(); err != nil {
+		return err
+	}
+	return os.Remove(s.getPath(movedFileName))
+}
+
+// copyArrivingRecords offers the records of every candidate to arrivingIndexes, which is sorted.
+func (s *Store) copyArrivingRecords(ctx context.Context, arrivingIndexes []int32) error {
+	if len(arrivingIndexes) == 0 {
 		return nil
 	}
 	for earlier := range loadMovedCandidates(filepath.Dir(string(s.Directory)), s.Settings) {
@@ -115,9 +130,12 @@ func (s *Store) copyMovedRecords(ctx context.Context) error {
 			sentUs := s.getRecord(pair.index).FirstSentUs
 			return sentUs != 0 && sentUs == earlier.records[pair.earlierIndex].FirstSentUs
 		})
-		shared = slices.DeleteFunc(shared, func(pair sharedDocument) bool { return !isArriving(s.getRecord(pair.index)) })
+		shared = slices.DeleteFunc(shared, func(pair sharedDocument) bool {
+			_, isArriving := slices.BinarySearch(arrivingIndexes, int32(pair.index))
+			return !isArriving
+		})
 		// A few shared rows are no move, and their payloads may be references to content that has changed.
-		if hasCopiedRecord || 2*len(shared) > min(listedCount, arrivingCount) {
+		if hasCopiedRecord || 2*len(shared) > min(listedCount, len(arrivingIndexes)) {
 			if err := s.copyRecords(ctx, earlier, shared); err != nil {
 				return err
 			}
@@ -126,13 +144,25 @@ func (s *Store) copyMovedRecords(ctx context.Context) error {
 	return nil
 }
 
-// copyRecords copies a record of earlier only to a document that has its digest. That document is unsent, or earlier has sent other content since.
+// isSupersededBy reports whether other, of another import, is newer than r. A success stands for as long as the content does.
+func (r record) isSupersededBy(other record) bool {
+	switch {
+	case r.State.isUnsent():
+		return other.FirstSentUs > r.ResubmittedUs || r.ResubmittedUs == 0
+	case other.Fingerprint.Digest != r.Fingerprint.Digest:
+		return other.FirstSentUs > r.FirstSentUs
+	case r.State == StateSucceeded:
+		return false
+	default:
+		return other.FirstSentUs > r.FirstSentUs || other.FirstSentUs == r.FirstSentUs && other.State == StateSucceeded
+	}
+}
+
+// copyRecords copies a record of earlier only to a document that has its digest, and whose own record it supersedes.
 func (s *Store) copyRecords(ctx context.Context, earlier *Store, shared []sharedDocument) error {
 	var positions []int32
 	for position, pair := range shared {
-		own, other := s.getRecord(pair.index), earlier.records[pair.earlierIndex]
-		isSuperseded := other.FirstSentUs > own.FirstSentUs && other.Fingerprint.Digest != own.Fingerprint.Digest
-		if other.isTransferable() && (own.State.isUnsent() || isSuperseded) {
+		if other := earlier.records[pair.earlierIndex]; other.isTransferable() && s.getRecord(pair.index).isSupersededBy(other) {
 			positions = append(positions, int32(position))
 		}
 	}

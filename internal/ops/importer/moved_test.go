@@ -246,3 +246,49 @@ func TestManifestThatMovesBeforeItsFilesRunsOnce(t *testing.T) {
 		}
 	}
 }
+
+func TestInterruptedResubmissionOfCopiedRecordsContinues(t *testing.T) {
+	runOnHost(t, func(t *testing.T, h *testHost) {
+		h.writeNumberedFiles("old", 0, 10)
+		original := h.open("old")
+		require.NoError(t, original.Run(t.Context(), false))
+		original.Store.ChangeStates(StateSucceeded, StateAccepted)
+		require.NoError(t, original.Store.Save())
+		original.Store.Close()
+		require.NoError(t, os.RemoveAll(h.getPath("old")))
+		require.Equal(t, Counts{StateExpired: 3}, h.runPart("part", 0, 3, false))
+		runner := h.open("new")
+		runner.resubmitDocuments(t.Context(), StateExpired)
+		require.NoError(t, runner.Store.Save())
+		runner.Store.Close()
+		require.Equal(t, Counts{StateSucceeded: 3}, h.runImport("new"))
+	})
+}
+
+func TestMovedSourceTakesOverWhatATrialHasResubmitted(t *testing.T) {
+	for _, trigger := range []string{"whole", "interrupted", "two steps"} {
+		t.Run(trigger, func(t *testing.T) {
+			runOnHost(t, func(t *testing.T, h *testHost) {
+				h.writeNumberedFiles("old", 0, 10)
+				original := h.open("old")
+				require.NoError(t, original.Run(t.Context(), true))
+				original.Store.ChangeStates(StateSucceeded, StateExpired)
+				require.NoError(t, original.Store.Save())
+				original.Store.Close()
+				require.NoError(t, os.RemoveAll(h.getPath("old")))
+				h.cluster.expireKeys()
+				h.writeNumberedFiles("trial", 0, 2)
+				require.Equal(t, Counts{StateSucceeded: 2}, h.runImport("trial", StateExpired))
+				require.NoError(t, os.RemoveAll(h.getPath("trial")))
+				if trigger == "two steps" {
+					h.orderImportsByUse() // the part makes the original the first candidate
+					h.runPart("part", 2, 5, false)
+				}
+				if h.writeNumberedFiles("new", 0, 10); trigger == "interrupted" {
+					h.open("new").Store.Close()
+				}
+				require.Equal(t, Counts{StateSucceeded: 2, StateExpired: 8}, h.runPart("all", 0, 10, false))
+			})
+		})
+	}
+}

@@ -32,7 +32,8 @@ type record struct {
 	FirstSentUs    int64
 	// Fingerprint is that of the content that was sent. It is zero in a record from statesFileName.
 	Fingerprint fingerprint
-	_           [8]byte
+	// ResubmittedUs is the time of the last resubmission, which no record that was sent before it can undo.
+	ResubmittedUs int64
 }
 
 func (r record) getReportedState() State {
@@ -68,7 +69,7 @@ func (r *record) setRequestID(id *pb.RequestID) {
 // setState forgets the request of a document that becomes unsent.
 func (r *record) setState(state State) {
 	if state.isUnsent() {
-		*r = record{IsUnlisted: r.IsUnlisted}
+		*r = record{IsUnlisted: r.IsUnlisted, ResubmittedUs: r.ResubmittedUs}
 	}
 	r.State = state
 }

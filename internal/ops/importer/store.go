@@ -31,8 +31,6 @@ type Store struct {
 	Directory
 	Settings  Settings
 	documents []Document
-	// hasMoved means that Update has changed Settings.Source.
-	hasMoved bool
 	// awaitedDigests has what other imports have sent for an unsent document whose file was absent, incomplete or different at the start of the run.
 	awaitedDigests map[int][][16]byte
 
@@ -173,7 +171,11 @@ func (s *Store) writeDocuments() error {
 // takes ownership of documents.
 func (s *Store) Update(settings Settings, documents []Document) error {
 	oldCount := len(s.documents)
-	s.hasMoved = settings.Source != s.Settings.Source
+	if settings.Source != s.Settings.Source {
+		if err := s.writeFile(movedFileName, nil); err != nil {
+			return err
+		}
+	}
 	s.Settings = settings
 	if oldCount == 0 {
 		s.documents = documents
