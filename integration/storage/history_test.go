@@ -175,8 +175,8 @@ func TestRunningNodesReturnToTheFormerMembersWithTheirTopology(t *testing.T) {
 }
 
 // returnAfterAddition recovers cell 0, finishes request in a cell that it adds, and returns to the former members, which keep their topology.
-// The gateway is stopped. Its file in c.layout is the current one, and that in former predates the recovery.
-func returnAfterAddition(t *testing.T) (c *cluster, former provision.Layout, grownFile string, request client.Request, original outcome) {
+// The gateway is stopped unless keepsGateway is set. Its file in c.layout is the current one, and that in former predates the recovery.
+func returnAfterAddition(t *testing.T, keepsGateway bool) (c *cluster, former provision.Layout, grownFile string, request client.Request, original outcome) {
 	c, grownFile = startGrowingCluster(t, "24h")
 	c.submit("first", true)
 	former = c.copyRoleDirectories()
@@ -193,7 +193,9 @@ func returnAfterAddition(t *testing.T) (c *cluster, former provision.Layout, gro
 	request = client.Request{Stream: selectStream(key), Key: key, Payload: buildPayload(key), Resend: true, StartedAt: time.Now()}
 	original = c.submit(key, true)
 
-	c.stop("gateway")
+	if !keepsGateway {
+		c.stop("gateway")
+	}
 	c.stop("log-0-")
 	c.removeData(memberNames...)
 	for _, name := range memberNames[1:] {
@@ -224,8 +226,19 @@ func (c *cluster) resendUntilAnswered(request client.Request) {
 
 func TestFormerMembersLearnOfAnAddedCellFromAGateway(t *testing.T) {
 	t.Parallel()
-	c, _, grownFile, request, original := returnAfterAddition(t)
-	c.startGateway()
+	checkReturnAfterAddition(t, false)
+}
+
+func TestFormerMembersLearnOfAnAddedCellFromARunningGateway(t *testing.T) {
+	t.Parallel()
+	checkReturnAfterAddition(t, true)
+}
+
+func checkReturnAfterAddition(t *testing.T, keepsGateway bool) {
+	c, _, grownFile, request, original := returnAfterAddition(t, keepsGateway)
+	if !keepsGateway {
+		c.startGateway()
+	}
 	c.waitUntilKeyIsHeldBack(request.Key)
 	c.resendUntilAnswered(request)
 	testwait.Until(t, "the cell is added", func() bool {
@@ -237,7 +250,7 @@ func TestFormerMembersLearnOfAnAddedCellFromAGateway(t *testing.T) {
 
 func TestReturnRunsNoKeyAgainIfTheGatewaysTopologyPredatesTheRecoveryToo(t *testing.T) {
 	t.Parallel()
-	c, former, _, request, _ := returnAfterAddition(t)
+	c, former, _, request, _ := returnAfterAddition(t, false)
 	c.installTopology(former.GetRoleDirectory(pki.RoleGateway), pki.RoleGateway)
 	c.startGateway()
 	c.resendUntilAnswered(request)

@@ -9,7 +9,7 @@
 **Fix.** A gateway's hello has the count of its present file. The log node adopts a higher one before it reads that gateway's submissions, and holds the keys back until `cell add` is repeated.
 Unlike the count that [K1](K1-recovery-loses-fence.md) removed, this one is 0 except after a return, so it needs no waiting period.
 
-**Test.** `TestFormerMembersLearnOfAnAddedCellFromAGateway` replaces the script, which passes. It recovers, adds a cell, returns, resends and counts the executions.
+**Test.** `TestFormerMembersLearnOfAnAddedCellFromAGateway` replaces the script, which passes. It recovers, adds a cell, returns, resends and counts the executions. `TestFormerMembersLearnOfAnAddedCellFromARunningGateway` does so without a restart of the gateway.
 
 **Cost.** One field in `GatewayHello`.
 

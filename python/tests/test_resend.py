@@ -446,6 +446,17 @@ def test_bulk_sends_the_requests_of_a_key_together_and_in_order(gateway: Scripte
     assert sent == [["a1", "a2"], ["b1"], ["b2"]]
 
 
+def test_bulk_resends_the_requests_of_a_key_in_order(gateway: ScriptedGateway) -> None:
+    unknown = {"stream": "team", "key": "a", "status": "unknown"}
+    accepted = {"stream": "team", "key": "b"} | ACCEPTED[1]
+    gateway.steps = [(200, {"answers": [unknown, unknown, accepted]}, 0), REVOKED]
+    with vireo.Client(vireo.Config([gateway.url], "token")) as client:
+        types = ("a1", "a2", "b")
+        client.submit_many("team", [{"key": t[0], "payload": b"", "type": t} for t in types])
+    sent = [[r["type"] for r in json.loads(body)["requests"]] for body in gateway.bodies]
+    assert sent == [["a1", "a2", "b"], ["a1", "a2"]]
+
+
 def test_all_attempts_and_pages_of_a_retry_have_one_call_id(gateway: ScriptedGateway) -> None:
     page = {"results": [], "other_generation_count": 0}
     gateway.steps = [DISCONNECT, (200, page | {"next_page_token": "t"}, 0), (200, page, 0)]

@@ -401,6 +401,19 @@ test("a hold is repeated after a conflict only if its read was partial", async (
   }
 });
 
+test("all attempts and pages of a retry have one call ID", async (context) => {
+  const page = { results: [], other_generation_count: 0 };
+  const replies = [disconnect, createReply(200, { ...page, next_page_token: "t" }), createReply(200, page)];
+  const { client, attempts } = await startGateway(context, replies);
+  await client.retryFailures("s");
+  await client.retryFailures("s");
+  const callIds = attempts.map(({ query }) => query.get("call_id"));
+  assert.deepEqual(
+    callIds.map((id) => id === callIds[0]),
+    [true, true, true, false],
+  );
+});
+
 test("a bulk call escapes a key with quotes", async (context) => {
   const { client, bodyParts } = await startGateway(context, [createFailure(401, undefined, "unauthenticated")]);
   await client.submitMany("s", [{ key: '"k"', payload: "😀" }]);
