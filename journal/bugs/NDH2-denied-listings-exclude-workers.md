@@ -12,4 +12,4 @@
 
 **Cost and limits.** One write of 256 KiB after a failed read and a failed listing. A worker that can only write stays in its pool.
 
-**Wrong guess.** The refusals of unreserved requests while 70% of the store's calls fail also occur before NCL6's fix.
+**Wrong guess.** The refusals of unreserved requests while 70% of the store's calls fail also occur before NCL6's fix. They stay open as NDH5, with an unknown cause; the release had none in two runs.
