@@ -60,8 +60,8 @@ func TestSlowPeriodsAreCorrelatedInTimeButNotBetweenMachines(t *testing.T) {
 			bothSlowCount++
 		}
 	}
-	require.InDelta(t, c.config.Platform.SlowShare, slowCount/sampleCount, 0.02)
-	require.InDelta(t, c.config.Platform.SlowShare, bothSlowCount/slowCount, 0.05)
+	require.InEpsilon(t, c.config.Platform.SlowShare, slowCount/sampleCount, 0.16)
+	require.InEpsilon(t, c.config.Platform.SlowShare, bothSlowCount/slowCount, 0.41)
 	require.Greater(t, stillSlowCount/slowCount, 0.85)
 }
 
