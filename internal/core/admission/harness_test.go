@@ -1,6 +1,7 @@
 package admission
 
 import (
+	"cmp"
 	"slices"
 	"testing"
 	"time"
@@ -68,6 +69,8 @@ type testCell struct {
 	hiddenDelay time.Duration
 	// hopDelay is the least time that a request spends in transit.
 	hopDelay time.Duration
+	// demandInterval is the time between two Demands of a gateway. 0 means DemandInterval.
+	demandInterval time.Duration
 
 	// transit holds the requests in front of the stage, of which transitRate a second arrive. 0 means no limit.
 	transit, queue []testRequest
@@ -141,7 +144,7 @@ func (c *testCell) run(duration time.Duration, rates []float64) {
 			}
 		}
 		c.serve(step)
-		if c.now%DemandInterval == 0 {
+		if c.now%cmp.Or(c.demandInterval, DemandInterval) == 0 {
 			c.exchangeCredit()
 		}
 	}
