@@ -87,7 +87,7 @@ var dispatchMutants = map[string]dispatchMutant{
 		edit{"dispatch/dispatcher_spans.go", "if source.Route[member] != uint32(", "if false && source.Route[member] != uint32("}, "wrong_stage"},
 	"a later member's retry has no input":     {edit{"dispatch/dispatcher_spans.go", "= result.GetResumeInput(index)", "= nil"}, "wrong_input"},
 	"a handed-back item is forwarded":         {edit{"../protocol/wire/forward.go", " && result.GetEnteredCount(index) == memberCount", ""}, "repeated_execution"},
-	"a crash counts against the first member": {edit{"scheduler/span.go", " || slices.ContainsFunc(requests, (*Request).RunsStageByStage)", ""}, "no_outcome"},
+	"a crash counts against the first member": {edit{"scheduler/span.go", " || slices.ContainsFunc(requests, (*Request).RunsStageByStage)", ""}, "repeated_span_loss"},
 	"a hung slot ends the others":             {edit{"replica/session.go", "func (s *Session[Link]) HasLeft() bool {", "func (s *Session[Link]) HasLeft() bool {\nif s.hasAbandonedSlot {\nreturn true\n}"}, "doubt_of_another_slot"},
 	"an available slot is not announced": {
 		edit{"replica/slots.go", "\t\ts.announceSlots(s.hosts...)\n\t\ts.followDirectories()", "s.followDirectories()"}, "unsettled_placement"},
@@ -122,7 +122,7 @@ var directedTests = map[string]string{
 	"a batch continues off its items' routes":                "TestDivergingRoutesOnMachines",
 	"a handed-back item is forwarded":                        "TestMachinesUnderFaults",
 	"a later member's retry has no input":                    "TestMachinesUnderFaults",
-	"a crash counts against the first member":                "TestPoisonDocumentsOnMachines",
+	"a crash counts against the first member":                "TestPoisonDocumentsInSpans",
 	"items wait for an unreachable shard":                    "TestHostsWithoutPeers",
 	"a host runs a route with a stage that it does not know": "TestHostsWithAnOldChain",
 	"a resend follows the stream's new route":                "TestStageChanges",

@@ -85,6 +85,15 @@ enabled receive timestamps never got any. It now enables them before it listens,
 Eighteen mutants of the protocol each violate a named rule. Two needed changes. "A lost host is not replaced" survived 726 seeds, because
 every fault healed, so some runs now lose a node for good. "A move forgets its attempts" took 605 seeds, and became a unit test.
 
+## A mutant that was caught by chance
+
+"A crash counts against the first member" lets a poison document stay in batches with later members, where a crash uses no attempt. Only
+`no_outcome` caught it, in 2 of 401 runs, because that needs the crashes to continue for a minute. Commit e186d71c changed the timing of reports
+on a slow network, and both runs then finished. Isolation had not regressed: without the mutant, no document lost more than two such batches from one step.
+
+That bound is now the rule `repeated_span_loss`, for runs whose only faults are poison documents. `TestPoisonDocumentsInSpans` gives every worker
+every stage. The mutant violates the rule there in 61 of 100 seeds, and the unchanged code in none of the 3,169 runs of the three poison tests.
+
 ## Replaced tests
 
 | test | finding |

@@ -61,17 +61,23 @@ func TestMachinesUnderFaults(t *testing.T) {
 	})
 }
 
+// drawSpanChain gives the chain three stages without a checkpoint between them, and puts them all on each route.
+func (w *world) drawSpanChain() *pb.Chain {
+	chain := w.table.Chain
+	chain.Stages = []*pb.Stage{w.drawStage(0), w.drawStage(1), w.drawStage(2)}
+	for _, stage := range chain.Stages {
+		stage.Effect, stage.MaxBatch = drawElement(w, []pb.EffectMode{pb.EffectMode_EFFECT_MODE_NONE, pb.EffectMode_EFFECT_MODE_TRANSACTIONAL}), 16
+	}
+	for _, stream := range chain.Streams {
+		stream.Route = nil
+	}
+	return chain
+}
+
 // Every worker hosts three stages, and one stream omits the second, so a batch of the first has items that must leave it there.
 func TestDivergingRoutesOnMachines(t *testing.T) {
 	runSeeds(t, *seedCount/10+1, func(w *world) error {
-		chain := w.table.Chain
-		chain.Stages = []*pb.Stage{w.drawStage(0), w.drawStage(1), w.drawStage(2)}
-		for _, stage := range chain.Stages {
-			stage.Effect, stage.MaxBatch = drawElement(w, []pb.EffectMode{pb.EffectMode_EFFECT_MODE_NONE, pb.EffectMode_EFFECT_MODE_TRANSACTIONAL}), 16
-		}
-		for _, stream := range chain.Streams {
-			stream.Route = nil
-		}
+		chain := w.drawSpanChain()
 		drawElement(w, chain.Streams).Route = []string{chain.Stages[0].Name, chain.Stages[2].Name}
 		w.table, w.workers = route.NewTable(chain), w.drawWorkers([]int{0, 1, 2})
 		return w.run()
@@ -83,6 +89,33 @@ func TestPoisonDocumentsOnMachines(t *testing.T) {
 		w.mixStages()
 		return w.runWithPoisonDocuments()
 	}, map[string]uint64{"exclusive batches": 30, "hung handlers": 30, "executions in a later member": 10})
+}
+
+// Every worker hosts every stage, so poison documents start in a span far more often than in TestPoisonDocumentsOnMachines.
+func TestPoisonDocumentsInSpans(t *testing.T) {
+	runSeeds(t, *seedCount/10+1, func(w *world) error {
+		w.table, w.workers = route.NewTable(w.drawSpanChain()), w.drawWorkers([]int{0, 1, 2})
+		return w.runWithPoisonDocuments()
+	}, map[string]uint64{"poison documents in a span": 10})
+}
+
+// maxSpanLosses is how many batches with later members one request may crash or hang from one step.
+const maxSpanLosses = 2
+
+// checkSpanLoss follows the handler of step, which is member of batch. A crash in a batch with later members uses no attempt,
+// so a poison document must then run one stage at a time. Other faults can lose its counts, so the rule excludes runs with them.
+func (w *world) checkSpanLoss(batch *wire.Batch, r *request, step, member int) {
+	if w.poison == behaviorSuccess || r.behavior != w.poison || step != r.oddStep || batch.CountMembers() == 1 {
+		return
+	}
+	w.counters["poison documents in a span"]++
+	if r.spanLossCounts == nil {
+		r.spanLossCounts = map[int]int{}
+	}
+	firstStep := step - member
+	if r.spanLossCounts[firstStep]++; r.spanLossCounts[firstStep] > maxSpanLosses {
+		w.reportViolation("repeated_span_loss", "%s crashes or hangs more than %d batches that continue from step %d", r.name, maxSpanLosses, firstStep)
+	}
 }
 
 // entersLaterMember reports whether r, which has passed the previous member of batch, enters stage.

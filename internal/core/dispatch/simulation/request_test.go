@@ -70,6 +70,8 @@ type request struct {
 	submittedAt       time.Duration
 	isCancelRequested bool
 	wasInHungBatch    bool
+	// spanLossCounts holds, by the step of their first member, the batches with later members that the request has crashed or hung.
+	spanLossCounts map[int]int
 
 	// The remaining fields describe what has committed.
 	isAccepted bool

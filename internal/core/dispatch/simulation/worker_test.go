@@ -259,6 +259,7 @@ func (s *session) runItem(batch *wire.Batch, run *batchRun, index int, data stri
 		if member == 0 || !w.postponeItem(r, stage, result, index) {
 			result.Statuses[index], data = w.runHandler(r, step, data)
 			w.applyBehavior(r, step, run, index, member)
+			w.checkSpanLoss(batch, r, step, member)
 		}
 		if batch.CountMembers() > 1 {
 			result.EnteredStages[index] = uint32(member + 1)
