@@ -304,6 +304,28 @@ func TestOnlyPlainSuccessesGoToTheNextDispatcher(t *testing.T) {
 	require.NotEmpty(t, items[0].Accept)
 }
 
+func TestLeaderThatDoesNotReadBlocksNoSlot(t *testing.T) {
+	const batchCount = 32 // their copies exceed the buffers of a socket
+	output, effect := make([]byte, pb.MaxPayloadBytes/2), make([]byte, pb.MaxPayloadBytes/2)
+	f := startSerialReplica(t, stage.PerItem(1, func(_ context.Context, item stage.Item) stage.Result {
+		output[len(output)-1], effect[0] = item.Payload[0], item.Payload[0] // a handler may reuse its buffers
+		return stage.Result{Output: output, Effect: effect}
+	}))
+	for id := uint64(1); id <= batchCount; id++ {
+		message := newBatch(1, id, string(rune(id)))
+		report := &wire.Item{Kind: wire.ItemKind_ITEM_KIND_COMPLETION, Sequence: id, Route: []uint32{4}}
+		message.Batch.IsTransactional, message.Batch.Forwardings = []bool{true}, []*wire.Forwarding{{
+			Address: f.cell.GetAddress(1), IsToLeader: true, Transfer: &wire.Transfer{Items: []*wire.Item{report}}, Indexes: []uint32{0}, QueueUs: []uint32{0},
+		}}
+		f.send(0, message)
+		f.expectResult(0, id)
+	}
+	for id := uint64(1); id <= batchCount; id++ {
+		copied := f.receive(1).Reports.Items[0]
+		require.Equal(t, []uint64{id, id, id}, []uint64{copied.Sequence, uint64(copied.Input[len(copied.Input)-1]), uint64(copied.Effects[0].Data[0])})
+	}
+}
+
 func TestQueuedBatchIsDroppedWithItsLink(t *testing.T) {
 	h := newGatedHandler()
 	f := startReplica(t, h)
