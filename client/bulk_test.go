@@ -4,13 +4,16 @@ import (
 	"context"
 	"io"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	pb "example.com/vireo/api/vireov1"
 	"example.com/vireo/internal/sys/testwait"
+	"example.com/vireo/internal/sys/testxfail"
 )
 
 // submitPayloads submits each character of payloads under one key.
@@ -63,4 +66,22 @@ func TestBulkComparesTheContentOfPayloadReaders(t *testing.T) {
 		}
 		require.Equal(t, []int{3, 2, 1}, roundSizes)
 	}
+}
+
+func TestBulkRequestWaitsForOtherContentAfterARefusalOfItsOwn(t *testing.T) {
+	var mutex sync.Mutex
+	var receivedPayloads string
+	g := startGateway(t, func(call *pb.Call) *pb.Reply {
+		mutex.Lock()
+		defer mutex.Unlock()
+		receivedPayloads += string(call.Request.Payload)
+		if string(call.Request.Payload) == "a" && strings.Count(receivedPayloads, "a") == 1 {
+			return newErrorReply(pb.Status_STATUS_REFUSED, pb.CodeDeadlineInfeasible)
+		}
+		return newOutcomeReply(call)
+	})
+	require.Contains(t, submitPayloads(t.Context(), t, dialGateways(t, time.Minute, g), "aba"), StatusRefused)
+	mutex.Lock()
+	defer mutex.Unlock()
+	testxfail.ExpectFailure(t, "NLT4", func(t assert.TestingT) { assert.Equal(t, "aba", receivedPayloads) })
 }

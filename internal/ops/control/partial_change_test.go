@@ -7,6 +7,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
@@ -16,6 +17,7 @@ import (
 	pb "example.com/vireo/api/vireov1"
 	"example.com/vireo/internal/core/route"
 	"example.com/vireo/internal/ops/config"
+	"example.com/vireo/internal/sys/testxfail"
 )
 
 // cellOutage makes the cells in down unavailable until endsAt, or for ever if that is zero. With isSilent they do not answer.
@@ -159,4 +161,18 @@ func TestChangeThatAReturningCellOutranksIsRepeatedOrFails(t *testing.T) {
 			cells.requireAll(t, name, func(chain *pb.Chain) bool { return chain.Stages[0].Held == test.isHeld })
 		})
 	}
+}
+
+func TestWaitingRevocationKeepsALaterTokenWithItsName(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		cells, results := newFakeCells(t), make(chan error)
+		outage := cellOutage{fakeCells: cells, down: []uint32{1}, endsAt: time.Now().Add(3*time.Second + retryDelay/2)}
+		go func() { results <- outage.update(t.Context(), RevokeToken("team")) }()
+		time.Sleep(time.Until(outage.endsAt) + time.Millisecond) // before the revocation's next attempt
+		addTokens(t, cells, false, "team")
+		require.NoError(t, <-results)
+		testxfail.ExpectFailure(t, "NLT3", func(t assert.TestingT) {
+			assert.NotEqual(t, -1, findByName(route.FindNewest(cells.chains).Tokens, "team"), "the new token is revoked")
+		})
+	})
 }
