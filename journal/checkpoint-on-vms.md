@@ -272,3 +272,51 @@ It does not, on the busiest hosts of these sets, but it wins each pair. 16 s aft
 
 **Question, written before the machines were borrowed.** Do 721 slots that burn their CPU and 78 platform cores hold on three new seeds, beside 2752578e? And do the [two changes to the scheduler](idle-slots.md),
 whose gain in the simulator is near its noise, help or hurt there? Sleeping workers do not meet their hosts' steal, so only these runs answer the goal.
+
+**They hold one seed of three, so the goal is missed and K16 stays open.** 103 worker VMs have 8 cores each, so 103 spare cores that are not counted. The load generators and the index service have 8 cores, and all VMs are as they came.
+16 s after 10 s, in this order, for 157 core-hours. No run violated a safety rule, with 4.7 million effects of all stages checked in each. f605f059 has the direct reports and KN59's fixes, and c2b6c98d also the scheduler's changes.
+
+| run | worst | tight | all | refused | ms | outside | platform cores: used, stolen | steal: workers, worst load generator |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| c2b6c98d, 4 s to warm the VMs, 71600 | 95.90 | 97.34 | 98.95 | 0.00 | 124, 162 | | 23.3, 8.7 | 4%, 19% |
+| c2b6c98d, 71601 | 93.06 | 94.82 | 98.06 | 0.00 | 125, 188 | 33.8 | 21.7, 6.7 | 4%, 28% |
+| 2752578e | 96.01 | 96.57 | 98.56 | 0.00 | 127, 177 | 31.4 | 20.4, 7.9 | 5%, 6% |
+| f605f059 | 96.38 | 97.53 | 98.89 | 0.01 | 123, 176 | 27.1 | 22.1, 5.3 | 5%, 19% |
+| 2752578e, 71602 | 95.32 | 96.18 | 98.56 | 0.01 | 124, 180 | 30.9 | 20.2, 8.0 | 3%, 19% |
+| f605f059 | 97.85 | 98.22 | 99.13 | 0.00 | 121, 158 | 25.8 | 20.8, 4.2 | 4%, 41% |
+| c2b6c98d | 97.16 | 97.76 | 99.04 | 0.00 | 118, 166 | 27.0 | 21.5, 6.2 | 4%, 8% |
+| f605f059, 71603 | 97.70 | 98.34 | 99.37 | 0.00 | 118, 160 | 26.5 | 21.1, 6.1 | 3%, 7% |
+| c2b6c98d | **99.21** | 99.35 | 99.72 | 0.00 | 114, 148 | 27.2 | 21.8, 8.6 | 3%, 5% |
+| 2752578e | 96.90 | 97.99 | 99.21 | 0.00 | 120, 162 | 31.0 | 20.1, 8.1 | 3%, 5% |
+
+f605f059 beats the release on each seed, though with less steal in each. The scheduler's changes lower the median by 3 and 4 ms on two seeds, and raise it by 2 on the first, in which one leader lost 1.1 cores.
+**Their effect on the worst stream is not shown,** and they stay for the median and the simulator's result. The release refused as little as the new builds, so these runs say nothing about KN59's fixes.
+
+### Where the time goes now
+
+The three runs of c2b6c98d together: 13,774 sampled requests of 150 ms, of which 374 were late.
+
+| ms | limit | median | p90 | p99 | last | mean of the late |
+| --- | --- | --- | --- | --- | --- | --- |
+| **until the client has the result** | 65 | 119 | 137 | 169 | 544 | 173 |
+| outside the handlers | 8 | 28.9 | 45 | 69 | 175 | 60 |
+| computing in six handlers | 57 | 88 | 101 | 123 | 414 | 114 |
+| computing in the platform, and waits for its loops | 0.3 | 0.4 | 1.2 | 3.3 | 12 | 1.1 |
+| sending | 7 | 18.1 | 30.3 | 50 | 112 | 39 |
+| on disk | 0.8 | 1.0 | 1.6 | 3.0 | 6.4 | 1.3 |
+| waiting to share a message or an entry | 0 | 4.0 | 6.5 | 9.8 | 71 | 5.7 |
+| waiting for a slot | 0 | 3.2 | 11.8 | 29 | 135 | 12.9 |
+
+96% of the tight reports now have a direct copy. The checkpoint still takes 10.7 ms, because its lingers and trips have shrunk by 1.5 ms while the wait for a slot at `index` has grown by 0.9: burning slots have 5% less capacity than the first set's.
+
+| percent of the cores' time | computing | sending | on disk | waiting for the host: mean, and the worst machine | idle |
+| --- | --- | --- | --- | --- | --- |
+| workers | 80 | 1 | 0 | 4, 58 | 15 |
+| log nodes | 15 | 11 | 2 | 11, 46 | 60 |
+| dispatchers | 13 | 17 | 0 | 4, 23 | 66 |
+| gateways | 12 | 18 | 0 | 10, 40 | 55 |
+
+The worst leg of the late requests was a handler for 171, with the workload's stall or a worker's steal. It was a queue or a hedge for 83, a commit for 45, and another trip or wait for 75.
+A request with a median of 119 ms has just the 30 ms of a stall to spare, so any further delay makes it late.
+
+The six sets used 270 core-hours. `large` was not run, and neither was a search for the smallest fleet that holds.

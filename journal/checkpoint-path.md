@@ -21,6 +21,20 @@ Without any checkpoint, 720 slots held. But an external stage may get only commi
 
 Both changes apply only where the shortest round trip is 0.5 ms or more, so one machine behaves as before. They add no message type and no state: the direct copy existed, and was sent for too narrow a range of slack.
 
+They made an old bug easier to meet, [NAE2](bugs/NAE2-paused-leader-blocks-slots.md), which is fixed. The platform's machines use about 1.4 more cores on VMs.
+
+### On one machine
+
+`reference`, alternating on a machine that ran nothing else. Each run has the worst stream on time, the µs per request of log nodes and gateways, and the steal in seconds. None violated a safety rule.
+
+| fleet, seed | 2752578e | c2b6c98d, and below it 6962d99e |
+| --- | --- | --- |
+| 640 on 16 cores, 732101 | 95.94%, 104, 2; 99.87%, 83, 0; 99.87%, 91, 0 | 99.46%, 101, 1; 99.72%, 90, 0; 99.72%, 92, 0 |
+| the same, 732102 | 74.63%, 87, 25; 98.21%, 91, 1; 99.90%, 90, 2 | 7.39%, 130, 119; 99.88%, 88, 0; 99.92%, 80, 0 |
+| 760 workers of one stage, 732102 | 91.50%, 162, 32; 94.56%, 160, 73; 50.84%, 164, 114 | 0.00%, 296, 596; 96.87%, 155, 24; 82.76%, 148, 22 |
+
+Every new run with little steal holds at 640, at the same CPU. The workers of one stage met too much steal to compare their shares on time; their CPU did not rise.
+
 ## Why the slot's wait loses
 
 The prototype let a span end with an `idempotent` stage. The worker sent each leader its checkpoints, and the leader confirmed those that had committed instead of sending them to a shard. An item without
@@ -66,5 +80,6 @@ Shards and gateways would also have to count a quorum, through changes of member
 | obstacle | measurement |
 | --- | --- |
 | Twelve trips of 1.1 to 1.3 ms, where the wire needs 0.5 | The network's legs take 16 to 17 of the remaining 24 ms on quiet hosts, so **the goal of 16 ms is missed** even with no linger at all |
+| Too little margin for a stall | With 721 burning slots the median is 114 to 125 ms, and a handler's stall of 30 ms is the worst leg of 46% of the late requests. **799 cores hold one seed of three** |
 | Hosts withhold CPU | With 12 to 15 platform cores stolen, those legs take 27 ms, and no build holds |
 | Machines outside the product | A load generator or the index service on a busy host caused most misses in five of the first set's and the fourth set's nine runs |
