@@ -307,7 +307,7 @@ The three runs of c2b6c98d together: 13,774 sampled requests of 150 ms, of which
 | waiting to share a message or an entry | 0 | 4.0 | 6.5 | 9.8 | 71 | 5.7 |
 | waiting for a slot | 0 | 3.2 | 11.8 | 29 | 135 | 12.9 |
 
-96% of the tight reports now have a direct copy. The checkpoint still takes 10.7 ms, because its lingers and trips have shrunk by 1.5 ms while the wait for a slot at `index` has grown by 0.9: burning slots have 5% less capacity than the first set's.
+96% of the tight reports now have a direct copy. The checkpoint still takes 10.7 ms, because its lingers and trips have shrunk by 1.5 ms while the wait for a slot at `index` has grown by 0.9, probably because burning slots have 5% less capacity than the first set's.
 
 | percent of the cores' time | computing | sending | on disk | waiting for the host: mean, and the worst machine | idle |
 | --- | --- | --- | --- | --- | --- |

@@ -76,7 +76,7 @@ At first it found no fleet for `demo`, and none of up to 1,789 slots for `refere
 With `--machine-cores 8`, it then advises four cells, five dispatchers, two gateways, and 1,020 slots before rounding. That is more than the 840 that held two seeds of three on VMs, and has not run there.
 **The size is coarse.** 903 to 1,012 slots failed the first seed, while 800 held all three in a separate run with 2% higher costs, so near 99% the verdict does not rise with the fleet. The search for workers of one stage was stopped unfinished.
 
-For `reference` in the default layout, `vireo plan --delays shared` advises 1,148 replicas, four cells, ten dispatchers and two gateways, after 91 minutes of CPU. 825 hold its first seed; a slow period of the second decides the rest. That fleet has not run on VMs.
+For `reference` in the default layout, `vireo plan --delays shared` advises 1,148 replicas, four cells, ten dispatchers and two gateways, after 91 minutes of CPU. 825 held its first seed and 1,084 missed it, so that size is as coarse. That fleet has not run on VMs.
 
 [K16 and K25](bugs/K16-K25-misses-on-shared-hosts.md) stay open. The plan for `demo` misses five seeds of ten, with 98.1 to 98.9%, and 48 replicas miss four.
 
