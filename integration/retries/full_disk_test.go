@@ -28,8 +28,8 @@ func TestKeptFailuresLeaveDiskSpaceForOtherStreamsAndTheirRetries(t *testing.T) 
 			_, _ = rand.Read(payload) // it never fails
 			testwait.Until(t, "the request fails, or its stream is refused for its failures", func() bool {
 				answer, _ = c.client.Submit(c.newContext(), client.Request{Stream: "mail", Key: key, Payload: payload})
-				if answer.Status == client.StatusUnknown {
-					return false // a refusal after a lost attempt says nothing about that one, but the resend's does
+				if answer.Status == client.StatusUnknown && strings.Contains(answer.Error.Message, "kept failures") {
+					return false // an election has lost the first attempt, and the SDK's resend was refused
 				}
 				return answer.Status != client.StatusRefused || strings.Contains(answer.Error.Message, "kept failures")
 			})
