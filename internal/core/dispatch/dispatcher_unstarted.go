@@ -73,6 +73,7 @@ func (d *Dispatcher) chargeDeclinedAttempt(now time.Duration, stage *hostedStage
 		d.report(now, wire.ItemKind_ITEM_KIND_RETRY, visit.message).Retry = countAttempts(visit)
 		return true
 	}
+	stage.scheduler.RemoveDecline(request)
 	code := pb.CodeAttemptsExhausted
 	if config.Effect == pb.EffectMode_EFFECT_MODE_IDEMPOTENT {
 		code = pb.CodeEffectUnknown // an earlier attempt may have started

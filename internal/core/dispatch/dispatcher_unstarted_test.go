@@ -106,6 +106,10 @@ func TestOverdueRequestsThatAreAllDeclinedUseNoAttemptUntilAnotherSucceeds(t *te
 	require.Zero(t, runRequests(wire.ItemStatus_ITEM_STATUS_UNSTARTED, resent, 1, 2))
 	require.Zero(t, runRequests(wire.ItemStatus_ITEM_STATUS_SUCCEEDED, nil, 3))
 	require.Equal(t, 2, runRequests(wire.ItemStatus_ITEM_STATUS_UNSTARTED, resent, 1, 2))
+
+	require.Equal(t, 1, runRequests(wire.ItemStatus_ITEM_STATUS_UNSTARTED, nil, 4))
+	require.Zero(t, runRequests(wire.ItemStatus_ITEM_STATUS_UNSTARTED, nil, 5, 6), "an outage follows the failure of a lone request")
+	require.Zero(t, runRequests(wire.ItemStatus_ITEM_STATUS_UNSTARTED, resent, 5, 6))
 }
 
 func TestPostponedHedgeLeavesTheFirstAttemptCurrent(t *testing.T) {

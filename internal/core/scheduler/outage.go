@@ -40,3 +40,6 @@ func (s *Stage) IsDeclinedByOutage(now time.Duration, request *Request) bool {
 	_, isListed := s.outage.declinedAtOfHash[request.Hash]
 	return isListed && len(s.outage.declinedAtOfHash) > 1 && now-s.outage.startedAt < maxOutageTime
 }
+
+// RemoveDecline takes a request that has failed for its declines. Those are then no evidence of an outage for later requests.
+func (s *Stage) RemoveDecline(request *Request) { delete(s.outage.declinedAtOfHash, request.Hash) }
