@@ -7,7 +7,7 @@ With free space, or without `keep_failed`, all had ended at that first check. In
 
 **Cause.** `computeJoinAllowance` lets an inventory, which runs every 500 ms, end one split if the disk has no room for its list. `chargeJoin` charges the list even if `buildFailureRetention` then omits it, as it did for 14 of 16.
 
-**Proposed fix.** Decide once, by a disk claim in `joinParts`, whether the list is kept. End the request at once without it otherwise, and remove the allowance for failures. That also fixes [NPB4](NPB4-kept-list-fills-the-disk.md),
-but more requests are then `not_kept`. `TestSplitsThatFailTogetherLogOnlyTheListsThatFitOnDisk` asserts today's pace, and must check the logged bytes instead.
+**Proposed fix.** Since [NPB4](NPB4-kept-list-fills-the-disk.md), `joinParts` decides whether the list fits. End the request at once if it does not, and remove the allowance for first failures.
+More requests are then `not_kept`. `TestSplitsThatFailTogetherLogOnlyTheListsThatFitOnDisk` asserts today's pace, and must check the logged bytes instead.
 
 **Test.** The expected failure `TestExpiredSplitsEndPromptlyOnAFullDisk`.

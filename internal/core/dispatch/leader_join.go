@@ -82,7 +82,10 @@ func (l *Leader) joinParts(s *split) {
 	}
 	r.split, r.PartCounts = nil, r.PartCounts.add(countParts(s.list))
 	if outcome := l.buildJoinFailure(s); outcome != nil {
-		l.disk.deductBytes(DiskBytesPerLoggedByte * int64(CountOutputBytes(outcome)))
+		// A request must end even on a full disk, so its outcome waits for no claim.
+		sizeBytes := DiskBytesPerLoggedByte * int64(CountOutputBytes(outcome))
+		r.ListExceedsDiskSpace = sizeBytes+l.disk.marginBytes/3 > l.countFreeDiskBytes()
+		l.disk.deductBytes(sizeBytes)
 		l.complete(r, outcome)
 		return
 	}

@@ -51,6 +51,8 @@ type Request struct {
 	LoggedState
 	// ParallelStages holds the stages that some part has entered, but not the slowest or the failing one. It is not logged.
 	ParallelStages route.Set
+	// ListExceedsDiskSpace means that the request has failed at its join, and the disk has no room to log the list of its parts. It is not logged.
+	ListExceedsDiskSpace bool
 
 	entry     hashindex.Entry[RequestID, Request]
 	state     requestState

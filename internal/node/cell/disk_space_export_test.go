@@ -27,12 +27,3 @@ func (n *Node) SetComparableDiskFull() {
 	l := n.leader.Load()
 	l.post(func() { l.disk.updateAt, l.disk.isFull = dispatch.Never, true })
 }
-
-// SetKeptFailureSpace replaces the result of measureFreeBytes for the rest of the leader's term.
-func (n *Node) SetKeptFailureSpace(freeBytes int64) {
-	l := n.leader.Load()
-	l.post(func() {
-		disk := &l.background.disk
-		disk.measureAt, disk.spareBytes = dispatch.Never, freeBytes-disk.reservedBytes
-	})
-}

@@ -34,10 +34,11 @@ func (l *leader) buildFailureRetention(r *request, outcome *wire.Item) *wire.Fai
 	retention.IsInDoubt, retention.ParallelStages = l.isInDoubt(r) || r.IsCancelledInDoubt(), uint32(r.ParallelStages)
 	// Retries and backlogs start only while the disk has room, but a backlog cannot foresee the results of its open splits.
 	isUnplanned := !r.IsRetry && (!r.IsBackground() || r.PartCounts.Total > 0)
-	if isUnplanned && max(len(r.Input), outcome.ResumePoint.SizeVT()) > maxUncheckedInputBytes && !l.node.ledger.GetKeptSpace().HasRoomForInputs(l.measureFreeBytes()) {
+	if isUnplanned && max(len(r.Input), outcome.ResumePoint.SizeVT()) > maxUncheckedInputBytes &&
+		(r.ListExceedsDiskSpace || !l.node.ledger.GetKeptSpace().HasRoomForInputs(l.measureFreeBytes())) {
 		retention.OmitsContent, retention.DurationUs = true, min(stream.KeepFailedUs, ledger.GetRetention(stream).Microseconds())
 		retention.ResumePoint = &wire.Checkpoint{Step: outcome.ResumePoint.GetStep()}
-		l.warnOfKeptFailures("kept failures have filled the disk, so new ones with a large input cannot be retried; hold the failing stage, or enlarge the disk", r.Stream)
+		l.warnOfKeptFailures("kept failures or other data have filled the disk, so new failures with a large input cannot be retried; hold the failing stage, or enlarge the disk", r.Stream)
 	}
 	return retention
 }
