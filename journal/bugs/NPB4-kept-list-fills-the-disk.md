@@ -8,7 +8,7 @@
 Two lists of 2 MB took 8 MiB. A list can have 16 MiB, so larger splits should need more than 12 MiB; that was not tried.
 
 **Fix.** `joinParts` checks that the list's size times `DiskBytesPerLoggedByte` leaves a third of the margin. If not, `buildFailureRetention` omits the list, and the failure is `not_kept`.
-The check uses the core's disk budget, not `measureFreeBytes` as first proposed: that counts reclaimable space, and not the lists logged since the last measurement. Retries are not covered: see [NPB5](NPB5-kept-list-of-a-retry-fills-the-disk.md).
+The check uses the core's disk budget, not `measureFreeBytes` as first proposed: that counts reclaimable space, and not the lists logged since the last measurement. Retries are not covered: see [NPB6](NPB6-kept-list-of-a-retry-fills-the-disk.md).
 
 **Cost.** On a nearly full disk, more failed splits are `not_kept`.
 

@@ -61,5 +61,5 @@ func TestExpiredRetryLogsNoListThatExceedsTheFreeDiskSpace(t *testing.T) {
 	input := c.expireSplitOnFullDisk(splitter)
 	testwait.Until(t, "the retry has failed", func() bool { return len(c.listRetries()) == 1 })
 	copyCount := c.countLoggedCopies(input)
-	testxfail.ExpectFailure(t, "NPB5", func(t assert.TestingT) { assert.Equal(t, 1, copyCount) })
+	testxfail.ExpectFailure(t, "NPB6", func(t assert.TestingT) { assert.Equal(t, 1, copyCount) })
 }

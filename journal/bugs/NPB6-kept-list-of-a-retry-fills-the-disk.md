@@ -1,4 +1,4 @@
-# NPB5: the kept list of an expired retry can take the last free megabytes (open)
+# NPB6: the kept list of an expired retry can take the last free megabytes (open)
 
 **Found by.** The developer who fixed [NPB4](NPB4-kept-list-fills-the-disk.md), by reading the code.
 
