@@ -371,7 +371,6 @@ paths:
                   stage: {type: string}
                   held: {type: boolean}
                   hold_version: {type: integer, format: int64}
-                  is_partial: {type: boolean, description: "A cell has not answered, and may have a higher `hold_version`. After a `conflict`, repeat both calls."}
         "401": {$ref: "#/components/responses/Error"}
         "403": {$ref: "#/components/responses/Error"}
         "404": {$ref: "#/components/responses/Error"}

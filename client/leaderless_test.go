@@ -117,23 +117,21 @@ func TestDialWaitsBrieflyForAGatewayThatMayBeServing(t *testing.T) {
 	})
 }
 
-func TestHoldIsRepeatedAfterAConflictOnlyIfItsReadWasPartial(t *testing.T) {
-	for isPartial, expectedCode := range map[bool]codes.Code{true: codes.OK, false: codes.Aborted} {
-		var readCount atomic.Uint64
-		serveHolds := func(_ any, stream grpc.ServerStream) error {
-			var request pb.SetStageHoldRequest
-			if err := stream.RecvMsg(&request); err != nil {
-				return err
-			}
-			if method, _ := grpc.MethodFromServerStream(stream); method == pb.Recovery_GetStageHold_FullMethodName {
-				return stream.SendMsg(&pb.GetStageHoldResponse{HoldVersion: readCount.Add(1), IsPartial: isPartial})
-			}
-			if request.GetHoldVersion() == 1 {
-				return status.Error(codes.Aborted, "conflict")
-			}
-			return stream.SendMsg(&pb.SetStageHoldResponse{})
+func TestReleaseIsNotRepeatedAfterAConflict(t *testing.T) {
+	var readCount atomic.Uint64
+	serveHolds := func(_ any, stream grpc.ServerStream) error {
+		var request pb.SetStageHoldRequest
+		if err := stream.RecvMsg(&request); err != nil {
+			return err
 		}
-		c := dialGateways(t, time.Minute, startGateway(t, newOutcomeReply, grpc.UnknownServiceHandler(serveHolds)))
-		require.Equal(t, expectedCode, status.Code(c.HoldStage(t.Context(), "scan")))
+		if method, _ := grpc.MethodFromServerStream(stream); method == pb.Recovery_GetStageHold_FullMethodName {
+			return stream.SendMsg(&pb.GetStageHoldResponse{HoldVersion: readCount.Add(1)})
+		}
+		if request.GetHoldVersion() == 1 {
+			return status.Error(codes.Aborted, "conflict")
+		}
+		return stream.SendMsg(&pb.SetStageHoldResponse{})
 	}
+	c := dialGateways(t, time.Minute, startGateway(t, newOutcomeReply, grpc.UnknownServiceHandler(serveHolds)))
+	require.Equal(t, codes.Aborted, status.Code(c.ReleaseStage(t.Context(), "scan")))
 }

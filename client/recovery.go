@@ -7,8 +7,6 @@ import (
 	"math/rand/v2"
 
 	"google.golang.org/grpc"
-	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 
 	pb "example.com/vireo/api/vireov1"
@@ -86,13 +84,9 @@ func (c *Client) ReleaseStage(ctx context.Context, stage string) error {
 // setStageHold names the version that it has seen, so that an attempt which it has given up cannot undo a later call.
 func (c *Client) setStageHold(ctx context.Context, stage string, isHeld bool) error {
 	service := pb.NewRecoveryClient(c.Conn())
-	for {
-		seen, err := callLeader(ctx, Feed{client: c}, 0, service.GetStageHold, &pb.GetStageHoldRequest{Stage: stage})
-		if err == nil {
-			_, err = callLeader(ctx, Feed{client: c}, 0, service.SetStageHold, &pb.SetStageHoldRequest{Stage: stage, Held: isHeld, HoldVersion: &seen.HoldVersion})
-		}
-		if status.Code(err) != codes.Aborted || !seen.GetIsPartial() { // a partial read may have missed an earlier call
-			return err
-		}
+	seen, err := callLeader(ctx, Feed{client: c}, 0, service.GetStageHold, &pb.GetStageHoldRequest{Stage: stage})
+	if err == nil {
+		_, err = callLeader(ctx, Feed{client: c}, 0, service.SetStageHold, &pb.SetStageHoldRequest{Stage: stage, Held: isHeld, HoldVersion: &seen.HoldVersion})
 	}
+	return err
 }

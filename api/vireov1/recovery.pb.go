@@ -754,11 +754,9 @@ func (x *GetStageHoldRequest) GetStage() string {
 }
 
 type GetStageHoldResponse struct {
-	state       protoimpl.MessageState `protogen:"open.v1"`
-	Held        bool                   `protobuf:"varint,1,opt,name=held,proto3" json:"held,omitempty"`
-	HoldVersion uint64                 `protobuf:"varint,2,opt,name=hold_version,json=holdVersion,proto3" json:"hold_version,omitempty"`
-	// A cell has not answered, and may have a higher hold_version. After a conflict, read the hold and set it again.
-	IsPartial     bool `protobuf:"varint,3,opt,name=is_partial,json=isPartial,proto3" json:"is_partial,omitempty"`
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Held          bool                   `protobuf:"varint,1,opt,name=held,proto3" json:"held,omitempty"`
+	HoldVersion   uint64                 `protobuf:"varint,2,opt,name=hold_version,json=holdVersion,proto3" json:"hold_version,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -805,13 +803,6 @@ func (x *GetStageHoldResponse) GetHoldVersion() uint64 {
 		return x.HoldVersion
 	}
 	return 0
-}
-
-func (x *GetStageHoldResponse) GetIsPartial() bool {
-	if x != nil {
-		return x.IsPartial
-	}
-	return false
 }
 
 type SetStageHoldResponse struct {
@@ -934,12 +925,10 @@ const file_api_vireov1_recovery_proto_rawDesc = "" +
 	"\fhold_version\x18\x03 \x01(\x04H\x00R\vholdVersion\x88\x01\x01B\x0f\n" +
 	"\r_hold_version\"+\n" +
 	"\x13GetStageHoldRequest\x12\x14\n" +
-	"\x05stage\x18\x01 \x01(\tR\x05stage\"l\n" +
+	"\x05stage\x18\x01 \x01(\tR\x05stage\"M\n" +
 	"\x14GetStageHoldResponse\x12\x12\n" +
 	"\x04held\x18\x01 \x01(\bR\x04held\x12!\n" +
-	"\fhold_version\x18\x02 \x01(\x04R\vholdVersion\x12\x1d\n" +
-	"\n" +
-	"is_partial\x18\x03 \x01(\bR\tisPartial\";\n" +
+	"\fhold_version\x18\x02 \x01(\x04R\vholdVersion\";\n" +
 	"\x14SetStageHoldResponse\x12#\n" +
 	"\rchain_version\x18\x01 \x01(\x04R\fchainVersion2\xc9\x02\n" +
 	"\bRecovery\x12M\n" +

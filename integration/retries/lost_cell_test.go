@@ -4,7 +4,9 @@ import (
 	"context"
 	"crypto/rand"
 	"os/exec"
+	"slices"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
@@ -60,6 +62,37 @@ func TestRevocationAndHoldNeedNoLeaderInTheFirstCell(t *testing.T) {
 	require.NoError(t, c.admin.ReleaseStage(c.newContext(), "ocr"))
 	require.Equal(t, client.StatusSucceeded, c.submit(client.Request{Stream: "mail", Key: "key"}).Status)
 	require.Equal(t, client.StatusSucceeded, c.readGeneration("mail", heldKey, 1).Status)
+}
+
+func TestReleaseThatLostItsAnswerDuringAnOutageKeepsALaterHold(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 2, "ocr, effect: none")
+	require.NoError(t, c.admin.HoldStage(c.newContext(), "ocr"))
+	waitUntilHoldIs := func(isHeld bool) {
+		testwait.Until(t, "cell 1 has the expected hold", func() bool {
+			chain, err := c.Admin.GetChain(c.newContext(), &pb.GetChainRequest{Cell: 1})
+			return err == nil && chain.Stages[0].Held == isHeld
+		})
+	}
+	lostNodes, gateways := c.ListNodes(localcluster.RoleLog)[:3], c.ListNodes(localcluster.RoleGateway)
+	for _, node := range lostNodes {
+		require.NoError(t, node.Kill())
+	}
+	release := c.newCommand(c.AdminToken, "stage", "release", "ocr")
+	require.NoError(t, release.Start())
+	t.Cleanup(func() { _ = release.Process.Kill() })
+	waitUntilHoldIs(false)
+	require.NoError(t, release.Process.Signal(syscall.SIGSTOP))
+	for _, node := range gateways {
+		require.NoError(t, node.Kill())
+	}
+	for _, node := range slices.Concat(lostNodes, gateways) {
+		require.NoError(t, node.Start())
+	}
+	testwait.Until(t, "the later hold succeeds", func() bool { return c.admin.HoldStage(c.newContext(), "ocr") == nil })
+	require.NoError(t, release.Process.Signal(syscall.SIGCONT))
+	_ = release.Wait() // it succeeds if an attempt has ended before the hold
+	waitUntilHoldIs(true)
 }
 
 // acceptAnyKey returns the first key whose cell accepts it.

@@ -71,6 +71,9 @@ class ScriptedHandler(BaseHTTPRequestHandler):
     def do_GET(self) -> None:
         self.do_POST()
 
+    def do_DELETE(self) -> None:
+        self.do_POST()
+
     def do_PUT(self) -> None:
         self.do_POST()
 
@@ -467,20 +470,16 @@ def test_all_attempts_and_pages_of_a_retry_have_one_call_id(gateway: ScriptedGat
     assert call_ids[0] == call_ids[1] == call_ids[2] != call_ids[3]
 
 
-@pytest.mark.parametrize("is_partial", [True, False])
-def test_hold_is_repeated_after_a_conflict_only_if_its_read_was_partial(
-    gateway: ScriptedGateway, *, is_partial: bool
-) -> None:
+def test_release_is_not_repeated_after_a_conflict(gateway: ScriptedGateway) -> None:
     gateway.steps = [
-        (200, {"hold_version": 0, "is_partial": is_partial}, 0),
+        (200, {"hold_version": 0}, 0),
         (409, {"status": "error", "error": {"code": "conflict", "message": ""}}, 0),
         (200, {"hold_version": 2}, 0),
         (200, {"held": True}, 0),
     ]
     with vireo.Client(vireo.Config([gateway.url], "token")) as client:
-        if not is_partial:
-            with pytest.raises(vireo.RequestError, match="conflict"):
-                client.hold_stage("scan")
+        with pytest.raises(vireo.RequestError, match="conflict"):
+            client.release_stage("scan")
         client.hold_stage("scan")
     versions = [query.get("hold_version") for _, _, query in gateway.requests]
     assert versions == [None, ["0"], None, ["2"]]

@@ -2,7 +2,7 @@
 
 import { randomBytes } from "node:crypto";
 
-import { type Cause, RequestError } from "./answer.js";
+import type { Cause } from "./answer.js";
 import type { Gateways } from "./gateways.js";
 import { createObjectReader, repeatCall } from "./repeated.js";
 import { convertFields, encodeSegment, formatQuery, formatStreamPath } from "./wire.js";
@@ -115,7 +115,7 @@ export async function setStageHold(
     formatTarget: () => target,
     waitMs: PAGE_WAIT_MS,
     signal,
-    readValue: createObjectReader<{ hold_version: number; is_partial?: boolean }>("hold_version"),
+    readValue: createObjectReader<{ hold_version: number }>("hold_version"),
   });
   const readValue = createObjectReader<{ held: boolean }>("held");
   await repeatCall(gateways, {
@@ -124,10 +124,6 @@ export async function setStageHold(
     waitMs: PAGE_WAIT_MS,
     signal,
     readValue,
-  }).catch((error: unknown) => {
-    // A partial read may have missed an earlier call.
-    if (seen.is_partial !== true || !(error instanceof RequestError) || error.code !== "conflict") throw error;
-    return setStageHold(gateways, stage, isHeld, signal);
   });
 }
 

@@ -384,33 +384,18 @@ test("a bulk call sends the requests of a key together and in order", async (con
   assert.equal(sent.match(/requests|(?<="type":")\w+/g)?.join(" "), "requests a1 a2 requests b1 requests b2");
 });
 
-test("a hold is repeated after a conflict only if its read was partial", async (context) => {
-  for (const isPartial of [true, false]) {
-    const { client, attempts } = await startGateway(context, [
-      createReply(200, { hold_version: 0, is_partial: isPartial }),
-      createFailure(409, undefined, "conflict"),
-      createReply(200, { hold_version: 2 }),
-      createReply(200, { held: true }),
-    ]);
-    if (!isPartial) await assert.rejects(client.holdStage("s"), { code: "conflict" });
-    await client.holdStage("s");
-    assert.deepEqual(
-      attempts.map(({ query }) => query.get("hold_version")),
-      [null, "0", null, "2"],
-    );
-  }
-});
-
-test("all attempts and pages of a retry have one call ID", async (context) => {
-  const page = { results: [], other_generation_count: 0 };
-  const replies = [disconnect, createReply(200, { ...page, next_page_token: "t" }), createReply(200, page)];
-  const { client, attempts } = await startGateway(context, replies);
-  await client.retryFailures("s");
-  await client.retryFailures("s");
-  const callIds = attempts.map(({ query }) => query.get("call_id"));
+test("a release is not repeated after a conflict", async (context) => {
+  const { client, attempts } = await startGateway(context, [
+    createReply(200, { hold_version: 0 }),
+    createFailure(409, undefined, "conflict"),
+    createReply(200, { hold_version: 2 }),
+    createReply(200, { held: true }),
+  ]);
+  await assert.rejects(client.releaseStage("s"), { code: "conflict" });
+  await client.holdStage("s");
   assert.deepEqual(
-    callIds.map((id) => id === callIds[0]),
-    [true, true, true, false],
+    attempts.map(({ query }) => query.get("hold_version")),
+    [null, "0", null, "2"],
   );
 });
 

@@ -145,7 +145,7 @@ func bindHoldQuery(change *pb.SetStageHoldRequest) map[string]queryParameter {
 func (g *Gateway) serveStageHoldState(response http.ResponseWriter, request *http.Request) {
 	stage := request.PathValue("stage")
 	state, cause := g.getStageHold(request.Context(), request.Header.Get("Authorization"), stage)
-	g.writeDocument(response, map[string]any{"stage": stage, "held": state.GetHeld(), "hold_version": state.GetHoldVersion(), "is_partial": state.GetIsPartial()}, cause)
+	g.writeDocument(response, map[string]any{"stage": stage, "held": state.GetHeld(), "hold_version": state.GetHoldVersion()}, cause)
 }
 
 func (g *Gateway) serveStageHold(response http.ResponseWriter, request *http.Request) {

@@ -59,12 +59,12 @@ func convertToStatus[Response any](response *Response, cause *pb.Error) (*Respon
 
 func (g *Gateway) getStageHold(ctx context.Context, authorization, name string) (response *pb.GetStageHoldResponse, _ *pb.Error) {
 	cause := g.callAdmin(ctx, authorization, func(ctx context.Context, admin pb.AdminClient) error {
-		chain, isPartial, err := control.FetchMergedChain(ctx, admin)
+		chain, err := control.FetchNewestChain(ctx, admin)
 		if err != nil {
 			return err
 		}
 		stage, err := control.FindStage(chain, name)
-		response = &pb.GetStageHoldResponse{Held: stage.GetHeld(), HoldVersion: stage.GetHoldVersion(), IsPartial: isPartial}
+		response = &pb.GetStageHoldResponse{Held: stage.GetHeld(), HoldVersion: stage.GetHoldVersion()}
 		return err
 	})
 	return response, cause

@@ -15,8 +15,8 @@ import (
 var (
 	// ErrUnknownStage is the error of a FindStage or a SetStageHold whose name is not in the chain.
 	ErrUnknownStage = errors.New("no such stage")
-	// ErrHoldChanged is the error of a SetStageHold that a later one has overtaken.
-	ErrHoldChanged = errors.New("another call has changed the hold meanwhile")
+	// ErrHoldChanged is the error of a SetStageHold that another one outranks: a later one, or one in a cell that had no leader.
+	ErrHoldChanged = errors.New("another call has changed the hold")
 )
 
 // FindStage returns the stage of chain that is called name.
@@ -37,10 +37,15 @@ func SetStageHold(request *pb.SetStageHoldRequest) Edit {
 		case request.HoldVersion == nil || *request.HoldVersion == stage.HoldVersion:
 			stage.Held, stage.HoldVersion = request.Held, stage.HoldVersion+1
 		case stage.Held != request.Held:
-			return fmt.Errorf("%w: stage %q has held %v at hold_version %d", ErrHoldChanged, stage.Name, stage.Held, stage.HoldVersion)
+			return newHoldChangedError(stage)
 		}
 		return nil
 	}
+}
+
+func newHoldChangedError(stage *pb.Stage) error {
+	return fmt.Errorf("%w: stage %q has held %v at hold_version %d; this call is not in effect, so repeat it if it is still needed",
+		ErrHoldChanged, stage.Name, stage.Held, stage.HoldVersion)
 }
 
 // WaitUntilChainIsInEffect returns once no dispatcher of any cell can start a batch under an earlier chain than its cell's.

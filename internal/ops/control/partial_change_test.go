@@ -7,7 +7,6 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
@@ -17,7 +16,6 @@ import (
 	pb "example.com/vireo/api/vireov1"
 	"example.com/vireo/internal/core/route"
 	"example.com/vireo/internal/ops/config"
-	"example.com/vireo/internal/sys/testxfail"
 )
 
 // cellOutage makes the cells in down unavailable until endsAt, or for ever if that is zero. With isSilent they do not answer.
@@ -139,16 +137,25 @@ func TestAdminTokensThatRevokeEachOtherLeaveOne(t *testing.T) {
 	})
 }
 
-func TestChangeThatAReturningCellOutranksIsRepeatedOrFails(t *testing.T) {
+func setHoldAtVersion(isHeld bool, version uint64) Edit {
+	return SetStageHold(&pb.SetStageHoldRequest{Stage: "scan", Held: isHeld, HoldVersion: &version})
+}
+
+func TestChangeThatAReturningCellOutranksFails(t *testing.T) {
+	holdAndRelease := []Edit{setHold(true), setHold(false)}
 	for name, test := range map[string]struct {
-		earlier        []Edit
-		edit           Edit
-		isHeld, isLost bool
+		earlier            []Edit
+		edit               Edit
+		isResent           bool
+		isHeld, isInEffect bool
 	}{
-		"hold":                {earlier: []Edit{setHold(true), setHold(false)}, edit: setHold(true), isHeld: true},
-		"release":             {earlier: []Edit{setHold(true)}, edit: setHold(false)},
-		"hold with a version": {earlier: []Edit{setHold(true), setHold(false)}, edit: SetStageHold(&pb.SetStageHoldRequest{Stage: "scan", Held: true, HoldVersion: new(uint64(0))}), isLost: true},
-		"last admin token":    {earlier: []Edit{RevokeToken("first")}, edit: RevokeToken("second"), isLost: true},
+		"hold":                {earlier: holdAndRelease, edit: setHold(true)},
+		"release":             {earlier: []Edit{setHold(true)}, edit: setHold(false), isHeld: true},
+		"hold with a version": {earlier: holdAndRelease, edit: setHoldAtVersion(true, 0)},
+		"resent hold":         {earlier: holdAndRelease, edit: setHoldAtVersion(true, 0), isResent: true},
+		"last admin token":    {earlier: []Edit{RevokeToken("first")}, edit: RevokeToken("second")},
+		"hold that wins":      {earlier: []Edit{setHold(false)}, edit: setHoldAtVersion(true, 0), isHeld: true, isInEffect: true},
+		"other token":         {earlier: []Edit{setHold(true)}, edit: RevokeToken("second"), isHeld: true, isInEffect: true},
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			cells := newFakeCells(t)
@@ -156,23 +163,50 @@ func TestChangeThatAReturningCellOutranksIsRepeatedOrFails(t *testing.T) {
 			for _, edit := range test.earlier {
 				require.Error(t, cellOutage{fakeCells: cells, down: []uint32{0}}.update(t.Context(), edit))
 			}
-			err := cellOutage{fakeCells: cells, down: []uint32{1, 2}, endsAt: time.Now().Add(3 * time.Second)}.update(t.Context(), test.edit)
-			require.Equal(t, test.isLost, err != nil, "%s: %v", name, err)
+			outage := cellOutage{fakeCells: cells, down: []uint32{1, 2}}
+			if test.isResent {
+				require.Error(t, outage.update(t.Context(), test.edit))
+			}
+			outage.endsAt = time.Now().Add(3 * time.Second)
+			if err := outage.update(t.Context(), test.edit); test.isInEffect {
+				require.NoError(t, err, name)
+			} else {
+				require.ErrorContains(t, err, "is not in effect", name)
+			}
 			cells.requireAll(t, name, func(chain *pb.Chain) bool { return chain.Stages[0].Held == test.isHeld })
 		})
 	}
 }
 
+// startWaitingUpdate applies edit during an outage of cell 1. It returns once that has ended, before the update's next attempt.
+func startWaitingUpdate(ctx context.Context, cells *fakeCells, edit Edit) <-chan error {
+	results := make(chan error, 1)
+	outage := cellOutage{fakeCells: cells, down: []uint32{1}, endsAt: time.Now().Add(3*time.Second + retryDelay/2)}
+	go func() { results <- outage.update(ctx, edit) }()
+	time.Sleep(time.Until(outage.endsAt) + time.Millisecond)
+	synctest.Wait()
+	return results
+}
+
 func TestWaitingRevocationKeepsALaterTokenWithItsName(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		cells, results := newFakeCells(t), make(chan error)
-		outage := cellOutage{fakeCells: cells, down: []uint32{1}, endsAt: time.Now().Add(3*time.Second + retryDelay/2)}
-		go func() { results <- outage.update(t.Context(), RevokeToken("team")) }()
-		time.Sleep(time.Until(outage.endsAt) + time.Millisecond) // before the revocation's next attempt
+		cells := newFakeCells(t)
+		results := startWaitingUpdate(t.Context(), cells, RevokeToken("team"))
 		addTokens(t, cells, false, "team")
 		require.NoError(t, <-results)
-		testxfail.ExpectFailure(t, "NLT3", func(t assert.TestingT) {
-			assert.NotEqual(t, -1, findByName(route.FindNewest(cells.chains).Tokens, "team"), "the new token is revoked")
-		})
+		cells.requireAll(t, "the new token", func(chain *pb.Chain) bool { return findByName(chain.Tokens, "team") >= 0 })
 	})
+}
+
+func TestWaitingReleaseKeepsALaterHold(t *testing.T) {
+	for _, release := range []Edit{setHold(false), setHoldAtVersion(false, 1)} {
+		synctest.Test(t, func(t *testing.T) {
+			cells := newFakeCells(t)
+			require.NoError(t, cellOutage{fakeCells: cells}.update(t.Context(), setHold(true)))
+			results := startWaitingUpdate(t.Context(), cells, release)
+			require.NoError(t, cellOutage{fakeCells: cells}.update(t.Context(), setHold(true)))
+			require.ErrorIs(t, <-results, ErrHoldChanged)
+			cells.requireAll(t, "the later hold", func(chain *pb.Chain) bool { return chain.Stages[0].Held })
+		})
+	}
 }

@@ -85,14 +85,8 @@ func FetchChain(ctx context.Context, admin pb.AdminClient) (chain *pb.Chain, err
 
 // FetchNewestChain returns the chain that gateways obey: the newest among the active cells that answer.
 func FetchNewestChain(ctx context.Context, admin pb.AdminClient) (*pb.Chain, error) {
-	chain, _, err := FetchMergedChain(ctx, admin)
-	return chain, err
-}
-
-// FetchMergedChain is FetchNewestChain that also reports whether a cell has not answered, and so may have a later change.
-func FetchMergedChain(ctx context.Context, admin pb.AdminClient) (_ *pb.Chain, isPartial bool, _ error) {
 	chains, err := readAvailableChains(ctx, admin)
-	return route.FindNewest(chains), slices.Contains(chains, nil), err
+	return route.FindNewest(chains), err
 }
 
 func editFirstCell(ctx context.Context, admin pb.AdminClient, isDryRun bool, edit Edit) (result ChainUpdate, err error) {

@@ -120,18 +120,13 @@ class AsyncClient:
 
     async def hold_stage(self, stage: str) -> None:
         """Make requests wait before a stage. It needs an admin token."""
-        await self._set_stage_hold(stage, is_held=True)
+        seen = await self._run_call(create_hold_read(self._gateways, stage))
+        await self._run_call(create_hold_call(self._gateways, stage, seen, is_held=True))
 
     async def release_stage(self, stage: str) -> None:
         """End a hold. It needs an admin token."""
-        await self._set_stage_hold(stage, is_held=False)
-
-    async def _set_stage_hold(self, stage: str, *, is_held: bool) -> None:
-        while True:
-            seen = await self._run_call(create_hold_read(self._gateways, stage))
-            with seen.suppress_stale_conflict():
-                await self._run_call(create_hold_call(self._gateways, stage, seen, is_held=is_held))
-                return
+        seen = await self._run_call(create_hold_read(self._gateways, stage))
+        await self._run_call(create_hold_call(self._gateways, stage, seen, is_held=False))
 
     async def close(self) -> None:
         """Close the connections."""

@@ -100,18 +100,13 @@ class Client:
 
     def hold_stage(self, stage: str) -> None:
         """Make requests wait before a stage. It needs an admin token."""
-        self._set_stage_hold(stage, is_held=True)
+        seen = self._run_call(create_hold_read(self._gateways, stage))
+        self._run_call(create_hold_call(self._gateways, stage, seen, is_held=True))
 
     def release_stage(self, stage: str) -> None:
         """End a hold. It needs an admin token."""
-        self._set_stage_hold(stage, is_held=False)
-
-    def _set_stage_hold(self, stage: str, *, is_held: bool) -> None:
-        while True:
-            seen = self._run_call(create_hold_read(self._gateways, stage))
-            with seen.suppress_stale_conflict():
-                self._run_call(create_hold_call(self._gateways, stage, seen, is_held=is_held))
-                return
+        seen = self._run_call(create_hold_read(self._gateways, stage))
+        self._run_call(create_hold_call(self._gateways, stage, seen, is_held=False))
 
     def close(self) -> None:
         """Close the connections."""

@@ -1,8 +1,7 @@
 """The calls that list and retry failures and hold stages, without I/O."""
 
 import secrets
-from collections.abc import Iterator, Mapping
-from contextlib import contextmanager
+from collections.abc import Mapping
 from dataclasses import dataclass, field
 from datetime import UTC, datetime
 from http import HTTPStatus
@@ -11,7 +10,7 @@ from urllib.parse import urlencode
 
 import msgspec
 
-from vireo._answer import Error, RequestError
+from vireo._answer import Error
 from vireo._call import Gateways, quote_segment
 from vireo._repeated import RepeatedCall
 
@@ -94,16 +93,6 @@ class _Hold(msgspec.Struct):
 
 class _HoldState(msgspec.Struct):
     hold_version: int
-    is_partial: bool = False
-
-    @contextmanager
-    def suppress_stale_conflict(self) -> Iterator[None]:
-        """Suppress a conflict with an earlier call that this read may have missed."""
-        try:
-            yield
-        except RequestError as error:
-            if not self.is_partial or error.code != "conflict":
-                raise
 
 
 class _ErrorDocument(msgspec.Struct):
