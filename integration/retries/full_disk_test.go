@@ -49,8 +49,14 @@ func TestKeptFailuresLeaveDiskSpaceForOtherStreamsAndTheirRetries(t *testing.T) 
 		for _, key := range failedKeys {
 			require.Equal(t, client.StatusFailed, c.readGeneration("mail", key, 2).Status)
 		}
-		clustertest.MoveToSmallDisks(t, c.Cluster, diskMiB) // the log is truncated by now
-		require.Contains(t, c.ListNodes(localcluster.RoleLog)[0].ReadLogTail(1000), "snapshot")
+		testwait.Until(t, "the log is truncated, so an emptied member gets a snapshot", func() bool {
+			clustertest.MoveToSmallDisks(t, c.Cluster, diskMiB)
+			hasSnapshot := strings.Contains(c.ListNodes(localcluster.RoleLog)[0].ReadLogTail(1000), "snapshot")
+			for index := 0; !hasSnapshot && index < 16; index++ { // the truncation depends on the log's size, and on a timer
+				_, _ = c.client.Submit(c.newContext(), client.Request{Stream: "plain", Key: rand.Text(), Payload: make([]byte, payloadBytes)})
+			}
+			return hasSnapshot
+		})
 		require.Len(t, c.listFailures(&pb.FailureFilter{Stream: "mail"}), len(failedKeys))
 
 		c.repairStage("summarize")
