@@ -412,3 +412,16 @@ test("a request whose outcome expires unread stays accepted", async (context) =>
   assert.equal(answer.error?.code, "not_found");
   await assert.rejects(client.get("s", "k"), { code: "not_found" });
 });
+
+test("all attempts and pages of a retry have one call ID", async (context) => {
+  const page = { results: [], other_generation_count: 0 };
+  const replies = [disconnect, createReply(200, { ...page, next_page_token: "t" }), createReply(200, page)];
+  const { client, attempts } = await startGateway(context, replies);
+  await client.retryFailures("s");
+  await client.retryFailures("s");
+  const callIds = attempts.map(({ query }) => query.get("call_id"));
+  assert.deepEqual(
+    callIds.map((id) => id === callIds[0]),
+    [true, true, true, false],
+  );
+});
