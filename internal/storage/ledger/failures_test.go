@@ -255,10 +255,13 @@ func TestRetriedFailureIsListedForItsCallUntilItExpires(t *testing.T) {
 	f.advanceClock(keepTime)
 	require.NoError(t, f.Flush())
 	require.Empty(t, listKeys(7))
-	require.NoError(t, (&failureEraser{isCompacted: map[string]bool{}}).eraseExpired(t.Context(), f.engine))
-	sizeBytes, err := f.engine.db.EstimateDiskUsage([]byte{retriedPrefix}, []byte{retriedPrefix + 1})
-	require.NoError(t, err)
-	require.Zero(t, sizeBytes)
+	// The ledger's own eraser runs beside this one.
+	testwait.Until(t, "the expired summaries are erased", func() bool {
+		require.NoError(t, (&failureEraser{isCompacted: map[string]bool{}}).eraseExpired(t.Context(), f.engine))
+		sizeBytes, err := f.engine.db.EstimateDiskUsage([]byte{retriedPrefix}, []byte{retriedPrefix + 1})
+		require.NoError(t, err)
+		return sizeBytes == 0
+	})
 }
 
 func TestKeptPayloadCountsAsTheGrowthOfAQueue(t *testing.T) {
