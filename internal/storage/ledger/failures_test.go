@@ -3,10 +3,12 @@ package ledger
 import (
 	"crypto/rand"
 	"encoding/hex"
+	"slices"
 	"strings"
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2"
 	"github.com/stretchr/testify/require"
 
 	pb "example.com/vireo/api/vireov1"
@@ -255,13 +257,13 @@ func TestRetriedFailureIsListedForItsCallUntilItExpires(t *testing.T) {
 	f.advanceClock(keepTime)
 	require.NoError(t, f.Flush())
 	require.Empty(t, listKeys(7))
-	// The ledger's own eraser runs beside this one.
-	testwait.Until(t, "the expired summaries are erased", func() bool {
-		require.NoError(t, (&failureEraser{isCompacted: map[string]bool{}}).eraseExpired(t.Context(), f.engine))
-		sizeBytes, err := f.engine.db.EstimateDiskUsage([]byte{retriedPrefix}, []byte{retriedPrefix + 1})
-		require.NoError(t, err)
-		return sizeBytes == 0
-	})
+	require.NoError(t, (&failureEraser{isCompacted: map[string]bool{}}).eraseExpired(t.Context(), f.engine))
+	levels, err := f.engine.db.SSTables(pebble.WithProperties(), pebble.WithKeyRangeFilter([]byte{retriedPrefix}, []byte{retriedPrefix + 1}))
+	require.NoError(t, err)
+	// The ledger's own eraser runs beside this one, and the later of the two can leave a table with only its tombstone.
+	for _, table := range slices.Concat(levels...) {
+		require.Equal(t, table.Properties.NumRangeDeletions, table.Properties.NumEntries)
+	}
 }
 
 func TestKeptPayloadCountsAsTheGrowthOfAQueue(t *testing.T) {
