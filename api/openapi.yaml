@@ -381,7 +381,7 @@ paths:
       description: Running batches finish. It needs an admin token.
       parameters:
         - {name: stage, in: path, required: true, description: The name of a stage., schema: {type: string}}
-        - {name: hold_version, in: query, description: "From the GET. After a later call, this one changes nothing.", schema: {type: integer, format: int64}}
+        - {name: hold_version, in: query, description: "From the GET. After a later call, this one neither holds nor releases the stage.", schema: {type: integer, format: int64}}
       responses:
         "200": {$ref: "#/components/responses/Hold"}
         "400": {$ref: "#/components/responses/Error"}
@@ -396,7 +396,7 @@ paths:
       description: The waiting requests run. It needs an admin token.
       parameters:
         - {name: stage, in: path, required: true, description: The name of a stage., schema: {type: string}}
-        - {name: hold_version, in: query, description: "From the GET. After a later call, this one changes nothing.", schema: {type: integer, format: int64}}
+        - {name: hold_version, in: query, description: "From the GET. After a later call, this one neither holds nor releases the stage.", schema: {type: integer, format: int64}}
       responses:
         "200": {$ref: "#/components/responses/Hold"}
         "400": {$ref: "#/components/responses/Error"}

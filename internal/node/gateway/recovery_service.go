@@ -72,7 +72,7 @@ func (g *Gateway) getStageHold(ctx context.Context, authorization, name string) 
 
 func (g *Gateway) setStageHold(ctx context.Context, authorization string, request *pb.SetStageHoldRequest) (response *pb.SetStageHoldResponse, _ *pb.Error) {
 	cause := g.callAdmin(ctx, authorization, func(ctx context.Context, admin pb.AdminClient) error {
-		update, err := control.UpdateAvailableCells(ctx, admin, control.SetStageHold(request))
+		update, err := control.UpdateStageHold(ctx, admin, request)
 		response = &pb.SetStageHoldResponse{ChainVersion: update.After.GetVersion()}
 		if err != nil || !request.Held {
 			return err

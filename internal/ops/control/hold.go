@@ -27,14 +27,47 @@ func FindStage(chain *pb.Chain, name string) (*pb.Stage, error) {
 	return nil, fmt.Errorf("%w: %.128q is not in the chain", ErrUnknownStage, name)
 }
 
-// SetStageHold returns the edit that request asks for. A hold of a held stage raises the version too, so that it outranks a delayed release.
+// UpdateStageHold applies request at once in the cells that have a leader, and otherwise fails as UpdateAvailableCells does.
+//
+// The two sides of an outage assign versions independently. A call therefore succeeds only by raising the version that all cells
+// have, also if the stage is as requested already. No call that has read a version before can then undo it.
+func UpdateStageHold(ctx context.Context, admin pb.AdminClient, request *pb.SetStageHoldRequest) (ChainUpdate, error) {
+	chains, err := readAvailableChains(ctx, admin)
+	if err != nil {
+		return ChainUpdate{}, err
+	}
+	isPartial := slices.Contains(chains, nil)
+	if isPartial {
+		if update, err := applyDuringOutage(ctx, admin, chains, SetStageHold(request)); err != nil {
+			return update, err
+		}
+	}
+	return UpdateChain(ctx, admin, false, func(chain *pb.Chain) error {
+		stage, err := FindStage(chain, request.Stage)
+		if err != nil {
+			return err
+		}
+		// After a partial change, the other state is that of a call which outranks this one.
+		if stage.Held != request.Held && (isPartial || !matchesHoldVersion(request, stage)) {
+			return newHoldChangedError(stage)
+		}
+		stage.Held, stage.HoldVersion = request.Held, stage.HoldVersion+1
+		return nil
+	})
+}
+
+func matchesHoldVersion(request *pb.SetStageHoldRequest, stage *pb.Stage) bool {
+	return request.HoldVersion == nil || *request.HoldVersion == stage.HoldVersion
+}
+
+// SetStageHold returns the edit for a partial change. A resent request does not raise the version again, or it could outrank a later call.
 func SetStageHold(request *pb.SetStageHoldRequest) Edit {
 	return func(chain *pb.Chain) error {
 		stage, err := FindStage(chain, request.Stage)
 		switch {
 		case err != nil:
 			return err
-		case request.HoldVersion == nil || *request.HoldVersion == stage.HoldVersion:
+		case matchesHoldVersion(request, stage):
 			stage.Held, stage.HoldVersion = request.Held, stage.HoldVersion+1
 		case stage.Held != request.Held:
 			return newHoldChangedError(stage)

@@ -26,7 +26,7 @@ import (
 // maxProbedCellCount ends the search for a cell with a leader, since a gateway that is down reports no last cell.
 const maxProbedCellCount = 64
 
-// UpdateAvailableCells is UpdateChain for an edit that only revokes tokens or sets the holds of stages.
+// UpdateAvailableCells is UpdateChain for an edit that only revokes tokens.
 // If a cell has no leader until ctx ends, it returns an error, but the edit is in effect in the others.
 // It also returns an error if the edit is not in effect once that cell is back. Applying it again could undo a later change.
 func UpdateAvailableCells(ctx context.Context, admin pb.AdminClient, edit Edit) (ChainUpdate, error) {
@@ -42,42 +42,41 @@ func UpdateAvailableCells(ctx context.Context, admin pb.AdminClient, edit Edit) 
 		}
 		return update, err
 	}
-	update, err := applyPartialChange(ctx, admin, chains, edit)
+	update, err := applyDuringOutage(ctx, admin, chains, edit)
 	if errors.Is(err, errUnknownToken) {
 		return update, fmt.Errorf("%w in the cells that have a leader; cell %d has none", err, missingCell)
 	} else if err != nil {
 		return update, err
 	}
-	if err := synchronizeCells(ctx, admin); err != nil {
-		return update, status.Errorf(codes.Unavailable, "the change is in effect in the cells that have a leader, but not in cell %d; repeat the command once every cell has one: %s",
-			missingCell, status.Convert(err).Message())
-	}
-	merged, err := UpdateChain(ctx, admin, true, func(chain *pb.Chain) error { return update.checkIsInEffect(chain, edit) })
+	merged, err := UpdateChain(ctx, admin, true, update.checkRevocations)
 	if err == nil {
 		update.After = merged.After
 	}
 	return update, err
 }
 
-// checkIsInEffect returns an error if merged lacks update, the result of edit. A returning cell may have a change that outranks it.
-func (update ChainUpdate) checkIsInEffect(merged *pb.Chain, edit Edit) error {
+// checkRevocations returns an error if merged has a token that update has revoked.
+func (update ChainUpdate) checkRevocations(merged *pb.Chain) error {
 	for _, token := range update.Before.Tokens {
 		isSame := func(other *pb.Token) bool { return bytes.Equal(other.Sha256, token.Sha256) }
 		if !slices.ContainsFunc(update.After.Tokens, isSame) && slices.ContainsFunc(merged.Tokens, isSame) {
 			return fmt.Errorf("the revocation of token %q is not in effect: another revocation has left it as the last admin token; create another one and repeat the command", token.Name)
 		}
 	}
-	// update has no hold if an earlier attempt of the call has set it, so only edit identifies the stage.
-	edited := proto.CloneOf(merged)
-	if err := edit(edited); err != nil && !errors.Is(err, errUnknownToken) {
-		return err
-	}
-	for id, stage := range merged.Stages {
-		if stage.Held != edited.Stages[id].Held {
-			return newHoldChangedError(stage)
-		}
-	}
 	return nil
+}
+
+// applyDuringOutage applies edit to the cells that have answered, and returns once every cell has the merged chain. That may lack the edit.
+func applyDuringOutage(ctx context.Context, admin pb.AdminClient, chains cellChains, edit Edit) (ChainUpdate, error) {
+	update, err := applyPartialChange(ctx, admin, chains, edit)
+	if err != nil {
+		return update, err
+	}
+	if err := synchronizeCells(ctx, admin); err != nil {
+		return update, status.Errorf(codes.Unavailable, "the change is in effect in the cells that have a leader, but not in cell %d; repeat the command once every cell has one: %s",
+			slices.Index(chains, nil), status.Convert(err).Message())
+	}
+	return update, nil
 }
 
 // applyPartialChange edits the newest of chains once, and gives the result to each cell that still answers.

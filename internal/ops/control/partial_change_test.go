@@ -51,15 +51,30 @@ func (c cellOutage) GetChain(ctx context.Context, request *pb.GetChainRequest, _
 	return c.fakeCells.GetChain(ctx, request)
 }
 
-func (c cellOutage) update(ctx context.Context, edit Edit) error {
+func (c cellOutage) update(ctx context.Context, edit operation) error {
 	ctx, cancel := context.WithTimeout(ctx, 15*time.Second)
 	defer cancel()
-	_, err := UpdateAvailableCells(ctx, c, edit)
+	_, err := edit(ctx, c)
 	return err
 }
 
-func setHold(isHeld bool) Edit {
-	return SetStageHold(&pb.SetStageHoldRequest{Stage: "scan", Held: isHeld})
+// operation is a revocation, a hold or a release.
+type operation func(context.Context, pb.AdminClient) (ChainUpdate, error)
+
+func revokeToken(name string) operation {
+	return func(ctx context.Context, admin pb.AdminClient) (ChainUpdate, error) {
+		return UpdateAvailableCells(ctx, admin, RevokeToken(name))
+	}
+}
+
+func sendHoldRequest(request *pb.SetStageHoldRequest) operation {
+	return func(ctx context.Context, admin pb.AdminClient) (ChainUpdate, error) {
+		return UpdateStageHold(ctx, admin, request)
+	}
+}
+
+func setHold(isHeld bool) operation {
+	return sendHoldRequest(&pb.SetStageHoldRequest{Stage: "scan", Held: isHeld})
 }
 
 func addTokens(t *testing.T, cells *fakeCells, isAdmin bool, names ...string) {
@@ -75,8 +90,8 @@ func TestRevocationAndHoldReachTheCellsThatHaveALeader(t *testing.T) {
 		synctest.Test(t, func(t *testing.T) {
 			cells := newFakeCells(t)
 			outage.fakeCells = cells
-			require.ErrorContains(t, outage.update(t.Context(), RevokeToken("team")), "in effect in the cells that have a leader")
-			require.ErrorContains(t, outage.update(t.Context(), RevokeToken("team")), "does not exist in the cells that have a leader")
+			require.ErrorContains(t, outage.update(t.Context(), revokeToken("team")), "in effect in the cells that have a leader")
+			require.ErrorContains(t, outage.update(t.Context(), revokeToken("team")), "does not exist in the cells that have a leader")
 			require.Equal(t, codes.Unavailable, status.Code(outage.update(t.Context(), setHold(true))))
 			for cell, chain := range cells.chains {
 				isUp := !slices.Contains(outage.down, uint32(cell))
@@ -86,11 +101,11 @@ func TestRevocationAndHoldReachTheCellsThatHaveALeader(t *testing.T) {
 			require.NoError(t, err)
 			require.Empty(t, newest.Tokens)
 
-			require.NoError(t, cellOutage{fakeCells: cells}.update(t.Context(), RevokeToken("team")))
+			require.NoError(t, cellOutage{fakeCells: cells}.update(t.Context(), revokeToken("team")))
 			cells.requireAll(t, "one chain with both changes", func(chain *pb.Chain) bool {
 				return proto.Equal(chain, cells.chains[0]) && chain.PartialChange == nil && len(chain.Tokens) == 0 && chain.Stages[0].Held
 			})
-			require.ErrorIs(t, cellOutage{fakeCells: cells}.update(t.Context(), RevokeToken("team")), errUnknownToken)
+			require.ErrorIs(t, cellOutage{fakeCells: cells}.update(t.Context(), revokeToken("team")), errUnknownToken)
 		})
 	}
 }
@@ -98,7 +113,7 @@ func TestRevocationAndHoldReachTheCellsThatHaveALeader(t *testing.T) {
 func TestRevocationDuringAFailoverReachesEveryCell(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		outage := cellOutage{fakeCells: newFakeCells(t), down: []uint32{0}, endsAt: time.Now().Add(3 * time.Second)}
-		require.NoError(t, outage.update(t.Context(), RevokeToken("team")))
+		require.NoError(t, outage.update(t.Context(), revokeToken("team")))
 		outage.requireAll(t, "no token", func(chain *pb.Chain) bool { return len(chain.Tokens) == 0 && chain.PartialChange == nil })
 	})
 }
@@ -111,10 +126,10 @@ func TestChangesOnBothSidesOfAPartitionAreMerged(t *testing.T) {
 		addTokens(t, cells, false, "uncopied")
 		cells.chains[1], cells.chains[2] = copied, copied
 		first, others := cellOutage{fakeCells: cells, down: []uint32{1, 2}}, cellOutage{fakeCells: cells, down: []uint32{0}}
-		for _, edit := range []Edit{RevokeToken("team"), setHold(true), setHold(false), setHold(true)} {
+		for _, edit := range []operation{revokeToken("team"), setHold(true), setHold(false), setHold(true)} {
 			require.Error(t, others.update(t.Context(), edit))
 		}
-		for _, edit := range []Edit{RevokeToken("second"), setHold(true), setHold(false)} {
+		for _, edit := range []operation{revokeToken("second"), setHold(true), setHold(false)} {
 			require.Error(t, first.update(t.Context(), edit))
 		}
 		merged := route.FindNewest(cells.chains)
@@ -131,31 +146,31 @@ func TestAdminTokensThatRevokeEachOtherLeaveOne(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		cells := newFakeCells(t)
 		addTokens(t, cells, true, "first", "second")
-		require.Error(t, cellOutage{fakeCells: cells, down: []uint32{0}}.update(t.Context(), RevokeToken("first")))
-		require.Error(t, cellOutage{fakeCells: cells, down: []uint32{1, 2}}.update(t.Context(), RevokeToken("second")))
+		require.Error(t, cellOutage{fakeCells: cells, down: []uint32{0}}.update(t.Context(), revokeToken("first")))
+		require.Error(t, cellOutage{fakeCells: cells, down: []uint32{1, 2}}.update(t.Context(), revokeToken("second")))
 		require.True(t, slices.ContainsFunc(route.FindNewest(cells.chains).Tokens, (*pb.Token).GetAdmin))
 	})
 }
 
-func setHoldAtVersion(isHeld bool, version uint64) Edit {
-	return SetStageHold(&pb.SetStageHoldRequest{Stage: "scan", Held: isHeld, HoldVersion: &version})
+func setHoldAtVersion(isHeld bool, version uint64) operation {
+	return sendHoldRequest(&pb.SetStageHoldRequest{Stage: "scan", Held: isHeld, HoldVersion: &version})
 }
 
 func TestChangeThatAReturningCellOutranksFails(t *testing.T) {
-	holdAndRelease := []Edit{setHold(true), setHold(false)}
+	holdAndRelease := []operation{setHold(true), setHold(false)}
 	for name, test := range map[string]struct {
-		earlier            []Edit
-		edit               Edit
+		earlier            []operation
+		edit               operation
 		isResent           bool
 		isHeld, isInEffect bool
 	}{
 		"hold":                {earlier: holdAndRelease, edit: setHold(true)},
-		"release":             {earlier: []Edit{setHold(true)}, edit: setHold(false), isHeld: true},
+		"release":             {earlier: []operation{setHold(true)}, edit: setHold(false), isHeld: true},
 		"hold with a version": {earlier: holdAndRelease, edit: setHoldAtVersion(true, 0)},
 		"resent hold":         {earlier: holdAndRelease, edit: setHoldAtVersion(true, 0), isResent: true},
-		"last admin token":    {earlier: []Edit{RevokeToken("first")}, edit: RevokeToken("second")},
-		"hold that wins":      {earlier: []Edit{setHold(false)}, edit: setHoldAtVersion(true, 0), isHeld: true, isInEffect: true},
-		"other token":         {earlier: []Edit{setHold(true)}, edit: RevokeToken("second"), isHeld: true, isInEffect: true},
+		"last admin token":    {earlier: []operation{revokeToken("first")}, edit: revokeToken("second")},
+		"hold that wins":      {earlier: []operation{setHold(false)}, edit: setHoldAtVersion(true, 0), isHeld: true, isInEffect: true},
+		"other token":         {earlier: []operation{setHold(true)}, edit: revokeToken("second"), isHeld: true, isInEffect: true},
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			cells := newFakeCells(t)
@@ -179,7 +194,7 @@ func TestChangeThatAReturningCellOutranksFails(t *testing.T) {
 }
 
 // startWaitingUpdate applies edit during an outage of cell 1. It returns once that has ended, before the update's next attempt.
-func startWaitingUpdate(ctx context.Context, cells *fakeCells, edit Edit) <-chan error {
+func startWaitingUpdate(ctx context.Context, cells *fakeCells, edit operation) <-chan error {
 	results := make(chan error, 1)
 	outage := cellOutage{fakeCells: cells, down: []uint32{1}, endsAt: time.Now().Add(3*time.Second + retryDelay/2)}
 	go func() { results <- outage.update(ctx, edit) }()
@@ -191,7 +206,7 @@ func startWaitingUpdate(ctx context.Context, cells *fakeCells, edit Edit) <-chan
 func TestWaitingRevocationKeepsALaterTokenWithItsName(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		cells := newFakeCells(t)
-		results := startWaitingUpdate(t.Context(), cells, RevokeToken("team"))
+		results := startWaitingUpdate(t.Context(), cells, revokeToken("team"))
 		addTokens(t, cells, false, "team")
 		require.NoError(t, <-results)
 		cells.requireAll(t, "the new token", func(chain *pb.Chain) bool { return findByName(chain.Tokens, "team") >= 0 })
@@ -199,7 +214,7 @@ func TestWaitingRevocationKeepsALaterTokenWithItsName(t *testing.T) {
 }
 
 func TestWaitingReleaseKeepsALaterHold(t *testing.T) {
-	for _, release := range []Edit{setHold(false), setHoldAtVersion(false, 1)} {
+	for _, release := range []operation{setHold(false), setHoldAtVersion(false, 1)} {
 		synctest.Test(t, func(t *testing.T) {
 			cells := newFakeCells(t)
 			require.NoError(t, cellOutage{fakeCells: cells}.update(t.Context(), setHold(true)))
@@ -208,5 +223,26 @@ func TestWaitingReleaseKeepsALaterHold(t *testing.T) {
 			require.ErrorIs(t, <-results, ErrHoldChanged)
 			cells.requireAll(t, "the later hold", func(chain *pb.Chain) bool { return chain.Stages[0].Held })
 		})
+	}
+}
+
+func TestCallThatMissedACellOutranksEveryEarlierRead(t *testing.T) {
+	for _, isHeld := range []bool{true, false} {
+		for _, earlier := range [][]bool{{isHeld}, {isHeld, !isHeld, isHeld}} {
+			// With an outage of 0, only the call's read has missed cell 0.
+			for _, outageDuration := range []time.Duration{0, 3 * time.Second} {
+				synctest.Test(t, func(t *testing.T) {
+					cells := newFakeCells(t)
+					for _, state := range earlier {
+						require.Error(t, cellOutage{fakeCells: cells, down: []uint32{1, 2}}.update(t.Context(), setHold(state)))
+					}
+					delayed := setHoldAtVersion(!isHeld, route.FindNewest(cells.chains).Stages[0].HoldVersion)
+					outage := cellOutage{fakeCells: cells, down: []uint32{0}, endsAt: time.Now().Add(outageDuration - 1)}
+					require.NoError(t, outage.update(t.Context(), setHoldAtVersion(isHeld, 0)))
+					require.ErrorIs(t, outage.update(t.Context(), delayed), ErrHoldChanged)
+					cells.requireAll(t, "the later call's state", func(chain *pb.Chain) bool { return chain.Stages[0].Held == isHeld })
+				})
+			}
+		}
 	}
 }
