@@ -1,4 +1,4 @@
-# NPB2: on a nearly full disk, expired splits end at two a second (open)
+# NPB2: on a nearly full disk, expired splits end at two a second
 
 **Found by.** A tester of the fix of [NDI4](NDI4-ended-parts-fill-the-disk.md), whose cost this is.
 
@@ -7,7 +7,8 @@ With free space, or without `keep_failed`, all had ended at that first check. In
 
 **Cause.** `computeJoinAllowance` lets an inventory, which runs every 500 ms, end one split if the disk has no room for its list. `chargeJoin` charges the list even if `buildFailureRetention` then omits it, as it did for 14 of 16.
 
-**Proposed fix.** Since [NPB4](NPB4-kept-list-fills-the-disk.md), `joinParts` decides whether the list fits. End the request at once if it does not, and remove the allowance for first failures.
-More requests are then `not_kept`. `TestSplitsThatFailTogetherLogOnlyTheListsThatFitOnDisk` asserts today's pace, and must check the logged bytes instead.
+**Fix.** Since [NPB4](NPB4-kept-list-fills-the-disk.md), `joinParts` omits a first failure's list that does not fit, so those requests no longer wait. Only a list that may be logged is deducted from the budget.
 
-**Test.** The expected failure `TestExpiredSplitsEndPromptlyOnAFullDisk`.
+**Cost.** A failure that would have fitted after the log's next truncation is now `not_kept`.
+
+**Tests.** `TestExpiredSplitsEndPromptlyOnAFullDisk`. `TestSplitsThatFailTogetherLogOnlyTheListsThatFitOnDisk` asserted the former pace, and now counts the lists that are kept.

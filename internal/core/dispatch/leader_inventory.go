@@ -145,7 +145,7 @@ func (l *Leader) finishInventory(now time.Duration) {
 	slices.SortFunc(queried, compareRequests)
 	l.queryIntentOwners(queried)
 	slices.SortFunc(lost, compareRequests)
-	joinBytes := l.computeJoinAllowance()
+	hasOverdrawn := false
 	for _, r := range lost {
 		if !r.HasIntent && !r.isCancelled && !l.mustFailLate(now, r) {
 			if !l.checkDiskClaim(r.deniedClaim, freeBytes) || !memory.checkClaim(r.droppedOutput) {
@@ -156,7 +156,7 @@ func (l *Leader) finishInventory(now time.Duration) {
 			if r.droppedOutput.sizeBytes > 0 { // a full budget admits few requests in each round
 				l.advanceInventory()
 			}
-		} else if !l.chargeJoin(r, &joinBytes) {
+		} else if !l.mayEndUnclaimed(r, &hasOverdrawn) {
 			continue
 		}
 		if !r.isCancelled || r.HasIntent {

@@ -83,9 +83,10 @@ func (l *Leader) joinParts(s *split) {
 	r.split, r.PartCounts = nil, r.PartCounts.add(countParts(s.list))
 	if outcome := l.buildJoinFailure(s); outcome != nil {
 		// A request must end even on a full disk, so its outcome waits for no claim.
-		sizeBytes := DiskBytesPerLoggedByte * int64(CountOutputBytes(outcome))
-		r.ListExceedsDiskSpace = sizeBytes+l.disk.marginBytes/3 > l.countFreeDiskBytes()
-		l.disk.deductBytes(sizeBytes)
+		listBytes := CountOutputBytes(outcome)
+		if r.ListExceedsDiskSpace = !l.hasRoomForList(listBytes); !r.ListExceedsDiskSpace || r.IsRetry {
+			l.disk.deductBytes(DiskBytesPerLoggedByte * int64(listBytes))
+		}
 		l.complete(r, outcome)
 		return
 	}

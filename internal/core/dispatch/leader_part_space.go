@@ -92,6 +92,9 @@ func (l *Leader) leavesSplitReserve(claim diskClaim, freeBytes int64) bool {
 
 // claimPartOutcome returns what is logged of report, the completion of part, or nil if the memory or the disk has no room for it.
 func (l *Leader) claimPartOutcome(part *Request, report *wire.Item) *wire.Item {
+	if (report.Failure != nil || part.split.resumeBytes > 0) && !l.checkRetryListSpace(part) {
+		return nil
+	}
 	outcome := &wire.Item{
 		Kind: report.Kind, Step: report.Step, Input: part.split.limitResult(report.Input), Effects: report.Effects, Timings: report.Timings,
 		Failure: report.Failure, ResumePoint: report.ResumePoint,
@@ -107,23 +110,32 @@ func (l *Leader) claimPartOutcome(part *Request, report *wire.Item) *wire.Item {
 	return nil
 }
 
-// computeJoinAllowance returns the size of the lists that one inventory may log by ending the last parts of
-// splits, which no report has claimed. It is positive even on a full disk, so those requests still end in turn.
-func (l *Leader) computeJoinAllowance() int64 {
-	return max((l.countFreeDiskBytes()-l.disk.marginBytes/3)/DiskBytesPerLoggedByte, pb.MaxPayloadBytes)
+// hasRoomForList reports whether the list of a split, with listBytes, fits the disk without a claim.
+func (l *Leader) hasRoomForList(listBytes int) bool {
+	return DiskBytesPerLoggedByte*int64(listBytes)+l.disk.marginBytes/3 <= l.countFreeDiskBytes()
 }
 
-// chargeJoin takes a request that an inventory ends, and returns false if that has to wait for the next one.
-func (l *Leader) chargeJoin(r *Request, allowanceBytes *int64) bool {
-	// A list is logged with a kept failure, or as the input of a join that continues after a part in doubt.
-	if !r.IsPart() || r.split.unfinishedCount > 1 || l.table.Chain.Streams[r.Stream].KeepFailedUs == 0 && !r.HasIntent {
+// checkRetryListSpace returns false if the failure of r would end a split retry, and has to wait until the disk has room for
+// the list of its parts. Unlike a first failure it cannot omit that list, because its payload has been kept already.
+func (l *Leader) checkRetryListSpace(r *Request) bool {
+	if !r.isLastPart() || !r.split.parent.IsRetry || r.isCancelled || r.HasIntent || l.table.Chain.Streams[r.Stream].KeepFailedUs == 0 {
 		return true
 	}
-	if *allowanceBytes <= 0 {
-		return false
+	const copyCount = 2 // the log and the kept failures
+	return l.checkDiskSpace(r, diskClaim{sizeBytes: copyCount * int64(r.split.list.SizeVT()+len(r.Input)), marginBytes: l.disk.marginBytes / 3})
+}
+
+func (r *Request) isLastPart() bool { return r.IsPart() && r.split.unfinishedCount == 1 }
+
+// mayEndUnclaimed takes a request that an inventory ends, and returns false if that has to wait for a later one.
+// After a part in doubt, the list may be the input of a join. Each inventory logs one such list without room, and then sets hasOverdrawn.
+func (l *Leader) mayEndUnclaimed(r *Request, hasOverdrawn *bool) bool {
+	if !r.HasIntent || !r.isLastPart() || l.hasRoomForList(r.split.list.SizeVT()+len(r.Input)) {
+		return l.checkRetryListSpace(r)
 	}
-	*allowanceBytes -= int64(r.split.list.SizeVT() + len(r.Input))
-	return true
+	mayEnd := !*hasOverdrawn
+	*hasOverdrawn = true
+	return mayEnd
 }
 
 // computeFurtherResultBytes returns the most that s logs of results after the next one.

@@ -2,6 +2,7 @@ package dispatch
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -173,27 +174,38 @@ func TestSplitRequestsFinishOnADiskWithoutTheReserve(t *testing.T) {
 }
 
 func TestSplitsThatFailTogetherLogOnlyTheListsThatFitOnDisk(t *testing.T) {
-	const requestCount, partCount, checkpointBytes = 12, 5, 200_000
-	for _, isKept := range []bool{true, false} {
+	const requestCount, partCount, checkpointBytes, fittingCount = 12, 5, 200_000, 3
+	const listClaimBytes = DiskBytesPerLoggedByte * partCount * checkpointBytes
+	for _, isRetry := range []bool{false, true} {
 		chain := newSplitChain(4)
-		if chain.Streams[0].FailLate = true; isKept {
-			chain.Streams[0].KeepFailedUs = time.Hour.Microseconds()
-		}
+		chain.Streams[0].FailLate, chain.Streams[0].KeepFailedUs = true, time.Hour.Microseconds()
 		m := newSplitModel(t, 1, chain)
 		partLoad{requestCount: requestCount, partCount: partCount, checkpointBytes: checkpointBytes}.submit(m)
 		runStage := m.runStage
 		m.runStage = func(r *Request, work, report *wire.Item) bool { return work.Route[0] < 2 && runStage(r, work, report) }
 		m.runTicks(10)
-		m.diskBytes, m.now, m.queued = 2*m.countStateBytes()+1<<20, m.now+time.Hour, nil
+		var requests []*Request
+		for r := range m.requests.All() {
+			if !r.IsPart() {
+				r.IsRetry, requests = isRetry, append(requests, r)
+			}
+		}
+		// The model's margin is a twelfth of the disk, and a list leaves a third of that.
+		m.diskBytes, m.now, m.queued = (2*m.countStateBytes()+fittingCount*listClaimBytes+listClaimBytes/4)*36/35, m.now+time.Hour, nil
 		for m.CountUnfinishedRequests() == requestCount {
 			m.tick()
 		}
-		if isKept {
-			require.Equal(t, requestCount-1, m.CountUnfinishedRequests())
-		} else {
-			require.Zero(t, m.CountUnfinishedRequests(), "their lists are not logged")
+		countOmittedLists := func() int {
+			return len(slices.DeleteFunc(slices.Clone(requests), func(r *Request) bool { return !r.ListExceedsDiskSpace }))
 		}
-		m.requireDrained()
+		if isRetry {
+			require.Equal(t, requestCount-fittingCount, m.CountUnfinishedRequests())
+			m.requireDrained()
+		} else {
+			require.Zero(t, m.CountUnfinishedRequests())
+			require.Equal(t, requestCount-fittingCount, countOmittedLists())
+			m.requireDrained()
+		}
 		for _, r := range m.submitted {
 			require.Len(t, r.outcome.ResumePoint.DecodePartList().Parts[partCount-1].ResumePoint.Input, checkpointBytes)
 		}

@@ -355,7 +355,9 @@ func (l *Leader) handleReport(now time.Duration, h *host, report *wire.Item) {
 		l.retainProgress(r, report)
 		l.resend(now, r) // a host only estimates this clock
 	case report.Failure.GetCode() == pb.CodeDeadlineExceeded && report.Step < r.getProgressStep():
-		l.failLate(r)
+		if l.checkRetryListSpace(r) {
+			l.failLate(r)
+		}
 	case report.Kind == wire.ItemKind_ITEM_KIND_COMPLETION:
 		l.logOutcome(r, report)
 	case report.Kind == wire.ItemKind_ITEM_KIND_CHECKPOINT && report.Step > r.Step && int(report.Step) < len(r.Route):

@@ -4,11 +4,9 @@ import (
 	"testing"
 	"time"
 
-	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"example.com/vireo/internal/protocol/wire"
-	"example.com/vireo/internal/sys/testxfail"
 )
 
 func TestExpiredSplitsEndPromptlyOnAFullDisk(t *testing.T) {
@@ -30,7 +28,5 @@ func TestExpiredSplitsEndPromptlyOnAFullDisk(t *testing.T) {
 		return unfinishedCount
 	}
 	require.Zero(t, runExpiry(1<<30))
-
-	unfinishedCount := runExpiry(1 << 20)
-	testxfail.ExpectFailure(t, "NPB2", func(t assert.TestingT) { assert.Zero(t, unfinishedCount) })
+	require.Zero(t, runExpiry(1<<20))
 }

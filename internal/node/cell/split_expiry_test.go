@@ -5,13 +5,11 @@ import (
 	"testing"
 	"time"
 
-	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	pb "example.com/vireo/api/vireov1"
 	"example.com/vireo/internal/protocol/wire"
 	"example.com/vireo/internal/sys/testwait"
-	"example.com/vireo/internal/sys/testxfail"
 )
 
 func startSplitCell(t *testing.T) *testCell {
@@ -59,7 +57,10 @@ func TestExpiredRetryLogsNoListThatExceedsTheFreeDiskSpace(t *testing.T) {
 	require.NotNil(t, c.startRetries(retries)[0].RequestId)
 
 	input := c.expireSplitOnFullDisk(splitter)
+	// The deadline and several inventories pass meanwhile.
+	require.Never(t, func() bool { return c.countLoggedCopies(input) > 1 }, 3*time.Second, 100*time.Millisecond)
+
+	c.node.SetDiskSpace(1<<30, 1<<20)
 	testwait.Until(t, "the retry has failed", func() bool { return len(c.listRetries()) == 1 })
-	copyCount := c.countLoggedCopies(input)
-	testxfail.ExpectFailure(t, "NPB6", func(t assert.TestingT) { assert.Equal(t, 1, copyCount) })
+	require.Equal(t, 2, c.countLoggedCopies(input))
 }
