@@ -15,7 +15,7 @@ import (
 // A source is recognized at another path by maxSampleCount documents, among the last maxMovedCandidates imports whose source is gone.
 const maxSampleCount, maxMovedCandidates = 64, 16
 
-// movedFileName exists from a change of Settings.Source until the records of other imports are copied.
+// movedFileName exists from a change of Settings.Source until the newer records of other imports are copied, which needs their files.
 const movedFileName = "moved"
 
 // loadMovedCandidates yields the imports below root whose documents may have moved to the source of settings, the last used first.
@@ -102,11 +102,11 @@ func (r record) isTransferable() bool { return r.hasFingerprint() && r.State != 
 // copyMovedRecords gives the unsent documents their records from the imports that they have moved from, so that a source and
 // its files can arrive in any number of parts. Those imports keep their records, and their other documents.
 func (s *Store) copyMovedRecords(ctx context.Context) error {
-	s.awaitedDigests = map[int][][16]byte{}
+	s.awaitedDigests, s.hasUncopiedRecord = map[int][][16]byte{}, false
 	_, err := os.Stat(s.getPath(movedFileName))
 	hasMoved := err == nil
 	arrivingIndexes := s.selectIndexes(func(stored record) bool { return !stored.IsUnlisted && (hasMoved || stored.State.isUnsent()) })
-	if err := s.copyArrivingRecords(ctx, arrivingIndexes); err != nil || !hasMoved || ctx.Err() != nil {
+	if err := s.copyArrivingRecords(ctx, arrivingIndexes); err != nil || !hasMoved || s.hasUncopiedRecord || ctx.Err() != nil {
 		return err
 	}
 	if err := s.Save(); err != nil {
@@ -179,6 +179,8 @@ func (s *Store) copyRecords(ctx context.Context, earlier *Store, shared []shared
 		isDifferent := fingerprints[position].Digest != digest
 		if isDifferent && s.getRecord(pair.index).State.isUnsent() {
 			s.awaitedDigests[pair.index] = append(s.awaitedDigests[pair.index], digest)
+		} else if isDifferent {
+			s.hasUncopiedRecord = true
 		}
 		return isDifferent
 	})

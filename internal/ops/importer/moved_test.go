@@ -292,3 +292,33 @@ func TestMovedSourceTakesOverWhatATrialHasResubmitted(t *testing.T) {
 		})
 	}
 }
+
+func TestFilesThatArriveAfterTheirManifestTakeOverWhatATrialHasResubmitted(t *testing.T) {
+	for _, isTruncated := range []bool{false, true} {
+		runOnHost(t, func(t *testing.T, h *testHost) {
+			manifest := h.writeNumberedFiles("old", 0, 10)
+			h.writeFile("old/all.csv", manifest)
+			original := h.open("old/all.csv")
+			require.NoError(t, original.Run(t.Context(), true))
+			original.Store.ChangeStates(StateSucceeded, StateExpired)
+			require.NoError(t, original.Store.Save())
+			original.Store.Close()
+			require.NoError(t, os.RemoveAll(h.getPath("old")))
+			h.cluster.expireKeys()
+			h.writeFile("trial/all.csv", h.writeNumberedFiles("trial", 0, 2))
+			require.Equal(t, Counts{StateSucceeded: 2}, h.runImport("trial/all.csv", StateExpired))
+			require.NoError(t, os.RemoveAll(h.getPath("trial")))
+			h.cluster.expireKeys()
+
+			h.writeFile("new/all.csv", manifest)
+			if h.writeNumberedFiles("new", 2, 10); isTruncated {
+				h.writeFile("new/0", "")
+				h.writeFile("new/1", "")
+			}
+			h.runImport("new/all.csv")
+			h.writeNumberedFiles("new", 0, 2)
+			require.Equal(t, Counts{StateSucceeded: 10}, h.runImport("new/all.csv", StateExpired))
+			require.Len(t, h.cluster.runs, 2*10)
+		})
+	}
+}

@@ -54,7 +54,9 @@ type Runner struct {
 	startedAt time.Time
 	// openFiles, inlineBytes and uploads bound the descriptors, the memory and the transfers.
 	openFiles, inlineBytes, uploads *semaphore.Weighted
-	lastWait                        atomic.Pointer[wait]
+	// refusedUploads admits the one document that repeats a refused upload.
+	refusedUploads *semaphore.Weighted
+	lastWait       atomic.Pointer[wait]
 	// isReadingBacklog is set until the reads have reached an unfinished document. Until then they say nothing about the rate.
 	isReadingBacklog atomic.Bool
 	// hasReadBacklog is set from the end of those reads until the next report.

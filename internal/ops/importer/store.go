@@ -33,6 +33,8 @@ type Store struct {
 	documents []Document
 	// awaitedDigests has what other imports have sent for an unsent document whose file was absent, incomplete or different at the start of the run.
 	awaitedDigests map[int][][16]byte
+	// hasUncopiedRecord means the same of a sent document, of which another import has a newer record.
+	hasUncopiedRecord bool
 
 	lockFile, recordsFile, causesFile *os.File
 

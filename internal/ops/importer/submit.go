@@ -39,7 +39,7 @@ var (
 // submitDocuments calls onAccept for each document that is accepted without an outcome.
 func (r *Runner) submitDocuments(ctx context.Context, indexes []int32, onAccept func(index int)) {
 	r.openFiles, r.inlineBytes, r.uploads = semaphore.NewWeighted(maxOpenFiles), semaphore.NewWeighted(maxInlineBytes), semaphore.NewWeighted(uploadSlotCount)
-	r.startedAt = time.Now()
+	r.startedAt, r.refusedUploads = time.Now(), semaphore.NewWeighted(1)
 	r.waitForFilesToSettle(ctx, indexes)
 	consumeQueue(ctx, maxOpenCalls, newClosedQueue(indexes), func(index int) {
 		if r.submitDocument(ctx, index); r.Store.getRecord(index).State == StateAccepted {
@@ -70,8 +70,10 @@ func (r *Runner) waitForFilesToSettle(ctx context.Context, indexes []int32) {
 
 // submitDocument returns once the document is accepted or has an error, or ctx has ended.
 func (r *Runner) submitDocument(ctx context.Context, index int) {
+	var permit uploadPermit
+	defer r.releaseUpload(&permit)
 	for failureCount, infeasibleCount := 0, 0; ctx.Err() == nil; failureCount++ {
-		answer, err := r.sendAttempt(ctx, index)
+		answer, err := r.sendAttempt(ctx, index, &permit)
 		code := getCode(answer)
 		if code == pb.CodeDeadlineInfeasible {
 			infeasibleCount++
@@ -92,12 +94,31 @@ func (r *Runner) submitDocument(ctx context.Context, index int) {
 		case answer.Status == client.StatusError, infeasibleCount >= maxInfeasibleCount,
 			code == pb.CodeConflict, code == pb.CodeResendExpired, code == pb.CodeInvalidRequest, code == pb.CodePayloadTooLarge:
 			r.rejectDocument(index, code, answer.Error.Message)
+		case permit.slotCount > 0 && answer.Status == client.StatusRefused && code != pb.CodeDeadlineInfeasible:
+			r.waitAfter(ctx, answer.Error, failureCount)
+			permit.isRepeating = permit.isRepeating || r.refusedUploads.Acquire(ctx, 1) == nil
+			continue
 		default:
+			r.releaseUpload(&permit)
 			r.waitAfter(ctx, answer.Error, failureCount)
 			continue
 		}
 		return
 	}
+}
+
+// uploadPermit is what a document holds of Runner.uploads and Runner.refusedUploads. A refusal follows the transfer, which leaves
+// a copy in the object store. So a refused document keeps its slots from further documents, and only one repeats its upload at a time.
+type uploadPermit struct {
+	slotCount   int64
+	isRepeating bool
+}
+
+func (r *Runner) releaseUpload(permit *uploadPermit) {
+	if r.uploads.Release(permit.slotCount); permit.isRepeating {
+		r.refusedUploads.Release(1)
+	}
+	*permit = uploadPermit{}
 }
 
 func (r *Runner) mayHaveUnfinishedRequest(ctx context.Context, index int) bool {
@@ -117,12 +138,13 @@ func (r *Runner) rejectDocument(index int, code, message string) {
 }
 
 // sendAttempt returns an error if it has sent nothing.
-func (r *Runner) sendAttempt(ctx context.Context, index int) (client.Answer, error) {
+func (r *Runner) sendAttempt(ctx context.Context, index int, permit *uploadPermit) (client.Answer, error) {
 	request, previous := r.Store.Settings.newSubmission(r.Store.documents[index]), r.Store.getRecord(index)
-	present, release, err := r.loadPayload(ctx, index, &request)
+	present, release, err := r.loadPayload(ctx, index, &request, permit)
 	if errors.Is(err, errFileChanged) {
+		r.releaseUpload(permit)
 		sleep(ctx, settleTime) // without a descriptor, since a chmod may have changed the stamps of all files
-		present, release, err = r.loadPayload(ctx, index, &request)
+		present, release, err = r.loadPayload(ctx, index, &request, permit)
 	}
 	if err != nil {
 		return client.Answer{}, err
@@ -179,7 +201,7 @@ func (s Settings) newSubmission(document Document) client.Request {
 }
 
 // loadPayload sets the payload of request, which is valid until release.
-func (r *Runner) loadPayload(ctx context.Context, index int, request *client.Request) (_ fingerprint, release func(), _ error) {
+func (r *Runner) loadPayload(ctx context.Context, index int, request *client.Request, permit *uploadPermit) (_ fingerprint, release func(), _ error) {
 	if document := r.Store.documents[index]; document.Path == "" {
 		request.Payload = []byte(document.Payload)
 		present, _ := computeFingerprint(request, 0, bytes.NewReader(request.Payload)) // memory has no errors
@@ -195,16 +217,18 @@ func (r *Runner) loadPayload(ctx context.Context, index int, request *client.Req
 		present, _ := computeFingerprint(request, r.listedStamps[index], bytes.NewReader(request.Payload))
 		return present, release, err
 	}
-	slotCount := min(1+sizeBytes/uploadSlotBytes, maxSlotsPerUpload)
-	if err := r.uploads.Acquire(ctx, slotCount); err != nil {
-		return fingerprint{}, nil, err
+	if permit.slotCount == 0 {
+		slotCount := min(1+sizeBytes/uploadSlotBytes, maxSlotsPerUpload)
+		if err := r.uploads.Acquire(ctx, slotCount); err != nil {
+			return fingerprint{}, nil, err
+		}
+		permit.slotCount = slotCount
 	}
 	file, err := r.openSettledFile(index, request)
 	if err != nil {
-		r.uploads.Release(slotCount)
 		return fingerprint{}, nil, err
 	}
-	release = func() { _ = file.Close(); r.uploads.Release(slotCount) }
+	release = func() { _ = file.Close() }
 	present, err := computeFingerprint(request, r.listedStamps[index], file.newReader())
 	if err != nil {
 		release()
