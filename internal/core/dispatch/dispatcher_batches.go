@@ -190,7 +190,7 @@ func (d *Dispatcher) handleResult(now time.Duration, b *batch, result *wire.Batc
 		b.scheduled.MarkOnlyErrors()
 	}
 	if result.IsServiceLost {
-		b.scheduled.MarkServiceLost()
+		b.scheduled.MarkServiceLost(result.IsOnlyServiceLoss)
 	}
 	prefetchVisits(b.scheduled.Items)
 	stage.scheduler.CompleteBatch(now, b.scheduled, costSample, wire.FromMicroseconds(result.WaitUs))

@@ -3,7 +3,8 @@ package scheduler
 // A document that crashes its worker looks like a fault of the machine or the network, except that it does so
 // whenever it runs. So the loss of a batch uses up an attempt only if its one request was running, and
 //   - the worker has reported that the handler did not return, as the first of its machine, or
-//   - the batch was sent after an earlier loss, no other loss has been counted since, and no other slot of the machine ran a batch.
+//   - the batch was sent after an earlier loss, no other loss has been counted since, and no other slot of the machine ran a batch
+//     or, if only the service was lost, lost another request with it.
 //
 // The loss of a service also needs the evidence of shared_service.go. In a batch with several members, only a report can tell which stage lost it.
 //
@@ -14,7 +15,7 @@ type attemptEvidence struct {
 	// lostAttempts and failedAttempts are the request's counts when the batch was sent.
 	lostAttempts, failedAttempts int
 	hasStarted, hasTimedOut      bool
-	isServiceLost                bool
+	isServiceLost, isOnlyLoss    bool
 	isExclusive, followsTimeout  bool
 	// hasOverlap is set by recordOverlaps, and isSerial is the result of needsSerialRetry.
 	hasOverlap, isSerial bool
@@ -46,8 +47,16 @@ func (b *Batch) MarkTimedOut(member int) {
 func (b *Batch) MarkEarlierTimeout() { b.evidence.followsTimeout = true }
 
 // MarkServiceLost reports that the worker has lost the connection to the handler's service during the
-// batch. An item in doubt then counts like one whose worker was lost.
-func (b *Batch) MarkServiceLost() { b.evidence.hasStarted, b.evidence.isServiceLost = true, true }
+// batch. An item in doubt then counts like one whose worker was lost. isOnlyLoss means that the machine lost no other request.
+func (b *Batch) MarkServiceLost(isOnlyLoss bool) {
+	b.evidence.hasStarted, b.evidence.isServiceLost, b.evidence.isOnlyLoss = true, true, isOnlyLoss
+}
+
+// mayHaveCrashedOtherSlots reports whether only an exclusive run can tell if request, which is in doubt, ends the batches of other slots.
+// That run stops a whole machine, so a serial retry comes first: two documents that each close their own connection can coincide.
+func (b *Batch) mayHaveCrashedOtherSlots(request *Request) bool {
+	return b.evidence.isServiceLost && (request.isCrashSuspect || b.evidence.isSerial && !b.evidence.isOnlyLoss)
+}
 
 // isDoubtAttributable reports whether an item that the worker reports as in doubt counts against Stage.max_attempts.
 func (b *Batch) isDoubtAttributable() bool {
@@ -59,7 +68,7 @@ func (b *Batch) isLossAttributable() bool {
 	if b.evidence.hasTimedOut {
 		return len(b.Items) == 1 && !b.evidence.followsTimeout && (b.evidence.timedOutMember == 0 || len(b.later) == 0)
 	}
-	isAlone := b.evidence.isExclusive || !b.Worker.Machine.isShared()
+	isAlone := b.evidence.isOnlyLoss || b.evidence.isExclusive || !b.Worker.Machine.isShared()
 	return isAlone && len(b.later) == 0 && b.isRetryLost() && b.Items[0].Request.FailedAttempts == b.evidence.failedAttempts
 }
 

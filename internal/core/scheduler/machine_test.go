@@ -153,3 +153,40 @@ func TestRequestWithManyUncountedLossesRunsExclusivelyAtANewShard(t *testing.T) 
 	p.Enqueue(p.now, &Request{Deadline: time.Second, LostAttempts: maxSharedLosses})
 	require.True(t, p.waitForBatch(time.Second).IsExclusive())
 }
+
+// loseServices reports each batch as in doubt until all requests have failed, and returns the number of exclusive batches.
+func (p *machinePool) loseServices(t *testing.T, requestCount int, isOnlyLoss func(runningCount int) bool) (exclusiveCount int) {
+	for range requestCount {
+		p.enqueueRequest()
+	}
+	for failedCount := 0; failedCount < requestCount; p.now += 10 * ms {
+		require.Less(t, p.now, time.Minute)
+		decisions := p.Schedule(p.now)
+		failedCount += len(decisions.Failures)
+		for _, batch := range decisions.Batches {
+			if batch.IsExclusive() {
+				exclusiveCount++
+			}
+			batch.MarkServiceLost(isOnlyLoss(len(decisions.Batches)))
+			p.CompleteBatch(p.now, batch, 0, 0)
+			for _, item := range batch.Items {
+				p.MarkInDoubt(p.now, item.Request)
+			}
+		}
+	}
+	return exclusiveCount
+}
+
+func TestDocumentsThatCloseOnlyTheirConnectionsFailWithoutAnExclusiveBatch(t *testing.T) {
+	for _, requestCount := range []int{1, 2, 5} {
+		p := newMachinePool()
+		p.addMachine(32)
+		require.Zero(t, p.loseServices(t, requestCount, func(runningCount int) bool { return runningCount == 1 }), "%d documents", requestCount)
+	}
+}
+
+func TestServiceLossInSeveralSlotsUsesAnAttemptOnlyInAnExclusiveBatch(t *testing.T) {
+	p := newMachinePool()
+	p.addMachine(32)
+	require.Equal(t, p.maxAttempts, p.loseServices(t, 1, func(int) bool { return false }))
+}

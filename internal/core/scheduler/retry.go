@@ -31,7 +31,7 @@ func (s *Stage) MarkInDoubt(now time.Duration, request *Request) {
 	} else if failures.unreportedItems == 0 {
 		failures.batch.Worker.pool.attributeRecurrence(now, failures.batch)
 	}
-	request.recordLostMachine(failures.batch, failures.batch.evidence.isServiceLost)
+	request.recordLostMachine(failures.batch, failures.batch.mayHaveCrashedOtherSlots(request))
 	s.loseAttempt(now, request, kind, failures.batch.isDoubtAttributable() && !isWorkerAtFault)
 }
 

@@ -22,7 +22,7 @@ func TestEachFinishedRetryLetsAnotherRunUntilTheNextLoss(t *testing.T) {
 		}
 	}
 	for _, batch := range c.scheduleWithPings(ms) {
-		batch.MarkServiceLost()
+		batch.MarkServiceLost(false)
 		stage.CompleteBatch(c.now, batch, 0, 0)
 		stage.MarkInDoubt(c.now, batch.Items[0].Request)
 	}

@@ -1672,6 +1672,8 @@ type BatchResult struct {
 	SkipTargets []string `protobuf:"bytes,15,rep,name=skip_targets,json=skipTargets,proto3" json:"skip_targets,omitempty"`
 	// An item is in doubt because the connection to the handler's service broke, as in a crash, or the worker was paused.
 	IsServiceLost bool `protobuf:"varint,17,opt,name=is_service_lost,json=isServiceLost,proto3" json:"is_service_lost,omitempty"`
+	// Only with is_service_lost, for a batch with needs_start_report: no slot of the worker lost its service for another request at that time.
+	IsOnlyServiceLoss bool `protobuf:"varint,36,opt,name=is_only_service_loss,json=isOnlyServiceLoss,proto3" json:"is_only_service_loss,omitempty"`
 	// The handler was called and started no item, although it is ready. It asked for no delay, or some item's budget had passed.
 	IsDeclined bool `protobuf:"varint,18,opt,name=is_declined,json=isDeclined,proto3" json:"is_declined,omitempty"`
 	// The time for which the slot will start no item, because its service has asked for a delay.
@@ -1788,6 +1790,13 @@ func (x *BatchResult) GetSkipTargets() []string {
 func (x *BatchResult) GetIsServiceLost() bool {
 	if x != nil {
 		return x.IsServiceLost
+	}
+	return false
+}
+
+func (x *BatchResult) GetIsOnlyServiceLoss() bool {
+	if x != nil {
+		return x.IsOnlyServiceLoss
 	}
 	return false
 }
@@ -1967,7 +1976,7 @@ const file_internal_protocol_wire_worker_proto_rawDesc = "" +
 	"\fis_to_leader\x18\x03 \x01(\bR\n" +
 	"isToLeader\x12\x18\n" +
 	"\aindexes\x18\x04 \x03(\rR\aindexes\x12\x19\n" +
-	"\bqueue_us\x18\x06 \x03(\rR\aqueueUs\"\xf7\x03\n" +
+	"\bqueue_us\x18\x06 \x03(\rR\aqueueUs\"\xa8\x04\n" +
 	"\vBatchResult\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x04R\x02id\x12\x15\n" +
@@ -1980,7 +1989,8 @@ const file_internal_protocol_wire_worker_proto_rawDesc = "" +
 	"stageRunUs\x12%\n" +
 	"\x0eentered_stages\x18\t \x03(\rR\renteredStages\x12!\n" +
 	"\fskip_targets\x18\x0f \x03(\tR\vskipTargets\x12&\n" +
-	"\x0fis_service_lost\x18\x11 \x01(\bR\risServiceLost\x12\x1f\n" +
+	"\x0fis_service_lost\x18\x11 \x01(\bR\risServiceLost\x12/\n" +
+	"\x14is_only_service_loss\x18$ \x01(\bR\x11isOnlyServiceLoss\x12\x1f\n" +
 	"\vis_declined\x18\x12 \x01(\bR\n" +
 	"isDeclined\x12\x1d\n" +
 	"\n" +
