@@ -26,6 +26,8 @@ type backgroundLoad struct {
 	// queuedWork and totalWork include the later stages of the span. totalWork only grows, and includes the setups of the batches.
 	queuedWork, totalWork time.Duration
 	served                workRate
+	// lastBatchTime is the predicted run time of the latest background batch.
+	lastBatchTime time.Duration
 	// tightestDeadline is that of the interactive streams whose route has the stage, or Never. That route has tightestStageCount stages.
 	tightestDeadline   time.Duration
 	tightestStageCount int

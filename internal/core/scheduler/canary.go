@@ -12,7 +12,7 @@ import (
 // upper bound: that pool runs no other request, and a selected one is diverted to the stable workers, which are those
 // of all other versions, rather than wait for long. A slow or absent canary therefore builds no backlog.
 
-// A request waits for the canary for at most 1/canaryWaitDivisor of the time that it had left at Enqueue.
+// A request waits for the canary for at most 1/canaryWaitDivisor of the slack that it had at Enqueue.
 const canaryWaitDivisor = 8
 
 type canary struct {
@@ -66,8 +66,14 @@ func (c *canary) isSelected(request *Request) bool {
 	return float64(request.Hash) < c.getShare(request.Stream)*(1<<32)
 }
 
-func computeCanaryWaitLimit(request *Request) time.Duration {
-	return (request.Deadline - request.enqueuedAt) / canaryWaitDivisor
+// computeCanaryWaitLimit allows a background request only the wait that its leader's window has room for, since it keeps another on disk meanwhile.
+func (s *Stage) computeCanaryWaitLimit(request *Request) time.Duration {
+	limit := (request.Deadline - request.enqueuedAt - s.predictAloneTime(request, s.selectBudget(request))) / canaryWaitDivisor
+	if request.IsBackground {
+		fullBatchTime := s.plan.getSetup(request) + time.Duration(s.maxBatch)*request.cost
+		return min(limit, min(s.background.lastBatchTime, fullBatchTime)+backgroundRefillTime)
+	}
+	return limit
 }
 
 // hasWorkers includes a broken worker that waits for its next test.
@@ -108,7 +114,7 @@ func (c *canary) assignPool(now time.Duration, request *Request, stable *Pool) *
 	if !c.isSelected(request) {
 		return stable
 	}
-	isFirstAttempt, waitLimit := request.attempts == 0 && !request.WasPostponed, computeCanaryWaitLimit(request)
+	isFirstAttempt, waitLimit := request.attempts == 0 && !request.WasPostponed, c.pool.stage.computeCanaryWaitLimit(request)
 	// Diverting at half of the limit lets one review serve the requests of that long a period.
 	mayWait := isFirstAttempt && now-request.enqueuedAt < waitLimit/2 && !stable.isQuarantined(now, request.Stream)
 	switch {

@@ -166,3 +166,43 @@ func TestRetryWaitsForStableWorkersThatAreOverdue(t *testing.T) {
 	c.drain()
 	require.Equal(t, []string{canaryVersion, ""}, request.versions)
 }
+
+// A leader starts about twice the background requests that are in batches, so those that wait for the canary keep others on disk.
+func TestBusyCanaryDoesNotThrottleABacklog(t *testing.T) {
+	const windowSize = 2 * 4 * 64
+	countFinished := func(share float64) (finishedCount, canaryCount int) {
+		c, worker := newCanaryCell(t, effectNone, share)
+		worker.slowdown = 20
+		for end := c.now + 5*time.Second; c.now < end; c.advance(10 * ms) {
+			finishedCount = countRequests(c.requests, func(request *testRequest) bool { return request.isFinished })
+			for len(c.requests) < finishedCount+windowSize {
+				c.enqueueReturning(12*time.Hour, func(request *Request) { request.IsBackground, request.Hash = true, request.Hash*0x9e3779b9 })
+			}
+		}
+		return finishedCount, countRequests(c.requests, hasRunOnCanary)
+	}
+	stableCount, _ := countFinished(0)
+	for _, share := range []float64{0.5, 1} {
+		finishedCount, canaryCount := countFinished(share)
+		require.Greater(t, finishedCount, stableCount*3/4)
+		require.NotZero(t, canaryCount)
+	}
+}
+
+func TestWaitsForBusyCanariesFitTheSlack(t *testing.T) {
+	stage := testStage{workers: 10, setup: 400 * ms, itemCost: time.Microsecond, effect: effectNone}
+	c := newWarmCell(t, "", stage, stage, stage, stage)
+	chain := newTestChain("", c.stages)
+	for _, config := range chain.Stages {
+		config.MaxBatch, config.Canary = 1, &pb.Canary{Version: canaryVersion, Share: 0.5}
+	}
+	c.scheduler.UpdateChain(chain)
+	for index := range c.stages {
+		c.scheduler.Stage(index).UpdateChain(chain)
+		c.addWorker(WorkerOptions{Stage: index, Version: canaryVersion})
+	}
+	requests := c.offer(6, time.Minute, 1900*ms)
+	c.drain()
+	expectOnTime(t, requests, 1)
+	require.Greater(t, countRequests(requests, hasRunOnCanary), len(requests)/5)
+}

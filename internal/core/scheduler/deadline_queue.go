@@ -90,6 +90,11 @@ func (q *deadlineQueue) DeleteFunc(matches func(*Request) bool) {
 	q.late.work = q.late.requests.sumCostBefore(Never)
 }
 
+// predictAloneTime returns the time that request needs for the rest of its route, which has budget, if it neither waits nor shares a batch.
+func (s *Stage) predictAloneTime(request *Request, budget *routeBudget) time.Duration {
+	return s.plan.getSetup(request) + request.cost + budget.laterFixedTime + budget.laterCosts.ItemCost(request.document)
+}
+
 // Push divides what is left of the deadline anew, so time saved or lost at one
 // stage is spread over all later ones.
 func (q *deadlineQueue) Push(now time.Duration, request *Request) (stageDeadline time.Duration) {
@@ -98,7 +103,7 @@ func (q *deadlineQueue) Push(now time.Duration, request *Request) (stageDeadline
 	}
 	stage, plan := q.pool.stage, q.plan
 	budget := stage.selectBudget(request)
-	aloneTime := plan.getSetup(request) + request.cost + budget.laterFixedTime + budget.laterCosts.ItemCost(request.document)
+	aloneTime := stage.predictAloneTime(request, budget)
 	latestStart := request.Deadline - aloneTime
 	itemTime := budget.allotItemTime(latestStart - now)
 	undelayedItemTime := min(budget.allotItemTime(latestStart-now+request.History.EarlierWait), maxKeptItemTimeShare*plan.batchCost)

@@ -194,6 +194,7 @@ func (s *Stage) createBatch(now time.Duration, builder *BatchBuilder) *Batch {
 	s.addExtraWork(batch, builder.predictPadding())
 	if builder.requests[0].IsBackground {
 		s.background.totalWork += batch.Predicted
+		s.background.lastBatchTime = batch.Predicted
 	}
 	clear(builder.requests)
 	s.runningCount += len(batch.Items)
