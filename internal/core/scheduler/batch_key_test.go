@@ -103,3 +103,24 @@ func TestSurplusWithUniqueKeysLeavesReservedRequestsOnTime(t *testing.T) {
 	c.drain()
 	expectOnTime(t, reserved, 0.99)
 }
+
+func TestSearchForABatchDoesNotScanTheQueueForEachRequest(t *testing.T) {
+	const requestCount = 5000
+	for name, setKey := range map[string]func(request *Request, index int){
+		"many values": func(request *Request, index int) { request.BatchKey = strconv.Itoa(index % 500) },
+		"two routes":  func(request *Request, index int) { request.laterCount = uint8(index % 2) },
+	} {
+		c := newWarmCell(t, "", newTestStage(1))
+		stage := c.scheduler.Stage(0)
+		stage.maxBatch = 10 * requestCount
+		for index := range requestCount {
+			setKey(&c.enqueue(time.Hour, 1).Request, index)
+		}
+		queue := stage.pools[0].queue.(*deadlineQueue)
+		stage.builder.Begin(c.now, c.workers[0].handle)
+		queue.FillBatch(c.now, &stage.builder)
+		if count := queue.candidate.totalExcludedCount; stage.builder.Len() < 10 || count > 2*maxExcludedCount {
+			t.Errorf("%s: a batch of %d requests skipped %d, expected at least 10 and at most %d", name, stage.builder.Len(), count, 2*maxExcludedCount)
+		}
+	}
+}

@@ -11,6 +11,8 @@ import (
 const (
 	// maxSkips requests that do not fit end the search for one that does.
 	maxSkips = 8
+	// maxExcludedCount requests of other keys end a build, and also the search for a further anchor, each of which scans the window again.
+	maxExcludedCount = 1 << 16
 	// The next anchor is the first request with anchorStep times the item time.
 	anchorStep = 1.4
 	// waitWeight converts the slack that waiting has used up into score.
@@ -42,6 +44,9 @@ type candidate struct {
 	// batch, and takes at most half of a slack.
 	drainItemTime time.Duration
 	batchVariance float64
+
+	// totalExcludedCount is the number of times that the builds since begin have skipped a request for its key.
+	totalExcludedCount int
 
 	anchor int
 	// Requests with up to groupItemTime are about as urgent as the anchor. Others
@@ -75,7 +80,7 @@ func computeNeed(cost, itemTime time.Duration, maxCount int) float64 {
 
 func (c *candidate) begin(now time.Duration, queue *deadlineQueue, builder *BatchBuilder) {
 	stage := queue.pool.stage
-	c.queue, c.builder, c.anchor = queue, builder, -1
+	c.queue, c.builder, c.anchor, c.totalExcludedCount = queue, builder, -1, 0
 	c.now, c.workerGap = now, queue.plan.UrgentRunTime/time.Duration(max(stage.usableWorkers, 1))
 	c.maxRunTime = stage.computeMaxRunTime()
 	c.batchVariance = stage.span.batchVariance
@@ -136,16 +141,20 @@ func (c *candidate) build(anchor int) (nextAnchor int) {
 	window := c.queue.waiting.window
 	c.anchor, nextAnchor = anchor, len(window)
 	c.clear()
-	excludedCount := 0
+	excludedCount, totalExcludedLimit := 0, c.totalExcludedCount+maxExcludedCount
 	for index, skips := anchor, 0; index < len(window); index++ {
 		if c.shape.excludesByKey(c.getRequest(index)) {
 			nextAnchor = min(nextAnchor, index)
+			c.totalExcludedCount++
+			if c.totalExcludedCount > totalExcludedLimit {
+				return nextAnchor
+			}
 			if c.getRequest(index).BatchKey == c.shape.batchKey {
 				continue // the routes form few classes, which all fill their batches
 			}
 			excludedCount++
-			if excludedCount == c.shape.maxCount {
-				c.score++ // with a full batch of other keys behind it, waiting for its own only adds to the queue
+			if excludedCount == min(c.shape.maxCount, maxSkippedKeys) {
+				c.score++ // with that many of other keys behind it, waiting for its own only adds to the queue
 			}
 			continue
 		}

@@ -181,7 +181,7 @@ func (q *deadlineQueue) FillBatch(now time.Duration, builder *BatchBuilder) (ret
 // returns the best score. If that is readyScore or more, q.candidate has it.
 func (q *deadlineQueue) findReadyCandidate() (bestScore float64) {
 	c := &q.candidate
-	for anchor := c.findFirstAnchor(); anchor < len(q.waiting.window); {
+	for anchor := c.findFirstAnchor(); anchor < len(q.waiting.window) && c.totalExcludedCount < maxExcludedCount; {
 		anchor = c.build(anchor)
 		if c.score >= q.tuning.readyScore || len(c.indexes) > 0 && c.mustDispatchNow() {
 			return max(c.score, q.tuning.readyScore)
