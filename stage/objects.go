@@ -24,7 +24,7 @@ import (
 const (
 	// maxLoadedBytes bounds the large payloads and inputs of one batch, unless one item has more.
 	maxLoadedBytes      = 256 << 20
-	concurrentTransfers = 8
+	concurrentTransfers = worker.ConcurrentTransfers
 	storeRetryDelay     = 50 * time.Millisecond
 )
 
@@ -177,12 +177,16 @@ func (e *executor) loadParts(ctx context.Context, stallTimeout time.Duration, it
 	var reads errgroup.Group
 	reads.SetLimit(concurrentTransfers)
 	var isSilent atomic.Bool
+	objects := make([]*pb.Object, len(parts))
+	for index, part := range parts {
+		objects[index] = part.object
+	}
 	for _, part := range parts {
 		reads.Go(func() (err error) {
 			if isSilent.Load() {
 				return nil // Wait returns the error of an earlier read
 			}
-			item.Parts[part.index].Output, err = e.objects.ReadObject(ctx, stallTimeout, item.Stream, part.object, nil)
+			item.Parts[part.index].Output, err = e.objects.ReadPart(ctx, stallTimeout, item.Stream, part.object, objects)
 			isSilent.CompareAndSwap(false, worker.IsStoreSilent(err))
 			return err
 		})

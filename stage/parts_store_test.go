@@ -76,12 +76,7 @@ func TestJoinAfterAnOutageProbesFewPartsAndIsPostponedByAHang(t *testing.T) {
 			_, _ = io.WriteString(response, content)
 		}
 	})
-	var parts []partObject
-	for index := range partCount {
-		object, err := e.objects.WriteOutput(t.Context(), &pb.RequestID{Term: 1}, &pb.Request{Stream: "team"}, []byte(content))
-		require.NoError(t, err)
-		parts = append(parts, partObject{index, object})
-	}
+	parts := storeParts(t, e, partCount, content)
 	loadParts := func(parts []partObject) error {
 		ctx, cancel := context.WithTimeout(t.Context(), 20*time.Second)
 		defer cancel()
@@ -99,4 +94,44 @@ func TestJoinAfterAnOutageProbesFewPartsAndIsPostponedByAHang(t *testing.T) {
 	startedAt := time.Now()
 	require.ErrorIs(t, loadParts(parts[100:]), errPostponed)
 	require.Less(t, time.Since(startedAt), objectstore.MaxStallTimeout, "the join must not try every part")
+}
+
+func TestJoinGetsItsPartsFromAStoreWhoseDownloadsPause(t *testing.T) {
+	const partCount, content, stallTimeout = 40, "content", 50 * time.Millisecond
+	for name, pauseInterval := range map[string]int64{"every download": 1, "some downloads": 7} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			var readCount atomic.Int64
+			e := newStoreExecutor(t, func(response http.ResponseWriter, request *http.Request) {
+				if request.Method != http.MethodGet {
+					return
+				}
+				response.Header().Set("Content-Length", strconv.Itoa(len(content)))
+				_, _ = io.WriteString(response, content[:1])
+				if readCount.Add(1)%pauseInterval == 0 {
+					_ = http.NewResponseController(response).Flush()
+					time.Sleep(6 * stallTimeout)
+				}
+				_, _ = io.WriteString(response, content[1:])
+			})
+			item, parts := &Item{Stream: "team", Parts: make([]PartResult, partCount)}, storeParts(t, e, partCount, content)
+			testwait.Until(t, "an attempt reads all parts", func() bool {
+				ctx, cancel := context.WithCancel(t.Context())
+				defer cancel()
+				return e.loadParts(ctx, stallTimeout, item, parts) == nil
+			})
+			for _, part := range item.Parts {
+				require.Equal(t, content, string(part.Output))
+			}
+		})
+	}
+}
+
+func storeParts(t *testing.T, e *executor, partCount int, content string) (parts []partObject) {
+	for index := range partCount {
+		object, err := e.objects.WriteOutput(t.Context(), &pb.RequestID{Term: 1}, &pb.Request{Stream: "team"}, []byte(content))
+		require.NoError(t, err)
+		parts = append(parts, partObject{index, object})
+	}
+	return parts
 }

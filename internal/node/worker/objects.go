@@ -12,6 +12,9 @@ import (
 	"example.com/vireo/internal/storage/objectstore"
 )
 
+// ConcurrentTransfers limits the transfers of one batch, one join or one prefetch.
+const ConcurrentTransfers = 8
+
 // ObjectClient is a worker's access to the object store. It contacts nobody until an item
 // needs the store. It is safe for concurrent use.
 type ObjectClient struct {

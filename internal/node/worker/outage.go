@@ -43,16 +43,29 @@ type outage struct{ atomic.Pointer[storeCall] }
 
 // ReadObject returns the content of object, which must be one of stream's. A store with a known latency gets more than stallTimeout.
 // companion is the other object that the same item needs, or nil.
-func (c *ObjectClient) ReadObject(ctx context.Context, stallTimeout time.Duration, stream string, object, companion *pb.Object) (content []byte, err error) {
+func (c *ObjectClient) ReadObject(ctx context.Context, stallTimeout time.Duration, stream string, object, companion *pb.Object) ([]byte, error) {
+	return c.readObject(ctx, stallTimeout, stream, object, func(stallTimeout time.Duration) {
+		if companion == nil {
+			c.suspendReads(stallTimeout, stream, object)
+		} else {
+			c.suspendReads(stallTimeout, stream, object, companion)
+		}
+	})
+}
+
+// ReadPart is ReadObject for one of the results that a join needs. After a failure, all of parts are prefetched, since any of them can stall the next attempt.
+func (c *ObjectClient) ReadPart(ctx context.Context, stallTimeout time.Duration, stream string, object *pb.Object, parts []*pb.Object) ([]byte, error) {
+	return c.readObject(ctx, stallTimeout, stream, object, func(time.Duration) { c.startSuspension(0, stream, object, parts, len(parts)) })
+}
+
+func (c *ObjectClient) readObject(
+	ctx context.Context, stallTimeout time.Duration, stream string, object *pb.Object, suspendReads func(stallTimeout time.Duration),
+) (content []byte, err error) {
 	if suspended, hasFailed := c.failedReads.Load(object.Name); hasFailed {
 		return suspended.(*suspension).takeContent(ctx, object.Name)
 	}
 	// The probe outlives the memory of the batch, which these alias.
 	stream, object = strings.Clone(stream), cloneObject(object)
-	objects := []*pb.Object{object}
-	if companion != nil {
-		objects = append(objects, cloneObject(companion))
-	}
 	var isDeferred bool
 	read := func(ctx context.Context, store *objectstore.Store) (err error) {
 		limitedTimeout := c.readChecker.limitStallTimeout(stallTimeout)
@@ -60,7 +73,7 @@ func (c *ObjectClient) ReadObject(ctx context.Context, stallTimeout time.Duratio
 		if c.readChecker.observeRead(err); !isOutage(err) || ctx.Err() != nil {
 			return err
 		}
-		c.suspendReads(limitedTimeout, stream, objects...)
+		suspendReads(limitedTimeout)
 		if isDeferred = limitedTimeout < min(stallTimeout, objectstore.MaxStallTimeout); isDeferred {
 			return nil // a short pause is no outage
 		}
@@ -70,7 +83,7 @@ func (c *ObjectClient) ReadObject(ctx context.Context, stallTimeout time.Duratio
 	probe := newReadProbe(stream, object, 1, io.Discard)
 	if err := c.readChecker.checkObject(ctx, stallTimeout, func() error { return c.runTransfer(c.Lifetime, &c.readOutage, probe, probe) }); err != nil {
 		if errors.Is(err, errCheckTimeout) {
-			c.suspendReads(stallTimeout, stream, objects...)
+			suspendReads(stallTimeout)
 		}
 		return nil, err
 	}

@@ -3,8 +3,13 @@ package worker
 import (
 	"bytes"
 	"context"
+	"slices"
+	"strings"
+	"sync"
 	"sync/atomic"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	pb "example.com/vireo/api/vireov1"
 	"example.com/vireo/internal/storage/objectstore"
@@ -46,16 +51,31 @@ func (s *suspension) takeContent(ctx context.Context, name string) ([]byte, erro
 // suspendReads fails the reads of the first of objects until a probe has read all of it, since any part may hang. If that probe had a gap of stallTimeout,
 // it prefetches all objects. It also ends after readCheckPeriod without such a read, since the request may have an outcome by then.
 func (c *ObjectClient) suspendReads(stallTimeout time.Duration, stream string, objects ...*pb.Object) {
+	c.startSuspension(stallTimeout, stream, objects[0], objects, 1)
+}
+
+// startSuspension is suspendReads with a probe of failed, during which the reads of the first suspendedCount of objects fail.
+func (c *ObjectClient) startSuspension(stallTimeout time.Duration, stream string, failed *pb.Object, objects []*pb.Object, suspendedCount int) {
+	// The suspension outlives the memory of the batch, which these alias.
+	stream, failed, objects = strings.Clone(stream), cloneObject(failed), slices.Clone(objects)
+	for index, object := range objects {
+		objects[index] = cloneObject(object)
+	}
 	ctx, cancel := context.WithCancel(c.Lifetime)
 	s := &suspension{idleTimer: time.AfterFunc(readCheckPeriod, cancel), cancel: cancel}
-	c.registerSuspension(ctx, s, objects[:1])
+	if _, isSuspended := c.failedReads.LoadOrStore(objects[0].Name, s); isSuspended { // several reads of one item have failed together
+		s.idleTimer.Stop()
+		cancel()
+		return
+	}
+	c.registerSuspension(ctx, s, objects[:suspendedCount])
 	go func() {
 		defer cancel()
 		defer s.idleTimer.Stop()
 		var meter gapMeter
 		c.probeUntilRecovery(ctx, c.chain.Load(), maxObjectProbeInterval, func(ctx context.Context, store *objectstore.Store) error {
 			meter = gapMeter{progressAt: time.Now()}
-			err := newReadProbe(stream, objects[0], objects[0].SizeBytes, &meter)(ctx, store)
+			err := newReadProbe(stream, failed, failed.SizeBytes, &meter)(ctx, store)
 			if meter.recordProgress(); ctx.Err() == nil {
 				c.readChecker.observeDownload(meter.maxGap, err)
 			}
@@ -84,17 +104,9 @@ func (c *ObjectClient) prefetchObjects(ctx context.Context, s *suspension, strea
 	if c.prefetchedBytes.Add(sizeBytes)-sizeBytes >= maxPrefetchedBytes {
 		return
 	}
-	downloads := map[string]download{}
-	for _, object := range objects {
-		var content []byte
-		err := c.callStore(ctx, c.chain.Load(), func(ctx context.Context, store *objectstore.Store) (err error) {
-			content, err = store.ReadAll(ctx, stream, object)
-			return err
-		})
-		if isOutage(err) {
-			return
-		}
-		downloads[object.Name] = download{content, err}
+	downloads, err := c.downloadObjects(ctx, stream, objects)
+	if err != nil {
+		return
 	}
 	if c.prefetchedBytes.Load() <= maxPrefetchedBytes/2 {
 		s.idleTimer.Reset(longPrefetchTime)
@@ -102,6 +114,31 @@ func (c *ObjectClient) prefetchObjects(ctx context.Context, s *suspension, strea
 	c.registerSuspension(ctx, s, objects[1:]) // not earlier, since the next attempt may need the payload with another input
 	s.prefetched.Store(&downloads)
 	<-ctx.Done()
+}
+
+// downloadObjects returns the downloads by name, or the first error that is an outage.
+func (c *ObjectClient) downloadObjects(ctx context.Context, stream string, objects []*pb.Object) (map[string]download, error) {
+	var mutex sync.Mutex
+	downloads := map[string]download{}
+	reads, ctx := errgroup.WithContext(ctx)
+	reads.SetLimit(ConcurrentTransfers)
+	for _, object := range objects {
+		reads.Go(func() error {
+			var content []byte
+			err := c.callStore(ctx, c.chain.Load(), func(ctx context.Context, store *objectstore.Store) (err error) {
+				content, err = store.ReadAll(ctx, stream, object)
+				return err
+			})
+			if isOutage(err) {
+				return err
+			}
+			mutex.Lock()
+			defer mutex.Unlock()
+			downloads[object.Name] = download{content, err}
+			return nil
+		})
+	}
+	return downloads, reads.Wait()
 }
 
 // gapMeter is an io.Writer that measures the longest time without progress.
