@@ -7,4 +7,4 @@
 - **Fix:** The slot copies the outputs and effects, since a handler may reuse its buffers, and leaves to the link's goroutine what the socket does not take at once.
 - **Test:** `TestLeaderThatDoesNotReadBlocksNoSlot`. The tester's script passes at both deadlines, and with a pause alone.
 - **Cost:** One copy of each directly reported output. The copies for a silent leader stay in memory until its link times out, within the link's limit.
-- **The same elsewhere:** The writes to a slot's own shard and to the next stage's shard can block too. They were not changed: those are the only copies of their outputs, and a full socket is their backpressure. The second is [NAE4](NAE4-paused-next-shard-blocks-slots.md).
+- **The same elsewhere:** The writes to a slot's own shard and to the next stage's shard could block too: [NAE4](NAE4-paused-next-shard-blocks-slots.md).

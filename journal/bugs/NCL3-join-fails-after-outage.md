@@ -14,4 +14,4 @@
 
 **Rejected.** Stopping at any error would prefetch only eight parts for each attempt from a store that pauses, so such a join would never end.
 
-**Effect on PAR14.** In one run, that open bug's join ended as `attempts_exhausted` after 32 s, where it had waited without end.
+**Effect on PAR14.** Before its fix, in one run, that join ended as `attempts_exhausted` after 32 s, where it had waited without end.
