@@ -34,6 +34,9 @@ type gatewaySession struct {
 	replyBytes int
 	window     linger.Window
 	use        linger.LinkUse
+	// outcomes lists those of replies that have one.
+	outcomes     []outcomeReply
+	outcomeQueue outcomeQueue
 	// isReplied means that the session is in leader.repliedGateways.
 	isReplied bool
 	// joinedRequests holds, by tag, the request of each waiter that did not create it. It belongs

@@ -17,6 +17,7 @@ const awaitedAcceptTimeLeft = time.Hour
 func (l *leader) answerWaiters(r *request) {
 	remaining := r.waiters[:0]
 	for _, caller := range r.waiters {
+		caller.hasWaited = true
 		if l.answerWaiter(caller, r) {
 			remaining = append(remaining, caller)
 		} else if caller.isDuplicate || r.IsBackground() {
@@ -84,7 +85,10 @@ func (l *leader) queueReply(caller waiter, reply *wire.Reply, timeLeft time.Dura
 	}
 	reply.Tag, reply.Duplicate = caller.tag, caller.isDuplicate
 	gateway.replies = append(gateway.replies, reply)
-	gateway.replyBytes += len(reply.Outcome) + recordOverheadBytes
+	gateway.replyBytes += estimateReplyBytes(reply)
+	if reply.Outcome != nil {
+		gateway.outcomes = append(gateway.outcomes, outcomeReply{reply, caller.stream, caller.hasWaited})
+	}
 	gateway.window.Add(max(timeLeft.Abs(), gateway.use.ComputeFloor(timeLeft)))
 	if gateway.replyBytes >= linger.FullMessageBytes {
 		l.flushReplies(gateway)
@@ -108,7 +112,12 @@ func (l *leader) sendReplies() (wakeAt time.Duration) {
 
 func (l *leader) flushReplies(g *gatewaySession) {
 	traceReplies(g.replies)
-	l.send(g.peer, &wire.ToGateway{Replies: g.replies})
+	if len(g.outcomes) > 0 && g.isLinkCongested() {
+		l.queueOutcomes(g)
+	} else {
+		l.send(g.peer, &wire.ToGateway{Replies: g.replies})
+	}
+	g.outcomes = truncate(g.outcomes)
 	g.replies, g.replyBytes = make([]*wire.Reply, 0, len(g.replies)), 0
 	g.window.MarkSent(l.now)
 	l.fanOut.CountMessage(l.now, &g.use)

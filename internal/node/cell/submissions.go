@@ -45,6 +45,10 @@ type waiter struct {
 	isDuplicate    bool
 	// hasConflict is reported only once the original has committed.
 	hasConflict bool
+	// hasWaited is that of outcomeReply.
+	hasWaited bool
+	// stream is an index in the chain.
+	stream int32
 	// progress is nil unless the submission has asked for it.
 	progress *pb.Progress
 }
@@ -156,8 +160,8 @@ func (l *leader) handleSubmissions(batch *submissionBatch) {
 	fence, possibleFence := l.node.identity.getFence(l.chain), l.getPossibleFence()
 	for index, submission := range batch.submissions {
 		candidate := batch.candidates[index]
-		caller := waiter{gateway: batch.gateway, tag: submission.Tag, waitForOutcome: submission.WaitForOutcome}
 		stream, isKnown := l.streamIndexes[submission.Request.Stream]
+		caller := waiter{gateway: batch.gateway, tag: submission.Tag, waitForOutcome: submission.WaitForOutcome, stream: int32(stream)}
 		objectRefusal := l.checkPayloadObject(submission.Request.PayloadObject)
 		digest := batch.getDigest(index)
 		original, record := l.selectGeneration(submission, l.findNewest(batch, index, stream), batch.records[index])

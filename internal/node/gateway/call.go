@@ -95,6 +95,8 @@ type call struct {
 
 	tag       uint64
 	openEntry hashindex.Entry[uint64, call]
+	// streamCalls is set once the call is open.
+	streamCalls *streamCalls
 	// isAdmitted means that the call has been charged to the admission gate.
 	isAdmitted    bool
 	admissionKind wire.AdmissionKind
@@ -108,6 +110,8 @@ type call struct {
 	gateRefusal admission.Refusal
 	// isRetryFutile means that the same call would get the same refusal, or unknown, at any later time.
 	isRetryFutile bool
+	// isAboveConnectionShare means that the call was declined so that its connection can close.
+	isAboveConnectionShare bool
 	// acceptedID is set with isAccepted, or by the client of a cancel.
 	acceptedID *pb.RequestID
 }

@@ -61,6 +61,7 @@ type streamEntry struct {
 	*pb.Stream
 	index   int
 	metrics *streamMetrics
+	usage   *streamUsage
 }
 
 // catalogStore holds the newest of the cells' current chains. A forced recovery can make that an older one.
@@ -89,7 +90,11 @@ func (s *catalogStore) install(cell int, announced *pb.Chain, hasLiveCell func()
 		next.stageNames = append(next.stageNames, stage.Name)
 	}
 	for index, stream := range chain.Streams {
-		next.streams[stream.Name] = &streamEntry{Stream: stream, index: index, metrics: s.metrics.newStreamMetrics(stream.Name)}
+		usage := &streamUsage{}
+		if previous != nil && previous.streams[stream.Name] != nil {
+			usage = previous.streams[stream.Name].usage
+		}
+		next.streams[stream.Name] = &streamEntry{Stream: stream, index: index, metrics: s.metrics.newStreamMetrics(stream.Name), usage: usage}
 	}
 	for _, token := range chain.Tokens {
 		next.tokens[string(token.Sha256)] = token

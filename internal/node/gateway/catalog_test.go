@@ -140,6 +140,7 @@ func TestWaitingResendIsNotSentIfItsTokenIsRevoked(t *testing.T) {
 	require.Nil(t, cause)
 	replies := make(replyChannel, 2)
 	c.responder = replies
+	r.openLocked(c, g.getTime())
 	r.queueLookupLocked(c, true)
 
 	chain := newTestChain()
@@ -178,7 +179,7 @@ func TestUnconfirmedCancelBlocksNoReadAndKeepsItsCommitTimeout(t *testing.T) {
 	r.chainConfirmedUntil.Store(int64(receivedAt + 1))
 	r.sendLookupsLocked(confirmedAt)
 	require.True(t, cancel.isSent)
-	require.Zero(t, r.waitingLookupBytes)
+	require.Zero(t, r.waitingLookupBytes.usedAmount)
 	r.expireCallsLocked(receivedAt + g.options.CommitTimeout)
 	require.True(t, read.isFinished)
 	require.False(t, cancel.isFinished)

@@ -68,7 +68,7 @@ func (r *route) startDuplicateLocked(c *call, now time.Duration) (isStarted bool
 		r.openLocked(c, now)
 		r.joinLocked(c, original, now)
 	case r.duplicates.hotKeys[c.fingerprint] > now && (original == nil || len(original.joinedCalls) < maxJoinedCalls) &&
-		r.waitingLookupBytes < maxWaitingLookupBytes:
+		r.canQueueLookupLocked(c):
 		c.isKnownDuplicate = true
 		r.openLocked(c, now)
 		r.duplicates.addOriginal(c)

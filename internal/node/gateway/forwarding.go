@@ -63,7 +63,7 @@ func (c *call) copyForRoute(next, owner *route) *call {
 	copied.isResend = c.isResend || c.isResent
 	// An accepted call continues as a read.
 	copied.isSubmission = c.request != nil
-	copied.openEntry = hashindex.Entry[uint64, call]{}
+	copied.openEntry, copied.streamCalls = hashindex.Entry[uint64, call]{}, nil
 	copied.tag, copied.isSent, copied.isResent, copied.holdsLookupSlot = 0, false, false, false
 	return &copied
 }

@@ -9,7 +9,7 @@
 //   - It passes a cell on the way to a key's owner only on that cell's own word.
 //   - It sends to the leader with the highest term, and to no other node.
 //   - Every call gets one last reply, unless its client has gone.
-//   - Open calls, waiting lookups, pages of feeds and bytes buffered for clients are bounded.
+//   - Open calls, waiting lookups, pages of feeds and bytes buffered for clients are bounded, and no stream can take all of one.
 package gateway
 
 import (
@@ -155,7 +155,7 @@ func New(options Options) *Gateway {
 	g.getTime = func() time.Duration { return time.Since(startedAt) }
 	g.metrics = newMetrics()
 	g.bodyBuffers.New = func() any { return new([]byte) }
-	g.waits.waits = map[*replyWait]struct{}{}
+	g.waits.waits, g.waits.connections = map[*replyWait]struct{}{}, newSharedLimit(maxWaitingConnections)
 	g.objects = newObjectAccess(cmp.Or(options.UploadBufferBytes, DefaultUploadBufferBytes))
 	g.readBudget = bytebudget.New(readBudgetBytes)
 	g.catalogs = &catalogStore{metrics: g.metrics}

@@ -45,17 +45,17 @@ func (g *Gateway) serveBulk(response http.ResponseWriter, request *http.Request)
 	authorization := request.Header.Get("Authorization")
 	token, cause := g.catalogs.authenticate(authorization)
 	shared, parseError := parseBulkParameters(request)
-	cause = cmp.Or(cause, parseError, g.checkAccess(authorization, shared.Request.Stream, false))
-	var bufferedBytes int64
-	defer func() { g.bufferedBytes.Add(-bufferedBytes) }()
+	reservation := bodyReservation{gateway: g}
+	defer reservation.release()
+	if cause = cmp.Or(cause, parseError); cause == nil {
+		reservation.stream, cause = g.catalogs.current.Load().findStream(token, shared.Request.Stream)
+	}
 	var requests []bulkRequest
 	if cause == nil {
-		requests, cause = readBulkRequests(request, func(byteCount int64) bool {
-			bufferedBytes += byteCount
-			return g.bufferedBytes.Add(byteCount) <= maxBufferedBytes
-		})
+		requests, cause = readBulkRequests(request, &reservation)
 	}
 	if cause != nil {
+		reservation.release()
 		g.writeEarlyReply(response, request, shared.Request, &pb.Reply{Status: pb.Status_STATUS_ERROR, Error: cause}, delivery{})
 		return
 	}
@@ -159,22 +159,17 @@ func parseBulkParameters(request *http.Request) (*pb.Call, *pb.Error) {
 	return shared, cause
 }
 
-// readBulkRequests calls reserveBytes before it takes memory.
-func readBulkRequests(request *http.Request, reserveBytes func(byteCount int64) bool) ([]bulkRequest, *pb.Error) {
+// readBulkRequests adds the memory that it takes to reservation.
+func readBulkRequests(request *http.Request, reservation *bodyReservation) ([]bulkRequest, *pb.Error) {
 	tooLarge := &pb.Error{Code: pb.CodePayloadTooLarge, Message: fmt.Sprintf(
 		"a bulk submission may have %d requests and a body of %d bytes; divide it", pb.MaxBulkCount, pb.MaxBulkBytes)}
-	buffersFull := &pb.Error{Code: pb.CodeUnavailable, Message: "the gateway's buffers are full"}
-	maxBytes := request.ContentLength
-	if maxBytes > pb.MaxBulkBytes {
+	if request.ContentLength > pb.MaxBulkBytes {
 		return nil, tooLarge
-	} else if maxBytes < 0 {
-		maxBytes = pb.MaxBulkBytes
 	}
-	if !reserveBytes(2 * maxBytes) { // the body, and its decoded payloads
-		return nil, buffersFull
-	}
-	body, err := readPayload(request, maxBytes)
+	body, err := reservation.readBody(request, pb.MaxBulkBytes, 2) // the body, and its decoded payloads
 	switch {
+	case errors.Is(err, errBuffersFull):
+		return nil, reservation.describeLimit(pb.CodeUnavailable)
 	case err != nil:
 		return nil, describeBodyError(err)
 	case len(body) > pb.MaxBulkBytes:
@@ -188,8 +183,8 @@ func readBulkRequests(request *http.Request, reserveBytes func(byteCount int64) 
 		return nil, newInvalidError(`%v; expected a body such as {"requests": [{"key": "k1", "payload": "BASE64"}, {"key": "k2", "text": "s3://inbox/a.pdf"}]}`, err)
 	case len(requests) > pb.MaxBulkCount:
 		return nil, tooLarge
-	case !reserveBytes(int64(len(requests)) * bulkRequestOverheadBytes):
-		return nil, buffersFull
+	case !reservation.grow(int64(len(requests)) * bulkRequestOverheadBytes):
+		return nil, reservation.describeLimit(pb.CodeUnavailable)
 	}
 	return requests, nil
 }

@@ -2,7 +2,6 @@ package gateway
 
 import (
 	"fmt"
-	"io"
 	"math"
 	"net/http"
 	"net/url"
@@ -191,15 +190,4 @@ func parseMilliseconds(text string) (microseconds int64, isValid bool) {
 	// NaN fails both comparisons.
 	isValid = err == nil && milliseconds >= 0 && milliseconds < math.MaxInt64/1e6
 	return int64(milliseconds * 1000), isValid
-}
-
-// readPayload reads at most maxBytes and one more byte, which exceeds the limit
-// if the body has no declared length.
-func readPayload(request *http.Request, maxBytes int64) ([]byte, error) {
-	if request.ContentLength < 0 {
-		return io.ReadAll(io.LimitReader(request.Body, maxBytes+1))
-	}
-	payload := make([]byte, request.ContentLength)
-	_, err := io.ReadFull(request.Body, payload)
-	return payload, err
 }

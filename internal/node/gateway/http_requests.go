@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"errors"
 	"net/http"
 	"time"
 
@@ -35,7 +36,7 @@ func (g *Gateway) serveCall(response http.ResponseWriter, request *http.Request,
 		cause = parseError
 	}
 	if cause == nil && !isGet {
-		cause = g.receivePayload(response, request, &parsed)
+		cause = g.receivePayload(response, request, token, &parsed)
 	}
 	var c *call
 	if cause == nil {
@@ -70,6 +71,9 @@ func (g *Gateway) serveCall(response http.ResponseWriter, request *http.Request,
 		connection.sendResponsePrefix()
 	}
 	reply := g.waitForReply(request.Context(), c, authorization, parsed.maxWait)
+	if c.isAboveConnectionShare {
+		response.Header().Set("Connection", "close")
+	}
 	if cause := g.checkReadAccess(authorization, name.Stream); cause != nil && (reply.Outcome != nil || reply.Progress != nil) {
 		reply = newRevokedReply(c, reply, cause)
 	}
@@ -124,22 +128,24 @@ func newLocalReply(message *pb.Call, cause *pb.Error) *pb.Reply {
 }
 
 // receivePayload reads a small body into parsed.message, within the gateway's buffer limit.
-func (g *Gateway) receivePayload(response http.ResponseWriter, request *http.Request, parsed *httpCall) *pb.Error {
+func (g *Gateway) receivePayload(response http.ResponseWriter, request *http.Request, token *pb.Token, parsed *httpCall) *pb.Error {
 	content := parsed.message.Request
 	parsed.isLarge = request.ContentLength > pb.MaxPayloadBytes
 	if cause := pb.CheckRequestLimits(content.Stream, content.Key, content.Type, 0); cause != nil || parsed.isLarge {
 		return cause
 	}
-	maxBytes := request.ContentLength
-	if maxBytes < 0 {
-		maxBytes = pb.MaxPayloadBytes
+	stream, cause := g.catalogs.current.Load().findStream(token, content.Stream)
+	if cause != nil {
+		parsed.isLarge = request.ContentLength < 0 // any amount may be unread
+		return cause
 	}
-	defer g.bufferedBytes.Add(-maxBytes)
-	if g.bufferedBytes.Add(maxBytes) > maxBufferedBytes {
-		return &pb.Error{Code: pb.CodeOverloaded, Message: "the gateway's buffers are full"}
-	}
-	payload, err := readPayload(request, maxBytes)
-	if err != nil {
+	reservation := bodyReservation{gateway: g, stream: stream}
+	defer reservation.release()
+	payload, err := reservation.readBody(request, pb.MaxPayloadBytes, 1)
+	if errors.Is(err, errBuffersFull) {
+		parsed.isLarge = request.ContentLength < 0
+		return reservation.describeLimit(pb.CodeOverloaded)
+	} else if err != nil {
 		return describeBodyError(err)
 	}
 	if len(payload) > pb.MaxPayloadBytes {

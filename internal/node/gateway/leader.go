@@ -97,6 +97,7 @@ func (r *route) handleTick() {
 	}
 	r.expireCallsLocked(now)
 	r.duplicates.expireHotKeys(now)
+	r.pruneLookupsLocked(now)
 	r.sendLookupsLocked(now)
 	r.flushLocked(now)
 }
@@ -185,6 +186,7 @@ func (r *route) handleMessage(address string, link *transport.Link, message *wir
 	r.exchangeLoadsLocked(message.PartitionLoad)
 	r.handleRepliesLocked(replies, now)
 	r.forwardCallsLocked(message.MovedTags)
+	r.handleDroppedOutcomesLocked(message.DroppedTags, now)
 	if isCurrent && !leadership.Leading {
 		r.isTransferringLeadership = leadership.HandedOver
 		if !r.isTransferringLeadership {

@@ -61,7 +61,7 @@ func (g *Gateway) storePayload(ctx context.Context, c *call, body *uploadBody) *
 	}
 	release := g.objects.uploads.reserve(c.stream.Name, bufferBytes)
 	if release == nil {
-		return c.route.declineUpload(c, pb.CodeOverloaded, "the gateway has too many open uploads")
+		return c.route.declineUpload(c, pb.CodeOverloaded, describeShareLimit(c.stream.Name, "upload buffers"))
 	}
 	defer release()
 	body.source = busyReader{body.source, g.options.RequestThreads}
@@ -176,7 +176,7 @@ type download struct {
 func (g *Gateway) openResult(ctx context.Context, authorization, stream string, object *pb.Object) (*download, *pb.Error) {
 	d := &download{gateway: g, release: g.objects.downloads.reserve(stream, downloadPartBytes)}
 	if d.release == nil {
-		return nil, &pb.Error{Code: pb.CodeUnavailable, Message: "the gateway has too many open downloads"}
+		return nil, &pb.Error{Code: pb.CodeUnavailable, Message: describeShareLimit(stream, "downloads")}
 	}
 	d.checkAccess = func() *pb.Error {
 		return g.confirmReadAccess(authorization, stream, g.getTime()-g.options.CommitTimeout)

@@ -1,7 +1,6 @@
 package gateway
 
 import (
-	"cmp"
 	"fmt"
 	"slices"
 	"strconv"
@@ -20,11 +19,8 @@ import (
 )
 
 const (
-	maxOpenCalls = 1 << 20
-	// Reads and resends need no credit, so a window limits them instead. It also
-	// bounds the replies, of up to MaxPayloadBytes each, that the leader queues.
-	maxLookupsInFlight     = 512
-	maxWaitingLookupBytes  = 64 << 20
+	// maxOpenCalls is the limit of a single stream; see newSharedLimit.
+	maxOpenCalls           = 1 << 20
 	submissionOverheadSize = 512
 )
 
@@ -60,17 +56,18 @@ type route struct {
 	lastTag uint64
 	// timeouts lists calls in order of arrival, until their first reply.
 	timeouts []callTimeout
-	// waitingLookups lists the calls that wait for a leader or a lookup slot.
-	waitingLookups     []waitingLookup
-	waitingLookupBytes int
-	lookupsInFlight    int
-	// unconfirmedCancels have left waitingLookups until the chain is confirmed. They count in waitingLookupBytes.
+	// streams is indexed like the chain's. It has nil for a stream without a call so far.
+	streams []*streamCalls
+	// waitingStreams lists the streams with waiting lookups, in the order of their turns.
+	waitingStreams                                 []*streamCalls
+	openCalls, lookupsInFlight, waitingLookupBytes sharedLimit
+	// lookupAnsweredAt is when a reply last freed a lookup slot.
+	lookupAnsweredAt time.Duration
+	// unconfirmedCancels have left their queues until the chain is confirmed. They count in waitingLookupBytes.
 	unconfirmedCancels []waitingLookup
-	// detachedCalls are accepted calls that the present leader has not been told of.
-	detachedCalls []detachedCall
-	refusals      refusalLog
-	duplicates    duplicateIndex
-	outbox        outbox
+	refusals           refusalLog
+	duplicates         duplicateIndex
+	outbox             outbox
 }
 
 type callTimeout struct {
@@ -78,21 +75,10 @@ type callTimeout struct {
 	expiresAt time.Duration
 }
 
-type detachedCall struct {
-	timeLeft time.Duration
-	call     *call
-}
-
-type waitingLookup struct {
-	call      *call
-	sizeBytes int
-	// needsAdmission is set for a resend that arrived without a live leader.
-	needsAdmission bool
-}
-
 func newRoute(gateway *Gateway, cell int, seeds config.Cell) *route {
 	return &route{
 		gateway: gateway, cell: cell, seeds: seeds, gate: gateway.gates.newGate(cell),
+		openCalls: newSharedLimit(maxOpenCalls), lookupsInFlight: newSharedLimit(maxLookupsInFlight), waitingLookupBytes: newSharedLimit(maxWaitingLookupBytes),
 		duplicates:  duplicateIndex{hotKeys: map[uint64]time.Duration{}},
 		acceptTimes: gateway.metrics.acceptTimes.WithLabelValues(strconv.Itoa(cell)),
 	}
@@ -123,8 +109,8 @@ func (r *route) enterCalls(calls []*call, isClosing bool) (redirected callsByCel
 			r.declineLocked(c, pb.CodeUnavailable, now)
 		case c.isSubmission && c.isTokenRevoked(): // since its authentication
 			r.declineLocked(c, pb.CodeUnavailable, now)
-		case r.open.Len() >= maxOpenCalls:
-			r.declineLocked(c, pb.CodeOverloaded, now)
+		case !r.openCalls.allows(c.stream, r.getStreamCallsLocked(c.stream).openCount):
+			r.declineAboveShareLocked(c, "open calls", now)
 		default:
 			r.startLocked(c, now, &redirected)
 		}
@@ -155,8 +141,8 @@ func (r *route) startLocked(c *call, now time.Duration, redirected *callsByCell)
 		redirected.addCall(c)
 		return
 	}
-	if !c.isAdmitted && r.waitingLookupBytes >= maxWaitingLookupBytes {
-		r.declineLocked(c, pb.CodeOverloaded, now)
+	if !c.isAdmitted && !r.canQueueLookupLocked(c) {
+		r.declineAboveShareLocked(c, "queue of reads and resends", now)
 		return
 	}
 	r.openLocked(c, now)
@@ -173,7 +159,8 @@ func (r *route) findCallLocked(tag uint64) *call { return r.open.Find(tag, tag) 
 
 func (r *route) openLocked(c *call, now time.Duration) {
 	r.lastTag++
-	c.tag = r.lastTag
+	c.tag, c.streamCalls = r.lastTag, r.getStreamCallsLocked(c.stream)
+	r.openCalls.add(&c.streamCalls.openCount, 1)
 	r.open.Insert(c.tag, c.tag, c, &c.openEntry)
 	r.startTimeoutLocked(c, now)
 }
@@ -212,114 +199,25 @@ func (r *route) admitLocked(c *call, now time.Duration) (refusalCode string) {
 
 // declineLocked answers a call that this gateway will not send.
 func (r *route) declineLocked(c *call, code string, now time.Duration) {
-	reply := &pb.Reply{Status: pb.Status_STATUS_UNKNOWN, Error: &pb.Error{Code: code, Message: c.describeRefusal(code)}}
+	r.declineWithErrorLocked(c, &pb.Error{Code: code, Message: c.describeRefusal(code)}, now)
+}
+
+func (r *route) declineAboveShareLocked(c *call, resource string, now time.Duration) {
+	r.declineWithErrorLocked(c, &pb.Error{Code: pb.CodeOverloaded, Message: describeShareLimit(c.stream.Name, resource)}, now)
+}
+
+func (r *route) declineWithErrorLocked(c *call, cause *pb.Error, now time.Duration) {
+	reply := &pb.Reply{Status: pb.Status_STATUS_UNKNOWN, Error: cause}
 	if c.canBeRefused() {
 		reply.Status = pb.Status_STATUS_REFUSED
 		r.gateway.refusalCount.Add(1)
-		r.refusals.recordRefusal(now, c.stream.index, code)
+		r.refusals.recordRefusal(now, c.stream.index, cause.Code)
 	}
 	r.finishLocked(c, reply, now)
 }
 
-func (r *route) queueLookupLocked(c *call, needsAdmission bool) {
-	sizeBytes := submissionOverheadSize + countContentBytes(c.request)
-	r.waitingLookups = append(r.waitingLookups, waitingLookup{c, sizeBytes, needsAdmission})
-	r.waitingLookupBytes += sizeBytes
-}
-
-// sendLookupsLocked fills the lookup window and drops the calls that have ended.
-func (r *route) sendLookupsLocked(now time.Duration) {
-	r.attachCallsLocked(now)
-	r.requeueConfirmedCancelsLocked(now)
-	for len(r.waitingLookups) > 0 {
-		lookup := r.waitingLookups[0]
-		c := lookup.call
-		if c.isCancel && !c.isFinished && c.isTokenRevoked() {
-			cause := &pb.Error{Code: pb.CodeUnauthenticated, Message: "the token is revoked"}
-			r.finishLocked(c, &pb.Reply{Status: pb.Status_STATUS_ERROR, Error: cause}, now)
-		}
-		switch {
-		case c.isFinished:
-		case c.isSubmission && c.isTokenRevoked():
-			r.declineLocked(c, pb.CodeUnavailable, now)
-		case !r.isLive.Load() || r.lookupsInFlight >= maxLookupsInFlight:
-			return
-		case c.isCancel && !r.isChainConfirmed(c.receivedAt):
-			// A read's reply can be withheld after a revocation, but a cancel cannot be undone.
-			r.unconfirmedCancels = append(r.unconfirmedCancels, lookup)
-			r.waitingLookupBytes += lookup.sizeBytes
-		default:
-			if !lookup.needsAdmission || r.admitLocked(c, now) != "" {
-				c.holdsLookupSlot = true
-				r.lookupsInFlight++
-			}
-			r.sendLocked(c, now)
-		}
-		r.waitingLookups[0] = waitingLookup{}
-		r.waitingLookups = r.waitingLookups[1:]
-		r.waitingLookupBytes -= lookup.sizeBytes
-	}
-}
-
-// requeueConfirmedCancelsLocked restarts each cancel's timeout, because the confirmation took up to a round trip of its own.
-func (r *route) requeueConfirmedCancelsLocked(now time.Duration) {
-	for len(r.unconfirmedCancels) > 0 {
-		lookup := r.unconfirmedCancels[0]
-		if c := lookup.call; !c.isFinished {
-			if !r.isChainConfirmed(c.receivedAt) {
-				return
-			}
-			r.startTimeoutLocked(c, now)
-			r.queueLookupLocked(c, lookup.needsAdmission)
-		}
-		r.unconfirmedCancels[0], r.unconfirmedCancels = waitingLookup{}, r.unconfirmedCancels[1:]
-		r.waitingLookupBytes -= lookup.sizeBytes
-	}
-}
-
 func (r *route) isChainConfirmed(at time.Duration) bool {
 	return int64(at) < r.chainConfirmedUntil.Load()
-}
-
-func (r *route) releaseLookupSlotLocked(c *call) {
-	if c.holdsLookupSlot {
-		c.holdsLookupSlot = false
-		r.lookupsInFlight--
-	}
-}
-
-// resendCallsLocked gives a new leader the calls that were sent to an earlier
-// one. An in-doubt submission keeps its admission: it cannot be refused, and
-// the credit of one grant bounds how many there are.
-//
-// The accepted calls would keep the leader from new ones for tens of milliseconds,
-// so they take the lookup window: the most urgent first, and the late ones last.
-func (r *route) resendCallsLocked(now time.Duration) {
-	r.detachedCalls = make([]detachedCall, 0, r.open.Len())
-	for c := range r.open.All() {
-		switch timeLeft := c.startedAt + c.deadline - now; {
-		case !c.isSent:
-		case !c.isAccepted || c.holdsLookupSlot:
-			r.sendLocked(c, now)
-		case timeLeft > 0:
-			r.detachedCalls = append(r.detachedCalls, detachedCall{timeLeft, c})
-		default:
-			r.detachedCalls = append(r.detachedCalls, detachedCall{maxDeadline, c})
-		}
-	}
-	r.flushLocked(now)
-	slices.SortFunc(r.detachedCalls, func(a, b detachedCall) int { return cmp.Compare(a.timeLeft, b.timeLeft) })
-}
-
-func (r *route) attachCallsLocked(now time.Duration) {
-	for r.leader != nil && len(r.detachedCalls) > 0 && r.lookupsInFlight < maxLookupsInFlight {
-		if c := r.detachedCalls[0].call; !c.isFinished {
-			c.holdsLookupSlot = true
-			r.lookupsInFlight++
-			r.sendLocked(c, now)
-		}
-		r.detachedCalls[0], r.detachedCalls = detachedCall{}, r.detachedCalls[1:]
-	}
 }
 
 func (r *route) handleRepliesLocked(replies []*pb.Reply, now time.Duration) {
@@ -334,7 +232,10 @@ func (r *route) handleRepliesLocked(replies []*pb.Reply, now time.Duration) {
 			}
 			continue
 		}
-		r.releaseLookupSlotLocked(c)
+		if c.holdsLookupSlot {
+			r.lookupAnsweredAt = now
+			r.releaseLookupSlotLocked(c)
+		}
 		r.handleReplyLocked(c, reply, now)
 	}
 }
@@ -406,6 +307,9 @@ func (r *route) finishLocked(c *call, reply *pb.Reply, now time.Duration) {
 
 func (r *route) removeLocked(c *call) {
 	r.releaseLookupSlotLocked(c)
+	if c.streamCalls != nil && !c.isFinished {
+		r.openCalls.add(&c.streamCalls.openCount, -1)
+	}
 	r.open.Remove(&c.openEntry)
 	c.isFinished, c.request = true, nil
 	r.detachDuplicatesLocked(c)
@@ -419,9 +323,13 @@ func (r *route) expireCallsLocked(now time.Duration) {
 			if now < timeout.expiresAt {
 				return
 			}
-			r.finishLocked(c, &pb.Reply{Status: pb.Status_STATUS_UNKNOWN, Error: &pb.Error{
-				Code: pb.CodeUnavailable, Message: fmt.Sprintf("no leader of cell %d answered within %v; resend the same key", r.cell, r.gateway.options.CommitTimeout),
-			}}, now)
+			if r.isWaitingForTurnLocked(c, now) {
+				r.startTimeoutLocked(c, now)
+			} else {
+				r.finishLocked(c, &pb.Reply{Status: pb.Status_STATUS_UNKNOWN, Error: &pb.Error{
+					Code: pb.CodeUnavailable, Message: fmt.Sprintf("no leader of cell %d answered within %v; resend the same key", r.cell, r.gateway.options.CommitTimeout),
+				}}, now)
+			}
 		}
 		r.timeouts[0] = callTimeout{}
 		r.timeouts = r.timeouts[1:]

@@ -11,15 +11,11 @@ import (
 	"github.com/zeebo/xxh3"
 
 	pb "example.com/vireo/api/vireov1"
+	"example.com/vireo/internal/sys/bytebudget"
 )
 
-const (
-	// maxStreamShare leaves a quarter of a transferBudget to the other streams: a stream
-	// gets more only while it holds less than this multiple of what is free.
-	maxStreamShare = 3
-	// minUploadBytesPerSecond keeps a slow client from holding its reservation for ever.
-	minUploadBytesPerSecond = 16 << 10
-)
+// minUploadBytesPerSecond keeps a slow client from holding its reservation for ever.
+const minUploadBytesPerSecond = 16 << 10
 
 // transferBudget divides the memory for transfers between streams.
 type transferBudget struct {
@@ -36,7 +32,7 @@ func newTransferBudget(totalBytes int64) *transferBudget {
 func (b *transferBudget) reserve(stream string, sizeBytes int64) (release func()) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	if sizeBytes > b.freeBytes || b.heldBytes[stream] >= maxStreamShare*b.freeBytes {
+	if sizeBytes > b.freeBytes || !bytebudget.IsWithinShare(b.heldBytes[stream], b.freeBytes) {
 		return nil
 	}
 	b.freeBytes -= sizeBytes

@@ -16,6 +16,8 @@ const (
 	maxOutcomeWait = 30 * time.Second
 	// waitSweepInterval is how late a wait may notice maxOutcomeWait, or that its client has gone.
 	waitSweepInterval = 50 * time.Millisecond
+	// maxWaitingConnections is the limit of a single stream. The total of all streams stays below maxConnections.
+	maxWaitingConnections = maxConnections * 5 / 8
 )
 
 // replyWait is the responder of a call whose goroutine blocks until the last reply. That goroutine usually wakes
@@ -25,6 +27,8 @@ type replyWait struct {
 	ctx     context.Context
 	// connection is nil unless the call has come over HTTP.
 	connection *clientConn
+	// connectionHolder is the stream of a call that keeps its connection until the outcome, or nil.
+	connectionHolder *streamEntry
 	// maxWait limits the wait from the accept to the outcome, unless it is 0.
 	maxWait time.Duration
 	wake    chan struct{}
@@ -78,17 +82,30 @@ func (w *replyWait) isInterrupted() bool {
 type waitSet struct {
 	mutex sync.Mutex
 	waits map[*replyWait]struct{}
+	// connections limits the waits that have a connectionHolder.
+	connections sharedLimit
 }
 
-func (s *waitSet) add(w *replyWait) {
+// add returns false, and does nothing, if w.connectionHolder has reached its share.
+func (s *waitSet) add(w *replyWait) (isAdded bool) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	if stream := w.connectionHolder; stream != nil {
+		if !s.connections.allows(stream, stream.usage.waitingConnections) {
+			return false
+		}
+		s.connections.add(&stream.usage.waitingConnections, 1)
+	}
 	s.waits[w] = struct{}{}
+	return true
 }
 
 func (s *waitSet) remove(w *replyWait) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	if stream := w.connectionHolder; stream != nil {
+		s.connections.add(&stream.usage.waitingConnections, -1)
+	}
 	delete(s.waits, w)
 }
 
@@ -133,7 +150,13 @@ func (g *Gateway) waitForReply(ctx context.Context, c *call, authorization strin
 	w := &replyWait{gateway: g, ctx: ctx, maxWait: maxWait, wake: make(chan struct{}, 1)}
 	w.connection, _ = ctx.Value(connectionKey{}).(*clientConn)
 	w.endsAt.Store(int64(g.getTime() + c.deadline + maxOutcomeWait))
-	g.waits.add(w) // before the catalog is read, so that the sweep signals every later one
+	if w.connection != nil && c.waitForOutcome && !c.isCancel {
+		w.connectionHolder = c.stream
+	}
+	if !g.waits.add(w) { // before the catalog is read, so that the sweep signals every later one
+		c.isAboveConnectionShare = true
+		return c.route.declineUpload(c, pb.CodeOverloaded, describeShareLimit(c.stream.Name, "connections"))
+	}
 	defer g.waits.remove(w)
 	checked := g.catalogs.current.Load()
 	if cause := g.checkAccess(authorization, c.stream.Name, c.isRead()); cause != nil {

@@ -1,0 +1,11 @@
+# STR4: reads of large results got every stream refused as `unavailable`
+
+**Found by** the stress tester. Beside 500 reads of 256 KiB at 1 Gbit/s, a fifth of a reserved stream was on time.
+
+**Cause.** Grants and all replies shared the link's one queue, so 128 MiB could precede a grant. The outcomes of waiting calls had no limit, and could overflow that queue, which closed the link.
+
+**Fix.** Once 512 KiB are queued on a link, outcomes wait in a queue per stream. One goroutine writes a message of each stream in turn, and blocks on the socket, so all other messages overtake them. Beyond a stream's [share](../gateway-shares.md), the leader sends only the tag, and the gateway reads the outcome within its lookup window.
+
+**Cost.** Two uncontended locks for each message with an outcome, and the field `dropped_tags`. A grant still follows what the sockets have buffered. Outcomes that are queued when a term ends are read again from the successor.
+
+**Test.** `TestGrantsAndOtherStreamsOvertakeLargeOutcomes`, `TestOutcomesBeyondTheLimitAreDroppedWithoutClosingTheLink`, `TestDroppedOutcomeIsReadAgain`.
