@@ -43,6 +43,9 @@ func (l *leader) answerWaiter(caller waiter, r *request) (keepsWaiting bool) {
 	}
 	keepsWaiting = caller.waitForOutcome && r.state != stateFinished
 	timeLeft := r.dueAt - l.now
+	if keepsWaiting {
+		reply.ElapsedUs = max(r.deadline-timeLeft, 0).Microseconds()
+	}
 	if caller.isDuplicate { // it may hold a slot of its gateway's lookup window
 		timeLeft = 0
 	} else if keepsWaiting {

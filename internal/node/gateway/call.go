@@ -21,7 +21,7 @@ const (
 // responder is the client side of a call.
 type responder interface {
 	// sendReply is called with the route's mutex held, so it must not block.
-	// An outcome is late after dueAt.
+	// An outcome is late after dueAt. For a reply that is not the last, dueAt is the result of computeWaitEnd.
 	sendReply(reply *pb.Reply, dueAt time.Duration, isLast bool)
 	// addJoinedCall precedes the accept of a call that waits for a request which it has not created.
 	addJoinedCall(c *call)

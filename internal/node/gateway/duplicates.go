@@ -39,6 +39,8 @@ type duplicateState struct {
 	joinedCalls map[*call]struct{}
 	// acceptedDeadlineUs is that of the accept, for a call that joins later.
 	acceptedDeadlineUs int64
+	// acceptedStartAt is when that deadline began, according to the leader.
+	acceptedStartAt time.Duration
 	// isKnownDuplicate means that the call only looks up a hot key.
 	isKnownDuplicate bool
 }
@@ -95,6 +97,7 @@ func (r *route) joinLocked(c, original *call, now time.Duration) {
 		return
 	}
 	r.duplicates.addHotKey(c.fingerprint, now)
+	c.acceptedStartAt = original.acceptedStartAt
 	r.handleReplyLocked(c, &pb.Reply{Status: pb.Status_STATUS_ACCEPTED, RequestId: original.acceptedID, DeadlineUs: original.acceptedDeadlineUs, Duplicate: true}, now)
 }
 
@@ -105,6 +108,7 @@ func (r *route) shareReplyLocked(c *call, reply *pb.Reply, now time.Duration) {
 		r.duplicates.addHotKey(c.fingerprint, now)
 	}
 	for joined := range c.joinedCalls {
+		joined.acceptedStartAt = c.acceptedStartAt
 		r.handleReplyLocked(joined, &pb.Reply{
 			Status: reply.Status, RequestId: reply.RequestId, Outcome: reply.Outcome, DeadlineUs: reply.DeadlineUs, Duplicate: true,
 			Overdue: reply.Overdue, Generation: reply.Generation, LatestGeneration: reply.LatestGeneration,

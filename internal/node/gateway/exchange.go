@@ -49,6 +49,8 @@ type exchange struct {
 	replies *coalesce.Queue[queuedReply]
 	// refusals overtake a backlog of replies. Each is the only reply of its call.
 	refusals *coalesce.Queue[queuedReply]
+	// hasTakenRefusals describes the last batch, and belongs to sendReplies.
+	hasTakenRefusals bool
 	// refusalCopies is nil without a WatchRefusals, which lasts until ended is closed.
 	refusalCopies atomic.Pointer[coalesce.Queue[*pb.Reply]]
 	ended         <-chan struct{}
@@ -257,8 +259,11 @@ func (e *exchange) releaseReplies(replies []queuedReply) {
 	e.gateway.bufferedBytes.Add(-int64(sizeBytes))
 }
 
+// takeReplies alternates between refusals and a backlog of replies, which continuous refusals would otherwise starve.
 func (e *exchange) takeReplies(ctx context.Context) ([]queuedReply, error) {
-	if e.refusals.GetByteCount() > 0 {
+	isBacklogNext := e.hasTakenRefusals && e.replies.GetByteCount() > maxReplyBatchBytes
+	e.hasTakenRefusals = !isBacklogNext && e.refusals.GetByteCount() > 0
+	if e.hasTakenRefusals {
 		return e.refusals.Take(ctx, maxReplyBatchBytes)
 	}
 	return e.replies.Take(ctx, maxReplyBatchBytes)

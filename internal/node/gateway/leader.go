@@ -184,7 +184,7 @@ func (r *route) handleMessage(address string, link *transport.Link, message *wir
 		r.installGrantLocked(message.Grant, now)
 	}
 	r.exchangeLoadsLocked(message.PartitionLoad)
-	r.handleRepliesLocked(replies, now)
+	r.handleRepliesLocked(replies, message.Replies, now)
 	r.forwardCallsLocked(message.MovedTags)
 	r.handleDroppedOutcomesLocked(message.DroppedTags, now)
 	if isCurrent && !leadership.Leading {

@@ -55,19 +55,15 @@ func (g *Gateway) storePayload(ctx context.Context, c *call, body *uploadBody) *
 	if code := c.predictRefusal(); code != "" {
 		return c.route.declineUpload(c, code, c.describeRefusal(code))
 	}
-	bufferBytes := int64(objectstore.MaxBufferBytes)
-	if body.declaredBytes >= 0 {
-		bufferBytes = min(max(body.declaredBytes, pb.MaxPayloadBytes), bufferBytes)
-	}
-	release := g.objects.uploads.reserve(c.stream.Name, bufferBytes)
-	if release == nil {
-		return c.route.declineUpload(c, pb.CodeOverloaded, describeShareLimit(c.stream.Name, "upload buffers"))
-	}
-	defer release()
 	body.source = busyReader{body.source, g.options.RequestThreads}
 
 	store, err := g.options.Objects.GetStore(ctx, chain)
 	if err == nil {
+		release := g.objects.uploads.reserve(c.stream.Name, max(store.EstimateBufferBytes(body.declaredBytes), pb.MaxPayloadBytes))
+		if release == nil {
+			return c.route.declineUpload(c, pb.CodeOverloaded, describeShareLimit(c.stream.Name, "upload buffers"))
+		}
+		defer release()
 		name := objectname.New(store.GetOwner(c.route.cell), c.stream.Name, c.key)
 		// A client that leaves fails the next read. The store then needs a live context to drop the parts.
 		c.request.PayloadObject, err = store.Write(context.WithoutCancel(ctx), name, body, c.route.committedIndex.Load)

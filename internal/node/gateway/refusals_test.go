@@ -48,3 +48,16 @@ func TestDownloadRequestsThreadsForEachPart(t *testing.T) {
 	require.Nil(t, d.sendParts(func([]byte) error { return nil }))
 	require.GreaterOrEqual(t, requestCount, 3)
 }
+
+func TestContinuousRefusalsDoNotStarveOtherReplies(t *testing.T) {
+	e := &exchange{gateway: &Gateway{}, replies: coalesce.NewQueue[queuedReply](0), refusals: coalesce.NewQueue[queuedReply](0)}
+	for range 4 * maxReplyBatchBytes / replyOverheadBytes {
+		e.sendReply(&pb.Reply{Status: pb.Status_STATUS_ACCEPTED}, 0, true)
+	}
+	for _, expected := range []pb.Status{pb.Status_STATUS_REFUSED, pb.Status_STATUS_ACCEPTED, pb.Status_STATUS_REFUSED, pb.Status_STATUS_ACCEPTED} {
+		e.sendReply(&pb.Reply{Status: pb.Status_STATUS_REFUSED}, 0, true)
+		replies, err := e.takeReplies(t.Context())
+		require.NoError(t, err)
+		require.Equal(t, expected, replies[0].reply.Status)
+	}
+}

@@ -220,7 +220,8 @@ func (r *route) isChainConfirmed(at time.Duration) bool {
 	return int64(at) < r.chainConfirmedUntil.Load()
 }
 
-func (r *route) handleRepliesLocked(replies []*pb.Reply, now time.Duration) {
+// handleRepliesLocked takes replies, which are unpacked from packed.
+func (r *route) handleRepliesLocked(replies []*pb.Reply, packed []*wire.Reply, now time.Duration) {
 	for index, reply := range replies {
 		if index%prefetchChunkSize == 0 {
 			r.prefetchRepliedCallsLocked(replies[index:min(index+prefetchChunkSize, len(replies))])
@@ -236,6 +237,7 @@ func (r *route) handleRepliesLocked(replies []*pb.Reply, now time.Duration) {
 			r.lookupAnsweredAt = now
 			r.releaseLookupSlotLocked(c)
 		}
+		c.acceptedStartAt = now - wire.FromMicroseconds(packed[index].ElapsedUs)
 		r.handleReplyLocked(c, reply, now)
 	}
 }
@@ -288,7 +290,7 @@ func (r *route) handleReplyLocked(c *call, reply *pb.Reply, now time.Duration) {
 		if c.isDuplicate {
 			c.responder.addJoinedCall(c)
 		}
-		c.responder.sendReply(reply, 0, false)
+		c.responder.sendReply(reply, c.computeWaitEnd(reply, now), false)
 	}
 }
 

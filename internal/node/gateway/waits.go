@@ -38,15 +38,25 @@ type replyWait struct {
 	endsAt atomic.Int64
 }
 
-func (w *replyWait) sendReply(reply *pb.Reply, _ time.Duration, isLast bool) {
+// computeWaitEnd returns when a blocking call stops waiting for the outcome that follows accept. The deadline of a duplicate or a
+// read is that of the original. A call that begins after that time waits for maxOutcomeWait, so that a client's loop does not spin.
+func (c *call) computeWaitEnd(accept *pb.Reply, now time.Duration) time.Duration {
+	if endsAt := c.acceptedStartAt + wire.FromMicroseconds(accept.DeadlineUs) + maxOutcomeWait; endsAt >= now {
+		return endsAt
+	}
+	return now + maxOutcomeWait
+}
+
+func (w *replyWait) sendReply(reply *pb.Reply, endsAt time.Duration, isLast bool) {
 	if isLast {
 		w.lastReply.Store(reply)
 		w.signal()
 		return
 	}
-	// The deadline of a duplicate or a read is that of the original.
-	wait := wire.FromMicroseconds(reply.DeadlineUs) + maxOutcomeWait
-	w.endsAt.Store(int64(w.gateway.getTime() + min(wait, cmp.Or(w.maxWait, wait))))
+	if w.maxWait > 0 {
+		endsAt = min(endsAt, w.gateway.getTime()+w.maxWait)
+	}
+	w.endsAt.Store(int64(endsAt))
 	w.accept.Store(reply)
 	if w.maxWait > 0 {
 		w.signal()

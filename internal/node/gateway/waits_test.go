@@ -8,6 +8,9 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	pb "example.com/vireo/api/vireov1"
+	"example.com/vireo/internal/protocol/wire"
 )
 
 func TestHTTPWaitEndsWhenItsClientCloses(t *testing.T) {
@@ -23,4 +26,21 @@ func TestHTTPWaitEndsWhenItsClientCloses(t *testing.T) {
 	require.NoError(t, connection.(*net.TCPConn).CloseWrite())
 	g.waitForOpenCalls(0)
 	require.NoError(t, connection.Close())
+}
+
+func TestWaitOfAReadCountsFromTheStartOfItsRequest(t *testing.T) {
+	const deadline = 20 * time.Second
+	for elapsed, expected := range map[time.Duration]time.Duration{0: 50 * time.Second, 40 * time.Second: 10 * time.Second, time.Hour: maxOutcomeWait} {
+		runScriptedRoute(t, func(r *scriptedRoute) {
+			g, w := r.gateway, &replyWait{gateway: r.gateway}
+			c, cause := g.newCall(&pb.Token{Admin: true}, &pb.Call{Get: true, WaitForOutcome: true, Request: &pb.Request{Stream: "team-a", Key: "k"}}, g.getTime())
+			require.Nil(t, cause)
+			c.responder = w
+			r.startCalls(c)
+			r.leader.send(&wire.ToGateway{Replies: []*wire.Reply{
+				{Tag: c.tag, Status: pb.Status_STATUS_ACCEPTED, Term: 1, DeadlineUs: deadline.Microseconds(), ElapsedUs: elapsed.Microseconds()},
+			}})
+			require.Equal(t, expected, time.Duration(w.endsAt.Load())-g.getTime())
+		})
+	}
 }

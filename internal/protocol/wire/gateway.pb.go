@@ -688,6 +688,8 @@ type Reply struct {
 	Duplicate  bool           `protobuf:"varint,8,opt,name=duplicate,proto3" json:"duplicate,omitempty"`
 	// With STATUS_FINISHED: the log clock has passed the request's deadline.
 	Late bool `protobuf:"varint,9,opt,name=late,proto3" json:"late,omitempty"`
+	// With STATUS_ACCEPTED, if the call waits for the outcome: how much of the deadline has passed.
+	ElapsedUs int64 `protobuf:"varint,10,opt,name=elapsed_us,json=elapsedUs,proto3" json:"elapsed_us,omitempty"`
 	// As in vireo.v1.Reply.
 	LatestGeneration uint32            `protobuf:"varint,20,opt,name=latest_generation,json=latestGeneration,proto3" json:"latest_generation,omitempty"`
 	Generation       uint32            `protobuf:"varint,21,opt,name=generation,proto3" json:"generation,omitempty"`
@@ -789,6 +791,13 @@ func (x *Reply) GetLate() bool {
 	return false
 }
 
+func (x *Reply) GetElapsedUs() int64 {
+	if x != nil {
+		return x.ElapsedUs
+	}
+	return 0
+}
+
 func (x *Reply) GetLatestGeneration() uint32 {
 	if x != nil {
 		return x.LatestGeneration
@@ -880,7 +889,7 @@ const file_internal_protocol_wire_gateway_proto_rawDesc = "" +
 	"moved_tags\x18\x10 \x03(\x04R\tmovedTags\x12,\n" +
 	"\x12expired_cell_count\x18\x11 \x01(\rR\x10expiredCellCount\x12!\n" +
 	"\fdropped_tags\x18\x13 \x03(\x04R\vdroppedTags\x12@\n" +
-	"\x0epartition_load\x18d \x01(\v2\x19.vireo.wire.PartitionLoadR\rpartitionLoadJ\x04\b\x12\x10\x13\"\x84\x03\n" +
+	"\x0epartition_load\x18d \x01(\v2\x19.vireo.wire.PartitionLoadR\rpartitionLoadJ\x04\b\x12\x10\x13\"\xa3\x03\n" +
 	"\x05Reply\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x12(\n" +
 	"\x06status\x18\x02 \x01(\x0e2\x10.vireo.v1.StatusR\x06status\x12\x12\n" +
@@ -891,7 +900,10 @@ const file_internal_protocol_wire_gateway_proto_rawDesc = "" +
 	"\vdeadline_us\x18\a \x01(\x03R\n" +
 	"deadlineUs\x12\x1c\n" +
 	"\tduplicate\x18\b \x01(\bR\tduplicate\x12\x12\n" +
-	"\x04late\x18\t \x01(\bR\x04late\x12+\n" +
+	"\x04late\x18\t \x01(\bR\x04late\x12\x1d\n" +
+	"\n" +
+	"elapsed_us\x18\n" +
+	" \x01(\x03R\telapsedUs\x12+\n" +
 	"\x11latest_generation\x18\x14 \x01(\rR\x10latestGeneration\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x15 \x01(\rR\n" +

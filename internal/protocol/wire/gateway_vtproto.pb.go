@@ -714,6 +714,11 @@ func (m *Reply) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xa0
 	}
+	if m.ElapsedUs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ElapsedUs))
+		i--
+		dAtA[i] = 0x50
+	}
 	if m.Late {
 		i--
 		if m.Late {
@@ -1081,6 +1086,9 @@ func (m *Reply) SizeVT() (n int) {
 	}
 	if m.Late {
 		n += 2
+	}
+	if m.ElapsedUs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ElapsedUs))
 	}
 	if m.LatestGeneration != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.LatestGeneration))
@@ -2940,6 +2948,25 @@ func (m *Reply) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Late = bool(v != 0)
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ElapsedUs", wireType)
+			}
+			m.ElapsedUs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ElapsedUs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 20:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field LatestGeneration", wireType)

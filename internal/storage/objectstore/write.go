@@ -17,13 +17,22 @@ import (
 
 const (
 	partBytes, concurrentParts = 8 << 20, 4
-	// MaxBufferBytes is what one Write holds at most. The S3 driver reads 16 MiB before it
-	// decides to send parts, and fills one part while it sends the others.
-	MaxBufferBytes = 16<<20 + (concurrentParts+1)*partBytes
+	// The S3 driver reads s3MultipartBytes before it decides to send parts. It then allocates all of them at once.
+	s3MultipartBytes = 16 << 20
+	// MaxBufferBytes is what one Write holds at most. The S3 driver fills one part while it sends the others.
+	MaxBufferBytes = s3MultipartBytes + (concurrentParts+1)*partBytes
 	// minProxyBytesPerSecond is the lowest rate at which a proxy is expected to forward what it has buffered.
 	minProxyBytesPerSecond = 128 << 10
 	probesPerStallTimeout  = 4
 )
+
+// EstimateBufferBytes returns the memory of a Write of sizeBytes, which is negative if the size is unknown.
+func (s *Store) EstimateBufferBytes(sizeBytes int64) int64 {
+	if isS3 := s.versions != nil; sizeBytes < 0 || isS3 && sizeBytes >= s3MultipartBytes {
+		return MaxBufferBytes
+	}
+	return min(sizeBytes, MaxBufferBytes)
+}
 
 // Write stores the content of source under name. It returns an error of source unwrapped.
 // getLogIndex may be nil. It is called after the last read, while the object does not exist yet.
