@@ -1771,10 +1771,12 @@ type Backlog struct {
 	WaitingBytes uint64 `protobuf:"varint,3,opt,name=waiting_bytes,json=waitingBytes,proto3" json:"waiting_bytes,omitempty"`
 	// Outcomes per second, over about the last 10 s.
 	Rate float64 `protobuf:"fixed64,4,opt,name=rate,proto3" json:"rate,omitempty"`
-	// The time until the last outcome at that rate. It is 0 if count or rate is 0.
+	// The time until the last outcome at that rate. It is 0 if count or rate is 0, and during a pause or a hold.
 	EstimatedRemainingUs int64 `protobuf:"varint,5,opt,name=estimated_remaining_us,json=estimatedRemainingUs,proto3" json:"estimated_remaining_us,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	// Those of waiting_count whose deadline has passed, or will have before their turn at that rate.
+	LateCount     uint64 `protobuf:"varint,6,opt,name=late_count,json=lateCount,proto3" json:"late_count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Backlog) Reset() {
@@ -1838,6 +1840,13 @@ func (x *Backlog) GetRate() float64 {
 func (x *Backlog) GetEstimatedRemainingUs() int64 {
 	if x != nil {
 		return x.EstimatedRemainingUs
+	}
+	return 0
+}
+
+func (x *Backlog) GetLateCount() uint64 {
+	if x != nil {
+		return x.LateCount
 	}
 	return 0
 }
@@ -2004,13 +2013,15 @@ const file_api_vireov1_admin_proto_rawDesc = "" +
 	"\vStreamLimit\x123\n" +
 	"\x15reservation_shortfall\x18\x01 \x01(\x01R\x14reservationShortfall\x12#\n" +
 	"\rlateness_rate\x18\x02 \x01(\x01R\flatenessRate\x12#\n" +
-	"\rblocked_stage\x18\x03 \x01(\tR\fblockedStage\"\xb3\x01\n" +
+	"\rblocked_stage\x18\x03 \x01(\tR\fblockedStage\"\xd2\x01\n" +
 	"\aBacklog\x12\x14\n" +
 	"\x05count\x18\x01 \x01(\x04R\x05count\x12#\n" +
 	"\rwaiting_count\x18\x02 \x01(\x04R\fwaitingCount\x12#\n" +
 	"\rwaiting_bytes\x18\x03 \x01(\x04R\fwaitingBytes\x12\x12\n" +
 	"\x04rate\x18\x04 \x01(\x01R\x04rate\x124\n" +
-	"\x16estimated_remaining_us\x18\x05 \x01(\x03R\x14estimatedRemainingUs2\x83\x02\n" +
+	"\x16estimated_remaining_us\x18\x05 \x01(\x03R\x14estimatedRemainingUs\x12\x1d\n" +
+	"\n" +
+	"late_count\x18\x06 \x01(\x04R\tlateCount2\x83\x02\n" +
 	"\x05Admin\x12=\n" +
 	"\tGetStatus\x12\x1a.vireo.v1.GetStatusRequest\x1a\x14.vireo.v1.CellStatus\x126\n" +
 	"\bGetChain\x12\x19.vireo.v1.GetChainRequest\x1a\x0f.vireo.v1.Chain\x12:\n" +

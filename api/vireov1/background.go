@@ -28,7 +28,7 @@ func SumBacklogs(cells []*CellStatus, stream string) (sum *Backlog) {
 			sum = &Backlog{
 				Count: sum.GetCount() + backlog.Count, WaitingCount: sum.GetWaitingCount() + backlog.WaitingCount,
 				WaitingBytes: sum.GetWaitingBytes() + backlog.WaitingBytes, Rate: sum.GetRate() + backlog.Rate,
-				EstimatedRemainingUs: max(sum.GetEstimatedRemainingUs(), backlog.EstimatedRemainingUs),
+				EstimatedRemainingUs: max(sum.GetEstimatedRemainingUs(), backlog.EstimatedRemainingUs), LateCount: sum.GetLateCount() + backlog.LateCount,
 			}
 		}
 	}

@@ -499,8 +499,12 @@ type RequestSums struct {
 	// Attempts after the first of each stage.
 	Retries uint64 `protobuf:"varint,4,opt,name=retries,proto3" json:"retries,omitempty"`
 	// By stage.
-	QueueUs       []uint64 `protobuf:"varint,5,rep,packed,name=queue_us,json=queueUs,proto3" json:"queue_us,omitempty"`
-	RunUs         []uint64 `protobuf:"varint,6,rep,packed,name=run_us,json=runUs,proto3" json:"run_us,omitempty"`
+	QueueUs []uint64 `protobuf:"varint,5,rep,packed,name=queue_us,json=queueUs,proto3" json:"queue_us,omitempty"`
+	RunUs   []uint64 `protobuf:"varint,6,rep,packed,name=run_us,json=runUs,proto3" json:"run_us,omitempty"`
+	// The requests that entered each stage.
+	EnteredCounts []uint64 `protobuf:"varint,7,rep,packed,name=entered_counts,json=enteredCounts,proto3" json:"entered_counts,omitempty"`
+	// The part of latency_us before background requests started.
+	BacklogUs     uint64 `protobuf:"varint,8,opt,name=backlog_us,json=backlogUs,proto3" json:"backlog_us,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -577,6 +581,20 @@ func (x *RequestSums) GetRunUs() []uint64 {
 	return nil
 }
 
+func (x *RequestSums) GetEnteredCounts() []uint64 {
+	if x != nil {
+		return x.EnteredCounts
+	}
+	return nil
+}
+
+func (x *RequestSums) GetBacklogUs() uint64 {
+	if x != nil {
+		return x.BacklogUs
+	}
+	return 0
+}
+
 type StageInterval struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Sampled at the end of the second.
@@ -596,6 +614,7 @@ type StageInterval struct {
 	// As in StageStatus.
 	GuestWorkers  uint64  `protobuf:"varint,100,opt,name=guest_workers,json=guestWorkers,proto3" json:"guest_workers,omitempty"`
 	WorkerShare   float64 `protobuf:"fixed64,12,opt,name=worker_share,json=workerShare,proto3" json:"worker_share,omitempty"`
+	Held          bool    `protobuf:"varint,13,opt,name=held,proto3" json:"held,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -721,6 +740,13 @@ func (x *StageInterval) GetWorkerShare() float64 {
 	return 0
 }
 
+func (x *StageInterval) GetHeld() bool {
+	if x != nil {
+		return x.Held
+	}
+	return false
+}
+
 type Event struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Kind    EventKind              `protobuf:"varint,1,opt,name=kind,proto3,enum=vireo.v1.EventKind" json:"kind,omitempty"`
@@ -820,7 +846,7 @@ const file_api_vireov1_timeline_proto_rawDesc = "" +
 	"\fFailureCount\x12\x14\n" +
 	"\x05stage\x18\x01 \x01(\rR\x05stage\x12\x12\n" +
 	"\x04code\x18\x02 \x01(\tR\x04code\x12\x14\n" +
-	"\x05count\x18\x03 \x01(\x04R\x05count\"\xad\x01\n" +
+	"\x05count\x18\x03 \x01(\x04R\x05count\"\xf3\x01\n" +
 	"\vRequestSums\x12\x14\n" +
 	"\x05count\x18\x01 \x01(\x04R\x05count\x12\x1d\n" +
 	"\n" +
@@ -829,7 +855,10 @@ const file_api_vireov1_timeline_proto_rawDesc = "" +
 	"latency_us\x18\x03 \x01(\x04R\tlatencyUs\x12\x18\n" +
 	"\aretries\x18\x04 \x01(\x04R\aretries\x12\x19\n" +
 	"\bqueue_us\x18\x05 \x03(\x04R\aqueueUs\x12\x15\n" +
-	"\x06run_us\x18\x06 \x03(\x04R\x05runUs\"\xa0\x03\n" +
+	"\x06run_us\x18\x06 \x03(\x04R\x05runUs\x12%\n" +
+	"\x0eentered_counts\x18\a \x03(\x04R\renteredCounts\x12\x1d\n" +
+	"\n" +
+	"backlog_us\x18\b \x01(\x04R\tbacklogUs\"\xb4\x03\n" +
 	"\rStageInterval\x12\x18\n" +
 	"\aworkers\x18\x01 \x01(\x04R\aworkers\x12)\n" +
 	"\x10desired_replicas\x18\x02 \x01(\x04R\x0fdesiredReplicas\x12\x16\n" +
@@ -844,7 +873,8 @@ const file_api_vireov1_timeline_proto_rawDesc = "" +
 	"\tbudget_us\x18\n" +
 	" \x01(\x04R\bbudgetUs\x12#\n" +
 	"\rguest_workers\x18d \x01(\x04R\fguestWorkers\x12!\n" +
-	"\fworker_share\x18\f \x01(\x01R\vworkerShare\"`\n" +
+	"\fworker_share\x18\f \x01(\x01R\vworkerShare\x12\x12\n" +
+	"\x04held\x18\r \x01(\bR\x04held\"`\n" +
 	"\x05Event\x12'\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x13.vireo.v1.EventKindR\x04kind\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12\x14\n" +

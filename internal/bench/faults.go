@@ -126,7 +126,7 @@ func (f *faultInjector) injectFault(ctx context.Context, index int) error {
 }
 
 func newFaultRecord(fault *workload.Fault, nodes []*localcluster.Node, at time.Duration) report.Fault {
-	record := report.Fault{Kind: fault.Kind, Target: fault.Target, Seconds: at.Seconds(), ForSeconds: fault.ForSeconds}
+	record := report.NewFault(fault, at.Seconds())
 	for _, node := range nodes {
 		record.Nodes = append(record.Nodes, node.Name)
 		if fault.Target == workload.TargetLeader {

@@ -331,24 +331,3 @@ func (l *Leader) countWaitingAtStage(stage int) (count uint64) {
 	}
 	return count
 }
-
-// DescribeBacklog returns nil for an interactive stream without background requests.
-func (l *Leader) DescribeBacklog(now time.Duration, stream int) *pb.Backlog {
-	b := &backlog{}
-	if stream < len(l.backlogs.streams) && l.backlogs.streams[stream] != nil {
-		b = l.backlogs.streams[stream]
-	}
-	described := &pb.Backlog{Count: uint64(b.waitingCount) + uint64(b.startedCount), WaitingCount: uint64(b.waitingCount), WaitingBytes: uint64(b.waitingBytes)}
-	if described.Count == 0 && !l.table.Chain.Streams[stream].IsBackground() {
-		return nil
-	}
-	// A rate whose last outcome is three of its time constants old says nothing of the present.
-	if sinceOutcome := now - b.finishedAt; b.outcomeCount > 0 && sinceOutcome < 3*max(rateTimeConstant, b.timeConstant) {
-		coveredSeconds := rateTimeConstant.Seconds() * (1 - computeDecay(max(now-b.busyAt, refillTime), rateTimeConstant))
-		described.Rate = b.outcomeCount * computeDecay(sinceOutcome, rateTimeConstant) / coveredSeconds
-	}
-	if described.Rate > 0 && !l.table.Chain.Streams[stream].IsPaused() {
-		described.EstimatedRemainingUs = int64(math.Ceil(min(float64(described.Count)/described.Rate*1e6, 1<<53)))
-	}
-	return described
-}

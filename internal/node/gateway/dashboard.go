@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"context"
 	"embed"
 	"fmt"
@@ -115,6 +116,7 @@ func (g *Gateway) takeSnapshot(ctx context.Context) (cells []timeline.CellReadin
 				states := control.AskMembers(ctx, g.options.Dialer, g.listMembers(uint32(cell)), &pb.GetMemberStatesRequest{Cell: uint32(cell)})
 				reading = timeline.CellReading{Members: states.Members, Intervals: cells[cell].Intervals}
 			}
+			reading.LastStatus = cmp.Or(reading.Status, cells[cell].LastStatus)
 			reading.IsServing = g.listRoutes()[cell].isLive.Load()
 			cells[cell] = reading
 		})

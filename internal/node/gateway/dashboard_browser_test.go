@@ -39,6 +39,7 @@ func TestDashboardInABrowser(t *testing.T) {
 		"click and selection": checkClickAndSelection, "slow stage": checkSlowStage, "400 streams and missing nodes": checkFirstScreen,
 		"sort and filter": checkSortAndFilter, "flapping stage": checkSteadyStatusLine, "low rate": checkLowRate,
 		"request look-up": checkRequestLookup, "1,000 machines": checkFleet, "limits and backlogs": checkLimitsAndBacklogs,
+		"held and overdue backlog": checkHeldOverdueBacklog,
 	} {
 		t.Run(name, func(t *testing.T) {
 			page := &dashboardPage{t: t, browser: browser}

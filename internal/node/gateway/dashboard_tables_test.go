@@ -72,6 +72,9 @@ func checkFleet(p *dashboardPage) {
 
 	cluster.cells[1].electLeader(-1)
 	p.waitForText("#node-summary", "Incomplete")
+	p.waitForText("#partitions", "1 0 0 0 0 0, and 500 unknown 0")
+	setFilter("machine-500")
+	p.waitForText("#nodes", "machine-500 worker unknown")
 }
 
 func checkLimitsAndBacklogs(p *dashboardPage) {
@@ -88,8 +91,31 @@ func checkLimitsAndBacklogs(p *dashboardPage) {
 	p.waitForText("#backlogs", "team-b 1,800,000 5.0 100 in 5 h")
 	p.requireNoOverflowOnLaptopAndPhone()
 
+	mapElements[string](p, "#stream-filter", `e.value = "team-b"`)
 	p.clickElement("#sign-out")
+	require.Equal(p.t, []string{""}, mapElements[string](p, "body", `document.getElementById("stream-filter").value`))
 	p.signIn(teamToken)
 	p.waitForText("#streams", "team-a")
 	require.NotContains(p.t, p.readText("#overview"), "team-b")
+}
+
+func checkHeldOverdueBacklog(p *dashboardPage) {
+	cluster := startReservedCluster(p.t, 1)
+	cluster.cell.changeChain(func(chain *pb.Chain) {
+		chain.Stages[1].Held, chain.Streams[1].DeadlineUs = true, (12 * time.Hour).Microseconds()
+	})
+	cluster.cell.setIncident(incident{changeStatus: func(status *pb.CellStatus) {
+		status.Stages[1].Held, status.Stages[1].Workers = true, 0
+		status.Streams = []*pb.StreamStatus{{Name: "team-a"}, {Name: "team-b", Backlog: &pb.Backlog{Count: 3000, LateCount: 2909}}}
+	}})
+	p.openDashboard(cluster, adminToken)
+	p.waitForText("#status", "Stage index is held and has no worker")
+	p.waitForText("#stages", "index (held)")
+	p.waitForText("#alerts", "The backlog of team-b is behind its deadlines. About 2909 of its 3000 requests")
+	p.waitForText("#backlogs", "held, 2,909 late")
+	p.waitForText("#streams", "12 h")
+	p.requireNoOverflowOnLaptopAndPhone()
+
+	cluster.cell.electLeader(-1)
+	p.waitForText("#backlogs", "cell down")
 }

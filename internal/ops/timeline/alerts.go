@@ -24,9 +24,11 @@ type Alert struct {
 type CellReading struct {
 	// Status is nil if the leader did not answer. Members then holds the log nodes' own
 	// answers, and Intervals is from an earlier reading.
-	Status    *pb.CellStatus
-	Members   []*pb.MemberState
-	Intervals []*pb.Interval
+	Status  *pb.CellStatus
+	Members []*pb.MemberState
+	// LastStatus is the newest Status of this or an earlier reading, if any.
+	LastStatus *pb.CellStatus
+	Intervals  []*pb.Interval
 	// IsServing means that the leader grants credit to the gateway.
 	IsServing bool
 }
@@ -130,7 +132,10 @@ func findStageAlert(stage *pb.StageStatus, stalledSeconds int) *Alert {
 	case stage.Dispatcher == "":
 		return &Alert{"outage", fmt.Sprintf("Stage %s has no dispatcher", stage.Name),
 			"None of its shards answers. Its requests wait until the coordinator has replaced them."}
-	case stage.Held && stage.Workers > 0:
+	case stage.Held && stage.Workers == 0:
+		return &Alert{"outage", fmt.Sprintf("Stage %s is held and has no worker", stage.Name), fmt.Sprintf(
+			"New requests that need it are refused. Accepted ones wait for a worker and for `vireo stage release %s`.", stage.Name)}
+	case stage.Held:
 		return &Alert{"warning", fmt.Sprintf("Stage %s is held", stage.Name),
 			fmt.Sprintf("Its requests wait, and their deadlines run, until an operator runs `vireo stage release %s`.", stage.Name)}
 	case stalledSeconds > 0 && stage.Workers+stage.Running > 0:

@@ -80,12 +80,17 @@ func TestHungStageIsNotReportedAsAnOverload(t *testing.T) {
 	_, alerts = viewReading(newReading(8*time.Second, hang), "images")
 	require.Empty(t, alerts, "10 s is a usual run time of this stage")
 
-	chain, reading := newRoutedChain(), newReading(time.Millisecond, hang)
+	chain, reading := newRoutedChain(), newReading(time.Millisecond, func(interval *pb.Interval) { hang(interval); interval.Stages[1].Held = true })
 	chain.Stages[1].Held, reading.Status.Stages[1].Held = true, true
 	view = NewView(chain, &pb.Token{Admin: true}, []CellReading{reading}, 70)
 	require.Len(t, view.Alerts, 1)
 	require.Equal(t, "warning: Stage ocr is held", view.Alerts[0].Severity+": "+view.Alerts[0].Title)
-	require.Equal(t, "stage ocr completed no batch for 10 s, and is held", view.Streams[0].Causes[0].Reason)
+	require.Equal(t, "stage ocr was held for 10 of these seconds", view.Streams[0].Causes[0].Reason)
+
+	chain.Stages[1].Held, reading.Status.Stages[1].Held = false, false
+	view = NewView(chain, &pb.Token{Admin: true}, []CellReading{reading}, 70)
+	require.Empty(t, view.Alerts, "the hold has just ended")
+	require.Equal(t, "stage ocr was held for 10 of these seconds", view.Streams[0].Causes[0].Reason)
 }
 
 func TestRefusalOfABackgroundRequestNamesNoStage(t *testing.T) {

@@ -50,7 +50,20 @@ func (o Overrun) describe() string {
 	if o.Name == "" {
 		return "A stream of another team was above its reservation"
 	}
-	return fmt.Sprintf("Stream %s was above its reservation: it offered %.0f requests/s and has reserved %.0f", o.Name, o.OfferedRate, o.ReservedRate)
+	return fmt.Sprintf("Stream %s was above its reservation: it offered %s requests/s and has reserved %s", o.Name, formatRate(o.OfferedRate), formatRate(o.ReservedRate))
+}
+
+// formatRate keeps at least two significant digits.
+func formatRate(rate float64) string {
+	if rate >= 10 {
+		return fmt.Sprintf("%.0f", rate)
+	}
+	return fmt.Sprintf("%.2g", rate)
+}
+
+// dependsOnLoad reports whether traffic above a reservation can contribute to c.
+func (c Cause) dependsOnLoad() bool {
+	return c.Answer == "late" || slices.Contains([]string{pb.CodeOverloaded, pb.CodeRateLimited, pb.CodeDeadlineInfeasible, pb.CodeDeadlineExceeded, pb.CodeStorageFull}, c.Code)
 }
 
 // listOverruns returns the largest overruns first.
@@ -126,6 +139,9 @@ func (d diagnosis) findLatenessCause(stream int) Cause {
 	stages, largest := compareStages(late, onTime, d.windowStages, d.baselineStages)
 	cause := Cause{Answer: "late", Count: late.Count}
 	location := "outside the stages (commits, the network, lost attempts or a failover)"
+	if backlog := compareBacklogTimes(late, onTime); backlog.getIncrease() > largest.getIncrease() {
+		largest, location = backlog, "in the stream's backlog"
+	}
 	for _, stage := range stages {
 		name := stage.Affected.Name
 		if stage.QueueMs.getIncrease() > largest.getIncrease() {
@@ -145,23 +161,32 @@ func (d diagnosis) findLatenessCause(stream int) Cause {
 	return cause
 }
 
-// compareStages returns the requests' mean times at each stage, and outside the stages.
+func compareBacklogTimes(late, onTime *pb.RequestSums) Comparison {
+	return Comparison{divide(late.GetBacklogUs(), late.GetCount()) / 1000, divide(onTime.GetBacklogUs(), onTime.GetCount()) / 1000}
+}
+
+// compareStages returns the requests' mean times at each stage, and outside the stages and the backlog. A normal time
+// is that of on-time requests which enter the stage as often as the late ones.
 func compareStages(late, onTime *pb.RequestSums, affected, normal []StageSummary) (stages []StageComparison, outside Comparison) {
 	compare := func(lateUs, onTimeUs uint64) Comparison {
 		return Comparison{divide(lateUs, late.GetCount()) / 1000, divide(onTimeUs, onTime.GetCount()) / 1000}
 	}
-	compareStage := func(lateUs, onTimeUs []uint64, stage int) Comparison {
-		return compare(grow(lateUs, stage+1)[stage], grow(onTimeUs, stage+1)[stage])
+	compareStage := func(lateValues, onTimeValues []uint64, stage int) Comparison {
+		return compare(grow(lateValues, stage+1)[stage], grow(onTimeValues, stage+1)[stage])
 	}
-	outside = compare(late.GetLatencyUs(), onTime.GetLatencyUs())
+	outside = compare(late.GetLatencyUs()-late.GetBacklogUs(), onTime.GetLatencyUs()-onTime.GetBacklogUs())
 	for index := range affected {
 		stage := StageComparison{
 			QueueMs: compareStage(late.GetQueueUs(), onTime.GetQueueUs(), index), RunMs: compareStage(late.GetRunUs(), onTime.GetRunUs(), index),
 			Affected: affected[index], Normal: normal[index],
 		}
-		stages = append(stages, stage)
 		outside.Affected = max(outside.Affected-stage.QueueMs.Affected-stage.RunMs.Affected, 0)
 		outside.Normal = max(outside.Normal-stage.QueueMs.Normal-stage.RunMs.Normal, 0)
+		if entered := compareStage(late.GetEnteredCounts(), onTime.GetEnteredCounts(), index); entered.Affected > 0 && entered.Normal > 0 {
+			stage.QueueMs.Normal *= entered.Affected / entered.Normal
+			stage.RunMs.Normal *= entered.Affected / entered.Normal
+		}
+		stages = append(stages, stage)
 	}
 	return stages, outside
 }
@@ -186,11 +211,11 @@ func (d diagnosis) findRefusalCause(stream int, code string) (stage, reason stri
 	}
 	dependsOnStages := code == pb.CodeOverloaded || code == pb.CodeUnavailable || code == pb.CodeDeadlineInfeasible
 	for _, index := range listRoute(d.chain, stream) {
-		if name, seconds := d.windowStages[index].Name, d.stalls[index].longestSeconds; dependsOnStages && seconds > 0 {
-			if d.chain.Stages[index].Held {
-				return name, fmt.Sprintf("stage %s completed no batch for %d s, and is held", name, seconds)
-			}
-			return name, fmt.Sprintf("stage %s completed no batch for %d s, so its handler hangs or fails", name, seconds)
+		name, stalledSeconds, heldSeconds := d.windowStages[index].Name, d.stalls[index].longestSeconds, d.window.heldSeconds[index]
+		if dependsOnStages && heldSeconds > stalledSeconds {
+			return name, fmt.Sprintf("stage %s was held for %d of these seconds", name, heldSeconds)
+		} else if dependsOnStages && stalledSeconds > 0 {
+			return name, fmt.Sprintf("stage %s completed no batch for %d s, so its handler hangs or fails", name, stalledSeconds)
 		}
 	}
 	switch code {
@@ -222,7 +247,7 @@ func (d diagnosis) findRefusalCause(stream int, code string) (stage, reason stri
 
 // findOverloadCause names one stage, although refused requests raise the desired replicas of all.
 func (d diagnosis) findOverloadCause(stream int) (stage, reason string) {
-	reason = fmt.Sprintf("the stream offered %.0f requests/s with %.0f reserved", d.window.getOfferedRate(stream), d.chain.Streams[stream].ReservedRate)
+	reason = fmt.Sprintf("the stream offered %s requests/s with %s reserved", formatRate(d.window.getOfferedRate(stream)), formatRate(d.chain.Streams[stream].ReservedRate))
 	ids, maxUtilization := listRoute(d.chain, stream), 0.0
 	for _, id := range ids {
 		maxUtilization = max(maxUtilization, d.windowStages[id].Utilization)

@@ -35,6 +35,8 @@ type Explanation struct {
 	Findings        []string          `json:"findings"`
 	Refusals        map[string]uint64 `json:"refusals"`
 	Stages          []StageComparison `json:"stages"`
+	// Backlog is the time that background requests waited on disk.
+	Backlog Comparison `json:"backlog_ms,omitzero"`
 	// OutsideStages is latency that no stage accounts for: commits, the network,
 	// lost attempts and failover.
 	OutsideStages Comparison   `json:"outside_stages_ms"`
@@ -96,12 +98,15 @@ func (h History) Explain(stream int, fromSecond, toSecond int64) Explanation {
 	late, onTime := d.selectRequests(stream)
 	e.Stages, e.OutsideStages = compareStages(late, onTime, affected.summarizeStages(chain), normal.summarizeStages(chain))
 	e.Stages = selectStages(e.Stages, listShownStages(chain, func(id int) bool { return affected.stages[id].Items+affected.stages[id].Queued > 0 }))
+	e.Backlog = compareBacklogTimes(late, onTime)
 	e.Competitors = h.findCompetitors(stream, affected, normal)
 	for _, cause := range e.Causes {
 		e.addFinding("%s.", cause.describe())
 	}
 	e.explainLateRequests(late, onTime)
-	e.explainLoad(h.listOverruns(affected))
+	if slices.ContainsFunc(e.Causes, Cause.dependsOnLoad) {
+		e.explainLoad(h.listOverruns(affected))
+	}
 	h.explainHeldWorkers(&e, stream)
 	for _, stage := range e.Stages {
 		for _, change := range listStageChanges(stage.Affected, stage.Normal) {
@@ -179,8 +184,8 @@ func (e *Explanation) explainLateRequests(late, onTime *pb.RequestSums) {
 
 func (e *Explanation) explainLoad(overruns []Overrun) {
 	for _, other := range e.Competitors {
-		e.addFinding("Stream %s competed: it offered %.0f requests/s (normally %.0f, reserved %.0f) and occupied %.1f workers (normally %.1f).",
-			other.Name, other.OfferedRate.Affected, other.OfferedRate.Normal, other.ReservedRate, other.Workers.Affected, other.Workers.Normal)
+		e.addFinding("Stream %s competed: it offered %s requests/s (normally %s, reserved %s) and occupied %.1f workers (normally %.1f).",
+			other.Name, formatRate(other.OfferedRate.Affected), formatRate(other.OfferedRate.Normal), formatRate(other.ReservedRate), other.Workers.Affected, other.Workers.Normal)
 	}
 	for _, overrun := range overruns {
 		if !slices.ContainsFunc(e.Competitors, func(other Competitor) bool { return other.Name == overrun.Name }) {

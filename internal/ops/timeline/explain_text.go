@@ -66,6 +66,9 @@ func (e *Explanation) writeStages(table io.Writer) {
 			affected.DesiredReplicas, normal.DesiredReplicas, affected.Queued, normal.Queued, affected.BatchSize, normal.BatchSize,
 			100*affected.PredictionError, 100*normal.PredictionError)
 	}
+	if e.Backlog != (Comparison{}) {
+		fmt.Fprintf(table, "in the backlog\t%s\n", e.formatRequestTime(e.Backlog))
+	}
 	fmt.Fprintf(table, "outside the stages\t%s\n", e.formatRequestTime(e.OutsideStages))
 }
 

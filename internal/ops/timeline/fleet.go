@@ -12,13 +12,13 @@ import (
 )
 
 // The values of NodeView.State, in the order of Fleet.Nodes.
-const stateMissing, stateSlow, statePresent = "missing", "slow", "present"
+const stateMissing, stateUnknown, stateSlow, statePresent = "missing", "unknown", "slow", "present"
 
 const roleSpare = "spare"
 
 // Fleet describes the processes of a cluster.
 type Fleet struct {
-	// Nodes has the missing ones first, and then the slow ones.
+	// Nodes has the missing ones first, then those that only a cell without a leader knows, and then the slow ones.
 	Nodes []NodeView `json:"nodes,omitempty"`
 	// IsIncomplete means that some cell has not answered, so nodes may be absent.
 	IsIncomplete bool `json:"nodes_incomplete,omitempty"`
@@ -46,17 +46,18 @@ type NodeView struct {
 type NodeGroup struct {
 	// Name is empty for the nodes without a zone.
 	Name string `json:"name"`
-	// CountByRole and Slots omit the missing nodes.
+	// CountByRole and Slots omit the missing and the unknown nodes.
 	CountByRole  map[string]int `json:"roles"`
 	Slots        uint32         `json:"slots"`
 	MissingCount int            `json:"missing"`
+	UnknownCount int            `json:"unknown,omitempty"`
 	SlowCount    int            `json:"slow"`
 }
 
-func newFleet(cells []*pb.CellStatus, cellCount int) Fleet {
-	fleet := Fleet{IsIncomplete: len(cells) < cellCount}
+func newFleet(cells []*pb.CellStatus, isComplete bool) Fleet {
+	fleet := Fleet{IsIncomplete: !isComplete}
 	fleet.Nodes = slices.Concat(listNodeViews(cells), listSpareViews(cells))
-	stateOrder := []string{stateMissing, stateSlow, statePresent}
+	stateOrder := []string{stateMissing, stateUnknown, stateSlow, statePresent}
 	slices.SortStableFunc(fleet.Nodes, func(a, b NodeView) int {
 		return cmp.Or(slices.Index(stateOrder, a.State)-slices.Index(stateOrder, b.State), cmp.Compare(a.Role, b.Role))
 	})
@@ -82,6 +83,8 @@ func listNodeViews(cells []*pb.CellStatus) (views []NodeView) {
 		view := NodeView{Name: node.Name, Role: node.Role, State: statePresent, Zone: cmp.Or(node.Zone, zones[node.Name]), Slots: node.Slots, Stages: node.Stages}
 		if node.State == pb.NodeStatus_STATE_MISSING {
 			view.State, view.MissingSince = stateMissing, node.SinceUnixS
+		} else if node.State == pb.NodeStatus_STATE_UNSPECIFIED {
+			view.State = stateUnknown
 		} else if isSlow[node.Name] {
 			view.State = stateSlow
 		}
@@ -128,9 +131,12 @@ func groupNodes(nodes []NodeView, getName func(NodeView) string) []NodeGroup {
 		if !exists {
 			group = NodeGroup{Name: getName(node), CountByRole: map[string]int{}}
 		}
-		if node.State == stateMissing {
+		switch node.State {
+		case stateMissing:
 			group.MissingCount++
-		} else {
+		case stateUnknown:
+			group.UnknownCount++
+		default:
 			group.CountByRole[node.Role]++
 			group.Slots += node.Slots
 		}

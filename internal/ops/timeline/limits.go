@@ -24,20 +24,42 @@ type BacklogView struct {
 	Rate         float64 `json:"rate"`
 	// RemainingSeconds is 0 without an estimate.
 	RemainingSeconds float64 `json:"remaining_s,omitempty"`
+	// LateCount is as in pb.Backlog.
+	LateCount uint64 `json:"late_count,omitempty"`
+	// State is "paused", "held", "cell down" or empty. The counts of a cell that is down are its last ones, if any.
+	State string `json:"state,omitempty"`
 }
 
-// listBacklogs returns the largest first, and nothing unless every cell has answered.
-func (h History) listBacklogs(cells []*pb.CellStatus) (backlogs []BacklogView) {
+// listBacklogs returns the largest first. isComplete is false if some of cells are not current.
+func (h History) listBacklogs(cells []*pb.CellStatus, isComplete bool) (backlogs []BacklogView) {
 	for index, stream := range h.Chain.Streams {
-		hasBacklog := slices.ContainsFunc(cells, func(cell *pb.CellStatus) bool { return getStreamStatus(cell, index).GetBacklog() != nil })
-		if !hasBacklog || !h.IsVisible(index) || len(cells) < h.CellCount {
+		sum := pb.SumBacklogs(cells, stream.Name)
+		if sum == nil || !h.IsVisible(index) {
 			continue
 		}
-		sum := pb.SumBacklogs(cells, stream.Name)
-		backlogs = append(backlogs, BacklogView{stream.Name, sum.GetCount(), sum.GetWaitingBytes(), sum.GetRate(), float64(sum.GetEstimatedRemainingUs()) / 1e6})
+		backlog := BacklogView{stream.Name, sum.Count, sum.WaitingBytes, sum.Rate, float64(sum.EstimatedRemainingUs) / 1e6, sum.LateCount, ""}
+		switch {
+		case !isComplete:
+			backlog.State, backlog.RemainingSeconds = "cell down", 0
+		case stream.IsPaused():
+			backlog.State = "paused"
+		case slices.ContainsFunc(listRoute(h.Chain, index), func(id int) bool { return h.Chain.Stages[id].Held }):
+			backlog.State = "held"
+		}
+		backlogs = append(backlogs, backlog)
 	}
 	slices.SortStableFunc(backlogs, func(a, b BacklogView) int { return cmp.Compare(b.Count, a.Count) })
 	return backlogs
+}
+
+func listBacklogAlerts(backlogs []BacklogView) (alerts []Alert) {
+	for _, backlog := range backlogs {
+		if divide(backlog.LateCount, backlog.Count) > maxMissShare {
+			alerts = append(alerts, Alert{"warning", fmt.Sprintf("The backlog of %s is behind its deadlines", backlog.Stream), fmt.Sprintf(
+				"About %d of its %d requests are overdue, or will be at the present rate.", backlog.LateCount, backlog.Count)})
+		}
+	}
+	return alerts
 }
 
 // getStreamStatus returns nil if the cell's chain lacks the stream at index.
@@ -88,7 +110,7 @@ func describeStreamLimits(cells []*pb.CellStatus, stream int) (reasons []string)
 		reasons = append(reasons, fmt.Sprintf("its reservation has shrunk to %d%%, because the reserved traffic exceeds the capacity", int(100*(1-shortfall))))
 	}
 	if latenessRate > 0 {
-		reasons = append(reasons, fmt.Sprintf("it is limited to %.0f/s in %s, because its accepted requests keep ending late", latenessRate, joinNames(lateCells, maxTitleNames)))
+		reasons = append(reasons, fmt.Sprintf("it is limited to %s/s in %s, because its accepted requests keep ending late", formatRate(latenessRate), joinNames(lateCells, maxTitleNames)))
 	}
 	if blockedStage != "" {
 		reasons = append(reasons, "its hanging or crashing documents have used up its share of stage "+blockedStage)

@@ -26,7 +26,7 @@ func ListExpectedNodes(cells []*pb.CellStatus) (nodes []*pb.NodeStatus) {
 			key := nodeKey{node.Role, node.Name}
 			if index, exists := indexByNode[key]; !exists {
 				indexByNode[key], nodes = len(nodes), append(nodes, node)
-			} else if nodes[index].State == pb.NodeStatus_STATE_MISSING {
+			} else if nodes[index].State == pb.NodeStatus_STATE_MISSING && node.State != pb.NodeStatus_STATE_UNSPECIFIED {
 				nodes[index] = node
 			}
 		}
@@ -48,7 +48,7 @@ func formatAge(seconds int64) string {
 
 // findMissingNodes returns nil if no node is missing.
 func findMissingNodes(cells []CellReading, toSecond int64) *Alert {
-	missing := slices.DeleteFunc(ListExpectedNodes(listStatuses(cells)), func(node *pb.NodeStatus) bool { return node.State != pb.NodeStatus_STATE_MISSING })
+	missing := slices.DeleteFunc(ListExpectedNodes(listKnownStatuses(cells)), func(node *pb.NodeStatus) bool { return node.State != pb.NodeStatus_STATE_MISSING })
 	if len(missing) == 0 {
 		return nil
 	}

@@ -30,6 +30,8 @@ type Completion struct {
 	SizeBytes         int64
 	Type              string
 	Latency, Deadline time.Duration
+	// BacklogTime is the part of Latency that a background request waited on disk.
+	BacklogTime time.Duration
 	// IsLate can hold with a Latency below Deadline, after an outage of which only the least duration is known.
 	IsLate bool
 	// Timings is indexed by the stage IDs in Route.
@@ -101,12 +103,16 @@ func (r *Recorder) RecordCompletion(completion Completion) {
 	sums.Count++
 	sums.SizeBytes += uint64(completion.SizeBytes)
 	sums.LatencyUs += uint64(latency.Microseconds())
-	sums.QueueUs, sums.RunUs = grow(sums.QueueUs, len(timings)), grow(sums.RunUs, len(timings))
+	sums.BacklogUs += uint64(min(max(completion.BacklogTime, 0), latency).Microseconds())
+	sums.QueueUs, sums.RunUs, sums.EnteredCounts = grow(sums.QueueUs, len(timings)), grow(sums.RunUs, len(timings)), grow(sums.EnteredCounts, len(timings))
 	for stage := range timings {
 		timing := &timings[stage]
 		sums.QueueUs[stage] += uint64(timing.QueueUs)
 		sums.RunUs[stage] += uint64(timing.RunUs)
 		sums.Retries += uint64(max(timing.Attempts, 1) - 1)
+		if !timing.IsSkipped() {
+			sums.EnteredCounts[stage]++
+		}
 	}
 }
 
@@ -148,7 +154,7 @@ func (r *Recorder) CloseInterval(unixSecond int64, stages []*pb.StageStatus) *pb
 			QueueUs: uint64(max(stage.QueueUs-previous.GetQueueUs(), 0)), RunUs: uint64(max(stage.RunUs-previous.GetRunUs(), 0)),
 			BudgetUs:               uint64(max(stage.BudgetUs-previous.GetBudgetUs(), 0)),
 			PredictionErrorPercent: SumPredictionErrors(stage) - SumPredictionErrors(previous), GuestWorkers: uint64(stage.GuestWorkers),
-			WorkerShare: stage.WorkerShare,
+			WorkerShare: stage.WorkerShare, Held: stage.Held,
 		})
 	}
 	clear(r.streams)

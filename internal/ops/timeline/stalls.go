@@ -7,7 +7,7 @@ import (
 	pb "example.com/vireo/api/vireov1"
 )
 
-// A stage is hung once it has had workers and requests, but completed no batch, for
+// A stage is hung once it has had workers, requests and no hold, but completed no batch, for
 // minStallSeconds and for stallRunTimes times its mean run time.
 const (
 	minStallSeconds = 3
@@ -33,7 +33,7 @@ func (d diagnosis) findStalls(intervals []*pb.Interval, fromSecond int64) []stal
 			for id, stage := range stages {
 				idle[id]++
 				// A batch that times out adds no busy time. Overdue workers are not counted, but their requests are.
-				if stage.BusyUs > 0 || stage.Running == 0 && (stage.Queued == 0 || stage.Workers == 0) {
+				if stage.Held || stage.BusyUs > 0 || stage.Running == 0 && (stage.Queued == 0 || stage.Workers == 0) {
 					idle[id] = 0
 				}
 				longestSeconds[id] = max(longestSeconds[id], idle[id])

@@ -18,11 +18,13 @@ type total struct {
 	stages      []*pb.StageInterval
 	// hadNoWorker is true for the stages that had no worker in some second.
 	hadNoWorker []bool
+	// heldSeconds is by stage.
+	heldSeconds []int
 }
 
 // sumIntervals adds intervals, which are in order of time.
 func sumIntervals(chain *pb.Chain, intervals []*pb.Interval) total {
-	sum := total{stages: newStageSums(len(chain.Stages)), hadNoWorker: make([]bool, len(chain.Stages))}
+	sum := total{stages: newStageSums(len(chain.Stages)), hadNoWorker: make([]bool, len(chain.Stages)), heldSeconds: make([]int, len(chain.Stages))}
 	for range chain.Streams {
 		sum.streams = append(sum.streams, &pb.StreamInterval{})
 	}
@@ -39,6 +41,9 @@ func sumIntervals(chain *pb.Chain, intervals []*pb.Interval) total {
 		for index, stage := range stages {
 			addStage(sum.stages[index], stage)
 			sum.hadNoWorker[index] = sum.hadNoWorker[index] || stage.Workers == 0
+			if stage.Held {
+				sum.heldSeconds[index]++
+			}
 		}
 		if stages != nil {
 			sum.sampleCount++
@@ -176,6 +181,8 @@ func addRequests(sum, requests *pb.RequestSums) *pb.RequestSums {
 	sum.SizeBytes += requests.GetSizeBytes()
 	sum.LatencyUs += requests.GetLatencyUs()
 	sum.Retries += requests.GetRetries()
+	sum.BacklogUs += requests.GetBacklogUs()
+	sum.EnteredCounts = addElements(sum.EnteredCounts, requests.GetEnteredCounts())
 	sum.QueueUs, sum.RunUs = addElements(sum.QueueUs, requests.GetQueueUs()), addElements(sum.RunUs, requests.GetRunUs())
 	return sum
 }
@@ -201,6 +208,7 @@ func addStage(sum, stage *pb.StageInterval) {
 	sum.QueueUs += stage.QueueUs
 	sum.RunUs += stage.RunUs
 	sum.BudgetUs += stage.BudgetUs
+	sum.Held = sum.Held || stage.Held
 }
 
 // Counts holds the numbers of requests by their answer.

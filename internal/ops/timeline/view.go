@@ -32,7 +32,7 @@ type View struct {
 	Alerts         []Alert      `json:"alerts"`
 	// Streams is ordered by CompareWorstFirst, and then as in the chain.
 	Streams []StreamView `json:"streams"`
-	// Overruns is empty unless a stream is below its target.
+	// Overruns is empty unless a stream is below its target for a cause that depends on the load.
 	Overruns []Overrun   `json:"overruns"`
 	Stages   []StageView `json:"stages"`
 	// Machines has a sentence for each set of stages that share workers.
@@ -93,7 +93,8 @@ type StreamSummary struct {
 
 // StageView is the row of a stage.
 type StageView struct {
-	Name string `json:"name"`
+	Name   string `json:"name"`
+	IsHeld bool   `json:"held,omitempty"`
 	// Live is nil if no leader answers, and Recent if no coordinator has a recent record.
 	Live   *StageState   `json:"live,omitempty"`
 	Recent *StageSummary `json:"recent,omitempty"`
@@ -140,12 +141,13 @@ func NewView(chain *pb.Chain, token *pb.Token, cells []CellReading, toSecond int
 	stageAlerts, outageStages := h.listStageAlerts(d, stages)
 	view.Alerts, isCurrent = listAlerts(chain, cells, stageAlerts, toSecond)
 	view.Streams = h.listStreams(d, isCurrent && d.window.secondCount > 0)
-	view.Fleet, view.Backlogs = newFleet(listStatuses(cells), len(cells)), h.listBacklogs(listStatuses(cells))
-	view.Alerts = append(view.Alerts, view.listSlowAlerts()...)
+	knownStatuses, isComplete := listKnownStatuses(cells), len(listStatuses(cells)) == len(cells)
+	view.Fleet, view.Backlogs = newFleet(knownStatuses, isComplete), h.listBacklogs(knownStatuses, isComplete)
+	view.Alerts = append(append(view.Alerts, listBacklogAlerts(view.Backlogs)...), view.listSlowAlerts()...)
 	if isCurrent {
 		view.Limits = h.listLimits(d, listStatuses(cells))
 	}
-	if len(view.Streams) > 0 && view.Streams[0].IsBelowTarget {
+	if slices.ContainsFunc(view.Streams, func(stream StreamView) bool { return slices.ContainsFunc(stream.Causes, Cause.dependsOnLoad) }) {
 		view.Overruns = h.listOverruns(d.window)
 	}
 	view.Stages, view.Machines = d.listStages(stages, view.Streams), DescribeMachines(listStatuses(cells))
@@ -266,7 +268,7 @@ func (d diagnosis) listStages(statuses []*pb.StageStatus, streams []StreamView) 
 		}
 	}
 	for index, config := range d.chain.Stages {
-		stage := StageView{Name: config.Name}
+		stage := StageView{Name: config.Name, IsHeld: config.Held}
 		if index < len(statuses) {
 			status := statuses[index]
 			stage.Live = &StageState{status.Dispatcher, DescribeShards(status), status.Workers, status.WorkerShare, status.DesiredReplicas, status.Queued}

@@ -45,6 +45,9 @@ func (p *Plan) BuildPage() report.Page {
 		Heading:    "Simulation of " + subject + p.describeSpares(" without spares"),
 		Paragraphs: append([]string{"The rest of this page shows the worst simulated run."}, run.Summary...),
 	}
+	if coreCount := p.Machines * p.MachineCores; coreCount > p.Replicas {
+		introduction.Paragraphs = slices.Insert(introduction.Paragraphs, 1, fmt.Sprintf("Whole machines round the %d replicas up to %d cores.", p.Replicas, coreCount))
+	}
 	for _, section := range run.Sections {
 		for index := range section.Tables {
 			section.Tables[index].Caption += p.describeSpares(" Spare replicas were not simulated.")

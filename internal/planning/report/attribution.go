@@ -5,6 +5,7 @@ import (
 	"maps"
 	"slices"
 	"sort"
+	"strings"
 	"time"
 
 	"example.com/vireo/internal/planning/workload"
@@ -50,7 +51,7 @@ func (s faultScope) contains(group missGroup) bool {
 func listPlannedFaults(w *workload.Workload) (faults []Fault) {
 	for _, fault := range w.Faults {
 		if fault.AtSeconds < w.DurationSeconds {
-			faults = append(faults, Fault{Seconds: fault.AtSeconds, ForSeconds: fault.ForSeconds, Kind: fault.Kind, Target: fault.Target})
+			faults = append(faults, NewFault(&fault, fault.AtSeconds))
 		}
 	}
 	return faults
@@ -79,7 +80,7 @@ func (c *Collector) recordMiss(result Result) {
 }
 
 // attributeMisses sets r.Faults and r.WithoutFault from r.Timeline.
-func (m missLog) attributeMisses(r *Report) {
+func (m missLog) attributeMisses(r *Report, events []workload.Event) {
 	if len(m.faults) == 0 {
 		return
 	}
@@ -98,6 +99,7 @@ func (m missLog) attributeMisses(r *Report) {
 		if sumCounts(timeline[faultStep:]).Offered > 0 && scope.endStep-faultStep >= stepsPerSecond {
 			fault.OnTimeAgainMs = findRecoveryMs(timeline, fault.Seconds)
 		}
+		fault.EventMisses = countEventMisses(r, timeline, events)
 		fault.SharedMisses, fault.SharedWith = m.countSharedMisses(scopes, index)
 	}
 	r.WithoutFault = new(measureImpact(m.selectMisses(r.Timeline, func(group missGroup) bool {
@@ -110,6 +112,9 @@ func (m missLog) findScope(r *Report, index int) faultScope {
 	undoStep := r.findStep(fault.Seconds + fault.ForSeconds + fault.RejoinMs/1000)
 	scope := faultScope{index: index, endStep: r.findSettledStep(undoStep), successorIndex: len(m.faults)}
 	if fault.ForSeconds == 0 {
+		if role, _, _ := strings.Cut(fault.Target, ":"); role == workload.TargetWorker || role == workload.TargetZone {
+			scope.endStep = len(r.Timeline) // any later burst can need those workers
+		}
 		return scope // its harm can follow a timeout, so one second on time proves no recovery
 	}
 	for later := index + 1; later < len(m.faults); later++ {
@@ -152,6 +157,18 @@ func (m missLog) selectMisses(timeline []TimelineEntry, isSelected func(missGrou
 		}
 	}
 	return selected
+}
+
+// countEventMisses returns the misses of timeline that were sent during one of events.
+func countEventMisses(r *Report, timeline []TimelineEntry, events []workload.Event) (count int64) {
+	for step, entry := range timeline {
+		if slices.ContainsFunc(events, func(event workload.Event) bool {
+			return step >= r.findStep(event.AtSeconds) && (event.ForSeconds == 0 || step <= r.findStep(event.AtSeconds+event.ForSeconds))
+		}) {
+			count += entry.countMisses()
+		}
+	}
+	return count
 }
 
 // countSharedMisses returns how many misses of scopes[index] are in another scope too, and the numbers of those faults.

@@ -1,11 +1,14 @@
 package report
 
 import (
+	"slices"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"example.com/vireo/internal/planning/workload"
 )
 
 // harm gives a verdict to the requests that are sent in [fromMs, toMs).
@@ -48,6 +51,7 @@ func TestMissCountsForEachFaultThatCanHaveCausedIt(t *testing.T) {
 		"refused before the fault":         {second, []Fault{{Seconds: 16.05}}, []harm{{16_000, 16_100, Refused, 0}}, []int64{5, 0, 5}},
 		"no answer":                        {second, []Fault{{Seconds: 16}}, []harm{{15_000, 15_500, Unknown, 0}, {15_500, 16_000, Failed, 0}}, []int64{100, 0, 0}},
 		"long after the recovery":          {second, []Fault{{Seconds: 4}}, []harm{{20_000, 21_000, Refused, 0}}, []int64{0, 0, 100}},
+		"long after a loss of workers":     {second, []Fault{{Seconds: 4, Target: "worker:ocr"}}, []harm{{20_000, 21_000, Refused, 0}}, []int64{100, 0, 0}},
 		"soon after a recovery": {
 			second, []Fault{{Seconds: 4, ForSeconds: 2}, {Seconds: 8}}, []harm{{4000, 5000, Refused, 0}, {7500, 9000, Late, never}}, []int64{100, 0, 150, 0, 0},
 		},
@@ -88,5 +92,20 @@ func TestFaultTableShowsAndExplainsEveryColumn(t *testing.T) {
 		"1. kill leader 4.0 s 1 s 500 ms 0.00% 100 100 with #2 never 700 ms", "no fault 80.00% 20", `"accepts resume" is the time`, `"rejoined" is the time`,
 	} {
 		require.Contains(t, strings.Join(strings.Fields(text.String()), " "), expected)
+	}
+}
+
+func TestFaultTableNamesParametersAndTheMissesDuringEvents(t *testing.T) {
+	collector := NewCollector(&workload.Workload{
+		DurationSeconds: 60, Streams: []workload.Stream{{DeadlineMs: 1000}}, Events: []workload.Event{{Window: workload.Window{AtSeconds: 20, ForSeconds: 5}}},
+		Faults: []workload.Fault{{Kind: workload.FaultKill, Target: workload.TargetFollower, Count: 2, Window: workload.Window{AtSeconds: 5, ForSeconds: 25}}},
+	})
+	for _, sentAt := range []time.Duration{6 * time.Second, 21 * time.Second, 22 * time.Second} {
+		collector.Record(Result{At: sentAt, Verdict: Refused})
+	}
+	rows := collector.BuildReport("", nil).listFaultRows()
+	for heading, expected := range map[string]string{"parameters": "count 2", "misses": "3", "during events": "2"} {
+		require.Contains(t, rows[0], heading)
+		require.Equal(t, expected, rows[1][slices.Index(rows[0], heading)])
 	}
 }

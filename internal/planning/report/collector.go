@@ -167,7 +167,7 @@ func (c *Collector) BuildReport(policy string, fleet workload.Fleet) *Report {
 	}
 	report.OnTimeLargestPercent = c.computeOnTimeShareBetween(0.99, 1)
 	report.Timeline = c.buildTimeline()
-	c.misses.attributeMisses(report)
+	c.misses.attributeMisses(report, c.workload.Events)
 	report.Holds = report.Offered > 0 && report.FindWorstStream().OnTimeShare() >= RequiredOnTime &&
 		report.OnTimeLargestPercent >= RequiredOnTimeLargest
 	return report

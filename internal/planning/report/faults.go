@@ -21,6 +21,8 @@ type Fault struct {
 	ForSeconds float64            `json:"for_s,omitempty"`
 	Kind       workload.FaultKind `json:"kind"`
 	Target     string             `json:"target"`
+	// Parameters has the fault's count, factor, delay_ms and flap, as far as they are set.
+	Parameters string `json:"parameters,omitempty"`
 	// OnTimeAgainMs is the time from which on 99% of the newly sent requests were on time; see
 	// findRecoveryMs. It is null if no whole second with 99% followed.
 	OnTimeAgainMs *float64 `json:"on_time_again_ms"`
@@ -28,6 +30,8 @@ type Fault struct {
 	// SharedMisses of the Misses also count for other faults, whose numbers, from 1, are in SharedWith.
 	SharedMisses int64 `json:"shared_misses"`
 	SharedWith   []int `json:"shared_with,omitempty"`
+	// EventMisses of the Misses were sent during one of the workload's events.
+	EventMisses int64 `json:"event_misses,omitempty"`
 
 	// The remaining fields exist only for a real cluster.
 	Nodes []string `json:"nodes,omitempty"`
@@ -39,6 +43,24 @@ type Fault struct {
 	// RejoinMs is the time from the undo of a log node's fault until its cell
 	// confirmed that it could lose another member.
 	RejoinMs float64 `json:"rejoin_ms,omitempty"`
+}
+
+// NewFault returns the record of fault, which began at seconds.
+func NewFault(fault *workload.Fault, seconds float64) Fault {
+	var parameters []string
+	if fault.Count > 1 {
+		parameters = append(parameters, fmt.Sprint("count ", fault.Count))
+	}
+	if fault.Factor > 0 {
+		parameters = append(parameters, fmt.Sprint("factor ", fault.Factor))
+	}
+	if fault.DelayMs > 0 {
+		parameters = append(parameters, fmt.Sprint("delay_ms ", fault.DelayMs))
+	}
+	if fault.Flap != nil {
+		parameters = append(parameters, fmt.Sprintf("on %g s, off %g s", fault.Flap.OnSeconds, fault.Flap.OffSeconds))
+	}
+	return Fault{Seconds: seconds, ForSeconds: fault.ForSeconds, Kind: fault.Kind, Target: fault.Target, Parameters: strings.Join(parameters, ", ")}
 }
 
 // Impact describes some of a run's requests that were not on time.
@@ -135,9 +157,12 @@ func findRecoveryMs(timeline []TimelineEntry, faultSeconds float64) *float64 {
 
 // listFaultRows numbers the faults as listFaultMarkers does, and omits the columns that no fault has.
 func (r *Report) listFaultRows() [][]string {
-	rows := [][]string{{"fault", "at", "undone after", "99% on time again", "worst second", "misses", "shared", "accepts resume", "rejoined", "nodes"}}
+	rows := [][]string{{"fault", "parameters", "at", "undone after", "99% on time again", "worst second", "misses", "shared", "during events", "accepts resume", "rejoined", "nodes"}}
 	for index, fault := range r.Faults {
-		undo, recovery, resume, rejoin, nodes := "never", "never", "", "", ""
+		undo, recovery, events, resume, rejoin, nodes := "never", "never", "", "", "", ""
+		if fault.EventMisses > 0 {
+			events = fmt.Sprint(fault.EventMisses)
+		}
 		if fault.ForSeconds > 0 {
 			undo = fmt.Sprintf("%g s", fault.ForSeconds)
 		}
@@ -156,12 +181,12 @@ func (r *Report) listFaultRows() [][]string {
 			nodes = strconv.Itoa(len(fault.Nodes))
 		}
 		rows = append(rows, []string{
-			r.describeFault(index), fmt.Sprintf("%.1f s", fault.Seconds), undo, recovery,
-			FormatShare(fault.WorstSecond.OnTime), fmt.Sprint(fault.Misses), fault.describeSharedMisses(), resume, rejoin, nodes,
+			r.describeFault(index), fault.Parameters, fmt.Sprintf("%.1f s", fault.Seconds), undo, recovery,
+			FormatShare(fault.WorstSecond.OnTime), fmt.Sprint(fault.Misses), fault.describeSharedMisses(), events, resume, rejoin, nodes,
 		})
 	}
 	if other := r.WithoutFault; other != nil && other.Misses > 0 {
-		rows = append(rows, []string{"no fault", "", "", "", FormatShare(other.WorstSecond.OnTime), fmt.Sprint(other.Misses), "", "", "", ""})
+		rows = append(rows, []string{"no fault", "", "", "", "", FormatShare(other.WorstSecond.OnTime), fmt.Sprint(other.Misses), "", "", "", "", ""})
 	}
 	return removeEmptyColumns(rows)
 }
@@ -184,6 +209,7 @@ func explainFaultColumns(headings []string) (sentences []string) {
 		"worst second":      "the lowest on-time share of the requests sent in one second, counting only the row's misses",
 		"misses":            "the number of requests that were not on time, and were in flight at the fault or sent before its recovery",
 		"shared":            "the part of the misses that other faults can have caused too, and that counts in their rows as well",
+		"during events":     "the part of the misses that were sent during one of the workload's events, which can have caused them too",
 		"accepts resume":    "the time from the fault until each cell that lost its leader had accepted a new request",
 		"rejoined":          "the time from the undo until the log node had caught up, so that its cell could lose another",
 	}

@@ -126,7 +126,7 @@ func (r *Report) listStreamRows(limit int) [][]string {
 	streams := slices.SortedStableFunc(slices.Values(r.Streams), compareStreams)
 	for _, stream := range streams[:min(len(streams), limit)] {
 		rows = append(rows, append(formatCounts(stream.Name, stream.Counts),
-			formatRow(fmt.Sprint(stream.DeadlineMs), "%.0f|%.0f", stream.LatencyMs.P50, stream.LatencyMs.P99)...))
+			formatRow(strconv.FormatFloat(stream.DeadlineMs, 'f', -1, 64), "%.0f|%.0f", stream.LatencyMs.P50, stream.LatencyMs.P99)...))
 	}
 	return append(rows, formatCounts(fmt.Sprintf("all %d", len(streams)), r.Counts))
 }
@@ -135,7 +135,7 @@ func (r *Report) listStreamRows(limit int) [][]string {
 func (r *Report) listMeasurements() []string {
 	var lines []string
 	if total, ok := r.SumReplicaTime(); ok {
-		lines = append(lines, fmt.Sprintf("Replica time: %.1f items, %.1f setup, %.1f padding, %.1f stalls, %.1f idle.",
+		lines = append(lines, fmt.Sprintf("Replica time, in replicas: %.1f items, %.1f setup, %.1f padding, %.1f stalls, %.1f idle.",
 			total.Items, total.Setup, total.Padding, total.Stall, total.Idle))
 	}
 	for _, stream := range r.Streams {

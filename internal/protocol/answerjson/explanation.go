@@ -47,6 +47,9 @@ func (d *Document) writeOutcome(text io.Writer) {
 	if d.Error != nil {
 		fmt.Fprintf(text, "The error is %s: %q\n", d.Error.Code, d.Error.Message)
 	}
+	if d.Parts != nil && d.Parts.Failed > 0 {
+		fmt.Fprintf(text, "%d of %d parts failed.\n", d.Parts.Failed, d.Parts.Total)
+	}
 	if len(d.Stages) == 0 {
 		return
 	}
@@ -60,6 +63,8 @@ func (d *Document) writeOutcome(text io.Writer) {
 	fmt.Fprintf(text, "%s waited %s in queues and ran for %s.", subject, formatMilliseconds(queueMs), formatMilliseconds(runMs))
 	slowest := slices.MaxFunc(d.Stages, func(a, b Stage) int { return cmp.Compare(max(a.QueueMs, a.RunMs), max(b.QueueMs, b.RunMs)) })
 	switch {
+	case d.getErrorCode() == pb.CodeStageError && d.Parts == nil:
+		fmt.Fprintf(text, " It failed at stage %q.", d.Stages[len(d.Stages)-1].Name)
 	case slowest.QueueMs > slowest.RunMs && slowest.Attempts > 1:
 		fmt.Fprintf(text, " The longest part was %s at stage %q before attempt %d.", formatMilliseconds(slowest.QueueMs), slowest.Name, slowest.Attempts)
 	case slowest.QueueMs > slowest.RunMs:
@@ -68,7 +73,7 @@ func (d *Document) writeOutcome(text io.Writer) {
 		fmt.Fprintf(text, " The longest part was a run of %s at stage %q.", formatMilliseconds(slowest.RunMs), slowest.Name)
 	}
 	if d.CompletedLate && queueMs+runMs < d.DeadlineMs {
-		fmt.Fprint(text, " That is less than the deadline. The rest is not recorded: the network, commits, failed attempts, and work that a fault repeated.")
+		fmt.Fprint(text, " That is less than the deadline. The rest is not recorded: the wait in a background stream's backlog, the network, commits, failed attempts, and work that a fault repeated.")
 	}
 	fmt.Fprint(text, "\n\n")
 	table := tabwriter.NewWriter(text, 0, 0, 2, ' ', 0)

@@ -21,3 +21,11 @@ func TestExplanationSaysWhichTimesAFailureLacks(t *testing.T) {
 		require.Contains(t, document.FormatExplanation(), expected)
 	}
 }
+
+func TestExplanationCountsFailedPartsAndNamesTheFailedStage(t *testing.T) {
+	stages := []Stage{{Name: "ocr", RunMs: 900}, {Name: "index", RunMs: 1}}
+	split := &Document{Status: "succeeded", Outcome: &Outcome{DeadlineMs: 1000, Stages: stages, Parts: &PartCounts{Total: 3, Failed: 3}}}
+	require.Contains(t, split.FormatExplanation(), "3 of 3 parts failed")
+	failed := &Document{Status: "failed", Error: &Error{Code: "stage_error"}, Outcome: &Outcome{DeadlineMs: 1000, Stages: stages}}
+	require.Contains(t, failed.FormatExplanation(), `It failed at stage "index".`)
+}

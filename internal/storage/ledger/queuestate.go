@@ -15,8 +15,7 @@ import (
 // from then on. That entry repeats the accept, so applying it reads nothing. The state only counts the waiting requests.
 
 const (
-	// A group covers 1/2^dueStepBits of its deadline, or at least minCoarseStepUS, about 71 minutes, in a queue with many groups.
-	dueStepBits     = 5
+	// A group covers at least minCoarseStepUS, about 71 minutes, in a queue with many groups.
 	minCoarseStepUS = 1 << 32
 	// A queue with maxTypedGroups adds no group for a type, and one with maxFineGroups only coarse ones.
 	maxTypedGroups, maxFineGroups = 128, 512
@@ -85,8 +84,8 @@ func (q *queueState) listGroups() (groups []*wire.QueueGroup) {
 
 // listGroupKeys returns the groups that can count accept. Each includes the requests of the one before it.
 func listGroupKeys(accept *wire.Accept) [3]groupKey {
-	deadlineUS := int64(1) << (bits.Len64(uint64(max(accept.DeadlineUs, 1<<dueStepBits))) - 1)
-	stepUS := deadlineUS >> dueStepBits
+	deadlineUS := int64(1) << (bits.Len64(uint64(max(accept.DeadlineUs, 1<<wire.DueStepBits))) - 1)
+	stepUS := deadlineUS >> wire.DueStepBits
 	var stages route.Set
 	for _, id := range accept.Route {
 		stages |= 1 << id

@@ -47,6 +47,7 @@ function storeToken(token) {
   getElement("lookup").close();
   getElement("lookup-form").reset();
   getElement("lookup-text").replaceChildren();
+  for (const id of ["stream-filter", "node-filter"]) getElement(id).value = "";
   showStatus("", "");
 }
 

@@ -81,3 +81,8 @@ export function createRows(bodyId, key, cells, notes) {
   rows.forEach((row, index) => { row.dataset.key = `${index} ${key}`; });
   return rows;
 }
+
+export function formatDuration(seconds) {
+  const [unitSeconds, unit] = [[86400, "days"], [3600, "h"], [60, "min"]].find(([length]) => seconds >= 2 * length) ?? [1, "s"];
+  return `${formatNumber(Math.max(seconds / unitSeconds, 1))} ${unit}`;
+}

@@ -1,11 +1,11 @@
 // Renders the limited streams, the backlogs, the nodes, the zones and the partitions. A table without rows is hidden.
 
-import { createElement, createName, createRows, formatNumber, formatRate, formatTime, getElement, listUnbroken, renderChildren, sumValues } from "./elements.js";
+import { createElement, createName, createRows, formatDuration, formatNumber, formatRate, formatTime, getElement, listUnbroken, renderChildren, sumValues } from "./elements.js";
 
 const COLLAPSED_ROW_COUNT = 8;
 const INCOMPLETE_NOTE = "Incomplete, because a cell does not answer";
 const NAME_COLLATOR = new Intl.Collator("en", { numeric: true });
-const STATE_ORDER = ["missing", "slow", "present"];
+const STATE_ORDER = ["missing", "unknown", "slow", "present"];
 const ROLE_ORDER = ["worker", "dispatcher", "gateway", "log", "spare"];
 
 const createNumberCell = (value = 0, className = "") => createElement("td", value > 0 ? className : "muted", formatNumber(value));
@@ -22,20 +22,16 @@ function renderTable(id, items, createCells) {
   }
 }
 
-function formatDuration(seconds) {
-  const [unitSeconds, unit] = [[86400, "days"], [3600, "h"], [60, "min"]].find(([length]) => seconds >= 2 * length) ?? [1, "s"];
-  return `${formatNumber(Math.max(seconds / unitSeconds, 1))} ${unit}`;
-}
-
 function createLimitCells(limit) {
   return [limit.stream, [createNameCell(limit.stream), createElement("td", "", formatRate(limit.refused_rate)), createElement("td", "reason", limit.reasons.join("; "))]];
 }
 
 function createBacklogCells(backlog) {
-  const finish = backlog.remaining_s ? `in ${formatDuration(backlog.remaining_s)}` : backlog.count > 0 ? "unknown" : "–";
+  const finish = backlog.remaining_s ? `in ${formatDuration(backlog.remaining_s)}` : backlog.count > 0 ? backlog.state ?? "unknown" : "–";
   return [backlog.stream, [
     createNameCell(backlog.stream), createNumberCell(backlog.count),
-    ...[formatNumber(backlog.waiting_bytes / 2 ** 20, 1), formatRate(backlog.rate), finish].map((text) => createElement("td", "", text)),
+    ...[formatNumber(backlog.waiting_bytes / 2 ** 20, 1), formatRate(backlog.rate)].map((text) => createElement("td", "", text)),
+    createElement("td", backlog.late_count ? "bad" : "", backlog.late_count ? `${finish}, ${formatNumber(backlog.late_count)} late` : finish),
   ]];
 }
 
@@ -83,7 +79,9 @@ function renderNodes(view) {
 function createGroupCells(group, roles) {
   return [group.name, [
     createNameCell(group.name || "no zone"), ...roles.map((role) => createNumberCell(group.roles[role])),
-    createNumberCell(group.slots), createNumberCell(group.missing, "bad"), createNumberCell(group.slow, "bad"),
+    createNumberCell(group.slots),
+    group.unknown ? createElement("td", "bad", `${formatNumber(group.missing)}, and ${formatNumber(group.unknown)} unknown`) : createNumberCell(group.missing, "bad"),
+    createNumberCell(group.slow, "bad"),
   ]];
 }
 

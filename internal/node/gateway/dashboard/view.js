@@ -1,12 +1,13 @@
 // Renders the answer of /v1/overview. The gateway makes every judgement, and omits what it does not know.
 
 import { createDeadlineBar, createQueueSparkline, renderAnswerChart } from "./charts.js";
-import { ANSWER_KINDS, countAnswers, createElement, createName, createRows, formatNumber, formatPercent, formatRate, formatTime, getElement, listUnbroken, renderChildren, sumValues, updateChildren } from "./elements.js";
+import { ANSWER_KINDS, countAnswers, createElement, createName, createRows, formatDuration, formatNumber, formatPercent, formatRate, formatTime, getElement, listUnbroken, renderChildren, sumValues, updateChildren } from "./elements.js";
 import { renderTables } from "./tables.js";
 
 const UNKNOWN = "unknown";
 const COLLAPSED_STREAM_COUNT = 8;
 const MAX_LISTED_NAMES = 3;
+const MIN_ROUNDED_DEADLINE_MS = 600_000;
 
 // Node names have hyphens, at which a line must not break.
 const listWords = (text) => text.split(/(\S+-\S+)/).map((part, index) => index % 2 ? createElement("span", "unbroken", part) : part);
@@ -81,7 +82,7 @@ function createStreamRows(stream) {
     ...["late", "failed", "refused"].map((kind) => createCell(formatKnown(recent, () => formatNumber(recent[kind])), recent?.[kind] ? "" : "muted")),
     createCell(formatKnown(recent, () => formatRate(recent.offered_rate))),
     createCell(formatRate(stream.reserved_rate)),
-    createCell(formatNumber(stream.deadline_ms)),
+    createCell(stream.deadline_ms < MIN_ROUNDED_DEADLINE_MS ? formatNumber(stream.deadline_ms) : formatDuration(stream.deadline_ms / 1000)),
     createElement("td", "text muted", formatKnown(recent, () => recent.on_time + recent.late > 0 ? createDeadlineBar(recent) : "–")),
     createElement("td", "route muted", ...listUnbroken(stream.route, " › ")),
   ], (stream.causes ?? []).map(describeCause));
@@ -118,7 +119,7 @@ function createStageRows(view, stage, index) {
   // A mean over no batch is not 0.
   const createMeanCell = (format) => createCell(formatKnown(recent, () => recent.batch_size > 0 ? format() : "–"));
   return createRows("stages", stage.name, [
-    createElement("td", streamNames.length > 0 || stage.outage ? "name bad" : "name", createName(stage.name)),
+    createElement("td", streamNames.length > 0 || stage.outage ? "name bad" : "name", createName(stage.name), stage.held ? " (held)" : ""),
     live?.shards ? createElement("td", "name shards", ...listUnbroken(live.shards, ", ")) : createCell(formatKnown(live, () => "none"), "name"),
     createCell(formatKnown(live, formatWorkers), stage.outage && live.workers === 0 ? "bad" : ""),
     createCell(formatKnown(live, () => formatNumber(live.desired_replicas))),
