@@ -105,6 +105,8 @@ type Answer struct {
 	StageOrder []uint32
 	// Parts is set on the outcome of a request that was split.
 	Parts *pb.PartCounts
+	// BacklogTime is how long a finished background request waited before its first stage.
+	BacklogTime time.Duration
 	// StartedAt is the Request.StartedAt for a Resend or a Get that continues this call.
 	// It is zero after a Resend or a Get that had none, and for a key that another call may have submitted.
 	StartedAt time.Time
@@ -170,6 +172,7 @@ func convertOutcome(outcome *pb.Outcome) Answer {
 		Stages:        outcome.DecodeStages(),
 		StageOrder:    outcome.GetStageOrder(),
 		Parts:         outcome.GetPartCounts(),
+		BacklogTime:   time.Duration(outcome.GetBacklogUs()) * time.Microsecond,
 	}
 	if answer.Error != nil {
 		answer.Status = StatusFailed

@@ -40,6 +40,6 @@ func (o *Outcome) WithStages() *Outcome {
 	}
 	return &Outcome{
 		Result: o.Result, Error: o.Error, CompletedLate: o.CompletedLate, Stages: o.DecodeStages(), StageOrder: o.StageOrder,
-		ResultObject: o.ResultObject, PartCounts: o.PartCounts,
+		ResultObject: o.ResultObject, PartCounts: o.PartCounts, BacklogUs: o.BacklogUs,
 	}
 }

@@ -1494,7 +1494,9 @@ type Outcome struct {
 	ResultObject *Object `protobuf:"bytes,15,opt,name=result_object,json=resultObject,proto3" json:"result_object,omitempty"`
 	// Set if the request was split. Between the split and the join, stages lists each stage that any part entered.
 	// The times are those of the slowest part, or of the one that failed the request, unless only another part completed the stage.
-	PartCounts    *PartCounts `protobuf:"bytes,30,opt,name=part_counts,json=partCounts,proto3" json:"part_counts,omitempty"`
+	PartCounts *PartCounts `protobuf:"bytes,30,opt,name=part_counts,json=partCounts,proto3" json:"part_counts,omitempty"`
+	// How long a background request waited before its first stage. After a change of leader, it includes the work that was repeated.
+	BacklogUs     int64 `protobuf:"varint,31,opt,name=backlog_us,json=backlogUs,proto3" json:"backlog_us,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1583,6 +1585,13 @@ func (x *Outcome) GetPartCounts() *PartCounts {
 		return x.PartCounts
 	}
 	return nil
+}
+
+func (x *Outcome) GetBacklogUs() int64 {
+	if x != nil {
+		return x.BacklogUs
+	}
+	return 0
 }
 
 // PartCounts sums all splits of a request.
@@ -1846,7 +1855,7 @@ const file_api_vireov1_requests_proto_rawDesc = "" +
 	"\bsequence\x18\x03 \x01(\x04R\bsequence\"5\n" +
 	"\x05Error\x12\x12\n" +
 	"\x04code\x18\x01 \x01(\tR\x04code\x12\x18\n" +
-	"\amessage\x18\x02 \x01(\tR\amessage\"\xd2\x02\n" +
+	"\amessage\x18\x02 \x01(\tR\amessage\"\xf1\x02\n" +
 	"\aOutcome\x12\x16\n" +
 	"\x06result\x18\x01 \x01(\fR\x06result\x12%\n" +
 	"\x05error\x18\x02 \x01(\v2\x0f.vireo.v1.ErrorR\x05error\x12%\n" +
@@ -1857,7 +1866,9 @@ const file_api_vireov1_requests_proto_rawDesc = "" +
 	"stageOrder\x125\n" +
 	"\rresult_object\x18\x0f \x01(\v2\x10.vireo.v1.ObjectR\fresultObject\x125\n" +
 	"\vpart_counts\x18\x1e \x01(\v2\x14.vireo.v1.PartCountsR\n" +
-	"partCounts\":\n" +
+	"partCounts\x12\x1d\n" +
+	"\n" +
+	"backlog_us\x18\x1f \x01(\x03R\tbacklogUs\":\n" +
 	"\n" +
 	"PartCounts\x12\x14\n" +
 	"\x05total\x18\x01 \x01(\rR\x05total\x12\x16\n" +

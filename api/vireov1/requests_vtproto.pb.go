@@ -1155,6 +1155,13 @@ func (m *Outcome) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.BacklogUs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.BacklogUs))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xf8
+	}
 	if m.PartCounts != nil {
 		size, err := m.PartCounts.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -1836,6 +1843,9 @@ func (m *Outcome) SizeVT() (n int) {
 	if m.PartCounts != nil {
 		l = m.PartCounts.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.BacklogUs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.BacklogUs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5214,6 +5224,25 @@ func (m *Outcome) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 31:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BacklogUs", wireType)
+			}
+			m.BacklogUs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.BacklogUs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

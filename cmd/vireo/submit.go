@@ -200,7 +200,7 @@ func convertAnswer(stream string, answer client.Answer, stageNames []string) *an
 		reply.Status = pb.Status_STATUS_FINISHED
 		reply.Outcome = &pb.Outcome{
 			Result: answer.Result, Error: reply.Error, CompletedLate: answer.CompletedLate, Stages: answer.Stages, StageOrder: answer.StageOrder,
-			PartCounts: answer.Parts,
+			PartCounts: answer.Parts, BacklogUs: answer.BacklogTime.Microseconds(),
 		}
 	case client.StatusAccepted:
 		reply.Status, reply.Progress = pb.Status_STATUS_ACCEPTED, answer.Progress

@@ -209,6 +209,8 @@ func (i *stageInspection) describeQueued(visit *item, progress *pb.Progress) {
 		}
 	case i.stage.joinedCount == 0:
 		progress.Detail = "its dispatcher has no worker: the stage has none, or they are busy for another dispatcher"
+	case i.stage.scheduler.AreWorkersPaused(i.now):
+		progress.Detail = "its workers pause for the delay that the stage's handler has asked for"
 	default:
 		ahead := i.stage.estimateQueueAhead(i.now, visit)
 		progress.Detail = fmt.Sprintf("it waits for a worker (workers: %d, requests ahead: about %d)", i.stage.joinedCount, ahead.Count)

@@ -5,14 +5,12 @@ import (
 	"testing"
 	"time"
 
-	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"google.golang.org/protobuf/proto"
 
 	pb "example.com/vireo/api/vireov1"
 	"example.com/vireo/internal/planning/baseline"
 	"example.com/vireo/internal/protocol/wire"
-	"example.com/vireo/internal/sys/testxfail"
 )
 
 // startIdleDispatcher hosts the first stage of chain. Its workers have the links from testWorkerLink on.
@@ -232,5 +230,6 @@ func TestProgressNamesThePauseThatADeferredDocumentHasCaused(t *testing.T) {
 	visit := d.stages[0].items.Find(key.computeHash(), key)
 	progress := d.inspectStage(d.now, d.stages[0], []*item{visit}).describeVisit(visit)
 	require.Equal(t, pb.ProgressState_PROGRESS_STATE_QUEUED, progress.State)
-	testxfail.ExpectFailure(t, "DSH9", func(t assert.TestingT) { assert.Regexp(t, "pause|delay", progress.Detail) })
+	require.Regexp(t, "pause|delay", progress.Detail)
+	require.Zero(t, progress.EstimatedRemainingUs)
 }

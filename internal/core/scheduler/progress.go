@@ -33,6 +33,18 @@ func (s *Stage) EstimateFreeTime(now time.Duration) (freeAt time.Duration, isPre
 	return freeAt, freeAt != Never && s.usableWorkers > 0 && !s.isHeld && s.profile().IsWarm()
 }
 
+// AreWorkersPaused reports whether the stage has workers, and the service of each has asked for a delay that lasts beyond now.
+func (s *Stage) AreWorkersPaused(now time.Duration) (arePaused bool) {
+	for _, pool := range s.pools {
+		for _, worker := range pool.workers {
+			if arePaused = now < worker.pausedUntil; !arePaused {
+				return false
+			}
+		}
+	}
+	return arePaused
+}
+
 // EstimateServiceTime returns the time from EstimateFreeTime, which must be predicted, to the result of a request that is queued behind ahead.
 func (s *Stage) EstimateServiceTime(request *Request, ahead TierLoad) time.Duration {
 	return s.estimateWork(ahead)/time.Duration(s.usableWorkers) + s.plan.getSetup(request) + request.cost

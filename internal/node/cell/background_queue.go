@@ -285,3 +285,11 @@ func (n *Node) CountQueueBufferBytes() int64 {
 	}
 	return 0
 }
+
+// computeBacklogTime returns how long r has waited on disk.
+func (r *request) computeBacklogTime() time.Duration {
+	if !r.IsBackground() || r.IsRetry {
+		return 0
+	}
+	return max(r.deadline-r.GetTimeLeftAtStart(), 0)
+}

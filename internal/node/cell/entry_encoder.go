@@ -53,7 +53,7 @@ func (e *entryEncoder) addRecord(entry *wire.LogEntry, r *request, record dispat
 		completion, outcome := &e.completion, &e.outcome
 		outcome.Error, outcome.CompletedLate, outcome.Timings = item.Failure, r.isLate, item.Timings
 		outcome.Result, outcome.ResultObject = wire.DecodeOutput(item.Input)
-		outcome.PartCounts = record.PartCounts.Encode()
+		outcome.PartCounts, outcome.BacklogUs = record.PartCounts.Encode(), r.computeBacklogTime().Microseconds()
 		if !slices.IsSorted(r.Route) {
 			outcome.StageOrder = r.Route
 		}

@@ -89,13 +89,9 @@ func (n *Node) describeGateways() map[string]string {
 }
 
 func (l *leader) recordCompletion(r *request, outcome *wire.Item) {
-	var backlogTime time.Duration
-	if r.wasQueued {
-		backlogTime = r.deadline - r.GetTimeLeftAtStart()
-	}
 	l.timeline.RecordCompletion(timeline.Completion{
 		Stream: r.Stream, SizeBytes: r.SizeBytes, Type: r.Type, Latency: l.now - r.dueAt + r.deadline, Deadline: r.deadline, IsLate: r.isLate,
-		Timings: l.timings[:wire.UnpackTimings(l.timings[:], r.OmitParallelTimings(outcome.Timings))], Route: r.Route, Failure: outcome.Failure, BacklogTime: backlogTime,
+		Timings: l.timings[:wire.UnpackTimings(l.timings[:], r.OmitParallelTimings(outcome.Timings))], Route: r.Route, Failure: outcome.Failure, BacklogTime: r.computeBacklogTime(),
 	})
 }
 

@@ -50,6 +50,9 @@ func AppendAfterResult(buffer []byte, reply *pb.Reply, stageNames []string) []by
 	if counts := reply.Outcome.GetPartCounts(); counts != nil {
 		buffer = appendValue(append(buffer, `,"parts":`...), PartCounts{Total: counts.Total, Failed: counts.Failed})
 	}
+	if backlogUs := reply.Outcome.GetBacklogUs(); backlogUs != 0 {
+		buffer = appendMilliseconds(buffer, `,"backlog_ms":`, backlogUs)
+	}
 	if reply.DeadlineUs != 0 {
 		buffer = appendMilliseconds(buffer, `,"deadline_ms":`, reply.DeadlineUs)
 	}

@@ -22,6 +22,7 @@ func drawFinishedReply(t *rapid.T) *pb.Reply {
 		outcome.Error = &pb.Error{Code: pb.CodeStageError, Message: rapid.String().Draw(t, "message")}
 	}
 	if drawFlag() {
+		outcome.BacklogUs = int64(drawCount())
 		outcome.PartCounts = &pb.PartCounts{Total: drawCount(), Failed: drawCount()}
 	}
 	for range rapid.IntRange(0, 3).Draw(t, "stage count") {

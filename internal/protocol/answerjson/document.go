@@ -34,7 +34,8 @@ type Outcome struct {
 	Result        []byte  `json:"result"`
 	Stages        []Stage `json:"stages"`
 	// Parts is set if the request was split.
-	Parts *PartCounts `json:"parts,omitempty"`
+	Parts     *PartCounts `json:"parts,omitempty"`
+	BacklogMs float64     `json:"backlog_ms,omitempty"`
 	// DeadlineMs and Document.Duplicate let a client judge lateness on its own clock.
 	DeadlineMs float64 `json:"deadline_ms,omitempty"`
 	// Overdue is pb.Reply.Overdue. Unlike Late it is a proof, so it overrides the client's clock.
@@ -94,7 +95,7 @@ func NewDocument(stream, key string, reply *pb.Reply, stageNames []string) *Docu
 func newOutcome(outcome *pb.Outcome, stageNames []string) *Outcome {
 	converted := &Outcome{
 		CompletedLate: outcome.GetCompletedLate(), Late: outcome.GetCompletedLate(),
-		Result: outcome.GetResult(), Stages: make([]Stage, 0, len(outcome.GetStages())),
+		Result: outcome.GetResult(), Stages: make([]Stage, 0, len(outcome.GetStages())), BacklogMs: float64(outcome.GetBacklogUs()) / 1000,
 	}
 	if counts := outcome.GetPartCounts(); counts != nil {
 		converted.Parts = &PartCounts{Total: counts.Total, Failed: counts.Failed}

@@ -38,7 +38,7 @@ func (d *Document) writeOutcome(text io.Writer) {
 		queueMs, runMs = queueMs+stage.QueueMs, runMs+stage.RunMs
 	}
 	verdict := "within"
-	if d.CompletedLate && queueMs+runMs > d.DeadlineMs || d.getErrorCode() == pb.CodeDeadlineExceeded {
+	if d.CompletedLate && d.BacklogMs+queueMs+runMs > d.DeadlineMs || d.getErrorCode() == pb.CodeDeadlineExceeded {
 		verdict = "after"
 	} else if d.CompletedLate {
 		verdict = "not provably within"
@@ -49,6 +49,9 @@ func (d *Document) writeOutcome(text io.Writer) {
 	}
 	if d.Parts != nil && d.Parts.Failed > 0 {
 		fmt.Fprintf(text, "%d of %d parts failed.\n", d.Parts.Failed, d.Parts.Total)
+	}
+	if d.BacklogMs > 0 {
+		fmt.Fprintf(text, "It waited %s in its stream's backlog before its first stage.\n", formatMilliseconds(d.BacklogMs))
 	}
 	if len(d.Stages) == 0 {
 		return
@@ -72,8 +75,8 @@ func (d *Document) writeOutcome(text io.Writer) {
 	case slowest.RunMs > 0:
 		fmt.Fprintf(text, " The longest part was a run of %s at stage %q.", formatMilliseconds(slowest.RunMs), slowest.Name)
 	}
-	if d.CompletedLate && queueMs+runMs < d.DeadlineMs {
-		fmt.Fprint(text, " That is less than the deadline. The rest is not recorded: the wait in a background stream's backlog, the network, commits, failed attempts, and work that a fault repeated.")
+	if d.CompletedLate && d.BacklogMs+queueMs+runMs < d.DeadlineMs {
+		fmt.Fprint(text, " That is less than the deadline. The rest is not recorded: the network, commits, failed attempts, and work that a fault repeated.")
 	}
 	fmt.Fprint(text, "\n\n")
 	table := tabwriter.NewWriter(text, 0, 0, 2, ' ', 0)

@@ -29,3 +29,10 @@ func TestExplanationCountsFailedPartsAndNamesTheFailedStage(t *testing.T) {
 	failed := &Document{Status: "failed", Error: &Error{Code: "stage_error"}, Outcome: &Outcome{DeadlineMs: 1000, Stages: stages}}
 	require.Contains(t, failed.FormatExplanation(), `It failed at stage "index".`)
 }
+
+func TestExplanationIncludesTheWaitInTheBacklog(t *testing.T) {
+	outcome := &Outcome{CompletedLate: true, DeadlineMs: 8000, BacklogMs: 15_000, Stages: []Stage{{Name: "ocr", RunMs: 100}}}
+	text := (&Document{Status: "succeeded", Outcome: outcome}).FormatExplanation()
+	require.Contains(t, text, "succeeded, after its deadline of 8s.\nIt waited 15s in its stream's backlog")
+	require.NotContains(t, text, "not recorded")
+}

@@ -1875,6 +1875,7 @@ type PackedOutcome struct {
 	StageOrder    []uint32               `protobuf:"varint,14,rep,packed,name=stage_order,json=stageOrder,proto3" json:"stage_order,omitempty"`
 	ResultObject  *vireov1.Object        `protobuf:"bytes,15,opt,name=result_object,json=resultObject,proto3" json:"result_object,omitempty"`
 	PartCounts    *vireov1.PartCounts    `protobuf:"bytes,30,opt,name=part_counts,json=partCounts,proto3" json:"part_counts,omitempty"`
+	BacklogUs     int64                  `protobuf:"varint,31,opt,name=backlog_us,json=backlogUs,proto3" json:"backlog_us,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1956,6 +1957,13 @@ func (x *PackedOutcome) GetPartCounts() *vireov1.PartCounts {
 		return x.PartCounts
 	}
 	return nil
+}
+
+func (x *PackedOutcome) GetBacklogUs() int64 {
+	if x != nil {
+		return x.BacklogUs
+	}
+	return 0
 }
 
 type SinkChange struct {
@@ -2228,7 +2236,7 @@ const file_internal_protocol_wire_ledger_proto_rawDesc = "" +
 	"\x0frepeats_timings\x18\x04 \x01(\bR\x0erepeatsTimings\x12#\n" +
 	"\rrepeats_input\x18\x05 \x01(\bR\frepeatsInput\x12'\n" +
 	"\x0frepeats_payload\x18\x06 \x01(\bR\x0erepeatsPayload\x12I\n" +
-	"\x11failure_retention\x18\x14 \x01(\v2\x1c.vireo.wire.FailureRetentionR\x10failureRetention\"\x9e\x02\n" +
+	"\x11failure_retention\x18\x14 \x01(\v2\x1c.vireo.wire.FailureRetentionR\x10failureRetention\"\xbd\x02\n" +
 	"\rPackedOutcome\x12\x16\n" +
 	"\x06result\x18\x01 \x01(\fR\x06result\x12%\n" +
 	"\x05error\x18\x02 \x01(\v2\x0f.vireo.v1.ErrorR\x05error\x12%\n" +
@@ -2238,7 +2246,9 @@ const file_internal_protocol_wire_ledger_proto_rawDesc = "" +
 	"stageOrder\x125\n" +
 	"\rresult_object\x18\x0f \x01(\v2\x10.vireo.v1.ObjectR\fresultObject\x125\n" +
 	"\vpart_counts\x18\x1e \x01(\v2\x14.vireo.v1.PartCountsR\n" +
-	"partCounts\"\x80\x03\n" +
+	"partCounts\x12\x1d\n" +
+	"\n" +
+	"backlog_us\x18\x1f \x01(\x03R\tbacklogUs\"\x80\x03\n" +
 	"\n" +
 	"SinkChange\x12/\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x1b.vireo.wire.SinkChange.KindR\x04kind\x12\x12\n" +

@@ -64,6 +64,7 @@ func PackOutcome(outcome *pb.Outcome) *PackedOutcome {
 	return &PackedOutcome{
 		Result: outcome.Result, ResultObject: outcome.ResultObject, Error: outcome.Error,
 		CompletedLate: outcome.CompletedLate, Timings: PackTimings(outcome.Stages), StageOrder: outcome.StageOrder, PartCounts: outcome.PartCounts,
+		BacklogUs: outcome.BacklogUs,
 	}
 }
 
@@ -76,7 +77,7 @@ func (p *PackedOutcome) Unpack() *pb.Outcome {
 	outcome := &pb.Outcome{
 		Result: p.GetResult(), ResultObject: p.GetResultObject(), Error: p.GetError(),
 		CompletedLate: p.GetCompletedLate(), Stages: make([]*pb.StageTiming, len(timings)), StageOrder: p.GetStageOrder(),
-		PartCounts: p.GetPartCounts(),
+		PartCounts: p.GetPartCounts(), BacklogUs: p.GetBacklogUs(),
 	}
 	for index := range UnpackTimings(timings, p.GetTimings()) {
 		outcome.Stages[index] = &timings[index]
