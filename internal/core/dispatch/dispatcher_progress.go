@@ -209,7 +209,7 @@ func (i *stageInspection) describeQueued(visit *item, progress *pb.Progress) {
 		}
 	case i.stage.joinedCount == 0:
 		progress.Detail = "its dispatcher has no worker: the stage has none, or they are busy for another dispatcher"
-	case i.stage.scheduler.AreWorkersPaused(i.now):
+	case i.stage.scheduler.AreWorkersPaused(i.now, request.Stream):
 		progress.Detail = "its workers pause for the delay that the stage's handler has asked for"
 	default:
 		ahead := i.stage.estimateQueueAhead(i.now, visit)

@@ -33,11 +33,11 @@ func (s *Stage) EstimateFreeTime(now time.Duration) (freeAt time.Duration, isPre
 	return freeAt, freeAt != Never && s.usableWorkers > 0 && !s.isHeld && s.profile().IsWarm()
 }
 
-// AreWorkersPaused reports whether the stage has workers, and the service of each has asked for a delay that lasts beyond now.
-func (s *Stage) AreWorkersPaused(now time.Duration) (arePaused bool) {
+// AreWorkersPaused reports whether the stage has workers, and the service of each has asked for a delay of stream that lasts beyond now.
+func (s *Stage) AreWorkersPaused(now time.Duration, stream int) (arePaused bool) {
 	for _, pool := range s.pools {
 		for _, worker := range pool.workers {
-			if arePaused = now < worker.pausedUntil; !arePaused {
+			if arePaused = now < worker.pausedUntil || worker.streamPauses.excludes(now, stream); !arePaused {
 				return false
 			}
 		}

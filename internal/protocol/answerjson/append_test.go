@@ -40,7 +40,7 @@ func drawFinishedReply(t *rapid.T) *pb.Reply {
 }
 
 func TestAppendOutcomeMatchesTheEncodedDocument(t *testing.T) {
-	for kind, fieldCount := range map[reflect.Type]int{reflect.TypeFor[Document](): 13, reflect.TypeFor[Outcome](): 7, reflect.TypeFor[Stage](): 6} {
+	for kind, fieldCount := range map[reflect.Type]int{reflect.TypeFor[Document](): 13, reflect.TypeFor[Outcome](): 8, reflect.TypeFor[Stage](): 6} {
 		require.Equal(t, fieldCount, kind.NumField(), "add the new field of %s to AppendOutcome and drawFinishedReply", kind)
 	}
 	rapid.Check(t, func(t *rapid.T) {

@@ -13,7 +13,7 @@ func TestPackingKeepsEveryFieldOfAnOutcome(t *testing.T) {
 	timing := &pb.StageTiming{BudgetUs: 1, QueueUs: 2, RunUs: 3, BatchSize: 4, Attempts: 5}
 	outcome := &pb.Outcome{Result: []byte("result"), Error: &pb.Error{Code: "code"}, CompletedLate: true, Stages: []*pb.StageTiming{{}, timing}}
 	outcome.ResultObject, outcome.StageOrder = &pb.Object{Name: "name"}, []uint32{1, 0}
-	outcome.PartCounts = &pb.PartCounts{Total: 3, Failed: 1}
+	outcome.PartCounts, outcome.BacklogUs = &pb.PartCounts{Total: 3, Failed: 1}, 5e6
 	for _, message := range []proto.Message{timing, outcome} {
 		fields := message.ProtoReflect().Descriptor().Fields()
 		for index := range fields.Len() {
