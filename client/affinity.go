@@ -47,14 +47,10 @@ func (c *Client) pickHomeSession(digest slot.Digest) *session {
 		return adjacent
 	}
 	// While one cell has no leader, no gateway is serving, but all still serve the other cells.
-	if home != nil && home.reachesMostLeaders() && c.findFastestSession(nil) == nil && home.balance.drawCall() {
+	if home != nil && home.isLeaderless() && home.countReachableCells() > 0 && c.findBetterConnectedSession(home) == nil && home.balance.drawCall() {
 		return home
 	}
 	return nil
-}
-
-func (s *session) reachesMostLeaders() bool {
-	return s.isLeaderless() && s.silentTicks.Load() <= avoidTicks && 2*s.leaderlessCellCount.Load() < s.client.layout.Load().GetCellCount()
 }
 
 func (c *Client) getBatchInterval() time.Duration {

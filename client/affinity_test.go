@@ -69,5 +69,28 @@ func TestOneLeaderlessCellMovesNoCalls(t *testing.T) {
 	}
 	require.Equal(t, [4]map[string]bool{{"a": true}, {"b": true}, {"c": true}, {"d": true}}, listTargetsByCell(c, 0))
 	loseLeaders(0, 4)
-	require.Len(t, listTargetsByCell(c, 0)[0], 4, "a gateway without any leader is not the home of its keys")
+	for attemptCount := range 2 {
+		require.Equal(t, map[string]bool{"b": true, "c": true, "d": true}, listTargetsByCell(c, attemptCount)[0], "a gateway without any leader gets no calls")
+	}
+}
+
+func TestRefusalMovesToTheGatewayThatReachesMoreCells(t *testing.T) {
+	c := newClientWithSessions("isolated", "connected")
+	c.layout.Store(&pb.ClusterLayout{CellCount: 2})
+	isolated, connected := c.gateways[0].session.Load(), c.gateways[1].session.Load()
+	for session, cellCount := range map[*session]uint32{isolated: 2, connected: 1} {
+		session.state.Store(int32(pb.GatewayState_GATEWAY_STATE_NO_LEADER))
+		session.leaderlessCellCount.Store(cellCount)
+	}
+	refusalCount := 0
+	refuseCall := func(s *session) {
+		s.handleRefusal(newCall(Request{Stream: "s"}, false, HandlerFunc(func(Answer) { refusalCount++ })), &Error{Code: pb.CodeUnavailable})
+	}
+	for range 20 {
+		refuseCall(isolated)
+	}
+	require.Zero(t, refusalCount)
+	require.Len(t, connected.queue.TakeAll(), 20)
+	refuseCall(connected)
+	require.Equal(t, 1, refusalCount)
 }

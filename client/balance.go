@@ -1,6 +1,7 @@
 package client
 
 import (
+	"math"
 	"math/rand/v2"
 	"slices"
 	"sync/atomic"
@@ -86,7 +87,7 @@ func (s *session) takesCall() bool {
 }
 
 // pickSession rotates over the serving gateways, and skips each by its weight. If all are
-// skipped it returns the fastest. Without a serving one it returns any open session, or nil.
+// skipped it returns the fastest. Without a serving one it returns any of those that reach the most cells, or nil.
 func (c *Client) pickSession() *session {
 	for range c.gateways {
 		session := c.gateways[c.nextIndex.Add(1)%uint64(len(c.gateways))].session.Load()
@@ -94,16 +95,40 @@ func (c *Client) pickSession() *session {
 			return session
 		}
 	}
-	if session := c.findFastestSession(nil); session != nil {
+	if session := c.findFastestSession(); session != nil {
 		return session
+	}
+	return c.findBetterConnectedSession(nil)
+}
+
+// countReachableCells returns the number of cells whose leaders the gateway reaches. A serving gateway outranks
+// every other one, also if the layout is outdated.
+func (s *session) countReachableCells() int {
+	switch {
+	case s.isServing():
+		return math.MaxInt
+	case s.isLeaderless() && s.silentTicks.Load() <= avoidTicks && s.leaderlessCellCount.Load() > 0:
+		return max(s.client.CountCells()-int(s.leaderlessCellCount.Load()), 0)
+	}
+	return 0
+}
+
+// findBetterConnectedSession returns a random one of the sessions that reach the most cells, or nil if
+// current reaches as many. current may be nil.
+func (c *Client) findBetterConnectedSession(current *session) (best *session) {
+	maxCellCount := -1
+	if current != nil {
+		maxCellCount = current.countReachableCells()
 	}
 	first := rand.N(len(c.gateways))
 	for offset := range c.gateways {
-		if session := c.gateways[(first+offset)%len(c.gateways)].session.Load(); session != nil {
-			return session
+		if session := c.gateways[(first+offset)%len(c.gateways)].session.Load(); session != nil && session != current {
+			if cellCount := session.countReachableCells(); cellCount > maxCellCount {
+				best, maxCellCount = session, cellCount
+			}
 		}
 	}
-	return nil
+	return best
 }
 
 // isFasterThan ranks the sessions of impaired gateways last.
@@ -114,11 +139,11 @@ func (s *session) isFasterThan(other *session) bool {
 	return s.balance.delay.Load() < other.balance.delay.Load()
 }
 
-// findFastestSession returns the serving session with the least delay apart from except, or nil.
-func (c *Client) findFastestSession(except *session) (fastest *session) {
+// findFastestSession returns the serving session with the least delay, or nil.
+func (c *Client) findFastestSession() (fastest *session) {
 	for _, gateway := range c.gateways {
 		session := gateway.session.Load()
-		if session != nil && session != except && session.isServing() && (fastest == nil || session.isFasterThan(fastest)) {
+		if session != nil && session.isServing() && (fastest == nil || session.isFasterThan(fastest)) {
 			fastest = session
 		}
 	}

@@ -8,16 +8,19 @@ import (
 	"io"
 	"maps"
 	"sync"
-
-	"golang.org/x/sync/semaphore"
+	"time"
 
 	pb "example.com/vireo/api/vireov1"
 )
 
+// maxCommonDeadline is the longest Request.Deadline that is valid in every stream.
+const maxCommonDeadline = 24 * time.Hour
+
 // SubmitMany submits up to pb.MaxBulkCount requests as Submit does with NoWait, and returns their answers in order.
-// A request waits for the earlier ones with its key and other content. It does not overtake one that is unknown, and is then unknown too.
-// It limits the bytes in flight, so that a large call does not fill the send queue. After ctx has ended, a request
-// that was not sent is StatusRefused, or StatusUnknown if it is a resend. The error means that none was sent.
+// The requests of a key are submitted in order. One that repeats the key's accepted request is its duplicate, and one that
+// follows an unknown request is unknown; neither is sent. It limits the bytes in flight. After ctx has ended, or after
+// Config.ResendTimeout of resends without an answer, a request that was not sent is StatusRefused, or StatusUnknown
+// if it is a resend. The error means that none was sent.
 func (c *Client) SubmitMany(ctx context.Context, requests []Request) ([]Answer, error) {
 	if len(requests) > pb.MaxBulkCount {
 		return nil, &Error{pb.CodePayloadTooLarge, fmt.Sprintf("the call has %d requests; expected at most %d", len(requests), pb.MaxBulkCount)}
@@ -27,46 +30,52 @@ func (c *Client) SubmitMany(ctx context.Context, requests []Request) ([]Answer, 
 		request.NoWait = true
 		calls[index] = newCall(request, false, HandlerFunc(func(answer Answer) { answers[index] = answer }))
 	}
-	for _, round := range divideIntoRounds(ctx, calls) {
-		c.submitRound(ctx, round, calls, answers)
+	// A gateway holds a resend while its cell has no leader, so new requests have a window of their own.
+	windowsByResend := map[bool]*bulkWindow{false: newBulkWindow(ctx, c), true: newBulkWindow(ctx, c)}
+	var keys sync.WaitGroup
+	for _, indexes := range groupIndexesByKey(calls) {
+		keys.Go(func() {
+			// decisiveIndex is that of the key's first request that may be accepted. An error or a refusal has created nothing.
+			decisiveIndex := -1
+			for _, index := range indexes {
+				switch {
+				case decisiveIndex >= 0 && answers[decisiveIndex].Status == StatusUnknown:
+					calls[index].finishUnresolved(StatusUnknown, answers[decisiveIndex].Error)
+				case decisiveIndex >= 0 && hasValidRanges(&requests[index]) && hasSameContent(ctx, &requests[decisiveIndex], &requests[index]):
+					answers[index] = answers[decisiveIndex]
+					answers[index].Duplicate, answers[index].Attempts = true, 0
+				default:
+					windowsByResend[requests[index].Resend].submitCall(ctx, calls[index])
+				}
+				if status := answers[index].Status; decisiveIndex < 0 && status != StatusError && status != StatusRefused {
+					decisiveIndex = index
+				}
+			}
+		})
+	}
+	keys.Wait()
+	for _, window := range windowsByResend {
+		window.stop(nil)
 	}
 	return answers, nil
 }
 
-// roundEntry has the index of a call, and those of the calls with its key in the round before.
-type roundEntry struct {
-	index           int
-	previousIndexes []int
-}
-
-// divideIntoRounds puts the calls with the content of their key's first one into round 0, so that a gateway can join them.
-// Each further change of a key's content starts a round.
-func divideIntoRounds(ctx context.Context, calls []*call) (rounds [][]roundEntry) {
-	type keyState struct {
-		round, firstIndex        int
-		indexes, previousIndexes []int
-	}
-	states := make(map[[2]string]keyState, len(calls)) // by stream and key
+// groupIndexesByKey keeps the order of calls, within a group and among the groups' first indexes.
+func groupIndexesByKey(calls []*call) (groups [][]int) {
+	groupIndexes := make(map[[2]string]int, len(calls))
 	for index, call := range calls {
 		name := [2]string{call.request.Stream, call.request.Key}
-		state, isKnown := states[name]
-		switch {
-		case !isKnown:
-			state.firstIndex = index
-		case hasSameContent(ctx, &calls[state.indexes[0]].request, &call.request):
-		case state.round > 0 && hasSameContent(ctx, &calls[state.firstIndex].request, &call.request):
-			rounds[0] = append(rounds[0], roundEntry{index: index})
-			continue
-		default:
-			state.round, state.indexes, state.previousIndexes = state.round+1, nil, state.indexes
+		if _, isKnown := groupIndexes[name]; !isKnown {
+			groupIndexes[name], groups = len(groups), append(groups, nil)
 		}
-		state.indexes = append(state.indexes, index)
-		if states[name] = state; state.round == len(rounds) {
-			rounds = append(rounds, nil)
-		}
-		rounds[state.round] = append(rounds[state.round], roundEntry{index, state.previousIndexes})
+		groups[groupIndexes[name]] = append(groups[groupIndexes[name]], index)
 	}
-	return rounds
+	return groups
+}
+
+// hasValidRanges is false if a gateway may reject one of the fields that are not part of the content.
+func hasValidRanges(request *Request) bool {
+	return request.Deadline >= 0 && request.Deadline <= maxCommonDeadline && request.PartCount <= pb.MaxPartCount && request.Generation == 0
 }
 
 // hasSameContent returns false if a payload cannot be read before ctx ends.
@@ -99,44 +108,4 @@ func openPayload(request *Request) *io.SectionReader {
 		return io.NewSectionReader(reader, 0, reader.Size())
 	}
 	return io.NewSectionReader(bytes.NewReader(request.Payload), 0, int64(len(request.Payload)))
-}
-
-// submitRound returns once each call of round has its answer.
-func (c *Client) submitRound(ctx context.Context, round []roundEntry, calls []*call, answers []Answer) {
-	window := semaphore.NewWeighted(maxSlowQueuedBytes)
-	var waits sync.WaitGroup
-	for _, entry := range round {
-		index, call := entry.index, calls[entry.index]
-		if previous := findUnknownAnswer(answers, entry.previousIndexes); previous != nil {
-			call.finishUnresolved(previous.Status, previous.Error)
-			continue
-		}
-		sizeBytes := int64(call.getSizeBytes())
-		if reader := call.request.PayloadReader; reader != nil {
-			sizeBytes += reader.Size()
-		}
-		sizeBytes = min(sizeBytes, maxSlowQueuedBytes/3) // three uploads at once
-		if err := window.Acquire(ctx, sizeBytes); err != nil {
-			call.finishUnresolved(StatusRefused, &Error{pb.CodeUnavailable, err.Error()})
-			continue
-		}
-		waits.Go(func() {
-			defer window.Release(sizeBytes)
-			answer, err := c.waitForAnswer(ctx, call)
-			if answers[index] = answer; err != nil && answer.Error == nil {
-				answers[index].Error = &Error{pb.CodeUnavailable, err.Error()}
-			}
-		})
-	}
-	waits.Wait()
-}
-
-// findUnknownAnswer returns an unknown answer among indexes, or nil.
-func findUnknownAnswer(answers []Answer, indexes []int) *Answer {
-	for _, index := range indexes {
-		if answers[index].Status == StatusUnknown {
-			return &answers[index]
-		}
-	}
-	return nil
 }

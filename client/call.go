@@ -29,6 +29,8 @@ type call struct {
 	upload *largePayload
 	// linger is that of the stream, or nil.
 	linger *streamLinger
+	// leaveWindow is set for a call of SubmitMany, and is called after each failed attempt. It does not change once the call has started.
+	leaveWindow func()
 	// isDuplicate is what the gateway said of an upload; the read that follows is always one.
 	isDuplicate bool
 	// isCancel marks a read that also cancels the request.

@@ -124,7 +124,7 @@ func (c *Client) waitForGateway(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, servingGatewayTimeout)
 	defer cancel()
 	isConnecting := func(g *gateway) bool { return g.session.Load() == nil && g.lastFailure.Load() == nil }
-	for ctx.Err() == nil && c.findFastestSession(nil) == nil && slices.ContainsFunc(c.gateways, isConnecting) {
+	for ctx.Err() == nil && c.findFastestSession() == nil && slices.ContainsFunc(c.gateways, isConnecting) {
 		time.Sleep(time.Millisecond)
 	}
 	return nil

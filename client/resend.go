@@ -41,6 +41,9 @@ func (q *resendQueue) recordCall() { q.newCallCount.Add(1) }
 
 // add takes ownership of a call whose attempt ended without an answer.
 func (q *resendQueue) add(call *call, cause *Error) {
+	if call.leaveWindow != nil {
+		call.leaveWindow()
+	}
 	now := time.Now()
 	if call.failureCount == 0 {
 		call.firstFailureAt = now

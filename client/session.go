@@ -23,7 +23,7 @@ const (
 	// Failure detection counts ticks, not time, so that a pause of this process
 	// is not blamed on the gateway. A gateway that is silent for avoidTicks gets
 	// no new calls, and after failoverTicks its open calls move. Both apply only
-	// if another gateway is serving; otherwise the session lasts for closeTicks.
+	// if another gateway reaches a leader; otherwise the session lasts for closeTicks.
 	avoidTicks    = 2
 	failoverTicks = 4
 	closeTicks    = 125
@@ -104,13 +104,13 @@ func (s *session) isLeaderless() bool {
 }
 
 // hasRoom always holds for a call in doubt. It cannot be refused, and new calls would
-// keep it out of a full queue for ever.
+// keep it out of a full queue for ever. It also holds for a call that a bulkWindow limits.
 func (s *session) hasRoom(call *call) bool {
 	limit := maxQueuedBytes
 	if s.isSlow.Load() && call.getSizeBytes() >= largeCallBytes {
 		limit = maxSlowQueuedBytes
 	}
-	return call.isInDoubt || s.queue.GetByteCount() <= limit
+	return call.isInDoubt || call.leaveWindow != nil || s.queue.GetByteCount() <= limit
 }
 
 func (s *session) observeQueueDelay(taken []*call) {
@@ -190,7 +190,7 @@ func (h *silenceHistory) observe(silentTicks int32) bool {
 func (s *session) monitorGateway(ctx context.Context) error {
 	ticker := time.NewTicker(pingInterval)
 	defer ticker.Stop()
-	// isolatedTicks counts how long only other gateways have reached the leaders.
+	// isolatedTicks counts how long another gateway has reached more leaders.
 	isolatedTicks := 0
 	var silence silenceHistory
 	hasBulkData := s.conn.newBulkDataDetector()
@@ -206,7 +206,7 @@ func (s *session) monitorGateway(ctx context.Context) error {
 		if s.isImpaired() {
 			s.balance.penalty.Store(maxWeight) // so that its calls return gradually
 		}
-		canMove := s.isPublished.Load() && s.client.findFastestSession(s) != nil
+		canMove := s.isPublished.Load() && s.client.findBetterConnectedSession(s) != nil
 		isUnusual := silence.observe(silentTicks)
 		if s.graceTicks.Load() > 0 {
 			s.graceTicks.Add(-1)
@@ -379,7 +379,7 @@ func (s *session) handleRefusal(call *call, cause *Error) {
 	switch {
 	case call.isInDoubt || call.isRead():
 		s.client.resends.add(call, cause)
-	case cause != nil && cause.Code == pb.CodeUnavailable && !call.isRedirected && !s.isServing() && s.client.findFastestSession(s) != nil:
+	case cause != nil && cause.Code == pb.CodeUnavailable && !call.isRedirected && s.client.findBetterConnectedSession(s) != nil:
 		call.isRedirected = true
 		s.client.dispatch(call)
 	default:
