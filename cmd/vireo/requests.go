@@ -67,7 +67,7 @@ func (f *failureFlags) run(command *cobra.Command, action func(ctx context.Conte
 	var sinceError, untilError error
 	f.filter.SinceUnixMs, sinceError = parseFailureTime("since", f.since, time.Now())
 	f.filter.UntilUnixMs, untilError = parseFailureTime("until", f.until, time.Now())
-	if err := cmp.Or(err, sinceError, untilError); err != nil {
+	if err := cmp.Or(err, sinceError, untilError, checkFailureInterval(&f.filter, time.Now())); err != nil {
 		return err
 	}
 	f.connection.needsAdmin = os.Getenv("VIREO_TOKEN") == ""
@@ -116,6 +116,18 @@ func parseFailureTime(flagName, text string, now time.Time) (int64, error) {
 		}
 	}
 	return 0, fmt.Errorf("--%s is %q, expected a duration (30m), a local time of today (18:20) or an RFC 3339 time (2027-01-09T18:20:00Z)", flagName, text)
+}
+
+// checkFailureInterval rejects an interval in which no request can have failed yet.
+func checkFailureInterval(filter *pb.FailureFilter, now time.Time) error {
+	since := time.UnixMilli(filter.SinceUnixMs).In(now.Location())
+	switch {
+	case since.After(now):
+		return fmt.Errorf("--since is %s, which is in the future; for an earlier day, pass a duration (3h) or an RFC 3339 time", since.Format(time.RFC3339))
+	case filter.UntilUnixMs != 0 && filter.UntilUnixMs < filter.SinceUnixMs:
+		return fmt.Errorf("--until is before --since, which is %s", since.Format(time.RFC3339))
+	}
+	return nil
 }
 
 func newRequestsListCommand(connection *clientFlags) *cobra.Command {

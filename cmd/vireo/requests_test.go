@@ -19,3 +19,15 @@ func TestFailureTimeIsADurationALocalTimeOrRFC3339(t *testing.T) {
 		require.ErrorContains(t, err, "--since is")
 	}
 }
+
+func TestFailureIntervalThatCannotMatchIsRejected(t *testing.T) {
+	for cause, flags := range map[string][]string{
+		"in the future":  {"--since", time.Now().Add(time.Hour).Format(time.RFC3339)},
+		"before --since": {"--since", "1h", "--until", "2h"},
+	} {
+		command := newRequestsListCommand(&clientFlags{})
+		command.SetArgs(append(flags, "--stream", "mail"))
+		command.SilenceErrors, command.SilenceUsage = true, true
+		require.ErrorContains(t, command.ExecuteContext(t.Context()), cause)
+	}
+}
