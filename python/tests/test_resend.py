@@ -436,7 +436,7 @@ def test_bulk_resends_only_requests_in_doubt_and_never_reports_them_as_refused(
 
 
 def test_bulk_sends_the_requests_of_a_key_together_and_in_order(gateway: ScriptedGateway) -> None:
-    gateway.steps = [REVOKED]
+    gateway.steps = [(409, {"error": {"code": "conflict", "message": ""}}, 0)]
     requests: list[vireo.BulkRequest] = [
         {"key": "a", "payload": b"", "type": "a1"},
         {"key": "b", "payload": b"", "type": "b1", "started_at": time.monotonic() - 1},
@@ -499,9 +499,9 @@ def test_bulk_divides_a_large_body_and_refuses_what_exceeds_a_limit(
         with pytest.raises(ValueError, match="not finite"):
             client.submit_many("team", [{"payload": b"", "deadline_ms": float("inf")}])
         assert gateway.bodies == []
-        answers = client.submit_many("team", [large] * 30)
+        answers = client.submit_many("team", [{"payload": bytes(17_000)}] * 29 + [large])
     assert [type(answer) for answer in answers] == [vireo.RequestError] * 30
-    assert [len(json.loads(body)["requests"]) for body in gateway.bodies] == [11, 11, 8]
+    assert [len(json.loads(body)["requests"]) for body in gateway.bodies] == [11, 11, 7, 1]
 
 
 def test_bulk_sends_its_later_bodies_to_the_gateway_that_responds(gateway: ScriptedGateway) -> None:
@@ -512,7 +512,7 @@ def test_bulk_sends_its_later_bodies_to_the_gateway_that_responds(gateway: Scrip
         config = vireo.Config([failing.url, gateway.url], "token", attempt_timeout_s=60)
         with vireo.Client(config) as client:
             client._gateways.current_index = 0
-            client.submit_many("team", [{"payload": bytes(256 << 10)}] * 30)
+            client.submit_many("team", [{"payload": bytes(17_000)}] * 30)
         failing.shutdown()
     assert (len(failing.bodies), len(gateway.bodies)) == (1, 3)
 
@@ -583,3 +583,22 @@ def test_request_whose_outcome_expires_unread_stays_accepted(
     assert (answer.status, answer.request_id) == ("accepted", "0-1-1")
     assert answer.error is not None
     assert answer.error.code == "not_found"
+
+
+@pytest.mark.parametrize("name", ["key", "type"])
+def test_oversize_field_is_an_error_before_any_attempt(
+    submit: Submit, closed_url: str, name: str
+) -> None:
+    with pytest.raises(vireo.RequestError, match=f"invalid_request: {name} has 30000 bytes"):
+        submit(closed_url, **{name: "k" * 30_000})
+
+
+def test_trace_context_is_limited_as_by_a_gateway() -> None:
+    def get_trace_headers(traceparent: str, tracestate: str) -> list[str | None]:
+        gateways = Gateways(vireo.Config(["http://127.0.0.1:1"], "token"))
+        call = Call(gateways, "team", b"", {"traceparent": traceparent, "tracestate": tracestate})
+        return [call.create_attempt().headers.get(name) for name in ("Traceparent", "Tracestate")]
+
+    assert get_trace_headers("p", "a=b," * 6000) == ["p", ",".join(["a=b"] * 128)]
+    assert get_trace_headers("p", "a" * 24_000) == ["p", None]
+    assert get_trace_headers("p" * 24_000, "a=b") == [None, None]

@@ -7,6 +7,7 @@ import { AbortError, type Accepted, type Answer, type Cause, type Progress, Requ
 import { measureElapsedMs, readClocks, readMonotonicMs, type Timestamp } from "./clock.js";
 import { type Attempt, type Response, TransportError } from "./exchange.js";
 import { computeBackoffMs, type Gateways, MIN_BACKOFF_MS, type Operation, type Step } from "./gateways.js";
+import { checkLength, formatTraceHeaders } from "./headers.js";
 import { type Body, getBodySize, MAX_INLINE_BYTES, PayloadError } from "./payload.js";
 import { ResultWriter } from "./result.js";
 import {
@@ -83,7 +84,7 @@ export class Call implements Operation<Answer> {
   readonly #submissionHeaders: Record<string, string> = {};
   readonly #result: ResultWriter;
   readonly #startedAt: Timestamp;
-  readonly #endsAtMs: number;
+  endsAtMs: number;
   /** Whether #startedAt is known to be the time of the key's first attempt. */
   #isTimed: boolean;
   /** Whether no other call can have made an attempt, so that this one has timed the request. */
@@ -101,7 +102,7 @@ export class Call implements Operation<Answer> {
     stream: string,
     action: Body | "get" | "cancel",
     options: SubmitOptions,
-    now = readClocks(),
+    nowOfBulkCall?: Timestamp,
   ) {
     const {
       key,
@@ -121,11 +122,15 @@ export class Call implements Operation<Answer> {
     this.#key = key ?? (this.#body ? randomUUID() : "");
     this.#path = formatStreamPath(stream, "requests");
     this.#keyPath = `${this.#path}/${encodeSegment(quoteKey(this.#key))}`;
+    checkLength("stream", stream);
+    checkLength("type", parameters.type ?? "");
+    // In a body, a long key is an error of only its request.
+    if (!nowOfBulkCall) checkLength("key", this.#key);
     this.#isCancel = action === "cancel";
     this.#options = { wait, startedAt, signal };
     this.#query = formatQuery(parameters);
-    this.#startedAt = startedAt ?? now;
-    this.#endsAtMs = readMonotonicMs() + gateways.callTimeoutMs;
+    this.#startedAt = startedAt ?? nowOfBulkCall ?? readClocks();
+    this.endsAtMs = readMonotonicMs() + gateways.callTimeoutMs;
     this.#hasCreated = key === undefined;
     this.#isTimed = startedAt === undefined ? this.#hasCreated : startedAt !== null;
     this.#isInDoubt = startedAt !== undefined || !this.#body;
@@ -134,15 +139,24 @@ export class Call implements Operation<Answer> {
     // Node.js writes each character of a header as one byte.
     this.#submissionHeaders["Idempotency-Key"] = Buffer.from(quoteKey(this.#key)).toString("latin1");
     if (startedAt !== null) this.#submissionHeaders["Vireo-First-Sent"] = (this.#startedAt.unixMs / 1000).toFixed(3);
-    if (traceparent !== undefined) this.#submissionHeaders.Traceparent = traceparent;
-    if (tracestate !== undefined) this.#submissionHeaders.Tracestate = tracestate;
+    Object.assign(this.#submissionHeaders, formatTraceHeaders(traceparent ?? "", tracestate ?? ""));
     const optionsText = formatOptions(stageOptions ?? {});
+    checkLength(
+      "options",
+      Object.entries(stageOptions ?? {})
+        .flat()
+        .join(""),
+    );
     if (optionsText) this.#submissionHeaders["Vireo-Options"] = optionsText;
     this.#result = new ResultWriter(output, signal, gateways.closeSignal);
   }
 
   get key(): string {
     return this.#key;
+  }
+
+  get isInDoubt(): boolean {
+    return this.#isInDoubt;
   }
 
   /** It is equal for submissions whose attempts state the same times. */
@@ -156,7 +170,7 @@ export class Call implements Operation<Answer> {
       if (answer.status === "succeeded") await this.#result.finish();
       return answer;
     } catch (error) {
-      if (error instanceof AbortError) error.answer = this.#giveUp({ code: "aborted", message: error.message }).value;
+      if (error instanceof AbortError) error.answer = this.giveUp({ code: "aborted", message: error.message }).value;
       throw error;
     } finally {
       this.#result.close();
@@ -168,7 +182,7 @@ export class Call implements Operation<Answer> {
     const body = this.#requestId === undefined ? this.#body : undefined;
     const isUpload = body !== undefined && getBodySize(body) > MAX_INLINE_BYTES;
     const fullTimeoutMs = isUpload ? this.#uploadTimeoutMs : this.#gateways.attemptTimeoutMs;
-    const timeoutMs = Math.max(Math.min(fullTimeoutMs, this.#endsAtMs - readMonotonicMs()), MIN_BACKOFF_MS);
+    const timeoutMs = Math.max(Math.min(fullTimeoutMs, this.endsAtMs - readMonotonicMs()), MIN_BACKOFF_MS);
     const headers: Record<string, string> = {
       "Vireo-Wait-Ms": Math.min(timeoutMs * WAIT_SHARE, MAX_WAIT_MS).toFixed(),
     };
@@ -204,7 +218,7 @@ export class Call implements Operation<Answer> {
   handleError(error: unknown, wasSent: boolean): Step<Answer> {
     if (error instanceof PayloadError) return this.#handleRequestError({ code: error.code, message: error.message });
     const isKeyReused = error instanceof RequestError && error.code === KEY_REUSED.code && this.#requestId;
-    if (isKeyReused && this.#body) return this.#giveUp(KEY_REUSED);
+    if (isKeyReused && this.#body) return this.giveUp(KEY_REUSED);
     this.#isInDoubt ||= wasSent;
     if (!(error instanceof TransportError)) throw error;
     if (wasSent && error.isTimeout) this.#uploadTimeoutMs *= UPLOAD_TIMEOUT_FACTOR;
@@ -230,12 +244,12 @@ export class Call implements Operation<Answer> {
     if (document.status === "accepted") return this.#handleAccepted(document);
     const cause = getCause(document, statusCode);
     if (document.status === "refused") {
-      return cause.code === "unavailable" || this.#isInDoubt ? this.#retry(cause) : this.#giveUp(cause);
+      return cause.code === "unavailable" || this.#isInDoubt ? this.#retry(cause) : this.giveUp(cause);
     }
     if (!document.status && hasCause(document) && statusCode < 500) return this.#handleRequestError(cause);
     // This is "unknown", or the response of a proxy.
     this.#isInDoubt = true;
-    return cause.code === "resend_expired" ? this.#giveUp(cause) : this.#retry(cause);
+    return cause.code === "resend_expired" ? this.giveUp(cause) : this.#retry(cause);
   }
 
   /** Reports whether `document` is about this call's key, and if so binds the call to its request. */
@@ -251,7 +265,7 @@ export class Call implements Operation<Answer> {
 
   #handleAccepted(document: Document): Step<Answer> {
     this.#failureCount = 0;
-    if (this.#options.wait !== "accept" && readMonotonicMs() < this.#endsAtMs) {
+    if (this.#options.wait !== "accept" && readMonotonicMs() < this.endsAtMs) {
       return { delayMs: this.#isSubmitting ? 0 : MIN_BACKOFF_MS, gateway: "same" };
     }
     const answer: Accepted = { status: "accepted", requestId: this.#requestId ?? "", ...this.#getAnswerFields() };
@@ -264,21 +278,21 @@ export class Call implements Operation<Answer> {
   #handleRequestError(cause: Cause): Step<Answer> {
     // Any other error, such as a revoked token or an expired outcome, undoes no earlier attempt.
     const isAboutRequest = ["conflict", "result_lost"].includes(cause.code);
-    if (!isAboutRequest && this.#isInDoubt && this.#body) return this.#giveUp(cause);
+    if (!isAboutRequest && this.#isInDoubt && this.#body) return this.giveUp(cause);
     throw new RequestError(cause);
   }
 
   #retry(cause: Cause): Step<Answer> {
     this.#failureCount++;
     if (!this.#isInDoubt) {
-      return this.#failureCount < this.#gateways.count ? { delayMs: 0, gateway: "next" } : this.#giveUp(cause);
+      return this.#failureCount < this.#gateways.count ? { delayMs: 0, gateway: "next" } : this.giveUp(cause);
     }
     const delayMs = computeBackoffMs(this.#failureCount);
-    return readMonotonicMs() + delayMs < this.#endsAtMs ? { delayMs, gateway: "next" } : this.#giveUp(cause);
+    return readMonotonicMs() + delayMs < this.endsAtMs ? { delayMs, gateway: "next" } : this.giveUp(cause);
   }
 
   /** Returns the strongest answer that the attempts so far prove. */
-  #giveUp(error: Cause): { value: Answer } {
+  giveUp(error: Cause): { value: Answer } {
     const fields = { error, ...this.#getAnswerFields() };
     if (this.#requestId !== undefined) return { value: { status: "accepted", requestId: this.#requestId, ...fields } };
     return { value: { status: this.#isInDoubt ? "unknown" : "refused", ...fields } };

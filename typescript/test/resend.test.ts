@@ -373,7 +373,7 @@ test("a string payload with an unpaired surrogate is not sent", async (context) 
 });
 
 test("a bulk call sends the requests of a key together and in order", async (context) => {
-  const { client, bodyParts } = await startGateway(context, [createFailure(401, undefined, "unauthenticated")]);
+  const { client, bodyParts } = await startGateway(context, [createFailure(409, undefined, "conflict")]);
   await client.submitMany("s", [
     { key: "a", payload: "", type: "a1" },
     { key: "b", payload: "", type: "b1", startedAt: null },
@@ -423,5 +423,19 @@ test("all attempts and pages of a retry have one call ID", async (context) => {
   assert.deepEqual(
     callIds.map((id) => id === callIds[0]),
     [true, true, true, false],
+  );
+});
+
+test("an oversize field is an error before any attempt, and a trace context is cut", async (context) => {
+  const { client, attempts } = await startGateway(context, [createOutcome()], { callTimeoutMs: 10_000 });
+  const long = "k".repeat(30_000);
+  for (const options of [{ key: long }, { type: long }, { options: { name: long } }]) {
+    await assert.rejects(client.submit("s", "x", options), { code: "invalid_request" });
+  }
+  await client.submit("s", "x", { key: "k", traceparent: "p", tracestate: "a=b,".repeat(6000) });
+  await client.submit("s", "x", { key: "k", traceparent: long, tracestate: "a=b" });
+  assert.deepEqual(
+    attempts.map(({ headers }) => headers.tracestate),
+    [Array(128).fill("a=b").join(","), undefined],
   );
 });

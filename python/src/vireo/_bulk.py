@@ -2,9 +2,11 @@
 
 import math
 import time
+from collections import deque
 from collections.abc import Callable, Iterable, Mapping
-from dataclasses import replace
+from dataclasses import dataclass, replace
 from http import HTTPStatus
+from itertools import takewhile
 from typing import Required, TypedDict
 
 import msgspec
@@ -14,8 +16,8 @@ from vireo._call import Attempt, Call, Gateways, SubmitOptions, convert_start_ti
 from vireo._payload import MAX_INLINE_BYTES
 
 MAX_REQUEST_COUNT = 1000
-# Half of a gateway's limit, which a link of 4 Mbit/s still sends within its read timeout.
-MAX_BODY_BYTES = 4 << 20
+# A body then passes every link and proxy that its requests would pass one by one.
+MAX_BODY_BYTES = MAX_INLINE_BYTES
 
 
 class BulkRequest(TypedDict, total=False):
@@ -43,6 +45,7 @@ class _Response(msgspec.Struct):
 class _AnswerHead(msgspec.Struct):
     key: str
     status: str
+    stream: str | None = None
     error: Error | None = None
 
 
@@ -50,19 +53,28 @@ _response_decoder = msgspec.json.Decoder(_Response)
 _head_decoder = msgspec.json.Decoder(_AnswerHead)
 
 
+@dataclass(slots=True, eq=False)
+class _PendingRequest:
+    index: int
+    call: Call
+    encoded: bytes
+    attempt_count: int = 0
+
+
 class BulkCall:
-    """An Operation. Each attempt carries the unanswered requests that state the same times."""
+    """An Operation. Its requests share a gateway, and a timeout that restarts with each answer."""
 
     def __init__(self, gateways: Gateways, stream: str, requests: Iterable[BulkRequest]) -> None:
         listed, now = list(requests), convert_start_time(time.monotonic())
         if len(listed) > MAX_REQUEST_COUNT:
             message = f"the call has {len(listed)} requests; expected at most {MAX_REQUEST_COUNT}"
             raise RequestError("payload_too_large", message)
+        self._timeout_s = gateways.config.call_timeout_s
+        self._ends_at = now + self._timeout_s
         self._answers: dict[int, Answer | RequestError] = {}
-        # The call and the JSON of each unanswered request, by its index.
-        self._pending: dict[int, tuple[Call, bytes]] = {}
-        self._sent_indexes: list[int] = []
-        # All requests share the gateway, so that only one body waits for one that is silent.
+        # The unanswered requests of each key, in order. No queue is empty.
+        self._queues: dict[str, deque[_PendingRequest]] = {}
+        self._sent: list[_PendingRequest] = []
         self._gateway_index = gateways.current_index
         for index, request in enumerate(listed):
             _validate_request(index, request)
@@ -74,35 +86,44 @@ class BulkCall:
             call = Call(gateways, stream, b"", options, now)
             fields = {name: value for name, value in request.items() if name != "started_at"}
             fields |= {"key": escape_key(call.key), "options": dict(request.get("options", {}))}
-            self._pending[index] = call, msgspec.json.encode(fields)
+            pending = _PendingRequest(index, call, msgspec.json.encode(fields))
+            self._queues.setdefault(call.key, deque()).append(pending)
 
     def is_empty(self) -> bool:
         """Report whether there is no request to send."""
-        return not self._pending
+        return not self._queues
 
     def close(self) -> None:
         """Do nothing, since the payloads are copied."""
 
+    def _sort_queues(self) -> list[deque[_PendingRequest]]:
+        """New requests come first, and resends take turns, so that no cell delays the others."""
+        return sorted(
+            self._queues.values(),
+            key=lambda queue: queue[0].attempt_count if queue[0].call.is_in_doubt() else -1,
+        )
+
     def create_attempt(self) -> Attempt:
-        """Return the attempt of the first unanswered request, with the body of all that fit."""
-        first, _ = next(iter(self._pending.values()))
-        parts: list[bytes] = []
-        self._sent_indexes, size_bytes = [], 0
-        postponed_keys: set[str] = set()  # a gateway keeps a key's order only within one body
-        for index, (call, encoded) in self._pending.items():
-            is_alike = call.get_attempt_class() == first.get_attempt_class()
-            has_room = not parts or size_bytes + len(encoded) <= MAX_BODY_BYTES
-            if not is_alike or not has_room or call.key in postponed_keys:
-                postponed_keys.add(call.key)
-            else:
-                call.gateway_index = self._gateway_index
-                self._sent_indexes.append(index)
-                parts.append(encoded)
-                size_bytes += len(encoded)
-        attempt = first.create_attempt()
+        """Return the attempt of the next request, with the others that state the same times."""
+        queues = self._sort_queues()
+        first, attempt_class = queues[0][0], queues[0][0].call.get_attempt_class()
+        self._sent, free_bytes = [], MAX_BODY_BYTES
+        for queue in queues:
+            alike = list(takewhile(lambda r: r.call.get_attempt_class() == attempt_class, queue))
+            # A gateway submits the same content of a key only once if one body has all of it.
+            if self._sent and sum(len(request.encoded) for request in alike) > free_bytes:
+                break
+            for request in alike:
+                free_bytes -= len(request.encoded)
+                if request is first or free_bytes >= 0:
+                    request.call.gateway_index = self._gateway_index
+                    request.call.ends_at = self._ends_at
+                    request.attempt_count += 1
+                    self._sent.append(request)
+        attempt = first.call.create_attempt()
         del attempt.headers["Idempotency-Key"]
         attempt.headers["Content-Type"] = "application/json"
-        body = b'{"requests":[%s]}' % b",".join(parts)
+        body = b'{"requests":[%s]}' % b",".join(request.encoded for request in self._sent)
         return replace(attempt, target=attempt.target.replace("/requests?", "/bulk?"), body=body)
 
     def handle_transport_error(
@@ -117,8 +138,10 @@ class BulkCall:
             answers = _response_decoder.decode(body).answers
             heads = [_head_decoder.decode(answer) for answer in answers]
         except msgspec.DecodeError:
-            return self._advance(lambda call, _: call.handle_response(status_code, body))
-        if [head.key for head in heads] != [self._pending[i][0].key for i in self._sent_indexes]:
+            return self._advance(
+                lambda call, _: call.handle_response(status_code, _add_key(body, call.key))
+            )
+        if [head.key for head in heads] != [request.call.key for request in self._sent]:
             error = ConnectionError("the answers name other keys")
             return self.handle_transport_error(error, was_sent=True)
 
@@ -134,19 +157,66 @@ class BulkCall:
         self, handle: Callable[[Call, int], Answer | float]
     ) -> list[Answer | RequestError] | float:
         delay_s = 0.0
-        for position, index in enumerate(self._sent_indexes):
+        answered: list[tuple[_PendingRequest, Answer | RequestError]] = []
+        for position, request in enumerate(self._sent):
             step: Answer | RequestError | float
             try:
-                step = handle(self._pending[index][0], position)
+                step = handle(request.call, position)
             except RequestError as error:
                 step = error
             if isinstance(step, Answer | RequestError):
-                self._answers[index] = step
-                del self._pending[index]
+                self._record_answer(request, step)
+                answered.append((request, step))
             else:
-                delay_s = delay_s or step
-                self._gateway_index = self._pending[index][0].gateway_index
-        return delay_s if self._pending else [self._answers[i] for i in sorted(self._answers)]
+                delay_s, self._gateway_index = delay_s or step, request.call.gateway_index
+        for request, answer in answered:
+            if _is_progress(answer):
+                self._ends_at = time.monotonic() + self._timeout_s
+            self._derive_answers(request, answer)
+        if time.monotonic() >= self._ends_at:
+            cause = Error("unavailable", f"no request got an answer for {self._timeout_s:g} s")
+            while self._queues:
+                request = next(iter(self._queues.values()))[0]
+                answer = request.call.give_up(cause)
+                self._record_answer(request, answer)
+                self._derive_answers(request, answer)
+        if not self._queues:
+            return [self._answers[index] for index in sorted(self._answers)]
+        return delay_s if self._sort_queues()[0][0].call.is_in_doubt() else 0.0
+
+    def _record_answer(self, request: _PendingRequest, answer: Answer | RequestError) -> None:
+        self._answers[request.index] = answer
+        self._queues[request.call.key].remove(request)
+        if not self._queues[request.call.key]:
+            del self._queues[request.call.key]
+
+    def _derive_answers(self, request: _PendingRequest, answer: Answer | RequestError) -> None:
+        """As a gateway does within a body: an unknown is shared, and an accept by a duplicate."""
+        if isinstance(answer, RequestError) or answer.status == "refused":
+            return
+        for later in list(self._queues.get(request.call.key, ())):
+            if answer.status == "unknown" and answer.error:
+                self._record_answer(
+                    later, replace(later.call.give_up(answer.error), status="unknown")
+                )
+            elif later.encoded == request.encoded:
+                self._record_answer(later, answer)
+
+
+def _is_progress(answer: Answer | RequestError) -> bool:
+    if isinstance(answer, RequestError) or answer.error is None:
+        return True
+    return answer.status == "refused" and answer.error.code != "unavailable"
+
+
+def _add_key(body: bytes, key: str) -> bytes:
+    """Return the refusal or the unknown of a whole attempt as that of key, and any other body."""
+    try:
+        head = _head_decoder.decode(body)
+    except msgspec.DecodeError:
+        return body
+    is_shared = not head.key and head.status in ("refused", "unknown")
+    return msgspec.json.encode(msgspec.structs.replace(head, key=key)) if is_shared else body
 
 
 def _validate_request(index: int, request: BulkRequest) -> None:

@@ -16,6 +16,7 @@ import msgspec
 
 from vireo._answer import Answer, Error, PartCounts, Progress, RequestError, StageTiming, Status
 from vireo._config import Config
+from vireo._headers import check_lengths, format_options, format_trace_headers
 from vireo._payload import LargePayload, Payload, prepare_payload
 
 MIN_BACKOFF_S = 0.02
@@ -32,8 +33,8 @@ ELAPSED_HEADER = "Vireo-Elapsed-Ms"
 MAX_HANDSHAKE_S = 0.1
 # Names this process's monotonic clock, which a fork shares.
 _CLOCK_ID = secrets.token_hex(8)
-# The limit on the names and values of a request's options.
-MAX_OPTION_BYTES = 1024
+
+_CONTROL_OR_SURROGATE = re.compile(r"[\x00-\x1f\x7f-\x9f\ud800-\udfff]")
 
 Wait = Literal["accept", "outcome"]
 
@@ -217,22 +218,25 @@ class Call:
         stream: str,
         payload: Payload | None,
         options: SubmitOptions,
-        now: float | None = None,
+        now_of_bulk_call: float | None = None,
     ) -> None:
         _validate_arguments(payload, options)
-        now = now or time.monotonic()
+        now = now_of_bulk_call or time.monotonic()
         self._gateways = gateways
         self._stream = stream
         self._path = f"/v1/streams/{quote_segment(stream)}/requests"
         self.is_cancel, self.generation = False, 1
         self._options = options
-        self._options_header = _format_options(options.get("options", {}))
+        self._options_header = format_options(options.get("options", {}))
         self.key = options["key"] if "key" in options else secrets.token_hex(16)
+        check_lengths(stream=stream, type=str(options.get("type", "")))
+        if now_of_bulk_call is None:  # in a body, a long key is an error of only its request
+            check_lengths(key=self.key)
         self._is_start_unknown = math.isnan(options.get("started_at", now))
         self._started_at = convert_start_time(
             now if self._is_start_unknown else options.get("started_at", now)
         )
-        self._ends_at = now + gateways.config.call_timeout_s
+        self.ends_at = now + gateways.config.call_timeout_s
         # Whether _started_at is known to be the time of the key's first attempt.
         self._is_timed = (
             not self._is_start_unknown if "started_at" in options else "key" not in options
@@ -256,6 +260,10 @@ class Call:
     def get_attempt_class(self) -> tuple[float, bool, bool]:
         """Return a value that is equal for submissions whose attempts state the same times."""
         return self._started_at, self._is_start_unknown, self._is_in_doubt
+
+    def is_in_doubt(self) -> bool:
+        """Report whether an attempt may have been accepted."""
+        return self._is_in_doubt
 
     def _is_read(self) -> bool:
         # An accepted request is not submitted again: its key could have expired.
@@ -293,7 +301,7 @@ class Call:
         self._attempt_count += 1
         is_upload = isinstance(body, LargePayload)
         timeout_s = self._upload_timeout_s if is_upload else config.attempt_timeout_s
-        timeout_s = max(min(timeout_s, self._ends_at - now), MIN_BACKOFF_S)
+        timeout_s = max(min(timeout_s, self.ends_at - now), MIN_BACKOFF_S)
         headers["Vireo-Wait-Ms"] = f"{min(timeout_s * WAIT_SHARE, 86_400) * 1000:.0f}"
         target = f"{path}?{urlencode(query)}"
         return Attempt(self.gateway_index, method, target, headers, body, timeout_s)
@@ -304,10 +312,9 @@ class Call:
             headers["Content-Length"], query["wait"] = str(self._payload.size_bytes), "accept"
         if self._options_header:
             headers["Vireo-Options"] = self._options_header
-        if "traceparent" in self._options:
-            headers["Traceparent"] = self._options["traceparent"]
-        if "tracestate" in self._options:
-            headers["Tracestate"] = self._options["tracestate"]
+        headers |= format_trace_headers(
+            self._options.get("traceparent", ""), self._options.get("tracestate", "")
+        )
         for name in ("size_bytes", "type", "part_count", "deadline_ms"):
             if name in self._options:
                 query[name] = self._options.get(name)
@@ -362,7 +369,7 @@ class Call:
         is_submission = not self._is_read()
         self._record_origin(document)
         self._request_id, self._is_in_doubt, self._failure_count = document.request_id, True, 0
-        if self._options.get("wait") == "accept" or time.monotonic() >= self._ends_at:
+        if self._options.get("wait") == "accept" or time.monotonic() >= self.ends_at:
             answer = self._create_answer("accepted", None)
             return replace(answer, progress=document.progress, best_effort=document.best_effort)
         return 0.0 if is_submission else MIN_BACKOFF_S
@@ -371,7 +378,7 @@ class Call:
         # Any other error, such as a revoked token or an expired outcome, undoes no earlier attempt.
         is_about_request = error.code in ("conflict", "result_lost")
         if not is_about_request and self._is_in_doubt and self._payload is not None:
-            return self._create_answer("accepted" if self._request_id else "unknown", error)
+            return self.give_up(error)
         raise RequestError(error.code, error.message)
 
     def _retry(self, error: Error) -> Answer | float:
@@ -383,9 +390,15 @@ class Call:
             has_untried_gateway = self._failure_count < gateway_count
             return 0.0 if has_untried_gateway else self._create_answer("refused", error)
         backoff_s = compute_backoff_s(self._failure_count)
-        if time.monotonic() + backoff_s >= self._ends_at:
-            return self._create_answer("accepted" if self._request_id else "unknown", error)
+        if time.monotonic() + backoff_s >= self.ends_at:
+            return self.give_up(error)
         return backoff_s
+
+    def give_up(self, error: Error) -> Answer:
+        """Return the strongest answer that the attempts so far prove."""
+        if self._request_id:
+            return self._create_answer("accepted", error)
+        return self._create_answer("unknown" if self._is_in_doubt else "refused", error)
 
     def _create_answer(self, status: Status, error: Error | None) -> Answer:
         elapsed_s = time.monotonic() - self._started_at
@@ -424,20 +437,6 @@ def escape_key(key: str) -> str:
     return '"' + key.replace("\\", "\\\\").replace('"', '\\"') + '"'
 
 
-def _format_options(options: Mapping[str, str]) -> str:
-    """Return the value of the header Vireo-Options."""
-    size_bytes = 0
-    for name, value in options.items():
-        if not isinstance(name, str) or not isinstance(value, str):
-            raise TypeError(f"the name or the value of option {name!r} is not a str")
-        size_bytes += len(name.encode()) + len(value.encode())
-    # A proxy or a gateway answers an oversize header with a status that leaves the call in doubt.
-    if size_bytes > MAX_OPTION_BYTES:
-        message = f"the options have {size_bytes} bytes; expected at most {MAX_OPTION_BYTES}"
-        raise RequestError("invalid_request", message)
-    return ",".join(f"{quote(name, '')}={quote(value, '')}" for name, value in options.items())
-
-
 def compute_backoff_s(failure_count: int) -> float:
     """Return the delay after failure_count consecutive failures."""
     backoff_s = min(MIN_BACKOFF_S * (1 << min(failure_count - 1, 10)), MAX_BACKOFF_S)
@@ -459,5 +458,7 @@ def _validate_arguments(payload: Payload | None, options: SubmitOptions) -> None
         raise ValueError("started_at marks a resend, which needs the key of the first attempt")
     # A header loses surrounding spaces, which would make two keys collide.
     key = options.get("key", "generated")
-    if not key or key != key.strip(" ") or not key.isprintable():
-        raise ValueError(f"key {key!r} is empty, has surrounding spaces or is not printable")
+    if not key or key != key.strip(" ") or _CONTROL_OR_SURROGATE.search(key):
+        raise ValueError(
+            f"key {key!r} is empty, or has surrounding spaces, a control character or a surrogate"
+        )
