@@ -499,7 +499,8 @@ def test_bulk_divides_a_large_body_and_refuses_what_exceeds_a_limit(
         with pytest.raises(ValueError, match="not finite"):
             client.submit_many("team", [{"payload": b"", "deadline_ms": float("inf")}])
         assert gateway.bodies == []
-        answers = client.submit_many("team", [{"payload": bytes(17_000)}] * 29 + [large])
+        small: vireo.BulkRequest = {"payload": bytes(17_000)}
+        answers = client.submit_many("team", [small] * 29 + [large])
     assert [type(answer) for answer in answers] == [vireo.RequestError] * 30
     assert [len(json.loads(body)["requests"]) for body in gateway.bodies] == [11, 11, 7, 1]
 
