@@ -10,14 +10,13 @@ import (
 	"maps"
 	"net/http"
 	"net/url"
-	"strconv"
 	"sync"
 	"time"
-	"unicode/utf16"
 	"unicode/utf8"
 
 	pb "example.com/vireo/api/vireov1"
 	"example.com/vireo/internal/protocol/answerjson"
+	"example.com/vireo/internal/protocol/jsontext"
 )
 
 // bulkRequestOverheadBytes is what the call and the goroutine of one request count toward maxBufferedBytes.
@@ -212,33 +211,9 @@ func decodeBulkRequests(body []byte) (requests []bulkRequest, _ error) {
 		if err := decoder.Decode(request); err != nil {
 			return nil, fmt.Errorf("requests[%d]: %w", index, err)
 		}
-		request.Key, request.hasUnpairedSurrogate = unquoteKey(request.Key), hasUnpairedSurrogate(body[startOffset:decoder.InputOffset()])
+		request.Key, request.hasUnpairedSurrogate = unquoteKey(request.Key), jsontext.HasUnpairedSurrogate(body[startOffset:decoder.InputOffset()])
 	}
 	return requests, skipTokens(json.Delim(']'), json.Delim('}'), nil)
-}
-
-// hasUnpairedSurrogate reports whether valid JSON has an escape that stands for no character.
-func hasUnpairedSurrogate(encoded []byte) bool {
-	cutCodeUnit := func() rune {
-		digits, isEscape := bytes.CutPrefix(encoded, []byte(`\u`))
-		if !isEscape {
-			encoded = encoded[min(2, len(encoded)):]
-			return 0
-		}
-		unit, _ := strconv.ParseUint(string(digits[:4]), 16, 16) // the decoder has checked the digits
-		encoded = digits[4:]
-		return rune(unit)
-	}
-	for {
-		index := bytes.IndexByte(encoded, '\\')
-		if index < 0 {
-			return false
-		}
-		encoded = encoded[index:]
-		if unit := cutCodeUnit(); utf16.IsSurrogate(unit) && utf16.DecodeRune(unit, cutCodeUnit()) == utf8.RuneError {
-			return true
-		}
-	}
 }
 
 func (r *bulkRequest) convert(shared *pb.Call) (*pb.Call, *pb.Error) {

@@ -21,6 +21,7 @@ import (
 	"golang.org/x/text/transform"
 
 	pb "example.com/vireo/api/vireov1"
+	"example.com/vireo/internal/protocol/jsontext"
 )
 
 const (
@@ -128,9 +129,10 @@ func (r *manifestReader) readJSON(text []byte) error {
 	for decoder.More() {
 		advanceLine()
 		var object map[string]any
+		startOffset := decoder.InputOffset()
 		err := decoder.Decode(&object)
 		if err == nil {
-			err = r.addObject(line, object)
+			err = r.addObject(line, object, jsontext.HasUnpairedSurrogate(text[startOffset:decoder.InputOffset()]))
 		}
 		if err != nil {
 			return fmt.Errorf("line %d: %w", line, err)
@@ -142,7 +144,7 @@ func (r *manifestReader) readJSON(text []byte) error {
 	return nil
 }
 
-func (r *manifestReader) addObject(line int, object map[string]any) error {
+func (r *manifestReader) addObject(line int, object map[string]any, hasUnpairedSurrogate bool) error {
 	if options, isObject := object["options"].(map[string]any); isObject {
 		delete(object, "options")
 		for name, value := range options {
@@ -161,6 +163,8 @@ func (r *manifestReader) addObject(line int, object map[string]any) error {
 			return fmt.Errorf("two fields give the %s", column)
 		case kind == reflect.Map || kind == reflect.Slice:
 			return fmt.Errorf("%s is an object or an array; expected a string", name)
+		case hasUnpairedSurrogate && strings.ContainsRune(name+fmt.Sprint(value), utf8.RuneError):
+			return fmt.Errorf(`%s has an unpaired surrogate, such as \udcfc for a byte of a name in Latin-1; convert it to UTF-8`, name)
 		default:
 			fields[column] = fmt.Sprint(value)
 		}

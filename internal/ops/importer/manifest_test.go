@@ -51,9 +51,10 @@ func TestManifestNotesWhatItLeavesOut(t *testing.T) {
 
 func TestBadManifestNamesItsLineAndCause(t *testing.T) {
 	for content, expected := range map[string]string{
-		"a.pdf,k1\n":                          "found no header",
-		"path\ncaf\xe9.pdf\n":                 "line 2 is not valid UTF-8",
-		"p\x00a\x00":                          "line 1 has a NUL",
+		"a.pdf,k1\n":          "found no header",
+		"path\ncaf\xe9.pdf\n": "line 2 is not valid UTF-8",
+		"p\x00a\x00":          "line 1 has a NUL",
+		`{"note": "\udcfc", "payload": "a"}` + "\n" + `{"payload": "M\udcfcller"}`: "line 2: payload has an unpaired surrogate",
 		"PK\x03\x04":                          "workbook",
 		"title\npath,key\na,k\n\nb,k\n":       `line 5: the key "k" is that of line 3`,
 		"path,key\na,b,k\n":                   "line 2: the row has 3 fields",
