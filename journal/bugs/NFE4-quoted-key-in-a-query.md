@@ -1,11 +1,11 @@
-# NFE4: a quoted key in a query selects no failure
+# NFE4: a quoted key in a query selected no failure
 
-**Found by.** The tester of the fixes to feeds.
+**Found by** the tester of the fixes to feeds. A request that was submitted as `"k1"` was not found by `?key="k1"` in the failure list, retries and explanations.
 
-**Symptom.** A request that was submitted as `"k1"` is not found by `?key="k1"` in the failure list, retries and explanations. The unreleased changelog said "every HTTP call".
+**Cause.** A query's `key` was the only written key from which the gateway removed no quotes.
 
-**Cause.** A query's `key` and `key_prefix` are compared with the stored key, which answers and lists show, as in release 2752578e.
+**Fix.** It follows the rule of [SDK6](SDK6-quoted-key-changes-its-request.md) too, and Python and TypeScript escape it. `key_prefix` remains a prefix of the stored key.
 
-**Fix.** None; it is open. The changelog was wrong, and the API reference now says which form a query takes. The code is unchanged: unquoting would make a released client that passes a listed key in quotes retry another request.
+**Tests.** `TestFailureFilterUnquotesItsKey`, `TestExplanationUnquotesItsKey`, and a test of the escape in each SDK.
 
-**Tests.** The expected failure `quoted_key_selects_no_failure.py`.
+**Cost.** A released client that passes a key stored with its quotes now names the bare one, as it does in a read or a cancel. The changelog has the step.

@@ -603,3 +603,10 @@ def test_trace_context_is_limited_as_by_a_gateway() -> None:
     assert get_trace_headers("p", "a=b," * 6000) == ["p", ",".join(["a=b"] * 128)]
     assert get_trace_headers("p", "a" * 24_000) == ["p", None]
     assert get_trace_headers("p" * 24_000, "a=b") == [None, None]
+
+
+def test_failure_filter_escapes_a_key_with_quotes(gateway: ScriptedGateway) -> None:
+    gateway.steps = [(200, {"results": [], "other_generation_count": 0}, 0)]
+    with vireo.Client(vireo.Config([gateway.url], "token")) as client:
+        client.retry_failures("team", key='"k"')
+    assert gateway.requests[0][2]["key"] == [r'"\"k\""']

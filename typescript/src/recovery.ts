@@ -3,6 +3,7 @@
 import { randomBytes } from "node:crypto";
 
 import type { Cause } from "./answer.js";
+import { quoteKey } from "./call.js";
 import type { Gateways } from "./gateways.js";
 import { createObjectReader, repeatCall } from "./repeated.js";
 import { convertFields, encodeSegment, formatQuery, formatStreamPath } from "./wire.js";
@@ -78,7 +79,7 @@ export async function* listFailures(
   options: FailureFilter,
 ): AsyncGenerator<Failure, void> {
   const { signal, ...filter } = options;
-  const target = `${formatStreamPath(stream, "failures")}?${formatQuery(validateFilter(filter))}`;
+  const target = `${formatStreamPath(stream, "failures")}?${formatQuery(convertFilter(filter))}`;
   for await (const page of readPages<Pages["failures"]>(gateways, "GET", target, "failures", signal)) {
     yield* page.failures.map(convertFailure);
   }
@@ -88,7 +89,7 @@ export async function retryFailures(gateways: Gateways, stream: string, options:
   const { signal, rate, dryRun, repeatAtMostOnce, deadlineMs, ...filter } = options;
   // With the ID, a repeated page reports the retries of its earlier attempts.
   const callId = String(randomBytes(8).readBigUInt64BE() | 1n);
-  const query = formatQuery({ ...validateFilter(filter), rate, dryRun, repeatAtMostOnce, deadlineMs, callId });
+  const query = formatQuery({ ...convertFilter(filter), rate, dryRun, repeatAtMostOnce, deadlineMs, callId });
   const target = `${formatStreamPath(stream, "retries")}?${query}`;
   const report: RetryReport = { retried: [], skipped: [], otherGenerationCount: 0 };
   for await (const page of readPages<Pages["retries"]>(gateways, "POST", target, "results", signal)) {
@@ -145,11 +146,11 @@ async function* readPages<Page extends { next_page_token?: string }>(
   } while (pageToken);
 }
 
-function validateFilter(filter: object): object {
-  for (const [name, value] of Object.entries(filter)) {
+function convertFilter(filter: { key?: string }): object {
+  for (const [name, value] of Object.entries<unknown>(filter)) {
     if (value === undefined || value === null) throw new TypeError(`the filter ${name} is ${value}; omit it instead`);
   }
-  return filter;
+  return { ...filter, key: filter.key && quoteKey(filter.key) };
 }
 
 function convertFailure(document: object): Failure {

@@ -439,3 +439,9 @@ test("an oversize field is an error before any attempt, and a trace context is c
     [Array(128).fill("a=b").join(","), undefined],
   );
 });
+
+test("a failure filter escapes a key with quotes", async (context) => {
+  const { client, attempts } = await startGateway(context, [createReply(200, { failures: [] })]);
+  await collect(client.listFailures("s", { key: '"k"' }));
+  assert.equal(attempts[0]?.query.get("key"), String.raw`"\"k\""`);
+});

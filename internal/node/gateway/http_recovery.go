@@ -57,9 +57,14 @@ func bindFailureQuery(filter *pb.FailureFilter, pageSize *uint32, pageToken *str
 	return map[string]queryParameter{
 		"stage": bindText(&filter.Stage), "error_code": bindText(&filter.ErrorCode), "worker_version": bindText(&filter.WorkerVersion),
 		"since": bindTime(&filter.SinceUnixMs), "until": bindTime(&filter.UntilUnixMs),
-		"key": bindText(&filter.Key), "key_prefix": bindText(&filter.KeyPrefix), "generation": bindCount(&filter.Generation),
+		"key": bindKey(&filter.Key), "key_prefix": bindText(&filter.KeyPrefix), "generation": bindCount(&filter.Generation),
 		"page_size": bindCount(pageSize), "page_token": bindText(pageToken),
 	}
+}
+
+// bindKey rejects an empty pair of quotes, which would select every key.
+func bindKey(target *string) queryParameter {
+	return func(value string) string { return bindText(target)(unquoteKey(value)) }
 }
 
 func bindRetryQuery(query *pb.RetryFailuresRequest) map[string]queryParameter {

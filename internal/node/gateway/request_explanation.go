@@ -12,7 +12,7 @@ const keyParameter = "key"
 // explainRequest returns what `vireo explain --key` prints, for the key's newest generation.
 func (g *Gateway) explainRequest(request *http.Request, token *pb.Token) (string, *pb.Error) {
 	query := request.URL.Query()
-	name := &pb.Request{Stream: query.Get(streamParameter), Key: query.Get(keyParameter)}
+	name := &pb.Request{Stream: query.Get(streamParameter), Key: unquoteKey(query.Get(keyParameter))}
 	reply, cause := g.readGeneration(request, token, name, 1)
 	if cause == nil && reply.LatestGeneration > 1 {
 		reply, cause = g.readGeneration(request, token, name, reply.LatestGeneration)

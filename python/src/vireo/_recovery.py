@@ -11,7 +11,7 @@ from urllib.parse import urlencode
 import msgspec
 
 from vireo._answer import Error
-from vireo._call import Gateways, quote_segment
+from vireo._call import Gateways, escape_key, quote_segment
 from vireo._repeated import RepeatedCall
 
 # A gateway fills a page for about a second.
@@ -162,6 +162,8 @@ def _format_value(value: object) -> str:
 
 def _format_target(stream: str, resource: str, options: Mapping[str, object], token: str) -> str:
     query = {name: _format_value(value) for name, value in options.items()}
+    if "key" in query:
+        query["key"] = escape_key(query["key"])
     if token:
         query["page_token"] = token
     return f"/v1/streams/{quote_segment(stream)}/{resource}?{urlencode(query)}"

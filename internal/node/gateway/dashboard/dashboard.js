@@ -139,7 +139,9 @@ getElement("open-lookup").addEventListener("click", openLookup);
 getElement("lookup-form").addEventListener("submit", (event) => {
   event.preventDefault();
   const createHeading = () => [createElement("p", "note", `Read at ${formatTime(Date.now() / 1000)}. Look it up again to update this.`)];
-  loadExplanation("lookup-text", { stream: getElement("lookup-stream").value, key: getElement("lookup-key").value }, createHeading);
+  // The field has the stored key, and the gateway removes one level of quotes.
+  const key = getElement("lookup-key").value.replace(/^".*/s, (text) => `"${text.replace(/["\\]/g, "\\$&")}"`);
+  loadExplanation("lookup-text", { stream: getElement("lookup-stream").value, key }, createHeading);
 });
 getElement("sign-in").addEventListener("submit", (event) => {
   event.preventDefault();
