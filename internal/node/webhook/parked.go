@@ -15,8 +15,12 @@ import (
 	"example.com/vireo/client"
 )
 
-// parkedRetryInterval limits the mean rate of attempts for the parked messages of one cell.
-const parkedRetryInterval = 20 * time.Millisecond
+const (
+	// parkedRetryInterval limits the mean rate of attempts for the parked messages of one cell.
+	parkedRetryInterval = 20 * time.Millisecond
+	// minPassCount overrides that limit: no pause between two passes exceeds RetryTimeout / minPassCount.
+	minPassCount = 10
+)
 
 // Replay makes one attempt for each parked message of the sink, however old. It can run beside the sink.
 func Replay(ctx context.Context, cluster *client.Client, options Options) (deliveredCount, parkedCount uint64, _ error) {
@@ -44,8 +48,7 @@ func Replay(ctx context.Context, cluster *client.Client, options Options) (deliv
 	return deliveredCount, parkedCount, nil
 }
 
-// retryParked replays the messages that were parked within RetryTimeout. The interval is the time since the last one was parked,
-// at most maxBackoff, plus parkedRetryInterval for each that remains. It returns only with an error.
+// retryParked replays the messages that were parked within RetryTimeout. It returns only with an error.
 func (r *cellReader) retryParked(ctx context.Context) error {
 	var startedAt, endedAt time.Time
 	last := &replay{}
@@ -55,7 +58,7 @@ func (r *cellReader) retryParked(ctx context.Context) error {
 			return err
 		}
 		parkedAt := r.getLastParkingTime()
-		interval := min(max(endedAt.Sub(parkedAt), 0), maxBackoff) + time.Duration(last.remainingCount)*parkedRetryInterval
+		interval := computePassInterval(endedAt.Sub(parkedAt), last.remainingCount, r.receiver.options.RetryTimeout)
 		if !last.hasFailure && parkedAt.Before(startedAt) || time.Since(endedAt) < interval {
 			continue
 		}
@@ -67,6 +70,11 @@ func (r *cellReader) retryParked(ctx context.Context) error {
 		}
 		endedAt = time.Now()
 	}
+}
+
+// computePassInterval returns the pause after a pass that has ended sinceParking after the last message was parked.
+func computePassInterval(sinceParking time.Duration, remainingCount uint64, retryTimeout time.Duration) time.Duration {
+	return min(min(max(sinceParking, 0), maxBackoff)+time.Duration(remainingCount)*parkedRetryInterval, retryTimeout/minPassCount)
 }
 
 // replay is one pass over the parked messages of one cell. They form a queue, so removing a delivered one moves

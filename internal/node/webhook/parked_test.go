@@ -145,3 +145,10 @@ func TestReplayEndsIfTheCellHasLostItsParkedFeed(t *testing.T) {
 	pass := &replay{receiver: receiver, feed: receiver.selectFeed(s.admin, 0)}
 	require.NoError(t, pass.replayRange(t.Context(), &pb.FeedStatus{EndOffset: 1}))
 }
+
+func TestAnyNumberOfParkedOutcomesIsRetriedWithinTheTimeout(t *testing.T) {
+	require.Equal(t, 3*time.Second, computePassInterval(time.Second, 100, 72*time.Hour))
+	require.Equal(t, 12*time.Second, computePassInterval(time.Second, 30_000, 2*time.Minute))
+	require.Equal(t, 12*time.Second, computePassInterval(time.Minute, 1, 2*time.Minute))
+	require.Less(t, computePassInterval(time.Hour, 20_000_000, 72*time.Hour), 8*time.Hour)
+}
