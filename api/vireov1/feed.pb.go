@@ -1278,7 +1278,7 @@ func (x *Sink) GetFirstOffset() uint64 {
 
 // SinkInstance is one physical copy of a sink's destination, such as a primary, a promoted standby or a clone.
 // An acknowledgement belongs to the instance with its id, unless that one has a later started_unix_us; or else
-// to the instance with its address; or else to a new one.
+// to the instance with its address; or else to a new one. A known process also replaces an earlier one at the address that it reports.
 type SinkInstance struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Survives an orderly restart. At most 512 bytes, like address.

@@ -41,6 +41,12 @@ func acknowledgeInstance(sink *pb.Sink, reported *pb.SinkInstance, offset uint64
 		Id: strings.Clone(reported.Id), Address: strings.Clone(reported.Address), StartedUnixUs: reported.StartedUnixUs, Offset: max(offset, sink.Offset),
 	}
 	instances := slices.Clone(sink.Instances)
+	if slices.ContainsFunc(instances, func(known *pb.SinkInstance) bool { return isSameProcess(known, reported) }) {
+		// After a crash, a report by another route than its predecessor's last has made the process a new instance.
+		instances = slices.DeleteFunc(instances, func(known *pb.SinkInstance) bool {
+			return isSameAddress(known, reported) && known.StartedUnixUs < reported.StartedUnixUs
+		})
+	}
 	if index := findInstance(instances, reported); index >= 0 {
 		// A copy that has taken the id or the address may lack what its original has acknowledged, so the offset can fall.
 		instances[index] = next
@@ -53,18 +59,22 @@ func acknowledgeInstance(sink *pb.Sink, reported *pb.SinkInstance, offset uint64
 	return append(instances, next)
 }
 
+func isSameProcess(a, b *pb.SinkInstance) bool {
+	return a.Id == b.Id && a.StartedUnixUs == b.StartedUnixUs
+}
+
+func isSameAddress(a, b *pb.SinkInstance) bool { return a.Address != "" && a.Address == b.Address }
+
 // findInstance returns the index of the instance that reported continues, or -1.
 func findInstance(instances []*pb.SinkInstance, reported *pb.SinkInstance) int {
-	isSameProcess := func(known *pb.SinkInstance) bool {
-		return known.Id == reported.Id && known.StartedUnixUs == reported.StartedUnixUs
-	}
+	isReportingProcess := func(known *pb.SinkInstance) bool { return isSameProcess(known, reported) }
 	// A process that reports after a later one with its id has been copied while it was stopped.
 	isRestarted := func(known *pb.SinkInstance) bool {
 		return known.Id == reported.Id && known.StartedUnixUs < reported.StartedUnixUs
 	}
-	isAtSameAddress := func(known *pb.SinkInstance) bool { return known.Address != "" && known.Address == reported.Address }
+	isAtSameAddress := func(known *pb.SinkInstance) bool { return isSameAddress(known, reported) }
 	isRestartedInPlace := func(known *pb.SinkInstance) bool { return isRestarted(known) && isAtSameAddress(known) }
-	for _, matches := range []func(*pb.SinkInstance) bool{isSameProcess, isRestartedInPlace, isRestarted, isAtSameAddress} {
+	for _, matches := range []func(*pb.SinkInstance) bool{isReportingProcess, isRestartedInPlace, isRestarted, isAtSameAddress} {
 		if index := slices.IndexFunc(instances, matches); index >= 0 {
 			return index
 		}
