@@ -58,6 +58,7 @@ func (l *leader) isOwnedByAnotherCell(payload *pb.Object) bool {
 // sweepObjects runs beside the event loop until the term ends.
 func (l *leader) sweepObjects() {
 	var former formerObjects
+	backoff := newDeletionBackoff()
 	for pause := chainPollInterval; l.sleep(pause) == nil; {
 		chain := l.node.ledger.Chain()
 		// Until this cell is active, other nodes may be added under its index, and their objects have its prefix.
@@ -65,10 +66,11 @@ func (l *leader) sweepObjects() {
 			pause = time.Second
 			continue
 		}
-		s := sweeper{leader: l, former: &former, interval: wire.FromMicroseconds(chain.ObjectStore.SweepIntervalUs)}
+		backoff.beginSweep()
+		s := sweeper{leader: l, former: &former, backoff: backoff, interval: wire.FromMicroseconds(chain.ObjectStore.SweepIntervalUs)}
 		err := s.sweepStore(chain)
 		if err != nil && l.ctx.Err() == nil {
-			l.node.logger.Warn("could not remove expired objects; retrying after sweep_interval", "error", err)
+			l.node.logger.Warn("could not remove expired objects; a later sweep retries", "error", err)
 		}
 		pause = max(s.interval, pausePerListingTime*s.listingTime) - s.waitedTime
 	}
@@ -88,6 +90,7 @@ type sweeper struct {
 	leader                  *leader
 	store                   *objectstore.Store
 	former                  *formerObjects
+	backoff                 *deletionBackoff
 	interval                time.Duration
 	listingTime, waitedTime time.Duration
 }
@@ -138,7 +141,7 @@ func (s *sweeper) claimGeneration() error {
 	return err
 }
 
-// listCandidates is step 1. It omits the objects of retained outcomes, which are most, and the former objects.
+// listCandidates is step 1. It omits the objects of retained outcomes, which are most, and the former and the postponed objects.
 func (s *sweeper) listCandidates(readName func() (objectname.Name, error, bool)) (candidates []objectname.Name, _ error) {
 	startedAt := time.Now()
 	defer func() { s.listingTime += time.Since(startedAt) }()
@@ -147,7 +150,7 @@ func (s *sweeper) listCandidates(readName func() (objectname.Name, error, bool))
 		if err != nil || !exists {
 			return candidates, err
 		}
-		if s.former.names[name] {
+		if s.former.names[name] || s.backoff.isPostponed(name) {
 			continue
 		}
 		unretained, err := s.leader.node.ledger.FilterUnretained([]objectname.Name{name})
@@ -209,7 +212,15 @@ func (s *sweeper) deleteUnreferenced(candidates []objectname.Name) error {
 			return nil
 		})
 	}
-	return cmp.Or(deletions.Wait(), cmp.Or(deleteErrors...))
+	if err := deletions.Wait(); err != nil {
+		return err
+	}
+	for index, name := range unreferenced {
+		if deleteErrors[index] != nil {
+			s.backoff.recordFailure(name)
+		}
+	}
+	return cmp.Or(deleteErrors...)
 }
 
 // prepareAddedStore tests the store that next adds, because its URL cannot be corrected later. Unless isDryRun, it

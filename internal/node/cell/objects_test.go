@@ -121,7 +121,7 @@ func TestSweepContinuesAfterUndeletableObjects(t *testing.T) {
 	const undeletableCount = 100
 	c := startCell(t, "none")
 	owner := objectname.Owner{ClusterID: c.loadRole(pki.RoleLog).ClusterID}
-	var isLastDeleted atomic.Bool
+	var lastDeletionCount, refusalCount atomic.Int64
 	server := httptest.NewServer(http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
 		switch {
 		case request.Method == http.MethodGet:
@@ -131,15 +131,21 @@ func TestSweepContinuesAfterUndeletableObjects(t *testing.T) {
 			}
 			fmt.Fprint(response, "</ListBucketResult>")
 		case strings.HasSuffix(request.URL.Path, objectname.Name{Owner: owner, Nonce: undeletableCount}.String()):
-			isLastDeleted.CompareAndSwap(false, request.Method == http.MethodDelete)
+			if request.Method == http.MethodDelete {
+				lastDeletionCount.Add(1)
+			}
 		default:
+			if strings.HasSuffix(request.URL.Path, objectname.Name{Owner: owner}.String()) {
+				refusalCount.Add(1)
+			}
 			response.WriteHeader(http.StatusForbidden)
 		}
 	}))
 	t.Cleanup(server.Close)
 	url := "s3://bucket?region=test&anonymous=true&use_path_style=true&endpoint=" + server.URL
 	c.addObjectStore(&pb.ObjectStore{Url: url, MaxPayloadBytes: 1 << 20, SweepIntervalUs: 100_000})
-	testwait.Until(t, "the last listed object is deleted", isLastDeleted.Load)
+	testwait.Until(t, "eight sweeps have deleted the last listed object", func() bool { return lastDeletionCount.Load() >= 8 })
+	require.Less(t, refusalCount.Load(), lastDeletionCount.Load()-2, "an undeletable object is postponed")
 }
 
 func (c *testCell) forceRecovery(t *testing.T) {
