@@ -12,7 +12,7 @@
 
 Two cells can list one spare. It joins one, and the other cancels after 5 s of silence. The spare's own log is its durable choice: a recovering node
 stores its group before it sends a report. A spare without data may be a member that lost its disk, so it is available only after every cell's leader has answered.
-The price is that a spare which starts while some cell has no leader serves no cell until that one is back.
+A spare which starts while some cell has no leader first served no cell until that one was back. It now [waits for its timeout](bugs/COR13-spare-waits-for-unrelated-cell.md).
 
 The timeout is the spare's flag, and travels in its offer. A field of the chain would have needed a change of every cell to set. `Chain` 71, `MemberState` 70 and 71,
 `Member` 70 and `ServerGreeting` 70 stay unused. Silence is counted from the start of a term at the earliest, so it needs no logged state, and frequent elections postpone a replacement.

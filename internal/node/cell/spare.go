@@ -67,7 +67,7 @@ func offerToCells(ctx context.Context, options Options) (cell int, isChosen bool
 	defer tasks.Wait()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	choice := &cellChoice{cellCount: len(options.Cluster.Cells), answeredCells: map[int]bool{}}
+	choice := newCellChoice(len(options.Cluster.Cells), options.Spare.ReplaceAfter)
 	for cell := range options.Cluster.Cells {
 		tasks.Go(func() {
 			sendOffers(ctx, options, cell, choice.isAvailable, func(reply *wire.SpareReply) { choice.recordReply(cell, reply) })
@@ -88,15 +88,20 @@ func offerToCells(ctx context.Context, options Options) (cell int, isChosen bool
 	}
 }
 
-// cellChoice selects the cell of a spare without data. That may be a member which has lost its
-// disk, so it is available only once the leader of every cell has answered.
+// cellChoice selects the cell of a spare without data. That may be a member which has lost its disk, so it waits for the leader of
+// every cell. A cell that stays silent for ReplaceAfter loses that member, which has no vote without its data, to any other cell.
 type cellChoice struct {
-	cellCount int
+	cellCount  int
+	waitsUntil time.Time
 
 	mutex         sync.Mutex
 	answeredCells map[int]bool
 	cell          int
 	isChosen      bool
+}
+
+func newCellChoice(cellCount int, timeout time.Duration) *cellChoice {
+	return &cellChoice{cellCount: cellCount, waitsUntil: time.Now().Add(timeout), answeredCells: map[int]bool{}}
 }
 
 func (c *cellChoice) recordReply(cell int, reply *wire.SpareReply) {
@@ -105,7 +110,7 @@ func (c *cellChoice) recordReply(cell int, reply *wire.SpareReply) {
 	if reply.IsLeading {
 		c.answeredCells[cell] = true
 	}
-	isInvited := reply.IsLeading && reply.IsReplacement && len(c.answeredCells) == c.cellCount
+	isInvited := reply.IsLeading && reply.IsReplacement && !c.isWaitingLocked()
 	if !c.isChosen && (reply.IsMember || isInvited) {
 		c.cell, c.isChosen = cell, true
 	}
@@ -114,7 +119,11 @@ func (c *cellChoice) recordReply(cell int, reply *wire.SpareReply) {
 func (c *cellChoice) isAvailable() bool {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	return !c.isChosen && len(c.answeredCells) == c.cellCount
+	return !c.isChosen && !c.isWaitingLocked()
+}
+
+func (c *cellChoice) isWaitingLocked() bool {
+	return len(c.answeredCells) < c.cellCount && time.Now().Before(c.waitsUntil)
 }
 
 func (c *cellChoice) getCell() (cell int, isChosen bool) {

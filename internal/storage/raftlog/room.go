@@ -32,13 +32,13 @@ func (n *Node) makeRoom(header *logpb.SnapshotHeader, directory string) error {
 		return err
 	}
 	if ownBytes := stateBytes + n.storage.Log.CountBytes(); neededBytes > availableBytes+ownBytes {
-		return fmt.Errorf("the snapshot needs %d MiB, and the disk has %d MiB available and %d MiB of this node's data; enlarge it",
-			neededBytes>>20, availableBytes>>20, ownBytes>>20)
+		return noRoomError{fmt.Errorf("the snapshot needs %d MiB, and the disk has %d MiB available and %d MiB of this node's data; enlarge it",
+			neededBytes>>20, availableBytes>>20, ownBytes>>20)}
 	}
 	n.withReplica(func(r *replica.Replica) { err = r.DiscardState(header) })
 	for deadline := time.Now().Add(discardTimeout); err == nil && neededBytes > availableBytes; {
 		if time.Now().After(deadline) {
-			return fmt.Errorf("the snapshot needs %d MiB, and the disk has %d MiB available", neededBytes>>20, availableBytes>>20)
+			return noRoomError{fmt.Errorf("the snapshot needs %d MiB, and the disk has %d MiB available", neededBytes>>20, availableBytes>>20)}
 		}
 		select {
 		case <-n.lifetime.Done():
@@ -49,6 +49,11 @@ func (n *Node) makeRoom(header *logpb.SnapshotHeader, directory string) error {
 	}
 	return err
 }
+
+// noRoomError is the refusal of a snapshot that does not fit on its receiver's disk.
+type noRoomError struct{ error }
+
+func isNoRoomError(err error) bool { return errors.As(err, new(noRoomError)) }
 
 // measureRoom counts the previous round of the transfer, in directory, as available: each of its files is kept or deleted.
 func (n *Node) measureRoom(header *logpb.SnapshotHeader, directory string) (neededBytes, availableBytes int64, _ error) {

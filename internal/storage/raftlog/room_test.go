@@ -59,6 +59,26 @@ func TestMemberWithoutRoomForASnapshotCompletesAMajority(t *testing.T) {
 	c.commit(1, 100)
 }
 
+type fullDisk struct{ vfs.FS }
+
+func (fullDisk) GetDiskUsage(string) (vfs.DiskUsage, error) {
+	return vfs.DiskUsage{TotalBytes: 1 << 30}, nil
+}
+
+func TestSpareWithoutRoomGivesWayToAnother(t *testing.T) {
+	c := newCluster(t, 3)
+	c.startWithStaleMember(t)
+	full, healthy := c.addNode(), c.addNode()
+	c.start(healthy)
+	c.configure = func(options *raftlog.Options) { options.FS = fullDisk{vfs.Default} }
+	c.start(full)
+	testwait.Until(t, "the second spare has every value", func() bool {
+		leader, _ := c.waitForLeader()
+		leader.ReplaceLostMember([]raftlog.Spare{{Member: full.Member}, {Member: healthy.Member}}, nil)
+		return healthy.machine.hasValue(c.committed[len(c.committed)-1])
+	})
+}
+
 // blockedMachine never finishes verifying a snapshot.
 type blockedMachine struct {
 	raftlog.StateMachine

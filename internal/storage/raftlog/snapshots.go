@@ -74,6 +74,9 @@ func (n *Node) startSnapshotLocked(member Member, id uint64) {
 			if n.transfers[member.Name] == transfer {
 				delete(n.transfers, member.Name)
 				r.FinishSnapshot(id, installedIndex)
+				if isNoRoomError(err) {
+					r.RecordLackOfRoom(id)
+				}
 			}
 		})
 	})
@@ -189,10 +192,14 @@ func receiveSnapshotReply(link *transport.Link) error {
 	if err := link.Receive(reply); err != nil {
 		return err
 	}
-	if reply.Error != "" {
-		return fmt.Errorf("the receiver answered: %s", reply.Error)
+	if reply.Error == "" {
+		return nil
 	}
-	return nil
+	err := fmt.Errorf("the receiver answered: %s", reply.Error)
+	if reply.LacksRoom {
+		return noRoomError{err}
+	}
+	return err
 }
 
 func (n *Node) receiveSnapshot(link *transport.Link) error {
@@ -202,7 +209,7 @@ func (n *Node) receiveSnapshot(link *transport.Link) error {
 	}
 	if err := n.installSnapshot(link, header); err != nil {
 		n.options.Logger.Warn("a snapshot was not installed", "error", err)
-		reply.Error = err.Error()
+		reply.Error, reply.LacksRoom = err.Error(), isNoRoomError(err)
 	}
 	return link.Write(reply)
 }

@@ -1506,7 +1506,9 @@ func (x *SnapshotChunk) GetChecksum() uint32 {
 type SnapshotReply struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Empty on success.
-	Error         string `protobuf:"bytes,1,opt,name=error,proto3" json:"error,omitempty"`
+	Error string `protobuf:"bytes,1,opt,name=error,proto3" json:"error,omitempty"`
+	// The error is that the receiver's disk has no room for the snapshot.
+	LacksRoom     bool `protobuf:"varint,2,opt,name=lacks_room,json=lacksRoom,proto3" json:"lacks_room,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1546,6 +1548,13 @@ func (x *SnapshotReply) GetError() string {
 		return x.Error
 	}
 	return ""
+}
+
+func (x *SnapshotReply) GetLacksRoom() bool {
+	if x != nil {
+		return x.LacksRoom
+	}
+	return false
 }
 
 var File_internal_storage_raftlog_logpb_log_proto protoreflect.FileDescriptor
@@ -1695,9 +1704,11 @@ const file_internal_storage_raftlog_logpb_log_proto_rawDesc = "" +
 	"\ais_kept\x18\x03 \x01(\bR\x06isKept\"?\n" +
 	"\rSnapshotChunk\x12\x12\n" +
 	"\x04data\x18\x01 \x01(\fR\x04data\x12\x1a\n" +
-	"\bchecksum\x18\x02 \x01(\aR\bchecksum\"%\n" +
+	"\bchecksum\x18\x02 \x01(\aR\bchecksum\"D\n" +
 	"\rSnapshotReply\x12\x14\n" +
-	"\x05error\x18\x01 \x01(\tR\x05errorB2Z0example.com/vireo/internal/storage/raftlog/logpbb\x06proto3"
+	"\x05error\x18\x01 \x01(\tR\x05error\x12\x1d\n" +
+	"\n" +
+	"lacks_room\x18\x02 \x01(\bR\tlacksRoomB2Z0example.com/vireo/internal/storage/raftlog/logpbb\x06proto3"
 
 var (
 	file_internal_storage_raftlog_logpb_log_proto_rawDescOnce sync.Once

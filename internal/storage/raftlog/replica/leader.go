@@ -47,6 +47,8 @@ type leadership struct {
 	followers       map[uint64]*followerState
 	// spareAddedTick is when this leader last proposed a spare as a replacement.
 	spareAddedTick int64
+	// spareRemovedTicks has, by name, when this leader last removed a spare that had no room for its snapshot.
+	spareRemovedTicks map[string]int64
 	// skipsHeartbeat describes the present tick, and heartbeatTick is the last in which all followers got one.
 	skipsHeartbeat bool
 	heartbeatTick  int64
@@ -72,6 +74,8 @@ type followerState struct {
 	isReceivingSnapshot bool
 	needsSnapshot       bool
 	isPrepared          bool
+	// lacksRoom means that it has refused the last snapshot for lack of disk space, and that no other is being sent.
+	lacksRoom bool
 	// snapshotTick is the earliest start of the next transfer.
 	snapshotTick int64
 	// pinnedIndex is 0 except from a snapshot's last round until the follower has
@@ -84,7 +88,10 @@ type followerState struct {
 }
 
 func (r *Replica) beginLeadership() {
-	r.leadership = &leadership{term: r.term, startTick: r.ticks, sampledCommit: r.commit, earlierCommit: r.commit, followers: map[uint64]*followerState{}}
+	r.leadership = &leadership{
+		term: r.term, startTick: r.ticks, sampledCommit: r.commit, earlierCommit: r.commit,
+		followers: map[uint64]*followerState{}, spareRemovedTicks: map[string]int64{},
+	}
 	r.config.Logger.Info("elected leader", "term", r.term)
 }
 

@@ -31,7 +31,7 @@ func (r *Replica) startSnapshots() {
 		if !r.isActive(id) || follower.isReceivingSnapshot || r.ticks < follower.snapshotTick {
 			return
 		}
-		follower.isReceivingSnapshot = true
+		follower.isReceivingSnapshot, follower.lacksRoom = true, false
 		member := findMemberByID(r.membership, id)
 		r.environment.SendSnapshot(Member{Name: member.Name, Address: member.Address}, id)
 	})

@@ -26,22 +26,23 @@ func (r *Replica) ReplaceLostMember(spares []Spare, zones map[string]string) (ol
 	if !r.canChangeMembership() || isJoint(r.membership) {
 		return "", ""
 	}
-	pending := findMember(r.membership, func(member *logpb.Member) bool { return member.Replaces != "" })
-	if pending != nil {
-		r.removeSilentSpare(pending)
-		return "", ""
-	}
 	lost := slices.MaxFunc(r.membership.Members, func(a, b *logpb.Member) int { return cmp.Compare(r.countSilentTicks(a), r.countSilentTicks(b)) })
 	silence := time.Duration(r.countSilentTicks(lost)) * TickInterval
 	candidates := slices.DeleteFunc(slices.Clone(spares), func(spare Spare) bool {
 		isListed := func(member *logpb.Member) bool { return member.Name == spare.Name || member.Address == spare.Address }
 		return silence < max(spare.ReplaceAfter, ActivityTimeout) || findMember(r.membership, isListed) != nil
 	})
+	if pending := findMember(r.membership, func(member *logpb.Member) bool { return member.Replaces != "" }); pending != nil {
+		r.removeUnusableSpare(pending, candidates)
+		return "", ""
+	}
 	if len(candidates) == 0 || r.CheckSafeToStop(lost.Name) != nil {
 		return "", ""
 	}
 	chosen := slices.MinFunc(candidates, func(a, b Spare) int {
-		return cmp.Compare(r.countZoneMembers(zones, a.Name, lost), r.countZoneMembers(zones, b.Name, lost))
+		return cmp.Or(
+			cmp.Compare(r.leadership.spareRemovedTicks[a.Name], r.leadership.spareRemovedTicks[b.Name]),
+			cmp.Compare(r.countZoneMembers(zones, a.Name, lost), r.countZoneMembers(zones, b.Name, lost)))
 	})
 	next := addReplacement(r.membership, lost.Name, chosen.Member)
 	findMemberByName(next, chosen.Name).IsSpare = true
@@ -52,13 +53,34 @@ func (r *Replica) ReplaceLostMember(spares []Spare, zones map[string]string) (ol
 	return lost.Name, chosen.Name
 }
 
-// removeSilentSpare leaves an operator's replacement alone, whose node may start at any time.
-func (r *Replica) removeSilentSpare(pending *logpb.Member) {
-	if pending.IsSpare && min(r.countSilentTicks(pending), r.ticks-r.leadership.spareAddedTick) >= spareTimeoutTicks {
-		r.config.Logger.Warn("cancelling a replacement, because the spare does not answer", "member", pending.Replaces, "spare", pending.Name)
-		r.proposeMembership(removeReplacement(r.membership, pending.Replaces))
-		r.advance()
+// RecordLackOfRoom follows the FinishSnapshot of a transfer that did not fit on the disk of the node with the given ID.
+func (r *Replica) RecordLackOfRoom(id uint64) {
+	if r.leadership != nil && r.leadership.followers[id] != nil {
+		r.leadership.followers[id].lacksRoom = true
 	}
+}
+
+// removeUnusableSpare leaves an operator's replacement alone, whose node may start at any time. A spare without room
+// keeps trying until one of candidates can take over. Such spares take turns, at most once in their ReplaceAfter.
+func (r *Replica) removeUnusableSpare(pending *logpb.Member, candidates []Spare) {
+	l := r.leadership
+	canTakeOver := func(spare Spare) bool {
+		removedTick, wasRemoved := l.spareRemovedTicks[spare.Name]
+		return !wasRemoved || time.Duration(r.ticks-removedTick)*TickInterval >= spare.ReplaceAfter
+	}
+	switch follower := l.followers[pending.LearnerId]; {
+	case !pending.IsSpare:
+		return
+	case min(r.countSilentTicks(pending), r.ticks-l.spareAddedTick) >= spareTimeoutTicks:
+		r.config.Logger.Warn("cancelling a replacement, because the spare does not answer", "member", pending.Replaces, "spare", pending.Name)
+	case follower != nil && follower.lacksRoom && slices.ContainsFunc(candidates, canTakeOver):
+		r.config.Logger.Warn("cancelling a replacement, because the spare has no room for the snapshot", "member", pending.Replaces, "spare", pending.Name)
+		l.spareRemovedTicks[pending.Name] = r.ticks
+	default:
+		return
+	}
+	r.proposeMembership(removeReplacement(r.membership, pending.Replaces))
+	r.advance()
 }
 
 // countSilentTicks counts from the start of the term at the earliest. A recovering process is not silent.

@@ -33,6 +33,8 @@ type machine struct {
 	previousHost *host
 	// isLost keeps the machine from starting.
 	isLost bool
+	// lacksRoom makes it refuse every snapshot.
+	lacksRoom bool
 	// process is nil while the machine is down.
 	process          *process
 	isDecommissioned bool

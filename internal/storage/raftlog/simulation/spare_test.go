@@ -249,3 +249,25 @@ func TestSpareKeepsTheCellSpreadOverZones(t *testing.T) {
 		require.True(t, hasMember(w.waitForFullMembership(), w.machines[5].Name))
 	})
 }
+
+func TestSparesWithoutRoomGiveWayToAnother(t *testing.T) {
+	for spareCount := 1; spareCount <= 3; spareCount++ {
+		w := newRealisticWorld(1, 3)
+		w.persistBytes, w.limits.SegmentBytes, w.limits.MinLogBytes, w.limits.MaxLogBytes = 2<<10, 8<<10, 1, 16<<10
+		require.NoError(t, w.run(func(w *world) {
+			w.runUntil(10 * time.Second) // the log is compacted
+			pool := w.addSpares(spareCount, replaceLostMember)
+			for _, m := range pool.machines[:max(spareCount-1, 1)] {
+				m.lacksRoom = true
+			}
+			w.loseMachines(w.machines[0])
+			if spareCount == 1 {
+				w.runUntil(w.now + 10*replaceAfter)
+				require.Equal(t, 1, countReplacements(w.listLeaders()[0].replica.GetStatus()), "the only spare keeps trying")
+				pool.machines[0].lacksRoom = false
+			}
+			require.True(t, hasMember(w.waitForFullMembership(), pool.machines[spareCount-1].Name))
+			require.Equal(t, spareCount, pool.proposalCount)
+		}))
+	}
+}

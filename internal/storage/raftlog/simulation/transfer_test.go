@@ -56,6 +56,9 @@ func (t *transfer) finish(installedIndex uint64) {
 	p.schedule(w.drawDelay(w.maxNetworkDelay), func() {
 		w.check(t.source.FS.RemoveAll(t.source.Root))
 		p.replica.FinishSnapshot(t.id, installedIndex)
+		if t.receiver != nil && t.receiver.machine.lacksRoom {
+			p.replica.RecordLackOfRoom(t.id)
+		}
 	})
 }
 
@@ -68,7 +71,7 @@ func (t *transfer) sendRound() {
 	round, err := t.source.PrepareRound()
 	w.check(err)
 	header, err := p.replica.BeginSnapshotRound(t.id, round)
-	if err != nil || w.cutLinks[[2]*machine{p.machine, t.receiver.machine}] || w.hasFault(0.1) {
+	if err != nil || t.receiver.machine.lacksRoom || w.cutLinks[[2]*machine{p.machine, t.receiver.machine}] || w.hasFault(0.1) {
 		t.finish(0)
 		return
 	}
