@@ -271,9 +271,11 @@ type ApplyChainRequest struct {
 	// time: those of its capacity, its workers, a new cell's nodes and a new object store.
 	IsCopy bool `protobuf:"varint,4,opt,name=is_copy,json=isCopy,proto3" json:"is_copy,omitempty"`
 	// The highest level that the caller's build supports. One below 8 does not know every hold, and may end none.
-	FeatureLevel  uint32 `protobuf:"varint,5,opt,name=feature_level,json=featureLevel,proto3" json:"feature_level,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	FeatureLevel uint32 `protobuf:"varint,5,opt,name=feature_level,json=featureLevel,proto3" json:"feature_level,omitempty"`
+	// The version that a copy replaces, which lets it skip versions. 0 stands for the one before that of chain.
+	PreviousVersion uint64 `protobuf:"varint,6,opt,name=previous_version,json=previousVersion,proto3" json:"previous_version,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *ApplyChainRequest) Reset() {
@@ -341,6 +343,13 @@ func (x *ApplyChainRequest) GetFeatureLevel() uint32 {
 	return 0
 }
 
+func (x *ApplyChainRequest) GetPreviousVersion() uint64 {
+	if x != nil {
+		return x.PreviousVersion
+	}
+	return 0
+}
+
 // CellStatus is the leader's view. Its counters start at 0 in each term.
 type CellStatus struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
@@ -382,6 +391,8 @@ type CellStatus struct {
 	Spares []*SpareStatus `protobuf:"bytes,120,rep,name=spares,proto3" json:"spares,omitempty"`
 	// The zone of each of nodes and gateways that has a known one, by name.
 	Zones map[string]string `protobuf:"bytes,121,rep,name=zones,proto3" json:"zones,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	// The spares in the leader's topology file, also those that are stopped or are members. They have no replace_after_us.
+	ListedSpares []*SpareStatus `protobuf:"bytes,122,rep,name=listed_spares,json=listedSpares,proto3" json:"listed_spares,omitempty"`
 	// The names of the hosts and workers that get less work because their links are slow or flapping.
 	SlowNodes []string `protobuf:"bytes,130,rep,name=slow_nodes,json=slowNodes,proto3" json:"slow_nodes,omitempty"`
 	// The resources that are short, as this leader sees them.
@@ -602,6 +613,13 @@ func (x *CellStatus) GetZones() map[string]string {
 	return nil
 }
 
+func (x *CellStatus) GetListedSpares() []*SpareStatus {
+	if x != nil {
+		return x.ListedSpares
+	}
+	return nil
+}
+
 func (x *CellStatus) GetSlowNodes() []string {
 	if x != nil {
 		return x.SlowNodes
@@ -671,7 +689,7 @@ func (x *Quota) GetShare() float64 {
 	return 0
 }
 
-// SpareStatus describes a running spare that is no member.
+// SpareStatus describes a spare.
 type SpareStatus struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Name    string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -1864,13 +1882,15 @@ const file_api_vireov1_admin_proto_rawDesc = "" +
 	"\x04cell\x18\x01 \x01(\rR\x04cell\x12#\n" +
 	"\rlists_workers\x18\x02 \x01(\bR\flistsWorkers\"%\n" +
 	"\x0fGetChainRequest\x12\x12\n" +
-	"\x04cell\x18\x01 \x01(\rR\x04cell\"\xa5\x01\n" +
+	"\x04cell\x18\x01 \x01(\rR\x04cell\"\xd0\x01\n" +
 	"\x11ApplyChainRequest\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\rR\x04cell\x12%\n" +
 	"\x05chain\x18\x02 \x01(\v2\x0f.vireo.v1.ChainR\x05chain\x12\x17\n" +
 	"\adry_run\x18\x03 \x01(\bR\x06dryRun\x12\x17\n" +
 	"\ais_copy\x18\x04 \x01(\bR\x06isCopy\x12#\n" +
-	"\rfeature_level\x18\x05 \x01(\rR\ffeatureLevel\"\xd2\t\n" +
+	"\rfeature_level\x18\x05 \x01(\rR\ffeatureLevel\x12)\n" +
+	"\x10previous_version\x18\x06 \x01(\x04R\x0fpreviousVersion\"\x8e\n" +
+	"\n" +
 	"\n" +
 	"CellStatus\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\rR\x04cell\x12\x1d\n" +
@@ -1901,7 +1921,8 @@ const file_api_vireov1_admin_proto_rawDesc = "" +
 	"\tpartition\x18d \x01(\rR\tpartition\x122\n" +
 	"\bmachines\x18n \x03(\v2\x16.vireo.v1.MachineGroupR\bmachines\x12-\n" +
 	"\x06spares\x18x \x03(\v2\x15.vireo.v1.SpareStatusR\x06spares\x125\n" +
-	"\x05zones\x18y \x03(\v2\x1f.vireo.v1.CellStatus.ZonesEntryR\x05zones\x12\x1e\n" +
+	"\x05zones\x18y \x03(\v2\x1f.vireo.v1.CellStatus.ZonesEntryR\x05zones\x12:\n" +
+	"\rlisted_spares\x18z \x03(\v2\x15.vireo.v1.SpareStatusR\flistedSpares\x12\x1e\n" +
 	"\n" +
 	"slow_nodes\x18\x82\x01 \x03(\tR\tslowNodes\x12(\n" +
 	"\x06quotas\x18\x83\x01 \x03(\v2\x0f.vireo.v1.QuotaR\x06quotas\x1a8\n" +
@@ -2081,26 +2102,27 @@ var file_api_vireov1_admin_proto_depIdxs = []int32{
 	9,  // 8: vireo.v1.CellStatus.machines:type_name -> vireo.v1.MachineGroup
 	8,  // 9: vireo.v1.CellStatus.spares:type_name -> vireo.v1.SpareStatus
 	21, // 10: vireo.v1.CellStatus.zones:type_name -> vireo.v1.CellStatus.ZonesEntry
-	7,  // 11: vireo.v1.CellStatus.quotas:type_name -> vireo.v1.Quota
-	12, // 12: vireo.v1.NodeList.nodes:type_name -> vireo.v1.NodeStatus
-	0,  // 13: vireo.v1.NodeStatus.state:type_name -> vireo.v1.NodeStatus.State
-	16, // 14: vireo.v1.StageStatus.shards:type_name -> vireo.v1.ShardStatus
-	17, // 15: vireo.v1.ShardStatus.canary:type_name -> vireo.v1.CanaryStatus
-	20, // 16: vireo.v1.StreamStatus.backlog:type_name -> vireo.v1.Backlog
-	19, // 17: vireo.v1.StreamStatus.limit:type_name -> vireo.v1.StreamLimit
-	3,  // 18: vireo.v1.Admin.GetStatus:input_type -> vireo.v1.GetStatusRequest
-	4,  // 19: vireo.v1.Admin.GetChain:input_type -> vireo.v1.GetChainRequest
-	5,  // 20: vireo.v1.Admin.ApplyChain:input_type -> vireo.v1.ApplyChainRequest
-	1,  // 21: vireo.v1.Admin.ForgetNode:input_type -> vireo.v1.ForgetNodeRequest
-	6,  // 22: vireo.v1.Admin.GetStatus:output_type -> vireo.v1.CellStatus
-	22, // 23: vireo.v1.Admin.GetChain:output_type -> vireo.v1.Chain
-	22, // 24: vireo.v1.Admin.ApplyChain:output_type -> vireo.v1.Chain
-	2,  // 25: vireo.v1.Admin.ForgetNode:output_type -> vireo.v1.ForgetNodeResponse
-	22, // [22:26] is the sub-list for method output_type
-	18, // [18:22] is the sub-list for method input_type
-	18, // [18:18] is the sub-list for extension type_name
-	18, // [18:18] is the sub-list for extension extendee
-	0,  // [0:18] is the sub-list for field type_name
+	8,  // 11: vireo.v1.CellStatus.listed_spares:type_name -> vireo.v1.SpareStatus
+	7,  // 12: vireo.v1.CellStatus.quotas:type_name -> vireo.v1.Quota
+	12, // 13: vireo.v1.NodeList.nodes:type_name -> vireo.v1.NodeStatus
+	0,  // 14: vireo.v1.NodeStatus.state:type_name -> vireo.v1.NodeStatus.State
+	16, // 15: vireo.v1.StageStatus.shards:type_name -> vireo.v1.ShardStatus
+	17, // 16: vireo.v1.ShardStatus.canary:type_name -> vireo.v1.CanaryStatus
+	20, // 17: vireo.v1.StreamStatus.backlog:type_name -> vireo.v1.Backlog
+	19, // 18: vireo.v1.StreamStatus.limit:type_name -> vireo.v1.StreamLimit
+	3,  // 19: vireo.v1.Admin.GetStatus:input_type -> vireo.v1.GetStatusRequest
+	4,  // 20: vireo.v1.Admin.GetChain:input_type -> vireo.v1.GetChainRequest
+	5,  // 21: vireo.v1.Admin.ApplyChain:input_type -> vireo.v1.ApplyChainRequest
+	1,  // 22: vireo.v1.Admin.ForgetNode:input_type -> vireo.v1.ForgetNodeRequest
+	6,  // 23: vireo.v1.Admin.GetStatus:output_type -> vireo.v1.CellStatus
+	22, // 24: vireo.v1.Admin.GetChain:output_type -> vireo.v1.Chain
+	22, // 25: vireo.v1.Admin.ApplyChain:output_type -> vireo.v1.Chain
+	2,  // 26: vireo.v1.Admin.ForgetNode:output_type -> vireo.v1.ForgetNodeResponse
+	23, // [23:27] is the sub-list for method output_type
+	19, // [19:23] is the sub-list for method input_type
+	19, // [19:19] is the sub-list for extension type_name
+	19, // [19:19] is the sub-list for extension extendee
+	0,  // [0:19] is the sub-list for field type_name
 }
 
 func init() { file_api_vireov1_admin_proto_init() }

@@ -34,7 +34,7 @@ const (
 type AdminClient interface {
 	GetStatus(ctx context.Context, in *GetStatusRequest, opts ...grpc.CallOption) (*CellStatus, error)
 	GetChain(ctx context.Context, in *GetChainRequest, opts ...grpc.CallOption) (*Chain, error)
-	// ApplyChain replaces the chain if chain.version is the current version + 1. It fails with
+	// ApplyChain replaces the chain if chain.version is the current version + 1, or if a copy has it as previous_version. It fails with
 	// FAILED_PRECONDITION if the chain needs a feature level that some node does not confirm.
 	ApplyChain(ctx context.Context, in *ApplyChainRequest, opts ...grpc.CallOption) (*Chain, error)
 	// ForgetNode removes a node that does not answer from the cell's NodeList. It fails with NOT_FOUND if
@@ -96,7 +96,7 @@ func (c *adminClient) ForgetNode(ctx context.Context, in *ForgetNodeRequest, opt
 type AdminServer interface {
 	GetStatus(context.Context, *GetStatusRequest) (*CellStatus, error)
 	GetChain(context.Context, *GetChainRequest) (*Chain, error)
-	// ApplyChain replaces the chain if chain.version is the current version + 1. It fails with
+	// ApplyChain replaces the chain if chain.version is the current version + 1, or if a copy has it as previous_version. It fails with
 	// FAILED_PRECONDITION if the chain needs a feature level that some node does not confirm.
 	ApplyChain(context.Context, *ApplyChainRequest) (*Chain, error)
 	// ForgetNode removes a node that does not answer from the cell's NodeList. It fails with NOT_FOUND if

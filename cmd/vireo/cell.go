@@ -77,15 +77,14 @@ and the new topology.json, and then run "vireo cell add".`,
 	requireFlags(command, "config", "output-dir")
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		return callWithCells(command.Context(), connection, *configPath, func(ctx context.Context, cluster *client.Client, cells []config.Cell) error {
-			topology, chain, err := control.PlanCell(ctx, cluster.Conn(), cells)
-			if err != nil {
-				return err
-			}
 			file, err := config.Load(*configPath)
 			if err != nil {
 				return err
 			}
-			topology.Spares = file.Spares
+			topology, chain, err := control.PlanCell(ctx, cluster.Conn(), cells, file.Spares)
+			if err != nil {
+				return err
+			}
 			if err := provision.CreateCell(provision.Layout(*outputDirectory), topology, chain); err != nil {
 				return err
 			}

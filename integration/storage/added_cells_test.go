@@ -199,3 +199,19 @@ func TestRepeatedAdditionRestoresALostFence(t *testing.T) {
 	testwait.Until(t, "the cell is added again", func() bool { return exec.CommandContext(t.Context(), c.binary, add...).Run() == nil })
 	require.Equal(t, expected, c.submit(key, true))
 }
+
+func TestCellInitKeepsASpareThatOnlyTheTopologyLists(t *testing.T) {
+	t.Parallel()
+	c, grownFile := startGrowingCluster(t, "24h")
+	node, err := config.LoadNode(c.layout.GetRoleDirectory(pki.RoleLog))
+	require.NoError(t, err)
+	node.Spares = []config.Member{{Name: "spare-1", Address: reserveAddresses(t, 1)[0], Zone: "b"}}
+	require.NoError(t, c.layout.WriteTopology(node.Topology))
+	output := t.TempDir()
+	runCommand(t, c.binary, c.addAdminFlags("cell", "init", "--config", grownFile, "--output-dir", output)...)
+	content, err := os.ReadFile(filepath.Join(output, config.TopologyFileName))
+	require.NoError(t, err)
+	written, err := config.ParseTopology(content)
+	require.NoError(t, err)
+	require.Equal(t, node.Spares, written.Spares)
+}

@@ -112,7 +112,7 @@ func (s *adminService) ApplyChain(ctx context.Context, request *pb.ApplyChainReq
 		}
 	}
 	return callLeader(ctx, s.node, func(l *leader, finish func(*pb.Chain, error)) {
-		if err := l.checkChainChange(current, next, request.IsCopy); err != nil || request.DryRun {
+		if err := l.checkChainChange(current, request); err != nil || request.DryRun {
 			finish(next, err)
 			return
 		}
@@ -136,14 +136,15 @@ func protectHolds(current, next *pb.Chain, callerLevel uint32) error {
 	return feature.CheckSupport("the change would end a hold, and this command", cmp.Or(callerLevel, feature.RetentionIncreases), feature.HoldsAndRetries)
 }
 
-func (l *leader) checkChainChange(current, next *pb.Chain, isCopy bool) error {
-	if l.isChainChanging || current.Version != l.chain.Version || next.Version != current.Version+1 {
+func (l *leader) checkChainChange(current *pb.Chain, request *pb.ApplyChainRequest) error {
+	next := request.Chain
+	if l.isChainChanging || current.Version != l.chain.Version || !request.Follows(current) {
 		return status.Errorf(codes.Aborted, "chain version %d does not follow the latest version; read the chain again", next.Version)
 	}
 	if err := config.ValidateChainChange(l.chain, next); err != nil {
 		return status.Error(codes.InvalidArgument, err.Error())
 	}
-	if isCopy {
+	if request.IsCopy {
 		return nil
 	}
 	// The operator may have counted a cell whose addition had not begun or ended, so its steps must pass.
@@ -163,7 +164,7 @@ func (l *leader) checkChainChange(current, next *pb.Chain, isCopy bool) error {
 
 func (l *leader) proposeChain(next *pb.Chain, onCommit func()) {
 	l.isChainChanging = true
-	l.awaitCommit(func() {
+	entry := l.awaitCommit(func() {
 		l.isChainChanging = false
 		l.setChain(next)
 		l.core.SetCells(l.node.identity.describePartition(next))
@@ -171,5 +172,6 @@ func (l *leader) proposeChain(next *pb.Chain, onCommit func()) {
 		l.node.peers.announceChain(l.term, next)
 		l.node.logger.Info("the chain changed", "version", next.Version)
 		onCommit()
-	}).Chain = next
+	})
+	entry.Chain, entry.SkippedVersionCount = next, next.Version-l.chain.Version-1
 }

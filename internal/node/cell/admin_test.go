@@ -34,6 +34,24 @@ func TestCopyOfAChainNeedsNoWorkers(t *testing.T) {
 	require.NoError(t, err)
 }
 
+func TestCopyOfAChainSkipsVersions(t *testing.T) {
+	c := startCell(t, "none")
+	_, admin := connectAdmin(t, c)
+	chain, err := admin.GetChain(t.Context(), &pb.GetChainRequest{})
+	require.NoError(t, err)
+	request := &pb.ApplyChainRequest{Chain: chain, IsCopy: true, PreviousVersion: chain.Version}
+	for _, expected := range []codes.Code{codes.OK, codes.Aborted} {
+		chain.Version += 100
+		_, err = admin.ApplyChain(t.Context(), request)
+		require.Equal(t, expected, status.Code(err), err)
+	}
+	c.restart()
+	_, admin = connectAdmin(t, c)
+	chain, err = admin.GetChain(t.Context(), &pb.GetChainRequest{})
+	require.NoError(t, err)
+	require.Equal(t, request.PreviousVersion+100, chain.Version)
+}
+
 func TestOlderCommandEndsNoHold(t *testing.T) {
 	_, admin := connectAdmin(t, startCell(t, "none"))
 	applyEdit := func(callerLevel uint32, edit func(*pb.Chain)) (*pb.Chain, error) {

@@ -112,7 +112,7 @@ func Open(options Options) (*Node, error) {
 		peers: peerRegistry{peers: map[int]*peer{}, leadership: &wire.Leadership{}, partition: id.getPartition()}, dialer: options.Dialer,
 	}
 	pathtrace.Record(pathtrace.Event{Kind: pathtrace.Membership, Key: uint64(id.Cell)})
-	n.spares.byLink = map[*transport.Link]receivedOffer{}
+	n.spares.byLink, n.spares.loadListed = map[*transport.Link]receivedOffer{}, options.Cluster.ReloadSpares
 	if options.Spare != nil {
 		n.offerAsSpare = func(ctx context.Context) {
 			sendOffers(ctx, options, id.Cell, func() bool { return true }, func(*wire.SpareReply) {})

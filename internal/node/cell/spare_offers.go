@@ -11,6 +11,7 @@ import (
 
 	pb "example.com/vireo/api/vireov1"
 	"example.com/vireo/internal/core/nodelist"
+	"example.com/vireo/internal/ops/config"
 	"example.com/vireo/internal/protocol/pki"
 	"example.com/vireo/internal/protocol/transport"
 	"example.com/vireo/internal/protocol/wire"
@@ -24,6 +25,8 @@ const offerLifetime = 8 * offerInterval
 type spareOffers struct {
 	// replacementCount counts the replacements by spares that this process has proposed.
 	replacementCount atomic.Uint64
+	// loadListed returns the spares of the topology file.
+	loadListed func() []config.Member
 
 	mutex  sync.Mutex
 	byLink map[*transport.Link]receivedOffer
@@ -125,6 +128,9 @@ func (n *Node) addMemberStatuses(cellStatus *pb.CellStatus) {
 		cellStatus.Spares = append(cellStatus.Spares, &pb.SpareStatus{
 			Name: spare.Name, Address: spare.Address, Zone: zones[spare.Name], ReplaceAfterUs: spare.ReplaceAfter.Microseconds(),
 		})
+	}
+	for _, spare := range n.spares.loadListed() {
+		cellStatus.ListedSpares = append(cellStatus.ListedSpares, &pb.SpareStatus{Name: spare.Name, Address: spare.Address, Zone: spare.Zone})
 	}
 	cellStatus.Zones = map[string]string{}
 	zonesByRole := map[string]map[string]string{

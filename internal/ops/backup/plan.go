@@ -113,16 +113,6 @@ func mergeChains(chains []*pb.Chain, addedCells []config.Cell) *pb.Chain {
 	return shared
 }
 
-// buildChainEntries returns an entry for each version after storedVersion, because the ledger ignores a chain that skips one.
-func buildChainEntries(storedVersion uint64, chain *pb.Chain) (entries []*wire.LogEntry) {
-	for version := storedVersion + 1; version <= chain.Version; version++ {
-		entry := &wire.LogEntry{Chain: proto.CloneOf(chain)}
-		entry.Chain.Version = version
-		entries = append(entries, entry)
-	}
-	return entries
-}
-
 func (p *CellPlan) buildLog(state *wire.LedgerState, shared, settings *pb.Chain, parameters Parameters) error {
 	chain, err := applySettings(state.Chain, shared, settings, parameters)
 	if err != nil {
@@ -138,7 +128,7 @@ func (p *CellPlan) buildLog(state *wire.LedgerState, shared, settings *pb.Chain,
 		return err
 	}
 	waitingCount, waitingInDoubtCount := countWaitingRequests(state)
-	entries := buildChainEntries(state.Chain.GetVersion(), chain)
+	entries := []*wire.LogEntry{{Chain: chain, SkippedVersionCount: chain.Version - state.Chain.GetVersion() - 1}}
 	entries[0].MinFeedOffset = ledger.NewDataLossEntry(parameters.Time).MinFeedOffset
 	entries[0].HistoryId = parameters.HistoryID
 	if !parameters.RerunsUnfinished {

@@ -197,6 +197,14 @@ func (node *Node) ReloadUnseenAdditionCount(cellIndex int) int {
 	return topology.CountUnseenAdditions(cellIndex)
 }
 
+// ReloadSpares returns the spares of the present topology file, or of the first one if that is unusable. The caller must not modify them.
+func (node *Node) ReloadSpares() []Member {
+	if topology, isUsable := node.reloadTopology(); isUsable {
+		return topology.Spares
+	}
+	return node.Spares
+}
+
 // ReloadAddresses returns the result of ReloadSeeds for one cell, or nil.
 func (node *Node) ReloadAddresses(cellIndex int) []string {
 	cells := node.ReloadSeeds()

@@ -20,7 +20,8 @@ import (
 const maxConcurrentFeedCalls = 256
 
 // PlanCell returns the topology and the chain from which the last of cells is bootstrapped. The others must be the cluster's.
-func PlanCell(ctx context.Context, conn grpc.ClientConnInterface, cells []config.Cell) (topology config.Topology, chain *pb.Chain, err error) {
+// The topology has spares, and the others that the cluster has.
+func PlanCell(ctx context.Context, conn grpc.ClientConnInterface, cells []config.Cell, spares []config.Member) (topology config.Topology, chain *pb.Chain, err error) {
 	// The chain is read first, so that a cell that is added in between shows in the count.
 	chain, err = FetchChain(ctx, pb.NewAdminClient(conn))
 	if err != nil {
@@ -58,8 +59,32 @@ func PlanCell(ctx context.Context, conn grpc.ClientConnInterface, cells []config
 	if err != nil {
 		return topology, nil, err
 	}
+	topology.Spares = mergeSpares(spares, cells, statuses)
 	topology.Cells, err = config.FillPartitions(cells, listPartitions(statuses, chain.AddedCells[addedIndex:]))
 	return topology, chain, err
+}
+
+// mergeSpares returns spares, and then those of statuses whose name and address neither spares nor cells has.
+func mergeSpares(spares []config.Member, cells []config.Cell, statuses []*pb.CellStatus) []config.Member {
+	merged := slices.Clone(spares)
+	addSpare := func(spare config.Member) {
+		isSame := func(other config.Member) bool { return other.Name == spare.Name || other.Address == spare.Address }
+		hasMember := func(cell config.Cell) bool { return slices.ContainsFunc(cell.Members, isSame) }
+		if !slices.ContainsFunc(merged, isSame) && !slices.ContainsFunc(cells, hasMember) {
+			merged = append(merged, spare)
+		}
+	}
+	for _, cell := range statuses {
+		for _, member := range cell.Members {
+			if member.IsSpare {
+				addSpare(config.Member{Name: member.Name, Address: member.Address, Zone: member.Zone})
+			}
+		}
+		for _, spare := range cell.ListedSpares {
+			addSpare(config.Member{Name: spare.Name, Address: spare.Address, Zone: spare.Zone})
+		}
+	}
+	return merged
 }
 
 // listPartitions returns those of cells, and the default for one more, unless that is registered already.

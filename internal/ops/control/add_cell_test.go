@@ -11,9 +11,12 @@ import (
 
 	"github.com/stretchr/testify/require"
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 
 	pb "example.com/vireo/api/vireov1"
+	"example.com/vireo/internal/ops/config"
 	"example.com/vireo/internal/protocol/feature"
 )
 
@@ -92,4 +95,38 @@ func TestSinksOfThousandsOfFeedsAreCopiedInSeconds(t *testing.T) {
 			require.True(t, isRegistered, stream)
 		}
 	})
+}
+
+func TestNewCellGetsAnyVersionOfTheChainWithOneEntry(t *testing.T) {
+	cells, entryCount := newFakeCells(t), 0
+	first := cells.chains[2]
+	cells.chains[0] = proto.CloneOf(first)
+	cells.chains[0].Version, cells.chains[0].Tokens = 2500, nil
+	cells.intercept = func(_ *pb.ApplyChainRequest, hasCommitted bool) error {
+		if hasCommitted {
+			entryCount++
+		}
+		return nil
+	}
+	require.NoError(t, (&cellAddition{admin: cells, cell: 2}).copyChain(t.Context()))
+	require.True(t, proto.Equal(cells.chains[0], cells.chains[2]))
+	require.Equal(t, 1, entryCount)
+
+	stale := proto.CloneOf(first)
+	stale.Version = 2501
+	_, err := raiseChain(t.Context(), cells, 2, first, stale)
+	require.Equal(t, codes.Aborted, status.Code(err))
+}
+
+func TestNewTopologyKeepsTheSparesThatTheClusterFileLacks(t *testing.T) {
+	inFile := config.Member{Name: "in-file", Address: "new:1"}
+	cells := []config.Cell{{Members: []config.Member{{Name: "listed-as-member", Address: "a:1"}, {Name: "added", Address: "b:1"}}}}
+	cell := &pb.CellStatus{
+		Members: []*pb.MemberStatus{{Name: "founder", Address: "c:1"}, {Name: "listed-as-member", Address: "a:1", IsSpare: true}, {Name: "joined", Address: "d:1", IsSpare: true}},
+		ListedSpares: []*pb.SpareStatus{
+			{Name: "in-file", Address: "old:1"}, {Name: "joined", Address: "d:1"}, {Name: "reused", Address: "b:1"}, {Name: "stopped", Address: "e:1", Zone: "z"},
+		},
+	}
+	expected := []config.Member{inFile, {Name: "joined", Address: "d:1"}, {Name: "stopped", Address: "e:1", Zone: "z"}}
+	require.Equal(t, expected, mergeSpares([]config.Member{inFile}, cells, []*pb.CellStatus{cell, cell}))
 }

@@ -77,10 +77,12 @@ func (chains cellChains) synchronize(ctx context.Context, admin pb.AdminClient) 
 	return nil
 }
 
-// raiseChain gives cell the content of source, and at least its version. A log accepts only the version after current.
+// raiseChain gives cell the content of source, and at least its version. It fails with codes.Aborted unless cell still has current.
 func raiseChain(ctx context.Context, admin pb.AdminClient, cell uint32, current, source *pb.Chain) (_ *pb.Chain, err error) {
 	for err == nil && (current.Version < source.Version || !hasContent(current, source)) {
-		current, err = admin.ApplyChain(ctx, &pb.ApplyChainRequest{Cell: cell, Chain: buildCopy(current, source), IsCopy: true})
+		next := buildCopy(current, source)
+		next.Version = max(next.Version, source.Version)
+		current, err = admin.ApplyChain(ctx, &pb.ApplyChainRequest{Cell: cell, Chain: next, IsCopy: true, PreviousVersion: current.Version})
 	}
 	return current, err
 }

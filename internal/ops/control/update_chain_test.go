@@ -63,7 +63,7 @@ func (cells *fakeCells) GetChain(_ context.Context, request *pb.GetChainRequest,
 func (cells *fakeCells) ApplyChain(_ context.Context, request *pb.ApplyChainRequest, _ ...grpc.CallOption) (*pb.Chain, error) {
 	cells.mutex.Lock()
 	defer cells.mutex.Unlock()
-	if request.Chain.Version != cells.chains[request.Cell].Version+1 {
+	if !request.Follows(cells.chains[request.Cell]) {
 		return nil, status.Error(codes.Aborted, "stale version")
 	}
 	if err := cells.intercept(request, false); err != nil || request.DryRun {

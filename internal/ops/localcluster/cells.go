@@ -63,7 +63,7 @@ func (cluster *Cluster) bootstrapNewCell(ctx context.Context, partition *int) er
 		return err
 	}
 	cell.Partition = partition
-	topology, chain, err := control.PlanCell(ctx, cluster.adminClient.Conn(), append(slices.Clone(cluster.topology.Cells), cell))
+	topology, chain, err := control.PlanCell(ctx, cluster.adminClient.Conn(), append(slices.Clone(cluster.topology.Cells), cell), cluster.topology.Spares)
 	if err != nil {
 		return err
 	}
@@ -76,7 +76,6 @@ func (cluster *Cluster) bootstrapNewCell(ctx context.Context, partition *int) er
 			return err
 		}
 	}
-	topology.Spares = cluster.topology.Spares
 	if err := provision.BootstrapLastCell(cluster.Layout, topology, chain); err != nil {
 		return err
 	}

@@ -92,7 +92,7 @@ type LogEntry struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The log clock, which is never ahead of elapsed time. A new term may set it back; the ledger keeps the highest.
 	ClockUs int64 `protobuf:"varint,1,opt,name=clock_us,json=clockUs,proto3" json:"clock_us,omitempty"`
-	// Applied if its version is the current version + 1.
+	// Applied if its version is the current version + 1 + skipped_version_count.
 	Chain       *vireov1.Chain `protobuf:"bytes,2,opt,name=chain,proto3" json:"chain,omitempty"`
 	Accepts     []*Accept      `protobuf:"bytes,3,rep,name=accepts,proto3" json:"accepts,omitempty"`
 	Checkpoints []*Checkpoint  `protobuf:"bytes,4,rep,name=checkpoints,proto3" json:"checkpoints,omitempty"`
@@ -131,9 +131,11 @@ type LogEntry struct {
 	// Each is a copy of one of those that waits. It leaves the disk, and then applies like one of accepts.
 	StartedAccepts [][]byte `protobuf:"bytes,72,rep,name=started_accepts,json=startedAccepts,proto3" json:"started_accepts,omitempty"`
 	// From a restore: the original may have applied the effects of the waiting requests of this term and earlier ones.
-	DoubtTerm     uint64 `protobuf:"varint,73,opt,name=doubt_term,json=doubtTerm,proto3" json:"doubt_term,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	DoubtTerm uint64 `protobuf:"varint,73,opt,name=doubt_term,json=doubtTerm,proto3" json:"doubt_term,omitempty"`
+	// Only with a chain that is copied from another cell, or restored.
+	SkippedVersionCount uint64 `protobuf:"varint,80,opt,name=skipped_version_count,json=skippedVersionCount,proto3" json:"skipped_version_count,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *LogEntry) Reset() {
@@ -323,6 +325,13 @@ func (x *LogEntry) GetStartedAccepts() [][]byte {
 func (x *LogEntry) GetDoubtTerm() uint64 {
 	if x != nil {
 		return x.DoubtTerm
+	}
+	return 0
+}
+
+func (x *LogEntry) GetSkippedVersionCount() uint64 {
+	if x != nil {
+		return x.SkippedVersionCount
 	}
 	return 0
 }
@@ -2065,7 +2074,7 @@ var File_internal_protocol_wire_ledger_proto protoreflect.FileDescriptor
 const file_internal_protocol_wire_ledger_proto_rawDesc = "" +
 	"\n" +
 	"#internal/protocol/wire/ledger.proto\x12\n" +
-	"vireo.wire\x1a\x17api/vireov1/chain.proto\x1a\x16api/vireov1/feed.proto\x1a\x1aapi/vireov1/requests.proto\x1a&internal/protocol/wire/admission.proto\"\xe0\a\n" +
+	"vireo.wire\x1a\x17api/vireov1/chain.proto\x1a\x16api/vireov1/feed.proto\x1a\x1aapi/vireov1/requests.proto\x1a&internal/protocol/wire/admission.proto\"\x94\b\n" +
 	"\bLogEntry\x12\x19\n" +
 	"\bclock_us\x18\x01 \x01(\x03R\aclockUs\x12%\n" +
 	"\x05chain\x18\x02 \x01(\v2\x0f.vireo.v1.ChainR\x05chain\x12,\n" +
@@ -2096,7 +2105,8 @@ const file_internal_protocol_wire_ledger_proto_rawDesc = "" +
 	"\x0equeued_accepts\x18G \x03(\fR\rqueuedAccepts\x12'\n" +
 	"\x0fstarted_accepts\x18H \x03(\fR\x0estartedAccepts\x12\x1d\n" +
 	"\n" +
-	"doubt_term\x18I \x01(\x04R\tdoubtTermJ\x04\b\f\x10\r\"b\n" +
+	"doubt_term\x18I \x01(\x04R\tdoubtTerm\x122\n" +
+	"\x15skipped_version_count\x18P \x01(\x04R\x13skippedVersionCountJ\x04\b\f\x10\r\"b\n" +
 	"\bClockLag\x12\x19\n" +
 	"\bmax_term\x18\x01 \x01(\x04R\amaxTerm\x12\x15\n" +
 	"\x06lag_us\x18\x02 \x01(\x03R\x05lagUs\x12$\n" +

@@ -52,6 +52,13 @@ func (m *LogEntry) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.SkippedVersionCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SkippedVersionCount))
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0x80
+	}
 	if m.DoubtTerm != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DoubtTerm))
 		i--
@@ -2273,6 +2280,9 @@ func (m *LogEntry) SizeVT() (n int) {
 	if m.DoubtTerm != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.DoubtTerm))
 	}
+	if m.SkippedVersionCount != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.SkippedVersionCount))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3688,6 +3698,25 @@ func (m *LogEntry) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.DoubtTerm |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 80:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SkippedVersionCount", wireType)
+			}
+			m.SkippedVersionCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SkippedVersionCount |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

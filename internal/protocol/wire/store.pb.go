@@ -1348,32 +1348,33 @@ func (x *FeedBlock) GetEffects() []*vireov1.Effect {
 }
 
 type RawEntry struct {
-	state              protoimpl.MessageState `protogen:"open.v1"`
-	ClockUs            int64                  `protobuf:"varint,1,opt,name=clock_us,json=clockUs,proto3" json:"clock_us,omitempty"`
-	Chain              []byte                 `protobuf:"bytes,2,opt,name=chain,proto3" json:"chain,omitempty"`
-	Accepts            [][]byte               `protobuf:"bytes,3,rep,name=accepts,proto3" json:"accepts,omitempty"`
-	Checkpoints        [][]byte               `protobuf:"bytes,4,rep,name=checkpoints,proto3" json:"checkpoints,omitempty"`
-	Intents            []*Intent              `protobuf:"bytes,5,rep,name=intents,proto3" json:"intents,omitempty"`
-	Retries            []*Retry               `protobuf:"bytes,6,rep,name=retries,proto3" json:"retries,omitempty"`
-	Completions        [][]byte               `protobuf:"bytes,7,rep,name=completions,proto3" json:"completions,omitempty"`
-	Model              []byte                 `protobuf:"bytes,8,opt,name=model,proto3" json:"model,omitempty"`
-	SinkChanges        []*SinkChange          `protobuf:"bytes,9,rep,name=sink_changes,json=sinkChanges,proto3" json:"sink_changes,omitempty"`
-	History            []*HistoryRecord       `protobuf:"bytes,10,rep,name=history,proto3" json:"history,omitempty"`
-	ClockLost          bool                   `protobuf:"varint,11,opt,name=clock_lost,json=clockLost,proto3" json:"clock_lost,omitempty"`
-	LeadingRecordBytes uint32                 `protobuf:"fixed32,13,opt,name=leading_record_bytes,json=leadingRecordBytes,proto3" json:"leading_record_bytes,omitempty"`
-	MinFeedOffset      uint64                 `protobuf:"varint,20,opt,name=min_feed_offset,json=minFeedOffset,proto3" json:"min_feed_offset,omitempty"`
-	HistoryId          uint64                 `protobuf:"varint,21,opt,name=history_id,json=historyId,proto3" json:"history_id,omitempty"`
-	MinAddedCellCount  uint32                 `protobuf:"varint,22,opt,name=min_added_cell_count,json=minAddedCellCount,proto3" json:"min_added_cell_count,omitempty"`
-	MinUploadIndex     uint64                 `protobuf:"varint,40,opt,name=min_upload_index,json=minUploadIndex,proto3" json:"min_upload_index,omitempty"`
-	MovedKeys          []byte                 `protobuf:"bytes,41,opt,name=moved_keys,json=movedKeys,proto3" json:"moved_keys,omitempty"`
-	ClockLags          [][]byte               `protobuf:"bytes,42,rep,name=clock_lags,json=clockLags,proto3" json:"clock_lags,omitempty"`
-	DiskFormat         uint32                 `protobuf:"varint,55,opt,name=disk_format,json=diskFormat,proto3" json:"disk_format,omitempty"`
-	NodeList           []byte                 `protobuf:"bytes,60,opt,name=node_list,json=nodeList,proto3" json:"node_list,omitempty"`
-	QueuedAccepts      [][]byte               `protobuf:"bytes,71,rep,name=queued_accepts,json=queuedAccepts,proto3" json:"queued_accepts,omitempty"`
-	StartedAccepts     [][]byte               `protobuf:"bytes,72,rep,name=started_accepts,json=startedAccepts,proto3" json:"started_accepts,omitempty"`
-	DoubtTerm          uint64                 `protobuf:"varint,73,opt,name=doubt_term,json=doubtTerm,proto3" json:"doubt_term,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	state               protoimpl.MessageState `protogen:"open.v1"`
+	ClockUs             int64                  `protobuf:"varint,1,opt,name=clock_us,json=clockUs,proto3" json:"clock_us,omitempty"`
+	Chain               []byte                 `protobuf:"bytes,2,opt,name=chain,proto3" json:"chain,omitempty"`
+	Accepts             [][]byte               `protobuf:"bytes,3,rep,name=accepts,proto3" json:"accepts,omitempty"`
+	Checkpoints         [][]byte               `protobuf:"bytes,4,rep,name=checkpoints,proto3" json:"checkpoints,omitempty"`
+	Intents             []*Intent              `protobuf:"bytes,5,rep,name=intents,proto3" json:"intents,omitempty"`
+	Retries             []*Retry               `protobuf:"bytes,6,rep,name=retries,proto3" json:"retries,omitempty"`
+	Completions         [][]byte               `protobuf:"bytes,7,rep,name=completions,proto3" json:"completions,omitempty"`
+	Model               []byte                 `protobuf:"bytes,8,opt,name=model,proto3" json:"model,omitempty"`
+	SinkChanges         []*SinkChange          `protobuf:"bytes,9,rep,name=sink_changes,json=sinkChanges,proto3" json:"sink_changes,omitempty"`
+	History             []*HistoryRecord       `protobuf:"bytes,10,rep,name=history,proto3" json:"history,omitempty"`
+	ClockLost           bool                   `protobuf:"varint,11,opt,name=clock_lost,json=clockLost,proto3" json:"clock_lost,omitempty"`
+	LeadingRecordBytes  uint32                 `protobuf:"fixed32,13,opt,name=leading_record_bytes,json=leadingRecordBytes,proto3" json:"leading_record_bytes,omitempty"`
+	MinFeedOffset       uint64                 `protobuf:"varint,20,opt,name=min_feed_offset,json=minFeedOffset,proto3" json:"min_feed_offset,omitempty"`
+	HistoryId           uint64                 `protobuf:"varint,21,opt,name=history_id,json=historyId,proto3" json:"history_id,omitempty"`
+	MinAddedCellCount   uint32                 `protobuf:"varint,22,opt,name=min_added_cell_count,json=minAddedCellCount,proto3" json:"min_added_cell_count,omitempty"`
+	MinUploadIndex      uint64                 `protobuf:"varint,40,opt,name=min_upload_index,json=minUploadIndex,proto3" json:"min_upload_index,omitempty"`
+	MovedKeys           []byte                 `protobuf:"bytes,41,opt,name=moved_keys,json=movedKeys,proto3" json:"moved_keys,omitempty"`
+	ClockLags           [][]byte               `protobuf:"bytes,42,rep,name=clock_lags,json=clockLags,proto3" json:"clock_lags,omitempty"`
+	DiskFormat          uint32                 `protobuf:"varint,55,opt,name=disk_format,json=diskFormat,proto3" json:"disk_format,omitempty"`
+	NodeList            []byte                 `protobuf:"bytes,60,opt,name=node_list,json=nodeList,proto3" json:"node_list,omitempty"`
+	QueuedAccepts       [][]byte               `protobuf:"bytes,71,rep,name=queued_accepts,json=queuedAccepts,proto3" json:"queued_accepts,omitempty"`
+	StartedAccepts      [][]byte               `protobuf:"bytes,72,rep,name=started_accepts,json=startedAccepts,proto3" json:"started_accepts,omitempty"`
+	DoubtTerm           uint64                 `protobuf:"varint,73,opt,name=doubt_term,json=doubtTerm,proto3" json:"doubt_term,omitempty"`
+	SkippedVersionCount uint64                 `protobuf:"varint,80,opt,name=skipped_version_count,json=skippedVersionCount,proto3" json:"skipped_version_count,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *RawEntry) Reset() {
@@ -1563,6 +1564,13 @@ func (x *RawEntry) GetStartedAccepts() [][]byte {
 func (x *RawEntry) GetDoubtTerm() uint64 {
 	if x != nil {
 		return x.DoubtTerm
+	}
+	return 0
+}
+
+func (x *RawEntry) GetSkippedVersionCount() uint64 {
+	if x != nil {
+		return x.SkippedVersionCount
 	}
 	return 0
 }
@@ -1921,7 +1929,7 @@ const file_internal_protocol_wire_store_proto_rawDesc = "" +
 	"\x0fexpiry_clock_us\x18\x15 \x01(\x03R\rexpiryClockUs\x125\n" +
 	"\x17failure_expiry_clock_us\x18\x16 \x01(\x03R\x14failureExpiryClockUs\"7\n" +
 	"\tFeedBlock\x12*\n" +
-	"\aeffects\x18\x01 \x03(\v2\x10.vireo.v1.EffectR\aeffects\"\xde\x06\n" +
+	"\aeffects\x18\x01 \x03(\v2\x10.vireo.v1.EffectR\aeffects\"\x92\a\n" +
 	"\bRawEntry\x12\x19\n" +
 	"\bclock_us\x18\x01 \x01(\x03R\aclockUs\x12\x14\n" +
 	"\x05chain\x18\x02 \x01(\fR\x05chain\x12\x18\n" +
@@ -1952,7 +1960,8 @@ const file_internal_protocol_wire_store_proto_rawDesc = "" +
 	"\x0equeued_accepts\x18G \x03(\fR\rqueuedAccepts\x12'\n" +
 	"\x0fstarted_accepts\x18H \x03(\fR\x0estartedAccepts\x12\x1d\n" +
 	"\n" +
-	"doubt_term\x18I \x01(\x04R\tdoubtTermJ\x04\b\f\x10\r\"\xec\x02\n" +
+	"doubt_term\x18I \x01(\x04R\tdoubtTerm\x122\n" +
+	"\x15skipped_version_count\x18P \x01(\x04R\x13skippedVersionCountJ\x04\b\f\x10\r\"\xec\x02\n" +
 	"\rRawCheckpoint\x12#\n" +
 	"\x02id\x18\x01 \x01(\v2\x13.vireo.v1.RequestIDR\x02id\x12\x12\n" +
 	"\x04step\x18\x02 \x01(\rR\x04step\x12\x14\n" +

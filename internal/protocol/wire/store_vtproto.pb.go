@@ -1349,6 +1349,13 @@ func (m *RawEntry) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.SkippedVersionCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SkippedVersionCount))
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0x80
+	}
 	if m.DoubtTerm != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DoubtTerm))
 		i--
@@ -2469,6 +2476,9 @@ func (m *RawEntry) SizeVT() (n int) {
 	}
 	if m.DoubtTerm != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.DoubtTerm))
+	}
+	if m.SkippedVersionCount != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.SkippedVersionCount))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6323,6 +6333,25 @@ func (m *RawEntry) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.DoubtTerm |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 80:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SkippedVersionCount", wireType)
+			}
+			m.SkippedVersionCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SkippedVersionCount |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -15,11 +15,12 @@ const (
 	modelField     = 8
 	clockLostField = 11
 
-	minUploadIndexField = 40
-	movedKeysField      = 41
-	clockLagsField      = 42
-	diskFormatField     = 55
-	nodeListField       = 60
+	skippedVersionsField = 80
+	minUploadIndexField  = 40
+	movedKeysField       = 41
+	clockLagsField       = 42
+	diskFormatField      = 55
+	nodeListField        = 60
 )
 
 // decodeHeader decodes the fields of an entry that a position depends on. It skips the
@@ -36,7 +37,7 @@ func decodeHeader(data []byte) (*wire.LogEntry, error) {
 			return nil, protowire.ParseError(length)
 		}
 		switch number {
-		case clockField, chainField, modelField, minUploadIndexField, movedKeysField, clockLostField, clockLagsField, diskFormatField, nodeListField:
+		case clockField, chainField, skippedVersionsField, modelField, minUploadIndexField, movedKeysField, clockLostField, clockLagsField, diskFormatField, nodeListField:
 			// A copy, because a chain would keep its whole entry in memory.
 			if err := header.UnmarshalVTUnsafe(bytes.Clone(data[:length])); err != nil {
 				return nil, err

@@ -93,7 +93,7 @@ func (p position) advance(index, term uint64, entry *wire.LogEntry) position {
 	}
 	p.minUploadIndex = max(p.minUploadIndex, entry.MinUploadIndex)
 	p.diskFormat = max(p.diskFormat, entry.DiskFormat)
-	if entry.Chain != nil && entry.Chain.Version == p.chain.GetVersion()+1 {
+	if entry.Chain != nil && entry.Chain.Version == p.chain.GetVersion()+1+entry.SkippedVersionCount {
 		p.retentionIncreases = p.listIncreasesAfter(entry.Chain)
 		if entry.Chain.RestoreId != p.chain.GetRestoreId() { // a restored cluster has its own nodes
 			p.nodeList = nil

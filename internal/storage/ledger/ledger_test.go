@@ -389,6 +389,16 @@ func TestOnCommitSeesTheChainOfItsEntry(t *testing.T) {
 	}
 }
 
+func TestChainSkipsOnlyTheVersionsThatItsEntryStates(t *testing.T) {
+	f := newMemoryFixture(t)
+	f.commit(&wire.LogEntry{Chain: makeChain(9, time.Minute), SkippedVersionCount: 7})
+	f.commit(&wire.LogEntry{Chain: makeChain(12, time.Minute), SkippedVersionCount: 1})
+	require.EqualValues(t, 9, f.Chain().Version)
+	require.NoError(t, f.Flush())
+	f.restart()
+	require.EqualValues(t, 9, f.Chain().Version)
+}
+
 func TestDataIsPrivateAndLocked(t *testing.T) {
 	directory := filepath.Join(t.TempDir(), "ledger")
 	f := newFixture(t, directory, Options{})
