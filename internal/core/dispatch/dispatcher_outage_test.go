@@ -4,12 +4,10 @@ import (
 	"testing"
 	"time"
 
-	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	pb "example.com/vireo/api/vireov1"
 	"example.com/vireo/internal/protocol/wire"
-	"example.com/vireo/internal/sys/testxfail"
 )
 
 func startDispatcherWithOneAttempt(t *testing.T) *testDispatcher {
@@ -48,6 +46,5 @@ func TestRequestThatItsLeaderHasEndedIsNoEvidenceOfAnOutage(t *testing.T) {
 	require.Empty(t, d.runLoneRequest(t, 1, time.Hour, wire.ItemStatus_ITEM_STATUS_UNSTARTED))
 	d.runWithProbes(30 * time.Second) // the leader would have resent an unfinished request by now
 
-	code := d.runLoneRequest(t, 2, 0, wire.ItemStatus_ITEM_STATUS_UNSTARTED)
-	testxfail.ExpectFailure(t, "NPB5", func(t assert.TestingT) { assert.Equal(t, pb.CodeAttemptsExhausted, code) })
+	require.Equal(t, pb.CodeAttemptsExhausted, d.runLoneRequest(t, 2, 0, wire.ItemStatus_ITEM_STATUS_UNSTARTED))
 }

@@ -29,3 +29,32 @@ func TestBatchThatStartedBeforeAnOutageDoesNotEndIt(t *testing.T) {
 	stage.CompleteBatch(c.now, later, later.Predicted, 0)
 	require.False(t, stage.IsDeclinedByOutage(c.now, declined))
 }
+
+func TestOutageLastsWhileAnotherRequestReturnsOrWaits(t *testing.T) {
+	c := newIdleCell(t, 1)
+	stage := c.scheduler.Stage(0)
+	declineUntilItLeaves := func(request *Request) {
+		for isRequeued := true; isRequeued; isRequeued = stage.Decline(c.now, request) {
+			stage.CompleteBatch(c.now, c.scheduleNextBatch(), 0, 0)
+		}
+	}
+	first := &c.enqueue(time.Second, 1).Request
+	declineUntilItLeaves(first)
+	second := &c.enqueue(time.Second, 1).Request
+	declineUntilItLeaves(second)
+	for range 10 {
+		c.now += 10 * time.Second
+		for _, request := range []*Request{first, second} {
+			request.WasDeclined = true
+			stage.Enqueue(c.now, request)
+			declineUntilItLeaves(request)
+			require.True(t, stage.IsDeclinedByOutage(c.now, request))
+		}
+	}
+	c.now += time.Minute
+	stage.Enqueue(c.now, first)
+	declineUntilItLeaves(first)
+	require.False(t, stage.IsDeclinedByOutage(c.now, first), "the second request has not returned")
+	stage.Enqueue(c.now, second)
+	require.True(t, stage.IsDeclinedByOutage(c.now, first), "it waits in the queue")
+}

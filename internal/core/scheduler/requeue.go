@@ -25,6 +25,7 @@ func (s *Stage) Decline(now time.Duration, request *Request) (isRequeued bool) {
 	if request.declinedCount == 0 {
 		s.outage.add(now, request)
 	}
+	s.outage.recordDecline(now, request)
 	request.declinedCount++
 	return s.requeueOrLeave(now, request, request.declinedCount >= maxDeclinedCount && len(request.lastWorker.failures.batch.Items) == 1)
 }
