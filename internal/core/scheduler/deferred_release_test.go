@@ -111,3 +111,22 @@ func TestDeferredRequestWithLittleTimeLeftStaysAtItsStage(t *testing.T) {
 		require.True(t, stage.Defer(c.now, request))
 	}
 }
+
+func TestTightDocumentThatIsAlwaysDeferredYieldsToOneThatWasDeferredOnce(t *testing.T) {
+	c := newIdleCell(t, 1)
+	stage := c.scheduler.Stage(0)
+	deferNextBatch := func(expected *Request) {
+		batch := c.scheduleNextBatch()
+		require.Same(t, expected, batch.Items[0].Request)
+		stage.CompleteBatch(c.now, batch, 0, 0)
+		require.True(t, stage.Defer(c.now, expected))
+		stage.PauseWorker(c.now, batch, 50*ms, []*Request{expected})
+	}
+	always := &c.enqueue(minLeavingSlack-ms, 1).Request
+	for range maxDeclinedCount {
+		deferNextBatch(always)
+	}
+	once := &c.enqueue(minLeavingSlack-ms, 1).Request
+	deferNextBatch(once)
+	require.Same(t, once, c.scheduleNextBatch().Items[0].Request)
+}

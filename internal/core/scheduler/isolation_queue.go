@@ -25,7 +25,8 @@ const (
 	rankFailedAlone
 	// rankAwaitsRestart: the request runs only while awaitsRestart is false, and so must be behind the earlier ranks.
 	rankAwaitsRestart
-	// rankDeferred and rankPostponed wait for a worker that has deferred none of the stream's for a while. The second has Request.WasDeclined.
+	// rankDeferred and rankPostponed wait for a worker that has deferred none of the stream's for a while. The second has
+	// Request.WasDeclined, or maxDeclinedCount deferrals.
 	rankDeferred
 	rankPostponed
 	rankCount
@@ -47,7 +48,7 @@ type isolatedRequest struct {
 	// deadline is a copy, because the request of a stale entry may have been reused.
 	deadline   time.Duration
 	isolatedAt time.Duration
-	// orderKey is the deadline, or in rankPostponed the time of Enqueue.
+	// orderKey is the deadline, or in rankPostponed the time of Enqueue or of the last deferral.
 	orderKey time.Duration
 	// isHedge means that the request is counted as running, not as queued.
 	isHedge bool
@@ -76,6 +77,8 @@ func (p *Pool) isolate(now time.Duration, request *Request, isHedge bool) {
 	switch {
 	case p.awaitsRestart(request):
 		rank = rankAwaitsRestart
+	case request.isDeferred && request.declinedCount >= maxDeclinedCount && !isHedge:
+		rank, orderKey = rankPostponed, now // it has too little time left to leave the stage
 	case request.WasDeclined && !isHedge:
 		// By deadline, documents that are always deferred would be first each time that they return.
 		rank, orderKey = rankPostponed, request.enqueuedAt
