@@ -125,6 +125,8 @@ type batchShape struct {
 	batchKey                              string
 	laterCount                            uint8
 	isDeferredRetry                       bool
+	// timeoutShare is the sum of Request.timeoutShare.
+	timeoutShare float32
 
 	// boundedStage is nil, or the at_most_once stage whose timeout limits runTimeBound.
 	boundedStage *Stage
@@ -135,6 +137,7 @@ type batchShape struct {
 // batch has room for any request.
 func (s *batchShape) HasRoomFor(request *Request) bool {
 	return s.count == 0 || (s.count < s.maxCount && s.bytes+request.Bytes <= maxBatchBytes && s.hasKeyOf(request) &&
+		float64(s.timeoutShare+request.timeoutShare)*s.slowdown <= 1 &&
 		(s.boundedStage == nil || s.boundedStage.fitsTimeout(request, s.count, s.runTimeBound)))
 }
 
@@ -168,6 +171,7 @@ func (s *batchShape) include(request *Request) {
 	s.count++
 	s.bytes += request.Bytes
 	s.itemSum += request.cost
+	s.timeoutShare += request.timeoutShare
 	s.sizeCostSum += request.sizeCost
 	s.largestSizeCost = max(s.largestSizeCost, request.sizeCost)
 }

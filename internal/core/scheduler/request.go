@@ -85,6 +85,8 @@ type Request struct {
 	unusedSetup time.Duration
 	// need is the share of a batch that the request takes within its budget.
 	need float32
+	// timeoutShare is 0 without a span, and otherwise the largest result of computeTimeoutShare among its members.
+	timeoutShare float32
 	// costVariance and modeCost are those of predictor.ItemPrediction.
 	costVariance float64
 	modeCost     time.Duration
@@ -170,7 +172,7 @@ func (s *Stage) predictCost(request *Request) {
 	prediction := s.profile().PredictItem(request.document)
 	request.cost, request.ownCost, request.sizeCost = prediction.Mean, prediction.Mean, prediction.SizeCost
 	request.costVariance, request.modeCost = prediction.Variance, prediction.ModeCost
-	request.laterCount, request.unusedSetup = 0, 0
+	request.laterCount, request.unusedSetup, request.timeoutShare = 0, 0, 0
 	if len(s.span.later) > 0 {
 		s.addLaterCosts(request)
 	}

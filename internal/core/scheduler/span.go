@@ -116,13 +116,21 @@ func (s *Stage) addLaterCosts(request *Request) {
 	for _, later := range s.span.later[request.laterCount:] {
 		request.unusedSetup += later.profile().SetupCost()
 	}
+	request.timeoutShare = s.computeTimeoutShare(request.ownCost)
 	for _, later := range s.span.later[:request.laterCount] {
 		prediction := later.profile().PredictItem(later.describeDocument(request))
 		request.cost += prediction.Mean
+		request.timeoutShare = max(request.timeoutShare, later.computeTimeoutShare(prediction.Mean))
 		request.sizeCost += scaleDuration(prediction.SizeCost, later.profile().Padding())
 		request.costVariance += prediction.Variance
 		request.modeCost = max(request.modeCost, prediction.ModeCost)
 	}
+}
+
+// computeTimeoutShare returns the part that itemCost takes of the item time of the stage's longest batch.
+func (s *Stage) computeTimeoutShare(itemCost time.Duration) float32 {
+	setup := s.profile().SetupCost()
+	return float32(itemCost) / float32(max(ComputeMaxRunTime(s.timeout, setup)-setup, 1))
 }
 
 // getSetup returns the setup cost of a batch with request.
