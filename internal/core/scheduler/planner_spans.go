@@ -24,6 +24,8 @@ const (
 	suspectTime = 10 * time.Second
 	// Requests whose routes leave a span at different stages share no batch. That needs minClassSlots for each such class.
 	minClassSlots = 24
+	// A span may leave slots of its later stages without requests, up to maxUnfedShare of its own.
+	maxUnfedShare = 0.1
 	// spanInterval is how often the spans follow the costs.
 	spanInterval = 200 * time.Millisecond
 	// skipShareGain is the weight of one request in plannedStage.skipShare.
@@ -142,12 +144,33 @@ func (p *Planner) listSpans(now time.Duration, path []int) []route.Set {
 		if slotCount == 0 || 2*slotCount < p.stages[first].linkedCount || now < p.stages[next].suspectUntil {
 			break
 		}
+		if float64(p.countUnfedSlots(path[position], next)) > maxUnfedShare*float64(slotCount) {
+			break
+		}
 		if !route.CanContinue(configs[first], configs[path[position]], configs[next]) || !p.canFillClasses(first, later) {
 			break
 		}
 		spans = append(spans, later)
 	}
 	return spans
+}
+
+// countUnfedSlots returns how many slots of next would get no request if batches continued there from previous. Those that host
+// no earlier stage get requests only from its queue, which the slots of previous that do not host next still fill.
+func (p *Planner) countUnfedSlots(previous, next int) int {
+	var earlier route.Set
+	for _, stages := range p.routes {
+		if stages.Contains(next) {
+			earlier |= stages &^ p.order.From(stages, next)
+		}
+	}
+	count := p.stages[next].linkedCount
+	for _, group := range p.slotGroups {
+		if group.Stages.Contains(next) && group.Stages&earlier != 0 {
+			count -= group.SlotCount
+		}
+	}
+	return count - (p.stages[previous].linkedCount - p.countSlotsWith(1<<previous|1<<next))
 }
 
 // canFillClasses reports whether the routes through first agree on later, or have enough traffic for separate batches.
