@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"example.com/vireo/internal/core/predictor"
@@ -13,7 +14,7 @@ import (
 func TestSpanBatchFitsTheTimeoutOfEachMember(t *testing.T) {
 	const cheapCost, highCost, timeout = time.Microsecond, 300 * ms, 2 * time.Second
 	for costlyMember := range 2 {
-		stages := []testStage{newTestStage(2), newTestStage(2)}
+		stages := []testStage{newTestStage(8), newTestStage(8)}
 		stages[costlyMember].itemCost, stages[1-costlyMember].itemCost = 10*ms, cheapCost
 		c := newWarmCell(t, "", stages...)
 		chain := newTestChain("", stages)
@@ -26,7 +27,7 @@ func TestSpanBatchFitsTheTimeoutOfEachMember(t *testing.T) {
 		c.scheduler.Stage(costlyMember).meanItemCost = newStageMeters().meanItemCost
 		first.SetLaterStages(c.now, []*Stage{later})
 		for range 40 {
-			c.enqueue(time.Hour, int64(highCost/(10*ms))*100<<10)
+			c.enqueue(-time.Second, int64(highCost/(10*ms))*100<<10) // only the timeouts limit a late batch
 		}
 		batch, member := c.scheduleNextBatch(), c.scheduler.Stage(costlyMember)
 		var documents []predictor.Document
@@ -34,7 +35,7 @@ func TestSpanBatchFitsTheTimeoutOfEachMember(t *testing.T) {
 			documents = append(documents, member.describeDocument(item.Request))
 		}
 		require.Greater(t, len(documents), 1)
-		require.Less(t, member.profile().PredictBatch(documents, &predictor.Replica{}).Mean, timeout)
+		assert.Less(t, member.profile().PredictBatch(documents, &predictor.Replica{}).Mean, timeout)
 	}
 }
 
