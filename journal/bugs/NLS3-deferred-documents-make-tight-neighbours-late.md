@@ -4,8 +4,12 @@
 
 **Symptom.** With a deadline under 2 s, 15 to 22 of 75 documents that were deferred once for 20 ms ended late. Release 2752578e fails too.
 
-**Cause.** By reading: a deferred request with little time left stays in `rankDeferred`, which is ordered by deadline, so a bad one is first each time.
+**Cause.** A deferred request with little time left stays in `rankDeferred`, which is ordered by deadline, so a bad one is first each time.
 
-**Fix.** None; it is open. Without that rule, 393 of 600 requests were on time under random deferrals. Untried: order the rank by the time of the last deferral.
+**Fix.** From its third deferral, when a looser request would leave for its leader, it is in `rankPostponed`, by the time of its last deferral. All 75 are now on time.
 
-**Tests.** The expected failure `deferred_documents_make_tight_neighbours_late.py`. `TestDeferredDocumentDoesNotPauseTheLastOfThreeWorkers` now has a deadline of a minute, and should get its 1 s back with the fix.
+**Rejected.** Letting it leave: 393 of 600 requests were on time under random deferrals.
+
+**Test.** `TestTightDocumentThatIsAlwaysDeferredYieldsToOneThatWasDeferredOnce`.
+
+**Cost.** A tight request that is deferred three times by chance waits behind those deferred once or twice.

@@ -14,4 +14,4 @@ With one success in between, it ended after 7 s. Parts are not needed. It came w
 **Cost.** If the requests of an outage are so rare that each fails before the next is declined, all of them fail, as in 2752578e, instead of only the first. The dispatcher cannot tell them from bad documents.
 The parts of a request share one entry, so the first one that fails deletes it for the others too.
 
-**Still open.** [NPB5](NPB5-ended-request-counts-as-outage.md).
+**The same elsewhere.** [NPB5](NPB5-ended-request-counts-as-outage.md).

@@ -1,4 +1,4 @@
-# NPB5: a request that its leader has ended still counts as evidence of an outage (open)
+# NPB5: a request that its leader has ended counted as evidence of an outage
 
 **Found by** the developer of the fix of [NPB1](NPB1-failed-request-counts-as-outage.md), of which this is the remainder.
 
@@ -6,6 +6,8 @@
 
 **Cause.** The leader ends a postponed request without its dispatcher, so its entry stays in `suspectedOutage`.
 
-**Not tried.** Expiring the entry of a request that does not return. In a real outage, that could leave a healthy request as the only entry, and so use up its attempts.
+**Fix.** The other entries count only if another request was declined in the last 15 s, or is queued or running at the stage. A leader sends an unfinished one again within 10.3 s.
 
-**Test.** The expected failure `TestRequestThatItsLeaderHasEndedIsNoEvidenceOfAnOutage`.
+**Tests.** `TestRequestThatItsLeaderHasEndedIsNoEvidenceOfAnOutage`, and `TestOutageLastsWhileAnotherRequestReturnsOrWaits` for a real outage.
+
+**Cost.** The next document still ends up to 15 s later than it would alone. If all other requests of an outage stay away for longer, as while their cell has no leader, an overdue one uses attempts as a lone request does.
