@@ -48,7 +48,7 @@ func (w *Worker) isOnMachine(machine *Machine) bool { return machine != nil && w
 
 // needsExclusiveRun reports whether the next batch of the request must have its machine to itself.
 func (r *Request) needsExclusiveRun() bool {
-	return r.isCrashSuspect || r.LostAttempts-r.FailedAttempts >= maxSharedLosses
+	return r.isCrashSuspect || !r.wasOnlyLoss && r.LostAttempts-r.FailedAttempts >= maxSharedLosses
 }
 
 // awaitsRestart reports whether request has been running on maxCrashedMachines that have exited within maxRestartTime, and have no replacement.
@@ -70,7 +70,7 @@ func (s *Stage) RestartTimeout(now time.Duration, batch *Batch) {
 // recordLostMachine precedes the retry of request, which batch has lost. A handler that hangs does not
 // become a suspect, since its exclusive batch would stop a machine for the whole timeout.
 func (r *Request) recordLostMachine(batch *Batch, mayBeCrash bool) {
-	r.lostMachine = batch.Worker.Machine
+	r.lostMachine, r.wasOnlyLoss = batch.Worker.Machine, batch.evidence.isOnlyLoss
 	r.isCrashSuspect = mayBeCrash && (r.isCrashSuspect || r.lostMachine.isShared() && batch.isRetryLost())
 }
 

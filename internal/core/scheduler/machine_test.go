@@ -190,3 +190,17 @@ func TestServiceLossInSeveralSlotsUsesAnAttemptOnlyInAnExclusiveBatch(t *testing
 	p.addMachine(32)
 	require.Equal(t, p.maxAttempts, p.loseServices(t, 1, func(int) bool { return false }))
 }
+
+// Each hedge of a slow document adds a loss that uses no attempt.
+func TestLossesOfOnlyOneConnectionMakeNoLaterBatchExclusive(t *testing.T) {
+	p := newMachinePool()
+	p.addMachine(32)
+	request := &Request{Deadline: time.Second, LostAttempts: maxSharedLosses - 1}
+	p.Enqueue(p.now, request)
+	batch := p.waitForBatch(time.Second)
+	batch.MarkServiceLost(true)
+	p.CompleteBatch(p.now, batch, 0, 0)
+	request.LostAttempts++
+	p.MarkInDoubt(p.now, request)
+	require.False(t, p.waitForBatch(time.Minute).IsExclusive())
+}

@@ -63,6 +63,8 @@ type Request struct {
 	lostMachine *Machine
 	// isCrashSuspect means that a machine was lost while the request ran alone in one of its several slots.
 	isCrashSuspect bool
+	// wasOnlyLoss means that its last lost attempt ended no other request of its machine, so the next one needs no exclusive run to count.
+	wasOnlyLoss bool
 	// hasQueuedHedge means that an isolation queue has a hedge that is not stale.
 	hasQueuedHedge bool
 	// isLarge means that the document is far larger than those before it.
