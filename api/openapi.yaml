@@ -98,6 +98,7 @@ paths:
       description: >-
         Each request is admitted, deduplicated and answered as by submitRequest. The headers Vireo-First-Sent, Vireo-Elapsed-Ms,
         traceparent and tracestate apply to all of them. After any status but 200, this attempt has added nothing.
+        A refusal or an unknown with an empty key answers all requests.
       parameters:
         - $ref: "#/components/parameters/stream"
         - {name: Vireo-First-Sent, in: header, description: As for submitRequest., schema: {type: number, minimum: 1}}
@@ -139,7 +140,8 @@ paths:
         "404": {$ref: "#/components/responses/Error"}
         "413": {$ref: "#/components/responses/Error"}
         "415": {$ref: "#/components/responses/Error"}
-        "503": {$ref: "#/components/responses/Error"}
+        "503": {$ref: "#/components/responses/Refused"}
+        "504": {$ref: "#/components/responses/Unknown"}
   /v1/streams/{stream}/requests/{key}:
     get:
       operationId: getRequest

@@ -36,7 +36,7 @@ type bulkRequest struct {
 	hasUnpairedSurrogate bool
 }
 
-// serveBulk answers each request of the body as serveCall would under wait=accept. An error status means that none has started.
+// serveBulk answers each request of the body as serveCall would under wait=accept. Any status but 200 means that none has started.
 func (g *Gateway) serveBulk(response http.ResponseWriter, request *http.Request) {
 	connection := getConnection(request)
 	arrived := connection.takeArrival(request)
@@ -55,7 +55,7 @@ func (g *Gateway) serveBulk(response http.ResponseWriter, request *http.Request)
 	}
 	if cause != nil {
 		reservation.release()
-		g.writeEarlyReply(response, request, shared.Request, &pb.Reply{Status: pb.Status_STATUS_ERROR, Error: cause}, delivery{})
+		g.writeEarlyReply(response, request, shared.Request, newLocalReply(shared, cause), delivery{})
 		return
 	}
 	// A deadline that passed during the wait would cancel the request's context.

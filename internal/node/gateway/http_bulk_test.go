@@ -182,3 +182,13 @@ func TestBulkSubmitsARequestAfterARefusedOneWithItsKey(t *testing.T) {
 		`{"key": "same", "text": "a", "deadline_ms": 1}`, `{"key": "same", "text": "a"}`,
 		`{"key": "other", "text": "a", "deadline_ms": 1}`, `{"key": "other", "text": "b"}`))
 }
+
+func TestBulkCallThatIsNotReadGetsARefusalOrAsAResendAnUnknown(t *testing.T) {
+	g := startCluster(t, 1).startGateway(Options{})
+	g.bufferedBytes.Add(maxBufferedBytes)
+	defer g.bufferedBytes.Add(-maxBufferedBytes)
+	const body = `{"requests": [{"key": "k", "text": "a"}]}`
+	refusal := g.send(http.MethodPost, bulkPath, teamToken, "", strings.NewReader(body)).expect(t, 503, "refused")
+	require.Equal(t, []string{"team-a", ""}, []string{refusal.Stream, refusal.Key})
+	g.send(http.MethodPost, bulkPath+"?elapsed_ms=5", teamToken, "", strings.NewReader(body)).expect(t, 504, "unknown")
+}
