@@ -964,7 +964,9 @@ type FeedStatus struct {
 	// A reader loses these records, so they are not among the gaps. Every sink that was registered then had acknowledged them.
 	ExpiredRanges []*FeedGap `protobuf:"bytes,25,rep,name=expired_ranges,json=expiredRanges,proto3" json:"expired_ranges,omitempty"`
 	// The log clock during the call.
-	ClockUs       int64 `protobuf:"varint,26,opt,name=clock_us,json=clockUs,proto3" json:"clock_us,omitempty"`
+	ClockUs int64 `protobuf:"varint,26,opt,name=clock_us,json=clockUs,proto3" json:"clock_us,omitempty"`
+	// The last few.
+	ClockPauses   []*ClockPause `protobuf:"bytes,27,rep,name=clock_pauses,json=clockPauses,proto3" json:"clock_pauses,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1069,6 +1071,68 @@ func (x *FeedStatus) GetClockUs() int64 {
 	return 0
 }
 
+func (x *FeedStatus) GetClockPauses() []*ClockPause {
+	if x != nil {
+		return x.ClockPauses
+	}
+	return nil
+}
+
+// ClockPause is a time between two terms that the log clock has omitted, such as a restart of the whole cell.
+type ClockPause struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Every later outcome has at least this clock.
+	EndClockUs int64 `protobuf:"varint,1,opt,name=end_clock_us,json=endClockUs,proto3" json:"end_clock_us,omitempty"`
+	// An outcome with an earlier clock is older by this much than the log clock says. It includes the later pauses.
+	MinLagUs      int64 `protobuf:"varint,2,opt,name=min_lag_us,json=minLagUs,proto3" json:"min_lag_us,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ClockPause) Reset() {
+	*x = ClockPause{}
+	mi := &file_api_vireov1_feed_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ClockPause) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ClockPause) ProtoMessage() {}
+
+func (x *ClockPause) ProtoReflect() protoreflect.Message {
+	mi := &file_api_vireov1_feed_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ClockPause.ProtoReflect.Descriptor instead.
+func (*ClockPause) Descriptor() ([]byte, []int) {
+	return file_api_vireov1_feed_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *ClockPause) GetEndClockUs() int64 {
+	if x != nil {
+		return x.EndClockUs
+	}
+	return 0
+}
+
+func (x *ClockPause) GetMinLagUs() int64 {
+	if x != nil {
+		return x.MinLagUs
+	}
+	return 0
+}
+
 // FeedGap holds the offsets [start_offset, end_offset), some of which may have named
 // effects that the cell has lost. A reader of the preceding history continues at end_offset, in history_id.
 type FeedGap struct {
@@ -1083,7 +1147,7 @@ type FeedGap struct {
 
 func (x *FeedGap) Reset() {
 	*x = FeedGap{}
-	mi := &file_api_vireov1_feed_proto_msgTypes[12]
+	mi := &file_api_vireov1_feed_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1095,7 +1159,7 @@ func (x *FeedGap) String() string {
 func (*FeedGap) ProtoMessage() {}
 
 func (x *FeedGap) ProtoReflect() protoreflect.Message {
-	mi := &file_api_vireov1_feed_proto_msgTypes[12]
+	mi := &file_api_vireov1_feed_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1108,7 +1172,7 @@ func (x *FeedGap) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FeedGap.ProtoReflect.Descriptor instead.
 func (*FeedGap) Descriptor() ([]byte, []int) {
-	return file_api_vireov1_feed_proto_rawDescGZIP(), []int{12}
+	return file_api_vireov1_feed_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *FeedGap) GetStartOffset() uint64 {
@@ -1146,7 +1210,7 @@ type FeedDivergence struct {
 
 func (x *FeedDivergence) Reset() {
 	*x = FeedDivergence{}
-	mi := &file_api_vireov1_feed_proto_msgTypes[13]
+	mi := &file_api_vireov1_feed_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1158,7 +1222,7 @@ func (x *FeedDivergence) String() string {
 func (*FeedDivergence) ProtoMessage() {}
 
 func (x *FeedDivergence) ProtoReflect() protoreflect.Message {
-	mi := &file_api_vireov1_feed_proto_msgTypes[13]
+	mi := &file_api_vireov1_feed_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1171,7 +1235,7 @@ func (x *FeedDivergence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FeedDivergence.ProtoReflect.Descriptor instead.
 func (*FeedDivergence) Descriptor() ([]byte, []int) {
-	return file_api_vireov1_feed_proto_rawDescGZIP(), []int{13}
+	return file_api_vireov1_feed_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *FeedDivergence) GetOffset() uint64 {
@@ -1206,7 +1270,7 @@ type Sink struct {
 
 func (x *Sink) Reset() {
 	*x = Sink{}
-	mi := &file_api_vireov1_feed_proto_msgTypes[14]
+	mi := &file_api_vireov1_feed_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1218,7 +1282,7 @@ func (x *Sink) String() string {
 func (*Sink) ProtoMessage() {}
 
 func (x *Sink) ProtoReflect() protoreflect.Message {
-	mi := &file_api_vireov1_feed_proto_msgTypes[14]
+	mi := &file_api_vireov1_feed_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1231,7 +1295,7 @@ func (x *Sink) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Sink.ProtoReflect.Descriptor instead.
 func (*Sink) Descriptor() ([]byte, []int) {
-	return file_api_vireov1_feed_proto_rawDescGZIP(), []int{14}
+	return file_api_vireov1_feed_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Sink) GetName() string {
@@ -1295,7 +1359,7 @@ type SinkInstance struct {
 
 func (x *SinkInstance) Reset() {
 	*x = SinkInstance{}
-	mi := &file_api_vireov1_feed_proto_msgTypes[15]
+	mi := &file_api_vireov1_feed_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1307,7 +1371,7 @@ func (x *SinkInstance) String() string {
 func (*SinkInstance) ProtoMessage() {}
 
 func (x *SinkInstance) ProtoReflect() protoreflect.Message {
-	mi := &file_api_vireov1_feed_proto_msgTypes[15]
+	mi := &file_api_vireov1_feed_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1320,7 +1384,7 @@ func (x *SinkInstance) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SinkInstance.ProtoReflect.Descriptor instead.
 func (*SinkInstance) Descriptor() ([]byte, []int) {
-	return file_api_vireov1_feed_proto_rawDescGZIP(), []int{15}
+	return file_api_vireov1_feed_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *SinkInstance) GetId() string {
@@ -1445,7 +1509,7 @@ const file_api_vireov1_feed_proto_rawDesc = "" +
 	"\x06stream\x18\x03 \x01(\tR\x06stream\"B\n" +
 	"\x14GetFeedStatusRequest\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\rR\x04cell\x12\x16\n" +
-	"\x06stream\x18\x02 \x01(\tR\x06stream\"\xeb\x02\n" +
+	"\x06stream\x18\x02 \x01(\tR\x06stream\"\xa4\x03\n" +
 	"\n" +
 	"FeedStatus\x12\x1d\n" +
 	"\n" +
@@ -1460,7 +1524,14 @@ const file_api_vireov1_feed_proto_rawDesc = "" +
 	"\x0foutcome_streams\x18\x0f \x03(\tR\x0eoutcomeStreams\x12%\n" +
 	"\x04gaps\x18\x10 \x03(\v2\x11.vireo.v1.FeedGapR\x04gaps\x128\n" +
 	"\x0eexpired_ranges\x18\x19 \x03(\v2\x11.vireo.v1.FeedGapR\rexpiredRanges\x12\x19\n" +
-	"\bclock_us\x18\x1a \x01(\x03R\aclockUs\"j\n" +
+	"\bclock_us\x18\x1a \x01(\x03R\aclockUs\x127\n" +
+	"\fclock_pauses\x18\x1b \x03(\v2\x14.vireo.v1.ClockPauseR\vclockPauses\"L\n" +
+	"\n" +
+	"ClockPause\x12 \n" +
+	"\fend_clock_us\x18\x01 \x01(\x03R\n" +
+	"endClockUs\x12\x1c\n" +
+	"\n" +
+	"min_lag_us\x18\x02 \x01(\x03R\bminLagUs\"j\n" +
 	"\aFeedGap\x12!\n" +
 	"\fstart_offset\x18\x01 \x01(\x04R\vstartOffset\x12\x1d\n" +
 	"\n" +
@@ -1507,7 +1578,7 @@ func file_api_vireov1_feed_proto_rawDescGZIP() []byte {
 	return file_api_vireov1_feed_proto_rawDescData
 }
 
-var file_api_vireov1_feed_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
+var file_api_vireov1_feed_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
 var file_api_vireov1_feed_proto_goTypes = []any{
 	(*Effect)(nil),                 // 0: vireo.v1.Effect
 	(*Rejection)(nil),              // 1: vireo.v1.Rejection
@@ -1521,46 +1592,48 @@ var file_api_vireov1_feed_proto_goTypes = []any{
 	(*RemoveSinkRequest)(nil),      // 9: vireo.v1.RemoveSinkRequest
 	(*GetFeedStatusRequest)(nil),   // 10: vireo.v1.GetFeedStatusRequest
 	(*FeedStatus)(nil),             // 11: vireo.v1.FeedStatus
-	(*FeedGap)(nil),                // 12: vireo.v1.FeedGap
-	(*FeedDivergence)(nil),         // 13: vireo.v1.FeedDivergence
-	(*Sink)(nil),                   // 14: vireo.v1.Sink
-	(*SinkInstance)(nil),           // 15: vireo.v1.SinkInstance
-	(*RequestID)(nil),              // 16: vireo.v1.RequestID
-	(*Outcome)(nil),                // 17: vireo.v1.Outcome
+	(*ClockPause)(nil),             // 12: vireo.v1.ClockPause
+	(*FeedGap)(nil),                // 13: vireo.v1.FeedGap
+	(*FeedDivergence)(nil),         // 14: vireo.v1.FeedDivergence
+	(*Sink)(nil),                   // 15: vireo.v1.Sink
+	(*SinkInstance)(nil),           // 16: vireo.v1.SinkInstance
+	(*RequestID)(nil),              // 17: vireo.v1.RequestID
+	(*Outcome)(nil),                // 18: vireo.v1.Outcome
 }
 var file_api_vireov1_feed_proto_depIdxs = []int32{
-	16, // 0: vireo.v1.Effect.request_id:type_name -> vireo.v1.RequestID
+	17, // 0: vireo.v1.Effect.request_id:type_name -> vireo.v1.RequestID
 	2,  // 1: vireo.v1.Effect.completion:type_name -> vireo.v1.Completion
 	1,  // 2: vireo.v1.Effect.rejection:type_name -> vireo.v1.Rejection
-	17, // 3: vireo.v1.Completion.outcome:type_name -> vireo.v1.Outcome
+	18, // 3: vireo.v1.Completion.outcome:type_name -> vireo.v1.Outcome
 	0,  // 4: vireo.v1.ReadFeedResponse.effects:type_name -> vireo.v1.Effect
-	12, // 5: vireo.v1.ReadFeedResponse.expired_range:type_name -> vireo.v1.FeedGap
+	13, // 5: vireo.v1.ReadFeedResponse.expired_range:type_name -> vireo.v1.FeedGap
 	1,  // 6: vireo.v1.AcknowledgeSinkRequest.rejections:type_name -> vireo.v1.Rejection
-	15, // 7: vireo.v1.AcknowledgeSinkRequest.instance:type_name -> vireo.v1.SinkInstance
-	14, // 8: vireo.v1.FeedStatus.sinks:type_name -> vireo.v1.Sink
-	12, // 9: vireo.v1.FeedStatus.gaps:type_name -> vireo.v1.FeedGap
-	12, // 10: vireo.v1.FeedStatus.expired_ranges:type_name -> vireo.v1.FeedGap
-	12, // 11: vireo.v1.FeedDivergence.gap:type_name -> vireo.v1.FeedGap
-	15, // 12: vireo.v1.Sink.instances:type_name -> vireo.v1.SinkInstance
-	3,  // 13: vireo.v1.Feed.ReadFeed:input_type -> vireo.v1.ReadFeedRequest
-	5,  // 14: vireo.v1.Feed.RegisterSink:input_type -> vireo.v1.RegisterSinkRequest
-	6,  // 15: vireo.v1.Feed.AcknowledgeSink:input_type -> vireo.v1.AcknowledgeSinkRequest
-	9,  // 16: vireo.v1.Feed.RemoveSink:input_type -> vireo.v1.RemoveSinkRequest
-	8,  // 17: vireo.v1.Feed.UnbindSink:input_type -> vireo.v1.UnbindSinkRequest
-	10, // 18: vireo.v1.Feed.GetFeedStatus:input_type -> vireo.v1.GetFeedStatusRequest
-	7,  // 19: vireo.v1.Feed.CreateFeed:input_type -> vireo.v1.CreateFeedRequest
-	4,  // 20: vireo.v1.Feed.ReadFeed:output_type -> vireo.v1.ReadFeedResponse
-	11, // 21: vireo.v1.Feed.RegisterSink:output_type -> vireo.v1.FeedStatus
-	11, // 22: vireo.v1.Feed.AcknowledgeSink:output_type -> vireo.v1.FeedStatus
-	11, // 23: vireo.v1.Feed.RemoveSink:output_type -> vireo.v1.FeedStatus
-	11, // 24: vireo.v1.Feed.UnbindSink:output_type -> vireo.v1.FeedStatus
-	11, // 25: vireo.v1.Feed.GetFeedStatus:output_type -> vireo.v1.FeedStatus
-	11, // 26: vireo.v1.Feed.CreateFeed:output_type -> vireo.v1.FeedStatus
-	20, // [20:27] is the sub-list for method output_type
-	13, // [13:20] is the sub-list for method input_type
-	13, // [13:13] is the sub-list for extension type_name
-	13, // [13:13] is the sub-list for extension extendee
-	0,  // [0:13] is the sub-list for field type_name
+	16, // 7: vireo.v1.AcknowledgeSinkRequest.instance:type_name -> vireo.v1.SinkInstance
+	15, // 8: vireo.v1.FeedStatus.sinks:type_name -> vireo.v1.Sink
+	13, // 9: vireo.v1.FeedStatus.gaps:type_name -> vireo.v1.FeedGap
+	13, // 10: vireo.v1.FeedStatus.expired_ranges:type_name -> vireo.v1.FeedGap
+	12, // 11: vireo.v1.FeedStatus.clock_pauses:type_name -> vireo.v1.ClockPause
+	13, // 12: vireo.v1.FeedDivergence.gap:type_name -> vireo.v1.FeedGap
+	16, // 13: vireo.v1.Sink.instances:type_name -> vireo.v1.SinkInstance
+	3,  // 14: vireo.v1.Feed.ReadFeed:input_type -> vireo.v1.ReadFeedRequest
+	5,  // 15: vireo.v1.Feed.RegisterSink:input_type -> vireo.v1.RegisterSinkRequest
+	6,  // 16: vireo.v1.Feed.AcknowledgeSink:input_type -> vireo.v1.AcknowledgeSinkRequest
+	9,  // 17: vireo.v1.Feed.RemoveSink:input_type -> vireo.v1.RemoveSinkRequest
+	8,  // 18: vireo.v1.Feed.UnbindSink:input_type -> vireo.v1.UnbindSinkRequest
+	10, // 19: vireo.v1.Feed.GetFeedStatus:input_type -> vireo.v1.GetFeedStatusRequest
+	7,  // 20: vireo.v1.Feed.CreateFeed:input_type -> vireo.v1.CreateFeedRequest
+	4,  // 21: vireo.v1.Feed.ReadFeed:output_type -> vireo.v1.ReadFeedResponse
+	11, // 22: vireo.v1.Feed.RegisterSink:output_type -> vireo.v1.FeedStatus
+	11, // 23: vireo.v1.Feed.AcknowledgeSink:output_type -> vireo.v1.FeedStatus
+	11, // 24: vireo.v1.Feed.RemoveSink:output_type -> vireo.v1.FeedStatus
+	11, // 25: vireo.v1.Feed.UnbindSink:output_type -> vireo.v1.FeedStatus
+	11, // 26: vireo.v1.Feed.GetFeedStatus:output_type -> vireo.v1.FeedStatus
+	11, // 27: vireo.v1.Feed.CreateFeed:output_type -> vireo.v1.FeedStatus
+	21, // [21:28] is the sub-list for method output_type
+	14, // [14:21] is the sub-list for method input_type
+	14, // [14:14] is the sub-list for extension type_name
+	14, // [14:14] is the sub-list for extension extendee
+	0,  // [0:14] is the sub-list for field type_name
 }
 
 func init() { file_api_vireov1_feed_proto_init() }
@@ -1576,7 +1649,7 @@ func file_api_vireov1_feed_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_vireov1_feed_proto_rawDesc), len(file_api_vireov1_feed_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   16,
+			NumMessages:   17,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

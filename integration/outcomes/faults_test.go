@@ -132,3 +132,23 @@ func TestReaderGetsEachOutcomeOnceWhileLeadersFailUnderLoad(t *testing.T) {
 	}
 	t.Logf("read %d outcomes", len(counts))
 }
+
+func TestCursorThatIsRewoundIntoARestartReturnsOnlyLaterOutcomes(t *testing.T) {
+	const outageBeforeStart, outageAfterStart = 2 * time.Second, time.Second
+	s := startSystem(t)
+	s.finishRequests(3, 0)
+	members := s.cluster.ListNodes(localcluster.RoleLog)
+	for _, member := range members {
+		require.NoError(t, member.Kill())
+	}
+	time.Sleep(outageBeforeStart)
+	startedAt := time.Now()
+	time.Sleep(outageAfterStart)
+	for _, member := range members {
+		require.NoError(t, member.Start())
+	}
+	expected := s.finishRequests(2, 0)
+	cursor := s.readPage("", "start=now").Cursor
+	keys, _ := s.readToEnd(cursor + "~" + strconv.FormatInt(time.Since(startedAt).Milliseconds()+1, 10))
+	require.Equal(t, expected, keys)
+}

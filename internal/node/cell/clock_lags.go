@@ -17,6 +17,9 @@ import (
 // maxClockLagCount bounds the log entry and the ledger's state. A term without a lag gets the lower one of a later term.
 const maxClockLagCount = 256
 
+// maxClockPauseCount keeps the cursor of start=now short. A rewind over more pauses starts too early.
+const maxClockPauseCount = 4
+
 // clockLags is immutable.
 type clockLags []*wire.ClockLag
 
@@ -30,13 +33,27 @@ func (lags clockLags) find(term uint64) (lag time.Duration) {
 	return lag
 }
 
+// listPauses returns the last maxClockPauseCount lags that have a known end. lags is sorted by term.
+func (lags clockLags) listPauses() (pauses []*pb.ClockPause) {
+	for _, lag := range lags {
+		if lag.EndClockUs != 0 {
+			pauses = append(pauses, &pb.ClockPause{EndClockUs: lag.EndClockUs, MinLagUs: lag.LagUs})
+		}
+	}
+	return pauses[max(len(pauses)-maxClockPauseCount, 0):]
+}
+
 // computeClockLags returns the lags of a new term whose log clock is clock at the local time now.
 func computeClockLags(logged ledger.ClockState, clock, now time.Duration, anchors ...clockAnchor) (lags clockLags) {
 	var increase time.Duration
 	var added clockLags
 	for _, anchor := range anchors {
 		if estimate, isKnown := anchor.estimate(now); isKnown && estimate > clock {
-			added = append(added, &wire.ClockLag{MaxTerm: anchor.term, LagUs: (estimate - clock).Microseconds(), AddedClockUs: clock.Microseconds()})
+			lag := &wire.ClockLag{MaxTerm: anchor.term, LagUs: (estimate - clock).Microseconds(), AddedClockUs: clock.Microseconds()}
+			if anchor.term >= logged.MaxTerm { // a term's first entry has no outcome, so its outcomes are later than clock
+				lag.EndClockUs = max(clock.Microseconds()+1, logged.MaxClock.Microseconds())
+			}
+			added = append(added, lag)
 			// Lags that a term after the anchor's has logged may already include a part of this difference.
 			if anchor.term >= logged.LostTerm {
 				increase = max(increase, estimate-clock)
@@ -46,6 +63,7 @@ func computeClockLags(logged ledger.ClockState, clock, now time.Duration, anchor
 	for _, previous := range logged.Lags {
 		lags = append(lags, &wire.ClockLag{
 			MaxTerm: previous.MaxTerm, LagUs: previous.LagUs + increase.Microseconds(), AddedClockUs: cmp.Or(previous.AddedClockUs, clock.Microseconds()),
+			EndClockUs: previous.EndClockUs,
 		})
 	}
 	lags = append(lags, added...)

@@ -120,6 +120,7 @@ func (s *feedService) GetFeedStatus(ctx context.Context, request *pb.GetFeedStat
 // Without changes it is a linearizable read.
 func (s *feedService) commitChanges(ctx context.Context, stream string, changes ...*wire.SinkChange) (*pb.FeedStatus, error) {
 	var clockOffset time.Duration
+	var lags clockLags
 	index, err := callLeader(ctx, s.node, func(l *leader, finish func(uint64, error)) {
 		for _, change := range changes {
 			if !l.claimParkingSpace(change) {
@@ -128,7 +129,7 @@ func (s *feedService) commitChanges(ctx context.Context, stream string, changes 
 				return
 			}
 		}
-		clockOffset = l.clockOffset
+		clockOffset, lags = l.clockOffset, l.clockLags
 		entry := l.awaitCommit(func() { finish(l.proposals.committedIndex, nil) })
 		entry.SinkChanges = append(entry.SinkChanges, changes...)
 		for _, change := range changes {
@@ -152,6 +153,6 @@ func (s *feedService) commitChanges(ctx context.Context, stream string, changes 
 	return &pb.FeedStatus{
 		OutcomeStreams: outcomeStreams, ClusterId: id.ClusterID, Cell: uint32(id.Cell), CellCount: uint32(id.countCells(s.node.ledger.Chain())),
 		StartOffset: feed.StartOffset, EndOffset: feed.EndOffset, Sinks: s.node.listSinks(stream, feed), Gaps: feed.Gaps,
-		ExpiredRanges: feed.ExpiredRanges, ClockUs: (s.node.getTime() + clockOffset).Microseconds(),
+		ExpiredRanges: feed.ExpiredRanges, ClockUs: (s.node.getTime() + clockOffset).Microseconds(), ClockPauses: lags.listPauses(),
 	}, nil
 }

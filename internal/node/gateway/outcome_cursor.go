@@ -7,6 +7,7 @@ import (
 	"hash/crc32"
 	"slices"
 	"strings"
+	"time"
 
 	pb "example.com/vireo/api/vireov1"
 	"example.com/vireo/internal/protocol/wire"
@@ -38,7 +39,7 @@ func computeCursorChecksum(stream string, data []byte) uint32 {
 // newStartPosition returns the position of the oldest record of feed, or else that of its end.
 func newStartPosition(feed *pb.FeedStatus, isAtEnd bool) *wire.FeedPosition {
 	if isAtEnd {
-		return &wire.FeedPosition{HistoryId: feed.FindHistoryID(feed.EndOffset), Offset: feed.EndOffset, ClockUs: feed.ClockUs}
+		return &wire.FeedPosition{HistoryId: feed.FindHistoryID(feed.EndOffset), Offset: feed.EndOffset, ClockUs: feed.ClockUs, ClockPauses: feed.ClockPauses}
 	}
 	listed := feed.ExpiredRanges[:min(len(feed.ExpiredRanges), maxIgnoredRanges)]
 	position := &wire.FeedPosition{HistoryId: feed.FindHistoryID(feed.StartOffset), Offset: feed.StartOffset, IgnoredRanges: listed}
@@ -106,4 +107,15 @@ func takeLoss(cursor *wire.OutcomeCursor, pages []cellPage) *pb.Error {
 		position.MissedRanges = nil
 	}
 	return &pb.Error{Code: pb.CodeOutcomesExpired, Message: strings.Join(messages, "; ")}
+}
+
+// computeRewoundClock returns a log clock that no outcome of the last duration before position precedes.
+// The part of duration that falls into a pause of the log clock does not move it.
+func computeRewoundClock(position *wire.FeedPosition, duration time.Duration) (clockUS int64) {
+	earliestUS := position.ClockUs - duration.Microseconds()
+	clockUS = earliestUS
+	for _, pause := range position.ClockPauses {
+		clockUS = max(clockUS, min(earliestUS+pause.MinLagUs, pause.EndClockUs))
+	}
+	return clockUS
 }

@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -41,5 +42,15 @@ func TestReaderIsToldOnlyOfRangesThatExpireAfterItsStart(t *testing.T) {
 		ranges := listSparseRanges(rangeCount)
 		ranges[index].EndOffset++
 		require.Equal(t, 1, countMissed(ranges), "range %d has grown", index)
+	}
+}
+
+func TestRewindOmitsThePauseOfTheLogClock(t *testing.T) {
+	const secondUS = int64(1e6)
+	// The clock stood for 10 s at 90 s, and for 12 s at 100 s.
+	pauses := []*pb.ClockPause{{EndClockUs: 90 * secondUS, MinLagUs: 22 * secondUS}, {EndClockUs: 100 * secondUS, MinLagUs: 12 * secondUS}}
+	position := newStartPosition(&pb.FeedStatus{ClockUs: 102 * secondUS, ClockPauses: pauses}, true)
+	for seconds, expected := range map[time.Duration]int64{1: 101, 2: 100, 13: 100, 14: 100, 17: 97, 30: 90, 35: 89} {
+		require.Equal(t, expected*secondUS, computeRewoundClock(position, seconds*time.Second), "a rewind by %d s", seconds)
 	}
 }

@@ -108,7 +108,7 @@ func (r outcomeReader) rewindCursor(ctx context.Context, cursor *wire.OutcomeCur
 			conn, err := r.dialCell(uint64(cell))
 			if err == nil {
 				request := &wire.RewindPositionRequest{
-					Stream: r.stream, ClockUs: position.ClockUs - duration.Microseconds(), EndOffset: position.Offset, HistoryId: position.HistoryId,
+					Stream: r.stream, ClockUs: computeRewoundClock(position, duration), EndOffset: position.Offset, HistoryId: position.HistoryId,
 				}
 				cursor.Positions[cell], err = wire.NewCellFeedsClient(conn).RewindPosition(ctx, request)
 			}

@@ -342,7 +342,9 @@ type ClockLag struct {
 	MaxTerm uint64                 `protobuf:"varint,1,opt,name=max_term,json=maxTerm,proto3" json:"max_term,omitempty"`
 	LagUs   int64                  `protobuf:"varint,2,opt,name=lag_us,json=lagUs,proto3" json:"lag_us,omitempty"`
 	// The log clock when the lag was added. It is 0 before disk format 4.
-	AddedClockUs  int64 `protobuf:"varint,3,opt,name=added_clock_us,json=addedClockUs,proto3" json:"added_clock_us,omitempty"`
+	AddedClockUs int64 `protobuf:"varint,3,opt,name=added_clock_us,json=addedClockUs,proto3" json:"added_clock_us,omitempty"`
+	// The outcomes of max_term and of earlier terms have at most this clock, and those of later terms at least. It is 0 if that is not known.
+	EndClockUs    int64 `protobuf:"varint,4,opt,name=end_clock_us,json=endClockUs,proto3" json:"end_clock_us,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -394,6 +396,13 @@ func (x *ClockLag) GetLagUs() int64 {
 func (x *ClockLag) GetAddedClockUs() int64 {
 	if x != nil {
 		return x.AddedClockUs
+	}
+	return 0
+}
+
+func (x *ClockLag) GetEndClockUs() int64 {
+	if x != nil {
+		return x.EndClockUs
 	}
 	return 0
 }
@@ -2106,11 +2115,13 @@ const file_internal_protocol_wire_ledger_proto_rawDesc = "" +
 	"\x0fstarted_accepts\x18H \x03(\fR\x0estartedAccepts\x12\x1d\n" +
 	"\n" +
 	"doubt_term\x18I \x01(\x04R\tdoubtTerm\x122\n" +
-	"\x15skipped_version_count\x18P \x01(\x04R\x13skippedVersionCountJ\x04\b\f\x10\r\"b\n" +
+	"\x15skipped_version_count\x18P \x01(\x04R\x13skippedVersionCountJ\x04\b\f\x10\r\"\x84\x01\n" +
 	"\bClockLag\x12\x19\n" +
 	"\bmax_term\x18\x01 \x01(\x04R\amaxTerm\x12\x15\n" +
 	"\x06lag_us\x18\x02 \x01(\x03R\x05lagUs\x12$\n" +
-	"\x0eadded_clock_us\x18\x03 \x01(\x03R\faddedClockUs\"\x91\x01\n" +
+	"\x0eadded_clock_us\x18\x03 \x01(\x03R\faddedClockUs\x12 \n" +
+	"\fend_clock_us\x18\x04 \x01(\x03R\n" +
+	"endClockUs\"\x91\x01\n" +
 	"\tMovedKeys\x12.\n" +
 	"\x13finished_cell_count\x18\x01 \x01(\rR\x11finishedCellCount\x12&\n" +
 	"\x0fexpiry_clock_us\x18\x02 \x01(\x03R\rexpiryClockUs\x12,\n" +

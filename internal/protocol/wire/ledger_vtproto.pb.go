@@ -325,6 +325,11 @@ func (m *ClockLag) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.EndClockUs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.EndClockUs))
+		i--
+		dAtA[i] = 0x20
+	}
 	if m.AddedClockUs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AddedClockUs))
 		i--
@@ -2302,6 +2307,9 @@ func (m *ClockLag) SizeVT() (n int) {
 	if m.AddedClockUs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.AddedClockUs))
 	}
+	if m.EndClockUs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.EndClockUs))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3825,6 +3833,25 @@ func (m *ClockLag) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.AddedClockUs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field EndClockUs", wireType)
+			}
+			m.EndClockUs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.EndClockUs |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -100,8 +100,10 @@ type FeedPosition struct {
 	// Only start=now sets it: a log clock that the cell had reached when the gateway returned the cursor.
 	ClockUs int64 `protobuf:"varint,7,opt,name=clock_us,json=clockUs,proto3" json:"clock_us,omitempty"`
 	// ignored_ranges has only the first few. The others lie within ignored_span, and ignored_count of their offsets are still ahead.
-	IgnoredSpan   *vireov1.FeedGap `protobuf:"bytes,8,opt,name=ignored_span,json=ignoredSpan,proto3" json:"ignored_span,omitempty"`
-	IgnoredCount  uint64           `protobuf:"varint,9,opt,name=ignored_count,json=ignoredCount,proto3" json:"ignored_count,omitempty"`
+	IgnoredSpan  *vireov1.FeedGap `protobuf:"bytes,8,opt,name=ignored_span,json=ignoredSpan,proto3" json:"ignored_span,omitempty"`
+	IgnoredCount uint64           `protobuf:"varint,9,opt,name=ignored_count,json=ignoredCount,proto3" json:"ignored_count,omitempty"`
+	// Only start=now sets it: the last pauses before clock_us.
+	ClockPauses   []*vireov1.ClockPause `protobuf:"bytes,10,rep,name=clock_pauses,json=clockPauses,proto3" json:"clock_pauses,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -192,6 +194,13 @@ func (x *FeedPosition) GetIgnoredCount() uint64 {
 	return 0
 }
 
+func (x *FeedPosition) GetClockPauses() []*vireov1.ClockPause {
+	if x != nil {
+		return x.ClockPauses
+	}
+	return nil
+}
+
 var File_internal_protocol_wire_outcome_cursor_proto protoreflect.FileDescriptor
 
 const file_internal_protocol_wire_outcome_cursor_proto_rawDesc = "" +
@@ -202,7 +211,7 @@ const file_internal_protocol_wire_outcome_cursor_proto_rawDesc = "" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x126\n" +
 	"\tpositions\x18\x02 \x03(\v2\x18.vireo.wire.FeedPositionR\tpositions\x12!\n" +
-	"\ffollows_loss\x18\x03 \x01(\bR\vfollowsLoss\"\xe3\x02\n" +
+	"\ffollows_loss\x18\x03 \x01(\bR\vfollowsLoss\"\x9c\x03\n" +
 	"\fFeedPosition\x12\x1d\n" +
 	"\n" +
 	"history_id\x18\x01 \x01(\x06R\thistoryId\x12\x16\n" +
@@ -212,7 +221,9 @@ const file_internal_protocol_wire_outcome_cursor_proto_rawDesc = "" +
 	"\x13deferral_end_offset\x18\x06 \x01(\x04R\x11deferralEndOffset\x12\x19\n" +
 	"\bclock_us\x18\a \x01(\x03R\aclockUs\x124\n" +
 	"\fignored_span\x18\b \x01(\v2\x11.vireo.v1.FeedGapR\vignoredSpan\x12#\n" +
-	"\rignored_count\x18\t \x01(\x04R\fignoredCountJ\x04\b\x03\x10\x04B*Z(example.com/vireo/internal/protocol/wireb\x06proto3"
+	"\rignored_count\x18\t \x01(\x04R\fignoredCount\x127\n" +
+	"\fclock_pauses\x18\n" +
+	" \x03(\v2\x14.vireo.v1.ClockPauseR\vclockPausesJ\x04\b\x03\x10\x04B*Z(example.com/vireo/internal/protocol/wireb\x06proto3"
 
 var (
 	file_internal_protocol_wire_outcome_cursor_proto_rawDescOnce sync.Once
@@ -228,20 +239,22 @@ func file_internal_protocol_wire_outcome_cursor_proto_rawDescGZIP() []byte {
 
 var file_internal_protocol_wire_outcome_cursor_proto_msgTypes = make([]protoimpl.MessageInfo, 2)
 var file_internal_protocol_wire_outcome_cursor_proto_goTypes = []any{
-	(*OutcomeCursor)(nil),   // 0: vireo.wire.OutcomeCursor
-	(*FeedPosition)(nil),    // 1: vireo.wire.FeedPosition
-	(*vireov1.FeedGap)(nil), // 2: vireo.v1.FeedGap
+	(*OutcomeCursor)(nil),      // 0: vireo.wire.OutcomeCursor
+	(*FeedPosition)(nil),       // 1: vireo.wire.FeedPosition
+	(*vireov1.FeedGap)(nil),    // 2: vireo.v1.FeedGap
+	(*vireov1.ClockPause)(nil), // 3: vireo.v1.ClockPause
 }
 var file_internal_protocol_wire_outcome_cursor_proto_depIdxs = []int32{
 	1, // 0: vireo.wire.OutcomeCursor.positions:type_name -> vireo.wire.FeedPosition
 	2, // 1: vireo.wire.FeedPosition.ignored_ranges:type_name -> vireo.v1.FeedGap
 	2, // 2: vireo.wire.FeedPosition.missed_ranges:type_name -> vireo.v1.FeedGap
 	2, // 3: vireo.wire.FeedPosition.ignored_span:type_name -> vireo.v1.FeedGap
-	4, // [4:4] is the sub-list for method output_type
-	4, // [4:4] is the sub-list for method input_type
-	4, // [4:4] is the sub-list for extension type_name
-	4, // [4:4] is the sub-list for extension extendee
-	0, // [0:4] is the sub-list for field type_name
+	3, // 4: vireo.wire.FeedPosition.clock_pauses:type_name -> vireo.v1.ClockPause
+	5, // [5:5] is the sub-list for method output_type
+	5, // [5:5] is the sub-list for method input_type
+	5, // [5:5] is the sub-list for extension type_name
+	5, // [5:5] is the sub-list for extension extendee
+	0, // [0:5] is the sub-list for field type_name
 }
 
 func init() { file_internal_protocol_wire_outcome_cursor_proto_init() }

@@ -55,6 +55,8 @@ type position struct {
 	clockLostTerm, clockLagTerm uint64
 	// clockDeficitUS is clockUS minus the clock of the last entry that had one.
 	clockDeficitUS int64
+	// maxClockTerm is at least the term of the last entry that had a clock.
+	maxClockTerm uint64
 	// clockLags is immutable.
 	clockLags []*wire.ClockLag
 	// minUploadIndex is the highest MinUploadIndex of any entry.
@@ -84,7 +86,7 @@ func findClockLagTerm(entryTerm uint64, entry *wire.LogEntry) (term uint64) {
 func (p position) advance(index, term uint64, entry *wire.LogEntry) position {
 	p.index, p.term = index, term
 	if entry.ClockUs != 0 {
-		p.clockUS = max(p.clockUS, entry.ClockUs)
+		p.clockUS, p.maxClockTerm = max(p.clockUS, entry.ClockUs), term
 		p.clockDeficitUS = p.clockUS - entry.ClockUs
 	}
 	isSameLag := func(a, b *wire.ClockLag) bool { return a.MaxTerm == b.MaxTerm && a.LagUs == b.LagUs }
@@ -234,6 +236,9 @@ func (l *Ledger) Clock() time.Duration {
 type ClockState struct {
 	// LastClock is that of the last entry. It is below Ledger.Clock until a term that set the clock back has caught up.
 	LastClock time.Duration
+	// MaxClock is Ledger.Clock, and MaxTerm is at least the term of the last entry that had a clock.
+	MaxClock time.Duration
+	MaxTerm  uint64
 	// LostTerm is the term of the last entry with ClockLost or ClockLags, or 0.
 	LostTerm uint64
 	// Lags are the last logged ones, which the caller must not modify.
@@ -244,6 +249,7 @@ type ClockState struct {
 func (l *Ledger) GetClockState() ClockState {
 	return ClockState{
 		LastClock: wire.FromMicroseconds(l.head.clockUS - l.head.clockDeficitUS), LostTerm: max(l.head.clockLostTerm, l.head.clockLagTerm), Lags: l.head.clockLags,
+		MaxClock: l.Clock(), MaxTerm: l.head.maxClockTerm,
 	}
 }
 

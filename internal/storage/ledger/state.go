@@ -72,6 +72,7 @@ func newState(saved *wire.LedgerState) (*state, error) {
 	}
 	s.minUploadIndex, s.movedKeys, s.diskFormat = saved.MinUploadIndex, saved.MovedKeys, saved.DiskFormat
 	s.nodeList = slices.Clone(saved.NodeList) // it aliases the whole state file
+	s.maxClockTerm = saved.Term
 	s.clockLags, s.clockLagTerm, s.clockDeficitUS = saved.ClockLags, saved.ClockLagTerm, saved.ClockDeficitUs
 	for _, increase := range saved.RetentionIncreases {
 		increase.Stream = strings.Clone(increase.Stream) // it aliases the whole state file
