@@ -7,4 +7,4 @@
 - **Fix:** `Link.WriteOrQueue` encodes the message on the slot's goroutine, and waits for the socket for at most 20 ms, or not at all behind queued messages. It blocks only once the link holds 64 MiB for each slot, so a slow network still limits the rate.
 - **Rejected:** Never waiting, as for a leader's copy. A handler that keeps every core busy would delay large results, and one that crashes would lose the previous batch's.
 - **Tests:** `TestShardThatDoesNotReadBlocksNoSlot`, `TestWriteOrQueueWaitsForASilentPeerInsteadOfOverflowing`.
-- **Cost:** One more copy of each result. Outputs for a silent shard stay in memory until its link times out.
+- **Cost:** One more copy of each result. In `BenchmarkStagePath` on a busy machine, the medians of five runs were equal for small batches, and about 15% higher for results of 256 KiB and 4 MiB. Outputs for a silent shard stay in memory until its link times out.
