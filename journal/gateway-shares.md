@@ -21,6 +21,8 @@ One stream must not be able to take all of anything that a gateway or its link t
 
 The totals of the first three rose by a third, so that no single stream has a lower limit than before.
 
+A submission and its two replies took about 4.1 µs in a route instead of 3.8, on a busy machine, with the same allocations.
+
 **Still without a share.** Idle connections have no stream. Responses and unread replies count toward the 512 MiB by client, and their readers are disconnected once that is full. A gRPC stream that closes with an open call scans all open calls under the route's lock, and a failover sorts them under it. The buffer of 8 MiB that the GCS and Azure drivers take for a smaller upload is not charged.
 
 **Rejected.** A window in bytes at the gateway cannot know a reply's size, and does not cover waiters. Acknowledged credit from the gateway would have to follow the link's bandwidth-delay product, which the socket's buffer already does.
