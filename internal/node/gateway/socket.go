@@ -54,10 +54,14 @@ func newTimedSocket(connection net.Conn, monitor *rawio.SocketMonitor, getTime f
 	return s
 }
 
-// stopTiming must not run during a Read.
+// stopTiming prepares the socket for gRPC. It must not run during a Read.
 func (s *timedSocket) stopTiming() {
 	s.reader.Release()
 	s.reader = nil
+	// A keepalive ping must overtake a download, since a proxy sends nothing else on its connection.
+	if s.descriptor != nil {
+		_ = rawio.LimitUnsentBytes(s.descriptor) // it fails only for a closed socket
+	}
 }
 
 func (s *timedSocket) Read(buffer []byte) (int, error) {

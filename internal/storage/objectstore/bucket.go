@@ -12,11 +12,9 @@ import (
 	awshttp "github.com/aws/aws-sdk-go-v2/aws/transport/http"
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 	"gocloud.dev/blob"
-	"golang.org/x/sys/unix"
-)
 
-// maxUnsentBytes keeps a socket from taking megabytes at once, whose progress no watchdog would see.
-const maxUnsentBytes = 64 << 10
+	"example.com/vireo/internal/sys/rawio"
+)
 
 // openBucket restricts S3 to HTTP/1.1, where cancelling a stalled transfer closes its connection.
 // HTTP/2 would keep sending every call over a dead one.
@@ -37,9 +35,7 @@ func openBucket(ctx context.Context, address string) (*blob.Bucket, error) {
 }
 
 func limitUnsentBytes(_, _ string, socket syscall.RawConn) error {
-	return socket.Control(func(descriptor uintptr) {
-		_ = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, maxUnsentBytes) // a sandbox may lack the option
-	})
+	return rawio.LimitUnsentBytes(socket)
 }
 
 // progressClient reports the sending of each request's body to the watchdog of its context. The
