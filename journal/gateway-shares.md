@@ -11,7 +11,6 @@ One stream must not be able to take all of anything that a gateway or its link t
 | queue before that window | 64 MiB | `unknown`. Waiting reads and detached calls count only as open calls |
 | connections that wait for an outcome | 20,480 of 32,768 | `overloaded`, and the connection closes |
 | HTTP bodies | 384 of 512 MiB | `overloaded`, or `unavailable` for a bulk call |
-| background requests of bulk calls that wait for credit | 9 MiB | `overloaded` |
 | uploads, downloads | three quarters | `overloaded`, `unknown` |
 | pages of feeds and failures | a quarter (`bytebudget.Budget`) | waits |
 | outcomes at the leader, for one link | 192 of 256 MiB, of which 32 MiB for waiters | a waiter's is read again in the window, and a lookup is `unknown` |

@@ -73,4 +73,5 @@ One Python thread submits about 11,000 requests/s in bulk, and 170 with single c
 Each request had chosen its gateway when the call began, so every body waited 5 s for the silent one. They now share the choice, as in TypeScript.
 Of 28 odd inputs, a field of the wrong type, such as a number as an option's value, made the gateway reject the whole body, under an index within that body. It now raises before anything is sent.
 
-A bulk call beside other traffic was mostly refused; see [BU1](bugs/BU1-bulk-call-exceeded-one-grant.md).
+**Open (BU1).** With one other unfinished request in the cell, 739 of 1,000 background requests of 3 kB were refused, because a grant then allows 1 MiB and a call spends it at once.
+The gateway could wait for further grants, but would then refuse later than in 10 ms, and count refusals that no client sees. That was built as 25b5bda3 and reverted: the script passed, but a call that was refused after all took up to 2 s.

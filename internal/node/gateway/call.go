@@ -54,8 +54,6 @@ type call struct {
 	tokenHash []byte
 	// expiresAt is that of the call's latest entry in route.timeouts.
 	expiresAt time.Duration
-	// pacingEndsAt is until when a request of a bulk call may wait for credit. It is 0 for any other call.
-	pacingEndsAt time.Duration
 	// isResend means that the client has made an earlier attempt.
 	isResend bool
 	deadline time.Duration

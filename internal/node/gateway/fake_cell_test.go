@@ -70,7 +70,6 @@ type fakeCell struct {
 	// submissionCount counts every submission and read that reached the leader.
 	submissionCount int
 	refusalCode     string
-	backgroundBytes int64
 	// holdsOutcomes keeps new requests unfinished until finishRequests.
 	holdsOutcomes bool
 	// dropsReplies commits requests without answering; dropsSubmissions ignores them.
@@ -209,9 +208,7 @@ func newAmpleGrant(sequence uint64, refusalCode string) *wire.Grant {
 
 func (c *fakeCell) handleMessageLocked(link *transport.Link, message *wire.FromGateway) {
 	if message.Demand != nil {
-		grant := newAmpleGrant(message.Demand.Sequence, c.refusalCode)
-		grant.BackgroundBytes = c.backgroundBytes
-		_ = link.Send(&wire.ToGateway{Grant: grant})
+		_ = link.Send(&wire.ToGateway{Grant: newAmpleGrant(message.Demand.Sequence, c.refusalCode)})
 	}
 	for _, submission := range message.Submissions {
 		c.submissionCount++

@@ -65,7 +65,6 @@ func (g *Gateway) serveBulk(response http.ResponseWriter, request *http.Request)
 	}
 	shared.TransitUs = (g.options.LateMargin + arrived.latest - arrived.earliest).Microseconds()
 
-	pacingEndsAt := g.getTime() + g.options.CommitTimeout
 	// submit validates item even if sharedReply, which may be nil, answers it.
 	submit := func(item *bulkRequest, sharedReply *pb.Reply) *pb.Reply {
 		message, cause := item.convert(shared)
@@ -74,7 +73,6 @@ func (g *Gateway) serveBulk(response http.ResponseWriter, request *http.Request)
 			c, cause = g.newCall(token, message, requestArrival.latest)
 		}
 		if cause == nil {
-			c.pacingEndsAt = pacingEndsAt
 			c.applyArrival(arrived, requestArrival)
 			cause = c.applyFirstSent(message.FirstSentUnixUs, g.getTime(), time.Now())
 		}

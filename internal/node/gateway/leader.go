@@ -98,7 +98,6 @@ func (r *route) handleTick() {
 	r.expireCallsLocked(now)
 	r.duplicates.expireHotKeys(now)
 	r.pruneLookupsLocked(now)
-	r.startPacedCallsLocked(0, now)
 	r.sendLookupsLocked(now)
 	r.flushLocked(now)
 }
@@ -183,7 +182,6 @@ func (r *route) handleMessage(address string, link *transport.Link, message *wir
 		r.confirmChainLocked(message.Grant.Sequence)
 		r.leader.updateClockOffset(message.Grant.Sequence, wire.FromMicroseconds(message.LogClockUs), now)
 		r.installGrantLocked(message.Grant, now)
-		r.startPacedCallsLocked(message.Grant.BackgroundBytes, now)
 	}
 	r.exchangeLoadsLocked(message.PartitionLoad)
 	r.handleRepliesLocked(replies, message.Replies, now)

@@ -65,12 +65,9 @@ type route struct {
 	lookupAnsweredAt time.Duration
 	// unconfirmedCancels have left their queues until the chain is confirmed. They count in waitingLookupBytes.
 	unconfirmedCancels []waitingLookup
-	// pacedCalls wait for credit, in order of arrival.
-	pacedCalls []pacedCall
-	pacedBytes sharedLimit
-	refusals   refusalLog
-	duplicates duplicateIndex
-	outbox     outbox
+	refusals           refusalLog
+	duplicates         duplicateIndex
+	outbox             outbox
 }
 
 type callTimeout struct {
@@ -82,7 +79,6 @@ func newRoute(gateway *Gateway, cell int, seeds config.Cell) *route {
 	return &route{
 		gateway: gateway, cell: cell, seeds: seeds, gate: gateway.gates.newGate(cell),
 		openCalls: newSharedLimit(maxOpenCalls), lookupsInFlight: newSharedLimit(maxLookupsInFlight), waitingLookupBytes: newSharedLimit(maxWaitingLookupBytes),
-		pacedBytes:  newSharedLimit(maxPacedBytes),
 		duplicates:  duplicateIndex{hotKeys: map[uint64]time.Duration{}},
 		acceptTimes: gateway.metrics.acceptTimes.WithLabelValues(strconv.Itoa(cell)),
 	}
@@ -108,26 +104,20 @@ func (r *route) enterCalls(calls []*call, isClosing bool) (redirected callsByCel
 		r.duplicates.originals.PrefetchBucket(c.fingerprint)
 	}
 	for _, c := range calls {
-		if isClosing && c.request.GetPayloadObject() == nil { // a stored upload began before that
+		switch {
+		case isClosing && c.request.GetPayloadObject() == nil: // a stored upload began before that
 			r.declineLocked(c, pb.CodeUnavailable, now)
-		} else {
-			r.enterCallLocked(c, now, &redirected)
+		case c.isSubmission && c.isTokenRevoked(): // since its authentication
+			r.declineLocked(c, pb.CodeUnavailable, now)
+		case !r.openCalls.allows(c.stream, r.getStreamCallsLocked(c.stream).openCount):
+			r.declineAboveShareLocked(c, "open calls", now)
+		default:
+			r.startLocked(c, now, &redirected)
 		}
 	}
 	r.sendLookupsLocked(now)
 	r.flushLocked(now)
 	return redirected
-}
-
-func (r *route) enterCallLocked(c *call, now time.Duration, redirected *callsByCell) {
-	switch {
-	case c.isSubmission && c.isTokenRevoked(): // since its authentication
-		r.declineLocked(c, pb.CodeUnavailable, now)
-	case !r.openCalls.allows(c.stream, r.getStreamCallsLocked(c.stream).openCount):
-		r.declineAboveShareLocked(c, "open calls", now)
-	default:
-		r.startLocked(c, now, redirected)
-	}
 }
 
 func (r *route) startLocked(c *call, now time.Duration, redirected *callsByCell) {
@@ -143,9 +133,7 @@ func (r *route) startLocked(c *call, now time.Duration, redirected *callsByCell)
 		refusalCode, c.isAdmitted = pb.CodeUnavailable, false
 	}
 	if refusalCode != "" && c.canBeRefused() {
-		if !r.paceCallLocked(c, now) {
-			r.declineLocked(c, refusalCode, now)
-		}
+		r.declineLocked(c, refusalCode, now)
 		return
 	}
 	if c.previousOwner != nil {

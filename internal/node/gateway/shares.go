@@ -52,7 +52,7 @@ type streamUsage struct {
 
 // streamCalls is what one stream holds of a route.
 type streamCalls struct {
-	openCount, lookupsInFlight, waitingLookupBytes, pacedBytes int64
+	openCount, lookupsInFlight, waitingLookupBytes int64
 	// queues holds the calls that wait for a leader or a lookup slot, by kind. The kinds take turns, beginning with nextKind.
 	queues   [lookupKindCount][]waitingLookup
 	nextKind lookupKind
