@@ -54,9 +54,10 @@ type Runner struct {
 	startedAt time.Time
 	// openFiles, inlineBytes and uploads bound the descriptors, the memory and the transfers.
 	openFiles, inlineBytes, uploads *semaphore.Weighted
-	// refusedUploads admits the one document that repeats a refused upload.
-	refusedUploads *semaphore.Weighted
-	lastWait       atomic.Pointer[wait]
+	// repeatedUploads admits the one document that repeats an upload, which takes all of transfers during an attempt.
+	repeatedUploads *semaphore.Weighted
+	transfers       *transferWindow
+	lastWait        atomic.Pointer[wait]
 	// isReadingBacklog is set until the reads have reached an unfinished document. Until then they say nothing about the rate.
 	isReadingBacklog atomic.Bool
 	// hasReadBacklog is set from the end of those reads until the next report.

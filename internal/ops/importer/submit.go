@@ -39,7 +39,7 @@ var (
 // submitDocuments calls onAccept for each document that is accepted without an outcome.
 func (r *Runner) submitDocuments(ctx context.Context, indexes []int32, onAccept func(index int)) {
 	r.openFiles, r.inlineBytes, r.uploads = semaphore.NewWeighted(maxOpenFiles), semaphore.NewWeighted(maxInlineBytes), semaphore.NewWeighted(uploadSlotCount)
-	r.startedAt, r.refusedUploads = time.Now(), semaphore.NewWeighted(1)
+	r.startedAt, r.repeatedUploads, r.transfers = time.Now(), semaphore.NewWeighted(1), newTransferWindow()
 	r.waitForFilesToSettle(ctx, indexes)
 	consumeQueue(ctx, maxOpenCalls, newClosedQueue(indexes), func(index int) {
 		if r.submitDocument(ctx, index); r.Store.getRecord(index).State == StateAccepted {
@@ -77,6 +77,8 @@ func (r *Runner) submitDocument(ctx context.Context, index int) {
 		code := getCode(answer)
 		if code == pb.CodeDeadlineInfeasible {
 			infeasibleCount++
+		} else if code == pb.CodeOverloaded {
+			infeasibleCount = 0
 		}
 		switch {
 		case err != nil && ctx.Err() != nil:
@@ -94,31 +96,13 @@ func (r *Runner) submitDocument(ctx context.Context, index int) {
 		case answer.Status == client.StatusError, infeasibleCount >= maxInfeasibleCount,
 			code == pb.CodeConflict, code == pb.CodeResendExpired, code == pb.CodeInvalidRequest, code == pb.CodePayloadTooLarge:
 			r.rejectDocument(index, code, answer.Error.Message)
-		case permit.slotCount > 0 && answer.Status == client.StatusRefused && code != pb.CodeDeadlineInfeasible:
-			r.waitAfter(ctx, answer.Error, failureCount)
-			permit.isRepeating = permit.isRepeating || r.refusedUploads.Acquire(ctx, 1) == nil
-			continue
 		default:
-			r.releaseUpload(&permit)
 			r.waitAfter(ctx, answer.Error, failureCount)
+			permit.isRepeating = permit.isRepeating || permit.slotCount > 0 && r.repeatedUploads.Acquire(ctx, 1) == nil
 			continue
 		}
 		return
 	}
-}
-
-// uploadPermit is what a document holds of Runner.uploads and Runner.refusedUploads. A refusal follows the transfer, which leaves
-// a copy in the object store. So a refused document keeps its slots from further documents, and only one repeats its upload at a time.
-type uploadPermit struct {
-	slotCount   int64
-	isRepeating bool
-}
-
-func (r *Runner) releaseUpload(permit *uploadPermit) {
-	if r.uploads.Release(permit.slotCount); permit.isRepeating {
-		r.refusedUploads.Release(1)
-	}
-	*permit = uploadPermit{}
 }
 
 func (r *Runner) mayHaveUnfinishedRequest(ctx context.Context, index int) bool {
@@ -150,6 +134,13 @@ func (r *Runner) sendAttempt(ctx context.Context, index int, permit *uploadPermi
 		return client.Answer{}, err
 	}
 	defer release()
+	if permit.slotCount > 0 {
+		weight, err := r.transfers.acquire(ctx, permit.isRepeating)
+		if err != nil {
+			return client.Answer{}, err
+		}
+		defer r.transfers.Release(weight)
+	}
 	request.Resend = previous.State != StatePending
 	switch {
 	case previous.hasFingerprint() && previous.Fingerprint.Digest != present.Digest, !previous.hasFingerprint() && previous.IsChanged:
@@ -174,6 +165,9 @@ func (r *Runner) sendAttempt(ctx context.Context, index int, permit *uploadPermi
 	}
 	// An attempt that a pause abandoned would be in doubt, and unknown for good after half of the retention.
 	answer, _ := r.Cluster.Submit(context.WithoutCancel(ctx), request)
+	if permit.slotCount > 0 && answer.RequestID != nil {
+		r.transfers.acceptedCount.Add(1)
+	}
 	if !request.Resend && (answer.Status == client.StatusRefused || answer.Status == client.StatusError) {
 		r.Store.setState(index, StatePending)
 	}
