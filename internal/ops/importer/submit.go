@@ -75,9 +75,10 @@ func (r *Runner) submitDocument(ctx context.Context, index int) {
 	for failureCount, infeasibleCount := 0, 0; ctx.Err() == nil; failureCount++ {
 		answer, err := r.sendAttempt(ctx, index, &permit)
 		code := getCode(answer)
-		if code == pb.CodeDeadlineInfeasible {
+		switch code {
+		case pb.CodeDeadlineInfeasible:
 			infeasibleCount++
-		} else if code == pb.CodeOverloaded {
+		case pb.CodeOverloaded:
 			infeasibleCount = 0
 		}
 		switch {
