@@ -93,10 +93,14 @@ func (s *adminService) ApplyChain(ctx context.Context, request *pb.ApplyChainReq
 	if err != nil {
 		return nil, err
 	}
+	callerLevel := cmp.Or(request.FeatureLevel, feature.RetentionIncreases)
 	if !request.IsCopy {
-		if err := protectHolds(current, next, request.FeatureLevel); err != nil {
-			return nil, status.Error(codes.FailedPrecondition, err.Error())
-		}
+		err = protectHolds(current, next, callerLevel)
+	} else if current.PartialChange != nil || next.PartialChange != nil { // an earlier release would copy the chain without merging it
+		err = feature.CheckSupport("the cells' revocations and holds may differ, and this command", callerLevel, feature.HoldsAndRetries)
+	}
+	if err != nil {
+		return nil, status.Error(codes.FailedPrecondition, err.Error())
 	}
 	next.FeatureLevel = feature.ComputeLevel(current, next)
 	wasConfirmed := request.IsCopy && s.node.identity.Cell < s.node.identity.countCells(next) // a cell that is being added had no dry run
@@ -133,7 +137,7 @@ func protectHolds(current, next *pb.Chain, callerLevel uint32) error {
 	if !endsHold {
 		return nil
 	}
-	return feature.CheckSupport("the change would end a hold, and this command", cmp.Or(callerLevel, feature.RetentionIncreases), feature.HoldsAndRetries)
+	return feature.CheckSupport("the change would end a hold, and this command", callerLevel, feature.HoldsAndRetries)
 }
 
 func (l *leader) checkChainChange(current *pb.Chain, request *pb.ApplyChainRequest) error {

@@ -77,3 +77,16 @@ func TestOlderCommandEndsNoHold(t *testing.T) {
 		require.NoError(t, err)
 	}
 }
+
+func TestOlderCommandCopiesNoChainWithOrOverAPartialChange(t *testing.T) {
+	_, admin := connectAdmin(t, startCell(t, "none"))
+	for _, change := range []*pb.PartialChange{{BaseVersion: 1}, nil} {
+		chain, err := admin.GetChain(t.Context(), &pb.GetChainRequest{})
+		require.NoError(t, err)
+		chain.Version, chain.PartialChange = chain.Version+1, change
+		_, err = admin.ApplyChain(t.Context(), &pb.ApplyChainRequest{Chain: chain, IsCopy: true})
+		require.ErrorContains(t, err, "revocations and holds may differ")
+		_, err = admin.ApplyChain(t.Context(), &pb.ApplyChainRequest{Chain: chain, IsCopy: true, FeatureLevel: feature.Supported})
+		require.NoError(t, err)
+	}
+}

@@ -10,6 +10,7 @@ import (
 
 	pb "example.com/vireo/api/vireov1"
 	"example.com/vireo/internal/core/route"
+	"example.com/vireo/internal/protocol/feature"
 )
 
 // optionalReadTimeout bounds a read that a command can do without.
@@ -82,7 +83,9 @@ func raiseChain(ctx context.Context, admin pb.AdminClient, cell uint32, current,
 	for err == nil && (current.Version < source.Version || !hasContent(current, source)) {
 		next := buildCopy(current, source)
 		next.Version = max(next.Version, source.Version)
-		current, err = admin.ApplyChain(ctx, &pb.ApplyChainRequest{Cell: cell, Chain: next, IsCopy: true, PreviousVersion: current.Version})
+		current, err = admin.ApplyChain(ctx, &pb.ApplyChainRequest{
+			Cell: cell, Chain: next, IsCopy: true, PreviousVersion: current.Version, FeatureLevel: feature.Supported,
+		})
 	}
 	return current, err
 }
