@@ -2,6 +2,7 @@ package stage_test
 
 import (
 	"context"
+	"sync/atomic"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -11,16 +12,34 @@ import (
 	"example.com/vireo/stage"
 )
 
+// disconnectingHandler loses its service in each batch, and is then unready if it exits.
+type disconnectingHandler struct {
+	gate      *gatedHandler
+	exits     bool
+	hasExited atomic.Bool
+}
+
+func (h *disconnectingHandler) HandleBatch(ctx context.Context, items []stage.Item) ([]stage.Result, error) {
+	_, _ = h.gate.HandleBatch(ctx, items)
+	h.hasExited.Store(h.exits)
+	return []stage.Result{{Err: stage.InDoubt(worker.ErrServiceLost)}}, nil
+}
+
+func (h *disconnectingHandler) CheckReadiness(context.Context) error {
+	if h.hasExited.Load() {
+		return worker.ErrServiceLost
+	}
+	return nil
+}
+
 func TestWorkerReportsWhetherAnotherRequestLostItsServiceToo(t *testing.T) {
-	for name, test := range map[string]struct{ isOtherLost, isHedge, isOnlyLoss bool }{
-		"the other slot continues": {isOnlyLoss: true}, "another request is lost": {isOtherLost: true}, "a hedge is lost": {true, true, true},
+	for name, test := range map[string]struct{ isOtherLost, isHedge, isOnlyLoss, hasExited bool }{
+		"the other slot continues": {isOnlyLoss: true}, "another request is lost": {isOtherLost: true}, "a hedge is lost": {true, true, true, false},
+		"the service has exited": {hasExited: true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			loseService := func(gate *gatedHandler) stage.Handler {
-				return stage.HandlerFunc(func(ctx context.Context, items []stage.Item) ([]stage.Result, error) {
-					_, _ = gate.HandleBatch(ctx, items)
-					return []stage.Result{{Err: stage.InDoubt(worker.ErrServiceLost)}}, nil
-				})
+				return &disconnectingHandler{gate: gate, exits: test.hasExited}
 			}
 			crash, other := newGatedHandler(), newGatedHandler()
 			defer close(other.released)

@@ -29,9 +29,15 @@ func (l *slot) recordServiceLoss(batch *wire.Batch, lostAt time.Duration) {
 	l.lastServiceLoss.Store(loss)
 }
 
-// isOnlyServiceLoss waits until serviceLossWindow after lostAt, and reports whether no other
-// slot has lost its service meanwhile, except for a hedge of the same request. batch has one item.
+// isOnlyServiceLoss reports whether the service has passed its check after the loss, and no other slot has lost it until
+// serviceLossWindow after lostAt, except for a hedge of the same request. batch has one item.
 func (l *slot) isOnlyServiceLoss(batch *wire.Batch, startedAt, lostAt time.Duration) bool {
+	l.mutex.Lock()
+	isReady := l.core.GetReadyStages(l.index).Contains(int(batch.Stage))
+	l.mutex.Unlock()
+	if !isReady { // a service can exit for a document that it has already answered
+		return false
+	}
 	time.Sleep(time.Until(l.startTime.Add(lostAt + serviceLossWindow)))
 	return !slices.ContainsFunc(l.slots, func(other *slot) bool {
 		loss := other.lastServiceLoss.Load()
