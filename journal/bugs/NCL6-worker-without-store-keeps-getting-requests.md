@@ -14,4 +14,4 @@ Only a probe that depends on no object counts as an outage ([NDH2](NDH2-denied-l
 **Rejected.** Excluding a worker while any other has no outage: one postponed request would visit and exclude the workers in turn. Counting failed reads: one unreadable object would do the same.
 
 **Cost and limits.** The message `FromWorker.store_access`, at most 20 a second on each link of a worker that uses the store. An excluded worker serves no small requests either.
-The outputs that revealed the outage are still lost at an `at_most_once` stage ([KN11](KN11-store-outage-loses-at-most-once-output.md)). A worker that can list and write but not read stays, and so does one that is alone in its shard.
+The outputs that revealed the outage are still lost at an `at_most_once` stage ([KN11](KN11-store-outage-loses-at-most-once-output.md)). A worker that can list and write but not read stays. One that was alone in its shard stayed until [NCP1's fix](NCP1-worker-without-store-strands-upload.md).

@@ -81,7 +81,7 @@ func (d *Dispatcher) groupWorkers() (groups []*workerGroup) {
 	return groups
 }
 
-// isFailing reports whether the worker has slots at some stage of this host, of which none had a success in its last batch.
+// isFailing reports whether the worker cannot use the object store, or has slots at some stage of this host, of which none had a success in its last batch.
 func (w *workerLink) isFailing() bool {
 	var failingStages, healthyStages route.Set
 	for _, slot := range w.slots {
@@ -93,7 +93,7 @@ func (w *workerLink) isFailing() bool {
 			healthyStages |= 1 << slot.pool.index
 		}
 	}
-	return failingStages&^healthyStages != 0
+	return failingStages&^healthyStages != 0 || w.machine.StoreAccess.HasOutage
 }
 
 // listServedPartitions returns the worker's home first.

@@ -52,3 +52,11 @@ func TestWorkerWithoutTheStoreGetsNoBatchOnceAnotherHasUsedIt(t *testing.T) {
 		require.Equal(t, test.expectsBatch, hasBatch, name)
 	}
 }
+
+func TestCensusCountsAWorkerWithoutTheStoreAsFailing(t *testing.T) {
+	d := startWithMachine(t, nil)
+	for _, hasOutage := range []bool{true, false} {
+		d.HandleWorkerMessage(d.now, testWorkerLink, &wire.FromWorker{StoreAccess: &wire.StoreAccess{HasOutage: hasOutage}})
+		require.Equal(t, hasOutage, d.groupWorkers()[0].FailingWorkerCount == 1)
+	}
+}

@@ -23,6 +23,8 @@ const (
 	// rankQuarantinedStream: another document of the stream has failed its batch.
 	rankQuarantinedStream
 	rankFailedAlone
+	// rankNeedsStore: the request only avoids the machines that cannot use the object store.
+	rankNeedsStore
 	// rankAwaitsRestart: the request runs only while awaitsRestart is false, and so must be behind the earlier ranks.
 	rankAwaitsRestart
 	// rankDeferred and rankPostponed wait for a worker that has deferred none of the stream's for a while. The second has
@@ -86,6 +88,8 @@ func (p *Pool) isolate(now time.Duration, request *Request, isHedge bool) {
 		rank = rankDeferred
 	case request.FailedAttempts > 0:
 		rank = rankFailedAlone
+	case request.mayNeedStore() && request.LostAttempts == 0 && !isHedge:
+		rank = rankNeedsStore
 	case account.isRestricted || account.isFailing(now):
 		rank = rankQuarantinedStream
 	}

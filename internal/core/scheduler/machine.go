@@ -74,10 +74,11 @@ func (r *Request) recordLostMachine(batch *Batch, mayBeCrash bool) {
 	r.isCrashSuspect = mayBeCrash && (r.isCrashSuspect || r.lostMachine.isShared() && batch.isRetryLost())
 }
 
-// listFailingMachines returns those with several slots, of which one is failing. The others may share its service.
+// listFailingMachines returns those with several slots, of which one is failing, since the others may share its service, and those with an outage of the store.
 func (p *Pool) listFailingMachines(now time.Duration) (machines []*Machine) {
 	for _, worker := range p.workers {
-		if worker.Machine.isShared() && !worker.isDraining && worker.IsFailing(now) && !slices.Contains(machines, worker.Machine) {
+		isFailing := worker.Machine.hasStoreOutage() || worker.Machine.isShared() && worker.IsFailing(now)
+		if isFailing && !worker.isDraining && !slices.Contains(machines, worker.Machine) {
 			machines = append(machines, worker.Machine)
 		}
 	}
@@ -109,15 +110,29 @@ func (e *isolatedRequest) getAvoidedMachine() *Machine {
 	return e.request.lostMachine
 }
 
-// awaitsOtherMachine reports whether entry, which has failed on a machine with several slots, still waits for a slot of
-// another one instead of taking worker. That slot may be busy, or have to come from another stage.
+// computeMachineWaitTime returns how long the request may wait for a machine that is not failing. It waits if it has failed on
+// a machine with several slots, or if any has declined, deferred or postponed it, also before it returned from its leader.
+func (e *isolatedRequest) computeMachineWaitTime() time.Duration {
+	wasUnstarted := !e.isHedge && (e.request.declinedCount > 0 || e.request.WasPostponed)
+	switch {
+	case wasUnstarted && e.isolatedAt >= e.deadline:
+		return maxYieldTime // its retry delay is shorter than a claim
+	case wasUnstarted || e.getAvoidedMachine().isShared():
+		return min(maxYieldTime, e.computeRetryDelay())
+	}
+	return 0
+}
+
+// awaitsOtherMachine reports whether entry still waits for a slot of a machine that is not failing, instead of taking worker.
+// That slot may be busy, or have to come from another stage.
 func (p *Pool) awaitsOtherMachine(now time.Duration, entry *isolatedRequest, worker *Worker) bool {
-	if !entry.getAvoidedMachine().isShared() || now >= entry.isolatedAt+min(maxYieldTime, entry.computeRetryDelay()) {
+	if now >= entry.isolatedAt+entry.computeMachineWaitTime() {
 		return false
 	}
 	failingMachines := p.listFailingMachines(now)
-	return slices.Contains(failingMachines, worker.Machine) &&
-		slices.ContainsFunc(p.stage.linkedWorkers, func(other WorkerOptions) bool { return !slices.Contains(failingMachines, other.Machine) })
+	return slices.Contains(failingMachines, worker.Machine) && slices.ContainsFunc(p.stage.linkedWorkers, func(other WorkerOptions) bool {
+		return !other.Machine.hasStoreOutage() && !slices.Contains(failingMachines, other.Machine)
+	})
 }
 
 // excludesMachine reports whether entry is a hedge that waits for another machine than that of worker. The

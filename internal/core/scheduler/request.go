@@ -27,7 +27,7 @@ type Request struct {
 	// crash or a timeout, and FailedAttempts those that count against
 	// Stage.max_attempts. The caller sets both before each Enqueue.
 	LostAttempts, FailedAttempts int
-	// WasPostponed means that a worker could not reach the object store for the request. A canary treats it as a retry.
+	// WasPostponed means that a worker has left the request to its leader. A canary treats it as a retry.
 	WasPostponed bool
 	// WasDeclined means that the request has left this stage before, because Decline or Delay returned false.
 	WasDeclined bool
@@ -59,7 +59,7 @@ type Request struct {
 	hedgedBatch *Batch
 	// No hedge is queued before nextHedgeAt.
 	nextHedgeAt time.Duration
-	// lostMachine had the last attempt that was lost, or is nil.
+	// lostMachine had the last attempt that failed, was lost, or was declined or deferred. It may be nil.
 	lostMachine *Machine
 	// isCrashSuspect means that a machine was lost while the request ran alone in one of its several slots.
 	isCrashSuspect bool
@@ -239,7 +239,7 @@ func (p *Pool) isQuarantined(now time.Duration, stream int) bool {
 // push puts request in the queue that its attempt counts call for.
 func (p *Pool) push(now time.Duration, request *Request) {
 	switch {
-	case request.LostAttempts > 0 || request.declinedCount > 0 && !p.tryRelease(request):
+	case request.LostAttempts > 0 || request.declinedCount > 0 && !p.tryRelease(request) || request.mayNeedStore() && p.hasPartialStoreOutage():
 		p.isolate(now, request, false)
 	case p.isQuarantined(now, request.Stream):
 		account := p.accountOfStream[request.Stream]

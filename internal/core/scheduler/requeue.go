@@ -45,12 +45,13 @@ func (s *Stage) Defer(now time.Duration, request *Request) (isRequeued bool) {
 // request leaves the stage at once, so that another one of its backlog can start.
 func (s *Stage) Delay(now time.Duration, request *Request) (isRequeued bool) {
 	request.declinedCount++
-	request.isDeferred, request.lostMachine = true, request.lastWorker.Machine
+	request.isDeferred = true
 	hasSlack := request.Deadline-now >= minLeavingSlack
 	return s.requeueOrLeave(now, request, request.IsBackground || request.declinedCount >= maxDeclinedCount && hasSlack)
 }
 
 func (s *Stage) requeueOrLeave(now time.Duration, request *Request, shouldLeave bool) (isRequeued bool) {
+	request.lostMachine = request.lastWorker.Machine
 	request.lastWorker.pool.cancelRelease(now, request.Stream)
 	if !shouldLeave || request.liveAttempts > 0 {
 		s.Requeue(now, request)

@@ -112,7 +112,7 @@ func (s *Stage) AddWorker(now time.Duration, options WorkerOptions) *Worker {
 	}
 	worker.health = newWorkerHealth(now, pool, worker.profile)
 	worker.restoreHealth()
-	worker.lacksStore = worker.hasStoreOutage() && pool.summarizeStoreAccess().excludes(worker)
+	worker.lacksStore = worker.Machine.hasStoreOutage() && pool.summarizeStoreAccess().excludes(worker.Machine)
 	pool.workers = append(pool.workers, worker)
 	s.addReplica(worker.profile, &worker.replica)
 	s.updateWorker(now, worker)

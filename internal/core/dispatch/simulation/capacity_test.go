@@ -20,6 +20,10 @@ const (
 	maxLightLoadTime = time.Second
 	// defectTime outlasts a run.
 	defectTime = 50 * time.Second
+	// storeProbeTime passes from a failed transfer to the worker's report of an outage.
+	storeProbeTime = 250 * time.Millisecond
+	// resendTime passes from a postponement to the leader's next copy.
+	resendTime = time.Second
 )
 
 // defect is a lasting condition of a worker, which passes its readiness checks.
@@ -29,10 +33,13 @@ const (
 	defectNone defect = iota
 	defectSlow
 	defectDistant
-	// The remaining ones keep the worker from serving. These four apply to its defectiveStage.
+	// The remaining ones keep the worker from serving. These six apply to its defectiveStage.
 	defectFailing
 	defectRetryable
 	defectDeferring
+	defectDeclining
+	// defectWithoutStore postpones every item, and no other worker reports a transfer.
+	defectWithoutStore
 	defectFrozen
 	// defectDraining keeps its links, as it would for a long batch.
 	defectDraining
@@ -40,8 +47,14 @@ const (
 	defectCount
 )
 
+var statusOfDefect = map[defect]wire.ItemStatus{
+	defectFailing: wire.ItemStatus_ITEM_STATUS_IN_DOUBT, defectRetryable: wire.ItemStatus_ITEM_STATUS_RETRYABLE,
+	defectDeferring: wire.ItemStatus_ITEM_STATUS_DEFERRED, defectDeclining: wire.ItemStatus_ITEM_STATUS_UNSTARTED,
+	defectWithoutStore: wire.ItemStatus_ITEM_STATUS_POSTPONED,
+}
+
 func (d defect) String() string {
-	return [...]string{"no defect", "slow", "distant", "failing", "retryable", "deferring", "frozen", "draining", "paused"}[d]
+	return [...]string{"no defect", "slow", "distant", "failing", "retryable", "deferring", "declining", "without the store", "frozen", "draining", "paused"}[d]
 }
 
 func (d defect) isSilent() bool { return d == defectFrozen || d == defectPaused }
@@ -127,15 +140,23 @@ func (k *worker) applyDefect(batch replica.Batch[*endpoint], run *batchRun) {
 		return
 	}
 	run.result = wire.NewGroupResult(len(batch.Accepts), batch.CountMembers())
+	run.result.IsDeclined = k.defect == defectDeclining
+	if k.defect == defectWithoutStore {
+		k.session.post(storeProbeTime, k.session.reportStoreOutage)
+	}
 	for index, accept := range batch.Accepts {
 		k.world.findRequest(accept).failedCounts[k.defectiveStage]++
-		returnItem(run.result, index, wire.ItemStatus_ITEM_STATUS_IN_DOUBT)
-		if k.defect == defectRetryable {
-			returnItem(run.result, index, wire.ItemStatus_ITEM_STATUS_RETRYABLE)
-		}
+		returnItem(run.result, index, statusOfDefect[k.defect])
 		if k.defect == defectDeferring {
-			returnItem(run.result, index, wire.ItemStatus_ITEM_STATUS_DEFERRED)
 			run.result.BackoffUs, run.result.DelayingItems = defectTime.Microseconds(), append(run.result.DelayingItems, uint32(index))
+		}
+	}
+}
+
+func (s *session) reportStoreOutage() {
+	for _, known := range s.peers.peers {
+		if known.end != nil {
+			known.end.send(&wire.FromWorker{StoreAccess: &wire.StoreAccess{HasOutage: true}, ClockUs: s.getTime().Microseconds()})
 		}
 	}
 }
@@ -168,7 +189,13 @@ func (w *world) runAtLightLoad() error {
 func (w *world) runLoneRequest() {
 	w.submit(behaviorSuccess)
 	r := w.requests[len(w.requests)-1]
-	if !w.waitUntil(w.now+maxLightLoadTime*time.Duration(len(r.route)+1), func() bool { return r.isAccepted && !isUnfinished(r) }) {
+	timeout := maxLightLoadTime * time.Duration(len(r.route)+1)
+	for _, k := range w.workers {
+		if k.defect == defectWithoutStore {
+			timeout += resendTime // it reports its outage only after a postponement
+		}
+	}
+	if !w.waitUntil(w.now+timeout, func() bool { return r.isAccepted && !isUnfinished(r) }) {
 		w.reportViolation("waits_beside_idle_slot", "%s has had the runs %v on %s", r.name, r.runCounts, w.describeFleet())
 	}
 	w.runUntil(w.now + w.drawDuration(0, 300*time.Millisecond))
@@ -188,6 +215,30 @@ func TestLongDocumentLeavesItsStageTheIdleSlotsOfItsMachine(t *testing.T) {
 		}
 		return w.violation
 	}, map[string]uint64{"claims of idle slots": 30})
+}
+
+// The stage has only slots of the first machine, which are too many to try in turn.
+func TestRequestLeavesALargeMachineThatDoesNotStartIt(t *testing.T) {
+	for _, drawn := range []defect{defectDeclining, defectWithoutStore} {
+		runSeeds(t, *seedCount/30+1, func(w *world) error {
+			w.drawLightFleet()
+			stages := w.random.Perm(len(w.table.Chain.Stages))
+			first := &worker{machine: w.newMachine("first"), stages: stages, slotCount: 32}
+			w.workers = []*worker{first}
+			w.startWarmCluster()
+			w.workers = append(w.workers, &worker{machine: w.newMachine("second"), stages: stages, slotCount: 4})
+			w.workers[1].start()
+			w.runUntil(w.now + time.Second)
+			first.defect, first.defectiveStage = drawn, drawElement(w, stages)
+			for range 4 {
+				w.runLoneRequest()
+				if count := w.requests[len(w.requests)-1].failedCounts[first.defectiveStage]; count > 2 {
+					w.reportViolation("waits_beside_idle_slot", "a request has had %d calls on %s", count, w.describeFleet())
+				}
+			}
+			return w.violation
+		}, map[string]uint64{"claims of idle slots": 10})
+	}
 }
 
 // isLongAt reports whether r takes defectTime in batch, on a worker that hosts stages.
