@@ -15,13 +15,13 @@ func (s *Stage) dispatchPool(now time.Duration, pool *Pool) {
 		}
 	}
 	retryAt, awaitsWorker := s.dispatchIsolated(now, pool)
-	retryAt = min(retryAt, s.offerBatches(now, pool, &pool.distant), s.offerBatches(now, pool, &pool.idle))
+	retryAt = min(retryAt, s.offerBatches(now, pool, &pool.distant, false), s.offerToIdleWorkers(now, pool))
 	// An isolated request takes the next idle worker: prefetching would leave none.
 	if len(pool.idle) == 0 && !awaitsWorker {
-		retryAt = min(retryAt, s.offerBatches(now, pool, &pool.prefetchable))
+		retryAt = min(retryAt, s.offerBatches(now, pool, &pool.prefetchable, false))
 	}
 	if len(pool.stragglers) > 0 && !slices.ContainsFunc(pool.idle, func(worker *Worker) bool { return !worker.isSelective(now) }) {
-		retryAt = min(retryAt, s.offerBatches(now, pool, &pool.stragglers))
+		retryAt = min(retryAt, s.offerBatches(now, pool, &pool.stragglers, false))
 	}
 	if slices.ContainsFunc(pool.accounts, func(account *failureAccount) bool { return account.isRestricted && account.hasQueuedRequests() }) {
 		retryAt = min(retryAt, pool.accountsReviewedAt+ExchangeInterval)
@@ -99,9 +99,13 @@ func (a *failureAccount) canStartQuarantined(now time.Duration) bool {
 
 // offerBatches dispatches to the members of workers until one that is not selective gets no batch. It
 // returns the time at which a queue asked to be offered a worker again.
-func (s *Stage) offerBatches(now time.Duration, pool *Pool, workers *workerSet) time.Duration {
+func (s *Stage) offerBatches(now time.Duration, pool *Pool, workers *workerSet, skipsBroken bool) time.Duration {
 	builder, skippedRetryAt := &s.builder, Never
 	for index := 0; index < len(*workers) && pool.queue.Len()+len(pool.accounts) > 0; {
+		if skipsBroken && (*workers)[index].Machine.isBrokenAt(s.index) {
+			index++
+			continue
+		}
 		builder.Begin(now, (*workers)[index])
 		account, retryAt := pool.fillQuarantinedBatch(now, builder)
 		kind := batchQuarantined
@@ -254,7 +258,10 @@ func (s *Stage) CompleteBatch(now time.Duration, batch *Batch, runTime, waitTime
 	if slices.ContainsFunc(batch.Items, func(item Item) bool { return !item.isOmitted }) {
 		s.learnFromBatch(now, batch, runTime, waitTime)
 	}
-	worker.failures.observeResult(batch, currentItems)
+	if currentItems > 0 {
+		worker.failures.observeResult(batch, currentItems)
+		s.resetMachineStreak(worker)
+	}
 	previousAt := now
 	for _, next := range worker.batches {
 		next.expectedAt = max(previousAt, next.sentAt+s.medianLatency.value()) + next.Predicted

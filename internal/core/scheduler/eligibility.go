@@ -84,6 +84,9 @@ func (s *Stage) IsStalled(now, at time.Duration) (isStalled bool) {
 		if s.canary != nil && pool == s.canary.pool && !SelectsEveryRequest(s.canary.config) {
 			continue // its requests are diverted
 		}
+		if pool.yieldEndsAt != Never && s.queuedCount > 0 {
+			return !s.isHeld
+		}
 		var avoided []*Machine
 		hasRetries := slices.ContainsFunc(pool.accounts, (*failureAccount).hasIsolatedRequests)
 		if hasRetries {

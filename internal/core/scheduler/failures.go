@@ -37,6 +37,8 @@ type workerFailures struct {
 	unreportedItems int
 	previousStreak  int
 	hadFailed       bool
+	// previousMachineStreak is the element of Machine.failureStreakOfStage before the batch.
+	previousMachineStreak int
 	// hasRequeuedItem means that the batch has failed without cost to a request.
 	hasRequeuedItem bool
 }
@@ -47,11 +49,9 @@ func (f *workerFailures) isHealthy() bool { return !f.hasFailed }
 // isBroken reports whether the worker has been backing off.
 func (f *workerFailures) isBroken() bool { return f.streak > toleratedFailures }
 
-// observeResult takes a batch of which currentItems are not superseded.
+// observeResult takes a batch of which currentItems, at least 1, are not superseded.
 func (f *workerFailures) observeResult(batch *Batch, currentItems int) {
-	if currentItems > 0 {
-		*f = workerFailures{batch: batch, unreportedItems: currentItems, previousStreak: f.streak, hadFailed: f.hasFailed, streakStream: f.streakStream}
-	}
+	*f = workerFailures{batch: batch, unreportedItems: currentItems, previousStreak: f.streak, hadFailed: f.hasFailed, streakStream: f.streakStream}
 }
 
 // isWorkerInDoubt reports whether the last batch was a test of the worker, and not of its requests.
@@ -67,6 +67,7 @@ func (s *Stage) recordItemFailure(now time.Duration, worker *Worker) {
 		return
 	}
 	failures.streak, failures.hasFailed = failures.previousStreak, true
+	s.extendMachineStreak(worker)
 	if failures.batch.isWorkerTest {
 		failures.extendStreak()
 	}

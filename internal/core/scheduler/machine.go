@@ -30,6 +30,9 @@ type Machine struct {
 	LinkDelay time.Duration
 	// StoreAccess is followed by Stage.FollowStoreAccess.
 	StoreAccess StoreAccess
+
+	// failureStreakOfStage counts, for each at_most_once stage, the failed batches of all slots since the last success of any.
+	failureStreakOfStage map[int]int
 }
 
 // isShared accepts a nil machine, which has one slot.

@@ -185,6 +185,8 @@ type Pool struct {
 	lastProbeAt    time.Duration
 	// hedgeDebt is the number of recent hedges that completed batches have not yet paid for.
 	hedgeDebt float64
+	// yieldEndsAt is Never unless the queue has no idle slot but those of broken machines, which it takes from then on.
+	yieldEndsAt time.Duration
 	// wakeAt is the earliest time at which dispatchPool can have an effect.
 	wakeAt time.Duration
 }
@@ -201,7 +203,7 @@ func (p *Pool) Workers() []*Worker { return p.workers }
 // getPool returns the pool with the given index, creating it if needed.
 func (s *Stage) getPool(index int) *Pool {
 	for len(s.pools) <= index {
-		created := &Pool{stage: s, index: len(s.pools), accountOfStream: map[int]*failureAccount{}, wakeAt: Never}
+		created := &Pool{stage: s, index: len(s.pools), accountOfStream: map[int]*failureAccount{}, yieldEndsAt: Never, wakeAt: Never}
 		created.queue = s.policy.NewQueue(created)
 		s.pools = append(s.pools, created)
 	}
