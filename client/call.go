@@ -29,7 +29,8 @@ type call struct {
 	upload *largePayload
 	// linger is that of the stream, or nil.
 	linger *streamLinger
-	// leaveWindow is set for a call of SubmitMany, and is called after each failed attempt. It does not change once the call has started.
+	// window and leaveWindow are set for a call of SubmitMany, before it starts. leaveWindow is called after each failed attempt.
+	window      *bulkWindow
 	leaveWindow func()
 	// isDuplicate is what the gateway said of an upload; the read that follows is always one.
 	isDuplicate bool

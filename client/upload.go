@@ -90,6 +90,14 @@ func (c *call) needsUpload() bool { return c.upload != nil && !c.isRead() }
 
 // uploadPayload makes one attempt of call, which continues as a read once it is accepted.
 func (s *session) uploadPayload(call *call) {
+	if call.window != nil && call.failureCount > 0 {
+		release, isReady := call.window.waitForUpload(s.ctx, call)
+		if !isReady {
+			s.client.resends.add(call, call.lastCause)
+			return
+		}
+		defer release()
+	}
 	call.attemptCount++
 	startedAt := time.Now()
 	var reply *pb.Reply
@@ -133,7 +141,8 @@ func (s *session) exchangeParts(ctx context.Context, conn *grpc.ClientConn, call
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	description := &grpc.StreamDesc{ClientStreams: true, ServerStreams: true}
-	stream, err := conn.NewStream(ctx, description, pb.Objects_Upload_FullMethodName, grpc.ForceCodecV2(grpccodec.Codec{}))
+	// With a retry buffer, gRPC can replay the stream after SendMsg has failed, and the gateway gets a truncated payload.
+	stream, err := conn.NewStream(ctx, description, pb.Objects_Upload_FullMethodName, grpc.ForceCodecV2(grpccodec.Codec{}), grpc.MaxRetryRPCBufferSize(0))
 	if err != nil {
 		return nil, err
 	}
