@@ -41,6 +41,9 @@ type replyWait struct {
 // computeWaitEnd returns when a blocking call stops waiting for the outcome that follows accept. The deadline of a duplicate or a
 // read is that of the original. A call that begins after that time waits for maxOutcomeWait, so that a client's loop does not spin.
 func (c *call) computeWaitEnd(accept *pb.Reply, now time.Duration) time.Duration {
+	if c.isCancel { // it waits for a running batch, however late the request is
+		return now + wire.FromMicroseconds(accept.DeadlineUs) + maxOutcomeWait
+	}
 	if endsAt := c.acceptedStartAt + wire.FromMicroseconds(accept.DeadlineUs) + maxOutcomeWait; endsAt >= now {
 		return endsAt
 	}

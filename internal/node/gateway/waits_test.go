@@ -44,3 +44,10 @@ func TestWaitOfAReadCountsFromTheStartOfItsRequest(t *testing.T) {
 		})
 	}
 }
+
+func TestWaitOfACancelCountsFromTheCancel(t *testing.T) {
+	const deadline, now = time.Second, time.Hour
+	c := &call{}
+	c.isCancel, c.acceptedStartAt = true, now-deadline-maxOutcomeWait+time.Millisecond
+	require.Equal(t, now+deadline+maxOutcomeWait, c.computeWaitEnd(&pb.Reply{DeadlineUs: deadline.Microseconds()}, now))
+}
