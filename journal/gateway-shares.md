@@ -13,7 +13,7 @@ One stream must not be able to take all of anything that a gateway or its link t
 | HTTP bodies | 384 of 512 MiB | `overloaded`, or `unavailable` for a bulk call |
 | uploads, downloads | three quarters | `overloaded`, `unknown` |
 | pages of feeds and failures | a quarter (`bytebudget.Budget`) | waits |
-| outcomes at the leader, for one link | 192 of 256 MiB, of which 32 MiB for waiters | a waiter's is read again in the window, and a lookup is `unknown` |
+| outcomes at the leader, for one link | 192 of 256 MiB. The waiters of all streams get 32 MiB, and then one message per stream | a waiter's is read again in the window, and a lookup is `unknown` |
 | submissions on the link | the credit of a grant | refused by admission |
 | unread gRPC replies | 128 MiB per gRPC stream | it closes |
 | waiters of one key, joined calls, hot keys | 1,024, 4,096, 1,024 | `unknown`, or the ordinary path |

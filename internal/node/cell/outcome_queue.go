@@ -13,7 +13,8 @@ const (
 	maxLinkBacklogBytes = 512 << 10
 	// maxQueuedOutcomeBytes is for all streams at one gateway. One stream's share holds a full lookup window and maxUnrequestedBytes.
 	maxQueuedOutcomeBytes = 256 << 20
-	// From maxUnrequestedBytes, the outcomes of a stream's waiters are dropped. The gateway then reads them within its lookup window.
+	// Once all streams together have maxUnrequestedBytes, the outcomes of waiters are dropped in each stream that has a full message.
+	// The gateway then reads them within its lookup window, whose replies need the remaining room.
 	maxUnrequestedBytes = 32 << 20
 )
 
@@ -62,7 +63,8 @@ func (q *outcomeQueue) push(outcomes []outcomeReply) (droppedTags []uint64, need
 		if s == nil {
 			s = &streamOutcomes{}
 		}
-		if !bytebudget.IsWithinShare(s.sizeBytes, maxQueuedOutcomeBytes-q.sizeBytes) || outcome.hasWaited && s.sizeBytes >= maxUnrequestedBytes {
+		isFullForWaiters := q.sizeBytes >= maxUnrequestedBytes && s.sizeBytes >= linger.FullMessageBytes
+		if !bytebudget.IsWithinShare(s.sizeBytes, maxQueuedOutcomeBytes-q.sizeBytes) || outcome.hasWaited && isFullForWaiters {
 			droppedTags = append(droppedTags, outcome.reply.Tag)
 			continue
 		}

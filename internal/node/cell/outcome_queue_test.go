@@ -64,3 +64,20 @@ func TestOutcomesBeyondTheLimitAreDroppedWithoutClosingTheLink(t *testing.T) {
 		require.True(t, slices.ContainsFunc(messages, hasOtherStreamsOutcome))
 	})
 }
+
+func TestWaitersOfManyStreamsLeaveRoomForALookupWindow(t *testing.T) {
+	const streamCount, waiterCount, lookupCount = 40, 2400, 683
+	var queue outcomeQueue
+	content := make([]byte, pb.MaxPayloadBytes)
+	createOutcomes := func(count int, hasWaited bool) (outcomes []outcomeReply) {
+		for index := range count {
+			outcomes = append(outcomes, outcomeReply{&wire.Reply{Outcome: content}, int32(index % streamCount), hasWaited})
+		}
+		return outcomes
+	}
+	queue.push(createOutcomes(waiterCount, true))
+	droppedTags, _ := queue.push(createOutcomes(lookupCount, false))
+	require.Empty(t, droppedTags)
+	droppedTags, _ = queue.push([]outcomeReply{{&wire.Reply{Outcome: content}, streamCount, true}})
+	require.Empty(t, droppedTags, "a waiter of an idle stream needs no lookup")
+}
