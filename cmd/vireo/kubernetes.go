@@ -7,7 +7,6 @@ import (
 
 	"github.com/spf13/cobra"
 
-	pb "example.com/vireo/api/vireov1"
 	"example.com/vireo/internal/ops/backup"
 	"example.com/vireo/internal/ops/config"
 	"example.com/vireo/internal/ops/kubernetes"
@@ -16,20 +15,24 @@ import (
 
 func newKubernetesCommand() *cobra.Command {
 	command := newGroupCommand("kubernetes", "Steps that the Helm chart runs in its pods")
-	command.AddCommand(newKubernetesInitCommand(), newAddCellsCommand(), newPrepareVolumeCommand(), newWaitUntilSafeCommand(), newKubernetesRecoverCommand())
+	command.AddCommand(newKubernetesInitCommand(), newKubernetesApplyCommand(), newAddCellsCommand(), newPrepareVolumeCommand(), newWaitUntilSafeCommand(), newKubernetesRecoverCommand())
 	return command
 }
 
 func newKubernetesInitCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:     "init --config FILE --release NAME",
-		Short:   "Store a new cluster's credentials in Secrets, or prepare the cells that an existing one lacks",
+		Short:   "Store a new cluster's credentials in Secrets, or prepare an existing one for a rollout",
 		Example: "  vireo kubernetes init --config /etc/vireo/vireo.yaml --release vireo",
 		Args:    cobra.NoArgs,
 	}
 	configPath := command.Flags().String("config", "", "cluster `file` in YAML")
-	release := command.Flags().String("release", "", "`name` of the Helm release")
-	gatewayURL := command.Flags().String("url", "", "`URL` of the gateways, from which new cells get the configuration")
+	var revision kubernetes.Revision
+	release := &revision.Release
+	command.Flags().StringVar(release, "release", "", "`name` of the Helm release")
+	gatewayURL := command.Flags().String("url", "", "`URL` of the gateways")
+	command.Flags().StringArrayVar(&revision.Workers, "worker", nil, "`STAGE=VERSION` of workers that the revision deploys; can be repeated")
+	command.Flags().StringVar(&revision.LogTemplateHash, "log-template-hash", "", "`hash` of the revision's template of log pods")
 	mustExist := command.Flags().Bool("must-exist", false, "fail instead of creating a cluster")
 	backupDirectory, parameters := addRestoreFlags(command)
 	requireFlags(command, "config", "release")
@@ -58,8 +61,8 @@ func newKubernetesInitCommand() *cobra.Command {
 		}
 		err = api.CheckCluster(command.Context(), *release, file.Cells, restore)
 		if err == nil {
-			fetchChain := func() (*pb.Chain, error) { return fetchReleaseChain(command.Context(), api, *release, *gatewayURL) }
-			return api.PrepareCells(command.Context(), *release, file.Cells, fetchChain)
+			revision.Cells, revision.Chain = file.Cells, options.Chain
+			return prepareRollout(command.Context(), api, revision, *gatewayURL, command.OutOrStdout())
 		} else if *mustExist || !errors.Is(err, kubernetes.ErrNoCluster) {
 			return err
 		}
@@ -76,6 +79,7 @@ func newKubernetesInitCommand() *cobra.Command {
 		fmt.Fprintf(command.OutOrStdout(), "Creating the cluster %s.\n", *release)
 		return api.CreateCluster(command.Context(), *release, options, restore)
 	}
+	addRollbackFlag(command, &revision)
 	return command
 }
 

@@ -8,32 +8,14 @@ import (
 
 	"github.com/spf13/cobra"
 
-	pb "example.com/vireo/api/vireov1"
 	"example.com/vireo/client"
 	"example.com/vireo/internal/ops/config"
 	"example.com/vireo/internal/ops/control"
-	"example.com/vireo/internal/ops/kubernetes"
 	"example.com/vireo/internal/ops/localcluster"
 )
 
 // newPodTimeout is for the scheduling of a new log node's pod, and for its volume.
 const newPodTimeout = 4 * time.Minute
-
-// fetchReleaseChain reads the configuration of a running release through its gateways at url.
-func fetchReleaseChain(ctx context.Context, api *kubernetes.API, release, url string) (*pb.Chain, error) {
-	ctx, cancel := context.WithTimeout(ctx, cellCommandTimeout)
-	defer cancel()
-	adminConfig, err := api.LoadAdminConfig(ctx, release, url)
-	if err != nil {
-		return nil, err
-	}
-	cluster, err := client.Dial(ctx, adminConfig)
-	if err != nil {
-		return nil, err
-	}
-	defer cluster.Close()
-	return control.FetchChain(ctx, cluster.Admin())
-}
 
 func newAddCellsCommand() *cobra.Command {
 	command := &cobra.Command{

@@ -186,6 +186,26 @@ check_change_of_cells_is_refused() {
   (($(count_log_pods) == 3)) || fail "the log nodes changed"
 }
 
+check_rollback_restores_the_settings_and_keeps_a_new_stream() {
+  deploy_chart --wait --values "$state/values.yaml" || fail "helm upgrade: $(cat "$state/logs/helm.log")"
+  deploy_chart --values "$state/values.yaml" --set 'stages[1].ignores_payload=true,streams[2].name=kept,streams[2].deadline=1s' ||
+    fail "helm upgrade: $(cat "$state/logs/helm.log")"
+  helm rollback vireo --wait >"$state/logs/helm.log" 2>&1 || fail "helm rollback: $(cat "$state/logs/helm.log")"
+  helm get values vireo -o json | jq '{stages, streams: (.streams + [{name: "kept", deadline: "1s"}])}' >"$state/settings.json"
+  kubectl exec -i deployment/vireo-gateway -- /vireo config apply /dev/stdin --dry-run --url https://localhost:8443 \
+    --ca-file /etc/vireo/gateway/node.pem --token "$VIREO_ADMIN_TOKEN" <"$state/settings.json" | grep -q "No change" || fail "the rollback left other settings"
+  deploy_chart --values "$state/values.yaml" --values "$state/settings.json" || fail "helm upgrade: $(cat "$state/logs/helm.log")"
+  helm get values vireo -o yaml >"$state/values.yaml"
+}
+
+check_change_of_effect_is_refused_before_the_rollout() {
+  local old_pods
+  old_pods=$(kubectl get pods --selector vireo/worker=uppercase -o name)
+  ! deploy_chart --values "$state/values.yaml" --set 'stages[1].effect=at_most_once,workers.uppercase.version=2' || fail "the upgrade succeeded"
+  kubectl logs job/vireo-init | grep -q effect || fail "the job names no cause"
+  [[ $(kubectl get pods --selector vireo/worker=uppercase -o name) == "$old_pods" ]] || fail "the workers changed"
+}
+
 uninstall_chart() {
   helm uninstall vireo >/dev/null
   wait_until 90 has_no_log_pod
@@ -194,6 +214,15 @@ uninstall_chart() {
 check_reinstall_keeps_the_data() {
   uninstall_chart
   deploy_chart --wait --values "$state/values.yaml" || fail "helm install: $(cat "$state/logs/helm.log")"
+  connect_clients
+  wait_until 30 is_serving
+  check_outcomes_are_kept
+}
+
+check_upgrade_repairs_a_stopped_cell() {
+  uninstall_chart
+  deploy_chart --no-hooks --values "$state/values.yaml" --set 'log.args={--unknown-flag}' || fail "helm install: $(cat "$state/logs/helm.log")"
+  deploy_chart --wait --values "$state/values.yaml" || fail "helm upgrade: $(cat "$state/logs/helm.log")"
   connect_clients
   wait_until 30 is_serving
   check_outcomes_are_kept
@@ -300,7 +329,8 @@ run_checks() {
   trap save_cluster_state EXIT
   (($# > 0)) || set -- upgrade_replaces_every_pod_under_load dispatchers_join_restart_and_leave_under_load \
     second_member_waits_while_one_is_down member_with_an_empty_volume_rejoins workers_follow_desired_replicas \
-    change_of_cells_is_refused reinstall_keeps_the_data cell_is_recovered_from_one_volume backup_is_restored \
+    change_of_cells_is_refused rollback_restores_the_settings_and_keeps_a_new_stream change_of_effect_is_refused_before_the_rollout \
+    reinstall_keeps_the_data upgrade_repairs_a_stopped_cell cell_is_recovered_from_one_volume backup_is_restored \
     empty_volumes_start_no_second_cluster new_cluster_has_two_cells_and_fused_stages partition_is_added_under_load
   for check in one_install_serves_requests "$@"; do
     echo "=== $check"

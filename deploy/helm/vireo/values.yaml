@@ -86,7 +86,7 @@ dispatcher:
   podLabels: {}
   podAnnotations: {}
 
-# The jobs "init", "apply" and "cells".
+# The jobs "init", "apply" and "cells", also in a rollback.
 hooks:
   resources:
     requests: {cpu: 50m, memory: 64Mi}

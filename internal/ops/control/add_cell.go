@@ -105,7 +105,7 @@ func listPartitions(cells []*pb.CellStatus, registered []*pb.AddedCell) (partiti
 // fetchListedCells fails unless cells match the cluster, because they go into the topology of every machine.
 func fetchListedCells(ctx context.Context, admin pb.AdminClient, cells []config.Cell) (statuses []*pb.CellStatus, _ error) {
 	for index, listed := range cells {
-		existing, err := fetchStatus(ctx, admin, uint32(index))
+		existing, err := FetchStatus(ctx, admin, uint32(index))
 		if err != nil {
 			return nil, err
 		}
@@ -127,7 +127,7 @@ func fetchListedCells(ctx context.Context, admin pb.AdminClient, cells []config.
 func checkLastCellIsNew(ctx context.Context, admin pb.AdminClient, cells []config.Cell) error {
 	last := len(cells) - 1
 	for cell := range uint32(last) {
-		existing, err := fetchStatus(ctx, admin, cell)
+		existing, err := FetchStatus(ctx, admin, cell)
 		if err != nil {
 			return err
 		}

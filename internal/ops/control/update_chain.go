@@ -62,11 +62,12 @@ func synchronizeCells(ctx context.Context, admin pb.AdminClient) error {
 
 // FetchCellCount returns the number of active cells in cell's chain.
 func FetchCellCount(ctx context.Context, admin pb.AdminClient, cell uint32) (uint32, error) {
-	cellStatus, err := fetchStatus(ctx, admin, cell)
+	cellStatus, err := FetchStatus(ctx, admin, cell)
 	return cellStatus.GetCellCount(), err
 }
 
-func fetchStatus(ctx context.Context, admin pb.AdminClient, cell uint32) (cellStatus *pb.CellStatus, err error) {
+// FetchStatus retries through leader changes until ctx ends.
+func FetchStatus(ctx context.Context, admin pb.AdminClient, cell uint32) (cellStatus *pb.CellStatus, err error) {
 	err = RetryCall(ctx, func() error {
 		cellStatus, err = admin.GetStatus(ctx, &pb.GetStatusRequest{Cell: cell})
 		return err

@@ -13,6 +13,8 @@ import (
 	pb "example.com/vireo/api/vireov1"
 	"example.com/vireo/client"
 	"example.com/vireo/internal/ops/config"
+	"example.com/vireo/internal/ops/control"
+	"example.com/vireo/internal/protocol/feature"
 	"example.com/vireo/internal/protocol/pki"
 )
 
@@ -28,21 +30,47 @@ func (api *API) LoadAdminConfig(ctx context.Context, release, url string) (clien
 	return client.Config{Addresses: []string{url}, Token: token, TLS: &tls.Config{RootCAs: roots}}, err
 }
 
-// PrepareCells lets the log nodes of those of cells that the release lacks start, from the result of fetchChain. It calls
-// that only if there are any. The log nodes' topology changes last, so a repeated call completes an interrupted one.
-func (api *API) PrepareCells(ctx context.Context, release string, cells []config.Cell, fetchChain func() (*pb.Chain, error)) error {
-	topology, err := api.ReadTopology(ctx, release)
-	if err != nil || len(cells) <= len(topology.Cells) {
+// checkCellsAreUnused fails if the cluster has, or may have, registered a cell beyond the first keptCount.
+func checkCellsAreUnused(ctx context.Context, admin pb.AdminClient, topology config.Topology, keptCount int) error {
+	for cell, activeCount := uint32(0), uint32(1); cell < activeCount; cell++ {
+		var chain *pb.Chain
+		err := control.RetryCall(ctx, func() (err error) {
+			chain, err = admin.GetChain(ctx, &pb.GetChainRequest{Cell: cell})
+			if err != nil {
+				return err
+			}
+			if registeredCount := topology.CountOriginalCells() + len(chain.AddedCells); registeredCount > keptCount {
+				return newFewerCellsError(keptCount, registeredCount)
+			}
+			// A cell that may have lost an addition in a forced recovery refuses every change.
+			chain.Version++
+			_, err = admin.ApplyChain(ctx, &pb.ApplyChainRequest{Cell: cell, Chain: chain, DryRun: true, FeatureLevel: feature.Supported})
+			return err
+		})
+		if err != nil {
+			return err
+		}
+		activeCount = uint32(topology.CountOriginalCells() + chain.CountActiveAddedCells())
+	}
+	return nil
+}
+
+// prepareCells makes the release's topology list cells. It lets the log nodes of new ones start from chain, and drops those that
+// have passed checkCellsAreUnused. The log nodes' topology changes last, so a repeated call completes an interrupted one.
+func (api *API) prepareCells(ctx context.Context, release string, cells []config.Cell, chain *pb.Chain) error {
+	secret, err := api.readSecret(ctx, formatSecretName(release, pki.RoleLog))
+	if err != nil {
+		return err
+	}
+	topology, err := config.ParseTopology(secret.Data[config.TopologyFileName])
+	if err != nil || len(cells) == len(topology.Cells) {
 		return err
 	}
 	addedCount := topology.AddedCellCount + len(cells) - len(topology.Cells)
 	if addedCount > config.MaxAddedCellCount {
 		return fmt.Errorf("the values add %d cells to those of the first install, limit is %d", addedCount, config.MaxAddedCellCount)
 	}
-	chain, err := fetchChain()
-	if err != nil {
-		return fmt.Errorf("read the configuration for the new cells: %w", err)
-	}
+	chain = proto.CloneOf(chain)
 	chain.Version = 1
 	encodedChain, err := proto.Marshal(chain)
 	if err != nil {
@@ -50,7 +78,10 @@ func (api *API) PrepareCells(ctx context.Context, release string, cells []config
 	}
 	files := map[string][]byte{}
 	for cell := len(topology.Cells); cell < len(cells); cell++ {
-		files[formatChainFileName(cell)] = encodedChain
+		// Some volumes of an abandoned addition may remain, and all members must have the same first entry.
+		if name := formatChainFileName(cell); secret.Data[name] == nil {
+			files[name] = encodedChain
+		}
 		for _, member := range cells[cell].Members {
 			permit := object{Metadata: metadata{Name: formatPermitName(member.Name), Labels: map[string]string{instanceLabel: release}}}
 			if err := api.createObject(ctx, "configmaps", permit); err != nil && !errors.Is(err, errExists) {
@@ -61,7 +92,7 @@ func (api *API) PrepareCells(ctx context.Context, release string, cells []config
 	if err := api.patchSecret(ctx, formatSecretName(release, pki.RoleLog), files); err != nil {
 		return err
 	}
-	if chain.CountActiveAddedCells() >= topology.AddedCellCount { // otherwise former members may still lack an addition
+	if len(cells) > len(topology.Cells) && chain.CountActiveAddedCells() >= topology.AddedCellCount { // otherwise former members may still lack an addition
 		topology.ListingHistoryIDs = topology.HistoryIDs
 	}
 	topology.Cells, topology.AddedCellCount = cells, addedCount

@@ -3,7 +3,7 @@
 // A cluster is bootstrapped at most once, although any pod can restart with an empty volume:
 //   - Credentials are only ever created, never replaced. A forced recovery replaces only the topology beside them.
 //   - A log node writes a founding log only if it deletes its bootstrap permit, a
-//     ConfigMap that is created once, before the credentials that it belongs to.
+//     ConfigMap that is created before the credentials that it belongs to, or while its cell is not yet a part of the cluster.
 package kubernetes
 
 import (
@@ -19,6 +19,7 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"strings"
 	"time"
 )
 
@@ -71,7 +72,14 @@ func LoadAPI() (*API, error) {
 
 // call sends body to path, such as "secrets/NAME", and returns the response's body.
 func (api *API) call(ctx context.Context, method, path string, body []byte) ([]byte, error) {
-	request, err := http.NewRequestWithContext(ctx, method, api.namespaceURL+"/"+path, bytes.NewReader(body))
+	namespaceURL := api.namespaceURL
+	switch resource, _, _ := strings.Cut(strings.Replace(path, "?", "/", 1), "/"); resource {
+	case "deployments", "statefulsets":
+		namespaceURL = strings.Replace(namespaceURL, "/api/v1/", "/apis/apps/v1/", 1)
+	case "jobs":
+		namespaceURL = strings.Replace(namespaceURL, "/api/v1/", "/apis/batch/v1/", 1)
+	}
+	request, err := http.NewRequestWithContext(ctx, method, namespaceURL+"/"+path, bytes.NewReader(body))
 	if err != nil {
 		return nil, err
 	}
@@ -107,9 +115,14 @@ func (api *API) createObject(ctx context.Context, resource string, value object)
 }
 
 func (api *API) readSecret(ctx context.Context, name string) (secret object, err error) {
-	content, err := api.call(ctx, http.MethodGet, "secrets/"+name, nil)
-	if err == nil {
-		err = json.Unmarshal(content, &secret)
-	}
+	err = api.readObject(ctx, "secrets/"+name, &secret)
 	return secret, err
+}
+
+func (api *API) readObject(ctx context.Context, path string, value any) error {
+	content, err := api.call(ctx, http.MethodGet, path, nil)
+	if err == nil {
+		err = json.Unmarshal(content, value)
+	}
+	return err
 }

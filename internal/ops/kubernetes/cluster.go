@@ -30,7 +30,7 @@ func formatSecretName(release string, role pki.Role) string { return release + "
 
 func formatPermitName(memberName string) string { return memberName + "-bootstrap" }
 
-// CheckCluster returns nil if the credentials of release exist, and list cells or the first of them. restore is nil unless one is requested.
+// CheckCluster returns nil if the credentials of release exist, and their cells agree with cells. restore is nil unless one is requested.
 func (api *API) CheckCluster(ctx context.Context, release string, cells []config.Cell, restore *Restore) error {
 	name := formatSecretName(release, pki.RoleLog)
 	secret, err := api.readSecret(ctx, name)
@@ -43,17 +43,23 @@ func (api *API) CheckCluster(ctx context.Context, release string, cells []config
 	if err != nil {
 		return fmt.Errorf("%s in the Secret %s: %w", config.TopologyFileName, name, err)
 	}
-	if err := checkCells(topology.Cells, cells); err != nil {
+	if err := checkCells(topology, cells); err != nil {
 		return err
 	}
 	return checkRestore(release, secret, restore)
 }
 
-func checkCells(existing, cells []config.Cell) error {
-	if len(cells) < len(existing) {
-		return fmt.Errorf("log.cells is %d, but the cluster has %d cells, and that cannot change except by adding some", len(cells), len(existing))
+func newFewerCellsError(listedCount, existingCount int) error {
+	return fmt.Errorf("log.cells is %d, but the cluster has %d cells, and that cannot change except by adding some", listedCount, existingCount)
+}
+
+// checkCells lets cells omit added ones, which checkCellsAreUnused then tests.
+func checkCells(topology config.Topology, cells []config.Cell) error {
+	existing := topology.Cells
+	if len(cells) < topology.CountOriginalCells() {
+		return newFewerCellsError(len(cells), len(existing))
 	}
-	for index, cell := range existing {
+	for index, cell := range existing[:min(len(existing), len(cells))] {
 		if !slices.Equal(cell.Members, cells[index].Members) {
 			return fmt.Errorf("the members of cell %d cannot change: the cluster has %v, and the values give %v", index, cell.Members, cells[index].Members)
 		}
@@ -120,7 +126,9 @@ func generateSecrets(release string, options provision.Options) ([]object, error
 	log, logErr := packDirectory(formatSecretName(release, pki.RoleLog), layout.GetRoleDirectory(pki.RoleLog))
 	admin, adminErr := packDirectory(release+"-admin", string(layout))
 	log.Data[firstChainFileName], err = proto.Marshal(chain)
-	secrets, err := []object{log, admin}, errors.Join(err, logErr, adminErr)
+	var stagesErr error
+	log.Data[stagesFileName], stagesErr = proto.Marshal(&pb.Chain{Stages: chain.GetStages()})
+	secrets, err := []object{log, admin}, errors.Join(err, stagesErr, logErr, adminErr)
 	for _, role := range pki.ListRoles() {
 		if role != pki.RoleLog {
 			secret, packErr := packDirectory(formatSecretName(release, role), layout.GetRoleDirectory(role))

@@ -189,13 +189,10 @@ func TestRecoveredHistoryReachesTheSecretOfEveryRole(t *testing.T) {
 func TestAddedCellIsBootstrappedOnceFromTheCurrentChain(t *testing.T) {
 	f := createFixture(t, &Restore{BackupID: "the added cell is in no backup"})
 	added := config.Cell{Partition: new(1), Members: []config.Member{{Name: "new-1", Address: "a:1"}, {Name: "new-2", Address: "b:1"}, {Name: "new-3", Address: "c:1"}}}
-	cells, fetchCount := slices.Concat(f.options.Cells, []config.Cell{added}), 0
+	cells := slices.Concat(f.options.Cells, []config.Cell{added})
 	prepareCells := func() {
 		require.NoError(t, f.CheckCluster(t.Context(), "docs", cells, nil))
-		require.NoError(t, f.PrepareCells(t.Context(), "docs", cells, func() (*pb.Chain, error) {
-			fetchCount++
-			return f.options.Chain, nil
-		}))
+		require.NoError(t, f.prepareCells(t.Context(), "docs", cells, f.options.Chain))
 	}
 	f.server.objects["configmaps/new-2-bootstrap"] = object{} // from an interrupted call
 	prepareCells()
@@ -213,5 +210,4 @@ func TestAddedCellIsBootstrappedOnceFromTheCurrentChain(t *testing.T) {
 		require.Equal(t, expected, isBootstrapped)
 		prepareCells()
 	}
-	require.Equal(t, 1, fetchCount)
 }

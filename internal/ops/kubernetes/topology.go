@@ -26,7 +26,7 @@ func (api *API) WriteTopology(ctx context.Context, release string, topology conf
 	if err != nil {
 		return err
 	}
-	// PrepareCells needs the log nodes' Secret to be last.
+	// prepareCells needs the log nodes' Secret to be last.
 	for _, role := range slices.Backward(pki.ListRoles()) {
 		if err := api.patchSecret(ctx, formatSecretName(release, role), map[string][]byte{config.TopologyFileName: content}); err != nil {
 			return err

@@ -114,7 +114,7 @@ spec:
     matchLabels: {{- index . 1 | nindent 6 }}
 {{- end }}
 
-{{/* A service account that may do what RULES allow. Takes ($ NAME RULES ANNOTATIONS). */}}
+{{/* A service account that may do what RULES allow. So may the one that USER_POD names instead. Takes ($ NAME RULES ANNOTATIONS USER_POD). */}}
 {{- define "vireo.serviceAccount" -}}
 {{- $name := index . 1 }}
 {{- $metadata := dict "name" $name "annotations" (index . 3) | toJson -}}
@@ -131,7 +131,10 @@ apiVersion: rbac.authorization.k8s.io/v1
 kind: RoleBinding
 metadata: {{ $metadata }}
 roleRef: {apiGroup: rbac.authorization.k8s.io, kind: Role, name: {{ $name }}}
-subjects: [{kind: ServiceAccount, name: {{ $name }}, namespace: {{ (index . 0).Release.Namespace | quote }}}]
+subjects:
+{{- range list $name (index . 4).serviceAccountName | compact | uniq }}
+  - {kind: ServiceAccount, name: {{ quote . }}, namespace: {{ (index $ 0).Release.Namespace | quote }}}
+{{- end }}
 {{- end }}
 
 {{/* The partition of a cell. The values of an earlier chart have only one. Takes ($ CELL). */}}

@@ -19,7 +19,7 @@ spec:
 ---
 {{- end }}
 {{- end }}
-{{ include "vireo.serviceAccount" (list $ $name (list (dict "apiGroups" (list "") "resources" (list "configmaps") "verbs" (list "get" "delete") "resourceNames" $permits)) dict) }}
+{{ include "vireo.serviceAccount" (list $ $name (list (dict "apiGroups" (list "") "resources" (list "configmaps") "verbs" (list "get" "delete") "resourceNames" $permits)) dict ($.Values.log.pod | default dict)) }}
 
 {{- range $cell := until (int .Values.log.cells) }}
 {{- $labels := printf "%s\nvireo/cell: \"%d\"" (include "vireo.labels" (list $ "log")) $cell }}
@@ -38,7 +38,7 @@ spec:
   selector:
     matchLabels: {{- $labels | nindent 6 }}
   template:
-    metadata: {{ include "vireo.podMetadata" (list $.Values.log $labels) }}
+    metadata: {{ include "vireo.podMetadata" (list $.Values.log (printf "%s\nvireo/template-hash: %q" $labels (include "vireo.logTemplateHash" $))) }}
     spec: {{- include "vireo.pod" (list $ $.Values.log.pod (include "vireo.logPod" (list $ $labels))) | nindent 6 }}
   volumeClaimTemplates:
     - metadata: {name: data}
@@ -50,6 +50,13 @@ spec:
         resources: {requests: {storage: {{ quote $.Values.log.storage.size }}}}
 ---
 {{ include "vireo.disruptionBudget" (list (printf "%s-%d" $name $cell) $labels 1 "IfHealthyBudget") }}
+{{- end }}
+
+{{/* Changes with the template of the log pods, so that the job "init" can tell which ones are outdated. Takes $. */}}
+{{- define "vireo.logTemplateHash" }}
+{{- $labels := include "vireo.labels" (list $ "log") }}
+{{- $pod := include "vireo.pod" (list $ .Values.log.pod (include "vireo.logPod" (list $ $labels))) }}
+{{- print (include "vireo.podMetadata" (list .Values.log $labels)) $pod | sha256sum | trunc 16 }}
 {{- end }}
 
 {{- define "vireo.logPod" }}

@@ -1,48 +1,6 @@
 {{- range $key, $overrides := .Values.workers }}
 {{- $worker := mergeOverwrite (deepCopy $.Values.workerDefaults) $overrides }}
-{{- $_ := set $worker "stage" ($worker.stage | default $key) }}
-{{- $_ := set $worker "memberNames" list }}
-{{- range $.Values.stages }}
-{{- if eq (.group | default "") $worker.stage }}
-{{- $_ := append $worker.memberNames .name | set $worker "memberNames" }}
-{{- end }}
-{{- end }}
-{{- range $name, $_ := $worker.members }}
-{{- if not (has $name $worker.memberNames) }}
-{{- fail (printf "workers.%s.members has %s, which is not a stage with group %s" $key $name $worker.stage) }}
-{{- end }}
-{{- end }}
-{{- /* A service is the handler of one stage. The members without a container of their own share that of the worker. */}}
-{{- $services := list }}
-{{- range $index, $name := $worker.memberNames | default (list "") }}
-{{- $own := get ($worker.members | default dict) $name | default dict }}
-{{- $service := merge (deepCopy $own) (omit $worker "members" "container" "version" | deepCopy) }}
-{{- /* The headers of the group may be the credential of another service. */}}
-{{- $origin := `^[^/]*//[^/?#]*` }}
-{{- $isOtherService := and $worker.handlerURL (or $own.container (ne (regexFind $origin $service.handlerURL) (regexFind $origin $worker.handlerURL))) }}
-{{- if $isOtherService }}
-{{- $_ := set $service "headers" $own.headers }}
-{{- end }}
-{{- $_ := set $service "name" $name }}
-{{- $_ := set $service "settings" dict }}
-{{- range $.Values.stages }}
-{{- if eq (toString .name) ($name | default $worker.stage | toString) }}
-{{- $_ := set $service "settings" . }}
-{{- end }}
-{{- end }}
-{{- $_ := set $service "path" (empty $own | ternary (printf "workers.%s" $key) (printf "workers.%s.members.%s" $key $name)) }}
-{{- $_ := set $service "container" ($own.container | default $worker.container | default dict) }}
-{{- $_ := set $service "containerName" (empty $own.container | ternary "stage" (printf "stage%d" $index)) }}
-{{- $_ := set $service "firstPort" (empty $own.container | ternary 0 (mul (add1 $index) $worker.slots) | add 8000) }}
-{{- $_ := set $service "version" ($own.version | default $worker.version) }}
-{{- if and $worker.members (not $service.handlerURL) }}
-{{- fail (printf "workers.%s has members, so stage %s needs a handlerURL" $key $name) }}
-{{- end }}
-{{- $_ := include "vireo.completeService" $service }}
-{{- $services = append $services $service }}
-{{- end }}
-{{- $_ := set $worker "services" $services }}
-{{- $_ := set $worker "version" (first $services).version }}
+{{- $_ := include "vireo.completeWorker" (list $ $key $worker) }}
 {{- $name := printf "%s-worker-%s" $.Release.Name $key }}
 {{- $labels := printf "%s\nvireo/worker: %q" (include "vireo.labels" (list $ "worker")) $key }}
 ---
@@ -101,6 +59,69 @@ spec:
     # The metric holds its peak for 30 s, but starts again with each leader.
     scaleDown: {stabilizationWindowSeconds: 60}
 {{- end }}
+{{- end }}
+
+{{/* The flags that name the stages and versions of all workers, as a JSON list. Takes $. */}}
+{{- define "vireo.workerFlags" }}
+{{- $flags := list }}
+{{- range $key, $overrides := .Values.workers }}
+{{- $worker := mergeOverwrite (deepCopy $.Values.workerDefaults) $overrides }}
+{{- $_ := include "vireo.completeWorker" (list $ $key $worker) }}
+{{- range $worker.services }}
+{{- $flags = printf "--worker=%s=%s" (.name | default $worker.stage) .version | append $flags }}
+{{- end }}
+{{- end }}
+{{- toJson $flags }}
+{{- end }}
+
+{{/* Checks an entry of workers, and sets its stage, memberNames, services and version. Takes ($ KEY WORKER). */}}
+{{- define "vireo.completeWorker" }}
+{{- $key := index . 1 }}
+{{- $worker := index . 2 }}
+{{- $ := index . 0 }}
+{{- $_ := set $worker "stage" ($worker.stage | default $key) }}
+{{- $_ := set $worker "memberNames" list }}
+{{- range $.Values.stages }}
+{{- if eq (.group | default "") $worker.stage }}
+{{- $_ := append $worker.memberNames .name | set $worker "memberNames" }}
+{{- end }}
+{{- end }}
+{{- range $name, $_ := $worker.members }}
+{{- if not (has $name $worker.memberNames) }}
+{{- fail (printf "workers.%s.members has %s, which is not a stage with group %s" $key $name $worker.stage) }}
+{{- end }}
+{{- end }}
+{{- /* A service is the handler of one stage. The members without a container of their own share that of the worker. */}}
+{{- $services := list }}
+{{- range $index, $name := $worker.memberNames | default (list "") }}
+{{- $own := get ($worker.members | default dict) $name | default dict }}
+{{- $service := merge (deepCopy $own) (omit $worker "members" "container" "version" | deepCopy) }}
+{{- /* The headers of the group may be the credential of another service. */}}
+{{- $origin := `^[^/]*//[^/?#]*` }}
+{{- $isOtherService := and $worker.handlerURL (or $own.container (ne (regexFind $origin $service.handlerURL) (regexFind $origin $worker.handlerURL))) }}
+{{- if $isOtherService }}
+{{- $_ := set $service "headers" $own.headers }}
+{{- end }}
+{{- $_ := set $service "name" $name }}
+{{- $_ := set $service "settings" dict }}
+{{- range $.Values.stages }}
+{{- if eq (toString .name) ($name | default $worker.stage | toString) }}
+{{- $_ := set $service "settings" . }}
+{{- end }}
+{{- end }}
+{{- $_ := set $service "path" (empty $own | ternary (printf "workers.%s" $key) (printf "workers.%s.members.%s" $key $name)) }}
+{{- $_ := set $service "container" ($own.container | default $worker.container | default dict) }}
+{{- $_ := set $service "containerName" (empty $own.container | ternary "stage" (printf "stage%d" $index)) }}
+{{- $_ := set $service "firstPort" (empty $own.container | ternary 0 (mul (add1 $index) $worker.slots) | add 8000) }}
+{{- $_ := set $service "version" ($own.version | default $worker.version) }}
+{{- if and $worker.members (not $service.handlerURL) }}
+{{- fail (printf "workers.%s has members, so stage %s needs a handlerURL" $key $name) }}
+{{- end }}
+{{- $_ := include "vireo.completeService" $service }}
+{{- $services = append $services $service }}
+{{- end }}
+{{- $_ := set $worker "services" $services }}
+{{- $_ := set $worker "version" (first $services).version }}
 {{- end }}
 
 {{/* Checks a service, and sets its version, ports, sharedService and usesToken. */}}
