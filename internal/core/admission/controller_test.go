@@ -170,8 +170,8 @@ func TestByteBudgetCountsOutputsBeforeTheyExist(t *testing.T) {
 func TestReservationsMustFitTheFleet(t *testing.T) {
 	c := newTestCell(newTestChain(100), testWorkers)
 	c.run(time.Second, []float64{100})
-	require.NoError(t, c.controller.CheckReservations(newTestChain(100, 800)))
-	require.ErrorContains(t, c.controller.CheckReservations(newTestChain(100, 1000)), "add workers or lower reserved_rate")
+	require.NoError(t, c.controller.CheckReservations(newTestChain(100, 800), listTestWorkers))
+	require.ErrorContains(t, c.controller.CheckReservations(newTestChain(100, 1000), listTestWorkers), "add workers or lower reserved_rate")
 }
 
 func TestBacklogRefusesOnlyTheRoutesThroughItsStage(t *testing.T) {

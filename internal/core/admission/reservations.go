@@ -1,6 +1,7 @@
 package admission
 
 import (
+	"cmp"
 	"fmt"
 	"math"
 	"slices"
@@ -90,11 +91,12 @@ func (c *Controller) GetReservationShortfall(stage int) float64 { return c.queue
 
 // CheckReservations returns an error if next raises the reserved work above
 // what the present fleet can serve. It accepts any chain while the model is cold.
-func (c *Controller) CheckReservations(next *pb.Chain) error {
+// divideSlots returns the workers that each stage would have with the given work, since slots move between the stages of a machine.
+func (c *Controller) CheckReservations(next *pb.Chain, divideSlots func(stageWork []float64) []float64) error {
 	if !slices.ContainsFunc(route.ListStreamRoutes(c.chain), c.model.IsWarmOn) || len(next.Stages) != len(c.queues) {
 		return nil
 	}
-	if needed := c.computeReservedShare(next); needed > 1 && needed > c.computeReservedShare(c.chain)*(1+1e-9) {
+	if needed := c.computeReservedShare(next, divideSlots); needed > 1 && needed > c.computeReservedShare(c.chain, divideSlots)*(1+1e-9) {
 		return fmt.Errorf("the reserved rates need %.0f%% of the fleet's capacity; add workers or lower reserved_rate", math.Ceil(100*needed))
 	}
 	return nil
@@ -102,7 +104,7 @@ func (c *Controller) CheckReservations(next *pb.Chain) error {
 
 // computeReservedShare returns the utilization that the reservations of chain cause at the busiest
 // stage. A stream that has sent nothing on its route is assumed to send mean documents.
-func (c *Controller) computeReservedShare(chain *pb.Chain) (share float64) {
+func (c *Controller) computeReservedShare(chain *pb.Chain, divideSlots func(stageWork []float64) []float64) (share float64) {
 	capacity := newCapacityModel(chain, nil)
 	capacity.update(c.model, c.fixedTime, c.queues)
 	var stageWork [pb.MaxStageIDCount]float64
@@ -120,8 +122,8 @@ func (c *Controller) computeReservedShare(chain *pb.Chain) (share float64) {
 			stageWork[stage] += stream.ReservedRate * work
 		}
 	}
-	for stage := range c.queues {
-		if workers := c.queues[stage].workers; workers > 0 {
+	for stage, workers := range divideSlots(stageWork[:len(c.queues)]) {
+		if workers = cmp.Or(workers, c.queues[stage].workers); workers > 0 {
 			share = max(share, stageWork[stage]*c.getKeyShare()/workers)
 		}
 	}

@@ -48,8 +48,10 @@ func TestReservationIsCheckedAgainstThePresentCosts(t *testing.T) {
 	c := newTestCell(newTestChain(50), testWorkers)
 	c.state.Model = trainScaledModel(10)
 	c.run(10*time.Second, []float64{50})
-	require.Error(t, c.controller.CheckReservations(newTestChain(500)))
+	require.Error(t, c.controller.CheckReservations(newTestChain(500), listTestWorkers))
 	c.state.Model = trainModel()
 	c.run(3*time.Second, []float64{50})
-	require.NoError(t, c.controller.CheckReservations(newTestChain(500)))
+	require.NoError(t, c.controller.CheckReservations(newTestChain(500), listTestWorkers))
 }
+
+func listTestWorkers([]float64) []float64 { return []float64{testWorkers} }

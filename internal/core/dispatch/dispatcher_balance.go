@@ -7,6 +7,7 @@ import (
 	"time"
 
 	pb "example.com/vireo/api/vireov1"
+	"example.com/vireo/internal/core/route"
 	"example.com/vireo/internal/core/scheduler"
 	"example.com/vireo/internal/protocol/wire"
 )
@@ -184,15 +185,18 @@ func (d *Dispatcher) sendClaims(now time.Duration, stage *hostedStage, exemptAdd
 			count--
 		}
 	}
-	claimIndex := &stage.claimIndex
+	claimIndex, protected := &stage.claimIndex, route.Set(0)
 	if takesAny && stage.pool.sharingStages != 0 {
 		claimIndex = &stage.sharedClaimIndex
+		if stage.hasRunningBatch() { // slots that are leaving still run its batches
+			protected = d.listProtectedStages(now, stage)
+		}
 	}
 	for remaining := len(slots); remaining > 0 && count > 0; remaining-- {
 		*claimIndex = (*claimIndex + 1) % len(slots)
 		slot := slots[*claimIndex]
 		isAllowed := slot.pool == stage.pool || takesAny && (stage.joinedCount == 0 || slot.worker.getVersion(stage.pool) != limitedVersion)
-		if isAllowed && slot.isClaimable(now, stage.pool) && d.servesPartition(slot.worker) {
+		if isAllowed && !protected.Contains(slot.pool.index) && slot.isClaimable(now, stage.pool) && d.servesPartition(slot.worker) {
 			slot.claimableAt = now + slot.computeMoveInterval()
 			if slot.pool != stage.pool {
 				slot.reclaimableAt, stage.unservedAt = slot.claimableAt, slot.claimableAt-sharedClaimDelay

@@ -88,3 +88,25 @@ func TestCanaryRunsNoRequestOfAStreamThatTheHostDoesNotKnow(t *testing.T) {
 	d.receiveRequestOfStream(1)
 	require.Empty(t, d.batches)
 }
+
+func TestSurplusCanarySlotsAreNoCapacityOfTheirStage(t *testing.T) {
+	for secondVersion, movesCanary := range map[string]bool{"new": false, "other": true} {
+		chain := newTestChain(pb.EffectMode_EFFECT_MODE_NONE, pb.EffectMode_EFFECT_MODE_NONE)
+		chain.Stages[0].Canary, chain.Stages[1].Canary = &pb.Canary{Version: "new", Share: 0.25}, &pb.Canary{Version: "new", Share: 0.25}
+		var hellos []*wire.WorkerHello
+		for index := range 12 {
+			stages := []*wire.HostedStage{{Name: "a", Version: "new"}, {Name: "b", Version: secondVersion}}
+			if index < 3 {
+				stages[0].Version, stages[1].Version = "old", "old"
+			}
+			hellos = append(hellos, &wire.WorkerHello{Stages: stages, Incarnation: uint64(index)})
+		}
+		d := startIdleDispatcher(t, chain, hellos...)
+		stage := d.pools[0].stage
+		require.EqualValues(t, 4, stage.describeLoad(d.now).AssignedWorkers, "three stable slots, and one of nine of the canary")
+
+		d.pools[1].slots[3].pool = d.pools[1] // the second stage has the one slot that its own canary is due
+		spare := d.findSharedWorker(d.now, stage, &stageDemand{pool: d.pools[1], needed: 2, slots: 2, address: "x"}, false)
+		require.Equal(t, movesCanary, spare != nil && spare.IsCanary(), secondVersion)
+	}
+}

@@ -13,6 +13,7 @@ import (
 // This file moves the slots of workers with several stages between those stages. A stage's pressure is the slots
 // that it needs over those that it has, at all its shards. Each shard gives the slots that it will have free first to
 // any stage with a higher pressure that their worker hosts. That evens out the pressure as far as the workers' sets of stages allow.
+// Reservations go before the pressures; see dispatcher_reserved_slots.go.
 
 const (
 	// shareInterval spaces a shard's comparisons, unless another stage is starved.
@@ -35,7 +36,8 @@ type stageDemand struct {
 	pool                     *workerPool
 	needed, continued, slots float64
 	// impaired is the part of slots that impaired links waste.
-	impaired  float64
+	impaired float64
+	reservedDemand
 	isStarved bool
 	// address is that of the shard that most needs a slot, and urgency its need for each one.
 	address string
@@ -48,6 +50,7 @@ func (s *stageDemand) addLoad(address string, load *wire.ShardLoad) {
 	s.slots = max(s.slots, float64(load.AssignedWorkers))
 	s.impaired += float64(load.ImpairedWorkers)
 	s.isStarved = s.isStarved || load.IsStarved
+	s.addReservedLoad(load)
 	urgency := float64(load.NeededWorkers) / (float64(load.Workers+1) - float64(load.ImpairedWorkers))
 	if load.IsStarved {
 		urgency = math.Inf(1)
@@ -62,16 +65,32 @@ func (s *stageDemand) computePressure(slotChange float64) float64 {
 	if s.needed == 0 {
 		return 0
 	}
-	pressure := (s.needed + poolingAllowance*math.Sqrt(s.needed)) / max(s.slots-s.impaired+slotChange, 0.5)
+	pressure := s.computeNeedPerSlot(s.needed, slotChange)
 	if limit := max(pressure*s.continued/s.needed, 1); pressure > limit {
 		return limit + backlogWeight*math.Log(pressure/limit)
 	}
 	return pressure
 }
 
+func (s *stageDemand) computeNeedPerSlot(needed, slotChange float64) float64 {
+	return (needed + poolingAllowance*math.Sqrt(needed)) / max(s.slots-s.impaired+slotChange, 0.5)
+}
+
+// countUsableSlots leaves out the slots of a canary that its selection cannot occupy.
+func (s *hostedStage) countUsableSlots() int {
+	slotCount := s.countAssignedSlots()
+	if !s.scheduler.HasCanary() {
+		return slotCount
+	}
+	canaryCount := s.pool.countSlotsOfVersion(s.scheduler.Chain().Stages[s.pool.index].Canary.Version)
+	return slotCount - s.scheduler.CountUnusedCanaryWorkers(slotCount, min(canaryCount, slotCount))
+}
+
 // describeSharing completes the load of a stage that shares slots with others.
 func (s *hostedStage) describeSharing(now time.Duration, load *wire.ShardLoad) {
-	load.AssignedWorkers, load.IsStarved = uint32(s.countAssignedSlots()), s.scheduler.LacksWorker()
+	load.AssignedWorkers, load.IsStarved = uint32(s.countUsableSlots()), s.scheduler.LacksWorker()
+	load.ReservedNeed, load.ReservedDeadlineUs = float32(s.scheduler.EstimateReservedNeed()), s.scheduler.GetReservedDeadline().Microseconds()
+	load.BlockedDeadlineUs = s.scheduler.EstimateBlockedDeadline(now).Microseconds()
 	load.SharedNeed, load.ContinuedShare = float32(s.scheduler.EstimateSharedNeed(now)), float32(s.scheduler.GetContinuedShare())
 }
 
@@ -86,6 +105,15 @@ func (d *Dispatcher) sumDemand(now time.Duration, pool *workerPool) *stageDemand
 		}
 	}
 	return demand
+}
+
+// listDemands returns the demand of pool, and then those of the stages that share its slots.
+func (d *Dispatcher) listDemands(now time.Duration, pool *workerPool) []*stageDemand {
+	demands := []*stageDemand{d.sumDemand(now, pool)}
+	for index := range pool.sharingStages.All() {
+		demands = append(demands, d.sumDemand(now, d.pools[index]))
+	}
+	return demands
 }
 
 // shareSlots exchanges loads with the stages that share slots with stage, and gives them those that they need more.
@@ -104,11 +132,11 @@ func (d *Dispatcher) shareSlots(now time.Duration, stage *hostedStage) (wakeAt t
 	if stage.items.Len() > 0 {
 		d.pingSharingStages(pool, false)
 	}
-	source := d.sumDemand(now, pool)
-	source.slots = float64(stage.countAssignedSlots())
-	for index := range pool.sharingStages.All() {
-		if target := d.pools[index]; now >= target.settledAt {
-			d.giveSlots(now, stage, source, d.sumDemand(now, target))
+	demands := d.listDemands(now, pool)
+	demands[0].slots = float64(stage.countUsableSlots())
+	for _, target := range demands[1:] {
+		if now >= target.pool.settledAt {
+			d.giveSlots(now, stage, demands, target)
 		}
 	}
 	return Never
@@ -150,20 +178,19 @@ func (d *Dispatcher) pingSharingStages(pool *workerPool, isUrgent bool) {
 }
 
 // giveSlots moves the part of the difference between two stages that falls to the shard stage.
-func (d *Dispatcher) giveSlots(now time.Duration, stage *hostedStage, source, target *stageDemand) {
+// demands is the result of listDemands for it.
+func (d *Dispatcher) giveSlots(now time.Duration, stage *hostedStage, demands []*stageDemand, target *stageDemand) {
 	if target.address == "" {
 		return
 	}
+	source := demands[0]
 	// Each slot of this shard stands for so many of its stage, since the other shards give theirs too.
 	weight := max(source.slots/float64(stage.joinedCount), 1)
 	for moved := 0.0; ; moved += weight {
-		isDue := target.isStarved && target.slots+moved == 0
-		if pressure := target.computePressure(moved + 0.5); !isDue && pressure >= minPressure {
-			isDue = isHigherPressure(pressure, source.computePressure(-moved-0.5))
-		}
+		isDue := isMoveDue(demands, source, target, moved)
 		spare := d.findSharedWorker(now, stage, target, isDue)
 		if spare == nil {
-			source.slots -= moved
+			source.slots, source.joined = source.slots-moved, source.joined-moved
 			if isDue && moved == 0 {
 				stage.shareAt = now // so that it gets the next slot to finish
 			}
@@ -181,6 +208,23 @@ func (d *Dispatcher) giveSlots(now time.Duration, stage *hostedStage, source, ta
 	}
 }
 
+// isMoveDue reports whether source gives target a further slot, after moved ones.
+func isMoveDue(demands []*stageDemand, source, target *stageDemand, moved float64) bool {
+	switch {
+	case target.isStarved && target.slots+moved == 0:
+		return true
+	case target.blocks(source) && countSpareUnblockedSlots(demands, target)-moved < 1:
+		return false
+	case source.blocks(target) && countSpareUnblockedSlots(demands, source)+moved < 0 && source.slots-moved > 1:
+		return true
+	}
+	if isTargetShort := target.lacksReservedSlots(moved); isTargetShort != source.lacksReservedSlots(-moved-1) {
+		return isTargetShort
+	}
+	pressure := target.computePressure(moved + 0.5)
+	return pressure >= minPressure && isHigherPressure(pressure, source.computePressure(-moved-0.5))
+}
+
 // isHigherPressure applies the margin to the pressures as they were before backlogWeight.
 func isHigherPressure(pressure, other float64) bool {
 	if other > 1 {
@@ -191,9 +235,12 @@ func isHigherPressure(pressure, other float64) bool {
 
 // findSharedWorker returns the slot of stage to give to target next, or nil. The slots of a canary can run only its
 // selection, so a stage gets its share of those whatever the pressures, and no more. The others move if isDue is set.
+// A surplus slot of this stage's canary is idle here, so it goes to any stage with work that has no such limit.
 func (d *Dispatcher) findSharedWorker(now time.Duration, stage *hostedStage, target *stageDemand, isDue bool) *scheduler.Worker {
 	needsCanary := d.countMissingCanarySlots(target.pool, target.slots) > 0 && stage.joinedCount > 1
-	if !isDue && !needsCanary {
+	takesCanary := d.countMissingCanarySlots(stage.pool, float64(stage.pool.assignedCount)) < 0 && d.findLimitedVersion(stage.pool) != noVersion &&
+		target.computePressure(0.5) >= minPressure
+	if !isDue && !needsCanary && !takesCanary {
 		return nil
 	}
 	limitedVersion, keepsCanary := d.findLimitedVersion(target.pool), d.countMissingCanarySlots(stage.pool, float64(stage.pool.assignedCount)) >= 0
@@ -209,7 +256,7 @@ func (d *Dispatcher) findSharedWorker(now time.Duration, stage *hostedStage, tar
 		if version == limitedVersion {
 			return needsCanary
 		}
-		return isDue
+		return isDue || takesCanary && worker.IsCanary()
 	})
 }
 
@@ -233,13 +280,17 @@ func (d *Dispatcher) countMissingCanarySlots(pool *workerPool, slotCount float64
 	if scheduler.SelectsEveryRequest(canary) {
 		return -1
 	}
-	missingCount := max(int(math.Ceil(canary.Share*slotCount)), 1)
-	for _, slot := range pool.slots {
-		if slot.pool == pool && slot.worker.getVersion(pool) == canary.Version {
-			missingCount--
+	return max(int(math.Ceil(canary.Share*slotCount)), 1) - pool.countSlotsOfVersion(canary.Version)
+}
+
+// countSlotsOfVersion counts only the slots that are assigned to p.
+func (p *workerPool) countSlotsOfVersion(version string) (count int) {
+	for _, slot := range p.slots {
+		if slot.pool == p && slot.worker.getVersion(p) == version {
+			count++
 		}
 	}
-	return missingCount
+	return count
 }
 
 // setSlotPool follows a slot that serves, or will join, the stage of pool.

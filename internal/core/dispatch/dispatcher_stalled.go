@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"example.com/vireo/internal/core/route"
 	"example.com/vireo/internal/protocol/wire"
 )
 
@@ -30,12 +31,19 @@ func (d *Dispatcher) claimIdleSlot(now time.Duration, stage *hostedStage) (wakeA
 		return stage.idleClaimAt
 	}
 	stage.idleClaimAt = now + max(sharedClaimDelay, settleRoundTrips*stage.workerRoundTrip)
-	worker := d.selectClaimedWorker(now, stage)
+	var protected route.Set
+	if stage.hasRunningBatch() {
+		protected = d.listProtectedStages(now, stage)
+	}
+	isClaimable := func(slot *workerSlot) bool {
+		return slot.isClaimable(now, stage.pool) && !protected.Contains(slot.pool.index)
+	}
+	worker := d.selectClaimedWorker(now, stage, isClaimable)
 	if worker == nil {
 		return stage.idleClaimAt
 	}
 	worker.idleClaimAt = now + moveInterval
-	slots := slices.DeleteFunc(slices.Clone(worker.slots), func(slot *workerSlot) bool { return !slot.isClaimable(now, stage.pool) })
+	slots := slices.DeleteFunc(slices.Clone(worker.slots), func(slot *workerSlot) bool { return !isClaimable(slot) })
 	slices.SortStableFunc(slots, func(a, b *workerSlot) int { return cmp.Compare(b.pool.assignedCount, a.pool.assignedCount) })
 	claim := &wire.Claim{Stage: worker.findStageIndex(stage.pool)}
 	for _, slot := range slots {
@@ -46,11 +54,11 @@ func (d *Dispatcher) claimIdleSlot(now time.Duration, stage *hostedStage) (wakeA
 }
 
 // selectClaimedWorker takes the workers in turn, first those with the fewest failing slots at stage. It returns nil if none is due.
-func (d *Dispatcher) selectClaimedWorker(now time.Duration, stage *hostedStage) (selected *workerLink) {
+func (d *Dispatcher) selectClaimedWorker(now time.Duration, stage *hostedStage, isClaimable func(*workerSlot) bool) (selected *workerLink) {
 	pool, selectedCount := stage.pool, 0
 	for _, worker := range pool.links {
 		if now < worker.idleClaimAt || worker.isSilent || worker.getVersion(pool) == d.findLimitedVersion(pool) ||
-			!d.servesPartition(worker) || !slices.ContainsFunc(worker.slots, func(slot *workerSlot) bool { return slot.isClaimable(now, pool) }) {
+			!d.servesPartition(worker) || !slices.ContainsFunc(worker.slots, isClaimable) {
 			continue
 		}
 		failingCount, hasIdleSlot := worker.describeJoinedSlots(now, stage)

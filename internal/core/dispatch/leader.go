@@ -178,7 +178,7 @@ func (l *Leader) UpdateChain(chain *pb.Chain) {
 
 // CheckReservations returns an error if the fleet cannot honour the reservations of chain.
 func (l *Leader) CheckReservations(chain *pb.Chain) error {
-	return l.admission.CheckReservations(chain)
+	return l.admission.CheckReservations(chain, l.planner.ComputeCapacities)
 }
 
 // GrantCredit answers a gateway's demand. The caller sets the fields of state that

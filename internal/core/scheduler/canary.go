@@ -213,20 +213,25 @@ func (s *Stage) reassignIsolated(now time.Duration, source *failureAccount) {
 // countUnusedWorkers returns how many usable workers of the canary its selection leaves without work when the
 // stable workers are saturated. They are no capacity. Beside 3 stable workers, a share of 0.25 uses 1.
 func (c *canary) countUnusedWorkers() int {
-	stage, share := c.pool.stage, c.config.Share
+	return c.pool.stage.CountUnusedCanaryWorkers(c.pool.stage.usableWorkers, c.countUsableWorkers())
+}
+
+// CountUnusedCanaryWorkers is canary.countUnusedWorkers for workerCount workers, of which canaryCount are of the canary. It requires HasCanary.
+func (s *Stage) CountUnusedCanaryWorkers(workerCount, canaryCount int) int {
+	c := s.canary
+	share := c.config.Share
 	if SelectsEveryRequest(c.config) {
 		return 0
 	}
 	if c.isListed != nil {
 		selectedWork, totalWork := 0.0, 1.0 // which keeps the quotient below 1
-		for stream, work := range stage.streamWork.sums {
+		for stream, work := range s.streamWork.sums {
 			selectedWork += c.getShare(stream) * work
 			totalWork += work
 		}
 		share = selectedWork / totalWork
 	}
-	workerCount := c.countUsableWorkers()
-	return workerCount - int(min(float64(stage.usableWorkers-workerCount)*share/(1-share), float64(workerCount)))
+	return canaryCount - int(min(float64(max(workerCount-canaryCount, 0))*share/(1-share), float64(canaryCount)))
 }
 
 func (c *canary) countUsableWorkers() (count int) {

@@ -14,7 +14,7 @@ import (
 )
 
 // encodingVersion must change with any record of a Summary or a Plan. Neither is stored.
-const encodingVersion = 9
+const encodingVersion = 10
 
 // typicalStageBytes is enough for one stage in a Summary or a Plan, unless its type names are long.
 const typicalStageBytes = 2048

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"example.com/vireo/internal/core/autoscale"
+	"example.com/vireo/internal/core/quota"
 )
 
 const (
@@ -97,8 +98,8 @@ type Measurements struct {
 	MeanOverrun time.Duration
 	// EntryDelay is the mean time from the previous stage's predicted result to Enqueue.
 	EntryDelay time.Duration
-	// Demand is the rate of work, in workers.
-	Demand float64
+	// Demand is the rate of work, in workers. ReservedDemand is that of the requests before quota.TierSurplus, over a longer time.
+	Demand, ReservedDemand float64
 	// Utilization is the share of time that the workers ran batches.
 	Utilization float64
 	// PlatformLoad is the argument of SetPlatformLoad.
@@ -127,6 +128,9 @@ type stageMeters struct {
 	classes                  [classCount]classActivity
 	// uncountedWork is the work of totals that other stages' workers run, less the work that this stage's run for later ones.
 	uncountedWork time.Duration
+	// reservedWork is that of the recent requests before quota.TierSurplus, with the later stages of the span, and reservedOwnWork
+	// leaves those out. Both decay with trafficTimeConstant.
+	reservedWork, reservedOwnWork float64
 	// continuedShare is the recent mean of Request.HasPassedStage.
 	continuedShare float64
 	// sizeSum covers the documents of totals.Requests.
@@ -184,7 +188,11 @@ func (s *Stage) measureArrival(now time.Duration, request *Request) {
 
 	routeTime := max(request.History.TotalTime, 0) * time.Duration(1+request.laterCount)
 	leastNeed := computeNeed(request.cost, routeTime/time.Duration(fullLoadItemTimeDivisor*s.GetRoute(request.Stream).Len()), s.maxBatch)
-	s.streamWork.add(request.Stream, request.cost+scaleDuration(s.plan.batchCost-request.unusedSetup, leastNeed))
+	leastWork := request.cost + scaleDuration(s.plan.batchCost-request.unusedSetup, leastNeed)
+	s.streamWork.add(request.Stream, leastWork)
+	if request.Tier != quota.TierSurplus {
+		s.reservedWork += float64(leastWork)
+	}
 }
 
 // measureWork counts a request with its item cost and its share of a setup at this stage alone.
@@ -200,6 +208,9 @@ func (s *Stage) measureWork(now time.Duration, request *Request, cost, setupWork
 	s.totals.InputBytes += uint64(request.Bytes)
 	s.totals.ItemWork += cost
 	s.totals.SetupWork += setupWork
+	if request.Tier != quota.TierSurplus {
+		s.reservedOwnWork += float64(cost + setupWork)
+	}
 	if request.looseDeadline != 0 {
 		s.totals.LooseWork[autoscale.FindClass(request.looseDeadline)] += cost + setupWork
 	}
@@ -268,6 +279,7 @@ func (s *Stage) updateRates(now time.Duration) {
 	kept := smooth(1, 0, elapsed, trafficTimeConstant)
 	s.workSum, s.deadlineWorkSum = kept*s.workSum, kept*s.deadlineWorkSum
 	s.streamWork.decay(kept, elapsed)
+	s.reservedWork, s.reservedOwnWork = kept*s.reservedWork, kept*s.reservedOwnWork
 	for index := range s.classes {
 		s.classes[index].reservedWork *= kept
 	}
@@ -285,7 +297,7 @@ func (s *Stage) takeMeasurements() Measurements {
 		MeanItemCost: s.meanItemCost.value(), MeanDeadline: time.Duration(s.deadlineWorkSum / max(s.workSum, 1)),
 		MedianLatency: s.medianLatency.value(), MeanOverrun: s.overrun.value(),
 		MeanLatency: s.dispatchLatency.value(), LatencyDeviation: s.dispatchLatency.deviation(), EntryDelay: s.entryDelay.value(),
-		Demand: s.demand, Utilization: s.utilization, PlatformLoad: s.platformLoad,
+		Demand: s.demand, ReservedDemand: s.reservedOwnWork / float64(trafficTimeConstant), Utilization: s.utilization, PlatformLoad: s.platformLoad,
 		UrgentClass: noClass, UrgentWait: s.urgentWait.value(), UrgentBatchRate: s.urgentBatchRate, UrgentVariance: s.urgentVariance,
 		Delays: s.delays.weights.pack(),
 	}

@@ -129,6 +129,7 @@ func (m *Measurements) add(other *Measurements) {
 		return
 	}
 	m.Demand += other.Demand
+	m.ReservedDemand += other.ReservedDemand
 	m.UrgentBatchRate += other.UrgentBatchRate
 	share := other.Demand / m.Demand
 	blend := func(mean *time.Duration, sample time.Duration) { *mean += scaleDuration(sample-*mean, share) }

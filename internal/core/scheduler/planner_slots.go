@@ -5,6 +5,8 @@ import (
 	"slices"
 	"time"
 
+	"gonum.org/v1/gonum/floats"
+
 	pb "example.com/vireo/api/vireov1"
 	"example.com/vireo/internal/core/route"
 )
@@ -127,12 +129,27 @@ func (p *Planner) divideSlots() {
 	if len(p.slotGroups) == 0 {
 		return
 	}
-	ownCounts, slotCount := make([]float64, len(p.stages)), float64(p.countSlotsWith(0))
-	for index, stage := range p.stages {
-		ownCounts[index] = float64(max(stage.linkedCount-p.countSlotsWith(1<<index), 0))
-		slotCount += ownCounts[index]
+	slotCount := float64(p.countSlotsWith(0)) + floats.Sum(p.listOwnCounts())
+	for index, capacity := range p.ComputeCapacities(p.computeWeights(slotCount)) {
+		if stage := p.stages[index]; stage.workerCount > 0 {
+			stage.capacity, stage.slotFraction = capacity, capacity/float64(stage.workerCount)
+		}
 	}
-	weights, counts := p.computeWeights(slotCount), slices.Clone(ownCounts)
+}
+
+// listOwnCounts returns the slots of each stage that host no other.
+func (p *Planner) listOwnCounts() []float64 {
+	counts := make([]float64, len(p.stages))
+	for index, stage := range p.stages {
+		counts[index] = float64(max(stage.linkedCount-p.countSlotsWith(1<<index), 0))
+	}
+	return counts
+}
+
+// ComputeCapacities returns the workers of each stage if the shared slots follow weights, which has an element for each stage.
+func (p *Planner) ComputeCapacities(weights []float64) []float64 {
+	ownCounts := p.listOwnCounts()
+	counts := slices.Clone(ownCounts)
 	shares := make([][]float64, len(p.slotGroups))
 	for round := range divisionRounds {
 		previous := counts
@@ -156,10 +173,12 @@ func (p *Planner) divideSlots() {
 	}
 	for index, stage := range p.stages {
 		if p.countSlotsWith(1<<index) > 0 && stage.workerCount > 0 {
-			stage.capacity = counts[index] * p.computeUsableShare(index)
-			stage.slotFraction = stage.capacity / float64(stage.workerCount)
+			counts[index] *= p.computeUsableShare(index)
+		} else {
+			counts[index] = float64(stage.workerCount)
 		}
 	}
+	return counts
 }
 
 // computeWeights gives each stage its present work, and room to grow within its reservations. The rest of slotCount goes where
@@ -180,7 +199,23 @@ func (p *Planner) computeWeights(slotCount float64) []float64 {
 		priorShare := evenSpareShare/float64(len(p.stages)) + (1-evenSpareShare)*reservedShare
 		weights[index] += max(spareCount, minSpareShare*slotCount) * (priorShare*priorWork + stage.meanBacklog) / (priorWork + backlogSum)
 	}
+	p.raiseToReservedNeeds(weights, slotCount)
 	return weights
+}
+
+// raiseToReservedNeeds gives each stage the slots that the shards keep for its reserved requests, unless those need all of
+// slotCount. It takes them from the weights beyond those needs. The square root allows for the longer queues of a small pool.
+func (p *Planner) raiseToReservedNeeds(weights []float64, slotCount float64) {
+	needs, excesses, isShort := make([]float64, len(weights)), make([]float64, len(weights)), false
+	scale := slotCount / max(floats.Sum(weights), minSlope)
+	for index, stage := range p.stages {
+		needs[index] = stage.measured.ReservedDemand + math.Sqrt(stage.measured.ReservedDemand)
+		excesses[index] = max(scale*weights[index]-needs[index], 0)
+		isShort = isShort || scale*weights[index] < needs[index]
+	}
+	if remaining := slotCount - floats.Sum(needs); isShort && remaining > 0 {
+		floats.AddScaledTo(weights, needs, remaining/max(floats.Sum(excesses), minSlope), excesses)
+	}
 }
 
 // computeUsableShare returns the part of the slots of the stage at index that is not stuck or slow, at whichever stage.

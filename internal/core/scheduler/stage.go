@@ -65,6 +65,8 @@ type Stage struct {
 	stageMeters
 	arrivals     workRate
 	platformLoad float64
+	// reservedDeadline is the result of GetReservedDeadline.
+	reservedDeadline time.Duration
 
 	// pending collects decisions between calls of Schedule; the two are swapped.
 	pending, returned *Decisions
@@ -121,6 +123,7 @@ func (s *Stage) UpdateChain(chain *pb.Chain) {
 	s.updateBatchCost()
 	s.updateCanary()
 	s.updateTightestDeadline()
+	s.updateReservedDeadline()
 }
 
 // Chain returns the argument of the last UpdateChain.

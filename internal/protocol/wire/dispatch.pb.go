@@ -938,16 +938,22 @@ type ShardLoad struct {
 	CanaryWorkers uint32 `protobuf:"varint,12,opt,name=canary_workers,json=canaryWorkers,proto3" json:"canary_workers,omitempty"`
 	// The part of workers that does no work because of impaired links.
 	ImpairedWorkers float32 `protobuf:"fixed32,13,opt,name=impaired_workers,json=impairedWorkers,proto3" json:"impaired_workers,omitempty"`
-	// The next four are set only if some of the stage's workers host other stages too.
+	// The remaining fields are set only if some of the stage's workers host other stages too.
 	// The slots that serve the stage at any shard, or are on their way to one.
 	AssignedWorkers uint32 `protobuf:"varint,20,opt,name=assigned_workers,json=assignedWorkers,proto3" json:"assigned_workers,omitempty"`
 	// The slots that the shard needs, for comparison with other stages, and the part of that for requests that have passed an earlier stage.
 	SharedNeed     float32 `protobuf:"fixed32,23,opt,name=shared_need,json=sharedNeed,proto3" json:"shared_need,omitempty"`
 	ContinuedShare float32 `protobuf:"fixed32,21,opt,name=continued_share,json=continuedShare,proto3" json:"continued_share,omitempty"`
 	// The shard has a queue and no worker.
-	IsStarved     bool `protobuf:"varint,22,opt,name=is_starved,json=isStarved,proto3" json:"is_starved,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IsStarved bool `protobuf:"varint,22,opt,name=is_starved,json=isStarved,proto3" json:"is_starved,omitempty"`
+	// The slots that the requests within reservations need.
+	ReservedNeed float32 `protobuf:"fixed32,24,opt,name=reserved_need,json=reservedNeed,proto3" json:"reserved_need,omitempty"`
+	// A reserved request of another stage whose deadline is below this cannot wait for the running or queued batches.
+	BlockedDeadlineUs int64 `protobuf:"varint,25,opt,name=blocked_deadline_us,json=blockedDeadlineUs,proto3" json:"blocked_deadline_us,omitempty"`
+	// The tightest deadline of the stage's reserved streams, or 0.
+	ReservedDeadlineUs int64 `protobuf:"varint,26,opt,name=reserved_deadline_us,json=reservedDeadlineUs,proto3" json:"reserved_deadline_us,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *ShardLoad) Reset() {
@@ -1055,6 +1061,27 @@ func (x *ShardLoad) GetIsStarved() bool {
 		return x.IsStarved
 	}
 	return false
+}
+
+func (x *ShardLoad) GetReservedNeed() float32 {
+	if x != nil {
+		return x.ReservedNeed
+	}
+	return 0
+}
+
+func (x *ShardLoad) GetBlockedDeadlineUs() int64 {
+	if x != nil {
+		return x.BlockedDeadlineUs
+	}
+	return 0
+}
+
+func (x *ShardLoad) GetReservedDeadlineUs() int64 {
+	if x != nil {
+		return x.ReservedDeadlineUs
+	}
+	return 0
 }
 
 // IntentVerdict answers one ITEM_KIND_INTENT. It grants only once the intent has committed.
@@ -1971,7 +1998,7 @@ const file_internal_protocol_wire_dispatch_proto_rawDesc = "" +
 	"\x04zone\x18\x04 \x01(\tR\x04zone\"S\n" +
 	"\bHostLoad\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12-\n" +
-	"\x06shards\x18\x02 \x03(\v2\x15.vireo.wire.ShardLoadR\x06shards\"\x9e\x03\n" +
+	"\x06shards\x18\x02 \x03(\v2\x15.vireo.wire.ShardLoadR\x06shards\"\xa5\x04\n" +
 	"\tShardLoad\x12\x14\n" +
 	"\x05stage\x18\x01 \x01(\rR\x05stage\x12\x18\n" +
 	"\aworkers\x18\x02 \x01(\rR\aworkers\x12%\n" +
@@ -1985,7 +2012,10 @@ const file_internal_protocol_wire_dispatch_proto_rawDesc = "" +
 	"sharedNeed\x12'\n" +
 	"\x0fcontinued_share\x18\x15 \x01(\x02R\x0econtinuedShare\x12\x1d\n" +
 	"\n" +
-	"is_starved\x18\x16 \x01(\bR\tisStarved\"t\n" +
+	"is_starved\x18\x16 \x01(\bR\tisStarved\x12#\n" +
+	"\rreserved_need\x18\x18 \x01(\x02R\freservedNeed\x12.\n" +
+	"\x13blocked_deadline_us\x18\x19 \x01(\x03R\x11blockedDeadlineUs\x120\n" +
+	"\x14reserved_deadline_us\x18\x1a \x01(\x03R\x12reservedDeadlineUs\"t\n" +
 	"\rIntentVerdict\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x1a\n" +

@@ -951,6 +951,28 @@ func (m *ShardLoad) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ReservedDeadlineUs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ReservedDeadlineUs))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xd0
+	}
+	if m.BlockedDeadlineUs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.BlockedDeadlineUs))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xc8
+	}
+	if m.ReservedNeed != 0 {
+		i -= 4
+		binary.LittleEndian.PutUint32(dAtA[i:], uint32(math.Float32bits(float32(m.ReservedNeed))))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xc5
+	}
 	if m.SharedNeed != 0 {
 		i -= 4
 		binary.LittleEndian.PutUint32(dAtA[i:], uint32(math.Float32bits(float32(m.SharedNeed))))
@@ -2246,6 +2268,15 @@ func (m *ShardLoad) SizeVT() (n int) {
 	}
 	if m.SharedNeed != 0 {
 		n += 6
+	}
+	if m.ReservedNeed != 0 {
+		n += 6
+	}
+	if m.BlockedDeadlineUs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.BlockedDeadlineUs))
+	}
+	if m.ReservedDeadlineUs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ReservedDeadlineUs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4933,6 +4964,55 @@ func (m *ShardLoad) UnmarshalVTUnsafe(dAtA []byte) error {
 			v = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
 			iNdEx += 4
 			m.SharedNeed = float32(math.Float32frombits(v))
+		case 24:
+			if wireType != 5 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReservedNeed", wireType)
+			}
+			var v uint32
+			if (iNdEx + 4) > l {
+				return io.ErrUnexpectedEOF
+			}
+			v = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
+			iNdEx += 4
+			m.ReservedNeed = float32(math.Float32frombits(v))
+		case 25:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BlockedDeadlineUs", wireType)
+			}
+			m.BlockedDeadlineUs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.BlockedDeadlineUs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 26:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReservedDeadlineUs", wireType)
+			}
+			m.ReservedDeadlineUs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ReservedDeadlineUs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
