@@ -73,12 +73,15 @@ type backlogMeter struct {
 
 // observeArrivals counts work when the chain accepts or refuses it. What only moves here from an earlier stage is no arrival.
 func (m *backlogMeter) observeArrivals(elapsed time.Duration, previous, sample *Sample) {
+	peak := slices.Max(m.history[:])
 	for class := range ClassCount {
-		work := float64(sample.LooseWork[class] - previous.LooseWork[class] + sample.UpstreamWork[class] - previous.UpstreamWork[class])
-		refusedLimit := maxRefusedRatio * max(work, float64(elapsed)*float64(max(sample.WorkerCount, 1)))
-		rate := (work + min(float64(sample.RefusedLooseWork[class]-previous.RefusedLooseWork[class]), refusedLimit)) / float64(elapsed)
-		m.recentRates[class] = smooth(m.recentRates[class], rate, elapsed, recentTimeConstant)
-		m.sustainedRates[class] = smooth(m.sustainedRates[class], rate, elapsed, GetClassDeadline(class)/2)
+		rate := float64(sample.LooseWork[class]-previous.LooseWork[class]+sample.UpstreamWork[class]-previous.UpstreamWork[class]) / float64(elapsed)
+		demand := offeredDemand{
+			accepted: rate, refused: float64(sample.RefusedLooseWork[class]-previous.RefusedLooseWork[class]) / float64(elapsed),
+			refusedLimit: maxRefusedRatio * max(rate, float64(sample.WorkerCount), 1), peak: peak,
+		}
+		m.recentRates[class] = demand.updateMean(m.recentRates[class], elapsed, recentTimeConstant)
+		m.sustainedRates[class] = demand.updateMean(m.sustainedRates[class], elapsed, GetClassDeadline(class)/2)
 	}
 }
 

@@ -58,12 +58,17 @@ const (
 	// The refused work counts as at most maxRefusedRatio times the admitted work, or that many
 	// workers. A larger shortfall takes more than one scaling step.
 	maxRefusedRatio = 3
+	// Batches of one item do not tell the setup from the item cost. The predicted savings of batches
+	// count once minBatchedItemCount items have shared a batch with an earlier one.
+	minBatchedItemCount = 32
 )
 
 // Sample is the state of one stage.
 type Sample struct {
 	// IsWarm means that the stage's costs have been learned.
 	IsWarm bool
+	// CanBatch means that max_batch is above 1.
+	CanBatch bool
 	// Work and SetupWork are running totals. Work charges each request its item cost and
 	// its SetupWork: its share of the setup of the largest batch that its budget allows.
 	Work, SetupWork time.Duration
@@ -130,6 +135,8 @@ type demandMeter struct {
 	setupShare float64
 	// requestRate and refusedRate, per second, are smoothed like setupShare.
 	requestRate, refusedRate float64
+	// These are per second too, and smoothed over trendIntervals. busyRate is in workers.
+	meanRequestRate, itemRate, busyRate float64
 	// shortage, in [0, 1], is how far waits at this stage explain missed deadlines.
 	shortage   float64
 	saturation saturation
@@ -150,6 +157,7 @@ func (m *demandMeter) closeInterval(elapsed time.Duration, sample Sample) {
 	previous := m.last
 	m.requestRate = smooth(m.requestRate, float64(sample.RequestCount-previous.RequestCount)/elapsed.Seconds(), elapsed, setupTimeConstant)
 	m.refusedRate = smooth(m.refusedRate, (sample.RefusedCount-previous.RefusedCount)/elapsed.Seconds(), elapsed, setupTimeConstant)
+	m.measureRates(elapsed, &previous, &sample)
 	if m.last = sample; !previous.IsWarm {
 		if itemCount := sample.ItemCount - previous.ItemCount; itemCount > 0 {
 			itemTime := (sample.BusyTime - previous.BusyTime) / time.Duration(itemCount)
@@ -161,19 +169,50 @@ func (m *demandMeter) closeInterval(elapsed time.Duration, sample Sample) {
 	m.backlog.observeArrivals(elapsed, &previous, &sample)
 	totalWork := sample.Work - previous.Work
 	work := float64(totalWork - (sample.LooseWork.Sum() - previous.LooseWork.Sum()))
-	refusedWork := min(float64(sample.RefusedWork-previous.RefusedWork), maxRefusedRatio*max(work, float64(elapsed)))
-	demand := (work+refusedWork)/float64(elapsed) + float64(sample.LateWork)/float64(backlogDrainTime)
+	demand := offeredDemand{
+		accepted: work/float64(elapsed) + float64(sample.LateWork)/float64(backlogDrainTime),
+		refused:  float64(sample.RefusedWork-previous.RefusedWork) / float64(elapsed), refusedLimit: maxRefusedRatio * max(work/float64(elapsed), 1),
+		peak: slices.Max(m.history[:]),
+	}
 	m.intervalCount++
 	if sample.HasBackgroundWork {
 		m.intervalCount = 0
 	}
 	copy(m.history[1:], m.history[:])
-	if m.history[0] = smooth(m.history[0], demand, elapsed, m.selectSmoothingTime()); m.history[0] < idleDemand {
+	if m.history[0] = demand.updateMean(m.history[0], elapsed, m.selectSmoothingTime()); m.history[0] < idleDemand {
 		m.history[0] = 0
 	}
 	if totalWork > 0 {
 		m.setupShare = smooth(m.setupShare, float64(sample.SetupWork-previous.SetupWork)/float64(totalWork), elapsed, setupTimeConstant)
 	}
+}
+
+// offeredDemand describes one interval, in workers. peak is the highest recent mean.
+type offeredDemand struct{ accepted, refused, refusedLimit, peak float64 }
+
+// updateMean lets the refused work above refusedLimit hold the mean at peak, but not raise it further.
+// An outage, in which nothing is accepted, thus keeps the fleet, and the retries of its clients do not grow it.
+func (d offeredDemand) updateMean(mean float64, elapsed, timeConstant time.Duration) float64 {
+	limited := smooth(mean, d.accepted+min(d.refused, d.refusedLimit), elapsed, timeConstant)
+	return max(limited, min(smooth(mean, d.accepted+d.refused, elapsed, timeConstant), d.peak))
+}
+
+func (m *demandMeter) measureRates(elapsed time.Duration, previous, sample *Sample) {
+	updateRate := func(rate *float64, amount float64) {
+		*rate = smooth(*rate, amount/elapsed.Seconds(), elapsed, trendIntervals*demandInterval)
+	}
+	updateRate(&m.meanRequestRate, float64(sample.RequestCount-previous.RequestCount))
+	updateRate(&m.itemRate, float64(sample.ItemCount-previous.ItemCount))
+	updateRate(&m.busyRate, (sample.BusyTime - previous.BusyTime).Seconds())
+}
+
+// estimateUnbatchedDemand uses the measured run time of an item until the stage has shown what batches save.
+// It is at most the present fleet, since a fleet that is too small forms batches.
+func (m *demandMeter) estimateUnbatchedDemand() float64 {
+	if !m.last.CanBatch || m.last.ItemCount >= m.last.BatchCount+minBatchedItemCount || m.itemRate == 0 {
+		return 0
+	}
+	return min(m.meanRequestRate*(m.busyRate/m.itemRate), float64(m.last.WorkerCount))
 }
 
 // estimateBufferTime returns the length of a burst that the queues absorb.
@@ -261,7 +300,7 @@ func (m *demandMeter) estimateReplicas() int {
 		return demandHeadroom*demand + rootCount*math.Sqrt(arrivalDemand)
 	}
 	// Loose work waits during a tight burst, and runs after it.
-	tightDemand, sustainedDemand := max(peak, m.estimateColdDemand()), m.estimateSustainedDemand(peak)
+	tightDemand, sustainedDemand := max(peak, m.estimateColdDemand(), m.estimateUnbatchedDemand()), m.estimateSustainedDemand(peak)
 	demand := max(addHeadroom(tightDemand, tightDemand),
 		addHeadroom(sustainedDemand+float64(m.state.LoosePeak), sustainedDemand+m.backlog.sumExpectedRates()))
 	return max(int(math.Ceil(demand)), m.saturation.workerCount+1)

@@ -112,3 +112,46 @@ func TestColdStageCountsRefusedRequests(t *testing.T) {
 	}
 	require.Equal(t, 5, estimator.EstimateReplicas(0))
 }
+
+func TestOutageKeepsTheEstimate(t *testing.T) {
+	for _, isLoose := range []bool{false, true} {
+		estimator, sample := NewEstimator(1), Sample{IsWarm: true, WorkerCount: 30, MeanDeadline: 2 * time.Second}
+		estimateAfter := func(acceptedCount, refusedCount time.Duration) int {
+			for range 4 * demandIntervals {
+				sample.RequestCount += uint64(acceptedCount)
+				sample.Work += acceptedCount * demandInterval
+				if isLoose {
+					sample.LooseWork[0] += acceptedCount * demandInterval
+					sample.RefusedLooseWork[0] += refusedCount * demandInterval
+				} else {
+					sample.RefusedWork += refusedCount * demandInterval
+				}
+				estimator.Update(demandInterval, []Sample{sample}, time.Second)
+			}
+			return estimator.EstimateReplicas(0)
+		}
+		expected := estimateAfter(20, 0)
+		sample.WorkerCount = 0
+		require.Equal(t, expected, estimateAfter(0, 20), "isLoose: %v", isLoose)
+		require.Equal(t, expected, estimateAfter(0, 200), "retries add nothing; isLoose: %v", isLoose)
+		require.Equal(t, 1, estimateAfter(0, 0), "isLoose: %v", isLoose)
+	}
+}
+
+// The model takes most of a run time of 1 s for setup, and predicts 0.2 s for an item of a full batch.
+func TestBatchesOfOneItemAreSizedByTheirRunTime(t *testing.T) {
+	estimator, sample := NewEstimator(1), Sample{IsWarm: true, CanBatch: true, WorkerCount: 20, MeanDeadline: 10 * time.Second}
+	estimateAfter := func(batchSize uint64) int {
+		for range 2 * demandIntervals {
+			sample.RequestCount++
+			sample.Work += 200 * time.Millisecond
+			if sample.RequestCount%batchSize == 0 {
+				sample.BatchCount, sample.ItemCount, sample.BusyTime = sample.BatchCount+1, sample.ItemCount+batchSize, sample.BusyTime+time.Second
+			}
+			estimator.Update(demandInterval, []Sample{sample}, time.Second)
+		}
+		return estimator.EstimateReplicas(0)
+	}
+	require.Equal(t, 12, estimateAfter(1), "ten workers are busy")
+	require.Equal(t, 3, estimateAfter(2), "the model has measured the setup")
+}

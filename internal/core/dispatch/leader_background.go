@@ -320,14 +320,20 @@ func (l *Leader) reportWaitingWork(now time.Duration) {
 	l.planner.SetWaitingGroups(groups)
 }
 
-// countWaitingAtStage returns the requests on disk whose route has the stage.
-func (l *Leader) countWaitingAtStage(stage int) (count uint64) {
-	for _, b := range l.backlogs.listWaiting() {
+// countWaitingAtStage returns the requests on disk whose route has the stage. A nil isSelected selects all streams.
+func (l *Leader) countWaitingAtStage(stage int, isSelected func(stream int) bool) (count uint64) {
+	for stream, b := range l.backlogs.listWaiting() {
 		for _, group := range b.groups {
-			if route.Set(group.Stages).Contains(stage) {
+			if route.Set(group.Stages).Contains(stage) && (isSelected == nil || isSelected(stream)) {
 				count += uint64(group.Count)
 			}
 		}
 	}
 	return count
+}
+
+// isLimitedByWorkers reports whether further workers would let stream start its requests sooner.
+func (l *Leader) isLimitedByWorkers(stream int) bool {
+	settings := l.table.Chain.Streams[stream]
+	return !settings.IsPaused() && settings.MaxRate == 0
 }

@@ -149,8 +149,10 @@ func (l *Leader) describePartition() *wire.PartitionLoad {
 			load.Seeds.Addresses = append(load.Seeds.Addresses, hello.Address)
 		}
 	}
-	for _, stage := range l.planner.Stats() {
+	for index, stage := range l.planner.Stats() {
 		load.DesiredReplicas = append(load.DesiredReplicas, stage.DesiredReplicas)
+		load.ArrivalWorkers = append(load.ArrivalWorkers, l.planner.EstimateArrivalWorkers(index))
+		load.WaitingCounts = append(load.WaitingCounts, l.countWaitingAtStage(index, l.isLimitedByWorkers))
 	}
 	return load
 }

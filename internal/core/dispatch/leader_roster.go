@@ -158,7 +158,7 @@ func (l *Leader) ListStageStatus() []*pb.StageStatus {
 	for index, status := range statuses {
 		status.ReservationShortfall = l.admission.GetReservationShortfall(index)
 		stage := l.table.Chain.Stages[index]
-		status.Position, status.Inactive, status.UnfinishedRequests = stage.Position, stage.Inactive, uint64(l.routedCounts[index])+l.countWaitingAtStage(index)
+		status.Position, status.Inactive, status.UnfinishedRequests = stage.Position, stage.Inactive, uint64(l.routedCounts[index])+l.countWaitingAtStage(index, nil)
 		status.Held, status.GuestWorkers = stage.Held, l.countGuestSlots(index)
 		var bestKey []uint32
 		for _, h := range l.hosts {

@@ -212,20 +212,37 @@ func (l timedLoad) hasOnlyFailingWorkers(units uint64) bool {
 }
 
 // listShares divides the desired replicas of a stage between the kinds that run it, in proportion to their slots.
+// While the needs are uncertain, a partition is taken to need at least its keys' share of the arrivals at all partitions.
 func (t loadTable) listShares(kind Kind) []share {
 	_, kindSlots := t.sumGroups(func(other Kind) bool { return other == kind })
 	_, stageSlots := t.sumGroups(func(other Kind) bool { return other.Units&kind.Units != 0 })
+	areNeedsKnown := !slices.ContainsFunc(t, func(load timedLoad) bool { return load.IsNeedUncertain })
+	var arrivalWorkers, cellCount float64
+	for _, load := range t {
+		arrivalWorkers += sumUnits(load.ArrivalWorkers, kind)
+		cellCount += float64(load.CellCount)
+	}
 	shares := make([]share, len(t))
 	for index, load := range t {
 		s := &shares[index]
 		s.cellCount = int(load.CellCount)
 		s.workerCount, s.slots = t[index : index+1].sumGroups(func(other Kind) bool { return other == kind })
-		for unit, desired := range load.DesiredReplicas {
-			if kind.Units>>unit&1 != 0 {
-				s.need += float64(desired) * kindSlots / max(stageSlots, 1)
-			}
+		s.need, s.waitingCount = sumUnits(load.DesiredReplicas, kind), sumUnits(load.WaitingCounts, kind)
+		if !areNeedsKnown {
+			s.need = max(s.need, arrivalWorkers*float64(s.cellCount)/max(cellCount, 1))
+		}
+		s.need *= kindSlots / max(stageSlots, 1)
+	}
+	setTargets(shares, areNeedsKnown)
+	return shares
+}
+
+// sumUnits adds up the values of the units that kind runs.
+func sumUnits[T uint32 | uint64 | float32](values []T, kind Kind) (sum float64) {
+	for unit, value := range values {
+		if kind.Units>>unit&1 != 0 {
+			sum += float64(value)
 		}
 	}
-	setTargets(shares, !slices.ContainsFunc(t, func(load timedLoad) bool { return load.IsNeedUncertain }))
-	return shares
+	return sum
 }

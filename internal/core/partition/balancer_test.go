@@ -14,7 +14,8 @@ import (
 type testPartition struct {
 	balancer                        Balancer
 	cellCount, workerCount, desired int
-	failingCount                    int
+	failingCount, waitingCount      int
+	arrivalWorkers                  float32
 	isDown, isSharing               bool
 }
 
@@ -61,6 +62,7 @@ func (c *testCluster) runRound(index int, changes []int) {
 		Groups: []*wire.WorkerGroup{{Kind: Kind{Units: 1}.Encode(), WorkerCount: uint32(p.workerCount), SlotCount: uint32(p.workerCount * c.workerSize)}},
 	}
 	load.Groups[0].FailingWorkerCount = uint32(p.failingCount)
+	load.ArrivalWorkers, load.WaitingCounts = []float32{p.arrivalWorkers}, []uint64{uint64(p.waitingCount)}
 	for _, order := range p.balancer.Update(c.now, load) {
 		p.isSharing = len(order.Assignment.Partitions) > 1
 		for _, move := range order.Moves {
@@ -183,4 +185,24 @@ func TestRandomClustersComeToRest(t *testing.T) {
 		c.runFor(15 * time.Second)
 		require.Zero(t, c.moveCount, "seed %d", seed)
 	}
+}
+
+func TestBackgroundBacklogBorrowsFromANewPartitionAtOnce(t *testing.T) {
+	for arrivalWorkers, expected := range map[float32][]int{0: {29, 11}, 24: {24, 16}, 40: {20, 20}} {
+		c := newTestCluster(1, [3]int{1, 40, int(arrivalWorkers) + 1}, [3]int{0, 0, 2})
+		c.partitions[0].waitingCount, c.partitions[0].arrivalWorkers = 1000, arrivalWorkers
+		c.runFor(2 * needWindow)
+		c.partitions[1].cellCount = 1
+		require.Equal(t, expected, c.runFor(2*settleTime), "arrivals occupy %v workers", arrivalWorkers)
+	}
+}
+
+func TestBackgroundBacklogBorrowsAfterOtherWork(t *testing.T) {
+	c := newTestCluster(1, [3]int{1, 20, 4}, [3]int{1, 20, 4}, [3]int{1, 20, 4})
+	c.partitions[0].waitingCount = 1000
+	require.Equal(t, []int{36, 12, 12}, c.runFor(2*needWindow))
+	c.partitions[1].desired = 900
+	require.Equal(t, []int{12, 36, 12}, c.runFor(2*settleTime))
+	c.partitions[0].waitingCount, c.partitions[1].desired = 0, 4
+	require.Equal(t, []int{20, 20, 20}, c.runFor(2*settleTime))
 }

@@ -20,6 +20,8 @@ type share struct {
 	// cellCount is 0 while the partition is being added.
 	cellCount, workerCount int
 	slots, need, target    float64
+	// waitingCount background requests could each use a slot that no partition needs.
+	waitingCount float64
 }
 
 func (s *share) getExcess() float64 { return s.slots - s.target }
@@ -27,7 +29,7 @@ func (s *share) getExcess() float64 { return s.slots - s.target }
 // setTargets gives each partition its share of the keys, which is that of its cells. One that needs more borrows only
 // what others do not need, so its backlog or fault takes no worker that they use. A partition that is being added
 // borrows up to its future share, and all of their surplus, since their need is about to fall. Otherwise
-// nothing is lent unless areNeedsKnown.
+// only background requests borrow unless areNeedsKnown.
 func setTargets(shares []share, areNeedsKnown bool) {
 	var slots, cellCount, surplus, shortage float64
 	for _, s := range shares {
@@ -48,11 +50,35 @@ func setTargets(shares []share, areNeedsKnown bool) {
 		shortage += max(s.need-s.target, 0)
 	}
 	lent := min(lendable*surplus, shortage)
+	spareSlots := make([]float64, len(shares))
 	for index := range shares {
 		if s := &shares[index]; s.need > s.target {
 			s.target += lent * (s.need - s.target) / shortage
 		} else if s.need < s.target {
+			spareSlots[index] = max(lentShare-lent/surplus, 0) * (s.target - s.need)
 			s.target -= lent * (s.target - s.need) / surplus
+		}
+	}
+	lendToBackground(shares, spareSlots)
+}
+
+// lendToBackground gives the partitions with background requests what the others may still lend, which is spareSlots.
+func lendToBackground(shares []share, spareSlots []float64) {
+	var spare, shortage float64
+	for index, s := range shares {
+		if s.waitingCount == 0 {
+			spare += spareSlots[index]
+		}
+	}
+	for _, s := range shares {
+		shortage += min(s.waitingCount, spare)
+	}
+	lent := min(spare, shortage)
+	for index := 0; lent > 0 && index < len(shares); index++ {
+		if s := &shares[index]; s.waitingCount > 0 {
+			s.target += lent * min(s.waitingCount, spare) / shortage
+		} else {
+			s.target -= lent * spareSlots[index] / spare
 		}
 	}
 }

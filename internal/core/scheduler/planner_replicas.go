@@ -29,6 +29,16 @@ func (p *Planner) RecordRefusals(deadline time.Duration, work, visits []float32)
 	}
 }
 
+// EstimateArrivalWorkers returns the part of the desired replicas of the stage at index that is for arrivals, without headroom.
+func (p *Planner) EstimateArrivalWorkers(index int) float32 {
+	state := p.replicas.GetState(index)
+	workers := state.TightPeak
+	for _, rate := range state.LooseRates {
+		workers += rate
+	}
+	return workers
+}
+
 // SetPartTable gives the planner the cell's table, which it reads during Update.
 func (p *Planner) SetPartTable(parts predictor.PartTable) { p.parts = parts }
 
@@ -42,7 +52,7 @@ func (p *Planner) updateReplicaEstimates(elapsed time.Duration) {
 			IsWarm: stage.costs.IsWarm(), Work: stage.totals.sumWork(), SetupWork: stage.totals.SetupWork, RefusedWork: stage.refusedWork,
 			RequestCount: stage.totals.Requests, MeanDeadline: stage.measured.MeanDeadline, UrgentWait: stage.measured.UrgentWait,
 			BatchCount: stage.totals.Batches, ItemCount: stage.totals.Items, BusyTime: stage.totals.BusyTime, RefusedCount: stage.refusedCount,
-			LooseWork: stage.totals.LooseWork, RefusedLooseWork: stage.refusedLooseWork,
+			LooseWork: stage.totals.LooseWork, RefusedLooseWork: stage.refusedLooseWork, CanBatch: stage.maxBatch > 1,
 		}
 		if stage.workerCount > 0 {
 			samples[index].LateWork, samples[index].WorkerCount = max(stage.queue.LateWork-stage.queue.OverdueLooseWork, 0), stage.countWholeWorkers()

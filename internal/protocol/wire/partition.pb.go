@@ -484,8 +484,11 @@ type PartitionLoad struct {
 	AgeUs int64 `protobuf:"varint,5,opt,name=age_us,json=ageUs,proto3" json:"age_us,omitempty"`
 	// desired_replicas does not reflect the recent peaks, because the coordinator is new or keys have moved.
 	IsNeedUncertain bool `protobuf:"varint,6,opt,name=is_need_uncertain,json=isNeedUncertain,proto3" json:"is_need_uncertain,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// By unit: the workers that the recent arrivals occupy, and the background requests on disk that only the workers hold back.
+	ArrivalWorkers []float32 `protobuf:"fixed32,7,rep,packed,name=arrival_workers,json=arrivalWorkers,proto3" json:"arrival_workers,omitempty"`
+	WaitingCounts  []uint64  `protobuf:"varint,8,rep,packed,name=waiting_counts,json=waitingCounts,proto3" json:"waiting_counts,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *PartitionLoad) Reset() {
@@ -560,6 +563,20 @@ func (x *PartitionLoad) GetIsNeedUncertain() bool {
 	return false
 }
 
+func (x *PartitionLoad) GetArrivalWorkers() []float32 {
+	if x != nil {
+		return x.ArrivalWorkers
+	}
+	return nil
+}
+
+func (x *PartitionLoad) GetWaitingCounts() []uint64 {
+	if x != nil {
+		return x.WaitingCounts
+	}
+	return nil
+}
+
 var File_internal_protocol_wire_partition_proto protoreflect.FileDescriptor
 
 const file_internal_protocol_wire_partition_proto_rawDesc = "" +
@@ -600,7 +617,7 @@ const file_internal_protocol_wire_partition_proto_rawDesc = "" +
 	"WorkerMove\x12<\n" +
 	"\vdestination\x18\x01 \x01(\v2\x1a.vireo.wire.PartitionSeedsR\vdestination\x12\x1d\n" +
 	"\n" +
-	"slot_count\x18\x02 \x01(\rR\tslotCount\"\xff\x01\n" +
+	"slot_count\x18\x02 \x01(\rR\tslotCount\"\xcf\x02\n" +
 	"\rPartitionLoad\x120\n" +
 	"\x05seeds\x18\x01 \x01(\v2\x1a.vireo.wire.PartitionSeedsR\x05seeds\x12\x1d\n" +
 	"\n" +
@@ -608,7 +625,9 @@ const file_internal_protocol_wire_partition_proto_rawDesc = "" +
 	"\x06groups\x18\x03 \x03(\v2\x17.vireo.wire.WorkerGroupR\x06groups\x12)\n" +
 	"\x10desired_replicas\x18\x04 \x03(\rR\x0fdesiredReplicas\x12\x15\n" +
 	"\x06age_us\x18\x05 \x01(\x03R\x05ageUs\x12*\n" +
-	"\x11is_need_uncertain\x18\x06 \x01(\bR\x0fisNeedUncertainB*Z(example.com/vireo/internal/protocol/wireb\x06proto3"
+	"\x11is_need_uncertain\x18\x06 \x01(\bR\x0fisNeedUncertain\x12'\n" +
+	"\x0farrival_workers\x18\a \x03(\x02R\x0earrivalWorkers\x12%\n" +
+	"\x0ewaiting_counts\x18\b \x03(\x04R\rwaitingCountsB*Z(example.com/vireo/internal/protocol/wireb\x06proto3"
 
 var (
 	file_internal_protocol_wire_partition_proto_rawDescOnce sync.Once
