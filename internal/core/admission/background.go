@@ -1,6 +1,7 @@
 package admission
 
 import (
+	"slices"
 	"time"
 
 	pb "example.com/vireo/api/vireov1"
@@ -29,4 +30,32 @@ func (g *Gate) admitBackground(now time.Duration, request *Request) (wire.Admiss
 	}
 	g.usage.backgroundBytes += int64(request.PayloadBytes) + BackgroundOverheadBytes
 	return wire.AdmissionKind_ADMISSION_KIND_BACKGROUND, Refusal{}
+}
+
+// sumOtherStartUsages lets the leader of a cell with a backlog use the part of max_rate that the other cells leave.
+func (g *Gate) sumOtherStartUsages(now time.Duration) (sums []*wire.StartUsage) {
+	for _, own := range g.grant.GetStartUsages() {
+		if own.BacklogCount == 0 {
+			continue
+		}
+		sum := &wire.StartUsage{Stream: own.Stream}
+		for _, pool := range g.set.pools {
+			for _, other := range pool.gates {
+				if other != g && other.grant != nil && now-other.grantBase.createdAt <= grantLifetime {
+					addStartUsage(sum, other.grant.StartUsages)
+				}
+			}
+		}
+		sums = append(sums, sum)
+	}
+	return sums
+}
+
+// addStartUsage adds one cell, which has usages.
+func addStartUsage(sum *wire.StartUsage, usages []*wire.StartUsage) {
+	sum.CellCount++
+	if index := slices.IndexFunc(usages, func(usage *wire.StartUsage) bool { return usage.Stream == sum.Stream }); index >= 0 {
+		sum.BacklogCount += usages[index].BacklogCount
+		sum.Rate += usages[index].Rate
+	}
 }

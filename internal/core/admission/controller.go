@@ -390,11 +390,13 @@ func (c *Controller) grantBacklogs(now time.Duration, grant *wire.Grant) {
 		grant.Accounts = append(grant.Accounts, tables)
 	}
 	usableShares, workers := make([]float64, len(c.capacity.deadlinesUs)), make([]float64, len(c.capacity.deadlinesUs))
-	for stage := range (route.NewFullSet(stageCount) &^ c.listUnavailableStages(now)).All() {
-		queue, costs := &c.queues[stage], &c.capacity.stages[stage]
-		for class, work := range costs.setupWork {
+	for stage := range stageCount { // the work of an unavailable one counts toward its desired replicas
+		for class, work := range c.capacity.stages[stage].setupWork {
 			grant.SetupWork[class*stageCount+stage] = float32(work)
 		}
+	}
+	for stage := range (route.NewFullSet(stageCount) &^ c.listUnavailableStages(now)).All() {
+		queue, costs := &c.queues[stage], &c.capacity.stages[stage]
 		if queue.isSaturated() {
 			grant.SaturatedStages |= 1 << stage
 		}

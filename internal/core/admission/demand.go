@@ -49,6 +49,7 @@ func (g *Gate) NextDemand(now time.Duration) *wire.Demand {
 			demand.LimitedStreams = append(demand.LimitedStreams, grant)
 		}
 	}
+	demand.OtherStartUsages = g.sumOtherStartUsages(now)
 	g.next, g.needsByteCredit = &wire.Demand{Sequence: demand.Sequence + 1}, false
 	g.marks[demand.Sequence%demandHistory] = demandMark{demand: demand, createdAt: now, usage: g.usage}
 	return demand

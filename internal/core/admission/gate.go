@@ -154,6 +154,7 @@ func (g *Gate) Admit(now time.Duration, request Request) (kind wire.AdmissionKin
 		return g.admitBackground(now, &request)
 	}
 	if code := g.checkAvailability(now, request.Stream); code != "" {
+		g.recordUnavailableWork(now, &request)
 		return 0, Refusal{Code: code}
 	}
 	if slices.Contains(g.grant.BlockedStreams, uint32(request.Stream)) {

@@ -193,6 +193,7 @@ func (l *Leader) GrantCredit(now time.Duration, gatewayID int, demand *wire.Dema
 	}
 	grant := l.admission.Grant(now, gatewayID, demand, state)
 	l.memory.limitGrant(grant)
+	grant.StartUsages = l.exchangeStartUsages(now, demand.OtherStartUsages)
 	l.planner.SetOverloadedStages(l.admission.ListOverloadedStages())
 	l.planner.SetAdmittedWork(l.admission.GetBacklog)
 	return grant

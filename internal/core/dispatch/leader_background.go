@@ -54,6 +54,7 @@ type backlog struct {
 	partCount float64
 	// nextStartAt enforces max_rate for all starts. Retries go first, since only nextRetryAt limits them.
 	nextStartAt, nextRetryAt time.Duration
+	startShare
 }
 
 // backlogs is indexed by stream, as far as it reaches.
@@ -167,7 +168,7 @@ func (l *Leader) ListStartLimits(now time.Duration, isDiskShort bool) (limits []
 			countLimit = 1
 		}
 		count := min(countLimit-b.startedCount, int(b.waitingCount))
-		if interval := l.computeStartInterval(stream); interval > 0 {
+		if interval := l.computeStartInterval(now, stream); interval > 0 {
 			count = min(count, countAllowedStarts(now, &b.nextStartAt, interval))
 		}
 		if count > 0 {
@@ -188,7 +189,7 @@ func countAllowedStarts(now time.Duration, nextAt *time.Duration, interval time.
 
 // CountAllowedRetries applies the max_rate of a background stream, for which admission does not.
 func (l *Leader) CountAllowedRetries(now time.Duration, stream int) int {
-	interval := l.computeStartInterval(stream)
+	interval := l.computeStartInterval(now, stream)
 	if interval == 0 || !l.table.Chain.Streams[stream].IsBackground() {
 		return math.MaxInt32
 	}
@@ -196,17 +197,9 @@ func (l *Leader) CountAllowedRetries(now time.Duration, stream int) int {
 }
 
 func (l *Leader) chargeBackgroundRetry(now time.Duration, stream int) {
-	b, interval := l.backlogs.getStream(stream), l.computeStartInterval(stream)
+	b, interval := l.backlogs.getStream(stream), l.computeStartInterval(now, stream)
 	b.nextRetryAt, b.nextStartAt = b.nextRetryAt+interval, max(b.nextStartAt, now-refillTime)+interval
-}
-
-// computeStartInterval returns the time between this cell's starts at the max_rate of stream, or 0.
-func (l *Leader) computeStartInterval(stream int) time.Duration {
-	rate := l.table.Chain.Streams[stream].MaxRate
-	if rate == 0 {
-		return 0
-	}
-	return time.Duration(float64(l.countClusterCells()) / rate * float64(time.Second))
+	b.recordStart(now)
 }
 
 // computeWindow returns one request for each slot, plus twice those that are in progress. It doubles while nothing
@@ -239,7 +232,9 @@ func (l *Leader) Start(now time.Duration, r *Request, failure *pb.Error) {
 	l.track(now, r)
 	l.AddWaiting(now, r.Stream, -1, -int64(len(r.Accept)))
 	if failure == nil && !l.mustFailLate(now, r) {
-		l.backlogs.getStream(r.Stream).nextStartAt += l.computeStartInterval(r.Stream)
+		b := l.backlogs.getStream(r.Stream)
+		b.nextStartAt += l.computeStartInterval(now, r.Stream)
+		b.recordStart(now)
 		l.logAccept(now, r)
 		return
 	}
@@ -313,7 +308,7 @@ func (l *Leader) reportWaitingWork(now time.Duration) {
 			groups = append(groups, scheduler.WaitingGroup{
 				Stream: stream, Stages: route.Set(group.Stages), Type: group.Type, Count: cellCount * group.Count, SizeBytes: cellCount * int64(min(group.SizeBytes, 1<<56)),
 				Deadline: wire.FromMicroseconds(group.DeadlineUs), TimeLeft: wire.FromMicroseconds(group.DueClockUs) - l.config.ClockOffset - now,
-				MinDuration: time.Duration(min(float64(earlierCount)*float64(l.computeStartInterval(stream)), float64(Never/2))),
+				MinDuration: time.Duration(min(float64(earlierCount)*float64(l.computeEqualStartInterval(stream)), float64(Never/2))),
 			})
 		}
 	}

@@ -102,8 +102,10 @@ type Demand struct {
 	Streams []*StreamDemand `protobuf:"bytes,2,rep,name=streams,proto3" json:"streams,omitempty"`
 	// The cell's last StreamGrants that have a lateness_rate, from which a new leader starts. Only with needs_complete_grant.
 	LimitedStreams []*StreamGrant `protobuf:"bytes,8,rep,name=limited_streams,json=limitedStreams,proto3" json:"limited_streams,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// For each stream that has a backlog by the cell's last Grant: the sums of the other cells' start_usages.
+	OtherStartUsages []*StartUsage `protobuf:"bytes,70,rep,name=other_start_usages,json=otherStartUsages,proto3" json:"other_start_usages,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Demand) Reset() {
@@ -192,6 +194,84 @@ func (x *Demand) GetLimitedStreams() []*StreamGrant {
 	return nil
 }
 
+func (x *Demand) GetOtherStartUsages() []*StartUsage {
+	if x != nil {
+		return x.OtherStartUsages
+	}
+	return nil
+}
+
+// StartUsage is the part that some cells take of a background stream's max_rate.
+type StartUsage struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Stream uint32                 `protobuf:"varint,1,opt,name=stream,proto3" json:"stream,omitempty"`
+	// The cells that are described, and those of them at which requests wait on disk.
+	CellCount    uint32 `protobuf:"varint,2,opt,name=cell_count,json=cellCount,proto3" json:"cell_count,omitempty"`
+	BacklogCount uint32 `protobuf:"varint,3,opt,name=backlog_count,json=backlogCount,proto3" json:"backlog_count,omitempty"`
+	// The recent starts per second at the remaining ones.
+	Rate          float32 `protobuf:"fixed32,4,opt,name=rate,proto3" json:"rate,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StartUsage) Reset() {
+	*x = StartUsage{}
+	mi := &file_internal_protocol_wire_admission_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StartUsage) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StartUsage) ProtoMessage() {}
+
+func (x *StartUsage) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_protocol_wire_admission_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StartUsage.ProtoReflect.Descriptor instead.
+func (*StartUsage) Descriptor() ([]byte, []int) {
+	return file_internal_protocol_wire_admission_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *StartUsage) GetStream() uint32 {
+	if x != nil {
+		return x.Stream
+	}
+	return 0
+}
+
+func (x *StartUsage) GetCellCount() uint32 {
+	if x != nil {
+		return x.CellCount
+	}
+	return 0
+}
+
+func (x *StartUsage) GetBacklogCount() uint32 {
+	if x != nil {
+		return x.BacklogCount
+	}
+	return 0
+}
+
+func (x *StartUsage) GetRate() float32 {
+	if x != nil {
+		return x.Rate
+	}
+	return 0
+}
+
 // ClassDemand has lists by stage. An empty list stands for zeros.
 type ClassDemand struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
@@ -214,7 +294,7 @@ type ClassDemand struct {
 
 func (x *ClassDemand) Reset() {
 	*x = ClassDemand{}
-	mi := &file_internal_protocol_wire_admission_proto_msgTypes[1]
+	mi := &file_internal_protocol_wire_admission_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -226,7 +306,7 @@ func (x *ClassDemand) String() string {
 func (*ClassDemand) ProtoMessage() {}
 
 func (x *ClassDemand) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_wire_admission_proto_msgTypes[1]
+	mi := &file_internal_protocol_wire_admission_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -239,7 +319,7 @@ func (x *ClassDemand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClassDemand.ProtoReflect.Descriptor instead.
 func (*ClassDemand) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_wire_admission_proto_rawDescGZIP(), []int{1}
+	return file_internal_protocol_wire_admission_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *ClassDemand) GetDeadlineUs() int64 {
@@ -328,7 +408,7 @@ type StreamDemand struct {
 
 func (x *StreamDemand) Reset() {
 	*x = StreamDemand{}
-	mi := &file_internal_protocol_wire_admission_proto_msgTypes[2]
+	mi := &file_internal_protocol_wire_admission_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -340,7 +420,7 @@ func (x *StreamDemand) String() string {
 func (*StreamDemand) ProtoMessage() {}
 
 func (x *StreamDemand) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_wire_admission_proto_msgTypes[2]
+	mi := &file_internal_protocol_wire_admission_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -353,7 +433,7 @@ func (x *StreamDemand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamDemand.ProtoReflect.Descriptor instead.
 func (*StreamDemand) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_wire_admission_proto_rawDescGZIP(), []int{2}
+	return file_internal_protocol_wire_admission_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *StreamDemand) GetStream() uint32 {
@@ -452,7 +532,7 @@ type StreamAccount struct {
 
 func (x *StreamAccount) Reset() {
 	*x = StreamAccount{}
-	mi := &file_internal_protocol_wire_admission_proto_msgTypes[3]
+	mi := &file_internal_protocol_wire_admission_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -464,7 +544,7 @@ func (x *StreamAccount) String() string {
 func (*StreamAccount) ProtoMessage() {}
 
 func (x *StreamAccount) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_wire_admission_proto_msgTypes[3]
+	mi := &file_internal_protocol_wire_admission_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -477,7 +557,7 @@ func (x *StreamAccount) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamAccount.ProtoReflect.Descriptor instead.
 func (*StreamAccount) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_wire_admission_proto_rawDescGZIP(), []int{3}
+	return file_internal_protocol_wire_admission_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *StreamAccount) GetStream() uint32 {
@@ -580,13 +660,15 @@ type Grant struct {
 	PlatformQuota *QuotaGrant   `protobuf:"bytes,34,opt,name=platform_quota,json=platformQuota,proto3" json:"platform_quota,omitempty"`
 	// The bytes of background requests that the gateway may send, counted from the Demand.
 	BackgroundBytes int64 `protobuf:"varint,70,opt,name=background_bytes,json=backgroundBytes,proto3" json:"background_bytes,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// For the background streams with a max_rate that have a backlog or recent starts at the cell.
+	StartUsages   []*StartUsage `protobuf:"bytes,71,rep,name=start_usages,json=startUsages,proto3" json:"start_usages,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Grant) Reset() {
 	*x = Grant{}
-	mi := &file_internal_protocol_wire_admission_proto_msgTypes[4]
+	mi := &file_internal_protocol_wire_admission_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -598,7 +680,7 @@ func (x *Grant) String() string {
 func (*Grant) ProtoMessage() {}
 
 func (x *Grant) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_wire_admission_proto_msgTypes[4]
+	mi := &file_internal_protocol_wire_admission_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -611,7 +693,7 @@ func (x *Grant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Grant.ProtoReflect.Descriptor instead.
 func (*Grant) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_wire_admission_proto_rawDescGZIP(), []int{4}
+	return file_internal_protocol_wire_admission_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Grant) GetSequence() uint64 {
@@ -803,6 +885,13 @@ func (x *Grant) GetBackgroundBytes() int64 {
 	return 0
 }
 
+func (x *Grant) GetStartUsages() []*StartUsage {
+	if x != nil {
+		return x.StartUsages
+	}
+	return nil
+}
+
 // QuotaGrant limits the rate at which a gateway admits the work for a stage, or the request bytes for the platform.
 type QuotaGrant struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -817,7 +906,7 @@ type QuotaGrant struct {
 
 func (x *QuotaGrant) Reset() {
 	*x = QuotaGrant{}
-	mi := &file_internal_protocol_wire_admission_proto_msgTypes[5]
+	mi := &file_internal_protocol_wire_admission_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -829,7 +918,7 @@ func (x *QuotaGrant) String() string {
 func (*QuotaGrant) ProtoMessage() {}
 
 func (x *QuotaGrant) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_wire_admission_proto_msgTypes[5]
+	mi := &file_internal_protocol_wire_admission_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -842,7 +931,7 @@ func (x *QuotaGrant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QuotaGrant.ProtoReflect.Descriptor instead.
 func (*QuotaGrant) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_wire_admission_proto_rawDescGZIP(), []int{5}
+	return file_internal_protocol_wire_admission_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *QuotaGrant) GetStage() uint32 {
@@ -882,7 +971,7 @@ type AccountGrant struct {
 
 func (x *AccountGrant) Reset() {
 	*x = AccountGrant{}
-	mi := &file_internal_protocol_wire_admission_proto_msgTypes[6]
+	mi := &file_internal_protocol_wire_admission_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -894,7 +983,7 @@ func (x *AccountGrant) String() string {
 func (*AccountGrant) ProtoMessage() {}
 
 func (x *AccountGrant) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_wire_admission_proto_msgTypes[6]
+	mi := &file_internal_protocol_wire_admission_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -907,7 +996,7 @@ func (x *AccountGrant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AccountGrant.ProtoReflect.Descriptor instead.
 func (*AccountGrant) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_wire_admission_proto_rawDescGZIP(), []int{6}
+	return file_internal_protocol_wire_admission_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *AccountGrant) GetBacklogs() []float32 {
@@ -958,7 +1047,7 @@ type StreamGrant struct {
 
 func (x *StreamGrant) Reset() {
 	*x = StreamGrant{}
-	mi := &file_internal_protocol_wire_admission_proto_msgTypes[7]
+	mi := &file_internal_protocol_wire_admission_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -970,7 +1059,7 @@ func (x *StreamGrant) String() string {
 func (*StreamGrant) ProtoMessage() {}
 
 func (x *StreamGrant) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_wire_admission_proto_msgTypes[7]
+	mi := &file_internal_protocol_wire_admission_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -983,7 +1072,7 @@ func (x *StreamGrant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamGrant.ProtoReflect.Descriptor instead.
 func (*StreamGrant) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_wire_admission_proto_rawDescGZIP(), []int{7}
+	return file_internal_protocol_wire_admission_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *StreamGrant) GetStream() uint32 {
@@ -1033,7 +1122,7 @@ var File_internal_protocol_wire_admission_proto protoreflect.FileDescriptor
 const file_internal_protocol_wire_admission_proto_rawDesc = "" +
 	"\n" +
 	"&internal/protocol/wire/admission.proto\x12\n" +
-	"vireo.wire\"\xf6\x02\n" +
+	"vireo.wire\"\xbc\x03\n" +
 	"\x06Demand\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x120\n" +
 	"\x14needs_complete_grant\x18\x03 \x01(\bR\x12needsCompleteGrant\x12!\n" +
@@ -1042,7 +1131,15 @@ const file_internal_protocol_wire_admission_proto_rawDesc = "" +
 	"\x12partition_requests\x18\x06 \x01(\rR\x11partitionRequests\x121\n" +
 	"\aclasses\x18\a \x03(\v2\x17.vireo.wire.ClassDemandR\aclasses\x122\n" +
 	"\astreams\x18\x02 \x03(\v2\x18.vireo.wire.StreamDemandR\astreams\x12@\n" +
-	"\x0flimited_streams\x18\b \x03(\v2\x17.vireo.wire.StreamGrantR\x0elimitedStreams\"\xb4\x02\n" +
+	"\x0flimited_streams\x18\b \x03(\v2\x17.vireo.wire.StreamGrantR\x0elimitedStreams\x12D\n" +
+	"\x12other_start_usages\x18F \x03(\v2\x16.vireo.wire.StartUsageR\x10otherStartUsages\"|\n" +
+	"\n" +
+	"StartUsage\x12\x16\n" +
+	"\x06stream\x18\x01 \x01(\rR\x06stream\x12\x1d\n" +
+	"\n" +
+	"cell_count\x18\x02 \x01(\rR\tcellCount\x12#\n" +
+	"\rbacklog_count\x18\x03 \x01(\rR\fbacklogCount\x12\x12\n" +
+	"\x04rate\x18\x04 \x01(\x02R\x04rate\"\xb4\x02\n" +
 	"\vClassDemand\x12\x1f\n" +
 	"\vdeadline_us\x18\x01 \x01(\x03R\n" +
 	"deadlineUs\x12\x12\n" +
@@ -1075,7 +1172,8 @@ const file_internal_protocol_wire_admission_proto_rawDesc = "" +
 	"\x05burst\x18\x04 \x01(\x02R\x05burst\x12\x1a\n" +
 	"\badmitted\x18\x05 \x01(\x02R\badmitted\x12\x18\n" +
 	"\asurplus\x18\x06 \x01(\x02R\asurplus\x12\x14\n" +
-	"\x05limit\x18\a \x01(\x02R\x05limit\"\xfb\t\n" +
+	"\x05limit\x18\a \x01(\x02R\x05limit\"\xb6\n" +
+	"\n" +
 	"\x05Grant\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12#\n" +
 	"\rbase_sequence\x18\x03 \x01(\x04R\fbaseSequence\x12\x1c\n" +
@@ -1106,7 +1204,8 @@ const file_internal_protocol_wire_admission_proto_rawDesc = "" +
 	"stageBytes\x129\n" +
 	"\fstage_quotas\x18! \x03(\v2\x16.vireo.wire.QuotaGrantR\vstageQuotas\x12=\n" +
 	"\x0eplatform_quota\x18\" \x01(\v2\x16.vireo.wire.QuotaGrantR\rplatformQuota\x12)\n" +
-	"\x10background_bytes\x18F \x01(\x03R\x0fbackgroundBytes\x1aI\n" +
+	"\x10background_bytes\x18F \x01(\x03R\x0fbackgroundBytes\x129\n" +
+	"\fstart_usages\x18G \x03(\v2\x16.vireo.wire.StartUsageR\vstartUsages\x1aI\n" +
 	"\x1bRouteLargePayloadBytesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"S\n" +
@@ -1147,35 +1246,38 @@ func file_internal_protocol_wire_admission_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_protocol_wire_admission_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_protocol_wire_admission_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
+var file_internal_protocol_wire_admission_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_internal_protocol_wire_admission_proto_goTypes = []any{
 	(AdmissionKind)(0),    // 0: vireo.wire.AdmissionKind
 	(*Demand)(nil),        // 1: vireo.wire.Demand
-	(*ClassDemand)(nil),   // 2: vireo.wire.ClassDemand
-	(*StreamDemand)(nil),  // 3: vireo.wire.StreamDemand
-	(*StreamAccount)(nil), // 4: vireo.wire.StreamAccount
-	(*Grant)(nil),         // 5: vireo.wire.Grant
-	(*QuotaGrant)(nil),    // 6: vireo.wire.QuotaGrant
-	(*AccountGrant)(nil),  // 7: vireo.wire.AccountGrant
-	(*StreamGrant)(nil),   // 8: vireo.wire.StreamGrant
-	nil,                   // 9: vireo.wire.Grant.RouteLargePayloadBytesEntry
+	(*StartUsage)(nil),    // 2: vireo.wire.StartUsage
+	(*ClassDemand)(nil),   // 3: vireo.wire.ClassDemand
+	(*StreamDemand)(nil),  // 4: vireo.wire.StreamDemand
+	(*StreamAccount)(nil), // 5: vireo.wire.StreamAccount
+	(*Grant)(nil),         // 6: vireo.wire.Grant
+	(*QuotaGrant)(nil),    // 7: vireo.wire.QuotaGrant
+	(*AccountGrant)(nil),  // 8: vireo.wire.AccountGrant
+	(*StreamGrant)(nil),   // 9: vireo.wire.StreamGrant
+	nil,                   // 10: vireo.wire.Grant.RouteLargePayloadBytesEntry
 }
 var file_internal_protocol_wire_admission_proto_depIdxs = []int32{
-	2,  // 0: vireo.wire.Demand.classes:type_name -> vireo.wire.ClassDemand
-	3,  // 1: vireo.wire.Demand.streams:type_name -> vireo.wire.StreamDemand
-	8,  // 2: vireo.wire.Demand.limited_streams:type_name -> vireo.wire.StreamGrant
-	4,  // 3: vireo.wire.StreamDemand.previous:type_name -> vireo.wire.StreamAccount
-	7,  // 4: vireo.wire.Grant.accounts:type_name -> vireo.wire.AccountGrant
-	4,  // 5: vireo.wire.Grant.stream_accounts:type_name -> vireo.wire.StreamAccount
-	8,  // 6: vireo.wire.Grant.streams:type_name -> vireo.wire.StreamGrant
-	9,  // 7: vireo.wire.Grant.route_large_payload_bytes:type_name -> vireo.wire.Grant.RouteLargePayloadBytesEntry
-	6,  // 8: vireo.wire.Grant.stage_quotas:type_name -> vireo.wire.QuotaGrant
-	6,  // 9: vireo.wire.Grant.platform_quota:type_name -> vireo.wire.QuotaGrant
-	10, // [10:10] is the sub-list for method output_type
-	10, // [10:10] is the sub-list for method input_type
-	10, // [10:10] is the sub-list for extension type_name
-	10, // [10:10] is the sub-list for extension extendee
-	0,  // [0:10] is the sub-list for field type_name
+	3,  // 0: vireo.wire.Demand.classes:type_name -> vireo.wire.ClassDemand
+	4,  // 1: vireo.wire.Demand.streams:type_name -> vireo.wire.StreamDemand
+	9,  // 2: vireo.wire.Demand.limited_streams:type_name -> vireo.wire.StreamGrant
+	2,  // 3: vireo.wire.Demand.other_start_usages:type_name -> vireo.wire.StartUsage
+	5,  // 4: vireo.wire.StreamDemand.previous:type_name -> vireo.wire.StreamAccount
+	8,  // 5: vireo.wire.Grant.accounts:type_name -> vireo.wire.AccountGrant
+	5,  // 6: vireo.wire.Grant.stream_accounts:type_name -> vireo.wire.StreamAccount
+	9,  // 7: vireo.wire.Grant.streams:type_name -> vireo.wire.StreamGrant
+	10, // 8: vireo.wire.Grant.route_large_payload_bytes:type_name -> vireo.wire.Grant.RouteLargePayloadBytesEntry
+	7,  // 9: vireo.wire.Grant.stage_quotas:type_name -> vireo.wire.QuotaGrant
+	7,  // 10: vireo.wire.Grant.platform_quota:type_name -> vireo.wire.QuotaGrant
+	2,  // 11: vireo.wire.Grant.start_usages:type_name -> vireo.wire.StartUsage
+	12, // [12:12] is the sub-list for method output_type
+	12, // [12:12] is the sub-list for method input_type
+	12, // [12:12] is the sub-list for extension type_name
+	12, // [12:12] is the sub-list for extension extendee
+	0,  // [0:12] is the sub-list for field type_name
 }
 
 func init() { file_internal_protocol_wire_admission_proto_init() }
@@ -1189,7 +1291,7 @@ func file_internal_protocol_wire_admission_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_protocol_wire_admission_proto_rawDesc), len(file_internal_protocol_wire_admission_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   9,
+			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
