@@ -106,7 +106,7 @@ Other workloads, with one seed each:
 The smaller fleet refuses more of a sudden loose load. `step` has 322 refusals instead of 207 in 26,997, for 3% fewer replica-hours, and `bursts` 2,775 instead of 2,285 in 9,566, for 11% fewer.
 Using the peak while loose work is refused gave 360 and 2,651, so it was dropped.
 
-**Open (BG1).** The last row is late by up to 9 s, and again 10 minutes later. The likely cause is that the signal counts the ready workers as the backlog's. Four simpler chains with the same deadlines had none late.
+The last row was late because the signal counted the ready workers as the backlog's; see [BG1](bugs/BG1-steady-background-stream-is-late.md).
 
 ### Dead workers
 

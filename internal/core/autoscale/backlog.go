@@ -121,9 +121,11 @@ func (m *backlogMeter) computeDemand(due []DueWork) float64 {
 	return demand
 }
 
-func (m *backlogMeter) recordDemand(due []DueWork) {
+// recordDemand adds readyWorkers, at most as many as the work itself needs.
+func (m *backlogMeter) recordDemand(due []DueWork, readyWorkers float64) {
 	copy(m.history[1:], m.history[:])
-	m.history[0] = m.computeDemand(due)
+	demand := m.computeDemand(due)
+	m.history[0] = demand + min(readyWorkers, demand)
 }
 
 // State is what a new Estimator takes over for one stage, in workers. Its fields are exported for encoding/binary.

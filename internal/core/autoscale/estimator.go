@@ -79,6 +79,8 @@ type Sample struct {
 	UpstreamWork [ClassCount]time.Duration
 	// HasBackgroundWork means that some of Due is of a background stream.
 	HasBackgroundWork bool
+	// ReadyWorkers is the number that background batches leave ready for tight requests.
+	ReadyWorkers float64
 	// RefusedWork is the running total of the refused tight requests. Without it, a fleet that is too small would ask only for what it has.
 	RefusedWork time.Duration
 	// RefusedCount is the running total of all refusals. It replaces RefusedWork until IsWarm.
@@ -119,7 +121,7 @@ func (e *Estimator) Grow(stageCount int) {
 func (e *Estimator) Update(elapsed time.Duration, samples []Sample, urgentSlack time.Duration) {
 	for index, sample := range samples {
 		e.meters[index].closeInterval(elapsed, sample)
-		e.meters[index].backlog.recordDemand(e.meters[index].listDueWork())
+		e.meters[index].backlog.recordDemand(e.meters[index].listDueWork(), sample.ReadyWorkers)
 		e.meters[index].saturation.observe(elapsed, sample)
 		e.meters[index].updateState()
 	}

@@ -155,3 +155,17 @@ func TestBatchesOfOneItemAreSizedByTheirRunTime(t *testing.T) {
 	require.Equal(t, 12, estimateAfter(1), "ten workers are busy")
 	require.Equal(t, 3, estimateAfter(2), "the model has measured the setup")
 }
+
+func TestBackgroundWorkDoesNotCountOnTheReadyWorkers(t *testing.T) {
+	estimate := func(work time.Duration, readyWorkers float64) int {
+		estimator := NewEstimator(1)
+		for range 2 {
+			due := []DueWork{{Class: 3, TimeLeft: 100 * time.Second, Count: 1000, Work: work}}
+			estimator.Update(demandInterval, []Sample{{IsWarm: true, WorkerCount: 4, Due: due, HasBackgroundWork: true, ReadyWorkers: readyWorkers}}, time.Second)
+		}
+		return estimator.EstimateReplicas(0)
+	}
+	require.Equal(t, 3, estimate(250*time.Second, 0))
+	require.Equal(t, 5, estimate(250*time.Second, 2))
+	require.Equal(t, 1, estimate(10*time.Second, 2), "little work finds gaps")
+}

@@ -93,8 +93,14 @@ func (q *deadlineQueue) computeSpareWorkers() float64 {
 	if q.pool.stage.background.tightestDeadline == Never {
 		return 0
 	}
-	restraint, workerCount := 1-q.plan.chain.BackgroundAllowance, float64(q.pool.healthyWorkers)
-	return min(q.pool.computeMinReadyWorkers()+spareRoots*restraint*restraint*math.Sqrt(workerCount), workerCount)
+	workerCount := float64(q.pool.healthyWorkers)
+	return min(q.pool.computeMinReadyWorkers()+countBackgroundReserve(q.plan.chain.BackgroundAllowance, workerCount), workerCount)
+}
+
+// countBackgroundReserve returns the workers that background batches leave ready for bursts.
+func countBackgroundReserve(allowance, workerCount float64) float64 {
+	restraint := 1 - allowance
+	return spareRoots * restraint * restraint * math.Sqrt(workerCount)
 }
 
 // limitBackgroundRunTime protects the streams that are idle, of which limitBlocking knows nothing. Some worker is always

@@ -71,6 +71,11 @@ func (p *Planner) updateReplicaEstimates(elapsed time.Duration) {
 			p.addDueWork(samples, &model, p.order.First(waiting.Stages), new(waiting.describeDueWork()))
 		}
 	}
+	for index, stage := range p.stages {
+		if samples[index].HasBackgroundWork && stage.measured.UrgentClass != noClass {
+			samples[index].ReadyWorkers = countBackgroundReserve(p.budget.BackgroundAllowance, stage.capacity)
+		}
+	}
 	p.replicas.Update(p.sinceSampled, samples, p.entry.budget.UrgentSlack)
 	p.sinceSampled = 0
 }
