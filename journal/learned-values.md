@@ -11,7 +11,7 @@ Several bugs had one cause: a value decayed only with the traffic that it refuse
 | cost factor | stream and type | clipped as an outlier | **by its own batches**; probes |
 | costly mode | stream and type | all other samples together; a shared stall is one sample | **by 1,000 items**; a restore gives it a full window |
 | replica speed | worker | clipped as an outlier | by its batches |
-| skips, parts | stream and type | one of a window | **by requests** |
+| skips, parts | stream and type | one of a window; for parts, four times the count without it | **by requests** |
 | overrun | stage | 8 times the prediction | 2 s under load, and 8 s of idle time |
 | dispatch latency, entry and outcome delay | stage, chain | a median, or 8 times the mean | by the samples of every class |
 | delay histograms | the urgent class | one count | 8 s, **only above 4,000 samples**; near a stream's deadline, the previous row caps their base |
@@ -22,7 +22,7 @@ Several bugs had one cause: a value decayed only with the traffic that it refuse
 | lateness limit | stream | one trial | by trials at 2 requests/s or more, or 5 s without one |
 | pessimistic model | stream | one probe | its deadline and 1 s |
 | transit time | stream | a minimum | 30 s |
-| usual work | stream, at each gateway | 1.5 times, but **the first 32 requests set it** (SCH10) | **by 600 s of reserved traffic** |
+| usual work | stream, at each gateway | 1.5 times, but **the first 32 requests after its measurement set it** | **by 600 s of reserved traffic** |
 | quota level | stage or platform | a largest rise | in time |
 | byte rate, payload window | cell | per window | by windows |
 

@@ -1,4 +1,4 @@
-# HF9: a burst after lone requests times out, or is late (open for admission)
+# HF9: a burst after lone requests times out, or is late (partly fixed)
 
 - **Found by** the core tester.
 - **Symptom:** After light traffic of documents of 0.4 s, 128 of 150 `at_most_once` requests ended as `effect_unknown`. With a deadline of 3 s and no effect, the burst was accepted and 90% late.
@@ -34,4 +34,14 @@ The four scripts with timeouts went from up to 128 of 150 `effect_unknown` to no
 **A wrong guess.** With a setup of 1.5 s, the bound first left 73.6% of a burst on time, in batches that stayed at 11. Reopening the filter's uncertainty about the setup changed nothing. The queued requests still had
 the costs of their arrival. They are now predicted again after each largest batch, and the sizes go 2, 4, 7, 15, 29, with all on time.
 
-**Open.** Admission still believes the model: `storage/burst_after_lone_requests_is_late.py`. Those requests succeed, and are flagged late.
+## The fix of the lateness
+
+While a warm model has seen no batch of two, admission lets the backlog drain as if each request ran alone, on all slots that can run the stage. It still admits two for each slot, so that a batch can show the setup.
+Meanwhile the scheduler gives a worker at most its even share of the requests. Of the burst of 150, about 30 are accepted. The work that a request is charged is unchanged, or `config apply` would refuse reservations on a lightly loaded cluster.
+
+- **Tests:** `TestBurstAfterLoneRequestsIsChargedUnsharedSetups`, `TestBurstAfterLoneRequestsIsSpreadOverTheWorkers`.
+- **Cost:** If the setup really is long, the part of a first burst that fits only in shared batches is refused, even if reserved, until one such batch has ended. Lone requests cannot tell the two cases apart.
+- **Open:** `storage/burst_after_lone_requests_is_late.py` now allows no late request instead of 30, and still fails at times. On machines, each stage counts all slots, so a chain of several equally costly stages can still accept too much of its first burst.
+- **Failed attempts:** A share of the remaining queue shrank with each batch, and left a last large one: 17% late. Admitting 46 by a longer slack left 33 late.
+  Keeping the scheduler's limit for all sizes left none late, but made other streams late at the start of a flood. Keeping it until a batch of three left up to 5 late, and failed `TestHeavyTailedDelaysDoNotOverloadTheFleet`.
+  Counting a stage's share of a machine's slots refused requests of a light load on one slot.

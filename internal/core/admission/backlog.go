@@ -31,6 +31,8 @@ type backlogTable struct {
 // prediction is the expected cost of one request, in seconds.
 type prediction struct {
 	route, likelyStages route.Set
+	// At serialStages, the request has more parts than the stage has slots.
+	serialStages route.Set
 	// visits holds the probability of each stage. work includes setup.
 	visits, itemWork, work [pb.MaxStageIDCount]float64
 	// ownWork is the work in full batches. Unlike work, it does not depend on other streams.
@@ -57,6 +59,8 @@ type claim struct {
 	// guaranteedWait is maxLimitShare of the time that the request can wait if fitsBucket holds and the fleet can serve all reservations on its
 	// route, and otherwise 0. Unless a stage is saturated, only a longer backlog there refuses the request.
 	guaranteedWait float64
+	// maxWait is maxLimitShare of the time that the request can wait.
+	maxWait float64
 }
 
 // hasValidTables reports whether a grant's tables fit a chain of stageCount stages.
@@ -258,7 +262,7 @@ func (b *backlogTable) findFullBacklog(seconds float64, cost *prediction, claim 
 			}
 		}
 	}
-	return -1
+	return b.findBacklogBeforeParts(seconds, cost, claim)
 }
 
 // computeExposure compares the claim's rank with the mean at stage, so that the streams with the most surplus are refused first.

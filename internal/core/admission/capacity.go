@@ -36,8 +36,9 @@ type capacityModel struct {
 }
 
 type stageCosts struct {
-	maxBatch float64
-	timeout  time.Duration
+	maxBatch     float64
+	timeout      time.Duration
+	hasBatchKeys bool
 	// maxRunTime is the longest batch that the scheduler plans.
 	maxRunTime float64
 	// successors holds the later stages that every route through this one has.
@@ -45,6 +46,8 @@ type stageCosts struct {
 	successors, possibleSuccessors route.Set
 	// setup and overhead are those of a batch, and extraWork the padding and retries of a request with meanItemWork.
 	setup, overhead, extraWork, meanItemWork float64
+	// isSetupGuessed means that setup may really be item work, which no batch shares.
+	isSetupGuessed bool
 	// batchVariance and itemVariance are squared coefficients of variation.
 	batchVariance, itemVariance float64
 	// By class, for a mean request: its item cost, its share of setup and extraWork, the length of its batch, and the time that it can wait.
@@ -83,7 +86,8 @@ func newCapacityModel(chain *pb.Chain, addedDeadlinesUs []int64) capacityModel {
 			successors = m.order.After(m.activeStages, index)
 		}
 		m.stages = append(m.stages, stageCosts{
-			maxBatch: float64(route.GetMaxBatch(stage)), timeout: scheduler.GetTimeout(stage), successors: successors, itemWork: make([]float64, classCount),
+			maxBatch: float64(route.GetMaxBatch(stage)), timeout: scheduler.GetTimeout(stage), hasBatchKeys: len(stage.BatchBy) > 0,
+			successors: successors, itemWork: make([]float64, classCount),
 			setupWork: make([]float64, classCount), runTimes: make([]float64, classCount), slacks: make([]float64, classCount),
 		})
 	}
@@ -123,6 +127,20 @@ func (m *capacityModel) findTightestClass(stage int, classes accountQueue) int {
 	return -1
 }
 
+// computeLoneRate returns the predicted work of class that a slot serves per second if a guessed setup is not shared, or +Inf for a measured one.
+// admittedSetupWork is what its requests were charged, which batch keys can raise.
+// The class's slack still holds two requests for each slot, or no batch might ever show the setup.
+func (c *stageCosts) computeLoneRate(class int, admittedSetupWork float64) float64 {
+	if !c.isSetupGuessed {
+		return math.Inf(1)
+	}
+	work := c.itemWork[class] + c.setupWork[class]
+	if c.hasBatchKeys {
+		work = max(work, c.itemWork[class]+admittedSetupWork)
+	}
+	return work / min(c.itemWork[class]+c.setup, minLimitShare*c.slacks[class]/2)
+}
+
 // update gives each class, at each stage, the values of its route with the most slack.
 func (m *capacityModel) update(model predictor.Snapshot, fixedTime time.Duration, queues []stageQueue) {
 	for stage := range m.stages {
@@ -137,6 +155,7 @@ func (m *capacityModel) update(model predictor.Snapshot, fixedTime time.Duration
 		costs.overhead = queues[stage].load.BatchOverhead.Seconds()
 		if stage < model.StageCount() {
 			costs.batchVariance, costs.itemVariance = model.Stage(stage).GetVariances()
+			costs.isSetupGuessed = model.Stage(stage).HasOnlyLoneItems()
 		}
 		clear(costs.slacks)
 	}

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"example.com/vireo/internal/core/quota"
 	"example.com/vireo/internal/protocol/wire"
 )
 
@@ -88,6 +89,21 @@ func (c *Controller) removeUnusedClasses(now time.Duration) {
 			c.updateClasses()
 		}
 	}
+}
+
+// updateClassesOfChain follows a change of the chain. Queued requests keep their deadlines, so a class
+// in use that the chain no longer has becomes an added one until they are due.
+func (c *Controller) updateClassesOfChain() {
+	nextUs := newCapacityModel(c.chain, nil).deadlinesUs
+	for class, deadlineUs := range c.capacity.deadlinesUs {
+		isInUse := slices.ContainsFunc(c.queues, func(queue stageQueue) bool {
+			return class < len(queue.accounts[quota.TierSurplus]) && queue.accounts[quota.TierSurplus][class].isInUse()
+		})
+		if isInUse && c.addedClasses[deadlineUs] == nil && !slices.Contains(nextUs, deadlineUs) {
+			c.addedClasses[deadlineUs] = &addedClass{deadlineUs: deadlineUs, usedAt: c.updatedAt + wire.FromMicroseconds(deadlineUs)}
+		}
+	}
+	c.updateClasses()
 }
 
 // updateClasses adopts the classes of the chain and the added ones. A new class starts with the backlog of the next tighter one.

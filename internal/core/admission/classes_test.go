@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/proto"
 
 	"example.com/vireo/internal/core/quota"
 	"example.com/vireo/internal/core/scheduler"
@@ -106,4 +107,21 @@ func TestRecoveredBacklogWithAShorterDeadlineCountsInItsOwnClass(t *testing.T) {
 	advanceGate(c, 100*time.Millisecond, 300*testCapacity)
 	require.Empty(t, c.submit(0, Request{Deadline: time.Second}))
 	require.Positive(t, c.controller.queues[0].accounts[quota.TierSurplus][1].measured)
+}
+
+func TestBacklogKeepsItsClassWhenItsStreamsDeadlineChanges(t *testing.T) {
+	for _, deadlineUs := range []int64{1200e6, 2e6} {
+		chain := newTestChain(0, 0)
+		chain.Streams[0].DeadlineUs, chain.Streams[1].DeadlineUs = 500_000, 600e6
+		c := newTestCell(chain, testWorkers)
+		advanceGate(c, time.Second, 60*testCapacity)
+		chain = proto.CloneOf(chain)
+		chain.Streams[1].DeadlineUs = deadlineUs
+		c.controller.UpdateChain(chain)
+		c.gates[0].UpdateChain(chain)
+		advanceGate(c, time.Minute, 60*testCapacity)
+		require.Empty(t, c.submit(0, Request{}), "with a deadline of %d µs", deadlineUs)
+		advanceGate(c, 10*time.Minute, 0)
+		require.Len(t, c.controller.capacity.deadlinesUs, 2, "classes after the backlog is due")
+	}
 }

@@ -75,6 +75,8 @@ type Controller struct {
 	streamsVersion uint64
 	// pausedAt is the last time at which a stage was paused, and slowedAt the last at which one was paused or slowed.
 	pausedAt, slowedAt time.Duration
+	// floodedStages are offered more work than their workers can serve.
+	floodedStages route.Set
 	// tightestDeadline is that of the streams in use.
 	tightestDeadline time.Duration
 
@@ -104,6 +106,9 @@ type streamState struct {
 	pessimisticUntil   time.Duration
 	unfinished         heldBytes
 	trackedAt          time.Duration
+	// finishIntervalCount counts the streamIntervals in which a request has passed route, as one has in the present interval if hasFinished.
+	finishIntervalCount int
+	hasFinished         bool
 	// blockedAt is the last time at which a stage restricted the stream for its failures, or 0.
 	blockedAt time.Duration
 	account   sharedAccount
@@ -144,11 +149,14 @@ func (c *Controller) UpdateChain(chain *pb.Chain) {
 	c.chain, c.routes = chain, route.ListDistinctRoutes(chain)
 	c.hasReservations = slices.ContainsFunc(chain.Streams, func(stream *pb.Stream) bool { return stream.ReservedRate > 0 })
 	c.queues = append(c.queues, make([]stageQueue, len(chain.Stages)-len(c.queues))...)
-	c.updateClasses()
+	c.updateClassesOfChain()
 	c.stageBytes = nil
 	addedCount := max(len(chain.Streams)-len(c.streams), 0)
 	c.streams = append(c.streams, make([]streamState, addedCount)...)
 	for index, stages := range route.ListStreamRoutes(chain) {
+		if c.streams[index].route != stages {
+			c.streams[index].finishIntervalCount = 0
+		}
 		c.streams[index].route, c.streams[index].routeTransit = stages, c.transit.getRoute(stages)
 	}
 	for _, gateway := range c.gateways {
@@ -226,6 +234,7 @@ func (c *Controller) Release(now, stageTime, queueTime time.Duration, ticket Tic
 	stream := &c.streams[ticket.stream]
 	var platformDelay time.Duration
 	if !ticket.isRecovered && stageTime != UnknownStageTime { // a part of a recovered request's stageTime lies before addedAt
+		stream.hasFinished = true
 		age := now - ticket.addedAt
 		transitTime := max(age-stageTime, 0)
 		platformDelay = c.transit.observeRequest(now, age, transitTime, stream.routeTransit)
@@ -245,8 +254,9 @@ func (c *Controller) Release(now, stageTime, queueTime time.Duration, ticket Tic
 	case !ticket.isRecovered && !ticket.isDelayed && ticket.dueAt > ticket.addedAt:
 		// A restricted stream waits for its own few workers, so less of the other traffic would not have helped it.
 		isRestricted := stream.blockedAt > 0 && ticket.addedAt <= stream.blockedAt+grantLifetime
-		if stageTime != UnknownStageTime && !isRestricted && !c.isAffectedBySlowdown(ticket.addedAt) {
-			stream.outcomes[SelectTier(ticket.kind)].record(now-ticket.dueAt, queueTime, platformDelay)
+		tier, isCounted := c.selectQuotaTier(SelectTier(ticket.kind), stream.route, ticket.addedAt)
+		if isCounted && stageTime != UnknownStageTime && !isRestricted {
+			stream.outcomes[tier].record(now-ticket.dueAt, queueTime, platformDelay)
 		}
 		hasWaitedLong := float64(queueTime) > slowOutcomeShare*float64(ticket.dueAt-ticket.addedAt)
 		// A shorter backlog at the stages would not have shortened platformDelay, and the test could not foresee a loss of workers.
@@ -309,15 +319,17 @@ func (c *Controller) advanceQueues(now time.Duration, state State) {
 		c.startedAt = now
 	}
 	elapsed := (now - c.updatedAt).Seconds()
+	// A cell that provides no tables reads the load less often than loadLag allows for.
+	extraLag := min(max(now-c.updatedAt, DemandInterval), MaxDemandInterval) - DemandInterval
 	c.updatedAt, c.model, c.fixedTime = now, state.Model, state.Load.FixedTime
 	c.capacity.update(c.model, c.fixedTime, c.queues)
 	kept := computeDecay(elapsed, rateSeconds)
 	for stage := range c.queues {
 		queue, costs := &c.queues[stage], &c.capacity.stages[stage]
-		if queue.exceedsBatchGaps(now-queue.completedAt, slices.Max(costs.runTimes)) {
+		if queue.exceedsBatchGaps(now-extraLag-queue.completedAt, slices.Max(costs.runTimes)) {
 			c.pausedAt = now
 		}
-		if queue.exceedsBatchGaps(now-queue.keptUpAt, slices.Max(costs.runTimes)) {
+		if queue.exceedsBatchGaps(now-extraLag-queue.keptUpAt, slices.Max(costs.runTimes)) {
 			c.slowedAt = now
 		}
 		if stage < len(state.Load.Stages) {
@@ -336,7 +348,7 @@ func (c *Controller) advanceQueues(now time.Duration, state State) {
 		queue, costs := &c.queues[stage], &c.capacity.stages[stage]
 		possible, lag := c.measureBacklogs(stage)
 		for tier, classes := range queue.accounts {
-			classes.updateRates(elapsed, quota.Tier(tier), queue, costs)
+			classes.updateRates(elapsed, quota.Tier(tier), queue, costs, c.capacity.deadlinesUs)
 			classes.advance(elapsed, possible[tier], lag, costs, float64(queue.load.Running) >= queue.load.Workers)
 		}
 	}
@@ -358,6 +370,9 @@ func (c *Controller) updateStreams(now time.Duration) {
 		stream := &c.streams[index]
 		timeUnit := quota.ComputeFeedbackTime(wire.FromMicroseconds(settings.DeadlineUs)).Seconds()
 		stream.load.update(elapsed, timeUnit)
+		if stream.hasFinished {
+			stream.finishIntervalCount, stream.hasFinished = stream.finishIntervalCount+1, false
+		}
 		stream.isModelPessimistic = stream.isModelPessimistic && now < stream.pessimisticUntil
 		if stream.unfinished.requestCount > 0 || stream.trackedAt > 0 && (now-stream.trackedAt).Seconds() < timeUnit {
 			c.tightestDeadline = min(c.tightestDeadline, wire.FromMicroseconds(settings.DeadlineUs))
@@ -374,6 +389,7 @@ func (c *Controller) updateStreams(now time.Duration) {
 	}
 	c.updateQuotas(time.Duration(elapsed * float64(time.Second)))
 	c.updateShortfalls()
+	c.floodedStages = c.listFloodedStages()
 	c.removeUnusedClasses(now)
 	for index := range c.streams {
 		c.publishStream(now, index)

@@ -10,6 +10,7 @@
 //   - demand.go and grant.go are the two ends of the exchange. shares.go sums the streams' charges over the gateways.
 //   - stream.go, usual_work.go and shared_costs.go convert a request to the unit of its quota.Account, and reservations.go shrinks reservations that exceed the fleet.
 //   - capacity.go derives each class's work and slack from the cost model, and classes.go and backlog_classes.go add classes for requests' own deadlines.
+//   - parts.go and batch_keys.go add the parts of a split request, and the setups that batch_by keeps requests from sharing.
 //   - transit.go measures the time that a stream's requests need outside the stages.
 //   - queue.go estimates a stage's backlogs, and backlog.go tests a request against them.
 //   - efficiency.go measures how fast a stage serves those backlogs.

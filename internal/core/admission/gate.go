@@ -17,6 +17,7 @@ type Request struct {
 	SizeBytes    int64
 	Type         string
 	PayloadBytes int
+	Options      []*pb.Option
 	// PartCount is the client's hint, or 0.
 	PartCount uint32
 	// Deadline is the request's own, or 0 for that of its stream. Remaining is the time left of it.
@@ -35,6 +36,8 @@ type Gate struct {
 	// chain is the version that the cell's leader has announced.
 	chain  *pb.Chain
 	routes []route.Set // by stream
+	// keyedStages have batch_by.
+	keyedStages route.Set
 	// pool is nil until a grant has named the partition.
 	pool *pool
 
@@ -98,7 +101,12 @@ func (g *Gate) discardRoundTrips() { g.roundTrips, g.roundTrip = [roundTripCount
 // UpdateChain adopts a new version of the chain.
 func (g *Gate) UpdateChain(chain *pb.Chain) {
 	g.chain, g.routes = chain, route.ListStreamRoutes(chain)
-	g.streams = extendSlice(g.streams, len(g.routes))
+	g.streams, g.keyedStages = extendSlice(g.streams, len(g.routes)), 0
+	for index, stage := range chain.GetStages() {
+		if len(stage.BatchBy) > 0 {
+			g.keyedStages |= 1 << index
+		}
+	}
 }
 
 // extendSlice appends zero values until values has at least length elements.
@@ -110,6 +118,7 @@ func extendSlice[T any](values []T, length int) []T {
 // request would take alone at the stages that it is sure to visit and between them, or 0 if the model is cold.
 func (g *Gate) predictCost(cost *prediction, request *Request, usual *usualWork) (aloneTime time.Duration) {
 	cost.route = g.routes[request.Stream]
+	var partsTime time.Duration
 	for stage := range cost.route.All() {
 		itemCount, itemCost := g.predictItems(stage, request)
 		probability := g.pool.model.VisitProbability(stage, request.Stream, request.Type)
@@ -121,6 +130,10 @@ func (g *Gate) predictCost(cost *prediction, request *Request, usual *usualWork)
 		}
 		if probability > 1-unlikelyProbability {
 			aloneTime += itemCost + g.pool.model.SetupCost(stage)
+			if extraTime := g.predictPartsTime(stage, itemCount, itemCost); extraTime > 0 {
+				cost.serialStages |= 1 << stage
+				partsTime = max(partsTime, extraTime) // the stages run different parts at the same time
+			}
 		}
 	}
 	g.pool.backlogs.classify(cost, cmp.Or(request.Deadline.Microseconds(), g.chain.Streams[request.Stream].DeadlineUs))
@@ -129,7 +142,7 @@ func (g *Gate) predictCost(cost *prediction, request *Request, usual *usualWork)
 		return 0
 	}
 	g.discountSharedRise(usual, cost, request.SizeBytes)
-	return aloneTime + time.Duration(float64(g.streams[request.Stream].grant.GetTransitTime())*float64(time.Second))
+	return aloneTime + partsTime + time.Duration(float64(g.streams[request.Stream].grant.GetTransitTime())*float64(time.Second))
 }
 
 // computeSetupWork returns a request's part of the setup of a full batch, in seconds.
@@ -164,10 +177,14 @@ func (g *Gate) Admit(now time.Duration, request Request) (kind wire.AdmissionKin
 	stream, inCell := g.chain.Streams[request.Stream], &g.streams[request.Stream]
 	account, terms := g.pool.openAccount(now, request.Stream, stream)
 	account.followRoute(g.routes[request.Stream])
+	account.followMeasurement(terms.grant.GetIsMeasured())
 	aloneTime := g.predictCost(&cost, &request, &account.usualWork)
 	isProbe := aloneTime > max(request.Remaining, 0)
 	isRareProbe := isProbe && !inCell.grant.GetIsModelPessimistic()
 	if isRareProbe && !inCell.isProbeDue(now) {
+		if cost.serialStages != 0 { // more replicas would shorten it
+			g.pool.backlogs.recordRefusedWork(&cost)
+		}
 		return 0, Refusal{Code: pb.CodeDeadlineInfeasible}
 	}
 	g.next.CellRequests++
@@ -186,12 +203,14 @@ func (g *Gate) Admit(now time.Duration, request Request) (kind wire.AdmissionKin
 		g.pool.backlogs.recordRefusedWork(&cost)
 		return 0, newOverloadRefusal(CauseLateness)
 	}
+	unsharedKeys, firstTier := g.findUnsharedKeys(now, &request)
 	kind = wire.AdmissionKind_ADMISSION_KIND_SURPLUS
 	if isProbe {
 		kind = wire.AdmissionKind_ADMISSION_KIND_PROBE
-	} else if !request.IsSurplus {
+	} else if !request.IsSurplus && firstTier != quota.TierSurplus {
 		kind = account.selectKind(terms, amount)
 	}
+	g.pool.addUnsharedSetups(&cost, SelectTier(kind), unsharedKeys)
 	timeLeft := min(request.Remaining, cmp.Or(request.Deadline, wire.FromMicroseconds(stream.DeadlineUs)))
 	claim := account.describeClaim(terms, SelectTier(kind), amount, timeLeft-aloneTime)
 	claim.isRareProbe = isRareProbe
@@ -207,6 +226,7 @@ func (g *Gate) Admit(now time.Duration, request Request) (kind wire.AdmissionKin
 	if cost.isWarm {
 		account.usualWork.add(&cost, terms.share*terms.ReservedRate)
 	}
+	g.pool.recordPaidSetups(now, cost.class, unsharedKeys)
 	limitAccount.chargeRateLimit(limitTerms)
 	inCell.chargeLatenessLimit(request.IsResend)
 	if needsPriority || !request.IsResend {

@@ -56,6 +56,7 @@ func (c *Controller) Grant(now time.Duration, gatewayID int, demand *wire.Demand
 	if demand.NeedsTables {
 		c.grantBacklogs(now, grant)
 		c.grantStageQuotas(share, grant)
+		c.grantStageSlots(grant)
 		gateway.sent.omitUnchangedTables(grant)
 		if model := c.encodeModel(now); !bytes.Equal(model, gateway.sent.model) {
 			grant.Model, gateway.sent.model = model, model
@@ -68,12 +69,13 @@ func (c *Controller) Grant(now time.Duration, gatewayID int, demand *wire.Demand
 
 func (c *Controller) recordDemand(now time.Duration, demand *wire.Demand) {
 	c.adoptClasses(now, demand.Classes)
-	refusalWeight := 1 / float64(c.poolCellCount) // the cell's outcomes are that share of the partition's
-	if c.isAffectedBySlowdown(now) {
-		refusalWeight = 0
-	}
 	for stage := range c.queues {
-		c.queues[stage].recordAdmissions(demand.Classes, stage, c.capacity.deadlinesUs, refusalWeight)
+		refusalTier, isCounted := c.selectQuotaTier(quota.TierReserved, 1<<stage, now)
+		refusalWeight := 1 / float64(c.poolCellCount) // the cell's outcomes are that share of the partition's
+		if !isCounted {
+			refusalWeight = 0
+		}
+		c.queues[stage].recordAdmissions(demand.Classes, stage, c.capacity.deadlinesUs, refusalTier, refusalWeight)
 	}
 	for _, limited := range demand.LimitedStreams {
 		if index := int(limited.Stream); index < len(c.streams) {
@@ -143,7 +145,8 @@ func (c *Controller) publishStream(now time.Duration, index int) {
 	previous := stream.published
 	shortfall, rate := float32(stream.load.shortfall), float32(stream.lateness.rate)
 	transitTime := float32(stream.transit.getValue(now).Seconds())
-	isUnchanged := stream.isModelPessimistic == previous.GetIsModelPessimistic() && isSimilar(rate, previous.GetLatenessRate(), 0) &&
+	isMeasured := stream.finishIntervalCount >= measuredIntervalCount
+	isUnchanged := isMeasured == previous.GetIsMeasured() && stream.isModelPessimistic == previous.GetIsModelPessimistic() && isSimilar(rate, previous.GetLatenessRate(), 0) &&
 		isSimilar(shortfall, previous.GetReservationShortfall(), 0) && isSimilar(transitTime, previous.GetTransitTime(), float32(modelInterval.Seconds()))
 	var corrections, previousCorrections [quota.TierCount]float32
 	copy(previousCorrections[:], previous.GetCorrections())
@@ -157,7 +160,7 @@ func (c *Controller) publishStream(now time.Duration, index int) {
 	c.streamsVersion++
 	stream.publishedVersion, stream.published = c.streamsVersion, &wire.StreamGrant{
 		Stream: uint32(index), ReservationShortfall: shortfall, Corrections: slices.Clone(corrections[:]),
-		IsModelPessimistic: stream.isModelPessimistic, LatenessRate: rate, TransitTime: transitTime,
+		IsModelPessimistic: stream.isModelPessimistic, LatenessRate: rate, TransitTime: transitTime, IsMeasured: isMeasured,
 	}
 }
 

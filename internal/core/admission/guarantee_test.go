@@ -4,11 +4,13 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	pb "example.com/vireo/api/vireov1"
 	"example.com/vireo/internal/core/predictor"
 	"example.com/vireo/internal/core/scheduler"
+	"example.com/vireo/internal/sys/testxfail"
 )
 
 // The stage serves 1,000 requests/s. The burst fits the reserved bucket, and arrives between two grants.
@@ -60,4 +62,39 @@ func TestBurstIsChargedTheBatchesThatTheTimeoutAllows(t *testing.T) {
 		c.run(12*time.Second, nil)
 		c.expectGoodput(t, 2000)
 	}
+}
+
+// The model takes nine tenths of a lone request's time for setup, but all of it is item cost.
+func TestBurstAfterLoneRequestsIsChargedUnsharedSetups(t *testing.T) {
+	const runTime = 100 * time.Millisecond
+	model := predictor.NewModel()
+	for range 100 {
+		model.Primary().Observe([]predictor.Document{model.DescribeDocument(0, 1000, "")}, &predictor.Replica{}, runTime)
+	}
+	for _, reservedRate := range []float64{0, 1000} {
+		c := newTestCell(newTestChain(reservedRate), testWorkers)
+		c.state.Model, c.work = predictor.NewSnapshot(model.TakeSnapshot()), runTime
+		c.run(2*time.Second, []float64{10})
+		c.resetCounts()
+		for index := range 5000 {
+			c.submit(index%2, Request{})
+		}
+		c.run(time.Minute, nil)
+		c.expectGoodput(t, 0.7*5*testWorkers/runTime.Seconds())
+	}
+}
+
+func TestBurstThatIsNotReportedYetStaysInTheBacklog(t *testing.T) {
+	c := newTestCell(newTestChain(1000), testWorkers)
+	c.gates = c.gates[:1]
+	c.run(2*time.Second, []float64{10})
+	c.resetCounts()
+	c.hopDelay = 3 * DemandInterval / 2
+	for range 3 {
+		c.submitBurst(4000, Request{})
+		c.run(DemandInterval, nil)
+	}
+	c.run(time.Minute, nil)
+	require.Greater(t, c.onTimeCounts[0], 4000)
+	testxfail.ExpectFailure(t, "SCH12", func(t assert.TestingT) { assert.Zero(t, c.lateCounts[0]) })
 }

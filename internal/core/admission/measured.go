@@ -12,8 +12,13 @@ func (c *Controller) measureBacklogs(stage int) (possible [quota.TierCount]float
 			classes[class].measured = 0
 		}
 	}
-	setupWork := queue.setupWork.getValue(costs.setupWork[0]) + costs.setup*float64(queue.load.Isolated)/float64(max(queue.load.Queued, 1))
-	c.addMeasuredWork(queue, queue, 1, setupWork)
+	setupWork, isolatedWork := queue.setupWork.getValue(costs.setupWork[0]), costs.setup*float64(queue.load.Isolated)/float64(max(queue.load.Queued, 1))
+	c.addMeasuredWork(queue, queue, 1, func(tier, class int) float64 {
+		if costs.hasBatchKeys { // one stream's unshared setups must not count for the others' requests
+			return queue.accounts[tier][class].setupWork.getValue(setupWork) + isolatedWork
+		}
+		return setupWork + isolatedWork
+	})
 	typicalWork := costs.itemWork[0] + costs.setupWork[0]
 	lag = loadLag.Seconds()
 	for index := range c.capacity.stages {
@@ -24,7 +29,7 @@ func (c *Controller) measureBacklogs(stage int) (possible [quota.TierCount]float
 		case !upstreamCosts.possibleSuccessors.Contains(stage):
 		case upstreamCosts.successors.Contains(stage):
 			lag += upstreamCosts.runTimes[0]
-			c.addMeasuredWork(queue, upstream, ratio, 0)
+			c.addMeasuredWork(queue, upstream, ratio, func(int, int) float64 { return 0 })
 		default:
 			for _, class := range upstream.load.Classes {
 				var work float64
@@ -38,9 +43,9 @@ func (c *Controller) measureBacklogs(stage int) (possible [quota.TierCount]float
 	return possible, lag
 }
 
-// addMeasuredWork adds the queue of source to the classes of target, with a factor on its work and setupWork for each request.
+// addMeasuredWork adds the queue of source to the classes of target, with a factor on its work and a setup for each request.
 // Work that has been shed lets all other requests go first, and that of an earlier stage has yet to arrive. Both count only for the loosest class in use.
-func (c *Controller) addMeasuredWork(target, source *stageQueue, factor, setupWork float64) {
+func (c *Controller) addMeasuredWork(target, source *stageQueue, factor float64, getSetupWork func(tier, class int) float64) {
 	looseShare := 1.0
 	if source == target {
 		looseShare = min(float64(source.load.ShedWork)/float64(max(source.load.QueuedWork, 1)), 1)
@@ -49,7 +54,7 @@ func (c *Controller) addMeasuredWork(target, source *stageQueue, factor, setupWo
 		class := findClass(c.capacity.deadlinesUs, reported.MaxDeadline.Microseconds())
 		var work float64
 		for tier, queued := range reported.Tiers {
-			work += factor*queued.Work.Seconds() + setupWork*float64(queued.Count)
+			work += factor*queued.Work.Seconds() + getSetupWork(tier, class)*float64(queued.Count)
 			if work > 0 {
 				target.accounts[tier][class].measured += (1 - looseShare) * work
 				target.accounts[tier][max(target.findLoosestClass(quota.Tier(tier)), class)].measured += looseShare * work

@@ -6,7 +6,11 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	pb "example.com/vireo/api/vireov1"
 	"example.com/vireo/internal/core/predictor"
+	"example.com/vireo/internal/core/quota"
+	"example.com/vireo/internal/core/scheduler"
+	"example.com/vireo/internal/protocol/wire"
 )
 
 func TestRequestIsChargedTheWorkOfItsParts(t *testing.T) {
@@ -31,4 +35,47 @@ func TestRequestIsChargedTheWorkOfItsParts(t *testing.T) {
 		test.request.SizeBytes, test.request.Remaining = 10e6, time.Second
 		require.InEpsilon(t, test.expectedCount, countAdmitted(gate, 0, test.request), 0.25, "%+v", test.request)
 	}
+}
+
+// newSplitGate has four slots, on which 64 parts take two batches of 120 ms each. backlog is in seconds.
+func newSplitGate(backlog float32) *Gate {
+	gate := newTestGate()
+	for range 2 {
+		gate.pool.model.Parts.Observe(0, predictor.PartClass{Type: "book", Stages: 1, Count: 400, PartBytes: 1000})
+	}
+	installGrant(gate, 0, func(grant *wire.Grant) {
+		grant.StageSlots, grant.Accounts[quota.TierSurplus].Backlogs[0] = []uint32{4}, backlog
+	})
+	return gate
+}
+
+func TestSplitRequestIsRefusedIfItsPartsWouldEndLate(t *testing.T) {
+	for name, test := range map[string]struct {
+		partCount uint32
+		backlog   float32
+		expected  string
+	}{
+		"parts that fit":                  {192, 0, ""},
+		"too many parts":                  {400, 0, pb.CodeDeadlineInfeasible},
+		"too many parts without a hint":   {0, 0, pb.CodeDeadlineInfeasible},
+		"parts that fit only at once":     {192, 0.5, pb.CodeOverloaded},
+		"fewer parts behind that backlog": {64, 0.5, ""},
+	} {
+		t.Run(name, func(t *testing.T) {
+			expectVerdict(t, newSplitGate(test.backlog), 0, Request{Type: "book", PartCount: test.partCount, Remaining: time.Second}, test.expected)
+		})
+	}
+}
+
+func TestGrantCountsSharedSlotsInFullForParts(t *testing.T) {
+	chain := newTestChain(0)
+	chain.Stages[0].Split = &pb.Split{}
+	state := State{Load: scheduler.Load{Stages: []scheduler.StageLoad{{Workers: 1.5, Slots: 12}}}}
+	require.Equal(t, []uint32{12}, NewController(chain, 1).Grant(0, 0, &wire.Demand{NeedsTables: true}, state).StageSlots)
+}
+
+func TestPartsThatNeedMoreSlotsCountAsDemandForReplicas(t *testing.T) {
+	gate := newSplitGate(0)
+	expectVerdict(t, gate, 0, Request{Type: "book", Remaining: time.Second}, pb.CodeDeadlineInfeasible)
+	require.Equal(t, []float32{400}, gate.NextDemand(DemandInterval).Classes[0].RefusedVisits)
 }

@@ -84,6 +84,7 @@ type pool struct {
 	backlogs     backlogTable
 	resends      resendBudget
 	stageMeters  [pb.MaxStageIDCount]quota.Meter
+	batchKeys    [pb.MaxStageIDCount]stageKeys
 
 	// accounts is indexed by stream, and nil for those that have sent nothing. offering lists those that have an offer.
 	accounts, offering []*streamAccount

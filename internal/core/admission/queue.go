@@ -75,6 +75,8 @@ type classQueue struct {
 	backlog, workers float64
 	// measured is the work of this class alone that the dispatchers report.
 	measured float64
+	// setupWork is the mean over the admitted requests of this class and tier alone.
+	setupWork movingMean
 	// workRate is the recent admitted work of this class per second.
 	workRate float64
 	overloadLevel
@@ -87,8 +89,8 @@ type classQueue struct {
 // isInUse reports whether the class has recent traffic or queued work.
 func (c *classQueue) isInUse() bool { return c.workRate > minimumWork || c.measured > 0 }
 
-// recordAdmissions takes the values at stage from traffic. Each refusal counts refusalWeight times for the quota.
-func (q *stageQueue) recordAdmissions(traffic []*wire.ClassDemand, stage int, deadlinesUs []int64, refusalWeight float64) {
+// recordAdmissions takes the values at stage from traffic. Each refusal counts refusalWeight times for the quota of refusalTier.
+func (q *stageQueue) recordAdmissions(traffic []*wire.ClassDemand, stage int, deadlinesUs []int64, refusalTier quota.Tier, refusalWeight float64) {
 	getValue := func(list []float32) float64 {
 		if stage >= len(list) {
 			return 0
@@ -103,8 +105,9 @@ func (q *stageQueue) recordAdmissions(traffic []*wire.ClassDemand, stage int, de
 			classes[class].blockedWork += getValue(row.BlockedWork)
 		}
 		if count := refusalWeight * getValue(row.RefusedReserved); count > 0 {
-			q.resource.Record(quota.TierReserved, wire.FromMicroseconds(deadlinesUs[class]), quota.Outcomes{Requests: count, Refusals: count})
+			q.resource.Record(refusalTier, wire.FromMicroseconds(deadlinesUs[class]), quota.Outcomes{Requests: count, Refusals: count})
 		}
+		q.accounts[quota.NewTier(row.Tier)][class].setupWork.add(getValue(row.AdmittedWork)-getValue(row.ItemWork), getValue(row.Visits))
 		q.itemWork[class].add(getValue(row.ItemWork), getValue(row.Visits))
 		q.classVisits[class] += getValue(row.Visits)
 		visits += getValue(row.Visits)
@@ -186,7 +189,7 @@ func (q *stageQueue) hasSpareWorker() bool {
 }
 
 // updateRates finds the workers that each class can count on: all, less those that still run looser batches.
-func (q accountQueue) updateRates(elapsed float64, tier quota.Tier, stage *stageQueue, costs *stageCosts) {
+func (q accountQueue) updateRates(elapsed float64, tier quota.Tier, stage *stageQueue, costs *stageCosts, deadlinesUs []int64) {
 	workers, reserved := stage.workers, stage.accounts[quota.TierReserved]
 	hasSlowOutcomes := stage.recentSlowCount > targetLateShare*floats.Sum(stage.classVisits)
 	for index := range q {
@@ -208,8 +211,15 @@ func (q accountQueue) updateRates(elapsed float64, tier quota.Tier, stage *stage
 		}
 		effective := stage.getEffectiveWorkers(tier, index, slack)
 		blockedShare := blockingRate / max(looserRate, effective, minimumWork)
-		q[index].workers = min(max(effective*(1-blockedShare), ownRate+effective*minWorkerShare), effective)
+		q[index].workers = min(max(effective*(1-blockedShare), ownRate+effective*minWorkerShare), effective*stage.computeTimelyShare(deadlinesUs[index]))
+		loneRate := costs.computeLoneRate(index, q[index].setupWork.getValue(0))
+		q[index].workers = min(q[index].workers, loneRate*max(float64(stage.load.Slots), workers, minimumWork))
 	}
+}
+
+// computeTimelyShare returns the share of the stage's slots whose batches end within deadlineUs. It is at least that of one slot.
+func (q *stageQueue) computeTimelyShare(deadlineUs int64) float64 {
+	return float64(max(q.load.Slots-q.load.Busy.CountBeyond(wire.FromMicroseconds(deadlineUs)), 1)) / float64(max(q.load.Slots, 1))
 }
 
 // findLoosestClass returns the last class with recent traffic or queued work in the account of tier, or the last of all.

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	pb "example.com/vireo/api/vireov1"
 	"example.com/vireo/internal/core/quota"
 	"example.com/vireo/internal/core/route"
 	"example.com/vireo/internal/protocol/wire"
@@ -50,6 +51,31 @@ type platformQuota struct {
 func (q *platformQuota) isSheddingReservations() bool {
 	share := q.limit.Shares[quota.TierReserved]
 	return q.isBusy && q.limit.MaxWait > 0 && share < 1 && share > quota.MinUsableShare
+}
+
+// selectQuotaTier returns the tier whose quota counts the outcome of a request of tier on stages, if any.
+// A miss behind a slowdown shows no shortage of its own tier. At a flooded stage, less surplus would still have left it room.
+func (c *Controller) selectQuotaTier(tier quota.Tier, stages route.Set, arrivedAt time.Duration) (_ quota.Tier, isCounted bool) {
+	if !c.isAffectedBySlowdown(arrivedAt) {
+		return tier, true
+	}
+	return quota.TierSurplus, stages&c.floodedStages != 0
+}
+
+func (c *Controller) listFloodedStages() (flooded route.Set) {
+	var offeredWork [pb.MaxStageIDCount]float64
+	for index := range c.streams {
+		stream := &c.streams[index]
+		for stage := range stream.route.All() {
+			offeredWork[stage] += stream.load.offeredRate * stream.getUsualWork(stage)
+		}
+	}
+	for stage := range c.queues {
+		if offeredWork[stage] > c.queues[stage].workers {
+			flooded |= 1 << stage
+		}
+	}
+	return flooded
 }
 
 // updateQuotas gives the streams' outcomes to the resources on their routes.

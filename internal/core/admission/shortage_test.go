@@ -29,8 +29,7 @@ func countLateInOverload(demandInterval time.Duration) int {
 
 func TestLeaderWithInfrequentDemandsCountsItsMisses(t *testing.T) {
 	require.Zero(t, countLateInOverload(DemandInterval))
-	lateCount := countLateInOverload(MaxDemandInterval)
-	testxfail.ExpectFailure(t, "NAE1", func(t assert.TestingT) { assert.Zero(t, lateCount) })
+	require.Zero(t, countLateInOverload(MaxDemandInterval))
 }
 
 func TestQuotaEndsSoonAfterItsMisses(t *testing.T) {

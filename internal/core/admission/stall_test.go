@@ -93,3 +93,19 @@ func TestMissesCountAgainWhileASlowdownLasts(t *testing.T) {
 	c.run(2500*time.Millisecond, rates)
 	require.False(t, c.controller.isAffectedBySlowdown(c.now))
 }
+
+// Each request takes 15 ms in a full batch, so one worker serves 133 in a deadline.
+func TestWorkersWhoseBatchesOutlastADeadlineDoNotCountForIt(t *testing.T) {
+	countAdmittedBeside := func(remaining time.Duration) int {
+		chain := newTestChain(1000, 0)
+		chain.Streams[0].DeadlineUs, chain.Streams[1].DeadlineUs = 2e6, 600e6
+		c := newTestCell(chain, 4)
+		c.totals.Slots, c.totals.Running = 4, 3
+		for range 3 {
+			c.totals.Busy.Add(remaining)
+		}
+		c.run(time.Second, nil)
+		return c.submitBurst(1000, Request{})
+	}
+	require.InEpsilon(t, countAdmittedBeside(time.Second)/4, countAdmittedBeside(20*time.Second), 0.1)
+}

@@ -103,6 +103,17 @@ func (a *streamAccount) followRoute(stages route.Set) {
 	}
 }
 
+// followMeasurement discards, once, a usual work that consists of predictions from before the stream was measured.
+// It keeps a mean over many requests that the recent ones confirm, since that is more precise than a new one.
+func (a *streamAccount) followMeasurement(isMeasured bool) {
+	if isMeasured && !a.usualWork.isMeasured {
+		if a.usualWork.isUnusual() || a.usualWork.count < 2*meanSampleCount {
+			a.usualWork = usualWork{}
+		}
+		a.usualWork.isMeasured = true
+	}
+}
+
 // addUnsettled charges requestCount requests. The first counts only once against the reservation, since it shows no rise of the traffic.
 func (a *streamAccount) addUnsettled(terms streamTerms, charges accountLevels, requestCount float64) {
 	weight := 1 / terms.share
@@ -144,10 +155,10 @@ func (a *streamAccount) selectKind(terms streamTerms, amount float64) wire.Admis
 
 // describeClaim takes the time that the request can wait in all, and still be on time.
 func (a *streamAccount) describeClaim(terms streamTerms, tier quota.Tier, amount float64, spareTime time.Duration) claim {
-	described := claim{tier: tier, amount: amount, correction: 1}
+	described := claim{tier: tier, amount: amount, correction: 1, maxWait: max(maxLimitShare*spareTime.Seconds(), minimumWork)}
 	described.fitsBucket = tier == quota.TierReserved && a.FitsBucket(terms.Terms, amount)
 	if described.fitsBucket && terms.grant.GetReservationShortfall() == 0 {
-		described.guaranteedWait = min(max(maxLimitShare*spareTime.Seconds(), minimumWork), terms.Deadline)
+		described.guaranteedWait = min(described.maxWait, terms.Deadline)
 	}
 	if levels := terms.grant.GetCorrections(); int(tier) < len(levels) {
 		described.correction = math.Exp(float64(levels[tier]))

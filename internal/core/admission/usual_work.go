@@ -16,6 +16,9 @@ const (
 	// At each stage, the usual work counts as at least what takes negligibleWorkerShare of its workers at the reserved
 	// rate, or of the whole request if that is less. A few visits to a stage that the stream used to skip are then not unusual.
 	negligibleWorkerShare = 0.05
+	// A stream is measured once its requests have finished in measuredIntervalCount of the streamIntervals. The model
+	// learns from batches, not from requests, and each such interval stands for at least one.
+	measuredIntervalCount = 32
 )
 
 // usualWork converts a stream's requests to the unit of its reservation.
@@ -29,6 +32,8 @@ type usualWork struct {
 	shared       sharedCosts
 	// floors holds the least work, by stage, to which a request is compared.
 	floors [pb.MaxStageIDCount]float64
+	// isMeasured means that the cost model has measured the stream, and followMeasurement has had its effect.
+	isMeasured bool
 }
 
 func (u *usualWork) isUnusual() bool { return u.ratios[u.highestStage] > maxUsualRatio }

@@ -1,10 +1,13 @@
 package admission
 
 import (
+	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"example.com/vireo/internal/core/predictor"
 	"example.com/vireo/internal/core/quota"
 	"example.com/vireo/internal/protocol/wire"
 )
@@ -42,4 +45,33 @@ func TestLargerDocumentsCountAtTheirStageAndGetNoBurstTier(t *testing.T) {
 	}
 	require.InEpsilon(t, 30, account.usualWork.computeAmount(large), 0.01)
 	require.Equal(t, wire.AdmissionKind_ADMISSION_KIND_SURPLUS, account.selectKind(settings, 30))
+}
+
+// trainModelWithCostlyStream is trainModel after the second stream has shown items of ten times testItemCost.
+func trainModelWithCostlyStream() predictor.Snapshot {
+	model := predictor.NewModel()
+	model.Restore(trainModel().Stage(0), 2)
+	for index := range 600 {
+		stream, itemCost := 0, testItemCost
+		if index > 100 && index%2 == 0 {
+			stream, itemCost = 1, 10*testItemCost
+		}
+		documents := slices.Repeat([]predictor.Document{model.DescribeDocument(stream, 1000, "")}, 1+index/2%8)
+		model.Primary().Observe(documents, &predictor.Replica{}, testSetup+time.Duration(len(documents))*itemCost)
+	}
+	return predictor.NewSnapshot(model.TakeSnapshot())
+}
+
+func TestNewStreamsUsualWorkIsItsMeasuredCost(t *testing.T) {
+	c := newTestCell(newTestChain(0, 20), testWorkers)
+	require.Equal(t, 100, c.submitBurst(100, Request{Stream: 1}))
+	c.state.Model = trainModelWithCostlyStream()
+	require.InEpsilon(t, 10*testItemCost, c.state.Model.ItemCost(0, 1, 1000, ""), 0.2)
+	c.run(10*time.Second, []float64{0, 15})
+	account := c.gates[0].pool.accounts[1]
+	surplus := account.Surplus
+	c.run(20*time.Second, []float64{0, 15})
+	require.False(t, account.usualWork.isUnusual())
+	require.LessOrEqual(t, account.Surplus, surplus/2, "further requests were surplus")
+	require.InEpsilon(t, (10 * testItemCost).Seconds(), account.usualWork.usual[0], 0.25)
 }

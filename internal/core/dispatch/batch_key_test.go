@@ -39,12 +39,12 @@ func TestReservationCoversALimitedNumberOfKeysOfEachStream(t *testing.T) {
 		key := getItemKey(message)
 		return d.stages[0].items.Find(key.computeHash(), key).scheduled.Tier
 	}
-	for value := range maxReservedKeys {
+	for value := range quota.MaxReservedKeys {
 		require.Equal(t, quota.TierReserved, enqueueValue(0, value))
 	}
-	require.Equal(t, quota.TierSurplus, enqueueValue(0, maxReservedKeys))
+	require.Equal(t, quota.TierSurplus, enqueueValue(0, quota.MaxReservedKeys))
 	require.Equal(t, quota.TierReserved, enqueueValue(0, 0))
-	require.Equal(t, quota.TierReserved, enqueueValue(1, maxReservedKeys))
-	d.now += reservedKeyLifetime + time.Millisecond
-	require.Equal(t, quota.TierReserved, enqueueValue(0, maxReservedKeys))
+	require.Equal(t, quota.TierReserved, enqueueValue(1, quota.MaxReservedKeys))
+	d.now += quota.ReservedKeyLifetime + time.Millisecond
+	require.Equal(t, quota.TierReserved, enqueueValue(0, quota.MaxReservedKeys))
 }

@@ -75,7 +75,7 @@ type hostedStage struct {
 	summarizedAt time.Duration
 	// backlog is nil until a client has read the progress of a queued request.
 	backlog      *backlogSample
-	reservedKeys reservedBatchKeys
+	reservedKeys quota.ReservedKeys
 
 	// A retired stage starts no batch. It is closed when it has no item.
 	isRetired, isClosed bool
@@ -214,7 +214,7 @@ func (d *Dispatcher) enqueue(now time.Duration, stage *hostedStage, message *wir
 	request.WasDeclined = message.Retry.GetDeclinedStep() == message.Step+1
 	if names := d.getConfig(stage).BatchBy; len(names) > 0 {
 		request.BatchKey = computeBatchKey(names, message.Accept)
-		request.Tier = stage.reservedKeys.limitTier(now, message.Stream, request)
+		request.Tier = stage.reservedKeys.LimitTier(now, message.Stream, request.BatchKey, request.Tier)
 	}
 	// A new stream's first requests may overtake the chain that has it.
 	request.Stream = min(int(message.Stream), len(d.table.Chain.Streams)-1)

@@ -47,6 +47,8 @@ type costClass struct {
 	// outlierRun counts consecutive outliers; it is negative for fast ones.
 	outlierRun int8
 	isListed   bool
+	// hasMatched means that a batch of the class was no outlier.
+	hasMatched bool
 	// partNumber is 1 plus the class's index in classTable.parts while those are collected, and otherwise 0.
 	partNumber uint32
 }
@@ -153,7 +155,7 @@ func (t *classTable) resetClasses(itemVariance float64, matches func(classKey) b
 func (t *classTable) restoreClass(record classRecord) {
 	index := t.getIndex(record.Key, 0)
 	class := &t.classes[index]
-	class.classRecord, class.itemCount = record, modeWindow
+	class.classRecord, class.itemCount, class.hasMatched = record, modeWindow, true
 	class.modeCount = modeWindow * record.ModeProbability
 	class.excessTime = class.modeCount * record.ModeCost
 	class.usualTime = class.excessTime
@@ -237,6 +239,7 @@ func (c *costClass) observeUsualMode(part *batchPart, update *classUpdate, modeS
 	c.ItemVariance = float32(clamp(float64(c.ItemVariance)*(1+step), minVariance, maxItemVariance))
 	c.noiseWeight += float32(share)
 
+	c.hasMatched = c.hasMatched || update.outlierSide == 0
 	c.outlierRun = extendOutlierRun(c.outlierRun, update.outlierSide)
 	if c.outlierRun*update.outlierSide == classShiftObservations {
 		c.outlierRun, c.factorVariance = 0, scaleVariance

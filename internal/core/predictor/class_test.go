@@ -6,7 +6,10 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+
+	"example.com/vireo/internal/sys/testxfail"
 )
 
 // trueStream gives the cost of a stream's documents, which all streams send with the same size and type.
@@ -134,4 +137,33 @@ func TestCostlyDocumentsOfANewStreamDoNotSlowTheStage(t *testing.T) {
 	costly := observe(1, 32, 1500*time.Millisecond)
 	require.InEpsilon(t, 30*time.Millisecond, profile.PredictBatch([]Document{cheap}, replicas[0]).Mean, 0.5)
 	require.InEpsilon(t, 1500*time.Millisecond, profile.PredictBatch([]Document{costly}, replicas[0]).Mean, 0.3)
+}
+
+// predictAfterCostlyBatches returns the run times of one stream's item of 10 ms, and of another's batch of 4 s that has just run alone.
+func predictAfterCostlyBatches(wasCheapBefore bool) (cheapTime, costlyTime time.Duration) {
+	model, replicas := NewModel(), []*Replica{{}, {}, {}, {}}
+	profile, cheap, costly := model.Primary(), model.DescribeDocument(0, 1000, ""), model.DescribeDocument(1, 1000, "")
+	for index := range 120 {
+		profile.Observe([]Document{cheap}, replicas[index%len(replicas)], 10*time.Millisecond)
+		if wasCheapBefore {
+			profile.Observe([]Document{costly}, replicas[index%len(replicas)], 10*time.Millisecond)
+		}
+	}
+	for index := range 60 {
+		profile.Observe([]Document{costly, costly, costly, costly}, replicas[index%len(replicas)], 4*time.Second)
+		profile.Recenter(replicas)
+	}
+	return profile.PredictBatch([]Document{cheap}, replicas[0]).Mean, profile.PredictBatch([]Document{costly, costly, costly, costly}, replicas[0]).Mean
+}
+
+func TestCostlyBatchesOfANewStreamDoNotSlowTheStage(t *testing.T) {
+	cheapTime, costlyTime := predictAfterCostlyBatches(false)
+	require.InEpsilon(t, 10*time.Millisecond, cheapTime, 0.5)
+	require.InEpsilon(t, 4*time.Second, costlyTime, 0.3)
+}
+
+func TestStreamThatBecomesCostlyDoesNotSlowTheStage(t *testing.T) {
+	cheapTime, costlyTime := predictAfterCostlyBatches(true)
+	require.InEpsilon(t, 4*time.Second, costlyTime, 0.3)
+	testxfail.ExpectFailure(t, "HF8", func(t assert.TestingT) { assert.InEpsilon(t, 10*time.Millisecond, cheapTime, 0.5) })
 }

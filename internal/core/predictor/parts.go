@@ -1,9 +1,9 @@
 package predictor
 
 import (
-	"cmp"
 	"encoding/binary"
 	"errors"
+	"math"
 	"slices"
 	"sort"
 	"strings"
@@ -16,8 +16,12 @@ import (
 const (
 	// A class's means are those of about its last partWindow requests.
 	partWindow = 32
-	// maxPartClasses bounds the encoding. A further class replaces the one that was observed longest ago.
-	maxPartClasses = 128
+	// A class's Count is at most maxPartCountRatio times what it would be without its largest request.
+	maxPartCountRatio = 4
+	// maxExtraPartClasses bounds the classes besides each stream's first one at a split.
+	maxExtraPartClasses = 128
+	// maxPartBlockClasses is the most classes in one block of the encoding.
+	maxPartBlockClasses = math.MaxUint8
 )
 
 // PartClass describes the items that a request of one stream and type becomes at the stages between one split and its join.
@@ -29,8 +33,10 @@ type PartClass struct {
 	Count, PartBytes float32
 	PartType         string
 
-	requestCount float32
-	observedAt   time.Duration
+	// meanCount is Count without its limit, and largestShare the largest part of it that one request has added.
+	meanCount, largestShare float32
+	requestCount            float32
+	observedAt              time.Duration
 }
 
 // PartTable is ordered by stream. The zero value predicts no splits.
@@ -40,8 +46,10 @@ type PartTable []PartClass
 func (t *PartTable) Observe(now time.Duration, observed PartClass) {
 	class := t.getClass(observed)
 	class.Stages, class.observedAt, class.requestCount = observed.Stages, now, min(class.requestCount+1, partWindow)
-	class.Count += (observed.Count - class.Count) / class.requestCount
-	class.PartBytes += (observed.PartBytes - class.PartBytes) * min(observed.Count/(class.Count*class.requestCount), 1)
+	class.meanCount += (observed.Count - class.meanCount) / class.requestCount
+	class.largestShare = max(class.largestShare*(1-1/class.requestCount), observed.Count/class.requestCount)
+	class.Count = max(min(class.meanCount, maxPartCountRatio*(class.meanCount-class.largestShare)), 1)
+	class.PartBytes += (observed.PartBytes - class.PartBytes) * min(observed.Count/(class.meanCount*class.requestCount), 1)
 	if class.PartType != observed.PartType {
 		class.PartType = strings.Clone(observed.PartType) // it may alias a message
 	}
@@ -54,13 +62,35 @@ func (t *PartTable) getClass(observed PartClass) *PartClass {
 			return class
 		}
 	}
-	if len(*t) == maxPartClasses {
-		oldest := slices.Index(*t, slices.MinFunc(*t, func(a, b PartClass) int { return cmp.Compare(a.observedAt, b.observedAt) }))
-		*t = slices.Delete(*t, oldest, oldest+1)
+	*t = slices.Insert(*t, t.findFirst(observed.Stream), PartClass{Stream: observed.Stream, Type: strings.Clone(observed.Type), Stages: observed.Stages})
+	t.evictExtraClass()
+	return &(*t)[t.findFirst(observed.Stream)]
+}
+
+// evictExtraClass enforces maxExtraPartClasses. Of the stream that has the most, it removes the one that was observed longest ago.
+func (t *PartTable) evictExtraClass() {
+	var totalCount, largestCount, evicted int
+	for index := 0; index < len(*t); {
+		var coveredStages route.Set
+		var extraCount, oldest int
+		for stream := (*t)[index].Stream; index < len(*t) && (*t)[index].Stream == stream; index++ {
+			class := &(*t)[index]
+			if class.Stages&coveredStages != 0 {
+				if extraCount == 0 || class.observedAt <= (*t)[oldest].observedAt {
+					oldest = index
+				}
+				extraCount++
+			}
+			coveredStages |= class.Stages
+		}
+		totalCount += extraCount
+		if extraCount > largestCount {
+			largestCount, evicted = extraCount, oldest
+		}
 	}
-	index := t.findFirst(observed.Stream)
-	*t = slices.Insert(*t, index, PartClass{Stream: observed.Stream, Type: strings.Clone(observed.Type)})
-	return &(*t)[index]
+	if totalCount > maxExtraPartClasses {
+		*t = slices.Delete(*t, evicted, evicted+1)
+	}
 }
 
 func (t PartTable) findFirst(stream int) int {
@@ -85,10 +115,12 @@ type partRecord struct {
 	TypeBytes, PartTypeBytes       uint8
 }
 
-// appendBinary appends a count byte and the classes.
+// appendBinary appends blocks, each of partsMarker, a count byte and that many classes.
 func (t PartTable) appendBinary(data []byte) (_ []byte, err error) {
-	data = append(data, byte(len(t)))
-	for _, class := range t {
+	for index, class := range t {
+		if index%maxPartBlockClasses == 0 {
+			data = append(data, partsMarker, byte(min(len(t)-index, maxPartBlockClasses)))
+		}
 		record := partRecord{uint32(class.Stream), class.Stages, class.Count, class.PartBytes, class.requestCount, uint8(len(class.Type)), uint8(len(class.PartType))}
 		data, err = binary.Append(data, binary.LittleEndian, record)
 		if err != nil {
@@ -99,7 +131,8 @@ func (t PartTable) appendBinary(data []byte) (_ []byte, err error) {
 	return data, nil
 }
 
-func decodePartTable(data []byte) (table PartTable, rest []byte, err error) {
+// decodePartBlock appends to table the classes of one block, which data holds without its marker.
+func decodePartBlock(table PartTable, data []byte) (_ PartTable, rest []byte, err error) {
 	var classCount uint8
 	data, err = decodeFields(data, &classCount)
 	if err != nil {
@@ -118,7 +151,7 @@ func decodePartTable(data []byte) (table PartTable, rest []byte, err error) {
 		}
 		table = append(table, PartClass{
 			Stream: int(record.Stream), Stages: record.Stages, Count: record.Count, PartBytes: record.PartBytes, requestCount: record.RequestCount,
-			Type: string(data[:typeEnd]), PartType: string(data[typeEnd:end]),
+			meanCount: record.Count, Type: string(data[:typeEnd]), PartType: string(data[typeEnd:end]),
 		})
 		data = data[end:]
 	}

@@ -15,8 +15,10 @@ import (
 const (
 	sharedNamesVersion = 1
 	classesVersion     = 3
-	encodingVersion    = 4
-	// partsMarker and a PartTable precede the version, if any request has been on a route with a split.
+	// Before ungroupedVersion, a profile could describe a whole group of stages.
+	ungroupedVersion = 4
+	encodingVersion  = 4
+	// The blocks of a PartTable precede the version, and each starts with partsMarker.
 	partsMarker = 255
 )
 
@@ -43,6 +45,9 @@ func (s *StageSnapshot) IsWarm() bool { return s.record.Observations >= warmObse
 
 // SetupCost returns the run time that a batch takes regardless of its items.
 func (s *StageSnapshot) SetupCost() time.Duration { return time.Duration(s.record.Curve.Setup) }
+
+// HasOnlyLoneItems reports whether the profile is warm, but no batch has had two items. SetupCost is then a guess.
+func (s *StageSnapshot) HasOnlyLoneItems() bool { return s.IsWarm() && s.record.MaxItemCount == 1 }
 
 // GetVariances returns the squared coefficients of variation of a batch's run time and of an item's cost.
 func (s *StageSnapshot) GetVariances() (batch, item float64) {
@@ -159,6 +164,8 @@ type Snapshot struct {
 	stages []*StageSnapshot
 	Skips  *SkipSnapshot
 	Parts  PartTable
+	// MayDescribeGroups means that the snapshot was decoded from a release that had one profile for each group of stages.
+	MayDescribeGroups bool
 }
 
 // NewSnapshot returns the snapshot of the chain of stages.
@@ -213,11 +220,9 @@ func (s Snapshot) VisitProbability(stage, stream int, documentType string) float
 
 // MarshalBinary encodes the parts, a version byte, the skips and each stage.
 func (s Snapshot) MarshalBinary() (data []byte, err error) {
-	if len(s.Parts) > 0 {
-		data, err = s.Parts.appendBinary([]byte{partsMarker})
-		if err != nil {
-			return nil, err
-		}
+	data, err = s.Parts.appendBinary(nil)
+	if err != nil {
+		return nil, err
 	}
 	data, err = s.Skips.AppendBinary(append(data, encodingVersion))
 	if err != nil {
@@ -234,8 +239,8 @@ func (s Snapshot) MarshalBinary() (data []byte, err error) {
 // UnmarshalBinary replaces s by the decoded data, or leaves it unchanged on an error.
 func (s *Snapshot) UnmarshalBinary(data []byte) (err error) {
 	var parts PartTable
-	if len(data) > 0 && data[0] == partsMarker {
-		parts, data, err = decodePartTable(data[1:])
+	for len(data) > 0 && data[0] == partsMarker {
+		parts, data, err = decodePartBlock(parts, data[1:])
 		if err != nil {
 			return err
 		}
@@ -266,6 +271,6 @@ func (s *Snapshot) UnmarshalBinary(data []byte) (err error) {
 		decoded := stage
 		stages = append(stages, &decoded)
 	}
-	s.stages, s.Skips, s.Parts = stages, skips, parts
+	*s = Snapshot{stages: stages, Skips: skips, Parts: parts, MayDescribeGroups: version < ungroupedVersion}
 	return nil
 }

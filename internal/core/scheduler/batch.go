@@ -193,7 +193,7 @@ type BatchBuilder struct {
 func (b *BatchBuilder) Begin(now time.Duration, worker *Worker) {
 	stage := worker.pool.stage
 	b.batchShape = batchShape{
-		maxCount: worker.health.limitBatchSize(stage.maxBatch),
+		maxCount: stage.limitFirstBatches(worker.health.limitBatchSize(stage.maxBatch)),
 		setup:    stage.plan.setup, padding: stage.getPadding(), slowdown: worker.slowdown(),
 	}
 	if stage.isAtMostOnce() {

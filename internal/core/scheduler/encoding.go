@@ -39,6 +39,8 @@ func getFixedSizeValue(field reflect.Value) any {
 		return pointer[:]
 	case *[predictionErrorBuckets]uint64:
 		return pointer[:]
+	case *BusyWorkers:
+		return pointer[:]
 	case *[maxBlockedStreams]uint32:
 		return pointer[:]
 	case *[autoscale.ClassCount]float32:

@@ -168,5 +168,7 @@ func TestTakeQueuedReturnsEachRequestThatIsInNoBatch(t *testing.T) {
 	}
 	require.Len(t, taken, 1010-running)
 	require.Len(t, distinct, len(taken))
-	require.Equal(t, queueState{Workers: 1, Running: uint32(running)}, c.scheduler.stages[0].Summarize(c.now).record.Queue)
+	queue := c.scheduler.stages[0].Summarize(c.now).record.Queue
+	require.Equal(t, 1, queue.Busy.CountBeyond(0))
+	require.Equal(t, queueState{Workers: 1, Running: uint32(running), Busy: queue.Busy}, queue)
 }

@@ -117,8 +117,8 @@ func NewPlanner(chain *pb.Chain, policy Policy, saved []byte) (*Planner, error) 
 	if model.StageCount() > stageCount {
 		return nil, fmt.Errorf("cost model has %d stages, expected at most %d", model.StageCount(), stageCount)
 	}
-	// Earlier releases stored one model for each group of stages, which describes none of them.
-	if model.StageCount() < stageCount && slices.ContainsFunc(chain.GetStages(), func(stage *pb.Stage) bool { return stage.GetGroup() != "" }) {
+	// Earlier releases stored one model for each group of stages, which describes none of them. The chain may no longer name the groups.
+	if model.StageCount() < stageCount && model.MayDescribeGroups {
 		model = predictor.Snapshot{}
 	}
 	p := &Planner{

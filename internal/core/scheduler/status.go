@@ -18,6 +18,10 @@ type Load struct {
 type StageLoad struct {
 	// Workers counts the workers that accept batches. A straggler counts by its speed.
 	Workers float64
+	// Slots is Workers with every slot that other stages share counted in full.
+	Slots int
+	// Busy describes those slots that run batches of this stage.
+	Busy BusyWorkers
 	// Utilization is the recent share of time that the workers ran batches. It
 	// is near 1 at moderate load too, because batches shrink to use idle workers.
 	Utilization float64
@@ -54,7 +58,7 @@ func (p *Planner) Load(time.Duration) Load {
 	load := Load{Stages: make([]StageLoad, len(p.stages)), FixedTime: p.entry.budget.FixedTime}
 	for index, stage := range p.stages {
 		load.Stages[index] = StageLoad{
-			Workers: stage.capacity, Utilization: stage.measured.Utilization, PlatformLoad: stage.measured.PlatformLoad,
+			Workers: stage.capacity, Slots: stage.workerCount, Busy: stage.queue.Busy, Utilization: stage.measured.Utilization, PlatformLoad: stage.measured.PlatformLoad,
 			Queued: int(stage.queue.Count), Isolated: int(stage.queue.Isolated), QueuedWork: stage.queue.Work, LateWork: stage.queue.LateWork,
 			Running: int(stage.queue.Running), Classes: stage.classes, ShedWork: stage.queue.ShedWork,
 			BatchOverhead: estimateBatchOverhead(stage.measured.MedianLatency, stage.measured.MeanOverrun),

@@ -50,6 +50,7 @@ type queueState struct {
 	Workers, Count, Isolated, Running uint32
 	// BackgroundCount requests wait besides those of Count.
 	BackgroundCount uint32
+	Busy            BusyWorkers
 	// LostCapacity is the result of sumLostCapacity.
 	LostCapacity             float64
 	Work, LateWork, ShedWork time.Duration
@@ -65,6 +66,7 @@ type queueState struct {
 func (q *queueState) add(other *queueState) {
 	q.Workers += other.Workers
 	q.LostCapacity += other.LostCapacity
+	q.Busy.addAll(&other.Busy)
 	q.Count += other.Count
 	q.BackgroundCount += other.BackgroundCount
 	q.Isolated += other.Isolated
@@ -92,6 +94,7 @@ func (s *Stage) Summarize(now time.Duration) *Summary {
 		if queue.Workers == 0 && slices.ContainsFunc(pool.workers, func(worker *Worker) bool { return worker.isExpectedBack(now) }) {
 			queue.Workers = 1
 		}
+		pool.countBusyWorkers(now, &queue.Busy)
 		late, shed := pool.queue.SumLateWork(now)
 		queue.LateWork, queue.ShedWork = queue.LateWork+late, queue.ShedWork+shed
 		for _, account := range pool.accounts {

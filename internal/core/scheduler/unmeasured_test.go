@@ -57,17 +57,25 @@ func TestFirstBurstOfANewStreamIsOnTimeAtAStageWithALongSetup(t *testing.T) {
 
 // runBurstAfterLoneRequests returns the requests of a burst at an at_most_once stage whose model has seen only batches of one.
 func runBurstAfterLoneRequests(t *testing.T, setup, itemCost time.Duration, loneCount int, deadline time.Duration) []*testRequest {
-	stage := testStage{workers: 8, setup: setup, itemCost: itemCost, effect: effectAtMostOnce}
+	return runBurstOnStage(t, testStage{workers: 8, setup: setup, itemCost: itemCost, effect: effectAtMostOnce}, loneCount, 500, deadline)
+}
+
+func runBurstOnStage(t *testing.T, stage testStage, loneCount, burstCount int, deadline time.Duration) []*testRequest {
 	c := newColdCell(t, newTestChain("", []testStage{stage}), nil, stage)
 	for range loneCount {
 		c.enqueue(deadline, 100<<10)
-		c.advance(2 * (setup + itemCost))
+		c.advance(2 * (stage.setup + stage.itemCost))
 	}
-	for range 500 {
+	for range burstCount {
 		c.enqueue(deadline, 100<<10).History.TotalTime = deadline
 	}
 	c.drain()
 	return c.requests[loneCount:]
+}
+
+func TestBurstAfterLoneRequestsIsSpreadOverTheWorkers(t *testing.T) {
+	expectOnTime(t, runBurstOnStage(t, testStage{workers: 8, itemCost: 400 * ms, effect: effectNone}, 120, 40, 3*time.Second), 1)
+	expectOnTime(t, runBurstOnStage(t, testStage{workers: 8, setup: 400 * ms, itemCost: ms, effect: effectNone}, 120, 500, 3*time.Second), 1)
 }
 
 func TestAtMostOnceBatchesWithALongSetupSoonReachTheirFullSize(t *testing.T) {

@@ -190,7 +190,7 @@ func (r *route) admitLocked(c *call, now time.Duration) (refusalCode string) {
 		remaining, deadline = maxDeadline, max(deadline, wire.FromMicroseconds(c.stream.MinDeadlineUs))
 	}
 	c.admissionKind, c.gateRefusal = r.gate.Admit(now, admission.Request{
-		Stream: c.stream.index, SizeBytes: c.request.SizeBytes, Type: c.request.Type, PartCount: c.partCount,
+		Stream: c.stream.index, SizeBytes: c.request.SizeBytes, Type: c.request.Type, PartCount: c.partCount, Options: c.request.Options,
 		PayloadBytes: countContentBytes(c.request), Deadline: deadline, Remaining: remaining, IsResend: c.isResend,
 	})
 	c.isAdmitted = c.gateRefusal.Code == ""

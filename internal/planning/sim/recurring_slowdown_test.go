@@ -3,16 +3,14 @@ package sim
 import (
 	"testing"
 
-	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"example.com/vireo/internal/planning/report"
 	"example.com/vireo/internal/planning/workload"
-	"example.com/vireo/internal/sys/testxfail"
 )
 
 // The second stage is four times slower for 0.4 s of every second, and the loose stream sends four times its reservation.
-// The tight stream stays within its own. It had 50% on time while the misses behind a slowdown counted for the stage's quota.
+// The tight stream stays within its own.
 func TestFloodDuringRecurringSlowdownsLeavesAReservedStreamItsShare(t *testing.T) {
 	skipIfShort(t)
 	t.Parallel()
@@ -39,6 +37,6 @@ func TestFloodDuringRecurringSlowdownsLeavesAReservedStreamItsShare(t *testing.T
 		result := runAndCheck(t, Config{Workload: w, Fleet: workload.Fleet{{{2, 16}}}, Platform: NewLocalPlatform()})
 		counts.Add(result.Streams[w.FindStream("tight")].Counts)
 	}
-	require.Greater(t, counts.OnTimeShare(), 0.2)
-	testxfail.ExpectFailure(t, "NAE3", func(t assert.TestingT) { assert.Greater(t, counts.OnTimeShare(), 0.45) })
+	t.Logf("%.3f on time", counts.OnTimeShare())
+	require.Greater(t, counts.OnTimeShare(), 0.45)
 }

@@ -631,6 +631,8 @@ type Grant struct {
 	BlockedStreams []uint32 `protobuf:"varint,25,rep,packed,name=blocked_streams,json=blockedStreams,proto3" json:"blocked_streams,omitempty"`
 	// Bit i is set if even the loosest class in use is being refused at stage i.
 	SaturatedStages uint32 `protobuf:"varint,26,opt,name=saturated_stages,json=saturatedStages,proto3" json:"saturated_stages,omitempty"`
+	// By stage: the slots that can run it, also if other stages share them. Only with tables, and if the chain has a split.
+	StageSlots []uint32 `protobuf:"varint,35,rep,packed,name=stage_slots,json=stageSlots,proto3" json:"stage_slots,omitempty"`
 	// The encoded cost model.
 	Model []byte `protobuf:"bytes,5,opt,name=model,proto3" json:"model,omitempty"`
 	// The shortest deadline of each class, ascending.
@@ -771,6 +773,13 @@ func (x *Grant) GetSaturatedStages() uint32 {
 		return x.SaturatedStages
 	}
 	return 0
+}
+
+func (x *Grant) GetStageSlots() []uint32 {
+	if x != nil {
+		return x.StageSlots
+	}
+	return nil
 }
 
 func (x *Grant) GetModel() []byte {
@@ -1040,7 +1049,9 @@ type StreamGrant struct {
 	// While the stream's accepted requests end late: the requests per second that the cell admits. 0 means no limit.
 	LatenessRate float32 `protobuf:"fixed32,6,opt,name=lateness_rate,json=latenessRate,proto3" json:"lateness_rate,omitempty"`
 	// The least seconds that the stream's recent requests spent outside the stages, in hops and commits.
-	TransitTime   float32 `protobuf:"fixed32,7,opt,name=transit_time,json=transitTime,proto3" json:"transit_time,omitempty"`
+	TransitTime float32 `protobuf:"fixed32,7,opt,name=transit_time,json=transitTime,proto3" json:"transit_time,omitempty"`
+	// Enough of the stream's batches have finished for the cost model to have learned its costs.
+	IsMeasured    bool `protobuf:"varint,8,opt,name=is_measured,json=isMeasured,proto3" json:"is_measured,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1117,6 +1128,13 @@ func (x *StreamGrant) GetTransitTime() float32 {
 	return 0
 }
 
+func (x *StreamGrant) GetIsMeasured() bool {
+	if x != nil {
+		return x.IsMeasured
+	}
+	return false
+}
+
 var File_internal_protocol_wire_admission_proto protoreflect.FileDescriptor
 
 const file_internal_protocol_wire_admission_proto_rawDesc = "" +
@@ -1172,7 +1190,7 @@ const file_internal_protocol_wire_admission_proto_rawDesc = "" +
 	"\x05burst\x18\x04 \x01(\x02R\x05burst\x12\x1a\n" +
 	"\badmitted\x18\x05 \x01(\x02R\badmitted\x12\x18\n" +
 	"\asurplus\x18\x06 \x01(\x02R\asurplus\x12\x14\n" +
-	"\x05limit\x18\a \x01(\x02R\x05limit\"\xb6\n" +
+	"\x05limit\x18\a \x01(\x02R\x05limit\"\xd7\n" +
 	"\n" +
 	"\x05Grant\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12#\n" +
@@ -1186,7 +1204,9 @@ const file_internal_protocol_wire_admission_proto_rawDesc = "" +
 	"\frefusal_code\x18\x02 \x01(\tR\vrefusalCode\x12-\n" +
 	"\x12unavailable_stages\x18\x1e \x01(\rR\x11unavailableStages\x12'\n" +
 	"\x0fblocked_streams\x18\x19 \x03(\rR\x0eblockedStreams\x12)\n" +
-	"\x10saturated_stages\x18\x1a \x01(\rR\x0fsaturatedStages\x12\x14\n" +
+	"\x10saturated_stages\x18\x1a \x01(\rR\x0fsaturatedStages\x12\x1f\n" +
+	"\vstage_slots\x18# \x03(\rR\n" +
+	"stageSlots\x12\x14\n" +
 	"\x05model\x18\x05 \x01(\fR\x05model\x12,\n" +
 	"\x12class_deadlines_us\x18\x12 \x03(\x03R\x10classDeadlinesUs\x12\x1d\n" +
 	"\n" +
@@ -1218,14 +1238,16 @@ const file_internal_protocol_wire_admission_proto_rawDesc = "" +
 	"\bbacklogs\x18\x01 \x03(\x02R\bbacklogs\x12%\n" +
 	"\x0ebacklog_limits\x18\x02 \x03(\x02R\rbacklogLimits\x12\x18\n" +
 	"\aworkers\x18\x03 \x03(\x02R\aworkers\x12\x1c\n" +
-	"\toverloads\x18\x04 \x03(\x02R\toverloads\"\xf6\x01\n" +
+	"\toverloads\x18\x04 \x03(\x02R\toverloads\"\x97\x02\n" +
 	"\vStreamGrant\x12\x16\n" +
 	"\x06stream\x18\x01 \x01(\rR\x06stream\x123\n" +
 	"\x15reservation_shortfall\x18\x03 \x01(\x02R\x14reservationShortfall\x12 \n" +
 	"\vcorrections\x18\x04 \x03(\x02R\vcorrections\x120\n" +
 	"\x14is_model_pessimistic\x18\x05 \x01(\bR\x12isModelPessimistic\x12#\n" +
 	"\rlateness_rate\x18\x06 \x01(\x02R\flatenessRate\x12!\n" +
-	"\ftransit_time\x18\a \x01(\x02R\vtransitTime*\x9b\x01\n" +
+	"\ftransit_time\x18\a \x01(\x02R\vtransitTime\x12\x1f\n" +
+	"\vis_measured\x18\b \x01(\bR\n" +
+	"isMeasured*\x9b\x01\n" +
 	"\rAdmissionKind\x12\x1b\n" +
 	"\x17ADMISSION_KIND_RESERVED\x10\x00\x12\x18\n" +
 	"\x14ADMISSION_KIND_BURST\x10\x01\x12\x1a\n" +

@@ -37,7 +37,7 @@ def check_burst_fails() -> bool:
         answers = send_burst("burst", 150)
         late_count = sum(answer.get("completed_late", False) for answer in answers)
         print(f"{count_answers(answers)}; {late_count} completed late; the largest batch had {max(batch_sizes)} items")
-        return late_count > 30
+        return late_count > 0
 
 
 run_case(check_burst_fails)
