@@ -637,7 +637,7 @@ components:
           description: One entry per stage reached, in chain order. After a cancellation, only those up to the last checkpoint.
           items: {$ref: "#/components/schemas/StageTiming"}
         parts: {$ref: "#/components/schemas/PartCounts"}
-        backlog_ms: {type: number, description: How long a background request waited before its first stage.}
+        backlog_ms: {type: number, description: How long a background request waited before its first stage. Absent if the leader changed after its start.}
     PartCounts:
       type: object
       description: Only for a request that a stage has split. The counts are summed over its splits.

@@ -1495,7 +1495,7 @@ type Outcome struct {
 	// Set if the request was split. Between the split and the join, stages lists each stage that any part entered.
 	// The times are those of the slowest part, or of the one that failed the request, unless only another part completed the stage.
 	PartCounts *PartCounts `protobuf:"bytes,30,opt,name=part_counts,json=partCounts,proto3" json:"part_counts,omitempty"`
-	// How long a background request waited before its first stage. After a change of leader, it includes the work that was repeated.
+	// How long a background request waited before its first stage. It is 0 if the leader changed after its start.
 	BacklogUs     int64 `protobuf:"varint,31,opt,name=backlog_us,json=backlogUs,proto3" json:"backlog_us,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -75,7 +75,8 @@ func TestCallsFindRequestsThatWaitOnDisk(t *testing.T) {
 	require.Equal(t, []int{1, 0}, []int{c.countRuns("send", keys[0]), c.countRuns("decode", keys[299])})
 	answer := <-awaited
 	require.Equal(t, []any{"result", false}, []any{string(answer.Result), answer.Late})
-	require.Positive(t, answer.BacklogTime)
+	require.Greater(t, answer.BacklogTime, unloadTime/2)
+	require.Less(t, answer.BacklogTime, answer.Elapsed+time.Second)
 	require.Equal(t, []bool{false, true}, []bool{c.get("import", "original").CompletedLate, c.get("import", "late").CompletedLate})
 	require.Equal(t, pb.CodeStageError, c.get("import", "failing").Error.Code)
 	testwait.Until(t, "the stream has no backlog", func() bool { return c.readBacklog("import") == nil })

@@ -10,6 +10,6 @@
 
 **Tests.** `TestLateBackgroundRequestsAreAttributedToTheBacklog`, `TestExplanationIncludesTheWaitInTheBacklog`, `TestCallsFindRequestsThatWaitOnDisk`.
 
-**Cost.** A background outcome grows by about 7 bytes, and its answer has `backlog_ms`. A new leader knows only when it recovered a started request, so the time then includes the repeated work.
+**Cost.** A background outcome grows by about 7 bytes, and its answer has `backlog_ms`. A new leader knows only when it recovered a started request, so it reports no time.
 
 **Rejected.** Naming the backlog among the unrecorded times passed the script, and told the user nothing.

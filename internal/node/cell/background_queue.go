@@ -286,9 +286,9 @@ func (n *Node) CountQueueBufferBytes() int64 {
 	return 0
 }
 
-// computeBacklogTime returns how long r has waited on disk.
+// computeBacklogTime returns how long r has waited on disk, or 0 if an earlier term has started it.
 func (r *request) computeBacklogTime() time.Duration {
-	if !r.IsBackground() || r.IsRetry {
+	if !r.wasQueued {
 		return 0
 	}
 	return max(r.deadline-r.GetTimeLeftAtStart(), 0)

@@ -1,7 +1,6 @@
 package gateway
 
 import (
-	"cmp"
 	"context"
 	"embed"
 	"fmt"
@@ -23,7 +22,9 @@ const (
 	cellReadTimeout = time.Second
 	// snapshotLifetime starts when a reading ends, so that viewers who waited for a slow one share it.
 	snapshotLifetime = 500 * time.Millisecond
-	maxUTCOffset     = 24 * 60 * 60
+	// After maxSnapshotGap seconds without a viewer, a cell's last status no longer describes the start of its outage.
+	maxSnapshotGap = 5
+	maxUTCOffset   = 24 * 60 * 60
 )
 
 // The query parameters of an explanation.
@@ -116,7 +117,9 @@ func (g *Gateway) takeSnapshot(ctx context.Context) (cells []timeline.CellReadin
 				states := control.AskMembers(ctx, g.options.Dialer, g.listMembers(uint32(cell)), &pb.GetMemberStatesRequest{Cell: uint32(cell)})
 				reading = timeline.CellReading{Members: states.Members, Intervals: cells[cell].Intervals}
 			}
-			reading.LastStatus = cmp.Or(reading.Status, cells[cell].LastStatus)
+			if reading.LastStatus = reading.Status; reading.Status == nil && toSecond-cache.toSecond <= maxSnapshotGap {
+				reading.LastStatus = cells[cell].LastStatus
+			}
 			reading.IsServing = g.listRoutes()[cell].isLive.Load()
 			cells[cell] = reading
 		})

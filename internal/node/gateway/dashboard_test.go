@@ -4,10 +4,13 @@ import (
 	"context"
 	"net/http"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	pb "example.com/vireo/api/vireov1"
+	"example.com/vireo/internal/ops/timeline"
+	"example.com/vireo/internal/sys/testwait"
 )
 
 // incident changes what a fakeCell reports. Its zero value is a healthy cell.
@@ -128,4 +131,21 @@ func TestTeamSeesOnlyItsOwnStreams(t *testing.T) {
 	read("/v1/explanation?stream=absent", adminToken, 404)
 	require.Contains(t, read("/v1/explanation?stream=team-a&utc_offset_s=east", teamToken, 400), "utc_offset_s")
 	require.Contains(t, read("/v1/explanation?stream=team-a&utc_offset_s=19800", teamToken, 200), "+0530")
+}
+
+func TestLastStatusOfACellExpiresWithoutViewers(t *testing.T) {
+	cluster := startReservedCluster(t, 1)
+	g := cluster.startGateway(Options{})
+	// readAfterGap reads as if the previous reading were gapSeconds old.
+	readAfterGap := func(gapSeconds int64) timeline.CellReading {
+		g.snapshots.expiresAt, g.snapshots.toSecond = time.Time{}, time.Now().Unix()-gapSeconds
+		cells, _ := g.takeSnapshot(t.Context())
+		return cells[0]
+	}
+	testwait.Until(t, "the leader answers", func() bool { return readAfterGap(0).Status != nil })
+	cluster.cell.electLeader(-1)
+	reading := readAfterGap(0)
+	require.Nil(t, reading.Status)
+	require.NotNil(t, reading.LastStatus)
+	require.Nil(t, readAfterGap(2*maxSnapshotGap).LastStatus)
 }

@@ -97,9 +97,13 @@ func (r *Runner) submitDocument(ctx context.Context, index int) {
 		case answer.Status == client.StatusError, infeasibleCount >= maxInfeasibleCount,
 			code == pb.CodeConflict, code == pb.CodeResendExpired, code == pb.CodeInvalidRequest, code == pb.CodePayloadTooLarge:
 			r.rejectDocument(index, code, answer.Error.Message)
+		case permit.isRepeating: // the cause may be the document or its cell, so the others go first
+			r.waitAfter(ctx, answer.Error, int(r.transfers.failureCount.Add(1)))
+			r.releaseUpload(&permit)
+			continue
 		default:
 			r.waitAfter(ctx, answer.Error, failureCount)
-			permit.isRepeating = permit.isRepeating || permit.slotCount > 0 && r.repeatedUploads.Acquire(ctx, 1) == nil
+			permit.isRepeating = permit.slotCount > 0 && r.repeatedUploads.Acquire(ctx, 1) == nil
 			continue
 		}
 		return
@@ -168,6 +172,7 @@ func (r *Runner) sendAttempt(ctx context.Context, index int, permit *uploadPermi
 	answer, _ := r.Cluster.Submit(context.WithoutCancel(ctx), request)
 	if permit.slotCount > 0 && answer.RequestID != nil {
 		r.transfers.acceptedCount.Add(1)
+		r.transfers.failureCount.Store(0)
 	}
 	if !request.Resend && (answer.Status == client.StatusRefused || answer.Status == client.StatusError) {
 		r.Store.setState(index, StatePending)

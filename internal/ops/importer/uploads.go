@@ -8,8 +8,8 @@ import (
 )
 
 // uploadPermit is what a document holds of Runner.uploads and Runner.repeatedUploads. A refusal leaves a copy in the object store, and
-// the uploads that share a link can use up each other's timeouts and deadlines. So a document keeps its slots from further ones until it is
-// accepted, and repeats its upload alone. After a failure of all, each accept therefore adds one concurrent upload.
+// the uploads that share a link can use up each other's timeouts and deadlines. So a document keeps its slots from further ones until it has
+// repeated its upload alone. After a failure of all, each accept therefore adds one concurrent upload.
 type uploadPermit struct {
 	slotCount   int64
 	isRepeating bool
@@ -28,6 +28,8 @@ type transferWindow struct {
 	// turn makes each upload compute its weight only when it is the next one.
 	turn          *semaphore.Weighted
 	acceptedCount atomic.Int64
+	// failureCount counts the exclusive uploads that have failed since the last accept.
+	failureCount atomic.Int64
 }
 
 func newTransferWindow() *transferWindow {

@@ -28,8 +28,30 @@ func TestRefusedUploadsAreRepeatedOneAtATime(t *testing.T) {
 			return newErrorAnswer(client.StatusRefused, pb.CodeOverloaded)
 		}
 		require.Equal(t, Counts{StateSucceeded: fileCount}, h.runImport("scans"))
-		require.LessOrEqual(t, refusedCount, uploadSlotCount+int(refusalTime/(maxBackoff/2)))
+		// Each backoff precedes one repetition and the first attempt of the document that takes its slots.
+		require.LessOrEqual(t, refusedCount, uploadSlotCount+2*int(refusalTime/(maxBackoff/2)))
 		require.Less(t, time.Since(startTime), refusalTime+2*maxBackoff)
+	})
+}
+
+func TestUploadsThatKeepFailingStopNoOthers(t *testing.T) {
+	const fileCount = 3 * uploadSlotCount
+	runOnHost(t, func(t *testing.T, h *testHost) {
+		for index := range fileCount {
+			h.writeFile(fmt.Sprintf("scans/%c%d", "ab"[index%2], index), strings.Repeat("x", pb.MaxPayloadBytes+1))
+		}
+		h.cluster.intercept = func(request client.Request, submit func() client.Answer) client.Answer {
+			if strings.HasPrefix(request.Key, "a") && len(h.cluster.runs) < fileCount/2 {
+				return newErrorAnswer(client.StatusRefused, pb.CodeUnavailable)
+			}
+			return submit()
+		}
+		runner := h.open("scans")
+		defer runner.Store.Close()
+		ctx, cancel := context.WithTimeout(t.Context(), 3*time.Minute)
+		defer cancel()
+		require.NoError(t, runner.Run(ctx, true))
+		require.Equal(t, Counts{StateSucceeded: fileCount}, runner.Store.GetCounts())
 	})
 }
 

@@ -212,7 +212,7 @@ func (d diagnosis) findRefusalCause(stream int, code string) (stage, reason stri
 	dependsOnStages := code == pb.CodeOverloaded || code == pb.CodeUnavailable || code == pb.CodeDeadlineInfeasible
 	for _, index := range listRoute(d.chain, stream) {
 		name, stalledSeconds, heldSeconds := d.windowStages[index].Name, d.stalls[index].longestSeconds, d.window.heldSeconds[index]
-		if dependsOnStages && heldSeconds > stalledSeconds {
+		if dependsOnStages && heldSeconds > stalledSeconds && 2*d.countRefusalsOfHold(index, stream, code) > d.window.streams[stream].Refused[code] {
 			return name, fmt.Sprintf("stage %s was held for %d of these seconds", name, heldSeconds)
 		} else if dependsOnStages && stalledSeconds > 0 {
 			return name, fmt.Sprintf("stage %s completed no batch for %d s, so its handler hangs or fails", name, stalledSeconds)
@@ -243,6 +243,28 @@ func (d diagnosis) findRefusalCause(stream int, code string) (stage, reason stri
 		reason = "the log nodes' disks or memory were nearly full"
 	}
 	return "", reason
+}
+
+// countRefusalsOfHold covers the seconds in which stage was held, and as many after them, in which its queue drains.
+func (d diagnosis) countRefusalsOfHold(stage, stream int, code string) (count uint64) {
+	drainSeconds := 0
+	for _, second := range groupBySecond(d.windowIntervals) {
+		if stages := readStages(second, len(d.chain.Stages)); stage < len(stages) && stages[stage].Held {
+			drainSeconds++
+		} else if drainSeconds > 0 {
+			drainSeconds--
+		} else {
+			continue
+		}
+		for _, interval := range second {
+			for _, counts := range interval.Streams {
+				if int(counts.Stream) == stream {
+					count += counts.Refused[code]
+				}
+			}
+		}
+	}
+	return count
 }
 
 // findOverloadCause names one stage, although refused requests raise the desired replicas of all.

@@ -84,3 +84,28 @@ func TestHandlerErrorListsNoStreamAsAboveItsReservation(t *testing.T) {
 	require.Equal(t, pb.CodeStageError, view.Streams[0].Causes[0].Code)
 	require.Empty(t, view.Overruns)
 }
+
+func TestHoldExplainsOnlyTheRefusalsDuringAndAfterIt(t *testing.T) {
+	chain := newRoutedChain()
+	for refusalSecond, expected := range map[int64]string{21: "stage ocr was held for 2 of these seconds", 23: "was held", 40: "the stream offered"} {
+		var recorder Recorder
+		var intervals []*pb.Interval
+		for second := range int64(60) {
+			if second == refusalSecond {
+				recorder.RecordRefusals(&pb.StreamInterval{Refused: map[string]uint64{pb.CodeOverloaded: 100}})
+			}
+			intervals = append(intervals, recorder.CloseInterval(second, []*pb.StageStatus{{Workers: 1}, {Workers: 1, Held: second == 20 || second == 21}}))
+		}
+		explanation := History{Chain: chain, Token: &pb.Token{Admin: true}, CellCount: 1, Intervals: intervals}.Explain(0, 0, 60)
+		require.Contains(t, explanation.Causes[0].Reason, expected)
+	}
+}
+
+func TestOverdueBacklogRaisesAnAlertUnlessItPromisesNoTime(t *testing.T) {
+	chain, reading := newRoutedChain(), newServingReading()
+	chain.Streams[0].Class = pb.StreamClass_STREAM_CLASS_BACKGROUND
+	reading.Status.Streams = []*pb.StreamStatus{{Name: chain.Streams[0].Name, Backlog: &pb.Backlog{Count: 100, LateCount: 50}}}
+	require.Len(t, NewView(chain, &pb.Token{Admin: true}, []CellReading{reading}, 70).Alerts, 1)
+	chain.Streams[0].Autoscale = pb.Autoscale_AUTOSCALE_NEVER
+	require.Empty(t, NewView(chain, &pb.Token{Admin: true}, []CellReading{reading}, 70).Alerts)
+}

@@ -24,7 +24,7 @@ type BacklogView struct {
 	Rate         float64 `json:"rate"`
 	// RemainingSeconds is 0 without an estimate.
 	RemainingSeconds float64 `json:"remaining_s,omitempty"`
-	// LateCount is as in pb.Backlog.
+	// LateCount is as in pb.Backlog. It is 0 for a stream that promises no time, and while a cell is down.
 	LateCount uint64 `json:"late_count,omitempty"`
 	// State is "paused", "held", "cell down" or empty. The counts of a cell that is down are its last ones, if any.
 	State string `json:"state,omitempty"`
@@ -38,6 +38,9 @@ func (h History) listBacklogs(cells []*pb.CellStatus, isComplete bool) (backlogs
 			continue
 		}
 		backlog := BacklogView{stream.Name, sum.Count, sum.WaitingBytes, sum.Rate, float64(sum.EstimatedRemainingUs) / 1e6, sum.LateCount, ""}
+		if stream.IsBestEffort() || !isComplete {
+			backlog.LateCount = 0
+		}
 		switch {
 		case !isComplete:
 			backlog.State, backlog.RemainingSeconds = "cell down", 0
