@@ -15,6 +15,7 @@ import (
 
 	pb "example.com/vireo/api/vireov1"
 	"example.com/vireo/client"
+	"example.com/vireo/internal/bench/clustertest"
 	"example.com/vireo/internal/sys/testwait"
 	"example.com/vireo/stage"
 )
@@ -120,4 +121,55 @@ func TestDocumentsForWhichAHandlerIsAlwaysUnavailableDoNotStopABacklog(t *testin
 			return answer.Status == client.StatusSucceeded
 		})
 	}
+}
+
+// switchedService fails its readiness check while isDown is set, and then starts no batch.
+type switchedService struct{ isDown atomic.Bool }
+
+func (s *switchedService) CheckReadiness(context.Context) error {
+	if s.isDown.Load() {
+		return stage.ErrUnavailable
+	}
+	return nil
+}
+
+func (s *switchedService) HandleBatch(ctx context.Context, items []stage.Item) ([]stage.Result, error) {
+	if err := s.CheckReadiness(ctx); err != nil {
+		return nil, err
+	}
+	return make([]stage.Result, len(items)), nil
+}
+
+func TestWorkerWhoseHandlerIsDownIsUnreadyUntilItDrains(t *testing.T) {
+	t.Parallel()
+	c := startDocumentStream(t, "deadline: 60s", "effect: none", func(http.ResponseWriter, *http.Request) {})
+	c.stopWorkers(t, "a")
+	ctx, drain := context.WithCancel(t.Context())
+	defer drain()
+	service, exit := &switchedService{}, make(chan error, 1)
+	options := stage.Options{ClusterDirectory: c.GetPath("cluster/worker"), Name: "go-worker", Stage: "a", Logger: slog.New(slog.DiscardHandler)}
+	go func() { exit <- stage.Run(ctx, options, service) }()
+	waitForState := func(expected pb.NodeStatus_State) {
+		testwait.Until(t, "the worker has the state "+expected.String(), func() bool {
+			state := pb.NodeStatus_STATE_UNSPECIFIED
+			for _, node := range clustertest.GetStatus(t, c.Admin, 0).Nodes {
+				if node.Name == options.Name {
+					state = node.State
+				}
+			}
+			require.NotEqual(t, pb.NodeStatus_STATE_MISSING, state)
+			return state == expected
+		})
+	}
+	for _, isDown := range []bool{false, true, false, true} {
+		if service.isDown.Store(isDown); isDown {
+			c.submit(t, client.Request{Stream: "team", NoWait: true})
+			waitForState(pb.NodeStatus_STATE_UNREADY)
+		} else {
+			testwait.Until(t, "the worker serves", func() bool { return c.submit(t, client.Request{Stream: "team"}).Status == client.StatusSucceeded })
+		}
+	}
+	drain()
+	require.NoError(t, <-exit)
+	waitForState(pb.NodeStatus_STATE_UNSPECIFIED)
 }

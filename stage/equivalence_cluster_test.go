@@ -55,7 +55,7 @@ func startMemoryCluster(t *testing.T, chain *pb.Chain, fleet []string, objects *
 			hello.Stages = append(hello.Stages, &wire.HostedStage{Name: name})
 			added.executor.stages = append(added.executor.stages, &hostedStage{name: name, handler: newHandler(name)})
 		}
-		added.Session = replica.NewSession[dispatch.LinkID](hello, []string{hostAddress}, nil)
+		added.Session = replica.NewSession[dispatch.LinkID](hello, []string{hostAddress})
 		added.AddLink(dispatch.LinkID(index+1), hostAddress)
 		c.workers = append(c.workers, added)
 	}

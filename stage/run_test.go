@@ -173,6 +173,21 @@ func (f *fixture) expectDrain(member int) {
 	require.Contains(f, []stage.State{stage.StateDraining, stage.StateHandlerUnavailable}, f.state.Load())
 }
 
+// expectUnavailable follows the drain and the revocations of the only slot.
+func (f *fixture) expectUnavailable() {
+	f.Helper()
+	require.Equal(f, []uint32{0}, f.receive(0).SlotStatus.GetUnavailableSlots())
+}
+
+// expectRecovery takes the messages with which the only slot joins again on the same link.
+func (f *fixture) expectRecovery() {
+	f.Helper()
+	status := f.receive(0).SlotStatus
+	require.NotNil(f, status)
+	require.Empty(f, status.UnavailableSlots)
+	require.EqualValues(f, 2, f.expectJoin(0))
+}
+
 // synchronizeLink returns once a busy worker has handled the earlier messages.
 func (f *fixture) synchronizeLink(member int, term uint64) {
 	f.Helper()
@@ -396,6 +411,7 @@ func TestHungItemEndsRunAfterTheOtherItemsAreReturned(t *testing.T) {
 	message.Batch.TimeoutUs = 20_000
 	f.send(0, message)
 	f.expectDrain(0)
+	f.expectUnavailable()
 	require.Equal(t, []wire.ItemStatus{inDoubt, wire.ItemStatus_ITEM_STATUS_UNSTARTED}, f.expectResult(0, 1).Statuses)
 	f.send(0, &wire.ToWorker{ReleasedEpoch: 1})
 	require.ErrorIs(t, <-f.exit, stage.ErrBatchTimeout)
@@ -447,8 +463,10 @@ func TestDeadHandlerReturnsUnstartedBatchesAndRejoins(t *testing.T) {
 			if errors.Is(cause, stage.ErrUnavailable) {
 				f.expectRevoked(0, 1)
 				f.expectRevoked(0, 2)
+				f.expectUnavailable()
 			} else {
 				f.expectRevoked(0, 2)
+				f.expectUnavailable()
 				if result := f.expectResult(0, 1); result.Statuses[0] != inDoubt {
 					t.Errorf("result = %v, expected it to be in doubt", result)
 				}
@@ -458,8 +476,7 @@ func TestDeadHandlerReturnsUnstartedBatchesAndRejoins(t *testing.T) {
 			f.send(0, &wire.ToWorker{ReleasedEpoch: 1})
 
 			h.isDown.Store(false)
-			f.acceptLink(0)
-			require.NoError(t, stubcell.ClaimWorker(f.links[0], 2))
+			f.expectRecovery()
 			f.send(0, newBatch(2, 4, "recovered"))
 			f.expectResult(0, 4)
 			h.expectStart(t, "recovered")
@@ -485,6 +502,12 @@ func TestIdleReplicaLeavesWhenItsServiceStops(t *testing.T) {
 	f := startReplica(t, handler)
 	handler.isStopped.Store(true)
 	f.expectDrain(0)
+	f.expectUnavailable()
+	f.send(0, &wire.ToWorker{ReleasedEpoch: 1})
+	f.readClock() // the link stays open, so the cluster hears of a drain
+	f.drain()
+	f.expectDrainAnnouncement(0)
+	require.NoError(t, <-f.exit)
 }
 
 // rateLimitedHandler fails its second readiness check, which is the first of an idle replica.

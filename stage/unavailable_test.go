@@ -9,7 +9,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"example.com/vireo/internal/planning/profile/stubcell"
 	"example.com/vireo/internal/protocol/wire"
 	"example.com/vireo/stage"
 )
@@ -54,12 +53,13 @@ func TestHandlerThatIsUnavailableAgainAfterItsRecoveryDeclinesItsBatch(t *testin
 	f.send(0, newBatch(1, 1, "x"))
 	f.expectDrain(0)
 	f.expectRevoked(0, 1)
+	f.expectUnavailable()
 	f.send(0, &wire.ToWorker{ReleasedEpoch: 1})
 
-	f.acceptLink(0)
-	require.NoError(t, stubcell.ClaimWorker(f.links[0], 2))
+	f.expectRecovery()
 	f.send(0, newBatch(2, 2, "x"))
 	f.expectDrain(0)
+	f.expectUnavailable()
 	require.True(t, f.expectResult(0, 2).IsDeclined, "a revocation never uses an attempt, so the request would not end")
 }
 
@@ -100,5 +100,6 @@ func TestDoubtBeforeAFailedReadinessCheckCountsAsALostService(t *testing.T) {
 	handler.isDown.Store(true)
 	f.send(0, newBatch(1, 1, "x"))
 	f.expectDrain(0)
+	f.expectUnavailable()
 	require.True(t, f.expectResult(0, 1).IsServiceLost)
 }

@@ -32,6 +32,8 @@ const (
 	// It has stopped answering without a drain.
 	NodeStatus_STATE_MISSING NodeStatus_State = 2
 	NodeStatus_STATE_DRAINED NodeStatus_State = 3
+	// A worker that answers, but whose handlers all fail their readiness checks. It has the since_unix_s of STATE_PRESENT.
+	NodeStatus_STATE_UNREADY NodeStatus_State = 4
 )
 
 // Enum value maps for NodeStatus_State.
@@ -41,12 +43,14 @@ var (
 		1: "STATE_PRESENT",
 		2: "STATE_MISSING",
 		3: "STATE_DRAINED",
+		4: "STATE_UNREADY",
 	}
 	NodeStatus_State_value = map[string]int32{
 		"STATE_UNSPECIFIED": 0,
 		"STATE_PRESENT":     1,
 		"STATE_MISSING":     2,
 		"STATE_DRAINED":     3,
+		"STATE_UNREADY":     4,
 	}
 )
 
@@ -1949,7 +1953,7 @@ const file_api_vireov1_admin_proto_rawDesc = "" +
 	"\aaddress\x18\x04 \x01(\tR\aaddress\x12*\n" +
 	"\x11held_record_count\x18\x05 \x01(\x04R\x0fheldRecordCount\"6\n" +
 	"\bNodeList\x12*\n" +
-	"\x05nodes\x18\x01 \x03(\v2\x14.vireo.v1.NodeStatusR\x05nodes\"\xa3\x02\n" +
+	"\x05nodes\x18\x01 \x03(\v2\x14.vireo.v1.NodeStatusR\x05nodes\"\xb6\x02\n" +
 	"\n" +
 	"NodeStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
@@ -1959,12 +1963,13 @@ const file_api_vireov1_admin_proto_rawDesc = "" +
 	"sinceUnixS\x12\x16\n" +
 	"\x06stages\x18\x05 \x03(\tR\x06stages\x12\x12\n" +
 	"\x04zone\x18\x06 \x01(\tR\x04zone\x12\x14\n" +
-	"\x05slots\x18\a \x01(\rR\x05slots\"W\n" +
+	"\x05slots\x18\a \x01(\rR\x05slots\"j\n" +
 	"\x05State\x12\x15\n" +
 	"\x11STATE_UNSPECIFIED\x10\x00\x12\x11\n" +
 	"\rSTATE_PRESENT\x10\x01\x12\x11\n" +
 	"\rSTATE_MISSING\x10\x02\x12\x11\n" +
-	"\rSTATE_DRAINED\x10\x03\"\x9a\x01\n" +
+	"\rSTATE_DRAINED\x10\x03\x12\x11\n" +
+	"\rSTATE_UNREADY\x10\x04\"\x9a\x01\n" +
 	"\x0eDelayQuantiles\x12\x12\n" +
 	"\x04peer\x18\x01 \x01(\tR\x04peer\x12\x18\n" +
 	"\asamples\x18\x02 \x01(\rR\asamples\x12\x15\n" +

@@ -40,7 +40,7 @@ func (s slowShard) runForOneStep(link int, worker *replica.Session[int]) {
 }
 
 func TestTwoShardsShareOneAtMostOnceWorkerWhileCommitsAreSlow(t *testing.T) {
-	worker := replica.NewSession[int](newHello("a", ""), nil, nil)
+	worker := replica.NewSession[int](newHello("a", ""), nil)
 	shards := make([]slowShard, 2)
 	for link := range shards {
 		shards[link] = slowShard{startIdleDispatcher(t, newTestChain(pb.EffectMode_EFFECT_MODE_AT_MOST_ONCE)), map[time.Duration]*wire.DispatchMessage{}}

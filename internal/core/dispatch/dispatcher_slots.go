@@ -166,7 +166,8 @@ func (d *Dispatcher) joinSlot(now time.Duration, slot *workerSlot, join *wire.Jo
 		}
 		return
 	}
-	if join.Epoch == 1 {
+	if join.Epoch == 1 || worker.hasLeft {
+		worker.hasLeft = false
 		d.recordFirstJoin(worker)
 	}
 	session := &workerSession{slot: slot, stage: stage, epoch: join.Epoch}
@@ -185,6 +186,7 @@ func (d *Dispatcher) handleLeave(now time.Duration, slot *workerSlot, leave *wir
 	slot.claimableAt = now + slot.computeMoveInterval() + d.computeIntentDelay(slot.pool)
 	d.endSession(now, slot)
 	if leave.IsFinal && !slot.worker.hasJoinedSlot() {
+		slot.worker.hasLeft = true
 		d.recordWorkerEvent(slot.worker, pb.EventKind_EVENT_KIND_DEPLOY, "drained")
 	}
 }

@@ -68,6 +68,8 @@ type workerLink struct {
 	meter         impairment.Meter
 	// wasJoined means that a slot served this shard when the worker last fell silent.
 	wasJoined bool
+	// hasLeft means that the last slot has left this host for a drain or an outage of its handler, and none has joined since.
+	hasLeft bool
 	// partitions is nil until the worker has announced any.
 	partitions *wire.PartitionAssignment
 	// moveFailsAt is 0, or the time by which the worker should have left for another partition.

@@ -40,14 +40,14 @@ func (d *Dispatcher) hasDeparted(worker *workerLink) bool {
 
 func (d *Dispatcher) answerWorkerQuery(now time.Duration, cell *cellSession, query *wire.WorkerQuery) {
 	list := &wire.WorkerList{Version: 1}
-	var present []*wire.WorkerHello
+	var present []*workerLink
 	for _, pool := range d.pools {
 		for _, worker := range pool.links {
 			if worker.pools[0] != pool || worker.isSilent || d.hasDeparted(worker) {
 				continue
 			}
-			present = append(present, worker.hello)
-			list.Version += hashWorker(worker.hello)
+			present = append(present, worker)
+			list.Version += hashWorker(worker.hello) * uint64(worker.getNodeState())
 			if worker.meter.IsImpaired() {
 				list.SlowNames = append(list.SlowNames, worker.hello.Name)
 			}
@@ -69,9 +69,18 @@ func hashWorker(hello *wire.WorkerHello) uint64 {
 	return hash.Sum64() ^ hello.GetIncarnation()
 }
 
-func describeWorkers(present []*wire.WorkerHello, departures []workerDeparture) (workers []*pb.NodeStatus) {
-	for _, hello := range present {
-		worker := &pb.NodeStatus{Name: hello.Name, State: pb.NodeStatus_STATE_PRESENT, Zone: hello.Zone, Slots: uint32(hello.CountSlots())}
+// getNodeState is for a worker that answers and does not drain.
+func (w *workerLink) getNodeState() pb.NodeStatus_State {
+	if w.countAvailableSlots() == 0 {
+		return pb.NodeStatus_STATE_UNREADY
+	}
+	return pb.NodeStatus_STATE_PRESENT
+}
+
+func describeWorkers(present []*workerLink, departures []workerDeparture) (workers []*pb.NodeStatus) {
+	for _, link := range present {
+		hello := link.hello
+		worker := &pb.NodeStatus{Name: hello.Name, State: link.getNodeState(), Zone: hello.Zone, Slots: uint32(hello.CountSlots())}
 		for _, hosted := range hello.Stages {
 			worker.Stages = append(worker.Stages, hosted.GetName())
 		}
@@ -118,6 +127,12 @@ func (l *Leader) PollWorkers() []*pb.NodeStatus {
 		l.workers = mergedWorkers{sources, mergeWorkerLists(sources)}
 	}
 	return l.workers.workers
+}
+
+// IsWorkerUnready reports whether the last PollWorkers gave the worker with name STATE_UNREADY.
+func (l *Leader) IsWorkerUnready(name string) bool {
+	index, exists := slices.BinarySearchFunc(l.workers.workers, name, func(worker *pb.NodeStatus, name string) int { return strings.Compare(worker.Name, name) })
+	return exists && l.workers.workers[index].State == pb.NodeStatus_STATE_UNREADY
 }
 
 func mergeWorkerLists(lists []*wire.WorkerList) (workers []*pb.NodeStatus) {

@@ -37,6 +37,10 @@ func TestWorkerListIsSentAfterAChangeAndKeepsDepartures(t *testing.T) {
 	require.Len(t, states, 4)
 	require.Zero(t, sentCount)
 
+	d.HandleWorkerMessage(0, 2, &wire.FromWorker{SlotStatus: &wire.SlotStatus{UnavailableSlots: []uint32{0}}})
+	states, _ = poll(0)
+	require.Equal(t, pb.NodeStatus_STATE_UNREADY, states["drained"])
+
 	d.HandleWorkerMessage(0, 2, &wire.FromWorker{IsDraining: true})
 	d.HandleWorkerMessage(0, 3, &wire.FromWorker{Partitions: &wire.PartitionAssignment{Partitions: []*wire.PartitionSeeds{{Partition: 1}}}})
 	d.HandleWorkerMessage(0, 4, &wire.FromWorker{IsDraining: true})

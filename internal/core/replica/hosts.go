@@ -31,7 +31,7 @@ type host[Link comparable] struct {
 }
 
 // ListKnownAddresses returns the hosts of the last directories.
-// After a change of partitions it returns none, since the next session begins in the partition of its seeds.
+// After a change of partitions it returns none.
 func (s *Session[Link]) ListKnownAddresses() []string {
 	if s.partitions.isAssigned {
 		return nil

@@ -38,12 +38,6 @@ type intentState struct {
 	evictedEpoch uint64
 }
 
-// InheritIntents takes over from previous, which has ended and had the same hello. Call it before any other method.
-func (s *Session[Link]) InheritIntents(previous *Session[Link]) {
-	s.lastEpoch, s.intents, previous.intents = previous.lastEpoch, previous.intents, intentState{}
-	s.intents.deleteBatches(func(owned *ownedBatch) bool { return owned.result == nil && !owned.isUnstarted })
-}
-
 func (i *intentState) recordStart(batch *wire.Batch) {
 	if batch.Intent == nil {
 		return

@@ -18,11 +18,8 @@ const (
 // intentOwner is a worker whose one slot serves the shard on link 1.
 type intentOwner struct{ *Session[int] }
 
-func newIntentOwner(previous *Session[int]) intentOwner {
-	s := NewSession[int](&wire.WorkerHello{Incarnation: 7, Stages: []*wire.HostedStage{{Name: "a"}}}, nil, nil)
-	if previous != nil {
-		s.InheritIntents(previous)
-	}
+func newIntentOwner() intentOwner {
+	s := NewSession[int](&wire.WorkerHello{Incarnation: 7, Stages: []*wire.HostedStage{{Name: "a"}}}, nil)
 	s.AddLink(1, "shard")
 	s.HandleMessage(0, 1, &wire.ToWorker{Directory: &wire.Directory{Role: wire.ShardRole_SHARD_ROLE_ACTIVE}})
 	s.StartBatch(0)
@@ -48,7 +45,7 @@ func (o intentOwner) queryIntent(epoch, nonce uint64) *wire.IntentAnswer {
 }
 
 func TestOwnerKeepsAResultUntilItHasCommitted(t *testing.T) {
-	o := newIntentOwner(nil)
+	o := newIntentOwner()
 	o.receiveBatch(5)
 	require.Equal(t, stateRunning, o.queryIntent(1, 5).State, "queued")
 	batch, _ := o.StartBatch(0)
@@ -60,11 +57,12 @@ func TestOwnerKeepsAResultUntilItHasCommitted(t *testing.T) {
 	require.Equal(t, "result", string(o.queryIntent(1, 5).Result.Outputs[0]))
 	o.runBatch(t, 7, nil, 5)
 	require.Equal(t, stateUnknown, o.queryIntent(1, 5).State)
-	require.Equal(t, stateFinished, newIntentOwner(o.Session).queryIntent(1, 6).State, "in the next session")
+	o.MarkUnavailable(0)
+	require.Equal(t, stateFinished, o.queryIntent(1, 6).State, "while the handler is down")
 }
 
 func TestNonceThatWasAnsweredAsUnstartedNeverStarts(t *testing.T) {
-	o := newIntentOwner(nil)
+	o := newIntentOwner()
 	require.Equal(t, stateUnstarted, o.queryIntent(1, 5).State)
 	o.receiveBatch(5)
 	_, found := o.StartBatch(0)
@@ -75,31 +73,30 @@ func TestNonceThatWasAnsweredAsUnstartedNeverStarts(t *testing.T) {
 func TestForgottenBatchIsNeverAnsweredAsUnstarted(t *testing.T) {
 	t.Run("another incarnation", func(t *testing.T) {
 		query := &wire.IntentQuery{Nonce: 5, Owner: &wire.IntentOwner{Incarnation: 8, Epoch: 1}}
-		require.Equal(t, stateUnknown, newIntentOwner(nil).answerIntentQuery(query).State)
+		require.Equal(t, stateUnknown, newIntentOwner().answerIntentQuery(query).State)
 	})
 	t.Run("a hung handler", func(t *testing.T) {
-		o := newIntentOwner(nil)
+		o := newIntentOwner()
 		o.receiveBatch(5)
 		o.StartBatch(0)
 		o.AbandonSlot(0)
 		require.Equal(t, stateUnknown, o.queryIntent(1, 5).State)
 	})
 	t.Run("the byte limit", func(t *testing.T) {
-		o := newIntentOwner(nil)
+		o := newIntentOwner()
 		o.runBatch(t, 5, make([]byte, maxOwnedBytes/2))
 		o.runBatch(t, 6, make([]byte, maxOwnedBytes/2))
 		require.Equal(t, stateUnknown, o.queryIntent(1, 5).State)
 		require.Equal(t, stateFinished, o.queryIntent(1, 6).State)
 	})
-	t.Run("the epoch limit, and a later session", func(t *testing.T) {
-		o := newIntentOwner(nil)
+	t.Run("the epoch limit", func(t *testing.T) {
+		o := newIntentOwner()
 		for nonce := uint64(1); nonce <= maxRecordedEpochs+1; nonce++ {
 			o.runBatch(t, nonce, nil, nonce-1)
 			o.EndEpoch(0)
 			o.StartBatch(0)
 		}
 		require.Len(t, o.intents.epochs, maxRecordedEpochs)
-		o = newIntentOwner(o.Session)
 		require.Equal(t, stateUnknown, o.queryIntent(1, 1).State)
 		require.Equal(t, stateUnknown, o.queryIntent(2, 2).State)
 		require.Equal(t, stateUnstarted, o.queryIntent(2, 3).State)

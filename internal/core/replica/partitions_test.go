@@ -17,7 +17,7 @@ func linkShard(s *Session[string], address string, partition uint32) {
 // newMovingSession returns a worker that runs a batch of the shard "old", and has been sent to partition 1.
 func newMovingSession(t *testing.T) (*Session[string], Batch[string]) {
 	t.Helper()
-	s := NewSession[string](&wire.WorkerHello{}, []string{"old-seed"}, nil)
+	s := NewSession[string](&wire.WorkerHello{}, []string{"old-seed"})
 	linkShard(s, "old", 0)
 	s.StartBatch(0)
 	s.HandleMessage(0, "old", &wire.ToWorker{Batch: &wire.Batch{Epoch: 1, Id: 1}})
@@ -51,7 +51,7 @@ func TestWorkerStaysIfItDoesNotReachItsTarget(t *testing.T) {
 
 func TestWorkerThatStartsInAPartitionThatIsDownFindsAnother(t *testing.T) {
 	cells := []*wire.PartitionSeeds{{Addresses: []string{"old-seed"}}, {Partition: 1, Addresses: []string{"new-seed"}}}
-	s := NewSession[string](&wire.WorkerHello{}, cells[0].Addresses, nil)
+	s := NewSession[string](&wire.WorkerHello{}, cells[0].Addresses)
 	for range maxPartitionChecks {
 		require.NotContains(t, s.TakeAddresses(), "new-seed")
 		s.CheckPartitions(cells)

@@ -53,7 +53,7 @@ type Batch[Link comparable] struct {
 // GetLink returns the link on which the batch arrived.
 func (b Batch[Link]) GetLink() Link { return b.host.link }
 
-// Session is one period in which a worker is connected to the cluster. Link is the
+// Session lasts from the first time that a handler is ready until the worker has drained. Link is the
 // caller's handle of a connection. It is not safe for concurrent use.
 type Session[Link comparable] struct {
 	hello *wire.WorkerHello
@@ -75,10 +75,9 @@ type Session[Link comparable] struct {
 	sends []Send[Link]
 }
 
-// NewSession returns a session without links. knownAddresses come from an earlier
-// session's ListKnownAddresses, in case the seeds have been replaced.
-func NewSession[Link comparable](hello *wire.WorkerHello, seeds, knownAddresses []string) *Session[Link] {
-	s := &Session[Link]{hello: hello, seeds: seeds, knownAddresses: knownAddresses, hasNewAddresses: true}
+// NewSession returns a session without links.
+func NewSession[Link comparable](hello *wire.WorkerHello, seeds []string) *Session[Link] {
+	s := &Session[Link]{hello: hello, seeds: seeds, hasNewAddresses: true}
 	for index := range hello.CountSlots() {
 		s.slots = append(s.slots, &slot[Link]{index: index})
 	}
@@ -252,8 +251,8 @@ func (s *Session[Link]) leaveShard(l *slot[Link]) {
 	l.isLeaving = true
 }
 
-// HasLeft reports whether no slot has a batch or can get one, and every shard has had its answers.
+// HasLeft reports whether the worker drains, no slot has a batch or can get one, and every shard has had its answers.
 func (s *Session[Link]) HasLeft() bool {
-	return !slices.ContainsFunc(s.slots, func(l *slot[Link]) bool { return !l.isLeaving || l.running != nil || len(l.queue) > 0 }) &&
+	return s.isDraining && !slices.ContainsFunc(s.slots, func(l *slot[Link]) bool { return !l.isLeaving || l.running != nil || len(l.queue) > 0 }) &&
 		!slices.ContainsFunc(s.hosts, (*host[Link]).hasOpenEpoch)
 }

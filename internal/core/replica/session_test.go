@@ -16,7 +16,7 @@ const none, standby, active = wire.ShardRole_SHARD_ROLE_NONE, wire.ShardRole_SHA
 type testSession struct{ *Session[string] }
 
 func newTestSession(addresses ...string) testSession {
-	s := testSession{NewSession[string](&wire.WorkerHello{}, []string{"seed"}, nil)}
+	s := testSession{NewSession[string](&wire.WorkerHello{}, []string{"seed"})}
 	for _, address := range addresses {
 		s.AddLink(address, address)
 	}
@@ -208,7 +208,7 @@ func TestLeaderIsDialledOnlyWhileItGetsReports(t *testing.T) {
 }
 
 func TestLeaderIsToldOfStagesOnlyOnceItIsAShard(t *testing.T) {
-	s := testSession{NewSession[string](&wire.WorkerHello{Stages: []*wire.HostedStage{{Name: "first"}, {Name: "second"}}}, nil, nil)}
+	s := testSession{NewSession[string](&wire.WorkerHello{Stages: []*wire.HostedStage{{Name: "first"}, {Name: "second"}}}, nil)}
 	takeToldLinks := func() (links []string) {
 		for _, send := range s.TakeSends() {
 			if send.Message.SlotStatus != nil {

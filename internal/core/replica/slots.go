@@ -125,7 +125,7 @@ func (s *Session[Link]) MarkAvailable(slotIndex int) {
 	}
 }
 
-// announceSlots tells hosts of a change of the slots' readiness or stages. A worker without an available slot closes its links instead.
+// announceSlots tells hosts of a change of the slots' readiness or stages. A draining worker without an available slot closes its links instead.
 func (s *Session[Link]) announceSlots(hosts ...*host[Link]) {
 	var unavailable []uint32
 	for _, l := range s.slots {
@@ -133,7 +133,7 @@ func (s *Session[Link]) announceSlots(hosts ...*host[Link]) {
 			unavailable = append(unavailable, uint32(l.index))
 		}
 	}
-	if len(unavailable) == len(s.slots) {
+	if s.isDraining && len(unavailable) == len(s.slots) {
 		return
 	}
 	status := &wire.SlotStatus{UnavailableSlots: unavailable, Stages: s.listSlotStages(), UnreadyStages: s.listUnreadyStages()}

@@ -16,7 +16,7 @@ func TestReplicasAreDividedEvenlyBetweenTheFewestWorkers(t *testing.T) {
 }
 
 func TestSlotChangesItsShardWhileAnotherRuns(t *testing.T) {
-	s := testSession{NewSession[string](&wire.WorkerHello{SlotCount: 2}, nil, nil)}
+	s := testSession{NewSession[string](&wire.WorkerHello{SlotCount: 2}, nil)}
 	s.AddLink("a", "a")
 	s.AddLink("b", "b")
 	s.receiveDirectory("a", active)

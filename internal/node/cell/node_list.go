@@ -8,6 +8,7 @@ import (
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
 
 	pb "example.com/vireo/api/vireov1"
 	"example.com/vireo/internal/core/nodelist"
@@ -88,12 +89,21 @@ func listHostedStages(stages []*pb.StageStatus, hostName string) (names []string
 
 // listNodes omits the workers that are present, unless listsWorkers is set and this is the coordinator.
 func (l *leader) listNodes(listsWorkers bool) []*pb.NodeStatus {
-	if listsWorkers && l.core.IsCoordinator() {
-		return l.nodes.ListExpected()
+	nodes := l.nodes.ListExpected()
+	for index, node := range nodes {
+		if isPresentWorker(node) && l.core.IsWorkerUnready(node.Name) {
+			nodes[index] = proto.CloneOf(node)
+			nodes[index].State = pb.NodeStatus_STATE_UNREADY
+		}
 	}
-	return slices.DeleteFunc(l.nodes.ListExpected(), func(node *pb.NodeStatus) bool {
-		return node.Role == nodelist.RoleWorker && node.State == pb.NodeStatus_STATE_PRESENT
-	})
+	if listsWorkers && l.core.IsCoordinator() {
+		return nodes
+	}
+	return slices.DeleteFunc(nodes, isPresentWorker)
+}
+
+func isPresentWorker(node *pb.NodeStatus) bool {
+	return node.Role == nodelist.RoleWorker && node.State == pb.NodeStatus_STATE_PRESENT
 }
 
 func countPresentDispatchers(nodes []*pb.NodeStatus) (count uint32) {

@@ -42,22 +42,14 @@ type session struct {
 	timeoutError error
 }
 
-// newSession takes the result of each slot's readiness check. previous is nil, or the session
-// that the worker has left because its handlers were unavailable.
-func newSession(config Config, previous *session, reports []outageReport) *session {
+// newSession takes the result of each slot's readiness check.
+func newSession(config Config, reports []outageReport) *session {
 	s := &session{Config: config, startTime: time.Now(), links: map[*transport.Link]struct{}{}, hasLeft: make(chan struct{})}
-	if previous == nil {
-		s.core = replica.NewSession[*transport.Link](config.Hello, config.Addresses, nil)
-	} else {
-		previous.update(func() {
-			s.core = replica.NewSession[*transport.Link](config.Hello, config.Addresses, previous.core.ListKnownAddresses())
-			s.core.InheritIntents(previous.core)
-		})
-	}
+	s.core = replica.NewSession[*transport.Link](config.Hello, config.Addresses)
 	s.peers = transport.NewPeerSet(config.Dialer, transport.ChannelWorker, nil, s.serveLink, config.Logger)
 	s.peers.IsOptional, s.peers.IsShard = s.isOptional, s.isShard
 	for index, report := range reports {
-		s.slots = append(s.slots, newSlot(s, index, previous != nil))
+		s.slots = append(s.slots, newSlot(s, index))
 		if report.err != nil {
 			s.Logger.Warn("waiting for the handler to become ready", "slot", index, "error", report.err)
 			s.core.MarkStagesUnready(index, report.stages)
@@ -213,7 +205,6 @@ func (s *session) carryOutLocked() {
 	}
 	if !s.isEnding && s.core.HasLeft() {
 		s.isEnding = true
-		s.core.Leave()
 		close(s.hasLeft)
 	}
 }

@@ -8,7 +8,6 @@ import (
 	"context"
 	"errors"
 	"log/slog"
-	"time"
 
 	"example.com/vireo/internal/core/replica"
 	"example.com/vireo/internal/protocol/transport"
@@ -57,33 +56,19 @@ type Config struct {
 	Logger        *slog.Logger
 }
 
-// Run serves batches until ctx is cancelled and the worker has drained. While
-// no executor is ready, the worker is disconnected from the cluster. After
+// Run serves batches until ctx is cancelled and the worker has drained. It
+// connects to the cluster once some executor is ready, and then stays connected. After
 // ErrBatchTimeout an executor may still be running, so the process must exit.
 func Run(ctx context.Context, config Config) error {
-	var previous *session
 	if config.OnStateChange == nil {
 		config.OnStateChange = func(replica.State) {}
 	}
 	config.OnStateChange(replica.StateHandlerUnavailable)
-	for ctx.Err() == nil {
-		reports := waitUntilReady(ctx, config)
-		if reports == nil {
-			break
-		}
-		s := newSession(config, previous, reports)
-		stopReports := s.startStoreReports(ctx)
-		err := s.run(ctx)
-		if stopReports(); err != nil {
-			return err
-		}
-		previous = s
-		// An executor whose check passes only between its batches must not
-		// cause a tight loop of handshakes.
-		select {
-		case <-ctx.Done():
-		case <-time.After(maxReadinessInterval):
-		}
+	reports := waitUntilReady(ctx, config)
+	if reports == nil {
+		return nil
 	}
-	return nil
+	s := newSession(config, reports)
+	defer s.startStoreReports(ctx)()
+	return s.run(ctx)
 }

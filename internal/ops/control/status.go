@@ -209,7 +209,7 @@ func writeStreams(table io.Writer, streams []*pb.StreamStatus) {
 	}
 }
 
-// writeNodes omits the log nodes that answer, which their cell's table has, and the workers that are neither missing nor slow.
+// writeNodes omits the log nodes that answer, which their cell's table has, and the workers that are not missing, unready or slow.
 func writeNodes(table io.Writer, cells []*pb.CellStatus, hasZones bool) {
 	header := "\nNODE\tROLE\tSTATE\tSTAGES" + formatZoneColumn(hasZones, "ZONE") + "\n"
 	isSlow := timeline.FindSlowNodes(cells)
@@ -217,6 +217,8 @@ func writeNodes(table io.Writer, cells []*pb.CellStatus, hasZones bool) {
 		state := "present"
 		if node.State == pb.NodeStatus_STATE_MISSING {
 			state = "MISSING since " + time.Unix(node.SinceUnixS, 0).Format(time.DateTime)
+		} else if node.State == pb.NodeStatus_STATE_UNREADY {
+			state = "NOT READY"
 		} else if isSlow[node.Name] {
 			state = "SLOW"
 		} else if node.Role == nodelist.RoleLog || node.Role == nodelist.RoleWorker {

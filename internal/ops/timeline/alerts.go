@@ -116,6 +116,9 @@ func listAlerts(chain *pb.Chain, cells []CellReading, stageAlerts []Alert, toSec
 		}
 	}
 	alerts = append(alerts, stageAlerts...)
+	if alert := findUnreadyWorkers(cells); alert != nil {
+		alerts = append(alerts, *alert)
+	}
 	slices.SortStableFunc(alerts, func(a, b Alert) int { return cmp.Compare(a.Severity, b.Severity) })
 	if alert := findMissingNodes(cells, toSecond); alert != nil {
 		alerts = slices.Insert(alerts, 0, *alert)

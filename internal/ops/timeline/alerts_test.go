@@ -55,9 +55,12 @@ func TestAlertsNameTheConditionToTheTeamsThatItAffects(t *testing.T) {
 		"outage: Stage ocr has no worker":                {func(s *pb.CellStatus) { s.Stages[1].Workers = 0 }, false},
 		"outage: Stage ocr has no dispatcher":            {func(s *pb.CellStatus) { s.Stages[1].Dispatcher = "" }, false},
 		"warning: Dispatcher d-1 of stage ocr is silent": {func(s *pb.CellStatus) { s.Stages[1].Shards = []*pb.ShardStatus{{Name: "d-1"}} }, false},
-		"warning: Missing: d-1":                          {func(s *pb.CellStatus) { s.Nodes = []*pb.NodeStatus{newMissingNode("dispatcher", "d-1")} }, true},
-		"warning: One more failure stops cell 0":         {func(s *pb.CellStatus) { s.Members[1].Active = false }, true},
-		"outage: Cell 0 has lost its majority":           {func(s *pb.CellStatus) { s.Members[1].Active, s.Members[2].Active = false, false }, true},
+		"warning: Not ready: w-1": {func(s *pb.CellStatus) {
+			s.Nodes = []*pb.NodeStatus{{Role: "worker", Name: "w-1", State: pb.NodeStatus_STATE_UNREADY}}
+		}, true},
+		"warning: Missing: d-1":                  {func(s *pb.CellStatus) { s.Nodes = []*pb.NodeStatus{newMissingNode("dispatcher", "d-1")} }, true},
+		"warning: One more failure stops cell 0": {func(s *pb.CellStatus) { s.Members[1].Active = false }, true},
+		"outage: Cell 0 has lost its majority":   {func(s *pb.CellStatus) { s.Members[1].Active, s.Members[2].Active = false, false }, true},
 	} {
 		reading := newReading(time.Millisecond, func(*pb.Interval) {})
 		test.change(reading.Status)

@@ -93,6 +93,8 @@ func listNodeViews(cells []*pb.CellStatus) (views []NodeView) {
 		}
 		if node.Role == nodelist.RoleLog {
 			view.Note = describeMember(sources[node], node.Name)
+		} else if node.State == pb.NodeStatus_STATE_UNREADY {
+			view.Note = "handler not ready"
 		}
 		views = append(views, view)
 	}

@@ -81,6 +81,21 @@ func findMissingNodes(cells []CellReading, toSecond int64) *Alert {
 	return &Alert{"warning", title, "No answer from " + strings.Join(descriptions, "; ") + "." + advice}
 }
 
+// findUnreadyWorkers returns nil if no worker has STATE_UNREADY.
+func findUnreadyWorkers(cells []CellReading) *Alert {
+	var names []string
+	for _, node := range ListExpectedNodes(listKnownStatuses(cells)) {
+		if node.State == pb.NodeStatus_STATE_UNREADY {
+			names = append(names, node.Name)
+		}
+	}
+	if len(names) == 0 {
+		return nil
+	}
+	detail := "These workers run, but their handlers fail the readiness check: " + joinNames(names, maxDetailWorkers) + ". Their logs give the cause."
+	return &Alert{"warning", "Not ready: " + joinNames(names, maxTitleNames), detail}
+}
+
 // joinNames counts the names after the first maxCount.
 func joinNames(names []string, maxCount int) string {
 	if len(names) <= maxCount {

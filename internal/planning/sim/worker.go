@@ -97,7 +97,7 @@ func (w *worker) start() {
 		hello.Stages = append(hello.Stages, &wire.HostedStage{Name: c.table.Chain.Stages[stage].Name})
 	}
 	hello.Name, hello.Incarnation = strconv.Itoa(w.placement.Index), uint64(c.drawLinkID())*goldenRatio
-	w.session, w.predictions = replica.NewSession[*workerLink](hello, nil, nil), map[batchKey]*scheduler.Batch{}
+	w.session, w.predictions = replica.NewSession[*workerLink](hello, nil), map[batchKey]*scheduler.Batch{}
 	w.partitions = []uint32{uint32(c.partitions[w.placement.Cell])}
 	w.connectHosts()
 }

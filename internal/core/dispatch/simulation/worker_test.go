@@ -48,7 +48,7 @@ func (k *worker) start() {
 	for _, index := range k.stages {
 		hello.Stages = append(hello.Stages, &wire.HostedStage{Name: w.table.Chain.Stages[index].Name, Version: k.version})
 	}
-	s := &session{worker: k, revokedBatches: map[*endpoint][]uint64{}, core: replica.NewSession[*endpoint](hello, w.listLogAddresses(), nil)}
+	s := &session{worker: k, revokedBatches: map[*endpoint][]uint64{}, core: replica.NewSession[*endpoint](hello, w.listLogAddresses())}
 	s.slots = make([]simulatedSlot, k.slotCount)
 	w.sessionByIncarnation[hello.Incarnation] = s
 	s.process, k.session = k.newProcess(s.takeOutput), s
@@ -127,12 +127,9 @@ func (s *session) startBatches(index int) {
 	}
 }
 
-// disableSlot lets the handler recover while the other slots keep the process from exiting.
+// disableSlot lets the handler recover later.
 func (s *session) disableSlot(unstarted replica.Batch[*endpoint]) {
 	s.core.MarkUnavailable(unstarted.Slot, unstarted)
-	if len(s.slots) == 1 {
-		return
-	}
 	downtime := s.world.drawFaultTime()
 	s.recordOutage(downtime)
 	s.post(downtime, func() {
