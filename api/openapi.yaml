@@ -534,7 +534,7 @@ components:
         application/json:
           schema: {$ref: "#/components/schemas/Outcome"}
     Accepted:
-      description: Durably logged and not finished. A call that waits for the outcome gets this 30 s after the deadline, after Vireo-Wait-Ms, or when the gateway stops.
+      description: Durably logged, and not finished unless error is set. A call that waits for the outcome gets this 30 s after the deadline, after Vireo-Wait-Ms, or when the gateway stops.
       content:
         application/json:
           schema: {$ref: "#/components/schemas/Accepted"}
@@ -671,7 +671,7 @@ components:
         generation: {type: integer, description: That of this request. Present only if the key has been retried.}
         latest_generation: {type: integer, description: The key's newest generation. Present with generation.}
         duplicate: {type: boolean, description: "As in Outcome. Only in submitBulk, with Vireo-Wait-Ms, or for a payload above 262,144 bytes."}
-        error: {type: object, nullable: true, description: Always null.}
+        error: {type: object, nullable: true, description: "Null, or the code not_found if the outcome has expired before it reached this waiting call."}
     BulkRequest:
       type: object
       description: It has either payload or text, of at most 262,144 bytes. The other fields are the parameters of submitRequest.

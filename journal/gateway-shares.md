@@ -13,7 +13,7 @@ One stream must not be able to take all of anything that a gateway or its link t
 | HTTP bodies | 384 of 512 MiB | `overloaded`, or `unavailable` for a bulk call |
 | uploads, downloads | three quarters | `overloaded`, `unknown` |
 | pages of feeds and failures | a quarter (`bytebudget.Budget`) | waits |
-| outcomes at the leader, for one link | 192 of 256 MiB. The waiters of all streams get 32 MiB, and then one message per stream | a waiter's is read again in the window, and a lookup is `unknown` |
+| outcomes at the leader, for one link | a turn for its lookups and one for its waiters | they wait; above 512 MiB in all, the link closes |
 | submissions on the link | the credit of a grant | refused by admission |
 | unread gRPC replies | 128 MiB per gRPC stream | it closes |
 | waiters of one key, joined calls, hot keys | 1,024, 4,096, 1,024 | `unknown`, or the ordinary path |
@@ -24,4 +24,4 @@ A submission and its two replies took about 4.1 µs in a route instead of 3.8, o
 
 **Still without a share.** Idle connections have no stream. Responses and unread replies count toward the 512 MiB by client, and their readers are disconnected once that is full. A gRPC stream that closes with an open call scans all open calls under the route's lock, and a failover sorts them under it. The buffer of 8 MiB that the GCS and Azure drivers take for a smaller upload is not charged.
 
-**Rejected.** A window in bytes at the gateway cannot know a reply's size, and does not cover waiters. Acknowledged credit from the gateway would have to follow the link's bandwidth-delay product, which the socket's buffer already does.
+**Rejected.** Dropping the outcomes above a share, for the gateway to read again, [lost them](bugs/NVG5-dropped-outcome-expired.md). A window in bytes at the gateway cannot know a reply's size, and does not cover waiters. Acknowledged credit from the gateway would have to follow the link's bandwidth-delay product, which the socket's buffer already does.

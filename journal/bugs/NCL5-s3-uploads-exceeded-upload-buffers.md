@@ -10,4 +10,4 @@
 
 **Rejected.** Fewer parts would still take 32 MiB, and send them one at a time.
 
-**Test.** `TestEstimateCoversTheBuffersOfAnS3Write` compares the charge with the live heap. The tester's script needs 28 accepts without repeating a refusal, so it was run with repetitions instead.
+**Test.** `TestEstimateCoversTheBuffersOfAnS3Write` compares the charge with the live heap, and `TestUploadIsChargedTheBuffersOfTheStore` checks that the gateway uses it. The tester's script needs 28 accepts without repeating a refusal, so it was run with repetitions instead.

@@ -6,7 +6,7 @@
 
 **Fix.** Gateways are ranked by the number of cells that they reach. That decides new calls, the redirect of a refusal, and the move of open calls from a silent or cut-off gateway. Python and TypeScript try every gateway.
 
-**Tests.** `TestRefusalMovesToTheGatewayThatReachesMoreCells`, and `TestOneLeaderlessCellMovesNoCalls`, whose last check had required calls to a gateway without any leader.
+**Tests.** `TestSessionEndsIfAnotherReachesMoreCellsWhileOneCellIsDown`, `TestRefusalMovesToTheGatewayThatReachesMoreCells`, and `TestOneLeaderlessCellMovesNoCalls`, whose last check had required calls to a gateway without any leader.
 
 **Cost.** None.
 

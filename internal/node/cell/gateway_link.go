@@ -87,8 +87,8 @@ func (n *Node) serveGateway(link *transport.Link) error {
 		if session.leader != l {
 			session = &gatewaySession{leader: l, peer: gateway, joinedRequests: map[uint64]*request{}}
 		}
-		if current := session; len(message.AbandonedTags) > 0 {
-			l.post(func() { current.removeWaiters(message.AbandonedTags...) })
+		if len(message.AbandonedTags) > 0 {
+			session.abandonCalls(message.AbandonedTags)
 		}
 		if message.Demand != nil {
 			gateway.isDraining.Store(message.IsDraining)

@@ -2,47 +2,51 @@ package cell
 
 import (
 	"sync"
+	"unsafe"
 
 	"example.com/vireo/internal/core/linger"
 	"example.com/vireo/internal/protocol/wire"
-	"example.com/vireo/internal/sys/bytebudget"
 )
 
 const (
 	// maxLinkBacklogBytes is what a gateway's link may have queued before outcomes wait in an outcomeQueue instead.
 	maxLinkBacklogBytes = 512 << 10
-	// maxQueuedOutcomeBytes is for all streams at one gateway. One stream's share holds a full lookup window and maxUnrequestedBytes.
-	maxQueuedOutcomeBytes = 256 << 20
-	// Once all streams together have maxUnrequestedBytes, the outcomes of waiters are dropped in each stream that has a full message.
-	// The gateway then reads them within its lookup window, whose replies need the remaining room.
-	maxUnrequestedBytes = 32 << 20
+	// maxQueuedOutcomeBytes limits the memory of one outcomeQueue. Beyond it the link closes, as it does if its own
+	// queue overflows. The gateway then repeats its calls within its lookup window, whose outcomes take a third of this.
+	maxQueuedOutcomeBytes = 512 << 20
+	// queuedReplyOverheadBytes is the memory of a queued reply without its outcome.
+	queuedReplyOverheadBytes = 320
 )
+
+// outcomeClass selects a FIFO queue of an outcomeQueue.
+type outcomeClass struct {
+	stream int32
+	// hasWaited means that the reply answers no lookup. A lookup has a timeout, so it must not follow a burst of such replies.
+	hasWaited bool
+}
 
 // outcomeReply is a reply with an outcome.
 type outcomeReply struct {
-	reply  *wire.Reply
-	stream int32
-	// hasWaited means that the reply answers no lookup, so that no window limits it.
-	hasWaited bool
+	reply *wire.Reply
+	class outcomeClass
 }
 
 func estimateReplyBytes(reply *wire.Reply) int { return len(reply.Outcome) + recordOverheadBytes }
 
 // outcomeQueue holds the outcomes that one gateway's link cannot take at once. They leave one
-// message at a time, and the streams take turns, so that they delay no grant and no other stream.
+// message at a time, and the classes take turns, so that they delay no grant and no other stream.
 type outcomeQueue struct {
 	mutex sync.Mutex
-	// streams has each stream with a reply, and order lists them by their turns.
-	streams   map[int32]*streamOutcomes
-	order     []int32
-	sizeBytes int64
+	// replies is keyed by tag.
+	replies map[uint64]*wire.Reply
+	// tags has the FIFO queue of each class in order, which lists them by their turns. A removed reply keeps its element.
+	tags  map[outcomeClass][]uint64
+	order []outcomeClass
+	// referenceCounts is keyed by an outcome's first byte. All waiters of a request share its outcome, so it counts once in sizeBytes.
+	referenceCounts map[*byte]int
+	sizeBytes       int
 	// hasWriter is set from the push to an empty queue until takeMessage returns nil.
 	hasWriter bool
-}
-
-type streamOutcomes struct {
-	replies   []*wire.Reply
-	sizeBytes int64
 }
 
 func (q *outcomeQueue) isActive() bool {
@@ -51,53 +55,82 @@ func (q *outcomeQueue) isActive() bool {
 	return q.hasWriter
 }
 
-// push returns the tags of the outcomes beyond their streams' limits. If needsWriter, the caller must have takeMessage called until it returns nil.
-func (q *outcomeQueue) push(outcomes []outcomeReply) (droppedTags []uint64, needsWriter bool) {
+// push adds outcomes. If needsWriter, the caller must have takeMessage called until it returns nil.
+func (q *outcomeQueue) push(outcomes []outcomeReply) (needsWriter, hasOverflowed bool) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	if !q.hasWriter {
-		q.streams, q.hasWriter, needsWriter = map[int32]*streamOutcomes{}, true, true
+		q.replies, q.tags, q.referenceCounts = map[uint64]*wire.Reply{}, map[outcomeClass][]uint64{}, map[*byte]int{}
+		q.hasWriter, needsWriter = true, true
 	}
+	wasWithinLimit := q.sizeBytes <= maxQueuedOutcomeBytes
 	for _, outcome := range outcomes {
-		s := q.streams[outcome.stream]
-		if s == nil {
-			s = &streamOutcomes{}
-		}
-		isFullForWaiters := q.sizeBytes >= maxUnrequestedBytes && s.sizeBytes >= linger.FullMessageBytes
-		if !bytebudget.IsWithinShare(s.sizeBytes, maxQueuedOutcomeBytes-q.sizeBytes) || outcome.hasWaited && isFullForWaiters {
-			droppedTags = append(droppedTags, outcome.reply.Tag)
+		reply, class := outcome.reply, outcome.class
+		if q.replies[reply.Tag] != nil { // a call ends with its first outcome
 			continue
 		}
-		if len(s.replies) == 0 {
-			q.streams[outcome.stream], q.order = s, append(q.order, outcome.stream)
+		if len(q.tags[class]) == 0 {
+			q.order = append(q.order, class)
 		}
-		sizeBytes := int64(estimateReplyBytes(outcome.reply))
-		s.replies, s.sizeBytes, q.sizeBytes = append(s.replies, outcome.reply), s.sizeBytes+sizeBytes, q.sizeBytes+sizeBytes
+		q.replies[reply.Tag], q.tags[class] = reply, append(q.tags[class], reply.Tag)
+		buffer := unsafe.SliceData(reply.Outcome)
+		if q.referenceCounts[buffer]++; q.referenceCounts[buffer] == 1 {
+			q.sizeBytes += len(reply.Outcome)
+		}
+		q.sizeBytes += queuedReplyOverheadBytes
 	}
-	return droppedTags, needsWriter
+	return needsWriter, wasWithinLimit && q.sizeBytes > maxQueuedOutcomeBytes
 }
 
-// takeMessage returns up to a full message of the stream whose turn it is, or nil.
+// removeReplies takes the tags of calls that have ended at the gateway.
+func (q *outcomeQueue) removeReplies(tags []uint64) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	for _, tag := range tags {
+		q.takeReplyLocked(tag)
+	}
+}
+
+// takeReplyLocked returns nil unless a reply with tag is queued.
+func (q *outcomeQueue) takeReplyLocked(tag uint64) *wire.Reply {
+	reply := q.replies[tag]
+	if reply == nil {
+		return nil
+	}
+	delete(q.replies, tag)
+	buffer := unsafe.SliceData(reply.Outcome)
+	if q.referenceCounts[buffer]--; q.referenceCounts[buffer] == 0 {
+		delete(q.referenceCounts, buffer)
+		q.sizeBytes -= len(reply.Outcome)
+	}
+	q.sizeBytes -= queuedReplyOverheadBytes
+	return reply
+}
+
+// takeMessage returns up to a full message of the class whose turn it is, or nil.
 func (q *outcomeQueue) takeMessage() *wire.ToGateway {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	if len(q.order) == 0 {
-		q.hasWriter = false
-		return nil
+	var replies []*wire.Reply
+	for len(replies) == 0 {
+		if len(q.order) == 0 {
+			q.replies, q.tags, q.referenceCounts, q.hasWriter = nil, nil, nil, false
+			return nil
+		}
+		class := q.order[0]
+		tags := q.tags[class]
+		for sizeBytes := 0; len(tags) > 0 && sizeBytes < linger.FullMessageBytes; tags = tags[1:] {
+			if reply := q.takeReplyLocked(tags[0]); reply != nil {
+				replies, sizeBytes = append(replies, reply), sizeBytes+estimateReplyBytes(reply)
+			}
+		}
+		if q.order = q.order[1:]; len(tags) > 0 {
+			q.tags[class], q.order = tags, append(q.order, class)
+		} else {
+			delete(q.tags, class)
+		}
 	}
-	stream, message, sizeBytes := q.order[0], &wire.ToGateway{}, int64(0)
-	s := q.streams[stream]
-	for len(s.replies) > 0 && sizeBytes < linger.FullMessageBytes {
-		message.Replies, sizeBytes = append(message.Replies, s.replies[0]), sizeBytes+int64(estimateReplyBytes(s.replies[0]))
-		s.replies[0], s.replies = nil, s.replies[1:]
-	}
-	s.sizeBytes, q.sizeBytes, q.order = s.sizeBytes-sizeBytes, q.sizeBytes-sizeBytes, q.order[1:]
-	if len(s.replies) > 0 {
-		q.order = append(q.order, stream)
-	} else {
-		delete(q.streams, stream)
-	}
-	return message
+	return &wire.ToGateway{Replies: replies}
 }
 
 // isLinkCongested reports whether the outcomes among g.replies must take its outcomeQueue.
@@ -116,9 +149,10 @@ func (l *leader) queueOutcomes(g *gatewaySession) {
 	if len(others) > 0 {
 		l.send(g.peer, &wire.ToGateway{Replies: others})
 	}
-	droppedTags, needsWriter := g.outcomeQueue.push(g.outcomes)
-	if len(droppedTags) > 0 {
-		l.send(g.peer, &wire.ToGateway{DroppedTags: droppedTags})
+	needsWriter, hasOverflowed := g.outcomeQueue.push(g.outcomes)
+	if hasOverflowed {
+		l.node.logger.Warn("closing a gateway's link because its queued outcomes exceed limit_bytes", "gateway", g.peer.name, "limit_bytes", maxQueuedOutcomeBytes)
+		_ = g.peer.link.Close()
 	}
 	if needsWriter {
 		l.node.tasks.Go(func() { l.writeOutcomes(g) })

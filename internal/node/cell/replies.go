@@ -90,7 +90,7 @@ func (l *leader) queueReply(caller waiter, reply *wire.Reply, timeLeft time.Dura
 	gateway.replies = append(gateway.replies, reply)
 	gateway.replyBytes += estimateReplyBytes(reply)
 	if reply.Outcome != nil {
-		gateway.outcomes = append(gateway.outcomes, outcomeReply{reply, caller.stream, caller.hasWaited})
+		gateway.outcomes = append(gateway.outcomes, outcomeReply{reply, outcomeClass{caller.stream, caller.hasWaited}})
 	}
 	gateway.window.Add(max(timeLeft.Abs(), gateway.use.ComputeFloor(timeLeft)))
 	if gateway.replyBytes >= linger.FullMessageBytes {

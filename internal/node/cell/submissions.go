@@ -45,7 +45,7 @@ type waiter struct {
 	isDuplicate    bool
 	// hasConflict is reported only once the original has committed.
 	hasConflict bool
-	// hasWaited is that of outcomeReply.
+	// hasWaited is that of outcomeClass.
 	hasWaited bool
 	// stream is an index in the chain.
 	stream int32

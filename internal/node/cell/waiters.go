@@ -23,6 +23,12 @@ func (l *leader) addWaiter(caller waiter, r *request) {
 	}
 }
 
+// abandonCalls takes wire.FromGateway.AbandonedTags. Any goroutine may call it.
+func (g *gatewaySession) abandonCalls(tags []uint64) {
+	g.outcomeQueue.removeReplies(tags)
+	g.leader.post(func() { g.removeWaiters(tags...) })
+}
+
 func (g *gatewaySession) removeWaiters(tags ...uint64) {
 	for _, tag := range tags {
 		if r := g.joinedRequests[tag]; r != nil {

@@ -6,6 +6,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	pb "example.com/vireo/api/vireov1"
 	"example.com/vireo/client"
 	"example.com/vireo/internal/protocol/wire"
@@ -180,7 +182,7 @@ func TestWaitingCallNeverGetsTheOutcomeOfALaterRequestWithItsKey(t *testing.T) {
 	waitForAnswer := g.postAsync("", "k", "first")
 	testwait.Until(t, "the request commits", func() bool { return cell.countRequests() == 1 })
 	// Replies arrive in order, so the POST has its accept once this read has an answer.
-	g.get("k").expect(t, 202, "accepted")
+	firstID := g.get("k").expect(t, 202, "accepted").RequestID
 
 	// While the gateway is cut off, the request ends, expires and is replaced.
 	cell.update(func() {
@@ -189,7 +191,9 @@ func TestWaitingCallNeverGetsTheOutcomeOfALaterRequestWithItsKey(t *testing.T) {
 		}
 	})
 	cell.electLeader(1)
-	waitForAnswer().expect(t, 404, "")
+	answer := waitForAnswer().expect(t, 202, "accepted")
+	require.Equal(t, firstID, answer.RequestID)
+	require.Equal(t, pb.CodeNotFound, answer.Error.Code)
 }
 
 func TestHandoverWithoutASuccessorEndsInRefusals(t *testing.T) {

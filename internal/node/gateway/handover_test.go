@@ -25,6 +25,8 @@ type scriptedMember struct {
 	lastSequence uint64
 	keys         []string
 	tags         []uint64
+	// abandonedTags has those of all messages.
+	abandonedTags []uint64
 }
 
 func connectMember(r *route) *scriptedMember {
@@ -36,6 +38,7 @@ func connectMember(r *route) *scriptedMember {
 	go func() {
 		for message := new(wire.FromGateway); member.link.Receive(message) == nil; message = new(wire.FromGateway) {
 			member.lastSequence = max(member.lastSequence, message.Demand.GetSequence())
+			member.abandonedTags = append(member.abandonedTags, message.AbandonedTags...)
 			for _, submission := range message.Submissions {
 				member.keys, member.tags = append(member.keys, submission.Request.Key), append(member.tags, submission.Tag)
 			}

@@ -186,7 +186,6 @@ func (r *route) handleMessage(address string, link *transport.Link, message *wir
 	r.exchangeLoadsLocked(message.PartitionLoad)
 	r.handleRepliesLocked(replies, message.Replies, now)
 	r.forwardCallsLocked(message.MovedTags)
-	r.handleDroppedOutcomesLocked(message.DroppedTags, now)
 	if isCurrent && !leadership.Leading {
 		r.isTransferringLeadership = leadership.HandedOver
 		if !r.isTransferringLeadership {

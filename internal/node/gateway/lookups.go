@@ -190,19 +190,6 @@ func (r *route) isWaitingForTurnLocked(c *call, now time.Duration) bool {
 	return !c.isSent && c.isWaitingRead() && now-r.lookupAnsweredAt < r.gateway.options.CommitTimeout
 }
 
-// handleDroppedOutcomesLocked takes the tags of wire.ToGateway.DroppedTags.
-func (r *route) handleDroppedOutcomesLocked(tags []uint64, now time.Duration) {
-	for _, tag := range tags {
-		switch c := r.findCallLocked(tag); {
-		case c == nil:
-		case c.isAccepted && !c.holdsLookupSlot:
-			r.appendLookupLocked(detachedCall, waitingLookup{call: c})
-		default:
-			r.declineAboveShareLocked(c, "link to the leader", now)
-		}
-	}
-}
-
 // resendCallsLocked gives a new leader the calls that were sent to an earlier
 // one. An in-doubt submission keeps its admission: it cannot be refused, and
 // the credit of one grant bounds how many there are.

@@ -308,6 +308,9 @@ func (r *route) finishLocked(c *call, reply *pb.Reply, now time.Duration) {
 }
 
 func (r *route) removeLocked(c *call) {
+	if c.holdsLookupSlot { // the window no longer limits its reply, which the leader may have queued
+		r.outbox.abandonedTags = append(r.outbox.abandonedTags, c.tag)
+	}
 	r.releaseLookupSlotLocked(c)
 	if c.streamCalls != nil && !c.isFinished {
 		r.openCalls.add(&c.streamCalls.openCount, -1)

@@ -5,6 +5,7 @@ import (
 	"io"
 	"log/slog"
 	"net/http"
+	"net/http/httptest"
 	"strconv"
 	"strings"
 	"testing"
@@ -16,7 +17,7 @@ import (
 
 	pb "example.com/vireo/api/vireov1"
 	"example.com/vireo/internal/ops/config"
-	"example.com/vireo/internal/protocol/wire"
+	"example.com/vireo/internal/storage/objectstore"
 	"example.com/vireo/internal/sys/testwait"
 )
 
@@ -139,20 +140,16 @@ func TestQueuedReadsOfOneStreamLeaveRoomForOthers(t *testing.T) {
 	})
 }
 
-func TestDroppedOutcomeIsReadAgain(t *testing.T) {
+func TestLeaderLearnsOfLookupsThatEndWithoutAReply(t *testing.T) {
 	runScriptedRoute(t, func(r *scriptedRoute) {
-		replies := r.startCopies(1, "team-a", &pb.Call{WaitForOutcome: true})
-		tags := r.leader.tags
+		r.startCopies(1, "team-a", &pb.Call{Get: true})
 		r.leader.acceptAll()
-		require.Equal(t, pb.Status_STATUS_ACCEPTED, (<-replies).Status)
-		r.leader.send(&wire.ToGateway{DroppedTags: tags})
-		require.Equal(t, tags, r.leader.tags)
-		require.Empty(t, replies)
-
-		r.leader.send(&wire.ToGateway{DroppedTags: tags})
-		reply := <-replies
-		require.Equal(t, pb.Status_STATUS_UNKNOWN, reply.Status, "a lookup is not repeated")
-		require.Contains(t, reply.Error.Message, `stream "team-a"`)
+		replies := r.startCopies(1, "team-a", &pb.Call{Get: true})
+		r.startCopies(1, "team-a", &pb.Call{Get: true})
+		r.abandonCalls(replies)
+		r.advanceTime(DefaultCommitTimeout)
+		require.Len(t, r.leader.tags, 2)
+		require.Equal(t, r.leader.tags, r.leader.abandonedTags)
 	})
 }
 
@@ -208,4 +205,46 @@ func TestBodiesOfOneStreamLeaveBuffersToOthers(t *testing.T) {
 	chunked := io.MultiReader(strings.NewReader("x"))
 	g.send(http.MethodPost, "/v1/streams/team-a/requests", teamToken, "", chunked).expect(t, 429, "refused")
 	g.postToOtherStream("").expect(t, 200, "succeeded")
+}
+
+func TestStreamUsageOutlastsAChangeOfTheChain(t *testing.T) {
+	cluster := startCluster(t, 1)
+	cell, g := cluster.cell, cluster.startGateway(Options{})
+	g.waits.mutex.Lock()
+	g.waits.connections = newSharedLimit(3)
+	g.waits.mutex.Unlock()
+	cell.update(func() { cell.holdsOutcomes = true })
+	for range 3 {
+		defer g.postAsync("", "", "x")()
+	}
+	defer cell.finishRequests()
+	g.waitForAcceptedCalls(3)
+	cell.update(func() { cell.holdsOutcomes = false })
+	g.applyChain(cell, func(*pb.Chain) {})
+	g.post("", "", "x").expect(t, 429, "refused")
+}
+
+func TestUploadIsChargedTheBuffersOfTheStore(t *testing.T) {
+	const sizeBytes = 17 << 20
+	t.Setenv("AWS_ACCESS_KEY_ID", "test")
+	t.Setenv("AWS_SECRET_ACCESS_KEY", "test")
+	t.Setenv("AWS_EC2_METADATA_DISABLED", "true")
+	store := httptest.NewServer(http.NotFoundHandler())
+	defer store.Close()
+	cluster := startCluster(t, 1)
+	cluster.cell.changeChain(func(chain *pb.Chain) {
+		chain.ObjectStore = &pb.ObjectStore{Url: "s3://bucket?region=test&use_path_style=true&endpoint=" + store.URL, MaxPayloadBytes: sizeBytes}
+	})
+	g := cluster.startGateway(Options{Objects: objectstore.NewOpener("cluster", "")})
+	_, err := fmt.Fprintf(dialAddress(t, g.url), "POST /v1/streams/team-a/requests HTTP/1.1\r\nHost: gateway\r\nAuthorization: Bearer %s\r\n"+
+		"Idempotency-Key: k\r\nVireo-First-Sent: %s\r\nContent-Length: %d\r\n\r\n", teamToken, formatUnixTime(time.Now()), sizeBytes)
+	require.NoError(t, err)
+	var heldBytes int64
+	testwait.Until(t, "the upload holds its buffers", func() bool {
+		g.objects.uploads.mutex.Lock()
+		defer g.objects.uploads.mutex.Unlock()
+		heldBytes = g.objects.uploads.heldBytes["team-a"]
+		return heldBytes > 0
+	})
+	require.EqualValues(t, objectstore.MaxBufferBytes, heldBytes)
 }

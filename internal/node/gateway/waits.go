@@ -76,7 +76,13 @@ func (w *replyWait) signal() {
 }
 
 func (w *replyWait) getLatestReply() *pb.Reply {
-	if reply := cmp.Or(w.lastReply.Load(), w.accept.Load()); reply != nil {
+	lastReply, accept := w.lastReply.Load(), w.accept.Load()
+	if accept != nil && lastReply.GetError().GetCode() == pb.CodeNotFound {
+		// The outcome has expired unread. The error alone would say that no request was accepted.
+		accept.Error = lastReply.Error
+		return accept
+	}
+	if reply := cmp.Or(lastReply, accept); reply != nil {
 		reply.Outcome = reply.Outcome.WithStages()
 		return reply
 	}

@@ -558,8 +558,6 @@ type ToGateway struct {
 	MovedTags []uint64 `protobuf:"varint,16,rep,packed,name=moved_tags,json=movedTags,proto3" json:"moved_tags,omitempty"`
 	// With each grant: the committed MovedKeys.expired_cell_count.
 	ExpiredCellCount uint32 `protobuf:"varint,17,opt,name=expired_cell_count,json=expiredCellCount,proto3" json:"expired_cell_count,omitempty"`
-	// The submissions whose Reply with STATUS_FINISHED is not sent, because their stream has queued too much for this link.
-	DroppedTags []uint64 `protobuf:"varint,19,rep,packed,name=dropped_tags,json=droppedTags,proto3" json:"dropped_tags,omitempty"`
 	// From a coordinator.
 	PartitionLoad *PartitionLoad `protobuf:"bytes,100,opt,name=partition_load,json=partitionLoad,proto3" json:"partition_load,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -657,13 +655,6 @@ func (x *ToGateway) GetExpiredCellCount() uint32 {
 		return x.ExpiredCellCount
 	}
 	return 0
-}
-
-func (x *ToGateway) GetDroppedTags() []uint64 {
-	if x != nil {
-		return x.DroppedTags
-	}
-	return nil
 }
 
 func (x *ToGateway) GetPartitionLoad() *PartitionLoad {
@@ -873,7 +864,7 @@ const file_internal_protocol_wire_gateway_proto_rawDesc = "" +
 	"generation\x12(\n" +
 	"\x10min_retention_us\x18\x15 \x01(\x03R\x0eminRetentionUs\x12%\n" +
 	"\x0eneeds_progress\x18\x19 \x01(\bR\rneedsProgress\x12,\n" +
-	"\x12needs_busy_workers\x18\x1a \x01(\bR\x10needsBusyWorkers\"\xe1\x03\n" +
+	"\x12needs_busy_workers\x18\x1a \x01(\bR\x10needsBusyWorkers\"\xc4\x03\n" +
 	"\tToGateway\x126\n" +
 	"\n" +
 	"leadership\x18\x01 \x01(\v2\x16.vireo.wire.LeadershipR\n" +
@@ -887,9 +878,8 @@ const file_internal_protocol_wire_gateway_proto_rawDesc = "" +
 	"\x0fcommitted_index\x18\x0f \x01(\x04R\x0ecommittedIndex\x12\x1d\n" +
 	"\n" +
 	"moved_tags\x18\x10 \x03(\x04R\tmovedTags\x12,\n" +
-	"\x12expired_cell_count\x18\x11 \x01(\rR\x10expiredCellCount\x12!\n" +
-	"\fdropped_tags\x18\x13 \x03(\x04R\vdroppedTags\x12@\n" +
-	"\x0epartition_load\x18d \x01(\v2\x19.vireo.wire.PartitionLoadR\rpartitionLoadJ\x04\b\x12\x10\x13\"\xa3\x03\n" +
+	"\x12expired_cell_count\x18\x11 \x01(\rR\x10expiredCellCount\x12@\n" +
+	"\x0epartition_load\x18d \x01(\v2\x19.vireo.wire.PartitionLoadR\rpartitionLoadJ\x04\b\x12\x10\x13J\x04\b\x13\x10\x14\"\xa3\x03\n" +
 	"\x05Reply\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x12(\n" +
 	"\x06status\x18\x02 \x01(\x0e2\x10.vireo.v1.StatusR\x06status\x12\x12\n" +
