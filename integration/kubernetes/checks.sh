@@ -201,7 +201,7 @@ check_rollback_restores_the_settings_and_keeps_a_new_stream() {
 check_change_of_effect_is_refused_before_the_rollout() {
   local old_pods
   old_pods=$(kubectl get pods --selector vireo/worker=uppercase -o name)
-  ! deploy_chart --values "$state/values.yaml" --set 'stages[1].effect=at_most_once,workers.uppercase.version=2' || fail "the upgrade succeeded"
+  ! deploy_chart --values "$state/values.yaml" --set 'stages[1].effect=at_most_once,workers.uppercase.version=v2' || fail "the upgrade succeeded"
   kubectl logs job/vireo-init | grep -q effect || fail "the job names no cause"
   [[ $(kubectl get pods --selector vireo/worker=uppercase -o name) == "$old_pods" ]] || fail "the workers changed"
 }
