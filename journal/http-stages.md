@@ -117,7 +117,7 @@ them in doubt all the same. So the worker reports the status `UNSTARTED`, and th
   its route, the items are deferred and the replica leaves until the service is ready. If it fails with another status, they are in doubt.
 - At its timeout, a Python process sends the results that it has and exits, so run it under a supervisor. It answers 1 s earlier for each 50 MB of finished outputs, up to a quarter of the timeout. If the handler blocks the event loop or holds the interpreter lock, it exits 2 s after the timeout without an answer.
 - A timeout in a batch during which the worker was paused for 0.3 s or more counts like the loss of a worker.
-- Large outputs of finished items are stored also after the timeout, for as long as the object store makes progress. At an `at_most_once`
-  stage, a timeout during a download counts as a batch in which the handler started no item.
+- Large outputs of finished items are stored also after the timeout, for as long as the object store makes progress. A download
+  that is too slow for its batch [postpones its item](bugs/NCN4-slow-downloads-used-attempts.md).
 - For a model server: A call has the `traceparent` and `tracestate` of its first sampled item, or else of its first item with a trace context.
   An item that does not fit the metadata fails alone, without a call, once the worker has read the metadata again. Rows of different shapes go in separate calls.

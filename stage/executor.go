@@ -110,9 +110,6 @@ func (e *executor) releaseBatch() {
 // isDeclined reports whether the handler is the reason why no item of the batch has started. wasPaused means that a backoff was active.
 func (e *executor) isDeclined(execution *worker.Execution, wasPaused bool) bool {
 	batch := execution.Batch
-	if slices.ContainsFunc(e.missing, func(objects itemObjects) bool { return errors.Is(objects.err, errDownloadTimeout) }) {
-		return true
-	}
 	if execution.GetContext().Err() != nil || wasPaused || batch.HasExpiredItem(time.Since(execution.ClockOrigin)) {
 		return false
 	}

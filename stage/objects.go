@@ -19,7 +19,7 @@ import (
 )
 
 // This file replaces references by content before a handler runs, and large outputs by
-// references after it. An outage of the store uses up no attempt.
+// references after it. Neither an outage of the store nor a slow download uses up an attempt.
 
 const (
 	// maxLoadedBytes bounds the large payloads and inputs of one batch, unless one item has more.
@@ -31,10 +31,7 @@ const (
 // errPostponed takes an item out of its queue, where it would block the small ones behind it.
 var errPostponed = errors.New("the item waits for the object store")
 
-var errTransferTimeout = InDoubt(errors.New("the stage's timeout passed during a transfer from or to the object store"))
-
-// errDownloadTimeout replaces errTransferTimeout where that would end as effect_unknown. Its batch counts as declined, so the request ends.
-var errDownloadTimeout = fmt.Errorf("%w: the stage's timeout passed during a download from the object store", ErrNotStarted)
+var errTransferTimeout = InDoubt(errors.New("the stage's timeout passed during a transfer to the object store"))
 
 var errObjectLost = errors.New("the payload or the input is missing or damaged in the object store")
 
@@ -72,6 +69,15 @@ type itemObjects struct {
 	err      error
 }
 
+// listObjects returns the objects in the order of their downloads.
+func (o *itemObjects) listObjects() []*pb.Object {
+	objects := []*pb.Object{o.payload.getObject(), o.input}
+	for _, part := range o.parts {
+		objects = append(objects, part.object)
+	}
+	return slices.DeleteFunc(objects, func(object *pb.Object) bool { return object == nil })
+}
+
 // noteObjects lists what the batch's item with that index lacks for stage, the first member.
 func (e *executor) noteObjects(item *Item, index int, stage *hostedStage, payload *pb.Object) {
 	objects := itemObjects{position: index}
@@ -103,7 +109,9 @@ func (e *executor) runHandlerWithObjects(execution *worker.Execution, stage *hos
 	if len(missing) == 0 && len(execution.Batch.ExpiresAtUs) == 0 {
 		return e.runHandler(ctx, stage, items)
 	}
-	e.loadObjects(ctx, items, missing)
+	if len(missing) > 0 {
+		e.loadObjects(ctx, items, missing)
+	}
 	isOutOfTime := ctx.Err() != nil
 	results := make([]Result, len(items))
 	for _, objects := range missing {
@@ -135,22 +143,25 @@ func (e *executor) runHandlerWithObjects(execution *worker.Execution, stage *hos
 
 // loadObjects completes items, or sets the errors in missing.
 func (e *executor) loadObjects(ctx context.Context, items []Item, missing []itemObjects) {
+	// The downloads end before the batch times out, so that the handler runs for the items that are complete.
+	deadline, _ := ctx.Deadline()
+	ctx, cancel := context.WithDeadline(ctx, deadline.Add(-worker.GetTimeout(ctx)/8))
+	defer cancel()
 	var loads errgroup.Group
 	loads.SetLimit(concurrentTransfers)
 	loadedBytes := int64(0)
 	for index := range missing {
 		objects := &missing[index]
-		sizeBytes := objects.payload.getObject().GetSizeBytes() + objects.input.GetSizeBytes()
-		for _, part := range objects.parts {
-			sizeBytes += part.object.SizeBytes
-		}
+		sizeBytes := worker.SumObjectSizes(objects.listObjects())
 		if index > 0 && loadedBytes+sizeBytes > maxLoadedBytes {
 			objects.err = ErrNotStarted
 			continue
 		}
 		loadedBytes += sizeBytes
 		loads.Go(func() error {
-			objects.err = e.classifyStoreError(ctx, e.loadItem(ctx, &items[objects.position], objects))
+			item := &items[objects.position]
+			err := e.objects.RunDownloads(ctx, worker.GetTimeout(ctx), item.Stream, objects.listObjects(), func() error { return e.loadItem(ctx, item, objects) })
+			objects.err = e.classifyStoreError(ctx, err)
 			return nil
 		})
 	}
@@ -205,10 +216,6 @@ func (e *executor) classifyStoreError(ctx context.Context, err error) error {
 			return errObjectLost // a retryable error would end as effect_unknown
 		}
 		return Retryable(errObjectLost)
-	case ctx.Err() != nil && !worker.IsAtMostOnce(ctx):
-		return errTransferTimeout
-	case ctx.Err() != nil:
-		return errDownloadTimeout
 	}
 	return errPostponed
 }

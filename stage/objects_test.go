@@ -73,16 +73,20 @@ func startWithPayloadObject(t *testing.T, handler stage.Handler, serveObject fun
 	return f, message
 }
 
-func TestDownloadThatExceedsTheTimeoutIsNoDoubtAtAnAtMostOnceStage(t *testing.T) {
+func TestDownloadThatExceedsTheTimeoutUsesNoAttemptAndEnds(t *testing.T) {
 	const timeout = 4 * time.Second
-	f, message := startWithPayloadObject(t, nil, func(response http.ResponseWriter, content []byte) {
-		sendSlowly(response, content, 10*time.Second)
-	})
-	message.Batch.TimeoutUs = timeout.Microseconds()
-	f.send(0, message)
-	result := f.expectResult(0, 2)
-	require.Equal(t, wire.ItemStatus_ITEM_STATUS_UNSTARTED, result.Statuses[0])
-	require.True(t, result.IsDeclined)
+	for name, isAtMostOnce := range map[string]bool{"at_most_once": true, "other effects": false} {
+		t.Run(name, func(t *testing.T) {
+			handler := stage.PerItem(1, func(context.Context, stage.Item) stage.Result { return stage.Result{} })
+			f, message := startWithPayloadObject(t, handler, func(response http.ResponseWriter, content []byte) { sendSlowly(response, content, timeout) })
+			message.Batch.TimeoutUs, message.Batch.Store.IsAtMostOnce = timeout.Microseconds(), isAtMostOnce
+			message.Batch.AddItem(newBatch(1, 3, "small").Batch.Accepts[0], nil, 0, 1)
+			f.send(0, proto.CloneOf(message))
+			require.Equal(t, []wire.ItemStatus{wire.ItemStatus_ITEM_STATUS_POSTPONED, succeeded}, f.expectResult(0, 2).Statuses)
+			message.Batch.Id++
+			require.Equal(t, []wire.ItemStatus{succeeded, succeeded}, f.runUntilNotPostponed(t, message).Statuses)
+		})
+	}
 }
 
 func TestItemThatExpiresDuringADownloadDoesNotStart(t *testing.T) {
@@ -332,4 +336,31 @@ func (f *fixture) createStore(t *testing.T) string {
 	directory := t.TempDir()
 	require.NoError(t, os.Mkdir(filepath.Join(directory, f.cell.ClusterID), 0o700))
 	return "file://" + directory
+}
+
+func TestWorkerDownloadsOneDocumentAtATimeAfterATimeout(t *testing.T) {
+	const timeout, postponed = 4 * time.Second, wire.ItemStatus_ITEM_STATUS_POSTPONED
+	var readCount atomic.Int64
+	f, message := startWithPayloadObject(t, nil, func(response http.ResponseWriter, content []byte) {
+		readCount.Add(1)
+		sendSlowly(response, content, 2*timeout)
+	})
+	message.Batch.TimeoutUs = timeout.Microseconds()
+	f.send(0, proto.CloneOf(message))
+	require.Equal(t, []wire.ItemStatus{postponed}, f.expectResult(0, 2).Statuses)
+
+	accept, err := new(wire.AcceptDecoder).Decode(message.Batch.Accepts[0])
+	require.NoError(t, err)
+	next := newBatch(1, 3)
+	next.Batch.Store, next.Batch.TimeoutUs = message.Batch.Store, message.Batch.TimeoutUs
+	name, _ := objectname.Parse(accept.Request.PayloadObject.Name)
+	for range 8 {
+		name.Nonce++
+		object := proto.CloneOf(accept.Request.PayloadObject)
+		object.Name = name.String()
+		next.Batch.AddItem(wire.EncodeAccept(&wire.Accept{Request: &pb.Request{PayloadObject: object}}), nil, 0, 1)
+	}
+	f.send(0, next)
+	require.Equal(t, slices.Repeat([]wire.ItemStatus{postponed}, 8), f.expectResult(0, 3).Statuses)
+	require.LessOrEqual(t, readCount.Load(), int64(4), "each batch has one download and one prefetch")
 }

@@ -10,6 +10,6 @@
 - **First attempt:** e3492e9 stopped the timeout during a download. A tester then showed that a slow link held every worker (TC5), that a stage
   started long after a `fail_late` deadline (TC1), and that a pause of 2 s failed the batch (TC2). It was reverted.
 - **Cost:** A download that never fits the timeout takes three timeouts for each attempt, and uses attempts only after the deadline.
-- **Test:** `TestDownloadThatExceedsTheTimeoutIsNoDoubtAtAnAtMostOnceStage`, `TestLatencyAboveTheStallTimeoutStrandsNoRead`,
+- **Test:** `TestDownloadThatExceedsTheTimeoutUsesNoAttemptAndEnds` (since [NCN4](NCN4-slow-downloads-used-attempts.md), such an item is postponed), `TestLatencyAboveTheStallTimeoutStrandsNoRead`,
   `TestMissingPayloadIsNoDoubtAtAnAtMostOnceStage`.
 - **Tests of the revert:** `TestFailLateItemDoesNotStartAfterADownloadThatOutlastsTheTimeout` (TC1), `TestDownloadHoldsSmallItemsForAtMostTheTimeout` (TC5).

@@ -27,6 +27,7 @@ type ObjectClient struct {
 	chain                   atomic.Pointer[pb.Chain]
 	readOutage, writeOutage outage
 	readChecker             readChecker
+	downloadLimiter         downloadLimiter
 	access                  storeAccess
 	// failedReads maps the name of each object of suspendReads to its *suspension.
 	failedReads     sync.Map

@@ -16,6 +16,7 @@ import (
 )
 
 // A batch cannot tell a slow store from a silent one. A probe waits longer, so it can, and then downloads the content for the next batch.
+// Content that arrives too slowly for a batch is prefetched without a probe.
 
 const (
 	// maxPrefetchedBytes bounds that content. The last item that is admitted may exceed it.
@@ -28,6 +29,8 @@ const (
 type suspension struct {
 	idleTimer *time.Timer
 	cancel    context.CancelFunc
+	// isDownloading makes idleTimer ineffective, since a prefetch may take longer than readCheckPeriod.
+	isDownloading atomic.Bool
 	// prefetched maps the names of the objects to their downloads, once all of those have ended.
 	prefetched atomic.Pointer[map[string]download]
 }
@@ -54,15 +57,31 @@ func (c *ObjectClient) suspendReads(stallTimeout time.Duration, stream string, o
 	c.startSuspension(stallTimeout, stream, objects[0], objects, 1)
 }
 
-// startSuspension is suspendReads with a probe of failed, during which the reads of the first suspendedCount of objects fail.
+// SumObjectSizes returns the total size of objects in bytes.
+func SumObjectSizes(objects []*pb.Object) (sizeBytes int64) {
+	for _, object := range objects {
+		sizeBytes += object.SizeBytes
+	}
+	return sizeBytes
+}
+
+// startSuspension is suspendReads with a probe of failed, unless that is nil. The reads of the first suspendedCount of objects fail meanwhile.
 func (c *ObjectClient) startSuspension(stallTimeout time.Duration, stream string, failed *pb.Object, objects []*pb.Object, suspendedCount int) {
 	// The suspension outlives the memory of the batch, which these alias.
-	stream, failed, objects = strings.Clone(stream), cloneObject(failed), slices.Clone(objects)
+	stream, objects = strings.Clone(stream), slices.Clone(objects)
+	if failed != nil {
+		failed = cloneObject(failed)
+	}
 	for index, object := range objects {
 		objects[index] = cloneObject(object)
 	}
 	ctx, cancel := context.WithCancel(c.Lifetime)
-	s := &suspension{idleTimer: time.AfterFunc(readCheckPeriod, cancel), cancel: cancel}
+	s := &suspension{cancel: cancel}
+	s.idleTimer = time.AfterFunc(readCheckPeriod, func() {
+		if !s.isDownloading.Load() {
+			cancel()
+		}
+	})
 	if _, isSuspended := c.failedReads.LoadOrStore(objects[0].Name, s); isSuspended { // several reads of one item have failed together
 		s.idleTimer.Stop()
 		cancel()
@@ -72,19 +91,24 @@ func (c *ObjectClient) startSuspension(stallTimeout time.Duration, stream string
 	go func() {
 		defer cancel()
 		defer s.idleTimer.Stop()
-		var meter gapMeter
-		c.probeUntilRecovery(ctx, c.chain.Load(), maxObjectProbeInterval, func(ctx context.Context, store *objectstore.Store) error {
-			meter = gapMeter{progressAt: time.Now()}
-			err := newReadProbe(stream, failed, failed.SizeBytes, &meter)(ctx, store)
-			if meter.recordProgress(); ctx.Err() == nil {
-				c.readChecker.observeDownload(meter.maxGap, err)
-			}
-			return err
-		})
-		if meter.maxGap >= stallTimeout {
+		if failed == nil || c.probeObject(ctx, stream, failed) >= stallTimeout {
 			c.prefetchObjects(ctx, s, stream, objects)
 		}
 	}()
+}
+
+// probeObject reads object until that is no outage, and returns the longest pause of the last read.
+func (c *ObjectClient) probeObject(ctx context.Context, stream string, object *pb.Object) time.Duration {
+	var meter gapMeter
+	c.probeUntilRecovery(ctx, c.chain.Load(), maxObjectProbeInterval, func(ctx context.Context, store *objectstore.Store) error {
+		meter = gapMeter{progressAt: time.Now()}
+		err := newReadProbe(stream, object, object.SizeBytes, &meter)(ctx, store)
+		if meter.recordProgress(); ctx.Err() == nil {
+			c.readChecker.observeDownload(meter.maxGap, err)
+		}
+		return err
+	})
+	return meter.maxGap
 }
 
 func (c *ObjectClient) registerSuspension(ctx context.Context, s *suspension, objects []*pb.Object) {
@@ -96,18 +120,18 @@ func (c *ObjectClient) registerSuspension(ctx context.Context, s *suspension, ob
 
 // prefetchObjects holds the content of objects in s until ctx ends. It returns earlier after an outage, or without room.
 func (c *ObjectClient) prefetchObjects(ctx context.Context, s *suspension, stream string, objects []*pb.Object) {
-	var sizeBytes int64
-	for _, object := range objects {
-		sizeBytes += object.SizeBytes
-	}
+	sizeBytes := SumObjectSizes(objects)
 	defer c.prefetchedBytes.Add(-sizeBytes)
 	if c.prefetchedBytes.Add(sizeBytes)-sizeBytes >= maxPrefetchedBytes {
 		return
 	}
+	s.isDownloading.Store(true)
 	downloads, err := c.downloadObjects(ctx, stream, objects)
 	if err != nil {
 		return
 	}
+	s.idleTimer.Reset(readCheckPeriod)
+	s.isDownloading.Store(false)
 	if c.prefetchedBytes.Load() <= maxPrefetchedBytes/2 {
 		s.idleTimer.Reset(longPrefetchTime)
 	}
