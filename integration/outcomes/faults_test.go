@@ -2,14 +2,20 @@ package outcomes
 
 import (
 	"context"
+	"encoding/json"
+	"errors"
+	"io/fs"
 	"net/http"
+	"os"
 	"os/exec"
+	"path/filepath"
 	"strconv"
 	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	pb "example.com/vireo/api/vireov1"
@@ -17,7 +23,9 @@ import (
 	"example.com/vireo/internal/bench/clustertest"
 	"example.com/vireo/internal/bench/simstage"
 	"example.com/vireo/internal/ops/localcluster"
+	"example.com/vireo/internal/storage/datadir"
 	"example.com/vireo/internal/sys/testwait"
+	"example.com/vireo/internal/sys/testxfail"
 )
 
 // recoverFrom starts a new history of the cluster's only cell, from the data of survivor.
@@ -134,6 +142,29 @@ func TestReaderGetsEachOutcomeOnceWhileLeadersFailUnderLoad(t *testing.T) {
 }
 
 func TestCursorThatIsRewoundIntoARestartReturnsOnlyLaterOutcomes(t *testing.T) {
+	expected, keys := readFromTheMiddleOfARestart(t, func(*localcluster.Node) {})
+	require.Equal(t, expected, keys)
+}
+
+func TestCursorThatIsRewoundIntoARebootWithoutSynchronizedClocksSkipsNoOutcome(t *testing.T) {
+	expected, keys := readFromTheMiddleOfARestart(t, func(member *localcluster.Node) {
+		path := filepath.Join(datadir.GetLedgerDirectory(member.DataDirectory), "CLOCK")
+		content, err := os.ReadFile(path)
+		if errors.Is(err, fs.ErrNotExist) {
+			return
+		}
+		var anchor map[string]json.RawMessage
+		require.NoError(t, errors.Join(err, json.Unmarshal(content, &anchor)))
+		anchor["boot_id"], anchor["latest_wall_time_ns"] = []byte(`"another"`), []byte("0")
+		content, err = json.Marshal(anchor)
+		require.NoError(t, errors.Join(err, os.WriteFile(path, content, 0o600)))
+	})
+	require.Subset(t, keys, expected)
+	testxfail.ExpectFailure(t, "NFE3", func(t assert.TestingT) { assert.Equal(t, expected, keys) })
+}
+
+// readFromTheMiddleOfARestart returns the keys that have finished after an outage of all members, and those that a reader gets that started during it.
+func readFromTheMiddleOfARestart(t *testing.T, prepareMember func(*localcluster.Node)) (expected, keys []string) {
 	const outageBeforeStart, outageAfterStart = 2 * time.Second, time.Second
 	s := startSystem(t)
 	s.finishRequests(3, 0)
@@ -145,10 +176,11 @@ func TestCursorThatIsRewoundIntoARestartReturnsOnlyLaterOutcomes(t *testing.T) {
 	startedAt := time.Now()
 	time.Sleep(outageAfterStart)
 	for _, member := range members {
+		prepareMember(member)
 		require.NoError(t, member.Start())
 	}
-	expected := s.finishRequests(2, 0)
+	expected = s.finishRequests(2, 0)
 	cursor := s.readPage("", "start=now").Cursor
-	keys, _ := s.readToEnd(cursor + "~" + strconv.FormatInt(time.Since(startedAt).Milliseconds()+1, 10))
-	require.Equal(t, expected, keys)
+	keys, _ = s.readToEnd(cursor + "~" + strconv.FormatInt(time.Since(startedAt).Milliseconds()+1, 10))
+	return expected, keys
 }

@@ -12,5 +12,6 @@ A lag gets that clock only if its term wrote the last entries, since the outcome
 **Cost.** One field each in the log, `FeedStatus` and the cursor. Earlier logs lack it, which means no pause.
 
 **Remains.** A lag is a lower bound, so every error starts the reader too early and skips nothing. After an outage whose length the cell cannot measure, such as a reboot of all members without synchronized clocks, it replays as before.
+Without that length, a reader that began before the outage looks like one that began during it, and a later start would skip its outcomes. `TestCursorThatIsRewoundIntoARebootWithoutSynchronizedClocksSkipsNoOutcome` expects that failure.
 
 **Rejected.** Counting only the attempts that reached a leader: a gateway that is cut off cannot tell that no outcome was written.
