@@ -25,7 +25,7 @@ var (
 	// packages are data to it, although generated gRPC stubs share api/vireov1.
 	coreImports = []string{"internal/core", "api/vireov1", "internal/protocol/wire", "internal/protocol/slot", "internal/sys/prefetch",
 		"bytes", "cmp", "container", "encoding", "errors", "fmt", "hash", "iter", "maps", "math", "reflect", "slices", "sort", "strconv",
-		"strings", "time", "unicode", "unsafe", "gonum.org/v1/gonum", "google.golang.org/protobuf"}
+		"strings", "time", "unicode", "unsafe", "gonum.org/v1/gonum", "google.golang.org/protobuf", "github.com/cespare/xxhash/v2"}
 )
 
 // isInGroups reports whether the package name is one of groups or lies below one.
