@@ -91,7 +91,7 @@ groups:
         for: 5m
         labels: {severity: ticket}
         annotations:
-          summary: "The {{ $labels.role }} {{ $labels.name }} is missing{{ with $labels.stages }}; it dispatched {{ . }}{{ end }}"
+          summary: "The {{ $labels.role }} {{ $labels.name }} is missing or not ready{{ with $labels.stages }}; it dispatched {{ . }}{{ end }}"
           runbook: docs/monitoring.md#vireonodemissing
 
       - alert: VireoFrequentMoves

@@ -10,5 +10,5 @@
 
 **Tests.** `TestIdleReplicaLeavesWhenItsServiceStops`, `TestWorkerListIsSentAfterAChangeAndKeepsDepartures`, `TestWorkerWhoseHandlerIsDownIsUnreadyUntilItDrains`.
 
-**Cost and limits.** A new value of `NodeStatus.State`. `VireoNodeMissing` no longer fires for such a worker; its `/readyz` and the stage's alerts do. A worker still connects only once a handler has been ready,
+**Cost and limits.** A new value of `NodeStatus.State`. A worker still connects only once a handler has been ready,
 so one that is killed and restarts with its handler down stays missing. So does one that is stopped while it reaches no host.

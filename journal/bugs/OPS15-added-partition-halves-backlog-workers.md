@@ -1,4 +1,4 @@
-# OPS15: a new partition left half of the workers idle beside a late backlog
+# OPS15: a new partition left half of the workers idle beside a late backlog (partly fixed)
 
 - **Found by** the operations tester.
 - **Symptom:** A backlog ran at 39 instead of 78 requests/s. It got one of the four idle workers after 30 s, and none with a deadline of 12 h.
@@ -7,3 +7,4 @@
 - **Tests:** `TestBackgroundBacklogBorrowsFromANewPartitionAtOnce`, `TestBackgroundBacklogBorrowsAfterOtherWork`.
 - **Cost:** Two fields in `PartitionLoad`.
 - **Unchanged:** A partition lends at most half of what it does not need. The reported case has five of eight workers, runs at 48 requests/s, and still ends with 365 of 3,500 late instead of 627.
+- **Expected failure:** `operations/added_partition_halves_backlog_workers.py`, which now requires 70 requests/s instead of 44.

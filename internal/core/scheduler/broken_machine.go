@@ -34,11 +34,13 @@ func (s *Stage) extendMachineStreak(worker *Worker) {
 	}
 }
 
-// avoidsBrokenMachine reports whether the pool has a slot of a broken machine, while a linked machine is not broken.
+// avoidsBrokenMachine reports whether the pool has a slot of a broken machine, while a linked machine that could serve it is not broken.
 func (p *Pool) avoidsBrokenMachine() bool {
 	s := p.stage
 	return s.isAtMostOnce() && slices.ContainsFunc(p.workers, func(worker *Worker) bool { return worker.Machine.isBrokenAt(s.index) }) &&
-		slices.ContainsFunc(s.linkedWorkers, func(other WorkerOptions) bool { return !other.Machine.isBrokenAt(s.index) })
+		slices.ContainsFunc(s.linkedWorkers, func(other WorkerOptions) bool {
+			return !other.Machine.isBrokenAt(s.index) && !other.Machine.hasStoreOutage() && s.selectWorkerPool(other) == p
+		})
 }
 
 // offerToIdleWorkers is offerBatches for pool.idle, with the slots of broken machines last.

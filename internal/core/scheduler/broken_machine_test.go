@@ -48,6 +48,19 @@ func TestBrokenMachineServesAQueueThatNoOtherTakesAndRecovers(t *testing.T) {
 	require.NotNil(t, p.waitForBatch(ms))
 }
 
+func TestRequestsDoNotWaitForAMachineThatCannotServeThem(t *testing.T) {
+	for _, isCanary := range []bool{true, false} {
+		p, broken, other := startWithBrokenMachine(toleratedFailures + 1)
+		if other.StoreAccess.HasOutage = !isCanary; isCanary {
+			p.chain.Stages[0].Canary = &pb.Canary{Version: canaryVersion}
+			p.UpdateChain(p.chain)
+			p.SetLinkedWorkers(p.now, []WorkerOptions{{Machine: broken}, {Machine: other, Version: canaryVersion}})
+		}
+		p.enqueueRequest()
+		require.NotNil(t, p.waitForBatch(ms))
+	}
+}
+
 func TestFewFailuresDoNotDelayAMachine(t *testing.T) {
 	p, _, _ := startWithBrokenMachine(toleratedFailures)
 	p.enqueueRequest()

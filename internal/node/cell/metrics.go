@@ -171,7 +171,8 @@ func (w metricWriter) writeNode(node *pb.NodeStatus) {
 	if isMissing {
 		stages = strings.Join(node.Stages, ",")
 	}
-	w.withLabel("stages", stages).writeGauge("vireo_node_missing", "1 if an expected node has stopped answering without a drain.", toGaugeValue(isMissing))
+	w.withLabel("stages", stages).writeGauge("vireo_node_missing", "1 if an expected node has stopped answering without a drain, or is a worker whose handlers are unavailable.",
+		toGaugeValue(isMissing || node.State == pb.NodeStatus_STATE_UNREADY))
 }
 
 func (w metricWriter) writeStream(stream *pb.StreamStatus, totals *timeline.StreamTotals, stages []*pb.Stage) {

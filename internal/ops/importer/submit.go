@@ -97,6 +97,10 @@ func (r *Runner) submitDocument(ctx context.Context, index int) {
 		case answer.Status == client.StatusError, infeasibleCount >= maxInfeasibleCount,
 			code == pb.CodeConflict, code == pb.CodeResendExpired, code == pb.CodeInvalidRequest, code == pb.CodePayloadTooLarge:
 			r.rejectDocument(index, code, answer.Error.Message)
+		case answer.Status == client.StatusRefused && code == pb.CodeUnavailable: // neither a full stream nor a shared link causes that
+			r.releaseUpload(&permit)
+			r.waitAfter(ctx, answer.Error, failureCount)
+			continue
 		case permit.isRepeating: // the cause may be the document or its cell, so the others go first
 			r.waitAfter(ctx, answer.Error, int(r.transfers.failureCount.Add(1)))
 			r.releaseUpload(&permit)

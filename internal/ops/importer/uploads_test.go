@@ -48,7 +48,7 @@ func TestUploadsThatKeepFailingStopNoOthers(t *testing.T) {
 		}
 		runner := h.open("scans")
 		defer runner.Store.Close()
-		ctx, cancel := context.WithTimeout(t.Context(), 3*time.Minute)
+		ctx, cancel := context.WithTimeout(t.Context(), settleTime+3*maxBackoff)
 		defer cancel()
 		require.NoError(t, runner.Run(ctx, true))
 		require.Equal(t, Counts{StateSucceeded: fileCount}, runner.Store.GetCounts())
