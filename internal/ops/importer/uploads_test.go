@@ -35,13 +35,13 @@ func TestRefusedUploadsAreRepeatedOneAtATime(t *testing.T) {
 }
 
 func TestUploadsThatKeepFailingStopNoOthers(t *testing.T) {
-	const fileCount = 3 * uploadSlotCount
+	const fileCount, healthyCount = 5 * uploadSlotCount, 16
 	runOnHost(t, func(t *testing.T, h *testHost) {
 		for index := range fileCount {
-			h.writeFile(fmt.Sprintf("scans/%c%d", "ab"[index%2], index), strings.Repeat("x", pb.MaxPayloadBytes+1))
+			h.writeFile(fmt.Sprintf("scans/%c%d", "ab"[index/(fileCount-healthyCount)], index), strings.Repeat("x", pb.MaxPayloadBytes+1))
 		}
 		h.cluster.intercept = func(request client.Request, submit func() client.Answer) client.Answer {
-			if strings.HasPrefix(request.Key, "a") && len(h.cluster.runs) < fileCount/2 {
+			if strings.HasPrefix(request.Key, "a") && len(h.cluster.runs) < healthyCount {
 				return newErrorAnswer(client.StatusRefused, pb.CodeUnavailable)
 			}
 			return submit()
