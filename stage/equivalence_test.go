@@ -213,7 +213,8 @@ func runScripts(t *testing.T, fleet []string, scripts [][]scriptStep) (outcomes 
 		if point.PartList != nil {
 			outcome.Value = "a list of parts"
 		} else if point.InputObject != nil {
-			content, _ := objects.ReadObject(t.Context(), time.Minute, "team", point.InputObject, nil) // an error shows as other content
+			// An error shows as other content.
+			content, _ := objects.ReadObject(t.Context(), time.Minute, "team", point.InputObject, []*pb.Object{point.InputObject})
 			outcome.Value = describeValue(content, true)
 		}
 	}

@@ -159,46 +159,47 @@ func (e *executor) loadObjects(ctx context.Context, items []Item, missing []item
 		}
 		loadedBytes += sizeBytes
 		loads.Go(func() error {
-			item := &items[objects.position]
-			err := e.objects.RunDownloads(ctx, worker.GetTimeout(ctx), item.Stream, objects.listObjects(), func() error { return e.loadItem(ctx, item, objects) })
-			objects.err = e.classifyStoreError(ctx, err)
+			objects.err = e.classifyStoreError(ctx, e.loadItem(ctx, worker.GetTimeout(ctx), &items[objects.position], objects))
 			return nil
 		})
 	}
 	_ = loads.Wait() // the loads return no error
 }
 
-func (e *executor) loadItem(ctx context.Context, item *Item, objects *itemObjects) (err error) {
-	stallTimeout := worker.GetTimeout(ctx) / 4 // a stall is reported before the batch times out
-	if objects.payload != nil {
-		item.Payload, err = e.objects.ReadObject(ctx, stallTimeout, item.Stream, objects.payload.object, objects.input)
-		objects.payload.content = item.Payload
-		item.copyPartPayload()
+// loadItem completes item. timeout is that of its stage.
+func (e *executor) loadItem(ctx context.Context, timeout time.Duration, item *Item, objects *itemObjects) error {
+	allObjects := objects.listObjects()
+	readObject := func(object *pb.Object) ([]byte, error) {
+		return e.objects.ReadObject(ctx, timeout/4, item.Stream, object, allObjects) // a stall is reported before the batch times out
 	}
-	if err == nil && objects.input != nil {
-		item.Input, err = e.objects.ReadObject(ctx, stallTimeout, item.Stream, objects.input, objects.payload.getObject())
-	}
-	if err != nil {
-		return err
-	}
-	return e.loadParts(ctx, stallTimeout, item, objects.parts)
+	return e.objects.RunDownloads(ctx, timeout, item.Stream, allObjects, func() (err error) {
+		if objects.payload != nil {
+			item.Payload, err = readObject(objects.payload.object)
+			objects.payload.content = item.Payload
+			item.copyPartPayload()
+		}
+		if err == nil && objects.input != nil {
+			item.Input, err = readObject(objects.input)
+		}
+		if err != nil {
+			return err
+		}
+		return loadParts(item, objects.parts, readObject)
+	})
 }
 
-func (e *executor) loadParts(ctx context.Context, stallTimeout time.Duration, item *Item, parts []partObject) error {
+// loadParts starts no read after one has failed, since each could wait as long.
+func loadParts(item *Item, parts []partObject, readObject func(*pb.Object) ([]byte, error)) error {
 	var reads errgroup.Group
 	reads.SetLimit(concurrentTransfers)
-	var isSilent atomic.Bool
-	objects := make([]*pb.Object, len(parts))
-	for index, part := range parts {
-		objects[index] = part.object
-	}
+	var hasFailed atomic.Bool
 	for _, part := range parts {
 		reads.Go(func() (err error) {
-			if isSilent.Load() {
+			if hasFailed.Load() {
 				return nil // Wait returns the error of an earlier read
 			}
-			item.Parts[part.index].Output, err = e.objects.ReadPart(ctx, stallTimeout, item.Stream, part.object, objects)
-			isSilent.CompareAndSwap(false, worker.IsStoreSilent(err))
+			item.Parts[part.index].Output, err = readObject(part.object)
+			hasFailed.CompareAndSwap(false, err != nil)
 			return err
 		})
 	}

@@ -6,8 +6,10 @@ import (
 	"log/slog"
 	"net/http"
 	"net/http/httptest"
+	"slices"
 	"strconv"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -81,7 +83,7 @@ func TestJoinAfterAnOutageProbesFewPartsAndIsPostponedByAHang(t *testing.T) {
 		ctx, cancel := context.WithTimeout(t.Context(), 20*time.Second)
 		defer cancel()
 		item := &Item{Stream: "team", Parts: make([]PartResult, partCount)}
-		return e.classifyStoreError(ctx, e.loadParts(ctx, 5*time.Second, item, parts))
+		return e.classifyStoreError(ctx, e.loadItem(ctx, 20*time.Second, item, &itemObjects{parts: parts}))
 	}
 	isDenying.Store(true)
 	require.ErrorIs(t, loadParts(parts[:1]), errPostponed)
@@ -118,13 +120,78 @@ func TestJoinGetsItsPartsFromAStoreWhoseDownloadsPause(t *testing.T) {
 			testwait.Until(t, "an attempt reads all parts", func() bool {
 				ctx, cancel := context.WithCancel(t.Context())
 				defer cancel()
-				return e.loadParts(ctx, stallTimeout, item, parts) == nil
+				return e.loadItem(ctx, 4*stallTimeout, item, &itemObjects{parts: parts}) == nil
 			})
 			for _, part := range item.Parts {
 				require.Equal(t, content, string(part.Output))
 			}
 		})
 	}
+}
+
+func TestJoinGetsItsPartsFromAStoreThatFailsSomeReads(t *testing.T) {
+	const partCount, content, failureInterval = 40, "content", 5
+	var readCount atomic.Int64
+	e := newStoreExecutor(t, func(response http.ResponseWriter, request *http.Request) {
+		if request.Method != http.MethodGet {
+			return
+		}
+		if readCount.Add(1)%failureInterval == 0 {
+			response.WriteHeader(http.StatusForbidden) // the S3 client does not retry this status
+		} else {
+			_, _ = io.WriteString(response, content)
+		}
+	})
+	item, parts := &Item{Stream: "team", Parts: make([]PartResult, partCount)}, storeParts(t, e, partCount, content)
+	testwait.Until(t, "an attempt reads all parts", func() bool { return attemptLoad(t, e, item, &itemObjects{parts: parts}) == nil })
+	for _, part := range item.Parts {
+		require.Equal(t, content, string(part.Output))
+	}
+}
+
+// With a prefetch for each, large results would use up the memory limit and leave no room for the payload.
+func TestJoinPrefetchesItsPayloadAndPartsTogether(t *testing.T) {
+	const partCount, content = 20, "content"
+	for name, failedIndex := range map[string]int{"the payload fails": 0, "a part fails": partCount} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			var isDenied atomic.Value // of func(objectName string) bool
+			var readNames sync.Map
+			e := newStoreExecutor(t, func(response http.ResponseWriter, request *http.Request) {
+				if request.Method != http.MethodGet {
+					return
+				}
+				if objectName := strings.TrimPrefix(request.URL.Path, "/bucket/"); isDenied.Load().(func(string) bool)(objectName) {
+					response.WriteHeader(http.StatusForbidden)
+				} else {
+					readNames.Store(objectName, true)
+					_, _ = io.WriteString(response, content)
+				}
+			})
+			objects := &itemObjects{payload: &largePayload{object: storeParts(t, e, 1, content)[0].object}, parts: storeParts(t, e, partCount, content)}
+			item, allObjects := &Item{Stream: "team", Parts: make([]PartResult, partCount)}, objects.listObjects()
+			failedName := allObjects[failedIndex].Name
+			isDenied.Store(func(objectName string) bool { return objectName == failedName })
+			require.Error(t, attemptLoad(t, e, item, objects))
+			readNames.Clear()
+			require.Error(t, attemptLoad(t, e, item, objects))
+
+			isDenied.Store(func(string) bool { return false })
+			testwait.Until(t, "all objects are prefetched", func() bool {
+				return !slices.ContainsFunc(allObjects, func(object *pb.Object) bool { _, isRead := readNames.Load(object.Name); return !isRead })
+			})
+			isDenied.Store(func(objectName string) bool { return objectName != failedName }) // only a probe may have read that one so far
+			testwait.Until(t, "an attempt takes the prefetched content", func() bool { return attemptLoad(t, e, item, objects) == nil })
+			require.Equal(t, content, string(item.Payload))
+		})
+	}
+}
+
+// attemptLoad loads item in a batch of its own.
+func attemptLoad(t *testing.T, e *executor, item *Item, objects *itemObjects) error {
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	return e.loadItem(ctx, time.Minute, item, objects)
 }
 
 func storeParts(t *testing.T, e *executor, partCount int, content string) (parts []partObject) {

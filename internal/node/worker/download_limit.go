@@ -13,11 +13,14 @@ import (
 // if its request returns to this worker. So for readCheckPeriod after a timeout, only those start that can finish.
 
 // RunDownloads calls read, which reads all objects of one item, within the worker's limit. timeout is that of the item's stage.
-// If they arrive too slowly for ctx, it prefetches them for a later batch.
+// If they arrive too slowly for ctx, it prefetches them for a later batch. It fails at once while one of them awaits a probe or a prefetch.
 func (c *ObjectClient) RunDownloads(ctx context.Context, timeout time.Duration, stream string, objects []*pb.Object, read func() error) error {
-	_, isSuspended := c.failedReads.Load(objects[0].Name) // read then takes prefetched content, or fails at once
+	isPrefetched, isPending := c.findSuspensions(objects)
+	if isPending {
+		return errStoreUnavailable
+	}
 	finish := func(bool, bool) {}
-	if !isSuspended {
+	if !isPrefetched {
 		if finish = c.downloadLimiter.startDownload(ctx, timeout, SumObjectSizes(objects)); finish == nil {
 			return errStoreUnavailable
 		}
@@ -26,7 +29,7 @@ func (c *ObjectClient) RunDownloads(ctx context.Context, timeout time.Duration, 
 	err := read()
 	isTooSlow := isOutage(err) && GetContextError(ctx) != nil && time.Since(startedAt) >= timeout/2 // otherwise it began late in its batch
 	if finish(err == nil, isTooSlow); isTooSlow {
-		c.startSuspension(0, stream, nil, objects, len(objects))
+		c.suspendReads(0, stream, nil, objects)
 	}
 	return err
 }

@@ -32,6 +32,8 @@ type ObjectClient struct {
 	// failedReads maps the name of each object of suspendReads to its *suspension.
 	failedReads     sync.Map
 	prefetchedBytes atomic.Int64
+	// suspensionMutex keeps concurrent failures of one item from starting a suspension each.
+	suspensionMutex sync.Mutex
 }
 
 // ApplySettings takes the settings of a batch.

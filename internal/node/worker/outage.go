@@ -42,24 +42,9 @@ type storeCall func(context.Context, *objectstore.Store) error
 type outage struct{ atomic.Pointer[storeCall] }
 
 // ReadObject returns the content of object, which must be one of stream's. A store with a known latency gets more than stallTimeout.
-// companion is the other object that the same item needs, or nil.
-func (c *ObjectClient) ReadObject(ctx context.Context, stallTimeout time.Duration, stream string, object, companion *pb.Object) ([]byte, error) {
-	return c.readObject(ctx, stallTimeout, stream, object, func(stallTimeout time.Duration) {
-		if companion == nil {
-			c.suspendReads(stallTimeout, stream, object)
-		} else {
-			c.suspendReads(stallTimeout, stream, object, companion)
-		}
-	})
-}
-
-// ReadPart is ReadObject for one of the results that a join needs. After a failure, all of parts are prefetched, since any of them can stall the next attempt.
-func (c *ObjectClient) ReadPart(ctx context.Context, stallTimeout time.Duration, stream string, object *pb.Object, parts []*pb.Object) ([]byte, error) {
-	return c.readObject(ctx, stallTimeout, stream, object, func(time.Duration) { c.startSuspension(0, stream, object, parts, len(parts)) })
-}
-
-func (c *ObjectClient) readObject(
-	ctx context.Context, stallTimeout time.Duration, stream string, object *pb.Object, suspendReads func(stallTimeout time.Duration),
+// itemObjects are all objects that the same item needs, including object. After a failure, they are prefetched together.
+func (c *ObjectClient) ReadObject(
+	ctx context.Context, stallTimeout time.Duration, stream string, object *pb.Object, itemObjects []*pb.Object,
 ) (content []byte, err error) {
 	if suspended, hasFailed := c.failedReads.Load(object.Name); hasFailed {
 		return suspended.(*suspension).takeContent(ctx, object.Name)
@@ -73,7 +58,7 @@ func (c *ObjectClient) readObject(
 		if c.readChecker.observeRead(err); !isOutage(err) || ctx.Err() != nil {
 			return err
 		}
-		suspendReads(limitedTimeout)
+		c.suspendReads(limitedTimeout, stream, object, itemObjects)
 		if isDeferred = limitedTimeout < min(stallTimeout, objectstore.MaxStallTimeout); isDeferred {
 			return nil // a short pause is no outage
 		}
@@ -83,7 +68,7 @@ func (c *ObjectClient) readObject(
 	probe := newReadProbe(stream, object, 1, io.Discard)
 	if err := c.readChecker.checkObject(ctx, stallTimeout, func() error { return c.runTransfer(c.Lifetime, &c.readOutage, probe, probe) }); err != nil {
 		if errors.Is(err, errCheckTimeout) {
-			suspendReads(stallTimeout)
+			c.suspendReads(stallTimeout, stream, object, itemObjects)
 		}
 		return nil, err
 	}

@@ -86,7 +86,7 @@ func (s *mockStore) writeObject() (*pb.Object, error) {
 }
 
 func (s *mockStore) readObject(object *pb.Object) error {
-	_, err := s.ReadObject(s.Lifetime, time.Minute, "team", object, nil)
+	_, err := s.ReadObject(s.Lifetime, time.Minute, "team", object, []*pb.Object{object})
 	return err
 }
 
@@ -187,7 +187,7 @@ func TestLatencyAboveTheStallTimeoutStrandsNoRead(t *testing.T) {
 	require.NoError(t, err)
 	s.readLatency.Store(int64(100 * time.Millisecond))
 	testwait.Until(t, "the object is read", func() bool {
-		_, err := s.ReadObject(s.Lifetime, 10*time.Millisecond, "team", object, nil)
+		_, err := s.ReadObject(s.Lifetime, 10*time.Millisecond, "team", object, []*pb.Object{object})
 		return err == nil
 	})
 }
@@ -209,7 +209,7 @@ func TestProbesOfAnObjectBackOffAndEnd(t *testing.T) {
 	require.NoError(t, err)
 	s.deniedCalls.Store(http.MethodGet)
 	startedAt := time.Now()
-	s.suspendReads(time.Minute, "team", object)
+	s.suspendReads(time.Minute, "team", object, []*pb.Object{object})
 	testwait.Until(t, "three probes have failed", func() bool { return s.deniedCount.Load() >= 3 })
 	require.GreaterOrEqual(t, time.Since(startedAt), (1+2+4)*storeProbeInterval)
 	suspended, _ := s.failedReads.Load(object.Name)
@@ -227,15 +227,15 @@ func TestPrefetchedContentIsBoundedAndLastsForOneBatch(t *testing.T) {
 	}
 	isSuspended := func(object *pb.Object) bool { _, exists := s.failedReads.Load(object.Name); return exists }
 	s.prefetchedBytes.Store(maxPrefetchedBytes - 1)
-	s.suspendReads(0, "team", objects[:2]...)
+	s.suspendReads(0, "team", objects[0], objects[:2])
 	testwait.Until(t, "the objects are prefetched", func() bool { return s.readObject(objects[0]) == nil })
-	s.suspendReads(0, "team", objects[2])
+	s.suspendReads(0, "team", objects[2], objects[2:])
 	testwait.Until(t, "an object above the limit is not held", func() bool { return !isSuspended(objects[2]) })
 
 	s.deniedCalls.Store(http.MethodGet)
 	batchContext, endBatch := context.WithCancel(t.Context())
 	for _, object := range []*pb.Object{objects[0], objects[1], objects[0]} {
-		content, err := s.ReadObject(batchContext, time.Minute, "team", object, nil)
+		content, err := s.ReadObject(batchContext, time.Minute, "team", object, []*pb.Object{object})
 		require.NoError(t, err)
 		require.Equal(t, "content", string(content))
 		clear(content)
@@ -253,7 +253,7 @@ func TestUnreadableInputDoesNotSuspendItsPayload(t *testing.T) {
 	payload, err := s.writeObject()
 	require.NoError(t, err)
 	s.deniedCalls.Store("GET " + input.Name)
-	_, err = s.ReadObject(s.Lifetime, time.Minute, "team", input, payload)
+	_, err = s.ReadObject(s.Lifetime, time.Minute, "team", input, []*pb.Object{payload, input})
 	require.Error(t, err)
 	testwait.Until(t, "the payload is read", func() bool { return s.readObject(payload) == nil })
 }

@@ -16,9 +16,6 @@ const readCheckPeriod, readCheckTimeout = 5 * time.Minute, 250 * time.Millisecon
 
 var errCheckTimeout = fmt.Errorf("%w: the first byte of an object is overdue", errStoreUnavailable)
 
-// IsStoreSilent reports whether a read failed with err because the store did not begin to answer. Further reads would each wait as long.
-func IsStoreSilent(err error) bool { return errors.Is(err, errCheckTimeout) }
-
 type readChecker struct {
 	mutex                 sync.Mutex
 	failedAt, succeededAt time.Time

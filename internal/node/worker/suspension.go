@@ -2,6 +2,7 @@ package worker
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"slices"
 	"strings"
@@ -23,6 +24,8 @@ const (
 	maxPrefetchedBytes = 256 << 20
 	// A request may visit every other worker of a large pool first, so half of those bytes are held for longPrefetchTime.
 	longPrefetchTime = time.Hour
+	// maxPrefetchRetryTime limits the retries of one object, which keep the bytes of its whole item reserved.
+	maxPrefetchRetryTime = time.Minute
 )
 
 // suspension keeps batches from downloading the objects of one item.
@@ -51,10 +54,18 @@ func (s *suspension) takeContent(ctx context.Context, name string) ([]byte, erro
 	return bytes.Clone((*prefetched)[name].content), (*prefetched)[name].err
 }
 
-// suspendReads fails the reads of the first of objects until a probe has read all of it, since any part may hang. If that probe had a gap of stallTimeout,
-// it prefetches all objects. It also ends after readCheckPeriod without such a read, since the request may have an outcome by then.
-func (c *ObjectClient) suspendReads(stallTimeout time.Duration, stream string, objects ...*pb.Object) {
-	c.startSuspension(stallTimeout, stream, objects[0], objects, 1)
+// findSuspensions reports whether a suspension of one of objects has its content, and whether one still lacks it. That counts as a read of the latter.
+func (c *ObjectClient) findSuspensions(objects []*pb.Object) (isPrefetched, isPending bool) {
+	for _, object := range objects {
+		if value, isSuspended := c.failedReads.Load(object.Name); isSuspended {
+			if s := value.(*suspension); s.prefetched.Load() == nil {
+				s.idleTimer.Reset(readCheckPeriod)
+				return isPrefetched, true
+			}
+			isPrefetched = true
+		}
+	}
+	return isPrefetched, false
 }
 
 // SumObjectSizes returns the total size of objects in bytes.
@@ -65,8 +76,18 @@ func SumObjectSizes(objects []*pb.Object) (sizeBytes int64) {
 	return sizeBytes
 }
 
-// startSuspension is suspendReads with a probe of failed, unless that is nil. The reads of the first suspendedCount of objects fail meanwhile.
-func (c *ObjectClient) startSuspension(stallTimeout time.Duration, stream string, failed *pb.Object, objects []*pb.Object, suspendedCount int) {
+// suspendReads fails the reads of failed until a probe has read all of it, since any part may hang. If that probe had a gap of stallTimeout,
+// it prefetches objects, which are all that the item needs. It also ends after readCheckPeriod without such a read, since the request may have an outcome by then.
+// If failed is nil, the prefetch starts without a probe, and the reads of the first of objects fail meanwhile.
+func (c *ObjectClient) suspendReads(stallTimeout time.Duration, stream string, failed *pb.Object, objects []*pb.Object) {
+	c.suspensionMutex.Lock()
+	defer c.suspensionMutex.Unlock()
+	if _, isPending := c.findSuspensions(objects); isPending { // several reads of one item have failed together
+		return
+	}
+	if len(objects) > 2 { // any result of a join can fail the next attempt, whatever the probe shows
+		stallTimeout = 0
+	}
 	// The suspension outlives the memory of the batch, which these alias.
 	stream, objects = strings.Clone(stream), slices.Clone(objects)
 	if failed != nil {
@@ -82,12 +103,13 @@ func (c *ObjectClient) startSuspension(stallTimeout time.Duration, stream string
 			cancel()
 		}
 	})
-	if _, isSuspended := c.failedReads.LoadOrStore(objects[0].Name, s); isSuspended { // several reads of one item have failed together
+	name := cmp.Or(failed, objects[0]).Name
+	if _, isPrefetched := c.failedReads.LoadOrStore(name, s); isPrefetched {
 		s.idleTimer.Stop()
 		cancel()
 		return
 	}
-	c.registerSuspension(ctx, s, objects[:suspendedCount])
+	context.AfterFunc(ctx, func() { c.failedReads.CompareAndDelete(name, s) })
 	go func() {
 		defer cancel()
 		defer s.idleTimer.Stop()
@@ -118,7 +140,7 @@ func (c *ObjectClient) registerSuspension(ctx context.Context, s *suspension, ob
 	}
 }
 
-// prefetchObjects holds the content of objects in s until ctx ends. It returns earlier after an outage, or without room.
+// prefetchObjects holds the content of objects in s until ctx ends. It returns earlier after a lasting outage, or without room.
 func (c *ObjectClient) prefetchObjects(ctx context.Context, s *suspension, stream string, objects []*pb.Object) {
 	sizeBytes := SumObjectSizes(objects)
 	defer c.prefetchedBytes.Add(-sizeBytes)
@@ -135,7 +157,7 @@ func (c *ObjectClient) prefetchObjects(ctx context.Context, s *suspension, strea
 	if c.prefetchedBytes.Load() <= maxPrefetchedBytes/2 {
 		s.idleTimer.Reset(longPrefetchTime)
 	}
-	c.registerSuspension(ctx, s, objects[1:]) // not earlier, since the next attempt may need the payload with another input
+	c.registerSuspension(ctx, s, objects) // not earlier, since the next attempt may need the payload with another input
 	s.prefetched.Store(&downloads)
 	<-ctx.Done()
 }
@@ -148,11 +170,7 @@ func (c *ObjectClient) downloadObjects(ctx context.Context, stream string, objec
 	reads.SetLimit(ConcurrentTransfers)
 	for _, object := range objects {
 		reads.Go(func() error {
-			var content []byte
-			err := c.callStore(ctx, c.chain.Load(), func(ctx context.Context, store *objectstore.Store) (err error) {
-				content, err = store.ReadAll(ctx, stream, object)
-				return err
-			})
+			content, err := c.downloadObject(ctx, stream, object)
 			if isOutage(err) {
 				return err
 			}
@@ -163,6 +181,20 @@ func (c *ObjectClient) downloadObjects(ctx context.Context, stream string, objec
 		})
 	}
 	return downloads, reads.Wait()
+}
+
+// downloadObject retries after an outage, so that one failed read does not discard the other downloads of its item.
+func (c *ObjectClient) downloadObject(ctx context.Context, stream string, object *pb.Object) (content []byte, err error) {
+	read := func(_ context.Context, store *objectstore.Store) error {
+		content, err = store.ReadAll(ctx, stream, object) // maxPrefetchRetryTime does not interrupt a running read
+		return err
+	}
+	if err = c.callStore(ctx, c.chain.Load(), read); isOutage(err) {
+		retryContext, cancel := context.WithTimeout(ctx, maxPrefetchRetryTime)
+		defer cancel()
+		c.probeUntilRecovery(retryContext, c.chain.Load(), maxObjectProbeInterval, read)
+	}
+	return content, err
 }
 
 // gapMeter is an io.Writer that measures the longest time without progress.
