@@ -2,6 +2,7 @@ package predictor
 
 import (
 	"cmp"
+	"math"
 	"slices"
 )
 
@@ -191,6 +192,8 @@ func (t *classTable) collectParts(documents []Document, batch *evaluation) (vari
 type classUpdate struct {
 	// gain is the residual over innovationVariance.
 	gain, innovationVariance float64
+	// logRatio is the logarithm of the observed run time over the predicted one.
+	logRatio float64
 	// varianceGradient is that of the likelihood by the variance of the run time.
 	varianceGradient float64
 	// outlierSide is 1 for a slow outlier, -1 for a fast one, and otherwise 0.
@@ -228,7 +231,10 @@ func (c *costClass) estimateOutlierRate() float64 {
 }
 
 func (c *costClass) observeUsualMode(part *batchPart, update *classUpdate, modeShare float64) {
-	c.Factor = float32(clamp(float64(c.Factor)*exponential(part.cross*update.gain), 1/maxClassFactor, maxClassFactor))
+	// The linearized step of an uncertain factor is logRatio over part.cost, which is far too large for a small part of a slow batch.
+	maxLogStep := max(math.Abs(update.logRatio), maxScaleShift)
+	logStep := clamp(part.cross*update.gain, -maxLogStep, maxLogStep)
+	c.Factor = float32(clamp(float64(c.Factor)*exponential(logStep), 1/maxClassFactor, maxClassFactor))
 	c.factorVariance += float32(classDrift - part.cross*part.cross/update.innovationVariance)
 
 	share := float64(c.ItemVariance) * part.costSquares / update.innovationVariance

@@ -3,6 +3,7 @@ package predictor
 import (
 	"math"
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
@@ -166,4 +167,18 @@ func TestStreamThatBecomesCostlyDoesNotSlowTheStage(t *testing.T) {
 	cheapTime, costlyTime := predictAfterCostlyBatches(true)
 	require.InEpsilon(t, 4*time.Second, costlyTime, 0.3)
 	testxfail.ExpectFailure(t, "HF8", func(t assert.TestingT) { assert.InEpsilon(t, 10*time.Millisecond, cheapTime, 0.5) })
+}
+
+// A class whose batches were all outliers is uncertain again, and then takes the whole error of its next batch.
+func TestSlowBatchDoesNotInflateTheCostOfItsSmallestPart(t *testing.T) {
+	const itemCost, slowdown = 20 * time.Millisecond, 4
+	model, replica := NewModel(), &Replica{}
+	profile, rare, frequent := model.Primary(), model.DescribeDocument(0, 1000, ""), model.DescribeDocument(1, 1000, "")
+	for index := range 2000 {
+		documents := slices.Repeat([]Document{[]Document{rare, frequent}[index%2]}, 1+index%7)
+		profile.Observe(documents, replica, 5*time.Millisecond+time.Duration(len(documents))*itemCost)
+	}
+	model.classes.classes[rare.class].factorVariance = scaleVariance
+	profile.Observe(append(slices.Repeat([]Document{frequent}, 7), rare), replica, slowdown*(5*time.Millisecond+8*itemCost))
+	require.Less(t, profile.PredictItem(rare).Mean, itemCost*slowdown*11/10)
 }

@@ -250,7 +250,7 @@ func (p *Profile) updateFilter(documents []Document, replica *Replica, runTime t
 	noiseVariance := p.noise.Batch + batch.itemVariance
 	sample := newInnovation(float64(max(runTime, minRunTime))/(batch.runTime*replica.Slowdown()), modelVariance, noiseVariance)
 	update := classUpdate{
-		gain: sample.residual / sample.variance, innovationVariance: sample.variance,
+		gain: sample.residual / sample.variance, innovationVariance: sample.variance, logRatio: sample.logRatio,
 		varianceGradient: min(sample.residual*sample.residual/noiseVariance, outlierDeviations*outlierDeviations) - 1,
 		isFarOutlier:     sample.outlierSide > 0 && sample.excess > sample.residual,
 		outlierSide:      sample.outlierSide, runTime: batch.runTime, excessTime: min(sample.excess*batch.runTime, maxCost),
