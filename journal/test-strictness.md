@@ -164,6 +164,7 @@ A reviewer who had written none of them read every test file that lost lines up 
 | file | change | why it stays |
 | --- | --- | --- |
 | `property/testdata/tuning.csv` | Two losses were recorded anew: `isolated` of seed 108 rose from 1.6 to 4.3%, and `free` of seed 121 from 1.7 to 5.3% | The product fails the earlier record. It has [declined](learned-values.md), and that is not fixed |
+| the same | Two more: `on-time` of seed 176 rose from 0.85 to 2.8%, and `proportional` of seed 163 from 0.25 to 0.56 | Both are [chaotic](#two-chaotic-losses), and no worse on average |
 | `dispatch/dispatcher_unstarted_test.go` | A service with eight workers got 3 calls during its delay, and may now get one more from each worker | The product makes 8 to 10, a [cost of BKG2's fix](bugs/BKG2-deferred-documents-stop-backlog.md). At most three workers are paused, as before |
 | `knownissues/known_issues_test.go` | A script must pass three times to count as fixed | That only delays the report of a fix |
 
@@ -192,3 +193,16 @@ A reviewer who had written none of them read every test file that lost lines up 
 | `client/feed_test.go`, `gateway/http_test.go`, and the resend tests of Python and TypeScript | Exact assertions of changed answers |
 
 The other changed files only follow a signature or a version, or add cases. The scripts of HF7, MV1 and UW1 were deleted with their fixes, which have unit tests.
+
+## Two chaotic losses
+
+Both changed with one hunk of fc5dc9d1: a grant has the setup work of a stage that has no worker yet, which in these runs matters only at the start. Without that hunk they are 0.05% and 0.24 again.
+Each workload was then run with other arrivals, by adding multiples of 1,000 to the generated workload's `Seed`.
+
+| loss | runs | e7772c0f | with fc5dc9d1 and NSF1's fix |
+| --- | --- | --- | --- |
+| `on-time` of 176, on 6 replicas | 160 | mean 0.46%, 25 above 1%, at most 3.5% | mean 0.44%, 23 above 1%, at most 3.4% |
+| `proportional` of 163 | 80 | mean 0.56, 2 below 0.3 | mean 0.54, 1 below 0.3 |
+
+So the earlier record of 163 was one of the rare good runs, and that workload has long violated `proportional`. Why it does was not traced.
+Seed 128 also violates `on-time` against its record, with 1.2%. It had 1.7% at e7772c0f.

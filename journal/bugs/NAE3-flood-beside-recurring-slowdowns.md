@@ -10,7 +10,7 @@
 - **Fix:** At a stage that is offered more work than it has workers, those misses and refusals count for the quota of the surplus tier. They still shrink no reservation or burst.
 - **Failed attempt:** Without that condition, `TestRepeatedPartialStallsStartNoQuota` failed.
 - **Cost:** After stalls during a flood, a quota can refuse surplus for up to 8 s.
-- **Test:** `TestFloodDuringRecurringSlowdownsLeavesAReservedStreamItsShare` requires 45%. The parent of 0dc8612a has 50%, 0dc8612a has 34%, and the fix 52%.
+- **Test:** `TestFloodDuringRecurringSlowdownsLeavesAReservedStreamItsShare` requires 45%. The parent of 0dc8612a has 50%, 0dc8612a has 34%, and the fix 37 to 52%, by chance of timing. With [NSF1's fix](NSF1-slowdown-inflates-one-streams-cost.md) it has 54%.
 
 The reserved stream's share on time in the simulator, over six seeds:
 
