@@ -201,7 +201,8 @@ func addMixedWorkers(_ *testCluster, options *localcluster.Options) {
 }
 
 func TestMixedWorkersKeepEffectsUnderFaults(t *testing.T) {
-	c := startCluster(t, faultFile, addMixedWorkers)
+	// A span leaves the added workers idle, so it needs ten times their slots.
+	c := startCluster(t, strings.Replace(faultFile, "slots: 2, replicas: 4", "slots: 5, replicas: 10", 1), addMixedWorkers)
 	c.waitForContinuation("full", "scan", "extract", "note")
 	var records sync.Map
 	stop := c.startClients(24, func(key string) { records.Store(key, c.sendRandomRequest(key)) })

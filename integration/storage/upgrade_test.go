@@ -339,7 +339,13 @@ func checkResumedRequests(t *testing.T, seen observations, outcomes map[string]o
 			// The checkpoint fixes the stage's input.
 			previous := stageNames[slices.Index(stageNames, stage)-1]
 			require.Empty(t, filterExecutions(rerun, previous, key), key)
-			require.True(t, actual.ErrorCode != "" || strings.HasPrefix(actual.Result, filterExecutions(seen.Executions, previous, key)[0].Output), key)
+			// A hedge may have run the previous stage twice, and the later stages then fix which output counts.
+			earlier := filterExecutions(seen.Executions, previous, key)
+			isInResult := func(run execution) bool { return strings.HasPrefix(actual.Result, run.Output) }
+			require.True(t, actual.ErrorCode != "" || slices.ContainsFunc(earlier, isInResult), "%s has %q after %+v", key, actual.Result, earlier)
+			for _, run := range filterExecutions(seen.Executions, stage, key) {
+				require.True(t, actual.ErrorCode != "" || strings.HasPrefix(actual.Result, run.Input), "%s has %q after %+v", key, actual.Result, run)
+			}
 		}
 		stores := filterExecutions(slices.Concat(seen.Executions, rerun), "store", key)
 		for _, store := range stores {
