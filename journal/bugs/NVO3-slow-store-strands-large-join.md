@@ -6,4 +6,4 @@
 - **Fix:** A failed read prefetches all objects of its item together. Meanwhile, `RunDownloads` fails the item before it reads or consumes any of them. That replaces `ReadPart`, the companion object, the count of suspended objects and `IsStoreSilent`.
 - **Test:** `TestJoinPrefetchesItsPayloadAndPartsTogether`, with a failure of the payload and of a result.
 - **Cost:** A failed read of a join's payload now prefetches its results too, even if another worker then runs the join.
-- **Result:** That join ends after about 30 s and 75 downloads. One run on four overloaded cores ended as `attempts_exhausted` after three whole prefetches, probably because its Python handler, which needs 1.6 s otherwise, exceeded the timeout of 4 s.
+- **Result:** That join ends after one prefetch and 75 downloads. On overloaded cores, its 280 MB can exceed the `timeout` of 4 s after the prefetch, even before the handler is called. That uses an attempt, and the next one prefetches again.
