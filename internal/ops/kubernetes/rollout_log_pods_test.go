@@ -1,0 +1,59 @@
+package kubernetes
+
+import (
+	"slices"
+	"strings"
+	"testing"
+	"testing/synctest"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"example.com/vireo/internal/ops/config"
+	"example.com/vireo/internal/sys/testxfail"
+)
+
+func (r *mockRelease) newRevisionWithAddedCell() Revision {
+	added := config.Cell{Members: []config.Member{{Name: "new-1", Address: "a:1"}, {Name: "new-2", Address: "b:1"}, {Name: "new-3", Address: "c:1"}}}
+	return Revision{Cells: append(slices.Clone(r.cells), added)}
+}
+
+// The job's Role names only the StatefulSets and pods of the revision's cells.
+func TestInitJobDeletesNothingOfAnAbandonedCell(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := createRelease(t, "{name: index, effect: none}")
+		require.NoError(t, r.prepareRevision(t, r.newRevisionWithAddedCell()))
+		r.workloads["pods"] = func() string {
+			return `{"items": [{"metadata": {"name": "docs-log-1-0", "labels": {"` + templateHashLabel + `": "unschedulable"}}}]}`
+		}
+		r.workloads["statefulsets/docs-log-1"], r.workloads["pods/docs-log-1-0"] = nil, nil
+		require.NoError(t, r.prepareRevision(t, Revision{IsRollback: true}))
+		testxfail.ExpectFailure(t, "NVH1", func(t assert.TestingT) { assert.Empty(t, r.changes) })
+	})
+}
+
+// An upgrade does not delete the objects of a failed revision, and only a starting pod deletes its permit.
+func TestRunningMemberOfAnAbandonedCellGetsNoSecondPermit(t *testing.T) {
+	r := createRelease(t, "{name: index, effect: none}")
+	require.NoError(t, r.prepareRevision(t, r.newRevisionWithAddedCell()))
+	delete(r.server.objects, "configmaps/new-1-bootstrap")
+	pods := strings.ReplaceAll(r.workloads["pods"](), "docs-log-0-0", "new-1")
+	r.workloads["pods"], r.workloads["pods/new-1"] = func() string { return pods }, nil
+	require.NoError(t, r.prepareRevision(t, Revision{}))
+	require.NoError(t, r.prepareRevision(t, r.newRevisionWithAddedCell()))
+	_, hasPermit := r.server.objects["configmaps/new-1-bootstrap"]
+	testxfail.ExpectFailure(t, "NVH4", func(t assert.TestingT) {
+		assert.False(t, hasPermit && !slices.Contains(r.changes, "DELETE /pods/new-1"), "the running pod new-1 has a permit")
+	})
+}
+
+// The rolling update stops docs-log-0-2 next, so two of three members would have the untested template.
+func TestStartingMemberOfAServingCellKeepsItsTemplate(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := createRelease(t, "{name: index, effect: none}")
+		r.setLogPods(`"state": {"waiting": {"reason": "PodInitializing"}}`, readyState, readyState)
+		r.workloads["statefulsets/docs-log-0"], r.workloads["pods/docs-log-0-0"] = nil, nil
+		require.NoError(t, r.prepareRevision(t, Revision{LogTemplateHash: "new"}))
+		testxfail.ExpectFailure(t, "NVH6", func(t assert.TestingT) { assert.Empty(t, r.changes) })
+	})
+}

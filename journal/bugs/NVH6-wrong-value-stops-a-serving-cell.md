@@ -1,0 +1,9 @@
+# NVH6: a wrong log value stopped a serving cell that had a slowly starting member
+
+**Found by** the tester of the chart's fixes. The job `init` gave that member the wrong template, and the rolling update stopped a second one.
+
+**Cause.** `findStoppedLogPods` spared only a running container beside a ready member. The fix of NOT5 introduced it.
+
+**Open.**
+
+**Test.** `TestStartingMemberOfAServingCellKeepsItsTemplate`.
