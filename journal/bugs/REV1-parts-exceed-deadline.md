@@ -6,4 +6,5 @@
 - **Fix:** It counts the parts per slot in full batches, at the slowest stage. That time also shortens the backlog that the request may wait for.
   A grant has each stage's slots, not its share of them, since a machine's slots follow the work. These refusals count as demand for replicas.
 - **Tests:** `TestSplitRequestIsRefusedIfItsPartsWouldEndLate`, `TestGrantCountsSharedSlotsInFullForParts`, `TestPartsThatNeedMoreSlotsCountAsDemandForReplicas`.
-- **Cost:** A field in the grant. Without `part_count`, the mean count decides for all of a stream's documents of one type.
+- **Cost:** A field in the grant.
+- **Open:** Without `part_count`, it is still accepted and late, since deciding by the mean count refused small documents (NVA2). `workers/split_without_hint_is_late.py` is an expected failure.

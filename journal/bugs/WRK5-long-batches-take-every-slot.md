@@ -10,4 +10,4 @@
   for which its queue keeps workers already, and it leaves only one slot while its reserved requests need the rest.
 - **Limit:** If the stage with the long batches has an idle reservation that is as tight, no slot is kept (AC2).
 - **Tests:** `TestBacklogOfAnotherStageLeavesAReservedStreamItsSlots`, `TestLongBatchesOfAReservedStreamKeepTheirSlots`.
-- **Cost:** Three fields in `ShardLoad`. A stage with long batches loses one slot while a tighter reservation exists elsewhere, even an idle one. That is half of a fleet of two slots.
+- **Cost:** Three fields in `ShardLoad`. A stage with long batches loses one slot while a tighter reservation exists elsewhere, even an idle one (but see NVA1). That is half of a fleet of two slots.

@@ -130,7 +130,8 @@ func (g *Gate) predictCost(cost *prediction, request *Request, usual *usualWork)
 		}
 		if probability > 1-unlikelyProbability {
 			aloneTime += itemCost + g.pool.model.SetupCost(stage)
-			if extraTime := g.predictPartsTime(stage, itemCount, itemCost); extraTime > 0 {
+			// Without PartCount, itemCount is the mean of other documents, which does not show that this one is infeasible.
+			if extraTime := g.predictPartsTime(stage, itemCount, itemCost); extraTime > 0 && request.PartCount > 0 {
 				cost.serialStages |= 1 << stage
 				partsTime = max(partsTime, extraTime) // the stages run different parts at the same time
 			}

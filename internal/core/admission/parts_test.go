@@ -57,7 +57,8 @@ func TestSplitRequestIsRefusedIfItsPartsWouldEndLate(t *testing.T) {
 	}{
 		"parts that fit":                  {192, 0, ""},
 		"too many parts":                  {400, 0, pb.CodeDeadlineInfeasible},
-		"too many parts without a hint":   {0, 0, pb.CodeDeadlineInfeasible},
+		"no hint after large documents":   {0, 0, ""},
+		"no hint behind a short backlog":  {0, 0.1, ""},
 		"parts that fit only at once":     {192, 0.5, pb.CodeOverloaded},
 		"fewer parts behind that backlog": {64, 0.5, ""},
 	} {
@@ -76,6 +77,6 @@ func TestGrantCountsSharedSlotsInFullForParts(t *testing.T) {
 
 func TestPartsThatNeedMoreSlotsCountAsDemandForReplicas(t *testing.T) {
 	gate := newSplitGate(0)
-	expectVerdict(t, gate, 0, Request{Type: "book", Remaining: time.Second}, pb.CodeDeadlineInfeasible)
+	expectVerdict(t, gate, 0, Request{Type: "book", PartCount: 400, Remaining: time.Second}, pb.CodeDeadlineInfeasible)
 	require.Equal(t, []float32{400}, gate.NextDemand(DemandInterval).Classes[0].RefusedVisits)
 }

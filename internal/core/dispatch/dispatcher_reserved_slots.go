@@ -49,7 +49,7 @@ func countUnblockedSlots(needed float64) float64 { return max(math.Ceil(needed+m
 
 // countSpareUnblockedSlots returns how many further slots blocking may take from the stages that it blocks, or a negative
 // number if it must return some. Those stages pass slots between them, so they need one reserve together.
-// That is one slot while the reserved requests of blocking need all that it has.
+// That is one slot while the reserved requests of blocking need all that it has, and none if the others then have no reserved traffic.
 func countSpareUnblockedSlots(demands []*stageDemand, blocking *stageDemand) float64 {
 	var slots, needed float64
 	for _, demand := range demands {
@@ -59,6 +59,9 @@ func countSpareUnblockedSlots(demands []*stageDemand, blocking *stageDemand) flo
 		}
 	}
 	if blocking.lacksReservedSlots(-1) {
+		if needed == 0 {
+			return slots
+		}
 		needed = 0
 	}
 	return slots - countUnblockedSlots(needed)

@@ -52,13 +52,12 @@ func (l *Leader) computeEqualStartInterval(stream int) time.Duration {
 }
 
 // exchangeStartUsages takes the other cells' usages from a Demand, and returns this cell's for the Grant.
-// A cell that the gateway does not hear is taken to use its equal share.
+// It ignores usages that omit a cell, since that cell may borrow the same rate through another gateway.
 func (l *Leader) exchangeStartUsages(now time.Duration, others []*wire.StartUsage) (usages []*wire.StartUsage) {
 	streams := l.table.Chain.Streams
 	for _, other := range others {
-		if int(other.Stream) < len(streams) && streams[other.Stream].MaxRate > 0 {
-			unheardCount := max(l.countClusterCells()-1-int(other.CellCount), 0)
-			remainingShare := 1 - float64(other.Rate)/streams[other.Stream].MaxRate - float64(unheardCount)/float64(l.countClusterCells())
+		if int(other.Stream) < len(streams) && streams[other.Stream].MaxRate > 0 && int(other.CellCount) >= l.countClusterCells()-1 {
+			remainingShare := 1 - float64(other.Rate)/streams[other.Stream].MaxRate
 			b := l.backlogs.getStream(int(other.Stream))
 			b.borrowedShare, b.borrowedUntil = remainingShare/(1+float64(other.BacklogCount)), now+borrowedRateLifetime
 		}

@@ -9,6 +9,20 @@ import (
 	"example.com/vireo/internal/protocol/wire"
 )
 
+// The unheard cell may borrow the idle cell's share through another gateway.
+func TestBacklogBorrowsNoRateThroughAGatewayThatMissesACell(t *testing.T) {
+	l := startLeader()
+	l.config.Partition.OtherCellCount = 1
+	l.table.Chain.Streams[0].MaxRate = 30
+	l.AddWaiting(l.now, 0, 1000, 1000)
+	l.exchangeStartUsages(l.now, []*wire.StartUsage{{CellCount: 1}})
+	require.InDelta(t, 10, 1/l.computeStartInterval(l.now, 0).Seconds(), 0.1)
+
+	l.exchangeStartUsages(l.now, []*wire.StartUsage{{CellCount: 2, BacklogCount: 1}})
+	l.exchangeStartUsages(l.now, []*wire.StartUsage{{CellCount: 1}})
+	require.InDelta(t, 15, 1/l.computeStartInterval(l.now, 0).Seconds(), 0.1, "another gateway hears all cells")
+}
+
 func TestBacklogUsesTheMaxRateThatOtherCellsLeave(t *testing.T) {
 	for name, test := range map[string]struct {
 		other        *wire.StartUsage

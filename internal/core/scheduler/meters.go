@@ -131,6 +131,8 @@ type stageMeters struct {
 	// reservedWork is that of the recent requests before quota.TierSurplus, with the later stages of the span, and reservedOwnWork
 	// leaves those out. Both decay with trafficTimeConstant.
 	reservedWork, reservedOwnWork float64
+	// reservationIdleAt is reservationIdleTime after the last such request.
+	reservationIdleAt time.Duration
 	// continuedShare is the recent mean of Request.HasPassedStage.
 	continuedShare float64
 	// sizeSum covers the documents of totals.Requests.
@@ -192,6 +194,7 @@ func (s *Stage) measureArrival(now time.Duration, request *Request) {
 	s.streamWork.add(request.Stream, leastWork)
 	if request.Tier != quota.TierSurplus {
 		s.reservedWork += float64(leastWork)
+		s.reservationIdleAt = now + reservationIdleTime
 	}
 }
 

@@ -9,12 +9,18 @@ import (
 
 // This file describes a stage's reserved traffic, and its long batches, to the stages that share its slots.
 
+// After reservationIdleTime without a reserved request, their recent rate counts as exactly 0.
+const reservationIdleTime = 3 * trafficTimeConstant
+
 // EstimateReservedNeed returns the slots that the requests within reservations need: their recent rate, and their queue by its deadlines.
 func (s *Stage) EstimateReservedNeed() float64 {
 	if s.isHeld {
 		return 0
 	}
-	needed := s.reservedWork / float64(trafficTimeConstant)
+	var needed float64
+	if s.sampledAt < s.reservationIdleAt {
+		needed = s.reservedWork / float64(trafficTimeConstant)
+	}
 	for _, class := range s.queuedClasses {
 		for _, load := range class.Tiers[:quota.TierSurplus] {
 			needed += float64(load.Work) / float64(max(class.MaxDeadline/fullLoadItemTimeDivisor, sharedNeedHorizon))

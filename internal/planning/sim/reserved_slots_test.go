@@ -75,3 +75,14 @@ func TestLongBatchesOfAReservedStreamKeepTheirSlots(t *testing.T) {
 		require.GreaterOrEqual(t, stream.OnTimeShare(), report.RequiredOnTime, "%+v", stream)
 	}
 }
+
+// The stream y needs 1.4 of the two slots. The stream x has a reservation, and sends nothing after its first second.
+func TestUnusedReservationKeepsNoSlotFromReservedRequests(t *testing.T) {
+	t.Parallel()
+	idle, long := newPatternStream("x", 300*time.Millisecond, newPulse(1, 0, 1)), newPatternStream("y", 10*time.Second, newPulse(1, 12, 1e6))
+	idle.Rate, long.Rate = 5, 2.8
+	config := newTwoStageConfig(t, 2, [2]workload.Cost{{ItemMs: 10}, {ItemMs: 500}}, idle, long)
+	config.Workload.Stages[1].MaxBatch, config.Workload.DurationSeconds, config.Layout.SlotCount = 1, 100, 2
+	result := runAndCheck(t, config).Streams[1]
+	require.GreaterOrEqual(t, result.OnTimeShare(), report.RequiredOnTime, "%+v", result.Counts)
+}
