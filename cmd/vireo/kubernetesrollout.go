@@ -61,6 +61,7 @@ func newKubernetesApplyCommand() *cobra.Command {
 	configPath := command.Flags().String("config", "", "cluster `file` in YAML")
 	var revision kubernetes.Revision
 	command.Flags().StringVar(&revision.Release, "release", "", "`name` of the Helm release")
+	deploymentNames := command.Flags().StringArray("deployment", nil, "`name` of a worker Deployment of the revision; can be repeated")
 	requireFlags(command, "config", "release")
 	command.RunE = func(command *cobra.Command, _ []string) (err error) {
 		if _, revision.Chain, err = loadChain(*configPath); err != nil {
@@ -84,7 +85,7 @@ func newKubernetesApplyCommand() *cobra.Command {
 		})
 		if err == nil && needsRollout {
 			fmt.Fprintln(change.output, "Waiting for the worker pods of the previous revision to end.")
-			err = api.WaitForWorkerRollouts(command.Context(), revision.Release)
+			err = api.WaitForWorkerRollouts(command.Context(), revision.Release, *deploymentNames)
 		}
 		if err != nil {
 			return err

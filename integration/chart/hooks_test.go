@@ -36,6 +36,17 @@ workers:
 	}
 }
 
+func TestApplyJobKnowsEveryWorkerDeployment(t *testing.T) {
+	objects := renderObjects(t, "workers: {canary: {stage: redact, container: {image: team}, version: v3}}")
+	require.Contains(t, objects, "Deployment/vireo-worker-canary")
+	for key := range objects {
+		if name, isWorker := strings.CutPrefix(key, "Deployment/vireo-worker-"); isWorker {
+			require.Contains(t, objects["Job/vireo-apply"], "--deployment=vireo-worker-"+name+"\n")
+			require.Contains(t, objects["Job/vireo-rollback-apply"], "--deployment=vireo-worker-"+name+"\n")
+		}
+	}
+}
+
 func TestInitJobKnowsWhichLogPodsAreOutdated(t *testing.T) {
 	getHash := func(values string) string {
 		objects := renderObjects(t, values)

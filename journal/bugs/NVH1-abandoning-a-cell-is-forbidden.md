@@ -4,6 +4,6 @@
 
 **Cause.** `findStoppedLogPods` listed all log pods, but the job's Role names only the revision's cells. The fix of NOT5 introduced it.
 
-**Open.**
+**Fix.** It skips the pods of other cells than the revision's.
 
 **Test.** `TestInitJobDeletesNothingOfAnAbandonedCell`.

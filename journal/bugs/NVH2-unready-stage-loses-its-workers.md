@@ -4,6 +4,10 @@
 
 **Cause.** `checkSettings` required ready workers, even with unfinished requests.
 
-**Open.**
+**Fix.** Unfinished requests suffice for the refusal.
+
+**Cost.** A rollback past a stage whose workers never ran is refused while requests need that stage.
+
+**Open** for a cluster that does not answer (`TestStoppedClusterKeepsTheWorkersOfAStageInUse`). The record has no request counts, and refusing every removal would block the rollback of an upgrade that added a stage and stopped a cell.
 
 **Test.** `TestStageWithUnreadyWorkersAndUnfinishedRequestsKeepsItsWorkers`.

@@ -4,6 +4,10 @@
 
 **Cause.** The released Secret has no `stages.pb`, so `checkRecordedStages` compared with nothing.
 
-**Open.**
+**Fix.** Without that record, the job refuses the workers of a stage that had `ignores_payload` in `first-chain.pb` and lacks it now.
+
+**Cost.** A cluster that removed the key earlier must start once without that stage's workers. Asking for the key's return would be unsafe for them.
+
+**Open** for a key that was set after the first install (`TestStoppedClusterOfAnEarlierReleaseKeepsIgnoresPayloadOfALaterUpgrade`), and for `batch_by`. Only the stopped log has those settings. Workers cannot wait for the job `apply`, since under `--wait` it waits for them.
 
 **Test.** `TestStoppedClusterOfAnEarlierReleaseKeepsIgnoresPayload`.

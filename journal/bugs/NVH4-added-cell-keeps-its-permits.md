@@ -4,6 +4,8 @@
 
 **Cause.** An upgrade leaves the StatefulSet of a failed revision running. `prepareCells` issued new permits, which only a starting pod deletes. The fix of NOT1 introduced it.
 
-**Open.**
+**Fix.** A member whose pod exists, and is not terminating, gets no new permit. One that has not started still has its first.
+
+**Cost.** If the pods of an abandoned cell have lost their volumes, delete their StatefulSet before the next raise.
 
 **Test.** `TestRunningMemberOfAnAbandonedCellGetsNoSecondPermit`.

@@ -4,6 +4,8 @@
 
 **Cause.** An upgrade leaves the Deployment of a failed revision running, and `WaitForWorkerRollouts` took it for a finished rollout.
 
-**Open.**
+**Fix.** The job `apply` gets the names of the revision's Deployments. Where it must wait for earlier workers, it fails for any other, and keeps the settings.
 
-**Test.** `TestWorkerRolloutWaitsForTheDeploymentOfAFailedRevision`.
+**Cost.** The operator deletes that Deployment and upgrades again. The job would otherwise need the right to delete every Deployment of the namespace.
+
+**Test.** `TestWorkerRolloutFailsForTheDeploymentOfAFailedRevision`, `TestApplyJobKnowsEveryWorkerDeployment`.

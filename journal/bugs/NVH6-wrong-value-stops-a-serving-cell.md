@@ -4,6 +4,8 @@
 
 **Cause.** `findStoppedLogPods` spared only a running container beside a ready member. The fix of NOT5 introduced it.
 
-**Open.**
+**Fix.** It also spares a pod that is not running, has never restarted, and has the template of a ready member of its cell.
+
+**Cost.** If only the new template lets such a pod start, delete it by hand.
 
 **Test.** `TestStartingMemberOfAServingCellKeepsItsTemplate`.

@@ -6,6 +6,7 @@ import (
 	"crypto/x509"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 
 	"google.golang.org/protobuf/proto"
@@ -76,6 +77,10 @@ func (api *API) prepareCells(ctx context.Context, release string, cells []config
 	if err != nil {
 		return err
 	}
+	pods, err := api.listPods(ctx, release, pki.RoleLog)
+	if err != nil {
+		return err
+	}
 	files := map[string][]byte{}
 	for cell := len(topology.Cells); cell < len(cells); cell++ {
 		// Some volumes of an abandoned addition may remain, and all members must have the same first entry.
@@ -83,6 +88,10 @@ func (api *API) prepareCells(ctx context.Context, release string, cells []config
 			files[name] = encodedChain
 		}
 		for _, member := range cells[cell].Members {
+			// A pod of an abandoned addition has had its permit, and would keep a second one until its next start.
+			if slices.ContainsFunc(pods, func(p pod) bool { return p.Metadata.Name == member.Name && !p.isTerminating() }) {
+				continue
+			}
 			permit := object{Metadata: metadata{Name: formatPermitName(member.Name), Labels: map[string]string{instanceLabel: release}}}
 			if err := api.createObject(ctx, "configmaps", permit); err != nil && !errors.Is(err, errExists) {
 				return err

@@ -194,6 +194,7 @@ func TestAddedCellIsBootstrappedOnceFromTheCurrentChain(t *testing.T) {
 		require.NoError(t, f.CheckCluster(t.Context(), "docs", cells, nil))
 		require.NoError(t, f.prepareCells(t.Context(), "docs", cells, f.options.Chain))
 	}
+	f.server.objects["pods"] = object{}                       // an empty list
 	f.server.objects["configmaps/new-2-bootstrap"] = object{} // from an interrupted call
 	prepareCells()
 	for name, content := range f.server.objects["secrets/docs-log"].Data {

@@ -46,7 +46,11 @@ func (api *API) PrepareRollout(ctx context.Context, revision Revision, connect C
 		known = current
 	case errors.Is(err, errNoAnswer):
 		fmt.Fprintf(output, "Comparing the stages with those of the previous values: %v\n", err)
-		err = revision.checkRecordedStages(known)
+		if _, hasRecord := secret.Data[stagesFileName]; hasRecord {
+			err = revision.checkRecordedStages(known)
+		} else {
+			err = revision.checkFirstStages(secret.Data[firstChainFileName])
+		}
 	}
 	if err != nil {
 		return err

@@ -10,7 +10,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"example.com/vireo/internal/ops/config"
-	"example.com/vireo/internal/sys/testxfail"
 )
 
 func (r *mockRelease) newRevisionWithAddedCell() Revision {
@@ -28,7 +27,7 @@ func TestInitJobDeletesNothingOfAnAbandonedCell(t *testing.T) {
 		}
 		r.workloads["statefulsets/docs-log-1"], r.workloads["pods/docs-log-1-0"] = nil, nil
 		require.NoError(t, r.prepareRevision(t, Revision{IsRollback: true}))
-		testxfail.ExpectFailure(t, "NVH1", func(t assert.TestingT) { assert.Empty(t, r.changes) })
+		assert.Empty(t, r.changes)
 	})
 }
 
@@ -42,9 +41,7 @@ func TestRunningMemberOfAnAbandonedCellGetsNoSecondPermit(t *testing.T) {
 	require.NoError(t, r.prepareRevision(t, Revision{}))
 	require.NoError(t, r.prepareRevision(t, r.newRevisionWithAddedCell()))
 	_, hasPermit := r.server.objects["configmaps/new-1-bootstrap"]
-	testxfail.ExpectFailure(t, "NVH4", func(t assert.TestingT) {
-		assert.False(t, hasPermit && !slices.Contains(r.changes, "DELETE /pods/new-1"), "the running pod new-1 has a permit")
-	})
+	assert.False(t, hasPermit && !slices.Contains(r.changes, "DELETE /pods/new-1"), "the running pod new-1 has a permit")
 }
 
 // The rolling update stops docs-log-0-2 next, so two of three members would have the untested template.
@@ -54,6 +51,21 @@ func TestStartingMemberOfAServingCellKeepsItsTemplate(t *testing.T) {
 		r.setLogPods(`"state": {"waiting": {"reason": "PodInitializing"}}`, readyState, readyState)
 		r.workloads["statefulsets/docs-log-0"], r.workloads["pods/docs-log-0-0"] = nil, nil
 		require.NoError(t, r.prepareRevision(t, Revision{LogTemplateHash: "new"}))
-		testxfail.ExpectFailure(t, "NVH6", func(t assert.TestingT) { assert.Empty(t, r.changes) })
+		assert.Empty(t, r.changes)
 	})
+}
+
+func TestUnscheduledMemberIsReplacedOnlyIfNoReadyMemberHasItsTemplate(t *testing.T) {
+	for templateHash, expectedChangeCount := range map[string]int{"old": 0, "unschedulable": 2} {
+		synctest.Test(t, func(t *testing.T) {
+			r := createRelease(t, "{name: index, effect: none}")
+			r.setLogPods(readyState, readyState)
+			pending := `{"metadata": {"name": "docs-log-0-2", "labels": {"` + templateHashLabel + `": "` + templateHash + `"}}},`
+			pods := strings.Replace(r.workloads["pods"](), "[", "["+pending, 1)
+			r.workloads["pods"] = func() string { return pods }
+			r.workloads["statefulsets/docs-log-0"], r.workloads["pods/docs-log-0-2"] = nil, nil
+			require.NoError(t, r.prepareRevision(t, Revision{LogTemplateHash: "new"}))
+			assert.Len(t, r.changes, expectedChangeCount, templateHash)
+		})
+	}
 }

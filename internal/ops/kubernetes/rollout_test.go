@@ -27,7 +27,7 @@ import (
 const (
 	mailStream = "{name: mail, deadline: 1s}"
 	// The states of a log container.
-	readyState, runningState, crashedState = `"ready": true, "state": {"running": {}}`, `"state": {"running": {}}`, `"state": {"waiting": {}}`
+	readyState, runningState, crashedState = `"ready": true, "state": {"running": {}}`, `"state": {"running": {}}`, `"restartCount": 3, "state": {"waiting": {}}`
 )
 
 // mockRelease is the API server and the only active cell of the release "docs". It uses no sockets, so that it runs in synctest.
@@ -296,7 +296,7 @@ func TestWorkerRolloutEndsWithTheLastEarlierPod(t *testing.T) {
 				}
 				return `{"items": [{}]}`
 			}
-			require.NoError(t, r.WaitForWorkerRollouts(t.Context(), "docs"))
+			require.NoError(t, r.WaitForWorkerRollouts(t.Context(), "docs", []string{""}))
 			require.Equal(t, time.Minute, time.Since(start))
 		})
 	}

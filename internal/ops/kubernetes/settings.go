@@ -96,10 +96,10 @@ func (r Revision) checkSettings(ctx context.Context, admin pb.AdminClient, curre
 		}
 		cellCount = cellStatus.CellCount
 		for _, stage := range cellStatus.Stages {
-			isNeeded := stage.Workers > 0 && (!stage.Inactive || stage.UnfinishedRequests > 0)
+			isNeeded := stage.UnfinishedRequests > 0 || stage.Workers > 0 && !stage.Inactive // Workers omits the unready ones
 			if isNeeded && findStage(r.Chain, stage.Name) == nil && !r.hasWorkers(stage.Name) {
 				return fmt.Errorf("the values remove stage %q and its workers, which requests still need; "+
-					`first run "vireo config apply --wait" with a cluster file that lacks it`, stage.Name)
+					`first run "vireo config apply --wait" with a cluster file that lacks it, while it has workers`, stage.Name)
 			}
 		}
 	}
@@ -127,6 +127,22 @@ func (r Revision) checkRecordedStages(recorded *pb.Chain) error {
 			continue
 		}
 		return fmt.Errorf("the values change %s of stage %q, which needs a running cluster; first start it with that stage and its workers unchanged", key, stage.Name)
+	}
+	return nil
+}
+
+// checkFirstStages takes the place of checkRecordedStages for a Secret without stagesFileName. The cluster's first chain
+// may be outdated, so it refuses only the workers, which must not run before the job "apply" has removed ignores_payload.
+func (r Revision) checkFirstStages(encodedChain []byte) error {
+	first := new(pb.Chain)
+	if err := proto.Unmarshal(encodedChain, first); err != nil {
+		return fmt.Errorf("%s in the log nodes' Secret: %w", firstChainFileName, err)
+	}
+	for _, stage := range first.Stages {
+		if next := findStage(r.Chain, stage.Name); next != nil && stage.IgnoresPayload && !next.IgnoresPayload && r.hasWorkers(stage.Name) {
+			return fmt.Errorf("the values change ignores_payload of stage %q since the first install, and the cluster may still have it; "+
+				"first start it without that stage's entries in workers, and add them in an upgrade", stage.Name)
+		}
 	}
 	return nil
 }

@@ -100,10 +100,15 @@ func (api *API) deleteStoppedLogPods(ctx context.Context, revision Revision, out
 	return err
 }
 
-// findStoppedLogPods returns the outdated pods that are never ready during stoppedPodTimeout. It omits one that
-// keeps running beside a ready member of its cell, since that one is catching up.
+// findStoppedLogPods returns the outdated pods of revision.Cells that are never ready during stoppedPodTimeout. Beside a ready
+// member of its cell, it omits one that keeps running, and one that has not started yet from the template of such a member.
 func (api *API) findStoppedLogPods(ctx context.Context, revision Revision) (stopped []pod, err error) {
-	hasBeenReady, firstRestartCounts := map[string]bool{}, map[string]int{} // by the name of a pod or of its StatefulSet
+	hasBeenReady, firstRestartCounts := map[string]bool{}, map[string]int{} // by the name of a pod
+	readyTemplateHashes := map[string][]string{}                            // by the name of a StatefulSet
+	var statefulSetNames []string
+	for cell := range revision.Cells {
+		statefulSetNames = append(statefulSetNames, fmt.Sprintf("%s-log-%d", revision.Release, cell))
+	}
 	startedAt := time.Now()
 	err = pollUntil(ctx, func() (bool, error) {
 		pods, err := api.listPods(ctx, revision.Release, pki.RoleLog)
@@ -112,11 +117,13 @@ func (api *API) findStoppedLogPods(ctx context.Context, revision Revision) (stop
 				firstRestartCounts[p.Metadata.Name] = p.getLogStatus().RestartCount
 			}
 			if p.isLogReady() {
-				hasBeenReady[p.Metadata.Name], hasBeenReady[p.getStatefulSetName()] = true, true
+				hasBeenReady[p.Metadata.Name] = true
+				readyTemplateHashes[p.getStatefulSetName()] = append(readyTemplateHashes[p.getStatefulSetName()], p.Metadata.Labels[templateHashLabel])
 			}
 		}
 		stopped = slices.DeleteFunc(pods, func(p pod) bool {
-			return hasBeenReady[p.Metadata.Name] || p.isTerminating() || p.Metadata.Labels[templateHashLabel] == revision.LogTemplateHash
+			return hasBeenReady[p.Metadata.Name] || p.isTerminating() || p.Metadata.Labels[templateHashLabel] == revision.LogTemplateHash ||
+				!slices.Contains(statefulSetNames, p.getStatefulSetName())
 		})
 		return len(stopped) == 0 || time.Since(startedAt) >= stoppedPodTimeout, err
 	})
@@ -124,8 +131,11 @@ func (api *API) findStoppedLogPods(ctx context.Context, revision Revision) (stop
 		return nil, err
 	}
 	return slices.DeleteFunc(stopped, func(p pod) bool {
-		container := p.getLogStatus()
-		return hasBeenReady[p.getStatefulSetName()] && container.State.Running != nil && container.RestartCount == firstRestartCounts[p.Metadata.Name]
+		container, readyHashes := p.getLogStatus(), readyTemplateHashes[p.getStatefulSetName()]
+		if container.State.Running == nil {
+			return container.RestartCount == 0 && slices.Contains(readyHashes, p.Metadata.Labels[templateHashLabel])
+		}
+		return len(readyHashes) > 0 && container.RestartCount == firstRestartCounts[p.Metadata.Name]
 	}), nil
 }
 
@@ -158,19 +168,27 @@ func (api *API) suspendJobs(ctx context.Context, release string) error {
 	return nil
 }
 
-// WaitForWorkerRollouts returns once no worker pod of an earlier revision is left.
-func (api *API) WaitForWorkerRollouts(ctx context.Context, release string) error {
+// WaitForWorkerRollouts returns once no worker pod of an earlier revision is left. It fails for a worker Deployment
+// that is not in deploymentNames, because an upgrade does not delete the objects of a failed revision.
+func (api *API) WaitForWorkerRollouts(ctx context.Context, release string, deploymentNames []string) error {
 	return pollUntil(ctx, func() (bool, error) {
 		var deployments struct {
 			Items []struct {
-				Metadata struct{ Generation int64 }
-				Status   struct{ ObservedGeneration, Replicas, UpdatedReplicas int64 }
+				Metadata struct {
+					Name       string
+					Generation int64
+				}
+				Status struct{ ObservedGeneration, Replicas, UpdatedReplicas int64 }
 			}
 		}
 		if err := api.readObject(ctx, "deployments"+formatSelector(release, pki.RoleWorker), &deployments); err != nil {
 			return false, err
 		}
 		for _, deployment := range deployments.Items {
+			if name := deployment.Metadata.Name; !slices.Contains(deploymentNames, name) {
+				return false, fmt.Errorf("the Deployment %s is not in the values, and the new stage settings may not suit its workers; "+
+					`run "kubectl delete deployment %[1]s", and upgrade again`, name)
+			}
 			if status := deployment.Status; status.ObservedGeneration < deployment.Metadata.Generation || status.UpdatedReplicas < status.Replicas {
 				return false, nil
 			}

@@ -111,6 +111,9 @@ volumes:
 {{- $name := (index . 0).Release.Name }}
 serviceAccountName: {{ $name }}-apply
 {{- $arguments := printf "kubernetes, apply, --config=/etc/vireo/config/vireo.yaml, --release=%s, --rollback=%t" $name (ne (index . 1) "apply") }}
+{{- range $key, $_ := (index . 0).Values.workers }}
+{{- $arguments = printf "%s, --deployment=%s-worker-%s" $arguments $name $key }}
+{{- end }}
 {{- include "vireo.adminPod" (append . $arguments) }}
 {{- end }}
 
