@@ -7,11 +7,11 @@
 **Fix.**
 - Such an item is postponed at every kind of stage, and its worker prefetches its objects, as after a pause. That replaces the declined batch of [CC4](CC4-slow-download-in-doubt.md).
 - Downloads end at 7/8 of the timeout, and the handler runs for the complete items. A slow item would otherwise discard the prefetched content of its neighbours.
-- For 5 min after a timeout, a worker runs downloads of that size one at a time, and raises that limit to half of the rate that the completed ones show. An item waits an eighth of the timeout for its turn, and is then postponed.
+- For 5 min after a timeout, a worker runs downloads of that size one at a time, and raises that limit with each success (since [NVX1](NVX1-download-limit-never-rises.md)). An item waits an eighth of the timeout for its turn, and is then postponed.
 
 All 32 now succeed in 55 s, on a link that needs 31 s for them.
 
-**Tests.** `TestDownloadThatExceedsTheTimeoutUsesNoAttemptAndEnds`, which replaces CC4's test of the declined batch, `TestWorkerDownloadsOneDocumentAtATimeAfterATimeout` and `TestDownloadsAreLimitedAfterATimeoutUntilOneIsFast`.
+**Tests.** `TestDownloadThatExceedsTheTimeoutUsesNoAttemptAndEnds`, which replaces CC4's test of the declined batch, `TestWorkerDownloadsOneDocumentAtATimeAfterATimeout` and `TestDownloadsAreLimitedAfterATimeoutAndRiseWithEachSuccess`.
 
 **Cost.** One more learned value per worker. A postponement can run the previous stage again, as in an outage. A store that stays slow keeps a request waiting, where it failed before.
 Workers that share one link do not share a limit: four needed 172 s for documents that take it 62 s. A document that never fits the timeout is downloaded by each worker that gets it, until it returns to one of them.

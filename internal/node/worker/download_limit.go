@@ -10,7 +10,8 @@ import (
 )
 
 // The downloads of all slots share a link. If they all start, they can all time out, and a prefetch helps only
-// if its request returns to this worker. So for readCheckPeriod after a timeout, only those start that can finish.
+// if its request returns to this worker. So for readCheckPeriod after a timeout, their number restarts at one and rises with each success.
+// A measured rate cannot replace that probing: a store's rate per connection looks like a saturated link.
 
 // RunDownloads calls read, which reads all objects of one item, within the worker's limit. timeout is that of the item's stage.
 // If they arrive too slowly for ctx, it prefetches them for a later batch. It fails at once while one of them awaits a probe or a prefetch.
@@ -59,22 +60,21 @@ func (l *downloadLimiter) startDownload(ctx context.Context, timeout time.Durati
 	defer cancel()
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	for time.Since(l.timedOutAt) < readCheckPeriod && float64(l.sumCompetingBytesLocked(sizeBytes)) > l.limitBytesPerSecond*timeout.Seconds() {
+	for time.Since(l.timedOutAt) < readCheckPeriod && float64(l.sumCompetingBytesLocked(sizeBytes))/timeout.Seconds() > l.limitBytesPerSecond {
 		if ctx.Err() != nil {
 			return nil
 		}
 		l.waitForFinishLocked(ctx)
 	}
 	l.activeSizes = append(l.activeSizes, sizeBytes)
-	startedAt, startBytes := time.Now(), l.sumCompetingBytesLocked(sizeBytes)
+	startBytes := l.sumCompetingBytesLocked(sizeBytes)
 	return func(hasSucceeded, isTooSlow bool) {
 		l.mutex.Lock()
 		defer l.mutex.Unlock()
 		if isTooSlow { // downloads of this size now run one at a time
 			l.timedOutAt, l.limitBytesPerSecond = time.Now(), float64(sizeBytes)/2/timeout.Seconds()
-		} else if hasSucceeded { // the limit is half of the rate that the link has shown since then
-			receivedBytes := min(startBytes, l.sumCompetingBytesLocked(sizeBytes))
-			l.limitBytesPerSecond = max(l.limitBytesPerSecond, float64(receivedBytes)/2/time.Since(startedAt).Seconds())
+		} else if hasSucceeded { // startBytes includes this download, so one more may run than at its start
+			l.limitBytesPerSecond = max(l.limitBytesPerSecond, float64(startBytes)/timeout.Seconds())
 		}
 		index := slices.Index(l.activeSizes, sizeBytes)
 		l.activeSizes = slices.Delete(l.activeSizes, index, index+1)
