@@ -83,10 +83,12 @@ func (api *API) prepareCells(ctx context.Context, release string, cells []config
 	}
 	files := map[string][]byte{}
 	for cell := len(topology.Cells); cell < len(cells); cell++ {
-		// Some volumes of an abandoned addition may remain, and all members must have the same first entry.
-		if name := formatChainFileName(cell); secret.Data[name] == nil {
-			files[name] = encodedChain
+		// Some volumes of an abandoned addition may remain. With new permits the others would begin a second
+		// history, of which Raft could take a remaining log for a prefix.
+		if secret.Data[formatChainFileName(cell)] != nil {
+			continue
 		}
+		files[formatChainFileName(cell)] = encodedChain
 		for _, member := range cells[cell].Members {
 			// A pod of an abandoned addition has had its permit, and would keep a second one until its next start.
 			if slices.ContainsFunc(pods, func(p pod) bool { return p.Metadata.Name == member.Name && !p.isTerminating() }) {

@@ -9,6 +9,8 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"example.com/vireo/internal/sys/testxfail"
+
 	"example.com/vireo/internal/ops/config"
 )
 
@@ -36,6 +38,7 @@ func TestRunningMemberOfAnAbandonedCellGetsNoSecondPermit(t *testing.T) {
 	r := createRelease(t, "{name: index, effect: none}")
 	require.NoError(t, r.prepareRevision(t, r.newRevisionWithAddedCell()))
 	delete(r.server.objects, "configmaps/new-1-bootstrap")
+	delete(r.server.objects["secrets/docs-log"].Data, formatChainFileName(1))
 	pods := strings.ReplaceAll(r.workloads["pods"](), "docs-log-0-0", "new-1")
 	r.workloads["pods"], r.workloads["pods/new-1"] = func() string { return pods }, nil
 	require.NoError(t, r.prepareRevision(t, Revision{}))
@@ -68,4 +71,16 @@ func TestUnscheduledMemberIsReplacedOnlyIfNoReadyMemberHasItsTemplate(t *testing
 			assert.Len(t, r.changes, expectedChangeCount, templateHash)
 		})
 	}
+}
+
+func TestAbandonedCellWithoutClaimsCanBeAddedAgain(t *testing.T) {
+	r := createRelease(t, "{name: index, effect: none}")
+	require.NoError(t, r.prepareRevision(t, r.newRevisionWithAddedCell()))
+	for _, name := range []string{"new-1", "new-2", "new-3"} {
+		delete(r.server.objects, "configmaps/"+formatPermitName(name))
+	}
+	require.NoError(t, r.prepareRevision(t, Revision{IsRollback: true}))
+	r.workloads["persistentvolumeclaims"] = func() string { return `{"items": []}` }
+	require.NoError(t, r.prepareRevision(t, r.newRevisionWithAddedCell()))
+	testxfail.ExpectFailure(t, "NOT1", func(t assert.TestingT) { assert.Contains(t, r.server.objects, "configmaps/"+formatPermitName("new-1")) })
 }

@@ -220,8 +220,16 @@ func TestOnlyAnUnregisteredCellCanBeAbandoned(t *testing.T) {
 
 		r.chain.Streams[0].Paused = true
 		require.NoError(t, r.prepareRevision(t, raise))
+		require.NotContains(t, r.server.objects, "configmaps/new-1-bootstrap", "the other members may have their volumes")
+		require.Equal(t, firstEntry, r.server.objects["secrets/docs-log"].Data[formatChainFileName(1)])
+
+		require.NoError(t, r.prepareRevision(t, Revision{}))
+		delete(r.server.objects["secrets/docs-log"].Data, formatChainFileName(1))
+		require.NoError(t, r.prepareRevision(t, raise))
 		require.Contains(t, r.server.objects, "configmaps/new-1-bootstrap")
-		require.Equal(t, firstEntry, r.server.objects["secrets/docs-log"].Data[formatChainFileName(1)], "the other members may have their volumes")
+		var chain pb.Chain
+		require.NoError(t, proto.Unmarshal(r.server.objects["secrets/docs-log"].Data[formatChainFileName(1)], &chain))
+		require.True(t, chain.Streams[0].Paused, "the cell starts from the present chain")
 	})
 }
 
