@@ -23,7 +23,7 @@ type bulkWindow struct {
 	// running ends the calls that wait for the window or have had a failed attempt.
 	running context.Context
 	stop    context.CancelCauseFunc
-	// progressAt is the time of the last answer other than StatusUnknown, or else that of the window's creation.
+	// progressAt is the time of the last answer other than StatusUnknown or the last progress of a long transfer, or else that of the window's creation.
 	progressAt atomic.Pointer[time.Time]
 }
 
@@ -70,7 +70,7 @@ func (w *bulkWindow) submitCall(ctx context.Context, call *call) {
 func (w *bulkWindow) waitForUpload(ctx context.Context, call *call) (release func(), isReady bool) {
 	sizeBytes, queuedAt := min(call.upload.sizeBytes, maxChargedBytes), time.Now()
 	err := w.resentBytes.Acquire(ctx, sizeBytes)
-	// The wait counts toward the ResendTimeout only from the last answer to another call.
+	// The wait counts toward the ResendTimeout only from the last progress of another call.
 	call.firstFailureAt = call.firstFailureAt.Add(max(0, w.progressAt.Load().Sub(queuedAt)))
 	if err != nil {
 		return nil, false

@@ -146,8 +146,12 @@ func (s *session) runTransfer(ctx context.Context, call *call, transfer func(ctx
 	}()
 	startedAt := time.Now()
 	var progressDuration atomic.Int64
+	extendsWindow := call != nil && call.window != nil && call.interruptionCount < maxInterruptionCount
 	err = transfer(ctx, conn.ClientConn, func() {
 		progressDuration.Store(int64(time.Since(startedAt)))
+		if extendsWindow && time.Since(startedAt) >= minProgressDuration {
+			call.window.progressAt.Store(new(time.Now()))
+		}
 		extensionCount.Store(0)
 		timer.Reset(timeout)
 	})

@@ -109,6 +109,9 @@ func (s *session) uploadPayload(call *call) {
 		}
 		return err
 	})
+	if call.window != nil && err == nil && reply.Status != pb.Status_STATUS_UNKNOWN {
+		call.window.progressAt.Store(new(time.Now())) // before the next upload leaves the window's queue
+	}
 	if errors.Is(err, errUnavailableReply) {
 		// Behind a load balancer, the next connection can lead to a gateway that is serving.
 		if err = nil; reply.Status == pb.Status_STATUS_REFUSED && !call.isRedirected && time.Since(startedAt) < maxRedirectDelay && !s.transfers.isCurrentConn(usedConn) {

@@ -128,3 +128,26 @@ func TestRepeatedUploadsOfABulkShareOneResendTimeout(t *testing.T) {
 	require.False(t, slices.ContainsFunc(answers, func(answer Answer) bool { return answer.Status != StatusUnknown }))
 	require.Less(t, attemptCount.Load(), int64(2*requestCount))
 }
+
+func TestQueuedUploadsAreNotChargedForTheProgressOfOthers(t *testing.T) {
+	const requestCount, resendTimeout = 4, 3 * time.Second
+	var attemptCount atomic.Int64
+	g := startGateway(t, newOutcomeReply)
+	g.upload = func(stream pb.Objects_UploadServer) error {
+		switch attempt := attemptCount.Add(1); {
+		case attempt > 2*requestCount:
+			return stream.SendAndClose(newAcceptedReply())
+		case attempt > requestCount && attempt < 2*requestCount: // these fill the window, and the last call fails after its wait
+			for end := time.Now().Add(resendTimeout + time.Second); time.Now().Before(end); time.Sleep(resendTimeout / 30) {
+				_ = stream.SendMsg(&pb.Reply{})
+			}
+		}
+		return io.ErrUnexpectedEOF
+	}
+	requests := slices.Repeat([]Request{{Stream: "s", Payload: make([]byte, maxSlowQueuedBytes)}}, requestCount)
+	answers, err := dialGateways(t, resendTimeout, g).SubmitMany(t.Context(), requests)
+	require.NoError(t, err)
+	for _, answer := range answers {
+		require.Equal(t, StatusAccepted, answer.Status)
+	}
+}
