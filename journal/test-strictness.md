@@ -206,3 +206,31 @@ Each workload was then run with other arrivals, by adding multiples of 1,000 to 
 
 So the earlier record of 163 was one of the rare good runs, and that workload has long violated `proportional`. Why it does was not traced.
 Seed 128 also violates `on-time` against its record, with 1.2%. It had 1.7% at e7772c0f.
+
+# Which fault tests changed after e7772c0f
+
+Each was read by a tester who had not written the change.
+
+## Looser
+
+| file | change |
+| --- | --- |
+| `importer/uploads_test.go` | A minute of refusals may have 152 uploads instead of 92, the [cost of NVT4's fix](bugs/NVT4-failing-upload-stops-import.md). The test is as new as that code |
+| `dispatch/leader_part_space_test.go` | It lost the case without `keep_failed`, which no longer differs |
+| `cell/outcome_queue_test.go` | The outcome that overtakes is a lookup's, and no longer another stream's waiter's |
+| the resend tests of Python and TypeScript | The test of the order answers 409 instead of 401 |
+| `kubernetes/kubernetes_test.go` | It no longer counts the fetches of the chain. `rollout_test.go` checks that the chain reaches the new cell |
+| the scripts of fixed bugs | Most were replaced by unit tests, which start no process. Those of REV1, REV2, PUB2, HF8, WRK11, WRK14, WRK15, WRK19, OPS5, BG1, BK1, LIM7, COR13, NCL4, OPS7 and STR6 check one component and not the outcome |
+
+## As strict
+
+| file | change |
+| --- | --- |
+| `ledger/failures_test.go` | It [counts keys](bugs/retried-summary-test-counts-a-tombstone.md) instead of bytes |
+| `retries/stale_calls_test.go` | It uses the version that it has read, since a resent hold raises that again |
+| `storage/upgrade_test.go` | Any earlier output of the previous stage may count, but must be the next stage's input. A hedge is the inferred cause of its one failure |
+| `machines/faults_test.go` | The mixed fleet has ten shared slots instead of four, because WRK19's fix plans no span beside the added workers otherwise |
+| `client/bulk_test.go`, `affinity_test.go`, `gateway/failover_test.go`, `stage/objects_test.go` | They assert the new behaviour |
+| `dispatch/simulation/capacity_test.go` | Only the new defect, a worker without the store, gets a further second |
+
+Nobody else has read the changes to `admission/parts_test.go` in aa171fb5, to the test of the download limit in f4544f22, or to the chart's tests in 311b3cd5.

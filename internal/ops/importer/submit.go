@@ -97,7 +97,7 @@ func (r *Runner) submitDocument(ctx context.Context, index int) {
 		case answer.Status == client.StatusError, infeasibleCount >= maxInfeasibleCount,
 			code == pb.CodeConflict, code == pb.CodeResendExpired, code == pb.CodeInvalidRequest, code == pb.CodePayloadTooLarge:
 			r.rejectDocument(index, code, answer.Error.Message)
-		case answer.Status == client.StatusRefused && code == pb.CodeUnavailable: // neither a full stream nor a shared link causes that
+		case answer.Status == client.StatusRefused && code == pb.CodeUnavailable && !permit.wasSlow: // neither a full stream nor a shared link causes that
 			r.releaseUpload(&permit)
 			r.waitAfter(ctx, answer.Error, failureCount)
 			continue
@@ -173,7 +173,9 @@ func (r *Runner) sendAttempt(ctx context.Context, index int, permit *uploadPermi
 		request.Deadline = max(finishBy.Sub(cmp.Or(request.StartedAt, time.Now()))-r.computeDueAdvance(index), minDeadline)
 	}
 	// An attempt that a pause abandoned would be in doubt, and unknown for good after half of the retention.
+	sentAt := time.Now()
 	answer, _ := r.Cluster.Submit(context.WithoutCancel(ctx), request)
+	permit.wasSlow = time.Since(sentAt) >= slowUploadTime
 	if permit.slotCount > 0 && answer.RequestID != nil {
 		r.transfers.acceptedCount.Add(1)
 		r.transfers.failureCount.Store(0)

@@ -3,6 +3,7 @@ package importer
 import (
 	"context"
 	"sync/atomic"
+	"time"
 
 	"golang.org/x/sync/semaphore"
 )
@@ -13,7 +14,12 @@ import (
 type uploadPermit struct {
 	slotCount   int64
 	isRepeating bool
+	// wasSlow is set if the last attempt took slowUploadTime.
+	wasSlow bool
 }
+
+// slowUploadTime is below the 10 s after which a gateway can refuse an upload as unavailable for its low rate.
+const slowUploadTime = 9 * time.Second
 
 func (r *Runner) releaseUpload(permit *uploadPermit) {
 	if r.uploads.Release(permit.slotCount); permit.isRepeating {

@@ -71,7 +71,7 @@ func (l *narrowLink) Submit(ctx context.Context, request client.Request) (client
 		l.overloadCount++
 	}
 	l.mutex.Unlock()
-	time.Sleep(time.Second)
+	time.Sleep(slowUploadTime)
 	l.mutex.Lock()
 	l.openCount--
 	hasFailed := l.overloadCount > overloadCount
@@ -87,7 +87,11 @@ func (l *narrowLink) Submit(ctx context.Context, request client.Request) (client
 
 func TestUploadsThatShareANarrowLinkAllComplete(t *testing.T) {
 	const fileCount = 3 * uploadSlotCount
-	for _, failure := range []client.Answer{newErrorAnswer(client.StatusRefused, pb.CodeDeadlineInfeasible), newErrorAnswer(client.StatusUnknown, pb.CodeUnavailable)} {
+	for _, failure := range []client.Answer{
+		newErrorAnswer(client.StatusRefused, pb.CodeDeadlineInfeasible),
+		newErrorAnswer(client.StatusUnknown, pb.CodeUnavailable),
+		newErrorAnswer(client.StatusRefused, pb.CodeUnavailable),
+	} {
 		runOnHost(t, func(t *testing.T, h *testHost) {
 			for index := range fileCount {
 				h.writeFile(fmt.Sprint("scans/", index), strings.Repeat("x", pb.MaxPayloadBytes+1))
@@ -95,7 +99,7 @@ func TestUploadsThatShareANarrowLinkAllComplete(t *testing.T) {
 			runner, link := h.open("scans"), &narrowLink{fakeCluster: h.cluster, failure: failure}
 			defer runner.Store.Close()
 			runner.Cluster = link
-			ctx, cancel := context.WithTimeout(t.Context(), 2*fileCount*time.Second)
+			ctx, cancel := context.WithTimeout(t.Context(), 2*fileCount*slowUploadTime)
 			defer cancel()
 			require.NoError(t, runner.Run(ctx, true))
 			require.Equal(t, Counts{StateSucceeded: fileCount}, runner.Store.GetCounts())
